@@ -1,0 +1,164 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	cacheBytes    = 32 << 20
+	memtableBytes = 16 << 20
+)
+
+var errClosed = errors.New("storage is closed")
+
+// Disk is a Store in a pebble directory.
+type Disk struct {
+	fuse *fuse
+	mu   sync.RWMutex // Close takes it to write
+	db   *pebble.DB   // nil once closed
+}
+
+// Open opens the store in dir, and creates it if there is none.
+func Open(dir string) (*Disk, error) { return OpenOn(vfs.Default, dir) }
+
+// OpenOn is Open on any file system.
+func OpenOn(fs vfs.FS, dir string) (*Disk, error) {
+	f := &fuse{FS: fs}
+	options := &pebble.Options{
+		FS:                 f,
+		Logger:             fuseLogger{f},
+		CacheSize:          cacheBytes,
+		MemTableSize:       memtableBytes,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		EventListener: &pebble.EventListener{
+			BackgroundError: f.blow,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { f.blow(info.Details) },
+		},
+	}
+	db, err := pebble.Open(dir, options)
+	if err == nil && f.failure() != nil {
+		_ = db.Close() // the failure says more
+	}
+	if err := f.check(err); err != nil {
+		return nil, fmt.Errorf("open %s: %w", dir, err)
+	}
+	return &Disk{fuse: f, db: db}, nil
+}
+
+// use runs one call into pebble. Any error but a missing key fails the store.
+func (d *Disk) use(call func(db *pebble.DB) error) error {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.db == nil {
+		return errClosed
+	}
+	if err := d.fuse.failure(); err != nil {
+		return err
+	}
+	return d.fuse.check(call(d.db))
+}
+
+// Get implements Store.
+func (d *Disk) Get(key []byte) (value []byte, err error) {
+	found := false
+	err = d.use(func(db *pebble.DB) error {
+		shared, closer, err := db.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		value, found = bytes.Clone(shared), true
+		return closer.Close()
+	})
+	if err == nil && !found {
+		err = ErrNotFound
+	}
+	return value, err
+}
+
+// Scan implements Store.
+func (d *Disk) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return d.use(func(db *pebble.DB) error {
+		if to != nil && bytes.Compare(from, to) >= 0 {
+			return nil
+		}
+		rows, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+		if err != nil {
+			return err
+		}
+		for ok := rows.First(); ok; ok = rows.Next() {
+			value, err := rows.ValueAndErr()
+			if err != nil {
+				return errors.Join(err, rows.Close())
+			}
+			if !visit(rows.Key(), value) {
+				break
+			}
+		}
+		return rows.Close()
+	})
+}
+
+// Write implements Store.
+func (d *Disk) Write(batch *Batch) error { return d.write(batch, pebble.Sync) }
+
+// WriteUnsynced implements Store.
+func (d *Disk) WriteUnsynced(batch *Batch) error { return d.write(batch, pebble.NoSync) }
+
+func (d *Disk) write(batch *Batch, options *pebble.WriteOptions) error {
+	return d.use(func(db *pebble.DB) error {
+		if batch.Len() == 0 {
+			return db.LogData(nil, options) // pebble would not sync for an empty batch
+		}
+		b := db.NewBatch()
+		for _, c := range batch.changes {
+			var err error
+			switch c.kind {
+			case setKey:
+				err = b.Set(c.key, c.value, nil)
+			case deleteKey:
+				err = b.Delete(c.key, nil)
+			case deleteRange:
+				err = b.DeleteRange(c.key, c.value, nil)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return errors.Join(b.Commit(options), b.Close())
+	})
+}
+
+// Checkpoint makes a consistent copy of the store in dir, which must not
+// exist. Open reads it. A failure to write the copy does not fail the store.
+func (d *Disk) Checkpoint(dir string) error {
+	var copyErr error
+	err := d.use(func(db *pebble.DB) error {
+		defer d.fuse.exempt(dir)()
+		copyErr = db.Checkpoint(dir, pebble.WithFlushedWAL())
+		return nil
+	})
+	if err := errors.Join(err, copyErr); err != nil {
+		return fmt.Errorf("copy the store to %s: %w", dir, err)
+	}
+	return nil
+}
+
+// Close implements Store.
+func (d *Disk) Close() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.db == nil {
+		return nil
+	}
+	db := d.db
+	d.db = nil
+	return d.fuse.check(db.Close())
+}

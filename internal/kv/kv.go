@@ -1,0 +1,80 @@
+// Package kv is the storage edge of replicas and signers: an ordered map of
+// byte strings that is changed in atomic batches.
+//
+// Disk keeps the map in pebble. Memory is its deterministic twin for
+// simulations, with crashes, old disks and faults on demand.
+//
+// A store that has failed once fails every later call, because what it holds
+// in memory may no longer be what is on the disk. Its owner opens it again and
+// then finds a prefix of its batches, which includes every one that Write
+// confirmed. The batch that failed may be there or not.
+package kv
+
+import (
+	"bytes"
+	"errors"
+)
+
+// ErrNotFound reports a key that has no value.
+var ErrNotFound = errors.New("key not found")
+
+// A Store is an ordered map on a disk. Its methods may be called concurrently.
+type Store interface {
+	// Get returns a copy of key's value, or ErrNotFound.
+	Get(key []byte) ([]byte, error)
+	// Scan visits the keys in [from, to) in order, until visit returns false.
+	// A nil to means no end. The slices are valid only during the visit, which
+	// must not write to the store.
+	Scan(from, to []byte, visit func(key, value []byte) bool) error
+	// Write applies a batch. On return it and all earlier ones are durable.
+	Write(batch *Batch) error
+	// WriteUnsynced applies a batch that a crash may lose, with all later ones.
+	WriteUnsynced(batch *Batch) error
+	Close() error
+}
+
+// A Batch is a list of changes that take effect together or not at all. The
+// zero Batch is empty. It keeps the slices that it is given.
+type Batch struct{ changes []change }
+
+type changeKind uint8
+
+const (
+	setKey changeKind = iota
+	deleteKey
+	deleteRange // value is the range's end
+)
+
+type change struct {
+	kind       changeKind
+	key, value []byte
+}
+
+// Set gives key a value.
+func (b *Batch) Set(key, value []byte) { b.changes = append(b.changes, change{setKey, key, value}) }
+
+// Delete removes key.
+func (b *Batch) Delete(key []byte) { b.changes = append(b.changes, change{kind: deleteKey, key: key}) }
+
+// DeleteRange removes the keys in [from, to).
+func (b *Batch) DeleteRange(from, to []byte) {
+	if bytes.Compare(from, to) < 0 {
+		b.changes = append(b.changes, change{deleteRange, from, to})
+	}
+}
+
+// Len is the number of changes.
+func (b *Batch) Len() int { return len(b.changes) }
+
+// PrefixEnd returns the first key after all that start with prefix, or nil if
+// there is none.
+func PrefixEnd(prefix []byte) []byte {
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if prefix[i] != 0xff {
+			end := bytes.Clone(prefix[:i+1])
+			end[i]++
+			return end
+		}
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package kv
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/google/btree"
+)
+
+// An Op is a step at which a Memory can fail.
+type Op uint8
+
+const (
+	// OpRead is a Get or a Scan.
+	OpRead Op = iota
+	// OpWrite comes before a batch is applied: if it fails, the batch is lost.
+	OpWrite
+	// OpSync comes after a batch is durable: if it fails, the batch has landed
+	// although Write reports an error.
+	OpSync
+)
+
+type row struct{ key, value []byte }
+
+// Memory is a Store that stands in for a disk. It outlives its owner: Crash
+// makes it ready for the next one.
+type Memory struct {
+	mu      sync.Mutex
+	rows    *btree.BTreeG[row]
+	durable *btree.BTreeG[row] // nil while everything in rows is durable
+	fault   func(Op) error
+	noSync  bool
+	failure error
+}
+
+// NewMemory returns an empty store.
+func NewMemory() *Memory {
+	return &Memory{rows: btree.NewG(8, func(a, b row) bool { return bytes.Compare(a.key, b.key) < 0 })}
+}
+
+// Crash loses the unsynced batches and clears a failure, as a power cut and a
+// new start would.
+func (m *Memory) Crash() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.durable != nil {
+		m.rows, m.durable = m.durable, nil
+	}
+	m.failure = nil
+}
+
+// Clone returns a separate store that holds what is durable now.
+func (m *Memory) Clone() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.durable != nil {
+		return &Memory{rows: m.durable.Clone()}
+	}
+	return &Memory{rows: m.rows.Clone()}
+}
+
+// SetFault has fault decide the result of each later step. Nil ends the faults.
+func (m *Memory) SetFault(fault func(Op) error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.fault = fault
+}
+
+// SkipSyncs makes a disk that lies: while skip is set, no write is durable.
+func (m *Memory) SkipSyncs(skip bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.noSync = skip
+}
+
+func (m *Memory) step(op Op) error {
+	if m.failure == nil && m.fault != nil {
+		m.failure = m.fault(op)
+	}
+	return m.failure
+}
+
+// Get implements Store.
+func (m *Memory) Get(key []byte) ([]byte, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.step(OpRead); err != nil {
+		return nil, err
+	}
+	found, ok := m.rows.Get(row{key: key})
+	if !ok {
+		return nil, ErrNotFound
+	}
+	return bytes.Clone(found.value), nil
+}
+
+// Scan implements Store.
+func (m *Memory) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	m.mu.Lock()
+	err, rows := m.step(OpRead), m.rows.Clone() // visit may read the store
+	m.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	rows.AscendGreaterOrEqual(row{key: from}, func(r row) bool {
+		return (to == nil || bytes.Compare(r.key, to) < 0) && visit(r.key, r.value)
+	})
+	return nil
+}
+
+// Write implements Store.
+func (m *Memory) Write(batch *Batch) error { return m.write(batch, true) }
+
+// WriteUnsynced implements Store.
+func (m *Memory) WriteUnsynced(batch *Batch) error { return m.write(batch, false) }
+
+func (m *Memory) write(batch *Batch, synced bool) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.step(OpWrite); err != nil {
+		return err
+	}
+	if synced && !m.noSync {
+		m.durable = nil
+	} else if m.durable == nil {
+		m.durable = m.rows.Clone()
+	}
+	for _, c := range batch.changes {
+		m.apply(c)
+	}
+	if !synced {
+		return nil
+	}
+	return m.step(OpSync)
+}
+
+func (m *Memory) apply(c change) {
+	switch c.kind {
+	case setKey:
+		m.rows.ReplaceOrInsert(row{bytes.Clone(c.key), bytes.Clone(c.value)})
+	case deleteKey:
+		m.rows.Delete(row{key: c.key})
+	case deleteRange:
+		m.rows.Clone().AscendRange(row{key: c.key}, row{key: c.value}, func(r row) bool {
+			m.rows.Delete(r)
+			return true
+		})
+	}
+}
+
+// Close implements Store. It keeps the contents.
+func (m *Memory) Close() error { return nil }
