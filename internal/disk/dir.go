@@ -1,0 +1,67 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// Dir is the path of a real directory. It holds no file open between calls.
+type Dir string
+
+// MakeDir creates a directory that only its owner can enter, unless it exists.
+func MakeDir(path string) (Dir, error) {
+	path = filepath.Clean(path)
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return Dir(path), nil
+	}
+	parent, err := MakeDir(filepath.Dir(path))
+	if err != nil {
+		return "", err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return "", err
+	}
+	return Dir(path), parent.SyncDir()
+}
+
+func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
+
+// Read implements Disk.
+func (d Dir) Read(name string) ([]byte, error) { return os.ReadFile(d.path(name)) }
+
+// Write implements Disk.
+func (d Dir) Write(name string, pieces ...[]byte) error {
+	return d.write(name, os.O_CREATE|os.O_TRUNC, pieces)
+}
+
+// Append implements Disk.
+func (d Dir) Append(name string, pieces ...[]byte) error { return d.write(name, os.O_APPEND, pieces) }
+
+func (d Dir) write(name string, flags int, pieces [][]byte) error {
+	file, err := os.OpenFile(d.path(name), os.O_WRONLY|flags, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(bytes.Join(pieces, nil))
+	return errors.Join(err, file.Close())
+}
+
+// Sync implements Disk.
+func (d Dir) Sync(name string) error {
+	file, err := os.Open(d.path(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Rename implements Disk.
+func (d Dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+
+// Remove implements Disk.
+func (d Dir) Remove(name string) error { return os.Remove(d.path(name)) }
+
+// SyncDir implements Disk.
+func (d Dir) SyncDir() error { return d.Sync(".") }
