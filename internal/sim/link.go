@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/node"
+	"meshlock/internal/trust"
+	"meshlock/internal/wire"
+)
+
+const (
+	// socketBuffer is how much the network holds before a backlog shows.
+	socketBuffer = 64 << 10
+	maxBacklog   = 4 * wire.MaxBody
+)
+
+// A link is one end of a connection.
+type link struct {
+	world   *World
+	process *process
+	handler node.Handler
+	other   *link // nil until the handshake
+	peer    trust.PublicKey
+
+	outbox   []segment
+	unread   int           // bytes sent that the other program has not read
+	lastDue  time.Duration // when the newest segment arrives
+	stalls   int           // counts the starts and ends of stalls: odd during one
+	closed   bool          // sends nothing more
+	silenced bool          // the handler hears nothing more
+}
+
+// A segment is a frame on its way. A nil frame ends the stream.
+type segment struct {
+	frame wire.Frame
+	due   time.Duration
+}
+
+func newLink(p *process, h node.Handler) *link {
+	l := &link{world: p.world, process: p, handler: h, closed: !p.alive()}
+	p.links = append(p.links, l)
+	return l
+}
+
+func (l *link) Backlog() int          { return max(l.unread-socketBuffer, 0) }
+func (l *link) Handle(h node.Handler) { l.handler = h }
+func (l *link) Peer() trust.PublicKey { return l.peer }
+func (l *link) Local() netip.AddrPort { return l.process.node.address }
+
+func (l *link) Remote() netip.AddrPort {
+	if l.other == nil {
+		return netip.AddrPort{}
+	}
+	return l.other.Local()
+}
+
+func (l *link) open(other *link) {
+	l.other, l.peer = other, other.process.node.Key
+	l.process.Post(func() {
+		if !l.silenced {
+			l.handler.Opened(l)
+		}
+	})
+	l.world.After(l.world.latency(), l.pump)
+}
+
+func (l *link) Send(frame wire.Frame) {
+	switch {
+	case l.closed:
+	case l.Backlog() > maxBacklog:
+		l.abort(ErrBacklog)
+	case l.world.chance(l.world.Network.Reset):
+		l.abort(ErrReset)
+	default:
+		l.unread += len(frame)
+		l.transmit(frame)
+	}
+}
+
+func (l *link) transmit(frame wire.Frame) {
+	w := l.world
+	due := w.now + w.latency()
+	if w.chance(w.Network.Loss) {
+		due += retransmission
+	}
+	l.lastDue = max(l.lastDue, due)
+	l.outbox = append(l.outbox, segment{frame, l.lastDue})
+	w.After(l.lastDue-w.now, l.pump)
+}
+
+func (l *link) Close() {
+	l.silenced = true
+	l.shut()
+}
+
+// shut ends the stream after what has been sent.
+func (l *link) shut() {
+	if !l.closed {
+		l.forget()
+		l.transmit(nil)
+	}
+}
+
+func (l *link) forget() {
+	l.closed = true
+	if i := slices.Index(l.process.links, l); i >= 0 {
+		l.process.links = slices.Delete(l.process.links, i, i+1)
+	}
+}
+
+// abort drops what is in flight and tells both handlers.
+func (l *link) abort(cause error) {
+	if l.closed {
+		return
+	}
+	l.outbox = nil
+	l.shut()
+	l.process.Post(func() { l.tellClosed(cause) })
+}
+
+// vanish ends the link and leaves the other end to time out.
+func (l *link) vanish() {
+	l.forget()
+	if other := l.other; other != nil {
+		l.world.After(silenceTimeout, func() { other.abort(ErrTimeout) })
+	}
+}
+
+func (l *link) tellClosed(cause error) {
+	if !l.silenced {
+		l.Close()
+		l.handler.Closed(l, cause)
+	}
+}
+
+// pump hands the other end the segments that are due.
+func (l *link) pump() {
+	for l.other != nil && l.stalls%2 == 0 && len(l.outbox) > 0 && l.outbox[0].due <= l.world.now {
+		receiver := l.other.process
+		if !l.world.Reaches(l.process.node, receiver.node) {
+			l.stall()
+			return
+		}
+		frame := l.outbox[0].frame
+		l.outbox = l.outbox[1:]
+		if !receiver.alive() && receiver.node.Up() {
+			l.abort(ErrReset) // the host has restarted, and knows no such link
+		}
+		receiver.call(func() { l.other.receive(frame) })
+	}
+}
+
+func (l *link) stall() {
+	l.stalls++
+	stalls := l.stalls
+	l.world.stalled = append(l.world.stalled, l)
+	l.world.After(silenceTimeout, func() {
+		if l.stalls == stalls {
+			l.abort(ErrTimeout)
+			l.other.abort(ErrTimeout)
+		}
+	})
+}
+
+func (l *link) unstall() {
+	l.stalls++
+	l.pump()
+}
+
+// receive decodes a frame as a real link would, limits included.
+func (l *link) receive(frame wire.Frame) {
+	l.other.unread -= len(frame)
+	if frame == nil {
+		l.tellClosed(io.EOF)
+	}
+	w := l.world
+	for r := bytes.NewReader(frame); r.Len() > 0 && !l.silenced && l.process.alive(); {
+		w.record(l.process.node, frame)
+		message, err := wire.Read(r)
+		switch {
+		case errors.Is(err, wire.ErrUnknownKind):
+		case err != nil:
+			l.process.log.Error("bad frame", "from", l.other.process.node.Name, "error", err)
+			l.tellClosed(err)
+		case w.Intercept == nil || w.Intercept(l.other.process.node, l.process.node, message):
+			l.handler.Received(l, message)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/node"
+	"meshlock/internal/trust"
+)
+
+// Network describes every route. A link keeps its order, as TCP does, so loss
+// shows on it as a late message or a reset. Links overtake each other freely.
+type Network struct {
+	// Delay, and a random part of Jitter, is how long a packet travels.
+	Delay, Jitter time.Duration
+	// Loss is the chance that a probe is lost, or that a frame is held up by
+	// a retransmission.
+	Loss float64
+	// Reset is the chance that a frame is lost and takes its link with it.
+	Reset float64
+}
+
+const (
+	dialTimeout    = 5 * time.Second
+	silenceTimeout = 30 * time.Second
+	retransmission = 200 * time.Millisecond
+)
+
+// The causes with which links close.
+var (
+	ErrRefused  = errors.New("connection refused")
+	ErrReset    = errors.New("connection reset")
+	ErrTimeout  = errors.New("connection timed out")
+	ErrWrongKey = errors.New("peer proved another key")
+	ErrBacklog  = errors.New("send queue is full")
+)
+
+type route struct{ from, to *Node }
+
+// Cut stops packets from one node to another, in that direction only.
+// A link that is cut holds its frames until Heal, or until it times out.
+func (w *World) Cut(from, to *Node) { w.cuts[route{from, to}] = true }
+
+// Partition cuts every route between nodes on different sides.
+// Earlier cuts stay, and a node on no side reaches all.
+func (w *World) Partition(sides ...[]*Node) {
+	for i, side := range sides {
+		for _, other := range slices.Concat(sides[i+1:]...) {
+			for _, n := range side {
+				w.Cut(n, other)
+				w.Cut(other, n)
+			}
+		}
+	}
+}
+
+// Isolate cuts the given nodes off from all the other present nodes.
+func (w *World) Isolate(nodes ...*Node) {
+	var others []*Node // in any order: cuts are a set
+	for _, n := range w.byName {
+		if !slices.Contains(nodes, n) {
+			others = append(others, n)
+		}
+	}
+	w.Partition(nodes, others)
+}
+
+// Heal removes every cut.
+func (w *World) Heal() {
+	clear(w.cuts)
+	for _, l := range w.stalled {
+		w.After(w.latency(), l.unstall)
+	}
+	w.stalled = nil
+}
+
+// Reaches reports whether packets pass from one node to another.
+func (w *World) Reaches(from, to *Node) bool { return !w.cuts[route{from, to}] }
+
+// ResetLinks breaks every link of the node, and tells both ends.
+func (n *Node) ResetLinks() {
+	if n.process != nil {
+		for _, l := range slices.Clone(n.process.links) {
+			l.abort(ErrReset)
+		}
+	}
+}
+
+func (w *World) latency() time.Duration {
+	return w.Network.Delay + time.Duration(w.rand.Int64N(int64(w.Network.Jitter)+1))
+}
+
+func (w *World) resolve(address string) *Node {
+	if parsed, err := netip.ParseAddrPort(address); err == nil {
+		return w.byAddress[parsed]
+	}
+	host, _, _ := net.SplitHostPort(address)
+	return w.byName[host]
+}
+
+func (p *process) Dial(address string, peer trust.PublicKey, h node.Handler) node.Link {
+	l := newLink(p, h)
+	p.world.After(3*p.world.latency(), func() { l.connect(address, peer) })
+	p.world.After(dialTimeout, func() {
+		if l.other == nil {
+			l.abort(ErrTimeout)
+		}
+	})
+	return l
+}
+
+// connect is the handshake. Where it gets no answer, it tries again as TCP does.
+func (l *link) connect(address string, peer trust.PublicKey) {
+	w, from := l.world, l.process.node
+	to := w.resolve(address)
+	switch {
+	case l.closed:
+	case to != nil && (to.off || to.Paused() || !w.Reaches(from, to) || !w.Reaches(to, from)):
+		w.After(time.Second, func() { l.connect(address, peer) })
+	case to == nil || to.process == nil || to.process.accept == nil:
+		l.abort(ErrRefused)
+	case peer != trust.PublicKey{} && peer != to.Key:
+		l.abort(ErrWrongKey)
+	default:
+		accepted := newLink(to.process, to.process.accept)
+		accepted.open(l)
+		l.open(accepted)
+	}
+}
+
+func (p *process) SendProbe(address netip.AddrPort, probe []byte) {
+	w := p.world
+	if !p.alive() || len(probe) > node.MaxProbe || w.chance(w.Network.Loss) {
+		return
+	}
+	probe = slices.Clone(probe)
+	w.After(w.latency(), func() {
+		to := w.byAddress[address]
+		if to == nil || to.process == nil || to.process.probes == nil || !w.Reaches(p.node, to) {
+			return
+		}
+		w.record(to, probe)
+		receiver := to.process
+		receiver.call(func() { receiver.probes(probe) })
+	})
+}

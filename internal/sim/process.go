@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"encoding/binary"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"meshlock/internal/node"
+)
+
+// A process is one run of a node's program, and that run's Env.
+type process struct {
+	node    *Node
+	world   *World
+	started time.Duration
+	entropy *rand.ChaCha8
+	rand    *rand.Rand
+	log     *slog.Logger
+
+	accept node.Handler
+	probes func([]byte)
+	links  []*link
+
+	paused bool
+	held   []func() // the callbacks that fell due during a pause
+}
+
+func newProcess(n *Node) *process {
+	w := n.world
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], w.rand.Uint64())
+	p := &process{node: n, world: w, started: w.now, entropy: rand.NewChaCha8(seed)}
+	p.rand = rand.New(rand.NewPCG(w.rand.Uint64(), 0))
+	p.log = slog.New(slog.DiscardHandler)
+	if w.LogTo != nil {
+		options := &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: w.virtualTime}
+		p.log = slog.New(slog.NewTextHandler(w.LogTo, options)).With("node", n.Name)
+	}
+	return p
+}
+
+func (w *World) virtualTime(groups []string, a slog.Attr) slog.Attr {
+	if len(groups) == 0 && a.Key == slog.TimeKey {
+		return slog.Duration(slog.TimeKey, w.now.Truncate(time.Microsecond))
+	}
+	return a
+}
+
+func (p *process) Now() time.Time        { return Epoch.Add(p.world.now).Add(p.node.Skew) }
+func (p *process) Uptime() time.Duration { return p.world.now - p.started }
+func (p *process) Rand() *rand.Rand      { return p.rand }
+func (p *process) Entropy() io.Reader    { return p.entropy }
+func (p *process) Log() *slog.Logger     { return p.log }
+
+func (p *process) Accept(h node.Handler)       { p.accept = h }
+func (p *process) AcceptProbes(f func([]byte)) { p.probes = f }
+
+func (p *process) alive() bool { return p.node.process == p }
+
+// call runs a callback now, or after the pause, or never if the process ended.
+func (p *process) call(f func()) {
+	switch {
+	case !p.alive():
+	case p.paused || len(p.held) > 0:
+		p.held = append(p.held, f)
+	default:
+		f()
+	}
+}
+
+func (p *process) drain() {
+	for p.alive() && !p.paused && len(p.held) > 0 {
+		f := p.held[0]
+		p.held = p.held[1:]
+		f()
+	}
+}
+
+type timer struct{ f func() }
+
+func (t *timer) Stop() { t.f = nil }
+
+func (t *timer) fire() {
+	if t.f != nil {
+		t.f()
+	}
+}
+
+func (p *process) After(d time.Duration, f func()) node.Timer {
+	t := &timer{f}
+	p.world.After(d, func() { p.call(t.fire) })
+	return t
+}
+
+func (p *process) Post(f func()) { p.world.After(0, func() { p.call(f) }) }
+
+func (p *process) Fail(err error) {
+	if !p.alive() {
+		return
+	}
+	p.log.Error("program failed", "error", err)
+	n := p.node
+	n.Err = err
+	n.Crash()
+	changes := n.changes
+	p.world.After(supervisorDelay, func() {
+		if n.changes == changes {
+			n.Restart()
+		}
+	})
+}
