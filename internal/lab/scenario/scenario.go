@@ -1,0 +1,150 @@
+// Package scenario reads the files that tell the lab what to run: a fleet, a
+// load on it and a schedule of faults. It refuses whatever it does not
+// understand, so a misspelt fault cannot pass as a quiet run.
+package scenario
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+)
+
+// Replicas is the size of the coordinator in every scenario.
+const Replicas = 3
+
+const maxFileBytes = 4 << 20
+
+// A Scenario is one run of the lab.
+type Scenario struct {
+	Name     string   `json:"name"`
+	Seed     int64    `json:"seed"`
+	Fleet    Fleet    `json:"fleet"`
+	Lag      []Lag    `json:"lag"`
+	Duration Seconds  `json:"duration_s"`
+	Load     Load     `json:"load"`
+	Network  *Network `json:"network,omitempty"`
+	Events   []Event  `json:"events"`
+}
+
+// Fleet is what exists before the run. A skew is a Zipf exponent.
+type Fleet struct {
+	Machines   int     `json:"machines"`
+	Depots     int     `json:"depots"`
+	DepotSkew  float64 `json:"depot_skew"`
+	Signers    int     `json:"signers"`
+	SignerSkew float64 `json:"signer_skew"`
+	// History counts the updates already in the log.
+	History int `json:"history"`
+}
+
+// Lag starts a share of the machines behind the head.
+type Lag struct {
+	Share  float64 `json:"share"`
+	Behind Behind  `json:"behind"`
+}
+
+// Load is the open-loop work of the timed part.
+type Load struct {
+	Joins        float64 `json:"joins_per_s"`
+	Rotations    float64 `json:"rotations_per_s"`
+	Revocations  float64 `json:"revocations_per_s"`
+	Exchanges    float64 `json:"peer_exchanges_per_s"`
+	PeerSkew     float64 `json:"peer_skew"`
+	RotationSkew float64 `json:"rotation_skew"`
+}
+
+// Network slows each depot's way to everything outside it.
+type Network struct {
+	// RTT is the range, low and high, of a depot's round trip in milliseconds.
+	RTT       []float64 `json:"rtt_ms"`
+	DepotMbit float64   `json:"depot_mbit"`
+}
+
+// Seconds is a length of time, or an instant counted from the start of the load.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Behind is a number of updates, or BehindAll.
+type Behind int
+
+// BehindAll leaves a machine only its keys, its credential and the genesis.
+const BehindAll Behind = -1
+
+// MarshalJSON writes a number or "all".
+func (b Behind) MarshalJSON() ([]byte, error) {
+	if b == BehindAll {
+		return []byte(`"all"`), nil
+	}
+	return json.Marshal(int(b))
+}
+
+// UnmarshalJSON reads a number or "all".
+func (b *Behind) UnmarshalJSON(data []byte) error {
+	if string(data) == `"all"` {
+		*b = BehindAll
+	} else if err := json.Unmarshal(data, (*int)(b)); err != nil || *b < 0 {
+		return fmt.Errorf(`behind is %s: want a number of updates or "all"`, data)
+	}
+	return nil
+}
+
+// Read reads and checks a scenario file.
+func Read(path string) (*Scenario, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > maxFileBytes {
+		return nil, fmt.Errorf("%s: a scenario is at most %d bytes", path, maxFileBytes)
+	}
+	s, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+// Parse decodes and checks a scenario. Events keep the file's order.
+func Parse(data []byte) (*Scenario, error) {
+	var s Scenario
+	if err := decodeStrictly(data, &s); err != nil {
+		var syntax *json.SyntaxError
+		if errors.As(err, &syntax) {
+			return nil, fmt.Errorf("line %d: %w", 1+bytes.Count(data[:syntax.Offset], []byte("\n")), err)
+		}
+		return nil, err
+	}
+	if err := s.Validate(); err != nil {
+		return nil, err
+	}
+	return &s, nil
+}
+
+func decodeStrictly[T any](data []byte, into *T) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	var mistyped *json.UnmarshalTypeError
+	switch err := decoder.Decode(into); {
+	case errors.As(err, &mistyped) && mistyped.Field != "":
+		return fmt.Errorf("%s: want %s, got %s", mistyped.Field, mistyped.Type.Kind(), mistyped.Value)
+	case errors.Is(err, io.EOF):
+		return errors.New("the scenario is empty")
+	case err != nil:
+		return err
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.New("text follows the scenario")
+	}
+	return nil
+}
