@@ -1,0 +1,91 @@
+// Package sockets is where meshlock opens its sockets.
+//
+// Links, probes and WireGuard all go through a Network, so a test can delay,
+// cut or count a node's traffic by wrapping OS.
+package sockets
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+)
+
+// A Network opens sockets.
+type Network interface {
+	// Listen listens for streams on a host:port.
+	Listen(address string) (net.Listener, error)
+	// ListenPacket opens a datagram socket. An unset IP address means all.
+	ListenPacket(address netip.AddrPort) (PacketConn, error)
+	// Dial opens a stream to a host:port, from source if that is set.
+	Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error)
+}
+
+// A PacketConn is the part of a *net.UDPConn that meshlock uses. After Close,
+// reads fail with net.ErrClosed.
+type PacketConn interface {
+	ReadFromUDPAddrPort(packet []byte) (int, netip.AddrPort, error)
+	WriteToUDPAddrPort(packet []byte, to netip.AddrPort) (int, error)
+	LocalAddr() net.Addr
+	Close() error
+}
+
+// OS is the operating system's Network.
+type OS struct{}
+
+// keepAlive finds a vanished peer on a stream that carries nothing.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 10 * time.Second, Count: 6}
+
+// Listen implements Network.
+func (OS) Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAliveConfig: keepAlive}
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", address)
+}
+
+// ListenPacket implements Network.
+func (OS) ListenPacket(address netip.AddrPort) (PacketConn, error) {
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+// Dial implements Network. It ignores a source that cannot reach the address:
+// one of the other IP version, or a loopback source for another host.
+func (OS) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
+	dialer := net.Dialer{KeepAliveConfig: keepAlive}
+	if reaches(source, address) {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+		dialer.Control = func(_, _ string, raw syscall.RawConn) error { return raw.Control(choosePortLate) }
+	}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+func reaches(source netip.Addr, address string) bool {
+	if !source.IsValid() || source.IsUnspecified() {
+		return false
+	}
+	target, err := netip.ParseAddrPort(address)
+	if err != nil { // a name
+		return !source.IsLoopback()
+	}
+	ip := target.Addr().Unmap()
+	return ip.Is4() == source.Is4() && ip.IsLoopback() == source.IsLoopback()
+}
+
+// AddrPort converts a socket's address. IPv4 is never left mapped into IPv6.
+func AddrPort(address net.Addr) netip.AddrPort {
+	var converted netip.AddrPort
+	if ip, ok := address.(interface{ AddrPort() netip.AddrPort }); ok {
+		converted = ip.AddrPort()
+	}
+	return Unmap(converted)
+}
+
+// Unmap turns an IPv4 address that is mapped into IPv6 back into IPv4.
+func Unmap(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
