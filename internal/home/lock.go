@@ -1,0 +1,29 @@
+package home
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrInUse means that another process holds a directory.
+var ErrInUse = errors.New("in use by another meshlock process")
+
+// Lock takes the directory for this process, until unlock or its death. Two
+// signers on one directory would vote twice with one key.
+func (d Dir) Lock() (unlock func(), err error) {
+	file, err := os.OpenFile(d.Path(lockFile), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		file.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, fmt.Errorf("%s is %w", d, ErrInUse)
+		}
+		return nil, fmt.Errorf("locking %s: %w", d, err)
+	}
+	return func() { file.Close() }, nil
+}

@@ -1,0 +1,83 @@
+// Package terminal is the manners of a command: text that cannot drive the
+// terminal, tables, questions, secrets typed without echo, and progress.
+package terminal
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Escape spells out every character that is not visible text: control codes,
+// line breaks, direction overrides and bytes that are not UTF-8.
+func Escape(text string) string { return escape(text, "") }
+
+func escape(text, keep string) string {
+	var out strings.Builder
+	for len(text) > 0 {
+		r, size := utf8.DecodeRuneInString(text)
+		broken := r == utf8.RuneError && size == 1
+		if !broken && (unicode.IsGraphic(r) || strings.ContainsRune(keep, r)) {
+			out.WriteString(text[:size])
+		} else {
+			out.WriteString(strings.Trim(strconv.QuoteToASCII(text[:size]), `"`))
+		}
+		text = text[size:]
+	}
+	return out.String()
+}
+
+// Printf writes text in which only line breaks and tabs keep their effect.
+func Printf(w io.Writer, format string, args ...any) {
+	io.WriteString(w, escape(fmt.Sprintf(format, args...), "\n\t")) //nolint:errcheck // see Sticky
+}
+
+// Sticky remembers a writer's first error, so that a command can print freely
+// and still fail if its output was lost.
+type Sticky struct {
+	W   io.Writer
+	Err error
+}
+
+func (s *Sticky) Write(p []byte) (n int, err error) {
+	if s.Err == nil {
+		n, s.Err = s.W.Write(p)
+	}
+	return n, s.Err
+}
+
+// Table aligns columns. A cell can neither start a row nor a column.
+type Table struct{ w *tabwriter.Writer }
+
+// NewTable starts a table, with a heading row if one is given.
+func NewTable(w io.Writer, headings ...any) Table {
+	t := Table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
+	if len(headings) > 0 {
+		t.Row(headings...)
+	}
+	return t
+}
+
+// Row adds a row.
+func (t Table) Row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = Escape(fmt.Sprint(cell))
+	}
+	fmt.Fprintln(t.w, strings.Join(texts, "\t"))
+}
+
+// Flush writes the table.
+func (t Table) Flush() { t.w.Flush() }
+
+// Count writes a number with its noun: "1 machine", "2 machines".
+func Count[N ~int | ~uint32 | ~uint64](n N, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
