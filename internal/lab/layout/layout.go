@@ -1,0 +1,162 @@
+// Package layout decides where everything in a run lives: which host holds
+// each replica and signer, which worker process holds each machine, and the
+// address of each.
+//
+// Addresses are part of the signed history, which is cached. So the same hosts
+// and the same fleet always get the same layout.
+package layout
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"sort"
+
+	"meshlock/internal/lab/remote"
+	"meshlock/internal/lab/scenario"
+)
+
+const (
+	// machinesPerWorker keeps a worker, with about six sockets a machine,
+	// below a limit of 20,000 open files.
+	machinesPerWorker = 2500
+
+	// A host's ports run from firstPort to below lastPort, clear of the
+	// ephemeral range. A node takes two: a machine's second is for WireGuard,
+	// and a replica's is where it hides when the lab stands in front of it.
+	firstPort = 2000
+	lastPort  = 16384
+)
+
+// A Layout places one run. Hosts are named by their index in the list given to New.
+type Layout struct {
+	Replicas [scenario.Replicas]Replica
+	// Signers holds each signer's host.
+	Signers []int
+	Workers []Worker
+	// Gone is an address at which nothing listens, for machines that do not run.
+	Gone netip.AddrPort
+
+	hosts []remote.Hello
+	lane  *Lane
+	used  []int // addresses given out on each host
+}
+
+// Replica is the place of one replica.
+type Replica struct {
+	Host    int
+	Address netip.AddrPort
+}
+
+// Worker is the place of one process, which holds the fleet's machines from First to before End.
+type Worker struct{ Host, First, End int }
+
+// Fleet is what has to be placed.
+type Fleet struct {
+	// Depots holds each machine's depot, in ascending order.
+	Depots []int
+	// Newcomers is about how many more machines will start during the run.
+	Newcomers int
+	Signers   int
+}
+
+// New places a fleet. With a lane there is one host, and each node gets a
+// loopback address of its own. Without, nodes get ports on their host's address.
+func New(hosts []remote.Hello, lane *Lane, fleet Fleet) (*Layout, error) {
+	l := &Layout{hosts: hosts, lane: lane, used: make([]int, len(hosts))}
+	replicas := l.withRole(remote.RoleReplica, remote.RoleServers, remote.RoleAll)
+	signers := l.withRole(remote.RoleSigners, remote.RoleServers, remote.RoleAll)
+	machines := l.withRole(remote.RoleMachines, remote.RoleAll)
+	switch {
+	case len(replicas) == 0:
+		return nil, errors.New(`no host can hold the replicas: give one the role "replica" or "servers"`)
+	case len(signers) == 0:
+		return nil, errors.New(`no host can hold the signers: give one the role "signers" or "servers"`)
+	case len(machines) == 0:
+		return nil, errors.New(`no host can hold the machines: give one the role "machines"`)
+	}
+	var err error
+	for i := range l.Replicas {
+		l.Replicas[i].Host = replicas[i%len(replicas)]
+		if l.Replicas[i].Address, err = l.Allocate(l.Replicas[i].Host); err != nil {
+			return nil, err
+		}
+	}
+	if l.Gone, err = l.Allocate(machines[0]); err != nil {
+		return nil, err
+	}
+	for i := range fleet.Signers {
+		l.Signers = append(l.Signers, signers[i%len(signers)])
+	}
+	l.divide(machines, fleet)
+	return l, nil
+}
+
+func (l *Layout) withRole(roles ...remote.Role) (hosts []int) {
+	for _, role := range roles {
+		for i, host := range l.hosts {
+			if host.Role == role {
+				hosts = append(hosts, i)
+			}
+		}
+	}
+	return hosts
+}
+
+// divide shares the machines among hosts by their cores, and each host's among its workers.
+func (l *Layout) divide(hosts []int, fleet Fleet) {
+	machines, allCores := len(fleet.Depots), 0
+	for _, host := range hosts {
+		allCores += l.hosts[host].Cores
+	}
+	first, cores := 0, 0
+	for _, host := range hosts {
+		from := machines * cores / allCores
+		cores += l.hosts[host].Cores
+		share := machines*cores/allCores - from
+		// Newcomers count in whole workers' worth, so a few do not change the layout.
+		load := share + fleet.Newcomers*share/machines/machinesPerWorker*machinesPerWorker
+		workers := (load + machinesPerWorker - 1) / machinesPerWorker
+		for n := 1; n <= workers; n++ {
+			end := nearDepotEdge(fleet.Depots, from+share*n/workers, share/workers/16)
+			if end > first {
+				l.Workers = append(l.Workers, Worker{host, first, end})
+				first = end
+			}
+		}
+	}
+}
+
+// nearDepotEdge moves a cut by at most slack, if that keeps a depot whole.
+func nearDepotEdge(depots []int, cut, slack int) int {
+	if cut == len(depots) {
+		return cut
+	}
+	before, after := sort.SearchInts(depots, depots[cut]), sort.SearchInts(depots, depots[cut]+1)
+	switch {
+	case cut-before <= min(slack, after-cut):
+		return before
+	case after-cut <= slack:
+		return after
+	}
+	return cut
+}
+
+// Allocate returns a fresh address on a host. The port after it is free too.
+func (l *Layout) Allocate(host int) (netip.AddrPort, error) {
+	n := l.used[host]
+	l.used[host]++
+	if l.lane != nil {
+		return l.lane.address(n)
+	}
+	port := firstPort + 2*n
+	if port+1 >= lastPort {
+		return netip.AddrPort{}, fmt.Errorf("host %s has ports for only %d machines: add hosts", l.hosts[host].Address, n)
+	}
+	return netip.AddrPortFrom(l.hosts[host].Address, uint16(port)), nil
+}
+
+// Second returns the other port that comes with an allocated address.
+func Second(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr(), address.Port()+1)
+}
