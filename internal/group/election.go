@@ -1,0 +1,114 @@
+package group
+
+import "time"
+
+// Time is counted in ticks and not read from the clock. A replica that was
+// itself frozen or starved has then seen little time pass, and reads its
+// leader's waiting heartbeats before it would give up on them.
+const (
+	tickInterval  = 50 * time.Millisecond
+	presenceTicks = 2  // between announcements, and between Raft's heartbeats
+	silenceTicks  = 12 // after which a replica is taken for dead
+	deferTicks    = 10 // for which a replica gives way to a fitter one
+	quorumTicks   = 20 // after which a leader that hears no majority steps down
+)
+
+// election is the timer that Raft would keep itself. The library draws its
+// timeouts from a process-wide random source, which no seed can replay, so only
+// a leader is ever ticked.
+type election struct {
+	ticks    int
+	wait     int  // ticks until the next step towards an election
+	attempts int  // campaigns since the leader last changed
+	deferred bool // has given way once
+	outdone  int  // ticks for which this leader has known a fitter replica
+}
+
+func (g *Group) tick() {
+	g.env.After(tickInterval, g.tick)
+	for _, p := range g.peers {
+		p.alive = max(p.alive-1, 0)
+	}
+	if g.election.ticks++; g.election.ticks%presenceTicks == 0 {
+		g.announce()
+	}
+	if g.current != nil && g.current.leading() {
+		g.tickLeader()
+	} else if g.election.wait--; g.election.wait <= 0 {
+		g.timeOut()
+	}
+}
+
+func (g *Group) tickLeader() {
+	g.current.tick()
+	g.expectLeader()
+	g.flushSoon()
+	fitter := g.fitterPeer()
+	if fitter == nil {
+		g.election.outdone = 0
+	} else if g.election.outdone++; g.election.outdone%deferTicks == 0 {
+		g.current.handOver(g.raftID(fitter.key))
+	}
+}
+
+// fitterPeer returns a running replica that would lead better: its ledger is
+// longer, or it alone reaches a quorum of signers.
+func (g *Group) fitterPeer() *peer {
+	for _, p := range g.peers {
+		if p.alive == 0 {
+			continue
+		}
+		if p.CanSeal == g.canSeal && p.Height > g.height || p.CanSeal && !g.canSeal && p.Height >= g.height {
+			return p
+		}
+	}
+	return nil
+}
+
+func (g *Group) peerLeads() bool {
+	for _, p := range g.peers {
+		if p.alive > 0 && p.Leading {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Group) timeOut() {
+	switch {
+	case g.current != nil && g.reported != leadership{}:
+		g.forgetLeader()
+	case !g.election.deferred && (g.fitterPeer() != nil || g.peerLeads()):
+		g.election.deferred, g.election.wait = true, deferTicks
+	case g.outgrown():
+		g.expectElection()
+		g.found()
+	default:
+		g.campaign()
+	}
+}
+
+// expectLeader puts off any election while a leader or a candidate is heard.
+func (g *Group) expectLeader() { g.election.wait, g.election.deferred = silenceTicks, false }
+
+// expectElection sets a short random wait, so that replicas rarely stand together.
+func (g *Group) expectElection() { g.election.wait = 1 + g.env.Rand().IntN(4) }
+
+// forgetLeader frees this replica to vote for another. It disturbs nobody: a
+// pre-vote fails as long as a majority still hears the leader.
+func (g *Group) forgetLeader() {
+	if g.current != nil {
+		g.current.forgetLeader()
+		g.expectElection()
+		g.flushSoon()
+	}
+}
+
+// campaign stands for election. Each attempt allows more time than the last,
+// for replicas that are far apart.
+func (g *Group) campaign() {
+	g.current.campaign()
+	g.election.attempts = min(g.election.attempts+1, silenceTicks)
+	g.election.wait = 1 + g.election.attempts + g.env.Rand().IntN(4)
+	g.flushSoon()
+}
