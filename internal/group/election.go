@@ -91,8 +91,16 @@ func (g *Group) timeOut() {
 // expectLeader puts off any election while a leader or a candidate is heard.
 func (g *Group) expectLeader() { g.election.wait, g.election.deferred = silenceTicks, false }
 
-// expectElection sets a short random wait, so that replicas rarely stand together.
-func (g *Group) expectElection() { g.election.wait = 1 + g.env.Rand().IntN(4) }
+// expectElection lets the running replicas stand in turn, in the authority's
+// order, so that they do not split the vote. Only retries wait at random.
+func (g *Group) expectElection() {
+	g.election.wait = 1
+	for _, p := range g.peers {
+		if p.alive > presenceTicks && g.raftID(p.key) < g.raftID(g.cfg.Key) {
+			g.election.wait += 2
+		}
+	}
+}
 
 // forgetLeader frees this replica to vote for another. It disturbs nobody: a
 // pre-vote fails as long as a majority still hears the leader.
