@@ -1,0 +1,163 @@
+// Package report holds the findings of a run, and writes them as report.json
+// for programs and report.html for people.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"text/tabwriter"
+
+	"meshlock/internal/lab/record"
+)
+
+// Promises names the promises, in order.
+var Promises = []string{"P1", "P2", "P3", "P4", "P5", "P6"}
+
+// Report is report.json.
+type Report struct {
+	Scenario string `json:"scenario"`
+	Seed     int64  `json:"seed"`
+	// Passed is true if no promise was broken and the record is complete.
+	Passed   bool              `json:"passed"`
+	Promises map[string]*Tally `json:"promises"`
+	// Record counts the samples that the scenario calls for, and those missing.
+	Record Tally `json:"record"`
+
+	Machines       int `json:"machines"`
+	MachinesAtHead int `json:"machines_at_head"`
+
+	Revocation              Latency `json:"revocation_ms"`
+	RevocationOutsideOutage Latency `json:"revocation_ms_outside_outage"`
+	Update                  Latency `json:"update_ms"`
+	Ack                     Latency `json:"ack_ms"`
+	FirstExchange           Latency `json:"first_exchange_ms"`
+	Exchange                Latency `json:"exchange_ms"`
+	Recovery                Latency `json:"recovery_ms"`
+
+	LockoutMachineSeconds float64   `json:"lockout_machine_s"`
+	Intruders             Intruders `json:"intruders"`
+	IntrudersAtStaleHeads int       `json:"intruders_at_stale_heads"`
+
+	Coordinator record.Coordinator `json:"coordinator"`
+	Machine     Machine            `json:"machine"`
+	Setup       record.Setup       `json:"setup"`
+
+	Timeline []Point `json:"timeline"`
+	Faults   []Fault `json:"faults"`
+}
+
+// A Tally counts the checks of one promise.
+type Tally struct {
+	Checked int `json:"checked"`
+	Broken  int `json:"broken"`
+	// Examples describes the first few that were broken.
+	Examples []string `json:"examples,omitempty"`
+}
+
+// Latency summarises samples, in milliseconds.
+type Latency struct {
+	Count int64   `json:"count"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	Max   float64 `json:"max"`
+}
+
+// Intruders counts attempts, and those accepted by a machine whose own head excluded them.
+type Intruders struct {
+	Tried    int `json:"tried"`
+	Accepted int `json:"accepted"`
+}
+
+// Machine is what the mean machine used.
+type Machine struct {
+	HeapKB     float64 `json:"heap_kb"`
+	DiskKB     float64 `json:"disk_kb"`
+	ReceivedKB float64 `json:"received_kb"`
+}
+
+// A Point is how long one update took to reach the connected machines.
+type Point struct {
+	AtSeconds float64           `json:"at_s"`
+	Kind      record.UpdateKind `json:"kind"`
+	Latency
+}
+
+// A Fault is an event as it ran.
+type Fault struct {
+	Name         string  `json:"name"`
+	StartSeconds float64 `json:"start_s"`
+	EndSeconds   float64 `json:"end_s"`
+	Recovery     Latency `json:"recovery_ms,omitzero"`
+}
+
+// Write writes report.json and report.html into dir.
+func (r *Report) Write(dir string) error {
+	data, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644); err != nil {
+		return err
+	}
+	page, err := r.html()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, "report.html"), page, 0o644)
+}
+
+type namedLatency struct {
+	Name string
+	Latency
+}
+
+func (r *Report) latencies() []namedLatency {
+	return []namedLatency{
+		{"revocation", r.Revocation}, {"revocation outside outages", r.RevocationOutsideOutage},
+		{"update", r.Update}, {"receipt", r.Ack}, {"first exchange", r.FirstExchange},
+		{"exchange", r.Exchange}, {"recovery", r.Recovery},
+	}
+}
+
+type namedTally struct {
+	Name string
+	*Tally
+}
+
+func (r *Report) tallies() []namedTally {
+	var tallies []namedTally
+	for _, name := range Promises {
+		tallies = append(tallies, namedTally{name, r.Promises[name]})
+	}
+	return append(tallies, namedTally{"record", &r.Record})
+}
+
+func (r *Report) verdict() string {
+	if r.Passed {
+		return "passed"
+	}
+	return "FAILED"
+}
+
+// Summarize writes the main figures, and what was broken, for a terminal.
+func (r *Report) Summarize(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ms\tcount\tp50\tp99\tmax")
+	for _, l := range r.latencies() {
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\n", l.Name, l.Count, l.P50, l.P99, l.Max)
+	}
+	fmt.Fprintln(table)
+	for _, t := range r.tallies() {
+		fmt.Fprintf(table, "%s: %d checked, %d broken\n", t.Name, t.Checked, t.Broken)
+		for _, example := range t.Examples {
+			fmt.Fprintf(table, "    %s\n", example)
+		}
+	}
+	fmt.Fprintf(table, "%d of %d machines at the head; %d of %d intruders accepted; %.1f machine-seconds locked out\n",
+		r.MachinesAtHead, r.Machines, r.Intruders.Accepted, r.Intruders.Tried, r.LockoutMachineSeconds)
+	fmt.Fprintf(table, "%q %s\n", r.Scenario, r.verdict())
+	return table.Flush()
+}
