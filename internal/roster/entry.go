@@ -1,0 +1,90 @@
+package roster
+
+import (
+	"encoding/binary"
+	"net/netip"
+)
+
+// Depot is 24 bits of the hash of a depot's name, and never zero. It only
+// groups machines for relaying, so two depots may share one harmlessly.
+type Depot uint32
+
+// An Entry is what every machine knows of one slot.
+type Entry struct {
+	// Fingerprint identifies the slot's current credential.
+	Fingerprint [16]byte
+	// Occupant stays the same through rotations and differs, almost always,
+	// for the slot's next machine.
+	Occupant [2]byte
+	// Depot is zero when the slot is vacant.
+	Depot Depot
+	// Address is where the machine accepts links and probes.
+	Address netip.AddrPort
+}
+
+// Vacancy is the entry of a freed slot that rests until the network has seen
+// the given number of admissions in all.
+func Vacancy(reusableAt uint64) Entry {
+	var e Entry
+	binary.BigEndian.PutUint64(e.Fingerprint[:], reusableAt)
+	return e
+}
+
+// Occupied reports whether a machine holds the slot.
+func (e Entry) Occupied() bool { return e.Depot != 0 }
+
+// ReusableAt returns the argument of Vacancy.
+func (e Entry) ReusableAt() uint64 { return binary.BigEndian.Uint64(e.Fingerprint[:]) }
+
+// An entry's layout. A page is narrow until it first holds an IPv6 address.
+const (
+	occupantAt  = 16
+	depotAt     = 18
+	portAt      = 21
+	ipAt        = 23
+	narrowEntry = ipAt + 4
+	wideEntry   = ipAt + 16
+
+	// MaxPageBytes is the size of a page that holds IPv6 addresses.
+	MaxPageBytes    = PageSlots * wideEntry
+	narrowPageBytes = PageSlots * narrowEntry
+)
+
+func cell(page []byte, slot uint32) []byte {
+	width := len(page) / PageSlots
+	return page[int(slot%PageSlots)*width:][:width]
+}
+
+func depotOf(cell []byte) Depot {
+	return Depot(binary.BigEndian.Uint32(cell[depotAt-1:]) & 0xffffff)
+}
+
+func readEntry(cell []byte) Entry {
+	e := Entry{Fingerprint: [16]byte(cell), Occupant: [2]byte(cell[occupantAt:]), Depot: depotOf(cell)}
+	if e.Occupied() {
+		ip, _ := netip.AddrFromSlice(cell[ipAt:])
+		e.Address = netip.AddrPortFrom(ip.Unmap(), binary.BigEndian.Uint16(cell[portAt:]))
+	}
+	return e
+}
+
+func writeEntry(cell []byte, e Entry) {
+	clear(cell)
+	copy(cell, e.Fingerprint[:])
+	if !e.Occupied() {
+		return
+	}
+	binary.BigEndian.PutUint32(cell[depotAt-1:], uint32(e.Depot))
+	copy(cell[occupantAt:], e.Occupant[:])
+	binary.BigEndian.PutUint16(cell[portAt:], e.Address.Port())
+	ip := e.Address.Addr().As16()
+	copy(cell[ipAt:], ip[wideEntry-len(cell):])
+}
+
+func widen(page []byte) []byte {
+	wide := make([]byte, MaxPageBytes)
+	for slot := range uint32(PageSlots) {
+		writeEntry(cell(wide, slot), readEntry(cell(page, slot)))
+	}
+	return wide
+}

@@ -1,0 +1,54 @@
+package trust
+
+// Gate decides whether a machine at this head may exchange traffic with the
+// holder of a credential. The credential must be Current, and every signature
+// from its node key to a signer of this head must verify here.
+func (s *State) Gate(v *Verifier, k *Credential) error {
+	if err := s.Current(k); err != nil {
+		return err
+	}
+	authority := s.Authority()
+	voucher := &authority.Signers[k.Voucher]
+	chain := []signed{k.claimed(s.Network), bySigner(voucher.SigningKey, k.VouchStatement(s.Network), k.Vouch)}
+	for removed := voucher; removed.HandOver != nil; removed = &authority.Signers[removed.HandOver.Heir] {
+		chain = append(chain, authority.handedOver(s.Network, removed))
+	}
+	if !v.all(chain) {
+		return ErrBadSignature
+	}
+	return nil
+}
+
+// Current is the part of the gate that can change from head to head. It checks
+// no signature, so it is only for credentials that have passed Gate before.
+func (s *State) Current(k *Credential) error {
+	entry := s.Roster.Entry(k.Slot)
+	switch {
+	case entry.Occupied() && entry.Fingerprint == k.Fingerprint():
+		return s.Authority().honours(k).Err()
+	case s.Holds(k.Target()):
+		return ErrNotCurrent
+	default:
+		return ErrNoSuchMachine
+	}
+}
+
+// Holds reports whether the roster still seems to hold an admission. False is
+// certain. True is wrong for 1 in 65,536 later occupants of the slot, so it
+// never grants anything.
+func (s *State) Holds(t Target) bool {
+	entry := s.Roster.Entry(t.Slot)
+	return entry.Occupied() && entry.Occupant == t.occupant()
+}
+
+// honours checks that a vouch is by a current signer, or within the cut-off of
+// a removed one.
+func (a *Authority) honours(k *Credential) Refusal {
+	if int(k.Voucher) >= len(a.Signers) {
+		return ErrNotSigner
+	}
+	if handOver := a.Signers[k.Voucher].HandOver; handOver != nil && k.Vouched > handOver.CutOff.Height {
+		return ErrVouchCutOff
+	}
+	return 0
+}

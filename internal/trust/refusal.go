@@ -1,0 +1,112 @@
+package trust
+
+import "fmt"
+
+// A Refusal is a comparable reason why something was not accepted. Its number
+// is part of the block format. Zero means none.
+type Refusal uint8
+
+// The reasons. New ones go at the end.
+const (
+	ErrBadSignature Refusal = iota + 1
+	ErrMalformed
+	ErrUnknownRule
+	ErrNotSigner
+	ErrNumberUsed
+	ErrNumberEarly
+	ErrWrongPredecessor
+	ErrBadName
+	ErrBadAddress
+	ErrNameTaken
+	ErrNodeKeyTaken
+	ErrIdentityUsed
+	ErrRosterFull
+	ErrSlotUnavailable
+	ErrNoSuchMachine
+	ErrNotCurrent
+	ErrWrongGeneration
+	ErrBudgetSpent
+	ErrTooFewApprovals
+	ErrVouchStillGood
+	ErrVouchCutOff
+	ErrWrongEpoch
+	ErrBadAuthority
+	ErrUnknownCutOff
+	ErrVouchedAfterCutOff
+	ErrTokenUsedUp
+	ErrTokenWithdrawn
+	ErrTokenExpired
+	ErrTokenDepot
+	ErrTokenForged
+	ErrNoQuorum
+	ErrBrokenChain
+	ErrWrongState
+	ErrWrongNetwork
+	ErrBlockFull
+	ErrRevokedByNotice
+	ErrSignerSuspended
+	ErrWrongSecret
+	ErrNotAFork
+)
+
+var reasons = [...]string{
+	ErrBadSignature:       "a signature does not verify",
+	ErrMalformed:          "malformed or over a limit",
+	ErrUnknownRule:        "uses a rule that this version does not know",
+	ErrNotSigner:          "the key is not a current signer",
+	ErrNumberUsed:         "the signer has already used that sequence number",
+	ErrNumberEarly:        "an earlier update of that signer is still missing",
+	ErrWrongPredecessor:   "does not follow the signer's previous update",
+	ErrBadName:            "a name must be 1 to 63 bytes of UTF-8, with no control characters and no space at either end",
+	ErrBadAddress:         "the address must be a unicast IP address and a port",
+	ErrNameTaken:          "another machine has that name",
+	ErrNodeKeyTaken:       "that node key is already in use",
+	ErrIdentityUsed:       "that identity has been admitted before",
+	ErrRosterFull:         "every mesh address is in use",
+	ErrSlotUnavailable:    "the slot is occupied or resting",
+	ErrNoSuchMachine:      "the machine is not in the roster: it was revoked, left or was never admitted",
+	ErrNotCurrent:         "the credential is not the current one for its slot",
+	ErrWrongGeneration:    "the rotation does not name the next generation",
+	ErrBudgetSpent:        "the signer's budget for revoking alone is spent",
+	ErrTooFewApprovals:    "too few signers approved",
+	ErrVouchStillGood:     "the machine's vouch still passes the gate",
+	ErrVouchCutOff:        "the machine was vouched for by a removed signer after its cut-off",
+	ErrWrongEpoch:         "made for another epoch of the authority",
+	ErrBadAuthority:       "invalid authority",
+	ErrUnknownCutOff:      "the cut-off is not a sealed head of this log",
+	ErrVouchedAfterCutOff: "the retiring signer vouched for a machine after the cut-off",
+	ErrTokenUsedUp:        "the token is used up",
+	ErrTokenWithdrawn:     "the token was withdrawn",
+	ErrTokenExpired:       "the token has expired",
+	ErrTokenDepot:         "the token is for another depot",
+	ErrTokenForged:        "the token was not issued by a signer of this network",
+	ErrNoQuorum:           "the votes are not a quorum of the signers",
+	ErrBrokenChain:        "the block does not follow the head",
+	ErrWrongState:         "the state does not match the sealed header",
+	ErrWrongNetwork:       "belongs to another network",
+	ErrBlockFull:          "the block has no room",
+	ErrRevokedByNotice:    "the machine is revoked by a notice",
+	ErrSignerSuspended:    "the signer is suspended by a removal notice",
+	ErrWrongSecret:        "not a current disablement secret",
+	ErrNotAFork:           "the two heads do not conflict",
+}
+
+func (r Refusal) Error() string {
+	if r == 0 || int(r) >= len(reasons) {
+		return fmt.Sprintf("refusal %d", uint8(r))
+	}
+	return reasons[r]
+}
+
+// Err returns r as an error, or nil for zero.
+func (r Refusal) Err() error {
+	if r == 0 {
+		return nil
+	}
+	return r
+}
+
+// with adds detail to a refusal.
+func (r Refusal) with(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", r, fmt.Sprintf(format, args...))
+}
