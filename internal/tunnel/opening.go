@@ -1,0 +1,97 @@
+package tunnel
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.zx2c4.com/wireguard/device"
+)
+
+// WireGuard waits five seconds before it retries a handshake. Between peers
+// that are added on demand, two things would often cost that wait:
+//
+//   - The initiation arrives before the other end has added this one. So it is
+//     sent again, unchanged. A copy of one that did arrive is ignored.
+//   - Both ends initiate at once, and each abandons its own handshake to answer
+//     the other's. Then the end with the lower key starts again.
+//
+// A Tunnel sees both by watching the types of the datagrams, and only until it
+// first hears from the peer.
+type firstHandshake struct {
+	initiation []byte
+	resendAt   time.Time
+	pause      time.Duration
+	responded  bool      // to the peer's initiation
+	restartAt  time.Time // set when the handshakes have crossed
+}
+
+const (
+	firstResend = 50 * time.Millisecond
+	// WireGuard ignores an initiation that follows another too closely.
+	restartAfter = device.HandshakeInitationRate + 5*time.Millisecond
+)
+
+func (t *Tunnel) endOpening(r *route) {
+	if t.opening[r.peer.Endpoint] == r {
+		delete(t.opening, r.peer.Endpoint)
+		t.anyOpening.Store(len(t.opening) > 0)
+	}
+	r.first = firstHandshake{}
+}
+
+func (t *Tunnel) sentOpening(to netip.AddrPort, datagram []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r := t.opening[to]
+	if r == nil {
+		return
+	}
+	switch first := &r.first; datagram[0] {
+	case device.MessageInitiationType:
+		first.initiation, first.pause = slices.Clone(datagram), firstResend
+		first.resendAt = time.Now().Add(first.pause)
+		t.wake(r, first.resendAt)
+	case device.MessageResponseType:
+		first.responded = true
+	case device.MessageTransportType: // there is a session
+		t.endOpening(r)
+	}
+}
+
+func (t *Tunnel) receivedResponse(from netip.AddrPort) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r := t.opening[from]
+	if r == nil || r.first.initiation == nil {
+		return
+	}
+	r.first.initiation = nil
+	if bytes.Compare(t.public[:], r.peer.Key[:]) < 0 {
+		r.first.restartAt = time.Now().Add(restartAfter)
+		t.wake(r, r.first.restartAt)
+	}
+}
+
+// reviewOpening returns what to do for the first handshake, outside the lock.
+func (t *Tunnel) reviewOpening(r *route, now time.Time) func() {
+	first, engine, peer := &r.first, t.engine, r.peer
+	switch {
+	case !first.restartAt.IsZero() && now.Before(first.restartAt):
+		t.wake(r, first.restartAt)
+	case !first.restartAt.IsZero() && first.responded:
+		*first = firstHandshake{}
+		return func() { engine.restartHandshake(peer.Key) }
+	case first.initiation == nil || first.pause > silentAfter:
+	case now.Before(first.resendAt):
+		t.wake(r, first.resendAt)
+	default:
+		first.pause *= 2
+		first.resendAt = now.Add(first.pause)
+		t.wake(r, first.resendAt)
+		initiation := first.initiation
+		return func() { engine.resend(initiation, peer.Endpoint) }
+	}
+	return nil
+}

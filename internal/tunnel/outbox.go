@@ -1,0 +1,77 @@
+package tunnel
+
+import (
+	"encoding/binary"
+	"os"
+	"sync"
+)
+
+const (
+	outboxRoom  = 256 << 10 // above this a device waits
+	outboxLimit = 4 << 20   // above this packets are dropped
+)
+
+// An outbox queues packets for WireGuard's one reader. Each is stored after
+// its length in one of two buffers, which the writers and the reader swap.
+type outbox struct {
+	mu             sync.Mutex
+	filled, popped sync.Cond
+	filling        []byte
+	closed         bool
+
+	draining, rest []byte // the reader's
+}
+
+func (o *outbox) init() { o.filled.L, o.popped.L = &o.mu, &o.mu }
+
+func (o *outbox) push(packets [][]byte) {
+	o.mu.Lock()
+	for _, packet := range packets {
+		if len(o.filling) < outboxLimit {
+			o.filling = append(binary.LittleEndian.AppendUint16(o.filling, uint16(len(packet))), packet...)
+		}
+	}
+	o.mu.Unlock()
+	o.filled.Signal()
+}
+
+func (o *outbox) awaitRoom() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.filling) > outboxRoom && !o.closed {
+		o.popped.Wait()
+	}
+}
+
+func (o *outbox) pop(buffers [][]byte, sizes []int, offset int) (int, error) {
+	if len(o.rest) == 0 && !o.swap() {
+		return 0, os.ErrClosed
+	}
+	n := 0
+	for ; n < len(buffers) && len(o.rest) > 0; n++ {
+		end := 2 + int(binary.LittleEndian.Uint16(o.rest))
+		sizes[n] = copy(buffers[n][offset:], o.rest[2:end])
+		o.rest = o.rest[end:]
+	}
+	return n, nil
+}
+
+func (o *outbox) swap() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.filling) == 0 && !o.closed {
+		o.filled.Wait()
+	}
+	o.draining, o.filling = o.filling, o.draining[:0]
+	o.rest = o.draining
+	o.popped.Broadcast()
+	return !o.closed
+}
+
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed = true
+	o.filled.Broadcast()
+	o.popped.Broadcast()
+}
