@@ -19,7 +19,7 @@ import (
 var inDepot0, alsoInDepot0, inDepot1 = netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.1.1")
 
 func twoDepots(network *scenario.Network) *Site {
-	return NewSite(Config{Depots: 2, Network: network, Cuts: true, DepotOf: func(a netip.Addr) int { return int(a.As4()[2]) }})
+	return NewSite(Config{Depots: 2, Network: network, Cuts: true, DepotOf: func(a netip.AddrPort) int { return int(a.Addr().As4()[2]) }})
 }
 
 func must[T any](value T, err error) T {

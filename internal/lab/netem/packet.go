@@ -47,7 +47,7 @@ func (l *lane) transit(size int) (due time.Time, arrives bool) {
 }
 
 func (c *packetConn) WriteToUDPAddrPort(packet []byte, to netip.AddrPort) (int, error) {
-	if !c.network.crosses(to.Addr()) {
+	if !c.network.crosses(to) {
 		return c.UDPConn.WriteToUDPAddrPort(packet, to)
 	}
 	due, arrives := c.network.up.transit(len(packet))
@@ -88,7 +88,7 @@ func (c *packetConn) next(packet []byte) (int, netip.AddrPort, error) {
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			continue
 		}
-		if err != nil || !c.network.crosses(from.Addr()) {
+		if err != nil || !c.network.crosses(from) {
 			return n, from, err
 		}
 		if due, arrives := c.network.down.transit(n); arrives {

@@ -7,7 +7,9 @@
 package netem
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -27,8 +29,8 @@ type Config struct {
 	// Cuts must be set if Cut will be called. Without it and Network, sockets
 	// are only counted.
 	Cuts bool
-	// DepotOf gives the depot of an IP address, or -1 if it is in none.
-	DepotOf func(netip.Addr) int
+	// DepotOf gives the depot of a machine's listener or datagram socket, or -1.
+	DepotOf func(netip.AddrPort) int
 	// Share gives the part of a depot's machines that this process runs, and so
 	// its part of the depot's bandwidth. If it is nil, depots are whole.
 	Share func(depot int) float64
@@ -88,25 +90,20 @@ type network struct {
 	*depot
 }
 
-// crosses reports whether traffic with an address goes through the depot's links.
-func (n *network) crosses(remote netip.Addr) bool {
-	config := &n.site.config
-	return (config.Network != nil || config.Cuts) && config.DepotOf(remote.Unmap()) != n.index
-}
+func (s *Site) shaping() bool { return s.config.Network != nil || s.config.Cuts }
 
-func (n *network) wrap(conn net.Conn) net.Conn {
-	if n.crosses(sockets.AddrPort(conn.RemoteAddr()).Addr()) {
-		conn = shape(conn, &n.up, &n.down)
-	}
-	return countedConn{conn, &n.received}
+// crosses reports whether traffic with an address goes through the depot's links.
+func (n *network) crosses(remote netip.AddrPort) bool {
+	return n.site.shaping() && n.site.config.DepotOf(sockets.Unmap(remote)) != n.index
 }
 
 // Dial takes a round trip, as the handshake of TCP would.
 func (n *network) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
 	target, _ := netip.ParseAddrPort(address) // a name is in no depot
-	if n.crosses(target.Addr()) {
+	crosses := n.crosses(target)
+	if crosses {
 		path := []*lane{&n.up}
-		if far := n.site.config.DepotOf(target.Addr()); far >= 0 {
+		if far := n.site.config.DepotOf(target); far >= 0 {
 			path = append(path, &n.site.depots[far].down)
 		}
 		for _, l := range path {
@@ -119,7 +116,12 @@ func (n *network) Dial(ctx context.Context, source netip.Addr, address string) (
 	if err != nil {
 		return nil, err
 	}
-	return n.wrap(conn), nil
+	if crosses {
+		conn = shape(conn, &n.up, &n.down)
+	} else if n.site.shaping() {
+		_, _ = conn.Write([]byte{neighbour}) // a broken stream fails its next use
+	}
+	return countedConn{conn, &n.received}, nil
 }
 
 func (n *network) Listen(address string) (net.Listener, error) {
@@ -140,8 +142,31 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.network.wrap(conn), nil
+	n := l.network
+	if n.site.shaping() {
+		first := make([]byte, 1)
+		_ = conn.SetReadDeadline(time.Now().Add(time.Second)) // clients speak first
+		size, _ := conn.Read(first)
+		_ = conn.SetReadDeadline(time.Time{})
+		if first[0] != neighbour {
+			conn = shape(resumedConn{conn, io.MultiReader(bytes.NewReader(first[:size]), conn)}, &n.up, &n.down)
+		}
+	}
+	return countedConn{conn, &n.received}, nil
 }
+
+// neighbour is the first byte of a stream inside a depot. The address that a
+// stream comes from does not tell, since machines may share an IP address. No
+// TLS record starts with it.
+const neighbour = 0xff
+
+// A resumedConn reads again what was taken from its start.
+type resumedConn struct {
+	net.Conn
+	whole io.Reader
+}
+
+func (c resumedConn) Read(p []byte) (int, error) { return c.whole.Read(p) }
 
 type countedConn struct {
 	net.Conn
