@@ -1,0 +1,25 @@
+package control
+
+import "time"
+
+// An agent's routes.
+var (
+	JoinRoute   = Route[JoinRequest, Machine]{Path: "/v1/join"}
+	RotateRoute = Route[None, Machine]{Path: "/v1/rotate"}
+	LeaveRoute  = Route[None, None]{Path: "/v1/leave"}
+	// PingRoute takes a peer's name or mesh address.
+	PingRoute = Route[string, Pong]{Path: "/v1/ping"}
+)
+
+// JoinRequest enrols a machine.
+type JoinRequest struct {
+	Token string `json:"token"`
+	Name  string `json:"name"`
+	Depot string `json:"depot"`
+}
+
+// Pong is a peer's answer through the tunnel.
+type Pong struct {
+	Peer      Machine       `json:"peer"`
+	RoundTrip time.Duration `json:"round_trip_ns"`
+}
