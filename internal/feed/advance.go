@@ -1,0 +1,137 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"meshlock/internal/trust"
+	"meshlock/internal/wire"
+)
+
+// ErrStore wraps the error of a store that could not save a verified head.
+var ErrStore = errors.New("cannot store the head")
+
+// maxPushBacklog is how far a follower's link may fall behind before it is
+// only told of new heads, and left to pull them.
+const maxPushBacklog = 256 << 10
+
+// Offer verifies, stores and passes on blocks that the node got some other way.
+// Blocks that it already has are passed over.
+func (f *Feed) Offer(blocks []trust.SealedBlock) error { return f.replay(nil, blocks) }
+
+// Adopt stores and passes on blocks that directly follow the head and that the
+// node has verified itself.
+func (f *Feed) Adopt(next *trust.State, applied []trust.Applied) error {
+	if len(applied) == 0 || applied[0].Header.Parent != f.State().Head().Hash {
+		return trust.ErrBrokenChain
+	}
+	return f.advance(nil, next, applied)
+}
+
+func (f *Feed) replay(from *peer, blocks []trust.SealedBlock) error {
+	state := f.State()
+	for len(blocks) > 0 && blocks[0].Header.Height <= state.Height() {
+		f.compare(&blocks[0])
+		blocks = blocks[1:]
+	}
+	if len(blocks) == 0 {
+		return nil
+	}
+	if trust.Conflict(&state.Header, &blocks[0].Header) {
+		f.compare(&blocks[0])
+		if from != nil {
+			f.sendWitness(from)
+		}
+	}
+	next, applied, err := state.Replay(f.verifier, blocks)
+	if err != nil {
+		return err
+	}
+	return f.advance(from, next, applied)
+}
+
+// advance is the one way in which the head moves.
+func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) error {
+	previous := f.State().Height()
+	if next.Height() > f.verified {
+		f.verified = next.Height()
+		if f.config.Verified != nil {
+			f.config.Verified(next, applied)
+		}
+	}
+	if err := f.save(next, applied); err != nil {
+		f.storeFailed(err)
+		return fmt.Errorf("%w: %w", ErrStore, err)
+	}
+	f.freshAt, f.beacon = f.env.Uptime(), nil
+	if from != nil {
+		from.delivered++
+		from.failures = 0
+	}
+	settled := f.notices.Prune(next)
+	f.announce(previous, applied)
+	if f.config.Advanced != nil {
+		f.config.Advanced(next, applied)
+	}
+	if settled {
+		f.noticesChanged()
+	}
+	for _, changed := range f.watchers {
+		changed()
+	}
+	return nil
+}
+
+func (f *Feed) save(next *trust.State, applied []trust.Applied) error {
+	if applied == nil {
+		return f.store.(Jumper).Jump(next)
+	}
+	return f.store.Append(next, applied)
+}
+
+// announce pushes the new blocks to the followers that they fit, and tells the
+// others of the head.
+func (f *Feed) announce(previous uint64, applied []trust.Applied) {
+	height := f.State().Height()
+	var push wire.Frame
+	for _, p := range f.peers {
+		if p.height >= height {
+			continue
+		}
+		if p.follower != 0 && p.height >= previous && applied != nil && p.link.Backlog() < maxPushBacklog {
+			if push == nil {
+				push = wire.Encode(&wire.Blocks{Blocks: trust.SealedBlocks(applied)})
+			}
+			if len(push) <= maxBatchBytes+trust.MaxBody {
+				p.height = height
+				f.send(p, push)
+				continue
+			}
+		}
+		f.sendHave(p)
+	}
+}
+
+func (f *Feed) adoptFollower(p *peer, seconds uint8) {
+	p.follower = seconds
+	if f.keepAlive == nil {
+		f.keepAlive = f.env.After(keepAliveTick, f.keepFollowersAlive)
+	}
+}
+
+const keepAliveTick = 500 * time.Millisecond
+
+func (f *Feed) keepFollowersAlive() {
+	f.keepAlive = nil
+	now := f.env.Uptime()
+	for _, p := range f.peers {
+		if p.follower == 0 {
+			continue
+		}
+		f.adoptFollower(p, p.follower)
+		if now-p.sent > time.Duration(p.follower)*time.Second-keepAliveTick {
+			f.sendHave(p)
+		}
+	}
+}
