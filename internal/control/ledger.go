@@ -39,7 +39,12 @@ const (
 	StateBlocked = "blocked"
 	StateRevoked = "revoked"
 	StateLeft    = "left"
+	// StateAny is for a Query that wants machines in every state.
+	StateAny = "any"
 )
+
+// MaxExplained is the most texts in one ResolveRoute call whose machines come with a Chain.
+const MaxExplained = 16
 
 // Machine is a credential and what the head makes of it.
 type Machine struct {

@@ -3,7 +3,6 @@ package control
 import (
 	"time"
 
-	"meshlock/internal/proposal"
 	"meshlock/internal/trust"
 )
 
@@ -17,12 +16,18 @@ var (
 	// RevokeRoute spends the signer's budget, and fails with NeedsApprovals if that is too small.
 	RevokeRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revoke"}
 
-	// ProposeRoute drafts a proposal. It approves nothing, so it serves as a preview.
-	ProposeRoute = Route[Draft, Review]{Path: "/v1/proposals/draft"}
-	ReviewRoute  = Route[*proposal.Proposal, Review]{Path: "/v1/proposals/review"}
-	ApproveRoute = Route[*proposal.Proposal, Review]{Path: "/v1/proposals/approve"}
-	SubmitRoute  = Route[*proposal.Proposal, Receipt]{Path: "/v1/proposals/submit"}
-	// ProposalsRoute lists those that this signer approved and the log has yet to settle.
+	// PreviewRoute says what ProposeRoute would propose, and changes nothing.
+	PreviewRoute = Route[Draft, Review]{Path: "/v1/proposals/preview"}
+	// ProposeRoute approves a new proposal and sends it to the other signers.
+	ProposeRoute = Route[Draft, Review]{Path: "/v1/proposals/propose"}
+	// These take a proposal's text, or the start of its ID. The last approval
+	// submits it, and SubmitRoute waits until it is sealed.
+	DiscardRoute = Route[string, None]{Path: "/v1/proposals/discard"}
+	ImportRoute  = Route[string, Review]{Path: "/v1/proposals/import"}
+	ReviewRoute  = Route[string, Review]{Path: "/v1/proposals/review"}
+	ApproveRoute = Route[string, Review]{Path: "/v1/proposals/approve"}
+	SubmitRoute  = Route[string, Receipt]{Path: "/v1/proposals/submit"}
+	// ProposalsRoute lists those that wait for approvals.
 	ProposalsRoute = Route[None, []Review]{Path: "/v1/proposals/list"}
 )
 
@@ -62,19 +67,51 @@ type Token struct {
 type Draft struct {
 	Revoke []trust.Target `json:"revoke,omitempty"`
 	Pardon []trust.Target `json:"pardon,omitempty"`
-	Edit   proposal.Edit  `json:"edit,omitzero"`
+	Edit   Edit           `json:"edit,omitzero"`
 }
 
 // Review is a verified proposal, and what this signer's log adds to it.
 type Review struct {
-	ID       string             `json:"id"`
-	Proposal *proposal.Proposal `json:"proposal"`
-	Does     []string           `json:"does"`
-	Approved []string           `json:"approved_by"`
-	Missing  int                `json:"approvals_missing"`
+	ID       string   `json:"id"`
+	Proposal string   `json:"proposal"`
+	Does     []string `json:"does"`
+	Approved []string `json:"approved_by"`
+	Missing  int      `json:"approvals_missing"`
 	// Done says that the log already holds all that the proposal asks for.
 	Done bool `json:"done"`
 	// Adopted counts the machines that a removal hands over, and ShutOut lists those it cuts off.
 	Adopted int       `json:"machines_adopted,omitempty"`
 	ShutOut []Machine `json:"machines_shut_out,omitempty"`
+}
+
+// An Edit is an operator's wish for the authority. It states results rather than
+// steps, so applying one that has already taken effect changes nothing.
+type Edit struct {
+	AddSigners []trust.Signer    `json:"add_signers,omitempty"`
+	Remove     []Removal         `json:"remove,omitempty"`
+	Votes      map[string]uint16 `json:"votes,omitempty"`
+	Refill     []string          `json:"refill,omitempty"`
+
+	// Tolerance and Approvals go back to their defaults if negative.
+	Tolerance *int    `json:"tolerance,omitempty"`
+	Approvals *int    `json:"approvals,omitempty"`
+	Budget    *uint32 `json:"budget,omitempty"`
+	Rest      *uint32 `json:"rest,omitempty"`
+
+	// Disablements replaces the whole set.
+	Disablements []trust.Hash `json:"disablements,omitempty"`
+	// DropReplicas are addresses or keys. One of SetReplicas whose key is known is moved.
+	DropReplicas []string            `json:"drop_replicas,omitempty"`
+	SetReplicas  []trust.Coordinator `json:"set_replicas,omitempty"`
+}
+
+// A Removal retires a signer, or removes a stolen one.
+type Removal struct {
+	Signer string `json:"signer"`
+	Stolen bool   `json:"stolen,omitempty"`
+	// A stolen signer's cut-off is a height, or the last head sealed before a time.
+	CutOff *uint64   `json:"cut_off,omitempty"`
+	Before time.Time `json:"before,omitzero"`
+	// Keep are machines vouched for after the cut-off that are known to be good.
+	Keep []trust.Target `json:"keep,omitempty"`
 }

@@ -105,7 +105,7 @@ type Signer struct {
 	SigningKey trust.PublicKey `json:"signing_key"`
 	SealingKey trust.PublicKey `json:"sealing_key"`
 	Budget     int             `json:"budget"`
-	// State is "current", "retired" or "stolen". The last two have an heir and a cut-off.
+	// State is SignerCurrent, or else the signer has an heir and a cut-off.
 	State  string `json:"state"`
 	Heir   string `json:"heir,omitempty"`
 	CutOff uint64 `json:"cut_off,omitempty"`
@@ -116,3 +116,10 @@ type Replica struct {
 	Address string          `json:"address"`
 	Key     trust.PublicKey `json:"key"`
 }
+
+// The states of a Signer.
+const (
+	SignerCurrent = "current"
+	SignerRetired = "retired"
+	SignerStolen  = "stolen"
+)
