@@ -126,6 +126,9 @@ func (g *Group) Term() (incarnation, term uint64) {
 // to have stored the sealed log.
 func (g *Group) Durable() uint64 { return min(g.durable, g.height) }
 
+// Behind reports whether this replica's ledger lacks blocks that are committed.
+func (g *Group) Behind() bool { return g.height < g.durable }
+
 // LogLength is the number of Raft entries held.
 func (g *Group) LogLength() int {
 	if g.current == nil {

@@ -80,6 +80,7 @@ func newIncarnation(id wire.IncarnationID, members []wire.Member, self uint64) *
 			Storage:                   inc.log,
 			MaxSizePerMsg:             1 << 20,
 			MaxInflightMsgs:           16,
+			MaxUncommittedEntriesSize: 8 << 20,
 			CheckQuorum:               true,
 			PreVote:                   true,
 			DisableProposalForwarding: true,

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -41,6 +42,7 @@ func OpenOn(fs vfs.FS, dir string) (*Disk, error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { f.blow(info.Details) },
 		},
 	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
 	db, err := pebble.Open(dir, options)
 	if err == nil && f.failure() != nil {
 		_ = db.Close() // the failure says more

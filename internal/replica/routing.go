@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"maps"
+	"time"
+
+	"meshlock/internal/trust"
+	"meshlock/internal/wire"
+)
+
+// maxJoins bounds the join requests that await a signer's reply.
+const maxJoins = 100_000
+
+// joins remembers where each join request came from.
+type joins struct {
+	byTag   map[uint64]joinRoute
+	lastTag uint64
+}
+
+type joinRoute struct {
+	machine waiter
+	issuer  *conn
+	asked   time.Duration
+}
+
+func (j *joins) expire(since time.Duration) {
+	maps.DeleteFunc(j.byTag, func(_ uint64, route joinRoute) bool { return route.asked < since })
+}
+
+// join passes a request to the signer that issued its token, who alone judges it.
+func (r *Replica) join(w waiter, request *trust.JoinRequest) {
+	if !r.affordable(w, 0) {
+		return
+	}
+	authority, id := r.head().Authority(), request.Grant.Issuer
+	var issuer *conn
+	switch {
+	case authority.Active(id) != nil:
+		issuer = r.links.newest(authority.Signers[id].SealingKey)
+	case int(id) < len(authority.Signers) || r.reign != nil && r.reign.caughtUp:
+		w.conn.send(&wire.JoinReply{Tag: w.tag, Refusal: trust.ErrNotSigner})
+		return
+	}
+	switch {
+	case issuer == nil:
+		w.conn.send(&wire.JoinReply{Tag: w.tag})
+	case issuer.congested() || len(r.joins.byTag) >= maxJoins:
+		r.pushBack(w, "the signer that issued the token is busy")
+	default:
+		r.joins.lastTag++
+		r.joins.byTag[r.joins.lastTag] = joinRoute{w, issuer, r.env.Uptime()}
+		issuer.send(&wire.Join{Tag: r.joins.lastTag, Request: *request})
+	}
+}
+
+func (r *Replica) passJoinReply(from *conn, reply *wire.JoinReply) {
+	if route, found := r.joins.byTag[reply.Tag]; found && route.issuer == from {
+		delete(r.joins.byTag, reply.Tag)
+		reply.Tag = route.machine.tag
+		route.machine.conn.send(reply)
+	}
+}
+
+// passMail carries a message between signers, who have no open ports.
+func (r *Replica) passMail(from *conn, mail *wire.Mail) {
+	if mail.From != from.key {
+		return
+	}
+	r.links.sendToSigners(mail, func(to *conn) bool {
+		return to.key == mail.To || mail.To == trust.PublicKey{} && to.key != from.key
+	})
+}
