@@ -46,6 +46,6 @@ func (g *reign) countBeaconVote(vote trust.Vote) {
 	if votes >= authority.Quorum() {
 		g.beacon = beaconRound{due: g.env.Uptime() + beaconInterval}
 		g.counts.Beacons++
-		g.feed.OfferBeacon(*beacon)
+		_ = g.feed.OfferBeacon(*beacon) // each vote has been verified
 	}
 }

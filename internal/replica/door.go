@@ -133,8 +133,8 @@ func (r *Replica) forwarded(from *conn, tag uint64) *submission {
 	return nil
 }
 
-// end removes a submission and sends each of its waiters a reply.
-func (r *Replica) end(s *submission, reply func(tag uint64) wire.Message) {
+// answer removes a submission and sends each of its waiters a reply.
+func (r *Replica) answer(s *submission, reply func(tag uint64) wire.Message) {
 	r.pool.remove(s)
 	for _, w := range s.waiters {
 		w.conn.send(reply(w.tag))
@@ -146,7 +146,7 @@ func (r *Replica) refuse(refused []refusal) {
 	for _, each := range refused {
 		if each.submission.queued() {
 			r.counts.Refusals++
-			r.end(each.submission, func(tag uint64) wire.Message { return refusalOf(each.cause, tag) })
+			r.answer(each.submission, func(tag uint64) wire.Message { return refusalOf(each.cause, tag) })
 		}
 	}
 }

@@ -213,7 +213,13 @@ func decodeProposal(data []byte) *trust.Block {
 // store takes a block that the driver has sealed, which may be an earlier leader's.
 func (g *reign) store(sealed *trust.SealedBlock) {
 	g.counts.Blocks++
-	if err := g.feed.Offer([]trust.SealedBlock{*sealed}); err != nil {
+	var err error
+	if g.proposal != nil && g.proposal.Head() == sealed.Head() {
+		err = g.feed.Adopt(g.proposal.Adopt(sealed.Seal)) // the driver has verified each vote
+	} else {
+		err = g.feed.Offer([]trust.SealedBlock{*sealed})
+	}
+	if err != nil {
 		g.env.Fail(err)
 	}
 }

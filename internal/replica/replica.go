@@ -215,11 +215,11 @@ func (r *Replica) fromReplica(from *conn, message wire.Message) bool {
 	case *wire.Ping: // sending it back could go on for ever
 	case *wire.Refusal:
 		if s := r.forwarded(from, m.Tag); s != nil {
-			r.end(s, func(tag uint64) wire.Message { return &wire.Refusal{Tag: tag, Reason: m.Reason, Detail: m.Detail} })
+			r.answer(s, func(tag uint64) wire.Message { return &wire.Refusal{Tag: tag, Reason: m.Reason, Detail: m.Detail} })
 		}
 	case *wire.Pushback:
 		if s := r.forwarded(from, m.Tag); s != nil {
-			r.end(s, func(tag uint64) wire.Message { return &wire.Pushback{Tag: tag, Reason: m.Reason} })
+			r.answer(s, func(tag uint64) wire.Message { return &wire.Pushback{Tag: tag, Reason: m.Reason} })
 		}
 	default:
 		return r.group.Handle(from.key, message)
