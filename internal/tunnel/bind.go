@@ -69,12 +69,12 @@ func (b *plainBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 	b.socket = socket
 	receive := func(datagrams [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
 		n, sender, err := socket.ReadFromUDPAddrPort(datagrams[0])
-		if errors.Is(err, net.ErrClosed) {
-			return 0, err
-		}
-		if err != nil { // WireGuard would stop reading for good
+		for err != nil { // WireGuard would stop reading for good at any error
+			if errors.Is(err, net.ErrClosed) {
+				return 0, err
+			}
 			time.Sleep(10 * time.Millisecond)
-			return 0, nil
+			n, sender, err = socket.ReadFromUDPAddrPort(datagrams[0])
 		}
 		sizes[0], from[0] = n, &conn.StdNetEndpoint{AddrPort: sockets.Unmap(sender)}
 		return 1, nil

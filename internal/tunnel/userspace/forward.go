@@ -47,7 +47,7 @@ func (s *Stack) relayAll(listener net.Listener, dial func(context.Context) (net.
 
 // serve runs handle for each connection, and then closes it.
 func (s *Stack) serve(listener net.Listener, handle func(net.Conn)) {
-	defer s.closeWith(listener)()
+	defer context.AfterFunc(s.alive, func() { listener.Close() })()
 	slots := make(chan struct{}, maxConnections)
 	for {
 		conn, err := listener.Accept()
@@ -61,7 +61,7 @@ func (s *Stack) serve(listener net.Listener, handle func(net.Conn)) {
 		slots <- struct{}{}
 		go func() {
 			defer func() { <-slots }()
-			defer s.closeWith(conn)()
+			defer context.AfterFunc(s.alive, func() { reset(conn) })()
 			defer conn.Close()
 			handle(conn)
 		}()

@@ -8,7 +8,6 @@ package userspace
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -114,11 +113,6 @@ func (s *Stack) Close() error {
 	s.end()
 	s.ip.Close()
 	return nil
-}
-
-// closeWith closes c when the Stack closes, unless release is called first.
-func (s *Stack) closeWith(c io.Closer) (release func() bool) {
-	return context.AfterFunc(s.alive, func() { c.Close() })
 }
 
 // Dial opens a TCP connection to a mesh address.
