@@ -1,0 +1,143 @@
+package history
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"meshlock/internal/lab/scenario"
+	"meshlock/internal/trust"
+)
+
+const (
+	// changes is the number of authority changes.
+	changes = 3
+	// leastChurn is the fewest updates after the fleet is built, so that even
+	// the shortest history has revoked and rotated-out keys.
+	leastChurn = 20
+	// One departure in revokedShare is a revocation, and the others leave.
+	revokedShare = 10
+	// One update in sharedShare has the next for company in its block.
+	sharedShare = 25
+)
+
+// A plan is a history without its cryptography: who does what, in which order.
+type plan struct {
+	steps []step
+	// lives holds every machine that was ever admitted, in order of admission.
+	lives []life
+}
+
+type life struct {
+	// machine is its index in the fleet at the head, or -1 if it departed.
+	machine int
+	depot   int
+	voucher trust.SignerID
+}
+
+// A step is one update.
+type step struct {
+	kind trust.Kind
+	// life is whom it is about. An admission covers count lives from there.
+	life, count int
+	// generation is a rotation's, or the number of an authority change.
+	generation uint32
+	endsBlock  bool
+}
+
+type planner struct {
+	plan
+	random      *rand.Rand
+	vouchers    scenario.Zipf
+	present     []int
+	generations []uint32
+	departures  int
+}
+
+func newPlan(spec *Spec) *plan {
+	fleet := spec.Fleet
+	p := &planner{random: scenario.Rand(spec.Seed, "history"), vouchers: scenario.NewZipf(fleet.Signers, fleet.SignerSkew)}
+	p.buildFleet(fleet)
+	churn := max(fleet.History-len(p.steps)-changes, leastChurn)
+	for i := range changes {
+		p.churn(churn / (changes + 1))
+		p.steps = append(p.steps, step{kind: trust.KindChange, generation: uint32(i)})
+	}
+	p.churn(churn - changes*(churn/(changes+1)))
+
+	depots := Depots(fleet)
+	for i := range p.lives {
+		p.lives[i].depot = depots[p.random.IntN(len(depots))]
+	}
+	for i, machine := range p.random.Perm(fleet.Machines) {
+		p.lives[p.present[i]].machine, p.lives[p.present[i]].depot = machine, depots[machine]
+	}
+	for i := range p.steps {
+		p.steps[i].endsBlock = p.random.IntN(sharedShare) > 0 || p.steps[i].kind == trust.KindChange || p.steps[i].count > 1 || i == len(p.steps)-1
+	}
+	return &p.plan
+}
+
+// buildFleet admits machines one at a time if the history is long enough for that.
+func (p *planner) buildFleet(fleet scenario.Fleet) {
+	batch := 1
+	if fleet.History < fleet.Machines+leastChurn+changes {
+		batch = min(1+fleet.Machines/max(fleet.History/2, 1), trust.MaxItems, 1+fleet.Machines/50)
+	}
+	for len(p.present) < fleet.Machines {
+		p.admit(min(batch, fleet.Machines-len(p.present)))
+	}
+}
+
+func (p *planner) admit(count int) {
+	p.steps = append(p.steps, step{kind: trust.KindAdmit, life: len(p.lives), count: count})
+	voucher := trust.SignerID(p.vouchers.Draw(p.random))
+	for range count {
+		p.present, p.generations = append(p.present, len(p.lives)), append(p.generations, 0)
+		p.lives = append(p.lives, life{machine: -1, voucher: voucher})
+	}
+}
+
+// churn adds updates in rounds of 6 rotations, 2 admissions and 2 departures.
+// The fleet is as large after it as before.
+func (p *planner) churn(updates int) {
+	for ; updates > 0; updates -= 10 {
+		size := min(updates, 10)
+		pairs := size / 5
+		round := slices.Concat(
+			slices.Repeat([]func(){func() { p.admit(1) }, p.depart}, pairs),
+			slices.Repeat([]func(){p.rotate}, size-2*pairs))
+		if len(p.present) > pairs {
+			p.random.Shuffle(size, func(i, j int) { round[i], round[j] = round[j], round[i] })
+		}
+		for _, add := range round {
+			add()
+		}
+	}
+}
+
+func (p *planner) rotate() {
+	who := p.present[p.random.IntN(len(p.present))]
+	p.generations[who]++
+	p.steps = append(p.steps, step{kind: trust.KindRotate, life: who, generation: p.generations[who]})
+}
+
+func (p *planner) depart() {
+	i, last := p.random.IntN(len(p.present)), len(p.present)-1
+	departure := step{kind: trust.KindLeave, life: p.present[i]}
+	if p.departures%revokedShare == 0 {
+		departure.kind = trust.KindRevoke
+	}
+	p.departures++
+	p.steps = append(p.steps, departure)
+	p.present[i], p.present = p.present[last], p.present[:last]
+}
+
+// blockEnd returns the number of steps up to the last block that leaves at
+// least behind updates after it.
+func (p *plan) blockEnd(behind int) int {
+	done := max(len(p.steps)-behind, 0)
+	for done > 0 && !p.steps[done-1].endsBlock {
+		done--
+	}
+	return done
+}

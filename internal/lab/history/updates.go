@@ -1,0 +1,104 @@
+package history
+
+import (
+	"net/netip"
+	"strconv"
+	"strings"
+
+	"meshlock/internal/trust"
+)
+
+// A machine's name is namePrefix and the index of its life.
+const namePrefix = "machine-"
+
+func lifeOf(k *trust.Credential) int {
+	who, _ := strconv.Atoi(strings.TrimPrefix(k.Name, namePrefix)) // the generator made the name
+	return who
+}
+
+func (g *generator) identity(who int) trust.PrivateKey {
+	return trust.NewKey(g.keys.secret("identity", who, 0))
+}
+
+func (g *generator) address(who int) netip.AddrPort {
+	if machine := g.lives[who].machine; machine >= 0 {
+		return g.spec.Machines[machine]
+	}
+	return g.spec.Gone
+}
+
+// draft makes the part of an update that machines sign, and the vouches. It
+// returns nothing if that needs the slot of a machine not yet admitted.
+func (g *generator) draft(s step) trust.Update {
+	network, target := g.state.Network, g.targets[s.life]
+	switch {
+	case s.kind == trust.KindAdmit:
+		u := trust.Update{Kind: trust.KindAdmit}
+		for who := s.life; who < s.life+s.count; who++ {
+			l := g.lives[who]
+			application := trust.NewApplication(network, g.identity(who), namePrefix+strconv.Itoa(who), DepotName(l.depot), g.keys.nodeKey(who, 0), g.address(who))
+			vouch := g.signers[l.voucher].Signing.Sign(application.VouchStatement(network))
+			u.Admissions = append(u.Admissions, trust.Admission{Application: application, Vouch: vouch})
+		}
+		return u
+	case target.Admitted == 0 || s.kind == trust.KindChange:
+		return trust.Update{}
+	case s.kind == trust.KindRotate:
+		return trust.NewRotation(network, g.identity(s.life), target, s.generation, g.keys.nodeKey(s.life, s.generation), g.address(s.life))
+	case s.kind == trust.KindLeave:
+		return trust.NewLeave(network, g.identity(s.life), target)
+	}
+	return trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{target}}
+}
+
+// finish adds to a draft what depends on the updates before it.
+func (g *generator) finish(s step, u *trust.Update) {
+	if s.kind == trust.KindChange {
+		*u = g.change(int(s.generation))
+		return
+	}
+	if u.Kind == 0 {
+		*u = g.draft(s)
+	}
+	sequence, sequenced := u.Kind.Sequence()
+	if !sequenced {
+		return
+	}
+	signer, authority := g.lives[s.life].voucher, g.state.Authority()
+	if u.Kind == trust.KindRevoke {
+		// Nothing refills a budget after the last change, so none is spent then.
+		if authority.Epoch < changes && g.spent[signer] < authority.Policy.Budget {
+			g.spent[signer]++
+		} else {
+			u.Approvals = g.approve(trust.RevokeStatement(g.state.Network, u.Targets))
+		}
+	}
+	u.Sign(g.state.Network, signer, g.positions[signer][sequence], g.signers[signer].Signing)
+	g.positions[signer][sequence] = u.Position()
+}
+
+// change refills every budget. The first also retires the extra signer, and the
+// others add a disablement secret.
+func (g *generator) change(number int) trust.Update {
+	change := &trust.Change{Authority: g.state.Authority().Next()}
+	next := &change.Authority
+	if extra := g.spec.Fleet.Signers; number == 0 && extra < len(g.signers) {
+		handOver := &trust.HandOver{Heir: 0, CutOff: g.state.Head()}
+		handOver.Signature = g.signers[0].Signing.Sign(handOver.Statement(g.state.Network, next.Signers[extra].SigningKey))
+		next.Signers[extra].HandOver = handOver
+	} else {
+		next.Disablements = append(next.Disablements, new(g.keys.disablement(1+number)).Hash())
+	}
+	change.Refill = next.ActiveIDs()
+	clear(g.spent)
+	return trust.Update{Kind: trust.KindChange, Change: change, Approvals: g.approve(change.Statement(g.state.Network))}
+}
+
+func (g *generator) approve(statement trust.Statement) []trust.Vote {
+	var approvals []trust.Vote
+	authority := g.state.Authority()
+	for _, id := range authority.ActiveIDs()[:authority.Approvals()] {
+		approvals = append(approvals, trust.Vote{Signer: id, Signature: g.signers[id].Signing.Sign(statement)})
+	}
+	return approvals
+}
