@@ -25,7 +25,9 @@ func (c *Clock) Now() record.Time {
 }
 
 // Since is the time that has passed since t.
-func (c *Clock) Since(t record.Time) time.Duration { return time.Duration(c.Now()-t) * time.Microsecond }
+func (c *Clock) Since(t record.Time) time.Duration {
+	return time.Duration(c.Now()-t) * time.Microsecond
+}
 
 // SleepUntil waits for the clock to read t. It reports false if ctx ended first.
 func (c *Clock) SleepUntil(ctx context.Context, t record.Time) bool { return Sleep(ctx, -c.Since(t)) }

@@ -1,0 +1,154 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/scenario"
+	"meshlock/internal/trust"
+)
+
+// settleSample is the most machines that must make an exchange after settling.
+const settleSample = 5000
+
+// checkComplete checks that the run did all that its scenario asked for, so
+// that no promise is kept for want of trying.
+func (c *checker) checkComplete() {
+	founders := 0
+	for _, m := range c.members {
+		if admitted, _ := c.log.membership(m.Identity); admitted > 0 && admitted <= c.run.StartHeight {
+			founders++
+			c.complete.expectf(len(m.starts) > 0 && len(m.heads) > 0, "machine %d never started, or held no head", m.ID)
+		}
+		for _, stop := range m.stops {
+			c.complete.expectf(m.startAfter(stop) != never, "machine %d never came back from its crash", m.ID)
+		}
+	}
+	want := c.run.Scenario.Fleet.Machines
+	c.complete.expectf(founders == want, "%d machines began the run, of %d", founders, want)
+	c.checkLoad()
+	c.checkEvents()
+	c.checkFollowUps()
+	c.checkSettling()
+}
+
+func (c *checker) checkLoad() {
+	kinds, exchanges := map[record.UpdateKind]int{}, 0
+	for _, s := range c.Submissions {
+		kinds[s.Kind]++
+	}
+	for _, e := range c.Exchanges {
+		if e.Purpose == record.Load {
+			exchanges++
+		}
+	}
+	s := c.run.Scenario
+	enough := func(what string, got int, rate float64) {
+		want := int(math.Floor(rate * float64(s.Duration)))
+		c.complete.expectf(got >= want, "the record has %d %s, and the load calls for %d", got, what, want)
+	}
+	enough("joins", kinds[record.Join], s.Load.Joins)
+	enough("rotations", kinds[record.Rotate], s.Load.Rotations)
+	enough("revocations", kinds[record.Revoke], s.Load.Revocations)
+	enough("exchanges", exchanges, s.Load.Exchanges)
+}
+
+func (c *checker) checkEvents() {
+	ran := map[int]record.Fault{}
+	for _, f := range c.Faults {
+		ran[f.Event] = f
+	}
+	if slices.ContainsFunc(c.members, func(m *machine) bool { return m.Lagging }) {
+		_, found := ran[record.StartingLag]
+		c.complete.expectf(found, "machines lagged, but their recovery was not timed")
+	}
+	intruders, clones := 0, 0
+	for i, e := range c.run.Scenario.Events {
+		f, found := ran[i]
+		if !c.complete.expectf(found, "%s at %v s never ran", describe(e), e.At) {
+			continue
+		}
+		switch e.Do {
+		case scenario.Intruders:
+			intruders += e.Count
+		case scenario.CloneMachines:
+			clones += e.Count
+		case scenario.CrashMachines:
+			crashed := slices.DeleteFunc(c.affected(f), func(m *machine) bool { return len(m.stops) == 0 })
+			c.complete.expectf(len(crashed) >= e.Count, "%s at %v s crashed %d machines", describe(e), e.At, len(crashed))
+		case scenario.Lie:
+			c.complete.expectf(f.Lies > 0, "%s at %v s told no lie", describe(e), e.At)
+			c.complete.expectf(e.Mode != scenario.SplitView || f.RivalVotes > 0, "no rival block got a vote in the split view at %v s", e.At)
+		case scenario.RemoveSigner:
+			c.complete.expectf(c.log.authorityAt(c.log.height()).isRemoved(e.Signer), "signer %d was never removed", e.Signer)
+		}
+	}
+	c.complete.expectf(len(c.Intrusions) >= intruders, "%d intrusions were tried, of %d", len(c.Intrusions), intruders)
+	c.complete.expectf(len(c.cloned) >= clones, "%d machines were cloned, of %d", len(c.cloned), clones)
+	c.checkCloneAlarms()
+}
+
+func (c *checker) checkCloneAlarms() {
+	alarmed := map[trust.PublicKey]bool{}
+	for _, alarm := range c.Alarms {
+		if alarm.Kind == record.CloneAlarm {
+			identity := c.machine(alarm.Machine).Identity
+			alarmed[identity] = true
+			c.complete.expectf(c.cloned[identity], "machine %d raised a clone alarm, but has no clone", alarm.Machine)
+		}
+	}
+	for _, m := range c.members {
+		if c.cloned[m.Identity] && m.dismissed == never {
+			c.complete.expectf(alarmed[m.Identity], "machine %d was cloned, and neither copy raised the alarm", m.ID)
+		}
+	}
+}
+
+// checkFollowUps requires a first exchange after each join and rotation, and a
+// transfer under way at each revocation.
+func (c *checker) checkFollowUps() {
+	followed := map[uint64]bool{}
+	for _, e := range c.Exchanges {
+		followed[e.Submission] = true
+	}
+	for _, u := range c.inOrder() {
+		m := c.byIdentity[u.Identity]
+		if m == nil || !u.isSaved() || u.MayFail || c.cloned[m.Identity] || m.struck.next(u.Due) <= u.receipt.At {
+			continue
+		}
+		switch u.Kind {
+		case record.Join, record.Rotate:
+			c.complete.expectf(followed[u.ID] || m.dismissed != never, "%s %d has no first exchange", u.Kind, u.ID)
+		case record.Revoke:
+			c.complete.expectf(followed[u.ID], "machine %d had no transfer under way when it was revoked", m.ID)
+		}
+	}
+}
+
+func (c *checker) checkSettling() {
+	settled := map[record.MachineID]bool{}
+	for _, e := range c.Exchanges {
+		if e.Purpose == record.Settle {
+			settled[e.From] = true
+		}
+	}
+	var touched, touchedSettled, handedOver, handedOverSettled int
+	for _, m := range c.members {
+		if !c.legitimate(m, c.run.End) {
+			continue
+		}
+		tried := 0
+		if settled[m.ID] {
+			tried = 1
+		}
+		if m.Lagging || len(m.struck) > 0 {
+			touched, touchedSettled = touched+1, touchedSettled+tried
+		}
+		if c.log.handedOverSince(m.Identity, c.run.StartHeight) {
+			handedOver, handedOverSettled = handedOver+1, handedOverSettled+tried
+		}
+	}
+	c.complete.expectf(touchedSettled >= min(touched, settleSample), "%d of the %d machines that crashed, lagged or were cut off made an exchange after settling", touchedSettled, touched)
+	c.complete.expectf(handedOverSettled >= min(handedOver, settleSample/5), "%d of the %d machines that were handed over made an exchange after settling", handedOverSettled, handedOver)
+}

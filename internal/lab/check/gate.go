@@ -1,0 +1,95 @@
+package check
+
+import (
+	"time"
+
+	"meshlock/internal/lab/record"
+	"meshlock/internal/trust"
+)
+
+// clockSlack is how far apart two processes' clocks may be.
+func (c *checker) clockSlack() time.Duration {
+	if c.run.Setup.Hosts > 1 {
+		return 50 * time.Millisecond
+	}
+	return 0
+}
+
+// heights is the heads that one end of a delivery held while it was under way.
+type heights struct{ low, high uint64 }
+
+// A party is one end of a delivery.
+type party struct {
+	*machine
+	key  trust.NodeKey
+	held heights
+}
+
+// checkDeliveries checks P1 at both ends of every payload that got through.
+func (c *checker) checkDeliveries() {
+	accepted, gotIn := map[uint64]bool{}, map[uint64]bool{}
+	for _, d := range c.Deliveries {
+		from, to := c.machine(d.From.Machine), c.machine(d.To.Machine)
+		sent := min(d.From.At, d.To.At).Add(-c.clockSlack())
+		before, _ := to.heightAt(sent)
+		_, after := from.heightAt(d.To.At.Add(c.clockSlack())) // a gate runs one head ahead of the disk
+		sender := party{from, d.From.Key, heights{d.From.Height, max(d.From.Height, after)}}
+		receiver := party{to, d.To.Key, heights{min(before, d.To.Height), d.To.Height}}
+		allowed := c.checkGate(receiver, sender, d.To.At)
+		c.checkGate(sender, receiver, d.To.At)
+		if from.Role != record.Member && !c.excusedByLock(to, d.To.At) {
+			gotIn[d.Exchange], accepted[d.Exchange] = true, accepted[d.Exchange] || !allowed
+		}
+	}
+	for _, attempt := range c.Intrusions {
+		if target := c.machine(attempt.Target); attempt.Answered != 0 && !gotIn[attempt.ID] && !c.excusedByLock(target, attempt.Answered) {
+			low, _ := target.heightAt(attempt.At.Add(-c.clockSlack()))
+			_, high := target.heightAt(attempt.Answered.Add(c.clockSlack()))
+			guard, intruder := party{machine: target, held: heights{low, max(low, high)}}, party{machine: c.machine(attempt.From), key: attempt.Key}
+			gotIn[attempt.ID], accepted[attempt.ID] = true, !c.checkGate(guard, intruder, attempt.Answered)
+		}
+		c.report.Intruders.Tried++
+		switch {
+		case accepted[attempt.ID]:
+			c.report.Intruders.Accepted++
+		case gotIn[attempt.ID]:
+			c.report.IntrudersAtStaleHeads++
+		default:
+			c.gate.pass(1)
+		}
+	}
+}
+
+// excusedByLock reports whether m may have had its lock off, by right, at t.
+func (c *checker) excusedByLock(m *machine, t record.Time) bool {
+	return m.unlockedAt() != never && c.disabledFrom() <= t.Add(c.clockSlack())
+}
+
+// checkGate reports whether guard was right to exchange traffic with peer.
+func (c *checker) checkGate(guard, peer party, at record.Time) bool {
+	if guard.Role == record.Intruder || c.excusedByLock(guard.machine, at) {
+		return true
+	}
+	for height := guard.held.low; height <= min(guard.held.high, c.log.height()); height++ {
+		if key, trusted := c.log.keyAt(peer.Identity, height); trusted && c.mayHaveUsed(peer, key) {
+			c.gate.pass(1)
+			return true
+		}
+	}
+	c.gate.failf("machine %d, at heights %d to %d, exchanged traffic at %.3f s with %s %d, whose key %.8s was not trusted there",
+		guard.ID, guard.held.low, guard.held.high, c.seconds(at), peer.Role, peer.ID, peer.key)
+	return false
+}
+
+// mayHaveUsed allows for an agent that switched keys while the payload was under way.
+func (c *checker) mayHaveUsed(p party, key trust.NodeKey) bool {
+	if p.key == key {
+		return true
+	}
+	if p.Role == record.Intruder {
+		return false
+	}
+	first, _ := c.log.keyAt(p.Identity, p.held.low)
+	last, _ := c.log.keyAt(p.Identity, p.held.high)
+	return first != last && (key == first || key == last)
+}

@@ -1,0 +1,205 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"meshlock/internal/codec"
+	"meshlock/internal/lab/record"
+	"meshlock/internal/trust"
+)
+
+// A model is what the log says, kept in the plainest way: every machine's keys
+// by height, and every authority. It has no roster, slots or state hash, and
+// calls none of the product's rules.
+type model struct {
+	network trust.Hash
+	// hashes is indexed by height.
+	hashes      []trust.Hash
+	authorities []authority
+	lives       map[trust.PublicKey]*life
+	sequences   map[sequence]trust.Position
+
+	// The blocks above startHeight were sealed in the run. Only their updates
+	// and effects are listed.
+	startHeight uint64
+	updates     map[trust.Hash]uint64
+	effects     map[effect]bool
+
+	// unsigned is what the log holds without the right to, and disordered what
+	// it holds out of order or twice.
+	unsigned, disordered []string
+	pending              []signature
+	signaturesChecked    int
+}
+
+type sequence struct {
+	signer  trust.SignerID
+	vouches bool
+}
+
+type effect struct {
+	height   uint64
+	kind     record.UpdateKind
+	identity trust.PublicKey
+}
+
+// A life is one identity's time in the log.
+type life struct {
+	current  trust.Credential
+	versions []version
+	removed  uint64
+}
+
+// A version is a machine's key and vouch from one height on.
+type version struct {
+	from, vouched uint64
+	key           trust.NodeKey
+	voucher       trust.SignerID
+}
+
+func (l *life) note(height uint64) {
+	l.versions = append(l.versions, version{height, l.current.Vouched, l.current.NodeKey, l.current.Voucher})
+}
+
+// versionAt returns the index of the version at a height, or -1 before admission.
+func (l *life) versionAt(height uint64) int {
+	return sort.Search(len(l.versions), func(i int) bool { return l.versions[i].from > height }) - 1
+}
+
+// An authority is the signers from one height on.
+type authority struct {
+	from    uint64
+	signers []trust.Signer
+	policy  trust.Policy
+}
+
+func (a *authority) isActive(id trust.SignerID) bool {
+	return int(id) < len(a.signers) && a.signers[id].HandOver == nil
+}
+
+func (a *authority) isRemoved(id int) bool {
+	return id < len(a.signers) && a.signers[id].HandOver != nil
+}
+
+func (a *authority) keysDigest() trust.Hash {
+	var keys []trust.PublicKey
+	for _, signer := range a.signers {
+		if signer.HandOver == nil {
+			keys = append(keys, signer.SigningKey)
+		}
+	}
+	return record.KeysDigest(keys)
+}
+
+// votes adds up the current signers that count.
+func (a *authority) votes(counts func(id int) bool) (votes int) {
+	for id, signer := range a.signers {
+		if signer.HandOver == nil && counts(id) {
+			votes += int(signer.Votes)
+		}
+	}
+	return votes
+}
+
+func (a *authority) tolerance() (tolerance, total int) {
+	if total = a.votes(func(int) bool { return true }); a.policy.FixedTolerance {
+		return int(a.policy.Tolerance), total
+	}
+	return (total - 1) / 3, total
+}
+
+func (a *authority) isQuorum(counts func(id int) bool) bool {
+	tolerance, total := a.tolerance()
+	return 2*a.votes(counts) > total+tolerance
+}
+
+func (a *authority) canSealWithout(down map[int]bool) bool {
+	return a.isQuorum(func(id int) bool { return !down[id] })
+}
+
+// honours follows a vouch through hand-overs to a signer that is trusted.
+func (a *authority) honours(v version) bool {
+	id := v.voucher
+	if int(id) >= len(a.signers) || a.isRemoved(int(id)) && v.vouched > a.signers[id].HandOver.CutOff.Height {
+		return false
+	}
+	for range a.signers {
+		if a.isRemoved(int(id)) {
+			id = a.signers[id].HandOver.Heir
+		}
+	}
+	return a.isActive(id)
+}
+
+func (m *model) height() uint64 { return uint64(len(m.hashes) - 1) }
+
+func (m *model) authorityAt(height uint64) *authority {
+	return &m.authorities[sort.Search(len(m.authorities), func(i int) bool { return m.authorities[i].from > height })-1]
+}
+
+// membership returns the heights at which an identity came and went, or 0.
+func (m *model) membership(identity trust.PublicKey) (admitted, removed uint64) {
+	if l := m.lives[identity]; l != nil {
+		return l.current.Admitted, l.removed
+	}
+	return 0, 0
+}
+
+// keyAt returns an identity's node key at a height, and whether it was trusted there.
+func (m *model) keyAt(identity trust.PublicKey, height uint64) (key trust.NodeKey, trusted bool) {
+	l := m.lives[identity]
+	if l == nil || height < l.current.Admitted {
+		return key, false
+	}
+	v := l.versions[l.versionAt(height)]
+	return v.key, (l.removed == 0 || height < l.removed) && m.authorityAt(height).honours(v)
+}
+
+// handedOverSince reports whether a machine's voucher was removed after a height.
+func (m *model) handedOverSince(identity trust.PublicKey, height uint64) bool {
+	voucher := int(m.lives[identity].current.Voucher)
+	return m.authorityAt(m.height()).isRemoved(voucher) && !m.authorityAt(height).isRemoved(voucher)
+}
+
+// contradicts says how the log differs from a receipt, if it does.
+func (m *model) contradicts(s record.Submission, r record.Receipt) string {
+	named := r.Update != trust.Hash{}
+	switch {
+	case r.Height > m.height():
+		return fmt.Sprintf("the log ends at %d", m.height())
+	case r.Block != trust.Hash{} && r.Block != m.hashes[r.Height]:
+		return "the log has another block there"
+	case named && m.updates[r.Update] != r.Height:
+		return "that block does not hold the update"
+	case s.Kind == record.Authority:
+		s.Identity = trust.PublicKey{}
+	}
+	// The loser of a conflict is sealed too, as a refusal.
+	if !m.effects[effect{r.Height, s.Kind, s.Identity}] && (!s.MayFail || !named) {
+		return "that block has no such change"
+	}
+	return ""
+}
+
+// faultInCredential says what is wrong with the key and credential that a
+// machine restarted with. The key must be the one at its head, the one before
+// that, or a later one that the log came to hold.
+func (m *model) faultInCredential(identity trust.PublicKey, start record.Start) string {
+	var k trust.Credential
+	if err := codec.Decode(start.Credential, &k); err != nil {
+		return "no credential"
+	}
+	l := m.lives[identity]
+	versions := l.versions[max(l.versionAt(start.Height)-1, 0):]
+	switch {
+	case k.Identity != identity || k.NodeKey != start.Key:
+		return "a credential for another key than it holds"
+	case !slices.ContainsFunc(versions, func(v version) bool { return v.key == k.NodeKey && v.voucher == k.Voucher }):
+		return "a key that is neither its old nor its new one"
+	case !m.claimOf(&k).verifies() || !m.vouchOf(&k).verifies():
+		return "a signature that does not verify"
+	}
+	return ""
+}

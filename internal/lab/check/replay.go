@@ -1,0 +1,202 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+
+	"meshlock/internal/lab/record"
+	"meshlock/internal/trust"
+)
+
+// readModel reads the log. It verifies every signature sealed in the run, and
+// of the generated past those of each credential that was current at its end.
+func readModel(dir string, startHeight uint64) (*model, error) {
+	m := &model{
+		startHeight: startHeight, lives: map[trust.PublicKey]*life{}, sequences: map[sequence]trust.Position{},
+		updates: map[trust.Hash]uint64{}, effects: map[effect]bool{},
+	}
+	begin := func(genesis *trust.Checkpoint) {
+		m.network = genesis.Header.Hash()
+		m.hashes = []trust.Hash{m.network}
+		m.authorities = []authority{{0, genesis.Summary.Authority.Signers, genesis.Summary.Authority.Policy}}
+	}
+	if err := record.ReadLog(dir, begin, m.addBlock); err != nil {
+		return nil, err
+	}
+	if m.height() < startHeight {
+		return nil, fmt.Errorf("the log in %s ends at %d, before the run's start at %d", dir, m.height(), startHeight)
+	}
+	m.verifyPending()
+	return m, nil
+}
+
+func (m *model) addBlock(block *trust.SealedBlock) error {
+	if block.Header.Height != m.height()+1 || block.Header.Parent != m.hashes[m.height()] {
+		return errors.New("it does not follow the block before it")
+	}
+	entries, err := block.Entries()
+	if err != nil {
+		return err
+	}
+	sealers := m.authorityAt(m.height())
+	m.hashes = append(m.hashes, block.Header.Hash())
+	if m.inRun() && !block.Seal.Empty() {
+		m.requireSeal(sealers, block)
+	}
+	for i := range entries {
+		if len(entries[i].Outcomes) != entries[i].Update.Items() {
+			return errors.New("an update has the wrong number of outcomes")
+		}
+		m.addUpdate(&entries[i].Update, entries[i].Outcomes)
+	}
+	if m.height() == m.startHeight {
+		for _, l := range m.lives {
+			if l.removed == 0 {
+				m.pending = append(m.pending, m.claimOf(&l.current), m.vouchOf(&l.current))
+			}
+		}
+		m.verifyPending()
+	}
+	return nil
+}
+
+func (m *model) inRun() bool { return m.height() > m.startHeight }
+
+func (m *model) unsignedf(format string, args ...any) {
+	m.unsigned = append(m.unsigned, fmt.Sprintf("block %d: ", m.height())+fmt.Sprintf(format, args...))
+}
+
+func (m *model) disorderedf(format string, args ...any) {
+	m.disordered = append(m.disordered, fmt.Sprintf("block %d: ", m.height())+fmt.Sprintf(format, args...))
+}
+
+func (m *model) addUpdate(u *trust.Update, outcomes []trust.Outcome) {
+	if m.inRun() {
+		if m.updates[u.Hash()] != 0 {
+			m.disorderedf("a %v is in the log twice", u.Kind)
+		}
+		m.updates[u.Hash()] = m.height()
+	}
+	switch u.Kind {
+	case trust.KindChange:
+		m.change(u)
+	case trust.KindRotate, trust.KindLeave:
+	default:
+		if !m.sequenced(u) {
+			return
+		}
+	}
+	for i, outcome := range outcomes {
+		if outcome.Refusal != 0 {
+			continue
+		}
+		switch u.Kind {
+		case trust.KindAdmit:
+			m.admit(u.Signer, &u.Admissions[i], outcome.Slot)
+		case trust.KindRotate:
+			m.rotate(u)
+		case trust.KindRevoke:
+			m.remove(record.Revoke, u.Targets[i])
+		case trust.KindLeave:
+			m.requireUpdate(u.Machine.Identity, u)
+			m.remove(record.Leave, u.Machine)
+		case trust.KindRevouch:
+			m.revouch(u.Revouches[i])
+		case trust.KindChange:
+			m.revouch(u.Change.Revouches[i])
+		}
+	}
+}
+
+// sequenced checks that a signer's update is signed, and is its next.
+func (m *model) sequenced(u *trust.Update) bool {
+	current := m.authorityAt(m.height())
+	if !current.isActive(u.Signer) {
+		m.unsignedf("a %v by signer %d, who is not trusted", u.Kind, u.Signer)
+		return false
+	}
+	m.requireUpdate(current.signers[u.Signer].SigningKey, u)
+	stream := sequence{u.Signer, u.Kind == trust.KindAdmit || u.Kind == trust.KindRevouch}
+	if last := m.sequences[stream]; u.After != last {
+		m.disorderedf("signer %d's update %d comes after its update %d", u.Signer, u.After.Number+1, last.Number)
+	}
+	m.sequences[stream] = trust.Position{Number: u.After.Number + 1, Hash: u.Hash()}
+	return true
+}
+
+func (m *model) change(u *trust.Update) {
+	before, next := m.authorityAt(m.height()), &u.Change.Authority
+	if int(next.Epoch) != len(m.authorities) || len(next.Signers) < len(before.signers) {
+		m.disorderedf("an authority change for epoch %d does not follow the last", next.Epoch)
+		return
+	}
+	m.requireApprovals(before, u)
+	m.authorities = append(m.authorities, authority{m.height(), next.Signers, next.Policy})
+	for i := range next.Signers {
+		m.requireHandOver(next.Signers, &next.Signers[i])
+	}
+	m.did(record.Authority, trust.PublicKey{})
+}
+
+func (m *model) did(kind record.UpdateKind, identity trust.PublicKey) {
+	if m.inRun() {
+		m.effects[effect{m.height(), kind, identity}] = true
+	}
+}
+
+func (m *model) admit(signer trust.SignerID, a *trust.Admission, slot uint32) {
+	if m.lives[a.Identity] != nil {
+		m.unsignedf("%s is admitted a second time", a.Name)
+		return
+	}
+	l := &life{current: trust.Credential{
+		Subject: a.Subject, Claim: a.Claim, Slot: slot, Admitted: m.height(), Vouched: m.height(), Voucher: signer, Vouch: a.Vouch,
+	}}
+	m.lives[a.Identity] = l
+	m.changed(record.Join, l)
+}
+
+// changed takes note of a machine's new credential.
+func (m *model) changed(kind record.UpdateKind, l *life) {
+	l.note(m.height())
+	m.did(kind, l.current.Identity)
+	if m.inRun() {
+		m.pending = append(m.pending, m.claimOf(&l.current), m.vouchOf(&l.current))
+	}
+}
+
+// member returns the life that an update acts on, which must be going on.
+func (m *model) member(kind record.UpdateKind, target trust.Target) *life {
+	l := m.lives[target.Identity]
+	if l == nil || l.removed != 0 || l.current.Admitted != target.Admitted {
+		m.unsignedf("a %s takes effect on %.8s, which is no member", kind, target.Identity)
+		return nil
+	}
+	return l
+}
+
+func (m *model) rotate(u *trust.Update) {
+	if l := m.member(record.Rotate, u.Machine); l != nil {
+		if u.Claim.Generation != l.current.Generation+1 {
+			m.disorderedf("%s goes from generation %d to %d", l.current.Name, l.current.Generation, u.Claim.Generation)
+		}
+		l.current.Claim = u.Claim
+		m.changed(record.Rotate, l)
+	}
+}
+
+func (m *model) remove(kind record.UpdateKind, target trust.Target) {
+	if l := m.member(kind, target); l != nil {
+		l.removed = m.height()
+		m.did(kind, target.Identity)
+	}
+}
+
+func (m *model) revouch(item trust.Revouch) {
+	if !m.authorityAt(m.height()).isActive(item.Voucher) {
+		m.unsignedf("a re-vouch by signer %d, who is not trusted", item.Voucher)
+	} else if l := m.member(record.Revouch, item.Machine); l != nil {
+		l.current.Vouched, l.current.Voucher, l.current.Vouch = m.height(), item.Voucher, item.Vouch
+		m.changed(record.Revouch, l)
+	}
+}

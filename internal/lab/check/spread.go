@@ -1,0 +1,160 @@
+package check
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/report"
+	"meshlock/internal/lab/scenario"
+)
+
+// checkSpread checks the second half of P2, and takes one sample for each
+// saved update and connected machine.
+func (c *checker) checkSpread() {
+	saved := slices.DeleteFunc(c.inOrder(), func(u *update) bool { return !u.isSaved() })
+	c.report.Timeline = make([]report.Point, len(saved))
+	updates, revocations, outsideOutage := newSamples(), newSamples(), newSamples()
+	var mu sync.Mutex
+	inParallel(len(saved), func(i int) {
+		u := saved[i]
+		start := c.clockStart(u)
+		taken := c.sampleSpread(u, start)
+		c.report.Timeline[i] = report.Point{AtSeconds: c.seconds(u.Due), Kind: u.Kind, Latency: taken.summary()}
+		mu.Lock()
+		defer mu.Unlock()
+		updates.merge(taken)
+		if u.Kind == record.Revoke {
+			revocations.merge(taken)
+			if !c.outages.cover(start) {
+				outsideOutage.merge(taken)
+			}
+		}
+	})
+	c.report.Timeline = slices.DeleteFunc(c.report.Timeline, func(p report.Point) bool { return p.Count == 0 })
+	c.report.Update, c.report.Revocation = updates.summary(), revocations.summary()
+	c.report.RevocationOutsideOutage = outsideOutage.summary()
+}
+
+// sampleSpread leaves out a machine only if it was away from when the update
+// was submitted, or went away before it had the update and within the limit.
+func (c *checker) sampleSpread(u *update, start record.Time) samples {
+	taken, passed := newSamples(), 0
+	height := u.receipt.Height
+	deadline := c.sealedWhen(height).Add(spreadLimit)
+	for _, m := range c.members {
+		reached, away := m.reached(height), m.absent.next(start)
+		switch {
+		case away < reached && away <= deadline:
+			continue
+		case reached == never:
+			c.saved.failf("machine %d never reached %s %d at height %d", m.ID, u.Kind, u.ID, height)
+			continue
+		case reached > deadline:
+			c.saved.failf("machine %d reached height %d at %.1f s, over %v after it was saved", m.ID, height, c.seconds(reached), spreadLimit)
+		default:
+			passed++
+		}
+		taken.add(start, reached)
+	}
+	c.saved.pass(passed)
+	return taken
+}
+
+func inParallel(n int, work func(i int)) {
+	var group sync.WaitGroup
+	workers := runtime.GOMAXPROCS(0)
+	for first := range workers {
+		group.Go(func() {
+			for i := first; i < n; i += workers {
+				work(i)
+			}
+		})
+	}
+	group.Wait()
+}
+
+// checkRecovery times each fault's marker to the machines that the fault affected.
+func (c *checker) checkRecovery() {
+	all := newSamples()
+	for _, f := range c.Faults {
+		shown := report.Fault{Name: describe(c.event(f)), StartSeconds: c.seconds(f.Start), EndSeconds: c.seconds(f.End)}
+		if f.Event == record.StartingLag || c.event(f).Do.Takes("for_s") {
+			marker := c.updates[f.Marker]
+			if c.complete.expectf(marker.isSaved(), "%s at %.1f s has no saved marker", shown.Name, shown.StartSeconds) {
+				taken := c.sampleRecovery(f, marker)
+				shown.Recovery = taken.summary()
+				all.merge(taken)
+			}
+		}
+		c.report.Faults = append(c.report.Faults, shown)
+	}
+	slices.SortStableFunc(c.report.Faults, func(a, b report.Fault) int { return int(1e6 * (a.StartSeconds - b.StartSeconds)) })
+	c.report.Recovery = all.summary()
+}
+
+func (c *checker) sampleRecovery(f record.Fault, marker *update) samples {
+	taken, height := newSamples(), marker.receipt.Height
+	sealed := c.sealedWhen(height)
+	start := append(c.submitterStruck(marker), c.stalls...).merged().excuse(f.End, sealed)
+	for _, m := range c.affected(f) {
+		admitted, _ := c.log.membership(m.Identity)
+		reached := m.reached(height)
+		if admitted == 0 || admitted > c.sealedBy(f.End) || m.dismissed < reached {
+			continue
+		}
+		// The machine's own boot after this fault is part of the recovery.
+		others := slices.DeleteFunc(slices.Clone(m.struck), func(s span) bool {
+			return s.from < f.End && s.to < f.End.Add(bootAllowance) && slices.Contains(f.Machines, m.ID)
+		})
+		from := others.excuse(start, reached)
+		c.saved.expectf(reached <= max(from, sealed).Add(spreadLimit), "machine %d had not recovered %v after %s", m.ID, spreadLimit, describe(c.event(f)))
+		if reached != never {
+			taken.add(from, reached)
+		}
+	}
+	return taken
+}
+
+// bootAllowance tells a machine's restart at the end of one fault from its
+// being kept down by another.
+const bootAllowance = time.Second
+
+func describe(e scenario.Event) string {
+	switch {
+	case e.Do == "":
+		return "starting lag"
+	case e.Do.Takes("replica"):
+		replica, _ := e.Replica.MarshalJSON()
+		return fmt.Sprintf("%s %s", e.Do, replica)
+	case e.Do.Takes("count"):
+		return fmt.Sprintf("%s ×%d", e.Do, e.Count)
+	case e.Mode+e.Secret != "":
+		return fmt.Sprintf("%s (%s)", e.Do, e.Mode+e.Secret)
+	}
+	return string(e.Do)
+}
+
+// checkFinalHead requires every saved update of every legitimate machine that
+// runs at the end, whatever it was excused before.
+func (c *checker) checkFinalHead() {
+	// Clones and stolen keys go on submitting, so the very last blocks may be in flight.
+	final := c.sealedBy(c.run.End.Add(-exchangeLimit))
+	for _, u := range c.updates {
+		if u.isSaved() && !u.MayFail {
+			final = max(final, u.receipt.Height)
+		}
+	}
+	for _, m := range c.members {
+		if admitted, _ := c.log.membership(m.Identity); admitted == 0 || m.dismissed != never || m.stopped().cover(c.run.End) {
+			continue
+		}
+		c.report.Machines++
+		if height, _ := m.heightAt(never); c.saved.expectf(height >= final, "machine %d ended at height %d, below the final head %d", m.ID, height, final) {
+			c.report.MachinesAtHead++
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package check
+
+import (
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/scenario"
+	"meshlock/internal/trust"
+)
+
+// checkLog reports what the model found wrong with the log itself.
+func (c *checker) checkLog() {
+	c.gate.pass(c.log.signaturesChecked)
+	for _, problem := range c.log.unsigned {
+		c.gate.failf("%s", problem)
+	}
+	for _, problem := range c.log.disordered {
+		c.saved.failf("%s", problem)
+	}
+}
+
+// checkHeads checks P3: each head that a machine held is the log's, with the
+// log's keys, and none is below one that it held before, even across a crash.
+func (c *checker) checkHeads() {
+	wrong := make([]string, len(c.Heads))
+	rosters := map[uint64]trust.Hash{}
+	for i, head := range c.Heads {
+		roster, seen := rosters[head.Height]
+		switch {
+		case head.Height > c.log.height() || head.Hash != c.log.hashes[head.Height]:
+			wrong[i] = "a head that is not in the log"
+		case head.Keys != c.log.authorityAt(head.Height).keysDigest():
+			wrong[i] = "other trusted keys than the log gives"
+		case seen && roster != head.Roster:
+			wrong[i] = "another roster than other machines"
+		default:
+			rosters[head.Height] = head.Roster
+		}
+	}
+	inParallel(len(c.Adoptions), func(id int) {
+		var highest uint64
+		passed := 0
+		for _, a := range c.Adoptions[id] {
+			height := c.Heads[a.Head].Height
+			switch {
+			case wrong[a.Head] != "":
+				c.order.failf("machine %d held %s at height %d", id, wrong[a.Head], height)
+			case height < highest:
+				c.order.failf("machine %d went back from height %d to %d at %.2f s", id, highest, height, c.seconds(a.At))
+			default:
+				passed++
+			}
+			highest = max(highest, height)
+		}
+		c.order.pass(passed)
+	})
+	for _, alarm := range c.Alarms {
+		if alarm.Kind == record.ForkAlarm {
+			c.order.failf("machine %d saw two rival seals at %.2f s", alarm.Machine, c.seconds(alarm.At))
+		}
+	}
+}
+
+// checkRestarts checks P4, and that a crash lost no head that had been reported.
+func (c *checker) checkRestarts() {
+	for _, m := range c.members {
+		for _, start := range m.starts[min(1, len(m.starts)):] {
+			before, _ := m.heightAt(start.At - 1)
+			c.order.expectf(start.Height >= before, "machine %d restarted at height %d after holding %d", m.ID, start.Height, before)
+			admitted, _ := c.log.membership(m.Identity)
+			if c.cloned[m.Identity] || admitted == 0 || m.dismissed <= start.At || start.Height < admitted && admitted > c.run.StartHeight {
+				continue // it has no one right key, or none yet
+			}
+			problem := c.log.faultInCredential(m.Identity, start)
+			c.rotation.expectf(problem == "", "machine %d restarted at %.2f s with %s", m.ID, c.seconds(start.At), problem)
+		}
+	}
+}
+
+// disabledFrom returns when a valid secret was first presented, or never.
+func (c *checker) disabledFrom() record.Time {
+	first := never
+	for _, f := range c.Faults {
+		if e := c.event(f); e.Do == scenario.Disable && e.Secret == scenario.ValidSecret {
+			first = min(first, f.Start)
+		}
+	}
+	return first
+}
+
+// unlockedAt returns when m first switched its lock off, or never.
+func (m *machine) unlockedAt() record.Time {
+	for _, lock := range m.locks {
+		if lock.Off {
+			return lock.At
+		}
+	}
+	return never
+}
+
+// checkLocks checks P5, and that a valid secret did take effect.
+func (c *checker) checkLocks() {
+	disabled := c.disabledFrom()
+	for _, m := range c.machines {
+		unlocked := m.unlockedAt()
+		c.lock.expectf(unlocked.Add(c.clockSlack()) >= disabled, "machine %d switched its lock off at %.2f s with no valid secret presented", m.ID, c.seconds(unlocked))
+		if disabled != never && m.Role == record.Member && !m.absent.cover(c.run.End) {
+			c.complete.expectf(unlocked != never, "machine %d never took the valid secret", m.ID)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package check
+
+import (
+	"slices"
+
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/scenario"
+)
+
+// checkExchanges checks P6: legitimate machines that ran and could reach each
+// other were never refused, nor kept waiting beyond the limit.
+func (c *checker) checkExchanges() {
+	delivered := map[uint64]int{}
+	for _, d := range c.Deliveries {
+		delivered[d.Exchange]++
+	}
+	all, first := newSamples(), newSamples()
+	lockedOut := map[record.MachineID]spans{}
+	for _, e := range c.Exchanges {
+		u := c.updates[e.Submission]
+		if e.Error == "" {
+			c.complete.expectf(delivered[e.ID] >= 2, "exchange %d worked, but its payload or its reply is not recorded", e.ID)
+			if e.Purpose == record.First && u.isSaved() {
+				first.add(c.submitterStruck(u).excuse(u.Due, e.Done), e.Done)
+			}
+		}
+		from, to := c.machine(e.From), c.machine(e.To)
+		if !c.legitimate(from, e.Done) || !c.legitimate(to, e.Done) {
+			continue
+		}
+		due := e.Due
+		if e.Purpose == record.First && u.isSaved() {
+			due = max(due, c.sealedWhen(u.receipt.Height)) // the key is not legitimate before
+		}
+		apart := c.apart(from, to)
+		start := apart.excuse(due, e.Done)
+		if e.Error == "" && e.Purpose == record.Load {
+			all.add(start, e.Done)
+		}
+		if lost, judged := c.judgeExchange(e, start, apart); judged {
+			lockedOut[e.From] = append(lockedOut[e.From], lost)
+		}
+	}
+	for _, lost := range lockedOut {
+		c.report.LockoutMachineSeconds += float64(lost.merged().length()) / 1e6
+	}
+	c.report.Exchange, c.report.FirstExchange = all.summary(), first.summary()
+}
+
+// judgeExchange returns the time for which the exchange was refused, which may be empty.
+func (c *checker) judgeExchange(e record.Exchange, start record.Time, apart spans) (lost span, judged bool) {
+	deadline := start.Add(exchangeLimit)
+	switch {
+	case e.RefusedAt != 0:
+		c.talk.failf("exchange %d from machine %d to %d was refused at %.2f s", e.ID, e.From, e.To, c.seconds(e.RefusedAt))
+		return span{e.RefusedAt, max(e.Done, e.RefusedAt+1)}, true
+	case e.Error == "" && e.Done <= deadline:
+		c.talk.pass(1)
+		return lost, true
+	case apart.next(start) < deadline:
+		return lost, false
+	case e.Done < deadline && start != e.Due:
+		return lost, false // the lab gave up soon after they could first reach each other
+	}
+	c.talk.failf("%s exchange %d from machine %d to %d, due at %.2f s, had not worked after %.1f s %s",
+		e.Purpose, e.ID, e.From, e.To, c.seconds(start), float64(e.Done-start)/1e6, e.Error)
+	return span{start, e.Done}, true
+}
+
+// legitimate reports whether m was an admitted machine, and not a cloned one, up to t.
+func (c *checker) legitimate(m *machine, t record.Time) bool {
+	admitted, _ := c.log.membership(m.Identity)
+	return m.Role == record.Member && !c.cloned[m.Identity] && admitted > 0 && m.dismissed > t
+}
+
+// apart is when two machines could not reach each other. A cut does not part
+// two machines of one depot.
+func (c *checker) apart(a, b *machine) spans {
+	apart := slices.Concat(a.stopped(), b.stopped())
+	for _, f := range c.Faults {
+		if c.event(f).Do == scenario.CutDepots && a.Depot != b.Depot &&
+			(slices.Contains(f.Depots, a.Depot) || slices.Contains(f.Depots, b.Depot)) {
+			apart = append(apart, span{f.Start, f.End})
+		}
+	}
+	return apart.merged()
+}

@@ -1,0 +1,115 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/scenario"
+)
+
+// An update is a submission with its answer.
+type update struct {
+	record.Submission
+	receipt *record.Receipt
+}
+
+func (u *update) isSaved() bool { return u != nil && u.receipt != nil && u.receipt.Refused == "" }
+
+func (c *checker) indexUpdates() {
+	c.updates = map[uint64]*update{}
+	for _, s := range c.Submissions {
+		c.complete.expectf(c.updates[s.ID] == nil, "submission %d is recorded twice", s.ID)
+		c.updates[s.ID] = &update{Submission: s}
+	}
+	for i := range c.Receipts {
+		receipt := &c.Receipts[i]
+		switch u := c.updates[receipt.Submission]; {
+		case u == nil:
+			c.complete.failf("a receipt answers submission %d, which is not recorded", receipt.Submission)
+		case !u.isSaved():
+			u.receipt = receipt
+		case receipt.Refused == "":
+			c.saved.expectf(u.receipt.Height == receipt.Height, "submission %d has receipts for heights %d and %d", u.ID, u.receipt.Height, receipt.Height)
+		}
+	}
+	for _, u := range c.updates {
+		// A notice may shut the machine out before its revocation is sealed.
+		if m := c.byIdentity[u.Identity]; m != nil && (u.Kind == record.Revoke || u.Kind == record.Leave) {
+			if _, removed := c.log.membership(u.Identity); removed > 0 {
+				m.dismissed = min(m.dismissed, u.Due)
+			}
+		}
+	}
+}
+
+// inOrder returns the updates by the time when they were due.
+func (c *checker) inOrder() []*update {
+	return slices.SortedFunc(maps.Values(c.updates), func(a, b *update) int {
+		return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(a.ID, b.ID))
+	})
+}
+
+// submitterStruck is when an event had an update's submitter stopped or cut off.
+func (c *checker) submitterStruck(u *update) spans {
+	var struck spans
+	if u.Machine != nil {
+		struck = append(struck, c.machine(*u.Machine).struck...)
+	}
+	for _, f := range c.Faults {
+		switch c.event(f).Do {
+		case scenario.KillSigners, scenario.WipeSigners, scenario.RollbackSigners:
+			if u.Signer != nil && slices.Contains(f.Signers, *u.Signer) {
+				struck = append(struck, span{f.Start, f.End})
+			}
+		}
+	}
+	return struck.merged()
+}
+
+// clockStart is when a saved update's latency counts from.
+func (c *checker) clockStart(u *update) record.Time {
+	return c.submitterStruck(u).excuse(u.Due, c.sealedWhen(u.receipt.Height))
+}
+
+// checkReceipts checks the first half of P2: what was acknowledged is in the
+// log, where the receipt says, and nothing overtook an update already saved.
+func (c *checker) checkReceipts() {
+	acks := newSamples()
+	var answered []*record.Receipt
+	for _, u := range c.updates {
+		if u.isSaved() {
+			answered = append(answered, u.receipt)
+		}
+	}
+	slices.SortFunc(answered, func(a, b *record.Receipt) int { return cmp.Compare(a.At, b.At) })
+	var floor uint64
+	for _, u := range c.inOrder() {
+		for ; len(answered) > 0 && answered[0].At.Add(c.clockSlack()) < u.Due; answered = answered[1:] {
+			floor = max(floor, answered[0].Height)
+		}
+		if !u.isSaved() {
+			c.checkUnsaved(u)
+			continue
+		}
+		r := u.receipt
+		acks.add(c.submitterStruck(u).excuse(u.Due, r.At), r.At)
+		problem := c.log.contradicts(u.Submission, *r)
+		c.saved.expectf(problem == "", "%s %d was acknowledged at height %d, but %s", u.Kind, u.ID, r.Height, problem)
+		// A second revocation of one machine may be answered with the first one's receipt.
+		c.saved.expectf(r.Height >= floor || u.MayFail, "%s %d is at height %d, though height %d was acknowledged before it was submitted", u.Kind, u.ID, r.Height, floor)
+	}
+	c.report.Ack = acks.summary()
+}
+
+// checkUnsaved accepts an update that was not saved only if its machine was gone.
+func (c *checker) checkUnsaved(u *update) {
+	_, removed := c.log.membership(u.Identity)
+	reason := "no answer"
+	if u.receipt != nil {
+		reason = u.receipt.Refused
+	}
+	moot := removed > 0 && (u.Kind == record.Rotate || u.receipt != nil)
+	c.complete.expectf(u.MayFail || moot, "%s %d, due at %.2f s, was never saved: %s", u.Kind, u.ID, c.seconds(u.Due), reason)
+}
