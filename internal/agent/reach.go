@@ -1,0 +1,234 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/node"
+	"meshlock/internal/trust"
+)
+
+const (
+	// wantLimit is how long a want lasts. The tunnel holds packets as long, and
+	// asks again if more come.
+	wantLimit = 5 * time.Second
+	// redialDelay is the first pause before a peer is dialled again, and before
+	// its keepers are asked where it is. It doubles.
+	redialDelay = 300 * time.Millisecond
+	// recontactRest is the least time between contacts with a live peer.
+	recontactRest = time.Second
+	maxWants      = 1024
+)
+
+var (
+	// ErrUnknownName reports a name that the coordinator does not list.
+	ErrUnknownName = errors.New("the coordinator knows no machine of that name")
+	// ErrOwnAddress reports an attempt to reach the machine itself.
+	ErrOwnAddress = errors.New("that is this machine's own address")
+)
+
+// A want is the attempt to make the machine in one slot a peer. It dials every
+// address that the machine may be at, and ends with the first contact that works.
+type want struct {
+	agent    *Agent
+	slot     uint32
+	began    time.Duration
+	contacts map[netip.AddrPort]*contact
+	dialled  bool
+	searched bool
+	hint     netip.AddrPort // from a keeper
+
+	pause   time.Duration
+	timer   node.Timer
+	problem error
+	over    bool
+	waiters []func(Peer, error)
+}
+
+// Reach makes the machine at a mesh address a peer, or says within a few
+// seconds why it cannot be one.
+func (a *Agent) Reach(address netip.Addr, done func(Peer, error)) {
+	slot, ok := trust.SlotOf(address)
+	if !ok {
+		done(Peer{}, fmt.Errorf("%s is not a mesh address", address))
+	} else if peer, live := a.PeerAt(address); live {
+		done(peer, nil)
+	} else if w, err := a.wantSlot(slot); err != nil {
+		done(Peer{}, err)
+	} else {
+		w.waiters = append(w.waiters, done)
+	}
+}
+
+func (a *Agent) needed(slot uint32) {
+	if _, live := a.findPeer(slot); !live {
+		_, _ = a.wantSlot(slot) // the tunnel asks again
+	}
+}
+
+// silent contacts a live peer again, in case it has restarted or moved.
+func (a *Agent) silent(slot uint32) {
+	if at, live := a.findPeer(slot); live && a.env.Uptime()-a.peers[at].contacted >= recontactRest {
+		_, _ = a.wantSlot(slot) // the tunnel asks again
+	}
+}
+
+func (a *Agent) wantSlot(slot uint32) (*want, error) {
+	switch err := a.ready(); {
+	case err != nil && (a.self.credential == nil || !errors.Is(err, ErrNotReady)):
+		return nil, err
+	case slot == a.self.credential.Slot:
+		return nil, ErrOwnAddress
+	}
+	if i := slices.IndexFunc(a.wants, func(w *want) bool { return w.slot == slot }); i >= 0 {
+		return a.wants[i], nil
+	}
+	if len(a.wants) >= maxWants {
+		return nil, errCrowded
+	}
+	w := &want{agent: a, slot: slot, began: a.env.Uptime(), contacts: map[netip.AddrPort]*contact{}, pause: redialDelay}
+	a.wants = append(a.wants, w)
+	w.timer = a.env.After(w.pause, w.retry)
+	w.dial()
+	return w, nil
+}
+
+// advance dials a machine that the head has only now come to hold.
+func (w *want) advance() {
+	if !w.dialled && !w.over {
+		w.dial()
+	}
+}
+
+func (w *want) dial() {
+	a := w.agent
+	entry := a.head.Roster.Entry(w.slot)
+	if !entry.Occupied() {
+		w.problem = trust.ErrNoSuchMachine
+	}
+	known := a.placeOf(w.slot)
+	if known.hint != nil && !w.hint.IsValid() {
+		w.hint = known.hint.Address
+	}
+	for _, address := range []netip.AddrPort{known.worked, entry.Address, w.hint} {
+		if address.IsValid() && w.contacts[address] == nil {
+			c := a.newContact(w)
+			w.dialled, w.contacts[address] = true, c
+			c.link = a.env.Dial(address.String(), trust.PublicKey{}, c)
+		}
+	}
+}
+
+func (w *want) retry() {
+	a := w.agent
+	left := wantLimit - (a.env.Uptime() - w.began)
+	if left <= 0 {
+		w.end(w.cause())
+		return
+	}
+	w.pause = min(2*w.pause, time.Second)
+	w.timer = a.env.After(min(w.pause, left), w.retry)
+	if !w.searched && !w.answered() {
+		w.searched = a.search(w)
+	}
+	w.dial()
+}
+
+// answered reports whether some address has a machine at it.
+func (w *want) answered() bool {
+	for _, c := range w.contacts {
+		if c.open {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *want) cause() error {
+	if err := w.agent.ready(); err != nil {
+		return err
+	}
+	if w.problem != nil {
+		return w.problem
+	}
+	return fmt.Errorf("no answer from %s", w.agent.head.Roster.Entry(w.slot).Address)
+}
+
+// soleContact reports whether c's outcome decides the want.
+func (w *want) soleContact(c *contact) bool { return len(w.contacts) == 1 && c.open }
+
+func (w *want) lost(c *contact, cause error) {
+	for address, other := range w.contacts {
+		if other != c {
+			continue
+		}
+		delete(w.contacts, address)
+		if c.objection == nil && c.turnedAway == nil {
+			w.problem = fmt.Errorf("cannot reach %s: %w", address, cause)
+		}
+	}
+}
+
+// reached ends the want for a new peer, whichever side dialled.
+func (a *Agent) reached(peer Peer) {
+	if i := slices.IndexFunc(a.wants, func(w *want) bool { return w.slot == peer.Credential.Slot }); i >= 0 {
+		a.wants[i].finish(peer, nil)
+	}
+}
+
+func (w *want) end(cause error) { w.finish(Peer{}, cause) }
+
+func (w *want) finish(peer Peer, err error) {
+	if w.over {
+		return
+	}
+	w.over = true
+	w.timer.Stop()
+	w.agent.wants = slices.DeleteFunc(w.agent.wants, func(other *want) bool { return other == w })
+	for _, done := range w.waiters {
+		done(peer, err)
+	}
+}
+
+// Find returns the credential of the machine with a name. That of a machine
+// which is not a live peer comes from a replica, and is put through the gate.
+func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
+	if err := cmp.Or(a.ready(), trust.CheckName(name)); err != nil {
+		done(nil, err)
+		return
+	}
+	named := func(k *trust.Credential) bool { return trust.FoldName(k.Name) == trust.FoldName(name) }
+	if named(a.self.credential) {
+		done(a.self.credential, nil)
+		return
+	}
+	if i := slices.IndexFunc(a.peers, func(p *livePeer) bool { return named(p.Credential) }); i >= 0 {
+		done(a.peers[i].Credential, nil)
+		return
+	}
+	var timer node.Timer
+	var problem error
+	call := a.client.Lookup(0, name, func(found *trust.Credential) bool {
+		if problem = ErrUnknownName; found != nil && named(found) {
+			problem = a.gate(found)
+		}
+		switch {
+		case problem == nil:
+			done(found, nil)
+		case errors.Is(problem, trust.ErrNotCurrent), errors.Is(problem, trust.ErrNoSuchMachine):
+			return false // one of the two is behind
+		default:
+			done(nil, problem)
+		}
+		timer.Stop()
+		return true
+	})
+	timer = a.env.After(wantLimit, func() {
+		call.Cancel()
+		done(nil, cmp.Or(problem, call.Problem()))
+	})
+}

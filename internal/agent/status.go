@@ -1,0 +1,160 @@
+package agent
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/relay"
+	"meshlock/internal/trust"
+)
+
+const (
+	keptRefusals = 16
+	refusalQuiet = time.Second // between two in the log
+)
+
+// A Standing is a machine's place in its network, in one word.
+type Standing string
+
+// Only a member passes traffic.
+const (
+	StandingJoining    Standing = "joining"
+	StandingCatchingUp Standing = "catching-up"
+	StandingMember     Standing = "member"
+	StandingDisplaced  Standing = "displaced" // by a clone
+	StandingDeparted   Standing = "departed"  // revoked, or left
+)
+
+// A Refusal is a machine that was turned away. Its credential is only a claim.
+type Refusal struct {
+	Credential *trust.Credential
+	From       netip.AddrPort
+	Height     uint64
+	Cause      error
+}
+
+type refusals struct {
+	latest     []Refusal
+	count      uint64
+	quietUntil time.Duration
+}
+
+func (a *Agent) refused(refusal Refusal) {
+	r := &a.refusals
+	r.count, r.latest = r.count+1, append(r.latest[max(0, len(r.latest)+1-keptRefusals):], refusal)
+	if now := a.env.Uptime(); now >= r.quietUntil {
+		r.quietUntil = now + refusalQuiet
+		a.env.Log().Warn("refused a peer", "claims", refusal.Credential.Name, "from", refusal.From, "reason", refusal.Cause.Error())
+	}
+	if tell := a.cfg.Observer.PeerRefused; tell != nil {
+		tell(refusal)
+	}
+}
+
+// Status is a machine's view of itself.
+type Status struct {
+	Standing Standing
+	// NoTraffic says why the machine passes none. It is nil for a member.
+	NoTraffic error
+	// Problem is what holds up a join or a rotation, or why peers refuse this
+	// machine.
+	Problem error
+
+	Network  trust.Hash
+	Identity trust.PublicKey
+	// Credential is nil, and Address unset, until the machine has joined.
+	Credential *trust.Credential
+	Address    netip.Addr
+	Rotating   bool
+	// KeyMade is the log's time when the node key came into use, if known.
+	KeyMade time.Time
+
+	// Head is the durable head.
+	Head     trust.Head
+	Epoch    uint32
+	Machines uint32
+	LockOff  bool
+	Notices  int
+	// Stale says that nothing has lately shown the head to be the newest.
+	Stale bool
+	// Relay is the machine's place in its depot's tree.
+	Relay relay.Status
+	// ClockSkew is how far the wall clock is ahead of the network's.
+	ClockSkew time.Duration
+
+	Alarms []Alarm
+	Fork   *trust.Fork
+	// DiskError is set while writes fail. Damage is what the start found wrong
+	// with the stored state, and what was done about it.
+	DiskError, Damage error
+
+	Peers []Peer
+	// Refused counts the peers turned away, and Refusals holds the latest.
+	Refused  uint64
+	Refusals []Refusal
+}
+
+// Status reports on the machine.
+func (a *Agent) Status() Status {
+	s := Status{
+		Standing: a.standing(), NoTraffic: a.ready(), Problem: a.problem(),
+		Network: a.keys.network, Identity: a.identity.Public(), Credential: a.self.credential,
+		LockOff: a.lockOff, Stale: true, DiskError: a.storage.failure, Damage: a.storage.damage,
+		Refused: a.refusals.count, Refusals: slices.Clone(a.refusals.latest),
+	}
+	if a.keys.credential != nil {
+		s.Address, s.Rotating = trust.MeshAddress(a.keys.credential.Slot), a.rotation.wanted || a.keys.submitted() != nil
+	}
+	if made := a.keys.rotated.logTime; made != 0 {
+		s.KeyMade = time.UnixMilli(int64(made))
+	}
+	if a.relay != nil {
+		s.Relay = a.relay.Status()
+	}
+	if a.keys.cloned {
+		s.Alarms = append(s.Alarms, AlarmClone)
+	}
+	for _, p := range a.peers {
+		s.Peers = append(s.Peers, p.Peer)
+	}
+	if state := a.State(); state != nil {
+		s.Head, s.Epoch, s.Machines = state.Head(), state.Authority().Epoch, state.Summary.Machines
+		s.Notices, s.Stale, s.ClockSkew = a.feed.Notices().Len(), a.feed.Stale(), a.feed.Skew()
+		if s.Fork = a.feed.Fork(); s.Fork != nil {
+			s.Alarms = append(s.Alarms, AlarmFork)
+		}
+	}
+	return s
+}
+
+func (a *Agent) standing() Standing {
+	switch err := a.ready(); {
+	case errors.Is(err, ErrDeparted):
+		return StandingDeparted
+	case a.joining != nil:
+		return StandingJoining
+	case errors.Is(err, ErrCloned):
+		return StandingDisplaced
+	case err != nil:
+		return StandingCatchingUp
+	}
+	return StandingMember
+}
+
+func (a *Agent) problem() error {
+	switch j, r := a.joining, &a.rotation; {
+	case j != nil && j.refusal != nil:
+		return j.refusal
+	case j != nil && j.call != nil:
+		return j.call.Problem()
+	case r.problem != nil:
+		return r.problem
+	case r.call != nil:
+		return r.call.Problem()
+	case a.ready() == nil:
+		return a.gate(a.self.credential)
+	}
+	return nil
+}
