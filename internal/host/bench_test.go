@@ -3,6 +3,7 @@ package host
 import (
 	"runtime"
 	"testing"
+	"time"
 
 	"meshlock/internal/node"
 	"meshlock/internal/wire"
@@ -57,4 +58,29 @@ func BenchmarkRoundTrip(b *testing.B) {
 		client.Post(func() { link.Send(frame) })
 		<-client.received
 	}
+}
+
+// BenchmarkStorm has b.N clients connect at once, and reports how long the
+// server's own work had to wait meanwhile. Run it with -benchtime 8000x.
+func BenchmarkStorm(b *testing.B) {
+	server, received := newServer(b, Limits{}), make(counter, b.N)
+	server.do(func() { server.Accept(received) })
+	clients := make([]*testNode, 16)
+	for i := range clients {
+		clients[i] = newClient(b)
+	}
+	b.ResetTimer()
+	for i := range b.N {
+		h := clients[i%len(clients)]
+		h.Post(func() { h.Dial(server.Address().String(), server.key(), received).Send(frameOf(nil)) })
+	}
+	var worst time.Duration
+	for len(received) < b.N {
+		start := time.Now()
+		fired := make(chan struct{})
+		server.Post(func() { server.After(time.Millisecond, func() { close(fired) }) })
+		<-fired
+		worst = max(worst, time.Since(start))
+	}
+	b.ReportMetric(float64(worst.Milliseconds()), "worst-timer-ms")
 }

@@ -21,8 +21,8 @@ type device struct {
 	address *netlink.Addr
 }
 
-// Open creates a network interface. It vanishes, with its route, on Close or
-// when the process ends.
+// Open creates a network interface. It vanishes on Close or when the process
+// ends, and mesh addresses are unreachable from then on.
 func Open(name string) (tunnel.Device, error) {
 	created, err := tun.CreateTUN(name, tunnel.MTU)
 	if errors.Is(err, os.ErrPermission) {
@@ -33,7 +33,7 @@ func Open(name string) (tunnel.Device, error) {
 	}
 	link, err := netlink.LinkByName(name)
 	if err == nil {
-		err = netlink.LinkSetUp(link)
+		err = errors.Join(fenceOutgoing(), netlink.LinkSetUp(link))
 	}
 	if err != nil {
 		created.Close()
@@ -50,10 +50,17 @@ func (d *device) SetAddress(address netip.Addr) error {
 		}
 		d.address = nil
 	}
-	next := &netlink.Addr{IPNet: &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(tunnel.Mesh.Bits(), 32)}}
+	if err := fenceIncoming(d.link.Attrs(), address); err != nil {
+		return fmt.Errorf("a TUN device needs a kernel with nftables and its fib expression: %w", err)
+	}
+	next := &netlink.Addr{IPNet: &net.IPNet{IP: address.AsSlice(), Mask: mesh.Mask}}
 	if err := netlink.AddrReplace(d.link, next); err != nil {
 		return err
 	}
 	d.address = next
 	return nil
+}
+
+func (d *device) Close() error {
+	return errors.Join(d.Device.Close(), removeIncomingFence(d.link.Attrs().Name))
 }
