@@ -133,7 +133,7 @@ func (s *source) exhausted() {
 	limit := maxPause
 	if s.current != nil && !s.silent {
 		limit = reviewEvery
-	} else if s.relay.place.Root() && s.relay.placedAt > 0 && !s.relay.config.Direct {
+	} else if s == s.relay.main && s.relay.place.Root() && s.relay.placedAt > 0 && !s.relay.config.Direct {
 		limit = rootPause
 	}
 	s.pause = min(max(minPause, 2*s.pause), limit)
