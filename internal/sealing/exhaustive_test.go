@@ -131,24 +131,23 @@ type recovery struct {
 	// down, and the fourth signer votes properly in its place, from an empty disk.
 	disks [modelHonest]int
 	// fickle makes the fourth signer the first to give a status, and then silent.
-	fickle   bool
-	proposal int
+	fickle bool
 }
 
-func recoveries(disks [modelHonest]int) (all []recovery) {
-	for proposal := range modelBlocks {
-		all = append(all, recovery{disks, false, proposal}, recovery{disks, true, proposal})
-		for down := range disks {
-			r := recovery{disks: disks, proposal: proposal}
-			r.disks[down] = -1
-			slices.Sort(r.disks[:])
-			all = append(all, r)
-		}
+func recoveries(disks [modelHonest]int) []recovery {
+	all := []recovery{{disks, false}, {disks, true}}
+	for down := range disks {
+		r := recovery{disks: disks}
+		r.disks[down] = -1
+		slices.Sort(r.disks[:])
+		all = append(all, r)
 	}
 	return all
 }
 
 // recover runs the production driver, and returns the block that it seals or -1.
+// It proposes only the first block: every situation has a mirror image with the
+// blocks swapped.
 func (m *model) recover(r recovery) int {
 	table := m.table()
 	for id, d := range r.disks {
@@ -161,7 +160,7 @@ func (m *model) recover(r recovery) int {
 	if r.fickle {
 		table.seats = slices.Insert(table.seats, 0, seat{id: modelLiar, answer: m.statusOnly(modelLiar)})
 	}
-	sealed := table.drive(m.blocks[r.proposal], 100)
+	sealed := table.drive(m.blocks[0], 100)
 	if sealed == nil {
 		return -1
 	}
