@@ -216,6 +216,9 @@ func (t *table) drive(proposal *trust.Block, ticks int) *trust.SealedBlock {
 		t.send(t.driver.Propose(proposal))
 	}
 	for end := t.ticks + ticks; t.driver.Sealed() == nil; {
+		if t.driver.Round() > 50 {
+			return nil // it is going round in circles
+		}
 		if i := slices.IndexFunc(t.replies, func(d delivery) bool { return d.due <= t.ticks }); i >= 0 {
 			d := t.replies[i]
 			t.replies = slices.Delete(t.replies, i, i+1)

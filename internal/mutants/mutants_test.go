@@ -1,0 +1,83 @@
+//go:build mutants
+
+package mutants
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// An edit replaces text that occurs once in a file under internal/.
+type edit struct{ file, old, with string }
+
+// A guard is a test in a package under internal/.
+type guard struct{ pkg, test string }
+
+var (
+	exhaustive = guard{"sealing", "TestExhaustive"}
+
+	noLock = edit{"sealing/voter.go", "if !r.Lock.allows(hash, unlock) {", "if false {"}
+)
+
+var mutants = []struct {
+	name  string
+	guard guard
+	finds string // a pattern in the guard's failure
+	edits []edit
+}{
+	{"no lock", exhaustive, "fork: both", []edit{noLock}},
+	{"quorum lower by one", exhaustive, "fork: both", []edit{{"trust/authority.go", "a.Tolerance())/2 + 1", "a.Tolerance()) / 2"}}},
+	{"any prepares unlock", exhaustive, "fork: both", []edit{{"sealing/voter.go", " && unlock.Round > l.Prepares.Round", ""}}},
+	{"lock not saved", exhaustive, "fork: both", []edit{{"sealing/voter.go", " && next.Lock == now.Lock", ""}}},
+	{"nothing unlocks", exhaustive, "dead end", []edit{{"sealing/voter.go", " || unlock != nil && unlock.Round > l.Prepares.Round", ""}}},
+	{"leader ignores locks", exhaustive, "dead end", []edit{{"sealing/driver.go", "lock := d.standing.Lock; lock != nil", "lock := d.standing.Lock; false"}}},
+}
+
+func TestEachMutantIsCaught(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-timeout=4m", "-failfast",
+				"-overlay", overlay(t, m.edits), "-run", m.guard.test, "../"+m.guard.pkg)
+			output, err := run.CombinedOutput()
+			finding := regexp.MustCompile(".*(" + m.finds + ").*").Find(output)
+			if err == nil || finding == nil {
+				t.Fatalf("%s did not report %q:\n%s", m.guard.test, m.finds, output)
+			}
+			t.Logf("%s", finding)
+		})
+	}
+}
+
+// overlay writes the edited files, and returns the path of their index.
+func overlay(t *testing.T, edits []edit) string {
+	dir, replaced := t.TempDir(), map[string]string{}
+	for _, e := range edits {
+		original, err := filepath.Abs(filepath.Join("..", e.file))
+		must(t, err)
+		source, err := os.ReadFile(original)
+		must(t, err)
+		if n := strings.Count(string(source), e.old); n != 1 || replaced[original] != "" {
+			t.Fatalf("%s has %q %d times, or is edited twice", e.file, e.old, n)
+		}
+		replaced[original] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "_"))
+		must(t, os.WriteFile(replaced[original], []byte(strings.Replace(string(source), e.old, e.with, 1)), 0o600))
+	}
+	index, err := json.Marshal(struct{ Replace map[string]string }{replaced})
+	must(t, err)
+	path := filepath.Join(dir, "overlay.json")
+	must(t, os.WriteFile(path, index, 0o600))
+	return path
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
