@@ -112,18 +112,43 @@ func (l *Ledger) Receipt(update trust.Hash) (Receipt, error) {
 	if height == 0 {
 		return Receipt{}, fmt.Errorf("update %s is %w", update, ErrNotFound)
 	}
-	block, err := l.Block(height)
-	if err != nil {
-		return Receipt{}, err
+	return l.Find(height, func(e *trust.Entry) bool { return e.Update.Hash() == update })
+}
+
+// Cause returns the receipt of the admission, revocation or departure that
+// took effect on an identity at a height.
+func (l *Ledger) Cause(height uint64, kind trust.Kind, identity trust.PublicKey) (Receipt, error) {
+	return l.Find(height, func(e *trust.Entry) bool {
+		for i, o := range e.Outcomes {
+			if e.Update.Kind != kind || o.Refusal != 0 {
+				continue
+			}
+			if kind == trust.KindAdmit && e.Update.Admissions[i].Identity == identity || o.Old != nil && o.Old.Identity == identity {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// Find returns the receipt of a block's first entry that matches, or ErrNotFound.
+func (l *Ledger) Find(height uint64, matches func(*trust.Entry) bool) (Receipt, error) {
+	block := l.decoded.Load()
+	if block == nil || block.Header.Height != height {
+		stored, err := l.Block(height)
+		if err != nil {
+			return Receipt{}, err
+		}
+		block = &trust.Applied{SealedBlock: *stored, Hash: stored.Header.Hash()}
+		if block.Entries, err = stored.Entries(); err != nil {
+			return Receipt{}, damaged("%v", err)
+		}
+		l.decoded.Store(block)
 	}
-	entries, err := block.Entries()
-	if err != nil {
-		return Receipt{}, damaged("%v", err)
-	}
-	for i := range entries {
-		if entries[i].Update.Hash() == update {
-			return Receipt{update, block.Head(), entries[i].Outcomes}, nil
+	for i := range block.Entries {
+		if e := &block.Entries[i]; matches(e) {
+			return Receipt{e.Update.Hash(), trust.Head{Height: height, Hash: block.Hash}, e.Outcomes}, nil
 		}
 	}
-	return Receipt{}, damaged("block %d lacks update %s", height, update)
+	return Receipt{}, fmt.Errorf("the update is %w at height %d", ErrNotFound, height)
 }

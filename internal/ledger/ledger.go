@@ -37,6 +37,8 @@ type Ledger struct {
 	state     atomic.Pointer[trust.State]
 	directory *trust.Directory
 	notices   []trust.Notice
+	// decoded is the block last searched. Retries come in runs for one block.
+	decoded atomic.Pointer[trust.Applied]
 }
 
 // State returns the durable head.

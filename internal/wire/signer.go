@@ -2,23 +2,37 @@ package wire
 
 import (
 	"meshlock/internal/codec"
+	"meshlock/internal/proposal"
 	"meshlock/internal/trust"
 )
 
 // Signers have no open port, so they write to each other through the replicas.
+// A Mail holds a RollCall, a RollReport or one of the other messages here.
 const (
 	kindMail Kind = 70 + iota
+	kindProposed
+	kindHoldings
+	kindDrained
 )
 
-// maxMail leaves room for a roll call's report with its locked block.
-const maxMail = trust.MaxBody + 128<<10
+const (
+	// maxMail leaves room for a roll call's report with its locked block.
+	maxMail = trust.MaxBody + 128<<10
+	// MaxHoldings is the most proposals that one Holdings may list.
+	MaxHoldings = 4096
+	// MaxProposed is the size of the largest proposal that is mailed, in bytes.
+	MaxProposed = trust.MaxBody
+)
 
 func init() {
 	define[Mail](maxMail + 128)
+	define[Proposed](MaxProposed)
+	define[Holdings](trust.MaxBody)
+	define[Drained](16)
 }
 
 // Mail is a message from one signer to others. A replica forwards it unchanged,
-// so nothing in it is believed unless it is signed.
+// and nothing in it is believed unless it is signed.
 type Mail struct {
 	// From and To are sealing keys. A zero To means every other signer.
 	From, To trust.PublicKey
@@ -35,3 +49,39 @@ func (m *Mail) Code(c *codec.Coder) {
 	m.To.Code(c)
 	c.Bytes(&m.Body, maxMail)
 }
+
+// Proposed carries a proposal with the approvals that its sender knows.
+type Proposed struct{ proposal.Proposal }
+
+// Kind implements Message.
+func (*Proposed) Kind() Kind { return kindProposed }
+
+// Holdings lists the sender's proposals, so that others send what it lacks.
+type Holdings struct{ Held []Holding }
+
+// A Holding is one proposal, by its ID, and whose approvals of it are held.
+type Holding struct {
+	ID        trust.Hash
+	Approvers []trust.SignerID
+}
+
+// Kind implements Message.
+func (*Holdings) Kind() Kind { return kindHoldings }
+
+// Code implements codec.Value.
+func (m *Holdings) Code(c *codec.Coder) {
+	codec.ListOf(c, &m.Held, MaxHoldings, func(c *codec.Coder, h *Holding) {
+		h.ID.Code(c)
+		codec.ListOf(c, &h.Approvers, trust.MaxActiveSigners, codec.Uint)
+	})
+}
+
+// Drained says that a signer whose removal is proposed has stopped vouching,
+// and that all its vouches are at or below a height. It only ends a wait early.
+type Drained struct{ Height uint64 }
+
+// Kind implements Message.
+func (*Drained) Kind() Kind { return kindDrained }
+
+// Code implements codec.Value.
+func (m *Drained) Code(c *codec.Coder) { codec.Uint(c, &m.Height) }

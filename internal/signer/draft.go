@@ -1,0 +1,254 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meshlock/internal/node"
+	"meshlock/internal/proposal"
+	"meshlock/internal/trust"
+	"meshlock/internal/wire"
+)
+
+// drainTimeout is how long a retiring signer has to say that it has stopped
+// admitting. One that says nothing is taken to be down.
+const drainTimeout = 2 * time.Second
+
+// ErrNothingToDo means that all that a draft asks for is already so.
+var ErrNothingToDo = errors.New("there is nothing to change")
+
+// A Draft asks for a proposal: to revoke, to pardon, or else to change the authority.
+type Draft struct {
+	Revoke []trust.Target
+	// Pardon lifts the notices by which one signer blocks these machines.
+	Pardon []trust.Target
+	// Edit's removals make this signer the heir.
+	Edit proposal.Edit
+}
+
+// Draft writes a proposal and does nothing with it, so it serves as a preview.
+// The same draft on the same log gives the same proposal.
+func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
+	p := &proposal.Proposal{Proof: s.state().Epochs}
+	var err error
+	switch {
+	case len(d.Revoke) > 0:
+		p.Kind = proposal.KindRevoke
+		p.Machines, err = s.credentials(d.Revoke)
+	case len(d.Pardon) > 0:
+		p.Kind = proposal.KindPardon
+		if p.Pardoned, err = s.blocker(d.Pardon); err == nil {
+			p.Machines, err = s.credentials(d.Pardon)
+		}
+	default:
+		p.Kind = proposal.KindChange
+		err = s.draftChange(p, &d.Edit)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// credentials includes those of machines that have gone, so that a revocation
+// that is repeated halfway through is the same proposal.
+func (s *Signer) credentials(targets []trust.Target) ([]trust.Credential, error) {
+	var list []trust.Credential
+	seen := map[trust.Target]bool{}
+	for _, target := range targets {
+		m, err := s.ledger.Machine(target.Identity)
+		if s.fatal(err) != nil {
+			return nil, err
+		}
+		if m.Credential == nil || m.Target() != target {
+			return nil, s.unknown(target)
+		}
+		if !seen[target] {
+			list, seen[target] = append(list, *m.Credential), true
+		}
+	}
+	return list, nil
+}
+
+// blocker returns the first signer that has a notice against all of the targets.
+func (s *Signer) blocker(targets []trust.Target) (trust.SignerID, error) {
+	notices := s.Notices().All()
+	for id := range trust.SignerID(len(s.state().Authority().Signers)) {
+		if !slices.ContainsFunc(targets, func(t trust.Target) bool { return !holds(notices, trust.NoticeRevoke, id, t) }) {
+			return id, nil
+		}
+	}
+	return 0, errors.New("no one signer has a notice against each of those machines")
+}
+
+func holds(notices []trust.Notice, kind trust.NoticeKind, id trust.SignerID, target trust.Target) bool {
+	return slices.ContainsFunc(notices, func(n trust.Notice) bool { return n.Kind == kind && n.Signer == id && n.Targets[0] == target })
+}
+
+func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err error) {
+	current := s.state().Authority()
+	if p.Change, err = edit.Apply(current); err != nil {
+		return err
+	}
+	var keep []trust.Target
+	for i := range edit.Remove {
+		if err := s.handOver(&p.Change.Authority, &edit.Remove[i]); err != nil {
+			return err
+		}
+		keep = append(keep, edit.Remove[i].Keep...)
+	}
+	if proposal.ChangesNothing(current, p.Change) {
+		return ErrNothingToDo
+	}
+	if err := current.CheckSuccessor(&p.Change.Authority); err != nil || len(keep) == 0 {
+		return err
+	}
+	keep = slices.DeleteFunc(keep, func(t trust.Target) bool { return !s.stillIn(t) && s.ledger.Directory().EverAdmitted(t.Identity) })
+	if p.Change.Revouches, err = s.revouches(keep, &p.Change.Authority); err != nil {
+		return err
+	}
+	if kept := len(p.Change.Revouches); kept > trust.MaxItems {
+		return fmt.Errorf("a removal can keep %d machines, not %d: vouch for the others after it", trust.MaxItems, kept)
+	}
+	for _, r := range p.Change.Revouches {
+		p.Machines = append(p.Machines, *s.ledger.Directory().Target(r.Machine))
+	}
+	return nil
+}
+
+// handOver removes a signer from next, with this signer as its heir. For one
+// that is already removed, it corrects the cut-off if that is to differ.
+func (s *Signer) handOver(next *trust.Authority, r *proposal.Removal) error {
+	heir, err := s.id()
+	if err != nil {
+		return err
+	}
+	id, err := proposal.FindSigner(s.state().Authority(), r.Signer)
+	if err != nil {
+		return err
+	}
+	if id == heir {
+		return errors.New("a signer cannot be its own heir: propose its removal on another signer")
+	}
+	removed := &next.Signers[id]
+	if removed.HandOver != nil && !r.Stolen {
+		return nil
+	}
+	cutOff, err := s.cutOffFor(id, r)
+	if old := removed.HandOver; err != nil || old != nil && old.Stolen && old.CutOff == cutOff {
+		return err
+	}
+	h := &trust.HandOver{Heir: heir, CutOff: cutOff, Stolen: r.Stolen}
+	h.Signature = s.cfg.Signing.Sign(h.Statement(s.state().Network, removed.SigningKey))
+	removed.HandOver = h
+	return nil
+}
+
+// cutOffFor picks a retiring signer's last vouch rather than the head, so that
+// the proposal stays the same while the log grows.
+func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, error) {
+	var err error
+	height := s.state().Summary.Tallies[id].LastVouch
+	switch given := r.CutOff != nil || !r.Before.IsZero(); {
+	case !r.Stolen && given:
+		return trust.Head{}, errors.New("only a stolen signer takes a cut-off: a retired one hands over all its vouches")
+	case !r.Stolen:
+	case !given || r.CutOff != nil && !r.Before.IsZero():
+		return trust.Head{}, errors.New("a stolen signer needs one cut-off from before the theft: a height or a time")
+	case r.CutOff == nil:
+		height, err = s.ledger.HeightAt(r.Before)
+	case *r.CutOff > s.state().Height():
+		return trust.Head{}, fmt.Errorf("%w: %d is above the head, %d", trust.ErrUnknownCutOff, *r.CutOff, s.state().Height())
+	default:
+		height = *r.CutOff
+	}
+	head, headErr := s.ledger.HeadAt(height)
+	return head, s.fatal(errors.Join(err, headErr))
+}
+
+// Propose writes a proposal, approves it and sends it to the other signers.
+//
+// A signer stops vouching when it sees its own removal proposed. For a
+// retirement, Propose waits for the vouches that were under way, and moves the
+// cut-off past them if there were any.
+func (s *Signer) Propose(d Draft, done func(*proposal.Proposal, error)) {
+	first, err := s.propose(d)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	wait := &drain{heights: map[trust.PublicKey]uint64{}}
+	for _, id := range s.state().Authority().ActiveIDs() {
+		if h := handOverIn(first, id); h != nil && !h.Stolen {
+			wait.heights[s.state().Authority().Signers[id].SealingKey] = notDrained
+		}
+	}
+	if len(wait.heights) == 0 {
+		done(first, nil)
+		return
+	}
+	wait.finish = func() {
+		wait.timer.Stop()
+		s.drains = slices.DeleteFunc(s.drains, func(other *drain) bool { return other == wait })
+		final, err := s.propose(d)
+		if errors.Is(err, ErrNothingToDo) {
+			final, err = first, nil // enough others approved meanwhile
+		}
+		done(final, err)
+	}
+	wait.timer = s.env.After(drainTimeout, wait.finish)
+	s.drains = append(s.drains, wait)
+}
+
+func (s *Signer) propose(d Draft) (*proposal.Proposal, error) {
+	p, err := s.Draft(d)
+	if err != nil {
+		return nil, err
+	}
+	review, err := s.Approve(p)
+	return review.Proposal, err
+}
+
+const notDrained = ^uint64(0)
+
+// A drain waits until the head holds every vouch of some retiring signers.
+type drain struct {
+	heights map[trust.PublicKey]uint64 // by sealing key
+	timer   node.Timer
+	finish  func()
+}
+
+func (s *Signer) receiveDrained(from trust.PublicKey, m *wire.Drained) {
+	for _, wait := range s.drains {
+		if _, awaited := wait.heights[from]; awaited {
+			wait.heights[from] = m.Height
+		}
+	}
+	s.checkDrains()
+}
+
+// checkDrains ends the waits that are over, and answers those of others.
+func (s *Signer) checkDrains() {
+	for _, wait := range slices.Clone(s.drains) {
+		over := true
+		for _, height := range wait.heights {
+			over = over && height <= s.state().Height()
+		}
+		if over {
+			wait.finish()
+		}
+	}
+	if s.owesDrained && s.voting.voter.Ready() && len(s.sequences[trust.SequenceVouch].jobs) == 0 {
+		s.owesDrained = false
+		s.broadcast(&wire.Drained{Height: s.state().Height()})
+	}
+}
+
+func handOverIn(p *proposal.Proposal, id trust.SignerID) *trust.HandOver {
+	if p.Change == nil || int(id) >= len(p.Change.Authority.Signers) {
+		return nil
+	}
+	return p.Change.Authority.Signers[id].HandOver
+}

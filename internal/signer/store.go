@@ -1,0 +1,36 @@
+package signer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"meshlock/internal/codec"
+	"meshlock/internal/kv"
+)
+
+// The signer's own rows, beside the ledger's. Losing any of them is safe.
+const (
+	voteKey        = "Sv" // the voter's record
+	tokenPrefix    = "St" // by token key: a tokenRecord
+	proposalPrefix = "Sp" // by digest: a held proposal
+)
+
+func rowKey(prefix string, id [32]byte) []byte { return append([]byte(prefix), id[:]...) }
+
+// write makes a batch durable, or ends the signer.
+func (s *Signer) write(batch *kv.Batch) error { return s.fatal(s.cfg.DB.Write(batch)) }
+
+// loadRows decodes every row under a prefix, in the order of their keys.
+func loadRows[T any, P codec.Pointer[T]](db kv.Store, prefix string) (rows []*T, err error) {
+	var damage error
+	err = db.Scan([]byte(prefix), kv.PrefixEnd([]byte(prefix)), func(key, value []byte) bool {
+		row := new(T)
+		if err := codec.Decode(bytes.Clone(value), P(row)); err != nil {
+			damage = fmt.Errorf("stored row %x: %w", key, err)
+		}
+		rows = append(rows, row)
+		return damage == nil
+	})
+	return rows, errors.Join(err, damage)
+}
