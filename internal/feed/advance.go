@@ -77,6 +77,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	if settled {
 		f.noticesChanged()
 	}
+	f.reportProgress()
 	for _, changed := range f.watchers {
 		changed()
 	}

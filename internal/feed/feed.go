@@ -79,6 +79,7 @@ type Feed struct {
 	puller
 	server
 	freshness
+	polls                  polls
 	keepAlive, noticeRetry node.Timer
 	watchers               []func()
 }
@@ -221,6 +222,10 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onWitness(&m.SealedHeader)
 	case *wire.Forked:
 		f.takeFork(m.Fork)
+	case *wire.Poll:
+		f.onPoll(f.hear(link), m)
+	case *wire.Reports:
+		f.onReports(m)
 	case *wire.AskSources:
 		node.Send(link, &wire.Sources{Addresses: PlaceOf(f.State().Roster, m.Slot, m.Depot, f.env.Rand()).addresses(f.State().Roster)})
 	default:

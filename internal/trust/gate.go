@@ -7,16 +7,7 @@ func (s *State) Gate(v *Verifier, k *Credential) error {
 	if err := s.Current(k); err != nil {
 		return err
 	}
-	authority := s.Authority()
-	voucher := &authority.Signers[k.Voucher]
-	chain := []signed{k.claimed(s.Network), bySigner(voucher.SigningKey, k.VouchStatement(s.Network), k.Vouch)}
-	for removed := voucher; removed.HandOver != nil; removed = &authority.Signers[removed.HandOver.Heir] {
-		chain = append(chain, authority.handedOver(s.Network, removed))
-	}
-	if !v.all(chain) {
-		return ErrBadSignature
-	}
-	return nil
+	return s.CheckSignatures(v, k)
 }
 
 // Current is the part of the gate that can change from head to head. It checks
@@ -33,6 +24,24 @@ func (s *State) Current(k *Credential) error {
 	}
 }
 
+// CheckSignatures is the other part of the gate: the claim, the vouch and each
+// hand-over from the voucher to a current signer.
+func (s *State) CheckSignatures(v *Verifier, k *Credential) error {
+	authority := s.Authority()
+	if int(k.Voucher) >= len(authority.Signers) {
+		return ErrNotSigner
+	}
+	voucher := &authority.Signers[k.Voucher]
+	chain := []signed{k.claimed(s.Network), bySigner(voucher.SigningKey, k.VouchStatement(s.Network), k.Vouch)}
+	for removed := voucher; removed.HandOver != nil; removed = &authority.Signers[removed.HandOver.Heir] {
+		chain = append(chain, authority.handedOver(s.Network, removed))
+	}
+	if !v.all(chain) {
+		return ErrBadSignature
+	}
+	return nil
+}
+
 // Holds reports whether the roster still seems to hold an admission. False is
 // certain. True is wrong for 1 in 65,536 later occupants of the slot, so it
 // never grants anything.
@@ -40,6 +49,9 @@ func (s *State) Holds(t Target) bool {
 	entry := s.Roster.Entry(t.Slot)
 	return entry.Occupied() && entry.Occupant == t.occupant()
 }
+
+// Honours reports whether a credential's vouch counts under the authority.
+func (a *Authority) Honours(k *Credential) error { return a.honours(k).Err() }
 
 // honours checks that a vouch is by a current signer, or within the cut-off of
 // a removed one.

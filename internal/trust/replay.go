@@ -25,6 +25,12 @@ func (s *State) Replay(v *Verifier, blocks []SealedBlock) (*State, []Applied, er
 	return s, applied, nil
 }
 
+// Rehearse is Replay without the signatures, so its result proves nothing. It
+// gives an audit the starting points from which to replay a long log in parallel.
+func (s *State) Rehearse(blocks []SealedBlock) (*State, []Applied, error) {
+	return s.Replay(&Verifier{credulous: true}, blocks)
+}
+
 // replayEpoch replays blocks until they or the epoch end.
 func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied) (*State, []Applied, error) {
 	r, parent, epoch := s.run(), s.hash, s.Authority().Epoch
