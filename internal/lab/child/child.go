@@ -110,6 +110,12 @@ func (p *Process) Outcome() string {
 	return p.cmd.ProcessState.String()
 }
 
+// Succeeded reports whether the child exited with status 0. It waits for its end.
+func (p *Process) Succeeded() bool {
+	<-p.ended
+	return p.cmd.ProcessState.Success()
+}
+
 // Kill ends the child at once, even a frozen one, and waits for it.
 func (p *Process) Kill() {
 	_ = p.cmd.Process.Kill()
@@ -135,7 +141,6 @@ func (p *Process) Thaw() { _ = p.cmd.Process.Signal(syscall.SIGCONT) }
 type Usage struct {
 	CPU     time.Duration
 	PeakRSS int64 // bytes
-	Sockets int   // open now
 }
 
 // Usage reads the child's cost. It is zero once the child has ended.
@@ -148,12 +153,6 @@ func (p *Process) Usage() Usage {
 	status, _ := os.ReadFile(p.path("status"))
 	if _, rest, found := bytes.Cut(status, []byte("VmHWM:")); found {
 		usage.PeakRSS = number(bytes.Fields(rest)[0]) << 10
-	}
-	files, _ := os.ReadDir(p.path("fd"))
-	for _, file := range files {
-		if target, _ := os.Readlink(p.path("fd/" + file.Name())); len(target) > 7 && target[:7] == "socket:" {
-			usage.Sockets++
-		}
 	}
 	return usage
 }

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/lab"
+	"meshlock/internal/lab/check"
+	"meshlock/internal/lab/scenario"
+)
+
+func runCommand() *cobra.Command {
+	options := lab.Options{Progress: os.Stderr}
+	command := &cobra.Command{
+		Use:     "run SCENARIO.json --out DIR",
+		Short:   "Run a scenario and check it",
+		Example: "  meshlab run scenarios/smoke.json --out /tmp/smoke\n  meshlab run scenarios/steady.json --out steady --hosts 104 --listen :1900",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(command *cobra.Command, args []string) error { return run(command, args[0], options) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Out, "out", "", "write the record, the report and the logs to `DIR`")
+	flags.StringVar(&options.Disk, "disk", "", "give machines real or memory disks (default: memory above 5,000 on a host)")
+	flags.BoolVar(&options.Direct, "direct", false, "switch relaying off, so that every machine follows a replica")
+	flags.BoolVar(&options.Profile, "profile", false, "write each worker's CPU and heap profiles to DIR/profiles")
+	flags.BoolVar(&options.Verbose, "verbose", false, "keep all that the machines log, and not only their warnings")
+	flags.StringVar(&options.Cache, "cache", "", "keep generated histories in `DIR` (default: the user's cache directory)")
+	flags.IntVar(&options.Hosts, "hosts", 0, "run on the `N` hosts that dial --listen, and not on this one")
+	flags.StringVar(&options.Listen, "listen", "", "wait for the hosts at `HOST:PORT`")
+	command.MarkFlagsRequiredTogether("hosts", "listen")
+	_ = command.MarkFlagRequired("out")
+	return command
+}
+
+func run(command *cobra.Command, path string, options lab.Options) (err error) {
+	switch {
+	case options.Disk != "" && options.Disk != lab.RealDisk && options.Disk != lab.MemoryDisk:
+		return fmt.Errorf("--disk is %q: want %s or %s", options.Disk, lab.RealDisk, lab.MemoryDisk)
+	case options.Hosts < 1 && options.Listen != "":
+		return errors.New("--hosts must be at least 1")
+	}
+	s, err := scenario.Read(path)
+	if err != nil {
+		return err
+	}
+	if options.Out, err = filepath.Abs(options.Out); err != nil {
+		return err
+	}
+	programs, err := findPrograms(command.Context(), options.Hosts == 0)
+	if err != nil {
+		return err
+	}
+	defer programs.remove()
+	options.Meshlock, options.Meshlab = programs.meshlock, programs.meshlab
+	if err := lab.Run(command.Context(), s, options); err != nil {
+		return err
+	}
+	return judge(options.Out)
+}
+
+func checkCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "check DIR",
+		Short: "Check a run again, from its record alone",
+		Args:  cobra.ExactArgs(1),
+		RunE:  func(_ *cobra.Command, args []string) error { return judge(args[0]) },
+	}
+}
+
+func judge(dir string) error {
+	report, err := check.Run(dir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(report.Write(dir), report.Summarize(os.Stdout)); err != nil {
+		return err
+	}
+	if !report.Passed {
+		return errBroken
+	}
+	return nil
+}

@@ -1,0 +1,282 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"meshlock/internal/codec"
+	"meshlock/internal/control"
+	"meshlock/internal/home"
+	"meshlock/internal/lab/history"
+	"meshlock/internal/lab/layout"
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/remote"
+	"meshlock/internal/lab/scenario"
+	"meshlock/internal/lab/servers"
+	"meshlock/internal/lab/worker"
+)
+
+const (
+	// Above these numbers of machines on a host, disks are in memory and rosters share pages.
+	mostRealDisks, mostOwnRosters = 5000, 40000
+	// startTimeout is how long servers get to become ready, and then machines to connect.
+	startTimeout = 5 * time.Minute
+)
+
+// build does everything that comes before time 0.
+func (c *conductor) build(ctx context.Context, stage *stage) error {
+	if err := c.gatherHosts(ctx, stage); err != nil {
+		return err
+	}
+	if err := c.place(stage.lane); err != nil {
+		return err
+	}
+	if err := c.checkFronts(); err != nil {
+		return err
+	}
+	if err := c.openHistory(ctx); err != nil {
+		return err
+	}
+	if err := c.plan(); err != nil {
+		return err
+	}
+	c.logf("starting %d replicas, %d signers, and %d machines in %d processes",
+		scenario.Replicas, len(c.signers.all), c.fleet.founders, len(c.layout.Workers))
+	err := each([]func() error{
+		func() error { return c.startServers(ctx) },
+		func() error { return c.provisionFleet(ctx, stage) },
+	}, func(start func() error) error { return start() })
+	if err != nil {
+		return err
+	}
+	return c.connectFleet(ctx)
+}
+
+// place lays the run out on its hosts.
+func (c *conductor) place(lane *layout.Lane) (err error) {
+	s := c.scenario
+	var hosts []remote.Hello
+	for _, host := range c.hosts {
+		hosts = append(hosts, host.Hello)
+	}
+	newcomers := int(s.Load.Joins * float64(s.Duration))
+	for _, event := range s.Events {
+		if event.Do == scenario.BurstJoins || event.Do == scenario.CloneMachines || event.Do == scenario.Intruders {
+			newcomers += event.Count
+		}
+	}
+	depots := history.Depots(s.Fleet)
+	if c.layout, err = layout.New(hosts, lane, layout.Fleet{Depots: depots, Newcomers: newcomers, Signers: s.Fleet.Signers}); err != nil {
+		return err
+	}
+	var founders []*machine
+	onHost := make([]int, len(hosts))
+	for w, place := range c.layout.Workers {
+		onHost[place.Host] += place.End - place.First
+		for id := place.First; id < place.End; id++ {
+			address, err := c.layout.Allocate(place.Host)
+			if err != nil {
+				return err
+			}
+			founders = append(founders, &machine{id: record.MachineID(id), depot: depots[id], worker: w, address: address, inUse: true})
+		}
+	}
+	c.fleet = newFleet(s, founders)
+	c.setup.Disk, c.setup.SharedPages = RealDisk, slices.Max(onHost) > mostOwnRosters
+	if slices.Max(onHost) > mostRealDisks {
+		c.setup.Disk = MemoryDisk
+	}
+	c.setup.Disk = cmp.Or(c.options.Disk, c.setup.Disk)
+	return nil
+}
+
+func (c *conductor) openHistory(ctx context.Context) error {
+	spec := history.Spec{Seed: c.scenario.Seed, Fleet: c.scenario.Fleet, Gone: c.layout.Gone, CacheDir: c.options.Cache}
+	for _, lag := range c.scenario.Lag {
+		if lag.Behind > 0 {
+			spec.Behind = append(spec.Behind, int(lag.Behind))
+		}
+	}
+	for _, m := range c.fleet.machines {
+		spec.Machines = append(spec.Machines, m.address)
+	}
+	for i, replica := range c.layout.Replicas {
+		spec.Replicas[i] = replica.Address.String()
+	}
+	c.logf("opening a history of %d updates, which is generated unless it is cached", c.scenario.Fleet.History)
+	opened := make(chan error, 1)
+	go func() { // generating can take minutes, and an interrupt must not wait for it
+		var err error
+		c.history, err = history.Open(spec)
+		opened <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case err := <-opened:
+		if err != nil {
+			return err
+		}
+	}
+	for id, behind := range c.history.Lagging(c.scenario.Lag) {
+		m, credential := c.fleet.machines[id], &c.history.Machines[id].Credential
+		m.behind, m.touched, m.slot, m.voucher = behind, behind != 0, credential.Slot, int(credential.Voucher)
+	}
+	c.signers.skew = scenario.NewZipf(c.scenario.Fleet.Signers, c.scenario.Fleet.SignerSkew)
+	for i := range c.scenario.Fleet.Signers {
+		c.signers.all = append(c.signers.all, &signer{index: i, name: c.history.Head.Authority().Signers[i].Name})
+	}
+	return c.history.LinkLog(filepath.Join(c.options.Out, record.Dir))
+}
+
+func (c *conductor) startServers(ctx context.Context) error {
+	ids := append(c.replicaIDs(), c.signerIDs()...)
+	err := each(c.hostsOf(ids), func(host *remote.Peer) error {
+		if c.options.Hosts == 0 {
+			return c.history.LinkLedger(filepath.Join(c.options.Out, servers.LedgerFolder))
+		}
+		return host.Send(ctx, c.history.LedgerDir(), servers.LedgerFolder)
+	})
+	if err != nil {
+		return err
+	}
+	if err := each(ids, func(id servers.ID) error { return servers.Install.Do(ctx, c.hostOf(id), c.specOf(id)) }); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := each(ids, func(id servers.ID) error { return c.awaitReady(ctx, id) }); err != nil {
+		return err
+	}
+	c.logf("the servers are ready")
+	return each(c.signers.all, func(s *signer) error {
+		request := []control.TokenRequest{{Uses: 1 << 24, Lifetime: 14 * 24 * time.Hour, Label: "lab"}}
+		tokens, err := ask(ctx, c, s.id(), control.TokensRoute, request)
+		if err != nil {
+			return fmt.Errorf("a token from %s: %w", s.id(), err)
+		}
+		s.token = tokens[0].Secret
+		return nil
+	})
+}
+
+func (c *conductor) specOf(id servers.ID) servers.Spec {
+	spec := servers.Spec{ID: id, Genesis: codec.Encode(&c.history.Genesis)}
+	if id.Role == home.Signer {
+		keys := c.history.Signers[id.Index]
+		spec.Name, spec.Key, spec.SealingKey = c.signers.all[id.Index].name, keys.Signing.Seed(), keys.Sealing.Seed()
+		return spec
+	}
+	spec.Key, spec.Address = c.history.Replicas[id.Index].Seed(), c.layout.Replicas[id.Index].Address
+	if c.needsFronts() {
+		spec.Fronted = true
+		for _, replica := range c.layout.Replicas {
+			spec.Replicas = append(spec.Replicas, replica.Address.Addr())
+		}
+	}
+	return spec
+}
+
+// has reports whether the scenario has such an event.
+func (c *conductor) has(action scenario.Action) bool {
+	return slices.ContainsFunc(c.scenario.Events, func(e scenario.Event) bool { return e.Do == action })
+}
+
+func (c *conductor) awaitReady(ctx context.Context, id servers.ID) error {
+	return c.insist(ctx, "starting "+id.String(), func() error {
+		status, err := ask(ctx, c, id, control.StatusRoute, control.None{})
+		if err == nil && !status.Ready {
+			return control.Errorf(control.Unavailable, "%s", status.Problem)
+		}
+		return err
+	})
+}
+
+func (c *conductor) provisionFleet(ctx context.Context, stage *stage) error {
+	if err := c.startWorkers(ctx, stage); err != nil {
+		return err
+	}
+	if doubt, err := c.compareClocks(ctx, true); err != nil {
+		return err
+	} else if doubt > 0 {
+		c.logf("the hosts' clocks are set to within %v", doubt)
+	}
+	snapshots := map[scenario.Behind][]byte{scenario.BehindAll: nil, 0: c.history.Head.Snapshot()}
+	for _, lag := range c.scenario.Lag {
+		if lag.Behind > 0 {
+			snapshots[lag.Behind] = c.history.State(lag.Behind).Snapshot()
+		}
+	}
+	common := c.workerSetup()
+	return eachAtMost(64, c.workers, func(w *remote.Peer) error {
+		place := c.layout.Workers[w.Worker]
+		setup, batches := common, map[scenario.Behind][]worker.Member{}
+		setup.Processors, setup.Shares = c.processorsOf(place), map[int]float64{}
+		for _, m := range c.fleet.machines[place.First:place.End] {
+			setup.Shares[m.depot] += 1 / float64(len(c.fleet.byDepot[m.depot]))
+			batches[m.behind] = append(batches[m.behind], worker.Member{Place: m.place(), Keys: keysOf(&c.history.Machines[m.id]), Lagging: m.behind != 0})
+		}
+		err := worker.Prepare.Do(ctx, w, setup)
+		for behind, members := range batches {
+			if err == nil {
+				err = worker.Provision.Do(ctx, w, worker.Batch{State: snapshots[behind], Machines: members})
+			}
+		}
+		return err
+	})
+}
+
+func keysOf(m *history.Machine) worker.Keys {
+	return worker.Keys{Identity: m.IdentitySeed, Node: m.NodeSecret, Credential: m.Credential}
+}
+
+func (c *conductor) workerSetup() worker.Setup {
+	s := c.scenario
+	setup := worker.Setup{
+		Seed: s.Seed, Genesis: codec.Encode(&c.history.Genesis), RealDisks: c.setup.Disk == RealDisk, SharePages: c.setup.SharedPages,
+		Direct: c.options.Direct, Profile: c.options.Profile, Verbose: c.options.Verbose,
+		Depots: s.Fleet.Depots, Network: s.Network, Cuts: c.has(scenario.CutDepots),
+	}
+	if setup.Network != nil || setup.Cuts {
+		for _, m := range c.fleet.machines {
+			setup.Places = append(setup.Places, m.place())
+		}
+	}
+	return setup
+}
+
+// processorsOf gives a worker twice its share of its host, so that one with
+// more to do can use the time that another leaves.
+func (c *conductor) processorsOf(place layout.Worker) int {
+	neighbours := 0
+	for _, other := range c.layout.Workers {
+		if other.Host == place.Host {
+			neighbours++
+		}
+	}
+	cores := c.hosts[place.Host].Cores
+	return min(cores, max(2, 2*cores/neighbours))
+}
+
+// connectFleet boots the machines that start at the head, and waits until each follows a source.
+func (c *conductor) connectFleet(ctx context.Context) error {
+	current := c.fleet.members(func(m *machine) bool { return m.behind == 0 })
+	c.logf("booting %d machines", len(current))
+	if err := c.boot(ctx, current); err != nil {
+		return err
+	}
+	c.logf("waiting for them to connect")
+	for began := c.clock.Now(); ; remote.Sleep(ctx, 200*time.Millisecond) {
+		stragglers, err := c.survey(ctx, 0)
+		if err != nil || stragglers.Unconnected == 0 {
+			return err
+		}
+		if c.clock.Since(began) > startTimeout {
+			return fmt.Errorf("%d machines found no source in %v", stragglers.Unconnected, startTimeout)
+		}
+	}
+}

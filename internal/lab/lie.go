@@ -1,0 +1,84 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/remote"
+	"meshlock/internal/lab/scenario"
+	"meshlock/internal/lab/servers"
+)
+
+func (c *conductor) planLie(o occasion) {
+	lie := servers.Lie{Event: o.index, Mode: o.Mode, Signers: []netip.Addr{localhost}}
+	for _, id := range c.signerIDs() {
+		lie.Signers = append(lie.Signers, c.hostOf(id).Address)
+	}
+	var victims []*machine
+	victims, lie.Victims = c.pickDupes(o)
+	hosts := c.hostsOf(c.replicaIDs())
+	c.planSpan(o, func(ctx context.Context, fault *record.Fault) error {
+		fault.Machines = idsOf(victims)
+		lie.Splitter = (c.findLeader(ctx) + 1) % scenario.Replicas
+		return each(hosts, func(host *remote.Peer) error { return servers.StartLie.Do(ctx, host, lie) })
+	}, func(ctx context.Context, fault *record.Fault) error {
+		var mu sync.Mutex
+		return each(hosts, func(host *remote.Peer) error {
+			result, err := servers.StopLie.Call(ctx, host, o.index)
+			mu.Lock()
+			defer mu.Unlock()
+			fault.Lies += result.Lies
+			fault.RivalVotes += result.RivalVotes
+			return err
+		})
+	})
+}
+
+// pickDupes picks the machines that are lied to: whole depots while any fits,
+// then part of one. The liar knows them by their IP addresses, so on several
+// hosts it lies to whole hosts, and the depots are neighbours to keep those few.
+func (c *conductor) pickDupes(o occasion) (victims []*machine, addresses []netip.Addr) {
+	depots := o.random.Perm(len(c.fleet.byDepot))
+	if first := depots[0]; c.options.Hosts > 0 {
+		for i := range depots {
+			depots[i] = (first + i) % len(depots)
+		}
+	}
+	var picked, spare []*machine
+	for _, depot := range depots {
+		if members := c.fleet.byDepot[depot]; len(picked)+len(members) <= o.Machines {
+			picked = append(picked, members...)
+		} else if spare == nil {
+			spare = members
+		}
+	}
+	chosen := map[netip.Addr]bool{}
+	for _, m := range append(picked, spare[:o.Machines-len(picked)]...) {
+		chosen[m.address.Addr()] = true
+	}
+	for _, m := range c.fleet.machines[:c.fleet.founders] {
+		if chosen[m.address.Addr()] {
+			victims = append(victims, m)
+		}
+	}
+	return victims, slices.Collect(maps.Keys(chosen))
+}
+
+// checkFronts refuses a layout in which a front could not tell a replica's links from others'.
+func (c *conductor) checkFronts() error {
+	if c.options.Hosts == 0 || !c.needsFronts() {
+		return nil
+	}
+	hosts := c.hostsOf(c.replicaIDs())
+	if len(hosts) < scenario.Replicas || slices.ContainsFunc(hosts, func(host *remote.Peer) bool { return host.Role != remote.RoleReplica }) {
+		return errors.New(`lies and isolated replicas need three hosts with the role "replica"`)
+	}
+	return nil
+}
+
+func (c *conductor) needsFronts() bool { return c.has(scenario.IsolateReplica) || c.has(scenario.Lie) }

@@ -1,0 +1,146 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"meshlock/internal/lab/layout"
+	"meshlock/internal/lab/remote"
+	"meshlock/internal/lab/servers"
+)
+
+// gatherTimeout is how long the conductor waits for the next process to dial it.
+const gatherTimeout = 10 * time.Minute
+
+var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// A stage is where the run's processes arrive.
+type stage struct {
+	listener net.Listener
+	arrivals chan *remote.Peer
+	// lane and localHost are those of a run on one host.
+	lane      *layout.Lane
+	localHost sync.WaitGroup
+}
+
+// openStage listens for hosts, and starts the only one if the run has no others.
+// The stage must be closed after ctx has ended, even if there is an error.
+func (c *conductor) openStage(ctx context.Context) (s *stage, err error) {
+	s = &stage{arrivals: make(chan *remote.Peer)}
+	address := c.options.Listen
+	if c.options.Hosts == 0 {
+		address = "127.0.0.1:0"
+		if s.lane, err = layout.ReserveLane(uint(c.scenario.Seed) + uint(c.scenario.Fleet.Machines)/100); err != nil {
+			return s, err
+		}
+	}
+	if s.listener, err = net.Listen("tcp", address); err != nil {
+		return s, err
+	}
+	go remote.Accept(ctx, s.listener, s.arrivals)
+	if c.options.Hosts == 0 {
+		s.localHost.Go(func() {
+			c.abort(servers.Run(ctx, servers.Config{
+				Conductor: s.listener.Addr().String(), Role: remote.RoleAll, Address: localhost,
+				Dir: c.options.Out, Meshlock: c.options.Meshlock, Meshlab: c.options.Meshlab,
+			}))
+		})
+	}
+	return s, nil
+}
+
+func (s *stage) close() {
+	s.localHost.Wait()
+	if s.listener != nil {
+		_ = s.listener.Close()
+	}
+	if s.lane != nil {
+		s.lane.Release()
+	}
+}
+
+// gather waits for count hosts or workers. From then on, losing one ends the run.
+func (c *conductor) gather(ctx context.Context, s *stage, count int, workers bool) (peers []*remote.Peer, err error) {
+	for len(peers) < count {
+		select {
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(gatherTimeout):
+			return nil, fmt.Errorf("only %d of %d processes reached %s", len(peers), count, s.listener.Addr())
+		case p := <-s.arrivals:
+			if (p.Role == remote.RoleWorker) != workers {
+				return nil, fmt.Errorf("%s was not expected: more hosts were started than the conductor was told", p)
+			}
+			peers = append(peers, p)
+			go func() { c.abort(fmt.Errorf("lost %w", p.Wait(ctx))) }()
+		}
+	}
+	return peers, nil
+}
+
+// gatherHosts sorts the hosts, so that the layout does not depend on who dialled first.
+func (c *conductor) gatherHosts(ctx context.Context, s *stage) (err error) {
+	if c.options.Hosts > 0 {
+		c.logf("waiting for %d hosts on %s", c.options.Hosts, s.listener.Addr())
+	}
+	if c.hosts, err = c.gather(ctx, s, max(1, c.options.Hosts), false); err != nil {
+		return err
+	}
+	slices.SortFunc(c.hosts, func(a, b *remote.Peer) int { return a.Address.Compare(b.Address) })
+	for i, host := range c.hosts {
+		if i > 0 && host.Address == c.hosts[i-1].Address {
+			return fmt.Errorf("two hosts have the address %s", host.Address)
+		}
+		c.setup.Cores += host.Cores
+	}
+	c.setup.Hosts = len(c.hosts)
+	return nil
+}
+
+func (c *conductor) startWorkers(ctx context.Context, s *stage) error {
+	err := each(indexes(c.layout.Workers), func(i int) error {
+		return servers.StartWorker.Do(ctx, c.hosts[c.layout.Workers[i].Host], servers.WorkerSpec{Number: i})
+	})
+	if err != nil {
+		return err
+	}
+	if c.workers, err = c.gather(ctx, s, len(c.layout.Workers), true); err != nil {
+		return err
+	}
+	slices.SortFunc(c.workers, func(a, b *remote.Peer) int { return a.Worker - b.Worker })
+	return nil
+}
+
+// compareClocks returns the furthest that a worker's clock may be from the
+// conductor's. With correct, it first sets each as well as it can.
+func (c *conductor) compareClocks(ctx context.Context, correct bool) (time.Duration, error) {
+	if c.options.Hosts == 0 {
+		return 0, nil // one host has one clock
+	}
+	doubts := make([]time.Duration, len(c.workers))
+	err := eachAtMost(16, c.workers, func(w *remote.Peer) error {
+		offset, err := w.Offset(ctx, c.clock)
+		if err != nil {
+			return err
+		}
+		doubts[w.Worker] = offset.Error
+		if correct {
+			return w.ShiftClock(ctx, -offset.Ahead)
+		}
+		doubts[w.Worker] += offset.Ahead.Abs()
+		return nil
+	})
+	return slices.Max(doubts), err
+}
+
+func indexes[T any](items []T) (all []int) {
+	for i := range items {
+		all = append(all, i)
+	}
+	return all
+}

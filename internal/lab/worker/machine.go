@@ -1,0 +1,238 @@
+package worker
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meshlock/internal/agent"
+	"meshlock/internal/codec"
+	"meshlock/internal/disk"
+	"meshlock/internal/host"
+	"meshlock/internal/lab/layout"
+	"meshlock/internal/lab/record"
+	"meshlock/internal/trust"
+	"meshlock/internal/tunnel"
+)
+
+// idleAfter is shorter than an agent's default. A WireGuard device with a peer
+// is a hundred goroutines, and one host cannot keep 40,000 of those.
+const idleAfter = 10 * time.Second
+
+// A machine is a disk and an address, and a life while it has power.
+type machine struct {
+	Place
+	worker   *Worker
+	role     record.Role
+	disk     disk.Disk
+	identity trust.PublicKey
+
+	life       atomic.Pointer[life]
+	credential atomic.Pointer[trust.Credential] // the last that it showed
+	skew       atomic.Int64
+	dismissed  atomic.Bool
+	rotations  rotations
+	receipted  sync.Once // of its join
+
+	power sync.Mutex
+	cuts  int    // power cuts in force, counting the one before the first boot
+	token string // with which it is joining
+
+	mu      sync.Mutex
+	changed chan struct{} // closed when a life begins or ends, or the credential changes
+}
+
+// A life is one run of the agent, from power to power cut.
+type life struct {
+	*machine
+	fuse     *fusedDisk
+	host     *host.Host
+	tunnel   *tunnel.Tunnel
+	endpoint *endpoint
+	agent    *agent.Agent
+
+	// stored is the height on its disk, and enforced the highest that its gate is known to have used.
+	stored, enforced atomic.Uint64
+	key              atomic.Pointer[trust.NodeKey]
+}
+
+func (m *machine) powerOn() error {
+	m.power.Lock()
+	defer m.power.Unlock()
+	if m.cuts--; m.cuts > 0 {
+		return nil
+	}
+	return m.boot()
+}
+
+// powerOff loses whatever the disk has not synced.
+func (m *machine) powerOff() {
+	m.power.Lock()
+	defer m.power.Unlock()
+	if m.cuts++; m.cuts > 1 {
+		return
+	}
+	m.halt()
+	m.worker.record.Add(record.Stop{Machine: m.ID, At: m.worker.clock.Now()})
+	if memory, is := m.disk.(*disk.Memory); is {
+		memory.Crash()
+	}
+}
+
+func (m *machine) halt() {
+	l := m.life.Swap(nil)
+	l.fuse.blow()
+	_ = l.tunnel.Close()
+	l.host.Stop()
+	m.signal()
+}
+
+// boot wires an agent as the daemon does, on the lab's sockets and clock.
+func (m *machine) boot() error {
+	w := m.worker
+	l := &life{machine: m, fuse: &fusedDisk{Disk: m.disk}}
+	l.key.Store(new(trust.NodeKey))
+	l.endpoint = w.newEndpoint(l.describe)
+	identity, err := agent.Identity(l.fuse, rand.Reader)
+	if err != nil {
+		return fmt.Errorf("machine %d cannot start: %w", m.ID, err)
+	}
+	network, log := w.site.Network(m.Depot), w.log.With("machine", m.ID)
+	l.tunnel, err = tunnel.New(tunnel.Config{
+		Device: l.endpoint.port, Listen: layout.Second(m.Address), Network: network, IdleAfter: idleAfter, Log: log,
+	})
+	if err != nil {
+		return fmt.Errorf("machine %d: %w", m.ID, err)
+	}
+	clock := func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) }
+	if l.host, err = host.New(host.Config{Key: identity, Listen: m.Address.String(), Network: network, Clock: clock, Log: log}); err != nil {
+		return fmt.Errorf("machine %d: %w", m.ID, errors.Join(err, l.tunnel.Close()))
+	}
+	l.fuse.onBlow = func() { l.host.Fail(disk.ErrPowerOff) }
+	if stopped := l.host.Do(func() { err = l.startAgent() }); err != nil || stopped != nil {
+		return fmt.Errorf("machine %d cannot start: %w", m.ID, errors.Join(err, stopped))
+	}
+	m.life.Store(l)
+	m.signal()
+	return nil
+}
+
+func (l *life) startAgent() (err error) {
+	w := l.worker
+	start := record.Start{Machine: l.ID, At: w.clock.Now()}
+	l.agent, err = agent.Start(l.host, agent.Config{
+		Disk: l.fuse, Tunnel: watchedTunnel{l.tunnel, l}, Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
+	})
+	if err != nil {
+		return err
+	}
+	status := l.agent.Status()
+	start.Height, start.Key = status.Head.Height, *l.key.Load()
+	if status.Credential != nil {
+		l.credential.Store(status.Credential)
+		start.Credential = codec.Encode(status.Credential)
+	}
+	w.record.Add(start)
+	return nil
+}
+
+func (l *life) observer() agent.Observer {
+	w := l.worker
+	return agent.Observer{
+		Head: func(state *trust.State, applied []trust.Applied) {
+			w.record.Adopt(l.ID, w.clock.Now(), record.HeadOf(state))
+			l.stored.Store(state.Height())
+			l.noteEnforced(state)
+			l.rotations.noteBlocks(l.credential.Load(), applied)
+		},
+		PeerAdded: func(_ agent.Peer, state *trust.State) { l.noteEnforced(state) },
+		Credential: func(credential *trust.Credential) {
+			l.credential.Store(credential)
+			l.signal()
+		},
+		Rotation: func(step agent.RotationStep, update *trust.Update) {
+			if step == agent.RotationAcknowledged || step == agent.RotationSwitched {
+				l.rotations.noteAnswer(update.Claim.Generation, w.clock.Now())
+			}
+		},
+		Lock: func(on bool) { w.record.Add(record.Lock{Machine: l.ID, At: w.clock.Now(), Off: !on}) },
+		Alarm: func(alarm agent.Alarm) {
+			w.record.Add(record.Alarm{Machine: l.ID, At: w.clock.Now(), Kind: string(alarm)})
+		},
+	}
+}
+
+func (l *life) noteEnforced(state *trust.State) {
+	l.enforced.Store(max(l.enforced.Load(), state.Height()))
+}
+
+func (l *life) describe() record.End {
+	return record.End{Machine: l.ID, At: l.worker.clock.Now(), Height: l.enforced.Load(), Key: *l.key.Load()}
+}
+
+// watchedTunnel learns a machine's node key from what WireGuard is given, not from the agent's word.
+type watchedTunnel struct {
+	*tunnel.Tunnel
+	life *life
+}
+
+func (t watchedTunnel) SetIdentity(private [32]byte, address netip.Addr) error {
+	err := t.Tunnel.SetIdentity(private, address)
+	t.life.key.Store(new(agent.PublicNodeKey(private)))
+	return err
+}
+
+// hasSource reports whether the machine follows another or a replica.
+func (l *life) hasSource() (has bool, err error) {
+	err = l.host.Do(func() { has = l.agent.Status().Relay.Source != "" })
+	if l.fuse.blown.Load() {
+		return true, nil
+	}
+	return has, err
+}
+
+func (m *machine) signal() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.changed != nil {
+		close(m.changed)
+		m.changed = nil
+	}
+}
+
+// waitFor returns once a condition on the life or the credential holds, or else false when ctx ends.
+func (m *machine) waitFor(ctx context.Context, condition func() bool) bool {
+	for {
+		m.mu.Lock()
+		if m.changed == nil {
+			m.changed = make(chan struct{})
+		}
+		changed := m.changed
+		m.mu.Unlock()
+		if condition() {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// awaitLife returns the machine's life once it has power, or nil if ctx ends first.
+func (m *machine) awaitLife(ctx context.Context) (l *life) {
+	m.waitFor(ctx, func() bool {
+		l = m.life.Load()
+		return l != nil && !l.fuse.blown.Load()
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return l
+}

@@ -1,0 +1,63 @@
+package worker
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/remote"
+)
+
+// A meter covers the timed part.
+type meter struct {
+	receivedBefore uint64
+	cpuProfile     *os.File
+}
+
+// Begin answers the order of that name.
+func (w *Worker) Begin(remote.None, *remote.None) (err error) {
+	runtime.GC() // what set-up left behind is no part of the run
+	w.meter.receivedBefore = w.site.Received()
+	if !w.setup.Profile {
+		return nil
+	}
+	if w.meter.cpuProfile, err = w.createProfile("cpu"); err != nil {
+		return err
+	}
+	return pprof.StartCPUProfile(w.meter.cpuProfile)
+}
+
+// Finish answers the order of that name.
+func (w *Worker) Finish(remote.None, *remote.None) error {
+	w.callOff()
+	w.work.Lock() // never unlocked: no more work starts
+	pprof.StopCPUProfile()
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	usage := record.Usage{HeapBytes: memory.HeapAlloc + memory.StackInuse, ReceivedBytes: w.site.Received() - w.meter.receivedBefore}
+	for _, m := range w.all() {
+		usage.Machines++
+		usage.DiskBytes += m.diskBytes()
+	}
+	w.record.Add(usage)
+	return errors.Join(w.record.Close(), w.finishProfiles())
+}
+
+func (w *Worker) finishProfiles() error {
+	if !w.setup.Profile {
+		return nil
+	}
+	heap, err := w.createProfile("heap")
+	if err != nil {
+		return err
+	}
+	return errors.Join(pprof.WriteHeapProfile(heap), heap.Close(), w.meter.cpuProfile.Close())
+}
+
+func (w *Worker) createProfile(kind string) (*os.File, error) {
+	return os.Create(filepath.Join(w.session.Dir, ProfilesFolder, w.name+"."+kind))
+}

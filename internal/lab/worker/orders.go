@@ -1,0 +1,212 @@
+// Package worker is a process that holds some thousands of the lab's machines.
+//
+// Each machine is the shipped agent on a host of its own, with its own keys,
+// disk, sockets, timers and WireGuard device. The worker only switches them on
+// and off, asks them for what the conductor orders, and writes down what they do.
+package worker
+
+import (
+	"net/netip"
+	"time"
+
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/remote"
+	"meshlock/internal/lab/scenario"
+	"meshlock/internal/trust"
+)
+
+// ProfilesFolder is where a worker writes its profiles.
+const ProfilesFolder = "profiles"
+
+// The orders that a worker takes. Each returns when its work is over.
+const (
+	// Prepare comes first.
+	Prepare = remote.Order[Setup, remote.None]("Worker.Prepare")
+	// Provision writes the disks of machines that the history admitted.
+	Provision = remote.Order[Batch, remote.None]("Worker.Provision")
+	// Boot gives machines their power, or ends one PowerCut.
+	Boot = remote.Order[[]record.MachineID, remote.None]("Worker.Boot")
+	// Survey counts the running members that are not yet where they should be.
+	Survey = remote.Order[uint64, Stragglers]("Worker.Survey")
+	// Begin marks the start of the timed part, and Finish closes the record.
+	Begin  = remote.Order[remote.None, remote.None]("Worker.Begin")
+	Finish = remote.Order[remote.None, remote.None]("Worker.Finish")
+
+	Join = remote.Order[Joining, Joined]("Worker.Join")
+	// Rotate returns a receipt, which has no height if the machine jumped over that block.
+	Rotate   = remote.Order[Rotation, record.Receipt]("Worker.Rotate")
+	Exchange = remote.Order[Talk, remote.None]("Worker.Exchange")
+	// Transfer streams to a peer for as long as the peer answers.
+	Transfer = remote.Order[Stream, remote.None]("Worker.Transfer")
+	// Dismiss says that the machines' revocation is saved. They keep running.
+	Dismiss = remote.Order[[]record.MachineID, remote.None]("Worker.Dismiss")
+
+	Crash   = remote.Order[PowerCut, remote.None]("Worker.Crash")
+	Clone   = remote.Order[Cloning, remote.None]("Worker.Clone")
+	Skew    = remote.Order[Skewing, remote.None]("Worker.Skew")
+	Cut     = remote.Order[Cutting, remote.None]("Worker.Cut")
+	Disable = remote.Order[Disabling, remote.None]("Worker.Disable")
+
+	// Describe returns what anyone on the network could learn of a machine.
+	Describe = remote.Order[record.MachineID, Target]("Worker.Describe")
+	Intrude  = remote.Order[Intrusion, remote.None]("Worker.Intrude")
+)
+
+// Setup is what all of a worker's machines have in common.
+type Setup struct {
+	Seed    int64
+	Genesis []byte
+	// Processors is the worker's share of its host.
+	Processors int
+	// RealDisks gives each machine files, and SharePages lets rosters share equal pages.
+	RealDisks, SharePages bool
+	// Direct switches relaying off.
+	Direct  bool
+	Profile bool
+	// Verbose logs what the agents say, and not only their warnings.
+	Verbose bool
+
+	Depots  int
+	Network *scenario.Network
+	Cuts    bool
+	// Shares holds this worker's part of each depot that it shares with another.
+	Shares map[int]float64
+	// Places lists every machine of the run, if depots can be slow or cut off.
+	Places []Place
+}
+
+// Place is a machine's number and where it stands.
+type Place struct {
+	ID      record.MachineID
+	Depot   int
+	Address netip.AddrPort
+}
+
+// Batch is machines that start from one head.
+type Batch struct {
+	// State is a trust.State's snapshot, or empty for the genesis.
+	State    []byte
+	Machines []Member
+}
+
+// Member is a machine of the history.
+type Member struct {
+	Place
+	Keys
+	Lagging bool
+}
+
+// Keys are a machine's secrets and the credential that goes with them.
+type Keys struct {
+	Identity, Node [32]byte
+	Credential     trust.Credential
+}
+
+// Stragglers counts machines below a height, and those that have no source.
+type Stragglers struct{ Behind, Unconnected int }
+
+// Joining is one attempt to enrol a machine. A later one keeps its identity.
+type Joining struct {
+	Place
+	Name, DepotName string
+	Token           string
+	Signer          int
+	Submission      uint64
+	Due             record.Time
+}
+
+// Joined is the outcome of a Joining. With neither field, it is still under way.
+type Joined struct {
+	Credential *trust.Credential
+	Refusal    string
+}
+
+// Rotation is a submission of a new node key.
+type Rotation struct {
+	Machine    record.MachineID
+	Submission uint64
+	Due        record.Time
+	MayFail    bool
+}
+
+// Peer is whom a machine is to talk to.
+type Peer struct {
+	ID   record.MachineID
+	Slot uint32
+}
+
+// Talk is an exchange or a transfer.
+type Talk struct {
+	ID         uint64
+	Purpose    record.Purpose
+	From       record.MachineID
+	To         Peer
+	Due        record.Time
+	Submission uint64
+}
+
+// Stream is a Talk that sends at every Interval.
+type Stream struct {
+	Talk
+	Interval time.Duration
+}
+
+// PowerCut stops a machine at once, or at a random step of a rotation.
+type PowerCut struct {
+	Machine record.MachineID
+	During  *Rotation
+	Seed    uint64
+}
+
+// Cloning boots a copy of a machine's disk.
+type Cloning struct {
+	Original record.MachineID
+	Copy     Place
+}
+
+// Skewing makes clocks jump.
+type Skewing struct {
+	Machines []record.MachineID
+	By       time.Duration
+}
+
+// Cutting cuts depots off, or ends one such cut.
+type Cutting struct {
+	Depots []int
+	On     bool
+}
+
+// Target is a machine as an intruder sees it.
+type Target struct {
+	Peer
+	Identity trust.PublicKey
+	Key      trust.NodeKey
+	Address  netip.AddrPort
+	Height   uint64
+}
+
+// Intrusion is one attempt to reach a target with keys that should not work.
+type Intrusion struct {
+	ID uint64
+	Place
+	Keys
+	Kind string
+	// Bare skips the contact and goes straight to WireGuard.
+	Bare   bool
+	Target Target
+	Theft  *Theft
+}
+
+// Theft is what an intruder does besides, with the key of a removed signer.
+type Theft struct {
+	Signer trust.SignerID
+	Key    [32]byte
+	Admit  trust.Credential
+	Revoke trust.Target
+}
+
+// Disabling presents a secret to machines.
+type Disabling struct {
+	Machines []record.MachineID
+	Secret   trust.Secret
+}

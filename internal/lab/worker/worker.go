@@ -1,0 +1,259 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"meshlock/internal/agent"
+	"meshlock/internal/codec"
+	"meshlock/internal/disk"
+	"meshlock/internal/lab/child"
+	"meshlock/internal/lab/layout"
+	"meshlock/internal/lab/netem"
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/remote"
+	"meshlock/internal/roster"
+	"meshlock/internal/trust"
+)
+
+// Config is a worker's command line.
+type Config struct {
+	Conductor string
+	Address   netip.Addr
+	Dir       string
+	Number    int
+}
+
+// Run serves the conductor until it hangs up.
+//
+// WireGuard starts three goroutines a device for each processor that the
+// process was born with. So a worker is born on one, and takes the rest here.
+func Run(ctx context.Context, config Config) error {
+	if err := child.UseParentCPUs(); err != nil {
+		return err
+	}
+	hello := remote.Hello{Role: remote.RoleWorker, Address: config.Address, Worker: config.Number}
+	w := &Worker{
+		name: fmt.Sprintf("worker-%d", config.Number), session: remote.NewSession(ctx, hello, config.Dir),
+		machines: map[record.MachineID]*machine{},
+	}
+	w.clock = w.session.Clock
+	w.ctx, w.callOff = context.WithCancel(w.session.Context())
+	return w.session.Serve(config.Conductor, "Worker", w)
+}
+
+// Worker answers the orders of this package.
+type Worker struct {
+	name    string
+	session *remote.Session
+	clock   *remote.Clock
+	// ctx ends when the run does, and work is held for what must then still be recorded.
+	ctx     context.Context
+	callOff context.CancelFunc
+	work    sync.RWMutex
+
+	setup     Setup
+	genesis   trust.Checkpoint
+	network   trust.Hash
+	pool      *roster.Pool
+	site      *netem.Site
+	record    *record.Writer
+	log       *slog.Logger
+	meter     meter
+	talks     talks
+	intruders sync.Map // the IDs of those introduced
+
+	mu       sync.Mutex
+	machines map[record.MachineID]*machine
+}
+
+// Prepare answers the order of that name.
+func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
+	runtime.GOMAXPROCS(setup.Processors)
+	w.setup = setup
+	if err := codec.Decode(setup.Genesis, &w.genesis); err != nil {
+		return err
+	}
+	w.network = w.genesis.Header.Hash()
+	if setup.SharePages {
+		w.pool = new(roster.Pool)
+	}
+	level := slog.LevelWarn
+	if setup.Verbose {
+		level = slog.LevelDebug
+	}
+	w.log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	w.site = newSite(setup)
+	dir := filepath.Join(w.session.Dir, record.Dir)
+	if err := errors.Join(os.MkdirAll(dir, 0o755), os.MkdirAll(filepath.Join(w.session.Dir, ProfilesFolder), 0o755)); err != nil {
+		return err
+	}
+	w.record, err = record.Create(dir, w.name)
+	return err
+}
+
+func newSite(setup Setup) *netem.Site {
+	depots := map[netip.AddrPort]int{}
+	for _, place := range setup.Places {
+		depots[place.Address], depots[layout.Second(place.Address)] = place.Depot, place.Depot
+	}
+	return netem.NewSite(netem.Config{
+		Seed: setup.Seed, Depots: setup.Depots, Network: setup.Network, Cuts: setup.Cuts,
+		DepotOf: func(address netip.AddrPort) int {
+			if depot, found := depots[address]; found {
+				return depot
+			}
+			return -1
+		},
+		Share: func(depot int) float64 { return cmp.Or(setup.Shares[depot], 1) },
+	})
+}
+
+// Provision answers the order of that name.
+func (w *Worker) Provision(batch Batch, _ *remote.None) error {
+	writeHead := func(disk.Disk) error { return nil }
+	if len(batch.State) > 0 {
+		state, err := trust.Restore(new(trust.Verifier), w.network, batch.State, nil)
+		if err != nil {
+			return err
+		}
+		writeHead = func(d disk.Disk) error { return agent.ProvisionHead(d, state) }
+	}
+	template := disk.NewMemory()
+	if err := writeHead(template); err != nil {
+		return err
+	}
+	return inParallel(batch.Machines, func(member Member) error {
+		var d disk.Disk = template.Clone()
+		if w.setup.RealDisks {
+			var err error
+			if d, err = w.newDisk(member.ID); err != nil {
+				return err
+			}
+			if err := writeHead(d); err != nil {
+				return err
+			}
+		}
+		identity := trust.NewKey(member.Identity)
+		w.add(member.Place, record.Machine{Role: record.Member, Identity: identity.Public(), Lagging: member.Lagging}, d)
+		return agent.Provision(d, agent.Machine{Identity: identity, NodeSecret: member.Node, Credential: &member.Credential, Genesis: w.genesis})
+	})
+}
+
+// inParallel calls f on each item, with enough calls under way to keep a disk busy.
+func inParallel[T any](items []T, f func(T) error) error {
+	var group errgroup.Group
+	group.SetLimit(4 * runtime.GOMAXPROCS(0))
+	for _, item := range items {
+		group.Go(func() error { return f(item) })
+	}
+	return group.Wait()
+}
+
+// add introduces a machine, which has no power yet.
+func (w *Worker) add(place Place, about record.Machine, d disk.Disk) *machine {
+	about.ID, about.Depot = place.ID, place.Depot
+	w.record.Add(about)
+	m := &machine{Place: place, worker: w, role: about.Role, identity: about.Identity, disk: d, cuts: 1}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.machines[place.ID] = m
+	return m
+}
+
+// machine returns nil for one that is elsewhere, or has not started yet.
+func (w *Worker) machine(id record.MachineID) *machine {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.machines[id]
+}
+
+func (w *Worker) all() []*machine {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Collect(maps.Values(w.machines))
+}
+
+// Boot answers the order of that name.
+func (w *Worker) Boot(ids []record.MachineID, _ *remote.None) error {
+	return inParallel(ids, func(id record.MachineID) error { return w.machine(id).powerOn() })
+}
+
+// Dismiss answers the order of that name.
+func (w *Worker) Dismiss(ids []record.MachineID, _ *remote.None) error {
+	for _, id := range ids {
+		w.machine(id).dismissed.Store(true)
+	}
+	return nil
+}
+
+// Survey answers the order of that name.
+func (w *Worker) Survey(height uint64, found *Stragglers) error {
+	for _, m := range w.all() {
+		l := m.life.Load()
+		if l == nil || m.role != record.Member || m.dismissed.Load() {
+			continue
+		}
+		if l.stored.Load() < height {
+			found.Behind++
+		}
+		if has, err := l.hasSource(); err != nil {
+			return fmt.Errorf("machine %d has stopped by itself: %w", m.ID, err)
+		} else if !has {
+			found.Unconnected++
+		}
+	}
+	return nil
+}
+
+// Skew answers the order of that name.
+func (w *Worker) Skew(skewing Skewing, _ *remote.None) error {
+	for _, id := range skewing.Machines {
+		w.machine(id).skew.Add(int64(skewing.By))
+	}
+	return nil
+}
+
+// Cut answers the order of that name.
+func (w *Worker) Cut(cutting Cutting, _ *remote.None) error {
+	for _, depot := range cutting.Depots {
+		w.site.Cut(depot, cutting.On)
+	}
+	return nil
+}
+
+// Disable answers the order of that name.
+func (w *Worker) Disable(disabling Disabling, _ *remote.None) error {
+	for _, id := range disabling.Machines {
+		if l := w.machine(id).life.Load(); l != nil {
+			l.host.Post(func() { _ = l.agent.Disable(disabling.Secret) }) // the record shows if the lock goes off
+		}
+	}
+	return nil
+}
+
+// Describe answers the order of that name.
+func (w *Worker) Describe(id record.MachineID, target *Target) error {
+	m := w.machine(id)
+	credential := m.credential.Load()
+	if credential == nil {
+		return nil
+	}
+	*target = Target{Peer: Peer{id, credential.Slot}, Identity: credential.Identity, Key: credential.NodeKey, Address: m.Address}
+	if l := m.life.Load(); l != nil {
+		target.Height = l.stored.Load()
+	}
+	return nil
+}
