@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -84,7 +85,24 @@ func (f *fuse) writable(name string, open func() (vfs.File, error)) (vfs.File, e
 }
 
 func (f *fuse) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.writable(name, func() (vfs.File, error) { return f.FS.Create(name, category) })
+	return f.writable(name, func() (vfs.File, error) {
+		if strings.HasPrefix(f.PathBase(name), "marker.") {
+			// A marker names another file. Pebble syncs their directory only after
+			// making both, so a power cut could leave a marker that names nothing.
+			if err := f.syncDir(f.PathDir(name)); err != nil {
+				return nil, err
+			}
+		}
+		return f.FS.Create(name, category)
+	})
+}
+
+func (f *fuse) syncDir(name string) error {
+	dir, err := f.FS.OpenDir(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (f *fuse) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {

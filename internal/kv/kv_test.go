@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -205,5 +206,32 @@ func TestCheckpointIsACopyAndItsFailureIsHarmless(t *testing.T) {
 	defer backup.Close()
 	if got := fmt.Sprint(rows(t, backup, nil, nil)); got != "[a=1]" {
 		t.Fatal(got)
+	}
+}
+
+// A power cut may keep any part of what was not synced, directory entries too.
+func TestStoreOpensAfterAPowerCutAtEachWrite(t *testing.T) {
+	files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	var mu sync.Mutex
+	var cuts []*vfs.MemFS
+	cutting := errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for i := 0; i < 12 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite; i++ {
+			cuts = append(cuts, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+		}
+		return nil
+	}))
+	for range 2 { // the second run recovers the first one's log
+		_, err := fill(cutting)
+		must(t, err)
+	}
+	for i, cut := range cuts {
+		disk, err := kv.OpenOn(cut, "data/db")
+		if err != nil {
+			t.Fatalf("cut %d of %d: %v", i, len(cuts), err)
+		}
+		rows(t, disk, nil, nil)
+		must(t, disk.Close())
 	}
 }
