@@ -67,10 +67,10 @@ func (r *rig) run(config host.Config, start func(node.Env)) *host.Host {
 }
 
 // submitter returns a function that submits an update, from any goroutine.
-func (r *rig) submitter() func(u trust.Update, saved func()) {
+func (r *rig) submitter(key trust.PrivateKey) func(u trust.Update, saved func()) {
 	var c *client.Client
 	head := func() *trust.State { return r.network.State }
-	h := r.run(host.Config{Key: trust.GenerateKey(r.network.Entropy)}, func(env node.Env) {
+	h := r.run(host.Config{Key: key}, func(env node.Env) {
 		c = client.New(env, client.Config{Coordinators: r.coordinators(), State: head, Verifier: &trust.Verifier{}, Standing: true})
 	})
 	return func(u trust.Update, saved func()) {
@@ -119,7 +119,7 @@ func (w watcher) Received(link node.Link, message wire.Message) {
 // left every replica for the machines, and until its receipt.
 func BenchmarkLoneRevocation(b *testing.B) {
 	r := newRig(b, b.N+1)
-	submit, pushes := r.submitter(), make(watcher, 16)
+	submit, pushes := r.submitter(r.network.Signers[1].Sealing), make(watcher, 16)
 	timed(submit, r.revocation(r.machines[0]))
 	time.Sleep(time.Second) // for every replica to hold that block
 	r.run(host.Config{Key: trust.GenerateKey(r.network.Entropy)}, func(env node.Env) {
@@ -163,10 +163,10 @@ func burst(b *testing.B, count int, interval time.Duration) {
 	for i := range rotations {
 		rotations[i] = r.network.Rotate(r.machines[i])
 	}
-	revoke := r.submitter()
+	revoke := r.submitter(r.network.Signers[1].Sealing)
 	var submitters []func(trust.Update, func())
 	for range 12 {
-		submitters = append(submitters, r.submitter())
+		submitters = append(submitters, r.submitter(trust.GenerateKey(r.network.Entropy)))
 	}
 	timed(revoke, r.revocation(victims[0]))
 

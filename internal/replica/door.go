@@ -9,78 +9,155 @@ import (
 	"meshlock/internal/wire"
 )
 
-// submit is the door. Only an update that its author really signed takes up room
-// in the pool or counts against that author's rate.
+const (
+	// doorSlice is how many routine updates are checked at one go, as one batch
+	// of signatures. Votes and revocations are handled between slices.
+	doorSlice = 64
+	// doorBytes bounds the updates that wait to be checked.
+	doorBytes = 24 << 20
+	// jumpBytes is charged to a stranger whose update jumps that queue.
+	jumpBytes = 32 << 10
+)
+
+// An arrival is an update that has not been checked.
+type arrival struct {
+	waiter
+	update *trust.Update
+	hash   trust.Hash
+	size   int
+}
+
+// door holds routine updates until they are checked.
+type door struct {
+	queue []arrival
+	bytes int
+}
+
+// submit checks an urgent update at once, and queues any other.
 func (r *Replica) submit(w waiter, u *trust.Update) {
-	size := len(codec.Encode(u))
-	if !r.affordable(w, size) {
-		return
-	}
-	hash := u.Hash()
-	s := r.pool.byHash[hash]
-	if s == nil {
-		if s = r.admit(w, u, hash, size); s == nil {
-			return
-		}
-	}
-	s.wait(w, r.env.Uptime())
+	a := arrival{w, u, u.Hash(), len(codec.Encode(u)) + submissionOverhead}
 	switch {
-	case !s.queued():
-	case r.reign != nil:
-		r.reign.considerSoon()
-	case w.conn.role != roleReplica: // a replica will find the leader itself
-		r.forward(s)
+	case r.attach(a):
+	case laneOf(u).class.urgent():
+		if r.affordable(w, a.size+jumpBytes) {
+			r.admit([]arrival{a})
+		}
+	case r.door.bytes+a.size > doorBytes || w.conn.role == roleStranger && r.door.bytes > doorBytes/2:
+		r.pushBack(w, "too many updates are waiting")
+	case r.affordable(w, a.size):
+		if len(r.door.queue) == 0 {
+			r.env.Post(r.admitSlice)
+		}
+		r.door.queue, r.door.bytes = append(r.door.queue, a), r.door.bytes+a.size
 	}
 }
 
-// admit puts a new update in the pool, or answers w and returns nil.
-func (r *Replica) admit(w waiter, u *trust.Update, hash trust.Hash, size int) *submission {
-	height, err := r.ledger.HeightOf(hash)
-	switch {
-	case err != nil:
-		r.env.Fail(err)
-		return nil
-	case height > 0 && height <= r.group.Durable():
-		r.repeatReceipt(w, height)
-		return nil
-	case height == 0 && !r.check(w, u):
-		return nil
+func (r *Replica) admitSlice() {
+	n, bytes := 0, 0
+	for n < min(len(r.door.queue), doorSlice) && bytes < trust.MaxBody {
+		n, bytes = n+1, bytes+r.door.queue[n].size
 	}
-	s := r.pool.add(u, hash, size)
+	slice := r.door.queue[:n]
+	r.door.queue, r.door.bytes = r.door.queue[n:], r.door.bytes-bytes
+	if len(r.door.queue) > 0 {
+		r.env.Post(r.admitSlice)
+	} else {
+		r.door.queue = nil
+	}
+	r.admit(slice)
+}
+
+// admit puts updates in the pool, or answers them. Only one that its author
+// really signed takes up room there, or counts against that author's rate.
+func (r *Replica) admit(arrivals []arrival) {
+	var fresh []arrival
+	var updates []*trust.Update
+	for _, a := range arrivals {
+		if !r.attach(a) && !r.findInLog(a) && r.plausible(a) {
+			fresh, updates = append(fresh, a), append(updates, a.update)
+		}
+	}
+	for i, err := range r.head().CheckAuthors(r.verifier, updates) {
+		switch a := fresh[i]; {
+		case err != nil:
+			r.turnAway(a.waiter, err)
+		case r.attach(a): // it came twice in this slice
+		case !r.limiter.allowAuthor(r.env.Uptime(), a.update):
+			r.pushBack(a.waiter, "its author is sending updates too fast")
+		case r.addToPool(a) != nil:
+			r.attach(a)
+		}
+	}
+}
+
+func (r *Replica) addToPool(a arrival) *submission {
+	s := r.pool.add(a.update, a.hash, a.size)
 	if s == nil {
-		r.pushBack(w, "too many updates are waiting")
-	} else if height > 0 {
-		r.pool.markSealed(s, height)
+		r.pushBack(a.waiter, "too many updates are waiting")
 	}
 	return s
 }
 
-// check answers w unless the update may wait for a block.
-func (r *Replica) check(w waiter, u *trust.Update) bool {
-	var err error
-	switch head := r.head(); {
-	case !r.group.IsMember(r.cfg.Key):
-		r.pushBack(w, "this is not one of the coordinator's replicas")
+// attach makes an arrival wait for the same update in the pool, if it is there,
+// and sends that on its way.
+func (r *Replica) attach(a arrival) bool {
+	s := r.pool.byHash[a.hash]
+	if s == nil {
 		return false
-	case laneOf(u).class == classMachine && r.ledger.Directory().Target(u.Machine) == nil:
-		err = trust.ErrNoSuchMachine
-	case u.Kind == trust.KindChange && u.Change.Authority.Epoch != head.Authority().Epoch+1:
-		err = trust.ErrWrongEpoch
-	default:
-		err = head.CheckAuthor(r.verifier, u)
 	}
+	s.wait(a.waiter, r.env.Uptime())
 	switch {
-	case err == nil && r.limiter.allowAuthor(r.env.Uptime(), u):
+	case !s.queued():
+	case r.reign != nil:
+		r.reign.considerSoon()
+	case a.conn.role != roleReplica: // a replica will find the leader itself
+		r.forward(s)
+	}
+	return true
+}
+
+// findInLog deals with the retry of an update that is already sealed.
+func (r *Replica) findInLog(a arrival) (found bool) {
+	height, err := r.ledger.HeightOf(a.hash)
+	switch {
+	case err != nil:
+		r.env.Fail(err)
+	case height == 0:
+		return false
+	case height <= r.group.Durable():
+		r.repeatReceipt(a.waiter, height)
+	default:
+		if s := r.addToPool(a); s != nil {
+			r.pool.markSealed(s, height)
+			r.attach(a)
+		}
+	}
+	return true
+}
+
+// plausible answers an arrival that is not worth a signature check.
+func (r *Replica) plausible(a arrival) bool {
+	switch u := a.update; {
+	case !r.group.IsMember(r.cfg.Key):
+		r.pushBack(a.waiter, "this is not one of the coordinator's replicas")
+	case laneOf(u).class == classMachine && r.ledger.Directory().Target(u.Machine) == nil:
+		r.turnAway(a.waiter, trust.ErrNoSuchMachine)
+	case u.Kind == trust.KindChange && u.Change.Authority.Epoch != r.head().Authority().Epoch+1:
+		r.turnAway(a.waiter, trust.ErrWrongEpoch)
+	default:
 		return true
-	case err == nil:
-		r.pushBack(w, "its author is sending updates too fast")
-	case r.reign != nil && r.reign.caughtUp || errors.Is(err, trust.ErrBadSignature):
-		r.counts.Refusals++
-		w.conn.send(refusalOf(err, w.tag))
-	default: // this replica's head may be old
-		r.pushBack(w, "only the leader can judge the update: "+err.Error())
 	}
 	return false
+}
+
+// turnAway refuses an update, unless the fault may lie with this replica's head.
+func (r *Replica) turnAway(w waiter, cause error) {
+	if r.reign != nil && r.reign.caughtUp || errors.Is(cause, trust.ErrBadSignature) {
+		r.counts.Refusals++
+		w.conn.send(refusalOf(cause, w.tag))
+	} else {
+		r.pushBack(w, "only the leader can judge the update: "+cause.Error())
+	}
 }
 
 // affordable answers w with a pushback unless its request may be served now.

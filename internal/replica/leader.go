@@ -25,6 +25,7 @@ type reign struct {
 	driver   *sealing.Driver // for the block after the head
 	proposal *trust.Proposal // nil until there is one for that height
 	refused  []refusal       // to be told if the proposal is sealed
+	hurried  bool            // the last block left routine updates out
 	pacer    node.Timer
 	posted   bool
 	beacon   beaconRound
@@ -184,7 +185,7 @@ func (g *reign) inherited() *trust.Proposal {
 func (g *reign) build() {
 	head := g.head()
 	k := packing{head: head, notices: g.feed.Notices(), builder: trust.NewBuilder(head, g.ledger.Directory(), g.verifier)}
-	k.pack(g.pool)
+	g.hurried = k.pack(g.pool, !g.hurried)
 	if k.builder.Len() > 0 {
 		g.refused = k.refused
 		g.propose(k.builder.Finish(unixMilli(g.env.Now())))

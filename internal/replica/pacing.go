@@ -13,8 +13,11 @@ const (
 	routinePace = 200 * time.Millisecond
 	// blockItems is where a block stops taking routine updates, and apart from
 	// those, urgent ones. It bounds the time for which a revocation can be held
-	// up by the block before it, or by the company in its own.
+	// up by the block before it.
 	blockItems = 256
+	// companyItems is the routine updates that may share an urgent block. More
+	// would slow it. So that they cannot starve, the next block takes a full load.
+	companyItems = 16
 )
 
 // A backlog sums up the updates that could go into the next block.
@@ -47,7 +50,8 @@ func (p *pool) backlog(head *trust.State) (b backlog) {
 				break
 			}
 			if l.class.urgent() {
-				return backlog{urgent: true}
+				b.urgent = true
+				break
 			}
 			b.routine, first = b.routine+max(s.update.Items(), 1), false
 		}

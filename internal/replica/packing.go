@@ -25,7 +25,9 @@ type refusal struct {
 
 // pack takes revocations, then the best authority change, which ends a block,
 // and then routine updates.
-func (k *packing) pack(p *pool) {
+// It reports whether it left routine updates out for the sake of urgent ones,
+// which it does only if it may hurry.
+func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 	p.tidy()
 	var control, routine [][]*submission
 	var changes []*submission
@@ -42,7 +44,11 @@ func (k *packing) pack(p *pool) {
 	k.takeInTurn(control)
 	k.sortRivals(changes)
 	k.takeInTurn([][]*submission{changes})
+	if mayHurry && k.builder.Len() > 0 && p.backlog(k.head).routine > companyItems {
+		return true
+	}
 	k.takeInTurn(routine)
+	return false
 }
 
 // takeInTurn takes one update from each queue in turn, up to blockItems. Each
@@ -73,7 +79,7 @@ func (k *packing) add(u *trust.Update) error {
 	if isSuspended(k.head, k.notices, u) {
 		return trust.ErrSignerSuspended
 	}
-	_, err := k.builder.Add(u)
+	_, err := k.builder.AddChecked(u)
 	return err
 }
 

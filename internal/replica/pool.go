@@ -98,8 +98,8 @@ func (p *pool) lane(id laneID) *lane {
 }
 
 // add takes a new update, or returns nil if its lane is full.
-func (p *pool) add(u *trust.Update, hash trust.Hash, encodedSize int) *submission {
-	l, size := p.lane(laneOf(u)), encodedSize+submissionOverhead
+func (p *pool) add(u *trust.Update, hash trust.Hash, size int) *submission {
+	l := p.lane(laneOf(u))
 	if l.bytes+size > laneBytes {
 		return nil
 	}

@@ -63,6 +63,7 @@ type Replica struct {
 	group    *group.Group
 	links    *links
 	limiter  *limiter
+	door     door
 	pool     *pool
 	joins    joins
 

@@ -1,26 +1,50 @@
 package trust
 
-// CheckAuthor verifies that an update is signed by those that it names: its
+// CheckAuthors verifies that each update is signed by those that it names: its
 // signer, its machine, or enough approvers. It is the cheap check at a door, and
-// says nothing of whether the update can be applied.
-func (t *Trail) CheckAuthor(v *Verifier, u *Update) error {
-	var author signed
-	switch u.Kind {
-	case KindChange:
-		return t.Authority().CheckApprovals(v, u.Change.Statement(t.Network), u.Approvals)
-	case KindRotate:
-		author = signed{key: u.Machine.Identity, statement: u.Claim.statement(t.Network, &u.Machine), signature: u.Claim.Signature}
-	case KindLeave:
-		author = signed{key: u.Machine.Identity, statement: u.statement(t.Network), signature: u.Signature}
-	default:
-		signer := t.Authority().Active(u.Signer)
-		if signer == nil {
-			return ErrNotSigner
+// says nothing of whether an update can be applied.
+func (t *Trail) CheckAuthors(v *Verifier, updates []*Update) []error {
+	errs := make([]error, len(updates))
+	var signatures []signed
+	var owners []int
+	for i, u := range updates {
+		switch signer := t.Authority().Active(u.Signer); {
+		case u.Kind == KindChange:
+			errs[i] = t.Authority().CheckApprovals(v, u.Change.Statement(t.Network), u.Approvals)
+		case u.byMachine():
+			signatures, owners = append(signatures, u.machineSigned(t.Network)), append(owners, i)
+		case signer == nil:
+			errs[i] = ErrNotSigner
+		default:
+			signatures, owners = append(signatures, bySigner(signer.SigningKey, u.statement(t.Network), u.Signature)), append(owners, i)
 		}
-		author = bySigner(signer.SigningKey, u.statement(t.Network), u.Signature)
 	}
-	if !v.one(&author) {
-		return ErrBadSignature
+	if !v.all(signatures) {
+		for i := range signatures {
+			if !v.one(&signatures[i]) {
+				errs[owners[i]] = ErrBadSignature
+			}
+		}
 	}
-	return nil
+	return errs
+}
+
+func (u *Update) byMachine() bool { return u.Kind == KindRotate || u.Kind == KindLeave }
+
+// machineSigned returns the only signature of a rotation or a departure.
+func (u *Update) machineSigned(network Hash) signed {
+	if u.Kind == KindRotate {
+		return signed{key: u.Machine.Identity, statement: u.Claim.statement(network, &u.Machine), signature: u.Claim.Signature}
+	}
+	return signed{key: u.Machine.Identity, statement: u.statement(network), signature: u.Signature}
+}
+
+// AddChecked is Add for an update that has passed CheckAuthors. It does not
+// verify a machine's signature a second time.
+func (b *Builder) AddChecked(u *Update) ([]Outcome, error) {
+	if v, before := b.verifier, len(b.run.pending); v != nil && u.byMachine() {
+		b.verifier = nil
+		defer func() { b.verifier, b.run.pending = v, b.run.pending[:before] }()
+	}
+	return b.Add(u)
 }
