@@ -79,7 +79,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 		Handler:      replicaLinks{a},
 	})
 	env.Accept(inbound{a})
-	cfg.Tunnel.SetEvents(tunnel.Events{Need: a.posted(a.needed), Silent: a.posted(a.silent), Idle: a.posted(a.idle)})
+	cfg.Tunnel.SetEvents(tunnel.Events{Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.idle)})
 	if keys.genesis != nil {
 		if err := a.open(); err != nil {
 			return nil, err

@@ -170,20 +170,24 @@ func keepers(table roster.Roster, slot uint32) (slots []uint32) {
 	return slots
 }
 
-// genuine reports whether a hint is from the machine that now holds its slot.
-func (a *Agent) genuine(hint *wire.Whereabouts) bool {
-	return trust.CheckAddress(hint.Address) == nil && a.head.Current(&hint.Credential) == nil &&
-		a.verifier.Verify(hint.Credential.Identity, hint.Statement(a.keys.network), hint.Signature)
+// keepHint stores a hint if the machine that now holds its slot signed it.
+func (a *Agent) keepHint(hint *wire.Whereabouts) (genuine bool) {
+	if trust.CheckAddress(hint.Address) != nil || a.head.Current(&hint.Credential) != nil ||
+		!a.verifier.Verify(hint.Credential.Identity, hint.Statement(a.keys.network), hint.Signature) {
+		return false
+	}
+	if p := a.placeOf(hint.Credential.Slot); p.hint == nil || *p.hint != *hint {
+		p.hint = hint
+		a.setPlace(p)
+	}
+	return true
 }
 
-// keepWhereabouts takes a hint only from its own machine, so that nobody can
-// put an older one back.
+// keepWhereabouts takes an unasked hint only from its own machine, so that a
+// stranger cannot put an older one back.
 func (a *Agent) keepWhereabouts(link node.Link, hint *wire.Whereabouts) {
-	if link.Peer() == hint.Credential.Identity && a.genuine(hint) {
-		if p := a.placeOf(hint.Credential.Slot); p.hint == nil || *p.hint != *hint {
-			p.hint = hint
-			a.setPlace(p)
-		}
+	if link.Peer() == hint.Credential.Identity {
+		a.keepHint(hint)
 	}
 	a.hangUp(link)
 }
@@ -196,19 +200,19 @@ func (a *Agent) tellWhere(link node.Link, slot uint32) {
 }
 
 // search asks a slot's keepers where its machine is, if it has one.
-func (a *Agent) search(w *want) (asked bool) {
-	if !a.head.Roster.Entry(w.slot).Occupied() {
-		return false
+func (w *want) search() {
+	a := w.agent
+	if w.searched || !a.head.Roster.Entry(w.slot).Occupied() {
+		return
 	}
+	w.searched = true
 	for _, keeper := range keepers(a.head.Roster, w.slot) {
 		a.runErrand(keeper, func(node.Link) wire.Message { return &wire.WhereIs{Slot: w.slot} }, func(hint *wire.Whereabouts) {
-			if !w.over && hint.Credential.Slot == w.slot && a.genuine(hint) {
-				w.hint = hint.Address
+			if hint.Credential.Slot == w.slot && a.keepHint(hint) && !w.over {
 				w.dial()
 			}
 		})
 	}
-	return true
 }
 
 // An errand is one message to a keeper, and at most one answer.

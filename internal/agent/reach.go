@@ -40,7 +40,6 @@ type want struct {
 	contacts map[netip.AddrPort]*contact
 	dialled  bool
 	searched bool
-	hint     netip.AddrPort // from a keeper
 
 	pause   time.Duration
 	timer   node.Timer
@@ -64,15 +63,10 @@ func (a *Agent) Reach(address netip.Addr, done func(Peer, error)) {
 	}
 }
 
+// needed contacts a machine that the tunnel lacks, or a live peer that has gone
+// silent and may have restarted or moved.
 func (a *Agent) needed(slot uint32) {
-	if _, live := a.findPeer(slot); !live {
-		_, _ = a.wantSlot(slot) // the tunnel asks again
-	}
-}
-
-// silent contacts a live peer again, in case it has restarted or moved.
-func (a *Agent) silent(slot uint32) {
-	if at, live := a.findPeer(slot); live && a.env.Uptime()-a.peers[at].contacted >= recontactRest {
+	if at, live := a.findPeer(slot); !live || a.env.Uptime()-a.peers[at].contacted >= recontactRest {
 		_, _ = a.wantSlot(slot) // the tunnel asks again
 	}
 }
@@ -111,10 +105,11 @@ func (w *want) dial() {
 		w.problem = trust.ErrNoSuchMachine
 	}
 	known := a.placeOf(w.slot)
-	if known.hint != nil && !w.hint.IsValid() {
-		w.hint = known.hint.Address
+	addresses := []netip.AddrPort{known.worked, entry.Address}
+	if known.hint != nil {
+		addresses = append(addresses, known.hint.Address)
 	}
-	for _, address := range []netip.AddrPort{known.worked, entry.Address, w.hint} {
+	for _, address := range addresses {
 		if address.IsValid() && w.contacts[address] == nil {
 			c := a.newContact(w)
 			w.dialled, w.contacts[address] = true, c
@@ -132,8 +127,8 @@ func (w *want) retry() {
 	}
 	w.pause = min(2*w.pause, time.Second)
 	w.timer = a.env.After(min(w.pause, left), w.retry)
-	if !w.searched && !w.answered() {
-		w.searched = a.search(w)
+	if !w.answered() {
+		w.search()
 	}
 	w.dial()
 }
@@ -180,7 +175,12 @@ func (a *Agent) reached(peer Peer) {
 	}
 }
 
-func (w *want) end(cause error) { w.finish(Peer{}, cause) }
+// end gives up. Whoever answered may have been a stranger at the machine's old
+// address, so the keepers are asked for the sake of the next want.
+func (w *want) end(cause error) {
+	w.finish(Peer{}, cause)
+	w.search()
+}
 
 func (w *want) finish(peer Peer, err error) {
 	if w.over {
