@@ -1,0 +1,33 @@
+# A storage engine that does not exit
+
+## The problem
+
+A node with a full or failing disk must report it, acknowledge nothing and recover. Pebble does otherwise. Its
+source panics when a write to its log fails, and calls `Logger.Fatalf` when a write to its manifest fails, which
+can be on one of its own goroutines.
+
+## Options
+
+Only the last was built.
+
+1. **Let the process die,** and leave it to a supervisor. Nothing is then left to report the error, and a process
+   that holds several nodes loses them all.
+2. **Recover the panic, and return from `Fatalf`.** A background goroutine's panic cannot be recovered from outside,
+   and the panics in the commit path leave locks held, so the store could not be closed.
+3. **Never show pebble a failed write.** A file system wrapper, the fuse, records the first failure. From then on it
+   lets nothing reach the disk and tells pebble that all went well. The store checks the fuse after every call.
+
+With the fuse, the disk after a failure is a disk after a power cut, which pebble is built to recover from.
+`TestFailureOfEachFileOperationIsAnErrorAndLosesNothing` fails each file operation in turn, and reopens both the
+files as they are and what a power cut would leave of them.
+
+## What the power-cut test found
+
+I assumed that pebble was safe at any cut. The replica's power-cut test passed on its first run and failed on a later
+one: the store would not open, because a marker named a manifest that did not exist. Pebble creates the manifest, then
+the marker, and only then syncs the directory, so a cut may keep the second entry and lose the first. The code that
+replaces the manifest at each opening has the same order.
+
+The fuse now syncs the directory before any marker is created. `TestStoreOpensAfterAPowerCutAtEachWrite` takes 12
+random outcomes of a cut at each write, about 1,500 in all. It failed at the 97th without the fix. This was seen on
+pebble's model of a file system; I did not try to produce it on a real one.
