@@ -1,6 +1,10 @@
 package control
 
-import "time"
+import (
+	"time"
+
+	"meshlock/internal/home"
+)
 
 // An agent's routes.
 var (
@@ -16,6 +20,8 @@ type JoinRequest struct {
 	Token string `json:"token"`
 	Name  string `json:"name"`
 	Depot string `json:"depot"`
+	// Config, if set, replaces the agent's settings.
+	Config *home.Config `json:"config,omitempty"`
 }
 
 // Pong is a peer's answer through the tunnel.

@@ -15,8 +15,9 @@ var (
 	LogRoute     = Route[LogRequest, []LogEntry]{Path: "/v1/log"}
 	// BlocksRoute returns some encoded trust.SealedBlocks after a height.
 	BlocksRoute = Route[uint64, [][]byte]{Path: "/v1/blocks"}
-	// BackupRoute writes a consistent copy of the store to a new directory.
-	BackupRoute = Route[string, Receipt]{Path: "/v1/backup"}
+	// SnapshotRoute copies the store to data/ in a new scratch folder of the
+	// directory, and returns that folder's name. The caller removes it.
+	SnapshotRoute = Route[None, string]{Path: "/v1/snapshot"}
 )
 
 // Query selects machines. Every field that is set must match.

@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"meshlock/internal/proposal"
 	"meshlock/internal/trust"
 )
 
@@ -59,9 +60,16 @@ type Token struct {
 	Uses    uint32    `json:"uses"`
 	Used    uint32    `json:"used"`
 	Expires time.Time `json:"expires"`
-	// State is "valid", "used-up", "expired" or "withdrawn".
-	State string `json:"state"`
+	State   string    `json:"state"`
 }
+
+// The states of a Token.
+const (
+	TokenValid     = "valid"
+	TokenUsedUp    = "used-up"
+	TokenExpired   = "expired"
+	TokenWithdrawn = "withdrawn"
+)
 
 // Draft asks for a proposal: to revoke, to pardon, or else to change the authority.
 type Draft struct {
@@ -77,41 +85,18 @@ type Review struct {
 	Does     []string `json:"does"`
 	Approved []string `json:"approved_by"`
 	Missing  int      `json:"approvals_missing"`
+	// Problem says why a proposal that has its approvals is not sealed.
+	Problem string `json:"problem,omitempty"`
 	// Done says that the log already holds all that the proposal asks for.
 	Done bool `json:"done"`
-	// Adopted counts the machines that a removal hands over, and ShutOut lists those it cuts off.
+	// CutOff is set for a removal, which hands over Adopted machines and cuts off ShutOut.
+	CutOff  *uint64   `json:"cut_off,omitempty"`
 	Adopted int       `json:"machines_adopted,omitempty"`
 	ShutOut []Machine `json:"machines_shut_out,omitempty"`
 }
 
-// An Edit is an operator's wish for the authority. It states results rather than
-// steps, so applying one that has already taken effect changes nothing.
-type Edit struct {
-	AddSigners []trust.Signer    `json:"add_signers,omitempty"`
-	Remove     []Removal         `json:"remove,omitempty"`
-	Votes      map[string]uint16 `json:"votes,omitempty"`
-	Refill     []string          `json:"refill,omitempty"`
-
-	// Tolerance and Approvals go back to their defaults if negative.
-	Tolerance *int    `json:"tolerance,omitempty"`
-	Approvals *int    `json:"approvals,omitempty"`
-	Budget    *uint32 `json:"budget,omitempty"`
-	Rest      *uint32 `json:"rest,omitempty"`
-
-	// Disablements replaces the whole set.
-	Disablements []trust.Hash `json:"disablements,omitempty"`
-	// DropReplicas are addresses or keys. One of SetReplicas whose key is known is moved.
-	DropReplicas []string            `json:"drop_replicas,omitempty"`
-	SetReplicas  []trust.Coordinator `json:"set_replicas,omitempty"`
-}
-
-// A Removal retires a signer, or removes a stolen one.
-type Removal struct {
-	Signer string `json:"signer"`
-	Stolen bool   `json:"stolen,omitempty"`
-	// A stolen signer's cut-off is a height, or the last head sealed before a time.
-	CutOff *uint64   `json:"cut_off,omitempty"`
-	Before time.Time `json:"before,omitzero"`
-	// Keep are machines vouched for after the cut-off that are known to be good.
-	Keep []trust.Target `json:"keep,omitempty"`
-}
+// The parts of a Draft.
+type (
+	Edit    = proposal.Edit
+	Removal = proposal.Removal
+)

@@ -38,6 +38,8 @@ type Status struct {
 	LockOff  bool       `json:"lock_off"`
 	Stale    bool       `json:"stale"`
 	Notices  int        `json:"notices"`
+	// ClockSkew is how far this node's clock is ahead of the signers'.
+	ClockSkew time.Duration `json:"clock_skew_ns"`
 
 	Authority *Authority     `json:"authority,omitempty"`
 	Links     Links          `json:"links"`
@@ -57,7 +59,8 @@ type Links struct {
 
 // ReplicaStatus is the part of a Status that only a replica has.
 type ReplicaStatus struct {
-	Leader bool `json:"leader"`
+	Leader        bool   `json:"leader"`
+	LeaderAddress string `json:"leader_address,omitempty"`
 	// Signers are the names of those connected, and Votes their sum.
 	Signers []string `json:"signers"`
 	Votes   int      `json:"votes"`
@@ -68,16 +71,19 @@ type ReplicaStatus struct {
 type SignerStatus struct {
 	Name string `json:"name"`
 	// Trusted is false until the log names this signer, and once it is removed.
-	Trusted  bool `json:"trusted"`
-	Budget   int  `json:"budget"`
-	Replicas int  `json:"replicas_connected"`
-	Waiting  int  `json:"waiting_updates"`
+	Trusted   bool `json:"trusted"`
+	Budget    int  `json:"budget"`
+	Replicas  int  `json:"replicas_connected"`
+	Waiting   int  `json:"waiting_updates"`
+	Proposals int  `json:"proposals"`
 }
 
 // AgentStatus is the part of a Status that only an agent has.
 type AgentStatus struct {
 	// Machine is nil until it has been admitted.
 	Machine *Machine `json:"machine,omitempty"`
+	// Standing is joining, catching-up, member, displaced (by a clone) or departed.
+	Standing string `json:"standing,omitempty"`
 	// Member says that its own credential passes the gate.
 	Member bool `json:"member"`
 	Peers  int  `json:"peers"`

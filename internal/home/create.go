@@ -81,7 +81,7 @@ func (d Dir) NewReplica(key trust.PrivateKey, address string, config Config) (Ca
 // the passphrase is empty.
 func (d Dir) NewSigner(name string, cold bool, keys SignerKeys, passphrase string) (Card, error) {
 	card := Card{Role: Signer, Name: name, Cold: cold, SigningKey: keys.Signing.Public(), SealingKey: keys.Sealing.Public()}
-	return card, d.create(Config{Role: Signer}, card, seeds{Signing: keys.Signing.Seed(), Sealing: keys.Sealing.Seed()}, passphrase)
+	return card, d.create(Config{Role: Signer}, card, keys.seeds(), passphrase)
 }
 
 // create writes the keys last. Until they exist it can be run again, and once

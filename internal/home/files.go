@@ -34,13 +34,24 @@ func ReadAll(r io.Reader, name string) ([]byte, error) {
 
 // WriteNew durably creates a file that only its owner can read. It fails with
 // [io/fs.ErrExist] instead of overwriting one, and leaves nothing behind if it fails.
-func WriteNew(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+func WriteNew(path string, data []byte) error { return create(path, 0o600, writing(data)) }
+
+// WritePublic is WriteNew for a file that anyone may read.
+func WritePublic(path string, data []byte) error { return create(path, 0o644, writing(data)) }
+
+func writing(data []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	}
+}
+
+func create(path string, mode os.FileMode, fill func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
 		os.Remove(path)
 		return err
 	}

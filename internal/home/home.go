@@ -58,9 +58,10 @@ type Dir string
 // Config is a node's settings. None of them bears on whom it trusts.
 type Config struct {
 	Role Role `json:"role"`
-	// Listen is the host:port that a replica or agent binds.
+	// Listen is the host:port that a replica or agent binds. A signer that has
+	// one serves the holders of permits there.
 	Listen string `json:"listen,omitempty"`
-	// Coordinators are dialled besides those in the log, for when all of those are gone.
+	// Coordinators are the replicas to use when all of those in the log are gone.
 	Coordinators []Coordinator `json:"coordinators,omitempty"`
 	Mesh
 }
@@ -69,13 +70,17 @@ type Config struct {
 type Mesh struct {
 	// Advertise is the ip:port at which other machines reach this one, if not Listen.
 	Advertise string `json:"advertise,omitempty"`
-	// WireGuardPort is a UDP port. Zero picks a free one.
+	// WireGuardPort is a UDP port. Zero means the one after Listen's.
 	WireGuardPort uint16 `json:"wireguard_port,omitempty"`
-	// TUN names the network device. Without one, networking is in userspace.
-	TUN string `json:"tun,omitempty"`
+	// TUN names the network device. With neither it nor a userspace setting, an
+	// agent that is allowed to make a device does, and any other stays in userspace.
+	TUN       string `json:"tun,omitempty"`
+	Userspace bool   `json:"userspace,omitempty"`
+	// Direct switches relaying off: the machine follows a replica itself.
+	Direct bool `json:"direct,omitempty"`
 	// SOCKS is the host:port of a SOCKS5 proxy into the mesh.
 	SOCKS string `json:"socks,omitempty"`
-	// Forward holds LOCAL_ADDRESS=PEER:PORT pairs.
+	// Forward holds LOCAL_ADDRESS=MESH_ADDRESS:PORT pairs.
 	Forward []string `json:"forward,omitempty"`
 	// Expose holds MESH_PORT=LOCAL_ADDRESS pairs.
 	Expose []string `json:"expose,omitempty"`

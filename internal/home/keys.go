@@ -67,17 +67,15 @@ func (d Dir) SignerKeys(passphrase string) (SignerKeys, error) {
 	return SignerKeys{trust.NewKey(s.Signing), trust.NewKey(s.Sealing)}, err
 }
 
-// ChangePassphrase encrypts the keys under a new passphrase, and removes any plain copy.
-func (d Dir) ChangePassphrase(old, next string) error {
-	if next == "" {
+// EncryptSignerKeys stores the keys under a new passphrase, and removes any plain copy.
+func (d Dir) EncryptSignerKeys(keys SignerKeys, passphrase string) error {
+	if passphrase == "" {
 		return errors.New("the new passphrase is empty")
 	}
-	s, err := d.readSeeds(old)
-	if err != nil {
-		return err
-	}
-	return d.writeSeeds(s, next)
+	return d.writeSeeds(keys.seeds(), passphrase)
 }
+
+func (k SignerKeys) seeds() seeds { return seeds{Signing: k.Signing.Seed(), Sealing: k.Sealing.Seed()} }
 
 func (d Dir) readSeeds(passphrase string) (seeds, error) {
 	data, err := ReadFile(d.KeysPath())

@@ -25,5 +25,6 @@ func (d Dir) Lock() (unlock func(), err error) {
 		}
 		return nil, fmt.Errorf("locking %s: %w", d, err)
 	}
+	d.clearScratch()
 	return func() { file.Close() }, nil
 }

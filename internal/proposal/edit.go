@@ -49,7 +49,7 @@ type Removal struct {
 }
 
 // Apply returns the change that an edit asks for, but for its removals, which
-// need the log and an heir's key: see HandOver.
+// need the log and an heir's key.
 func (e *Edit) Apply(current *trust.Authority) (*trust.Change, error) {
 	change := &trust.Change{Authority: current.Next()}
 	next := &change.Authority
@@ -108,7 +108,7 @@ func (e *Edit) setReplicas(next *trust.Authority) error {
 	held := func(k trust.Coordinator) bool { return slices.Contains(next.Coordinators, k) }
 	replaced := len(e.SetReplicas) > 0 && !slices.ContainsFunc(e.SetReplicas, func(k trust.Coordinator) bool { return !held(k) })
 	for _, name := range e.DropReplicas {
-		at := slices.IndexFunc(next.Coordinators, func(k trust.Coordinator) bool { return k.Address == name || namesKey(name, k.Key) })
+		at := slices.IndexFunc(next.Coordinators, func(k trust.Coordinator) bool { return k.Address == name || NamesKey(name, k.Key) })
 		if at >= 0 && !slices.Contains(e.SetReplicas, next.Coordinators[at]) {
 			next.Coordinators = slices.Delete(next.Coordinators, at, at+1)
 		} else if at < 0 && !replaced {
@@ -136,7 +136,7 @@ func ChangesNothing(current *trust.Authority, change *trust.Change) bool {
 func FindSigner(a *trust.Authority, name string) (trust.SignerID, error) {
 	found := -1
 	for id, s := range a.Signers {
-		if trust.FoldName(s.Name) == trust.FoldName(name) || namesKey(name, s.SigningKey) || namesKey(name, s.SealingKey) {
+		if trust.FoldName(s.Name) == trust.FoldName(name) || NamesKey(name, s.SigningKey) || NamesKey(name, s.SealingKey) {
 			if found < 0 || a.Active(trust.SignerID(found)) == nil {
 				found = id
 			}
@@ -156,6 +156,7 @@ func findCurrent(a *trust.Authority, name string) (trust.SignerID, error) {
 	return id, err
 }
 
-func namesKey(text string, key trust.PublicKey) bool {
+// NamesKey reports whether text is a key, or enough of its start.
+func NamesKey(text string, key trust.PublicKey) bool {
 	return len(text) >= minKeyPrefix && strings.HasPrefix(key.String(), strings.ToLower(text))
 }

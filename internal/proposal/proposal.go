@@ -73,8 +73,11 @@ func (p *Proposal) Code(c *codec.Coder) {
 	}
 }
 
-// MarshalText returns the proposal as it is kept in a file.
-func (p *Proposal) MarshalText() ([]byte, error) { return armor.Encode(label, p), nil }
+// Text returns the proposal as it is kept in a file.
+func (p *Proposal) Text() string { return string(armor.Encode(label, p)) }
+
+// MarshalText returns Text.
+func (p *Proposal) MarshalText() ([]byte, error) { return []byte(p.Text()), nil }
 
 // UnmarshalText reads a proposal's file. It verifies nothing.
 func (p *Proposal) UnmarshalText(text []byte) error { return armor.Decode(text, label, p) }

@@ -12,6 +12,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -36,8 +37,29 @@ type Row struct {
 	cells   map[string]string
 }
 
-// Get returns a cell without surrounding space, or "" if there is no such column.
-func (r Row) Get(column string) string { return r.cells[column] }
+// Get returns the first of the columns' cells that is not empty, without surrounding space.
+func (r Row) Get(columns ...string) string {
+	for _, column := range columns {
+		if cell := r.cells[column]; cell != "" {
+			return cell
+		}
+	}
+	return ""
+}
+
+// wholeNumber allows the zero decimals of a formatted cell, but not three of
+// them: 1.000 is a thousand in much of the world.
+var wholeNumber = regexp.MustCompile(`^(\d+)([.,]00?)?$`)
+
+// WholeNumber reads a cell that counts something.
+func WholeNumber(cell string) (uint32, error) {
+	if match := wholeNumber.FindStringSubmatch(cell); match != nil {
+		if n, err := strconv.ParseUint(match[1], 10, 32); err == nil {
+			return uint32(n), nil
+		}
+	}
+	return 0, errors.New("want a whole number in plain digits, such as 1500")
+}
 
 // Read returns the rows below the first row that has one of the columns, which
 // are named in lower case. It leaves out empty rows and repeated headings.

@@ -1,0 +1,131 @@
+// Package query answers an operator's questions from a node's verified log:
+// who is trusted and why, and what happened.
+// It changes nothing.
+package query
+
+import (
+	"fmt"
+	"time"
+
+	"meshlock/internal/control"
+	"meshlock/internal/ledger"
+	"meshlock/internal/proposal"
+	"meshlock/internal/trust"
+)
+
+// View is a ledger and the notices held with it. Use it on the ledger's goroutine.
+type View struct {
+	Ledger  *ledger.Ledger
+	Notices *trust.Notices
+}
+
+// Authority describes a head's signers, replicas and settings.
+func Authority(state *trust.State) *control.Authority {
+	a := state.Authority()
+	out := &control.Authority{
+		Epoch: a.Epoch, Votes: a.TotalVotes(), Quorum: a.Quorum(), Tolerance: a.Tolerance(), Approvals: a.Approvals(),
+		Budget: a.Policy.Budget, Rest: a.Policy.Rest, Disablements: a.Disablements,
+	}
+	for i, s := range a.Signers {
+		id := trust.SignerID(i)
+		signer := control.Signer{ID: id, Name: s.Name, Votes: uint16(a.Weight(id)), SigningKey: s.SigningKey, SealingKey: s.SealingKey,
+			Budget: state.Budget(id), State: control.SignerCurrent}
+		if h := s.HandOver; h != nil {
+			signer.State, signer.Heir, signer.CutOff = control.SignerRetired, a.Signers[h.Heir].Name, h.CutOff.Height
+			if h.Stolen {
+				signer.State = control.SignerStolen
+			}
+		}
+		out.Signers = append(out.Signers, signer)
+	}
+	for _, k := range a.Coordinators {
+		out.Replicas = append(out.Replicas, control.Replica(k))
+	}
+	return out
+}
+
+// SignerName names a signer, even one that the authority does not know yet.
+func SignerName(a *trust.Authority, id trust.SignerID) string {
+	if int(id) >= len(a.Signers) {
+		return fmt.Sprintf("signer %d", id)
+	}
+	return a.Signers[id].Name
+}
+
+// Credential describes a credential as a trusted machine, with no judgement of its own.
+func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
+	return control.Machine{
+		Name: k.Name, Depot: k.Depot, State: control.StateTrusted, MeshIP: trust.MeshAddress(k.Slot), Address: k.Address,
+		Identity: k.Identity, NodeKey: k.NodeKey, Generation: k.Generation, Slot: k.Slot, Admitted: k.Admitted,
+		Voucher: SignerName(a, k.Voucher), Vouched: k.Vouched,
+	}
+}
+
+// Describe judges a machine by the head. The ledger has checked its signatures.
+func (v View) Describe(m ledger.Machine) control.Machine {
+	state := v.Ledger.State()
+	a := state.Authority()
+	out := Credential(a, m.Credential)
+	voucher := &a.Signers[m.Voucher]
+	switch {
+	case m.End != nil && m.End.Kind == trust.KindLeave:
+		out.State, out.Reason = control.StateLeft, fmt.Sprintf("it left at height %d", m.End.Height)
+	case m.End != nil:
+		out.State, out.Reason = control.StateRevoked, fmt.Sprintf("%s revoked it at height %d", SignerName(a, m.End.Revoker), m.End.Height)
+	case voucher.HandOver != nil && m.Vouched > voucher.HandOver.CutOff.Height:
+		out.State = control.StateCutOff
+		out.Reason = fmt.Sprintf("%s vouched for it at height %d, and was removed with a cut-off at height %d", voucher.Name, m.Vouched, voucher.HandOver.CutOff.Height)
+	default:
+		if err := v.Notices.Denies(state, m.Credential); err != nil {
+			out.State, out.Reason = control.StateBlocked, err.Error()
+		}
+	}
+	return out
+}
+
+// explain is Describe with the gate really run, and its chain spelt out.
+func (v View) explain(m ledger.Machine) control.Machine {
+	out, state := v.Describe(m), v.Ledger.State()
+	if out.State != control.StateTrusted {
+		return out
+	}
+	if err := state.Gate(new(trust.Verifier), m.Credential); err != nil {
+		out.State, out.Reason = control.StateBlocked, err.Error()
+		return out
+	}
+	a := state.Authority()
+	signer := &a.Signers[m.Voucher]
+	out.Chain = []string{
+		fmt.Sprintf("the roster at height %d holds this credential in slot %d", state.Height(), m.Slot),
+		fmt.Sprintf("node key %.16s (generation %d) is signed by identity %.16s", m.NodeKey, m.Generation, m.Identity),
+		fmt.Sprintf("that identity, name and depot are signed by %s (key %.16s), logged at height %d", signer.Name, signer.SigningKey, m.Vouched),
+	}
+	for signer.HandOver != nil {
+		heir := &a.Signers[signer.HandOver.Heir]
+		out.Chain = append(out.Chain, fmt.Sprintf("the vouches of %s up to height %d are adopted by %s (key %.16s)",
+			signer.Name, signer.HandOver.CutOff.Height, heir.Name, heir.SigningKey))
+		signer = heir
+	}
+	out.Chain = append(out.Chain, fmt.Sprintf("%s is a signer in epoch %d", signer.Name, a.Epoch))
+	return out
+}
+
+// Summarize describes a verified proposal from its own content.
+func Summarize(p *proposal.Proposal) control.Review {
+	review := control.Review{ID: p.ID(), Proposal: p.Text(), Does: p.Describe(), Approved: []string{}, Missing: p.Missing()}
+	for _, approval := range p.Approvals {
+		review.Approved = append(review.Approved, SignerName(p.Authority(), approval.Signer))
+	}
+	if p.Change != nil {
+		for _, id := range p.Authority().NewHandOvers(&p.Change.Authority) {
+			review.CutOff = new(p.Change.Authority.Signers[id].HandOver.CutOff.Height)
+		}
+	}
+	return review
+}
+
+// NewToken describes a token that has just been issued, secret and all.
+func NewToken(t *trust.Token, label string) control.Token {
+	return control.Token{ID: t.Grant.Key, Secret: t.Reveal(), Label: label, Depot: t.Grant.Depot, Uses: t.Grant.Uses,
+		Expires: time.Unix(int64(t.Grant.Expires), 0).UTC(), State: control.TokenValid}
+}
