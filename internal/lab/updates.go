@@ -162,8 +162,9 @@ func (c *conductor) planConcurrentSigners(o occasion) error {
 				})
 				continue
 			}
-			victim, err := doomed{contested.machine, c.nextID()}, error(nil)
+			victim := doomed{contested.machine, c.nextID()}
 			if !conflict || turn%2 == 0 {
+				var err error
 				if victim, err = c.doom(o.At.Duration(), transferInterval); err != nil {
 					return err
 				}

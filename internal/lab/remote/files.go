@@ -88,6 +88,9 @@ func list(dir, folder string) (names []string, err error) {
 		if err == nil && entry.Type().IsRegular() {
 			names = append(names, name)
 		}
+		if name == folder && errors.Is(err, fs.ErrNotExist) {
+			return nil // not every host has every folder
+		}
 		return err
 	})
 	return names, err

@@ -106,7 +106,7 @@ func (l *life) resumes(ctx context.Context, before *trust.Credential) bool {
 	var rotating bool
 	rotated := func() bool { return l.credential.Load().Generation > before.Generation }
 	if l.host.Do(func() { rotating = l.agent.Status().Rotating }) == nil && rotating {
-		l.waitFor(ctx, func() bool { return rotated() || l.machine.life.Load() != l })
+		l.waitFor(ctx, func() bool { return rotated() || l.life.Load() != l })
 	}
 	return rotated()
 }

@@ -1,0 +1,97 @@
+package layout
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+
+	"meshlock/internal/lab/remote"
+	"meshlock/internal/lab/scenario"
+)
+
+func depotsOf(machines, depots int) (all []int) {
+	for depot, size := range scenario.NewZipf(depots, 0.8).Split(machines) {
+		all = append(all, slices.Repeat([]int{depot}, size)...)
+	}
+	return all
+}
+
+func hostsOf(count int, role remote.Role, cores int, hosts []remote.Hello) []remote.Hello {
+	for range count {
+		n := len(hosts) + 1
+		hosts = append(hosts, remote.Hello{Role: role, Cores: cores, Address: netip.AddrFrom4([4]byte{192, 0, byte(n >> 8), byte(n)})})
+	}
+	return hosts
+}
+
+func TestEveryMachineGetsOneWorkerAndAddressesOfItsOwn(t *testing.T) {
+	servers := hostsOf(1, remote.RoleSigners, 4, hostsOf(3, remote.RoleReplica, 2, nil))
+	for name, c := range map[string]struct {
+		hosts            []remote.Hello
+		lane             *Lane
+		machines, depots int
+	}{
+		"one host":                 {hostsOf(1, remote.RoleAll, 32, nil), &Lane{port: firstLanePort}, 40000, 300},
+		"two machines":             {hostsOf(1, remote.RoleAll, 2, nil), &Lane{port: firstLanePort}, 2, 1},
+		"unequal hosts":            {hostsOf(50, remote.RoleMachines, 1, hostsOf(50, remote.RoleMachines, 8, slices.Clone(servers))), nil, 40000, 300},
+		"more hosts than machines": {hostsOf(20, remote.RoleMachines, 1, slices.Clone(servers)), nil, 7, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, err := New(c.hosts, c.lane, Fleet{Depots: depotsOf(c.machines, c.depots), Signers: 12})
+			if err != nil {
+				t.Fatal(err)
+			}
+			taken, next := map[netip.AddrPort]bool{l.Gone: true}, 0
+			for _, replica := range l.Replicas {
+				taken[replica.Address], taken[Second(replica.Address)] = true, true
+			}
+			for _, w := range l.Workers {
+				if w.First != next || w.End <= w.First || w.End-w.First > machinesPerWorker*9/8 {
+					t.Fatalf("after machine %d comes worker %+v", next, w)
+				}
+				for ; next < w.End; next++ {
+					address, err := l.Allocate(w.Host)
+					if err != nil || taken[address] || taken[Second(address)] || c.lane == nil && address.Addr() != c.hosts[w.Host].Address {
+						t.Fatalf("machine %d got %v, %v", next, address, err)
+					}
+					taken[address], taken[Second(address)] = true, true
+				}
+			}
+			if next != c.machines {
+				t.Errorf("%d machines were placed, of %d", next, c.machines)
+			}
+		})
+	}
+}
+
+func TestALayoutThatCannotWorkIsRefused(t *testing.T) {
+	fleet := Fleet{Depots: depotsOf(10, 1), Signers: 1}
+	if _, err := New(hostsOf(2, remote.RoleMachines, 1, nil), nil, fleet); err == nil || !strings.Contains(err.Error(), "replicas") {
+		t.Errorf("without a host for replicas: %v", err)
+	}
+	l, err := New(hostsOf(1, remote.RoleAll, 1, nil), nil, fleet)
+	for address := (netip.AddrPort{}); err == nil; address, err = l.Allocate(0) {
+		if address.Port()+1 >= lastPort {
+			t.Fatalf("%v is beyond the host's ports", address)
+		}
+	}
+	if !strings.Contains(err.Error(), "add hosts") {
+		t.Errorf("out of ports: %v", err)
+	}
+}
+
+func TestTwoRunsGetDifferentLanes(t *testing.T) {
+	var ports [2]int
+	for i := range ports {
+		lane, err := ReserveLane(7)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer lane.Release()
+		ports[i] = lane.port
+	}
+	if ports[0] == ports[1] {
+		t.Errorf("both got port %d", ports[0])
+	}
+}
