@@ -231,3 +231,15 @@ func TestAnyScheduleOfFaultsEndsWithALeaderAndReplays(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedReplicaNeverRejoinsItsOldIncarnation(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader := c.leader(time.Second)
+	old, restarted := leader.current.id, c.followers(leader)[0]
+	leader.node.Pause() // so only the other follower speaks, and of the old incarnation
+	restarted.node.Restart()
+	if c.RunUntil(3*time.Second, func() bool { return restarted.highest == old }) {
+		t.Fatal("a replica that has forgotten its votes joined the incarnation in which it cast them")
+	}
+	c.leader(0)
+}
