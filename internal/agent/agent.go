@@ -71,6 +71,9 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	if keys.identity == nil {
 		return nil, errors.New("the machine has no identity yet")
 	}
+	// A run that failed or was killed may have left keys that are only in the
+	// cache. None may be submitted until it is durable.
+	unsynced := cfg.Disk.SyncDir()
 	a := &Agent{env: env, cfg: cfg, keys: keys, identity: trust.NewKey(*keys.identity), verifier: new(trust.Verifier)}
 	a.client = client.New(env, client.Config{
 		Coordinators: a.coordinators(),
@@ -78,6 +81,9 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 		Verifier:     a.verifier,
 		Handler:      replicaLinks{a},
 	})
+	if a.storage.keysUnsaved = unsynced != nil; unsynced != nil {
+		a.diskFailed(unsynced)
+	}
 	env.Accept(inbound{a})
 	cfg.Tunnel.SetEvents(tunnel.Events{Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.idle)})
 	if keys.genesis != nil {
@@ -110,7 +116,7 @@ func (a *Agent) open() error {
 	if err != nil {
 		return fmt.Errorf("no traffic can pass without the stored head: %w", err)
 	}
-	a.storage, a.head = storage{Heads: heads, disk: a.cfg.Disk, pin: a.keys.pin}, heads.State()
+	a.storage.Heads, a.storage.disk, a.storage.pin, a.head = heads, a.cfg.Disk, a.keys.pin, heads.State()
 	if err := errors.Join(a.recoverHeads(loss), a.loadNotices()); err != nil {
 		return err
 	}

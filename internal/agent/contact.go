@@ -45,10 +45,10 @@ type contact struct {
 	theirs                  *wire.Hello
 	hellos                  int
 	// objection is this side's latest reason to refuse, and told says that it
-	// was sent. turnedAway is the other side's.
-	objection  error
-	told       bool
-	turnedAway *wire.TurnedAway
+	// was sent. turnedAway is the other side's, and heeded says that it was acted on.
+	objection    error
+	told, heeded bool
+	turnedAway   *wire.TurnedAway
 	// listed is the coordinator's credential for their slot, with the lock off.
 	listed *trust.Credential
 	lookup *client.Call
@@ -156,7 +156,7 @@ func (c *contact) advance() {
 	if c.theirs != nil && !c.admitted {
 		c.judge()
 	}
-	if m := c.turnedAway; c.want != nil && m != nil && m.Fingerprint == a.self.fingerprint && c.open {
+	if m := c.turnedAway; m != nil && m.Fingerprint == a.self.fingerprint && c.open {
 		c.heed(m)
 	}
 }
@@ -164,16 +164,19 @@ func (c *contact) advance() {
 // heed accepts their refusal, unless catching up with them may change the
 // credential that they refused.
 func (c *contact) heed(m *wire.TurnedAway) {
-	a, w := c.agent, c.want
-	w.problem = &TurnedAwayError{m.Refusal, m.Reason, m.Height}
-	if w.over || a.head.Height() < m.Height || !a.self.inRoster {
+	a, cause := c.agent, &TurnedAwayError{m.Refusal, m.Reason, m.Height}
+	if c.want != nil {
+		c.want.problem = cause
+	}
+	if c.heeded || a.head.Height() < m.Height || !a.self.inRoster {
 		return
 	}
-	if peer, live := a.PeerAt(trust.MeshAddress(w.slot)); live && peer.Credential.Identity == c.link.Peer() {
-		a.removePeer(w.slot, w.problem)
+	c.heeded = true
+	if i := slices.IndexFunc(a.peers, func(p *livePeer) bool { return p.Credential.Identity == c.link.Peer() }); i >= 0 {
+		a.removePeer(a.peers[i].Credential.Slot, cause)
 	}
-	if w.soleContact(c) {
-		w.end(w.problem)
+	if c.want != nil && c.want.soleContact(c) {
+		c.want.end(cause)
 	}
 }
 

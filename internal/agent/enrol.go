@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/netip"
 
 	"meshlock/internal/agent/store"
 	"meshlock/internal/codec"
@@ -42,9 +43,6 @@ func (e *Enrolment) Code(c *codec.Coder) {
 	c.String(&e.Name, trust.MaxName)
 	c.String(&e.Depot, trust.MaxName)
 	c.Bool(&e.UniqueName)
-	if e.Token == nil {
-		c.Reject("enrolment without a token")
-	}
 }
 
 func (e *Enrolment) nameFor(identity trust.PublicKey) string {
@@ -63,30 +61,60 @@ func Enrol(d disk.Disk, e Enrolment) error {
 		return errors.New("joining needs a token")
 	}
 	e.Depot = cmp.Or(e.Depot, e.Token.Grant.Depot)
+	keys, err := enrolling(d, e.Token.Network, e)
+	if err != nil {
+		return err
+	}
+	if e.Token.Pin.Height >= keys.pin.Height {
+		keys.pin, keys.pinned = e.Token.Pin, e.Token.Coordinators
+	}
+	return keys.save(d)
+}
+
+// Apply enrols a machine without a token. It returns the application for a
+// signer to admit by hand, which is the same each time for the same arguments.
+// The next Start waits for that admission.
+func Apply(d disk.Disk, genesis trust.Checkpoint, name, depot string, address netip.AddrPort, entropy io.Reader) (trust.Application, error) {
+	if err := trust.CheckAddress(address); err != nil {
+		return trust.Application{}, fmt.Errorf("%s: %w", address, err)
+	}
+	first, err := trust.Begin(genesis.Header.Hash(), genesis, nil)
+	if err != nil {
+		return trust.Application{}, fmt.Errorf("the genesis: %w", err)
+	}
+	keys, err := enrolling(d, first.Network, Enrolment{Name: name, Depot: depot})
+	if err != nil {
+		return trust.Application{}, err
+	}
+	keys.makeIdentity(entropy)
+	keys.prepareApplication(genesis, address, entropy)
+	return keys.application(), keys.save(d)
+}
+
+// enrolling returns the disk's keyring with a new enrolment, yet to be saved.
+func enrolling(d disk.Disk, network trust.Hash, e Enrolment) (*keyring, error) {
 	if err := trust.CheckName(e.nameFor(trust.PublicKey{})); err != nil {
-		return fmt.Errorf("machine name %q: %w", e.Name, err)
+		return nil, fmt.Errorf("machine name %q: %w", e.Name, err)
 	}
 	if err := trust.CheckName(e.Depot); err != nil {
-		return fmt.Errorf("depot %q: %w", e.Depot, err)
+		return nil, fmt.Errorf("depot %q: %w", e.Depot, err)
 	}
 	keys, err := loadKeyring(d)
 	switch {
 	case errors.Is(err, ErrNotEnrolled), err == nil && (keys.departed || keys.identity == nil):
-		keys = &keyring{network: e.Token.Network}
+		keys = &keyring{network: network}
 		err = removeFiles(d, store.HeadsFile, noticesFile, forkFile, addressesFile)
 	case err != nil:
-	case keys.network != e.Token.Network:
-		err = fmt.Errorf("this machine belongs to network %.16s, and the token is for %.16s", keys.network, e.Token.Network)
+	case keys.network != network:
+		err = fmt.Errorf("this machine belongs to network %.16s, not to %.16s", keys.network, network)
 	case keys.credential != nil:
 		err = fmt.Errorf("%w as %q", ErrJoined, keys.credential.Name)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if keys.enrolment = &e; e.Token.Pin.Height >= keys.pin.Height {
-		keys.pin, keys.pinned = e.Token.Pin, e.Token.Coordinators
-	}
-	return keys.save(d)
+	keys.enrolment = &e
+	return keys, nil
 }
 
 func removeFiles(d disk.Disk, names ...string) error {
@@ -105,8 +133,7 @@ func Identity(d disk.Disk, entropy io.Reader) (trust.PrivateKey, error) {
 	if err != nil {
 		return trust.PrivateKey{}, err
 	}
-	if keys.identity == nil {
-		keys.identity = new(seed(randomSecret(entropy)))
+	if keys.makeIdentity(entropy) {
 		if err := keys.save(d); err != nil {
 			return trust.PrivateKey{}, err
 		}

@@ -223,7 +223,7 @@ func TestForkEvidenceSurvivesARestart(t *testing.T) {
 	f.awaitHead(f.machines...)
 	f.world.Add("liar", f.spareAddress(), trust.PublicKey{1}, func(env node.Env) error {
 		link := env.Dial(m.node.Address().String(), trust.PublicKey{}, &quiet{})
-		node.Send(link, &wire.Witness{SealedHeader: trust.SealedHeader{Header: rival.Block.Header, Seal: f.net.Seal(&rival.Block)}})
+		node.Send(link, &wire.Witness{SealedHeader: trust.SealedHeader{Header: rival.Header, Seal: f.net.Seal(&rival.Block)}})
 		return nil
 	})
 	f.await(time.Second, "the alarm", func() bool { return len(m.alarms) == 1 })

@@ -69,19 +69,12 @@ func (a *Agent) startJoining() {
 		return
 	}
 	a.joining.call = a.client.Genesis(a.keys.network, func(genesis trust.Checkpoint) {
-		a.joining.call, a.keys.genesis = nil, &genesis
-		secret := randomSecret(a.env.Entropy())
-		a.keys.nodeKeys = []nodeKey{{secret, trust.Claim{NodeKey: PublicNodeKey(secret), Address: a.ownAddress()}}}
+		a.joining.call = nil
+		a.keys.prepareApplication(genesis, a.ownAddress(), a.env.Entropy())
 		if a.saveKeys() == nil {
 			a.pursueJoin()
 		}
 	})
-}
-
-// application is the same at every attempt, since signing is deterministic.
-func (a *Agent) application() trust.Application {
-	e, claim := a.keys.enrolment, a.keys.nodeKeys[0].claim
-	return trust.NewApplication(a.keys.network, a.identity, e.nameFor(a.identity.Public()), e.Depot, claim.NodeKey, claim.Address)
 }
 
 // pursueJoin asks for admission, once the node key is durable.
@@ -96,7 +89,14 @@ func (a *Agent) pursueJoin() {
 		}
 		return // opening has come back here
 	}
-	request := a.keys.enrolment.Token.Request(a.application())
+	application := a.keys.application()
+	if a.keys.enrolment.Token == nil {
+		j.call = a.client.Lookup(0, application.Name, func(found *trust.Credential) bool {
+			return found != nil && a.joinAnswered(&wire.JoinReply{Credential: found})
+		})
+		return
+	}
+	request := a.keys.enrolment.Token.Request(application)
 	j.call = a.client.Ask(
 		func(tag uint64) wire.Message { return &wire.Join{Tag: tag, Request: request} },
 		func(m wire.Message) bool {

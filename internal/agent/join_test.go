@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meshlock/internal/agent"
+	"meshlock/internal/disk"
 	"meshlock/internal/trust"
 	"meshlock/internal/trust/trusttest"
 )
@@ -70,6 +71,23 @@ func TestRefusedJoinSaysWhyAndWorksWithAnotherToken(t *testing.T) {
 	if must(f.joined(second)); second.Status().Identity != identity {
 		t.Fatal("the identity changed")
 	}
+}
+
+func TestMachineWithoutATokenWaitsToBeAdmittedByHand(t *testing.T) {
+	f := newFleet(t, 6, 1)
+	m := f.add(disk.NewMemory(), netip.AddrPort{})
+	apply := func() trust.Application {
+		return trusttest.Must(agent.Apply(m.disk, f.net.Genesis, "by-hand", "north", m.node.Address(), f.net.Entropy))
+	}
+	application := apply()
+	if m.disk.Crash(); apply() != application {
+		t.Fatal("the second application differs")
+	}
+	m.node.Restart()
+	f.mute(m, f.machines[0])
+	f.commit(f.net.Admit(0, &trusttest.Machine{Application: application}))
+	must(f.joined(m))
+	f.talk(m, f.machines[0])
 }
 
 func TestNoTrafficBelowThePin(t *testing.T) {

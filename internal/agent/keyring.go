@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/netip"
 	"slices"
 
 	"golang.org/x/crypto/curve25519"
@@ -72,7 +73,8 @@ func (k *keyring) Code(c *codec.Coder) {
 	c.Bool(&k.cloned)
 	c.Bool(&k.yielded)
 	c.Bool(&k.departed)
-	if (k.enrolment == nil) == (k.credential == nil) || k.credential != nil && (k.genesis == nil || k.identity == nil) {
+	if (k.enrolment == nil) == (k.credential == nil) || k.credential != nil && (k.genesis == nil || k.identity == nil) ||
+		k.enrolment != nil && k.genesis != nil && (k.identity == nil || len(k.nodeKeys) == 0) {
 		c.Reject("neither joining nor joined")
 	}
 }
@@ -89,6 +91,28 @@ func loadKeyring(d disk.Disk) (*keyring, error) {
 }
 
 func (k *keyring) save(d disk.Disk) error { return store.Save(d, keysFile, k) }
+
+func (k *keyring) makeIdentity(entropy io.Reader) (made bool) {
+	if made = k.identity == nil; made {
+		k.identity = new(seed(randomSecret(entropy)))
+	}
+	return made
+}
+
+// prepareApplication keeps any node key that an earlier application has named.
+func (k *keyring) prepareApplication(genesis trust.Checkpoint, address netip.AddrPort, entropy io.Reader) {
+	if len(k.nodeKeys) == 0 {
+		secret := randomSecret(entropy)
+		k.nodeKeys = []nodeKey{{secret, trust.Claim{NodeKey: PublicNodeKey(secret)}}}
+	}
+	k.genesis, k.nodeKeys[0].claim.Address = &genesis, address
+}
+
+// application is the same at every attempt, since signing is deterministic.
+func (k *keyring) application() trust.Application {
+	identity, claim := trust.NewKey(*k.identity), k.nodeKeys[0].claim
+	return trust.NewApplication(k.network, identity, k.enrolment.nameFor(identity.Public()), k.enrolment.Depot, claim.NodeKey, claim.Address)
+}
 
 // holds returns the node key that a credential names, or nil.
 func (k *keyring) holds(credential *trust.Credential) *nodeKey {

@@ -147,6 +147,8 @@ func (a *Agent) problem() error {
 	switch j, r := a.joining, &a.rotation; {
 	case j != nil && j.refusal != nil:
 		return j.refusal
+	case j != nil && a.keys.enrolment != nil && a.keys.enrolment.Token == nil:
+		return errors.New("waiting for a signer to admit this machine's application")
 	case j != nil && j.call != nil:
 		return j.call.Problem()
 	case r.problem != nil:

@@ -101,6 +101,25 @@ func TestC17C23PowerCutAtEveryCall(t *testing.T) {
 	})
 }
 
+// A process that is killed leaves its unsynced writes in the cache, where the
+// next one reads them. The power may still go after that.
+func TestKillAtEveryCallAndThenAPowerCut(t *testing.T) {
+	atEveryCall(t, func(m *machine, call int) {
+		m.disk.CutPowerAt(call, func() {
+			m.node.Crash()
+			m.fleet.world.After(time.Millisecond, func() {
+				m.disk.Resume()
+				m.node.Restart()
+			})
+			m.fleet.world.After(time.Duration(2+m.fleet.world.Rand().IntN(20))*time.Millisecond, func() {
+				m.node.PowerOff()
+				m.disk.Crash()
+				m.node.Restart()
+			})
+		})
+	})
+}
+
 func TestFailureAtEveryCall(t *testing.T) {
 	for _, lands := range []bool{false, true} {
 		t.Run(fmt.Sprint("lands=", lands), func(t *testing.T) {

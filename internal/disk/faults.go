@@ -44,6 +44,9 @@ func (m *Memory) CutPowerAt(n int, then func()) {
 	m.setFaults(func(f *faults) { f.next = &plannedFault{at: f.calls + n, cutsPower: true, then: then} })
 }
 
+// Resume ends a power cut with nothing lost, as if only the program had died.
+func (m *Memory) Resume() { m.setFaults(func(f *faults) { f.powerOff = false }) }
+
 // SetBroken makes every call return err. Nil repairs the disk.
 func (m *Memory) SetBroken(err error) { m.setFaults(func(f *faults) { f.broken = err }) }
 
