@@ -129,6 +129,7 @@ func (a *Agent) open() error {
 		NoticesChanged: a.noticesChanged,
 		StoreFailed:    a.diskFailed,
 	})
+	a.feed.AnswerPolls(a.identity, a.conditions)
 	if a.keys.credential != nil {
 		a.show(a.keys.credential)
 		a.follow(a.keys.credential)

@@ -27,7 +27,7 @@ func must(err error) {
 // Whatever a test does, it fails if a machine's head moves back, or if a tunnel
 // holds a peer that its machine's head excludes.
 type fleet struct {
-	*testing.T
+	testing.TB
 	*coordinator
 	world    *sim.World
 	replica  *sim.Node
@@ -49,9 +49,13 @@ type machine struct {
 	refusals []agent.Refusal
 }
 
-func newFleet(t *testing.T, seed uint64, machines int) *fleet {
-	net := trusttest.New(seed, 4, func(a *trust.Authority) { a.Coordinators = a.Coordinators[:1] })
-	f := &fleet{T: t, world: sim.NewWorld(seed), coordinator: &coordinator{net: net, served: net.Begin(), sealed: map[trust.Hash]uint64{}}}
+func newFleet(t testing.TB, seed uint64, machines int) *fleet {
+	return newFleetOf(t, seed, 4, machines)
+}
+
+func newFleetOf(t testing.TB, seed uint64, signers, machines int) *fleet {
+	net := trusttest.New(seed, signers, func(a *trust.Authority) { a.Coordinators = a.Coordinators[:1] })
+	f := &fleet{TB: t, world: sim.NewWorld(seed), coordinator: &coordinator{net: net, served: net.Begin(), sealed: map[trust.Hash]uint64{}}}
 	if os.Getenv("MESHLOCK_TEST_LOG") != "" {
 		f.world.LogTo = os.Stderr
 	}

@@ -77,12 +77,17 @@ func (a *Agent) rotateIfDue() {
 		_ = a.saveKeys()     // tried again until it works
 		return
 	}
-	const overdue = week + scheduleRest
-	due := now.week != last.week || age > overdue || now.logTime > last.logTime+uint64(overdue.Milliseconds())
+	due := now.week != last.week || a.keyOlderThan(week+scheduleRest)
 	if due && (a.rotation.made == trust.NodeKey{} || age > scheduleRest) {
 		a.rotation.wanted = true
 		a.settle()
 	}
+}
+
+// keyOlderThan asks the uptime and the log's clock, not the wall clock.
+func (a *Agent) keyOlderThan(age time.Duration) bool {
+	made := a.keys.rotated.logTime
+	return a.env.Uptime()-a.rotation.lastMade > age || made != 0 && a.head.Header.Time > made+uint64(age.Milliseconds())
 }
 
 // Rotate replaces the node key by one made after this call. It waits for as long

@@ -8,11 +8,14 @@ import (
 
 	"meshlock/internal/relay"
 	"meshlock/internal/trust"
+	"meshlock/internal/wire"
 )
 
 const (
 	keptRefusals = 16
 	refusalQuiet = time.Second // between two in the log
+	// notableSkew is the error of a clock that fleet status mentions.
+	notableSkew = time.Minute
 )
 
 // A Standing is a machine's place in its network, in one word.
@@ -68,6 +71,8 @@ type Status struct {
 	Credential *trust.Credential
 	Address    netip.Addr
 	Rotating   bool
+	// RotationLate says that the weekly rotation is two days overdue.
+	RotationLate bool
 	// KeyMade is the log's time when the node key came into use, if known.
 	KeyMade time.Time
 
@@ -121,12 +126,37 @@ func (a *Agent) Status() Status {
 	}
 	if state := a.State(); state != nil {
 		s.Head, s.Epoch, s.Machines = state.Head(), state.Authority().Epoch, state.Summary.Machines
+		s.RotationLate = a.rotationLate()
 		s.Notices, s.Stale, s.ClockSkew = a.feed.Notices().Len(), a.feed.Stale(), a.feed.Skew()
 		if s.Fork = a.feed.Fork(); s.Fork != nil {
 			s.Alarms = append(s.Alarms, AlarmFork)
 		}
 	}
 	return s
+}
+
+func (a *Agent) rotationLate() bool { return a.keyOlderThan(week + 2*scheduleRest) }
+
+// conditions is the machine's answer to a poll of the fleet.
+func (a *Agent) conditions() (slot uint32, conditions wire.Condition, ok bool) {
+	if a.self.credential == nil {
+		return 0, 0, false
+	}
+	for condition, holds := range map[wire.Condition]bool{
+		wire.LockOff:      a.lockOff,
+		wire.Stale:        a.feed.Stale(),
+		wire.CloneAlarm:   a.keys.cloned,
+		wire.ForkAlarm:    a.feed.Fork() != nil,
+		wire.DiskFailing:  a.storage.failure != nil,
+		wire.NoTraffic:    a.ready() != nil,
+		wire.ClockSkewed:  a.feed.Skew().Abs() > notableSkew,
+		wire.RotationLate: a.rotationLate(),
+	} {
+		if holds {
+			conditions |= condition
+		}
+	}
+	return a.self.credential.Slot, conditions, true
 }
 
 func (a *Agent) standing() Standing {
