@@ -15,10 +15,11 @@ const (
 	maxApplicants = 20_000
 	// joinSlice is the requests verified between two turns for votes.
 	joinSlice = 16
-	// batchSize is the most admissions in one update, and batchWindow the most
-	// such updates unsealed. A lone admission never waits for company.
+	// batchSize is the most admissions in one update. An admission waits for
+	// company only while maxBatches updates or maxUnsealed machines are unsealed.
 	batchSize   = 250
-	batchWindow = 4
+	maxBatches  = 16
+	maxUnsealed = 1000
 )
 
 // Admitted is a machine's current credential, and the update that admitted it.
@@ -55,11 +56,12 @@ func (s *Signer) Admit(application trust.Application, done func(Admitted, error)
 func (s *Signer) receiveJoin(link node.Link, m *wire.Join) {
 	done := func(admitted Admitted, err error) {
 		reply := &wire.JoinReply{Tag: m.Tag, Credential: admitted.Credential, Update: admitted.Update, Head: admitted.Head}
-		if errors.Is(err, ErrStopped) {
-			err = trust.ErrSignerSuspended
-		}
 		errors.As(err, &reply.Refusal) // any other error asks for a retry
 		node.Send(link, reply)
+	}
+	if a := s.joins.byIdentity[m.Request.Application.Identity]; a != nil && a.Application == m.Request.Application {
+		a.waiters = addWaiter(a.waiters, done) // a retry, which is not worth verifying again
+		return
 	}
 	s.later(done, func() { s.join(&m.Request, done) })
 }
@@ -87,7 +89,7 @@ func (s *Signer) readInbox() {
 	if j.inbox = j.inbox[n:]; len(j.inbox) > 0 {
 		s.env.Post(s.readInbox)
 	}
-	if len(j.inbox) == 0 || len(j.waiting) >= batchSize && len(s.sequences[trust.SequenceVouch].jobs) < batchWindow {
+	if len(j.inbox) == 0 || len(j.waiting) >= batchSize && s.roomToVouch() {
 		s.flush()
 	}
 }
@@ -157,14 +159,14 @@ func (s *Signer) flushSoon() {
 // flush puts waiting applicants into updates. Those that the log would refuse
 // are refused here, so the holder of a token cannot fill the log with refusals.
 func (s *Signer) flush() {
-	q := &s.sequences[trust.SequenceVouch]
-	if len(s.joins.waiting) == 0 || !s.voting.voter.Ready() {
+	stopped := s.mayVouch()
+	if len(s.joins.waiting) == 0 || !s.voting.voter.Ready() || stopped == nil && !s.roomToVouch() {
 		return
 	}
-	stopped, taken := s.mayVouch(), takenBy(q)
+	taken := takenBy(&s.sequences[trust.SequenceVouch])
 	var batch, later []*applicant
 	waiting := s.joins.waiting
-	for len(waiting) > 0 && (stopped != nil || len(q.jobs) < batchWindow) {
+	for len(waiting) > 0 && (stopped != nil || len(batch) > 0 || s.roomToVouch()) {
 		a := waiting[0]
 		if waiting = waiting[1:]; s.answerAtOnce(a, stopped) {
 			continue
@@ -178,6 +180,14 @@ func (s *Signer) flush() {
 	}
 	s.joins.waiting = slices.Concat(later, waiting)
 	s.admitBatch(batch)
+}
+
+func (s *Signer) roomToVouch() bool {
+	jobs, machines := s.sequences[trust.SequenceVouch].jobs, 0
+	for _, j := range jobs {
+		machines += j.update.Items()
+	}
+	return len(jobs) < maxBatches && machines < maxUnsealed
 }
 
 // answerAtOnce answers an applicant whose fate needs no update.
@@ -199,15 +209,6 @@ func (s *Signer) answerAtOnce(a *applicant, stopped error) bool {
 		s.answer(a, Admitted{}, err)
 	}
 	return err != nil
-}
-
-// mayVouch says why the signer vouches for nobody, if that is so.
-func (s *Signer) mayVouch() error {
-	id, err := s.id()
-	if err == nil && (s.Notices().Suspends(s.state(), id) || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.stops(id) })) {
-		return ErrStopped
-	}
-	return err
 }
 
 func (s *Signer) admitBatch(batch []*applicant) {

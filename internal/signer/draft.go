@@ -4,17 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"meshlock/internal/node"
 	"meshlock/internal/proposal"
 	"meshlock/internal/trust"
-	"meshlock/internal/wire"
 )
-
-// drainTimeout is how long a retiring signer has to say that it has stopped
-// admitting. One that says nothing is taken to be down.
-const drainTimeout = 2 * time.Second
 
 // ErrNothingToDo means that all that a draft asks for is already so.
 var ErrNothingToDo = errors.New("there is nothing to change")
@@ -118,56 +111,6 @@ func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err err
 	return nil
 }
 
-// handOver removes a signer from next, with this signer as its heir. For one
-// that is already removed, it corrects the cut-off if that is to differ.
-func (s *Signer) handOver(next *trust.Authority, r *proposal.Removal) error {
-	heir, err := s.id()
-	if err != nil {
-		return err
-	}
-	id, err := proposal.FindSigner(s.state().Authority(), r.Signer)
-	if err != nil {
-		return err
-	}
-	if id == heir {
-		return errors.New("a signer cannot be its own heir: propose its removal on another signer")
-	}
-	removed := &next.Signers[id]
-	if removed.HandOver != nil && !r.Stolen {
-		return nil
-	}
-	cutOff, err := s.cutOffFor(id, r)
-	if old := removed.HandOver; err != nil || old != nil && old.Stolen && old.CutOff == cutOff {
-		return err
-	}
-	h := &trust.HandOver{Heir: heir, CutOff: cutOff, Stolen: r.Stolen}
-	h.Signature = s.cfg.Signing.Sign(h.Statement(s.state().Network, removed.SigningKey))
-	removed.HandOver = h
-	return nil
-}
-
-// cutOffFor picks a retiring signer's last vouch rather than the head, so that
-// the proposal stays the same while the log grows.
-func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, error) {
-	var err error
-	height := s.state().Summary.Tallies[id].LastVouch
-	switch given := r.CutOff != nil || !r.Before.IsZero(); {
-	case !r.Stolen && given:
-		return trust.Head{}, errors.New("only a stolen signer takes a cut-off: a retired one hands over all its vouches")
-	case !r.Stolen:
-	case !given || r.CutOff != nil && !r.Before.IsZero():
-		return trust.Head{}, errors.New("a stolen signer needs one cut-off from before the theft: a height or a time")
-	case r.CutOff == nil:
-		height, err = s.ledger.HeightAt(r.Before)
-	case *r.CutOff > s.state().Height():
-		return trust.Head{}, fmt.Errorf("%w: %d is above the head, %d", trust.ErrUnknownCutOff, *r.CutOff, s.state().Height())
-	default:
-		height = *r.CutOff
-	}
-	head, headErr := s.ledger.HeadAt(height)
-	return head, s.fatal(errors.Join(err, headErr))
-}
-
 // Propose writes a proposal, approves it and sends it to the other signers.
 //
 // A signer stops vouching when it sees its own removal proposed. For a
@@ -179,27 +122,18 @@ func (s *Signer) Propose(d Draft, done func(*proposal.Proposal, error)) {
 		done(nil, err)
 		return
 	}
-	wait := &drain{heights: map[trust.PublicKey]uint64{}}
-	for _, id := range s.state().Authority().ActiveIDs() {
-		if h := handOverIn(first, id); h != nil && !h.Stolen {
-			wait.heights[s.state().Authority().Signers[id].SealingKey] = notDrained
-		}
-	}
-	if len(wait.heights) == 0 {
+	retiring := s.retiredBy(first)
+	if len(retiring) == 0 {
 		done(first, nil)
 		return
 	}
-	wait.finish = func() {
-		wait.timer.Stop()
-		s.drains = slices.DeleteFunc(s.drains, func(other *drain) bool { return other == wait })
+	s.awaitDrain(retiring, func() {
 		final, err := s.propose(d)
 		if errors.Is(err, ErrNothingToDo) {
 			final, err = first, nil // enough others approved meanwhile
 		}
 		done(final, err)
-	}
-	wait.timer = s.env.After(drainTimeout, wait.finish)
-	s.drains = append(s.drains, wait)
+	})
 }
 
 func (s *Signer) propose(d Draft) (*proposal.Proposal, error) {
@@ -209,46 +143,4 @@ func (s *Signer) propose(d Draft) (*proposal.Proposal, error) {
 	}
 	review, err := s.Approve(p)
 	return review.Proposal, err
-}
-
-const notDrained = ^uint64(0)
-
-// A drain waits until the head holds every vouch of some retiring signers.
-type drain struct {
-	heights map[trust.PublicKey]uint64 // by sealing key
-	timer   node.Timer
-	finish  func()
-}
-
-func (s *Signer) receiveDrained(from trust.PublicKey, m *wire.Drained) {
-	for _, wait := range s.drains {
-		if _, awaited := wait.heights[from]; awaited {
-			wait.heights[from] = m.Height
-		}
-	}
-	s.checkDrains()
-}
-
-// checkDrains ends the waits that are over, and answers those of others.
-func (s *Signer) checkDrains() {
-	for _, wait := range slices.Clone(s.drains) {
-		over := true
-		for _, height := range wait.heights {
-			over = over && height <= s.state().Height()
-		}
-		if over {
-			wait.finish()
-		}
-	}
-	if s.owesDrained && s.voting.voter.Ready() && len(s.sequences[trust.SequenceVouch].jobs) == 0 {
-		s.owesDrained = false
-		s.broadcast(&wire.Drained{Height: s.state().Height()})
-	}
-}
-
-func handOverIn(p *proposal.Proposal, id trust.SignerID) *trust.HandOver {
-	if p.Change == nil || int(id) >= len(p.Change.Authority.Signers) {
-		return nil
-	}
-	return p.Change.Authority.Signers[id].HandOver
 }

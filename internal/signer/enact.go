@@ -133,7 +133,7 @@ func (s *Signer) announceProposal(h *held) error {
 			}
 			notices = append(notices, notice)
 		}
-	case slices.ContainsFunc(s.state().Authority().ActiveIDs(), h.stops):
+	case slices.ContainsFunc(s.state().Authority().ActiveIDs(), h.removes):
 		notices = append(notices, trust.Notice{Kind: trust.NoticeRemoval, Change: h.Change, Approvals: h.Votes(0)})
 	default:
 		return nil

@@ -38,17 +38,20 @@ type held struct {
 	enactment
 }
 
-// Code leaves out the proof, which is the signer's own chain of epochs.
+// Code implements codec.Value.
 func (h *held) Code(c *codec.Coder) {
 	codec.Uint(c, &h.order)
 	codec.Uint(c, &h.charged)
 	c.Bool(&h.discarded)
-	proof := h.Proof
-	h.Proof = proof[:min(len(proof), 1)]
 	h.Proposal.Code(c)
-	if len(proof) > 0 {
-		h.Proof = proof
-	}
+}
+
+// brief returns a copy whose proof is only the genesis, to store or mail. Every
+// signer has the rest in its log.
+func (h *held) brief() *held {
+	short := *h
+	short.Proof = h.Proof[:1]
+	return &short
 }
 
 func digestOf(p *proposal.Proposal) trust.Hash {
@@ -73,8 +76,8 @@ func (h *held) approvers() []trust.SignerID {
 	return ids
 }
 
-// stops reports whether the proposal keeps a signer from vouching.
-func (h *held) stops(id trust.SignerID) bool {
+// removes reports whether the proposal, unless discarded, has a signer removed.
+func (h *held) removes(id trust.SignerID) bool {
 	return !h.discarded && handOverIn(&h.Proposal, id) != nil
 }
 
@@ -97,6 +100,7 @@ func (s *Signer) loadProposals() (err error) {
 		h.rebase(s.state())
 		h.digest = digestOf(&h.Proposal)
 	}
+	s.proposals = slices.DeleteFunc(s.proposals, func(h *held) bool { return len(h.Approvals) == 0 })
 	s.env.Post(s.settleProposals)
 	return nil
 }
@@ -248,7 +252,7 @@ func (s *Signer) overCharged(fresh *held, withDiscarded bool) bool {
 
 func (s *Signer) saveProposal(h *held, write func(*kv.Batch) error) error {
 	var batch kv.Batch
-	batch.Set(rowKey(proposalPrefix, h.digest), codec.Encode(h))
+	batch.Set(rowKey(proposalPrefix, h.digest), codec.Encode(h.brief()))
 	return s.fatal(write(&batch))
 }
 
@@ -275,8 +279,8 @@ func (s *Signer) Discard(p *proposal.Proposal) error {
 
 // mailable returns nil for a proposal so large that it must travel as a file.
 func mailable(h *held) *wire.Proposed {
-	m := &wire.Proposed{Proposal: h.Proposal}
-	if m.Proof = m.Proof[:1]; len(codec.Encode(m)) > wire.MaxProposed {
+	m := &wire.Proposed{Proposal: h.brief().Proposal}
+	if len(codec.Encode(m)) > wire.MaxProposed {
 		return nil
 	}
 	return m
@@ -291,13 +295,13 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 	if err != nil || len(merged.Approvals) == 0 || s.settled(merged) {
 		return
 	}
-	h := known
 	if known == nil || len(merged.Approvals) > len(known.Approvals) {
-		h = s.hold(merged, known)
+		h := s.hold(merged, known)
 		_ = s.saveProposal(h, s.cfg.DB.WriteUnsynced)
 		s.standBy(h)
 	}
-	if id, err := s.id(); err == nil && h.stops(id) {
+	// The promise to stop vouching must outlast a crash, so it does need a sync.
+	if merged.Kind == proposal.KindChange && errors.Is(s.mayVouch(), ErrStopped) && s.write(new(kv.Batch)) == nil {
 		s.owesDrained = true
 		s.checkDrains()
 	}

@@ -108,7 +108,7 @@ func (s *Signer) id() (trust.SignerID, error) {
 	case found && authority.Active(id) != nil:
 		return id, nil
 	case !found && !s.voting.voter.Ready():
-		return 0, ErrBehind
+		return 0, fmt.Errorf("%w, and its head does not list it as a signer", ErrBehind)
 	}
 	return 0, trust.ErrNotSigner
 }
