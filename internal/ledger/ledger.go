@@ -37,6 +37,7 @@ type Ledger struct {
 	state     atomic.Pointer[trust.State]
 	directory *trust.Directory
 	notices   []trust.Notice
+	tokens    uint64 // rows
 	// decoded is the block last searched. Retries come in runs for one block.
 	decoded atomic.Pointer[trust.Applied]
 }
@@ -62,10 +63,14 @@ func (l *Ledger) Append(next *trust.State, applied []trust.Applied) error {
 	changed := changes{slots: map[uint32]bool{}, tokens: map[trust.PublicKey]bool{}}
 	for i := range applied {
 		w.putBlock(&applied[i])
+		changed.note(applied[i].Effects, l.directory)
 		l.directory.Record(applied[i].Effects)
-		changed.note(applied[i].Effects)
 	}
-	w.putChanges(changed, next, l.directory)
+	w.putChanges(&changed, next, l.directory)
+	if changed.newTokens > 0 {
+		l.tokens += changed.newTokens
+		w.put(countRow.key(), number(&l.tokens))
+	}
 	w.putHead(next, len(head.Epochs))
 	if err := l.db.Write(&w.batch); err != nil {
 		return fmt.Errorf("store block %d: %w", next.Height(), err)

@@ -111,19 +111,29 @@ func (l *Ledger) loadDirectory() error {
 		return nil
 	})
 	formerErr := l.scanFormer(func(m Machine) { l.directory.LoadFormer(m.Identity) })
-	tokensErr := l.scan(tokenRows.key(), func(key, row []byte) error {
-		var use trust.TokenUse
-		if err := decode(key, row, &use); err != nil {
-			return err
-		}
-		l.directory.LoadToken(trust.PublicKey(key[2:]), use)
-		return nil
-	})
-	if err := errors.Join(credentialsErr, formerErr, tokensErr); err != nil {
+	if err := errors.Join(credentialsErr, formerErr, l.loadTokens()); err != nil {
 		return err
 	}
 	if err := l.directory.Check(l.State()); err != nil {
 		return damaged("%v", err)
 	}
 	return nil
+}
+
+func (l *Ledger) loadTokens() error {
+	scanErr := l.scan(tokenRows.key(), func(key, row []byte) error {
+		var use trust.TokenUse
+		if err := decode(key, row, &use); err != nil {
+			return err
+		}
+		l.directory.LoadToken(trust.PublicKey(key[2:]), use)
+		l.tokens++
+		return nil
+	})
+	var written uint64
+	_, countErr := l.get(countRow.key(), number(&written))
+	if err := errors.Join(scanErr, countErr); err != nil || l.tokens >= written {
+		return err
+	}
+	return damaged("%d of %d tokens are missing", written-l.tokens, written)
 }

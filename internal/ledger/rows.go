@@ -18,6 +18,7 @@ type table byte
 const (
 	headRow    table = 'h' // the head's checkpoint
 	noticesRow table = 'n' // the notices
+	countRow   table = 'm' // how many token rows there are, which the head does not say
 
 	blockRows      table = 'b' // by height: the block, with its seal if that is held
 	epochRows      table = 'e' // by epoch: the checkpoint that opened it

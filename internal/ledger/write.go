@@ -39,11 +39,13 @@ func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64) {
 // changes names the rows that an append replaces, so that each is written once
 // however many of its blocks touch it.
 type changes struct {
-	slots  map[uint32]bool
-	tokens map[trust.PublicKey]bool
+	slots     map[uint32]bool
+	tokens    map[trust.PublicKey]bool
+	newTokens uint64
 }
 
-func (c changes) note(effects []trust.Effect) {
+// note takes the effects of a block, and the directory from before it.
+func (c *changes) note(effects []trust.Effect, before *trust.Directory) {
 	for _, e := range effects {
 		switch {
 		case e.New != nil:
@@ -51,14 +53,17 @@ func (c changes) note(effects []trust.Effect) {
 		case e.Old != nil:
 			c.slots[e.Old.Slot] = true
 		}
-		if e.Token != (trust.PublicKey{}) {
+		if e.Token != (trust.PublicKey{}) && !c.tokens[e.Token] {
 			c.tokens[e.Token] = true
+			if before.Token(e.Token) == (trust.TokenUse{}) {
+				c.newTokens++
+			}
 		}
 	}
 }
 
 // putChanges ranges over maps, but no two rows share a key, so order is of no account.
-func (w *writer) putChanges(c changes, next *trust.State, directory *trust.Directory) {
+func (w *writer) putChanges(c *changes, next *trust.State, directory *trust.Directory) {
 	pages := map[uint32]bool{}
 	for slot := range c.slots {
 		pages[slot/roster.PageSlots] = true

@@ -6,7 +6,6 @@ import (
 
 	"meshlock/internal/kv"
 	"meshlock/internal/ledger"
-	"meshlock/internal/node"
 	"meshlock/internal/sim"
 	"meshlock/internal/trust"
 	"meshlock/internal/wire"
@@ -95,12 +94,3 @@ func TestARevocationOvertakesABurstOfAdmissions(t *testing.T) {
 		t.Fatalf("revoked at %d, and the burst ended at %d", revoked.Head.Height, admitted.Head.Height)
 	}
 }
-
-// recordingLink collects what a signer sends on a link that is no replica's.
-type recordingLink struct {
-	node.Link
-	frames []wire.Frame
-}
-
-func (l *recordingLink) Send(frame wire.Frame) { l.frames = append(l.frames, frame) }
-func (l *recordingLink) Backlog() int          { return 0 }

@@ -190,6 +190,9 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.receiveJoin(link, m)
 	case *wire.Mail:
 		s.receiveMail(link, m)
+	case *wire.Blocks:
+		s.adoptChecked(m.Blocks)
+		s.feed.Handle(link, m)
 	default:
 		s.feed.Handle(link, message)
 	}

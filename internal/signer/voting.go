@@ -21,6 +21,8 @@ const (
 type voting struct {
 	voter    *sealing.Voter
 	rollCall *sealing.RollCall
+	// checked is the last block that was found valid, with its result.
+	checked *trust.Proposal
 	// early is the last request that came too soon to be answered. It is
 	// answered when it can be, which is sooner than its sender would repeat it.
 	early     *wire.SealRequest
@@ -78,6 +80,7 @@ func (s *Signer) catchUp() {
 
 func (s *Signer) advanceVoter(next *trust.State) {
 	s.voting.voter.Advance(next)
+	s.voting.checked = nil
 	s.catchUp()
 	s.answerEarly()
 }
@@ -118,7 +121,21 @@ func (s *Signer) checkBlock(block *trust.Block) error {
 			return fmt.Errorf("update %d of block %d: %w", i, block.Header.Height, trust.ErrSignerSuspended)
 		}
 	}
+	s.voting.checked = proposed
 	return nil
+}
+
+// adoptChecked takes the block that the signer has just verified to vote on it,
+// if that is the first of blocks. Only its seal is new, so only that is checked.
+// Any other block, or a bad seal, is left to the feed.
+func (s *Signer) adoptChecked(blocks []trust.SealedBlock) {
+	checked := s.voting.checked
+	if checked == nil || len(blocks) == 0 || blocks[0].Header != checked.Header {
+		return
+	}
+	if next, applied, err := checked.Seal(s.verifier, blocks[0].Seal); err == nil {
+		_ = s.feed.Adopt(next, applied) // the feed reports a failed write itself
+	}
 }
 
 func (s *Signer) signBeacon(link node.Link, m *wire.BeaconRequest) {

@@ -3,11 +3,13 @@ package signer
 import (
 	"bytes"
 	"errors"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
 	"meshlock/internal/kv"
+	"meshlock/internal/node"
 	"meshlock/internal/sealing"
 	"meshlock/internal/trust"
 	"meshlock/internal/trust/trusttest"
@@ -15,6 +17,16 @@ import (
 )
 
 var errDisk = errors.New("input/output error")
+
+// recordingLink collects what a signer sends on a link that is no replica's.
+type recordingLink struct {
+	node.Link
+	frames []wire.Frame
+}
+
+func (l *recordingLink) Send(frame wire.Frame)  { l.frames = append(l.frames, frame) }
+func (l *recordingLink) Remote() netip.AddrPort { return netip.AddrPort{} }
+func (l *recordingLink) Backlog() int           { return 0 }
 
 // ask hands a signer a message as a replica would, and returns its reply or nil.
 func (s *testSigner) ask(message wire.Message) wire.Message {
@@ -138,8 +150,9 @@ func TestC23ASignerThatTheQuorumNeedsFailsAtEveryStepOfItsDisk(t *testing.T) {
 			}
 			c.revoke(1, targets[0]).must()
 			c.revoke(2, targets[1]).must()
-			c.await("the victim", victim.node.Up)
-			c.settle()
+			c.await("the victim", func() bool {
+				return victim.node.Up() && victim.Status().Ready && victim.state().Head() == c.head().Head()
+			})
 			if hit != errors.Is(victim.node.Err, errDisk) || victim.state().Height() < reported || victim.state().Summary.Machines != 0 {
 				t.Fatalf("step %d of kind %d: error %v, status %+v", n, kind, victim.node.Err, victim.Status())
 			}
@@ -230,5 +243,21 @@ func TestABeaconIsSignedOnlyForTheHeadAndThePresent(t *testing.T) {
 	c.world.Run(2 * time.Minute)
 	if s.Status().Stale {
 		t.Fatal("no beacon was made")
+	}
+}
+
+func TestABlockThatWasVotedForStillNeedsItsSeal(t *testing.T) {
+	c := newCluster(t, 4)
+	s, block := c.signers[0], c.blockOf(c.admissionBy(1))
+	s.ask(prepare(block))
+	seal := c.net.Seal(block)
+	for _, bad := range []trust.Certificate{{}, {Votes: seal.Votes[1:]}, {Round: 1, Votes: seal.Votes}} {
+		s.ask(&wire.Blocks{Blocks: []trust.SealedBlock{{Block: *block, Seal: bad}}})
+		if c.world.Run(time.Millisecond); s.state().Height() != 0 {
+			t.Fatalf("it took the seal %+v", bad)
+		}
+	}
+	if s.ask(&wire.Blocks{Blocks: []trust.SealedBlock{{Block: *block, Seal: seal}}}); s.state().Head() != block.Head() {
+		t.Fatal("it did not take a good seal")
 	}
 }
