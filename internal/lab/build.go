@@ -216,6 +216,7 @@ func (c *conductor) provisionFleet(ctx context.Context, stage *stage) error {
 		place := c.layout.Workers[w.Worker]
 		setup, batches := common, map[scenario.Behind][]worker.Member{}
 		setup.Processors, setup.Shares = c.processorsOf(place), map[int]float64{}
+		setup.HeapBytes = (place.End - place.First) * c.heapOfMachine(len(snapshots[0]))
 		for _, m := range c.fleet.machines[place.First:place.End] {
 			setup.Shares[m.depot] += 1 / float64(len(c.fleet.byDepot[m.depot]))
 			batches[m.behind] = append(batches[m.behind], worker.Member{Place: m.place(), Keys: keysOf(&c.history.Machines[m.id]), Lagging: m.behind != 0})
@@ -249,7 +250,7 @@ func (c *conductor) workerSetup() worker.Setup {
 	return setup
 }
 
-// processorsOf gives a worker twice its share of its host, so that one with
+// processorsOf gives a worker half as much again as its share of its host, so that one with
 // more to do can use the time that another leaves.
 func (c *conductor) processorsOf(place layout.Worker) int {
 	neighbours := 0
@@ -259,7 +260,16 @@ func (c *conductor) processorsOf(place layout.Worker) int {
 		}
 	}
 	cores := c.hosts[place.Host].Cores
-	return min(cores, max(2, 2*cores/neighbours))
+	return min(cores, max(1, 3*cores/neighbours/2))
+}
+
+// heapOfMachine is a generous guess, from the size of a head.
+func (c *conductor) heapOfMachine(head int) int {
+	const besides = 512 << 10
+	if c.setup.SharedPages {
+		return besides
+	}
+	return head*5/4 + besides
 }
 
 // connectFleet boots the machines that start at the head, and waits until each follows a source.

@@ -28,7 +28,7 @@ type Spec struct {
 	// Log is the file to which both output streams are appended.
 	Log string
 	// OneCPU starts the child on a single processor, so that runtime.NumCPU
-	// is 1 there. The child then calls UseParentCPUs.
+	// is 1 there. The child then calls Spread.
 	OneCPU bool
 }
 
@@ -81,9 +81,14 @@ func firstOf(set *unix.CPUSet) *unix.CPUSet {
 	return &one
 }
 
-// UseParentCPUs lets every thread of this process run wherever the calling
-// process's parent may.
-func UseParentCPUs() error {
+// Spread lets every thread of this process run wherever its parent may, at a
+// priority that is lower by nice.
+func Spread(nice int) error {
+	inverted, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	if err != nil {
+		return err
+	}
+	nice += 20 - inverted
 	var all unix.CPUSet
 	if err := unix.SchedGetaffinity(os.Getppid(), &all); err != nil {
 		return err
@@ -96,6 +101,7 @@ func UseParentCPUs() error {
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
 			_ = unix.SchedSetaffinity(id, &all) // it may have ended
+			_ = unix.Setpriority(unix.PRIO_PROCESS, id, nice)
 		}
 	}
 	return nil

@@ -41,7 +41,7 @@ type Config struct {
 // WireGuard starts three goroutines a device for each processor that the
 // process was born with. So a worker is born on one, and takes the rest here.
 func Run(ctx context.Context, config Config) error {
-	if err := child.UseParentCPUs(); err != nil {
+	if err := child.Spread(workerNice); err != nil {
 		return err
 	}
 	hello := remote.Hello{Role: remote.RoleWorker, Address: config.Address, Worker: config.Number}
@@ -71,6 +71,7 @@ type Worker struct {
 	site      *netem.Site
 	record    *record.Writer
 	log       *slog.Logger
+	turns     *turns
 	meter     meter
 	talks     talks
 	intruders sync.Map // the IDs of those introduced
@@ -81,7 +82,8 @@ type Worker struct {
 
 // Prepare answers the order of that name.
 func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
-	runtime.GOMAXPROCS(setup.Processors)
+	w.turns = shareProcessors(setup.Processors)
+	prepareHeap(setup.HeapBytes)
 	w.setup = setup
 	if err := codec.Decode(setup.Genesis, &w.genesis); err != nil {
 		return err
