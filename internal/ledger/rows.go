@@ -43,7 +43,7 @@ func checksum(key, encoding []byte) uint32 {
 }
 
 func damaged(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+	return fmt.Errorf("%w: %s; move the data directory aside, and the log is fetched again", ErrDamaged, fmt.Sprintf(format, args...))
 }
 
 // A writer gathers the rows of one write.

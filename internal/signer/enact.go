@@ -62,6 +62,7 @@ func (s *Signer) standBy(h *held) {
 		turn = len(h.Approvals) + int(id)
 	}
 	h.timer = s.env.After(time.Duration(1+turn)*standByStep, func() {
+		h.timer = nil
 		if err := s.enact(h); err != nil {
 			s.env.Log().Warn("cannot submit an approved proposal", "proposal", h.ID(), "error", err)
 		}

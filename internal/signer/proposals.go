@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// holdingsInterval is how often signers compare the proposals that they hold.
+	// holdingsInterval is how often signers compare the proposals that they
+	// hold, and see who is present.
 	holdingsInterval = 10 * time.Second
 	// Each proposal is charged to a signer that approved it, so a stolen signer
 	// can crowd out only its own.
@@ -127,7 +128,7 @@ func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
 	merged = &held{Proposal: *p, digest: digestOf(p)}
 	merged.rebase(state)
 	if known = s.findHeld(merged.digest); known == nil {
-		return merged, nil, merged.Verify(s.verifier, state.Network)
+		return merged, nil, cmp.Or(s.checkNames(p), merged.VerifyContent(s.verifier))
 	}
 	offered, statements := merged.Approvals, known.Statements()
 	merged.Proposal = *known.copy()
@@ -145,6 +146,18 @@ func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
 	}
 	slices.SortFunc(merged.Approvals, func(a, b proposal.Approval) int { return cmp.Compare(a.Signer, b.Signer) })
 	return merged, known, nil
+}
+
+// checkNames compares the names that approvers will read with the log's. A
+// stolen signer can sign any name for any machine.
+func (s *Signer) checkNames(p *proposal.Proposal) error {
+	for i := range p.Machines {
+		shown := &p.Machines[i]
+		if k := s.ledger.Directory().ByIdentity(shown.Identity); k != nil && k.Subject != shown.Subject {
+			return fmt.Errorf("the proposal calls machine %q of depot %q by another name", k.Name, k.Depot)
+		}
+	}
+	return nil
 }
 
 // Approve adds this signer's approval, and then does as Import does.
@@ -308,7 +321,7 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 }
 
 func (s *Signer) holdings() *wire.Holdings {
-	var m wire.Holdings
+	m := wire.Holdings{Nonce: s.presence.nonce}
 	for _, h := range s.proposals[:min(len(s.proposals), wire.MaxHoldings)] {
 		m.Held = append(m.Held, wire.Holding{ID: h.digest, Approvers: h.approvers()})
 	}

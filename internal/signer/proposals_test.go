@@ -85,8 +85,8 @@ func TestAForgedApprovalCountsByNoRoute(t *testing.T) {
 	for _, s := range c.signers[:2] { // the first holds the proposal, and the second does not yet
 		_, err := s.Import(&forged)
 		c.want(err, trust.ErrBadSignature)
-		s.ask(&wire.Mail{Body: wire.Encode(&wire.Proposed{Proposal: forged})})
-		s.ask(&wire.Mail{Body: []byte("not a frame")})
+		s.ask(c.mailFrom(3, &wire.Proposed{Proposal: forged}))
+		s.ask(&wire.Mail{From: c.net.Signers[3].Sealing.Public(), Body: []byte("not a frame")})
 	}
 	c.world.Run(30 * time.Second)
 	for _, s := range c.signers {
@@ -97,6 +97,19 @@ func TestAForgedApprovalCountsByNoRoute(t *testing.T) {
 	foreign := &proposal.Proposal{Kind: forged.Kind, Change: forged.Change, Proof: trusttest.New(2, 4).State.Epochs}
 	_, err := c.signers[0].Approve(foreign)
 	c.want(err, trust.ErrWrongNetwork)
+}
+
+func TestAProposalCannotPassOneMachineOffAsAnother(t *testing.T) {
+	c := newCluster(t, 4)
+	p := trusttest.Must(c.signers[3].Draft(Draft{Revoke: c.enrol(0, 1)}))
+	k := &p.Machines[0]
+	k.Name, k.Voucher = "lost-laptop", 3
+	k.Vouch = c.net.Signers[3].Signing.Sign(k.VouchStatement(c.net.ID))
+	c.check(p.Approve(c.net.Signers[3].Signing))
+	c.signers[1].ask(c.mailFrom(3, &wire.Proposed{Proposal: *p}))
+	if _, err := c.signers[1].Approve(p); err == nil || len(c.signers[1].Proposals()) > 0 {
+		t.Fatal("the false name was shown")
+	}
 }
 
 func TestOfTwoRivalChangesOneIsToldThatItLost(t *testing.T) {
@@ -160,7 +173,7 @@ func TestAFloodOfProposalsCrowdsOutOnlyItsAuthors(t *testing.T) {
 	for i := range uint32(maxCharged + 50) {
 		p := trusttest.Must(s.Draft(setRest(i)))
 		c.check(p.Approve(c.net.Signers[3].Signing))
-		s.ask(&wire.Mail{Body: wire.Encode(&wire.Proposed{Proposal: *p})})
+		s.ask(c.mailFrom(3, &wire.Proposed{Proposal: *p}))
 	}
 	if _, err := s.FindProposal(honest.ID()); err != nil || len(s.Proposals()) != maxCharged+1 {
 		t.Fatalf("%d proposals are held: %v", len(s.Proposals()), err)

@@ -147,6 +147,14 @@ func TestARemovalThatIsNotSealedSuspendsTheKeyByNotice(t *testing.T) {
 	sealed.must()
 }
 
+func TestNobodyIsAskedToApproveAHandOverThatTheHeirDidNotSign(t *testing.T) {
+	c := newCluster(t, 5)
+	p := trusttest.Must(c.signers[1].Draft(retire("signer-0")))
+	p.Change.Authority.Signers[0].HandOver.Heir = 2
+	_, err := c.signers[3].Approve(p)
+	c.want(err, trust.ErrBadSignature)
+}
+
 func TestOneSignerCannotStopAllTheOthersAdmitting(t *testing.T) {
 	c := newCluster(t, 5)
 	p := c.propose(4, retire("signer-0")).must()

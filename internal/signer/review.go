@@ -143,6 +143,10 @@ func (s *Signer) problem(h *held) error {
 	state := s.state()
 	for _, id := range state.Authority().NewHandOvers(&h.Change.Authority) {
 		handOver := handOverIn(&h.Proposal, id)
+		signers := h.Change.Authority.Signers
+		if !s.verifier.Verify(signers[handOver.Heir].SigningKey, handOver.Statement(state.Network, signers[id].SigningKey), handOver.Signature) {
+			return fmt.Errorf("the heir's hand-over: %w", trust.ErrBadSignature)
+		}
 		if handOver.CutOff.Height > state.Height() {
 			return ErrBehind
 		}

@@ -19,6 +19,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"meshlock/internal/client"
 	"meshlock/internal/feed"
 	"meshlock/internal/kv"
@@ -64,6 +66,8 @@ type Signer struct {
 	drains    []*drain
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
+	presence    presence
+	postage     map[route]*rate.Limiter
 	visits      visits
 }
 
@@ -75,6 +79,8 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 		return nil, err
 	}
 	s.joins.byIdentity = map[trust.PublicKey]*applicant{}
+	s.presence.heard, s.postage = map[trust.SignerID]time.Duration{}, map[route]*rate.Limiter{}
+	s.renewNonce()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
 		Advanced: s.advanced, NoticesChanged: s.noticesChanged, StoreFailed: env.Fail,
 	})
@@ -86,13 +92,19 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 			return nil, err
 		}
 	}
-	s.every(holdingsInterval, func() { s.broadcast(s.holdings()) })
+	s.every(holdingsInterval, func() {
+		s.renewNonce()
+		s.broadcast(s.holdings())
+	})
 	s.every(visitInterval, s.routineVisit)
 	return s, nil
 }
 
 // Ledger returns the signer's copy of the log, to read.
 func (s *Signer) Ledger() *ledger.Ledger { return s.ledger }
+
+// Feed returns the signer's feed, for its alarms and freshness.
+func (s *Signer) Feed() *feed.Feed { return s.feed }
 
 // Notices returns the notices that the signer holds, to read.
 func (s *Signer) Notices() *trust.Notices { return s.feed.Notices() }

@@ -17,6 +17,8 @@ type Status struct {
 	Round uint32
 	// Replicas counts the open links, of Coordinators that it dials.
 	Replicas, Coordinators int
+	// Heard lists the current signers that lately proved to be running, this one included.
+	Heard []trust.SignerID
 	// Budget is the machines that it may still revoke alone.
 	Budget int
 	// Stopped is set while it vouches for nobody because its removal is proposed.
@@ -39,6 +41,7 @@ func (s *Signer) Status() Status {
 		Head: state.Head(), Epoch: state.Authority().Epoch,
 		Ready: s.voting.voter.Ready(), Round: s.voting.voter.Standing().Opening.Round,
 		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()),
+		Heard:      s.heard(),
 		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),
 		Notices:    s.Notices().Len(), LockOff: s.Notices().LockOff(state), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}

@@ -26,6 +26,7 @@ type recordingLink struct {
 
 func (l *recordingLink) Send(frame wire.Frame)  { l.frames = append(l.frames, frame) }
 func (l *recordingLink) Remote() netip.AddrPort { return netip.AddrPort{} }
+func (l *recordingLink) Peer() trust.PublicKey  { return trust.PublicKey{} }
 func (l *recordingLink) Backlog() int           { return 0 }
 
 // ask hands a signer a message as a replica would, and returns its reply or nil.

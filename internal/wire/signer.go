@@ -13,6 +13,7 @@ const (
 	kindProposed
 	kindHoldings
 	kindDrained
+	kindPresent
 )
 
 const (
@@ -29,6 +30,7 @@ func init() {
 	define[Proposed](MaxProposed)
 	define[Holdings](trust.MaxBody)
 	define[Drained](16)
+	define[Present](len(trust.Signature{}))
 }
 
 // Mail is a message from one signer to others. A replica forwards it unchanged,
@@ -57,7 +59,11 @@ type Proposed struct{ proposal.Proposal }
 func (*Proposed) Kind() Kind { return kindProposed }
 
 // Holdings lists the sender's proposals, so that others send what it lacks.
-type Holdings struct{ Held []Holding }
+// Each also answers its nonce with Present.
+type Holdings struct {
+	Nonce trust.Hash
+	Held  []Holding
+}
 
 // A Holding is one proposal, by its ID, and whose approvals of it are held.
 type Holding struct {
@@ -70,6 +76,7 @@ func (*Holdings) Kind() Kind { return kindHoldings }
 
 // Code implements codec.Value.
 func (m *Holdings) Code(c *codec.Coder) {
+	m.Nonce.Code(c)
 	codec.ListOf(c, &m.Held, MaxHoldings, func(c *codec.Coder, h *Holding) {
 		h.ID.Code(c)
 		codec.ListOf(c, &h.Approvers, trust.MaxActiveSigners, codec.Uint)
@@ -85,3 +92,12 @@ func (*Drained) Kind() Kind { return kindDrained }
 
 // Code implements codec.Value.
 func (m *Drained) Code(c *codec.Coder) { codec.Uint(c, &m.Height) }
+
+// Present is a sealing key's signature of the nonce in a Holdings.
+type Present struct{ Signature trust.Signature }
+
+// Kind implements Message.
+func (*Present) Kind() Kind { return kindPresent }
+
+// Code implements codec.Value.
+func (m *Present) Code(c *codec.Coder) { m.Signature.Code(c) }
