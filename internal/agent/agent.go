@@ -183,7 +183,8 @@ func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 	if next.Height() > a.head.Height() {
 		a.verified(next, applied) // the feed had verified a higher head that was off the pin
 	}
-	if tell := a.cfg.Observer.Head; tell != nil && next.Height() >= a.keys.floor {
+	// A disk that has failed may store a head that enforcement has left behind.
+	if tell := a.cfg.Observer.Head; tell != nil && next.Height() >= max(a.keys.floor, a.head.Height()) {
 		tell(next, applied)
 	}
 	a.stored()

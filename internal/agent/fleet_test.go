@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"os"
@@ -24,8 +25,9 @@ func must(err error) {
 }
 
 // A fleet is real agents in a simulated world, around a stand-in coordinator.
-// Whatever a test does, it fails if a machine's head moves back, or if a tunnel
-// holds a peer that its machine's head excludes.
+// Whatever a test does, it fails if a machine's head moves back, if a tunnel
+// holds a peer that its machine's head excludes, or if a key is submitted before
+// it is durable.
 type fleet struct {
 	testing.TB
 	*coordinator
@@ -44,7 +46,6 @@ type machine struct {
 	config agent.Config
 
 	reported uint64 // the highest head, over all its starts
-	steps    []agent.RotationStep
 	alarms   []agent.Alarm
 	refusals []agent.Refusal
 }
@@ -122,13 +123,15 @@ func (m *machine) boot(env node.Env) error {
 	m.node.Key = identity.Public()
 	m.tunnel = &fakeTunnel{peers: map[netip.Addr]fakePeer{}}
 	config := m.config
-	config.Disk, config.Tunnel = m.disk, m.tunnel
+	if config.Tunnel = m.tunnel; config.Disk == nil {
+		config.Disk = m.disk
+	}
 	if !config.Address.IsValid() {
 		config.Address = m.node.Address()
 	}
 	config.Observer = agent.Observer{
 		Head:        m.checkHead,
-		Rotation:    func(step agent.RotationStep, _ *trust.Update) { m.steps = append(m.steps, step) },
+		Rotation:    m.checkRotation,
 		Alarm:       func(alarm agent.Alarm) { m.alarms = append(m.alarms, alarm) },
 		PeerRefused: func(refusal agent.Refusal) { m.refusals = append(m.refusals, refusal) },
 		PeerAdded: func(peer agent.Peer, state *trust.State) {
@@ -154,6 +157,15 @@ func (m *machine) checkHead(state *trust.State, _ []trust.Applied) {
 		if err := state.Current(peer.admitted.Credential); err != nil && !peer.admitted.Listed {
 			m.fleet.Errorf("%s keeps %s at height %d: %v", m.node.Name, peer.Address, state.Height(), err)
 		}
+	}
+}
+
+func (m *machine) checkRotation(step agent.RotationStep, update *trust.Update) {
+	if step != agent.RotationSubmitted || m.tunnel == nil {
+		return
+	}
+	if keys, _ := m.disk.Clone().Read("keys"); !bytes.Contains(keys, update.Claim.NodeKey[:]) {
+		m.fleet.Errorf("%s submitted a key that is not durable", m.node.Name)
 	}
 }
 

@@ -141,12 +141,11 @@ func (a *Agent) admitted() bool {
 	return true
 }
 
-// completeJoin swaps the token for the credential.
-func (a *Agent) completeJoin() {
+// recordJoin swaps the token for the credential.
+func (a *Agent) recordJoin() {
 	a.keys.enrolment, a.keys.rotated = nil, a.rotationTime()
 	a.keys.adopt(a.self.credential)
 	_ = a.saveKeys() // tried again until it works, and only then announced
-	a.announceJoin()
 }
 
 func (a *Agent) announceJoin() {

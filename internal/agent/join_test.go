@@ -90,15 +90,21 @@ func TestMachineWithoutATokenWaitsToBeAdmittedByHand(t *testing.T) {
 	f.talk(m, f.machines[0])
 }
 
+// The machine is admitted below the pin of its second token, so nothing but the
+// pin keeps it from acting on the old head that it is offered.
 func TestNoTrafficBelowThePin(t *testing.T) {
 	f := newFleet(t, 3, 1)
-	f.withholding = true
-	f.churn(3)
 	m := f.newcomer(f.token(1), "new")
 	m.node.Restart()
+	f.world.RunUntil(time.Second, func() bool { return f.net.State.Summary.Machines == 2 })
+	m.node.Crash()
+	f.withholding = true
+	f.churn(3)
+	must(agent.Enrol(m.disk, agent.Enrolment{Token: f.token(1), Name: "new"}))
+	m.node.Restart()
 	f.mute(m, f.machines[0])
-	if !m.is(agent.StandingJoining) || m.Status().DiskError != nil {
-		t.Fatalf("status: %+v", m.Status())
+	if s := m.Status(); s.Standing != agent.StandingJoining || s.Head != f.served.Head() {
+		t.Fatalf("status: %+v", s)
 	}
 	f.withholding = false
 	f.publish()

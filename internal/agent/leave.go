@@ -58,6 +58,9 @@ func (a *Agent) completeDeparture() {
 	r.stop()
 	r.waiters, r.queued = append(r.waiters, r.queued...), nil
 	r.tell(Rotation{}, ErrDeparted)
+	if a.joining != nil {
+		a.joining.tell(Admission{}, ErrDeparted)
+	}
 	a.leaving.call.Cancel()
 	a.leaving.tell(nil)
 }

@@ -181,7 +181,8 @@ func (a *Agent) settle() {
 		a.pursueJoin()
 	case a.storage.State().Height() < a.head.Height():
 	case a.keys.credential == nil:
-		a.completeJoin()
+		a.recordJoin()
+		a.settle()
 	case a.self.gone:
 		a.completeDeparture()
 	case a.self.inRoster:

@@ -154,6 +154,38 @@ func TestFailingDiskEnforcesButReportsNothing(t *testing.T) {
 	}
 }
 
+// headless is a disk on which only the file of heads cannot be written.
+type headless struct{ *disk.Memory }
+
+func (headless) Append(string, ...[]byte) error { return syscall.EIO }
+
+func (d headless) Rename(from, to string) error {
+	if to == "heads" {
+		return syscall.EIO
+	}
+	return d.Memory.Rename(from, to)
+}
+
+func TestOldKeyIsKeptWhileTheHeadThatReplacesItIsNotDurable(t *testing.T) {
+	f := newFleet(t, 5, 2)
+	m := f.machines[1]
+	m.config.Disk = headless{m.disk}
+	m.node.Restart()
+	old := m.tunnel.key
+	m.Rotate(func(_ agent.Rotation, err error) { t.Errorf("the rotation was answered: %v", err) })
+	f.world.Run(10 * time.Second)
+	if f.talk(m, f.machines[0]); m.tunnel.key == old {
+		t.Fatal("the sealed key is not in use")
+	}
+	f.world.Isolate(m.node)
+	m.config.Disk = nil
+	if m.powerCycle(); !m.is(agent.StandingMember) || m.tunnel.key != old {
+		t.Fatalf("restarted as %+v", m.Status())
+	}
+	f.world.Heal()
+	f.checkWhole(m, "afterwards")
+}
+
 func TestC3WithoutKeysNothingStarts(t *testing.T) {
 	f := newFleet(t, 2, 1)
 	damaged := f.machines[0].disk.Clone()
