@@ -77,11 +77,13 @@ func (a *app) runDemo(keep bool) error {
 	if err != nil {
 		return err
 	}
-	return a.print(result, func() {
-		if keep {
-			a.suggest(binary, dir)
-		}
-	})
+	if !keep {
+		return a.print(result, func() {})
+	}
+	if result.Dashboard, err = startDashboard(binary, filepath.Join(dir, "signer1")); err != nil {
+		return err
+	}
+	return a.print(result, func() { a.suggest(binary, dir, result.Dashboard) })
 }
 
 // demoDir returns an empty directory.
@@ -109,22 +111,23 @@ func copyProgram(from, dir string) (string, error) {
 	return to, os.WriteFile(to, program, 0o700)
 }
 
-func (a *app) suggest(binary, dir string) {
+func (a *app) suggest(binary, dir, dashboard string) {
 	a.say(`
-The network is still running. Try:
+The network is still running. Its dashboard is at %[3]s
+Try:
 
-  cd %q
+  cd %[1]q
   ./%[2]s status --dir signer1
   ./%[2]s log --dir signer1
   ./%[2]s why till server --dir signer1
   ./%[2]s why laptop server --dir signer1
   ./%[2]s ping server --dir till
   ./%[2]s token --dir signer1 | ./%[2]s join --dir mine --name mine --userspace --listen 127.0.0.1:0
-  ./%[2]s revoke till --dir signer1
+  ./%[2]s revoke till --wait --dir signer1
 
 To stop it:
 
-  ./%[2]s demo --stop --dir .`, dir, filepath.Base(binary))
+  ./%[2]s demo --stop --dir .`, dir, filepath.Base(binary), dashboard)
 }
 
 func (a *app) stopDemo() error {
@@ -143,5 +146,7 @@ func (a *app) stopDemo() error {
 			return err
 		}
 	}
-	return a.print(stopped, func() { a.say("Stopped %s. The files are still in %s.", terminal.Count(len(stopped), "node"), a.dirFlag) })
+	return a.print(stopped, func() {
+		a.say("Stopped %s. The files are still in %s.", terminal.Count(len(stopped), "node"), a.dirFlag)
+	})
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -28,6 +30,7 @@ func noSecretArgument(_ *cobra.Command, args []string) error {
 
 func (a *app) disableCommand() *cobra.Command {
 	var secretFile string
+	var wait bool
 	cmd := &cobra.Command{
 		Use:   "disable",
 		Short: "Switch the lock off everywhere, with a disablement secret",
@@ -51,13 +54,28 @@ the others to be up. The secret spreads from there, so it is spent.
 			if err != nil {
 				return err
 			}
-			return a.print(secretResult{Hash: secret.Hash()}, func() {
-				a.say("The lock is off on this node, and the secret is spreading. Other machines have not confirmed it yet.")
-			})
+			return a.reportDisabled(secret, wait)
 		}),
 	}
 	secretFileFlag(cmd, &secretFile)
+	waitFlag(cmd, &wait)
 	return cmd
+}
+
+func (a *app) reportDisabled(secret trust.Secret, wait bool) (err error) {
+	result := secretResult{Hash: secret.Hash()}
+	if wait {
+		if result.Enforcement, err = a.awaitEnforcement(a.ledger(), true); err != nil {
+			return fmt.Errorf("the lock is off on this node, but only a signer or replica can ask the others: %w", err)
+		}
+	}
+	err = a.print(result, func() {
+		if a.say("The lock is off on this node, and the secret is spreading."); !wait {
+			a.say("Other machines have not confirmed it yet; `meshlock fleet` asks them.")
+		}
+		a.printEnforcement(result.Enforcement)
+	})
+	return cmp.Or(err, result.Enforcement.incomplete())
 }
 
 func (a *app) disablementCommand() *cobra.Command {
@@ -66,8 +84,9 @@ func (a *app) disablementCommand() *cobra.Command {
 }
 
 type secretResult struct {
-	Hash trust.Hash `json:"hash"`
-	File string     `json:"file,omitempty"`
+	Hash        trust.Hash   `json:"hash"`
+	File        string       `json:"file,omitempty"`
+	Enforcement *enforcement `json:"enforcement,omitempty"`
 }
 
 func (a *app) disablementGenerate() *cobra.Command {
@@ -87,7 +106,7 @@ func (a *app) disablementGenerate() *cobra.Command {
 			}
 			results := make([]secretResult, count)
 			for i := range results {
-				results[i] = secretResult{hashes[i], paths[i]}
+				results[i] = secretResult{Hash: hashes[i], File: paths[i]}
 			}
 			return a.print(results, func() {
 				for _, result := range results {

@@ -24,12 +24,14 @@ type revocation struct {
 	Machines    []control.Machine `json:"machines"`
 	AlreadyGone []control.Machine `json:"already_gone,omitempty"`
 	// Receipt is of the last update that was sealed, if every one was.
-	Receipt   *control.Receipt `json:"receipt,omitempty"`
-	Proposals []outcome        `json:"proposals,omitempty"`
+	Receipt     *control.Receipt `json:"receipt,omitempty"`
+	Proposals   []outcome        `json:"proposals,omitempty"`
+	Enforcement *enforcement     `json:"enforcement,omitempty"`
 }
 
 func (a *app) revokeCommand() *cobra.Command {
 	var csvFile string
+	var wait bool
 	cmd := &cobra.Command{
 		Use:   "revoke MACHINE... | --csv FILE",
 		Short: "Cut machines off for good (on a signer)",
@@ -45,16 +47,23 @@ already gone are passed over, so an interrupted run is safe to repeat.`,
 		Example: "  meshlock revoke laptop-17\n  meshlock revoke --csv closed-depot.csv --dry-run",
 		RunE: a.run(func(args []string) error {
 			result, err := a.revoke(args, csvFile)
+			if err == nil && wait && !a.dryRun && (result.Receipt != nil || len(result.Machines) == 0) {
+				result.Enforcement, err = a.awaitEnforcement(a.signer(), false)
+			}
 			if err != nil {
 				return err
 			}
-			if err := a.print(result, func() { a.printRevocation(result) }); err != nil {
+			if err := a.print(result, func() {
+				a.printRevocation(result)
+				a.printEnforcement(result.Enforcement)
+			}); err != nil {
 				return err
 			}
-			return pending(result.Proposals...)
+			return cmp.Or(pending(result.Proposals...), result.Enforcement.incomplete())
 		}),
 	}
 	cmd.Flags().StringVar(&csvFile, "csv", "", "read the machines from this `file`")
+	waitFlag(cmd, &wait)
 	return a.withDryRun(cmd)
 }
 

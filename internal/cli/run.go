@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"strings"
@@ -19,6 +20,7 @@ func init() { register(groupSetUp, (*app).stopCommand) }
 // runFlags are the flags of every command that runs a role.
 type runFlags struct {
 	logLevel     string
+	metrics      string
 	genesis      string
 	coordinators []string
 }
@@ -26,6 +28,7 @@ type runFlags struct {
 func (f *runFlags) bind(cmd *cobra.Command, role home.Role) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&f.metrics, "metrics", "", "serve /metrics, /healthz and /readyz on this `host:port` (default: \"metrics\" in config.json, if set)")
 	flags.StringArrayVar(&f.coordinators, "coordinator", nil,
 		"a replica to use when those in the log are gone, as its card's file or `ADDRESS=KEY` (repeatable)")
 	if role != home.Agent {
@@ -39,6 +42,7 @@ func (a *app) options(f *runFlags, dir home.Dir, config home.Config) (daemon.Opt
 	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
 		return daemon.Options{}, invalid("--log-level %q is not debug, info, warn or error", f.logLevel)
 	}
+	config.Metrics = cmp.Or(f.metrics, config.Metrics)
 	if len(f.coordinators) > 0 {
 		config.Coordinators = nil
 	}

@@ -87,6 +87,9 @@ type AgentStatus struct {
 	// Member says that its own credential passes the gate.
 	Member bool `json:"member"`
 	Peers  int  `json:"peers"`
+	// Refused counts the peers turned away, and KeyMade is when the node key came into use.
+	Refused uint64    `json:"peers_refused"`
+	KeyMade time.Time `json:"key_made,omitzero"`
 }
 
 // Authority is a trust.Authority with what follows from it.

@@ -68,6 +68,11 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	}
 	defer unlock()
 	s.started, s.interludes = time.Now(), make(chan interlude)
+	stopMetrics, err := s.serveMetrics()
+	if err != nil {
+		return err
+	}
+	defer stopMetrics()
 	first, err := s.restart(0)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/codec"
 	"meshlock/internal/control"
+	"meshlock/internal/feed"
 	"meshlock/internal/host"
 	"meshlock/internal/kv"
 	"meshlock/internal/query"
@@ -20,6 +21,7 @@ type keeper[T any] struct {
 	role T
 	db   *kv.Disk
 	view func() query.View
+	feed func() *feed.Feed
 }
 
 // keep opens the store, and starts a role on it.
@@ -49,6 +51,7 @@ func (o *Options) coordinators() (replicas []trust.Coordinator) {
 
 // ledgerRoutes serves the questions that any holder of the log can answer.
 func ledgerRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
+	fleetRoutes(server, s)
 	handle(server, s, control.MachinesRoute, func(k *keeper[T], q control.Query) ([]control.Machine, error) {
 		return k.view().Machines(q)
 	})

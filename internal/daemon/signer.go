@@ -23,7 +23,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	s.start = func() (*life[signerRole], error) {
 		return keep(&o, host.Config{Key: keys.Sealing}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
 			r, err := signer.Start(h, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: genesis, Coordinators: o.coordinators()})
-			return &keeper[*signer.Signer]{r, db, func() query.View { return query.View{Ledger: r.Ledger(), Notices: r.Notices()} }}, err
+			return &keeper[*signer.Signer]{r, db, func() query.View { return query.View{Ledger: r.Ledger(), Notices: r.Notices()} }, r.Feed}, err
 		})
 	}
 	return s.serve(ctx, func(server *control.Server) {

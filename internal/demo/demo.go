@@ -35,6 +35,8 @@ type Config struct {
 
 // Result is what the demo measured.
 type Result struct {
+	// Dashboard is the address of a kept network's dashboard.
+	Dashboard string `json:"dashboard,omitempty"`
 	// EnforcedMS runs from the start of the revoke command until the last machine held the revocation.
 	EnforcedMS float64 `json:"enforced_ms"`
 	// LastByteMS runs from the same moment until the transfer's last byte arrived.

@@ -61,6 +61,8 @@ type Config struct {
 	// Listen is the host:port that a replica or agent binds. A signer that has
 	// one serves the holders of permits there.
 	Listen string `json:"listen,omitempty"`
+	// Metrics is the host:port that serves /metrics, /healthz and /readyz, if any.
+	Metrics string `json:"metrics,omitempty"`
 	// Coordinators are the replicas to use when all of those in the log are gone.
 	Coordinators []Coordinator `json:"coordinators,omitempty"`
 	Mesh

@@ -4,6 +4,7 @@
 package query
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -52,13 +53,19 @@ func SignerName(a *trust.Authority, id trust.SignerID) string {
 	return a.Signers[id].Name
 }
 
-// Credential describes a credential as a trusted machine, with no judgement of its own.
+// Credential describes a current credential, judged only by its vouch.
 func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
-	return control.Machine{
+	out := control.Machine{
 		Name: k.Name, Depot: k.Depot, State: control.StateTrusted, MeshIP: trust.MeshAddress(k.Slot), Address: k.Address,
 		Identity: k.Identity, NodeKey: k.NodeKey, Generation: k.Generation, Slot: k.Slot, Admitted: k.Admitted,
 		Voucher: SignerName(a, k.Voucher), Vouched: k.Vouched,
 	}
+	if errors.Is(a.Honours(k), trust.ErrVouchCutOff) {
+		out.State = control.StateCutOff
+		out.Reason = fmt.Sprintf("%s vouched for it at height %d, and was removed with a cut-off at height %d",
+			out.Voucher, k.Vouched, a.Signers[k.Voucher].HandOver.CutOff.Height)
+	}
+	return out
 }
 
 // Describe judges a machine by the head. The ledger has checked its signatures.
@@ -66,16 +73,12 @@ func (v View) Describe(m ledger.Machine) control.Machine {
 	state := v.Ledger.State()
 	a := state.Authority()
 	out := Credential(a, m.Credential)
-	voucher := &a.Signers[m.Voucher]
 	switch {
 	case m.End != nil && m.End.Kind == trust.KindLeave:
 		out.State, out.Reason = control.StateLeft, fmt.Sprintf("it left at height %d", m.End.Height)
 	case m.End != nil:
 		out.State, out.Reason = control.StateRevoked, fmt.Sprintf("%s revoked it at height %d", SignerName(a, m.End.Revoker), m.End.Height)
-	case voucher.HandOver != nil && m.Vouched > voucher.HandOver.CutOff.Height:
-		out.State = control.StateCutOff
-		out.Reason = fmt.Sprintf("%s vouched for it at height %d, and was removed with a cut-off at height %d", voucher.Name, m.Vouched, voucher.HandOver.CutOff.Height)
-	default:
+	case out.State == control.StateTrusted:
 		if err := v.Notices.Denies(state, m.Credential); err != nil {
 			out.State, out.Reason = control.StateBlocked, err.Error()
 		}
@@ -93,21 +96,25 @@ func (v View) explain(m ledger.Machine) control.Machine {
 		out.State, out.Reason = control.StateBlocked, err.Error()
 		return out
 	}
-	a := state.Authority()
-	signer := &a.Signers[m.Voucher]
-	out.Chain = []string{
-		fmt.Sprintf("the roster at height %d holds this credential in slot %d", state.Height(), m.Slot),
-		fmt.Sprintf("node key %.16s (generation %d) is signed by identity %.16s", m.NodeKey, m.Generation, m.Identity),
-		fmt.Sprintf("that identity, name and depot are signed by %s (key %.16s), logged at height %d", signer.Name, signer.SigningKey, m.Vouched),
+	held := fmt.Sprintf("the roster at height %d holds this credential in slot %d", state.Height(), m.Slot)
+	out.Chain = append([]string{held}, Chain(state.Authority(), m.Credential)...)
+	return out
+}
+
+// Chain spells out the signatures from a node key to a current signer.
+func Chain(a *trust.Authority, k *trust.Credential) []string {
+	signer := &a.Signers[k.Voucher]
+	chain := []string{
+		fmt.Sprintf("node key %.16s (generation %d) is signed by identity %.16s", k.NodeKey, k.Generation, k.Identity),
+		fmt.Sprintf("that identity, name and depot are signed by %s (key %.16s), logged at height %d", signer.Name, signer.SigningKey, k.Vouched),
 	}
 	for signer.HandOver != nil {
 		heir := &a.Signers[signer.HandOver.Heir]
-		out.Chain = append(out.Chain, fmt.Sprintf("the vouches of %s up to height %d are adopted by %s (key %.16s)",
+		chain = append(chain, fmt.Sprintf("the vouches of %s up to height %d are adopted by %s (key %.16s)",
 			signer.Name, signer.HandOver.CutOff.Height, heir.Name, heir.SigningKey))
 		signer = heir
 	}
-	out.Chain = append(out.Chain, fmt.Sprintf("%s is a signer in epoch %d", signer.Name, a.Epoch))
-	return out
+	return append(chain, fmt.Sprintf("%s is a signer in epoch %d", signer.Name, a.Epoch))
 }
 
 // Summarize describes a verified proposal from its own content.

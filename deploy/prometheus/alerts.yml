@@ -1,0 +1,41 @@
+groups:
+  - name: meshlock
+    rules:
+      - alert: MeshlockQuorumAtRisk
+        expr: >-
+          max(meshlock_votes_reachable) <= max(meshlock_votes_needed)
+          and max(meshlock_votes_reachable) < max(meshlock_votes)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Signers are down, and losing one more vote stops all updates, if they have not stopped already."}
+      - alert: MeshlockDepotStale
+        expr: avg by (depot) (meshlock_stale{role="agent"}) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Most of depot {{ $labels.depot }} hears nothing fresh, so it may miss revocations."}
+      - alert: MeshlockRotationLate
+        expr: count by (depot) (time() - meshlock_node_key_created_timestamp_seconds > 9 * 86400)
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Machines in depot {{ $labels.depot }} have node keys over nine days old."}
+      - alert: MeshlockBudgetSpent
+        expr: meshlock_revocation_budget == 0
+        labels: {severity: warning}
+        annotations: {summary: "This signer can no longer revoke alone. Review its revocations, then refill it."}
+      - alert: MeshlockFork
+        expr: max(meshlock_fork_alarm) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Two rival blocks were sealed: more signers lied than the policy tolerates."}
+      - alert: MeshlockClone
+        expr: meshlock_clone_alarm > 0
+        labels: {severity: critical}
+        annotations: {summary: "Two machines use one identity."}
+      - alert: MeshlockLockOff
+        expr: max(meshlock_lock_off) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The lock is off: machines accept peers that no signer vouched for."}
+      - alert: MeshlockNotReady
+        expr: meshlock_ready{role!="agent"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A {{ $labels.role }} cannot do its job. Run meshlock doctor there."}

@@ -1,0 +1,86 @@
+# Each rule is quiet before its fault, and fires after it.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_votes_reachable{role="replica"}', values: '9x9 8x9'}
+      - {series: 'meshlock_votes_needed{role="replica"}', values: '8x19'}
+      - {series: 'meshlock_votes{role="replica"}', values: '12x19'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: MeshlockQuorumAtRisk, exp_alerts: []}
+      - eval_time: 13m
+        alertname: MeshlockQuorumAtRisk
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Signers are down, and losing one more vote stops all updates, if they have not stopped already."}
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_stale{role="agent",depot="oslo",instance="a"}', values: '1x19'}
+      - {series: 'meshlock_stale{role="agent",depot="oslo",instance="b"}', values: '0x9 1x9'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: MeshlockDepotStale, exp_alerts: []}
+      - eval_time: 16m
+        alertname: MeshlockDepotStale
+        exp_alerts:
+          - exp_labels: {severity: warning, depot: oslo}
+            exp_annotations: {summary: "Most of depot oslo hears nothing fresh, so it may miss revocations."}
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_node_key_created_timestamp_seconds{role="agent",depot="oslo"}', values: '-774000x150'}
+    alert_rule_test:
+      - {eval_time: 59m, alertname: MeshlockRotationLate, exp_alerts: []}
+      - eval_time: 125m
+        alertname: MeshlockRotationLate
+        exp_alerts:
+          - exp_labels: {severity: warning, depot: oslo}
+            exp_annotations: {summary: "Machines in depot oslo have node keys over nine days old."}
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_revocation_budget{role="signer"}', values: '1 0'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: MeshlockBudgetSpent, exp_alerts: []}
+      - eval_time: 1m
+        alertname: MeshlockBudgetSpent
+        exp_alerts:
+          - exp_labels: {severity: warning, role: signer}
+            exp_annotations: {summary: "This signer can no longer revoke alone. Review its revocations, then refill it."}
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_fork_alarm{role="agent"}', values: '0 1'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: MeshlockFork, exp_alerts: []}
+      - eval_time: 1m
+        alertname: MeshlockFork
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Two rival blocks were sealed: more signers lied than the policy tolerates."}
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_clone_alarm{role="agent"}', values: '0 1'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: MeshlockClone, exp_alerts: []}
+      - eval_time: 1m
+        alertname: MeshlockClone
+        exp_alerts:
+          - exp_labels: {severity: critical, role: agent}
+            exp_annotations: {summary: "Two machines use one identity."}
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_lock_off{role="agent"}', values: '0 1'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: MeshlockLockOff, exp_alerts: []}
+      - eval_time: 1m
+        alertname: MeshlockLockOff
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The lock is off: machines accept peers that no signer vouched for."}
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_ready{role="signer"}', values: '0x9'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MeshlockNotReady, exp_alerts: []}
+      - eval_time: 6m
+        alertname: MeshlockNotReady
+        exp_alerts:
+          - exp_labels: {severity: warning, role: signer}
+            exp_annotations: {summary: "A signer cannot do its job. Run meshlock doctor there."}

@@ -1,0 +1,29 @@
+// Reloads the overview every second, and swaps in the sections that changed.
+// The server has escaped every name, and keyboard focus stays on its link.
+async function refresh() {
+  try {
+    const response = await fetch("./");
+    if (!response.ok) throw new Error(response.statusText);
+    const fresh = new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main");
+    const main = document.querySelector("main");
+    const focused = main.contains(document.activeElement) && document.activeElement.getAttribute("href");
+    const section = focused && document.activeElement.closest("section").id;
+    if (fresh.children.length !== main.children.length) {
+      main.replaceWith(fresh);
+    } else {
+      [...fresh.children].forEach((next, i) => main.children[i].isEqualNode(next) || main.children[i].replaceWith(next));
+    }
+    if (focused && document.activeElement === document.body) {
+      document.querySelector(`#${section} a[href="${CSS.escape(focused)}"]`)?.focus({ preventScroll: true });
+    }
+    document.getElementById("lost").hidden = true;
+  } catch {
+    document.getElementById("lost").hidden = false;
+  }
+}
+
+async function loop() {
+  if (!document.hidden) await refresh();
+  setTimeout(loop, 1000);
+}
+setTimeout(loop, 500);
