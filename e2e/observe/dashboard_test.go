@@ -65,15 +65,17 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	chromium := tool(t, "chromium")
 	n := start(t, "till", "laptop", markupName, "server")
 	tab := browser(n.ctx, t, chromium)
-	do := func(actions ...chromedp.Action) { t.Helper(); must(0, chromedp.Run(tab, actions...))(t) }
+	do := func(steps ...chromedp.Action[chromedp.Void]) { t.Helper(); must(0, chromedp.Do(tab, steps...))(t) }
 	holds := func(script string) {
 		t.Helper()
-		n.eventually(script, func() (yes bool) { return chromedp.Run(tab, chromedp.Evaluate(script, &yes)) == nil && yes })
+		n.eventually(script, func() bool {
+			yes, err := chromedp.Run(tab, chromedp.Evaluate[bool](script))
+			return err == nil && yes
+		})
 	}
 	shows := func(text string) { t.Helper(); holds(fmt.Sprintf("document.body.innerText.includes(%q)", text)) }
 	picture := func(name string) {
-		var png []byte
-		do(chromedp.FullScreenshot(&png, 100))
+		png := must(chromedp.Run(tab, chromedp.FullScreenshot(100)))(t)
 		if dir := os.Getenv("MESHLOCK_SCREENSHOTS"); dir != "" {
 			must(0, os.WriteFile(filepath.Join(dir, name+".png"), png, 0o644))(t)
 		}
@@ -83,7 +85,7 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	shows("2/2 current")
 	shows(markupName)
 	holds(`document.title == "meshlock" && !document.querySelector("img")`)
-	do(chromedp.Focus(`#depots a`, chromedp.ByQuery))
+	do(chromedp.Focus(`#depots li:first-child a`))
 	must(n.signer.Run(n.ctx, "", "revoke", "laptop", "--yes"))(t)
 	shows("3 of 3 machines enforce it")
 	holds(`document.activeElement.innerText.startsWith("oslo")`)
