@@ -76,6 +76,9 @@ type SignerStatus struct {
 	Replicas  int  `json:"replicas_connected"`
 	Waiting   int  `json:"waiting_updates"`
 	Proposals int  `json:"proposals"`
+	// Signers are the names of those that lately proved to be up, and Votes their sum.
+	Signers []string `json:"signers"`
+	Votes   int      `json:"votes"`
 }
 
 // AgentStatus is the part of a Status that only an agent has.

@@ -57,6 +57,11 @@ func reportSigner(k signerRole, status *control.Status) {
 	status.LockOff, status.Notices, status.Stale = own.LockOff, own.Notices, own.Stale
 	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
 		Waiting: own.Unsealed, Proposals: own.Proposals}
+	authority := k.role.Ledger().State().Authority()
+	for _, id := range own.Heard {
+		status.Signer.Signers = append(status.Signer.Signers, query.SignerName(authority, id))
+		status.Signer.Votes += authority.Weight(id)
+	}
 	switch {
 	case own.Name == "":
 		status.Problem = "the log does not name this signer's key yet"
