@@ -12,6 +12,9 @@ import (
 // ErrStore wraps the error of a store that could not save a verified head.
 var ErrStore = errors.New("cannot store the head")
 
+// storeRetry is the pause before a failed write is tried again.
+const storeRetry = time.Second
+
 // maxPushBacklog is how far a follower's link may fall behind before it is
 // only told of new heads, and left to pull them.
 const maxPushBacklog = 256 << 10
@@ -61,6 +64,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		}
 	}
 	if err := f.save(next, applied); err != nil {
+		f.keepUnsaved(next, applied)
 		f.storeFailed(err)
 		return fmt.Errorf("%w: %w", ErrStore, err)
 	}
@@ -82,6 +86,37 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		changed()
 	}
 	return nil
+}
+
+// unsaved is the highest verified head that the store has refused. The node
+// enforces it, so it must reach the disk even if every source goes away.
+type unsaved struct {
+	next    *trust.State
+	applied []trust.Applied
+}
+
+func (f *Feed) keepUnsaved(next *trust.State, applied []trust.Applied) {
+	if f.unsaved == nil {
+		f.env.After(storeRetry, f.retrySave)
+	} else if f.unsaved.next.Height() > next.Height() {
+		return
+	}
+	f.unsaved = &unsaved{next, applied}
+}
+
+func (f *Feed) retrySave() {
+	next, applied, height := f.unsaved.next, f.unsaved.applied, f.State().Height()
+	f.unsaved = nil
+	if next.Height() <= height {
+		return
+	}
+	if applied != nil {
+		applied = applied[len(applied)-int(next.Height()-height):]
+		if applied[0].Header.Parent != f.State().Head().Hash {
+			return
+		}
+	}
+	_ = f.advance(nil, next, applied) // a failure is reported, and kept again
 }
 
 func (f *Feed) save(next *trust.State, applied []trust.Applied) error {

@@ -73,6 +73,7 @@ type Feed struct {
 
 	// verified is the highest height given to Config.Verified.
 	verified uint64
+	unsaved  *unsaved
 	notices  trust.Notices
 	fork     *trust.Fork
 

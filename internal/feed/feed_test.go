@@ -191,6 +191,8 @@ func TestAHeadIsEnforcedAtOnceButRelayedOnlyWhenDurable(t *testing.T) {
 	if middle.Verified != 3 || middle.Feed.Mark().Height != 1 || leaf.Height() != 1 {
 		t.Fatalf("enforced %d, claimed %d, relayed %d; want 3, 1, 1", middle.Verified, middle.Feed.Mark().Height, leaf.Height())
 	}
+	source.Crash()
+	w.Run(time.Second)
 	middle.Store.Err = nil
 	w.awaitHead(leaf, 10*time.Second)
 }

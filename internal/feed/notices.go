@@ -2,7 +2,6 @@ package feed
 
 import (
 	"slices"
-	"time"
 
 	"meshlock/internal/trust"
 	"meshlock/internal/wire"
@@ -96,7 +95,7 @@ func (f *Feed) saveNotices() {
 	}
 	f.storeFailed(err)
 	if f.noticeRetry == nil {
-		f.noticeRetry = f.env.After(time.Second, func() {
+		f.noticeRetry = f.env.After(storeRetry, func() {
 			f.noticeRetry = nil
 			f.saveNotices()
 		})
