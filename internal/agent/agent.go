@@ -174,6 +174,7 @@ func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 	a.head = next
 	a.enforce(newEpoch)
 	a.locate(applied)
+	a.keepRevouches(applied)
 	a.client.SetCoordinators(a.coordinators())
 	a.reconsider()
 }

@@ -179,6 +179,26 @@ func TestSignerRemovalKeepsTheHandedOverAndTheRevouched(t *testing.T) {
 	f.talk(m, offline)
 }
 
+func TestRevouchedMachineGetsItsCredentialWithTheCoordinatorDown(t *testing.T) {
+	for _, depot := range []string{"north", "alone"} {
+		f := newFleet(t, 8, 3)
+		cutOff := f.net.State.Height()
+		offline := f.enrol(3, depot, 1)[0]
+		offline.node.PowerOff()
+		f.commit(f.net.Remove(3, 1, cutOff, true, f.net.Revouch(2, offline.keys)))
+		f.awaitHead(f.machines[:3]...)
+		f.churn(300)
+		f.awaitHead(f.machines[:3]...)
+		f.world.Run(2 * time.Second)
+		f.replica.PowerOff()
+		for _, m := range f.machines {
+			m.powerCycle()
+		}
+		f.awaitHead(offline)
+		f.talk(offline, f.machines[0])
+	}
+}
+
 func TestC21LockGoesOffAndOnWhileADepotIsOffline(t *testing.T) {
 	f := newFleet(t, 6, 2)
 	cutOff := f.net.State.Height()

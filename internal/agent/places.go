@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -10,24 +9,15 @@ import (
 	"meshlock/internal/client"
 	"meshlock/internal/codec"
 	"meshlock/internal/node"
-	"meshlock/internal/roster"
 	"meshlock/internal/trust"
 	"meshlock/internal/wire"
 )
 
-// A machine that has moved rotates, which puts its new address in the roster.
-// Until that is sealed, which may be never in a depot that is cut off, it
-// leaves a signed hint with its keepers: a few machines that anyone can name
-// from the roster. Whoever finds nobody at its old address asks them.
 const (
 	addressesFile = "addresses"
 
-	addressInterval  = 2 * time.Second
-	announceInterval = 10 * time.Second
-	errandLimit      = 3 * time.Second
-	// keepersEach is the number of keepers in the depot, and again in any.
-	keepersEach = 3
-	maxPlaces   = 1024
+	addressInterval = 2 * time.Second
+	maxPlaces       = 1024
 )
 
 // places is what the machine knows of addresses that are not in the roster.
@@ -48,6 +38,8 @@ type place struct {
 	// worked comes from a contact with the machine itself. No hint replaces it.
 	worked netip.AddrPort
 	hint   *wire.Whereabouts
+	// revouched is that credential itself, if its machine may lack it.
+	revouched *trust.Credential
 }
 
 func (p *place) Code(c *codec.Coder) {
@@ -55,6 +47,7 @@ func (p *place) Code(c *codec.Coder) {
 	c.Fixed(p.fingerprint[:])
 	c.Address(&p.worked)
 	codec.Optional(c, &p.hint)
+	codec.Optional(c, &p.revouched)
 }
 
 func (p *places) Code(c *codec.Coder) { codec.List(c, &p.known, maxPlaces) }
@@ -84,7 +77,7 @@ func (a *Agent) setPlace(p place) {
 	known := slices.DeleteFunc(a.places.known, func(old place) bool {
 		return old.slot == p.slot || old.fingerprint != a.head.Roster.Entry(old.slot).Fingerprint
 	})
-	if p.worked.IsValid() || p.hint != nil {
+	if p.worked.IsValid() || p.hint != nil || p.revouched != nil {
 		known = append(known, p)
 	}
 	a.places.known = known[max(0, len(known)-maxPlaces):]
@@ -134,110 +127,5 @@ func (a *Agent) checkAddress() {
 			a.places.probe = nil
 			return true
 		})
-	}
-}
-
-// announce leaves a hint with each keeper, for as long as the roster is wrong.
-func (a *Agent) announce() {
-	own := a.self.credential
-	if a.ready() != nil || a.ownAddress() == own.Address {
-		return
-	}
-	a.later(&a.places.announcing, announceInterval, a.announce)
-	for _, keeper := range keepers(a.head.Roster, own.Slot) {
-		a.runErrand(keeper, func(link node.Link) wire.Message {
-			hint := &wire.Whereabouts{Credential: *own, Address: a.addressOn(link)}
-			hint.Signature = a.identity.Sign(hint.Statement(a.keys.network))
-			return hint
-		}, func(*wire.Whereabouts) {})
-	}
-}
-
-// keepers returns the slots of the next few machines after a slot, and of the
-// next few in its depot. Heads that differ a little name nearly the same.
-func keepers(table roster.Roster, slot uint32) (slots []uint32) {
-	depot, near, anywhere := table.Entry(slot).Depot, 0, 0
-	for step := uint32(1); step < table.Slots() && near < keepersEach; step++ {
-		other := (slot + step) % table.Slots()
-		switch entry := table.Entry(other); {
-		case !entry.Occupied():
-		case entry.Depot == depot:
-			near, slots = near+1, append(slots, other)
-		case anywhere < keepersEach:
-			anywhere, slots = anywhere+1, append(slots, other)
-		}
-	}
-	return slots
-}
-
-// keepHint stores a hint if the machine that now holds its slot signed it.
-func (a *Agent) keepHint(hint *wire.Whereabouts) (genuine bool) {
-	if trust.CheckAddress(hint.Address) != nil || a.head.Current(&hint.Credential) != nil ||
-		!a.verifier.Verify(hint.Credential.Identity, hint.Statement(a.keys.network), hint.Signature) {
-		return false
-	}
-	if p := a.placeOf(hint.Credential.Slot); p.hint == nil || *p.hint != *hint {
-		p.hint = hint
-		a.setPlace(p)
-	}
-	return true
-}
-
-// keepWhereabouts takes an unasked hint only from its own machine, so that a
-// stranger cannot put an older one back.
-func (a *Agent) keepWhereabouts(link node.Link, hint *wire.Whereabouts) {
-	if link.Peer() == hint.Credential.Identity {
-		a.keepHint(hint)
-	}
-	a.hangUp(link)
-}
-
-func (a *Agent) tellWhere(link node.Link, slot uint32) {
-	if hint := a.placeOf(slot).hint; hint != nil {
-		node.Send(link, hint)
-	}
-	a.hangUp(link)
-}
-
-// search asks a slot's keepers where its machine is, if it has one.
-func (w *want) search() {
-	a := w.agent
-	if w.searched || !a.head.Roster.Entry(w.slot).Occupied() {
-		return
-	}
-	w.searched = true
-	for _, keeper := range keepers(a.head.Roster, w.slot) {
-		a.runErrand(keeper, func(node.Link) wire.Message { return &wire.WhereIs{Slot: w.slot} }, func(hint *wire.Whereabouts) {
-			if hint.Credential.Slot == w.slot && a.keepHint(hint) && !w.over {
-				w.dial()
-			}
-		})
-	}
-}
-
-// An errand is one message to a keeper, and at most one answer.
-type errand struct {
-	message func(node.Link) wire.Message
-	answer  func(*wire.Whereabouts)
-	timer   node.Timer
-}
-
-func (a *Agent) runErrand(slot uint32, message func(node.Link) wire.Message, answer func(*wire.Whereabouts)) {
-	if slot == a.self.credential.Slot {
-		return
-	}
-	e := &errand{message: message, answer: answer}
-	address := cmp.Or(a.placeOf(slot).worked, a.head.Roster.Entry(slot).Address)
-	e.timer = a.env.After(errandLimit, a.env.Dial(address.String(), trust.PublicKey{}, e).Close)
-}
-
-func (e *errand) Opened(link node.Link)   { node.Send(link, e.message(link)) }
-func (e *errand) Closed(node.Link, error) { e.timer.Stop() }
-
-func (e *errand) Received(link node.Link, message wire.Message) {
-	e.timer.Stop()
-	link.Close()
-	if hint, ok := message.(*wire.Whereabouts); ok {
-		e.answer(hint)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/client"
 	"meshlock/internal/node"
 	"meshlock/internal/trust"
+	"meshlock/internal/wire"
 )
 
 var (
@@ -21,8 +22,13 @@ var (
 	errOwnKeyChanged = errors.New("this machine's own key changed")
 )
 
-// lookupDelay lets a machine that is only behind catch up without asking.
-const lookupDelay = 500 * time.Millisecond
+const (
+	// lookupDelay lets a machine that is only behind catch up without asking.
+	lookupDelay = 500 * time.Millisecond
+	// keepersDelay is how long the replicas have before the keepers are asked
+	// too, and again.
+	keepersDelay = 2 * time.Second
+)
 
 // self is the machine's own place in the roster. It follows the verified head,
 // and the keyring follows it once that head is durable.
@@ -90,8 +96,7 @@ func (a *Agent) locate(applied []trust.Applied) {
 	}
 	own := a.self.credential
 	if a.self.inRoster = a.head.Roster.Entry(own.Slot).Fingerprint == a.self.fingerprint; a.self.inRoster {
-		a.self.lookup.Cancel()
-		a.self.lookup = nil
+		a.self.stopLookup()
 		return
 	}
 	if a.head.Height() < own.Admitted || !a.caughtUp() {
@@ -142,6 +147,7 @@ func (a *Agent) succeed(next *trust.Credential) bool {
 		return false
 	}
 	a.self.inRoster = true
+	a.self.stopLookup()
 	a.show(next)
 	if a.self.keyed && next.NodeKey != own.NodeKey {
 		a.rotation.step(a, RotationSwitched, next.Claim)
@@ -152,23 +158,39 @@ func (a *Agent) succeed(next *trust.Credential) bool {
 // lookUpSelf fetches the credential that the machine cannot work out: after a
 // re-vouch that it jumped over, a restored disk, or a clone's rotation.
 func (a *Agent) lookUpSelf() {
-	if a.self.inRoster || a.self.gone || a.self.lookup != nil {
+	if a.self.inRoster || a.self.gone {
 		return
 	}
-	a.self.lookup = a.client.Lookup(a.self.credential.Slot, "", func(found *trust.Credential) bool {
-		if found == nil || !a.succeed(found) {
-			return false
-		}
-		a.self.lookup = nil
-		a.reconsider()
-		a.settle()
-		return true
-	})
+	if slot := a.self.credential.Slot; a.self.lookup == nil {
+		a.self.lookup = a.client.Lookup(slot, "", a.foundSelf)
+	} else {
+		a.askKeepers(slot, func(m wire.Message) {
+			if found, ok := m.(*wire.Found); ok {
+				a.foundSelf(found.Credential)
+			}
+		})
+	}
+	a.later(&a.self.lookupTimer, keepersDelay, a.lookUpSelf)
+}
+
+func (a *Agent) foundSelf(found *trust.Credential) bool {
+	if found == nil || a.self.inRoster || a.self.gone || !a.succeed(found) {
+		return false
+	}
+	a.reconsider()
+	a.settle()
+	return true
+}
+
+// stopLookup follows finding the machine's credential, or its absence.
+func (s *self) stopLookup() {
+	s.lookup.Cancel()
+	s.lookup = nil
 }
 
 func (a *Agent) depart() {
 	a.self.gone, a.self.inRoster = true, false
-	a.self.lookup.Cancel()
+	a.self.stopLookup()
 	a.dropPeers(ErrDeparted)
 }
 

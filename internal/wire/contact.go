@@ -61,7 +61,8 @@ func (m *TurnedAway) Code(c *codec.Coder) {
 	c.String(&m.Reason, MaxReason)
 }
 
-// WhereIs asks for a slot's Whereabouts. One who has none closes the link.
+// WhereIs asks for a slot's Whereabouts. One who has none may answer with Found,
+// if it holds the slot's credential, and closes the link.
 type WhereIs struct{ Slot uint32 }
 
 // Code implements codec.Value.

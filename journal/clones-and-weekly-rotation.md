@@ -1,0 +1,34 @@
+# Telling a clone from a restored disk, and a week from a wrong clock
+
+These were settled by walking through the cases, and are held by tests in a simulated world.
+
+## Clones
+
+Both a restored disk and a clone find a key in their slot that they do not hold. The first must heal by rotating. If the
+second does the same, the two copies take turns for ever.
+
+| Rule for the alarm | What is wrong with it |
+|---|---|
+| The second foreign key | a restored disk that replays the log in steps sees several |
+| Losing a key that was made to heal, remembered on disk | a backup taken after one healing raises a false alarm when it is restored |
+| The same, remembered in memory | only the loser raises it, and the loser may be the copy that nobody watches |
+| **Losing any key made since this start** | chosen: no older run can follow such a key, so it is proof |
+
+Raising the alarm and giving up are separate. A copy gives up only when it loses a key that it made to heal, so exactly one
+keeps the slot and the rotations stop. Which one is arbitrary: nothing tells the original from the copy.
+
+Two copies that never run at the same time raise no alarm. They look like repeated restores, and each takes the slot back
+when it boots. A virtual machine rolled back with its memory looks like a clone.
+
+## The week
+
+| Clock | What is wrong with it alone |
+|---|---|
+| Uptime | a laptop never reaches a week |
+| Wall clock, a week after the last rotation | machines enrolled on one day rotate on one day for ever; a stamp from ten years ahead stops rotation for ten years |
+| The log's time | the coordinator sets it, and could make the whole fleet rotate at once, again and again |
+
+A machine stores the number of the week, counted from an hour that its identity picks, and rotates when that number
+*differs*, so a jump either way costs one rotation. Uptime and the log's time call for one after eight days, for a clock that
+boots at 1970 every time. A scheduled rotation never comes within a day of the last in the same run, which bounds what a
+jumping clock or a lying coordinator can cause.
