@@ -1,11 +1,16 @@
 package host
 
 import (
+	"fmt"
+	"os"
+	"os/exec"
 	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
 	"meshlock/internal/node"
+	"meshlock/internal/trust"
 	"meshlock/internal/wire"
 )
 
@@ -60,27 +65,42 @@ func BenchmarkRoundTrip(b *testing.B) {
 	}
 }
 
-// BenchmarkStorm has b.N clients connect at once, and reports how long the
-// server's own work had to wait meanwhile. Run it with -benchtime 8000x.
+// BenchmarkStorm has b.N clients in another process connect at once, and
+// reports how long the server's own work had to wait meanwhile. Run it with
+// -benchtime 13000x -cpu 2.
 func BenchmarkStorm(b *testing.B) {
+	if address := os.Getenv("STORM_ADDRESS"); address != "" {
+		storm(b, address)
+		return
+	}
 	server, received := newServer(b, Limits{}), make(counter, b.N)
 	server.do(func() { server.Accept(received) })
-	clients := make([]*testNode, 16)
-	for i := range clients {
-		clients[i] = newClient(b)
+	clients := exec.CommandContext(b.Context(), os.Args[0], "-test.run=^$", "-test.bench=Storm", "-test.benchtime=1x")
+	clients.Env = append(os.Environ(), "STORM_ADDRESS="+server.Address().String(), fmt.Sprint("STORM_SIZE=", b.N))
+	if err := clients.Start(); err != nil {
+		b.Fatal(err)
 	}
-	b.ResetTimer()
-	for i := range b.N {
-		h := clients[i%len(clients)]
-		h.Post(func() { h.Dial(server.Address().String(), server.key(), received).Send(frameOf(nil)) })
-	}
+	b.Cleanup(func() { _ = clients.Wait() }) // the context has killed it
 	var worst time.Duration
-	for len(received) < b.N {
-		start := time.Now()
-		fired := make(chan struct{})
+	for began := time.Now(); len(received) < b.N && time.Since(began) < patience; {
+		start, fired := time.Now(), make(chan struct{})
 		server.Post(func() { server.After(time.Millisecond, func() { close(fired) }) })
 		<-fired
 		worst = max(worst, time.Since(start))
 	}
 	b.ReportMetric(float64(worst.Milliseconds()), "worst-timer-ms")
+	b.ReportMetric(float64(b.N-len(received)), "missing")
+}
+
+func storm(b *testing.B, address string) {
+	size, _ := strconv.Atoi(os.Getenv("STORM_SIZE"))
+	clients := make([]*testNode, 16)
+	for i := range clients {
+		clients[i] = newClient(b)
+	}
+	for i := range size {
+		h := clients[i%len(clients)]
+		h.Post(func() { h.Dial(address, trust.PublicKey{}, make(counter)).Send(frameOf(nil)) })
+	}
+	time.Sleep(patience)
 }

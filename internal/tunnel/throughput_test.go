@@ -187,8 +187,3 @@ func (d deviceIn) SetAddress(address netip.Addr) (err error) {
 	d.in.do(func() { err = d.Device.SetAddress(address) })
 	return err
 }
-
-func (d deviceIn) Close() (err error) {
-	d.in.do(func() { err = d.Device.Close() })
-	return err
-}

@@ -19,6 +19,7 @@ type device struct {
 	tunnel.Device
 	link    netlink.Link
 	address *netlink.Addr
+	fence   incomingFence
 }
 
 // Open creates a network interface. It vanishes on Close or when the process
@@ -39,7 +40,12 @@ func Open(name string) (tunnel.Device, error) {
 		created.Close()
 		return nil, fmt.Errorf("cannot bring up the interface %q: %w", name, err)
 	}
-	return &device{Device: tunnel.FromTUN(created), link: link}, nil
+	fence, err := newIncomingFence(name)
+	if err != nil {
+		created.Close()
+		return nil, fmt.Errorf("cannot guard the interface %q, which takes Linux 5.12 with nftables: %w", name, err)
+	}
+	return &device{Device: tunnel.FromTUN(created), link: link, fence: fence}, nil
 }
 
 // SetAddress also routes the whole mesh to the interface.
@@ -50,7 +56,7 @@ func (d *device) SetAddress(address netip.Addr) error {
 		}
 		d.address = nil
 	}
-	if err := fenceIncoming(d.link.Attrs(), address); err != nil {
+	if err := d.fence.set(d.link.Attrs(), address); err != nil {
 		return fmt.Errorf("a TUN device needs a kernel with nftables and its fib expression: %w", err)
 	}
 	next := &netlink.Addr{IPNet: &net.IPNet{IP: address.AsSlice(), Mask: mesh.Mask}}
@@ -62,5 +68,5 @@ func (d *device) SetAddress(address netip.Addr) error {
 }
 
 func (d *device) Close() error {
-	return errors.Join(d.Device.Close(), removeIncomingFence(d.link.Attrs().Name))
+	return errors.Join(d.Device.Close(), d.fence.tables.CloseLasting())
 }
