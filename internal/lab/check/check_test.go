@@ -131,6 +131,10 @@ var breaches = []struct {
 	{"exchange fails", "P6", "had not worked", func(f *fixture) { f.Exchanges[0].Error = "timed out" }},
 	{"exchange takes over five seconds", "P6", "had not worked", func(f *fixture) { f.Exchanges[0].Done = at(7) }},
 	{"gate refuses a member", "P6", "was refused", func(f *fixture) { f.Exchanges[0].RefusedAt = at(1.51) }},
+	{"lock-out ends in a revocation", "P6", "had not worked", func(f *fixture) {
+		f.Exchanges = append(f.Exchanges, record.Exchange{ID: 50, From: steady, To: victim, Due: at(-1), Done: at(9), Error: "timed out"})
+		f.Submissions[2].Due = at(4.005)
+	}},
 	{"cut-off depot stops talking inside", "P6", "had not worked", func(f *fixture) {
 		f.cut(5.5, 6)
 		f.Exchanges = append(f.Exchanges, record.Exchange{ID: 50, From: remote, To: crasher, Due: at(5.6), Done: at(11), Error: "timed out"})
@@ -140,6 +144,7 @@ var breaches = []struct {
 	{"load is dropped", "record", "the load calls for", func(f *fixture) { f.dropExchanges(record.Load) }},
 	{"first exchange is missing", "record", "no first exchange", func(f *fixture) { f.dropExchanges(record.First) }},
 	{"transfer is missing", "record", "no transfer", func(f *fixture) { f.dropExchanges(record.Transfer) }},
+	{"no transfer ever flows", "record", "carried a byte", func(f *fixture) { f.Exchanges[3].Error, f.Exchanges[3].Done = "no reply", at(7) }},
 	{"settling is skipped", "record", "after settling", func(f *fixture) { f.dropExchanges(record.Settle) }},
 	{"delivery is missing", "record", "not recorded", func(f *fixture) { f.Deliveries = f.Deliveries[1:] }},
 	{"event never ran", "record", "never ran", func(f *fixture) { f.Faults = f.Faults[:1] }},

@@ -30,6 +30,7 @@ func (c *checker) checkComplete() {
 	c.checkLoad()
 	c.checkEvents()
 	c.checkFollowUps()
+	c.countTransfers()
 	c.checkSettling()
 }
 
@@ -124,6 +125,26 @@ func (c *checker) checkFollowUps() {
 			c.complete.expectf(followed[u.ID], "machine %d had no transfer under way when it was revoked", m.ID)
 		}
 	}
+}
+
+// countTransfers tells how many revocations really cut a stream. The load does
+// not wait for a stream to start, so on a crowded host one may come too late.
+// If every one does, the run has not tested that bytes stop.
+func (c *checker) countTransfers() {
+	transfers, possible := &c.report.Transfers, 0
+	for _, e := range c.Exchanges {
+		if e.Purpose != record.Transfer {
+			continue
+		}
+		if transfers.Started++; e.Error == "" {
+			transfers.Flowing++
+		}
+		from, to := c.machine(e.From), c.machine(e.To)
+		if min(from.absent.next(e.Due), to.absent.next(e.Due)) >= from.dismissed {
+			possible++
+		}
+	}
+	c.complete.expectf(possible == 0 || transfers.Flowing > 0, "none of %d transfers carried a byte before its revocation", possible)
 }
 
 func (c *checker) checkSettling() {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"meshlock/internal/codec"
+	"meshlock/internal/lab/parallel"
 	"meshlock/internal/trust"
 )
 
@@ -96,7 +97,7 @@ func (m *model) requireSeal(a *authority, block *trust.SealedBlock) {
 
 func (m *model) verifyPending() {
 	good := make([]bool, len(m.pending))
-	inParallel(len(good), func(i int) { good[i] = m.pending[i].verifies() })
+	parallel.For(len(good), func(i int) { good[i] = m.pending[i].verifies() })
 	for i, s := range m.pending {
 		if good[i] {
 			m.signaturesChecked++

@@ -1,12 +1,14 @@
 package check
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"meshlock/internal/lab/parallel"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/report"
 	"meshlock/internal/lab/scenario"
@@ -19,7 +21,7 @@ func (c *checker) checkSpread() {
 	c.report.Timeline = make([]report.Point, len(saved))
 	updates, revocations, outsideOutage := newSamples(), newSamples(), newSamples()
 	var mu sync.Mutex
-	inParallel(len(saved), func(i int) {
+	parallel.For(len(saved), func(i int) {
 		u := saved[i]
 		start := c.clockStart(u)
 		taken := c.sampleSpread(u, start)
@@ -64,19 +66,6 @@ func (c *checker) sampleSpread(u *update, start record.Time) samples {
 	return taken
 }
 
-func inParallel(n int, work func(i int)) {
-	var group sync.WaitGroup
-	workers := runtime.GOMAXPROCS(0)
-	for first := range workers {
-		group.Go(func() {
-			for i := first; i < n; i += workers {
-				work(i)
-			}
-		})
-	}
-	group.Wait()
-}
-
 // checkRecovery times each fault's marker to the machines that the fault affected.
 func (c *checker) checkRecovery() {
 	all := newSamples()
@@ -92,7 +81,7 @@ func (c *checker) checkRecovery() {
 		}
 		c.report.Faults = append(c.report.Faults, shown)
 	}
-	slices.SortStableFunc(c.report.Faults, func(a, b report.Fault) int { return int(1e6 * (a.StartSeconds - b.StartSeconds)) })
+	slices.SortStableFunc(c.report.Faults, func(a, b report.Fault) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
 	c.report.Recovery = all.summary()
 }
 
@@ -129,7 +118,7 @@ func describe(e scenario.Event) string {
 		return "starting lag"
 	case e.Do.Takes("replica"):
 		replica, _ := e.Replica.MarshalJSON()
-		return fmt.Sprintf("%s %s", e.Do, replica)
+		return fmt.Sprintf("%s (%s)", e.Do, bytes.Trim(replica, `"`))
 	case e.Do.Takes("count"):
 		return fmt.Sprintf("%s ×%d", e.Do, e.Count)
 	case e.Mode+e.Secret != "":

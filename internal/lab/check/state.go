@@ -1,6 +1,7 @@
 package check
 
 import (
+	"meshlock/internal/lab/parallel"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/trust"
@@ -35,7 +36,7 @@ func (c *checker) checkHeads() {
 			rosters[head.Height] = head.Roster
 		}
 	}
-	inParallel(len(c.Adoptions), func(id int) {
+	parallel.For(len(c.Adoptions), func(id int) {
 		var highest uint64
 		passed := 0
 		for _, a := range c.Adoptions[id] {

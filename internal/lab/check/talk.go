@@ -25,7 +25,7 @@ func (c *checker) checkExchanges() {
 			}
 		}
 		from, to := c.machine(e.From), c.machine(e.To)
-		if !c.legitimate(from, e.Done) || !c.legitimate(to, e.Done) {
+		if !c.legitimate(from, e.Due) || !c.legitimate(to, e.Due) {
 			continue
 		}
 		due := e.Due
@@ -34,6 +34,9 @@ func (c *checker) checkExchanges() {
 		}
 		apart := c.apart(from, to)
 		start := apart.excuse(due, e.Done)
+		if e.RefusedAt >= min(from.dismissed, to.dismissed) {
+			e.RefusedAt = 0 // rightly so
+		}
 		if e.Error == "" && e.Purpose == record.Load {
 			all.add(start, e.Done)
 		}
@@ -64,7 +67,7 @@ func (c *checker) judgeExchange(e record.Exchange, start record.Time, apart span
 	}
 	c.talk.failf("%s exchange %d from machine %d to %d, due at %.2f s, had not worked after %.1f s %s",
 		e.Purpose, e.ID, e.From, e.To, c.seconds(start), float64(e.Done-start)/1e6, e.Error)
-	return span{start, e.Done}, true
+	return span{start, min(e.Done, apart.next(start))}, true
 }
 
 // legitimate reports whether m was an admitted machine, and not a cloned one, up to t.
@@ -73,10 +76,10 @@ func (c *checker) legitimate(m *machine, t record.Time) bool {
 	return m.Role == record.Member && !c.cloned[m.Identity] && admitted > 0 && m.dismissed > t
 }
 
-// apart is when two machines could not reach each other. A cut does not part
-// two machines of one depot.
+// apart is when two machines could not reach each other, or no longer had the
+// right to. A cut does not part two machines of one depot.
 func (c *checker) apart(a, b *machine) spans {
-	apart := slices.Concat(a.stopped(), b.stopped())
+	apart := slices.Concat(a.stopped(), b.stopped(), spans{{min(a.dismissed, b.dismissed), never}})
 	for _, f := range c.Faults {
 		if c.event(f).Do == scenario.CutDepots && a.Depot != b.Depot &&
 			(slices.Contains(f.Depots, a.Depot) || slices.Contains(f.Depots, b.Depot)) {

@@ -4,14 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"meshlock/internal/kv"
+	"meshlock/internal/lab/parallel"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/ledger"
@@ -73,7 +72,7 @@ func generate(spec *Spec, db kv.Store, log io.Writer) (*contents, error) {
 	stages.Go(func() error {
 		defer close(sealed)
 		for s := range built {
-			inParallel(len(s.blocks), func(i int) { g.seal(s.last, &s.blocks[i].SealedBlock) })
+			parallel.For(len(s.blocks), func(i int) { g.seal(s.last, &s.blocks[i].SealedBlock) })
 			select {
 			case sealed <- s:
 			case <-ctx.Done():
@@ -139,8 +138,9 @@ func newGenerator(spec *Spec) (*generator, error) {
 }
 
 func (g *generator) buildAll(ctx context.Context, built chan<- stretch) error {
-	for from, to := 0, 0; from < len(g.steps); from = to {
-		for to = min(from+stretchSteps, len(g.steps)); !g.steps[to-1].endsBlock; {
+	for from := 0; from < len(g.steps); {
+		to := min(from+stretchSteps, len(g.steps))
+		for !g.steps[to-1].endsBlock {
 			to++
 		}
 		s, err := g.build(from, to)
@@ -149,6 +149,7 @@ func (g *generator) buildAll(ctx context.Context, built chan<- stretch) error {
 		}
 		select {
 		case built <- s:
+			from = to
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -158,7 +159,7 @@ func (g *generator) buildAll(ctx context.Context, built chan<- stretch) error {
 
 func (g *generator) build(from, to int) (s stretch, err error) {
 	updates := make([]trust.Update, to-from)
-	inParallel(len(updates), func(i int) { updates[i] = g.draft(g.steps[from+i]) })
+	parallel.For(len(updates), func(i int) { updates[i] = g.draft(g.steps[from+i]) })
 	builder := trust.NewBuilder(g.state, g.directory, nil)
 	for i := from; i < to; i++ {
 		if err := g.add(builder, g.steps[i], &updates[i-from]); err != nil {
@@ -252,17 +253,4 @@ func (g *generator) conclude() *contents {
 		r.snapshots = append(r.snapshots, g.wanted[done].Snapshot())
 	}
 	return r
-}
-
-func inParallel(n int, work func(i int)) {
-	var group sync.WaitGroup
-	workers := runtime.GOMAXPROCS(0)
-	for first := range workers {
-		group.Go(func() {
-			for i := first; i < n; i += workers {
-				work(i)
-			}
-		})
-	}
-	group.Wait()
 }

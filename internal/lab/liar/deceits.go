@@ -53,7 +53,7 @@ func (p *impostor) rollBack(c *client, asked wire.Message) {
 		}
 		p.tell(c, &wire.Blocks{Blocks: blocks}, lure(c))
 	case *wire.Pull:
-		if c.turn++; c.turn%2 == 0 {
+		if c.nextTurn(true)%2 == 0 {
 			p.tell(c, &wire.Blocks{Blocks: blocks, Pulled: true})
 		} else {
 			p.tell(c, &wire.Checkpoints{Checkpoints: old})
@@ -141,7 +141,7 @@ func (p *impostor) showRival(c *client, asked wire.Message) {
 	parent := p.store.at(c.mark.Height)
 	rival := trust.SealedBlock{Block: *p.rivalOf(parent)}
 	rival.Seal = p.liar.votesFor(rival.Head())
-	switch c.turn++; c.turn % 3 {
+	switch c.nextTurn(pulled) % 3 {
 	case 1:
 		rival.Seal.Votes = slices.Repeat(rival.Seal.Votes, parent.Authority().Quorum())
 		rival.Seal.Votes = rival.Seal.Votes[:min(len(rival.Seal.Votes), parent.Authority().Quorum())]

@@ -14,17 +14,16 @@ func (p *impostor) forge(c *client, asked wire.Message) {
 	parent := p.store.at(c.mark.Height)
 	switch m := asked.(type) {
 	case nil:
-		c.turn++
-		block, _ := p.forgeBlock(parent, c.turn)
+		block, _ := p.forgeBlock(parent, c.nextTurn(false))
 		p.tell(c, &wire.Blocks{Blocks: []trust.SealedBlock{block}}, lure(c))
 		p.forgeAsides(c, parent)
 	case *wire.Pull:
-		c.turn++
-		block, next := p.forgeBlock(parent, c.turn)
+		turn := c.nextTurn(true)
+		block, next := p.forgeBlock(parent, turn)
 		switch head := p.store.State(); {
-		case head.Height() > m.After && c.turn%4 != 0: // a true head, for which the pages will be false
+		case head.Height() > m.After && turn%3 == 1: // a true head, for which the pages will be false
 			p.tell(c, &wire.Checkpoints{Checkpoints: head.Proof()})
-		case c.turn%2 == 0:
+		case turn%2 == 0:
 			p.tell(c, &wire.Checkpoints{Checkpoints: next.Proof()})
 		default:
 			p.tell(c, &wire.Blocks{Blocks: []trust.SealedBlock{block}, Pulled: true})

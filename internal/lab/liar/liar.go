@@ -134,10 +134,21 @@ type client struct {
 	// behind is its own link to the real replica, once it has made a request.
 	behind node.Link
 	signer *trust.SignerID
-	// mark is what it last claimed to hold, and turn picks the next lie.
-	mark     wire.Mark
-	listened bool
-	turn     int
+	// mark is what it last claimed to hold.
+	mark          wire.Mark
+	listened      bool
+	pulls, pushes int
+}
+
+// nextTurn picks among the lies. Answers have their own count, because a victim
+// that was just lied to ignores pushes for a while, but reads all that it asks for.
+func (c *client) nextTurn(pulled bool) int {
+	turn := &c.pushes
+	if pulled {
+		turn = &c.pulls
+	}
+	*turn++
+	return *turn
 }
 
 func (p *impostor) start() {

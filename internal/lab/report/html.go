@@ -96,8 +96,10 @@ func (c *chart) y(milliseconds float64) float64 {
 
 func (c *chart) addTicks() {
 	step := math.Pow(10, math.Floor(math.Log10(c.seconds/2)))
-	if c.seconds/step > 12 {
+	if ticks := c.seconds / step; ticks > 12 {
 		step *= 2
+	} else if ticks < 5 {
+		step /= 2
 	}
 	for i := 0.0; i*step <= c.seconds; i++ {
 		c.Times = append(c.Times, tick{c.x(i * step), fmt.Sprintf("%.6g s", i*step)})

@@ -40,6 +40,7 @@ type Report struct {
 	LockoutMachineSeconds float64   `json:"lockout_machine_s"`
 	Intruders             Intruders `json:"intruders"`
 	IntrudersAtStaleHeads int       `json:"intruders_at_stale_heads"`
+	Transfers             Transfers `json:"transfers"`
 
 	Coordinator record.Coordinator `json:"coordinator"`
 	Machine     Machine            `json:"machine"`
@@ -69,6 +70,13 @@ type Latency struct {
 type Intruders struct {
 	Tried    int `json:"tried"`
 	Accepted int `json:"accepted"`
+}
+
+// Transfers counts the streams of machines that were about to be revoked, and
+// those that were flowing in time to be cut.
+type Transfers struct {
+	Started int `json:"started"`
+	Flowing int `json:"flowing"`
 }
 
 // Machine is what the mean machine used.
@@ -158,6 +166,7 @@ func (r *Report) Summarize(w io.Writer) error {
 	}
 	fmt.Fprintf(table, "%d of %d machines at the head; %d of %d intruders accepted; %.1f machine-seconds locked out\n",
 		r.MachinesAtHead, r.Machines, r.Intruders.Accepted, r.Intruders.Tried, r.LockoutMachineSeconds)
+	fmt.Fprintf(table, "%d of %d revoked machines were in mid-transfer\n", r.Transfers.Flowing, r.Transfers.Started)
 	fmt.Fprintf(table, "%q %s\n", r.Scenario, r.verdict())
 	return table.Flush()
 }

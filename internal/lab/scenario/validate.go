@@ -28,7 +28,7 @@ func (p *problems) addf(format string, args ...any) {
 }
 
 func within[T ~int | ~float64](p *problems, key string, value, low, high T) {
-	if !(value >= low && value <= high) {
+	if value < low || value > high {
 		p.addf("%s is %v: want %v to %v", key, value, low, high)
 	}
 }
