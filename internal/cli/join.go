@@ -1,13 +1,7 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"reflect"
 	"syscall"
 
@@ -18,40 +12,41 @@ import (
 	"meshlock/internal/trust"
 )
 
-const (
-	defaultDepot = "default"
-	agentLog     = "agent.log"
-)
+const defaultDepot = "default"
 
 func init() { register(groupMachines, (*app).joinCommand) }
 
 // enrolFlags say who a machine is.
 type enrolFlags struct {
-	tokenFile, name, depot string
-	mesh                   meshFlags
+	name, depot string
+	mesh        meshFlags
 }
 
 func (f *enrolFlags) bind(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.tokenFile, "token-file", "", "read the join token from this `file` (default: the terminal or standard input)")
 	cmd.Flags().StringVar(&f.name, "name", "", "the machine's name (default: the host's)")
 	cmd.Flags().StringVar(&f.depot, "depot", "", "its depot (default: the token's, else \""+defaultDepot+"\")")
 	f.mesh.bind(cmd)
 }
 
-// settle fills in the name and depot, and checks them.
-func (f *enrolFlags) settle(tokenDepot string) error {
-	f.name, f.depot = cmp.Or(f.name, hostname()), cmp.Or(f.depot, tokenDepot, defaultDepot)
-	if err := trust.CheckName(f.name); err != nil {
-		return invalid("--name %q: %v", f.name, err)
+func tokenFileFlag(cmd *cobra.Command, path *string) {
+	cmd.Flags().StringVar(path, "token-file", "", "read the join token from this `file` (default: the terminal or standard input)")
+}
+
+// who fills in the name and depot, and checks them.
+func (f *enrolFlags) who(tokenDepot string) (control.Enrolment, error) {
+	who := control.Enrolment{Name: cmp.Or(f.name, hostname()), Depot: cmp.Or(f.depot, tokenDepot, defaultDepot)}
+	if err := trust.CheckName(who.Name); err != nil {
+		return who, invalid("--name %q: %v", who.Name, err)
 	}
-	if err := trust.CheckName(f.depot); err != nil {
-		return invalid("--depot %q: %v", f.depot, err)
+	if err := trust.CheckName(who.Depot); err != nil {
+		return who, invalid("--depot %q: %v", who.Depot, err)
 	}
-	return nil
+	return who, nil
 }
 
 func (a *app) joinCommand() *cobra.Command {
 	var flags enrolFlags
+	var tokenFile string
 	cmd := &cobra.Command{
 		Use:   "join",
 		Short: "Put this machine on the mesh, with a token",
@@ -62,111 +57,60 @@ If no agent is running, one is started in the background. The settings given
 here are saved. An interrupted join is safe to repeat, and uses the token once.`,
 		Example: "  meshlock join --token-file leeds.token\n  meshlock join --name laptop-17 --socks 127.0.0.1:1080 < token",
 		Args:    noSecretArgument,
-		RunE:    a.run(func([]string) error { return a.join(&flags) }),
+		RunE:    a.run(func([]string) error { return a.join(&flags, tokenFile) }),
 	}
 	flags.bind(cmd)
+	tokenFileFlag(cmd, &tokenFile)
 	return cmd
 }
 
-func (a *app) join(flags *enrolFlags) error {
-	dir := a.dir(home.Agent)
-	config, err := flags.mesh.config(dir)
+func (a *app) join(flags *enrolFlags, tokenFile string) error {
+	token, err := a.readToken(tokenFile)
 	if err != nil {
 		return err
 	}
-	token, err := a.readToken(flags.tokenFile)
-	if err == nil {
-		err = flags.settle(token.Grant.Depot)
-	}
-	if err != nil {
+	var machine control.Machine
+	err = a.enrol(flags, token.Grant.Depot, func(who control.Enrolment) (err error) {
+		machine, err = call(a, a.agent(), control.JoinRoute, control.JoinRequest{Enrolment: who, Token: token.Reveal()})
 		return err
-	}
-	request := control.JoinRequest{Token: token.Reveal(), Name: flags.name, Depot: flags.depot}
-	if saved, _ := dir.Config(); !reflect.DeepEqual(saved, config) {
-		request.Config = &config
-	}
-	started, err := a.ensureAgent(dir, &flags.mesh)
-	if err != nil {
-		return err
-	}
-	machine, err := call(a, a.agent(), control.JoinRoute, request)
+	})
 	if control.Is(err, control.Unavailable) {
 		if status, statusErr := call(a, a.agent(), control.StatusRoute, control.None{}); statusErr == nil && !status.Ready {
 			return control.Errorf(control.Unavailable, "not joined yet: %s", status.Problem).
 				WithHint("the agent keeps trying; the signer that issued the token must be running, and a replica reachable")
 		}
-	} else if err != nil && started != nil {
-		_ = started.Signal(syscall.SIGTERM) // it was started only for this join
-		a.awaitStop(dir)                    //nolint:errcheck // the refusal says more
 	}
 	if err != nil {
 		return err
-	}
-	if started != nil {
-		a.note("The agent runs in the background as process %d, and logs to %s. `meshlock stop` ends it.", started.Pid, dir.Path(agentLog))
 	}
 	return a.print(machine, func() { a.say("This machine is %s in depot %s, at %s.", machine.Name, machine.Depot, machine.MeshIP) })
 }
 
-// ensureAgent starts an agent in the background unless one is running, and returns its process if it did.
-func (a *app) ensureAgent(dir home.Dir, mesh *meshFlags) (*os.Process, error) {
-	answers := func() error {
-		_, err := call(a, a.agent(), control.StatusRoute, control.None{})
+// enrol makes a request of the agent, which it starts if none is running. After
+// a refusal it stops the one that it started.
+func (a *app) enrol(flags *enrolFlags, tokenDepot string, request func(control.Enrolment) error) error {
+	dir := a.dir(home.Agent)
+	who, err := flags.who(tokenDepot)
+	if err != nil {
 		return err
 	}
-	if err := answers(); !control.Is(err, control.Unavailable) {
-		return nil, err
-	}
-	if err := dir.Make(); err != nil {
-		return nil, err
-	}
-	unlock, err := dir.Lock()
-	if errors.Is(err, home.ErrInUse) { // it is starting
-		return nil, a.poll("the agent to start", func() (bool, error) { return answers() == nil, nil })
-	} else if err != nil {
-		return nil, err
-	}
-	_, err = mesh.save(dir)
-	if unlock(); err != nil {
-		return nil, err
-	}
-	cmd, err := startAgent(dir)
+	config, err := flags.mesh.config(dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	exited := make(chan error, 1)
-	go func() { exited <- cmd.Wait() }()
-	return cmd.Process, a.poll("the agent to start", func() (bool, error) {
-		select {
-		case <-exited:
-			return false, fmt.Errorf("the agent could not start: %s", lastLine(dir.Path(agentLog)))
-		default:
-			return answers() == nil, nil
-		}
-	})
-}
-
-func startAgent(dir home.Dir) (*exec.Cmd, error) {
-	self, err := os.Executable()
+	if saved, _ := dir.Config(); !reflect.DeepEqual(saved, config) {
+		who.Config = &config
+	}
+	started, err := a.ensureAgent(dir, &flags.mesh)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	path, err := filepath.Abs(string(dir))
-	if err != nil {
-		return nil, err
+	switch err = request(who); {
+	case started == nil:
+	case err == nil || control.Is(err, control.Unavailable):
+		a.note("The agent runs in the background as process %d, and logs to %s. `meshlock stop` ends it.", started.Pid, dir.Path(agentLog))
+	case started.Signal(syscall.SIGTERM) == nil:
+		err = cmp.Or(err, a.awaitStop(dir))
 	}
-	log, err := os.OpenFile(dir.Path(agentLog), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer log.Close()
-	cmd := exec.Command(self, "agent", "run", "--dir", path)
-	cmd.Stderr, cmd.Dir, cmd.SysProcAttr = log, "/", &syscall.SysProcAttr{Setsid: true}
-	return cmd, cmd.Start()
-}
-
-func lastLine(path string) string {
-	log, _ := home.ReadFile(path) // it only adds to an error
-	log = bytes.TrimSpace(log)
-	return string(bytes.TrimPrefix(log[bytes.LastIndexByte(log, '\n')+1:], []byte("meshlock: ")))
+	return err
 }

@@ -21,7 +21,7 @@ func init() { register(groupMachines, (*app).tokenCommand) }
 func (a *app) tokenCommand() *cobra.Command {
 	cmd := a.tokenCreate()
 	cmd.Use, cmd.Aliases, cmd.Short = "token", nil, "Issue, list and withdraw join tokens (on a signer)"
-	cmd.AddCommand(a.tokenCreate(), a.tokenList(), a.tokenWithdraw())
+	cmd.AddCommand(a.tokenCreate(), a.tokenList(), a.tokenWithdraw(), a.tokenFetch())
 	return cmd
 }
 

@@ -38,6 +38,7 @@ func RunAgent(ctx context.Context, o Options) error {
 	d.start = d.startMachine
 	return d.serve(ctx, func(server *control.Server) {
 		control.Handle(server, control.JoinRoute, d.join)
+		control.Handle(server, control.ApplyRoute, d.apply)
 		control.Handle(server, control.PingRoute, d.ping)
 		handleEnrolled(server, d, control.RotateRoute, func(a *agent.Agent, _ control.None, done func(control.Machine, error)) {
 			a.Rotate(func(_ agent.Rotation, err error) { done(describeOwn(a, err)) })
@@ -142,43 +143,6 @@ func describeOwn(a *agent.Agent, err error) (control.Machine, error) {
 		described.State, described.Reason = control.StateRevoked, own.NoTraffic.Error()
 	}
 	return described, nil
-}
-
-// join is safe to repeat. It never disturbs a machine that is already in.
-func (d *agentDaemon) join(ctx context.Context, request control.JoinRequest) (control.Machine, error) {
-	token, err := trust.ParseToken(request.Token)
-	if err != nil {
-		return control.Machine{}, control.Errorf(control.Invalid, "%v", err)
-	}
-	status, _ := d.status(ctx, control.None{})
-	if own := status.Agent; own == nil || own.Machine == nil || own.Machine.Gone() {
-		if err := d.pauseFor(ctx, func() error { return d.enrol(token, request) }); err != nil && !errors.Is(err, agent.ErrJoined) {
-			return control.Machine{}, classify(err)
-		}
-	} else if status.Network != token.Network {
-		return control.Machine{}, control.Errorf(control.Refused, "this machine belongs to network %.16s, and the token is for %.16s", status.Network, token.Network).
-			WithHint("run `meshlock leave` first")
-	}
-	return awaitEnrolled(ctx, d, func(m *machine, done func(control.Machine, error)) {
-		m.agent.Joined(func(_ agent.Admission, err error) { done(describeOwn(m.agent, err)) })
-	})
-}
-
-func (d *agentDaemon) enrol(token *trust.Token, request control.JoinRequest) error {
-	if request.Config != nil {
-		if err := CheckAgentConfig(*request.Config); err != nil {
-			return control.Errorf(control.Invalid, "%v", err)
-		}
-	}
-	store, err := disk.MakeDir(d.Dir.Data())
-	if err != nil {
-		return err
-	}
-	if err := agent.Enrol(store, agent.Enrolment{Token: token, Name: request.Name, Depot: request.Depot}); err != nil || request.Config == nil {
-		return err
-	}
-	d.settings = *request.Config
-	return d.Dir.SaveConfig(d.settings)
 }
 
 // resolve turns a machine's name or mesh address into the address.

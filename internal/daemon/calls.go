@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/agent"
 	"meshlock/internal/control"
 	"meshlock/internal/ledger"
+	"meshlock/internal/permit"
 	"meshlock/internal/proposal"
 	"meshlock/internal/signer"
 	"meshlock/internal/trust"
@@ -81,8 +82,10 @@ var classes = []struct {
 	{signer.ErrPardoned, control.Refused, ""},
 	{signer.ErrNoProposal, control.NotFound, "`meshlock proposal list` shows those that wait; one that was sealed is in `meshlock log`"},
 	{proposal.ErrUnknown, control.NotFound, "`meshlock signer list` and `meshlock replica list` show them"},
+	{permit.ErrUnknown, control.NotFound, "`meshlock permit list` shows them"},
 	{ledger.ErrNotFound, control.NotFound, ""},
 	{agent.ErrUnknownName, control.NotFound, "on a signer, `meshlock show NAME` says what became of it"},
+	{agent.ErrJoined, control.Refused, "run `meshlock leave` first"},
 	{agent.ErrNotEnrolled, control.Refused, "run `meshlock join`"},
 	{agent.ErrDeparted, control.Refused, "`meshlock join` with a new token gives it a new identity"},
 	{agent.ErrCloned, control.Refused, "`meshlock rotate` takes the identity back; `meshlock prepare-image` avoids clones"},

@@ -26,7 +26,13 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			return &keeper[*signer.Signer]{r, db, func() query.View { return query.View{Ledger: r.Ledger(), Notices: r.Notices()} }, r.Feed}, err
 		})
 	}
+	desk, stop, err := openPermitDesk(s, keys.Sealing)
+	if err != nil {
+		return err
+	}
+	defer stop()
 	return s.serve(ctx, func(server *control.Server) {
+		desk.routes(server)
 		ledgerRoutes(server, s)
 		proposalRoutes(server, s)
 		handle(server, s, control.TokensRoute, issueTokens)

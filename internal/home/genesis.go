@@ -19,18 +19,23 @@ func EncodeGenesis(genesis trust.Checkpoint) []byte { return armor.Encode(genesi
 
 // ReadGenesis reads and checks a genesis file.
 func ReadGenesis(path string) (trust.Checkpoint, error) {
-	var genesis trust.Checkpoint
 	data, err := ReadFile(path)
 	if err != nil {
-		return genesis, err
+		return trust.Checkpoint{}, err
 	}
-	if err = armor.Decode(data, genesisLabel, &genesis); err == nil {
-		_, err = trust.Begin(genesis.Header.Hash(), genesis, nil)
-	}
+	genesis, err := ParseGenesis(data)
 	if err != nil {
 		return genesis, fmt.Errorf("%s: %w", path, err)
 	}
 	return genesis, nil
+}
+
+// ParseGenesis checks the text of a genesis file.
+func ParseGenesis(text []byte) (genesis trust.Checkpoint, err error) {
+	if err = armor.Decode(text, genesisLabel, &genesis); err == nil {
+		_, err = trust.Begin(genesis.Header.Hash(), genesis, nil)
+	}
+	return genesis, err
 }
 
 // Genesis reads the genesis that the directory is pinned to.
