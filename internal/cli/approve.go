@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,8 +17,12 @@ import (
 	"meshlock/internal/trust"
 )
 
-// maxShown is how many lines of a long list are shown before a question.
-const maxShown = 20
+const (
+	// maxShown is how many lines of a long list are shown before a question.
+	maxShown = 20
+	// mailDelay is how long a proposal that was just made may take to reach another signer.
+	mailDelay = 3 * time.Second
+)
 
 func init() { register(groupTrust, (*app).approveCommand, (*app).proposalCommand) }
 
@@ -203,7 +208,12 @@ func (a *app) review(client *control.Client, route control.Route[string, control
 	if err != nil {
 		return control.Review{}, err
 	}
-	return call(a, client, route, text)
+	for deadline := time.Now().Add(mailDelay); ; time.Sleep(mailDelay / 40) {
+		review, err := call(a, client, route, text)
+		if !control.Is(err, control.NotFound) || time.Now().After(deadline) {
+			return review, err
+		}
+	}
 }
 
 func (a *app) approveOffline(path, genesisFile, passphraseFile string) (outcome, error) {

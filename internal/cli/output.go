@@ -116,7 +116,9 @@ func classifyLocal(err error, failure *control.Error) {
 	case errors.Is(err, home.ErrNotSetUp):
 		failure.Code = control.Invalid
 		failure.Hint = "name the right one with --dir; `signer keygen`, `replica keygen` and `join` make them"
-	case errors.Is(err, home.ErrInUse):
+	case errors.Is(err, home.ErrWrongRole):
+		failure.Code, failure.Hint = control.Invalid, "name the right directory with --dir"
+	case errors.Is(err, home.ErrInUse) && failure.Hint == "":
 		failure.Hint = "`meshlock status` shows that process, and `meshlock stop` ends it"
 	case errors.Is(err, home.ErrWrongPassphrase):
 		failure.Code = control.Refused

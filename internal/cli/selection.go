@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"meshlock/internal/control"
@@ -28,21 +29,34 @@ type wanted struct {
 }
 
 // problems collects everything that is wrong with an input, to report at once.
-type problems []string
+type problems []problem
+
+type problem struct {
+	// line is 0 for an argument.
+	line int
+	text string
+}
 
 func (p *problems) add(line int, format string, args ...any) {
-	text := terminal.Escape(fmt.Sprintf(format, args...))
-	if line > 0 {
-		text = fmt.Sprintf("line %d: %s", line, text)
+	*p = append(*p, problem{line, terminal.Escape(fmt.Sprintf(format, args...))})
+}
+
+func (p problems) String() string {
+	slices.SortStableFunc(p, func(x, y problem) int { return x.line - y.line })
+	texts := make([]string, len(p))
+	for i, one := range p {
+		if texts[i] = one.text; one.line > 0 {
+			texts[i] = fmt.Sprintf("line %d: %s", one.line, one.text)
+		}
 	}
-	*p = append(*p, text)
+	return strings.Join(texts, "\n  ")
 }
 
 func (p problems) in(file string) error {
 	if len(p) == 0 {
 		return nil
 	}
-	return invalid("%s has %s; nothing was changed:\n  %s", file, terminal.Count(len(p), "bad row"), strings.Join(p, "\n  "))
+	return invalid("%s has %s; nothing was changed:\n  %s", file, terminal.Count(len(p), "bad row"), p)
 }
 
 func (a *app) readSheet(path string, columns ...string) ([]sheet.Row, error) {
@@ -89,7 +103,7 @@ func (a *app) selectMachines(client *control.Client, names []string, csvFile str
 	case csvFile != "":
 		return machines, bad.in(csvFile)
 	case len(bad) > 0:
-		return nil, control.Errorf(control.NotFound, "%s", strings.Join(bad, "\n")).WithHint("`meshlock list --name 'part*'` searches")
+		return nil, control.Errorf(control.NotFound, "%s", bad).WithHint("`meshlock list --name 'part*'` searches")
 	}
 	return machines, nil
 }

@@ -93,7 +93,7 @@ row needs a column called name, and may have depot, uses and expires; the flags
 fill what a row leaves empty. Every bad row is named before any token is issued.
 Rows that --out already holds are passed over, so a run is safe to repeat.`,
 		Example: "  meshlock token create --depot leeds --uses 200 --expires 7d > leeds.token\n  meshlock token create --csv tills.csv --out tills-tokens.csv",
-		Args:    cobra.NoArgs,
+		Args:    noSecretArgument,
 		RunE: a.run(func([]string) error {
 			if err := checkTokenRequest(request); err != nil {
 				return invalid("%v", err)

@@ -76,7 +76,7 @@ type SignerStatus struct {
 	Replicas  int  `json:"replicas_connected"`
 	Waiting   int  `json:"waiting_updates"`
 	Proposals int  `json:"proposals"`
-	// Signers are the names of those that lately proved to be up, and Votes their sum.
+	// Signers are the names of those that have lately proved to be up, and Votes their sum.
 	Signers []string `json:"signers"`
 	Votes   int      `json:"votes"`
 }

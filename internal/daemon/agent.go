@@ -161,16 +161,14 @@ func (d *agentDaemon) resolve(ctx context.Context, name string) (netip.Addr, err
 	})
 }
 
-func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, error) {
-	address, err := d.resolve(ctx, name)
-	if err != nil {
-		return control.Pong{}, err
-	}
-	type contact struct {
-		peer control.Machine
-		mesh *mesh
-	}
-	c, err := awaitEnrolled(ctx, d, func(m *machine, done func(contact, error)) {
+// contact is a peer that has passed the gate, and the tunnel that leads to it.
+type contact struct {
+	peer control.Machine
+	mesh *mesh
+}
+
+func (d *agentDaemon) reach(ctx context.Context, address netip.Addr) (contact, error) {
+	return awaitEnrolled(ctx, d, func(m *machine, done func(contact, error)) {
 		m.agent.Reach(address, func(peer agent.Peer, err error) {
 			if err != nil {
 				done(contact{}, err)
@@ -179,13 +177,24 @@ func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, erro
 			}
 		})
 	})
+}
+
+func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, error) {
+	address, err := d.resolve(ctx, name)
 	if err != nil {
 		return control.Pong{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, pingLimit)
-	defer cancel()
-	roundTrip, err := c.mesh.Ping(ctx, address)
+	c, err := d.reach(ctx, address)
 	if err != nil {
+		return control.Pong{}, err
+	}
+	patience, cancel := context.WithTimeout(ctx, pingLimit)
+	defer cancel()
+	roundTrip, err := c.mesh.Ping(patience, address)
+	if err != nil {
+		if _, err := d.reach(ctx, address); err != nil { // the silence has prompted a new contact
+			return control.Pong{}, err
+		}
 		return control.Pong{}, control.Errorf(control.Unavailable, "%s passed the gate, but sent no answer over WireGuard", c.peer.Name).
 			WithHint("check that UDP gets through between the two machines")
 	}

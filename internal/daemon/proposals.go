@@ -74,6 +74,8 @@ func reviewing(act func(*signer.Signer, *proposal.Proposal) (signer.Review, erro
 func reviewDraft(k signerRole, p *proposal.Proposal, err error) (control.Review, error) {
 	if errors.Is(err, signer.ErrNothingToDo) {
 		return control.Review{Done: true}, nil
+	} else if err = classify(err); control.Is(err, control.Failed) {
+		return control.Review{}, control.Errorf(control.Refused, "%v", err) // a failed disk ends the role instead
 	} else if err != nil {
 		return control.Review{}, err
 	}

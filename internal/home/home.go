@@ -49,8 +49,12 @@ const (
 	Agent   Role = "agent"
 )
 
-// ErrNotSetUp means that a directory holds no role yet.
-var ErrNotSetUp = errors.New("not a meshlock directory")
+var (
+	// ErrNotSetUp means that a directory holds no role yet.
+	ErrNotSetUp = errors.New("not a meshlock directory")
+	// ErrWrongRole means that it holds another than the one wanted.
+	ErrWrongRole = errors.New("wrong directory")
+)
 
 // Dir is the path of a role's directory.
 type Dir string
@@ -125,7 +129,7 @@ func (d Dir) Config() (Config, error) {
 func (d Dir) ConfigOf(role Role) (Config, error) {
 	config, err := d.Config()
 	if err == nil && config.Role != role {
-		err = fmt.Errorf("%s belongs to the role %q, not %q", d, config.Role, role)
+		err = fmt.Errorf("%w: %s belongs to the role %q, not %q", ErrWrongRole, d, config.Role, role)
 	}
 	return config, err
 }

@@ -27,6 +27,7 @@ import (
 // Config describes a network.
 type Config struct {
 	// Binary is the meshlock program, and Dir an empty directory for the nodes.
+	// Both paths are absolute.
 	Binary, Dir       string
 	Replicas, Signers int
 	// Init holds more arguments for `meshlock init`.
@@ -45,9 +46,14 @@ type Network struct {
 	address netip.Addr
 }
 
+// New returns a network that has no nodes yet.
+func New(config Config) *Network {
+	return &Network{Config: config, address: netip.AddrFrom4([4]byte{127, byte(200 + rand.N(50)), byte(rand.N(256)), byte(64 * rand.N(4))})}
+}
+
 // Start founds a network and waits until it can seal. After an error nothing is left running.
 func Start(ctx context.Context, config Config) (*Network, error) {
-	n := &Network{Config: config, address: netip.AddrFrom4([4]byte{127, byte(200 + rand.N(50)), byte(rand.N(256)), 0})}
+	n := New(config)
 	for i := range config.Replicas {
 		n.Replicas = append(n.Replicas, n.NewNode(home.Replica, fmt.Sprint("replica", i+1)))
 	}
@@ -103,6 +109,16 @@ func (n *Network) Nodes() []*Node {
 	return append([]*Node(nil), n.nodes...)
 }
 
+// Find returns the node with a name, or nil.
+func (n *Network) Find(name string) *Node {
+	for _, node := range n.Nodes() {
+		if node.Name == name {
+			return node
+		}
+	}
+	return nil
+}
+
 // Stop kills every node that was started here.
 func (n *Network) Stop() {
 	for _, node := range n.Nodes() {
@@ -116,11 +132,11 @@ func (n *Network) Token(ctx context.Context, flags ...string) (string, error) {
 	return token.Secret, err
 }
 
-// Run runs a command, and returns what it printed. If it fails, the error is a *Failure.
+// Run runs a command in the network's directory, and returns what it printed. If it fails, the error is a *Failure.
 func (n *Network) Run(ctx context.Context, input string, args ...string) ([]byte, error) {
 	cmd := exec.CommandContext(ctx, n.Binary, args...)
 	var diagnostics bytes.Buffer
-	cmd.Stdin, cmd.Stderr = strings.NewReader(input), &diagnostics
+	cmd.Dir, cmd.Stdin, cmd.Stderr = n.Dir, strings.NewReader(input), &diagnostics
 	out, err := cmd.Output()
 	if exit, exited := errors.AsType[*exec.ExitError](err); exited {
 		return out, &Failure{args, exit.ExitCode(), strings.TrimSpace(diagnostics.String())}

@@ -76,6 +76,7 @@ func (node *Node) Start(flags ...string) error {
 	}
 	defer log.Close()
 	cmd := exec.Command(node.network.Binary, append(args, flags...)...)
+	cmd.Dir = node.network.Dir
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Setsid: true}
 	if !node.network.Detach {
 		cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
