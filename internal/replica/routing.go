@@ -8,8 +8,12 @@ import (
 	"meshlock/internal/wire"
 )
 
-// maxJoins bounds the join requests that await a signer's reply.
-const maxJoins = 100_000
+const (
+	// maxJoins bounds the join requests that await a signer's reply.
+	maxJoins = 100_000
+	// blockReadBytes is charged to a stranger for whom a block is searched.
+	blockReadBytes = trust.MaxBody / 2
+)
 
 // joins remembers where each join request came from.
 type joins struct {
@@ -34,14 +38,15 @@ func (r *Replica) join(w waiter, request *trust.JoinRequest) {
 	}
 	authority, id := r.head().Authority(), request.Grant.Issuer
 	var issuer *conn
-	switch {
-	case authority.Active(id) != nil:
+	if authority.Active(id) != nil {
 		issuer = r.links.newest(authority.Signers[id].SealingKey)
-	case int(id) < len(authority.Signers) || r.reign != nil && r.reign.caughtUp:
-		w.conn.send(&wire.JoinReply{Tag: w.tag, Refusal: trust.ErrNotSigner})
-		return
 	}
+	admitted := r.ledger.Directory().ByIdentity(request.Application.Identity)
 	switch {
+	case issuer == nil && admitted != nil:
+		r.repeatAdmission(w, admitted)
+	case authority.Active(id) == nil && (int(id) < len(authority.Signers) || r.reign != nil && r.reign.caughtUp):
+		w.conn.send(&wire.JoinReply{Tag: w.tag, Refusal: trust.ErrNotSigner})
 	case issuer == nil:
 		w.conn.send(&wire.JoinReply{Tag: w.tag})
 	case issuer.congested() || len(r.joins.byTag) >= maxJoins:
@@ -51,6 +56,24 @@ func (r *Replica) join(w waiter, request *trust.JoinRequest) {
 		r.joins.byTag[r.joins.lastTag] = joinRoute{w, issuer, r.env.Uptime()}
 		issuer.send(&wire.Join{Tag: r.joins.lastTag, Request: *request})
 	}
+}
+
+// repeatAdmission answers a machine that was admitted but missed the reply, when
+// its issuer is down or removed. Credentials are public, so anyone may ask.
+func (r *Replica) repeatAdmission(w waiter, k *trust.Credential) {
+	if k.Admitted > r.group.Durable() {
+		w.conn.send(&wire.JoinReply{Tag: w.tag})
+		return
+	}
+	if !r.affordable(w, blockReadBytes) {
+		return
+	}
+	receipt, err := r.ledger.Cause(k.Admitted, trust.KindAdmit, k.Identity)
+	if err != nil {
+		r.env.Fail(err)
+		return
+	}
+	w.conn.send(&wire.JoinReply{Tag: w.tag, Credential: k, Update: receipt.Update, Head: receipt.Head})
 }
 
 func (r *Replica) passJoinReply(from *conn, reply *wire.JoinReply) {

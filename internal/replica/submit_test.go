@@ -259,3 +259,26 @@ func TestQuietLogGetsBeacons(t *testing.T) {
 	last := beacons[5].Beacon
 	trusttest.Must(0, c.head().Authority().CheckQuorum(c.network.Verifier, last.Statement(c.network.ID), last.Votes))
 }
+
+func TestC17AdmittedMachineGetsItsCredentialWithoutItsIssuer(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		c := newCluster(t, shape{replicas: 3, machines: 1})
+		token := c.network.State.NewToken(c.network.Signers[0].Signing, [32]byte{7}, trust.Grant{Uses: 9})
+		if removed {
+			c.save(time.Second, c.network.Remove(0, 1, 1, false))
+		}
+		c.signers[0].Crash()
+		c.Run(time.Second)
+		p := c.probe("machine", c.followers()[0])
+		node.Send(p, &wire.Join{Request: token.Request(c.machines[0].Application)})
+		node.Send(p, &wire.Join{Request: token.Request(c.network.NewMachine("depot").Application)})
+		c.Run(time.Second)
+		replies := received[*wire.JoinReply](p)
+		if old := replies[0]; old.Credential == nil || *old.Credential != *c.network.Credential(c.machines[0]) || old.Head != c.network.HeadAt(1) {
+			t.Errorf("removed %v: the admitted machine got %+v", removed, old)
+		}
+		if unknown := replies[1]; unknown.Credential != nil || unknown.Retry() == removed {
+			t.Errorf("removed %v: a new machine got %+v", removed, unknown)
+		}
+	}
+}
