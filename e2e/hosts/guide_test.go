@@ -58,6 +58,7 @@ func TestTheDeploymentGuide(t *testing.T) {
 		{"C1: wg set adds no peer, and an unsigned key passes nothing", m.unsignedKey},
 		{"C1: nothing gets around the tunnel", m.aroundTheTunnel},
 		{"a restarted agent is reached again", m.restart},
+		{"a connection survives a rotation at each end", m.rotation},
 		{"a machine without root uses SOCKS and ports", m.userspace},
 		{"C4: revocation stops a transfer, and the key stays out", m.revocation},
 	} {

@@ -96,6 +96,18 @@ func (m *mesh) restart() {
 	m.talk()
 }
 
+func (m *mesh) rotation() {
+	m.laptop.run("curl -sSN http://%s/endless >download 2>/dev/null & echo $! >curl.pid", m.webIP)
+	m.laptop.await("test -s download")
+	for _, h := range []*host{m.laptop, m.web} {
+		old := h.run("wg show meshlock0 public-key")
+		h.run("meshlock rotate; test $(wg show meshlock0 public-key) != %s", old)
+		size := m.laptop.run("stat -c %%s download")
+		m.laptop.await("test $(stat -c %%s download) -gt $((%s + 1000000))", size)
+	}
+	m.laptop.run("kill $(cat curl.pid)")
+}
+
 func (m *mesh) userspace() {
 	kiosk := m.add("kiosk", 20)
 	kiosk.startServer()

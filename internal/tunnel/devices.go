@@ -8,6 +8,8 @@ import (
 
 	"golang.zx2c4.com/wireguard/tun"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"meshlock/internal/trust"
 )
 
 // FromTUN makes a Device of one of wireguard-go's, whose MTU is at most MTU.
@@ -78,7 +80,7 @@ func (p *Port) Send(to netip.Addr, payload []byte) error {
 	switch {
 	case len(payload) > MaxPayload:
 		return fmt.Errorf("a payload of %d bytes is over the limit of %d", len(payload), MaxPayload)
-	case !Mesh.Contains(to):
+	case !trust.MeshPrefix.Contains(to):
 		return fmt.Errorf("%s is not a mesh address", to)
 	case send == nil || !from.IsValid():
 		return errors.New("the port is not on the mesh")

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"meshlock/internal/trust"
 )
 
 // A Tunnel's pings are ICMP echoes whose data is this mark and a number.
@@ -28,7 +30,7 @@ type ping struct {
 // Ping sends one ICMP echo through the tunnel and waits for the reply. The
 // time includes first contact, if that was needed.
 func (t *Tunnel) Ping(ctx context.Context, to netip.Addr) (time.Duration, error) {
-	if !Mesh.Contains(to) {
+	if !trust.MeshPrefix.Contains(to) {
 		return 0, fmt.Errorf("%s is not a mesh address", to)
 	}
 	number, p := rand.Uint64()|1, ping{to, make(chan struct{})}

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"meshlock/internal/trust"
 )
 
 const (
@@ -73,7 +75,7 @@ func (t *Tunnel) route(packets [][]byte) *engine {
 func (t *Tunnel) routeTo(to netip.Addr, packets [][]byte, now time.Time) {
 	r := t.routes[to]
 	if r == nil {
-		if t.closed || !Mesh.Contains(to) || to == t.address || len(t.routes)-len(t.peers) >= maxWanted {
+		if t.closed || !trust.MeshPrefix.Contains(to) || to == t.address || len(t.routes)-len(t.peers) >= maxWanted {
 			return
 		}
 		r = t.newRoute(to)

@@ -31,9 +31,6 @@ import (
 // MTU is the largest packet. With WireGuard's headers it fits in 1,500 bytes.
 const MTU = 1420
 
-// Mesh holds every machine's address.
-var Mesh = netip.MustParsePrefix("100.64.0.0/10")
-
 // ErrClosed reports the use of a closed Tunnel.
 var ErrClosed = errors.New("the tunnel is closed")
 
@@ -160,7 +157,7 @@ func (t *Tunnel) SetEvents(events Events) {
 // SetIdentity sets this machine's node key and mesh address. A change removes
 // every peer, since each must run the gate on the new key first.
 func (t *Tunnel) SetIdentity(private [32]byte, address netip.Addr) error {
-	if !Mesh.Contains(address) {
+	if !trust.MeshPrefix.Contains(address) {
 		return fmt.Errorf("%s is not a mesh address", address)
 	}
 	t.control.Lock()
@@ -227,7 +224,7 @@ func (t *Tunnel) checkPeer(peer Peer) error {
 		return ErrClosed
 	case !t.address.IsValid():
 		return errors.New("the tunnel has no key yet")
-	case !Mesh.Contains(peer.Address):
+	case !trust.MeshPrefix.Contains(peer.Address):
 		return fmt.Errorf("%s is not a mesh address", peer.Address)
 	case peer.Address == t.address || peer.Key == t.public:
 		return errors.New("a machine cannot be its own peer")

@@ -11,13 +11,13 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"meshlock/internal/tunnel"
+	"meshlock/internal/trust"
 )
 
 // Linux would let mesh addresses go around the tunnel, and so around the gate,
 // in two ways. This file closes both.
 
-var mesh = &net.IPNet{IP: tunnel.Mesh.Addr().AsSlice(), Mask: net.CIDRMask(tunnel.Mesh.Bits(), 32)}
+var mesh = &net.IPNet{IP: trust.MeshPrefix.Addr().AsSlice(), Mask: net.CIDRMask(trust.MeshPrefix.Bits(), 32)}
 
 // fenceOutgoing keeps packets for the mesh off the default route whenever the
 // interface is missing. The route has the lowest priority, and is meant to

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/tunnel"
+	"meshlock/internal/trust"
 )
 
 // The numbers of RFC 1928.
@@ -78,7 +78,7 @@ func (s *Stack) connectSOCKS(client net.Conn, resolve Resolve) (net.Conn, error)
 	if err != nil {
 		return nil, hostUnreachable
 	}
-	if address = address.Unmap(); !tunnel.Mesh.Contains(address) {
+	if address = address.Unmap(); !trust.MeshPrefix.Contains(address) {
 		return nil, networkUnreachable
 	}
 	server, err := s.Dial(ctx, netip.AddrPortFrom(address, port))

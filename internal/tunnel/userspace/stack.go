@@ -23,6 +23,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/icmp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 
+	"meshlock/internal/trust"
 	"meshlock/internal/tunnel"
 )
 
@@ -117,7 +118,7 @@ func (s *Stack) Close() error {
 
 // Dial opens a TCP connection to a mesh address.
 func (s *Stack) Dial(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
-	if !tunnel.Mesh.Contains(to.Addr()) {
+	if !trust.MeshPrefix.Contains(to.Addr()) {
 		return nil, fmt.Errorf("network is unreachable: %s is not a mesh address", to.Addr())
 	}
 	target := tcpip.FullAddress{NIC: nic, Addr: tcpip.AddrFrom4(to.Addr().As4()), Port: to.Port()}
