@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meshlock/internal/trust"
-	"meshlock/internal/wire"
 )
 
 // ErrStore wraps the error of a store that could not save a verified head.
@@ -14,10 +13,6 @@ var ErrStore = errors.New("cannot store the head")
 
 // storeRetry is the pause before a failed write is tried again.
 const storeRetry = time.Second
-
-// maxPushBacklog is how far a follower's link may fall behind before it is
-// only told of new heads, and left to pull them.
-const maxPushBacklog = 256 << 10
 
 // Offer verifies, stores and passes on blocks that the node got some other way.
 // Blocks that it already has are passed over.
@@ -56,7 +51,6 @@ func (f *Feed) replay(from *peer, blocks []trust.SealedBlock) error {
 
 // advance is the one way in which the head moves.
 func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) error {
-	previous := f.State().Height()
 	if next.Height() > f.verified {
 		f.verified = next.Height()
 		if f.config.Verified != nil {
@@ -74,7 +68,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		from.failures = 0
 	}
 	settled := f.notices.Prune(next)
-	f.announce(previous, applied)
+	f.announce(from, applied)
 	if f.config.Advanced != nil {
 		f.config.Advanced(next, applied)
 	}
@@ -124,50 +118,4 @@ func (f *Feed) save(next *trust.State, applied []trust.Applied) error {
 		return f.store.(Jumper).Jump(next)
 	}
 	return f.store.Append(next, applied)
-}
-
-// announce pushes the new blocks to the followers that they fit, and tells the
-// others of the head.
-func (f *Feed) announce(previous uint64, applied []trust.Applied) {
-	height := f.State().Height()
-	var push wire.Frame
-	for _, p := range f.peers {
-		if p.height >= height {
-			continue
-		}
-		if p.follower != 0 && p.height >= previous && applied != nil && p.link.Backlog() < maxPushBacklog {
-			if push == nil {
-				push = wire.Encode(&wire.Blocks{Blocks: trust.SealedBlocks(applied)})
-			}
-			if len(push) <= maxBatchBytes+trust.MaxBody {
-				p.height = height
-				f.send(p, push)
-				continue
-			}
-		}
-		f.sendHave(p)
-	}
-}
-
-func (f *Feed) adoptFollower(p *peer, seconds uint8) {
-	p.follower = seconds
-	if f.keepAlive == nil {
-		f.keepAlive = f.env.After(keepAliveTick, f.keepFollowersAlive)
-	}
-}
-
-const keepAliveTick = 500 * time.Millisecond
-
-func (f *Feed) keepFollowersAlive() {
-	f.keepAlive = nil
-	now := f.env.Uptime()
-	for _, p := range f.peers {
-		if p.follower == 0 {
-			continue
-		}
-		f.adoptFollower(p, p.follower)
-		if now-p.sent > time.Duration(p.follower)*time.Second-keepAliveTick {
-			f.sendHave(p)
-		}
-	}
 }

@@ -78,11 +78,12 @@ type Feed struct {
 	fork     *trust.Fork
 
 	puller
+	pusher
 	server
 	freshness
-	polls                  polls
-	keepAlive, noticeRetry node.Timer
-	watchers               []func()
+	polls       polls
+	noticeRetry node.Timer
+	watchers    []func()
 }
 
 // A peer is the other end of one link.
@@ -110,6 +111,7 @@ type peer struct {
 func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Feed {
 	f := &Feed{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}, fork: config.Fork}
 	f.verified, f.freshAt = store.State().Height(), env.Uptime()
+	f.released, f.releasedAt = store.State().Head(), env.Uptime()-waveEvery
 	f.notices.Load(store.State(), store.Notices())
 	return f
 }

@@ -203,9 +203,12 @@ func TestHeadsAndNoticesAlsoTravelUpstream(t *testing.T) {
 	middle.Link(top, feed.Upstream)
 	leaf.Link(middle, feed.Upstream)
 	w.Run(time.Second)
-	w.rotate(1)
+	w.Commit(w.Remove(3, 2, 0, false))
 	w.offer(leaf)
 	w.awaitHead(top, time.Second)
+	w.rotate(1)
+	w.offer(leaf)
+	w.awaitHead(top, 3*time.Second) // a routine block first gives the tree 2 s
 
 	victim := w.Credential(w.machines[1])
 	if err := leaf.Feed.Notify(trust.NewRevokeNotice(w.ID, 1, w.Signers[1].Signing, victim.Target())); err != nil {
@@ -238,7 +241,7 @@ func TestRivalSealsRaiseAnAlarmWithEvidence(t *testing.T) {
 			}
 		}
 		ours.awaitHead(a, 0)
-		ours.rotate(1)
+		ours.Commit(ours.Revoke(0, ours.machines[1]))
 		ours.offer(a)
 		ours.awaitHead(bystander, time.Second)
 	}

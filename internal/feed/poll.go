@@ -45,16 +45,12 @@ func (f *Feed) AnswerPolls(identity trust.PrivateKey, describe func() (slot uint
 // Poll asks the fleet for reports, from a signer or a replica. For some seconds
 // deliver gets what comes back, unverified.
 func (f *Feed) Poll(question wire.Poll, deliver func([]wire.Report)) {
-	f.openPoll(question, deliver, func(p *peer) bool { return p.follow != 0 || p.follower != 0 })
+	f.openPoll(question, deliver, (*peer).inTree)
 }
 
 // onPoll takes polls only from a source, a signer or a replica.
 func (f *Feed) onPoll(from *peer, m *wire.Poll) {
-	authority, key := f.State().Authority(), from.link.Peer()
-	id, found := authority.Find(key)
-	entitled := from.follow != 0 || found && authority.Active(id) != nil ||
-		slices.ContainsFunc(authority.Coordinators, func(k trust.Coordinator) bool { return k.Key == key })
-	if !entitled || len(f.polls.open) >= maxPolls || f.findPoll(m.Nonce) != nil {
+	if from.follow == 0 && !f.inAuthority(from) || len(f.polls.open) >= maxPolls || f.findPoll(m.Nonce) != nil {
 		return
 	}
 	f.openPoll(*m, func(reports []wire.Report) {

@@ -160,6 +160,8 @@ func (f *Feed) drain(p *peer) {
 		f.pullSoon()
 	} else if f.replayFrom(p, blocks) && f.State().Height() > before {
 		f.noteClock(f.State().Header.Time)
+	} else if _, machine := f.store.(Jumper); machine && f.nextWave != nil && p.height >= before {
+		f.release() // the wave has come, with what this machine had pulled already
 	}
 }
 

@@ -113,12 +113,7 @@ func (f *Feed) expireTransfers() {
 func (f *Feed) sendBlocks(p *peer, m *wire.Pull) bool {
 	var blocks []trust.SealedBlock
 	if m.After < f.State().Height() {
-		var err error
-		if blocks, err = f.store.Blocks(m.After, maxBatchBytes); err != nil {
-			blocks = nil
-			f.storeFailed(err)
-		}
-		if len(blocks) == 0 && m.Mode != wire.PullBlocks {
+		if blocks = f.blocks(m.After); len(blocks) == 0 && m.Mode != wire.PullBlocks {
 			return false
 		}
 	}

@@ -89,7 +89,7 @@ func (g *gossip) lookElsewhere() {
 
 func (g *gossip) probe(to netip.AddrPort, answer bool) {
 	network := g.feed.State().Network
-	g.env.SendProbe(to, codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: g.config.Slot, Mark: g.feed.Mark(), Answer: answer}))
+	g.env.SendProbe(to, codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: g.config.Slot, Mark: g.feed.Released(), Answer: answer}))
 }
 
 func (g *gossip) onProbe(datagram []byte) {
@@ -102,7 +102,7 @@ func (g *gossip) onProbe(datagram []byte) {
 	if !sender.Occupied() || probe.Slot == g.config.Slot {
 		return
 	}
-	own, now := g.feed.Mark(), g.env.Uptime()
+	own, now := g.feed.Released(), g.env.Uptime()
 	if probe.Height < own.Height && !probe.Answer && now-g.answeredAt >= answerEvery {
 		g.answeredAt = now
 		g.probe(sender.Address, true)

@@ -34,7 +34,10 @@ func newFleet(t *testing.T, seed uint64, empty bool) *fleet {
 	}
 	start := f.network.State
 	for _, k := range start.Authority().Coordinators {
-		f.replicas = append(f.replicas, feedtest.Add(f.World, netip.MustParseAddrPort(k.Address), k.Key, start, nil))
+		replica := feedtest.Add(f.World, netip.MustParseAddrPort(k.Address), k.Key, start, nil)
+		replica.WholeLog = true
+		replica.Restart()
+		f.replicas = append(f.replicas, replica)
 	}
 	if empty {
 		start = f.network.Begin()
@@ -63,9 +66,16 @@ func eachSeed(t *testing.T, empty bool, test func(*fleet)) {
 	}
 }
 
-// seal gives the running holders a new block.
-func (f *fleet) seal(holders []*feedtest.Node, updates ...trust.Update) {
-	f.network.Commit(updates...)
+// seal gives the running holders a new block that revokes some machines, or else
+// one that is already gone.
+func (f *fleet) seal(holders []*feedtest.Node, revoked ...*trusttest.Machine) {
+	u := f.network.Revoke(0, revoked...)
+	u.Targets = append(u.Targets, trust.Target{})
+	f.commit(holders, f.network.Sign(0, u))
+}
+
+func (f *fleet) commit(holders []*feedtest.Node, u trust.Update) {
+	f.network.Commit(u)
 	for _, n := range holders {
 		if n.Up() && !n.Paused() {
 			if err := n.Feed.Offer(f.network.Blocks); err != nil {
@@ -134,7 +144,7 @@ func TestDeadSilentAndRevokedRelaysAreReplacedWithNoUpdateFlowing(t *testing.T) 
 		f.seal(f.replicas)
 		f.expectHead("with both roots silent", f.machines, 20*time.Millisecond)
 
-		f.seal(f.replicas, f.network.Revoke(0, f.keys[150], f.keys[151]))
+		f.seal(f.replicas, f.keys[150], f.keys[151])
 		f.Run(time.Second)
 		f.machines[150].Pause()
 		f.machines[151].Pause()
@@ -187,5 +197,30 @@ func TestACutOffDepotSharesWhatOneOfItsMachinesKnows(t *testing.T) {
 		f.expectHead("inside the depot", depot, 3*time.Second)
 		f.Heal()
 		f.expectHead("outside it", f.machines, 5*time.Second)
+	})
+}
+
+func TestRoutineBlocksShareAWaveAndARevocationStartsOne(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		f.commit(f.replicas, f.network.Rotate(f.keys[5]))
+		f.expectHead("after a quiet time", f.machines, 20*time.Millisecond)
+		leaf, waves := f.machines[100], 0
+		f.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+			if _, blocks := m.(*wire.Blocks); blocks && to == leaf.Node {
+				waves++
+			}
+			return true
+		}
+		// The first root has each block early, as if it were the machine that rotates.
+		for range 50 {
+			f.commit(append(f.replicas, f.machines[0]), f.network.Rotate(f.keys[0]))
+			f.Run(100 * time.Millisecond)
+		}
+		f.expectHead("routine blocks", f.machines, time.Second+20*time.Millisecond)
+		if waves > 6 {
+			f.t.Fatalf("50 blocks in 5 s came in %d waves", waves)
+		}
+		f.commit(f.replicas, f.network.Rotate(f.keys[0]))
+		f.expectTree("right after a wave")
 	})
 }
