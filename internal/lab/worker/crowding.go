@@ -1,13 +1,19 @@
 package worker
 
 import (
+	"bytes"
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/google/btree"
 	"golang.org/x/sys/unix"
 
 	"meshlock/internal/host"
+	"meshlock/internal/node"
+	"meshlock/internal/trust"
 )
 
 // This file shares a few processors and one heap among thousands of machines
@@ -29,24 +35,23 @@ const (
 // each packet of each handshake behind all of them, and a first contact is
 // some twenty packets. With turns, it waits only for those that are running.
 //
-// Machines on which others wait, that is relays and those in a contact, go
-// first. Otherwise each level of a relay tree would queue behind all the leaves
-// that are still busy with the block before.
+// Turns go in sweeps from the lowest slot up, which is the way that blocks go
+// down a relay tree. So a block needs one sweep however deep the tree is, and
+// nobody gets a second turn while another waits for its first.
 type turns struct {
 	mu      sync.Mutex
 	arrived sync.Cond
-	awaited, others []turn
-}
-
-type turn struct {
-	host *host.Host
-	work func()
+	// sweep holds those above the slot last served, and later the rest.
+	sweep, later *btree.BTreeG[*crowdedHost]
+	served       uint64
+	hosts        atomic.Uint32
 }
 
 // shareProcessors sets the process up to verify on so many processors.
 func shareProcessors(processors int) *turns {
 	runtime.GOMAXPROCS(processors + spareProcessors)
-	t := new(turns)
+	byRank := func(a, b *crowdedHost) bool { return a.rank < b.rank }
+	t := &turns{sweep: btree.NewG(16, byRank), later: btree.NewG(16, byRank)}
 	t.arrived.L = &t.mu
 	for range processors {
 		go t.serve()
@@ -54,36 +59,44 @@ func shareProcessors(processors int) *turns {
 	return t
 }
 
-func (t *turns) add(next turn) {
-	queue := &t.others
-	if next.host.Stats().Links > 1 { // more than its source
-		queue = &t.awaited
-	}
+func (t *turns) add(next *crowdedHost) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	*queue = append(*queue, next)
+	if next.rank > t.served {
+		t.sweep.ReplaceOrInsert(next)
+	} else {
+		t.later.ReplaceOrInsert(next)
+	}
 	t.arrived.Signal()
 }
 
-func (t *turns) take() turn {
+func (t *turns) take() *crowdedHost {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for len(t.awaited)+len(t.others) == 0 {
+	for t.sweep.Len()+t.later.Len() == 0 {
 		t.arrived.Wait()
 	}
-	queue := &t.others
-	if len(t.awaited) > 0 {
-		queue = &t.awaited
+	if t.sweep.Len() == 0 {
+		t.sweep, t.later = t.later, t.sweep
 	}
-	next := (*queue)[0]
-	(*queue)[0], *queue = turn{}, (*queue)[1:]
+	next, _ := t.sweep.DeleteMin()
+	t.served = next.rank
 	return next
+}
+
+// crowd puts a host among those that take turns. A machine with no slot yet comes first.
+func (t *turns) crowd(h *host.Host, credential *trust.Credential) *crowdedHost {
+	rank := uint64(t.hosts.Add(1))
+	if credential != nil {
+		rank |= uint64(credential.Slot) << 32
+	}
+	return &crowdedHost{Host: h, turns: t, rank: rank}
 }
 
 func (t *turns) serve() {
 	for {
 		next := t.take()
-		_ = next.host.Do(next.work) // a machine without power loses its turn
+		_ = next.Do(next.runPosted) // a machine without power loses its turn
 	}
 }
 
@@ -91,15 +104,87 @@ func (t *turns) serve() {
 type crowdedHost struct {
 	*host.Host
 	turns *turns
+	rank  uint64 // its slot, made unique
+
+	mu     sync.Mutex
+	posted []func()
 }
 
-func (h crowdedHost) Post(work func()) { h.turns.add(turn{h.Host, work}) }
+func (h *crowdedHost) Post(work func()) {
+	h.mu.Lock()
+	h.posted = append(h.posted, work)
+	first := len(h.posted) == 1
+	h.mu.Unlock()
+	if first {
+		h.turns.add(h)
+	}
+}
+
+func (h *crowdedHost) runPosted() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for i := 0; i < len(h.posted) && h.Err() == nil; i++ {
+		work := h.posted[i]
+		h.mu.Unlock()
+		work()
+		h.mu.Lock()
+	}
+	h.posted = nil
+}
+
+// After keeps a timer behind the work posted before it fired, as a host does.
+// Else a machine would go looking for a block that it only has yet to verify.
+func (h *crowdedHost) After(d time.Duration, f func()) node.Timer {
+	t := new(crowdedTimer)
+	call := func() {
+		if !t.stopped {
+			f()
+		}
+	}
+	t.Timer = h.Host.After(d, func() {
+		h.mu.Lock()
+		waiting := len(h.posted) > 0
+		if waiting {
+			h.posted = append(h.posted, call)
+		}
+		h.mu.Unlock()
+		if !waiting {
+			call()
+		}
+	})
+	return t
+}
+
+type crowdedTimer struct {
+	node.Timer
+	stopped bool
+}
+
+func (t *crowdedTimer) Stop() {
+	t.stopped = true
+	t.Timer.Stop()
+}
+
+// warmHeap touches the memory that the heap will use between collections, so
+// that the host's first-touch faults fall outside the timed part.
+func warmHeap() {
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	const piece = 32 << 10
+	var filler [][]byte
+	for range (memory.NextGC - memory.HeapAlloc) / piece {
+		filler = append(filler, bytes.Repeat([]byte{1}, piece))
+	}
+	runtime.KeepAlive(filler)
+	runtime.GC()
+}
 
 // prepareHeap asks for huge pages for a heap that is about to grow by so many
 // bytes. Without them, filling 40 GB is ten million page faults.
-func prepareHeap(bytes int) {
+func prepareHeap(size int) {
 	debug.SetGCPercent(gcPercent)
-	if space := make([]byte, bytes); len(space) > 0 {
+	if space := make([]byte, size); len(space) > 0 {
 		_ = unix.Madvise(space, unix.MADV_HUGEPAGE) // only a hint; the memory is untouched, and is reused once freed
 	}
 	runtime.GC()

@@ -19,7 +19,7 @@ type meter struct {
 
 // Begin answers the order of that name.
 func (w *Worker) Begin(remote.None, *remote.None) (err error) {
-	runtime.GC() // what set-up left behind is no part of the run
+	warmHeap()
 	w.meter.receivedBefore = w.site.Received()
 	if !w.setup.Profile {
 		return nil

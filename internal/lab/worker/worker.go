@@ -149,7 +149,7 @@ func (w *Worker) Provision(batch Batch, _ *remote.None) error {
 			}
 		}
 		identity := trust.NewKey(member.Identity)
-		w.add(member.Place, record.Machine{Role: record.Member, Identity: identity.Public(), Lagging: member.Lagging}, d)
+		w.add(member.Place, record.Machine{Role: record.Member, Identity: identity.Public(), Lagging: member.Lagging}, d).credential.Store(&member.Credential)
 		return agent.Provision(d, agent.Machine{Identity: identity, NodeSecret: member.Node, Credential: &member.Credential, Genesis: w.genesis})
 	})
 }
