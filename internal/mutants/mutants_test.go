@@ -20,6 +20,7 @@ type guard struct{ pkg, test string }
 
 var (
 	exhaustive = guard{"sealing", "TestExhaustive"}
+	simulation = guard{"sim/fleet", "TestSeeds"}
 
 	noLock = edit{"sealing/voter.go", "if !r.Lock.allows(hash, unlock) {", "if false {"}
 )
@@ -36,6 +37,15 @@ var mutants = []struct {
 	{"lock not saved", exhaustive, "fork: both", []edit{{"sealing/voter.go", " && next.Lock == now.Lock", ""}}},
 	{"nothing unlocks", exhaustive, "dead end", []edit{{"sealing/voter.go", " || unlock != nil && unlock.Round > l.Prepares.Round", ""}}},
 	{"leader ignores locks", exhaustive, "dead end", []edit{{"sealing/driver.go", "lock := d.standing.Lock; lock != nil", "lock := d.standing.Lock; false"}}},
+
+	{"no lock in the fleet", simulation, "P3: fork", []edit{noLock}},
+	{"vote not synced", simulation, "voted twice|P3: fork", []edit{{"signer/voting.go", "DB.Write(", "DB.WriteUnsynced("}}},
+	{"ledger not synced", simulation, "P2: .* restarted at", []edit{{"kv/memory.go", "m.write(batch, true)", "m.write(batch, false)"}}},
+	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"agent/store/heads.go", "err = h.disk.Sync(HeadsFile)", "_ = err"}}},
+	{"signer votes without a roll call", simulation, "voted twice|P3: fork", []edit{{"sealing/rollcall.go", "if votes < b.Quorum() {", "if false {"}}},
+	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"group/raft.go", "inc.held[0].height <= height", "true"}}},
+	{"live peers not rechecked", simulation, "P1: ", []edit{{"agent/peers.go", "i := len(a.peers) - 1; i >= 0", "i := -1; i >= 0"}}},
+	{"any secret disables", simulation, "P5: ", []edit{{"trust/notices.go", "XXX", "true"}}},
 }
 
 func TestEachMutantIsCaught(t *testing.T) {

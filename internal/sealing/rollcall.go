@@ -29,10 +29,10 @@ func (r *Report) Code(c *codec.Coder) {
 	r.Signature.Code(c)
 }
 
-// statement covers the round and the lock, so that a relay cannot hide them.
+// Statement covers the round and the lock, so that a relay cannot hide them.
 // It is not a status: anyone may call the roll, and must not be able to open
 // rounds with the answers.
-func (r *Report) statement(network trust.Hash, nonce Nonce) trust.Statement {
+func (r *Report) Statement(network trust.Hash, nonce Nonce) trust.Statement {
 	return trust.NewStatement("report", network, codec.Func(func(c *codec.Coder) {
 		c.Fixed(nonce[:])
 		codec.Uint(c, &r.Height)
@@ -77,7 +77,7 @@ func (c *RollCall) add(b *ballot, report *Report) {
 	if i >= 0 && c.reports[i].Height <= report.Height || b.weightOfKey(report.Key) == 0 {
 		return
 	}
-	if !c.verifier.Verify(report.Key, report.statement(b.network, c.Nonce), report.Signature) {
+	if !c.verifier.Verify(report.Key, report.Statement(b.network, c.Nonce), report.Signature) {
 		return
 	}
 	if i >= 0 {

@@ -220,7 +220,7 @@ func (v *Voter) save(next record) error {
 // start at once do not wait for each other.
 func (v *Voter) Report(nonce Nonce) Report {
 	report := Report{Key: v.config.Key.Public(), Height: v.record.Height, Standing: v.record.Standing}
-	report.Signature = v.config.Key.Sign(report.statement(v.ballot.network, nonce))
+	report.Signature = v.config.Key.Sign(report.Statement(v.ballot.network, nonce))
 	return report
 }
 

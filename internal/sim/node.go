@@ -52,6 +52,8 @@ func (w *World) AddStopped(name string, address netip.AddrPort, key trust.Public
 	return n
 }
 
+func (n *Node) String() string { return n.Name }
+
 // Address is where the node listens.
 func (n *Node) Address() netip.AddrPort { return n.address }
 

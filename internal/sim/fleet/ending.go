@@ -1,0 +1,222 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meshlock/internal/agent"
+	"meshlock/internal/ledger"
+	"meshlock/internal/trust"
+)
+
+const (
+	// deadline is the promised time for a head to reach every connected machine.
+	// Every other kind of recovery is held to it too.
+	deadline = time.Minute
+	poll     = 100 * time.Millisecond
+)
+
+func (f *fleet) end() {
+	f.note("end of the storm", "")
+	for i := 0; i < len(f.repairs) && !f.failed(); i++ { // a repair can set off an armed fault
+		f.repairs[i].do()
+	}
+	if f.oneIn(2) {
+		f.doWithoutCoordinator()
+	}
+	f.await("progress", f.recovered)
+	f.writeAgain()
+	f.await("P2", f.recovered)
+	f.awaitTraffic(slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool { return !f.belongs(m, f.newest()) }))
+}
+
+// await runs until check has no complaint, for at most the deadline.
+func (f *fleet) await(promise string, check func() error) {
+	for end := f.Elapsed() + deadline; !f.failed(); f.run(poll) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if f.Elapsed() >= end {
+			f.fail("%s: after %v, %v", promise, deadline, err)
+		}
+	}
+}
+
+// belongs reports whether a machine has a right to traffic. A notice may block
+// one whose revocation was asked for, sealed or not.
+func (f *fleet) belongs(m *machine, t *truth) bool {
+	slot, in := t.find(m.Key)
+	if !in || m.doomed {
+		return false
+	}
+	o := t.slots[slot]
+	return t.trusts(slot, o.key) && !f.mayBeSuspended(o, t)
+}
+
+// mayBeSuspended covers a vouch made after its signer's removal was proposed.
+// If that removal spread as a notice and was never sealed, the vouch is void.
+func (f *fleet) mayBeSuspended(o occupant, t *truth) bool {
+	return f.removed != nil && o.voucher == f.removed.id && o.vouched > 1 && slices.Contains(t.signers, o.voucher)
+}
+
+// doWithoutCoordinator takes the replicas away, and perhaps the signers too.
+// The newest head that is left must reach every machine, and they must talk.
+func (f *fleet) doWithoutCoordinator() {
+	gone := f.replicas
+	if f.oneIn(2) {
+		gone = slices.Concat(gone, f.signers)
+	}
+	f.note("no coordinator", "%d servers are off", len(gone))
+	for _, s := range gone {
+		s.PowerOff()
+	}
+	for _, m := range some(f, f.machines) {
+		m.cutPower()
+		m.Restart()
+	}
+	f.run(poll)
+	// A machine that is still joining, or may lack its key, needs a replica.
+	members := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool {
+		return m.restored || !f.belongs(m, f.newest()) || !m.Up() || m.agent.Status().Standing == agent.StandingJoining
+	})
+	var highest uint64
+	for _, m := range members {
+		highest = max(highest, m.height())
+	}
+	f.await("P2 without a coordinator", func() error {
+		for _, m := range members {
+			if m.height() < highest {
+				return fmt.Errorf("%s is at height %d and another machine at %d", m.Name, m.height(), highest)
+			}
+		}
+		return nil
+	})
+	if highest > 0 {
+		f.awaitTraffic(members)
+	}
+	for _, s := range gone {
+		s.Restart()
+	}
+}
+
+// awaitTraffic has each machine exchange traffic with the next.
+func (f *fleet) awaitTraffic(machines []*machine) {
+	if len(machines) < 2 {
+		return
+	}
+	f.await("P6", func() (err error) {
+		for i, from := range machines {
+			if to := machines[(i+1)%len(machines)]; !f.send(from, to) {
+				err = fmt.Errorf("%s cannot talk to %s", describe(from), describe(to))
+			}
+		}
+		return err
+	})
+}
+
+func describe(m *machine) string {
+	if !m.Up() {
+		return fmt.Sprintf("%s (down: %v)", m.Name, m.Err)
+	}
+	s := m.agent.Status()
+	return fmt.Sprintf("%s (height %d, %s, rotating: %t, problems: %v)", m.Name, s.Head.Height, s.Standing, s.Rotating, []error{s.NoTraffic, s.Problem, s.DiskError})
+}
+
+// recovered requires every node to be at work, with nothing left waiting.
+// A block that can be sealed but that no node holds is no loss yet: the next
+// update brings it out.
+func (f *fleet) recovered() error {
+	var height uint64
+	for _, s := range slices.Concat(f.replicas, f.signers) {
+		if !s.Up() {
+			return fmt.Errorf("%s is down: %w", s.Name, s.Err)
+		}
+		s.noteHeight()
+		height = max(height, s.everStored)
+	}
+	for _, m := range f.machines {
+		height = max(height, m.reported)
+	}
+	t := f.truthAt(height)
+	for _, r := range f.replicas {
+		if s := r.replica.Status(); !s.Ready || s.Height < height {
+			return fmt.Errorf("%s is at height %d of %d: %s", r.Name, s.Height, height, s.Waiting)
+		}
+	}
+	for _, s := range f.signers {
+		if status := s.signer.Status(); slices.Contains(t.signers, s.id) && (!status.Ready || status.Head.Height < height || status.Unsealed > 0) {
+			return fmt.Errorf("%s is not done at height %d: %+v", s.Name, height, status)
+		}
+	}
+	for _, m := range f.machines {
+		if err := f.settled(m, t); err != nil {
+			return fmt.Errorf("%s %w at height %d", describe(m), err, height)
+		}
+	}
+	return nil
+}
+
+func (f *fleet) settled(m *machine, t *truth) error {
+	if !m.Up() {
+		return errDown
+	}
+	status := m.agent.Status()
+	slot, in := t.find(m.Key)
+	switch {
+	case !in && (m.doomed || m.issuer != nil && (m.issuer == f.removed || m.issuer.Env().Now().After(m.expires))):
+		return nil
+	case !in:
+		return errOutside
+	case status.Head.Height < t.height:
+		return errBehind
+	case status.Standing != agent.StandingMember || status.Rotating || status.DiskError != nil || m.tunnel.key != t.slots[slot].key:
+		return errUnsettled
+	case status.LockOff && !slices.Contains(t.authority.Disablements, f.network.Secret.Hash()):
+		return errUnlocked
+	}
+	return nil
+}
+
+// writeAgain requires a rotation and a signer's update to be saved.
+func (f *fleet) writeAgain() {
+	var asked *fakeTunnel // the run that has the request: a disk fault may still be armed
+	rotated := false
+	f.await("progress", func() error {
+		if m := f.machines[0]; running(m.Node) && m.tunnel != asked {
+			asked = m.tunnel
+			m.agent.Rotate(func(_ agent.Rotation, err error) {
+				if rotated = err == nil; !rotated {
+					asked = nil
+				}
+			})
+		}
+		if !rotated {
+			return fmt.Errorf("%s cannot rotate", describe(f.machines[0]))
+		}
+		return nil
+	})
+	s, m := pick(f, f.signers), f.machines[len(f.machines)-1]
+	if f.failed() || s == f.removed || m.tunnel.own == nil || !s.Up() {
+		return
+	}
+	m.doomed = true
+	outcome, judge := errNoAnswer, f.receipts(s)
+	f.await("progress", f.recovered)
+	s.signer.Revoke([]trust.Target{m.tunnel.own.Target()}, nil, func(receipt ledger.Receipt, err error) {
+		outcome = err
+		judge(receipt, err)
+	})
+	f.await("progress of a revocation by "+s.Name, func() error { return outcome })
+}
+
+var (
+	errDown      = errors.New("is down")
+	errOutside   = errors.New("is not in the roster")
+	errBehind    = errors.New("is not")
+	errUnsettled = errors.New("has not settled")
+	errUnlocked  = errors.New("keeps the lock off with a secret that is not listed")
+	errNoAnswer  = errors.New("there is no answer")
+)

@@ -1,0 +1,259 @@
+package fleet
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"meshlock/internal/kv"
+	"meshlock/internal/sim"
+)
+
+// longestFault outlasts the storm, whose end repairs everything.
+const longestFault = 12 * time.Second
+
+var errDisk = errors.New("simulated disk fault")
+
+var faults = []action{
+	{4, (*fleet).crash},
+	{1, (*fleet).blackOut},
+	{2, (*fleet).pause},
+	{3, (*fleet).partition},
+	{1, (*fleet).cutOneWay},
+	{2, (*fleet).degradeNetwork},
+	{1, (*fleet).resetLinks},
+	{1, (*fleet).skewClock},
+	{3, (*fleet).failServerDisk},
+	{3, (*fleet).failMachineDisk},
+	{3, (*fleet).cutPowerInRotation},
+	{2, (*fleet).restoreReplicas},
+	{3, (*fleet).restoreSigner},
+	{1, (*fleet).restoreMachine},
+	{3, (*fleet).hijack},
+	{2, (*fleet).intrude},
+}
+
+// A repair ends one fault, once.
+type repair struct{ undo func() }
+
+func (r *repair) do() {
+	if undo := r.undo; undo != nil {
+		r.undo = nil
+		undo()
+	}
+}
+
+// later repairs a fault after a random time, or at the end of the storm.
+func (f *fleet) later(undo func()) {
+	r := &repair{undo}
+	f.repairs = append(f.repairs, r)
+	f.After(f.upTo(longestFault), r.do)
+}
+
+func (f *fleet) reviveLater(n *sim.Node) {
+	f.later(func() {
+		if !n.Up() {
+			n.Restart()
+		}
+	})
+}
+
+func (f *fleet) nodes() []*sim.Node {
+	nodes := slices.Clone(f.liars)
+	for _, s := range slices.Concat(f.replicas, f.signers) {
+		nodes = append(nodes, s.Node)
+	}
+	for _, m := range f.machines {
+		nodes = append(nodes, m.Node)
+	}
+	return nodes
+}
+
+// victim favours the leader.
+func (f *fleet) victim() *sim.Node {
+	for _, r := range f.replicas {
+		if r.Up() && !r.hijacked && r.replica.Status().Leader && f.oneIn(4) {
+			return r.Node
+		}
+	}
+	return pick(f, f.nodes())
+}
+
+func (f *fleet) crash() {
+	if n := f.victim(); f.oneIn(2) {
+		f.note("crash", "%s", n.Name)
+		n.Crash()
+		f.reviveLater(n)
+	} else {
+		f.cutPower(n)
+	}
+}
+
+func (f *fleet) cutPower(n *sim.Node) {
+	f.note("power cut", "%s", n.Name)
+	n.PowerOff()
+	for _, m := range f.machines {
+		m.unsynced = m.unsynced || m.Node == n
+	}
+	f.reviveLater(n)
+}
+
+func (f *fleet) blackOut() {
+	for _, n := range some(f, f.nodes()) {
+		f.cutPower(n)
+	}
+}
+
+func (f *fleet) pause() {
+	n := f.victim()
+	f.note("pause", "%s", n.Name)
+	n.Pause()
+	f.later(n.Resume)
+}
+
+func (f *fleet) partition() {
+	side := []*sim.Node{f.victim()}
+	if f.oneIn(2) {
+		side = some(f, f.nodes())
+	}
+	f.note("partition", "%v", side)
+	f.Isolate(side...)
+	f.later(f.Heal)
+}
+
+func (f *fleet) cutOneWay() {
+	n, deaf, others := f.victim(), f.oneIn(2), some(f, f.nodes())
+	f.note("one-way cut", "%s and %v, deaf: %t", n.Name, others, deaf)
+	for _, other := range others {
+		if deaf {
+			f.Cut(other, n)
+		} else {
+			f.Cut(n, other)
+		}
+	}
+	f.later(f.Heal)
+}
+
+var calm = sim.Network{Delay: time.Millisecond, Jitter: 4 * time.Millisecond}
+
+func (f *fleet) degradeNetwork() {
+	f.Network = sim.Network{
+		Delay: f.upTo(100 * time.Millisecond), Jitter: f.upTo(400 * time.Millisecond),
+		Loss: pick(f, []float64{0, 0.02, 0.2}), Reset: pick(f, []float64{0, 0.005, 0.05}),
+	}
+	f.note("bad network", "%+v", f.Network)
+	f.later(func() { f.Network = calm })
+}
+
+func (f *fleet) resetLinks() {
+	n := f.victim()
+	f.note("links reset", "%s", n.Name)
+	n.ResetLinks()
+}
+
+// skewClock is never repaired.
+func (f *fleet) skewClock() {
+	n := f.victim()
+	n.Skew = pick(f, []time.Duration{time.Unix(0, 0).Sub(sim.Epoch), -time.Hour, time.Minute, 10 * year})
+	f.note("clock", "%s by %v", n.Name, n.Skew)
+}
+
+// failServerDisk has a coming read, write or sync fail, or cuts the power in it.
+func (f *fleet) failServerDisk() {
+	s := pick(f, slices.Concat(f.replicas, f.signers))
+	db, kind, left, power, lasting := s.db, pick(f, []kv.Op{kv.OpRead, kv.OpWrite, kv.OpSync}), f.random.IntN(4), f.oneIn(2), f.oneIn(3)
+	db.SetFault(func(op kv.Op) error {
+		if op != kind {
+			return nil
+		}
+		if left--; left >= 0 || left < -1 && !lasting {
+			return nil
+		}
+		f.note("server disk fault", "%s, at step %d", s.Name, op)
+		if power && left == -1 {
+			f.cutPower(s.Node)
+		}
+		return errDisk
+	})
+	f.later(func() { db.SetFault(nil) })
+}
+
+func (f *fleet) failMachineDisk() {
+	m := pick(f, f.machines)
+	d, kind := m.disk, f.random.IntN(4)
+	f.note("machine disk fault", "%s, of kind %d", m.Name, kind)
+	switch kind {
+	case 0:
+		d.FailAt(1+f.random.IntN(8), f.oneIn(2))
+	case 1:
+		d.SetBroken(errDisk)
+		f.later(func() { d.SetBroken(nil) })
+	case 2:
+		d.SetReadOnly(true)
+		f.later(func() { d.SetReadOnly(false) })
+	default:
+		d.SetCapacity(d.Size() + f.random.IntN(1000))
+		f.later(func() { d.SetCapacity(-1) })
+	}
+}
+
+// cutPowerInRotation cuts the power inside one of a rotation's file operations.
+func (f *fleet) cutPowerInRotation() {
+	m := pick(f, f.machines)
+	if !running(m.Node) {
+		return
+	}
+	m.disk.CutPowerAt(1+f.random.IntN(12), func() {
+		f.note("power cut in a write", "%s", m.Name)
+		m.cutPower()
+		// This may strike after the storm, so it has a timer of its own.
+		f.After(f.upTo(time.Second), m.Restart)
+	})
+	f.rotateOn(m)
+}
+
+func (f *fleet) restoreReplicas() {
+	for _, r := range append(some(f, f.replicas), pick(f, f.replicas)) {
+		f.note("old replica disk", "%s", r.Name)
+		f.restore(r)
+		f.reviveLater(r.Node)
+	}
+}
+
+func (f *fleet) restoreSigner() {
+	if s := pick(f, f.signers); f.mayForget(s) {
+		f.note("old signer disk", "%s", s.Name)
+		f.restore(s)
+		f.reviveLater(s.Node)
+	}
+}
+
+func (f *fleet) restoreMachine() {
+	m := pick(f, f.machines)
+	f.note("old machine disk", "%s", m.Name)
+	m.PowerOff()
+	m.disk, m.reported, m.restored = pick(f, m.backups).Clone(), 0, true
+	f.reviveLater(m.Node)
+}
+
+// hijack gives one replica's key and address to an attacker, or all three.
+func (f *fleet) hijack() {
+	taken := f.replicas
+	if f.oneIn(3) {
+		taken = []*server{pick(f, f.replicas)}
+	}
+	set := func(hijacked bool) {
+		for _, r := range taken {
+			if r.hijacked != hijacked {
+				r.hijacked = hijacked
+				r.Restart()
+			}
+		}
+	}
+	f.note("hijack", "%d replicas", len(taken))
+	set(true)
+	f.later(func() {
+		f.note("hijack ends", "%d replicas", len(taken))
+		set(false)
+	})
+}

@@ -1,0 +1,174 @@
+// Package fleet runs the production replica, signer and agent together in a
+// simulated world, and holds them to meshlock's six promises.
+//
+// One seed decides the size of the network, which kinds of fault occur, and
+// when. A run has three parts:
+//
+//  1. Operators and machines submit updates while the faults rage (work.go,
+//     faults.go), among them hijacked replicas and lying signers.
+//  2. In half of the runs the coordinator then stays dead, and the machines must
+//     agree and talk without it (ending.go).
+//  3. Everything is repaired, and must recover unaided.
+//
+// The judge shares no logic with the product. It overhears the votes to learn
+// which blocks can be sealed (notary.go), and works out from their updates who
+// may talk to whom (truth.go).
+package fleet
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"meshlock/internal/kv"
+	"meshlock/internal/sim"
+	"meshlock/internal/trust"
+	"meshlock/internal/trust/trusttest"
+	"meshlock/internal/wire"
+)
+
+// A Result is what became of one seed.
+type Result struct {
+	// Err is the first broken promise, or nil.
+	Err error
+	// Trace digests every message of the run.
+	Trace uint64
+	// Counts says how often each fault and each notable event occurred.
+	Counts map[string]int
+}
+
+type fleet struct {
+	*sim.World
+	random  *rand.Rand
+	network *trusttest.Network
+	log     io.Writer
+	result  Result
+
+	replicas  []*server
+	signers   []*server // the honest ones, which have the first IDs
+	liars     []*sim.Node
+	machines  []*machine
+	intruder  *sim.Node
+	firstDisk *kv.Memory // what each server starts with
+
+	notary     notary
+	truths     map[trust.Hash]*truth
+	legitimate []trust.PublicKey // the identities that may be admitted
+	plots      map[trust.Hash]*plot
+	shown      []trust.Credential // every one that a machine has had
+	repairs    []*repair
+
+	secretShown bool
+	removed     *server // the one signer whose removal may have been proposed
+}
+
+// Run simulates one seed. If log is not nil it receives the faults and every
+// node's log, which changes nothing else.
+func Run(seed uint64, log io.Writer) (result Result) {
+	f := &fleet{World: sim.NewWorld(seed), log: log, truths: map[trust.Hash]*truth{}, plots: map[trust.Hash]*plot{}}
+	f.random, f.LogTo, f.Intercept, f.result.Counts = f.Rand(), log, f.overhear, map[string]int{}
+	defer func() {
+		if cause := recover(); cause != nil {
+			f.fail("panic: %v\n%s", cause, debug.Stack())
+		}
+		f.result.Trace = f.Trace()
+		result = f.result
+	}()
+	f.Network = calm
+	f.build(seed)
+	f.storm()
+	f.end()
+	return f.result
+}
+
+func (f *fleet) build(seed uint64) {
+	signers := pick(f, []int{4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 5, 7, 8, 12})
+	f.network = trusttest.New(seed, signers)
+	liars := f.random.IntN(f.network.State.Authority().Tolerance() + 1)
+	f.note("start", "%d signers, of which %d lie", signers, liars)
+	f.notary = newNotary(signers-liars, liars)
+	members := make([]*trusttest.Machine, 3+f.random.IntN(3))
+	for i := range members {
+		members[i] = f.network.NewMachine(f.depot())
+	}
+	f.network.Commit(f.network.Admit(trust.SignerID(f.random.IntN(signers)), members...))
+	f.knowHistory(members)
+
+	for i := range f.network.Replicas {
+		f.addReplica(i)
+	}
+	for id := range trust.SignerID(signers - liars) {
+		f.addSigner(id)
+	}
+	for id := signers - liars; id < signers; id++ {
+		f.addLiar(trust.SignerID(id))
+	}
+	for _, m := range members {
+		f.addMember(m)
+	}
+	f.addIntruder()
+}
+
+func (f *fleet) depot() string { return pick(f, []string{"north", "north", "south"}) }
+
+// overhear sees every message that is delivered.
+func (f *fleet) overhear(from, to *sim.Node, message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.SealRequest:
+		f.notary.hearRequest(&m.Request)
+		if s := serverAt(f.signers, to); s != nil {
+			s.highestAsked = max(s.highestAsked, m.Height)
+		}
+	case *wire.SealReply:
+		if s := serverAt(f.signers, from); s != nil {
+			f.hearVote(s, &m.Reply)
+		}
+	case *wire.Proof:
+		if r := serverAt(f.replicas, from); r != nil && !r.hijacked {
+			f.hearProof(m)
+		}
+	}
+	return true
+}
+
+// fail records the first broken promise, which ends the run.
+func (f *fleet) fail(format string, args ...any) {
+	if f.result.Err == nil {
+		f.result.Err = fmt.Errorf("at %v: %s", f.Elapsed().Truncate(time.Millisecond), fmt.Sprintf(format, args...))
+		f.note("failure", "%v", f.result.Err)
+	}
+}
+
+func (f *fleet) failed() bool { return f.result.Err != nil }
+
+// note counts an event and logs it.
+func (f *fleet) note(kind, format string, args ...any) {
+	f.result.Counts[kind]++
+	if f.log != nil {
+		fmt.Fprintf(f.log, "time=%v === %s: %s\n", f.Elapsed().Truncate(time.Microsecond), kind, fmt.Sprintf(format, args...))
+	}
+}
+
+func (f *fleet) run(d time.Duration) { f.RunUntil(d, f.failed) }
+
+func (f *fleet) oneIn(n int) bool { return f.random.IntN(n) == 0 }
+
+// upTo is spread evenly over the orders of magnitude below limit.
+func (f *fleet) upTo(limit time.Duration) time.Duration {
+	return time.Duration(f.random.Int64N(int64(limit>>f.random.IntN(7)) + 1))
+}
+
+func pick[T any](f *fleet, from []T) T { return from[f.random.IntN(len(from))] }
+
+// some keeps each element with one chance, which is itself random.
+func some[T any](f *fleet, from []T) (chosen []T) {
+	share := f.random.Float64()
+	for _, element := range from {
+		if f.random.Float64() < share {
+			chosen = append(chosen, element)
+		}
+	}
+	return chosen
+}

@@ -1,0 +1,87 @@
+package fleet
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	first   = flag.Uint64("first", 1, "the first seed")
+	seeds   = flag.Uint64("seeds", 200, "how many seeds to run")
+	replay  = flag.Uint64("replay", 0, "run only this seed, and print its log")
+	maxFail = flag.Int("failures", 1, "stop after so many seeds have failed")
+)
+
+func TestSeedsKeepEveryPromise(t *testing.T) {
+	if *replay != 0 {
+		if err := Run(*replay, os.Stdout).Err; err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	var (
+		next    atomic.Uint64
+		workers sync.WaitGroup
+		mu      sync.Mutex
+		counts  = map[string]int{}
+	)
+	report := func(seed uint64, result Result) (goOn bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		for kind, n := range result.Counts {
+			counts[kind] += n
+		}
+		if result.Err != nil {
+			t.Errorf("-replay %d: %v", seed, result.Err)
+		}
+		return counts["failure"] < *maxFail
+	}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < *seeds && report(*first+i, Run(*first+i, nil)); i = next.Add(1) - 1 {
+			}
+		})
+	}
+	workers.Wait()
+	for _, kind := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%8d %s", counts[kind], kind)
+	}
+	if t.Failed() || *seeds < 200 {
+		return
+	}
+	for _, kind := range mustOccur {
+		if counts[kind] == 0 {
+			t.Errorf("no seed had a %q", kind)
+		}
+	}
+}
+
+// mustOccur keeps the simulation from passing by doing nothing.
+var mustOccur = []string{
+	"crash", "power cut", "power cut in a write", "pause", "partition", "bad network", "clock",
+	"server disk fault", "machine disk fault", "old replica disk", "old signer disk", "old machine disk",
+	"coordinator's lie", "signer's lie", "intruder", "no coordinator", "sealed above round 0", "notice", "lock off",
+	"join", "update: rotate", "update: revoke", "update: leave", "update: authority-change", "traffic amid faults",
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	traces := map[uint64]bool{}
+	for seed := range uint64(20) {
+		quiet, logged := Run(seed, nil), Run(seed, io.Discard)
+		if fmt.Sprint(quiet) != fmt.Sprint(logged) {
+			t.Errorf("seed %d ran in two ways:\n%v\n%v", seed, quiet, logged)
+		}
+		traces[quiet.Trace] = true
+	}
+	if len(traces) < 20 {
+		t.Error("two seeds have the same trace")
+	}
+}

@@ -1,0 +1,222 @@
+package fleet
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/agent"
+	"meshlock/internal/disk"
+	"meshlock/internal/node"
+	"meshlock/internal/sim"
+	"meshlock/internal/trust"
+	"meshlock/internal/trust/trusttest"
+	"meshlock/internal/tunnel"
+)
+
+// A machine is an agent with its disk, and what the judge remembers of it.
+type machine struct {
+	*sim.Node
+	disk    *disk.Memory
+	backups []*disk.Memory
+	direct  bool
+	issuer  *server // of its token, if it joined during the run
+	expires time.Time
+	agent   *agent.Agent
+	tunnel  *fakeTunnel // of the current run
+
+	reported uint64 // the highest head that it has reported from this disk
+	unsynced bool   // the power was cut, so the disk is to forget
+	restored bool   // it has been given an old disk, which may lack its key
+	doomed   bool   // its revocation or departure has been asked for
+}
+
+func (f *fleet) addMember(member *trusttest.Machine) {
+	d := disk.NewMemory()
+	trusttest.Must(d, agent.ProvisionHead(d, pick(f, []*trust.State{f.network.State, f.network.State, f.network.Begin()})))
+	trusttest.Must(d, agent.Provision(d, agent.Machine{
+		Identity: member.Identity, NodeSecret: member.NodeSecret, Credential: f.network.Credential(member), Genesis: f.network.Genesis,
+	}))
+	f.addMachine(member.Application.Name, member.Application.Address, member.Identity.Public(), d)
+}
+
+func (f *fleet) addJoiner(token *trust.Token, issuer *server) {
+	d, name := disk.NewMemory(), fmt.Sprintf("joiner-%d", len(f.machines))
+	trusttest.Must(d, agent.Enrol(d, agent.Enrolment{Token: token, Name: name, Depot: f.depot()}))
+	identity := trusttest.Must(agent.Identity(d, f.network.Entropy)).Public()
+	f.legitimate = append(f.legitimate, identity)
+	address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 2, 0, byte(len(f.machines))}), 7410)
+	m := f.addMachine(name, address, identity, d)
+	m.issuer, m.expires = issuer, time.Unix(int64(token.Grant.Expires), 0)
+}
+
+func (f *fleet) addMachine(name string, address netip.AddrPort, identity trust.PublicKey, d *disk.Memory) *machine {
+	m := &machine{disk: d, backups: []*disk.Memory{d.Clone()}, direct: f.oneIn(8)}
+	m.Node = f.AddStopped(name, address, identity, func(env node.Env) error { return f.bootMachine(m, env) })
+	f.machines = append(f.machines, m)
+	m.Restart()
+	return m
+}
+
+func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
+	if m.unsynced {
+		m.disk.CrashTorn(f.random)
+		m.unsynced = false
+	}
+	t := &fakeTunnel{f: f, m: m, env: env, peers: map[uint32]livePeer{}}
+	m.tunnel = t
+	observer := agent.Observer{
+		Head: t.head, Credential: t.credential, PeerAdded: t.passed, Lock: t.lock, Rotation: t.rotation, Alarm: t.alarm,
+	}
+	m.agent, err = agent.Start(env, agent.Config{Disk: m.disk, Tunnel: t, Address: m.Address(), Direct: m.direct, Observer: observer})
+	if err == nil && t.alive() && m.height() < m.reported {
+		f.fail("P3: %s had reported height %d, and restarted at %d", m.Name, m.reported, m.height())
+	}
+	return err
+}
+
+func (m *machine) height() uint64 {
+	if m.agent == nil || m.agent.State() == nil {
+		return 0
+	}
+	return m.agent.State().Height()
+}
+
+func (m *machine) cutPower() {
+	m.unsynced = true
+	m.PowerOff()
+}
+
+// A fakeTunnel stands in for WireGuard during one run of an agent, and judges
+// all that the agent does.
+type fakeTunnel struct {
+	f      *fleet
+	m      *machine
+	env    node.Env
+	events tunnel.Events
+	key    trust.NodeKey
+	own    *trust.Credential
+	peers  map[uint32]livePeer
+	gated  livePeer // the last that the agent said had passed its gate
+	open   bool     // the lock is off
+}
+
+type livePeer struct {
+	key    trust.NodeKey
+	since  uint64 // the height at which it was let in
+	listed bool
+}
+
+// alive is false for the rest of a callback in which the power was cut.
+func (t *fakeTunnel) alive() bool { return t.m.Env() == t.env && !t.f.failed() }
+
+func (t *fakeTunnel) Port() uint16                   { return 7411 }
+func (t *fakeTunnel) SetEvents(events tunnel.Events) { t.events = events }
+
+func (t *fakeTunnel) SetIdentity(private [32]byte, _ netip.Addr) error {
+	if key := agent.PublicNodeKey(private); key != t.key {
+		t.key = key
+		clear(t.peers)
+	}
+	return nil
+}
+
+func (t *fakeTunnel) AddPeer(peer tunnel.Peer) error {
+	slot, _ := trust.SlotOf(peer.Address)
+	if t.alive() {
+		t.peers[slot] = livePeer{peer.Key, t.gated.since, t.gated.listed}
+		t.checkPeer(slot, t.gated.since)
+	}
+	return nil
+}
+
+func (t *fakeTunnel) RemovePeer(address netip.Addr) {
+	slot, _ := trust.SlotOf(address)
+	delete(t.peers, slot)
+}
+
+func (t *fakeTunnel) passed(peer agent.Peer, state *trust.State) {
+	if t.alive() && t.f.checkHead(t.m.Name, state.Head()) {
+		t.gated = livePeer{since: max(state.Height(), t.m.reported), listed: peer.Listed}
+	}
+}
+
+func (t *fakeTunnel) checkPeer(slot uint32, height uint64) {
+	if p := t.peers[slot]; !t.f.truthAt(height).trusts(slot, p.key) && (!p.listed || !t.open) {
+		t.f.fail("P1: at height %d, %s passes traffic for a key that slot %d does not hold", height, t.m.Name, slot)
+	}
+}
+
+func (t *fakeTunnel) head(state *trust.State, _ []trust.Applied) {
+	f, m, height := t.f, t.m, state.Height()
+	if !t.alive() || !f.checkHead(m.Name, state.Head()) {
+		return
+	}
+	truth := f.truthAt(height)
+	if height < m.reported {
+		f.fail("P3: the head of %s went back from %d to %d", m.Name, m.reported, height)
+	}
+	if state.Authority().Hash() != truth.authority.Hash() || int(state.Summary.Machines) != len(truth.slots) {
+		f.fail("P3: at height %d, %s trusts other keys than the log names", height, m.Name)
+	}
+	m.reported = height
+	for _, slot := range slices.Sorted(maps.Keys(t.peers)) {
+		if t.peers[slot].since <= height {
+			t.checkPeer(slot, height)
+		}
+	}
+	if slot, in := truth.find(m.Key); in && t.own != nil && !m.restored {
+		// The key may be ahead of a head that was slow to reach the disk.
+		if want := truth.slots[slot]; t.key != want.key && t.own.Generation <= want.generation {
+			f.fail("P4: at height %d, %s does not use the node key of its generation %d", height, m.Name, want.generation)
+		}
+	}
+}
+
+func (t *fakeTunnel) credential(own *trust.Credential) {
+	if t.own = own; t.alive() && !slices.Contains(t.f.shown, *own) {
+		t.f.shown = append(t.f.shown, *own)
+	}
+}
+
+func (t *fakeTunnel) lock(on bool) {
+	if t.open = !on; t.open {
+		t.f.note("lock off", "%s", t.m.Name)
+		if !t.f.secretShown {
+			t.f.fail("P5: %s switched the lock off, and nobody has presented the secret", t.m.Name)
+		}
+	}
+}
+
+func (t *fakeTunnel) rotation(step agent.RotationStep, update *trust.Update) {
+	if step == agent.RotationAcknowledged && t.alive() {
+		t.f.acknowledged(t.m.Name, update.Hash())
+	}
+}
+
+func (t *fakeTunnel) alarm(alarm agent.Alarm) {
+	if t.alive() {
+		t.f.fail("%s raised a false %s alarm", t.m.Name, alarm)
+	}
+}
+
+// send offers the tunnel a packet for another machine, and reports whether an
+// answer would come back. If not, it tells the agent as the real tunnel does.
+func (f *fleet) send(from, to *machine) bool {
+	a, b := from.tunnel, to.tunnel
+	if !running(from.Node) || a.own == nil || b.own == nil || from == to {
+		return false
+	}
+	peer, known := a.peers[b.own.Slot]
+	switch {
+	case !known:
+		a.events.Need(trust.MeshAddress(b.own.Slot))
+	case running(to.Node) && f.Reaches(from.Node, to.Node) && f.Reaches(to.Node, from.Node) && peer.key == b.key && b.peers[a.own.Slot].key == a.key:
+		return true
+	default:
+		a.events.Silent(trust.MeshAddress(b.own.Slot))
+	}
+	return false
+}

@@ -1,0 +1,165 @@
+package fleet
+
+import (
+	"fmt"
+	"net/netip"
+
+	"meshlock/internal/kv"
+	"meshlock/internal/ledger"
+	"meshlock/internal/node"
+	"meshlock/internal/replica"
+	"meshlock/internal/signer"
+	"meshlock/internal/sim"
+	"meshlock/internal/trust"
+	"meshlock/internal/trust/trusttest"
+)
+
+// A server is a replica or an honest signer, with its disk.
+type server struct {
+	*sim.Node
+	db      *kv.Memory
+	backups []*kv.Memory
+	ledger  *ledger.Ledger // of the latest run on this disk
+	// stored is the height on this disk, and everStored the most on any.
+	stored, everStored uint64
+
+	replica  *replica.Replica
+	hijacked bool
+
+	id           trust.SignerID
+	signer       *signer.Signer
+	highestAsked uint64 // the height of any request for its vote
+	// forgetful is set from the loss of a signer's disk until it has recovered.
+	// It may have voted up to height lostVotes.
+	forgetful bool
+	lostVotes uint64
+	// At these heights it counts against the tolerance, and may vote twice.
+	excusedAbove, excusedUpTo uint64
+}
+
+func serverAt(servers []*server, n *sim.Node) *server {
+	for _, s := range servers {
+		if s.Node == n {
+			return s
+		}
+	}
+	return nil
+}
+
+func (s *server) noteHeight() {
+	if s.ledger != nil {
+		s.stored = s.ledger.State().Height()
+		s.everStored = max(s.everStored, s.stored)
+	}
+}
+
+// newServer gives a server the log so far, and an empty disk as its oldest backup.
+func (f *fleet) newServer() *server {
+	s := &server{backups: []*kv.Memory{kv.NewMemory()}}
+	if f.firstDisk == nil {
+		f.firstDisk = kv.NewMemory()
+		l := trusttest.Must(ledger.Open(f.firstDisk, f.network.Genesis, f.network.Verifier))
+		next, applied, err := l.State().Replay(f.network.Verifier, f.network.Blocks)
+		if err == nil {
+			err = l.Append(next, applied)
+		}
+		trusttest.Must(next, err)
+	}
+	s.db = f.firstDisk.Clone()
+	return s
+}
+
+// opened checks the ledger that a server has just started with.
+func (f *fleet) opened(s *server, l *ledger.Ledger) {
+	s.noteHeight()
+	if height := l.State().Height(); height < s.stored {
+		f.fail("P2: %s had stored height %d, and restarted at %d", s.Name, s.stored, height)
+	}
+	s.ledger = l
+	f.checkHead(s.Name, l.State().Head())
+}
+
+func (f *fleet) addReplica(i int) {
+	s, key := f.newServer(), f.network.Replicas[i].Public()
+	address := netip.MustParseAddrPort(f.network.Genesis.Summary.Authority.Coordinators[i].Address)
+	s.Node = f.AddStopped(fmt.Sprintf("replica-%d", i), address, key, func(env node.Env) (err error) {
+		if s.db.Crash(); s.hijacked {
+			f.startHijacker(env)
+			return nil
+		}
+		if s.replica, err = replica.Start(env, replica.Config{Key: key, DB: s.db, Genesis: f.network.Genesis}); err == nil {
+			f.opened(s, s.replica.Ledger())
+		}
+		return err
+	})
+	f.replicas = append(f.replicas, s)
+	s.Restart()
+}
+
+func (f *fleet) addSigner(id trust.SignerID) {
+	s, keys := f.newServer(), f.network.Signers[id]
+	s.id = id
+	s.Node = f.AddStopped(fmt.Sprintf("signer-%d", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) (err error) {
+		s.db.Crash()
+		config := signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: f.network.Genesis}
+		if s.signer, err = signer.Start(env, config); err == nil {
+			f.opened(s, s.signer.Ledger())
+		}
+		return err
+	})
+	f.signers = append(f.signers, s)
+	s.Restart()
+}
+
+// running reports whether a node's program can take a call now.
+func running(n *sim.Node) bool { return n.Up() && !n.Paused() }
+
+// restore stops a server and gives it a backup, which may be empty.
+func (f *fleet) restore(s *server) {
+	s.PowerOff()
+	s.noteHeight()
+	s.db, s.ledger, s.stored = pick(f, s.backups).Clone(), nil, 0
+}
+
+// mayForget decides whether a signer may lose its disk now without more signers
+// being faulty than the policy tolerates, and notes where it counts as faulty.
+//
+// It counts nowhere if every other honest signer is past all of its votes: the
+// start-up rule must then keep it from voting at those heights again.
+func (f *fleet) mayForget(s *server) bool {
+	lowest, forgetful := f.lowestSigner(s), []*server{s}
+	for _, other := range f.signers {
+		if other.forgetful && other.Up() && other.signer.Status().Ready && f.lowestSigner(nil) >= other.lostVotes {
+			other.forgetful = false
+		}
+		if other.forgetful && other != s {
+			forgetful = append(forgetful, other)
+		}
+	}
+	lostVotes := s.highestAsked
+	harmless := len(forgetful) == 1 && lowest >= lostVotes
+	if !harmless && len(f.liars)+len(forgetful) > f.network.State.Authority().Tolerance() {
+		return false
+	}
+	s.forgetful, s.lostVotes = true, lostVotes
+	if len(forgetful) > 1 {
+		lowest = 0
+	}
+	for _, faulty := range forgetful {
+		if !harmless {
+			faulty.excusedAbove, faulty.excusedUpTo = lowest, faulty.lostVotes
+		}
+	}
+	return true
+}
+
+// lowestSigner is the lowest head on the disks of the honest signers but one.
+func (f *fleet) lowestSigner(except *server) uint64 {
+	lowest := uint64(len(f.notary.sealed))
+	for _, s := range f.signers {
+		if s.noteHeight(); s != except {
+			lowest = min(lowest, s.stored)
+		}
+	}
+	return lowest
+}

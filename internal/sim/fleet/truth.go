@@ -1,0 +1,115 @@
+package fleet
+
+import (
+	"maps"
+	"slices"
+
+	"meshlock/internal/trust"
+	"meshlock/internal/trust/trusttest"
+)
+
+// A truth is the judge's own reading of the log up to one block.
+type truth struct {
+	height    uint64
+	authority *trust.Authority
+	signers   []trust.SignerID
+	slots     map[uint32]occupant
+	updates   map[trust.Hash]uint64 // the height of each
+}
+
+type occupant struct {
+	identity   trust.PublicKey
+	key        trust.NodeKey
+	generation uint32
+	voucher    trust.SignerID
+	vouched    uint64
+}
+
+// knowHistory takes the log from before the run.
+func (f *fleet) knowHistory(members []*trusttest.Machine) {
+	genesis := &f.network.Genesis.Summary.Authority
+	f.truths[f.network.ID] = &truth{0, genesis, genesis.ActiveIDs(), map[uint32]occupant{}, map[trust.Hash]uint64{}}
+	f.notary.sealed = []trust.Hash{f.network.ID}
+	for _, m := range members {
+		f.legitimate = append(f.legitimate, m.Identity.Public())
+	}
+	for i := range f.network.Blocks {
+		block := &f.network.Blocks[i].Block
+		f.notary.blocks[block.Header.Hash()] = block
+		f.notary.sealed = append(f.notary.sealed, block.Header.Hash())
+	}
+}
+
+func (f *fleet) newest() *truth { return f.truthAt(uint64(len(f.notary.sealed) - 1)) }
+
+func (f *fleet) truthAt(height uint64) *truth {
+	hash := f.notary.sealed[height]
+	if known := f.truths[hash]; known != nil {
+		return known
+	}
+	t := *f.truthAt(height - 1)
+	t.height, t.slots, t.updates = height, maps.Clone(t.slots), maps.Clone(t.updates)
+	for _, entry := range trusttest.Must(f.notary.blocks[hash].Entries()) {
+		u := &entry.Update
+		if _, again := t.updates[u.Hash()]; again {
+			f.fail("P2: an update was sealed again at height %d", height)
+		}
+		t.updates[u.Hash()] = height
+		f.result.Counts["update: "+u.Kind.String()]++
+		if u.Kind == trust.KindChange {
+			t.authority, t.signers = &u.Change.Authority, u.Change.Authority.ActiveIDs()
+		}
+		for item, outcome := range entry.Outcomes {
+			if outcome.Refusal == 0 {
+				f.apply(&t, u, item, outcome.Slot)
+			}
+		}
+	}
+	f.truths[hash] = &t
+	return &t
+}
+
+func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
+	switch u.Kind {
+	case trust.KindAdmit:
+		a := u.Admissions[item]
+		if _, taken := t.slots[slot]; taken || !slices.Contains(f.legitimate, a.Identity) {
+			f.fail("P1: %s was admitted to slot %d, unasked or over another machine", a.Name, slot)
+		}
+		t.slots[slot] = occupant{a.Identity, a.NodeKey, 0, u.Signer, t.height}
+	case trust.KindRotate:
+		o := t.slots[u.Machine.Slot]
+		if o.identity != u.Machine.Identity || u.Claim.Generation != o.generation+1 {
+			f.fail("P2: the rotation of slot %d at height %d is out of order", u.Machine.Slot, t.height)
+		}
+		o.key, o.generation = u.Claim.NodeKey, u.Claim.Generation
+		t.slots[u.Machine.Slot] = o
+	case trust.KindRevoke:
+		delete(t.slots, u.Targets[item].Slot)
+	case trust.KindLeave:
+		delete(t.slots, u.Machine.Slot)
+	case trust.KindRevouch:
+		r := u.Revouches[item]
+		o := t.slots[r.Machine.Slot]
+		o.voucher, o.vouched = u.Signer, t.height
+		t.slots[r.Machine.Slot] = o
+	default:
+	}
+}
+
+// find returns the slot of an identity, if it is in the roster.
+func (t *truth) find(identity trust.PublicKey) (uint32, bool) {
+	for slot, o := range t.slots {
+		if o.identity == identity {
+			return slot, true
+		}
+	}
+	return 0, false
+}
+
+// trusts reports whether a node key may exchange traffic from a slot.
+func (t *truth) trusts(slot uint32, key trust.NodeKey) bool {
+	o, occupied := t.slots[slot]
+	handOver := t.authority.Signers[o.voucher].HandOver
+	return occupied && o.key == key && (handOver == nil || o.vouched <= handOver.CutOff.Height)
+}

@@ -1,0 +1,191 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/agent"
+	"meshlock/internal/codec"
+	"meshlock/internal/ledger"
+	"meshlock/internal/proposal"
+	"meshlock/internal/signer"
+	"meshlock/internal/trust"
+	"meshlock/internal/trust/trusttest"
+)
+
+const (
+	maxMachines = 7
+	year        = 365 * 24 * time.Hour
+)
+
+// An action is a piece of work or a fault. It does nothing if it cannot.
+type action struct {
+	weight int
+	do     func(*fleet)
+}
+
+var work = []action{
+	{8, (*fleet).rotate},
+	{8, (*fleet).talk},
+	{2, (*fleet).join},
+	{2, (*fleet).revoke},
+	{1, (*fleet).leave},
+	{1, (*fleet).changeAuthority},
+	{1, (*fleet).removeSigner},
+	{1, (*fleet).disable},
+	{3, (*fleet).backUp},
+}
+
+// storm draws work and faults for some seconds. Each seed has only some of the
+// kinds, so that the rare ones get runs of their own.
+func (f *fleet) storm() {
+	end := 2*time.Second + time.Duration(f.random.Int64N(int64(8*time.Second)))
+	f.repeat(end, 300*time.Millisecond, append(some(f, work), work[0]))
+	f.repeat(end, pick(f, []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, time.Second}), some(f, faults))
+	f.run(end)
+}
+
+func (f *fleet) repeat(until, meanGap time.Duration, actions []action) {
+	var urn []action
+	for _, a := range actions {
+		urn = append(urn, slices.Repeat([]action{a}, a.weight)...)
+	}
+	for at := time.Duration(0); len(urn) > 0; {
+		if at += time.Duration(f.random.ExpFloat64() * float64(meanGap)); at >= until {
+			return
+		}
+		a := pick(f, urn)
+		f.After(at, func() { a.do(f) })
+	}
+}
+
+func (f *fleet) rotate() { f.rotateOn(pick(f, f.machines)) }
+
+func (f *fleet) rotateOn(m *machine) {
+	if running(m.Node) {
+		f.note("rotate", "%s", m.Name)
+		m.agent.Rotate(func(agent.Rotation, error) {})
+	}
+}
+
+func (f *fleet) talk() {
+	if f.send(pick(f, f.machines), pick(f, f.machines)) {
+		f.result.Counts["traffic amid faults"]++
+	}
+}
+
+func (f *fleet) join() {
+	s := pick(f, f.signers)
+	if !running(s.Node) || len(f.machines) >= maxMachines {
+		return
+	}
+	if tokens, err := s.signer.IssueTokens([]signer.TokenSpec{{Uses: 1, Lifetime: year}}); err == nil {
+		f.note("join", "with a token of %s", s.Name)
+		f.addJoiner(tokens[0], s)
+	}
+}
+
+// doom picks a machine to go, and leaves at least two.
+func (f *fleet) doom() *machine {
+	m := pick(f, f.machines[2:])
+	if m.tunnel.own == nil {
+		return nil
+	}
+	m.doomed = true
+	return m
+}
+
+// receipts returns a callback that judges a signer's receipt.
+func (f *fleet) receipts(s *server) func(ledger.Receipt, error) {
+	env := s.Env()
+	return func(receipt ledger.Receipt, err error) {
+		if err == nil && s.Env() == env && f.checkHead(s.Name, receipt.Head) {
+			f.acknowledged(s.Name, receipt.Update)
+		}
+	}
+}
+
+func (f *fleet) revoke() {
+	if s := pick(f, f.signers); running(s.Node) {
+		if m := f.doom(); m != nil {
+			f.note("revoke", "%s by %s", m.Name, s.Name)
+			s.signer.Revoke([]trust.Target{m.tunnel.own.Target()}, func() { f.note("notice", "of %s", m.Name) }, f.receipts(s))
+		}
+	}
+}
+
+func (f *fleet) leave() {
+	if m := f.doom(); m != nil && running(m.Node) {
+		f.note("leave", "%s", m.Name)
+		m.agent.Leave(func(error) {})
+	}
+}
+
+// changeAuthority replaces the disablement secret, which also ends a disablement.
+func (f *fleet) changeAuthority() {
+	secret := trust.Secret(trust.GenerateKey(f.network.Entropy).Seed())
+	f.propose(pick(f, f.signers), proposal.Edit{Disablements: []trust.Hash{secret.Hash()}})
+}
+
+// removeSigner removes one honest signer at most, where the rest tolerate as much.
+func (f *fleet) removeSigner() {
+	heir, gone := pick(f, f.signers), pick(f, f.signers)
+	if total := len(f.network.Signers); (total-1)/3 != (total-2)/3 || f.removed != nil || heir == gone || !running(heir.Node) {
+		return
+	}
+	f.removed = gone
+	f.propose(heir, proposal.Edit{Remove: []proposal.Removal{{Signer: gone.Name}}})
+}
+
+// propose carries a proposal to each running signer, as operators would.
+func (f *fleet) propose(s *server, edit proposal.Edit) {
+	if !running(s.Node) {
+		return
+	}
+	f.note("propose", "%+v on %s", edit, s.Name)
+	s.signer.Propose(signer.Draft{Edit: edit}, func(p *proposal.Proposal, err error) {
+		if err == nil {
+			f.After(0, func() { f.approve(p) })
+		}
+	})
+}
+
+func (f *fleet) approve(p *proposal.Proposal) {
+	for _, i := range f.random.Perm(len(f.signers)) {
+		s := f.signers[i]
+		if !running(s.Node) {
+			continue
+		}
+		review, err := s.signer.Approve(copyOf(p))
+		if err != nil || !running(s.Node) {
+			continue
+		}
+		if p = review.Proposal; p.Missing() == 0 {
+			s.signer.Submit(copyOf(p), nil, f.receipts(s))
+			return
+		}
+	}
+}
+
+// copyOf keeps two signers from sharing memory.
+func copyOf(p *proposal.Proposal) *proposal.Proposal {
+	clone := new(proposal.Proposal)
+	return trusttest.Must(clone, codec.Decode(codec.Encode(p), clone))
+}
+
+func (f *fleet) disable() {
+	if m := pick(f, f.machines); running(m.Node) && f.oneIn(2) {
+		f.note("disable", "on %s", m.Name)
+		f.secretShown = true
+		_ = m.agent.Disable(f.network.Secret) // refused once the secret has been replaced
+	}
+}
+
+func (f *fleet) backUp() {
+	for _, s := range slices.Concat(f.replicas, f.signers) {
+		s.backups = append(s.backups, s.db.Clone())
+	}
+	for _, m := range f.machines {
+		m.backups = append(m.backups, m.disk.Clone())
+	}
+}
