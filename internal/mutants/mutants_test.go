@@ -40,12 +40,15 @@ var mutants = []struct {
 
 	{"no lock in the fleet", simulation, "P3: fork", []edit{noLock}},
 	{"vote not synced", simulation, "voted twice|P3: fork", []edit{{"signer/voting.go", "DB.Write(", "DB.WriteUnsynced("}}},
-	{"ledger not synced", simulation, "P2: .* restarted at", []edit{{"kv/memory.go", "m.write(batch, true)", "m.write(batch, false)"}}},
+	{"ledger not synced", simulation, "P2: .* restarted at", []edit{{"ledger/ledger.go", "len(head.Epochs))\n\tif err := l.db.Write(", "len(head.Epochs))\n\tif err := l.db.WriteUnsynced("}}},
 	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"agent/store/heads.go", "err = h.disk.Sync(HeadsFile)", "_ = err"}}},
+	{"machine's keys not synced", simulation, "P4: |is down|down: ", []edit{{"disk/disk.go", "err = d.Sync(draft)", "_ = err"}}},
 	{"signer votes without a roll call", simulation, "voted twice|P3: fork", []edit{{"sealing/rollcall.go", "if votes < b.Quorum() {", "if false {"}}},
+	{"leader leads without a roll call", simulation, "progress|P2", []edit{{"replica/leader.go", "		Replica: r,\n", "		Replica: r, caughtUp: true,\n"}}},
+	{"replica rejoins its old group", simulation, "progress|P2", []edit{{"group/group.go", "boot: nonce(env)", "boot: 1"}}},
 	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"group/raft.go", "inc.held[0].height <= height", "true"}}},
 	{"live peers not rechecked", simulation, "P1: ", []edit{{"agent/peers.go", "i := len(a.peers) - 1; i >= 0", "i := -1; i >= 0"}}},
-	{"any secret disables", simulation, "P5: ", []edit{{"trust/notices.go", "XXX", "true"}}},
+	{"any secret disables", simulation, "P5: ", []edit{{"trust/notices.go", "slices.Contains(authority.Disablements, n.Secret.Hash())", "true"}}},
 }
 
 func TestEachMutantIsCaught(t *testing.T) {

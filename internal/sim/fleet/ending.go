@@ -56,10 +56,10 @@ func (f *fleet) belongs(m *machine, t *truth) bool {
 	return t.trusts(slot, o.key) && !f.mayBeSuspended(o, t)
 }
 
-// mayBeSuspended covers a vouch made after its signer's removal was proposed.
+// mayBeSuspended covers a vouch after the cut-off of a proposed removal.
 // If that removal spread as a notice and was never sealed, the vouch is void.
 func (f *fleet) mayBeSuspended(o occupant, t *truth) bool {
-	return f.removed != nil && o.voucher == f.removed.id && o.vouched > 1 && slices.Contains(t.signers, o.voucher)
+	return f.removed != nil && o.voucher == f.removed.id && o.vouched > f.cutOff && slices.Contains(t.signers, o.voucher)
 }
 
 // doWithoutCoordinator takes the replicas away, and perhaps the signers too.
@@ -142,7 +142,8 @@ func (f *fleet) recovered() error {
 	}
 	t := f.truthAt(height)
 	for _, r := range f.replicas {
-		if s := r.replica.Status(); !s.Ready || s.Height < height {
+		listed := slices.ContainsFunc(t.authority.Coordinators, func(c trust.Coordinator) bool { return c.Key == r.Key })
+		if s := r.replica.Status(); listed && (!s.Ready || s.Height < height) {
 			return fmt.Errorf("%s is at height %d of %d: %s", r.Name, s.Height, height, s.Waiting)
 		}
 	}
@@ -152,40 +153,41 @@ func (f *fleet) recovered() error {
 		}
 	}
 	for _, m := range f.machines {
-		if err := f.settled(m, t); err != nil {
-			return fmt.Errorf("%s %w at height %d", describe(m), err, height)
+		if complaint := f.unsettled(m, t); complaint != "" {
+			return fmt.Errorf("%s %s at height %d", describe(m), complaint, height)
 		}
 	}
 	return nil
 }
 
-func (f *fleet) settled(m *machine, t *truth) error {
+// unsettled says what is wrong with a machine, if anything.
+func (f *fleet) unsettled(m *machine, t *truth) string {
 	if !m.Up() {
-		return errDown
+		return "is down"
 	}
 	status := m.agent.Status()
 	slot, in := t.find(m.Key)
 	switch {
 	case !in && (m.doomed || m.issuer != nil && (m.issuer == f.removed || m.issuer.Env().Now().After(m.expires))):
-		return nil
 	case !in:
-		return errOutside
+		return "is not in the roster"
 	case status.Head.Height < t.height:
-		return errBehind
+		return "is not"
+	case !t.trusts(slot, t.slots[slot].key): // cut off, so it cannot rotate either
 	case status.Standing != agent.StandingMember || status.Rotating || status.DiskError != nil || m.tunnel.key != t.slots[slot].key:
-		return errUnsettled
+		return "has not settled"
 	case status.LockOff && !slices.Contains(t.authority.Disablements, f.network.Secret.Hash()):
-		return errUnlocked
+		return "keeps the lock off without a listed secret"
 	}
-	return nil
+	return ""
 }
 
 // writeAgain requires a rotation and a signer's update to be saved.
 func (f *fleet) writeAgain() {
 	var asked *fakeTunnel // the run that has the request: a disk fault may still be armed
-	rotated := false
+	rotated := !f.belongs(f.machines[0], f.newest())
 	f.await("progress", func() error {
-		if m := f.machines[0]; running(m.Node) && m.tunnel != asked {
+		if m := f.machines[0]; !rotated && running(m.Node) && m.tunnel != asked {
 			asked = m.tunnel
 			m.agent.Rotate(func(_ agent.Rotation, err error) {
 				if rotated = err == nil; !rotated {
@@ -199,24 +201,14 @@ func (f *fleet) writeAgain() {
 		return nil
 	})
 	s, m := pick(f, f.signers), f.machines[len(f.machines)-1]
-	if f.failed() || s == f.removed || m.tunnel.own == nil || !s.Up() {
+	if f.await("progress", f.recovered); f.failed() || s == f.removed || !slices.Contains(f.newest().signers, s.id) || m.tunnel.own == nil || !s.Up() {
 		return
 	}
 	m.doomed = true
-	outcome, judge := errNoAnswer, f.receipts(s)
-	f.await("progress", f.recovered)
+	outcome, judge := errors.New("there is no answer"), f.receipts(s)
 	s.signer.Revoke([]trust.Target{m.tunnel.own.Target()}, nil, func(receipt ledger.Receipt, err error) {
 		outcome = err
 		judge(receipt, err)
 	})
 	f.await("progress of a revocation by "+s.Name, func() error { return outcome })
 }
-
-var (
-	errDown      = errors.New("is down")
-	errOutside   = errors.New("is not in the roster")
-	errBehind    = errors.New("is not")
-	errUnsettled = errors.New("has not settled")
-	errUnlocked  = errors.New("keeps the lock off with a secret that is not listed")
-	errNoAnswer  = errors.New("there is no answer")
-)

@@ -22,7 +22,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"meshlock/internal/kv"
 	"meshlock/internal/sim"
 	"meshlock/internal/trust"
 	"meshlock/internal/trust/trusttest"
@@ -46,12 +45,11 @@ type fleet struct {
 	log     io.Writer
 	result  Result
 
-	replicas  []*server
-	signers   []*server // the honest ones, which have the first IDs
-	liars     []*sim.Node
-	machines  []*machine
-	intruder  *sim.Node
-	firstDisk *kv.Memory // what each server starts with
+	replicas []*server
+	signers  []*server // the honest ones
+	liars    []*sim.Node
+	machines []*machine
+	intruder *sim.Node
 
 	notary     notary
 	truths     map[trust.Hash]*truth
@@ -62,6 +60,7 @@ type fleet struct {
 
 	secretShown bool
 	removed     *server // the one signer whose removal may have been proposed
+	cutOff      uint64  // no higher than that removal's
 }
 
 // Run simulates one seed. If log is not nil it receives the faults and every
@@ -96,11 +95,12 @@ func (f *fleet) build(seed uint64) {
 	f.network.Commit(f.network.Admit(trust.SignerID(f.random.IntN(signers)), members...))
 	f.knowHistory(members)
 
-	for i := range f.network.Replicas {
-		f.addReplica(i)
+	db := f.firstDisk()
+	for _, c := range f.network.State.Authority().Coordinators {
+		f.addReplica(c, db.Clone())
 	}
 	for id := range trust.SignerID(signers - liars) {
-		f.addSigner(id)
+		f.addSigner(id, db.Clone())
 	}
 	for id := signers - liars; id < signers; id++ {
 		f.addLiar(trust.SignerID(id))

@@ -9,7 +9,8 @@ import (
 )
 
 // A notary knows every block that was proposed and every honest vote that has
-// arrived anywhere. It takes the liars to have signed everything.
+// arrived anywhere. It takes the liars, whose IDs follow those of the first
+// honest signers, to have signed everything.
 type notary struct {
 	honest, liars int
 	verifier      trust.Verifier
@@ -148,7 +149,7 @@ func (f *fleet) hearProof(proof *wire.Proof) {
 			copies++
 		}
 	}
-	if 2*copies <= len(f.replicas) {
+	if 2*copies <= len(f.network.Replicas) {
 		f.fail("P2: a receipt for height %d, which %d replicas have stored", height, copies)
 	}
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 
@@ -53,20 +54,16 @@ func (s *server) noteHeight() {
 	}
 }
 
-// newServer gives a server the log so far, and an empty disk as its oldest backup.
-func (f *fleet) newServer() *server {
-	s := &server{backups: []*kv.Memory{kv.NewMemory()}}
-	if f.firstDisk == nil {
-		f.firstDisk = kv.NewMemory()
-		l := trusttest.Must(ledger.Open(f.firstDisk, f.network.Genesis, f.network.Verifier))
-		next, applied, err := l.State().Replay(f.network.Verifier, f.network.Blocks)
-		if err == nil {
-			err = l.Append(next, applied)
-		}
-		trusttest.Must(next, err)
-	}
-	s.db = f.firstDisk.Clone()
-	return s
+// newServer has an empty disk as its oldest backup.
+func newServer(db *kv.Memory) *server { return &server{db: db, backups: []*kv.Memory{kv.NewMemory()}} }
+
+// firstDisk holds the log from before the run.
+func (f *fleet) firstDisk() *kv.Memory {
+	db := kv.NewMemory()
+	l := trusttest.Must(ledger.Open(db, f.network.Genesis, f.network.Verifier))
+	next, applied, err := l.State().Replay(f.network.Verifier, f.network.Blocks)
+	trusttest.Must(next, err)
+	return trusttest.Must(db, errors.Join(l.Append(next, applied), db.Write(new(kv.Batch))))
 }
 
 // opened checks the ledger that a server has just started with.
@@ -79,10 +76,9 @@ func (f *fleet) opened(s *server, l *ledger.Ledger) {
 	f.checkHead(s.Name, l.State().Head())
 }
 
-func (f *fleet) addReplica(i int) {
-	s, key := f.newServer(), f.network.Replicas[i].Public()
-	address := netip.MustParseAddrPort(f.network.Genesis.Summary.Authority.Coordinators[i].Address)
-	s.Node = f.AddStopped(fmt.Sprintf("replica-%d", i), address, key, func(env node.Env) (err error) {
+func (f *fleet) addReplica(c trust.Coordinator, db *kv.Memory) {
+	s, key, address := newServer(db), c.Key, netip.MustParseAddrPort(c.Address)
+	s.Node = f.AddStopped(fmt.Sprintf("replica-%d", len(f.replicas)), address, key, func(env node.Env) (err error) {
 		if s.db.Crash(); s.hijacked {
 			f.startHijacker(env)
 			return nil
@@ -96,8 +92,8 @@ func (f *fleet) addReplica(i int) {
 	s.Restart()
 }
 
-func (f *fleet) addSigner(id trust.SignerID) {
-	s, keys := f.newServer(), f.network.Signers[id]
+func (f *fleet) addSigner(id trust.SignerID, db *kv.Memory) {
+	s, keys := newServer(db), f.network.Signers[id]
 	s.id = id
 	s.Node = f.AddStopped(fmt.Sprintf("signer-%d", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) (err error) {
 		s.db.Crash()

@@ -5,12 +5,9 @@ import (
 	"time"
 
 	"meshlock/internal/agent"
-	"meshlock/internal/codec"
 	"meshlock/internal/ledger"
-	"meshlock/internal/proposal"
 	"meshlock/internal/signer"
 	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
 )
 
 const (
@@ -30,8 +27,10 @@ var work = []action{
 	{2, (*fleet).join},
 	{2, (*fleet).revoke},
 	{1, (*fleet).leave},
-	{1, (*fleet).changeAuthority},
-	{1, (*fleet).removeSigner},
+	{1, (*fleet).replaceSecret},
+	{2, (*fleet).removeSigner},
+	{1, (*fleet).recruitSigner},
+	{1, (*fleet).replaceReplica},
 	{1, (*fleet).disable},
 	{3, (*fleet).backUp},
 }
@@ -40,7 +39,7 @@ var work = []action{
 // kinds, so that the rare ones get runs of their own.
 func (f *fleet) storm() {
 	end := 2*time.Second + time.Duration(f.random.Int64N(int64(8*time.Second)))
-	f.repeat(end, 300*time.Millisecond, append(some(f, work), work[0]))
+	f.repeat(end, 300*time.Millisecond, append(some(f, work), work[0], action{2, (*fleet).revouch}))
 	f.repeat(end, pick(f, []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, time.Second}), some(f, faults))
 	f.run(end)
 }
@@ -119,58 +118,6 @@ func (f *fleet) leave() {
 		f.note("leave", "%s", m.Name)
 		m.agent.Leave(func(error) {})
 	}
-}
-
-// changeAuthority replaces the disablement secret, which also ends a disablement.
-func (f *fleet) changeAuthority() {
-	secret := trust.Secret(trust.GenerateKey(f.network.Entropy).Seed())
-	f.propose(pick(f, f.signers), proposal.Edit{Disablements: []trust.Hash{secret.Hash()}})
-}
-
-// removeSigner removes one honest signer at most, where the rest tolerate as much.
-func (f *fleet) removeSigner() {
-	heir, gone := pick(f, f.signers), pick(f, f.signers)
-	if total := len(f.network.Signers); (total-1)/3 != (total-2)/3 || f.removed != nil || heir == gone || !running(heir.Node) {
-		return
-	}
-	f.removed = gone
-	f.propose(heir, proposal.Edit{Remove: []proposal.Removal{{Signer: gone.Name}}})
-}
-
-// propose carries a proposal to each running signer, as operators would.
-func (f *fleet) propose(s *server, edit proposal.Edit) {
-	if !running(s.Node) {
-		return
-	}
-	f.note("propose", "%+v on %s", edit, s.Name)
-	s.signer.Propose(signer.Draft{Edit: edit}, func(p *proposal.Proposal, err error) {
-		if err == nil {
-			f.After(0, func() { f.approve(p) })
-		}
-	})
-}
-
-func (f *fleet) approve(p *proposal.Proposal) {
-	for _, i := range f.random.Perm(len(f.signers)) {
-		s := f.signers[i]
-		if !running(s.Node) {
-			continue
-		}
-		review, err := s.signer.Approve(copyOf(p))
-		if err != nil || !running(s.Node) {
-			continue
-		}
-		if p = review.Proposal; p.Missing() == 0 {
-			s.signer.Submit(copyOf(p), nil, f.receipts(s))
-			return
-		}
-	}
-}
-
-// copyOf keeps two signers from sharing memory.
-func copyOf(p *proposal.Proposal) *proposal.Proposal {
-	clone := new(proposal.Proposal)
-	return trusttest.Must(clone, codec.Decode(codec.Encode(p), clone))
 }
 
 func (f *fleet) disable() {

@@ -1,0 +1,105 @@
+package fleet
+
+import (
+	"meshlock/internal/codec"
+	"meshlock/internal/kv"
+	"meshlock/internal/proposal"
+	"meshlock/internal/signer"
+	"meshlock/internal/trust"
+	"meshlock/internal/trust/trusttest"
+)
+
+// replaceSecret replaces the disablement secret, which also ends a disablement.
+func (f *fleet) replaceSecret() {
+	secret := trust.Secret(trust.GenerateKey(f.network.Entropy).Seed())
+	f.propose(pick(f, f.signers), proposal.Edit{Disablements: []trust.Hash{secret.Hash()}})
+}
+
+// removeSigner removes one honest signer at most, where the rest tolerate as much.
+func (f *fleet) removeSigner() {
+	heir, gone := pick(f, f.signers), pick(f, f.signers)
+	total := f.notary.honest + f.notary.liars
+	if (total-1)/3 != (total-2)/3 || f.removed != nil || heir == gone || !running(heir.Node) {
+		return
+	}
+	removal := proposal.Removal{Signer: gone.Name}
+	if f.removed, f.cutOff = gone, 1; f.oneIn(2) {
+		f.cutOff = f.random.Uint64N(min(heir.ledger.State().Height(), 3) + 1)
+		removal.Stolen, removal.CutOff = true, &f.cutOff
+	}
+	f.propose(heir, proposal.Edit{Remove: []proposal.Removal{removal}})
+}
+
+// revouch lets back in some of the machines that a removal has cut off.
+func (f *fleet) revouch() {
+	s := pick(f, f.signers)
+	if !running(s.Node) {
+		return
+	}
+	var targets []trust.Target
+	for _, credential := range some(f, s.signer.CutOff()) {
+		targets = append(targets, credential.Target())
+	}
+	if len(targets) > 0 {
+		f.note("re-vouch", "%d machines by %s", len(targets), s.Name)
+		s.signer.Revouch(targets, f.receipts(s))
+	}
+}
+
+// recruitSigner starts one more signer, from an empty disk, and proposes it.
+func (f *fleet) recruitSigner() {
+	id := len(f.network.Signers)
+	if id > f.notary.honest+f.notary.liars {
+		return
+	}
+	proposer, recruit := pick(f, f.signers), f.network.NewSigner()
+	f.addSigner(trust.SignerID(id), kv.NewMemory())
+	f.propose(proposer, proposal.Edit{AddSigners: []trust.Signer{recruit}})
+}
+
+// replaceReplica starts one more replica, and proposes it in place of another.
+func (f *fleet) replaceReplica() {
+	first := f.network.Genesis.Summary.Authority.Coordinators
+	if len(f.replicas) > len(first) {
+		return
+	}
+	fresh := trust.Coordinator{Address: "127.0.1.9:7400", Key: trust.GenerateKey(f.network.Entropy).Public()}
+	f.addReplica(fresh, kv.NewMemory())
+	f.propose(pick(f, f.signers), proposal.Edit{DropReplicas: []string{pick(f, first).Address}, SetReplicas: []trust.Coordinator{fresh}})
+}
+
+// propose carries a proposal to each running signer, as operators would.
+func (f *fleet) propose(s *server, edit proposal.Edit) {
+	if !running(s.Node) {
+		return
+	}
+	f.note("propose", "%+v on %s", edit, s.Name)
+	s.signer.Propose(signer.Draft{Edit: edit}, func(p *proposal.Proposal, err error) {
+		if err == nil {
+			f.After(0, func() { f.approve(p) })
+		}
+	})
+}
+
+func (f *fleet) approve(p *proposal.Proposal) {
+	for _, i := range f.random.Perm(len(f.signers)) {
+		s := f.signers[i]
+		if !running(s.Node) {
+			continue
+		}
+		review, err := s.signer.Approve(copyOf(p))
+		if err != nil || !running(s.Node) {
+			continue
+		}
+		if p = review.Proposal; p.Missing() == 0 {
+			s.signer.Submit(copyOf(p), nil, f.receipts(s))
+			return
+		}
+	}
+}
+
+// copyOf keeps two signers from sharing memory.
+func copyOf(p *proposal.Proposal) *proposal.Proposal {
+	clone := new(proposal.Proposal)
+	return trusttest.Must(clone, codec.Decode(codec.Encode(p), clone))
+}
