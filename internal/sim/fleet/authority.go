@@ -17,14 +17,14 @@ func (f *fleet) replaceSecret() {
 
 // removeSigner removes one honest signer at most, where the rest tolerate as much.
 func (f *fleet) removeSigner() {
-	heir, gone := pick(f, f.signers), pick(f, f.signers)
+	heir, gone := pick(f, f.signers), pick(f, f.signers[:2]) // signer 0 vouched for the first machines
 	total := f.notary.honest + f.notary.liars
 	if (total-1)/3 != (total-2)/3 || f.removed != nil || heir == gone || !running(heir.Node) {
 		return
 	}
 	removal := proposal.Removal{Signer: gone.Name}
 	if f.removed, f.cutOff = gone, 1; f.oneIn(2) {
-		f.cutOff = f.random.Uint64N(min(heir.ledger.State().Height(), 3) + 1)
+		f.cutOff = f.random.Uint64N(min(heir.ledger.State().Height(), 2) + 1)
 		removal.Stolen, removal.CutOff = true, &f.cutOff
 	}
 	f.propose(heir, proposal.Edit{Remove: []proposal.Removal{removal}})

@@ -62,46 +62,6 @@ func (f *fleet) mayBeSuspended(o occupant, t *truth) bool {
 	return f.removed != nil && o.voucher == f.removed.id && o.vouched > f.cutOff && slices.Contains(t.signers, o.voucher)
 }
 
-// doWithoutCoordinator takes the replicas away, and perhaps the signers too.
-// The newest head that is left must reach every machine, and they must talk.
-func (f *fleet) doWithoutCoordinator() {
-	gone := f.replicas
-	if f.oneIn(2) {
-		gone = slices.Concat(gone, f.signers)
-	}
-	f.note("no coordinator", "%d servers are off", len(gone))
-	for _, s := range gone {
-		s.PowerOff()
-	}
-	for _, m := range some(f, f.machines) {
-		m.cutPower()
-		m.Restart()
-	}
-	f.run(poll)
-	// A machine that is still joining, or may lack its key, needs a replica.
-	members := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool {
-		return m.restored || !f.belongs(m, f.newest()) || !m.Up() || m.agent.Status().Standing == agent.StandingJoining
-	})
-	var highest uint64
-	for _, m := range members {
-		highest = max(highest, m.height())
-	}
-	f.await("P2 without a coordinator", func() error {
-		for _, m := range members {
-			if m.height() < highest {
-				return fmt.Errorf("%s is at height %d and another machine at %d", m.Name, m.height(), highest)
-			}
-		}
-		return nil
-	})
-	if highest > 0 {
-		f.awaitTraffic(members)
-	}
-	for _, s := range gone {
-		s.Restart()
-	}
-}
-
 // awaitTraffic has each machine exchange traffic with the next.
 func (f *fleet) awaitTraffic(machines []*machine) {
 	if len(machines) < 2 {

@@ -7,8 +7,8 @@
 //  1. Operators and machines submit updates while the faults rage (work.go,
 //     faults.go), among them hijacked replicas and lying signers.
 //  2. In half of the runs the coordinator then stays dead, and the machines must
-//     agree and talk without it (ending.go).
-//  3. Everything is repaired, and must recover unaided.
+//     agree and talk without it (outage.go).
+//  3. Everything is repaired, and must recover unaided (ending.go).
 //
 // The judge shares no logic with the product. It overhears the votes to learn
 // which blocks can be sealed (notary.go), and works out from their updates who
@@ -92,7 +92,7 @@ func (f *fleet) build(seed uint64) {
 	for i := range members {
 		members[i] = f.network.NewMachine(f.depot())
 	}
-	f.network.Commit(f.network.Admit(trust.SignerID(f.random.IntN(signers)), members...))
+	f.network.Commit(f.network.Admit(0, members...))
 	f.knowHistory(members)
 
 	db := f.firstDisk()

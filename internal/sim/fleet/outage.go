@@ -1,0 +1,82 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+
+	"meshlock/internal/agent"
+	"meshlock/internal/ledger"
+	"meshlock/internal/trust"
+)
+
+// doWithoutCoordinator takes the replicas away, and perhaps the signers too.
+// The newest head that is left must reach every machine, and they must talk.
+func (f *fleet) doWithoutCoordinator() {
+	gone := slices.Concat(f.replicas, some(f, f.signers))
+	f.note("no coordinator", "%d servers are off", len(gone))
+	for _, s := range gone {
+		s.PowerOff()
+	}
+	for _, m := range some(f, f.machines) {
+		m.cutPower()
+		m.Restart()
+	}
+	f.run(poll)
+	// A machine that is still joining, or may lack its key, needs a replica.
+	members := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool {
+		return m.restored || !m.Up() || m.agent.Status().Standing == agent.StandingJoining || !f.belongs(m, f.newest())
+	})
+	if len(members) >= 2 {
+		height := f.awaitHighestHead(members)
+		members = slices.DeleteFunc(members, func(m *machine) bool { return height == 0 || !f.belongs(m, f.truthAt(height)) })
+		f.awaitTraffic(members)
+		f.revokeByNotice(members)
+	}
+	for _, s := range gone {
+		s.Restart()
+	}
+}
+
+func (f *fleet) awaitHighestHead(members []*machine) (highest uint64) {
+	for _, m := range members {
+		highest = max(highest, m.height())
+	}
+	for _, s := range f.signers {
+		if s.Up() {
+			highest = max(highest, s.ledger.State().Height())
+		}
+	}
+	f.await("P2 without a coordinator", func() error {
+		for _, m := range members {
+			if m.height() < highest {
+				return fmt.Errorf("%s has not reached height %d", describe(m), highest)
+			}
+		}
+		return nil
+	})
+	return highest
+}
+
+// revokeByNotice has one signer cut off a machine that another is talking to.
+func (f *fleet) revokeByNotice(talking []*machine) {
+	s := pick(f, f.signers[:f.notary.honest])
+	if f.failed() || len(talking) < 3 || !s.Up() || s == f.removed {
+		return
+	}
+	witness, victim := talking[len(talking)-2], talking[len(talking)-1]
+	if !witness.Up() || victim.tunnel.own == nil {
+		return
+	}
+	target, refused, env, judge := victim.tunnel.own.Target(), false, s.Env(), f.receipts(s)
+	victim.doomed = true
+	s.signer.Revoke([]trust.Target{target}, func() { f.note("notice", "of %s", victim.Name) }, func(receipt ledger.Receipt, err error) {
+		refused = err != nil // its disk is too old to know the machine
+		judge(receipt, err)
+	})
+	f.await("revocation without a coordinator", func() error {
+		if _, live := witness.tunnel.peers[target.Slot]; live && !refused && s.Env() == env {
+			return fmt.Errorf("%s still talks to %s", describe(witness), describe(victim))
+		}
+		return nil
+	})
+}
