@@ -82,7 +82,8 @@ func describe(m *machine) string {
 		return fmt.Sprintf("%s (down: %v)", m.Name, m.Err)
 	}
 	s := m.agent.Status()
-	return fmt.Sprintf("%s (height %d, %s, rotating: %t, problems: %v)", m.Name, s.Head.Height, s.Standing, s.Rotating, []error{s.NoTraffic, s.Problem, s.DiskError})
+	return fmt.Sprintf("%s (height %d, %s, rotating: %t, %d notices, problems: %v)", m.Name, s.Head.Height, s.Standing, s.Rotating, s.Notices,
+		[]error{s.NoTraffic, s.Problem, s.DiskError})
 }
 
 // recovered requires every node to be at work, with nothing left waiting.

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/kv"
 	"meshlock/internal/sim"
+	"meshlock/internal/wire"
 )
 
 // longestFault outlasts the storm, whose end repairs everything.
@@ -27,6 +28,7 @@ var faults = []action{
 	{3, (*fleet).failMachineDisk},
 	{3, (*fleet).cutPowerInRotation},
 	{2, (*fleet).restoreReplicas},
+	{2, (*fleet).loseCoordinatorAtReceipt},
 	{3, (*fleet).restoreSigner},
 	{1, (*fleet).restoreMachine},
 	{3, (*fleet).hijack},
@@ -218,6 +220,34 @@ func (f *fleet) restoreReplicas() {
 		f.restore(r)
 		f.reviveLater(r.Node)
 	}
+}
+
+// loseCoordinatorAtReceipt keeps the next seal from the signers, and takes every
+// replica's disk once its receipt is out. The block then survives only as the
+// signers' locks, and on machines.
+func (f *fleet) loseCoordinatorAtReceipt() {
+	f.withholding = true
+	f.later(func() { f.withholding = false })
+}
+
+// withholds reports whether a message is lost to loseCoordinatorAtReceipt.
+func (f *fleet) withholds(to *sim.Node, message wire.Message) bool {
+	if !f.withholding {
+		return false
+	}
+	if _, receipt := message.(*wire.Receipt); receipt {
+		f.note("coordinator lost at a receipt", "to %s", to.Name)
+		f.withholding = false
+		for _, r := range f.replicas {
+			f.restore(r)
+			f.reviveLater(r.Node)
+		}
+		for _, s := range f.signers {
+			s.ResetLinks()
+		}
+	}
+	_, blocks := message.(*wire.Blocks)
+	return blocks && serverAt(f.signers, to) != nil
 }
 
 func (f *fleet) restoreSigner() {

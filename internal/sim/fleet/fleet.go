@@ -59,12 +59,13 @@ type fleet struct {
 	repairs    []*repair
 
 	secretShown bool
+	withholding bool
 	removed     *server // the one signer whose removal may have been proposed
 	cutOff      uint64  // no higher than that removal's
 }
 
-// Run simulates one seed. If log is not nil it receives the faults and every
-// node's log, which changes nothing else.
+// Run simulates one seed. If log is not nil it receives the faults, the messages
+// and every node's log, which changes nothing else.
 func Run(seed uint64, log io.Writer) (result Result) {
 	f := &fleet{World: sim.NewWorld(seed), log: log, truths: map[trust.Hash]*truth{}, plots: map[trust.Hash]*plot{}}
 	f.random, f.LogTo, f.Intercept, f.result.Counts = f.Rand(), log, f.overhear, map[string]int{}
@@ -115,6 +116,9 @@ func (f *fleet) depot() string { return pick(f, []string{"north", "north", "sout
 
 // overhear sees every message that is delivered.
 func (f *fleet) overhear(from, to *sim.Node, message wire.Message) bool {
+	if f.log != nil {
+		fmt.Fprintf(f.log, "time=%v %s -> %s: %T %.120q\n", f.Elapsed().Truncate(time.Microsecond), from, to, message, fmt.Sprint(message))
+	}
 	switch m := message.(type) {
 	case *wire.SealRequest:
 		f.notary.hearRequest(&m.Request)
@@ -130,7 +134,7 @@ func (f *fleet) overhear(from, to *sim.Node, message wire.Message) bool {
 			f.hearProof(m)
 		}
 	}
-	return true
+	return !f.withholds(to, message)
 }
 
 // fail records the first broken promise, which ends the run.

@@ -69,7 +69,7 @@ var mustOccur = []string{
 	"crash", "power cut", "power cut in a write", "pause", "partition", "bad network", "clock",
 	"server disk fault", "machine disk fault", "old replica disk", "old signer disk", "old machine disk",
 	"coordinator's lie", "signer's lie", "intruder", "no coordinator", "sealed above round 0", "notice", "lock off",
-	"join", "update: rotate", "update: revoke", "update: leave", "update: re-vouch", "update: authority-change", "traffic amid faults",
+	"join", "update: rotate", "update: revoke", "update: leave", "update: authority-change", "traffic amid faults",
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

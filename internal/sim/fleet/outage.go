@@ -60,7 +60,8 @@ func (f *fleet) awaitHighestHead(members []*machine) (highest uint64) {
 // revokeByNotice has one signer cut off a machine that another is talking to.
 func (f *fleet) revokeByNotice(talking []*machine) {
 	s := pick(f, f.signers[:f.notary.honest])
-	if f.failed() || len(talking) < 3 || !s.Up() || s == f.removed {
+	// A signer whose disk is empty knows no machine's address.
+	if f.failed() || len(talking) < 3 || !s.Up() || s == f.removed || s.ledger.State().Height() == 0 {
 		return
 	}
 	witness, victim := talking[len(talking)-2], talking[len(talking)-1]
