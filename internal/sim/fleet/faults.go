@@ -32,6 +32,7 @@ var faults = []action{
 	{3, (*fleet).restoreSigner},
 	{1, (*fleet).restoreMachine},
 	{3, (*fleet).hijack},
+	{1, (*fleet).ambush},
 	{2, (*fleet).intrude},
 }
 
@@ -268,10 +269,25 @@ func (f *fleet) restoreMachine() {
 
 // hijack gives one replica's key and address to an attacker, or all three.
 func (f *fleet) hijack() {
-	taken := f.replicas
 	if f.oneIn(3) {
-		taken = []*server{pick(f, f.replicas)}
+		f.take([]*server{pick(f, f.replicas)})
+	} else {
+		f.take(f.replicas)
 	}
+}
+
+// ambush has a signer come back from an old disk to hijacked replicas, which
+// keep it behind and ask it to vote again.
+func (f *fleet) ambush() {
+	if s := pick(f, f.signers); f.mayForget(s) {
+		f.note("old signer disk", "%s, into an ambush", s.Name)
+		f.restore(s)
+		f.take(f.replicas)
+		s.Restart()
+	}
+}
+
+func (f *fleet) take(taken []*server) {
 	set := func(hijacked bool) {
 		for _, r := range taken {
 			if r.hijacked != hijacked {
