@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -24,6 +25,7 @@ var faults = []action{
 	{2, (*fleet).degradeNetwork},
 	{1, (*fleet).resetLinks},
 	{1, (*fleet).skewClock},
+	{1, (*fleet).moveMachine},
 	{3, (*fleet).failServerDisk},
 	{3, (*fleet).failMachineDisk},
 	{3, (*fleet).cutPowerInRotation},
@@ -159,6 +161,16 @@ func (f *fleet) skewClock() {
 	n := f.victim()
 	n.Skew = pick(f, []time.Duration{time.Unix(0, 0).Sub(sim.Epoch), -time.Hour, time.Minute, 10 * year})
 	f.note("clock", "%s by %v", n.Name, n.Skew)
+}
+
+// moveMachine gives the second machine another address, for good. Only one
+// moves, since two that both have cannot be said to reach each other.
+func (f *fleet) moveMachine() {
+	m := f.machines[1]
+	f.note("new address", "%s", m.Name)
+	f.cutPower(m.Node)
+	m.moved = true
+	m.Move(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 4, 0, byte(1 + f.random.IntN(3))}), 7410))
 }
 
 // failServerDisk has a coming read, write or sync fail, or cuts the power in it.

@@ -30,7 +30,8 @@ type machine struct {
 	reported uint64 // the highest head that it has reported from this disk
 	unsynced bool   // the power was cut, so the disk is to forget
 	restored bool   // it has been given an old disk, which may lack its key
-	doomed   bool   // its revocation or departure has been asked for
+	moved    bool
+	doomed   bool // its revocation or departure has been asked for
 }
 
 func (f *fleet) addMember(member *trusttest.Machine) {

@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/agent"
 	"meshlock/internal/ledger"
+	"meshlock/internal/sim"
 	"meshlock/internal/trust"
 )
 
@@ -26,23 +27,43 @@ func (f *fleet) doWithoutCoordinator() {
 	members := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool {
 		return m.restored || !m.Up() || m.agent.Status().Standing == agent.StandingJoining || !f.belongs(m, f.newest())
 	})
+	cutOff := f.oneIn(3)
+	if cutOff {
+		members = f.cutOffSome(members)
+	}
 	if len(members) >= 2 {
-		height := f.awaitHighestHead(members)
+		height := f.awaitHighestHead(members, !cutOff)
 		members = slices.DeleteFunc(members, func(m *machine) bool { return height == 0 || !f.belongs(m, f.truthAt(height)) })
 		f.awaitTraffic(members)
-		f.revokeByNotice(members)
+		if !cutOff {
+			f.revokeByNotice(members)
+		}
 	}
+	f.Heal()
 	for _, s := range gone {
 		s.Restart()
 	}
 }
 
-func (f *fleet) awaitHighestHead(members []*machine) (highest uint64) {
+// cutOffSome leaves some machines with only each other, as in a depot that has
+// lost its line. One that has moved would know no other that can tell of it.
+func (f *fleet) cutOffSome(members []*machine) []*machine {
+	members = slices.DeleteFunc(members, func(m *machine) bool { return m.moved || f.oneIn(4) })
+	var nodes []*sim.Node
+	for _, m := range members {
+		nodes = append(nodes, m.Node)
+	}
+	f.note("machines cut off", "%v", nodes)
+	f.Isolate(nodes...)
+	return members
+}
+
+func (f *fleet) awaitHighestHead(members []*machine, ofSignersToo bool) (highest uint64) {
 	for _, m := range members {
 		highest = max(highest, m.height())
 	}
 	for _, s := range f.signers {
-		if s.Up() {
+		if s.Up() && ofSignersToo {
 			highest = max(highest, s.ledger.State().Height())
 		}
 	}
