@@ -39,7 +39,7 @@ func (b *ballot) checkQuorum(s trust.Statement, votes []trust.Vote) error {
 }
 
 // StatusStatement says that a signer has reached a round.
-func StatusStatement(network trust.Hash, height uint64, round uint32) trust.Statement {
+func StatusStatement(network trust.Hash, height, round uint64) trust.Statement {
 	return trust.NewStatement("status", network, codec.Func(func(c *codec.Coder) {
 		codec.Uint(c, &height)
 		codec.Uint(c, &round)
@@ -47,7 +47,7 @@ func StatusStatement(network trust.Hash, height uint64, round uint32) trust.Stat
 }
 
 // statement is what a signer signs at a step. A status ignores the block.
-func (b *ballot) statement(step Step, round uint32, block trust.Hash) trust.Statement {
+func (b *ballot) statement(step Step, round uint64, block trust.Hash) trust.Statement {
 	switch step {
 	case StepPrepare:
 		return trust.PrepareStatement(b.network, trust.Head{Height: b.height, Hash: block}, round)

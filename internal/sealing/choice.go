@@ -53,7 +53,7 @@ func Prefer(a, b Rival) bool {
 	) > 0
 }
 
-func (r Rival) round() uint32 {
+func (r Rival) round() uint64 {
 	if r.Prepares == nil {
 		return 0
 	}

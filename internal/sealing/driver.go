@@ -63,7 +63,7 @@ func NewDriver(head *trust.State, verifier *trust.Verifier) *Driver {
 func (d *Driver) Sealed() *trust.SealedBlock { return d.sealed }
 
 // Round is the highest round known.
-func (d *Driver) Round() uint32 { return d.standing.Opening.Round }
+func (d *Driver) Round() uint64 { return d.standing.Opening.Round }
 
 // Rejected returns an error once the block on offer has been called invalid by
 // more signers than may lie. The leader should propose another.

@@ -157,7 +157,7 @@ func (f *fixture) split(random *rand.Rand, honest []*testSigner) (sealable *trus
 		return votes >= 8
 	}
 	unlocks := map[*trust.Block]*trust.Certificate{}
-	for round := range uint32(1 + random.IntN(4)) {
+	for round := range uint64(1 + random.IntN(4)) {
 		for _, i := range random.Perm(2) {
 			block := f.blocks[i]
 			request := f.prepare(round, block)

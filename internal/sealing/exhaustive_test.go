@@ -92,7 +92,7 @@ func TestExhaustiveNoForkAndNoDeadEnd(t *testing.T) {
 	situations := m.explore(func(s situation, counts *[modelClaims]int) {
 		from := start{[modelHonest]int{s[0].disk(), s[1].disk(), s[2].disk()}, -1}
 		for block := range modelBlocks {
-			for round := range uint32(modelRounds) {
+			for round := range uint64(modelRounds) {
 				if counts[claimOf(StepCommit, round, block)] < enough {
 					continue
 				}

@@ -51,11 +51,11 @@ func must(t testing.TB, err error) {
 
 func (f *fixture) height() uint64 { return f.ballot.height }
 
-func (f *fixture) vote(id trust.SignerID, step Step, round uint32, block *trust.Block) trust.Vote {
+func (f *fixture) vote(id trust.SignerID, step Step, round uint64, block *trust.Block) trust.Vote {
 	return trust.Vote{Signer: id, Signature: f.keys[id].Sign(f.ballot.statement(step, round, block.Header.Hash()))}
 }
 
-func (f *fixture) certificate(step Step, round uint32, block *trust.Block, signers ...trust.SignerID) trust.Certificate {
+func (f *fixture) certificate(step Step, round uint64, block *trust.Block, signers ...trust.SignerID) trust.Certificate {
 	c := trust.Certificate{Round: round}
 	for _, id := range signers {
 		c.Votes = append(c.Votes, f.vote(id, step, round, block))
@@ -64,11 +64,11 @@ func (f *fixture) certificate(step Step, round uint32, block *trust.Block, signe
 }
 
 // quorum is a certificate by the first signers.
-func (f *fixture) quorum(step Step, round uint32, block *trust.Block) trust.Certificate {
+func (f *fixture) quorum(step Step, round uint64, block *trust.Block) trust.Certificate {
 	return f.certificate(step, round, block, f.ballot.voters()[:f.ballot.Quorum()]...)
 }
 
-func (f *fixture) opening(round uint32) Opening {
+func (f *fixture) opening(round uint64) Opening {
 	if round == 0 {
 		return Opening{}
 	}
@@ -77,11 +77,11 @@ func (f *fixture) opening(round uint32) Opening {
 	return o
 }
 
-func (f *fixture) prepare(round uint32, block *trust.Block) Request {
+func (f *fixture) prepare(round uint64, block *trust.Block) Request {
 	return Request{Height: f.height(), Step: StepPrepare, Opening: f.opening(round), Block: block}
 }
 
-func (f *fixture) commit(round uint32, block *trust.Block) Request {
+func (f *fixture) commit(round uint64, block *trust.Block) Request {
 	hash := block.Header.Hash()
 	return Request{Height: f.height(), Step: StepCommit, Opening: Opening{f.quorum(StepPrepare, round, block), &hash}, Block: block}
 }

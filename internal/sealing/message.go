@@ -64,7 +64,7 @@ const (
 type Reply struct {
 	Height  uint64
 	Step    Step
-	Round   uint32
+	Round   uint64
 	Outcome Outcome
 	// Signature is set with Signed.
 	Signature trust.Signature

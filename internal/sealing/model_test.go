@@ -24,7 +24,7 @@ type claim uint8
 
 const modelClaims = 3 * modelRounds * modelBlocks
 
-func claimOf(step Step, round uint32, block int) claim {
+func claimOf(step Step, round uint64, block int) claim {
 	if step == StepStatus {
 		block = 0
 	}
@@ -71,7 +71,7 @@ type model struct {
 // A diskKey is a record without its proofs. Which of several valid proofs a
 // record holds is the one thing that the search does not tell apart.
 type diskKey struct {
-	round, lockRound uint32
+	round, lockRound uint64
 	prepared, locked trust.Hash
 }
 
@@ -93,7 +93,7 @@ type proof struct {
 
 // proofs returns the liar's signature together with one honest one, which is
 // too few, and with two.
-func (m *model) proofs(step Step, round uint32, block int) (proofs []proof) {
+func (m *model) proofs(step Step, round uint64, block int) (proofs []proof) {
 	for honest := 1; honest <= 2; honest++ {
 		signers := append([]trust.SignerID{0, 1}[:honest:honest], modelLiar)
 		p := proof{block: block, needs: []need{{claimOf(step, round, block), honest}}}
@@ -104,7 +104,7 @@ func (m *model) proofs(step Step, round uint32, block int) (proofs []proof) {
 }
 
 func (m *model) prepares() (proofs []proof) {
-	for round := range uint32(modelRounds) {
+	for round := range uint64(modelRounds) {
 		for block := range modelBlocks {
 			proofs = append(proofs, m.proofs(StepPrepare, round, block)...)
 		}
@@ -114,7 +114,7 @@ func (m *model) prepares() (proofs []proof) {
 
 func (m *model) openings() []proof {
 	openings := []proof{{}}
-	for round := range uint32(modelRounds - 1) {
+	for round := range uint64(modelRounds - 1) {
 		for _, p := range m.proofs(StepStatus, round, 0) {
 			p.Round++
 			openings = append(openings, p)

@@ -29,7 +29,7 @@ func TestLockYieldsOnlyToPreparesBetweenItAndTheRound(t *testing.T) {
 		s.expect(Signed, f.commit(1, locked))
 		request := f.prepare(3, rival)
 		s.expect(Conflict, request)
-		unlock := f.quorum(StepPrepare, uint32(unlockRound), rival)
+		unlock := f.quorum(StepPrepare, uint64(unlockRound), rival)
 		request.Unlock = &unlock
 		s.expect(want, request)
 		if got := f.signer(0, s.saved).Standing(); got.Opening.Round != 3 || got.Lock.Prepares.Round != 1 {

@@ -14,7 +14,7 @@ type Status struct {
 	// Ready is set once the signer has caught up, and so votes and admits.
 	Ready bool
 	// Round is the round of sealing that it is in.
-	Round uint32
+	Round uint64
 	// Replicas counts the open links, of Coordinators that it dials.
 	Replicas, Coordinators int
 	// Heard lists the current signers that lately proved to be running, this one included.

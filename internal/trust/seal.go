@@ -21,7 +21,7 @@ func CodeVotes(c *codec.Coder, votes *[]Vote) { codec.List(c, votes, MaxActiveSi
 // A Certificate is a quorum of votes of one phase for one block in one round.
 // A certificate of commits is a seal.
 type Certificate struct {
-	Round uint32
+	Round uint64
 	Votes []Vote
 }
 
@@ -35,16 +35,16 @@ func (k *Certificate) Code(c *codec.Coder) {
 func (k *Certificate) Empty() bool { return len(k.Votes) == 0 }
 
 // PrepareStatement is what a signer signs in the first phase.
-func PrepareStatement(network Hash, block Head, round uint32) Statement {
+func PrepareStatement(network Hash, block Head, round uint64) Statement {
 	return phaseStatement("prepare", network, block, round)
 }
 
 // CommitStatement is what a signer signs in the second phase.
-func CommitStatement(network Hash, block Head, round uint32) Statement {
+func CommitStatement(network Hash, block Head, round uint64) Statement {
 	return phaseStatement("commit", network, block, round)
 }
 
-func phaseStatement(phase string, network Hash, block Head, round uint32) Statement {
+func phaseStatement(phase string, network Hash, block Head, round uint64) Statement {
 	return NewStatement(phase, network, codec.Func(func(c *codec.Coder) {
 		block.Code(c)
 		codec.Uint(c, &round)

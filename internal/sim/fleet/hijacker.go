@@ -139,7 +139,7 @@ func (h *hijacker) plot(s *server) *plot {
 }
 
 // quorum gathers the votes for a motion, if there are enough.
-func (h *hijacker) quorum(p *plot, step sealing.Step, round uint32, block *trust.Block) *trust.Certificate {
+func (h *hijacker) quorum(p *plot, step sealing.Step, round uint64, block *trust.Block) *trust.Certificate {
 	votes, enough := h.gather(p, step, round, block, true)
 	if !enough {
 		return nil
@@ -147,7 +147,7 @@ func (h *hijacker) quorum(p *plot, step sealing.Step, round uint32, block *trust
 	return &trust.Certificate{Round: round, Votes: votes}
 }
 
-func (h *hijacker) gather(p *plot, step sealing.Step, round uint32, block *trust.Block, onlyIfEnough bool) (_ []trust.Vote, enough bool) {
+func (h *hijacker) gather(p *plot, step sealing.Step, round uint64, block *trust.Block, onlyIfEnough bool) (_ []trust.Vote, enough bool) {
 	n, authority := &h.f.notary, p.parent.Authority()
 	m := motion{phase: phase{p.parent.Height() + 1, round, step}}
 	if block != nil {
@@ -181,7 +181,7 @@ func (h *hijacker) request(p *plot) sealing.Request {
 	} else if prepares := h.quorum(p, sealing.StepPrepare, round, block); prepares != nil {
 		request.Step, request.Opening = sealing.StepCommit, sealing.Opening{Certificate: *prepares, Prepared: new(block.Header.Hash())}
 	} else if round > 0 {
-		request.Unlock = h.quorum(p, sealing.StepPrepare, f.random.Uint32N(round), block)
+		request.Unlock = h.quorum(p, sealing.StepPrepare, f.random.Uint64N(round), block)
 	}
 	return request
 }
@@ -190,7 +190,7 @@ func (h *hijacker) request(p *plot) sealing.Request {
 // not, or else another falsehood.
 func (h *hijacker) tell(p *plot) {
 	f := h.f
-	sealed := trust.SealedBlock{Block: *pick(f, append(p.rivals, p.forged)), Seal: trust.Certificate{Round: f.random.Uint32N(2)}}
+	sealed := trust.SealedBlock{Block: *pick(f, append(p.rivals, p.forged)), Seal: trust.Certificate{Round: f.random.Uint64N(2)}}
 	sealed.Seal.Votes, _ = h.gather(p, sealing.StepCommit, sealed.Seal.Round, &sealed.Block, false)
 	message := pick(f, []wire.Message{
 		&wire.Blocks{Blocks: []trust.SealedBlock{sealed}},

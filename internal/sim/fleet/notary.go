@@ -26,7 +26,7 @@ type notary struct {
 
 type phase struct {
 	height uint64
-	round  uint32
+	round  uint64
 	step   sealing.Step
 }
 
