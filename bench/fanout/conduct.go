@@ -39,13 +39,12 @@ type update struct {
 	due        time.Time
 }
 
-// schedule spaces each kind of update evenly, each from a phase of its own.
+// schedule makes each kind of update a Poisson stream of its expected length, as the lab does.
 func schedule(s *scenario.Scenario) (updates []update) {
 	random := scenario.Rand(s.Seed, "fanout")
 	for kind, rate := range []float64{s.Load.Revocations, s.Load.Joins, s.Load.Rotations} {
-		phase := random.Float64()
-		for n := range int(rate * float64(s.Duration)) {
-			updates = append(updates, update{after: scenario.Seconds((float64(n) + phase) / rate).Duration(), revocation: kind == 0})
+		for range int(rate * float64(s.Duration)) {
+			updates = append(updates, update{after: (scenario.Seconds(random.Float64()) * s.Duration).Duration(), revocation: kind == 0})
 		}
 	}
 	slices.SortFunc(updates, func(a, b update) int { return cmp.Compare(a.after, b.after) })
@@ -65,7 +64,7 @@ func (o options) startAll(ctx context.Context, arguments [][]string) (started []
 	}
 	for _, own := range arguments {
 		cmd := exec.CommandContext(ctx, self, append(own, "-dir", o.dir, "-port", strconv.Itoa(o.port))...)
-		cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 		out, err := cmd.StdoutPipe()
 		if err != nil {
 			return nil, err
@@ -107,6 +106,11 @@ func conduct(o options, processors int, s *scenario.Scenario) (*result, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, worker := range workers {
+		if err := syscall.Setpriority(syscall.PRIO_PGRP, worker.Process.Pid, workerNice); err != nil {
+			return nil, err
+		}
+	}
 	time.Sleep(3 * time.Second) // the storm of connections is not what is timed
 
 	r := &result{Machines: s.Fleet.Machines}
@@ -120,7 +124,11 @@ func conduct(o options, processors int, s *scenario.Scenario) (*result, error) {
 	return r, r.collect(workers, updates)
 }
 
+// maxBatch is etcd's default limit on the operations of a transaction.
+const maxBatch = 128
+
 // submit puts the updates in order, as TKA's chain needs, each when it is due.
+// Those that fall due while one write is under way share the next.
 func (o options) submit(ctx context.Context, log *tkalog.Log, updates []update) (report.Latency, error) {
 	config, err := o.clientTLS()
 	if err != nil {
@@ -136,15 +144,24 @@ func (o options) submit(ctx context.Context, log *tkalog.Log, updates []update) 
 	zero := time.Now().Add(100 * time.Millisecond)
 	for i := range updates {
 		updates[i].due = zero.Add(updates[i].after)
-		time.Sleep(time.Until(updates[i].due))
-		signed, err := log.Append()
-		if err == nil {
-			_, err = etcdserverpb.NewKVClient(conn).Put(ctx, &etcdserverpb.PutRequest{Key: fmt.Appendf(nil, "%s%06d", logPrefix, i), Value: pack(signed)})
+	}
+	for next := 0; next < len(updates); {
+		time.Sleep(time.Until(updates[next].due))
+		first, batch := next, new(etcdserverpb.TxnRequest)
+		for ; next < min(len(updates), first+maxBatch) && !time.Now().Before(updates[next].due); next++ {
+			signed, err := log.Append()
+			if err != nil {
+				return report.Latency{}, err
+			}
+			put := &etcdserverpb.PutRequest{Key: fmt.Appendf(nil, "%s%06d", logPrefix, next), Value: pack(signed)}
+			batch.Success = append(batch.Success, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: put}})
 		}
-		if err != nil {
-			return report.Latency{}, fmt.Errorf("update %d: %w", i, err)
+		if _, err := etcdserverpb.NewKVClient(conn).Txn(ctx, batch); err != nil {
+			return report.Latency{}, fmt.Errorf("update %d: %w", first, err)
 		}
-		acks = append(acks, time.Since(updates[i].due).Microseconds())
+		for _, u := range updates[first:next] {
+			acks = append(acks, time.Since(u.due).Microseconds())
+		}
 	}
 	return summarize(acks), nil
 }

@@ -16,11 +16,18 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"meshlock/internal/lab/scenario"
 )
 
-const machinesPerWorker = 2500
+const (
+	// As in the lab, where the servers also go before the machines on a shared host.
+	machinesPerWorker = 2500
+	workerNice        = 5
+	// gcPercent spends memory to save etcd and its clients time.
+	gcPercent = 400
+)
 
 // options are the same for the conductor and its children.
 type options struct {
@@ -34,7 +41,7 @@ func main() {
 	flag.IntVar(&o.port, "port", 23790, "the first of two ports on each of 127.0.0.1 to 127.0.0.3")
 	flag.StringVar(&o.member, "member", "", "internal: run this member")
 	flag.StringVar(&o.worker, "worker", "", "internal: run these machines")
-	processors := flag.Int("processors", runtime.NumCPU(), "GOMAXPROCS of each worker")
+	processors := flag.Int("processors", 5, "GOMAXPROCS of each worker")
 	flag.Parse()
 	if err := run(o, *processors); err != nil {
 		fmt.Fprintln(os.Stderr, "fanout:", err)
@@ -43,6 +50,9 @@ func main() {
 }
 
 func run(o options, processors int) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	switch {
 	case o.member != "":
 		return runMember(o)

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -94,12 +95,17 @@ func follow(ctx context.Context, conn *grpc.ClientConn, a assignment, ready func
 			return nil, err
 		}
 		ready()
-		for _, event := range response.Events {
-			if err := follower.Verify(unpack(event.Kv.Value)); err != nil {
-				return nil, err
-			}
-			verified = append(verified, time.Now().UnixMicro())
+		if len(response.Events) == 0 {
+			continue
 		}
+		var updates []tkatype.MarshaledAUM
+		for _, event := range response.Events {
+			updates = append(updates, unpack(event.Kv.Value)...)
+		}
+		if err := follower.Verify(updates); err != nil {
+			return nil, err
+		}
+		verified = append(verified, slices.Repeat([]int64{time.Now().UnixMicro()}, len(response.Events))...)
 	}
 	return verified, nil
 }

@@ -205,6 +205,18 @@ func TestIntrudersAreCountedByTheTargetsOwnHead(t *testing.T) {
 	}
 }
 
+func TestPayloadMayLeaveUnderAnyKeyHeldOnTheWay(t *testing.T) {
+	f := newFixture()
+	for range 2 {
+		height := f.commit(record.Rotate, f.machines[rotator], f.net.Rotate(f.machines[rotator]))
+		f.exchange(record.First, rotator, steady, 20, height)
+	}
+	f.Deliveries = append(f.Deliveries, record.Delivery{Exchange: 3, From: f.end(rotator, 5.9), To: f.end(remote, 6.9)})
+	f.adoptions = slices.DeleteFunc(f.adoptions, func(a adoption) bool { return a.machine == remote && a.head.Height == markerHeight+1 })
+	f.adoptions = slices.Insert(f.adoptions, len(f.adoptions)-int(intruder), adoption{remote, at(5.8), f.heads[markerHeight+1]})
+	mustPass(t, f) // the receiver knew only the second of the sender's three keys
+}
+
 func TestValidSecretLiftsTheGate(t *testing.T) {
 	f := newFixture()
 	f.disable(6)

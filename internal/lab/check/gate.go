@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"meshlock/internal/lab/record"
@@ -89,7 +90,6 @@ func (c *checker) mayHaveUsed(p party, key trust.NodeKey) bool {
 	if p.Role == record.Intruder {
 		return false
 	}
-	first, _ := c.log.keyAt(p.Identity, p.held.low)
-	last, _ := c.log.keyAt(p.Identity, p.held.high)
-	return first != last && (key == first || key == last)
+	keys := c.log.keysBetween(p.Identity, p.held.low, p.held.high)
+	return slices.Contains(keys, key) && slices.ContainsFunc(keys, func(other trust.NodeKey) bool { return other != key })
 }
