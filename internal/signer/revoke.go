@@ -150,21 +150,27 @@ func (s *Signer) endOf(targets []trust.Target) (ledger.Receipt, error) {
 	return receipt, s.fatal(err)
 }
 
-// announceRevocations spreads those of the targets that still await their seal.
-func (s *Signer) announceRevocations(id trust.SignerID, targets []trust.Target) (some bool) {
+// announceRevocations spreads those of the targets that still await their seal,
+// and reports whether notices now block them all. They do not if the signer's
+// notices are void, or if one of them was pardoned before.
+func (s *Signer) announceRevocations(id trust.SignerID, targets []trust.Target) (blocked bool) {
 	pending := s.loneJobs()
+	blocked = true
 	for _, target := range targets {
-		if pending[target] == nil {
+		j := pending[target]
+		if j == nil {
 			continue
 		}
-		if err := s.announce(trust.NewRevokeNotice(s.state().Network, id, s.cfg.Signing, target)); err != nil {
-			s.env.Log().Error("cannot spread a revocation as a notice", "machine", target.Identity, "error", err)
-			return false
+		err := s.announce(trust.NewRevokeNotice(s.state().Network, id, s.cfg.Signing, target))
+		if err != nil || s.Notices().Void(s.state(), id) || !holds(s.Notices().All(), trust.NoticeRevoke, id, target) {
+			s.env.Log().Error("a revocation is not sealed yet, and this signer's notice of it has no effect", "machine", target.Identity, "error", err)
+			blocked = false
+			continue
 		}
 		s.env.Log().Warn("a revocation is not sealed yet, and is spread as a notice", "machine", target.Identity)
-		some = true
+		j.noticed = true
 	}
-	return some
+	return blocked
 }
 
 // adoptOwnNotices submits the revocations behind the signer's own notices. They
@@ -176,14 +182,18 @@ func (s *Signer) adoptOwnNotices() {
 	}
 	pending := s.loneJobs()
 	for _, n := range s.Notices().All() {
-		if n.Kind == trust.NoticeRevoke && n.Signer == id && pending[n.Targets[0]] == nil && s.stillIn(n.Targets[0]) {
-			_, _ = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: n.Targets}, nil) // tried again with the next notice
+		if n.Kind != trust.NoticeRevoke || n.Signer != id || pending[n.Targets[0]] != nil || !s.stillIn(n.Targets[0]) {
+			continue
+		}
+		if j, err := s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: n.Targets}, nil); err == nil {
+			j.noticed = true
 		}
 	}
 }
 
 // dropPardoned stops submitting revocations whose notices were pardoned. The
-// other machines of such an update have notices too, and are adopted again.
+// other machines of such an update have notices too, and are adopted again. A
+// revocation asked for after the pardon has no notice, and stands.
 func (s *Signer) dropPardoned() {
 	id, err := s.id()
 	if err != nil {
@@ -193,7 +203,7 @@ func (s *Signer) dropPardoned() {
 		if n.Kind != trust.NoticePardon || n.Signer != id {
 			continue
 		}
-		if j := s.loneJobs()[n.Targets[0]]; j != nil {
+		if j := s.loneJobs()[n.Targets[0]]; j != nil && j.noticed {
 			s.sequences[trust.SequenceControl].remove(j)
 			s.number(trust.SequenceControl, id)
 			tell(j.waiters, ledger.Receipt{}, ErrPardoned)

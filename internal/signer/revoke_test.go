@@ -130,6 +130,16 @@ func TestAPardonLiftsANoticeAndEndsItsSubmission(t *testing.T) {
 	c.settle()
 	c.check(c.gate(targets[0]))
 	c.want(c.gate(targets[1]), trust.ErrNoSuchMachine)
+
+	// The same signer may still revoke that machine, though only through the log.
+	other := c.enrol(0, 1)[0]
+	c.stopReplicas()
+	meant := expect[ledger.Receipt](c)
+	c.signers[0].Revoke(targets[:1], func() { t.Error("it claims a notice that the pardon lifts") }, meant.done)
+	c.revoke(0, other)
+	c.world.Run(2 * NoticeDelay)
+	c.startReplicas()
+	meant.must()
 }
 
 func TestDisablementNeedsTheSecretAndNothingElse(t *testing.T) {

@@ -31,6 +31,7 @@ type job struct {
 	content trust.Hash     // of the update without its number
 	next    trust.Position // where it leaves the sequence; zero until it is numbered
 	sending *submission
+	noticed bool // a revocation that is also out as a notice
 	waiters []func(ledger.Receipt, error)
 }
 
