@@ -40,7 +40,7 @@ Rejected by reasoning:
   the timer never connects.
 - Let only the lower key initiate. Half of all first packets then wait for the other end.
 
-Chosen: send the same initiation again, which is harmless if the first arrived; and when a response
+Chosen: send the same initiation again; and when a response
 turns out to have crossed ours, have only the lower key start again.
 `go test ./internal/tunnel -run - -bench FirstPacket`, with that code off (4 runs) and on (50):
 
@@ -49,6 +49,12 @@ turns out to have crossed ours, have only the lower key start again.
 | Plain | 2.3 ms | 2.9 ms |
 | The other end adds us late | 5,178 ms | 54 ms |
 | Both ends initiate | 5,067 ms | 32 ms |
+
+We believed that a repeated initiation was harmless, since WireGuard refuses replays. It was not. A test
+lost a packet once in eight runs on two overloaded cores. wireguard-go checks the timestamp and records
+it in separate steps, so when copies arrive together two workers accept both, and the responder's second
+session replaces the one that the initiator has begun to use. Releasing three copies at once reproduced
+it in one of two runs. The receiving end now lets only one copy through.
 
 The match is by UDP address. A peer that answers from another address falls back on the report of silence.
 

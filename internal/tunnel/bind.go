@@ -25,14 +25,24 @@ func (b watchedBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 		receivers[i] = func(datagrams [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
 			n, err := receive(datagrams, sizes, from)
 			for j := range n {
-				if sizes[j] == device.MessageResponseSize && datagrams[j][0] == device.MessageResponseType {
-					b.tunnel.receivedResponse(addressOf(from[j]))
+				if sizes[j] > 0 && !b.passes(datagrams[j][:sizes[j]], from[j]) {
+					sizes[j] = 0
 				}
 			}
 			return n, err
 		}
 	}
 	return receivers, port, err
+}
+
+func (b watchedBind) passes(datagram []byte, from conn.Endpoint) bool {
+	switch {
+	case len(datagram) == device.MessageInitiationSize && datagram[0] == device.MessageInitiationType:
+		return !b.tunnel.isCopy(addressOf(from), datagram)
+	case len(datagram) == device.MessageResponseSize && datagram[0] == device.MessageResponseType:
+		b.tunnel.receivedResponse(addressOf(from))
+	}
+	return true
 }
 
 func (b watchedBind) Send(datagrams [][]byte, to conn.Endpoint) error {

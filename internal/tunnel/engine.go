@@ -150,10 +150,9 @@ func (e *engine) addPeer(peer Peer) error {
 func (e *engine) removePeer(key trust.NodeKey) { e.wireguard.RemovePeer(device.NoisePublicKey(key)) }
 
 func (e *engine) restartHandshake(key trust.NodeKey) {
-	e.tunnel.control.Lock()
-	defer e.tunnel.control.Unlock()
 	if peer := e.wireguard.LookupPeer(device.NoisePublicKey(key)); peer != nil {
 		peer.ExpireCurrentKeypairs()
+		peer.FlushStagedPackets()
 		_ = peer.SendHandshakeInitiation(false) // WireGuard logs it and retries
 	}
 }

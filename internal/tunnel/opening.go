@@ -13,7 +13,7 @@ import (
 // that are added on demand, two things would often cost that wait:
 //
 //   - The initiation arrives before the other end has added this one. So it is
-//     sent again, unchanged. A copy of one that did arrive is ignored.
+//     sent again, unchanged, and the other end lets only one copy through.
 //   - Both ends initiate at once, and each abandons its own handshake to answer
 //     the other's. Then the end with the lower key starts again.
 //
@@ -23,6 +23,7 @@ type firstHandshake struct {
 	initiation []byte
 	resendAt   time.Time
 	pause      time.Duration
+	theirs     []byte    // the peer's last initiation
 	responded  bool      // to the peer's initiation
 	restartAt  time.Time // set when the handshakes have crossed
 }
@@ -60,6 +61,23 @@ func (t *Tunnel) sentOpening(to netip.AddrPort, datagram []byte) {
 	}
 }
 
+// isCopy reports whether WireGuard has already been given this initiation.
+// Its own check for replays lets two workers accept the same one at once, and
+// then the two ends may keep different sessions.
+func (t *Tunnel) isCopy(from netip.AddrPort, initiation []byte) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r := t.opening[from]
+	if r == nil || !r.ready {
+		return false
+	}
+	if bytes.Equal(r.first.theirs, initiation) {
+		return true
+	}
+	r.first.theirs = slices.Clone(initiation)
+	return false
+}
+
 func (t *Tunnel) receivedResponse(from netip.AddrPort) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -81,8 +99,8 @@ func (t *Tunnel) reviewOpening(r *route, now time.Time) func() {
 	case !first.restartAt.IsZero() && now.Before(first.restartAt):
 		t.wake(r, first.restartAt)
 	case !first.restartAt.IsZero() && first.responded:
-		*first = firstHandshake{}
-		return func() { engine.restartHandshake(peer.Key) }
+		*first = firstHandshake{theirs: first.theirs}
+		return func() { t.restartHandshake(r) }
 	case first.initiation == nil || first.pause > silentAfter:
 	case now.Before(first.resendAt):
 		t.wake(r, first.resendAt)
@@ -94,4 +112,15 @@ func (t *Tunnel) reviewOpening(r *route, now time.Time) func() {
 		return func() { engine.resend(initiation, peer.Endpoint) }
 	}
 	return nil
+}
+
+// restartHandshake also sends the held packets again. On a slow machine the
+// old handshake may yet have finished, and taken them into a doomed session.
+func (t *Tunnel) restartHandshake(r *route) {
+	t.control.Lock()
+	defer t.control.Unlock()
+	if t.peers[r.peer.Key] == r {
+		t.engine.restartHandshake(r.peer.Key)
+		t.release(r)
+	}
 }

@@ -47,6 +47,21 @@ func TestAnEarlyInitiationIsRepeatedNotReplaced(t *testing.T) {
 	}
 }
 
+// Two of WireGuard's workers can both accept copies of one initiation. The
+// second session then replaces the one that the initiator uses.
+func TestCopiesOfAnInitiationThatArriveTogetherMakeOneSession(t *testing.T) {
+	t.Parallel()
+	for range 10 {
+		a, b := pair(t)
+		a.wire.hold(true)
+		tunneltest.Contact(a.End, b.End)
+		a.send(b, "delayed")
+		eventually(t, "there are copies", func() bool { sent, _ := a.wire.counts(); return sent >= 3 })
+		a.wire.hold(false)
+		b.expect("delayed")
+	}
+}
+
 // With WireGuard's own timer, the lower key would be the one to initiate again
 // only half of the time, and the ends would first report each other silent.
 func TestCrossedHandshakesAreRestartedByTheLowerKey(t *testing.T) {
