@@ -42,8 +42,8 @@ error the store only ever replaces the whole file. The price is that a full disk
 ## What the first version missed
 
 A killed process leaves unsynced writes in the cache. The next one reads them, reports that head or submits that key, and
-then the power goes. Cutting the power at every call does not show this. A start now syncs what it has read, and
-`TestKillAtEveryCallAndThenAPowerCut` fails if either of those syncs is taken out.
+then the power goes. Cutting the power at every call does not show this. The first version synced the heads at a start
+and forgot the keys, which a rereading found. `TestKillAtEveryCallAndThenAPowerCut` fails if either of those syncs is taken out.
 
 ## Do the tests bite?
 
