@@ -43,3 +43,11 @@ is renumbered. Hints need no counter, because every candidate address is dialled
 
 The same keepers closed another hole. A re-vouch changes a credential without its machine. One that was offline and then
 jumps over that block could get its credential only from a replica, so a hostile coordinator could keep it out.
+
+## A machine does not wait for the tree for its own block
+
+Routine blocks go down the tree in waves up to a second apart, which would have added that second to joins and rotations. So
+a machine pulls the block that it waits for from the replica that answered it, and after a rotation it contacts its live
+peers at once, which would otherwise send to the old key until their wave came. A joining machine also fetches the roster
+while its admission is being sealed. In the simulated world, at 20 ms each way, that took a join from 420 to 380 ms; there
+sealing takes no time and bandwidth is free, so those two gains were not measured.

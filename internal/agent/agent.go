@@ -23,6 +23,7 @@ import (
 	"meshlock/internal/feed"
 	"meshlock/internal/node"
 	"meshlock/internal/relay"
+	"meshlock/internal/roster"
 	"meshlock/internal/trust"
 	"meshlock/internal/tunnel"
 )
@@ -38,8 +39,8 @@ type Agent struct {
 	keys    *keyring
 	storage storage
 	// head is the newest verified head. It is ahead of the durable one only
-	// while the disk fails. It, feed and storage are unset until the genesis is
-	// known, and relay until the slot is.
+	// while the disk fails. It, feed, relay and the stored heads are unset until
+	// the genesis is known.
 	head  *trust.State
 	feed  *feed.Feed
 	relay *relay.Relay
@@ -132,7 +133,9 @@ func (a *Agent) open() error {
 	a.feed.AnswerPolls(a.identity, a.conditions)
 	if a.keys.credential != nil {
 		a.show(a.keys.credential)
-		a.follow(a.keys.credential)
+		a.follow(a.keys.credential.Slot, a.keys.credential.Depot)
+	} else {
+		a.follow(roster.MaxSlots, a.keys.enrolment.Depot) // fetches the roster while the admission is sealed
 	}
 	a.verified(a.head, nil)
 	a.advanced(a.head, nil)
@@ -141,12 +144,12 @@ func (a *Agent) open() error {
 	return nil
 }
 
-// follow takes the machine's place in its depot's relay tree.
-func (a *Agent) follow(credential *trust.Credential) {
+// follow takes a place in a depot's relay tree.
+func (a *Agent) follow(slot uint32, depot string) {
 	if a.relay != nil {
 		a.relay.Stop()
 	}
-	a.relay = relay.Start(a.env, a.feed, relay.Config{Slot: credential.Slot, Depot: credential.Depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators()})
+	a.relay = relay.Start(a.env, a.feed, relay.Config{Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators()})
 }
 
 // coordinators returns the newest list of replicas that the machine can trust.
@@ -241,6 +244,14 @@ func (a *Agent) later(timer *node.Timer, d time.Duration, f func()) {
 			*timer = nil
 			f()
 		})
+	}
+}
+
+// stop cancels what later has arranged.
+func stop(timer *node.Timer) {
+	if *timer != nil {
+		(*timer).Stop()
+		*timer = nil
 	}
 }
 

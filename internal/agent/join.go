@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/client"
+	"meshlock/internal/feed"
 	"meshlock/internal/node"
 	"meshlock/internal/trust"
 	"meshlock/internal/wire"
@@ -32,9 +33,11 @@ type Admission struct {
 // credential, once a durable head holds it. Every request repeats the same
 // application, so an interrupted join costs no second use of the token.
 type joining struct {
-	call    *client.Call
-	timer   node.Timer
-	offer   Admission // not yet verified
+	call  *client.Call
+	timer node.Timer
+	offer Admission // not yet verified
+	// early says that the offer came before the first roster did.
+	early   bool
 	refusal error
 	waiters []func(Admission, error)
 }
@@ -80,6 +83,10 @@ func (a *Agent) startJoining() {
 // pursueJoin asks for admission, once the node key is durable.
 func (a *Agent) pursueJoin() {
 	j := a.joining
+	if j != nil && j.early && a.head.Height() > 0 {
+		j.early = false // that roster is older than the offer, so ask again now
+		stop(&j.timer)
+	}
 	if j == nil || j.call != nil || j.timer != nil || a.keys.genesis == nil || a.storage.keysUnsaved || a.self.credential != nil {
 		return
 	}
@@ -118,11 +125,11 @@ func (a *Agent) joinAnswered(reply *wire.JoinReply) bool {
 		j.tell(Admission{}, j.refusal)
 		return true
 	}
-	if old := j.offer.Credential; old == nil || old.Target() != offered.Target() {
-		a.follow(offered)
-	}
 	j.refusal, j.offer = nil, Admission{offered, reply.Update, reply.Head}
 	a.later(&j.timer, rejoinDelay, a.pursueJoin)
+	if j.early = a.head.Height() == 0; !j.early {
+		a.hurry(offered.Admitted)
+	}
 	a.locate(nil)
 	a.settle()
 	return true
@@ -138,6 +145,7 @@ func (a *Agent) admitted() bool {
 		return false
 	}
 	a.show(offered)
+	a.env.Post(func() { a.follow(offered.Slot, offered.Depot) })
 	return true
 }
 
@@ -167,8 +175,23 @@ func (a replicaLinks) Opened(link node.Link) {
 	a.places.seenAs = link.Local().Addr().Unmap().WithZone("")
 }
 
-func (replicaLinks) Received(node.Link, wire.Message) {}
-func (replicaLinks) Closed(node.Link, error)          {}
+func (a replicaLinks) Received(link node.Link, message wire.Message) {
+	if a.feed != nil {
+		a.feed.Handle(link, message)
+	}
+}
+
+func (a replicaLinks) Closed(link node.Link, cause error) { inbound(a).Closed(link, cause) }
+
+// hurry fetches a height that the machine itself waits for from the replicas
+// that it has just spoken to, instead of waiting for the relay tree.
+func (a *Agent) hurry(height uint64) {
+	if a.head.Height() < height {
+		for _, link := range a.client.Links() {
+			a.feed.Attach(link, feed.Visit)
+		}
+	}
+}
 
 // ownAddress is where the machine is now, as far as it knows.
 func (a *Agent) ownAddress() netip.AddrPort {

@@ -14,7 +14,7 @@ import (
 const (
 	week = 7 * 24 * time.Hour
 	// scheduleInterval is how often the weekly schedule is looked at.
-	scheduleInterval = 30 * time.Minute
+	scheduleInterval = 10 * time.Minute
 	// scheduleRest is the least time between a rotation and a scheduled one,
 	// whatever the clocks do.
 	scheduleRest = 24 * time.Hour
@@ -170,7 +170,8 @@ func (a *Agent) submit(claim trust.Claim) {
 // spread puts a receipt's block into the feed, so that a coordinator cannot keep
 // an update that it has acknowledged from the fleet.
 func (a *Agent) spread(receipt client.Receipt) {
-	_ = a.feed.Offer(receipt.Blocks) // a machine that is behind gets them in turn
+	_ = a.feed.Offer(receipt.Blocks) // fails if the machine is behind
+	a.hurry(receipt.Head.Height)
 }
 
 func (r *rotation) step(a *Agent, step RotationStep, claim trust.Claim) {
@@ -190,10 +191,8 @@ func (r *rotation) tell(result Rotation, err error) {
 // stop ends the submission, whose generation has been used.
 func (r *rotation) stop() {
 	r.call.Cancel()
-	if r.timer != nil {
-		r.timer.Stop()
-	}
-	r.call, r.timer, r.problem = nil, nil, nil
+	stop(&r.timer)
+	r.call, r.problem = nil, nil
 }
 
 // recordCredential writes the credential that a durable head holds.

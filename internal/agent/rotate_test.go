@@ -52,6 +52,17 @@ func TestRotationSealedLongAfterACrash(t *testing.T) {
 	}
 }
 
+func TestLivePeersFollowARotationWithoutWaitingForTheTree(t *testing.T) {
+	f := newFleet(t, 8, 1)
+	m, peer := f.machines[0], f.enrol(0, "south", 1)[0]
+	f.talk(peer, m)
+	f.world.Partition([]*sim.Node{f.replica}, []*sim.Node{peer.node})
+	f.rotate(m)
+	if f.world.Run(100 * time.Millisecond); !f.send(peer, m) {
+		t.Fatal("the peer still sends to the old key")
+	}
+}
+
 func TestRotationAskedForDuringAnotherGetsItsOwnKey(t *testing.T) {
 	f := newFleet(t, 3, 1)
 	var generations []uint32

@@ -71,6 +71,10 @@ func (a *Agent) show(credential *trust.Credential) {
 	old, key := a.self.credential, a.keys.holds(credential)
 	a.self.credential, a.self.fingerprint, a.self.keyed = credential, credential.Fingerprint(), key != nil
 	if old != nil && old.NodeKey != credential.NodeKey {
+		// Peers would go on sending to the old key until this head reached them.
+		for _, p := range a.peers {
+			a.env.Post(func() { a.needed(p.Credential.Slot) })
+		}
 		a.dropPeers(errOwnKeyChanged)
 	}
 	if key != nil {

@@ -115,9 +115,6 @@ func (a *Agent) Status() Status {
 	if made := a.keys.rotated.logTime; made != 0 {
 		s.KeyMade = time.UnixMilli(int64(made))
 	}
-	if a.relay != nil {
-		s.Relay = a.relay.Status()
-	}
 	if a.keys.cloned {
 		s.Alarms = append(s.Alarms, AlarmClone)
 	}
@@ -126,7 +123,7 @@ func (a *Agent) Status() Status {
 	}
 	if state := a.State(); state != nil {
 		s.Head, s.Epoch, s.Machines = state.Head(), state.Authority().Epoch, state.Summary.Machines
-		s.RotationLate = a.rotationLate()
+		s.Relay, s.RotationLate = a.relay.Status(), a.rotationLate()
 		s.Notices, s.Stale, s.ClockSkew = a.feed.Notices().Len(), a.feed.Stale(), a.feed.Skew()
 		if s.Fork = a.feed.Fork(); s.Fork != nil {
 			s.Alarms = append(s.Alarms, AlarmFork)

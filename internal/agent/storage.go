@@ -116,15 +116,9 @@ func (a *Agent) awaitNotices() {
 	if !a.storage.noticesLost {
 		return
 	}
-	source := func() node.Link {
-		if a.relay == nil {
-			return nil
-		}
-		return a.relay.Source()
-	}
-	before := source()
+	before := a.relay.Source()
 	a.env.After(upkeepDelay, func() {
-		if before == nil || source() != before {
+		if before == nil || a.relay.Source() != before {
 			a.awaitNotices()
 			return
 		}
