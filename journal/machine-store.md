@@ -59,6 +59,11 @@ Random faults then failed 13 of 600 seeds, from two causes. A machine that moved
 later head came. And a disk that recovered could store, and report, an older head than the one already enforced. After both
 fixes 2,500 seeds pass (`go test ./internal/agent -seeds 2500`).
 
+The whole-system simulation found one more, in about one seed in 12,000. A re-vouch is the only change to a machine's
+credential that it cannot work out from its own keys. With the head stored and the power cut before the keys' file followed,
+it restarted without a credential. The new vouch is now written before the head, and being re-vouched is one of the
+activities that are cut at every call.
+
 ## Memory
 
 The window of recent blocks is 32 KiB unless the machine has followers or was lately asked for more. A fixed 256 blocks

@@ -35,7 +35,10 @@ type keyring struct {
 	identity   *seed             // nil in an image that has never booted
 	enrolment  *Enrolment        // nil once joined
 	credential *trust.Credential // nil until joined
-	nodeKeys   []nodeKey
+	// revouched is a credential with a newer vouch, from a head that may not be
+	// durable yet. No start could work it out.
+	revouched *trust.Credential
+	nodeKeys  []nodeKey
 
 	rotated  rotationTime
 	cloned   bool // the clone alarm
@@ -67,6 +70,7 @@ func (k *keyring) Code(c *codec.Coder) {
 	codec.Optional(c, &k.identity)
 	codec.Optional(c, &k.enrolment)
 	codec.Optional(c, &k.credential)
+	codec.Optional(c, &k.revouched)
 	codec.List(c, &k.nodeKeys, maxNodeKeys)
 	codec.Uint(c, &k.rotated.week)
 	codec.Uint(c, &k.rotated.logTime)
@@ -136,6 +140,9 @@ func (k *keyring) submitted() *nodeKey {
 // erases the keys that can never be current again.
 func (k *keyring) adopt(credential *trust.Credential) {
 	k.credential = credential
+	if k.revouched != nil && k.revouched.Vouched <= credential.Vouched {
+		k.revouched = nil
+	}
 	k.nodeKeys = slices.DeleteFunc(k.nodeKeys, func(key nodeKey) bool {
 		return key.claim.Generation <= credential.Generation && key.claim.NodeKey != credential.NodeKey
 	})

@@ -121,10 +121,12 @@ func (a *Agent) locate(applied []trust.Applied) {
 
 // successors lists what the machine's credential may have become.
 func (a *Agent) successors(applied []trust.Applied) (candidates []*trust.Credential) {
-	for _, key := range a.keys.nodeKeys {
-		rotated := *a.self.credential
-		rotated.Claim = key.claim
-		candidates = append(candidates, &rotated)
+	for _, vouched := range []*trust.Credential{a.self.credential, a.keys.revouched} {
+		for i := 0; vouched != nil && i < len(a.keys.nodeKeys); i++ {
+			rotated := *vouched
+			rotated.Claim = a.keys.nodeKeys[i].claim
+			candidates = append(candidates, &rotated)
+		}
 	}
 	for i := range applied {
 		for _, effect := range applied[i].Effects {
@@ -149,6 +151,10 @@ func (a *Agent) succeed(next *trust.Credential) bool {
 	}
 	if next.Generation < own.Generation || next.Vouched < own.Vouched {
 		return false
+	}
+	if next.Vouched > own.Vouched {
+		a.keys.revouched = next
+		_ = a.saveKeys() // before the head is stored; tried again until it works
 	}
 	a.self.inRoster = true
 	a.self.stopLookup()

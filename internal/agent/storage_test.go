@@ -41,6 +41,9 @@ var activities = map[string]struct {
 		f.world.Run(100 * time.Millisecond)
 		f.await(10*time.Second, "a compaction", func() bool { return m.disk.Size() < 32<<10 && m.atHead() })
 	}},
+	"being re-vouched": {start: func(f *fleet, m *machine) {
+		f.commit(f.net.Remove(0, 1, 0, true, f.net.Revouch(1, f.machines[0].keys), f.net.Revouch(1, m.keys)))
+	}},
 	"rotating": {start: func(_ *fleet, m *machine) { m.Rotate(func(agent.Rotation, error) {}) }},
 }
 
