@@ -88,6 +88,8 @@ func loadKeyring(d disk.Disk) (*keyring, error) {
 	switch err := store.Load(d, keysFile, &k); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, ErrNotEnrolled
+	case errors.Is(err, store.ErrDamaged):
+		return nil, fmt.Errorf("no traffic can pass: the file %w; restore it from a backup, or remove it and join again", err)
 	case err != nil:
 		return nil, fmt.Errorf("no traffic can pass without this machine's keys: %w", err)
 	}

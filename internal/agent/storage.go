@@ -84,7 +84,7 @@ func (a *Agent) recoverHeads(loss *store.Loss) error {
 	if loss == nil || a.keys.credential == nil && loss.Reached == 0 {
 		return nil
 	}
-	a.storage.damage = fmt.Errorf("%w; verifying again from height %d of the pinned genesis", loss.Cause, a.head.Height())
+	a.storage.damage = loss.Cause
 	a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", a.storage.damage)
 	if loss.Reached <= a.keys.floor {
 		return nil
@@ -105,7 +105,7 @@ func (a *Agent) loadNotices() error {
 		return fmt.Errorf("no traffic can pass without the stored notices: %w", err)
 	}
 	a.storage.notices, a.storage.noticesLost = nil, true
-	a.storage.damage = errors.Join(a.storage.damage, fmt.Errorf("%w; fetching them again", err))
+	a.storage.damage = errors.Join(a.storage.damage, err)
 	a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", err)
 	return nil
 }
@@ -157,6 +157,18 @@ func (a *Agent) saveEvidence() error {
 		return nil // the damaged file is what keeps a restart from forgetting that
 	}
 	return a.storage.SaveNotices(a.feed.Notices().All())
+}
+
+// damageReport says what the start found wrong, and how far the repair is.
+func (a *Agent) damageReport() error {
+	switch damage := a.storage.damage; {
+	case damage == nil:
+		return nil
+	case errors.Is(a.ready(), ErrNotReady):
+		return fmt.Errorf("%w; it is being fetched and verified again from the pinned genesis", damage)
+	default:
+		return fmt.Errorf("at the last start, %w; it has been verified again from the pinned genesis", damage)
+	}
 }
 
 // saveKeys writes the keyring. After a failure it is tried again until it works.
