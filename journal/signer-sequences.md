@@ -23,8 +23,8 @@ cancel a revocation.
 
 ## Batching admissions
 
-Each update costs every machine a signature check, so bursts should be batched, but the coordinator paces routine blocks at
-200 ms, and an admission held back for a batch misses one. Simulated time from request to credential, p50 in ms, with the
+Each update costs every machine a signature check, so bursts should be batched, but the coordinator paces routine blocks (at
+200 ms when this was measured), and an admission held back for a batch misses one. Simulated time from request to credential, p50 in ms, with the
 updates logged in 4 s:
 
 | Unsealed updates allowed | 10 joins/s | 50/s | 500/s |
