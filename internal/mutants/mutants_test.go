@@ -44,7 +44,7 @@ var mutants = []struct {
 	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"agent/store/heads.go", "err = h.disk.Sync(HeadsFile)", "_ = err"}}},
 	{"machine's keys not synced", simulation, "P4: |is down|down: ", []edit{{"disk/disk.go", "err = d.Sync(draft)", "_ = err"}}},
 	{"signer votes without a roll call", simulation, "voted twice|P3: fork", []edit{{"sealing/rollcall.go", "if votes < b.Quorum() {", "if false {"}}},
-	{"leader leads without a roll call", simulation, "progress: .* replica-. is at height", []edit{{"replica/leader.go", "g.roll.Result(g.head())", "sealing.Standing{}, true"}}},
+	{"leader leads without a roll call", simulation, "P2 after the coordinator's loss", []edit{{"replica/leader.go", "g.roll.Result(g.head())", "sealing.Standing{}, true"}}},
 	{"replica rejoins its old group", guard{"group", "TestRestartedReplicaNeverRejoins"}, "--- FAIL", []edit{{"group/founding.go", "slices.Contains(members, wire.Member{Key: g.cfg.Key, Boot: g.boot})", "true"}}},
 	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"group/raft.go", "inc.held[0].height <= height", "true"}}},
 	{"live peers not rechecked", simulation, "P1: ", []edit{{"agent/peers.go", "i := len(a.peers) - 1; i >= 0", "i := -1; i >= 0"}}},

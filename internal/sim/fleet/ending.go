@@ -30,6 +30,24 @@ func (f *fleet) end() {
 	f.writeAgain()
 	f.await("P2", f.recovered)
 	f.awaitTraffic(slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool { return !f.belongs(m, f.newest()) }))
+	if f.oneIn(4) {
+		f.loseTheLastBlock()
+	}
+}
+
+// loseTheLastBlock leaves a saved update nowhere but in the signers' locks, with
+// no later update to bring it out. It must reach every machine all the same.
+func (f *fleet) loseTheLastBlock() {
+	owner := f.machines[0]
+	if f.failed() || !f.belongs(owner, f.newest()) {
+		return
+	}
+	f.withholding = true
+	f.rotateOn(owner)
+	f.RunUntil(deadline, func() bool { return !f.withholding }) // an armed disk fault may stop the rotation
+	f.withholding, f.machines = false, f.machines[1:]
+	owner.PowerOff()
+	f.await("P2 after the coordinator's loss", f.recovered)
 }
 
 // await runs until check has no complaint, for at most the deadline.

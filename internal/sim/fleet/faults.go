@@ -235,9 +235,9 @@ func (f *fleet) restoreReplicas() {
 	}
 }
 
-// loseCoordinatorAtReceipt keeps the next seal from the signers, and takes every
-// replica's disk once its receipt is out. The block then survives only as the
-// signers' locks, and on machines.
+// loseCoordinatorAtReceipt keeps the next seal among the replicas, and takes all
+// their disks once its receipt is out. The block then survives only with the
+// receipt's owner, and as the signers' locks.
 func (f *fleet) loseCoordinatorAtReceipt() {
 	f.withholding = true
 	f.later(func() { f.withholding = false })
@@ -255,12 +255,14 @@ func (f *fleet) withholds(to *sim.Node, message wire.Message) bool {
 			f.restore(r)
 			f.reviveLater(r.Node)
 		}
-		for _, s := range f.signers {
-			s.ResetLinks()
+		for _, n := range f.nodes() {
+			if n != to {
+				n.ResetLinks() // so that no block is still on its way
+			}
 		}
 	}
 	_, blocks := message.(*wire.Blocks)
-	return blocks && serverAt(f.signers, to) != nil
+	return blocks && serverAt(f.replicas, to) == nil
 }
 
 func (f *fleet) restoreSigner() {

@@ -32,7 +32,7 @@ func (f *fleet) doWithoutCoordinator() {
 		members = f.cutOffSome(members)
 	}
 	if len(members) >= 2 {
-		height := f.awaitHighestHead(members, !cutOff)
+		height := f.awaitHighestHead(members, cutOff)
 		members = slices.DeleteFunc(members, func(m *machine) bool { return height == 0 || !f.belongs(m, f.truthAt(height)) })
 		f.awaitTraffic(members)
 		if !cutOff {
@@ -58,22 +58,27 @@ func (f *fleet) cutOffSome(members []*machine) []*machine {
 	return members
 }
 
-func (f *fleet) awaitHighestHead(members []*machine, ofSignersToo bool) (highest uint64) {
+// awaitHighestHead relies on gossip alone unless the machines are cut off. Those
+// may not be in each other's rosters, and are promised only that they can talk.
+func (f *fleet) awaitHighestHead(members []*machine, cutOff bool) (highest uint64) {
 	for _, m := range members {
 		highest = max(highest, m.height())
 	}
 	for _, s := range f.signers {
-		if s.Up() && ofSignersToo {
+		if s.Up() && !cutOff {
 			highest = max(highest, s.ledger.State().Height())
 		}
 	}
-	f.await("P2 without a coordinator", func() error {
-		for _, m := range members {
+	f.await("P2 without a coordinator", func() (err error) {
+		for i, m := range members {
+			if cutOff {
+				f.send(m, members[(i+1)%len(members)])
+			}
 			if m.height() < highest {
-				return fmt.Errorf("%s has not reached height %d", describe(m), highest)
+				err = fmt.Errorf("%s has not reached height %d", describe(m), highest)
 			}
 		}
-		return nil
+		return err
 	})
 	return highest
 }
