@@ -11,8 +11,8 @@ makes `/run/wireguard` easy, but root still owns the system's files. Set-up comm
 leave files of root's, so each unit changes the owner of its directory before it starts.
 
 `meshlock join` starts an agent of its own if none answers. Straight after `systemctl start` it could
-therefore win the directory's lock from the service. The units do not count as started until the
-control socket exists. We found that race by reading, and never saw it happen.
+therefore win the directory's lock from the service. So each daemon tells systemd when its control
+socket is open, and only then counts as started. We found that race by reading, and never saw it happen.
 
 ## Testing
 

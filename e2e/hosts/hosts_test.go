@@ -45,7 +45,7 @@ func need(t *testing.T, programs ...string) {
 	if os.Getenv("CI") == "true" {
 		stop = t.Fatalf
 	}
-	for _, program := range append(programs, "dpkg", "ip", "nsenter", "setpriv", "systemd-sysusers", "systemd-tmpfiles") {
+	for _, program := range append(programs, "dpkg", "ip", "nsenter", "perl", "setpriv", "systemd-sysusers", "systemd-tmpfiles") {
 		if _, err := exec.LookPath(program); err != nil {
 			stop("needs %s", program)
 		}

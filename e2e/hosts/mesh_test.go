@@ -140,6 +140,8 @@ func (m *mesh) revocation() {
 	m.outsider.await("before=$(stat -c %%s loot); sleep 2; test $before = $(stat -c %%s loot)")
 	m.stopOutsider()
 	m.outsiderGetsNothing()
+	m.hosts["dave"].run("meshlock dashboard >address 2>/dev/null &")
+	m.hosts["dave"].await(`page=$(curl -fsS "$(head -n 1 address)search?q=laptop1"); grep -i revoked <<<$page`)
 
 	m.web.run("systemctl restart meshlock-agent")
 	m.laptop.run("systemctl start meshlock-agent")

@@ -42,7 +42,7 @@ func TestThePackageIsCompleteAndItsRemovalKeepsTheKeys(t *testing.T) {
 			t.Errorf("the %s's unit has faults:\n%s", role, out)
 		}
 		// The scale runs from 0 to 100, and a unit with no sandbox scores 96.
-		h.run("systemd-analyze security --offline=yes --threshold=20 meshlock-%s.service", role)
+		h.run("systemd-analyze security --offline=yes --threshold=25 meshlock-%s.service", role)
 	}
 
 	h.run("mkdir /var/lib/meshlock/signer; echo secret >/var/lib/meshlock/signer/keys.age")

@@ -91,6 +91,7 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	} else {
 		defer server.Close()
 		s.Log.Info("running", "dir", s.Dir, "listen", s.Config.Listen)
+		notifyReady(s.Log)
 	}
 	s.supervise(ctx, first)
 	return err
