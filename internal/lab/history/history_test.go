@@ -2,6 +2,7 @@ package history
 
 import (
 	"crypto/ecdh"
+	"fmt"
 	"net/netip"
 	"path/filepath"
 	"testing"
@@ -109,8 +110,13 @@ func TestShortAndOddHistories(t *testing.T) {
 	}
 }
 
-func BenchmarkGenerate300000(b *testing.B) {
-	for b.Loop() {
-		trusttest.Must(Open(specOf(b, 40_000, 12, 300_000)))
+func BenchmarkGenerate(b *testing.B) {
+	for _, machines := range []int{40_000, 400_000} {
+		updates := machines * 15 / 2
+		b.Run(fmt.Sprint(updates), func(b *testing.B) {
+			for b.Loop() {
+				trusttest.Must(Open(specOf(b, machines, 12, updates)))
+			}
+		})
 	}
 }

@@ -159,3 +159,14 @@ func TestFrontIsolatesAndDiverts(t *testing.T) {
 	undo()
 	expect(t, dial(t, plain, alsoInDepot0, address), "real")
 }
+
+func TestAcceptLeavesTheFirstByteToTheStreamsOwner(t *testing.T) {
+	listener := must(twoDepots(nil).Network(0).Listen("127.0.0.1:0"))
+	defer listener.Close()
+	client := dial(t, sockets.OS{}, inDepot0, listener.Addr().String())
+	server := must(listener.Accept())
+	defer server.Close()
+	// Had Accept waited for a byte and given up, this one would count as data.
+	must(client.Write([]byte{neighbour, 'x'}))
+	expect(t, server, "x")
+}

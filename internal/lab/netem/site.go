@@ -7,9 +7,7 @@
 package netem
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -131,42 +129,6 @@ func (n *network) Listen(address string) (net.Listener, error) {
 	}
 	return listener{inner, n}, nil
 }
-
-type listener struct {
-	net.Listener
-	network *network
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	n := l.network
-	if n.site.shaping() {
-		first := make([]byte, 1)
-		_ = conn.SetReadDeadline(time.Now().Add(time.Second)) // clients speak first
-		size, _ := conn.Read(first)
-		_ = conn.SetReadDeadline(time.Time{})
-		if first[0] != neighbour {
-			conn = shape(resumedConn{conn, io.MultiReader(bytes.NewReader(first[:size]), conn)}, &n.up, &n.down)
-		}
-	}
-	return countedConn{conn, &n.received}, nil
-}
-
-// neighbour is the first byte of a stream inside a depot. The address that a
-// stream comes from does not tell, since machines may share an IP address. No
-// TLS record starts with it.
-const neighbour = 0xff
-
-// A resumedConn reads again what was taken from its start.
-type resumedConn struct {
-	net.Conn
-	whole io.Reader
-}
-
-func (c resumedConn) Read(p []byte) (int, error) { return c.whole.Read(p) }
 
 type countedConn struct {
 	net.Conn

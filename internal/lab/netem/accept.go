@@ -1,0 +1,86 @@
+package netem
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+// neighbour is the first byte of a stream inside a depot. The address that a
+// stream comes from does not tell, since machines may share an IP address. No
+// TLS record starts with it.
+const neighbour = 0xff
+
+// firstByteWait is how long a stream may be silent before it is taken for a stranger's.
+const firstByteWait = time.Second
+
+type listener struct {
+	net.Listener
+	network *network
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if l.network.site.shaping() {
+		accepted := &acceptedConn{Conn: conn}
+		accepted.sorted = sync.OnceValue(func() net.Conn { return l.network.sort(accepted) })
+		conn = accepted
+	}
+	return countedConn{conn, &l.network.received}, nil
+}
+
+// An acceptedConn reads its first byte at its first use. From another depot
+// that byte comes a delay later, and Accept must not keep the next caller waiting for it.
+type acceptedConn struct {
+	net.Conn
+	sorted func() net.Conn
+
+	mu     sync.Mutex
+	shaped net.Conn
+	closed bool
+}
+
+func (n *network) sort(c *acceptedConn) net.Conn {
+	socket, first := c.Conn, make([]byte, 1)
+	_ = socket.SetReadDeadline(time.Now().Add(firstByteWait)) // a broken stream fails its next use
+	size, _ := socket.Read(first)
+	_ = socket.SetReadDeadline(time.Time{})
+	if first[0] == neighbour {
+		return socket
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shaped = shape(resumedConn{socket, io.MultiReader(bytes.NewReader(first[:size]), socket)}, &n.up, &n.down)
+	if c.closed {
+		c.shaped.Close()
+	}
+	return c.shaped
+}
+
+func (c *acceptedConn) Read(p []byte) (int, error)         { return c.sorted().Read(p) }
+func (c *acceptedConn) Write(p []byte) (int, error)        { return c.sorted().Write(p) }
+func (c *acceptedConn) SetDeadline(t time.Time) error      { return c.sorted().SetDeadline(t) }
+func (c *acceptedConn) SetReadDeadline(t time.Time) error  { return c.sorted().SetReadDeadline(t) }
+func (c *acceptedConn) SetWriteDeadline(t time.Time) error { return c.sorted().SetWriteDeadline(t) }
+
+func (c *acceptedConn) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed = true; c.shaped != nil {
+		return c.shaped.Close() // the socket closes once what was written has arrived
+	}
+	return c.Conn.Close()
+}
+
+// A resumedConn reads again what was taken from its start.
+type resumedConn struct {
+	net.Conn
+	whole io.Reader
+}
+
+func (c resumedConn) Read(p []byte) (int, error) { return c.whole.Read(p) }
