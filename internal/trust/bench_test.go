@@ -7,17 +7,27 @@ import (
 	"meshlock/internal/trust/trusttest"
 )
 
-// BenchmarkOneBlock is what each of 40,000 machines does for one revocation.
-func BenchmarkOneBlock(b *testing.B) {
+// BenchmarkWave is what each of 40,000 machines does for one revocation, alone
+// or behind two rotations and an admission.
+func BenchmarkWave(b *testing.B) {
 	n := trusttest.New(1, 12)
 	n.Verifier = nil
-	m := n.Enrol(0, "oslo", 40000)[20000]
-	parent, v := n.State, new(trust.Verifier)
-	blocks := []trust.SealedBlock{n.Commit(n.Revoke(1, m)).SealedBlock}
-	b.ReportAllocs()
-	for b.Loop() {
-		if _, _, err := parent.Replay(v, blocks); err != nil {
-			b.Fatal(err)
-		}
+	ms := n.Enrol(0, "oslo", 40000)
+	busy := n.State
+	n.Commit(n.Rotate(ms[100]))
+	n.Commit(n.Rotate(ms[30000]))
+	n.Enrol(2, "oslo", 1)
+	quiet := n.State
+	n.Commit(n.Revoke(1, ms[20000]))
+	for name, parent := range map[string]*trust.State{"alone": quiet, "busy": busy} {
+		b.Run(name, func(b *testing.B) {
+			v := new(trust.Verifier)
+			b.ReportAllocs()
+			for b.Loop() {
+				if _, _, err := parent.Replay(v, n.Blocks[parent.Height():]); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }

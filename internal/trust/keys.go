@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -103,15 +104,19 @@ type Statement []byte
 // NewStatement binds a body to its purpose and its network, so that a
 // signature means one thing in one place.
 func NewStatement(purpose string, network Hash, body codec.Value) Statement {
-	return codec.Append(append(label(purpose), network[:]...), body)
+	return codec.Append(append(label(make([]byte, 0, 192), purpose), network[:]...), body)
 }
 
 // HashOf hashes a value under a purpose.
 func HashOf(purpose string, body codec.Value) Hash {
-	return sha256.Sum256(codec.Append(label(purpose), body))
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	*buf = codec.Append(label((*buf)[:0], purpose), body)
+	return sha256.Sum256(*buf)
 }
 
-func label(purpose string) []byte {
-	buf := append(make([]byte, 0, 384), "meshlock/1 "...)
-	return append(append(buf, purpose...), 0)
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+func label(buf []byte, purpose string) []byte {
+	return append(append(append(buf, "meshlock/1 "...), purpose...), 0)
 }

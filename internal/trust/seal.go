@@ -1,6 +1,10 @@
 package trust
 
-import "meshlock/internal/codec"
+import (
+	"slices"
+
+	"meshlock/internal/codec"
+)
 
 // A Vote is one signer's signature: by its sealing key in a certificate or a
 // beacon, and by its signing key in an approval.
@@ -76,7 +80,7 @@ func (a *Authority) CheckQuorum(v *Verifier, s Statement, votes []Vote) error {
 // quorum counts the votes and adds their signatures to those to be checked.
 func (a *Authority) quorum(pending []signed, s Statement, votes []Vote) ([]signed, error) {
 	var seen [MaxSigners]bool
-	weight := 0
+	weight, pending := 0, slices.Grow(pending, len(votes))
 	for _, vote := range votes {
 		if a.Weight(vote.Signer) == 0 || seen[vote.Signer] {
 			return nil, ErrNoQuorum
