@@ -205,11 +205,9 @@ func (c *conductor) provisionFleet(ctx context.Context, stage *stage) error {
 	} else if doubt > 0 {
 		c.logf("the hosts' clocks are set to within %v", doubt)
 	}
-	snapshots := map[scenario.Behind][]byte{scenario.BehindAll: nil, 0: c.history.Head.Snapshot()}
+	snapshots := map[scenario.Behind][]byte{0: c.history.Head.Snapshot()}
 	for _, lag := range c.scenario.Lag {
-		if lag.Behind > 0 {
-			snapshots[lag.Behind] = c.history.State(lag.Behind).Snapshot()
-		}
+		snapshots[lag.Behind] = c.history.State(lag.Behind).Snapshot()
 	}
 	common := c.workerSetup()
 	return eachAtMost(64, c.workers, func(w *remote.Peer) error {

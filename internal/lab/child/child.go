@@ -41,7 +41,8 @@ func Start(spec Spec) (*Process, error) {
 	defer log.Close()
 	p := &Process{cmd: exec.Command(spec.Path, spec.Args...), ended: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = log, log
-	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	// A session of its own keeps the terminal's signals from it, and gives it its own share of the scheduler.
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
 	started := make(chan error)
 	go p.parent(spec.OneCPU, started)
 	if err := <-started; err != nil {
@@ -55,20 +56,28 @@ func Start(spec Spec) (*Process, error) {
 func (p *Process) parent(oneCPU bool, started chan<- error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	var all unix.CPUSet
-	err := unix.SchedGetaffinity(0, &all)
-	if err == nil && oneCPU {
-		err = unix.SchedSetaffinity(0, firstOf(&all))
-		defer func() { _ = unix.SchedSetaffinity(0, &all) }()
+	start := p.cmd.Start
+	if oneCPU {
+		start = p.startOnOneCPU
 	}
-	if err == nil {
-		err = p.cmd.Start()
-	}
+	err := start()
 	started <- err
 	if err == nil {
 		_ = p.cmd.Wait() // Outcome reports it
 		close(p.ended)
 	}
+}
+
+func (p *Process) startOnOneCPU() error {
+	var all unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &all); err != nil {
+		return err
+	}
+	if err := unix.SchedSetaffinity(0, firstOf(&all)); err != nil {
+		return err
+	}
+	defer func() { _ = unix.SchedSetaffinity(0, &all) }()
+	return p.cmd.Start()
 }
 
 func firstOf(set *unix.CPUSet) *unix.CPUSet {
@@ -82,7 +91,7 @@ func firstOf(set *unix.CPUSet) *unix.CPUSet {
 }
 
 // Spread lets every thread of this process run wherever its parent may, at a
-// priority that is lower by nice.
+// priority that is lower by nice. The parent must not be starting a child.
 func Spread(nice int) error {
 	inverted, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
 	if err != nil {

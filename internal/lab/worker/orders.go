@@ -86,7 +86,7 @@ type Place struct {
 
 // Batch is machines that start from one head.
 type Batch struct {
-	// State is a trust.State's snapshot, or empty for the genesis.
+	// State is a trust.State's snapshot.
 	State    []byte
 	Machines []Member
 }

@@ -37,13 +37,7 @@ type Config struct {
 }
 
 // Run serves the conductor until it hangs up.
-//
-// WireGuard starts three goroutines a device for each processor that the
-// process was born with. So a worker is born on one, and takes the rest here.
 func Run(ctx context.Context, config Config) error {
-	if err := child.Spread(workerNice); err != nil {
-		return err
-	}
 	hello := remote.Hello{Role: remote.RoleWorker, Address: config.Address, Worker: config.Number}
 	w := &Worker{
 		name: fmt.Sprintf("worker-%d", config.Number), session: remote.NewSession(ctx, hello, config.Dir),
@@ -82,6 +76,11 @@ type Worker struct {
 
 // Prepare answers the order of that name.
 func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
+	// WireGuard starts three goroutines a device for each processor that the
+	// process was born with. So a worker is born on one, and takes the rest here.
+	if err := child.Spread(workerNice); err != nil {
+		return err
+	}
 	w.turns = shareProcessors(setup.Processors)
 	prepareHeap(setup.HeapBytes)
 	w.setup = setup
@@ -125,16 +124,12 @@ func newSite(setup Setup) *netem.Site {
 
 // Provision answers the order of that name.
 func (w *Worker) Provision(batch Batch, _ *remote.None) error {
-	writeHead := func(disk.Disk) error { return nil }
-	if len(batch.State) > 0 {
-		state, err := trust.Restore(new(trust.Verifier), w.network, batch.State, nil)
-		if err != nil {
-			return err
-		}
-		writeHead = func(d disk.Disk) error { return agent.ProvisionHead(d, state) }
+	state, err := trust.Restore(new(trust.Verifier), w.network, batch.State, nil)
+	if err != nil {
+		return err
 	}
 	template := disk.NewMemory()
-	if err := writeHead(template); err != nil {
+	if err := agent.ProvisionHead(template, state); err != nil {
 		return err
 	}
 	return inParallel(batch.Machines, func(member Member) error {
@@ -144,7 +139,7 @@ func (w *Worker) Provision(batch Batch, _ *remote.None) error {
 			if d, err = w.newDisk(member.ID); err != nil {
 				return err
 			}
-			if err := writeHead(d); err != nil {
+			if err := agent.ProvisionHead(d, state); err != nil {
 				return err
 			}
 		}
