@@ -16,11 +16,16 @@ import (
 type edit struct{ file, old, with string }
 
 // A guard is a test in a package under internal/.
-type guard struct{ pkg, test string }
+type guard struct {
+	pkg, test string
+	flags     []string
+}
 
 var (
-	exhaustive = guard{"sealing", "TestExhaustive"}
-	simulation = guard{"sim/fleet", "TestSeeds"}
+	exhaustive = guard{"sealing", "TestExhaustive", nil}
+	// Any change to the product reshuffles what each seed does, so the simulation
+	// gets far more seeds than it has needed. It stops at the first failure.
+	simulation = guard{"sim/fleet", "TestSeeds", []string{"-seeds=3000"}}
 
 	noLock = edit{"sealing/voter.go", "if !r.Lock.allows(hash, unlock) {", "if false {"}
 )
@@ -43,9 +48,9 @@ var mutants = []struct {
 	{"ledger not synced", simulation, "P2: .* restarted at", []edit{{"ledger/ledger.go", "len(head.Epochs))\n\tif err := l.db.Write(", "len(head.Epochs))\n\tif err := l.db.WriteUnsynced("}}},
 	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"agent/store/heads.go", "err = h.disk.Sync(HeadsFile)", "_ = err"}}},
 	{"machine's keys not synced", simulation, "P4: |is down|down: ", []edit{{"disk/disk.go", "err = d.Sync(draft)", "_ = err"}}},
-	{"signer votes without a roll call", simulation, "voted twice|P3: fork", []edit{{"sealing/rollcall.go", "if votes < b.Quorum() {", "if false {"}}},
+	{"signer votes without a roll call", simulation, "voted twice|P3: fork", []edit{{"sealing/voter.go", "if !ok {", "if _ = ok; false {"}}},
 	{"leader leads without a roll call", simulation, "P2 after the coordinator's loss", []edit{{"replica/leader.go", "g.roll.Result(g.head())", "sealing.Standing{}, true"}}},
-	{"replica rejoins its old group", guard{"group", "TestRestartedReplicaNeverRejoins"}, "--- FAIL", []edit{{"group/founding.go", "slices.Contains(members, wire.Member{Key: g.cfg.Key, Boot: g.boot})", "true"}}},
+	{"replica rejoins its old group", guard{"group", "TestRestartedReplicaNeverRejoins", nil}, "--- FAIL", []edit{{"group/founding.go", "slices.Contains(members, wire.Member{Key: g.cfg.Key, Boot: g.boot})", "true"}}},
 	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"group/raft.go", "inc.held[0].height <= height", "true"}}},
 	{"live peers not rechecked", simulation, "P1: ", []edit{{"agent/peers.go", "i := len(a.peers) - 1; i >= 0", "i := -1; i >= 0"}}},
 	{"any secret disables", simulation, "P5: ", []edit{{"trust/notices.go", "slices.Contains(authority.Disablements, n.Secret.Hash())", "true"}}},
@@ -57,6 +62,7 @@ func TestEachMutantIsCaught(t *testing.T) {
 			t.Parallel()
 			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-timeout=4m", "-failfast",
 				"-overlay", overlay(t, m.edits), "-run", m.guard.test, "../"+m.guard.pkg)
+			run.Args = append(run.Args, m.guard.flags...)
 			output, err := run.CombinedOutput()
 			finding := regexp.MustCompile(".*(" + m.finds + ").*").Find(output)
 			if err == nil || finding == nil {

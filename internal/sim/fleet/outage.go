@@ -23,9 +23,11 @@ func (f *fleet) doWithoutCoordinator() {
 		m.Restart()
 	}
 	f.run(poll)
-	// A machine that is still joining, or may lack its key, needs a replica.
+	// A machine needs a replica if it is still joining, or may lack its key, or
+	// has moved before it had any roster: it knows nobody, and nobody can find it.
 	members := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool {
-		return m.restored || !m.Up() || m.agent.Status().Standing == agent.StandingJoining || !f.belongs(m, f.newest())
+		return m.restored || !m.Up() || m.agent.Status().Standing == agent.StandingJoining ||
+			m.moved && m.height() == 0 || !f.belongs(m, f.newest())
 	})
 	cutOff := f.oneIn(3)
 	if cutOff {
