@@ -13,7 +13,7 @@ import (
 
 const (
 	// hedgeDelay is how long one replica has before the next is asked too. It
-	// is a little over the time for which a routine update may wait for a block.
+	// is long enough for a seal across a continent.
 	hedgeDelay = 400 * time.Millisecond
 	firstPause = 200 * time.Millisecond
 	lastPause  = 3 * time.Second

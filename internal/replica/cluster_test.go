@@ -26,6 +26,7 @@ type cluster struct {
 	network  *trusttest.Network // stays at the head where the cluster started
 	machines []*trusttest.Machine
 	limits   replica.Limits
+	peers    []trust.Coordinator // given to replicas and signers that start from now on
 	replicas []*testReplica
 	signers  []*sim.Node
 	client   *client.Client
@@ -93,7 +94,7 @@ func newCluster(t *testing.T, s shape) *cluster {
 	for i, keys := range c.network.Signers {
 		disk := seeded.Clone()
 		c.signers = append(c.signers, c.Add(fmt.Sprint("signer-", i), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
-			_, err := signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: disk, Genesis: c.network.Genesis})
+			_, err := signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: disk, Genesis: c.network.Genesis, Coordinators: c.peers})
 			return err
 		}))
 	}
@@ -111,7 +112,7 @@ func (c *cluster) addReplica(disk kv.Store) *testReplica {
 		if memory, ok := r.disk.(*kv.Memory); ok {
 			memory.Crash()
 		}
-		started, err := replica.Start(env, replica.Config{Key: at.Key, DB: r.disk, Genesis: c.network.Genesis, Limits: c.limits})
+		started, err := replica.Start(env, replica.Config{Key: at.Key, DB: r.disk, Genesis: c.network.Genesis, Limits: c.limits, Peers: c.peers})
 		if err == nil {
 			r.Replica = started
 		}

@@ -272,6 +272,33 @@ func TestOneReplicaGrowsToThree(t *testing.T) {
 	c.settle(5 * time.Second)
 }
 
+func TestReplacementCoordinatorTakesOverWithNoOldReplica(t *testing.T) {
+	c := newCluster(t, shape{replicas: 3, machines: 30})
+	c.save(time.Second, c.revocation(0))
+	for _, r := range c.replicas {
+		r.PowerOff()
+	}
+	c.peers = []trust.Coordinator{coordinator(5), coordinator(3), coordinator(4)}
+	for range 3 {
+		c.addReplica(kv.NewMemory())
+	}
+	for _, s := range c.signers {
+		s.Restart()
+	}
+	c.client.SetCoordinators(c.peers)
+	c.changeReplicas(c.peers...)
+	c.settle(5 * time.Second)
+
+	// The setting has lapsed, so the log can shrink the group to one.
+	shrink := &trust.Change{Authority: c.head().Authority().Next()}
+	shrink.Authority.Coordinators = c.peers[:1]
+	c.save(time.Second, trust.Update{Kind: trust.KindChange, Change: shrink, Approvals: c.network.Approve(shrink.Statement(c.network.ID))})
+	c.Run(time.Second)
+	c.replicas[3].Crash()
+	c.replicas[4].Crash()
+	c.save(3*time.Second, c.revocation(0))
+}
+
 func TestRandomReplicaFaultsLoseNoReceipt(t *testing.T) {
 	for seed := range uint64(25) {
 		c := newCluster(t, shape{seed: seed, replicas: 3, machines: 100})

@@ -70,12 +70,8 @@ type links struct {
 
 func newLinks(r *Replica) *links { return &links{r: r, conns: map[node.Link]*conn{}} }
 
-// follow gives every link the role that an authority gives its key.
-func (l *links) follow(authority *trust.Authority) {
-	others := authority.Coordinators
-	if !slices.ContainsFunc(others, func(c trust.Coordinator) bool { return c.Key == l.r.cfg.Key }) {
-		others = slices.Concat(others, l.r.cfg.Peers)
-	}
+// follow sets the replicas to link to, and gives every link its role anew.
+func (l *links) follow(others []trust.Coordinator) {
 	for _, t := range l.targets {
 		t.stopDialling()
 	}
@@ -256,14 +252,4 @@ func (l *links) signerVotes() (votes int) {
 		votes += l.r.head().Authority().Weight(id)
 	}
 	return votes
-}
-
-// addressOf returns a replica's address in the authority, or nothing.
-func (l *links) addressOf(key trust.PublicKey) string {
-	for _, coordinator := range l.r.head().Authority().Coordinators {
-		if coordinator.Key == key {
-			return coordinator.Address
-		}
-	}
-	return ""
 }

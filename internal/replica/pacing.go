@@ -6,11 +6,13 @@ import (
 	"meshlock/internal/trust"
 )
 
-// Every block costs every machine a seal check, whatever is in it. So routine
-// updates wait a little for company, and urgent ones never do.
+// Every block costs each signer three synced writes and the log a seal, whatever
+// is in it. So routine updates wait a little for company, and urgent ones never
+// do. The wait is short because machines are spared by the feed, which sends
+// them routine blocks in waves under one seal.
 const (
 	// routinePace is how long after one block a routine update waits for the next.
-	routinePace = 200 * time.Millisecond
+	routinePace = 25 * time.Millisecond
 	// blockItems is where a block stops taking routine updates, and apart from
 	// those, urgent ones. It bounds the time for which a revocation can be held
 	// up by the block before it.

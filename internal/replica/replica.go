@@ -47,8 +47,9 @@ type Config struct {
 	Key     trust.PublicKey
 	DB      kv.Store
 	Genesis trust.Checkpoint
-	// Peers are more replicas to sync from while the log does not name this one.
-	// A new replica needs them if those of the genesis have all moved.
+	// Peers without this replica's key are more replicas to sync from while the
+	// log does not name this one. With its key, they are a replacement
+	// coordinator, which acts in place of the log's until the log names it.
 	Peers  []trust.Coordinator
 	Limits Limits
 }
@@ -67,6 +68,7 @@ type Replica struct {
 	pool     *pool
 	joins    joins
 
+	members   []trust.Coordinator
 	reign     *reign       // nil unless this replica leads
 	proposed  *trust.Block // the last proposal that Raft committed
 	lastBlock time.Duration
@@ -113,18 +115,6 @@ func (r *Replica) Feed() *feed.Feed { return r.feed }
 
 func (r *Replica) head() *trust.State { return r.ledger.State() }
 
-// followAuthority adopts the head's signers and replicas.
-func (r *Replica) followAuthority() {
-	authority := r.head().Authority()
-	r.epoch = authority.Epoch
-	var keys []trust.PublicKey
-	for _, coordinator := range authority.Coordinators {
-		keys = append(keys, coordinator.Key)
-	}
-	r.links.follow(authority)
-	r.group.SetMembers(keys)
-}
-
 // advanced follows each new head, once it is on this replica's disk.
 func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
 	r.lastBlock = r.env.Uptime()
@@ -154,7 +144,7 @@ func (r *Replica) leaderChanged() {
 		return
 	}
 	r.counts.Elections++
-	r.env.Log().Info("leader elected", "leader", r.links.addressOf(r.group.Leader()), "self", r.group.Leading())
+	r.env.Log().Info("leader elected", "leader", r.leaderAddress(), "self", r.group.Leading())
 	if r.group.Leading() {
 		r.reign = newReign(r)
 		r.reign.begin()

@@ -51,7 +51,7 @@ type Status struct {
 func (r *Replica) Status() Status {
 	head := r.head()
 	s := Status{
-		Leader: r.group.Leading(), LeaderName: r.links.addressOf(r.group.Leader()), RaftEntries: r.group.LogLength(),
+		Leader: r.group.Leading(), LeaderName: r.leaderAddress(), RaftEntries: r.group.LogLength(),
 		Height: head.Height(), Head: head.Head().Hash, Epoch: r.epoch, Durable: r.group.Durable(),
 		Signers: r.links.reachableSigners(), Votes: r.links.signerVotes(), Quorum: head.Authority().Quorum(),
 		Links: len(r.links.conns), Pending: len(r.pool.byHash), Counts: r.counts,

@@ -129,11 +129,11 @@ func TestRoutineUpdatesShareBlocksAndARevocationWaitsForNothing(t *testing.T) {
 	c := newCluster(t, shape{replicas: 3, machines: 102})
 	for range 100 {
 		c.submit(c.rotation())
-		c.Run(20 * time.Millisecond)
+		c.Run(2500 * time.Microsecond) // a tenth of the pace
 	}
 	c.settle(time.Second)
 	if blocks := c.head().Height() - 1; blocks > 12 {
-		t.Fatalf("100 rotations in 2 s took %d blocks", blocks)
+		t.Fatalf("100 rotations in 250 ms took %d blocks", blocks)
 	}
 	c.save(time.Second, c.rotation())
 	c.save(20*time.Millisecond, c.revocation(0)) // directly after a block
