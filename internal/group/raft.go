@@ -50,8 +50,9 @@ type incarnation struct {
 	node    *raft.RawNode
 	broken  error // once set, the incarnation does nothing more
 
-	named     uint64    // the greatest height that an entry has named
-	committed uint64    // the greatest height that a committed entry has named
+	named     uint64 // the greatest height that an entry has named
+	committed uint64 // the greatest height that a committed entry has named
+	unsaved   []byte
 	held      []heldAck // oldest first
 }
 
@@ -194,6 +195,9 @@ func (inc *incarnation) store(ready raft.Ready) error {
 	}
 	for _, entry := range ready.Entries {
 		inc.named = max(inc.named, decodeEntry(entry.Data).Height)
+		if proposal := decodeEntry(entry.Data).Proposal; proposal != nil {
+			inc.unsaved = proposal
+		}
 	}
 	return inc.log.Append(ready.Entries)
 }
