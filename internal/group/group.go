@@ -34,8 +34,6 @@ type Config struct {
 	LeaderChanged func()
 	// Committed follows each entry that a majority has acknowledged.
 	Committed func(Entry)
-	// Save, if set, writes a proposal to disk before it counts as appended.
-	Save func(proposal []byte)
 }
 
 // A Group is one replica's part in the Raft group.
@@ -213,12 +211,8 @@ func (g *Group) flush() {
 	var committed []Entry
 	if inc := g.current; inc != nil {
 		committed = inc.advance(g.height, func(to uint64, encoded []byte) {
-			if !g.Leading() {
-				g.saveProposal(inc)
-			}
 			g.cfg.Send(g.keys[to-1], &wire.Raft{Incarnation: inc.id, Message: encoded})
 		})
-		g.saveProposal(inc) // a leader writes while its followers do
 		if inc.broken != nil {
 			g.env.Log().Error("leaving the Raft group to found it anew", "error", inc.broken)
 			g.leave()
@@ -229,13 +223,6 @@ func (g *Group) flush() {
 		g.durable = max(g.durable, entry.Height)
 		g.cfg.Committed(entry)
 	}
-}
-
-func (g *Group) saveProposal(inc *incarnation) {
-	if inc.unsaved != nil && g.cfg.Save != nil {
-		g.cfg.Save(inc.unsaved)
-	}
-	inc.unsaved = nil
 }
 
 func (g *Group) reportLeader() {

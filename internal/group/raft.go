@@ -50,9 +50,8 @@ type incarnation struct {
 	node    *raft.RawNode
 	broken  error // once set, the incarnation does nothing more
 
-	named     uint64 // the greatest height that an entry has named
-	committed uint64 // the greatest height that a committed entry has named
-	unsaved   []byte
+	named     uint64    // the greatest height that an entry has named
+	committed uint64    // the greatest height that a committed entry has named
 	held      []heldAck // oldest first
 }
 
@@ -195,9 +194,6 @@ func (inc *incarnation) store(ready raft.Ready) error {
 	}
 	for _, entry := range ready.Entries {
 		inc.named = max(inc.named, decodeEntry(entry.Data).Height)
-		if proposal := decodeEntry(entry.Data).Proposal; proposal != nil {
-			inc.unsaved = proposal
-		}
 	}
 	return inc.log.Append(ready.Entries)
 }

@@ -195,9 +195,11 @@ func (g *reign) build() {
 	}
 }
 
-// propose commits the block through Raft. The signers are asked after that.
+// propose asks the signers at once. Raft carries the block to the followers
+// meanwhile, for a successor to propose again.
 func (g *reign) propose(proposal *trust.Proposal) {
 	g.proposal = proposal
+	g.call(g.driver.Propose(&proposal.Block))
 	g.group.Propose(codec.Encode(&proposal.Block))
 }
 

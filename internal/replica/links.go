@@ -35,7 +35,6 @@ const (
 // A conn is an open link.
 type conn struct {
 	link   node.Link
-	gate   *gate
 	key    trust.PublicKey
 	serial uint64
 	role   role
@@ -146,13 +145,13 @@ func (l *links) Opened(link node.Link) {
 	l.dialEnded(link)
 	l.serial++
 	c := &conn{link: link, key: link.Peer(), serial: l.serial, heard: l.r.ticks}
-	l.conns[link], c.gate = c, &gate{Link: link, r: l.r, conn: c}
+	l.conns[link] = c
 	if l.name(c); c.role == roleStranger {
 		return
 	}
 	l.closeSurplus(c)
 	if c.role == roleReplica {
-		l.r.feed.Attach(c.gate, feed.Upstream)
+		l.r.feed.Attach(link, feed.Upstream)
 		l.r.group.Linked(c.key)
 		l.r.replicaLinked(c.key)
 	} else if l.r.reign != nil {
@@ -190,7 +189,7 @@ func (l *links) Closed(link node.Link, _ error) {
 	}
 	c.closed = true
 	delete(l.conns, link)
-	l.r.feed.Detach(c.gate)
+	l.r.feed.Detach(link)
 	if c.role != roleStranger {
 		l.named = slices.DeleteFunc(l.named, func(other *conn) bool { return other == c })
 	}

@@ -73,7 +73,6 @@ type Replica struct {
 	proposed  *trust.Block // the last proposal that Raft committed
 	lastBlock time.Duration
 	lastProof encodedProof
-	gated     []*gate
 	epoch     uint32
 	ticks     int
 	counts    Counts
@@ -100,7 +99,6 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 		Send:          r.links.sendToReplica,
 		LeaderChanged: r.leaderChanged,
 		Committed:     r.committed,
-		Save:          r.saveProposal,
 	})
 	r.group.SetHeight(r.head().Height())
 	r.followAuthority()
@@ -128,7 +126,6 @@ func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
 	if head.Authority().Epoch != r.epoch {
 		r.followAuthority()
 	}
-	r.releaseFeed()
 	r.giveReceipts()
 }
 
@@ -161,11 +158,7 @@ func (r *Replica) leaderChanged() {
 func (r *Replica) committed(entry group.Entry) {
 	if block := decodeProposal(entry.Proposal); block != nil {
 		r.proposed = block
-		if g := r.reign; g != nil && g.proposal != nil && g.proposal.Head() == block.Head() {
-			g.call(g.driver.Propose(&g.proposal.Block))
-		}
 	}
-	r.releaseFeed()
 	r.giveReceipts()
 }
 
@@ -186,7 +179,7 @@ func (r *Replica) tick() {
 
 // received sorts a message by who may send it.
 func (r *Replica) received(from *conn, message wire.Message) {
-	handled := r.feed.Handle(from.gate, message) ||
+	handled := r.feed.Handle(from.link, message) ||
 		from.role == roleReplica && r.fromReplica(from, message) ||
 		from.role == roleSigner && r.fromSigner(from, message)
 	if handled {
