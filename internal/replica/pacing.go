@@ -12,7 +12,7 @@ import (
 // them routine blocks in waves under one seal.
 const (
 	// routinePace is how long after one block a routine update waits for the next.
-	routinePace = 0
+	routinePace = 25 * time.Millisecond
 	// blockItems is where a block stops taking routine updates, and apart from
 	// those, urgent ones. It bounds the time for which a revocation can be held
 	// up by the block before it.

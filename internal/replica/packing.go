@@ -44,7 +44,7 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 	k.takeInTurn(control)
 	k.sortRivals(changes)
 	k.takeInTurn([][]*submission{changes})
-	if mayHurry && k.builder.Len() > companyItems {
+	if mayHurry && k.builder.Len() > 0 && p.backlog(k.head).routine > companyItems {
 		return true
 	}
 	k.takeInTurn(routine)
@@ -55,7 +55,7 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 // block starts at another queue, so large batches cannot starve the others.
 func (k *packing) takeInTurn(queues [][]*submission) {
 	turn, items := int(k.head.Height()%(1<<30)), 0
-	for items < blockItems && k.builder.Len() == 0 { // a block for each update
+	for items < blockItems {
 		if queues = slices.DeleteFunc(queues, func(q []*submission) bool { return len(q) == 0 }); len(queues) == 0 {
 			return
 		}
