@@ -4,12 +4,16 @@ import (
 	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // Single and batch verification accept the same signatures under ZIP-215.
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+// batches only recycles memory: each is emptied before it is used.
+var batches = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
 const (
 	maxCachedKeys = 4 * MaxActiveSigners
@@ -81,7 +85,8 @@ func (v *Verifier) one(s *signed) bool {
 // batch seeds the batch's coefficients with a hash of all that it checks, so
 // they are fixed only after the signatures are, and no randomness is needed.
 func (v *Verifier) batch(signatures []signed) bool {
-	batch := ed25519.NewBatchVerifierWithCapacity(len(signatures))
+	batch := batches.Get().(*ed25519.BatchVerifier).Reset()
+	defer batches.Put(batch)
 	if len(signatures) > MaxActiveSigners {
 		batch.ForceNoPublicKeyExpansion() // the library's large-batch method uses no tables
 	}
