@@ -105,8 +105,8 @@ func (a *app) restoreCommand() *cobra.Command {
 first, and the store that it replaces is moved aside, not erased. A new directory
 needs a backup that was made --with-keys.
 
-An old backup does no harm: the node catches up with the others before it votes
-or answers.`,
+The node catches up with the others before it votes or answers. Never run a
+restored signer beside the original.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			result, err := a.restore(a.dir(home.Signer, home.Replica), args[0])

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/unicode/norm"
 
 	"meshlock/internal/control"
 	"meshlock/internal/home"
@@ -53,6 +54,9 @@ func (a *app) agent() *control.Client  { return a.client(home.Agent) }
 
 // ledger is a node that holds the whole log.
 func (a *app) ledger() *control.Client { return a.client(home.Signer, home.Replica) }
+
+// composed gives a name one spelling, since systems type accents in two ways.
+func composed(name string) string { return norm.NFC.String(name) }
 
 // readFile reads a small file, or standard input for "-".
 func (a *app) readFile(path string) ([]byte, error) {

@@ -34,7 +34,7 @@ func tokenFileFlag(cmd *cobra.Command, path *string) {
 
 // who fills in the name and depot, and checks them.
 func (f *enrolFlags) who(tokenDepot string) (control.Enrolment, error) {
-	who := control.Enrolment{Name: cmp.Or(f.name, hostname()), Depot: cmp.Or(f.depot, tokenDepot, defaultDepot)}
+	who := control.Enrolment{Name: composed(cmp.Or(f.name, hostname())), Depot: cmp.Or(composed(f.depot), tokenDepot, defaultDepot)}
 	if err := trust.CheckName(who.Name); err != nil {
 		return who, invalid("--name %q: %v", who.Name, err)
 	}
@@ -82,6 +82,10 @@ func (a *app) join(flags *enrolFlags, tokenFile string) error {
 	}
 	if err != nil {
 		return err
+	}
+	if flags.name != "" && composed(flags.name) != machine.Name {
+		return control.Errorf(control.Refused, "this machine has already joined, as %q", machine.Name).
+			WithHint("to rename it, `meshlock leave` and join with a new token")
 	}
 	return a.print(machine, func() { a.say("This machine is %s in depot %s, at %s.", machine.Name, machine.Depot, machine.MeshIP) })
 }

@@ -24,6 +24,7 @@ func (a *app) listCommand() *cobra.Command {
 		Example: "  meshlock list --depot leeds\n  meshlock list --name 'till-*' --csv > tills.csv\n  meshlock list --state cut-off",
 		Args:    cobra.NoArgs,
 		RunE: a.run(func([]string) error {
+			q.Name, q.Depot = composed(q.Name), composed(q.Depot)
 			machines, err := call(a, a.ledger(), control.MachinesRoute, q)
 			if err != nil {
 				return err
@@ -126,7 +127,7 @@ network, and shows the other's own answer.`,
 			if err != nil {
 				return err
 			}
-			ends, err := call(a, client, control.ResolveRoute, args)
+			ends, err := call(a, client, control.ResolveRoute, []string{composed(args[0]), composed(args[1])})
 			if err != nil {
 				return err
 			}

@@ -49,6 +49,7 @@ func (a *app) permitCreate() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			terms.Depot = composed(terms.Depot)
 			made := permit.Permit{Signer: port, Key: trust.GenerateKey(rand.Reader)}
 			terms.Key, terms.Label, terms.Expires = made.Key.Public(), args[0], time.Now().Add(time.Duration(lifetime)).UTC().Truncate(time.Second)
 			if _, err := call(a, a.signer(), control.PermitAddRoute, terms); err != nil {
@@ -147,6 +148,7 @@ func (a *app) tokenFetch() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(a.ctx, a.timeout)
 			defer cancel()
+			wanted.Depot = composed(wanted.Depot)
 			wanted.Seconds = uint32(min((time.Duration(lifetime)+time.Second-1)/time.Second, 1<<31))
 			token, err := held.Fetch(ctx, wanted)
 			if errors.Is(err, permit.ErrRefused) {

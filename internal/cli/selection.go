@@ -87,7 +87,7 @@ func (a *app) selectMachines(client *control.Client, names []string, csvFile str
 	var list []wanted
 	var bad problems
 	for _, name := range names {
-		list = append(list, wanted{text: name})
+		list = append(list, wanted{text: composed(name)})
 	}
 	if csvFile != "" {
 		rows, err := a.readSheet(csvFile, append(machineColumns, "depot")...)
@@ -138,7 +138,9 @@ func (a *app) resolve(client *control.Client, list []wanted, bad *problems) ([]c
 	}
 	var machines []control.Machine
 	seen := map[trust.PublicKey]bool{}
-	differs := func(given, actual string) bool { return given != "" && trust.FoldName(given) != trust.FoldName(actual) }
+	differs := func(given, actual string) bool {
+		return given != "" && trust.FoldName(given) != trust.FoldName(composed(actual))
+	}
 	for i, r := range resolutions {
 		switch w, m := list[i], r.Machine; {
 		case m == nil:

@@ -67,7 +67,8 @@ func (a *app) printStatus(s *control.Status) {
 	if s.Notices > 0 {
 		table.Row("notices", fmt.Sprintf("%d in force and not sealed", s.Notices))
 	}
-	table.Row("quorum", fmt.Sprintf("%d of %d votes seal; %d signers approve a change", s.Authority.Quorum, s.Authority.Votes, s.Authority.Approvals))
+	table.Row("quorum", fmt.Sprintf("a seal takes %d of %s, and a change %s",
+		s.Authority.Quorum, terminal.Count(s.Authority.Votes, "vote"), terminal.Count(s.Authority.Approvals, "approval")))
 	table.Flush()
 	a.say("")
 	a.printSigners(s.Authority.Signers)

@@ -95,6 +95,7 @@ Rows that --out already holds are passed over, so a run is safe to repeat.`,
 		Example: "  meshlock token create --depot leeds --uses 200 --expires 7d > leeds.token\n  meshlock token create --csv tills.csv --out tills-tokens.csv",
 		Args:    noSecretArgument,
 		RunE: a.run(func([]string) error {
+			request.Depot = composed(request.Depot)
 			if err := checkTokenRequest(request); err != nil {
 				return invalid("%v", err)
 			}

@@ -13,8 +13,11 @@ const maxStrangers = 32
 // callerListener labels each connection with the user who opened it.
 type callerListener struct {
 	*net.UnixListener
-	strangers chan struct{}
+	isOperator func(uid uint32) bool
+	strangers  chan struct{}
 }
+
+func isRootOrSelf(uid uint32) bool { return uid == 0 || int(uid) == os.Geteuid() }
 
 type callerConn struct {
 	net.Conn
@@ -44,7 +47,7 @@ func (l callerListener) label(conn *net.UnixConn) *callerConn {
 		return nil
 	}
 	labelled := &callerConn{Conn: conn, uid: caller.Uid, pid: caller.Pid, release: func() {}}
-	if labelled.operator = caller.Uid == 0 || int(caller.Uid) == os.Geteuid(); labelled.operator {
+	if labelled.operator = l.isOperator(caller.Uid); labelled.operator {
 		return labelled
 	}
 	select {

@@ -24,13 +24,15 @@ type Server struct {
 	http    *http.Server
 	socket  string
 	refusal *rate.Limiter
+	// isOperator is replaced only by tests.
+	isOperator func(uid uint32) bool
 }
 
 type callerKey struct{}
 
 // NewServer makes a server for the named role. It has no routes yet.
 func NewServer(role string, log *slog.Logger) *Server {
-	s := &Server{log: log, role: role, mux: http.NewServeMux(), refusal: rate.NewLimiter(10, 100)}
+	s := &Server{log: log, role: role, mux: http.NewServeMux(), refusal: rate.NewLimiter(10, 100), isOperator: isRootOrSelf}
 	s.mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		fail(w, Errorf(Invalid, "this directory belongs to a running %s, which has no such command", role).
 			WithHint("pass --dir with the directory of the role that the command's --help names"))
@@ -114,7 +116,7 @@ func (s *Server) Listen(dir string) error {
 		return fmt.Errorf("control socket: %w", err)
 	}
 	go func() {
-		err := s.http.Serve(callerListener{listener, make(chan struct{}, maxStrangers)})
+		err := s.http.Serve(callerListener{listener, s.isOperator, make(chan struct{}, maxStrangers)})
 		if !errors.Is(err, http.ErrServerClosed) {
 			s.log.Error("the control socket failed", "error", err)
 		}

@@ -51,7 +51,10 @@ func (d *agentDaemon) apply(ctx context.Context, request control.ApplyRequest) (
 func (d *agentDaemon) enrol(ctx context.Context, network trust.Hash, settings *home.Config, record func(disk.Disk, meshPlan) error) error {
 	status, _ := d.status(ctx, control.None{})
 	if own := status.Agent; own != nil && own.Machine != nil && !own.Machine.Gone() {
-		if status.Network == network {
+		if status.Network == network && settings != nil {
+			return control.Errorf(control.Refused, "this machine has already joined, as %q, with other settings", own.Machine.Name).
+				WithHint("`meshlock agent configure` changes them")
+		} else if status.Network == network {
 			return agent.ErrJoined
 		}
 		return control.Errorf(control.Refused, "this machine belongs to network %.16s, not %.16s", status.Network, network).

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"runtime/debug"
 
 	"filippo.io/age"
 
@@ -81,6 +82,7 @@ func (d Dir) readSeeds(passphrase string) (seeds, error) {
 	data, err := ReadFile(d.KeysPath())
 	if err == nil && d.Encrypted() {
 		data, err = decrypt(data, passphrase)
+		debug.FreeOSMemory() // scrypt's 256 MiB, which an idle process would keep
 	}
 	if err != nil {
 		return seeds{}, err

@@ -12,7 +12,8 @@ func (p *Proposal) Describe() []string {
 	var lines []string
 	for i := range p.Machines {
 		k := &p.Machines[i]
-		machine := fmt.Sprintf("machine %q of depot %q (identity %.16s)", k.Name, k.Depot, k.Identity)
+		machine := fmt.Sprintf("machine %q of depot %q (%s, identity %.16s, named by %q)",
+			k.Name, k.Depot, trust.MeshAddress(k.Slot), k.Identity, p.Authority().Signers[k.Voucher].Name)
 		switch p.Kind {
 		case KindRevoke:
 			lines = append(lines, "Revoke "+machine+".")
@@ -104,8 +105,10 @@ func (d *description) policy(old, next trust.Policy) {
 		}
 	}
 	number := func(n uint32, fixed bool) string {
-		if !fixed {
+		if !fixed && n == 0 {
 			return "the default"
+		} else if !fixed {
+			return fmt.Sprintf("the default (with %d unused)", n)
 		}
 		return fmt.Sprint(n)
 	}

@@ -143,7 +143,7 @@ func (p *Proposal) Missing() int { return max(0, p.Authority().Approvals()-len(p
 // Approve adds a signer's approval. Verify the proposal and show it first.
 func (p *Proposal) Approve(signingKey trust.PrivateKey) error {
 	id, known := p.Authority().Find(signingKey.Public())
-	if !known || p.Authority().Active(id) == nil {
+	if signer := p.Authority().Active(id); !known || signer == nil || signer.SigningKey != signingKey.Public() {
 		return trust.ErrNotSigner
 	}
 	approval := Approval{Signer: id}
@@ -187,13 +187,7 @@ func (p *Proposal) Verify(v *trust.Verifier, network trust.Hash) error {
 	if trail.Authority().Hash() != p.Authority().Hash() {
 		return fmt.Errorf("the proposal's history: %w", trust.ErrWrongState)
 	}
-	if err := p.checkContent(); err != nil {
-		return err
-	}
-	if err := p.checkNames(v); err != nil {
-		return err
-	}
-	return p.checkApprovals(v)
+	return p.VerifyContent(v)
 }
 
 func (p *Proposal) checkContent() error {
@@ -216,6 +210,7 @@ func (p *Proposal) checkContent() error {
 }
 
 // checkNames makes sure that a signer gave each machine the name that is shown.
+// That signer may be a stolen one, so Describe says who it was.
 func (p *Proposal) checkNames(v *trust.Verifier) error {
 	signers, network := p.Authority().Signers, p.Network()
 	for i := range p.Machines {

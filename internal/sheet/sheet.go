@@ -18,6 +18,7 @@ import (
 
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	// maxTitleRows is how far down the heading row is looked for.
 	maxTitleRows = 50
 	separators   = ",;\t|"
+	// codeFence ends a table that was pasted from a chat or a wiki.
+	codeFence = "```"
 	// formulaStarts are the characters that make a spreadsheet run a cell.
 	formulaStarts = "=+-@\t\r"
 )
@@ -72,7 +75,7 @@ func Read(r io.Reader, columns ...string) ([]Row, error) {
 	if len(data) > maxBytes {
 		return nil, fmt.Errorf("the file is larger than %d MiB", maxBytes>>20)
 	}
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(norm.NFC.String(string(data)))
 	if strings.ContainsRune(text, 0) {
 		return nil, errors.New(`this is not CSV text; save it as "CSV UTF-8"`)
 	}
@@ -149,7 +152,7 @@ func readRows(reader *csv.Reader, heading, columns []string) ([]Row, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if clean(strings.Join(record, "")) == "" || slices.Equal(columnNames(record), heading) {
+		if whole := clean(strings.Join(record, "")); whole == "" || whole == codeFence || slices.Equal(columnNames(record), heading) {
 			continue
 		}
 		row := Row{cells: map[string]string{}}
@@ -158,12 +161,19 @@ func readRows(reader *csv.Reader, heading, columns []string) ([]Row, error) {
 			if cell = clean(cell); i >= len(heading) && cell != "" {
 				row.Problem = fmt.Sprintf("it has %d cells, and the heading has %d", len(record), len(heading))
 			} else if i < len(heading) && slices.Contains(columns, heading[i]) {
-				row.cells[heading[i]] = cell
+				if row.cells[heading[i]] = cell; strings.ContainsRune(cell, unicode.ReplacementChar) {
+					row.Problem = fmt.Sprintf(`its %s is not UTF-8; save the file as "CSV UTF-8"`, heading[i])
+				}
 			}
+		}
+		if totals.MatchString(clean(record[0])) && !strings.HasPrefix(record[0], "'") {
+			row.Problem = "it looks like a row of totals; delete it, or put an apostrophe before a real name"
 		}
 		rows = append(rows, row)
 	}
 }
+
+var totals = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum):?$`)
 
 // clean drops invisible padding, and the marks that keep a cell text.
 func clean(cell string) string {
@@ -194,7 +204,7 @@ func Write(w io.Writer, rows [][]string) error {
 }
 
 func staysText(cell string) bool {
-	return cell == "" || !strings.ContainsAny(cell[:1], formulaStarts+"' ") && !convertible.MatchString(cell)
+	return cell == "" || !strings.ContainsAny(cell[:1], formulaStarts+"' ") && !convertible.MatchString(cell) && !totals.MatchString(cell)
 }
 
 // convertible matches what a spreadsheet would rewrite: leading zeros, long or

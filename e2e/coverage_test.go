@@ -1,0 +1,44 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/e2e/harness"
+	"meshlock/internal/cli"
+)
+
+func readAll(t *testing.T, patterns ...string) string {
+	var all strings.Builder
+	for _, pattern := range patterns {
+		for _, file := range harness.Must(filepath.Glob(pattern))(t) {
+			all.Write(harness.Must(os.ReadFile(file))(t))
+		}
+	}
+	return all.String()
+}
+
+func TestEveryCommandIsTestedAndDocumented(t *testing.T) {
+	scripts, programs, manual := readAll(t, "testdata/*.txtar"), readAll(t, "*_test.go", "*/*_test.go"), readAll(t, "../docs/cli.md")
+	var visit func(cmd *cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		for _, member := range cmd.Commands() {
+			visit(member)
+		}
+		if cmd.HasSubCommands() {
+			return
+		}
+		words := strings.Fields(cmd.CommandPath())[1:]
+		if !strings.Contains(scripts, cmd.CommandPath()) && !strings.Contains(programs, `"`+strings.Join(words, `", "`)+`"`) {
+			t.Errorf("no test runs `%s`", cmd.CommandPath())
+		}
+		if !cmd.Hidden && !strings.Contains(manual, "`"+strings.Join(words, " ")) {
+			t.Errorf("docs/cli.md does not list `%s`", cmd.CommandPath())
+		}
+	}
+	visit(cli.Root())
+}

@@ -1,0 +1,68 @@
+package daemon
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meshlock/internal/control"
+	"meshlock/internal/home"
+	"meshlock/internal/host"
+	"meshlock/internal/trust"
+)
+
+func TestFailedRoleSaysWhyAndRecoversOnceTheFaultIsGone(t *testing.T) {
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	errFull := errors.New("no space left on device")
+	var full atomic.Bool
+	var open atomic.Int32
+	s := &supervisor[*host.Host]{Options: Options{Dir: home.Dir(t.TempDir()), Config: home.Config{Role: home.Signer}, Log: slog.New(slog.DiscardHandler)}}
+	s.report = func(_ *host.Host, status *control.Status) { status.Ready = true }
+	s.start = func() (*life[*host.Host], error) {
+		if open.Add(1) > 1 {
+			t.Error("the store was opened twice at once")
+		}
+		return begin(host.Config{Key: trust.GenerateKey(rand.Reader)}, func() { open.Add(-1) }, func(h *host.Host) (*host.Host, error) {
+			if full.Load() {
+				return nil, errFull
+			}
+			return h, nil
+		})
+	}
+	write := control.Route[control.None, control.None]{Path: "/write"}
+	served := make(chan error)
+	go func() {
+		served <- s.serve(ctx, func(server *control.Server) {
+			handleLater(server, s, write, func(h *host.Host, _ control.None, _ func(control.None, error)) { h.Fail(errFull) })
+		})
+	}()
+	client := control.Dial(string(s.Dir))
+	until := func(what string, met func(control.Status) bool) {
+		for status, err := client.Status(ctx); err != nil || !met(status); status, err = client.Status(ctx) {
+			if time.Sleep(5 * time.Millisecond); ctx.Err() != nil {
+				t.Fatalf("never %s: %+v, %v", what, status, err)
+			}
+		}
+	}
+
+	until("ready", func(s control.Status) bool { return s.Ready })
+	full.Store(true)
+	if _, err := write.Call(ctx, client, control.None{}); !control.Is(err, control.Unavailable) {
+		t.Errorf("a call that the failure overtook got %v", err)
+	}
+	until("down with a reason", func(s control.Status) bool {
+		return !s.Ready && s.Restarts > 1 && strings.Contains(s.Problem, errFull.Error())
+	})
+	full.Store(false)
+	until("ready again", func(s control.Status) bool { return s.Ready })
+	stop()
+	if err := <-served; err != nil || open.Load() != 0 {
+		t.Errorf("it ended with %v, and %d stores open", err, open.Load())
+	}
+}

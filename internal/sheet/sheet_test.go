@@ -1,0 +1,105 @@
+package sheet
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+	"pgregory.net/rapid"
+)
+
+func describe(text string) string {
+	rows, err := Read(strings.NewReader(text), "name", "depot")
+	if err != nil {
+		return err.Error()
+	}
+	var cells []string
+	for _, row := range rows {
+		if row.Problem != "" {
+			cells = append(cells, fmt.Sprint("bad line ", row.Line))
+		} else {
+			cells = append(cells, row.Get("name")+"@"+row.Get("depot"))
+		}
+	}
+	return strings.Join(cells, " ")
+}
+
+func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("name\tdepot\r\n007\tKöln\r\nb\tyork\r\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, text := range map[string]string{
+		"clean":            "name,depot\n007,Köln\nb,york\n",
+		"BOM and CRLF":     "\ufeffname,depot\r\n007,Köln\r\nb,york",
+		"CR alone":         "name,depot\r007,Köln\rb,york\r",
+		"UTF-16 with tabs": utf16,
+		"separator line":   "sep=;\nname;depot\n007;Köln\nb;york\n",
+		"titles":           "Machines, by \"depot\"\nDepot,all\n\nName,Depot\n007,Köln\nb,york\n",
+		"padding":          " DEPOT , name ,,\nKöln\u00a0, \"007\",,\n,,,\nyork,\u200bb,,\n",
+		"kept as text":     "name,depot\n'007,Köln\n\"=\"\"b\"\"\",york\n",
+		"repeated heading": "name,depot\n007,Köln\nname,depot\nb,york\n",
+		"decomposed":       "name,depot\n007,Ko\u0308ln\nb,york\n",
+		"pasted":           "```csv\nname,depot\n007,Köln\nb,york\n```\n",
+		"other columns":    "notes,name,depot\n\"two\nlines\",007,Köln\n,b,york\n",
+	} {
+		if got := describe(text); got != "007@Köln b@york" {
+			t.Errorf("%s: got %q", name, got)
+		}
+	}
+}
+
+func TestBadFilesNameTheirCause(t *testing.T) {
+	for text, want := range map[string]string{
+		"":                                "no heading row",
+		"a,leeds\n":                       "no heading row",
+		"name,depot,Name\na,b,c\n":        "two columns are called name",
+		"PK\x03\x04\x00":                  "not CSV text",
+		"name,depot\n'total,b\nTotal,\n":  "total@b bad line 3",
+		"name,depot\na,b,c\nd,e\n":        "bad line 2 d@e",
+		"name,depot\na,b\n\"c,d\ne,f\n":   "a@b bad line 3",
+		"name,depot\na,K\xf6ln\nb,york\n": "bad line 2 b@york",
+	} {
+		if got := describe(text); !strings.Contains(got, want) {
+			t.Errorf("%q: got %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestWrittenCellsStayTextAndReadBack(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		cell := rapid.StringMatching(`[-=+@'",;0-9a-e]{1,8}`).Draw(t, "cell")
+		var file bytes.Buffer
+		if err := Write(&file, [][]string{{"name", "depot"}, {cell, "x"}}); err != nil {
+			t.Fatal(err)
+		}
+		if row := strings.TrimPrefix(strings.Split(file.String(), "\n")[1], `"`); strings.ContainsAny(row[:1], "=+-@") {
+			t.Fatalf("a spreadsheet would run %q", row)
+		}
+		if rows, err := Read(&file, "name", "depot"); err != nil || rows[0].Get("name") != cell {
+			t.Fatalf("read back %v, %v", rows, err)
+		}
+	})
+}
+
+func TestWholeNumberRefusesWhatIsAmbiguous(t *testing.T) {
+	for cell, want := range map[string]uint32{"12": 12, "12.0": 12, "12,00": 12, "1.000": 0, "1,500": 0, "1.5": 0, "-1": 0, "99999999999": 0} {
+		if got, err := WholeNumber(cell); got != want || (err == nil) != (want > 0) {
+			t.Errorf("%q: got %d, %v", cell, got, err)
+		}
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add("name;depot\n\"a\";b\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		rows, _ := Read(strings.NewReader(text), "name", "depot")
+		for i, row := range rows {
+			if row.Line < 2 || i > 0 && row.Line <= rows[i-1].Line {
+				t.Fatalf("row %d is said to be on line %d", i, row.Line)
+			}
+		}
+	})
+}
