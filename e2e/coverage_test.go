@@ -23,7 +23,7 @@ func readAll(t *testing.T, patterns ...string) string {
 }
 
 func TestEveryCommandIsTestedAndDocumented(t *testing.T) {
-	scripts, programs, manual := readAll(t, "testdata/*.txtar"), readAll(t, "*_test.go", "*/*_test.go"), readAll(t, "../docs/cli.md")
+	scripts, programs, manual := readAll(t, "testdata/*.txtar", "../docs/runbooks.md"), readAll(t, "*_test.go", "*/*_test.go"), readAll(t, "../docs/cli.md")
 	var visit func(cmd *cobra.Command)
 	visit = func(cmd *cobra.Command) {
 		for _, member := range cmd.Commands() {

@@ -52,7 +52,14 @@ func Context(t testing.TB) context.Context {
 // of each node's log is shown.
 func Network(t testing.TB, replicas, signers int, initFlags ...string) *localnet.Network {
 	t.Helper()
-	n, err := localnet.Start(Context(t), localnet.Config{Binary: Binary, Dir: t.TempDir(), Replicas: replicas, Signers: signers, Init: initFlags})
+	return Start(t, localnet.Config{Replicas: replicas, Signers: signers, Init: initFlags})
+}
+
+// Start is Network for any Config. It fills in the binary and the directory.
+func Start(t testing.TB, config localnet.Config) *localnet.Network {
+	t.Helper()
+	config.Binary, config.Dir = Binary, t.TempDir()
+	n, err := localnet.Start(Context(t), config)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -106,10 +113,15 @@ func Join(ctx context.Context, n *localnet.Network, signer *localnet.Node, name,
 }
 
 // Settle waits until every node that follows the log holds the highest head that any does.
-func Settle(ctx context.Context, n *localnet.Network) error {
+func Settle(ctx context.Context, n *localnet.Network) error { return settle(ctx, n.Nodes()) }
+
+// SettleSigners is Settle for the founding signers alone.
+func SettleSigners(ctx context.Context, n *localnet.Network) error { return settle(ctx, n.Signers) }
+
+func settle(ctx context.Context, nodes []*localnet.Node) error {
 	var top uint64
 	var following []*localnet.Node
-	for _, node := range n.Nodes() {
+	for _, node := range nodes {
 		status, err := node.Client().Status(ctx)
 		removed := status.Signer != nil && !status.Signer.Trusted
 		if err == nil && !removed && (status.Agent == nil || status.Agent.Standing == "member") {
@@ -118,7 +130,7 @@ func Settle(ctx context.Context, n *localnet.Network) error {
 	}
 	return localnet.Each(following, func(node *localnet.Node) error {
 		return node.Await(ctx, fmt.Sprint("at height ", top), func(s control.Status) bool {
-			return s.Height >= top || s.Agent != nil && s.Agent.Standing == "departed"
+			return s.Height >= top || s.Signer != nil && !s.Signer.Trusted || s.Agent != nil && s.Agent.Standing == "departed"
 		})
 	})
 }

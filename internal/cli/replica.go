@@ -20,7 +20,7 @@ func init() { register(groupSetUp, (*app).replicaCommand) }
 
 func (a *app) replicaCommand() *cobra.Command {
 	return a.family(&cobra.Command{Use: "replica", Aliases: []string{"replicas", "coordinator"}, Short: "Run, list, replace and move the coordinator's replicas"},
-		(*app).replicaKeygen, (*app).replicaRun, (*app).replicaList, (*app).replicaAdd, (*app).replicaRemove, (*app).replicaReplace, (*app).replicaMove)
+		(*app).replicaKeygen, (*app).replicaRun, (*app).replicaList, (*app).replicaAdd, (*app).replicaRemove, (*app).replicaReplace, (*app).replicaMove, (*app).replicaSet)
 }
 
 // checkAddress refuses what others could not dial.
@@ -108,15 +108,28 @@ func (a *app) replicaList() *cobra.Command {
 	}
 }
 
-func (a *app) setReplicas(edit control.Edit, cardFiles []string) error {
+func (a *app) readReplicas(cardFiles []string) (replicas []trust.Coordinator, err error) {
 	cards, err := a.readCards(cardFiles, home.Replica)
-	if err != nil {
+	for _, card := range cards {
+		replicas = append(replicas, card.Coordinator())
+	}
+	return replicas, err
+}
+
+func (a *app) setReplicas(edit control.Edit, cardFiles []string) (err error) {
+	if edit.SetReplicas, err = a.readReplicas(cardFiles); err != nil {
 		return err
 	}
-	for _, card := range cards {
-		edit.SetReplicas = append(edit.SetReplicas, card.Coordinator())
-	}
 	return a.propose(control.Draft{Edit: edit})
+}
+
+func (a *app) replicaSet() *cobra.Command {
+	return a.withDryRun(&cobra.Command{
+		Use:   "set CARD...",
+		Short: "Propose these replicas in place of all the present ones (on a signer)",
+		Args:  cobra.MinimumNArgs(1),
+		RunE:  a.run(func(args []string) error { return a.setReplicas(control.Edit{DropAllReplicas: true}, args) }),
+	})
 }
 
 func (a *app) replicaAdd() *cobra.Command {

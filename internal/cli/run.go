@@ -30,7 +30,7 @@ func (f *runFlags) bind(cmd *cobra.Command, role home.Role) {
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&f.metrics, "metrics", "", "serve /metrics, /healthz and /readyz on this `host:port` (default: \"metrics\" in config.json, if set)")
 	flags.StringArrayVar(&f.coordinators, "coordinator", nil,
-		"a replica to use when those in the log are gone, as its card's file or `ADDRESS=KEY` (repeatable)")
+		"replicas to use when those in the log are gone: a `file` of cards, or ADDRESS=KEY (repeatable)")
 	if role != home.Agent {
 		flags.StringVar(&f.genesis, "genesis", "", "the `file` that init wrote; needed only the first time")
 	}
@@ -47,30 +47,28 @@ func (a *app) options(f *runFlags, dir home.Dir, config home.Config) (daemon.Opt
 		config.Coordinators = nil
 	}
 	for _, text := range f.coordinators {
-		replica, err := a.parseCoordinator(text)
+		replicas, err := a.parseCoordinators(text)
 		if err != nil {
 			return daemon.Options{}, err
 		}
-		config.Coordinators = append(config.Coordinators, home.Coordinator(replica))
+		for _, replica := range replicas {
+			config.Coordinators = append(config.Coordinators, home.Coordinator(replica))
+		}
 	}
 	log := slog.New(slog.NewJSONHandler(a.errOut, &slog.HandlerOptions{Level: level})).With("role", config.Role)
 	return daemon.Options{Dir: dir, Config: config, Log: log}, nil
 }
 
-func (a *app) parseCoordinator(text string) (trust.Coordinator, error) {
+func (a *app) parseCoordinators(text string) ([]trust.Coordinator, error) {
 	address, key, ok := strings.Cut(text, "=")
 	if !ok {
-		cards, err := a.readCards([]string{text}, home.Replica)
-		if err != nil {
-			return trust.Coordinator{}, err
-		}
-		return cards[0].Coordinator(), nil
+		return a.readReplicas([]string{text})
 	}
 	replica := trust.Coordinator{Address: address}
 	if err := replica.Key.UnmarshalText([]byte(key)); err != nil {
-		return replica, invalid("the key in --coordinator %s: %v", text, err)
+		return nil, invalid("the key in --coordinator %s: %v", text, err)
 	}
-	return replica, checkAddress("--coordinator", address)
+	return []trust.Coordinator{replica}, checkAddress("--coordinator", address)
 }
 
 // ledgerOptions is options for a replica or signer, whose directory it pins to

@@ -30,6 +30,8 @@ type Config struct {
 	// Both paths are absolute.
 	Binary, Dir       string
 	Replicas, Signers int
+	// SignerNames are more signers, with names of the caller's choice.
+	SignerNames []string
 	// Init holds more arguments for `meshlock init`.
 	Init []string
 	// Detach lets the nodes outlive this process.
@@ -59,6 +61,9 @@ func Start(ctx context.Context, config Config) (*Network, error) {
 	}
 	for i := range config.Signers {
 		n.Signers = append(n.Signers, n.NewNode(home.Signer, fmt.Sprint("signer", i+1)))
+	}
+	for _, name := range config.SignerNames {
+		n.Signers = append(n.Signers, n.NewNode(home.Signer, name))
 	}
 	err := n.found(ctx)
 	if err == nil {

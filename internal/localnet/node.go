@@ -102,7 +102,10 @@ func (node *Node) Kill() {
 	}
 }
 
-// Signal sends a signal to the running node, for instance to freeze it.
+// Freeze stops the node with its sockets open.
+func (node *Node) Freeze() error { return node.Signal(syscall.SIGSTOP) }
+
+// Signal sends a signal to the running node.
 func (node *Node) Signal(signal os.Signal) error { return node.process.Signal(signal) }
 
 // Await waits until the node's status meets a condition.

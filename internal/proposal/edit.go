@@ -33,8 +33,9 @@ type Edit struct {
 	// Disablements replaces the whole set.
 	Disablements []trust.Hash `json:"disablements,omitempty"`
 	// DropReplicas are addresses or keys. One of SetReplicas whose key is known is moved.
-	DropReplicas []string            `json:"drop_replicas,omitempty"`
-	SetReplicas  []trust.Coordinator `json:"set_replicas,omitempty"`
+	DropReplicas    []string            `json:"drop_replicas,omitempty"`
+	DropAllReplicas bool                `json:"drop_all_replicas,omitempty"`
+	SetReplicas     []trust.Coordinator `json:"set_replicas,omitempty"`
 }
 
 // A Removal retires a signer, or removes a stolen one.
@@ -105,6 +106,9 @@ func (e *Edit) SetPolicy(policy *trust.Policy) error {
 }
 
 func (e *Edit) setReplicas(next *trust.Authority) error {
+	if e.DropAllReplicas {
+		next.Coordinators = nil
+	}
 	held := func(k trust.Coordinator) bool { return slices.Contains(next.Coordinators, k) }
 	replaced := len(e.SetReplicas) > 0 && !slices.ContainsFunc(e.SetReplicas, func(k trust.Coordinator) bool { return !held(k) })
 	for _, name := range e.DropReplicas {
