@@ -51,7 +51,7 @@ func (a *app) propose(draft control.Draft) error {
 		return err
 	}
 	if len(draft.Edit.Remove) > 0 && preview.CutOff != nil && draft.Edit.Remove[0].Stolen {
-		draft.Edit.Remove[0].CutOff = preview.CutOff // exactly the one that was shown
+		draft.Edit.Remove[0].CutOff, draft.Edit.Remove[0].Before = preview.CutOff, time.Time{} // exactly the one that was shown
 	}
 	review, err := call(a, client, control.ProposeRoute, draft)
 	if err != nil {

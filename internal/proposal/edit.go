@@ -140,7 +140,7 @@ func ChangesNothing(current *trust.Authority, change *trust.Change) bool {
 func FindSigner(a *trust.Authority, name string) (trust.SignerID, error) {
 	found := -1
 	for id, s := range a.Signers {
-		if trust.FoldName(s.Name) == trust.FoldName(name) || NamesKey(name, s.SigningKey) || NamesKey(name, s.SealingKey) {
+		if NamesSigner(name, s) {
 			if found < 0 || a.Active(trust.SignerID(found)) == nil {
 				found = id
 			}
@@ -158,6 +158,11 @@ func findCurrent(a *trust.Authority, name string) (trust.SignerID, error) {
 		err = fmt.Errorf("%q: %w", name, trust.ErrNotSigner)
 	}
 	return id, err
+}
+
+// NamesSigner reports whether text is a signer's name or one of its keys.
+func NamesSigner(text string, s trust.Signer) bool {
+	return trust.FoldName(s.Name) == trust.FoldName(text) || NamesKey(text, s.SigningKey) || NamesKey(text, s.SealingKey)
 }
 
 // NamesKey reports whether text is a key, or enough of its start.
