@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -45,8 +46,8 @@ func (a *app) ensureAgent(dir home.Dir, mesh *meshFlags) (*os.Process, error) {
 	go func() { exited <- cmd.Wait() }()
 	return cmd.Process, a.poll("the agent to start", func() (bool, error) {
 		select {
-		case <-exited:
-			return false, fmt.Errorf("the agent could not start: %s", lastLine(dir.Path(agentLog)))
+		case err := <-exited:
+			return false, fmt.Errorf("the agent could not start: %s", cmp.Or(lastLine(dir.Path(agentLog)), fmt.Sprint(err)))
 		default:
 			return answers() == nil, nil
 		}

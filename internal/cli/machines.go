@@ -32,6 +32,9 @@ func (a *app) listCommand() *cobra.Command {
 			if asCSV && !a.json {
 				return sheet.Write(a.out, machineRows(machines))
 			}
+			if machines == nil {
+				machines = control.Machines{}
+			}
 			return a.print(machines, func() { a.printMachines(machines) })
 		}),
 	}

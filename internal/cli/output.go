@@ -1,13 +1,14 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"strings"
 	"unicode"
 	"unicode/utf16"
+	"unicode/utf8"
 
 	"meshlock/internal/control"
 	"meshlock/internal/home"
@@ -49,17 +50,16 @@ func (a *app) printJSON(e envelope) error {
 	if err != nil {
 		return err
 	}
-	var out strings.Builder
-	for _, r := range string(data) {
-		if r == '\n' || unicode.IsGraphic(r) {
-			out.WriteRune(r)
-			continue
-		}
+	invisible := func(r rune) bool { return r > '~' && !unicode.IsGraphic(r) }
+	for at := bytes.IndexFunc(data, invisible); at >= 0; at = bytes.IndexFunc(data, invisible) {
+		r, size := utf8.DecodeRune(data[at:])
+		fmt.Fprintf(a.out, "%s", data[:at])
 		for _, unit := range utf16.AppendRune(nil, r) {
-			fmt.Fprintf(&out, `\u%04x`, unit)
+			fmt.Fprintf(a.out, `\u%04x`, unit)
 		}
+		data = data[at+size:]
 	}
-	_, err = fmt.Fprintln(a.out, out.String())
+	_, err = a.out.Write(append(data, '\n'))
 	return err
 }
 

@@ -10,6 +10,8 @@ import (
 	"net"
 	"net/http"
 	"syscall"
+
+	"meshlock/internal/codec"
 )
 
 // Client calls the daemon of one directory. It is safe for concurrent use, and
@@ -48,18 +50,29 @@ func (route Route[Q, R]) Call(ctx context.Context, c *Client, request Q) (R, err
 		return reply, c.explain(err)
 	}
 	defer response.Body.Close()
-	decoder := json.NewDecoder(io.LimitReader(response.Body, maxReply))
-	if response.StatusCode == http.StatusOK {
-		if err := decoder.Decode(&reply); err != nil {
-			return reply, c.explain(err)
-		}
-		return reply, nil
-	}
-	failure := new(Error)
-	if err := decoder.Decode(failure); err != nil {
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxReply)); err != nil {
 		return reply, c.explain(err)
 	}
-	return reply, failure
+	if binary, ok := binaryReply(&reply); response.StatusCode != http.StatusOK {
+		failure := new(Error)
+		if err = json.Unmarshal(body, failure); err == nil {
+			return reply, failure
+		}
+	} else if ok {
+		err = codec.Decode(body, binary)
+	} else {
+		err = json.Unmarshal(body, &reply)
+	}
+	if err != nil {
+		return reply, c.explain(err)
+	}
+	return reply, nil
+}
+
+// binaryReply picks out the one kind of reply that is too long for JSON.
+func binaryReply[R any](reply *R) (codec.Value, bool) {
+	list, ok := any(reply).(*Machines)
+	return list, ok
 }
 
 func (c *Client) explain(err error) *Error {

@@ -1,5 +1,5 @@
 // Package control is how commands talk to a running replica, signer or agent:
-// JSON over HTTP, on a unix socket in the role's directory.
+// HTTP, with JSON bodies, on a unix socket in the role's directory.
 //
 // A Route names one call and the types of its request and reply. A daemon
 // serves it with Handle, and a command makes it with Call, so the two cannot

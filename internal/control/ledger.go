@@ -4,12 +4,13 @@ import (
 	"net/netip"
 	"time"
 
+	"meshlock/internal/codec"
 	"meshlock/internal/trust"
 )
 
 // The routes of the nodes that hold the whole log: signers and replicas.
 var (
-	MachinesRoute = Route[Query, []Machine]{Path: "/v1/machines"}
+	MachinesRoute = Route[Query, Machines]{Path: "/v1/machines"}
 	// ResolveRoute finds the one machine that each text names, or none.
 	ResolveRoute = Route[[]string, []Resolution]{Path: "/v1/resolve"}
 	LogRoute     = Route[LogRequest, []LogEntry]{Path: "/v1/log"}
@@ -64,6 +65,27 @@ type Machine struct {
 	Vouched    uint64          `json:"vouched"`
 	// Chain is the signatures from the node key to a current signer. Lists leave it out.
 	Chain []string `json:"chain,omitempty"`
+}
+
+// Machines is a list, which may hold the whole fleet. It crosses the socket in
+// binary, which is several times quicker than JSON, and without the Chains.
+type Machines []Machine
+
+// Code implements codec.Value.
+func (list *Machines) Code(c *codec.Coder) {
+	codec.ListOf(c, (*[]Machine)(list), maxReply, func(c *codec.Coder, m *Machine) {
+		for _, text := range []*string{&m.Name, &m.Depot, &m.State, &m.Reason, &m.Voucher} {
+			c.String(text, maxReply)
+		}
+		c.Address(&m.Address)
+		m.Identity.Code(c)
+		m.NodeKey.Code(c)
+		codec.Uint(c, &m.Generation)
+		codec.Uint(c, &m.Slot)
+		codec.Uint(c, &m.Admitted)
+		codec.Uint(c, &m.Vouched)
+		m.MeshIP = trust.MeshAddress(m.Slot)
+	})
 }
 
 // Target names the machine's admission.

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"meshlock/internal/codec"
 )
 
 // Server answers calls on one directory's socket.
@@ -73,7 +75,12 @@ func Handle[Q, R any](s *Server, route Route[Q, R], serve func(context.Context, 
 			fail(w, err)
 			return
 		}
-		_ = json.NewEncoder(w).Encode(reply) // it fails only if the caller has gone
+		// A write fails only if the caller has gone.
+		if binary, ok := binaryReply(&reply); ok {
+			_, _ = w.Write(codec.Encode(binary))
+		} else {
+			_ = json.NewEncoder(w).Encode(reply)
+		}
 	})
 }
 

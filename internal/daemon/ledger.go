@@ -52,7 +52,7 @@ func (o *Options) coordinators() (replicas []trust.Coordinator) {
 // ledgerRoutes serves the questions that any holder of the log can answer.
 func ledgerRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 	fleetRoutes(server, s)
-	handle(server, s, control.MachinesRoute, func(k *keeper[T], q control.Query) ([]control.Machine, error) {
+	handle(server, s, control.MachinesRoute, func(k *keeper[T], q control.Query) (control.Machines, error) {
 		return k.view().Machines(q)
 	})
 	handle(server, s, control.ResolveRoute, func(k *keeper[T], texts []string) ([]control.Resolution, error) {

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"meshlock/internal/control"
 	"meshlock/internal/home"
@@ -39,10 +38,10 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		handle(server, s, control.TokenListRoute, listTokens)
 		handleLater(server, s, control.AdmitRoute, admit)
 		handleLater(server, s, control.WithdrawRoute, func(k signerRole, ids []trust.PublicKey, done func(control.Receipt, error)) {
-			inBatches(ids, k.role.WithdrawTokens, done)
+			k.role.WithdrawTokens(ids, receipting(done))
 		})
 		handleLater(server, s, control.RevouchRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
-			inBatches(targets, k.role.Revouch, done)
+			k.role.Revouch(targets, receipting(done))
 		})
 		handleLater(server, s, control.RevokeRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
 			if len(targets) > trust.MaxBudget {
@@ -92,18 +91,6 @@ func receipting(done func(control.Receipt, error)) func(ledger.Receipt, error) {
 	return func(r ledger.Receipt, err error) {
 		done(control.Receipt{Update: r.Update, Height: r.Head.Height, Head: r.Head.Hash}, err)
 	}
-}
-
-// inBatches submits any number of items, one update after another, and gives the last receipt.
-func inBatches[T any](items []T, submit func([]T, func(ledger.Receipt, error)), done func(control.Receipt, error)) {
-	size := min(len(items), trust.MaxItems)
-	submit(slices.Clip(items[:size]), func(r ledger.Receipt, err error) {
-		if err != nil || size == len(items) {
-			receipting(done)(r, err)
-		} else {
-			inBatches(items[size:], submit, done)
-		}
-	})
 }
 
 // admit answers once every application has. It fails only if all of them do.

@@ -3,6 +3,7 @@
 package terminal
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"strconv"
@@ -17,6 +18,9 @@ import (
 func Escape(text string) string { return escape(text, "") }
 
 func escape(text, keep string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return text
+	}
 	var out strings.Builder
 	for len(text) > 0 {
 		r, size := utf8.DecodeRuneInString(text)
@@ -51,11 +55,16 @@ func (s *Sticky) Write(p []byte) (n int, err error) {
 }
 
 // Table aligns columns. A cell can neither start a row nor a column.
-type Table struct{ w *tabwriter.Writer }
+type Table struct {
+	w *tabwriter.Writer
+	// out gathers the cells, which w writes one by one.
+	out *bufio.Writer
+}
 
 // NewTable starts a table, with a heading row if one is given.
 func NewTable(w io.Writer, headings ...any) Table {
-	t := Table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
+	out := bufio.NewWriterSize(w, 64<<10)
+	t := Table{tabwriter.NewWriter(out, 0, 0, 2, ' ', 0), out}
 	if len(headings) > 0 {
 		t.Row(headings...)
 	}
@@ -72,7 +81,10 @@ func (t Table) Row(cells ...any) {
 }
 
 // Flush writes the table.
-func (t Table) Flush() { t.w.Flush() }
+func (t Table) Flush() {
+	t.w.Flush()
+	t.out.Flush()
+}
 
 // Count writes a number with its noun: "1 machine", "2 machines".
 func Count[N ~int | ~uint32 | ~uint64](n N, noun string) string {
