@@ -26,5 +26,9 @@ func (d Dir) Lock() (unlock func(), err error) {
 		return nil, fmt.Errorf("locking %s: %w", d, err)
 	}
 	d.clearScratch()
-	return func() { file.Close() }, nil
+	return func() {
+		// Closing alone would leave the lock with any child that is between fork and exec.
+		_ = unix.Flock(int(file.Fd()), unix.LOCK_UN)
+		file.Close()
+	}, nil
 }
