@@ -41,8 +41,7 @@ func Start(spec Spec) (*Process, error) {
 	defer log.Close()
 	p := &Process{cmd: exec.Command(spec.Path, spec.Args...), ended: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = log, log
-	// A session of its own keeps the terminal's signals from it, and gives it its own share of the scheduler.
-	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	started := make(chan error)
 	go p.parent(spec.OneCPU, started)
 	if err := <-started; err != nil {

@@ -41,13 +41,7 @@ func install(h *Host, spec Spec) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	if spec.ID.Role == home.Replica {
-		err = home.CreateReplica(dir, trust.NewKey(spec.Key), s.genesis, home.Config{Listen: spec.listen().String()})
-	} else {
-		keys := home.SignerKeys{Signing: trust.NewKey(spec.Key), Sealing: trust.NewKey(spec.SealingKey)}
-		err = home.CreateSigner(dir, spec.Name, keys, s.genesis)
-	}
-	if err != nil {
+	if err := s.makeHome(); err != nil {
 		return nil, err
 	}
 	if err := history.LinkStore(filepath.Join(h.config.Dir, LedgerFolder), s.dir.Data()); err != nil {
@@ -65,6 +59,17 @@ func install(h *Host, spec Spec) (*server, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s, s.conform()
+}
+
+func (s *server) makeHome() error {
+	// A child forked meanwhile would hold the directory's lock until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	key := trust.NewKey(s.spec.Key)
+	if s.spec.ID.Role == home.Replica {
+		return home.CreateReplica(string(s.dir), key, s.genesis, home.Config{Listen: s.spec.listen().String()})
+	}
+	return home.CreateSigner(string(s.dir), s.spec.Name, home.SignerKeys{Signing: key, Sealing: trust.NewKey(s.spec.SealingKey)}, s.genesis)
 }
 
 // listen is the address that a replica binds.
