@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"meshlock/internal/codec"
 	"meshlock/internal/control"

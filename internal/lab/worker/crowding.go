@@ -5,15 +5,12 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/google/btree"
 	"golang.org/x/sys/unix"
 
 	"meshlock/internal/host"
 	"meshlock/internal/node"
-	"meshlock/internal/trust"
 )
 
 // This file shares a few processors and one heap among thousands of machines
@@ -35,23 +32,20 @@ const (
 // each packet of each handshake behind all of them, and a first contact is
 // some twenty packets. With turns, it waits only for those that are running.
 //
-// Turns go in sweeps from the lowest slot up, which is the way that blocks go
-// down a relay tree. So a block needs one sweep however deep the tree is, and
-// nobody gets a second turn while another waits for its first.
+// Machines on which others wait, that is relays and those in a contact, have a
+// queue of their own that gets every other turn. In one queue, each level of a
+// relay tree would wait behind all the leaves still busy with the block before.
 type turns struct {
-	mu      sync.Mutex
-	arrived sync.Cond
-	// sweep holds those above the slot last served, and later the rest.
-	sweep, later *btree.BTreeG[*crowdedHost]
-	served       uint64
-	hosts        atomic.Uint32
+	mu              sync.Mutex
+	arrived         sync.Cond
+	awaited, others []*crowdedHost
+	taken           int
 }
 
 // shareProcessors sets the process up to verify on so many processors.
 func shareProcessors(processors int) *turns {
 	runtime.GOMAXPROCS(processors + spareProcessors)
-	byRank := func(a, b *crowdedHost) bool { return a.rank < b.rank }
-	t := &turns{sweep: btree.NewG(16, byRank), later: btree.NewG(16, byRank)}
+	t := new(turns)
 	t.arrived.L = &t.mu
 	for range processors {
 		go t.serve()
@@ -60,37 +54,29 @@ func shareProcessors(processors int) *turns {
 }
 
 func (t *turns) add(next *crowdedHost) {
+	queue := &t.others
+	if next.Stats().Links > 1 { // more than its source
+		queue = &t.awaited
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if next.rank > t.served {
-		t.sweep.ReplaceOrInsert(next)
-	} else {
-		t.later.ReplaceOrInsert(next)
-	}
+	*queue = append(*queue, next)
 	t.arrived.Signal()
 }
 
 func (t *turns) take() *crowdedHost {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for t.sweep.Len()+t.later.Len() == 0 {
+	for len(t.awaited)+len(t.others) == 0 {
 		t.arrived.Wait()
 	}
-	if t.sweep.Len() == 0 {
-		t.sweep, t.later = t.later, t.sweep
+	queue := &t.others
+	if t.taken++; len(t.others) == 0 || len(t.awaited) > 0 && t.taken%2 == 0 {
+		queue = &t.awaited
 	}
-	next, _ := t.sweep.DeleteMin()
-	t.served = next.rank
+	next := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
 	return next
-}
-
-// crowd puts a host among those that take turns. A machine with no slot yet comes first.
-func (t *turns) crowd(h *host.Host, credential *trust.Credential) *crowdedHost {
-	rank := uint64(t.hosts.Add(1))
-	if credential != nil {
-		rank |= uint64(credential.Slot) << 32
-	}
-	return &crowdedHost{Host: h, turns: t, rank: rank}
 }
 
 func (t *turns) serve() {
@@ -104,7 +90,6 @@ func (t *turns) serve() {
 type crowdedHost struct {
 	*host.Host
 	turns *turns
-	rank  uint64 // its slot, made unique
 
 	mu     sync.Mutex
 	posted []func()

@@ -125,7 +125,7 @@ func (m *machine) boot() error {
 func (l *life) startAgent() (err error) {
 	w := l.worker
 	start := record.Start{Machine: l.ID, At: w.clock.Now()}
-	l.agent, err = agent.Start(w.turns.crowd(l.host, l.credential.Load()), agent.Config{
+	l.agent, err = agent.Start(&crowdedHost{Host: l.host, turns: w.turns}, agent.Config{
 		Disk: l.fuse, Tunnel: watchedTunnel{l.tunnel, l}, Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
 	})
 	if err != nil {
