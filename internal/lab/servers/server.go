@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"syscall"
 
 	"meshlock/internal/codec"
 	"meshlock/internal/control"
@@ -63,9 +62,6 @@ func install(h *Host, spec Spec) (*server, error) {
 }
 
 func (s *server) makeHome() error {
-	// A child forked meanwhile would hold the directory's lock until its exec.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
 	key := trust.NewKey(s.spec.Key)
 	if s.spec.ID.Role == home.Replica {
 		return home.CreateReplica(string(s.dir), key, s.genesis, home.Config{Listen: s.spec.listen().String()})

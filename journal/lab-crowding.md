@@ -1,0 +1,61 @@
+# 40,000 machines on 32 cores
+
+## The problem
+
+The first full-size run of `steady.json` ran a worker out of files. A shorter one took 6.8 s for the median exchange, and broke P6
+3,752 times. The same code passed `smoke.json`.
+
+Every machine checks every seal itself, at about 360 µs a time on this host. So one block is 14 core-seconds, and the host is
+saturated for as long as the load runs. A real machine spends those 360 µs on a core of its own. The question was how to share the
+cores without the sharing itself becoming the result, and without skipping or sharing any work.
+
+## What was tried
+
+All on one 32-core Intel VM that other work was also using, one run each. The product changed between rows too, as noted, so only
+large differences mean anything.
+
+| Scheduling in a worker | Load | Revocation p50 / p99, s | Exchange p50, s | Result |
+|---|---|---|---|---|
+| Go's own | 8 s | 1.5 / 6.6 | 6.8 | P6 broken |
+| Posted work takes turns, in one queue | 8 s | 1.4 / 2.8 | 0.10 | passed |
+| Relays and machines in a contact always go first | 30 s | 14.7 / 43.3 | 3.8 | P6 broken |
+| The same, and timers wait behind posted work | 30 s | 4.6 / 19.8 | 0.44 | P6 broken |
+| Sweeps from the lowest slot up | 30 s | 2.9 / 7.6 | 0.17 | passed |
+| The same, with routine blocks sent in waves and a larger share of the host | 30 s | 1.3 / 3.3 | 0.06 | passed |
+| Relays get every other turn, and the verifier allocates less | 30 s | 0.53 / 1.6 | 0.02 | passed; kept |
+
+**Turns.** A block makes 2,500 goroutines runnable at once, and Go runs them in order. Each packet of a first contact (TCP, TLS,
+credentials, WireGuard, payload) went to the back of that queue, some twenty times over. Now only a few machines verify at a time,
+two processors are left free, and a packet waits only for those that are running. This is a wrapper around the machine's `Env.Post`
+in the lab. The agent is unchanged.
+
+**Timers.** Turns let a gossip timer fire while the block that it asked about was waiting to be verified. The machine saw itself
+behind and dialled a peer. That gave it a second link, and so priority, and the handshakes took 377 of 1,243 CPU-seconds. On a
+real host a timer cannot pass work that was posted before it. Keeping that order cut handshakes to 24 CPU-seconds.
+
+**Strict priority for relays** starved the leaves. Relays verified each of 90 blocks on its own, and the mean machine got 9 turns
+in 30 s.
+
+**Sweeps** were meant to carry a block down the whole tree in one pass, since parents have lower slots. The tail stayed at three
+passes. The likely cause, not confirmed by a trace, is that a sweep passes a follower before its parent's message has arrived.
+
+**Every other turn** bounds the leaves' loss at half, and lets a block cross the tree in a fraction of a pass.
+
+## Memory
+
+Rosters are 43 GB. With Go's default the heap may double, and the first run reached 97 GiB. Letting it grow by a quarter keeps a
+run at 75 to 85 GiB. Marking takes about 8% of the CPU, and allocating in memory that no cache holds another 10%.
+
+The heap is advised to use huge pages, and its headroom is touched before time 0. Set-up fell from about 36 s to between 17 and
+26 s, but this was not measured apart from the other changes.
+
+## Wrong guesses
+
+- That `nice` would keep other work on the host out of a run. The kernel gives each session its own share first. Giving each worker
+  a session then took it out of the share given to the run, and was undone.
+- That the sum of the work decided whether a run passed. The same work in another order passed or failed.
+
+## What this means for the figures
+
+On one host, revocation latency is mostly the time for one pass over the fleet: it measures the cost of a seal check, and hardly
+the network or the coordinator. Receipts took 27 ms at the median in the last row. Separate hosts decide trade-offs.
