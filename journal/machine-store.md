@@ -45,6 +45,10 @@ A killed process leaves unsynced writes in the cache. The next one reads them, r
 then the power goes. Cutting the power at every call does not show this. The first version synced the heads at a start
 and forgot the keys, which a rereading found. `TestKillAtEveryCallAndThenAPowerCut` fails if either of those syncs is taken out.
 
+The whole-system simulation then had that sync fail, and the head was reported all the same. Neither it nor the one before
+is safe to report, since it may be lost and may already have been reported. So none is, until a write works. Refusing to
+start would be simpler, but would take a machine with a read-only disk off the mesh.
+
 ## Do the tests bite?
 
 Sixteen rules were taken out of the agent in turn. Thirteen were caught. These were not:

@@ -188,7 +188,7 @@ func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 		a.verified(next, applied) // the feed had verified a higher head that was off the pin
 	}
 	// A disk that has failed may store a head that enforcement has left behind.
-	if tell := a.cfg.Observer.Head; tell != nil && next.Height() >= max(a.keys.floor, a.head.Height()) {
+	if tell := a.cfg.Observer.Head; tell != nil && a.storage.Durable() && next.Height() >= max(a.keys.floor, a.head.Height()) {
 		tell(next, applied)
 	}
 	a.stored()
@@ -217,7 +217,8 @@ func (a *Agent) Disable(secret trust.Secret) error {
 	return a.Notify(trust.Notice{Kind: trust.NoticeDisable, Secret: secret})
 }
 
-// State returns the durable head, or nil before the genesis is known.
+// State returns the stored head, or nil before the genesis is known. It is for
+// looking things up: the head to report is that of Status.
 func (a *Agent) State() *trust.State {
 	if a.feed == nil {
 		return nil

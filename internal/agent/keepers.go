@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/node"
+	"meshlock/internal/relay"
 	"meshlock/internal/roster"
 	"meshlock/internal/trust"
 	"meshlock/internal/wire"
@@ -23,6 +24,7 @@ import (
 const (
 	announceInterval = 10 * time.Second
 	errandLimit      = 3 * time.Second
+	movedVisits      = 3
 	// keepersEach is the number of keepers in the depot, and again in others.
 	keepersEach = 3
 	// neighbourhood is how many slots back a machine looks for those of other
@@ -64,6 +66,7 @@ func (a *Agent) announce() {
 		return
 	}
 	a.later(&a.places.announcing, announceInterval, a.announce)
+	relay.Visit(a.env, a.feed, movedVisits) // gossip goes to its old address
 	for _, keeper := range keepers(a.head.Roster, own.Slot) {
 		a.runErrand(keeper, func(link node.Link) wire.Message {
 			hint := &wire.Whereabouts{Credential: *own, Address: a.addressOn(link)}

@@ -153,6 +153,18 @@ func TestMovedMachineIsFoundBehindAStrangerAtItsOldAddress(t *testing.T) {
 	f.talk(seeker, mover)
 }
 
+func TestMovedMachineHearsOfNewHeadsWithTheCoordinatorDown(t *testing.T) {
+	f := newFleet(t, 11, 1)
+	other, mover := f.machines[0], f.enrol(0, "south", 1)[0]
+	mover.node.PowerOff()
+	f.churn(1)
+	f.awaitHead(other)
+	f.replica.PowerOff()
+	mover.node.Move(f.spareAddress())
+	mover.powerCycle()
+	f.await(5*time.Second, "the head", mover.atHead)
+}
+
 func TestMovedMachineIsFoundWithTheCoordinatorDown(t *testing.T) {
 	for _, configured := range []bool{true, false} {
 		f := newFleet(t, 9, 12)

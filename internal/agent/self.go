@@ -211,7 +211,7 @@ func (a *Agent) settle() {
 	switch {
 	case a.self.credential == nil:
 		a.pursueJoin()
-	case a.storage.State().Height() < a.head.Height():
+	case !a.storage.Durable() || a.storage.State().Height() < a.head.Height():
 	case a.keys.credential == nil:
 		a.recordJoin()
 		a.settle()

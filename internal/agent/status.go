@@ -76,7 +76,7 @@ type Status struct {
 	// KeyMade is the log's time when the node key came into use, if known.
 	KeyMade time.Time
 
-	// Head is the durable head.
+	// Head is the durable head, or zero after a start on a disk that cannot sync.
 	Head     trust.Head
 	Epoch    uint32
 	Machines uint32
@@ -122,7 +122,10 @@ func (a *Agent) Status() Status {
 		s.Peers = append(s.Peers, p.Peer)
 	}
 	if state := a.State(); state != nil {
-		s.Head, s.Epoch, s.Machines = state.Head(), state.Authority().Epoch, state.Summary.Machines
+		if a.storage.Durable() {
+			s.Head = state.Head()
+		}
+		s.Epoch, s.Machines = state.Authority().Epoch, state.Summary.Machines
 		s.Relay, s.RotationLate = a.relay.Status(), a.rotationLate()
 		s.Notices, s.Stale, s.ClockSkew = a.feed.Notices().Len(), a.feed.Stale(), a.feed.Skew()
 		if s.Fork = a.feed.Fork(); s.Fork != nil {
@@ -136,7 +139,7 @@ func (a *Agent) rotationLate() bool { return a.keyOlderThan(week + 2*scheduleRes
 
 // conditions is the machine's answer to a poll of the fleet.
 func (a *Agent) conditions() (slot uint32, conditions wire.Condition, ok bool) {
-	if a.self.credential == nil {
+	if a.self.credential == nil || !a.storage.Durable() {
 		return 0, 0, false
 	}
 	for condition, holds := range map[wire.Condition]bool{

@@ -173,8 +173,8 @@ func (a *Agent) damageReport() error {
 
 // saveKeys writes the keyring. After a failure it is tried again until it works.
 func (a *Agent) saveKeys() error {
-	if a.feed != nil {
-		a.keys.floor = max(a.keys.floor, a.storage.State().Height())
+	if a.feed != nil && a.storage.Durable() {
+		a.keys.floor = max(a.keys.floor, a.State().Height())
 	}
 	err := a.keys.save(a.cfg.Disk)
 	if a.storage.keysUnsaved = err != nil; err != nil {
@@ -229,8 +229,13 @@ func (a *Agent) tendHeads() error {
 			return err
 		}
 	}
-	if a.storage.NeedsCompacting() {
-		return a.storage.Compact()
+	if !a.storage.NeedsCompacting() {
+		return nil
 	}
-	return nil
+	wasDurable := a.storage.Durable()
+	err := a.storage.Compact()
+	if err == nil && !wasDurable {
+		a.advanced(a.storage.State(), nil)
+	}
+	return err
 }

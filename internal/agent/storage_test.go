@@ -251,6 +251,24 @@ func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
 	}
 }
 
+func TestHeadThatMayBeOnlyInTheCacheIsNotReported(t *testing.T) {
+	f := newFleet(t, 6, 2)
+	m := f.machines[1]
+	m.disk.CutPowerAt(2, m.node.Crash) // killed between the append and its sync
+	f.churn(1)
+	f.await(5*time.Second, "the kill", func() bool { return !m.node.Up() })
+	m.disk.Resume()
+	m.disk.SetReadOnly(true)
+	m.node.Restart()
+	f.talk(m, f.machines[0])
+	if m.reported != 1 || m.Status().Head.Height != 0 {
+		t.Fatalf("reported %d, with status %+v", m.reported, m.Status())
+	}
+	m.disk.SetReadOnly(false)
+	f.await(5*time.Second, "the report", func() bool { return m.reported == 2 })
+	f.checkWhole(m, "afterwards")
+}
+
 func TestC3ReadOnlyStateIsVerifiedAndUsed(t *testing.T) {
 	f := newFleet(t, 4, 2)
 	m := f.machines[0]

@@ -44,6 +44,8 @@ type Heads struct {
 	// call. A failed sync may have dropped data that a later one would not
 	// report, so only a new file ends it.
 	unsound bool
+	// unsynced is set while the head that was loaded may be only in the cache.
+	unsynced bool
 }
 
 // A Loss says that the file of heads held less than it once did.
@@ -73,10 +75,8 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	}
 	// What was read may be only in the cache, if the last run died before its
 	// sync. It must be durable before it is reported.
-	h.unsound = found.size < len(data)
-	if errors.Join(d.Sync(HeadsFile), d.SyncDir()) != nil {
-		h.unsound = true
-	}
+	h.unsynced = errors.Join(d.Sync(HeadsFile), d.SyncDir()) != nil
+	h.unsound = h.unsynced || found.size < len(data)
 	return h, nil, nil
 }
 
@@ -112,7 +112,11 @@ func blockList(blocks *[]trust.SealedBlock) codec.Func {
 	return func(c *codec.Coder) { codec.List(c, blocks, 1<<20) }
 }
 
-// State returns the durable head.
+// Durable reports whether State is known to survive a power cut. It is false
+// only from a start on a disk that cannot sync until the next good write.
+func (h *Heads) Durable() bool { return !h.unsynced }
+
+// State returns the stored head.
 func (h *Heads) State() *trust.State { return h.state }
 
 // Blocks returns consecutive blocks above a height, ending in one with a seal,
@@ -180,7 +184,7 @@ func (h *Heads) rewrite(state *trust.State) error {
 	if h.unsound = err != nil; h.unsound {
 		return fmt.Errorf("storing head %d: %w", state.Height(), err)
 	}
-	h.snapshotSize, h.journalSize = size, 0
+	h.snapshotSize, h.journalSize, h.unsynced = size, 0, false
 	return nil
 }
 
