@@ -83,6 +83,7 @@ var classes = []struct {
 	{signer.ErrNoProposal, control.NotFound, "`meshlock proposal list` shows those that wait; one that was sealed is in `meshlock log`"},
 	{proposal.ErrUnknown, control.NotFound, "`meshlock signer list` and `meshlock replica list` show them"},
 	{permit.ErrUnknown, control.NotFound, "`meshlock permit list` shows them"},
+	{ledger.ErrDamaged, control.Failed, "stop the node, move its data folder aside and start it: it takes the log from the others"},
 	{ledger.ErrNotFound, control.NotFound, ""},
 	{agent.ErrUnknownName, control.NotFound, "on a signer, `meshlock show NAME` says what became of it"},
 	{agent.ErrJoined, control.Refused, "run `meshlock leave` first"},

@@ -12,8 +12,11 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"meshlock/internal/control"
@@ -60,7 +63,8 @@ type supervisor[T any] struct {
 }
 
 // serve runs the role until ctx ends. A role that cannot start the first time
-// is an error, since the cause is probably in how it was set up.
+// is an error, since the cause is probably in how it was set up, unless it is
+// a fault of the disk, which may pass.
 func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server)) error {
 	unlock, err := s.Dir.Lock()
 	if err != nil {
@@ -74,8 +78,8 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	}
 	defer stopMetrics()
 	first, err := s.restart(0)
-	if err != nil {
-		return err
+	if err != nil && !isDiskFault(err) {
+		return classify(err)
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -86,15 +90,37 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 		time.AfterFunc(50*time.Millisecond, stop) // lets the reply out
 		return control.None{}, nil
 	})
-	if err = server.Listen(string(s.Dir)); err != nil {
-		stop()
-	} else {
-		defer server.Close()
-		s.Log.Info("running", "dir", s.Dir, "listen", s.Config.Listen)
-		notifyReady(s.Log)
-	}
+	var listening sync.WaitGroup
+	defer listening.Wait()
+	listening.Go(func() { s.listen(ctx, server) })
 	s.supervise(ctx, first)
-	return err
+	return nil
+}
+
+func isDiskFault(err error) bool {
+	return slices.ContainsFunc([]error{syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, syscall.EIO},
+		func(fault error) bool { return errors.Is(err, fault) })
+}
+
+// listen keeps trying to open the control socket. The role runs without one, so
+// that a machine whose disk has gone read-only still passes traffic.
+func (s *supervisor[T]) listen(ctx context.Context, server *control.Server) {
+	err := server.Listen(string(s.Dir))
+	s.Log.Info("running", "dir", s.Dir, "listen", s.Config.Listen)
+	notifyReady(s.Log)
+	for pause := firstPause; err != nil; pause = min(2*pause, lastPause) {
+		if pause < lastPause {
+			s.Log.Error("commands cannot reach this process yet", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+			err = server.Listen(string(s.Dir))
+		}
+	}
+	<-ctx.Done()
+	server.Close()
 }
 
 func (s *supervisor[T]) supervise(ctx context.Context, current *life[T]) {

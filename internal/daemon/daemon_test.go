@@ -3,10 +3,12 @@ package daemon
 import (
 	"context"
 	"crypto/rand"
-	"errors"
+	"fmt"
 	"log/slog"
+	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,13 +21,13 @@ import (
 func TestFailedRoleSaysWhyAndRecoversOnceTheFaultIsGone(t *testing.T) {
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
-	errFull := errors.New("no space left on device")
+	errFull := fmt.Errorf("write: %w", syscall.ENOSPC)
 	var full atomic.Bool
-	var open atomic.Int32
+	var open, tries atomic.Int32
 	s := &supervisor[*host.Host]{Options: Options{Dir: home.Dir(t.TempDir()), Config: home.Config{Role: home.Signer}, Log: slog.New(slog.DiscardHandler)}}
 	s.report = func(_ *host.Host, status *control.Status) { status.Ready = true }
 	s.start = func() (*life[*host.Host], error) {
-		if open.Add(1) > 1 {
+		if tries.Add(1); open.Add(1) > 1 {
 			t.Error("the store was opened twice at once")
 		}
 		return begin(host.Config{Key: trust.GenerateKey(rand.Reader)}, func() { open.Add(-1) }, func(h *host.Host) (*host.Host, error) {
@@ -34,6 +36,11 @@ func TestFailedRoleSaysWhyAndRecoversOnceTheFaultIsGone(t *testing.T) {
 			}
 			return h, nil
 		})
+	}
+	full.Store(true)
+	blocked := s.Dir.Path("control.sock/in-the-way")
+	if err := os.MkdirAll(blocked, 0o700); err != nil {
+		t.Fatal(err)
 	}
 	write := control.Route[control.None, control.None]{Path: "/write"}
 	served := make(chan error)
@@ -51,6 +58,13 @@ func TestFailedRoleSaysWhyAndRecoversOnceTheFaultIsGone(t *testing.T) {
 		}
 	}
 
+	for tries.Load() < 2 && ctx.Err() == nil { // it starts on a full disk, and with no socket
+		time.Sleep(5 * time.Millisecond)
+	}
+	full.Store(false)
+	if err := os.Remove(blocked); err != nil {
+		t.Fatal(err)
+	}
 	until("ready", func(s control.Status) bool { return s.Ready })
 	full.Store(true)
 	if _, err := write.Call(ctx, client, control.None{}); !control.Is(err, control.Unavailable) {
