@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sort"
 
 	"meshlock/internal/lab/remote"
@@ -150,6 +151,9 @@ func (l *Layout) Allocate(host int) (netip.AddrPort, error) {
 		return l.lane.address(n)
 	}
 	port := firstPort + 2*n
+	if taken := l.hosts[host].Taken; slices.Contains(taken, uint16(port)) || slices.Contains(taken, uint16(port+1)) {
+		return l.Allocate(host)
+	}
 	if port+1 >= lastPort {
 		return netip.AddrPort{}, fmt.Errorf("host %s has ports for only %d machines: add hosts", l.hosts[host].Address, n)
 	}

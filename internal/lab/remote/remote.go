@@ -34,6 +34,8 @@ type Hello struct {
 	Address netip.Addr // at which the other hosts reach this one
 	Cores   int
 	Worker  int // the number that the conductor gave a worker
+	// Taken lists the ports that the host's other programs use, in ascending order.
+	Taken []uint16
 }
 
 // None is the argument or result of an order that has none.

@@ -14,6 +14,7 @@ import (
 
 	"meshlock/internal/control"
 	"meshlock/internal/lab/child"
+	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/liar"
 	"meshlock/internal/lab/remote"
 )
@@ -39,6 +40,9 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("%s is in use, or was left by a run that was killed: %w", config.Dir, err)
 	}
 	hello := remote.Hello{Role: config.Role, Address: config.Address, Cores: runtime.NumCPU()}
+	if !config.Address.IsLoopback() || config.Role != remote.RoleAll { // a run on one host has a lane instead
+		hello.Taken = layout.TakenPorts(config.Address)
+	}
 	h := &Host{config: config, session: remote.NewSession(ctx, hello, config.Dir), servers: map[ID]*server{}, liars: map[int]*liar.Liar{}}
 	err := h.session.Serve(config.Conductor, "Host", h)
 	h.children.Wait()
