@@ -164,3 +164,13 @@ func (l *Layout) Allocate(host int) (netip.AddrPort, error) {
 func Second(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr(), address.Port()+1)
 }
+
+// MachinesOn returns how many of the fleet's machines a host holds.
+func (l *Layout) MachinesOn(host int) (count int) {
+	for _, w := range l.Workers {
+		if w.Host == host {
+			count += w.End - w.First
+		}
+	}
+	return count
+}

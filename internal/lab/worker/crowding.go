@@ -21,8 +21,11 @@ const (
 	spareProcessors = 2
 	// workerNice lets replicas and signers on the same host go first.
 	workerNice = 5
-	// gcPercent is low because the heap is mostly rosters: too large to double, and quick to mark.
-	gcPercent = 25
+	// turnsPerProcessor applies with real disks, where a turn is partly a wait for an fsync.
+	turnsPerProcessor = 4
+	// The heap may grow between collections by a percentage in this range. It is mostly
+	// rosters, which on a full host are too large to double, and are quick to mark.
+	leastGrowth, mostGrowth = 10, 400
 )
 
 // turns lets only a few machines at a time run the work that they post, which
@@ -43,11 +46,15 @@ type turns struct {
 }
 
 // shareProcessors sets the process up to verify on so many processors.
-func shareProcessors(processors int) *turns {
+func shareProcessors(processors int, realDisks bool) *turns {
 	runtime.GOMAXPROCS(processors + spareProcessors)
 	t := new(turns)
 	t.arrived.L = &t.mu
-	for range processors {
+	atOnce := processors
+	if realDisks {
+		atOnce *= turnsPerProcessor
+	}
+	for range atOnce {
 		go t.serve()
 	}
 	return t
@@ -167,10 +174,21 @@ func warmHeap() {
 
 // prepareHeap asks for huge pages for a heap that is about to grow by so many
 // bytes. Without them, filling 40 GB is ten million page faults.
-func prepareHeap(size int) {
-	debug.SetGCPercent(gcPercent)
+func prepareHeap(size, onHost int) {
+	debug.SetGCPercent(heapGrowth(onHost))
 	if space := make([]byte, size); len(space) > 0 {
 		_ = unix.Madvise(space, unix.MADV_HUGEPAGE) // only a hint; the memory is untouched, and is reused once freed
 	}
 	runtime.GC()
+}
+
+// heapGrowth lets heaps of so many bytes in all grow to three quarters of the host's memory.
+// A collection holds up all of a worker's machines at once, as none does on a real fleet.
+func heapGrowth(onHost int) (percent int) {
+	var host unix.Sysinfo_t
+	if unix.Sysinfo(&host) != nil {
+		return leastGrowth
+	}
+	room := int(host.Totalram) * int(host.Unit) / 4 * 3
+	return min(max(100*room/max(onHost, 1)-100, leastGrowth), mostGrowth)
 }

@@ -58,8 +58,8 @@ type Setup struct {
 	Genesis []byte
 	// Processors is the worker's share of its host.
 	Processors int
-	// HeapBytes is about how much its machines will hold.
-	HeapBytes int
+	// HeapBytes is about how much its machines will hold, and HostHeapBytes all those on its host.
+	HeapBytes, HostHeapBytes int
 	// RealDisks gives each machine files, and SharePages lets rosters share equal pages.
 	RealDisks, SharePages bool
 	// Direct switches relaying off.

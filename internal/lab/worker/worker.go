@@ -81,8 +81,8 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 	if err := child.Spread(workerNice); err != nil {
 		return err
 	}
-	w.turns = shareProcessors(setup.Processors)
-	prepareHeap(setup.HeapBytes)
+	w.turns = shareProcessors(setup.Processors, setup.RealDisks)
+	prepareHeap(setup.HeapBytes, setup.HostHeapBytes)
 	w.setup = setup
 	if err := codec.Decode(setup.Genesis, &w.genesis); err != nil {
 		return err
