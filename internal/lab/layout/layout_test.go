@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"net"
 	"net/netip"
 	"slices"
 	"strings"
@@ -93,5 +94,25 @@ func TestTwoRunsGetDifferentLanes(t *testing.T) {
 	}
 	if ports[0] == ports[1] {
 		t.Errorf("both got port %d", ports[0])
+	}
+}
+
+func TestPortsInUseAreLeftOut(t *testing.T) {
+	host := hostsOf(1, remote.RoleAll, 2, nil)
+	host[0].Address = netip.MustParseAddr("127.63.0.1")
+	socket, err := net.ListenPacket("udp", "127.63.0.1:2025")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer socket.Close()
+	host[0].Taken = TakenPorts(host[0].Address)
+	l, err := New(host, nil, Fleet{Depots: depotsOf(20, 1), Signers: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 20 {
+		if address, err := l.Allocate(0); err != nil || Second(address).Port() == 2025 {
+			t.Fatalf("got %v, %v", address, err)
+		}
 	}
 }
