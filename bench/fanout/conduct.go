@@ -63,7 +63,7 @@ func (o options) startAll(ctx context.Context, arguments [][]string) (started []
 		return nil, err
 	}
 	for _, own := range arguments {
-		cmd := exec.CommandContext(ctx, self, append(own, "-dir", o.dir, "-port", strconv.Itoa(o.port))...)
+		cmd := exec.CommandContext(ctx, self, append(own, "-dir", o.dir, "-port", strconv.Itoa(o.port), "-members", o.members)...)
 		cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 		out, err := cmd.StdoutPipe()
 		if err != nil {
@@ -82,7 +82,7 @@ func (o options) startAll(ctx context.Context, arguments [][]string) (started []
 	return started, nil
 }
 
-func conduct(o options, processors int, s *scenario.Scenario) (*result, error) {
+func conduct(o options, processors int, spread spread, s *scenario.Scenario) (*result, error) {
 	ctx, stop := context.WithTimeout(context.Background(), s.Duration.Duration()+5*time.Minute)
 	defer stop()
 	updates := schedule(s)
@@ -92,6 +92,9 @@ func conduct(o options, processors int, s *scenario.Scenario) (*result, error) {
 	log, err := tkalog.New(s.Fleet.Signers)
 	if err != nil {
 		return nil, err
+	}
+	if spread.hosts > 0 {
+		return spread.conduct(ctx, o, s.Fleet.Machines, log, updates)
 	}
 	members, err := o.startAll(ctx, [][]string{{"-member", "0"}, {"-member", "1"}, {"-member", "2"}})
 	if err != nil {
@@ -111,17 +114,19 @@ func conduct(o options, processors int, s *scenario.Scenario) (*result, error) {
 			return nil, err
 		}
 	}
-	time.Sleep(3 * time.Second) // the storm of connections is not what is timed
+	time.Sleep(connectionsSettle)
 
 	r := &result{Machines: s.Fleet.Machines}
 	before, _ := usage(members)
 	if r.Ack, err = o.submit(ctx, log, updates); err != nil {
 		return nil, err
 	}
-	time.Sleep(500 * time.Millisecond)
+	time.Sleep(lastFanOut)
 	after, peak := usage(members)
 	r.Coordinator.CPUSeconds, r.Coordinator.MaxRSSMB = after-before, peak
-	return r, r.collect(workers, updates)
+	verified, err := collect(workers)
+	r.measure(verified, updates)
+	return r, err
 }
 
 // maxBatch is etcd's default limit on the operations of a transaction.
@@ -166,23 +171,28 @@ func (o options) submit(ctx context.Context, log *tkalog.Log, updates []update) 
 	return summarize(acks), nil
 }
 
-func (r *result) collect(workers []process, updates []update) error {
-	var all, revocations []int64
+// collect returns the time at which each machine verified each update.
+func collect(workers []process) (verified [][]int64, err error) {
 	for _, worker := range workers {
 		var machines [][]int64
 		if err := json.NewDecoder(worker.out).Decode(&machines); err != nil {
-			return fmt.Errorf("a worker gave no samples: %w", err)
+			return nil, fmt.Errorf("a worker gave no samples: %w", err)
 		}
-		for _, verified := range machines {
-			for i, u := range updates {
-				if all = append(all, verified[i]-u.due.UnixMicro()); u.revocation {
-					revocations = append(revocations, all[len(all)-1])
-				}
+		verified = append(verified, machines...)
+	}
+	return verified, nil
+}
+
+func (r *result) measure(machines [][]int64, updates []update) {
+	var all, revocations []int64
+	for _, verified := range machines {
+		for i, u := range updates {
+			if all = append(all, verified[i]-u.due.UnixMicro()); u.revocation {
+				revocations = append(revocations, all[len(all)-1])
 			}
 		}
 	}
 	r.Update, r.Revocation = summarize(all), summarize(revocations)
-	return nil
 }
 
 func summarize(microseconds []int64) report.Latency {

@@ -18,10 +18,18 @@ import (
 
 func (o options) memberDir(i int) string { return filepath.Join(o.dir, "member-"+strconv.Itoa(i)) }
 
-func (o options) clientAddress(i int) string { return fmt.Sprintf("127.0.0.%d:%d", i+1, o.port) }
+func (o options) certificatePath(i int) string {
+	return filepath.Join(o.memberDir(i), "fixtures", "client", "cert.pem")
+}
+
+func (o options) address(i, port int) string {
+	return fmt.Sprintf("%s:%d", strings.Split(o.members, ",")[i], port)
+}
+
+func (o options) clientAddress(i int) string { return o.address(i, o.port) }
 
 func (o options) peerURL(i int) url.URL {
-	return url.URL{Scheme: "https", Host: fmt.Sprintf("127.0.0.%d:%d", i+1, o.port+1)}
+	return url.URL{Scheme: "https", Host: o.address(i, o.port+1)}
 }
 
 // runMember is etcd's own server, with TLS on every link and its fsyncs on.
@@ -42,7 +50,7 @@ func runMember(o options) error {
 	config.ListenClientUrls, config.AdvertiseClientUrls = clients, clients
 	// With HTTP on a port of its own, gRPC runs on its own server, which etcd
 	// advises for production because watches are much cheaper there.
-	config.ListenClientHttpUrls = []url.URL{{Scheme: "https", Host: fmt.Sprintf("127.0.0.%d:0", index+1)}}
+	config.ListenClientHttpUrls = []url.URL{{Scheme: "https", Host: o.address(index, 0)}}
 	server, err := embed.StartEtcd(config)
 	if err != nil {
 		return err
@@ -56,7 +64,7 @@ func runMember(o options) error {
 func (o options) clientTLS() (*tls.Config, error) {
 	roots := x509.NewCertPool()
 	for i := range scenario.Replicas {
-		certificate, err := os.ReadFile(filepath.Join(o.memberDir(i), "fixtures", "client", "cert.pem"))
+		certificate, err := os.ReadFile(o.certificatePath(i))
 		if err != nil || !roots.AppendCertsFromPEM(certificate) {
 			return nil, errors.Join(fmt.Errorf("member %d has no certificate", i), err)
 		}
