@@ -83,6 +83,8 @@ type Feed struct {
 	freshness
 	polls       polls
 	noticeRetry node.Timer
+	offered     []offeredNotice
+	noticedAt   time.Duration
 	watchers    []func()
 }
 

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"slices"
+	"time"
 
 	"meshlock/internal/trust"
 	"meshlock/internal/wire"
@@ -22,28 +23,59 @@ func (f *Feed) Notices() *trust.Notices { return &f.notices }
 func (f *Feed) Notify(n trust.Notice) error {
 	added, err := f.notices.Add(f.verifier, f.State(), n)
 	if added {
-		f.spread(nil, []trust.Notice{n})
+		f.spread([]offeredNotice{{Notice: n}})
 	}
 	return err
 }
 
+// NoticesAge is the time since a notice was last news.
+func (f *Feed) NoticesAge() time.Duration { return f.env.Uptime() - f.noticedAt }
+
+// An offeredNotice is one that a peer sent.
+type offeredNotice struct {
+	trust.Notice
+	from *peer
+}
+
+// onNotices lets a burst gather, so that it is stored and passed on once.
 func (f *Feed) onNotices(from *peer, m *wire.Notices) {
-	var news []trust.Notice
-	for _, n := range m.Notices {
-		// A refused notice may belong to another head. The marks will differ
-		// until it is offered again or settled.
-		if added, _ := f.notices.Add(f.verifier, f.State(), n); added {
-			news = append(news, n)
-		}
+	if len(f.offered) == 0 {
+		f.env.Post(f.drainNotices)
 	}
-	if len(news) > 0 {
-		f.spread(from, news)
+	for _, n := range m.Notices {
+		f.offered = append(f.offered, offeredNotice{n, from})
+	}
+	if len(f.offered) >= wire.MaxNotices {
+		f.drainNotices()
 	}
 }
 
-func (f *Feed) spread(from *peer, news []trust.Notice) {
+func (f *Feed) drainNotices() {
+	var news []offeredNotice
+	for _, offer := range f.offered {
+		// A refused notice may belong to another head. The marks will differ
+		// until it is offered again or settled.
+		if added, _ := f.notices.Add(f.verifier, f.State(), offer.Notice); added {
+			news = append(news, offer)
+		}
+	}
+	if f.offered = nil; len(news) > 0 {
+		f.spread(news)
+	}
+}
+
+// spread spares a peer the news only if all of it came from that peer.
+func (f *Feed) spread(news []offeredNotice) {
+	f.noticedAt = f.env.Uptime()
 	f.noticesChanged()
-	for _, frame := range noticeFrames(news) {
+	from := news[0].from
+	var notices []trust.Notice
+	for _, offer := range news {
+		if notices = append(notices, offer.Notice); offer.from != from {
+			from = nil
+		}
+	}
+	for _, frame := range noticeFrames(notices) {
 		for _, p := range f.peers {
 			if p != from {
 				f.send(p, frame)

@@ -15,6 +15,9 @@ const (
 	probeEvery = 2500 * time.Millisecond
 	// grace is how long the tree gets to deliver what a probe told of.
 	grace = 600 * time.Millisecond
+	// noticesSettle is how long after a new notice others are expected to differ,
+	// because it is still spreading.
+	noticesSettle = 3 * time.Second
 	// answerEvery limits the answers that probes can draw from a machine.
 	answerEvery = 100 * time.Millisecond
 	// maxLeads bounds the visits that probes can have under way.
@@ -117,6 +120,9 @@ func (g *gossip) worthVisit(theirs wire.Mark) bool {
 	own := g.feed.Mark()
 	if theirs.Height != own.Height {
 		return theirs.Height > own.Height
+	}
+	if theirs.Head == own.Head && theirs.Forked == own.Forked && g.feed.NoticesAge() < noticesSettle {
+		return false
 	}
 	return theirs != own && (g.fruitless != [2]wire.Mark{own, theirs} || g.env.Uptime() > g.fruitlessUntil)
 }

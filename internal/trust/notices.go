@@ -45,7 +45,8 @@ func (set *Notices) Digest() Hash { return set.digest }
 func (set *Notices) Add(v *Verifier, s *State, n Notice) (added bool, err error) {
 	id := n.ID()
 	at, known := set.search(id)
-	if known {
+	// Peers that are behind offer settled revocations again, and those cost no signature check.
+	if known || n.Kind == NoticeRevoke && len(n.Targets) == 1 && s.Authority().Active(n.Signer) != nil && !n.open(s) {
 		return false, nil
 	}
 	if err := n.check(v, s); err != nil {
