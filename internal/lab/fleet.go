@@ -126,7 +126,7 @@ func (f *fleet) rotator(random *rand.Rand) *machine {
 	return f.machines[f.unreserved[0]]
 }
 
-// pair picks two running members that can reach each other, or none. Anyone
+// pair picks two running members that can reach each other, if it can. Anyone
 // may start an exchange, and the skew decides with whom. A machine in a depot
 // that is cut off talks to a neighbour.
 func (f *fleet) pair(random *rand.Rand) (from, to *machine) {
@@ -142,7 +142,8 @@ func (f *fleet) pair(random *rand.Rand) (from, to *machine) {
 			return from, to
 		}
 	}
-	return nil, nil
+	from = f.partner(random, nil)
+	return from, f.partner(random, from)
 }
 
 // target picks a running member outside the depots that are cut off, or none.

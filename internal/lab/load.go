@@ -139,10 +139,9 @@ func (c *conductor) exchangeLoad(ctx context.Context) {
 		if !c.clock.SleepUntil(ctx, due) {
 			return
 		}
-		if from, to := c.fleet.pair(pairs); from != nil {
-			talk := c.talk(record.Load, from, to, due)
-			c.launch(ctx, func() error { return worker.Exchange.Do(ctx, c.workers[from.worker], talk) })
-		}
+		from, to := c.fleet.pair(pairs)
+		talk := c.talk(record.Load, from, to, due)
+		c.launch(ctx, func() error { return worker.Exchange.Do(ctx, c.workers[from.worker], talk) })
 	}
 }
 

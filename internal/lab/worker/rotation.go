@@ -83,16 +83,19 @@ func (m *machine) recordSubmission(order Rotation) {
 
 // rotate sees one rotation through, over as many lives as that takes.
 func (m *machine) rotate(ctx context.Context, mayFail bool) (*trust.Credential, error) {
-	var before *trust.Credential
+	var wanted uint32 // the generation that the last attempt would make
 	for {
 		l := m.awaitLife(ctx)
 		if l == nil {
 			return nil, ctx.Err()
 		}
-		if before != nil && l.resumes(ctx, before) {
+		if wanted > 0 && l.resumes(ctx, wanted) {
 			return m.credential.Load(), nil
 		}
-		before = m.credential.Load()
+		rotating := l.isRotating()
+		if wanted = m.credential.Load().Generation + 1; rotating {
+			wanted++ // the next is an earlier submission's
+		}
 		credential, err := l.rotateOnce(ctx)
 		if err == nil || mayFail {
 			return credential, err
@@ -102,13 +105,17 @@ func (m *machine) rotate(ctx context.Context, mayFail bool) (*trust.Credential, 
 }
 
 // resumes reports whether the agent by itself finished a rotation that a crash had interrupted.
-func (l *life) resumes(ctx context.Context, before *trust.Credential) bool {
-	var rotating bool
-	rotated := func() bool { return l.credential.Load().Generation > before.Generation }
-	if l.host.Do(func() { rotating = l.agent.Status().Rotating }) == nil && rotating {
-		l.waitFor(ctx, func() bool { return rotated() || l.life.Load() != l })
+func (l *life) resumes(ctx context.Context, wanted uint32) bool {
+	generation := func() uint32 { return l.credential.Load().Generation }
+	if before := generation(); before < wanted && l.isRotating() {
+		l.waitFor(ctx, func() bool { return generation() > before || l.life.Load() != l })
 	}
-	return rotated()
+	return generation() >= wanted
+}
+
+func (l *life) isRotating() (rotating bool) {
+	_ = l.host.Do(func() { rotating = l.agent.Status().Rotating })
+	return rotating
 }
 
 func (l *life) rotateOnce(ctx context.Context) (*trust.Credential, error) {
