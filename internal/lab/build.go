@@ -216,6 +216,9 @@ func (c *conductor) provisionFleet(ctx context.Context, stage *stage) error {
 		setup.Processors, setup.Shares = c.processorsOf(place), map[int]float64{}
 		heap := c.heapOfMachine(len(snapshots[0]))
 		setup.HeapBytes, setup.HostHeapBytes = (place.End-place.First)*heap, c.layout.MachinesOn(place.Host)*heap
+		if !c.setup.SharedPages {
+			setup.RosterBytes = (place.End - place.First) * len(snapshots[0])
+		}
 		for _, m := range c.fleet.machines[place.First:place.End] {
 			setup.Shares[m.depot] += 1 / float64(len(c.fleet.byDepot[m.depot]))
 			batches[m.behind] = append(batches[m.behind], worker.Member{Place: m.place(), Keys: keysOf(&c.history.Machines[m.id]), Lagging: m.behind != 0})

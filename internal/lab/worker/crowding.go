@@ -1,19 +1,15 @@
 package worker
 
 import (
-	"bytes"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"meshlock/internal/host"
 	"meshlock/internal/node"
 )
 
-// This file shares a few processors and one heap among thousands of machines
+// This file shares a few processors among thousands of machines
 // that would each have their own. It changes when their work runs, never what it is.
 
 const (
@@ -23,9 +19,6 @@ const (
 	workerNice = 5
 	// turnsPerProcessor applies with real disks, where a turn is partly a wait for an fsync.
 	turnsPerProcessor = 4
-	// The heap may grow between collections by a percentage in this range. It is mostly
-	// rosters, which on a full host are too large to double, and are quick to mark.
-	leastGrowth, mostGrowth = 10, 400
 )
 
 // turns lets only a few machines at a time run the work that they post, which
@@ -155,40 +148,4 @@ type crowdedTimer struct {
 func (t *crowdedTimer) Stop() {
 	t.stopped = true
 	t.Timer.Stop()
-}
-
-// warmHeap touches the memory that the heap will use between collections, so
-// that the host's first-touch faults fall outside the timed part.
-func warmHeap() {
-	runtime.GC()
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	const piece = 32 << 10
-	var filler [][]byte
-	for range (memory.NextGC - memory.HeapAlloc) / piece {
-		filler = append(filler, bytes.Repeat([]byte{1}, piece))
-	}
-	runtime.KeepAlive(filler)
-	runtime.GC()
-}
-
-// prepareHeap asks for huge pages for a heap that is about to grow by so many
-// bytes. Without them, filling 40 GB is ten million page faults.
-func prepareHeap(size, onHost int) {
-	debug.SetGCPercent(heapGrowth(onHost))
-	if space := make([]byte, size); len(space) > 0 {
-		_ = unix.Madvise(space, unix.MADV_HUGEPAGE) // only a hint; the memory is untouched, and is reused once freed
-	}
-	runtime.GC()
-}
-
-// heapGrowth lets heaps of so many bytes in all grow to three quarters of the host's memory.
-// A collection holds up all of a worker's machines at once, as none does on a real fleet.
-func heapGrowth(onHost int) (percent int) {
-	var host unix.Sysinfo_t
-	if unix.Sysinfo(&host) != nil {
-		return leastGrowth
-	}
-	room := int(host.Totalram) * int(host.Unit) / 4 * 3
-	return min(max(100*room/max(onHost, 1)-100, leastGrowth), mostGrowth)
 }

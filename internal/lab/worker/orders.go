@@ -60,6 +60,8 @@ type Setup struct {
 	Processors int
 	// HeapBytes is about how much its machines will hold, and HostHeapBytes all those on its host.
 	HeapBytes, HostHeapBytes int
+	// RosterBytes is the part of HeapBytes that is rosters.
+	RosterBytes int
 	// RealDisks gives each machine files, and SharePages lets rosters share equal pages.
 	RealDisks, SharePages bool
 	// Direct switches relaying off.

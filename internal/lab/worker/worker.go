@@ -82,7 +82,7 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 		return err
 	}
 	w.turns = shareProcessors(setup.Processors, setup.RealDisks)
-	prepareHeap(setup.HeapBytes, setup.HostHeapBytes)
+	prepareHeap(setup)
 	w.setup = setup
 	if err := codec.Decode(setup.Genesis, &w.genesis); err != nil {
 		return err
