@@ -53,9 +53,9 @@ func shareProcessors(processors int, realDisks bool) *turns {
 	return t
 }
 
-func (t *turns) add(next *crowdedHost) {
+func (t *turns) add(next *crowdedHost, awaited bool) {
 	queue := &t.others
-	if next.Stats().Links > 1 { // more than its source
+	if awaited {
 		queue = &t.awaited
 	}
 	t.mu.Lock()
@@ -91,17 +91,21 @@ type crowdedHost struct {
 	*host.Host
 	turns *turns
 
-	mu     sync.Mutex
-	posted []func()
+	mu      sync.Mutex
+	posted  []func()
+	awaited bool // it stands in that queue
 }
 
+// Post queues the host again if somebody has begun to wait for it. Its old place then finds nothing to do.
 func (h *crowdedHost) Post(work func()) {
+	awaited := h.Stats().Links > 1 // more than its source
 	h.mu.Lock()
 	h.posted = append(h.posted, work)
-	first := len(h.posted) == 1
+	queue := len(h.posted) == 1 || awaited && !h.awaited
+	h.awaited = h.awaited || awaited
 	h.mu.Unlock()
-	if first {
-		h.turns.add(h)
+	if queue {
+		h.turns.add(h, awaited)
 	}
 }
 
@@ -114,7 +118,7 @@ func (h *crowdedHost) runPosted() {
 		work()
 		h.mu.Lock()
 	}
-	h.posted = nil
+	h.posted, h.awaited = nil, false
 }
 
 // After keeps a timer behind the work posted before it fired, as a host does.
