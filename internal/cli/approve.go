@@ -106,6 +106,9 @@ func describeReview(line func(string, ...any), review control.Review) {
 	for _, does := range review.Does {
 		line("  %s", does)
 	}
+	if len(review.Does) > maxShown {
+		line("That is %d steps in all.", len(review.Does))
+	}
 	if review.CutOff != nil {
 		line("It hands over %s, and shuts out %d.", terminal.Count(review.Adopted, "machine"), len(review.ShutOut))
 		listSome(line, review.ShutOut)
@@ -151,8 +154,10 @@ A cold signer approves by file, with no network and no running process:
   on a running signer:  meshlock proposal export ID > change.proposal
   on the cold one:      meshlock approve --offline change.proposal
   on a running signer:  meshlock proposal import change.proposal`,
-		Args: cobra.MinimumNArgs(1),
 		RunE: a.run(func(args []string) error {
+			if len(args) == 0 {
+				return invalid("say which proposal").WithHint("`meshlock proposal list` shows those that wait")
+			}
 			approve := a.approveOnline
 			if offline {
 				approve = func(path string) (outcome, error) { return a.approveOffline(path, genesisFile, passphraseFile) }

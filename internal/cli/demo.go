@@ -147,6 +147,6 @@ func (a *app) stopDemo() error {
 		}
 	}
 	return a.print(stopped, func() {
-		a.say("Stopped %s. The files are still in %s.", terminal.Count(len(stopped), "node"), a.dirFlag)
+		a.say("Stopped %s. Their files are kept.", terminal.Count(len(stopped), "node"))
 	})
 }

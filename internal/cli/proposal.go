@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,14 +27,25 @@ func (a *app) proposalList() *cobra.Command {
 				return err
 			}
 			return a.print(reviews, func() {
-				table := a.table("ID", "APPROVED BY", "MISSING", "BEGINS")
+				table := a.table("ID", "APPROVED BY", "MISSING", "WHAT")
 				for _, r := range reviews {
-					table.Row(r.ID, strings.Join(r.Approved, ", "), r.Missing, strings.TrimSpace(r.Does[0]+" "+r.Problem))
+					table.Row(r.ID, strings.Join(r.Approved, ", "), r.Missing, headline(r))
 				}
 				table.Flush()
 			})
 		}),
 	}
+}
+
+func headline(r control.Review) string {
+	text := r.Does[0]
+	if len(r.Does) > 1 {
+		text += fmt.Sprintf(" (%d more)", len(r.Does)-1)
+	}
+	if r.Problem != "" {
+		text += " STUCK: " + r.Problem
+	}
+	return text
 }
 
 // proposalReader makes a command that prints something of one proposal.

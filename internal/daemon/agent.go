@@ -105,7 +105,7 @@ func reportAgent(m *machine, status *control.Status) {
 	}
 	own := m.agent.Status()
 	status.Network, status.LockOff, status.Notices, status.Stale, status.ClockSkew = own.Network, own.LockOff, own.Notices, own.Stale, own.ClockSkew
-	if state := m.agent.State(); state != nil {
+	if state := m.agent.State(); state != nil && state.Head() == own.Head { // else it is not durable
 		reportHead(status, state)
 	}
 	member := own.Standing == agent.StandingMember

@@ -171,7 +171,10 @@ func (s *Signer) settleProposals() {
 	}
 }
 
+const keptConcluded = 64
+
 func (s *Signer) conclude(h *held) {
+	s.concluded = append(slices.Clone(s.concluded[max(0, len(s.concluded)+1-keptConcluded):]), h)
 	if h.change != nil {
 		s.visitAfterReceipt()
 	}

@@ -48,14 +48,14 @@ func (s *Signer) Proposals() []Review {
 	return reviews
 }
 
-// FindProposal returns the one held proposal whose ID starts with a prefix.
+// FindProposal returns the one proposal, held or lately settled, whose ID starts with a prefix.
 func (s *Signer) FindProposal(prefix string) (*proposal.Proposal, error) {
 	var found *proposal.Proposal
-	for _, h := range s.proposals {
+	for _, h := range slices.Concat(s.concluded, s.proposals) {
 		if prefix == "" || !strings.HasPrefix(h.ID(), strings.ToLower(prefix)) {
 			continue
 		}
-		if found != nil {
+		if found != nil && found.ID() != h.ID() {
 			return nil, fmt.Errorf("more than one proposal starts with %q", prefix)
 		}
 		found = h.copy()

@@ -63,6 +63,8 @@ type Signer struct {
 	joins     joins
 	tokens    map[trust.PublicKey]*tokenRecord
 	proposals []*held // oldest first
+	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
+	concluded []*held
 	drains    []*drain
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
