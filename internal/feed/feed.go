@@ -113,7 +113,7 @@ type peer struct {
 func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Feed {
 	f := &Feed{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}, fork: config.Fork}
 	f.verified, f.freshAt = store.State().Height(), env.Uptime()
-	f.released, f.releasedAt = store.State().Head(), env.Uptime()-waveEvery
+	f.released = store.State().Head()
 	f.notices.Load(store.State(), store.Notices())
 	return f
 }

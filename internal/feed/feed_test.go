@@ -208,7 +208,7 @@ func TestHeadsAndNoticesAlsoTravelUpstream(t *testing.T) {
 	w.awaitHead(top, time.Second)
 	w.rotate(1)
 	w.offer(leaf)
-	w.awaitHead(top, 3*time.Second) // a routine block first gives the tree 2 s
+	w.awaitHead(top, 3*time.Second) // a routine block first gives the tree its time
 
 	victim := w.Credential(w.machines[1])
 	if err := leaf.Feed.Notify(trust.NewRevokeNotice(w.ID, 1, w.Signers[1].Signing, victim.Target())); err != nil {

@@ -15,6 +15,12 @@ const (
 	// costs every machine a seal check, and only the machine that joined or
 	// rotated, and its peers, need its block at once. They pull it.
 	waveEvery = time.Second
+	// afterUrgent is that time after a wave that did hold one. Revocations come
+	// in runs, and the next should not find the fleet busy with routine blocks.
+	afterUrgent = 2 * time.Second
+	// treeFirst is how long a machine keeps a routine block that it got early
+	// before it passes that on itself.
+	treeFirst = afterUrgent + 500*time.Millisecond
 	// maxPushBacklog is how far a follower's link may fall behind before it is
 	// only told of new heads, and left to pull them.
 	maxPushBacklog = 256 << 10
@@ -23,9 +29,9 @@ const (
 
 // pusher is the feed's state as a node in the tree.
 type pusher struct {
-	// released is the head of the last wave, and releasedAt its time.
+	// released is the head of the last wave, and routine blocks wait for quietUntil.
 	released   trust.Head
-	releasedAt time.Duration
+	quietUntil time.Duration
 	nextWave   node.Timer
 	keepAlive  node.Timer
 }
@@ -44,14 +50,16 @@ func (p *peer) inTree() bool { return p.follow != 0 || p.follower != 0 }
 // tree with the next wave.
 func (f *Feed) announce(from *peer, applied []trust.Applied) {
 	_, machine := f.store.(Jumper)
-	wait := f.releasedAt + waveEvery - f.env.Uptime()
-	switch {
-	case applied == nil || slices.ContainsFunc(applied, isUrgent) || machine && from != nil && from.inTree():
-		wait = 0
-	case machine:
-		wait = 2 * waveEvery // the tree should bring it first
+	wait := f.quietUntil - f.env.Uptime()
+	if machine {
+		wait = treeFirst
 	}
-	if wait <= 0 {
+	if slices.ContainsFunc(applied, isUrgent) {
+		f.release()
+		f.quietUntil = f.env.Uptime() + afterUrgent
+		return
+	}
+	if wait <= 0 || applied == nil || machine && from != nil && from.inTree() {
 		f.release()
 		return
 	}
@@ -80,7 +88,7 @@ func (f *Feed) release() {
 	if f.nextWave != nil {
 		f.nextWave.Stop()
 	}
-	f.released, f.releasedAt, f.nextWave = f.State().Head(), f.env.Uptime(), nil
+	f.released, f.quietUntil, f.nextWave = f.State().Head(), f.env.Uptime()+waveEvery, nil
 	f.push(func(*peer) bool { return true })
 }
 
