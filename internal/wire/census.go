@@ -66,7 +66,7 @@ func (r *Report) Code(c *codec.Coder) {
 
 // Statement ties the report to one poll, so that an old one cannot be replayed.
 func (r *Report) Statement(network trust.Hash, nonce [16]byte) trust.Statement {
-	return trust.NewStatement("report", network, codec.Func(func(c *codec.Coder) {
+	return trust.NewStatement("machine report", network, codec.Func(func(c *codec.Coder) {
 		c.Fixed(nonce[:])
 		r.codeSigned(c)
 	}))
