@@ -16,9 +16,11 @@ const (
 	// wantLimit is how long a want lasts. The tunnel holds packets as long, and
 	// asks again if more come.
 	wantLimit = 5 * time.Second
-	// redialDelay is the first pause before a peer is dialled again, and before
-	// its keepers are asked where it is. It doubles.
+	// redialDelay is the first pause before a peer is dialled again. It doubles.
 	redialDelay = 300 * time.Millisecond
+	// searchAfter is how long dials may go unanswered before the peer's keepers are asked where
+	// it is. It is well above a handshake across a WAN: asking costs six more, three in its depot.
+	searchAfter = 1500 * time.Millisecond
 	// recontactRest is the least time between contacts with a live peer.
 	recontactRest = time.Second
 	maxWants      = 1024
@@ -38,8 +40,8 @@ type want struct {
 	slot     uint32
 	began    time.Duration
 	contacts map[netip.AddrPort]*contact
-	dialled  bool
-	searched bool
+	// missed is set once a dial has come to nothing.
+	dialled, missed, searched bool
 
 	pause   time.Duration
 	timer   node.Timer
@@ -127,7 +129,7 @@ func (w *want) retry() {
 	}
 	w.pause = min(2*w.pause, time.Second)
 	w.timer = a.env.After(min(w.pause, left), w.retry)
-	if !w.answered() {
+	if !w.answered() && (w.missed || a.env.Uptime()-w.began >= searchAfter) {
 		w.search()
 	}
 	w.dial()
@@ -162,6 +164,7 @@ func (w *want) lost(c *contact, cause error) {
 			continue
 		}
 		delete(w.contacts, address)
+		w.missed = true
 		if c.objection == nil && c.turnedAway == nil {
 			w.problem = fmt.Errorf("cannot reach %s: %w", address, cause)
 		}
