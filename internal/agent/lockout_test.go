@@ -23,6 +23,38 @@ func TestFirstContactTakesOneRoundTripAfterTheDial(t *testing.T) {
 	}
 }
 
+func TestFirstContactAcrossAWANAsksNoKeeper(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	f.replica.PowerOff()
+	seeker, sought := f.machines[0], f.machines[1]
+	asked := 0
+	for _, keeper := range f.machines[2:] {
+		own := keeper.Status().Credential
+		keeper.node.PowerOff()
+		keeper.node.Move(f.spareAddress())
+		f.world.Add("keeper", own.Address, own.Identity, func(env node.Env) error {
+			env.Accept(questionCounter{&asked})
+			return nil
+		})
+	}
+	f.world.Network = sim.Network{Delay: 250 * time.Millisecond}
+	must(f.reach(seeker, sought.Status().Address))
+	if f.world.Run(3 * time.Second); asked > 0 {
+		t.Fatalf("%d keepers were asked about a machine that answered", asked)
+	}
+}
+
+type questionCounter struct{ asked *int }
+
+func (questionCounter) Opened(node.Link)        {}
+func (questionCounter) Closed(node.Link, error) {}
+
+func (q questionCounter) Received(_ node.Link, message wire.Message) {
+	if _, is := message.(*wire.WhereIs); is {
+		*q.asked++
+	}
+}
+
 func TestC8MachinesFarBehindReachTheHead(t *testing.T) {
 	for _, behind := range []int{1, 40, 2001} {
 		f := newFleet(t, 2, 2)
