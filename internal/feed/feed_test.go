@@ -110,7 +110,7 @@ func TestAPatientLinkLeavesOnlyAFewBlocksToAWorkingTree(t *testing.T) {
 		"waves are coming":  {behind: 3, waits: true},
 		"the gate needs it": {behind: 3, hurried: true},
 		"far behind":        {behind: 40},
-		"no wave of late":   {behind: 3, sinceWave: 2 * time.Second},
+		"no wave of late":   {behind: 3, sinceWave: 3 * time.Second},
 	} {
 		w := newWorld(t, 2)
 		n := w.add(w.State)
@@ -126,7 +126,7 @@ func TestAPatientLinkLeavesOnlyAFewBlocksToAWorkingTree(t *testing.T) {
 		if w.Run(200 * time.Millisecond); (n.Height() < w.State.Height()) != c.waits {
 			t.Errorf("%s: at height %d of %d", name, n.Height(), w.State.Height())
 		}
-		w.awaitHead(n, 2*time.Second)
+		w.awaitHead(n, 3*time.Second)
 	}
 }
 

@@ -15,9 +15,9 @@ const (
 	// slow or lying one delays a node only that much.
 	hedgeAfter      = 300 * time.Millisecond
 	hedgePagesAfter = 2 * time.Second
-	// A node expects the next wave to bring up to waveBlocks, until waveOverdue after the last.
+	// A node expects the next wave to bring up to waveBlocks, until waveOverdue after it is due.
 	waveBlocks  = 32
-	waveOverdue = 3 * waveEvery / 2
+	waveOverdue = 500 * time.Millisecond
 	// pullTimeout ends the wait for an answer.
 	pullTimeout = 20 * time.Second
 	// A source that failed is left alone for a time that doubles between these.
@@ -89,7 +89,7 @@ func (f *Feed) pull() {
 		switch {
 		case p.asked:
 			answering = answering || now-p.askedAt < hedgeAfter || p.jump != nil && now-p.askedAt < hedgePagesAfter
-		case p.patient && p.height <= height+waveBlocks && now < f.releasedAt+waveOverdue:
+		case p.patient && p.height <= height+waveBlocks && now < f.quietUntil+waveOverdue:
 		case now >= p.restUntil && (best == nil || p.betterSourceThan(best)):
 			best = p
 		}
