@@ -224,7 +224,13 @@ func (r *run) revouch(old *Credential, item *Revouch) Refusal {
 }
 
 func (r *run) replace(e Effect) {
-	r.roster.Set(e.New.Slot, e.New.entry())
+	entry := r.roster.Entry(e.New.Slot)
+	if e.Old == nil {
+		target := e.New.Target()
+		entry = roster.Entry{Occupant: target.occupant(), Depot: DepotOf(e.New.Depot)}
+	}
+	entry.Fingerprint, entry.Address = e.New.Fingerprint(), e.New.Address
+	r.roster.Set(e.New.Slot, entry)
 	r.effects = append(r.effects, e)
 }
 

@@ -31,3 +31,27 @@ func BenchmarkWave(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkBacklog is a machine that finds 30 blocks waiting, in the usual mix.
+func BenchmarkBacklog(b *testing.B) {
+	n := trusttest.New(1, 12)
+	n.Verifier = nil
+	ms := n.Enrol(0, "oslo", 40000)
+	parent, v := n.State, new(trust.Verifier)
+	for i := range 30 {
+		switch m := ms[i*1300]; i % 5 {
+		case 0:
+			n.Enrol(2, "oslo", 1)
+		case 1:
+			n.Commit(n.Revoke(1, m))
+		default:
+			n.Commit(n.Rotate(m))
+		}
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, _, err := parent.Replay(v, n.Blocks[parent.Height():]); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 
 	"meshlock/internal/codec"
-	"meshlock/internal/roster"
 )
 
 // A Subject is who a signer vouches for.
@@ -106,11 +105,6 @@ func (k *Credential) Target() Target { return Target{k.Identity, k.Slot, k.Admit
 func (k *Credential) Fingerprint() [16]byte {
 	hash := HashOf("credential", k)
 	return [16]byte(hash[:])
-}
-
-func (k *Credential) entry() roster.Entry {
-	target := k.Target()
-	return roster.Entry{Fingerprint: k.Fingerprint(), Occupant: target.occupant(), Depot: DepotOf(k.Depot), Address: k.Address}
 }
 
 func (k *Credential) claimed(network Hash) signed {

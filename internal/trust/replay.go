@@ -34,6 +34,7 @@ func (s *State) Rehearse(blocks []SealedBlock) (*State, []Applied, error) {
 // replayEpoch replays blocks until they or the epoch end.
 func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied) (*State, []Applied, error) {
 	r, parent, epoch := s.run(), s.hash, s.Authority().Epoch
+	r.pending = make([]signed, 0, len(blocks)+len(blocks[len(blocks)-1].Seal.Votes))
 	var last *SealedBlock
 	for i := 0; i < len(blocks) && r.summary.Authority.Epoch == epoch; i++ {
 		last = &blocks[i]
