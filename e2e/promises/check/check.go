@@ -1,0 +1,112 @@
+// Package check judges a record against the promises in docs/architecture.md.
+//
+// It imports nothing of the product. What is true is taken from the longest
+// exported log, and what each node knew from the statuses that it printed.
+package check
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"meshlock/e2e/promises/record"
+)
+
+const (
+	// Reach is P2's limit for a head to reach a machine.
+	Reach = 60 * time.Second
+	// Silence is how long two healthy machines may fail to exchange a line before P6 counts as broken.
+	Silence = 20 * time.Second
+)
+
+// A Result is what one check found.
+type Result struct {
+	Name, Counts string
+	Checked      int
+	Broken       []string
+	// Slowest is the longest wait, for a check that has a time limit.
+	Slowest time.Duration
+}
+
+// expect counts one check.
+func (r *Result) expect(holds bool, otherwise string, args ...any) {
+	if r.Checked++; !holds {
+		r.Broken = append(r.Broken, fmt.Sprintf(otherwise, args...))
+	}
+}
+
+var checks = []struct {
+	name, counts string
+	run          func(*history, *Result)
+}{
+	{"P1 gate", "lines that crossed the mesh, between machines that both ends trusted", (*history).gate},
+	{"P1 shut-out", "attempts by an untrusted machine on one that knew it, none answered", (*history).shutOut},
+	{"P2 kept", "acknowledgements found in every final log", (*history).kept},
+	{"P2 once", "updates that took effect once, in their author's order", (*history).once},
+	{"P2 order", "acknowledgements linearized by height", (*history).order},
+	{"P2 lifecycle", "joins, rotations and departures linearized by machine", (*history).lifecycle},
+	{"P2 reach", "acknowledgements that reached a machine in 60 s", (*history).reach},
+	{"P3 forward", "statuses of a machine no lower than its last", (*history).forward},
+	{"P3 agree", "statuses and final logs with the log's head and keys, and no fork alarm", (*history).agree},
+	{"P4 key", "statuses of a member whose key is the log's", (*history).key},
+	{"P4 restart", "crashes after which a machine was a member, on no older key", (*history).restart},
+	{"P4 mid-rotation", "those of them in which a rotation was unanswered", (*history).restartRotating},
+	{"P5 lock", "statuses with the lock on, or off by a listed secret", (*history).lock},
+	{"P5 secrets", "secrets presented, of which only listed ones were taken", (*history).secrets},
+	{"P6 talk", "echoes between healthy residents, under 20 s apart", (*history).talk},
+	{"P6 alone", "those of them with every replica down", (*history).talkAlone},
+	{"P6 back", "residents that ended as members, and servers at the head", (*history).back},
+}
+
+// A Report has a Result for each check.
+type Report []Result
+
+// Run checks events that are in the order of record.Read. Hosts' clocks may differ by skew.
+func Run(events []record.Event, skew time.Duration) (Report, error) {
+	h, err := newHistory(events, skew)
+	if err != nil {
+		return nil, err
+	}
+	report := make(Report, len(checks))
+	for i, check := range checks {
+		report[i] = Result{Name: check.name, Counts: check.counts}
+		check.run(h, &report[i])
+	}
+	return report, nil
+}
+
+// Add returns the sum of two reports, of which the first may be nil.
+func (report Report) Add(other Report) Report {
+	sum := append(Report(nil), other...)
+	for i, r := range report {
+		sum[i].Checked += r.Checked
+		sum[i].Broken = append(r.Broken[:len(r.Broken):len(r.Broken)], other[i].Broken...)
+		sum[i].Slowest = max(r.Slowest, other[i].Slowest)
+	}
+	return sum
+}
+
+// Err gives the first few ways in which each promise was broken.
+func (report Report) Err() (err error) {
+	for _, r := range report {
+		for _, broken := range r.Broken[:min(len(r.Broken), 3)] {
+			err = errors.Join(err, fmt.Errorf("%s: %s", r.Name, broken))
+		}
+	}
+	return err
+}
+
+// Print writes the counts as a table.
+func (report Report) Print(out io.Writer) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "CHECK\tRAN\tBROKEN\tCOUNTING")
+	for _, r := range report {
+		if r.Slowest > 0 {
+			r.Counts += fmt.Sprintf(" (slowest %.1f s)", r.Slowest.Seconds())
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", r.Name, r.Checked, len(r.Broken), r.Counts)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,196 @@
+package check_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/e2e/promises/check"
+	. "meshlock/e2e/promises/record" //nolint:staticcheck // the story below is a table of its names
+)
+
+func second(s float64) Time { return Time(1000+s*1000) * Time(time.Millisecond) }
+
+// A story is a record that keeps every promise, with names for the events that tests spoil.
+type story struct {
+	events map[string]*Event
+	log    []Block
+}
+
+func (s *story) add(name string, began, at float64, e Event) {
+	e.Began, e.At = second(began), second(at)
+	e.Role = map[byte]string{'a': Resident, 'b': Resident, 'g': Guest, 'r': Replica, 's': Signer}[e.Node[0]]
+	s.events[cmp.Or(name, fmt.Sprint(len(s.events)))] = &e
+}
+
+func (s *story) command(name string, began, at float64, answer Event) {
+	s.add(name+" call", began, began, Event{Kind: Call, Node: answer.Node, Op: answer.Op, Subject: answer.Subject})
+	answer.Kind = Answer
+	s.add(name, began, at, answer)
+}
+
+func (s *story) status(name string, at, started float64, node string, height uint64, generation uint32) {
+	trusted := "five"
+	if height >= 7 {
+		trusted = "four"
+	}
+	s.add(name, at, at+0.1, Event{
+		Kind: Status, Node: node, Started: second(started), Height: height, Head: s.log[height].Head, Trusted: trusted,
+		Member: true, Generation: generation, NodeKey: fmt.Sprint(node, generation),
+	})
+}
+
+func (s *story) block(authority *Authority, updates ...Update) {
+	height := len(s.log)
+	s.log = append(s.log, Block{Head: fmt.Sprint("h", height), Parent: fmt.Sprint("h", height-1), Updates: updates, Authority: authority})
+}
+
+// newStory has the residents a and b. The guest g is revoked, and g2 is cut off with its signer.
+func newStory() *story {
+	s := &story{events: map[string]*Event{}}
+	s.block(&Authority{Trusted: "five", Secrets: []string{"old"}})
+	s.block(nil, Update{Hash: "u1", Kind: "admit", Sequence: "0/0", Effects: []Effect{{Machine: "a", NodeKey: "a0"}}})
+	s.block(nil, Update{Hash: "u2", Kind: "admit", Sequence: "0/0", Follows: "u1", Effects: []Effect{{Machine: "b", NodeKey: "b0"}, {Machine: "g", NodeKey: "g0"}}})
+	s.block(nil, Update{Hash: "u3", Kind: "admit", Signer: 4, Sequence: "4/0", Effects: []Effect{{Machine: "g2", NodeKey: "g20"}}})
+	s.block(nil, Update{Hash: "u4", Kind: "rotate", Effects: []Effect{{Machine: "a", Generation: 1, NodeKey: "a1"}}})
+	s.block(nil, Update{Hash: "u5", Kind: "revoke", Sequence: "0/1", Effects: []Effect{{Machine: "g"}}})
+	s.block(nil, Update{Hash: "u6", Kind: "rotate", Effects: []Effect{{Machine: "a", Generation: 2, NodeKey: "a2"}}})
+	s.block(&Authority{Trusted: "four", CutOffs: map[int]uint64{4: 2}, Secrets: []string{"new"}}, Update{Hash: "u7", Kind: "authority-change"})
+
+	s.command("join", 0, 1, Event{Node: "a", Op: Join, Subject: "a", Height: 1, NodeKey: "a0"})
+	s.command("", 1, 2, Event{Node: "g", Op: Join, Subject: "g", Exit: 5})
+	s.status("", 3, 0, "a", 3, 0)
+	s.status("", 3, 0, "b", 3, 0)
+	s.add("", 4, 4.1, Event{Kind: Delivered, Node: "a", Subject: "g"})
+	s.command("rotate", 5, 6, Event{Node: "a", Op: Rotate, Subject: "a", Generation: 1, NodeKey: "a1"})
+	s.command("revoke", 7, 8, Event{Node: "s", Op: Revoke, Subject: "g", Height: 5, Head: "h5", Update: "u5"})
+	s.status("before crash", 9, 0, "a", 5, 1)
+	s.status("b follows", 9, 0, "b", 5, 0)
+	s.add("", 10, 10, Event{Kind: Sent, Node: "g", Subject: "a"})
+	s.add("", 11, 11, Event{Kind: Call, Node: "a", Op: Rotate, Subject: "a"})
+	s.add("", 11.5, 11.5, Event{Kind: Down, Node: "a", Op: Kill})
+	s.add("", 12, 12, Event{Kind: Up, Node: "a"})
+	s.status("after crash", 13, 12, "a", 6, 2)
+	s.command("guess", 14, 15, Event{Node: "b", Op: Disable, Subject: "guess", Exit: 3})
+	s.command("disable", 16, 17, Event{Node: "b", Op: Disable, Subject: "old"})
+	s.status("off", 18, 0, "b", 6, 0)
+	s.events["off"].LockOff = true
+	s.command("approve", 19, 20, Event{Node: "s", Op: Approve, Subject: "p", Height: 7, Head: "h7", Update: "u7"})
+	s.status("", 21, 12, "a", 7, 2)
+	s.status("b locks", 21, 0, "b", 7, 0)
+	s.command("spent", 22, 23, Event{Node: "b", Op: Disable, Subject: "old", Exit: 3})
+	s.add("", 30, 30, Event{Kind: Down, Node: "r", Op: Kill})
+	s.add("", 80, 80, Event{Kind: Up, Node: "r"})
+	for at := 4.0; at < 100; at += 15 {
+		s.add(fmt.Sprint("echo ", at), at, at+0.1, Event{Kind: Echoed, Node: "a", Subject: "b"})
+		s.add("", at, at+0.1, Event{Kind: Echoed, Node: "b", Subject: "a"})
+	}
+	s.status("", 100, 12, "a", 7, 2)
+	s.status("b ends", 100, 0, "b", 7, 0)
+	s.add("", 101, 102, Event{Kind: Exported, Node: "s", Log: s.log})
+	s.add("export", 101, 103, Event{Kind: Exported, Node: "r", Log: slices.Clone(s.log)})
+	return s
+}
+
+func (s *story) check(t *testing.T) check.Report {
+	t.Helper()
+	var events []Event
+	for _, e := range s.events {
+		events = append(events, *e)
+	}
+	slices.SortFunc(events, func(a, b Event) int {
+		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Kind, b.Kind))
+	})
+	report, err := check.Run(events, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+var spoilers = []struct {
+	check, how string
+	spoil      func(*story)
+}{
+	{"P1 gate", "a revoked machine's line arrives", func(s *story) { s.add("", 10, 10.1, Event{Kind: Delivered, Node: "a", Subject: "g"}) }},
+	{"P1 gate", "a line is sent to a revoked machine", func(s *story) { s.add("", 10, 10.1, Event{Kind: Delivered, Node: "g", Subject: "a"}) }},
+	{"P1 gate", "a machine from after a cut-off", func(s *story) { s.add("", 25, 26, Event{Kind: Delivered, Node: "a", Subject: "g2"}) }},
+	{"P1 gate", "a machine that was never admitted", func(s *story) { s.add("", 4, 5, Event{Kind: Delivered, Node: "a", Subject: "g3"}) }},
+	{"P1 shut-out", "a revoked machine is answered", func(s *story) { s.add("", 10.1, 10.2, Event{Kind: Echoed, Node: "g", Subject: "a"}) }},
+	{"P2 kept", "a revocation is lost", func(s *story) { s.log[5].Updates = nil }},
+	{"P2 kept", "a receipt is for another block", func(s *story) { s.events["approve"].Head = "rival" }},
+	{"P2 kept", "a rotation is lost", func(s *story) { s.events["rotate"].NodeKey = "lost" }},
+	{"P2 kept", "an admission is lost", func(s *story) { s.events["join"].Height = 2 }},
+	{"P2 once", "an update is repeated", func(s *story) { s.log[7].Updates = s.log[4].Updates }},
+	{"P2 once", "a signer's updates are swapped", func(s *story) { s.log[1].Updates, s.log[2].Updates = s.log[2].Updates, s.log[1].Updates }},
+	{"P2 order", "a later request gets an earlier block", func(s *story) { s.events["revoke"].Height = 3 }},
+	{"P2 lifecycle", "a revoked machine rotates", func(s *story) { s.command("late", 9, 10, Event{Node: "g", Op: Rotate, Subject: "g", Generation: 1}) }},
+	{"P2 lifecycle", "a generation is given twice", func(s *story) { s.command("again", 7, 8, *s.events["rotate"]) }},
+	{"P2 reach", "a head comes late", func(s *story) { delete(s.events, "b locks") }},
+	{"P2 reach", "a head never comes", func(s *story) { s.status("b locks", 21, 0, "b", 6, 0); s.status("b ends", 100, 0, "b", 6, 0) }},
+	{"P3 forward", "a head falls", func(s *story) { s.status("", 10, 0, "b", 4, 0) }},
+	{"P3 forward", "a crash takes a head", func(s *story) { s.status("after crash", 13, 12, "a", 4, 1) }},
+	{"P3 agree", "a machine has another head", func(s *story) { s.events["b follows"].Head = "rival" }},
+	{"P3 agree", "a machine has other keys", func(s *story) { s.events["b locks"].Trusted = "five" }},
+	{"P3 agree", "a machine has a head that is lost", func(s *story) { s.events["b ends"].Height = 8 }},
+	{"P3 agree", "a fork alarm", func(s *story) { s.events["b ends"].Alarms = "fork" }},
+	{"P3 agree", "a replica has another log", func(s *story) { s.events["export"].Log[7].Head = "rival" }},
+	{"P4 key", "a key that was never sealed", func(s *story) { s.events["before crash"].NodeKey = "unsigned" }},
+	{"P4 key", "a key that its own head has replaced", func(s *story) { s.status("before crash", 9, 0, "a", 5, 0) }},
+	{"P4 restart", "a crash leaves no key", func(s *story) { s.events["after crash"].Member = false }},
+	{"P4 mid-rotation", "a crash leaves the old key at the new head", func(s *story) { s.status("after crash", 13, 12, "a", 6, 1) }},
+	{"P5 lock", "the lock is off before any secret", func(s *story) { s.events["b follows"].LockOff = true }},
+	{"P5 lock", "the lock is off after a wrong secret", func(s *story) { s.events["disable call"].Subject = "guess" }},
+	{"P5 lock", "the lock stays off under new secrets", func(s *story) { s.events["b ends"].LockOff = true }},
+	{"P5 secrets", "a guess is taken", func(s *story) { s.events["guess"].Exit = 0 }},
+	{"P5 secrets", "a spent secret is taken", func(s *story) { s.events["spent"].Exit = 0 }},
+	{"P6 talk", "two residents fall silent", func(s *story) { delete(s.events, "echo 19") }},
+	{"P6 talk", "they end in silence", func(s *story) { delete(s.events, "echo 94") }},
+	{"P6 alone", "they need a replica", func(s *story) { delete(s.events, "echo 49") }},
+	{"P6 back", "a resident stays out", func(s *story) { s.events["b ends"].Member = false }},
+	{"P6 back", "a replica stays behind", func(s *story) { s.events["export"].Log = s.log[:7] }},
+}
+
+func TestAGoodRecordPassesAndExercisesEveryCheck(t *testing.T) {
+	report := newStory().check(t)
+	if err := report.Err(); err != nil {
+		t.Error(err)
+	}
+	spoiled := map[string]bool{}
+	for _, spoiler := range spoilers {
+		spoiled[spoiler.check] = true
+	}
+	for _, result := range report {
+		if result.Checked == 0 || !spoiled[result.Name] {
+			t.Errorf("%s ran %d times; some record is made to break it: %t", result.Name, result.Checked, spoiled[result.Name])
+		}
+	}
+}
+
+func TestEachCheckFailsOnARecordThatBreaksItsPromise(t *testing.T) {
+	for _, spoiler := range spoilers {
+		t.Run(spoiler.check+" "+spoiler.how, func(t *testing.T) {
+			s := newStory()
+			spoiler.spoil(s)
+			report := s.check(t)
+			if !slices.ContainsFunc(report, func(r check.Result) bool { return r.Name == spoiler.check && len(r.Broken) > 0 }) {
+				t.Errorf("it passed; the others said: %v", report.Err())
+			}
+		})
+	}
+}
+
+func TestARolledBackDiskExcusesOnlyThatMachine(t *testing.T) {
+	for victim, excused := range map[string]bool{"b": true, "a": false} {
+		s := newStory()
+		s.add("", 40, 40, Event{Kind: Down, Node: victim, Op: Forget})
+		s.status("", 41, 40.5, "b", 5, 0)
+		s.add("", 42, 42, Event{Kind: Up, Node: victim})
+		s.status("b ends", 100, 40.5, "b", 7, 0)
+		if err := s.check(t).Err(); (err == nil) != excused {
+			t.Errorf("b's head fell after %s lost its disk: %v", victim, err)
+		}
+	}
+}

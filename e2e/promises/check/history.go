@@ -1,0 +1,175 @@
+package check
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"meshlock/e2e/promises/record"
+)
+
+const never = record.Time(math.MaxInt64)
+
+// A history is a record, indexed.
+type history struct {
+	skew     time.Duration
+	of       map[record.Kind][]*record.Event
+	nodes    map[string]*node
+	byRole   map[string][]*node
+	log      []record.Block
+	machines map[string]*machine
+	// authority has the one in force at each height.
+	authority []*record.Authority
+}
+
+// A node is what the record says of one.
+type node struct {
+	name     string
+	statuses []*record.Event
+	faults   []fault
+	last     record.Time
+}
+
+type fault struct {
+	how      string
+	from, to record.Time
+}
+
+// A machine is what the log says of one.
+type machine struct {
+	voucher int
+	// keys is indexed by generation. Heights of 0 mean never.
+	keys []key
+	gone uint64
+}
+
+type key struct {
+	key    string
+	height uint64
+}
+
+func newHistory(events []record.Event, skew time.Duration) (*history, error) {
+	h := &history{skew: skew, of: map[record.Kind][]*record.Event{}, nodes: map[string]*node{}, byRole: map[string][]*node{}, machines: map[string]*machine{}}
+	for i := range events {
+		e := &events[i]
+		h.of[e.Kind] = append(h.of[e.Kind], e)
+		if h.nodes[e.Node] == nil {
+			h.nodes[e.Node] = &node{name: e.Node}
+			h.byRole[e.Role] = append(h.byRole[e.Role], h.nodes[e.Node])
+		}
+		h.nodes[e.Node].add(e)
+		if len(e.Log) > len(h.log) {
+			h.log = e.Log
+		}
+	}
+	if h.log == nil {
+		return nil, errors.New("the record has no exported log")
+	}
+	var authority *record.Authority
+	for height, block := range h.log {
+		if block.Authority != nil {
+			authority = block.Authority
+		}
+		h.authority = append(h.authority, authority)
+		for _, u := range block.Updates {
+			h.apply(u, uint64(height))
+		}
+	}
+	return h, nil
+}
+
+func (n *node) add(e *record.Event) {
+	open := len(n.faults) > 0 && n.faults[len(n.faults)-1].to == never
+	switch {
+	case e.Kind == record.Status:
+		n.statuses = append(n.statuses, e)
+	case e.Kind == record.Down:
+		n.faults = append(n.faults, fault{e.Op, e.At, never})
+	case e.Kind == record.Up && open:
+		n.faults[len(n.faults)-1].to = e.At
+	case e.Kind == record.Up && n.last != 0:
+		n.faults = append(n.faults, fault{record.Kill, n.last, e.At})
+	}
+	n.last = e.At
+}
+
+func (h *history) apply(u record.Update, height uint64) {
+	for _, effect := range u.Effects {
+		m := h.machines[effect.Machine]
+		switch {
+		case m == nil && u.Kind == "admit":
+			h.machines[effect.Machine] = &machine{voucher: u.Signer, keys: []key{{effect.NodeKey, height}}}
+		case m == nil || m.gone != 0: // once reports it
+		case u.Kind == "rotate":
+			m.keys = append(m.keys, key{effect.NodeKey, height})
+		case u.Kind == "revoke" || u.Kind == "leave":
+			m.gone = height
+		}
+	}
+}
+
+// trusted reports whether a machine passes the gate at any height from this one on.
+// No workload re-vouches, so a machine that has stopped passing never passes again.
+func (h *history) trusted(name string, from uint64) bool {
+	m := h.machines[name]
+	if m == nil || m.gone != 0 && m.gone <= from {
+		return false
+	}
+	cutOff, removed := h.authorityAt(from).CutOffs[m.voucher]
+	return !removed || m.keys[0].height <= cutOff
+}
+
+func (h *history) authorityAt(height uint64) *record.Authority {
+	return h.authority[min(height, uint64(len(h.authority)-1))]
+}
+
+// unlocked reports whether a secret that is listed at a height had been presented by a time.
+func (h *history) unlocked(height uint64, by record.Time) bool {
+	return slices.ContainsFunc(h.of[record.Call], func(e *record.Event) bool {
+		return e.Op == record.Disable && e.At <= by.Add(h.skew) && slices.Contains(h.authorityAt(height).Secrets, e.Subject)
+	})
+}
+
+// known returns a height that the node held throughout a span of time.
+func (n *node) known(from, to record.Time) uint64 {
+	i := sort.Search(len(n.statuses), func(i int) bool { return n.statuses[i].At >= from })
+	if i == 0 || n.forgot(n.statuses[i-1].Started, to) {
+		return 0
+	}
+	return n.statuses[i-1].Height
+}
+
+// forgot reports whether the node's disk was wiped or rolled back between two times.
+func (n *node) forgot(after, before record.Time) bool {
+	return slices.ContainsFunc(n.faults, func(f fault) bool { return f.how == record.Forget && after < f.from && f.from < before })
+}
+
+// ailing returns for how much of a span any of the nodes had a fault other than the harmless one.
+func ailing(from, to record.Time, harmless string, nodes ...*node) (total time.Duration) {
+	var faults []fault
+	for _, n := range nodes {
+		for _, f := range n.faults {
+			if f.how != harmless && f.from < to && f.to > from {
+				faults = append(faults, f)
+			}
+		}
+	}
+	sort.Slice(faults, func(i, j int) bool { return faults[i].from < faults[j].from })
+	for _, f := range faults {
+		if begin, end := max(f.from, from), min(f.to, to); begin < end {
+			total, from = total+end.Since(begin), end
+		}
+	}
+	return total
+}
+
+// down reports whether one fault covers the whole of a span.
+func (n *node) down(from, to record.Time) bool {
+	return slices.ContainsFunc(n.faults, func(f fault) bool { return f.from <= from && to <= f.to })
+}
+
+func (h *history) allMachines() []*node {
+	return slices.Concat(h.byRole[record.Resident], h.byRole[record.Guest])
+}

@@ -1,0 +1,196 @@
+// Package drive uses the meshlock binary as its users do, and records what they
+// would see: commands and their JSON, and lines sent through the SOCKS5 proxy.
+// It judges nothing; package check does that.
+//
+// Run drives a whole network on this host, with faults drawn from a seed. Host
+// drives one node, for networks on separate hosts.
+package drive
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"meshlock/e2e/promises/record"
+	"meshlock/internal/localnet"
+)
+
+const (
+	statusEvery = 300 * time.Millisecond
+	// answerWithin is short, so that many commands end with an unknown outcome and are repeated.
+	answerWithin = "5s"
+)
+
+// A client runs and watches one node.
+type client struct {
+	*localnet.Node
+	role  string
+	flags []string
+	out   *record.Writer
+	last  atomic.Pointer[status]
+}
+
+// status is the documented JSON of `meshlock status`, as far as it is used.
+type status struct {
+	asked record.Time
+
+	Started   time.Time
+	Network   string
+	Height    uint64
+	Head      string
+	LockOff   bool `json:"lock_off"`
+	Alarms    []string
+	Authority struct {
+		Disablements []string
+		Signers      []struct {
+			Name, State string
+			SigningKey  string `json:"signing_key"`
+			SealingKey  string `json:"sealing_key"`
+		}
+	}
+	Replica struct{ Leader bool }
+	Agent   struct {
+		Standing string
+		Machine  machineJSON
+	}
+}
+
+type machineJSON struct {
+	Name       string
+	Admitted   uint64
+	Generation uint32
+	NodeKey    string `json:"node_key"`
+}
+
+type receiptJSON struct {
+	Update, Head string
+	Height       uint64
+}
+
+func (r receiptJSON) event() record.Event {
+	return record.Event{Update: r.Update, Head: r.Head, Height: r.Height}
+}
+
+func newClient(node *localnet.Node, role string, out *record.Writer, flags ...string) *client {
+	c := &client{Node: node, role: role, flags: flags, out: out}
+	c.last.Store(new(status))
+	return c
+}
+
+func (c *client) add(e record.Event) {
+	e.Node, e.Role = c.Name, c.role
+	c.out.Add(e)
+}
+
+func (c *client) down(fault string) { c.add(record.Event{Kind: record.Down, Op: fault}) }
+func (c *client) up()               { c.add(record.Event{Kind: record.Up}) }
+
+// start runs the node, whose fault is then over.
+func (c *client) start() error {
+	defer c.up()
+	return c.Start(c.flags...)
+}
+
+// watch records the node's status until the context ends.
+func (c *client) watch(ctx context.Context) {
+	for ; ctx.Err() == nil; pause(ctx, statusEvery) {
+		began := record.Now()
+		s, err := localnet.Ask[status](ctx, c.Node, "status", "--timeout", answerWithin)
+		if err != nil || s.Network == "" {
+			continue
+		}
+		var keys []string
+		for _, signer := range s.Authority.Signers {
+			if signer.State == "current" {
+				keys = append(keys, signer.SigningKey, signer.SealingKey)
+			}
+		}
+		c.add(record.Event{
+			Kind: record.Status, Began: began, Started: record.Time(s.Started.UnixNano()),
+			Height: s.Height, Head: s.Head, Trusted: record.Keys(keys), LockOff: s.LockOff, Alarms: strings.Join(s.Alarms, "; "),
+			Member: s.Agent.Standing == "member", Generation: s.Agent.Machine.Generation, NodeKey: s.Agent.Machine.NodeKey,
+		})
+		s.asked = began
+		c.last.Store(&s)
+	}
+}
+
+// await waits for a status, asked for from now on, that meets a condition.
+func (c *client) await(ctx context.Context, within time.Duration, met func(*status) bool) bool {
+	since := record.Now()
+	return await(ctx, within, func() bool {
+		s := c.last.Load()
+		return s.asked >= since && met(s)
+	})
+}
+
+// command records a command before it runs, and then what describe makes of its result.
+func command[R any](ctx context.Context, c *client, op, subject string, describe func(R) record.Event, args ...string) error {
+	began := record.Now()
+	c.add(record.Event{Kind: record.Call, Op: op, Subject: subject})
+	result, err := localnet.Ask[R](ctx, c.Node, append(args, "--yes", "--timeout", answerWithin)...)
+	var answer record.Event
+	if failure, exited := errors.AsType[*localnet.Failure](err); exited {
+		answer = record.Event{Exit: failure.Code, Problem: failure.Stderr}
+	} else if err != nil {
+		answer = record.Event{Exit: -1, Problem: err.Error()}
+	} else {
+		answer = describe(result)
+	}
+	answer.Kind, answer.Began, answer.Op, answer.Subject = record.Answer, began, op, subject
+	c.add(answer)
+	return err
+}
+
+func noResult(struct{}) record.Event { return record.Event{} }
+
+// export records the node's whole log, once `meshlock audit` has passed it.
+func (c *client) export(ctx context.Context, path string) error {
+	defer os.Remove(path)
+	result, err := localnet.Ask[struct{ Network string }](ctx, c.Node, "export", path)
+	if err == nil {
+		_, err = c.Run(ctx, "", "audit", path, "--network", result.Network)
+	}
+	if err != nil {
+		return err
+	}
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	log, err := record.ParseLog(file)
+	if err == nil {
+		c.add(record.Event{Kind: record.Exported, Log: log})
+	}
+	return err
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+func await(ctx context.Context, within time.Duration, met func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	for ; !met(); pause(ctx, 20*time.Millisecond) {
+		if ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// upTo draws a duration.
+func upTo(r *rand.Rand, most time.Duration) time.Duration {
+	return time.Duration(r.Int64N(int64(most)))
+}
+
+// fork derives a source for another goroutine.
+func fork(r *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(r.Uint64(), r.Uint64())) }

@@ -1,0 +1,158 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"meshlock/e2e/promises/check"
+	"meshlock/e2e/promises/record"
+)
+
+// A fault returns once what it broke is running again.
+type fault func(ctx context.Context, r *rand.Rand) error
+
+func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
+
+func hold(r *rand.Rand) time.Duration { return 200*time.Millisecond + upTo(r, 1500*time.Millisecond) }
+
+// decks returns the faults of replicas, signers and machines. The three decks are played at the same time.
+func (w *world) decks(r *rand.Rand) [][]fault {
+	leader := func(*rand.Rand) []*client {
+		return []*client{w.replicas[max(0, slices.IndexFunc(w.replicas, func(c *client) bool { return c.last.Load().Replica.Leader }))]}
+	}
+	one := func(of ...*client) victims { return func(r *rand.Rand) []*client { return []*client{pick(r, of)} } }
+	all := func(of ...*client) victims { return func(*rand.Rand) []*client { return of } }
+	// A signer that forgets its votes counts against the tolerance, which is one.
+	forgetful := one(pick(r, w.signers))
+	resident := func(r *rand.Rand) []*client { return []*client{pick(r, w.residents).client} }
+	return [][]fault{
+		{kill(leader), freeze(leader), kill(all(w.replicas...)), wipe(one(w.replicas...)), wipe(all(w.replicas...)), rollBack(leader), rollBack(all(w.replicas...))},
+		{kill(one(w.signers...)), freeze(one(w.signers...)), freeze(one(w.signers...)), kill(all(w.signers[:2]...)), wipe(forgetful), rollBack(forgetful)},
+		{w.killRotating, w.killRotating, w.killRotating, freeze(resident), w.loseHeads, w.rollBackMachine},
+	}
+}
+
+type victims func(*rand.Rand) []*client
+
+// restart kills nodes together, does something to each disk, and starts them again.
+func restart(ctx context.Context, nodes []*client, how string, away time.Duration, meanwhile func(data string) error) (err error) {
+	for _, c := range nodes {
+		c.down(how)
+		c.Kill()
+	}
+	pause(ctx, away)
+	for _, c := range nodes {
+		err = errors.Join(err, meanwhile(c.Dir.Data()), c.start())
+	}
+	return err
+}
+
+func untouched(string) error { return nil }
+
+func saveCopy(data string) error { return os.CopyFS(data+".old", os.DirFS(data)) }
+
+func restoreCopy(data string) error {
+	return errors.Join(os.RemoveAll(data), os.Rename(data+".old", data))
+}
+
+func kill(of victims) fault {
+	return func(ctx context.Context, r *rand.Rand) error {
+		return restart(ctx, of(r), record.Kill, hold(r), untouched)
+	}
+}
+
+func freeze(of victims) fault {
+	return func(ctx context.Context, r *rand.Rand) error { return of(r)[0].freeze(ctx, 2*hold(r)) }
+}
+
+func wipe(of victims) fault {
+	return func(ctx context.Context, r *rand.Rand) error {
+		return restart(ctx, of(r), record.Forget, hold(r), os.RemoveAll)
+	}
+}
+
+func rollBack(of victims) fault {
+	return func(ctx context.Context, r *rand.Rand) error {
+		nodes := of(r)
+		for _, c := range nodes {
+			c.await(ctx, check.Reach, func(*status) bool { return true }) // so that a wiped one has a disk to copy
+		}
+		if err := restart(ctx, nodes, record.Kill, 0, saveCopy); err != nil {
+			return err
+		}
+		copied := nodes[0].last.Load().Height
+		nodes[0].await(ctx, 3*time.Second, func(s *status) bool { return s.Height > copied+1 })
+		return restart(ctx, nodes, record.Forget, 0, restoreCopy)
+	}
+}
+
+func (w *world) killRotating(ctx context.Context, r *rand.Rand) error {
+	m := pick(r, w.residents)
+	m.askToRotate()
+	pause(ctx, upTo(r, 120*time.Millisecond))
+	return restart(ctx, []*client{m.client}, record.Kill, hold(r)/2, untouched)
+}
+
+func (w *world) loseHeads(ctx context.Context, r *rand.Rand) error {
+	return w.forget(ctx, pick(r, w.residents), func(data string) error { return os.Remove(data + "/heads") })
+}
+
+// rollBackMachine takes a machine back to before its current key was made.
+func (w *world) rollBackMachine(ctx context.Context, r *rand.Rand) error {
+	m := pick(r, w.residents)
+	if err := restart(ctx, []*client{m.client}, record.Kill, 0, saveCopy); err != nil {
+		return err
+	}
+	copied := m.last.Load().Agent.Machine.Generation
+	m.await(ctx, 4*time.Second, func(s *status) bool {
+		m.askToRotate()
+		return s.Agent.Machine.Generation > copied+1
+	})
+	return w.forget(ctx, m, restoreCopy)
+}
+
+// forget damages a machine's disk. The fault lasts until the machine is a member at a later head than any before it.
+func (w *world) forget(ctx context.Context, m *machine, damage func(data string) error) error {
+	m.down(record.Forget)
+	m.Kill()
+	top := w.top()
+	if err := errors.Join(damage(m.Dir.Data()), m.Start(m.flags...)); err != nil {
+		return err
+	}
+	if m.await(ctx, check.Reach, func(s *status) bool { return s.Agent.Standing == "member" && s.Height > top }) {
+		m.up()
+	}
+	return nil
+}
+
+// blackOut kills every replica and signer, and restarts a machine that is rotating. The
+// servers stay down until all residents have talked, or for so long that P6 is broken.
+func (w *world) blackOut(ctx context.Context, r *rand.Rand) (err error) {
+	servers := slices.Concat(w.replicas, w.signers, []*client{w.stolen})
+	for _, c := range servers {
+		c.down(record.Kill)
+		c.Kill()
+	}
+	err = w.killRotating(ctx, r)
+	w.awaitTalk(ctx)
+	for _, c := range servers {
+		err = errors.Join(err, c.start())
+	}
+	return err
+}
+
+func (w *world) awaitTalk(ctx context.Context) {
+	since := record.Now()
+	await(ctx, check.Silence+time.Second, func() bool {
+		for _, m := range w.residents {
+			if slices.ContainsFunc(m.peers, func(peer string) bool { return peer != m.Name && !m.heard(peer, since) }) {
+				return false
+			}
+		}
+		return true
+	})
+}

@@ -1,0 +1,65 @@
+package drive
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"meshlock/e2e/promises/record"
+	"meshlock/internal/localnet"
+)
+
+type proposalJSON struct {
+	ID       string
+	Approved []string `json:"approved_by"`
+	Receipt  receiptJSON
+}
+
+// operate is a signer's operator, who races the others to revoke guests,
+// changes the policy now and then, and approves whatever is proposed.
+// Each operator has a different number, from 0 to 7.
+func (c *client) operate(ctx context.Context, r *rand.Rand, number int) {
+	for ; ctx.Err() == nil; pause(ctx, upTo(r, 3*time.Second)) {
+		c.revokeGuest(ctx, r)
+		c.approveAll(ctx)
+		if r.IntN(16) == 0 {
+			// A short rest gives a revoked guest's mesh address to a later one.
+			c.propose(ctx, "policy", "set", "--rest", fmt.Sprint(1+number+8*r.IntN(2)))
+		}
+	}
+}
+
+func (c *client) revokeGuest(ctx context.Context, r *rand.Rand) {
+	guests, _ := localnet.Ask[[]machineJSON](ctx, c.Node, "list", "--name", guestPrefix+"*", "--timeout", answerWithin) // none while it is down
+	guests = slices.DeleteFunc(guests, func(k machineJSON) bool { return k.Generation == 0 })
+	if len(guests) == 0 {
+		return
+	}
+	name := guests[r.IntN(len(guests))].Name
+	_ = command(ctx, c, record.Revoke, name, func(p proposalJSON) record.Event { return p.Receipt.event() }, "revoke", name) // recorded
+}
+
+func (c *client) propose(ctx context.Context, args ...string) {
+	_ = command(ctx, c, record.Propose, "", noResult, args...) // recorded
+}
+
+func (c *client) approveAll(ctx context.Context) {
+	proposals, _ := localnet.Ask[[]proposalJSON](ctx, c.Node, "proposal", "list", "--timeout", answerWithin) // none while it is down
+	for _, p := range proposals {
+		if !slices.Contains(p.Approved, c.Name) {
+			_ = command(ctx, c, record.Approve, p.ID, func(done []proposalJSON) record.Event { return done[0].Receipt.event() }, "approve", p.ID) // recorded
+		}
+	}
+}
+
+// insist proposes a change again and again, as rival changes void it, until the signer's head shows it.
+func (c *client) insist(ctx context.Context, done func(*status) bool, args ...string) {
+	for ctx.Err() == nil {
+		c.propose(ctx, args...)
+		if c.await(ctx, 4*time.Second, done) {
+			return
+		}
+	}
+}

@@ -1,0 +1,270 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meshlock/e2e/promises/check"
+	"meshlock/e2e/promises/record"
+	"meshlock/internal/home"
+	"meshlock/internal/localnet"
+)
+
+// Config describes a run on this host.
+type Config struct {
+	// Binary is the meshlock program, and Dir an empty directory. Both paths are absolute.
+	Binary, Dir string
+	// Seed draws the faults and the load. The processes' timing is not repeatable.
+	Seed uint64
+	// For is how long new rounds of faults are begun. There is always one, with every fault in it.
+	For               time.Duration
+	Residents, Guests int
+}
+
+// patience only turns a hang into a failure.
+const patience = 5 * time.Minute
+
+// RecordFile is the name of a run's record in its directory.
+const RecordFile = "record.jsonl"
+
+// A world has three replicas, four honest signers, and one that will be removed as stolen.
+type world struct {
+	Config
+	network           *localnet.Network
+	out               *record.Writer
+	replicas, signers []*client
+	stolen            *client
+	residents         []*machine
+	names             []string
+	// watchers last until the end of the run.
+	watchers sync.WaitGroup
+}
+
+// Run founds a network, drives it through faults and lets it settle. An error
+// means that the run could not be made, or that a log failed its audit.
+func Run(ctx context.Context, config Config) (err error) {
+	ctx, giveUp := context.WithTimeout(ctx, config.For+patience)
+	defer giveUp()
+	w := &world{Config: config}
+	if w.out, err = record.Append(filepath.Join(config.Dir, RecordFile)); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, w.out.Close()) }()
+	w.network, err = localnet.Start(ctx, localnet.Config{Binary: config.Binary, Dir: config.Dir, Replicas: 3, Signers: 5, Init: []string{"--budget", "256"}})
+	if err != nil {
+		return err
+	}
+	defer w.network.Stop()
+	defer w.watchers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := w.populate(ctx); err != nil {
+		return err
+	}
+	if err := w.load(ctx, rand.New(rand.NewPCG(config.Seed, 0))); err != nil {
+		return err
+	}
+	return w.settle(ctx)
+}
+
+func (w *world) populate(ctx context.Context) error {
+	watch := func(nodes []*localnet.Node, role string) (clients []*client) {
+		for _, node := range nodes {
+			c := newClient(node, role, w.out)
+			w.watchers.Go(func() { c.watch(ctx) })
+			clients = append(clients, c)
+		}
+		return clients
+	}
+	w.replicas, w.signers = watch(w.network.Replicas, record.Replica), watch(w.network.Signers, record.Signer)
+	w.signers, w.stolen = w.signers[:4], w.signers[4]
+	for i := range w.Residents {
+		w.names = append(w.names, fmt.Sprint("resident", i+1))
+	}
+	for i, name := range w.names {
+		// The first depends on the hand-over of the stolen signer's vouches.
+		m, err := w.admit(ctx, name, record.Resident, slices.Concat([]*client{w.stolen}, w.signers)[i%5], fmt.Sprint("depot", i%2))
+		if err != nil {
+			return err
+		}
+		w.residents = append(w.residents, m)
+	}
+	for _, m := range w.residents {
+		if err := m.serve(ctx, &w.watchers); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *world) admit(ctx context.Context, name, role string, voucher *client, depot string) (*machine, error) {
+	token, err := w.token(ctx, voucher, name, depot)
+	if err != nil {
+		return nil, err
+	}
+	m := newMachine(w.network.NewNode(home.Agent, name), role, w.out, w.names)
+	if err := m.start(); err != nil {
+		return nil, err
+	}
+	return m, m.join(ctx, token)
+}
+
+// token returns the path of a new token.
+func (w *world) token(ctx context.Context, issuer *client, label, depot string) (string, error) {
+	text, err := issuer.Run(ctx, "", "token", "create", "--uses", "10000", "--depot", depot)
+	path := filepath.Join(w.Dir, label+".token")
+	return path, errors.Join(err, os.WriteFile(path, text, 0o600))
+}
+
+// load runs the clients until the faults, the theft and the spell with the lock off are over.
+func (w *world) load(watching context.Context, r *rand.Rand) error {
+	newest := w.residents[len(w.residents)-1]
+	newest.await(watching, check.Reach, func(s *status) bool { return s.Agent.Standing == "member" })
+	beforeTheft := w.top()
+	planted, err := w.admit(watching, "planted", record.Guest, w.stolen, "depot0")
+	if err != nil {
+		return err
+	}
+	if err := planted.serve(watching, &w.watchers); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(watching)
+	defer stop()
+	clients, ctx := errgroup.WithContext(ctx)
+	if err := w.startClients(ctx, clients, r); err != nil {
+		stop()
+		return errors.Join(err, clients.Wait())
+	}
+	var plot errgroup.Group
+	faults, crises := fork(r), fork(r)
+	plot.Go(func() error { return w.playFaults(ctx, faults) })
+	plot.Go(func() error { return w.playCrises(ctx, crises, beforeTheft) })
+	err = plot.Wait()
+	stop()
+	return errors.Join(err, clients.Wait())
+}
+
+func (w *world) startClients(ctx context.Context, clients *errgroup.Group, r *rand.Rand) error {
+	for i := range w.Guests {
+		name := fmt.Sprint(guestPrefix, i+1)
+		token, err := w.token(ctx, w.signers[i%len(w.signers)], name, fmt.Sprint("depot", i%2))
+		if err != nil {
+			return err
+		}
+		place, r := w.network.NewNode(home.Agent, name), fork(r)
+		clients.Go(func() error { return hostGuests(ctx, r, place, w.out, w.names, token) })
+	}
+	for _, m := range w.residents {
+		r := fork(r)
+		clients.Go(func() error { m.reside(ctx, r); return nil })
+	}
+	for i, c := range w.signers {
+		r := fork(r)
+		clients.Go(func() error { c.operate(ctx, r, i); return nil })
+	}
+	return nil
+}
+
+// hostGuests has one guest after another visit at the address of a node that is never started.
+func hostGuests(ctx context.Context, r *rand.Rand, place *localnet.Node, out *record.Writer, peers []string, tokenFile string) error {
+	for ctx.Err() == nil {
+		node := *place
+		suffix := fmt.Sprintf("-%x", time.Now().UnixMilli()%(1<<24))
+		node.Name, node.Dir = node.Name+suffix, node.Dir+home.Dir(suffix)
+		if err := newMachine(&node, record.Guest, out, peers).visit(ctx, r, tokenFile); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// playFaults plays rounds: the three shuffled decks at once, and then a black-out.
+func (w *world) playFaults(ctx context.Context, r *rand.Rand) error {
+	decks := w.decks(r)
+	for end := time.Now().Add(w.For); ; {
+		var round errgroup.Group
+		for _, deck := range decks {
+			r := fork(r)
+			round.Go(func() error { return play(ctx, r, deck) })
+		}
+		err := errors.Join(round.Wait(), w.blackOut(ctx, r), ctx.Err())
+		if err != nil || time.Now().After(end) {
+			return err
+		}
+	}
+}
+
+func play(ctx context.Context, r *rand.Rand, deck []fault) error {
+	for _, i := range r.Perm(len(deck)) {
+		pause(ctx, 500*time.Millisecond+hold(r))
+		if err := deck[i](ctx, fork(r)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// playCrises removes the stolen signer, switches the lock off and on, and presents the spent secret again.
+func (w *world) playCrises(ctx context.Context, r *rand.Rand, cutOff uint64) error {
+	heir := w.signers[r.IntN(len(w.signers))]
+	pause(ctx, upTo(r, 4*time.Second+w.For/4))
+	heir.insist(ctx, func(s *status) bool { return s.Authority.Signers[4].State != "current" },
+		"signer", "remove", w.stolen.Name, "--stolen", "--cut-off", fmt.Sprint(cutOff))
+	paths, _ := filepath.Glob(filepath.Join(w.network.Secrets(), "*")) // the pattern is good
+	secret, err := os.ReadFile(paths[0])
+	if err != nil {
+		return err
+	}
+	pause(ctx, upTo(r, 4*time.Second+w.For/4))
+	for off := false; !off && ctx.Err() == nil; {
+		off = pick(r, w.residents).disable(ctx, string(secret)) == nil && heir.await(ctx, 10*time.Second, func(s *status) bool { return s.LockOff })
+	}
+	spent := heir.last.Load().Authority.Disablements
+	heir.insist(ctx, func(s *status) bool { return !slices.Equal(s.Authority.Disablements, spent) }, "enable", "--secrets-dir", filepath.Join(w.Dir, "new-secrets"))
+	for _, m := range w.residents {
+		_ = m.disable(ctx, string(secret)) // recorded
+	}
+	return ctx.Err()
+}
+
+// top is the highest head that anyone has shown.
+func (w *world) top() (height uint64) {
+	for _, c := range w.everyone() {
+		height = max(height, c.last.Load().Height)
+	}
+	return height
+}
+
+func (w *world) everyone() []*client {
+	all := slices.Concat(w.replicas, w.signers)
+	for _, m := range w.residents {
+		all = append(all, m.client)
+	}
+	return all
+}
+
+// settle gives everyone the time that the promises allow, and then exports every log.
+func (w *world) settle(ctx context.Context) (err error) {
+	since := record.Now()
+	await(ctx, check.Reach+time.Second, func() bool {
+		top := w.top()
+		return !slices.ContainsFunc(w.everyone(), func(c *client) bool {
+			s := c.last.Load()
+			return s.asked < since || s.Height < top || c.role == record.Resident && s.Agent.Standing != "member"
+		})
+	})
+	w.awaitTalk(ctx)
+	for _, c := range slices.Concat(w.replicas, w.signers) {
+		err = errors.Join(err, c.export(ctx, string(c.Dir)+".export"))
+	}
+	return err
+}

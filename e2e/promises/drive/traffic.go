@@ -1,0 +1,103 @@
+package drive
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/proxy"
+
+	"meshlock/e2e/promises/record"
+)
+
+const (
+	echoPort  = "7"
+	lineEvery = 100 * time.Millisecond
+	// A connection is kept across rotations and revocations, and then dialled anew.
+	connectionLife = 4 * time.Second
+)
+
+// serveEchoes records and returns each line that a peer sends. A line is the
+// sender's name and the time just before it was written.
+func (m *machine) serveEchoes(ctx context.Context, listener net.Listener) {
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		serving.Go(func() {
+			defer conn.Close()
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			readLines(conn, func(from string, sent record.Time) {
+				m.add(record.Event{Kind: record.Delivered, Subject: from, Began: sent})
+				writeLine(conn, m.Name, sent)
+			})
+		})
+	}
+}
+
+// talk keeps sending lines to a peer, without waiting for their echoes.
+func (m *machine) talk(ctx context.Context, peer string) {
+	for ; ctx.Err() == nil; pause(ctx, lineEvery) {
+		m.converse(ctx, peer)
+	}
+}
+
+func (m *machine) converse(ctx context.Context, peer string) {
+	ctx, cancel := context.WithTimeout(ctx, connectionLife)
+	defer cancel()
+	m.add(record.Event{Kind: record.Sent, Subject: peer})
+	socks, err := proxy.SOCKS5("tcp", m.socks, nil, nil)
+	if err != nil {
+		return
+	}
+	conn, err := socks.(proxy.ContextDialer).DialContext(ctx, "tcp", net.JoinHostPort(peer, echoPort))
+	if err != nil {
+		return
+	}
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer conn.Close()
+	reading.Go(func() {
+		defer cancel()
+		readLines(conn, func(from string, sent record.Time) {
+			m.add(record.Event{Kind: record.Echoed, Subject: from, Began: sent})
+			m.echoed.Store(from, sent)
+		})
+	})
+	for ; ctx.Err() == nil; pause(ctx, lineEvery) {
+		if m.role == record.Guest {
+			m.add(record.Event{Kind: record.Sent, Subject: peer})
+		}
+		writeLine(conn, m.Name, record.Now())
+	}
+}
+
+// heard reports whether a line that was sent after a time has come back from a peer.
+func (m *machine) heard(peer string, after record.Time) bool {
+	sent, found := m.echoed.Load(peer)
+	return found && sent.(record.Time) > after
+}
+
+// writeLine leaves a failure for the reader to find.
+func writeLine(conn net.Conn, name string, sent record.Time) { fmt.Fprintln(conn, name, int64(sent)) }
+
+func readLines(conn net.Conn, each func(name string, sent record.Time)) {
+	for lines := bufio.NewReader(conn); ; {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return
+		}
+		var name string
+		var sent int64
+		if _, err := fmt.Sscan(line, &name, &sent); err == nil {
+			each(name, record.Time(sent))
+		}
+	}
+}

@@ -1,0 +1,175 @@
+// Package record is what clients of a meshlock network sent and got back, and
+// what was done to the nodes meanwhile.
+//
+// Each host appends events to a file of its own, one JSON object a line. Read
+// merges any number of them by time.
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Kind says which fields of an Event are set.
+type Kind string
+
+// The kinds of event.
+const (
+	// Call is a command that is about to run, and Answer is how it ended.
+	Call   Kind = "call"
+	Answer Kind = "answer"
+	// Status is what `meshlock status` printed.
+	Status Kind = "status"
+	// Sent is a line that Node wrote into the mesh for Subject. Delivered is a
+	// line of Subject's that arrived at Node, and Echoed one of Node's that came back.
+	Sent      Kind = "sent"
+	Delivered Kind = "delivered"
+	Echoed    Kind = "echoed"
+	// Down begins the Fault in Op, and Up ends it. An Up with no Down before it
+	// follows a power loss, which took the recorder too.
+	Down Kind = "down"
+	Up   Kind = "up"
+	// Exported is a node's whole log at the end.
+	Exported Kind = "exported"
+)
+
+// The commands in a Call or an Answer.
+const (
+	Join    = "join"
+	Rotate  = "rotate"
+	Leave   = "leave"
+	Revoke  = "revoke"
+	Propose = "propose"
+	Approve = "approve"
+	// Disable has the hash of the secret as its Subject.
+	Disable = "disable"
+)
+
+// The faults in a Down.
+const (
+	Kill   = "kill"
+	Freeze = "freeze"
+	// Forget wipes or rolls back a disk. For a machine it lasts until it is a member again.
+	Forget = "forget"
+	// Cut parts a machine from other machines.
+	Cut = "cut"
+	// Full fills a disk.
+	Full = "full"
+)
+
+// The machines that must always be able to talk have the role Resident. A Guest is there to be revoked.
+const (
+	Replica  = "replica"
+	Signer   = "signer"
+	Resident = "resident"
+	Guest    = "guest"
+)
+
+// Time is Unix nanoseconds on the recording host.
+type Time int64
+
+// Now reads the clock.
+func Now() Time { return Time(time.Now().UnixNano()) }
+
+// Add returns a later time.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Since returns how much later t is.
+func (t Time) Since(earlier Time) time.Duration { return time.Duration(t - earlier) }
+
+func (t Time) String() string { return time.Unix(0, int64(t)).UTC().Format("15:04:05.000") }
+
+// An Event happened at Node between Began and At.
+type Event struct {
+	Kind  Kind   `json:"kind"`
+	Node  string `json:"node"`
+	Role  string `json:"role,omitempty"`
+	Began Time   `json:"began"`
+	At    Time   `json:"at"`
+
+	Op string `json:"op,omitempty"`
+	// Subject is the machine, peer, proposal or secret concerned.
+	Subject string `json:"subject,omitempty"`
+	Exit    int    `json:"exit,omitempty"`
+	Problem string `json:"problem,omitempty"`
+
+	// Height and Head are a node's own in a Status, and the receipt's in an Answer.
+	Height     uint64 `json:"height,omitempty"`
+	Head       string `json:"head,omitempty"`
+	Update     string `json:"update,omitempty"`
+	Generation uint32 `json:"generation,omitempty"`
+	NodeKey    string `json:"node_key,omitempty"`
+
+	// Started tells one run of a node from the next.
+	Started Time `json:"started,omitempty"`
+	// Trusted is the current signers' keys, as Keys writes them.
+	Trusted string `json:"trusted,omitempty"`
+	Member  bool   `json:"member,omitempty"`
+	LockOff bool   `json:"lock_off,omitempty"`
+	Alarms  string `json:"alarms,omitempty"`
+
+	Log []Block `json:"log,omitempty"`
+}
+
+// A Writer appends events to a file. It is safe for concurrent use.
+type Writer struct {
+	mu   sync.Mutex
+	file *os.File
+	err  error
+}
+
+// Append opens a record, and keeps what it holds.
+func Append(path string) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	return &Writer{file: file}, err
+}
+
+// Add writes an event that ends now. Close reports the first failure.
+func (w *Writer) Add(e Event) {
+	e.At = Now()
+	e.Began = cmp.Or(e.Began, e.At)
+	line, err := json.Marshal(e)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil {
+		_, err = w.file.Write(append(line, '\n'))
+	}
+	w.err = cmp.Or(w.err, err)
+}
+
+// Close ends the record.
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return errors.Join(w.err, w.file.Close())
+}
+
+// Read merges records in the order in which their events ended.
+func Read(paths ...string) ([]Event, error) {
+	var events []Event
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		for decoder := json.NewDecoder(bytes.NewReader(data)); ; {
+			var e Event
+			if err := decoder.Decode(&e); errors.Is(err, io.EOF) {
+				break
+			} else if err != nil {
+				return nil, fmt.Errorf("%s: %w", path, err)
+			}
+			events = append(events, e)
+		}
+	}
+	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	return events, nil
+}
