@@ -26,6 +26,8 @@ const (
 	refusalPause = 200 * time.Millisecond
 	// askTimeout is how long a call waits before it is repeated, perhaps at another signer.
 	askTimeout = 5 * time.Second
+	// longAway is when a server's absence becomes worth a line of progress.
+	longAway = 20 * time.Second
 	// statusTimeout is short because the server may be frozen.
 	statusTimeout = 250 * time.Millisecond
 )
@@ -51,7 +53,7 @@ func ask[Q, R any](ctx context.Context, c *conductor, id servers.ID, route contr
 
 // insist repeats an attempt for as long as a server turns it down or is away.
 func (c *conductor) insist(ctx context.Context, what string, attempt func() error) error {
-	for said := ""; ; {
+	for said, began := "", c.clock.Now(); ; {
 		var answer *control.Error
 		if err := attempt(); !errors.As(err, &answer) {
 			return err
@@ -59,7 +61,8 @@ func (c *conductor) insist(ctx context.Context, what string, attempt func() erro
 		pause := refusalPause
 		if answer.Code == control.Unavailable {
 			pause = retryPause
-		} else if answer.Message != said {
+		}
+		if answer.Message != said && (pause == refusalPause || c.clock.Since(began) > longAway) {
 			said = answer.Message
 			c.logf("%s will be tried again: %s", what, said)
 		}

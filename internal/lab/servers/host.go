@@ -2,7 +2,6 @@ package servers
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -12,7 +11,6 @@ import (
 	"strconv"
 	"sync"
 
-	"meshlock/internal/control"
 	"meshlock/internal/lab/child"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/liar"
@@ -134,14 +132,18 @@ func (h *Host) Snapshot(fault Fault, _ *remote.None) error {
 
 // Ask answers the order of that name.
 func (h *Host) Ask(q Question, answer *Answer) error {
+	call := relays[q.Route]
+	if call == nil {
+		return fmt.Errorf("the lab makes no call to %q", q.Route)
+	}
 	return h.with(q.Server, func(s *server) error {
 		ctx, cancel := context.WithTimeout(h.session.Context(), q.Timeout)
 		defer cancel()
-		reply, err := control.Route[json.RawMessage, json.RawMessage]{Path: q.Route}.Call(ctx, s.control, q.Request)
-		if answer.Reply = reply; err != nil {
-			answer.Error = control.AsError(err)
+		var err error
+		if answer.Reply, err = call(ctx, s.control, q.Request); errors.As(err, &answer.Error) {
+			return nil
 		}
-		return nil
+		return err
 	})
 }
 
