@@ -32,9 +32,6 @@ func NewBuilder(parent *State, directory *Directory, v *Verifier) *Builder {
 // Len returns the number of updates added.
 func (b *Builder) Len() int { return len(b.entries) }
 
-// Size returns an upper bound of the body's size so far.
-func (b *Builder) Size() int { return b.size }
-
 // Add puts an update in the block and returns the outcome of each item. An
 // update of a signer's sequence goes in even if all its items are refused,
 // because that uses up its number.
