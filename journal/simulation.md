@@ -1,0 +1,62 @@
+# Simulating the whole system
+
+The replica's start-up rule had only been argued on paper, and each role's own tests face stand-ins for the others. The
+simulation runs all three together. These are its design choices and what it found.
+
+## The judge listens to votes, not to nodes
+
+| Option | Problem |
+|---|---|
+| Compare the heads that nodes report | Sees a fork only if the attacker also assembles both seals and delivers them. |
+| Keep a reference ledger with the trust package | Shares the code that it should judge. |
+| Overhear honest votes, count the liars as having signed everything, and read the updates with a small model (chosen) | The model must learn each new kind of update. |
+
+With the lock taken out, it reported a fork within the first 25 seeds.
+
+## Lost signer disks
+
+A signer that forgets its votes is a liar at those heights, so free wiping forks the log without any bug. But charging
+every wipe to the tolerance would never test the start-up rule, whose whole job is to make a wipe free once the others have
+moved on. So a wipe is charged only if some other honest signer has not passed the victim's votes. After a free wipe, any
+second vote in an old round fails the seed.
+
+## Random faults were too polite
+
+The first version passed 200 seeds at once, which proved little. The counts and the mutants showed why.
+
+- No machine had ever joined. The harness asked for a token that outlived the signer's limit, and ignored the refusal.
+  The test now requires a list of events to occur.
+- One run had a single revocation notice in 200 seeds, since few outages lasted 2 s. The outage now has its own revocation.
+- Taking out the signer's start-up rule went unnoticed in 200 seeds. An old disk has to meet a hijacked coordinator before
+  it meets anyone honest. That pair is now one fault.
+- Taking out the leader's roll call went unnoticed too. Any later update brings a locked block out, and machines hand it
+  back to the replicas. The rule matters only if the block is nowhere else and nothing follows, so a run can now end that way.
+- Letting a restarted replica rejoin its old Raft group went unnoticed in 200 seeds, and no fault was added for it: order
+  rests on the seals, not on Raft. The group's own test guards that rule.
+
+## Bugs that it found
+
+All were in how a machine or the feed resumes. None was in sealing or in the replica's start-up rule.
+
+| Seen in | Bug |
+|---|---|
+| 11 of 3,000 seeds | A disk restored from before the join got a credential whose key it lacked, and did not rotate until some later head. |
+| 1 of 3,000 | A machine whose admission was sealed but whose join was interrupted was refused for good once its token's signer was removed. |
+| 1 of 2,000 | A head was enforced but its write failed, and the sources went away. It was never stored or relayed, so two machines stayed apart. |
+| 1 of 12,000 | A re-vouch, then a power cut between the write of the head and that of the keys, left a machine unable to work out its credential without help. |
+| 1 of about 25,000 | After a crash, a head that was only in the cache was reported as durable although the sync at start had failed. A power cut then took it back. |
+| 1 of about 25,000 | A machine that had moved heard of new heads only once it was stale, if the coordinator was down. |
+
+## Checks that were wrong
+
+Three failures were the judge's, and were narrowed to what is promised:
+
+- A signer with an empty disk and no coordinator cannot spread a notice: it knows no address.
+- A machine that moves before it has any roster, with no coordinator, knows nobody and cannot be found.
+- Two idle machines cut off from five others did not even out their heads in 60 s. The one behind ignores probes from a slot
+  that its roster lacks, which leaves the other's random visits, one in 10 s. Cut-off machines now also send traffic.
+  Connected ones are still held to gossip alone. The slow case is real, and remains.
+
+## Cost
+
+A seed takes about 0.13 s of CPU, and half of that is checking signatures. Fake signatures would need a seam in shipped code.
