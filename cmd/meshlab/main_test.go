@@ -90,11 +90,13 @@ func TestARunPassesAndItsRecordAloneGivesTheSameReport(t *testing.T) {
 		t.Errorf("checking again gave another report:\n%s\n%s", first, second)
 	}
 
-	heads, _ := filepath.Glob(filepath.Join(copied, record.Dir, "worker-0.heads*"))
-	if len(heads) != 1 || os.Remove(heads[0]) != nil {
-		t.Fatalf("want one file of heads to remove, got %q", heads)
+	// Half of a worker's record cannot be read, and without all of it samples are missing.
+	for i, want := range []int{exitError, exitBroken} {
+		if err := os.Remove(filepath.Join(copied, record.Dir, []string{"worker-0.heads", "worker-0.jsonl"}[i])); err != nil {
+			t.Fatal(err)
+		}
+		expectExit(t, want, "check", copied)
 	}
-	expectExit(t, exitBroken, "check", copied)
 
 	if output := expectExit(t, exitError, "run", "testdata/small.json", "--out", out); !strings.Contains(output, "already holds a run") {
 		t.Errorf("a second run into one directory said %q", output)

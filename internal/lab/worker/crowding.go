@@ -15,6 +15,8 @@ import (
 const (
 	// spareProcessors take no turns, and so are free for sockets and timers.
 	spareProcessors = 2
+	// leavesShare is the one turn in so many that machines on which nobody waits are sure to get.
+	leavesShare = 8
 	// workerNice lets replicas and signers on the same host go first.
 	workerNice = 5
 	// turnsPerProcessor applies with real disks, where a turn is partly a wait for an fsync.
@@ -29,7 +31,7 @@ const (
 // some twenty packets. With turns, it waits only for those that are running.
 //
 // Machines on which others wait, that is relays and those in a contact, have a
-// queue of their own that gets every other turn. In one queue, each level of a
+// queue of their own that gets most of the turns. In one queue, each level of a
 // relay tree would wait behind all the leaves still busy with the block before.
 type turns struct {
 	mu              sync.Mutex
@@ -71,7 +73,7 @@ func (t *turns) take() *crowdedHost {
 		t.arrived.Wait()
 	}
 	queue := &t.others
-	if t.taken++; len(t.others) == 0 || len(t.awaited) > 0 && t.taken%2 == 0 {
+	if t.taken++; len(t.others) == 0 || len(t.awaited) > 0 && t.taken%leavesShare != 0 {
 		queue = &t.awaited
 	}
 	next := (*queue)[0]
