@@ -34,7 +34,7 @@ The first supervisor treated any failure at the first start as a mistake in the 
 That made a machine with a read-only disk lose its traffic only because its control socket could not be
 created. Now a full, read-only or failing disk is waited out, and the role runs without the socket.
 It was tried on a full and on a read-only tmpfs: the signer came back by itself when space was freed, and
-the agent answered pings throughout. On the full one the signer first went on sealing, which looked like a
+the agent answered a ping from its read-only disk. On the full one the signer first went on sealing, which looked like a
 bug. The likely reason is that Pebble preallocates its write-ahead log.
 
 ## `join` starts an agent
