@@ -143,18 +143,24 @@ func (inc *incarnation) length() int {
 	return int(last + 1 - first)
 }
 
-// step hands Raft a member's message. It reports whether that came from the
-// leader, or from a candidate that has this member's vote.
+// step hands Raft a member's message. It reports whether that shows its sender
+// at work as the leader, or as a candidate that has this member's vote.
 func (inc *incarnation) step(from uint64, encoded []byte) (fromLeader bool) {
 	m := &raftpb.Message{}
 	if proto.Unmarshal(encoded, m) != nil || m.GetFrom() != from || m.GetTo() != inc.self {
 		return false
 	}
 	inc.try(func() error {
+		if leader, term := inc.leader(); m.GetType() == raftpb.MsgPreVote && leader == from && m.GetTerm() > term {
+			_ = inc.node.ForgetLeader() // it has stepped down, or it would not be standing
+		}
 		err := inc.node.Step(m)
-		status := inc.node.BasicStatus()
-		fromLeader = status.Lead == from ||
-			m.GetType() == raftpb.MsgVote && status.GetVote() == from && status.GetTerm() == m.GetTerm()
+		switch status := inc.node.BasicStatus(); m.GetType() {
+		case raftpb.MsgHeartbeat, raftpb.MsgApp, raftpb.MsgSnap:
+			fromLeader = status.Lead == from && status.GetTerm() == m.GetTerm()
+		case raftpb.MsgVote:
+			fromLeader = status.GetVote() == from && status.GetTerm() == m.GetTerm()
+		}
 		return err
 	})
 	return fromLeader

@@ -324,3 +324,18 @@ func TestRandomReplicaFaultsLoseNoReceipt(t *testing.T) {
 		c.settle(10 * time.Second)
 	}
 }
+
+// When the network heals, followers first get the heartbeats that the old leader
+// sent before it stepped down, and then its requests for votes.
+func TestLeaderIsBackSoonAfterEveryReplicaWasCutOff(t *testing.T) {
+	for seed := range uint64(30) {
+		c := newCluster(t, shape{seed: seed, replicas: 3, machines: 1})
+		c.Run(time.Second)
+		for _, r := range c.replicas {
+			c.Isolate(r.Node)
+		}
+		c.Run(time.Duration(1000+100*seed) * time.Millisecond)
+		c.Heal()
+		c.save(1500*time.Millisecond, c.revocation(0))
+	}
+}
