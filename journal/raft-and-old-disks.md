@@ -55,3 +55,16 @@ the clock, so a starved follower does not blame its leader for its own pause.
 My first timer waited a random 1 to 4 ticks before standing. In the frozen-leader test at least one of 100 seeds was
 still without a leader after 1.5 s. I took that for split votes, without tracing it. Replicas now stand in the
 authority's order, two ticks apart, and only retries are random. All 100 seeds pass with the limit unchanged.
+
+The lab found a second fault in that timer. After all three replicas were cut off for 2 s, recovery took 4.4 s. I had
+let any message from the believed leader reset a follower's timer. At the heal, followers got the old leader's delayed
+heartbeats and then its pre-votes, which they ignored because they had a leader, and which kept that belief alive. Now
+only heartbeats, appends and snapshots count, and a pre-vote from the leader deposes it. The same scenario recovers in
+0.16 s (one run). A run of 900 random fault schedules had passed before this, because it allowed 10 s to settle.
+
+## Do the tests bite?
+
+Taking out the roll call fails one test, in which a block survives only as the signers' locks and no later update
+comes. Sending acknowledgements without holding them fails two. Taking out the boot number at first failed none: the
+leader founds a new incarnation so quickly that the restarted replica never acted in the old one. A test that freezes
+the leader now catches it.

@@ -1,0 +1,44 @@
+# What goes into a block, and when
+
+The aims: seal 5,000 updates a second in a burst, and never make a revocation queue behind them.
+
+All figures are from `BenchmarkBurst` on a shared 32-core VM: 20,000 rotations, each with its own signature, and a
+revocation every 100 ms, timed until its receipt. There are few revocations in a run, so "worst" is one sample. With
+other work competing on equal terms, the same code gave as little as half the rate.
+
+## A block for each update, or shared blocks
+
+| All submitted at once | Updates a second | Revocation p50 / worst, ms |
+|---|---|---|
+| A block for each update (commit `175752d`; 1,000 rotations) | 173 | 12 / 18 |
+| Up to 256 items in a block, three runs | 6,471, 6,937, 7,352 | 38-49 / 92-113 |
+| Up to 512 items, two runs | 8,973, 9,151 | 58-62 / 83-112 |
+
+A seal takes about 6 ms however little it covers, so a block for each update misses the aim 29 times over. I began with
+256 and chose 512: about 30% more room on a slower host, for 20 ms on a revocation during a burst. Offered 5,000 a
+second, the 256 version kept up, with revocations at 14 ms and at worst 46.
+
+## Pacing
+
+At first routine updates waited until 200 ms after the previous block, to spare every machine a seal check. That delay
+fell on each join and rotation. The feed now holds routine blocks back from the machines by itself, so the leader's pace
+is 25 ms and only spares the signers' disks. That value was chosen by reasoning. A revocation never waits for it.
+
+## The door was the queue
+
+Revocations had priority in the pool from the start, and a simulated test showed them overtaking. On real cores one
+still took 2.6 s, and the burst ran at 2,374 a second. The replica checked each signature as its message arrived, so
+the queue that mattered was its event loop, in front of the pool. The simulation cannot see this: computing takes it no time.
+
+- Routine updates now wait unchecked, and are verified 64 at a time as one batch. Votes and revocations get in between.
+- The leader no longer verifies a machine's signature again when it builds the block. Each signer still does.
+- A revocation's block leaves a large backlog for the next one.
+
+Together these gave 5,132 a second and a worst revocation of 92 ms. In the same step the benchmark's revocations moved
+to a signer's link, as in real use, from a stranger's, which shares a rate limit with the burst. I did not separate the
+effects. The profile then showed each signer verifying every block twice, which the signer has since stopped doing.
+
+## Not tried
+
+Building the next block while the last is being sealed. It needs a directory for a state that is not sealed yet, and
+the aim was met without it.
