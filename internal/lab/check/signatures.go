@@ -86,7 +86,7 @@ func (m *model) requireSeal(a *authority, block *trust.SealedBlock) {
 	for _, vote := range block.Seal.Votes {
 		if a.isActive(vote.Signer) {
 			voted[int(vote.Signer)] = true
-			round := binary.AppendUvarint(nil, uint64(block.Seal.Round))
+			round := binary.AppendUvarint(nil, block.Seal.Round)
 			m.pending = append(m.pending, m.signed("commit", a.signers[vote.Signer].SealingKey, vote.Signature, head, round))
 		}
 	}
