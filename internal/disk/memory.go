@@ -42,6 +42,7 @@ func (c contents) bytes() []byte {
 }
 
 func (c contents) with(pieces ...[]byte) contents {
+	c = slices.Grow(c, len(pieces))
 	for _, piece := range pieces {
 		// Make copies a string before it keeps one, so this view does not escape.
 		c = append(c, unique.Make(unsafe.String(unsafe.SliceData(piece), len(piece)))) //nolint:gosec // see above

@@ -261,7 +261,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	if m.Follow != 0 {
 		f.adoptFollower(p, m.Follow)
 	}
-	if p.serving && m.Height >= p.leadsTo {
+	if (p.serving || p.pinned != nil) && m.Height >= p.leadsTo {
 		f.endTransfer(p)
 	}
 	if !p.introduced {

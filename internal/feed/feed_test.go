@@ -270,3 +270,30 @@ func TestOnlyANewQuorumBeaconKeepsANodeFresh(t *testing.T) {
 		t.Fatalf("a beacon with a changed time: %v", err)
 	}
 }
+
+func TestASlowMachineThatLostItsTurnKeepsItsPages(t *testing.T) {
+	w := newWorld(t, 200)
+	w.rotate(20)
+	source, starts := w.source(), 0
+	w.Run(5 * time.Second) // so that no wave of blocks brings them up instead
+	w.After(6*time.Second, w.Heal)
+	var crowd []*feedtest.Node
+	for range 100 {
+		crowd = append(crowd, w.add(w.Begin()))
+		crowd[len(crowd)-1].Link(source, feed.Upstream)
+	}
+	w.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		if _, ok := m.(*wire.Checkpoints); ok {
+			if starts++; starts <= 64 {
+				w.Cut(to, from) // holds up its request for pages
+			}
+		}
+		return true
+	}
+	for _, n := range crowd {
+		w.awaitHead(n, 10*time.Second)
+	}
+	if starts != len(crowd) {
+		t.Errorf("%d transfers for %d machines", starts, len(crowd))
+	}
+}

@@ -43,7 +43,9 @@ type pageRun struct {
 // transfer is what one peer has asked of us.
 type transfer struct {
 	waiting *wire.Pull
-	serving bool
+	// resuming is the next request of one that was slow and lost its turn.
+	resuming *wire.PullPages
+	serving  bool
 	// leadsTo is the height that the transfer will bring it to.
 	leadsTo  uint64
 	activeAt time.Duration
@@ -53,7 +55,7 @@ type transfer struct {
 
 func (f *Feed) onPull(p *peer, m *wire.Pull) {
 	p.height = m.After
-	if p.serving {
+	if p.serving || p.pinned != nil {
 		f.endTransfer(p)
 	}
 	if p.waiting == nil {
@@ -71,6 +73,11 @@ func (f *Feed) serveQueue() {
 		p := f.queue[0]
 		f.queue[0], f.queue = nil, f.queue[1:]
 		m := p.waiting
+		if next := p.resuming; next != nil {
+			p.resuming, p.serving, f.transfers = nil, true, append(f.transfers, p)
+			f.onPullPages(p, next)
+			continue
+		}
 		if m == nil {
 			continue // detached while it waited
 		}
@@ -102,7 +109,10 @@ func (f *Feed) expireTransfers() {
 	for _, p := range slices.Clone(f.transfers) {
 		idle := f.env.Uptime() - p.activeAt
 		if idle > transferTimeout || idle > crowdedTransferTimeout && len(f.queue) > 0 && p.link.Backlog() == 0 {
+			// It loses its turn but not its head, so the pages that it has stay good.
+			pinned, leadsTo := p.pinned, p.leadsTo
 			f.endTransfer(p)
+			p.pinned, p.leadsTo = pinned, leadsTo
 		}
 	}
 	f.serveQueue()
@@ -146,6 +156,14 @@ func (f *Feed) sendCheckpoints(p *peer, after uint64) {
 func (f *Feed) onPullPages(p *peer, m *wire.PullPages) {
 	if p.pinned == nil || m.First >= p.pinned.Roster.Pages() || m.First%wire.PagesPerPull != 0 {
 		f.send(p, wire.Encode(&wire.Pages{}))
+		return
+	}
+	if !p.serving {
+		if p.resuming == nil {
+			f.queue = slices.Insert(f.queue, 0, p)
+		}
+		p.resuming = m
+		f.serveQueue()
 		return
 	}
 	p.activeAt = f.env.Uptime()

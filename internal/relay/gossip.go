@@ -59,7 +59,7 @@ func (g *gossip) tick() {
 	if partner, ok := g.partner(); ok {
 		g.probe(partner, false)
 	}
-	if now := g.env.Uptime(); now >= g.visitDue && (g.feed.Stale() || g.feed.State().Height() == 0) {
+	if now := g.env.Uptime(); now >= g.visitDue && (g.feed.Stale() || g.feed.State().Height() == 0 && !g.main.promising()) {
 		g.visitDue = now + jitter(g.env, staleVisitEvery)
 		g.lookElsewhere()
 	}

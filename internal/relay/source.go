@@ -20,7 +20,9 @@ const (
 
 const (
 	// attemptTimeout is how long one candidate gets before the next is tried too.
+	// For a machine without a roster it grows, up to crowdedTimeout.
 	attemptTimeout = time.Second
+	crowdedTimeout = 8 * time.Second
 	// After a whole plan has failed, the pause doubles from minPause up to
 	// rootPause for roots and maxPause for the far more numerous rest.
 	minPause  = 100 * time.Millisecond
@@ -54,6 +56,7 @@ type attempt struct {
 	candidate
 	source *source
 	link   node.Link
+	began  time.Duration
 }
 
 // A source keeps one followed link alive. It works through a plan of
@@ -67,10 +70,13 @@ type source struct {
 	remaining []candidate
 	searching bool
 	// silent is set while the current source is to be replaced by any other.
-	silent  bool
-	pause   time.Duration
-	timer   node.Timer
-	stopped bool
+	silent bool
+	// slowness is how long the latest answer took, and settledAt when the
+	// current source gave its first.
+	slowness, settledAt time.Duration
+	pause               time.Duration
+	timer               node.Timer
+	stopped             bool
 }
 
 func (s *source) after(d time.Duration, f func()) {
@@ -112,7 +118,7 @@ func (s *source) tryNext() {
 		s.exhausted()
 		return
 	}
-	r, a := s.relay, &attempt{candidate: s.remaining[0], source: s}
+	r, a := s.relay, &attempt{candidate: s.remaining[0], source: s, began: s.relay.env.Uptime()}
 	s.remaining = s.remaining[1:]
 	if !slices.ContainsFunc(s.attempts, func(other *attempt) bool { return other.address == a.address }) {
 		a.link = r.env.Dial(a.address, a.key, a)
@@ -123,7 +129,26 @@ func (s *source) tryNext() {
 			r.feed.Follow(a.link, a.beat)
 		}
 	}
-	s.after(jitter(r.env, attemptTimeout), s.tryNext)
+	s.after(jitter(r.env, s.hedge()), s.tryNext)
+}
+
+// hedge is the time until another candidate is tried. A whole fleet may start
+// empty at once. Then answers are slow because everyone is asking, and each
+// further link makes them slower.
+func (s *source) hedge() time.Duration {
+	if s.relay.feed.State().Height() > 0 {
+		return attemptTimeout
+	}
+	return min(max(attemptTimeout, 3*s.slowness)*time.Duration(len(s.attempts)), crowdedTimeout)
+}
+
+// promising reports whether a first roster may be on its way from the source.
+func (s *source) promising() bool {
+	if s.current == nil {
+		return len(s.attempts) > 0
+	}
+	_, _, busy := s.relay.feed.Activity(s.current.link)
+	return busy || s.relay.env.Uptime()-s.settledAt < max(emptyVisitAfter, 3*s.slowness)
 }
 
 // exhausted pauses before the plan is tried again. Slow attempts go on
@@ -153,6 +178,7 @@ func (s *source) exhausted() {
 func (s *source) settle(a *attempt) {
 	s.attempts = slices.DeleteFunc(s.attempts, func(other *attempt) bool { return other == a })
 	s.dropAll()
+	s.settledAt = s.relay.env.Uptime()
 	s.current, s.searching, s.silent, s.remaining, s.pause = a, false, false, nil, reviewEvery
 	if a.makeshift {
 		s.pause = time.Second
@@ -235,7 +261,7 @@ func (a *attempt) Received(link node.Link, message wire.Message) {
 // If they bring no roster, the machine goes stale and visits elsewhere.
 func (a *attempt) redirect(sources *wire.Sources) {
 	s := a.source
-	a.askSources = false
+	a.askSources, s.slowness = false, s.relay.env.Uptime()-a.began
 	if len(sources.Addresses) == 0 {
 		s.relay.feed.Follow(a.link, a.beat)
 		return

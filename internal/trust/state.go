@@ -1,6 +1,8 @@
 package trust
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"meshlock/internal/codec"
@@ -119,15 +121,24 @@ func (s *State) Budget(id SignerID) int {
 func (a *Authority) budget(t Tally) int { return max(0, int(a.Policy.Budget)-int(t.Spent)) }
 
 // Snapshot encodes the state for Restore.
-func (s *State) Snapshot() []byte {
-	stored := snapshot{s.Proof(), make([][]byte, s.Roster.Pages())}
-	size := len(stored.checkpoints) << 12
-	for i := range stored.pages {
-		stored.pages[i] = s.Roster.Page(uint32(i))
-		size += len(stored.pages[i]) + 2
+func (s *State) Snapshot() []byte { return bytes.Join(s.SnapshotPieces(), nil) }
+
+// SnapshotPieces returns Snapshot in pieces, without copying the roster. They
+// must not be changed.
+func (s *State) SnapshotPieces() [][]byte {
+	count := s.Roster.Pages()
+	pieces := append(make([][]byte, 0, 1+2*count), codec.Encode(codec.Func(func(c *codec.Coder) {
+		codec.List(c, new(s.Proof()), maxProof)
+		codec.Uint(c, &count)
+	})))
+	for i := range count {
+		page := s.Roster.Page(i)
+		pieces = append(pieces, binary.AppendUvarint(nil, uint64(len(page))), page)
 	}
-	return codec.Append(make([]byte, 0, size), &stored)
+	return pieces
 }
+
+const maxProof = 1 << 20
 
 type snapshot struct {
 	checkpoints []Checkpoint
@@ -135,7 +146,7 @@ type snapshot struct {
 }
 
 func (s *snapshot) Code(c *codec.Coder) {
-	codec.List(c, &s.checkpoints, 1<<20)
+	codec.List(c, &s.checkpoints, maxProof)
 	codec.ListOf(c, &s.pages, roster.MaxPages, func(c *codec.Coder, page *[]byte) { c.Bytes(page, roster.MaxPageBytes) })
 }
 

@@ -26,8 +26,6 @@ const (
 
 	// minJournal keeps a small network from compacting at every other head.
 	minJournal = 32 << 10
-	// pieceSize is how finely a snapshot is split for disks that share memory.
-	pieceSize = 4 << 10
 )
 
 // Heads is a machine's durable head and the blocks just before it.
@@ -195,11 +193,6 @@ func WriteHead(d disk.Disk, state *trust.State) error {
 }
 
 func writeSnapshot(d disk.Disk, state *trust.State) (size int, err error) {
-	// Pieces are counted from the end, where the pages are. A longer or shorter
-	// header before them then leaves them equal to other snapshots' pieces.
-	data := state.Snapshot()
-	odd := len(data) % pieceSize
-	body := slices.AppendSeq([][]byte{data[:odd]}, slices.Chunk(data[odd:], pieceSize))
-	pieces, size := frame(kindSnapshot, state.Height(), body...)
+	pieces, size := frame(kindSnapshot, state.Height(), state.SnapshotPieces()...)
 	return size, disk.Replace(d, HeadsFile, pieces...)
 }
