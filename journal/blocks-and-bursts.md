@@ -14,9 +14,10 @@ other work competing on equal terms, the same code gave as little as half the ra
 | Up to 256 items in a block, three runs | 6,471, 6,937, 7,352 | 38-49 / 92-113 |
 | Up to 512 items, two runs | 8,973, 9,151 | 58-62 / 83-112 |
 
-A seal takes about 6 ms however little it covers, so a block for each update misses the aim 29 times over. I began with
-256 and chose 512: about 30% more room on a slower host, for 20 ms on a revocation during a burst. Offered 5,000 a
-second, the 256 version kept up, with revocations at 14 ms and at worst 46.
+A seal takes about 6 ms however little it covers, so a block for each update misses the aim 29 times over. I took 512
+for its 30% more room, and went back to 256 when the signer's test of a revocation overtaking admissions failed: it
+overtook by one block and not two. 256 meets the aim, and revocations come first. Offered 5,000 a second, it kept up,
+with revocations at 14 ms and at worst 46.
 
 ## Pacing
 
@@ -37,6 +38,13 @@ the queue that mattered was its event loop, in front of the pool. The simulation
 Together these gave 5,132 a second and a worst revocation of 92 ms. In the same step the benchmark's revocations moved
 to a signer's link, as in real use, from a stranger's, which shares a rate limit with the burst. I did not separate the
 effects. The profile then showed each signer verifying every block twice, which the signer has since stopped doing.
+
+## Open: a restart into 40,000 direct machines
+
+One run of `cold-storm.json` with `--direct`, on the shared VM, kept every promise. All machines had recovered in 46 s, no replica
+passed 646 MB, and a leader was elected 1 s after the restart. But receipts took 17 s at the median and 29 s at worst. A
+replica reached its cap of 18,000 links, and the lead changed once, 30 s after the restart. The likely cause is that
+signers could not get a link through the crowd. I did not confirm or fix that.
 
 ## Not tried
 

@@ -16,7 +16,7 @@ const (
 	// blockItems is where a block stops taking routine updates, and apart from
 	// those, urgent ones. It bounds the time for which a revocation can be held
 	// up by the block before it.
-	blockItems = 512
+	blockItems = 256
 	// companyItems is the routine updates that may share an urgent block. More
 	// would slow it. So that they cannot starve, the next block takes a full load.
 	companyItems = 16
