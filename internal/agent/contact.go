@@ -88,7 +88,7 @@ func (c *contact) startOver() {
 // Opened implements node.Handler.
 func (c *contact) Opened(link node.Link) {
 	c.open = true
-	c.agent.feed.Attach(link, feed.Visit)
+	c.agent.feed.Attach(link, feed.Patient)
 	c.advance()
 }
 
@@ -155,6 +155,9 @@ func (c *contact) advance() {
 	}
 	if c.theirs != nil && !c.admitted {
 		c.judge()
+	}
+	if c.theirs != nil && !c.admitted || c.turnedAway != nil || a.ready() != nil {
+		a.feed.Hurry(c.link)
 	}
 	if m := c.turnedAway; m != nil && m.Fingerprint == a.self.fingerprint && c.open {
 		c.heed(m)

@@ -59,6 +59,8 @@ const (
 	Upstream Role = 1 << iota
 	// Downstream also pushes new blocks without being asked.
 	Downstream
+	// Patient leaves a few blocks to the tree while its waves keep coming, until Hurry is called.
+	Patient
 )
 
 // A Feed is one node's end of the protocol, on any number of links.
@@ -98,6 +100,7 @@ type peer struct {
 	height      uint64
 	heard, sent time.Duration
 	introduced  bool
+	patient     bool
 	// delivered counts the heads that came from it first.
 	delivered int
 	// told and witnessed keep us from repeating ourselves.
@@ -133,6 +136,7 @@ func (f *Feed) Watch(changed func()) { f.watchers = append(f.watchers, changed) 
 // Attach starts the feed on a link, which need not be open yet.
 func (f *Feed) Attach(link node.Link, role Role) {
 	p := f.peer(link)
+	p.patient = role&Patient != 0
 	if role&Upstream != 0 {
 		p.follow = 1
 	}

@@ -101,6 +101,35 @@ func TestSyncCostDoesNotGrowWithTheLog(t *testing.T) {
 	w.awaitHead(whole, time.Second)
 }
 
+func TestAPatientLinkLeavesOnlyAFewBlocksToAWorkingTree(t *testing.T) {
+	for name, c := range map[string]struct {
+		sinceWave      time.Duration
+		behind         int
+		hurried, waits bool
+	}{
+		"waves are coming":  {behind: 3, waits: true},
+		"the gate needs it": {behind: 3, hurried: true},
+		"far behind":        {behind: 40},
+		"no wave of late":   {behind: 3, sinceWave: 3 * time.Second},
+	} {
+		w := newWorld(t, 2)
+		n := w.add(w.State)
+		w.Commit(w.Revoke(0, w.machines[1]))
+		w.offer(n)
+		w.rotate(c.behind)
+		source := w.source()
+		w.Run(c.sinceWave)
+		link := n.Env().Dial(source.Address().String(), trust.PublicKey{}, n)
+		if n.Feed.Attach(link, feed.Patient); c.hurried {
+			n.Feed.Hurry(link)
+		}
+		if w.Run(200 * time.Millisecond); (n.Height() < w.State.Height()) != c.waits {
+			t.Errorf("%s: at height %d of %d", name, n.Height(), w.State.Height())
+		}
+		w.awaitHead(n, 3*time.Second)
+	}
+}
+
 func TestSpoiltAnswersAreRefusedAndAnotherSourceIsAsked(t *testing.T) {
 	for name, spoil := range map[string]func(wire.Message) bool{
 		"silence":  func(m wire.Message) bool { _, have := m.(*wire.Have); return have },

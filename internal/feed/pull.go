@@ -15,6 +15,9 @@ const (
 	// slow or lying one delays a node only that much.
 	hedgeAfter      = 300 * time.Millisecond
 	hedgePagesAfter = 2 * time.Second
+	// A node expects the next wave to bring up to waveBlocks, until waveOverdue after it is due.
+	waveBlocks  = 32
+	waveOverdue = 500 * time.Millisecond
 	// pullTimeout ends the wait for an answer.
 	pullTimeout = 20 * time.Second
 	// A source that failed is left alone for a time that doubles between these.
@@ -52,6 +55,14 @@ type jump struct {
 	next  uint32
 }
 
+// Hurry pulls what a link has at once, even if it was attached as Patient.
+func (f *Feed) Hurry(link node.Link) {
+	if p := f.byLink[link]; p != nil && p.patient {
+		p.patient = false
+		f.pullSoon()
+	}
+}
+
 func (f *Feed) pullSoon() {
 	if !f.pullPosted {
 		f.pullPosted = true
@@ -78,6 +89,7 @@ func (f *Feed) pull() {
 		switch {
 		case p.asked:
 			answering = answering || now-p.askedAt < hedgeAfter || p.jump != nil && now-p.askedAt < hedgePagesAfter
+		case p.patient && p.height <= height+waveBlocks && now < f.quietUntil+waveOverdue:
 		case now >= p.restUntil && (best == nil || p.betterSourceThan(best)):
 			best = p
 		}
