@@ -55,6 +55,15 @@ type jump struct {
 	next  uint32
 }
 
+// AwaitWave returns how long the tree may yet take to bring a height with its next wave.
+// It is zero if that wave is overdue, or the height is not a little ahead.
+func (f *Feed) AwaitWave(height uint64) time.Duration {
+	if own := f.State().Height(); height <= own || height > own+waveBlocks {
+		return 0
+	}
+	return max(0, f.quietUntil+waveOverdue-f.env.Uptime())
+}
+
 // Hurry pulls what a link has at once, even if it was attached as Patient.
 func (f *Feed) Hurry(link node.Link) {
 	if p := f.byLink[link]; p != nil && p.patient {
@@ -89,7 +98,7 @@ func (f *Feed) pull() {
 		switch {
 		case p.asked:
 			answering = answering || now-p.askedAt < hedgeAfter || p.jump != nil && now-p.askedAt < hedgePagesAfter
-		case p.patient && p.height <= height+waveBlocks && now < f.quietUntil+waveOverdue:
+		case p.patient && f.AwaitWave(p.height) > 0:
 		case now >= p.restUntil && (best == nil || p.betterSourceThan(best)):
 			best = p
 		}

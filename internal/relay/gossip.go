@@ -112,7 +112,9 @@ func (g *gossip) onProbe(datagram []byte) {
 	}
 	if g.worthVisit(probe.Mark) && len(g.leads) < maxLeads && !slices.Contains(g.leads, probe.Slot) {
 		g.leads = append(g.leads, probe.Slot)
-		g.env.After(jitter(g.env, grace)*time.Duration(len(g.leads)), func() { g.followLead(probe, sender.Address) })
+		// One depot may get a wave early. All that hear from it must not visit, or they fill its uplink.
+		wait := max(jitter(g.env, grace)*time.Duration(len(g.leads)), g.feed.AwaitWave(probe.Height))
+		g.env.After(wait, func() { g.followLead(probe, sender.Address) })
 	}
 }
 
