@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/feed"
 	"meshlock/internal/feed/feedtest"
 	"meshlock/internal/node"
 	"meshlock/internal/relay"
@@ -222,5 +223,28 @@ func TestRoutineBlocksShareAWaveAndARevocationStartsOne(t *testing.T) {
 		}
 		f.commit(f.replicas, f.network.Rotate(f.keys[0]))
 		f.expectTree("right after a wave")
+	})
+}
+
+func TestADepotThatGetsAWaveEarlyDrawsNoVisits(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		f.seal(f.replicas) // routine blocks now wait
+		f.Run(50 * time.Millisecond)
+		f.commit(f.replicas, f.network.Rotate(f.keys[20]))
+		early, others, visits := f.machines[:150], f.machines[150:], 0
+		feeder := feedtest.Add(f.World, netip.MustParseAddrPort("127.9.9.9:1"), trust.PublicKey{1}, f.network.State, nil)
+		early[0].Link(feeder, feed.Upstream)
+		f.expectHead("the early wave", early, 100*time.Millisecond)
+		f.Intercept = func(from, to *sim.Node, _ wire.Message) bool {
+			is := func(n *sim.Node) func(*feedtest.Node) bool { return func(m *feedtest.Node) bool { return m.Node == n } }
+			if slices.ContainsFunc(others, is(from)) && slices.ContainsFunc(early, is(to)) {
+				visits++
+			}
+			return true
+		}
+		f.expectHead("the replicas' wave", others, 2*time.Second)
+		if f.Run(3 * time.Second); visits > 0 {
+			f.t.Fatalf("the depot got %d messages from others", visits)
+		}
 	})
 }
