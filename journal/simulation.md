@@ -49,14 +49,21 @@ All were in how a machine or the feed resumes. None was in sealing or in the rep
 
 ## Checks that were wrong
 
-Three failures were the judge's, and were narrowed to what is promised:
+Four failures were the judge's, and were narrowed to what is promised:
 
 - A signer with an empty disk and no coordinator cannot spread a notice: it knows no address.
 - A machine that moves before it has any roster, with no coordinator, knows nobody and cannot be found.
 - Two idle machines cut off from five others did not even out their heads in 60 s. The one behind ignores probes from a slot
   that its roster lacks, which leaves the other's random visits, one in 10 s. Cut-off machines now also send traffic.
   Connected ones are still held to gossip alone. The slow case is real, and remains.
+- A removal spread as a notice and then lost its epoch to a rival change. The key rightly stays suspended until the removal is
+  proposed again, so its own queued update waits. The judge had wanted every signer's queue empty.
 
 ## Cost
 
 A seed takes about 0.13 s of CPU, and half of that is checking signatures. Fake signatures would need a seam in shipped code.
+
+The run of 100,000 seeds was made at commit 00e8801, after the six fixes, on a host busy with other work. After 19,000 seeds
+it was clear that it would take too long. The other 81,000 used a scratch build that checks signatures singly and remembers good
+ones, its own included: 0.058 s a seed against 0.13 s, with the same event counts on the 60 seeds compared. One seed failed,
+80181, which is the last of the wrong checks above. It passes with the corrected check; the rest were not run again.

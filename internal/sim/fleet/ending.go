@@ -127,7 +127,10 @@ func (f *fleet) recovered() error {
 		}
 	}
 	for _, s := range f.signers {
-		if status := s.signer.Status(); slices.Contains(t.signers, s.id) && (!status.Ready || status.Head.Height < height || status.Unsealed > 0) {
+		status := s.signer.Status()
+		// A removal that lost its epoch to a rival change leaves the key suspended.
+		waiting := status.Unsealed > 0 && s != f.removed
+		if slices.Contains(t.signers, s.id) && (!status.Ready || status.Head.Height < height || waiting) {
 			return fmt.Errorf("%s is not done at height %d: %+v", s.Name, height, status)
 		}
 	}
