@@ -15,8 +15,6 @@ import (
 const (
 	// spareProcessors take no turns, and so are free for sockets and timers.
 	spareProcessors = 2
-	// leavesShare is the one turn in so many that machines on which nobody waits are sure to get.
-	leavesShare = 8
 	// workerNice lets replicas and signers on the same host go first.
 	workerNice = 5
 	// turnsPerProcessor applies with real disks, where a turn is partly a wait for an fsync.
@@ -31,7 +29,7 @@ const (
 // some twenty packets. With turns, it waits only for those that are running.
 //
 // Machines on which others wait, that is relays and those in a contact, have a
-// queue of their own that gets most of the turns. In one queue, each level of a
+// queue of their own that gets every other turn. In one queue, each level of a
 // relay tree would wait behind all the leaves still busy with the block before.
 type turns struct {
 	mu              sync.Mutex
@@ -73,7 +71,7 @@ func (t *turns) take() *crowdedHost {
 		t.arrived.Wait()
 	}
 	queue := &t.others
-	if t.taken++; len(t.others) == 0 || len(t.awaited) > 0 && t.taken%leavesShare != 0 {
+	if t.taken++; len(t.others) == 0 || len(t.awaited) > 0 && t.taken%2 == 0 {
 		queue = &t.awaited
 	}
 	next := (*queue)[0]
@@ -98,16 +96,26 @@ type crowdedHost struct {
 	awaited bool // it stands in that queue
 }
 
-// Post queues the host again if somebody has begun to wait for it. Its old place then finds nothing to do.
 func (h *crowdedHost) Post(work func()) {
-	awaited := h.Stats().Links > 1 // more than its source
 	h.mu.Lock()
 	h.posted = append(h.posted, work)
-	queue := len(h.posted) == 1 || awaited && !h.awaited
-	h.awaited = h.awaited || awaited
+	first := len(h.posted) == 1
 	h.mu.Unlock()
-	if queue {
-		h.turns.add(h, awaited)
+	if h.Stats().Links > 1 { // more than its source
+		h.hurry()
+	} else if first {
+		h.turns.add(h, false)
+	}
+}
+
+// hurry moves up a host for which somebody waits. Its old place then finds nothing to do.
+func (h *crowdedHost) hurry() {
+	h.mu.Lock()
+	move := len(h.posted) > 0 && !h.awaited
+	h.awaited = h.awaited || move
+	h.mu.Unlock()
+	if move {
+		h.turns.add(h, true)
 	}
 }
 

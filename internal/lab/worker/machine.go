@@ -125,8 +125,9 @@ func (m *machine) boot() error {
 func (l *life) startAgent() (err error) {
 	w := l.worker
 	start := record.Start{Machine: l.ID, At: w.clock.Now()}
-	l.agent, err = agent.Start(&crowdedHost{Host: l.host, turns: w.turns}, agent.Config{
-		Disk: l.fuse, Tunnel: watchedTunnel{l.tunnel, l}, Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
+	env := &crowdedHost{Host: l.host, turns: w.turns}
+	l.agent, err = agent.Start(env, agent.Config{
+		Disk: l.fuse, Tunnel: watchedTunnel{l.tunnel, l, env}, Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
 	})
 	if err != nil {
 		return err
@@ -179,6 +180,18 @@ func (l *life) describe() record.End {
 type watchedTunnel struct {
 	*tunnel.Tunnel
 	life *life
+	env  *crowdedHost
+}
+
+// SetEvents hurries a machine whose packets are waiting for it to make a contact.
+func (t watchedTunnel) SetEvents(events tunnel.Events) {
+	hurried := func(tell func(netip.Addr)) func(netip.Addr) {
+		return func(address netip.Addr) {
+			tell(address)
+			t.env.hurry()
+		}
+	}
+	t.Tunnel.SetEvents(tunnel.Events{Need: hurried(events.Need), Silent: hurried(events.Silent), Idle: events.Idle})
 }
 
 func (t watchedTunnel) SetIdentity(private [32]byte, address netip.Addr) error {
