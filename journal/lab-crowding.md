@@ -42,14 +42,15 @@ passes. The likely cause, not confirmed by a trace, is that a sweep passes a fol
 **Every other turn** bounds the leaves' loss at half, and lets a block cross the tree in a fraction of a pass.
 
 **Moving up.** A machine that was already queued as a leaf stayed there when a contact began to wait for it, or when its own
-packets needed one. It now moves to the relays' queue. Giving that queue seven turns in eight was also tried, on `failover.json`:
-revocation p99 went from 10 s to 19 s, and it was undone.
+packets needed one. It now moves to the relays' queue. On `failover.json` that took the late exchanges from 56 to 5, and the revoked
+machines that were in mid-transfer from 28 of 80 to 78. Revocation p99 was 10 s before and 14 s after. Giving that queue seven turns
+in eight gave 19 s, and was undone.
 
 ## Where one host runs out
 
 A machine also checks each update's own signature and applies it, about 70 µs in all. At ten updates a second that is 28 of the 32
 cores before any seal. `failover.json`, `steady-wan.json` and `signer-removal.json` have that load. There the backlog grows for as
-long as the load runs, revocations take 10 to 40 s at p99, and some exchanges miss their 5 s, which breaks P6. No order of turns
+long as the load runs, revocations take 14 to 31 s at p99, and some exchanges miss their 5 s, which breaks P6. No order of turns
 removes that. `signer-removal.json` also reached 109 GiB.
 
 Profiles of such runs found two faults in the product that a small fleet hides. During an outage every spreading notice set off
