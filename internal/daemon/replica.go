@@ -23,6 +23,9 @@ func RunReplica(ctx context.Context, o Options) error {
 	s.start = func() (*life[replicaRole], error) {
 		return keep(&o, host.Config{Key: key, Listen: o.Config.Listen}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
 			r, err := replica.Start(h, replica.Config{Key: key.Public(), DB: db, Genesis: genesis, Peers: o.coordinators()})
+			if err == nil {
+				h.Favour(func(peer trust.PublicKey) bool { return r.Ledger().State().Authority().Lists(peer) })
+			}
 			return &keeper[*replica.Replica]{r, db, func() query.View { return query.View{Ledger: r.Ledger(), Notices: r.Feed().Notices()} }, r.Feed}, err
 		})
 	}

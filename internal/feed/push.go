@@ -76,12 +76,7 @@ func isUrgent(block trust.Applied) bool {
 }
 
 // inAuthority reports whether a peer is a current signer or replica.
-func (f *Feed) inAuthority(p *peer) bool {
-	authority, key := f.State().Authority(), p.link.Peer()
-	id, found := authority.Find(key)
-	return found && authority.Active(id) != nil ||
-		slices.ContainsFunc(authority.Coordinators, func(k trust.Coordinator) bool { return k.Key == key })
-}
+func (f *Feed) inAuthority(p *peer) bool { return f.State().Authority().Lists(p.link.Peer()) }
 
 // release starts a wave.
 func (f *Feed) release() {

@@ -165,6 +165,9 @@ func (l *link) handshake(conn net.Conn, want trust.PublicKey, deadline time.Time
 	if err != nil {
 		return err
 	}
+	if !l.host.mayStay(l, peer) {
+		return ErrCrowded
+	}
 	under.reader = &reader{link: l, socket: conn, stream: stream, timed: true}
 	l.open(stream, peer, sockets.AddrPort(conn.LocalAddr()), sockets.AddrPort(conn.RemoteAddr()))
 	go under.reader.run()

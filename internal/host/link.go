@@ -30,6 +30,8 @@ type link struct {
 	local, remote netip.AddrPort
 
 	waiting int // this link's part of intake.waiting, under host.mu
+	// favoured and onTrial are under host.mu too. See Favour.
+	favoured, onTrial bool
 
 	mu         sync.Mutex
 	cancelDial context.CancelFunc

@@ -3,6 +3,8 @@ package host
 import (
 	"net/netip"
 	"time"
+
+	"meshlock/internal/trust"
 )
 
 // A linkTable holds a Host's links, and shares its capacity fairly.
@@ -12,6 +14,9 @@ type linkTable struct {
 	accepted int
 	peak     int
 	refused  uint64
+
+	favourite func(trust.PublicKey) bool
+	trials    int
 }
 
 func (t *linkTable) add(l *link) {
@@ -31,6 +36,7 @@ func (t *linkTable) remove(l *link) {
 		return
 	}
 	delete(t.all, l)
+	t.endTrial(l)
 	if l.accepted {
 		t.accepted--
 		if t.bySource[l.source]--; t.bySource[l.source] == 0 {
@@ -52,7 +58,9 @@ func (t *linkTable) list() []*link {
 func (t *linkTable) admit(l *link, limit int, now time.Duration) (victim *link) {
 	if t.accepted >= limit {
 		t.refused++
-		if victim = t.victimFor(l, now); victim == l {
+		if victim = t.victimFor(l, now); victim == l && t.tryOut(l, limit) {
+			return nil
+		} else if victim == l {
 			return l
 		}
 		t.remove(victim)
@@ -68,7 +76,7 @@ func (t *linkTable) victimFor(newcomer *link, now time.Duration) *link {
 	var worst *link
 	crowd, samples := 0, 32
 	for l := range t.all {
-		if !l.accepted {
+		if !l.accepted || l.favoured {
 			continue
 		}
 		if n := t.bySource[l.source]; n > crowd || n == crowd && l.heard.Load() < worst.heard.Load() {

@@ -166,6 +166,12 @@ func (a *Authority) Find(key PublicKey) (SignerID, bool) {
 	return SignerID(i), i >= 0
 }
 
+// Lists reports whether a key is a current signer's or a replica's.
+func (a *Authority) Lists(key PublicKey) bool {
+	id, found := a.Find(key)
+	return found && a.Active(id) != nil || slices.ContainsFunc(a.Coordinators, func(k Coordinator) bool { return k.Key == key })
+}
+
 // Weight returns a signer's votes, or 0 if it is not current.
 func (a *Authority) Weight(id SignerID) int {
 	if signer := a.Active(id); signer != nil {
