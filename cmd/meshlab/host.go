@@ -78,5 +78,6 @@ func workerCommand() *cobra.Command {
 	flags.TextVar(&config.Address, "address", netip.Addr{}, "")
 	flags.StringVar(&config.Dir, "dir", "", "")
 	flags.IntVar(&config.Number, "number", 0, "")
+	flags.StringVar(&config.Metrics, "metrics", "", "")
 	return command
 }

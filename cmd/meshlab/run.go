@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -27,11 +28,14 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&options.Disk, "disk", "", "give machines real or memory disks (default: memory above 5,000 on a host)")
 	flags.BoolVar(&options.Direct, "direct", false, "switch relaying off, so that every machine follows a replica")
 	flags.BoolVar(&options.Profile, "profile", false, "write each worker's CPU and heap profiles to DIR/profiles")
+	flags.BoolVar(&options.Gauges, "gauges", false, "sample each process's memory, open files and goroutines into DIR/gauges, and fail if one grows")
 	flags.BoolVar(&options.Verbose, "verbose", false, "keep all that the machines log, and not only their warnings")
 	flags.StringVar(&options.Cache, "cache", "", "keep generated histories in `DIR` (default: the user's cache directory)")
+	flags.StringVar(&options.Meshlock, "meshlock", "", "run this `PROGRAM` as the replicas and signers (default: the meshlock beside meshlab)")
 	flags.IntVar(&options.Hosts, "hosts", 0, "run on the `N` hosts that dial --listen, and not on this one")
 	flags.StringVar(&options.Listen, "listen", "", "wait for the hosts at `HOST:PORT`")
 	command.MarkFlagsRequiredTogether("hosts", "listen")
+	command.MarkFlagsMutuallyExclusive("hosts", "gauges")
 	_ = command.MarkFlagRequired("out")
 	return command
 }
@@ -50,12 +54,12 @@ func run(command *cobra.Command, path string, options lab.Options) (err error) {
 	if options.Out, err = filepath.Abs(options.Out); err != nil {
 		return err
 	}
-	programs, err := findPrograms(command.Context(), options.Hosts == 0)
+	programs, err := findPrograms(command.Context(), options.Hosts == 0 && options.Meshlock == "")
 	if err != nil {
 		return err
 	}
 	defer programs.remove()
-	options.Meshlock, options.Meshlab = programs.meshlock, programs.meshlab
+	options.Meshlock, options.Meshlab = cmp.Or(options.Meshlock, programs.meshlock), programs.meshlab
 	if err := lab.Run(command.Context(), s, options); err != nil {
 		return err
 	}

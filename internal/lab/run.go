@@ -50,6 +50,8 @@ type Options struct {
 	Direct bool
 	// Profile makes each worker write CPU and heap profiles of the timed part.
 	Profile bool
+	// Gauges samples each process's memory, open files and goroutines, in a run on one host.
+	Gauges bool
 	// Verbose keeps all that the agents log.
 	Verbose bool
 	// Hosts is the number of hosts that will dial Listen, or 0 for a run on this host alone.

@@ -47,7 +47,7 @@ func (c *conductor) openStage(ctx context.Context) (s *stage, err error) {
 		s.localHost.Go(func() {
 			c.abort(servers.Run(ctx, servers.Config{
 				Conductor: s.listener.Addr().String(), Role: remote.RoleAll, Address: localhost,
-				Dir: c.options.Out, Meshlock: c.options.Meshlock, Meshlab: c.options.Meshlab,
+				Dir: c.options.Out, Meshlock: c.options.Meshlock, Meshlab: c.options.Meshlab, Gauges: c.options.Gauges,
 			}))
 		})
 	}

@@ -26,6 +26,8 @@ type Config struct {
 	Dir string
 	// Meshlock and Meshlab are the programs to run. A host of machines needs no Meshlock.
 	Meshlock, Meshlab string
+	// Gauges samples each process's memory, open files and goroutines into GaugesFolder.
+	Gauges bool
 }
 
 // Run serves one run of the conductor, and leaves no process and no disk behind.
@@ -65,7 +67,7 @@ func (h *Host) spawn(name string, spec child.Spec, expected func(*child.Process)
 		return nil, context.Cause(ctx)
 	}
 	spec.Log = filepath.Join(h.config.Dir, LogsFolder, name+".log")
-	process, err := child.Start(spec)
+	process, err := h.start(name, spec)
 	if err != nil {
 		return nil, err
 	}

@@ -34,10 +34,15 @@ type Config struct {
 	Address   netip.Addr
 	Dir       string
 	Number    int
+	// Metrics is where to serve the process's own gauges, if anywhere.
+	Metrics string
 }
 
 // Run serves the conductor until it hangs up.
 func Run(ctx context.Context, config Config) error {
+	if err := serveGauges(config.Metrics); err != nil {
+		return err
+	}
 	hello := remote.Hello{Role: remote.RoleWorker, Address: config.Address, Worker: config.Number}
 	w := &Worker{
 		name: fmt.Sprintf("worker-%d", config.Number), session: remote.NewSession(ctx, hello, config.Dir),

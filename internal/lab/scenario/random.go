@@ -1,0 +1,151 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// MinRandomMachines leaves a random schedule enough machines to revoke and clone.
+const MinRandomMachines = 100
+
+const (
+	randomSigners = 12
+	// tolerance is how many of those may lie. A signer that has lost its votes
+	// may vote twice, so it counts as one, and so does a stolen key.
+	tolerance = (randomSigners - 1) / 3
+	// largeFleet is the size from which a schedule gets a large fleet's history and load.
+	largeFleet = 5000
+)
+
+// Random draws a schedule of overlapping faults and lies, within the signers'
+// tolerance and under a skewed load. The same arguments give the same scenario.
+func Random(seed int64, machines int) *Scenario {
+	d := &draft{random: Rand(seed, "schedule"), Scenario: &Scenario{Name: fmt.Sprint("random-", seed), Seed: seed}}
+	d.drawFleet(machines)
+	for count := d.between(6, 12); len(d.Events) < count; {
+		if event := d.drawEvent(); d.allows(event) {
+			d.Events = append(d.Events, event)
+		}
+	}
+	slices.SortStableFunc(d.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	return d.Scenario
+}
+
+// A draft is a scenario that is being drawn.
+type draft struct {
+	*Scenario
+	random *rand.Rand
+}
+
+func (d *draft) between(low, high int) int { return low + d.random.IntN(high-low+1) }
+
+// tenths draws from a range, to one decimal.
+func (d *draft) tenths(low, high float64) float64 {
+	return math.Round(10*(low+(high-low)*d.random.Float64())) / 10
+}
+
+func oneOf[T any](d *draft, choices ...T) T { return choices[d.random.IntN(len(choices))] }
+
+func (d *draft) drawFleet(machines int) {
+	d.Duration = 12
+	d.Fleet = Fleet{Machines: machines, Depots: max(6, machines*3/400), Signers: randomSigners, History: 5 * machines}
+	d.Load = Load{Joins: 0.5, Rotations: 1.5, Revocations: 1, Exchanges: 30}
+	if machines >= largeFleet {
+		d.Duration, d.Fleet.History, d.Load.Exchanges = 30, machines*15/2, 500
+	}
+	d.Fleet.DepotSkew, d.Fleet.SignerSkew = d.tenths(0.5, 1.2), d.tenths(0.8, 1.6)
+	d.Load.PeerSkew, d.Load.RotationSkew = d.tenths(0.8, 1.3), d.tenths(0.5, 1.5)
+	if d.random.IntN(2) == 0 {
+		share := min(0.1, 400/float64(machines))
+		d.Lag = []Lag{{share, Behind(d.between(1, d.Fleet.History/2))}, {share / 2, BehindAll}}
+	}
+	if machines < largeFleet && d.random.IntN(3) == 0 {
+		d.Network = &Network{RTT: []float64{5, float64(d.between(10, 80))}, DepotMbit: 100}
+	}
+}
+
+// randomActions repeats those that are drawn more often.
+var randomActions = []Action{
+	KillReplica, PauseReplica, IsolateReplica, WipeReplica, RollbackReplica, KillSigners, WipeSigners, RollbackSigners,
+	CutDepots, CrashMachines, CrashMachines, CloneMachines, SkewClocks, ConcurrentSigners, RemoveSigner,
+	RevokeMachines, BurstJoins, Lie, Lie, Lie, Intruders, Disable,
+}
+
+func (d *draft) drawEvent() Event {
+	e := Event{At: Seconds(d.tenths(1, float64(d.Duration)-2)), Do: oneOf(d, randomActions...)}
+	if e.Do.Takes("for_s") {
+		e.For = Seconds(d.tenths(0.5, float64(d.Duration)/2))
+	}
+	if e.Do.Takes("to_s") {
+		e.To = Seconds(d.tenths(0, float64(e.At)-0.5))
+	}
+	if e.Do.Takes("replica") {
+		e.Replica = oneOf(d, 0, 1, 2, Leader, Leader, AllReplicas)
+	}
+	d.drawArguments(&e)
+	return e
+}
+
+func (d *draft) drawArguments(e *Event) {
+	machines := d.Fleet.Machines
+	switch e.Do {
+	case KillSigners:
+		e.Count = d.between(1, randomSigners)
+	case WipeSigners, RollbackSigners:
+		e.Count = d.between(1, tolerance)
+	case CutDepots:
+		e.Count = d.between(1, min(d.Fleet.Depots/2, 30))
+	case CrashMachines:
+		e.Count, e.During = d.between(1, min(machines/3, 1000)), oneOf(d, DuringAny, DuringRotation)
+		if e.During == DuringRotation {
+			e.Count = min(e.Count, 20) // each is an update
+		}
+	case SkewClocks:
+		e.Count, e.By = d.between(1, machines/3), oneOf[Seconds](d, -1.7e9, -86400, -90, 90, 86400, 3.15e8)
+	case CloneMachines:
+		e.Count = d.between(1, 3)
+	case RevokeMachines, BurstJoins, Intruders:
+		e.Count = d.between(3, 15)
+	case ConcurrentSigners:
+		e.Signers, e.UpdatesEach = d.between(2, randomSigners), d.between(1, 2)
+	case RemoveSigner:
+		e.Signer, e.Mode = d.random.IntN(4), oneOf(d, Retire, Compromised)
+	case Lie:
+		e.Mode, e.Machines = oneOf(d, Withhold, Rollback, Forge, SplitView, FakeDisable), d.between(machines/10, machines/2)
+		e.For = max(e.For, 4) // time to tell it
+	case Disable:
+		e.Secret = WrongSecret // a valid one would end the checks of the gate
+	}
+}
+
+// allows keeps the schedule within the tolerance and the fleet's size.
+func (d *draft) allows(next Event) bool {
+	doubted, used := 0, 0
+	for _, e := range append(slices.Clone(d.Events), next) {
+		switch {
+		case e.Do == WipeSigners || e.Do == RollbackSigners:
+			doubted += e.Count
+		case e.Do == RemoveSigner && e.Mode == Compromised:
+			doubted++
+		case e.Do == RevokeMachines || e.Do == CloneMachines || e.Do == ConcurrentSigners:
+			used += e.Count + e.Signers
+		}
+	}
+	return doubted <= tolerance && used <= d.Fleet.Machines/3 && !slices.ContainsFunc(d.Events, func(e Event) bool {
+		return e.Do == RemoveSigner && next.Do == RemoveSigner && e.Signer == next.Signer || e.silences(next) || next.silences(e)
+	})
+}
+
+// silences reports whether e could keep a lie from being told, which would fail
+// the run for want of a test. A machine talks to one liar at a time, and a
+// split view needs a coordinator and signers that are voting.
+func (e Event) silences(lie Event) bool {
+	if lie.Do != Lie || e.At > lie.At+lie.For || lie.At > e.At+e.For {
+		return false
+	}
+	onServers := e.Do.Takes("replica") || e.Do == KillSigners || e.Do == WipeSigners || e.Do == RollbackSigners
+	return e.Do == Lie || lie.Mode == SplitView && onServers
+}
