@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"meshlock/internal/lab"
 	"meshlock/internal/lab/scenario"
 )
 
@@ -81,14 +82,15 @@ func (c campaign) run(ctx context.Context) error {
 	return nil
 }
 
-// runOne gives a schedule a process of its own. One that the lab cannot run counts as failed.
+// runOne gives a schedule a process of its own, and disks that lose unsynced
+// writes at a crash. One that the lab cannot run counts as failed.
 func (c campaign) runOne(ctx context.Context, p programs, seed int64) (passed bool, err error) {
 	dir := filepath.Join(c.out, fmt.Sprint(seed))
 	path, cache := filepath.Join(dir, "scenario.json"), filepath.Join(dir, "cache")
 	if err := writeSchedule(path, scenario.Random(seed, c.machines)); err != nil {
 		return false, err
 	}
-	run := exec.CommandContext(ctx, p.meshlab, "run", path, "--out", dir, "--cache", cache, "--meshlock", p.meshlock)
+	run := exec.CommandContext(ctx, p.meshlab, "run", path, "--out", dir, "--cache", cache, "--disk", lab.MemoryDisk, "--meshlock", p.meshlock)
 	run.Cancel = func() error { return run.Process.Signal(syscall.SIGTERM) }
 	output, outcome := run.CombinedOutput()
 	if ctx.Err() != nil {

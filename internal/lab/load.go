@@ -13,7 +13,12 @@ import (
 	"meshlock/internal/lab/worker"
 )
 
-const transferInterval = 20 * time.Millisecond
+const (
+	transferInterval = 20 * time.Millisecond
+	// transferLead is how long before its revocation a machine starts its transfer.
+	// It is more than an exchange may take, so a transfer that is not flowing by then is a lock-out.
+	transferLead = 5100 * time.Millisecond
+)
 
 var errFleetUsedUp = errors.New("the scenario revokes or clones all but two of the machines")
 
@@ -153,23 +158,13 @@ func (c *conductor) doom(at, interval time.Duration) (doomed, error) {
 	if victim.machine == nil {
 		return victim, errFleetUsedUp
 	}
-	c.at(at-c.transferLead(), func(ctx context.Context, due record.Time) error {
+	c.at(at-transferLead, func(ctx context.Context, due record.Time) error {
 		c.fleet.update(func(m *machine) { m.inUse = false }, victim.machine)
 		talk := c.talk(record.Transfer, victim.machine, c.transferPeer(victim.machine), due)
 		talk.Submission = victim.submission
 		return worker.Transfer.Do(ctx, c.workers[victim.worker], worker.Stream{Talk: talk, Interval: interval})
 	})
 	return victim, nil
-}
-
-// transferLead is how long before its revocation a machine starts its
-// transfer: enough for a first contact, which is about ten round trips.
-func (c *conductor) transferLead() time.Duration {
-	lead := time.Second
-	if network := c.scenario.Network; network != nil {
-		lead += 10 * time.Duration(2*network.RTT[1]*float64(time.Millisecond))
-	}
-	return lead
 }
 
 func (c *conductor) transferPeer(victim *machine) *machine {

@@ -29,7 +29,7 @@ func (c *conductor) begin(ctx context.Context) error {
 	}
 	c.setup.Seconds = c.clock.Since(c.began).Seconds()
 	c.logf("ready")
-	c.zero = c.clock.Now().Add(c.transferLead() + 10*time.Millisecond)
+	c.zero = c.clock.Now().Add(transferLead + 10*time.Millisecond)
 	return nil
 }
 

@@ -154,6 +154,7 @@ func TestC23ASignerThatTheQuorumNeedsFailsAtEveryStepOfItsDisk(t *testing.T) {
 			c.await("the victim", func() bool {
 				return victim.node.Up() && victim.Status().Ready && victim.state().Head() == c.head().Head()
 			})
+			c.settle()
 			if hit != errors.Is(victim.node.Err, errDisk) || victim.state().Height() < reported || victim.state().Summary.Machines != 0 {
 				t.Fatalf("step %d of kind %d: error %v, status %+v", n, kind, victim.node.Err, victim.Status())
 			}

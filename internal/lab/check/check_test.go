@@ -78,6 +78,11 @@ var breaches = []struct {
 		old.Key = f.credentials[1][rotator].NodeKey
 		f.deliver(3, old, steady)
 	}},
+	{"unsigned key is accepted just before a rotation", "P1", "was not trusted", func(f *fixture) {
+		forged := f.end(rotator, 2.5)
+		forged.Key[0] ^= 1
+		f.deliver(3, forged, steady)
+	}},
 	{"vouch after a stolen key's cut-off is accepted", "P1", "was not trusted", func(f *fixture) {
 		f.commit(record.Authority, f.machines[steady], f.net.Remove(1, 0, 1, true))
 		f.deliver(2, f.end(joiner, 8), steady)
@@ -135,6 +140,10 @@ var breaches = []struct {
 		f.Exchanges = append(f.Exchanges, record.Exchange{ID: 50, From: steady, To: victim, Due: at(-1), Done: at(9), Error: "timed out"})
 		f.Submissions[2].Due = at(4.005)
 	}},
+	{"lock-out ends in a crash", "P6", "had not worked", func(f *fixture) {
+		f.exchange(record.Load, steady, crasher, 5.5, 0)
+		f.Exchanges[len(f.Exchanges)-1].Due = at(-0.9)
+	}},
 	{"cut-off depot stops talking inside", "P6", "had not worked", func(f *fixture) {
 		f.cut(5.5, 6)
 		f.Exchanges = append(f.Exchanges, record.Exchange{ID: 50, From: remote, To: crasher, Due: at(5.6), Done: at(11), Error: "timed out"})
@@ -145,6 +154,10 @@ var breaches = []struct {
 	{"first exchange is missing", "record", "no first exchange", func(f *fixture) { f.dropExchanges(record.First) }},
 	{"transfer is missing", "record", "no transfer", func(f *fixture) { f.dropExchanges(record.Transfer) }},
 	{"no transfer ever flows", "record", "carried a byte", func(f *fixture) { f.Exchanges[3].Error, f.Exchanges[3].Done = "no reply", at(7) }},
+	{"one transfer flows too late", "record", "carried a byte", func(f *fixture) {
+		f.exchange(record.Transfer, victim, remote, 3.5, revokeHeight)
+		f.Exchanges[len(f.Exchanges)-1].Done = at(4.05)
+	}},
 	{"settling is skipped", "record", "after settling", func(f *fixture) { f.dropExchanges(record.Settle) }},
 	{"delivery is missing", "record", "not recorded", func(f *fixture) { f.Deliveries = f.Deliveries[1:] }},
 	{"event never ran", "record", "never ran", func(f *fixture) { f.Faults = f.Faults[:1] }},
@@ -246,10 +259,18 @@ func TestOutageIsLeftOutOfOneFigureOnly(t *testing.T) {
 func TestClockWaitsOnlyForTheSubmittersOwnFault(t *testing.T) {
 	f := newFixture()
 	f.Submissions[2].Due, f.Submissions[2].Signer = at(3.5), new(1)
+	f.Exchanges[3].Due, f.Exchanges[3].Done = at(3.4), at(3.42) // its transfer
 	f.fault(scenario.Event{Do: scenario.KillSigners, Count: 1}, record.Fault{Start: at(3.4), End: at(3.9), Signers: []int{0}, Marker: revokeHeight})
 	expectLatency(t, "with another signer down", mustPass(t, f).Revocation, 5, 600)
 	f.Faults[2].Signers = []int{1}
 	expectLatency(t, "with its own down", mustPass(t, f).Revocation, 5, 200)
+}
+
+func TestLateBootCountsTowardsRecovery(t *testing.T) {
+	f := newFixture()
+	f.restart().At = at(8)
+	f.delay(crasher, markerHeight, 8.1)
+	expectLatency(t, "recovery", mustPass(t, f).Recovery, 1, 3100)
 }
 
 func TestDamagedRecordIsRefused(t *testing.T) {

@@ -30,7 +30,7 @@ func (c *checker) checkComplete() {
 	c.checkLoad()
 	c.checkEvents()
 	c.checkFollowUps()
-	c.countTransfers()
+	c.checkTransfers()
 	c.checkSettling()
 }
 
@@ -127,24 +127,22 @@ func (c *checker) checkFollowUps() {
 	}
 }
 
-// countTransfers tells how many revocations really cut a stream. The load does
-// not wait for a stream to start, so on a crowded host one may come too late.
-// If every one does, the run has not tested that bytes stop.
-func (c *checker) countTransfers() {
-	transfers, possible := &c.report.Transfers, 0
+// checkTransfers requires each stream to have carried bytes before its machine's
+// revocation was due, unless either end was away at some time in between.
+func (c *checker) checkTransfers() {
 	for _, e := range c.Exchanges {
 		if e.Purpose != record.Transfer {
 			continue
 		}
-		if transfers.Started++; e.Error == "" {
-			transfers.Flowing++
-		}
 		from, to := c.machine(e.From), c.machine(e.To)
+		flowing := e.Error == "" && e.Done <= from.dismissed
+		if c.report.Transfers.Started++; flowing {
+			c.report.Transfers.Flowing++
+		}
 		if min(from.absent.next(e.Due), to.absent.next(e.Due)) >= from.dismissed {
-			possible++
+			c.complete.expectf(flowing, "the transfer of machine %d had not carried a byte when it was revoked", e.From)
 		}
 	}
-	c.complete.expectf(possible == 0 || transfers.Flowing > 0, "none of %d transfers carried a byte before its revocation", possible)
 }
 
 func (c *checker) checkSettling() {

@@ -36,6 +36,8 @@ type machine struct {
 
 	// struck is when an event had it stopped or cut off.
 	struck spans
+	// faulted is the same, but ends with the event and not with the boot that follows.
+	faulted spans
 	// absent is when it was not a connected, legitimate machine.
 	absent spans
 	// dismissed is when the update that took it out of the fleet was due, or never.
@@ -193,8 +195,12 @@ func (c *checker) affected(f record.Fault) []*machine {
 // sealed when that ended.
 func (c *checker) findAbsences() {
 	for _, f := range c.Faults {
-		if c.event(f).Do == scenario.CutDepots {
-			for _, m := range c.affected(f) {
+		do := c.event(f).Do
+		if do != scenario.CutDepots && do != scenario.CrashMachines {
+			continue
+		}
+		for _, m := range c.affected(f) {
+			if m.faulted = append(m.faulted, span{f.Start, f.End}).merged(); do == scenario.CutDepots {
 				m.struck = append(m.struck, span{f.Start, f.End})
 			}
 		}

@@ -83,11 +83,12 @@ func (c *checker) checkGate(guard, peer party, at record.Time) bool {
 }
 
 // mayHaveUsed allows for an agent that switched keys while the payload was under way.
+// The key that it was seen with must still be one that the log gave it.
 func (c *checker) mayHaveUsed(p party, key trust.NodeKey) bool {
 	if p.key == key {
 		return true
 	}
-	if p.Role == record.Intruder {
+	if p.Role == record.Intruder || !slices.Contains(c.log.keysBetween(p.Identity, 0, c.log.height()), p.key) {
 		return false
 	}
 	keys := c.log.keysBetween(p.Identity, p.held.low, p.held.high)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"meshlock/internal/lab/record"
 )
@@ -48,6 +49,16 @@ func (s spans) cover(t record.Time) bool { return s.next(t) == t }
 func (s spans) excuse(start, finish record.Time) record.Time {
 	for _, one := range s {
 		if one.to > start && one.to <= finish {
+			start = one.to
+		}
+	}
+	return start
+}
+
+// excuseWithin is excuse for a wait with a limit: a span that began after the limit had run out excuses nothing.
+func (s spans) excuseWithin(limit time.Duration, start, finish record.Time) record.Time {
+	for _, one := range s {
+		if one.to > start && one.to <= finish && one.from < start.Add(limit) {
 			start = one.to
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"meshlock/internal/lab/parallel"
 	"meshlock/internal/lab/record"
@@ -95,11 +94,7 @@ func (c *checker) sampleRecovery(f record.Fault, marker *update) samples {
 		if admitted == 0 || admitted > c.sealedBy(f.End) || m.dismissed < reached {
 			continue
 		}
-		// The machine's own boot after this fault is part of the recovery.
-		others := slices.DeleteFunc(slices.Clone(m.struck), func(s span) bool {
-			return s.from < f.End && s.to < f.End.Add(bootAllowance) && slices.Contains(f.Machines, m.ID)
-		})
-		from := others.excuse(start, reached)
+		from := m.faulted.excuse(start, reached) // a boot is part of the recovery, however late
 		c.saved.expectf(reached <= max(from, sealed).Add(spreadLimit), "machine %d had not recovered %v after %s", m.ID, spreadLimit, describe(c.event(f)))
 		if reached != never {
 			taken.add(from, reached)
@@ -107,10 +102,6 @@ func (c *checker) sampleRecovery(f record.Fault, marker *update) samples {
 	}
 	return taken
 }
-
-// bootAllowance tells a machine's restart at the end of one fault from its
-// being kept down by another.
-const bootAllowance = time.Second
 
 func describe(e scenario.Event) string {
 	switch {

@@ -33,7 +33,7 @@ func (c *checker) checkExchanges() {
 			due = max(due, c.sealedWhen(u.receipt.Height)) // the key is not legitimate before
 		}
 		apart := c.apart(from, to)
-		start := apart.excuse(due, e.Done)
+		start := apart.excuseWithin(exchangeLimit, due, e.Done)
 		if e.RefusedAt >= min(from.dismissed, to.dismissed) {
 			e.RefusedAt = 0 // rightly so
 		}

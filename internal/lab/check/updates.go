@@ -55,7 +55,7 @@ func (c *checker) inOrder() []*update {
 func (c *checker) submitterStruck(u *update) spans {
 	var struck spans
 	if u.Machine != nil {
-		struck = append(struck, c.machine(*u.Machine).struck...)
+		struck = append(struck, c.machine(*u.Machine).faulted...)
 	}
 	for _, f := range c.Faults {
 		switch c.event(f).Do {
