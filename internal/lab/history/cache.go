@@ -210,6 +210,9 @@ func (h *History) LinkLog(dir string) error {
 // LinkStore copies a store that is not being written. Its tables never change,
 // so the copy shares them by hard links where it can.
 func LinkStore(from, to string) error {
+	if err := os.MkdirAll(to, 0o700); err != nil { // the store may be empty
+		return err
+	}
 	entries, err := os.ReadDir(from)
 	for _, entry := range entries {
 		kind := filepath.Ext(entry.Name())
