@@ -29,9 +29,12 @@ func (f *Feed) Adopt(next *trust.State, applied []trust.Applied) error {
 
 func (f *Feed) replay(from *peer, blocks []trust.SealedBlock) error {
 	state := f.State()
+	var known *trust.SealedBlock
 	for len(blocks) > 0 && blocks[0].Header.Height <= state.Height() {
-		f.compare(&blocks[0])
-		blocks = blocks[1:]
+		known, blocks = &blocks[0], blocks[1:]
+	}
+	if known != nil {
+		f.compare(known) // only one, since each may cost a seal check
 	}
 	if len(blocks) == 0 {
 		return nil

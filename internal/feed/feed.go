@@ -107,6 +107,8 @@ type peer struct {
 	told      toldNotices
 	witnessed uint64
 	toldFork  bool
+	// forger is set once it has sent a notice with a bad signature, which is bad at every head.
+	forger bool
 
 	pull
 	transfer
@@ -137,6 +139,7 @@ func (f *Feed) Watch(changed func()) { f.watchers = append(f.watchers, changed) 
 func (f *Feed) Attach(link node.Link, role Role) {
 	p := f.peer(link)
 	p.patient = role&Patient != 0
+	p.chosen = true
 	if role&Upstream != 0 {
 		p.follow = 1
 	}
@@ -149,7 +152,7 @@ func (f *Feed) Attach(link node.Link, role Role) {
 // Follow is Attach as Upstream, with a sign of life every so many seconds.
 func (f *Feed) Follow(link node.Link, seconds uint8) {
 	p := f.peer(link)
-	p.follow = seconds
+	p.follow, p.chosen = seconds, true
 	f.sendHave(p)
 }
 

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -38,14 +39,19 @@ type offeredNotice struct {
 }
 
 // onNotices lets a burst gather, so that it is stored and passed on once.
+// Only lone revocations are cheap enough for that, or come several to a frame.
 func (f *Feed) onNotices(from *peer, m *wire.Notices) {
+	dear := slices.ContainsFunc(m.Notices, func(n trust.Notice) bool { return n.Kind != trust.NoticeRevoke })
+	if dear && len(m.Notices) > 1 {
+		return
+	}
 	if len(f.offered) == 0 {
 		f.env.Post(f.drainNotices)
 	}
 	for _, n := range m.Notices {
 		f.offered = append(f.offered, offeredNotice{n, from})
 	}
-	if len(f.offered) >= wire.MaxNotices {
+	if dear || len(f.offered) >= wire.MaxNotices {
 		f.drainNotices()
 	}
 }
@@ -53,9 +59,13 @@ func (f *Feed) onNotices(from *peer, m *wire.Notices) {
 func (f *Feed) drainNotices() {
 	var news []offeredNotice
 	for _, offer := range f.offered {
+		if offer.from.forger {
+			continue
+		}
 		// A refused notice may belong to another head. The marks will differ
 		// until it is offered again or settled.
-		if added, _ := f.notices.Add(f.verifier, f.State(), offer.Notice); added {
+		added, err := f.notices.Add(f.verifier, f.State(), offer.Notice)
+		if offer.from.forger = errors.Is(err, trust.ErrBadSignature); added {
 			news = append(news, offer)
 		}
 	}

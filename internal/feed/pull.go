@@ -18,6 +18,10 @@ const (
 	// A node expects the next wave to bring up to waveBlocks, until waveOverdue after it is due.
 	waveBlocks  = 32
 	waveOverdue = 500 * time.Millisecond
+	// passedOverFor is how long a source that we chose, a signer or a replica may
+	// go unasked while it has more. Others that drip answers, or crowd in with
+	// claims, delay a node only that much.
+	passedOverFor = 2 * time.Second
 	// pullTimeout ends the wait for an answer.
 	pullTimeout = 20 * time.Second
 	// A source that failed is left alone for a time that doubles between these.
@@ -29,6 +33,8 @@ const (
 type puller struct {
 	pullPosted bool
 	pullTimer  node.Timer
+	// warnAt keeps a flood of bad answers out of the log.
+	warnAt time.Duration
 }
 
 // pull is what we have asked of one peer.
@@ -36,6 +42,10 @@ type pull struct {
 	asked      bool
 	askedAt    time.Duration
 	askedAfter uint64
+	// chosen marks a link that this node attached. turnAt is when a peer that is
+	// ahead will have been passed over for too long.
+	chosen bool
+	turnAt time.Duration
 	// inbox gathers the blocks of one burst, so that one seal covers them all.
 	inbox []trust.SealedBlock
 	jump  *jump
@@ -92,9 +102,11 @@ func (f *Feed) pull() {
 			f.rest(p)
 		}
 		if p.height <= height {
+			p.turnAt = 0
 			continue
 		}
 		behind = true
+		f.giveTurn(p, now)
 		switch {
 		case p.asked:
 			answering = answering || now-p.askedAt < hedgeAfter || p.jump != nil && now-p.askedAt < hedgePagesAfter
@@ -104,8 +116,7 @@ func (f *Feed) pull() {
 		}
 	}
 	if best != nil && !answering {
-		best.askedAfter = height
-		f.ask(best, &wire.Pull{After: height, Mode: f.pullMode(best)})
+		f.askForMore(best)
 	}
 	if behind && f.pullTimer == nil {
 		f.pullTimer = f.env.After(hedgeAfter, func() {
@@ -113,6 +124,25 @@ func (f *Feed) pull() {
 			f.pull()
 		})
 	}
+}
+
+// giveTurn asks a peer that has been passed over for too long, whoever else is answering.
+func (f *Feed) giveTurn(p *peer, now time.Duration) {
+	switch {
+	case p.asked, p.patient && f.AwaitWave(p.height) > 0:
+	case p.turnAt == 0:
+		p.turnAt = now + passedOverFor
+	case now >= max(p.turnAt, p.restUntil) && f.preferred(p):
+		f.askForMore(p)
+	}
+}
+
+// preferred reports whether a peer is more than someone who dialled this node.
+func (f *Feed) preferred(p *peer) bool { return p.chosen || f.inAuthority(p) }
+
+func (f *Feed) askForMore(p *peer) {
+	p.askedAfter, p.turnAt = f.State().Height(), 0
+	f.ask(p, &wire.Pull{After: p.askedAfter, Mode: f.pullMode(p)})
 }
 
 func (p *peer) betterSourceThan(other *peer) bool {
@@ -146,7 +176,8 @@ func (f *Feed) rest(p *peer) {
 }
 
 func (f *Feed) failed(p *peer, err error) {
-	if !errors.Is(err, ErrStore) {
+	if now := f.env.Uptime(); !errors.Is(err, ErrStore) && now >= f.warnAt {
+		f.warnAt = now + time.Second
 		f.env.Log().Warn("refused what a source sent", "source", p.link.Remote(), "error", err)
 	}
 	f.rest(p)
@@ -164,10 +195,12 @@ func (f *Feed) onBlocks(p *peer, m *wire.Blocks) {
 	if n := len(p.inbox); n > 0 && (n >= maxReplay || p.inbox[n-1].Header.Height+1 != m.Blocks[0].Header.Height) {
 		f.drain(p)
 	}
-	if len(p.inbox) == 0 {
+	first := len(p.inbox) == 0
+	if p.inbox = append(p.inbox, m.Blocks...); !f.preferred(p) {
+		f.drain(p) // now, so that the time is counted against its link
+	} else if first {
 		f.env.Post(func() { f.drain(p) })
 	}
-	p.inbox = append(p.inbox, m.Blocks...)
 }
 
 // drain replays the blocks that a peer pushed.

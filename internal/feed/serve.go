@@ -16,6 +16,9 @@ const (
 	maxReplay = 256
 	// maxBatchBytes is about the size of one answer to a Pull.
 	maxBatchBytes = 512 << 10
+	// maxUnread is the backlog at which a Pull goes unanswered. An honest node
+	// reads one answer before it asks for the next.
+	maxUnread = 2 << 20
 	// smallGap is how far behind a node is answered without a turn.
 	smallGap = 8
 	// maxTransfers bounds the large answers under way, and so their memory.
@@ -54,6 +57,9 @@ type transfer struct {
 }
 
 func (f *Feed) onPull(p *peer, m *wire.Pull) {
+	if p.link.Backlog() > maxUnread {
+		return
+	}
 	p.height = m.After
 	if p.serving || p.pinned != nil {
 		f.endTransfer(p)

@@ -39,7 +39,10 @@ type gossip struct {
 	// fruitless is the last difference of marks that a visit did not mend.
 	fruitless      [2]wire.Mark
 	fruitlessUntil time.Duration
-	stopped        bool
+	// crowded says that a lead was dropped for want of room. Anyone can forge
+	// probes, so the machine then looks elsewhere as a stale one does.
+	crowded bool
+	stopped bool
 }
 
 func startGossip(r *Relay) *gossip {
@@ -59,8 +62,9 @@ func (g *gossip) tick() {
 	if partner, ok := g.partner(); ok {
 		g.probe(partner, false)
 	}
-	if now := g.env.Uptime(); now >= g.visitDue && (g.feed.Stale() || g.feed.State().Height() == 0 && !g.main.promising()) {
+	if now := g.env.Uptime(); now >= g.visitDue && (g.crowded || g.feed.Stale() || g.feed.State().Height() == 0 && !g.main.promising()) {
 		g.visitDue = now + jitter(g.env, staleVisitEvery)
+		g.crowded = false
 		g.lookElsewhere()
 	}
 }
@@ -110,7 +114,12 @@ func (g *gossip) onProbe(datagram []byte) {
 		g.answeredAt = now
 		g.probe(sender.Address, true)
 	}
-	if g.worthVisit(probe.Mark) && len(g.leads) < maxLeads && !slices.Contains(g.leads, probe.Slot) {
+	if !g.worthVisit(probe.Mark) || slices.Contains(g.leads, probe.Slot) {
+		return
+	}
+	if len(g.leads) >= maxLeads {
+		g.crowded = true
+	} else {
 		g.leads = append(g.leads, probe.Slot)
 		// One depot may get a wave early. All that hear from it must not visit, or they fill its uplink.
 		wait := max(jitter(g.env, grace)*time.Duration(len(g.leads)), g.feed.AwaitWave(probe.Height))

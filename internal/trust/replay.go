@@ -33,6 +33,9 @@ func (s *State) Rehearse(blocks []SealedBlock) (*State, []Applied, error) {
 
 // replayEpoch replays blocks until they or the epoch end.
 func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied) (*State, []Applied, error) {
+	if err := s.screen(v, blocks); err != nil {
+		return nil, nil, err
+	}
 	r, parent, epoch := s.run(), s.hash, s.Authority().Epoch
 	r.pending = make([]signed, 0, len(blocks)+len(blocks[len(blocks)-1].Seal.Votes))
 	var last *SealedBlock
@@ -54,6 +57,33 @@ func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied
 		return nil, nil, fmt.Errorf("block %d: %w", last.Header.Height, err)
 	}
 	return next, applied, nil
+}
+
+// screenAbove is the bytes of bodies that are dearer to replay than a seal is to check twice.
+const screenAbove = 64 << 10
+
+// screen checks the chain and seal of a large run before its bodies are read, so
+// that a forgery costs little to refuse.
+func (s *State) screen(v *Verifier, blocks []SealedBlock) error {
+	size, count := 0, 0
+	for ; count < len(blocks) && blocks[count].Header.Epoch == s.Authority().Epoch; count++ {
+		size += len(blocks[count].Body)
+	}
+	if size <= screenAbove {
+		return nil
+	}
+	head := s.Head()
+	for i := range count {
+		if blocks[i].Header.Parent != head.Hash {
+			return fmt.Errorf("block %d: %w", blocks[i].Header.Height, ErrBrokenChain)
+		}
+		head = blocks[i].Head()
+	}
+	seal := &blocks[count-1].Seal
+	if err := s.Authority().CheckQuorum(v, CommitStatement(s.Network, head, seal.Round), seal.Votes); err != nil {
+		return fmt.Errorf("block %d: %w", head.Height, err)
+	}
+	return nil
 }
 
 // conclude checks a run's signatures and its result against a sealed header.
