@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -9,7 +10,7 @@ import (
 	"meshlock/internal/wire"
 )
 
-// An event is a call to make, or a link's messages to deliver.
+// An event is a call to make, or a link's messages to deliver. A link's events keep their order.
 type event struct {
 	call func()
 	last bool // the one call that is made after the node has ended
@@ -39,32 +40,47 @@ func (h *Host) enqueueLocked(e event) {
 
 // run handles events until there are none.
 func (h *Host) run() {
-	var round []event
-	for {
-		if round = h.nextRound(round); round == nil {
-			return
-		}
+	for round, more := h.nextRound(nil); more; round, more = h.nextRound(round) {
+		until := h.Uptime() + slice
 		for i := range round {
-			switch e := &round[i]; {
-			case e.link != nil:
-				e.link.deliver(e.messages)
-				e.messages = nil
-			case e.last || !h.ended.Load():
-				e.call()
+			e := &round[i]
+			if e.link == nil || !e.link.accepted {
+				h.handle(e, math.MaxInt64)
+			} else if h.waiting.has(e.link.source) || h.Uptime() > until || !h.handle(e, until) {
+				h.waiting.add(*e)
+				*e = event{}
 			}
 		}
+		round = h.takeTurns(round)
 	}
 }
 
-// nextRound settles a finished round and takes everything that has queued.
-func (h *Host) nextRound(finished []event) []event {
+// handle does an event, or as many of its messages as it can until an uptime, and at least one.
+// It reports whether the event is finished.
+func (h *Host) handle(e *event, until time.Duration) bool {
+	if e.call != nil && (e.last || !h.ended.Load()) {
+		e.call()
+	}
+	for len(e.messages) > 0 && e.link.handler != nil && !h.ended.Load() {
+		h.asker = e.link
+		e.link.handler.Received(e.link, e.messages[0])
+		h.asker = nil
+		if e.messages = e.messages[1:]; len(e.messages) > 0 && h.Uptime() > until {
+			return false
+		}
+	}
+	e.messages = nil
+	return true
+}
+
+// nextRound settles finished events and takes everything that has queued.
+func (h *Host) nextRound(finished []event) (round []event, more bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.intake.release(finished)
-	round := h.queue
-	h.queue = nil
-	h.running = round != nil
-	return round
+	round, h.queue = h.queue, nil
+	h.running = round != nil || len(h.waiting.order) > 0
+	return round, h.running
 }
 
 type timer struct {

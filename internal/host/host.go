@@ -67,6 +67,8 @@ type Host struct {
 	// These belong to callbacks.
 	acceptor node.Handler
 	onProbe  func([]byte)
+	waiting  waitingRoom
+	asker    *link // whose message is being handled
 
 	probesIn, probesOut atomic.Int32 // waiting to be handled or sent
 	sent, received      atomic.Uint64

@@ -15,10 +15,12 @@ type Limits struct {
 	// Links caps accepted links. The default is nine tenths of the files that
 	// the process may open, which leaves room for storage and for dialling.
 	Links int
-	// Backlog caps the bytes queued on one link. The default is 32 MiB.
+	// Backlog caps the bytes queued on one link. The default is 32 MiB. Unsent
+	// answers to one address, on all its links, may come to twice that.
 	Backlog int
 	// Intake caps the bytes in frames that wait for the node and, apart from
 	// those, the bytes in frames that are half read. The default is 64 MiB.
+	// Of the frames that wait, one address's count as half of it at most.
 	Intake int
 	// Handshake is the time allowed to open a link. The default is 5 s.
 	Handshake time.Duration

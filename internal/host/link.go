@@ -23,6 +23,8 @@ type link struct {
 	accepted bool
 	source   netip.Addr   // of an accepted link
 	heard    atomic.Int64 // uptime at the last frame
+	// owed is the unsent answers of all accepted links from the source.
+	owed *atomic.Int64
 
 	// These belong to callbacks.
 	handler       node.Handler // nil when the node must hear nothing
@@ -39,6 +41,7 @@ type link struct {
 	stream     *tls.Conn // nil until open
 	queue      []wire.Frame
 	backlog    int
+	answers    int64 // the queue's part of owed
 	writing    bool
 	closing    *time.Timer // set when nothing more may be queued
 	cause      error       // set when the link has ended
@@ -80,19 +83,15 @@ func (l *link) open(stream *tls.Conn, peer trust.PublicKey, local, remote netip.
 	})
 }
 
-func (l *link) deliver(messages []wire.Message) {
-	for _, message := range messages {
-		if l.handler == nil || l.host.ended.Load() {
-			return
-		}
-		l.handler.Received(l, message)
-	}
-}
-
 func (l *link) Send(frame wire.Frame) {
 	l.mu.Lock()
-	overflow := l.backlog+len(frame) > l.host.config.Limits.Backlog
+	limit, answer := l.host.config.Limits.Backlog, l.accepted && l.host.asker == l
+	overflow := l.backlog+len(frame) > limit || answer && l.owed.Load() > 2*int64(limit)
 	if !overflow && l.cause == nil && l.closing == nil {
+		if cost := int64(len(frame) + frameOverhead); answer {
+			l.answers += cost
+			l.owed.Add(cost)
+		}
 		l.queue = append(l.queue, frame)
 		l.backlog += len(frame)
 		l.startWritingLocked()
@@ -135,7 +134,8 @@ func (l *link) abort(cause error) {
 		l.mu.Unlock()
 		return
 	}
-	l.cause, l.queue, l.backlog = cause, nil, 0
+	l.repay(l.answers)
+	l.cause, l.queue, l.backlog, l.answers = cause, nil, 0, 0
 	if l.closing != nil {
 		l.closing.Stop()
 	}
@@ -153,12 +153,18 @@ func (l *link) abort(cause error) {
 	defer h.mu.Unlock()
 	h.links.remove(l)
 	if known {
-		h.enqueueLocked(event{call: func() {
+		h.enqueueLocked(event{link: l, call: func() {
 			if handler := l.handler; handler != nil {
 				l.handler = nil
 				handler.Closed(l, cause)
 			}
 		}})
+	}
+}
+
+func (l *link) repay(answers int64) {
+	if answers > 0 {
+		l.owed.Add(-answers)
 	}
 }
 
@@ -178,8 +184,8 @@ var records = sync.Pool{New: func() any { return new([recordSize]byte) }}
 func (l *link) write() {
 	for {
 		l.mu.Lock()
-		frames, closing := l.queue, l.closing != nil
-		l.queue = nil
+		frames, answers, closing := l.queue, l.answers, l.closing != nil
+		l.queue, l.answers = nil, 0
 		l.writing = len(frames) > 0 || closing // a closed link never writes again
 		l.mu.Unlock()
 		if len(frames) == 0 {
@@ -188,7 +194,8 @@ func (l *link) write() {
 			}
 			return
 		}
-		if err := l.writeFrames(frames); err != nil {
+		err := l.writeFrames(frames)
+		if l.repay(answers); err != nil {
 			l.writeFailed(err)
 			return
 		}

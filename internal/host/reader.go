@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"time"
@@ -75,8 +76,7 @@ func (r *reader) handOverLocked() {
 	}
 	l, h := r.link, r.link.host
 	l.heard.Store(int64(h.Uptime()))
-	l.waiting += r.batchCost
-	h.intake.waiting += r.batchCost
+	h.intake.charge(l, r.batchCost)
 	h.enqueueLocked(event{link: l, messages: r.batch, cost: r.batchCost})
 	r.batch, r.batchCost = nil, 0
 }
@@ -124,7 +124,9 @@ func (r *reader) awaitRoom() (waited bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for h.err == nil {
-		full := h.intake.waiting > h.config.Limits.Intake
+		own, limit := h.intake.bySource[l.source], h.config.Limits.Intake
+		// Large frames take several times their size once they are decoded.
+		full := max(h.intake.shared, own) > limit || r.expected > recordSize && own > limit/4
 		if l.waiting <= linkIntake && (!full || l.waiting == 0 && r.expected <= recordSize) {
 			break
 		}
@@ -138,7 +140,9 @@ func (r *reader) awaitRoom() (waited bool) {
 type intake struct {
 	room     sync.Cond // signalled when waiting falls
 	waiting  int       // bytes in frames that wait for the node
-	halfRead int       // the sum of partials
+	shared   int       // the same, but no more than its share from each address
+	bySource map[netip.Addr]int
+	halfRead int // the sum of partials
 	partials map[*link]partialFrame
 }
 
@@ -148,15 +152,31 @@ type partialFrame struct {
 }
 
 func (in *intake) release(handled []event) {
-	before := in.waiting
+	freed := false
 	for i := range handled {
-		if e := &handled[i]; e.link != nil {
-			e.link.waiting -= e.cost
-			in.waiting -= e.cost
+		if e := &handled[i]; e.cost > 0 {
+			in.charge(e.link, -e.cost)
+			freed = true
 		}
 	}
-	if in.waiting < before {
+	if freed {
 		in.room.Broadcast()
+	}
+}
+
+// share is the most that one address counts against the others, so that it cannot make them wait.
+func (l *link) share() int { return l.host.config.Limits.Intake / 2 }
+
+func (in *intake) charge(l *link, cost int) {
+	if in.bySource == nil {
+		in.bySource = map[netip.Addr]int{}
+	}
+	before := in.bySource[l.source]
+	l.waiting += cost
+	in.waiting += cost
+	in.shared += min(before+cost, l.share()) - min(before, l.share())
+	if in.bySource[l.source] = before + cost; before+cost == 0 {
+		delete(in.bySource, l.source)
 	}
 }
 

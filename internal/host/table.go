@@ -2,6 +2,7 @@ package host
 
 import (
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"meshlock/internal/trust"
@@ -11,6 +12,7 @@ import (
 type linkTable struct {
 	all      map[*link]struct{}
 	bySource map[netip.Addr]int // accepted links
+	owed     map[netip.Addr]*atomic.Int64
 	accepted int
 	peak     int
 	refused  uint64
@@ -21,13 +23,17 @@ type linkTable struct {
 
 func (t *linkTable) add(l *link) {
 	if t.all == nil {
-		t.all, t.bySource = map[*link]struct{}{}, map[netip.Addr]int{}
+		t.all, t.bySource, t.owed = map[*link]struct{}{}, map[netip.Addr]int{}, map[netip.Addr]*atomic.Int64{}
 	}
 	t.all[l] = struct{}{}
 	t.peak = max(t.peak, len(t.all))
 	if l.accepted {
 		t.accepted++
 		t.bySource[l.source]++
+		if t.owed[l.source] == nil {
+			t.owed[l.source] = new(atomic.Int64)
+		}
+		l.owed = t.owed[l.source]
 	}
 }
 
@@ -41,6 +47,7 @@ func (t *linkTable) remove(l *link) {
 		t.accepted--
 		if t.bySource[l.source]--; t.bySource[l.source] == 0 {
 			delete(t.bySource, l.source)
+			delete(t.owed, l.source)
 		}
 	}
 }

@@ -162,7 +162,7 @@ func (r *Replica) turnAway(w waiter, cause error) {
 
 // affordable answers w with a pushback unless its request may be served now.
 func (r *Replica) affordable(w waiter, bytes int) bool {
-	if w.conn.role != roleStranger || !w.conn.congested() && r.limiter.allowStranger(r.env.Uptime(), bytes) {
+	if w.conn.role != roleStranger || !w.conn.congested() && r.limiter.allowStranger(r.env.Uptime(), w.conn.link.Remote().Addr(), bytes) {
 		return true
 	}
 	r.pushBack(w, "the replica is busy")

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"maps"
+	"net/netip"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,10 +40,11 @@ type limiter struct {
 	authors   map[author]*rate.Limiter
 }
 
-// An author is one sequence of one signer, or one machine.
+// An author is one sequence of one signer, one machine, or one address.
 type author struct {
 	laneID
-	slot uint32
+	slot    uint32
+	address netip.Addr
 }
 
 func newLimiter(l Limits) *limiter {
@@ -57,9 +59,19 @@ func (r Rate) bucket() *rate.Limiter { return rate.NewLimiter(rate.Limit(r.PerSe
 
 func instant(uptime time.Duration) time.Time { return time.Unix(0, 0).Add(uptime) }
 
-// allowStranger charges a request of some size to the strangers' bucket.
-func (l *limiter) allowStranger(now time.Duration, bytes int) bool {
-	return l.strangers.AllowN(instant(now), min(1+bytes>>12, l.Strangers.Burst))
+// allowStranger charges a request of some size to the strangers' bucket. While
+// that is empty each address has a thousandth of it to itself, so that one
+// flood cannot stop every join and rotation.
+func (l *limiter) allowStranger(now time.Duration, from netip.Addr, bytes int) bool {
+	cost := min(1+bytes>>12, l.Strangers.Burst)
+	if l.strangers.AllowN(instant(now), cost) {
+		return true
+	}
+	who := author{address: from}
+	if l.authors[who] == nil {
+		l.authors[who] = Rate{l.Strangers.PerSecond / 1000, l.Strangers.Burst / 1000}.bucket()
+	}
+	return l.authors[who].AllowN(instant(now), cost)
 }
 
 // allowAuthor charges an update, whose signature must be good, to its author.
