@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 )
@@ -28,8 +29,24 @@ func MakeDir(path string) (Dir, error) {
 
 func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
 
-// Read implements Disk.
-func (d Dir) Read(name string) ([]byte, error) { return os.ReadFile(d.path(name)) }
+// maxFile is more than the heads of the largest roster take. Only damage makes a file longer.
+const maxFile = 384 << 20
+
+// Read implements Disk. It leaves out what lies beyond maxFile.
+func (d Dir) Read(name string) ([]byte, error) {
+	file, err := os.Open(d.path(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, min(info.Size(), maxFile))
+	_, err = io.ReadFull(file, data)
+	return data, err
+}
 
 // Write implements Disk.
 func (d Dir) Write(name string, pieces ...[]byte) error {

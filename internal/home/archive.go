@@ -73,13 +73,26 @@ func (d Dir) Unpack(path string) error {
 	if err := os.Mkdir(d.Data(), 0o700); err != nil {
 		return err
 	}
-	if err := d.unpack(file); err != nil {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if err := d.unpack(file, info.Size()); err != nil {
 		return fmt.Errorf("%s is not a whole meshlock backup: %w", path, err)
 	}
 	return nil
 }
 
-func (d Dir) unpack(file io.Reader) error {
+// A store is mostly keys and signatures, which do not shrink. These keep a small file from filling the disk.
+const (
+	maxExpansion = 50
+	// maxPadding is for the store's preallocated files, and each file counts as at least minFile.
+	maxPadding = 512 << 20
+	minFile    = 64 << 10
+)
+
+func (d Dir) unpack(file io.Reader, size int64) error {
+	room := maxExpansion*size + maxPadding
 	packed, err := gzip.NewReader(file)
 	if err != nil {
 		return err
@@ -96,6 +109,9 @@ func (d Dir) unpack(file io.Reader) error {
 		base := strings.TrimPrefix(header.Name, dataFolder+"/")
 		if header.Typeflag != tar.TypeReg || !fs.ValidPath(base) || strings.Contains(base, "/") {
 			return fmt.Errorf("it holds %q", header.Name)
+		}
+		if room -= max(header.Size, minFile); room < 0 {
+			return errors.New("it unpacks to far more than its size")
 		}
 		err = create(d.Path(header.Name), 0o600, func(w io.Writer) error {
 			_, err := io.Copy(w, r)

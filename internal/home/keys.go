@@ -134,6 +134,7 @@ func decrypt(sealed []byte, passphrase string) ([]byte, error) {
 	if err != nil {
 		return nil, ErrWrongPassphrase
 	}
+	identity.SetMaxWorkFactor(19) // encrypt uses 18, and each step doubles the 256 MiB that it takes
 	r, err := age.Decrypt(bytes.NewReader(sealed), identity)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return nil, ErrWrongPassphrase
