@@ -11,7 +11,9 @@ import (
 
 	"meshlock/internal/lab"
 	"meshlock/internal/lab/check"
+	"meshlock/internal/lab/gauge"
 	"meshlock/internal/lab/scenario"
+	"meshlock/internal/lab/servers"
 )
 
 func runCommand() *cobra.Command {
@@ -83,8 +85,20 @@ func judge(dir string) error {
 	if err := errors.Join(report.Write(dir), report.Summarize(os.Stdout)); err != nil {
 		return err
 	}
-	if !report.Passed {
+	flat, err := judgeGauges(dir)
+	if err == nil && (!report.Passed || !flat) {
 		return errBroken
 	}
-	return nil
+	return err
+}
+
+// judgeGauges passes a run that sampled none.
+func judgeGauges(dir string) (flat bool, err error) {
+	trends, err := gauge.Read(filepath.Join(dir, servers.GaugesFolder))
+	if errors.Is(err, os.ErrNotExist) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	return gauge.Summarize(os.Stdout, trends)
 }

@@ -1,0 +1,33 @@
+package scenario
+
+import (
+	"encoding/json"
+	"reflect"
+	"testing"
+)
+
+func TestRandomSchedulesAreValidRepeatableAndWithinTheTolerance(t *testing.T) {
+	drawn := map[Action]bool{}
+	for seed := range int64(500) {
+		machines := []int{MinRandomMachines, 40000}[seed%2]
+		s := Random(seed, machines)
+		data, _ := json.Marshal(s)
+		if read, err := Parse(data); err != nil || !reflect.DeepEqual(read, Random(seed, machines)) {
+			t.Fatalf("seed %d does not come back from its file (%v): %s", seed, err, data)
+		}
+		doubted := 0
+		for _, e := range s.Events {
+			if drawn[e.Do] = true; e.Do == WipeSigners || e.Do == RollbackSigners || e.Mode == Compromised {
+				doubted += max(e.Count, 1)
+			}
+		}
+		if doubted > 3 {
+			t.Errorf("seed %d wipes, rolls back or steals %d of 12 signers", seed, doubted)
+		}
+	}
+	for action := range arguments {
+		if !drawn[action] {
+			t.Errorf("%s is never drawn", action)
+		}
+	}
+}
