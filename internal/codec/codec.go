@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -138,6 +139,9 @@ func (c *Coder) Bytes(v *[]byte, limit int) {
 	n := c.length(len(*v), limit)
 	switch {
 	case !c.decoding:
+		if n > cap(c.buf)-len(c.buf) {
+			c.buf = slices.Grow(c.buf, n+len(c.buf)) // append would grow a large buffer by only a quarter
+		}
 		c.buf = append(c.buf, *v...)
 	case n == 0:
 		*v = nil

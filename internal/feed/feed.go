@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"meshlock/internal/node"
+	"meshlock/internal/roster"
 	"meshlock/internal/trust"
 	"meshlock/internal/wire"
 )
@@ -78,6 +79,9 @@ type Feed struct {
 	unsaved  *unsaved
 	notices  trust.Notices
 	fork     *trust.Fork
+
+	// depots lists the machines of each depot while sources are being asked for.
+	depots map[roster.Depot][]uint32
 
 	puller
 	pusher
@@ -239,7 +243,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Reports:
 		f.onReports(m)
 	case *wire.AskSources:
-		node.Send(link, &wire.Sources{Addresses: PlaceOf(f.State().Roster, m.Slot, m.Depot, f.env.Rand()).addresses(f.State().Roster)})
+		f.onAskSources(link, m)
 	default:
 		return false
 	}

@@ -2,10 +2,12 @@ package feed
 
 import (
 	"math/rand/v2"
-	"net/netip"
 	"slices"
+	"time"
 
+	"meshlock/internal/node"
 	"meshlock/internal/roster"
+	"meshlock/internal/wire"
 )
 
 const (
@@ -40,6 +42,10 @@ func PlaceOf(table roster.Roster, slot uint32, depot roster.Depot, random *rand.
 		}
 		lower = append(lower, member)
 	}
+	return placeAbove(lower, random)
+}
+
+func placeAbove(lower []uint32, random *rand.Rand) Place {
 	place := Place{Rank: len(lower)}
 	if place.Root() {
 		place.Parents = lower
@@ -57,13 +63,31 @@ func PlaceOf(table roster.Roster, slot uint32, depot roster.Depot, random *rand.
 	return place
 }
 
-func (p Place) addresses(table roster.Roster) []netip.AddrPort {
-	if p.Root() {
-		return nil
+// depotsLife is how long the list of each depot's machines is reused. A whole
+// fleet may ask for sources at once, and each answer would read the roster.
+const depotsLife = 2 * time.Second
+
+// onAskSources finds the place of a machine that has no roster yet.
+func (f *Feed) onAskSources(link node.Link, m *wire.AskSources) {
+	table := f.State().Roster
+	if f.depots == nil {
+		f.depots = map[roster.Depot][]uint32{}
+		for slot := range table.Slots() {
+			if entry := table.Entry(slot); entry.Occupied() {
+				f.depots[entry.Depot] = append(f.depots[entry.Depot], slot)
+			}
+		}
+		f.env.After(depotsLife, func() { f.depots = nil })
 	}
-	var addresses []netip.AddrPort
-	for _, slot := range p.Parents {
-		addresses = append(addresses, table.Entry(slot).Address)
+	members := f.depots[m.Depot]
+	rank, _ := slices.BinarySearch(members, m.Slot)
+	var answer wire.Sources
+	if place := placeAbove(members[:rank], f.env.Rand()); !place.Root() {
+		for _, slot := range place.Parents {
+			if entry := table.Entry(slot); entry.Occupied() {
+				answer.Addresses = append(answer.Addresses, entry.Address)
+			}
+		}
 	}
-	return addresses
+	node.Send(link, &answer)
 }

@@ -112,7 +112,7 @@ func readBody(r io.Reader, size int) ([]byte, error) {
 	var body []byte
 	for len(body) < size {
 		have := len(body)
-		more := min(size-have, max(3*have, 128<<10))
+		more := min(size-have, max(3*have, 512<<10))
 		body = slices.Grow(body, more)[:have+more]
 		if _, err := io.ReadFull(r, body[have:]); err != nil {
 			return nil, err
