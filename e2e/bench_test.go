@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"io"
+	"net/http"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +18,7 @@ import (
 
 	"meshlock/e2e/harness"
 	"meshlock/internal/control"
+	"meshlock/internal/dashboard"
 	"meshlock/internal/home"
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/scenario"
@@ -29,7 +34,9 @@ import (
 func BenchmarkCommands(b *testing.B) {
 	for _, machines := range []int{400, 4000, 40000, 400000} {
 		b.Run(fmt.Sprint(machines), func(b *testing.B) {
-			signer, past := busyNetwork(b, machines)
+			n, past := grownNetwork(b, machines)
+			go keepAdmitting(b.Context(), n.Find("signer2").Client(), past.Head.Network, nowhere)
+			signer := n.Find("signer1")
 			one, other, gone := past.Machines[machines/2].Credential, past.Machines[1].Credential, past.Revoked[0].Credential
 			var sheet strings.Builder
 			for _, m := range past.Machines[:machines/10] {
@@ -54,18 +61,78 @@ func BenchmarkCommands(b *testing.B) {
 				{"remove-preview", "signer remove --dry-run " + past.Head.Authority().Signers[0].Name},
 				{"revoke-tenth-preview", "revoke --dry-run --csv -"},
 				{"doctor", "doctor"},
+				{"fleet-cached", "fleet --cached"},
 			} {
 				b.Run(command.name, func(b *testing.B) { timeCommand(b, signer, "name\n"+sheet.String(), command.args) })
 			}
+			b.Run("dashboard", func(b *testing.B) { timeDashboard(b, signer) })
 		})
 	}
 }
 
+// BenchmarkAudit times `export` and `audit` of a log of 7.5 updates a machine.
+func BenchmarkAudit(b *testing.B) {
+	for _, machines := range []int{4000, 40000} {
+		b.Run(fmt.Sprint(machines*15/2), func(b *testing.B) {
+			n, past := grownNetwork(b, machines)
+			signer, file := n.Find("signer1"), filepath.Join(b.TempDir(), "mesh.log")
+			export := func(b *testing.B) {
+				harness.Must(0, os.RemoveAll(file))(b)
+				harness.Must(signer.Run(b.Context(), "", "export", file))(b)
+			}
+			export(b)
+			b.Run("export", func(b *testing.B) {
+				timeEach(b, func() { export(b) })
+				b.ReportMetric(float64(harness.Must(os.Stat(file))(b).Size())/1e6, "MB")
+				b.ReportMetric(float64(past.Head.Height()), "blocks")
+			})
+			b.Run("audit", func(b *testing.B) { timeCommand(b, signer, "", "audit "+file+" --network "+past.Head.Network.String()) })
+		})
+	}
+}
+
+// BenchmarkIdleAgent joins one real agent to a roster of 40,000, and reads its
+// resident memory after it has followed ten admissions a second for half a minute.
+func BenchmarkIdleAgent(b *testing.B) {
+	n, past := grownNetwork(b, 40000)
+	machine := harness.Must(harness.Join(b.Context(), n, n.Find("signer1"), "idle", "own"))(b)
+	go keepAdmitting(b.Context(), n.Find("signer2").Client(), past.Head.Network, nowhere)
+	for b.Loop() {
+		time.Sleep(30 * time.Second)
+	}
+	status := harness.Must(machine.Client().Status(b.Context()))(b)
+	memory := string(harness.Must(os.ReadFile(fmt.Sprintf("/proc/%d/status", status.PID)))(b))
+	for field, unit := range map[string]string{"VmRSS:": "resident-MiB", "RssAnon:": "private-MiB", "VmHWM:": "peak-MiB"} {
+		_, rest, _ := strings.Cut(memory, field)
+		var kiB float64
+		harness.Must(fmt.Sscan(rest, &kiB))(b)
+		b.ReportMetric(kiB/1024, unit)
+	}
+	b.ReportMetric(float64(status.Machines), "machines")
+	b.ReportMetric(0, "ns/op")
+}
+
+func timeDashboard(b *testing.B, signer *localnet.Node) {
+	server := harness.Must(dashboard.Listen("127.0.0.1:0", signer.Client()))(b)
+	go server.Serve(b.Context()) //nolint:errcheck // the requests show whether it serves
+	timeEach(b, func() {
+		response := harness.Must(http.DefaultClient.Do(harness.Must(http.NewRequestWithContext(b.Context(), http.MethodGet, server.URL(), nil))(b)))(b)
+		defer response.Body.Close()
+		if page := harness.Must(io.ReadAll(response.Body))(b); !bytes.Contains(page, []byte(`id="depots"`)) {
+			b.Fatalf("not the overview: %s", page)
+		}
+	})
+}
+
 func timeCommand(b *testing.B, signer *localnet.Node, input, args string) {
+	timeEach(b, func() { harness.Must(signer.Run(b.Context(), input, strings.Fields(args)...))(b) })
+}
+
+func timeEach(b *testing.B, do func()) {
 	var took []time.Duration
 	for b.Loop() {
 		began := time.Now()
-		harness.Must(signer.Run(b.Context(), input, strings.Fields(args)...))(b)
+		do()
 		took = append(took, time.Since(began))
 	}
 	slices.Sort(took)
@@ -74,11 +141,13 @@ func timeCommand(b *testing.B, signer *localnet.Node, input, args string) {
 	b.ReportMetric(took[len(took)-1].Seconds()*1000, "max-ms")
 }
 
-// busyNetwork starts from a generated log of 7.5 updates a machine.
-func busyNetwork(b *testing.B, machines int) (*localnet.Node, *history.History) {
+// nowhere is the address of the machines that are only in the log.
+var nowhere = netip.MustParseAddrPort("127.199.0.9:7411")
+
+// grownNetwork starts from a generated log of 7.5 updates a machine.
+func grownNetwork(b *testing.B, machines int) (*localnet.Network, *history.History) {
 	n := localnet.New(localnet.Config{Binary: harness.Binary, Dir: b.TempDir()})
 	b.Cleanup(n.Stop)
-	nowhere := netip.MustParseAddrPort("127.199.0.9:7411")
 	spec := history.Spec{
 		Seed: 1, Fleet: scenario.Fleet{Machines: machines, Depots: max(2, machines/200), Signers: 12, SignerSkew: 1.1, History: machines * 15 / 2},
 		Machines: slices.Repeat([]netip.AddrPort{nowhere}, machines), Gone: nowhere,
@@ -95,8 +164,7 @@ func busyNetwork(b *testing.B, machines int) (*localnet.Node, *history.History) 
 	}
 	must(localnet.Each(n.Nodes(), func(node *localnet.Node) error { return cmp.Or(past.LinkLedger(node.Dir.Data()), node.Start()) }))
 	must(localnet.Each(n.Nodes(), func(node *localnet.Node) error { return node.AwaitReady(b.Context()) }))
-	go keepAdmitting(b.Context(), n.Find("signer2").Client(), past.Head.Network, nowhere)
-	return n.Find("signer1"), past
+	return n, past
 }
 
 func keepAdmitting(ctx context.Context, signer *control.Client, network trust.Hash, address netip.AddrPort) {

@@ -179,6 +179,7 @@ func (l *link) receive(frame wire.Frame) {
 		l.tellClosed(io.EOF)
 	}
 	w := l.world
+	w.Meter(l.other.process.node, l.process.node, Frame, len(frame))
 	for r := bytes.NewReader(frame); r.Len() > 0 && !l.silenced && l.process.alive(); {
 		w.record(l.process.node, frame)
 		message, err := wire.Read(r)

@@ -38,6 +38,16 @@ var (
 	ErrBacklog  = errors.New("send queue is full")
 )
 
+// Traffic is a kind of thing that crosses the network.
+type Traffic uint8
+
+// The kinds of Traffic. A Handshake opens a link, and has no size here.
+const (
+	Handshake Traffic = iota
+	Frame
+	Probe
+)
+
 type route struct{ from, to *Node }
 
 // Cut stops packets from one node to another, in that direction only.
@@ -125,6 +135,7 @@ func (l *link) connect(address string, peer trust.PublicKey) {
 	case peer != trust.PublicKey{} && peer != to.Key:
 		l.abort(ErrWrongKey)
 	default:
+		w.Meter(from, to, Handshake, 0)
 		accepted := newLink(to.process, to.process.accept)
 		accepted.open(l)
 		l.open(accepted)
@@ -143,6 +154,7 @@ func (p *process) SendProbe(address netip.AddrPort, probe []byte) {
 			return
 		}
 		w.record(to, probe)
+		w.Meter(p.node, to, Probe, len(probe))
 		receiver := to.process
 		receiver.call(func() { receiver.probes(probe) })
 	})

@@ -43,6 +43,8 @@ type World struct {
 	// Intercept, if set, sees each message about to be handed to a node, and
 	// may change it. The message is dropped if it returns false.
 	Intercept func(from, to *Node, message wire.Message) bool
+	// Meter is told of all that crosses the network, with its size.
+	Meter func(from, to *Node, what Traffic, size int)
 
 	rand      *rand.Rand
 	now       time.Duration
@@ -64,6 +66,7 @@ func NewWorld(seed uint64) *World {
 		byAddress: map[netip.AddrPort]*Node{},
 		byName:    map[string]*Node{},
 		cuts:      map[route]bool{},
+		Meter:     func(*Node, *Node, Traffic, int) {},
 	}
 }
 
