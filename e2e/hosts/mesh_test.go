@@ -142,6 +142,7 @@ func (m *mesh) revocation() {
 	m.outsiderGetsNothing()
 	m.hosts["dave"].run("meshlock dashboard >address 2>/dev/null &")
 	m.hosts["dave"].await(`page=$(curl -fsS "$(head -n 1 address)search?q=laptop1"); grep -i revoked <<<$page`)
+	m.hosts["dave"].await(`page=$(curl -fsS "$(head -n 1 address)"); grep -F '<strong>laptop1</strong>, by bob' <<<$page`)
 
 	m.web.run("systemctl restart meshlock-agent")
 	m.laptop.run("systemctl start meshlock-agent")

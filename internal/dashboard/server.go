@@ -18,6 +18,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -28,10 +29,14 @@ import (
 //go:embed page.html style.css live.js
 var assets embed.FS
 
+// longKey captures the start of a key. `meshlock approve` shows the whole.
+var longKey = regexp.MustCompile(`(key [0-9a-f]{16})[0-9a-f]{48}\b`)
+
 var pages = template.Must(template.New("").Funcs(template.FuncMap{
-	"join":     strings.Join,
-	"contains": slices.Contains[[]string],
-	"sub":      func(a, b int) int { return a - b },
+	"join":      strings.Join,
+	"contains":  slices.Contains[[]string],
+	"shortKeys": func(text string) string { return longKey.ReplaceAllString(text, "$1…") },
+	"sub":       func(a, b int) int { return a - b },
 }).ParseFS(assets, "page.html"))
 
 const (

@@ -16,6 +16,8 @@ const (
 	// while a page is open: every pollEvery, and sooner for a new revocation.
 	pollEvery = 20 * time.Second
 	pollSoon  = 2 * time.Second
+	// answerTime is how long machines have to answer the first poll before they show as silent.
+	answerTime = 3 * time.Second
 
 	logWindow      = 200
 	logShown       = 15
@@ -32,6 +34,8 @@ type source struct {
 	// polled and polledBefore are the times of the last two polls. Reports count
 	// from the earlier, so machines do not turn silent while they are answering.
 	polled, polledBefore time.Time
+	// opened is the time of the first poll after a while without a page.
+	opened time.Time
 	// target is the height that the last poll asked machines to confirm.
 	target     uint64
 	revocation *control.LogEntry
@@ -41,6 +45,8 @@ type overview struct {
 	Err    error
 	Status control.Status
 	Fleet  control.Fleet
+	// Asking is set while the first answers are on their way.
+	Asking bool
 	// Heard are the signers that the node hears, and Votes is their weight.
 	Heard []string
 	Votes int
@@ -98,12 +104,15 @@ func (s *source) fillFleet(ctx context.Context, o *overview) (err error) {
 		}
 		s.polledBefore, s.polled, s.target = s.polled, asked, o.Status.Height
 		if age > 2*pollEvery {
-			s.polledBefore = asked
+			s.polledBefore, s.opened = asked, asked
 		}
 	}
 	query := control.FleetQuery{Since: s.polledBefore, Height: s.target, Limit: troubledShown}
-	if o.Fleet, err = control.FleetRoute.Call(ctx, s.client, query); err != nil || o.Revocation == nil {
+	if o.Fleet, err = control.FleetRoute.Call(ctx, s.client, query); err != nil {
 		return err
+	}
+	if o.Asking = o.Fleet.Silent > 0 && time.Since(s.opened) < answerTime; o.Revocation == nil {
+		return nil
 	}
 	spread, err := control.FleetRoute.Call(ctx, s.client, control.FleetQuery{Height: o.Revocation.Height})
 	o.Spread = spread.Tally
