@@ -107,7 +107,8 @@ func TestAStolenSignersLaterVouchesAreCutOffAndListed(t *testing.T) {
 	removal.Before = theft
 	preview := trusttest.Must(c.signers[2].Review(trusttest.Must(c.signers[1].Draft(remove(removal)))))
 	c.enact(remove(removal), 1, 2)
-	listed := c.signers[3].CutOff()
+	listed := slices.DeleteFunc(slices.Collect(c.signers[3].ledger.Directory().Credentials()),
+		func(k *trust.Credential) bool { return c.head().Authority().Honours(k) == nil })
 	same := slices.EqualFunc(listed, preview.ShutOut, func(a, b *trust.Credential) bool { return *a == *b })
 	if preview.Adopted != 3 || len(listed) != 2 || !same {
 		t.Fatalf("the preview adopts %d and shuts out %d; %d are listed", preview.Adopted, len(preview.ShutOut), len(listed))

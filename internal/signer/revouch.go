@@ -8,19 +8,6 @@ import (
 	"meshlock/internal/trust"
 )
 
-// CutOff lists the machines that a removed signer vouched for after its cut-off.
-// They pass no gate until an operator reviews them and vouches again or revokes.
-func (s *Signer) CutOff() []*trust.Credential {
-	var list []*trust.Credential
-	signers := s.state().Authority().Signers
-	for k := range s.ledger.Directory().Credentials() {
-		if cutsOff(signers[k.Voucher].HandOver, k) {
-			list = append(list, k)
-		}
-	}
-	return list
-}
-
 func cutsOff(h *trust.HandOver, k *trust.Credential) bool {
 	return h != nil && k.Vouched > h.CutOff.Height
 }

@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"slices"
+
 	"meshlock/internal/codec"
 	"meshlock/internal/kv"
 	"meshlock/internal/proposal"
@@ -37,7 +39,9 @@ func (f *fleet) revouch() {
 		return
 	}
 	var targets []trust.Target
-	for _, credential := range some(f, s.signer.CutOff()) {
+	authority := s.ledger.State().Authority()
+	cutOff := slices.DeleteFunc(slices.Collect(s.ledger.Directory().Credentials()), func(k *trust.Credential) bool { return authority.Honours(k) == nil })
+	for _, credential := range some(f, cutOff) {
 		targets = append(targets, credential.Target())
 	}
 	if len(targets) > 0 {
