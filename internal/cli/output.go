@@ -1,14 +1,9 @@
 package cli
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"unicode"
-	"unicode/utf16"
-	"unicode/utf8"
 
 	"meshlock/internal/control"
 	"meshlock/internal/home"
@@ -42,25 +37,6 @@ func (a *app) print(result any, text func()) error {
 		return nil
 	}
 	return a.printJSON(envelope{Version: jsonVersion, Result: result})
-}
-
-// printJSON also escapes the invisible characters that JSON would let through.
-func (a *app) printJSON(e envelope) error {
-	data, err := json.MarshalIndent(e, "", "  ")
-	if err != nil {
-		return err
-	}
-	invisible := func(r rune) bool { return r > '~' && !unicode.IsGraphic(r) }
-	for at := bytes.IndexFunc(data, invisible); at >= 0; at = bytes.IndexFunc(data, invisible) {
-		r, size := utf8.DecodeRune(data[at:])
-		fmt.Fprintf(a.out, "%s", data[:at])
-		for _, unit := range utf16.AppendRune(nil, r) {
-			fmt.Fprintf(a.out, `\u%04x`, unit)
-		}
-		data = data[at+size:]
-	}
-	_, err = a.out.Write(append(data, '\n'))
-	return err
 }
 
 // say writes one line of a result.

@@ -14,8 +14,8 @@ var (
 	// ResolveRoute finds the one machine that each text names, or none.
 	ResolveRoute = Route[[]string, []Resolution]{Path: "/v1/resolve"}
 	LogRoute     = Route[LogRequest, []LogEntry]{Path: "/v1/log"}
-	// BlocksRoute returns some encoded trust.SealedBlocks after a height.
-	BlocksRoute = Route[uint64, [][]byte]{Path: "/v1/blocks"}
+	// BlocksRoute returns some of the blocks after a height.
+	BlocksRoute = Route[uint64, Blocks]{Path: "/v1/blocks"}
 	// SnapshotRoute copies the store to data/ in a new scratch folder of the
 	// directory, and returns that folder's name. The caller removes it.
 	SnapshotRoute = Route[None, string]{Path: "/v1/snapshot"}
@@ -86,6 +86,14 @@ func (list *Machines) Code(c *codec.Coder) {
 		codec.Uint(c, &m.Vouched)
 		m.MeshIP = trust.MeshAddress(m.Slot)
 	})
+}
+
+// Blocks are encoded trust.SealedBlocks. They too cross the socket in binary.
+type Blocks [][]byte
+
+// Code implements codec.Value.
+func (list *Blocks) Code(c *codec.Coder) {
+	codec.ListOf(c, (*[][]byte)(list), maxReply, func(c *codec.Coder, block *[]byte) { c.Bytes(block, maxReply) })
 }
 
 // Target names the machine's admission.
