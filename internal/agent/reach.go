@@ -50,6 +50,9 @@ type want struct {
 	waiters []func(Peer, error)
 }
 
+// ErrUnreachable means that no link to a peer could be made.
+var ErrUnreachable = errors.New("cannot reach")
+
 // Reach makes the machine at a mesh address a peer, or says within a few
 // seconds why it cannot be one.
 func (a *Agent) Reach(address netip.Addr, done func(Peer, error)) {
@@ -152,7 +155,7 @@ func (w *want) cause() error {
 	if w.problem != nil {
 		return w.problem
 	}
-	return fmt.Errorf("no answer from %s", w.agent.head.Roster.Entry(w.slot).Address)
+	return fmt.Errorf("%w %s: no answer", ErrUnreachable, w.agent.head.Roster.Entry(w.slot).Address)
 }
 
 // soleContact reports whether c's outcome decides the want.
@@ -166,7 +169,7 @@ func (w *want) lost(c *contact, cause error) {
 		delete(w.contacts, address)
 		w.missed = true
 		if c.objection == nil && c.turnedAway == nil {
-			w.problem = fmt.Errorf("cannot reach %s: %w", address, cause)
+			w.problem = fmt.Errorf("%w %s: %w", ErrUnreachable, address, cause)
 		}
 	}
 }

@@ -35,6 +35,9 @@ func (a *app) listCommand() *cobra.Command {
 			if machines == nil {
 				machines = control.Machines{}
 			}
+			if len(machines) == 0 && !a.json {
+				a.note("No machine matches.")
+			}
 			return a.print(machines, func() { a.printMachines(machines) })
 		}),
 	}
@@ -163,6 +166,9 @@ func (a *app) printVerdict(v verdict, names []string) {
 		} else {
 			a.printChain(end.Machine)
 		}
+	}
+	if v.CanTalk {
+		a.note("\nIf they still cannot talk, run `meshlock ping` on one of them.")
 	}
 	if v.LockOff {
 		a.say("\nThe lock is off, so machines also accept whichever peers the coordinator lists.")

@@ -151,6 +151,9 @@ func (a *app) tokenList() *cobra.Command {
 					table.Row(short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), t.Label)
 				}
 				table.Flush()
+				if hidden := len(issued) - len(tokens); hidden > 0 {
+					a.note("--all adds %s: used up, expired or withdrawn.", terminal.Count(hidden, "token"))
+				}
 			})
 		}),
 	}
