@@ -137,10 +137,17 @@ block exists: compare its head with ` + "`meshlock status`" + `.`,
 	return cmd
 }
 
+func parseNetwork(text string) (network trust.Hash, err error) {
+	if err := network.UnmarshalText([]byte(text)); err != nil {
+		return network, invalid("--network: %v", err).WithHint("pass the genesis hash, which `meshlock status` shows on any node that you trust")
+	}
+	return network, nil
+}
+
 func (a *app) audit(path, networkText, at string) (*audit.Result, error) {
-	var network trust.Hash
-	if err := network.UnmarshalText([]byte(networkText)); err != nil {
-		return nil, invalid("--network: %v", err).WithHint("pass the genesis hash, which `meshlock status` shows on any node that you trust")
+	network, err := parseNetwork(networkText)
+	if err != nil {
+		return nil, err
 	}
 	point := audit.Point{Height: math.MaxUint64}
 	if height, err := strconv.ParseUint(at, 10, 64); err == nil {

@@ -23,6 +23,8 @@ type backupResult struct {
 	Network trust.Hash `json:"network"`
 	Height  uint64     `json:"height"`
 	Keys    bool       `json:"keys"`
+	// PermitsLeft means that a restore did not take the backup's permits.
+	PermitsLeft bool `json:"permits_left,omitempty"`
 	// Aside is where a restore moved the store that it replaced.
 	Aside string `json:"aside,omitempty"`
 }
@@ -32,7 +34,7 @@ func (a *app) backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Copy a replica's or signer's log to a file, while it runs or not",
-		Long: `Copy a replica's or signer's log and settings to a new file, while it runs or not.
+		Long: `Copy a replica's or signer's log, settings and permits to a new file, while it runs or not.
 
 Private keys are left out unless --with-keys is given. Every signer and replica
 holds the whole log, so a backup matters when all of them are lost, and a backup
@@ -98,18 +100,22 @@ func verifyStore(dir home.Dir, genesis trust.Checkpoint) (uint64, error) {
 }
 
 func (a *app) restoreCommand() *cobra.Command {
-	return &cobra.Command{
+	var withPermits bool
+	cmd := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Put a backup into a stopped replica's or signer's directory",
 		Long: `Put a backup into a stopped replica's or signer's directory. The backup is verified
 first, and the store that it replaces is moved aside, not erased. A new directory
 needs a backup that was made --with-keys.
 
+Permits are restored only with --with-permits, because one that was withdrawn
+since the backup would work again. A directory that has permits keeps its own.
+
 The node catches up with the others before it votes or answers. Never run a
 restored signer beside the original.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
-			result, err := a.restore(a.dir(home.Signer, home.Replica), args[0])
+			result, err := a.restore(a.dir(home.Signer, home.Replica), args[0], withPermits)
 			if err != nil {
 				return err
 			}
@@ -118,12 +124,17 @@ restored signer beside the original.`,
 				if result.Aside != "" {
 					a.say("The old store is in %s; delete it when all is well.", result.Aside)
 				}
+				if result.PermitsLeft {
+					a.say("The backup's permits were left out. If none has been withdrawn since, repeat this with --with-permits.")
+				}
 			})
 		}),
 	}
+	cmd.Flags().BoolVar(&withPermits, "with-permits", false, "also restore a signer's permits, as they were at the backup")
+	return cmd
 }
 
-func (a *app) restore(dir home.Dir, path string) (backupResult, error) {
+func (a *app) restore(dir home.Dir, path string, withPermits bool) (backupResult, error) {
 	result := backupResult{File: path}
 	if err := dir.Make(); err != nil {
 		return result, err
@@ -160,7 +171,9 @@ func (a *app) restore(dir home.Dir, path string) (backupResult, error) {
 			return result, err
 		}
 	}
-	return result, dir.Adopt(backup, aside)
+	missing := backup.HasPermits() && !dir.HasPermits()
+	result.PermitsLeft = missing && !withPermits
+	return result, dir.Adopt(backup, aside, missing && withPermits)
 }
 
 // checkFits refuses a backup of another network, role or signer.

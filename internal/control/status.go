@@ -10,8 +10,10 @@ import (
 
 // The routes of every role.
 var (
-	StatusRoute  = Route[None, Status]{Path: "/v1/status", Public: true}
-	StopRoute    = Route[None, None]{Path: "/v1/stop"}
+	StatusRoute = Route[None, Status]{Path: "/v1/status", Public: true}
+	StopRoute   = Route[None, None]{Path: "/v1/stop"}
+	// ForkRoute returns the text of a file that proves the fork which the node has seen.
+	ForkRoute    = Route[None, []byte]{Path: "/v1/fork"}
 	DisableRoute = Route[trust.Secret, None]{Path: "/v1/disable"}
 )
 

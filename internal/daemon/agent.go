@@ -46,6 +46,9 @@ func RunAgent(ctx context.Context, o Options) error {
 		handleEnrolled(server, d, control.LeaveRoute, func(a *agent.Agent, _ control.None, done func(control.None, error)) {
 			a.Leave(func(err error) { done(control.None{}, err) })
 		})
+		handleEnrolled(server, d, control.ForkRoute, func(a *agent.Agent, _ control.None, done func([]byte, error)) {
+			done(exportFork(a.State(), a.Status().Fork))
+		})
 		handleEnrolled(server, d, control.DisableRoute, func(a *agent.Agent, secret trust.Secret, done func(control.None, error)) {
 			done(control.None{}, a.Disable(secret))
 		})

@@ -52,6 +52,9 @@ func (o *Options) coordinators() (replicas []trust.Coordinator) {
 // ledgerRoutes serves the questions that any holder of the log can answer.
 func ledgerRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 	fleetRoutes(server, s)
+	handle(server, s, control.ForkRoute, func(k *keeper[T], _ control.None) ([]byte, error) {
+		return exportFork(k.feed().State(), k.feed().Fork())
+	})
 	handle(server, s, control.MachinesRoute, func(k *keeper[T], q control.Query) (control.Machines, error) {
 		return k.view().Machines(q)
 	})
@@ -65,7 +68,7 @@ func ledgerRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 		}
 		return k.Log(request) // reads only blocks, so it need not hold up the role
 	})
-	control.Handle(server, control.BlocksRoute, func(ctx context.Context, after uint64) ([][]byte, error) {
+	control.Handle(server, control.BlocksRoute, func(ctx context.Context, after uint64) (control.Blocks, error) {
 		k, err := ask(ctx, s, func(k *keeper[T]) (query.View, error) { return k.view(), nil })
 		if err != nil {
 			return nil, err

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	permitsFile    = "permits.json"
 	maxPermitLinks = 256
 	issuePatience  = 5 * time.Second
 )
@@ -30,7 +29,7 @@ type permitDesk struct {
 // openPermitDesk listens if the signer's settings say where.
 func openPermitDesk(s *supervisor[signerRole], key trust.PrivateKey) (_ *permitDesk, stop func(), err error) {
 	d := &permitDesk{signer: s}
-	if d.book, err = permit.OpenBook(s.Dir.Path(permitsFile)); err != nil || s.Config.Listen == "" {
+	if d.book, err = permit.OpenBook(s.Dir.Permits()); err != nil || s.Config.Listen == "" {
 		return d, func() {}, err
 	}
 	h, err := host.New(host.Config{Key: key, Listen: s.Config.Listen, Log: s.Log, Limits: host.Limits{Links: maxPermitLinks, Intake: 16 << 20}})

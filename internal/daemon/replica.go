@@ -20,7 +20,7 @@ func RunReplica(ctx context.Context, o Options) error {
 		return err
 	}
 	s := &supervisor[replicaRole]{Options: o, report: reportReplica}
-	s.start = func() (*life[replicaRole], error) {
+	s.start = s.mending(func() (*life[replicaRole], error) {
 		return keep(&o, host.Config{Key: key, Listen: o.Config.Listen}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
 			r, err := replica.Start(h, replica.Config{Key: key.Public(), DB: db, Genesis: genesis, Peers: o.coordinators()})
 			if err == nil {
@@ -28,7 +28,7 @@ func RunReplica(ctx context.Context, o Options) error {
 			}
 			return &keeper[*replica.Replica]{r, db, func() query.View { return query.View{Ledger: r.Ledger(), Notices: r.Feed().Notices()} }, r.Feed}, err
 		})
-	}
+	})
 	return s.serve(ctx, func(server *control.Server) {
 		ledgerRoutes(server, s)
 		handle(server, s, control.DisableRoute, func(k replicaRole, secret trust.Secret) (control.None, error) {

@@ -19,12 +19,15 @@ type signerRole = *keeper[*signer.Signer]
 // RunSigner runs a signer until ctx ends.
 func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	s := &supervisor[signerRole]{Options: o, report: reportSigner}
-	s.start = func() (*life[signerRole], error) {
+	s.start = s.mending(func() (*life[signerRole], error) {
 		return keep(&o, host.Config{Key: keys.Sealing}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
-			r, err := signer.Start(h, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: genesis, Coordinators: o.coordinators()})
+			r, err := signer.Start(h, signer.Config{
+				Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: genesis,
+				Refilling: len(o.Dir.Damaged()) > 0, Coordinators: o.coordinators(),
+			})
 			return &keeper[*signer.Signer]{r, db, func() query.View { return query.View{Ledger: r.Ledger(), Notices: r.Notices()} }, r.Feed}, err
 		})
-	}
+	})
 	desk, stop, err := openPermitDesk(s, keys.Sealing)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 
+	"meshlock/internal/audit"
 	"meshlock/internal/control"
 	"meshlock/internal/query"
 	"meshlock/internal/trust"
@@ -20,6 +21,9 @@ func (s *supervisor[T]) status(ctx context.Context, _ control.None) (control.Sta
 	if err != nil {
 		status.Problem = err.Error()
 	}
+	for _, path := range s.Dir.Damaged() {
+		status.Alarms = append(status.Alarms, "disk: a damaged store was set aside; once this node is ready, check its disk and delete "+path)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status.Role, status.PID, status.Started, status.Restarts = string(s.Config.Role), os.Getpid(), s.started, s.restarts
@@ -35,4 +39,12 @@ func reportHead(status *control.Status, state *trust.State) {
 	status.Network, status.Height, status.Head = state.Network, state.Height(), state.Head().Hash
 	status.HeadTime, status.Machines = query.HeaderTime(&state.Header), state.Summary.Machines
 	status.Authority = query.Authority(state)
+}
+
+func exportFork(state *trust.State, fork *trust.Fork) ([]byte, error) {
+	if fork == nil {
+		return nil, control.Errorf(control.NotFound, "this node has seen no fork").
+			WithHint("`meshlock fleet` on a signer names the machines that report one")
+	}
+	return audit.ExportFork(state, fork), nil
 }

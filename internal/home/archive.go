@@ -21,6 +21,9 @@ import (
 // which is a snapshot or, while nothing runs here, the directory itself.
 func (d Dir) Archive(path, folder string, withKeys bool) error {
 	names := []string{configFile, cardFile, genesisFile}
+	if d.HasPermits() {
+		names = append(names, permitsFile)
+	}
 	if withKeys {
 		names = append(names, filepath.Base(d.KeysPath()))
 	}
@@ -126,16 +129,22 @@ func (d Dir) unpack(file io.Reader, size int64) error {
 // HasKeys reports whether the directory holds private keys.
 func (d Dir) HasKeys() bool { return exists(d.KeysPath()) }
 
+// HasPermits reports whether the directory holds a file of permits.
+func (d Dir) HasPermits() bool { return exists(d.Permits()) }
+
 // Adopt takes the store of an unpacked backup that lies inside the directory.
 // A directory without keys also takes the backup's keys and settings. The old
 // store, if there is one, is moved into aside.
-func (d Dir) Adopt(backup Dir, aside string) error {
+func (d Dir) Adopt(backup Dir, aside string, withPermits bool) error {
 	if exists(d.Data()) {
 		if err := os.Rename(d.Data(), d.Path(aside)); err != nil {
 			return err
 		}
 	}
 	names := []string{genesisFile, dataFolder}
+	if withPermits {
+		names = append(names, permitsFile)
+	}
 	if !d.HasKeys() {
 		names = append(names, configFile, cardFile, filepath.Base(backup.KeysPath()))
 	}

@@ -5,6 +5,8 @@
 //	card.json     the public keys, to hand to whoever names this node in the log
 //	genesis       the network that this node belongs to
 //	data/         the store
+//	data-damaged* stores that were found damaged, and set aside
+//	permits.json  a signer's permits
 //	lock          held by the one process that runs here
 //	control.sock  see package control
 //
@@ -31,6 +33,7 @@ const (
 	configFile  = "config.json"
 	cardFile    = "card.json"
 	genesisFile = "genesis"
+	permitsFile = "permits.json"
 	dataFolder  = "data"
 	lockFile    = "lock"
 
@@ -103,6 +106,9 @@ func (d Dir) Path(name string) string { return filepath.Join(string(d), name) }
 
 // Data returns the path of the store.
 func (d Dir) Data() string { return d.Path(dataFolder) }
+
+// Permits returns the path of a signer's permits.
+func (d Dir) Permits() string { return d.Path(permitsFile) }
 
 // Make creates the directory, unless it exists.
 func (d Dir) Make() error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -16,7 +17,14 @@ const (
 	memtableBytes = 16 << 20
 )
 
-var errClosed = errors.New("storage is closed")
+var (
+	errClosed     = errors.New("storage is closed")
+	errUnreadable = errors.New("its files are damaged")
+)
+
+// IsCorrupt reports whether an error blames what a Disk's files hold, so that
+// it will not pass as a fault of the device or a lack of permission may.
+func IsCorrupt(err error) bool { return errors.Is(err, errUnreadable) || pebble.IsCorruptionError(err) }
 
 // Disk is a Store in a pebble directory.
 type Disk struct {
@@ -48,6 +56,10 @@ func OpenOn(fs vfs.FS, dir string) (*Disk, error) {
 		_ = db.Close() // the failure says more
 	}
 	if err := f.check(err); err != nil {
+		// Pebble does not mark all damage as such: a table that is missing or cut short, for one.
+		if errno, system := errors.AsType[syscall.Errno](err); !system || errno == syscall.ENOENT {
+			err = fmt.Errorf("%w: %w", errUnreadable, err)
+		}
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
 	return &Disk{fuse: f, db: db}, nil

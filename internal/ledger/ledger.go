@@ -37,6 +37,7 @@ type Ledger struct {
 	state     atomic.Pointer[trust.State]
 	directory *trust.Directory
 	notices   []trust.Notice
+	fork      *trust.Fork
 	tokens    uint64 // rows
 	// decoded is the block last searched. Retries come in runs for one block.
 	decoded atomic.Pointer[trust.Applied]
@@ -90,6 +91,20 @@ func (l *Ledger) SaveNotices(notices []trust.Notice) error {
 		return fmt.Errorf("store notices: %w", err)
 	}
 	l.notices = notices
+	return nil
+}
+
+// Fork returns the evidence that was saved, or nil.
+func (l *Ledger) Fork() *trust.Fork { return l.fork }
+
+// SaveFork keeps the evidence of a fork. It is durable on return.
+func (l *Ledger) SaveFork(fork trust.Fork) error {
+	var w writer
+	w.put(forkRow.key(), &fork)
+	if err := l.db.Write(&w.batch); err != nil {
+		return fmt.Errorf("store the evidence of a fork: %w", err)
+	}
+	l.fork = &fork
 	return nil
 }
 

@@ -36,6 +36,12 @@ func Open(db kv.Store, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, er
 	} else if !found {
 		return nil, damaged("the notices are missing")
 	}
+	var fork trust.Fork
+	if found, err := l.get(forkRow.key(), &fork); err != nil {
+		return nil, err
+	} else if found {
+		l.fork = &fork
+	}
 	return l, nil
 }
 

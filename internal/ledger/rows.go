@@ -18,6 +18,7 @@ type table byte
 const (
 	headRow    table = 'h' // the head's checkpoint
 	noticesRow table = 'n' // the notices
+	forkRow    table = 'x' // the evidence of a fork, if one was seen
 	countRow   table = 'm' // how many token rows there are, which the head does not say
 
 	blockRows      table = 'b' // by height: the block, with its seal if that is held
@@ -43,7 +44,7 @@ func checksum(key, encoding []byte) uint32 {
 }
 
 func damaged(format string, args ...any) error {
-	return fmt.Errorf("%w: %s; move the data directory aside, and the log is fetched again", ErrDamaged, fmt.Sprintf(format, args...))
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
 }
 
 // A writer gathers the rows of one write.

@@ -93,6 +93,12 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 		Advanced:       r.advanced,
 		NoticesChanged: r.noticesChanged,
 		StoreFailed:    env.Fail,
+		Fork:           r.ledger.Fork(),
+		Forked: func(fork trust.Fork) {
+			if err := r.ledger.SaveFork(fork); err != nil {
+				env.Fail(err)
+			}
+		},
 	})
 	r.group = group.New(env, group.Config{
 		Key:           cfg.Key,

@@ -69,6 +69,9 @@ func NewVoter(config VoterConfig, head *trust.State, saved []byte) (*Voter, erro
 	return v, nil
 }
 
+// CheckRecord reports whether NewVoter could read a saved record.
+func CheckRecord(saved []byte) error { return codec.Decode(saved, new(record)) }
+
 // Advance moves the voter to the height after a new head, which must be durable.
 func (v *Voter) Advance(head *trust.State) {
 	v.ballot = ballotAfter(head, v.config.Verifier)

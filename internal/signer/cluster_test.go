@@ -40,7 +40,8 @@ type testSigner struct {
 	node *sim.Node
 	db   *kv.Memory
 	// override is the next start's Config.Coordinators.
-	override []trust.Coordinator
+	override  []trust.Coordinator
+	refilling bool
 }
 
 type testReplica struct {
@@ -91,7 +92,7 @@ func (c *cluster) addSigner(id trust.SignerID, db *kv.Memory) *testSigner {
 	s, keys := &testSigner{db: db}, c.net.Signers[id]
 	s.node = c.world.Add(fmt.Sprint("signer-", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
 		s.db.Crash()
-		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override})
+		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Refilling: s.refilling})
 		if err == nil {
 			s.Signer = started
 		}

@@ -45,6 +45,9 @@ type Config struct {
 	// DB holds the ledger and the signer's own rows. It may be old or empty.
 	DB      kv.Store
 	Genesis trust.Checkpoint
+	// Refilling says that DB replaces a damaged store. The signer then does not vote
+	// from an empty log, so damage to every store at once cannot start a rival one.
+	Refilling bool
 	// Coordinators, if set, are dialled in place of the authority's.
 	Coordinators []trust.Coordinator
 }
@@ -85,6 +88,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.renewNonce()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
 		Advanced: s.advanced, NoticesChanged: s.noticesChanged, StoreFailed: env.Fail,
+		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
 	})
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),

@@ -7,6 +7,8 @@ import (
 
 	"meshlock/internal/codec"
 	"meshlock/internal/kv"
+	"meshlock/internal/ledger"
+	"meshlock/internal/sealing"
 )
 
 // The signer's own rows, beside the ledger's. Losing any of them is safe.
@@ -27,10 +29,26 @@ func loadRows[T any, P codec.Pointer[T]](db kv.Store, prefix string) (rows []*T,
 	err = db.Scan([]byte(prefix), kv.PrefixEnd([]byte(prefix)), func(key, value []byte) bool {
 		row := new(T)
 		if err := codec.Decode(bytes.Clone(value), P(row)); err != nil {
-			damage = fmt.Errorf("stored row %x: %w", key, err)
+			damage = fmt.Errorf("%w: row %x: %w", ledger.ErrDamaged, key, err)
 		}
 		rows = append(rows, row)
 		return damage == nil
 	})
 	return rows, errors.Join(err, damage)
+}
+
+// Salvage copies the record of votes and the tokens, where they can still be
+// read, from a damaged store to the one that replaces it. With that record the
+// signer votes on nothing until it is back at the height that it had reached.
+func Salvage(damaged, fresh kv.Store) error {
+	var batch kv.Batch
+	if votes, err := damaged.Get([]byte(voteKey)); err == nil && sealing.CheckRecord(votes) == nil {
+		batch.Set([]byte(voteKey), votes)
+	}
+	if tokens, err := loadRows[tokenRecord](damaged, tokenPrefix); err == nil {
+		for _, t := range tokens {
+			batch.Set(rowKey(tokenPrefix, t.grant.Key), codec.Encode(t))
+		}
+	}
+	return fresh.Write(&batch)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/kv"
+	"meshlock/internal/ledger"
 	"meshlock/internal/node"
 	"meshlock/internal/sealing"
 	"meshlock/internal/trust"
@@ -38,7 +39,7 @@ func (s *Signer) startVoting() error {
 	}
 	config := sealing.VoterConfig{Key: s.cfg.Sealing, Verifier: s.verifier, Check: s.checkBlock, Save: s.saveVote}
 	if s.voting.voter, err = sealing.NewVoter(config, s.state(), saved); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ledger.ErrDamaged, err)
 	}
 	s.voting.rollCall = sealing.NewRollCall(s.env.Entropy(), s.verifier)
 	s.adoptOwnNotices()
@@ -71,6 +72,9 @@ func (s *Signer) receiveReport(m *wire.RollReport) {
 }
 
 func (s *Signer) catchUp() {
+	if s.cfg.Refilling && s.state().Height() == 0 {
+		return
+	}
 	v := &s.voting
 	if !v.voter.Ready() && s.fatal(v.voter.CatchUp(v.rollCall)) == nil && v.voter.Ready() {
 		s.answerEarly()
