@@ -116,7 +116,10 @@ func timeDashboard(b *testing.B, signer *localnet.Node) {
 	server := harness.Must(dashboard.Listen("127.0.0.1:0", signer.Client()))(b)
 	go server.Serve(b.Context()) //nolint:errcheck // the requests show whether it serves
 	timeEach(b, func() {
-		response := harness.Must(http.DefaultClient.Do(harness.Must(http.NewRequestWithContext(b.Context(), http.MethodGet, server.URL(), nil))(b)))(b)
+		response, err := http.DefaultClient.Do(harness.Must(http.NewRequestWithContext(b.Context(), http.MethodGet, server.URL(), nil))(b))
+		if err != nil {
+			b.Fatal(err)
+		}
 		defer response.Body.Close()
 		if page := harness.Must(io.ReadAll(response.Body))(b); !bytes.Contains(page, []byte(`id="depots"`)) {
 			b.Fatalf("not the overview: %s", page)

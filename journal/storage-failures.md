@@ -35,13 +35,14 @@ pebble's model of a file system; I did not try to produce it on a real one.
 ## A damaged store
 
 A signer or replica with a damaged store used to exit and wait for an operator, whose only remedy was to move the store aside.
-The daemon now does that itself. Three things were reasoned rather than measured:
+The daemon now does that itself. Three things shaped how:
 
 - **Starting empty is not safe enough.** It throws away a signer's record of votes even when only a row of the ledger is bad.
   So the record is carried over when it can be read.
 - **An operator was also a brake.** If one bug damaged every store, every node would start empty, the roll call would find a
   quorum at height 0, and they would seal a second block 1. The salvaged record prevents that. For stores that do not open at
-  all, a signer with a store set aside does not vote from an empty log. `TestDamageToEveryStoreAtOnceStartsNoRivalLog` tries each alone.
+  all, a signer with a store set aside does not vote from an empty log. `TestDamageToEveryStoreAtOnceStartsNoRivalLog` tries each
+  alone, and with either removed the signers did seal a rival block 1.
 - **Keeping only the latest store** would let a second fault erase the one full copy. The first and the latest are kept.
 
 Pebble's source marks only some damage as corruption: a table of the wrong size is a plain error. So any failure to open counts as

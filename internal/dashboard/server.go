@@ -35,9 +35,15 @@ var longKey = regexp.MustCompile(`(key [0-9a-f]{16})[0-9a-f]{48}\b`)
 var pages = template.Must(template.New("").Funcs(template.FuncMap{
 	"join":      strings.Join,
 	"contains":  slices.Contains[[]string],
-	"shortKeys": func(text string) string { return longKey.ReplaceAllString(text, "$1…") },
+	"shortKeys": func(text string) string { return longKey.ReplaceAllString(text, "$1") },
+	"joinItems": joinItems,
 	"sub":       func(a, b int) int { return a - b },
 }).ParseFS(assets, "page.html"))
+
+// joinItems puts commas between names, and only spaces between sentences.
+func joinItems(items []string) string {
+	return strings.ReplaceAll(strings.Join(items, ", "), "., ", ". ")
+}
 
 const (
 	callTimeout = 10 * time.Second
