@@ -1,0 +1,140 @@
+package badinput
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"meshlock/e2e/harness"
+	"meshlock/internal/codec"
+	"meshlock/internal/control"
+	"meshlock/internal/trust"
+	"meshlock/internal/trust/trusttest"
+	"meshlock/internal/wire"
+)
+
+// floodLinks is the connections that a flood keeps open to each listener.
+const floodLinks = 48
+
+// floods return frames that are cheap to send and dear to handle. Their
+// signatures are well formed, but made by the signers of another network.
+var floods = map[string]func(forger *trusttest.Network, head control.Status) wire.Message{
+	"forged notices": func(forger *trusttest.Network, _ control.Status) wire.Message {
+		notice := trust.Notice{Kind: trust.NoticeApproved, Targets: []trust.Target{{Admitted: 1 << 40}}}
+		notice.Approvals = slices.Repeat(forger.Approve(notice.Statement(forger.ID)), trust.MaxActiveSigners)
+		return &wire.Notices{Notices: slices.Repeat([]trust.Notice{notice}, wire.MaxNotices)}
+	},
+	"guessed secrets": func(*trusttest.Network, control.Status) wire.Message {
+		return &wire.Notices{Notices: []trust.Notice{{Kind: trust.NoticeDisable, Secret: trust.Secret{1}}}}
+	},
+	"forged forks": func(forger *trusttest.Network, _ control.Status) wire.Message {
+		block := forger.Blocks[0]
+		return &wire.Witness{SealedHeader: trust.SealedHeader{Header: block.Header, Seal: block.Seal}}
+	},
+	"rival blocks": func(forger *trusttest.Network, head control.Status) wire.Message {
+		var rivals []trust.SealedBlock
+		for i := range uint64(wire.MaxFeedBlocks) { // at the heights that the log is about to pass
+			rivals = append(rivals, trust.SealedBlock{Block: trust.Block{Header: trust.Header{Height: head.Height + i/4096}}, Seal: forger.Blocks[0].Seal})
+		}
+		return &wire.Blocks{Blocks: rivals}
+	},
+	"forged blocks": func(forger *trusttest.Network, head control.Status) wire.Message {
+		entries := slices.Repeat([]trust.Entry{{Update: forger.Rotate(forger.Enrol(0, "x", 1)[0]), Outcomes: []trust.Outcome{{Refusal: 1}}}}, 4096)
+		body := codec.Encode(codec.Func(func(c *codec.Coder) { codec.List(c, &entries, len(entries)) }))
+		header := trust.Header{Height: head.Height + 1, Parent: head.Head, Body: sha256.Sum256(body)}
+		return &wire.Blocks{Blocks: []trust.SealedBlock{{Block: trust.Block{Header: header, Body: body}, Seal: forger.Blocks[0].Seal}}}
+	},
+	"unread pulls": func(*trusttest.Network, control.Status) wire.Message { return &wire.Pull{Mode: wire.PullBlocks} },
+	"false heads": func(*trusttest.Network, control.Status) wire.Message {
+		return &wire.Have{Mark: wire.Mark{Height: 1 << 50}}
+	},
+	"look-ups": func(*trusttest.Network, control.Status) wire.Message { return &wire.Lookup{Name: "kept"} },
+}
+
+// flood keeps writing on many connections, and opens again those that are closed.
+// It returns once each has been written to, with the function that ends it.
+func flood(t *testing.T, links int, open func(context.Context) (net.Conn, error), read bool, payload []byte) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	var writes atomic.Int64
+	for range links {
+		running.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				conn, err := open(ctx)
+				if err != nil {
+					continue
+				}
+				release := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
+				if read {
+					running.Go(func() { _, _ = io.Copy(io.Discard, conn) })
+				}
+				for ; err == nil; writes.Add(1) {
+					_, err = conn.Write(payload)
+				}
+				release()
+				_ = conn.SetDeadline(time.Now()) // or TLS would wait to say goodbye
+				if secured, ok := conn.(interface{ NetConn() net.Conn }); ok {
+					conn = secured.NetConn()
+				}
+				conn.Close()
+			}
+		})
+	}
+	for deadline := time.Now().Add(5 * time.Second); writes.Load() < int64(links) && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return func() {
+		cancel()
+		running.Wait()
+		if writes.Load() == 0 {
+			t.Error("the flood never began")
+		}
+	}
+}
+
+func TestRevocationsGetThroughFloodsOnEveryLink(t *testing.T) {
+	t.Parallel()
+	for name, forge := range floods {
+		t.Run(name, func(t *testing.T) {
+			w, forger := newTarget(t), trusttest.New(1, 1)
+			forger.Enrol(0, "x", 1)
+			frame := wire.Encode(forge(forger, harness.Must(w.signer.Client().Status(t.Context()))(t)))
+			payload := bytes.Repeat(frame, 1+16<<10/len(frame))
+			for _, address := range []string{w.Replicas[0].Listen(), w.Replicas[1].Listen(), w.Replicas[2].Listen(), w.machine.Listen()} {
+				defer flood(t, floodLinks, func(ctx context.Context) (net.Conn, error) { return w.link(ctx, address) }, name != "unread pulls", payload)()
+			}
+			w.stillWorks(t)
+			w.unharmed(t)
+			if harness.Must(w.machine.Client().Status(t.Context()))(t).LockOff {
+				t.Error("the lock is off")
+			}
+		})
+	}
+}
+
+func TestRevocationsGetThroughFloodsOfConnectionsAndDatagrams(t *testing.T) {
+	t.Parallel()
+	w := newTarget(t)
+	junk := harness.Must(io.ReadAll(io.LimitReader(noise(2), 1400)))(t)
+	for _, l := range w.listeners(t) {
+		defer flood(t, 4, l.open, true, junk)()
+	}
+	network := harness.Must(w.signer.Client().Status(t.Context()))(t).Network
+	probe := codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: 1, Mark: wire.Mark{Height: 1 << 50}})
+	initiation := append([]byte{1, 0, 0, 0}, junk[:144]...)
+	for _, datagrams := range []struct {
+		to      string
+		payload []byte
+	}{{w.machine.Listen(), junk}, {w.machine.Listen(), probe}, {w.machine.Listen(), probe[:9]}, {w.machine.At(wireGuardPort), initiation}} {
+		defer flood(t, 1, func(ctx context.Context) (net.Conn, error) { return w.dial(ctx, "udp", datagrams.to) }, false, datagrams.payload)()
+	}
+	w.stillWorks(t)
+	w.unharmed(t)
+}
