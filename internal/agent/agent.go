@@ -54,6 +54,7 @@ type Agent struct {
 	contacts []*contact
 	wants    []*want
 	places   places
+	names    names
 	refusals refusals
 
 	lockOff bool
@@ -122,6 +123,7 @@ func (a *Agent) open() error {
 		return err
 	}
 	a.loadPlaces()
+	a.loadNames()
 	a.feed = feed.New(a.env, a.verifier, &a.storage, feed.Config{
 		Fork:           a.loadFork(),
 		Forked:         a.forked,

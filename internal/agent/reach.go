@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -198,43 +197,4 @@ func (w *want) finish(peer Peer, err error) {
 	for _, done := range w.waiters {
 		done(peer, err)
 	}
-}
-
-// Find returns the credential of the machine with a name. That of a machine
-// which is not a live peer comes from a replica, and is put through the gate.
-func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
-	if err := cmp.Or(a.ready(), trust.CheckName(name)); err != nil {
-		done(nil, err)
-		return
-	}
-	named := func(k *trust.Credential) bool { return trust.FoldName(k.Name) == trust.FoldName(name) }
-	if named(a.self.credential) {
-		done(a.self.credential, nil)
-		return
-	}
-	if i := slices.IndexFunc(a.peers, func(p *livePeer) bool { return named(p.Credential) }); i >= 0 {
-		done(a.peers[i].Credential, nil)
-		return
-	}
-	var timer node.Timer
-	var problem error
-	call := a.client.Lookup(0, name, func(found *trust.Credential) bool {
-		if problem = ErrUnknownName; found != nil && named(found) {
-			problem = a.gate(found)
-		}
-		switch {
-		case problem == nil:
-			done(found, nil)
-		case errors.Is(problem, trust.ErrNotCurrent), errors.Is(problem, trust.ErrNoSuchMachine):
-			return false // one of the two is behind
-		default:
-			done(nil, problem)
-		}
-		timer.Stop()
-		return true
-	})
-	timer = a.env.After(wantLimit, func() {
-		call.Cancel()
-		done(nil, cmp.Or(problem, call.Problem()))
-	})
 }
