@@ -80,10 +80,22 @@ func holds(notices []trust.Notice, kind trust.NoticeKind, id trust.SignerID, tar
 	return slices.ContainsFunc(notices, func(n trust.Notice) bool { return n.Kind == kind && n.Signer == id && n.Targets[0] == target })
 }
 
+// spent reports whether a secret's hash must not be listed again. The lock
+// would stay off, or go off as soon as anyone repeated the secret.
+func (s *Signer) spent(hash trust.Hash) bool {
+	if slices.Contains(s.state().Authority().Disablements, hash) {
+		return slices.ContainsFunc(s.Notices().All(), func(n trust.Notice) bool { return n.Kind == trust.NoticeDisable && n.Secret.Hash() == hash })
+	}
+	return slices.ContainsFunc(s.state().Epochs, func(k trust.Checkpoint) bool { return slices.Contains(k.Summary.Authority.Disablements, hash) })
+}
+
 func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err error) {
 	current := s.state().Authority()
 	if p.Change, err = edit.Apply(current); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(edit.Disablements, s.spent) {
+		return errors.New("one of those secrets has been presented or replaced, so others may know it: make new ones")
 	}
 	var keep []trust.Target
 	for i := range edit.Remove {
