@@ -123,7 +123,7 @@ func (r *reader) awaitRoom() (waited bool) {
 	l, h := r.link, r.link.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for h.err == nil {
+	for h.err == nil && h.links.has(l) { // one that was closed must let go of its frame
 		own, limit := h.intake.bySource[l.source], h.config.Limits.Intake
 		// Large frames take several times their size once they are decoded.
 		full := max(h.intake.shared, own) > limit || r.expected > recordSize && own > limit/4

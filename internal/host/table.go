@@ -37,8 +37,13 @@ func (t *linkTable) add(l *link) {
 	}
 }
 
+func (t *linkTable) has(l *link) bool {
+	_, ok := t.all[l]
+	return ok
+}
+
 func (t *linkTable) remove(l *link) {
-	if _, ok := t.all[l]; !ok {
+	if !t.has(l) {
 		return
 	}
 	delete(t.all, l)
