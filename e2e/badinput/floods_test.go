@@ -99,8 +99,8 @@ func flood(t *testing.T, links int, open func(context.Context) (net.Conn, error)
 	}
 }
 
+// Floods take every core that they can get, so they run one at a time.
 func TestRevocationsGetThroughFloodsOnEveryLink(t *testing.T) {
-	t.Parallel()
 	for name, forge := range floods {
 		t.Run(name, func(t *testing.T) {
 			w, forger := newTarget(t), trusttest.New(1, 1)
@@ -120,7 +120,6 @@ func TestRevocationsGetThroughFloodsOnEveryLink(t *testing.T) {
 }
 
 func TestRevocationsGetThroughFloodsOfConnectionsAndDatagrams(t *testing.T) {
-	t.Parallel()
 	w := newTarget(t)
 	junk := harness.Must(io.ReadAll(io.LimitReader(noise(2), 1400)))(t)
 	for _, l := range w.listeners(t) {

@@ -19,7 +19,7 @@ type Limits struct {
 	// answers to one address, on all its links, may come to twice that.
 	Backlog int
 	// Intake caps the bytes in frames that wait for the node and, apart from
-	// those, the bytes in frames that are half read. The default is 64 MiB.
+	// those, the bytes in frames that are half read. The default is 32 MiB.
 	// Of the frames that wait, one address's count as half of it at most.
 	Intake int
 	// Handshake is the time allowed to open a link. The default is 5 s.
@@ -50,7 +50,7 @@ var (
 func (l *Limits) fillDefaults() {
 	l.Links = cmp.Or(l.Links, defaultLinks())
 	l.Backlog = cmp.Or(l.Backlog, 4*wire.MaxBody)
-	l.Intake = cmp.Or(l.Intake, 8*wire.MaxBody)
+	l.Intake = cmp.Or(l.Intake, 4*wire.MaxBody)
 	l.Handshake = cmp.Or(l.Handshake, 5*time.Second)
 	l.Stall = cmp.Or(l.Stall, 20*time.Second)
 }
