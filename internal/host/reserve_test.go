@@ -15,7 +15,7 @@ func TestAFullHostStillTakesItsFavourites(t *testing.T) {
 	}
 	eventually(t, "a full host", func() bool { return server.Stats().Links == 10 })
 	stranger.dial(server, []byte("stranger"))
-	next(t, stranger.closed)
+	_ = next(t, stranger.closed)
 	eventually(t, "a free trial", func() bool { return server.Stats().Links == 10 })
 	signer.dial(server, []byte("vote"))
 	if got := next(t, server.received); string(got) != "vote" {

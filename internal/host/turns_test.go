@@ -45,7 +45,7 @@ func TestAFloodFromOneAddressTakesTurnsWithOthers(t *testing.T) {
 	}
 	over.Store(true)
 	for range links {
-		next(t, server.closed)
+		_ = next(t, server.closed)
 	}
 	if got := handled.Load(); got != links*each {
 		t.Errorf("%d messages were handled before their links closed, of %d", got, links*each)
