@@ -45,7 +45,7 @@ make it look well, but a relay or the coordinator can make it look silent.`,
 			if query.Depot != "" && fleet.Machines == 0 {
 				return control.Errorf(control.NotFound, "no machine is in depot %q", query.Depot)
 			}
-			return a.print(fleet, func() { a.printFleet(&fleet, query.All) })
+			return a.print(fleet, func() { a.printFleet(&fleet) })
 		}),
 	}
 	cmd.Flags().StringVar(&query.Depot, "depot", "", "only this `depot`")
@@ -60,15 +60,13 @@ func (a *app) askFleet(query control.FleetQuery, cached bool) (control.Fleet, er
 	if err != nil {
 		return control.Fleet{}, err
 	}
-	if query.Height = status.Height; cached {
-		return a.listFleet(client, query)
+	if query.Height, query.Limit = status.Height, shownMachines; query.All || a.json {
+		query.Limit = math.MaxInt32
+	}
+	if cached {
+		return call(a, client, control.FleetRoute, query)
 	}
 	return a.watchFleet(client, query, quietFleet)
-}
-
-func (a *app) listFleet(client *control.Client, query control.FleetQuery) (control.Fleet, error) {
-	query.Limit = math.MaxInt32
-	return call(a, client, control.FleetRoute, query)
 }
 
 // watchFleet polls until every machine has confirmed, none has for the given
@@ -88,7 +86,9 @@ func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patie
 			}
 		}
 		time.Sleep(pause)
-		fleet, err := call(a, client, control.FleetRoute, query)
+		counts := query
+		counts.Limit = 0
+		fleet, err := call(a, client, control.FleetRoute, counts)
 		if err != nil {
 			return fleet, err
 		}
@@ -103,29 +103,25 @@ func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patie
 			break
 		}
 	}
-	return a.listFleet(client, query)
+	return call(a, client, control.FleetRoute, query)
 }
 
-func (a *app) printFleet(fleet *control.Fleet, all bool) {
+func (a *app) printFleet(fleet *control.Fleet) {
 	a.say("Verified here:  %s in %s at height %d", terminal.Count(fleet.Machines, "machine"), terminal.Count(len(fleet.Depots), "depot"), fleet.Height)
 	a.say("Reported:       %d current, %d behind, %d silent", fleet.Confirmed, fleet.Behind, fleet.Silent)
 	for _, name := range slices.Sorted(maps.Keys(fleet.Conditions)) {
 		a.say("                %d %s", fleet.Conditions[name], name)
 	}
-	a.printAnswers(fleet.Listed, all)
+	a.printAnswers(fleet.Listed, fleet.Unlisted)
 }
 
-func (a *app) printAnswers(machines []control.MachineReport, all bool) {
+func (a *app) printAnswers(machines []control.MachineReport, unlisted int) {
 	if len(machines) == 0 {
 		return
 	}
 	a.say("")
 	table := a.table("MACHINE", "DEPOT", "ANSWER", "HEIGHT", "REPORTS")
-	for i, m := range machines {
-		if i == shownMachines && !all {
-			defer a.say("... and %d more; --json lists them all.", len(machines)-i)
-			break
-		}
+	for _, m := range machines {
 		if m.Answer == control.Silent {
 			table.Row(m.Name, m.Depot, m.Answer, "-", "")
 		} else {
@@ -133,6 +129,9 @@ func (a *app) printAnswers(machines []control.MachineReport, all bool) {
 		}
 	}
 	table.Flush()
+	if unlisted > 0 {
+		a.say("... and %d more; --json lists them all.", unlisted)
+	}
 }
 
 // enforcement is how far a change has spread, on the machines' own word.
@@ -155,7 +154,7 @@ func (a *app) awaitEnforcement(client *control.Client, lockOff bool) (*enforceme
 	if err != nil {
 		return nil, err
 	}
-	fleet, err := a.watchFleet(client, control.FleetQuery{Height: status.Height, LockOff: lockOff}, a.timeout)
+	fleet, err := a.watchFleet(client, control.FleetQuery{Height: status.Height, LockOff: lockOff, Limit: math.MaxInt32}, a.timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +165,8 @@ func (a *app) awaitEnforcement(client *control.Client, lockOff bool) (*enforceme
 func (a *app) printEnforcement(e *enforcement) {
 	if e != nil {
 		a.say("%d of %s confirmed within %.2f s.", e.Confirmed, terminal.Count(e.Machines, "machine"), e.Seconds)
-		a.printAnswers(e.Unconfirmed, false)
+		shown := min(len(e.Unconfirmed), shownMachines)
+		a.printAnswers(e.Unconfirmed[:shown], len(e.Unconfirmed)-shown)
 	}
 }
 

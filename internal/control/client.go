@@ -69,10 +69,15 @@ func (route Route[Q, R]) Call(ctx context.Context, c *Client, request Q) (R, err
 	return reply, nil
 }
 
-// binaryReply picks out the one kind of reply that is too long for JSON.
+// binaryReply picks out the kinds of reply that are too long for JSON.
 func binaryReply[R any](reply *R) (codec.Value, bool) {
-	list, ok := any(reply).(*Machines)
-	return list, ok
+	switch list := any(reply).(type) {
+	case *Machines:
+		return list, true
+	case *Blocks:
+		return list, true
+	}
+	return nil, false
 }
 
 func (c *Client) explain(err error) *Error {

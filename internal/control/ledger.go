@@ -73,19 +73,32 @@ type Machines []Machine
 
 // Code implements codec.Value.
 func (list *Machines) Code(c *codec.Coder) {
-	codec.ListOf(c, (*[]Machine)(list), maxReply, func(c *codec.Coder, m *Machine) {
-		for _, text := range []*string{&m.Name, &m.Depot, &m.State, &m.Reason, &m.Voucher} {
-			c.String(text, maxReply)
-		}
-		c.Address(&m.Address)
-		m.Identity.Code(c)
-		m.NodeKey.Code(c)
-		codec.Uint(c, &m.Generation)
-		codec.Uint(c, &m.Slot)
-		codec.Uint(c, &m.Admitted)
-		codec.Uint(c, &m.Vouched)
-		m.MeshIP = trust.MeshAddress(m.Slot)
-	})
+	count := uint32(len(*list))
+	if codec.Uint(c, &count); count > maxListed {
+		c.Reject("a list of %d machines", count)
+	} else if int(count) != len(*list) {
+		*list = make(Machines, count) // at once: growing it costs more than decoding does
+	}
+	for i := range *list {
+		(*list)[i].code(c)
+	}
+}
+
+// maxListed is about as many machines as fit in one reply.
+const maxListed = maxReply / 128
+
+func (m *Machine) code(c *codec.Coder) {
+	for _, text := range [...]*string{&m.Name, &m.Depot, &m.State, &m.Reason, &m.Voucher} {
+		c.String(text, maxReply)
+	}
+	c.Address(&m.Address)
+	m.Identity.Code(c)
+	m.NodeKey.Code(c)
+	codec.Uint(c, &m.Generation)
+	codec.Uint(c, &m.Slot)
+	codec.Uint(c, &m.Admitted)
+	codec.Uint(c, &m.Vouched)
+	m.MeshIP = trust.MeshAddress(m.Slot)
 }
 
 // Blocks are encoded trust.SealedBlocks. They too cross the socket in binary.
