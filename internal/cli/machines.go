@@ -54,7 +54,7 @@ func (a *app) listCommand() *cobra.Command {
 func (a *app) printMachines(machines []control.Machine) {
 	table := a.table("NAME", "DEPOT", "MESH ADDRESS", "STATE", "VOUCHER", "IDENTITY")
 	for _, m := range machines {
-		table.Row(m.Name, m.Depot, m.MeshIP, m.State, m.Voucher, short(m.Identity))
+		table.Row(m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher, short(m.Identity))
 	}
 	table.Flush()
 }

@@ -73,11 +73,18 @@ func NewTable(w io.Writer, headings ...any) Table {
 
 // Row adds a row.
 func (t Table) Row(cells ...any) {
-	texts := make([]string, len(cells))
+	line := make([]byte, 0, 128)
 	for i, cell := range cells {
-		texts[i] = Escape(fmt.Sprint(cell))
+		text, isText := cell.(string)
+		if !isText {
+			text = fmt.Sprint(cell)
+		}
+		if i > 0 {
+			line = append(line, '\t')
+		}
+		line = append(line, Escape(text)...)
 	}
-	fmt.Fprintln(t.w, strings.Join(texts, "\t"))
+	_, _ = t.w.Write(append(line, '\n')) // see Sticky
 }
 
 // Flush writes the table.
