@@ -63,3 +63,17 @@ Following the manual in tests, and a working day on a network of 200 real agents
 Machines choose their own names, so one can call itself `100.64.0.1` or the start of another's key, and have
 the wrong machine revoked. Trying names first, or keys first, loses either way. A text that could mean
 two machines is refused, and a whole key always wins.
+
+## A working day from the manual
+
+A model that had not read the source followed the README, `--help` and the manual on loopback: 7 signers, 265 machines in five depots,
+a lost laptop, two machines that could not talk, a retired signer, a stolen one, and a replaced replica. Each task worked at the
+first try. These got in the way:
+
+| Seen | Now |
+|---|---|
+| The dashboard's first page said that all 263 machines were silent and none enforced the revocation. They had not been asked yet. | It says that it is asking, for up to 3 s. |
+| Keys of 64 digits filled the dashboard's log and approvals. | They are cut to 16 there. `approve` shows them whole. |
+| `ping` of a stopped machine gave a dial error, exit code 1 and no next step. | Exit code 5, and a hint. |
+| `why` said yes, and stopped there. | It points to `ping`. |
+| A token that was used up vanished from `token list`, and a mistyped depot gave a bare heading. | Each says so. |
