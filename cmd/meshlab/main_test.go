@@ -103,6 +103,10 @@ func TestARunPassesAndItsRecordAloneGivesTheSameReport(t *testing.T) {
 	}
 }
 
+func TestAReplicaCanBeRolledBackToAWipedDisk(t *testing.T) {
+	expectExit(t, 0, "run", "testdata/wiped-rollback.json", "--out", t.TempDir())
+}
+
 func TestARunAcrossHosts(t *testing.T) {
 	// Addresses of this process's own keep it clear of other runs on the host.
 	subnet := fmt.Sprintf("127.%d.%d.", 1+os.Getpid()/256%63, os.Getpid()%256)

@@ -72,12 +72,26 @@ func (c *conductor) insist(ctx context.Context, what string, attempt func() erro
 	}
 }
 
-// approved drafts a proposal at one signer, takes it round the running ones
+// A petition is one update that needs approvals, through all the attempts at it.
+type petition struct {
+	*conductor
+	// drafted are the proposals of the attempts so far. One that timed out may be sealed after all.
+	drafted []string
+}
+
+// attempt drafts a proposal at one signer, takes it round the running ones
 // until it has its approvals, and waits for the seal.
-func (c *conductor) approved(ctx context.Context, proposer *signer, draft control.Draft) (control.Receipt, error) {
+func (p *petition) attempt(ctx context.Context, proposer *signer, draft control.Draft) (control.Receipt, error) {
+	c := p.conductor
 	review, err := ask(ctx, c, proposer.id(), control.ProposeRoute, draft)
 	if err != nil {
 		return control.Receipt{}, err
+	}
+	if review.Proposal == "" { // nothing is left to do
+		return p.earlierReceipt(ctx, proposer)
+	}
+	if !slices.Contains(p.drafted, review.Proposal) {
+		p.drafted = append(p.drafted, review.Proposal)
 	}
 	for _, s := range slices.DeleteFunc(c.signers.running(), func(s *signer) bool { return s == proposer }) {
 		if review.Missing == 0 || review.Done {
@@ -88,6 +102,16 @@ func (c *conductor) approved(ctx context.Context, proposer *signer, draft contro
 		}
 	}
 	return ask(ctx, c, proposer.id(), control.SubmitRoute, review.Proposal)
+}
+
+func (p *petition) earlierReceipt(ctx context.Context, s *signer) (receipt control.Receipt, err error) {
+	err = errors.New("the log already holds a change that the lab has not proposed")
+	for _, text := range p.drafted {
+		if receipt, err = ask(ctx, p.conductor, s.id(), control.SubmitRoute, text); err == nil {
+			break
+		}
+	}
+	return receipt, err
 }
 
 // statuses asks the replicas how they are. One that does not answer has the zero status.

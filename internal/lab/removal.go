@@ -110,7 +110,7 @@ func (c *conductor) vouchAs(s *signer, credential *trust.Credential, slot uint32
 // remove moves a signer's load to the others, and has one of them inherit its vouches.
 func (c *conductor) remove(ctx context.Context, s *signer, due record.Time, removal control.Removal) error {
 	c.signers.update(func(s *signer) { s.leaving = true }, s.index)
-	running := c.signers.running()
+	running, approvals := c.signers.running(), petition{conductor: c}
 	err := c.submit(ctx, errand{
 		kind: record.Authority, due: due, signer: running[len(running)-1], items: []item{{submission: c.nextID()}},
 		attempt: func(heir *signer) (control.Receipt, error) {
@@ -122,7 +122,7 @@ func (c *conductor) remove(ctx context.Context, s *signer, due record.Time, remo
 				}
 				draft.Edit.Remove[0].Keep = vouchedAfter(*removal.CutOff, vouchedFor)
 			}
-			return c.approved(ctx, heir, draft)
+			return approvals.attempt(ctx, heir, draft)
 		},
 	})
 	c.signers.update(func(s *signer) { s.removed = err == nil }, s.index)

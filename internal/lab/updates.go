@@ -81,10 +81,11 @@ func (c *conductor) revoke(ctx context.Context, r revocation) error {
 		targets, machines = append(targets, target), append(machines, victim.machine)
 		e.items = append(e.items, item{victim.submission, target.Identity})
 	}
+	approvals := petition{conductor: c}
 	e.attempt = func(s *signer) (control.Receipt, error) {
 		receipt, err := ask(ctx, c, s.id(), control.RevokeRoute, targets)
 		if control.Is(err, control.NeedsApprovals) {
-			return c.approved(ctx, s, control.Draft{Revoke: targets})
+			return approvals.attempt(ctx, s, control.Draft{Revoke: targets})
 		}
 		return receipt, err
 	}
