@@ -71,7 +71,9 @@ func (c *checker) checkGate(guard, peer party, at record.Time) bool {
 	if guard.Role == record.Intruder || c.excusedByLock(guard.machine, at) {
 		return true
 	}
-	for height := guard.held.low; height <= min(guard.held.high, c.log.height()); height++ {
+	// Newest first: for a machine that began empty, the range is the whole log.
+	for above := min(guard.held.high, c.log.height()) + 1; above > guard.held.low; above-- {
+		height := above - 1
 		if key, trusted := c.log.keyAt(peer.Identity, height); trusted && c.mayHaveUsed(peer, key) {
 			c.gate.pass(1)
 			return true
