@@ -20,3 +20,7 @@ price of a final log, and on one host all 40,000 machines pay it from the same 3
 
 The same cost shows in replay. meshlock is 2.7 times as fast as TKA over a whole batch, since signatures are verified together and only
 the last seal counts, and a third as fast one block at a time. Only the first figure meets the aim of twice, so the benchmark prints both.
+
+On separate hosts the order is the other way round. With 100 hosts of 4 cores for the machines and 4 cores for each server, two runs gave
+etcd a revocation p99 of 850 and 682 ms at 92 and 97 CPU-seconds. meshlock's five runs on those hosts gave 85 to 112 ms at 5.1 to 6.0, with
+an fsync on each machine that etcd's clients do not make. Each etcd member averaged a quarter of its cores, and larger ones were not tried.

@@ -8,7 +8,7 @@ choice was made on separate hosts.
 **Both are in the product,** since a machine that finds no parent follows a replica anyway. `meshlab run --direct` makes
 every machine do so. There is no other commit to keep.
 
-**The runs.** `steady.json` at 3de7891, alternately, on 100 virtual hosts of 4 cores with 400 machines each and real disks. Each
+**The runs.** `steady.json` at 636eb1f (before its last rebase), alternately, on 100 virtual hosts of 4 cores with 400 machines each and real disks. Each
 replica had 4 cores of its own, and each signer one. Traffic between hosts went through tunnels that use the same cores, which
 counts against the direct design most. Every run kept every promise. Times are in milliseconds.
 

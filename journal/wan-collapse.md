@@ -1,19 +1,36 @@
-# A busy depot's uplink collapsed
+# A busy depot's uplink collapsed, twice
 
-**How it showed.** `steady-wan.json` on 100 hosts (3de7891) met its revocation target, with a p99 of 249 ms, and broke P6:
-1,499 of 30,556 exchanges took over 5 s. 1,198 of the slow ones went to the largest depot, which holds four of the
-busiest peers. Their times were level at 1.5 s, began to climb after 20 s, and from 36 s on stayed at the lab's limit of
-10 s. A queue that never drains under a level load means that delay was making more traffic.
+`steady-wan.json` on 100 hosts met its revocation target in every run, and broke P6 in three of seven. The lab splits a depot's
+10 Mbit/s among its processes, so a busy peer in the largest depot had 1.1. I left that: it is harder than the scenario asks, and it
+found real faults. Bytes were not counted by kind. The causes come from the records and the code, and a test holds each fix.
 
-**Three suspects,** found by reading the code. Bytes were not counted by kind.
+| Run | Routine blocks wait up to | Keepers asked late | Contacts wait for the wave | Gossip waits for the wave | P6 broken, of about 30,600 | Revocation p99 |
+|---|---|---|---|---|---|---|
+| 1 | 1 s | | | | 1,499 | 249 ms |
+| 2 | 1 s | yes | yes | | 0 | 220 ms |
+| 3 | 1 s | yes | | | 0 | 224 ms |
+| 4 | 2 s | yes | | | 625 | 279 ms |
+| 5 | 2 s | yes | yes | | 94 | 181 ms |
+| 6, 7 | 2 s | yes | yes | yes | 0, 0 | 181, 181 ms |
 
-| | Tried | Result |
-|---|---|---|
-| A dialler asked the peer's six keepers after 0.3 s without an answer. A handshake between two depots takes up to 0.6 s. So most first contacts made six more TLS links, three into the same depot, and a slower link made that certain. | Ask once a dial has failed, or at the first retry after 1.5 s. | No exchange over 1.6 s; revocation p99 224 ms. Kept. |
-| Heights differ at most contacts, so a busy peer sends the same blocks to each caller. | On top of that, leave a gap of up to 32 blocks to the tree if both gates pass (7c5c2ab). | No exchange over 1.7 s; revocation p99 220 ms; the same bytes received. Taken out: it gains nothing measurable, and can keep a revocation from a machine for longer. |
-| The lab splits a depot's 10 Mbit/s among its processes, so a busy peer there had 1.1. | Left alone. | It makes the test harder than the scenario asks. |
+Runs 1 to 4 had hosts of 4 cores, and the rest of 8. The commits were measured before their last rebase.
 
-I expected the second to matter as much as the first, and built both before measuring either.
+**Keepers (c5872a0).** In run 1 exchanges with the largest depot's busy peers were level at 1.5 s, began to climb after 20 s, and
+from 36 s on stayed at the lab's limit of 10 s. A queue that never drains under a level load means that delay makes more traffic. A
+dialler asked the peer's six keepers after 0.3 s without an answer, and a handshake between depots takes up to 0.6 s. So most first
+contacts made six more TLS links, three into the same depot. Now it asks once a dial has failed, or at the first retry after 1.5 s.
+The price: a moved machine whose old address is silent is looked for after 1.9 s.
 
-**The price.** A machine that has moved, whose old address is silent and whose move is not sealed, is now found after 1.9 s and
-not 0.3 s. `TestFirstContactAcrossAWANAsksNoKeeper` fails on the old delay.
+**Contacts (a1da1db).** Heights differ at most contacts, so a busy peer sent the same blocks to each caller. A contact whose gates pass
+now leaves up to 32 blocks to the tree, until the next wave is 0.5 s overdue. Runs 2 and 3 were alike, so I took this out as useless.
+That was too early: the wait between waves had doubled meanwhile, and run 4 failed. Its record was lost, so that this change explains the
+fall from 625 to 94 is likely and not shown; the hosts changed too.
+
+**Gossip (9f5b93b).** In run 5 all was level until 50 s, and then the four largest depots' links were full for six seconds, while
+revocations still reached them within 0.4 s. It began in a gap of 2.8 s between revocations. The recorded heads show one depot taking
+routine blocks a second before the replicas released them. A joiner would do that: it jumps to the newest head, and that goes up its
+tree. Gossip's grace was shorter than that second, so any machine that heard from the depot visited it. A lead of up to 32 blocks now
+waits for the next wave too.
+
+Both waits have one price. A machine whose tree fails just after a wave learns of the next revocation from its peers up to 2.5 s after
+that wave, and no sooner.
