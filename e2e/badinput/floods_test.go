@@ -60,14 +60,14 @@ var floods = map[string]func(forger *trusttest.Network, head control.Status) wir
 
 // flood keeps writing on many connections, and opens again those that are closed.
 // It returns once each has been written to, with the function that ends it.
-func flood(t *testing.T, links int, open func(context.Context) (net.Conn, error), read bool, payload []byte) (stop func()) {
+func flood(t *testing.T, links int, open func(context.Context, int) (net.Conn, error), read bool, payload []byte) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	var writes atomic.Int64
-	for range links {
+	for i := range links {
 		running.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-				conn, err := open(ctx)
+				conn, err := open(ctx, i)
 				if err != nil {
 					continue
 				}
@@ -107,9 +107,10 @@ func TestRevocationsGetThroughFloodsOnEveryLink(t *testing.T) {
 			forger.Enrol(0, "x", 1)
 			frame := wire.Encode(forge(forger, harness.Must(w.signer.Client().Status(t.Context()))(t)))
 			payload := bytes.Repeat(frame, 1+16<<10/len(frame))
-			for _, address := range []string{w.Replicas[0].Listen(), w.Replicas[1].Listen(), w.Replicas[2].Listen(), w.machine.Listen()} {
-				defer flood(t, floodLinks, func(ctx context.Context) (net.Conn, error) { return w.link(ctx, address) }, name != "unread pulls", payload)()
-			}
+			addresses := []string{w.Replicas[0].Listen(), w.Replicas[1].Listen(), w.Replicas[2].Listen(), w.machine.Listen()}
+			defer flood(t, floodLinks*len(addresses), func(ctx context.Context, i int) (net.Conn, error) {
+				return w.link(ctx, addresses[i%len(addresses)])
+			}, name != "unread pulls", payload)()
 			w.stillWorks(t)
 			w.unharmed(t)
 			if harness.Must(w.machine.Client().Status(t.Context()))(t).LockOff {
@@ -123,7 +124,7 @@ func TestRevocationsGetThroughFloodsOfConnectionsAndDatagrams(t *testing.T) {
 	w := newTarget(t)
 	junk := harness.Must(io.ReadAll(io.LimitReader(noise(2), 1400)))(t)
 	for _, l := range w.listeners(t) {
-		defer flood(t, 4, l.open, true, junk)()
+		defer flood(t, 4, func(ctx context.Context, _ int) (net.Conn, error) { return l.open(ctx) }, true, junk)()
 	}
 	network := harness.Must(w.signer.Client().Status(t.Context()))(t).Network
 	probe := codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: 1, Mark: wire.Mark{Height: 1 << 50}})
@@ -132,7 +133,7 @@ func TestRevocationsGetThroughFloodsOfConnectionsAndDatagrams(t *testing.T) {
 		to      string
 		payload []byte
 	}{{w.machine.Listen(), junk}, {w.machine.Listen(), probe}, {w.machine.Listen(), probe[:9]}, {w.machine.At(wireGuardPort), initiation}} {
-		defer flood(t, 1, func(ctx context.Context) (net.Conn, error) { return w.dial(ctx, "udp", datagrams.to) }, false, datagrams.payload)()
+		defer flood(t, 1, func(ctx context.Context, _ int) (net.Conn, error) { return w.dial(ctx, "udp", datagrams.to) }, false, datagrams.payload)()
 	}
 	w.stillWorks(t)
 	w.unharmed(t)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"meshlock/e2e/promises/record"
 	"meshlock/internal/home"
@@ -58,8 +60,11 @@ func Host(ctx, load context.Context, config HostConfig) (err error) {
 		}
 		guests := fork(r)
 		group.Go(func() { m.reside(load, r) })
-		if err := hostGuests(load, guests, place, out, config.Residents, config.TokenFile); err != nil {
-			return err
+		for load.Err() == nil {
+			if err := hostGuests(load, guests, place, out, config.Residents, config.TokenFile); err != nil {
+				slog.Warn("cannot host a guest; the disk may be full", "error", err)
+				pause(load, time.Second)
+			}
 		}
 		<-ctx.Done()
 		return nil

@@ -176,7 +176,7 @@ func (w *world) startClients(ctx context.Context, clients *errgroup.Group, r *ra
 
 // hostGuests has one guest after another visit at the address of a node that is never started.
 func hostGuests(ctx context.Context, r *rand.Rand, place *localnet.Node, out *record.Writer, peers []string, tokenFile string) error {
-	for ctx.Err() == nil {
+	for ; ctx.Err() == nil; pause(ctx, lineEvery) {
 		node := *place
 		suffix := fmt.Sprintf("-%x", time.Now().UnixMilli()%(1<<24))
 		node.Name, node.Dir = node.Name+suffix, node.Dir+home.Dir(suffix)
