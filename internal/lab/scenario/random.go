@@ -115,7 +115,8 @@ func (d *draft) drawArguments(e *Event) {
 		e.Signer, e.Mode = d.random.IntN(4), oneOf(d, Retire, Compromised)
 	case Lie:
 		e.Mode, e.Machines = oneOf(d, Withhold, Rollback, Forge, SplitView, FakeDisable), d.between(machines/10, machines/2)
-		e.For = max(e.For, 4) // time to tell it
+		// It needs time, and a whole depot: in part of one there may be nobody who listens to a replica.
+		e.For, e.Machines = max(e.For, 4), max(e.Machines, machines/d.Fleet.Depots)
 	case Disable:
 		e.Secret = WrongSecret // a valid one would end the checks of the gate
 	}

@@ -20,6 +20,9 @@ func TestRandomSchedulesAreValidRepeatableAndWithinTheTolerance(t *testing.T) {
 			if drawn[e.Do] = true; e.Do == WipeSigners || e.Do == RollbackSigners || e.Mode == Compromised {
 				doubted += max(e.Count, 1)
 			}
+			if e.Do == Lie && e.Machines < machines/s.Fleet.Depots {
+				t.Errorf("seed %d lies to %d machines, which may be less than the smallest depot", seed, e.Machines)
+			}
 		}
 		if doubted > 3 {
 			t.Errorf("seed %d wipes, rolls back or steals %d of 12 signers", seed, doubted)
