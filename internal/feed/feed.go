@@ -225,11 +225,11 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Blocks:
 		f.onBlocks(f.hear(link), m)
 	case *wire.Checkpoints:
-		f.onCheckpoints(f.hear(link), m)
+		f.takeAnswer(f.hear(link), func(p *peer) { f.onCheckpoints(p, m) })
 	case *wire.PullPages:
 		f.onPullPages(f.hear(link), m)
 	case *wire.Pages:
-		f.onPages(f.hear(link), m)
+		f.takeAnswer(f.hear(link), func(p *peer) { f.onPages(p, m) })
 	case *wire.Notices:
 		f.onNotices(f.hear(link), m)
 	case *wire.Fresh:

@@ -49,6 +49,8 @@ type pull struct {
 	// inbox gathers the blocks of one burst, so that one seal covers them all.
 	inbox []trust.SealedBlock
 	jump  *jump
+	// answerPosted is set while an answer waits for takeAnswer to handle it.
+	answerPosted bool
 	// unreadable is set when its blocks would not replay, perhaps because they
 	// follow newer rules. Checkpoints work regardless.
 	unreadable bool
@@ -248,6 +250,20 @@ func (f *Feed) pulled(p *peer) {
 		f.sendHave(p)
 	}
 	f.pullSoon()
+}
+
+// takeAnswer handles part of a jump. What comes down the tree is bulk work, and
+// goes behind the messages already read. A contact's has traffic waiting for it.
+func (f *Feed) takeAnswer(p *peer, handle func(*peer)) {
+	if p.follow == 0 {
+		handle(p)
+	} else if p.asked && !p.answerPosted {
+		p.answerPosted = true
+		f.env.Post(func() {
+			p.answerPosted = false
+			handle(p)
+		})
+	}
 }
 
 func (f *Feed) onCheckpoints(p *peer, m *wire.Checkpoints) {
