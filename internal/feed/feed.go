@@ -123,6 +123,9 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	f := &Feed{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}, fork: config.Fork}
 	f.verified, f.freshAt = store.State().Height(), env.Uptime()
 	f.released = store.State().Head()
+	if _, machine := store.(Jumper); !machine {
+		env.AcceptProbes(f.onSourcesProbe)
+	}
 	f.notices.Load(store.State(), store.Notices())
 	return f
 }
@@ -243,7 +246,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Reports:
 		f.onReports(m)
 	case *wire.AskSources:
-		f.onAskSources(link, m)
+		node.Send(link, new(f.sourcesFor(m.Slot, m.Depot)))
 	default:
 		return false
 	}

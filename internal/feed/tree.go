@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/codec"
 	"meshlock/internal/node"
 	"meshlock/internal/roster"
 	"meshlock/internal/wire"
@@ -67,8 +68,24 @@ func placeAbove(lower []uint32, random *rand.Rand) Place {
 // fleet may ask for sources at once, and each answer would read the roster.
 const depotsLife = 2 * time.Second
 
-// onAskSources finds the place of a machine that has no roster yet.
-func (f *Feed) onAskSources(link node.Link, m *wire.AskSources) {
+func (f *Feed) onSourcesProbe(datagram []byte) {
+	var m wire.SourcesProbe
+	if codec.Decode(datagram, &m) != nil || m.Answer || m.Network != wire.SourcesTag(f.State().Network) {
+		return
+	}
+	asker := f.State().Roster.Entry(m.Slot)
+	if !asker.Occupied() {
+		return
+	}
+	m.Answer, m.Sources = true, f.sourcesFor(m.Slot, asker.Depot)
+	for len(codec.Encode(&m)) > node.MaxProbe {
+		m.Addresses = m.Addresses[:len(m.Addresses)-1]
+	}
+	f.env.SendProbe(asker.Address, codec.Encode(&m))
+}
+
+// sourcesFor finds the parents of a machine that has no roster yet.
+func (f *Feed) sourcesFor(asker uint32, depot roster.Depot) wire.Sources {
 	table := f.State().Roster
 	if f.depots == nil {
 		f.depots = map[roster.Depot][]uint32{}
@@ -79,8 +96,8 @@ func (f *Feed) onAskSources(link node.Link, m *wire.AskSources) {
 		}
 		f.env.After(depotsLife, func() { f.depots = nil })
 	}
-	members := f.depots[m.Depot]
-	rank, _ := slices.BinarySearch(members, m.Slot)
+	members := f.depots[depot]
+	rank, _ := slices.BinarySearch(members, asker)
 	var answer wire.Sources
 	if place := placeAbove(members[:rank], f.env.Rand()); !place.Root() {
 		for _, slot := range place.Parents {
@@ -89,5 +106,5 @@ func (f *Feed) onAskSources(link node.Link, m *wire.AskSources) {
 			}
 		}
 	}
-	node.Send(link, &answer)
+	return answer
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 	"time"
@@ -101,7 +102,12 @@ func (g *gossip) probe(to netip.AddrPort, answer bool) {
 
 func (g *gossip) onProbe(datagram []byte) {
 	var probe wire.Probe
+	var sources wire.SourcesProbe
 	state := g.feed.State()
+	if tag := wire.SourcesTag(state.Network); bytes.HasPrefix(datagram, tag[:]) && codec.Decode(datagram, &sources) == nil {
+		g.main.onSourcesProbe(&sources)
+		return
+	}
 	if g.stopped || codec.Decode(datagram, &probe) != nil || probe.Network != [4]byte(state.Network[:]) {
 		return
 	}

@@ -8,6 +8,7 @@
 package relay
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -123,7 +124,10 @@ func (r *Relay) planMain() []candidate {
 		}
 		// A roster that does not reach our slot may not show the depot either.
 		lost := r.feed.State().Roster.Slots() <= r.config.Slot && r.place.Rank == 0
-		return r.replicas(int(r.depot)+r.place.Rank, rootBeat, lost)
+		if lost {
+			return r.planLost()
+		}
+		return r.replicas(int(r.depot)+r.place.Rank, rootBeat, false)
 	}
 	var plan []candidate
 	for _, slot := range r.place.Parents {
@@ -134,6 +138,17 @@ func (r *Relay) planMain() []candidate {
 		plan = append(plan, fallback)
 	}
 	return plan
+}
+
+// planLost asks the replicas for a place: by datagram, and failing that on a link.
+func (r *Relay) planLost() []candidate {
+	plan := r.replicas(int(r.config.Slot), rootBeat, true)
+	if _, err := netip.ParseAddrPort(plan[0].address); err != nil {
+		return plan
+	}
+	byProbe := plan[0]
+	byProbe.byProbe = true
+	return append([]candidate{byProbe}, plan...)
 }
 
 func (r *Relay) planSide() []candidate {

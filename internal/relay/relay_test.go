@@ -121,6 +121,21 @@ func TestEmptyMachinesGetTheRosterFromTheirDepot(t *testing.T) {
 	})
 }
 
+func TestEmptyMachinesGetTheRosterWithoutDatagramsToo(t *testing.T) {
+	f := newFleet(t, 1, true)
+	f.expectHead("from empty", f.machines, time.Second)
+	for _, replica := range f.replicas {
+		replica.Env().AcceptProbes(func([]byte) {})
+	}
+	last := f.machines[149]
+	last.Store = feedtest.Store{Head: f.network.Begin()}
+	last.Restart()
+	f.expectHead("with UDP blocked", f.machines, 3*time.Second)
+	if status := f.relays[149].Status(); status.FromReplica {
+		t.Errorf("it follows %+v, and not its depot", status)
+	}
+}
+
 func TestAFrozenReplicaHoldsUpNoDepot(t *testing.T) {
 	eachSeed(t, false, func(f *fleet) {
 		for _, replica := range f.replicas {

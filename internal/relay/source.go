@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
+	"meshlock/internal/codec"
 	"meshlock/internal/node"
 	"meshlock/internal/trust"
 	"meshlock/internal/wire"
@@ -42,7 +44,7 @@ type candidate struct {
 	fromRoster bool
 	slot       uint32
 	// askSources first asks the replica for machines to follow instead.
-	askSources bool
+	askSources, byProbe bool
 	// makeshift marks a replica that is followed only for want of a parent.
 	makeshift bool
 }
@@ -65,7 +67,9 @@ type source struct {
 	relay *Relay
 	plan  func() []candidate
 
-	current   *attempt
+	current *attempt
+	// probed is the attempt that awaits a datagram, and has no link.
+	probed    *attempt
 	attempts  []*attempt
 	remaining []candidate
 	searching bool
@@ -120,7 +124,11 @@ func (s *source) tryNext() {
 	}
 	r, a := s.relay, &attempt{candidate: s.remaining[0], source: s, began: s.relay.env.Uptime()}
 	s.remaining = s.remaining[1:]
-	if !slices.ContainsFunc(s.attempts, func(other *attempt) bool { return other.address == a.address }) {
+	if a.byProbe {
+		s.probed = a
+		probe := wire.SourcesProbe{Network: wire.SourcesTag(r.feed.State().Network), Slot: r.config.Slot}
+		r.env.SendProbe(netip.MustParseAddrPort(a.address), codec.Encode(&probe))
+	} else if !slices.ContainsFunc(s.attempts, func(other *attempt) bool { return other.address == a.address }) {
 		a.link = r.env.Dial(a.address, a.key, a)
 		s.attempts = append(s.attempts, a)
 		if a.askSources {
@@ -139,7 +147,7 @@ func (s *source) hedge() time.Duration {
 	if s.relay.feed.State().Height() > 0 {
 		return attemptTimeout
 	}
-	return min(max(attemptTimeout, 3*s.slowness)*time.Duration(len(s.attempts)), crowdedTimeout)
+	return min(max(attemptTimeout, 3*s.slowness)*time.Duration(max(1, len(s.attempts))), crowdedTimeout)
 }
 
 // promising reports whether a first roster may be on its way from the source.
@@ -257,12 +265,21 @@ func (a *attempt) Received(link node.Link, message wire.Message) {
 	}
 }
 
+// onSourcesProbe takes one answer for each question. A forged one costs as much
+// time as a lying replica's.
+func (s *source) onSourcesProbe(m *wire.SourcesProbe) {
+	if a := s.probed; a != nil && m.Answer && m.Slot == s.relay.config.Slot && s.current == nil && !s.stopped {
+		s.probed = nil
+		a.redirect(&m.Sources)
+	}
+}
+
 // redirect tries the machines that a replica suggested, and then that replica.
 // If they bring no roster, the machine goes stale and visits elsewhere.
 func (a *attempt) redirect(sources *wire.Sources) {
 	s := a.source
 	a.askSources, s.slowness = false, s.relay.env.Uptime()-a.began
-	if len(sources.Addresses) == 0 {
+	if len(sources.Addresses) == 0 && !a.byProbe {
 		s.relay.feed.Follow(a.link, a.beat)
 		return
 	}
@@ -270,7 +287,11 @@ func (a *attempt) redirect(sources *wire.Sources) {
 	for _, address := range sources.Addresses {
 		s.remaining = append(s.remaining, candidate{address: address.String(), beat: machineBeat})
 	}
-	s.remaining = append(s.remaining, candidate{address: a.address, key: a.key, beat: directBeat, replica: true, makeshift: true})
+	last := candidate{address: a.address, key: a.key, beat: rootBeat, replica: true}
+	if len(sources.Addresses) > 0 {
+		last.beat, last.makeshift = directBeat, true
+	}
+	s.remaining = append(s.remaining, last)
 	for len(s.attempts) > 0 {
 		s.drop(s.attempts[0])
 	}

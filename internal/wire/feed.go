@@ -224,3 +224,25 @@ func (m *Probe) Code(c *codec.Coder) {
 	m.Mark.Code(c)
 	c.Bool(&m.Answer)
 }
+
+// A SourcesProbe is AskSources as a datagram, which spares a replica a handshake
+// for each machine of a fleet that starts empty. The replica sends it back, with
+// addresses, to the address that its roster has for the slot.
+type SourcesProbe struct {
+	// Network is from further on in the hash than a Probe's, to tell the two apart.
+	Network [4]byte
+	Slot    uint32
+	Answer  bool
+	Sources
+}
+
+// SourcesTag returns a SourcesProbe's Network.
+func SourcesTag(network trust.Hash) [4]byte { return [4]byte(network[4:]) }
+
+// Code implements codec.Value.
+func (m *SourcesProbe) Code(c *codec.Coder) {
+	c.Fixed(m.Network[:])
+	codec.Uint(c, &m.Slot)
+	c.Bool(&m.Answer)
+	m.Sources.Code(c)
+}
