@@ -56,7 +56,11 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 	case !given || r.CutOff != nil && !r.Before.IsZero():
 		return trust.Head{}, errors.New("a stolen signer needs one cut-off from before the theft: a height or a time")
 	case r.CutOff == nil:
-		height, err = s.ledger.HeightAt(r.Before)
+		if height, err = s.ledger.HeightAt(r.Before); err == nil {
+			if err := s.checkDates(height, r.Before); err != nil {
+				return trust.Head{}, err
+			}
+		}
 	case *r.CutOff > s.state().Height():
 		return trust.Head{}, fmt.Errorf("%w: %d is above the head, %d", trust.ErrUnknownCutOff, *r.CutOff, s.state().Height())
 	default:

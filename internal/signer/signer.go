@@ -157,6 +157,7 @@ func (s *Signer) fatal(err error) error {
 
 // advanced follows a new durable head.
 func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
+	s.noteLate(applied)
 	s.advanceVoter(next)
 	s.client.SetCoordinators(s.coordinators())
 	s.settleSequences(applied)

@@ -16,6 +16,7 @@ const (
 	voteKey        = "Sv" // the voter's record
 	tokenPrefix    = "St" // by token key: a tokenRecord
 	proposalPrefix = "Sp" // by digest: a held proposal
+	latePrefix     = "Sl" // by minute: the first block that came long after its date
 )
 
 func rowKey(prefix string, id [32]byte) []byte { return append([]byte(prefix), id[:]...) }
