@@ -1,0 +1,63 @@
+# Checking the promises from outside
+
+The simulation and the lab were written with the product, and share its assumptions. This check began from P1 to P6 and the
+manual. It has three parts: a black-box record with its own checker (`e2e/promises`), bad input (`e2e/badinput`), and a
+sceptical reading of `trust`, `feed`, `relay`, `host` and `agent`. [testing.md](../docs/testing.md) has the counts.
+
+## What found what
+
+Crashes, freezes, wipes and roll-backs broke nothing, and nor did power losses, partitions and full disks on separate hosts. Every fault below was found by reading, or by the
+bad-input tests. Most came from asking what a *stranger* or a *slow* liar can do.
+
+| Fault | Evidence before the fix | Fix |
+|---|---|---|
+| A source that gave one true block, or one checkpoint, every 0.2 s always counted as answering, so no other was asked. A hijacked replica could hold a machine that was far behind for hours (P2, P6). | 600 blocks behind, an honest source went unasked for the 3 s that a gossip visit lasts | A source that the node dialled, a signer or a replica is asked after 2 s, whoever else is answering |
+| Strangers that claimed a high head and never answered did the same | 500 links; the same test | The same |
+| Forged UDP probes filled gossip's three leads, so a machine whose parent withheld learnt nothing until it went stale | still behind after 20 s | A machine that has had to drop a lead looks elsewhere, as a stale one does |
+| The reactor handled all that had queued, up to 64 MiB, before anything else. Limits counted bytes, and some bytes cost a signature check. | 48 links to each replica: with forged notices or rival blocks a join did not finish in 30 s; with forged forks a revocation took 13 s | Accepted links get 10 ms, and then take turns by address. The worst join and revocation then took 2.6 s and 0.9 s. |
+| One frame could cost seconds: 256 notices of 64 approvals, or 16,384 rival blocks with a seal check each. A forged block was replayed before its seal was checked. | the same floods | One dear notice to a frame, one rival compared, and the seal of a large run first |
+| Answers that were never read were capped for each link only, and by their bytes alone | 48 links grew an agent to 4.6 GiB | 64 MiB for each address, with each frame's overhead counted |
+| Large frames take several times their size once decoded | 635 to 751 MiB under rival blocks, after the fixes above. The first guess, closed links that kept their half-read frames, was a fault too, but mending it changed nothing. | The intake is 32 MiB, not 64: 438 and 463 MiB |
+| One address could use up the requests of all who are not signers, and so stop joins and rotations | reasoned; the flood of look-ups did not reach that rate | Each address has a small allowance of its own |
+| Every refused answer was logged | reasoned | One line a second |
+| SOCKS and `ping` by name needed a replica whenever the peer was not live (P6). The black-box run missed it, because the peer that had not restarted always dialled first. | reasoned, then kept as a test | Names that have worked are kept on disk |
+| `--cut-off 36h` trusted the coordinator's dates, so a thief who held it too could backdate admissions and keep them in. The manual only warned. Refusing to vote on a wrong date would make sealing depend on clocks. | reasoned, then kept as a test | A signer notes the blocks that reach it over five minutes after their dates, and refuses a time that depends on them |
+| `enable --hash` took a spent secret's hash, which leaves the lock off | reasoned, then kept as a test | Refused |
+| A machine read a damaged file whole | 2,086 MiB for a 2 GiB file of heads | It reads 384 MiB at most |
+| Damaged keys could ask scrypt for 4 GiB, and a small backup could fill the disk | reasoned, then kept as tests | Both are capped |
+
+For the flood, two other fixes were weighed and not built. Closing a link at its first bad signature does nothing about requests
+that are valid and dear. A price for each kind of message must be kept right by hand. Measuring the time covers kinds that
+nobody has thought of.
+
+## Does the check have teeth?
+
+Each check fails on a spoiled record. That says nothing of the load, so four faults were also planted in the binary, and one short run made of each:
+
+| Planted | Reported |
+|---|---|
+| Live peers are not removed at a new head | P1, 178 lines |
+| The gate ignores a cut-off | P1, 1,111 lines |
+| The lock stays off after new secrets | P5, 115 statuses, and P1 |
+| Appended heads are not written | P3 and P4, once each |
+
+## Not fixed
+
+- A thief who holds the coordinator can still backdate a block by up to five minutes without notice, so a cut-off time needs that
+  much margin. An heir that has lost its disk, or whose clock is slow, has no word of its own: the first asks for a height, the second does not.
+- A name that a machine has never used needs a replica. A mesh address does not.
+- Pebble reads its `OPTIONS` file whole before it refuses an oversized one. The store test leaves that file out.
+- The metrics port serves 16 connections, so a stranger who can reach it can keep it busy. It is off by default.
+
+## Not proved
+
+- Floods from many addresses, floods from a signer's or replica's own address, and floods at 40,000 machines.
+- The black-box runs have honest, failing nodes. Liars, forks, skewed clocks and notices are checked only by the project's other tests.
+- P1 is seen through `status`, polled every 0.3 s, so a leak shorter than that after a new head would not show here. A revoked
+  guest runs the honest agent, and stops itself once it knows.
+- A wrong secret is refused by the command before it reaches a node. Only the flood of guesses tries the node's own check.
+- The black-box runs use userspace networking. `e2e/hosts` covers the TUN device, without these faults.
+- P6's 20 s is this check's own number. The clients redial every 4 s, so it cannot measure a shorter outage.
+- On separate hosts the partitions lasted at most 10 s, which is under the limits of P2 and P6. They show recovery, and not service
+  during a long one.
+- A rolled-back machine is excused until it is a member again, and that needs the coordinator if it has lost its key.
