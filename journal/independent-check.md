@@ -41,6 +41,13 @@ Each check fails on a spoiled record. That says nothing of the load, so four fau
 | The lock stays off after new secrets | P5, 115 statuses, and P1 |
 | Appended heads are not written | P3 and P4, once each |
 
+## A false alarm
+
+One run (seed 423478) reported P6 broken: 22 s without an echo, for two pairs. The host was shared with a 40,000-machine lab run
+of higher priority. The recorder itself fell from about 400 events a second to between 1 and 160, one `status` took 11 s, and the
+pair that was examined passed lines the other way meanwhile. So the cause is taken to be the host; that is inferred, and the
+record could not prove it. The limit stayed. Clients now record their own stalls, and only that time is left out.
+
 ## Not fixed
 
 - A thief who holds the coordinator can still backdate a block by up to five minutes without notice, so a cut-off time needs that

@@ -194,3 +194,14 @@ func TestARolledBackDiskExcusesOnlyThatMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestAStalledClientExcusesOnlyThatLong(t *testing.T) {
+	for stall, excused := range map[float64]bool{11: true, 9: false} {
+		s := newStory()
+		delete(s.events, "echo 49") // which leaves 30 s of silence
+		s.add("", 40, 40+stall, Event{Kind: Stalled, Node: "a"})
+		if err := s.check(t).Err(); (err == nil) != excused {
+			t.Errorf("with a stall of %v s: %v", stall, err)
+		}
+	}
+}

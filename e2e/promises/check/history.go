@@ -29,6 +29,7 @@ type node struct {
 	name     string
 	statuses []*record.Event
 	faults   []fault
+	stalls   []fault
 	last     record.Time
 }
 
@@ -85,6 +86,8 @@ func (n *node) add(e *record.Event) {
 	switch {
 	case e.Kind == record.Status:
 		n.statuses = append(n.statuses, e)
+	case e.Kind == record.Stalled:
+		n.stalls = append(n.stalls, fault{string(e.Kind), e.Began, e.At})
 	case e.Kind == record.Down:
 		n.faults = append(n.faults, fault{e.Op, e.At, never})
 	case e.Kind == record.Up && open:
@@ -146,11 +149,11 @@ func (n *node) forgot(after, before record.Time) bool {
 	return slices.ContainsFunc(n.faults, func(f fault) bool { return f.how == record.Forget && after < f.from && f.from < before })
 }
 
-// ailing returns for how much of a span any of the nodes had a fault other than the harmless one.
+// ailing returns for how much of a span any of the nodes had a stalled client, or a fault other than the harmless one.
 func ailing(from, to record.Time, harmless string, nodes ...*node) (total time.Duration) {
 	var faults []fault
 	for _, n := range nodes {
-		for _, f := range n.faults {
+		for _, f := range slices.Concat(n.faults, n.stalls) {
 			if f.how != harmless && f.from < to && f.to > from {
 				faults = append(faults, f)
 			}

@@ -60,6 +60,7 @@ func (m *machine) serve(ctx context.Context, group *sync.WaitGroup) error {
 	}
 	group.Go(func() { m.serveEchoes(ctx, listener) })
 	group.Go(func() { m.watch(ctx) })
+	group.Go(func() { m.noteStalls(ctx) })
 	for _, peer := range m.peers {
 		if peer != m.Name {
 			group.Go(func() { m.talk(ctx, peer) })

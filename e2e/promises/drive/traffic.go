@@ -79,6 +79,16 @@ func (m *machine) converse(ctx context.Context, peer string) {
 	}
 }
 
+// noteStalls records each short sleep that overruns by far. A client that is not run sends nothing, which is no fault of the mesh.
+func (m *machine) noteStalls(ctx context.Context) {
+	for ctx.Err() == nil {
+		due := record.Now().Add(lineEvery)
+		if pause(ctx, lineEvery); record.Now().Since(due) > 2*lineEvery {
+			m.add(record.Event{Kind: record.Stalled, Began: due})
+		}
+	}
+}
+
 // heard reports whether a line that was sent after a time has come back from a peer.
 func (m *machine) heard(peer string, after record.Time) bool {
 	sent, found := m.echoed.Load(peer)

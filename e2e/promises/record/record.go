@@ -37,6 +37,8 @@ const (
 	// follows a power loss, which took the recorder too.
 	Down Kind = "down"
 	Up   Kind = "up"
+	// Stalled is a time in which the host did not run Node's client.
+	Stalled Kind = "stalled"
 	// Exported is a node's whole log at the end.
 	Exported Kind = "exported"
 )
