@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// contactPatience is how long a contact waits for the side that is behind.
+	// contactPatience is how long a contact waits for the side that is behind,
+	// unless this side is in the middle of fetching a roster.
 	contactPatience = 4 * time.Second
 	// contactLinger is how long its link then stays open for a catch-up to
 	// begin. One that has begun may go on until contactLimit.
@@ -133,7 +134,7 @@ func (c *contact) close(cause error) {
 func (c *contact) tick() {
 	now := c.agent.env.Uptime()
 	decided := c.admitted || c.want != nil && c.want.over
-	if !decided && now-c.began >= contactPatience {
+	if !decided && now-c.began >= contactPatience && !c.agent.feed.Jumping() {
 		if decided = true; c.objection != nil {
 			c.refuse()
 		}

@@ -107,6 +107,9 @@ func (w *want) dial() {
 	entry := a.head.Roster.Entry(w.slot)
 	if !entry.Occupied() {
 		w.problem = trust.ErrNoSuchMachine
+		if a.head.Height() == 0 && a.relay != nil {
+			a.relay.Hurry()
+		}
 	}
 	known := a.placeOf(w.slot)
 	addresses := []netip.AddrPort{known.worked, entry.Address}

@@ -101,10 +101,10 @@ type peer struct {
 	// follow is what we ask of it, and follower what it asks of us, as in wire.Have.
 	follow, follower uint8
 	// height is the most that it has claimed or been sent.
-	height      uint64
-	heard, sent time.Duration
-	introduced  bool
-	patient     bool
+	height             uint64
+	since, heard, sent time.Duration
+	introduced         bool
+	patient            bool
 	// delivered counts the heads that came from it first.
 	delivered int
 	// told and witnessed keep us from repeating ourselves.
@@ -166,7 +166,7 @@ func (f *Feed) Follow(link node.Link, seconds uint8) {
 func (f *Feed) peer(link node.Link) *peer {
 	p := f.byLink[link]
 	if p == nil {
-		p = &peer{link: link, index: len(f.peers), heard: f.env.Uptime()}
+		p = &peer{link: link, index: len(f.peers), since: f.env.Uptime(), heard: f.env.Uptime()}
 		f.peers, f.byLink[link] = append(f.peers, p), p
 	}
 	return p

@@ -326,3 +326,30 @@ func TestASlowMachineThatLostItsTurnKeepsItsPages(t *testing.T) {
 		t.Errorf("%d transfers for %d machines", starts, len(crowd))
 	}
 }
+
+func TestAFarBehindNodeSparesAContactWhileItsSourceCanServeIt(t *testing.T) {
+	w := newWorld(t, 10)
+	old := w.State
+	w.rotate(300)
+	source, contact, sent := w.source(), w.source(), 0
+	w.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		if _, pages := m.(*wire.Pages); pages && from == contact.Node {
+			sent++
+		}
+		return true
+	}
+	source.Pause()
+	n := w.add(old)
+	n.Link(source, feed.Upstream)
+	n.Link(contact, feed.Patient)
+	w.Run(time.Second)
+	source.Resume()
+	if w.awaitHead(n, time.Second); sent != 0 {
+		t.Fatal("the contact served the roster")
+	}
+	source.Pause()
+	n = w.add(old)
+	n.Link(source, feed.Upstream)
+	n.Link(contact, feed.Patient)
+	w.awaitHead(n, 3*time.Second)
+}

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"meshlock/internal/node"
@@ -76,6 +77,24 @@ func (f *Feed) AwaitWave(height uint64) time.Duration {
 	return max(0, f.quietUntil+waveOverdue-f.env.Uptime())
 }
 
+// leftToTree reports whether a patient link's head can wait: for the next wave,
+// or for a source that has a whole roster to give. A busy peer would otherwise
+// serve one to each of its callers.
+func (f *Feed) leftToTree(p *peer) bool {
+	if !p.patient {
+		return false
+	}
+	far := f.State().Height() + maxReplay
+	return f.AwaitWave(p.height) > 0 || p.height > far && slices.ContainsFunc(f.peers, func(source *peer) bool {
+		return source.follow != 0 && source.failures == 0 && (source.height > far || f.env.Uptime()-source.since < passedOverFor)
+	})
+}
+
+// Jumping reports whether the pages of a verified newer head are arriving.
+func (f *Feed) Jumping() bool {
+	return slices.ContainsFunc(f.peers, func(p *peer) bool { return p.jump != nil && p.jump.draft != nil })
+}
+
 // Hurry pulls what a link has at once, even if it was attached as Patient.
 func (f *Feed) Hurry(link node.Link) {
 	if p := f.byLink[link]; p != nil && p.patient {
@@ -112,7 +131,7 @@ func (f *Feed) pull() {
 		switch {
 		case p.asked:
 			answering = answering || now-p.askedAt < hedgeAfter || p.jump != nil && now-p.askedAt < hedgePagesAfter
-		case p.patient && f.AwaitWave(p.height) > 0:
+		case f.leftToTree(p):
 		case now >= p.restUntil && (best == nil || p.betterSourceThan(best)):
 			best = p
 		}
@@ -131,7 +150,7 @@ func (f *Feed) pull() {
 // giveTurn asks a peer that has been passed over for too long, whoever else is answering.
 func (f *Feed) giveTurn(p *peer, now time.Duration) {
 	switch {
-	case p.asked, p.patient && f.AwaitWave(p.height) > 0:
+	case p.asked, f.leftToTree(p):
 	case p.turnAt == 0:
 		p.turnAt = now + passedOverFor
 	case now >= max(p.turnAt, p.restUntil) && f.preferred(p):

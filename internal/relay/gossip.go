@@ -90,8 +90,7 @@ func (g *gossip) lookElsewhere() {
 		visit(g.env, g.feed, candidate{address: partner.String()}, nil)
 	}
 	if current := g.main.current; !found || g.place.Root() && !g.config.Direct || current != nil && current.replica {
-		replicas := g.replicas(0, rootBeat, false)
-		visit(g.env, g.feed, replicas[g.env.Rand().IntN(len(replicas))], nil)
+		g.visitReplica(rootBeat, nil)
 	}
 }
 

@@ -46,6 +46,7 @@ type Relay struct {
 	// by side, so that each covers for the other's replica.
 	main, side *source
 	gossip     *gossip
+	hurrying   bool
 }
 
 // Start finds a source and starts gossiping. It takes the node's probes.
@@ -64,6 +65,20 @@ func (r *Relay) Stop() {
 	r.main.stop()
 	r.side.stop()
 	r.gossip.stop()
+}
+
+// Hurry is for a machine that has traffic waiting and no roster. Its depot may
+// be as empty as it is, so it also fetches one from a replica.
+func (r *Relay) Hurry() {
+	if !r.hurrying {
+		r.hurrying = true
+		r.visitReplica(0, func() { r.hurrying = false })
+	}
+}
+
+func (r *Relay) visitReplica(beat uint8, done func()) {
+	replicas := r.replicas(0, beat, false)
+	visit(r.env, r.feed, replicas[r.env.Rand().IntN(len(replicas))], done)
 }
 
 // Status describes a machine's place in the tree.

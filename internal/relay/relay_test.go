@@ -263,3 +263,16 @@ func TestADepotThatGetsAWaveEarlyDrawsNoVisits(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEmptyMachineWithTrafficDoesNotWaitForItsDepot(t *testing.T) {
+	f := newFleet(t, 1, true)
+	f.Run(time.Second)
+	for _, n := range f.machines[150:159] {
+		n.Pause()
+	}
+	last := f.machines[159]
+	last.Store = feedtest.Store{Head: f.network.Begin()}
+	last.Restart()
+	f.relays[159].Hurry()
+	f.expectHead("in a hurry", f.machines[159:160], 100*time.Millisecond)
+}
