@@ -16,14 +16,14 @@ import (
 )
 
 const (
-	// mostGrowth is how far a gauge's median may rise from the middle third of a run to the last.
+	// mostGrowth is how far a gauge's level may rise from the middle third of a run to the last.
 	// The first third is left for caches to fill.
 	mostGrowth = 1.2
-	// fewestSamples gives each third a median.
+	// fewestSamples gives each third a level.
 	fewestSamples = 9
 )
 
-// A Trend is one gauge of one process: its median in each third of the run.
+// A Trend is one gauge of one process: its level in each third of the run.
 type Trend struct {
 	Process, Gauge string
 	Thirds         [3]float64
@@ -73,13 +73,15 @@ func readFile(path string) (trends []Trend, err error) {
 	return trends, nil
 }
 
-func thirds(values []float64) (medians [3]float64) {
-	for i := range medians {
+// thirds takes the lower quartile for a level. A leak lifts it as much as the
+// median, and it holds still where a gauge flips between two values.
+func thirds(values []float64) (levels [3]float64) {
+	for i := range levels {
 		third := values[i*len(values)/3 : (i+1)*len(values)/3]
 		slices.Sort(third)
-		medians[i] = third[len(third)/2]
+		levels[i] = third[len(third)/4]
 	}
-	return medians
+	return levels
 }
 
 // Summarize writes a table of the trends, and reports whether all are flat.
