@@ -156,9 +156,10 @@ func (r *Relay) planMain() []candidate {
 }
 
 // planLost asks the replicas for a place: by datagram, and failing that on a link.
+// A machine that is still joining has no slot, so no datagram could reach it.
 func (r *Relay) planLost() []candidate {
 	plan := r.replicas(int(r.config.Slot), rootBeat, true)
-	if _, err := netip.ParseAddrPort(plan[0].address); err != nil {
+	if _, err := netip.ParseAddrPort(plan[0].address); err != nil || r.config.Slot >= roster.MaxSlots {
 		return plan
 	}
 	byProbe := plan[0]

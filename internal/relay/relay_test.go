@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/feed/feedtest"
 	"meshlock/internal/node"
 	"meshlock/internal/relay"
+	"meshlock/internal/roster"
 	"meshlock/internal/sim"
 	"meshlock/internal/trust"
 	"meshlock/internal/trust/trusttest"
@@ -275,4 +276,12 @@ func TestAnEmptyMachineWithTrafficDoesNotWaitForItsDepot(t *testing.T) {
 	last.Restart()
 	f.relays[159].Hurry()
 	f.expectHead("in a hurry", f.machines[159:160], 100*time.Millisecond)
+}
+
+func TestAJoiningMachineWaitsForNoDatagram(t *testing.T) {
+	f := newFleet(t, 1, false)
+	joining := feedtest.Add(f.World, netip.MustParseAddrPort("127.0.2.1:1"), trust.PublicKey{1}, f.network.Begin(), func(n *feedtest.Node, env node.Env) {
+		relay.Start(env, n.Feed, relay.Config{Slot: roster.MaxSlots, Depot: "1"})
+	})
+	f.expectHead("while joining", []*feedtest.Node{joining}, 100*time.Millisecond)
 }
