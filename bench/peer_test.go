@@ -8,9 +8,9 @@ import (
 	"tailscale.com/types/key"
 
 	"meshlock/bench/tkalog"
-	"meshlock/internal/codec"
-	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 )
 
 const signers = 12

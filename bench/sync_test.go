@@ -13,18 +13,18 @@ import (
 	"tailscale.com/types/tkatype"
 
 	"meshlock/bench/tkalog"
-	"meshlock/internal/agent/store"
-	"meshlock/internal/codec"
-	"meshlock/internal/disk"
-	"meshlock/internal/feed"
-	"meshlock/internal/host"
-	"meshlock/internal/kv"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/ledger"
-	"meshlock/internal/node"
-	"meshlock/internal/trust"
-	"meshlock/internal/wire"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent/store"
 )
 
 // replayed stays under TKA's limit, its checkpoints included.

@@ -17,13 +17,13 @@ import (
 	"time"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/control"
-	"meshlock/internal/dashboard"
-	"meshlock/internal/home"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/localnet"
-	"meshlock/internal/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/dashboard"
+	"meshlock/internal/operator/localnet"
 )
 
 // BenchmarkCommands times whole commands, from exec to exit, on a signer of a

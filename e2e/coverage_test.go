@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/cli"
+	"meshlock/internal/operator/cli"
 )
 
 func readAll(t *testing.T, patterns ...string) string {

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/control"
-	"meshlock/internal/kv"
-	"meshlock/internal/localnet"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
 )
 
 // spoilRow overwrites one row of a stopped node's store.

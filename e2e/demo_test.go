@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/demo"
-	"meshlock/internal/localnet"
+	"meshlock/internal/operator/demo"
+	"meshlock/internal/operator/localnet"
 )
 
 func TestDemoNeedsNoRootNorToolchainAndLeavesNothing(t *testing.T) {

@@ -8,12 +8,12 @@ import (
 	"testing"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/home"
-	"meshlock/internal/kv"
-	"meshlock/internal/ledger"
-	"meshlock/internal/localnet"
-	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/operator/localnet"
+	"meshlock/internal/protocol/ledger"
 )
 
 func TestTheEvidenceOfAForkIsCheckedOffline(t *testing.T) {

@@ -9,12 +9,12 @@ import (
 	"testing"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/client"
-	"meshlock/internal/control"
-	"meshlock/internal/home"
-	"meshlock/internal/host"
-	"meshlock/internal/localnet"
-	"meshlock/internal/trust"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/edge/host"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
+	"meshlock/internal/protocol/client"
 )
 
 // The attacker has the replica's key, disk, control socket and address.

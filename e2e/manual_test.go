@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/control"
-	"meshlock/internal/home"
-	"meshlock/internal/localnet"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
 )
 
 var (

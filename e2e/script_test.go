@@ -30,8 +30,8 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/home"
-	"meshlock/internal/localnet"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/localnet"
 )
 
 func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }

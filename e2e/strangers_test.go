@@ -17,7 +17,7 @@ import (
 	"testing"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/localnet"
+	"meshlock/internal/operator/localnet"
 )
 
 const nobody = 65534
@@ -37,7 +37,7 @@ func sharedDir(t *testing.T) string {
 
 // routePaths reads every route from the source, so that a new one is covered too.
 func routePaths(t *testing.T) (paths []string) {
-	for _, file := range harness.Must(filepath.Glob("../internal/control/*.go"))(t) {
+	for _, file := range harness.Must(filepath.Glob("../internal/operator/control/*.go"))(t) {
 		for _, match := range regexp.MustCompile(`Path: "(/v1/[^"]+)"`).FindAllSubmatch(harness.Must(os.ReadFile(file))(t), -1) {
 			paths = append(paths, string(match[1]))
 		}

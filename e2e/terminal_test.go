@@ -13,8 +13,8 @@ import (
 	"github.com/creack/pty"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/home"
-	"meshlock/internal/localnet"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/localnet"
 )
 
 // A person at a terminal, running one command.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`internal/host` has two customers that pull in opposite directions. A replica must stay responsive while
+`internal/edge/host` has two customers that pull in opposite directions. A replica must stay responsive while
 some 13,000 machines reconnect at once, and must outlast strangers, because a link is accepted from any
 key: only the role above knows who is trusted. The lab puts tens of thousands of hosts in a process, so
 every kilobyte and goroutine of an idle host is multiplied by 40,000 or 400,000.
@@ -20,7 +20,7 @@ end costs now. That is arithmetic, not a measurement. Instead:
   grow a stack, and running them on the link's reader would have left that stack on every link.
 - The reader has no buffer. TLS already has one, so frames are parsed straight from it.
 
-`go test ./internal/host -run - -bench Idle -benchtime 3000x` gives 7.0 kB for a listening host and
+`go test ./internal/edge/host -run - -bench Idle -benchtime 3000x` gives 7.0 kB for a listening host and
 11.3 kB for each end of a link, heap and stacks together.
 
 Dropping the buffer seemed to cost a feature. Posted work must run after the frames that have already
@@ -37,7 +37,7 @@ The first idea was to cap the handshakes in progress. Reasoning ruled it out: cl
 say nothing would hold every place. What is scarce is the processor, so the cap covers only the
 computing of the answer to a greeting, one for each core, and the place is given up before the next read.
 
-`go test ./internal/host -run - -bench Storm -benchtime 13000x -cpu 2` connects 13,000 clients to a
+`go test ./internal/edge/host -run - -bench Storm -benchtime 13000x -cpu 2` connects 13,000 clients to a
 server with two processors, while a 1 ms timer repeats in the server. Three alternating runs:
 
 | | All connected after, s | Longest wait of the timer, ms |

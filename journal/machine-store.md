@@ -61,7 +61,7 @@ Sixteen rules were taken out of the agent in turn. Thirteen were caught. These w
 
 Random faults then failed 13 of 600 seeds, from two causes. A machine that moved in mid-join did not rotate until some
 later head came. And a disk that recovered could store, and report, an older head than the one already enforced. After both
-fixes 2,500 seeds pass (`go test ./internal/agent -seeds 2500`).
+fixes 2,500 seeds pass (`go test ./internal/role/agent -seeds 2500`).
 
 The whole-system simulation found one more, in about one seed in 12,000. A re-vouch is the only change to a machine's
 credential that it cannot work out from its own keys. With the head stored and the power cut before the keys' file followed,

@@ -3,7 +3,7 @@
 ## The problem
 
 A replica may return with an empty or old disk, and cannot tell. Raft assumes that a member never forgets.
-`internal/group/plainraft_test.go` shows what `go.etcd.io/raft/v3` then does, used the usual way:
+`internal/role/replica/group/plainraft_test.go` shows what `go.etcd.io/raft/v3` then does, used the usual way:
 
 - A write is committed on members 1 and 2. Member 2 is wiped, and elects member 3, which never saw it. The write is gone.
 - If member 1 is still leading, its next heartbeat makes the wiped member panic.

@@ -1,7 +1,7 @@
 # 400,000 machines on 241 hosts: one run, which broke P6
 
 `tenfold.json` ran once, at 7ddc765, on 241 virtual hosts of 8 cores and 32 GiB. Each held 1,660 machines with their own 10.8 MB rosters
-and real disks. P1 to P5 held, and every machine ended at the head. **P6 broke in 449 of 245,360 exchanges, and that is not fixed.**
+and real disks. P1 to P5 held, and every machine ended at the head. **P6 broke in 449 of 245,360 exchanges, and no later run shows that fixed.**
 
 | | p50 | p99 | max |
 |---|---|---|---|
@@ -20,6 +20,9 @@ far behind to prefer its tree to a contact.
 
 Five exchanges count as refusals. The dialler lagged, its peer's credential was newer than its roster, and a contact's 4 s ran out
 before the roster came. It then reported "not the current credential", where it was only behind. Each worked within 7.5 s.
+
+Both guesses were acted on afterwards. A machine that is far behind now leaves its roster to a source that can serve it, and a contact
+waits while verified pages arrive. Only small tests cover that: the run has not been repeated.
 
 **The revocation miss** is 14 of 111 revocations. Ten fell in the first 7 s, when each host was loading and fetching 180 rosters. Four fell in the 3.4 s
 after the replicas were started again, which the lab does not count as outage. At this size the first receipt came about 2.3 s after such a start in a

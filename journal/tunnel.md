@@ -42,7 +42,7 @@ Rejected by reasoning:
 
 Chosen: send the same initiation again; and when a response
 turns out to have crossed ours, have only the lower key start again.
-`go test ./internal/tunnel -run - -bench FirstPacket`, with that code off (4 runs) and on (50):
+`go test ./internal/edge/tunnel -run - -bench FirstPacket`, with that code off (4 runs) and on (50):
 
 | First packet | WireGuard alone | With `opening.go` |
 |---|---|---|

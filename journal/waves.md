@@ -11,7 +11,7 @@ half of all time in `Replay`. The same arithmetic holds for a real machine's tra
 | Option | Result |
 |---|---|
 | A block and a push for each update | the run above |
-| Pace the sealing: routine updates wait 200 ms for company | built first (see `pacing.md`). At 2 routine updates a second it merges few, and every join and rotation pays the wait. First exchange p99 was 219 ms on an idle fleet of 20. A pace long enough to matter breaks the 500 ms target. |
+| Pace the sealing: routine updates wait 200 ms for company | built first (see `blocks-and-bursts.md`). At 2 routine updates a second it merges few, and every join and rotation pays the wait. First exchange p99 was 219 ms on an idle fleet of 20. A pace long enough to matter breaks the 500 ms target. |
 | **Seal at once, pace the fan-out** | chosen |
 
 Only two machines need a rotation's block quickly: the one that rotated and the peer that it talks to next. Both pull it. Everyone

@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"meshlock/internal/cli"
+	"meshlock/internal/operator/cli"
 )
 
 func main() {

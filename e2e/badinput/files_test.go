@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/control"
-	"meshlock/internal/home"
-	"meshlock/internal/localnet"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
 )
 
 // damages spoil a file in place.

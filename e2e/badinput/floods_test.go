@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/codec"
-	"meshlock/internal/control"
-	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
-	"meshlock/internal/wire"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/wire"
 )
 
 // floodLinks is the connections that a flood keeps open to each listener.

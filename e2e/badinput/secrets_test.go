@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"meshlock/e2e/harness"
-	"meshlock/internal/localnet"
+	"meshlock/internal/operator/localnet"
 )
 
 func TestASpentSecretCannotBeListedAgain(t *testing.T) {

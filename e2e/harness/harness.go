@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/control"
-	"meshlock/internal/home"
-	"meshlock/internal/localnet"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
 )
 
 // Patience bounds one test. It only turns a hang into a failure.

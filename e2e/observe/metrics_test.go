@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"meshlock/internal/localnet"
+	"meshlock/internal/operator/localnet"
 )
 
 const rules = "../../deploy/prometheus/"

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/control"
-	"meshlock/internal/home"
-	"meshlock/internal/localnet"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
 )
 
 const markupName = `<img src=x onerror="document.title='run'">`

@@ -8,9 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/codec"
-	"meshlock/internal/control"
-	"meshlock/internal/home"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/edge/home"
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/record"
@@ -18,6 +17,7 @@ import (
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/lab/servers"
 	"meshlock/internal/lab/worker"
+	"meshlock/internal/operator/control"
 )
 
 const (

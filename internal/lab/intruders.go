@@ -8,11 +8,11 @@ import (
 	"net/netip"
 	"sync"
 
-	"meshlock/internal/agent"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/worker"
-	"meshlock/internal/trust"
+	"meshlock/internal/role/agent"
 )
 
 // What an intruder's key is.

@@ -9,13 +9,13 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/codec"
-	"meshlock/internal/control"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/lab/servers"
-	"meshlock/internal/trust"
+	"meshlock/internal/operator/control"
 )
 
 // The conductor works the servers as an operator's commands do: through their control sockets.

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"time"
 
-	"meshlock/internal/control"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/lab/worker"
-	"meshlock/internal/trust"
+	"meshlock/internal/operator/control"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"meshlock/internal/home"
+	"meshlock/internal/edge/home"
 	"meshlock/internal/lab/remote"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/lab/servers"

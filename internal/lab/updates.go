@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/control"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/lab/servers"
 	"meshlock/internal/lab/worker"
-	"meshlock/internal/trust"
+	"meshlock/internal/operator/control"
 )
 
 // An errand is an update that a signer submits. Each of its items is a

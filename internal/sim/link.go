@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/node"
-	"meshlock/internal/trust"
-	"meshlock/internal/wire"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/node"
-	"meshlock/internal/trust"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
 )
 
 // Network describes every route. A link keeps its order, as TCP does, so loss

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/node"
-	"meshlock/internal/trust"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
 )
 
 // supervisorDelay is how long a node that failed stays down.

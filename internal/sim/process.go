@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"meshlock/internal/node"
+	"meshlock/internal/protocol/node"
 )
 
 // A process is one run of a node's program, and that run's Env.

@@ -28,7 +28,7 @@ import (
 	"net/netip"
 	"time"
 
-	"meshlock/internal/wire"
+	"meshlock/internal/protocol/wire"
 )
 
 // Epoch is the true time at which every world begins.

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/node"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
-	"meshlock/internal/trust"
-	"meshlock/internal/wire"
 )
 
 // An ear notes what it hears.

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/cobra/doc"
 
-	"meshlock/internal/cli"
+	"meshlock/internal/operator/cli"
 )
 
 func main() {

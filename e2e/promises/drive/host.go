@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"meshlock/e2e/promises/record"
-	"meshlock/internal/home"
-	"meshlock/internal/localnet"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/localnet"
 )
 
 // HostConfig describes one node of a network on separate hosts.

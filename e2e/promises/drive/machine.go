@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"meshlock/e2e/promises/record"
-	"meshlock/internal/localnet"
+	"meshlock/internal/operator/localnet"
 )
 
 const (

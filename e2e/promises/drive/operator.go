@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"meshlock/e2e/promises/record"
-	"meshlock/internal/localnet"
+	"meshlock/internal/operator/localnet"
 )
 
 type proposalJSON struct {

@@ -15,8 +15,8 @@ import (
 
 	"meshlock/e2e/promises/check"
 	"meshlock/e2e/promises/record"
-	"meshlock/internal/home"
-	"meshlock/internal/localnet"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/localnet"
 )
 
 // Config describes a run on this host.

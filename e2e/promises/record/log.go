@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"meshlock/internal/codec"
-	"meshlock/internal/trust"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
 )
 
 // A Block is one height of an exported log. The first is the genesis.

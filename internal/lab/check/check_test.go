@@ -8,12 +8,12 @@ import (
 	"strings"
 	"testing"
 
-	"meshlock/internal/codec"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/report"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
 )
 
 func summary(r *report.Report) string {

@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/trust"
 )
 
 // settleSample is the most machines that must make an exchange after settling.

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"testing"
 
-	"meshlock/internal/codec"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/report"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
 )
 
 // The machines of the fixture. The last two founders are in depot 1.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sort"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/trust"
 )
 
 // fleet is the record arranged by machine.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
-	"meshlock/internal/trust"
 )
 
 // clockSlack is how far apart two processes' clocks may be.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sort"
 
-	"meshlock/internal/codec"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
-	"meshlock/internal/trust"
 )
 
 // A model is what the log says, kept in the plainest way: every machine's keys

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
-	"meshlock/internal/trust"
 )
 
 // readModel reads the log. It verifies every signature sealed in the run, and

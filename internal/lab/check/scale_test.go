@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"testing"
 
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/lab/parallel"
 	"meshlock/internal/lab/record"
-	"meshlock/internal/trust/trusttest"
 )
 
 // BenchmarkHundredMillionHeads checks 400,000 machines that each adopt 250 heads.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"meshlock/internal/codec"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/parallel"
-	"meshlock/internal/trust"
 )
 
 // A signature is one that the log relies on. The checker spells out the signed

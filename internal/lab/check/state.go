@@ -1,10 +1,10 @@
 package check
 
 import (
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/parallel"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/trust"
 )
 
 // checkLog reports what the model found wrong with the log itself.

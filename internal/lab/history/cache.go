@@ -18,11 +18,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"meshlock/internal/codec"
-	"meshlock/internal/kv"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/trust"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshlock/internal/kv"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/lab/parallel"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/ledger"
-	"meshlock/internal/trust"
+	"meshlock/internal/protocol/ledger"
 )
 
 // stretchSteps is about how many updates go through each stage at a time.

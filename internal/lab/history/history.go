@@ -16,9 +16,9 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
-	"meshlock/internal/codec"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/trust"
 )
 
 // Spec decides a history.

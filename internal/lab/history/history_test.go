@@ -7,11 +7,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"meshlock/internal/kv"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/ledger"
-	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
+	"meshlock/internal/protocol/ledger"
 )
 
 func specOf(t testing.TB, machines, signers, updates int) Spec {

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/trust"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"meshlock/internal/trust"
+	"meshlock/internal/core/trust"
 )
 
 // A machine's name is namePrefix and the index of its life.

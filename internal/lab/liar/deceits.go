@@ -3,10 +3,10 @@ package liar
 import (
 	"slices"
 
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/sealing"
-	"meshlock/internal/trust"
-	"meshlock/internal/wire"
+	"meshlock/internal/protocol/wire"
 )
 
 // A deceit answers a victim's feed message, or with nil lies unprompted.

@@ -3,9 +3,9 @@ package liar
 import (
 	"net/netip"
 
-	"meshlock/internal/roster"
-	"meshlock/internal/trust"
-	"meshlock/internal/wire"
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
 )
 
 // forge invents whatever the feed can carry. Each forgery is well formed and

@@ -13,13 +13,13 @@ import (
 	"sync"
 	"time"
 
-	"meshlock/internal/feed"
-	"meshlock/internal/host"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/host"
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/node"
-	"meshlock/internal/trust"
-	"meshlock/internal/wire"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 )
 
 // repeat is how often each victim is lied to, beside once for every new head.

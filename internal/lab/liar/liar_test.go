@@ -9,15 +9,15 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/feed"
-	"meshlock/internal/host"
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/host"
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/node"
-	"meshlock/internal/sealing"
-	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
-	"meshlock/internal/wire"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 )
 
 // A peer is a bare feed on a real host. It stands in for a replica, a machine or a signer.

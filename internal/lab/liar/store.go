@@ -3,7 +3,7 @@ package liar
 import (
 	"slices"
 
-	"meshlock/internal/trust"
+	"meshlock/internal/core/trust"
 )
 
 // remembered is how many heads a liar can lie from.

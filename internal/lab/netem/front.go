@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"meshlock/internal/sockets"
+	"meshlock/internal/edge/sockets"
 )
 
 // A Front stands on a replica's public address and relays each stream to the

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/sockets"
 )
 
 // Depot d has the addresses 127.0.d.x, for d of 0 and 1.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"meshlock/internal/sockets"
+	"meshlock/internal/edge/sockets"
 )
 
 // queueLimit is the longest that a datagram waits for a busy lane before it is dropped.

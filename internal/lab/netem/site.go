@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/sockets"
 )
 
 // Config describes the network as one process sees it.

@@ -8,8 +8,8 @@ package record
 import (
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/trust"
 )
 
 // Dir is the record's directory inside a run's.

@@ -10,8 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"meshlock/internal/codec"
-	"meshlock/internal/trust"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
 )
 
 // The files of the log, in the order of their contents.

@@ -3,10 +3,10 @@ package servers
 import (
 	"net/netip"
 
-	"meshlock/internal/home"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
 	"meshlock/internal/lab/liar"
 	"meshlock/internal/lab/remote"
-	"meshlock/internal/trust"
 )
 
 // StartLie answers the order of that name.

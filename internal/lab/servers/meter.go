@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"meshlock/internal/control"
 	"meshlock/internal/lab/child"
 	"meshlock/internal/lab/remote"
+	"meshlock/internal/operator/control"
 )
 
 // sampleEvery bounds what goes uncounted when a replica is killed.

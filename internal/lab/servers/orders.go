@@ -8,10 +8,10 @@ import (
 	"net/netip"
 	"time"
 
-	"meshlock/internal/control"
-	"meshlock/internal/home"
+	"meshlock/internal/edge/home"
 	"meshlock/internal/lab/liar"
 	"meshlock/internal/lab/remote"
+	"meshlock/internal/operator/control"
 )
 
 // The folders of a host. Data is deleted when the run ends.

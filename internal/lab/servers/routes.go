@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/json"
 
-	"meshlock/internal/control"
+	"meshlock/internal/operator/control"
 )
 
 // A relay makes one control call, with its request and its reply in JSON.

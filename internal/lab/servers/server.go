@@ -8,14 +8,14 @@ import (
 	"path/filepath"
 	"sync"
 
-	"meshlock/internal/codec"
-	"meshlock/internal/control"
-	"meshlock/internal/home"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
 	"meshlock/internal/lab/child"
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/netem"
-	"meshlock/internal/trust"
+	"meshlock/internal/operator/control"
 )
 
 // A server is one replica or signer, through all its lives.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"meshlock/internal/host"
-	"meshlock/internal/node"
+	"meshlock/internal/edge/host"
+	"meshlock/internal/protocol/node"
 )
 
 // This file shares a few processors among thousands of machines

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"meshlock/internal/disk"
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/servers"
 )

@@ -6,16 +6,16 @@ import (
 	"strings"
 	"time"
 
-	"meshlock/internal/agent"
-	"meshlock/internal/client"
-	"meshlock/internal/host"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
-	"meshlock/internal/node"
-	"meshlock/internal/trust"
-	"meshlock/internal/tunnel"
-	"meshlock/internal/wire"
+	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
 )
 
 const (

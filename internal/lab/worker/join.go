@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"meshlock/internal/agent"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
-	"meshlock/internal/trust"
+	"meshlock/internal/role/agent"
 )
 
 // joinPatience is how long a join is watched before the conductor may bring another token.

@@ -10,14 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshlock/internal/agent"
-	"meshlock/internal/codec"
-	"meshlock/internal/disk"
-	"meshlock/internal/host"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/record"
-	"meshlock/internal/trust"
-	"meshlock/internal/tunnel"
+	"meshlock/internal/role/agent"
 )
 
 // idleAfter is shorter than an agent's default. A WireGuard device with a peer

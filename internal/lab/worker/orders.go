@@ -9,10 +9,10 @@ import (
 	"net/netip"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
 	"meshlock/internal/lab/scenario"
-	"meshlock/internal/trust"
 )
 
 // ProfilesFolder is where a worker writes its profiles.

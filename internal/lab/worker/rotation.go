@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"meshlock/internal/agent"
-	"meshlock/internal/disk"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
-	"meshlock/internal/trust"
+	"meshlock/internal/role/agent"
 )
 
 // rotations is what a machine has seen of its own latest rotation.

@@ -10,12 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"meshlock/internal/agent"
-	"meshlock/internal/codec"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
-	"meshlock/internal/trust"
-	"meshlock/internal/tunnel"
+	"meshlock/internal/role/agent"
 )
 
 const (

@@ -16,16 +16,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"meshlock/internal/agent"
-	"meshlock/internal/codec"
-	"meshlock/internal/disk"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/lab/child"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
-	"meshlock/internal/roster"
-	"meshlock/internal/trust"
+	"meshlock/internal/role/agent"
 )
 
 // Config is a worker's command line.

@@ -3,12 +3,12 @@ package fleet
 import (
 	"slices"
 
-	"meshlock/internal/codec"
-	"meshlock/internal/kv"
-	"meshlock/internal/proposal"
-	"meshlock/internal/signer"
-	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/role/signer"
 )
 
 // replaceSecret replaces the disablement secret, which also ends a disablement.

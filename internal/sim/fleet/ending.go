@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/agent"
-	"meshlock/internal/ledger"
-	"meshlock/internal/trust"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/agent"
 )
 
 const (

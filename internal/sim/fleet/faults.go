@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/kv"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
-	"meshlock/internal/wire"
 )
 
 // longestFault outlasts the storm, whose end repairs everything.

@@ -22,10 +22,10 @@ import (
 	"runtime/debug"
 	"time"
 
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
-	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
-	"meshlock/internal/wire"
 )
 
 // A Result is what became of one seed.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/node"
-	"meshlock/internal/sealing"
-	"meshlock/internal/trust"
-	"meshlock/internal/wire"
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"net/netip"
 	"time"
 
-	"meshlock/internal/node"
-	"meshlock/internal/sealing"
-	"meshlock/internal/trust"
-	"meshlock/internal/wire"
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 )
 
 // A liar holds a signer's sealing key, and says whatever the seed chooses.

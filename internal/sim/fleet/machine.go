@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/agent"
-	"meshlock/internal/disk"
-	"meshlock/internal/node"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
-	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
-	"meshlock/internal/tunnel"
 )
 
 // A machine is an agent with its disk, and what the judge remembers of it.

@@ -3,9 +3,9 @@ package fleet
 import (
 	"slices"
 
-	"meshlock/internal/sealing"
-	"meshlock/internal/trust"
-	"meshlock/internal/wire"
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
 )
 
 // A notary knows every block that was proposed and every honest vote that has

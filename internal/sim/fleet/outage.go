@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"meshlock/internal/agent"
-	"meshlock/internal/ledger"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
-	"meshlock/internal/trust"
 )
 
 // doWithoutCoordinator takes the replicas away, and perhaps the signers too.

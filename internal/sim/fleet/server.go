@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"net/netip"
 
-	"meshlock/internal/kv"
-	"meshlock/internal/ledger"
-	"meshlock/internal/node"
-	"meshlock/internal/replica"
-	"meshlock/internal/signer"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/replica"
+	"meshlock/internal/role/signer"
 	"meshlock/internal/sim"
-	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
 )
 
 // A server is a replica or an honest signer, with its disk.

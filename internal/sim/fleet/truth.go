@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"meshlock/internal/trust"
-	"meshlock/internal/trust/trusttest"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 )
 
 // A truth is the judge's own reading of the log up to one block.

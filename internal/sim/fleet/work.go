@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/agent"
-	"meshlock/internal/ledger"
-	"meshlock/internal/signer"
-	"meshlock/internal/trust"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/agent"
+	"meshlock/internal/role/signer"
 )
 
 const (

@@ -14,17 +14,17 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/agent"
-	"meshlock/internal/disk"
-	"meshlock/internal/kv"
-	"meshlock/internal/ledger"
-	"meshlock/internal/node"
-	"meshlock/internal/replica"
-	"meshlock/internal/signer"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
+	"meshlock/internal/role/replica"
+	"meshlock/internal/role/signer"
 	"meshlock/internal/sim"
-	"meshlock/internal/trust/trusttest"
-	"meshlock/internal/tunnel"
-	"meshlock/internal/wire"
 )
 
 var span = flag.Duration("span", 2*time.Hour, "the simulated time to measure")

@@ -1,0 +1,14 @@
+package proposal
+
+import "meshlock/internal/core/trust"
+
+// VerifyContent is Verify for a caller that has set Proof from its own log.
+func (p *Proposal) VerifyContent(v *trust.Verifier) error {
+	if err := p.checkContent(); err != nil {
+		return err
+	}
+	if err := p.checkApprovals(v); err != nil {
+		return err
+	}
+	return p.checkNames(v)
+}

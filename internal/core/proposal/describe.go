@@ -1,0 +1,133 @@
+package proposal
+
+import (
+	"fmt"
+	"slices"
+
+	"meshlock/internal/core/trust"
+)
+
+// Describe says in plain words everything that a verified proposal would do.
+func (p *Proposal) Describe() []string {
+	var lines []string
+	for i := range p.Machines {
+		k := &p.Machines[i]
+		machine := fmt.Sprintf("machine %q of depot %q (%s, identity %.16s, named by %q)",
+			k.Name, k.Depot, trust.MeshAddress(k.Slot), k.Identity, p.Authority().Signers[k.Voucher].Name)
+		switch p.Kind {
+		case KindRevoke:
+			lines = append(lines, "Revoke "+machine+".")
+		case KindPardon:
+			lines = append(lines, fmt.Sprintf("Lift the notice of signer %q against %s.", p.Authority().Signers[p.Pardoned].Name, machine))
+		default:
+			lines = append(lines, fmt.Sprintf("Keep %s in, on the word of %q.", machine, p.Change.Authority.Signers[p.Change.Revouches[i].Voucher].Name))
+		}
+	}
+	if p.Kind == KindChange {
+		return append(DescribeChange(p.Authority(), p.Change), lines...)
+	}
+	return lines
+}
+
+// DescribeChange says how a valid change differs from the authority before it.
+// It leaves out the re-vouches.
+func DescribeChange(old *trust.Authority, change *trust.Change) []string {
+	next := &change.Authority
+	var d description
+	for id := range next.Signers {
+		d.signer(old, next, id)
+	}
+	d.policy(old.Policy, next.Policy)
+	differences(old.Disablements, next.Disablements,
+		func(h trust.Hash) { d.add("Stop accepting the disablement secret with hash %s.", h) },
+		func(h trust.Hash) { d.add("Let the secret with hash %s SWITCH THE LOCK OFF.", h) })
+	differences(old.Coordinators, next.Coordinators,
+		func(k trust.Coordinator) { d.add("Stop using the replica at %q (key %s).", k.Address, k.Key) },
+		func(k trust.Coordinator) { d.add("Use a replica at %q (key %s).", k.Address, k.Key) })
+	for _, id := range change.Refill {
+		d.add("Refill the revocation budget of %q.", next.Signers[id].Name)
+	}
+	if before, after := Thresholds(old), Thresholds(next); before != after {
+		d.add("Before: %s", before)
+		d.add("After: %s", after)
+	}
+	if len(d) == 0 {
+		d.add("Start a new epoch with the same signers and settings.")
+	}
+	return d
+}
+
+// Thresholds says what it takes to seal and to approve under an authority.
+func Thresholds(a *trust.Authority) string {
+	return fmt.Sprintf("a seal takes %d of %d votes (%d may lie, %d may be down), and a change takes %d of %d signers.",
+		a.Quorum(), a.TotalVotes(), a.Tolerance(), a.TotalVotes()-a.Quorum(), a.Approvals(), len(a.ActiveIDs()))
+}
+
+type description []string
+
+func (d *description) add(format string, args ...any) { *d = append(*d, fmt.Sprintf(format, args...)) }
+
+func (d *description) signer(old, next *trust.Authority, id int) {
+	now := next.Signers[id]
+	if id >= len(old.Signers) {
+		d.add("Add signer %q with votes: %d, signing key %s and sealing key %s.", now.Name, now.Votes, now.SigningKey, now.SealingKey)
+		return
+	}
+	was := old.Signers[id]
+	if was.Name != now.Name {
+		d.add("Rename signer %q to %q.", was.Name, now.Name)
+	}
+	if was.Votes != now.Votes {
+		d.add("Change the votes of %q from %d to %d.", was.Name, was.Votes, now.Votes)
+	}
+	h := now.HandOver
+	if h == nil || was.HandOver != nil && *was.HandOver == *h {
+		return
+	}
+	switch {
+	case was.HandOver != nil:
+		d.add("Correct the removal of %q, whose cut-off was height %d.", was.Name, was.HandOver.CutOff.Height)
+	case h.Stolen:
+		d.add("Remove signer %q (key %s) as STOLEN.", was.Name, was.SigningKey)
+	default:
+		d.add("Retire signer %q (key %s).", was.Name, was.SigningKey)
+	}
+	d.add("%q adopts the machines that %q vouched for up to height %d (head %.16s).", next.Signers[h.Heir].Name, was.Name, h.CutOff.Height, h.CutOff.Hash)
+	if h.Stolen {
+		d.add("Machines that %q vouched for after that are shut out.", was.Name)
+	}
+}
+
+func (d *description) policy(old, next trust.Policy) {
+	setting := func(name, was, now string) {
+		if was != now {
+			d.add("Change %s from %s to %s.", name, was, now)
+		}
+	}
+	number := func(n uint32, fixed bool) string {
+		if !fixed && n == 0 {
+			return "the default"
+		} else if !fixed {
+			return fmt.Sprintf("the default (with %d unused)", n)
+		}
+		return fmt.Sprint(n)
+	}
+	setting("the version of the rules", number(old.Rules, true), number(next.Rules, true))
+	setting("the votes that may lie", number(old.Tolerance, old.FixedTolerance), number(next.Tolerance, next.FixedTolerance))
+	setting("the approvals that a change needs", number(uint32(old.Approvals), old.Approvals > 0), number(uint32(next.Approvals), next.Approvals > 0))
+	setting("the machines that a signer may revoke alone", number(old.Budget, true), number(next.Budget, true))
+	setting("the admissions for which a freed mesh address rests", number(old.Rest, true), number(next.Rest, true))
+}
+
+func differences[T comparable](old, next []T, removed, added func(T)) {
+	for _, item := range old {
+		if !slices.Contains(next, item) {
+			removed(item)
+		}
+	}
+	for _, item := range next {
+		if !slices.Contains(old, item) {
+			added(item)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package proposal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"meshlock/internal/core/trust"
+)
+
+// minKeyPrefix is the fewest hexadecimal digits that may stand for a key.
+const minKeyPrefix = 8
+
+// ErrUnknown means that an edit names a signer or replica that the authority does not have.
+var ErrUnknown = errors.New("no such")
+
+// An Edit is an operator's wish for the authority. It states results rather than
+// steps, so applying one that has already taken effect changes nothing.
+type Edit struct {
+	AddSigners []trust.Signer    `json:"add_signers,omitempty"`
+	Remove     []Removal         `json:"remove,omitempty"`
+	Votes      map[string]uint16 `json:"votes,omitempty"`
+	Refill     []string          `json:"refill,omitempty"`
+
+	// Tolerance and Approvals go back to their defaults if negative.
+	Tolerance *int    `json:"tolerance,omitempty"`
+	Approvals *int    `json:"approvals,omitempty"`
+	Budget    *uint32 `json:"budget,omitempty"`
+	Rest      *uint32 `json:"rest,omitempty"`
+
+	// Disablements replaces the whole set.
+	Disablements []trust.Hash `json:"disablements,omitempty"`
+	// DropReplicas are addresses or keys. One of SetReplicas whose key is known is moved.
+	DropReplicas    []string            `json:"drop_replicas,omitempty"`
+	DropAllReplicas bool                `json:"drop_all_replicas,omitempty"`
+	SetReplicas     []trust.Coordinator `json:"set_replicas,omitempty"`
+}
+
+// A Removal retires a signer, or removes a stolen one.
+type Removal struct {
+	Signer string `json:"signer"`
+	Stolen bool   `json:"stolen,omitempty"`
+	// A stolen signer's cut-off is a height, or the last head sealed before a time.
+	CutOff *uint64   `json:"cut_off,omitempty"`
+	Before time.Time `json:"before,omitzero"`
+	// Keep are machines vouched for after the cut-off that are known to be good.
+	Keep []trust.Target `json:"keep,omitempty"`
+}
+
+// Apply returns the change that an edit asks for, but for its removals, which
+// need the log and an heir's key.
+func (e *Edit) Apply(current *trust.Authority) (*trust.Change, error) {
+	change := &trust.Change{Authority: current.Next()}
+	next := &change.Authority
+	for _, signer := range e.AddSigners {
+		if id, known := next.Find(signer.SigningKey); !known || next.Active(id) == nil {
+			next.Signers = append(next.Signers, signer)
+		}
+	}
+	for name, votes := range e.Votes {
+		id, err := findCurrent(next, name)
+		if err != nil {
+			return nil, err
+		}
+		next.Signers[id].Votes = votes
+	}
+	for _, name := range e.Refill {
+		id, err := findCurrent(next, name)
+		if err != nil {
+			return nil, err
+		}
+		change.Refill = append(change.Refill, id)
+	}
+	slices.Sort(change.Refill)
+	change.Refill = slices.Compact(change.Refill)
+	if len(e.Disablements) > 0 {
+		next.Disablements = e.Disablements
+	}
+	return change, errors.Join(e.SetPolicy(&next.Policy), e.setReplicas(next))
+}
+
+// SetPolicy applies the edit's settings.
+func (e *Edit) SetPolicy(policy *trust.Policy) error {
+	const limit = 1 << 15
+	if e.Tolerance != nil {
+		if *e.Tolerance > limit {
+			return fmt.Errorf("%w: a tolerance of %d is too high", trust.ErrBadAuthority, *e.Tolerance)
+		}
+		policy.FixedTolerance, policy.Tolerance = *e.Tolerance >= 0, uint32(max(0, *e.Tolerance))
+	}
+	if e.Approvals != nil {
+		if *e.Approvals == 0 || *e.Approvals > limit {
+			return fmt.Errorf("%w: a change cannot need %d approvals", trust.ErrBadAuthority, *e.Approvals)
+		}
+		policy.Approvals = uint16(max(0, *e.Approvals))
+	}
+	if e.Budget != nil {
+		policy.Budget = *e.Budget
+	}
+	if e.Rest != nil {
+		policy.Rest = *e.Rest
+	}
+	return nil
+}
+
+func (e *Edit) setReplicas(next *trust.Authority) error {
+	if e.DropAllReplicas {
+		next.Coordinators = nil
+	}
+	held := func(k trust.Coordinator) bool { return slices.Contains(next.Coordinators, k) }
+	replaced := len(e.SetReplicas) > 0 && !slices.ContainsFunc(e.SetReplicas, func(k trust.Coordinator) bool { return !held(k) })
+	for _, name := range e.DropReplicas {
+		at := slices.IndexFunc(next.Coordinators, func(k trust.Coordinator) bool { return k.Address == name || NamesKey(name, k.Key) })
+		if at >= 0 && !slices.Contains(e.SetReplicas, next.Coordinators[at]) {
+			next.Coordinators = slices.Delete(next.Coordinators, at, at+1)
+		} else if at < 0 && !replaced {
+			return fmt.Errorf("%w replica: %q", ErrUnknown, name)
+		}
+	}
+	for _, replica := range e.SetReplicas {
+		if at := slices.IndexFunc(next.Coordinators, func(k trust.Coordinator) bool { return k.Key == replica.Key }); at >= 0 {
+			next.Coordinators[at] = replica
+		} else {
+			next.Coordinators = append(next.Coordinators, replica)
+		}
+	}
+	return nil
+}
+
+// ChangesNothing reports whether a change would only start a new epoch.
+func ChangesNothing(current *trust.Authority, change *trust.Change) bool {
+	same := current.Next()
+	return same.Hash() == change.Authority.Hash() && len(change.Refill) == 0 && len(change.Revouches) == 0
+}
+
+// FindSigner finds a signer by name or by the start of a key. A current signer
+// comes before a removed one of the same name.
+func FindSigner(a *trust.Authority, name string) (trust.SignerID, error) {
+	found := -1
+	for id, s := range a.Signers {
+		if NamesSigner(name, s) {
+			if found < 0 || a.Active(trust.SignerID(found)) == nil {
+				found = id
+			}
+		}
+	}
+	if found < 0 {
+		return 0, fmt.Errorf("%w signer: %q", ErrUnknown, name)
+	}
+	return trust.SignerID(found), nil
+}
+
+func findCurrent(a *trust.Authority, name string) (trust.SignerID, error) {
+	id, err := FindSigner(a, name)
+	if err == nil && a.Active(id) == nil {
+		err = fmt.Errorf("%q: %w", name, trust.ErrNotSigner)
+	}
+	return id, err
+}
+
+// NamesSigner reports whether text is a signer's name or one of its keys.
+func NamesSigner(text string, s trust.Signer) bool {
+	return trust.FoldName(s.Name) == trust.FoldName(text) || NamesKey(text, s.SigningKey) || NamesKey(text, s.SealingKey)
+}
+
+// NamesKey reports whether text is a key, or enough of its start.
+func NamesKey(text string, key trust.PublicKey) bool {
+	return len(text) >= minKeyPrefix && strings.HasPrefix(key.String(), strings.ToLower(text))
+}

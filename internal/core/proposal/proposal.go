@@ -1,0 +1,239 @@
+// Package proposal is something that needs several signers' approval, in the
+// form in which it travels between them: an authority change, a revocation
+// beyond one signer's budget, or the pardon of a notice.
+//
+// A proposal proves its own context. It carries the checkpoints from the
+// genesis to the authority that must approve it, and the signed names of the
+// machines it concerns. So a signer with no network and no log can verify it and
+// read what it would do. The description is always computed from the signed
+// bytes; a proposal has no text of its author's.
+package proposal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"meshlock/internal/core/armor"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+)
+
+const (
+	label       = "PROPOSAL"
+	maxMachines = 50 * trust.MaxItems
+	maxEpochs   = 1 << 16
+)
+
+// Kind says what a proposal is for.
+type Kind uint8
+
+// The kinds of proposal.
+const (
+	KindChange Kind = iota + 1
+	KindRevoke
+	KindPardon
+)
+
+// A Proposal is one thing to approve, and the approvals so far.
+type Proposal struct {
+	Kind Kind
+	// Proof leads from the genesis to the head at which it was made.
+	Proof  []trust.Checkpoint
+	Change *trust.Change
+	// Machines are those revoked, pardoned or, in a change, vouched for again.
+	Machines []trust.Credential
+	// Pardoned is the signer whose notices a pardon lifts.
+	Pardoned  trust.SignerID
+	Approvals []Approval
+}
+
+// An Approval is one signer's signature of each of a proposal's Statements.
+type Approval struct {
+	Signer     trust.SignerID
+	Signatures []trust.Signature
+}
+
+// Code implements codec.Value.
+func (a *Approval) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Signer)
+	codec.List(c, &a.Signatures, trust.MaxItems)
+}
+
+// Code implements codec.Value.
+func (p *Proposal) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Kind)
+	codec.List(c, &p.Proof, maxEpochs)
+	codec.Optional(c, &p.Change)
+	codec.List(c, &p.Machines, maxMachines)
+	codec.Uint(c, &p.Pardoned)
+	codec.List(c, &p.Approvals, trust.MaxActiveSigners)
+	if p.Kind < KindChange || p.Kind > KindPardon || len(p.Proof) == 0 || (p.Kind == KindChange) != (p.Change != nil) {
+		c.Reject("not a kind of proposal that this version knows")
+	}
+}
+
+// Text returns the proposal as it is kept in a file.
+func (p *Proposal) Text() string { return string(armor.Encode(label, p)) }
+
+// MarshalText returns Text.
+func (p *Proposal) MarshalText() ([]byte, error) { return []byte(p.Text()), nil }
+
+// UnmarshalText reads a proposal's file. It verifies nothing.
+func (p *Proposal) UnmarshalText(text []byte) error { return armor.Decode(text, label, p) }
+
+// Network returns the network that the proposal claims to be for.
+func (p *Proposal) Network() trust.Hash { return p.Proof[0].Header.Hash() }
+
+// Authority returns the authority whose signers are to approve.
+func (p *Proposal) Authority() *trust.Authority { return &p.Proof[len(p.Proof)-1].Summary.Authority }
+
+// ID names what is approved, whoever has approved it so far.
+func (p *Proposal) ID() string {
+	return trust.HashOf("proposal", codec.Func(func(c *codec.Coder) {
+		for _, statement := range p.Statements() {
+			c.Fixed(statement)
+		}
+	})).String()[:16]
+}
+
+// Targets returns the machines in the batches in which they are approved and submitted.
+func (p *Proposal) Targets() [][]trust.Target {
+	size := trust.MaxItems
+	if p.Kind == KindPardon {
+		size = 1
+	}
+	targets := make([]trust.Target, len(p.Machines))
+	for i := range p.Machines {
+		targets[i] = p.Machines[i].Target()
+	}
+	return slices.Collect(slices.Chunk(targets, size))
+}
+
+// Statements returns what an approver signs: the change, or each batch of Targets.
+func (p *Proposal) Statements() []trust.Statement {
+	network := p.Network()
+	if p.Kind == KindChange {
+		return []trust.Statement{p.Change.Statement(network)}
+	}
+	var statements []trust.Statement
+	for _, batch := range p.Targets() {
+		if p.Kind == KindRevoke {
+			statements = append(statements, trust.RevokeStatement(network, batch))
+		} else {
+			pardon := trust.Notice{Kind: trust.NoticePardon, Signer: p.Pardoned, Targets: batch}
+			statements = append(statements, pardon.Statement(network))
+		}
+	}
+	return statements
+}
+
+// Votes returns the approvals of one of the Statements.
+func (p *Proposal) Votes(statement int) []trust.Vote {
+	votes := make([]trust.Vote, len(p.Approvals))
+	for i, a := range p.Approvals {
+		votes[i] = trust.Vote{Signer: a.Signer, Signature: a.Signatures[statement]}
+	}
+	return votes
+}
+
+// Missing returns how many more signers must approve.
+func (p *Proposal) Missing() int { return max(0, p.Authority().Approvals()-len(p.Approvals)) }
+
+// Approve adds a signer's approval. Verify the proposal and show it first.
+func (p *Proposal) Approve(signingKey trust.PrivateKey) error {
+	id, known := p.Authority().Find(signingKey.Public())
+	if signer := p.Authority().Active(id); !known || signer == nil || signer.SigningKey != signingKey.Public() {
+		return trust.ErrNotSigner
+	}
+	approval := Approval{Signer: id}
+	for _, statement := range p.Statements() {
+		approval.Signatures = append(approval.Signatures, signingKey.Sign(statement))
+	}
+	p.add(approval)
+	return nil
+}
+
+// Merge takes the approvals of another verified copy of the same proposal.
+func (p *Proposal) Merge(other *Proposal) error {
+	if other.ID() != p.ID() {
+		return fmt.Errorf("proposals %s and %s are different", p.ID(), other.ID())
+	}
+	for _, approval := range other.Approvals {
+		if p.Authority().Active(approval.Signer) != nil {
+			p.add(approval)
+		}
+	}
+	return nil
+}
+
+func (p *Proposal) add(approval Approval) {
+	at, known := slices.BinarySearchFunc(p.Approvals, approval, func(a, b Approval) int { return int(a.Signer) - int(b.Signer) })
+	if !known {
+		p.Approvals = slices.Insert(p.Approvals, at, approval)
+	}
+}
+
+// Verify checks everything that Describe will say, from the network's name alone.
+func (p *Proposal) Verify(v *trust.Verifier, network trust.Hash) error {
+	genesis, err := trust.Begin(network, p.Proof[0], nil)
+	if err != nil {
+		return fmt.Errorf("the proposal %w", err)
+	}
+	trail, err := genesis.Follow(v, p.Proof[1:])
+	if err != nil {
+		return fmt.Errorf("the proposal's history: %w", err)
+	}
+	if trail.Authority().Hash() != p.Authority().Hash() {
+		return fmt.Errorf("the proposal's history: %w", trust.ErrWrongState)
+	}
+	return p.VerifyContent(v)
+}
+
+func (p *Proposal) checkContent() error {
+	if p.Kind != KindChange {
+		if len(p.Machines) == 0 || int(p.Pardoned) >= len(p.Authority().Signers) || p.Kind == KindPardon && len(p.Machines) > trust.MaxItems {
+			return trust.ErrMalformed
+		}
+		return nil
+	}
+	next := &p.Change.Authority
+	if err := p.Authority().CheckSuccessor(next); err != nil {
+		return err
+	}
+	gone := func(id trust.SignerID) bool { return next.Active(id) == nil }
+	named := func(r trust.Revouch, k trust.Credential) bool { return r.Machine == k.Target() && !gone(r.Voucher) }
+	if slices.ContainsFunc(p.Change.Refill, gone) || !slices.EqualFunc(p.Change.Revouches, p.Machines, named) {
+		return trust.ErrMalformed
+	}
+	return nil
+}
+
+// checkNames makes sure that a signer gave each machine the name that is shown.
+// That signer may be a stolen one, so Describe says who it was.
+func (p *Proposal) checkNames(v *trust.Verifier) error {
+	signers, network := p.Authority().Signers, p.Network()
+	for i := range p.Machines {
+		k := &p.Machines[i]
+		if int(k.Voucher) >= len(signers) || !v.Verify(signers[k.Voucher].SigningKey, k.VouchStatement(network), k.Vouch) {
+			return fmt.Errorf("the name of machine %s: %w", k.Identity, trust.ErrBadSignature)
+		}
+	}
+	return nil
+}
+
+func (p *Proposal) checkApprovals(v *trust.Verifier) error {
+	statements := p.Statements()
+	for i, approval := range p.Approvals {
+		signer := p.Authority().Active(approval.Signer)
+		if signer == nil || i > 0 && approval.Signer <= p.Approvals[i-1].Signer || len(approval.Signatures) != len(statements) {
+			return errors.New("the proposal holds an approval that is repeated or not a current signer's")
+		}
+		for j, statement := range statements {
+			if !v.Verify(signer.SigningKey, statement, approval.Signatures[j]) {
+				return fmt.Errorf("the approval of %s: %w", signer.Name, trust.ErrBadSignature)
+			}
+		}
+	}
+	return nil
+}

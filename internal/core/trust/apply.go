@@ -1,0 +1,242 @@
+package trust
+
+import (
+	"slices"
+
+	"meshlock/internal/core/roster"
+)
+
+// A run is a state being changed by updates. It holds the rules that every
+// node checks; building a block and replaying one both go through it.
+type run struct {
+	network Hash
+	// height is that of the block being applied.
+	height    uint64
+	summary   Summary
+	authority Hash
+	roster    *roster.Draft
+	effects   []Effect
+	// pending holds the signatures on which the changes so far rest.
+	pending []signed
+}
+
+func (s *State) run() *run {
+	summary := s.Summary
+	summary.Tallies = slices.Clone(summary.Tallies)
+	return &run{network: s.Network, height: s.Height(), summary: summary, authority: s.authority, roster: s.Roster.Edit()}
+}
+
+// finish returns the resulting summary's hash and the roster.
+func (r *run) finish() (Hash, roster.Roster) {
+	table := r.roster.Finish()
+	r.summary.Slots, r.summary.Roster = table.Slots(), table.Root()
+	return r.summary.hash(r.authority), table
+}
+
+// authorize checks that an update may come next, and adds its signatures to
+// pending. It changes nothing else.
+func (r *run) authorize(u *Update) error {
+	if r.summary.Authority.Policy.Rules > Rules {
+		return ErrUnknownRule
+	}
+	if items := u.Items(); items > MaxItems || items == 0 && u.Kind != KindChange || len(u.Approvals) > MaxActiveSigners {
+		return ErrMalformed
+	}
+	switch u.Kind {
+	case KindRotate:
+		r.pending = append(r.pending, signed{key: u.Machine.Identity, statement: u.Claim.statement(r.network, &u.Machine), signature: u.Claim.Signature})
+	case KindLeave:
+		r.pending = append(r.pending, signed{key: u.Machine.Identity, statement: u.statement(r.network), signature: u.Signature})
+	case KindChange:
+		return r.authorizeChange(u)
+	default:
+		return r.authorizeSequenced(u)
+	}
+	return nil
+}
+
+func (r *run) authorizeSequenced(u *Update) error {
+	sequence, sequenced := u.Kind.Sequence()
+	signer := r.summary.Authority.Active(u.Signer)
+	switch {
+	case !sequenced:
+		return ErrUnknownRule
+	case signer == nil:
+		return ErrNotSigner
+	case slices.ContainsFunc(u.Revouches, func(item Revouch) bool { return item.Voucher != u.Signer }):
+		return ErrMalformed
+	}
+	switch at := r.summary.Tallies[u.Signer].Sequences[sequence]; {
+	case u.After.Number < at.Number:
+		return ErrNumberUsed
+	case u.After.Number > at.Number:
+		return ErrNumberEarly
+	case u.After != at:
+		return ErrWrongPredecessor
+	}
+	r.pending = append(r.pending, bySigner(signer.SigningKey, u.statement(r.network), u.Signature))
+	if len(u.Approvals) > 0 {
+		r.pending, _ = r.summary.Authority.approved(r.pending, RevokeStatement(r.network, u.Targets), u.Approvals)
+	}
+	return nil
+}
+
+func (r *run) authorizeChange(u *Update) error {
+	if u.Change == nil || len(u.Change.Refill) > MaxActiveSigners {
+		return ErrMalformed
+	}
+	current, next := &r.summary.Authority, &u.Change.Authority
+	if err := current.CheckSuccessor(next); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(u.Change.Refill, func(id SignerID) bool { return next.Active(id) == nil }) {
+		return ErrNotSigner
+	}
+	pending, enough := current.approved(r.pending, u.Change.Statement(r.network), u.Approvals)
+	if !enough {
+		return ErrTooFewApprovals
+	}
+	for _, id := range current.NewHandOvers(next) {
+		removed := &next.Signers[id]
+		if !removed.HandOver.Stolen && r.summary.Tallies[id].LastVouch > removed.HandOver.CutOff.Height {
+			return ErrVouchedAfterCutOff
+		}
+		pending = append(pending, next.handedOver(r.network, removed))
+	}
+	r.pending = pending
+	return nil
+}
+
+// open makes the changes of an authorized update that come before its items.
+func (r *run) open(u *Update) {
+	if sequence, sequenced := u.Kind.Sequence(); sequenced {
+		r.summary.Tallies[u.Signer].Sequences[sequence] = u.Position()
+	}
+	if u.Kind != KindChange {
+		return
+	}
+	r.summary.Authority = u.Change.Authority
+	r.authority = r.summary.Authority.Hash()
+	added := len(r.summary.Authority.Signers) - len(r.summary.Tallies)
+	r.summary.Tallies = append(r.summary.Tallies, make([]Tally, added)...)
+	for _, id := range u.Change.Refill {
+		r.summary.Tallies[id].Spent = 0
+	}
+}
+
+// enact applies one item of an opened update, or refuses it and changes nothing.
+func (r *run) enact(u *Update, item int, o Outcome) Refusal {
+	switch u.Kind {
+	case KindAdmit:
+		return r.admit(u.Signer, &u.Admissions[item], o.Slot)
+	case KindWithdraw:
+		r.effects = append(r.effects, Effect{Kind: KindWithdraw, Token: u.Tokens[item]})
+		return 0
+	}
+	if o.Old == nil || o.Old.Target() != u.target(item) {
+		return ErrNoSuchMachine
+	}
+	if entry := r.roster.Entry(o.Old.Slot); !entry.Occupied() || entry.Fingerprint != o.Old.Fingerprint() {
+		return ErrNotCurrent
+	}
+	switch u.Kind {
+	case KindRotate:
+		return r.rotate(o.Old, u.Claim)
+	case KindRevoke:
+		return r.revoke(u, o.Old)
+	case KindLeave:
+		r.vacate(KindLeave, o.Old)
+		return 0
+	default:
+		return r.revouch(o.Old, &u.revouches()[item])
+	}
+}
+
+// target returns the machine that an item acts on.
+func (u *Update) target(item int) Target {
+	switch u.Kind {
+	case KindRevoke:
+		return u.Targets[item]
+	case KindRevouch, KindChange:
+		return u.revouches()[item].Machine
+	default:
+		return u.Machine
+	}
+}
+
+func (r *run) admit(signer SignerID, a *Admission, slot uint32) Refusal {
+	if refusal := a.form(); refusal != 0 {
+		return refusal
+	}
+	if slot >= roster.MaxSlots {
+		return ErrRosterFull
+	}
+	if entry := r.roster.Entry(slot); slot > r.roster.Slots() || entry.Occupied() || entry.ReusableAt() > r.summary.Admissions {
+		return ErrSlotUnavailable
+	}
+	r.summary.Admissions++
+	r.summary.Machines++
+	r.summary.Tallies[signer].LastVouch = r.height
+	r.replace(Effect{Kind: KindAdmit, New: a.Credential(signer, r.height, slot), Token: a.Token})
+	return 0
+}
+
+func (r *run) rotate(old *Credential, claim Claim) Refusal {
+	if uint64(claim.Generation) != uint64(old.Generation)+1 {
+		return ErrWrongGeneration
+	}
+	if CheckAddress(claim.Address) != nil {
+		return ErrBadAddress
+	}
+	rotated := *old
+	rotated.Claim = claim
+	r.replace(Effect{Kind: KindRotate, Old: old, New: &rotated})
+	return 0
+}
+
+func (r *run) revoke(u *Update, old *Credential) Refusal {
+	authority, tally := &r.summary.Authority, &r.summary.Tallies[u.Signer]
+	if len(u.Approvals) > 0 {
+		if _, enough := authority.approved(nil, nil, u.Approvals); !enough {
+			return ErrTooFewApprovals
+		}
+	} else if tally.Spent >= authority.Policy.Budget {
+		return ErrBudgetSpent
+	} else {
+		tally.Spent++
+	}
+	r.vacate(KindRevoke, old)
+	return 0
+}
+
+func (r *run) revouch(old *Credential, item *Revouch) Refusal {
+	if r.summary.Authority.Active(item.Voucher) == nil {
+		return ErrNotSigner
+	}
+	if r.summary.Authority.honours(old) == 0 {
+		return ErrVouchStillGood
+	}
+	vouched := *old
+	vouched.Vouched, vouched.Voucher, vouched.Vouch = r.height, item.Voucher, item.Vouch
+	r.summary.Tallies[item.Voucher].LastVouch = r.height
+	r.replace(Effect{Kind: KindRevouch, Old: old, New: &vouched})
+	return 0
+}
+
+func (r *run) replace(e Effect) {
+	entry := r.roster.Entry(e.New.Slot)
+	if e.Old == nil {
+		target := e.New.Target()
+		entry = roster.Entry{Occupant: target.occupant(), Depot: DepotOf(e.New.Depot)}
+	}
+	entry.Fingerprint, entry.Address = e.New.Fingerprint(), e.New.Address
+	r.roster.Set(e.New.Slot, entry)
+	r.effects = append(r.effects, e)
+}
+
+func (r *run) vacate(kind Kind, old *Credential) {
+	reusableAt := r.summary.Admissions + uint64(r.summary.Authority.Policy.Rest)
+	r.roster.Set(old.Slot, roster.Vacancy(reusableAt))
+	r.summary.Machines--
+	r.effects = append(r.effects, Effect{Kind: kind, Old: old, ReusableAt: reusableAt})
+}

@@ -1,0 +1,177 @@
+package trust
+
+import (
+	"crypto/sha256"
+
+	"meshlock/internal/core/codec"
+)
+
+// MaxBody is the size cap of a block's body, in bytes.
+const MaxBody = 1 << 20
+
+// A Head names a block.
+type Head struct {
+	Height uint64
+	Hash   Hash
+}
+
+// Code implements codec.Value.
+func (h *Head) Code(c *codec.Coder) {
+	codec.Uint(c, &h.Height)
+	h.Hash.Code(c)
+}
+
+// A Header is what a block's hash covers. It holds no round and no seal,
+// because one block can be sealed in two rounds.
+type Header struct {
+	Height uint64
+	// Epoch is that of the signers who seal the block.
+	Epoch uint32
+	// Time is the coordinator's clock in Unix milliseconds. No rule reads it.
+	Time   uint64
+	Parent Hash
+	Body   Hash
+	// State is the hash of the Summary after the block.
+	State Hash
+}
+
+// Code implements codec.Value.
+func (h *Header) Code(c *codec.Coder) {
+	codec.Uint(c, &h.Height)
+	codec.Uint(c, &h.Epoch)
+	codec.Uint(c, &h.Time)
+	h.Parent.Code(c)
+	h.Body.Code(c)
+	h.State.Code(c)
+}
+
+// Hash returns the block's hash.
+func (h *Header) Hash() Hash { return HashOf("header", h) }
+
+// Head returns the block's height and hash.
+func (h *Header) Head() Head { return Head{h.Height, h.Hash()} }
+
+// A Block is a header and encoded entries. The body stays encoded so that a
+// program too old to read it can still follow the header.
+type Block struct {
+	Header Header
+	Body   []byte
+}
+
+// Code implements codec.Value.
+func (b *Block) Code(c *codec.Coder) {
+	b.Header.Code(c)
+	c.Bytes(&b.Body, MaxBody)
+}
+
+// Head returns the block's height and hash.
+func (b *Block) Head() Head { return b.Header.Head() }
+
+// Intact reports whether the body is the one that the header names.
+func (b *Block) Intact() bool { return sha256.Sum256(b.Body) == b.Header.Body }
+
+// Entries checks the body against the header and decodes it.
+func (b *Block) Entries() ([]Entry, error) {
+	if !b.Intact() {
+		return nil, ErrMalformed.with("the body of block %d does not match its header", b.Header.Height)
+	}
+	var entries []Entry
+	if err := codec.Decode(b.Body, entryList(&entries)); err != nil {
+		return nil, ErrMalformed.with("block %d: %v", b.Header.Height, err)
+	}
+	return entries, nil
+}
+
+func entryList(entries *[]Entry) codec.Func {
+	return func(c *codec.Coder) { codec.List(c, entries, maxEntries) }
+}
+
+// maxEntries bounds the memory that decoding a body can take.
+const maxEntries = 4096
+
+// A SealedBlock is a block of the log. Its Seal is empty if the holder has
+// verified only a later block's seal, which covers this one through the chain.
+type SealedBlock struct {
+	Block
+	Seal Certificate
+}
+
+// Code implements codec.Value.
+func (b *SealedBlock) Code(c *codec.Coder) {
+	b.Block.Code(c)
+	b.Seal.Code(c)
+}
+
+// A SealedHeader is a sealed block without its body.
+type SealedHeader struct {
+	Header Header
+	Seal   Certificate
+}
+
+// Code implements codec.Value.
+func (h *SealedHeader) Code(c *codec.Coder) {
+	h.Header.Code(c)
+	h.Seal.Code(c)
+}
+
+// An Entry is an update in a block, with one outcome for each of its items.
+type Entry struct {
+	Update   Update
+	Outcomes []Outcome
+}
+
+// Code implements codec.Value.
+func (e *Entry) Code(c *codec.Coder) {
+	e.Update.Code(c)
+	codec.List(c, &e.Outcomes, MaxItems)
+}
+
+// An Outcome is what became of one item of an update.
+type Outcome struct {
+	// Refusal is set if the item had no effect.
+	Refusal Refusal
+	// Slot is where an admitted machine went.
+	Slot uint32
+	// Old is the credential that the item replaced or removed, so that a
+	// machine can check the item against its roster.
+	Old *Credential
+}
+
+// maxOutcomeBytes is more than any encoded Outcome.
+const maxOutcomeBytes = 400
+
+// Code implements codec.Value.
+func (o *Outcome) Code(c *codec.Coder) {
+	codec.Uint(c, &o.Refusal)
+	codec.Uint(c, &o.Slot)
+	codec.Optional(c, &o.Old)
+}
+
+// An Effect is what one accepted item did.
+type Effect struct {
+	Kind Kind
+	// Old and New are a slot's credential before and after. Old is nil for an
+	// admission, New for a departure, and both for a token's withdrawal.
+	Old, New *Credential
+	// Token is the token that was used or withdrawn, if any.
+	Token PublicKey
+	// ReusableAt is when a freed slot ends its rest.
+	ReusableAt uint64
+}
+
+// Applied is a verified block with what it held and did.
+type Applied struct {
+	SealedBlock
+	Hash    Hash
+	Entries []Entry
+	Effects []Effect
+}
+
+// SealedBlocks returns the blocks alone, to store or send.
+func SealedBlocks(applied []Applied) []SealedBlock {
+	blocks := make([]SealedBlock, len(applied))
+	for i := range applied {
+		blocks[i] = applied[i].SealedBlock
+	}
+	return blocks
+}

@@ -1,0 +1,196 @@
+package trust
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"meshlock/internal/core/codec"
+)
+
+// A Builder makes the block that follows a state. It applies every rule, those
+// of the directory too, and changes neither the state nor the directory.
+type Builder struct {
+	parent    *State
+	run       *run
+	directory *Directory
+	// verifier is nil if signatures are left pending for the caller.
+	verifier *Verifier
+	entries  []Entry
+	size     int
+}
+
+// NewBuilder starts a block on a state and that state's directory. With a nil
+// verifier it takes signatures on trust, which is only for the author of all
+// the updates.
+func NewBuilder(parent *State, directory *Directory, v *Verifier) *Builder {
+	b := &Builder{parent: parent, run: parent.run(), directory: directory.layer(), verifier: v}
+	b.run.height++
+	return b
+}
+
+// Len returns the number of updates added.
+func (b *Builder) Len() int { return len(b.entries) }
+
+// Add puts an update in the block and returns the outcome of each item. An
+// update of a signer's sequence goes in even if all its items are refused,
+// because that uses up its number.
+//
+// After an error the block is as before. ErrBlockFull and ErrNumberEarly mean
+// that the update may fit a later block. An authority change fills its block.
+func (b *Builder) Add(u *Update) ([]Outcome, error) {
+	size := len(codec.Encode(u)) + (u.Items()+1)*maxOutcomeBytes
+	switch {
+	case size > MaxBody:
+		return nil, ErrMalformed
+	case b.size+size > MaxBody || len(b.entries) == maxEntries || b.run.authority != b.parent.authority:
+		return nil, ErrBlockFull
+	}
+	before := len(b.run.pending)
+	outcomes, err := b.add(u)
+	if err != nil || b.verifier != nil {
+		b.run.pending = b.run.pending[:before]
+	}
+	if err != nil {
+		return nil, err
+	}
+	b.entries, b.size = append(b.entries, Entry{*u, outcomes}), b.size+size
+	return outcomes, nil
+}
+
+func (b *Builder) add(u *Update) ([]Outcome, error) {
+	if err := b.run.authorize(u); err != nil {
+		return nil, err
+	}
+	if err := b.authorizeItems(u); err != nil {
+		return nil, err
+	}
+	if b.verifier != nil && !b.verifier.all(b.run.pending) {
+		return nil, ErrBadSignature
+	}
+	b.run.open(u)
+	outcomes := make([]Outcome, u.Items())
+	for item := range outcomes {
+		outcomes[item] = b.decide(u, item)
+	}
+	if (u.Kind == KindRotate || u.Kind == KindLeave) && outcomes[0].Refusal != 0 {
+		return nil, outcomes[0].Refusal
+	}
+	return outcomes, nil
+}
+
+// authorizeItems covers what machines leave to the seal and the gate: the
+// signatures inside a batch, and that a cut-off is a head of this log.
+func (b *Builder) authorizeItems(u *Update) error {
+	r, authority := b.run, &b.run.summary.Authority
+	for i := range u.Admissions {
+		a := &u.Admissions[i]
+		r.pending = append(r.pending,
+			signed{key: a.Identity, statement: a.statement(r.network, &a.Subject), signature: a.Signature},
+			bySigner(authority.Signers[u.Signer].SigningKey, a.VouchStatement(r.network), a.Vouch))
+	}
+	if u.Kind == KindChange {
+		for _, id := range authority.NewHandOvers(&u.Change.Authority) {
+			cutOff := u.Change.Authority.Signers[id].HandOver.CutOff
+			if cutOff.Height > b.parent.Height() || !b.directory.sealed(cutOff) {
+				return ErrUnknownCutOff
+			}
+		}
+		authority = &u.Change.Authority
+	}
+	for _, item := range u.revouches() {
+		if old, voucher := b.directory.Target(item.Machine), authority.Active(item.Voucher); old != nil && voucher != nil {
+			r.pending = append(r.pending, bySigner(voucher.SigningKey, old.VouchStatement(r.network), item.Vouch))
+		}
+	}
+	return nil
+}
+
+// decide applies the directory's rules to an item, and then everyone's.
+func (b *Builder) decide(u *Update, item int) Outcome {
+	var o Outcome
+	switch u.Kind {
+	case KindWithdraw:
+	case KindAdmit:
+		o.Refusal = b.directory.refuses(&u.Admissions[item])
+		o.Slot = b.directory.nextSlot(b.run.summary.Admissions, b.run.roster.Slots())
+	default:
+		o.Old = b.directory.Target(u.target(item))
+		if u.Kind == KindRotate && o.Old != nil && o.Old.Generation+1 == u.Claim.Generation && b.directory.ByNodeKey(u.Claim.NodeKey) != nil {
+			o.Refusal = ErrNodeKeyTaken
+		}
+	}
+	if o.Refusal == 0 {
+		o.Refusal = b.run.enact(u, item, o)
+	}
+	if o.Refusal != 0 {
+		return Outcome{Refusal: o.Refusal}
+	}
+	b.directory.Record(b.run.effects[len(b.run.effects)-1:])
+	return o
+}
+
+// Finish ends the block. The time is in Unix milliseconds.
+func (b *Builder) Finish(time uint64) *Proposal {
+	body := codec.Encode(entryList(&b.entries))
+	stateHash, table := b.run.finish()
+	header := Header{b.run.height, b.parent.Authority().Epoch, time, b.parent.hash, sha256.Sum256(body), stateHash}
+	return &Proposal{
+		Block: Block{header, body}, Entries: b.entries, Effects: b.run.effects, parent: b.parent,
+		next: b.parent.successor(b.run, SealedHeader{Header: header}, header.Hash(), table),
+	}
+}
+
+// A Proposal is a valid block that has no seal yet.
+type Proposal struct {
+	Block
+	Entries []Entry
+	Effects []Effect
+
+	parent, next *State
+}
+
+// CheckProposal is what a signer does before it votes: it builds the block
+// again from its updates, and compares.
+func CheckProposal(parent *State, directory *Directory, v *Verifier, block *Block) (*Proposal, error) {
+	if block.Header.Height != parent.Height()+1 || block.Header.Parent != parent.hash {
+		return nil, ErrBrokenChain
+	}
+	entries, err := block.Entries()
+	if err != nil {
+		return nil, err
+	}
+	b := NewBuilder(parent, directory, nil)
+	for i := range entries {
+		if _, err := b.Add(&entries[i].Update); err != nil {
+			return nil, fmt.Errorf("update %d of block %d: %w", i, block.Header.Height, err)
+		}
+	}
+	if !v.all(b.run.pending) {
+		return nil, ErrBadSignature
+	}
+	proposal := b.Finish(block.Header.Time)
+	if proposal.Header != block.Header {
+		return nil, ErrWrongState
+	}
+	return proposal, nil
+}
+
+// Seal verifies a seal of the proposal and returns what Replay would.
+func (p *Proposal) Seal(v *Verifier, seal Certificate) (*State, []Applied, error) {
+	if err := p.parent.CheckSeal(v, &SealedHeader{p.Header, seal}); err != nil {
+		return nil, nil, err
+	}
+	next, applied := p.Adopt(seal)
+	return next, applied, nil
+}
+
+// Adopt is Seal for a caller that has verified each vote itself.
+func (p *Proposal) Adopt(seal Certificate) (*State, []Applied) {
+	next := *p.next
+	next.Seal = seal
+	if len(next.Epochs) > len(p.parent.Epochs) {
+		next.Epochs = append(slices.Clip(p.parent.Epochs), next.Checkpoint)
+	}
+	return &next, []Applied{{SealedBlock{p.Block, seal}, next.hash, p.Entries, p.Effects}}
+}

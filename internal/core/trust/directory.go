@@ -1,0 +1,243 @@
+package trust
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"meshlock/internal/core/codec"
+)
+
+// TokenUse is what the log says of a join token.
+type TokenUse struct {
+	Uses      uint32
+	Withdrawn bool
+}
+
+// Code implements codec.Value.
+func (t *TokenUse) Code(c *codec.Coder) {
+	codec.Uint(c, &t.Uses)
+	c.Bool(&t.Withdrawn)
+}
+
+// A Directory is what replicas and signers derive from the log beyond the
+// state: whole credentials, every identity ever admitted, and token use. It
+// follows one state at a time, through Record. Its credentials never change.
+type Directory struct {
+	// under is set in a Builder's layer, which holds only its own changes.
+	under  *Directory
+	sealed func(Head) bool
+
+	slots      map[uint32]*Credential
+	identities map[PublicKey]uint32
+	names      map[string]uint32
+	nodeKeys   map[NodeKey]uint32
+	tokens     map[PublicKey]TokenUse
+	// vacancies are the freed slots, in order of reuse. A layer only reads them.
+	vacancies []vacancy
+}
+
+type vacancy struct {
+	reusableAt uint64
+	slot       uint32
+}
+
+func (a vacancy) compare(b vacancy) int {
+	return cmp.Or(cmp.Compare(a.reusableAt, b.reusableAt), cmp.Compare(a.slot, b.slot))
+}
+
+// NewDirectory starts the directory of a state. Past the genesis, the caller
+// fills it with the Load methods and then calls Check. The function says
+// whether a head is in the log, the genesis included.
+func NewDirectory(s *State, sealed func(Head) bool) *Directory {
+	d := emptyDirectory(int(s.Summary.Machines))
+	d.sealed = sealed
+	for slot := range s.Roster.Slots() {
+		if entry := s.Roster.Entry(slot); !entry.Occupied() {
+			d.vacancies = append(d.vacancies, vacancy{entry.ReusableAt(), slot})
+		}
+	}
+	slices.SortFunc(d.vacancies, vacancy.compare)
+	return d
+}
+
+func emptyDirectory(size int) *Directory {
+	return &Directory{
+		slots: make(map[uint32]*Credential, size), identities: make(map[PublicKey]uint32, size),
+		names: make(map[string]uint32, size), nodeKeys: make(map[NodeKey]uint32, size), tokens: map[PublicKey]TokenUse{},
+	}
+}
+
+func (d *Directory) layer() *Directory {
+	top := emptyDirectory(0)
+	top.under, top.sealed, top.vacancies = d, d.sealed, d.vacancies
+	return top
+}
+
+// LoadCredential adds a current credential.
+func (d *Directory) LoadCredential(k *Credential) {
+	d.slots[k.Slot] = k
+	d.identities[k.Identity], d.names[FoldName(k.Name)], d.nodeKeys[k.NodeKey] = k.Slot, k.Slot, k.Slot
+}
+
+// LoadFormer adds the identity of a machine that was revoked or left.
+func (d *Directory) LoadFormer(identity PublicKey) {
+	if !d.EverAdmitted(identity) {
+		d.identities[identity] = 0
+	}
+}
+
+// LoadToken adds a token's use.
+func (d *Directory) LoadToken(key PublicKey, use TokenUse) { d.tokens[key] = use }
+
+// Check verifies that a loaded directory holds the state's credentials, and as
+// many identities as were ever admitted.
+func (d *Directory) Check(s *State) error {
+	if len(d.slots) != int(s.Summary.Machines) || uint64(len(d.identities)) != s.Summary.Admissions {
+		return ErrWrongState.with("the directory has %d machines of %d ever admitted, and the head %d of %d",
+			len(d.slots), len(d.identities), s.Summary.Machines, s.Summary.Admissions)
+	}
+	for slot, k := range d.slots {
+		if s.Roster.Entry(slot).Fingerprint != k.Fingerprint() {
+			return ErrWrongState.with("a credential in the directory is not the roster's")
+		}
+	}
+	return nil
+}
+
+// Record follows the effects of a block.
+func (d *Directory) Record(effects []Effect) {
+	for _, e := range effects {
+		if e.Token != (PublicKey{}) {
+			use := d.Token(e.Token)
+			if e.Kind == KindWithdraw {
+				use.Withdrawn = true
+			} else {
+				use.Uses++
+			}
+			d.tokens[e.Token] = use
+		}
+		if e.Old != nil {
+			delete(d.names, FoldName(e.Old.Name))
+			delete(d.nodeKeys, e.Old.NodeKey)
+			d.slots[e.Old.Slot] = nil
+		}
+		if e.New != nil {
+			d.LoadCredential(e.New)
+		}
+		d.recordVacancy(e)
+	}
+}
+
+func (d *Directory) recordVacancy(e Effect) {
+	switch {
+	case e.Kind == KindAdmit && len(d.vacancies) > 0 && d.vacancies[0].slot == e.New.Slot:
+		d.vacancies = d.vacancies[1:]
+	case d.under != nil:
+	case e.Kind == KindAdmit && int(e.New.Slot) < len(d.slots)+len(d.vacancies)-1:
+		// A slot freed earlier in the same block has jumped the queue.
+		d.vacancies = slices.DeleteFunc(d.vacancies, func(v vacancy) bool { return v.slot == e.New.Slot })
+	case e.Old != nil && e.New == nil:
+		delete(d.slots, e.Old.Slot)
+		freed := vacancy{e.ReusableAt, e.Old.Slot}
+		at, _ := slices.BinarySearchFunc(d.vacancies, freed, vacancy.compare)
+		d.vacancies = slices.Insert(d.vacancies, at, freed)
+	}
+}
+
+// Slot returns the credential in a slot, or nil.
+func (d *Directory) Slot(slot uint32) *Credential {
+	k, known := d.slots[slot]
+	if !known && d.under != nil {
+		return d.under.Slot(slot)
+	}
+	return k
+}
+
+// Target returns the current credential of an admission, or nil.
+func (d *Directory) Target(t Target) *Credential {
+	if k := d.Slot(t.Slot); k != nil && k.Target() == t {
+		return k
+	}
+	return nil
+}
+
+// ByIdentity returns the credential of a current machine, or nil.
+func (d *Directory) ByIdentity(identity PublicKey) *Credential {
+	return d.find(func(l *Directory) uint32 { return l.identities[identity] }, func(k *Credential) bool { return k.Identity == identity })
+}
+
+// ByName returns the credential of a current machine, or nil.
+func (d *Directory) ByName(name string) *Credential {
+	name = FoldName(name)
+	return d.find(func(l *Directory) uint32 { return l.names[name] }, func(k *Credential) bool { return FoldName(k.Name) == name })
+}
+
+// ByNodeKey returns the credential of a current machine, or nil.
+func (d *Directory) ByNodeKey(key NodeKey) *Credential {
+	return d.find(func(l *Directory) uint32 { return l.nodeKeys[key] }, func(k *Credential) bool { return k.NodeKey == key })
+}
+
+// find treats each layer's index as a hint, since the slot may have changed.
+func (d *Directory) find(hint func(*Directory) uint32, matches func(*Credential) bool) *Credential {
+	for l := d; l != nil; l = l.under {
+		if k := d.Slot(hint(l)); k != nil && matches(k) {
+			return k
+		}
+	}
+	return nil
+}
+
+// EverAdmitted reports whether an identity is or was in the roster.
+func (d *Directory) EverAdmitted(identity PublicKey) bool {
+	_, known := d.identities[identity]
+	return known || d.under != nil && d.under.EverAdmitted(identity)
+}
+
+// Token returns what the log says of a token.
+func (d *Directory) Token(key PublicKey) TokenUse {
+	use, known := d.tokens[key]
+	if !known && d.under != nil {
+		return d.under.Token(key)
+	}
+	return use
+}
+
+// Credentials yields the current credentials, by slot.
+func (d *Directory) Credentials() iter.Seq[*Credential] {
+	return func(yield func(*Credential) bool) {
+		for slot := range uint32(len(d.slots) + len(d.vacancies)) {
+			if k := d.slots[slot]; k != nil && !yield(k) {
+				return
+			}
+		}
+	}
+}
+
+// CheckAdmission applies the directory's rules to an admission.
+func (d *Directory) CheckAdmission(a *Admission) error { return d.refuses(a).Err() }
+
+func (d *Directory) refuses(a *Admission) Refusal {
+	use := d.Token(a.Token)
+	switch {
+	case d.EverAdmitted(a.Identity):
+		return ErrIdentityUsed
+	case use.Withdrawn:
+		return ErrTokenWithdrawn
+	case a.Token != PublicKey{} && use.Uses >= a.TokenUses:
+		return ErrTokenUsedUp
+	case d.ByName(a.Name) != nil:
+		return ErrNameTaken
+	case d.ByNodeKey(a.NodeKey) != nil:
+		return ErrNodeKeyTaken
+	}
+	return 0
+}
+
+// nextSlot returns the longest-rested free slot, or else a new one.
+func (d *Directory) nextSlot(admissions uint64, slots uint32) uint32 {
+	if len(d.vacancies) > 0 && d.vacancies[0].reusableAt <= admissions {
+		return d.vacancies[0].slot
+	}
+	return slots
+}

@@ -1,0 +1,164 @@
+package trust_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"os"
+	"reflect"
+	"testing"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+)
+
+var writeVectors = flag.Bool("write-vectors", false, "rewrite testdata/vectors.json; only for a new format")
+
+// samples returns one value of every format, from one small network.
+func samples() map[string]codec.Value {
+	n := trusttest.New(1, 4)
+	ms := []*trusttest.Machine{n.NewMachine("oslo"), n.NewMachine("oslo"), n.NewMachine("oslo")}
+	all := map[string]codec.Value{"genesis": &n.Genesis}
+	commit := func(u trust.Update) {
+		all["update "+u.Kind.String()], all["block "+u.Kind.String()] = &u, new(n.Commit(u).SealedBlock)
+	}
+	commit(n.Admit(0, ms...))
+	commit(n.Rotate(ms[0]))
+	commit(n.Revoke(1, ms[1]))
+	commit(n.Leave(ms[2]))
+	commit(n.Sign(1, trust.Update{Kind: trust.KindWithdraw, Tokens: []trust.PublicKey{{1}}}))
+	removal := n.Remove(0, 1, 0, true)
+	commit(removal)
+	commit(n.Sign(2, trust.Update{Kind: trust.KindRevouch, Revouches: []trust.Revouch{n.Revouch(2, ms[0])}}))
+
+	token := n.State.NewToken(n.Signers[1].Signing, [32]byte{1}, trust.Grant{Issuer: 1, Uses: 5, Depot: "oslo", Expires: 2e9})
+	beacon := &trust.Beacon{Head: n.State.Head(), Time: 9000}
+	beacon.Votes = n.Quorum(beacon.Statement(n.ID))
+	all["credential"], all["checkpoint"], all["beacon"] = n.Credential(ms[0]), &n.State.Checkpoint, beacon
+	all["token"], all["join request"] = token, new(token.Request(ms[0].Application))
+	all["fork"] = &trust.Fork{Ours: n.State.SealedHeader, Rival: n.State.Epochs[1].SealedHeader}
+	targets := []trust.Target{n.Credential(ms[0]).Target()}
+	for name, notice := range map[string]trust.Notice{
+		"approved": {Kind: trust.NoticeApproved, Targets: targets},
+		"pardon":   {Kind: trust.NoticePardon, Signer: 1, Targets: targets},
+		"removal":  {Kind: trust.NoticeRemoval, Change: removal.Change},
+	} {
+		notice.Approvals = n.Approve(notice.Statement(n.ID))
+		all["notice "+name] = &notice
+	}
+	all["notice revoke"] = new(trust.NewRevokeNotice(n.ID, 1, n.Signers[1].Signing, targets[0]))
+	all["notice disable"] = &trust.Notice{Kind: trust.NoticeDisable, Secret: n.Secret}
+	return all
+}
+
+func emptyLike(v codec.Value) codec.Value {
+	return reflect.New(reflect.TypeOf(v).Elem()).Interface().(codec.Value)
+}
+
+// The vectors hold signatures and hashes, so they also freeze every signed
+// statement and the roster's layout.
+func TestEncodingsAreFrozen(t *testing.T) {
+	const path = "testdata/vectors.json"
+	all, now := samples(), map[string]string{}
+	for name, value := range all {
+		now[name] = hex.EncodeToString(codec.Encode(value))
+	}
+	if *writeVectors {
+		expect(t, "writing", os.WriteFile(path, append(trusttest.Must(json.MarshalIndent(now, "", "  ")), '\n'), 0o644), nil)
+	}
+	var frozen map[string]string
+	expect(t, "reading", json.Unmarshal(trusttest.Must(os.ReadFile(path)), &frozen), nil)
+	for name, value := range all {
+		decoded := emptyLike(value)
+		err := codec.Decode(trusttest.Must(hex.DecodeString(frozen[name])), decoded)
+		if now[name] != frozen[name] || err != nil || !reflect.DeepEqual(decoded, value) {
+			t.Errorf("the format of %q changed (%v)", name, err)
+		}
+	}
+}
+
+// fuzzFormat checks that a decoder takes only what its encoder would write, and
+// gives what it takes to the code that would use it.
+func fuzzFormat[T any, P codec.Pointer[T]](f *testing.F, use func(*trusttest.Network, P)) {
+	for _, sample := range samples() {
+		if _, ok := sample.(P); ok {
+			f.Add(codec.Encode(sample))
+		}
+	}
+	n := trusttest.New(1, 4)
+	n.Enrol(0, "oslo", 3)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		value := P(new(T))
+		if codec.Decode(data, value) != nil {
+			return
+		}
+		if !bytes.Equal(codec.Encode(value), data) {
+			t.Fatal("a second encoding of one value was accepted")
+		}
+		use(n, value)
+	})
+}
+
+func FuzzUpdate(f *testing.F) {
+	fuzzFormat(f, func(n *trusttest.Network, u *trust.Update) {
+		// Without a verifier, made-up updates reach every rule.
+		_, _ = trust.NewBuilder(n.State, n.Directory, nil).Add(u)
+	})
+}
+
+func FuzzBlock(f *testing.F) {
+	fuzzFormat(f, func(n *trusttest.Network, b *trust.SealedBlock) {
+		b.Header.Body = sha256.Sum256(b.Body)
+		_, _, _ = n.State.Replay(n.Verifier, []trust.SealedBlock{*b})
+		_, _ = trust.CheckProposal(n.State, n.Directory, n.Verifier, &b.Block)
+	})
+}
+
+func FuzzCheckpoint(f *testing.F) {
+	fuzzFormat(f, func(n *trusttest.Network, c *trust.Checkpoint) {
+		_, _ = trust.Begin(n.ID, *c, nil)
+		_, _ = n.State.Follow(n.Verifier, []trust.Checkpoint{*c})
+	})
+}
+
+func FuzzCredential(f *testing.F) {
+	fuzzFormat(f, func(n *trusttest.Network, k *trust.Credential) { _ = n.State.Gate(n.Verifier, k) })
+}
+
+func FuzzNotice(f *testing.F) {
+	fuzzFormat(f, func(n *trusttest.Network, notice *trust.Notice) {
+		_, _ = new(trust.Notices).Add(n.Verifier, n.State, *notice)
+	})
+}
+
+func FuzzJoinRequest(f *testing.F) {
+	fuzzFormat(f, func(n *trusttest.Network, j *trust.JoinRequest) { _ = n.State.CheckJoin(n.Verifier, j) })
+}
+
+func FuzzBeacon(f *testing.F) {
+	fuzzFormat(f, func(n *trusttest.Network, b *trust.Beacon) {
+		_ = n.State.Authority().CheckQuorum(n.Verifier, b.Statement(n.ID), b.Votes)
+	})
+}
+
+func FuzzFork(f *testing.F) {
+	fuzzFormat(f, func(n *trusttest.Network, fork *trust.Fork) { _ = n.State.CheckFork(n.Verifier, fork) })
+}
+
+func FuzzToken(f *testing.F) {
+	fuzzFormat(f, func(_ *trusttest.Network, token *trust.Token) { _, _ = trust.ParseToken(token.Reveal()) })
+}
+
+func FuzzSnapshot(f *testing.F) {
+	n := trusttest.New(1, 2)
+	n.Enrol(0, "oslo", 1)
+	f.Add(n.State.Snapshot())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if s, err := trust.Restore(n.Verifier, n.ID, data, nil); err == nil && s.Head() != n.HeadAt(min(1, s.Height())) {
+			t.Fatal("restored a head that was never sealed")
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package trust
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"net/netip"
+	"strings"
+	"unicode/utf8"
+
+	"meshlock/internal/core/roster"
+)
+
+// MaxName is the longest name of a machine, depot or signer, in bytes.
+const MaxName = 63
+
+// CheckName refuses names that could upset a terminal. The ranges are spelt
+// out because Unicode's tables, and so a rule that used them, change with time.
+func CheckName(name string) error {
+	control := func(r rune) bool {
+		return r < 0x20 || 0x7f <= r && r <= 0x9f || 0x2028 <= r && r <= 0x202e || 0x2066 <= r && r <= 0x2069
+	}
+	if name == "" || len(name) > MaxName || !utf8.ValidString(name) ||
+		strings.ContainsFunc(name, control) || strings.Trim(name, " ") != name {
+		return ErrBadName
+	}
+	return nil
+}
+
+// FoldName returns the form in which names are compared: ASCII letters in
+// lower case.
+func FoldName(name string) string {
+	return strings.Map(func(r rune) rune {
+		if 'A' <= r && r <= 'Z' {
+			return r + 'a' - 'A'
+		}
+		return r
+	}, name)
+}
+
+// DepotOf returns the roster's short form of a depot's name.
+func DepotOf(name string) roster.Depot {
+	digest := sha256.Sum256([]byte(FoldName(name)))
+	return roster.Depot(max(1, binary.BigEndian.Uint32(digest[:])>>8))
+}
+
+// CheckAddress refuses an address that no peer could dial.
+func CheckAddress(address netip.AddrPort) error {
+	ip := address.Addr()
+	if !ip.IsValid() || ip.IsUnspecified() || ip.IsMulticast() || ip.Is4In6() || ip.Zone() != "" || address.Port() == 0 {
+		return ErrBadAddress
+	}
+	return nil
+}
+
+// MeshPrefix holds every mesh address.
+var MeshPrefix = netip.MustParsePrefix("100.64.0.0/10")
+
+const firstMeshAddress = 100<<24 | 64<<16 | 1
+
+// MeshAddress returns the mesh address of a slot.
+func MeshAddress(slot uint32) netip.Addr {
+	var ip [4]byte
+	binary.BigEndian.PutUint32(ip[:], firstMeshAddress+slot)
+	return netip.AddrFrom4(ip)
+}
+
+// SlotOf returns the slot that has a mesh address.
+func SlotOf(address netip.Addr) (slot uint32, ok bool) {
+	if !address.Is4() {
+		return 0, false
+	}
+	ip := address.As4()
+	slot = binary.BigEndian.Uint32(ip[:]) - firstMeshAddress
+	return slot, slot < roster.MaxSlots
+}

@@ -1,0 +1,48 @@
+package trust_test
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+	"testing"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+)
+
+func TestATokenSurvivesWrappingButNotDamage(t *testing.T) {
+	n := trusttest.New(1, 4)
+	seed := [32]byte{0xab, 0xcd, 0xef}
+	token := n.State.NewToken(n.Signers[1].Signing, seed, trust.Grant{Issuer: 1, Uses: 1})
+	text := token.Reveal()
+	if parsed, err := trust.ParseToken(" " + text[:70] + "\r\n" + text[70:] + "\n"); err != nil || parsed.Reveal() != text {
+		t.Fatalf("a wrapped token: %v", err)
+	}
+	for i := range text {
+		if _, err := trust.ParseToken(text[:i]); err == nil {
+			t.Fatalf("took a token cut at %d", i)
+		}
+	}
+	if printed := fmt.Sprintf("%v %+v %#v", token, token, *token); strings.Contains(printed, hex.EncodeToString(seed[:3])) || strings.Contains(printed, "171 205 239") {
+		t.Error("printing a token shows its seed")
+	}
+}
+
+func TestTheCarrierOfAJoinRequestCannotReuseIt(t *testing.T) {
+	n := trusttest.New(1, 4)
+	token := n.State.NewToken(n.Signers[1].Signing, [32]byte{1}, trust.Grant{Issuer: 1, Uses: 1, Depot: "Oslo"})
+	request := token.Request(n.NewMachine("oslo").Application)
+	expect(t, "as made", n.State.CheckJoin(n.Verifier, &request), nil)
+	expect(t, "another depot", n.State.CheckJoin(n.Verifier, new(token.Request(n.NewMachine("rome").Application))), trust.ErrTokenDepot)
+	for what, edit := range map[string]func(*trust.JoinRequest){
+		"another machine": func(j *trust.JoinRequest) { j.Application = n.NewMachine("oslo").Application },
+		"more uses":       func(j *trust.JoinRequest) { j.Grant.Uses++ },
+		"later expiry":    func(j *trust.JoinRequest) { j.Grant.Expires++ },
+		"any depot":       func(j *trust.JoinRequest) { j.Grant.Depot = "" },
+		"another issuer":  func(j *trust.JoinRequest) { j.Grant.Issuer = 2 },
+	} {
+		changed := request
+		edit(&changed)
+		expect(t, what, n.State.CheckJoin(n.Verifier, &changed), trust.ErrTokenForged)
+	}
+}

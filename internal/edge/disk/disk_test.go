@@ -1,0 +1,129 @@
+package disk_test
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+
+	"meshlock/internal/edge/disk"
+)
+
+func must(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func read(t *testing.T, d disk.Disk, name string) string {
+	t.Helper()
+	data, err := d.Read(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "missing"
+	}
+	must(t, err)
+	return string(data)
+}
+
+func want(t *testing.T, d disk.Disk, name, contents string) {
+	t.Helper()
+	if got := read(t, d, name); got != contents {
+		t.Fatalf("%s is %q, want %q", name, got, contents)
+	}
+}
+
+func TestBothKindsBehaveAlike(t *testing.T) {
+	dir, err := disk.MakeDir(filepath.Join(t.TempDir(), "a", "b"))
+	must(t, err)
+	for _, d := range []disk.Disk{dir, disk.NewMemory()} {
+		if err := d.Append("f", []byte("x")); !errors.Is(err, fs.ErrNotExist) {
+			t.Fatalf("append to a missing file: %v", err)
+		}
+		piece := []byte("one")
+		must(t, d.Write("f", []byte("long and old")), d.Write("f", piece, nil, []byte(" two")), d.Append("f", []byte(" three")))
+		piece[0] = 'X'
+		must(t, d.Sync("f"), d.Rename("f", "g"), d.SyncDir())
+		want(t, d, "f", "missing")
+		want(t, d, "g", "one two three")
+		must(t, d.Remove("g"))
+		want(t, d, "g", "missing")
+	}
+}
+
+func TestCrashDropsWhatWasNotSynced(t *testing.T) {
+	d := disk.NewMemory()
+	must(t, disk.Replace(d, "kept", []byte("a")), d.Append("kept", []byte("b")), d.Sync("kept"), d.Append("kept", []byte("c")))
+	must(t, d.Write("unnamed", []byte("x")), d.Sync("unnamed"), d.Rename("kept", "moved"))
+	clone := d.Clone()
+	d.Crash()
+	must(t, clone.Append("kept", []byte("clone")), d.Append("kept", []byte("!")))
+	want(t, d, "kept", "ab!")
+	want(t, clone, "kept", "abclone")
+	want(t, d, "unnamed", "missing")
+	want(t, d, "moved", "missing")
+}
+
+func TestTornCrashKeepsSyncedBytesAndAPrefix(t *testing.T) {
+	seen := map[string]bool{}
+	for seed := range uint64(100) {
+		d := disk.NewMemory()
+		must(t, disk.Replace(d, "f", []byte("ab")), d.Append("f", []byte("cde")))
+		d.CrashTorn(rand.New(rand.NewPCG(seed, 0)))
+		got := read(t, d, "f")
+		if len(got) < 2 || !strings.HasPrefix("abcde", got) {
+			t.Fatalf("seed %d left %q", seed, got)
+		}
+		seen[got] = true
+	}
+	if len(seen) != 4 {
+		t.Fatalf("outcomes: %v", seen)
+	}
+}
+
+func TestReplaceIsAllOrNothing(t *testing.T) {
+	for seed := range uint64(200) {
+		d := disk.NewMemory()
+		must(t, disk.Replace(d, "f", []byte("old")))
+		if step := 1 + int(seed%5); seed%3 == 0 {
+			d.CutPowerAt(step, nil)
+		} else {
+			d.FailAt(step, seed%3 == 1)
+		}
+		err := disk.Replace(d, "f", []byte("new"))
+		d.CrashTorn(rand.New(rand.NewPCG(seed, 0)))
+		if got := read(t, d, "f"); got != "new" && (got != "old" || err == nil) {
+			t.Fatalf("seed %d: %q after %v", seed, got, err)
+		}
+	}
+}
+
+func TestFullDiskCutsAWriteShort(t *testing.T) {
+	d := disk.NewMemory()
+	d.SetCapacity(4)
+	if err := d.Write("f", []byte("abc"), []byte("def")); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("got %v", err)
+	}
+	want(t, d, "f", "abcd")
+}
+
+func TestEqualContentsShareMemory(t *testing.T) {
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	before, disks := heap(), make([]disk.Memory, 100)
+	for i := range disks {
+		must(t, disk.Replace(&disks[i], "f", make([]byte, 1<<20)))
+	}
+	if grown := heap() - before; grown > 4<<20 {
+		t.Fatalf("100 copies of 1 MiB took %d bytes", grown)
+	}
+	runtime.KeepAlive(disks)
+}

@@ -1,0 +1,165 @@
+// Package home is the directory of one replica, signer or agent.
+//
+//	config.json   the role and its settings
+//	keys.json     private keys; keys.age instead when they are encrypted
+//	card.json     the public keys, to hand to whoever names this node in the log
+//	genesis       the network that this node belongs to
+//	data/         the store
+//	data-damaged* stores that were found damaged, and set aside
+//	permits.json  a signer's permits
+//	lock          held by the one process that runs here
+//	control.sock  see package control
+//
+// A replica's or signer's data/ may be lost or restored at any time: the node
+// fills it again from the others. Its keys and genesis cannot be replaced that
+// way, so they lie outside it. An agent's keys change as it rotates, and are
+// part of its store.
+package home
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+)
+
+const (
+	configFile  = "config.json"
+	cardFile    = "card.json"
+	genesisFile = "genesis"
+	permitsFile = "permits.json"
+	dataFolder  = "data"
+	lockFile    = "lock"
+
+	// dirMode lets other users reach the control socket, which checks who they
+	// are, and nothing else: every file is the owner's alone.
+	dirMode = 0o711
+)
+
+// Role is what runs in a directory.
+type Role string
+
+// The three roles.
+const (
+	Replica Role = "replica"
+	Signer  Role = "signer"
+	Agent   Role = "agent"
+)
+
+var (
+	// ErrNotSetUp means that a directory holds no role yet.
+	ErrNotSetUp = errors.New("not a meshlock directory")
+	// ErrWrongRole means that it holds another than the one wanted.
+	ErrWrongRole = errors.New("wrong directory")
+)
+
+// Dir is the path of a role's directory.
+type Dir string
+
+// Config is a node's settings. None of them bears on whom it trusts.
+type Config struct {
+	Role Role `json:"role"`
+	// Listen is the host:port that a replica or agent binds. A signer that has
+	// one serves the holders of permits there.
+	Listen string `json:"listen,omitempty"`
+	// Metrics is the host:port that serves /metrics, /healthz and /readyz, if any.
+	Metrics string `json:"metrics,omitempty"`
+	// Coordinators are the replicas to use when all of those in the log are gone.
+	Coordinators []Coordinator `json:"coordinators,omitempty"`
+	Mesh
+}
+
+// Mesh is how an agent offers the mesh to programs on its machine.
+type Mesh struct {
+	// Advertise is the ip:port at which other machines reach this one, if not Listen.
+	Advertise string `json:"advertise,omitempty"`
+	// WireGuardPort is a UDP port. Zero means the one after Listen's.
+	WireGuardPort uint16 `json:"wireguard_port,omitempty"`
+	// TUN names the network device. With neither it nor a userspace setting, an
+	// agent that is allowed to make a device does, and any other stays in userspace.
+	TUN       string `json:"tun,omitempty"`
+	Userspace bool   `json:"userspace,omitempty"`
+	// Direct switches relaying off: the machine follows a replica itself.
+	Direct bool `json:"direct,omitempty"`
+	// SOCKS is the host:port of a SOCKS5 proxy into the mesh.
+	SOCKS string `json:"socks,omitempty"`
+	// Forward holds LOCAL_ADDRESS=MESH_ADDRESS:PORT pairs.
+	Forward []string `json:"forward,omitempty"`
+	// Expose holds MESH_PORT=LOCAL_ADDRESS pairs.
+	Expose []string `json:"expose,omitempty"`
+}
+
+// Coordinator is where to reach one replica.
+type Coordinator struct {
+	Address string          `json:"address"`
+	Key     trust.PublicKey `json:"key"`
+}
+
+// Path returns the path of a file in the directory.
+func (d Dir) Path(name string) string { return filepath.Join(string(d), name) }
+
+// Data returns the path of the store.
+func (d Dir) Data() string { return d.Path(dataFolder) }
+
+// Permits returns the path of a signer's permits.
+func (d Dir) Permits() string { return d.Path(permitsFile) }
+
+// Make creates the directory, unless it exists.
+func (d Dir) Make() error {
+	if info, err := os.Stat(string(d)); err == nil && info.IsDir() {
+		return nil
+	}
+	if err := os.MkdirAll(string(d), dirMode); err != nil {
+		return err
+	}
+	return disk.Dir(filepath.Dir(filepath.Clean(string(d)))).SyncDir()
+}
+
+// Config reads the settings.
+func (d Dir) Config() (Config, error) {
+	var config Config
+	err := d.readJSON(configFile, &config)
+	if errors.Is(err, fs.ErrNotExist) {
+		return config, fmt.Errorf("%s is %w", d, ErrNotSetUp)
+	}
+	return config, err
+}
+
+// ConfigOf reads the settings, which must be those of the given role.
+func (d Dir) ConfigOf(role Role) (Config, error) {
+	config, err := d.Config()
+	if err == nil && config.Role != role {
+		err = fmt.Errorf("%w: %s belongs to the role %q, not %q", ErrWrongRole, d, config.Role, role)
+	}
+	return config, err
+}
+
+// SaveConfig replaces the settings.
+func (d Dir) SaveConfig(config Config) error { return d.writeJSON(configFile, config) }
+
+func (d Dir) readJSON(name string, into any) error {
+	data, err := ReadFile(d.Path(name))
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return fmt.Errorf("%s: %w", d.Path(name), err)
+	}
+	return nil
+}
+
+func (d Dir) writeJSON(name string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return disk.Replace(disk.Dir(d), name, data, []byte("\n"))
+}

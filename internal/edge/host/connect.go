@@ -1,0 +1,219 @@
+package host
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/sockets"
+	"meshlock/internal/protocol/node"
+)
+
+// listen opens the TCP and UDP sockets on one port number. A port that the
+// system chose for TCP may be taken for UDP, so then it tries again.
+func (h *Host) listen() error {
+	_, port, err := net.SplitHostPort(h.config.Listen)
+	if err != nil {
+		return err
+	}
+	for attempt := 1; ; attempt++ {
+		if h.listener, err = h.config.Network.Listen(h.config.Listen); err != nil {
+			return err
+		}
+		h.address = sockets.AddrPort(h.listener.Addr())
+		if h.probes, err = h.config.Network.ListenPacket(h.address); err == nil {
+			break
+		}
+		h.listener.Close()
+		if port != "0" || attempt == 20 {
+			return err
+		}
+	}
+	if !h.config.Source.IsValid() && !h.address.Addr().IsUnspecified() {
+		h.config.Source = h.address.Addr()
+	}
+	return nil
+}
+
+// Accept implements node.Env.
+func (h *Host) Accept(handler node.Handler) {
+	if h.acceptor == nil && h.listener != nil {
+		go h.acceptLinks()
+	}
+	h.acceptor = handler
+}
+
+// acceptLinks outlasts every error, such as a lack of file descriptors.
+func (h *Host) acceptLinks() {
+	var pause time.Duration
+	for {
+		conn, err := h.listener.Accept()
+		switch {
+		case err == nil:
+			pause = 0
+			h.admit(conn)
+		case h.ended.Load():
+			return
+		case errors.Is(err, net.ErrClosed):
+			h.Fail(fmt.Errorf("listener on %s: %w", h.address, err))
+		default:
+			if pause == 0 {
+				h.Log().Warn("cannot accept links; retrying", "error", err)
+			}
+			pause = min(2*pause+5*time.Millisecond, 250*time.Millisecond)
+			time.Sleep(pause)
+		}
+	}
+}
+
+func (h *Host) admit(conn net.Conn) {
+	l := &link{host: h, accepted: true, source: sockets.AddrPort(conn.RemoteAddr()).Addr(), socket: conn}
+	l.heard.Store(int64(h.Uptime()))
+	h.mu.Lock()
+	victim := l
+	if h.err == nil {
+		victim = h.links.admit(l, h.config.Limits.Links, h.Uptime())
+	}
+	h.mu.Unlock()
+	if victim != nil {
+		victim.abort(ErrCrowded)
+	}
+	if victim != l {
+		deadline := time.Now().Add(h.config.Limits.Handshake)
+		spawn(func() {
+			if err := l.handshake(conn, trust.PublicKey{}, deadline); err != nil {
+				h.Log().Debug("refused a link", "from", conn.RemoteAddr(), "error", err)
+				l.abort(err)
+			}
+		})
+	}
+}
+
+// Dial implements node.Env.
+func (h *Host) Dial(address string, peer trust.PublicKey, handler node.Handler) node.Link {
+	ctx, cancel := context.WithTimeout(context.Background(), h.config.Limits.Handshake)
+	l := &link{host: h, handler: handler, cancelDial: cancel}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.err != nil {
+		cancel()
+		l.cause = h.err
+		return l
+	}
+	h.links.add(l)
+	spawn(func() {
+		defer cancel()
+		if err := l.dial(ctx, address, peer); err != nil {
+			l.abort(fmt.Errorf("link to %s: %w", address, err))
+		}
+	})
+	return l
+}
+
+func (l *link) dial(ctx context.Context, address string, peer trust.PublicKey) error {
+	h := l.host
+	select {
+	case h.dialling <- struct{}{}:
+		defer func() { <-h.dialling }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	conn, err := h.config.Network.Dial(ctx, h.config.Source, address)
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	l.socket, l.cancelDial, err = conn, nil, l.cause
+	l.mu.Unlock()
+	if err != nil {
+		conn.Close()
+		return err
+	}
+	deadline, _ := ctx.Deadline()
+	return l.handshake(conn, peer, deadline)
+}
+
+// handshake opens the link and starts its reader.
+func (l *link) handshake(conn net.Conn, want trust.PublicKey, deadline time.Time) error {
+	config, err := l.host.identity.tlsConfig(want)
+	if err != nil {
+		return err
+	}
+	if err := conn.SetDeadline(deadline); err != nil {
+		return err
+	}
+	under := &transport{Conn: conn, host: l.host}
+	var stream *tls.Conn
+	if l.accepted {
+		config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			return nil, under.awaitTurn(deadline)
+		}
+		stream = tls.Server(under, config)
+	} else {
+		stream = tls.Client(under, config)
+	}
+	err = stream.Handshake()
+	under.endTurn()
+	if err != nil {
+		return err
+	}
+	peer, err := peerKey(stream.ConnectionState())
+	if err != nil {
+		return err
+	}
+	if !l.host.mayStay(l, peer) {
+		return ErrCrowded
+	}
+	under.reader = &reader{link: l, socket: conn, stream: stream, timed: true}
+	l.open(stream, peer, sockets.AddrPort(conn.LocalAddr()), sockets.AddrPort(conn.RemoteAddr()))
+	go under.reader.run()
+	return nil
+}
+
+// A transport lies between TLS and the socket, where it sees each moment at
+// which TLS has used up its input.
+type transport struct {
+	net.Conn
+	host    *Host
+	reader  *reader // nil during the handshake
+	hasTurn bool
+}
+
+// awaitTurn lets only as many greetings be answered at once as there are
+// cores, so that in a storm the node's own work still gets to run. The turn
+// ends before the next read, so a slow client cannot hold it.
+func (t *transport) awaitTurn(deadline time.Time) error {
+	t.host.greeting <- struct{}{}
+	t.hasTurn = true
+	if time.Now().After(deadline) {
+		return errors.New("too many handshakes at once")
+	}
+	return nil
+}
+
+func (t *transport) endTurn() {
+	if t.hasTurn {
+		t.hasTurn = false
+		<-t.host.greeting
+	}
+}
+
+func (t *transport) Read(p []byte) (int, error) {
+	t.endTurn()
+	if t.reader != nil {
+		t.reader.beforeWaiting()
+	}
+	n, err := t.Conn.Read(p)
+	t.host.received.Add(uint64(n))
+	return n, err
+}
+
+func (t *transport) Write(p []byte) (int, error) {
+	n, err := t.Conn.Write(p)
+	t.host.sent.Add(uint64(n))
+	return n, err
+}

@@ -1,0 +1,64 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"syscall"
+	"time"
+
+	"meshlock/internal/protocol/wire"
+)
+
+// Limits bound what other nodes can cost a Host. A zero field has its default.
+type Limits struct {
+	// Links caps accepted links. The default is nine tenths of the files that
+	// the process may open, which leaves room for storage and for dialling.
+	Links int
+	// Backlog caps the bytes queued on one link. The default is 32 MiB. Unsent
+	// answers to one address, on all its links, may come to twice that.
+	Backlog int
+	// Intake caps the bytes in frames that wait for the node and, apart from
+	// those, the bytes in frames that are half read. The default is 32 MiB.
+	// Of the frames that wait, one address's count as half of it at most.
+	Intake int
+	// Handshake is the time allowed to open a link. The default is 5 s.
+	Handshake time.Duration
+	// Stall is how long a write, a half-sent frame or the first frame of an
+	// accepted link may keep the Host waiting. The default is 20 s.
+	Stall time.Duration
+}
+
+const (
+	maxDials      = 1024      // outgoing handshakes at once
+	maxLinks      = 100_000   // whatever the limit on open files
+	maxProbes     = 1024      // waiting to be handled, and to be sent
+	linkIntake    = 256 << 10 // one link's bytes that may wait for the node
+	frameOverhead = 256       // charged for each frame, so tiny ones count
+	slowestByte   = time.Millisecond
+	closeGrace    = 2 * time.Second
+)
+
+// The reasons for which a Host closes a link.
+var (
+	ErrBacklog  = errors.New("the other end is not reading: too much is queued")
+	ErrStalled  = errors.New("the other end stalled")
+	ErrCrowded  = errors.New("closed to make room for other links")
+	ErrWrongKey = errors.New("the other end has the wrong key")
+)
+
+func (l *Limits) fillDefaults() {
+	l.Links = cmp.Or(l.Links, defaultLinks())
+	l.Backlog = cmp.Or(l.Backlog, 4*wire.MaxBody)
+	l.Intake = cmp.Or(l.Intake, 4*wire.MaxBody)
+	l.Handshake = cmp.Or(l.Handshake, 5*time.Second)
+	l.Stall = cmp.Or(l.Stall, 20*time.Second)
+}
+
+var defaultLinks = sync.OnceValue(func() int {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		files.Cur = 1024
+	}
+	return int(min(files.Cur/10*9, maxLinks))
+})

@@ -1,0 +1,77 @@
+package host
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/edge/sockets"
+	"meshlock/internal/protocol/node"
+)
+
+// SendProbe implements node.Env.
+func (h *Host) SendProbe(to netip.AddrPort, probe []byte) {
+	socket := h.probeSocket()
+	if socket == nil || len(probe) > node.MaxProbe || h.probesOut.Load() >= maxProbes {
+		return
+	}
+	h.probesOut.Add(1)
+	probe = slices.Clone(probe)
+	spawn(func() { // a full socket buffer must not hold up the node
+		n, _ := socket.WriteToUDPAddrPort(probe, to) // a probe may be lost
+		h.sent.Add(uint64(max(n, 0)))
+		h.probesOut.Add(-1)
+	})
+}
+
+// probeSocket opens one on first use for a Host that has no listener.
+func (h *Host) probeSocket() sockets.PacketConn {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.err != nil {
+		return nil
+	}
+	if h.probes == nil {
+		socket, err := h.config.Network.ListenPacket(netip.AddrPortFrom(h.config.Source, 0))
+		if err != nil {
+			h.Log().Debug("cannot open a socket for probes", "error", err)
+			return nil
+		}
+		h.probes = socket
+	}
+	return h.probes
+}
+
+// AcceptProbes implements node.Env.
+func (h *Host) AcceptProbes(f func(probe []byte)) {
+	if h.onProbe == nil && h.listener != nil {
+		go h.readProbes()
+	}
+	h.onProbe = f
+}
+
+func (h *Host) readProbes() {
+	buffer := make([]byte, node.MaxProbe+1)
+	for {
+		n, _, err := h.probes.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) || h.ended.Load() {
+			return
+		}
+		if err != nil {
+			time.Sleep(10 * time.Millisecond)
+			continue
+		}
+		h.received.Add(uint64(n))
+		if n > node.MaxProbe || h.probesIn.Load() >= maxProbes {
+			continue
+		}
+		h.probesIn.Add(1)
+		probe := slices.Clone(buffer[:n])
+		h.Post(func() {
+			h.probesIn.Add(-1)
+			h.onProbe(probe)
+		})
+	}
+}

@@ -1,0 +1,125 @@
+package tunnel
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+
+	"golang.zx2c4.com/wireguard/tun"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"meshlock/internal/core/trust"
+)
+
+// FromTUN makes a Device of one of wireguard-go's, whose MTU is at most MTU.
+// Giving it its address is left to the caller.
+func FromTUN(device tun.Device) Device { return tunDevice{device} }
+
+type tunDevice struct{ tun.Device }
+
+func (d tunDevice) SetAddress(netip.Addr) error { return nil }
+
+func (d tunDevice) Start(send func(packets [][]byte)) {
+	go func() {
+		for range d.Events() { // the device blocks if nobody takes them
+		}
+	}()
+	go d.read(send)
+}
+
+func (d tunDevice) read(send func(packets [][]byte)) {
+	// Each buffer fits any packet, because an administrator may raise the MTU.
+	// Pages that no packet reaches take no memory.
+	const room, offset = 1 << 16, 16
+	count := d.BatchSize()
+	memory := make([]byte, count*(room+offset))
+	buffers, packets, sizes := make([][]byte, count), make([][]byte, count), make([]int, count)
+	for i := range buffers {
+		buffers[i] = memory[i*(room+offset):][:room+offset]
+	}
+	for {
+		n, err := d.Read(buffers, sizes, offset)
+		for i := range n {
+			packets[i] = buffers[i][offset:][:sizes[i]]
+		}
+		if n > 0 {
+			send(packets[:n])
+		}
+		if err != nil && !errors.Is(err, tun.ErrTooManySegments) {
+			return
+		}
+	}
+}
+
+// A Port is the smallest Device: a single UDP port, with no IP stack and no
+// goroutine. It suits programs that hold many machines.
+type Port struct {
+	receive func(from netip.Addr, payload []byte)
+
+	mu      sync.Mutex
+	send    func(packets [][]byte)
+	address netip.Addr
+}
+
+// MaxPayload is the most that a Port sends in one packet.
+const MaxPayload = MTU - header.IPv4MinimumSize - header.UDPMinimumSize
+
+// portNumber is that of the echo service, which is what Ports are used as.
+const portNumber = 7
+
+// NewPort returns a Port that hands each payload to receive. That may call
+// Send, but must not keep the payload, nor wait for a change to the Tunnel.
+func NewPort(receive func(from netip.Addr, payload []byte)) *Port { return &Port{receive: receive} }
+
+// Send sends a payload to the Port at a mesh address. It may be lost.
+func (p *Port) Send(to netip.Addr, payload []byte) error {
+	p.mu.Lock()
+	send, from := p.send, p.address
+	p.mu.Unlock()
+	switch {
+	case len(payload) > MaxPayload:
+		return fmt.Errorf("a payload of %d bytes is over the limit of %d", len(payload), MaxPayload)
+	case !trust.MeshPrefix.Contains(to):
+		return fmt.Errorf("%s is not a mesh address", to)
+	case send == nil || !from.IsValid():
+		return errors.New("the port is not on the mesh")
+	}
+	packet, body := newPacket(from, to, header.UDPProtocolNumber, header.UDPMinimumSize+len(payload))
+	header.UDP(body).Encode(&header.UDPFields{SrcPort: portNumber, DstPort: portNumber, Length: uint16(len(body))})
+	copy(body[header.UDPMinimumSize:], payload)
+	send([][]byte{packet})
+	return nil
+}
+
+// Start implements Device.
+func (p *Port) Start(send func(packets [][]byte)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.send = send
+}
+
+// SetAddress implements Device.
+func (p *Port) SetAddress(address netip.Addr) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.address = address
+	return nil
+}
+
+// Write implements Device.
+func (p *Port) Write(buffers [][]byte, offset int) (int, error) {
+	for _, buffer := range buffers {
+		udp := header.UDP(bodyOf(buffer[offset:], header.UDPProtocolNumber))
+		if len(udp) >= header.UDPMinimumSize && udp.DestinationPort() == portNumber {
+			p.receive(source(buffer[offset:]), udp.Payload())
+		}
+	}
+	return len(buffers), nil
+}
+
+// Close implements Device.
+func (p *Port) Close() error {
+	p.Start(nil)
+	return nil
+}

@@ -1,0 +1,99 @@
+package tunnel
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"meshlock/internal/core/trust"
+)
+
+// A Tunnel's pings are ICMP echoes whose data is this mark and a number.
+// Tunnels answer them themselves, whatever their Device is.
+const (
+	echoMark = "meshlock"
+	echoSize = header.ICMPv4MinimumSize + len(echoMark) + 8
+)
+
+type ping struct {
+	to       netip.Addr
+	answered chan struct{}
+}
+
+// Ping sends one ICMP echo through the tunnel and waits for the reply. The
+// time includes first contact, if that was needed.
+func (t *Tunnel) Ping(ctx context.Context, to netip.Addr) (time.Duration, error) {
+	if !trust.MeshPrefix.Contains(to) {
+		return 0, fmt.Errorf("%s is not a mesh address", to)
+	}
+	number, p := rand.Uint64()|1, ping{to, make(chan struct{})}
+	t.mu.Lock()
+	from, closed := t.address, t.closed
+	if t.pings == nil {
+		t.pings = map[uint64]ping{}
+	}
+	t.pings[number] = p
+	t.mu.Unlock()
+	defer func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.pings, number)
+	}()
+	switch {
+	case closed:
+		return 0, ErrClosed
+	case !from.IsValid():
+		return 0, errors.New("this machine has no mesh address yet")
+	case to == from:
+		return 0, fmt.Errorf("%s is this machine", to)
+	}
+
+	start := time.Now()
+	t.route([][]byte{echoRequest(from, to, number)})
+	select {
+	case <-p.answered:
+		return time.Since(start), nil
+	case <-ctx.Done():
+		return 0, fmt.Errorf("no reply from %s: %w", to, ctx.Err())
+	}
+}
+
+func echoRequest(from, to netip.Addr, number uint64) []byte {
+	message := append(make([]byte, header.ICMPv4MinimumSize, echoSize), echoMark...)
+	return echo(from, to, header.ICMPv4Echo, binary.BigEndian.AppendUint64(message, number))
+}
+
+func echo(from, to netip.Addr, kind header.ICMPv4Type, message []byte) []byte {
+	packet, body := newPacket(from, to, header.ICMPv4ProtocolNumber, len(message))
+	copy(body, message)
+	icmp := header.ICMPv4(body)
+	icmp.SetType(kind)
+	icmp.SetChecksum(header.ICMPv4Checksum(icmp, 0))
+	return packet
+}
+
+// takeEcho handles a packet from a peer if it is a Tunnel's ping or its reply.
+func (t *Tunnel) takeEcho(r *route, packet []byte) bool {
+	if len(packet) != header.IPv4MinimumSize+echoSize {
+		return false
+	}
+	icmp := header.ICMPv4(bodyOf(packet, header.ICMPv4ProtocolNumber))
+	if len(icmp) != echoSize || !bytes.HasPrefix(icmp.Payload(), []byte(echoMark)) {
+		return false
+	}
+	number := binary.BigEndian.Uint64(icmp[echoSize-8:])
+	if icmp.Type() == header.ICMPv4Echo {
+		t.engine.outbox.push([][]byte{echo(t.address, r.address, header.ICMPv4EchoReply, icmp)})
+	} else if p := t.pings[number]; icmp.Type() == header.ICMPv4EchoReply && p.to == r.address {
+		delete(t.pings, number)
+		close(p.answered)
+	}
+	return true
+}

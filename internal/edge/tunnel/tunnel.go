@@ -1,0 +1,283 @@
+// Package tunnel carries packets between machines over WireGuard.
+//
+// It decides nothing about trust. The agent runs the gate, and adds and
+// removes peers; a Tunnel passes packets for exactly those peers, and tells
+// the agent whom it lacks:
+//
+//	Device <--> routes (one for each mesh address in use) <--> WireGuard <--> UDP
+//
+// A packet for an address without a peer is held while the agent makes contact.
+// WireGuard itself runs only while there are peers, because its workers and
+// buffers are most of an agent's memory.
+package tunnel
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/crypto/curve25519"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/sockets"
+)
+
+// MTU is the largest packet. With WireGuard's headers it fits in 1,500 bytes.
+const MTU = 1420
+
+// ErrClosed reports the use of a closed Tunnel.
+var ErrClosed = errors.New("the tunnel is closed")
+
+// A Device is where a machine's own IPv4 packets come from and go to.
+type Device interface {
+	// Start gives the device the function that sends its packets. That may
+	// block while WireGuard is behind, and keeps no packet after it returns.
+	Start(send func(packets [][]byte))
+	// SetAddress gives the device its mesh address.
+	SetAddress(address netip.Addr) error
+	// Write delivers packets, each of which begins at offset in its buffer.
+	Write(buffers [][]byte, offset int) (int, error)
+	Close() error
+}
+
+// Config describes a Tunnel. Only Device is required.
+type Config struct {
+	// Device is closed with the Tunnel.
+	Device Device
+	// Listen is WireGuard's UDP address. Port 0 picks a free one. With the
+	// system's network, any address but a loopback one means all addresses.
+	Listen netip.AddrPort
+	// Network replaces the system's sockets, and their batching.
+	Network sockets.Network
+	// IdleAfter is how long a peer carries nothing before Events.Idle. The
+	// default is two minutes, just short of the life of a WireGuard session.
+	IdleAfter time.Duration
+	// Log defaults to discarding.
+	Log *slog.Logger
+}
+
+// Events are what a Tunnel asks of the agent. They are called on the Tunnel's
+// goroutines, must not block, and repeat for as long as their cause lasts.
+type Events struct {
+	// Need says that packets are held for an address that has no peer.
+	Need func(address netip.Addr)
+	// Silent says that a peer answers nothing. It may have restarted, or its
+	// clock may have gone back. A new contact with Reset mends both.
+	Silent func(address netip.Addr)
+	// Idle says that a peer is unused, and can be removed.
+	Idle func(address netip.Addr)
+}
+
+// A Peer is a machine that has passed the gate.
+type Peer struct {
+	Key      trust.NodeKey
+	Address  netip.Addr
+	Endpoint netip.AddrPort
+	// Reset forgets any session with the peer, and its last handshake's
+	// timestamp. It spares a peer that was added within the last second, so
+	// that two contacts which cross do not undo each other.
+	Reset bool
+}
+
+// A Tunnel is one machine's end of the mesh. It is safe for concurrent use.
+type Tunnel struct {
+	config Config
+
+	// control orders changes to WireGuard. It is taken before mu, and never
+	// on a packet's path.
+	control     sync.Mutex
+	private     [32]byte
+	reservation io.Closer // holds the port while WireGuard is stopped
+	linger      *time.Timer
+
+	// Writing engine, address, public, closed or peers takes both locks.
+	mu      sync.Mutex
+	engine  *engine
+	address netip.Addr
+	public  trust.NodeKey
+	closed  bool
+	peers   map[trust.NodeKey]*route
+
+	events    Events
+	routes    map[netip.Addr]*route
+	opening   map[netip.AddrPort]*route // peers not yet heard from
+	heldBytes int
+	pings     map[uint64]ping
+
+	anyOpening atomic.Bool
+}
+
+// New reserves the UDP port and starts the device. No packet passes before
+// SetIdentity and AddPeer.
+func New(config Config) (*Tunnel, error) {
+	if config.Device == nil {
+		return nil, errors.New("a tunnel needs a device")
+	}
+	config.IdleAfter = cmp.Or(config.IdleAfter, 2*time.Minute)
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
+	if config.Network == nil && config.Listen.Addr().IsLoopback() {
+		config.Network = sockets.OS{}
+	}
+	if config.Network == nil {
+		config.Listen = netip.AddrPortFrom(netip.Addr{}, config.Listen.Port())
+	}
+	t := &Tunnel{
+		config:  config,
+		peers:   map[trust.NodeKey]*route{},
+		routes:  map[netip.Addr]*route{},
+		opening: map[netip.AddrPort]*route{},
+	}
+	port, err := t.reservePort()
+	if err != nil {
+		return nil, fmt.Errorf("cannot open UDP port %d for WireGuard: %w", config.Listen.Port(), err)
+	}
+	t.config.Listen = netip.AddrPortFrom(config.Listen.Addr(), port)
+	config.Device.Start(t.send)
+	return t, nil
+}
+
+// Port is WireGuard's UDP port.
+func (t *Tunnel) Port() uint16 { return t.config.Listen.Port() }
+
+// SetEvents says whom to tell.
+func (t *Tunnel) SetEvents(events Events) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.events = events
+}
+
+// SetIdentity sets this machine's node key and mesh address. A change removes
+// every peer, since each must run the gate on the new key first.
+func (t *Tunnel) SetIdentity(private [32]byte, address netip.Addr) error {
+	if !trust.MeshPrefix.Contains(address) {
+		return fmt.Errorf("%s is not a mesh address", address)
+	}
+	t.control.Lock()
+	defer t.control.Unlock()
+	if t.closed {
+		return ErrClosed
+	}
+	if private == t.private && address == t.address {
+		return nil
+	}
+	public, err := curve25519.X25519(private[:], curve25519.Basepoint)
+	if err != nil {
+		return err
+	}
+	for _, r := range t.peers {
+		t.removePeer(r)
+	}
+	if address != t.address {
+		if err := t.config.Device.SetAddress(address); err != nil {
+			return fmt.Errorf("cannot set the mesh address %s: %w", address, err)
+		}
+	}
+	t.mu.Lock()
+	t.private, t.public, t.address = private, trust.NodeKey(public), address
+	t.mu.Unlock()
+	if t.engine != nil {
+		return t.engine.setKey(private)
+	}
+	return nil
+}
+
+// AddPeer lets packets pass to and from a peer, starting with those that are
+// held for it. It replaces any peer that has the same address or key.
+func (t *Tunnel) AddPeer(peer Peer) error {
+	t.control.Lock()
+	defer t.control.Unlock()
+	peer.Endpoint = sockets.Unmap(peer.Endpoint)
+	if err := t.checkPeer(peer); err != nil {
+		return err
+	}
+	if known := t.peers[peer.Key]; known != nil {
+		same := known.peer.Address == peer.Address && known.peer.Endpoint == peer.Endpoint
+		if same && (!peer.Reset || time.Since(known.added) < resetGrace) {
+			return nil
+		}
+		t.removePeer(known)
+	}
+	t.removeAddress(peer.Address)
+	if err := t.startEngine(); err != nil {
+		return err
+	}
+	r := t.admit(peer)
+	if err := t.engine.addPeer(peer); err != nil {
+		t.removePeer(r)
+		return err
+	}
+	t.release(r)
+	return nil
+}
+
+func (t *Tunnel) checkPeer(peer Peer) error {
+	switch {
+	case t.closed:
+		return ErrClosed
+	case !t.address.IsValid():
+		return errors.New("the tunnel has no key yet")
+	case !trust.MeshPrefix.Contains(peer.Address):
+		return fmt.Errorf("%s is not a mesh address", peer.Address)
+	case peer.Address == t.address || peer.Key == t.public:
+		return errors.New("a machine cannot be its own peer")
+	case !peer.Endpoint.IsValid() || peer.Endpoint.Port() == 0:
+		return fmt.Errorf("the peer at %s has no endpoint", peer.Address)
+	}
+	return nil
+}
+
+// RemovePeer cuts off the peer at an address, if there is one. No packet
+// passes either way once it has returned.
+func (t *Tunnel) RemovePeer(address netip.Addr) {
+	t.control.Lock()
+	defer t.control.Unlock()
+	t.removeAddress(address)
+}
+
+func (t *Tunnel) removeAddress(address netip.Addr) {
+	t.mu.Lock()
+	r := t.routes[address]
+	present := r != nil && r.admitted
+	t.mu.Unlock()
+	if present {
+		t.removePeer(r)
+	}
+}
+
+// removePeer first shuts the packet-level check, and then waits for the
+// packets that had already passed it.
+func (t *Tunnel) removePeer(r *route) {
+	key := r.peer.Key
+	t.expel(r)
+	t.engine.removePeer(key)
+	if len(t.peers) == 0 {
+		t.stopEngineSoon()
+	}
+}
+
+// Close stops all traffic, and frees the port and the device.
+func (t *Tunnel) Close() error {
+	t.control.Lock()
+	defer t.control.Unlock()
+	if t.closed {
+		return nil
+	}
+	t.mu.Lock()
+	t.closed = true
+	for _, r := range t.routes {
+		t.forget(r)
+	}
+	clear(t.peers)
+	t.mu.Unlock()
+	t.stopEngine()
+	t.freePort()
+	return t.config.Device.Close()
+}

@@ -1,0 +1,193 @@
+// Package audit verifies an exported log offline, from its genesis hash alone,
+// and says who was trusted at a chosen point.
+//
+// One pass goes through the log in order, for the state and the rules that need
+// the directory. It checks no signature, and cuts the log into segments. Each
+// segment is then replayed in full, on any free core, from the state that the
+// pass found at its start. The first starts at the genesis and each must end
+// where the next begins, so together they verify the whole log.
+package audit
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meshlock/internal/core/trust"
+)
+
+// A Point chooses a head: the last at or below a height and, if a time is set,
+// before the first block that is stamped later.
+type Point struct {
+	Height uint64
+	Time   time.Time
+}
+
+func (p Point) excludes(h *trust.Header) bool {
+	return h.Height > p.Height || !p.Time.IsZero() && time.UnixMilli(int64(h.Time)).After(p.Time)
+}
+
+// A Result is what a sound log says.
+type Result struct {
+	// Head is the state at the end of the log.
+	Head *trust.State
+	// Updates counts them by kind, and Seals those that the file holds.
+	Updates map[trust.Kind]int
+	Seals   int
+
+	// At is the chosen head, with the authority and the roster's credentials then.
+	At          trust.Header
+	Authority   *trust.Authority
+	Credentials []*trust.Credential
+}
+
+type pass struct {
+	Result
+	point     Point
+	directory *trust.Directory
+	hashes    []trust.Hash
+	passed    bool
+}
+
+// Verify checks every seal, signature, hash and rule of an exported log.
+func Verify(ctx context.Context, in io.Reader, network trust.Hash, point Point) (*Result, error) {
+	r, err := newReader(in)
+	if err != nil {
+		return nil, err
+	}
+	var genesis trust.Checkpoint
+	if _, err := r.next(&genesis); err != nil {
+		return nil, fmt.Errorf("the genesis: %w", err)
+	}
+	state, err := trust.Begin(network, genesis, nil)
+	if err != nil {
+		return nil, fmt.Errorf("the genesis: %w", err)
+	}
+	p := &pass{point: point, directory: trust.NewDirectory(state, nil), hashes: []trust.Hash{network}}
+	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority()}
+
+	replays, ctx := errgroup.WithContext(ctx)
+	replays.SetLimit(runtime.GOMAXPROCS(0) + 1)
+	replays.Go(func() error { return p.run(ctx, r, replays) })
+	if err := replays.Wait(); err != nil {
+		return nil, err
+	}
+	p.pass()
+	return &p.Result, nil
+}
+
+func (p *pass) run(ctx context.Context, r reader, replays *errgroup.Group) error {
+	for last := false; !last; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		start := p.Head
+		blocks, end, err := r.segment()
+		if err != nil {
+			return fmt.Errorf("after block %d: %w", start.Height()+uint64(len(blocks)), err)
+		}
+		next, applied, err := start.Rehearse(blocks)
+		if err != nil {
+			return err
+		}
+		for i := range applied {
+			if err := p.record(&applied[i], next); err != nil {
+				return fmt.Errorf("block %d: %w", applied[i].Header.Height, err)
+			}
+			if !blocks[i].Seal.Empty() {
+				p.Seals++
+			}
+		}
+		p.Head, last = next, end
+		replays.Go(func() error { return replay(start, blocks) })
+	}
+	return nil
+}
+
+// pass takes the answer, the first time that it is called.
+func (p *pass) pass() {
+	if !p.passed {
+		p.passed, p.Credentials = true, slices.Collect(p.directory.Credentials())
+	}
+}
+
+// record applies the rules that machines leave to the signers.
+func (p *pass) record(block *trust.Applied, later *trust.State) error {
+	if p.point.excludes(&block.Header) {
+		p.pass()
+	}
+	effects, authority := block.Effects, &later.Epochs[block.Header.Epoch].Summary.Authority
+	for i := range block.Entries {
+		u := &block.Entries[i].Update
+		p.Updates[u.Kind]++
+		if u.Kind == trust.KindChange {
+			if err := p.checkCutOffs(authority, &u.Change.Authority); err != nil {
+				return err
+			}
+			authority = &u.Change.Authority
+		}
+		for item, outcome := range block.Entries[i].Outcomes {
+			if outcome.Refusal != 0 {
+				continue
+			}
+			if err := p.checkItem(u, item); err != nil {
+				return err
+			}
+			p.directory.Record(effects[:1])
+			effects = effects[1:]
+		}
+	}
+	p.hashes = append(p.hashes, block.Hash)
+	if !p.passed {
+		p.At, p.Authority = block.Header, authority
+	}
+	return nil
+}
+
+func (p *pass) checkCutOffs(before, after *trust.Authority) error {
+	for _, id := range before.NewHandOvers(after) {
+		if cutOff := after.Signers[id].HandOver.CutOff; cutOff.Height >= uint64(len(p.hashes)) || p.hashes[cutOff.Height] != cutOff.Hash {
+			return trust.ErrUnknownCutOff
+		}
+	}
+	return nil
+}
+
+func (p *pass) checkItem(u *trust.Update, item int) error {
+	if u.Kind == trust.KindAdmit {
+		return p.directory.CheckAdmission(&u.Admissions[item])
+	}
+	if u.Kind == trust.KindRotate && p.directory.ByNodeKey(u.Claim.NodeKey) != nil {
+		return trust.ErrNodeKeyTaken
+	}
+	return nil
+}
+
+// replay verifies a segment from seal to seal, and each vouch that it logs.
+func replay(state *trust.State, blocks []trust.SealedBlock) error {
+	v := new(trust.Verifier)
+	for len(blocks) > 0 {
+		sealed := slices.IndexFunc(blocks, func(b trust.SealedBlock) bool { return !b.Seal.Empty() })
+		next, applied, err := state.Replay(v, blocks[:sealed+1])
+		if err != nil {
+			return err
+		}
+		for i := range applied {
+			for _, e := range applied[i].Effects {
+				if e.Kind != trust.KindAdmit && e.Kind != trust.KindRevouch {
+					continue
+				}
+				if err := next.CheckSignatures(v, e.New); err != nil {
+					return fmt.Errorf("block %d: the credential of %q: %w", applied[i].Header.Height, e.New.Name, err)
+				}
+			}
+		}
+		state, blocks = next, blocks[sealed+1:]
+	}
+	return nil
+}

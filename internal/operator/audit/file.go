@@ -1,0 +1,104 @@
+package audit
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+)
+
+// An exported log is this line and then records, each a varint length and that
+// many bytes: the genesis checkpoint, the sealed blocks in order, and an empty
+// record that shows the file to be whole.
+const (
+	magic     = "meshlock log 1\n"
+	maxRecord = trust.MaxBody + 16<<10
+)
+
+// A Writer writes an exported log.
+type Writer struct{ out *bufio.Writer }
+
+// NewWriter starts a file with the encoded genesis checkpoint.
+func NewWriter(out io.Writer, genesis []byte) *Writer {
+	w := &Writer{bufio.NewWriterSize(out, 1<<20)}
+	_, _ = w.out.WriteString(magic) // Close reports the first error
+	w.Add(genesis)
+	return w
+}
+
+// Add appends an encoded sealed block.
+func (w *Writer) Add(block []byte) {
+	_, _ = w.out.Write(binary.AppendUvarint(nil, uint64(len(block))))
+	_, _ = w.out.Write(block)
+}
+
+// Close ends the file.
+func (w *Writer) Close() error {
+	w.Add(nil)
+	return w.out.Flush()
+}
+
+var errCutShort = errors.New("the file is cut short")
+
+type reader struct{ in *bufio.Reader }
+
+func newReader(in io.Reader) (reader, error) {
+	r := reader{bufio.NewReaderSize(in, 1<<20)}
+	line := make([]byte, len(magic))
+	if _, err := io.ReadFull(r.in, line); err != nil || string(line) != magic {
+		return r, errors.New("not an exported meshlock log")
+	}
+	return r, nil
+}
+
+// next reads one record into value. It returns 0 at the end of a whole file.
+func (r reader) next(value codec.Value) (size int, err error) {
+	length, err := binary.ReadUvarint(r.in)
+	if err == nil && length > maxRecord {
+		return 0, fmt.Errorf("a record of %d bytes is over the limit of %d", length, maxRecord)
+	}
+	var record []byte
+	if err == nil {
+		record = make([]byte, length)
+		_, err = io.ReadFull(r.in, record)
+	}
+	switch {
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		return 0, errCutShort
+	case err != nil:
+		return 0, err
+	case length > 0:
+		return len(record), codec.Decode(record, value)
+	}
+	if _, err := r.in.ReadByte(); err == nil {
+		return 0, errors.New("there is data after the end of the log")
+	}
+	return 0, nil
+}
+
+const (
+	segmentBlocks = 256
+	segmentBytes  = 4 << 20
+	// maxUnsealedBytes is more than one message of the feed can leave unsealed.
+	maxUnsealedBytes = 32 << 20
+)
+
+// segment reads the next run of blocks, ending in one with a seal.
+func (r reader) segment() (blocks []trust.SealedBlock, last bool, err error) {
+	for total := 0; total <= maxUnsealedBytes; {
+		var block trust.SealedBlock
+		size, err := r.next(&block)
+		if err != nil || size == 0 {
+			return blocks, true, err
+		}
+		blocks, total = append(blocks, block), total+size
+		if !block.Seal.Empty() && (len(blocks) >= segmentBlocks || total >= segmentBytes) {
+			return blocks, false, nil
+		}
+	}
+	return nil, true, errors.New("too many blocks in a row have no seal")
+}

@@ -1,0 +1,59 @@
+package census_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/operator/census"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/wire"
+)
+
+func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := trusttest.New(1, 1)
+		ms := append(n.Enrol(0, "oslo", 4), n.Enrol(0, "rome", 3)...)
+		head, poll := n.State.Head(), census.Poll{Network: n.ID, Nonce: [16]byte{1}, Asked: time.Now()}
+		current := wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:])}
+		sign := func(slot, by int, nonce byte, mark wire.Mark, conditions wire.Condition) wire.Report {
+			r := wire.Report{Slot: uint32(slot), Mark: mark, Conditions: conditions}
+			r.Signature = ms[by].Identity.Sign(r.Statement(n.ID, [16]byte{nonce}))
+			return r
+		}
+		c := census.New()
+		c.Take(poll, []wire.Report{
+			sign(0, 0, 1, current, 0), sign(0, 0, 1, wire.Mark{Height: 1}, 0), // overtaken on the way
+			sign(1, 1, 1, wire.Mark{Height: 1}, wire.Stale),
+			sign(2, 0, 1, current, 0), // by its relay
+			sign(3, 3, 2, current, 0), // for another poll
+			sign(4, 4, 1, wire.Mark{Height: head.Height}, 0),
+			sign(5, 5, 1, current, wire.LockOff),
+			sign(99, 0, 1, current, 0),
+		}, n.Directory)
+		synctest.Wait()
+
+		answers := func(q control.FleetQuery) (answers []string) {
+			q.Height, q.All, q.Limit = head.Height, true, 10
+			for _, m := range c.Sum(q, head, slices.Collect(n.Directory.Credentials())).Listed {
+				answers = append(answers, m.Answer)
+			}
+			return answers
+		}
+		const yes, no, none = control.Confirmed, control.Behind, control.Silent
+		for _, c := range []struct {
+			query control.FleetQuery
+			want  []string
+		}{
+			{control.FleetQuery{}, []string{yes, no, none, none, no, yes, none}},
+			{control.FleetQuery{LockOff: true}, []string{no, no, none, none, no, yes, none}},
+			{control.FleetQuery{Depot: "ROME", Since: poll.Asked.Add(1)}, []string{none, none, none}},
+		} {
+			if got := answers(c.query); !slices.Equal(got, c.want) {
+				t.Errorf("%+v: %v, want %v", c.query, got, c.want)
+			}
+		}
+	})
+}

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/daemon"
+)
+
+func init() { register(groupSetUp, (*app).agentCommand) }
+
+func (a *app) agentCommand() *cobra.Command {
+	return a.family(&cobra.Command{Use: "agent", Short: "Run the agent that puts this machine on the mesh"},
+		(*app).agentRun, (*app).agentConfigure)
+}
+
+// meshFlags are an agent's settings. Only those that are given replace the saved ones.
+type meshFlags struct {
+	cmd   *cobra.Command
+	given home.Config
+}
+
+func (f *meshFlags) bind(cmd *cobra.Command) {
+	f.cmd = cmd
+	flags, c := cmd.Flags(), &f.given
+	flags.StringVar(&c.Listen, "listen", daemon.DefaultListen, "the `ip:port` for other machines, TCP and UDP")
+	flags.StringVar(&c.Advertise, "advertise", "", "the `ip:port` that they dial (default: the address from which a replica is reached)")
+	flags.Uint16Var(&c.WireGuardPort, "wireguard-port", 0, "WireGuard's UDP `port` (default: the one after --listen's)")
+	flags.StringVar(&c.TUN, "tun", "", "the network `device` (default meshlock0, if this user may make one)")
+	flags.BoolVar(&c.Userspace, "userspace", false, "make no device: programs use --socks, --forward and --expose")
+	flags.StringVar(&c.SOCKS, "socks", "", "in userspace, run a SOCKS5 proxy into the mesh on this `host:port`")
+	flags.StringArrayVar(&c.Forward, "forward", nil, "in userspace, relay a local port to a peer: `127.0.0.1:8080=100.64.0.2:80` (repeatable)")
+	flags.StringArrayVar(&c.Expose, "expose", nil, "in userspace, let peers reach a local port: `80=127.0.0.1:8080` (repeatable)")
+	flags.BoolVar(&c.Direct, "direct", false, "follow a replica directly, and not through the depot's relays")
+}
+
+func overlay[T any](f *meshFlags, flag string, into *T, given T) {
+	if f.cmd.Flags().Changed(flag) {
+		*into = given
+	}
+}
+
+// config returns the directory's settings under the flags. A new directory has the defaults.
+func (f *meshFlags) config(dir home.Dir) (home.Config, error) {
+	c, err := dir.ConfigOf(home.Agent)
+	if errors.Is(err, home.ErrNotSetUp) {
+		c = home.Config{Role: home.Agent}
+	} else if err != nil {
+		return c, err
+	}
+	if f.given.TUN != "" {
+		c.Userspace, c.SOCKS, c.Forward, c.Expose = false, "", nil, nil
+	} else if f.given.Userspace {
+		c.TUN = ""
+	}
+	overlay(f, "listen", &c.Listen, f.given.Listen)
+	overlay(f, "advertise", &c.Advertise, f.given.Advertise)
+	overlay(f, "wireguard-port", &c.WireGuardPort, f.given.WireGuardPort)
+	overlay(f, "tun", &c.TUN, f.given.TUN)
+	overlay(f, "userspace", &c.Userspace, f.given.Userspace)
+	overlay(f, "socks", &c.SOCKS, f.given.SOCKS)
+	overlay(f, "forward", &c.Forward, f.given.Forward)
+	overlay(f, "expose", &c.Expose, f.given.Expose)
+	overlay(f, "direct", &c.Direct, f.given.Direct)
+	if err := daemon.CheckAgentConfig(c); err != nil {
+		return c, invalid("%v", err)
+	}
+	return c, nil
+}
+
+// save writes the settings, and makes the directory if need be.
+func (f *meshFlags) save(dir home.Dir) (home.Config, error) {
+	config, err := f.config(dir)
+	if err == nil {
+		err = dir.Make()
+	}
+	if err == nil {
+		err = dir.SaveConfig(config)
+	}
+	return config, err
+}
+
+func (a *app) agentRun() *cobra.Command {
+	var flags runFlags
+	var mesh meshFlags
+	cmd := &cobra.Command{
+		Use:   "run",
+		Short: "Run the agent until it is stopped",
+		Long: `Run the agent until it is stopped. On a machine that has not joined, it waits for
+` + "`meshlock join`" + `. Flags hold for this run; ` + "`meshlock agent configure`" + ` saves them.`,
+		Args: cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			dir := a.dir(home.Agent)
+			settle := mesh.config
+			if _, err := dir.Config(); errors.Is(err, home.ErrNotSetUp) {
+				settle = mesh.save
+			}
+			config, err := settle(dir)
+			if err != nil {
+				return err
+			}
+			options, err := a.options(&flags, dir, config)
+			if err != nil {
+				return err
+			}
+			return daemon.RunAgent(a.ctx, options)
+		}),
+	}
+	flags.bind(cmd, home.Agent)
+	mesh.bind(cmd)
+	return cmd
+}
+
+func (a *app) agentConfigure() *cobra.Command {
+	var mesh meshFlags
+	cmd := &cobra.Command{
+		Use:   "configure",
+		Short: "Save settings for the agent's next start",
+		Args:  cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			dir := a.dir(home.Agent)
+			config, err := mesh.save(dir)
+			if err != nil {
+				return err
+			}
+			return a.print(config, func() {
+				a.say("Saved.")
+				if _, err := call(a, a.agent(), control.StatusRoute, control.None{}); err == nil {
+					a.say("Restart the agent to use the new settings.")
+				}
+			})
+		}),
+	}
+	mesh.bind(cmd)
+	return cmd
+}

@@ -1,0 +1,259 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
+	"meshlock/internal/operator/terminal"
+)
+
+const (
+	// maxShown is how many lines of a long list are shown before a question.
+	maxShown = 20
+	// mailDelay is how long a proposal that was just made may take to reach another signer.
+	mailDelay = 3 * time.Second
+)
+
+func init() { register(groupTrust, (*app).approveCommand, (*app).proposalCommand) }
+
+// outcome is the result of proposing or approving.
+type outcome struct {
+	control.Review
+	// Receipt is set if the proposal had its last approval and was sealed.
+	Receipt *control.Receipt `json:"receipt,omitempty"`
+}
+
+// propose shows what a draft would do, asks, and proposes it.
+func (a *app) propose(draft control.Draft) error {
+	client := a.signer()
+	preview, err := call(a, client, control.PreviewRoute, draft)
+	if err != nil {
+		return err
+	}
+	if preview.Done {
+		return a.print(outcome{Review: preview}, func() { a.say("That is so already; there is nothing to propose.") })
+	}
+	if a.dryRun {
+		return a.print(outcome{Review: preview}, func() { describeReview(a.say, preview) })
+	}
+	describeReview(a.note, preview)
+	if err := a.confirm("Propose and approve this?"); err != nil {
+		return err
+	}
+	if len(draft.Edit.Remove) > 0 && preview.CutOff != nil && draft.Edit.Remove[0].Stolen {
+		draft.Edit.Remove[0].CutOff, draft.Edit.Remove[0].Before = preview.CutOff, time.Time{} // exactly the one that was shown
+	}
+	review, err := call(a, client, control.ProposeRoute, draft)
+	if err != nil {
+		return err
+	}
+	result, err := a.settle(client, review)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(a.print(result, func() { a.printOutcome(result) }), pending(result))
+}
+
+// settle waits for the seal of a proposal that has all its approvals.
+func (a *app) settle(client *control.Client, review control.Review) (outcome, error) {
+	if review.Missing > 0 || review.Proposal == "" {
+		return outcome{Review: review}, nil
+	}
+	receipt, err := call(a, client, control.SubmitRoute, review.Proposal)
+	review.Done = true
+	return outcome{review, &receipt}, err
+}
+
+func (a *app) printOutcome(o outcome) {
+	switch {
+	case o.Receipt != nil:
+		a.say("Proposal %s is approved, and sealed at height %d.", o.ID, o.Receipt.Height)
+	case o.Done:
+		a.say("Proposal %s has already taken effect.", o.ID)
+	default:
+		a.say("Proposal %s is approved by %s, and needs %s.", o.ID, strings.Join(o.Approved, ", "), terminal.Count(o.Missing, "more approval"))
+	}
+}
+
+// pending makes the exit code say that what was asked for is not in force yet.
+func pending(outcomes ...outcome) error {
+	var ids []string
+	for _, o := range outcomes {
+		if !o.Done {
+			ids = append(ids, o.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	return control.Errorf(control.NeedsApprovals, "not in force until other signers approve").
+		WithHint("on each of them, run `meshlock approve %s`", strings.Join(ids, " "))
+}
+
+// describeReview never shortens what an approver signs.
+func describeReview(line func(string, ...any), review control.Review) {
+	line("The proposal would:")
+	for _, does := range review.Does {
+		line("  %s", does)
+	}
+	if len(review.Does) > maxShown {
+		line("That is %d steps in all.", len(review.Does))
+	}
+	if review.CutOff != nil {
+		line("It hands over %s, and shuts out %d.", terminal.Count(review.Adopted, "machine"), len(review.ShutOut))
+		listSome(line, review.ShutOut)
+	}
+	if review.Problem != "" {
+		line("It cannot take effect: %s.", review.Problem)
+	}
+	if len(review.Approved) > 0 {
+		line("Approved so far by: %s.", strings.Join(review.Approved, ", "))
+	}
+}
+
+func listSome(line func(string, ...any), machines []control.Machine) {
+	for _, m := range machines[:min(len(machines), maxShown)] {
+		line("  %s in %s (%s, vouched for by %s at height %d)", m.Name, m.Depot, m.MeshIP, m.Voucher, m.Vouched)
+	}
+	if len(machines) > maxShown {
+		line("  and %d more; --dry-run --json lists them all", len(machines)-maxShown)
+	}
+}
+
+// proposalArgument turns a file's path into its text, and leaves an ID as it is.
+func (a *app) proposalArgument(arg string) (string, error) {
+	if _, err := os.Stat(arg); arg != "-" && errors.Is(err, os.ErrNotExist) && strings.Trim(arg, "0123456789abcdef") == "" {
+		return arg, nil
+	}
+	data, err := a.readFile(arg)
+	return string(data), err
+}
+
+func (a *app) approveCommand() *cobra.Command {
+	var offline bool
+	var genesisFile, passphraseFile string
+	cmd := &cobra.Command{
+		Use:     "approve ID|FILE...",
+		Aliases: []string{"cosign"},
+		Short:   "Read what a proposal would do, and add this signer's approval",
+		Long: `Read what a proposal would do, and add this signer's approval. The last approval
+that it needs sends it to be sealed. ` + "`meshlock proposal list`" + ` shows what is waiting.
+
+A cold signer approves by file, with no network and no running process:
+
+  on a running signer:  meshlock proposal export ID > change.proposal
+  on the cold one:      meshlock approve --offline change.proposal
+  on a running signer:  meshlock proposal import change.proposal`,
+		RunE: a.run(func(args []string) error {
+			if len(args) == 0 {
+				return invalid("say which proposal").WithHint("`meshlock proposal list` shows those that wait")
+			}
+			approve := a.approveOnline
+			if offline {
+				approve = func(path string) (outcome, error) { return a.approveOffline(path, genesisFile, passphraseFile) }
+			}
+			return a.eachProposal(args, approve)
+		}),
+	}
+	cmd.Flags().BoolVar(&offline, "offline", false, "sign the file in place, with the keys in --dir")
+	cmd.Flags().StringVar(&genesisFile, "genesis", "", "with --offline, the `file` that init wrote; needed only the first time")
+	passphraseFlag(cmd, &passphraseFile)
+	return cmd
+}
+
+// eachProposal reports what was done even if a later proposal fails.
+func (a *app) eachProposal(args []string, act func(arg string) (outcome, error)) error {
+	var outcomes []outcome
+	var failure error
+	for _, arg := range args {
+		var result outcome
+		if result, failure = act(arg); failure != nil {
+			break
+		}
+		outcomes = append(outcomes, result)
+	}
+	if len(outcomes) == 0 {
+		return failure
+	}
+	return cmp.Or(failure, a.print(outcomes, func() {
+		for _, o := range outcomes {
+			a.printOutcome(o)
+		}
+	}))
+}
+
+func (a *app) approveOnline(arg string) (outcome, error) {
+	client := a.signer()
+	review, err := a.review(client, control.ReviewRoute, arg)
+	if err != nil || review.Done {
+		return outcome{Review: review}, err
+	}
+	describeReview(a.note, review)
+	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
+		return outcome{}, err
+	}
+	if review, err = call(a, client, control.ApproveRoute, review.Proposal); err != nil {
+		return outcome{}, err
+	}
+	return a.settle(client, review)
+}
+
+func (a *app) review(client *control.Client, route control.Route[string, control.Review], arg string) (control.Review, error) {
+	text, err := a.proposalArgument(arg)
+	if err != nil {
+		return control.Review{}, err
+	}
+	for deadline := time.Now().Add(mailDelay); ; time.Sleep(mailDelay / 40) {
+		review, err := call(a, client, route, text)
+		if !control.Is(err, control.NotFound) || time.Now().After(deadline) {
+			return review, err
+		}
+	}
+}
+
+func (a *app) approveOffline(path, genesisFile, passphraseFile string) (outcome, error) {
+	dir := a.dir(home.Signer)
+	if _, err := dir.ConfigOf(home.Signer); err != nil {
+		return outcome{}, err
+	}
+	genesis, err := pinGenesis(dir, genesisFile)
+	if err != nil {
+		return outcome{}, err
+	}
+	text, err := home.ReadFile(path)
+	if err != nil {
+		return outcome{}, err
+	}
+	var p proposal.Proposal
+	if err = p.UnmarshalText(text); err == nil {
+		err = p.Verify(new(trust.Verifier), genesis.Header.Hash())
+	}
+	if err != nil {
+		return outcome{}, invalid("%s: %v", path, err)
+	}
+	review := query.Summarize(&p)
+	describeReview(a.note, review)
+	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
+		return outcome{}, err
+	}
+	keys, err := a.signerKeys(dir, passphraseFile)
+	if err != nil {
+		return outcome{}, err
+	}
+	if err := p.Approve(keys.Signing); err != nil {
+		return outcome{}, control.Errorf(control.Refused, "%v", err)
+	}
+	review = query.Summarize(&p)
+	a.note("Carry %s to a running signer, and run `meshlock proposal import` on it.", path)
+	return outcome{Review: review}, home.Replace(path, []byte(review.Proposal))
+}

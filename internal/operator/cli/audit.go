@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/audit"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
+	"meshlock/internal/operator/terminal"
+)
+
+func init() { register(groupAnswers, (*app).exportCommand, (*app).auditCommand) }
+
+type exported struct {
+	File    string     `json:"file"`
+	Network trust.Hash `json:"network"`
+	Height  uint64     `json:"height"`
+}
+
+func (a *app) exportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write the whole log to a file, for `audit` (on a signer or replica)",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.run(func(args []string) error {
+			result, err := a.export(args[0])
+			if err != nil {
+				return err
+			}
+			return a.print(result, func() {
+				a.say("Wrote %s to %s. To verify them anywhere:", terminal.Count(result.Height, "block"), result.File)
+				a.say("  meshlock audit %s --network %s", result.File, result.Network)
+			})
+		}),
+	}
+}
+
+func (a *app) export(path string) (exported, error) {
+	if _, err := os.Lstat(path); err == nil {
+		return exported{}, &os.PathError{Op: "create", Path: path, Err: os.ErrExist}
+	}
+	client := a.ledger()
+	status, err := call(a, client, control.StatusRoute, control.None{})
+	if err != nil {
+		return exported{}, err
+	}
+	genesis, err := call(a, client, control.GenesisRoute, control.None{})
+	if err != nil {
+		return exported{}, err
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o644))
+	if err != nil {
+		return exported{}, err
+	}
+	defer func() { _ = file.Cleanup() }() // only a temporary file can be left
+	result, log := exported{File: path, Network: status.Network}, audit.NewWriter(file, genesis)
+	progress := terminal.NewProgress(a.errOut, "exporting", int(status.Height))
+	defer progress.Close()
+	for result.Height < status.Height {
+		blocks, err := call(a, client, control.BlocksRoute, result.Height)
+		if err != nil {
+			return result, err
+		}
+		if len(blocks) == 0 {
+			return result, errors.New("the node's log became shorter during the export")
+		}
+		for _, block := range blocks {
+			log.Add(block)
+		}
+		result.Height += uint64(len(blocks))
+		progress.Set(int(min(result.Height, status.Height)))
+	}
+	if err := log.Close(); err != nil {
+		return result, err
+	}
+	return result, file.CloseAtomicallyReplace()
+}
+
+type auditReport struct {
+	Height  uint64         `json:"height"`
+	Head    trust.Hash     `json:"head"`
+	Seals   int            `json:"seals"`
+	Updates map[string]int `json:"updates"`
+	At      auditPoint     `json:"at"`
+}
+
+type auditPoint struct {
+	Height uint64    `json:"height"`
+	Time   time.Time `json:"time"`
+	// Signers were current then, and Trusted counts the machines that passed the gate.
+	Signers  []string          `json:"signers"`
+	Trusted  int               `json:"trusted"`
+	Machines []control.Machine `json:"machines,omitempty"`
+}
+
+func (a *app) auditCommand() *cobra.Command {
+	var network, at, machine string
+	var list bool
+	cmd := &cobra.Command{
+		Use:   "audit FILE --network HASH",
+		Short: "Verify an exported log offline, and say who was trusted when",
+		Long: `Verify every seal, signature, hash and rule of a log that ` + "`meshlock export`" + ` wrote.
+It needs no daemon and no network, only the genesis hash that init printed.
+
+With --at it answers for an earlier height or time. Times are the coordinator's
+stamps on the blocks, which nobody verifies. A file cannot show that no later
+block exists: compare its head with ` + "`meshlock status`" + `.`,
+		Example: "  meshlock audit mesh.log --network 3f2a... --at 2027-03-01T12:00:00Z --machine laptop-17",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.run(func(args []string) error {
+			result, err := a.audit(args[0], network, at)
+			if err != nil {
+				return err
+			}
+			report := reportAudit(result, list, machine)
+			if machine != "" && len(report.At.Machines) == 0 {
+				return control.Errorf(control.NotFound, "the log verifies, and had no machine %q at height %d", machine, report.At.Height)
+			}
+			return a.print(report, func() { a.printAudit(&report) })
+		}),
+	}
+	cmd.Flags().StringVar(&network, "network", "", "the genesis `hash`")
+	cmd.Flags().StringVar(&at, "at", "", "a `height`, or a time such as 2027-03-01T12:00:00Z (default: the end)")
+	cmd.Flags().BoolVar(&list, "list", false, "list the machines, and who vouched for each")
+	cmd.Flags().StringVar(&machine, "machine", "", "list only the machine of this `name`")
+	return cmd
+}
+
+func parseNetwork(text string) (network trust.Hash, err error) {
+	if err := network.UnmarshalText([]byte(text)); err != nil {
+		return network, invalid("--network: %v", err).WithHint("pass the genesis hash, which `meshlock status` shows on any node that you trust")
+	}
+	return network, nil
+}
+
+func (a *app) audit(path, networkText, at string) (*audit.Result, error) {
+	network, err := parseNetwork(networkText)
+	if err != nil {
+		return nil, err
+	}
+	point := audit.Point{Height: math.MaxUint64}
+	if height, err := strconv.ParseUint(at, 10, 64); err == nil {
+		point.Height = height
+	} else if point.Time, err = time.Parse(time.RFC3339, at); err != nil && at != "" {
+		return nil, invalid("--at %q is neither a height nor a time such as 2027-03-01T12:00:00Z", at)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	result, err := audit.Verify(a.ctx, file, network, point)
+	switch {
+	case err != nil:
+		return nil, control.Errorf(control.Refused, "%s does not verify: %v", path, err)
+	case point.Height != math.MaxUint64 && point.Height > result.Head.Height():
+		return nil, control.Errorf(control.NotFound, "the log verifies, but ends at height %d", result.Head.Height())
+	}
+	return result, nil
+}
+
+func reportAudit(r *audit.Result, list bool, name string) auditReport {
+	report := auditReport{Height: r.Head.Height(), Head: r.Head.Head().Hash, Seals: r.Seals, Updates: map[string]int{}}
+	for kind, count := range r.Updates {
+		report.Updates[kind.String()] = count
+	}
+	report.At = auditPoint{Height: r.At.Height, Time: query.HeaderTime(&r.At)}
+	for _, id := range r.Authority.ActiveIDs() {
+		report.At.Signers = append(report.At.Signers, r.Authority.Signers[id].Name)
+	}
+	for _, k := range r.Credentials {
+		cutOff := r.Authority.Honours(k)
+		if cutOff == nil {
+			report.At.Trusted++
+		}
+		if list && name == "" || trust.FoldName(k.Name) == trust.FoldName(name) {
+			described := query.Credential(r.Authority, k)
+			if cutOff == nil && name != "" {
+				described.Chain = query.Chain(r.Authority, k)
+			}
+			report.At.Machines = append(report.At.Machines, described)
+		}
+	}
+	return report
+}
+
+func (a *app) printAudit(r *auditReport) {
+	a.say("The log verifies: %s and %s, up to head %s.", terminal.Count(r.Height, "block"), terminal.Count(r.Seals, "seal"), r.Head)
+	for _, kind := range slices.Sorted(maps.Keys(r.Updates)) {
+		a.say("  %8d %s", r.Updates[kind], kind)
+	}
+	a.say("At height %d (%s), %s and %s were trusted.", r.At.Height, r.At.Time.Format(time.RFC3339),
+		terminal.Count(len(r.At.Signers), "signer"), terminal.Count(r.At.Trusted, "machine"))
+	if len(r.At.Machines) > 0 {
+		a.printMachines(r.At.Machines)
+	}
+	if len(r.At.Machines) == 1 {
+		a.printChain(&r.At.Machines[0])
+	}
+}

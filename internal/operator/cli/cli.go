@@ -1,0 +1,152 @@
+// Package cli is the meshlock command.
+//
+// Each file holds one family of commands and registers them. A command reads
+// its input, calls a daemon through package control or works on files, and
+// hands its result to app.print, which writes either JSON or text.
+package cli
+
+import (
+	"context"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+)
+
+// app is one run of the command: its streams and the flags that all share.
+type app struct {
+	ctx    context.Context
+	in     io.Reader
+	out    *terminal.Sticky
+	errOut io.Writer
+
+	dirFlag string
+	json    bool
+	yes     bool
+	dryRun  bool
+	timeout time.Duration
+
+	// parsed is set once the command line has been accepted.
+	parsed bool
+	// printed is set once a result has been written.
+	printed bool
+}
+
+// The sections of the top-level help.
+const (
+	groupSetUp    = "Set up and run"
+	groupMachines = "Machines"
+	groupAnswers  = "Answers"
+	groupTrust    = "Signers and the lock"
+	groupUpkeep   = "Upkeep"
+)
+
+type registration struct {
+	group string
+	build func(*app) *cobra.Command
+}
+
+var registry []registration
+
+// register adds top-level commands to a section of the help.
+func register(group string, builders ...func(*app) *cobra.Command) {
+	for _, build := range builders {
+		registry = append(registry, registration{group, build})
+	}
+}
+
+// Main runs the command line and returns the exit code.
+func Main(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer) int {
+	a := &app{ctx: ctx, in: in, out: &terminal.Sticky{W: out}, errOut: errOut}
+	root := a.root()
+	root.SetArgs(args)
+	cmd, err := root.ExecuteC()
+	if err == nil {
+		err = a.out.Err
+	}
+	if err == nil {
+		return 0
+	}
+	if !a.parsed {
+		err = control.Errorf(control.Invalid, "%s", strings.TrimSpace(err.Error())).WithHint("see `%s --help`", cmd.CommandPath())
+	}
+	return a.report(err)
+}
+
+// Root returns the command tree, for generating manual pages and completions.
+func Root() *cobra.Command {
+	return (&app{ctx: context.Background(), out: &terminal.Sticky{W: io.Discard}, errOut: io.Discard}).root()
+}
+
+func (a *app) root() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "meshlock",
+		Short: "A key authority for a WireGuard mesh",
+		Long: `meshlock decides which machines belong to a WireGuard mesh. Signers admit and
+revoke machines, replicas order those changes, and the agent on each machine
+verifies them and refuses every other peer.
+
+To see it work:   meshlock demo
+To set it up:     meshlock init --help`,
+		Version:           version().Version,
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		DisableAutoGenTag: true,
+	}
+	root.SetIn(a.in)
+	root.SetOut(a.out)
+	root.SetErr(a.errOut)
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.dirFlag, "dir", "", "the `directory` of the replica, signer or agent (default $MESHLOCK_DIR, else the role's own)")
+	flags.BoolVar(&a.json, "json", false, "print the result as JSON")
+	flags.BoolVarP(&a.yes, "yes", "y", false, "do not ask for confirmation")
+	flags.DurationVar(&a.timeout, "timeout", 30*time.Second, "how long to wait for each answer")
+	cobra.CheckErr(root.MarkPersistentFlagDirname("dir"))
+	for _, title := range []string{groupSetUp, groupMachines, groupAnswers, groupTrust, groupUpkeep} {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	}
+	for _, r := range registry {
+		cmd := r.build(a)
+		cmd.GroupID = r.group
+		root.AddCommand(cmd)
+	}
+	root.SetHelpCommandGroupID(groupUpkeep)
+	root.SetCompletionCommandGroupID(groupUpkeep)
+	return root
+}
+
+// run adapts a command's body for cobra.
+func (a *app) run(body func(args []string) error) func(*cobra.Command, []string) error {
+	return func(_ *cobra.Command, args []string) error {
+		a.parsed = true
+		return body(args)
+	}
+}
+
+// family makes a command that only holds others. A mistyped member is an error,
+// not a page of help and success.
+func (a *app) family(cmd *cobra.Command, members ...func(*app) *cobra.Command) *cobra.Command {
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	for _, build := range members {
+		cmd.AddCommand(build(a))
+	}
+	return cmd
+}
+
+// call makes one control call within --timeout.
+func call[Q, R any](a *app, client *control.Client, route control.Route[Q, R], request Q) (R, error) {
+	ctx, cancel := context.WithTimeout(a.ctx, a.timeout)
+	defer cancel()
+	return route.Call(ctx, client, request)
+}
+
+// withDryRun gives --dry-run to a command that honours it.
+func (a *app) withDryRun(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().BoolVar(&a.dryRun, "dry-run", false, "say what would be done, and do nothing")
+	return cmd
+}

@@ -1,0 +1,241 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+)
+
+func init() {
+	register(groupTrust, (*app).disableCommand, (*app).enableCommand, (*app).disablementCommand, (*app).disablementKDF, (*app).localDisable)
+}
+
+func secretFileFlag(cmd *cobra.Command, path *string) {
+	cmd.Flags().StringVar(path, "secret-file", "", "read the secret from this `file` (default: the terminal or standard input)")
+}
+
+// noSecretArgument refuses arguments without repeating them, as cobra would.
+func noSecretArgument(_ *cobra.Command, args []string) error {
+	if len(args) > 0 {
+		return invalid("this command takes no argument: other users can see those, so a secret comes from a file or standard input")
+	}
+	return nil
+}
+
+func (a *app) disableCommand() *cobra.Command {
+	var secretFile string
+	var wait bool
+	cmd := &cobra.Command{
+		Use:   "disable",
+		Short: "Switch the lock off everywhere, with a disablement secret",
+		Long: `Switch the lock off on every machine, which then also accepts the peers that the
+coordinator lists. Run it on any machine, signer or replica; it needs none of
+the others to be up. The secret spreads from there, so it is spent.
+
+` + "`meshlock enable` switches the lock on again.",
+		Args: noSecretArgument,
+		RunE: a.run(func([]string) error {
+			secret, err := a.readDisablement(secretFile)
+			if err == nil {
+				err = a.checkListed(secret, "")
+			}
+			if err == nil {
+				err = a.confirm("Spend this secret and switch the lock off on every machine?")
+			}
+			if err == nil {
+				_, err = call(a, a.client(anyRole...), control.DisableRoute, secret)
+			}
+			if err != nil {
+				return err
+			}
+			return a.reportDisabled(secret, wait)
+		}),
+	}
+	secretFileFlag(cmd, &secretFile)
+	waitFlag(cmd, &wait)
+	return cmd
+}
+
+func (a *app) reportDisabled(secret trust.Secret, wait bool) (err error) {
+	result := secretResult{Hash: secret.Hash()}
+	if wait {
+		if result.Enforcement, err = a.awaitEnforcement(a.ledger(), true); err != nil {
+			return fmt.Errorf("the lock is off on this node, but only a signer or replica can ask the others: %w", err)
+		}
+	}
+	err = a.print(result, func() {
+		if a.say("The lock is off on this node, and the secret is spreading."); !wait {
+			a.say("Other machines have not confirmed it yet; `meshlock fleet` asks them.")
+		}
+		a.printEnforcement(result.Enforcement)
+	})
+	return cmp.Or(err, result.Enforcement.incomplete())
+}
+
+func (a *app) disablementCommand() *cobra.Command {
+	return a.family(&cobra.Command{Use: "disablement", Short: "Make, check and replace the secrets that switch the lock off"},
+		(*app).disablementGenerate, (*app).disablementHash, (*app).disablementCheck, (*app).disablementReplace)
+}
+
+type secretResult struct {
+	Hash        trust.Hash   `json:"hash"`
+	File        string       `json:"file,omitempty"`
+	Enforcement *enforcement `json:"enforcement,omitempty"`
+}
+
+func (a *app) disablementGenerate() *cobra.Command {
+	var count int
+	cmd := &cobra.Command{
+		Use:   "generate DIRECTORY",
+		Short: "Make secrets offline, store them in a directory and print their hashes",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.run(func(args []string) error {
+			if count < 1 || count > trust.MaxDisablements {
+				return invalid("--count must be 1 to %d", trust.MaxDisablements)
+			}
+			secrets, hashes := newSecrets(count)
+			paths, err := storeSecrets(args[0], secrets)
+			if err != nil {
+				return err
+			}
+			results := make([]secretResult, count)
+			for i := range results {
+				results[i] = secretResult{Hash: hashes[i], File: paths[i]}
+			}
+			return a.print(results, func() {
+				for _, result := range results {
+					a.say("%s  %s", result.Hash, result.File)
+				}
+			})
+		}),
+	}
+	cmd.Flags().IntVar(&count, "count", 2, "how many to make")
+	return cmd
+}
+
+func (a *app) disablementHash() *cobra.Command {
+	var secretFile string
+	cmd := &cobra.Command{
+		Use:   "hash",
+		Short: "Print the hash by which the log lists a secret",
+		Args:  noSecretArgument,
+		RunE: a.run(func([]string) error {
+			secret, err := a.readDisablement(secretFile)
+			if err != nil {
+				return err
+			}
+			return a.print(secretResult{Hash: secret.Hash()}, func() { a.say("%s", secret.Hash()) })
+		}),
+	}
+	secretFileFlag(cmd, &secretFile)
+	return cmd
+}
+
+func (a *app) disablementKDF() *cobra.Command {
+	cmd := a.disablementHash()
+	cmd.Use, cmd.Hidden = "disablement-kdf", true
+	return cmd
+}
+
+func (a *app) disablementCheck() *cobra.Command {
+	var secretFile, genesisFile string
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Check a secret without spending it",
+		Long: `Check that a secret would switch the lock off. The secret never leaves this
+process: its hash is compared with those at the local node's head or, with
+--genesis, with those in a genesis file, on a machine with no network.`,
+		Args: noSecretArgument,
+		RunE: a.run(func([]string) error {
+			secret, err := a.readDisablement(secretFile)
+			if err == nil {
+				err = a.checkListed(secret, genesisFile)
+			}
+			if err != nil {
+				return err
+			}
+			return a.print(secretResult{Hash: secret.Hash()}, func() {
+				if genesisFile != "" {
+					a.say("The genesis lists this secret. It is valid unless the set has been replaced since.")
+				} else {
+					a.say("The secret is valid, and checking it has not spent it.")
+				}
+			})
+		}),
+	}
+	secretFileFlag(cmd, &secretFile)
+	cmd.Flags().StringVar(&genesisFile, "genesis", "", "check against this genesis `file` instead of a running node")
+	return cmd
+}
+
+func (a *app) checkListed(secret trust.Secret, genesisFile string) error {
+	var listed []trust.Hash
+	if genesisFile != "" {
+		genesis, err := home.ReadGenesis(genesisFile)
+		if err != nil {
+			return err
+		}
+		listed = genesis.Summary.Authority.Disablements
+	} else {
+		authority, err := a.authority()
+		if err != nil {
+			return err
+		}
+		listed = authority.Disablements
+	}
+	if !slices.Contains(listed, secret.Hash()) {
+		return control.Errorf(control.Refused, "that is %v", trust.ErrWrongSecret)
+	}
+	return nil
+}
+
+func (a *app) disablementReplace() *cobra.Command {
+	var secrets secretFlags
+	cmd := &cobra.Command{
+		Use:   "replace",
+		Short: "Propose a new set of secrets in place of the old (on a signer)",
+		Long: `Propose a new set of disablement secrets in place of the old. Run it on a signer.
+Once it is sealed the old secrets do nothing, and a lock that was off is on again.
+
+` + secretsHelp,
+		Args: noSecretArgument,
+		RunE: a.run(func([]string) error {
+			if err := secrets.check(a); err != nil {
+				return err
+			}
+			if _, err := call(a, a.signer(), control.ProposalsRoute, control.None{}); err != nil {
+				return err // before any secret is made
+			}
+			hashes, err := secrets.establish(a)
+			if err != nil {
+				return err
+			}
+			return a.propose(control.Draft{Edit: control.Edit{Disablements: hashes}})
+		}),
+	}
+	secrets.bind(cmd)
+	return cmd
+}
+
+func (a *app) enableCommand() *cobra.Command {
+	cmd := a.disablementReplace()
+	cmd.Use, cmd.Short = "enable", "Propose to switch the lock on again, with new disablement secrets"
+	return cmd
+}
+
+func (a *app) localDisable() *cobra.Command {
+	return &cobra.Command{
+		Use:    "local-disable",
+		Short:  "Left out on purpose",
+		Hidden: true,
+		RunE: a.run(func([]string) error {
+			return invalid("there is no local switch: only a disablement secret turns the lock off").WithHint("see `meshlock disable --help`")
+		}),
+	}
+}

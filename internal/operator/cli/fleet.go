@@ -1,0 +1,180 @@
+package cli
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+)
+
+const (
+	// quietFleet is how long `fleet` waits for one more answer.
+	quietFleet = 1500 * time.Millisecond
+	// pollAgain reaches the machines that were between sources at the last poll.
+	pollAgain = 3 * time.Second
+	// shownMachines is how many are named in text, unless all are asked for.
+	shownMachines = 100
+)
+
+func init() { register(groupAnswers, (*app).fleetCommand) }
+
+func (a *app) fleetCommand() *cobra.Command {
+	var query control.FleetQuery
+	var cached bool
+	cmd := &cobra.Command{
+		Use:   "fleet",
+		Short: "Ask every machine for its head, lock state and alarms (on a signer or replica)",
+		Long: `Ask every machine for its head, lock state and alarms, and list those that are
+behind, silent or in trouble. Run it on a signer or a replica.
+
+Who belongs to the fleet is verified from this node's log. How a machine is
+doing is only reported: each answer is signed by that machine, so nobody else can
+make it look well, but a relay or the coordinator can make it look silent.`,
+		Args: cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			fleet, err := a.askFleet(query, cached)
+			if err != nil {
+				return err
+			}
+			if query.Depot != "" && fleet.Machines == 0 {
+				return control.Errorf(control.NotFound, "no machine is in depot %q", query.Depot)
+			}
+			return a.print(fleet, func() { a.printFleet(&fleet) })
+		}),
+	}
+	cmd.Flags().StringVar(&query.Depot, "depot", "", "only this `depot`")
+	cmd.Flags().BoolVar(&query.All, "all", false, "list every machine")
+	cmd.Flags().BoolVar(&cached, "cached", false, "show the last answers at once, without asking again")
+	return cmd
+}
+
+func (a *app) askFleet(query control.FleetQuery, cached bool) (control.Fleet, error) {
+	client := a.ledger()
+	status, err := call(a, client, control.StatusRoute, control.None{})
+	if err != nil {
+		return control.Fleet{}, err
+	}
+	if query.Height, query.Limit = status.Height, shownMachines; query.All || a.json {
+		query.Limit = math.MaxInt32
+	}
+	if cached {
+		return call(a, client, control.FleetRoute, query)
+	}
+	return a.watchFleet(client, query, quietFleet)
+}
+
+// watchFleet polls until every machine has confirmed, none has for the given
+// time, or --timeout is over.
+func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patience time.Duration) (control.Fleet, error) {
+	var polled time.Time
+	var progress *terminal.Progress
+	started, moved, confirmed := time.Now(), time.Now(), 0
+	for pause := 5 * time.Millisecond; a.ctx.Err() == nil; pause = min(2*pause, 100*time.Millisecond) {
+		if time.Since(polled) > pollAgain && time.Since(moved) > time.Second || polled.IsZero() {
+			asked, err := call(a, client, control.PollRoute, query.Height)
+			if err != nil {
+				return control.Fleet{}, err
+			}
+			if polled = time.Now(); query.Since.IsZero() {
+				query.Since = asked
+			}
+		}
+		time.Sleep(pause)
+		counts := query
+		counts.Limit = 0
+		fleet, err := call(a, client, control.FleetRoute, counts)
+		if err != nil {
+			return fleet, err
+		}
+		if progress == nil {
+			progress = new(terminal.NewProgress(a.errOut, "confirmed", fleet.Machines))
+		}
+		if progress.Set(fleet.Confirmed); fleet.Confirmed > confirmed {
+			moved, confirmed = time.Now(), fleet.Confirmed
+		}
+		if fleet.Confirmed == fleet.Machines || time.Since(moved) > patience || time.Since(started) > a.timeout {
+			progress.Close()
+			break
+		}
+	}
+	return call(a, client, control.FleetRoute, query)
+}
+
+func (a *app) printFleet(fleet *control.Fleet) {
+	a.say("Verified here:  %s in %s at height %d", terminal.Count(fleet.Machines, "machine"), terminal.Count(len(fleet.Depots), "depot"), fleet.Height)
+	a.say("Reported:       %d current, %d behind, %d silent", fleet.Confirmed, fleet.Behind, fleet.Silent)
+	for _, name := range slices.Sorted(maps.Keys(fleet.Conditions)) {
+		a.say("                %d %s", fleet.Conditions[name], name)
+	}
+	a.printAnswers(fleet.Listed, fleet.Unlisted)
+}
+
+func (a *app) printAnswers(machines []control.MachineReport, unlisted int) {
+	if len(machines) == 0 {
+		return
+	}
+	a.say("")
+	table := a.table("MACHINE", "DEPOT", "ANSWER", "HEIGHT", "REPORTS")
+	for _, m := range machines {
+		if m.Answer == control.Silent {
+			table.Row(m.Name, m.Depot, m.Answer, "-", "")
+		} else {
+			table.Row(m.Name, m.Depot, m.Answer, m.Height, strings.Join(m.Conditions, ", "))
+		}
+	}
+	table.Flush()
+	if unlisted > 0 {
+		a.say("... and %d more; --json lists them all.", unlisted)
+	}
+}
+
+// enforcement is how far a change has spread, on the machines' own word.
+type enforcement struct {
+	Machines    int                     `json:"machines"`
+	Confirmed   int                     `json:"confirmed"`
+	Unconfirmed []control.MachineReport `json:"unconfirmed"`
+	Seconds     float64                 `json:"seconds"`
+}
+
+func waitFlag(cmd *cobra.Command, wait *bool) {
+	cmd.Flags().BoolVar(wait, "wait", false, "wait, up to --timeout, until every machine confirms, and name those that do not")
+}
+
+// awaitEnforcement waits for every machine to reach the node's head, and to have
+// its lock off if that is what was changed.
+func (a *app) awaitEnforcement(client *control.Client, lockOff bool) (*enforcement, error) {
+	started := time.Now()
+	status, err := call(a, client, control.StatusRoute, control.None{})
+	if err != nil {
+		return nil, err
+	}
+	fleet, err := a.watchFleet(client, control.FleetQuery{Height: status.Height, LockOff: lockOff, Limit: math.MaxInt32}, a.timeout)
+	if err != nil {
+		return nil, err
+	}
+	unconfirmed := slices.DeleteFunc(fleet.Listed, func(m control.MachineReport) bool { return m.Answer == control.Confirmed })
+	return &enforcement{fleet.Machines, fleet.Confirmed, unconfirmed, time.Since(started).Seconds()}, nil
+}
+
+func (a *app) printEnforcement(e *enforcement) {
+	if e != nil {
+		a.say("%d of %s confirmed within %.2f s.", e.Confirmed, terminal.Count(e.Machines, "machine"), e.Seconds)
+		shown := min(len(e.Unconfirmed), shownMachines)
+		a.printAnswers(e.Unconfirmed[:shown], len(e.Unconfirmed)-shown)
+	}
+}
+
+// incomplete is the error of a wait that some machines did not answer.
+func (e *enforcement) incomplete() error {
+	if e == nil || len(e.Unconfirmed) == 0 {
+		return nil
+	}
+	return control.Errorf(control.Unavailable, "no confirmation from %s", terminal.Count(len(e.Unconfirmed), "machine")).
+		WithHint("each catches up at its next contact with any other; `meshlock fleet` asks again")
+}

@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/unicode/norm"
+
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+)
+
+const (
+	systemState = "/var/lib/meshlock"
+	// passphraseCredential is the name under which systemd hands a signer its passphrase.
+	passphraseCredential = "meshlock-passphrase"
+)
+
+// anyRole is the order in which a command that every role answers looks for one.
+var anyRole = []home.Role{home.Signer, home.Agent, home.Replica}
+
+// dir returns the directory that a command works on: the one named, or else
+// the first of the roles' default directories that exists.
+func (a *app) dir(roles ...home.Role) home.Dir {
+	for _, named := range []string{a.dirFlag, os.Getenv("MESHLOCK_DIR")} {
+		if named != "" {
+			return home.Dir(named)
+		}
+	}
+	bases := []string{systemState}
+	if own, err := os.UserHomeDir(); err == nil && os.Geteuid() != 0 {
+		bases = []string{filepath.Join(own, ".local/state/meshlock"), systemState}
+	}
+	for _, role := range roles {
+		for _, base := range bases {
+			if _, err := os.Stat(filepath.Join(base, string(role))); err == nil {
+				return home.Dir(filepath.Join(base, string(role)))
+			}
+		}
+	}
+	return home.Dir(filepath.Join(bases[0], string(roles[0])))
+}
+
+func (a *app) client(roles ...home.Role) *control.Client {
+	return control.Dial(string(a.dir(roles...)))
+}
+
+func (a *app) signer() *control.Client { return a.client(home.Signer) }
+func (a *app) agent() *control.Client  { return a.client(home.Agent) }
+
+// ledger is a node that holds the whole log.
+func (a *app) ledger() *control.Client { return a.client(home.Signer, home.Replica) }
+
+// composed gives a name one spelling, since systems type accents in two ways.
+func composed(name string) string { return norm.NFC.String(name) }
+
+// readFile reads a small file, or standard input for "-".
+func (a *app) readFile(path string) ([]byte, error) {
+	if path == "-" {
+		return home.ReadAll(a.in, "standard input")
+	}
+	return home.ReadFile(path)
+}
+
+// readSecret takes a one-line secret from a file if one is named, or else from
+// standard input, without echo on a terminal.
+func (a *app) readSecret(path, what string) (string, error) {
+	var secret string
+	if (path == "" || path == "-") && terminal.IsTerminal(a.in) {
+		typed, err := terminal.AskSecret(a.ctx, a.in, a.errOut, what)
+		if err != nil {
+			return "", err
+		}
+		secret = typed
+	} else {
+		if path == "" {
+			path = "-"
+		}
+		data, err := a.readFile(path)
+		if err != nil {
+			return "", err
+		}
+		secret = strings.TrimPrefix(string(data), "\ufeff")
+	}
+	if secret = strings.TrimSpace(secret); secret == "" {
+		return "", invalid("no %s was given", strings.ToLower(what)).WithHint("the command's --help names the flag for a file that holds it")
+	}
+	return secret, nil
+}
+
+func passphraseFlag(cmd *cobra.Command, path *string) {
+	cmd.Flags().StringVar(path, "passphrase-file", "", "read the keys' passphrase from this `file`")
+}
+
+// passphrase finds a signer's passphrase in a file, a systemd credential or on the terminal.
+func (a *app) passphrase(path, prompt string) (string, error) {
+	if credentials := os.Getenv("CREDENTIALS_DIRECTORY"); path == "" && credentials != "" {
+		path = filepath.Join(credentials, passphraseCredential)
+	}
+	if path == "" && !terminal.IsTerminal(a.in) {
+		return "", invalid("the signer's keys need a passphrase, and input is not a terminal").
+			WithHint("pass --passphrase-file, or the systemd credential %s", passphraseCredential)
+	}
+	return a.readSecret(path, prompt)
+}
+
+// newPassphrase asks twice, if it has to ask.
+func (a *app) newPassphrase(path string) (string, error) {
+	passphrase, err := a.passphrase(path, "New passphrase")
+	if err != nil || path != "" || !terminal.IsTerminal(a.in) {
+		return passphrase, err
+	}
+	again, err := a.readSecret("", "The same again")
+	if err == nil && again != passphrase {
+		err = errors.New("the two passphrases differ; nothing was changed")
+	}
+	return passphrase, err
+}
+
+// signerKeys opens a signer's keys, asking for the passphrase if they have one.
+func (a *app) signerKeys(dir home.Dir, passphraseFile string) (home.SignerKeys, error) {
+	passphrase := ""
+	if dir.Encrypted() {
+		var err error
+		if passphrase, err = a.passphrase(passphraseFile, "Passphrase"); err != nil {
+			return home.SignerKeys{}, err
+		}
+	}
+	return dir.SignerKeys(passphrase)
+}

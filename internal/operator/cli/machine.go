@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/operator/control"
+)
+
+func init() { register(groupMachines, (*app).pingCommand, (*app).rotateCommand, (*app).leaveCommand) }
+
+func (a *app) pingCommand() *cobra.Command {
+	var count int
+	cmd := &cobra.Command{
+		Use:   "ping MACHINE",
+		Short: "Reach a peer through WireGuard, or say why not (on a machine)",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.run(func(args []string) error {
+			if count < 1 {
+				return invalid("--count must be at least 1")
+			}
+			var pongs []control.Pong
+			for len(pongs) < count {
+				pong, err := call(a, a.agent(), control.PingRoute, args[0])
+				if err != nil {
+					return fmt.Errorf("%s: %w", args[0], err)
+				}
+				if pongs = append(pongs, pong); !a.json {
+					a.say("answer from %s (%s) in %v", pong.Peer.Name, pong.Peer.MeshIP, pong.RoundTrip.Round(10*time.Microsecond))
+				}
+				if len(pongs) < count {
+					time.Sleep(200 * time.Millisecond)
+				}
+			}
+			return a.print(pongs, func() {})
+		}),
+	}
+	cmd.Flags().IntVarP(&count, "count", "c", 1, "how many times")
+	return cmd
+}
+
+func (a *app) rotateCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "rotate",
+		Short: "Replace this machine's WireGuard key now; it does so weekly by itself",
+		Args:  cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			machine, err := call(a, a.agent(), control.RotateRoute, control.None{})
+			if err != nil {
+				return err
+			}
+			return a.print(machine, func() { a.say("The node key is now %s (generation %d).", machine.NodeKey, machine.Generation) })
+		}),
+	}
+}
+
+func (a *app) leaveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "leave",
+		Short: "Retire this machine from the mesh",
+		Args:  cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			err := a.confirm("Retire this machine? Coming back takes a new token.")
+			if err == nil {
+				_, err = call(a, a.agent(), control.LeaveRoute, control.None{})
+			}
+			if err != nil {
+				return err
+			}
+			return a.print(control.None{}, func() { a.say("This machine has left the mesh.") })
+		}),
+	}
+}

@@ -1,0 +1,176 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/sheet"
+)
+
+func init() { register(groupAnswers, (*app).listCommand, (*app).showCommand, (*app).whyCommand) }
+
+func (a *app) listCommand() *cobra.Command {
+	var q control.Query
+	var asCSV bool
+	cmd := &cobra.Command{
+		Use:     "list",
+		Aliases: []string{"ls", "machines"},
+		Short:   "List machines by name, depot, key, signer or state (on a signer or replica)",
+		Example: "  meshlock list --depot leeds\n  meshlock list --name 'till-*' --csv > tills.csv\n  meshlock list --state cut-off",
+		Args:    cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			q.Name, q.Depot = composed(q.Name), composed(q.Depot)
+			machines, err := call(a, a.ledger(), control.MachinesRoute, q)
+			if err != nil {
+				return err
+			}
+			if asCSV && !a.json {
+				return sheet.Write(a.out, machineRows(machines))
+			}
+			if machines == nil {
+				machines = control.Machines{}
+			}
+			if len(machines) == 0 && !a.json {
+				a.note("No machine matches.")
+			}
+			return a.print(machines, func() { a.printMachines(machines) })
+		}),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&q.Name, "name", "", "a name, which may hold the wildcards * and ?")
+	flags.StringVar(&q.Depot, "depot", "", "a depot")
+	flags.StringVar(&q.Key, "key", "", "an identity or node key, or its first digits")
+	flags.StringVar(&q.Signer, "signer", "", "the signer that vouched for them")
+	flags.StringVar(&q.State, "state", "", "trusted, cut-off, blocked, revoked, left or any (default: all that are in the roster)")
+	flags.BoolVar(&asCSV, "csv", false, "print CSV")
+	return cmd
+}
+
+func (a *app) printMachines(machines []control.Machine) {
+	table := a.table("NAME", "DEPOT", "MESH ADDRESS", "STATE", "VOUCHER", "IDENTITY")
+	for _, m := range machines {
+		table.Row(m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher, short(m.Identity))
+	}
+	table.Flush()
+}
+
+func machineRows(machines []control.Machine) [][]string {
+	rows := [][]string{{"name", "depot", "mesh address", "state", "voucher", "admitted", "identity", "node key", "address"}}
+	for _, m := range machines {
+		rows = append(rows, []string{m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher,
+			strconv.FormatUint(m.Admitted, 10), m.Identity.String(), m.NodeKey.String(), m.Address.String()})
+	}
+	return rows
+}
+
+func (a *app) showCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "show MACHINE",
+		Short: "Show a machine, by name, mesh address or key, with its chain of trust",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.run(func(args []string) error {
+			machines, err := a.selectMachines(a.ledger(), args, "")
+			if err != nil {
+				return err
+			}
+			m := machines[0]
+			return a.print(m, func() {
+				table := a.table()
+				table.Row("name", m.Name)
+				table.Row("depot", m.Depot)
+				table.Row("state", strings.TrimSuffix(m.State+": "+m.Reason, ": "))
+				table.Row("mesh address", m.MeshIP)
+				table.Row("reached at", m.Address)
+				table.Row("identity", m.Identity)
+				table.Row("node key", fmt.Sprintf("%s (generation %d)", m.NodeKey, m.Generation))
+				table.Row("admitted", fmt.Sprintf("at height %d", m.Admitted))
+				table.Row("voucher", fmt.Sprintf("%s, at height %d", m.Voucher, m.Vouched))
+				table.Flush()
+				a.printChain(&m)
+			})
+		}),
+	}
+}
+
+func (a *app) printChain(m *control.Machine) {
+	if m.State != control.StateTrusted {
+		a.say("\n%s is refused: %s.", m.Name, m.Reason)
+		return
+	}
+	a.say("\n%s passes the gate:", m.Name)
+	for _, link := range m.Chain {
+		a.say("  - %s", link)
+	}
+}
+
+// verdict is the result of `why`.
+type verdict struct {
+	CanTalk bool                 `json:"can_talk"`
+	Height  uint64               `json:"height"`
+	LockOff bool                 `json:"lock_off"`
+	Ends    []control.Resolution `json:"machines"`
+}
+
+func (a *app) whyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "why MACHINE MACHINE",
+		Short: "Say whether two machines may talk, with the signatures or the reason",
+		Long: `Say whether two machines may talk at this node's head, with each one's chain of
+signatures or the reason for its refusal. Run it on a signer or replica. It exits
+with code 3 if they may not.
+
+If they may and still cannot, run ` + "`meshlock ping`" + ` on one of them: that tries the
+network, and shows the other's own answer.`,
+		Args: cobra.ExactArgs(2),
+		RunE: a.run(func(args []string) error {
+			client := a.ledger()
+			status, err := call(a, client, control.StatusRoute, control.None{})
+			if err != nil {
+				return err
+			}
+			ends, err := call(a, client, control.ResolveRoute, []string{composed(args[0]), composed(args[1])})
+			if err != nil {
+				return err
+			}
+			trusted := func(r control.Resolution) bool { return r.Machine != nil && r.Machine.State == control.StateTrusted }
+			v := verdict{trusted(ends[0]) && trusted(ends[1]), status.Height, status.LockOff, ends}
+			if status.Stale {
+				a.note("This %s has heard nothing fresh, so its head may be old.", status.Role)
+			}
+			return cmp.Or(a.print(v, func() { a.printVerdict(v, args) }), v.refusal(args))
+		}),
+	}
+}
+
+func (v verdict) refusal(names []string) error {
+	if v.CanTalk {
+		return nil
+	}
+	return control.Errorf(control.Refused, "%s and %s may not talk", names[0], names[1])
+}
+
+func (a *app) printVerdict(v verdict, names []string) {
+	if v.CanTalk {
+		a.say("Yes: at height %d, %s and %s accept each other.", v.Height, names[0], names[1])
+	} else {
+		a.say("No, not at height %d.", v.Height)
+	}
+	for _, end := range v.Ends {
+		if end.Machine == nil {
+			a.say("\nUnknown: %s.", end.Problem)
+		} else {
+			a.printChain(end.Machine)
+		}
+	}
+	if v.CanTalk {
+		a.note("\nIf they still cannot talk, run `meshlock ping` on one of them.")
+	}
+	if v.LockOff {
+		a.say("\nThe lock is off, so machines also accept whichever peers the coordinator lists.")
+	}
+}

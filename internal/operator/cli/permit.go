@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/permit"
+	"meshlock/internal/operator/query"
+	"meshlock/internal/protocol/wire"
+)
+
+func init() { register(groupMachines, (*app).permitCommand) }
+
+func (a *app) permitCommand() *cobra.Command {
+	return a.family(&cobra.Command{
+		Use:   "permit",
+		Short: "Let a provisioning pipeline fetch tokens, with no login on a signer",
+		Long: `A permit lets its holder fetch join tokens from one signer, within limits, and do
+nothing else.
+
+  on the signer:    meshlock signer run --permit-listen signer1.example.com:7413
+                    meshlock permit create imaging --depot leeds --per-day 200 > imaging.permit
+  in the pipeline:  meshlock token fetch --permit imaging.permit`,
+	}, (*app).permitCreate, (*app).permitList, (*app).permitWithdraw)
+}
+
+type createdPermit struct {
+	permit.Terms
+	Permit string `json:"permit"`
+}
+
+func (a *app) permitCreate() *cobra.Command {
+	var address string
+	terms, lifetime := permit.Terms{TokenLifetime: 24 * time.Hour}, duration(90*24*time.Hour)
+	cmd := &cobra.Command{
+		Use:   "create LABEL",
+		Short: "Make a permit and print it; it is a secret",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.run(func(args []string) error {
+			port, err := a.permitPort(address)
+			if err != nil {
+				return err
+			}
+			terms.Depot = composed(terms.Depot)
+			made := permit.Permit{Signer: port, Key: trust.GenerateKey(rand.Reader)}
+			terms.Key, terms.Label, terms.Expires = made.Key.Public(), args[0], time.Now().Add(time.Duration(lifetime)).UTC().Truncate(time.Second)
+			if _, err := call(a, a.signer(), control.PermitAddRoute, terms); err != nil {
+				return err
+			}
+			return a.print(createdPermit{terms, made.Reveal()}, func() { a.say("%s", made.Reveal()) })
+		}),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&terms.Depot, "depot", "", "the only depot that its tokens may be for")
+	flags.Uint32Var(&terms.PerDay, "per-day", 100, "the most machines that one day's tokens may admit")
+	flags.Var((*duration)(&terms.TokenLifetime), "token-expires", "the longest that its tokens may last")
+	flags.Var(&lifetime, "expires", "how long the permit lasts")
+	flags.StringVar(&address, "address", "", "the `host:port` at which the pipeline reaches this signer (default: its --permit-listen)")
+	return cmd
+}
+
+func (a *app) permitPort(address string) (trust.Coordinator, error) {
+	held, err := call(a, a.signer(), control.PermitListRoute, control.None{})
+	if err != nil {
+		return trust.Coordinator{}, err
+	}
+	if held.Listen == "" {
+		return trust.Coordinator{}, invalid("this signer has no permit port").
+			WithHint(`restart it with --permit-listen HOST:PORT, or with "listen" set in its config.json`)
+	}
+	address = cmp.Or(address, held.Listen)
+	if err := checkAddress("--address", address); err != nil {
+		return trust.Coordinator{}, err
+	}
+	card, err := a.dir(home.Signer).Card()
+	return trust.Coordinator{Address: address, Key: card.SealingKey}, err
+}
+
+func (a *app) permitList() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List this signer's permits",
+		Args:  cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			held, err := call(a, a.signer(), control.PermitListRoute, control.None{})
+			if err != nil {
+				return err
+			}
+			return a.print(held, func() {
+				table := a.table("LABEL", "DEPOT", "TODAY", "PER DAY", "EXPIRES")
+				for _, t := range held.Permits {
+					table.Row(t.Label, t.Depot, t.SpentOn(time.Now()), t.PerDay, t.Expires.Format(time.RFC3339))
+				}
+				table.Flush()
+			})
+		}),
+	}
+}
+
+func (a *app) permitWithdraw() *cobra.Command {
+	return &cobra.Command{
+		Use:     "withdraw LABEL",
+		Aliases: []string{"revoke"},
+		Short:   "End a permit",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.run(func(args []string) error {
+			err := a.confirm("Withdraw the permit %q?", args[0])
+			if err == nil {
+				_, err = call(a, a.signer(), control.PermitWithdrawRoute, args[0])
+			}
+			if err != nil {
+				return err
+			}
+			return a.print(control.None{}, func() {
+				a.say("Withdrawn. The tokens that it fetched still work; `meshlock token withdraw %q` stops them too.", args[0])
+			})
+		}),
+	}
+}
+
+func (a *app) tokenFetch() *cobra.Command {
+	var permitFile string
+	var wanted wire.TokenWanted
+	var lifetime duration
+	cmd := &cobra.Command{
+		Use:   "fetch --permit FILE",
+		Short: "Get a token from a signer over the network, with a permit",
+		Args:  noSecretArgument,
+		RunE: a.run(func([]string) error {
+			if err := checkTokenRequest(control.TokenRequest{Uses: wanted.Uses, Depot: wanted.Depot}); err != nil {
+				return invalid("%v", err)
+			}
+			text, err := a.readFile(permitFile)
+			if err != nil {
+				return err
+			}
+			held, err := permit.Parse(text)
+			if err != nil {
+				return invalid("%s: %v", permitFile, err)
+			}
+			ctx, cancel := context.WithTimeout(a.ctx, a.timeout)
+			defer cancel()
+			wanted.Depot = composed(wanted.Depot)
+			wanted.Seconds = uint32(min((time.Duration(lifetime)+time.Second-1)/time.Second, 1<<31))
+			token, err := held.Fetch(ctx, wanted)
+			if errors.Is(err, permit.ErrRefused) {
+				return control.Errorf(control.Refused, "%v", err)
+			} else if err != nil {
+				return control.Errorf(control.Unavailable, "%v", err)
+			}
+			return a.printToken(query.NewToken(token, ""))
+		}),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&permitFile, "permit", "", "the `file` that permit create printed")
+	flags.Uint32Var(&wanted.Uses, "uses", 1, "how many machines may join with it")
+	flags.StringVar(&wanted.Depot, "depot", "", "the only depot that they may join (default: the permit's)")
+	flags.Var(&lifetime, "expires", "how long it lasts (default: the longest that the permit allows)")
+	cobra.CheckErr(cmd.MarkFlagRequired("permit"))
+	return cmd
+}

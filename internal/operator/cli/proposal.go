@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/operator/control"
+)
+
+func (a *app) proposalCommand() *cobra.Command {
+	cmd := a.family(&cobra.Command{Use: "proposal", Aliases: []string{"proposals"}, Short: "List, read and carry the proposals that wait for approvals"},
+		(*app).proposalList, (*app).proposalShow, (*app).proposalExport, (*app).proposalImport, (*app).proposalWait, (*app).proposalDiscard)
+	cmd.RunE = a.proposalList().RunE
+	return cmd
+}
+
+func (a *app) proposalList() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the proposals that this signer holds",
+		Args:  cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			reviews, err := call(a, a.signer(), control.ProposalsRoute, control.None{})
+			if err != nil {
+				return err
+			}
+			return a.print(reviews, func() {
+				table := a.table("ID", "APPROVED BY", "MISSING", "WHAT")
+				for _, r := range reviews {
+					table.Row(r.ID, strings.Join(r.Approved, ", "), r.Missing, headline(r))
+				}
+				table.Flush()
+			})
+		}),
+	}
+}
+
+func headline(r control.Review) string {
+	text := r.Does[0]
+	if len(r.Does) > 1 {
+		text += fmt.Sprintf(" (%d more)", len(r.Does)-1)
+	}
+	if r.Problem != "" {
+		text += " STUCK: " + r.Problem
+	}
+	return text
+}
+
+// proposalReader makes a command that prints something of one proposal.
+func (a *app) proposalReader(use, help string, text func(control.Review)) *cobra.Command {
+	return &cobra.Command{
+		Use:   use,
+		Short: help,
+		Args:  cobra.ExactArgs(1),
+		RunE: a.run(func(args []string) error {
+			review, err := a.review(a.signer(), control.ReviewRoute, args[0])
+			if err != nil {
+				return err
+			}
+			return a.print(review, func() { text(review) })
+		}),
+	}
+}
+
+func (a *app) proposalShow() *cobra.Command {
+	return a.proposalReader("show ID|FILE", "Say in plain words what a proposal would do", func(review control.Review) {
+		describeReview(a.say, review)
+		a.printOutcome(outcome{Review: review})
+	})
+}
+
+func (a *app) proposalExport() *cobra.Command {
+	return a.proposalReader("export ID", "Print a proposal as a file, for a cold signer", func(review control.Review) {
+		a.say("%s", strings.TrimSpace(review.Proposal))
+	})
+}
+
+func (a *app) proposalImport() *cobra.Command {
+	return &cobra.Command{
+		Use:   "import FILE...",
+		Short: "Take in a proposal's file and its approvals, without approving it",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: a.run(func(args []string) error {
+			client := a.signer()
+			return a.eachProposal(args, func(arg string) (outcome, error) {
+				review, err := a.review(client, control.ImportRoute, arg)
+				if err != nil {
+					return outcome{}, err
+				}
+				return a.settle(client, review)
+			})
+		}),
+	}
+}
+
+func (a *app) proposalWait() *cobra.Command {
+	return &cobra.Command{
+		Use:   "wait ID|FILE...",
+		Short: "Wait, within --timeout, until proposals are approved and sealed",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: a.run(func(args []string) error {
+			client := a.signer()
+			return a.eachProposal(args, func(arg string) (outcome, error) {
+				review, err := a.review(client, control.ReviewRoute, arg)
+				if err == nil {
+					err = a.poll("approvals", func() (_ bool, err error) {
+						review, err = call(a, client, control.ReviewRoute, review.Proposal)
+						return review.Missing == 0 || review.Done || review.Problem != "", err
+					})
+				}
+				if err != nil {
+					return outcome{}, err
+				}
+				if review.Done {
+					return outcome{Review: review}, nil
+				} else if review.Missing > 0 {
+					return outcome{}, control.Errorf(control.Refused, "%s", review.Problem)
+				}
+				return a.settle(client, review)
+			})
+		}),
+	}
+}
+
+func (a *app) proposalDiscard() *cobra.Command {
+	return &cobra.Command{
+		Use:   "discard ID",
+		Short: "Drop a proposal from this signer; approvals already given still count",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.run(func(args []string) error {
+			if _, err := call(a, a.signer(), control.DiscardRoute, args[0]); err != nil {
+				return err
+			}
+			return a.print(control.None{}, func() { a.say("Discarded.") })
+		}),
+	}
+}

@@ -1,0 +1,182 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+)
+
+// slowSeal is how long a revocation may take before the operator is told what happens meanwhile.
+const slowSeal = 4 * time.Second
+
+func init() { register(groupMachines, (*app).revokeCommand, (*app).pardonCommand) }
+
+// revocation is the result of `revoke`.
+type revocation struct {
+	// Machines are those that this run acts on, and AlreadyGone those that it need not.
+	Machines    []control.Machine `json:"machines"`
+	AlreadyGone []control.Machine `json:"already_gone,omitempty"`
+	// Receipt is of the last update that was sealed, if every one was.
+	Receipt     *control.Receipt `json:"receipt,omitempty"`
+	Proposals   []outcome        `json:"proposals,omitempty"`
+	Enforcement *enforcement     `json:"enforcement,omitempty"`
+}
+
+func (a *app) revokeCommand() *cobra.Command {
+	var csvFile string
+	var wait bool
+	cmd := &cobra.Command{
+		Use:   "revoke MACHINE... | --csv FILE",
+		Short: "Cut machines off for good (on a signer)",
+		Long: `Cut machines off for good. Run it on a signer. A machine is given by its name,
+mesh address or key.
+
+One signer may revoke a few machines alone, and that works even with the
+coordinator and the other signers down. Beyond its budget the command makes
+proposals for other signers to approve, and exits with code 7.
+
+` + machinesCSVHelp + ` Machines that have
+already gone are passed over, so an interrupted run is safe to repeat.`,
+		Example: "  meshlock revoke laptop-17\n  meshlock revoke --csv closed-depot.csv --dry-run",
+		RunE: a.run(func(args []string) error {
+			result, err := a.revoke(args, csvFile)
+			if err == nil && wait && !a.dryRun && (result.Receipt != nil || len(result.Machines) == 0) {
+				result.Enforcement, err = a.awaitEnforcement(a.signer(), false)
+			}
+			if err != nil {
+				return err
+			}
+			if err := a.print(result, func() {
+				a.printRevocation(result)
+				a.printEnforcement(result.Enforcement)
+			}); err != nil {
+				return err
+			}
+			return cmp.Or(pending(result.Proposals...), result.Enforcement.incomplete())
+		}),
+	}
+	cmd.Flags().StringVar(&csvFile, "csv", "", "read the machines from this `file`")
+	waitFlag(cmd, &wait)
+	return a.withDryRun(cmd)
+}
+
+func (a *app) revoke(names []string, csvFile string) (revocation, error) {
+	client := a.signer()
+	result := revocation{Machines: []control.Machine{}}
+	machines, err := a.selectMachines(client, names, csvFile)
+	if err != nil {
+		return result, err
+	}
+	for _, m := range machines {
+		if m.Gone() {
+			result.AlreadyGone = append(result.AlreadyGone, m)
+		} else {
+			result.Machines = append(result.Machines, m)
+		}
+	}
+	if len(result.Machines) == 0 || a.dryRun {
+		return result, nil
+	}
+	if !a.yes {
+		listSome(a.note, result.Machines)
+	}
+	if err := a.confirm("Revoke %s for good?", terminal.Count(len(result.Machines), "machine")); err != nil {
+		return result, err
+	}
+	receipt, err := a.revokeAlone(client, result.Machines)
+	if control.Is(err, control.NeedsApprovals) {
+		return result, a.revokeTogether(client, &result)
+	}
+	result.Receipt = &receipt
+	return result, err
+}
+
+func (a *app) revokeAlone(client *control.Client, machines []control.Machine) (control.Receipt, error) {
+	slow := time.AfterFunc(slowSeal, func() {
+		a.note("Not sealed yet. Meanwhile the signer spreads a notice, which machines enforce as soon as they hear it.")
+	})
+	defer slow.Stop()
+	receipt, err := call(a, client, control.RevokeRoute, targetsOf(machines))
+	if control.Is(err, control.Unavailable) {
+		now, _ := call(a, client, control.ResolveRoute, []string{machines[0].Identity.String()})
+		if len(now) == 1 && now[0].Machine != nil && now[0].Machine.State == control.StateBlocked {
+			err = control.Errorf(control.Unavailable, "the revocation is spreading as a notice, but is not sealed yet").
+				WithHint("the signer keeps trying; `meshlock doctor` says what is holding it up")
+		}
+	}
+	return receipt, err
+}
+
+// revokeTogether proposes the machines in batches. The same machines give the
+// same proposals, so a second run adds to the approvals of the first.
+func (a *app) revokeTogether(client *control.Client, result *revocation) error {
+	targets := targetsOf(result.Machines)
+	slices.SortFunc(targets, func(x, y trust.Target) int { return cmp.Compare(x.Slot, y.Slot) })
+	progress, done := terminal.NewProgress(a.errOut, "proposing", len(targets)), 0
+	defer progress.Close()
+	for batch := range slices.Chunk(targets, trust.MaxItems) {
+		review, err := call(a, client, control.ProposeRoute, control.Draft{Revoke: batch})
+		if err != nil {
+			return fmt.Errorf("after %d of %d machines: %w", done, len(targets), err)
+		}
+		proposed, err := a.settle(client, review)
+		if err != nil {
+			return fmt.Errorf("after %d of %d machines: %w", done, len(targets), err)
+		}
+		proposed.Does = nil // the result already lists the machines
+		result.Proposals, result.Receipt = append(result.Proposals, proposed), proposed.Receipt
+		done += len(batch)
+		progress.Set(done)
+	}
+	if pending(result.Proposals...) != nil {
+		result.Receipt = nil
+	}
+	return nil
+}
+
+func (a *app) printRevocation(r revocation) {
+	count := terminal.Count(len(r.Machines), "machine")
+	if len(r.Machines) == 1 {
+		count = r.Machines[0].Name
+	}
+	if len(r.AlreadyGone) == 1 {
+		a.say("%s has already gone: %s.", r.AlreadyGone[0].Name, r.AlreadyGone[0].Reason)
+	} else if len(r.AlreadyGone) > 1 {
+		a.say("%d machines have already gone.", len(r.AlreadyGone))
+	}
+	switch {
+	case len(r.Machines) == 0:
+	case a.dryRun:
+		a.say("Would revoke %s:", terminal.Count(len(r.Machines), "machine"))
+		a.printMachines(r.Machines)
+	case r.Receipt != nil:
+		a.say("Revoked %s at height %d.", count, r.Receipt.Height)
+	default:
+		a.say("Revoking %s is beyond what this signer may do alone.", count)
+		for _, proposed := range r.Proposals {
+			a.printOutcome(proposed)
+		}
+	}
+}
+
+func (a *app) pardonCommand() *cobra.Command {
+	return a.withDryRun(&cobra.Command{
+		Use:   "pardon MACHINE",
+		Short: "Propose to lift one signer's unsealed notice against a machine",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.run(func(args []string) error {
+			machines, err := a.selectMachines(a.signer(), args, "")
+			if err != nil {
+				return err
+			}
+			return a.propose(control.Draft{Pardon: targetsOf(machines)})
+		}),
+	})
+}

@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+)
+
+const (
+	secretPrefix  = "meshlock-secret-1-"
+	readBackTries = 3
+	// clearScreen also clears the scroll-back, so the secret must come from where it was stored.
+	clearScreen = "\x1b[H\x1b[2J\x1b[3J"
+)
+
+const secretsHelp = `A disablement secret switches the lock off, and is the only way out if too many
+signers' keys are lost. The command does not finish until one has been read back
+from where it was stored. There are three ways:
+
+  on a terminal   the secrets are shown once, and you type one back
+  --secrets-dir   each is written to a file there, such as on a removable drive,
+                  and read back from it
+  --hash          they were made elsewhere by ` + "`meshlock disablement generate`" + `;
+                  give their hashes, and one of the secrets with --read-back`
+
+func revealSecret(s trust.Secret) string { return secretPrefix + hex.EncodeToString(s[:]) }
+
+// parseSecret passes over spaces and case, since a secret may come from paper.
+func parseSecret(text string) (trust.Secret, error) {
+	digits := strings.TrimPrefix(strings.ToLower(strings.Join(strings.Fields(text), "")), secretPrefix)
+	raw, err := hex.DecodeString(digits)
+	if err != nil || len(raw) != len(trust.Secret{}) {
+		return trust.Secret{}, invalid("not a disablement secret: one is %s and 64 hexadecimal digits", secretPrefix)
+	}
+	return trust.Secret(raw), nil
+}
+
+func (a *app) readDisablement(path string) (trust.Secret, error) {
+	text, err := a.readSecret(path, "Disablement secret")
+	if err != nil {
+		return trust.Secret{}, err
+	}
+	return parseSecret(text)
+}
+
+func newSecrets(count int) (secrets []trust.Secret, hashes []trust.Hash) {
+	for range count {
+		var secret trust.Secret
+		rand.Read(secret[:])
+		secrets, hashes = append(secrets, secret), append(hashes, secret.Hash())
+	}
+	return secrets, hashes
+}
+
+// storeSecrets names each file after its hash, so that none is ever overwritten.
+func storeSecrets(dir string, secrets []trust.Secret) (paths []string, err error) {
+	if _, err := disk.MakeDir(dir); err != nil {
+		return nil, err
+	}
+	for _, secret := range secrets {
+		path := filepath.Join(dir, "secret-"+short(secret.Hash()))
+		if err := home.WriteNew(path, []byte(revealSecret(secret)+"\n")); err != nil {
+			return nil, err
+		}
+		paths = append(paths, path)
+	}
+	return paths, nil
+}
+
+// secretFlags say where a new set of disablement secrets comes from.
+type secretFlags struct {
+	count    int
+	dir      string
+	hashes   []string
+	readBack string
+}
+
+func (f *secretFlags) bind(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.IntVar(&f.count, "gen-disablements", 2, "how many disablement secrets to make")
+	flags.StringVar(&f.dir, "secrets-dir", "", "store the disablement secrets in this `directory`")
+	flags.StringSliceVar(&f.hashes, "hash", nil, "the `hash` of a disablement secret that was made elsewhere (repeatable)")
+	flags.StringVar(&f.readBack, "read-back", "", "with --hash, a `file` that holds one of those secrets")
+	cmd.MarkFlagsMutuallyExclusive("hash", "secrets-dir")
+	cmd.MarkFlagsMutuallyExclusive("hash", "gen-disablements")
+	cmd.MarkFlagsMutuallyExclusive("read-back", "secrets-dir")
+}
+
+// check fails early where establish could not succeed.
+func (f *secretFlags) check(a *app) error {
+	switch {
+	case f.count < 1 || max(f.count, len(f.hashes)) > trust.MaxDisablements:
+		return invalid("there must be 1 to %d disablement secrets", trust.MaxDisablements)
+	case f.readBack != "" && len(f.hashes) == 0:
+		return invalid("--read-back goes with --hash")
+	case f.dir == "" && f.readBack == "" && (!terminal.IsTerminal(a.in) || !terminal.IsTerminal(a.errOut)):
+		return invalid("a disablement secret must be stored and read back, and this is not a terminal").
+			WithHint("pass --secrets-dir, or --hash with --read-back")
+	}
+	return nil
+}
+
+// establish returns the hashes of a set of secrets, one of which has been read back.
+func (f *secretFlags) establish(a *app) ([]trust.Hash, error) {
+	if len(f.hashes) > 0 {
+		hashes := make([]trust.Hash, len(f.hashes))
+		for i, text := range f.hashes {
+			if hashes[i].UnmarshalText([]byte(text)) != nil {
+				return nil, invalid("--hash number %d is not 64 hexadecimal digits", i+1)
+			}
+		}
+		return hashes, a.readBack(f.readBack, hashes)
+	}
+	secrets, hashes := newSecrets(f.count)
+	if f.dir == "" {
+		return hashes, a.dictate(secrets, hashes)
+	}
+	paths, err := storeSecrets(f.dir, secrets)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		if err := a.readBack(path, hashes); err != nil {
+			return nil, err
+		}
+	}
+	a.note("Stored %s in %s and read them back. Whoever holds one can switch the lock off.", terminal.Count(len(paths), "disablement secret"), f.dir)
+	return hashes, nil
+}
+
+func (a *app) readBack(path string, hashes []trust.Hash) error {
+	secret, err := a.readDisablement(path)
+	if err == nil && !slices.Contains(hashes, secret.Hash()) {
+		err = control.Errorf(control.Refused, "the secret that was read back is not one of the set; nothing was changed")
+	}
+	return err
+}
+
+// dictate shows secrets once, and has one typed back.
+func (a *app) dictate(secrets []trust.Secret, hashes []trust.Hash) error {
+	a.note("\nStore these disablement secrets apart from the signers. They are shown only now.\n")
+	for _, secret := range secrets {
+		a.note("  %s", revealSecret(secret))
+	}
+	if _, err := terminal.AskSecret(a.ctx, a.in, a.errOut, "\nPress Enter once they are stored"); err != nil {
+		return err
+	}
+	if os.Getenv("TERM") != "dumb" {
+		fmt.Fprint(a.errOut, clearScreen)
+	}
+	a.note("Now read one back from where you stored it.")
+	for try := 1; ; try++ {
+		err := a.readBack("", hashes)
+		if err == nil || try == readBackTries || a.ctx.Err() != nil {
+			return err
+		}
+		a.note("That is not one of them. Try again.")
+	}
+}

@@ -1,0 +1,195 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/daemon"
+)
+
+func init() { register(groupSetUp, (*app).signerCommand) }
+
+func (a *app) signerCommand() *cobra.Command {
+	return a.family(&cobra.Command{Use: "signer", Aliases: []string{"signers"}, Short: "Run, list, add and remove signers"},
+		(*app).signerKeygen, (*app).signerRun, (*app).signerPassphrase, (*app).signerList,
+		(*app).signerAdd, (*app).signerRemove, (*app).signerVotes, (*app).signerRefill)
+}
+
+func (a *app) signerKeygen() *cobra.Command {
+	var name, passphraseFile string
+	var cold, unencrypted bool
+	cmd := &cobra.Command{
+		Use:     "keygen",
+		Aliases: []string{"init"},
+		Short:   "Make a signer's keys on this machine, and print its public card",
+		Long: `Make a signer's keys on this machine, and print its public card. The keys never
+leave the directory, and are encrypted under a passphrase. Hand the card to
+whoever runs ` + "`meshlock init` or `meshlock signer add`.",
+		Example: "  meshlock signer keygen --name alice > alice.card",
+		Args:    cobra.NoArgs,
+		RunE: a.run(func([]string) (err error) {
+			name = cmp.Or(name, hostname())
+			if err := trust.CheckName(name); err != nil {
+				return invalid("--name %q: %v", name, err)
+			}
+			passphrase := ""
+			if !unencrypted {
+				if passphrase, err = a.newPassphrase(passphraseFile); err != nil {
+					return err
+				}
+			}
+			dir := a.dir(home.Signer)
+			keys := home.SignerKeys{Signing: trust.GenerateKey(rand.Reader), Sealing: trust.GenerateKey(rand.Reader)}
+			card, err := dir.NewSigner(name, cold, keys, passphrase)
+			if err != nil {
+				return err
+			}
+			return a.printCard(dir, card)
+		}),
+	}
+	cmd.Flags().StringVar(&name, "name", "", "the signer's name (default: the host's)")
+	cmd.Flags().BoolVar(&cold, "cold", false, "a key that is kept offline: it approves by file, and has no vote")
+	cmd.Flags().BoolVar(&unencrypted, "unencrypted", false, "store the keys with no passphrase")
+	passphraseFlag(cmd, &passphraseFile)
+	cmd.MarkFlagsMutuallyExclusive("unencrypted", "passphrase-file")
+	return cmd
+}
+
+func hostname() string {
+	name, _ := os.Hostname() // without one, the name check asks for --name
+	return name
+}
+
+func (a *app) printCard(dir home.Dir, card home.Card) error {
+	line, err := json.Marshal(card)
+	if err != nil {
+		return err
+	}
+	a.note("The keys are in %s. This public card is also in %s.", dir.KeysPath(), dir.CardPath())
+	return a.print(card, func() { a.say("%s", line) })
+}
+
+// readCards reads the cards in some files. Each must be of the role, if one is given.
+func (a *app) readCards(paths []string, role home.Role) ([]home.Card, error) {
+	var all []home.Card
+	for _, path := range paths {
+		data, err := a.readFile(path)
+		if err != nil {
+			return nil, err
+		}
+		cards, err := home.ParseCards(data)
+		if err != nil {
+			return nil, invalid("%s: %v", path, err).WithHint("`signer keygen` and `replica keygen` print cards")
+		}
+		for _, card := range cards {
+			if role != "" && card.Role != role {
+				return nil, invalid("%s is the card of a %s, not of a %s", path, card.Role, role)
+			}
+			if card.Role == home.Replica {
+				if err := checkAddress("in "+path+", the address", card.Address); err != nil {
+					return nil, err
+				}
+			}
+		}
+		all = append(all, cards...)
+	}
+	return all, nil
+}
+
+func (a *app) signerRun() *cobra.Command {
+	var flags runFlags
+	var passphraseFile, provision string
+	cmd := &cobra.Command{
+		Use:   "run",
+		Short: "Run a signer until it is stopped",
+		Long: `Run a signer until it is stopped. It dials the replicas and needs no open port.
+
+The passphrase comes from --passphrase-file, else from the systemd credential
+` + passphraseCredential + `, else from the terminal.`,
+		Args: cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			options, err := a.ledgerOptions(&flags, home.Signer)
+			if err != nil {
+				return err
+			}
+			options.Config.Listen = cmp.Or(provision, options.Config.Listen)
+			keys, err := a.signerKeys(options.Dir, passphraseFile)
+			if err != nil {
+				return err
+			}
+			return daemon.RunSigner(a.ctx, options, keys)
+		}),
+	}
+	flags.bind(cmd, home.Signer)
+	passphraseFlag(cmd, &passphraseFile)
+	cmd.Flags().StringVar(&provision, "permit-listen", "", "issue tokens to the holders of permits, on this `host:port`")
+	return cmd
+}
+
+func (a *app) signerPassphrase() *cobra.Command {
+	var oldFile, newFile string
+	cmd := &cobra.Command{
+		Use:   "passphrase",
+		Short: "Encrypt this signer's keys, or change their passphrase",
+		Args:  cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			dir := a.dir(home.Signer)
+			if _, err := dir.ConfigOf(home.Signer); err != nil {
+				return err
+			}
+			keys, err := a.signerKeys(dir, oldFile)
+			if err != nil {
+				return err
+			}
+			passphrase, err := a.newPassphrase(newFile)
+			if err == nil {
+				err = dir.EncryptSignerKeys(keys, passphrase)
+			}
+			if err != nil {
+				return err
+			}
+			return a.print(control.None{}, func() { a.say("The keys in %s have the new passphrase.", dir.KeysPath()) })
+		}),
+	}
+	passphraseFlag(cmd, &oldFile)
+	cmd.Flags().StringVar(&newFile, "new-passphrase-file", "", "read the new passphrase from this `file`")
+	return cmd
+}
+
+func (a *app) signerList() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the signers, current and removed",
+		Args:  cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			authority, err := a.authority()
+			if err != nil {
+				return err
+			}
+			return a.print(authority.Signers, func() { a.printSigners(authority.Signers) })
+		}),
+	}
+}
+
+func (a *app) printSigners(signers []control.Signer) {
+	table := a.table("SIGNER", "VOTES", "BUDGET", "KEY", "STATE")
+	for _, s := range signers {
+		state := s.State
+		if s.State != control.SignerCurrent {
+			state = fmt.Sprintf("%s; %s adopted its machines up to height %d", s.State, s.Heir, s.CutOff)
+		}
+		table.Row(s.Name, s.Votes, s.Budget, short(s.SigningKey), state)
+	}
+	table.Flush()
+}
+
+// short abbreviates a key or hash. Commands accept it for the whole.
+func short(key fmt.Stringer) string { return key.String()[:16] }

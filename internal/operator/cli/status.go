@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+)
+
+func init() { register(groupAnswers, (*app).statusCommand, (*app).logCommand) }
+
+func (a *app) statusCommand() *cobra.Command {
+	var wait bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show this node's head, its health and the signers that it trusts",
+		Args:  cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			client := a.client(anyRole...)
+			var status control.Status
+			var err, late error
+			ready := func() (bool, error) {
+				status, err = call(a, client, control.StatusRoute, control.None{})
+				return !wait || err == nil && status.Ready, nil
+			}
+			if late = a.poll("the node to be ready", ready); err != nil {
+				return err
+			}
+			return cmp.Or(a.print(status, func() { a.printStatus(&status) }), late)
+		}),
+	}
+	cmd.Flags().BoolVar(&wait, "wait", false, "first wait, within --timeout, until the node is up and ready")
+	return cmd
+}
+
+func (a *app) printStatus(s *control.Status) {
+	table := a.table()
+	health := "ready"
+	if !s.Ready {
+		health = "not ready: " + s.Problem
+	}
+	table.Row(s.Role, fmt.Sprintf("%s (process %d)", health, s.PID))
+	for _, alarm := range s.Alarms {
+		table.Row("ALARM", alarm)
+	}
+	roleRows(table, s)
+	if s.Authority == nil {
+		table.Flush()
+		return
+	}
+	lock, freshness := "on", ""
+	if s.LockOff {
+		lock = "OFF"
+	}
+	if s.Stale {
+		freshness = "; STALE: nothing fresh has been heard"
+	}
+	table.Row("lock", lock)
+	table.Row("network", s.Network)
+	table.Row("head", fmt.Sprintf("%d (%s) of %s%s", s.Height, short(s.Head), s.HeadTime.Format(time.RFC3339), freshness))
+	table.Row("machines", s.Machines)
+	if s.Notices > 0 {
+		table.Row("notices", fmt.Sprintf("%d in force and not sealed", s.Notices))
+	}
+	table.Row("quorum", fmt.Sprintf("a seal takes %d of %s, and a change %s",
+		s.Authority.Quorum, terminal.Count(s.Authority.Votes, "vote"), terminal.Count(s.Authority.Approvals, "approval")))
+	table.Flush()
+	a.say("")
+	a.printSigners(s.Authority.Signers)
+}
+
+func roleRows(table terminal.Table, s *control.Status) {
+	if r := s.Replica; r != nil {
+		table.Row("leader", cmp.Or(r.LeaderAddress, "none"))
+		table.Row("connected", fmt.Sprintf("%s with %s; %s", terminal.Count(len(r.Signers), "signer"), terminal.Count(r.Votes, "vote"), terminal.Count(s.Links.Open, "link")))
+	}
+	if r := s.Signer; r != nil {
+		table.Row("name", r.Name)
+		table.Row("connected", terminal.Count(r.Replicas, "replica"))
+		table.Row("waiting", terminal.Count(r.Waiting, "update")+", "+terminal.Count(r.Proposals, "proposal"))
+	}
+	if r := s.Agent; r != nil && r.Machine != nil {
+		table.Row("machine", fmt.Sprintf("%s in %s, at %s", r.Machine.Name, r.Machine.Depot, r.Machine.MeshIP))
+		table.Row("identity", r.Machine.Identity)
+		table.Row("node key", fmt.Sprintf("%s (generation %d)", r.Machine.NodeKey, r.Machine.Generation))
+		table.Row("tunnels", r.Peers)
+	}
+}
+
+func (a *app) logCommand() *cobra.Command {
+	var limit int
+	var before uint64
+	cmd := &cobra.Command{
+		Use:   "log",
+		Short: "List sealed updates, newest first (on a signer or replica)",
+		Args:  cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			if limit < 1 {
+				return invalid("--limit must be at least 1")
+			}
+			log, err := a.readLog(before, limit)
+			if err != nil {
+				return err
+			}
+			return a.print(log, func() { a.printLog(log) })
+		}),
+	}
+	cmd.Flags().IntVarP(&limit, "limit", "n", 50, "the most updates to list")
+	cmd.Flags().Uint64Var(&before, "before", 0, "list only updates below this `height`")
+	return cmd
+}
+
+func (a *app) readLog(before uint64, limit int) ([]control.LogEntry, error) {
+	client := a.ledger()
+	var log []control.LogEntry
+	for {
+		page, err := call(a, client, control.LogRoute, control.LogRequest{Before: before, Limit: limit - len(log)})
+		if err != nil || len(page) == 0 {
+			return log, err
+		}
+		log, before = append(log, page...), page[len(page)-1].Height
+		if len(log) >= limit || before == 0 {
+			return log[:min(limit, len(log))], nil
+		}
+	}
+}
+
+func (a *app) printLog(log []control.LogEntry) {
+	table := a.table("HEIGHT", "TIME", "UPDATE", "BY", "WHAT")
+	for _, entry := range log {
+		items := entry.Items
+		if len(items) > maxShown {
+			items = append(items[:maxShown:maxShown], fmt.Sprintf("and %d more; --json lists them all", len(items)-maxShown))
+		}
+		table.Row(entry.Height, entry.Time.Format(time.RFC3339), entry.Kind, strings.Join(entry.By, ", "), items[0])
+		for _, item := range items[1:] {
+			table.Row("", "", "", "", item)
+		}
+	}
+	table.Flush()
+}

@@ -1,0 +1,237 @@
+package cli
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+)
+
+func init() { register(groupMachines, (*app).tokenCommand) }
+
+// tokenCommand on its own is `token create`.
+func (a *app) tokenCommand() *cobra.Command {
+	cmd := a.tokenCreate()
+	cmd.Use, cmd.Aliases, cmd.Short = "token", nil, "Issue, list and withdraw join tokens (on a signer)"
+	cmd.AddCommand(a.tokenCreate(), a.tokenList(), a.tokenWithdraw(), a.tokenFetch())
+	return cmd
+}
+
+// parseDuration reads a positive duration, which may also be in days: 90m, 36h, 7d.
+func parseDuration(text string) (time.Duration, error) {
+	d, err := time.ParseDuration(text)
+	if digits, inDays := strings.CutSuffix(text, "d"); inDays {
+		var days uint64
+		days, err = strconv.ParseUint(digits, 10, 16)
+		d = time.Duration(days) * 24 * time.Hour
+	}
+	if err != nil || d <= 0 {
+		return 0, errors.New("want a duration such as 90m, 36h or 7d")
+	}
+	return d, nil
+}
+
+// duration is a flag that parseDuration reads.
+type duration time.Duration
+
+func (d *duration) Type() string { return "duration" }
+
+func (d *duration) String() string {
+	if days := time.Duration(*d) / (24 * time.Hour); days > 0 && time.Duration(*d)%(24*time.Hour) == 0 {
+		return strconv.Itoa(int(days)) + "d"
+	}
+	return time.Duration(*d).String()
+}
+
+func (d *duration) Set(text string) error {
+	parsed, err := parseDuration(text)
+	*d = duration(parsed)
+	return err
+}
+
+func tokenFlags(cmd *cobra.Command, request *control.TokenRequest) {
+	flags := cmd.Flags()
+	request.Lifetime = 24 * time.Hour
+	flags.Uint32Var(&request.Uses, "uses", 1, "how many machines may join with it")
+	flags.StringVar(&request.Depot, "depot", "", "the only depot that they may join")
+	flags.Var((*duration)(&request.Lifetime), "expires", "how long it lasts, such as 90m or 7d")
+	flags.StringVar(&request.Label, "label", "", "what it is for, to show in lists")
+}
+
+func checkTokenRequest(request control.TokenRequest) error {
+	if request.Uses == 0 || request.Uses > math.MaxInt32 {
+		return errors.New("uses must be a whole number, at least 1")
+	}
+	for _, text := range []string{request.Depot, request.Label} {
+		if err := trust.CheckName(text); text != "" && err != nil {
+			return errors.New(strconv.Quote(text) + ": " + err.Error())
+		}
+	}
+	return nil
+}
+
+func (a *app) tokenCreate() *cobra.Command {
+	var request control.TokenRequest
+	var csvFile, outFile string
+	cmd := &cobra.Command{
+		Use:     "create",
+		Aliases: []string{"issue", "new"},
+		Short:   "Issue a join token, or one for each row of a CSV file",
+		Long: `Issue a join token and print it. Run it on a signer, which must be running when a
+machine joins with it. A token is a secret, and is shown only once.
+
+With --csv it issues a token for each row, into the CSV file --out. The heading
+row needs a column called name, and may have depot, uses and expires; the flags
+fill what a row leaves empty. Every bad row is named before any token is issued.
+Rows that --out already holds are passed over, so a run is safe to repeat.`,
+		Example: "  meshlock token create --depot leeds --uses 200 --expires 7d > leeds.token\n  meshlock token create --csv tills.csv --out tills-tokens.csv",
+		Args:    noSecretArgument,
+		RunE: a.run(func([]string) error {
+			request.Depot = composed(request.Depot)
+			if err := checkTokenRequest(request); err != nil {
+				return invalid("%v", err)
+			}
+			if csvFile != "" {
+				return a.issueFromSheet(csvFile, outFile, request)
+			} else if outFile != "" {
+				return invalid("--out goes with --csv")
+			}
+			if a.dryRun {
+				return a.print(request, func() { a.say("Would issue 1 token.") })
+			}
+			tokens, err := call(a, a.signer(), control.TokensRoute, []control.TokenRequest{request})
+			if err != nil {
+				return err
+			}
+			return a.printToken(tokens[0])
+		}),
+	}
+	tokenFlags(cmd, &request)
+	cmd.Flags().StringVar(&csvFile, "csv", "", "issue a token for each row of this `file`")
+	cmd.Flags().StringVar(&outFile, "out", "", "with --csv, the `file` that receives the tokens")
+	return a.withDryRun(cmd)
+}
+
+func (a *app) printToken(token control.Token) error {
+	if !a.json {
+		a.note("Token %s admits %s until %s. On each, run `meshlock join` and paste it.",
+			short(token.ID), terminal.Count(token.Uses, "machine"), token.Expires.Format(time.RFC3339))
+	}
+	return a.print(token, func() { a.say("%s", token.Secret) })
+}
+
+func (a *app) tokenList() *cobra.Command {
+	var all bool
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List the tokens that this signer issued and that still work",
+		Args:  cobra.NoArgs,
+		RunE: a.run(func([]string) error {
+			issued, err := call(a, a.signer(), control.TokenListRoute, control.None{})
+			if err != nil {
+				return err
+			}
+			tokens := []control.Token{}
+			for _, token := range issued {
+				if all || token.State == control.TokenValid {
+					tokens = append(tokens, token)
+				}
+			}
+			return a.print(tokens, func() {
+				table := a.table("ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "LABEL")
+				for _, t := range tokens {
+					table.Row(short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), t.Label)
+				}
+				table.Flush()
+				if hidden := len(issued) - len(tokens); hidden > 0 {
+					a.note("--all adds %s: used up, expired or withdrawn.", terminal.Count(hidden, "token"))
+				}
+			})
+		}),
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "also those that are used up, expired or withdrawn")
+	return cmd
+}
+
+func (a *app) tokenWithdraw() *cobra.Command {
+	var tokenFile string
+	cmd := &cobra.Command{
+		Use:     "withdraw ID|LABEL...",
+		Aliases: []string{"revoke"},
+		Short:   "Withdraw tokens; machines that they admitted stay",
+		Long: `Withdraw tokens. Machines that they admitted earlier stay. On the signer that
+issued a token, its label or the start of its ID will do. Any other signer needs
+the whole ID, or the token itself with --token-file.`,
+		RunE: a.run(func(args []string) error {
+			client := a.signer()
+			ids, err := a.findTokens(client, args, tokenFile)
+			if err != nil {
+				return err
+			}
+			if err := a.confirm("Withdraw %s?", terminal.Count(len(ids), "token")); err != nil {
+				return err
+			}
+			receipt, err := call(a, client, control.WithdrawRoute, ids)
+			if err != nil {
+				return err
+			}
+			return a.print(receipt, func() { a.say("Withdrew %s at height %d.", terminal.Count(len(ids), "token"), receipt.Height) })
+		}),
+	}
+	cmd.Flags().StringVar(&tokenFile, "token-file", "", "withdraw the token in this `file`")
+	return cmd
+}
+
+func (a *app) readToken(path string) (*trust.Token, error) {
+	text, err := a.readSecret(path, "Join token")
+	if err != nil {
+		return nil, err
+	}
+	token, err := trust.ParseToken(text)
+	if err != nil {
+		return nil, invalid("%v", err)
+	}
+	return token, nil
+}
+
+func (a *app) findTokens(client *control.Client, names []string, tokenFile string) (ids []trust.PublicKey, err error) {
+	if tokenFile != "" {
+		token, err := a.readToken(tokenFile)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, token.Grant.Key)
+	} else if len(names) == 0 {
+		return nil, invalid("give the tokens' IDs or labels, or --token-file")
+	}
+	issued, err := call(a, client, control.TokenListRoute, control.None{})
+	if err != nil {
+		return nil, err
+	}
+	for i, name := range names {
+		before := len(ids)
+		for _, token := range issued {
+			if name != "" && token.Label == name || proposal.NamesKey(name, token.ID) {
+				ids = append(ids, token.ID)
+			}
+		}
+		if len(ids) > before {
+			continue
+		}
+		var id trust.PublicKey
+		if id.UnmarshalText([]byte(name)) != nil { // name may be a token given by mistake, so it is not quoted
+			return nil, control.Errorf(control.NotFound, "argument %d is not the ID or label of a token that this signer issued", i+1).
+				WithHint("`meshlock token list --all` shows them")
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}

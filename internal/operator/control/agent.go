@@ -1,0 +1,45 @@
+package control
+
+import (
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
+)
+
+// An agent's routes.
+var (
+	JoinRoute   = Route[JoinRequest, Machine]{Path: "/v1/join"}
+	ApplyRoute  = Route[ApplyRequest, trust.Application]{Path: "/v1/apply"}
+	RotateRoute = Route[None, Machine]{Path: "/v1/rotate"}
+	LeaveRoute  = Route[None, None]{Path: "/v1/leave"}
+	// PingRoute takes a peer's name or mesh address.
+	PingRoute = Route[string, Pong]{Path: "/v1/ping"}
+)
+
+// Enrolment says who a machine is to be.
+type Enrolment struct {
+	Name  string `json:"name"`
+	Depot string `json:"depot"`
+	// Config, if set, replaces the agent's settings.
+	Config *home.Config `json:"config,omitempty"`
+}
+
+// JoinRequest enrols a machine with a token.
+type JoinRequest struct {
+	Enrolment
+	Token string `json:"token"`
+}
+
+// ApplyRequest enrols a machine that a signer will admit by hand.
+type ApplyRequest struct {
+	Enrolment
+	// Genesis is the text of the genesis file.
+	Genesis string `json:"genesis"`
+}
+
+// Pong is a peer's answer through the tunnel.
+type Pong struct {
+	Peer      Machine       `json:"peer"`
+	RoundTrip time.Duration `json:"round_trip_ns"`
+}

@@ -1,0 +1,97 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"syscall"
+
+	"meshlock/internal/core/codec"
+)
+
+// Client calls the daemon of one directory. It is safe for concurrent use, and
+// keeps working across that daemon's restarts.
+type Client struct {
+	dir  string
+	http *http.Client
+}
+
+// Dial returns a client for the daemon that runs in dir. It connects at each call.
+func Dial(dir string) *Client {
+	dial := func(ctx context.Context, _, _ string) (conn net.Conn, err error) {
+		err = withSocketPath(dir, func(path string) error {
+			conn, err = new(net.Dialer).DialContext(ctx, "unix", path)
+			return err
+		})
+		return conn, err
+	}
+	return &Client{dir, &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}}
+}
+
+// Call makes the call. A failure is always an *Error. After one of class
+// Unavailable, a change may or may not have been made.
+func (route Route[Q, R]) Call(ctx context.Context, c *Client, request Q) (R, error) {
+	var reply R
+	body, err := json.Marshal(request)
+	if err != nil {
+		return reply, Errorf(Invalid, "bad request: %v", err)
+	}
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://meshlock"+route.Path, bytes.NewReader(body))
+	if err != nil {
+		return reply, AsError(err)
+	}
+	response, err := c.http.Do(post)
+	if err != nil {
+		return reply, c.explain(err)
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxReply)); err != nil {
+		return reply, c.explain(err)
+	}
+	if binary, ok := binaryReply(&reply); response.StatusCode != http.StatusOK {
+		failure := new(Error)
+		if err = json.Unmarshal(body, failure); err == nil {
+			return reply, failure
+		}
+	} else if ok {
+		err = codec.Decode(body, binary)
+	} else {
+		err = json.Unmarshal(body, &reply)
+	}
+	if err != nil {
+		return reply, c.explain(err)
+	}
+	return reply, nil
+}
+
+// binaryReply picks out the kinds of reply that are too long for JSON.
+func binaryReply[R any](reply *R) (codec.Value, bool) {
+	switch list := any(reply).(type) {
+	case *Machines:
+		return list, true
+	case *Blocks:
+		return list, true
+	}
+	return nil, false
+}
+
+func (c *Client) explain(err error) *Error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ECONNREFUSED):
+		return Errorf(Unavailable, "no meshlock process is running in %s", c.dir).
+			WithHint("start it, or name another directory with --dir")
+	case errors.Is(err, fs.ErrPermission):
+		return Errorf(Forbidden, "this user may not enter %s", c.dir).WithHint("run the command as root")
+	case errors.Is(err, context.DeadlineExceeded):
+		return Errorf(Unavailable, "no answer in time; a change may still take effect").
+			WithHint("`meshlock doctor` says what is holding it up, and --timeout waits longer")
+	case errors.Is(err, context.Canceled):
+		return Errorf(Unavailable, "interrupted; a change may still take effect")
+	}
+	return Errorf(Unavailable, "lost the process in %s: %v", c.dir, err).WithHint("it is safe to repeat the command")
+}

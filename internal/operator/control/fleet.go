@@ -1,0 +1,77 @@
+package control
+
+import (
+	"time"
+
+	"meshlock/internal/core/trust"
+)
+
+var (
+	// PollRoute asks the machines to report, and to do so again on reaching a
+	// height. It returns at once, with the time for a FleetQuery's Since.
+	PollRoute = Route[uint64, time.Time]{Path: "/v1/fleet/poll"}
+	// FleetRoute sums up the reports that have come so far.
+	FleetRoute = Route[FleetQuery, Fleet]{Path: "/v1/fleet"}
+	// GenesisRoute returns the encoded genesis checkpoint.
+	GenesisRoute = Route[None, []byte]{Path: "/v1/genesis"}
+)
+
+// FleetQuery says what counts as confirmed, and which machines to list.
+type FleetQuery struct {
+	// Since leaves out older reports.
+	Since time.Time `json:"since,omitzero"`
+	// A machine is confirmed at Height or above, with its lock off if LockOff is set.
+	Height  uint64 `json:"height"`
+	LockOff bool   `json:"lock_off,omitempty"`
+	Depot   string `json:"depot,omitempty"`
+	// Limit is the most machines to list. Unless All is set, they are those
+	// that are not confirmed or have something to report.
+	Limit int  `json:"limit,omitempty"`
+	All   bool `json:"all,omitempty"`
+}
+
+// Fleet is who belongs, which this node has verified, and how each machine is,
+// which is that machine's own signed word.
+type Fleet struct {
+	Height uint64 `json:"verified_height"`
+	Tally
+	// Conditions counts the machines that report each.
+	Conditions map[string]int  `json:"reported_conditions"`
+	Depots     []DepotTally    `json:"depots"`
+	Listed     []MachineReport `json:"listed"`
+	// Unlisted counts the machines left out by the limit.
+	Unlisted int `json:"unlisted"`
+}
+
+// Tally counts machines by their answers.
+type Tally struct {
+	Machines  int `json:"machines"`
+	Confirmed int `json:"confirmed"`
+	Behind    int `json:"behind"`
+	Silent    int `json:"silent"`
+	// Troubled machines report a condition, whether confirmed or behind.
+	Troubled int `json:"troubled"`
+}
+
+// DepotTally is the Tally of one depot.
+type DepotTally struct {
+	Depot string `json:"depot"`
+	Tally
+}
+
+// The answers of a machine.
+const (
+	Confirmed = "confirmed"
+	Behind    = "behind"
+	Silent    = "silent"
+)
+
+// MachineReport is one machine's answer.
+type MachineReport struct {
+	Name       string          `json:"name"`
+	Depot      string          `json:"depot"`
+	Identity   trust.PublicKey `json:"identity"`
+	Answer     string          `json:"answer"`
+	Height     uint64          `json:"reported_height,omitempty"`
+	Conditions []string        `json:"reported_conditions,omitempty"`
+}

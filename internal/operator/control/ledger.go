@@ -1,0 +1,144 @@
+package control
+
+import (
+	"net/netip"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+)
+
+// The routes of the nodes that hold the whole log: signers and replicas.
+var (
+	MachinesRoute = Route[Query, Machines]{Path: "/v1/machines"}
+	// ResolveRoute finds the one machine that each text names, or none.
+	ResolveRoute = Route[[]string, []Resolution]{Path: "/v1/resolve"}
+	LogRoute     = Route[LogRequest, []LogEntry]{Path: "/v1/log"}
+	// BlocksRoute returns some of the blocks after a height.
+	BlocksRoute = Route[uint64, Blocks]{Path: "/v1/blocks"}
+	// SnapshotRoute copies the store to data/ in a new scratch folder of the
+	// directory, and returns that folder's name. The caller removes it.
+	SnapshotRoute = Route[None, string]{Path: "/v1/snapshot"}
+)
+
+// Query selects machines. Every field that is set must match.
+type Query struct {
+	// Name may hold the wildcards * and ?.
+	Name  string `json:"name,omitempty"`
+	Depot string `json:"depot,omitempty"`
+	// Key is the start of an identity or node key.
+	Key    string `json:"key,omitempty"`
+	Signer string `json:"signer,omitempty"`
+	State  string `json:"state,omitempty"`
+}
+
+// The states of a Machine.
+const (
+	StateTrusted = "trusted"
+	// StateCutOff is a machine vouched for by a stolen signer after its cut-off.
+	StateCutOff = "cut-off"
+	// StateBlocked is a machine denied by a notice that the log has yet to settle.
+	StateBlocked = "blocked"
+	StateRevoked = "revoked"
+	StateLeft    = "left"
+	// StateAny is for a Query that wants machines in every state.
+	StateAny = "any"
+)
+
+// MaxExplained is the most texts in one ResolveRoute call whose machines come with a Chain.
+const MaxExplained = 16
+
+// Machine is a credential and what the head makes of it.
+type Machine struct {
+	Name       string          `json:"name"`
+	Depot      string          `json:"depot"`
+	State      string          `json:"state"`
+	Reason     string          `json:"reason,omitempty"`
+	MeshIP     netip.Addr      `json:"mesh_ip"`
+	Address    netip.AddrPort  `json:"address"`
+	Identity   trust.PublicKey `json:"identity"`
+	NodeKey    trust.NodeKey   `json:"node_key"`
+	Generation uint32          `json:"generation"`
+	Slot       uint32          `json:"slot"`
+	Admitted   uint64          `json:"admitted"`
+	Voucher    string          `json:"voucher"`
+	Vouched    uint64          `json:"vouched"`
+	// Chain is the signatures from the node key to a current signer. Lists leave it out.
+	Chain []string `json:"chain,omitempty"`
+}
+
+// Machines is a list, which may hold the whole fleet. It crosses the socket in
+// binary, which is several times quicker than JSON, and without the Chains.
+type Machines []Machine
+
+// Code implements codec.Value.
+func (list *Machines) Code(c *codec.Coder) {
+	count := uint32(len(*list))
+	if codec.Uint(c, &count); count > maxListed {
+		c.Reject("a list of %d machines", count)
+	} else if int(count) != len(*list) {
+		*list = make(Machines, count) // at once: growing it costs more than decoding does
+	}
+	for i := range *list {
+		(*list)[i].code(c)
+	}
+}
+
+// maxListed is about as many machines as fit in one reply.
+const maxListed = maxReply / 128
+
+func (m *Machine) code(c *codec.Coder) {
+	for _, text := range [...]*string{&m.Name, &m.Depot, &m.State, &m.Reason, &m.Voucher} {
+		c.String(text, maxReply)
+	}
+	c.Address(&m.Address)
+	m.Identity.Code(c)
+	m.NodeKey.Code(c)
+	codec.Uint(c, &m.Generation)
+	codec.Uint(c, &m.Slot)
+	codec.Uint(c, &m.Admitted)
+	codec.Uint(c, &m.Vouched)
+	m.MeshIP = trust.MeshAddress(m.Slot)
+}
+
+// Blocks are encoded trust.SealedBlocks. They too cross the socket in binary.
+type Blocks [][]byte
+
+// Code implements codec.Value.
+func (list *Blocks) Code(c *codec.Coder) {
+	codec.ListOf(c, (*[][]byte)(list), maxReply, func(c *codec.Coder, block *[]byte) { c.Bytes(block, maxReply) })
+}
+
+// Target names the machine's admission.
+func (m *Machine) Target() trust.Target {
+	return trust.Target{Identity: m.Identity, Slot: m.Slot, Admitted: m.Admitted}
+}
+
+// Gone reports whether the machine has left the roster.
+func (m *Machine) Gone() bool { return m.State == StateRevoked || m.State == StateLeft }
+
+// Resolution is a machine, or why a text names none.
+type Resolution struct {
+	Machine *Machine `json:"machine,omitempty"`
+	Problem string   `json:"problem,omitempty"`
+}
+
+// LogRequest asks for the newest entries at or below a height.
+type LogRequest struct {
+	// Before is one more than the highest height wanted. Zero means the head.
+	Before uint64 `json:"before,omitempty"`
+	Limit  int    `json:"limit"`
+}
+
+// LogEntry is one update in the log.
+type LogEntry struct {
+	Height uint64     `json:"height"`
+	Head   trust.Hash `json:"head"`
+	// Time is the coordinator's word.
+	Time   time.Time  `json:"time"`
+	Update trust.Hash `json:"update"`
+	Kind   string     `json:"kind"`
+	// By names the signers, or the machine, that signed.
+	By    []string `json:"by"`
+	Items []string `json:"items"`
+}

@@ -1,0 +1,18 @@
+package control
+
+import "meshlock/internal/operator/permit"
+
+// A signer's routes for permits.
+var (
+	PermitListRoute = Route[None, Permits]{Path: "/v1/permits/list"}
+	PermitAddRoute  = Route[permit.Terms, None]{Path: "/v1/permits/add"}
+	// PermitWithdrawRoute takes a label.
+	PermitWithdrawRoute = Route[string, None]{Path: "/v1/permits/withdraw"}
+)
+
+// Permits are those that a signer honours.
+type Permits struct {
+	// Listen is where it does so. Without it, it honours none.
+	Listen  string         `json:"listen,omitempty"`
+	Permits []permit.Terms `json:"permits"`
+}

@@ -1,0 +1,138 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meshlock/internal/core/codec"
+)
+
+// Server answers calls on one directory's socket.
+type Server struct {
+	log     *slog.Logger
+	role    string
+	mux     *http.ServeMux
+	http    *http.Server
+	socket  string
+	refusal *rate.Limiter
+	// isOperator is replaced only by tests.
+	isOperator func(uid uint32) bool
+}
+
+type callerKey struct{}
+
+// NewServer makes a server for the named role. It has no routes yet.
+func NewServer(role string, log *slog.Logger) *Server {
+	s := &Server{log: log, role: role, mux: http.NewServeMux(), refusal: rate.NewLimiter(10, 100), isOperator: isRootOrSelf}
+	s.mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		fail(w, Errorf(Invalid, "this directory belongs to a running %s, which has no such command", role).
+			WithHint("pass --dir with the directory of the role that the command's --help names"))
+	})
+	s.http = &http.Server{
+		Handler:           s.mux,
+		ReadHeaderTimeout: 5 * time.Second,
+		ReadTimeout:       30 * time.Second,
+		IdleTimeout:       30 * time.Second,
+		MaxHeaderBytes:    4 << 10,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, callerKey{}, conn)
+		},
+	}
+	return s
+}
+
+// Handle serves a route. The context ends when the caller hangs up.
+func Handle[Q, R any](s *Server, route Route[Q, R], serve func(context.Context, Q) (R, error)) {
+	s.mux.HandleFunc("POST "+route.Path, func(w http.ResponseWriter, r *http.Request) {
+		limit := int64(maxRequest)
+		if route.Public {
+			limit = maxPublicRequest
+		} else if err := s.requireOperator(r); err != nil {
+			fail(w, err)
+			return
+		}
+		var request Q
+		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, limit))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&request); err != nil {
+			fail(w, Errorf(Invalid, "bad request: %v", err))
+			return
+		}
+		reply, err := serve(r.Context(), request)
+		if err != nil {
+			fail(w, err)
+			return
+		}
+		// A write fails only if the caller has gone.
+		if binary, ok := binaryReply(&reply); ok {
+			_, _ = w.Write(codec.Encode(binary))
+		} else {
+			_ = json.NewEncoder(w).Encode(reply)
+		}
+	})
+}
+
+// requireOperator logs each refusal. It slows a flood of them instead of
+// dropping lines, so the log neither fills the disk nor misses one.
+func (s *Server) requireOperator(r *http.Request) error {
+	caller := r.Context().Value(callerKey{}).(*callerConn)
+	if caller.operator {
+		return nil
+	}
+	time.Sleep(s.refusal.Reserve().Delay())
+	s.log.Warn("refused a command from another user", "command", r.URL.Path, "uid", caller.uid, "pid", caller.pid)
+	return Errorf(Forbidden, "user %d may not give this command to the %s", caller.uid, s.role).
+		WithHint("run it as root, or as the user who runs the %s", s.role)
+}
+
+func fail(w http.ResponseWriter, err error) {
+	w.WriteHeader(http.StatusUnprocessableEntity)
+	_ = json.NewEncoder(w).Encode(AsError(err)) // it fails only if the caller has gone
+}
+
+// Listen starts serving on dir's socket. The caller must hold the directory's
+// lock, because a socket left there by a crash is replaced.
+func (s *Server) Listen(dir string) error {
+	s.socket = filepath.Join(dir, socketName)
+	if err := os.Remove(s.socket); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("control socket: %w", err)
+	}
+	var listener *net.UnixListener
+	err := withSocketPath(dir, func(path string) (err error) {
+		listener, err = net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("control socket: %w", err)
+	}
+	listener.SetUnlinkOnClose(false) // its name may have been a temporary one
+	if err := os.Chmod(s.socket, 0o666); err != nil {
+		listener.Close()
+		return fmt.Errorf("control socket: %w", err)
+	}
+	go func() {
+		err := s.http.Serve(callerListener{listener, s.isOperator, make(chan struct{}, maxStrangers)})
+		if !errors.Is(err, http.ErrServerClosed) {
+			s.log.Error("the control socket failed", "error", err)
+		}
+	}()
+	return nil
+}
+
+// Close ends every call and removes the socket.
+func (s *Server) Close() {
+	s.http.Close()
+	os.Remove(s.socket)
+}

@@ -1,0 +1,102 @@
+package control
+
+import (
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+)
+
+// A signer's routes. Those that return a Receipt wait for the seal.
+var (
+	TokensRoute    = Route[[]TokenRequest, []Token]{Path: "/v1/tokens/issue"}
+	TokenListRoute = Route[None, []Token]{Path: "/v1/tokens/list"}
+	WithdrawRoute  = Route[[]trust.PublicKey, Receipt]{Path: "/v1/tokens/withdraw"}
+	AdmitRoute     = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
+	RevouchRoute   = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
+	// RevokeRoute spends the signer's budget, and fails with NeedsApprovals if that is too small.
+	RevokeRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revoke"}
+
+	// PreviewRoute says what ProposeRoute would propose, and changes nothing.
+	PreviewRoute = Route[Draft, Review]{Path: "/v1/proposals/preview"}
+	// ProposeRoute approves a new proposal and sends it to the other signers.
+	ProposeRoute = Route[Draft, Review]{Path: "/v1/proposals/propose"}
+	// These take a proposal's text, or the start of its ID. The last approval
+	// submits it, and SubmitRoute waits until it is sealed.
+	DiscardRoute = Route[string, None]{Path: "/v1/proposals/discard"}
+	ImportRoute  = Route[string, Review]{Path: "/v1/proposals/import"}
+	ReviewRoute  = Route[string, Review]{Path: "/v1/proposals/review"}
+	ApproveRoute = Route[string, Review]{Path: "/v1/proposals/approve"}
+	SubmitRoute  = Route[string, Receipt]{Path: "/v1/proposals/submit"}
+	// ProposalsRoute lists those that wait for approvals.
+	ProposalsRoute = Route[None, []Review]{Path: "/v1/proposals/list"}
+)
+
+// Receipt says where an update was sealed.
+type Receipt struct {
+	Update trust.Hash `json:"update,omitzero"`
+	Height uint64     `json:"height"`
+	Head   trust.Hash `json:"head"`
+	// Refusals has one text for each item, empty if it took effect. It is nil if all did.
+	Refusals []string `json:"refusals,omitempty"`
+}
+
+// TokenRequest asks for one join token.
+type TokenRequest struct {
+	Uses     uint32        `json:"uses"`
+	Depot    string        `json:"depot,omitempty"`
+	Lifetime time.Duration `json:"lifetime"`
+	// Label says what the token is for.
+	Label string `json:"label,omitempty"`
+}
+
+// Token is a join token that this signer issued.
+type Token struct {
+	ID trust.PublicKey `json:"id"`
+	// Secret is the token itself. It is given once, and the signer does not keep it.
+	Secret  string    `json:"token,omitempty"`
+	Label   string    `json:"label,omitempty"`
+	Depot   string    `json:"depot,omitempty"`
+	Uses    uint32    `json:"uses"`
+	Used    uint32    `json:"used"`
+	Expires time.Time `json:"expires"`
+	State   string    `json:"state"`
+}
+
+// The states of a Token.
+const (
+	TokenValid     = "valid"
+	TokenUsedUp    = "used-up"
+	TokenExpired   = "expired"
+	TokenWithdrawn = "withdrawn"
+)
+
+// Draft asks for a proposal: to revoke, to pardon, or else to change the authority.
+type Draft struct {
+	Revoke []trust.Target `json:"revoke,omitempty"`
+	Pardon []trust.Target `json:"pardon,omitempty"`
+	Edit   Edit           `json:"edit,omitzero"`
+}
+
+// Review is a verified proposal, and what this signer's log adds to it.
+type Review struct {
+	ID       string   `json:"id"`
+	Proposal string   `json:"proposal"`
+	Does     []string `json:"does"`
+	Approved []string `json:"approved_by"`
+	Missing  int      `json:"approvals_missing"`
+	// Problem says why a proposal that has its approvals is not sealed.
+	Problem string `json:"problem,omitempty"`
+	// Done says that the log already holds all that the proposal asks for.
+	Done bool `json:"done"`
+	// CutOff is set for a removal, which hands over Adopted machines and cuts off ShutOut.
+	CutOff  *uint64   `json:"cut_off,omitempty"`
+	Adopted int       `json:"machines_adopted,omitempty"`
+	ShutOut []Machine `json:"machines_shut_out,omitempty"`
+}
+
+// The parts of a Draft.
+type (
+	Edit    = proposal.Edit
+	Removal = proposal.Removal
+)

@@ -1,0 +1,139 @@
+package control
+
+import (
+	"context"
+	"net/netip"
+	"time"
+
+	"meshlock/internal/core/trust"
+)
+
+// The routes of every role.
+var (
+	StatusRoute = Route[None, Status]{Path: "/v1/status", Public: true}
+	StopRoute   = Route[None, None]{Path: "/v1/stop"}
+	// ForkRoute returns the text of a file that proves the fork which the node has seen.
+	ForkRoute    = Route[None, []byte]{Path: "/v1/fork"}
+	DisableRoute = Route[trust.Secret, None]{Path: "/v1/disable"}
+)
+
+// Status asks a node how it is.
+func (c *Client) Status(ctx context.Context) (Status, error) { return StatusRoute.Call(ctx, c, None{}) }
+
+// Status is one node's own view. All that it says of the log was verified there.
+type Status struct {
+	Role     string    `json:"role"`
+	PID      int       `json:"pid"`
+	Started  time.Time `json:"started"`
+	Restarts int       `json:"restarts"`
+	// Ready is false while Problem keeps the node from doing its job.
+	Ready   bool   `json:"ready"`
+	Problem string `json:"problem,omitempty"`
+	// Alarms are what needs a person, whether or not the node is ready.
+	Alarms []string `json:"alarms,omitempty"`
+
+	Network  trust.Hash `json:"network,omitzero"`
+	Height   uint64     `json:"height"`
+	Head     trust.Hash `json:"head,omitzero"`
+	HeadTime time.Time  `json:"head_time,omitzero"`
+	Machines uint32     `json:"machines"`
+	LockOff  bool       `json:"lock_off"`
+	Stale    bool       `json:"stale"`
+	Notices  int        `json:"notices"`
+	// ClockSkew is how far this node's clock is ahead of the signers'.
+	ClockSkew time.Duration `json:"clock_skew_ns"`
+
+	Authority *Authority     `json:"authority,omitempty"`
+	Links     Links          `json:"links"`
+	Replica   *ReplicaStatus `json:"replica,omitempty"`
+	Signer    *SignerStatus  `json:"signer,omitempty"`
+	Agent     *AgentStatus   `json:"agent,omitempty"`
+}
+
+// Links counts a node's links and traffic since its role last started.
+type Links struct {
+	Listen        netip.AddrPort `json:"listen,omitzero"`
+	Open          int            `json:"open"`
+	Peak          int            `json:"peak"`
+	SentBytes     uint64         `json:"sent_bytes"`
+	ReceivedBytes uint64         `json:"received_bytes"`
+}
+
+// ReplicaStatus is the part of a Status that only a replica has.
+type ReplicaStatus struct {
+	Leader        bool   `json:"leader"`
+	LeaderAddress string `json:"leader_address,omitempty"`
+	// Signers are the names of those connected, and Votes their sum.
+	Signers []string `json:"signers"`
+	Votes   int      `json:"votes"`
+	Waiting int      `json:"waiting_updates"`
+}
+
+// SignerStatus is the part of a Status that only a signer has.
+type SignerStatus struct {
+	Name string `json:"name"`
+	// Trusted is false until the log names this signer, and once it is removed.
+	Trusted   bool `json:"trusted"`
+	Budget    int  `json:"budget"`
+	Replicas  int  `json:"replicas_connected"`
+	Waiting   int  `json:"waiting_updates"`
+	Proposals int  `json:"proposals"`
+	// Signers are the names of those that have lately proved to be up, and Votes their sum.
+	Signers []string `json:"signers"`
+	Votes   int      `json:"votes"`
+}
+
+// AgentStatus is the part of a Status that only an agent has.
+type AgentStatus struct {
+	// Machine is nil until it has been admitted.
+	Machine *Machine `json:"machine,omitempty"`
+	// Standing is joining, catching-up, member, displaced (by a clone) or departed.
+	Standing string `json:"standing,omitempty"`
+	// Member says that its own credential passes the gate.
+	Member bool `json:"member"`
+	Peers  int  `json:"peers"`
+	// Refused counts the peers turned away, and KeyMade is when the node key came into use.
+	Refused uint64    `json:"peers_refused"`
+	KeyMade time.Time `json:"key_made,omitzero"`
+}
+
+// Authority is a trust.Authority with what follows from it.
+type Authority struct {
+	Epoch        uint32       `json:"epoch"`
+	Votes        int          `json:"votes"`
+	Quorum       int          `json:"quorum"`
+	Tolerance    int          `json:"tolerance"`
+	Approvals    int          `json:"approvals"`
+	Budget       uint32       `json:"budget"`
+	Rest         uint32       `json:"rest"`
+	Signers      []Signer     `json:"signers"`
+	Replicas     []Replica    `json:"replicas"`
+	Disablements []trust.Hash `json:"disablements"`
+}
+
+// Signer is a current or removed signer.
+type Signer struct {
+	ID         trust.SignerID  `json:"id"`
+	Name       string          `json:"name"`
+	Votes      uint16          `json:"votes"`
+	SigningKey trust.PublicKey `json:"signing_key"`
+	SealingKey trust.PublicKey `json:"sealing_key"`
+	Budget     int             `json:"budget"`
+	// State is SignerCurrent, or else the signer has an heir and a cut-off.
+	State  string `json:"state"`
+	Heir   string `json:"heir,omitempty"`
+	CutOff uint64 `json:"cut_off,omitempty"`
+}
+
+// Replica is one replica of the coordinator.
+type Replica struct {
+	Address string          `json:"address"`
+	Key     trust.PublicKey `json:"key"`
+}
+
+// The states of a Signer.
+const (
+	SignerCurrent = "current"
+	SignerRetired = "retired"
+	SignerStolen  = "stolen"
+)

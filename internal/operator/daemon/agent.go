@@ -1,0 +1,205 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/edge/host"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
+	"meshlock/internal/role/agent"
+)
+
+const pingLimit = 5 * time.Second
+
+// machine is a running agent with its tunnel. Before it is enrolled it has neither.
+type machine struct {
+	agent *agent.Agent
+	mesh  *mesh
+}
+
+type agentDaemon struct {
+	*supervisor[*machine]
+	// settings is read and written only while the role is stopped.
+	settings home.Config
+}
+
+// RunAgent runs an agent until ctx ends. One that has no keys waits for a join.
+func RunAgent(ctx context.Context, o Options) error {
+	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent}, o.Config}
+	d.start = d.startMachine
+	return d.serve(ctx, func(server *control.Server) {
+		control.Handle(server, control.JoinRoute, d.join)
+		control.Handle(server, control.ApplyRoute, d.apply)
+		control.Handle(server, control.PingRoute, d.ping)
+		handleEnrolled(server, d, control.RotateRoute, func(a *agent.Agent, _ control.None, done func(control.Machine, error)) {
+			a.Rotate(func(_ agent.Rotation, err error) { done(describeOwn(a, err)) })
+		})
+		handleEnrolled(server, d, control.LeaveRoute, func(a *agent.Agent, _ control.None, done func(control.None, error)) {
+			a.Leave(func(err error) { done(control.None{}, err) })
+		})
+		handleEnrolled(server, d, control.ForkRoute, func(a *agent.Agent, _ control.None, done func([]byte, error)) {
+			done(exportFork(a.State(), a.Status().Fork))
+		})
+		handleEnrolled(server, d, control.DisableRoute, func(a *agent.Agent, secret trust.Secret, done func(control.None, error)) {
+			done(control.None{}, a.Disable(secret))
+		})
+	})
+}
+
+func awaitEnrolled[R any](ctx context.Context, d *agentDaemon, call func(*machine, func(R, error))) (R, error) {
+	return await(ctx, d.supervisor, func(m *machine, done func(R, error)) {
+		if m.agent == nil {
+			done(*new(R), agent.ErrNotEnrolled)
+		} else {
+			call(m, done)
+		}
+	})
+}
+
+func handleEnrolled[Q, R any](server *control.Server, d *agentDaemon, route control.Route[Q, R], serve func(*agent.Agent, Q, func(R, error))) {
+	control.Handle(server, route, func(ctx context.Context, request Q) (R, error) {
+		return awaitEnrolled(ctx, d, func(m *machine, done func(R, error)) { serve(m.agent, request, done) })
+	})
+}
+
+func (d *agentDaemon) startMachine() (*life[*machine], error) {
+	plan, err := planMesh(d.settings)
+	if err != nil {
+		return nil, err
+	}
+	store, err := disk.MakeDir(d.Dir.Data())
+	if err != nil {
+		return nil, err
+	}
+	key, err := agent.Identity(store, rand.Reader)
+	if errors.Is(err, agent.ErrNotEnrolled) {
+		d.Log.Warn("waiting for meshlock join", "reason", err)
+		return begin(host.Config{Key: trust.GenerateKey(rand.Reader)}, func() {}, func(*host.Host) (*machine, error) { return new(machine), nil })
+	} else if err != nil {
+		return nil, err
+	}
+	m := new(machine)
+	if m.mesh, err = plan.open(d.Log, d.resolve); err != nil {
+		return nil, err
+	}
+	return begin(host.Config{Key: key, Listen: plan.listen.String(), Log: d.Log}, m.mesh.close, func(h *host.Host) (*machine, error) {
+		m.agent, err = agent.Start(h, agent.Config{
+			Disk: store, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), HasAddress: hasAddress,
+			Coordinators: d.coordinators(), Direct: d.settings.Direct,
+		})
+		return m, err
+	})
+}
+
+func reportAgent(m *machine, status *control.Status) {
+	status.Agent = new(control.AgentStatus)
+	if m.agent == nil {
+		status.Problem = agent.ErrNotEnrolled.Error()
+		return
+	}
+	own := m.agent.Status()
+	status.Network, status.LockOff, status.Notices, status.Stale, status.ClockSkew = own.Network, own.LockOff, own.Notices, own.Stale, own.ClockSkew
+	if state := m.agent.State(); state != nil && state.Head() == own.Head { // else it is not durable
+		reportHead(status, state)
+	}
+	member := own.Standing == agent.StandingMember
+	_, refused := errors.AsType[trust.Refusal](own.Problem)
+	status.Ready = member && !refused
+	status.Agent.Standing, status.Agent.Member, status.Agent.Peers = string(own.Standing), status.Ready, len(own.Peers)
+	status.Agent.Refused, status.Agent.KeyMade = own.Refused, own.KeyMade
+	if machine, err := describeOwn(m.agent, nil); err == nil {
+		status.Agent.Machine = &machine
+	}
+	if own.NoTraffic != nil && own.Problem != nil {
+		status.Problem = fmt.Sprintf("%v: %v", own.NoTraffic, own.Problem)
+	} else if problem := cmp.Or(own.NoTraffic, own.Problem); problem != nil {
+		status.Problem = problem.Error()
+	}
+	for _, alarm := range own.Alarms {
+		status.Alarms = append(status.Alarms, map[agent.Alarm]string{
+			agent.AlarmFork: forkAlarm, agent.AlarmClone: "clone: another machine uses this one's identity"}[alarm])
+	}
+	for _, trouble := range []error{own.DiskError, own.Damage} {
+		if trouble != nil {
+			status.Alarms = append(status.Alarms, "disk: "+trouble.Error())
+		}
+	}
+}
+
+// describeOwn describes the machine itself, unless a call has failed.
+func describeOwn(a *agent.Agent, err error) (control.Machine, error) {
+	own := a.Status()
+	if err != nil || own.Credential == nil || a.State() == nil {
+		return control.Machine{}, cmp.Or(err, own.NoTraffic, agent.ErrNotReady)
+	}
+	described := query.Credential(a.State().Authority(), own.Credential)
+	if own.Standing == agent.StandingDeparted {
+		described.State, described.Reason = control.StateRevoked, own.NoTraffic.Error()
+	}
+	return described, nil
+}
+
+// resolve turns a machine's name or mesh address into the address.
+func (d *agentDaemon) resolve(ctx context.Context, name string) (netip.Addr, error) {
+	if address, err := netip.ParseAddr(name); err == nil {
+		return address, nil
+	}
+	return awaitEnrolled(ctx, d, func(m *machine, done func(netip.Addr, error)) {
+		m.agent.Find(name, func(found *trust.Credential, err error) {
+			if err != nil {
+				done(netip.Addr{}, err)
+			} else {
+				done(trust.MeshAddress(found.Slot), nil)
+			}
+		})
+	})
+}
+
+// contact is a peer that has passed the gate, and the tunnel that leads to it.
+type contact struct {
+	peer control.Machine
+	mesh *mesh
+}
+
+func (d *agentDaemon) reach(ctx context.Context, address netip.Addr) (contact, error) {
+	return awaitEnrolled(ctx, d, func(m *machine, done func(contact, error)) {
+		m.agent.Reach(address, func(peer agent.Peer, err error) {
+			if err != nil {
+				done(contact{}, err)
+			} else {
+				done(contact{query.Credential(m.agent.State().Authority(), peer.Credential), m.mesh}, nil)
+			}
+		})
+	})
+}
+
+func (d *agentDaemon) ping(ctx context.Context, name string) (control.Pong, error) {
+	address, err := d.resolve(ctx, name)
+	if err != nil {
+		return control.Pong{}, err
+	}
+	c, err := d.reach(ctx, address)
+	if err != nil {
+		return control.Pong{}, err
+	}
+	patience, cancel := context.WithTimeout(ctx, pingLimit)
+	defer cancel()
+	roundTrip, err := c.mesh.Ping(patience, address)
+	if err != nil {
+		if _, err := d.reach(ctx, address); err != nil { // the silence has prompted a new contact
+			return control.Pong{}, err
+		}
+		return control.Pong{}, control.Errorf(control.Unavailable, "%s passed the gate, but sent no answer over WireGuard", c.peer.Name).
+			WithHint("check that UDP gets through between the two machines")
+	}
+	return control.Pong{Peer: c.peer, RoundTrip: roundTrip}, nil
+}

@@ -1,0 +1,112 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/permit"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/agent"
+	"meshlock/internal/role/signer"
+)
+
+// await runs call as a callback of the role, and waits until it calls done.
+// Only its first call of done counts.
+func await[T, R any](ctx context.Context, s *supervisor[T], call func(role T, done func(R, error))) (R, error) {
+	type outcome struct {
+		reply R
+		err   error
+	}
+	var none R
+	l, err := s.living()
+	if err != nil {
+		return none, err
+	}
+	finished := make(chan outcome, 1)
+	l.host.Post(func() {
+		call(l.role, func(reply R, err error) {
+			select {
+			case finished <- outcome{reply, err}:
+			default:
+			}
+		})
+	})
+	select {
+	case o := <-finished:
+		return o.reply, classify(o.err)
+	case <-l.host.Done():
+		return none, s.down(l.host.Err())
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+// ask is await for a call that answers at once.
+func ask[T, R any](ctx context.Context, s *supervisor[T], call func(role T) (R, error)) (R, error) {
+	return await(ctx, s, func(role T, done func(R, error)) { done(call(role)) })
+}
+
+// handle serves a route by a callback of the role that answers at once.
+func handle[T, Q, R any](server *control.Server, s *supervisor[T], route control.Route[Q, R], serve func(T, Q) (R, error)) {
+	control.Handle(server, route, func(ctx context.Context, request Q) (R, error) {
+		return ask(ctx, s, func(role T) (R, error) { return serve(role, request) })
+	})
+}
+
+// handleLater serves a route by a callback of the role that answers through done.
+func handleLater[T, Q, R any](server *control.Server, s *supervisor[T], route control.Route[Q, R], serve func(T, Q, func(R, error))) {
+	control.Handle(server, route, func(ctx context.Context, request Q) (R, error) {
+		return await(ctx, s, func(role T, done func(R, error)) { serve(role, request, done) })
+	})
+}
+
+// classes sorts the roles' errors for the exit code. The first match counts.
+var classes = []struct {
+	cause error
+	code  control.Code
+	hint  string
+}{
+	{trust.ErrBudgetSpent, control.NeedsApprovals, ""},
+	{trust.ErrTooFewApprovals, control.NeedsApprovals, "`meshlock proposal list` shows who has approved"},
+	{trust.ErrNameTaken, control.Refused, "pass another --name, or revoke the machine that has it"},
+	{trust.ErrTokenExpired, control.Refused, newToken},
+	{trust.ErrTokenUsedUp, control.Refused, newToken},
+	{trust.ErrTokenWithdrawn, control.Refused, newToken},
+	{trust.ErrTokenDepot, control.Refused, "leave --depot out, to join the token's depot"},
+	{signer.ErrBehind, control.Unavailable, "`meshlock doctor` says what it waits for"},
+	{signer.ErrBusy, control.Unavailable, "try again shortly"},
+	{signer.ErrStopped, control.Refused, "use another signer, or `meshlock proposal discard` if the removal is abandoned"},
+	{signer.ErrPardoned, control.Refused, ""},
+	{signer.ErrNoProposal, control.NotFound, "`meshlock proposal list` shows those that wait; one that was sealed is in `meshlock log`"},
+	{proposal.ErrUnknown, control.NotFound, "`meshlock signer list` and `meshlock replica list` show them"},
+	{permit.ErrUnknown, control.NotFound, "`meshlock permit list` shows them"},
+	{ledger.ErrDamaged, control.Failed, "ask another node; to have this one fetch the log again, stop it, move its data folder aside and start it"},
+	{ledger.ErrNotFound, control.NotFound, ""},
+	{agent.ErrUnknownName, control.NotFound, "on a signer, `meshlock show NAME` says what became of it"},
+	{agent.ErrUnreachable, control.Unavailable, "its agent is down, or TCP to that address is blocked; `meshlock fleet` on a signer tells which"},
+	{agent.ErrJoined, control.Refused, "run `meshlock leave` first"},
+	{agent.ErrNotEnrolled, control.Refused, "run `meshlock join`"},
+	{agent.ErrDeparted, control.Refused, "`meshlock join` with a new token gives it a new identity"},
+	{agent.ErrCloned, control.Refused, "`meshlock rotate` takes the identity back; `meshlock prepare-image` avoids clones"},
+	{agent.ErrNotReady, control.Unavailable, "`meshlock status` says what it waits for"},
+}
+
+const newToken = "ask for a new one: `meshlock token create` on a signer"
+
+func classify(err error) error {
+	if _, classified := errors.AsType[*control.Error](err); classified || err == nil {
+		return err
+	}
+	for _, class := range classes {
+		if errors.Is(err, class.cause) {
+			return &control.Error{Code: class.code, Message: err.Error(), Hint: class.hint}
+		}
+	}
+	if _, refused := errors.AsType[trust.Refusal](err); refused {
+		return control.Errorf(control.Refused, "%v", err)
+	}
+	return err
+}

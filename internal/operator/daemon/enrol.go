@@ -1,0 +1,79 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/role/agent"
+)
+
+// join is safe to repeat.
+func (d *agentDaemon) join(ctx context.Context, request control.JoinRequest) (control.Machine, error) {
+	token, err := trust.ParseToken(request.Token)
+	if err != nil {
+		return control.Machine{}, control.Errorf(control.Invalid, "%v", err)
+	}
+	err = d.enrol(ctx, token.Network, request.Config, func(store disk.Disk, _ meshPlan) error {
+		return agent.Enrol(store, agent.Enrolment{Token: token, Name: request.Name, Depot: request.Depot})
+	})
+	if err != nil && !errors.Is(err, agent.ErrJoined) {
+		return control.Machine{}, classify(err)
+	}
+	return awaitEnrolled(ctx, d, func(m *machine, done func(control.Machine, error)) {
+		m.agent.Joined(func(_ agent.Admission, err error) { done(describeOwn(m.agent, err)) })
+	})
+}
+
+func (d *agentDaemon) apply(ctx context.Context, request control.ApplyRequest) (application trust.Application, err error) {
+	genesis, err := home.ParseGenesis([]byte(request.Genesis))
+	if err != nil {
+		return application, control.Errorf(control.Invalid, "%v", err)
+	}
+	err = d.enrol(ctx, genesis.Header.Hash(), request.Config, func(store disk.Disk, plan meshPlan) (err error) {
+		address := cmp.Or(plan.advertise, plan.listen)
+		if trust.CheckAddress(address) != nil {
+			return control.Errorf(control.Invalid, "an application must say where other machines reach this one").WithHint("pass --advertise IP:PORT")
+		}
+		application, err = agent.Apply(store, genesis, request.Name, request.Depot, address, rand.Reader)
+		return err
+	})
+	return application, classify(err)
+}
+
+// enrol has record write to the store while the agent is stopped, and then saves
+// any new settings. It never disturbs a machine that is already in a network.
+func (d *agentDaemon) enrol(ctx context.Context, network trust.Hash, settings *home.Config, record func(disk.Disk, meshPlan) error) error {
+	status, _ := d.status(ctx, control.None{})
+	if own := status.Agent; own != nil && own.Machine != nil && !own.Machine.Gone() {
+		if status.Network == network && settings != nil {
+			return control.Errorf(control.Refused, "this machine has already joined, as %q, with other settings", own.Machine.Name).
+				WithHint("`meshlock agent configure` changes them")
+		} else if status.Network == network {
+			return agent.ErrJoined
+		}
+		return control.Errorf(control.Refused, "this machine belongs to network %.16s, not %.16s", status.Network, network).
+			WithHint("run `meshlock leave` first; if that network is gone, stop the agent and delete %s", d.Dir.Data())
+	}
+	return d.pauseFor(ctx, func() error {
+		next := *cmp.Or(settings, &d.settings)
+		plan, err := planMesh(next)
+		if err != nil {
+			return control.Errorf(control.Invalid, "%v", err)
+		}
+		store, err := disk.MakeDir(d.Dir.Data())
+		if err == nil {
+			err = record(store, plan)
+		}
+		if err != nil || settings == nil {
+			return err
+		}
+		d.settings = next
+		return d.Dir.SaveConfig(next)
+	})
+}

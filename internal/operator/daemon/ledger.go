@@ -1,0 +1,98 @@
+package daemon
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
+	"meshlock/internal/protocol/feed"
+)
+
+const blocksPage = 4 << 20
+
+// keeper is a role that holds the whole log, with its store.
+type keeper[T any] struct {
+	role T
+	db   *kv.Disk
+	view func() query.View
+	feed func() *feed.Feed
+}
+
+// keep opens the store, and starts a role on it.
+func keep[T any](o *Options, config host.Config, start func(*host.Host, *kv.Disk, trust.Checkpoint) (*keeper[T], error)) (*life[*keeper[T]], error) {
+	genesis, err := o.Dir.Genesis()
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(o.Dir.Data(), 0o700); err != nil {
+		return nil, err
+	}
+	db, err := kv.Open(o.Dir.Data())
+	if err != nil {
+		return nil, err
+	}
+	config.Log = o.Log
+	release := func() { db.Close() }
+	return begin(config, release, func(h *host.Host) (*keeper[T], error) { return start(h, db, genesis) })
+}
+
+func (o *Options) coordinators() (replicas []trust.Coordinator) {
+	for _, replica := range o.Config.Coordinators {
+		replicas = append(replicas, trust.Coordinator(replica))
+	}
+	return replicas
+}
+
+// ledgerRoutes serves the questions that any holder of the log can answer.
+func ledgerRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
+	fleetRoutes(server, s)
+	handle(server, s, control.ForkRoute, func(k *keeper[T], _ control.None) ([]byte, error) {
+		return exportFork(k.feed().State(), k.feed().Fork())
+	})
+	handle(server, s, control.MachinesRoute, func(k *keeper[T], q control.Query) (control.Machines, error) {
+		return k.view().Machines(q)
+	})
+	handle(server, s, control.ResolveRoute, func(k *keeper[T], texts []string) ([]control.Resolution, error) {
+		return k.view().Resolve(texts)
+	})
+	control.Handle(server, control.LogRoute, func(ctx context.Context, request control.LogRequest) ([]control.LogEntry, error) {
+		k, err := ask(ctx, s, func(k *keeper[T]) (query.View, error) { return k.view(), nil })
+		if err != nil {
+			return nil, err
+		}
+		return k.Log(request) // reads only blocks, so it need not hold up the role
+	})
+	control.Handle(server, control.BlocksRoute, func(ctx context.Context, after uint64) (control.Blocks, error) {
+		k, err := ask(ctx, s, func(k *keeper[T]) (query.View, error) { return k.view(), nil })
+		if err != nil {
+			return nil, err
+		}
+		blocks, err := k.Ledger.Blocks(after, blocksPage)
+		encoded := make([][]byte, len(blocks))
+		for i := range blocks {
+			encoded[i] = codec.Encode(&blocks[i])
+		}
+		return encoded, err
+	})
+	control.Handle(server, control.SnapshotRoute, func(context.Context, control.None) (string, error) {
+		l, err := s.living()
+		if err != nil {
+			return "", err
+		}
+		folder, err := s.Dir.NewScratch()
+		if err != nil {
+			return "", err
+		}
+		if err := l.role.db.Checkpoint(s.Dir.Path(filepath.Join(folder, "data"))); err != nil {
+			os.RemoveAll(s.Dir.Path(folder))
+			return "", err
+		}
+		return folder, nil
+	})
+}

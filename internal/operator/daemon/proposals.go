@@ -1,0 +1,99 @@
+package daemon
+
+import (
+	"errors"
+	"strings"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer"
+)
+
+func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
+	handle(server, s, control.PreviewRoute, func(k signerRole, draft control.Draft) (control.Review, error) {
+		p, err := k.role.Draft(signer.Draft(draft))
+		return reviewDraft(k, p, err)
+	})
+	handleLater(server, s, control.ProposeRoute, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
+		k.role.Propose(signer.Draft(draft), func(p *proposal.Proposal, err error) { done(reviewDraft(k, p, err)) })
+	})
+	handle(server, s, control.ReviewRoute, reviewing((*signer.Signer).Review))
+	handle(server, s, control.ApproveRoute, reviewing((*signer.Signer).Approve))
+	handle(server, s, control.ImportRoute, reviewing((*signer.Signer).Import))
+	handleLater(server, s, control.SubmitRoute, func(k signerRole, text string, done func(control.Receipt, error)) {
+		if p, err := findProposal(k, text); err != nil {
+			done(control.Receipt{}, err)
+		} else {
+			k.role.Submit(p, nil, receipting(done))
+		}
+	})
+	handle(server, s, control.DiscardRoute, func(k signerRole, text string) (control.None, error) {
+		p, err := findProposal(k, text)
+		if err == nil {
+			err = k.role.Discard(p)
+		}
+		return control.None{}, err
+	})
+	handle(server, s, control.ProposalsRoute, func(k signerRole, _ control.None) ([]control.Review, error) {
+		reviews := []control.Review{}
+		for _, review := range k.role.Proposals() {
+			reviews = append(reviews, describeReview(k, review))
+		}
+		return reviews, nil
+	})
+}
+
+// findProposal takes a proposal's text, or the start of the ID of one that is held.
+func findProposal(k signerRole, text string) (*proposal.Proposal, error) {
+	if text != "" && len(text) <= 64 && strings.Trim(text, "0123456789abcdef") == "" {
+		return k.role.FindProposal(text)
+	}
+	p := new(proposal.Proposal)
+	if err := p.UnmarshalText([]byte(text)); err != nil {
+		return nil, control.Errorf(control.Invalid, "%v", err)
+	}
+	return p, nil
+}
+
+func reviewing(act func(*signer.Signer, *proposal.Proposal) (signer.Review, error)) func(signerRole, string) (control.Review, error) {
+	return func(k signerRole, text string) (control.Review, error) {
+		p, err := findProposal(k, text)
+		if err != nil {
+			return control.Review{}, err
+		}
+		review, err := act(k.role, p)
+		if err != nil {
+			return control.Review{}, err
+		}
+		return describeReview(k, review), nil
+	}
+}
+
+func reviewDraft(k signerRole, p *proposal.Proposal, err error) (control.Review, error) {
+	if errors.Is(err, signer.ErrNothingToDo) {
+		return control.Review{Done: true}, nil
+	} else if err = classify(err); control.Is(err, control.Failed) {
+		return control.Review{}, control.Errorf(control.Refused, "%v", err) // a failed disk ends the role instead
+	} else if err != nil {
+		return control.Review{}, err
+	}
+	review, err := k.role.Review(p)
+	if err != nil {
+		return control.Review{}, err
+	}
+	return describeReview(k, review), nil
+}
+
+func describeReview(k signerRole, r signer.Review) control.Review {
+	review := query.Summarize(r.Proposal)
+	review.Done, review.Adopted = r.Done, r.Adopted
+	if r.Problem != nil {
+		review.Problem = r.Problem.Error()
+	}
+	for _, credential := range r.ShutOut {
+		review.ShutOut = append(review.ShutOut, k.view().Describe(ledger.Machine{Credential: credential}))
+	}
+	return review
+}

@@ -1,0 +1,52 @@
+package daemon
+
+import (
+	"context"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
+	"meshlock/internal/role/replica"
+)
+
+type replicaRole = *keeper[*replica.Replica]
+
+// RunReplica runs a replica until ctx ends.
+func RunReplica(ctx context.Context, o Options) error {
+	key, err := o.Dir.ReplicaKey()
+	if err != nil {
+		return err
+	}
+	s := &supervisor[replicaRole]{Options: o, report: reportReplica}
+	s.start = s.mending(func() (*life[replicaRole], error) {
+		return keep(&o, host.Config{Key: key, Listen: o.Config.Listen}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
+			r, err := replica.Start(h, replica.Config{Key: key.Public(), DB: db, Genesis: genesis, Peers: o.coordinators()})
+			if err == nil {
+				h.Favour(func(peer trust.PublicKey) bool { return r.Ledger().State().Authority().Lists(peer) })
+			}
+			return &keeper[*replica.Replica]{r, db, func() query.View { return query.View{Ledger: r.Ledger(), Notices: r.Feed().Notices()} }, r.Feed}, err
+		})
+	})
+	return s.serve(ctx, func(server *control.Server) {
+		ledgerRoutes(server, s)
+		handle(server, s, control.DisableRoute, func(k replicaRole, secret trust.Secret) (control.None, error) {
+			return control.None{}, k.role.Feed().Notify(trust.Notice{Kind: trust.NoticeDisable, Secret: secret})
+		})
+	})
+}
+
+func reportReplica(k replicaRole, status *control.Status) {
+	own, state, feed := k.role.Status(), k.role.Ledger().State(), k.role.Feed()
+	reportHead(status, state)
+	status.Ready, status.Problem = own.Ready, own.Waiting
+	status.LockOff, status.Notices, status.Stale, status.ClockSkew = feed.Notices().LockOff(state), feed.Notices().Len(), feed.Stale(), feed.Skew()
+	if feed.Fork() != nil {
+		status.Alarms = append(status.Alarms, forkAlarm)
+	}
+	status.Replica = &control.ReplicaStatus{Leader: own.Leader, LeaderAddress: own.LeaderName, Signers: []string{}, Votes: own.Votes, Waiting: own.Pending}
+	for _, id := range own.Signers {
+		status.Replica.Signers = append(status.Replica.Signers, query.SignerName(state.Authority(), id))
+	}
+}

@@ -1,0 +1,156 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer"
+)
+
+type signerRole = *keeper[*signer.Signer]
+
+// RunSigner runs a signer until ctx ends.
+func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
+	s := &supervisor[signerRole]{Options: o, report: reportSigner}
+	s.start = s.mending(func() (*life[signerRole], error) {
+		return keep(&o, host.Config{Key: keys.Sealing}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
+			r, err := signer.Start(h, signer.Config{
+				Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: genesis,
+				Refilling: len(o.Dir.Damaged()) > 0, Coordinators: o.coordinators(),
+			})
+			return &keeper[*signer.Signer]{r, db, func() query.View { return query.View{Ledger: r.Ledger(), Notices: r.Notices()} }, r.Feed}, err
+		})
+	})
+	desk, stop, err := openPermitDesk(s, keys.Sealing)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	return s.serve(ctx, func(server *control.Server) {
+		desk.routes(server)
+		ledgerRoutes(server, s)
+		proposalRoutes(server, s)
+		handle(server, s, control.TokensRoute, issueTokens)
+		handle(server, s, control.TokenListRoute, listTokens)
+		handleLater(server, s, control.AdmitRoute, admit)
+		handleLater(server, s, control.WithdrawRoute, func(k signerRole, ids []trust.PublicKey, done func(control.Receipt, error)) {
+			k.role.WithdrawTokens(ids, receipting(done))
+		})
+		handleLater(server, s, control.RevouchRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
+			k.role.Revouch(targets, receipting(done))
+		})
+		handleLater(server, s, control.RevokeRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
+			if len(targets) > trust.MaxBudget {
+				done(control.Receipt{}, trust.ErrBudgetSpent)
+				return
+			}
+			k.role.Revoke(targets, nil, receipting(done))
+		})
+		handle(server, s, control.DisableRoute, func(k signerRole, secret trust.Secret) (control.None, error) {
+			return control.None{}, k.role.Disable(secret)
+		})
+	})
+}
+
+func reportSigner(k signerRole, status *control.Status) {
+	own := k.role.Status()
+	reportHead(status, k.role.Ledger().State())
+	status.LockOff, status.Notices, status.Stale = own.LockOff, own.Notices, own.Stale
+	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
+		Waiting: own.Unsealed, Proposals: own.Proposals}
+	authority := k.role.Ledger().State().Authority()
+	for _, id := range own.Heard {
+		status.Signer.Signers = append(status.Signer.Signers, query.SignerName(authority, id))
+		status.Signer.Votes += authority.Weight(id)
+	}
+	switch {
+	case own.Name == "":
+		status.Problem = "the log does not name this signer's key yet"
+	case !own.Current:
+		status.Problem = "this signer has been removed"
+	case own.Replicas == 0:
+		status.Problem = fmt.Sprintf("none of the %d replicas can be reached", own.Coordinators)
+	case !own.Ready:
+		status.Problem = "it has yet to hear from a quorum of signers, and catch up with them"
+	default:
+		status.Ready, status.Problem = true, own.Problem
+	}
+	if own.Stopped {
+		status.Alarms = append(status.Alarms, signer.ErrStopped.Error())
+	}
+	if own.Fork != nil {
+		status.Alarms = append(status.Alarms, forkAlarm)
+	}
+}
+
+func receipting(done func(control.Receipt, error)) func(ledger.Receipt, error) {
+	return func(r ledger.Receipt, err error) {
+		done(control.Receipt{Update: r.Update, Height: r.Head.Height, Head: r.Head.Hash}, err)
+	}
+}
+
+// admit answers once every application has. It fails only if all of them do.
+func admit(k signerRole, applications []trust.Application, done func(control.Receipt, error)) {
+	if len(applications) == 0 {
+		done(control.Receipt{}, control.Errorf(control.Invalid, "no application was given"))
+		return
+	}
+	var receipt control.Receipt
+	left, failed := len(applications), 0
+	for i, application := range applications {
+		k.role.Admit(application, func(admitted signer.Admitted, err error) {
+			if err != nil {
+				if failed++; receipt.Refusals == nil {
+					receipt.Refusals = make([]string, len(applications))
+				}
+				receipt.Refusals[i] = err.Error()
+			} else if admitted.Head.Height >= receipt.Height {
+				receipt.Update, receipt.Height, receipt.Head = admitted.Update, admitted.Head.Height, admitted.Head.Hash
+			}
+			if left--; failed == len(applications) {
+				done(receipt, err)
+			} else if left == 0 {
+				done(receipt, nil)
+			}
+		})
+	}
+}
+
+func issueTokens(k signerRole, requests []control.TokenRequest) ([]control.Token, error) {
+	specs := make([]signer.TokenSpec, len(requests))
+	for i, r := range requests {
+		specs[i] = signer.TokenSpec(r)
+	}
+	issued, err := k.role.IssueTokens(specs)
+	tokens := make([]control.Token, len(issued))
+	for i, t := range issued {
+		tokens[i] = query.NewToken(t, requests[i].Label)
+	}
+	return tokens, err
+}
+
+var tokenStates = map[trust.Refusal]string{
+	0:                       control.TokenValid,
+	trust.ErrTokenUsedUp:    control.TokenUsedUp,
+	trust.ErrTokenExpired:   control.TokenExpired,
+	trust.ErrTokenWithdrawn: control.TokenWithdrawn,
+}
+
+func listTokens(k signerRole, _ control.None) ([]control.Token, error) {
+	tokens := []control.Token{}
+	for _, t := range k.role.Tokens() {
+		state, known := tokenStates[t.Refusal]
+		if !known {
+			state = control.TokenWithdrawn // with its signer
+		}
+		tokens = append(tokens, control.Token{ID: t.Key, Label: t.Label, Depot: t.Depot, Uses: t.Uses, Used: t.Used, Expires: t.Expires.UTC(), State: state})
+	}
+	return tokens, nil
+}

@@ -1,0 +1,88 @@
+package doctor
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"meshlock/internal/edge/home"
+)
+
+const (
+	// slowSync is where a disk starts to show in the time to seal, which takes a few syncs in a row.
+	slowSync = 100 * time.Millisecond
+	// An agent needs a few MiB, and a holder of the log room to compact it.
+	agentRoom  = 32 << 20
+	ledgerRoom = 1 << 30
+)
+
+func (e *exam) checkPermissions() {
+	fine := true
+	forbid := func(path string, bits os.FileMode, what, mode string) {
+		if info, err := os.Stat(path); err == nil && info.Mode()&bits != 0 {
+			fine = false
+			e.found(Failure, "permissions", "chmod "+mode+" "+path, "other users can %s %s", what, path)
+		}
+	}
+	forbid(string(e.dir), 0o022, "change", "go-w")
+	forbid(e.dir.KeysPath(), 0o077, "read or change", "600")
+	forbid(e.dir.Data(), 0o077, "enter", "700")
+	if fine {
+		e.ok("permissions", "keys and data are the owner's alone")
+	}
+}
+
+func (e *exam) checkKeys() {
+	if e.config.Role == home.Agent {
+		return
+	}
+	if _, err := e.dir.Genesis(); err != nil {
+		e.found(Failure, "genesis", "start it with --genesis and the file that init wrote", "%v", err)
+	}
+	switch {
+	case !e.dir.HasKeys():
+		e.found(Failure, "keys", "restore a backup that was made --with-keys, or replace this node by a new one", "%s holds no keys", e.dir)
+	case e.dir.Encrypted():
+		e.ok("keys", "encrypted at rest")
+	case e.config.Role == home.Signer:
+		e.found(Warning, "keys", "meshlock signer passphrase", "the signer's keys are not encrypted")
+	}
+}
+
+func (e *exam) checkDisk() {
+	var space unix.Statfs_t
+	took, err := timeSync(e.dir)
+	if err == nil {
+		err = unix.Statfs(string(e.dir), &space)
+	}
+	free, room := space.Bavail*uint64(space.Bsize), uint64(ledgerRoom)
+	if e.config.Role == home.Agent {
+		room = agentRoom
+	}
+	switch {
+	case err != nil:
+		e.found(Failure, "disk", "free space or repair the disk; the node recovers by itself", "a write failed: %v", err)
+	case free < room:
+		e.found(Warning, "disk", "free space before it runs out", "only %d MiB free", free>>20)
+	case space.Type == unix.TMPFS_MAGIC:
+		e.found(Warning, "disk", "move the directory to a real disk", "%s is in memory, and will not survive a restart of the host", e.dir)
+	case took > slowSync && e.config.Role != home.Agent:
+		e.found(Warning, "disk", "use a faster or less busy disk", "one sync took %v, and each update waits for several", took.Round(time.Millisecond))
+	default:
+		e.ok("disk", "%d MiB free; one sync took %v", free>>20, took.Round(10*time.Microsecond))
+	}
+}
+
+func timeSync(dir home.Dir) (time.Duration, error) {
+	file, err := os.CreateTemp(string(dir), "doctor-")
+	if err != nil {
+		return 0, err
+	}
+	defer os.Remove(file.Name())
+	began := time.Now()
+	_, err = file.Write(make([]byte, 4096))
+	err = errors.Join(err, file.Sync(), file.Close())
+	return time.Since(began), err
+}

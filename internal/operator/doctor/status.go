@@ -1,0 +1,90 @@
+package doctor
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"meshlock/internal/operator/control"
+)
+
+// maxSkew is well above the age of a fresh block or beacon, against which a clock is judged.
+const maxSkew = time.Minute
+
+func (e *exam) checkStatus(s *control.Status) {
+	switch {
+	case !s.Ready:
+		e.found(Failure, "process", adviceFor(s), "running, but not ready: %s", s.Problem)
+	case s.Problem != "":
+		e.found(Warning, "process", "see the checks below, and the node's log", "%s", s.Problem)
+	case s.Restarts > 0:
+		e.found(Warning, "process", "look for errors in the node's log", "ready, but it has failed and started again %d times", s.Restarts)
+	default:
+		e.ok("process", "the %s is ready, at height %d", s.Role, s.Height)
+	}
+	for _, alarm := range s.Alarms {
+		e.found(Failure, "alarm", "see docs/runbooks.md", "%s", alarm)
+	}
+	if s.Authority == nil {
+		return
+	}
+	if s.LockOff {
+		e.found(Failure, "lock", "on a signer: meshlock enable", "the lock is off")
+	}
+	e.checkClock(s)
+	if r := s.Replica; r != nil {
+		e.checkQuorum(s.Authority, r.Signers, r.Votes)
+	}
+	if r := s.Signer; r != nil && r.Trusted {
+		e.checkQuorum(s.Authority, r.Signers, r.Votes)
+		if r.Budget == 0 {
+			e.found(Warning, "budget", "meshlock signer refill", "this signer can revoke no machine alone")
+		}
+		if r.Proposals > 0 {
+			e.found(Warning, "proposals", "meshlock proposal list", "%d waiting for approvals", r.Proposals)
+		}
+	}
+}
+
+func adviceFor(s *control.Status) string {
+	switch {
+	case s.Agent != nil && (s.Agent.Standing == "" || s.Agent.Standing == "departed"):
+		return "meshlock join, with a new token"
+	case s.Agent != nil:
+		return "on a signer, `meshlock show` this machine; and check that a replica or another machine can be reached"
+	case s.Signer != nil && !s.Signer.Trusted:
+		return "on a current signer: meshlock signer add, with a new key if this one was removed"
+	}
+	return "start the replicas and signers that are missing below"
+}
+
+func (e *exam) checkClock(s *control.Status) {
+	switch skew := s.ClockSkew.Round(time.Second); {
+	case s.Stale:
+		e.found(Warning, "freshness", "check the replicas and the quorum; traffic goes on meanwhile", "nothing has lately shown height %d to be the newest", s.Height)
+	case skew.Abs() > maxSkew:
+		e.found(Warning, "clock", "set the clock; only tokens' expiry and the dates in the log depend on it", "this clock differs from the network's by %v", skew)
+	default:
+		e.ok("clock", "within %v of the network's", maxSkew)
+	}
+}
+
+func (e *exam) checkQuorum(a *control.Authority, heard []string, votes int) {
+	var missing []string
+	for _, signer := range a.Signers {
+		if signer.Votes > 0 && !slices.Contains(heard, signer.Name) {
+			missing = append(missing, signer.Name)
+		}
+	}
+	next := "start or reconnect " + strings.Join(missing, ", ")
+	switch margin := votes - a.Quorum; {
+	case margin < 0:
+		e.found(Failure, "quorum", next, "%d of %d votes are up, and a seal needs %d: nothing can be sealed", votes, a.Votes, a.Quorum)
+	case len(missing) > 0:
+		e.found(Warning, "quorum", next, "%d of %d votes are up; %d more may be lost", votes, a.Votes, margin)
+	case margin == 0:
+		e.found(Warning, "quorum", "meshlock signer add", "all %d votes are up, and a seal needs every one", votes)
+	default:
+		e.ok("quorum", "all %d votes are up; %d may be lost", votes, margin)
+	}
+}

@@ -1,0 +1,143 @@
+// Package metrics serves a node's status to Prometheus and to health checks.
+//
+// Every figure is read from one control.Status at each scrape, so the metrics
+// cannot disagree with `meshlock status`. No label grows with the fleet.
+package metrics
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"meshlock/internal/operator/control"
+)
+
+const (
+	statusTimeout = 3 * time.Second
+	maxScrapes    = 4
+)
+
+// A Source returns the node's status. Its error means that the role is stuck.
+type Source func(context.Context) (control.Status, error)
+
+func (source Source) read(ctx context.Context) (control.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return source(ctx)
+}
+
+// NewServer serves /metrics, /healthz and /readyz.
+func NewServer(source Source) *http.Server {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{source}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	mux.HandleFunc("GET /healthz", check(source, func(*control.Status) bool { return true }))
+	mux.HandleFunc("GET /readyz", check(source, func(s *control.Status) bool { return s.Ready }))
+	return &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 8 << 10}
+}
+
+func check(source Source, passes func(*control.Status) bool) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch status, err := source.read(r.Context()); {
+		case err != nil:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		case !passes(&status):
+			http.Error(w, status.Problem, http.StatusServiceUnavailable)
+		default:
+			fmt.Fprintln(w, "ok")
+		}
+	}
+}
+
+type collector struct{ source Source }
+
+// Describe lists nothing, because the set of metrics depends on the role.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	s, err := c.source.read(context.Background())
+	e := emitter{out, prometheus.Labels{"role": s.Role}}
+	if s.Agent != nil && s.Agent.Machine != nil {
+		e.labels["depot"] = s.Agent.Machine.Depot
+	}
+	e.flag("ready", "Whether the role can do its job.", err == nil && s.Ready)
+	e.counter("restarts_total", "Times that the role was started again after a failure.", float64(s.Restarts))
+	if err != nil || s.Authority == nil {
+		return
+	}
+	e.node(&s)
+	if r := s.Replica; r != nil {
+		e.flag("leader", "Whether this replica leads.", r.Leader)
+		e.quorum(s.Authority, r.Votes, r.Waiting)
+	}
+	if signer := s.Signer; signer != nil && signer.Trusted {
+		e.gauge("revocation_budget", "Machines that this signer may still revoke alone.", float64(signer.Budget))
+		e.gauge("replicas_connected", "Replicas that this signer reaches.", float64(signer.Replicas))
+		e.gauge("proposals_waiting", "Proposals that wait for approvals.", float64(signer.Proposals))
+		e.quorum(s.Authority, signer.Votes, signer.Waiting)
+	}
+	if agent := s.Agent; agent != nil {
+		e.gauge("peers", "Peers that this machine has a tunnel to.", float64(agent.Peers))
+		e.counter("peers_refused_total", "Peers that the gate turned away.", float64(agent.Refused))
+		if !agent.KeyMade.IsZero() {
+			e.gauge("node_key_created_timestamp_seconds", "When the node key came into use.", float64(agent.KeyMade.Unix()))
+		}
+	}
+}
+
+type emitter struct {
+	out    chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (e emitter) node(s *control.Status) {
+	e.gauge("head_height", "Height of the verified, durable head.", float64(s.Height))
+	e.gauge("epoch", "Number of authority changes so far.", float64(s.Authority.Epoch))
+	e.gauge("machines", "Machines in the roster.", float64(s.Machines))
+	e.gauge("notices", "Notices that the log has yet to settle.", float64(s.Notices))
+	e.flag("lock_off", "Whether a disablement secret has switched the lock off.", s.LockOff)
+	e.flag("stale", "Whether nothing has lately shown the head to be the newest.", s.Stale)
+	e.gauge("clock_skew_seconds", "How far the clock is ahead of the network's.", s.ClockSkew.Seconds())
+	for _, kind := range []string{"fork", "clone", "disk"} {
+		raised := slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, kind+":") })
+		e.flag(kind+"_alarm", "Whether the "+kind+" alarm is raised.", raised)
+	}
+	e.gauge("links", "Open links.", float64(s.Links.Open))
+	e.counter("sent_bytes_total", "Bytes sent on links.", float64(s.Links.SentBytes))
+	e.counter("received_bytes_total", "Bytes received on links.", float64(s.Links.ReceivedBytes))
+}
+
+func (e emitter) quorum(authority *control.Authority, votes, waiting int) {
+	e.gauge("votes_reachable", "Votes of the signers that this node hears.", float64(votes))
+	e.gauge("votes_needed", "Votes that a seal needs.", float64(authority.Quorum))
+	e.gauge("votes", "Votes of all current signers.", float64(authority.Votes))
+	e.gauge("updates_waiting", "Updates that are not sealed yet.", float64(waiting))
+}
+
+func (e emitter) emit(kind prometheus.ValueType, name, help string, value float64) {
+	e.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("meshlock_"+name, help, nil, e.labels), kind, value)
+}
+
+func (e emitter) gauge(name, help string, value float64) {
+	e.emit(prometheus.GaugeValue, name, help, value)
+}
+
+func (e emitter) counter(name, help string, value float64) {
+	e.emit(prometheus.CounterValue, name, help, value)
+}
+
+func (e emitter) flag(name, help string, set bool) {
+	if set {
+		e.gauge(name, help, 1)
+	} else {
+		e.gauge(name, help, 0)
+	}
+}

@@ -1,0 +1,98 @@
+package query
+
+import (
+	"fmt"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+)
+
+// maxLogEntries bounds one page, which holds up the node while it is read.
+const maxLogEntries = 1000
+
+// Log returns updates, newest first. It stops only between blocks, so it may
+// return more than the limit. The genesis is the entry at height 0.
+func (v View) Log(request control.LogRequest) ([]control.LogEntry, error) {
+	state := v.Ledger.State()
+	height := state.Height()
+	if request.Before > 0 {
+		height = min(height, request.Before-1)
+	}
+	log := []control.LogEntry{}
+	for ; len(log) < min(request.Limit, maxLogEntries); height-- {
+		if height == 0 {
+			return append(log, genesisEntry(state)), nil
+		}
+		block, err := v.Ledger.Block(height)
+		if err != nil {
+			return nil, err
+		}
+		entries, err := block.Entries()
+		if err != nil {
+			return nil, err
+		}
+		for i := len(entries) - 1; i >= 0; i-- {
+			log = append(log, LogEntry(&state.Trail, &block.Header, &entries[i]))
+		}
+	}
+	return log, nil
+}
+
+func genesisEntry(state *trust.State) control.LogEntry {
+	genesis := &state.Epochs[0]
+	entry := control.LogEntry{Head: state.Network, Time: HeaderTime(&genesis.Header), Kind: "genesis", By: []string{}}
+	for _, signer := range genesis.Summary.Authority.Signers {
+		entry.Items = append(entry.Items, "signer "+signer.Name)
+	}
+	return entry
+}
+
+// HeaderTime returns the coordinator's date of a block.
+func HeaderTime(h *trust.Header) time.Time { return time.UnixMilli(int64(h.Time)).UTC() }
+
+// LogEntry describes one update of a block that the trail has passed.
+func LogEntry(trail *trust.Trail, header *trust.Header, e *trust.Entry) control.LogEntry {
+	authority, u := &trail.Epochs[header.Epoch].Summary.Authority, &e.Update
+	entry := control.LogEntry{Height: header.Height, Head: header.Hash(), Time: HeaderTime(header), Update: u.Hash(), Kind: u.Kind.String()}
+	if _, sequenced := u.Kind.Sequence(); sequenced {
+		entry.By = []string{SignerName(authority, u.Signer)}
+	} else if u.Kind != trust.KindChange && e.Outcomes[0].Old != nil {
+		entry.By = []string{e.Outcomes[0].Old.Name}
+	}
+	for _, approval := range u.Approvals {
+		if u.Kind == trust.KindChange || approval.Signer != u.Signer {
+			entry.By = append(entry.By, SignerName(authority, approval.Signer))
+		}
+	}
+	if u.Kind == trust.KindChange {
+		entry.Items = proposal.DescribeChange(authority, u.Change)
+	}
+	for i, outcome := range e.Outcomes {
+		item := describeItem(u, i, outcome.Old)
+		if outcome.Refusal != 0 {
+			item += " (refused: " + outcome.Refusal.Error() + ")"
+		}
+		entry.Items = append(entry.Items, item)
+	}
+	return entry
+}
+
+func describeItem(u *trust.Update, item int, old *trust.Credential) string {
+	switch {
+	case u.Kind == trust.KindAdmit:
+		return fmt.Sprintf("%s in %s", u.Admissions[item].Name, u.Admissions[item].Depot)
+	case u.Kind == trust.KindWithdraw:
+		return fmt.Sprintf("token %.16s", u.Tokens[item])
+	case old == nil && u.Kind == trust.KindRevoke:
+		return fmt.Sprintf("identity %.16s", u.Targets[item].Identity)
+	case old == nil:
+		return "a machine"
+	case u.Kind == trust.KindRotate:
+		return fmt.Sprintf("%s to generation %d", old.Name, u.Claim.Generation)
+	case u.Kind == trust.KindChange:
+		return fmt.Sprintf("Keep %q in.", old.Name)
+	}
+	return old.Name
+}

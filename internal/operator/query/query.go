@@ -1,0 +1,138 @@
+// Package query answers an operator's questions from a node's verified log:
+// who is trusted and why, and what happened.
+// It changes nothing.
+package query
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/ledger"
+)
+
+// View is a ledger and the notices held with it. Use it on the ledger's goroutine.
+type View struct {
+	Ledger  *ledger.Ledger
+	Notices *trust.Notices
+}
+
+// Authority describes a head's signers, replicas and settings.
+func Authority(state *trust.State) *control.Authority {
+	a := state.Authority()
+	out := &control.Authority{
+		Epoch: a.Epoch, Votes: a.TotalVotes(), Quorum: a.Quorum(), Tolerance: a.Tolerance(), Approvals: a.Approvals(),
+		Budget: a.Policy.Budget, Rest: a.Policy.Rest, Disablements: a.Disablements,
+	}
+	for i, s := range a.Signers {
+		id := trust.SignerID(i)
+		signer := control.Signer{ID: id, Name: s.Name, Votes: uint16(a.Weight(id)), SigningKey: s.SigningKey, SealingKey: s.SealingKey,
+			Budget: state.Budget(id), State: control.SignerCurrent}
+		if h := s.HandOver; h != nil {
+			signer.State, signer.Heir, signer.CutOff = control.SignerRetired, a.Signers[h.Heir].Name, h.CutOff.Height
+			if h.Stolen {
+				signer.State = control.SignerStolen
+			}
+		}
+		out.Signers = append(out.Signers, signer)
+	}
+	for _, k := range a.Coordinators {
+		out.Replicas = append(out.Replicas, control.Replica(k))
+	}
+	return out
+}
+
+// SignerName names a signer, even one that the authority does not know yet.
+func SignerName(a *trust.Authority, id trust.SignerID) string {
+	if int(id) >= len(a.Signers) {
+		return fmt.Sprintf("signer %d", id)
+	}
+	return a.Signers[id].Name
+}
+
+// Credential describes a current credential, judged only by its vouch.
+func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
+	out := control.Machine{
+		Name: k.Name, Depot: k.Depot, State: control.StateTrusted, MeshIP: trust.MeshAddress(k.Slot), Address: k.Address,
+		Identity: k.Identity, NodeKey: k.NodeKey, Generation: k.Generation, Slot: k.Slot, Admitted: k.Admitted,
+		Voucher: SignerName(a, k.Voucher), Vouched: k.Vouched,
+	}
+	if errors.Is(a.Honours(k), trust.ErrVouchCutOff) {
+		out.State = control.StateCutOff
+		out.Reason = fmt.Sprintf("%s vouched for it at height %d, and was removed with a cut-off at height %d",
+			out.Voucher, k.Vouched, a.Signers[k.Voucher].HandOver.CutOff.Height)
+	}
+	return out
+}
+
+// Describe judges a machine by the head. The ledger has checked its signatures.
+func (v View) Describe(m ledger.Machine) control.Machine {
+	state := v.Ledger.State()
+	a := state.Authority()
+	out := Credential(a, m.Credential)
+	switch {
+	case m.End != nil && m.End.Kind == trust.KindLeave:
+		out.State, out.Reason = control.StateLeft, fmt.Sprintf("it left at height %d", m.End.Height)
+	case m.End != nil:
+		out.State, out.Reason = control.StateRevoked, fmt.Sprintf("%s revoked it at height %d", SignerName(a, m.End.Revoker), m.End.Height)
+	case out.State == control.StateTrusted:
+		if err := v.Notices.Denies(state, m.Credential); err != nil {
+			out.State, out.Reason = control.StateBlocked, err.Error()
+		}
+	}
+	return out
+}
+
+// explain is Describe with the gate really run, and its chain spelt out.
+func (v View) explain(m ledger.Machine) control.Machine {
+	out, state := v.Describe(m), v.Ledger.State()
+	if out.State != control.StateTrusted {
+		return out
+	}
+	if err := state.Gate(new(trust.Verifier), m.Credential); err != nil {
+		out.State, out.Reason = control.StateBlocked, err.Error()
+		return out
+	}
+	held := fmt.Sprintf("the roster at height %d holds this credential in slot %d", state.Height(), m.Slot)
+	out.Chain = append([]string{held}, Chain(state.Authority(), m.Credential)...)
+	return out
+}
+
+// Chain spells out the signatures from a node key to a current signer.
+func Chain(a *trust.Authority, k *trust.Credential) []string {
+	signer := &a.Signers[k.Voucher]
+	chain := []string{
+		fmt.Sprintf("node key %.16s (generation %d) is signed by identity %.16s", k.NodeKey, k.Generation, k.Identity),
+		fmt.Sprintf("that identity, name and depot are signed by %s (key %.16s), logged at height %d", signer.Name, signer.SigningKey, k.Vouched),
+	}
+	for signer.HandOver != nil {
+		heir := &a.Signers[signer.HandOver.Heir]
+		chain = append(chain, fmt.Sprintf("the vouches of %s up to height %d are adopted by %s (key %.16s)",
+			signer.Name, signer.HandOver.CutOff.Height, heir.Name, heir.SigningKey))
+		signer = heir
+	}
+	return append(chain, fmt.Sprintf("%s is a signer in epoch %d", signer.Name, a.Epoch))
+}
+
+// Summarize describes a verified proposal from its own content.
+func Summarize(p *proposal.Proposal) control.Review {
+	review := control.Review{ID: p.ID(), Proposal: p.Text(), Does: p.Describe(), Approved: []string{}, Missing: p.Missing()}
+	for _, approval := range p.Approvals {
+		review.Approved = append(review.Approved, SignerName(p.Authority(), approval.Signer))
+	}
+	if p.Change != nil {
+		for _, id := range p.Authority().NewHandOvers(&p.Change.Authority) {
+			review.CutOff = new(p.Change.Authority.Signers[id].HandOver.CutOff.Height)
+		}
+	}
+	return review
+}
+
+// NewToken describes a token that has just been issued, secret and all.
+func NewToken(t *trust.Token, label string) control.Token {
+	return control.Token{ID: t.Grant.Key, Secret: t.Reveal(), Label: label, Depot: t.Grant.Depot, Uses: t.Grant.Uses,
+		Expires: time.Unix(int64(t.Grant.Expires), 0).UTC(), State: control.TokenValid}
+}

@@ -1,0 +1,116 @@
+package query
+
+import (
+	"encoding/hex"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/ledger"
+)
+
+// A search is the machines that one text could mean.
+type search struct {
+	text  string
+	found []ledger.Machine
+	// named is set once a machine of that name has been found.
+	named bool
+}
+
+func (s *search) add(m ledger.Machine) {
+	if m.Credential != nil && !slices.ContainsFunc(s.found, func(f ledger.Machine) bool { return f.Identity == m.Identity }) {
+		s.found = append(s.found, m)
+	}
+}
+
+// Resolve finds the machine that each text names: by name, mesh address, or
+// identity or node key. A name that has passed from one machine to another
+// stands for the latest. A text that could mean two machines means neither.
+func (v View) Resolve(texts []string) ([]control.Resolution, error) {
+	searches := make([]search, len(texts))
+	var open []*search
+	for i, text := range texts {
+		searches[i].text = text
+		if settled, err := v.lookUp(&searches[i]); err != nil {
+			return nil, err
+		} else if !settled {
+			open = append(open, &searches[i])
+		}
+	}
+	if err := v.scan(open); err != nil {
+		return nil, err
+	}
+	describe := v.Describe
+	if len(texts) <= control.MaxExplained {
+		describe = v.explain
+	}
+	resolutions := make([]control.Resolution, len(texts))
+	for i, s := range searches {
+		switch len(s.found) {
+		case 0:
+			resolutions[i].Problem = fmt.Sprintf("no machine has the name, key or mesh address %q", s.text)
+		case 1:
+			resolutions[i].Machine = new(describe(s.found[0]))
+		default:
+			resolutions[i].Problem = fmt.Sprintf("%q could be %s (identity %s) or %s (identity %s); give the whole identity",
+				s.text, s.found[0].Name, s.found[0].Identity, s.found[1].Name, s.found[1].Identity)
+		}
+	}
+	return resolutions, nil
+}
+
+// lookUp uses the ledger's indexes, and reports whether that settles the search.
+func (v View) lookUp(s *search) (settled bool, err error) {
+	if key, whole := parseKey(s.text); whole {
+		if s.found, err = v.Ledger.Machines(ledger.Filter{Key: key, Former: true}); err != nil || len(s.found) > 0 {
+			return true, err // a key that exists outranks a machine that took it for a name
+		}
+	}
+	directory := v.Ledger.Directory()
+	s.add(ledger.Machine{Credential: directory.ByName(s.text)})
+	s.named = len(s.found) > 0
+	if address, err := netip.ParseAddr(s.text); err == nil {
+		if slot, ok := trust.SlotOf(address); ok {
+			s.add(ledger.Machine{Credential: directory.Slot(slot)})
+		}
+	}
+	return len(s.found) > 0 && !isKeyPrefix(s.text), nil
+}
+
+// scan reads every machine once, for the starts of keys and the names of those that have gone.
+func (v View) scan(searches []*search) error {
+	if len(searches) == 0 {
+		return nil
+	}
+	type start = [minKeyDigits / 2]byte
+	byName, byStart := map[string][]*search{}, map[start][]*search{}
+	for _, s := range searches {
+		name := trust.FoldName(s.text)
+		byName[name] = append(byName[name], s)
+		if isKeyPrefix(s.text) {
+			digits, _ := hex.DecodeString(s.text[:minKeyDigits]) // they were just checked
+			byStart[start(digits)] = append(byStart[start(digits)], s)
+		}
+	}
+	all, err := v.Ledger.Machines(ledger.Filter{Former: true})
+	for _, m := range all {
+		for _, s := range slices.Concat(byStart[start(m.Identity[:])], byStart[start(m.NodeKey[:])]) {
+			if hasKeyPrefix(m, strings.ToLower(s.text)) {
+				s.add(m)
+			}
+		}
+		if m.End == nil {
+			continue
+		}
+		for _, s := range byName[trust.FoldName(m.Name)] {
+			if !s.named { // the latest to go comes first
+				s.named = true
+				s.add(m)
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// hedgeDelay is how long one replica has before the next is asked too. It
+	// is long enough for a seal across a continent.
+	hedgeDelay = 400 * time.Millisecond
+	firstPause = 200 * time.Millisecond
+	lastPause  = 3 * time.Second
+)
+
+// ErrUnanswered is a call's Problem until it has a better one.
+var ErrUnanswered = errors.New("no replica has answered")
+
+// A Call is a request under way.
+type Call struct {
+	client  *Client
+	tag     uint64
+	frame   wire.Frame
+	accept  func(from *replica, reply wire.Reply) (done bool)
+	lapped  func() (done bool) // if set, is called after each round
+	urgent  bool               // goes to every replica at once
+	asked   []*replica         // in this round, in order
+	pause   time.Duration      // before the next round
+	timer   node.Timer
+	problem error
+}
+
+// Ask sends the request that build makes for a tag, until accept takes a reply.
+func (c *Client) Ask(build func(tag uint64) wire.Message, accept func(reply wire.Message) (done bool)) *Call {
+	call := c.newCall(build)
+	call.accept = func(_ *replica, reply wire.Reply) bool { return accept(reply) }
+	call.next()
+	return call
+}
+
+func (c *Client) newCall(build func(tag uint64) wire.Message) *Call {
+	c.lastTag++
+	call := &Call{client: c, tag: c.lastTag, frame: wire.Encode(build(c.lastTag)), problem: ErrUnanswered}
+	c.calls[call.tag] = call
+	return call
+}
+
+// eachCall visits the calls in the order in which they were made.
+func (c *Client) eachCall(visit func(*Call)) {
+	for _, tag := range slices.Sorted(maps.Keys(c.calls)) {
+		if call := c.calls[tag]; call != nil {
+			visit(call)
+		}
+	}
+}
+
+// Cancel ends the call. What was sent may still take effect. A call that is nil
+// or has ended may be cancelled too.
+func (call *Call) Cancel() {
+	if call != nil {
+		delete(call.client.calls, call.tag)
+		call.after(0, nil)
+	}
+}
+
+// Problem says why the call has not ended, for a caller that gives up.
+func (call *Call) Problem() error { return call.problem }
+
+func (call *Call) ended() bool { return call.client.calls[call.tag] == nil }
+
+func (call *Call) after(d time.Duration, f func()) {
+	if call.timer != nil {
+		call.timer.Stop()
+	}
+	if call.timer = nil; !call.ended() {
+		call.timer = call.client.env.After(d, f)
+	}
+}
+
+// next asks the next replica, or ends the round if there is none.
+func (call *Call) next() {
+	c, sent := call.client, false
+	for i := range c.replicas {
+		r := c.replicas[(c.preferred+i)%len(c.replicas)]
+		if !slices.Contains(call.asked, r) && (r.open || !c.cfg.Standing) && (!sent || call.urgent) {
+			call.send(r)
+			sent = true
+		}
+	}
+	if sent {
+		call.after(hedgeDelay, call.next)
+		return
+	}
+	if call.lapped != nil && call.lapped() {
+		call.Cancel()
+	}
+	call.pause = min(max(2*call.pause, firstPause), lastPause)
+	call.asked = nil
+	call.after(c.jittered(call.pause), call.next)
+}
+
+func (call *Call) send(r *replica) {
+	r.dial()
+	r.link.Send(call.frame)
+	call.asked = append(call.asked, r)
+}
+
+// moveOn stops waiting for r, if it was the last to be asked.
+func (call *Call) moveOn(r *replica) {
+	if n := len(call.asked); n > 0 && call.asked[n-1] == r && !call.ended() && !call.urgent {
+		call.next()
+	}
+}
+
+// linked gives a replica that has just come back the request without delay.
+func (call *Call) linked(r *replica) {
+	call.asked = slices.DeleteFunc(call.asked, func(asked *replica) bool { return asked == r })
+	call.send(r)
+	call.after(hedgeDelay, call.next)
+}
+
+func (call *Call) unlinked(r *replica, cause error) {
+	if slices.Contains(call.asked, r) {
+		call.problem = fmt.Errorf("replica at %s: %w", r.Address, cause)
+		call.moveOn(r)
+	}
+}
+
+func (call *Call) answered(r *replica, reply wire.Reply) {
+	if pushback, ok := reply.(*wire.Pushback); ok {
+		// Replicas share their load, so the next is asked in its turn and no sooner.
+		call.problem = fmt.Errorf("replica at %s asks to wait: %q", r.Address, pushback.Reason)
+		return
+	}
+	if !call.accept(r, reply) {
+		call.problem = fmt.Errorf("replica at %s gave no usable answer", r.Address)
+		call.moveOn(r)
+		return
+	}
+	call.client.preferred = max(slices.Index(call.client.replicas, r), 0)
+	call.Cancel()
+}

@@ -1,0 +1,205 @@
+// Package client talks to a coordinator's replicas from inside a reactor.
+//
+// No replica is trusted, or even expected to answer. A request goes to one
+// replica, soon after to the next, and round again with growing pauses, until
+// its caller accepts an answer or cancels it. Every request is safe to repeat.
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	upkeepInterval = 500 * time.Millisecond
+	silentUpkeeps  = 6 // after which a standing link is dialled again
+	firstRedial    = 20 * time.Millisecond
+	lastRedial     = 400 * time.Millisecond
+)
+
+var (
+	errSilent  = errors.New("the replica is silent")
+	errRemoved = errors.New("the replica is no longer a coordinator")
+	errIdle    = errors.New("the link is no longer needed")
+)
+
+// Config describes a Client.
+type Config struct {
+	Coordinators []trust.Coordinator
+	// State returns the owner's head, against which receipts are verified.
+	// Only Submit needs it and the Verifier.
+	State    func() *trust.State
+	Verifier *trust.Verifier
+	// Standing keeps a link to every replica, as a signer must. Otherwise links
+	// are dialled for requests and closed after them.
+	Standing bool
+	// Handler, if set, hears of each link that opens, of its end whatever the
+	// cause, and of every message that does not answer a request.
+	Handler node.Handler
+}
+
+// A Client holds links to replicas and the requests under way on them.
+type Client struct {
+	env       node.Env
+	cfg       Config
+	replicas  []*replica
+	preferred int // the replica that last gave a good answer
+	calls     map[uint64]*Call
+	lastTag   uint64
+	upkeeping bool
+}
+
+// A replica is one coordinator address. It handles its own link's events.
+type replica struct {
+	trust.Coordinator
+	client *Client
+	link   node.Link // nil while there is none
+	open   bool
+	silent int // upkeeps since it was heard
+	redial time.Duration
+	proof  *proof // what its next receipts refer to
+}
+
+// New returns a client. One that is not standing costs nothing until it is used.
+func New(env node.Env, cfg Config) *Client {
+	c := &Client{env: env, cfg: cfg, calls: map[uint64]*Call{}}
+	c.SetCoordinators(cfg.Coordinators)
+	return c
+}
+
+// SetCoordinators changes the replicas. Links to those that remain are kept.
+func (c *Client) SetCoordinators(coordinators []trust.Coordinator) {
+	if slices.EqualFunc(c.replicas, coordinators, func(r *replica, to trust.Coordinator) bool { return r.Coordinator == to }) {
+		return
+	}
+	old := c.replicas
+	c.replicas = nil
+	for _, coordinator := range coordinators {
+		r := &replica{Coordinator: coordinator, client: c}
+		if i := slices.IndexFunc(old, func(o *replica) bool { return o != nil && o.Coordinator == coordinator }); i >= 0 {
+			r, old[i] = old[i], nil
+		}
+		c.replicas = append(c.replicas, r)
+	}
+	c.preferred = c.env.Rand().IntN(max(len(c.replicas), 1))
+	for _, r := range old {
+		if r != nil {
+			r.close(errRemoved)
+		}
+	}
+	if c.cfg.Standing {
+		for _, r := range c.replicas {
+			r.dial()
+		}
+	}
+}
+
+// Links returns the open links, in the order of the coordinators.
+func (c *Client) Links() (links []node.Link) {
+	for _, r := range c.replicas {
+		if r.open {
+			links = append(links, r.link)
+		}
+	}
+	return links
+}
+
+func (c *Client) scheduleUpkeep() {
+	if !c.upkeeping {
+		c.upkeeping = true
+		c.env.After(upkeepInterval, c.upkeep)
+	}
+}
+
+// upkeep pings the replicas, and closes links that are silent or not needed.
+func (c *Client) upkeep() {
+	c.upkeeping = false
+	for _, r := range c.replicas {
+		switch r.silent++; {
+		case r.link == nil:
+			continue
+		case !c.cfg.Standing && len(c.calls) == 0:
+			r.close(errIdle)
+			continue
+		case r.open && r.silent > silentUpkeeps:
+			r.link.Close()
+			r.Closed(r.link, errSilent)
+		case r.open:
+			node.Send(r.link, &wire.Ping{})
+		}
+		c.scheduleUpkeep()
+	}
+}
+
+func (r *replica) dial() {
+	if r.link == nil && slices.Contains(r.client.replicas, r) {
+		r.link = r.client.env.Dial(r.Address, r.Key, r)
+		r.client.scheduleUpkeep()
+	}
+}
+
+func (r *replica) close(cause error) {
+	if r.link != nil {
+		r.link.Close()
+		r.forgetLink(cause)
+	}
+}
+
+func (r *replica) forgetLink(cause error) {
+	link, wasOpen := r.link, r.open
+	r.link, r.open, r.proof = nil, false, nil
+	if h := r.client.cfg.Handler; h != nil && wasOpen {
+		h.Closed(link, cause)
+	}
+}
+
+// Opened implements node.Handler.
+func (r *replica) Opened(link node.Link) {
+	r.open, r.silent = true, 0
+	if r.client.cfg.Standing {
+		node.Send(link, &wire.Ping{})
+		r.client.eachCall(func(call *Call) { call.linked(r) })
+	}
+	if h := r.client.cfg.Handler; h != nil {
+		h.Opened(link)
+	}
+}
+
+// Received implements node.Handler.
+func (r *replica) Received(link node.Link, message wire.Message) {
+	r.silent, r.redial = 0, 0
+	switch m := message.(type) {
+	case *wire.Ping:
+	case *wire.Proof:
+		r.proof = &proof{blocks: m.Blocks}
+	case wire.Reply:
+		if call := r.client.calls[m.ReplyTo()]; call != nil {
+			call.answered(r, m)
+		}
+	default:
+		if h := r.client.cfg.Handler; h != nil {
+			h.Received(link, message)
+		}
+	}
+}
+
+// Closed implements node.Handler.
+func (r *replica) Closed(_ node.Link, cause error) {
+	c := r.client
+	r.forgetLink(cause)
+	c.eachCall(func(call *Call) { call.unlinked(r, cause) })
+	if c.cfg.Standing {
+		r.redial = min(max(2*r.redial, firstRedial), lastRedial)
+		c.env.After(c.jittered(r.redial), r.dial)
+	}
+}
+
+// jittered returns between half of d and all of it.
+func (c *Client) jittered(d time.Duration) time.Duration {
+	return d/2 + time.Duration(c.env.Rand().Int64N(int64(d/2)+1))
+}

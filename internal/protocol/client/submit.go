@@ -1,0 +1,135 @@
+package client
+
+import (
+	"errors"
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
+
+// A Receipt is verified proof that an update is in the log.
+type Receipt struct {
+	Update trust.Hash
+	// Head names the block that holds the update.
+	Head     trust.Head
+	Outcomes []trust.Outcome
+	// Blocks is that block and, if it has no seal of its own, those up to the
+	// next that has. Its owner offers them to its feed.
+	Blocks []trust.SealedBlock
+}
+
+// A RefusedError is the replicas' word that an update cannot be sealed. It
+// wraps a trust.Refusal. Nothing proves it, so a caller must still allow for
+// the update turning up in the log.
+type RefusedError struct {
+	Reason trust.Refusal
+	// Detail is the replicas' own text, which is not to be trusted on a terminal.
+	Detail string
+}
+
+func (e *RefusedError) Error() string { return "the coordinator refuses the update: " + e.Detail }
+func (e *RefusedError) Unwrap() error { return e.Reason }
+
+// Submit sends an update until done can be given a receipt or a *RefusedError.
+// One replica's refusal counts only once the others have had their turn.
+func (c *Client) Submit(update *trust.Update, done func(Receipt, error)) *Call {
+	hash := update.Hash()
+	call := c.newCall(func(tag uint64) wire.Message { return &wire.Submit{Tag: tag, Update: *update} })
+	call.urgent = update.Kind == trust.KindRevoke || update.Kind == trust.KindChange
+	var refusal error
+	var refusers []*replica
+	refuse := func() bool {
+		call.Cancel()
+		done(Receipt{}, refusal)
+		return true
+	}
+	call.accept = func(r *replica, reply wire.Reply) bool {
+		switch m := reply.(type) {
+		case *wire.Receipt:
+			receipt, ok := c.receipt(r.proof, hash)
+			if ok {
+				call.Cancel()
+				done(receipt, nil)
+			}
+			return ok
+		case *wire.Refusal:
+			if refusal = (&RefusedError{m.Reason, m.Detail}); !slices.Contains(refusers, r) {
+				refusers = append(refusers, r)
+			}
+			return len(refusers) > len(c.replicas)/2 && refuse()
+		}
+		return false
+	}
+	call.lapped = func() bool { return refusal != nil && refuse() }
+	call.next()
+	return call
+}
+
+// A proof is checked once, however many receipts refer to it.
+type proof struct {
+	blocks   []trust.SealedBlock
+	outcomes map[trust.Hash][]trust.Outcome // by update; nil until verified
+}
+
+func (c *Client) receipt(p *proof, update trust.Hash) (Receipt, bool) {
+	if p == nil || p.outcomes == nil && p.verify(c.cfg.Verifier, c.cfg.State()) != nil {
+		return Receipt{}, false
+	}
+	outcomes, found := p.outcomes[update]
+	return Receipt{update, p.blocks[0].Head(), outcomes, p.blocks}, found
+}
+
+// verify fails for a block of an epoch that head has not reached. The call then
+// goes on, and succeeds once its owner has caught up.
+func (p *proof) verify(v *trust.Verifier, head *trust.State) error {
+	if len(p.blocks) == 0 {
+		return errors.New("empty proof")
+	}
+	for i := 1; i < len(p.blocks); i++ {
+		if p.blocks[i].Header.Parent != p.blocks[i-1].Header.Hash() {
+			return trust.ErrBrokenChain
+		}
+	}
+	last := &p.blocks[len(p.blocks)-1]
+	if err := head.CheckSeal(v, &trust.SealedHeader{Header: last.Header, Seal: last.Seal}); err != nil {
+		return err
+	}
+	entries, err := p.blocks[0].Entries()
+	if err != nil {
+		return err
+	}
+	p.outcomes = make(map[trust.Hash][]trust.Outcome, len(entries))
+	for i := range entries {
+		p.outcomes[entries[i].Update.Hash()] = entries[i].Outcomes
+	}
+	return nil
+}
+
+// Lookup asks for the credential of a name or, without one, of a slot, until
+// accept takes an answer. It is given nil when a replica knows no such machine.
+func (c *Client) Lookup(slot uint32, name string, accept func(*trust.Credential) (done bool)) *Call {
+	return c.Ask(
+		func(tag uint64) wire.Message { return &wire.Lookup{Tag: tag, Slot: slot, Name: name} },
+		func(reply wire.Message) bool {
+			found, ok := reply.(*wire.Found)
+			return ok && accept(found.Credential)
+		})
+}
+
+// Genesis asks for a network's genesis, until a replica gives the right one.
+func (c *Client) Genesis(network trust.Hash, done func(trust.Checkpoint)) *Call {
+	return c.Ask(
+		func(tag uint64) wire.Message { return &wire.GetGenesis{Tag: tag} },
+		func(reply wire.Message) bool {
+			genesis, ok := reply.(*wire.Genesis)
+			if !ok {
+				return false
+			}
+			state, err := trust.Begin(network, genesis.Checkpoint, nil)
+			if err == nil {
+				done(state.Checkpoint)
+			}
+			return err == nil
+		})
+}

@@ -1,0 +1,305 @@
+// Package feed keeps a node's head and notices in step with its neighbours'.
+//
+// Replicas, signers and machines all speak it, and alike in both directions of
+// a link. Each side says what it has. A node pushes new blocks to those that
+// follow it, and pulls from any that claims more: blocks if it is a little
+// behind, checkpoints and the roster pages that differ if it is far behind.
+// Everything carried proves itself, so no neighbour is trusted; the worst that
+// one can do is to waste a little time. A head is on disk before it is passed on.
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A Store holds a node's head. Writes are durable when they return.
+type Store interface {
+	State() *trust.State
+	// Blocks returns consecutive blocks after a height, about maxBytes of
+	// them, ending in one with a seal. It returns none if it has none.
+	Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error)
+	Append(next *trust.State, applied []trust.Applied) error
+	Notices() []trust.Notice
+	SaveNotices([]trust.Notice) error
+}
+
+// A Jumper is a Store that need not hold the whole log.
+type Jumper interface {
+	Jump(next *trust.State) error
+}
+
+// Config connects a Feed to its node. Every field is optional. In both head
+// callbacks, applied is nil after a jump.
+type Config struct {
+	// Verified is called before a head is stored, with rising heights, so that
+	// a failing disk does not hold up enforcement.
+	Verified func(next *trust.State, applied []trust.Applied)
+	// Advanced is called once a head is durable.
+	Advanced       func(next *trust.State, applied []trust.Applied)
+	NoticesChanged func()
+	// StoreFailed reports a failed read or write. The feed tries again later.
+	StoreFailed func(error)
+	// Fork is evidence that the node stored earlier, and Forked reports new.
+	Fork   *trust.Fork
+	Forked func(trust.Fork)
+}
+
+// A Role is what a node wants of a link.
+type Role uint8
+
+const (
+	// Visit only compares heads and notices, and evens them out.
+	Visit Role = 0
+	// Upstream also asks the other end to push new blocks.
+	Upstream Role = 1 << iota
+	// Downstream also pushes new blocks without being asked.
+	Downstream
+	// Patient leaves a few blocks to the tree while its waves keep coming, until Hurry is called.
+	Patient
+)
+
+// A Feed is one node's end of the protocol, on any number of links.
+type Feed struct {
+	env      node.Env
+	verifier *trust.Verifier
+	store    Store
+	config   Config
+
+	peers  []*peer
+	byLink map[node.Link]*peer
+
+	// verified is the highest height given to Config.Verified.
+	verified uint64
+	unsaved  *unsaved
+	notices  trust.Notices
+	fork     *trust.Fork
+
+	// depots lists the machines of each depot while sources are being asked for.
+	depots map[roster.Depot][]uint32
+
+	puller
+	pusher
+	server
+	freshness
+	polls       polls
+	noticeRetry node.Timer
+	offered     []offeredNotice
+	noticedAt   time.Duration
+	watchers    []func()
+}
+
+// A peer is the other end of one link.
+type peer struct {
+	link  node.Link
+	index int
+	// follow is what we ask of it, and follower what it asks of us, as in wire.Have.
+	follow, follower uint8
+	// height is the most that it has claimed or been sent.
+	height             uint64
+	since, heard, sent time.Duration
+	introduced         bool
+	patient            bool
+	// delivered counts the heads that came from it first.
+	delivered int
+	// told and witnessed keep us from repeating ourselves.
+	told      toldNotices
+	witnessed uint64
+	toldFork  bool
+	// forger is set once it has sent a notice with a bad signature, which is bad at every head.
+	forger bool
+
+	pull
+	transfer
+}
+
+// New returns a feed on a store's head.
+func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Feed {
+	f := &Feed{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}, fork: config.Fork}
+	f.verified, f.freshAt = store.State().Height(), env.Uptime()
+	f.released = store.State().Head()
+	if _, machine := store.(Jumper); !machine {
+		env.AcceptProbes(f.onSourcesProbe)
+	}
+	f.notices.Load(store.State(), store.Notices())
+	return f
+}
+
+// State returns the durable head.
+func (f *Feed) State() *trust.State { return f.store.State() }
+
+// Mark returns what this node claims to hold.
+func (f *Feed) Mark() wire.Mark {
+	head, digest := f.State().Head(), f.notices.Digest()
+	return wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:]), Notices: [8]byte(digest[:]), Forked: f.fork != nil}
+}
+
+// Watch calls changed after each new durable head.
+func (f *Feed) Watch(changed func()) { f.watchers = append(f.watchers, changed) }
+
+// Attach starts the feed on a link, which need not be open yet.
+func (f *Feed) Attach(link node.Link, role Role) {
+	p := f.peer(link)
+	p.patient = role&Patient != 0
+	p.chosen = true
+	if role&Upstream != 0 {
+		p.follow = 1
+	}
+	if role&Downstream != 0 {
+		f.adoptFollower(p, 1)
+	}
+	f.sendHave(p)
+}
+
+// Follow is Attach as Upstream, with a sign of life every so many seconds.
+func (f *Feed) Follow(link node.Link, seconds uint8) {
+	p := f.peer(link)
+	p.follow, p.chosen = seconds, true
+	f.sendHave(p)
+}
+
+func (f *Feed) peer(link node.Link) *peer {
+	p := f.byLink[link]
+	if p == nil {
+		p = &peer{link: link, index: len(f.peers), since: f.env.Uptime(), heard: f.env.Uptime()}
+		f.peers, f.byLink[link] = append(f.peers, p), p
+	}
+	return p
+}
+
+// Detach forgets a link, if it was attached. The caller closes it.
+func (f *Feed) Detach(link node.Link) {
+	p := f.byLink[link]
+	if p == nil {
+		return
+	}
+	delete(f.byLink, link)
+	last := f.peers[len(f.peers)-1]
+	f.peers[p.index], last.index = last, p.index
+	f.peers = slices.Delete(f.peers, len(f.peers)-1, len(f.peers))
+	f.endTransfer(p)
+	if p.asked {
+		f.pullSoon()
+	}
+}
+
+// Height returns the height that the other end of a link has claimed or been sent.
+func (f *Feed) Height(link node.Link) uint64 {
+	if p := f.byLink[link]; p != nil {
+		return p.height
+	}
+	return 0
+}
+
+// Activity returns how long a link's feed has been silent, how many new heads
+// it has brought, and whether a catch-up is under way on it.
+func (f *Feed) Activity(link node.Link) (silence time.Duration, delivered int, busy bool) {
+	p := f.byLink[link]
+	if p == nil {
+		return 0, 0, false
+	}
+	return f.env.Uptime() - p.heard, p.delivered, p.asked || p.serving || p.waiting != nil
+}
+
+// Followers returns the number of links that this node pushes to.
+func (f *Feed) Followers() int {
+	count := 0
+	for _, p := range f.peers {
+		if p.follower != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// Handle takes a message if it belongs to the feed. The link's owner must call
+// Detach when it closes.
+func (f *Feed) Handle(link node.Link, message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.Have:
+		f.onHave(f.hear(link), m)
+	case *wire.Pull:
+		f.onPull(f.hear(link), m)
+	case *wire.Blocks:
+		f.onBlocks(f.hear(link), m)
+	case *wire.Checkpoints:
+		f.takeAnswer(f.hear(link), func(p *peer) { f.onCheckpoints(p, m) })
+	case *wire.PullPages:
+		f.onPullPages(f.hear(link), m)
+	case *wire.Pages:
+		f.takeAnswer(f.hear(link), func(p *peer) { f.onPages(p, m) })
+	case *wire.Notices:
+		f.onNotices(f.hear(link), m)
+	case *wire.Fresh:
+		_ = f.takeBeacon(f.hear(link), &m.Beacon) // a bad beacon only fails to refresh us
+	case *wire.Witness:
+		f.onWitness(&m.SealedHeader)
+	case *wire.Forked:
+		f.takeFork(m.Fork)
+	case *wire.Poll:
+		f.onPoll(f.hear(link), m)
+	case *wire.Reports:
+		f.onReports(m)
+	case *wire.AskSources:
+		node.Send(link, new(f.sourcesFor(m.Slot, m.Depot)))
+	default:
+		return false
+	}
+	return true
+}
+
+func (f *Feed) hear(link node.Link) *peer {
+	p := f.peer(link)
+	p.heard = f.env.Uptime()
+	return p
+}
+
+func (f *Feed) send(p *peer, frame wire.Frame) {
+	p.sent = f.env.Uptime()
+	p.link.Send(frame)
+}
+
+func (f *Feed) sendHave(p *peer) {
+	p.introduced = true
+	f.send(p, wire.Encode(&wire.Have{Mark: f.Mark(), Follow: p.follow}))
+}
+
+func (f *Feed) onHave(p *peer, m *wire.Have) {
+	own := f.Mark()
+	p.height = max(p.height, m.Height)
+	if m.Follow != 0 {
+		f.adoptFollower(p, m.Follow)
+	}
+	if (p.serving || p.pinned != nil) && m.Height >= p.leadsTo {
+		f.endTransfer(p)
+	}
+	if !p.introduced {
+		f.sendHave(p)
+		if m.Height == own.Height {
+			f.sendBeacon(p)
+		}
+	}
+	if m.Height == own.Height && m.Head != own.Head {
+		f.sendWitness(p)
+	}
+	if own.Forked && !m.Forked {
+		f.sendFork(p)
+	}
+	if m.Notices != own.Notices {
+		f.tellNotices(p, m.Height)
+	}
+	if m.Height > own.Height {
+		f.pullSoon()
+	}
+}
+
+func (f *Feed) storeFailed(err error) {
+	if f.config.StoreFailed != nil {
+		f.config.StoreFailed(err)
+	}
+}

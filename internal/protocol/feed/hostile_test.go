@@ -1,0 +1,72 @@
+package feed_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A staller claims a high head, and answers each Pull just soon enough to seem to be working.
+type staller struct {
+	env    node.Env
+	answer func(*wire.Pull) wire.Message
+}
+
+func (s staller) Opened(link node.Link) {
+	node.Send(link, &wire.Have{Mark: wire.Mark{Height: 1 << 50}})
+}
+
+func (staller) Closed(node.Link, error) {}
+
+func (s staller) Received(link node.Link, message wire.Message) {
+	if pull, ok := message.(*wire.Pull); ok && s.answer != nil {
+		s.env.After(200*time.Millisecond, func() { node.Send(link, s.answer(pull)) })
+	}
+}
+
+// stall opens links to a victim.
+func (w *world) stall(victim *feedtest.Node, links int, answer func(*wire.Pull) wire.Message) {
+	w.Add("staller", netip.MustParseAddrPort("127.8.0.1:1"), trust.PublicKey{2}, func(env node.Env) error {
+		for range links {
+			env.Dial(victim.Address().String(), trust.PublicKey{}, staller{env, answer})
+		}
+		return nil
+	})
+}
+
+// A gossip visit lasts 3 s, so that is all the time that an honest source may have.
+func TestStallingSourcesCannotKeepANodeFromAnHonestOne(t *testing.T) {
+	w := newWorld(t, 10)
+	start, checkpoints := w.State, make([]trust.Checkpoint, w.State.Height()+1)
+	for range 600 {
+		w.rotate(1)
+		checkpoints = append(checkpoints, w.State.Checkpoint)
+	}
+	for name, attack := range map[string]struct {
+		links  int
+		answer func(*wire.Pull) wire.Message
+	}{
+		"one block at a time": {1, func(m *wire.Pull) wire.Message {
+			return &wire.Blocks{Blocks: w.Blocks[m.After:][:1], Pulled: true}
+		}},
+		"one checkpoint at a time": {1, func(m *wire.Pull) wire.Message {
+			return &wire.Checkpoints{Checkpoints: checkpoints[m.After+1:][:1], More: true}
+		}},
+		"many that never answer": {links: 500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := &world{World: newWorld(t, 1).World, Network: w.Network, t: t}
+			honest, victim := w.source(), w.add(start)
+			w.stall(victim, attack.links, attack.answer)
+			w.Run(time.Second)
+			victim.Link(honest, feed.Visit)
+			w.awaitHead(victim, 3*time.Second)
+		})
+	}
+}

@@ -1,0 +1,145 @@
+package feed
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
+
+// toldNotices is the occasion on which a peer was last sent every notice. It
+// may refuse some while it is behind, so its height is part of the occasion.
+type toldNotices struct {
+	digest trust.Hash
+	height uint64
+}
+
+// Notices returns the notices in force. The caller only reads them.
+func (f *Feed) Notices() *trust.Notices { return &f.notices }
+
+// Notify verifies, enforces, stores and spreads a notice. One that is already
+// known or settled is no error.
+func (f *Feed) Notify(n trust.Notice) error {
+	added, err := f.notices.Add(f.verifier, f.State(), n)
+	if added {
+		f.spread([]offeredNotice{{Notice: n}})
+	}
+	return err
+}
+
+// NoticesAge is the time since a notice was last news.
+func (f *Feed) NoticesAge() time.Duration { return f.env.Uptime() - f.noticedAt }
+
+// An offeredNotice is one that a peer sent.
+type offeredNotice struct {
+	trust.Notice
+	from *peer
+}
+
+// onNotices lets a burst gather, so that it is stored and passed on once.
+// Only lone revocations are cheap enough for that, or come several to a frame.
+func (f *Feed) onNotices(from *peer, m *wire.Notices) {
+	dear := slices.ContainsFunc(m.Notices, func(n trust.Notice) bool { return n.Kind != trust.NoticeRevoke })
+	if dear && len(m.Notices) > 1 {
+		return
+	}
+	if len(f.offered) == 0 {
+		f.env.Post(f.drainNotices)
+	}
+	for _, n := range m.Notices {
+		f.offered = append(f.offered, offeredNotice{n, from})
+	}
+	if dear || len(f.offered) >= wire.MaxNotices {
+		f.drainNotices()
+	}
+}
+
+func (f *Feed) drainNotices() {
+	var news []offeredNotice
+	for _, offer := range f.offered {
+		if offer.from.forger {
+			continue
+		}
+		// A refused notice may belong to another head. The marks will differ
+		// until it is offered again or settled.
+		added, err := f.notices.Add(f.verifier, f.State(), offer.Notice)
+		if offer.from.forger = errors.Is(err, trust.ErrBadSignature); added {
+			news = append(news, offer)
+		}
+	}
+	if f.offered = nil; len(news) > 0 {
+		f.spread(news)
+	}
+}
+
+// spread spares a peer the news only if all of it came from that peer.
+func (f *Feed) spread(news []offeredNotice) {
+	f.noticedAt = f.env.Uptime()
+	f.noticesChanged()
+	from := news[0].from
+	var notices []trust.Notice
+	for _, offer := range news {
+		if notices = append(notices, offer.Notice); offer.from != from {
+			from = nil
+		}
+	}
+	for _, frame := range noticeFrames(notices) {
+		for _, p := range f.peers {
+			if p != from {
+				f.send(p, frame)
+			}
+		}
+	}
+}
+
+func (f *Feed) tellNotices(p *peer, height uint64) {
+	occasion := toldNotices{f.notices.Digest(), height}
+	if p.told == occasion {
+		return
+	}
+	p.told = occasion
+	for _, frame := range noticeFrames(f.notices.All()) {
+		f.send(p, frame)
+	}
+}
+
+// noticeFrames sends each large notice alone, so that every frame is within
+// its limit. Pardons go first, so that what they lift never takes effect.
+func noticeFrames(notices []trust.Notice) []wire.Frame {
+	var frames []wire.Frame
+	var lone []trust.Notice
+	for _, n := range notices {
+		if n.Kind == trust.NoticeRevoke {
+			lone = append(lone, n)
+		} else {
+			frames = append(frames, wire.Encode(&wire.Notices{Notices: []trust.Notice{n}}))
+		}
+	}
+	for batch := range slices.Chunk(lone, wire.MaxNotices) {
+		frames = append(frames, wire.Encode(&wire.Notices{Notices: batch}))
+	}
+	return frames
+}
+
+func (f *Feed) noticesChanged() {
+	f.saveNotices()
+	if f.config.NoticesChanged != nil {
+		f.config.NoticesChanged()
+	}
+}
+
+func (f *Feed) saveNotices() {
+	err := f.store.SaveNotices(f.notices.All())
+	if err == nil {
+		return
+	}
+	f.storeFailed(err)
+	if f.noticeRetry == nil {
+		f.noticeRetry = f.env.After(storeRetry, func() {
+			f.noticeRetry = nil
+			f.saveNotices()
+		})
+	}
+}

@@ -1,0 +1,129 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// A node takes at most maxPolls in any pollLife, which bounds the work
+	// that a source can ask of it.
+	maxPolls = 32
+	pollLife = 15 * time.Second
+	// gather is how long a relay collects reports before it passes them up.
+	gather = 20 * time.Millisecond
+	// maxReportBacklog is where reports are dropped rather than delay the feed.
+	maxReportBacklog = 2 << 20
+)
+
+// polls is the feed's part in a census of the fleet.
+type polls struct {
+	open     []*poll
+	identity trust.PrivateKey
+	describe func() (slot uint32, conditions wire.Condition, ok bool)
+}
+
+type poll struct {
+	wire.Poll
+	// deliver takes the reports one step nearer to whoever asked.
+	deliver  func([]wire.Report)
+	gathered []wire.Report
+	// owed is set while this machine is still to report reaching the height.
+	owed bool
+}
+
+// AnswerPolls makes a machine report on itself. Describe returns false while it
+// has no slot.
+func (f *Feed) AnswerPolls(identity trust.PrivateKey, describe func() (slot uint32, conditions wire.Condition, ok bool)) {
+	f.polls.identity, f.polls.describe = identity, describe
+}
+
+// Poll asks the fleet for reports, from a signer or a replica. For some seconds
+// deliver gets what comes back, unverified.
+func (f *Feed) Poll(question wire.Poll, deliver func([]wire.Report)) {
+	f.openPoll(question, deliver, (*peer).inTree)
+}
+
+// onPoll takes polls only from a source, a signer or a replica.
+func (f *Feed) onPoll(from *peer, m *wire.Poll) {
+	if from.follow == 0 && !f.inAuthority(from) || len(f.polls.open) >= maxPolls || f.findPoll(m.Nonce) != nil {
+		return
+	}
+	f.openPoll(*m, func(reports []wire.Report) {
+		for batch := range slices.Chunk(reports, wire.MaxReports) {
+			if f.byLink[from.link] == from && from.link.Backlog() < maxReportBacklog {
+				node.Send(from.link, &wire.Reports{Nonce: m.Nonce, Reports: batch})
+			}
+		}
+	}, func(p *peer) bool { return p != from && p.follower != 0 })
+}
+
+func (f *Feed) findPoll(nonce [16]byte) *poll {
+	if i := slices.IndexFunc(f.polls.open, func(p *poll) bool { return p.Nonce == nonce }); i >= 0 {
+		return f.polls.open[i]
+	}
+	return nil
+}
+
+func (f *Feed) openPoll(question wire.Poll, deliver func([]wire.Report), asks func(*peer) bool) {
+	opened := &poll{Poll: question, deliver: deliver}
+	f.polls.open = append(f.polls.open, opened)
+	f.env.After(pollLife, func() {
+		f.polls.open = slices.DeleteFunc(f.polls.open, func(p *poll) bool { return p == opened })
+	})
+	frame := wire.Encode(&question)
+	for _, p := range f.peers {
+		if asks(p) {
+			f.send(p, frame)
+		}
+	}
+	f.report(opened)
+}
+
+func (f *Feed) report(to *poll) {
+	if f.polls.describe == nil {
+		return
+	}
+	slot, conditions, ok := f.polls.describe()
+	if !ok {
+		return
+	}
+	report := wire.Report{Slot: slot, Mark: f.Mark(), Conditions: conditions}
+	report.Signature = f.polls.identity.Sign(report.Statement(f.State().Network, to.Nonce))
+	to.owed = report.Height < to.Height
+	f.collect(to, []wire.Report{report})
+}
+
+// reportProgress follows each new head.
+func (f *Feed) reportProgress() {
+	for _, p := range f.polls.open {
+		if p.owed && f.State().Height() >= p.Height {
+			f.report(p)
+		}
+	}
+}
+
+func (f *Feed) onReports(m *wire.Reports) {
+	if p := f.findPoll(m.Nonce); p != nil {
+		f.collect(p, m.Reports)
+	}
+}
+
+func (f *Feed) collect(p *poll, reports []wire.Report) {
+	flush := func() {
+		if gathered := p.gathered; len(gathered) > 0 {
+			p.gathered = nil
+			p.deliver(gathered)
+		}
+	}
+	if len(p.gathered) == 0 {
+		f.env.After(gather, flush)
+	}
+	if p.gathered = append(p.gathered, reports...); len(p.gathered) >= wire.MaxReports {
+		flush()
+	}
+}

@@ -1,0 +1,198 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// maxReplay is how far behind a machine is still sent blocks. Beyond it,
+	// the pages that differ are fewer bytes.
+	maxReplay = 256
+	// maxBatchBytes is about the size of one answer to a Pull.
+	maxBatchBytes = 512 << 10
+	// maxUnread is the backlog at which a Pull goes unanswered. An honest node
+	// reads one answer before it asks for the next.
+	maxUnread = 2 << 20
+	// smallGap is how far behind a node is answered without a turn.
+	smallGap = 8
+	// maxTransfers bounds the large answers under way, and so their memory.
+	// Other askers wait their turn, which costs nothing.
+	maxTransfers = 64
+	// A transfer ends after this long without a request, or sooner if others wait.
+	transferTimeout        = 20 * time.Second
+	crowdedTransferTimeout = 3 * time.Second
+)
+
+// server is the feed's state as a source.
+type server struct {
+	transfers, queue []*peer
+	transferTimer    node.Timer
+	// wholePages holds the answers to empty machines while transfers last, so
+	// that a crowd of them shares one encoding.
+	wholePages map[pageRun]wire.Frame
+}
+
+type pageRun struct {
+	height uint64
+	first  uint32
+}
+
+// transfer is what one peer has asked of us.
+type transfer struct {
+	waiting *wire.Pull
+	// resuming is the next request of one that was slow and lost its turn.
+	resuming *wire.PullPages
+	serving  bool
+	// leadsTo is the height that the transfer will bring it to.
+	leadsTo  uint64
+	activeAt time.Duration
+	// pinned is the head whose pages it is fetching.
+	pinned *trust.State
+}
+
+func (f *Feed) onPull(p *peer, m *wire.Pull) {
+	if p.link.Backlog() > maxUnread {
+		return
+	}
+	p.height = m.After
+	if p.serving || p.pinned != nil {
+		f.endTransfer(p)
+	}
+	if p.waiting == nil {
+		if m.Mode != wire.PullCheckpoints && m.After+smallGap >= f.State().Height() && f.sendBlocks(p, m) {
+			return
+		}
+		f.queue = append(f.queue, p)
+	}
+	p.waiting = m
+	f.serveQueue()
+}
+
+func (f *Feed) serveQueue() {
+	for len(f.queue) > 0 && len(f.transfers) < maxTransfers {
+		p := f.queue[0]
+		f.queue[0], f.queue = nil, f.queue[1:]
+		m := p.waiting
+		if next := p.resuming; next != nil {
+			p.resuming, p.serving, f.transfers = nil, true, append(f.transfers, p)
+			f.onPullPages(p, next)
+			continue
+		}
+		if m == nil {
+			continue // detached while it waited
+		}
+		p.transfer = transfer{serving: true, activeAt: f.env.Uptime()}
+		f.transfers = append(f.transfers, p)
+		near := m.Mode == wire.PullBlocks || m.Mode == wire.PullEither && m.After > 0 && m.After+maxReplay >= f.State().Height()
+		if !near || !f.sendBlocks(p, m) {
+			f.sendCheckpoints(p, m.After)
+		}
+	}
+	if len(f.transfers) == 0 {
+		f.wholePages = nil
+	} else if f.transferTimer == nil {
+		f.transferTimer = f.env.After(time.Second, f.expireTransfers)
+	}
+}
+
+func (f *Feed) endTransfer(p *peer) {
+	serving := p.serving
+	p.transfer = transfer{}
+	if serving {
+		f.transfers = slices.DeleteFunc(f.transfers, func(other *peer) bool { return other == p })
+		f.serveQueue()
+	}
+}
+
+func (f *Feed) expireTransfers() {
+	f.transferTimer = nil
+	for _, p := range slices.Clone(f.transfers) {
+		idle := f.env.Uptime() - p.activeAt
+		if idle > transferTimeout || idle > crowdedTransferTimeout && len(f.queue) > 0 && p.link.Backlog() == 0 {
+			// It loses its turn but not its head, so the pages that it has stay good.
+			pinned, leadsTo := p.pinned, p.leadsTo
+			f.endTransfer(p)
+			p.pinned, p.leadsTo = pinned, leadsTo
+		}
+	}
+	f.serveQueue()
+}
+
+// sendBlocks answers a Pull with blocks. It reports false if it has none and
+// checkpoints would do.
+func (f *Feed) sendBlocks(p *peer, m *wire.Pull) bool {
+	var blocks []trust.SealedBlock
+	if m.After < f.State().Height() {
+		if blocks = f.blocks(m.After); len(blocks) == 0 && m.Mode != wire.PullBlocks {
+			return false
+		}
+	}
+	if len(blocks) > 0 {
+		p.height = blocks[len(blocks)-1].Header.Height
+		p.leadsTo = p.height
+	}
+	f.send(p, wire.Encode(&wire.Blocks{Blocks: blocks, Pulled: true}))
+	return true
+}
+
+func (f *Feed) sendCheckpoints(p *peer, after uint64) {
+	p.pinned, p.leadsTo = f.State(), f.State().Height()
+	var answer wire.Checkpoints
+	size := 0
+	for _, checkpoint := range p.pinned.Proof() {
+		if checkpoint.Header.Height <= after {
+			continue
+		}
+		if size > maxBatchBytes || len(answer.Checkpoints) == wire.MaxCheckpoints {
+			answer.More = true
+			break
+		}
+		size += len(codec.Encode(&checkpoint))
+		answer.Checkpoints = append(answer.Checkpoints, checkpoint)
+	}
+	f.send(p, wire.Encode(&answer))
+}
+
+func (f *Feed) onPullPages(p *peer, m *wire.PullPages) {
+	if p.pinned == nil || m.First >= p.pinned.Roster.Pages() || m.First%wire.PagesPerPull != 0 {
+		f.send(p, wire.Encode(&wire.Pages{}))
+		return
+	}
+	if !p.serving {
+		if p.resuming == nil {
+			f.queue = slices.Insert(f.queue, 0, p)
+		}
+		p.resuming = m
+		f.serveQueue()
+		return
+	}
+	p.activeAt = f.env.Uptime()
+	if len(m.Held) > 0 {
+		f.send(p, differingPages(p.pinned, m))
+		return
+	}
+	run := pageRun{p.pinned.Height(), m.First}
+	if f.wholePages[run] == nil {
+		if f.wholePages == nil || len(f.wholePages) >= maxTransfers {
+			f.wholePages = map[pageRun]wire.Frame{}
+		}
+		f.wholePages[run] = differingPages(p.pinned, m)
+	}
+	f.send(p, f.wholePages[run])
+}
+
+func differingPages(state *trust.State, m *wire.PullPages) wire.Frame {
+	pages := make([][]byte, min(wire.PagesPerPull, state.Roster.Pages()-m.First))
+	for i := range pages {
+		if index := m.First + uint32(i); i >= len(m.Held) || m.Held[i] != shortPageHash(state.Roster, index) {
+			pages[i] = state.Roster.Page(index)
+		}
+	}
+	return wire.Encode(&wire.Pages{Pages: pages})
+}

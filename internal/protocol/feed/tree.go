@@ -1,0 +1,110 @@
+package feed
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// Roots is how many machines of a depot follow the replicas. They follow
+	// different ones, so a frozen replica holds up no depot.
+	Roots = 2
+	// fanout gives a depot of 8,000 machines three levels.
+	fanout = 64
+)
+
+// A Place is a machine's position in its depot's relay tree.
+//
+// The tree needs no agreement. A depot's machines are ranked by slot, and each
+// follows one of lower rank, so there is no cycle even among machines whose
+// rosters differ.
+type Place struct {
+	// Rank counts the depot's machines in lower slots.
+	Rank int
+	// Parents are slots to follow, best first.
+	Parents []uint32
+}
+
+// Root reports whether the machine follows the replicas.
+func (p Place) Root() bool { return p.Rank < Roots }
+
+// PlaceOf finds a slot's place in a depot.
+func PlaceOf(table roster.Roster, slot uint32, depot roster.Depot, random *rand.Rand) Place {
+	var lower []uint32
+	for member := range table.Members(depot) {
+		if member >= slot {
+			break
+		}
+		lower = append(lower, member)
+	}
+	return placeAbove(lower, random)
+}
+
+func placeAbove(lower []uint32, random *rand.Rand) Place {
+	place := Place{Rank: len(lower)}
+	if place.Root() {
+		place.Parents = lower
+		return place
+	}
+	// Beyond the proper parent come others on its level, then the first ranks,
+	// which gather a depot that has lost its roots.
+	parent := (place.Rank - Roots) / fanout
+	level := max(Roots, parent)
+	for _, rank := range []int{parent, parent ^ 1, random.IntN(level), random.IntN(level), Roots, Roots + 1, random.IntN(place.Rank)} {
+		if rank < place.Rank && !slices.Contains(place.Parents, lower[rank]) {
+			place.Parents = append(place.Parents, lower[rank])
+		}
+	}
+	return place
+}
+
+// depotsLife is how long the list of each depot's machines is reused. A whole
+// fleet may ask for sources at once, and each answer would read the roster.
+const depotsLife = 2 * time.Second
+
+func (f *Feed) onSourcesProbe(datagram []byte) {
+	var m wire.SourcesProbe
+	if codec.Decode(datagram, &m) != nil || m.Answer || m.Network != wire.SourcesTag(f.State().Network) {
+		return
+	}
+	asker := f.State().Roster.Entry(m.Slot)
+	if !asker.Occupied() {
+		return
+	}
+	m.Answer, m.Sources = true, f.sourcesFor(m.Slot, asker.Depot)
+	for len(codec.Encode(&m)) > node.MaxProbe {
+		m.Addresses = m.Addresses[:len(m.Addresses)-1]
+	}
+	f.env.SendProbe(asker.Address, codec.Encode(&m))
+}
+
+// sourcesFor finds the parents of a machine that has no roster yet.
+func (f *Feed) sourcesFor(asker uint32, depot roster.Depot) wire.Sources {
+	table := f.State().Roster
+	if f.depots == nil {
+		f.depots = map[roster.Depot][]uint32{}
+		for slot := range table.Slots() {
+			if entry := table.Entry(slot); entry.Occupied() {
+				f.depots[entry.Depot] = append(f.depots[entry.Depot], slot)
+			}
+		}
+		f.env.After(depotsLife, func() { f.depots = nil })
+	}
+	members := f.depots[depot]
+	rank, _ := slices.BinarySearch(members, asker)
+	var answer wire.Sources
+	if place := placeAbove(members[:rank], f.env.Rand()); !place.Root() {
+		for _, slot := range place.Parents {
+			if entry := table.Entry(slot); entry.Occupied() {
+				answer.Addresses = append(answer.Addresses, entry.Address)
+			}
+		}
+	}
+	return answer
+}

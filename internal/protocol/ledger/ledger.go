@@ -1,0 +1,113 @@
+// Package ledger keeps the whole log for a replica or a signer, with all that
+// is derived from it: the head, the directory, and the indexes behind receipts
+// and operators' queries.
+//
+// An append is one atomic, synced write of the blocks and of every row that
+// they change. So the rows always describe the head, there is nothing to repair
+// after a crash, and Open reads no block but the last.
+//
+// The ledger trusts its caller to have verified what it appends, but not its
+// disk. Each row has a checksum, and Open verifies the head from the genesis
+// and the directory against the head. A fault shows as ErrDamaged, never as
+// wrong data.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+)
+
+var (
+	// ErrDamaged reports a row that is missing or is not what was written.
+	ErrDamaged = errors.New("the stored log is damaged")
+	// ErrNotFound reports a block or an update that is not in the log.
+	ErrNotFound = errors.New("not in the log")
+)
+
+// A Ledger uses the keys of its store that start with 'L'. State and the
+// methods that read blocks may be called from any goroutine; the rest belong
+// to the one that appends. After a failed write it must be opened again.
+type Ledger struct {
+	db        kv.Store
+	state     atomic.Pointer[trust.State]
+	directory *trust.Directory
+	notices   []trust.Notice
+	fork      *trust.Fork
+	tokens    uint64 // rows
+	// decoded is the block last searched. Retries come in runs for one block.
+	decoded atomic.Pointer[trust.Applied]
+}
+
+// State returns the durable head.
+func (l *Ledger) State() *trust.State { return l.state.Load() }
+
+// Directory returns the head's directory, which Append changes in place.
+func (l *Ledger) Directory() *trust.Directory { return l.directory }
+
+// Append stores any number of verified blocks that lead from the head to next.
+// They are durable on return.
+func (l *Ledger) Append(next *trust.State, applied []trust.Applied) error {
+	if len(applied) == 0 {
+		return nil
+	}
+	head, last := l.State(), &applied[len(applied)-1]
+	if applied[0].Header.Parent != head.Head().Hash || last.Hash != next.Head().Hash ||
+		head.Height()+uint64(len(applied)) != next.Height() || last.Seal.Empty() {
+		return fmt.Errorf("append at height %d: %w", head.Height(), trust.ErrBrokenChain)
+	}
+	var w writer
+	changed := changes{slots: map[uint32]bool{}, tokens: map[trust.PublicKey]bool{}}
+	for i := range applied {
+		w.putBlock(&applied[i])
+		changed.note(applied[i].Effects, l.directory)
+		l.directory.Record(applied[i].Effects)
+	}
+	w.putChanges(&changed, next, l.directory)
+	if changed.newTokens > 0 {
+		l.tokens += changed.newTokens
+		w.put(countRow.key(), number(&l.tokens))
+	}
+	w.putHead(next, len(head.Epochs))
+	if err := l.db.Write(&w.batch); err != nil {
+		return fmt.Errorf("store block %d: %w", next.Height(), err)
+	}
+	l.state.Store(next)
+	return nil
+}
+
+// Notices returns the notices that were saved last.
+func (l *Ledger) Notices() []trust.Notice { return l.notices }
+
+// SaveNotices replaces the notices. They are durable on return.
+func (l *Ledger) SaveNotices(notices []trust.Notice) error {
+	var w writer
+	w.put(noticesRow.key(), noticeList(&notices))
+	if err := l.db.Write(&w.batch); err != nil {
+		return fmt.Errorf("store notices: %w", err)
+	}
+	l.notices = notices
+	return nil
+}
+
+// Fork returns the evidence that was saved, or nil.
+func (l *Ledger) Fork() *trust.Fork { return l.fork }
+
+// SaveFork keeps the evidence of a fork. It is durable on return.
+func (l *Ledger) SaveFork(fork trust.Fork) error {
+	var w writer
+	w.put(forkRow.key(), &fork)
+	if err := l.db.Write(&w.batch); err != nil {
+		return fmt.Errorf("store the evidence of a fork: %w", err)
+	}
+	l.fork = &fork
+	return nil
+}
+
+func noticeList(notices *[]trust.Notice) codec.Func {
+	return func(c *codec.Coder) { codec.List(c, notices, 1<<20) }
+}

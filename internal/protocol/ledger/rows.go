@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/edge/kv"
+)
+
+// A table is the second byte of a key, after 'L'. Numbers in keys are eight
+// bytes, big-endian. A value is an encoding, then a CRC-32C of key and encoding.
+type table byte
+
+const (
+	headRow    table = 'h' // the head's checkpoint
+	noticesRow table = 'n' // the notices
+	forkRow    table = 'x' // the evidence of a fork, if one was seen
+	countRow   table = 'm' // how many token rows there are, which the head does not say
+
+	blockRows      table = 'b' // by height: the block, with its seal if that is held
+	epochRows      table = 'e' // by epoch: the checkpoint that opened it
+	pageRows       table = 'p' // by index: a page of the roster
+	credentialRows table = 'c' // by slot: the current credential
+	formerRows     table = 'f' // by identity: a Machine that was revoked or left
+	tokenRows      table = 't' // by token key: its use
+	updateRows     table = 'u' // by update hash: the height that holds it
+	oldKeyRows     table = 'k' // by node key no longer in use: its machine's identity
+)
+
+func (t table) key(rest ...byte) []byte {
+	return append(append(make([]byte, 0, 2+max(8, len(rest))), 'L', byte(t)), rest...)
+}
+
+func (t table) at(n uint64) []byte { return binary.BigEndian.AppendUint64(t.key(), n) }
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(key, encoding []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, encoding)
+}
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}
+
+// A writer gathers the rows of one write.
+type writer struct {
+	batch   kv.Batch
+	scratch []byte
+}
+
+func (w *writer) put(key []byte, value codec.Value) {
+	w.scratch = codec.Append(w.scratch[:0], value)
+	w.scratch = binary.BigEndian.AppendUint32(w.scratch, checksum(key, w.scratch))
+	w.batch.Set(key, bytes.Clone(w.scratch))
+}
+
+// decode checks a row and fills into, whose byte strings then share row's memory.
+func decode(key, row []byte, into codec.Value) error {
+	end := len(row) - crc32.Size
+	if end < 0 || binary.BigEndian.Uint32(row[end:]) != checksum(key, row[:end]) {
+		return damaged("row %x fails its checksum", key)
+	}
+	if err := codec.Decode(row[:end], into); err != nil {
+		return damaged("row %x: %v", key, err)
+	}
+	return nil
+}
+
+// get reads one row, if it is there.
+func (l *Ledger) get(key []byte, into codec.Value) (found bool, err error) {
+	row, err := l.db.Get(key)
+	if errors.Is(err, kv.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, decode(key, row, into)
+}
+
+// errStop ends a scan early without failing it.
+var errStop = errors.New("stop")
+
+// scan visits the rows of a table from a key on, until visit returns an error.
+// The slices are valid only during the visit.
+func (l *Ledger) scan(from []byte, visit func(key, row []byte) error) error {
+	var failure error
+	err := l.db.Scan(from, kv.PrefixEnd(from[:2]), func(key, row []byte) bool {
+		failure = visit(key, row)
+		return failure == nil
+	})
+	if errors.Is(failure, errStop) {
+		failure = nil
+	}
+	return errors.Join(err, failure)
+}
+
+func number(n *uint64) codec.Func { return func(c *codec.Coder) { codec.Uint(c, n) } }

@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+)
+
+// putBlock writes the rows that are never changed again.
+func (w *writer) putBlock(block *trust.Applied) {
+	height := block.Header.Height
+	w.put(blockRows.at(height), &block.SealedBlock)
+	effects := block.Effects
+	for i := range block.Entries {
+		entry := &block.Entries[i]
+		hash := entry.Update.Hash()
+		w.put(updateRows.key(hash[:]...), number(&height))
+		for _, outcome := range entry.Outcomes {
+			if outcome.Refusal == 0 {
+				w.putPast(effects[0], &entry.Update, height)
+				effects = effects[1:]
+			}
+		}
+	}
+}
+
+// putPast keeps what an effect takes out of the directory.
+func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64) {
+	if e.Old == nil || e.Kind == trust.KindRevouch {
+		return
+	}
+	w.put(oldKeyRows.key(e.Old.NodeKey[:]...), &e.Old.Identity)
+	if e.New == nil {
+		end := End{Kind: e.Kind, Height: height, Revoker: cause.Signer}
+		w.put(formerRows.key(e.Old.Identity[:]...), &Machine{e.Old, &end})
+	}
+}
+
+// changes names the rows that an append replaces, so that each is written once
+// however many of its blocks touch it.
+type changes struct {
+	slots     map[uint32]bool
+	tokens    map[trust.PublicKey]bool
+	newTokens uint64
+}
+
+// note takes the effects of a block, and the directory from before it.
+func (c *changes) note(effects []trust.Effect, before *trust.Directory) {
+	for _, e := range effects {
+		switch {
+		case e.New != nil:
+			c.slots[e.New.Slot] = true
+		case e.Old != nil:
+			c.slots[e.Old.Slot] = true
+		}
+		if e.Token != (trust.PublicKey{}) && !c.tokens[e.Token] {
+			c.tokens[e.Token] = true
+			if before.Token(e.Token) == (trust.TokenUse{}) {
+				c.newTokens++
+			}
+		}
+	}
+}
+
+// putChanges ranges over maps, but no two rows share a key, so order is of no account.
+func (w *writer) putChanges(c *changes, next *trust.State, directory *trust.Directory) {
+	pages := map[uint32]bool{}
+	for slot := range c.slots {
+		pages[slot/roster.PageSlots] = true
+		if k := directory.Slot(slot); k != nil {
+			w.put(credentialRows.at(uint64(slot)), k)
+		} else {
+			w.batch.Delete(credentialRows.at(uint64(slot)))
+		}
+	}
+	for index := range pages {
+		w.put(pageRows.at(uint64(index)), pageBytes(new(next.Roster.Page(index))))
+	}
+	for key := range c.tokens {
+		w.put(tokenRows.key(key[:]...), new(directory.Token(key)))
+	}
+}
+
+// putHead writes the head, and its epochs from the first that is not yet stored.
+func (w *writer) putHead(head *trust.State, storedEpochs int) {
+	for epoch := storedEpochs; epoch < len(head.Epochs); epoch++ {
+		w.put(epochRows.at(uint64(epoch)), &head.Epochs[epoch])
+	}
+	w.put(headRow.key(), &head.Checkpoint)
+}
+
+func pageBytes(page *[]byte) codec.Func {
+	return func(c *codec.Coder) { c.Bytes(page, roster.MaxPageBytes) }
+}

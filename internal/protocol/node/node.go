@@ -1,0 +1,91 @@
+// Package node is the edge between a role's logic and the world.
+//
+// A replica, a signer and an agent are each a single-threaded program that
+// reacts to messages and timers. They start no goroutine and reach the clock,
+// randomness and the network only through an Env. Package host provides the
+// real one, and package sim one that a seed decides.
+package node
+
+import (
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
+
+// Env is one node's world. It runs the node's callbacks one at a time, and
+// never from inside a call that the node made. Only Post may be called from
+// outside a callback.
+type Env interface {
+	// Now is the wall clock. It may be wrong and may jump.
+	Now() time.Time
+	// Uptime never goes back. Every timeout is measured with it.
+	Uptime() time.Duration
+	// Rand is for jitter and sampling.
+	Rand() *rand.Rand
+	// Entropy is for keys and nonces. Reading it never fails.
+	Entropy() io.Reader
+	Log() *slog.Logger
+
+	// After calls f once, after d.
+	After(d time.Duration, f func()) Timer
+	// Post calls f soon, after the messages that have already been read.
+	// So work posted by the first message of a burst covers the whole burst.
+	Post(f func())
+
+	// Dial opens a link to a host:port. Unless peer is zero, the other end
+	// must prove that key. The link accepts frames at once; h then gets
+	// Opened, or Closed if the attempt fails or takes over a few seconds.
+	Dial(address string, peer trust.PublicKey, h Handler) Link
+	// Accept hands h the links that others open to this node's address.
+	Accept(h Handler)
+
+	// SendProbe sends one datagram of at most MaxProbe bytes, which may be
+	// lost. Probes are not authenticated, so they only prompt a link.
+	SendProbe(to netip.AddrPort, probe []byte)
+	// AcceptProbes hands f each datagram. f must not keep the slice.
+	AcceptProbes(f func(probe []byte))
+
+	// Fail ends the node as a crash would: its links close and no more of its
+	// callbacks run. Its supervisor starts it again from its disk.
+	Fail(err error)
+}
+
+// MaxProbe is the largest probe, in bytes.
+const MaxProbe = 64
+
+// A Timer is a pending call. After Stop it is not made.
+type Timer interface{ Stop() }
+
+// A Link is an ordered, encrypted stream of messages between two nodes that
+// have each proved a key. Links are comparable.
+type Link interface {
+	// Send queues a frame and never blocks. A link whose queue outgrows its
+	// limit is closed.
+	Send(frame wire.Frame)
+	// Backlog is the number of bytes queued.
+	Backlog() int
+	// Close sends what is queued, if that is quick, and ends the link. The
+	// handler hears no more of it, not even Closed.
+	Close()
+	// Handle directs the link's later events to h.
+	Handle(h Handler)
+	// Peer, Local and Remote are known from Opened on.
+	Peer() trust.PublicKey
+	Local() netip.AddrPort
+	Remote() netip.AddrPort
+}
+
+// A Handler receives the events of links.
+type Handler interface {
+	Opened(link Link)
+	Received(link Link, message wire.Message)
+	Closed(link Link, cause error)
+}
+
+// Send encodes one message and queues it.
+func Send(link Link, message wire.Message) { link.Send(wire.Encode(message)) }

@@ -1,0 +1,41 @@
+package relay_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+func TestForgedProbesCannotSilenceGossip(t *testing.T) {
+	f := newFleet(t, 1, false)
+	f.Run(6 * time.Second)
+	victim, parent := f.machines[159], f.relays[159].Status().Source
+	f.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		_, blocks := m.(*wire.Blocks)
+		return !blocks || to != victim.Node || from.Address().String() != parent
+	}
+	// The probes name machines that are away, so the visits that they prompt bring nothing.
+	const away = 8
+	for _, n := range f.machines[100:][:away] {
+		f.Isolate(n.Node)
+	}
+	forger, sent := feedtest.Add(f.World, netip.MustParseAddrPort("127.0.2.1:1"), trust.PublicKey{1}, f.network.State, nil), 0
+	var forge func()
+	forge = func() {
+		slot := f.network.Credential(f.keys[100+sent%away]).Slot
+		forger.Env().SendProbe(victim.Address(), codec.Encode(&wire.Probe{Network: [4]byte(f.network.ID[:]), Slot: slot, Mark: wire.Mark{Height: 1 << 50}}))
+		sent++
+		f.After(time.Millisecond, forge)
+	}
+	forge()
+	f.Run(time.Second)
+	f.seal(f.replicas)
+	// It would be stale, and look elsewhere for that reason, 30 s after its start.
+	f.expectHead("under forged probes", []*feedtest.Node{victim}, 20*time.Second)
+}

@@ -1,0 +1,287 @@
+package relay_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+// A fleet has one depot of 150 machines, which needs three levels, and four of 10.
+type fleet struct {
+	*sim.World
+	t        *testing.T
+	network  *trusttest.Network
+	keys     []*trusttest.Machine
+	replicas []*feedtest.Node
+	machines []*feedtest.Node
+	relays   []*relay.Relay
+}
+
+func newFleet(t *testing.T, seed uint64, empty bool) *fleet {
+	f := &fleet{World: sim.NewWorld(seed), t: t, network: trusttest.New(seed, 1)}
+	for depot, size := range []int{150, 10, 10, 10, 10} {
+		f.keys = append(f.keys, f.network.Enrol(0, fmt.Sprint(depot), size)...)
+	}
+	start := f.network.State
+	for _, k := range start.Authority().Coordinators {
+		replica := feedtest.Add(f.World, netip.MustParseAddrPort(k.Address), k.Key, start, nil)
+		replica.WholeLog = true
+		replica.Restart()
+		f.replicas = append(f.replicas, replica)
+	}
+	if empty {
+		start = f.network.Begin()
+	}
+	f.relays, f.machines = make([]*relay.Relay, len(f.keys)), make([]*feedtest.Node, len(f.keys))
+	for _, i := range f.Rand().Perm(len(f.keys)) {
+		k := f.network.Credential(f.keys[i])
+		f.machines[i] = feedtest.Add(f.World, k.Address, k.Identity, start, func(n *feedtest.Node, env node.Env) {
+			f.relays[i] = relay.Start(env, n.Feed, relay.Config{Slot: k.Slot, Depot: k.Depot})
+		})
+		f.Run(time.Millisecond)
+	}
+	return f
+}
+
+func eachSeed(t *testing.T, empty bool, test func(*fleet)) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, seed, empty)
+			if !empty {
+				f.Run(6 * time.Second)
+			}
+			test(f)
+		})
+	}
+}
+
+// seal gives the running holders a new block that revokes some machines, or else
+// one that is already gone.
+func (f *fleet) seal(holders []*feedtest.Node, revoked ...*trusttest.Machine) {
+	u := f.network.Revoke(0, revoked...)
+	u.Targets = append(u.Targets, trust.Target{})
+	f.commit(holders, f.network.Sign(0, u))
+}
+
+func (f *fleet) commit(holders []*feedtest.Node, u trust.Update) {
+	f.network.Commit(u)
+	for _, n := range holders {
+		if n.Up() && !n.Paused() {
+			if err := n.Feed.Offer(f.network.Blocks); err != nil {
+				f.t.Fatal(err)
+			}
+		}
+	}
+}
+
+func (f *fleet) expectHead(what string, machines []*feedtest.Node, limit time.Duration) {
+	f.t.Helper()
+	behind := func(n *feedtest.Node) bool { return n.Up() && !n.Paused() && n.Height() != f.network.State.Height() }
+	if !f.RunUntil(limit, func() bool { return !slices.ContainsFunc(machines, behind) }) {
+		i := slices.IndexFunc(machines, behind)
+		f.t.Fatalf("%s: machine %d is behind after %v, following %+v", what, i, limit, f.relays[i].Status())
+	}
+}
+
+// expectTree checks that a block needs no gossip, and that few follow replicas.
+func (f *fleet) expectTree(what string) {
+	f.t.Helper()
+	f.seal(f.replicas)
+	f.expectHead(what, f.machines, 20*time.Millisecond)
+	followers := 0
+	for _, replica := range f.replicas {
+		followers += replica.Feed.Followers()
+	}
+	if followers > 2*5 {
+		f.t.Fatalf("%s: %d machines follow replicas", what, followers)
+	}
+}
+
+func TestMachinesFormATreeWhateverOrderTheyStartIn(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) { f.expectTree("at the start") })
+}
+
+func TestEmptyMachinesGetTheRosterFromTheirDepot(t *testing.T) {
+	eachSeed(t, true, func(f *fleet) {
+		f.expectHead("from empty", f.machines, time.Second)
+		f.Run(6 * time.Second)
+		f.expectTree("afterwards")
+	})
+}
+
+func TestEmptyMachinesGetTheRosterWithoutDatagramsToo(t *testing.T) {
+	f := newFleet(t, 1, true)
+	f.expectHead("from empty", f.machines, time.Second)
+	for _, replica := range f.replicas {
+		replica.Env().AcceptProbes(func([]byte) {})
+	}
+	last := f.machines[149]
+	last.Store = feedtest.Store{Head: f.network.Begin()}
+	last.Restart()
+	f.expectHead("with UDP blocked", f.machines, 3*time.Second)
+	if status := f.relays[149].Status(); status.FromReplica {
+		t.Errorf("it follows %+v, and not its depot", status)
+	}
+}
+
+func TestAFrozenReplicaHoldsUpNoDepot(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		for _, replica := range f.replicas {
+			replica.Pause()
+			f.seal(f.replicas)
+			f.expectHead("with a frozen replica", f.machines, 20*time.Millisecond)
+			f.Run(8 * time.Second)
+			replica.Resume()
+			f.Run(70 * time.Second)
+		}
+	})
+}
+
+func TestDeadSilentAndRevokedRelaysAreReplacedWithNoUpdateFlowing(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		f.machines[2].Crash()
+		f.Run(time.Second)
+		f.expectTree("after a crash")
+		f.machines[0].Pause()
+		f.machines[1].PowerOff()
+		f.Run(25 * time.Second)
+		f.seal(f.replicas)
+		f.expectHead("with both roots silent", f.machines, 20*time.Millisecond)
+
+		f.seal(f.replicas, f.keys[150], f.keys[151])
+		f.Run(time.Second)
+		f.machines[150].Pause()
+		f.machines[151].Pause()
+		f.seal(f.replicas)
+		f.expectHead("with both roots revoked", f.machines, 20*time.Millisecond)
+	})
+}
+
+func TestMachinesComeBackQuicklyAfterALongOutage(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		for _, replica := range f.replicas {
+			replica.Crash()
+		}
+		f.Run(5 * time.Minute)
+		for _, replica := range f.replicas {
+			replica.Restart()
+		}
+		f.seal(f.replicas)
+		f.expectHead("after the outage", f.machines, time.Second)
+	})
+}
+
+func TestC12GossipGetsRoundACoordinatorThatWithholds(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		if f.Run(30 * time.Second); !f.machines[0].Feed.Stale() {
+			f.t.Fatal("a machine that hears nothing fresh does not say so")
+		}
+		f.Intercept = func(_, to *sim.Node, _ wire.Message) bool {
+			return !slices.ContainsFunc(f.replicas, func(r *feedtest.Node) bool { return r.Node == to })
+		}
+		signer := feedtest.Add(f.World, netip.MustParseAddrPort("127.0.2.1:1"), trust.PublicKey{1}, f.network.State, nil)
+		f.seal([]*feedtest.Node{signer})
+		relay.Visit(signer.Env(), signer.Feed, 1)
+		f.expectHead("withheld from all", f.machines, 5*time.Second)
+	})
+}
+
+func TestACutOffDepotSharesWhatOneOfItsMachinesKnows(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		depot := f.machines[150:160]
+		var nodes []*sim.Node
+		for _, n := range depot {
+			nodes = append(nodes, n.Node)
+		}
+		f.Isolate(nodes...)
+		for _, n := range depot {
+			n.Restart()
+		}
+		f.seal(depot[9:])
+		f.expectHead("inside the depot", depot, 3*time.Second)
+		f.Heal()
+		f.expectHead("outside it", f.machines, 5*time.Second)
+	})
+}
+
+func TestRoutineBlocksShareAWaveAndARevocationStartsOne(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		f.commit(f.replicas, f.network.Rotate(f.keys[5]))
+		f.expectHead("after a quiet time", f.machines, 20*time.Millisecond)
+		leaf, waves := f.machines[100], 0
+		f.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+			if _, blocks := m.(*wire.Blocks); blocks && to == leaf.Node {
+				waves++
+			}
+			return true
+		}
+		// The first root has each block early, as if it were the machine that rotates.
+		for range 50 {
+			f.commit(append(f.replicas, f.machines[0]), f.network.Rotate(f.keys[0]))
+			f.Run(100 * time.Millisecond)
+		}
+		f.expectHead("routine blocks", f.machines, time.Second+20*time.Millisecond)
+		if waves > 6 {
+			f.t.Fatalf("50 blocks in 5 s came in %d waves", waves)
+		}
+		f.commit(f.replicas, f.network.Rotate(f.keys[0]))
+		f.expectTree("right after a wave")
+	})
+}
+
+func TestADepotThatGetsAWaveEarlyDrawsNoVisits(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		f.seal(f.replicas) // routine blocks now wait
+		f.Run(50 * time.Millisecond)
+		f.commit(f.replicas, f.network.Rotate(f.keys[20]))
+		early, others, visits := f.machines[:150], f.machines[150:], 0
+		feeder := feedtest.Add(f.World, netip.MustParseAddrPort("127.9.9.9:1"), trust.PublicKey{1}, f.network.State, nil)
+		early[0].Link(feeder, feed.Upstream)
+		f.expectHead("the early wave", early, 100*time.Millisecond)
+		f.Intercept = func(from, to *sim.Node, _ wire.Message) bool {
+			is := func(n *sim.Node) func(*feedtest.Node) bool { return func(m *feedtest.Node) bool { return m.Node == n } }
+			if slices.ContainsFunc(others, is(from)) && slices.ContainsFunc(early, is(to)) {
+				visits++
+			}
+			return true
+		}
+		f.expectHead("the replicas' wave", others, 2*time.Second)
+		if f.Run(3 * time.Second); visits > 0 {
+			f.t.Fatalf("the depot got %d messages from others", visits)
+		}
+	})
+}
+
+func TestAnEmptyMachineWithTrafficDoesNotWaitForItsDepot(t *testing.T) {
+	f := newFleet(t, 1, true)
+	f.Run(time.Second)
+	for _, n := range f.machines[150:159] {
+		n.Pause()
+	}
+	last := f.machines[159]
+	last.Store = feedtest.Store{Head: f.network.Begin()}
+	last.Restart()
+	f.relays[159].Hurry()
+	f.expectHead("in a hurry", f.machines[159:160], 100*time.Millisecond)
+}
+
+func TestAJoiningMachineWaitsForNoDatagram(t *testing.T) {
+	f := newFleet(t, 1, false)
+	joining := feedtest.Add(f.World, netip.MustParseAddrPort("127.0.2.1:1"), trust.PublicKey{1}, f.network.Begin(), func(n *feedtest.Node, env node.Env) {
+		relay.Start(env, n.Feed, relay.Config{Slot: roster.MaxSlots, Depot: "1"})
+	})
+	f.expectHead("while joining", []*feedtest.Node{joining}, 100*time.Millisecond)
+}

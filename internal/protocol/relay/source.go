@@ -1,0 +1,313 @@
+package relay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// How often a source is asked for a sign of life, in seconds. It is replaced
+// after two are missed. A machine's beat is slow to save traffic; gossip finds
+// a silent source sooner whenever there is something to miss.
+const (
+	rootBeat    = 1
+	directBeat  = 4
+	machineBeat = 4
+)
+
+const (
+	// attemptTimeout is how long one candidate gets before the next is tried too.
+	// For a machine without a roster it grows, up to crowdedTimeout.
+	attemptTimeout = time.Second
+	crowdedTimeout = 8 * time.Second
+	// After a whole plan has failed, the pause doubles from minPause up to
+	// rootPause for roots and maxPause for the far more numerous rest.
+	minPause  = 100 * time.Millisecond
+	rootPause = 400 * time.Millisecond
+	maxPause  = 3 * time.Second
+	// reviewEvery is how often a machine on a replica checks that it belongs there.
+	reviewEvery = 30 * time.Second
+)
+
+// A candidate is a possible source.
+type candidate struct {
+	address string
+	key     trust.PublicKey
+	beat    uint8
+	replica bool
+	// fromRoster marks a machine that was chosen by its slot.
+	fromRoster bool
+	slot       uint32
+	// askSources first asks the replica for machines to follow instead.
+	askSources, byProbe bool
+	// makeshift marks a replica that is followed only for want of a parent.
+	makeshift bool
+}
+
+func (c candidate) patience() time.Duration {
+	return time.Duration(c.beat)*2*time.Second + time.Second/2
+}
+
+// An attempt is a link to a candidate.
+type attempt struct {
+	candidate
+	source *source
+	link   node.Link
+	began  time.Duration
+}
+
+// A source keeps one followed link alive. It works through a plan of
+// candidates, and drops the old link only once a new one has answered.
+type source struct {
+	relay *Relay
+	plan  func() []candidate
+
+	current *attempt
+	// probed is the attempt that awaits a datagram, and has no link.
+	probed    *attempt
+	attempts  []*attempt
+	remaining []candidate
+	searching bool
+	// silent is set while the current source is to be replaced by any other.
+	silent bool
+	// slowness is how long the latest answer took, and settledAt when the
+	// current source gave its first.
+	slowness, settledAt time.Duration
+	pause               time.Duration
+	timer               node.Timer
+	stopped             bool
+}
+
+func (s *source) after(d time.Duration, f func()) {
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+	s.timer = s.relay.env.After(d, f)
+}
+
+// search starts on the plan. With a working source it tries only better ones.
+func (s *source) search() {
+	if s.searching || s.stopped {
+		return
+	}
+	s.remaining = s.plan()
+	if s.current != nil {
+		silence, _, _ := s.relay.feed.Activity(s.current.link)
+		s.silent = silence >= s.current.patience()
+		at := slices.IndexFunc(s.remaining, func(c candidate) bool { return c.address == s.current.address })
+		switch {
+		case at < 0:
+		case s.silent:
+			s.remaining = slices.Delete(s.remaining, at, at+1)
+		default:
+			s.current.makeshift = s.remaining[at].makeshift
+			s.remaining = slices.DeleteFunc(s.remaining[:at], func(c candidate) bool { return c.makeshift })
+		}
+	}
+	s.searching = len(s.remaining) > 0
+	if s.searching {
+		s.tryNext()
+	} else if s.current != nil {
+		s.watch()
+	}
+}
+
+func (s *source) tryNext() {
+	if len(s.remaining) == 0 {
+		s.exhausted()
+		return
+	}
+	r, a := s.relay, &attempt{candidate: s.remaining[0], source: s, began: s.relay.env.Uptime()}
+	s.remaining = s.remaining[1:]
+	if a.byProbe {
+		s.probed = a
+		probe := wire.SourcesProbe{Network: wire.SourcesTag(r.feed.State().Network), Slot: r.config.Slot}
+		r.env.SendProbe(netip.MustParseAddrPort(a.address), codec.Encode(&probe))
+	} else if !slices.ContainsFunc(s.attempts, func(other *attempt) bool { return other.address == a.address }) {
+		a.link = r.env.Dial(a.address, a.key, a)
+		s.attempts = append(s.attempts, a)
+		if a.askSources {
+			node.Send(a.link, &wire.AskSources{Slot: r.config.Slot, Depot: r.depot})
+		} else {
+			r.feed.Follow(a.link, a.beat)
+		}
+	}
+	s.after(jitter(r.env, s.hedge()), s.tryNext)
+}
+
+// hedge is the time until another candidate is tried. A whole fleet may start
+// empty at once. Then answers are slow because everyone is asking, and each
+// further link makes them slower.
+func (s *source) hedge() time.Duration {
+	if s.relay.feed.State().Height() > 0 {
+		return attemptTimeout
+	}
+	return min(max(attemptTimeout, 3*s.slowness)*time.Duration(max(1, len(s.attempts))), crowdedTimeout)
+}
+
+// promising reports whether a first roster may be on its way from the source.
+func (s *source) promising() bool {
+	if s.current == nil {
+		return len(s.attempts) > 0
+	}
+	_, _, busy := s.relay.feed.Activity(s.current.link)
+	return busy || s.relay.env.Uptime()-s.settledAt < max(emptyVisitAfter, 3*s.slowness)
+}
+
+// exhausted pauses before the plan is tried again. Slow attempts go on
+// meanwhile, since starting again would only add to an overloaded source's work.
+func (s *source) exhausted() {
+	s.searching = false
+	limit := maxPause
+	if s.current != nil && !s.silent {
+		limit = reviewEvery
+	} else if s == s.relay.main && s.relay.place.Root() && s.relay.placedAt > 0 && !s.relay.config.Direct {
+		limit = rootPause
+	}
+	s.pause = min(max(minPause, 2*s.pause), limit)
+	for _, a := range slices.Clone(s.attempts) {
+		if silence, _, _ := s.relay.feed.Activity(a.link); silence > reviewEvery {
+			s.drop(a)
+		}
+	}
+	if limit == reviewEvery {
+		s.watch()
+	} else {
+		s.after(jitter(s.relay.env, s.pause), s.search)
+	}
+}
+
+// settle makes the first attempt that answers the source.
+func (s *source) settle(a *attempt) {
+	s.attempts = slices.DeleteFunc(s.attempts, func(other *attempt) bool { return other == a })
+	s.dropAll()
+	s.settledAt = s.relay.env.Uptime()
+	s.current, s.searching, s.silent, s.remaining, s.pause = a, false, false, nil, reviewEvery
+	if a.makeshift {
+		s.pause = time.Second
+	}
+	s.watch()
+}
+
+// watch replaces a source that goes silent, and reviews a place on a replica.
+func (s *source) watch() {
+	r := s.relay
+	review := r.env.Uptime() + jitter(r.env, max(s.pause, time.Second))
+	limit := s.current.patience()
+	var check func()
+	check = func() {
+		silence, _, _ := r.feed.Activity(s.current.link)
+		if silence >= limit {
+			s.pause = 0
+		}
+		if silence >= limit || s.current.replica && !r.config.Direct && r.env.Uptime() >= review {
+			s.search()
+			return
+		}
+		wait := limit - silence
+		if s.current.makeshift {
+			wait = min(wait, max(review-r.env.Uptime(), minPause))
+		}
+		s.after(wait, check)
+	}
+	s.after(time.Second, check)
+}
+
+func (s *source) drop(a *attempt) {
+	s.relay.feed.Detach(a.link)
+	a.link.Close()
+	s.attempts = slices.DeleteFunc(s.attempts, func(other *attempt) bool { return other == a })
+	if s.current == a {
+		s.current = nil
+	}
+}
+
+func (s *source) dropAll() {
+	for len(s.attempts) > 0 {
+		s.drop(s.attempts[0])
+	}
+	if s.current != nil {
+		s.drop(s.current)
+	}
+}
+
+func (s *source) stop() {
+	s.stopped = true
+	s.dropAll()
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+}
+
+// Opened implements node.Handler.
+func (*attempt) Opened(node.Link) {}
+
+// Received implements node.Handler.
+func (a *attempt) Received(link node.Link, message wire.Message) {
+	s, r := a.source, a.source.relay
+	if sources, ok := message.(*wire.Sources); ok && a.askSources {
+		a.redirect(sources)
+		return
+	}
+	if s.current != a {
+		if a.askSources {
+			return
+		}
+		s.settle(a)
+	}
+	if !r.feed.Handle(link, message) && r.config.Handler != nil {
+		r.config.Handler(link, message)
+	}
+}
+
+// onSourcesProbe takes one answer for each question. A forged one costs as much
+// time as a lying replica's.
+func (s *source) onSourcesProbe(m *wire.SourcesProbe) {
+	if a := s.probed; a != nil && m.Answer && m.Slot == s.relay.config.Slot && s.current == nil && !s.stopped {
+		s.probed = nil
+		a.redirect(&m.Sources)
+	}
+}
+
+// redirect tries the machines that a replica suggested, and then that replica.
+// If they bring no roster, the machine goes stale and visits elsewhere.
+func (a *attempt) redirect(sources *wire.Sources) {
+	s := a.source
+	a.askSources, s.slowness = false, s.relay.env.Uptime()-a.began
+	if len(sources.Addresses) == 0 && !a.byProbe {
+		s.relay.feed.Follow(a.link, a.beat)
+		return
+	}
+	s.remaining, s.searching = nil, true
+	for _, address := range sources.Addresses {
+		s.remaining = append(s.remaining, candidate{address: address.String(), beat: machineBeat})
+	}
+	last := candidate{address: a.address, key: a.key, beat: rootBeat, replica: true}
+	if len(sources.Addresses) > 0 {
+		last.beat, last.makeshift = directBeat, true
+	}
+	s.remaining = append(s.remaining, last)
+	for len(s.attempts) > 0 {
+		s.drop(s.attempts[0])
+	}
+	s.tryNext()
+}
+
+// Closed implements node.Handler.
+func (a *attempt) Closed(node.Link, error) {
+	s := a.source
+	wasCurrent := s.current == a
+	s.drop(a)
+	switch {
+	case wasCurrent:
+		s.searching, s.silent, s.pause = false, false, 0
+		s.after(jitter(s.relay.env, minPause/10), s.search)
+	case s.searching:
+		s.tryNext()
+	}
+}

@@ -1,0 +1,88 @@
+package wire
+
+import (
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+)
+
+// MaxReports is the most reports in one message.
+const MaxReports = 1024
+
+func init() {
+	define[Poll](32)
+	define[Reports](MaxReports * 160)
+}
+
+// A Poll travels down the relay tree and asks each machine for a Report: one at
+// once, and another on reaching Height if it is below that.
+type Poll struct {
+	Nonce  [16]byte
+	Height uint64
+}
+
+// Kind implements Message.
+func (*Poll) Kind() Kind { return 120 }
+
+// Code implements codec.Value.
+func (m *Poll) Code(c *codec.Coder) {
+	c.Fixed(m.Nonce[:])
+	codec.Uint(c, &m.Height)
+}
+
+// Condition is a set of things that a machine has to report.
+type Condition uint16
+
+// The conditions.
+const (
+	LockOff Condition = 1 << iota
+	Stale
+	CloneAlarm
+	ForkAlarm
+	DiskFailing
+	NoTraffic
+	ClockSkewed
+	RotationLate
+)
+
+// A Report is a machine's own word on its state, signed by its identity key.
+type Report struct {
+	Slot uint32
+	Mark
+	Conditions Condition
+	Signature  trust.Signature
+}
+
+func (r *Report) codeSigned(c *codec.Coder) {
+	codec.Uint(c, &r.Slot)
+	r.Mark.Code(c)
+	codec.Uint(c, &r.Conditions)
+}
+
+// Code implements codec.Value.
+func (r *Report) Code(c *codec.Coder) {
+	r.codeSigned(c)
+	r.Signature.Code(c)
+}
+
+// Statement ties the report to one poll, so that an old one cannot be replayed.
+func (r *Report) Statement(network trust.Hash, nonce [16]byte) trust.Statement {
+	return trust.NewStatement("machine report", network, codec.Func(func(c *codec.Coder) {
+		c.Fixed(nonce[:])
+		r.codeSigned(c)
+	}))
+}
+
+// Reports travel back along the links that brought their poll.
+type Reports struct {
+	Nonce   [16]byte
+	Reports []Report
+}
+
+// Kind implements Message.
+func (*Reports) Kind() Kind { return 121 }
+
+// Code implements codec.Value.
+func (m *Reports) Code(c *codec.Coder) {
+	c.Fixed(m.Nonce[:])
+	codec.List(c, &m.Reports, MaxReports)
+}

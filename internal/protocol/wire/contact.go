@@ -1,0 +1,105 @@
+package wire
+
+import (
+	"net/netip"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+)
+
+// Messages between two machines that want to exchange traffic. The feed runs on
+// the same link, so whichever is behind catches up.
+const (
+	kindHello Kind = 100 + iota
+	kindTurnedAway
+	kindWhereIs
+	kindWhereabouts
+)
+
+func init() {
+	define[Hello](1 << 10)
+	define[TurnedAway](MaxReason + 32)
+	define[WhereIs](8)
+	define[Whereabouts](1 << 10)
+}
+
+// Hello shows a credential, whose identity must be the link's key. The dialler
+// sends it first. The other side sends its own only after it has added the
+// dialler as a peer. Either sends it again if its credential changes.
+type Hello struct {
+	Credential trust.Credential
+	// Height is that of a head which holds the credential.
+	Height uint64
+	// TunnelPort is for WireGuard, at the IP address of this link.
+	TunnelPort uint16
+	// Address is where the sender accepts links now.
+	Address netip.AddrPort
+}
+
+// Code implements codec.Value.
+func (m *Hello) Code(c *codec.Coder) {
+	m.Credential.Code(c)
+	codec.Uint(c, &m.Height)
+	codec.Uint(c, &m.TunnelPort)
+	c.Address(&m.Address)
+}
+
+// TurnedAway says why the credential with a fingerprint was refused at a height.
+type TurnedAway struct {
+	Fingerprint [16]byte
+	Height      uint64
+	// Refusal is zero for a reason that is not the gate's.
+	Refusal trust.Refusal
+	Reason  string
+}
+
+// Code implements codec.Value.
+func (m *TurnedAway) Code(c *codec.Coder) {
+	c.Fixed(m.Fingerprint[:])
+	codec.Uint(c, &m.Height)
+	codec.Uint(c, &m.Refusal)
+	c.String(&m.Reason, MaxReason)
+}
+
+// WhereIs asks for a slot's Whereabouts. One who has none may answer with Found,
+// if it holds the slot's credential, and closes the link.
+type WhereIs struct{ Slot uint32 }
+
+// Code implements codec.Value.
+func (m *WhereIs) Code(c *codec.Coder) { codec.Uint(c, &m.Slot) }
+
+// Whereabouts is a machine's signed hint that it is not at the address in its
+// credential. The machine leaves it with a few others, who hand it out.
+type Whereabouts struct {
+	Credential trust.Credential
+	Address    netip.AddrPort
+	Signature  trust.Signature
+}
+
+func (m *Whereabouts) codeSigned(c *codec.Coder) {
+	m.Credential.Code(c)
+	c.Address(&m.Address)
+}
+
+// Code implements codec.Value.
+func (m *Whereabouts) Code(c *codec.Coder) {
+	m.codeSigned(c)
+	m.Signature.Code(c)
+}
+
+// Statement is what the machine's identity key signs.
+func (m *Whereabouts) Statement(network trust.Hash) trust.Statement {
+	return trust.NewStatement("whereabouts", network, codec.Func(m.codeSigned))
+}
+
+// Kind implements Message.
+func (*Hello) Kind() Kind { return kindHello }
+
+// Kind implements Message.
+func (*TurnedAway) Kind() Kind { return kindTurnedAway }
+
+// Kind implements Message.
+func (*WhereIs) Kind() Kind { return kindWhereIs }
+
+// Kind implements Message.
+func (*Whereabouts) Kind() Kind { return kindWhereabouts }

@@ -1,0 +1,192 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"reflect"
+	"runtime"
+	"testing"
+
+	"meshlock/internal/core/codec"
+)
+
+const undefinedKind = 255
+
+func frameHead(kind Kind, size int) []byte {
+	return binary.AppendUvarint([]byte{byte(kind)}, uint64(size))
+}
+
+func definedKinds() []Kind {
+	var kinds []Kind
+	for kind, defined := range definitions {
+		if defined.empty != nil {
+			kinds = append(kinds, Kind(kind))
+		}
+	}
+	return kinds
+}
+
+// scramble sets every exported field that it can reach to a small value.
+func scramble(v reflect.Value, random *rand.Rand, depth int) {
+	if !v.CanSet() || depth > 12 {
+		return
+	}
+	switch v.Kind() {
+	case reflect.Bool:
+		v.SetBool(random.IntN(2) == 0)
+	case reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
+		v.SetUint(random.Uint64N(4))
+	case reflect.String:
+		v.SetString("abc"[:random.IntN(4)])
+	case reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		scramble(v.Elem(), random, depth+1)
+	case reflect.Slice:
+		n := random.IntN(3)
+		v.Set(reflect.MakeSlice(v.Type(), n, n))
+		fallthrough
+	case reflect.Array:
+		for i := range v.Len() {
+			scramble(v.Index(i), random, depth+1)
+		}
+	case reflect.Struct:
+		for i := range v.NumField() {
+			scramble(v.Field(i), random, depth+1)
+		}
+	}
+}
+
+// sampleBodies returns encodings of a kind. Not all of them are valid.
+func sampleBodies(kind Kind, count int) [][]byte {
+	random := rand.New(rand.NewPCG(1, uint64(kind)))
+	bodies := [][]byte{codec.Encode(definitions[kind].empty())}
+	for range count {
+		m := definitions[kind].empty()
+		scramble(reflect.ValueOf(m).Elem(), random, 0)
+		bodies = append(bodies, codec.Encode(m))
+	}
+	return bodies
+}
+
+// checkOneEncoding reports whether Read accepts a body.
+func checkOneEncoding(t *testing.T, kind Kind, body []byte) bool {
+	t.Helper()
+	frame := append(frameHead(kind, len(body)), body...)
+	m, err := Read(bytes.NewReader(frame))
+	if err != nil {
+		return false
+	}
+	if again := Encode(m); !bytes.Equal(again, frame) {
+		t.Fatalf("%T: %x was accepted, but encodes as %x", m, frame, []byte(again))
+	}
+	return true
+}
+
+func TestEveryKindHasOneEncoding(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for _, kind := range definedKinds() {
+		accepted := 0
+		for _, body := range sampleBodies(kind, 100) {
+			if checkOneEncoding(t, kind, body) {
+				accepted++
+				if checkOneEncoding(t, kind, append(bytes.Clone(body), 0)) {
+					t.Errorf("kind %d accepts a trailing byte", kind)
+				}
+			}
+			for i := 0; i < 20 && len(body) > 0; i++ {
+				damaged := bytes.Clone(body)
+				damaged[random.IntN(len(body))] = byte(random.Uint32())
+				checkOneEncoding(t, kind, damaged)
+			}
+		}
+		if accepted == 0 {
+			t.Errorf("no sample of %T is readable", definitions[kind].empty())
+		}
+	}
+}
+
+func TestEveryKindHasItsLimitCheckedBeforeTheBody(t *testing.T) {
+	for kind, defined := range definitions {
+		limit := defined.limit
+		if defined.empty == nil {
+			limit = MaxBody
+		}
+		if _, err := Read(bytes.NewReader(frameHead(Kind(kind), limit+1))); !errors.Is(err, ErrTooLarge) {
+			t.Errorf("kind %d: got %v", kind, err)
+		}
+	}
+}
+
+func TestAnUnknownKindIsSkipped(t *testing.T) {
+	next := Encode(&Raft{Message: []byte("next")})
+	stream := bytes.NewReader(append(append(frameHead(undefinedKind, 3), 1, 2, 3), next...))
+	if _, err := Read(stream); !errors.Is(err, ErrUnknownKind) {
+		t.Fatalf("got %v", err)
+	}
+	if m, err := Read(stream); err != nil || !bytes.Equal(Encode(m), next) {
+		t.Fatalf("then got %v, %v", m, err)
+	}
+	if _, err := Read(stream); !errors.Is(err, io.EOF) {
+		t.Fatalf("at the end got %v", err)
+	}
+}
+
+func TestATruncatedFrameIsNeverAMessage(t *testing.T) {
+	for _, frame := range [][]byte{Encode(&Raft{Message: make([]byte, 300)}), append(frameHead(undefinedKind, 2), 1, 2)} {
+		for n := range frame {
+			if m, err := Read(bytes.NewReader(frame[:n])); err == nil || errors.Is(err, ErrUnknownKind) {
+				t.Fatalf("%d of %d bytes: got %v, %v", n, len(frame), m, err)
+			}
+		}
+	}
+}
+
+func TestLargeFramesSurvive(t *testing.T) {
+	for _, size := range []int{127, 128, 128 << 10, 128<<10 + 1, MaxBody - 100} {
+		want := &Raft{Message: make([]byte, size)}
+		_, _ = rand.NewChaCha8([32]byte{}).Read(want.Message)
+		if got, err := Read(bytes.NewReader(Encode(want))); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%d bytes came back wrong: %v", size, err)
+		}
+	}
+}
+
+func TestAClaimedSizeAllocatesLittle(t *testing.T) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := Read(bytes.NewReader(frameHead(new(Raft).Kind(), MaxBody)))
+	runtime.ReadMemStats(&after)
+	if spent := after.TotalAlloc - before.TotalAlloc; err == nil || spent > MaxBody/8 {
+		t.Fatalf("allocated %d bytes and got %v", spent, err)
+	}
+}
+
+// FuzzMessage covers the decoder of every kind.
+func FuzzMessage(f *testing.F) {
+	for _, kind := range definedKinds() {
+		for _, body := range sampleBodies(kind, 5) {
+			f.Add(uint8(kind), body)
+		}
+	}
+	f.Fuzz(func(t *testing.T, kind uint8, body []byte) { checkOneEncoding(t, Kind(kind), body) })
+}
+
+// FuzzStream covers the framing: Read takes exactly the bytes of one frame.
+func FuzzStream(f *testing.F) {
+	f.Add(append(append(frameHead(undefinedKind, 1), 0), Encode(&Raft{Message: []byte("x")})...))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		for stream := bytes.NewReader(input); ; {
+			rest := input[len(input)-stream.Len():]
+			if _, err := Read(stream); err != nil && !errors.Is(err, ErrUnknownKind) {
+				return
+			}
+			size, n := binary.Uvarint(rest[1:])
+			if taken := len(rest) - stream.Len(); taken != 1+n+int(size) {
+				t.Fatalf("took %d bytes for a body of %d", taken, size)
+			}
+		}
+	})
+}

@@ -1,0 +1,64 @@
+package wire
+
+import (
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+)
+
+// A machine sends Join to any replica, which passes it, under a tag of its own,
+// to the signer that issued the token, and passes the JoinReply back.
+const (
+	kindJoin Kind = 90 + iota
+	kindJoinReply
+)
+
+func init() {
+	define[Join](1 << 10)
+	define[JoinReply](1 << 10)
+}
+
+// Join asks for a machine's admission. It is safe to repeat.
+type Join struct {
+	Tag     uint64
+	Request trust.JoinRequest
+}
+
+// Kind implements Message.
+func (*Join) Kind() Kind { return kindJoin }
+
+// Code implements codec.Value.
+func (m *Join) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Tag)
+	m.Request.Code(c)
+}
+
+// JoinReply holds a credential or a refusal. With neither, the issuer cannot
+// answer now and the machine asks again. A reply proves nothing: the machine
+// checks the credential against a verified head.
+type JoinReply struct {
+	Tag        uint64
+	Credential *trust.Credential
+	// Update and Head name the update that admitted the machine, and its block.
+	Update trust.Hash
+	Head   trust.Head
+	// Refusal is why the machine is not admitted.
+	Refusal trust.Refusal
+}
+
+// Retry reports whether the reply decides nothing.
+func (m *JoinReply) Retry() bool { return m.Credential == nil && m.Refusal == 0 }
+
+// ReplyTo returns the tag of the Join.
+func (m *JoinReply) ReplyTo() uint64 { return m.Tag }
+
+// Kind implements Message.
+func (*JoinReply) Kind() Kind { return kindJoinReply }
+
+// Code implements codec.Value.
+func (m *JoinReply) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Tag)
+	codec.Optional(c, &m.Credential)
+	m.Update.Code(c)
+	m.Head.Code(c)
+	codec.Uint(c, &m.Refusal)
+}

@@ -1,0 +1,87 @@
+package agent
+
+import (
+	"net/netip"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/tunnel"
+)
+
+// Config describes an agent. Disk, Tunnel and the port of Address are required.
+type Config struct {
+	Disk   disk.Disk
+	Tunnel Tunnel
+	// Address is where others can dial the Env. If its IP address is unset or
+	// unspecified, the machine takes the one from which it reaches a replica.
+	Address netip.AddrPort
+	// HasAddress reports whether the host still has an IP address that it took
+	// in that way. Without it, the machine assumes so.
+	HasAddress func(netip.Addr) bool
+	// Coordinators, if set, replace those that the log names.
+	Coordinators []trust.Coordinator
+	// Direct switches relaying off: the machine follows a replica itself.
+	Direct bool
+	// Pool is nil unless many machines in one process share roster pages.
+	Pool     *roster.Pool
+	Observer Observer
+}
+
+// A Tunnel carries traffic for exactly the peers that it is given. A
+// *tunnel.Tunnel is one.
+type Tunnel interface {
+	Port() uint16
+	SetEvents(tunnel.Events)
+	SetIdentity(private [32]byte, address netip.Addr) error
+	AddPeer(tunnel.Peer) error
+	RemovePeer(address netip.Addr)
+}
+
+// An Observer is told what an agent does, from inside its callbacks. Any
+// function may be nil. None may block, or change what it is given.
+type Observer struct {
+	// Head tells of a head that is enforced and durable, the one found at the
+	// start included. Applied is nil unless the head was reached by replay.
+	Head func(state *trust.State, applied []trust.Applied)
+	// Notices tells of a changed set of notices, once it is enforced.
+	Notices func(state *trust.State, notices *trust.Notices)
+	// Lock tells of the lock going off, or on again.
+	Lock func(on bool)
+	// Credential tells of a credential that the machine starts to show.
+	Credential func(*trust.Credential)
+
+	// PeerAdded comes before any packet of that peer can pass, and PeerRemoved
+	// after the last. The state is the head at which the gate was run.
+	PeerAdded   func(peer Peer, state *trust.State)
+	PeerRemoved func(peer Peer, cause error)
+	PeerRefused func(Refusal)
+
+	// Rotation tells of each step of the rotation that is the given update.
+	Rotation func(step RotationStep, update *trust.Update)
+	Alarm    func(Alarm)
+}
+
+// A RotationStep is a point in a rotation.
+type RotationStep uint8
+
+// The steps, in order. A restart repeats Submitted, and Acknowledged is left out
+// when the sealed block arrives before the receipt does.
+const (
+	RotationStored RotationStep = iota + 1
+	RotationSubmitted
+	RotationAcknowledged
+	RotationSwitched
+	RotationErased
+)
+
+// An Alarm needs an operator. None stops sync or other machines' traffic.
+type Alarm string
+
+// The alarms.
+const (
+	// AlarmClone says that another machine uses this one's identity key.
+	AlarmClone Alarm = "clone"
+	// AlarmFork says that two rival blocks were sealed.
+	AlarmFork Alarm = "fork"
+)

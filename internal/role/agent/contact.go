@@ -1,0 +1,291 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// contactPatience is how long a contact waits for the side that is behind,
+	// unless this side is in the middle of fetching a roster.
+	contactPatience = 4 * time.Second
+	// contactLinger is how long its link then stays open for a catch-up to
+	// begin. One that has begun may go on until contactLimit.
+	contactLinger = time.Second
+	contactLimit  = time.Minute
+
+	maxContacts = 4096
+	maxHellos   = 4 // on one link
+)
+
+var errCrowded = errors.New("too many contacts are under way")
+
+// A contact is one link on which two machines decide whether to be peers:
+//
+//	dialler: Hello -->          answerer: gate, add the peer
+//	         gate, add the peer <-- Hello
+//
+// That is one round trip after TLS. Either may send TurnedAway instead. A gate
+// that fails at an older head than the other's is run again at each new head.
+type contact struct {
+	agent *Agent
+	link  node.Link
+	want  *want // nil for the answerer
+
+	open, greeted, admitted bool
+	theirs                  *wire.Hello
+	hellos                  int
+	// objection is this side's latest reason to refuse, and told says that it
+	// was sent. turnedAway is the other side's, and heeded says that it was acted on.
+	objection    error
+	told, heeded bool
+	turnedAway   *wire.TurnedAway
+	// listed is the coordinator's credential for their slot, with the lock off.
+	listed *trust.Credential
+	lookup *client.Call
+
+	began time.Duration
+	timer node.Timer
+}
+
+func (a *Agent) newContact(w *want) *contact {
+	c := &contact{agent: a, want: w, began: a.env.Uptime()}
+	a.contacts = append(a.contacts, c)
+	c.timer = a.env.After(contactLinger, c.tick)
+	return c
+}
+
+// reconsider follows whatever may have changed a gate's answer.
+func (a *Agent) reconsider() {
+	for _, c := range slices.Clone(a.contacts) {
+		c.advance()
+	}
+	for _, w := range slices.Clone(a.wants) {
+		w.advance()
+	}
+}
+
+// startOver follows a change of this machine's own credential.
+func (c *contact) startOver() {
+	if c.want != nil {
+		if c.admitted {
+			return // whoever next has a packet makes a new contact
+		}
+		c.theirs, c.turnedAway = nil, nil
+	}
+	c.greeted, c.admitted, c.told = false, false, false
+}
+
+// Opened implements node.Handler.
+func (c *contact) Opened(link node.Link) {
+	c.open = true
+	c.agent.feed.Attach(link, feed.Patient)
+	c.advance()
+}
+
+// Received implements node.Handler.
+func (c *contact) Received(link node.Link, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Hello:
+		if c.hellos++; c.hellos > maxHellos {
+			c.close(errors.New("the other side keeps changing its credential"))
+			return
+		}
+		c.theirs, c.admitted, c.told, c.turnedAway = m, false, false, nil
+		c.greeted = c.greeted && c.want != nil
+		c.advance()
+	case *wire.TurnedAway:
+		c.turnedAway = m
+		c.advance()
+	default:
+		c.agent.feed.Handle(link, message)
+	}
+}
+
+// Closed implements node.Handler.
+func (c *contact) Closed(link node.Link, cause error) {
+	a := c.agent
+	c.open = false
+	c.timer.Stop()
+	c.lookup.Cancel()
+	a.feed.Detach(link)
+	a.contacts = slices.DeleteFunc(a.contacts, func(other *contact) bool { return other == c })
+	if c.want != nil {
+		c.want.lost(c, cause)
+	}
+}
+
+func (c *contact) close(cause error) {
+	c.link.Close()
+	c.Closed(c.link, cause)
+}
+
+// tick ends a contact that has nothing left to wait for.
+func (c *contact) tick() {
+	now := c.agent.env.Uptime()
+	decided := c.admitted || c.want != nil && c.want.over
+	if !decided && now-c.began >= contactPatience && !c.agent.feed.Jumping() {
+		if decided = true; c.objection != nil {
+			c.refuse()
+		}
+	}
+	if _, _, busy := c.agent.feed.Activity(c.link); decided && !busy || now-c.began >= contactLimit {
+		c.close(errors.New("no answer"))
+		return
+	}
+	c.timer = c.agent.env.After(contactLinger, c.tick)
+}
+
+func (c *contact) advance() {
+	a := c.agent
+	if !c.open {
+		return
+	}
+	if c.want != nil && !c.greeted && a.ready() == nil {
+		c.greet()
+	}
+	if c.theirs != nil && !c.admitted {
+		c.judge()
+	}
+	if c.theirs != nil && !c.admitted || c.turnedAway != nil || a.ready() != nil {
+		a.feed.Hurry(c.link)
+	}
+	if m := c.turnedAway; m != nil && m.Fingerprint == a.self.fingerprint && c.open {
+		c.heed(m)
+	}
+}
+
+// heed accepts their refusal, unless catching up with them may change the
+// credential that they refused.
+func (c *contact) heed(m *wire.TurnedAway) {
+	a, cause := c.agent, &TurnedAwayError{m.Refusal, m.Reason, m.Height}
+	if c.want != nil {
+		c.want.problem = cause
+	}
+	if c.heeded || a.head.Height() < m.Height || !a.self.inRoster {
+		return
+	}
+	c.heeded = true
+	if i := slices.IndexFunc(a.peers, func(p *livePeer) bool { return p.Credential.Identity == c.link.Peer() }); i >= 0 {
+		a.removePeer(a.peers[i].Credential.Slot, cause)
+	}
+	if c.want != nil && c.want.soleContact(c) {
+		c.want.end(cause)
+	}
+}
+
+func (c *contact) greet() {
+	a := c.agent
+	c.greeted = true
+	node.Send(c.link, &wire.Hello{Credential: *a.self.credential, Height: a.head.Height(), TunnelPort: a.cfg.Tunnel.Port(), Address: a.addressOn(c.link)})
+}
+
+// judge runs the gate on their Hello, and adds the peer if it passes.
+func (c *contact) judge() {
+	a, credential := c.agent, &c.theirs.Credential
+	if c.want != nil && credential.Slot != c.want.slot {
+		c.close(fmt.Errorf("another machine answers at %s", c.link.Remote()))
+		return
+	}
+	peer := Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}
+	if peer.Listed, c.objection = c.check(credential); c.objection == nil {
+		c.objection = a.addPeer(peer)
+	}
+	if c.objection != nil {
+		if c.want != nil {
+			c.want.problem = c.objection
+		}
+		if c.hopeless() {
+			c.refuse()
+		}
+		return
+	}
+	c.admitted = true
+	if c.want == nil {
+		c.greet()
+	}
+	a.notePlace(credential, c.theirs.Address)
+	a.reached(peer)
+	if c.want != nil && c.open && c.theirs.Height == a.head.Height() {
+		c.close(nil)
+	}
+}
+
+func (c *contact) check(credential *trust.Credential) (listed bool, err error) {
+	a := c.agent
+	if credential.Identity != c.link.Peer() {
+		return false, ErrNotOwner
+	}
+	if err := a.ready(); err != nil {
+		return false, err
+	}
+	err = a.gate(credential)
+	if err == nil || !a.lockOff || a.feed.Notices().Denies(a.head, credential) != nil {
+		return false, err
+	}
+	if c.listed != nil && *c.listed == *credential {
+		return true, nil
+	}
+	if c.lookup == nil {
+		c.lookup = a.client.Lookup(credential.Slot, "", func(found *trust.Credential) bool {
+			c.listed = cmp.Or(found, new(trust.Credential))
+			c.advance()
+			return true
+		})
+	}
+	return false, err
+}
+
+// hopeless reports whether no catching up, by either side, can lift the objection.
+func (c *contact) hopeless() bool {
+	ours, theirs := c.agent.head.Height(), c.theirs.Height
+	switch {
+	case errors.Is(c.objection, ErrNotOwner), errors.Is(c.objection, ErrDeparted), errors.Is(c.objection, ErrCloned):
+		return true
+	case errors.Is(c.objection, ErrNotReady), c.lookup != nil && c.listed == nil:
+		return false
+	case errors.Is(c.objection, trust.ErrNotCurrent), errors.Is(c.objection, trust.ErrVouchCutOff):
+		return ours == theirs // one that is behind may yet learn of its next credential
+	}
+	return ours >= theirs
+}
+
+// refuse tells them, the observer and the operator why.
+func (c *contact) refuse() {
+	if c.told || c.theirs == nil {
+		return
+	}
+	c.told = true
+	a, reason := c.agent, c.objection.Error()
+	m := &wire.TurnedAway{Fingerprint: c.theirs.Credential.Fingerprint(), Height: a.head.Height(), Reason: reason[:min(len(reason), wire.MaxReason)]}
+	errors.As(c.objection, &m.Refusal)
+	node.Send(c.link, m)
+	a.refused(Refusal{Credential: &c.theirs.Credential, From: c.link.Remote(), Height: m.Height, Cause: c.objection})
+	if c.want != nil && c.want.soleContact(c) {
+		c.want.end(c.objection)
+	}
+}
+
+// A TurnedAwayError is another machine's reason for refusing this one.
+type TurnedAwayError struct {
+	// Refusal is zero for a reason that is not the gate's.
+	Refusal trust.Refusal
+	Reason  string
+	Height  uint64
+}
+
+func (e *TurnedAwayError) Error() string {
+	return fmt.Sprintf("the peer refuses this machine at height %d: %q", e.Height, e.Reason)
+}
+
+func (e *TurnedAwayError) Unwrap() error { return e.Refusal.Err() }

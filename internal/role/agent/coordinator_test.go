@@ -1,0 +1,136 @@
+package agent_test
+
+import (
+	"errors"
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A coordinator stands in for the replicas and signers. It seals at once what it
+// is sent, and can be made to misbehave.
+type coordinator struct {
+	net  *trusttest.Network
+	feed *feed.Feed // nil while it is down
+
+	// served is the head that it serves, which stays behind while it withholds.
+	served      *trust.State
+	notices     []trust.Notice
+	withholding bool
+	// holding keeps submissions unsealed and unanswered, in held.
+	holding bool
+	held    []trust.Update
+	// tamper, if set, replaces each credential that it hands out.
+	tamper func(*trust.Credential) *trust.Credential
+	sealed map[trust.Hash]uint64
+}
+
+func (c *coordinator) boot(env node.Env) error {
+	c.feed = feed.New(env, new(trust.Verifier), c, feed.Config{})
+	env.Accept(c)
+	c.publish()
+	return nil
+}
+
+func (c *coordinator) State() *trust.State     { return c.served }
+func (c *coordinator) Notices() []trust.Notice { return c.notices }
+
+func (c *coordinator) Blocks(after uint64, _ int) ([]trust.SealedBlock, error) {
+	return c.net.Blocks[after:c.served.Height()], nil
+}
+
+func (c *coordinator) Append(next *trust.State, _ []trust.Applied) error {
+	c.served = next
+	return nil
+}
+
+func (c *coordinator) SaveNotices(notices []trust.Notice) error {
+	c.notices = notices
+	return nil
+}
+
+// publish serves all that has been sealed.
+func (c *coordinator) publish() {
+	if c.feed != nil && !c.withholding {
+		must(c.feed.Offer(c.net.Blocks[c.served.Height():]))
+	}
+}
+
+func (c *coordinator) seal(update trust.Update) error {
+	if _, err := c.net.Propose(update); err != nil {
+		return err
+	}
+	c.sealed[update.Hash()] = c.net.Commit(update).Header.Height
+	c.publish()
+	return nil
+}
+
+func (c *coordinator) Opened(node.Link)               {}
+func (c *coordinator) Closed(link node.Link, _ error) { c.feed.Detach(link) }
+
+func (c *coordinator) Received(link node.Link, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.GetGenesis:
+		node.Send(link, &wire.Genesis{Tag: m.Tag, Checkpoint: c.net.Genesis})
+	case *wire.Lookup:
+		found := c.net.Directory.Slot(m.Slot)
+		if m.Name != "" {
+			found = c.net.Directory.ByName(m.Name)
+		}
+		node.Send(link, &wire.Found{Tag: m.Tag, Credential: c.handOut(found)})
+	case *wire.Submit:
+		c.submit(link, m)
+	case *wire.Join:
+		reply := &wire.JoinReply{Tag: m.Tag}
+		if !errors.As(c.admit(&m.Request), &reply.Refusal) {
+			reply.Credential = c.handOut(c.net.Directory.ByIdentity(m.Request.Application.Identity))
+		}
+		node.Send(link, reply)
+	default:
+		c.feed.Handle(link, message)
+	}
+}
+
+func (c *coordinator) handOut(credential *trust.Credential) *trust.Credential {
+	if c.tamper != nil && credential != nil {
+		return c.tamper(new(*credential))
+	}
+	return credential
+}
+
+func (c *coordinator) submit(link node.Link, m *wire.Submit) {
+	hash := m.Update.Hash()
+	if c.holding {
+		if !slices.ContainsFunc(c.held, func(u trust.Update) bool { return u.Hash() == hash }) {
+			c.held = append(c.held, m.Update)
+		}
+		return
+	}
+	if c.sealed[hash] == 0 {
+		if err := c.seal(m.Update); err != nil {
+			refusal := &wire.Refusal{Tag: m.Tag, Detail: err.Error()}
+			errors.As(err, &refusal.Reason)
+			node.Send(link, refusal)
+			return
+		}
+	}
+	node.Send(link, &wire.Proof{Blocks: c.net.Blocks[c.sealed[hash]-1:][:1]})
+	node.Send(link, &wire.Receipt{Tag: m.Tag})
+}
+
+func (c *coordinator) admit(request *trust.JoinRequest) error {
+	if err := c.net.State.CheckJoin(c.net.Verifier, request); err != nil || c.net.Directory.ByIdentity(request.Application.Identity) != nil {
+		return err
+	}
+	grant := &request.Grant
+	admission := trust.Admission{Application: request.Application, Token: grant.Key, TokenUses: grant.Uses}
+	admission.Vouch = c.net.Signers[grant.Issuer].Signing.Sign(admission.VouchStatement(c.net.ID))
+	if err := c.net.Directory.CheckAdmission(&admission); err != nil {
+		return err
+	}
+	return c.seal(c.net.Sign(grant.Issuer, trust.Update{Kind: trust.KindAdmit, Admissions: []trust.Admission{admission}}))
+}

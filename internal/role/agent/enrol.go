@@ -1,0 +1,171 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/netip"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/role/agent/store"
+)
+
+// The functions here prepare a disk on which no agent is running.
+
+var (
+	// ErrNotEnrolled reports a disk without keys.
+	ErrNotEnrolled = errors.New("this machine has no keys and no pinned network, so it passes no traffic")
+	// ErrJoined reports an Enrol on a machine that is already in that network.
+	ErrJoined = errors.New("this machine has already joined")
+)
+
+// uniqueSuffix is the length of what Enrolment.UniqueName adds.
+const uniqueSuffix = 1 + 10
+
+// An Enrolment is what a machine needs in order to join by itself.
+type Enrolment struct {
+	Token *trust.Token
+	Name  string
+	// Depot defaults to the token's.
+	Depot string
+	// UniqueName adds a dash and ten digits of the identity to the name, for a
+	// disk image that many machines will boot.
+	UniqueName bool
+}
+
+// Code implements codec.Value. The encoding is secret.
+func (e *Enrolment) Code(c *codec.Coder) {
+	codec.Optional(c, &e.Token)
+	c.String(&e.Name, trust.MaxName)
+	c.String(&e.Depot, trust.MaxName)
+	c.Bool(&e.UniqueName)
+}
+
+func (e *Enrolment) nameFor(identity trust.PublicKey) string {
+	if !e.UniqueName {
+		return e.Name
+	}
+	return e.Name + ("-" + identity.String())[:uniqueSuffix]
+}
+
+// Enrol records a token, with which the next Start joins. It makes no key, so
+// each copy of the disk becomes a machine of its own. Enrolling again, even
+// with another token, keeps the identity that an interrupted join has made; a
+// machine that left or was revoked gets a new one.
+func Enrol(d disk.Disk, e Enrolment) error {
+	if e.Token == nil {
+		return errors.New("joining needs a token")
+	}
+	e.Depot = cmp.Or(e.Depot, e.Token.Grant.Depot)
+	keys, err := enrolling(d, e.Token.Network, e)
+	if err != nil {
+		return err
+	}
+	if e.Token.Pin.Height >= keys.pin.Height {
+		keys.pin, keys.pinned = e.Token.Pin, e.Token.Coordinators
+	}
+	return keys.save(d)
+}
+
+// Apply enrols a machine without a token. It returns the application for a
+// signer to admit by hand, which is the same each time for the same arguments.
+// The next Start waits for that admission.
+func Apply(d disk.Disk, genesis trust.Checkpoint, name, depot string, address netip.AddrPort, entropy io.Reader) (trust.Application, error) {
+	if err := trust.CheckAddress(address); err != nil {
+		return trust.Application{}, fmt.Errorf("%s: %w", address, err)
+	}
+	first, err := trust.Begin(genesis.Header.Hash(), genesis, nil)
+	if err != nil {
+		return trust.Application{}, fmt.Errorf("the genesis: %w", err)
+	}
+	keys, err := enrolling(d, first.Network, Enrolment{Name: name, Depot: depot})
+	if err != nil {
+		return trust.Application{}, err
+	}
+	keys.makeIdentity(entropy)
+	keys.prepareApplication(genesis, address, entropy)
+	return keys.application(), keys.save(d)
+}
+
+// enrolling returns the disk's keyring with a new enrolment, yet to be saved.
+func enrolling(d disk.Disk, network trust.Hash, e Enrolment) (*keyring, error) {
+	if err := trust.CheckName(e.nameFor(trust.PublicKey{})); err != nil {
+		return nil, fmt.Errorf("machine name %q: %w", e.Name, err)
+	}
+	if err := trust.CheckName(e.Depot); err != nil {
+		return nil, fmt.Errorf("depot %q: %w", e.Depot, err)
+	}
+	keys, err := loadKeyring(d)
+	switch {
+	case errors.Is(err, ErrNotEnrolled), err == nil && (keys.departed || keys.identity == nil):
+		keys = &keyring{network: network}
+		err = removeFiles(d, store.HeadsFile, noticesFile, forkFile, addressesFile)
+	case err != nil:
+	case keys.network != network:
+		err = fmt.Errorf("this machine belongs to network %.16s, not to %.16s", keys.network, network)
+	case keys.credential != nil:
+		err = fmt.Errorf("%w as %q", ErrJoined, keys.credential.Name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	keys.enrolment = &e
+	return keys, nil
+}
+
+func removeFiles(d disk.Disk, names ...string) error {
+	for _, name := range names {
+		if err := d.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return d.SyncDir()
+}
+
+// Identity returns the key that the agent's Env must prove on its links. The
+// first call on an enrolled disk makes it.
+func Identity(d disk.Disk, entropy io.Reader) (trust.PrivateKey, error) {
+	keys, err := loadKeyring(d)
+	if err != nil {
+		return trust.PrivateKey{}, err
+	}
+	if keys.makeIdentity(entropy) {
+		if err := keys.save(d); err != nil {
+			return trust.PrivateKey{}, err
+		}
+	}
+	return trust.NewKey(*keys.identity), nil
+}
+
+// A Machine is all that an admitted machine needs, but for a head.
+type Machine struct {
+	Identity   trust.PrivateKey
+	NodeSecret [32]byte
+	Credential *trust.Credential
+	Genesis    trust.Checkpoint
+}
+
+// Provision writes the keys of a machine that was admitted elsewhere. It starts
+// from the genesis, unless ProvisionHead gives it a head.
+func Provision(d disk.Disk, m Machine) error {
+	if m.Credential == nil || m.Credential.Identity != m.Identity.Public() {
+		return errors.New("the credential is not for this identity")
+	}
+	keys := keyring{
+		network:    m.Genesis.Header.Hash(),
+		genesis:    &m.Genesis,
+		identity:   new(seed(m.Identity.Seed())),
+		credential: m.Credential,
+		nodeKeys:   []nodeKey{{m.NodeSecret, m.Credential.Claim}},
+	}
+	return keys.save(d)
+}
+
+// ProvisionHead writes a head, which may be older than the machine's
+// credential. It holds nothing of any one machine, so the disk can be copied
+// for many before Provision.
+func ProvisionHead(d disk.Disk, state *trust.State) error { return store.WriteHead(d, state) }

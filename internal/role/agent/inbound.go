@@ -1,0 +1,57 @@
+package agent
+
+import (
+	"slices"
+
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// inbound handles the links that others open, until one turns out to be a contact.
+type inbound struct{ *Agent }
+
+func (inbound) Opened(node.Link) {}
+
+func (a inbound) Received(link node.Link, message wire.Message) {
+	if a.feed == nil {
+		link.Close()
+		return
+	}
+	switch m := message.(type) {
+	case *wire.Hello:
+		a.answer(link, m)
+	case *wire.WhereIs:
+		a.tellWhere(link, m.Slot)
+	case *wire.Whereabouts:
+		a.keepWhereabouts(link, m)
+	default:
+		if !a.feed.Handle(link, message) {
+			a.hangUp(link)
+		}
+	}
+}
+
+func (a inbound) Closed(link node.Link, _ error) {
+	if a.feed != nil {
+		a.feed.Detach(link)
+	}
+}
+
+func (a *Agent) hangUp(link node.Link) {
+	a.feed.Detach(link)
+	link.Close()
+}
+
+// answer makes room for a new contact by ending the oldest that others began,
+// so that idle strangers cannot keep a peer out.
+func (a *Agent) answer(link node.Link, hello *wire.Hello) {
+	if len(a.contacts) >= maxContacts {
+		if i := slices.IndexFunc(a.contacts, func(c *contact) bool { return c.want == nil }); i >= 0 {
+			a.contacts[i].close(errCrowded)
+		}
+	}
+	c := a.newContact(nil)
+	c.link, c.open = link, true
+	link.Handle(c)
+	c.Received(link, hello)
+}

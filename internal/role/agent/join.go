@@ -1,0 +1,210 @@
+package agent
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// A reply to a join proves nothing. So the machine asks again while no
+	// verified head bears it out, and now and then after a refusal.
+	rejoinDelay  = 3 * time.Second
+	refusedDelay = 30 * time.Second
+)
+
+// An Admission is how a machine got in.
+type Admission struct {
+	Credential *trust.Credential
+	// Update and Head are a replica's word for the update and its block. They
+	// are zero if the machine had joined before this start.
+	Update trust.Hash
+	Head   trust.Head
+}
+
+// joining is a join under way. It has three commit points, each one write of
+// the keyring: the identity; the genesis with the application; and the
+// credential, once a durable head holds it. Every request repeats the same
+// application, so an interrupted join costs no second use of the token.
+type joining struct {
+	call  *client.Call
+	timer node.Timer
+	offer Admission // not yet verified
+	// early says that the offer came before the first roster did.
+	early   bool
+	refusal error
+	waiters []func(Admission, error)
+}
+
+// Joined calls done once the machine is in the network, or is refused. A refused
+// machine keeps its keys, and goes on asking.
+func (a *Agent) Joined(done func(Admission, error)) {
+	switch {
+	case a.keys.departed:
+		done(Admission{}, ErrDeparted)
+	case a.joining == nil:
+		done(Admission{Credential: a.self.credential}, nil)
+	case a.joining.refusal != nil:
+		done(Admission{}, a.joining.refusal)
+	default:
+		a.joining.waiters = append(a.joining.waiters, done)
+	}
+}
+
+func (j *joining) tell(admission Admission, err error) {
+	waiters := j.waiters
+	j.waiters = nil
+	for _, done := range waiters {
+		done(admission, err)
+	}
+}
+
+func (a *Agent) startJoining() {
+	a.joining = new(joining)
+	if a.keys.genesis != nil {
+		a.pursueJoin()
+		return
+	}
+	a.joining.call = a.client.Genesis(a.keys.network, func(genesis trust.Checkpoint) {
+		a.joining.call = nil
+		a.keys.prepareApplication(genesis, a.ownAddress(), a.env.Entropy())
+		if a.saveKeys() == nil {
+			a.pursueJoin()
+		}
+	})
+}
+
+// pursueJoin asks for admission, once the node key is durable.
+func (a *Agent) pursueJoin() {
+	j := a.joining
+	if j != nil && j.early && a.head.Height() > 0 {
+		j.early = false // that roster is older than the offer, so ask again now
+		stop(&j.timer)
+	}
+	if j == nil || j.call != nil || j.timer != nil || a.keys.genesis == nil || a.storage.keysUnsaved || a.self.credential != nil {
+		return
+	}
+	if a.feed == nil {
+		if err := a.open(); err != nil {
+			a.env.Fail(err)
+		}
+		return // opening has come back here
+	}
+	application := a.keys.application()
+	if a.keys.enrolment.Token == nil {
+		j.call = a.client.Lookup(0, application.Name, func(found *trust.Credential) bool {
+			return found != nil && a.joinAnswered(&wire.JoinReply{Credential: found})
+		})
+		return
+	}
+	request := a.keys.enrolment.Token.Request(application)
+	j.call = a.client.Ask(
+		func(tag uint64) wire.Message { return &wire.Join{Tag: tag, Request: request} },
+		func(m wire.Message) bool {
+			reply, ok := m.(*wire.JoinReply)
+			return ok && !reply.Retry() && a.joinAnswered(reply)
+		})
+}
+
+func (a *Agent) joinAnswered(reply *wire.JoinReply) bool {
+	j, offered := a.joining, reply.Credential
+	if offered != nil && offered.Identity != a.identity.Public() {
+		return false
+	}
+	j.call = nil
+	if offered == nil {
+		j.refusal = fmt.Errorf("the join was refused: %w", reply.Refusal)
+		a.env.Log().Warn("the join was refused", "reason", reply.Refusal.Error())
+		a.later(&j.timer, refusedDelay, a.pursueJoin)
+		j.tell(Admission{}, j.refusal)
+		return true
+	}
+	j.refusal, j.offer = nil, Admission{offered, reply.Update, reply.Head}
+	a.later(&j.timer, rejoinDelay, a.pursueJoin)
+	if j.early = a.head.Height() == 0; !j.early {
+		a.hurry(offered.Admitted)
+	}
+	a.locate(nil)
+	a.settle()
+	return true
+}
+
+// admitted takes the offered credential once the head bears it out.
+func (a *Agent) admitted() bool {
+	if a.joining == nil || a.joining.offer.Credential == nil || !a.caughtUp() {
+		return false
+	}
+	offered := a.joining.offer.Credential
+	if a.head.Gate(a.verifier, offered) != nil {
+		return false
+	}
+	a.show(offered)
+	a.env.Post(func() { a.follow(offered.Slot, offered.Depot) })
+	return true
+}
+
+// recordJoin swaps the token for the credential.
+func (a *Agent) recordJoin() {
+	a.keys.enrolment, a.keys.rotated = nil, a.rotationTime()
+	a.keys.adopt(a.self.credential)
+	_ = a.saveKeys() // tried again until it works, and only then announced
+}
+
+func (a *Agent) announceJoin() {
+	j := a.joining
+	if j == nil || a.storage.keysUnsaved {
+		return
+	}
+	a.joining = nil
+	j.call.Cancel()
+	own := a.self.credential
+	a.env.Log().Info("joined", "name", own.Name, "depot", own.Depot, "address", trust.MeshAddress(own.Slot))
+	j.tell(j.offer, nil)
+}
+
+// replicaLinks hears of the short links on which the client makes requests.
+type replicaLinks struct{ *Agent }
+
+func (a replicaLinks) Opened(link node.Link) {
+	a.places.seenAs = link.Local().Addr().Unmap().WithZone("")
+}
+
+func (a replicaLinks) Received(link node.Link, message wire.Message) {
+	if a.feed != nil {
+		a.feed.Handle(link, message)
+	}
+}
+
+func (a replicaLinks) Closed(link node.Link, cause error) { inbound(a).Closed(link, cause) }
+
+// hurry fetches a height that the machine itself waits for from the replicas
+// that it has just spoken to, instead of waiting for the relay tree.
+func (a *Agent) hurry(height uint64) {
+	if a.head.Height() < height {
+		for _, link := range a.client.Links() {
+			a.feed.Attach(link, feed.Visit)
+		}
+	}
+}
+
+// ownAddress is where the machine is now, as far as it knows.
+func (a *Agent) ownAddress() netip.AddrPort {
+	ip, port := a.cfg.Address.Addr().Unmap(), a.cfg.Address.Port()
+	if ip.IsValid() && !ip.IsUnspecified() {
+		return netip.AddrPortFrom(ip, port)
+	}
+	has := func(ip netip.Addr) bool { return ip.IsValid() && (a.cfg.HasAddress == nil || a.cfg.HasAddress(ip)) }
+	switch own := a.self.credential; {
+	case own != nil && has(own.Address.Addr()):
+		return netip.AddrPortFrom(own.Address.Addr(), port)
+	case own == nil || has(a.places.seenAs):
+		return netip.AddrPortFrom(a.places.seenAs, port)
+	}
+	return netip.AddrPort{}
+}

@@ -1,0 +1,164 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
+	"meshlock/internal/protocol/wire"
+)
+
+// A machine's keepers are a few others that anyone can name from the roster.
+// They stand in for the coordinator in two things.
+//
+// A machine that has moved rotates, which puts its new address in the roster.
+// Until that is sealed, which may be never in a depot that is cut off, it leaves
+// a signed hint with them. Whoever finds nobody at its old address asks them.
+//
+// And a re-vouch changes a credential without its machine's help. Keepers that
+// replay one hold on to it, in case the machine has to jump over that block.
+const (
+	announceInterval = 10 * time.Second
+	errandLimit      = 3 * time.Second
+	movedVisits      = 3
+	// keepersEach is the number of keepers in the depot, and again in others.
+	keepersEach = 3
+	// neighbourhood is how many slots back a machine looks for those of other
+	// depots that it keeps.
+	neighbourhood = 64
+)
+
+// keepRevouches holds the re-vouched credentials of this machine's depot and of
+// the neighbours whose keeper it is.
+func (a *Agent) keepRevouches(applied []trust.Applied) {
+	own, table := a.self.credential, a.head.Roster
+	for i := range applied {
+		for _, effect := range applied[i].Effects {
+			k := effect.New
+			if effect.Kind != trust.KindRevouch || own == nil || k.Slot == own.Slot || a.head.Current(k) != nil {
+				continue
+			}
+			near := (own.Slot+table.Slots()-k.Slot)%table.Slots() <= neighbourhood
+			if k.Depot == own.Depot || near && slices.Contains(keepers(table, k.Slot), own.Slot) {
+				p := a.placeOf(k.Slot)
+				p.revouched = new(*k)
+				a.setPlace(p)
+			}
+		}
+	}
+}
+
+// askKeepers asks a slot's keepers what they hold of it.
+func (a *Agent) askKeepers(slot uint32, answer func(wire.Message)) {
+	for _, keeper := range keepers(a.head.Roster, slot) {
+		a.runErrand(keeper, func(node.Link) wire.Message { return &wire.WhereIs{Slot: slot} }, answer)
+	}
+}
+
+// announce leaves a hint with each keeper, for as long as the roster is wrong.
+func (a *Agent) announce() {
+	own := a.self.credential
+	if a.ready() != nil || a.ownAddress() == own.Address {
+		return
+	}
+	a.later(&a.places.announcing, announceInterval, a.announce)
+	relay.Visit(a.env, a.feed, movedVisits) // gossip goes to its old address
+	for _, keeper := range keepers(a.head.Roster, own.Slot) {
+		a.runErrand(keeper, func(link node.Link) wire.Message {
+			hint := &wire.Whereabouts{Credential: *own, Address: a.addressOn(link)}
+			hint.Signature = a.identity.Sign(hint.Statement(a.keys.network))
+			return hint
+		}, func(wire.Message) {})
+	}
+}
+
+// keepers returns the slots of the next few machines after a slot, and of the
+// next few in its depot. Heads that differ a little name nearly the same.
+func keepers(table roster.Roster, slot uint32) (slots []uint32) {
+	depot, near, anywhere := table.Entry(slot).Depot, 0, 0
+	for step := uint32(1); step < table.Slots() && near < keepersEach; step++ {
+		other := (slot + step) % table.Slots()
+		switch entry := table.Entry(other); {
+		case !entry.Occupied():
+		case entry.Depot == depot:
+			near, slots = near+1, append(slots, other)
+		case anywhere < keepersEach:
+			anywhere, slots = anywhere+1, append(slots, other)
+		}
+	}
+	return slots
+}
+
+// keepHint stores a hint if the machine that now holds its slot signed it.
+func (a *Agent) keepHint(hint *wire.Whereabouts) (genuine bool) {
+	if trust.CheckAddress(hint.Address) != nil || a.head.Current(&hint.Credential) != nil ||
+		!a.verifier.Verify(hint.Credential.Identity, hint.Statement(a.keys.network), hint.Signature) {
+		return false
+	}
+	if p := a.placeOf(hint.Credential.Slot); p.hint == nil || *p.hint != *hint {
+		p.hint = hint
+		a.setPlace(p)
+	}
+	return true
+}
+
+// keepWhereabouts takes an unasked hint only from its own machine, so that a
+// stranger cannot put an older one back.
+func (a *Agent) keepWhereabouts(link node.Link, hint *wire.Whereabouts) {
+	if link.Peer() == hint.Credential.Identity {
+		a.keepHint(hint)
+	}
+	a.hangUp(link)
+}
+
+func (a *Agent) tellWhere(link node.Link, slot uint32) {
+	if p := a.placeOf(slot); p.hint != nil {
+		node.Send(link, p.hint)
+	} else if p.revouched != nil {
+		node.Send(link, &wire.Found{Credential: p.revouched})
+	}
+	a.hangUp(link)
+}
+
+// search asks a slot's keepers where its machine is, if it has one.
+func (w *want) search() {
+	a := w.agent
+	if w.searched || !a.head.Roster.Entry(w.slot).Occupied() {
+		return
+	}
+	w.searched = true
+	a.askKeepers(w.slot, func(m wire.Message) {
+		if hint, ok := m.(*wire.Whereabouts); ok && hint.Credential.Slot == w.slot && a.keepHint(hint) && !w.over {
+			w.dial()
+		}
+	})
+}
+
+// An errand is one message to a keeper, and at most one answer.
+type errand struct {
+	message func(node.Link) wire.Message
+	answer  func(wire.Message)
+	timer   node.Timer
+}
+
+func (a *Agent) runErrand(slot uint32, message func(node.Link) wire.Message, answer func(wire.Message)) {
+	if slot == a.self.credential.Slot {
+		return
+	}
+	e := &errand{message: message, answer: answer}
+	address := cmp.Or(a.placeOf(slot).worked, a.head.Roster.Entry(slot).Address)
+	e.timer = a.env.After(errandLimit, a.env.Dial(address.String(), trust.PublicKey{}, e).Close)
+}
+
+func (e *errand) Opened(link node.Link)   { node.Send(link, e.message(link)) }
+func (e *errand) Closed(node.Link, error) { e.timer.Stop() }
+
+func (e *errand) Received(link node.Link, message wire.Message) {
+	e.timer.Stop()
+	link.Close()
+	e.answer(message)
+}

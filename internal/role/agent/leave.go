@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/client"
+)
+
+type leaving struct {
+	call    *client.Call
+	waiters []func(error)
+}
+
+// Leave retires the machine. Done gets nil once a durable head shows it gone,
+// whether by this or by an earlier departure.
+func (a *Agent) Leave(done func(error)) {
+	l := &a.leaving
+	switch {
+	case a.keys.departed:
+		done(nil)
+		return
+	case a.keys.credential == nil:
+		done(a.ready())
+		return
+	case len(l.waiters) >= maxWaiters:
+		done(ErrBusy)
+		return
+	}
+	if l.waiters = append(l.waiters, done); l.call != nil {
+		return
+	}
+	update := trust.NewLeave(a.keys.network, a.identity, a.keys.credential.Target())
+	l.call = a.client.Submit(&update, func(receipt client.Receipt, err error) {
+		if l.call = nil; err != nil {
+			l.tell(err)
+			return
+		}
+		a.spread(receipt)
+	})
+}
+
+func (l *leaving) tell(err error) {
+	waiters := l.waiters
+	l.waiters = nil
+	for _, done := range waiters {
+		done(err)
+	}
+}
+
+// completeDeparture erases the node keys of a machine that left or was revoked.
+func (a *Agent) completeDeparture() {
+	if a.keys.departed {
+		return
+	}
+	a.keys.departed, a.keys.nodeKeys = true, nil
+	_ = a.saveKeys() // tried again until it works; the durable head already says so
+	a.env.Log().Warn("this machine is no longer in the roster, and passes no traffic")
+	r := &a.rotation
+	r.stop()
+	r.waiters, r.queued = append(r.waiters, r.queued...), nil
+	r.tell(Rotation{}, ErrDeparted)
+	if a.joining != nil {
+		a.joining.tell(Admission{}, ErrDeparted)
+	}
+	a.leaving.call.Cancel()
+	a.leaving.tell(nil)
+}

@@ -1,0 +1,108 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/agent/store"
+)
+
+const (
+	namesFile = "names"
+	maxNames  = 1024
+)
+
+// names keeps the machines that were found by name, oldest first. The roster
+// has no names, so without it two machines would need a replica to go on talking.
+type names struct {
+	known []trust.Credential
+	save  node.Timer
+}
+
+func (n *names) Code(c *codec.Coder) { codec.List(c, &n.known, maxNames) }
+
+func (a *Agent) loadNames() {
+	if store.Load(a.cfg.Disk, namesFile, &a.names) != nil {
+		a.names.known = nil // only a cache
+	}
+}
+
+func hasName(k *trust.Credential, name string) bool {
+	return trust.FoldName(k.Name) == trust.FoldName(name)
+}
+
+func (a *Agent) remember(k *trust.Credential) {
+	if slices.Contains(a.names.known, *k) {
+		return
+	}
+	known := append(slices.DeleteFunc(a.names.known, func(old trust.Credential) bool { return hasName(&old, k.Name) }), *k)
+	a.names.known = known[max(0, len(known)-maxNames):]
+	a.later(&a.names.save, upkeepDelay, func() {
+		if err := store.Save(a.cfg.Disk, namesFile, &a.names); err != nil {
+			a.diskFailed(err)
+		}
+	})
+}
+
+// Find returns the credential of the machine with a name, once it has passed
+// the gate. Only a name that this machine has not found before needs a replica.
+func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
+	if err := cmp.Or(a.ready(), trust.CheckName(name)); err != nil {
+		done(nil, err)
+		return
+	}
+	if hasName(a.self.credential, name) {
+		done(a.self.credential, nil)
+		return
+	}
+	found := func(k *trust.Credential, err error) {
+		if err == nil {
+			a.remember(k)
+		}
+		done(k, err)
+	}
+	if i := slices.IndexFunc(a.peers, func(p *livePeer) bool { return hasName(p.Credential, name) }); i >= 0 {
+		found(a.peers[i].Credential, nil)
+		return
+	}
+	i := slices.IndexFunc(a.names.known, func(k trust.Credential) bool { return hasName(&k, name) && a.head.Holds(k.Target()) })
+	if i < 0 {
+		a.lookUpName(name, found)
+		return
+	}
+	a.Reach(trust.MeshAddress(a.names.known[i].Slot), func(peer Peer, err error) {
+		if err == nil && !hasName(peer.Credential, name) {
+			a.lookUpName(name, found)
+		} else {
+			found(peer.Credential, err)
+		}
+	})
+}
+
+func (a *Agent) lookUpName(name string, done func(*trust.Credential, error)) {
+	var timer node.Timer
+	var problem error
+	call := a.client.Lookup(0, name, func(found *trust.Credential) bool {
+		if problem = ErrUnknownName; found != nil && hasName(found, name) {
+			problem = a.gate(found)
+		}
+		switch {
+		case problem == nil:
+			done(found, nil)
+		case errors.Is(problem, trust.ErrNotCurrent), errors.Is(problem, trust.ErrNoSuchMachine):
+			return false // one of the two is behind
+		default:
+			done(nil, problem)
+		}
+		timer.Stop()
+		return true
+	})
+	timer = a.env.After(wantLimit, func() {
+		call.Cancel()
+		done(nil, cmp.Or(problem, call.Problem()))
+	})
+}

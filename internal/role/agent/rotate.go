@@ -1,0 +1,240 @@
+package agent
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/node"
+)
+
+const (
+	week = 7 * 24 * time.Hour
+	// scheduleInterval is how often the weekly schedule is looked at.
+	scheduleInterval = 10 * time.Minute
+	// scheduleRest is the least time between a rotation and a scheduled one,
+	// whatever the clocks do.
+	scheduleRest = 24 * time.Hour
+	// resubmitDelay follows a refusal, or a receipt that no head has followed.
+	resubmitDelay = 2 * time.Second
+	maxWaiters    = 1024
+)
+
+// ErrBusy reports too many callers waiting for one thing.
+var ErrBusy = errors.New("too many requests are already waiting")
+
+// A Rotation is a completed rotation.
+type Rotation struct {
+	Credential *trust.Credential
+	Update     trust.Hash
+	// Head is the first durable head of this machine that held the credential.
+	Head trust.Head
+}
+
+// rotation is the part of rotating that a crash may lose. The rest is in the
+// keyring: a new key is durable beside the old one before it is submitted, and
+// the old one is erased only when a durable head shows the new.
+type rotation struct {
+	wanted bool
+	// queued wait for a key that is yet to be made, and waiters for the
+	// submitted one.
+	queued, waiters []func(Rotation, error)
+	call            *client.Call
+	timer           node.Timer
+	problem         error
+
+	// made is the newest key of this run, and healing says that it was made to
+	// take back the slot. Losing the slot again after either is no restored disk.
+	made     trust.NodeKey
+	healing  bool
+	lastMade time.Duration
+}
+
+// rotationTime is when the key was made, by two clocks that can each be wrong.
+type rotationTime struct {
+	week    uint64 // of the wall clock, counted from this machine's own hour
+	logTime uint64 // of the head
+}
+
+func (a *Agent) rotationTime() rotationTime {
+	identity, seconds := a.identity.Public(), uint64(week/time.Second)
+	phase := binary.BigEndian.Uint64(identity[:]) % seconds
+	return rotationTime{1 + (uint64(max(0, a.env.Now().Unix()))+phase)/seconds, a.head.Header.Time}
+}
+
+// rotateIfDue rotates when the wall clock enters another week, forward or back.
+// The log's clock and the uptime each cover for a wall clock that stands still.
+func (a *Agent) rotateIfDue() {
+	if a.ready() != nil || a.joining != nil || a.keys.submitted() != nil {
+		return
+	}
+	now, last, age := a.rotationTime(), a.keys.rotated, a.env.Uptime()-a.rotation.lastMade
+	if last.week == 0 {
+		a.keys.rotated = now // provisioned with a key of unknown age
+		_ = a.saveKeys()     // tried again until it works
+		return
+	}
+	due := now.week != last.week || a.keyOlderThan(week+scheduleRest)
+	if due && (a.rotation.made == trust.NodeKey{} || age > scheduleRest) {
+		a.rotation.wanted = true
+		a.settle()
+	}
+}
+
+// keyOlderThan asks the uptime and the log's clock, not the wall clock.
+func (a *Agent) keyOlderThan(age time.Duration) bool {
+	made := a.keys.rotated.logTime
+	return a.env.Uptime()-a.rotation.lastMade > age || made != 0 && a.head.Header.Time > made+uint64(age.Milliseconds())
+}
+
+// Rotate replaces the node key by one made after this call. It waits for as long
+// as the coordinator is away. It also takes the slot back from a clone, and
+// clears that alarm. After an error from the disk the rotation goes on later.
+func (a *Agent) Rotate(done func(Rotation, error)) {
+	switch r := &a.rotation; {
+	case a.self.gone || a.keys.departed:
+		done(Rotation{}, ErrDeparted)
+	case a.keys.credential == nil:
+		done(Rotation{}, a.ready())
+	case a.storage.failure != nil:
+		done(Rotation{}, a.storage.failure)
+	case len(r.queued) >= maxWaiters:
+		done(Rotation{}, ErrBusy)
+	default:
+		r.wanted, r.queued = true, append(r.queued, done)
+		a.settle()
+	}
+}
+
+// pursueRotation makes the next key if one is called for, and submits it.
+func (a *Agent) pursueRotation() {
+	r := &a.rotation
+	if a.keys.submitted() == nil && (r.wanted || !a.self.keyed && !a.keys.yielded) {
+		a.makeKey()
+	}
+	if next := a.keys.submitted(); next != nil && r.call == nil && r.timer == nil && !a.storage.keysUnsaved {
+		a.submit(next.claim)
+	}
+}
+
+func (a *Agent) makeKey() {
+	r, own, address := &a.rotation, a.keys.credential, a.ownAddress()
+	if trust.CheckAddress(address) != nil {
+		address = own.Address
+	}
+	if len(r.queued) > 0 {
+		a.keys.cloned, a.keys.yielded = false, false
+	}
+	secret := randomSecret(a.env.Entropy())
+	update := a.rotationTo(own.Generation+1, PublicNodeKey(secret), address)
+	a.keys.nodeKeys = append(a.keys.nodeKeys, nodeKey{secret, update.Claim})
+	r.wanted, r.waiters, r.queued = false, append(r.waiters, r.queued...), nil
+	r.made, r.healing, r.lastMade = update.Claim.NodeKey, !a.self.keyed, a.env.Uptime()
+	if err := a.saveKeys(); err != nil {
+		r.tell(Rotation{}, err)
+		return
+	}
+	r.step(a, RotationStored, update.Claim)
+}
+
+func (a *Agent) rotationTo(generation uint32, key trust.NodeKey, address netip.AddrPort) trust.Update {
+	return trust.NewRotation(a.keys.network, a.identity, a.self.credential.Target(), generation, key, address)
+}
+
+func (a *Agent) rotationOf(claim trust.Claim) *trust.Update {
+	return &trust.Update{Kind: trust.KindRotate, Machine: a.self.credential.Target(), Claim: claim}
+}
+
+func (a *Agent) submit(claim trust.Claim) {
+	r := &a.rotation
+	r.call = a.client.Submit(a.rotationOf(claim), func(receipt client.Receipt, err error) {
+		if err == nil {
+			err = receipt.Outcomes[0].Refusal.Err()
+		}
+		r.call, r.problem = nil, err
+		a.later(&r.timer, resubmitDelay, a.settle)
+		switch {
+		case err == nil:
+			r.step(a, RotationAcknowledged, claim)
+			a.spread(receipt)
+		case errors.Is(err, trust.ErrNodeKeyTaken) && len(a.keys.nodeKeys) < maxNodeKeys:
+			a.makeKey() // the refused key is kept, in case the refusal is a lie
+		}
+	})
+	r.step(a, RotationSubmitted, claim)
+}
+
+// spread puts a receipt's block into the feed, so that a coordinator cannot keep
+// an update that it has acknowledged from the fleet.
+func (a *Agent) spread(receipt client.Receipt) {
+	_ = a.feed.Offer(receipt.Blocks) // fails if the machine is behind
+	a.hurry(receipt.Head.Height)
+}
+
+func (r *rotation) step(a *Agent, step RotationStep, claim trust.Claim) {
+	if tell := a.cfg.Observer.Rotation; tell != nil {
+		tell(step, a.rotationOf(claim))
+	}
+}
+
+func (r *rotation) tell(result Rotation, err error) {
+	waiters := r.waiters
+	r.waiters = nil
+	for _, done := range waiters {
+		done(result, err)
+	}
+}
+
+// stop ends the submission, whose generation has been used.
+func (r *rotation) stop() {
+	r.call.Cancel()
+	stop(&r.timer)
+	r.call, r.problem = nil, nil
+}
+
+// recordCredential writes the credential that a durable head holds.
+func (a *Agent) recordCredential() {
+	r, old, own := &a.rotation, a.keys.credential, a.self.credential
+	a.keys.adopt(own)
+	rotated := own.Generation > old.Generation
+	if rotated {
+		r.stop()
+		a.keys.rotated = a.rotationTime()
+	}
+	if rotated && !a.self.keyed {
+		a.displaced(old)
+	}
+	err := a.saveKeys()
+	if !rotated || !a.self.keyed {
+		return
+	}
+	// The durable head and the durable key together decide, so the rotation is
+	// complete even if the old key could not be erased yet.
+	if err == nil {
+		r.step(a, RotationErased, own.Claim)
+	}
+	a.env.Log().Info("rotated the node key", "generation", own.Generation)
+	r.tell(Rotation{own, a.rotationOf(own.Claim).Hash(), a.head.Head()}, nil)
+}
+
+// displaced handles a slot that holds a key which this machine never made. Once,
+// that is a restored disk, and the machine rotates again. But a key that it made
+// since it started can only have been replaced by a running copy of it.
+func (a *Agent) displaced(old *trust.Credential) {
+	r := &a.rotation
+	if old.NodeKey != r.made {
+		a.env.Log().Warn("the log holds a node key that this disk does not: it was restored or copied")
+		return
+	}
+	a.keys.yielded = r.healing // or the two would take turns for ever
+	if !a.keys.cloned {
+		a.keys.cloned = true
+		a.raise(AlarmClone, "another machine is using this one's identity: revoke it and enrol each copy afresh")
+	}
+	if a.keys.yielded {
+		r.tell(Rotation{}, ErrCloned)
+	}
+}

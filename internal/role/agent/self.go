@@ -1,0 +1,228 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+var (
+	// ErrNotReady reports a machine that is still joining or catching up.
+	ErrNotReady = errors.New("this machine passes no traffic yet")
+	// ErrDeparted reports a machine that is out of the network.
+	ErrDeparted = errors.New("this machine was revoked or has left")
+	// ErrCloned reports a machine whose slot another copy of it holds.
+	ErrCloned = errors.New("another machine with the same identity holds this one's slot")
+
+	errOwnKeyChanged = errors.New("this machine's own key changed")
+)
+
+const (
+	// lookupDelay lets a machine that is only behind catch up without asking.
+	lookupDelay = 500 * time.Millisecond
+	// keepersDelay is how long the replicas have before the keepers are asked
+	// too, and again.
+	keepersDelay = 2 * time.Second
+)
+
+// self is the machine's own place in the roster. It follows the verified head,
+// and the keyring follows it once that head is durable.
+type self struct {
+	// credential is the newest that a verified head has held. It is nil until
+	// the machine has joined.
+	credential  *trust.Credential
+	fingerprint [16]byte
+	// keyed says that the machine holds that credential's node key.
+	keyed bool
+	// inRoster says that the head holds the credential.
+	inRoster bool
+	gone     bool
+
+	lookup      *client.Call
+	lookupTimer node.Timer
+}
+
+// ready returns why the machine passes no traffic, or nil.
+func (a *Agent) ready() error {
+	switch {
+	case a.self.gone || a.keys.departed:
+		return ErrDeparted
+	case a.self.credential == nil:
+		return fmt.Errorf("%w: it has not joined", ErrNotReady)
+	case !a.self.keyed && a.keys.yielded:
+		return ErrCloned
+	case !a.self.keyed:
+		return fmt.Errorf("%w: it must replace a node key that it does not hold", ErrNotReady)
+	case !a.self.inRoster || !a.caughtUp() || a.storage.noticesLost:
+		return fmt.Errorf("%w: it is catching up", ErrNotReady)
+	}
+	return nil
+}
+
+func (a *Agent) caughtUp() bool { return a.head.Height() >= a.keys.floor && a.head.Reaches(a.keys.pin) }
+
+// show starts to use a credential.
+func (a *Agent) show(credential *trust.Credential) {
+	old, key := a.self.credential, a.keys.holds(credential)
+	a.self.credential, a.self.fingerprint, a.self.keyed = credential, credential.Fingerprint(), key != nil
+	if old != nil && old.NodeKey != credential.NodeKey {
+		// Peers would go on sending to the old key until this head reached them.
+		for _, p := range a.peers {
+			a.env.Post(func() { a.needed(p.Credential.Slot) })
+		}
+		a.dropPeers(errOwnKeyChanged)
+	}
+	if key != nil {
+		if err := a.cfg.Tunnel.SetIdentity(key.secret, trust.MeshAddress(credential.Slot)); err != nil {
+			a.self.keyed = false
+			a.env.Fail(fmt.Errorf("giving the tunnel its key: %w", err))
+			return
+		}
+		if tell := a.cfg.Observer.Credential; tell != nil {
+			tell(credential)
+		}
+	}
+	for _, c := range a.contacts {
+		c.startOver()
+	}
+}
+
+// locate finds the machine in a new head. The roster alone says which of its
+// keys is current, whatever was or was not acknowledged.
+func (a *Agent) locate(applied []trust.Applied) {
+	if a.self.credential == nil && !a.admitted() || a.self.gone {
+		return
+	}
+	own := a.self.credential
+	if a.self.inRoster = a.head.Roster.Entry(own.Slot).Fingerprint == a.self.fingerprint; a.self.inRoster {
+		a.self.stopLookup()
+		return
+	}
+	if a.head.Height() < own.Admitted || !a.caughtUp() {
+		return
+	}
+	if !a.head.Holds(own.Target()) {
+		a.depart()
+		return
+	}
+	for _, candidate := range a.successors(applied) {
+		if a.succeed(candidate) {
+			return
+		}
+	}
+	a.dropPeers(errOwnKeyChanged)
+	a.later(&a.self.lookupTimer, lookupDelay, a.lookUpSelf)
+}
+
+// successors lists what the machine's credential may have become.
+func (a *Agent) successors(applied []trust.Applied) (candidates []*trust.Credential) {
+	for _, vouched := range []*trust.Credential{a.self.credential, a.keys.revouched} {
+		for i := 0; vouched != nil && i < len(a.keys.nodeKeys); i++ {
+			rotated := *vouched
+			rotated.Claim = a.keys.nodeKeys[i].claim
+			candidates = append(candidates, &rotated)
+		}
+	}
+	for i := range applied {
+		for _, effect := range applied[i].Effects {
+			if effect.New != nil && effect.New.Slot == a.self.credential.Slot {
+				candidates = append(candidates, new(*effect.New))
+			}
+		}
+	}
+	return candidates
+}
+
+// succeed moves on to a credential, if the head holds it and it is not one from
+// the machine's own past.
+func (a *Agent) succeed(next *trust.Credential) bool {
+	own := a.self.credential
+	if next.Slot != own.Slot || a.head.Roster.Entry(own.Slot).Fingerprint != next.Fingerprint() {
+		return false
+	}
+	if next.Target() != own.Target() {
+		a.depart()
+		return true
+	}
+	if next.Generation < own.Generation || next.Vouched < own.Vouched {
+		return false
+	}
+	if next.Vouched > own.Vouched {
+		a.keys.revouched = next
+		_ = a.saveKeys() // before the head is stored; tried again until it works
+	}
+	a.self.inRoster = true
+	a.self.stopLookup()
+	a.show(next)
+	if a.self.keyed && next.NodeKey != own.NodeKey {
+		a.rotation.step(a, RotationSwitched, next.Claim)
+	}
+	return true
+}
+
+// lookUpSelf fetches the credential that the machine cannot work out: after a
+// re-vouch that it jumped over, a restored disk, or a clone's rotation.
+func (a *Agent) lookUpSelf() {
+	if a.self.inRoster || a.self.gone {
+		return
+	}
+	if slot := a.self.credential.Slot; a.self.lookup == nil {
+		a.self.lookup = a.client.Lookup(slot, "", a.foundSelf)
+	} else {
+		a.askKeepers(slot, func(m wire.Message) {
+			if found, ok := m.(*wire.Found); ok {
+				a.foundSelf(found.Credential)
+			}
+		})
+	}
+	a.later(&a.self.lookupTimer, keepersDelay, a.lookUpSelf)
+}
+
+func (a *Agent) foundSelf(found *trust.Credential) bool {
+	if found == nil || a.self.inRoster || a.self.gone || !a.succeed(found) {
+		return false
+	}
+	a.reconsider()
+	a.settle()
+	return true
+}
+
+// stopLookup follows finding the machine's credential, or its absence.
+func (s *self) stopLookup() {
+	s.lookup.Cancel()
+	s.lookup = nil
+}
+
+func (a *Agent) depart() {
+	a.self.gone, a.self.inRoster = true, false
+	a.self.stopLookup()
+	a.dropPeers(ErrDeparted)
+}
+
+// settle brings the keyring up to the head, and does what that calls for. It
+// waits for the head to be durable: a crash must find the old key as long as it
+// may find the old head.
+func (a *Agent) settle() {
+	switch {
+	case a.self.credential == nil:
+		a.pursueJoin()
+	case !a.storage.Durable() || a.storage.State().Height() < a.head.Height():
+	case a.keys.credential == nil:
+		a.recordJoin()
+		a.settle()
+	case a.self.gone:
+		a.completeDeparture()
+	case a.self.inRoster:
+		a.announceJoin()
+		if a.keys.credential != a.self.credential {
+			a.recordCredential()
+		}
+		a.checkAddress()
+		a.pursueRotation()
+	}
+}

@@ -1,0 +1,192 @@
+package agent
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/relay"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	keptRefusals = 16
+	refusalQuiet = time.Second // between two in the log
+	// notableSkew is the error of a clock that fleet status mentions.
+	notableSkew = time.Minute
+)
+
+// A Standing is a machine's place in its network, in one word.
+type Standing string
+
+// Only a member passes traffic.
+const (
+	StandingJoining    Standing = "joining"
+	StandingCatchingUp Standing = "catching-up"
+	StandingMember     Standing = "member"
+	StandingDisplaced  Standing = "displaced" // by a clone
+	StandingDeparted   Standing = "departed"  // revoked, or left
+)
+
+// A Refusal is a machine that was turned away. Its credential is only a claim.
+type Refusal struct {
+	Credential *trust.Credential
+	From       netip.AddrPort
+	Height     uint64
+	Cause      error
+}
+
+type refusals struct {
+	latest     []Refusal
+	count      uint64
+	quietUntil time.Duration
+}
+
+func (a *Agent) refused(refusal Refusal) {
+	r := &a.refusals
+	r.count, r.latest = r.count+1, append(r.latest[max(0, len(r.latest)+1-keptRefusals):], refusal)
+	if now := a.env.Uptime(); now >= r.quietUntil {
+		r.quietUntil = now + refusalQuiet
+		a.env.Log().Warn("refused a peer", "claims", refusal.Credential.Name, "from", refusal.From, "reason", refusal.Cause.Error())
+	}
+	if tell := a.cfg.Observer.PeerRefused; tell != nil {
+		tell(refusal)
+	}
+}
+
+// Status is a machine's view of itself.
+type Status struct {
+	Standing Standing
+	// NoTraffic says why the machine passes none. It is nil for a member.
+	NoTraffic error
+	// Problem is what holds up a join or a rotation, or why peers refuse this
+	// machine.
+	Problem error
+
+	Network  trust.Hash
+	Identity trust.PublicKey
+	// Credential is nil, and Address unset, until the machine has joined.
+	Credential *trust.Credential
+	Address    netip.Addr
+	Rotating   bool
+	// RotationLate says that the weekly rotation is two days overdue.
+	RotationLate bool
+	// KeyMade is the log's time when the node key came into use, if known.
+	KeyMade time.Time
+
+	// Head is the durable head, or zero after a start on a disk that cannot sync.
+	Head     trust.Head
+	Epoch    uint32
+	Machines uint32
+	LockOff  bool
+	Notices  int
+	// Stale says that nothing has lately shown the head to be the newest.
+	Stale bool
+	// Relay is the machine's place in its depot's tree.
+	Relay relay.Status
+	// ClockSkew is how far the wall clock is ahead of the network's.
+	ClockSkew time.Duration
+
+	Alarms []Alarm
+	Fork   *trust.Fork
+	// DiskError is set while writes fail. Damage is what the start found wrong
+	// with the stored state, and what was done about it.
+	DiskError, Damage error
+
+	Peers []Peer
+	// Refused counts the peers turned away, and Refusals holds the latest.
+	Refused  uint64
+	Refusals []Refusal
+}
+
+// Status reports on the machine.
+func (a *Agent) Status() Status {
+	s := Status{
+		Standing: a.standing(), NoTraffic: a.ready(), Problem: a.problem(),
+		Network: a.keys.network, Identity: a.identity.Public(), Credential: a.self.credential,
+		LockOff: a.lockOff, Stale: true, DiskError: a.storage.failure, Damage: a.damageReport(),
+		Refused: a.refusals.count, Refusals: slices.Clone(a.refusals.latest),
+	}
+	if a.keys.credential != nil {
+		s.Address, s.Rotating = trust.MeshAddress(a.keys.credential.Slot), a.rotation.wanted || a.keys.submitted() != nil
+	}
+	if made := a.keys.rotated.logTime; made != 0 {
+		s.KeyMade = time.UnixMilli(int64(made))
+	}
+	if a.keys.cloned {
+		s.Alarms = append(s.Alarms, AlarmClone)
+	}
+	for _, p := range a.peers {
+		s.Peers = append(s.Peers, p.Peer)
+	}
+	if state := a.State(); state != nil {
+		if a.storage.Durable() {
+			s.Head = state.Head()
+		}
+		s.Epoch, s.Machines = state.Authority().Epoch, state.Summary.Machines
+		s.Relay, s.RotationLate = a.relay.Status(), a.rotationLate()
+		s.Notices, s.Stale, s.ClockSkew = a.feed.Notices().Len(), a.feed.Stale(), a.feed.Skew()
+		if s.Fork = a.feed.Fork(); s.Fork != nil {
+			s.Alarms = append(s.Alarms, AlarmFork)
+		}
+	}
+	return s
+}
+
+func (a *Agent) rotationLate() bool { return a.keyOlderThan(week + 2*scheduleRest) }
+
+// conditions is the machine's answer to a poll of the fleet.
+func (a *Agent) conditions() (slot uint32, conditions wire.Condition, ok bool) {
+	if a.self.credential == nil || !a.storage.Durable() {
+		return 0, 0, false
+	}
+	for condition, holds := range map[wire.Condition]bool{
+		wire.LockOff:      a.lockOff,
+		wire.Stale:        a.feed.Stale(),
+		wire.CloneAlarm:   a.keys.cloned,
+		wire.ForkAlarm:    a.feed.Fork() != nil,
+		wire.DiskFailing:  a.storage.failure != nil,
+		wire.NoTraffic:    a.ready() != nil,
+		wire.ClockSkewed:  a.feed.Skew().Abs() > notableSkew,
+		wire.RotationLate: a.rotationLate(),
+	} {
+		if holds {
+			conditions |= condition
+		}
+	}
+	return a.self.credential.Slot, conditions, true
+}
+
+func (a *Agent) standing() Standing {
+	switch err := a.ready(); {
+	case errors.Is(err, ErrDeparted):
+		return StandingDeparted
+	case a.joining != nil:
+		return StandingJoining
+	case errors.Is(err, ErrCloned):
+		return StandingDisplaced
+	case err != nil:
+		return StandingCatchingUp
+	}
+	return StandingMember
+}
+
+func (a *Agent) problem() error {
+	switch j, r := a.joining, &a.rotation; {
+	case j != nil && j.refusal != nil:
+		return j.refusal
+	case j != nil && a.keys.enrolment != nil && a.keys.enrolment.Token == nil:
+		return errors.New("waiting for a signer to admit this machine's application")
+	case j != nil && j.call != nil:
+		return j.call.Problem()
+	case r.problem != nil:
+		return r.problem
+	case r.call != nil:
+		return r.call.Problem()
+	case a.ready() == nil:
+		return a.gate(a.self.credential)
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+// Package store keeps a machine's state on a disk.Disk.
+//
+// Keys, heads and notices are separate files, so damage to one costs nothing of
+// the others. Small files are replaced whole. The file of heads is a snapshot
+// followed by the blocks since, so a new head costs one append and one sync.
+// Checksums only tell damage from an unfinished write: whatever is loaded is
+// verified again from the genesis.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+)
+
+const (
+	// HeadsFile is the name of the file of heads.
+	HeadsFile = "heads"
+
+	// minJournal keeps a small network from compacting at every other head.
+	minJournal = 32 << 10
+)
+
+// Heads is a machine's durable head and the blocks just before it.
+type Heads struct {
+	disk   disk.Disk
+	state  *trust.State
+	recent window
+
+	snapshotSize, journalSize int
+	// share is the part of the snapshot's size that the journal may reach. It
+	// is random so that a fleet does not compact at one head.
+	share float64
+	// unsound is set while the file's end is unknown, after damage or a failed
+	// call. A failed sync may have dropped data that a later one would not
+	// report, so only a new file ends it.
+	unsound bool
+	// unsynced is set while the head that was loaded may be only in the cache.
+	unsynced bool
+}
+
+// A Loss says that the file of heads held less than it once did.
+type Loss struct {
+	Cause error
+	// Reached is the greatest height that the machine is known to have had.
+	Reached uint64
+}
+
+// OpenHeads loads the newest head that can be verified from a genesis state. At
+// worst that is the genesis, and the loss says why. It fails only if the file
+// cannot be read, which may pass and so must not cost the head.
+func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roster.Pool, random *rand.Rand) (*Heads, *Loss, error) {
+	h := &Heads{disk: d, state: genesis, share: 0.25 + random.Float64()/2, unsound: true}
+	data, err := d.Read(HeadsFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return h, &Loss{Cause: errors.New("the file of heads is missing")}, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	found := scanRecords(data)
+	if err = h.load(v, pool, found.records); err == nil && h.state.Height() < found.reached {
+		err = errors.New("a record is unreadable")
+	}
+	if err != nil {
+		return h, &Loss{fmt.Errorf("the file of heads is damaged: %w", err), found.reached}, nil
+	}
+	// What was read may be only in the cache, if the last run died before its
+	// sync. It must be durable before it is reported.
+	h.unsynced = errors.Join(d.Sync(HeadsFile), d.SyncDir()) != nil
+	h.unsound = h.unsynced || found.size < len(data)
+	return h, nil, nil
+}
+
+func (h *Heads) load(v *trust.Verifier, pool *roster.Pool, records []record) error {
+	if len(records) == 0 || records[0].kind != kindSnapshot {
+		return errors.New("its snapshot is unreadable")
+	}
+	state, err := trust.Restore(v, h.state.Network, records[0].body, pool)
+	if err != nil {
+		return err
+	}
+	h.state, h.snapshotSize = state, len(records[0].body)
+	var blocks []trust.SealedBlock
+	for _, r := range records[1:] {
+		var batch []trust.SealedBlock
+		// The copy lets the rest of the file be collected.
+		if err := codec.Decode(slices.Clone(r.body), blockList(&batch)); err != nil {
+			return err
+		}
+		blocks, h.journalSize = append(blocks, batch...), h.journalSize+headerSize+len(r.body)
+	}
+	state, applied, err := state.Replay(v, blocks)
+	if err != nil {
+		return err
+	}
+	h.state = state
+	h.recent.add(trust.SealedBlocks(applied))
+	h.recent.trim(0)
+	return nil
+}
+
+func blockList(blocks *[]trust.SealedBlock) codec.Func {
+	return func(c *codec.Coder) { codec.List(c, blocks, 1<<20) }
+}
+
+// Durable reports whether State is known to survive a power cut. It is false
+// only from a start on a disk that cannot sync until the next good write.
+func (h *Heads) Durable() bool { return !h.unsynced }
+
+// State returns the stored head.
+func (h *Heads) State() *trust.State { return h.state }
+
+// Blocks returns consecutive blocks above a height, ending in one with a seal,
+// or none if they are no longer held.
+func (h *Heads) Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error) {
+	return h.recent.after(after, maxBytes), nil
+}
+
+// Relaying keeps more blocks for a while, because other machines follow this one.
+func (h *Heads) Relaying() { h.recent.demand = relayHeads }
+
+// Append makes next, the result of the applied blocks, the durable head.
+func (h *Heads) Append(next *trust.State, applied []trust.Applied) error {
+	blocks := trust.SealedBlocks(applied)
+	save := func() error { return h.journal(next.Height(), blocks) }
+	if h.unsound {
+		save = func() error { return h.rewrite(next) }
+	}
+	if err := save(); err != nil {
+		return err
+	}
+	h.state = next
+	h.recent.add(blocks)
+	h.recent.trim(len(blocks))
+	return nil
+}
+
+func (h *Heads) journal(height uint64, blocks []trust.SealedBlock) error {
+	room := 0
+	for i := range blocks {
+		room += weight(&blocks[i])
+	}
+	pieces, size := frame(kindBlocks, height, codec.Append(make([]byte, 0, room), blockList(&blocks)))
+	err := h.disk.Append(HeadsFile, pieces...)
+	if err == nil {
+		err = h.disk.Sync(HeadsFile)
+	}
+	if err != nil {
+		h.unsound = true
+		return fmt.Errorf("storing head %d: %w", height, err)
+	}
+	h.journalSize += size
+	return nil
+}
+
+// Jump makes a head that was fetched as pages the durable one.
+func (h *Heads) Jump(next *trust.State) error {
+	if err := h.rewrite(next); err != nil {
+		return err
+	}
+	h.state, h.recent = next, window{}
+	return nil
+}
+
+// NeedsCompacting reports whether the journal is too long or the file unsound.
+func (h *Heads) NeedsCompacting() bool {
+	return h.unsound || float64(h.journalSize) > h.share*float64(max(h.snapshotSize, 4*minJournal))
+}
+
+// Compact replaces the file by a snapshot of the head.
+func (h *Heads) Compact() error { return h.rewrite(h.state) }
+
+func (h *Heads) rewrite(state *trust.State) error {
+	size, err := writeSnapshot(h.disk, state)
+	if h.unsound = err != nil; h.unsound {
+		return fmt.Errorf("storing head %d: %w", state.Height(), err)
+	}
+	h.snapshotSize, h.journalSize, h.unsynced = size, 0, false
+	return nil
+}
+
+// WriteHead gives a disk that is not in use a head to start from.
+func WriteHead(d disk.Disk, state *trust.State) error {
+	_, err := writeSnapshot(d, state)
+	return err
+}
+
+func writeSnapshot(d disk.Disk, state *trust.State) (size int, err error) {
+	pieces, size := frame(kindSnapshot, state.Height(), state.SnapshotPieces()...)
+	return size, disk.Replace(d, HeadsFile, pieces...)
+}

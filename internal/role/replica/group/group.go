@@ -1,0 +1,240 @@
+// Package group runs Raft among a coordinator's replicas. It answers three
+// questions: who leads, which block the leader means to have sealed next, and
+// up to what height the sealed log is on the disks of a majority.
+//
+// Raft assumes that a member never forgets, and a replica cannot tell an old
+// disk from a good one. So this package keeps nothing on disk, and lets no
+// replica come back. Each start draws a fresh boot number. An incarnation of
+// the group is founded with a list of boot numbers, and only those runs may
+// join it. When a replica starts again, or the set of replicas changes, the
+// others found a higher incarnation with an empty log. Within one incarnation
+// members only ever stop, which is a fault that Raft handles.
+//
+// Nothing is lost with the old log, because sealed blocks are not in it. They
+// prove themselves, travel by the feed and live in each replica's ledger. A
+// Raft entry only names a height, and a follower holds back its acknowledgement
+// of the entry until its own ledger has that height on disk. A committed entry
+// therefore means that a majority has stored the log up to there.
+package group
+
+import (
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// Config connects a Group to its replica. The callbacks may call the Group.
+type Config struct {
+	Key trust.PublicKey
+	// Send sends a message to another replica, or drops it.
+	Send func(to trust.PublicKey, message wire.Message)
+	// LeaderChanged follows each change of Leader, and each new term.
+	LeaderChanged func()
+	// Committed follows each entry that a majority has acknowledged.
+	Committed func(Entry)
+}
+
+// A Group is one replica's part in the Raft group.
+type Group struct {
+	env  node.Env
+	cfg  Config
+	boot uint64
+
+	keys    []trust.PublicKey // the replicas, in the authority's order
+	peers   []*peer           // the others among them
+	height  uint64
+	canSeal bool
+
+	current  *incarnation       // nil while in none
+	highest  wire.IncarnationID // the highest ever joined; none is joined twice
+	election election
+	reported leadership
+	flushing bool // a flush is posted
+	durable  uint64
+}
+
+// A peer is another replica, as it last described itself.
+type peer struct {
+	key trust.PublicKey
+	wire.Presence
+	alive int // ticks for which it still counts as running
+}
+
+// leadership tells one reign from another. It is zero while nobody leads.
+type leadership struct {
+	leader      trust.PublicKey
+	incarnation wire.IncarnationID
+	term        uint64
+}
+
+// New starts a replica's part. It joins nothing before SetMembers.
+func New(env node.Env, cfg Config) *Group {
+	g := &Group{env: env, cfg: cfg, boot: nonce(env)}
+	g.expectElection()
+	env.After(tickInterval, g.tick)
+	return g
+}
+
+// SetMembers names the replicas. This one need not be among them.
+func (g *Group) SetMembers(keys []trust.PublicKey) {
+	if slices.Equal(keys, g.keys) {
+		return
+	}
+	wasLeading := g.Leading()
+	var peers []*peer
+	for _, key := range keys {
+		if known := g.peer(key); known != nil {
+			peers = append(peers, known)
+		} else if key != g.cfg.Key {
+			peers = append(peers, &peer{key: key})
+		}
+	}
+	g.keys, g.peers = keys, peers
+	g.leave()
+	if wasLeading {
+		g.found()
+	}
+}
+
+// SetHeight says that this replica's ledger is on disk up to height.
+func (g *Group) SetHeight(height uint64) {
+	g.height = height
+	g.flushSoon()
+}
+
+// SetCanSeal says whether this replica reaches a quorum of signers. One that
+// does not leaves the lead to one that does.
+func (g *Group) SetCanSeal(can bool) { g.canSeal = can }
+
+// IsMember reports whether key is one of the replicas.
+func (g *Group) IsMember(key trust.PublicKey) bool { return slices.Contains(g.keys, key) }
+
+// Leader is the leader's key, or zero if none is known.
+func (g *Group) Leader() trust.PublicKey { return g.reported.leader }
+
+// Leading reports whether this replica is the leader.
+func (g *Group) Leading() bool { return g.reported.leader == g.cfg.Key }
+
+// Term is the incarnation and the Raft term in which Leader was elected.
+func (g *Group) Term() (incarnation, term uint64) {
+	return g.reported.incarnation.Number, g.reported.term
+}
+
+// Durable is a height up to which a majority, this replica included, is known
+// to have stored the sealed log.
+func (g *Group) Durable() uint64 { return min(g.durable, g.height) }
+
+// Behind reports whether this replica's ledger lacks blocks that are committed.
+func (g *Group) Behind() bool { return g.height < g.durable }
+
+// LogLength is the number of Raft entries held.
+func (g *Group) LogLength() int {
+	if g.current == nil {
+		return 0
+	}
+	return g.current.length()
+}
+
+// Propose asks the group to commit this replica's height, and a proposal for
+// the next block if there is one. Without a leader here, nothing comes of it.
+func (g *Group) Propose(proposal []byte) {
+	if g.current != nil {
+		g.current.propose(Entry{Height: g.height, Proposal: proposal})
+		g.flushSoon()
+	}
+}
+
+// Handle takes a message from another replica, and reports whether it was one
+// of this package's.
+func (g *Group) Handle(from trust.PublicKey, message wire.Message) bool {
+	sender := g.peer(from)
+	switch m := message.(type) {
+	case *wire.Presence:
+		if sender != nil {
+			g.heard(sender, m)
+		}
+	case *wire.Raft:
+		if sender != nil && g.current != nil && m.Incarnation == g.current.id {
+			g.step(sender, m.Message)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// Linked says that a link to another replica has opened.
+func (g *Group) Linked(key trust.PublicKey) { g.cfg.Send(key, g.presence()) }
+
+// Unlinked says that the last link to another replica has closed. If that was
+// the leader, an election follows at once.
+func (g *Group) Unlinked(key trust.PublicKey) {
+	if p := g.peer(key); p != nil {
+		p.alive = 0
+		if key == g.Leader() {
+			g.forgetLeader()
+		}
+	}
+}
+
+func (g *Group) peer(key trust.PublicKey) *peer {
+	for _, p := range g.peers {
+		if p.key == key {
+			return p
+		}
+	}
+	return nil
+}
+
+// raftID is a replica's number in Raft, or zero if it is not a member.
+func (g *Group) raftID(key trust.PublicKey) uint64 { return uint64(slices.Index(g.keys, key) + 1) }
+
+func (g *Group) step(sender *peer, encoded []byte) {
+	if g.current.step(g.raftID(sender.key), encoded) {
+		g.expectLeader()
+	}
+	g.flushSoon()
+}
+
+// flushSoon has Raft's output dealt with once the messages at hand are read.
+func (g *Group) flushSoon() {
+	if !g.flushing {
+		g.flushing = true
+		g.env.Post(g.flush)
+	}
+}
+
+func (g *Group) flush() {
+	g.flushing = false
+	var committed []Entry
+	if inc := g.current; inc != nil {
+		committed = inc.advance(g.height, func(to uint64, encoded []byte) {
+			g.cfg.Send(g.keys[to-1], &wire.Raft{Incarnation: inc.id, Message: encoded})
+		})
+		if inc.broken != nil {
+			g.env.Log().Error("leaving the Raft group to found it anew", "error", inc.broken)
+			g.leave()
+		}
+	}
+	g.reportLeader()
+	for _, entry := range committed {
+		g.durable = max(g.durable, entry.Height)
+		g.cfg.Committed(entry)
+	}
+}
+
+func (g *Group) reportLeader() {
+	var now leadership
+	if g.current != nil {
+		if leader, term := g.current.leader(); leader != 0 {
+			now = leadership{g.keys[leader-1], g.current.id, term}
+		}
+	}
+	if now != g.reported {
+		g.reported = now
+		g.election.attempts = 0
+		g.cfg.LeaderChanged()
+	}
+}

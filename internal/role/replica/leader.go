@@ -1,0 +1,228 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// rollCallTicks is how often the roll is called until a quorum has answered.
+const rollCallTicks = 3
+
+// A reign is the work of one leader in one term. None of it needs to survive.
+type reign struct {
+	*Replica
+	roll *sealing.RollCall
+	// caughtUp is set once a quorum of signers has shown, since the reign began,
+	// that nothing can have been sealed beyond this replica's head.
+	caughtUp bool
+
+	driver   *sealing.Driver // for the block after the head
+	proposal *trust.Proposal // nil until there is one for that height
+	refused  []refusal       // to be told if the proposal is sealed
+	hurried  bool            // the last block left routine updates out
+	pacer    node.Timer
+	posted   bool
+	beacon   beaconRound
+}
+
+func newReign(r *Replica) *reign {
+	return &reign{
+		Replica: r,
+		roll:    sealing.NewRollCall(r.env.Entropy(), r.verifier),
+		driver:  sealing.NewDriver(r.head(), r.verifier),
+	}
+}
+
+func (g *reign) begin() {
+	g.group.Propose(nil)
+	g.callRoll(everySigner)
+}
+
+func (g *reign) end() {
+	if g.pacer != nil {
+		g.pacer.Stop()
+	}
+}
+
+func (g *reign) callRoll(chosen func(*conn) bool) {
+	if !g.caughtUp {
+		g.links.sendToSigners(&wire.RollCall{Nonce: g.roll.Nonce}, chosen)
+	}
+}
+
+// catchUp acts on the roll call. A receipt can be out before the signers have
+// seen its seal, so a block that they are locked on is sealed first.
+func (g *reign) catchUp() {
+	standing, answered := g.roll.Result(g.head())
+	if !answered {
+		return
+	}
+	g.call(g.driver.Resume(standing))
+	if standing.Lock == nil {
+		g.caughtUp = true
+		g.considerSoon()
+	}
+}
+
+func (g *reign) fromSigner(id trust.SignerID, message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.RollReport:
+		if !g.caughtUp {
+			g.roll.Add(g.head(), &m.Report)
+			g.catchUp()
+		}
+	case *wire.SealReply:
+		g.call(g.driver.Receive(id, &m.Reply))
+		if sealed := g.driver.Sealed(); sealed != nil {
+			g.store(sealed)
+		}
+	case *wire.BeaconVote:
+		g.countBeaconVote(trust.Vote{Signer: id, Signature: m.Signature})
+	default:
+		return false
+	}
+	return true
+}
+
+func (g *reign) signerLinked(id trust.SignerID) {
+	g.callRoll(func(c *conn) bool { return c.signer == id })
+	g.call(g.driver.Resend(id))
+}
+
+func (g *reign) call(call *sealing.Call) {
+	if call != nil {
+		g.links.sendToSigners(&wire.SealRequest{Request: call.Request}, func(c *conn) bool { return slices.Contains(call.To, c.signer) })
+	}
+}
+
+func (g *reign) tick() {
+	if g.ticks%rollCallTicks == 0 {
+		g.callRoll(everySigner)
+	}
+	if g.ticks%ticksPerSecond == 0 && g.group.Durable() < g.head().Height() {
+		g.group.Propose(nil) // Raft drops proposals while it hands over, or is far ahead of its followers
+	}
+	g.call(g.driver.Tick())
+	if err := g.driver.Rejected(); err != nil && g.ticks%ticksPerSecond == 0 {
+		g.env.Log().Warn("building the block again", "error", err)
+		g.startHeight()
+	}
+	g.tickBeacon()
+}
+
+// noticesChanged withdraws a proposal that signers will no longer vote for.
+func (g *reign) noticesChanged() {
+	suspended := func(e trust.Entry) bool { return isSuspended(g.head(), g.feed.Notices(), &e.Update) }
+	if g.proposal != nil && slices.ContainsFunc(g.proposal.Entries, suspended) {
+		g.startHeight()
+	}
+}
+
+// advanced follows each new head, from this leader's seal or from the feed.
+func (g *reign) advanced() {
+	if g.proposal != nil && g.proposal.Head() == g.head().Head() {
+		g.refuse(g.refused)
+	}
+	g.group.Propose(nil)
+	g.startHeight()
+}
+
+func (g *reign) startHeight() {
+	g.driver, g.proposal, g.refused, g.proposed = sealing.NewDriver(g.head(), g.verifier), nil, nil, nil
+	if !g.caughtUp {
+		g.catchUp()
+	}
+	g.considerSoon()
+}
+
+// considerSoon lets the updates that have already arrived share a block.
+func (g *reign) considerSoon() {
+	if !g.posted && g.proposal == nil {
+		g.posted = true
+		g.env.Post(g.consider)
+	}
+}
+
+// consider proposes a block if one is due, and otherwise waits until it is.
+func (g *reign) consider() {
+	g.posted = false
+	if g.reign != g || !g.caughtUp || g.proposal != nil {
+		return
+	}
+	if inherited := g.inherited(); inherited != nil {
+		g.propose(inherited)
+		return
+	}
+	g.end()
+	switch wait, wanted := g.pool.backlog(g.head()).delay(g.env.Uptime() - g.lastBlock); {
+	case wanted && wait > 0:
+		g.pacer = g.env.After(wait, g.consider)
+	case wanted:
+		g.build()
+	}
+}
+
+// inherited returns the last leader's proposal for this height, if it is still
+// good. Proposing it again keeps the signers in the round that they are in.
+func (g *reign) inherited() *trust.Proposal {
+	block := g.proposed
+	if g.proposed = nil; block == nil {
+		return nil
+	}
+	proposal, err := trust.CheckProposal(g.head(), g.ledger.Directory(), g.verifier, block)
+	if err != nil {
+		return nil
+	}
+	return proposal
+}
+
+func (g *reign) build() {
+	head := g.head()
+	k := packing{head: head, notices: g.feed.Notices(), builder: trust.NewBuilder(head, g.ledger.Directory(), g.verifier)}
+	g.hurried = k.pack(g.pool, !g.hurried)
+	if k.builder.Len() > 0 {
+		g.refused = k.refused
+		g.propose(k.builder.Finish(unixMilli(g.env.Now())))
+	} else if len(k.refused) > 0 {
+		g.refuse(k.refused)
+		g.considerSoon()
+	}
+}
+
+// propose asks the signers at once. Raft carries the block to the followers
+// meanwhile, for a successor to propose again.
+func (g *reign) propose(proposal *trust.Proposal) {
+	g.proposal = proposal
+	g.call(g.driver.Propose(&proposal.Block))
+	g.group.Propose(codec.Encode(&proposal.Block))
+}
+
+func decodeProposal(data []byte) *trust.Block {
+	var block trust.Block
+	if codec.Decode(data, &block) != nil {
+		return nil
+	}
+	return &block
+}
+
+// store takes a block that the driver has sealed, which may be an earlier leader's.
+func (g *reign) store(sealed *trust.SealedBlock) {
+	g.counts.Blocks++
+	var err error
+	if g.proposal != nil && g.proposal.Head() == sealed.Head() {
+		err = g.feed.Adopt(g.proposal.Adopt(sealed.Seal)) // the driver has verified each vote
+	} else {
+		err = g.feed.Offer([]trust.SealedBlock{*sealed})
+	}
+	if err != nil {
+		g.env.Fail(err)
+	}
+}
+
+func unixMilli(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }

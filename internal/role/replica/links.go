@@ -1,0 +1,255 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// A signer counts as reachable for reachTicks after its last message. Its
+	// link, or a replica's, is closed after silentTicks.
+	reachTicks  = 2 * ticksPerSecond
+	silentTicks = 5 * ticksPerSecond
+	redialTicks = 2
+	// maxLinksOfKey leaves room for a link that is dead but not yet known to be.
+	maxLinksOfKey = 3
+	// maxBacklog is the unsent bytes at which a link gets no more that can wait.
+	maxBacklog = 4 << 20
+)
+
+// A role is what the head's authority says of a link's key.
+type role uint8
+
+const (
+	roleStranger role = iota // machines too: nothing here needs to know them
+	roleSigner
+	roleReplica
+)
+
+// A conn is an open link.
+type conn struct {
+	link   node.Link
+	key    trust.PublicKey
+	serial uint64
+	role   role
+	signer trust.SignerID
+	heard  int    // the tick of its last message
+	proved uint64 // the height of the last proof sent on it
+	closed bool
+}
+
+func (c *conn) send(message wire.Message) {
+	if !c.closed {
+		node.Send(c.link, message)
+	}
+}
+
+func (c *conn) congested() bool { return c.link.Backlog() > maxBacklog }
+
+// A target is another replica, which this one dials while it has no link to it.
+type target struct {
+	trust.Coordinator
+	dialling node.Link
+	dialled  int // the tick
+}
+
+// links handles the events of all of a replica's links.
+type links struct {
+	r       *Replica
+	conns   map[node.Link]*conn
+	named   []*conn // those of signers and replicas, oldest first
+	targets []*target
+	serial  uint64
+}
+
+func newLinks(r *Replica) *links { return &links{r: r, conns: map[node.Link]*conn{}} }
+
+// follow sets the replicas to link to, and gives every link its role anew.
+func (l *links) follow(others []trust.Coordinator) {
+	for _, t := range l.targets {
+		t.stopDialling()
+	}
+	l.targets, l.named = nil, nil
+	for _, other := range others {
+		if other.Key != l.r.cfg.Key {
+			l.targets = append(l.targets, &target{Coordinator: other, dialled: -redialTicks})
+		}
+	}
+	for _, c := range slices.SortedFunc(maps.Values(l.conns), func(a, b *conn) int { return cmp.Compare(a.serial, b.serial) }) {
+		l.name(c)
+	}
+	l.dial()
+}
+
+func (l *links) name(c *conn) {
+	authority := l.r.head().Authority()
+	id, found := authority.Find(c.key)
+	switch {
+	case slices.ContainsFunc(l.targets, func(t *target) bool { return t.Key == c.key }):
+		c.role = roleReplica
+	case found && authority.Active(id) != nil && authority.Signers[id].SealingKey == c.key:
+		c.role, c.signer = roleSigner, id
+	default:
+		c.role = roleStranger
+		return
+	}
+	l.named = append(l.named, c)
+}
+
+func (l *links) dial() {
+	for _, t := range l.targets {
+		if l.newest(t.Key) != nil || l.r.ticks < t.dialled+redialTicks {
+			continue
+		}
+		if t.dialling == nil || l.r.ticks > t.dialled+reachTicks {
+			t.stopDialling()
+			t.dialling, t.dialled = l.r.env.Dial(t.Address, t.Key, l), l.r.ticks
+		}
+	}
+}
+
+func (t *target) stopDialling() {
+	if t.dialling != nil {
+		t.dialling.Close()
+		t.dialling = nil
+	}
+}
+
+func (l *links) dialEnded(link node.Link) {
+	for _, t := range l.targets {
+		if t.dialling == link {
+			t.dialling = nil
+		}
+	}
+}
+
+func (l *links) tick() {
+	for _, c := range slices.Clone(l.named) {
+		if l.r.ticks > c.heard+silentTicks {
+			l.close(c)
+		} else if c.role == roleReplica && l.r.ticks == c.heard+ticksPerSecond {
+			c.send(&wire.Ping{}) // to one that does not know this replica, and sends it no heartbeats
+		}
+	}
+	l.dial()
+}
+
+// Opened implements node.Handler.
+func (l *links) Opened(link node.Link) {
+	l.dialEnded(link)
+	l.serial++
+	c := &conn{link: link, key: link.Peer(), serial: l.serial, heard: l.r.ticks}
+	l.conns[link] = c
+	if l.name(c); c.role == roleStranger {
+		return
+	}
+	l.closeSurplus(c)
+	if c.role == roleReplica {
+		l.r.feed.Attach(link, feed.Upstream)
+		l.r.group.Linked(c.key)
+		l.r.replicaLinked(c.key)
+	} else if l.r.reign != nil {
+		l.r.reign.signerLinked(c.signer)
+	}
+}
+
+// closeSurplus closes the oldest links of a key. When two replicas have dialled
+// each other, only the one with the lower key chooses, so both keep the same link.
+func (l *links) closeSurplus(newest *conn) {
+	keep := maxLinksOfKey
+	if newest.role == roleReplica && slices.Compare(l.r.cfg.Key[:], newest.key[:]) < 0 {
+		keep = 1
+	}
+	same := slices.DeleteFunc(slices.Clone(l.named), func(c *conn) bool { return c.key != newest.key })
+	for _, c := range same[:max(len(same)-keep, 0)] {
+		l.close(c)
+	}
+}
+
+// Received implements node.Handler.
+func (l *links) Received(link node.Link, message wire.Message) {
+	if c := l.conns[link]; c != nil {
+		c.heard = l.r.ticks
+		l.r.received(c, message)
+	}
+}
+
+// Closed implements node.Handler.
+func (l *links) Closed(link node.Link, _ error) {
+	l.dialEnded(link)
+	c := l.conns[link]
+	if c == nil {
+		return
+	}
+	c.closed = true
+	delete(l.conns, link)
+	l.r.feed.Detach(link)
+	if c.role != roleStranger {
+		l.named = slices.DeleteFunc(l.named, func(other *conn) bool { return other == c })
+	}
+	if c.role != roleReplica {
+		return
+	}
+	if l.newest(c.key) == nil {
+		l.r.group.Unlinked(c.key)
+	} else {
+		l.r.replicaLinked(c.key) // what was sent on the closed link may be lost
+	}
+}
+
+func (l *links) close(c *conn) {
+	c.link.Close()
+	l.Closed(c.link, nil)
+}
+
+// newest returns the latest link of a signer or a replica, or nil.
+func (l *links) newest(key trust.PublicKey) *conn {
+	for _, c := range slices.Backward(l.named) {
+		if c.key == key {
+			return c
+		}
+	}
+	return nil
+}
+
+func (l *links) sendToReplica(key trust.PublicKey, message wire.Message) {
+	if c := l.newest(key); c != nil && c.role == roleReplica {
+		c.send(message)
+	}
+}
+
+// sendToSigners skips a congested link. All that it sends is asked for again.
+func (l *links) sendToSigners(message wire.Message, chosen func(*conn) bool) {
+	frame := wire.Encode(message)
+	for _, c := range l.named {
+		if c.role == roleSigner && chosen(c) && !c.congested() {
+			c.link.Send(frame)
+		}
+	}
+}
+
+func everySigner(*conn) bool { return true }
+
+// reachableSigners lists the signers that were heard lately, in order.
+func (l *links) reachableSigners() (ids []trust.SignerID) {
+	for _, c := range l.named {
+		if c.role == roleSigner && l.r.ticks <= c.heard+reachTicks {
+			ids = append(ids, c.signer)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+func (l *links) signerVotes() (votes int) {
+	for _, id := range l.reachableSigners() {
+		votes += l.r.head().Authority().Weight(id)
+	}
+	return votes
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
+)
+
+// A packing fills one block from the pool.
+type packing struct {
+	head    *trust.State
+	notices *trust.Notices
+	builder *trust.Builder
+	// refused holds what cannot follow the updates before it in this block. That
+	// becomes true of the log only if the block is sealed.
+	refused []refusal
+}
+
+type refusal struct {
+	submission *submission
+	cause      error
+}
+
+// pack takes revocations, then the best authority change, which ends a block,
+// and then routine updates.
+// It reports whether it left routine updates out for the sake of urgent ones,
+// which it does only if it may hurry.
+func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
+	p.tidy()
+	var control, routine [][]*submission
+	var changes []*submission
+	for _, l := range p.lanes {
+		switch l.class {
+		case classControl:
+			control = append(control, l.queue)
+		case classChange:
+			changes = slices.Clone(l.queue)
+		default:
+			routine = append(routine, l.queue)
+		}
+	}
+	k.takeInTurn(control)
+	k.sortRivals(changes)
+	k.takeInTurn([][]*submission{changes})
+	if mayHurry && k.builder.Len() > 0 && p.backlog(k.head).routine > companyItems {
+		return true
+	}
+	k.takeInTurn(routine)
+	return false
+}
+
+// takeInTurn takes one update from each queue in turn, up to blockItems. Each
+// block starts at another queue, so large batches cannot starve the others.
+func (k *packing) takeInTurn(queues [][]*submission) {
+	turn, items := int(k.head.Height()%(1<<30)), 0
+	for items < blockItems {
+		if queues = slices.DeleteFunc(queues, func(q []*submission) bool { return len(q) == 0 }); len(queues) == 0 {
+			return
+		}
+		turn %= len(queues)
+		s := queues[turn][0]
+		queues[turn] = queues[turn][1:]
+		switch err := k.add(s.update); {
+		case err == nil:
+			items += max(s.update.Items(), 1)
+		case errors.Is(err, trust.ErrBlockFull), errors.Is(err, trust.ErrNumberEarly):
+			queues[turn] = nil
+		default:
+			k.refused = append(k.refused, refusal{s, err})
+			items++ // checking it took as long
+		}
+		turn++
+	}
+}
+
+func (k *packing) add(u *trust.Update) error {
+	if isSuspended(k.head, k.notices, u) {
+		return trust.ErrSignerSuspended
+	}
+	_, err := k.builder.AddChecked(u)
+	return err
+}
+
+// isSuspended reports an update that signers would not vote for, because a
+// notice has removed its author.
+func isSuspended(head *trust.State, notices *trust.Notices, u *trust.Update) bool {
+	_, sequenced := u.Kind.Sequence()
+	return sequenced && notices.Suspends(head, u.Signer)
+}
+
+// sortRivals puts authority changes in the order of the fork choice.
+func (k *packing) sortRivals(changes []*submission) {
+	authority := k.head.Authority()
+	slices.SortFunc(changes, func(a, b *submission) int {
+		if sealing.Prefer(sealing.ChangeRival(authority, a.update), sealing.ChangeRival(authority, b.update)) {
+			return -1
+		}
+		return 1
+	})
+}

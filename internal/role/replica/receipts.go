@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
+
+// An encodedProof is kept because receipts come in runs for one block.
+type encodedProof struct {
+	height uint64
+	frame  wire.Frame
+}
+
+// noteSealed finds the pool's updates in new blocks, whoever had them sealed.
+func (r *Replica) noteSealed(applied []trust.Applied) {
+	if len(r.pool.byHash) == 0 {
+		return
+	}
+	for _, block := range applied {
+		for i := range block.Entries {
+			if s := r.pool.byHash[block.Entries[i].Update.Hash()]; s != nil {
+				r.pool.markSealed(s, block.Header.Height)
+			}
+		}
+	}
+	r.pool.tidy()
+}
+
+// giveReceipts answers for each update whose block is on a majority of disks.
+func (r *Replica) giveReceipts() {
+	for _, s := range r.pool.takeSealed(r.group.Durable()) {
+		for _, w := range s.waiters {
+			r.sendReceipt(w, s.height)
+		}
+	}
+}
+
+// repeatReceipt answers a retry from the log. A stranger pays for the proof,
+// which may be much larger than the request.
+func (r *Replica) repeatReceipt(w waiter, height uint64) {
+	if w.conn.proved == height || r.affordable(w, len(r.proof(height))) {
+		r.sendReceipt(w, height)
+	}
+}
+
+// sendReceipt passes over another replica, which answers from its own ledger.
+func (r *Replica) sendReceipt(w waiter, height uint64) {
+	if w.conn.closed || w.conn.role == roleReplica {
+		return
+	}
+	if w.conn.proved != height {
+		proof := r.proof(height)
+		if proof == nil || w.conn.congested() {
+			return
+		}
+		w.conn.link.Send(proof)
+		w.conn.proved = height
+	}
+	r.counts.Receipts++
+	w.conn.send(&wire.Receipt{Tag: w.tag})
+}
+
+func (r *Replica) proof(height uint64) wire.Frame {
+	if r.lastProof.height != height {
+		blocks, err := r.ledger.Blocks(height-1, 0)
+		if err != nil {
+			r.env.Fail(err)
+			return nil
+		}
+		r.lastProof = encodedProof{height, wire.Encode(&wire.Proof{Blocks: blocks})}
+	}
+	return r.lastProof.frame
+}

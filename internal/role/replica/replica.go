@@ -1,0 +1,237 @@
+// Package replica is one replica of the coordinator. The coordinator orders
+// updates into blocks, has the signers seal them, and serves the log. It holds
+// no key that a machine trusts, so it can delay but not forge.
+//
+// An update takes this path:
+//
+//  1. Any replica's door checks its signature and rate, keeps it in the pool
+//     and passes it to the leader (door.go, pool.go).
+//  2. The leader decides when to make a block and what goes in (pacing.go,
+//     packing.go), and gathers the signers' two rounds of votes (leader.go).
+//  3. It stores the sealed block, and the feed takes that to the other
+//     replicas, the signers and the machines at once: a seal is final.
+//  4. When Raft reports the block on a majority of disks (package group), the
+//     replica that took the update gives the receipt (receipts.go).
+//
+// A replica's disk holds only its ledger, and may be old or empty at any start.
+// That is harmless, because the signers will not seal a second block at a
+// height. A new leader calls their roll before it proposes or refuses anything,
+// fetches the blocks that it lacks, and seals any that they are locked on.
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/replica/group"
+)
+
+const (
+	tickInterval   = sealing.TickInterval
+	ticksPerSecond = int(time.Second / tickInterval)
+	// requestLife is how long a request is kept after it was last made. Clients
+	// repeat theirs much sooner.
+	requestLife = 15 * time.Second
+)
+
+// Config describes a replica.
+type Config struct {
+	// Key is the key that the Env proves on its links.
+	Key     trust.PublicKey
+	DB      kv.Store
+	Genesis trust.Checkpoint
+	// Peers without this replica's key are more replicas to sync from while the
+	// log does not name this one. With its key, they are a replacement
+	// coordinator, which acts in place of the log's until the log names it.
+	Peers  []trust.Coordinator
+	Limits Limits
+}
+
+// A Replica is a running replica. Call its methods only from its Env.
+type Replica struct {
+	env      node.Env
+	cfg      Config
+	verifier *trust.Verifier
+	ledger   *ledger.Ledger
+	feed     *feed.Feed
+	group    *group.Group
+	links    *links
+	limiter  *limiter
+	door     door
+	pool     *pool
+	joins    joins
+
+	members   []trust.Coordinator
+	reign     *reign       // nil unless this replica leads
+	proposed  *trust.Block // the last proposal that Raft committed
+	lastBlock time.Duration
+	lastProof encodedProof
+	epoch     uint32
+	ticks     int
+	counts    Counts
+}
+
+// Start opens the ledger and begins to serve.
+func Start(env node.Env, cfg Config) (*Replica, error) {
+	r := &Replica{
+		env: env, cfg: cfg, verifier: &trust.Verifier{}, limiter: newLimiter(cfg.Limits), pool: newPool(),
+		joins: joins{byTag: map[uint64]joinRoute{}}, lastBlock: env.Uptime() - routinePace,
+	}
+	var err error
+	if r.ledger, err = ledger.Open(cfg.DB, cfg.Genesis, r.verifier); err != nil {
+		return nil, fmt.Errorf("open the ledger: %w", err)
+	}
+	r.links = newLinks(r)
+	r.feed = feed.New(env, r.verifier, r.ledger, feed.Config{
+		Advanced:       r.advanced,
+		NoticesChanged: r.noticesChanged,
+		StoreFailed:    env.Fail,
+		Fork:           r.ledger.Fork(),
+		Forked: func(fork trust.Fork) {
+			if err := r.ledger.SaveFork(fork); err != nil {
+				env.Fail(err)
+			}
+		},
+	})
+	r.group = group.New(env, group.Config{
+		Key:           cfg.Key,
+		Send:          r.links.sendToReplica,
+		LeaderChanged: r.leaderChanged,
+		Committed:     r.committed,
+	})
+	r.group.SetHeight(r.head().Height())
+	r.followAuthority()
+	env.Accept(r.links)
+	env.After(tickInterval, r.tick)
+	return r, nil
+}
+
+// Ledger returns the replica's copy of the log, for reading.
+func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
+
+// Feed returns the replica's feed, for its notices and alarms.
+func (r *Replica) Feed() *feed.Feed { return r.feed }
+
+func (r *Replica) head() *trust.State { return r.ledger.State() }
+
+// advanced follows each new head, once it is on this replica's disk.
+func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
+	r.lastBlock = r.env.Uptime()
+	r.noteSealed(applied)
+	r.group.SetHeight(head.Height())
+	if r.reign != nil {
+		r.reign.advanced()
+	}
+	if head.Authority().Epoch != r.epoch {
+		r.followAuthority()
+	}
+	r.giveReceipts()
+}
+
+func (r *Replica) noticesChanged() {
+	if r.reign != nil {
+		r.reign.noticesChanged()
+	}
+}
+
+func (r *Replica) leaderChanged() {
+	if r.reign != nil {
+		r.reign.end()
+		r.reign = nil
+	}
+	if r.group.Leader() == (trust.PublicKey{}) {
+		return
+	}
+	r.counts.Elections++
+	r.env.Log().Info("leader elected", "leader", r.leaderAddress(), "self", r.group.Leading())
+	if r.group.Leading() {
+		r.reign = newReign(r)
+		r.reign.begin()
+		return
+	}
+	for _, s := range r.pool.queued() {
+		r.forward(s)
+	}
+}
+
+func (r *Replica) committed(entry group.Entry) {
+	if block := decodeProposal(entry.Proposal); block != nil {
+		r.proposed = block
+	}
+	r.giveReceipts()
+}
+
+func (r *Replica) tick() {
+	r.env.After(tickInterval, r.tick)
+	r.ticks++
+	r.links.tick()
+	r.group.SetCanSeal(r.links.signerVotes() >= r.head().Authority().Quorum())
+	if r.reign != nil {
+		r.reign.tick()
+	}
+	if now := r.env.Uptime(); r.ticks%(5*ticksPerSecond) == 0 {
+		r.pool.expire(now - requestLife)
+		r.joins.expire(now - requestLife)
+		r.limiter.forgetFull(now)
+	}
+}
+
+// received sorts a message by who may send it.
+func (r *Replica) received(from *conn, message wire.Message) {
+	handled := r.feed.Handle(from.link, message) ||
+		from.role == roleReplica && r.fromReplica(from, message) ||
+		from.role == roleSigner && r.fromSigner(from, message)
+	if handled {
+		return
+	}
+	switch m := message.(type) {
+	case *wire.Submit:
+		r.submit(waiter{from, m.Tag}, &m.Update)
+	case *wire.Join:
+		r.join(waiter{from, m.Tag}, &m.Request)
+	case *wire.Lookup:
+		r.lookUp(waiter{from, m.Tag}, m)
+	case *wire.GetGenesis:
+		if w := (waiter{from, m.Tag}); r.affordable(w, 0) {
+			from.send(&wire.Genesis{Tag: m.Tag, Checkpoint: r.head().Epochs[0]})
+		}
+	case *wire.Ping:
+		from.send(m)
+	}
+}
+
+func (r *Replica) fromReplica(from *conn, message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.Ping: // sending it back could go on for ever
+	case *wire.Refusal:
+		if s := r.forwarded(from, m.Tag); s != nil {
+			r.answer(s, func(tag uint64) wire.Message { return &wire.Refusal{Tag: tag, Reason: m.Reason, Detail: m.Detail} })
+		}
+	case *wire.Pushback:
+		if s := r.forwarded(from, m.Tag); s != nil {
+			r.answer(s, func(tag uint64) wire.Message { return &wire.Pushback{Tag: tag, Reason: m.Reason} })
+		}
+	default:
+		return r.group.Handle(from.key, message)
+	}
+	return true
+}
+
+func (r *Replica) fromSigner(from *conn, message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.Mail:
+		r.passMail(from, m)
+	case *wire.JoinReply:
+		r.passJoinReply(from, m)
+	default:
+		return r.reign != nil && r.reign.fromSigner(from.signer, message)
+	}
+	return true
+}

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"maps"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// maxJoins bounds the join requests that await a signer's reply.
+	maxJoins = 100_000
+	// blockReadBytes is charged to a stranger for whom a block is searched.
+	blockReadBytes = trust.MaxBody / 2
+)
+
+// joins remembers where each join request came from.
+type joins struct {
+	byTag   map[uint64]joinRoute
+	lastTag uint64
+}
+
+type joinRoute struct {
+	machine waiter
+	issuer  *conn
+	asked   time.Duration
+}
+
+func (j *joins) expire(since time.Duration) {
+	maps.DeleteFunc(j.byTag, func(_ uint64, route joinRoute) bool { return route.asked < since })
+}
+
+// join passes a request to the signer that issued its token, who alone judges it.
+func (r *Replica) join(w waiter, request *trust.JoinRequest) {
+	if !r.affordable(w, 0) {
+		return
+	}
+	authority, id := r.head().Authority(), request.Grant.Issuer
+	var issuer *conn
+	if authority.Active(id) != nil {
+		issuer = r.links.newest(authority.Signers[id].SealingKey)
+	}
+	admitted := r.ledger.Directory().ByIdentity(request.Application.Identity)
+	switch {
+	case issuer == nil && admitted != nil:
+		r.repeatAdmission(w, admitted)
+	case authority.Active(id) == nil && (int(id) < len(authority.Signers) || r.reign != nil && r.reign.caughtUp):
+		w.conn.send(&wire.JoinReply{Tag: w.tag, Refusal: trust.ErrNotSigner})
+	case issuer == nil:
+		w.conn.send(&wire.JoinReply{Tag: w.tag})
+	case issuer.congested() || len(r.joins.byTag) >= maxJoins:
+		r.pushBack(w, "the signer that issued the token is busy")
+	default:
+		r.joins.lastTag++
+		r.joins.byTag[r.joins.lastTag] = joinRoute{w, issuer, r.env.Uptime()}
+		issuer.send(&wire.Join{Tag: r.joins.lastTag, Request: *request})
+	}
+}
+
+// repeatAdmission answers a machine that was admitted but missed the reply, when
+// its issuer is down or removed. Credentials are public, so anyone may ask.
+func (r *Replica) repeatAdmission(w waiter, k *trust.Credential) {
+	if k.Admitted > r.group.Durable() {
+		w.conn.send(&wire.JoinReply{Tag: w.tag})
+		return
+	}
+	if !r.affordable(w, blockReadBytes) {
+		return
+	}
+	receipt, err := r.ledger.Cause(k.Admitted, trust.KindAdmit, k.Identity)
+	if err != nil {
+		r.env.Fail(err)
+		return
+	}
+	w.conn.send(&wire.JoinReply{Tag: w.tag, Credential: k, Update: receipt.Update, Head: receipt.Head})
+}
+
+func (r *Replica) passJoinReply(from *conn, reply *wire.JoinReply) {
+	if route, found := r.joins.byTag[reply.Tag]; found && route.issuer == from {
+		delete(r.joins.byTag, reply.Tag)
+		reply.Tag = route.machine.tag
+		route.machine.conn.send(reply)
+	}
+}
+
+// passMail carries a message between signers, who have no open ports.
+func (r *Replica) passMail(from *conn, mail *wire.Mail) {
+	if mail.From != from.key {
+		return
+	}
+	r.links.sendToSigners(mail, func(to *conn) bool {
+		return to.key == mail.To || mail.To == trust.PublicKey{} && to.key != from.key
+	})
+}

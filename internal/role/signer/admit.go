@@ -1,0 +1,265 @@
+package signer
+
+import (
+	"errors"
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// maxApplicants bounds both the requests not yet read and those not yet sealed.
+	maxApplicants = 20_000
+	// joinSlice is the requests verified between two turns for votes.
+	joinSlice = 16
+	// batchSize is the most admissions in one update. An admission waits for
+	// company only while maxBatches updates or maxUnsealed machines are unsealed.
+	batchSize   = 250
+	maxBatches  = 16
+	maxUnsealed = 1000
+)
+
+// Admitted is a machine's current credential, and the update that admitted it.
+type Admitted struct {
+	Credential *trust.Credential
+	Update     trust.Hash
+	Head       trust.Head
+}
+
+type joins struct {
+	inbox      []func() // requests that are still to be verified
+	byIdentity map[trust.PublicKey]*applicant
+	waiting    []*applicant // verified, and in no update yet
+	flushing   bool
+}
+
+// An applicant is a machine whose proofs the signer has verified.
+type applicant struct {
+	trust.Admission
+	waiters []func(Admitted, error)
+}
+
+// Admit vouches for a machine by hand. Repeating it gives the same answer.
+func (s *Signer) Admit(application trust.Application, done func(Admitted, error)) {
+	s.later(done, func() {
+		if err := application.Check(s.verifier, s.state().Network); err != nil {
+			done(Admitted{}, err)
+			return
+		}
+		s.apply(trust.Admission{Application: application}, nil, done)
+	})
+}
+
+func (s *Signer) receiveJoin(link node.Link, m *wire.Join) {
+	done := func(admitted Admitted, err error) {
+		reply := &wire.JoinReply{Tag: m.Tag, Credential: admitted.Credential, Update: admitted.Update, Head: admitted.Head}
+		errors.As(err, &reply.Refusal) // any other error asks for a retry
+		node.Send(link, reply)
+	}
+	if a := s.joins.byIdentity[m.Request.Application.Identity]; a != nil && a.Application == m.Request.Application {
+		a.waiters = addWaiter(a.waiters, done) // a retry, which is not worth verifying again
+		return
+	}
+	s.later(done, func() { s.join(&m.Request, done) })
+}
+
+// later queues the checks of one request, so that a burst of them does not hold
+// up votes or revocations.
+func (s *Signer) later(done func(Admitted, error), check func()) {
+	switch waiting := len(s.joins.inbox); {
+	case waiting >= maxApplicants:
+		done(Admitted{}, ErrBusy)
+		return
+	case waiting == 0:
+		s.env.Post(s.readInbox)
+	}
+	s.joins.inbox = append(s.joins.inbox, check)
+}
+
+func (s *Signer) readInbox() {
+	j := &s.joins
+	n := min(len(j.inbox), joinSlice)
+	for i := range n {
+		j.inbox[i]()
+	}
+	clear(j.inbox[:n])
+	if j.inbox = j.inbox[n:]; len(j.inbox) > 0 {
+		s.env.Post(s.readInbox)
+	}
+	if len(j.inbox) == 0 || len(j.waiting) >= batchSize && s.roomToVouch() {
+		s.flush()
+	}
+}
+
+// join checks a token and the machine's proof of its keys. Only the issuer
+// admits on a token, because only its clock and its withdrawals count.
+func (s *Signer) join(request *trust.JoinRequest, done func(Admitted, error)) {
+	id, err := s.id()
+	if err == nil && id != request.Grant.Issuer {
+		err = errors.New("the token is another signer's")
+	}
+	if err == nil {
+		err = s.state().CheckJoin(s.verifier, request)
+	}
+	if err != nil {
+		done(Admitted{}, err)
+		return
+	}
+	grant := &request.Grant
+	s.apply(trust.Admission{Application: request.Application, Token: grant.Key, TokenUses: grant.Uses}, s.checkGrant(grant), done)
+}
+
+// apply answers or queues a verified application. A machine that is in, or on
+// its way in, is not refused for what has since become of its token.
+func (s *Signer) apply(admission trust.Admission, tokenErr error, done func(Admitted, error)) {
+	j := &s.joins
+	if k := s.ledger.Directory().ByIdentity(admission.Identity); k != nil {
+		done(s.admitted(k))
+		return
+	}
+	switch a := j.byIdentity[admission.Identity]; {
+	case a != nil:
+		a.waiters = addWaiter(a.waiters, done)
+	case tokenErr != nil && !s.voting.voter.Ready():
+		done(Admitted{}, ErrBehind)
+	case tokenErr != nil:
+		done(Admitted{}, tokenErr)
+	case len(j.byIdentity) >= maxApplicants:
+		done(Admitted{}, ErrBusy)
+	default:
+		a = &applicant{admission, []func(Admitted, error){done}}
+		j.byIdentity[a.Identity], j.waiting = a, append(j.waiting, a)
+	}
+}
+
+// admitted finds the first receipt of a machine that is already in.
+func (s *Signer) admitted(k *trust.Credential) (Admitted, error) {
+	receipt, err := s.ledger.Cause(k.Admitted, trust.KindAdmit, k.Identity)
+	return Admitted{k, receipt.Update, receipt.Head}, s.fatal(err)
+}
+
+func (s *Signer) answer(a *applicant, admitted Admitted, err error) {
+	delete(s.joins.byIdentity, a.Identity)
+	tell(a.waiters, admitted, err)
+}
+
+func (s *Signer) flushSoon() {
+	if j := &s.joins; len(j.waiting) > 0 && !j.flushing {
+		j.flushing = true
+		s.env.Post(func() {
+			j.flushing = false
+			s.flush()
+		})
+	}
+}
+
+// flush puts waiting applicants into updates. Those that the log would refuse
+// are refused here, so the holder of a token cannot fill the log with refusals.
+func (s *Signer) flush() {
+	stopped := s.mayVouch()
+	if len(s.joins.waiting) == 0 || !s.voting.voter.Ready() || stopped == nil && !s.roomToVouch() {
+		return
+	}
+	taken := takenBy(&s.sequences[trust.SequenceVouch])
+	var batch, later []*applicant
+	waiting := s.joins.waiting
+	for len(waiting) > 0 && (stopped != nil || len(batch) > 0 || s.roomToVouch()) {
+		a := waiting[0]
+		if waiting = waiting[1:]; s.answerAtOnce(a, stopped) {
+			continue
+		}
+		if !taken.add(&a.Admission, s.ledger.Directory().Token(a.Token).Uses) {
+			later = append(later, a)
+		} else if batch = append(batch, a); len(batch) == batchSize {
+			s.admitBatch(batch)
+			batch = nil
+		}
+	}
+	s.joins.waiting = slices.Concat(later, waiting)
+	s.admitBatch(batch)
+}
+
+func (s *Signer) roomToVouch() bool {
+	jobs, machines := s.sequences[trust.SequenceVouch].jobs, 0
+	for _, j := range jobs {
+		machines += j.update.Items()
+	}
+	return len(jobs) < maxBatches && machines < maxUnsealed
+}
+
+// answerAtOnce answers an applicant whose fate needs no update.
+func (s *Signer) answerAtOnce(a *applicant, stopped error) bool {
+	directory := s.ledger.Directory()
+	if k := directory.ByIdentity(a.Identity); k != nil {
+		admitted, err := s.admitted(k)
+		s.answer(a, admitted, err)
+		return true
+	}
+	err := directory.CheckAdmission(&a.Admission)
+	if token := s.tokens[a.Token]; token != nil && token.withdrawn {
+		err = trust.ErrTokenWithdrawn
+	}
+	if stopped != nil {
+		err = stopped
+	}
+	if err != nil {
+		s.answer(a, Admitted{}, err)
+	}
+	return err != nil
+}
+
+func (s *Signer) admitBatch(batch []*applicant) {
+	if len(batch) == 0 {
+		return
+	}
+	update := trust.Update{Kind: trust.KindAdmit, Admissions: make([]trust.Admission, len(batch))}
+	for i, a := range batch {
+		a.Vouch = s.cfg.Signing.Sign(a.VouchStatement(s.state().Network))
+		update.Admissions[i] = a.Admission
+	}
+	sealed := func(receipt ledger.Receipt, err error) {
+		for i, a := range batch {
+			switch k := s.ledger.Directory().ByIdentity(a.Identity); {
+			case k != nil && err == nil && receipt.Outcomes[i].Refusal == 0:
+				s.answer(a, Admitted{k, receipt.Update, receipt.Head}, nil)
+			case s.answerAtOnce(a, err):
+			default:
+				s.answer(a, Admitted{}, receipt.Outcomes[i].Refusal)
+			}
+		}
+	}
+	if _, err := s.enqueue(update, sealed); err != nil {
+		sealed(ledger.Receipt{}, err)
+	}
+}
+
+// taken is what unsealed admissions will use up if they succeed. An applicant
+// that wants the same waits to see whether they do.
+type taken struct {
+	names    map[string]bool
+	nodeKeys map[trust.NodeKey]bool
+	uses     map[trust.PublicKey]uint32
+}
+
+func takenBy(q *sequence) taken {
+	t := taken{map[string]bool{}, map[trust.NodeKey]bool{}, map[trust.PublicKey]uint32{}}
+	for _, j := range q.jobs {
+		for i := range j.update.Admissions {
+			t.add(&j.update.Admissions[i], 0)
+		}
+	}
+	return t
+}
+
+func (t taken) add(a *trust.Admission, sealedUses uint32) bool {
+	name, byToken := trust.FoldName(a.Name), a.Token != trust.PublicKey{}
+	if t.names[name] || t.nodeKeys[a.NodeKey] || byToken && uint64(sealedUses)+uint64(t.uses[a.Token]) >= uint64(a.TokenUses) {
+		return false
+	}
+	t.names[name], t.nodeKeys[a.NodeKey] = true, true
+	t.uses[a.Token]++
+	return true
+}

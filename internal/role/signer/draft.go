@@ -1,0 +1,158 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+)
+
+// ErrNothingToDo means that all that a draft asks for is already so.
+var ErrNothingToDo = errors.New("there is nothing to change")
+
+// A Draft asks for a proposal: to revoke, to pardon, or else to change the authority.
+type Draft struct {
+	Revoke []trust.Target
+	// Pardon lifts the notices by which one signer blocks these machines.
+	Pardon []trust.Target
+	// Edit's removals make this signer the heir.
+	Edit proposal.Edit
+}
+
+// Draft writes a proposal and does nothing with it, so it serves as a preview.
+// The same draft on the same log gives the same proposal.
+func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
+	p := &proposal.Proposal{Proof: s.state().Epochs}
+	var err error
+	switch {
+	case len(d.Revoke) > 0:
+		p.Kind = proposal.KindRevoke
+		p.Machines, err = s.credentials(d.Revoke)
+	case len(d.Pardon) > 0:
+		p.Kind = proposal.KindPardon
+		if p.Pardoned, err = s.blocker(d.Pardon); err == nil {
+			p.Machines, err = s.credentials(d.Pardon)
+		}
+	default:
+		p.Kind = proposal.KindChange
+		err = s.draftChange(p, &d.Edit)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// credentials includes those of machines that have gone, so that a revocation
+// that is repeated halfway through is the same proposal.
+func (s *Signer) credentials(targets []trust.Target) ([]trust.Credential, error) {
+	var list []trust.Credential
+	seen := map[trust.Target]bool{}
+	for _, target := range targets {
+		m, err := s.ledger.Machine(target.Identity)
+		if s.fatal(err) != nil {
+			return nil, err
+		}
+		if m.Credential == nil || m.Target() != target {
+			return nil, s.unknown(target)
+		}
+		if !seen[target] {
+			list, seen[target] = append(list, *m.Credential), true
+		}
+	}
+	return list, nil
+}
+
+// blocker returns the first signer that has a notice against all of the targets.
+func (s *Signer) blocker(targets []trust.Target) (trust.SignerID, error) {
+	notices := s.Notices().All()
+	for id := range trust.SignerID(len(s.state().Authority().Signers)) {
+		if !slices.ContainsFunc(targets, func(t trust.Target) bool { return !holds(notices, trust.NoticeRevoke, id, t) }) {
+			return id, nil
+		}
+	}
+	return 0, errors.New("no one signer has a notice against each of those machines")
+}
+
+func holds(notices []trust.Notice, kind trust.NoticeKind, id trust.SignerID, target trust.Target) bool {
+	return slices.ContainsFunc(notices, func(n trust.Notice) bool { return n.Kind == kind && n.Signer == id && n.Targets[0] == target })
+}
+
+// spent reports whether a secret's hash must not be listed again. The lock
+// would stay off, or go off as soon as anyone repeated the secret.
+func (s *Signer) spent(hash trust.Hash) bool {
+	if slices.Contains(s.state().Authority().Disablements, hash) {
+		return slices.ContainsFunc(s.Notices().All(), func(n trust.Notice) bool { return n.Kind == trust.NoticeDisable && n.Secret.Hash() == hash })
+	}
+	return slices.ContainsFunc(s.state().Epochs, func(k trust.Checkpoint) bool { return slices.Contains(k.Summary.Authority.Disablements, hash) })
+}
+
+func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err error) {
+	current := s.state().Authority()
+	if p.Change, err = edit.Apply(current); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(edit.Disablements, s.spent) {
+		return errors.New("one of those secrets has been presented or replaced, so others may know it: make new ones")
+	}
+	var keep []trust.Target
+	for i := range edit.Remove {
+		if err := s.handOver(&p.Change.Authority, &edit.Remove[i]); err != nil {
+			return err
+		}
+		keep = append(keep, edit.Remove[i].Keep...)
+	}
+	if proposal.ChangesNothing(current, p.Change) {
+		return ErrNothingToDo
+	}
+	if err := current.CheckSuccessor(&p.Change.Authority); err != nil || len(keep) == 0 {
+		return err
+	}
+	keep = slices.DeleteFunc(keep, func(t trust.Target) bool { return !s.stillIn(t) && s.ledger.Directory().EverAdmitted(t.Identity) })
+	if p.Change.Revouches, err = s.revouches(keep, &p.Change.Authority); err != nil {
+		return err
+	}
+	if kept := len(p.Change.Revouches); kept > trust.MaxItems {
+		return fmt.Errorf("a removal can keep %d machines, not %d: vouch for the others after it", trust.MaxItems, kept)
+	}
+	for _, r := range p.Change.Revouches {
+		p.Machines = append(p.Machines, *s.ledger.Directory().Target(r.Machine))
+	}
+	return nil
+}
+
+// Propose writes a proposal, approves it and sends it to the other signers.
+//
+// A signer stops vouching when it sees its own removal proposed. For a
+// retirement, Propose waits for the vouches that were under way, and moves the
+// cut-off past them if there were any.
+func (s *Signer) Propose(d Draft, done func(*proposal.Proposal, error)) {
+	first, err := s.propose(d)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	retiring := s.retiredBy(first)
+	if len(retiring) == 0 {
+		done(first, nil)
+		return
+	}
+	s.awaitDrain(retiring, func() {
+		final, err := s.propose(d)
+		if errors.Is(err, ErrNothingToDo) {
+			final, err = first, nil // enough others approved meanwhile
+		}
+		done(final, err)
+	})
+}
+
+func (s *Signer) propose(d Draft) (*proposal.Proposal, error) {
+	p, err := s.Draft(d)
+	if err != nil {
+		return nil, err
+	}
+	review, err := s.Approve(p)
+	return review.Proposal, err
+}

@@ -1,0 +1,84 @@
+package signer
+
+import (
+	"bytes"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// Mail may be dropped, since all that matters is repeated. Votes must not wait behind it.
+const (
+	// mailBacklog is the queue, in bytes, above which a link gets no more mail.
+	mailBacklog = 2 << 20
+	// mailRate and mailBurst are the KiB read from one route, a second and at
+	// once. Checking a KiB takes a few signatures, so a stolen signer cannot
+	// keep the others too busy to seal its removal.
+	mailRate  = 256
+	mailBurst = 4096
+)
+
+// A route is one sender through one replica. A replica can claim any sender,
+// so each has allowances of its own.
+type route struct {
+	replica trust.PublicKey
+	sender  trust.SignerID
+}
+
+// mail writes through one replica to a sealing key, or to all if that is zero.
+func (s *Signer) mail(via node.Link, to trust.PublicKey, message wire.Message) {
+	if via.Backlog() < mailBacklog {
+		node.Send(via, &wire.Mail{From: s.cfg.Sealing.Public(), To: to, Body: wire.Encode(message)})
+	}
+}
+
+// broadcast writes to every signer through every replica, since any may drop it.
+func (s *Signer) broadcast(message wire.Message) {
+	for _, link := range s.client.Links() {
+		s.mail(link, trust.PublicKey{}, message)
+	}
+}
+
+// accept returns the sender of mail that is a current signer's and within its rate.
+func (s *Signer) accept(via node.Link, mail *wire.Mail) (sender trust.SignerID, ok bool) {
+	authority := s.state().Authority()
+	if sender, ok = authority.Find(mail.From); !ok || authority.Active(sender) == nil {
+		return 0, false
+	}
+	from := route{via.Peer(), sender}
+	if s.postage[from] == nil {
+		s.postage[from] = rate.NewLimiter(mailRate, mailBurst)
+	}
+	return sender, s.postage[from].AllowN(time.Unix(0, 0).Add(s.env.Uptime()), 1+len(mail.Body)>>10)
+}
+
+func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
+	sender, ok := s.accept(via, mail)
+	if !ok {
+		return
+	}
+	message, err := wire.Read(bytes.NewReader(mail.Body))
+	if err != nil {
+		s.env.Log().Debug("unreadable mail", "error", err)
+		return
+	}
+	switch m := message.(type) {
+	case *wire.RollCall:
+		s.mail(via, mail.From, s.report(m))
+	case *wire.RollReport:
+		s.receiveReport(m)
+	case *wire.Proposed:
+		s.receiveProposal(&m.Proposal)
+	case *wire.Holdings:
+		s.answerPresent(via, sender, m.Nonce)
+		s.sendMissing(via, mail.From, m)
+	case *wire.Present:
+		s.receivePresent(sender, m)
+	case *wire.Drained:
+		s.receiveDrained(mail.From, m)
+	}
+}

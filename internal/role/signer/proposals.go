@@ -1,0 +1,346 @@
+package signer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// holdingsInterval is how often signers compare the proposals that they
+	// hold, and see who is present.
+	holdingsInterval = 10 * time.Second
+	// Each proposal is charged to a signer that approved it, so a stolen signer
+	// can crowd out only its own.
+	maxCharged         = 256
+	maxChargedMachines = 100_000
+)
+
+// A held proposal is verified, and has at least one approval.
+type held struct {
+	proposal.Proposal
+	// digest covers all that is signed. The proposal's ID is only a short form.
+	digest  trust.Hash
+	order   uint64
+	charged trust.SignerID
+	// discarded keeps a proposal from coming back by mail.
+	discarded bool
+
+	enactment
+}
+
+// Code implements codec.Value.
+func (h *held) Code(c *codec.Coder) {
+	codec.Uint(c, &h.order)
+	codec.Uint(c, &h.charged)
+	c.Bool(&h.discarded)
+	h.Proposal.Code(c)
+}
+
+// brief returns a copy whose proof is only the genesis, to store or mail. Every
+// signer has the rest in its log.
+func (h *held) brief() *held {
+	short := *h
+	short.Proof = h.Proof[:1]
+	return &short
+}
+
+func digestOf(p *proposal.Proposal) trust.Hash {
+	return trust.HashOf("held proposal", codec.Func(func(c *codec.Coder) {
+		for _, statement := range p.Statements() {
+			c.Fixed(statement)
+		}
+	}))
+}
+
+func (h *held) copy() *proposal.Proposal {
+	p := h.Proposal
+	p.Approvals = slices.Clone(p.Approvals)
+	return &p
+}
+
+func (h *held) approvers() []trust.SignerID {
+	ids := make([]trust.SignerID, len(h.Approvals))
+	for i, a := range h.Approvals {
+		ids[i] = a.Signer
+	}
+	return ids
+}
+
+// removes reports whether the proposal, unless discarded, has a signer removed.
+func (h *held) removes(id trust.SignerID) bool {
+	return !h.discarded && handOverIn(&h.Proposal, id) != nil
+}
+
+// rebase puts a proposal under the authority whose approvals count: a change's
+// predecessor, and for the others the current one.
+func (h *held) rebase(state *trust.State) {
+	h.Proof = state.Epochs
+	if h.Kind == proposal.KindChange {
+		h.Proof = h.Proof[:min(len(h.Proof), int(h.Change.Authority.Epoch))]
+	}
+	h.Approvals = slices.DeleteFunc(slices.Clone(h.Approvals), func(a proposal.Approval) bool { return h.Authority().Active(a.Signer) == nil })
+}
+
+func (s *Signer) loadProposals() (err error) {
+	if s.proposals, err = loadRows[held](s.cfg.DB, proposalPrefix); err != nil {
+		return err
+	}
+	slices.SortFunc(s.proposals, func(a, b *held) int { return cmp.Compare(a.order, b.order) })
+	for _, h := range s.proposals {
+		h.rebase(s.state())
+		h.digest = digestOf(&h.Proposal)
+	}
+	s.proposals = slices.DeleteFunc(s.proposals, func(h *held) bool { return len(h.Approvals) == 0 })
+	s.env.Post(s.settleProposals)
+	return nil
+}
+
+func (s *Signer) findHeld(digest trust.Hash) *held {
+	if i := slices.IndexFunc(s.proposals, func(h *held) bool { return h.digest == digest }); i >= 0 {
+		return s.proposals[i]
+	}
+	return nil
+}
+
+// verify checks a proposal against the signer's own log, not the proof that it
+// carries. It returns a copy with all known approvals, and the one held, if any.
+func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
+	state := s.state()
+	switch {
+	case p == nil || len(p.Proof) == 0 || p.Kind == proposal.KindChange && (p.Change == nil || p.Change.Authority.Epoch == 0):
+		return nil, nil, trust.ErrMalformed
+	case p.Network() != state.Network:
+		return nil, nil, fmt.Errorf("the proposal %w", trust.ErrWrongNetwork)
+	case p.Authority().Epoch > state.Authority().Epoch, p.Kind == proposal.KindChange && p.Change.Authority.Epoch > state.Authority().Epoch+1:
+		return nil, nil, ErrBehind
+	}
+	merged = &held{Proposal: *p, digest: digestOf(p)}
+	merged.rebase(state)
+	if known = s.findHeld(merged.digest); known == nil {
+		return merged, nil, cmp.Or(s.checkNames(p), merged.VerifyContent(s.verifier))
+	}
+	offered, statements := merged.Approvals, known.Statements()
+	merged.Proposal = *known.copy()
+	for _, a := range offered {
+		if slices.Contains(merged.approvers(), a.Signer) {
+			continue
+		}
+		approver := merged.Authority().Active(a.Signer)
+		if approver == nil || !slices.EqualFunc(statements, a.Signatures, func(statement trust.Statement, signature trust.Signature) bool {
+			return s.verifier.Verify(approver.SigningKey, statement, signature)
+		}) {
+			return nil, nil, fmt.Errorf("the approval of signer %d: %w", a.Signer, trust.ErrBadSignature)
+		}
+		merged.Approvals = append(merged.Approvals, a)
+	}
+	slices.SortFunc(merged.Approvals, func(a, b proposal.Approval) int { return cmp.Compare(a.Signer, b.Signer) })
+	return merged, known, nil
+}
+
+// checkNames compares the names that approvers will read with the log's. A
+// stolen signer can sign any name for any machine.
+func (s *Signer) checkNames(p *proposal.Proposal) error {
+	for i := range p.Machines {
+		shown := &p.Machines[i]
+		if k := s.ledger.Directory().ByIdentity(shown.Identity); k != nil && k.Subject != shown.Subject {
+			return fmt.Errorf("the proposal calls machine %q of depot %q by another name", k.Name, k.Depot)
+		}
+	}
+	return nil
+}
+
+// Approve adds this signer's approval, and then does as Import does.
+func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
+	h, err := s.take(p, true)
+	if err != nil {
+		return Review{}, err
+	}
+	return s.review(h), nil
+}
+
+// Import keeps a proposal's approvals and sends them to the other signers. If
+// there are enough, it submits the proposal.
+func (s *Signer) Import(p *proposal.Proposal) (Review, error) {
+	h, err := s.take(p, false)
+	if err != nil {
+		return Review{}, err
+	}
+	return s.review(h), nil
+}
+
+// Submit imports a proposal that has enough approvals, and waits until it is in
+// force. If it is spread as a notice meanwhile, noticed is called, unless it is
+// nil. Repeating it gives the first receipt.
+func (s *Signer) Submit(p *proposal.Proposal, noticed func(), done func(ledger.Receipt, error)) {
+	switch h, err := s.take(p, false); {
+	case err != nil:
+		done(ledger.Receipt{}, err)
+	case s.settled(h):
+		done(s.outcome(h))
+	case h.Missing() > 0:
+		done(ledger.Receipt{}, fmt.Errorf("%w: %d more must", trust.ErrTooFewApprovals, h.Missing()))
+	default:
+		h.await(noticed, done)
+	}
+}
+
+// take is an operator's hand on a proposal.
+func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
+	merged, known, err := s.verify(p)
+	if err != nil {
+		return nil, err
+	}
+	if s.settled(merged) {
+		_, err := s.outcome(merged)
+		return merged, err
+	}
+	if err := s.problem(merged); err != nil {
+		return nil, err
+	}
+	if approve {
+		if err := merged.Approve(s.cfg.Signing); err != nil {
+			return nil, err
+		}
+	}
+	if len(merged.Approvals) == 0 {
+		return nil, fmt.Errorf("%w: nobody has yet", trust.ErrTooFewApprovals)
+	}
+	if known == nil && s.overCharged(merged, false) {
+		return nil, fmt.Errorf("%w: too many of one signer's proposals are open, so settle or discard some", ErrBusy)
+	}
+	changed := known == nil || known.discarded || len(merged.Approvals) > len(known.Approvals)
+	h := s.hold(merged, known)
+	h.discarded = false
+	enactErr := s.enact(h) // before the write, which a revocation need not wait for
+	if changed && slices.Contains(s.proposals, h) {
+		if err := s.saveProposal(h, s.cfg.DB.Write); err != nil {
+			return nil, err
+		}
+	}
+	if m := mailable(h); m != nil && (changed || h.Kind == proposal.KindChange) {
+		s.broadcast(m)
+	}
+	return h, enactErr
+}
+
+// hold adds a verified proposal to those held, or its approvals to the known copy.
+func (s *Signer) hold(merged, known *held) *held {
+	if known != nil {
+		known.Approvals = merged.Approvals
+		return known
+	}
+	merged.charged = merged.Approvals[0].Signer
+	for s.overCharged(merged, true) {
+		own := slices.DeleteFunc(slices.Clone(s.proposals), func(h *held) bool { return h.charged != merged.charged })
+		s.drop(own[max(0, slices.IndexFunc(own, func(h *held) bool { return h.discarded }))], ledger.Receipt{}, ErrBusy)
+	}
+	if n := len(s.proposals); n > 0 {
+		merged.order = s.proposals[n-1].order + 1
+	}
+	s.proposals = append(s.proposals, merged)
+	return merged
+}
+
+// overCharged reports whether a new proposal would take its first approver over a limit.
+func (s *Signer) overCharged(fresh *held, withDiscarded bool) bool {
+	count, machines := 0, 0
+	for _, h := range s.proposals {
+		if h.charged == fresh.Approvals[0].Signer && (withDiscarded || !h.discarded) {
+			count, machines = count+1, machines+len(h.Machines)
+		}
+	}
+	return count >= maxCharged || count > 0 && machines+len(fresh.Machines) > maxChargedMachines
+}
+
+func (s *Signer) saveProposal(h *held, write func(*kv.Batch) error) error {
+	var batch kv.Batch
+	batch.Set(rowKey(proposalPrefix, h.digest), codec.Encode(h.brief()))
+	return s.fatal(write(&batch))
+}
+
+// drop forgets a proposal. If a crash undoes that, it is dropped again.
+func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
+	s.proposals = slices.DeleteFunc(s.proposals, func(other *held) bool { return other == h })
+	var batch kv.Batch
+	batch.Delete(rowKey(proposalPrefix, h.digest))
+	_ = s.fatal(s.cfg.DB.WriteUnsynced(&batch))
+	h.end(receipt, err)
+}
+
+// Discard takes a proposal off this signer's list and stops it acting on it.
+// Approvals that other signers hold still count.
+func (s *Signer) Discard(p *proposal.Proposal) error {
+	_, h, err := s.verify(p)
+	if err != nil || h == nil {
+		return cmp.Or(err, ErrNoProposal)
+	}
+	h.discarded = true
+	h.end(ledger.Receipt{}, errors.New("the proposal was discarded"))
+	return s.saveProposal(h, s.cfg.DB.Write)
+}
+
+// mailable returns nil for a proposal so large that it must travel as a file.
+func mailable(h *held) *wire.Proposed {
+	m := &wire.Proposed{Proposal: h.brief().Proposal}
+	if len(codec.Encode(m)) > wire.MaxProposed {
+		return nil
+	}
+	return m
+}
+
+// receiveProposal needs no sync: whoever approved has it on disk, and sends it again.
+func (s *Signer) receiveProposal(p *proposal.Proposal) {
+	if len(p.Approvals) == 0 {
+		return
+	}
+	merged, known, err := s.verify(p)
+	if err != nil || len(merged.Approvals) == 0 || s.settled(merged) {
+		return
+	}
+	if known == nil || len(merged.Approvals) > len(known.Approvals) {
+		h := s.hold(merged, known)
+		_ = s.saveProposal(h, s.cfg.DB.WriteUnsynced)
+		s.standBy(h)
+	}
+	// The promise to stop vouching must outlast a crash, so it does need a sync.
+	if merged.Kind == proposal.KindChange && errors.Is(s.mayVouch(), ErrStopped) && s.write(new(kv.Batch)) == nil {
+		s.owesDrained = true
+		s.checkDrains()
+	}
+}
+
+func (s *Signer) holdings() *wire.Holdings {
+	m := wire.Holdings{Nonce: s.presence.nonce}
+	for _, h := range s.proposals[:min(len(s.proposals), wire.MaxHoldings)] {
+		m.Held = append(m.Held, wire.Holding{ID: h.digest, Approvers: h.approvers()})
+	}
+	return &m
+}
+
+// sendMissing sends another signer the proposals of which it lacks an approval.
+func (s *Signer) sendMissing(via node.Link, to trust.PublicKey, m *wire.Holdings) {
+	theirs := map[trust.Hash][]trust.SignerID{}
+	for _, holding := range m.Held {
+		theirs[holding.ID] = holding.Approvers
+	}
+	for _, h := range s.proposals {
+		lacking := slices.ContainsFunc(h.approvers(), func(id trust.SignerID) bool { return !slices.Contains(theirs[h.digest], id) })
+		if !lacking || h.discarded || via.Backlog() >= mailBacklog {
+			continue
+		}
+		if proposed := mailable(h); proposed != nil {
+			s.mail(via, to, proposed)
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// drainTimeout is how long a retiring signer has to say that it has stopped
+// admitting. One that says nothing is taken to be down.
+const drainTimeout = 2 * time.Second
+
+// handOver removes a signer from next, with this signer as its heir. For one
+// that is already removed, it corrects the cut-off if that is to differ.
+func (s *Signer) handOver(next *trust.Authority, r *proposal.Removal) error {
+	heir, err := s.id()
+	if err != nil {
+		return err
+	}
+	id, err := proposal.FindSigner(s.state().Authority(), r.Signer)
+	if err != nil {
+		return err
+	}
+	if id == heir {
+		return errors.New("a signer cannot be its own heir: propose its removal on another signer")
+	}
+	removed := &next.Signers[id]
+	if removed.HandOver != nil && !r.Stolen {
+		return nil
+	}
+	cutOff, err := s.cutOffFor(id, r)
+	if old := removed.HandOver; err != nil || old != nil && old.Stolen && old.CutOff == cutOff {
+		return err
+	}
+	h := &trust.HandOver{Heir: heir, CutOff: cutOff, Stolen: r.Stolen}
+	h.Signature = s.cfg.Signing.Sign(h.Statement(s.state().Network, removed.SigningKey))
+	removed.HandOver = h
+	return nil
+}
+
+// cutOffFor picks a retiring signer's last vouch rather than the head, so that
+// the proposal stays the same while the log grows.
+func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, error) {
+	var err error
+	height := s.state().Summary.Tallies[id].LastVouch
+	switch given := r.CutOff != nil || !r.Before.IsZero(); {
+	case !r.Stolen && given:
+		return trust.Head{}, errors.New("only a stolen signer takes a cut-off: a retired one hands over all its vouches")
+	case !r.Stolen:
+	case !given || r.CutOff != nil && !r.Before.IsZero():
+		return trust.Head{}, errors.New("a stolen signer needs one cut-off from before the theft: a height or a time")
+	case r.CutOff == nil:
+		if height, err = s.ledger.HeightAt(r.Before); err == nil {
+			if err := s.checkDates(height, r.Before); err != nil {
+				return trust.Head{}, err
+			}
+		}
+	case *r.CutOff > s.state().Height():
+		return trust.Head{}, fmt.Errorf("%w: %d is above the head, %d", trust.ErrUnknownCutOff, *r.CutOff, s.state().Height())
+	default:
+		height = *r.CutOff
+	}
+	head, headErr := s.ledger.HeadAt(height)
+	return head, s.fatal(errors.Join(err, headErr))
+}
+
+// mayVouch says why the signer vouches for nobody, if that is so.
+func (s *Signer) mayVouch() error {
+	id, err := s.id()
+	if err != nil {
+		return err
+	}
+	stops := func(h *held) bool {
+		return h.removes(id) && (len(h.Approvals) > 1 || !s.removesOthers(h.Approvals[0].Signer, id))
+	}
+	if s.Notices().Suspends(s.state(), id) || slices.ContainsFunc(s.proposals, stops) {
+		return ErrStopped
+	}
+	return nil
+}
+
+// removesOthers reports whether a signer, all alone, also proposes to remove
+// someone other than id. One signer's word stops only one other, so that a
+// stolen key cannot halt enrolment.
+func (s *Signer) removesOthers(proposer, id trust.SignerID) bool {
+	others := slices.DeleteFunc(s.state().Authority().ActiveIDs(), func(other trust.SignerID) bool { return other == id })
+	return slices.ContainsFunc(s.proposals, func(h *held) bool {
+		return len(h.Approvals) == 1 && h.Approvals[0].Signer == proposer && slices.ContainsFunc(others, h.removes)
+	})
+}
+
+// retiredBy returns the sealing keys of the signers that a proposal retires.
+func (s *Signer) retiredBy(p *proposal.Proposal) (keys []trust.PublicKey) {
+	authority := s.state().Authority()
+	for _, id := range authority.ActiveIDs() {
+		if h := handOverIn(p, id); h != nil && !h.Stolen {
+			keys = append(keys, authority.Signers[id].SealingKey)
+		}
+	}
+	return keys
+}
+
+const notDrained = ^uint64(0)
+
+// A drain waits until the head holds every vouch of some retiring signers.
+type drain struct {
+	heights map[trust.PublicKey]uint64 // by sealing key
+	timer   node.Timer
+	finish  func()
+}
+
+func (s *Signer) awaitDrain(signers []trust.PublicKey, done func()) {
+	wait := &drain{heights: map[trust.PublicKey]uint64{}}
+	for _, key := range signers {
+		wait.heights[key] = notDrained
+	}
+	wait.finish = func() {
+		wait.timer.Stop()
+		s.drains = slices.DeleteFunc(s.drains, func(other *drain) bool { return other == wait })
+		done()
+	}
+	wait.timer = s.env.After(drainTimeout, wait.finish)
+	s.drains = append(s.drains, wait)
+}
+
+func (s *Signer) receiveDrained(from trust.PublicKey, m *wire.Drained) {
+	for _, wait := range s.drains {
+		if _, awaited := wait.heights[from]; awaited {
+			wait.heights[from] = m.Height
+		}
+	}
+	s.checkDrains()
+}
+
+// checkDrains ends the waits that are over, and answers those of others.
+func (s *Signer) checkDrains() {
+	for _, wait := range slices.Clone(s.drains) {
+		over := true
+		for _, height := range wait.heights {
+			over = over && height <= s.state().Height()
+		}
+		if over {
+			wait.finish()
+		}
+	}
+	if s.owesDrained && s.voting.voter.Ready() && len(s.sequences[trust.SequenceVouch].jobs) == 0 {
+		s.owesDrained = false
+		s.broadcast(&wire.Drained{Height: s.state().Height()})
+	}
+}
+
+func handOverIn(p *proposal.Proposal, id trust.SignerID) *trust.HandOver {
+	if p.Change == nil || int(id) >= len(p.Change.Authority.Signers) {
+		return nil
+	}
+	return p.Change.Authority.Signers[id].HandOver
+}

@@ -1,0 +1,163 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+)
+
+// ErrNoProposal reports an ID that names no proposal held here.
+var ErrNoProposal = errors.New("this signer holds no such proposal")
+
+// A Review is a verified proposal, and what this signer's log adds to it.
+type Review struct {
+	// Proposal has every approval that this signer knows.
+	Proposal *proposal.Proposal
+	// Done says that all that the proposal asks for is in force.
+	Done bool
+	// Problem is why it cannot take effect, however many approve.
+	Problem error
+	// Adopted counts the machines that a removal hands over, and ShutOut lists
+	// those that it cuts off.
+	Adopted int
+	ShutOut []*trust.Credential
+}
+
+// Review verifies a proposal and does nothing with it.
+func (s *Signer) Review(p *proposal.Proposal) (Review, error) {
+	h, _, err := s.verify(p)
+	if err != nil {
+		return Review{}, err
+	}
+	return s.review(h), nil
+}
+
+// Proposals lists those that the log has yet to settle, the oldest first.
+func (s *Signer) Proposals() []Review {
+	var reviews []Review
+	for _, h := range s.proposals {
+		if !h.discarded {
+			reviews = append(reviews, s.review(h))
+		}
+	}
+	return reviews
+}
+
+// FindProposal returns the one proposal, held or lately settled, whose ID starts with a prefix.
+func (s *Signer) FindProposal(prefix string) (*proposal.Proposal, error) {
+	var found *proposal.Proposal
+	for _, h := range slices.Concat(s.concluded, s.proposals) {
+		if prefix == "" || !strings.HasPrefix(h.ID(), strings.ToLower(prefix)) {
+			continue
+		}
+		if found != nil && found.ID() != h.ID() {
+			return nil, fmt.Errorf("more than one proposal starts with %q", prefix)
+		}
+		found = h.copy()
+	}
+	if found == nil {
+		return nil, fmt.Errorf("%w: %q", ErrNoProposal, prefix)
+	}
+	return found, nil
+}
+
+func (s *Signer) review(h *held) Review {
+	r := Review{Proposal: h.copy()}
+	if s.settled(h) {
+		_, r.Problem = s.outcome(h)
+		r.Done = r.Problem == nil
+		return r
+	}
+	if r.Problem = s.problem(h); h.Kind != proposal.KindChange {
+		return r
+	}
+	removed := s.state().Authority().NewHandOvers(&h.Change.Authority)
+	if len(removed) == 0 {
+		return r
+	}
+	kept := map[trust.Target]bool{}
+	for _, item := range h.Change.Revouches {
+		kept[item.Machine] = true
+	}
+	for k := range s.ledger.Directory().Credentials() {
+		switch {
+		case !slices.Contains(removed, k.Voucher):
+		case !cutsOff(handOverIn(&h.Proposal, k.Voucher), k):
+			r.Adopted++
+		case !kept[k.Target()]:
+			r.ShutOut = append(r.ShutOut, k)
+		}
+	}
+	return r
+}
+
+// settled reports whether nothing is left to do about a proposal.
+func (s *Signer) settled(h *held) bool {
+	switch h.Kind {
+	case proposal.KindChange:
+		return s.state().Authority().Epoch >= h.Change.Authority.Epoch
+	case proposal.KindRevoke:
+		return !slices.ContainsFunc(h.Machines, func(k trust.Credential) bool { return s.stillIn(k.Target()) })
+	default:
+		notices, signer := s.Notices().All(), s.state().Authority().Signers[h.Pardoned]
+		return signer.HandOver != nil && signer.HandOver.Stolen || !slices.ContainsFunc(h.Machines, func(k trust.Credential) bool {
+			return s.stillIn(k.Target()) && !holds(notices, trust.NoticePardon, h.Pardoned, k.Target())
+		})
+	}
+}
+
+// outcome returns the receipt of a settled proposal, or why it failed. A pardon
+// is not logged, so its receipt names no update.
+func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
+	targets := slices.Concat(h.Targets()...)
+	switch h.Kind {
+	case proposal.KindRevoke:
+		return s.endOf(targets)
+	case proposal.KindPardon:
+		if i := slices.IndexFunc(targets, func(t trust.Target) bool { return !s.stillIn(t) }); i >= 0 {
+			return ledger.Receipt{}, fmt.Errorf("too late to pardon %q: %w", h.Machines[i].Name, trust.ErrNoSuchMachine)
+		}
+		return ledger.Receipt{Head: s.state().Head()}, nil
+	default:
+		receipt, err := s.ledger.Find(s.state().Epochs[h.Change.Authority.Epoch].Header.Height, func(e *trust.Entry) bool {
+			return e.Update.Change != nil && slices.Equal(e.Update.Change.Statement(s.state().Network), h.Statements()[0])
+		})
+		if errors.Is(err, ledger.ErrNotFound) {
+			return receipt, fmt.Errorf("%w: another change came first, so propose this one again", trust.ErrWrongEpoch)
+		}
+		receipt.Outcomes = nil
+		return receipt, s.fatal(err)
+	}
+}
+
+// problem applies the rules that need the log to an unsettled proposal.
+func (s *Signer) problem(h *held) error {
+	if h.Kind != proposal.KindChange {
+		return nil
+	}
+	state := s.state()
+	for _, id := range state.Authority().NewHandOvers(&h.Change.Authority) {
+		handOver := handOverIn(&h.Proposal, id)
+		signers := h.Change.Authority.Signers
+		if !s.verifier.Verify(signers[handOver.Heir].SigningKey, handOver.Statement(state.Network, signers[id].SigningKey), handOver.Signature) {
+			return fmt.Errorf("the heir's hand-over: %w", trust.ErrBadSignature)
+		}
+		if handOver.CutOff.Height > state.Height() {
+			return ErrBehind
+		}
+		if head, err := s.ledger.HeadAt(handOver.CutOff.Height); s.fatal(err) != nil {
+			return err
+		} else if head != handOver.CutOff {
+			return trust.ErrUnknownCutOff
+		}
+		if !handOver.Stolen && state.Summary.Tallies[id].LastVouch > handOver.CutOff.Height {
+			return fmt.Errorf("%w, so propose its retirement again", trust.ErrVouchedAfterCutOff)
+		}
+	}
+	return nil
+}

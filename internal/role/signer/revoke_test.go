@@ -1,0 +1,156 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+// hermit runs the feed at a machine's address. It dials nobody, so it learns
+// only what a signer brings it.
+func (c *cluster) hermit(target trust.Target) *feedtest.Node {
+	k := c.newest().ledger.Directory().Target(target)
+	return feedtest.Add(c.world, k.Address, k.Identity, c.head(), nil)
+}
+
+func TestARepeatedRevocationSpendsOnceAndGivesTheFirstReceipt(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 3)
+	first, overlapping := c.revoke(1, targets[0], targets[0]), c.revoke(1, targets[0], targets[1])
+	receipt := first.must()
+	overlapping.must()
+	c.settle()
+	for _, signer := range []int{1, 2} {
+		if again := c.revoke(signer, targets[0]).must(); again.Update != receipt.Update || again.Head != receipt.Head {
+			t.Errorf("signer %d gives another receipt", signer)
+		}
+	}
+	if c.head().Budget(1) != 14 || c.head().Budget(2) != 16 {
+		t.Errorf("budgets are %d and %d", c.head().Budget(1), c.head().Budget(2))
+	}
+	c.want(c.gate(targets[1]), trust.ErrNoSuchMachine)
+	c.check(c.gate(targets[2]))
+
+	c.want(c.revoke(1, trust.Target{Identity: trust.PublicKey{1}}).wait(), trust.ErrNoSuchMachine)
+	targets[2].Slot++
+	c.want(c.revoke(1, targets[2]).wait(), trust.ErrNoSuchMachine)
+}
+
+func TestTheBudgetCountsUnsealedRevocationsAndOnlyApprovalsRefillIt(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 40)
+	c.want(c.revoke(1, targets[:17]...).wait(), trust.ErrBudgetSpent)
+	var results []*result[ledger.Receipt]
+	for _, target := range targets[:16] {
+		results = append(results, c.revoke(1, target))
+	}
+	c.want(c.revoke(1, targets[16]).wait(), trust.ErrBudgetSpent)
+	for _, r := range results {
+		r.must()
+	}
+	c.signers[1].restartWith(kv.NewMemory())
+	c.want(c.revoke(1, targets[16]).wait(), trust.ErrBudgetSpent) // a lost disk refills nothing
+	c.check(c.gate(targets[16]))
+
+	c.enact(Draft{Revoke: targets[16:38]}, 1, 2)
+	c.enact(refill("signer-1"), 2, 3)
+	c.revoke(1, targets[38]).must()
+	if left := c.head().Summary.Machines; left != 1 {
+		t.Fatalf("%d machines are left", left)
+	}
+}
+
+func TestOneSignerAloneCutsOffAMachineAndTheLogSettlesItLater(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 2)
+	stolen, peer := c.newest().ledger.Directory().Target(targets[0]), c.hermit(targets[1])
+	c.stopReplicas()
+	for _, s := range c.signers[1:] {
+		s.node.Crash()
+	}
+	c.signers[0].node.Restart() // so it cannot even catch up
+	noticed := false
+	c.signers[0].Revoke(targets[:1], func() { noticed = true }, expect[ledger.Receipt](c).done)
+	c.await("the notice", func() bool { return noticed && peer.Feed.Notices().Denies(peer.Store.Head, stolen) != nil })
+
+	for _, s := range c.signers {
+		s.node.Restart()
+	}
+	c.startReplicas()
+	c.await("the seal", func() bool { return !peer.Store.Head.Holds(targets[0]) && peer.Feed.Notices().Len() == 0 })
+	c.settle()
+	if budget := c.head().Budget(0); budget != 15 {
+		t.Fatalf("the budget is %d", budget)
+	}
+}
+
+func TestASignerWithAnEmptyDiskSealsItsForgottenNotice(t *testing.T) {
+	c := newCluster(t, 4)
+	target := c.enrol(0, 1)[0]
+	c.signers[2].node.Crash()
+	c.signers[3].node.Crash()
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.Submit).Kind() }
+	c.revoke(0, target)
+	c.await("the notice", func() bool { return c.signers[1].Notices().Len() == 1 })
+	c.signers[0].restartWith(kv.NewMemory())
+	c.world.Run(time.Second)
+	c.world.Intercept = nil
+	c.signers[2].node.Restart()
+	c.await("the seal", func() bool { return !c.head().Holds(target) })
+}
+
+func TestSignersBringHeadsToMachinesThatTheCoordinatorIgnores(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 2)
+	peer := c.hermit(targets[1])
+	receipt := c.revoke(1, targets[0]).must()
+	if !c.world.RunUntil(2*receiptGap, func() bool { return peer.Height() == receipt.Head.Height }) {
+		t.Fatal("the receipt's owner did not push its block")
+	}
+}
+
+func TestAPardonLiftsANoticeAndEndsItsSubmission(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 2)
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.Submit).Kind() }
+	mistake := c.revoke(0, targets...)
+	c.await("the notices", func() bool { return c.signers[1].Notices().Len() == 2 && c.signers[2].Notices().Len() == 2 })
+	c.want(c.signers[1].Notices().Denies(c.head(), c.newest().ledger.Directory().Target(targets[0])), trust.ErrRevokedByNotice)
+
+	c.submit(2, c.approve(c.propose(1, Draft{Pardon: targets[:1]}).must(), 2)).must()
+	c.want(mistake.wait(), ErrPardoned)
+	c.world.Run(time.Second)
+	c.world.Intercept = nil
+	c.settle()
+	c.check(c.gate(targets[0]))
+	c.want(c.gate(targets[1]), trust.ErrNoSuchMachine)
+
+	// The same signer may still revoke that machine, though only through the log.
+	other := c.enrol(0, 1)[0]
+	c.stopReplicas()
+	meant := expect[ledger.Receipt](c)
+	c.signers[0].Revoke(targets[:1], func() { t.Error("it claims a notice that the pardon lifts") }, meant.done)
+	c.revoke(0, other)
+	c.world.Run(2 * NoticeDelay)
+	c.startReplicas()
+	meant.must()
+}
+
+func TestDisablementNeedsTheSecretAndNothingElse(t *testing.T) {
+	c := newCluster(t, 4)
+	peer := c.hermit(c.enrol(0, 1)[0])
+	c.stopReplicas()
+	c.want(c.signers[0].Disable(trust.Secret{1}), trust.ErrWrongSecret)
+	if c.signers[0].Status().LockOff {
+		t.Fatal("a wrong secret switched the lock off")
+	}
+	c.check(c.signers[0].Disable(c.net.Secret))
+	c.signers[0].node.Restart()
+	c.await("the lock to go off", func() bool { return peer.Feed.Notices().LockOff(peer.Store.Head) })
+}

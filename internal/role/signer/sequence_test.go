@@ -1,0 +1,96 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+func TestAnOldOrEmptyDiskWedgesNeitherSequence(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 6)
+	old := c.signers[0].db.Clone()
+	for i, db := range []*kv.Memory{old.Clone(), kv.NewMemory(), old} {
+		c.revoke(0, targets[2*i]).must()
+		c.enrol(0, 1)
+		c.signers[0].restartWith(db)
+		// Both are asked for before the signer has heard of the numbers it has used.
+		revocation, admission := c.revoke(0, targets[2*i+1]), c.admit(0, c.net.NewMachine("depot"))
+		revocation.must()
+		c.check(c.gate(admission.must().Credential.Target()))
+	}
+	if head := c.head(); head.Summary.Machines != 6 || head.Budget(0) != 10 {
+		t.Fatalf("%d machines, and a budget of %d", head.Summary.Machines, head.Budget(0))
+	}
+}
+
+func TestADelayedOlderSubmissionOnlyRenumbersTheNewOnes(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 4)
+	var delayed []trust.Update
+	c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		submit, ok := m.(*wire.Submit)
+		if ok = ok && from == c.signers[0].node; ok {
+			delayed = append(delayed, submit.Update)
+		}
+		return !ok
+	}
+	c.revoke(0, targets[0])
+	c.await("the submission", func() bool { return len(delayed) > 0 })
+	c.signers[0].node.Restart()
+	c.settle()
+	results := []*result[ledger.Receipt]{c.revoke(0, targets[1]), c.revoke(0, targets[2]), c.revoke(0, targets[3])}
+	c.send(delayed[0]).must()
+	c.world.Intercept = nil
+	for i, r := range results {
+		receipt := r.must()
+		if logged, err := c.signers[0].ledger.Receipt(receipt.Update); err != nil || logged.Outcomes[0].Old.Target() != targets[i+1] {
+			t.Errorf("receipt %d is for another update: %v", i, err)
+		}
+	}
+	for i, e := range c.entries(trust.KindRevoke) {
+		if e.Update.Targets[0] != targets[i] {
+			t.Errorf("revocation %d is out of order", i)
+		}
+	}
+}
+
+func TestAReplicasWordEndsNothing(t *testing.T) {
+	c := newCluster(t, 4)
+	target := c.enrol(0, 1)[0]
+	s, lies := c.signers[0], 0
+	c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		submit, ok := m.(*wire.Submit)
+		if ok && from == s.node {
+			submit.Update.Signature[0]++ // so the replicas refuse it
+			lies++
+		}
+		return true
+	}
+	r := c.revoke(0, target)
+	c.world.Run(5 * time.Second)
+	if r.calls > 0 || lies < 6 || s.Status().Problem == "" {
+		t.Fatalf("ended with %v after %d refusals; status %+v", r.err, lies, s.Status())
+	}
+	c.world.Intercept = nil
+	r.must()
+}
+
+func TestARevocationOvertakesABurstOfAdmissions(t *testing.T) {
+	c := newCluster(t, 4)
+	target := c.enrol(0, 1)[0]
+	var last *result[Admitted]
+	for range 5 * batchSize {
+		last = c.admit(0, c.net.NewMachine("depot"))
+	}
+	c.world.Run(time.Millisecond)
+	revoked := c.revoke(0, target).must()
+	if admitted := last.must(); admitted.Head.Height < revoked.Head.Height+2 {
+		t.Fatalf("revoked at %d, and the burst ended at %d", revoked.Head.Height, admitted.Head.Height)
+	}
+}

@@ -1,0 +1,218 @@
+// Package signer is the daemon that holds one signer's keys.
+//
+// With its sealing key it votes on blocks, each of which it first rebuilds on
+// its own copy of the log. With its signing key it admits and revokes machines,
+// and approves proposals together with other signers.
+//
+// A signer dials every replica and believes none of them. It learns what became
+// of an update only from its own verified ledger, and it signs nothing because
+// a replica says so. It also dials machines, so that what it knows reaches the
+// fleet without the coordinator.
+//
+// A Signer is a reactor: every method must be called from its Env's callbacks.
+// A method that takes done calls it once, perhaps before it returns, and does
+// not give up while the coordinator is away.
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+var (
+	// ErrBusy means that too much is waiting. Nothing was done; try again later.
+	ErrBusy = errors.New("the signer has too much waiting")
+	// ErrBehind means that the signer has yet to catch up with the log.
+	ErrBehind = errors.New("the signer is still catching up with the log")
+	// ErrStopped means that the signer vouches for no more machines.
+	ErrStopped = errors.New("the signer has stopped admitting, because its removal is proposed")
+)
+
+// Config describes a Signer.
+type Config struct {
+	Signing, Sealing trust.PrivateKey
+	// DB holds the ledger and the signer's own rows. It may be old or empty.
+	DB      kv.Store
+	Genesis trust.Checkpoint
+	// Refilling says that DB replaces a damaged store. The signer then does not vote
+	// from an empty log, so damage to every store at once cannot start a rival one.
+	Refilling bool
+	// Coordinators, if set, are dialled in place of the authority's.
+	Coordinators []trust.Coordinator
+}
+
+// A Signer is one running signer.
+type Signer struct {
+	env      node.Env
+	cfg      Config
+	verifier *trust.Verifier
+	ledger   *ledger.Ledger
+	feed     *feed.Feed
+	client   *client.Client
+
+	voting    voting
+	sequences [trust.Sequences]sequence
+	joins     joins
+	tokens    map[trust.PublicKey]*tokenRecord
+	proposals []*held // oldest first
+	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
+	concluded []*held
+	drains    []*drain
+	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
+	owesDrained bool
+	presence    presence
+	postage     map[route]*rate.Limiter
+	visits      visits
+}
+
+// Start opens the signer's store and dials the replicas.
+func Start(env node.Env, cfg Config) (*Signer, error) {
+	s := &Signer{env: env, cfg: cfg, verifier: new(trust.Verifier)}
+	var err error
+	if s.ledger, err = ledger.Open(cfg.DB, cfg.Genesis, s.verifier); err != nil {
+		return nil, err
+	}
+	s.joins.byIdentity = map[trust.PublicKey]*applicant{}
+	s.presence.heard, s.postage = map[trust.SignerID]time.Duration{}, map[route]*rate.Limiter{}
+	s.renewNonce()
+	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
+		Advanced: s.advanced, NoticesChanged: s.noticesChanged, StoreFailed: env.Fail,
+		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
+	})
+	s.client = client.New(env, client.Config{
+		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
+	})
+	for _, start := range []func() error{s.loadTokens, s.loadProposals, s.startVoting} {
+		if err := start(); err != nil {
+			return nil, err
+		}
+	}
+	s.every(holdingsInterval, func() {
+		s.renewNonce()
+		s.broadcast(s.holdings())
+	})
+	s.every(visitInterval, s.routineVisit)
+	return s, nil
+}
+
+// Ledger returns the signer's copy of the log, to read.
+func (s *Signer) Ledger() *ledger.Ledger { return s.ledger }
+
+// Feed returns the signer's feed, for its alarms and freshness.
+func (s *Signer) Feed() *feed.Feed { return s.feed }
+
+// Notices returns the notices that the signer holds, to read.
+func (s *Signer) Notices() *trust.Notices { return s.feed.Notices() }
+
+func (s *Signer) state() *trust.State { return s.ledger.State() }
+
+// id returns the signer's number, or ErrNotSigner if its head has yet to add it
+// or has removed it.
+func (s *Signer) id() (trust.SignerID, error) {
+	authority := s.state().Authority()
+	id, found := authority.Find(s.cfg.Signing.Public())
+	switch {
+	case found && authority.Active(id) != nil:
+		return id, nil
+	case !found && !s.voting.voter.Ready():
+		return 0, fmt.Errorf("%w, and its head does not list it as a signer", ErrBehind)
+	}
+	return 0, trust.ErrNotSigner
+}
+
+func (s *Signer) coordinators() []trust.Coordinator {
+	if len(s.cfg.Coordinators) > 0 {
+		return s.cfg.Coordinators
+	}
+	return s.state().Authority().Coordinators
+}
+
+// every calls f about once an interval, out of step with other signers.
+func (s *Signer) every(interval time.Duration, f func()) {
+	s.env.After(interval*3/4+time.Duration(s.env.Rand().Int64N(int64(interval/2))), func() {
+		s.every(interval, f)
+		f()
+	})
+}
+
+// fatal ends the signer if err is a failure of its storage, and returns err.
+func (s *Signer) fatal(err error) error {
+	if err != nil {
+		err = fmt.Errorf("the signer's storage: %w", err)
+		s.env.Fail(err)
+	}
+	return err
+}
+
+// advanced follows a new durable head.
+func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
+	s.noteLate(applied)
+	s.advanceVoter(next)
+	s.client.SetCoordinators(s.coordinators())
+	s.settleSequences(applied)
+	s.settleProposals()
+	s.flushSoon()
+	s.checkDrains()
+}
+
+func (s *Signer) noticesChanged() {
+	s.dropPardoned()
+	s.adoptOwnNotices()
+	s.settleProposals()
+}
+
+// caughtUp starts the work that must not be done from an old head.
+func (s *Signer) caughtUp() {
+	s.env.Log().Info("caught up and voting", "height", s.state().Height())
+	s.adoptOwnNotices()
+	s.resumeWithdrawals()
+	s.broadcast(s.holdings())
+	s.flushSoon()
+}
+
+// replicaLinks is the Signer as the handler of its links to replicas.
+type replicaLinks Signer
+
+func (h *replicaLinks) Opened(link node.Link) {
+	s := (*Signer)(h)
+	s.feed.Attach(link, feed.Upstream)
+	if s.voting.voter.Ready() {
+		s.mail(link, trust.PublicKey{}, s.holdings())
+	} else {
+		s.mail(link, trust.PublicKey{}, &wire.RollCall{Nonce: s.voting.rollCall.Nonce})
+	}
+}
+
+func (h *replicaLinks) Closed(link node.Link, _ error) { h.feed.Detach(link) }
+
+func (h *replicaLinks) Received(link node.Link, message wire.Message) {
+	s := (*Signer)(h)
+	switch m := message.(type) {
+	case *wire.SealRequest:
+		s.vote(link, m)
+	case *wire.RollCall:
+		node.Send(link, s.report(m))
+	case *wire.BeaconRequest:
+		s.signBeacon(link, m)
+	case *wire.Join:
+		s.receiveJoin(link, m)
+	case *wire.Mail:
+		s.receiveMail(link, m)
+	case *wire.Blocks:
+		s.adoptChecked(m.Blocks)
+		s.feed.Handle(link, m)
+	default:
+		s.feed.Handle(link, message)
+	}
+}

@@ -1,0 +1,63 @@
+package signer
+
+import "meshlock/internal/core/trust"
+
+// Status is a signer's account of itself.
+type Status struct {
+	// ID and Name are set if the head knows the signer's key, and Current unless
+	// it has removed it.
+	ID      trust.SignerID
+	Name    string
+	Current bool
+	Head    trust.Head
+	Epoch   uint32
+	// Ready is set once the signer has caught up, and so votes and admits.
+	Ready bool
+	// Round is the round of sealing that it is in.
+	Round uint64
+	// Replicas counts the open links, of Coordinators that it dials.
+	Replicas, Coordinators int
+	// Heard lists the current signers that lately proved to be running, this one included.
+	Heard []trust.SignerID
+	// Budget is the machines that it may still revoke alone.
+	Budget int
+	// Stopped is set while it vouches for nobody because its removal is proposed.
+	Stopped bool
+	// Unsealed counts its updates under way, and Applicants the machines waiting to be admitted.
+	Unsealed, Applicants int
+	// Problem says why the first unsealed update is not sealed yet.
+	Problem   string
+	Proposals int
+	Notices   int
+	LockOff   bool
+	Stale     bool
+	Fork      *trust.Fork
+}
+
+// Status is cheap enough to call often.
+func (s *Signer) Status() Status {
+	state := s.state()
+	status := Status{
+		Head: state.Head(), Epoch: state.Authority().Epoch,
+		Ready: s.voting.voter.Ready(), Round: s.voting.voter.Standing().Opening.Round,
+		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()),
+		Heard:      s.heard(),
+		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),
+		Notices:    s.Notices().Len(), LockOff: s.Notices().LockOff(state), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
+	}
+	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
+		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil
+		status.Budget, status.Stopped = s.budget(id), status.Current && s.mayVouch() != nil
+	}
+	for _, q := range s.sequences {
+		if status.Unsealed += len(q.jobs); len(q.jobs) > 0 {
+			status.Problem = q.jobs[0].sending.problem().Error()
+		}
+	}
+	for _, h := range s.proposals {
+		if !h.discarded {
+			status.Proposals++
+		}
+	}
+	return status
+}

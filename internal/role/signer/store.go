@@ -1,0 +1,55 @@
+package signer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
+)
+
+// The signer's own rows, beside the ledger's. Losing any of them is safe.
+const (
+	voteKey        = "Sv" // the voter's record
+	tokenPrefix    = "St" // by token key: a tokenRecord
+	proposalPrefix = "Sp" // by digest: a held proposal
+	latePrefix     = "Sl" // by minute: the first block that came long after its date
+)
+
+func rowKey(prefix string, id [32]byte) []byte { return append([]byte(prefix), id[:]...) }
+
+// write makes a batch durable, or ends the signer.
+func (s *Signer) write(batch *kv.Batch) error { return s.fatal(s.cfg.DB.Write(batch)) }
+
+// loadRows decodes every row under a prefix, in the order of their keys.
+func loadRows[T any, P codec.Pointer[T]](db kv.Store, prefix string) (rows []*T, err error) {
+	var damage error
+	err = db.Scan([]byte(prefix), kv.PrefixEnd([]byte(prefix)), func(key, value []byte) bool {
+		row := new(T)
+		if err := codec.Decode(bytes.Clone(value), P(row)); err != nil {
+			damage = fmt.Errorf("%w: row %x: %w", ledger.ErrDamaged, key, err)
+		}
+		rows = append(rows, row)
+		return damage == nil
+	})
+	return rows, errors.Join(err, damage)
+}
+
+// Salvage copies the record of votes and the tokens, where they can still be
+// read, from a damaged store to the one that replaces it. With that record the
+// signer votes on nothing until it is back at the height that it had reached.
+func Salvage(damaged, fresh kv.Store) error {
+	var batch kv.Batch
+	if votes, err := damaged.Get([]byte(voteKey)); err == nil && sealing.CheckRecord(votes) == nil {
+		batch.Set([]byte(voteKey), votes)
+	}
+	if tokens, err := loadRows[tokenRecord](damaged, tokenPrefix); err == nil {
+		for _, t := range tokens {
+			batch.Set(rowKey(tokenPrefix, t.grant.Key), codec.Encode(t))
+		}
+	}
+	return fresh.Write(&batch)
+}

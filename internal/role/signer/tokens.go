@@ -1,0 +1,214 @@
+package signer
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
+)
+
+const (
+	// MaxLabel is the longest label of a token, in bytes.
+	MaxLabel = 200
+	// MaxLifetime is the longest life of a token.
+	MaxLifetime = 5 * 365 * 24 * time.Hour
+
+	maxTokens = 500_000
+	// listedFor is how long a token stays in the list after it expires.
+	listedFor = 30 * 24 * time.Hour
+)
+
+// A TokenSpec gives the limits of a new token.
+type TokenSpec struct {
+	Uses uint32
+	// Depot is the only depot allowed, unless it is empty.
+	Depot    string
+	Lifetime time.Duration
+	// Label is for the operator. It stays on this signer.
+	Label string
+}
+
+func (t *TokenSpec) check() error {
+	switch {
+	case t.Uses == 0:
+		return errors.New("a token must allow at least one use")
+	case t.Lifetime < time.Second || t.Lifetime > MaxLifetime:
+		return fmt.Errorf("a token's lifetime must be between a second and five years, not %v", t.Lifetime)
+	case len(t.Label) > MaxLabel || !utf8.ValidString(t.Label):
+		return fmt.Errorf("a token's label must be at most %d bytes of UTF-8", MaxLabel)
+	case t.Depot != "" && trust.CheckName(t.Depot) != nil:
+		return fmt.Errorf("depot %q: %w", t.Depot, trust.ErrBadName)
+	}
+	return nil
+}
+
+// A tokenRecord is what the signer remembers of a token, which is no secret.
+// A grant proves itself, so a token still works if its record is lost.
+type tokenRecord struct {
+	grant trust.Grant
+	label string
+	// withdrawn is set at once, before the log says so.
+	withdrawn bool
+}
+
+func (t *tokenRecord) Code(c *codec.Coder) {
+	t.grant.Code(c)
+	c.String(&t.label, MaxLabel)
+	c.Bool(&t.withdrawn)
+}
+
+func (s *Signer) putToken(batch *kv.Batch, t *tokenRecord) {
+	s.tokens[t.grant.Key] = t
+	batch.Set(rowKey(tokenPrefix, t.grant.Key), codec.Encode(t))
+}
+
+func (s *Signer) loadTokens() error {
+	records, err := loadRows[tokenRecord](s.cfg.DB, tokenPrefix)
+	s.tokens = make(map[trust.PublicKey]*tokenRecord, len(records))
+	for _, t := range records {
+		s.tokens[t.grant.Key] = t
+	}
+	return err
+}
+
+func expiry(grant *trust.Grant) time.Time { return time.Unix(int64(grant.Expires), 0) }
+
+// IssueTokens makes all of the tokens or none. It fails with ErrBehind until
+// the signer has caught up, because a token pins the signer's head.
+func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
+	for i := range specs {
+		if err := specs[i].check(); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.mayVouch(); err != nil {
+		return nil, err
+	}
+	if !s.voting.voter.Ready() {
+		return nil, ErrBehind
+	}
+	var batch kv.Batch
+	if len(s.tokens)+len(specs) > maxTokens {
+		s.forgetExpired(&batch)
+	}
+	if len(s.tokens)+len(specs) > maxTokens {
+		return nil, errors.Join(fmt.Errorf("a signer lists at most %d tokens: issue fewer, with more uses each", maxTokens), s.write(&batch))
+	}
+	id, _ := s.id()
+	tokens := make([]*trust.Token, len(specs))
+	for i, spec := range specs {
+		grant := trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: uint64(max(0, s.env.Now().Add(spec.Lifetime).Unix()))}
+		tokens[i] = s.state().NewToken(s.cfg.Signing, trust.GenerateKey(s.env.Entropy()).Seed(), grant)
+		tokens[i].Coordinators = s.coordinators()
+		s.putToken(&batch, &tokenRecord{grant: tokens[i].Grant, label: spec.Label})
+	}
+	if err := s.write(&batch); err != nil {
+		return nil, err
+	}
+	return tokens, nil
+}
+
+func (s *Signer) forgetExpired(batch *kv.Batch) {
+	for key, t := range s.tokens {
+		if s.env.Now().After(expiry(&t.grant)) {
+			delete(s.tokens, key)
+			batch.Delete(rowKey(tokenPrefix, key))
+		}
+	}
+}
+
+// checkGrant applies the limits that the log cannot, to a verified grant. A
+// token whose record was lost comes back into the list.
+func (s *Signer) checkGrant(grant *trust.Grant) error {
+	switch t := s.tokens[grant.Key]; {
+	case t != nil && t.withdrawn, s.ledger.Directory().Token(grant.Key).Withdrawn:
+		return trust.ErrTokenWithdrawn
+	case s.env.Now().After(expiry(grant)):
+		return trust.ErrTokenExpired
+	case t == nil && len(s.tokens) < maxTokens:
+		var batch kv.Batch
+		s.putToken(&batch, &tokenRecord{grant: *grant})
+		return s.fatal(s.cfg.DB.WriteUnsynced(&batch))
+	}
+	return nil
+}
+
+// TokenInfo describes a token that this signer issued.
+type TokenInfo struct {
+	Key          trust.PublicKey
+	Label, Depot string
+	Uses, Used   uint32
+	Expires      time.Time
+	// Refusal is why the token admits no more machines, or zero.
+	Refusal trust.Refusal
+}
+
+// Tokens lists the signer's tokens, the first to expire first. Those that
+// expired over 30 days ago are left out.
+func (s *Signer) Tokens() []TokenInfo {
+	var list []TokenInfo
+	now := s.env.Now()
+	for key, t := range s.tokens {
+		use := s.ledger.Directory().Token(key)
+		info := TokenInfo{Key: key, Label: t.label, Depot: t.grant.Depot, Uses: t.grant.Uses, Used: use.Uses, Expires: expiry(&t.grant)}
+		switch {
+		case now.Sub(info.Expires) > listedFor:
+			continue
+		case t.withdrawn || use.Withdrawn:
+			info.Refusal = trust.ErrTokenWithdrawn
+		case info.Used >= info.Uses:
+			info.Refusal = trust.ErrTokenUsedUp
+		case now.After(info.Expires):
+			info.Refusal = trust.ErrTokenExpired
+		}
+		list = append(list, info)
+	}
+	slices.SortFunc(list, func(a, b TokenInfo) int { return cmp.Or(a.Expires.Compare(b.Expires), compareKeys(a.Key, b.Key)) })
+	return list
+}
+
+func compareKeys(a, b trust.PublicKey) int { return bytes.Compare(a[:], b[:]) }
+
+// WithdrawTokens stops tokens, whoever issued them. This signer refuses its own
+// at once; done is called when the log holds the withdrawal, which no lost disk
+// can undo. Machines that the tokens admitted stay.
+func (s *Signer) WithdrawTokens(keys []trust.PublicKey, done func(ledger.Receipt, error)) {
+	if len(keys) == 0 || slices.Contains(keys, trust.PublicKey{}) {
+		done(ledger.Receipt{}, errors.New("no token is named"))
+		return
+	}
+	var batch kv.Batch
+	for _, key := range keys {
+		if t := s.tokens[key]; t != nil {
+			t.withdrawn = true
+			s.putToken(&batch, t)
+		}
+	}
+	if err := s.write(&batch); err != nil {
+		done(ledger.Receipt{}, err)
+		return
+	}
+	enqueueAll(s, keys, withdrawal, done)
+}
+
+func withdrawal(keys []trust.PublicKey) trust.Update {
+	return trust.Update{Kind: trust.KindWithdraw, Tokens: keys}
+}
+
+// resumeWithdrawals logs those that a crash interrupted.
+func (s *Signer) resumeWithdrawals() {
+	unlogged := slices.DeleteFunc(slices.Collect(maps.Keys(s.tokens)), func(key trust.PublicKey) bool {
+		return !s.tokens[key].withdrawn || s.ledger.Directory().Token(key).Withdrawn
+	})
+	slices.SortFunc(unlogged, compareKeys)
+	enqueueAll(s, unlogged, withdrawal, func(ledger.Receipt, error) {})
+}

@@ -1,0 +1,151 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	rollCallInterval = 250 * time.Millisecond
+	// beaconSkew is how far a beacon's time may be from the signer's clock.
+	beaconSkew = time.Minute
+)
+
+type voting struct {
+	voter    *sealing.Voter
+	rollCall *sealing.RollCall
+	// checked is the last block that was found valid, with its result.
+	checked *trust.Proposal
+	// early is the last request that came too soon to be answered. It is
+	// answered when it can be, which is sooner than its sender would repeat it.
+	early     *wire.SealRequest
+	earlyFrom node.Link
+}
+
+// startVoting applies the start-up rule: the disk may be old or empty, so there
+// is no vote until a quorum has said where sealing stands.
+func (s *Signer) startVoting() error {
+	saved, err := s.cfg.DB.Get([]byte(voteKey))
+	if err != nil && !errors.Is(err, kv.ErrNotFound) {
+		return err
+	}
+	config := sealing.VoterConfig{Key: s.cfg.Sealing, Verifier: s.verifier, Check: s.checkBlock, Save: s.saveVote}
+	if s.voting.voter, err = sealing.NewVoter(config, s.state(), saved); err != nil {
+		return fmt.Errorf("%w: %w", ledger.ErrDamaged, err)
+	}
+	s.voting.rollCall = sealing.NewRollCall(s.env.Entropy(), s.verifier)
+	s.adoptOwnNotices()
+	s.env.Post(s.callRoll)
+	return nil
+}
+
+func (s *Signer) saveVote(record []byte) error {
+	var batch kv.Batch
+	batch.Set([]byte(voteKey), record)
+	return s.cfg.DB.Write(&batch)
+}
+
+func (s *Signer) callRoll() {
+	if s.catchUp(); !s.voting.voter.Ready() {
+		s.broadcast(&wire.RollCall{Nonce: s.voting.rollCall.Nonce})
+		s.env.After(rollCallInterval, s.callRoll)
+	}
+}
+
+func (s *Signer) report(call *wire.RollCall) *wire.RollReport {
+	return &wire.RollReport{Report: s.voting.voter.Report(call.Nonce)}
+}
+
+func (s *Signer) receiveReport(m *wire.RollReport) {
+	if !s.voting.voter.Ready() {
+		s.voting.rollCall.Add(s.state(), &m.Report)
+		s.catchUp()
+	}
+}
+
+func (s *Signer) catchUp() {
+	if s.cfg.Refilling && s.state().Height() == 0 {
+		return
+	}
+	v := &s.voting
+	if !v.voter.Ready() && s.fatal(v.voter.CatchUp(v.rollCall)) == nil && v.voter.Ready() {
+		s.answerEarly()
+		s.caughtUp()
+	}
+}
+
+func (s *Signer) advanceVoter(next *trust.State) {
+	s.voting.voter.Advance(next)
+	s.voting.checked = nil
+	s.catchUp()
+	s.answerEarly()
+}
+
+func (s *Signer) answerEarly() {
+	if v := &s.voting; v.early != nil && v.voter.Ready() && v.early.Height <= s.state().Height()+1 {
+		request := v.early
+		v.early = nil
+		s.vote(v.earlyFrom, request)
+	}
+}
+
+// vote answers a request. The voter returns only once the vote is on disk.
+func (s *Signer) vote(link node.Link, m *wire.SealRequest) {
+	reply, err := s.voting.voter.Handle(&m.Request)
+	if s.fatal(err) != nil {
+		return
+	}
+	switch reply.Outcome {
+	case sealing.NotYet:
+		s.voting.early, s.voting.earlyFrom = m, link
+	case sealing.Invalid:
+		s.env.Log().Warn("refused to vote for a block", "height", reply.Height, "reason", reply.Reason)
+	default:
+	}
+	node.Send(link, &wire.SealReply{Reply: reply})
+}
+
+// checkBlock decides whether a block may follow the head.
+func (s *Signer) checkBlock(block *trust.Block) error {
+	proposed, err := trust.CheckProposal(s.state(), s.ledger.Directory(), s.verifier, block)
+	if err != nil {
+		return err
+	}
+	for i := range proposed.Entries {
+		u := &proposed.Entries[i].Update
+		if _, signed := u.Kind.Sequence(); signed && s.Notices().Suspends(s.state(), u.Signer) {
+			return fmt.Errorf("update %d of block %d: %w", i, block.Header.Height, trust.ErrSignerSuspended)
+		}
+	}
+	s.voting.checked = proposed
+	return nil
+}
+
+// adoptChecked takes the block that the signer has just verified to vote on it,
+// if that is the first of blocks. Only its seal is new, so only that is checked.
+// Any other block, or a bad seal, is left to the feed.
+func (s *Signer) adoptChecked(blocks []trust.SealedBlock) {
+	checked := s.voting.checked
+	if checked == nil || len(blocks) == 0 || blocks[0].Header != checked.Header {
+		return
+	}
+	if next, applied, err := checked.Seal(s.verifier, blocks[0].Seal); err == nil {
+		_ = s.feed.Adopt(next, applied) // the feed reports a failed write itself
+	}
+}
+
+func (s *Signer) signBeacon(link node.Link, m *wire.BeaconRequest) {
+	skew := s.env.Now().Sub(time.UnixMilli(int64(m.Time))).Abs()
+	if s.voting.voter.Ready() && m.Head == s.state().Head() && skew <= beaconSkew {
+		beacon := trust.Beacon{Head: m.Head, Time: m.Time}
+		node.Send(link, &wire.BeaconVote{Signature: s.cfg.Sealing.Sign(beacon.Statement(s.state().Network))})
+	}
+}

@@ -1,0 +1,102 @@
+//go:build mutants
+
+package mutants
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// An edit replaces text that occurs once in a file under internal/.
+type edit struct{ file, old, with string }
+
+// A guard is a test in a package under internal/.
+type guard struct {
+	pkg, test string
+	flags     []string
+}
+
+var (
+	exhaustive = guard{"core/sealing", "TestExhaustive", nil}
+	// Any change to the product reshuffles what each seed does, so the simulation
+	// gets far more seeds than it has needed. It stops at the first failure.
+	simulation = guard{"sim/fleet", "TestSeeds", []string{"-seeds=3000"}}
+
+	noLock = edit{"core/sealing/voter.go", "if !r.Lock.allows(hash, unlock) {", "if false {"}
+)
+
+var mutants = []struct {
+	name  string
+	guard guard
+	finds string // a pattern in the guard's failure
+	edits []edit
+}{
+	{"no lock", exhaustive, "fork: both", []edit{noLock}},
+	{"quorum lower by one", exhaustive, "fork: both", []edit{{"core/trust/authority.go", "a.Tolerance())/2 + 1", "a.Tolerance()) / 2"}}},
+	{"any prepares unlock", exhaustive, "fork: both", []edit{{"core/sealing/voter.go", " && unlock.Round > l.Prepares.Round", ""}}},
+	{"lock not saved", exhaustive, "fork: both", []edit{{"core/sealing/voter.go", " && next.Lock == now.Lock", ""}}},
+	{"nothing unlocks", exhaustive, "dead end", []edit{{"core/sealing/voter.go", " || unlock != nil && unlock.Round > l.Prepares.Round", ""}}},
+	{"leader ignores locks", exhaustive, "dead end", []edit{{"core/sealing/driver.go", "lock := d.standing.Lock; lock != nil", "lock := d.standing.Lock; false"}}},
+
+	{"no lock in the fleet", simulation, "P3: fork", []edit{noLock}},
+	{"vote not synced", simulation, "voted twice|P3: fork", []edit{{"role/signer/voting.go", "DB.Write(", "DB.WriteUnsynced("}}},
+	{"ledger not synced", simulation, "P2: .* restarted at", []edit{{"protocol/ledger/ledger.go", "len(head.Epochs))\n\tif err := l.db.Write(", "len(head.Epochs))\n\tif err := l.db.WriteUnsynced("}}},
+	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"role/agent/store/heads.go", "err = h.disk.Sync(HeadsFile)", "_ = err"}}},
+	{"machine's keys not synced", simulation, "P4: |is down|down: ", []edit{{"edge/disk/disk.go", "err = d.Sync(draft)", "_ = err"}}},
+	{"signer votes without a roll call", simulation, "voted twice|P3: fork", []edit{{"core/sealing/voter.go", "if !ok {", "if _ = ok; false {"}}},
+	{"leader leads without a roll call", simulation, "P2 after the coordinator's loss", []edit{{"role/replica/leader.go", "g.roll.Result(g.head())", "sealing.Standing{}, true"}}},
+	{"replica rejoins its old group", guard{"role/replica/group", "TestRestartedReplicaNeverRejoins", nil}, "--- FAIL", []edit{{"role/replica/group/founding.go", "slices.Contains(members, wire.Member{Key: g.cfg.Key, Boot: g.boot})", "true"}}},
+	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"role/replica/group/raft.go", "inc.held[0].height <= height", "true"}}},
+	{"live peers not rechecked", simulation, "P1: ", []edit{{"role/agent/peers.go", "i := len(a.peers) - 1; i >= 0", "i := -1; i >= 0"}}},
+	{"any secret disables", simulation, "P5: ", []edit{{"core/trust/notices.go", "slices.Contains(authority.Disablements, n.Secret.Hash())", "true"}}},
+}
+
+func TestEachMutantIsCaught(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-timeout=4m", "-failfast",
+				"-overlay", overlay(t, m.edits), "-run", m.guard.test, "../../"+m.guard.pkg)
+			run.Args = append(run.Args, m.guard.flags...)
+			output, err := run.CombinedOutput()
+			finding := regexp.MustCompile(".*(" + m.finds + ").*").Find(output)
+			if err == nil || finding == nil {
+				t.Fatalf("%s did not report %q:\n%s", m.guard.test, m.finds, output)
+			}
+			t.Logf("%s", finding)
+		})
+	}
+}
+
+// overlay writes the edited files, and returns the path of their index.
+func overlay(t *testing.T, edits []edit) string {
+	dir, replaced := t.TempDir(), map[string]string{}
+	for _, e := range edits {
+		original, err := filepath.Abs(filepath.Join("../..", e.file))
+		must(t, err)
+		source, err := os.ReadFile(original)
+		must(t, err)
+		if n := strings.Count(string(source), e.old); n != 1 || replaced[original] != "" {
+			t.Fatalf("%s has %q %d times, or is edited twice", e.file, e.old, n)
+		}
+		replaced[original] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "_"))
+		must(t, os.WriteFile(replaced[original], []byte(strings.Replace(string(source), e.old, e.with, 1)), 0o600))
+	}
+	index, err := json.Marshal(struct{ Replace map[string]string }{replaced})
+	must(t, err)
+	path := filepath.Join(dir, "overlay.json")
+	must(t, os.WriteFile(path, index, 0o600))
+	return path
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
