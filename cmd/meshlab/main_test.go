@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/e2e/harness"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/report"
 )
@@ -41,6 +42,9 @@ func withPrograms(run func() int) (code int, err error) {
 	defer os.RemoveAll(bin)
 	if output, err := exec.Command("go", "build", "-o", bin, "meshlock/cmd/meshlab", "meshlock/cmd/meshlock").CombinedOutput(); err != nil {
 		return 0, fmt.Errorf("%w\n%s", err, output)
+	}
+	if err := harness.ShareHost(); err != nil {
+		return 0, err
 	}
 	return run(), nil
 }

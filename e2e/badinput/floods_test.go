@@ -81,9 +81,10 @@ func flood(t *testing.T, links int, open func(context.Context, int) (net.Conn, e
 				release()
 				_ = conn.SetDeadline(time.Now()) // or TLS would wait to say goodbye
 				if secured, ok := conn.(interface{ NetConn() net.Conn }); ok {
-					conn = secured.NetConn()
+					secured.NetConn().Close()
+				} else {
+					conn.Close()
 				}
-				conn.Close()
 			}
 		})
 	}

@@ -35,7 +35,12 @@ const (
 	permitPort, metricsPort, socksPort, wireGuardPort = 7413, 9100, 1080, 7412
 )
 
-func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
+func TestMain(m *testing.M) {
+	if err := harness.TakeHost(); err != nil {
+		panic(err)
+	}
+	os.Exit(harness.Main(m))
+}
 
 // A target is a network with every listener open.
 type target struct {

@@ -34,8 +34,11 @@ func Main(m *testing.M) int {
 			err = os.Chmod(dir, 0o755)
 		}
 	}
+	if err == nil {
+		err = ShareHost()
+	}
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "building meshlock:", err)
+		fmt.Fprintln(os.Stderr, "preparing the tests:", err)
 		return 1
 	}
 	return m.Run()

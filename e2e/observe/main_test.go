@@ -1,24 +1,10 @@
 package observe_test
 
 import (
-	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
+
+	"meshlock/e2e/harness"
 )
 
-var program string
-
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "meshlock-observe-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(dir)
-	program = filepath.Join(dir, "meshlock")
-	if out, err := exec.Command("go", "build", "-o", program, "meshlock/cmd/meshlock").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v: %s", err, out))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/e2e/harness"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
@@ -47,7 +48,7 @@ func start(t *testing.T, names ...string) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	n := &network{t: t, ctx: ctx}
-	n.Network = must(localnet.Start(ctx, localnet.Config{Binary: program, Dir: t.TempDir(), Replicas: 3, Signers: 4}))(t)
+	n.Network = must(localnet.Start(ctx, localnet.Config{Binary: harness.Binary, Dir: t.TempDir(), Replicas: 3, Signers: 4}))(t)
 	t.Cleanup(n.Stop)
 	n.signer = n.Signers[0]
 	for i, name := range names {
