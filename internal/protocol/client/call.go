@@ -102,7 +102,7 @@ func (call *Call) next() {
 	}
 	call.pause = min(max(2*call.pause, firstPause), lastPause)
 	call.asked = nil
-	call.after(c.jittered(call.pause), call.next)
+	call.after(node.Jitter(c.env, call.pause/2, call.pause), call.next)
 }
 
 func (call *Call) send(r *replica) {

@@ -195,11 +195,6 @@ func (r *replica) Closed(_ node.Link, cause error) {
 	c.eachCall(func(call *Call) { call.unlinked(r, cause) })
 	if c.cfg.Standing {
 		r.redial = min(max(2*r.redial, firstRedial), lastRedial)
-		c.env.After(c.jittered(r.redial), r.dial)
+		c.env.After(node.Jitter(c.env, r.redial/2, r.redial), r.dial)
 	}
-}
-
-// jittered returns between half of d and all of it.
-func (c *Client) jittered(d time.Duration) time.Duration {
-	return d/2 + time.Duration(c.env.Rand().Int64N(int64(d/2)+1))
 }

@@ -47,9 +47,9 @@ type gossip struct {
 }
 
 func startGossip(r *Relay) *gossip {
-	g := &gossip{Relay: r, visitDue: r.env.Uptime() + jitter(r.env, emptyVisitAfter), answeredAt: -answerEvery}
+	g := &gossip{Relay: r, visitDue: r.env.Uptime() + node.Jitter(r.env, emptyVisitAfter, 2*emptyVisitAfter), answeredAt: -answerEvery}
 	r.env.AcceptProbes(g.onProbe)
-	g.timer = r.env.After(jitter(r.env, 2*probeEvery)-2*probeEvery, g.tick)
+	g.timer = r.env.After(node.Jitter(r.env, 0, 2*probeEvery), g.tick)
 	return g
 }
 
@@ -59,12 +59,12 @@ func (g *gossip) stop() {
 }
 
 func (g *gossip) tick() {
-	g.timer = g.env.After(jitter(g.env, probeEvery), g.tick)
+	g.timer = g.env.After(node.Jitter(g.env, probeEvery, 2*probeEvery), g.tick)
 	if partner, ok := g.partner(); ok {
 		g.probe(partner, false)
 	}
 	if now := g.env.Uptime(); now >= g.visitDue && (g.crowded || g.feed.Stale() || g.feed.State().Height() == 0 && !g.main.promising()) {
-		g.visitDue = now + jitter(g.env, staleVisitEvery)
+		g.visitDue = now + node.Jitter(g.env, staleVisitEvery, 2*staleVisitEvery)
 		g.crowded = false
 		g.lookElsewhere()
 	}
@@ -127,7 +127,7 @@ func (g *gossip) onProbe(datagram []byte) {
 	} else {
 		g.leads = append(g.leads, probe.Slot)
 		// One depot may get a wave early. All that hear from it must not visit, or they fill its uplink.
-		wait := max(jitter(g.env, grace)*time.Duration(len(g.leads)), g.feed.AwaitWave(probe.Height))
+		wait := max(node.Jitter(g.env, grace, 2*grace)*time.Duration(len(g.leads)), g.feed.AwaitWave(probe.Height))
 		g.env.After(wait, func() { g.followLead(probe, sender.Address) })
 	}
 }

@@ -10,7 +10,6 @@ package relay
 import (
 	"net/netip"
 	"slices"
-	"time"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -200,9 +199,4 @@ func (r *Relay) replicas(start int, beat uint8, askSources bool) []candidate {
 		plan[i] = candidate{address: k.Address, key: k.Key, beat: beat, replica: true, askSources: askSources}
 	}
 	return plan
-}
-
-// jitter returns a time between d and twice d.
-func jitter(env node.Env, d time.Duration) time.Duration {
-	return d + time.Duration(env.Rand().Int64N(int64(d)))
 }

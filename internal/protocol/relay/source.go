@@ -137,7 +137,8 @@ func (s *source) tryNext() {
 			r.feed.Follow(a.link, a.beat)
 		}
 	}
-	s.after(jitter(r.env, s.hedge()), s.tryNext)
+	hedge := s.hedge()
+	s.after(node.Jitter(r.env, hedge, 2*hedge), s.tryNext)
 }
 
 // hedge is the time until another candidate is tried. A whole fleet may start
@@ -178,7 +179,7 @@ func (s *source) exhausted() {
 	if limit == reviewEvery {
 		s.watch()
 	} else {
-		s.after(jitter(s.relay.env, s.pause), s.search)
+		s.after(node.Jitter(s.relay.env, s.pause, 2*s.pause), s.search)
 	}
 }
 
@@ -197,7 +198,8 @@ func (s *source) settle(a *attempt) {
 // watch replaces a source that goes silent, and reviews a place on a replica.
 func (s *source) watch() {
 	r := s.relay
-	review := r.env.Uptime() + jitter(r.env, max(s.pause, time.Second))
+	pause := max(s.pause, time.Second)
+	review := r.env.Uptime() + node.Jitter(r.env, pause, 2*pause)
 	limit := s.current.patience()
 	var check func()
 	check = func() {
@@ -306,7 +308,7 @@ func (a *attempt) Closed(node.Link, error) {
 	switch {
 	case wasCurrent:
 		s.searching, s.silent, s.pause = false, false, 0
-		s.after(jitter(s.relay.env, minPause/10), s.search)
+		s.after(node.Jitter(s.relay.env, minPause/10, minPause/5), s.search)
 	case s.searching:
 		s.tryNext()
 	}

@@ -235,15 +235,10 @@ func (a *Agent) raise(alarm Alarm, advice string) {
 	}
 }
 
-// jittered returns between half of d and one and a half times it.
-func (a *Agent) jittered(d time.Duration) time.Duration {
-	return d/2 + time.Duration(a.env.Rand().Int64N(int64(d)))
-}
-
 // later calls f after about d, unless the timer already has a call pending.
 func (a *Agent) later(timer *node.Timer, d time.Duration, f func()) {
 	if *timer == nil {
-		*timer = a.env.After(a.jittered(d), func() {
+		*timer = a.env.After(node.Jitter(a.env, d/2, d*3/2), func() {
 			*timer = nil
 			f()
 		})
@@ -258,17 +253,9 @@ func stop(timer *node.Timer) {
 	}
 }
 
-// every calls f about once in each period.
-func (a *Agent) every(period time.Duration, f func()) {
-	a.env.After(a.jittered(period), func() {
-		a.every(period, f)
-		f()
-	})
-}
-
 func (a *Agent) startTimers() {
-	a.every(scheduleInterval, a.rotateIfDue)
+	node.Every(a.env, scheduleInterval/2, scheduleInterval*3/2, a.rotateIfDue)
 	if a.cfg.HasAddress != nil {
-		a.every(addressInterval, a.checkAddress)
+		node.Every(a.env, addressInterval/2, addressInterval*3/2, a.checkAddress)
 	}
 }

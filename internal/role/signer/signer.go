@@ -98,11 +98,11 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 			return nil, err
 		}
 	}
-	s.every(holdingsInterval, func() {
+	node.Every(env, holdingsInterval*3/4, holdingsInterval*5/4, func() {
 		s.renewNonce()
 		s.broadcast(s.holdings())
 	})
-	s.every(visitInterval, s.routineVisit)
+	node.Every(env, visitInterval*3/4, visitInterval*5/4, s.routineVisit)
 	return s, nil
 }
 
@@ -136,14 +136,6 @@ func (s *Signer) coordinators() []trust.Coordinator {
 		return s.cfg.Coordinators
 	}
 	return s.state().Authority().Coordinators
-}
-
-// every calls f about once an interval, out of step with other signers.
-func (s *Signer) every(interval time.Duration, f func()) {
-	s.env.After(interval*3/4+time.Duration(s.env.Rand().Int64N(int64(interval/2))), func() {
-		s.every(interval, f)
-		f()
-	})
 }
 
 // fatal ends the signer if err is a failure of its storage, and returns err.
