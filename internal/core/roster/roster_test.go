@@ -1,6 +1,7 @@
 package roster_test
 
 import (
+	"crypto/sha256"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -94,4 +95,76 @@ func TestPagesRebuildARosterOnlyIfAllAreThere(t *testing.T) {
 	if source.Edit().SetPage(0, make([]byte, 100)) == nil {
 		t.Error("a page of the wrong size was taken")
 	}
+}
+
+// plainRoot is the hash tree as docs/formats.md gives it.
+func plainRoot(table roster.Roster) [32]byte {
+	var level [][32]byte
+	for index := range table.Pages() {
+		level = append(level, sha256.Sum256(table.Page(index)))
+	}
+	for range 4 {
+		var above [][32]byte
+		for children := range slices.Chunk(level, 16) {
+			var joined []byte
+			for _, hash := range children {
+				joined = append(joined, hash[:]...)
+			}
+			above = append(above, sha256.Sum256(joined))
+		}
+		level = above
+	}
+	return level[0]
+}
+
+// Each draft starts from a random earlier roster, as a signer's do from its head.
+func TestBranchingEditsAndPageCopiesLeaveEveryRosterIntact(t *testing.T) {
+	type version struct {
+		table roster.Roster
+		model []roster.Entry
+	}
+	for seed, size := range []int{1, 130, 2048, 5000, 34000} {
+		r := rand.New(rand.NewPCG(uint64(seed), 1))
+		versions := []version{{}}
+		for step := range 40 {
+			parent := versions[len(versions)-1-r.IntN(min(3, max(1, step)))]
+			draft, model, edits := parent.table.Edit(), slices.Clone(parent.model), 1+r.IntN(30)
+			for ; len(model) < size || edits > 0; edits-- {
+				slot, entry := len(model), randomEntry(r)
+				if slot >= size && r.IntN(8) > 0 {
+					slot -= 1 + r.IntN(min(slot, 3000))
+				} else {
+					model = append(model, entry)
+				}
+				model[slot] = entry
+				draft.Set(uint32(slot), entry)
+			}
+			versions = append(versions, version{draft.Finish(), model})
+		}
+		for _, v := range versions[1:] {
+			expectEntries(t, v.table, v.model)
+			copied := copyDifferingPages(t, versions[r.IntN(2)].table, v.table)
+			if root := v.table.Root(); root != plainRoot(v.table) || root != copied.Root() || root != plainRoot(copied) {
+				t.Fatalf("%d slots: the root is not that of the pages", size)
+			}
+		}
+		expectEntries(t, versions[1].table, versions[1].model)
+	}
+}
+
+func copyDifferingPages(t *testing.T, base, source roster.Roster) roster.Roster {
+	t.Helper()
+	draft := base.Edit()
+	for index := range source.Pages() {
+		if index >= base.Pages() || base.PageHash(index) != source.PageHash(index) {
+			if err := draft.SetPage(index, source.Page(index)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	copied, err := draft.FinishPages(source.Slots())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return copied
 }
