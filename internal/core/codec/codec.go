@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -34,15 +35,25 @@ func Encode(v Value) []byte { return Append(make([]byte, 0, 256), v) }
 
 // Append appends the encoding of v to buf.
 func Append(buf []byte, v Value) []byte {
-	c := Coder{buf: buf}
-	v.Code(&c)
-	return c.buf
+	return run(Coder{buf: buf}, v).buf
+}
+
+// A Coder that is passed to an interface's method would be garbage after each use.
+var coders = sync.Pool{New: func() any { return new(Coder) }}
+
+// run passes v through a coder, and returns the coder as that leaves it.
+func run(start Coder, v Value) (end Coder) {
+	c := coders.Get().(*Coder)
+	*c = start
+	v.Code(c)
+	end, *c = *c, Coder{}
+	coders.Put(c)
+	return end
 }
 
 // Decode fills v from all of data. Byte strings in v share data's memory.
 func Decode(data []byte, v Value) error {
-	c := Coder{buf: data, decoding: true}
-	v.Code(&c)
+	c := run(Coder{buf: data, decoding: true}, v)
 	if c.err == nil && len(c.buf) > 0 {
 		c.Reject("%d trailing bytes", len(c.buf))
 	}

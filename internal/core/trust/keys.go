@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -104,7 +105,10 @@ type Statement []byte
 // NewStatement binds a body to its purpose and its network, so that a
 // signature means one thing in one place.
 func NewStatement(purpose string, network Hash, body codec.Value) Statement {
-	return codec.Append(append(label(make([]byte, 0, 192), purpose), network[:]...), body)
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	*buf = codec.Append(append(label((*buf)[:0], purpose), network[:]...), body)
+	return bytes.Clone(*buf)
 }
 
 // HashOf hashes a value under a purpose.

@@ -90,6 +90,8 @@ func (t *turns) serve() {
 type crowdedHost struct {
 	*host.Host
 	turns *turns
+	// newcomer is set for a machine that joins in the run, for which its operator waits.
+	newcomer bool
 
 	mu      sync.Mutex
 	posted  []func()
@@ -101,11 +103,24 @@ func (h *crowdedHost) Post(work func()) {
 	h.posted = append(h.posted, work)
 	first := len(h.posted) == 1
 	h.mu.Unlock()
-	if h.Stats().Links > 1 { // more than its source
+	if h.newcomer || h.Stats().Links > 1 { // more than its source
 		h.hurry()
 	} else if first {
 		h.turns.add(h, false)
 	}
+}
+
+// Accept hurries a machine as soon as it has a caller.
+func (h *crowdedHost) Accept(handler node.Handler) { h.Host.Accept(hurrying{handler, h}) }
+
+type hurrying struct {
+	node.Handler
+	host *crowdedHost
+}
+
+func (h hurrying) Opened(link node.Link) {
+	h.host.hurry()
+	h.Handler.Opened(link)
 }
 
 // hurry moves up a host for which somebody waits. Its old place then finds nothing to do.

@@ -125,7 +125,7 @@ func (m *machine) boot() error {
 func (l *life) startAgent() (err error) {
 	w := l.worker
 	start := record.Start{Machine: l.ID, At: w.clock.Now()}
-	env := &crowdedHost{Host: l.host, turns: w.turns}
+	env := &crowdedHost{Host: l.host, turns: w.turns, newcomer: l.token != ""}
 	l.agent, err = agent.Start(env, agent.Config{
 		Disk: l.fuse, Tunnel: watchedTunnel{l.tunnel, l, env}, Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
 	})
