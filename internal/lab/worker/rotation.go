@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -17,6 +18,10 @@ import (
 type rotations struct {
 	// turn makes the lab's rotations of one machine wait for each other.
 	turn sync.Mutex
+	// ordered counts them. The last to succeed, whose receipt is shared, began after the first served.
+	ordered atomic.Uint64
+	served  uint64
+	shared  record.Receipt
 
 	mu                     sync.Mutex
 	answeredFor, sealedFor uint32 // generations
@@ -59,20 +64,30 @@ func (r *rotations) receipt(credential *trust.Credential, now record.Time) recor
 	return receipt
 }
 
-// Rotate answers the order of that name.
+// Rotate answers the order of that name. Orders that wait together get one new
+// key, made after all of them, as the agent's own callers do.
 func (w *Worker) Rotate(order Rotation, receipt *record.Receipt) error {
 	m := w.machine(order.Machine)
 	m.recordSubmission(order)
-	m.rotations.turn.Lock()
-	defer m.rotations.turn.Unlock()
-	credential, err := m.rotate(w.ctx, order.MayFail)
-	if err != nil {
-		*receipt = record.Receipt{At: w.clock.Now(), Refused: err.Error()}
-	} else {
-		*receipt = m.rotations.receipt(credential, w.clock.Now())
-	}
+	*receipt = m.rotateInTurn(order.MayFail)
 	receipt.Submission = order.Submission
 	return nil
+}
+
+func (m *machine) rotateInTurn(mayFail bool) record.Receipt {
+	w, r := m.worker, &m.rotations
+	number := r.ordered.Add(1)
+	r.turn.Lock()
+	defer r.turn.Unlock()
+	if number > r.served {
+		waiting := r.ordered.Load()
+		credential, err := m.rotate(w.ctx, mayFail)
+		if err != nil {
+			return record.Receipt{At: w.clock.Now(), Refused: err.Error()}
+		}
+		r.served, r.shared = waiting, r.receipt(credential, w.clock.Now())
+	}
+	return r.shared
 }
 
 func (m *machine) recordSubmission(order Rotation) {

@@ -44,6 +44,12 @@ func (c *Client) Ask(build func(tag uint64) wire.Message, accept func(reply wire
 	return call
 }
 
+// KeepLinks opens links to the replicas in turn, as a request that nobody
+// answers would, and keeps them open until the call is cancelled.
+func (c *Client) KeepLinks() *Call {
+	return c.Ask(func(uint64) wire.Message { return &wire.Ping{} }, func(wire.Message) bool { return false })
+}
+
 func (c *Client) newCall(build func(tag uint64) wire.Message) *Call {
 	c.lastTag++
 	call := &Call{client: c, tag: c.lastTag, frame: wire.Encode(build(c.lastTag)), problem: ErrUnanswered}

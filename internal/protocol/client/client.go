@@ -19,7 +19,7 @@ const (
 	upkeepInterval = 500 * time.Millisecond
 	silentUpkeeps  = 6 // after which a standing link is dialled again
 	firstRedial    = 20 * time.Millisecond
-	lastRedial     = 400 * time.Millisecond
+	lastRedial     = 100 * time.Millisecond
 )
 
 var (
@@ -98,6 +98,10 @@ func (c *Client) SetCoordinators(coordinators []trust.Coordinator) {
 		}
 	}
 }
+
+// PreferAnother starts later requests at the next replica. It is for a caller
+// that has come to doubt the last answer.
+func (c *Client) PreferAnother() { c.preferred = (c.preferred + 1) % max(len(c.replicas), 1) }
 
 // Links returns the open links, in the order of the coordinators.
 func (c *Client) Links() (links []node.Link) {

@@ -97,3 +97,8 @@ func (v *visitor) Closed(link node.Link, _ error) {
 		v.done()
 	}
 }
+
+// VisitAt is Visit to one machine. It calls done when the visit has ended.
+func VisitAt(env node.Env, f *feed.Feed, address netip.AddrPort, done func()) {
+	visit(env, f, candidate{address: address.String()}, done)
+}

@@ -49,6 +49,7 @@ type Agent struct {
 	joining  *joining
 	rotation rotation
 	leaving  leaving
+	await    *await // nil unless the head is below one of the machine's own updates
 
 	peers    []*livePeer // by slot
 	contacts []*contact
@@ -181,6 +182,7 @@ func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 	a.locate(applied)
 	a.keepRevouches(applied)
 	a.client.SetCoordinators(a.coordinators())
+	a.reviewAwait()
 	a.reconsider()
 }
 

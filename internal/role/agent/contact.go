@@ -88,7 +88,9 @@ func (c *contact) startOver() {
 
 // Opened implements node.Handler.
 func (c *contact) Opened(link node.Link) {
+	now := c.agent.env.Uptime()
 	c.open = true
+	c.agent.rotation.rest.dialled(now, now-c.began)
 	c.agent.feed.Attach(link, feed.Patient)
 	c.advance()
 }
@@ -214,6 +216,7 @@ func (c *contact) judge() {
 	if c.want == nil {
 		c.greet()
 	}
+	a.rotation.rest.used(a.env.Uptime())
 	a.notePlace(credential, c.theirs.Address)
 	a.reached(peer)
 	if c.want != nil && c.open && c.theirs.Height == a.head.Height() {

@@ -21,9 +21,13 @@ type coordinator struct {
 	served      *trust.State
 	notices     []trust.Notice
 	withholding bool
+	// deaf is a machine whose requests it answers, but to which it serves no feed.
+	deaf trust.PublicKey
 	// holding keeps submissions unsealed and unanswered, in held.
 	holding bool
 	held    []trust.Update
+	// falseRefusals is how many joins it is yet to refuse without cause.
+	falseRefusals int
 	// tamper, if set, replaces each credential that it hands out.
 	tamper func(*trust.Credential) *trust.Credential
 	sealed map[trust.Hash]uint64
@@ -86,12 +90,16 @@ func (c *coordinator) Received(link node.Link, message wire.Message) {
 		c.submit(link, m)
 	case *wire.Join:
 		reply := &wire.JoinReply{Tag: m.Tag}
-		if !errors.As(c.admit(&m.Request), &reply.Refusal) {
+		if c.falseRefusals > 0 {
+			c.falseRefusals, reply.Refusal = c.falseRefusals-1, trust.ErrTokenExpired
+		} else if !errors.As(c.admit(&m.Request), &reply.Refusal) {
 			reply.Credential = c.handOut(c.net.Directory.ByIdentity(m.Request.Application.Identity))
 		}
 		node.Send(link, reply)
 	default:
-		c.feed.Handle(link, message)
+		if link.Peer() != c.deaf {
+			c.feed.Handle(link, message)
+		}
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
-	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -33,11 +32,9 @@ type Admission struct {
 // credential, once a durable head holds it. Every request repeats the same
 // application, so an interrupted join costs no second use of the token.
 type joining struct {
-	call  *client.Call
-	timer node.Timer
-	offer Admission // not yet verified
-	// early says that the offer came before the first roster did.
-	early   bool
+	call    *client.Call
+	timer   node.Timer
+	offer   Admission // not yet verified
 	refusal error
 	waiters []func(Admission, error)
 }
@@ -83,10 +80,6 @@ func (a *Agent) startJoining() {
 // pursueJoin asks for admission, once the node key is durable.
 func (a *Agent) pursueJoin() {
 	j := a.joining
-	if j != nil && j.early && a.head.Height() > 0 {
-		j.early = false // that roster is older than the offer, so ask again now
-		stop(&j.timer)
-	}
 	if j == nil || j.call != nil || j.timer != nil || a.keys.genesis == nil || a.storage.keysUnsaved || a.self.credential != nil {
 		return
 	}
@@ -96,6 +89,9 @@ func (a *Agent) pursueJoin() {
 		}
 		return // opening has come back here
 	}
+	if j.offer.Credential != nil || j.refusal != nil {
+		a.client.PreferAnother()
+	}
 	application := a.keys.application()
 	if a.keys.enrolment.Token == nil {
 		j.call = a.client.Lookup(0, application.Name, func(found *trust.Credential) bool {
@@ -104,11 +100,19 @@ func (a *Agent) pursueJoin() {
 		return
 	}
 	request := a.keys.enrolment.Token.Request(application)
+	doubted := false // one replica's refusal is believed only when it is heard again
 	j.call = a.client.Ask(
 		func(tag uint64) wire.Message { return &wire.Join{Tag: tag, Request: request} },
 		func(m wire.Message) bool {
 			reply, ok := m.(*wire.JoinReply)
-			return ok && !reply.Retry() && a.joinAnswered(reply)
+			if !ok || reply.Retry() {
+				return false
+			}
+			if reply.Credential == nil && !doubted {
+				doubted = true
+				return false
+			}
+			return a.joinAnswered(reply)
 		})
 }
 
@@ -127,9 +131,7 @@ func (a *Agent) joinAnswered(reply *wire.JoinReply) bool {
 	}
 	j.refusal, j.offer = nil, Admission{offered, reply.Update, reply.Head}
 	a.later(&j.timer, rejoinDelay, a.pursueJoin)
-	if j.early = a.head.Height() == 0; !j.early {
-		a.hurry(offered.Admitted)
-	}
+	a.awaitHeight(offered.Admitted, nil)
 	a.locate(nil)
 	a.settle()
 	return true
@@ -166,31 +168,6 @@ func (a *Agent) announceJoin() {
 	own := a.self.credential
 	a.env.Log().Info("joined", "name", own.Name, "depot", own.Depot, "address", trust.MeshAddress(own.Slot))
 	j.tell(j.offer, nil)
-}
-
-// replicaLinks hears of the short links on which the client makes requests.
-type replicaLinks struct{ *Agent }
-
-func (a replicaLinks) Opened(link node.Link) {
-	a.places.seenAs = link.Local().Addr().Unmap().WithZone("")
-}
-
-func (a replicaLinks) Received(link node.Link, message wire.Message) {
-	if a.feed != nil {
-		a.feed.Handle(link, message)
-	}
-}
-
-func (a replicaLinks) Closed(link node.Link, cause error) { inbound(a).Closed(link, cause) }
-
-// hurry fetches a height that the machine itself waits for from the replicas
-// that it has just spoken to, instead of waiting for the relay tree.
-func (a *Agent) hurry(height uint64) {
-	if a.head.Height() < height {
-		for _, link := range a.client.Links() {
-			a.feed.Attach(link, feed.Visit)
-		}
-	}
 }
 
 // ownAddress is where the machine is now, as far as it knows.

@@ -34,7 +34,7 @@ func (a *Agent) Leave(done func(error)) {
 			l.tell(err)
 			return
 		}
-		a.spread(receipt)
+		a.awaitReceipt(receipt)
 	})
 }
 

@@ -51,6 +51,8 @@ type rotation struct {
 	made     trust.NodeKey
 	healing  bool
 	lastMade time.Duration
+
+	rest keyRest
 }
 
 // rotationTime is when the key was made, by two clocks that can each be wrong.
@@ -112,7 +114,11 @@ func (a *Agent) Rotate(done func(Rotation, error)) {
 // pursueRotation makes the next key if one is called for, and submits it.
 func (a *Agent) pursueRotation() {
 	r := &a.rotation
-	if a.keys.submitted() == nil && (r.wanted || !a.self.keyed && !a.keys.yielded) {
+	switch {
+	case a.keys.submitted() != nil:
+	case r.wanted && a.self.keyed && r.rest.goesOn(a.env.Uptime(), len(a.wants) > 0):
+		a.later(&r.rest.timer, restStep, a.settle)
+	case r.wanted || !a.self.keyed && !a.keys.yielded:
 		a.makeKey()
 	}
 	if next := a.keys.submitted(); next != nil && r.call == nil && r.timer == nil && !a.storage.keysUnsaved {
@@ -159,19 +165,12 @@ func (a *Agent) submit(claim trust.Claim) {
 		switch {
 		case err == nil:
 			r.step(a, RotationAcknowledged, claim)
-			a.spread(receipt)
+			a.awaitReceipt(receipt)
 		case errors.Is(err, trust.ErrNodeKeyTaken) && len(a.keys.nodeKeys) < maxNodeKeys:
 			a.makeKey() // the refused key is kept, in case the refusal is a lie
 		}
 	})
 	r.step(a, RotationSubmitted, claim)
-}
-
-// spread puts a receipt's block into the feed, so that a coordinator cannot keep
-// an update that it has acknowledged from the fleet.
-func (a *Agent) spread(receipt client.Receipt) {
-	_ = a.feed.Offer(receipt.Blocks) // fails if the machine is behind
-	a.hurry(receipt.Head.Height)
 }
 
 func (r *rotation) step(a *Agent, step RotationStep, claim trust.Claim) {

@@ -71,9 +71,11 @@ func (a *Agent) show(credential *trust.Credential) {
 	old, key := a.self.credential, a.keys.holds(credential)
 	a.self.credential, a.self.fingerprint, a.self.keyed = credential, credential.Fingerprint(), key != nil
 	if old != nil && old.NodeKey != credential.NodeKey {
-		// Peers would go on sending to the old key until this head reached them.
+		a.rotation.rest.switched(a.env.Uptime(), len(a.peers) > 0)
+		// Peers would go on sending to the old key until this head reached them. Even one
+		// that an open contact lets in again is dialled, for it may have hung up.
 		for _, p := range a.peers {
-			a.env.Post(func() { a.needed(p.Credential.Slot) })
+			a.env.Post(func() { _, _ = a.wantSlot(p.Credential.Slot) })
 		}
 		a.dropPeers(errOwnKeyChanged)
 	}

@@ -58,6 +58,9 @@ func (s *Signer) receiveJoin(link node.Link, m *wire.Join) {
 		reply := &wire.JoinReply{Tag: m.Tag, Credential: admitted.Credential, Update: admitted.Update, Head: admitted.Head}
 		errors.As(err, &reply.Refusal) // any other error asks for a retry
 		node.Send(link, reply)
+		if err == nil {
+			s.escort(admitted.Credential.Address)
+		}
 	}
 	if a := s.joins.byIdentity[m.Request.Application.Identity]; a != nil && a.Application == m.Request.Application {
 		a.waiters = addWaiter(a.waiters, done) // a retry, which is not worth verifying again

@@ -17,6 +17,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -74,11 +75,12 @@ type Signer struct {
 	presence    presence
 	postage     map[route]*rate.Limiter
 	visits      visits
+	escorts     map[netip.AddrPort]bool
 }
 
 // Start opens the signer's store and dials the replicas.
 func Start(env node.Env, cfg Config) (*Signer, error) {
-	s := &Signer{env: env, cfg: cfg, verifier: new(trust.Verifier)}
+	s := &Signer{env: env, cfg: cfg, verifier: new(trust.Verifier), escorts: map[netip.AddrPort]bool{}}
 	var err error
 	if s.ledger, err = ledger.Open(cfg.DB, cfg.Genesis, s.verifier); err != nil {
 		return nil, err
