@@ -229,10 +229,16 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onBlocks(f.hear(link), m)
 	case *wire.Checkpoints:
 		f.takeAnswer(f.hear(link), func(p *peer) { f.onCheckpoints(p, m) })
+	case *wire.Offer:
+		f.hear(link).offered = true
 	case *wire.PullPages:
-		f.onPullPages(f.hear(link), m)
-	case *wire.Pages:
-		f.takeAnswer(f.hear(link), func(p *peer) { f.onPages(p, m) })
+		f.servePages(f.hear(link), &pageRequest{m.First, m})
+	case *wire.PullRun:
+		f.servePages(f.hear(link), &pageRequest{m.First, m})
+	case *wire.PullChanges:
+		f.servePages(f.hear(link), &pageRequest{m.First, m})
+	case *wire.Pages, *wire.Run, *wire.Changes:
+		f.takeAnswer(f.hear(link), func(p *peer) { f.onRoster(p, m) })
 	case *wire.Notices:
 		f.onNotices(f.hear(link), m)
 	case *wire.Fresh:

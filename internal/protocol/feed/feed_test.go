@@ -68,6 +68,14 @@ func (w *world) awaitHead(n *feedtest.Node, limit time.Duration) {
 	w.await("the head", limit, func() bool { return n.Store.Head.Head() == w.State.Head() })
 }
 
+func isRoster(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Pages, *wire.Run, *wire.Changes:
+		return true
+	}
+	return false
+}
+
 func TestSyncCostDoesNotGrowWithTheLog(t *testing.T) {
 	w := newWorld(t, 1000)
 	starts := []*trust.State{w.Begin(), w.State}
@@ -133,11 +141,13 @@ func TestAPatientLinkLeavesOnlyAFewBlocksToAWorkingTree(t *testing.T) {
 func TestSpoiltAnswersAreRefusedAndAnotherSourceIsAsked(t *testing.T) {
 	for name, spoil := range map[string]func(wire.Message) bool{
 		"silence":  func(m wire.Message) bool { _, have := m.(*wire.Have); return have },
-		"no pages": func(m wire.Message) bool { _, pages := m.(*wire.Pages); return !pages },
+		"no pages": func(m wire.Message) bool { return !isRoster(m) },
 		"bytes": func(m wire.Message) bool {
 			switch m := m.(type) {
 			case *wire.Pages:
 				m.Pages[0] = append([]byte{1, 2, 3}, m.Pages[0][3:]...)
+			case *wire.Run:
+				m.Bytes = append([]byte{1, 2, 3}, m.Bytes[3:]...)
 			case *wire.Blocks:
 				m.Blocks[len(m.Blocks)-1].Seal.Round++
 			}
@@ -185,7 +195,7 @@ func TestACrowdOfEmptyMachinesTakesTurns(t *testing.T) {
 		switch m.(type) {
 		case *wire.Checkpoints:
 			underWay++
-		case *wire.Pages:
+		case *wire.Run:
 			underWay--
 		}
 		most = max(most, underWay)
@@ -333,7 +343,7 @@ func TestAFarBehindNodeSparesAContactWhileItsSourceCanServeIt(t *testing.T) {
 	w.rotate(300)
 	source, contact, sent := w.source(), w.source(), 0
 	w.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
-		if _, pages := m.(*wire.Pages); pages && from == contact.Node {
+		if isRoster(m) && from == contact.Node {
 			sent++
 		}
 		return true

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -55,17 +54,10 @@ type pull struct {
 	// unreadable is set when its blocks would not replay, perhaps because they
 	// follow newer rules. Checkpoints work regardless.
 	unreadable bool
+	// offered is set once it has sent a wire.Offer, and misled once a roster that it sent was wrong.
+	offered, misled bool
 	failures   int
 	restUntil  time.Duration
-}
-
-// A jump is a verified checkpoint whose pages are arriving.
-type jump struct {
-	trail trust.Trail
-	base  roster.Roster
-	// draft is nil while checkpoints are still arriving.
-	draft *roster.Draft
-	next  uint32
 }
 
 // AwaitWave returns how long the tree may yet take to bring a height with its next wave.
@@ -88,11 +80,6 @@ func (f *Feed) leftToTree(p *peer) bool {
 	return f.AwaitWave(p.height) > 0 || p.height > far && slices.ContainsFunc(f.peers, func(source *peer) bool {
 		return source.follow != 0 && source.failures == 0 && (source.height > far || f.env.Uptime()-source.since < passedOverFor)
 	})
-}
-
-// Jumping reports whether the pages of a verified newer head are arriving.
-func (f *Feed) Jumping() bool {
-	return slices.ContainsFunc(f.peers, func(p *peer) bool { return p.jump != nil && p.jump.draft != nil })
 }
 
 // Hurry pulls what a link has at once, even if it was attached as Patient.
@@ -217,7 +204,12 @@ func (f *Feed) onBlocks(p *peer, m *wire.Blocks) {
 		f.drain(p)
 	}
 	first := len(p.inbox) == 0
-	if p.inbox = append(p.inbox, m.Blocks...); !f.preferred(p) {
+	if first {
+		p.inbox = slices.Clip(m.Blocks)
+	} else {
+		p.inbox = append(p.inbox, m.Blocks...)
+	}
+	if !f.preferred(p) {
 		f.drain(p) // now, so that the time is counted against its link
 	} else if first {
 		f.env.Post(func() { f.drain(p) })
@@ -269,99 +261,4 @@ func (f *Feed) pulled(p *peer) {
 		f.sendHave(p)
 	}
 	f.pullSoon()
-}
-
-// takeAnswer handles part of a jump. What comes down the tree is bulk work, and
-// goes behind the messages already read. A contact's has traffic waiting for it.
-func (f *Feed) takeAnswer(p *peer, handle func(*peer)) {
-	if p.follow == 0 {
-		handle(p)
-	} else if p.asked && !p.answerPosted {
-		p.answerPosted = true
-		f.env.Post(func() {
-			p.answerPosted = false
-			handle(p)
-		})
-	}
-}
-
-func (f *Feed) onCheckpoints(p *peer, m *wire.Checkpoints) {
-	if !p.asked || f.pullMode(p) == wire.PullBlocks || p.jump != nil && p.jump.draft != nil {
-		return
-	}
-	if p.jump == nil {
-		p.jump = &jump{trail: f.State().Trail, base: f.State().Roster}
-	}
-	j, checkpoints := p.jump, m.Checkpoints
-	for len(checkpoints) > 0 && checkpoints[0].Header.Height <= j.trail.Height() {
-		checkpoints = checkpoints[1:]
-	}
-	if len(checkpoints) == 0 {
-		f.rest(p)
-		f.pulled(p)
-		return
-	}
-	trail, err := j.trail.Follow(f.verifier, checkpoints)
-	if err != nil {
-		f.failed(p, err)
-		return
-	}
-	j.trail, p.height = trail, max(p.height, trail.Height())
-	if m.More {
-		f.ask(p, &wire.Pull{After: trail.Height(), Mode: wire.PullCheckpoints})
-		return
-	}
-	j.draft = j.base.Edit()
-	f.continueJump(p)
-}
-
-func (f *Feed) onPages(p *peer, m *wire.Pages) {
-	j := p.jump
-	if j == nil || j.draft == nil {
-		return
-	}
-	if len(m.Pages) != int(min(wire.PagesPerPull, roster.PagesFor(j.trail.Summary.Slots)-j.next)) {
-		f.failed(p, roster.ErrBadPage)
-		return
-	}
-	for _, page := range m.Pages {
-		if len(page) > 0 {
-			if err := j.draft.SetPage(j.next, page); err != nil {
-				f.failed(p, err)
-				return
-			}
-		}
-		j.next++
-	}
-	f.continueJump(p)
-}
-
-// continueJump asks for the next pages, or adopts the head once all are in.
-func (f *Feed) continueJump(p *peer) {
-	j := p.jump
-	overtaken := j.trail.Height() <= f.State().Height()
-	if !overtaken && j.next < roster.PagesFor(j.trail.Summary.Slots) {
-		request := &wire.PullPages{First: j.next}
-		for page := j.next; page < min(j.next+wire.PagesPerPull, j.base.Pages()); page++ {
-			request.Held = append(request.Held, shortPageHash(j.base, page))
-		}
-		f.ask(p, request)
-		return
-	}
-	p.asked, p.jump, p.unreadable = false, nil, false
-	if !overtaken {
-		next, err := j.trail.Complete(j.draft)
-		if err == nil {
-			err = f.advance(p, next, nil)
-		}
-		if err != nil {
-			f.failed(p, err)
-		}
-	}
-	f.pulled(p)
-}
-
-func shortPageHash(r roster.Roster, page uint32) [16]byte {
-	hash := r.PageHash(page)
-	return [16]byte(hash[:])
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -33,21 +34,27 @@ const (
 type server struct {
 	transfers, queue []*peer
 	transferTimer    node.Timer
-	// wholePages holds the answers to empty machines while transfers last, so
+	// runs holds the answers to empty machines while transfers last, so
 	// that a crowd of them shares one encoding.
-	wholePages map[pageRun]wire.Frame
+	runs map[runName]wire.Frame
 }
 
-type pageRun struct {
+type runName struct {
 	height uint64
 	first  uint32
+}
+
+// A pageRequest is a PullPages, PullRun or PullChanges.
+type pageRequest struct {
+	first   uint32
+	message wire.Message
 }
 
 // transfer is what one peer has asked of us.
 type transfer struct {
 	waiting *wire.Pull
 	// resuming is the next request of one that was slow and lost its turn.
-	resuming *wire.PullPages
+	resuming *pageRequest
 	serving  bool
 	// leadsTo is the height that the transfer will bring it to.
 	leadsTo  uint64
@@ -81,7 +88,7 @@ func (f *Feed) serveQueue() {
 		m := p.waiting
 		if next := p.resuming; next != nil {
 			p.resuming, p.serving, f.transfers = nil, true, append(f.transfers, p)
-			f.onPullPages(p, next)
+			f.servePages(p, next)
 			continue
 		}
 		if m == nil {
@@ -95,7 +102,7 @@ func (f *Feed) serveQueue() {
 		}
 	}
 	if len(f.transfers) == 0 {
-		f.wholePages = nil
+		f.runs = nil
 	} else if f.transferTimer == nil {
 		f.transferTimer = f.env.After(time.Second, f.expireTransfers)
 	}
@@ -156,11 +163,12 @@ func (f *Feed) sendCheckpoints(p *peer, after uint64) {
 		size += len(codec.Encode(&checkpoint))
 		answer.Checkpoints = append(answer.Checkpoints, checkpoint)
 	}
+	f.send(p, wire.Encode(&wire.Offer{}))
 	f.send(p, wire.Encode(&answer))
 }
 
-func (f *Feed) onPullPages(p *peer, m *wire.PullPages) {
-	if p.pinned == nil || m.First >= p.pinned.Roster.Pages() || m.First%wire.PagesPerPull != 0 {
+func (f *Feed) servePages(p *peer, r *pageRequest) {
+	if p.pinned == nil || r.first >= p.pinned.Roster.Pages() || r.first%wire.PagesPerPull != 0 {
 		f.send(p, wire.Encode(&wire.Pages{}))
 		return
 	}
@@ -168,31 +176,38 @@ func (f *Feed) onPullPages(p *peer, m *wire.PullPages) {
 		if p.resuming == nil {
 			f.queue = slices.Insert(f.queue, 0, p)
 		}
-		p.resuming = m
+		p.resuming = r
 		f.serveQueue()
 		return
 	}
 	p.activeAt = f.env.Uptime()
-	if len(m.Held) > 0 {
-		f.send(p, differingPages(p.pinned, m))
-		return
+	switch table := p.pinned.Roster; m := r.message.(type) {
+	case *wire.PullRun:
+		f.send(p, f.wholeRun(p.pinned, m.First))
+	case *wire.PullChanges:
+		f.send(p, wire.Encode(&wire.Changes{Changes: table.Unlike(m.First, wire.PagesPerPull, m.Tags)}))
+	case *wire.PullPages:
+		f.send(p, wire.Encode(differingPages(table, m)))
 	}
-	run := pageRun{p.pinned.Height(), m.First}
-	if f.wholePages[run] == nil {
-		if f.wholePages == nil || len(f.wholePages) >= maxTransfers {
-			f.wholePages = map[pageRun]wire.Frame{}
-		}
-		f.wholePages[run] = differingPages(p.pinned, m)
-	}
-	f.send(p, f.wholePages[run])
 }
 
-func differingPages(state *trust.State, m *wire.PullPages) wire.Frame {
-	pages := make([][]byte, min(wire.PagesPerPull, state.Roster.Pages()-m.First))
+func (f *Feed) wholeRun(state *trust.State, first uint32) wire.Frame {
+	name := runName{state.Height(), first}
+	if f.runs[name] == nil {
+		if f.runs == nil || len(f.runs) >= maxTransfers {
+			f.runs = map[runName]wire.Frame{}
+		}
+		f.runs[name] = wire.Encode(&wire.Run{Run: state.Roster.Run(first)})
+	}
+	return f.runs[name]
+}
+
+func differingPages(table roster.Roster, m *wire.PullPages) *wire.Pages {
+	pages := make([][]byte, min(wire.PagesPerPull, table.Pages()-m.First))
 	for i := range pages {
-		if index := m.First + uint32(i); i >= len(m.Held) || m.Held[i] != shortPageHash(state.Roster, index) {
-			pages[i] = state.Roster.Page(index)
+		if index := m.First + uint32(i); i >= len(m.Held) || m.Held[i] != shortPageHash(table, index) {
+			pages[i] = table.Page(index)
 		}
 	}
-	return wire.Encode(&wire.Pages{Pages: pages})
+	return &wire.Pages{Pages: pages}
 }

@@ -12,7 +12,7 @@ import (
 const (
 	MaxFeedBlocks  = 1 << 14
 	MaxCheckpoints = 512
-	PagesPerPull   = 128
+	PagesPerPull   = roster.RunPages
 	MaxNotices     = 256
 	MaxSources     = 8
 )
@@ -207,7 +207,7 @@ func (m *Sources) Code(c *codec.Coder) {
 }
 
 // A Probe is the gossip datagram. The receiver answers or dials the address
-// that its own roster has for the slot, never the datagram's source.
+// that its own roster has for the slot. Only a stale one tries the datagram's source.
 type Probe struct {
 	// Network is the start of the network's hash.
 	Network [4]byte

@@ -2,7 +2,7 @@
 //
 // Keys, heads and notices are separate files, so damage to one costs nothing of
 // the others. Small files are replaced whole. The file of heads is a snapshot
-// followed by the blocks since, so a new head costs one append and one sync.
+// followed by the blocks and short jumps since, so a new head costs one append and one sync.
 // Checksums only tell damage from an unfinished write: whatever is loaded is
 // verified again from the genesis.
 package store
@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
@@ -89,14 +90,29 @@ func (h *Heads) load(v *trust.Verifier, pool *roster.Pool, records []record) err
 	h.state, h.snapshotSize = state, len(records[0].body)
 	var blocks []trust.SealedBlock
 	for _, r := range records[1:] {
+		body := slices.Clone(r.body) // so that the rest of the file can be collected
+		h.journalSize += headerSize + len(body)
+		if r.kind == kindJump {
+			if err := h.replay(v, blocks); err != nil {
+				return err
+			}
+			if err := h.loadJump(v, body); err != nil {
+				return err
+			}
+			blocks = nil
+			continue
+		}
 		var batch []trust.SealedBlock
-		// The copy lets the rest of the file be collected.
-		if err := codec.Decode(slices.Clone(r.body), blockList(&batch)); err != nil {
+		if err := codec.Decode(body, blockList(&batch)); err != nil {
 			return err
 		}
-		blocks, h.journalSize = append(blocks, batch...), h.journalSize+headerSize+len(r.body)
+		blocks = append(blocks, batch...)
 	}
-	state, applied, err := state.Replay(v, blocks)
+	return h.replay(v, blocks)
+}
+
+func (h *Heads) replay(v *trust.Verifier, blocks []trust.SealedBlock) error {
+	state, applied, err := h.state.Replay(v, blocks)
 	if err != nil {
 		return err
 	}
@@ -129,7 +145,7 @@ func (h *Heads) Relaying() { h.recent.demand = relayHeads }
 // Append makes next, the result of the applied blocks, the durable head.
 func (h *Heads) Append(next *trust.State, applied []trust.Applied) error {
 	blocks := trust.SealedBlocks(applied)
-	save := func() error { return h.journal(next.Height(), blocks) }
+	save := func() error { return h.journal(kindBlocks, next.Height(), blockList(&blocks)) }
 	if h.unsound {
 		save = func() error { return h.rewrite(next) }
 	}
@@ -142,12 +158,14 @@ func (h *Heads) Append(next *trust.State, applied []trust.Applied) error {
 	return nil
 }
 
-func (h *Heads) journal(height uint64, blocks []trust.SealedBlock) error {
-	room := 0
-	for i := range blocks {
-		room += weight(&blocks[i])
-	}
-	pieces, size := frame(kindBlocks, height, codec.Append(make([]byte, 0, room), blockList(&blocks)))
+// encodings recycles the memory in which records are encoded.
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
+
+func (h *Heads) journal(kind recordKind, height uint64, body codec.Value) error {
+	encoding := encodings.Get().(*[]byte)
+	defer encodings.Put(encoding)
+	*encoding = codec.Append((*encoding)[:0], body)
+	pieces, size := frame(kind, height, *encoding)
 	err := h.disk.Append(HeadsFile, pieces...)
 	if err == nil {
 		err = h.disk.Sync(HeadsFile)
@@ -157,15 +175,6 @@ func (h *Heads) journal(height uint64, blocks []trust.SealedBlock) error {
 		return fmt.Errorf("storing head %d: %w", height, err)
 	}
 	h.journalSize += size
-	return nil
-}
-
-// Jump makes a head that was fetched as pages the durable one.
-func (h *Heads) Jump(next *trust.State) error {
-	if err := h.rewrite(next); err != nil {
-		return err
-	}
-	h.state, h.recent = next, window{}
 	return nil
 }
 

@@ -23,6 +23,7 @@ const (
 	kindSnapshot recordKind = 1 + iota
 	kindBlocks
 	kindValue // the only record of a small file
+	kindJump
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

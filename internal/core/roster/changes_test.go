@@ -1,0 +1,110 @@
+package roster_test
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+)
+
+// edited changes and adds random entries. They are all IPv4 unless mixed.
+func edited(r *rand.Rand, table roster.Roster, changed, added int, mixed bool) roster.Roster {
+	draft := table.Edit()
+	for i := range changed + added {
+		slot, entry := draft.Slots(), randomEntry(r)
+		if i >= added {
+			slot = r.Uint32N(slot)
+		}
+		if !mixed && entry.Occupied() {
+			entry.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, 1}), entry.Address.Port())
+		}
+		draft.Set(slot, entry)
+	}
+	return draft.Finish()
+}
+
+func applied(t *testing.T, old roster.Roster, changes []roster.Change, slots uint32) roster.Roster {
+	t.Helper()
+	draft := old.Edit()
+	for _, change := range changes {
+		var decoded roster.Change
+		if err := codec.Decode(codec.Encode(&change), &decoded); err != nil {
+			t.Fatal(err)
+		}
+		if err := draft.Apply([]roster.Change{decoded}, slots); err != nil {
+			t.Fatal(err)
+		}
+	}
+	table, err := draft.FinishPages(slots)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return table
+}
+
+func TestChangesLeadFromAnOlderRosterToANewerOne(t *testing.T) {
+	for seed := range uint64(40) {
+		r, mixed := rand.New(rand.NewPCG(seed, 0)), seed%2 == 1
+		old, changed, added := edited(r, roster.Roster{}, 0, 1+r.IntN(5000), mixed), r.IntN(200), r.IntN(2)*r.IntN(300)
+		next := edited(r, old, changed, added, mixed)
+		changes, ok := next.Since(old, changed+added)
+		if !ok && !mixed || ok && applied(t, old, changes, next.Slots()).Root() != next.Root() {
+			t.Fatalf("seed %d: Since gave %d changes, %v", seed, len(changes), ok)
+		}
+		if _, ok := next.Since(old, len(changes)-1); ok && len(changes) > 0 {
+			t.Fatalf("seed %d: Since went over its limit", seed)
+		}
+		if !ok {
+			continue
+		}
+		changes = nil
+		for first := uint32(0); first < next.Pages(); first += 7 {
+			changes = append(changes, next.Unlike(first, 7, old.Tags(first, 7))...)
+		}
+		if len(changes) > 4*(changed+1)+added || applied(t, old, changes, next.Slots()).Root() != next.Root() {
+			t.Fatalf("seed %d: tags found %d entries for %d changed and %d added", seed, len(changes), changed, added)
+		}
+	}
+}
+
+func TestChangesCannotLeaveAGapOrPassTheEnd(t *testing.T) {
+	old := edited(rand.New(rand.NewPCG(1, 0)), roster.Roster{}, 0, 10, false)
+	for slot, limit := range map[uint32]uint32{10: 10, 11: 20, 1 << 31: 1<<32 - 1} {
+		if old.Edit().Apply([]roster.Change{{Slot: slot}}, limit) == nil {
+			t.Errorf("slot %d was set below %d", slot, limit)
+		}
+	}
+}
+
+func TestRunsRebuildARosterThatCanBeEdited(t *testing.T) {
+	for seed, slots := range []int{1, 2048, 2049, roster.RunPages * roster.PageSlots, 20_000} {
+		r := rand.New(rand.NewPCG(uint64(seed), 0))
+		source := edited(r, edited(r, roster.Roster{}, 0, slots, true), 30, 0, true)
+		draft := roster.Roster{}.Edit()
+		for first := uint32(0); first < source.Pages(); first += roster.RunPages {
+			var run roster.Run
+			count := min(roster.RunPages, source.Pages()-first)
+			if err := codec.Decode(codec.Encode(new(source.Run(first))), &run); err != nil {
+				t.Fatal(err)
+			}
+			if (roster.Roster{}).Edit().AppendRun(run, count+1) == nil && count < roster.RunPages || (roster.Roster{}).Edit().AppendRun(run, count-1) == nil {
+				t.Fatalf("%d slots: a run of the wrong size was taken", slots)
+			}
+			if err := draft.AppendRun(run, count); err != nil {
+				t.Fatal(err)
+			}
+		}
+		rebuilt, err := draft.FinishPages(source.Slots())
+		if err != nil || rebuilt.Root() != source.Root() {
+			t.Fatalf("%d slots: another roster, %v", slots, err)
+		}
+		edit := func(table roster.Roster) [32]byte {
+			return edited(rand.New(rand.NewPCG(9, 9)), table, 500, 300, true).Root()
+		}
+		if edit(rebuilt) != edit(source) {
+			t.Fatalf("%d slots: it is edited differently", slots)
+		}
+	}
+}

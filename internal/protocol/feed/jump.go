@@ -1,0 +1,179 @@
+package feed
+
+import (
+	"slices"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
+
+// A jump is a verified checkpoint whose roster is arriving.
+type jump struct {
+	trail trust.Trail
+	base  *trust.State
+	// draft is nil while checkpoints are still arriving.
+	draft *roster.Draft
+	form  form
+	next  uint32
+}
+
+// A form is how a roster is fetched.
+type form uint8
+
+const (
+	byPages form = iota
+	byRuns
+	byChanges
+)
+
+// Jumping reports whether the roster of a verified newer head is arriving.
+func (f *Feed) Jumping() bool {
+	return slices.ContainsFunc(f.peers, func(p *peer) bool { return p.jump != nil && p.jump.draft != nil })
+}
+
+// takeAnswer handles part of a jump. What comes down the tree is bulk work, and
+// goes behind the messages already read. A contact's has traffic waiting for it.
+func (f *Feed) takeAnswer(p *peer, handle func(*peer)) {
+	if p.follow == 0 {
+		handle(p)
+	} else if p.asked && !p.answerPosted {
+		p.answerPosted = true
+		f.env.Post(func() {
+			p.answerPosted = false
+			handle(p)
+		})
+	}
+}
+
+func (f *Feed) onCheckpoints(p *peer, m *wire.Checkpoints) {
+	if !p.asked || f.pullMode(p) == wire.PullBlocks || p.jump != nil && p.jump.draft != nil {
+		return
+	}
+	if p.jump == nil {
+		p.jump = &jump{trail: f.State().Trail, base: f.State()}
+	}
+	j, checkpoints := p.jump, m.Checkpoints
+	for len(checkpoints) > 0 && checkpoints[0].Header.Height <= j.trail.Height() {
+		checkpoints = checkpoints[1:]
+	}
+	if len(checkpoints) == 0 {
+		f.rest(p)
+		f.pulled(p)
+		return
+	}
+	trail, err := j.trail.Follow(f.verifier, checkpoints)
+	if err != nil {
+		f.failed(p, err)
+		return
+	}
+	j.trail, p.height = trail, max(p.height, trail.Height())
+	if m.More {
+		f.ask(p, &wire.Pull{After: trail.Height(), Mode: wire.PullCheckpoints})
+		return
+	}
+	if j.draft = j.base.Roster.Edit(); p.offered && !p.misled {
+		j.form = j.cheapestForm()
+	}
+	f.continueJump(p)
+}
+
+// cheapestForm takes each block to have changed one entry. Tags pay once they
+// are fewer bytes than the pages that differ, and until most of them differ.
+func (j *jump) cheapestForm() form {
+	held, blocks := j.base.Roster, j.trail.Height()-j.base.Height()
+	switch {
+	case held.Slots() == 0:
+		return byRuns
+	case blocks > uint64(held.Pages())/16 && blocks < uint64(held.Slots())/8:
+		return byChanges
+	}
+	return byPages
+}
+
+// onRoster takes the answer to a request.
+func (f *Feed) onRoster(p *peer, answer wire.Message) {
+	j := p.jump
+	if j == nil || j.draft == nil {
+		return
+	}
+	count := min(wire.PagesPerPull, roster.PagesFor(j.trail.Summary.Slots)-j.next)
+	if err := j.take(answer, count); err != nil {
+		f.failed(p, err)
+		return
+	}
+	j.next += count
+	f.continueJump(p)
+}
+
+func (j *jump) take(answer wire.Message, count uint32) error {
+	switch m := answer.(type) {
+	case *wire.Run:
+		if j.form == byRuns {
+			return j.draft.AppendRun(m.Run, count)
+		}
+	case *wire.Changes:
+		if j.form == byChanges {
+			return j.draft.Apply(m.Changes, j.trail.Summary.Slots)
+		}
+	case *wire.Pages:
+		if j.form == byPages && len(m.Pages) == int(count) {
+			return j.setPages(m.Pages)
+		}
+	}
+	return roster.ErrBadPage
+}
+
+func (j *jump) setPages(pages [][]byte) error {
+	for i, page := range pages {
+		if len(page) == 0 {
+			continue
+		}
+		if err := j.draft.SetPage(j.next+uint32(i), page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *jump) request() wire.Message {
+	held := j.base.Roster
+	if j.form == byRuns {
+		return &wire.PullRun{First: j.next}
+	}
+	if j.form == byChanges {
+		return &wire.PullChanges{First: j.next, Tags: held.Tags(j.next, wire.PagesPerPull)}
+	}
+	request := &wire.PullPages{First: j.next}
+	for page := j.next; page < min(j.next+wire.PagesPerPull, held.Pages()); page++ {
+		request.Held = append(request.Held, shortPageHash(held, page))
+	}
+	return request
+}
+
+// continueJump asks for the next pages, or adopts the head once all are in.
+func (f *Feed) continueJump(p *peer) {
+	j := p.jump
+	overtaken := j.trail.Height() <= f.State().Height()
+	if !overtaken && j.next < roster.PagesFor(j.trail.Summary.Slots) {
+		f.ask(p, j.request())
+		return
+	}
+	p.asked, p.jump, p.unreadable = false, nil, false
+	if !overtaken {
+		next, err := j.trail.Complete(j.draft)
+		// Tags can match by chance, and entries do not show how wide their page is. Pages are exact.
+		if p.misled = err != nil; !p.misled {
+			err = f.advance(p, next, nil)
+		}
+		if err != nil {
+			f.failed(p, err)
+		}
+	}
+	f.pulled(p)
+}
+
+func shortPageHash(r roster.Roster, page uint32) [16]byte {
+	hash := r.PageHash(page)
+	return [16]byte(hash[:])
+}

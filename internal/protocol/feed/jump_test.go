@@ -1,0 +1,70 @@
+package feed_test
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+// scattered returns a world with a change on every page of its roster, and the head before those.
+func scattered(t *testing.T) (*world, *trust.State) {
+	w := newWorld(t, 3000)
+	old := w.State
+	for i := range 300 {
+		w.Commit(w.Rotate(w.machines[i%24*128]))
+	}
+	return w, old
+}
+
+func TestAFewChangesOnEveryPageCostEntriesAndNotPages(t *testing.T) {
+	w, old := scattered(t)
+	source, n, sent := w.source(), w.add(old), 0
+	w.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		sent += len(wire.Encode(m))
+		return true
+	}
+	n.Link(source, feed.Visit)
+	if w.awaitHead(n, time.Second); sent > 9000 {
+		t.Fatalf("%d bytes in both directions; the pages would be 83,000", sent)
+	}
+}
+
+func TestPagesServeWhereEntriesAndRunsDoNot(t *testing.T) {
+	w, old := scattered(t)
+	for name, pass := range map[string]func(wire.Message) bool{
+		"an older source": func(m wire.Message) bool {
+			switch m.(type) {
+			case *wire.Offer, *wire.PullRun, *wire.PullChanges:
+				return false
+			}
+			return true
+		},
+		"a missed entry or a wrong byte": func(m wire.Message) bool {
+			switch m := m.(type) {
+			case *wire.Changes:
+				m.Changes = m.Changes[4:]
+			case *wire.Run:
+				m.Bytes = append([]byte{^m.Bytes[0]}, m.Bytes[1:]...)
+			}
+			return true
+		},
+	} {
+		for _, start := range []*trust.State{old, w.Begin()} {
+			source, n, pages := w.source(), w.add(start), 0
+			w.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+				if _, is := m.(*wire.Pages); is {
+					pages++
+				}
+				return pass(m)
+			}
+			n.Link(source, feed.Visit)
+			if w.awaitHead(n, time.Second); pages != 1 || n.Store.Jumps != 1 {
+				t.Errorf("%s, from height %d: %d answers with pages, and %d jumps", name, start.Height(), pages, n.Store.Jumps)
+			}
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package wire
+
+import (
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+)
+
+// These are cheaper ways to fetch a roster than PullPages, which every source answers.
+
+func init() {
+	define[Offer](0)
+	define[PullRun](8)
+	define[Run](1 << 20)
+	define[PullChanges](PagesPerPull*roster.PageTagBytes + 16)
+	define[Changes](1 << 20)
+}
+
+// Offer comes before Checkpoints from a source that answers PullRun and PullChanges.
+type Offer struct{}
+
+// Kind implements Message.
+func (*Offer) Kind() Kind { return 13 }
+
+// Code implements codec.Value.
+func (*Offer) Code(*codec.Coder) {}
+
+// PullRun asks for all of PagesPerPull pages, starting at First.
+type PullRun struct{ First uint32 }
+
+// Kind implements Message.
+func (*PullRun) Kind() Kind { return 14 }
+
+// Code implements codec.Value.
+func (m *PullRun) Code(c *codec.Coder) { codec.Uint(c, &m.First) }
+
+// Run answers PullRun.
+type Run struct{ roster.Run }
+
+// Kind implements Message.
+func (*Run) Kind() Kind { return 15 }
+
+// PullChanges asks for the entries of PagesPerPull pages, starting at First,
+// that may differ from the asker's own.
+type PullChanges struct {
+	First uint32
+	Tags  []byte
+}
+
+// Kind implements Message.
+func (*PullChanges) Kind() Kind { return 16 }
+
+// Code implements codec.Value.
+func (m *PullChanges) Code(c *codec.Coder) {
+	codec.Uint(c, &m.First)
+	c.Bytes(&m.Tags, PagesPerPull*roster.PageTagBytes)
+}
+
+// Changes answers PullChanges.
+type Changes struct{ Changes []roster.Change }
+
+// Kind implements Message.
+func (*Changes) Kind() Kind { return 17 }
+
+// Code implements codec.Value.
+func (m *Changes) Code(c *codec.Coder) { codec.List(c, &m.Changes, PagesPerPull*roster.PageSlots) }
