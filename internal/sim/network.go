@@ -156,6 +156,6 @@ func (p *process) SendProbe(address netip.AddrPort, probe []byte) {
 		w.record(to, probe)
 		w.Meter(p.node, to, Probe, len(probe))
 		receiver := to.process
-		receiver.call(func() { receiver.probes(probe) })
+		receiver.call(func() { receiver.probes(p.node.Address(), probe) })
 	})
 }

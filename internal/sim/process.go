@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"meshlock/internal/protocol/node"
@@ -20,7 +21,7 @@ type process struct {
 	log     *slog.Logger
 
 	accept node.Handler
-	probes func([]byte)
+	probes func(netip.AddrPort, []byte)
 	links  []*link
 
 	paused bool
@@ -54,8 +55,8 @@ func (p *process) Rand() *rand.Rand      { return p.rand }
 func (p *process) Entropy() io.Reader    { return p.entropy }
 func (p *process) Log() *slog.Logger     { return p.log }
 
-func (p *process) Accept(h node.Handler)       { p.accept = h }
-func (p *process) AcceptProbes(f func([]byte)) { p.probes = f }
+func (p *process) Accept(h node.Handler)                       { p.accept = h }
+func (p *process) AcceptProbes(f func(netip.AddrPort, []byte)) { p.probes = f }
 
 func (p *process) alive() bool { return p.node.process == p }
 

@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
@@ -43,7 +44,7 @@ func BenchmarkIdle(b *testing.B) {
 			b.Fatal(err)
 		}
 		defer h.Stop()
-		_ = h.Do(func() { h.Accept(received); h.AcceptProbes(func([]byte) {}) })
+		_ = h.Do(func() { h.Accept(received); h.AcceptProbes(func(netip.AddrPort, []byte) {}) })
 		hosts[i] = h
 	}
 	listening := memoryInUse()

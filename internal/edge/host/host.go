@@ -66,7 +66,7 @@ type Host struct {
 
 	// These belong to callbacks.
 	acceptor node.Handler
-	onProbe  func([]byte)
+	onProbe  func(netip.AddrPort, []byte)
 	waiting  waitingRoom
 	asker    *link // whose message is being handled
 

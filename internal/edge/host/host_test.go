@@ -178,7 +178,7 @@ func TestABusyPortIsNamed(t *testing.T) {
 func TestProbesUseTheListenersPortAndHaveALimit(t *testing.T) {
 	server := newServer(t, Limits{})
 	client := newNode(t, Config{Source: netip.MustParseAddr("127.0.0.1")})
-	server.do(func() { server.AcceptProbes(func(p []byte) { server.received <- bytes.Clone(p) }) })
+	server.do(func() { server.AcceptProbes(func(_ netip.AddrPort, p []byte) { server.received <- bytes.Clone(p) }) })
 	if _, err := client.probeSocket().WriteToUDPAddrPort(make([]byte, node.MaxProbe+1), server.Address()); err != nil {
 		t.Fatal(err)
 	}

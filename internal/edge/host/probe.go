@@ -45,7 +45,7 @@ func (h *Host) probeSocket() sockets.PacketConn {
 }
 
 // AcceptProbes implements node.Env.
-func (h *Host) AcceptProbes(f func(probe []byte)) {
+func (h *Host) AcceptProbes(f func(from netip.AddrPort, probe []byte)) {
 	if h.onProbe == nil && h.listener != nil {
 		go h.readProbes()
 	}
@@ -55,7 +55,7 @@ func (h *Host) AcceptProbes(f func(probe []byte)) {
 func (h *Host) readProbes() {
 	buffer := make([]byte, node.MaxProbe+1)
 	for {
-		n, _, err := h.probes.ReadFromUDPAddrPort(buffer)
+		n, from, err := h.probes.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) || h.ended.Load() {
 			return
 		}
@@ -71,7 +71,7 @@ func (h *Host) readProbes() {
 		probe := slices.Clone(buffer[:n])
 		h.Post(func() {
 			h.probesIn.Add(-1)
-			h.onProbe(probe)
+			h.onProbe(netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), probe)
 		})
 	}
 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -68,7 +69,7 @@ func placeAbove(lower []uint32, random *rand.Rand) Place {
 // fleet may ask for sources at once, and each answer would read the roster.
 const depotsLife = 2 * time.Second
 
-func (f *Feed) onSourcesProbe(datagram []byte) {
+func (f *Feed) onSourcesProbe(_ netip.AddrPort, datagram []byte) {
 	var m wire.SourcesProbe
 	if codec.Decode(datagram, &m) != nil || m.Answer || m.Network != wire.SourcesTag(f.State().Network) {
 		return

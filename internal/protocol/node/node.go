@@ -47,8 +47,8 @@ type Env interface {
 	// SendProbe sends one datagram of at most MaxProbe bytes, which may be
 	// lost. Probes are not authenticated, so they only prompt a link.
 	SendProbe(to netip.AddrPort, probe []byte)
-	// AcceptProbes hands f each datagram. f must not keep the slice.
-	AcceptProbes(f func(probe []byte))
+	// AcceptProbes hands f each datagram, with the source that it claims. f must not keep the slice.
+	AcceptProbes(f func(from netip.AddrPort, probe []byte))
 
 	// Fail ends the node as a crash would: its links close and no more of its
 	// callbacks run. Its supervisor starts it again from its disk.

@@ -43,6 +43,9 @@ type gossip struct {
 	// crowded says that a lead was dropped for want of room. Anyone can forge
 	// probes, so the machine then looks elsewhere as a stale one does.
 	crowded bool
+	// stranger last claimed a higher head from an address that the roster does not give it.
+	// It may have joined or moved since, like every other machine that has more.
+	stranger netip.AddrPort
 	stopped bool
 }
 
@@ -63,10 +66,10 @@ func (g *gossip) tick() {
 	if partner, ok := g.partner(); ok {
 		g.probe(partner, false)
 	}
-	if now := g.env.Uptime(); now >= g.visitDue && (g.crowded || g.feed.Stale() || g.feed.State().Height() == 0 && !g.main.promising()) {
+	stale := g.feed.Stale() || g.feed.State().Height() == 0 && !g.main.promising()
+	if now := g.env.Uptime(); now >= g.visitDue && (stale || g.crowded) {
 		g.visitDue = now + node.Jitter(g.env, staleVisitEvery, 2*staleVisitEvery)
-		g.crowded = false
-		g.lookElsewhere()
+		g.lookElsewhere(stale)
 	}
 }
 
@@ -84,7 +87,11 @@ func (g *gossip) partner() (netip.AddrPort, bool) {
 
 // lookElsewhere is for a stale machine. Of those that have a roster, only the
 // few that follow a replica try another one.
-func (g *gossip) lookElsewhere() {
+func (g *gossip) lookElsewhere(stale bool) {
+	if stale && g.stranger.IsValid() {
+		visit(g.env, g.feed, candidate{address: g.stranger.String(), beat: machineBeat}, nil)
+	}
+	g.stranger, g.crowded = netip.AddrPort{}, false
 	partner, found := g.partner()
 	if found {
 		visit(g.env, g.feed, candidate{address: partner.String()}, nil)
@@ -99,7 +106,7 @@ func (g *gossip) probe(to netip.AddrPort, answer bool) {
 	g.env.SendProbe(to, codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: g.config.Slot, Mark: g.feed.Released(), Answer: answer}))
 }
 
-func (g *gossip) onProbe(datagram []byte) {
+func (g *gossip) onProbe(from netip.AddrPort, datagram []byte) {
 	var probe wire.Probe
 	var sources wire.SourcesProbe
 	state := g.feed.State()
@@ -111,6 +118,9 @@ func (g *gossip) onProbe(datagram []byte) {
 		return
 	}
 	sender := state.Roster.Entry(probe.Slot)
+	if sender.Address != from && probe.Height > state.Height() {
+		g.stranger = from
+	}
 	if !sender.Occupied() || probe.Slot == g.config.Slot {
 		return
 	}

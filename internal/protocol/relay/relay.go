@@ -156,14 +156,26 @@ func (r *Relay) planMain() []candidate {
 
 // planLost asks the replicas for a place: by datagram, and failing that on a link.
 // A machine that is still joining has no slot, so no datagram could reach it.
+//
+// Once links have failed too, the replicas are down, and a whole fleet may be
+// waiting for them. Most of its time then goes on datagrams, so that few machines
+// are dialling when the replicas come back.
 func (r *Relay) planLost() []candidate {
-	plan := r.replicas(int(r.config.Slot), rootBeat, true)
-	if _, err := netip.ParseAddrPort(plan[0].address); err != nil || r.config.Slot >= roster.MaxSlots {
-		return plan
+	links, probes := r.replicas(int(r.config.Slot), rootBeat, true), firstProbes
+	if r.main.current != nil || r.config.Slot >= roster.MaxSlots {
+		return links
+	} else if r.main.pause > 0 {
+		probes = laterProbes
 	}
-	byProbe := plan[0]
-	byProbe.byProbe = true
-	return append([]candidate{byProbe}, plan...)
+	var plan []candidate
+	for i := range probes {
+		c := links[i%len(links)]
+		if _, err := netip.ParseAddrPort(c.address); err == nil {
+			c.byProbe = true
+			plan = append(plan, c)
+		}
+	}
+	return append(plan, links...)
 }
 
 func (r *Relay) planSide() []candidate {

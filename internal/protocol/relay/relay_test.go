@@ -126,7 +126,7 @@ func TestEmptyMachinesGetTheRosterWithoutDatagramsToo(t *testing.T) {
 	f := newFleet(t, 1, true)
 	f.expectHead("from empty", f.machines, time.Second)
 	for _, replica := range f.replicas {
-		replica.Env().AcceptProbes(func([]byte) {})
+		replica.Env().AcceptProbes(func(netip.AddrPort, []byte) {})
 	}
 	last := f.machines[149]
 	last.Store = feedtest.Store{Head: f.network.Begin()}
@@ -284,4 +284,42 @@ func TestAJoiningMachineWaitsForNoDatagram(t *testing.T) {
 		relay.Start(env, n.Feed, relay.Config{Slot: roster.MaxSlots, Depot: "1"})
 	})
 	f.expectHead("while joining", []*feedtest.Node{joining}, 100*time.Millisecond)
+}
+
+func TestFewEmptyMachinesDialReplicasThatComeBack(t *testing.T) {
+	eachSeed(t, true, func(f *fleet) {
+		for _, n := range slices.Concat(f.replicas, f.machines) {
+			n.Crash()
+		}
+		for _, n := range f.machines {
+			n.Store = feedtest.Store{Head: f.network.Begin()}
+			n.Restart()
+		}
+		f.Run(3 * time.Second)
+		asked := 0
+		f.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+			if _, is := m.(*wire.AskSources); is {
+				asked++
+			}
+			return true
+		}
+		for _, replica := range f.replicas {
+			replica.Restart()
+		}
+		if f.expectHead("after the outage", f.machines, time.Second); asked > len(f.machines)/8 {
+			f.t.Fatalf("%d of %d machines asked on a link", asked, len(f.machines))
+		}
+	})
+}
+
+func TestAMachineCatchesUpFromOthersThatItsRosterDoesNotList(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		for _, replica := range f.replicas {
+			replica.Crash()
+		}
+		last := f.machines[len(f.machines)-1]
+		last.Store = feedtest.Store{Head: f.network.Begin()}
+		last.Restart()
+		f.expectHead("with no replica", f.machines, 45*time.Second)
+	})
 }

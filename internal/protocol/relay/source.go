@@ -25,6 +25,9 @@ const (
 	// For a machine without a roster it grows, up to crowdedTimeout.
 	attemptTimeout = time.Second
 	crowdedTimeout = 8 * time.Second
+	// probeTimeout is the same for a datagram. So many are sent before a link is tried.
+	probeTimeout             = 275 * time.Millisecond
+	firstProbes, laterProbes = 5, 12
 	// After a whole plan has failed, the pause doubles from minPause up to
 	// rootPause for roots and maxPause for the far more numerous rest.
 	minPause  = 100 * time.Millisecond
@@ -58,7 +61,6 @@ type attempt struct {
 	candidate
 	source *source
 	link   node.Link
-	began  time.Duration
 }
 
 // A source keeps one followed link alive. It works through a plan of
@@ -75,12 +77,13 @@ type source struct {
 	searching bool
 	// silent is set while the current source is to be replaced by any other.
 	silent bool
-	// slowness is how long the latest answer took, and settledAt when the
-	// current source gave its first.
-	slowness, settledAt time.Duration
-	pause               time.Duration
-	timer               node.Timer
-	stopped             bool
+	// slowness is how long the replicas took to name the machine's parents,
+	// counted from soughtAt. settledAt is when the current source first answered.
+	slowness, soughtAt, settledAt time.Duration
+
+	pause   time.Duration
+	timer   node.Timer
+	stopped bool
 }
 
 func (s *source) after(d time.Duration, f func()) {
@@ -95,7 +98,9 @@ func (s *source) search() {
 	if s.searching || s.stopped {
 		return
 	}
-	s.remaining = s.plan()
+	if s.remaining = s.plan(); s.pause == 0 {
+		s.soughtAt = s.relay.env.Uptime()
+	}
 	if s.current != nil {
 		silence, _, _ := s.relay.feed.Activity(s.current.link)
 		s.silent = silence >= s.current.patience()
@@ -122,7 +127,7 @@ func (s *source) tryNext() {
 		s.exhausted()
 		return
 	}
-	r, a := s.relay, &attempt{candidate: s.remaining[0], source: s, began: s.relay.env.Uptime()}
+	r, a := s.relay, &attempt{candidate: s.remaining[0], source: s}
 	s.remaining = s.remaining[1:]
 	if a.byProbe {
 		s.probed = a
@@ -138,6 +143,9 @@ func (s *source) tryNext() {
 		}
 	}
 	hedge := s.hedge()
+	if a.byProbe {
+		hedge = probeTimeout
+	}
 	s.after(node.Jitter(r.env, hedge, 2*hedge), s.tryNext)
 }
 
@@ -148,7 +156,7 @@ func (s *source) hedge() time.Duration {
 	if s.relay.feed.State().Height() > 0 {
 		return attemptTimeout
 	}
-	return min(max(attemptTimeout, 3*s.slowness)*time.Duration(max(1, len(s.attempts))), crowdedTimeout)
+	return min(max(attemptTimeout, s.slowness)*time.Duration(max(1, len(s.attempts))), crowdedTimeout)
 }
 
 // promising reports whether a first roster may be on its way from the source.
@@ -193,6 +201,9 @@ func (s *source) settle(a *attempt) {
 		s.pause = time.Second
 	}
 	s.watch()
+	if s.relay.feed.State().Height() > 0 {
+		s.relay.env.Post(s.relay.advanced) // the first roster may have come from a follower meanwhile
+	}
 }
 
 // watch replaces a source that goes silent, and reviews a place on a replica.
@@ -280,7 +291,7 @@ func (s *source) onSourcesProbe(m *wire.SourcesProbe) {
 // If they bring no roster, the machine goes stale and visits elsewhere.
 func (a *attempt) redirect(sources *wire.Sources) {
 	s := a.source
-	a.askSources, s.slowness = false, s.relay.env.Uptime()-a.began
+	a.askSources, s.slowness = false, min(s.relay.env.Uptime()-s.soughtAt, crowdedTimeout/2)
 	if len(sources.Addresses) == 0 && !a.byProbe {
 		s.relay.feed.Follow(a.link, a.beat)
 		return
