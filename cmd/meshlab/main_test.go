@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -117,8 +118,8 @@ func TestARunAcrossHosts(t *testing.T) {
 	conductor, dir := net.JoinHostPort(subnet+"100", "1900"), t.TempDir()
 	roles := []string{"replica", "replica", "replica", "signers", "machines", "machines", "machines"}
 	failures := make(chan error, len(roles))
-	for i, role := range roles {
-		host := meshlab(t, "host", "--conductor", conductor, "--address", fmt.Sprint(subnet, i+1), "--role", role, "--dir", filepath.Join(dir, fmt.Sprint(i)))
+	startHost := func(i int) {
+		host := meshlab(t, "host", "--conductor", conductor, "--address", fmt.Sprint(subnet, i+1), "--role", roles[i], "--dir", filepath.Join(dir, fmt.Sprint(i)))
 		go func() {
 			output, err := host.CombinedOutput()
 			if err != nil {
@@ -127,8 +128,26 @@ func TestARunAcrossHosts(t *testing.T) {
 			failures <- err
 		}()
 	}
-	out := filepath.Join(dir, "out")
-	expectExit(t, 0, "run", "testdata/small.json", "--out", out, "--hosts", fmt.Sprint(len(roles)), "--listen", conductor, "--disk", "memory")
+	// The last two are listed as late. One of them comes early all the same.
+	last, out, late := len(roles)-1, filepath.Join(dir, "out"), filepath.Join(dir, "late")
+	for i := range last {
+		startHost(i)
+	}
+	run := meshlab(t, "run", "testdata/small.json", "--out", out, "--hosts", fmt.Sprint(len(roles)-2), "--late-hosts", late, "--listen", conductor, "--disk", "memory")
+	progress, err := run.StderrPipe()
+	summary := new(bytes.Buffer)
+	run.Stdout = summary
+	if err = errors.Join(err, os.WriteFile(late, fmt.Appendf(nil, "%s6 %d\n%[1]s7 %[2]d\n", subnet, runtime.NumCPU()), 0o600), run.Start()); err != nil {
+		t.Fatal(err)
+	}
+	for lines := bufio.NewScanner(progress); lines.Scan(); t.Log(lines.Text()) {
+		if strings.HasSuffix(lines.Text(), "waiting for the 2 late hosts") {
+			startHost(last)
+		}
+	}
+	if err := run.Wait(); err != nil {
+		t.Fatalf("%v\n%s", err, summary)
+	}
 	for range roles {
 		if err := <-failures; err != nil {
 			t.Error(err)
@@ -180,6 +199,7 @@ func TestBadArgumentsAreNamed(t *testing.T) {
 		"no such file":    {"run", "testdata/missing.json", "--out", out},
 		`--disk is "ssd"`: {"run", "testdata/small.json", "--out", out, "--disk", "ssd"},
 		"[listen]":        {"run", "testdata/small.json", "--out", out, "--hosts", "3"},
+		"line 1 of":       {"run", "testdata/small.json", "--out", out, "--hosts", "3", "--listen", "127.0.0.1:0", "--late-hosts", "testdata/small.json"},
 		`--role is "cat"`: {"host", "--conductor", "127.0.0.1:1", "--address", "127.0.0.1", "--role", "cat", "--dir", out},
 		record.Dir:        {"check", out},
 	} {

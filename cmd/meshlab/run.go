@@ -18,12 +18,13 @@ import (
 
 func runCommand() *cobra.Command {
 	options := lab.Options{Progress: os.Stderr}
+	var late string
 	command := &cobra.Command{
 		Use:     "run SCENARIO.json --out DIR",
 		Short:   "Run a scenario and check it",
 		Example: "  meshlab run scenarios/smoke.json --out /tmp/smoke\n  meshlab run scenarios/steady.json --out steady --hosts 104 --listen :1900",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(command *cobra.Command, args []string) error { return run(command, args[0], options) },
+		RunE:    func(command *cobra.Command, args []string) error { return run(command, args[0], late, options) },
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Out, "out", "", "write the record, the report and the logs to `DIR`")
@@ -36,18 +37,25 @@ func runCommand() *cobra.Command {
 	flags.StringVar(&options.Meshlock, "meshlock", "", "run this `PROGRAM` as the replicas and signers (default: the meshlock beside meshlab)")
 	flags.IntVar(&options.Hosts, "hosts", 0, "run on the `N` hosts that dial --listen, and not on this one")
 	flags.StringVar(&options.Listen, "listen", "", "wait for the hosts at `HOST:PORT`")
+	flags.StringVar(&late, "late-hosts", "", "also run on the hosts of machines in `FILE` (an address and its cores on each line), which may start once the servers are ready")
 	command.MarkFlagsRequiredTogether("hosts", "listen")
 	command.MarkFlagsMutuallyExclusive("hosts", "gauges")
 	_ = command.MarkFlagRequired("out")
 	return command
 }
 
-func run(command *cobra.Command, path string, options lab.Options) (err error) {
+func run(command *cobra.Command, path, late string, options lab.Options) (err error) {
 	switch {
 	case options.Disk != "" && options.Disk != lab.RealDisk && options.Disk != lab.MemoryDisk:
 		return fmt.Errorf("--disk is %q: want %s or %s", options.Disk, lab.RealDisk, lab.MemoryDisk)
 	case options.Hosts < 1 && options.Listen != "":
 		return errors.New("--hosts must be at least 1")
+	case options.Hosts < 1 && late != "":
+		return errors.New("--late-hosts needs --hosts and --listen, for the servers")
+	case late != "":
+		if options.Late, err = lab.ReadLateHosts(late); err != nil {
+			return err
+		}
 	}
 	s, err := scenario.Read(path)
 	if err != nil {

@@ -46,11 +46,24 @@ func (c *conductor) build(ctx context.Context, stage *stage) error {
 	}
 	c.logf("starting %d replicas, %d signers, and %d machines in %d processes",
 		scenario.Replicas, len(c.signers.all), c.fleet.founders, len(c.layout.Workers))
-	err := each([]func() error{
+	starts := []func() error{
 		func() error { return c.startServers(ctx) },
 		func() error { return c.provisionFleet(ctx, stage) },
-	}, func(start func() error) error { return start() })
-	if err != nil {
+	}
+	if len(c.options.Late) > 0 {
+		if err := c.startServers(ctx); err != nil {
+			return err
+		}
+		if err := c.gatherLateHosts(ctx, stage); err != nil {
+			return err
+		}
+		starts = starts[1:]
+	}
+	c.setup.Hosts = len(c.hosts)
+	for _, host := range c.hosts {
+		c.setup.Cores += host.Cores
+	}
+	if err := each(starts, func(start func() error) error { return start() }); err != nil {
 		return err
 	}
 	return c.connectFleet(ctx)
@@ -210,7 +223,8 @@ func (c *conductor) provisionFleet(ctx context.Context, stage *stage) error {
 		snapshots[lag.Behind] = c.history.State(lag.Behind).Snapshot()
 	}
 	common := c.workerSetup()
-	return eachAtMost(64, c.workers, func(w *remote.Peer) error {
+	// Most of the time goes on the workers' own disks, so the limit is only for the orders' memory.
+	return eachAtMost(256, c.workers, func(w *remote.Peer) error {
 		place := c.layout.Workers[w.Worker]
 		setup, batches := common, map[scenario.Behind][]worker.Member{}
 		setup.Processors, setup.Shares = c.processorsOf(place), map[int]float64{}

@@ -57,6 +57,8 @@ type Options struct {
 	// Hosts is the number of hosts that will dial Listen, or 0 for a run on this host alone.
 	Hosts  int
 	Listen string
+	// Late lists more hosts, which hold machines.
+	Late LateHosts
 	// Progress gets a line for each stage and event.
 	Progress io.Writer
 }
@@ -115,6 +117,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) error {
 	c.abort(nil)
 	c.pending.Wait()
 	stage.close()
+	if err == nil && options.Hosts > 0 {
+		c.logf("the hosts are free to go: the check needs only this one")
+	}
 	return errors.Join(err, c.record.Close())
 }
 

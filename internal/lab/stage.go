@@ -15,7 +15,7 @@ import (
 )
 
 // gatherTimeout is how long the conductor waits for the next process to dial it.
-const gatherTimeout = 10 * time.Minute
+const gatherTimeout = 30 * time.Minute
 
 var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
@@ -26,6 +26,8 @@ type stage struct {
 	// lane and localHost are those of a run on one host.
 	lane      *layout.Lane
 	localHost sync.WaitGroup
+	// late are the hosts of Options.Late that have arrived.
+	late []*remote.Peer
 }
 
 // openStage listens for hosts, and starts the only one if the run has no others.
@@ -71,7 +73,7 @@ func (c *conductor) gather(ctx context.Context, s *stage, count int, workers boo
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case <-time.After(gatherTimeout):
-			return nil, fmt.Errorf("only %d of %d processes reached %s", len(peers), count, s.listener.Addr())
+			return nil, fmt.Errorf("a process that was expected did not reach %s in %v", s.listener.Addr(), gatherTimeout)
 		case p := <-s.arrivals:
 			if (p.Role == remote.RoleWorker) != workers {
 				return nil, fmt.Errorf("%s was not expected: more hosts were started than the conductor was told", p)
@@ -81,25 +83,6 @@ func (c *conductor) gather(ctx context.Context, s *stage, count int, workers boo
 		}
 	}
 	return peers, nil
-}
-
-// gatherHosts sorts the hosts, so that the layout does not depend on who dialled first.
-func (c *conductor) gatherHosts(ctx context.Context, s *stage) (err error) {
-	if c.options.Hosts > 0 {
-		c.logf("waiting for %d hosts on %s", c.options.Hosts, s.listener.Addr())
-	}
-	if c.hosts, err = c.gather(ctx, s, max(1, c.options.Hosts), false); err != nil {
-		return err
-	}
-	slices.SortFunc(c.hosts, func(a, b *remote.Peer) int { return a.Address.Compare(b.Address) })
-	for i, host := range c.hosts {
-		if i > 0 && host.Address == c.hosts[i-1].Address {
-			return fmt.Errorf("two hosts have the address %s", host.Address)
-		}
-		c.setup.Cores += host.Cores
-	}
-	c.setup.Hosts = len(c.hosts)
-	return nil
 }
 
 func (c *conductor) startWorkers(ctx context.Context, s *stage) error {

@@ -160,6 +160,20 @@ func (l *Layout) Allocate(host int) (netip.AddrPort, error) {
 	return netip.AddrPortFrom(l.hosts[host].Address, uint16(port)), nil
 }
 
+// Replace puts a host in the place of the one that was assumed for it, unless
+// another program there uses a port that has been allocated.
+func (l *Layout) Replace(host int, actual remote.Hello) (port uint16, clash bool) {
+	assumed := l.hosts[host].Taken
+	for _, port := range actual.Taken {
+		skipped := slices.Contains(assumed, port) || slices.Contains(assumed, port^1)
+		if !skipped && int(port) < firstPort+2*l.used[host] {
+			return port, true
+		}
+	}
+	l.hosts[host] = actual
+	return 0, false
+}
+
 // Second returns the other port that comes with an allocated address.
 func Second(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr(), address.Port()+1)

@@ -56,8 +56,8 @@ type pull struct {
 	unreadable bool
 	// offered is set once it has sent a wire.Offer, and misled once a roster that it sent was wrong.
 	offered, misled bool
-	failures   int
-	restUntil  time.Duration
+	failures        int
+	restUntil       time.Duration
 }
 
 // AwaitWave returns how long the tree may yet take to bring a height with its next wave.

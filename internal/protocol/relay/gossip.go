@@ -46,7 +46,7 @@ type gossip struct {
 	// stranger last claimed a higher head from an address that the roster does not give it.
 	// It may have joined or moved since, like every other machine that has more.
 	stranger netip.AddrPort
-	stopped bool
+	stopped  bool
 }
 
 func startGossip(r *Relay) *gossip {
