@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -67,6 +68,60 @@ func BenchmarkCommands(b *testing.B) {
 			}
 			b.Run("dashboard", func(b *testing.B) { timeDashboard(b, signer) })
 		})
+	}
+}
+
+// BenchmarkRestart times a revocation that is waiting when all three replicas start, or
+// that is submitted as their leader is killed or frozen, until its receipt.
+func BenchmarkRestart(b *testing.B) {
+	for _, machines := range []int{4000, 40000, 400000} {
+		b.Run(fmt.Sprint(machines), func(b *testing.B) {
+			n, past := grownNetwork(b, machines)
+			replicas, revoked := n.Nodes()[:len(past.Replicas)], 0
+			revoke := func(b *testing.B) {
+				revoked++
+				signer := n.Find(fmt.Sprint("signer", revoked%12))
+				harness.Must(signer.Run(b.Context(), "", "revoke", "--yes", past.Machines[revoked].Credential.Name))(b)
+			}
+			b.Run("all", func(b *testing.B) {
+				timePrepared(b, func() {
+					for _, replica := range replicas {
+						replica.Kill()
+					}
+					time.Sleep(3 * time.Second) // for the signers to back off
+				}, func() {
+					harness.Must(0, localnet.Each(replicas, func(replica *localnet.Node) error { return replica.Start() }))(b)
+					revoke(b)
+				})
+			})
+			for name, signal := range map[string]syscall.Signal{"leader-killed": syscall.SIGKILL, "leader-frozen": syscall.SIGSTOP} {
+				b.Run(name, func(b *testing.B) {
+					var leader *localnet.Node
+					timePrepared(b, func() { leader = settledLeader(b, replicas, leader) }, func() {
+						harness.Must(0, leader.Signal(signal))(b)
+						revoke(b)
+					})
+					settledLeader(b, replicas, leader)
+				})
+			}
+		})
+	}
+}
+
+// settledLeader first restarts the replica that was struck, if there is one.
+func settledLeader(b *testing.B, replicas []*localnet.Node, struck *localnet.Node) *localnet.Node {
+	if struck != nil {
+		struck.Kill()
+		harness.Must(0, struck.Start())(b)
+		harness.Must(0, struck.AwaitReady(b.Context()))(b)
+	}
+	for {
+		time.Sleep(time.Second)
+		for _, replica := range replicas {
+			if harness.Must(replica.Client().Status(b.Context()))(b).Replica.Leader {
+				return replica
+			}
+		}
 	}
 }
 
@@ -131,9 +186,12 @@ func timeCommand(b *testing.B, signer *localnet.Node, input, args string) {
 	timeEach(b, func() { harness.Must(signer.Run(b.Context(), input, strings.Fields(args)...))(b) })
 }
 
-func timeEach(b *testing.B, do func()) {
+func timeEach(b *testing.B, do func()) { timePrepared(b, func() {}, do) }
+
+func timePrepared(b *testing.B, prepare, do func()) {
 	var took []time.Duration
 	for b.Loop() {
+		prepare()
 		began := time.Now()
 		do()
 		took = append(took, time.Since(began))

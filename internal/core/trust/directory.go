@@ -3,6 +3,7 @@ package trust
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 
 	"meshlock/internal/core/codec"
@@ -28,7 +29,11 @@ type Directory struct {
 	under  *Directory
 	sealed func(Head) bool
 
-	slots      map[uint32]*Credential
+	// slots has nil for a vacant one. A layer has changed instead.
+	slots   []*Credential
+	changed map[uint32]*Credential
+	// former is sorted, and holds those who had gone when the directory was loaded.
+	former     []PublicKey
 	identities map[PublicKey]uint32
 	names      map[string]uint32
 	nodeKeys   map[NodeKey]uint32
@@ -51,7 +56,7 @@ func (a vacancy) compare(b vacancy) int {
 // whether a head is in the log, the genesis included.
 func NewDirectory(s *State, sealed func(Head) bool) *Directory {
 	d := emptyDirectory(int(s.Summary.Machines))
-	d.sealed = sealed
+	d.sealed, d.slots = sealed, make([]*Credential, s.Roster.Slots())
 	for slot := range s.Roster.Slots() {
 		if entry := s.Roster.Entry(slot); !entry.Occupied() {
 			d.vacancies = append(d.vacancies, vacancy{entry.ReusableAt(), slot})
@@ -63,51 +68,32 @@ func NewDirectory(s *State, sealed func(Head) bool) *Directory {
 
 func emptyDirectory(size int) *Directory {
 	return &Directory{
-		slots: make(map[uint32]*Credential, size), identities: make(map[PublicKey]uint32, size),
-		names: make(map[string]uint32, size), nodeKeys: make(map[NodeKey]uint32, size), tokens: map[PublicKey]TokenUse{},
+		identities: make(map[PublicKey]uint32, size), names: make(map[string]uint32, size),
+		nodeKeys: make(map[NodeKey]uint32, size), tokens: map[PublicKey]TokenUse{},
 	}
+}
+
+// NewExcerpt returns a directory that knows only the given credentials and tokens. It
+// will do to build a block that revokes or withdraws them, and to record any that touch no others.
+func NewExcerpt(credentials []*Credential, tokens map[PublicKey]TokenUse) *Directory {
+	d := emptyDirectory(0).layer()
+	for _, k := range credentials {
+		d.changed[k.Slot] = k
+	}
+	maps.Copy(d.tokens, tokens)
+	return d
 }
 
 func (d *Directory) layer() *Directory {
 	top := emptyDirectory(0)
-	top.under, top.sealed, top.vacancies = d, d.sealed, d.vacancies
+	top.under, top.sealed, top.vacancies, top.changed = d, d.sealed, d.vacancies, map[uint32]*Credential{}
 	return top
-}
-
-// LoadCredential adds a current credential.
-func (d *Directory) LoadCredential(k *Credential) {
-	d.slots[k.Slot] = k
-	d.identities[k.Identity], d.names[FoldName(k.Name)], d.nodeKeys[k.NodeKey] = k.Slot, k.Slot, k.Slot
-}
-
-// LoadFormer adds the identity of a machine that was revoked or left.
-func (d *Directory) LoadFormer(identity PublicKey) {
-	if !d.EverAdmitted(identity) {
-		d.identities[identity] = 0
-	}
-}
-
-// LoadToken adds a token's use.
-func (d *Directory) LoadToken(key PublicKey, use TokenUse) { d.tokens[key] = use }
-
-// Check verifies that a loaded directory holds the state's credentials, and as
-// many identities as were ever admitted.
-func (d *Directory) Check(s *State) error {
-	if len(d.slots) != int(s.Summary.Machines) || uint64(len(d.identities)) != s.Summary.Admissions {
-		return ErrWrongState.with("the directory has %d machines of %d ever admitted, and the head %d of %d",
-			len(d.slots), len(d.identities), s.Summary.Machines, s.Summary.Admissions)
-	}
-	for slot, k := range d.slots {
-		if s.Roster.Entry(slot).Fingerprint != k.Fingerprint() {
-			return ErrWrongState.with("a credential in the directory is not the roster's")
-		}
-	}
-	return nil
 }
 
 // Record follows the effects of a block.
 func (d *Directory) Record(effects []Effect) {
 	for _, e := range effects {
+		slots := len(d.slots)
 		if e.Token != (PublicKey{}) {
 			use := d.Token(e.Token)
 			if e.Kind == KindWithdraw {
@@ -120,25 +106,36 @@ func (d *Directory) Record(effects []Effect) {
 		if e.Old != nil {
 			delete(d.names, FoldName(e.Old.Name))
 			delete(d.nodeKeys, e.Old.NodeKey)
-			d.slots[e.Old.Slot] = nil
+			d.setSlot(e.Old.Slot, nil)
 		}
-		if e.New != nil {
-			d.LoadCredential(e.New)
+		if k := e.New; k != nil {
+			d.setSlot(k.Slot, k)
+			d.identities[k.Identity], d.names[FoldName(k.Name)], d.nodeKeys[k.NodeKey] = k.Slot, k.Slot, k.Slot
 		}
-		d.recordVacancy(e)
+		d.recordVacancy(e, len(d.slots) > slots)
 	}
 }
 
-func (d *Directory) recordVacancy(e Effect) {
+func (d *Directory) setSlot(slot uint32, k *Credential) {
+	if d.under != nil {
+		d.changed[slot] = k
+		return
+	}
+	for int(slot) >= len(d.slots) {
+		d.slots = append(d.slots, nil)
+	}
+	d.slots[slot] = k
+}
+
+func (d *Directory) recordVacancy(e Effect, grew bool) {
 	switch {
 	case e.Kind == KindAdmit && len(d.vacancies) > 0 && d.vacancies[0].slot == e.New.Slot:
 		d.vacancies = d.vacancies[1:]
 	case d.under != nil:
-	case e.Kind == KindAdmit && int(e.New.Slot) < len(d.slots)+len(d.vacancies)-1:
+	case e.Kind == KindAdmit && !grew:
 		// A slot freed earlier in the same block has jumped the queue.
 		d.vacancies = slices.DeleteFunc(d.vacancies, func(v vacancy) bool { return v.slot == e.New.Slot })
 	case e.Old != nil && e.New == nil:
-		delete(d.slots, e.Old.Slot)
 		freed := vacancy{e.ReusableAt, e.Old.Slot}
 		at, _ := slices.BinarySearchFunc(d.vacancies, freed, vacancy.compare)
 		d.vacancies = slices.Insert(d.vacancies, at, freed)
@@ -147,11 +144,14 @@ func (d *Directory) recordVacancy(e Effect) {
 
 // Slot returns the credential in a slot, or nil.
 func (d *Directory) Slot(slot uint32) *Credential {
-	k, known := d.slots[slot]
-	if !known && d.under != nil {
+	if k, changed := d.changed[slot]; changed {
+		return k
+	} else if d.under != nil {
 		return d.under.Slot(slot)
+	} else if uint64(slot) < uint64(len(d.slots)) {
+		return d.slots[slot]
 	}
-	return k
+	return nil
 }
 
 // Target returns the current credential of an admission, or nil.
@@ -191,7 +191,7 @@ func (d *Directory) find(hint func(*Directory) uint32, matches func(*Credential)
 // EverAdmitted reports whether an identity is or was in the roster.
 func (d *Directory) EverAdmitted(identity PublicKey) bool {
 	_, known := d.identities[identity]
-	return known || d.under != nil && d.under.EverAdmitted(identity)
+	return known || d.isFormer(identity) || d.under != nil && d.under.EverAdmitted(identity)
 }
 
 // Token returns what the log says of a token.
@@ -203,11 +203,13 @@ func (d *Directory) Token(key PublicKey) TokenUse {
 	return use
 }
 
-// Credentials yields the current credentials, by slot.
+// Credentials yields the current credentials, by slot. They are those at the
+// time of the call, so any goroutine may range over them later.
 func (d *Directory) Credentials() iter.Seq[*Credential] {
+	slots := slices.Clone(d.slots)
 	return func(yield func(*Credential) bool) {
-		for slot := range uint32(len(d.slots) + len(d.vacancies)) {
-			if k := d.slots[slot]; k != nil && !yield(k) {
+		for _, k := range slots {
+			if k != nil && !yield(k) {
 				return
 			}
 		}

@@ -33,6 +33,9 @@ func (set *Notices) All() []Notice {
 	return all
 }
 
+// Clone returns a set that later changes to this one leave alone.
+func (set *Notices) Clone() *Notices { return &Notices{slices.Clone(set.held), set.digest} }
+
 // Len returns the number of notices held.
 func (set *Notices) Len() int { return len(set.held) }
 

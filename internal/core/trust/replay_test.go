@@ -85,13 +85,15 @@ func TestEveryWayToAHeadAgrees(t *testing.T) {
 func expectReloadedDirectoryAgrees(t *testing.T, n *trusttest.Network, s *trust.State, current, issued []*trust.Credential) {
 	t.Helper()
 	directory := trust.NewDirectory(s, nil)
+	var former []trust.PublicKey
 	for _, k := range issued {
-		directory.LoadFormer(k.Identity)
+		if n.Directory.ByIdentity(k.Identity) == nil {
+			former = append(former, k.Identity)
+		}
 	}
+	directory.LoadFormer(former)
 	expect(t, "an unfilled directory", directory.Check(s), trust.ErrWrongState)
-	for _, k := range current {
-		directory.LoadCredential(k)
-	}
+	directory.LoadCredentials(current)
 	expect(t, "a filled directory", directory.Check(s), nil)
 	if got := len(slices.Collect(n.Directory.Credentials())); got != len(current) {
 		t.Errorf("the directory lists %d machines, want %d", got, len(current))

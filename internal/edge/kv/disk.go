@@ -2,9 +2,11 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,9 +14,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// Pebble's memory is two memtables, and a cache that gets what they leave of
+// cacheBytes. The kernel caches the files too, so a small one does.
 const (
-	cacheBytes    = 32 << 20
+	cacheBytes = 12 << 20
+	// memtableBytes is for bursts, whose writes replace each other's roster pages.
 	memtableBytes = 16 << 20
+	// Pebble doubles each memtable that fills, however slowly, so a quiet node would grow
+	// for days. One that has taken trickleBytes in small writes is flushed before it fills.
+	trickleBytes, smallWriteBytes = 3 << 19, 32 << 10
 )
 
 var (
@@ -31,6 +39,8 @@ type Disk struct {
 	fuse *fuse
 	mu   sync.RWMutex // Close takes it to write
 	db   *pebble.DB   // nil once closed
+	// trickled counts the bytes of small writes since they last caused a flush.
+	trickled atomic.Int64
 }
 
 // Open opens the store in dir, and creates it if there is none.
@@ -80,44 +90,60 @@ func (d *Disk) use(call func(db *pebble.DB) error) error {
 
 // Get implements Store.
 func (d *Disk) Get(key []byte) (value []byte, err error) {
-	found := false
-	err = d.use(func(db *pebble.DB) error {
-		shared, closer, err := db.Get(key)
-		if errors.Is(err, pebble.ErrNotFound) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		value, found = bytes.Clone(shared), true
-		return closer.Close()
+	failure := d.use(func(db *pebble.DB) error {
+		value, err = reader{db, d.fuse}.Get(key)
+		return nil
 	})
-	if err == nil && !found {
-		err = ErrNotFound
-	}
-	return value, err
+	return value, cmp.Or(failure, err)
 }
 
 // Scan implements Store.
 func (d *Disk) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	return d.use(func(db *pebble.DB) error {
-		if to != nil && bytes.Compare(from, to) >= 0 {
-			return nil
-		}
-		rows, err := db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-		if err != nil {
-			return err
-		}
-		for ok := rows.First(); ok; ok = rows.Next() {
-			value, err := rows.ValueAndErr()
-			if err != nil {
-				return errors.Join(err, rows.Close())
-			}
-			if !visit(rows.Key(), value) {
-				break
-			}
-		}
-		return rows.Close()
+	return d.use(func(db *pebble.DB) error { return reader{db, d.fuse}.Scan(from, to, visit) })
+}
+
+// View implements Store. Close waits for it.
+func (d *Disk) View(read func(Reader) error) (err error) {
+	failure := d.use(func(db *pebble.DB) error {
+		snapshot := db.NewSnapshot()
+		err = read(reader{snapshot, d.fuse})
+		return snapshot.Close()
 	})
+	return cmp.Or(failure, err)
+}
+
+// A reader reads the store or a snapshot of it, while its Disk is in use.
+type reader struct {
+	rows pebble.Reader
+	fuse *fuse
+}
+
+func (r reader) Get(key []byte) ([]byte, error) {
+	shared, closer, err := r.rows.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, ErrNotFound
+	} else if err != nil {
+		return nil, r.fuse.check(err)
+	}
+	value := bytes.Clone(shared)
+	return value, r.fuse.check(closer.Close())
+}
+
+func (r reader) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	if to != nil && bytes.Compare(from, to) >= 0 {
+		return nil
+	}
+	rows, err := r.rows.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err != nil {
+		return r.fuse.check(err)
+	}
+	for ok := rows.First(); ok; ok = rows.Next() {
+		var value []byte
+		if value, err = rows.ValueAndErr(); err != nil || !visit(rows.Key(), value) {
+			break
+		}
+	}
+	return r.fuse.check(errors.Join(err, rows.Close()))
 }
 
 // Write implements Store.
@@ -146,8 +172,21 @@ func (d *Disk) write(batch *Batch, options *pebble.WriteOptions) error {
 				return err
 			}
 		}
-		return errors.Join(b.Commit(options), b.Close())
+		size := b.Len()
+		if err := errors.Join(b.Commit(options), b.Close()); err != nil {
+			return err
+		}
+		return d.flushTrickle(db, size)
 	})
+}
+
+func (d *Disk) flushTrickle(db *pebble.DB, written int) error {
+	if written > smallWriteBytes || d.trickled.Add(int64(written)) < trickleBytes {
+		return nil
+	}
+	d.trickled.Store(0)
+	_, err := db.AsyncFlush()
+	return err
 }
 
 // Checkpoint makes a consistent copy of the store in dir, which must not

@@ -18,14 +18,22 @@ import (
 // ErrNotFound reports a key that has no value.
 var ErrNotFound = errors.New("key not found")
 
-// A Store is an ordered map on a disk. Its methods may be called concurrently.
-type Store interface {
+// A Reader reads an ordered map. Its methods may be called concurrently.
+type Reader interface {
 	// Get returns a copy of key's value, or ErrNotFound.
 	Get(key []byte) ([]byte, error)
 	// Scan visits the keys in [from, to) in order, until visit returns false.
 	// A nil to means no end. The slices are valid only during the visit, which
 	// must not write to the store.
 	Scan(from, to []byte, visit func(key, value []byte) bool) error
+}
+
+// A Store is an ordered map on a disk. Its methods may be called concurrently.
+type Store interface {
+	Reader
+	// View shows read the map as it is now, whatever is written meanwhile. Read
+	// must not call the Store itself.
+	View(read func(Reader) error) error
 	// Write applies a batch. On return it and all earlier ones are durable.
 	Write(batch *Batch) error
 	// WriteUnsynced applies a batch that a crash may lose, with all later ones.

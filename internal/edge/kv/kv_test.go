@@ -32,7 +32,7 @@ func setting(key, value string) *kv.Batch {
 	return &batch
 }
 
-func rows(t *testing.T, store kv.Store, from, to []byte) (all []string) {
+func rows(t *testing.T, store kv.Reader, from, to []byte) (all []string) {
 	t.Helper()
 	must(t, store.Scan(from, to, func(key, value []byte) bool {
 		all = append(all, string(key)+"="+string(value))
@@ -73,6 +73,24 @@ func TestMemoryAgreesWithDisk(t *testing.T) {
 		if !bytes.Equal(a, b) || !errors.Is(errA, errB) {
 			t.Fatalf("step %d: disk has %q (%v), memory has %q (%v)", step, a, errA, b, errB)
 		}
+	}
+}
+
+func TestAViewDoesNotSeeLaterWrites(t *testing.T) {
+	disk, err := kv.OpenOn(vfs.NewMem(), "db")
+	must(t, err)
+	defer disk.Close()
+	for _, store := range []kv.Store{disk, kv.NewMemory()} {
+		must(t, store.Write(setting("a", "1")))
+		must(t, store.View(func(view kv.Reader) error {
+			written := make(chan error)
+			go func() { written <- errors.Join(store.Write(setting("a", "2")), store.Write(setting("b", "2"))) }()
+			must(t, <-written)
+			if _, err := view.Get([]byte("b")); !errors.Is(err, kv.ErrNotFound) || fmt.Sprint(rows(t, view, nil, nil)) != "[a=1]" {
+				t.Errorf("%T: the view has %v", store, rows(t, view, nil, nil))
+			}
+			return nil
+		}))
 	}
 }
 

@@ -108,6 +108,17 @@ func (m *Memory) Scan(from, to []byte, visit func(key, value []byte) bool) error
 	return nil
 }
 
+// View implements Store.
+func (m *Memory) View(read func(Reader) error) error {
+	m.mu.Lock()
+	err, view := m.step(OpRead), &Memory{rows: m.rows.Clone()}
+	m.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return read(view)
+}
+
 // Write implements Store.
 func (m *Memory) Write(batch *Batch) error { return m.write(batch, true) }
 

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"crypto/rand"
+	"iter"
 	"slices"
 	"time"
 
@@ -27,15 +28,15 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 	})
 	control.Handle(server, control.FleetRoute, func(ctx context.Context, q control.FleetQuery) (control.Fleet, error) {
 		var head trust.Head
-		machines, err := ask(ctx, s, func(k *keeper[T]) ([]*trust.Credential, error) {
+		machines, err := ask(ctx, s, func(k *keeper[T]) (iter.Seq[*trust.Credential], error) {
 			log := k.view().Ledger
 			head = log.State().Head()
-			return slices.Collect(log.Directory().Credentials()), nil
+			return log.Directory().Credentials(), nil
 		})
 		if err != nil {
 			return control.Fleet{}, err
 		}
-		return reports.Sum(q, head, machines), nil
+		return reports.Sum(q, head, slices.Collect(machines)), nil
 	})
 	handle(server, s, control.GenesisRoute, func(k *keeper[T], _ control.None) ([]byte, error) {
 		return codec.Encode(&k.view().Ledger.State().Epochs[0]), nil

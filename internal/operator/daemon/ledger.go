@@ -49,18 +49,25 @@ func (o *Options) coordinators() (replicas []trust.Coordinator) {
 	return replicas
 }
 
+// handleQuery asks a question on the role's goroutine, and works out its answer on the caller's.
+func handleQuery[T, Q, R any](server *control.Server, s *supervisor[*keeper[T]], route control.Route[Q, R], pose func(query.View, Q) (query.Answer[R], error)) {
+	control.Handle(server, route, func(ctx context.Context, request Q) (reply R, err error) {
+		answer, err := ask(ctx, s, func(k *keeper[T]) (query.Answer[R], error) { return pose(k.view(), request) })
+		if err == nil {
+			reply, err = answer()
+		}
+		return reply, classify(err)
+	})
+}
+
 // ledgerRoutes serves the questions that any holder of the log can answer.
 func ledgerRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 	fleetRoutes(server, s)
 	handle(server, s, control.ForkRoute, func(k *keeper[T], _ control.None) ([]byte, error) {
 		return exportFork(k.feed().State(), k.feed().Fork())
 	})
-	handle(server, s, control.MachinesRoute, func(k *keeper[T], q control.Query) (control.Machines, error) {
-		return k.view().Machines(q)
-	})
-	handle(server, s, control.ResolveRoute, func(k *keeper[T], texts []string) ([]control.Resolution, error) {
-		return k.view().Resolve(texts)
-	})
+	handleQuery(server, s, control.MachinesRoute, query.View.Machines)
+	handleQuery(server, s, control.ResolveRoute, query.View.Resolve)
 	control.Handle(server, control.LogRoute, func(ctx context.Context, request control.LogRequest) ([]control.LogEntry, error) {
 		k, err := ask(ctx, s, func(k *keeper[T]) (query.View, error) { return k.view(), nil })
 		if err != nil {

@@ -21,13 +21,17 @@ func RunReplica(ctx context.Context, o Options) error {
 	}
 	s := &supervisor[replicaRole]{Options: o, report: reportReplica}
 	s.start = s.mending(func() (*life[replicaRole], error) {
-		return keep(&o, host.Config{Key: key, Listen: o.Config.Listen}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
-			r, err := replica.Start(h, replica.Config{Key: key.Public(), DB: db, Genesis: genesis, Peers: o.coordinators()})
+		l, err := keep(&o, host.Config{Key: key, Listen: o.Config.Listen}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
+			r, err := replica.Start(h, replica.Config{Key: key.Public(), DB: db, Genesis: genesis, Peers: o.coordinators(), Early: true})
 			if err == nil {
 				h.Favour(func(peer trust.PublicKey) bool { return r.Ledger().State().Authority().Lists(peer) })
 			}
-			return &keeper[*replica.Replica]{r, db, func() query.View { return query.View{Ledger: r.Ledger(), Notices: r.Feed().Notices()} }, r.Feed}, err
+			return &keeper[*replica.Replica]{r, db, func() query.View { return query.NewView(r.Ledger(), r.Feed().Notices()) }, r.Feed}, err
 		})
+		if err != nil {
+			return nil, err
+		}
+		return loadDirectory(l)
 	})
 	return s.serve(ctx, func(server *control.Server) {
 		ledgerRoutes(server, s)
@@ -35,6 +39,21 @@ func RunReplica(ctx context.Context, o Options) error {
 			return control.None{}, k.role.Feed().Notify(trust.Notice{Kind: trust.NoticeDisable, Secret: secret})
 		})
 	})
+}
+
+// loadDirectory does the slow part of a start, while the replica already seals revocations.
+func loadDirectory(l *life[replicaRole]) (*life[replicaRole], error) {
+	r := l.role.role
+	directory, err := r.Ledger().ReadDirectory()
+	if err == nil {
+		err = l.host.Do(func() { r.Loaded(directory) })
+	}
+	if err != nil {
+		l.host.Stop()
+		l.release()
+		return nil, err
+	}
+	return l, nil
 }
 
 func reportReplica(k replicaRole, status *control.Status) {

@@ -25,7 +25,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: genesis,
 				Refilling: len(o.Dir.Damaged()) > 0, Coordinators: o.coordinators(),
 			})
-			return &keeper[*signer.Signer]{r, db, func() query.View { return query.View{Ledger: r.Ledger(), Notices: r.Notices()} }, r.Feed}, err
+			return &keeper[*signer.Signer]{r, db, func() query.View { return query.NewView(r.Ledger(), r.Notices()) }, r.Feed}, err
 		})
 	})
 	desk, stop, err := openPermitDesk(s, keys.Sealing)

@@ -15,7 +15,7 @@ const maxLogEntries = 1000
 // Log returns updates, newest first. It stops only between blocks, so it may
 // return more than the limit. The genesis is the entry at height 0.
 func (v View) Log(request control.LogRequest) ([]control.LogEntry, error) {
-	state := v.Ledger.State()
+	state := v.head
 	height := state.Height()
 	if request.Before > 0 {
 		height = min(height, request.Before-1)

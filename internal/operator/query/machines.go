@@ -20,29 +20,25 @@ const (
 
 // Machines lists the machines that match. Those that have gone are included
 // only for a state that asks for them, or for a whole name or a key.
-func (v View) Machines(q control.Query) (control.Machines, error) {
-	filter, matches, err := v.plan(q)
+func (v View) Machines(q control.Query) (Answer[control.Machines], error) {
+	filter, err := v.plan(q)
 	if err != nil {
 		return nil, err
 	}
-	found, err := v.Ledger.Machines(filter)
-	if err != nil {
-		return nil, err
-	}
-	machines := make(control.Machines, 0, len(found))
-	for _, m := range found {
-		if !matches(m) {
-			continue
+	search := v.Ledger.Search(filter)
+	return func() (control.Machines, error) {
+		found, err := search()
+		machines := make(control.Machines, 0, len(found))
+		for _, m := range found {
+			if described := v.Describe(m); q.State == "" || q.State == control.StateAny || q.State == described.State {
+				machines = append(machines, described)
+			}
 		}
-		if described := v.Describe(m); q.State == "" || q.State == control.StateAny || q.State == described.State {
-			machines = append(machines, described)
-		}
-	}
-	return machines, nil
+		return machines, err
+	}, nil
 }
 
-// plan splits a query into what the ledger can look up, and the rest.
-func (v View) plan(q control.Query) (ledger.Filter, func(ledger.Machine) bool, error) {
+func (v View) plan(q control.Query) (ledger.Filter, error) {
 	filter := ledger.Filter{Depot: q.Depot}
 	pattern, prefix := "", ""
 	if strings.ContainsAny(q.Name, "*?") {
@@ -53,12 +49,12 @@ func (v View) plan(q control.Query) (ledger.Filter, func(ledger.Machine) bool, e
 	if key, whole := parseKey(q.Key); whole {
 		filter.Key = key
 	} else if prefix = strings.ToLower(q.Key); q.Key != "" && !isKeyPrefix(prefix) {
-		return filter, nil, control.Errorf(control.Invalid, "a key is %d to 64 hexadecimal digits, or WireGuard's base64", minKeyDigits)
+		return filter, control.Errorf(control.Invalid, "a key is %d to 64 hexadecimal digits, or WireGuard's base64", minKeyDigits)
 	}
 	if q.Signer != "" {
-		id, err := proposal.FindSigner(v.Ledger.State().Authority(), q.Signer)
+		id, err := proposal.FindSigner(v.head.Authority(), q.Signer)
 		if err != nil {
-			return filter, nil, err
+			return filter, err
 		}
 		filter.Voucher = &id
 	}
@@ -69,12 +65,13 @@ func (v View) plan(q control.Query) (ledger.Filter, func(ledger.Machine) bool, e
 		filter.Former = true
 	case control.StateTrusted, control.StateCutOff, control.StateBlocked:
 	default:
-		return filter, nil, control.Errorf(control.Invalid, "no machine has the state %q", q.State).
+		return filter, control.Errorf(control.Invalid, "no machine has the state %q", q.State).
 			WithHint("the states are trusted, cut-off, blocked, revoked, left and any")
 	}
-	return filter, func(m ledger.Machine) bool {
+	filter.Also = func(m ledger.Machine) bool {
 		return (pattern == "" || matchName(pattern, m.Name)) && (prefix == "" || hasKeyPrefix(m, prefix))
-	}, nil
+	}
+	return filter, nil
 }
 
 // matchName hides slashes, which path.Match would not let a wildcard cross.

@@ -14,11 +14,22 @@ import (
 	"meshlock/internal/protocol/ledger"
 )
 
-// View is a ledger and the notices held with it. Use it on the ledger's goroutine.
+// A View is a ledger's head and the notices held with it. Make it and ask it in one
+// turn of the ledger's goroutine.
 type View struct {
 	Ledger  *ledger.Ledger
-	Notices *trust.Notices
+	head    *trust.State
+	notices *trust.Notices
 }
+
+// NewView returns the view of a ledger as it stands.
+func NewView(l *ledger.Ledger, notices *trust.Notices) View {
+	return View{l, l.State(), notices.Clone()}
+}
+
+// An Answer is the slow part of a question, which any goroutine may work out.
+// So a search of a large fleet does not hold up the node's votes.
+type Answer[T any] func() (T, error)
 
 // Authority describes a head's signers, replicas and settings.
 func Authority(state *trust.State) *control.Authority {
@@ -70,8 +81,7 @@ func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
 
 // Describe judges a machine by the head. The ledger has checked its signatures.
 func (v View) Describe(m ledger.Machine) control.Machine {
-	state := v.Ledger.State()
-	a := state.Authority()
+	a := v.head.Authority()
 	out := Credential(a, m.Credential)
 	switch {
 	case m.End != nil && m.End.Kind == trust.KindLeave:
@@ -79,7 +89,7 @@ func (v View) Describe(m ledger.Machine) control.Machine {
 	case m.End != nil:
 		out.State, out.Reason = control.StateRevoked, fmt.Sprintf("%s revoked it at height %d", SignerName(a, m.End.Revoker), m.End.Height)
 	case out.State == control.StateTrusted:
-		if err := v.Notices.Denies(state, m.Credential); err != nil {
+		if err := v.notices.Denies(v.head, m.Credential); err != nil {
 			out.State, out.Reason = control.StateBlocked, err.Error()
 		}
 	}
@@ -88,7 +98,7 @@ func (v View) Describe(m ledger.Machine) control.Machine {
 
 // explain is Describe with the gate really run, and its chain spelt out.
 func (v View) explain(m ledger.Machine) control.Machine {
-	out, state := v.Describe(m), v.Ledger.State()
+	out, state := v.Describe(m), v.head
 	if out.State != control.StateTrusted {
 		return out
 	}

@@ -16,12 +16,22 @@ import (
 // fleet is a ledger that follows a test network.
 type fleet struct {
 	*trusttest.Network
-	View
+	Ledger *ledger.Ledger
 }
 
 func newFleet() *fleet {
 	n := trusttest.New(1, 4)
-	return &fleet{n, View{Ledger: trusttest.Must(ledger.Open(kv.NewMemory(), n.Genesis, new(trust.Verifier))), Notices: new(trust.Notices)}}
+	return &fleet{n, trusttest.Must(ledger.Open(kv.NewMemory(), n.Genesis, new(trust.Verifier)))}
+}
+
+func (f *fleet) view() View { return NewView(f.Ledger, new(trust.Notices)) }
+
+func (f *fleet) Resolve(texts []string) ([]control.Resolution, error) {
+	return trusttest.Must(f.view().Resolve(texts))()
+}
+
+func (f *fleet) Machines(q control.Query) (control.Machines, error) {
+	return trusttest.Must(f.view().Machines(q))()
 }
 
 func (f *fleet) commit(t *testing.T, update trust.Update) {
@@ -88,5 +98,24 @@ func TestListCrossesTheSocketWhole(t *testing.T) {
 	var received control.Machines
 	if err := codec.Decode(codec.Encode(&sent), &received); err != nil || len(sent) != 2 || !reflect.DeepEqual(sent, received) {
 		t.Errorf("sent %+v, received %+v, %v", sent, received, err)
+	}
+}
+
+func TestAnAnswerIsOfTheHeadAtWhichItWasAsked(t *testing.T) {
+	f := newFleet()
+	f.commit(t, f.Leave(f.admit(t, "gone")))
+	stays, goes := f.admit(t, "stays"), f.admit(t, "goes")
+	everyone := control.Query{State: control.StateAny}
+	texts := []string{"gone", "goes", "new", goes.Identity.Public().String()[:12], stays.Application.NodeKey.String()[:12]}
+	wantList, wantFound := trusttest.Must(f.Machines(everyone)), trusttest.Must(f.Resolve(texts))
+	list, found := trusttest.Must(f.view().Machines(everyone)), trusttest.Must(f.view().Resolve(texts))
+	f.commit(t, f.Revoke(1, goes))
+	f.commit(t, f.Rotate(stays))
+	f.commit(t, f.Leave(f.admit(t, "new")))
+	if got := trusttest.Must(list()); len(got) != 3 || !reflect.DeepEqual(got, wantList) {
+		t.Errorf("listed %+v, want %+v", got, wantList)
+	}
+	if got := trusttest.Must(found()); !reflect.DeepEqual(got, wantFound) {
+		t.Errorf("found %+v, want %+v", got, wantFound)
 	}
 }

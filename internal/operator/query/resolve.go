@@ -29,7 +29,7 @@ func (s *search) add(m ledger.Machine) {
 // Resolve finds the machine that each text names: by name, mesh address, or
 // identity or node key. A name that has passed from one machine to another
 // stands for the latest. A text that could mean two machines means neither.
-func (v View) Resolve(texts []string) ([]control.Resolution, error) {
+func (v View) Resolve(texts []string) (Answer[[]control.Resolution], error) {
 	searches := make([]search, len(texts))
 	var open []*search
 	for i, text := range texts {
@@ -40,14 +40,21 @@ func (v View) Resolve(texts []string) ([]control.Resolution, error) {
 			open = append(open, &searches[i])
 		}
 	}
-	if err := v.scan(open); err != nil {
-		return nil, err
-	}
+	finish := v.scan(open)
+	return func() ([]control.Resolution, error) {
+		if err := finish(); err != nil {
+			return nil, err
+		}
+		return v.resolutions(searches), nil
+	}, nil
+}
+
+func (v View) resolutions(searches []search) []control.Resolution {
 	describe := v.Describe
-	if len(texts) <= control.MaxExplained {
+	if len(searches) <= control.MaxExplained {
 		describe = v.explain
 	}
-	resolutions := make([]control.Resolution, len(texts))
+	resolutions := make([]control.Resolution, len(searches))
 	for i, s := range searches {
 		switch len(s.found) {
 		case 0:
@@ -59,13 +66,14 @@ func (v View) Resolve(texts []string) ([]control.Resolution, error) {
 				s.text, s.found[0].Name, s.found[0].Identity, s.found[1].Name, s.found[1].Identity)
 		}
 	}
-	return resolutions, nil
+	return resolutions
 }
 
 // lookUp uses the ledger's indexes, and reports whether that settles the search.
 func (v View) lookUp(s *search) (settled bool, err error) {
 	if key, whole := parseKey(s.text); whole {
-		if s.found, err = v.Ledger.Machines(ledger.Filter{Key: key, Former: true}); err != nil || len(s.found) > 0 {
+		if m, err := v.Ledger.ByKey(key); err != nil || m.Credential != nil {
+			s.add(m)
 			return true, err // a key that exists outranks a machine that took it for a name
 		}
 	}
@@ -80,37 +88,60 @@ func (v View) lookUp(s *search) (settled bool, err error) {
 	return len(s.found) > 0 && !isKeyPrefix(s.text), nil
 }
 
-// scan reads every machine once, for the starts of keys and the names of those that have gone.
-func (v View) scan(searches []*search) error {
+// scan returns a pass over every machine, for the starts of keys and the names of those that have gone.
+func (v View) scan(searches []*search) (finish func() error) {
 	if len(searches) == 0 {
-		return nil
+		return func() error { return nil }
 	}
-	type start = [minKeyDigits / 2]byte
-	byName, byStart := map[string][]*search{}, map[start][]*search{}
+	w := newWanted(searches)
+	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(w.keyed(m))+len(w.named(m)) > 0 }})
+	return func() error {
+		found, err := find()
+		for _, m := range found {
+			for _, s := range w.keyed(m) {
+				if hasKeyPrefix(m, strings.ToLower(s.text)) {
+					s.add(m)
+				}
+			}
+			for _, s := range w.named(m) {
+				if !s.named { // the latest to go comes first
+					s.named = true
+					s.add(m)
+				}
+			}
+		}
+		return err
+	}
+}
+
+type keyStart = [minKeyDigits / 2]byte
+
+// wanted finds the searches that a machine could answer.
+type wanted struct {
+	byName  map[string][]*search
+	byStart map[keyStart][]*search
+}
+
+func newWanted(searches []*search) wanted {
+	w := wanted{map[string][]*search{}, map[keyStart][]*search{}}
 	for _, s := range searches {
 		name := trust.FoldName(s.text)
-		byName[name] = append(byName[name], s)
+		w.byName[name] = append(w.byName[name], s)
 		if isKeyPrefix(s.text) {
 			digits, _ := hex.DecodeString(s.text[:minKeyDigits]) // they were just checked
-			byStart[start(digits)] = append(byStart[start(digits)], s)
+			w.byStart[keyStart(digits)] = append(w.byStart[keyStart(digits)], s)
 		}
 	}
-	all, err := v.Ledger.Machines(ledger.Filter{Former: true})
-	for _, m := range all {
-		for _, s := range slices.Concat(byStart[start(m.Identity[:])], byStart[start(m.NodeKey[:])]) {
-			if hasKeyPrefix(m, strings.ToLower(s.text)) {
-				s.add(m)
-			}
-		}
-		if m.End == nil {
-			continue
-		}
-		for _, s := range byName[trust.FoldName(m.Name)] {
-			if !s.named { // the latest to go comes first
-				s.named = true
-				s.add(m)
-			}
-		}
+	return w
+}
+
+func (w wanted) keyed(m ledger.Machine) []*search {
+	return slices.Concat(w.byStart[keyStart(m.Identity[:])], w.byStart[keyStart(m.NodeKey[:])])
+}
+
+func (w wanted) named(m ledger.Machine) []*search {
+	if m.End == nil {
+		return nil
 	}
-	return err
+	return w.byName[trust.FoldName(m.Name)]
 }

@@ -81,7 +81,7 @@ func BenchmarkLedger(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				trusttest.Must(l.Machines(filter))
+				trusttest.Must(l.Search(filter)())
 			}
 		})
 	}

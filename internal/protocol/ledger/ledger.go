@@ -33,9 +33,11 @@ var (
 // methods that read blocks may be called from any goroutine; the rest belong
 // to the one that appends. After a failed write it must be opened again.
 type Ledger struct {
+	reader
 	db        kv.Store
 	state     atomic.Pointer[trust.State]
 	directory *trust.Directory
+	missed    []missed
 	notices   []trust.Notice
 	fork      *trust.Fork
 	tokens    uint64 // rows
@@ -45,9 +47,6 @@ type Ledger struct {
 
 // State returns the durable head.
 func (l *Ledger) State() *trust.State { return l.state.Load() }
-
-// Directory returns the head's directory, which Append changes in place.
-func (l *Ledger) Directory() *trust.Directory { return l.directory }
 
 // Append stores any number of verified blocks that lead from the head to next.
 // They are durable on return.
@@ -60,14 +59,18 @@ func (l *Ledger) Append(next *trust.State, applied []trust.Applied) error {
 		head.Height()+uint64(len(applied)) != next.Height() || last.Seal.Empty() {
 		return fmt.Errorf("append at height %d: %w", head.Height(), trust.ErrBrokenChain)
 	}
+	directory, err := l.recorder(applied)
+	if err != nil {
+		return err
+	}
 	var w writer
-	changed := changes{slots: map[uint32]bool{}, tokens: map[trust.PublicKey]bool{}}
+	changed := newChanges()
 	for i := range applied {
 		w.putBlock(&applied[i])
-		changed.note(applied[i].Effects, l.directory)
-		l.directory.Record(applied[i].Effects)
+		changed.note(applied[i].Effects, directory)
+		directory.Record(applied[i].Effects)
 	}
-	w.putChanges(&changed, next, l.directory)
+	w.putChanges(changed, next, directory)
 	if changed.newTokens > 0 {
 		l.tokens += changed.newTokens
 		w.put(countRow.key(), number(&l.tokens))

@@ -106,7 +106,7 @@ func answers(l *Ledger, n *trusttest.Network) (all []byte, err error) {
 		filters = append(filters, Filter{Key: first[i].NodeKey, Former: true})
 	}
 	for _, filter := range filters {
-		machines, err := l.Machines(filter)
+		machines, err := l.Search(filter)()
 		if err != nil {
 			return nil, err
 		}
@@ -281,7 +281,7 @@ func TestC22OneQueryFindsAMachineByWhateverIsKnown(t *testing.T) {
 		{Filter{Key: north[1].Identity.Public()}, nil},
 		{Filter{Key: [32]byte{1}, Former: true}, nil},
 	} {
-		got := trusttest.Must(l.Machines(query.Filter))
+		got := trusttest.Must(l.Search(query.Filter)())
 		if !slices.EqualFunc(got, query.want, func(got Machine, want *trusttest.Machine) bool { return got.Identity == want.Identity.Public() }) {
 			t.Errorf("%+v found %d machines", query.Filter, len(got))
 		}

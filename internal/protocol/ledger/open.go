@@ -12,11 +12,26 @@ import (
 // Open loads and verifies the ledger in db, or starts one at the genesis if db
 // holds none.
 func Open(db kv.Store, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, error) {
+	l, err := OpenHead(db, genesis, v)
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := l.loadDirectory(l.reader, l.State())
+	if err != nil {
+		return nil, err
+	}
+	l.SetDirectory(loaded)
+	return l, nil
+}
+
+// OpenHead is Open without the directory, which is nearly all of the work. Until
+// SetDirectory, the ledger takes and serves blocks but cannot search for machines.
+func OpenHead(db kv.Store, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, error) {
 	first, err := trust.Begin(genesis.Header.Hash(), genesis, nil)
 	if err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	l := &Ledger{db: db}
+	l := &Ledger{reader: reader{db}, db: db}
 	if err := l.createIfEmpty(first); err != nil {
 		return nil, err
 	}
@@ -28,7 +43,7 @@ func Open(db kv.Store, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, er
 	if err := l.checkLastBlock(); err != nil {
 		return nil, err
 	}
-	if err := l.loadDirectory(); err != nil {
+	if _, err := l.get(countRow.key(), number(&l.tokens)); err != nil {
 		return nil, err
 	}
 	if found, err := l.get(noticesRow.key(), noticeList(&l.notices)); err != nil {
@@ -60,18 +75,18 @@ func (l *Ledger) createIfEmpty(first *trust.State) error {
 	return l.db.Write(&w.batch)
 }
 
-func (l *Ledger) loadState(network trust.Hash, v *trust.Verifier) (*trust.State, error) {
+func (r reader) loadState(network trust.Hash, v *trust.Verifier) (*trust.State, error) {
 	var (
 		head  trust.Checkpoint
 		proof []trust.Checkpoint
 		pages [][]byte
 	)
-	found, headErr := l.get(headRow.key(), &head)
-	epochsErr := l.scan(epochRows.key(), func(key, row []byte) error {
+	found, headErr := r.get(headRow.key(), &head)
+	epochsErr := r.scan(epochRows.key(), func(key, row []byte) error {
 		proof = append(proof, trust.Checkpoint{})
 		return decode(key, bytes.Clone(row), &proof[len(proof)-1])
 	})
-	pagesErr := l.scan(pageRows.key(), func(key, row []byte) error {
+	pagesErr := r.scan(pageRows.key(), func(key, row []byte) error {
 		pages = append(pages, nil)
 		return decode(key, bytes.Clone(row), pageBytes(&pages[len(pages)-1]))
 	})
@@ -101,45 +116,4 @@ func (l *Ledger) checkLastBlock() error {
 		return damaged("block %d is not the head", want.Height)
 	}
 	return err
-}
-
-func (l *Ledger) loadDirectory() error {
-	l.directory = trust.NewDirectory(l.State(), func(head trust.Head) bool {
-		stored, err := l.HeadAt(head.Height)
-		return err == nil && stored == head
-	})
-	credentialsErr := l.scan(credentialRows.key(), func(key, row []byte) error {
-		k := new(trust.Credential)
-		if err := decode(key, row, k); err != nil {
-			return err
-		}
-		l.directory.LoadCredential(k)
-		return nil
-	})
-	formerErr := l.scanFormer(func(m Machine) { l.directory.LoadFormer(m.Identity) })
-	if err := errors.Join(credentialsErr, formerErr, l.loadTokens()); err != nil {
-		return err
-	}
-	if err := l.directory.Check(l.State()); err != nil {
-		return damaged("%v", err)
-	}
-	return nil
-}
-
-func (l *Ledger) loadTokens() error {
-	scanErr := l.scan(tokenRows.key(), func(key, row []byte) error {
-		var use trust.TokenUse
-		if err := decode(key, row, &use); err != nil {
-			return err
-		}
-		l.directory.LoadToken(trust.PublicKey(key[2:]), use)
-		l.tokens++
-		return nil
-	})
-	var written uint64
-	_, countErr := l.get(countRow.key(), number(&written))
-	if err := errors.Join(scanErr, countErr); err != nil || l.tokens >= written {
-		return err
-	}
-	return damaged("%d of %d tokens are missing", written-l.tokens, written)
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 
 	"meshlock/internal/core/codec"
@@ -47,6 +48,8 @@ type Filter struct {
 	Voucher *trust.SignerID
 	// Former includes machines that were revoked or left.
 	Former bool
+	// Also is a further test, which several goroutines may call at once.
+	Also func(Machine) bool
 }
 
 // matcher leaves the key to the caller.
@@ -55,43 +58,61 @@ func (f *Filter) matcher() func(Machine) bool {
 	return func(m Machine) bool {
 		return (f.Former || m.End == nil) && (f.Voucher == nil || m.Voucher == *f.Voucher) &&
 			(name == "" || len(name) == len(m.Name) && name == trust.FoldName(m.Name)) &&
-			(depot == "" || len(depot) == len(m.Depot) && depot == trust.FoldName(m.Depot))
+			(depot == "" || len(depot) == len(m.Depot) && depot == trust.FoldName(m.Depot)) &&
+			(f.Also == nil || f.Also(m))
 	}
 }
 
-// Machines returns the current machines that match, by slot, and then the
-// former ones, the latest to go first.
-func (l *Ledger) Machines(f Filter) ([]Machine, error) {
-	var current, former []Machine
-	matches := f.matcher()
-	keep := func(m Machine) {
-		switch {
-		case m.Credential == nil || !matches(m):
-		case m.End == nil:
-			current = append(current, m)
-		default:
-			former = append(former, m)
+// Search does the part of a search that needs the appending goroutine, which is quick at any
+// size. Any goroutine may call the result, and gets the machines as they were at this head:
+// the current ones that match, by slot, and then the former ones, the latest to go first.
+func (l *Ledger) Search(f Filter) func() ([]Machine, error) {
+	head, matches := l.State(), f.matcher()
+	if f.Key != [32]byte{} {
+		m, err := l.ByKey(f.Key)
+		return func() ([]Machine, error) {
+			if m.Credential == nil || !matches(m) {
+				return nil, err
+			}
+			return []Machine{m}, err
 		}
 	}
-	if f.Key != [32]byte{} {
-		m, err := l.byKey(f.Key)
-		keep(m)
+	candidates := l.candidates(f.Name)
+	return func() (current []Machine, _ error) {
+		for k := range candidates {
+			if m := (Machine{Credential: k}); k != nil && matches(m) {
+				current = append(current, m)
+			}
+		}
+		if !f.Former {
+			return current, nil
+		}
+		former, err := l.former(head, matches)
 		return append(current, former...), err
 	}
-	if f.Name != "" {
-		keep(Machine{Credential: l.directory.ByName(f.Name)})
-	} else {
-		for k := range l.directory.Credentials() {
-			keep(Machine{Credential: k})
-		}
+}
+
+func (l *Ledger) candidates(name string) iter.Seq[*trust.Credential] {
+	if name == "" {
+		return l.directory.Credentials()
 	}
-	if f.Former {
-		if err := l.scanFormer(keep); err != nil {
-			return nil, err
+	return slices.Values([]*trust.Credential{l.directory.ByName(name)})
+}
+
+// former relies on a former machine's row never changing.
+func (l *Ledger) former(head *trust.State, matches func(Machine) bool) ([]Machine, error) {
+	former, err := gather(l.reader, formerBounds(head), func(found *[]Machine, key, row []byte) error {
+		var m Machine
+		if err := decode(key, row, &m); err != nil {
+			return err
 		}
-	}
+		if m.End.Height <= head.Height() && matches(m) {
+			*found = append(*found, m)
+		}
+		return nil
+	})
 	slices.SortStableFunc(former, func(a, b Machine) int { return int(b.End.Height) - int(a.End.Height) })
-	return append(current, former...), nil
+	return former, err
 }
 
 // Machine returns the machine with an identity. Its Credential is nil if that
@@ -109,7 +130,8 @@ func (l *Ledger) Machine(identity trust.PublicKey) (Machine, error) {
 	return m, nil
 }
 
-func (l *Ledger) byKey(key [32]byte) (Machine, error) {
+// ByKey is Machine for an identity key, or for any node key that the machine has had.
+func (l *Ledger) ByKey(key [32]byte) (Machine, error) {
 	if k := l.directory.ByNodeKey(key); k != nil {
 		return Machine{Credential: k}, nil
 	}
@@ -120,15 +142,4 @@ func (l *Ledger) byKey(key [32]byte) (Machine, error) {
 		}
 	}
 	return l.Machine(identity)
-}
-
-func (l *Ledger) scanFormer(visit func(Machine)) error {
-	return l.scan(formerRows.key(), func(key, row []byte) error {
-		var m Machine
-		if err := decode(key, row, &m); err != nil {
-			return err
-		}
-		visit(m)
-		return nil
-	})
 }

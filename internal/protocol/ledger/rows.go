@@ -59,21 +59,33 @@ func (w *writer) put(key []byte, value codec.Value) {
 	w.batch.Set(key, bytes.Clone(w.scratch))
 }
 
-// decode checks a row and fills into, whose byte strings then share row's memory.
-func decode(key, row []byte, into codec.Value) error {
+// checked returns a row's encoding, if its checksum is right.
+func checked(key, row []byte) ([]byte, error) {
 	end := len(row) - crc32.Size
 	if end < 0 || binary.BigEndian.Uint32(row[end:]) != checksum(key, row[:end]) {
-		return damaged("row %x fails its checksum", key)
+		return nil, damaged("row %x fails its checksum", key)
 	}
-	if err := codec.Decode(row[:end], into); err != nil {
+	return row[:end], nil
+}
+
+// decode checks a row and fills into, whose byte strings then share row's memory.
+func decode(key, row []byte, into codec.Value) error {
+	encoding, err := checked(key, row)
+	if err != nil {
+		return err
+	}
+	if err := codec.Decode(encoding, into); err != nil {
 		return damaged("row %x: %v", key, err)
 	}
 	return nil
 }
 
+// A reader reads the rows of a store, or of a view of it.
+type reader struct{ rows kv.Reader }
+
 // get reads one row, if it is there.
-func (l *Ledger) get(key []byte, into codec.Value) (found bool, err error) {
-	row, err := l.db.Get(key)
+func (r reader) get(key []byte, into codec.Value) (found bool, err error) {
+	row, err := r.rows.Get(key)
 	if errors.Is(err, kv.ErrNotFound) {
 		return false, nil
 	} else if err != nil {
@@ -87,9 +99,13 @@ var errStop = errors.New("stop")
 
 // scan visits the rows of a table from a key on, until visit returns an error.
 // The slices are valid only during the visit.
-func (l *Ledger) scan(from []byte, visit func(key, row []byte) error) error {
+func (r reader) scan(from []byte, visit func(key, row []byte) error) error {
+	return r.scanTo(from, kv.PrefixEnd(from[:2]), visit)
+}
+
+func (r reader) scanTo(from, to []byte, visit func(key, row []byte) error) error {
 	var failure error
-	err := l.db.Scan(from, kv.PrefixEnd(from[:2]), func(key, row []byte) bool {
+	err := r.rows.Scan(from, to, func(key, row []byte) bool {
 		failure = visit(key, row)
 		return failure == nil
 	})

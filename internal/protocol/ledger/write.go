@@ -44,6 +44,10 @@ type changes struct {
 	newTokens uint64
 }
 
+func newChanges() *changes {
+	return &changes{slots: map[uint32]bool{}, tokens: map[trust.PublicKey]bool{}}
+}
+
 // note takes the effects of a block, and the directory from before it.
 func (c *changes) note(effects []trust.Effect, before *trust.Directory) {
 	for _, e := range effects {

@@ -27,6 +27,7 @@ type cluster struct {
 	machines []*trusttest.Machine
 	limits   replica.Limits
 	peers    []trust.Coordinator // given to replicas and signers that start from now on
+	early    bool                // likewise, to replicas
 	replicas []*testReplica
 	signers  []*sim.Node
 	client   *client.Client
@@ -112,7 +113,7 @@ func (c *cluster) addReplica(disk kv.Store) *testReplica {
 		if memory, ok := r.disk.(*kv.Memory); ok {
 			memory.Crash()
 		}
-		started, err := replica.Start(env, replica.Config{Key: at.Key, DB: r.disk, Genesis: c.network.Genesis, Limits: c.limits, Peers: c.peers})
+		started, err := replica.Start(env, replica.Config{Key: at.Key, DB: r.disk, Genesis: c.network.Genesis, Limits: c.limits, Peers: c.peers, Early: c.early})
 		if err == nil {
 			r.Replica = started
 		}

@@ -27,7 +27,8 @@ type arrival struct {
 	size   int
 }
 
-// door holds routine updates until they are checked.
+// door holds routine updates until they are checked. While the directory is
+// loading, it holds all that need one.
 type door struct {
 	queue []arrival
 	bytes int
@@ -36,16 +37,16 @@ type door struct {
 // submit checks an urgent update at once, and queues any other.
 func (r *Replica) submit(w waiter, u *trust.Update) {
 	a := arrival{w, u, u.Hash(), len(codec.Encode(u)) + submissionOverhead}
-	switch {
+	switch class := laneOf(u).class; {
 	case r.attach(a):
-	case laneOf(u).class.urgent():
+	case class == classControl || class.urgent() && !r.loading():
 		if r.affordable(w, a.size+jumpBytes) {
 			r.admit([]arrival{a})
 		}
 	case r.door.bytes+a.size > doorBytes || w.conn.role == roleStranger && r.door.bytes > doorBytes/2:
 		r.pushBack(w, "too many updates are waiting")
 	case r.affordable(w, a.size):
-		if len(r.door.queue) == 0 {
+		if len(r.door.queue) == 0 && !r.loading() {
 			r.env.Post(r.admitSlice)
 		}
 		r.door.queue, r.door.bytes = append(r.door.queue, a), r.door.bytes+a.size
@@ -169,6 +170,14 @@ func (r *Replica) affordable(w waiter, bytes int) bool {
 	return false
 }
 
+// canSearch answers w with a pushback while there is no directory.
+func (r *Replica) canSearch(w waiter) bool {
+	if r.loading() {
+		r.pushBack(w, "the replica is starting")
+	}
+	return !r.loading()
+}
+
 func (r *Replica) pushBack(w waiter, reason string) {
 	r.counts.Pushbacks++
 	if !w.conn.congested() {
@@ -229,7 +238,7 @@ func (r *Replica) refuse(refused []refusal) {
 }
 
 func (r *Replica) lookUp(w waiter, m *wire.Lookup) {
-	if !r.affordable(w, 0) {
+	if !r.affordable(w, 0) || !r.canSearch(w) {
 		return
 	}
 	found := r.ledger.Directory().Slot(m.Slot)

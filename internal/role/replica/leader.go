@@ -172,7 +172,7 @@ func (g *reign) consider() {
 // good. Proposing it again keeps the signers in the round that they are in.
 func (g *reign) inherited() *trust.Proposal {
 	block := g.proposed
-	if g.proposed = nil; block == nil {
+	if g.proposed = nil; block == nil || g.loading() {
 		return nil
 	}
 	proposal, err := trust.CheckProposal(g.head(), g.ledger.Directory(), g.verifier, block)
@@ -183,8 +183,12 @@ func (g *reign) inherited() *trust.Proposal {
 }
 
 func (g *reign) build() {
-	head := g.head()
-	k := packing{head: head, notices: g.feed.Notices(), builder: trust.NewBuilder(head, g.ledger.Directory(), g.verifier)}
+	directory, err := g.directory()
+	if err != nil {
+		g.env.Fail(err)
+		return
+	}
+	k := packing{head: g.head(), notices: g.feed.Notices(), builder: trust.NewBuilder(g.head(), directory, g.verifier)}
 	g.hurried = k.pack(g.pool, !g.hurried)
 	if k.builder.Len() > 0 {
 		g.refused = k.refused
@@ -193,6 +197,19 @@ func (g *reign) build() {
 		g.refuse(k.refused)
 		g.considerSoon()
 	}
+}
+
+// directory is enough for what is in the pool, which the door keeps to revocations
+// and withdrawals while the whole one is loading.
+func (g *reign) directory() (*trust.Directory, error) {
+	if !g.loading() {
+		return g.ledger.Directory(), nil
+	}
+	var targets []trust.Target
+	for _, s := range g.pool.queued() {
+		targets = append(targets, s.update.Targets...)
+	}
+	return g.ledger.Excerpt(targets)
 }
 
 // propose asks the signers at once. Raft carries the block to the followers

@@ -52,6 +52,9 @@ type Config struct {
 	// coordinator, which acts in place of the log's until the log names it.
 	Peers  []trust.Coordinator
 	Limits Limits
+	// Early starts the replica before its directory is loaded, which is the slow part
+	// of a start. It seals only revocations until the caller gives it that, by Loaded.
+	Early bool
 }
 
 // A Replica is a running replica. Call its methods only from its Env.
@@ -84,8 +87,12 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 		env: env, cfg: cfg, verifier: &trust.Verifier{}, limiter: newLimiter(cfg.Limits), pool: newPool(),
 		joins: joins{byTag: map[uint64]joinRoute{}}, lastBlock: env.Uptime() - routinePace,
 	}
+	open := ledger.Open
+	if cfg.Early {
+		open = ledger.OpenHead
+	}
 	var err error
-	if r.ledger, err = ledger.Open(cfg.DB, cfg.Genesis, r.verifier); err != nil {
+	if r.ledger, err = open(cfg.DB, cfg.Genesis, r.verifier); err != nil {
 		return nil, fmt.Errorf("open the ledger: %w", err)
 	}
 	r.links = newLinks(r)
@@ -112,6 +119,16 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 	env.After(tickInterval, r.tick)
 	return r, nil
 }
+
+// Loaded ends an Early start, with the result of the ledger's ReadDirectory.
+func (r *Replica) Loaded(directory *ledger.Loaded) {
+	r.ledger.SetDirectory(directory)
+	if len(r.door.queue) > 0 {
+		r.env.Post(r.admitSlice)
+	}
+}
+
+func (r *Replica) loading() bool { return r.ledger.Directory() == nil }
 
 // Ledger returns the replica's copy of the log, for reading.
 func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }

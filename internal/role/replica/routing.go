@@ -41,9 +41,15 @@ func (r *Replica) join(w waiter, request *trust.JoinRequest) {
 	if authority.Active(id) != nil {
 		issuer = r.links.newest(authority.Signers[id].SealingKey)
 	}
-	admitted := r.ledger.Directory().ByIdentity(request.Application.Identity)
+	var admitted *trust.Credential
+	if issuer == nil {
+		if !r.canSearch(w) {
+			return
+		}
+		admitted = r.ledger.Directory().ByIdentity(request.Application.Identity)
+	}
 	switch {
-	case issuer == nil && admitted != nil:
+	case admitted != nil:
 		r.repeatAdmission(w, admitted)
 	case authority.Active(id) == nil && (int(id) < len(authority.Signers) || r.reign != nil && r.reign.caughtUp):
 		w.conn.send(&wire.JoinReply{Tag: w.tag, Refusal: trust.ErrNotSigner})

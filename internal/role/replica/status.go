@@ -60,6 +60,8 @@ func (r *Replica) Status() Status {
 	switch {
 	case !r.group.IsMember(r.cfg.Key):
 		s.Waiting = fmt.Sprintf("the authority at height %d does not list this replica's key", s.Height)
+	case r.loading():
+		s.Waiting = "loading the directory"
 	case s.LeaderName == "":
 		s.Waiting = "no leader: that needs a majority of the replicas"
 	case s.Votes < s.Quorum:

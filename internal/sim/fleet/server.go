@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
@@ -83,13 +84,27 @@ func (f *fleet) addReplica(c trust.Coordinator, db *kv.Memory) {
 			f.startHijacker(env)
 			return nil
 		}
-		if s.replica, err = replica.Start(env, replica.Config{Key: key, DB: s.db, Genesis: f.network.Genesis}); err == nil {
+		if s.replica, err = replica.Start(env, replica.Config{Key: key, DB: s.db, Genesis: f.network.Genesis, Early: true}); err == nil {
 			f.opened(s, s.replica.Ledger())
+			loadDirectory(env, s.replica)
 		}
 		return err
 	})
 	f.replicas = append(f.replicas, s)
 	s.Restart()
+}
+
+// loadDirectory ends a replica's start as its daemon does, after as long as a large fleet takes.
+func loadDirectory(env node.Env, r *replica.Replica) {
+	const longest = 500 * time.Millisecond
+	env.After(node.Jitter(env, 0, longest), func() {
+		directory, err := r.Ledger().ReadDirectory()
+		if err != nil {
+			env.Fail(err)
+			return
+		}
+		env.After(node.Jitter(env, 0, longest), func() { r.Loaded(directory) })
+	})
 }
 
 func (f *fleet) addSigner(id trust.SignerID, db *kv.Memory) {

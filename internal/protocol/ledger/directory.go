@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"errors"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+)
+
+// A Loaded is the verified directory of one of a ledger's heads.
+type Loaded struct {
+	height    uint64
+	directory *trust.Directory
+	tokens    uint64 // rows
+}
+
+// A missed is what one block did, while the ledger had no directory to record it in.
+type missed struct {
+	height  uint64
+	effects []trust.Effect
+}
+
+// Directory returns the head's directory, which Append changes in place. After
+// OpenHead it is nil until SetDirectory.
+func (l *Ledger) Directory() *trust.Directory { return l.directory }
+
+// ReadDirectory loads and verifies the directory. It may run beside Append.
+func (l *Ledger) ReadDirectory() (loaded *Loaded, err error) {
+	err = l.db.View(func(rows kv.Reader) error {
+		head, err := reader{rows}.loadState(l.State().Network, new(trust.Verifier))
+		if err == nil {
+			loaded, err = l.loadDirectory(reader{rows}, head)
+		}
+		return err
+	})
+	return loaded, err
+}
+
+// SetDirectory brings what ReadDirectory gave up to the head, and uses it from then on.
+func (l *Ledger) SetDirectory(loaded *Loaded) {
+	l.directory, l.tokens = loaded.directory, loaded.tokens
+	for _, block := range l.missed {
+		if block.height > loaded.height {
+			changed := newChanges()
+			changed.note(block.effects, l.directory)
+			l.directory.Record(block.effects)
+			l.tokens += changed.newTokens
+		}
+	}
+	l.missed = nil
+}
+
+// Excerpt reads as much of the directory as it takes to revoke the targets.
+func (l *Ledger) Excerpt(targets []trust.Target) (*trust.Directory, error) {
+	var credentials []*trust.Credential
+	for _, target := range targets {
+		entry, k := l.State().Roster.Entry(target.Slot), new(trust.Credential)
+		if !entry.Occupied() {
+			continue
+		}
+		if found, err := l.get(credentialRows.at(uint64(target.Slot)), k); err != nil {
+			return nil, err
+		} else if !found || k.Fingerprint() != entry.Fingerprint {
+			return nil, damaged("the credential in slot %d is not the roster's", target.Slot)
+		}
+		credentials = append(credentials, k)
+	}
+	return trust.NewExcerpt(credentials, nil), nil
+}
+
+// recorder returns the directory in which an append works out its rows.
+func (l *Ledger) recorder(applied []trust.Applied) (*trust.Directory, error) {
+	if l.directory != nil {
+		return l.directory, nil
+	}
+	tokens := map[trust.PublicKey]trust.TokenUse{{}: {}} // the zero key is no token
+	for i := range applied {
+		l.missed = append(l.missed, missed{applied[i].Header.Height, applied[i].Effects})
+		for _, e := range applied[i].Effects {
+			if use, read := tokens[e.Token]; !read {
+				if _, err := l.get(tokenRows.key(e.Token[:]...), &use); err != nil {
+					return nil, err
+				}
+				tokens[e.Token] = use
+			}
+		}
+	}
+	return trust.NewExcerpt(nil, tokens), nil
+}
+
+func (l *Ledger) isSealed(head trust.Head) bool {
+	stored, err := l.HeadAt(head.Height)
+	return err == nil && stored == head
+}
+
+func (l *Ledger) loadDirectory(r reader, head *trust.State) (*Loaded, error) {
+	loaded := &Loaded{height: head.Height(), directory: trust.NewDirectory(head, l.isSealed)}
+	loads := []func(reader, *trust.State) error{loaded.loadCredentials, loaded.loadFormer, loaded.loadTokens}
+	large := partsFor(head.Summary.Admissions) > 1
+	if err := each(len(loads), large, func(i int) error { return loads[i](r, head) }); err != nil {
+		return nil, err
+	}
+	if err := loaded.directory.Check(head); err != nil {
+		return nil, damaged("%v", err)
+	}
+	return loaded, nil
+}
+
+func (d *Loaded) loadCredentials(r reader, head *trust.State) error {
+	current, err := gather(r, slotBounds(head), func(found *[]*trust.Credential, key, row []byte) error {
+		k := new(trust.Credential)
+		*found = append(*found, k)
+		return decode(key, row, k)
+	})
+	d.directory.LoadCredentials(current)
+	return err
+}
+
+// loadFormer takes each identity from its row's key, which the checksum covers.
+func (d *Loaded) loadFormer(r reader, head *trust.State) error {
+	former, err := gather(r, formerBounds(head), func(found *[]trust.PublicKey, key, row []byte) error {
+		_, err := checked(key, row)
+		if err == nil {
+			*found = append(*found, trust.PublicKey(key[2:]))
+		}
+		return err
+	})
+	d.directory.LoadFormer(former)
+	return err
+}
+
+func (d *Loaded) loadTokens(r reader, _ *trust.State) error {
+	scanErr := r.scan(tokenRows.key(), func(key, row []byte) error {
+		var use trust.TokenUse
+		if err := decode(key, row, &use); err != nil {
+			return err
+		}
+		d.directory.LoadToken(trust.PublicKey(key[2:]), use)
+		d.tokens++
+		return nil
+	})
+	var written uint64
+	_, countErr := r.get(countRow.key(), number(&written))
+	if err := errors.Join(scanErr, countErr); err != nil || d.tokens >= written {
+		return err
+	}
+	return damaged("%d of %d tokens are missing", written-d.tokens, written)
+}
