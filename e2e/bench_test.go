@@ -1,16 +1,12 @@
 package e2e
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
-	"io"
-	"net/http"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -23,53 +19,8 @@ import (
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/operator/control"
-	"meshlock/internal/operator/dashboard"
 	"meshlock/internal/operator/localnet"
 )
-
-// BenchmarkCommands times whole commands, from exec to exit, on a signer of a
-// network of 3 replicas and 12 signers that seals ten admissions a second. The
-// machines are in the log and are not running.
-//
-//	go test ./e2e -run '^$' -bench Commands/40000/ -benchtime 10x -timeout 30m
-func BenchmarkCommands(b *testing.B) {
-	for _, machines := range []int{400, 4000, 40000, 400000} {
-		b.Run(fmt.Sprint(machines), func(b *testing.B) {
-			n, past := grownNetwork(b, machines)
-			go keepAdmitting(b.Context(), n.Find("signer2").Client(), past.Head.Network, nowhere)
-			signer := n.Find("signer1")
-			one, other, gone := past.Machines[machines/2].Credential, past.Machines[1].Credential, past.Revoked[0].Credential
-			var sheet strings.Builder
-			for _, m := range past.Machines[:machines/10] {
-				fmt.Fprintln(&sheet, m.Credential.Name)
-			}
-			for _, command := range []struct{ name, args string }{
-				{"status", "status"},
-				{"show-name", "show " + one.Name},
-				{"show-key", "show " + one.NodeKey.String()},
-				{"show-key-start", "show " + one.Identity.String()[:16]},
-				{"show-revoked", "show " + gone.Name},
-				{"why", "why " + one.Name + " " + other.Name},
-				{"list-name", "list --name " + one.Name},
-				{"list-pattern", "list --name *77"},
-				{"list-key-start", "list --key " + one.Identity.String()[:16]},
-				{"list-depot", "list --depot " + one.Depot},
-				{"list-signer", "list --signer " + past.Head.Authority().Signers[0].Name},
-				{"list-all", "list"},
-				{"list-all-json", "list --json"},
-				{"log", "log"},
-				{"token", "token create"},
-				{"remove-preview", "signer remove --dry-run " + past.Head.Authority().Signers[0].Name},
-				{"revoke-tenth-preview", "revoke --dry-run --csv -"},
-				{"doctor", "doctor"},
-				{"fleet-cached", "fleet --cached"},
-			} {
-				b.Run(command.name, func(b *testing.B) { timeCommand(b, signer, "name\n"+sheet.String(), command.args) })
-			}
-			b.Run("dashboard", func(b *testing.B) { timeDashboard(b, signer) })
-		})
-	}
-}
 
 // BenchmarkRestart times a revocation that is waiting when all three replicas start, or
 // that is submitted as their leader is killed or frozen, until its receipt.
@@ -84,7 +35,7 @@ func BenchmarkRestart(b *testing.B) {
 				harness.Must(signer.Run(b.Context(), "", "revoke", "--yes", past.Machines[revoked].Credential.Name))(b)
 			}
 			b.Run("all", func(b *testing.B) {
-				timePrepared(b, func() {
+				timeEach(b, func() {
 					for _, replica := range replicas {
 						replica.Kill()
 					}
@@ -97,7 +48,7 @@ func BenchmarkRestart(b *testing.B) {
 			for name, signal := range map[string]syscall.Signal{"leader-killed": syscall.SIGKILL, "leader-frozen": syscall.SIGSTOP} {
 				b.Run(name, func(b *testing.B) {
 					var leader *localnet.Node
-					timePrepared(b, func() { leader = settledLeader(b, replicas, leader) }, func() {
+					timeEach(b, func() { leader = settledLeader(b, replicas, leader) }, func() {
 						harness.Must(0, leader.Signal(signal))(b)
 						revoke(b)
 					})
@@ -125,27 +76,6 @@ func settledLeader(b *testing.B, replicas []*localnet.Node, struck *localnet.Nod
 	}
 }
 
-// BenchmarkAudit times `export` and `audit` of a log of 7.5 updates a machine.
-func BenchmarkAudit(b *testing.B) {
-	for _, machines := range []int{4000, 40000} {
-		b.Run(fmt.Sprint(machines*15/2), func(b *testing.B) {
-			n, past := grownNetwork(b, machines)
-			signer, file := n.Find("signer1"), filepath.Join(b.TempDir(), "mesh.log")
-			export := func(b *testing.B) {
-				harness.Must(0, os.RemoveAll(file))(b)
-				harness.Must(signer.Run(b.Context(), "", "export", file))(b)
-			}
-			export(b)
-			b.Run("export", func(b *testing.B) {
-				timeEach(b, func() { export(b) })
-				b.ReportMetric(float64(harness.Must(os.Stat(file))(b).Size())/1e6, "MB")
-				b.ReportMetric(float64(past.Head.Height()), "blocks")
-			})
-			b.Run("audit", func(b *testing.B) { timeCommand(b, signer, "", "audit "+file+" --network "+past.Head.Network.String()) })
-		})
-	}
-}
-
 // BenchmarkIdleAgent joins one real agent to a roster of 40,000, and reads its
 // resident memory after it has followed ten admissions a second for half a minute.
 func BenchmarkIdleAgent(b *testing.B) {
@@ -167,28 +97,7 @@ func BenchmarkIdleAgent(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 }
 
-func timeDashboard(b *testing.B, signer *localnet.Node) {
-	server := harness.Must(dashboard.Listen("127.0.0.1:0", signer.Client()))(b)
-	go server.Serve(b.Context()) //nolint:errcheck // the requests show whether it serves
-	timeEach(b, func() {
-		response, err := http.DefaultClient.Do(harness.Must(http.NewRequestWithContext(b.Context(), http.MethodGet, server.URL(), nil))(b))
-		if err != nil {
-			b.Fatal(err)
-		}
-		defer response.Body.Close()
-		if page := harness.Must(io.ReadAll(response.Body))(b); !bytes.Contains(page, []byte(`id="depots"`)) {
-			b.Fatalf("not the overview: %s", page)
-		}
-	})
-}
-
-func timeCommand(b *testing.B, signer *localnet.Node, input, args string) {
-	timeEach(b, func() { harness.Must(signer.Run(b.Context(), input, strings.Fields(args)...))(b) })
-}
-
-func timeEach(b *testing.B, do func()) { timePrepared(b, func() {}, do) }
-
-func timePrepared(b *testing.B, prepare, do func()) {
+func timeEach(b *testing.B, prepare, do func()) {
 	var took []time.Duration
 	for b.Loop() {
 		prepare()

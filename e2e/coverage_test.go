@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -22,8 +23,9 @@ func readAll(t *testing.T, patterns ...string) string {
 	return all.String()
 }
 
-func TestEveryCommandIsTestedAndDocumented(t *testing.T) {
+func TestEveryCommandIsTestedTimedAndDocumented(t *testing.T) {
 	scripts, programs, manual := readAll(t, "testdata/*.txtar", "../docs/runbooks.md"), readAll(t, "*_test.go", "*/*_test.go"), readAll(t, "../docs/cli.md")
+	tours := readAll(t, "testdata/*.tour")
 	var visit func(cmd *cobra.Command)
 	visit = func(cmd *cobra.Command) {
 		for _, member := range cmd.Commands() {
@@ -35,6 +37,9 @@ func TestEveryCommandIsTestedAndDocumented(t *testing.T) {
 		words := strings.Fields(cmd.CommandPath())[1:]
 		if !strings.Contains(scripts, cmd.CommandPath()) && !strings.Contains(programs, `"`+strings.Join(words, `", "`)+`"`) {
 			t.Errorf("no test runs `%s`", cmd.CommandPath())
+		}
+		if !cmd.Hidden && !regexp.MustCompile(`(?m)\| (\d )?`+strings.Join(words, " ")+`( |$)`).MatchString(tours) {
+			t.Errorf("no benchmark times `%s`", cmd.CommandPath())
 		}
 		if !cmd.Hidden && !strings.Contains(manual, "`"+strings.Join(words, " ")) {
 			t.Errorf("docs/cli.md does not list `%s`", cmd.CommandPath())
