@@ -17,8 +17,11 @@ import (
 
 const (
 	// mostGrowth is how far a gauge's level may rise from the middle third of a run to the last.
-	// The first third is left for caches to fill.
-	mostGrowth = 1.2
+	// The first third is left for caches to fill. In 30 minutes, that catches a server of 60 MB
+	// that leaks a third of a megabyte a minute.
+	mostGrowth = 1.05
+	// leastStep is the rise that any gauge is allowed, since small counts move in whole numbers.
+	leastStep = 2
 	// fewestSamples gives each third a level.
 	fewestSamples = 9
 )
@@ -30,7 +33,7 @@ type Trend struct {
 }
 
 // Flat reports whether the gauge had stopped growing.
-func (t Trend) Flat() bool { return t.Thirds[2] <= t.Thirds[1]*mostGrowth }
+func (t Trend) Flat() bool { return t.Thirds[2] <= max(t.Thirds[1]*mostGrowth, t.Thirds[1]+leastStep) }
 
 // Read returns the trends of all the files in a directory.
 func Read(dir string) (trends []Trend, err error) {

@@ -3,6 +3,7 @@ package gauge
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,5 +29,24 @@ func TestALeakGrowsButAFilledCacheAndASpikeDoNot(t *testing.T) {
 	}
 	if flat, _ := Summarize(io.Discard, trends); flat {
 		t.Error("the summary hides the leak")
+	}
+}
+
+func TestASoakCatchesSlowLeaks(t *testing.T) {
+	for name, gauge := range map[string]struct{ start, aMinute, noise float64 }{
+		"a megabyte a minute":          {45e6, 1e6, 4e6},
+		"the same in a larger process": {150e6, 1e6, 4e6},
+		"a third of that":              {45e6, 0.33e6, 2e6},
+		"a file in three minutes":      {29, 0.33, 2},
+	} {
+		for _, aMinute := range []float64{gauge.aMinute, 0} {
+			random, samples := rand.New(rand.NewPCG(1, 1)), make([]float64, 180)
+			for i := range samples {
+				samples[i] = gauge.start + aMinute*float64(i)/6 + gauge.noise*random.Float64()
+			}
+			if trend := (Trend{Thirds: thirds(samples)}); trend.Flat() != (aMinute == 0) {
+				t.Errorf("%s, at %v a minute: %v is flat: %v", name, aMinute, trend.Thirds, trend.Flat())
+			}
+		}
 	}
 }
