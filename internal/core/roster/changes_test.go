@@ -108,3 +108,40 @@ func TestRunsRebuildARosterThatCanBeEdited(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkCatchingUp is both ends' work for 5,000 changes to 400,000 slots, but for the link and the disk.
+func BenchmarkCatchingUp(b *testing.B) {
+	r := rand.New(rand.NewPCG(1, 0))
+	old := edited(r, roster.Roster{}, 0, 400_000, false)
+	next := edited(r, old, 5000, 0, false)
+	for name, fetch := range map[string]func(*roster.Draft, uint32) (bytes int){
+		"pages": func(draft *roster.Draft, first uint32) (bytes int) {
+			for i := first; i < min(first+roster.RunPages, next.Pages()); i++ {
+				if bytes += 16; old.PageHash(i) != next.PageHash(i) {
+					page := next.Page(i)
+					_, bytes = draft.SetPage(i, page), bytes+len(page)
+				}
+			}
+			return bytes
+		},
+		"changes": func(draft *roster.Draft, first uint32) int {
+			tags := old.Tags(first, roster.RunPages)
+			changes := next.Unlike(first, roster.RunPages, tags)
+			_ = draft.Apply(changes, next.Slots())
+			return len(tags) + len(codec.Encode(codec.Func(func(c *codec.Coder) { codec.List(c, &changes, len(changes)) })))
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				draft, bytes := old.Edit(), 0
+				for first := uint32(0); first < next.Pages(); first += roster.RunPages {
+					bytes += fetch(draft, first)
+				}
+				if got, err := draft.FinishPages(next.Slots()); err != nil || got.Root() != next.Root() {
+					b.Fatal("another roster", err)
+				}
+				b.ReportMetric(float64(bytes)/1e6, "MB-sent")
+			}
+		})
+	}
+}

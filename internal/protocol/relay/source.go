@@ -33,6 +33,8 @@ const (
 	minPause  = 100 * time.Millisecond
 	rootPause = 400 * time.Millisecond
 	maxPause  = 3 * time.Second
+	// For as long as replicas take to restart, roots pause only for eagerPause: their depots wait for them.
+	eagerPause, eagerFor = 150 * time.Millisecond, time.Minute
 	// reviewEvery is how often a machine on a replica checks that it belongs there.
 	reviewEvery = 30 * time.Second
 )
@@ -77,8 +79,8 @@ type source struct {
 	searching bool
 	// silent is set while the current source is to be replaced by any other.
 	silent bool
-	// slowness is how long the replicas took to name the machine's parents,
-	// counted from soughtAt. settledAt is when the current source first answered.
+	// soughtAt is when the machine was left without a source, and slowness how long the replicas
+	// then took to name its parents. settledAt is when the current source first answered.
 	slowness, soughtAt, settledAt time.Duration
 
 	pause   time.Duration
@@ -176,7 +178,9 @@ func (s *source) exhausted() {
 	if s.current != nil && !s.silent {
 		limit = reviewEvery
 	} else if s == s.relay.main && s.relay.place.Root() && s.relay.placedAt > 0 && !s.relay.config.Direct {
-		limit = rootPause
+		if limit = rootPause; s.relay.env.Uptime()-s.soughtAt < eagerFor {
+			limit = eagerPause
+		}
 	}
 	s.pause = min(max(minPause, 2*s.pause), limit)
 	for _, a := range slices.Clone(s.attempts) {
