@@ -299,7 +299,9 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	if m.Notices != own.Notices {
 		f.tellNotices(p, m.Height)
 	}
-	if m.Height > own.Height {
+	if m.Height > own.Height && p.follow != 0 && len(p.inbox) == 0 {
+		f.pull() // a source has nothing more on its way
+	} else if m.Height > own.Height {
 		f.pullSoon()
 	}
 }

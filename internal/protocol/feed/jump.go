@@ -32,10 +32,11 @@ func (f *Feed) Jumping() bool {
 	return slices.ContainsFunc(f.peers, func(p *peer) bool { return p.jump != nil && p.jump.draft != nil })
 }
 
-// takeAnswer handles part of a jump. What comes down the tree is bulk work, and
-// goes behind the messages already read. A contact's has traffic waiting for it.
+// takeAnswer handles part of a jump. A long one down the tree is bulk work, and goes
+// behind the messages already read. A short one stands in for a wave whose blocks
+// the source lacks, and a contact's has traffic waiting for it.
 func (f *Feed) takeAnswer(p *peer, handle func(*peer)) {
-	if p.follow == 0 {
+	if own := f.State().Height(); p.follow == 0 || own > 0 && p.height <= own+maxReplay {
 		handle(p)
 	} else if p.asked && !p.answerPosted {
 		p.answerPosted = true
