@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/servers"
+	"meshlock/internal/role/agent/store"
 )
 
 // newDisk returns an empty disk of the run's kind.
@@ -21,6 +23,20 @@ func (w *Worker) newDisk(id record.MachineID) (disk.Disk, error) {
 
 func (w *Worker) diskPath(id record.MachineID) string {
 	return filepath.Join(w.session.Dir, servers.DataFolder, fmt.Sprint("machine-", id))
+}
+
+// warmDisks reads the heads of the machines that boot at time 0 into the kernel's cache.
+// Else the fsyncs of all the host's machines would wait behind those reads, on its one disk.
+func (w *Worker) warmDisks() {
+	for _, m := range w.all() {
+		if !w.setup.RealDisks || m.life.Load() != nil {
+			continue
+		}
+		if file, err := os.Open(filepath.Join(w.diskPath(m.ID), store.HeadsFile)); err == nil {
+			_, _ = io.Copy(io.Discard, file) // the boot reports any failure
+			_ = file.Close()
+		}
+	}
 }
 
 // copyDisk gives one machine a copy of another's disk.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"sync/atomic"
 
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
@@ -13,6 +14,7 @@ import (
 
 // A meter covers the timed part.
 type meter struct {
+	begun          atomic.Bool
 	receivedBefore uint64
 	cpuProfile     *os.File
 }
@@ -20,6 +22,8 @@ type meter struct {
 // Begin answers the order of that name.
 func (w *Worker) Begin(remote.None, *remote.None) (err error) {
 	warmHeap()
+	w.warmDisks()
+	w.meter.begun.Store(true)
 	w.meter.receivedBefore = w.site.Received()
 	if !w.setup.Profile {
 		return nil
