@@ -7,9 +7,11 @@ import (
 	"os/exec"
 	"runtime"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -104,4 +106,23 @@ func storm(b *testing.B, address string) {
 		h.Post(func() { h.Dial(address, trust.PublicKey{}, make(counter)).Send(frameOf(nil)) })
 	}
 	time.Sleep(patience)
+}
+
+// BenchmarkBulk sends runs of roster pages, and reports the processor time of both ends.
+func BenchmarkBulk(b *testing.B) {
+	server, client, received := newServer(b, Limits{}), newClient(b), make(counter)
+	server.do(func() { server.Accept(received) })
+	link, frame := client.dial(server), wire.Encode(&wire.Run{Run: roster.Run{Bytes: make([]byte, 442_368)}})
+	cpu := func() int64 {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	ballast, began := make([]byte, 100<<20), cpu() // or it would measure collections
+	for b.Loop() {
+		client.Post(func() { link.Send(frame) })
+		next(b, received)
+	}
+	b.ReportMetric(float64(cpu()-began)/float64(b.N), "cpu-ns/op")
+	runtime.KeepAlive(ballast)
 }

@@ -210,6 +210,14 @@ func (l *link) writeFrames(frames []wire.Frame) error {
 	for i, frame := range frames {
 		frames[i] = nil
 		for len(frame) > 0 {
+			if whole := min(len(frame)/recordSize, maxGathered); used == 0 && whole > 1 {
+				l.stream.NetConn().(*transport).toGather.Store(int32(whole))
+				if err := l.writeRecord(frame[:whole*recordSize]); err != nil {
+					return err
+				}
+				frame = frame[whole*recordSize:]
+				continue
+			}
 			n := copy(buffer[used:], frame)
 			frame, used = frame[n:], used+n
 			if used == recordSize {

@@ -1,0 +1,87 @@
+package host
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A transport lies between TLS and the socket, where it sees each moment at
+// which TLS has used up its input.
+type transport struct {
+	net.Conn
+	host    *Host
+	reader  *reader // nil during the handshake
+	hasTurn bool
+	// toGather is how many records are about to be written. They go to the socket together.
+	toGather atomic.Int32
+	gathered *bytes.Buffer
+}
+
+// awaitTurn lets only as many greetings be answered at once as there are
+// cores, so that in a storm the node's own work still gets to run. The turn
+// ends before the next read, so a slow client cannot hold it.
+func (t *transport) awaitTurn(deadline time.Time) error {
+	t.host.greeting <- struct{}{}
+	t.hasTurn = true
+	if time.Now().After(deadline) {
+		return errors.New("too many handshakes at once")
+	}
+	return nil
+}
+
+func (t *transport) endTurn() {
+	if t.hasTurn {
+		t.hasTurn = false
+		<-t.host.greeting
+	}
+}
+
+func (t *transport) Read(p []byte) (int, error) {
+	t.endTurn()
+	if t.reader != nil {
+		t.reader.beforeWaiting()
+	}
+	n, err := t.Conn.Read(p)
+	t.host.received.Add(uint64(n))
+	return n, err
+}
+
+// maxGathered is the most records in one write to a socket.
+const maxGathered = 8
+
+var gatherings = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// Write takes one record. TLS makes one call at a time.
+func (t *transport) Write(record []byte) (int, error) {
+	if t.toGather.Load() == 0 {
+		return t.send(record)
+	}
+	if t.gathered == nil {
+		t.gathered = gatherings.Get().(*bytes.Buffer)
+		t.gathered.Reset()
+	}
+	if t.gathered.Write(record); t.toGather.Add(-1) > 0 {
+		return len(record), nil
+	}
+	n, err := t.send(t.gathered.Bytes())
+	for errors.Is(err, os.ErrDeadlineExceeded) && n >= recordSize { // a slow link has not stalled
+		t.gathered.Next(n)
+		if err = t.SetWriteDeadline(time.Now().Add(t.host.config.Limits.Stall)); err == nil {
+			n, err = t.send(t.gathered.Bytes())
+		}
+	}
+	gatherings.Put(t.gathered)
+	t.gathered = nil
+	return len(record), err
+}
+
+func (t *transport) send(p []byte) (int, error) {
+	n, err := t.Conn.Write(p)
+	t.host.sent.Add(uint64(n))
+	return n, err
+}
