@@ -19,6 +19,8 @@ const (
 	workerNice = 5
 	// turnsPerProcessor applies with real disks, where a turn is partly a wait for an fsync.
 	turnsPerProcessor = 4
+	// mostOwed is the longest that one queue can keep the other waiting.
+	mostOwed = 50 * time.Millisecond
 )
 
 // turns lets only a few machines at a time run the work that they post, which
@@ -29,13 +31,14 @@ const (
 // some twenty packets. With turns, it waits only for those that are running.
 //
 // Machines on which others wait, that is relays and those in a contact, have a
-// queue of their own that gets every other turn. In one queue, each level of a
+// queue of their own that gets up to half the time. In one queue, each level of a
 // relay tree would wait behind all the leaves still busy with the block before.
 type turns struct {
 	mu              sync.Mutex
 	arrived         sync.Cond
 	awaited, others []*crowdedHost
-	taken           int
+	// owed is how much longer the others have run than the awaited, lately.
+	owed time.Duration
 }
 
 // shareProcessors sets the process up to verify on so many processors.
@@ -64,25 +67,33 @@ func (t *turns) add(next *crowdedHost, awaited bool) {
 	t.arrived.Signal()
 }
 
-func (t *turns) take() *crowdedHost {
+// take ends a turn, which changed owed by so much, and waits for the next.
+func (t *turns) take(change time.Duration) (next *crowdedHost, awaited bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.owed = min(max(t.owed+change, -mostOwed), mostOwed)
 	for len(t.awaited)+len(t.others) == 0 {
+		t.owed = mostOwed
 		t.arrived.Wait()
 	}
 	queue := &t.others
-	if t.taken++; len(t.others) == 0 || len(t.awaited) > 0 && t.taken%2 == 0 {
+	if awaited = len(t.others) == 0 || len(t.awaited) > 0 && t.owed >= 0; awaited {
 		queue = &t.awaited
 	}
-	next := (*queue)[0]
+	next = (*queue)[0]
 	(*queue)[0], *queue = nil, (*queue)[1:]
-	return next
+	return next, awaited
 }
 
 func (t *turns) serve() {
+	var change time.Duration
 	for {
-		next := t.take()
+		next, awaited := t.take(change)
+		began := time.Now()
 		_ = next.Do(next.runPosted) // a machine without power loses its turn
+		if change = time.Since(began); awaited {
+			change = -change
+		}
 	}
 }
 
