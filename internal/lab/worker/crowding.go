@@ -4,9 +4,6 @@ import (
 	"runtime"
 	"sync"
 	"time"
-
-	"meshlock/internal/edge/host"
-	"meshlock/internal/protocol/node"
 )
 
 // This file shares a few processors among thousands of machines
@@ -30,7 +27,7 @@ const (
 // each packet of each handshake behind all of them, and a first contact is
 // some twenty packets. With turns, it waits only for those that are running.
 //
-// Machines on which others wait, that is relays and those in a contact, have a
+// Machines on which others wait, that is relays and those whose traffic needs a head, have a
 // queue of their own that gets up to half the time. In one queue, each level of a
 // relay tree would wait behind all the leaves still busy with the block before.
 type turns struct {
@@ -95,97 +92,4 @@ func (t *turns) serve() {
 			change = -change
 		}
 	}
-}
-
-// A crowdedHost is a host whose posted work waits for its turn.
-type crowdedHost struct {
-	*host.Host
-	turns *turns
-	// newcomer is set for a machine that joins in the run, for which its operator waits.
-	newcomer bool
-
-	mu      sync.Mutex
-	posted  []func()
-	awaited bool // it stands in that queue
-}
-
-func (h *crowdedHost) Post(work func()) {
-	h.mu.Lock()
-	h.posted = append(h.posted, work)
-	first := len(h.posted) == 1
-	h.mu.Unlock()
-	if h.newcomer || h.Stats().Links > 1 { // more than its source
-		h.hurry()
-	} else if first {
-		h.turns.add(h, false)
-	}
-}
-
-// Accept hurries a machine as soon as it has a caller.
-func (h *crowdedHost) Accept(handler node.Handler) { h.Host.Accept(hurrying{handler, h}) }
-
-type hurrying struct {
-	node.Handler
-	host *crowdedHost
-}
-
-func (h hurrying) Opened(link node.Link) {
-	h.host.hurry()
-	h.Handler.Opened(link)
-}
-
-// hurry moves up a host for which somebody waits. Its old place then finds nothing to do.
-func (h *crowdedHost) hurry() {
-	h.mu.Lock()
-	move := len(h.posted) > 0 && !h.awaited
-	h.awaited = h.awaited || move
-	h.mu.Unlock()
-	if move {
-		h.turns.add(h, true)
-	}
-}
-
-func (h *crowdedHost) runPosted() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for i := 0; i < len(h.posted) && h.Err() == nil; i++ {
-		work := h.posted[i]
-		h.mu.Unlock()
-		work()
-		h.mu.Lock()
-	}
-	h.posted, h.awaited = nil, false
-}
-
-// After keeps a timer behind the work posted before it fired, as a host does.
-// Else a machine would go looking for a block that it only has yet to verify.
-func (h *crowdedHost) After(d time.Duration, f func()) node.Timer {
-	t := new(crowdedTimer)
-	call := func() {
-		if !t.stopped {
-			f()
-		}
-	}
-	t.Timer = h.Host.After(d, func() {
-		h.mu.Lock()
-		waiting := len(h.posted) > 0
-		if waiting {
-			h.posted = append(h.posted, call)
-		}
-		h.mu.Unlock()
-		if !waiting {
-			call()
-		}
-	})
-	return t
-}
-
-type crowdedTimer struct {
-	node.Timer
-	stopped bool
-}
-
-func (t *crowdedTimer) Stop() {
-	t.stopped = true
-	t.Timer.Stop()
 }

@@ -52,6 +52,7 @@ type life struct {
 	*machine
 	fuse     *fusedDisk
 	host     *host.Host
+	env      *crowdedHost
 	tunnel   *tunnel.Tunnel
 	endpoint *endpoint
 	agent    *agent.Agent
@@ -125,9 +126,9 @@ func (m *machine) boot() error {
 func (l *life) startAgent() (err error) {
 	w := l.worker
 	start := record.Start{Machine: l.ID, At: w.clock.Now()}
-	env := &crowdedHost{Host: l.host, turns: w.turns, newcomer: l.token != ""}
-	l.agent, err = agent.Start(env, agent.Config{
-		Disk: l.fuse, Tunnel: watchedTunnel{l.tunnel, l, env}, Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
+	l.env = &crowdedHost{Host: l.host, turns: w.turns, newcomer: l.token != ""}
+	l.agent, err = agent.Start(l.env, agent.Config{
+		Disk: l.fuse, Tunnel: watchedTunnel{l.tunnel, l}, Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
 	})
 	if err != nil {
 		return err
@@ -152,11 +153,13 @@ func (l *life) observer() agent.Observer {
 			l.rotations.noteBlocks(l.credential.Load(), applied)
 		},
 		PeerAdded: func(_ agent.Peer, state *trust.State) { l.noteEnforced(state) },
+		Waiting:   l.env.hurry,
 		Credential: func(credential *trust.Credential) {
 			l.credential.Store(credential)
 			l.signal()
 		},
 		Rotation: func(step agent.RotationStep, update *trust.Update) {
+			l.env.hurry()
 			if step == agent.RotationAcknowledged || step == agent.RotationSwitched {
 				l.rotations.noteAnswer(update.Claim.Generation, w.clock.Now())
 			}
@@ -180,18 +183,14 @@ func (l *life) describe() record.End {
 type watchedTunnel struct {
 	*tunnel.Tunnel
 	life *life
-	env  *crowdedHost
 }
 
-// SetEvents hurries a machine whose packets are waiting for it to make a contact.
+// SetEvents lets a contact begin while the machine still waits to verify blocks.
 func (t watchedTunnel) SetEvents(events tunnel.Events) {
-	hurried := func(tell func(netip.Addr)) func(netip.Addr) {
-		return func(address netip.Addr) {
-			tell(address)
-			t.env.hurry()
-		}
+	light := func(tell func(netip.Addr)) func(netip.Addr) {
+		return func(address netip.Addr) { t.life.env.postLight(func() { tell(address) }) }
 	}
-	t.Tunnel.SetEvents(tunnel.Events{Need: hurried(events.Need), Silent: hurried(events.Silent), Idle: events.Idle})
+	t.Tunnel.SetEvents(tunnel.Events{Need: light(events.Need), Silent: light(events.Silent), Idle: light(events.Idle)})
 }
 
 func (t watchedTunnel) SetIdentity(private [32]byte, address netip.Addr) error {

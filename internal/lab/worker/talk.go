@@ -122,7 +122,14 @@ func (w *Worker) Exchange(talk Talk, _ *remote.None) error {
 		defer cancel()
 		var refusedAt atomic.Int64
 		m.watchForRefusal(talk.To, &refusedAt)
-		if outcome.Done = repeatUntil(ctx, replies, resendAfter, func() { m.send(talk) }); outcome.Done == 0 {
+		sent := 0
+		send := func() {
+			if sent++; sent > sendsBeforeHurry {
+				m.hurry()
+			}
+			m.send(talk)
+		}
+		if outcome.Done = repeatUntil(ctx, replies, resendAfter, send); outcome.Done == 0 {
 			outcome.Done, outcome.Error = w.clock.Now(), "no reply"
 		}
 		outcome.RefusedAt = record.Time(refusedAt.Load())
@@ -194,6 +201,15 @@ func (w *Worker) Transfer(stream Stream, _ *remote.None) error {
 
 func (t Talk) outcome() record.Exchange {
 	return record.Exchange{ID: t.ID, Purpose: t.Purpose, From: t.From, To: t.To.ID, Due: t.Due, Submission: t.Submission}
+}
+
+// sendsBeforeHurry is how many payloads go unanswered before the sender's timers are worth a turn.
+const sendsBeforeHurry = 5
+
+func (m *machine) hurry() {
+	if l := m.life.Load(); l != nil {
+		l.env.hurry()
+	}
 }
 
 func (m *machine) send(talk Talk) {

@@ -230,6 +230,12 @@ func (a *Agent) State() *trust.State {
 	return a.storage.State()
 }
 
+func (a *Agent) noteWaiting() {
+	if tell := a.cfg.Observer.Waiting; tell != nil {
+		tell()
+	}
+}
+
 func (a *Agent) raise(alarm Alarm, advice string) {
 	a.env.Log().Error(advice, "alarm", string(alarm))
 	if tell := a.cfg.Observer.Alarm; tell != nil {

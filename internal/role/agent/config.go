@@ -56,6 +56,8 @@ type Observer struct {
 	PeerAdded   func(peer Peer, state *trust.State)
 	PeerRemoved func(peer Peer, cause error)
 	PeerRefused func(Refusal)
+	// Waiting tells that traffic may be held up for want of a newer head.
+	Waiting func()
 
 	// Rotation tells of each step of the rotation that is the given update.
 	Rotation func(step RotationStep, update *trust.Update)

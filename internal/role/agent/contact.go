@@ -160,6 +160,7 @@ func (c *contact) advance() {
 		c.judge()
 	}
 	if c.theirs != nil && !c.admitted || c.turnedAway != nil || a.ready() != nil {
+		a.noteWaiting()
 		a.feed.Hurry(c.link)
 	}
 	if m := c.turnedAway; m != nil && m.Fingerprint == a.self.fingerprint && c.open {

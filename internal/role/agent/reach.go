@@ -107,6 +107,7 @@ func (w *want) dial() {
 	entry := a.head.Roster.Entry(w.slot)
 	if !entry.Occupied() {
 		w.problem = trust.ErrNoSuchMachine
+		a.noteWaiting()
 		if a.head.Height() == 0 && a.relay != nil {
 			a.relay.Hurry()
 		}
