@@ -58,6 +58,25 @@ it in one of two runs. The receiving end now lets only one copy through.
 
 The match is by UDP address. A peer that answers from another address falls back on the report of silence.
 
+## A third stall: cookies
+
+In the run at 400,000 machines, 416 late exchanges went to one busy peer. We suspected work that grows with its peers. There is
+none that matters: with 3,000 live peers and 300 callers a second, a caller costs its agent 0.3 ms (`-bench Caller` in `role/agent`),
+nearly all of it the gate's signatures and WireGuard's key agreement. The lists that are searched linearly do not show in the profile, and were left.
+
+Reading wireguard-go showed a cliff instead. Once 128 handshakes are waiting, it drops every handshake message without a cookie for
+a second, and the sender tries again only after 5 s. Our repeated initiation has no cookie, and the agent's new contact after 1.5 s forgets it.
+Half a second's pause of a peer with 250 callers a second is enough to queue that many. So the initiator now starts again as soon as
+either end demands a cookie. `-bench Burst`, on four cores and without an agent:
+
+| 250 handshakes at once, until the last first packet | Before (3 runs) | Now (5 runs) |
+|---|---|---|
+| To one machine | 5.2 s | 91 to 140 ms |
+| From one machine | 5.3 to 10.3 s | 82 to 194 ms |
+
+Whether this is what happened in that run is not known. In such a burst WireGuard still takes only 20 handshakes a second from one IP
+address, which our first benchmark met by giving all callers the same one.
+
 ## Peers that restart
 
 A restarted peer has forgotten us, and one whose clock went back has its handshakes refused as replays.

@@ -13,6 +13,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -52,7 +53,7 @@ func BenchmarkIdle(b *testing.B) {
 	listening := memoryInUse()
 	for _, h := range hosts {
 		h.Post(func() { h.Dial(server.Address().String(), server.key(), received).Send(frameOf(nil)) })
-		next(b, received)
+		edgetest.Next(b, received)
 	}
 	b.ReportMetric((listening-empty)/float64(b.N), "B/host")
 	b.ReportMetric((memoryInUse()-listening)/float64(2*b.N), "B/link-end")
@@ -85,7 +86,7 @@ func BenchmarkStorm(b *testing.B) {
 	}
 	b.Cleanup(func() { _ = clients.Wait() }) // the context has killed it
 	var worst time.Duration
-	for began := time.Now(); len(received) < b.N && time.Since(began) < patience; {
+	for began := time.Now(); len(received) < b.N && time.Since(began) < edgetest.Patience; {
 		start, fired := time.Now(), make(chan struct{})
 		server.Post(func() { server.After(time.Millisecond, func() { close(fired) }) })
 		<-fired
@@ -105,7 +106,7 @@ func storm(b *testing.B, address string) {
 		h := clients[i%len(clients)]
 		h.Post(func() { h.Dial(address, trust.PublicKey{}, make(counter)).Send(frameOf(nil)) })
 	}
-	time.Sleep(patience)
+	time.Sleep(edgetest.Patience)
 }
 
 // BenchmarkBulk sends runs of roster pages, and reports the processor time of both ends.

@@ -13,6 +13,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -62,7 +63,7 @@ func TestSilenceAndGarbageEndAHandshake(t *testing.T) {
 	defer mute.Close()
 	server.do(func() { server.Dial(mute.Addr().String(), trust.PublicKey{}, server) })
 	var timeout net.Error
-	if cause := next(t, server.closed); !errors.As(cause, &timeout) || !timeout.Timeout() {
+	if cause := edgetest.Next(t, server.closed); !errors.As(cause, &timeout) || !timeout.Timeout() {
 		t.Fatalf("got %v", cause)
 	}
 }
@@ -80,7 +81,7 @@ func TestBadFramesCloseTheLinkWithTheirCause(t *testing.T) {
 		server := newServer(t, Limits{Stall: 2 * time.Second})
 		unknown := []byte{255, 2, 0, 0}
 		write(t, rawClient(t, server), append(append(unknown, good...), c.input...))
-		if cause := next(t, server.closed); !errors.Is(cause, c.want) || len(server.received) != 1 {
+		if cause := edgetest.Next(t, server.closed); !errors.Is(cause, c.want) || len(server.received) != 1 {
 			t.Errorf("%s: got %v after %d messages", name, cause, len(server.received))
 		}
 	}
@@ -90,29 +91,29 @@ func TestAnAcceptedLinkMustSpeakOnceAndMayThenIdle(t *testing.T) {
 	server := newServer(t, Limits{Stall: time.Second})
 	idle := rawClient(t, server)
 	write(t, idle, frameOf(make([]byte, 100_000)))
-	next(t, server.received)
+	edgetest.Next(t, server.received)
 	awaitHangUp(t, rawClient(t, server)) // so more than Stall has passed
-	if cause := next(t, server.closed); !errors.Is(cause, ErrStalled) {
+	if cause := edgetest.Next(t, server.closed); !errors.Is(cause, ErrStalled) {
 		t.Fatalf("got %v", cause)
 	}
 	write(t, idle, frameOf(make([]byte, 100_000)))
-	next(t, server.received)
+	edgetest.Next(t, server.received)
 }
 
 func TestAPeerThatDoesNotReadIsDropped(t *testing.T) {
 	for want, limits := range map[error]Limits{
-		ErrBacklog: {Backlog: 4 << 20, Stall: patience},
+		ErrBacklog: {Backlog: 4 << 20, Stall: edgetest.Patience},
 		ErrStalled: {Backlog: 1 << 30, Stall: time.Second},
 	} {
 		server := newServer(t, limits)
 		write(t, rawClient(t, server), frameOf(nil))
-		link, frame := next(t, server.opened), frameOf(make([]byte, 1<<20))
+		link, frame := edgetest.Next(t, server.opened), frameOf(make([]byte, 1<<20))
 		server.do(func() {
 			for range 200 {
 				link.Send(frame)
 			}
 		})
-		if cause := next(t, server.closed); !errors.Is(cause, want) || link.Backlog() != 0 {
+		if cause := edgetest.Next(t, server.closed); !errors.Is(cause, want) || link.Backlog() != 0 {
 			t.Errorf("got %v with a backlog of %d, want %v", cause, link.Backlog(), want)
 		}
 	}
@@ -139,16 +140,16 @@ func TestABusyNodeHoldsAFloodBackAndStillHearsOthers(t *testing.T) {
 				_, _ = flood.Write(frameOf(make([]byte, 10_000)))
 			}
 		}()
-		eventually(t, "the intake is full", func() bool { return waiting() > 128<<10 })
+		edgetest.Eventually(t, "the intake is full", func() bool { return waiting() > 128<<10 })
 		time.Sleep(100 * time.Millisecond) // time to overflow, if it would
 		full := waiting()
 		if full > 256<<10 {
 			t.Errorf("%d bytes wait", full)
 		}
 		write(t, quiet, frameOf([]byte("revoke")))
-		eventually(t, "the quiet link is read", func() bool { return waiting() > full })
+		edgetest.Eventually(t, "the quiet link is read", func() bool { return waiting() > full })
 	})
-	eventually(t, "nothing was lost", func() bool { return flooded.Load() == frames && waiting() == 0 })
+	edgetest.Eventually(t, "nothing was lost", func() bool { return flooded.Load() == frames && waiting() == 0 })
 	if n := floodedFirst.Load(); n == 0 || n > 30 {
 		t.Fatalf("the quiet link waited behind %d frames", n)
 	}
@@ -156,17 +157,17 @@ func TestABusyNodeHoldsAFloodBackAndStillHearsOthers(t *testing.T) {
 
 func TestUnfinishedFramesGiveWayToOneThatFinishes(t *testing.T) {
 	const limit = 4 << 20
-	server := newServer(t, Limits{Intake: limit, Stall: patience})
+	server := newServer(t, Limits{Intake: limit, Stall: edgetest.Patience})
 	for range 20 {
 		_, _ = rawClient(t, server).Write(append(headOf(wire.MaxBody), make([]byte, 200<<10)...))
 	}
 	for range 12 { // each holds 512 KiB, so eight fit
-		if cause := next(t, server.closed); !errors.Is(cause, ErrCrowded) {
+		if cause := edgetest.Next(t, server.closed); !errors.Is(cause, ErrCrowded) {
 			t.Fatalf("got %v", cause)
 		}
 	}
 	newClient(t).dial(server, make([]byte, 2<<20))
-	if got := next(t, server.received); len(got) != 2<<20 {
+	if got := edgetest.Next(t, server.received); len(got) != 2<<20 {
 		t.Fatalf("got %d bytes", len(got))
 	}
 }
@@ -178,7 +179,7 @@ func TestOneAddressCannotTakeEveryLink(t *testing.T) {
 	}
 	awaitHangUp(t, plainClient(t, server, "127.0.0.7"))
 	newClient(t).dial(server, []byte("revoke"))
-	next(t, server.received)
+	edgetest.Next(t, server.received)
 	if stats := server.Stats(); stats.PeakLinks != 10 || stats.Refused != 2 {
 		t.Fatalf("stats: %+v", stats)
 	}
@@ -204,9 +205,9 @@ func (e *exhausted) Accept() (net.Conn, error) {
 }
 
 func TestAcceptingOutlastsALackOfFileDescriptors(t *testing.T) {
-	server := newNode(t, Config{Listen: "127.0.0.1:0", Network: &exhausted{failures: 5}, Limits: Limits{Handshake: patience}})
+	server := newNode(t, Config{Listen: "127.0.0.1:0", Network: &exhausted{failures: 5}, Limits: Limits{Handshake: edgetest.Patience}})
 	newClient(t).dial(server, []byte("hello"))
-	if got := next(t, server.received); string(got) != "hello" {
+	if got := edgetest.Next(t, server.received); string(got) != "hello" {
 		t.Fatalf("got %q", got)
 	}
 }

@@ -9,12 +9,10 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
-
-// patience only bounds a test that has already failed.
-const patience = time.Minute
 
 // A testNode is a Host whose handler reports every event on a channel.
 type testNode struct {
@@ -54,13 +52,13 @@ func newNode(t testing.TB, config Config) *testNode {
 // newServer and newClient never give up on a busy machine, unless asked to.
 func newServer(t testing.TB, limits Limits) *testNode {
 	if limits.Handshake == 0 {
-		limits.Handshake = patience
+		limits.Handshake = edgetest.Patience
 	}
 	return newNode(t, Config{Listen: "127.0.0.1:0", Limits: limits})
 }
 
 func newClient(t testing.TB) *testNode {
-	return newNode(t, Config{Limits: Limits{Handshake: patience}})
+	return newNode(t, Config{Limits: Limits{Handshake: edgetest.Patience}})
 }
 
 func (n *testNode) do(f func()) {
@@ -112,7 +110,7 @@ func plainClient(t *testing.T, to *testNode, source string) net.Conn {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
-	_ = conn.SetDeadline(time.Now().Add(patience))
+	_ = conn.SetDeadline(time.Now().Add(edgetest.Patience))
 	return conn
 }
 
@@ -120,25 +118,5 @@ func write(t *testing.T, conn net.Conn, data []byte) {
 	t.Helper()
 	if _, err := conn.Write(data); err != nil {
 		t.Fatal(err)
-	}
-}
-
-func next[T any](t testing.TB, events <-chan T) T {
-	t.Helper()
-	select {
-	case event := <-events:
-		return event
-	case <-time.After(patience):
-		t.Fatal("the event never came")
-		panic("unreachable")
-	}
-}
-
-func eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("never true: %s", what)
-		}
 	}
 }

@@ -11,13 +11,14 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
 func TestBothEndsProveTheirKeysAndFramesKeepTheirOrder(t *testing.T) {
 	server := newServer(t, Limits{})
-	client := newNode(t, Config{Listen: "127.0.0.9:0", Limits: Limits{Handshake: patience}})
+	client := newNode(t, Config{Listen: "127.0.0.9:0", Limits: Limits{Handshake: edgetest.Patience}})
 	server.do(func() { server.onMessage = func(link node.Link, p []byte) { link.Send(frameOf(p)) } })
 	var payloads [][]byte
 	for i, size := range []int{1, 100, recordSize - 30, recordSize, 3 << 20, 7, wire.MaxBody - 100, 2} {
@@ -25,18 +26,18 @@ func TestBothEndsProveTheirKeysAndFramesKeepTheirOrder(t *testing.T) {
 	}
 	dialled := client.dial(server, payloads...)
 
-	if link := next(t, client.opened); link != dialled || link.Peer() != server.key() || link.Remote() != server.Address() {
+	if link := edgetest.Next(t, client.opened); link != dialled || link.Peer() != server.key() || link.Remote() != server.Address() {
 		t.Errorf("the client sees %s at %s", link.Peer(), link.Remote())
 	}
-	if link := next(t, server.opened); link.Peer() != client.key() || link.Remote().Addr() != client.Address().Addr() {
+	if link := edgetest.Next(t, server.opened); link.Peer() != client.key() || link.Remote().Addr() != client.Address().Addr() {
 		t.Errorf("the server sees %s at %s", link.Peer(), link.Remote())
 	}
 	for i, want := range payloads {
-		if got := next(t, client.received); !bytes.Equal(got, want) {
+		if got := edgetest.Next(t, client.received); !bytes.Equal(got, want) {
 			t.Fatalf("frame %d came back with %d bytes, want %d", i, len(got), len(want))
 		}
 	}
-	eventually(t, "the backlog is empty", func() bool { return dialled.Backlog() == 0 })
+	edgetest.Eventually(t, "the backlog is empty", func() bool { return dialled.Backlog() == 0 })
 	if stats := client.Stats(); stats.Links != 1 || stats.ReceivedBytes < 11<<20 {
 		t.Errorf("stats: %+v", stats)
 	}
@@ -45,10 +46,10 @@ func TestBothEndsProveTheirKeysAndFramesKeepTheirOrder(t *testing.T) {
 func TestAServerWithAnotherKeyGetsNothing(t *testing.T) {
 	server, client := newServer(t, Limits{}), newClient(t)
 	client.do(func() { client.Dial(server.Address().String(), client.key(), client).Send(frameOf([]byte("secret"))) })
-	if cause := next(t, client.closed); !errors.Is(cause, ErrWrongKey) {
+	if cause := edgetest.Next(t, client.closed); !errors.Is(cause, ErrWrongKey) {
 		t.Fatalf("got %v", cause)
 	}
-	eventually(t, "the server has dropped the link", func() bool { s := server.Stats(); return s.PeakLinks == 1 && s.Links == 0 })
+	edgetest.Eventually(t, "the server has dropped the link", func() bool { s := server.Stats(); return s.PeakLinks == 1 && s.Links == 0 })
 	server.do(func() {})
 	if len(client.opened)+len(server.opened)+len(server.received)+len(server.closed) > 0 {
 		t.Fatal("a handler heard of the link")
@@ -56,11 +57,11 @@ func TestAServerWithAnotherKeyGetsNothing(t *testing.T) {
 }
 
 func TestC11LinksIgnoreTheClock(t *testing.T) {
-	limits := Limits{Handshake: patience}
+	limits := Limits{Handshake: edgetest.Patience}
 	server := newNode(t, Config{Listen: "127.0.0.1:0", Limits: limits, Clock: func() time.Time { return time.Unix(0, 0) }})
 	client := newNode(t, Config{Limits: limits, Clock: func() time.Time { return time.Now().AddDate(10, 0, 0) }})
 	client.dial(server, []byte("hello"))
-	if got := next(t, server.received); string(got) != "hello" || server.Now().Unix() != 0 {
+	if got := edgetest.Next(t, server.received); string(got) != "hello" || server.Now().Unix() != 0 {
 		t.Fatalf("got %q at %v", got, server.Now())
 	}
 }
@@ -68,7 +69,7 @@ func TestC11LinksIgnoreTheClock(t *testing.T) {
 func TestAFailedDialIsReportedWithItsAddress(t *testing.T) {
 	client := newClient(t)
 	client.do(func() { client.Dial("127.0.0.1:no-port", trust.PublicKey{}, client) })
-	if cause := next(t, client.closed); !strings.Contains(cause.Error(), "127.0.0.1:no-port") {
+	if cause := edgetest.Next(t, client.closed); !strings.Contains(cause.Error(), "127.0.0.1:no-port") {
 		t.Fatalf("got %v", cause)
 	}
 }
@@ -79,7 +80,7 @@ func TestCloseSendsWhatIsQueuedAndSilencesTheHandler(t *testing.T) {
 		server.onMessage = func(link node.Link, p []byte) { link.Send(frameOf(p)); server.received <- p }
 	})
 	link := client.dial(server)
-	next(t, client.opened)
+	edgetest.Next(t, client.opened)
 	client.do(func() {
 		for range 10 {
 			link.Send(frameOf(make([]byte, 50_000)))
@@ -88,8 +89,8 @@ func TestCloseSendsWhatIsQueuedAndSilencesTheHandler(t *testing.T) {
 		link.Handle(client)
 		link.Send(frameOf([]byte("too late")))
 	})
-	_ = next(t, server.closed)
-	eventually(t, "the link is gone", func() bool { return client.Stats().Links == 0 })
+	_ = edgetest.Next(t, server.closed)
+	edgetest.Eventually(t, "the link is gone", func() bool { return client.Stats().Links == 0 })
 	client.do(func() {})
 	if len(server.received) != 10 || len(client.received)+len(client.closed) > 0 {
 		t.Fatalf("the server got %d frames, and the client %d events", len(server.received), len(client.received)+len(client.closed))
@@ -107,7 +108,7 @@ func TestPostedWorkCoversTheWholeBurst(t *testing.T) {
 		}
 	})
 	write(t, rawClient(t, server), bytes.Repeat(frameOf([]byte("x")), 100))
-	if got := next(t, counts); got != 100 {
+	if got := edgetest.Next(t, counts); got != 100 {
 		t.Fatalf("the posted work ran after %d of 100 messages", got)
 	}
 }
@@ -135,17 +136,17 @@ func TestAStoppedTimerNeverFiresEvenIfItWasDue(t *testing.T) {
 	later := make(chan struct{})
 	n.do(func() {
 		due := n.After(0, func() { t.Error("it fired") })
-		eventually(t, "it is queued", func() bool { n.mu.Lock(); defer n.mu.Unlock(); return len(n.queue) > 0 })
+		edgetest.Eventually(t, "it is queued", func() bool { n.mu.Lock(); defer n.mu.Unlock(); return len(n.queue) > 0 })
 		due.Stop()
 		n.After(time.Millisecond, func() { close(later) })
 	})
-	next(t, later)
+	edgetest.Next(t, later)
 }
 
 func TestFailEndsEverything(t *testing.T) {
 	server, client := newServer(t, Limits{}), newClient(t)
 	client.dial(server)
-	next(t, server.opened)
+	edgetest.Next(t, server.opened)
 	broken := errors.New("disk broken")
 	server.do(func() {
 		server.Post(func() { t.Error("a callback ran after Fail") })
@@ -159,8 +160,8 @@ func TestFailEndsEverything(t *testing.T) {
 		default:
 		}
 	})
-	next(t, server.Done())
-	_ = next(t, client.closed)
+	edgetest.Next(t, server.Done())
+	_ = edgetest.Next(t, client.closed)
 	if err := server.Do(func() { t.Error("Do ran after Fail") }); !errors.Is(err, broken) || len(server.closed) > 0 {
 		t.Fatalf("got %v, and %d Closed events", err, len(server.closed))
 	}
@@ -184,7 +185,7 @@ func TestProbesUseTheListenersPortAndHaveALimit(t *testing.T) {
 	}
 	want := bytes.Repeat([]byte{7}, node.MaxProbe)
 	client.do(func() { client.SendProbe(server.Address(), want) })
-	if got := next(t, server.received); !bytes.Equal(got, want) {
+	if got := edgetest.Next(t, server.received); !bytes.Equal(got, want) {
 		t.Fatalf("got %x", got)
 	}
 }
@@ -197,7 +198,7 @@ func TestAStormOfDialsAllGetThrough(t *testing.T) {
 	}
 	distinct := map[string]bool{}
 	for range links {
-		distinct[string(next(t, server.received))] = true
+		distinct[string(edgetest.Next(t, server.received))] = true
 	}
 	if len(distinct) != links {
 		t.Fatalf("got %d distinct messages", len(distinct))

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/edgetest"
 )
 
 func TestAFullHostStillTakesItsFavourites(t *testing.T) {
@@ -13,12 +14,12 @@ func TestAFullHostStillTakesItsFavourites(t *testing.T) {
 	for i := range 10 {
 		plainClient(t, server, fmt.Sprint("127.0.0.", 10+i))
 	}
-	eventually(t, "a full host", func() bool { return server.Stats().Links == 10 })
+	edgetest.Eventually(t, "a full host", func() bool { return server.Stats().Links == 10 })
 	stranger.dial(server, []byte("stranger"))
-	_ = next(t, stranger.closed)
-	eventually(t, "a free trial", func() bool { return server.Stats().Links == 10 })
+	_ = edgetest.Next(t, stranger.closed)
+	edgetest.Eventually(t, "a free trial", func() bool { return server.Stats().Links == 10 })
 	signer.dial(server, []byte("vote"))
-	if got := next(t, server.received); string(got) != "vote" {
+	if got := edgetest.Next(t, server.received); string(got) != "vote" {
 		t.Fatalf("got %q", got)
 	}
 }

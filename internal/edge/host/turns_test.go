@@ -7,12 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/protocol/node"
 )
 
 func TestAFloodFromOneAddressTakesTurnsWithOthers(t *testing.T) {
 	const links, each = 20, 500
-	server, other := newServer(t, Limits{}), newNode(t, Config{Source: netip.MustParseAddr("127.0.0.2"), Limits: Limits{Handshake: patience}})
+	server, other := newServer(t, Limits{}), newNode(t, Config{Source: netip.MustParseAddr("127.0.0.2"), Limits: Limits{Handshake: edgetest.Patience}})
 	var handled atomic.Int64
 	var over atomic.Bool
 	seen := map[node.Link]int{}
@@ -39,13 +40,13 @@ func TestAFloodFromOneAddressTakesTurnsWithOthers(t *testing.T) {
 		}
 	}
 	other.dial(server, nil)
-	next(t, server.received)
+	edgetest.Next(t, server.received)
 	if ahead := handled.Load(); ahead > links*each/2 {
 		t.Errorf("%d of the flood's messages went first", ahead)
 	}
 	over.Store(true)
 	for range links {
-		_ = next(t, server.closed)
+		_ = edgetest.Next(t, server.closed)
 	}
 	if got := handled.Load(); got != links*each {
 		t.Errorf("%d messages were handled before their links closed, of %d", got, links*each)

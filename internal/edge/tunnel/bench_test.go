@@ -1,11 +1,14 @@
 package tunnel_test
 
 import (
+	"fmt"
 	"net/netip"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
+	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/edge/tunnel/tunneltest"
 )
@@ -17,7 +20,7 @@ func BenchmarkFirstPacket(b *testing.B) {
 		"plain": func(near, far *machine) { tunneltest.Contact(near.End, far.End) },
 		"added late": func(near, far *machine) {
 			near.Add(far.End)
-			eventually(b, "initiated", near.wire.hasSent)
+			edgetest.Eventually(b, "initiated", near.wire.hasSent)
 			far.Add(near.End)
 		},
 		"crossed": crossHandshakes,
@@ -49,7 +52,7 @@ func BenchmarkRemovePeer(b *testing.B) {
 			for payload := make([]byte, 1000); far.port.Send(near.Peer.Address, payload) == nil; {
 			}
 		}()
-		eventually(b, "the transfer is under way", func() bool { return len(near.received) > 500 })
+		edgetest.Eventually(b, "the transfer is under way", func() bool { return len(near.received) > 500 })
 		b.StartTimer()
 		start := time.Now()
 		near.RemovePeer(far.Peer.Address)
@@ -83,4 +86,57 @@ func BenchmarkMemory(b *testing.B) {
 	}
 	b.ReportMetric(stopped-empty, "B/stopped")
 	b.ReportMetric(inUse()-empty, "B/running")
+}
+
+// BenchmarkBurst times the last first packet when 250 handshakes reach one machine
+// at the same moment, as they do after it has paused. Run it with -benchtime 5x on four cores.
+func BenchmarkBurst(b *testing.B) {
+	for _, direction := range []string{"in", "out"} {
+		b.Run(direction, func(b *testing.B) {
+			for range b.N {
+				burst(b, direction == "in")
+			}
+		})
+	}
+}
+
+func burst(b *testing.B, inward bool) {
+	b.StopTimer()
+	hot, others := newMachine(b, 1, tunnel.Config{}), make([]*machine, 250)
+	defer hot.Close()
+	for i := range others {
+		others[i] = newMachine(b, byte(2+i), tunnel.Config{Listen: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 1, byte(i)}), 0)})
+		defer others[i].Close()
+		others[i].wire.hold(true)
+		tunneltest.Contact(others[i].End, hot.End)
+	}
+	send := func() {
+		for i, other := range others {
+			if inward {
+				other.send(hot, fmt.Sprint(i))
+			} else {
+				hot.send(other, "first")
+			}
+		}
+	}
+	send()
+	for _, other := range others {
+		edgetest.Eventually(b, "a handshake is on its way", other.wire.hasSent)
+	}
+	b.StartTimer()
+	for _, other := range others {
+		other.wire.hold(false)
+	}
+	heard, sent := map[string]bool{}, time.Now()
+	edgetest.Eventually(b, "all have arrived", func() bool {
+		for len(hot.received) > 0 {
+			heard[<-hot.received] = true
+		}
+		if time.Since(sent) > 200*time.Millisecond { // a socket may have overflowed
+			sent = time.Now()
+			send()
+		}
+		return len(heard) == len(others) || !slices.ContainsFunc(others, func(m *machine) bool { return len(m.received) == 0 })
+	})
+	b.StopTimer()
 }

@@ -41,6 +41,8 @@ func (b watchedBind) passes(datagram []byte, from conn.Endpoint) bool {
 		return !b.tunnel.isCopy(addressOf(from), datagram)
 	case len(datagram) == device.MessageResponseSize && datagram[0] == device.MessageResponseType:
 		b.tunnel.receivedResponse(addressOf(from))
+	case len(datagram) == device.MessageCookieReplySize && datagram[0] == device.MessageCookieReplyType:
+		b.tunnel.receivedCookie(addressOf(from), datagram)
 	}
 	return true
 }

@@ -1,5 +1,7 @@
 package tunnel
 
+import "net/netip"
+
 var EchoRequest = echoRequest
 
 func (t *Tunnel) Running() bool {
@@ -19,3 +21,6 @@ func (t *Tunnel) Inject(packet []byte) {
 	_, _ = t.engine.Write([][]byte{packet}, 0)
 	t.route([][]byte{packet})
 }
+
+// SawSent shows the Tunnel a datagram as if WireGuard had sent it.
+func (t *Tunnel) SawSent(to netip.AddrPort, datagram []byte) { t.sentOpening(to, datagram) }

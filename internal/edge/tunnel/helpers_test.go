@@ -5,17 +5,14 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"golang.zx2c4.com/wireguard/device"
 
+	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/edge/tunnel/tunneltest"
 )
-
-// patience only bounds a test that has already failed.
-const patience = time.Minute
 
 // A machine is a tunnel on a Port, whose events and datagrams a test can see.
 type machine struct {
@@ -72,7 +69,7 @@ func crossHandshakes(a, b *machine) {
 	tunneltest.Contact(a.End, b.End)
 	a.send(b, "crossing")
 	b.send(a, "crossing")
-	eventually(a.t, "both have initiated", func() bool { return a.wire.hasSent() && b.wire.hasSent() })
+	edgetest.Eventually(a.t, "both have initiated", func() bool { return a.wire.hasSent() && b.wire.hasSent() })
 	a.wire.hold(true) // the initiations go, and no response overtakes them
 	b.wire.hold(true)
 	a.wire.hold(false)
@@ -88,7 +85,7 @@ func (m *machine) send(to *machine, payload string) {
 // expect skips others, since a new session may repeat an unanswered packet.
 func (m *machine) expect(payload string) {
 	m.t.Helper()
-	for next(m.t, m.received) != payload {
+	for edgetest.Next(m.t, m.received) != payload {
 	}
 }
 
@@ -96,26 +93,6 @@ func offer[T any](events chan T, event T) {
 	select {
 	case events <- event:
 	default:
-	}
-}
-
-func next[T any](t testing.TB, events <-chan T) T {
-	t.Helper()
-	select {
-	case event := <-events:
-		return event
-	case <-time.After(patience):
-		t.Fatal("the event never came")
-		panic("unreachable")
-	}
-}
-
-func eventually(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("never true: %s", what)
-		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"testing"
 
+	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/tunnel/tunneltest"
 )
 
@@ -25,5 +26,5 @@ func TestRemovedPeersLeaveNoMemoryBehind(t *testing.T) {
 		tunneltest.Contact(a.End, b.End)
 		exchange(a, b)
 	}
-	eventually(t, "the peers' memory is freed", func() bool { return heap()-before < contacts*mostEach })
+	edgetest.Eventually(t, "the peers' memory is freed", func() bool { return heap()-before < contacts*mostEach })
 }

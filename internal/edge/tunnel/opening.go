@@ -10,14 +10,16 @@ import (
 )
 
 // WireGuard waits five seconds before it retries a handshake. Between peers
-// that are added on demand, two things would often cost that wait:
+// that are added on demand, three things would often cost that wait:
 //
 //   - The initiation arrives before the other end has added this one. So it is
 //     sent again, unchanged, and the other end lets only one copy through.
 //   - Both ends initiate at once, and each abandons its own handshake to answer
 //     the other's. Then the end with the lower key starts again.
+//   - An end that has many handshakes waiting drops the other's message, and
+//     demands a cookie with the next. Then the initiator starts again.
 //
-// A Tunnel sees both by watching the types of the datagrams, and only until it
+// A Tunnel sees these by watching the types of the datagrams, and only until it
 // first hears from the peer.
 type firstHandshake struct {
 	initiation []byte
@@ -25,7 +27,9 @@ type firstHandshake struct {
 	pause      time.Duration
 	theirs     []byte    // the peer's last initiation
 	responded  bool      // to the peer's initiation
-	restartAt  time.Time // set when the handshakes have crossed
+	cookie     bool      // was demanded, by either end
+	answered   bool      // this end's initiation got a response
+	restartAt  time.Time // set when the handshakes have crossed, or for the cookie
 }
 
 const (
@@ -51,11 +55,15 @@ func (t *Tunnel) sentOpening(to netip.AddrPort, datagram []byte) {
 	}
 	switch first := &r.first; datagram[0] {
 	case device.MessageInitiationType:
-		first.initiation, first.pause = slices.Clone(datagram), firstResend
+		first.initiation, first.pause, first.answered = slices.Clone(datagram), firstResend, false
 		first.resendAt = time.Now().Add(first.pause)
 		t.wake(r, first.resendAt)
 	case device.MessageResponseType:
 		first.responded = true
+	case device.MessageCookieReplyType:
+		if first.answered && !first.cookie {
+			t.restartWithCookie(r)
+		}
 	case device.MessageTransportType: // there is a session
 		t.endOpening(r)
 	}
@@ -85,12 +93,30 @@ func (t *Tunnel) receivedResponse(from netip.AddrPort) {
 	if r == nil || r.first.initiation == nil {
 		return
 	}
-	r.first.initiation = nil
+	r.first.initiation, r.first.answered = nil, true
 	if bytes.Compare(t.public[:], r.peer.Key[:]) < 0 {
 		r.first.restartAt = time.Now().Add(restartAfter)
 		t.wake(r, r.first.restartAt)
 	}
 }
+
+// receivedCookie heeds a demand that names the initiation in flight.
+func (t *Tunnel) receivedCookie(from netip.AddrPort, demand []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r := t.opening[from]
+	if r != nil && r.first.initiation != nil && bytes.Equal(index(demand), index(r.first.initiation)) {
+		t.restartWithCookie(r)
+	}
+}
+
+func (t *Tunnel) restartWithCookie(r *route) {
+	r.first.initiation, r.first.cookie, r.first.restartAt = nil, true, time.Now().Add(restartAfter)
+	t.wake(r, r.first.restartAt)
+}
+
+// index is the number that an initiator gave its handshake.
+func index(datagram []byte) []byte { return datagram[4:8] }
 
 // reviewOpening returns what to do for the first handshake, outside the lock.
 func (t *Tunnel) reviewOpening(r *route, now time.Time) func() {
@@ -98,7 +124,7 @@ func (t *Tunnel) reviewOpening(r *route, now time.Time) func() {
 	switch {
 	case !first.restartAt.IsZero() && now.Before(first.restartAt):
 		t.wake(r, first.restartAt)
-	case !first.restartAt.IsZero() && first.responded:
+	case !first.restartAt.IsZero() && (first.responded || first.cookie):
 		*first = firstHandshake{theirs: first.theirs}
 		return func() { t.restartHandshake(r) }
 	case first.initiation == nil || first.pause > silentAfter:

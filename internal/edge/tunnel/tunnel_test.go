@@ -13,6 +13,7 @@ import (
 
 	"golang.zx2c4.com/wireguard/device"
 
+	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/edge/tunnel/tunneltest"
 )
@@ -23,12 +24,12 @@ func TestHeldPacketsFollowFirstContactInOrder(t *testing.T) {
 	for i := range 20 {
 		a.send(b, fmt.Sprint(i))
 	}
-	if got := next(t, a.need); got != b.Peer.Address || a.wire.hasSent() {
+	if got := edgetest.Next(t, a.need); got != b.Peer.Address || a.wire.hasSent() {
 		t.Fatalf("needs %s; sent before contact: %t", got, a.wire.hasSent())
 	}
 	tunneltest.Contact(a.End, b.End)
 	for i := 4; i < 20; i++ { // the newest 16
-		if got := next(t, b.received); got != fmt.Sprint(i) {
+		if got := edgetest.Next(t, b.received); got != fmt.Sprint(i) {
 			t.Fatalf("got %s, want %d", got, i)
 		}
 	}
@@ -39,7 +40,7 @@ func TestAnEarlyInitiationIsRepeatedNotReplaced(t *testing.T) {
 	a, b := pair(t)
 	a.send(b, "early")
 	a.Add(b.End)
-	eventually(t, "a has initiated", a.wire.hasSent)
+	edgetest.Eventually(t, "a has initiated", a.wire.hasSent)
 	b.Add(a.End)
 	b.expect("early")
 	if _, initiations := a.wire.counts(); initiations != 1 {
@@ -56,7 +57,7 @@ func TestCopiesOfAnInitiationThatArriveTogetherMakeOneSession(t *testing.T) {
 		a.wire.hold(true)
 		tunneltest.Contact(a.End, b.End)
 		a.send(b, "delayed")
-		eventually(t, "there are copies", func() bool { sent, _ := a.wire.counts(); return sent >= 3 })
+		edgetest.Eventually(t, "there are copies", func() bool { sent, _ := a.wire.counts(); return sent >= 3 })
 		a.wire.hold(false)
 		b.expect("delayed")
 	}
@@ -112,13 +113,13 @@ func TestC4NoPacketPassesOnceRemovePeerHasReturned(t *testing.T) {
 				}
 			})
 		}
-		eventually(t, "both directions flow", func() bool { return delivered.Load() > 100 && len(b.received) > 100 })
+		edgetest.Eventually(t, "both directions flow", func() bool { return delivered.Load() > 100 && len(b.received) > 100 })
 
 		a.RemovePeer(b.Peer.Address)
 		in := delivered.Load()
 		out, _ := a.wire.counts()
 		tried, _ := b.wire.counts()
-		eventually(t, "b has sent more", func() bool { now, _ := b.wire.counts(); return now > tried+500 })
+		edgetest.Eventually(t, "b has sent more", func() bool { now, _ := b.wire.counts(); return now > tried+500 })
 		stop.Store(true)
 		floods.Wait()
 		if now, _ := a.wire.counts(); now != out || delivered.Load() != in {
@@ -148,9 +149,9 @@ func TestC1OnlyTheAddedKeyAtItsOwnAddressGetsIn(t *testing.T) {
 	}
 	_ = b.port.Send(beyond.Address, []byte("wrong destination"))
 
-	next(t, impostor.silent)
+	edgetest.Next(t, impostor.silent)
 	other.send(a, "last")
-	if got := next(t, a.received); got != "last" {
+	if got := edgetest.Next(t, a.received); got != "last" {
 		t.Fatalf("%q got in", got)
 	}
 }
@@ -160,7 +161,7 @@ func TestRotationNeedsANewContactAndLosesNothing(t *testing.T) {
 	a, b := connected(t)
 	a.Rotate()
 	a.send(b, "new key")
-	next(t, a.need)
+	edgetest.Next(t, a.need)
 	tunneltest.Contact(a.End, b.End)
 	b.expect("new key")
 	exchange(b, a)
@@ -177,7 +178,7 @@ func TestARestartedPeerIsReportedAndGetsWhatItMissed(t *testing.T) {
 	b.Become(old.Private)
 	time.Sleep(50 * time.Millisecond) // no copies are kept for a peer that has just been heard
 	a.send(b, "missed")
-	if got := next(t, a.silent); got != b.Peer.Address {
+	if got := edgetest.Next(t, a.silent); got != b.Peer.Address {
 		t.Fatalf("%s is silent", got)
 	}
 	tunneltest.Contact(a.End, b.End)
@@ -218,14 +219,14 @@ func TestC11ResetAcceptsAnOlderTimestamp(t *testing.T) {
 	}
 	b.Add(a.End)
 	initiate()
-	next(t, responses)
+	edgetest.Next(t, responses)
 }
 
 func TestOneWayTrafficIsNotSilence(t *testing.T) {
 	t.Parallel()
 	a, b := connected(t)
 	before, _ := b.wire.counts()
-	eventually(t, "b's tunnel has answered four pings", func() bool {
+	edgetest.Eventually(t, "b's tunnel has answered four pings", func() bool {
 		a.send(b, "one way")
 		now, _ := b.wire.counts()
 		return now >= before+4
@@ -243,8 +244,8 @@ func TestIdlePeersAreReportedAndWireGuardStopsAndStartsAgain(t *testing.T) {
 	}
 	tunneltest.Contact(a.End, b.End)
 	exchange(a, b)
-	a.RemovePeer(next(t, a.idle))
-	eventually(t, "WireGuard has stopped", func() bool { return !a.Running() })
+	a.RemovePeer(edgetest.Next(t, a.idle))
+	edgetest.Eventually(t, "WireGuard has stopped", func() bool { return !a.Running() })
 	if _, err := tunnel.New(tunnel.Config{Device: tunnel.NewPort(nil), Listen: a.Peer.Endpoint}); err == nil {
 		t.Fatal("the port was not kept")
 	}
@@ -282,7 +283,7 @@ func TestAScanOfTheMeshHoldsBoundedMemoryAndIsForgotten(t *testing.T) {
 	if routes, held := a.Holding(); routes == 0 || routes > 4096 || held > 4<<20 {
 		t.Fatalf("%d routes hold %d bytes", routes, held)
 	}
-	eventually(t, "all is forgotten", func() bool { routes, held := a.Holding(); return routes+held == 0 })
+	edgetest.Eventually(t, "all is forgotten", func() bool { routes, held := a.Holding(); return routes+held == 0 })
 }
 
 func TestBadPeersAreRefusedByCause(t *testing.T) {

@@ -34,6 +34,9 @@ func New(t testing.TB, n byte, config tunnel.Config) *End {
 	}
 	t.Cleanup(func() { opened.Close() })
 	e := &End{Tunnel: opened, t: t}
+	if config.Listen.Addr().Is4() && config.Listen.Addr().IsLoopback() {
+		loopback = config.Listen.Addr()
+	}
 	e.Peer = tunnel.Peer{
 		Address:  netip.AddrFrom4([4]byte{100, 64, 0, n}),
 		Endpoint: netip.AddrPortFrom(loopback, opened.Port()),
