@@ -54,7 +54,6 @@ record could not prove it. The limit stayed. Clients now record their own stalls
   much margin. An heir that has lost its disk, or whose clock is slow, has no word of its own: the first asks for a height, the second does not.
 - A name that a machine has never used needs a replica. A mesh address does not.
 - Pebble reads its `OPTIONS` file whole before it refuses an oversized one. The store test leaves that file out.
-- The metrics port serves 16 connections, so a stranger who can reach it can keep it busy. It is off by default.
 
 ## Not proved
 

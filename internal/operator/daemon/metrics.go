@@ -6,13 +6,9 @@ import (
 	"log/slog"
 	"net"
 
-	"golang.org/x/net/netutil"
-
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/metrics"
 )
-
-const maxMetricsConnections = 16
 
 // serveMetrics listens, if the settings say where, until stop is called.
 func (s *supervisor[T]) serveMetrics() (stop func(), err error) {
@@ -31,7 +27,7 @@ func (s *supervisor[T]) serveMetrics() (stop func(), err error) {
 		return status, ctx.Err()
 	})
 	server.ErrorLog = slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn)
-	go func() { _ = server.Serve(netutil.LimitListener(listener, maxMetricsConnections)) }() // it ends when it is closed
+	go func() { _ = server.Serve(listener) }() // it ends when it is closed
 	s.Log.Info("serving metrics", "address", listener.Addr().String())
 	return func() { server.Close() }, nil
 }

@@ -6,6 +6,7 @@ package metrics
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -15,13 +16,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 
 	"meshlock/internal/operator/control"
 )
 
 const (
 	statusTimeout = 3 * time.Second
-	maxScrapes    = 4
+	maxGathers    = 4
 )
 
 // A Source returns the node's status. Its error means that the role is stuck.
@@ -38,10 +40,28 @@ func NewServer(source Source) *http.Server {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{source}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(limitGathers(registry), promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", check(source, func(*control.Status) bool { return true }))
 	mux.HandleFunc("GET /readyz", check(source, func(s *control.Status) bool { return s.Ready }))
-	return &http.Server{Handler: mux, ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 8 << 10}
+	return &http.Server{
+		Handler: mux, ConnState: new(callers).track,
+		ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 8 << 10,
+	}
+}
+
+// limitGathers bounds the scrapes that are being worked out. One that only waits
+// for its caller to read does not count.
+func limitGathers(registry *prometheus.Registry) prometheus.GathererFunc {
+	busy := make(chan struct{}, maxGathers)
+	return func() ([]*dto.MetricFamily, error) {
+		select {
+		case busy <- struct{}{}:
+			defer func() { <-busy }()
+			return registry.Gather()
+		default:
+			return nil, errors.New("too many scrapes at once")
+		}
+	}
 }
 
 func check(source Source, passes func(*control.Status) bool) http.HandlerFunc {
