@@ -90,9 +90,15 @@ func newSite(t *testing.T) *site {
 }
 
 // bootScript is process 1 of a host. When its input closes, all others end.
+// The directories after its name stay shared with the test, even if they lie in a copied one.
 const bootScript = `
 mount --make-rprivate /
 mount -t proc proc /proc
+declare -A shared
+for dir in "${@:2}"; do
+	exec {fd}<"$dir"
+	shared[$dir]=$fd
+done
 mount -t tmpfs run /run
 for dir in etc usr var lib; do
 	[ -L /$dir ] && continue
@@ -101,6 +107,10 @@ for dir in etc usr var lib; do
 done
 mkdir -p /var/lib/meshlock
 mount -t tmpfs -o mode=755 state /var/lib/meshlock
+for dir in "${!shared[@]}"; do
+	mkdir -p "$dir"
+	mount --no-canonicalize --bind "/proc/self/fd/${shared[$dir]}" "$dir"
+done
 rm -f /etc/dpkg/dpkg.cfg.d/* # images of containers leave out manuals
 hostname "$1"
 ip link set lo up
@@ -110,7 +120,7 @@ exit`
 
 func (s *site) boot(name string) *host {
 	h := &host{t: s.t, name: name, dir: filepath.Join(s.dir, name)}
-	first := exec.Command("bash", "-ec", bootScript, "boot", name)
+	first := exec.Command("bash", "-ec", bootScript, "boot", name, s.dir, scratch, filepath.Dir(must(os.Executable())))
 	first.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS | syscall.CLONE_NEWPID | syscall.CLONE_NEWUTS}
 	first.Stderr = os.Stderr
 	power, output := must(first.StdinPipe()), must(first.StdoutPipe())
