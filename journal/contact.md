@@ -46,8 +46,56 @@ jumps over that block could get its credential only from a replica, so a hostile
 
 ## A machine does not wait for the tree for its own block
 
-Routine blocks go down the tree in waves up to a second apart, which would have added that second to joins and rotations. So
+Routine blocks go down the tree in waves up to two seconds apart, which would have added that time to joins and rotations. So
 a machine pulls the block that it waits for from the replica that answered it, and after a rotation it contacts its live
 peers at once, which would otherwise send to the old key until their wave came. A joining machine also fetches the roster
-while its admission is being sealed. In the simulated world, at 20 ms each way, that took a join from 420 to 380 ms; there
-sealing takes no time and bandwidth is free, so those two gains were not measured.
+while its admission is being sealed.
+
+We believed that this was enough, until a record of `failover.json` on one host had "receipts" of 8 to 23 s. All were joins, each
+sealed at once: the lab times a join until the machine holds its block. They began before any replica was struck, so we put most of that down to the crowded host, on which a join's steps each
+wait for a turn. The client's hedging was not the cause: with the leader frozen, rotations had their receipts in about 5 s at most on that host. But reading
+the path showed faults that the simulation then reproduced:
+
+| Case | Before | Now | Cause |
+|---|---|---|---|
+| A rotation two blocks behind, 300 ms round trip, its source frozen | 9.8 s and more | 1.5 s at most | The link to the replica was closed as idle within 0.5 s, in the middle of the catch-up. |
+| A replica acknowledges a rotation and serves nothing | 1.5 to 5.4 s | 1.2 s at most | The receipt's block was dropped if it did not apply at once, and only gossip was left. |
+| A join into a frozen depot | over 1.2 s | 1.2 s at most | Each suggested source got 1 to 2 s in turn. |
+| A join while every replica withholds the roster | until a signer chanced on it | 2 s at most | The machine knows no other address. |
+
+The last is the likely cause of a 34 s receipt in `split-view.json`, whose record was not kept. Putting machines' addresses in the token would
+have changed its format, and they go stale. Having the issuer dial only when a join is repeated depends on the coordinator passing that on.
+So the issuer dials every newcomer, up to 16 at a time. A coordinator can still stop a join by dropping the request.
+
+## A new key rests
+
+Each switch of key ends every session. A machine that rotated faster than a first exchange, five round trips, was locked out until it stopped.
+
+| Option | Why not |
+|---|---|
+| Keep the old key for a while | Peers must refuse it from the head that replaces it. |
+| A fixed time between rotations | It must suit the slowest network, and would slow every other. |
+| Rest for as long as the last contact took | Built first. It failed at a 360 ms round trip: an answerer's contact takes no time, so it never rested. |
+| **Rest while dialling, and for twice the slowest recent dial after a contact; 5 s at most** | chosen |
+
+One seed in 120 still failed. After a switch the machine greeted its peer again on a link that the peer had just closed, counted it as
+live, and so did not dial it. It now always dials. 480 seeds with round trips of 60 to 360 ms then passed.
+
+In the lab, with 100 machines of which one made most of 3 rotations a second:
+
+| Round trip between depots | Late exchanges before | Now | Receipts before, and now (median) |
+|---|---|---|---|
+| 200 to 300 ms | not finished in 60 s | 0 of 508 | now 3.9 s |
+| 400 to 600 ms | 25 of 406 | 1 of 406 | 1.6 s, 6.8 s |
+
+The one left took 5.5 s, twice the usual 2.7 s: a switch came at its end, and it began again. A single rotation can do that too. Keeping the
+contact's link open for a second greeting would save two of those ten round trips, and was not built.
+
+The lab used to give one machine's rotations a key each, one after another, which the rest turned into an endless queue. Those that wait
+together now share a key, as the agent's own callers do.
+
+## Names
+
+A name that a machine has never used needs a replica, because the roster holds none. Names in the roster would change a signed format and
+enlarge every machine's copy, and asking the fleet would let any machine spend everyone's bandwidth. Mesh addresses, and names used before, need
+no replica, so this stays a stated limit.

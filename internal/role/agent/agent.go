@@ -177,11 +177,14 @@ func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 		return
 	}
 	newEpoch := next.Authority().Epoch != a.head.Authority().Epoch
+	sameReplicas := !newEpoch && next != a.head && a.head.Height() >= a.keys.pin.Height
 	a.head = next
 	a.enforce(newEpoch)
 	a.locate(applied)
 	a.keepRevouches(applied)
-	a.client.SetCoordinators(a.coordinators())
+	if !sameReplicas {
+		a.client.SetCoordinators(a.coordinators())
+	}
 	a.reviewAwait()
 	a.reconsider()
 }

@@ -26,7 +26,7 @@ type coordinator struct {
 	// holding keeps submissions unsealed and unanswered, in held.
 	holding bool
 	held    []trust.Update
-	// falseRefusals is how many joins it is yet to refuse without cause.
+	// falseRefusals is how many joins or look-ups it is yet to refuse without cause.
 	falseRefusals int
 	// tamper, if set, replaces each credential that it hands out.
 	tamper func(*trust.Credential) *trust.Credential
@@ -84,6 +84,9 @@ func (c *coordinator) Received(link node.Link, message wire.Message) {
 		found := c.net.Directory.Slot(m.Slot)
 		if m.Name != "" {
 			found = c.net.Directory.ByName(m.Name)
+		}
+		if c.falseRefusals > 0 {
+			c.falseRefusals, found = c.falseRefusals-1, nil
 		}
 		node.Send(link, &wire.Found{Tag: m.Tag, Credential: c.handOut(found)})
 	case *wire.Submit:

@@ -123,7 +123,10 @@ func (m *machine) boot(env node.Env) error {
 	m.node.Key = identity.Public()
 	m.tunnel = &fakeTunnel{peers: map[netip.Addr]fakePeer{}}
 	config := m.config
-	if config.Tunnel = m.tunnel; config.Disk == nil {
+	if config.Tunnel == nil {
+		config.Tunnel = m.tunnel
+	}
+	if config.Disk == nil {
 		config.Disk = m.disk
 	}
 	if !config.Address.IsValid() {
@@ -135,6 +138,9 @@ func (m *machine) boot(env node.Env) error {
 		Alarm:       func(alarm agent.Alarm) { m.alarms = append(m.alarms, alarm) },
 		PeerRefused: func(refusal agent.Refusal) { m.refusals = append(m.refusals, refusal) },
 		PeerAdded: func(peer agent.Peer, state *trust.State) {
+			if m.config.Tunnel != nil {
+				return // a benchmark, which must not time this check
+			}
 			if err := state.Gate(m.fleet.net.Verifier, peer.Credential); err != nil && !peer.Listed {
 				m.fleet.Errorf("%s added %s: %v", m.node.Name, peer.Credential.Name, err)
 			}

@@ -87,6 +87,7 @@ func (a *Agent) lookUpName(name string, done func(*trust.Credential, error)) {
 	var timer node.Timer
 	var problem error
 	call := a.client.Lookup(0, name, func(found *trust.Credential) bool {
+		deniedBefore := errors.Is(problem, ErrUnknownName)
 		if problem = ErrUnknownName; found != nil && hasName(found, name) {
 			problem = a.gate(found)
 		}
@@ -95,6 +96,8 @@ func (a *Agent) lookUpName(name string, done func(*trust.Credential, error)) {
 			done(found, nil)
 		case errors.Is(problem, trust.ErrNotCurrent), errors.Is(problem, trust.ErrNoSuchMachine):
 			return false // one of the two is behind
+		case errors.Is(problem, ErrUnknownName) && !deniedBefore:
+			return false // another replica may know better
 		default:
 			done(nil, problem)
 		}

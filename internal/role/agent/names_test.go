@@ -35,3 +35,15 @@ func TestANameThatHasWorkedNeedsNoReplica(t *testing.T) {
 		t.Fatalf("the name of a revoked machine led to %v", found)
 	}
 }
+
+func TestOneFalseAnswerDoesNotHideAName(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	f.falseRefusals = 1
+	for _, name := range []string{f.machines[1].Status().Credential.Name, "nobody"} {
+		var answers []error
+		f.machines[0].Find(name, func(_ *trust.Credential, err error) { answers = append(answers, err) })
+		if f.world.Run(time.Second); len(answers) != 1 || (answers[0] != nil) != (name == "nobody") {
+			t.Fatalf("%s: %v", name, answers)
+		}
+	}
+}
