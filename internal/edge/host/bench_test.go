@@ -122,7 +122,7 @@ func BenchmarkBulk(b *testing.B) {
 	ballast, began := make([]byte, 100<<20), cpu() // or it would measure collections
 	for b.Loop() {
 		client.Post(func() { link.Send(frame) })
-		next(b, received)
+		edgetest.Next(b, received)
 	}
 	b.ReportMetric(float64(cpu()-began)/float64(b.N), "cpu-ns/op")
 	runtime.KeepAlive(ballast)
