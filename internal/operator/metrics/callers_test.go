@@ -75,11 +75,11 @@ func (u unread) Write([]byte) (int, error) {
 func TestCallersThatReadNothingKeepNoScraperOut(t *testing.T) {
 	handler, writing := newTestServer().Handler, make(chan struct{})
 	for range 2 * maxGathers {
-		go handler.ServeHTTP(unread{httptest.NewRecorder(), writing, t.Context().Done()}, httptest.NewRequest("GET", "/metrics", nil))
+		go handler.ServeHTTP(unread{httptest.NewRecorder(), writing, t.Context().Done()}, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 		edgetest.Next(t, writing)
 	}
 	reply := httptest.NewRecorder()
-	if handler.ServeHTTP(reply, httptest.NewRequest("GET", "/metrics", nil)); reply.Code != http.StatusOK {
+	if handler.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/metrics", nil)); reply.Code != http.StatusOK {
 		t.Fatalf("%d: %s", reply.Code, reply.Body)
 	}
 }
