@@ -15,7 +15,8 @@ import (
 )
 
 // A backup is a gzipped tar file with the layout of a directory. The checksum
-// of gzip catches one that is cut short or damaged.
+// of gzip catches one that is cut short or damaged. It is not compressed, which would
+// save 2% of a store and take most of the time.
 
 // Archive writes a backup to a new file. The store comes from the folder named,
 // which is a snapshot or, while nothing runs here, the directory itself.
@@ -33,7 +34,7 @@ func (d Dir) Archive(path, folder string, withKeys bool) error {
 		return err
 	}
 	return create(path, 0o600, func(file io.Writer) error {
-		packed, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // fails only for a bad level
+		packed, _ := gzip.NewWriterLevel(file, gzip.NoCompression) // fails only for a bad level
 		w := tar.NewWriter(packed)
 		for _, name := range names {
 			if err := d.pack(w, name); err != nil {
