@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"math"
 	"net/netip"
 	"os"
 	"slices"
@@ -16,10 +17,13 @@ import (
 	"meshlock/e2e/harness"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/edge/host"
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 )
 
 // BenchmarkRestart times a revocation that is waiting when all three replicas start, or
@@ -34,16 +38,21 @@ func BenchmarkRestart(b *testing.B) {
 				signer := n.Find(fmt.Sprint("signer", revoked%12))
 				harness.Must(signer.Run(b.Context(), "", "revoke", "--yes", past.Machines[revoked].Credential.Name))(b)
 			}
-			b.Run("all", func(b *testing.B) {
+			restart := func(b *testing.B) {
 				timeEach(b, func() {
 					for _, replica := range replicas {
 						replica.Kill()
 					}
-					time.Sleep(3 * time.Second) // for the signers to back off
+					time.Sleep(2 * time.Second) // for the signers to back off
 				}, func() {
 					harness.Must(0, localnet.Each(replicas, func(replica *localnet.Node) error { return replica.Start() }))(b)
 					revoke(b)
 				})
+			}
+			b.Run("all", restart)
+			b.Run("all-into-a-crowd", func(b *testing.B) {
+				startCrowd(b, past.Head.Authority().Coordinators, machines*3/200)
+				restart(b)
 			})
 			for name, signal := range map[string]syscall.Signal{"leader-killed": syscall.SIGKILL, "leader-frozen": syscall.SIGSTOP} {
 				b.Run(name, func(b *testing.B) {
@@ -56,6 +65,33 @@ func BenchmarkRestart(b *testing.B) {
 				})
 			}
 		})
+	}
+}
+
+// A redialler keeps a link to a replica, as eagerly as a depot's root does.
+type redialler struct {
+	env     node.Env
+	replica trust.Coordinator
+}
+
+func (r redialler) dial() { r.env.Dial(r.replica.Address, r.replica.Key, r) }
+func (redialler) Opened(link node.Link) {
+	node.Send(link, &wire.Have{Follow: 1, Mark: wire.Mark{Height: math.MaxInt64}})
+}
+func (redialler) Received(node.Link, wire.Message) {}
+func (r redialler) Closed(node.Link, error) {
+	r.env.After(node.Jitter(r.env, 150*time.Millisecond, 300*time.Millisecond), r.dial)
+}
+
+func startCrowd(b *testing.B, replicas []trust.Coordinator, roots int) {
+	const together = 20
+	for i := range roots / together {
+		source := netip.AddrFrom4([4]byte{127, 198, byte(i >> 8), byte(i)})
+		h := harness.Must(host.New(host.Config{Key: trust.GenerateKey(rand.Reader), Source: source}))(b)
+		b.Cleanup(h.Stop)
+		for root := range together {
+			h.Post(redialler{h, replicas[root%len(replicas)]}.dial)
+		}
 	}
 }
 

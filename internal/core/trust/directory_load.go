@@ -2,15 +2,13 @@ package trust
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 )
 
-// A node that starts waits for its directory, so loading uses several cores.
-
-// checkedTogether is the number of slots that one goroutine checks.
-const checkedTogether = 1 << 14
+// A node that starts waits for its directory, so loading uses up to half of the cores.
 
 // LoadCredentials fills a new directory with the current credentials. It may run
 // beside the other Load methods.
@@ -62,9 +60,10 @@ func (d *Directory) Check(s *State) error {
 	}
 	var checking sync.WaitGroup
 	var wrong atomic.Bool
-	for first := 0; first < len(d.slots); first += checkedTogether {
+	part := len(d.slots)/max(1, runtime.GOMAXPROCS(0)/2) + 1
+	for first := 0; first < len(d.slots); first += part {
 		checking.Go(func() {
-			for slot := first; slot < min(first+checkedTogether, len(d.slots)); slot++ {
+			for slot := first; slot < min(first+part, len(d.slots)); slot++ {
 				if !d.agrees(s, uint32(slot)) {
 					wrong.Store(true)
 				}

@@ -96,8 +96,8 @@ func (l *Ledger) isSealed(head trust.Head) bool {
 func (l *Ledger) loadDirectory(r reader, head *trust.State) (*Loaded, error) {
 	loaded := &Loaded{height: head.Height(), directory: trust.NewDirectory(head, l.isSealed)}
 	loads := []func(reader, *trust.State) error{loaded.loadCredentials, loaded.loadFormer, loaded.loadTokens}
-	large := partsFor(head.Summary.Admissions) > 1
-	if err := each(len(loads), large, func(i int) error { return loads[i](r, head) }); err != nil {
+	together := min(len(loads), int(partsFor(head.Summary.Admissions)))
+	if err := each(len(loads), together, func(i int) error { return loads[i](r, head) }); err != nil {
 		return nil, err
 	}
 	if err := loaded.directory.Check(head); err != nil {

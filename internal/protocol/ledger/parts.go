@@ -2,17 +2,23 @@ package ledger
 
 import (
 	"errors"
+	"runtime"
 	"slices"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 )
 
 // The tables with a row for each machine are read in parts, side by side. A small
-// ledger is read on the caller's goroutine, so a simulation meets its faults in one order.
+// ledger is read one part after another, so a simulation meets its faults in one order.
 
-const mostParts = 16
+const (
+	mostParts = 16
+	// A table gets one core in coreShare, which leaves the role its share.
+	coreShare = 4
+)
 
 // partRows is the size at which a table is split. Tests lower it.
 var partRows uint64 = 8192
@@ -43,7 +49,7 @@ func formerBounds(head *trust.State) [][]byte {
 // gather returns what visit makes of a table's rows, in their order.
 func gather[T any](r reader, bounds [][]byte, visit func(found *[]T, key, row []byte) error) ([]T, error) {
 	parts := make([][]T, len(bounds)-1)
-	err := each(len(parts), len(parts) > 1, func(i int) error {
+	err := each(len(parts), max(1, runtime.GOMAXPROCS(0)/coreShare), func(i int) error {
 		var found []T
 		err := r.scanTo(bounds[i], bounds[i+1], func(key, row []byte) error { return visit(&found, key, row) })
 		parts[i] = found
@@ -52,16 +58,16 @@ func gather[T any](r reader, bounds [][]byte, visit func(found *[]T, key, row []
 	return slices.Concat(parts...), err
 }
 
-func each(jobs int, together bool, do func(job int) error) error {
+// each runs jobs, so many at a time, and returns their errors in order.
+func each(jobs, together int, do func(job int) error) error {
 	failures := make([]error, jobs)
-	var running sync.WaitGroup
+	var running errgroup.Group
+	running.SetLimit(together)
 	for i := range jobs {
-		if job := func() { failures[i] = do(i) }; together {
-			running.Go(job)
-		} else {
-			job()
-		}
+		running.Go(func() error {
+			failures[i] = do(i)
+			return nil
+		})
 	}
-	running.Wait()
-	return errors.Join(failures...)
+	return errors.Join(running.Wait(), errors.Join(failures...))
 }
