@@ -3,12 +3,9 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
-	"sync"
 	"unicode"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -31,26 +28,15 @@ func (a *app) printJSON(e envelope) error {
 }
 
 // printMachinesJSON writes a list that may be the whole fleet. It puts each
-// machine on one line, since indenting costs more than encoding, and uses every core.
+// machine on one line, since indenting costs more than encoding.
 func printMachinesJSON(out io.Writer, machines control.Machines) error {
-	parts := slices.Collect(slices.Chunk(machines, len(machines)/runtime.GOMAXPROCS(0)+1))
-	texts, failures := make([][]byte, len(parts)), make([]error, len(parts))
-	var encoding sync.WaitGroup
-	for i, part := range parts {
-		encoding.Go(func() { texts[i], failures[i] = machineLines(part) })
-	}
-	encoding.Wait()
-	if err := errors.Join(failures...); err != nil {
+	texts, err := encodeInParts(machines, machineLines)
+	if err != nil {
 		return err
 	}
 	texts[0] = texts[0][len(","):]
 	opening := fmt.Appendf(nil, "{\n  \"version\": %d,\n  \"result\": [", jsonVersion)
-	for _, text := range slices.Concat([][]byte{opening}, texts, [][]byte{[]byte("\n  ]\n}\n")}) {
-		if _, err := out.Write(text); err != nil {
-			return err
-		}
-	}
-	return nil
+	return writeAll(out, slices.Concat([][]byte{opening}, texts, [][]byte{[]byte("\n  ]\n}\n")}))
 }
 
 // machineLines puts a comma and a new line before each machine.

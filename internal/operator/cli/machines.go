@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 
@@ -30,7 +32,7 @@ func (a *app) listCommand() *cobra.Command {
 				return err
 			}
 			if asCSV && !a.json {
-				return sheet.Write(a.out, machineRows(machines))
+				return printMachinesCSV(a.out, machines)
 			}
 			if machines == nil {
 				machines = control.Machines{}
@@ -59,13 +61,26 @@ func (a *app) printMachines(machines []control.Machine) {
 	table.Flush()
 }
 
-func machineRows(machines []control.Machine) [][]string {
-	rows := [][]string{{"name", "depot", "mesh address", "state", "voucher", "admitted", "identity", "node key", "address"}}
+func printMachinesCSV(out io.Writer, machines control.Machines) error {
+	texts, err := encodeInParts(machines, machineRows)
+	if err == nil {
+		err = sheet.Write(out, [][]string{{"name", "depot", "mesh address", "state", "voucher", "admitted", "identity", "node key", "address"}})
+	}
+	if err != nil {
+		return err
+	}
+	return writeAll(out, texts)
+}
+
+func machineRows(machines control.Machines) ([]byte, error) {
+	var rows [][]string
 	for _, m := range machines {
 		rows = append(rows, []string{m.Name, m.Depot, m.MeshIP.String(), m.State, m.Voucher,
 			strconv.FormatUint(m.Admitted, 10), m.Identity.String(), m.NodeKey.String(), m.Address.String()})
 	}
-	return rows
+	var text bytes.Buffer
+	err := sheet.Write(&text, rows)
+	return text.Bytes(), err
 }
 
 func (a *app) showCommand() *cobra.Command {

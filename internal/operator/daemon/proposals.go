@@ -92,8 +92,9 @@ func describeReview(k signerRole, r signer.Review) control.Review {
 	if r.Problem != nil {
 		review.Problem = r.Problem.Error()
 	}
+	view := k.view()
 	for _, credential := range r.ShutOut {
-		review.ShutOut = append(review.ShutOut, k.view().Describe(ledger.Machine{Credential: credential}))
+		review.ShutOut = append(review.ShutOut, view.Describe(ledger.Machine{Credential: credential}))
 	}
 	return review
 }

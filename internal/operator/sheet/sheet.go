@@ -204,7 +204,11 @@ func Write(w io.Writer, rows [][]string) error {
 }
 
 func staysText(cell string) bool {
-	return cell == "" || !strings.ContainsAny(cell[:1], formulaStarts+"' ") && !convertible.MatchString(cell) && !totals.MatchString(cell)
+	if cell == "" || strings.ContainsAny(cell[:1], formulaStarts+"' ") {
+		return cell == ""
+	}
+	// Neither pattern has a dot, and trying them on every address is slow.
+	return strings.Contains(cell, ".") || !convertible.MatchString(cell) && !totals.MatchString(cell)
 }
 
 // convertible matches what a spreadsheet would rewrite: leading zeros, long or

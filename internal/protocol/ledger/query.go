@@ -3,6 +3,7 @@ package ledger
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
@@ -101,13 +102,16 @@ func (l *Ledger) candidates(name string) iter.Seq[*trust.Credential] {
 
 // former relies on a former machine's row never changing.
 func (l *Ledger) former(head *trust.State, matches func(Machine) bool) ([]Machine, error) {
+	spare := sync.Pool{New: func() any { return new(Machine) }} // most rows do not match
 	former, err := gather(l.reader, formerBounds(head), func(found *[]Machine, key, row []byte) error {
-		var m Machine
-		if err := decode(key, row, &m); err != nil {
+		m := spare.Get().(*Machine)
+		if err := decode(key, row, m); err != nil {
 			return err
 		}
-		if m.End.Height <= head.Height() && matches(m) {
-			*found = append(*found, m)
+		if m.End.Height <= head.Height() && matches(*m) {
+			*found = append(*found, *m)
+		} else {
+			spare.Put(m)
 		}
 		return nil
 	})
