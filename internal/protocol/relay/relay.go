@@ -10,6 +10,7 @@ package relay
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -46,6 +47,7 @@ type Relay struct {
 	main, side *source
 	gossip     *gossip
 	hurrying   bool
+	hurryUntil time.Duration
 }
 
 // Start finds a source and starts gossiping. It takes the node's probes.
@@ -66,12 +68,20 @@ func (r *Relay) Stop() {
 	r.gossip.stop()
 }
 
+// hurryFor is how long replicas that are down are tried again after a call of Hurry.
+const hurryFor = 2 * time.Second
+
 // Hurry is for a machine that has traffic waiting and no roster. Its depot may
 // be as empty as it is, so it also fetches one from a replica.
 func (r *Relay) Hurry() {
-	if !r.hurrying {
-		r.hurrying = true
-		r.visitReplica(0, func() { r.hurrying = false })
+	if r.hurryUntil = r.env.Uptime() + hurryFor; !r.hurrying {
+		r.keepHurrying()
+	}
+}
+
+func (r *Relay) keepHurrying() {
+	if r.hurrying = r.feed.State().Height() == 0 && r.env.Uptime() < r.hurryUntil && !r.main.stopped; r.hurrying {
+		r.visitReplica(0, func() { r.env.After(node.Jitter(r.env, minPause, 2*minPause), r.keepHurrying) })
 	}
 }
 

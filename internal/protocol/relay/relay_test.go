@@ -286,7 +286,7 @@ func TestAJoiningMachineWaitsForNoDatagram(t *testing.T) {
 	f.expectHead("while joining", []*feedtest.Node{joining}, 100*time.Millisecond)
 }
 
-func TestFewEmptyMachinesDialReplicasThatComeBack(t *testing.T) {
+func TestReplicasThatComeBackServeTrafficFirstAndAreDialledByFew(t *testing.T) {
 	eachSeed(t, true, func(f *fleet) {
 		for _, n := range slices.Concat(f.replicas, f.machines) {
 			n.Crash()
@@ -295,7 +295,9 @@ func TestFewEmptyMachinesDialReplicasThatComeBack(t *testing.T) {
 			n.Store = feedtest.Store{Head: f.network.Begin()}
 			n.Restart()
 		}
-		f.Run(3 * time.Second)
+		f.Run(2 * time.Second)
+		f.relays[100].Hurry()
+		f.Run(time.Second)
 		asked := 0
 		f.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
 			if _, is := m.(*wire.AskSources); is {
@@ -306,7 +308,11 @@ func TestFewEmptyMachinesDialReplicasThatComeBack(t *testing.T) {
 		for _, replica := range f.replicas {
 			replica.Restart()
 		}
-		if f.expectHead("after the outage", f.machines, time.Second); asked > len(f.machines)/8 {
+		f.expectHead("with traffic waiting", f.machines[100:101], 220*time.Millisecond)
+		if held := slices.DeleteFunc(slices.Clone(f.machines), func(n *feedtest.Node) bool { return n.Height() == 0 }); len(held) > len(f.machines)/8 {
+			f.t.Fatalf("%d machines got a roster as soon as the one with traffic", len(held))
+		}
+		if f.expectHead("after the outage", f.machines, 3*time.Second); asked > len(f.machines)/16 {
 			f.t.Fatalf("%d of %d machines asked on a link", asked, len(f.machines))
 		}
 	})

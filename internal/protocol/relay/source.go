@@ -25,9 +25,12 @@ const (
 	// For a machine without a roster it grows, up to crowdedTimeout.
 	attemptTimeout = time.Second
 	crowdedTimeout = 8 * time.Second
-	// probeTimeout is the same for a datagram. So many are sent before a link is tried.
-	probeTimeout             = 275 * time.Millisecond
-	firstProbes, laterProbes = 5, 12
+	// probeTimeout is the same for a datagram. So many are sent before a link is tried. The last
+	// is given little time: it is for replicas that have come back since the one before.
+	probeTimeout, lastProbeTimeout = 275 * time.Millisecond, 40 * time.Millisecond
+	firstProbes, laterProbes       = 6, 12
+	// maxStagger bounds the time over which machines that waited for the replicas dial their parents.
+	maxStagger = 2 * time.Second
 	// After a whole plan has failed, the pause doubles from minPause up to
 	// rootPause for roots and maxPause for the far more numerous rest.
 	minPause  = 100 * time.Millisecond
@@ -145,8 +148,10 @@ func (s *source) tryNext() {
 		}
 	}
 	hedge := s.hedge()
-	if a.byProbe {
+	if a.byProbe && s.remaining[0].byProbe {
 		hedge = probeTimeout
+	} else if a.byProbe {
+		hedge = lastProbeTimeout
 	}
 	s.after(node.Jitter(r.env, hedge, 2*hedge), s.tryNext)
 }
@@ -312,7 +317,12 @@ func (a *attempt) redirect(sources *wire.Sources) {
 	for len(s.attempts) > 0 {
 		s.drop(s.attempts[0])
 	}
-	s.tryNext()
+	// All that waited are answered together. Roots, and machines with traffic, get their rosters first.
+	if stagger := min(s.slowness/2, maxStagger); a.byProbe && last.makeshift && s.slowness > probeTimeout {
+		s.after(node.Jitter(s.relay.env, stagger/4, stagger), s.tryNext)
+	} else {
+		s.tryNext()
+	}
 }
 
 // Closed implements node.Handler.
