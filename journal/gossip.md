@@ -16,8 +16,23 @@ Arithmetic for 40,000 machines and one comparison each 4 s; only the last was bu
 | A 30-byte UDP probe, and a link only if it shows a gap | about 2.5 MB | one more socket a machine |
 
 The probe is not authenticated, because a machine holds only fingerprints of others' keys. So it is trusted for nothing:
-the receiver answers or dials the roster's address for the claimed slot, never the datagram's source, and both are
-rate-limited.
+the receiver answers or dials the roster's address for the claimed slot, and both are rate-limited.
+
+## Senders that the roster does not list
+
+At first the datagram's source was never used. That could hold a machine back for good: if its tree fails and every machine that has more
+joined or moved after its head, it ignores all their probes, and its own go to machines that have nothing. An empty machine is the extreme
+case, and with the replicas down it waited until a peer had traffic for it.
+
+| Option | Why not |
+|---|---|
+| The machine that is ahead visits its partner now and then | It cannot tell who is behind. One link each 30 s is about 14 MB a day |
+| The probe carries an address | Older agents refuse a longer probe, and it is no harder to forge than a source |
+| Answer the source at once | Anyone could make any machine send datagrams anywhere, and the sender would still have to dial |
+
+So a machine that is stale, or empty with no prospect of a roster, adds the last such source to the visits that it makes every 10 to 20 s anyway.
+A forger gets one TLS greeting to an address of its choice in that time, from a machine that is already stale. One that floods can also
+always be the last sender, which only leaves the machine as it was before.
 
 ## The grace period
 
@@ -34,3 +49,19 @@ signers are there, so a beacon is made only after 10 s without one.
 
 With one root a depot, a frozen replica would hold up a third of the depots for a whole timeout. Two roots on different
 replicas, one also following the other, hide it completely (`TestAFrozenReplicaHoldsUpNoDepot`), for 600 links instead of 300.
+
+## A jump is contagious
+
+In `restart.json` on one host, half the fleet had a head within 2 s of its sealing, and the last machines took 12 s. The recorded heads showed whole
+subtrees stuck together. A log of every pull in a fleet of 5,000 showed why: of 6,974 pulls on links that a machine followed, only 3,014 were answered with blocks.
+
+A machine that is a little behind may pull from one that lacks the blocks, such as a newcomer. It then jumps, and has no blocks for its own
+followers, so they all jump too. A jump took three posted steps where a wave takes one, and on a crowded host each step waits for a pass over the
+fleet. Gossip saw those machines behind and added 2,913 visits. Each jump also wrote a whole snapshot.
+
+A jump of up to 256 blocks is now handled as it arrives, like pulled blocks, and is journalled. Two other ways were thought through and not
+built. A longer window of blocks on every leaf costs memory on all machines for a rare case. Making a relay refuse to jump would hold up the contact
+that needs the head.
+
+I had guessed at back-offs, beacons and notices. Beacons were 1% of the CPU in `split-view.json`. Notices were 8% in `restart.json`, but they
+spread while the replicas are down and the fleet is otherwise idle.
