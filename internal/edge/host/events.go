@@ -2,8 +2,6 @@ package host
 
 import (
 	"math"
-	"runtime"
-	"sync/atomic"
 	"time"
 
 	"meshlock/internal/protocol/node"
@@ -119,35 +117,5 @@ func (t *timer) Stop() {
 	if _, ok := t.host.timers[t]; ok {
 		t.pending.Stop()
 		delete(t.host.timers, t)
-	}
-}
-
-// Callbacks, handshakes and writes need deep stacks. All Hosts share a few
-// goroutines whose stacks have already grown, so those that wait on sockets
-// stay small.
-var (
-	handOver   = make(chan func())
-	idleCount  atomic.Int32
-	idleWanted = int32(8 * runtime.GOMAXPROCS(0))
-)
-
-// spawn is a go statement that prefers an idle goroutine.
-func spawn(task func()) {
-	select {
-	case handOver <- task:
-	default:
-		go work(task)
-	}
-}
-
-func work(task func()) {
-	for {
-		task()
-		if idleCount.Add(1) > idleWanted {
-			idleCount.Add(-1)
-			return
-		}
-		task = <-handOver
-		idleCount.Add(-1)
 	}
 }
