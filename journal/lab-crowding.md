@@ -46,12 +46,27 @@ packets needed one. It now moves to the relays' queue. On `failover.json` that t
 machines that were in mid-transfer from 28 of 80 to 78. Revocation p99 was 10 s before and 14 s after. Giving that queue seven turns
 in eight gave 19 s, and was undone.
 
-## Where one host runs out
+## Keeping contacts quick when the host is over its capacity
 
-A machine also checks each update's own signature and applies it, about 70 µs in all. At ten updates a second that is 28 of the 32
-cores before any seal. `failover.json`, `steady-wan.json` and `signer-removal.json` have that load. There the backlog grows for as
-long as the load runs, revocations take 14 to 31 s at p99, and some exchanges miss their 5 s, which breaks P6. No order of turns
-removes that. `signer-removal.json` also reached 109 GiB.
+`signer-removal.json` asks for more signature checks than 32 of these cores can make (`one-host-floor.md`), so a backlog is certain. P6
+should not suffer from that: a contact needs a few milliseconds. It did. These are single runs on the Xeon host.
+
+| Who goes in the awaited queue | Its share | Late or refused exchanges, of 22,900 |
+|---|---|---|
+| Any machine with a second link | every other turn | 76 |
+| The same | half of the time | 30, 55, 46 |
+| Relays, and machines whose traffic or rotation needs a newer head | half of the time | 0; kept |
+
+**Turns were the wrong unit.** A leaf with 200 blocks waiting took 20 ms, and a relay with one took 0.4. Every other turn was then a
+small part of the time.
+
+**Time alone did not mend it.** A count of the queues showed the awaited one growing to 1,900 of a worker's 2,500 machines. A thousand
+machines a second are in a contact, and each was moved up and made to verify its whole backlog, though nearly all contacts pass at the
+heads that both ends already hold. Now the agent says when traffic waits for a head, and the tunnel's call for a peer takes no turn. That
+is a bias in the product's favour, like all turns: it stands in for the core that each machine would have.
+
+One P6 break in `failover.json` was a fault in the turns. A machine moved up only when it posted work, and one that had already posted
+never did. Its caller waited 7 s.
 
 Profiles of such runs found two faults in the product that a small fleet hides. During an outage every spreading notice set off
 thousands of gossip visits, and peers that were behind had settled notices verified again. With those mended, `restart.json` went
@@ -59,8 +74,10 @@ from 1,055 late exchanges and 22 s to recover, to none and 8.8 s. The queue chan
 
 ## Memory
 
-Rosters are 43 GB. With Go's default the heap may double, and the first run reached 97 GiB. Letting it grow by a quarter keeps a
-run at 75 to 85 GiB. Marking takes about 8% of the CPU, and allocating in memory that no cache holds another 10%.
+Rosters are 43 GB. With Go's default the heap may double, and the first run reached 97 GiB. A fixed growth of a quarter, from an estimate
+of the heap, kept a run at 75 to 85 GiB. But it collected every 6 s, in all workers at once, and the slowest revocations of `steady.json`
+came at about that spacing. A worker now takes its goal from its live heap and its share of the host, and starts at a random point of
+its first cycle. 68% of the host peaked at 109 GiB in `failover.json`, with other work beside it, so the share is 62%.
 
 The heap is advised to use huge pages, and its headroom is touched before time 0. Set-up fell from about 36 s to between 17 and
 26 s, but this was not measured apart from the other changes.

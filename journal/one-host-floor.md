@@ -2,19 +2,30 @@
 
 ## The arithmetic
 
-Measured on a 32-vCPU Xeon VM, from the lab's profiles, with every core busy:
+The library alone, with warm caches and nothing else running, checks a seal of 8 signatures in 145 to 155 µs on one core of the Xeon VM,
+and in 225 µs when all 32 do: they behave like 16 cores with two threads each. So **one seal takes 280 ms to check across the fleet**, before any
+socket, hash or update. The rest is from the lab's profiles, with every core busy:
 
 | For each machine | µs |
 |---|---|
-| A seal of 8 signatures | about 180 |
-| Each update's own signature, in a batch | 25 |
-| Each update: decoding, hashing its page, storing, collecting the garbage | 32 |
-| Each wave: sockets, TLS, scheduling, the state hash | about 150 |
+| A wave's seal | about 230 |
+| The rest of a wave: sockets, TLS, scheduling, the state hash, and its share of contacts and gossip | about 130 |
+| Each update's own signature, in a batch | 22 to 30; a rotation's key is new to the machine, and costs most |
+| Each update: decoding, hashing its page, storing, collecting the garbage | about 25 |
 
-One wave with a few updates took 645 ms to reach every machine when nothing else was under way. So 750 ms at p99, with revocations
-that arrive at random and overlap, is out of reach on this processor. At 10 updates a second (`failover`, `steady-wan`,
-`signer-removal`) the updates alone take 23 cores, and latency is set by the little that is left. None of this is felt by a real
-machine, which spends 0.3 ms of a core of its own.
+A lone revocation reached 99% of the fleet in about 520 ms, and one that carried six routine updates in about 1,050. Revocations
+that arrive at random also overlap, so 750 ms at p99 is out of reach on this processor: with nothing but signatures, that second wave
+would take 510 ms.
+
+At 10 updates a second (`failover`, `steady-wan`) the updates take 20 cores, and contacts, gossip, the links and the servers 7. The 5 that
+are left give each machine a seal every 2 or 3 s. In `failover.json` signatures were 45% of all CPU, and no other item was above 8%.
+
+`signer-removal.json` has 11.5 updates a second, and starts 200 rotations at once. A hundred of those are 3.7 s of signature checks on all
+32 cores, against an aim of 2 s. The backlog grows until the load stops.
+
+`tenfold.json` on one host would need 31 cores for its updates' signatures alone, and 2.8 s of all 32 for each seal.
+
+None of this is felt by a real machine, which spends 0.3 ms of a core of its own.
 
 ## Tried
 
@@ -24,14 +35,20 @@ machine, which spends 0.3 ms of a core of its own.
 | Reuse hashing buffers and the batch verifier; keep a slot's depot and occupant bytes through a rotation | 41 to 30 KB allocated for a lone block | yes |
 | No node for each roster page, hashes kept in the branch | 40% fewer heap objects, but 878-913 µs against 878-1,071 for 20 updates: within the noise | no |
 | The same, with pages of 64 slots | 854-975 µs, 7% less garbage | no |
+| Pages in shelves, and no page copied for an edit (`roster-shelves.md`) | 10% less CPU in `steady.json` | yes |
+| Pooled coders and statements | 609 to 445 allocations for 30 blocks | yes |
+| Collections paced and staggered, and fewer machines moved up (`lab-crowding.md`) | changes to the lab, not the product. With the row above, `steady.json` went from 1,642 to 1,145 ms, one run each | yes |
+| Profile-guided compilation, from a lab profile | 30 blocks took 1,035-1,145 µs against 954-1,029, with twice the garbage | no |
 
-The last two were timed on 1,000 rosters in one process, twice each, and were never committed.
+The rows about pages' nodes and 64 slots were timed on 1,000 rosters in one process, twice each, and were never committed.
 
 ## Considered and refused
 
 - **Leave rotations' signatures to the gate.** The gate checks that signature again before any traffic, and a machine that catches
   up by pages never sees it, so it adds no safety against a liar. Dropping it would free 10 cores in those scenarios. But it would
   be a gain from checking less, on a cost that only the test host has.
+- **Jump instead of replaying when behind by a few blocks.** The same gain by another route, now that a jump fetches only changed entries.
+- **Probe less while the tree delivers.** About 4% of the CPU. A source that drips late heads would be found out later.
 - **Four attestations in place of eight votes.** If one more than the tolerance say that they saw the seal, it exists. That takes
   about a fifth off each wave. It adds a round trip to the signers for every revocation, and lets four sealing keys forge any state
   where now they can only fork valid blocks. On separate hosts it would be slower.
