@@ -122,6 +122,17 @@ func (p *process) Dial(address string, peer trust.PublicKey, h node.Handler) nod
 	return l
 }
 
+// Knock is answered for a paused node too, by its kernel.
+func (p *process) Knock(address string, done func(listening bool)) {
+	w := p.world
+	to, wait := w.resolve(address), 2*w.latency()
+	listening := to != nil && to.process != nil && to.process.accept != nil
+	if to != nil && (to.off || !w.Reaches(p.node, to) || !w.Reaches(to, p.node)) {
+		listening, wait = false, dialTimeout
+	}
+	w.After(wait, func() { p.call(func() { done(listening) }) })
+}
+
 // connect is the handshake. Where it gets no answer, it tries again as TCP does.
 func (l *link) connect(address string, peer trust.PublicKey) {
 	w, from := l.world, l.process.node

@@ -114,6 +114,19 @@ func (h *Host) Dial(address string, peer trust.PublicKey, handler node.Handler) 
 	return l
 }
 
+// Knock implements node.Env.
+func (h *Host) Knock(address string, done func(listening bool)) {
+	spawn(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), h.config.Limits.Handshake)
+		defer cancel()
+		conn, err := h.config.Network.Dial(ctx, h.config.Source, address)
+		if err == nil {
+			conn.Close()
+		}
+		h.Post(func() { done(err == nil) })
+	})
+}
+
 func (l *link) dial(ctx context.Context, address string, peer trust.PublicKey) error {
 	h := l.host
 	select {

@@ -204,3 +204,14 @@ func TestAStormOfDialsAllGetThrough(t *testing.T) {
 		t.Fatalf("got %d distinct messages", len(distinct))
 	}
 }
+
+func TestAKnockFindsAListenerAndOpensNoLink(t *testing.T) {
+	server, client, answers := newServer(t, Limits{}), newClient(t), make(chan bool)
+	for _, want := range []bool{true, false} {
+		client.do(func() { client.Knock(server.Address().String(), func(listening bool) { answers <- listening }) })
+		if got := edgetest.Next(t, answers); got != want || len(server.opened) > 0 {
+			t.Fatalf("listening is %v, want %v; %d links opened", got, want, len(server.opened))
+		}
+		server.Stop()
+	}
+}

@@ -41,6 +41,9 @@ type Env interface {
 	// must prove that key. The link accepts frames at once; h then gets
 	// Opened, or Closed if the attempt fails or takes over a few seconds.
 	Dial(address string, peer trust.PublicKey, h Handler) Link
+	// Knock finds out whether anything listens at a host:port, and costs it no
+	// handshake. Done is called within a few seconds.
+	Knock(address string, done func(listening bool))
 	// Accept hands h the links that others open to this node's address.
 	Accept(h Handler)
 

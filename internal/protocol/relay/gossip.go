@@ -96,7 +96,7 @@ func (g *gossip) lookElsewhere(stale bool) {
 	if found {
 		visit(g.env, g.feed, candidate{address: partner.String()}, nil)
 	}
-	if current := g.main.current; !found || g.place.Root() && !g.config.Direct || current != nil && current.replica {
+	if current := g.main.current; found && g.place.Root() && !g.config.Direct || current != nil && (!found || current.replica) {
 		g.visitReplica(rootBeat, nil)
 	}
 }

@@ -8,7 +8,6 @@
 package relay
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -162,30 +161,6 @@ func (r *Relay) planMain() []candidate {
 		plan = append(plan, fallback)
 	}
 	return plan
-}
-
-// planLost asks the replicas for a place: by datagram, and failing that on a link.
-// A machine that is still joining has no slot, so no datagram could reach it.
-//
-// Once links have failed too, the replicas are down, and a whole fleet may be
-// waiting for them. Most of its time then goes on datagrams, so that few machines
-// are dialling when the replicas come back.
-func (r *Relay) planLost() []candidate {
-	links, probes := r.replicas(int(r.config.Slot), rootBeat, true), firstProbes
-	if r.main.current != nil || r.config.Slot >= roster.MaxSlots {
-		return links
-	} else if r.main.pause > 0 {
-		probes = laterProbes
-	}
-	var plan []candidate
-	for i := range probes {
-		c := links[i%len(links)]
-		if _, err := netip.ParseAddrPort(c.address); err == nil {
-			c.byProbe = true
-			plan = append(plan, c)
-		}
-	}
-	return append(plan, links...)
 }
 
 func (r *Relay) planSide() []candidate {

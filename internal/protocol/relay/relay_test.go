@@ -286,25 +286,23 @@ func TestAJoiningMachineWaitsForNoDatagram(t *testing.T) {
 	f.expectHead("while joining", []*feedtest.Node{joining}, 100*time.Millisecond)
 }
 
-func TestReplicasThatComeBackServeTrafficFirstAndAreDialledByFew(t *testing.T) {
+// blackOut restarts every machine empty, and leaves the replicas down.
+func (f *fleet) blackOut() {
+	for _, n := range slices.Concat(f.replicas, f.machines) {
+		n.Crash()
+	}
+	for _, n := range f.machines {
+		n.Store = feedtest.Store{Head: f.network.Begin()}
+		n.Restart()
+	}
+}
+
+func TestReplicasThatComeBackServeAMachineWithTrafficFirst(t *testing.T) {
 	eachSeed(t, true, func(f *fleet) {
-		for _, n := range slices.Concat(f.replicas, f.machines) {
-			n.Crash()
-		}
-		for _, n := range f.machines {
-			n.Store = feedtest.Store{Head: f.network.Begin()}
-			n.Restart()
-		}
+		f.blackOut()
 		f.Run(2 * time.Second)
 		f.relays[100].Hurry()
 		f.Run(time.Second)
-		asked := 0
-		f.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
-			if _, is := m.(*wire.AskSources); is {
-				asked++
-			}
-			return true
-		}
 		for _, replica := range f.replicas {
 			replica.Restart()
 		}
@@ -312,10 +310,31 @@ func TestReplicasThatComeBackServeTrafficFirstAndAreDialledByFew(t *testing.T) {
 		if held := slices.DeleteFunc(slices.Clone(f.machines), func(n *feedtest.Node) bool { return n.Height() == 0 }); len(held) > len(f.machines)/8 {
 			f.t.Fatalf("%d machines got a roster as soon as the one with traffic", len(held))
 		}
-		if f.expectHead("after the outage", f.machines, 3*time.Second); asked > len(f.machines)/16 {
-			f.t.Fatalf("%d of %d machines asked on a link", asked, len(f.machines))
-		}
+		f.expectHead("after the outage", f.machines, 3*time.Second)
 	})
+}
+
+func TestNoEmptyMachineAsksOnALinkWheneverTheReplicasComeBack(t *testing.T) {
+	f := newFleet(t, 1, true)
+	f.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		if _, asks := m.(*wire.AskSources); asks {
+			t.Fatalf("%s asked on a link", from.Name)
+		}
+		return true
+	}
+	for outage := time.Duration(0); outage < 20*time.Second; outage += 300*time.Millisecond + outage/2 {
+		f.blackOut()
+		f.Run(outage)
+		for _, replica := range f.replicas {
+			replica.Restart()
+			replica.Pause() // it listens, and loads its ledger
+		}
+		f.Run(700 * time.Millisecond)
+		for _, replica := range f.replicas {
+			replica.Resume()
+		}
+		f.expectHead(fmt.Sprint("after ", outage), f.machines, 10*time.Second)
+	}
 }
 
 func TestAMachineCatchesUpFromOthersThatItsRosterDoesNotList(t *testing.T) {

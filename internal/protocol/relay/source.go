@@ -1,11 +1,9 @@
 package relay
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
-	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -25,12 +23,6 @@ const (
 	// For a machine without a roster it grows, up to crowdedTimeout.
 	attemptTimeout = time.Second
 	crowdedTimeout = 8 * time.Second
-	// probeTimeout is the same for a datagram. So many are sent before a link is tried. The last
-	// is given little time: it is for replicas that have come back since the one before.
-	probeTimeout, lastProbeTimeout = 275 * time.Millisecond, 40 * time.Millisecond
-	firstProbes, laterProbes       = 6, 12
-	// maxStagger bounds the time over which machines that waited for the replicas dial their parents.
-	maxStagger = 2 * time.Second
 	// After a whole plan has failed, the pause doubles from minPause up to
 	// rootPause for roots and maxPause for the far more numerous rest.
 	minPause  = 100 * time.Millisecond
@@ -52,7 +44,8 @@ type candidate struct {
 	fromRoster bool
 	slot       uint32
 	// askSources first asks the replica for machines to follow instead.
-	askSources, byProbe bool
+	// byProbe does that by datagram, and knock only finds out whether it is running.
+	askSources, byProbe, knock bool
 	// makeshift marks a replica that is followed only for want of a parent.
 	makeshift bool
 }
@@ -75,8 +68,9 @@ type source struct {
 	plan  func() []candidate
 
 	current *attempt
-	// probed is the attempt that awaits a datagram, and has no link.
-	probed    *attempt
+	// probed and knocked are the latest attempts of their kinds, which have no link.
+	probed, knocked *attempt
+
 	attempts  []*attempt
 	remaining []candidate
 	searching bool
@@ -132,28 +126,32 @@ func (s *source) tryNext() {
 		s.exhausted()
 		return
 	}
-	r, a := s.relay, &attempt{candidate: s.remaining[0], source: s}
+	a := &attempt{candidate: s.remaining[0], source: s}
 	s.remaining = s.remaining[1:]
-	if a.byProbe {
-		s.probed = a
-		probe := wire.SourcesProbe{Network: wire.SourcesTag(r.feed.State().Network), Slot: r.config.Slot}
-		r.env.SendProbe(netip.MustParseAddrPort(a.address), codec.Encode(&probe))
-	} else if !slices.ContainsFunc(s.attempts, func(other *attempt) bool { return other.address == a.address }) {
-		a.link = r.env.Dial(a.address, a.key, a)
-		s.attempts = append(s.attempts, a)
-		if a.askSources {
-			node.Send(a.link, &wire.AskSources{Slot: r.config.Slot, Depot: r.depot})
-		} else {
-			r.feed.Follow(a.link, a.beat)
-		}
+	switch {
+	case a.byProbe:
+		s.probe(a)
+	case a.knock:
+		s.knock(a)
+	case !slices.ContainsFunc(s.attempts, func(other *attempt) bool { return other.address == a.address }):
+		s.dial(a)
 	}
 	hedge := s.hedge()
-	if a.byProbe && s.remaining[0].byProbe {
+	if a.byProbe {
 		hedge = probeTimeout
-	} else if a.byProbe {
-		hedge = lastProbeTimeout
 	}
-	s.after(node.Jitter(r.env, hedge, 2*hedge), s.tryNext)
+	s.after(node.Jitter(s.relay.env, hedge, 2*hedge), s.tryNext)
+}
+
+func (s *source) dial(a *attempt) {
+	r := s.relay
+	a.link = r.env.Dial(a.address, a.key, a)
+	s.attempts = append(s.attempts, a)
+	if a.askSources {
+		node.Send(a.link, &wire.AskSources{Slot: r.config.Slot, Depot: r.depot})
+	} else {
+		r.feed.Follow(a.link, a.beat)
+	}
 }
 
 // hedge is the time until another candidate is tried. A whole fleet may start
@@ -284,44 +282,6 @@ func (a *attempt) Received(link node.Link, message wire.Message) {
 	}
 	if !r.feed.Handle(link, message) && r.config.Handler != nil {
 		r.config.Handler(link, message)
-	}
-}
-
-// onSourcesProbe takes one answer for each question. A forged one costs as much
-// time as a lying replica's.
-func (s *source) onSourcesProbe(m *wire.SourcesProbe) {
-	if a := s.probed; a != nil && m.Answer && m.Slot == s.relay.config.Slot && s.current == nil && !s.stopped {
-		s.probed = nil
-		a.redirect(&m.Sources)
-	}
-}
-
-// redirect tries the machines that a replica suggested, and then that replica.
-// If they bring no roster, the machine goes stale and visits elsewhere.
-func (a *attempt) redirect(sources *wire.Sources) {
-	s := a.source
-	a.askSources, s.slowness = false, min(s.relay.env.Uptime()-s.soughtAt, crowdedTimeout/2)
-	if len(sources.Addresses) == 0 && !a.byProbe {
-		s.relay.feed.Follow(a.link, a.beat)
-		return
-	}
-	s.remaining, s.searching = nil, true
-	for _, address := range sources.Addresses {
-		s.remaining = append(s.remaining, candidate{address: address.String(), beat: machineBeat})
-	}
-	last := candidate{address: a.address, key: a.key, beat: rootBeat, replica: true}
-	if len(sources.Addresses) > 0 {
-		last.beat, last.makeshift = directBeat, true
-	}
-	s.remaining = append(s.remaining, last)
-	for len(s.attempts) > 0 {
-		s.drop(s.attempts[0])
-	}
-	// All that waited are answered together. Roots, and machines with traffic, get their rosters first.
-	if stagger := min(s.slowness/2, maxStagger); a.byProbe && last.makeshift && s.slowness > probeTimeout {
-		s.after(node.Jitter(s.relay.env, stagger/4, stagger), s.tryNext)
-	} else {
-		s.tryNext()
 	}
 }
 
