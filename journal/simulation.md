@@ -49,15 +49,16 @@ All were in how a machine or the feed resumes. None was in sealing or in the rep
 
 ## Checks that were wrong
 
-Four failures were the judge's, and were narrowed to what is promised:
+Three failures were the judge's, and were narrowed to what is promised:
 
 - A signer with an empty disk and no coordinator cannot spread a notice: it knows no address.
 - A machine that moves before it has any roster, with no coordinator, knows nobody and cannot be found.
-- Two idle machines cut off from five others did not even out their heads in 60 s. The one behind ignores probes from a slot
-  that its roster lacks, which leaves the other's random visits, one in 10 s. Cut-off machines now also send traffic.
-  Connected ones are still held to gossip alone. The slow case is real, and remains.
 - A removal spread as a notice and then lost its epoch to a rival change. The key rightly stays suspended until the removal is
   proposed again, so its own queued update waits. The judge had wanted every signer's queue empty.
+
+A fourth was wrongly put down to the judge. Two idle machines cut off from five others did not even out their heads in 60 s, in one
+seed of 1,000: the one behind ignored probes from a slot that its roster lacked. The check was eased by letting cut-off machines
+send traffic. A stale machine now visits such a sender ([gossip.md](gossip.md)), and they are held to gossip alone again.
 
 ## Cost
 

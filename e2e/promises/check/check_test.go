@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -195,13 +196,11 @@ func TestARolledBackDiskExcusesOnlyThatMachine(t *testing.T) {
 	}
 }
 
-func TestAStalledClientExcusesOnlyThatLong(t *testing.T) {
-	for stall, excused := range map[float64]bool{11: true, 9: false} {
-		s := newStory()
-		delete(s.events, "echo 49") // which leaves 30 s of silence
-		s.add("", 40, 40+stall, Event{Kind: Stalled, Node: "a"})
-		if err := s.check(t).Err(); (err == nil) != excused {
-			t.Errorf("with a stall of %v s: %v", stall, err)
-		}
+func TestAStalledClientIsReportedAndExcusesNothing(t *testing.T) {
+	s := newStory()
+	delete(s.events, "echo 49") // which leaves 30 s of silence
+	s.add("", 40, 51, Event{Kind: Stalled, Node: "a"})
+	if err := s.check(t).Err(); err == nil || !strings.Contains(err.Error(), "stalled for 11s") {
+		t.Errorf("got %v", err)
 	}
 }

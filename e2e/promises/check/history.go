@@ -149,16 +149,21 @@ func (n *node) forgot(after, before record.Time) bool {
 	return slices.ContainsFunc(n.faults, func(f fault) bool { return f.how == record.Forget && after < f.from && f.from < before })
 }
 
-// ailing returns for how much of a span any of the nodes had a stalled client, or a fault other than the harmless one.
-func ailing(from, to record.Time, harmless string, nodes ...*node) (total time.Duration) {
+// ailing returns for how much of a span any of the nodes had a fault other than the harmless one.
+func ailing(from, to record.Time, harmless string, nodes ...*node) time.Duration {
 	var faults []fault
 	for _, n := range nodes {
-		for _, f := range slices.Concat(n.faults, n.stalls) {
+		for _, f := range n.faults {
 			if f.how != harmless && f.from < to && f.to > from {
 				faults = append(faults, f)
 			}
 		}
 	}
+	return covered(from, to, faults)
+}
+
+// covered returns how much of a span lies within any of the faults, which it sorts.
+func covered(from, to record.Time, faults []fault) (total time.Duration) {
 	sort.Slice(faults, func(i, j int) bool { return faults[i].from < faults[j].from })
 	for _, f := range faults {
 		if begin, end := max(f.from, from), min(f.to, to); begin < end {

@@ -68,7 +68,8 @@ func (h *history) gaps(r *Result, counts func(record.Time) bool) {
 				if counts(from) || counts(to) {
 					silent := to.Since(from) - ailing(from, to, record.Full, a, b)
 					r.Slowest = max(r.Slowest, silent)
-					r.expect(silent <= Silence, "%s heard nothing from %s between %s and %s", a.name, b.name, from, to)
+					r.expect(silent <= Silence, "%s heard nothing from %s between %s and %s, in which their clients stalled for %v",
+						a.name, b.name, from, to, covered(from, to, slices.Concat(a.stalls, b.stalls)))
 				}
 				from = to
 			}

@@ -79,7 +79,7 @@ func (m *machine) converse(ctx context.Context, peer string) {
 	}
 }
 
-// noteStalls records each short sleep that overruns by far. A client that is not run sends nothing, which is no fault of the mesh.
+// noteStalls records each short sleep that overruns by far. That excuses nothing, but tells a starved host from a broken mesh.
 func (m *machine) noteStalls(ctx context.Context) {
 	for ctx.Err() == nil {
 		due := record.Now().Add(lineEvery)

@@ -60,8 +60,7 @@ func (f *fleet) cutOffSome(members []*machine) []*machine {
 	return members
 }
 
-// awaitHighestHead relies on gossip alone unless the machines are cut off. Those
-// may not be in each other's rosters, and are promised only that they can talk.
+// awaitHighestHead relies on gossip alone, even among cut-off machines that are not in each other's rosters.
 func (f *fleet) awaitHighestHead(members []*machine, cutOff bool) (highest uint64) {
 	for _, m := range members {
 		highest = max(highest, m.height())
@@ -72,10 +71,7 @@ func (f *fleet) awaitHighestHead(members []*machine, cutOff bool) (highest uint6
 		}
 	}
 	f.await("P2 without a coordinator", func() (err error) {
-		for i, m := range members {
-			if cutOff {
-				f.send(m, members[(i+1)%len(members)])
-			}
+		for _, m := range members {
 			if m.height() < highest {
 				err = fmt.Errorf("%s has not reached height %d", describe(m), highest)
 			}
