@@ -14,6 +14,7 @@ import (
 
 	"meshlock/e2e/harness"
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/operator/control"
@@ -56,7 +57,14 @@ var floods = map[string]func(forger *trusttest.Network, head control.Status) wir
 		return &wire.Have{Mark: wire.Mark{Height: 1 << 50}}
 	},
 	"look-ups": func(*trusttest.Network, control.Status) wire.Message { return &wire.Lookup{Name: "kept"} },
+	"unasked entries": func(*trusttest.Network, control.Status) wire.Message {
+		return &wire.Changes{Changes: make([]roster.Change, wire.PagesPerPull*roster.PageSlots)}
+	},
+	rosterRequests: func(*trusttest.Network, control.Status) wire.Message { return &wire.PullChanges{} },
 }
+
+// rosterRequests are answered only after a pull of checkpoints.
+const rosterRequests = "requests for every entry"
 
 // flood keeps writing on many connections, and opens again those that are closed.
 // It returns once each has been written to, with the function that ends it.
@@ -108,6 +116,9 @@ func TestRevocationsGetThroughFloodsOnEveryLink(t *testing.T) {
 			forger.Enrol(0, "x", 1)
 			frame := wire.Encode(forge(forger, harness.Must(w.signer.Client().Status(t.Context()))(t)))
 			payload := bytes.Repeat(frame, 1+16<<10/len(frame))
+			if name == rosterRequests {
+				payload = slices.Concat(wire.Encode(&wire.Pull{Mode: wire.PullCheckpoints}), payload)
+			}
 			addresses := []string{w.Replicas[0].Listen(), w.Replicas[1].Listen(), w.Replicas[2].Listen(), w.machine.Listen()}
 			defer flood(t, floodLinks*len(addresses), func(ctx context.Context, i int) (net.Conn, error) {
 				return w.link(ctx, addresses[i%len(addresses)])

@@ -1,0 +1,52 @@
+package store_test
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"testing"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/role/agent/store"
+)
+
+// The layout of a record, from docs/machines.md.
+const kindAt, recordHeader = 4, 25
+
+func recordOf(kind byte, body []byte) []byte {
+	castagnoli := crc32.MakeTable(crc32.Castagnoli)
+	header := binary.BigEndian.AppendUint64(append([]byte("mlk1"), kind), 1)
+	header = binary.BigEndian.AppendUint32(header, uint32(len(body)))
+	header = binary.BigEndian.AppendUint32(header, crc32.Checksum(body, castagnoli))
+	return append(binary.BigEndian.AppendUint32(header, crc32.Checksum(header, castagnoli)), body...)
+}
+
+// FuzzJournal gives a record of blocks or a jump right checksums, so that only verifying it can refuse it.
+func FuzzJournal(f *testing.F) {
+	l := newLog(f, 4, 40)
+	snapshot := trusttest.Must(l.disk.Read(store.HeadsFile))
+	roots := map[trust.Head][32]byte{l.net.State.Head(): l.net.State.Roster.Root()}
+	for _, jump := range []bool{false, true} {
+		d := l.disk.Clone()
+		heads, _ := l.open(d)
+		applied := l.net.Commit(l.net.Rotate(l.machines[0]))
+		if roots[l.net.State.Head()] = l.net.State.Roster.Root(); jump {
+			l.must(heads.Jump(l.net.State))
+		} else {
+			l.must(heads.Append(l.net.State, []trust.Applied{applied}))
+		}
+		record := trusttest.Must(d.Read(store.HeadsFile))[len(snapshot):]
+		if heads, loss := l.openBytes(slices.Concat(snapshot, recordOf(record[kindAt], record[recordHeader:]))); loss != nil || heads.State().Head() != l.net.State.Head() {
+			f.Fatal("a good record does not load:", loss)
+		}
+		f.Add(record[kindAt], record[recordHeader:])
+	}
+	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
+		l.TB = t
+		heads, _ := l.openBytes(slices.Concat(snapshot, recordOf(kind, body)))
+		if root, sealed := roots[heads.State().Head()]; !sealed || root != heads.State().Roster.Root() {
+			t.Fatal("loaded a head or a roster that was never sealed")
+		}
+	})
+}
