@@ -41,8 +41,22 @@ Later runs on the same VM, under other work that came and went, so small differe
 The first try at `export` changed nothing. The blocks had been given a binary encoding, but the socket chooses its binary replies
 from a list of types, and they were not on it. Only the benchmark showed that.
 
+## 400,000 machines, and every command
+
+The benchmark covered 20 commands. It now runs a tour of all of them, and a test fails if one is left out. At 400,000 machines:
+
+| ms | Before | After | Change |
+|---|---|---|---|
+| `show` by the start of a key | 1,315 | @1 | Former machines are read in parts, and only matches are kept |
+| `list --name` | 715 | @2 | The same |
+| `list --csv` | 5,880 | @3 | Two patterns were tried on every cell, on one core |
+
+The worst of it was not the time. Searches ran on the node's own thread, which had been judged harmless at 80 ms. At this size one held it for
+over a second, and a leader is replaced after 0.6 s of silence. A search now copies the slots on that thread and does the rest apart.
+
+`backup` compressed a store of signatures, to save 2% at 5 ms a megabyte. It no longer does.
+
 ## Left as it is
 
-Searches by the start of a key, or for a machine that has gone, read every former machine from the store, on the node's
-own thread. An index would cure that, at the price of more rows for each departure. It was not built: the cost is 80 ms, and
-a signer that is late by that much is outvoted by the rest. It grows with the number of machines ever admitted.
+Searches by the start of a key, or for a machine that has gone, still read every former machine. An index would cure that, at the price of
+more rows for each departure and a migration. Whole lists, `export`, `audit` and `backup` cost in proportion to what they write or verify.

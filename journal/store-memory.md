@@ -1,0 +1,37 @@
+# The servers' memory rose for 40 minutes, in pebble's memtables
+
+## The problem
+
+In a 30-minute soak, replicas and signers grew by about 1 MB a minute outside Go's heap, and the soak's rule called that flat.
+
+## The cause
+
+A throwaway test appended 54,000 one-rotation blocks to a real store, which is five hours of the soak, and read pebble's own counts.
+Anonymous resident memory in MB, by minutes of soak:
+
+| | 0 | 5 | 10 | 20 | 30 | 40 | 60 | 180 | 300 |
+|---|---|---|---|---|---|---|---|---|---|
+| Before | 9.5 | 17 | 24 | 31 | 37 | 45 | 46 | 46 | 47 |
+| of which pebble had allocated as memtables | 0.8 | 8 | 17 | 25 | 34 | 34 | 34 | 34 | 34 |
+| After | 10 | 14 | 14 | 16 | 17 | 17 | 17 | 19 | 22 |
+
+Pebble doubles each memtable that fills, from 256 KiB to 16 MiB, however long that takes, and keeps a spare. Each block writes about 7 kB, most of it
+a checkpoint and a roster page. So it was bounded, but at a real fleet's rate it would have risen for more than ten hours.
+
+The cache had been the other suspect, and held nothing. Pebble takes memtables out of the cache's size, so two of 16 MiB left none of 32 MiB.
+
+## Options
+
+- **Small memtables always.** Not tried. A burst's block writes up to 256 pages, about 1 MB at 400,000 machines, and would be flushed alone.
+- **Flush on a timer.** Not tried. A quiet log would write tiny tables, and compact for each few.
+- **Flush after 1.5 MiB of small writes.** Chosen. Pebble does not double a memtable that is flushed under half full, and a burst's large writes still grow it.
+  The cache went from 32 to 12 MiB, since it would now fill. Write amplification over the five hours went from 1.5 to 3.0.
+
+On the 400,000-machine store, 400 writes shaped like a burst's blocks cost 27 µs of CPU for each look-up with 12 MiB, 30 µs with 32 and 20 µs with 40.
+
+The last row still gains 5 MB in four hours. About 1 MB of that is the cache filling with filters, and I did not trace the rest.
+
+## The soak's rule
+
+It allowed 20% between the middle and last thirds, so 61 to 69 MB passed. It now allows 5%. In a soak after the change a replica's thirds were 49, 54 and
+55 MB, and a signer's 44, 48 and 48. That run shared its host with full-size runs of higher priority, stalled for up to 40 s and broke P6, so it shows only the gauges.
