@@ -47,9 +47,9 @@ The benchmark covered 20 commands. It now runs a tour of all of them, and a test
 
 | ms | Before | After | Change |
 |---|---|---|---|
-| `show` by the start of a key | 1,315 | @1 | Former machines are read in parts, and only matches are kept |
-| `list --name` | 715 | @2 | The same |
-| `list --csv` | 5,880 | @3 | Two patterns were tried on every cell, on one core |
+| `show` by the start of a key | 1,315 | 374 | Former machines are read in parts, and only matches are kept |
+| `list --name` | 715 | 323 | The same |
+| `list --csv` | 5,880 | 1,399 | Two patterns were tried on every cell, on one core |
 
 The worst of it was not the time. Searches ran on the node's own thread, which had been judged harmless at 80 ms. At this size one held it for
 over a second, and a leader is replaced after 0.6 s of silence. A search now copies the slots on that thread and does the rest apart.
