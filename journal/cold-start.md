@@ -50,3 +50,38 @@ eight times as long, a test said so, and it was taken out again.
 
 The datagram had a fault that no test saw. A machine that is still joining has no slot, so no replica could answer it, and every
 join waited one to two seconds. A run on separate hosts showed it as a first exchange p99 of 1.9 s, where it had been 130 ms.
+
+## From 23 s to 10 s, and P6 kept
+
+Three runs each on a 32-core EPYC VM, with `--profile`. Rows 1 and 2 alternated, and so did rows 3 and 4, and rows 5 and 6. The exchange is the one that is due at 1.3 s.
+
+| | Worst recovery, s | The exchange, s | Replicas' CPU, s |
+|---|---|---|---|
+| 1. Before (0e99e10) | 23.8, 23.0, 21.6 | 6.4, 7.5, 8.2 | 60 to 68 |
+| 2. Pages kept as read, records written together, datagrams repeated (1a57d87) | 15.7, 12.5, 11.9 | 7.4, and two under 5 | 32 to 57 |
+| 3. Dials staggered, and a machine with traffic retries (3e15ec3) | 15.5, 15.4, 12.9 | 6.1, 7.5, 7.1 | 35 to 46 |
+| 4. The same with two transfers at a time on a machine; not kept | 16.6, 12.5, 12.9 | 4.2, 4.6, 4.9 | 30 to 32 |
+| 5. Row 3 with a knock before any link (ae9aeba); kept | 11.4, 9.9, 9.4 | 1.0, 1.1, 1.0 | 11 to 16 |
+| 6. The same without the stagger; not kept | 10.1, 10.2, 9.4 | 4.7, 3.6, 3.5 | 12 to 13 |
+
+The VM's host was busy during rows 3 and 4. Row 2 also has the roster's shelves and the lab's new pacing of collections, so its gain is not
+this work's alone. One run of row 5 on the Xeon host took 10.5 s, and the exchange 1.0 s.
+
+**The datagram had hardly been used.** A machine sent one, waited a second or two, and then dialled. While the replicas were down it spent nearly all
+its time in that wait, so when they came back its next step was a handshake. I first repeated the datagram, five times and then six, with the last given little time. Each choice only
+moved the unlucky moment: the replicas listen for half a second before they answer, and that fell just where most machines gave up. The ratio of
+client to server handshakes in the workers' profiles suggested some 30,000 links. Now a machine knocks, which is a TCP connection with no TLS. It uses a link only if a replica listens and
+four more datagrams go unanswered. A test runs outages of many lengths and allows no link. Where UDP is blocked, a first roster takes up to 2.75 s longer.
+
+**The stagger** is what gives P6 its margin (rows 5 and 6). A machine that had to wait for its answer spreads its dial over half that time, 2 s at most.
+The roots and the few machines with traffic get through first, and the worst recovery is no later. On separate hosts it should add up to that delay; it has not been measured there.
+
+**Pages kept as read.** An empty machine now gets runs of pages end to end, and its roster points into the message. That removed a copy and half of the allocation.
+Writing eight TLS records to the socket at a time took 0.77 to 0.88 ms of CPU for a run of pages, against 0.92 to 1.19 (`BenchmarkBulk`, on a busy host).
+
+**Two transfers at a time** brought the median from 11 to 13 s down to 7 to 9 s, and left the worst where it was: the work is the same. It would make stalled callers and depots
+with long round trips much slower, and the rules that I sketched to widen the limit for those would also widen it in a storm.
+
+**The aim of 8 s is missed, and what remains is processor time.** In the best run the workers spent, in CPU-seconds: reading 57, writing 51, the four seals from the genesis 44,
+handshakes 43, hashing 38 and the first snapshot 17. That is 250, or 7.8 s of 32 cores, before the scheduler, the replicas and the blocks that the first machines replay meanwhile. The prototype
+that took 2.3 ms a machine moved 640 KB and checked one seal. Ours has addresses in its roster, so 1,080 KB, and four epochs.

@@ -30,3 +30,28 @@ rehearsal, against 0.3 s at 40,000; where that time goes was not profiled.
 
 **The lab's own costs.** The history took 137 s on 8 cores and is 5 GB. Set-up then took 84 s. The check took 5 minutes, mostly on one core. The
 likely cause, a search upward from height 0 for machines that began empty, now goes downward; it was not timed again.
+
+## Made ready for a second run
+
+None of this has been run at 400,000 machines. It rests on arithmetic, benchmarks and a fleet of 5,000.
+
+**A lagging machine moved 20 MB to change 5,000 entries.** Those touch four pages in five, so it fetched 8.7 MB, and then wrote a snapshot of 10.8 MB. A host had 166 such machines and one disk.
+Every other machine's fsync shares that disk, and a machine answers no caller while it waits for one. That could explain both the late revocations and the busy peer, and fits the 5 s that recovery took. It is a guess.
+
+| 5,000 changes to 400,000 slots | On the link | On the disk | CPU of both ends |
+|---|---|---|---|
+| Pages that differ, and a snapshot | 8.7 MB | 10.8 MB | 24 ms, without TLS and the disk |
+| Replaying the blocks; not built | about 2.4 MB | the same | about 200 ms, by the cost of 250 blocks |
+| A checksum for each four slots, and the changes journalled; kept | 1.0 MB | about 0.2 MB | 30 ms, without TLS and the disk |
+
+The first and last rows' link and CPU figures are from `BenchmarkCatchingUp` in `core/roster`, on a busy host. A checksum for each slot would send 1.6 MB up to save 0.4 MB down. One of two bytes would miss an
+entry in 7% of such jumps. A miss costs only a second fetch by pages, since the root decides.
+
+An empty machine still writes a whole snapshot, and so does any machine when its journal has grown. It does that on its one thread, so a relay's followers wait for it. Serving a roster was left
+on that thread too: a request is one run of 128 pages, well under a millisecond, and at most 64 are waiting.
+
+**The lab made the start worse than a fleet would.** It booted a host's 183 lagging machines 40 at a time on 8 cores, from files that had probably left the kernel's cache. Boots now leave half of the processors, and those files are read first.
+
+**The cost of a run.** The history holds every machine's address, so it cannot be made without knowing the hosts. It can be made before they exist: `--late-hosts` lists them, and they are wanted only once the servers
+are ready. Workers had been provisioned 64 at a time, though the time goes on each one's own disk, so 241 hosts took four rounds. Sharing one snapshot file among a host's machines would save most of the rest, and was left
+because real disks are meant to be each machine's own.

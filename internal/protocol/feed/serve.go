@@ -17,7 +17,7 @@ const (
 	maxReplay = 256
 	// maxBatchBytes is about the size of one answer to a Pull.
 	maxBatchBytes = 512 << 10
-	// maxUnread is the backlog at which a Pull goes unanswered. An honest node
+	// maxUnread is the backlog at which a request goes unanswered. An honest node
 	// reads one answer before it asks for the next.
 	maxUnread = 2 << 20
 	// smallGap is how far behind a node is answered without a turn.
@@ -168,6 +168,9 @@ func (f *Feed) sendCheckpoints(p *peer, after uint64) {
 }
 
 func (f *Feed) servePages(p *peer, r *pageRequest) {
+	if p.link.Backlog() > maxUnread {
+		return
+	}
 	if p.pinned == nil || r.first >= p.pinned.Roster.Pages() || r.first%wire.PagesPerPull != 0 {
 		f.send(p, wire.Encode(&wire.Pages{}))
 		return
