@@ -61,11 +61,23 @@ the path showed faults that the simulation then reproduced:
 | A rotation two blocks behind, 300 ms round trip, its source frozen | 9.8 s and more | 1.5 s at most | The link to the replica was closed as idle within 0.5 s, in the middle of the catch-up. |
 | A replica acknowledges a rotation and serves nothing | 1.5 to 5.4 s | 1.2 s at most | The receipt's block was dropped if it did not apply at once, and only gossip was left. |
 | A join into a frozen depot | over 1.2 s | 1.2 s at most | Each suggested source got 1 to 2 s in turn. |
-| A join while every replica withholds the roster | until a signer chanced on it | 2 s at most | The machine knows no other address. |
+| A join while every replica withholds the roster | until a signer chanced on it | 1.2 s at most | The machine knows no other address. |
 
 The last is the likely cause of a 34 s receipt in `split-view.json`, whose record was not kept. Putting machines' addresses in the token would
 have changed its format, and they go stale. Having the issuer dial only when a join is repeated depends on the coordinator passing that on.
-So the issuer dials every newcomer, up to 16 at a time. A coordinator can still stop a join by dropping the request.
+So the issuer dials every newcomer, a few at a time. A coordinator can still stop a join by dropping the request.
+
+Our first version also asked the replicas for a first roster after a second, and added a replica every 0.4 s. A burst of 600 joins into 4,000
+machines, behind uplinks of 50 Mbit/s, showed the mistake: the replicas sent 253 MB, against under 100 before, and made the waiting worse. Now a
+first roster is left to the depot and the issuer, and a replica that has begun to answer is left to finish. One run each of that burst:
+
+| | Before any of this | Now, but with 16 visits at a time | The same, and a newcomer in a burst waits 5 s for the tree |
+|---|---|---|---|
+| A join in the burst, mean and max | 3.3 s, 6.3 s | 2.6 s, 4.2 s | 2.4 s, 5.6 s |
+| Revocation p99 | 1.7 s | 2.8 s | 2.6 s |
+| Sent by the replicas | 90 MB | 128 MB | 117 MB |
+
+All three kept P6. The last rule gained too little to keep. The issuer's visits were then cut to 4 at a time.
 
 ## A new key rests
 

@@ -144,11 +144,13 @@ func (call *Call) answered(r *replica, reply wire.Reply) {
 		call.problem = fmt.Errorf("replica at %s asks to wait: %q", r.Address, pushback.Reason)
 		return
 	}
+	c, before := call.client, call.client.preferred
+	c.preferred = max(slices.Index(c.replicas, r), 0) // for the requests that accepting leads to
 	if !call.accept(r, reply) {
+		c.preferred = before % len(c.replicas)
 		call.problem = fmt.Errorf("replica at %s gave no usable answer", r.Address)
 		call.moveOn(r)
 		return
 	}
-	call.client.preferred = max(slices.Index(call.client.replicas, r), 0)
 	call.Cancel()
 }

@@ -103,6 +103,14 @@ func (c *Client) SetCoordinators(coordinators []trust.Coordinator) {
 // that has come to doubt the last answer.
 func (c *Client) PreferAnother() { c.preferred = (c.preferred + 1) % max(len(c.replicas), 1) }
 
+// Answerer returns the link to the replica that last gave a good answer, if it is open.
+func (c *Client) Answerer() node.Link {
+	if len(c.replicas) == 0 || !c.replicas[c.preferred].open {
+		return nil
+	}
+	return c.replicas[c.preferred].link
+}
+
 // Links returns the open links, in the order of the coordinators.
 func (c *Client) Links() (links []node.Link) {
 	for _, r := range c.replicas {

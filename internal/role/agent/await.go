@@ -12,11 +12,12 @@ import (
 )
 
 const (
-	// awaitStep is how long the replicas have to serve a block before machines
-	// are asked too, and how long a depot has to begin serving a first roster.
+	// awaitStep is how long one replica has to start serving before the others,
+	// and machines, are asked too.
 	awaitStep = time.Second
-	// rosterPatience is how long a depot then has to finish.
-	rosterPatience = 5 * time.Second
+	// answerPatience is how long it then has to finish. A slow answer usually
+	// means a full uplink, which more sources would only fill further.
+	answerPatience = 5 * time.Second
 	// lastAwaitStep is the longest pause between visits.
 	lastAwaitStep = 30 * time.Second
 	awaitVisits   = 2
@@ -28,9 +29,11 @@ type await struct {
 	height uint64
 	// blocks are a receipt's, which apply once the head has come up to them.
 	blocks []trust.SealedBlock
-	began  time.Duration
-	// links keeps links to replicas open. It is nil while a first roster is left to the depot.
+
+	// The rest is unset until the machine has a roster, which is left to its depot.
+	began time.Duration
 	links *client.Call
+	first node.Link // the replica that is asked alone
 	timer node.Timer
 }
 
@@ -43,32 +46,10 @@ func (a *Agent) awaitReceipt(receipt client.Receipt) {
 
 func (a *Agent) awaitHeight(height uint64, blocks []trust.SealedBlock) {
 	if a.await == nil {
-		a.await = &await{began: a.env.Uptime()}
-		a.await.timer = a.env.After(awaitStep, a.widenAwait)
+		a.await = new(await)
 	}
 	a.await.height, a.await.blocks = height, blocks
 	a.reviewAwait()
-}
-
-// askReplicas starts the feed on each link to a replica, and opens more of them in turn.
-func (a *Agent) askReplicas() {
-	if a.await.links != nil {
-		return
-	}
-	a.await.links = a.client.KeepLinks()
-	for _, link := range a.client.Links() {
-		a.feed.Attach(link, feed.Visit)
-	}
-}
-
-// widenAwait tries the sources that cost others more.
-func (a *Agent) widenAwait() {
-	waited := a.env.Uptime() - a.await.began
-	a.await.timer = a.env.After(min(max(waited/2, awaitStep), lastAwaitStep), a.widenAwait)
-	if !a.feed.Jumping() || waited >= rosterPatience {
-		a.askReplicas()
-		relay.Visit(a.env, a.feed, awaitVisits)
-	}
 }
 
 // reviewAwait follows each verified head, and each new height to wait for.
@@ -78,13 +59,42 @@ func (a *Agent) reviewAwait() {
 	case w == nil:
 	case a.head.Height() >= w.height || a.self.gone:
 		w.links.Cancel()
-		w.timer.Stop()
+		stop(&w.timer)
 		a.await = nil
+	case a.head.Height() == 0:
+	case w.timer == nil:
+		a.askReplica()
 	case len(w.blocks) > 0 && a.head.Height()+1 == w.blocks[0].Header.Height:
 		a.env.Post(func() { _ = a.feed.Offer(w.blocks) }) // if it fails, the other sources remain
-	case a.head.Height() > 0:
-		a.askReplicas()
 	}
+}
+
+func (a *Agent) askReplica() {
+	w := a.await
+	w.began, w.links, w.timer = a.env.Uptime(), a.client.KeepLinks(), a.env.After(awaitStep, a.widenAwait)
+	if link := a.client.Answerer(); link != nil {
+		a.askFirst(link)
+	}
+}
+
+func (a *Agent) askFirst(link node.Link) {
+	if w := a.await; w != nil && w.links != nil && w.first == nil {
+		w.first = link
+		a.feed.Attach(link, feed.Visit)
+	}
+}
+
+func (a *Agent) widenAwait() {
+	w := a.await
+	waited := a.env.Uptime() - w.began
+	w.timer = a.env.After(min(max(waited/2, awaitStep), lastAwaitStep), a.widenAwait)
+	if _, _, answering := a.feed.Activity(w.first); answering && waited < answerPatience {
+		return
+	}
+	for _, link := range a.client.Links() {
+		a.feed.Attach(link, feed.Visit)
+	}
+	relay.Visit(a.env, a.feed, awaitVisits)
 }
 
 // replicaLinks hears of the short links on which the client makes requests.
@@ -92,9 +102,7 @@ type replicaLinks struct{ *Agent }
 
 func (a replicaLinks) Opened(link node.Link) {
 	a.places.seenAs = link.Local().Addr().Unmap().WithZone("")
-	if a.await != nil && a.await.links != nil {
-		a.feed.Attach(link, feed.Visit)
-	}
+	a.askFirst(link)
 }
 
 func (a replicaLinks) Received(link node.Link, message wire.Message) {

@@ -45,18 +45,6 @@ func TestRotationGetsRoundAReplicaThatOnlyAcknowledges(t *testing.T) {
 	}
 }
 
-func TestJoinDoesNotWaitForADepotThatIsFrozen(t *testing.T) {
-	for seed := range uint64(10) {
-		f := newFleet(t, seed, 8)
-		for _, m := range f.machines {
-			m.node.Pause()
-		}
-		m := f.newcomer(f.token(1), "new")
-		m.node.Restart()
-		f.await(1200*time.Millisecond, "the join", func() bool { return m.is(agent.StandingMember) })
-	}
-}
-
 func TestOneFalseAnswerDoesNotEndAJoin(t *testing.T) {
 	f := newFleet(t, 1, 1)
 	m := f.newcomer(f.token(1), "new")
@@ -84,4 +72,19 @@ func TestFalseHeightOfAdmissionIsNotAwaitedForEver(t *testing.T) {
 		return true
 	}
 	f.world.Run(10 * time.Second)
+}
+
+// In a burst of joins, rosters from the replicas would fill the depots' uplinks.
+func TestNewcomerLeavesItsRosterToADepotThatIsSlow(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	m := f.newcomer(f.token(1), "new")
+	f.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
+		_, pulls := message.(*wire.Pull)
+		if pulls && from == m.node && to == f.replica {
+			t.Fatal("it pulls from the replica")
+		}
+		return !pulls
+	}
+	m.node.Restart()
+	f.world.Run(3 * time.Second)
 }

@@ -10,7 +10,8 @@ import (
 const (
 	// escortDelay lets a newcomer get its roster from its own depot first.
 	escortDelay = time.Second
-	maxEscorts  = 16
+	// maxEscorts is low, because in a burst each may send a roster over a full uplink.
+	maxEscorts = 4
 )
 
 // escort visits a machine that has just been told of its admission. It knows no

@@ -23,22 +23,37 @@ func (noTunnel) SetIdentity([32]byte, netip.Addr) error { return nil }
 func (noTunnel) AddPeer(tunnel.Peer) error              { return nil }
 func (noTunnel) RemovePeer(netip.Addr)                  {}
 
-func TestNewcomerJoinsThoughEveryReplicaWithholdsTheRoster(t *testing.T) {
-	c := newCluster(t, 4)
-	c.enrol(0, 500) // so that no routine visit finds it
+func TestNewcomerJoinsThoughItsSourcesServeNoRoster(t *testing.T) {
+	for _, depot := range []string{"frozen", "withheld"} {
+		c := newCluster(t, 4)
+		var admissions []*result[Admitted]
+		for range 500 { // so that no routine visit finds it
+			m := c.net.NewMachine("frozen")
+			c.world.AddStopped(m.Application.Name, m.Application.Address, m.Identity.Public(), nil).PowerOff()
+			admissions = append(admissions, c.admit(0, m))
+		}
+		for _, admission := range admissions {
+			admission.must()
+		}
+		c.settle()
+		machine, newcomer := c.startNewcomer(depot)
+		c.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
+			_, reply := message.(wire.Reply)
+			return depot == "frozen" || reply || to != newcomer || !slices.ContainsFunc(c.replicas, func(r *testReplica) bool { return r.node == from })
+		}
+		if c.world.Run(1200 * time.Millisecond); machine.Status().Standing != agent.StandingMember {
+			t.Errorf("%s: %+v", depot, machine.Status())
+		}
+	}
+}
+
+func (c *cluster) startNewcomer(depot string) (machine *agent.Agent, at *sim.Node) {
 	d := disk.NewMemory()
-	c.check(agent.Enrol(d, agent.Enrolment{Token: c.token(1, TokenSpec{Uses: 1, Lifetime: time.Hour}), Name: "new", Depot: "north"}))
+	c.check(agent.Enrol(d, agent.Enrolment{Token: c.token(1, TokenSpec{Uses: 1, Lifetime: time.Hour}), Name: "new", Depot: depot}))
 	identity, address := trusttest.Must(agent.Identity(d, c.net.Entropy)), netip.MustParseAddrPort("127.9.0.1:7400")
-	var machine *agent.Agent
-	newcomer := c.world.Add("newcomer", address, identity.Public(), func(env node.Env) (err error) {
+	at = c.world.Add("newcomer", address, identity.Public(), func(env node.Env) (err error) {
 		machine, err = agent.Start(env, agent.Config{Disk: d, Tunnel: noTunnel{}, Address: address})
 		return err
 	})
-	c.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
-		_, reply := message.(wire.Reply)
-		return reply || to != newcomer || !slices.ContainsFunc(c.replicas, func(r *testReplica) bool { return r.node == from })
-	}
-	if c.world.Run(2 * time.Second); machine.Status().Standing != agent.StandingMember {
-		t.Fatalf("status: %+v", machine.Status())
-	}
+	return machine, at
 }
