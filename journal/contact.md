@@ -71,13 +71,17 @@ Our first version also asked the replicas for a first roster after a second, and
 machines, behind uplinks of 50 Mbit/s, showed the mistake: the replicas sent 253 MB, against under 100 before, and made the waiting worse. Now a
 first roster is left to the depot and the issuer, and a replica that has begun to answer is left to finish. One run each of that burst:
 
-| | Before any of this | Now, but with 16 visits at a time | The same, and a newcomer in a burst waits 5 s for the tree |
-|---|---|---|---|
-| A join in the burst, mean and max | 3.3 s, 6.3 s | 2.6 s, 4.2 s | 2.4 s, 5.6 s |
-| Revocation p99 | 1.7 s | 2.8 s | 2.6 s |
-| Sent by the replicas | 90 MB | 128 MB | 117 MB |
+| | Before any of this | 16 visits at a time | The same, and a newcomer with a slot far past its roster waits for the tree | 4 visits at a time (kept) |
+|---|---|---|---|---|
+| A join outside the burst, mean | 1.2 s | 1.2 s | 0.8 s | 1.1 s |
+| A join in the burst, mean and max | 3.3 s, 6.3 s | 2.6 s, 4.2 s | 2.4 s, 5.6 s | 2.9 s, 7.0 s |
+| Revocation p99 | 1.7 s | 2.8 s | 2.6 s | 2.6 s |
+| Sent by the replicas | 90 MB | 128 MB | 117 MB | 129 MB |
+| Exchanges over 5 s, of 2,344 | 0 | 0 | 0 | **3** |
 
-All three kept P6. The last rule gained too little to keep. The issuer's visits were then cut to 4 at a time.
+So such a burst fills the uplinks and can break P6, and keeping the link open has made it somewhat heavier. The burst is four large
+blocks, which nearly every newcomer pulls across the WAN. The rule in the third column saved little, perhaps because newcomers mostly got reused
+slots. The thing to try next is to answer a pull with the entries that differ whenever those are far fewer bytes than the blocks.
 
 ## A new key rests
 
