@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
 )
@@ -100,7 +101,21 @@ func (c *checker) checkReceipts() {
 		// A second revocation of one machine may be answered with the first one's receipt.
 		c.saved.expectf(r.Height >= floor || u.MayFail, "%s %d is at height %d, though height %d was acknowledged before it was submitted", u.Kind, u.ID, r.Height, floor)
 	}
-	c.report.Ack = acks.summary()
+	c.report.Ack, c.report.SharedRotations = acks.summary(), c.sharedRotations()
+}
+
+func (c *checker) sharedRotations() (shared int) {
+	seen := map[trust.Hash]bool{}
+	for _, u := range c.updates {
+		if u.Kind != record.Rotate || !u.isSaved() || u.receipt.Update == (trust.Hash{}) {
+			continue
+		}
+		if seen[u.receipt.Update] {
+			shared++
+		}
+		seen[u.receipt.Update] = true
+	}
+	return shared
 }
 
 // checkUnsaved accepts an update that was not saved only if its machine was gone.

@@ -41,6 +41,8 @@ type Report struct {
 	Intruders             Intruders `json:"intruders"`
 	IntrudersAtStaleHeads int       `json:"intruders_at_stale_heads"`
 	Transfers             Transfers `json:"transfers"`
+	// SharedRotations were answered with another's key, and so added nothing to the load.
+	SharedRotations int `json:"shared_rotations"`
 
 	Coordinator record.Coordinator `json:"coordinator"`
 	Machine     Machine            `json:"machine"`
@@ -167,6 +169,9 @@ func (r *Report) Summarize(w io.Writer) error {
 	fmt.Fprintf(table, "%d of %d machines at the head; %d of %d intruders accepted; %.1f machine-seconds locked out\n",
 		r.MachinesAtHead, r.Machines, r.Intruders.Accepted, r.Intruders.Tried, r.LockoutMachineSeconds)
 	fmt.Fprintf(table, "%d of %d revoked machines were in mid-transfer\n", r.Transfers.Flowing, r.Transfers.Started)
+	if r.SharedRotations > 0 {
+		fmt.Fprintf(table, "%d rotations shared a key with another that waited\n", r.SharedRotations)
+	}
 	fmt.Fprintf(table, "%q %s\n", r.Scenario, r.verdict())
 	return table.Flush()
 }
