@@ -19,6 +19,22 @@ for its 30% more room, and went back to 256 when the signer's test of a revocati
 overtook by one block and not two. 256 meets the aim, and revocations come first. Offered 5,000 a second, it kept up,
 with revocations at 14 ms and at worst 46.
 
+### With a skewed fleet
+
+The change of `175752d` was applied to `fd5756b`, and both builds ran in the lab: 4,000 machines in 30 depots with disks in memory, on one
+32-core host. The rates and skews were those of `steady.json` for 20 s, and of `failover.json` for 24 s with the leader killed and then frozen. Three
+rounds, each with every build once. All kept every promise.
+
+| ms | Revocation p50 | p99 | max | Receipt p50 |
+|---|---|---|---|---|
+| Steady, shared | 54, 52, 69 | 237, 129, 168 | 311, 160, 194 | 15, 14, 19 |
+| Steady, one each | 63, 50, 60 | 180, 155, 181 | 266, 211, 219 | 15, 14, 15 |
+| Failover, shared | 90, 82, 76 | 281, 386, 240 | 406, 1,722, 291 | 18, 18, 17 |
+| Failover, one each | 80, 84, 71 | 292, 282, 259 | 467, 1,721, 1,706 | 16, 17, 16 |
+
+At 3 and 10 updates a second the two cannot be told apart: updates seldom meet, so nearly every block holds one either way. The maxima near 1.7 s
+came with both, and I did not trace them. The burst decides, and shared blocks stay.
+
 ## Pacing
 
 At first routine updates waited until 200 ms after the previous block, to spare every machine a seal check. That delay

@@ -34,8 +34,19 @@ With replicas in different regions it is 40% of the coordinator's share.
 I expected the receipt to be faster too. On one host it was slower in two runs of three. My guess, not tested, is that
 the 12 signers now store the block at the same moment as the followers, on the same disk.
 
-I did not compare the two with a fleet or skewed load. The difference comes before the fan-out, and on one host it is
-far below the spread of such runs.
+With a skewed fleet, the change of `7e5f329` was applied to `fd5756b` and run in the same rounds as
+[the comparison of blocks](blocks-and-bursts.md#with-a-skewed-fleet). All kept every promise.
+
+| ms | Revocation p50 | p99 | max | Receipt p50 |
+|---|---|---|---|---|
+| Steady, overlapped | 54, 52, 69 | 237, 129, 168 | 311, 160, 194 | 15, 14, 19 |
+| Steady, serial | 57, 60, 64 | 159, 171, 156 | 195, 200, 187 | 15, 16, 17 |
+| Failover, overlapped | 90, 82, 76 | 281, 386, 240 | 406, 1,722, 291 | 18, 18, 17 |
+| Failover, serial | 75, 69, 75 | 288, 214, 303 | 1,684, 289, 1,682 | 18, 18, 19 |
+
+These do not favour overlapping. Serial's median is lower in all three failover rounds, by 1 to 15 ms, and higher in two of three steady ones. The runs'
+own spread is as large, and far above the 1 to 3 ms at stake on one host. Overlapping stays for the two round trips that it saves
+between distant replicas, which only the simulation shows: the lab puts no delay between servers.
 
 The serial commit also fails `TestOneReplicaGrowsToThree`, which I did not chase.
 
