@@ -33,7 +33,7 @@ the load taking up to a second.
 - **Indexes of names and keys on disk,** so that nothing is loaded. It needs a migration, puts reads into every admission and rotation,
   and loses the check that the directory is whole.
 - **The same for signers.** One that restarts is outvoted meanwhile. If more than four restart at once, sealing waits about 1.1 s at this size.
-- **A shorter silence before a frozen leader is replaced.** Its 636 ms is the 600 ms of `silenceTicks`. Less would depose leaders that
+- **A shorter silence before a frozen leader is replaced.** Its 620 ms is the 600 ms of `silenceTicks`. Less would depose leaders that
   are only slow, on a crowded host or a long link. I did not measure how often.
 
 Routine updates still wait for the directory: 1.1 s at 400,000 machines.
