@@ -79,9 +79,20 @@ first roster is left to the depot and the issuer, and a replica that has begun t
 | Sent by the replicas | 90 MB | 128 MB | 117 MB | 129 MB |
 | Exchanges over 5 s, of 2,344 | 0 | 0 | 0 | **3** |
 
-So such a burst fills the uplinks and can break P6, and keeping the link open has made it somewhat heavier. The burst is four large
+So such a burst filled the uplinks and could break P6, and keeping the link open had made it somewhat heavier. The burst is four large
 blocks, which nearly every newcomer pulls across the WAN. The rule in the third column saved little, perhaps because newcomers mostly got reused
-slots. The thing to try next is to answer a pull with the entries that differ whenever those are far fewer bytes than the blocks.
+slots.
+
+Answering such a pull with the entries that differ was considered, and not built: the asker chooses its form by the number of blocks, and would
+fetch most of the roster. Instead a block over 8 KiB now goes down the tree at once, and for a second no other machine's pull of it is answered. By
+then most newcomers have it from their depot and have hung up. The price is that second, for a machine whose tree has failed. Two pairs of runs,
+each pair side by side, with a frozen leader and a withholding coordinator before the burst:
+
+| | Before | After |
+|---|---|---|
+| Sent by the replicas, MB | 66, 73 | 43, 46 |
+| Slowest receipt, s | 6.3, 6.3 | 5.1, 5.6 |
+| Exchanges over 5 s, of 2,344 | 0, 24 | 0, 0 |
 
 ## A new key rests
 

@@ -87,6 +87,7 @@ type Feed struct {
 	pusher
 	server
 	freshness
+	bulk        bulk
 	polls       polls
 	noticeRetry node.Timer
 	offered     []offeredNotice
@@ -113,6 +114,8 @@ type peer struct {
 	toldFork  bool
 	// forger is set once it has sent a notice with a bad signature, which is bad at every head.
 	forger bool
+	// heldPull waits for the tree's head start.
+	heldPull *wire.Pull
 
 	pull
 	transfer
@@ -224,7 +227,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Have:
 		f.onHave(f.hear(link), m)
 	case *wire.Pull:
-		f.onPull(f.hear(link), m)
+		f.pullBehindTree(f.hear(link), m)
 	case *wire.Blocks:
 		f.onBlocks(f.hear(link), m)
 	case *wire.Checkpoints:

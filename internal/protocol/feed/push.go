@@ -50,7 +50,7 @@ func (p *peer) inTree() bool { return p.follow != 0 || p.follower != 0 }
 // tree with the next wave.
 func (f *Feed) announce(from *peer, applied []trust.Applied) {
 	_, machine := f.store.(Jumper)
-	wait := f.quietUntil - f.env.Uptime()
+	wait, large := f.quietUntil-f.env.Uptime(), f.noteBulk(applied)
 	if machine {
 		wait = treeFirst
 	}
@@ -59,7 +59,7 @@ func (f *Feed) announce(from *peer, applied []trust.Applied) {
 		f.quietUntil = f.env.Uptime() + afterUrgent
 		return
 	}
-	if wait <= 0 || applied == nil || machine && from != nil && from.inTree() {
+	if large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.inTree() {
 		f.release()
 		return
 	}
