@@ -96,7 +96,11 @@ func (g *gossip) lookElsewhere(stale bool) {
 	if found {
 		visit(g.env, g.feed, candidate{address: partner.String()}, nil)
 	}
-	if current := g.main.current; found && g.place.Root() && !g.config.Direct || current != nil && (!found || current.replica) {
+	current := g.main.current
+	if !found && current == nil && g.main.redirects == 0 {
+		return // no replica has answered yet, and it is still asking them all
+	}
+	if !found || g.place.Root() && !g.config.Direct || current != nil && current.replica {
 		g.visitReplica(rootBeat, nil)
 	}
 }

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -38,4 +39,19 @@ func TestForgedProbesCannotSilenceGossip(t *testing.T) {
 	f.seal(f.replicas)
 	// It would be stale, and look elsewhere for that reason, 30 s after its start.
 	f.expectHead("under forged probes", []*feedtest.Node{victim}, 20*time.Second)
+}
+
+func TestAReplicaThatAnswersOnlyDatagramsCannotKeepAMachineEmpty(t *testing.T) {
+	for bad := range 3 {
+		f := newFleet(t, 1, true)
+		f.blackOut()
+		for _, n := range f.machines[1:] {
+			n.Crash()
+		}
+		for _, replica := range f.replicas {
+			replica.Restart()
+		}
+		f.Intercept = func(from, _ *sim.Node, _ wire.Message) bool { return from != f.replicas[bad].Node }
+		f.expectHead(fmt.Sprint("with replica ", bad, " silent on links"), f.machines[:1], 60*time.Second)
+	}
 }

@@ -24,7 +24,10 @@ const (
 	maxStagger = 2 * time.Second
 )
 
-func (r *Relay) linksForSources() []candidate { return r.replicas(int(r.config.Slot), rootBeat, true) }
+// linksForSources starts at another replica after each answer, in case that led nowhere.
+func (r *Relay) linksForSources() []candidate {
+	return r.replicas(int(r.config.Slot)+r.main.redirects, rootBeat, true)
+}
 
 func (r *Relay) planLost() []candidate {
 	plan := r.linksForSources()
@@ -96,6 +99,7 @@ func (s *source) onSourcesProbe(m *wire.SourcesProbe) {
 // If they bring no roster, the machine goes stale and visits elsewhere.
 func (a *attempt) redirect(sources *wire.Sources) {
 	s := a.source
+	s.redirects++
 	a.askSources, s.probed, s.slowness = false, nil, min(s.relay.env.Uptime()-s.soughtAt, crowdedTimeout/2)
 	if len(sources.Addresses) == 0 && !a.byProbe {
 		s.relay.feed.Follow(a.link, a.beat)
@@ -115,6 +119,7 @@ func (a *attempt) redirect(sources *wire.Sources) {
 	}
 	// All that waited are answered together. Roots, and machines with traffic, get their rosters first.
 	if stagger := min(s.slowness/2, maxStagger); a.byProbe && last.makeshift && s.slowness > probeTimeout {
+		s.staggeredUntil = s.relay.env.Uptime() + stagger
 		s.after(node.Jitter(s.relay.env, stagger/4, stagger), s.tryNext)
 	} else {
 		s.tryNext()

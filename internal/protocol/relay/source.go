@@ -70,6 +70,9 @@ type source struct {
 	current *attempt
 	// probed and knocked are the latest attempts of their kinds, which have no link.
 	probed, knocked *attempt
+	// redirects counts the replicas' answers. The first dial after one may wait for staggeredUntil.
+	redirects      int
+	staggeredUntil time.Duration
 
 	attempts  []*attempt
 	remaining []candidate
@@ -167,7 +170,7 @@ func (s *source) hedge() time.Duration {
 // promising reports whether a first roster may be on its way from the source.
 func (s *source) promising() bool {
 	if s.current == nil {
-		return len(s.attempts) > 0
+		return len(s.attempts) > 0 || s.redirects == 1 && s.relay.env.Uptime() < s.staggeredUntil
 	}
 	_, _, busy := s.relay.feed.Activity(s.current.link)
 	return busy || s.relay.env.Uptime()-s.settledAt < max(emptyVisitAfter, 3*s.slowness)
