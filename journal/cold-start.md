@@ -73,6 +73,9 @@ moved the unlucky moment: the replicas listen for half a second before they answ
 client to server handshakes in the workers' profiles suggested some 30,000 links. Now a machine knocks, which is a TCP connection with no TLS. It uses a link only if a replica listens and
 four more datagrams go unanswered. A test runs outages of many lengths and allows no link. Where UDP is blocked, a first roster takes up to 2.75 s longer.
 
+The first version of that let one replica keep a machine empty for good, by naming parents and then serving no link: it was always asked first. A review found it. Each answer now moves
+the next question on to another replica.
+
 **The stagger** is what gives P6 its margin (rows 5 and 6). A machine that had to wait for its answer spreads its dial over half that time, 2 s at most.
 The roots and the few machines with traffic get through first, and the worst recovery is no later. On separate hosts it should add up to that delay; it has not been measured there.
 

@@ -65,3 +65,14 @@ that needs the head.
 
 I had guessed at back-offs, beacons and notices. Beacons were 1% of the CPU in `split-view.json`. Notices were 8% in `restart.json`, but they
 spread while the replicas are down and the fleet is otherwise idle.
+
+`restart.json` on a 32-core EPYC VM, three runs of each in turn. The second commit has other work's changes too, to the roster and to the lab's turns.
+
+| | 0e99e10 | d6e2006 |
+|---|---|---|
+| Revocation outside the outage, max, s | 8.1, 11.1, 5.0 | 1.6, 1.4, 1.7 |
+| Recovery, max, s (aim: 3) | 8.5, 5.1, 5.2 | 6.5, 5.0, 5.4 |
+
+So the tail has gone, and recovery is no quicker. The outage leaves about 45 updates waiting, and every machine checks each one's signature, and a seal for each wave
+that it takes. At some 55 µs an update, the updates alone are 3.1 s of 32 cores. In one run of `split-view.json` the only updates over 5 s (6.5 s at most) were the burst of 60 at 3 s
+and those that queued with it; while the coordinator withheld, the worst seen was 4.1 s.
