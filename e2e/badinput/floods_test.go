@@ -110,25 +110,29 @@ func flood(t *testing.T, links int, open func(context.Context, int) (net.Conn, e
 
 // Floods take every core that they can get, so they run one at a time.
 func TestRevocationsGetThroughFloodsOnEveryLink(t *testing.T) {
-	for name, forge := range floods {
-		t.Run(name, func(t *testing.T) {
-			w, forger := newTarget(t), trusttest.New(1, 1)
-			forger.Enrol(0, "x", 1)
-			frame := wire.Encode(forge(forger, harness.Must(w.signer.Client().Status(t.Context()))(t)))
-			payload := bytes.Repeat(frame, 1+16<<10/len(frame))
-			if name == rosterRequests {
-				payload = slices.Concat(wire.Encode(&wire.Pull{Mode: wire.PullCheckpoints}), payload)
-			}
-			addresses := []string{w.Replicas[0].Listen(), w.Replicas[1].Listen(), w.Replicas[2].Listen(), w.machine.Listen()}
-			defer flood(t, floodLinks*len(addresses), func(ctx context.Context, i int) (net.Conn, error) {
-				return w.link(ctx, addresses[i%len(addresses)])
-			}, name != "unread pulls", payload)()
-			w.stillWorks(t)
-			w.unharmed(t)
-			if harness.Must(w.machine.Client().Status(t.Context()))(t).LockOff {
-				t.Error("the lock is off")
-			}
-		})
+	for name := range floods {
+		t.Run(name, func(t *testing.T) { floodEveryNode(t, name, floodLinks) })
+	}
+	// On many links, frames this large crowd each other out before they are whole.
+	t.Run("rival blocks on a few links", func(t *testing.T) { floodEveryNode(t, "rival blocks", 4) })
+}
+
+func floodEveryNode(t *testing.T, name string, links int) {
+	w, forger := newTarget(t), trusttest.New(1, 1)
+	forger.Enrol(0, "x", 1)
+	frame := wire.Encode(floods[name](forger, harness.Must(w.signer.Client().Status(t.Context()))(t)))
+	payload := bytes.Repeat(frame, 1+16<<10/len(frame))
+	if name == rosterRequests {
+		payload = slices.Concat(wire.Encode(&wire.Pull{Mode: wire.PullCheckpoints}), payload)
+	}
+	addresses := []string{w.Replicas[0].Listen(), w.Replicas[1].Listen(), w.Replicas[2].Listen(), w.machine.Listen()}
+	defer flood(t, links*len(addresses), func(ctx context.Context, i int) (net.Conn, error) {
+		return w.link(ctx, addresses[i%len(addresses)])
+	}, name != "unread pulls", payload)()
+	w.stillWorks(t)
+	w.unharmed(t)
+	if harness.Must(w.machine.Client().Status(t.Context()))(t).LockOff {
+		t.Error("the lock is off")
 	}
 }
 

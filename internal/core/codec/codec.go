@@ -195,11 +195,12 @@ func ListOf[T any](c *Coder, v *[]T, limit int, code func(*Coder, *T)) {
 		return
 	}
 	*v = nil
-	if n > 0 {
-		*v = make([]T, 0, min(n, 16)) // the count is only a claim
-	}
 	var zero T
 	for i := 0; i < n && c.err == nil; i++ {
+		// The count is only a claim. Append's own small steps would leave four times a long list as garbage.
+		if i == cap(*v) {
+			*v = append(make([]T, 0, min(n, max(16, 4*i))), *v...)
+		}
 		*v = append(*v, zero)
 		code(c, &(*v)[i])
 	}

@@ -82,6 +82,7 @@ type Host struct {
 	timers  map[*timer]struct{}
 	links   linkTable
 	intake  intake
+	pace    pace
 }
 
 var _ node.Env = (*Host)(nil)
@@ -111,7 +112,7 @@ func New(config Config) (*Host, error) {
 		dialling: make(chan struct{}, maxDials),
 		timers:   map[*timer]struct{}{},
 	}
-	h.intake.room.L = &h.mu
+	h.intake.room.L, h.pace = &h.mu, pace{}
 	if config.Listen != "" {
 		if err := h.listen(); err != nil {
 			return nil, fmt.Errorf("cannot listen on %s: %w", config.Listen, err)

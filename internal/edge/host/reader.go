@@ -27,6 +27,7 @@ type reader struct {
 	waits    int       // socket reads since the last frame ended
 	consumed int       // bytes of the current frame so far
 	expected int       // bytes of it that have memory set aside
+	unpaced  int       // bytes of large frames that its address has not been charged for
 	began    time.Time // when it first kept us waiting
 	timed    bool      // the socket has a read deadline
 	one      [1]byte
@@ -61,7 +62,9 @@ func (r *reader) stop(cause error) {
 func (r *reader) Read(p []byte) (int, error) {
 	r.expected = r.consumed + len(p)
 	n, err := r.stream.Read(p)
-	r.consumed += n
+	if r.consumed += n; r.expected > pacedFrame {
+		r.unpaced += n
+	}
 	return n, err
 }
 
@@ -94,11 +97,12 @@ func (r *reader) beforeWaiting() {
 	h.mu.Lock()
 	r.handOverLocked()
 	h.intake.setPartial(l, partial, h.Uptime())
-	victim := h.intake.overdrawn(limits.Intake)
+	victim, delay := h.intake.overdrawn(limits.Intake), r.paceLocked()
 	h.mu.Unlock()
 	if victim != nil {
 		victim.abort(ErrCrowded)
 	}
+	time.Sleep(delay)
 	if r.awaitRoom() || r.began.IsZero() {
 		r.began = time.Now()
 	}
@@ -115,6 +119,15 @@ func (r *reader) beforeWaiting() {
 		r.began = time.Time{} // idle time is not part of the next frame
 	}
 	r.waits++
+}
+
+// paceLocked returns how long a stranger must wait for the large frames that it has sent.
+func (r *reader) paceLocked() time.Duration {
+	l, bytes := r.link, r.unpaced
+	if r.unpaced = 0; bytes == 0 || !l.accepted || l.favoured {
+		return 0
+	}
+	return l.host.pace.delay(l.source, bytes, l.host.Uptime())
 }
 
 // awaitRoom reports whether it had to wait. However busy the node is, a link
