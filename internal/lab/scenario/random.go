@@ -141,12 +141,14 @@ func (d *draft) allows(next Event) bool {
 }
 
 // silences reports whether e could keep a lie from being told, which would fail
-// the run for want of a test. A machine talks to one liar at a time, and a
-// split view needs a coordinator and signers that are voting.
+// the run for want of a test. A machine talks to one liar at a time, a liar
+// that is isolated throughout reaches nobody, and a split view needs a coordinator
+// and signers that are voting.
 func (e Event) silences(lie Event) bool {
 	if lie.Do != Lie || e.At > lie.At+lie.For || lie.At > e.At+e.For {
 		return false
 	}
 	onServers := e.Do.Takes("replica") || e.Do == KillSigners || e.Do == WipeSigners || e.Do == RollbackSigners
-	return e.Do == Lie || lie.Mode == SplitView && onServers
+	isolates := e.Do == IsolateReplica && e.Replica == AllReplicas && e.At <= lie.At && e.At+e.For >= lie.At+lie.For
+	return e.Do == Lie || isolates || lie.Mode == SplitView && onServers
 }

@@ -34,3 +34,14 @@ func TestRandomSchedulesAreValidRepeatableAndWithinTheTolerance(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLiarIsIsolatedThroughout(t *testing.T) {
+	events := Random(539849534, MinRandomMachines).Events // a seed that first draws one
+	for _, lie := range events {
+		for _, e := range events {
+			if lie.Do == Lie && e.Do == IsolateReplica && e.Replica == AllReplicas && e.At <= lie.At && e.At+e.For >= lie.At+lie.For {
+				t.Errorf("%+v covers %+v", e, lie)
+			}
+		}
+	}
+}
