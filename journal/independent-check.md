@@ -46,13 +46,32 @@ Each check fails on a spoiled record. That says nothing of the load, so four fau
 One run (seed 423478) reported P6 broken: 22 s without an echo, for two pairs. The host was shared with a 40,000-machine lab run
 of higher priority. The recorder itself fell from about 400 events a second to between 1 and 160, one `status` took 11 s, and the
 pair that was examined passed lines the other way meanwhile. So the cause is taken to be the host; that is inferred, and the
-record could not prove it. The limit stayed. Clients now record their own stalls, and only that time is left out.
+record could not prove it. Clients then began to record their own stalls, and that time was left out of the limits. That was a looser
+check than the first, since a product that starves its host would be excused too. Stalls are now only named in the report.
+
+## The second pass
+
+The changes after 0.1.0 were read in the same way, and every run was made again with new seeds. The replica's early start, the
+roster's shelves and the journalled jumps gave up no fault, to reading or to four new fuzz targets.
+
+| Fault | Evidence before the fix | Fix |
+|---|---|---|
+| One replica that answered datagrams and served no link kept an empty machine empty. It was always asked first, and a change had just taken away the visit to a random replica. | found by reading; still empty after 60 s in a test | Each new plan starts at the next replica, and the visit is back once a replica has answered |
+| A flood of large frames made garbage faster than a slow collection could take it | The suite passed, at 756 of its 768 MiB. Repeated, that flood failed 2 times in 8, and 6 in 8 on 0.1.0, at up to 1,183 MiB. | Large frames from one stranger's address are paced at 16 MiB a second: 106 to 121 MiB in 16 runs |
+
+The first guess for the flood was the decoder, whose lists grew in small steps. Growing them fourfold was kept, but did not help:
+4 runs in 12 failed, at up to 1,977 MiB. The collector's trace showed marks of 0.3 to 0.6 s on the overloaded host, in each of which the
+heap grew by about 450 MB, and the next goal was twice that. The intake bounds what is held, and nothing bounded the rate. A memory limit
+for the process was not built, because the directory's size depends on the fleet. With the pace, 48 such frames at once may crowd each
+other out before they are whole, so that flood now also runs on four links.
 
 ## Not fixed
 
 - A thief who holds the coordinator can still backdate a block by up to five minutes without notice, so a cut-off time needs that
   much margin. An heir that has lost its disk, or whose clock is slow, has no word of its own: the first asks for a height, the second does not.
 - A name that a machine has never used needs a replica. A mesh address does not.
+- A machine that a liar keeps from a stolen signer's removal obeys that key's notices until it has the removal. It cannot tell them from
+  an honest signer's. One random schedule in 400 met this, and the lab reports it as a break of P6 ([lab-audit.md](lab-audit.md)).
 - Pebble reads its `OPTIONS` file whole before it refuses an oversized one. The store test leaves that file out.
 
 ## Not proved
@@ -64,6 +83,6 @@ record could not prove it. The limit stayed. Clients now record their own stalls
 - A wrong secret is refused by the command before it reaches a node. Only the flood of guesses tries the node's own check.
 - The black-box runs use userspace networking. `e2e/hosts` covers the TUN device, without these faults.
 - P6's 20 s is this check's own number. The clients redial every 4 s, so it cannot measure a shorter outage.
-- On separate hosts the partitions lasted at most 10 s, which is under the limits of P2 and P6. They show recovery, and not service
-  during a long one.
+- On separate hosts only the cut from replicas to machines outlasted P2's 60 s, and only that and the cut from signers to replicas P6's 20 s.
+- Going back from a newer version to 0.1.0 was not run.
 - A rolled-back machine is excused until it is a member again, and that needs the coordinator if it has lost its key.

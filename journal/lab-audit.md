@@ -37,7 +37,7 @@ and the tuned collector were missing from the table of differences, and are in i
 | A signer that the quorum needs fails at every step | Stricter for the victim, but it had lost the wait for the other signers and for empty queues. It now has both. |
 | The gate's allowance for a rotation | The middle key was needed. The old version and the new both had the fourth gap above. |
 | Routine updates share blocks | Its load was scaled with the pace, from 200 ms to 25 ms, so it promises less than it did, as the product does. It still fails if routine updates do not wait (77 blocks for a limit of 12), and if revocations do. |
-| The simulation's cut-off machines | Weaker. They now send traffic while they even out their heads, so nothing shows that idle cut-off machines do that within 60 s, and one seed in 1,000 had shown that they may not. The 60 s is promised only to connected machines, which are still held to gossip alone. |
+| The simulation's cut-off machines | Weaker: they sent traffic while they evened out their heads, after one seed in 1,000 had shown that idle ones may not. The product was mended later, and the first check is back. |
 
 ## Random schedules
 
@@ -55,6 +55,9 @@ run without saying anything about the product. Those overlaps are left to the si
 | 9001 | 40,000 | 1 | 4a194fb | Passed. |
 | 9002, 9003 | 40,000 | 1 | 9dd016a | Passed. |
 | 9004, 9005 | 40,000 | 1 | b1aeb7f | Passed. |
+| 4093367-4093566 | 100 | 19, beside a soak | 068465c | All passed. |
+| 539849529-539849728 | 100 | 19, beside a soak | 5a74fef | 198 passed. See below. |
+| 120029063-120029067 | 40,000 | 1, beside a soak | 5a74fef | All passed. |
 
 The guess that 38 small runs would fit on 32 cores was wrong. Each costs about 20 CPU-seconds, most of it in its 12 s of load.
 The same schedules were run again at half the crowding to tell overload from a fault, and all kept P6.
@@ -65,9 +68,18 @@ The checker rightly failed that run, and a random lie now covers a whole depot. 
 removal that was sealed between two attempts never got its receipt. It is fixed, but has no test, since it needs a race.
 
 Three of the overloaded runs failed only at one machine, which was rotating again and again. Each rotation restarts that
-machine's contacts and handshakes. On a quiet host, with round trips of 200 to 300 ms, a first contact takes 1.3 s. A machine that
-rotated about 0.8 times a second kept P6, and one that rotated 2.5 times a second broke it in 7 exchanges. This is left: a key that
-lives for less than a handshake cannot be used, and a real machine rotates weekly.
+machine's contacts and handshakes. With round trips of 200 to 300 ms, a machine that rotated 2.5 times a second broke P6 in 7
+exchanges. A new key now rests while contacts use it ([contact.md](contact.md)). Rotations that wait together then share a key,
+in the lab as at the command line. That lets a slow product lower its own load, so the report counts them.
+
+Seed 539849534 isolated all three replicas for the whole of a lie, so none was told. The generator no longer draws that. Of the last 205
+schedules it changes only this one, which then passed.
+
+Seed 539849590 reported P6 broken by one refused exchange. The thief knocked at machine 99 33 ms after the removal's receipt, with a notice.
+A liar had kept that machine at height 511, and the removal was at 517. It refused machine 5 as "revoked by a notice", had the removal
+0.13 s later, and the exchange worked 1.6 s after the refusal. The record does not name the notice's victim, so that it was machine 5 is
+inferred. At that head the key was trusted and within its budget, so the refusal was right. The checker could excuse it, or the thief could wait
+for its target, but either would ease a check after it failed. Both are as they were.
 
 ## The soak
 
@@ -81,5 +93,8 @@ samples flip between those two values from the first minute, and its lowest were
 rule was changed to the lower quartile, with the same 20%, and the same samples were judged again. The rule was changed after
 seeing the data, and the soak was not repeated. The servers' resident memory passes the rule but has not levelled off. The store's
 caches are the likely cause, and that is not proved.
+
+Twenty percent would have passed a leak of a megabyte a minute, so the rule is now 5%, which is stricter than both earlier ones but for
+counts under ten. The store's memory has been bounded since, and [lab.md](../docs/lab.md#soak) has a soak that was run under this rule.
 
 A first soak was abandoned after five minutes, because a full-size run on the same host had stalled it for up to 8 s at a time.
