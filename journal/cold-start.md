@@ -77,7 +77,7 @@ The first version of that let one replica keep a machine empty for good, by nami
 the next question on to another replica.
 
 **The stagger** is what gives P6 its margin (rows 5 and 6). A machine that had to wait for its answer spreads its dial over half that time, 2 s at most.
-The roots and the few machines with traffic get through first, and the worst recovery is no later. On separate hosts it should add up to that delay; it has not been measured there.
+The roots and the few machines with traffic get through first, and the worst recovery is no later. On 100 separate hosts the worst recovery was 5.1 s with it, against 9.6 s before all of these changes, one run each.
 
 **Pages kept as read.** An empty machine now gets runs of pages end to end, and its roster points into the message. That removed a copy and half of the allocation.
 Writing eight TLS records to the socket at a time took 0.77 to 0.88 ms of CPU for a run of pages, against 0.92 to 1.19 (`BenchmarkBulk`, on a busy host).

@@ -1,4 +1,4 @@
-# 400,000 machines on 241 hosts: one run, which broke P6
+# 400,000 machines on 241 hosts: one run that broke P6, and half of another
 
 `tenfold.json` ran once, at 7ddc765, on 241 virtual hosts of 8 cores and 32 GiB. Each held 1,660 machines with their own 10.8 MB rosters
 and real disks. P1 to P5 held, and every machine ended at the head. **P6 broke in 449 of 245,360 exchanges, and no later run shows that fixed.**
@@ -33,7 +33,7 @@ likely cause, a search upward from height 0 for machines that began empty, now g
 
 ## Made ready for a second run
 
-None of this has been run at 400,000 machines. It rests on arithmetic, benchmarks and a fleet of 5,000.
+These changes rested on arithmetic, benchmarks and a fleet of 5,000.
 
 **A lagging machine moved 20 MB to change 5,000 entries.** Those touch four pages in five, so it fetched 8.7 MB, and then wrote a snapshot of 10.8 MB. A host had 166 such machines and one disk.
 Every other machine's fsync shares that disk, and a machine answers no caller while it waits for one. That could explain both the late revocations and the busy peer, and fits the 5 s that recovery took. It is a guess.
@@ -55,3 +55,21 @@ on that thread too: a request is one run of 128 pages, well under a millisecond,
 **The cost of a run.** The history holds every machine's address, so it cannot be made without knowing the hosts. It can be made before they exist: `--late-hosts` lists them, and they are wanted only once the servers
 are ready. Workers had been provisioned 64 at a time, though the time goes on each one's own disk, so 241 hosts took four rounds. Sharing one snapshot file among a host's machines would save most of the rest, and was left
 because real disks are meant to be each machine's own.
+
+## The second run, cut off after a minute
+
+It ran at 5a74fef, on the same shape of hosts. The history took 217 s and the servers 99 s more, on 48 cores. Once the late hosts had arrived,
+set-up took 51 s. But we had allowed three minutes for 241 hosts to start and get the programs, and they took five, all of it paid for. What was left of the
+budget could not cover the whole run, so it was stopped about 65 s into the load, before the outage.
+
+The workers' unfinished records were read in place, by a script and not by the checker. They held the exchanges of the first 46 to 63 s on each host.
+
+| | First run | Second |
+|---|---|---|
+| Exchanges over 5 s, or refused | 449, all in the first 9 s | 1 of about 113,000, at 6.7 s; none refused |
+| Revocation, recovery, P1 to P5 | above | not known: a record's table of heads is written last |
+
+So the start is much better, and **P6 was still broken once.** That exchange was not examined, and the record is gone. Many hosts' slowest exchange took just over 2, 3 or
+4 s, which looks like a lost packet and a retry each second. The network reported silent links to a few hosts a minute before the load, so it may be the cause. That is a guess.
+
+A whole run needs about 300 core-hours, of which half goes on starting the hosts.
