@@ -31,6 +31,10 @@ node is behind, and arms the deadline of a half-sent frame.
 
 Known cost: after a large transfer TLS keeps its grown input buffer for the life of the link.
 
+The pool first kept eight idle goroutines for each core, for good. In a soak each stall of the host left a replica with more: 92, 208, then 273
+goroutines in all. A timer to retire the surplus was considered. Instead each goroutine ends after 64 tasks, which needs no timer, and at most 128
+wait. The cost of growing a new stack that often was not measured by itself.
+
 ## Storms
 
 The first idea was to cap the handshakes in progress. Reasoning ruled it out: clients that connect and

@@ -38,7 +38,7 @@ func (r Roster) Tags(first, count uint32) []byte {
 	var tags []byte
 	room := make([]byte, 0, MaxPageBytes)
 	for index := first; index < min(first+count, r.Pages()); index++ {
-		page := r.shelves[index/fanout].page(index%fanout, room)
+		page := r.page(index, room)
 		for size := len(page) / PageSlots * tagSlots; len(page) > 0; page = page[size:] {
 			tags = binary.BigEndian.AppendUint32(tags, crc32.Checksum(page[:size], castagnoli))
 		}
@@ -75,9 +75,9 @@ func (r Roster) Since(old Roster, limit int) (changes []Change, ok bool) {
 			if r.PageHash(index) == old.PageHash(index) && (index+1)*PageSlots <= old.slots {
 				continue
 			}
-			before = old.shelves[index/fanout].page(index%fanout, oldRoom)
+			before = old.page(index, oldRoom)
 		}
-		page := r.shelves[index/fanout].page(index%fanout, room)
+		page := r.page(index, room)
 		if len(page) != len(before) {
 			return nil, false
 		}

@@ -46,7 +46,7 @@ func (d *Draft) SetPage(index uint32, page []byte) error {
 	return nil
 }
 
-// FinishPages ends a draft made with SetPage as a roster of the given size. It
+// FinishPages ends a draft made with SetPage, AppendRun or Apply as a roster of the given size. It
 // fails if a page is missing or spare. The caller compares the root.
 func (d *Draft) FinishPages(slots uint32) (Roster, error) {
 	pages := int(PagesFor(slots))

@@ -53,7 +53,11 @@ func PagesFor(slots uint32) uint32 { return uint32((uint64(slots) + PageSlots - 
 func (r Roster) Root() [32]byte { return r.root }
 
 // Page returns the bytes of a page below Pages. They must not be changed.
-func (r Roster) Page(index uint32) []byte { return r.shelves[index/fanout].page(index%fanout, nil) }
+func (r Roster) Page(index uint32) []byte { return r.page(index, nil) }
+
+func (r Roster) page(index uint32, room []byte) []byte {
+	return r.shelves[index/fanout].page(index%fanout, room)
+}
 
 // PageHash returns the hash of a page below Pages.
 func (r Roster) PageHash(index uint32) [32]byte { return r.shelves[index/fanout].hashes[index%fanout] }
@@ -71,7 +75,7 @@ func (r Roster) Members(depot Depot) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		var room [MaxPageBytes]byte
 		for index := range r.Pages() {
-			page := r.shelves[index/fanout].page(index%fanout, room[:0])
+			page := r.page(index, room[:0])
 			for slot := index * PageSlots; slot < (index+1)*PageSlots; slot++ {
 				if depotOf(cell(page, slot)) == depot && !yield(slot) {
 					return

@@ -71,7 +71,7 @@ func (h *Host) readProbes() {
 		probe := slices.Clone(buffer[:n])
 		h.Post(func() {
 			h.probesIn.Add(-1)
-			h.onProbe(netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), probe)
+			h.onProbe(sockets.Unmap(from), probe)
 		})
 	}
 }
