@@ -79,6 +79,10 @@ the next question on to another replica.
 **The stagger** is what gives P6 its margin (rows 5 and 6). A machine that had to wait for its answer spreads its dial over half that time, 2 s at most.
 The roots and the few machines with traffic get through first, and the worst recovery is no later. On 100 separate hosts the worst recovery was 5.1 s with it, against 9.6 s before all of these changes, one run each.
 
+The stagger first applied alike to any fleet. That failed a test which gives 190 machines a second to recover, and the test's limit was raised to 3 s. That was
+wrong: so small a fleet has no crowd to thin. The test is back as it was, and the stagger is also at most 200 ms plus 0.5 ms for each slot below the machine's.
+On the Xeon host, `cold-storm.json` then recovered in 9.0, 9.6 and 9.5 s, and two runs without the bound, made afterwards, in 10.9 and 11.2. All kept P6.
+
 **Pages kept as read.** An empty machine now gets runs of pages end to end, and its roster points into the message. That removed a copy and half of the allocation.
 Writing eight TLS records to the socket at a time took 0.77 to 0.88 ms of CPU for a run of pages, against 0.92 to 1.19 (`BenchmarkBulk`, on a busy host).
 

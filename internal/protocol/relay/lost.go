@@ -21,7 +21,8 @@ const (
 	// So many datagrams come before the first knock, before each later one, and after one that was answered.
 	firstProbes, laterProbes, lastProbes = 1, 4, 4
 	// maxStagger bounds the time over which machines that waited for the replicas dial their parents.
-	maxStagger = 2 * time.Second
+	// A small fleet needs less, and a machine's slot is all that tells it of the fleet's size.
+	maxStagger, firstSlotStagger, staggerPerSlot = 2 * time.Second, 200 * time.Millisecond, 500 * time.Microsecond
 )
 
 // linksForSources starts at another replica after each answer, in case that led nowhere.
@@ -118,7 +119,8 @@ func (a *attempt) redirect(sources *wire.Sources) {
 		s.drop(s.attempts[0])
 	}
 	// All that waited are answered together. Roots, and machines with traffic, get their rosters first.
-	if stagger := min(s.slowness/2, maxStagger); a.byProbe && last.makeshift && s.slowness > probeTimeout {
+	stagger := min(s.slowness/2, maxStagger, firstSlotStagger+time.Duration(s.relay.config.Slot)*staggerPerSlot)
+	if a.byProbe && last.makeshift && s.slowness > probeTimeout {
 		s.staggeredUntil = s.relay.env.Uptime() + stagger
 		s.after(node.Jitter(s.relay.env, stagger/4, stagger), s.tryNext)
 	} else {

@@ -348,3 +348,29 @@ func TestAMachineCatchesUpFromOthersThatItsRosterDoesNotList(t *testing.T) {
 		f.expectHead("with no replica", f.machines, 45*time.Second)
 	})
 }
+
+func TestFewEmptyMachinesDialReplicasThatComeBack(t *testing.T) {
+	eachSeed(t, true, func(f *fleet) {
+		for _, n := range slices.Concat(f.replicas, f.machines) {
+			n.Crash()
+		}
+		for _, n := range f.machines {
+			n.Store = feedtest.Store{Head: f.network.Begin()}
+			n.Restart()
+		}
+		f.Run(3 * time.Second)
+		asked := 0
+		f.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+			if _, is := m.(*wire.AskSources); is {
+				asked++
+			}
+			return true
+		}
+		for _, replica := range f.replicas {
+			replica.Restart()
+		}
+		if f.expectHead("after the outage", f.machines, time.Second); asked > len(f.machines)/8 {
+			f.t.Fatalf("%d of %d machines asked on a link", asked, len(f.machines))
+		}
+	})
+}
