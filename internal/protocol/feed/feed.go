@@ -48,6 +48,8 @@ type Config struct {
 	// Fork is evidence that the node stored earlier, and Forked reports new.
 	Fork   *trust.Fork
 	Forked func(trust.Fork)
+	// Revouches is for a machine. Other nodes serve them from their store's Directory.
+	Revouches RevouchKeeper
 }
 
 // A Role is what a node wants of a link.
@@ -87,12 +89,13 @@ type Feed struct {
 	pusher
 	server
 	freshness
-	bulk        bulk
-	polls       polls
-	noticeRetry node.Timer
-	offered     []offeredNotice
-	noticedAt   time.Duration
-	watchers    []func()
+	revouchCache revouchCache
+	bulk         bulk
+	polls        polls
+	noticeRetry  node.Timer
+	offered      []offeredNotice
+	noticedAt    time.Duration
+	watchers     []func()
 }
 
 // A peer is the other end of one link.
@@ -242,6 +245,10 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.servePages(f.hear(link), &pageRequest{m.First, m})
 	case *wire.Pages, *wire.Run, *wire.Changes:
 		f.takeAnswer(f.hear(link), func(p *peer) { f.onRoster(p, m) })
+	case *wire.Revouched:
+		f.onRevouched(f.hear(link), m)
+	case *wire.AskOwn:
+		f.onAskOwn(f.hear(link))
 	case *wire.Notices:
 		f.onNotices(f.hear(link), m)
 	case *wire.Fresh:

@@ -160,11 +160,15 @@ func (f *Feed) continueJump(p *peer) {
 		f.ask(p, j.request())
 		return
 	}
-	p.asked, p.jump, p.unreadable = false, nil, false
+	revouched := p.revouched
+	p.asked, p.jump, p.unreadable, p.revouched = false, nil, false, nil
 	if !overtaken {
 		next, err := j.trail.Complete(j.draft)
 		// Tags can match by chance, and entries do not show how wide their page is. Pages are exact.
 		if p.misled = err != nil; !p.misled {
+			if len(revouched) > 0 {
+				f.config.Revouches.KeepRevouched(next, revouched)
+			}
 			err = f.advance(p, next, nil)
 		}
 		if err != nil {

@@ -49,6 +49,9 @@ type pull struct {
 	// inbox gathers the blocks of one burst, so that one seal covers them all.
 	inbox []trust.SealedBlock
 	jump  *jump
+	// revouched came with its checkpoints. askedOwn is set while it owes an answer to AskOwn.
+	revouched []trust.Credential
+	askedOwn  bool
 	// answerPosted is set while an answer waits for takeAnswer to handle it.
 	answerPosted bool
 	// unreadable is set when its blocks would not replay, perhaps because they

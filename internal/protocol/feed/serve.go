@@ -164,6 +164,9 @@ func (f *Feed) sendCheckpoints(p *peer, after uint64) {
 		answer.Checkpoints = append(answer.Checkpoints, checkpoint)
 	}
 	f.send(p, wire.Encode(&wire.Offer{}))
+	if !answer.More {
+		f.sendRevouched(p)
+	}
 	f.send(p, wire.Encode(&answer))
 }
 

@@ -51,12 +51,13 @@ type Agent struct {
 	leaving  leaving
 	await    *await // nil unless the head is below one of the machine's own updates
 
-	peers    []*livePeer // by slot
-	contacts []*contact
-	wants    []*want
-	places   places
-	names    names
-	refusals refusals
+	peers     []*livePeer // by slot
+	contacts  []*contact
+	wants     []*want
+	places    places
+	revouches revouches
+	names     names
+	refusals  refusals
 
 	lockOff bool
 }
@@ -124,6 +125,7 @@ func (a *Agent) open() error {
 		return err
 	}
 	a.loadPlaces()
+	a.loadRevouches()
 	a.loadNames()
 	a.feed = feed.New(a.env, a.verifier, &a.storage, feed.Config{
 		Fork:           a.loadFork(),
@@ -131,6 +133,7 @@ func (a *Agent) open() error {
 		Verified:       a.verified,
 		Advanced:       a.advanced,
 		NoticesChanged: a.noticesChanged,
+		Revouches:      revouchKeeper{a},
 		StoreFailed:    a.diskFailed,
 	})
 	a.feed.AnswerPolls(a.identity, a.conditions)
@@ -181,7 +184,7 @@ func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 	a.head = next
 	a.enforce(newEpoch)
 	a.locate(applied)
-	a.keepRevouches(applied)
+	a.keepReplayed(applied)
 	if !sameReplicas {
 		a.client.SetCoordinators(a.coordinators())
 	}

@@ -21,6 +21,8 @@ type coordinator struct {
 	served      *trust.State
 	notices     []trust.Notice
 	withholding bool
+	// noDirectory leaves re-vouches out of its jumps, as an older or lying replica does.
+	noDirectory bool
 	// deaf is a machine whose requests it answers, but to which it serves no feed.
 	deaf trust.PublicKey
 	// holding keeps submissions unsealed and unanswered, in held.
@@ -42,6 +44,13 @@ func (c *coordinator) boot(env node.Env) error {
 
 func (c *coordinator) State() *trust.State     { return c.served }
 func (c *coordinator) Notices() []trust.Notice { return c.notices }
+
+func (c *coordinator) Directory() *trust.Directory {
+	if c.noDirectory {
+		return nil
+	}
+	return c.net.Directory
+}
 
 func (c *coordinator) Blocks(after uint64, _ int) ([]trust.SealedBlock, error) {
 	return c.net.Blocks[after:c.served.Height()], nil

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"meshlock/internal/core/roster"
@@ -19,38 +18,14 @@ import (
 // Until that is sealed, which may be never in a depot that is cut off, it leaves
 // a signed hint with them. Whoever finds nobody at its old address asks them.
 //
-// And a re-vouch changes a credential without its machine's help. Keepers that
-// replay one hold on to it, in case the machine has to jump over that block.
+// And they hold its re-vouched credential however many others there are.
 const (
 	announceInterval = 10 * time.Second
 	errandLimit      = 3 * time.Second
 	movedVisits      = 3
 	// keepersEach is the number of keepers in the depot, and again in others.
 	keepersEach = 3
-	// neighbourhood is how many slots back a machine looks for those of other
-	// depots that it keeps.
-	neighbourhood = 64
 )
-
-// keepRevouches holds the re-vouched credentials of this machine's depot and of
-// the neighbours whose keeper it is.
-func (a *Agent) keepRevouches(applied []trust.Applied) {
-	own, table := a.self.credential, a.head.Roster
-	for i := range applied {
-		for _, effect := range applied[i].Effects {
-			k := effect.New
-			if effect.Kind != trust.KindRevouch || own == nil || k.Slot == own.Slot || a.head.Current(k) != nil {
-				continue
-			}
-			near := (own.Slot+table.Slots()-k.Slot)%table.Slots() <= neighbourhood
-			if k.Depot == own.Depot || near && slices.Contains(keepers(table, k.Slot), own.Slot) {
-				p := a.placeOf(k.Slot)
-				p.revouched = new(*k)
-				a.setPlace(p)
-			}
-		}
-	}
-}
 
 // askKeepers asks a slot's keepers what they hold of it.
 func (a *Agent) askKeepers(slot uint32, answer func(wire.Message)) {
@@ -118,8 +93,8 @@ func (a *Agent) keepWhereabouts(link node.Link, hint *wire.Whereabouts) {
 func (a *Agent) tellWhere(link node.Link, slot uint32) {
 	if p := a.placeOf(slot); p.hint != nil {
 		node.Send(link, p.hint)
-	} else if p.revouched != nil {
-		node.Send(link, &wire.Found{Credential: p.revouched})
+	} else if at := a.revouches.index(slot); at >= 0 {
+		node.Send(link, &wire.Found{Credential: &a.revouches.held[at]})
 	}
 	a.hangUp(link)
 }

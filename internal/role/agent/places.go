@@ -38,7 +38,7 @@ type place struct {
 	// worked comes from a contact with the machine itself. No hint replaces it.
 	worked netip.AddrPort
 	hint   *wire.Whereabouts
-	// revouched is that credential itself, if its machine may lack it.
+	// revouched is set only by older agents, which had no file of re-vouches.
 	revouched *trust.Credential
 }
 

@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -43,6 +44,8 @@ type self struct {
 	inRoster bool
 	gone     bool
 
+	// offered is a source's word for the credential. Only the roster can bear it out.
+	offered     *trust.Credential
 	lookup      *client.Call
 	lookupTimer node.Timer
 }
@@ -123,8 +126,16 @@ func (a *Agent) locate(applied []trust.Applied) {
 
 // successors lists what the machine's credential may have become.
 func (a *Agent) successors(applied []trust.Applied) (candidates []*trust.Credential) {
-	for _, vouched := range []*trust.Credential{a.self.credential, a.keys.revouched} {
-		for i := 0; vouched != nil && i < len(a.keys.nodeKeys); i++ {
+	vouches := []*trust.Credential{a.self.credential, a.keys.revouched, a.self.offered}
+	if at := a.revouches.index(a.self.credential.Slot); at >= 0 {
+		vouches = append(vouches, new(a.revouches.held[at]))
+	}
+	for _, vouched := range vouches {
+		if vouched == nil {
+			continue
+		}
+		candidates = append(candidates, vouched)
+		for i := range a.keys.nodeKeys {
 			rotated := *vouched
 			rotated.Claim = a.keys.nodeKeys[i].claim
 			candidates = append(candidates, &rotated)
@@ -168,7 +179,7 @@ func (a *Agent) succeed(next *trust.Credential) bool {
 }
 
 // lookUpSelf fetches the credential that the machine cannot work out: after a
-// re-vouch that it jumped over, a restored disk, or a clone's rotation.
+// restored disk, a clone's rotation, or a jump that left out its re-vouch.
 func (a *Agent) lookUpSelf() {
 	if a.self.inRoster || a.self.gone {
 		return
@@ -181,12 +192,22 @@ func (a *Agent) lookUpSelf() {
 				a.foundSelf(found.Credential)
 			}
 		})
+		relay.Visit(a.env, a.feed, awaitVisits)
 	}
+	a.feed.AskOwn()
 	a.later(&a.self.lookupTimer, keepersDelay, a.lookUpSelf)
 }
 
+// foundSelf tries a credential, and its vouch with each of the machine's keys. The
+// next head tries it too.
 func (a *Agent) foundSelf(found *trust.Credential) bool {
-	if found == nil || a.self.inRoster || a.self.gone || !a.succeed(found) {
+	if found == nil || a.self.credential == nil || a.self.gone {
+		return false
+	}
+	if a.self.offered = found; a.self.inRoster {
+		return false
+	}
+	if a.locate(nil); !a.self.inRoster && !a.self.gone {
 		return false
 	}
 	a.reconsider()

@@ -1,0 +1,118 @@
+package feed
+
+import (
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
+
+// A re-vouch changes a credential without its machine, and the roster holds only a
+// fingerprint. So a jump carries the re-vouched credentials: the asker's own, and
+// others for it to hand on when it serves a jump in turn.
+
+// A RevouchKeeper holds them for a node that has no directory.
+type RevouchKeeper interface {
+	// Revouched returns those held, the most worth passing on first.
+	Revouched() []trust.Credential
+	// KeepRevouched gets a source's, unchecked. The head that should prove them
+	// is the stored one, or is about to be adopted.
+	KeepRevouched(head *trust.State, offered []trust.Credential)
+}
+
+// revouchCache spares a crowd of jumps from each walking the directory.
+type revouchCache struct {
+	height      uint64
+	credentials []trust.Credential
+}
+
+func (f *Feed) directory() *trust.Directory {
+	if store, ok := f.store.(interface{ Directory() *trust.Directory }); ok {
+		return store.Directory()
+	}
+	return nil
+}
+
+func (f *Feed) heldRevouched() []trust.Credential {
+	if keeper := f.config.Revouches; keeper != nil {
+		return keeper.Revouched()
+	}
+	state, directory, cache := f.State(), f.directory(), &f.revouchCache
+	anyRemoved := slices.ContainsFunc(state.Authority().Signers, func(s trust.Signer) bool { return s.HandOver != nil })
+	if directory != nil && anyRemoved && cache.height != state.Height() {
+		*cache = revouchCache{height: state.Height()}
+		for k := range directory.Credentials() {
+			if k.Vouched > k.Admitted {
+				cache.credentials = append(cache.credentials, *k)
+			}
+		}
+	}
+	return cache.credentials
+}
+
+// credentialOf returns the peer's own credential, if this node has it.
+func (f *Feed) credentialOf(p *peer) *trust.Credential {
+	if directory := f.directory(); directory != nil {
+		return directory.ByIdentity(p.link.Peer())
+	}
+	held := f.heldRevouched()
+	if i := slices.IndexFunc(held, func(k trust.Credential) bool { return k.Identity == p.link.Peer() }); i >= 0 {
+		return &held[i]
+	}
+	return nil
+}
+
+// sendRevouched puts the peer's own first and then its depot's, in case there are too many.
+func (f *Feed) sendRevouched(p *peer) {
+	held := f.heldRevouched()
+	if len(held) == 0 {
+		return
+	}
+	own := f.credentialOf(p)
+	rank := func(k *trust.Credential) int {
+		switch {
+		case own == nil || k.Depot != own.Depot:
+			return 2
+		case k.Identity != own.Identity:
+			return 1
+		}
+		return 0
+	}
+	var m wire.Revouched
+	for turn := range 3 {
+		for i := range held {
+			if len(m.Credentials) < wire.MaxRevouched && rank(&held[i]) == turn {
+				m.Credentials = append(m.Credentials, held[i])
+			}
+		}
+	}
+	f.send(p, wire.Encode(&m))
+}
+
+// AskOwn asks every neighbour for this machine's credential.
+func (f *Feed) AskOwn() {
+	frame := wire.Encode(&wire.AskOwn{})
+	for _, p := range f.peers {
+		p.askedOwn = true
+		f.send(p, frame)
+	}
+}
+
+func (f *Feed) onAskOwn(p *peer) {
+	if own := f.credentialOf(p); own != nil && p.link.Backlog() <= maxUnread {
+		f.send(p, wire.Encode(&wire.Revouched{Credentials: []trust.Credential{*own}}))
+	}
+}
+
+func (f *Feed) onRevouched(p *peer, m *wire.Revouched) {
+	if f.config.Revouches == nil {
+		return
+	}
+	if p.asked && (p.jump == nil || p.jump.draft == nil) {
+		p.revouched = m.Credentials
+	}
+	if p.askedOwn {
+		p.askedOwn = false
+		f.config.Revouches.KeepRevouched(f.State(), m.Credentials)
+	}
+}

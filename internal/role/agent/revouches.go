@@ -1,0 +1,122 @@
+package agent
+
+import (
+	"slices"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent/store"
+)
+
+const (
+	revouchesFile = "revouches"
+	// maxRevouches bounds those held. Beyond what one jump carries, only those of
+	// the depot and of the machines whose keeper this is are added.
+	maxRevouches = 1024
+	// neighbourhood is how many slots back a machine looks for those of other
+	// depots that it keeps.
+	neighbourhood = 64
+)
+
+// revouches holds re-vouched credentials, nearest first. A machine that has jumped over
+// its re-vouch cannot work out its credential, nor even which of its keys is current.
+type revouches struct {
+	held  []trust.Credential
+	retry node.Timer
+}
+
+func (r *revouches) Code(c *codec.Coder) { codec.List(c, &r.held, maxRevouches) }
+
+func (r *revouches) index(slot uint32) int {
+	return slices.IndexFunc(r.held, func(k trust.Credential) bool { return k.Slot == slot })
+}
+
+// loadRevouches also takes those that an older agent kept with its addresses.
+func (a *Agent) loadRevouches() {
+	r := &a.revouches
+	if store.Load(a.cfg.Disk, revouchesFile, r) != nil {
+		r.held = nil // other machines have them too
+	}
+	for _, p := range a.places.known {
+		if p.revouched != nil && r.index(p.slot) < 0 && len(r.held) < maxRevouches {
+			r.held = append(r.held, *p.revouched)
+		}
+	}
+}
+
+// keepReplayed takes the re-vouches of new blocks, and follows those machines' rotations.
+func (a *Agent) keepReplayed(applied []trust.Applied) {
+	var changed []trust.Credential
+	for i := range applied {
+		for _, effect := range applied[i].Effects {
+			if k := effect.New; k != nil && k.Vouched > k.Admitted {
+				changed = append(changed, *k)
+			}
+		}
+	}
+	a.keepRevouches(a.head, changed)
+}
+
+// keepRevouches stores those that a head proves, before that head is stored.
+func (a *Agent) keepRevouches(head *trust.State, offered []trust.Credential) {
+	if len(offered) == 0 {
+		return
+	}
+	r, changed := &a.revouches, false
+	r.held = slices.DeleteFunc(r.held, func(k trust.Credential) bool { return k.Admitted <= head.Height() && !head.Holds(k.Target()) })
+	for i := range offered {
+		k := &offered[i]
+		if k.Vouched <= k.Admitted || head.Current(k) != nil {
+			continue
+		}
+		switch at := r.index(k.Slot); {
+		case at >= 0 && (r.held[at] == *k || r.held[at].Vouched > k.Vouched):
+			continue
+		case at >= 0:
+			r.held[at] = *k
+		case a.near(head, k):
+			r.held = slices.Insert(r.held[:min(len(r.held), maxRevouches-1)], 0, *k)
+		case len(r.held) < wire.MaxRevouched:
+			r.held = append(r.held, *k)
+		default:
+			continue
+		}
+		changed = true
+	}
+	if changed {
+		a.saveRevouches()
+	}
+}
+
+func (a *Agent) saveRevouches() {
+	if err := store.Save(a.cfg.Disk, revouchesFile, &a.revouches); err != nil {
+		a.diskFailed(err)
+		a.later(&a.revouches.retry, upkeepDelay, a.saveRevouches)
+	}
+}
+
+// near reports whether a machine is of this one's depot, or has it for a keeper.
+func (a *Agent) near(head *trust.State, k *trust.Credential) bool {
+	own, table := a.self.credential, head.Roster
+	if own == nil {
+		return false
+	}
+	return k.Depot == own.Depot ||
+		(own.Slot+table.Slots()-k.Slot)%table.Slots() <= neighbourhood && slices.Contains(keepers(table, k.Slot), own.Slot)
+}
+
+// revouchKeeper is the feed's view of them.
+type revouchKeeper struct{ *Agent }
+
+func (a revouchKeeper) Revouched() []trust.Credential { return a.revouches.held }
+
+func (a revouchKeeper) KeepRevouched(head *trust.State, offered []trust.Credential) {
+	if a.storage.onPinnedPath(head) {
+		a.keepRevouches(head, offered)
+	}
+	if i := slices.IndexFunc(offered, func(k trust.Credential) bool { return k.Identity == a.identity.Public() }); i >= 0 {
+		a.foundSelf(new(offered[i]))
+	}
+}

@@ -1,0 +1,76 @@
+package agent_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/role/agent"
+)
+
+// loseInMidRotation leaves a machine off, with its rotation submitted and not sealed.
+func (f *fleet) loseInMidRotation(m *machine) trust.Update {
+	f.holding = true
+	m.Rotate(func(agent.Rotation, error) {})
+	f.await(time.Second, "the submission", func() bool { return len(f.held) == 1 })
+	m.node.PowerOff()
+	return f.held[0]
+}
+
+func TestJumpOverARevouchLandsOnTheKeyThatTheLogNames(t *testing.T) {
+	for _, sealed := range []string{"before", "after", "never"} {
+		for _, source := range []string{"replayed", "jumped"} {
+			t.Run(fmt.Sprintf("rotation sealed %s, source %s", sealed, source), func(t *testing.T) {
+				f := newFleet(t, 1, 1)
+				other, cutOff := f.machines[0], f.net.State.Height()
+				m := f.enrol(3, "south", 1)[0]
+				rotation := f.loseInMidRotation(m)
+				if source == "jumped" {
+					other.node.PowerOff()
+				}
+				if sealed == "before" {
+					must(f.seal(rotation))
+				}
+				f.commit(f.net.Remove(3, 1, cutOff, true, f.net.Revouch(2, m.keys)))
+				if f.world.Run(100 * time.Millisecond); sealed == "after" {
+					must(f.seal(rotation))
+					f.world.Run(3 * time.Second)
+				}
+				f.churn(300)
+				other.powerCycle()
+				f.awaitHead(other)
+				f.replica.PowerOff()
+				other.powerCycle()
+
+				m.powerCycle()
+				f.world.RunUntil(30*time.Second, func() bool { return m.Status().Head == f.net.State.Head() })
+				if want := f.net.Credential(m.keys); !m.atHead() || m.tunnel.key != want.NodeKey {
+					t.Fatalf("at height %d it is %s, or not on the key of generation %d", m.Status().Head.Height, m.Status().Standing, want.Generation)
+				}
+				f.talk(m, other)
+			})
+		}
+	}
+}
+
+func TestRevouchThatAJumpLeftOutComesFromAnyMachine(t *testing.T) {
+	f := newFleet(t, 2, 5)
+	holder, cutOff := f.machines[4], f.net.State.Height() // too far from it to be a keeper
+	m := f.enrol(3, "south", 1)[0]
+	must(f.seal(f.loseInMidRotation(m)))
+	f.commit(f.net.Remove(3, 1, cutOff, true, f.net.Revouch(2, m.keys)))
+	f.awaitHead(holder)
+	for _, other := range f.machines[:5] {
+		other.node.PowerOff()
+	}
+	f.churn(300)
+	f.noDirectory, f.tamper = true, func(*trust.Credential) *trust.Credential { return nil }
+	m.powerCycle()
+	f.await(10*time.Second, "the jump", func() bool { return m.Status().Head == f.net.State.Head() })
+	if !m.is(agent.StandingCatchingUp) {
+		t.Fatalf("without its credential it is %s", m.Status().Standing)
+	}
+	holder.powerCycle()
+	f.talk(holder, m)
+}
