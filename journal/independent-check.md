@@ -21,7 +21,7 @@ bad-input tests. Most came from asking what a *stranger* or a *slow* liar can do
 | One address could use up the requests of all who are not signers, and so stop joins and rotations | reasoned; the flood of look-ups did not reach that rate | Each address has a small allowance of its own |
 | Every refused answer was logged | reasoned | One line a second |
 | SOCKS and `ping` by name needed a replica whenever the peer was not live (P6). The black-box run missed it, because the peer that had not restarted always dialled first. | reasoned, then kept as a test | Names that have worked are kept on disk |
-| `--cut-off 36h` trusted the coordinator's dates, so a thief who held it too could backdate admissions and keep them in. The manual only warned. Refusing to vote on a wrong date would make sealing depend on clocks. | reasoned, then kept as a test | A signer notes the blocks that reach it over five minutes after their dates, and refuses a time that depends on them |
+| `--cut-off 36h` trusted the coordinator's dates, so a thief who held it too could backdate admissions and keep them in. The manual only warned. Refusing to vote on a wrong date would make sealing depend on clocks. | reasoned, then kept as a test | A signer notes the blocks that reach it over five minutes after their dates, and refuses a time that depends on them. [cut-off-times.md](cut-off-times.md) closes those five minutes. |
 | `enable --hash` took a spent secret's hash, which leaves the lock off | reasoned, then kept as a test | Refused |
 | A machine read a damaged file whole | 2,086 MiB for a 2 GiB file of heads | It reads 384 MiB at most |
 | Damaged keys could ask scrypt for 4 GiB, and a small backup could fill the disk | reasoned, then kept as tests | Both are capped |
@@ -67,8 +67,6 @@ other out before they are whole, so that flood now also runs on four links.
 
 ## Not fixed
 
-- A thief who holds the coordinator can still backdate a block by up to five minutes without notice, so a cut-off time needs that
-  much margin. An heir that has lost its disk, or whose clock is slow, has no word of its own: the first asks for a height, the second does not.
 - A name that a machine has never used needs a replica. A mesh address does not.
 - A machine that a liar keeps from a stolen signer's removal obeys that key's notices until it has the removal. It cannot tell them from
   an honest signer's. One random schedule in 400 met this, and the lab reports it as a break of P6 ([lab-audit.md](lab-audit.md)).

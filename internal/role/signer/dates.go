@@ -11,21 +11,61 @@ import (
 	"meshlock/internal/edge/kv"
 )
 
-// A block's date is the coordinator's word, and a thief who holds that too could
-// date its admissions before the cut-off. So a signer notes the blocks that reach
-// it long after their dates, and takes no time as a cut-off that depends on them.
-const lateAfter = 5 * time.Minute
+// A block's date is the coordinator's word, and a thief who holds that too could date its
+// admissions before the cut-off. So a signer keeps its own record of when blocks came, and
+// a cut-off that is given as a time covers only blocks that the signer held by then.
+const (
+	// lateAfter divides the work. Blocks that come later than this after their dates are
+	// noted as late. So the others' dates are good to within it, and arrivals settle the rest.
+	lateAfter = 5 * time.Minute
+	// mostLead bounds how far, and for how long, a coordinator's clock can put a signer's forward.
+	mostLead = 24 * time.Hour
+)
 
 // ErrLateBlocks means that a cut-off cannot be found from a time.
 var ErrLateBlocks = errors.New("blocks dated before that time reached this signer only after it, so their dates may be false")
+
+// A lead is the furthest that the coordinator's clock has lately been ahead of the signer's.
+// Arrivals are timed by the faster of the two, since a slow clock would hide backdating.
+type lead struct {
+	by    time.Duration
+	until time.Duration // an uptime
+}
+
+// heardTime takes the coordinator's word for the time, and returns the latest that it may be.
+func (s *Signer) heardTime(unixMilli uint64) time.Time {
+	now, uptime := s.env.Now(), s.env.Uptime()
+	if by := min(time.UnixMilli(int64(unixMilli)).Sub(now), mostLead); by >= s.lead.by || uptime > s.lead.until {
+		s.lead = lead{max(by, 0), uptime + mostLead}
+	}
+	return now.Add(s.lead.by)
+}
+
+func arrivalKey(height uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(arrivalPrefix), height)
+}
 
 func lateKey(t time.Time) []byte {
 	return binary.BigEndian.AppendUint64([]byte(latePrefix), uint64(max(t.Unix(), 0)/60))
 }
 
-// noteLate keeps the height of the first late block in each minute of the signer's own clock.
-func (s *Signer) noteLate(applied []trust.Applied) {
-	now := s.env.Now()
+// noteArrival records when blocks came. A cut-off bears only on vouches, so other blocks need no row.
+func (s *Signer) noteArrival(applied []trust.Applied) {
+	if len(applied) == 0 {
+		return
+	}
+	last := &applied[len(applied)-1].Header
+	now := s.heardTime(last.Time)
+	s.noteLate(applied, now)
+	if slices.ContainsFunc(s.state().Summary.Tallies, func(t trust.Tally) bool { return t.LastVouch >= applied[0].Header.Height }) {
+		var batch kv.Batch
+		batch.Set(arrivalKey(last.Height), binary.BigEndian.AppendUint64(nil, uint64(max(now.UnixMilli(), 0))))
+		_ = s.fatal(s.cfg.DB.WriteUnsynced(&batch)) // a lost row only moves a cut-off back
+	}
+}
+
+// noteLate keeps the height of the first late block in each minute.
+func (s *Signer) noteLate(applied []trust.Applied, now time.Time) {
 	i := slices.IndexFunc(applied, func(b trust.Applied) bool { return now.Sub(time.UnixMilli(int64(b.Header.Time))) > lateAfter })
 	if i < 0 {
 		return
@@ -35,6 +75,25 @@ func (s *Signer) noteLate(applied []trust.Applied) {
 		batch.Set(lateKey(now), binary.BigEndian.AppendUint64(nil, applied[i].Header.Height))
 		_ = s.write(&batch) // a failure ends the signer
 	}
+}
+
+// heldAt returns a height that the signer had reached before a time. It is at or after
+// the last vouch that the signer has seen come by then, and before any that came later.
+func (s *Signer) heldAt(t time.Time) (uint64, error) {
+	height, err := s.ledger.HeightAt(t.Add(-lateAfter))
+	if err == nil {
+		err = s.cfg.DB.Scan(arrivalKey(height+1), kv.PrefixEnd([]byte(arrivalPrefix)), func(key, row []byte) bool {
+			held := len(key) == len(arrivalKey(0)) && len(row) == 8 && int64(binary.BigEndian.Uint64(row)) < t.UnixMilli()
+			if held {
+				height = binary.BigEndian.Uint64(key[len(arrivalPrefix):])
+			}
+			return held
+		})
+	}
+	if err := s.fatal(err); err != nil {
+		return 0, err
+	}
+	return height, s.checkDates(height, t)
 }
 
 // checkDates refuses a height that was found from a time, if a block up to it came late and after that time.
@@ -47,7 +106,7 @@ func (s *Signer) checkDates(height uint64, t time.Time) error {
 		return false
 	})
 	if s.fatal(err) == nil && first <= height {
-		return fmt.Errorf("%w: they begin at height %d; read `meshlock log` and give a height", ErrLateBlocks, first)
+		return fmt.Errorf("%w: they begin at height %d; use a signer that was running then, or give a height below that", ErrLateBlocks, first)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/proposal"
+	"meshlock/internal/edge/kv"
 )
 
 func TestBackdatedBlocksCannotMoveACutOff(t *testing.T) {
@@ -25,4 +26,43 @@ func TestBackdatedBlocksCannotMoveACutOff(t *testing.T) {
 	c.settle()
 	c.want(remove(theft), ErrLateBlocks)
 	c.check(remove(theft.Add(2 * time.Hour)))
+}
+
+// The coordinator's clock has been set back, but by too little for its block to be late.
+func TestACutOffCoversOnlyWhatTheHeirHeldByThen(t *testing.T) {
+	for name, test := range map[string]struct {
+		heirsClock time.Duration
+		wiped      bool
+	}{
+		"a sound heir":               {},
+		"a slow clock":               {heirsClock: -3 * time.Minute},
+		"a clock slow by hours":      {heirsClock: -5 * time.Hour},
+		"a disk lost after the fact": {wiped: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4)
+			heir := c.signers[0]
+			heir.node.Skew = test.heirsClock
+			honest := c.enrol(3, 1)[0]
+			c.settle()
+			theft := c.signers[1].env.Now().Add(time.Second)
+			c.await("the theft", func() bool { return c.signers[1].env.Now().After(theft) })
+			for _, r := range c.replicas {
+				r.node.Skew = -2 * time.Minute
+			}
+			intruder := c.enrol(3, 1)[0]
+			c.settle()
+			if test.wiped {
+				heir.restartWith(kv.NewMemory())
+				c.settle()
+			}
+			c.enact(Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: c.head().Authority().Signers[3].Name, Stolen: true, Before: theft}}}}, 0, 1, 2)
+			if c.gate(intruder) == nil {
+				t.Error("the thief's machine is still in")
+			}
+			if err := c.gate(honest); err != nil && !test.wiped {
+				t.Errorf("a machine from before the theft is out: %v", err)
+			}
+		})
+	}
 }

@@ -47,7 +47,6 @@ func (s *Signer) handOver(next *trust.Authority, r *proposal.Removal) error {
 // cutOffFor picks a retiring signer's last vouch rather than the head, so that
 // the proposal stays the same while the log grows.
 func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, error) {
-	var err error
 	height := s.state().Summary.Tallies[id].LastVouch
 	switch given := r.CutOff != nil || !r.Before.IsZero(); {
 	case !r.Stolen && given:
@@ -56,18 +55,17 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 	case !given || r.CutOff != nil && !r.Before.IsZero():
 		return trust.Head{}, errors.New("a stolen signer needs one cut-off from before the theft: a height or a time")
 	case r.CutOff == nil:
-		if height, err = s.ledger.HeightAt(r.Before); err == nil {
-			if err := s.checkDates(height, r.Before); err != nil {
-				return trust.Head{}, err
-			}
+		var err error
+		if height, err = s.heldAt(r.Before); err != nil {
+			return trust.Head{}, err
 		}
 	case *r.CutOff > s.state().Height():
 		return trust.Head{}, fmt.Errorf("%w: %d is above the head, %d", trust.ErrUnknownCutOff, *r.CutOff, s.state().Height())
 	default:
 		height = *r.CutOff
 	}
-	head, headErr := s.ledger.HeadAt(height)
-	return head, s.fatal(errors.Join(err, headErr))
+	head, err := s.ledger.HeadAt(height)
+	return head, s.fatal(err)
 }
 
 // mayVouch says why the signer vouches for nobody, if that is so.

@@ -72,6 +72,7 @@ type Signer struct {
 	drains    []*drain
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
+	lead        lead
 	presence    presence
 	postage     map[route]*rate.Limiter
 	visits      visits
@@ -151,7 +152,7 @@ func (s *Signer) fatal(err error) error {
 
 // advanced follows a new durable head.
 func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
-	s.noteLate(applied)
+	s.noteArrival(applied)
 	s.advanceVoter(next)
 	s.client.SetCoordinators(s.coordinators())
 	s.settleSequences(applied)

@@ -17,6 +17,7 @@ const (
 	tokenPrefix    = "St" // by token key: a tokenRecord
 	proposalPrefix = "Sp" // by digest: a held proposal
 	latePrefix     = "Sl" // by minute: the first block that came long after its date
+	arrivalPrefix  = "Sa" // by height: when the signer came to hold a vouch
 )
 
 func rowKey(prefix string, id [32]byte) []byte { return append([]byte(prefix), id[:]...) }

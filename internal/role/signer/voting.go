@@ -143,6 +143,7 @@ func (s *Signer) adoptChecked(blocks []trust.SealedBlock) {
 }
 
 func (s *Signer) signBeacon(link node.Link, m *wire.BeaconRequest) {
+	s.heardTime(m.Time)
 	skew := s.env.Now().Sub(time.UnixMilli(int64(m.Time))).Abs()
 	if s.voting.voter.Ready() && m.Head == s.state().Head() && skew <= beaconSkew {
 		beacon := trust.Beacon{Head: m.Head, Time: m.Time}
