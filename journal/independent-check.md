@@ -24,6 +24,7 @@ bad-input tests. Most came from asking what a *stranger* or a *slow* liar can do
 | `--cut-off 36h` trusted the coordinator's dates, so a thief who held it too could backdate admissions and keep them in. The manual only warned. Refusing to vote on a wrong date would make sealing depend on clocks. | reasoned, then kept as a test | A signer notes the blocks that reach it over five minutes after their dates, and refuses a time that depends on them. [cut-off-times.md](cut-off-times.md) closes those five minutes. |
 | `enable --hash` took a spent secret's hash, which leaves the lock off | reasoned, then kept as a test | Refused |
 | A machine read a damaged file whole | 2,086 MiB for a 2 GiB file of heads | It reads 384 MiB at most |
+| Pebble read an oversized `OPTIONS` file whole, and the store test left that file out | the test, with that file put back | One over 1 MiB counts as damage |
 | Damaged keys could ask scrypt for 4 GiB, and a small backup could fill the disk | reasoned, then kept as tests | Both are capped |
 
 For the flood, two other fixes were weighed and not built. Closing a link at its first bad signature does nothing about requests
@@ -73,7 +74,6 @@ other out before they are whole, so that flood now also runs on four links.
 - Simulation seed 361591 fails P4 ([simulation.md](../docs/simulation.md#the-long-run)). That the re-vouch in its log covered this machine is inferred.
   The run stops at the failure, so it does not show the machine recovering. Neither the agent nor the check was changed.
 - The second of two soaks failed on one signer's memory, by 5.4% against 5%. The cause was not looked for, and the rule stayed.
-- Pebble reads its `OPTIONS` file whole before it refuses an oversized one. The store test leaves that file out.
 
 ## Not proved
 

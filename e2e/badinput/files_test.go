@@ -162,8 +162,7 @@ func TestEveryDamagedStoreIsMendedOrReported(t *testing.T) {
 		good := node.Dir.Path("good")
 		must(t, os.CopyFS(good, os.DirFS(node.Dir.Data())))
 		for _, file := range harness.Must(os.ReadDir(good))(t) {
-			// Pebble reads its options whole, however long they are, before it refuses them.
-			if harness.Must(file.Info())(t).Size() == 0 || strings.HasPrefix(file.Name(), "OPTIONS") {
+			if harness.Must(file.Info())(t).Size() == 0 {
 				continue
 			}
 			eachDamage(t, node.Name+" "+file.Name(), filepath.Join(node.Dir.Data(), file.Name()), func(t *testing.T) {
