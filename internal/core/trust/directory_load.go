@@ -5,7 +5,8 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
+
+	"meshlock/internal/core/parallel"
 )
 
 // A node that starts waits for its directory, so loading uses up to half of the cores.
@@ -58,22 +59,15 @@ func (d *Directory) Check(s *State) error {
 		return ErrWrongState.with("the directory has %d machines of %d ever admitted, and the head %d of %d",
 			current, ever, s.Summary.Machines, s.Summary.Admissions)
 	}
-	var checking sync.WaitGroup
-	var wrong atomic.Bool
-	part := len(d.slots)/max(1, runtime.GOMAXPROCS(0)/2) + 1
-	for first := 0; first < len(d.slots); first += part {
-		checking.Go(func() {
-			for slot := first; slot < min(first+part, len(d.slots)); slot++ {
-				if !d.agrees(s, uint32(slot)) {
-					wrong.Store(true)
-				}
+	parts := max(1, runtime.GOMAXPROCS(0)/2)
+	return parallel.Each(parts, parts, func(part int) error {
+		for slot := len(d.slots) * part / parts; slot < len(d.slots)*(part+1)/parts; slot++ {
+			if !d.agrees(s, uint32(slot)) {
+				return ErrWrongState.with("the directory's credential in slot %d is not the roster's", slot)
 			}
-		})
-	}
-	if checking.Wait(); wrong.Load() {
-		return ErrWrongState.with("a credential in the directory is not the roster's")
-	}
-	return nil
+		}
+		return nil
+	})
 }
 
 func (d *Directory) agrees(s *State, slot uint32) bool {

@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"testing"
 
+	"meshlock/internal/core/parallel"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/lab/parallel"
 	"meshlock/internal/lab/record"
 )
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/parallel"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/lab/parallel"
 )
 
 // A signature is one that the log relies on. The checker spells out the signed

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"meshlock/internal/lab/parallel"
+	"meshlock/internal/core/parallel"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/report"
 	"meshlock/internal/lab/scenario"

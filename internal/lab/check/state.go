@@ -1,8 +1,8 @@
 package check
 
 import (
+	"meshlock/internal/core/parallel"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/lab/parallel"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
 )

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meshlock/internal/core/parallel"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
-	"meshlock/internal/lab/parallel"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/protocol/ledger"

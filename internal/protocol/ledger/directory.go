@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 
+	"meshlock/internal/core/parallel"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 )
@@ -97,7 +98,7 @@ func (l *Ledger) loadDirectory(r reader, head *trust.State) (*Loaded, error) {
 	loaded := &Loaded{height: head.Height(), directory: trust.NewDirectory(head, l.isSealed)}
 	loads := []func(reader, *trust.State) error{loaded.loadCredentials, loaded.loadFormer, loaded.loadTokens}
 	together := min(len(loads), int(partsFor(head.Summary.Admissions)))
-	if err := each(len(loads), together, func(i int) error { return loads[i](r, head) }); err != nil {
+	if err := parallel.Each(len(loads), together, func(i int) error { return loads[i](r, head) }); err != nil {
 		return nil, err
 	}
 	if err := loaded.directory.Check(head); err != nil {

@@ -1,12 +1,10 @@
 package ledger
 
 import (
-	"errors"
 	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"meshlock/internal/core/parallel"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 )
@@ -49,25 +47,11 @@ func formerBounds(head *trust.State) [][]byte {
 // gather returns what visit makes of a table's rows, in their order.
 func gather[T any](r reader, bounds [][]byte, visit func(found *[]T, key, row []byte) error) ([]T, error) {
 	parts := make([][]T, len(bounds)-1)
-	err := each(len(parts), max(1, runtime.GOMAXPROCS(0)/coreShare), func(i int) error {
+	err := parallel.Each(len(parts), runtime.GOMAXPROCS(0)/coreShare, func(i int) error {
 		var found []T
 		err := r.scanTo(bounds[i], bounds[i+1], func(key, row []byte) error { return visit(&found, key, row) })
 		parts[i] = found
 		return err
 	})
 	return slices.Concat(parts...), err
-}
-
-// each runs jobs, so many at a time, and returns their errors in order.
-func each(jobs, together int, do func(job int) error) error {
-	failures := make([]error, jobs)
-	var running errgroup.Group
-	running.SetLimit(together)
-	for i := range jobs {
-		running.Go(func() error {
-			failures[i] = do(i)
-			return nil
-		})
-	}
-	return errors.Join(running.Wait(), errors.Join(failures...))
 }
