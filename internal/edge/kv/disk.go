@@ -14,10 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Pebble's memory is two memtables, and a cache that gets what they leave of
-// cacheBytes. The kernel caches the files too, so a small one does.
+// Pebble's memory is two memtables, and a cache that gets what they leave of cacheBytes.
+// The kernel caches the files too, so a small one does. A larger one would fill for
+// hours, and the static build has it on Go's heap, where each byte costs two.
 const (
-	cacheBytes = 12 << 20
+	// cacheBytes leaves 512 KiB beside the two memtables of 4 MiB that small writes come to.
+	cacheBytes = 8<<20 + 512<<10
 	// memtableBytes is for bursts, whose writes replace each other's roster pages.
 	memtableBytes = 16 << 20
 	// Pebble doubles each memtable that fills, however slowly, so a quiet node would grow

@@ -35,3 +35,24 @@ func TestOnlyLargeWritesGrowTheMemtables(t *testing.T) {
 		t.Errorf("a burst got a memtable of only %d bytes", size)
 	}
 }
+
+func TestTheCacheStaysSmallAsTheStoreGrows(t *testing.T) {
+	disk, err := OpenOn(vfs.NewMem(), "db")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer disk.Close()
+	for row := range uint64(3000) {
+		var batch Batch
+		batch.Set(binary.BigEndian.AppendUint64(nil, row), make([]byte, 7<<10))
+		if err := disk.Write(&batch); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := disk.Get(binary.BigEndian.AppendUint64(nil, row/2)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if size := disk.db.Metrics().BlockCache.Size; size > 1<<20 {
+		t.Errorf("the cache grew to %d bytes", size)
+	}
+}

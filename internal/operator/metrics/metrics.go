@@ -40,7 +40,8 @@ func NewServer(source Source) *http.Server {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{source}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(limitGathers(registry), promhttp.HandlerOpts{}))
+	// A compressor takes 800 kB, of which the pool may keep one for each core, to save a few kB.
+	mux.Handle("GET /metrics", promhttp.HandlerFor(limitGathers(registry), promhttp.HandlerOpts{DisableCompression: true}))
 	mux.HandleFunc("GET /healthz", check(source, func(*control.Status) bool { return true }))
 	mux.HandleFunc("GET /readyz", check(source, func(s *control.Status) bool { return s.Ready }))
 	return &http.Server{
