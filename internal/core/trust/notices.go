@@ -8,7 +8,8 @@ import (
 )
 
 // Notices is the set of notices that a node holds. The zero value is empty.
-// Its methods take the node's head, and Prune must follow each new one.
+// Its methods take the node's head, and Prune must follow each new one. Denies
+// and Void need not wait for that, since a head is enforced before it is stored.
 //
 // A signer's lone notices count against its revocation budget until the log
 // settles them. Once more are known than the budget allows, they are all void,
@@ -158,12 +159,17 @@ func (set *Notices) overflowed(s *State, id SignerID) bool {
 
 // Void reports whether a signer's lone notices have no effect.
 func (set *Notices) Void(s *State, id SignerID) bool {
+	unsettled := 0
 	for i := range set.held {
-		if handOver := set.held[i].removes(id); handOver != nil && handOver.Stolen {
+		n := &set.held[i].Notice
+		if handOver := n.removes(id); handOver != nil && handOver.Stolen && n.open(s) {
 			return true
 		}
+		if n.Kind == NoticeRevoke && n.Signer == id && n.open(s) {
+			unsettled++
+		}
 	}
-	return set.Unsettled(id) > s.Authority().budget(s.Summary.Tallies[id])
+	return unsettled > s.Authority().budget(s.Summary.Tallies[id])
 }
 
 // Suspends reports whether a notice removes a signer that the log still trusts.
@@ -178,7 +184,7 @@ func (set *Notices) Denies(s *State, k *Credential) error {
 		n := &set.held[i].Notice
 		switch n.Kind {
 		case NoticeRevoke, NoticeApproved:
-			if slices.Contains(n.Targets, target) && (n.Kind == NoticeApproved || !set.Void(s, n.Signer)) {
+			if slices.Contains(n.Targets, target) && n.open(s) && (n.Kind == NoticeApproved || !set.Void(s, n.Signer)) {
 				return ErrRevokedByNotice
 			}
 		case NoticeRemoval:

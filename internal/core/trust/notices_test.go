@@ -138,3 +138,16 @@ func TestOnlyACurrentSecretSwitchesTheLockOff(t *testing.T) {
 	b.Prune(b.State)
 	b.add(valid, trust.ErrWrongSecret)
 }
+
+func TestAHeadCountsBeforeItsNoticesArePruned(t *testing.T) {
+	b := newNoticeBoard(t)
+	for machine := range 3 {
+		b.add(b.lone(1, machine), nil)
+	}
+	b.Commit(b.Revoke(1, b.machines[0]))
+	expect(b.t, "one of a full budget is sealed", b.Denies(b.State, b.Credential(b.machines[2])), trust.ErrRevokedByNotice)
+
+	b.add(b.lone(2, 5), nil)
+	b.Commit(b.Remove(2, 0, b.State.Height(), true))
+	expect(b.t, "its signer is removed as stolen", b.Denies(b.State, b.Credential(b.machines[5])), nil)
+}

@@ -67,6 +67,7 @@ func (f *Feed) drainNotices() {
 		added, err := f.notices.Add(f.verifier, f.State(), offer.Notice)
 		if offer.from.forger = errors.Is(err, trust.ErrBadSignature); added {
 			news = append(news, offer)
+			f.Hurry(offer.from.link) // a head that it has may void the notice
 		}
 	}
 	if f.offered = nil; len(news) > 0 {

@@ -59,7 +59,8 @@ type Agent struct {
 	names     names
 	refusals  refusals
 
-	lockOff bool
+	lockOff   bool
+	nextDoubt time.Duration
 }
 
 // Start runs a machine from its disk, which Enrol or Provision has prepared.

@@ -37,6 +37,7 @@ var errCrowded = errors.New("too many contacts are under way")
 //
 // That is one round trip after TLS. Either may send TurnedAway instead. A gate
 // that fails at an older head than the other's is run again at each new head.
+// One that fails by a notice is run again for as long as the contact's patience lasts.
 type contact struct {
 	agent *Agent
 	link  node.Link
@@ -54,7 +55,8 @@ type contact struct {
 	listed *trust.Credential
 	lookup *client.Call
 
-	began time.Duration
+	// began is when it was made. It is not closed as finished before keepUntil.
+	began, keepUntil time.Duration
 	timer node.Timer
 }
 
@@ -117,6 +119,9 @@ func (c *contact) Received(link node.Link, message wire.Message) {
 // Closed implements node.Handler.
 func (c *contact) Closed(link node.Link, cause error) {
 	a := c.agent
+	if c.want == nil && byNotice(c.objection) {
+		c.refuse() // for the record: the dialler's patience ends first
+	}
 	c.open = false
 	c.timer.Stop()
 	c.lookup.Cancel()
@@ -139,9 +144,14 @@ func (c *contact) tick() {
 	if !decided && now-c.began >= contactPatience && !c.agent.feed.Jumping() {
 		if decided = true; c.objection != nil {
 			c.refuse()
+		} else if err := c.agent.denied(); err != nil && c.want != nil && c.want.soleContact(c) {
+			c.want.end(err) // their patience began later
 		}
 	}
-	if _, _, busy := c.agent.feed.Activity(c.link); decided && !busy || now-c.began >= contactLimit {
+	if !decided && byNotice(c.objection) {
+		c.agent.doubt()
+	}
+	if _, _, busy := c.agent.feed.Activity(c.link); decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit {
 		c.close(errors.New("no answer"))
 		return
 	}
@@ -169,13 +179,16 @@ func (c *contact) advance() {
 }
 
 // heed accepts their refusal, unless catching up with them may change the
-// credential that they refused.
+// credential that they refused, or their catching up may void a notice.
 func (c *contact) heed(m *wire.TurnedAway) {
 	a, cause := c.agent, &TurnedAwayError{m.Refusal, m.Reason, m.Height}
 	if c.want != nil {
 		c.want.problem = cause
 	}
 	if c.heeded || a.head.Height() < m.Height || !a.self.inRoster {
+		return
+	}
+	if byNotice(cause) && a.head.Height() > m.Height && a.denied() == nil {
 		return
 	}
 	c.heeded = true
@@ -210,16 +223,21 @@ func (c *contact) judge() {
 		}
 		if c.hopeless() {
 			c.refuse()
+		} else if byNotice(c.objection) && !c.told {
+			a.doubt()
 		}
 		return
 	}
 	c.admitted = true
 	if c.want == nil {
+		c.keepUntil = a.env.Uptime() + contactPatience // the dialler hangs up when it is done
 		c.greet()
 	}
 	a.rotation.rest.used(a.env.Uptime())
 	a.notePlace(credential, c.theirs.Address)
-	a.reached(peer)
+	if c.want != nil || a.denied() == nil { // a dialler that holds the same notice has not let this machine in
+		a.reached(peer)
+	}
 	if c.want != nil && c.open && c.theirs.Height == a.head.Height() {
 		c.close(nil)
 	}
@@ -256,7 +274,7 @@ func (c *contact) hopeless() bool {
 	switch {
 	case errors.Is(c.objection, ErrNotOwner), errors.Is(c.objection, ErrDeparted), errors.Is(c.objection, ErrCloned):
 		return true
-	case errors.Is(c.objection, ErrNotReady), c.lookup != nil && c.listed == nil:
+	case errors.Is(c.objection, ErrNotReady), byNotice(c.objection), c.lookup != nil && c.listed == nil:
 		return false
 	case errors.Is(c.objection, trust.ErrNotCurrent), errors.Is(c.objection, trust.ErrVouchCutOff):
 		return ours == theirs // one that is behind may yet learn of its next credential

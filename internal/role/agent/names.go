@@ -96,6 +96,9 @@ func (a *Agent) lookUpName(name string, done func(*trust.Credential, error)) {
 			done(found, nil)
 		case errors.Is(problem, trust.ErrNotCurrent), errors.Is(problem, trust.ErrNoSuchMachine):
 			return false // one of the two is behind
+		case byNotice(problem):
+			a.doubt()
+			return false
 		case errors.Is(problem, ErrUnknownName) && !deniedBefore:
 			return false // another replica may know better
 		default:

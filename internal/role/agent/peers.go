@@ -108,7 +108,10 @@ func (a *Agent) enforce(newEpoch bool) {
 	a.lockOff = a.feed.Notices().LockOff(a.head)
 	for i := len(a.peers) - 1; i >= 0; i-- {
 		if err := a.recheck(a.peers[i], newEpoch); err != nil {
-			a.removePeer(a.peers[i].Credential.Slot, err)
+			slot := a.peers[i].Credential.Slot
+			if a.removePeer(slot, err); byNotice(err) {
+				a.env.Post(func() { _, _ = a.wantSlot(slot) }) // it may hold what voids the notice
+			}
 		}
 	}
 	if a.lockOff != wasOff {

@@ -58,7 +58,7 @@ func (a *Agent) Reach(address netip.Addr, done func(Peer, error)) {
 	slot, ok := trust.SlotOf(address)
 	if !ok {
 		done(Peer{}, fmt.Errorf("%s is not a mesh address", address))
-	} else if peer, live := a.PeerAt(address); live {
+	} else if peer, live := a.PeerAt(address); live && a.denied() == nil {
 		done(peer, nil)
 	} else if w, err := a.wantSlot(slot); err != nil {
 		done(Peer{}, err)

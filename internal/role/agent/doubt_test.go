@@ -1,0 +1,149 @@
+package agent_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
+	"meshlock/internal/sim"
+)
+
+const stolen trust.SignerID = 3
+
+func (f *fleet) noticeOf(signer trust.SignerID, victim *machine) trust.Notice {
+	return trust.NewRevokeNotice(f.net.ID, signer, f.net.Signers[signer].Signing, victim.Status().Credential.Target())
+}
+
+// apartFleet has each machine in a depot of its own, and no gossip. With the replica
+// off, one hears of a head only on a link that the agent opens for a reason.
+func apartFleet(t *testing.T, machines int) *fleet {
+	f := newFleet(t, 1, 0)
+	for i := range machines {
+		f.enrol(0, fmt.Sprint("depot-", i), 1)
+	}
+	f.awaitHead(f.machines...)
+	f.world.Run(3 * time.Second)
+	f.replica.PowerOff()
+	f.world.Network = sim.Network{Loss: 1}
+	return f
+}
+
+// removeStolen seals the removal, and gives it only to some machines.
+func (f *fleet) removeStolen(told ...*machine) {
+	f.commit(f.net.Remove(stolen, 1, f.net.State.Height(), true))
+	for _, m := range told {
+		f.tell(m, &wire.Blocks{Blocks: f.net.Blocks[len(f.net.Blocks)-1:]})
+	}
+	f.awaitHead(told...)
+}
+
+func (f *fleet) tell(m *machine, message wire.Message) {
+	f.world.Add("teller", f.spareAddress(), trust.PublicKey{1}, func(env node.Env) error {
+		node.Send(env.Dial(m.node.Address().String(), trust.PublicKey{}, &quiet{}), message)
+		return nil
+	})
+	f.world.Run(time.Second)
+}
+
+func TestAVoidNoticeRefusesNobody(t *testing.T) {
+	cases := map[string]func(f *fleet, misled, victim *machine){
+		"the victim has the removal": func(f *fleet, _, victim *machine) { f.removeStolen(victim) },
+		"only others have it":        func(f *fleet, _, _ *machine) { f.removeStolen(f.machines[2:]...) },
+		"it cannot be stored": func(f *fleet, misled, victim *machine) {
+			f.removeStolen(victim)
+			misled.disk.SetReadOnly(true)
+		},
+		"the victim has a pardon": func(f *fleet, _, victim *machine) {
+			pardon := trust.Notice{Kind: trust.NoticePardon, Signer: stolen, Targets: []trust.Target{victim.Status().Credential.Target()}}
+			pardon.Approvals = f.net.Approve(pardon.Statement(f.net.ID))
+			must(victim.Notify(pardon))
+		},
+	}
+	for name, void := range cases {
+		for _, victimDials := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", the victim dials: ", victimDials), func(t *testing.T) {
+				f := apartFleet(t, 5)
+				misled, victim := f.machines[0], f.machines[1]
+				void(f, misled, victim)
+				must(misled.Notify(f.noticeOf(stolen, victim)))
+				from, to := misled, victim
+				if victimDials {
+					from, to = to, from
+				}
+				if err := f.reach(from, to.Status().Address); err != nil || len(misled.refusals) > 0 {
+					t.Fatalf("%v, after the refusals %v", err, misled.refusals)
+				}
+				f.talk(from, to)
+			})
+		}
+	}
+}
+
+func TestAVoidNoticeInterruptsALivePeerOnlyBriefly(t *testing.T) {
+	f := apartFleet(t, 2)
+	misled, victim := f.machines[0], f.machines[1]
+	f.talk(misled, victim)
+	f.world.Run(5 * time.Second)
+	f.removeStolen(victim)
+	must(misled.Notify(f.noticeOf(stolen, victim)))
+	if len(misled.tunnel.peers) > 0 {
+		t.Fatal("the notice did not cut the peer off at once")
+	}
+	if f.world.Run(2 * time.Second); !f.send(victim, misled) {
+		t.Fatal("they have not found each other again")
+	}
+}
+
+func TestARealNoticePassesNothingWhileItIsDoubted(t *testing.T) {
+	f := apartFleet(t, 4)
+	m, thief := f.machines[0], f.machines[1]
+	must(m.Notify(f.noticeOf(2, thief)))
+	f.removeStolen(thief) // another signer
+	for _, pair := range [][2]*machine{{thief, m}, {m, thief}} {
+		var outcome error
+		pair[0].Reach(pair[1].Status().Address, func(_ agent.Peer, err error) { outcome = err })
+		f.world.RunUntil(5*time.Second, func() bool { return outcome != nil || len(m.tunnel.peers) > 0 })
+		if !errors.Is(outcome, trust.ErrRevokedByNotice) {
+			t.Fatalf("%s got %v, and the tunnel has %v", pair[0].node.Name, outcome, m.tunnel.peers)
+		}
+	}
+	if len(m.refusals) != 2 {
+		t.Fatalf("status lists the refusals %v", m.refusals)
+	}
+}
+
+// An older agent refuses at once, and greets if the head that it then pulls voids the notice.
+func TestARefusalByNoticeFromBehindIsNotFinal(t *testing.T) {
+	f := apartFleet(t, 2)
+	m, old := f.machines[0], f.machines[1]
+	own, height, address := *old.Status().Credential, f.net.State.Height(), old.Status().Address
+	f.removeStolen(m)
+	old.node.Crash()
+	old.node.Move(f.spareAddress())
+	f.world.Add("old", own.Address, own.Identity, func(env node.Env) error {
+		env.Accept(&relenting{env: env, height: height, hello: wire.Hello{Credential: own, Height: height + 1, TunnelPort: 1}})
+		return nil
+	})
+	if err := f.reach(m, address); err != nil {
+		t.Fatal(err)
+	}
+}
+
+type relenting struct {
+	quiet
+	env    node.Env
+	height uint64
+	hello  wire.Hello
+}
+
+func (r *relenting) Received(link node.Link, message wire.Message) {
+	if m, ok := message.(*wire.Hello); ok {
+		node.Send(link, &wire.TurnedAway{Fingerprint: m.Credential.Fingerprint(), Height: r.height, Refusal: trust.ErrRevokedByNotice})
+		r.env.After(100*time.Millisecond, func() { node.Send(link, &r.hello) })
+	}
+}
