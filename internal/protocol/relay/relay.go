@@ -45,6 +45,7 @@ type Relay struct {
 	// by side, so that each covers for the other's replica.
 	main, side *source
 	gossip     *gossip
+	rankCheck  node.Timer
 	hurrying   bool
 	hurryUntil time.Duration
 }
@@ -123,6 +124,22 @@ func (r *Relay) advanced() {
 	}
 	if r.main.current != nil && r.main.current.replica && !r.config.Direct && r.placedAt == 0 {
 		r.main.search()
+	}
+	if r.placedAt > 0 && r.place.Rank < 2*feed.Roots && !r.config.Direct && r.rankCheck == nil {
+		r.rankCheck = r.env.After(rankCheckAfter, r.checkRank)
+	}
+}
+
+// rankCheckAfter keeps the check out of the way of the wave that prompts it.
+const rankCheckAfter = 250 * time.Millisecond
+
+// checkRank keeps a depot on two replicas, and in one tree, when a root goes or a newcomer gets a lower slot.
+func (r *Relay) checkRank() {
+	before := r.place.Rank
+	r.rankCheck = nil
+	if r.locate(); r.place.Rank != before && min(r.place.Rank, before) < feed.Roots {
+		r.main.search()
+		r.side.search()
 	}
 }
 

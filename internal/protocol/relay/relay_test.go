@@ -29,8 +29,8 @@ type fleet struct {
 	relays   []*relay.Relay
 }
 
-func newFleet(t *testing.T, seed uint64, empty bool) *fleet {
-	f := &fleet{World: sim.NewWorld(seed), t: t, network: trusttest.New(seed, 1)}
+func newFleet(t *testing.T, seed uint64, empty bool, edits ...func(*trust.Authority)) *fleet {
+	f := &fleet{World: sim.NewWorld(seed), t: t, network: trusttest.New(seed, 1, edits...)}
 	for depot, size := range []int{150, 10, 10, 10, 10} {
 		f.keys = append(f.keys, f.network.Enrol(0, fmt.Sprint(depot), size)...)
 	}
