@@ -24,8 +24,12 @@ const (
 	contactLinger = time.Second
 	contactLimit  = time.Minute
 
+	// slowDial is the dial, of two round trips, from which a link is worth keeping
+	// for the first exchange. If a key changes during that, no new dial is needed.
+	slowDial = 700 * time.Millisecond
+
 	maxContacts = 4096
-	maxHellos   = 4 // on one link
+	maxHellos   = 8 // on one link
 )
 
 var errCrowded = errors.New("too many contacts are under way")
@@ -57,7 +61,8 @@ type contact struct {
 
 	// began is when it was made. It is not closed as finished before keepUntil.
 	began, keepUntil time.Duration
-	timer node.Timer
+	dialTime         time.Duration
+	timer            node.Timer
 }
 
 func (a *Agent) newContact(w *want) *contact {
@@ -80,19 +85,29 @@ func (a *Agent) reconsider() {
 // startOver follows a change of this machine's own credential.
 func (c *contact) startOver() {
 	if c.want != nil {
-		if c.admitted {
-			return // whoever next has a packet makes a new contact
-		}
 		c.theirs, c.turnedAway = nil, nil
 	}
 	c.greeted, c.admitted, c.told = false, false, false
+	c.keepForExchange()
+	c.agent.env.Post(func() { c.agent.feed.Bring(c.link) }) // once the head is stored
+}
+
+// keepForExchange allows a slow link three round trips: a greeting, a handshake and a reply.
+func (c *contact) keepForExchange() {
+	if c.dialTime >= slowDial {
+		c.keepUntil = c.agent.env.Uptime() + c.dialTime*3/2
+	}
 }
 
 // Opened implements node.Handler.
 func (c *contact) Opened(link node.Link) {
 	now := c.agent.env.Uptime()
-	c.open = true
-	c.agent.rotation.rest.dialled(now, now-c.began)
+	c.open, c.dialTime = true, now-c.began
+	c.agent.rotation.rest.dialled(now, c.dialTime)
+	if _, live := c.agent.findPeer(c.want.slot); live && c.want.met {
+		c.close(nil) // another link was quicker, and a second greeting would reset its session
+		return
+	}
 	c.agent.feed.Attach(link, feed.Patient)
 	c.advance()
 }
@@ -105,8 +120,9 @@ func (c *contact) Received(link node.Link, message wire.Message) {
 			c.close(errors.New("the other side keeps changing its credential"))
 			return
 		}
+		// The dialler answers only a changed credential, which shows that the link is still up.
+		c.greeted = c.greeted && c.want != nil && (c.theirs == nil || c.theirs.Credential == m.Credential)
 		c.theirs, c.admitted, c.told, c.turnedAway = m, false, false, nil
-		c.greeted = c.greeted && c.want != nil
 		c.advance()
 	case *wire.TurnedAway:
 		c.turnedAway = m
@@ -238,7 +254,7 @@ func (c *contact) judge() {
 	if c.want != nil || a.denied() == nil { // a dialler that holds the same notice has not let this machine in
 		a.reached(peer)
 	}
-	if c.want != nil && c.open && c.theirs.Height == a.head.Height() {
+	if c.keepForExchange(); c.want != nil && c.open && c.theirs.Height == a.head.Height() && c.dialTime < slowDial {
 		c.close(nil)
 	}
 }

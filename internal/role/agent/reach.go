@@ -45,8 +45,9 @@ type want struct {
 	pause   time.Duration
 	timer   node.Timer
 	problem error
-	over    bool
-	waiters []func(Peer, error)
+	// met says that it is over because the machine became a peer.
+	over, met bool
+	waiters   []func(Peer, error)
 }
 
 // ErrUnreachable means that no link to a peer could be made.
@@ -195,7 +196,7 @@ func (w *want) finish(peer Peer, err error) {
 	if w.over {
 		return
 	}
-	w.over = true
+	w.over, w.met = true, err == nil
 	w.timer.Stop()
 	w.agent.wants = slices.DeleteFunc(w.agent.wants, func(other *want) bool { return other == w })
 	for _, done := range w.waiters {

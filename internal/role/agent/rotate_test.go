@@ -220,3 +220,37 @@ func TestUnreachablePeerHoldsUpARotationOnlyBriefly(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeySwitchDuringASlowFirstExchangeLocksNobodyOut(t *testing.T) {
+	const delay = 300 * time.Millisecond
+	for _, rotatorDials := range []bool{false, true} {
+		var slowest time.Duration
+		for sealAt := time.Duration(0); sealAt < 3*time.Second; sealAt += 100 * time.Millisecond {
+			f := newFleet(t, 1, 1)
+			m, peer := f.machines[0], f.enrol(0, "south", 1)[0]
+			f.holding = true
+			m.Rotate(func(agent.Rotation, error) {})
+			f.world.Run(3 * time.Second)
+			f.world.Partition([]*sim.Node{f.replica}, []*sim.Node{peer.node}) // as if its wave came late
+			f.world.Network = sim.Network{Delay: delay}
+			f.world.After(sealAt, func() { must(f.seal(f.held[0])) })
+			from, to := peer, m
+			if rotatorDials {
+				from, to = m, peer
+			}
+			began, key := f.world.Elapsed(), m.tunnel.key
+			since := began
+			f.await(10*time.Second, "an exchange", func() bool {
+				if !f.send(from, to) || m.tunnel.key != key {
+					key, since = m.tunnel.key, f.world.Elapsed()
+				}
+				return f.world.Elapsed()-since >= 4*delay
+			})
+			slowest = max(slowest, f.world.Elapsed()-began)
+		}
+		// The simulation's dial is half a round trip shorter than TCP's and TLS's.
+		if slowest+delay > 5*time.Second {
+			t.Errorf("the rotating machine dials: %t; an exchange took %v of simulated time", rotatorDials, slowest)
+		}
+	}
+}
