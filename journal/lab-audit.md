@@ -19,7 +19,8 @@ For transfers, the other way was to hold each revocation until its stream flowed
 product slow its own load. A lead longer than the lock-out limit keeps the loop open, and costs four seconds a run.
 
 What is still lenient is listed in [docs/lab.md](../docs/lab.md#what-a-pass-does-not-show). The last gap is narrowed and not
-closed: the record has no event for a change of key, so a rotated-out key is caught only once its own machine holds the rotation.
+closed: the record has no event for a change of key. A rotated-out key is caught once its own machine holds the rotation, or if a later
+payload shows that machine still on it, as the reply to a wrongly accepted one does.
 
 ## Shared work, and the lab's machines
 
@@ -69,8 +70,8 @@ removal that was sealed between two attempts never got its receipt. It is fixed,
 
 Three of the overloaded runs failed only at one machine, which was rotating again and again. Each rotation restarts that
 machine's contacts and handshakes. With round trips of 200 to 300 ms, a machine that rotated 2.5 times a second broke P6 in 7
-exchanges. A new key now rests while contacts use it ([contact.md](contact.md)). Rotations that wait together then share a key,
-in the lab as at the command line. That lets a slow product lower its own load, so the report counts them.
+exchanges. A new key now rests while contacts use it ([contact.md](contact.md)). With that fix, the lab's rotations that waited
+together were made to share a key, which has been undone (below).
 
 Seed 539849534 isolated all three replicas for the whole of a lie, so none was told. The generator no longer draws that. Of the last 205
 schedules it changes only this one, which then passed.
@@ -80,6 +81,25 @@ A liar had kept that machine at height 511, and the removal was at 517. It refus
 0.13 s later, and the exchange worked 1.6 s after the refusal. The record does not name the notice's victim, so that it was machine 5 is
 inferred. At that head the key was trusted and within its budget, so the refusal was right. The checker could excuse it, or the thief could wait
 for its target, but either would ease a check after it failed. Both are as they were.
+
+## A second reading
+
+| Change made after a failure | Verdict |
+|---|---|
+| No random lie is isolated throughout | As strict. No check changed, and such a schedule does to the product only what the isolation alone does, which is still drawn. A lie that nobody hears still fails the run, and that now has a spoiled record. |
+| Rotations that wait together share a key | Weaker. The slower the product, the fewer updates it was asked for, in the very case that had failed. Counting them failed nothing. Each has its own key again, and a shared one fails the run. |
+
+Three more gaps were closed. Five records of 40,000 machines that had passed before still do.
+
+| Gap | Now |
+|---|---|
+| A transfer with a lagging end was never required to flow. P6 judged it only if the revocation came over 5 s after the boot. | Catching up excuses nothing, and the transfer must flow. |
+| Markers, bursts and rotations that may fail counted towards the load, so they could hide a dropped part of it. An event that struck too few depots or machines passed. | Only the load counts, and events must reach their size. |
+| Nothing was required of the two sides of a conflict. | Both need an answer. One revocation must win, and one admission at most. |
+
+A revocation at time 0 leaves a machine that boots at time 0 no chance of a transfer, so some allowance must stay. It is 1.5 s from the
+boot or from the end of an outage, which is this check's own number. With the 5 s of P6, the revocation at 4 s in `cold-storm.json`
+would stay unjudged. Delaying early revocations would need no allowance, but would take them out of the storm that they are there to meet.
 
 ## The soak
 

@@ -67,6 +67,7 @@ func judge(rec *record.Record, log *model) *report.Report {
 	c.checkLog()
 	c.checkDeliveries()
 	c.checkReceipts()
+	c.checkConflicts()
 	c.checkSpread()
 	c.checkRecovery()
 	c.checkFinalHead()

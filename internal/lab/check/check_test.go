@@ -78,6 +78,13 @@ var breaches = []struct {
 		old.Key = f.credentials[1][rotator].NodeKey
 		f.deliver(3, old, steady)
 	}},
+	{"rotated-out key is accepted from a machine that is behind", "P1", "was not trusted", func(f *fixture) {
+		f.delay(rotator, rotateHeight, 8)
+		old, later := f.end(rotator, 2.5), f.end(rotator, 2.5)
+		old.At, later.At = at(6), at(6.02)
+		f.deliver(3, old, steady)
+		f.Deliveries = append(f.Deliveries, record.Delivery{Exchange: 3, From: f.end(steady, 2.5), To: later})
+	}},
 	{"unsigned key is accepted just before a rotation", "P1", "was not trusted", func(f *fixture) {
 		forged := f.end(rotator, 2.5)
 		forged.Key[0] ^= 1
@@ -98,6 +105,13 @@ var breaches = []struct {
 	{"receipt names another block", "P2", "another block", func(f *fixture) { f.Receipts[1].Block[0] ^= 1 }},
 	{"receipt is for no change", "P2", "no such change", func(f *fixture) { f.Submissions[2].Identity = f.Machines[steady].Identity }},
 	{"later update goes first", "P2", "before it was submitted", func(f *fixture) { f.Submissions[0].Due = at(3.5) }},
+	{"two machines win one name", "P2", "under one name", func(f *fixture) {
+		f.Submissions[0].MayFail, f.Submissions[3].MayFail, f.Submissions[3].Due = true, true, f.Submissions[0].Due
+	}},
+	{"rival revocations both lose", "P2", "neither rival", func(f *fixture) {
+		f.Submissions = append(f.Submissions, record.Submission{ID: 50, Kind: record.Revoke, Due: at(6), Identity: f.Machines[remote].Identity, MayFail: true})
+		f.Receipts = append(f.Receipts, record.Receipt{Submission: 50, At: at(6.1), Refused: "gone"})
+	}},
 	{"machine takes over a minute", "P2", "over 1m0s", func(f *fixture) { f.delay(remote, revokeHeight, 65) }},
 	{"lie is no excuse", "P2", "over 1m0s", func(f *fixture) {
 		f.fault(scenario.Event{Do: scenario.Lie, Mode: scenario.Withhold}, record.Fault{Start: at(3), End: at(64), Machines: []record.MachineID{remote}, Lies: 1})
@@ -151,6 +165,33 @@ var breaches = []struct {
 
 	{"submission gets no answer", "record", "never saved", func(f *fixture) { f.Receipts = f.Receipts[1:] }},
 	{"load is dropped", "record", "the load calls for", func(f *fixture) { f.dropExchanges(record.Load) }},
+	{"rival admission gets no answer", "record", "never saved", func(f *fixture) {
+		f.Submissions = append(f.Submissions, record.Submission{ID: 50, Kind: record.Join, Due: at(6), Signer: new(1), MayFail: true})
+	}},
+	{"marker stands in for a join", "record", "1 joins", func(f *fixture) { f.Runs[0].Scenario.Load.Joins *= 2 }},
+	{"crash's rotation stands in for the load's", "record", "0 rotations", func(f *fixture) { f.Submissions[1].MayFail = true }},
+	{"burst never joins", "record", "0 joins", func(f *fixture) {
+		f.fault(scenario.Event{Do: scenario.BurstJoins, Count: 1}, record.Fault{Start: at(6), End: at(6)})
+	}},
+	{"mass revocation revokes nobody", "record", "0 revocations", func(f *fixture) {
+		f.fault(scenario.Event{Do: scenario.RevokeMachines, Count: 1}, record.Fault{Start: at(6), End: at(6)})
+	}},
+	{"two rotations share a key", "record", "another's key", func(f *fixture) {
+		again, answer := f.Submissions[1], f.Receipts[1]
+		again.ID, answer.Submission = 50, 50
+		f.Submissions, f.Receipts = append(f.Submissions, again), append(f.Receipts, answer)
+	}},
+	{"too few depots are cut", "record", "struck only 1", func(f *fixture) {
+		f.cut(5.5, 6)
+		f.Runs[0].Scenario.Events[2].Count++
+	}},
+	{"too few machines are lied to", "record", "struck only 0", func(f *fixture) {
+		f.fault(scenario.Event{Do: scenario.Lie, Machines: 1}, record.Fault{Start: at(4), End: at(5), Lies: 1, Marker: markerHeight})
+	}},
+	{"liar is heard by nobody", "record", "told no lie", func(f *fixture) {
+		f.fault(scenario.Event{Do: scenario.Lie, Mode: scenario.Forge}, record.Fault{Start: at(4), End: at(5), Marker: markerHeight})
+	}},
+	{"lagging machine's transfer never flows", "record", "carried a byte", func(f *fixture) { f.lagWithoutTransfer(0.3) }},
 	{"first exchange is missing", "record", "no first exchange", func(f *fixture) { f.dropExchanges(record.First) }},
 	{"transfer is missing", "record", "no transfer", func(f *fixture) { f.dropExchanges(record.Transfer) }},
 	{"no transfer ever flows", "record", "carried a byte", func(f *fixture) { f.Exchanges[3].Error, f.Exchanges[3].Done = "no reply", at(7) }},
@@ -200,6 +241,23 @@ func (f *fixture) cut(from, to float64) {
 	f.fault(scenario.Event{Do: scenario.CutDepots, Count: 1}, record.Fault{Start: at(from), End: at(to), Depots: []int{1}, Marker: f.mark()})
 	f.exchange(record.Settle, remote, steady, 20, 0)
 	f.exchange(record.Settle, joiner, steady, 20, 0)
+}
+
+// lagWithoutTransfer boots the victim late, with a transfer that is due before time 0 and gets no reply.
+func (f *fixture) lagWithoutTransfer(boot float64) {
+	f.Machines[victim].Lagging, f.Starts[victim].At = true, at(boot)
+	f.delay(victim, 0, boot)
+	f.Faults = append(f.Faults, record.Fault{Event: record.StartingLag, Start: at(0), End: at(0), Marker: markerHeight})
+	transfer := &f.Exchanges[3]
+	transfer.Due, transfer.Done, transfer.Error = at(-1.1), at(7), "no reply"
+}
+
+func TestTransferThatHadNoChanceIsOnlyCounted(t *testing.T) {
+	f := newFixture()
+	f.lagWithoutTransfer(3)
+	if r := mustPass(t, f); r.Transfers != (report.Transfers{Started: 1}) {
+		t.Errorf("%+v", r.Transfers)
+	}
 }
 
 func TestIntrudersAreCountedByTheTargetsOwnHead(t *testing.T) {

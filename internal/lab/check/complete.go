@@ -3,14 +3,19 @@ package check
 import (
 	"math"
 	"slices"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
 )
 
-// settleSample is the most machines that must make an exchange after settling.
-const settleSample = 5000
+const (
+	// settleSample is the most machines that must make an exchange after settling.
+	settleSample = 5000
+	// lagAllowance is the least time that a lagging machine gets to start its transfer.
+	lagAllowance = 1500 * time.Millisecond
+)
 
 // checkComplete checks that the run did all that its scenario asked for, so
 // that no promise is kept for want of trying.
@@ -34,10 +39,26 @@ func (c *checker) checkComplete() {
 	c.checkSettling()
 }
 
+// checkLoad lets no marker, conflict or event's update stand in for one of the load.
 func (c *checker) checkLoad() {
 	kinds, exchanges := map[record.UpdateKind]int{}, 0
 	for _, s := range c.Submissions {
-		kinds[s.Kind]++
+		if !s.MayFail {
+			kinds[s.Kind]++
+		}
+	}
+	markers := map[uint64]bool{}
+	for _, f := range c.Faults {
+		if u := c.updates[f.Marker]; u != nil && u.Kind == record.Join && !markers[u.ID] {
+			markers[u.ID] = true
+			kinds[record.Join]--
+		}
+		switch e := c.event(f); e.Do {
+		case scenario.BurstJoins:
+			kinds[record.Join] -= e.Count
+		case scenario.RevokeMachines:
+			kinds[record.Revoke] -= e.Count
+		}
 	}
 	for _, e := range c.Exchanges {
 		if e.Purpose == record.Load {
@@ -46,7 +67,7 @@ func (c *checker) checkLoad() {
 	}
 	s := c.run.Scenario
 	enough := func(what string, got int, rate float64) {
-		want := int(math.Floor(rate * float64(s.Duration)))
+		want := int(math.Round(rate * float64(s.Duration)))
 		c.complete.expectf(got >= want, "the record has %d %s, and the load calls for %d", got, what, want)
 	}
 	enough("joins", kinds[record.Join], s.Load.Joins)
@@ -78,7 +99,10 @@ func (c *checker) checkEvents() {
 		case scenario.CrashMachines:
 			crashed := slices.DeleteFunc(c.affected(f), func(m *machine) bool { return len(m.stops) == 0 })
 			c.complete.expectf(len(crashed) >= e.Count, "%s at %v s crashed %d machines", describe(e), e.At, len(crashed))
+		case scenario.CutDepots:
+			c.complete.expectf(len(f.Depots) >= e.Count, "%s at %v s struck only %d", describe(e), e.At, len(f.Depots))
 		case scenario.Lie:
+			c.complete.expectf(len(f.Machines) >= e.Machines, "%s at %v s struck only %d", describe(e), e.At, len(f.Machines))
 			c.complete.expectf(f.Lies > 0, "%s at %v s told no lie", describe(e), e.At)
 			c.complete.expectf(e.Mode != scenario.SplitView || f.RivalVotes > 0, "no rival block got a vote in the split view at %v s", e.At)
 		case scenario.RemoveSigner:
@@ -128,7 +152,7 @@ func (c *checker) checkFollowUps() {
 }
 
 // checkTransfers requires each stream to have carried bytes before its machine's
-// revocation was due, unless either end was away at some time in between.
+// revocation was due, unless it had no chance to.
 func (c *checker) checkTransfers() {
 	for _, e := range c.Exchanges {
 		if e.Purpose != record.Transfer {
@@ -139,10 +163,20 @@ func (c *checker) checkTransfers() {
 		if c.report.Transfers.Started++; flowing {
 			c.report.Transfers.Flowing++
 		}
-		if min(from.absent.next(e.Due), to.absent.next(e.Due)) >= from.dismissed {
+		if c.couldFlow(from, e.Due, from.dismissed) && c.couldFlow(to, e.Due, from.dismissed) {
 			c.complete.expectf(flowing, "the transfer of machine %d had not carried a byte when it was revoked", e.From)
 		}
 	}
+}
+
+// couldFlow reports whether one end of a transfer had its chance. Catching up is
+// no excuse, but a lagging machine needs a moment after its boot and after an outage.
+func (c *checker) couldFlow(m *machine, due, revoked record.Time) bool {
+	if m.struck.next(due) < revoked {
+		return false
+	}
+	boot, latest := m.startAfter(always), revoked.Add(-lagAllowance)
+	return !m.Lagging || boot <= due || boot <= latest && c.stalls.excuse(boot, revoked) <= latest && !c.stalls.cover(latest)
 }
 
 func (c *checker) checkSettling() {

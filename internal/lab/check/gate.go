@@ -24,18 +24,41 @@ type party struct {
 	*machine
 	key  trust.NodeKey
 	held heights
+	// keptKey says that it cannot have switched keys while the payload was under way.
+	keptKey bool
+}
+
+type machineKey struct {
+	machine record.MachineID
+	key     trust.NodeKey
+}
+
+// lastSeen returns the last time at which a delivery shows each machine with each of its keys.
+func (c *checker) lastSeen() map[machineKey]record.Time {
+	last := map[machineKey]record.Time{}
+	for _, d := range c.Deliveries {
+		for _, end := range []record.End{d.From, d.To} {
+			seen := machineKey{end.Machine, end.Key}
+			last[seen] = max(last[seen], end.At)
+		}
+	}
+	return last
 }
 
 // checkDeliveries checks P1 at both ends of every payload that got through.
 func (c *checker) checkDeliveries() {
 	accepted, gotIn := map[uint64]bool{}, map[uint64]bool{}
+	lastSeen := c.lastSeen()
 	for _, d := range c.Deliveries {
 		from, to := c.machine(d.From.Machine), c.machine(d.To.Machine)
 		sent := min(d.From.At, d.To.At).Add(-c.clockSlack())
 		before, _ := to.heightAt(sent)
 		_, after := from.heightAt(d.To.At.Add(c.clockSlack())) // a gate runs one head ahead of the disk
-		sender := party{from, d.From.Key, heights{d.From.Height, max(d.From.Height, after)}}
-		receiver := party{to, d.To.Key, heights{min(before, d.To.Height), d.To.Height}}
+		// Only a crash brings an old key back.
+		seen := lastSeen[machineKey{from.ID, d.From.Key}]
+		kept := seen > d.To.At.Add(c.clockSlack()) && !slices.ContainsFunc(from.stops, func(stop record.Time) bool { return d.From.At <= stop && stop <= seen })
+		sender := party{from, d.From.Key, heights{d.From.Height, max(d.From.Height, after)}, kept}
+		receiver := party{to, d.To.Key, heights{min(before, d.To.Height), d.To.Height}, false}
 		allowed := c.checkGate(receiver, sender, d.To.At)
 		c.checkGate(sender, receiver, d.To.At)
 		if from.Role != record.Member && !c.excusedByLock(to, d.To.At) {
@@ -90,7 +113,7 @@ func (c *checker) mayHaveUsed(p party, key trust.NodeKey) bool {
 	if p.key == key {
 		return true
 	}
-	if p.Role == record.Intruder || !slices.Contains(c.log.keysBetween(p.Identity, 0, c.log.height()), p.key) {
+	if p.Role == record.Intruder || p.keptKey || !slices.Contains(c.log.keysBetween(p.Identity, 0, c.log.height()), p.key) {
 		return false
 	}
 	keys := c.log.keysBetween(p.Identity, p.held.low, p.held.high)

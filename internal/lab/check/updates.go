@@ -104,13 +104,14 @@ func (c *checker) checkReceipts() {
 	c.report.Ack, c.report.SharedRotations = acks.summary(), c.sharedRotations()
 }
 
+// sharedRotations counts those that added nothing to the log. Each fails the run.
 func (c *checker) sharedRotations() (shared int) {
 	seen := map[trust.Hash]bool{}
-	for _, u := range c.updates {
+	for _, u := range c.inOrder() {
 		if u.Kind != record.Rotate || !u.isSaved() || u.receipt.Update == (trust.Hash{}) {
 			continue
 		}
-		if seen[u.receipt.Update] {
+		if !c.complete.expectf(!seen[u.receipt.Update], "rotation %d was answered with another's key", u.ID) {
 			shared++
 		}
 		seen[u.receipt.Update] = true
@@ -118,7 +119,8 @@ func (c *checker) sharedRotations() (shared int) {
 	return shared
 }
 
-// checkUnsaved accepts an update that was not saved only if its machine was gone.
+// checkUnsaved accepts an update that was not saved only if its machine was gone,
+// or if it was allowed to fail. A signer must answer even then.
 func (c *checker) checkUnsaved(u *update) {
 	_, removed := c.log.membership(u.Identity)
 	reason := "no answer"
@@ -126,5 +128,27 @@ func (c *checker) checkUnsaved(u *update) {
 		reason = u.receipt.Refused
 	}
 	moot := removed > 0 && (u.Kind == record.Rotate || u.receipt != nil)
-	c.complete.expectf(u.MayFail || moot, "%s %d, due at %.2f s, was never saved: %s", u.Kind, u.ID, c.seconds(u.Due), reason)
+	lost := u.MayFail && u.Kind != record.Revoke && (u.Signer == nil || u.receipt != nil)
+	c.complete.expectf(lost || moot, "%s %d, due at %.2f s, was never saved: %s", u.Kind, u.ID, c.seconds(u.Due), reason)
+}
+
+// checkConflicts requires one winner at most of two admissions under one name,
+// and one at least of two revocations of one machine.
+func (c *checker) checkConflicts() {
+	lead := map[record.Time]int{} // of winners over losers, among admissions that were due together
+	for _, u := range c.updates {
+		admitted, removed := c.log.membership(u.Identity)
+		switch {
+		case !u.MayFail:
+		case u.Kind == record.Revoke:
+			c.saved.expectf(removed > 0, "neither rival of revocation %d took effect", u.ID)
+		case u.Kind == record.Join && admitted > 0:
+			lead[u.Due]++
+		case u.Kind == record.Join:
+			lead[u.Due]--
+		}
+	}
+	for due, winners := range lead {
+		c.saved.expectf(winners <= 0, "two machines were admitted under one name at %.2f s", c.seconds(due))
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -18,10 +17,6 @@ import (
 type rotations struct {
 	// turn makes the lab's rotations of one machine wait for each other.
 	turn sync.Mutex
-	// ordered counts them. The last to succeed, whose receipt is shared, began after the first served.
-	ordered atomic.Uint64
-	served  uint64
-	shared  record.Receipt
 
 	mu                     sync.Mutex
 	answeredFor, sealedFor uint32 // generations
@@ -64,30 +59,21 @@ func (r *rotations) receipt(credential *trust.Credential, now record.Time) recor
 	return receipt
 }
 
-// Rotate answers the order of that name. Orders that wait together get one new
-// key, made after all of them, as the agent's own callers do.
+// Rotate answers the order of that name. Each order gets a key of its own, so a
+// slow machine does not lower the load.
 func (w *Worker) Rotate(order Rotation, receipt *record.Receipt) error {
 	m := w.machine(order.Machine)
 	m.recordSubmission(order)
-	*receipt = m.rotateInTurn(order.MayFail)
+	m.rotations.turn.Lock()
+	defer m.rotations.turn.Unlock()
+	credential, err := m.rotate(w.ctx, order.MayFail)
+	if err != nil {
+		*receipt = record.Receipt{At: w.clock.Now(), Refused: err.Error()}
+	} else {
+		*receipt = m.rotations.receipt(credential, w.clock.Now())
+	}
 	receipt.Submission = order.Submission
 	return nil
-}
-
-func (m *machine) rotateInTurn(mayFail bool) record.Receipt {
-	w, r := m.worker, &m.rotations
-	number := r.ordered.Add(1)
-	r.turn.Lock()
-	defer r.turn.Unlock()
-	if number > r.served {
-		waiting := r.ordered.Load()
-		credential, err := m.rotate(w.ctx, mayFail)
-		if err != nil {
-			return record.Receipt{At: w.clock.Now(), Refused: err.Error()}
-		}
-		r.served, r.shared = waiting, r.receipt(credential, w.clock.Now())
-	}
-	return r.shared
 }
 
 func (m *machine) recordSubmission(order Rotation) {
