@@ -111,13 +111,21 @@ func flood(t *testing.T, links int, open func(context.Context, int) (net.Conn, e
 // Floods take every core that they can get, so they run one at a time.
 func TestRevocationsGetThroughFloodsOnEveryLink(t *testing.T) {
 	for name := range floods {
-		t.Run(name, func(t *testing.T) { floodEveryNode(t, name, floodLinks) })
+		t.Run(name, func(t *testing.T) { floodEveryNode(t, name, floodLinks, false) })
 	}
 	// On many links, frames this large crowd each other out before they are whole.
-	t.Run("rival blocks on a few links", func(t *testing.T) { floodEveryNode(t, "rival blocks", 4) })
+	t.Run("rival blocks on a few links", func(t *testing.T) { floodEveryNode(t, "rival blocks", 4, false) })
 }
 
-func floodEveryNode(t *testing.T, name string, links int) {
+// Each address has allowances of its own, which must not add up.
+func TestRevocationsGetThroughFloodsFromManyAddresses(t *testing.T) {
+	for name, addresses := range map[string]int{"rival blocks": 256, "forged notices": 256, "forged forks": 256, "look-ups": 256, "unread pulls": 96} {
+		t.Run(name, func(t *testing.T) { floodEveryNode(t, name, addresses, true) })
+	}
+}
+
+// floodEveryNode opens so many links to each listener, all from one address or each from its own.
+func floodEveryNode(t *testing.T, name string, links int, spread bool) {
 	w, forger := newTarget(t), trusttest.New(1, 1)
 	forger.Enrol(0, "x", 1)
 	frame := wire.Encode(floods[name](forger, harness.Must(w.signer.Client().Status(t.Context()))(t)))
@@ -127,8 +135,14 @@ func floodEveryNode(t *testing.T, name string, links int) {
 	}
 	addresses := []string{w.Replicas[0].Listen(), w.Replicas[1].Listen(), w.Replicas[2].Listen(), w.machine.Listen()}
 	defer flood(t, links*len(addresses), func(ctx context.Context, i int) (net.Conn, error) {
+		if spread {
+			return w.from(i/len(addresses)).link(ctx, addresses[i%len(addresses)])
+		}
 		return w.link(ctx, addresses[i%len(addresses)])
 	}, name != "unread pulls", payload)()
+	if spread {
+		time.Sleep(3 * time.Second) // for so many links to open and fill
+	}
 	w.stillWorks(t)
 	w.unharmed(t)
 	if harness.Must(w.machine.Client().Status(t.Context()))(t).LockOff {

@@ -136,6 +136,11 @@ func (w *target) dial(ctx context.Context, network, address string) (net.Conn, e
 	return dialer.DialContext(ctx, network, address)
 }
 
+// from returns the same target, as seen from one of many loopback addresses.
+func (w *target) from(stranger int) *target {
+	return &target{stranger: netip.AddrFrom4([4]byte{127, 255, byte(stranger / 250), byte(1 + stranger%250)})}
+}
+
 // link opens a TLS link with a new key, as anyone may.
 func (w *target) link(ctx context.Context, address string) (net.Conn, error) {
 	public, private, err := ed25519.GenerateKey(nil)

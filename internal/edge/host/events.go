@@ -44,12 +44,12 @@ func (h *Host) run() {
 			e := &round[i]
 			if e.link == nil || !e.link.accepted {
 				h.handle(e, math.MaxInt64)
-			} else if h.waiting.has(e.link.source) || h.Uptime() > until || !h.handle(e, until) {
+			} else if h.waiting.has(e.link) || h.Uptime() > until || !h.handle(e, until) {
 				h.waiting.add(*e)
 				*e = event{}
 			}
 		}
-		round = h.takeTurns(round)
+		round, h.lent = h.takeTurns(round), nil
 	}
 }
 
@@ -77,7 +77,7 @@ func (h *Host) nextRound(finished []event) (round []event, more bool) {
 	defer h.mu.Unlock()
 	h.intake.release(finished)
 	round, h.queue = h.queue, nil
-	h.running = round != nil || len(h.waiting.order) > 0
+	h.running = round != nil || !h.waiting.empty()
 	return round, h.running
 }
 

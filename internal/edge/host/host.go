@@ -67,11 +67,13 @@ type Host struct {
 	// These belong to callbacks.
 	acceptor node.Handler
 	onProbe  func(netip.AddrPort, []byte)
-	waiting  waitingRoom
-	asker    *link // whose message is being handled
+	waiting  waitingRooms
+	lent     map[*byte]bool // the large frames that this round has sent to strangers
+	asker    *link          // whose message is being handled
 
 	probesIn, probesOut atomic.Int32 // waiting to be handled or sent
 	sent, received      atomic.Uint64
+	owed                atomic.Int64 // to all strangers
 	ended               atomic.Bool
 
 	mu      sync.Mutex

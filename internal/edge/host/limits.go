@@ -16,7 +16,8 @@ type Limits struct {
 	// the process may open, which leaves room for storage and for dialling.
 	Links int
 	// Backlog caps the bytes queued on one link. The default is 32 MiB. Unsent
-	// answers to one address, on all its links, may come to twice that.
+	// answers to one address, on all its links, may come to twice that, and
+	// all that is unsent to strangers to four times that.
 	Backlog int
 	// Intake caps the bytes in frames that wait for the node and, apart from
 	// those, the bytes in frames that are half read. The default is 32 MiB.

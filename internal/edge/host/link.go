@@ -25,6 +25,8 @@ type link struct {
 	heard    atomic.Int64 // uptime at the last frame
 	// owed is the unsent answers of all accepted links from the source.
 	owed *atomic.Int64
+	// owingSince is the uptime since which a stranger has had something to read, or zero.
+	owingSince atomic.Int64
 
 	// These belong to callbacks.
 	handler       node.Handler // nil when the node must hear nothing
@@ -32,7 +34,7 @@ type link struct {
 	local, remote netip.AddrPort
 
 	waiting int // this link's part of intake.waiting, under host.mu
-	// favoured and onTrial are under host.mu too. See Favour.
+	// favoured and onTrial are set under host.mu, before the link opens. See Favour.
 	favoured, onTrial bool
 
 	mu         sync.Mutex
@@ -41,7 +43,8 @@ type link struct {
 	stream     *tls.Conn // nil until open
 	queue      []wire.Frame
 	backlog    int
-	answers    int64 // the queue's part of owed
+	queued     debt // for what is in the queue
+	unpaid     debt // for that, and for what is being written
 	writing    bool
 	closing    *time.Timer // set when nothing more may be queued
 	cause      error       // set when the link has ended
@@ -50,6 +53,9 @@ type link struct {
 func (l *link) Peer() trust.PublicKey  { return l.peer }
 func (l *link) Local() netip.AddrPort  { return l.local }
 func (l *link) Remote() netip.AddrPort { return l.remote }
+
+// stranger reports whether a link is neither dialled nor a favourite's.
+func (l *link) stranger() bool { return l.accepted && !l.favoured }
 
 func (l *link) Handle(h node.Handler) {
 	if l.handler != nil {
@@ -88,10 +94,7 @@ func (l *link) Send(frame wire.Frame) {
 	limit, answer := l.host.config.Limits.Backlog, l.accepted && l.host.asker == l
 	overflow := l.backlog+len(frame) > limit || answer && l.owed.Load() > 2*int64(limit)
 	if !overflow && l.cause == nil && l.closing == nil {
-		if cost := int64(len(frame) + frameOverhead); answer {
-			l.answers += cost
-			l.owed.Add(cost)
-		}
+		l.borrowLocked(frame, answer)
 		l.queue = append(l.queue, frame)
 		l.backlog += len(frame)
 		l.startWritingLocked()
@@ -100,6 +103,7 @@ func (l *link) Send(frame wire.Frame) {
 	if overflow {
 		l.abort(ErrBacklog)
 	}
+	l.host.collectDebts()
 }
 
 // Close lets the writer finish and say goodbye. The socket stays open until
@@ -134,8 +138,8 @@ func (l *link) abort(cause error) {
 		l.mu.Unlock()
 		return
 	}
-	l.repay(l.answers)
-	l.cause, l.queue, l.backlog, l.answers = cause, nil, 0, 0
+	l.repayLocked(l.unpaid)
+	l.cause, l.queue, l.backlog = cause, nil, 0
 	if l.closing != nil {
 		l.closing.Stop()
 	}
@@ -162,12 +166,6 @@ func (l *link) abort(cause error) {
 	}
 }
 
-func (l *link) repay(answers int64) {
-	if answers > 0 {
-		l.owed.Add(-answers)
-	}
-}
-
 func (l *link) startWritingLocked() {
 	if !l.writing && l.stream != nil && l.cause == nil && (len(l.queue) > 0 || l.closing != nil) {
 		l.writing = true
@@ -182,10 +180,11 @@ var records = sync.Pool{New: func() any { return new([recordSize]byte) }}
 
 // write sends the queue until it is empty.
 func (l *link) write() {
-	for {
+	for written := (debt{}); ; {
 		l.mu.Lock()
-		frames, answers, closing := l.queue, l.answers, l.closing != nil
-		l.queue, l.answers = nil, 0
+		l.repayLocked(written)
+		frames, closing := l.queue, l.closing != nil
+		written, l.queue, l.queued = l.queued, nil, debt{}
 		l.writing = len(frames) > 0 || closing // a closed link never writes again
 		l.mu.Unlock()
 		if len(frames) == 0 {
@@ -194,8 +193,7 @@ func (l *link) write() {
 			}
 			return
 		}
-		err := l.writeFrames(frames)
-		if l.repay(answers); err != nil {
+		if err := l.writeFrames(frames); err != nil {
 			l.writeFailed(err)
 			return
 		}

@@ -2,6 +2,7 @@ package host
 
 import (
 	"maps"
+	"net"
 	"net/netip"
 	"time"
 )
@@ -12,6 +13,10 @@ const (
 	pacedFrame = 2 * recordSize
 	// pacedBytes is what one address may send in such frames at once, and then each second.
 	pacedBytes = 16 << 20
+	// pacedAddresses may each send that much. More than so many share what those would get.
+	pacedAddresses = 2
+	// paceStep is how soon a link that waits notices that it has been closed.
+	paceStep = 50 * time.Millisecond
 )
 
 // A pace has, for each address, the uptime by which it will have earned the bytes that it has sent.
@@ -20,9 +25,34 @@ type pace map[netip.Addr]time.Duration
 // delay charges an address for some bytes, and returns how long it must wait before it sends more.
 func (p pace) delay(source netip.Addr, bytes int, now time.Duration) time.Duration {
 	earnedAt, known := p[source]
-	if !known {
+	if !known || len(p) > pacedAddresses {
 		maps.DeleteFunc(p, func(_ netip.Addr, earnedAt time.Duration) bool { return earnedAt <= now })
 	}
-	p[source] = max(earnedAt, now) + time.Duration(bytes)*time.Second/pacedBytes
+	p[source] = max(earnedAt, now)
+	p[source] += time.Duration(bytes) * time.Second / pacedBytes * time.Duration(max(len(p), pacedAddresses)) / pacedAddresses
 	return max(0, p[source]-now-time.Second)
+}
+
+// Reserve implements wire.Reserver. A stranger waits here for its pace, before its frame takes more memory.
+func (r *reader) Reserve(bytes int) error {
+	l, h := r.link, r.link.host
+	if r.consumed+bytes <= pacedFrame || !l.stranger() {
+		return nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := h.Uptime()
+	until := now + h.pace.delay(l.source, bytes, now)
+	for ; now < until; now = h.Uptime() {
+		if !h.links.has(l) {
+			return net.ErrClosed
+		}
+		r.handOverLocked()
+		h.intake.setPartial(l, r.consumed, now)
+		h.mu.Unlock()
+		time.Sleep(min(until-now, paceStep))
+		h.mu.Lock()
+		r.began = time.Time{}
+	}
+	return nil
 }

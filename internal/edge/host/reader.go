@@ -27,7 +27,6 @@ type reader struct {
 	waits    int       // socket reads since the last frame ended
 	consumed int       // bytes of the current frame so far
 	expected int       // bytes of it that have memory set aside
-	unpaced  int       // bytes of large frames that its address has not been charged for
 	began    time.Time // when it first kept us waiting
 	timed    bool      // the socket has a read deadline
 	one      [1]byte
@@ -62,9 +61,7 @@ func (r *reader) stop(cause error) {
 func (r *reader) Read(p []byte) (int, error) {
 	r.expected = r.consumed + len(p)
 	n, err := r.stream.Read(p)
-	if r.consumed += n; r.expected > pacedFrame {
-		r.unpaced += n
-	}
+	r.consumed += n
 	return n, err
 }
 
@@ -97,12 +94,11 @@ func (r *reader) beforeWaiting() {
 	h.mu.Lock()
 	r.handOverLocked()
 	h.intake.setPartial(l, partial, h.Uptime())
-	victim, delay := h.intake.overdrawn(limits.Intake), r.paceLocked()
+	victim := h.intake.overdrawn(limits.Intake)
 	h.mu.Unlock()
 	if victim != nil {
 		victim.abort(ErrCrowded)
 	}
-	time.Sleep(delay)
 	if r.awaitRoom() || r.began.IsZero() {
 		r.began = time.Now()
 	}
@@ -121,15 +117,6 @@ func (r *reader) beforeWaiting() {
 	r.waits++
 }
 
-// paceLocked returns how long a stranger must wait for the large frames that it has sent.
-func (r *reader) paceLocked() time.Duration {
-	l, bytes := r.link, r.unpaced
-	if r.unpaced = 0; bytes == 0 || !l.accepted || l.favoured {
-		return 0
-	}
-	return l.host.pace.delay(l.source, bytes, l.host.Uptime())
-}
-
 // awaitRoom reports whether it had to wait. However busy the node is, a link
 // with nothing waiting may read a small frame, so a flood starves nobody.
 func (r *reader) awaitRoom() (waited bool) {
@@ -138,8 +125,12 @@ func (r *reader) awaitRoom() (waited bool) {
 	defer h.mu.Unlock()
 	for h.err == nil && h.links.has(l) { // one that was closed must let go of its frame
 		own, limit := h.intake.bySource[l.source], h.config.Limits.Intake
+		shared := 0
+		if l.stranger() { // they cannot make the others wait
+			shared = h.intake.shared
+		}
 		// Large frames take several times their size once they are decoded.
-		full := max(h.intake.shared, own) > limit || r.expected > recordSize && own > limit/4
+		full := max(shared, own) > limit || r.expected > recordSize && (own > limit/4 || shared > limit/2)
 		if l.waiting <= linkIntake && (!full || l.waiting == 0 && r.expected <= recordSize) {
 			break
 		}
@@ -211,14 +202,14 @@ func (in *intake) setPartial(l *link, size int, now time.Duration) {
 }
 
 // overdrawn returns a link to close if unfinished frames hold too much. It
-// picks the oldest frame, since an honest sender finishes quickly.
+// picks the oldest frame of a stranger, or else the oldest, since an honest sender finishes quickly.
 func (in *intake) overdrawn(limit int) *link {
 	if in.halfRead <= limit {
 		return nil
 	}
 	var oldest *link
 	for l, frame := range in.partials {
-		if oldest == nil || frame.since < in.partials[oldest].since {
+		if oldest == nil || l.stranger() && !oldest.stranger() || l.stranger() == oldest.stranger() && frame.since < in.partials[oldest].since {
 			oldest = l
 		}
 	}

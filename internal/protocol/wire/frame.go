@@ -73,6 +73,11 @@ type Reader interface {
 	io.ByteReader
 }
 
+// A Reserver is a Reader that is asked before memory is set aside for more of a body.
+type Reserver interface {
+	Reserve(bytes int) error
+}
+
 // Read reads one frame.
 func Read(r Reader) (Message, error) {
 	kind, err := r.ReadByte()
@@ -113,6 +118,11 @@ func readBody(r io.Reader, size int) ([]byte, error) {
 	for len(body) < size {
 		have := len(body)
 		more := min(size-have, max(3*have, 512<<10))
+		if reserver, ok := r.(Reserver); ok {
+			if err := reserver.Reserve(more); err != nil {
+				return nil, err
+			}
+		}
 		body = slices.Grow(body, more)[:have+more]
 		if _, err := io.ReadFull(r, body[have:]); err != nil {
 			return nil, err
