@@ -85,6 +85,9 @@ func (l *link) Send(frame wire.Frame) {
 func (l *link) transmit(frame wire.Frame) {
 	w := l.world
 	due := w.now + w.latency()
+	if l.other != nil {
+		due += w.cross(l.process.node, l.other.process.node, len(frame)) - w.now
+	}
 	if w.chance(w.Network.Loss) {
 		due += retransmission
 	}

@@ -50,6 +50,21 @@ func (c *Client) KeepLinks() *Call {
 	return c.Ask(func(uint64) wire.Message { return &wire.Ping{} }, func(wire.Message) bool { return false })
 }
 
+// Patient gives a replica whose link is open that long before the next is asked
+// too. A slow answer may mean a full uplink, which more links would fill further.
+func (call *Call) Patient(hedge time.Duration) *Call {
+	if n := len(call.asked); n > 0 && call.asked[n-1].open {
+		call.after(hedge, call.next)
+	}
+	return call
+}
+
+// Everywhere asks the remaining replicas now.
+func (call *Call) Everywhere() {
+	call.urgent = true
+	call.next()
+}
+
 func (c *Client) newCall(build func(tag uint64) wire.Message) *Call {
 	c.lastTag++
 	call := &Call{client: c, tag: c.lastTag, frame: wire.Encode(build(c.lastTag)), problem: ErrUnanswered}

@@ -12,6 +12,8 @@ import (
 const (
 	bulkBytes     = 8 << 10
 	treeHeadStart = time.Second
+	// amendAfter is how long a pull goes unanswered before it is taken to be held.
+	amendAfter = 100 * time.Millisecond
 )
 
 // bulk is the newest run of large blocks.
@@ -40,11 +42,24 @@ func (f *Feed) pullBehindTree(p *peer, m *wire.Pull) {
 	case wait <= 0 || p.inTree() || m.Mode != wire.PullEither || m.After == 0 || m.After >= f.bulk.height:
 		f.onPull(p, m)
 	default:
-		p.heldPull = m
+		p.heldPull, p.height = m, m.After
 		f.env.After(wait, func() {
-			if m, p.heldPull = p.heldPull, nil; f.byLink[p.link] == p {
+			switch m, p.heldPull = p.heldPull, nil; {
+			case f.byLink[p.link] != p:
+			case p.height > m.After: // its tree works, so later blocks get their head start too
+				f.pullBehindTree(p, &wire.Pull{After: p.height, Mode: m.Mode})
+			default:
 				f.onPull(p, m)
 			}
 		})
+	}
+}
+
+// amendPulls tells the sources that have yet to answer how far others have brought this node.
+func (f *Feed) amendPulls() {
+	for _, p := range f.peers {
+		if p.asked && p.jump == nil && f.env.Uptime()-p.askedAt >= amendAfter {
+			f.sendHave(p)
+		}
 	}
 }

@@ -132,6 +132,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	if _, machine := store.(Jumper); !machine {
 		env.AcceptProbes(f.onSourcesProbe)
 	}
+	f.Watch(f.amendPulls)
 	f.notices.Load(store.State(), store.Notices())
 	return f
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -31,10 +32,11 @@ type await struct {
 	blocks []trust.SealedBlock
 
 	// The rest is unset until the machine has a roster, which is left to its depot.
-	began time.Duration
-	links *client.Call
-	first node.Link // the replica that is asked alone
-	timer node.Timer
+	began   time.Duration
+	links   *client.Call
+	first   node.Link // the replica that is asked alone
+	widened bool      // the others are asked too
+	timer   node.Timer
 }
 
 // awaitReceipt also puts a receipt's block into the feed, so that a coordinator
@@ -71,15 +73,15 @@ func (a *Agent) reviewAwait() {
 
 func (a *Agent) askReplica() {
 	w := a.await
-	w.began, w.links, w.timer = a.env.Uptime(), a.client.KeepLinks(), a.env.After(awaitStep, a.widenAwait)
+	w.began, w.links, w.timer = a.env.Uptime(), a.client.KeepLinks().Patient(answerPatience), a.env.After(awaitStep, a.widenAwait)
 	if link := a.client.Answerer(); link != nil {
 		a.askFirst(link)
 	}
 }
 
 func (a *Agent) askFirst(link node.Link) {
-	if w := a.await; w != nil && w.links != nil && w.first == nil {
-		w.first = link
+	if w := a.await; w != nil && w.links != nil && (w.first == nil || w.widened) {
+		w.first = cmp.Or(w.first, link)
 		a.feed.Attach(link, feed.Visit)
 	}
 }
@@ -90,6 +92,10 @@ func (a *Agent) widenAwait() {
 	w.timer = a.env.After(min(max(waited/2, awaitStep), lastAwaitStep), a.widenAwait)
 	if _, _, answering := a.feed.Activity(w.first); answering && waited < answerPatience {
 		return
+	}
+	if !w.widened {
+		w.widened = true
+		w.links.Everywhere()
 	}
 	for _, link := range a.client.Links() {
 		a.feed.Attach(link, feed.Visit)

@@ -16,6 +16,8 @@ const (
 	// verified head bears it out, and now and then after a refusal.
 	rejoinDelay  = 3 * time.Second
 	refusedDelay = 30 * time.Second
+	// joinPatience is for the replica that has just supplied the genesis.
+	joinPatience = 2 * time.Second
 )
 
 // An Admission is how a machine got in.
@@ -113,7 +115,7 @@ func (a *Agent) pursueJoin() {
 				return false
 			}
 			return a.joinAnswered(reply)
-		})
+		}).Patient(joinPatience)
 }
 
 func (a *Agent) joinAnswered(reply *wire.JoinReply) bool {

@@ -1,5 +1,5 @@
-// Package traffic measures what the control plane costs a machine in bytes a day.
-// It runs the production roles in the simulated world, and holds only a benchmark.
+// Package traffic measures the control plane's bytes, in a day and in a burst. It runs
+// the production roles in the simulated world, and holds only a benchmark and a test.
 package traffic
 
 import (
@@ -131,7 +131,8 @@ type site struct {
 	*sim.World
 	network *trusttest.Network
 	signers map[*sim.Node]bool
-	issuer  *signer.Signer
+	issuers []*signer.Signer
+	issuer  *signer.Signer // the last
 	idle    map[*sim.Node]bool
 	active  []*machine // of the other depot
 	joined  int
@@ -142,8 +143,12 @@ type machine struct {
 	agent *agent.Agent
 }
 
+func emptySite() *site {
+	return &site{World: sim.NewWorld(1), network: trusttest.New(1, 12), signers: map[*sim.Node]bool{}, idle: map[*sim.Node]bool{}}
+}
+
 func newSite() *site {
-	s := &site{World: sim.NewWorld(1), network: trusttest.New(1, 12), signers: map[*sim.Node]bool{}, idle: map[*sim.Node]bool{}}
+	s := emptySite()
 	s.Network.Delay = 10 * time.Millisecond
 	idle, active := s.network.Enrol(0, "idle", depotSize), s.network.Enrol(0, "active", others)
 	s.startServers()
@@ -170,6 +175,7 @@ func (s *site) startServers() {
 	for i, keys := range n.Signers {
 		s.signers[s.Add(fmt.Sprint("signer-", i), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) (err error) {
 			s.issuer, err = signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: db.Clone(), Genesis: n.Genesis})
+			s.issuers = append(s.issuers, s.issuer)
 			return err
 		})] = true
 	}

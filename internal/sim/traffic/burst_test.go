@@ -1,0 +1,126 @@
+package traffic
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
+	"meshlock/internal/role/signer"
+	"meshlock/internal/sim"
+)
+
+// A burst is many joins at one instant, into a few depots behind narrow uplinks.
+type burst struct {
+	*site
+	uplinks []*sim.Uplink
+	members []*machine
+	// blockBytes and links count what has crossed the uplinks.
+	blockBytes, links int
+	// slowestJoin runs until the newcomer has reached a peer.
+	slowestRevocation, slowestJoin time.Duration
+	pending                        int
+}
+
+func newBurst(depots, members, absent, bytesPerSecond int) *burst {
+	b := &burst{site: emptySite()}
+	b.Network.Delay = 30 * time.Millisecond
+	var enrolled [][]*trusttest.Machine
+	for depot := range depots {
+		b.uplinks = append(b.uplinks, &sim.Uplink{BytesPerSecond: bytesPerSecond})
+		enrolled = append(enrolled, b.network.Enrol(0, fmt.Sprint("depot-", depot), members))
+	}
+	b.network.Enrol(0, "absent", absent)
+	b.startServers()
+	for depot, machines := range enrolled {
+		for _, member := range machines {
+			m := b.startMember(member)
+			m.Uplink, b.members = b.uplinks[depot], append(b.members, m)
+		}
+	}
+	b.Run(10 * time.Second)
+	size := 0
+	b.Meter = func(from, to *sim.Node, what sim.Traffic, n int) {
+		if size = n; what == sim.Handshake && from.Uplink != to.Uplink {
+			b.links++
+		}
+	}
+	b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		if _, blocks := m.(*wire.Blocks); blocks && from.Uplink != to.Uplink {
+			b.blockBytes += size
+		}
+		return true
+	}
+	return b
+}
+
+func (b *burst) join(count int) {
+	for i := range count {
+		issuer, depot, name, d := b.issuers[i%len(b.issuers)], b.Rand().IntN(len(b.uplinks)), fmt.Sprint("joiner-", i), disk.NewMemory()
+		token := trusttest.Must(issuer.IssueTokens([]signer.TokenSpec{{Uses: 1, Lifetime: day}}))[0]
+		trusttest.Must(d, agent.Enrol(d, agent.Enrolment{Token: token, Name: name, Depot: fmt.Sprint("depot-", depot)}))
+		b.pending++
+		b.After(time.Duration(b.Rand().Int64N(int64(time.Second))), func() {
+			began := b.Elapsed()
+			m := b.start(name, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 2, byte(i >> 8), byte(i)}), 7411), d)
+			m.Uplink = b.uplinks[depot]
+			m.agent.Joined(func(agent.Admission, error) {
+				m.agent.Reach(b.members[b.Rand().IntN(len(b.members))].agent.Status().Address, func(_ agent.Peer, err error) {
+					if err == nil {
+						b.pending, b.slowestJoin = b.pending-1, max(b.slowestJoin, b.Elapsed()-began)
+					}
+				})
+			})
+		})
+	}
+}
+
+// revoke times a revocation until every machine that was there before the burst holds it.
+func (b *burst) revoke(by *signer.Signer, target trust.Target) {
+	began := b.Elapsed()
+	b.pending++
+	by.Revoke([]trust.Target{target}, nil, func(receipt ledger.Receipt, err error) {
+		trusttest.Must(receipt, err)
+		var look func()
+		look = func() {
+			if slices.ContainsFunc(b.members, func(m *machine) bool { return m.agent.State().Height() < receipt.Head.Height }) {
+				b.After(10*time.Millisecond, look)
+				return
+			}
+			b.pending, b.slowestRevocation = b.pending-1, max(b.slowestRevocation, b.Elapsed()-began)
+		}
+		look()
+	})
+}
+
+func TestARevocationDoesNotQueueBehindABurstOfJoins(t *testing.T) {
+	const depots, members, joins, revocations = 4, 50, 600, 12
+	b := newBurst(depots, members, revocations, 10e6/8)
+	log := b.issuer.Ledger()
+	before := log.State().Height()
+	b.join(joins)
+	for i := range revocations {
+		target := b.network.Directory.Slot(uint32(depots*members + i)).Target()
+		b.After(time.Duration(i)*500*time.Millisecond, func() { b.revoke(b.issuers[i], target) })
+	}
+	b.Run(15 * time.Second)
+
+	size, updates := 0, 0
+	for _, block := range trusttest.Must(log.Blocks(before, 1<<30)) {
+		size, updates = size+len(block.Body), updates+len(trusttest.Must(block.Entries()))
+	}
+	copies, links := float64(b.blockBytes)/float64(size*depots), float64(b.links)/joins
+	t.Logf("slowest revocation %v and join %v; %.1f copies of the blocks to a depot; %.1f links a join; %d updates",
+		b.slowestRevocation, b.slowestJoin, copies, links, updates)
+	// Each depot has two roots. A newcomer needs a link to join, one to find its parent, and one to its peer.
+	if b.pending > 0 || b.slowestRevocation > time.Second || copies > 4 || links > 3.2 {
+		t.Errorf("the burst filled the uplinks, with %d still waiting", b.pending)
+	}
+}
