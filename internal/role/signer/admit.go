@@ -17,8 +17,9 @@ const (
 	joinSlice = 16
 	// batchSize is the most admissions in one update. An admission waits for
 	// company only while maxBatches updates or maxUnsealed machines are unsealed.
+	// Every machine checks each update's signature, so only full ones go beyond maxBatches.
 	batchSize   = 250
-	maxBatches  = 16
+	maxBatches  = 2
 	maxUnsealed = 1000
 )
 
@@ -190,7 +191,7 @@ func (s *Signer) roomToVouch() bool {
 	for _, j := range jobs {
 		machines += j.update.Items()
 	}
-	return len(jobs) < maxBatches && machines < maxUnsealed
+	return (len(jobs) < maxBatches || len(s.joins.waiting) >= batchSize) && machines < maxUnsealed
 }
 
 // answerAtOnce answers an applicant whose fate needs no update.

@@ -123,4 +123,7 @@ func TestARevocationDoesNotQueueBehindABurstOfJoins(t *testing.T) {
 	if b.pending > 0 || b.slowestRevocation > time.Second || copies > 4 || links > 3.2 {
 		t.Errorf("the burst filled the uplinks, with %d still waiting", b.pending)
 	}
+	if updates > joins/3 {
+		t.Error("the joins hardly share updates, and every machine checks a signature for each")
+	}
 }
