@@ -89,6 +89,10 @@ for its target, but either would ease a check after it failed. Both are as they 
 | No random lie is isolated throughout | As strict. No check changed, and such a schedule does to the product only what the isolation alone does, which is still drawn. A lie that nobody hears still fails the run, and that now has a spoiled record. |
 | Rotations that wait together share a key | Weaker. The slower the product, the fewer updates it was asked for, in the very case that had failed. Counting them failed nothing. Each has its own key again, and a shared one fails the run. |
 
+Sharing had hidden a limit. With 100 machines, round trips of 200 to 300 ms, 6 rotations a second and a `rotation_skew` of 1.5 (seed 11),
+one machine is asked for 40 keys in 12 s. It had made 17 a minute later, so the run fails for 23 unsaved rotations, with P1 to P6 kept.
+The key's rest is the likely cause. At 1.5 rotations a second the run passes, as did `everything.json` and 36 new random schedules.
+
 Three more gaps were closed. Five records of 40,000 machines that had passed before still do.
 
 | Gap | Now |
