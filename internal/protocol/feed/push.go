@@ -15,12 +15,9 @@ const (
 	// costs every machine a seal check, and only the machine that joined or
 	// rotated, and its peers, need its block at once. They pull it.
 	waveEvery = time.Second
-	// afterUrgent is that time after a wave that did hold one. Revocations come
-	// in runs, and the next should not find the fleet busy with routine blocks.
-	afterUrgent = 2 * time.Second
 	// treeFirst is how long a machine keeps a routine block that it got early
 	// before it passes that on itself.
-	treeFirst = afterUrgent + 500*time.Millisecond
+	treeFirst = waveEvery + waveOverdue
 	// maxPushBacklog is how far a follower's link may fall behind before it is
 	// only told of new heads, and left to pull them.
 	maxPushBacklog = 256 << 10
@@ -54,12 +51,7 @@ func (f *Feed) announce(from *peer, applied []trust.Applied) {
 	if machine {
 		wait = treeFirst
 	}
-	if slices.ContainsFunc(applied, isUrgent) {
-		f.release()
-		f.quietUntil = f.env.Uptime() + afterUrgent
-		return
-	}
-	if large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.inTree() {
+	if slices.ContainsFunc(applied, isUrgent) || large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.inTree() {
 		f.release()
 		return
 	}
