@@ -36,6 +36,25 @@ func (h *Host) enqueueLocked(e event) {
 	}
 }
 
+// doAtOnce runs f on the caller's goroutine if the node is idle, and reports whether it did.
+func (h *Host) doAtOnce(f func()) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.running || h.err != nil {
+		return false
+	}
+	h.running = true
+	h.mu.Unlock()
+	defer func() {
+		h.mu.Lock()
+		if h.running = len(h.queue) > 0; h.running {
+			spawn(h.run)
+		}
+	}()
+	f()
+	return true
+}
+
 // run handles events until there are none.
 func (h *Host) run() {
 	for round, more := h.nextRound(nil); more; round, more = h.nextRound(round) {

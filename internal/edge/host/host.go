@@ -144,6 +144,9 @@ func (h *Host) Log() *slog.Logger { return h.config.Log }
 // Do runs f as a callback and waits for it. If the node ends before f starts,
 // Do returns Err. A callback must not call it.
 func (h *Host) Do(f func()) error {
+	if h.doAtOnce(f) {
+		return nil
+	}
 	ran := make(chan struct{})
 	h.Post(func() {
 		f()
