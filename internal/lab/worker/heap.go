@@ -30,7 +30,7 @@ func warmHeap() {
 	room := int(memory.NextGC - memory.HeapAlloc)
 	makeGarbage(room)
 	runtime.GC()
-	makeGarbage(rand.IntN(room + 1))
+	makeGarbage(rand.IntN(room*2/3 + 1)) // a collection may begin at 70%
 }
 
 func makeGarbage(size int) {
