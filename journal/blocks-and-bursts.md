@@ -33,7 +33,7 @@ rounds, each with every build once. All kept every promise.
 | Failover, one each | 80, 84, 71 | 292, 282, 259 | 467, 1,721, 1,706 | 16, 17, 16 |
 
 At 3 and 10 updates a second the two cannot be told apart: updates seldom meet, so nearly every block holds one either way. The maxima near 1.7 s
-came with both, and I did not trace them. The burst decides, and shared blocks stay.
+came with both; [root-ranks.md](root-ranks.md) has their likely cause. The burst decides, and shared blocks stay.
 
 ## Pacing
 

@@ -31,6 +31,21 @@ On the 400,000-machine store, 400 writes shaped like a burst's blocks cost 27 µ
 
 The last row still gains 5 MB in four hours. About 1 MB of that is the cache filling with filters, and I did not trace the rest.
 
+## The static build
+
+A later soak failed on one signer, by 5.4%, with heap goals of 25 MB. A build with cgo has 5 to 6 MB, so that soak must have run the static build, which has pebble's memtables and cache on Go's heap.
+Each byte there costs two, and with 8 MiB of memtables a signer collects only every 25 s or so. Heap profiles from a soak at ten times the rate, with 32 threads, showed two things that still moved:
+
+| What | Size | Fix |
+|---|---|---|
+| The compressor for `/metrics`. Its pool kept one whenever scrapes came more often than collections. | 0.8 MB live. A signer's goal flipped between 22.5 and 25.2 MB, and its resident memory by 3 MB. | Metrics are not compressed. |
+| The cache, which had 4 MiB to fill with filters, indexes and blocks | 0.4 MB on a replica after 2 minutes, and up to 8 MB resident in the end | It has 512 KiB beside the memtables. |
+
+The directory, receipts and windows did not grow. Nor did the program's mapped pages, or malloc's arenas in the cgo build, by more than 0.5 MB.
+The runtime keeps a few hundred kB of ended goroutines and pooled buffers, which the number of cores bounds.
+
+Smaller memtables would save 12 MB more and were not tried, since they would flush and compact four times as often.
+
 ## The soak's rule
 
 It allowed 20% between the middle and last thirds, so 61 to 69 MB passed. It now allows 5%. In a soak after the change a replica's thirds were 49, 54 and
