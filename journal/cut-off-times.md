@@ -15,9 +15,9 @@ The runbook asked the operator for a margin.
 - **Record each vouch's arrival.** Chosen: one unsynced row of 18 bytes for each append that holds a vouch. A row says "I held this height by then", so
   losing one moves a cut-off back and never forward.
 
-For a slow clock, the heir adds the greatest lead that a block's date or a beacon request has shown in the last day. A lie about the time can then only move
-a cut-off back or have it refused, and the cap of a day ends even that. The price: after a leader whose clock was over five minutes fast, times
-within that day are refused, and the operator gives a height.
+For a slow clock, the heir adds the greatest lead that a block's date or a beacon request has shown in the last day or two. A lie about the time can then only move
+a cut-off back or have it refused, and that ends too. A first version kept one lead with an expiry, which could fall just after a theft. The price: after a leader whose clock was over five minutes fast, times
+within those days are refused, and the operator gives a height.
 
 ## What is left
 

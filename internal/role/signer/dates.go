@@ -18,7 +18,7 @@ const (
 	// lateAfter divides the work. Blocks that come later than this after their dates are
 	// noted as late. So the others' dates are good to within it, and arrivals settle the rest.
 	lateAfter = 5 * time.Minute
-	// mostLead bounds how far, and for how long, a coordinator's clock can put a signer's forward.
+	// mostLead bounds how far a coordinator's clock can put a signer's forward.
 	mostLead = 24 * time.Hour
 )
 
@@ -28,17 +28,25 @@ var ErrLateBlocks = errors.New("blocks dated before that time reached this signe
 // A lead is the furthest that the coordinator's clock has lately been ahead of the signer's.
 // Arrivals are timed by the faster of the two, since a slow clock would hide backdating.
 type lead struct {
-	by    time.Duration
-	until time.Duration // an uptime
+	day              int64 // of uptime
+	today, yesterday time.Duration
+}
+
+// note returns the greatest lead of at least the last day, and at most the last two.
+func (l *lead) note(by, uptime time.Duration) time.Duration {
+	if day := int64(uptime / mostLead); day == l.day+1 {
+		*l = lead{day: day, yesterday: l.today}
+	} else if day != l.day {
+		*l = lead{day: day}
+	}
+	l.today = max(l.today, min(by, mostLead))
+	return max(l.today, l.yesterday)
 }
 
 // heardTime takes the coordinator's word for the time, and returns the latest that it may be.
 func (s *Signer) heardTime(unixMilli uint64) time.Time {
-	now, uptime := s.env.Now(), s.env.Uptime()
-	if by := min(time.UnixMilli(int64(unixMilli)).Sub(now), mostLead); by >= s.lead.by || uptime > s.lead.until {
-		s.lead = lead{max(by, 0), uptime + mostLead}
-	}
-	return now.Add(s.lead.by)
+	now := s.env.Now()
+	return now.Add(s.lead.note(time.UnixMilli(int64(unixMilli)).Sub(now), s.env.Uptime()))
 }
 
 func arrivalKey(height uint64) []byte {

@@ -66,3 +66,14 @@ func TestACutOffCoversOnlyWhatTheHeirHeldByThen(t *testing.T) {
 		})
 	}
 }
+
+func TestALeadLastsADayWheneverItWasSeenAndThenLapses(t *testing.T) {
+	for seen := time.Duration(0); seen < 2*mostLead; seen += 5 * time.Hour {
+		var l lead
+		l.note(2*time.Hour, 0)
+		l.note(time.Hour, seen)
+		if kept, lapsed := l.note(-time.Hour, seen+mostLead), l.note(0, seen+2*mostLead); kept < time.Hour || lapsed != 0 {
+			t.Errorf("seen at %v: it is %v a day later, and %v after two", seen, kept, lapsed)
+		}
+	}
+}
