@@ -14,6 +14,8 @@ const (
 	kindTurnedAway
 	kindWhereIs
 	kindWhereabouts
+	kindWhoIs
+	kindNameAt
 )
 
 func init() {
@@ -21,6 +23,8 @@ func init() {
 	define[TurnedAway](MaxReason + 32)
 	define[WhereIs](8)
 	define[Whereabouts](1 << 10)
+	define[WhoIs](trust.MaxName + 8)
+	define[NameAt](8)
 }
 
 // Hello shows a credential, whose identity must be the link's key. The dialler
@@ -91,6 +95,24 @@ func (m *Whereabouts) Code(c *codec.Coder) {
 func (m *Whereabouts) Statement(network trust.Hash) trust.Statement {
 	return trust.NewStatement("whereabouts", network, codec.Func(m.codeSigned))
 }
+
+// WhoIs asks for the slot of a name. One who does not know it closes the link.
+type WhoIs struct{ Name string }
+
+// Code implements codec.Value.
+func (m *WhoIs) Code(c *codec.Coder) { c.String(&m.Name, trust.MaxName) }
+
+// NameAt answers WhoIs. It proves nothing.
+type NameAt struct{ Slot uint32 }
+
+// Code implements codec.Value.
+func (m *NameAt) Code(c *codec.Coder) { codec.Uint(c, &m.Slot) }
+
+// Kind implements Message.
+func (*WhoIs) Kind() Kind { return kindWhoIs }
+
+// Kind implements Message.
+func (*NameAt) Kind() Kind { return kindNameAt }
 
 // Kind implements Message.
 func (*Hello) Kind() Kind { return kindHello }

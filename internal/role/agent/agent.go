@@ -57,6 +57,7 @@ type Agent struct {
 	places    places
 	revouches revouches
 	names     names
+	nameIndex nameIndex
 	refusals  refusals
 
 	lockOff   bool
@@ -128,6 +129,7 @@ func (a *Agent) open() error {
 	a.loadPlaces()
 	a.loadRevouches()
 	a.loadNames()
+	a.loadNameIndex()
 	a.feed = feed.New(a.env, a.verifier, &a.storage, feed.Config{
 		Fork:           a.loadFork(),
 		Forked:         a.forked,
@@ -202,6 +204,7 @@ func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 	if tell := a.cfg.Observer.Head; tell != nil && a.storage.Durable() && next.Height() >= max(a.keys.floor, a.head.Height()) {
 		tell(next, applied)
 	}
+	a.indexNames(applied)
 	a.stored()
 	a.settle()
 }

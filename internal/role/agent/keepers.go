@@ -113,7 +113,7 @@ func (w *want) search() {
 	})
 }
 
-// An errand is one message to a keeper, and at most one answer.
+// An errand is one message to a keeper, and its answer, which is nil if none comes.
 type errand struct {
 	message func(node.Link) wire.Message
 	answer  func(wire.Message)
@@ -126,11 +126,12 @@ func (a *Agent) runErrand(slot uint32, message func(node.Link) wire.Message, ans
 	}
 	e := &errand{message: message, answer: answer}
 	address := cmp.Or(a.placeOf(slot).worked, a.head.Roster.Entry(slot).Address)
-	e.timer = a.env.After(errandLimit, a.env.Dial(address.String(), trust.PublicKey{}, e).Close)
+	link := a.env.Dial(address.String(), trust.PublicKey{}, e)
+	e.timer = a.env.After(errandLimit, func() { e.Received(link, nil) })
 }
 
-func (e *errand) Opened(link node.Link)   { node.Send(link, e.message(link)) }
-func (e *errand) Closed(node.Link, error) { e.timer.Stop() }
+func (e *errand) Opened(link node.Link)          { node.Send(link, e.message(link)) }
+func (e *errand) Closed(link node.Link, _ error) { e.Received(link, nil) }
 
 func (e *errand) Received(link node.Link, message wire.Message) {
 	e.timer.Stop()

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"meshlock/internal/core/codec"
@@ -49,7 +48,7 @@ func (a *Agent) remember(k *trust.Credential) {
 }
 
 // Find returns the credential of the machine with a name, once it has passed
-// the gate. Only a name that this machine has not found before needs a replica.
+// the gate. Only a name that this machine has not found before is asked about.
 func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
 	if err := cmp.Or(a.ready(), trust.CheckName(name)); err != nil {
 		done(nil, err)
@@ -80,35 +79,5 @@ func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
 		} else {
 			found(peer.Credential, err)
 		}
-	})
-}
-
-func (a *Agent) lookUpName(name string, done func(*trust.Credential, error)) {
-	var timer node.Timer
-	var problem error
-	call := a.client.Lookup(0, name, func(found *trust.Credential) bool {
-		deniedBefore := errors.Is(problem, ErrUnknownName)
-		if problem = ErrUnknownName; found != nil && hasName(found, name) {
-			problem = a.gate(found)
-		}
-		switch {
-		case problem == nil:
-			done(found, nil)
-		case errors.Is(problem, trust.ErrNotCurrent), errors.Is(problem, trust.ErrNoSuchMachine):
-			return false // one of the two is behind
-		case byNotice(problem):
-			a.doubt()
-			return false
-		case errors.Is(problem, ErrUnknownName) && !deniedBefore:
-			return false // another replica may know better
-		default:
-			done(nil, problem)
-		}
-		timer.Stop()
-		return true
-	})
-	timer = a.env.After(wantLimit, func() {
-		call.Cancel()
-		done(nil, cmp.Or(problem, call.Problem()))
 	})
 }

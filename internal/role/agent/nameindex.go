@@ -1,0 +1,116 @@
+package agent
+
+import (
+	"hash/crc32"
+	"math/bits"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent/store"
+)
+
+const (
+	nameIndexFile = "name-index"
+	// shareSlots is the most slots for each share of the names.
+	shareSlots = 512
+	maxIndexed = 2048
+	// indexSaveDelay is long because nearly every wave changes some machine's index.
+	indexSaveDelay = 5 * time.Minute
+)
+
+// A nameIndex says in which slot a name was last seen, oldest first. Every name passes
+// every machine in a block once a week, and each notes its depot's and a share of the
+// rest. So together they can stand in for the replicas, and send nothing until asked.
+type nameIndex struct {
+	entries []indexedName
+	save    node.Timer
+}
+
+type indexedName struct{ tag, slot uint32 }
+
+func (e *indexedName) Code(c *codec.Coder) {
+	codec.Uint(c, &e.tag)
+	codec.Uint(c, &e.slot)
+}
+
+func (x *nameIndex) Code(c *codec.Coder) { codec.List(c, &x.entries, maxIndexed) }
+
+func nameTag(name string) uint32 { return crc32.ChecksumIEEE([]byte(trust.FoldName(name))) }
+
+// shares reports whether a name is in a slot's share. A growing roster only splits shares.
+func shares(table roster.Roster, slot, tag uint32) bool {
+	mask := uint32(1)<<bits.Len32(table.Slots()/shareSlots) - 1
+	return slot&mask == tag&mask
+}
+
+func (a *Agent) loadNameIndex() {
+	if store.Load(a.cfg.Disk, nameIndexFile, &a.nameIndex) != nil {
+		a.nameIndex.entries = nil // only a cache
+	}
+}
+
+func (a *Agent) indexNames(applied []trust.Applied) {
+	own, x := a.self.credential, &a.nameIndex
+	for i := 0; own != nil && i < len(applied); i++ {
+		for _, effect := range applied[i].Effects {
+			k := effect.New
+			if k == nil {
+				continue
+			}
+			seen := indexedName{nameTag(k.Name), k.Slot}
+			if k.Depot != own.Depot && !shares(a.head.Roster, own.Slot, seen.tag) || slices.Contains(x.entries, seen) {
+				continue
+			}
+			x.entries = append(slices.DeleteFunc(x.entries, func(e indexedName) bool { return e.slot == seen.slot }), seen)
+			x.entries = slices.Delete(x.entries, 0, max(0, len(x.entries)-maxIndexed))
+			a.later(&x.save, indexSaveDelay, func() {
+				if err := store.Save(a.cfg.Disk, nameIndexFile, x); err != nil {
+					a.diskFailed(err)
+				}
+			})
+		}
+	}
+}
+
+// slotOf returns where a name probably is. Only a contact can show that it is.
+func (a *Agent) slotOf(name string) (slot uint32, known bool) {
+	if own := a.self.credential; own != nil && hasName(own, name) {
+		return own.Slot, true
+	}
+	tag := nameTag(name)
+	for _, e := range slices.Backward(a.nameIndex.entries) {
+		if e.tag == tag && a.head.Roster.Entry(e.slot).Occupied() {
+			return e.slot, true
+		}
+	}
+	return 0, false
+}
+
+func (a *Agent) tellSlot(link node.Link, name string) {
+	if slot, known := a.slotOf(name); known {
+		node.Send(link, &wire.NameAt{Slot: slot})
+	}
+	a.hangUp(link)
+}
+
+// indexersOf picks machines that may know a name: some with its share, and some of this depot.
+func (a *Agent) indexersOf(name string) (slots []uint32) {
+	table, own, tag := a.head.Roster, a.self.credential.Slot, nameTag(name)
+	start, depot, sharing, near := a.env.Rand().Uint32N(table.Slots()), table.Entry(own).Depot, 0, 0
+	for step := uint32(0); step < table.Slots() && sharing+near < 2*keepersEach; step++ {
+		slot := (start + step) % table.Slots()
+		switch entry := table.Entry(slot); {
+		case !entry.Occupied() || slot == own:
+		case entry.Depot == depot && near < keepersEach:
+			near, slots = near+1, append(slots, slot)
+		case shares(table, slot, tag) && sharing < keepersEach:
+			sharing, slots = sharing+1, append(slots, slot)
+		}
+	}
+	return slots
+}

@@ -1,0 +1,113 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// replicasFirst is how long the replicas have to name a machine before others are asked.
+const replicasFirst = time.Second
+
+// A nameSearch asks the replicas for a name, and machines if those fail or deny it.
+type nameSearch struct {
+	agent *Agent
+	name  string
+	done  func(*trust.Credential, error) // nil once it has been called
+
+	call            *client.Call
+	widen, deadline node.Timer
+	problem         error
+	denied, widened bool
+	// pending counts the questions and contacts under way, and tried lists the contacts' slots.
+	pending int
+	tried   []uint32
+}
+
+func (a *Agent) lookUpName(name string, done func(*trust.Credential, error)) {
+	s := &nameSearch{agent: a, name: name, done: done}
+	s.call = a.client.Lookup(0, name, s.answered)
+	s.widen = a.env.After(replicasFirst, s.askMachines)
+	s.deadline = a.env.After(wantLimit, func() { s.end(nil, cmp.Or(s.problem, s.call.Problem())) })
+}
+
+func (s *nameSearch) end(found *trust.Credential, err error) {
+	if done := s.done; done != nil {
+		s.done = nil
+		s.call.Cancel()
+		s.widen.Stop()
+		s.deadline.Stop()
+		done(found, err)
+	}
+}
+
+// answered reports whether a replica's answer is the last that is needed.
+func (s *nameSearch) answered(found *trust.Credential) bool {
+	deniedBefore := errors.Is(s.problem, ErrUnknownName)
+	if s.problem = ErrUnknownName; found != nil && hasName(found, s.name) {
+		s.problem = s.agent.gate(found)
+	}
+	switch {
+	case s.problem == nil:
+		s.end(found, nil)
+	case errors.Is(s.problem, trust.ErrNotCurrent), errors.Is(s.problem, trust.ErrNoSuchMachine):
+		return false // one of the two is behind
+	case byNotice(s.problem):
+		s.agent.doubt()
+		return false
+	case errors.Is(s.problem, ErrUnknownName) && !deniedBefore:
+		return false // another replica may know better
+	default:
+		s.denied = true
+		s.pending++
+		s.askMachines()
+		s.settled()
+	}
+	return true
+}
+
+func (s *nameSearch) askMachines() {
+	if s.widened {
+		return
+	}
+	s.widened = true
+	a := s.agent
+	if slot, known := a.slotOf(s.name); known {
+		s.try(slot)
+	}
+	for _, indexer := range a.indexersOf(s.name) {
+		s.pending++
+		a.runErrand(indexer, func(node.Link) wire.Message { return &wire.WhoIs{Name: s.name} }, func(m wire.Message) {
+			if at, ok := m.(*wire.NameAt); ok {
+				s.try(at.Slot)
+			}
+			s.settled()
+		})
+	}
+}
+
+func (s *nameSearch) try(slot uint32) {
+	if s.done == nil || slices.Contains(s.tried, slot) || !s.agent.head.Roster.Entry(slot).Occupied() {
+		return
+	}
+	s.tried, s.pending = append(s.tried, slot), s.pending+1
+	s.agent.Reach(trust.MeshAddress(slot), func(peer Peer, err error) {
+		if err == nil && hasName(peer.Credential, s.name) {
+			s.end(peer.Credential, nil)
+		}
+		s.settled()
+	})
+}
+
+// settled lets the replicas' denial stand once no machine has done better.
+func (s *nameSearch) settled() {
+	if s.pending--; s.pending == 0 && s.denied {
+		s.end(nil, s.problem)
+	}
+}
