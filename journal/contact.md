@@ -41,8 +41,7 @@ storage on all 40,000. Telling only recent peers leaves out first contacts. So a
 anyone can compute from the roster: three in its depot, for when that is cut off, and three outside, for when the whole depot
 is renumbered. Hints need no counter, because every candidate address is dialled and the credential decides.
 
-The same keepers closed another hole. A re-vouch changes a credential without its machine. One that was offline and then
-jumps over that block could get its credential only from a replica, so a hostile coordinator could keep it out.
+The same keepers hold re-vouched credentials ([revouches.md](revouches.md)).
 
 ## A machine does not wait for the tree for its own block
 
@@ -94,6 +93,22 @@ each pair side by side, with a frozen leader and a withholding coordinator befor
 | Slowest receipt, s | 6.3, 6.3 | 5.1, 5.6 |
 | Exchanges over 5 s, of 2,344 | 0, 24 | 0, 0 |
 
+A revocation could still wait seconds behind such a burst. On a crowded host the lab measures processor time, so the simulation was given uplinks, and
+the bytes on them were counted by kind. The guess was that newcomers pulled from the replicas. Most came from signers' visits: a held pull was answered from
+the height that it named, a second out of date. Next were handshakes, since a join that waited 0.4 s dialled the next replica, and so did the wait for its block.
+For 600 joins into four depots behind 10 Mbit/s:
+
+| | Before | Held pulls amended, and no needless dials | And held again while the tree delivers | And 2 small updates in flight, not 16 |
+|---|---|---|---|---|
+| Slowest revocation, s | 3.3 | 0.72 | 0.62 | 0.60 |
+| Slowest join and contact, s | 5.7, and 37 failed | 1.9 | 1.7 | 1.6 |
+| Copies of the blocks to a depot | 21 | 4.3 | 2.8 | 3.8 |
+| Links for a join | 4.9 | 3.1 | 3.1 | 3.1 |
+| Updates, each a signature for every machine | 533 | 526 | 526 | 128 |
+
+In the lab, with 4,000 machines on four cores, breaks of P6 fell from 263 to 3 of 1,660, and the slowest revocation from 16 to 13 s, in one run each. Before, replay took over 60% of
+the processor time there. One link in three is the newcomer's question for its parent, which could share the link of its join.
+
 ## A new key rests
 
 Each switch of key ends every session. A machine that rotated faster than a first exchange, five round trips, was locked out until it stopped.
@@ -115,14 +130,27 @@ In the lab, with 100 machines of which one made most of 3 rotations a second:
 | 200 to 300 ms | not finished in 60 s | 0 of 508 | now 3.9 s |
 | 400 to 600 ms | 25 of 406 | 1 of 406 | 1.6 s, 6.8 s |
 
-The one left took 5.5 s, twice the usual 2.7 s: a switch came at its end, and it began again. A single rotation can do that too. Keeping the
-contact's link open for a second greeting would save two of those ten round trips, and was not built.
+The one left took 5.5 s, twice the usual 2.7 s: a switch came at its end, and it began again with a dial and a pull. A slow contact now keeps its link for
+three more round trips, and the machine that switches greets again on it and pushes the block. Keeping every link would cost a socket for each first contact on
+networks that do not need it. The dial that still starts beside it must not greet: that would reset the new session. With 100 machines, 4 rotations and 40 exchanges a second, and round trips of 540 to 600 ms,
+one run each:
+
+| | Before | After |
+|---|---|---|
+| Exchanges over 5 s, of 880 | 26 | 0 |
+| Slowest, s | 8.5 | 4.6 |
 
 The lab used to give one machine's rotations a key each, one after another, which the rest turned into an endless queue. Those that wait
 together now share a key, as the agent's own callers do.
 
 ## Names
 
-A name that a machine has never used needs a replica, because the roster holds none. Names in the roster would change a signed format and
-enlarge every machine's copy, and asking the fleet would let any machine spend everyone's bandwidth. Mesh addresses, and names used before, need
-no replica, so this stays a stated limit.
+The roster holds no names, so one that a machine had never used needed a replica. Reasoned, not measured against each other:
+
+| Option | Why not |
+|---|---|
+| Names in the roster | It changes a signed format, and enlarges every machine's copy. |
+| Ask the whole fleet | Any machine could spend everyone's bandwidth. |
+| Each machine leaves its name with keepers | Links at every join and rotation, for an outage that may never come. |
+| Every machine notes every name | 80 KB or more on each, and a newcomer knows none. |
+| **Each notes its depot's and a share, from the blocks that it replays anyway** | Chosen: about 4 KB, and no traffic until a look-up fails. A jump teaches it nothing, so it is not complete. |

@@ -68,11 +68,7 @@ other out before they are whole, so that flood now also runs on four links.
 
 ## Not fixed
 
-- A name that a machine has never used needs a replica. A mesh address does not.
-- A machine that a liar keeps from a stolen signer's removal obeys that key's notices until it has the removal. It cannot tell them from
-  an honest signer's. One random schedule in 400 met this, and the lab reports it as a break of P6 ([lab-audit.md](lab-audit.md)).
-- Simulation seed 361591 fails P4 ([simulation.md](../docs/simulation.md#the-long-run)). That the re-vouch in its log covered this machine is inferred.
-  The run stops at the failure, so it does not show the machine recovering. Neither the agent nor the check was changed.
+- A machine obeys a stolen signer's notices if a liar keeps the removal from it, from its peer and from all that they ask in 4 s ([notices.md](notices.md)).
 
 ## Not proved
 

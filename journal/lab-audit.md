@@ -80,7 +80,7 @@ Seed 539849590 reported P6 broken by one refused exchange. The thief knocked at 
 A liar had kept that machine at height 511, and the removal was at 517. It refused machine 5 as "revoked by a notice", had the removal
 0.13 s later, and the exchange worked 1.6 s after the refusal. The record does not name the notice's victim, so that it was machine 5 is
 inferred. At that head the key was trusted and within its budget, so the refusal was right. The checker could excuse it, or the thief could wait
-for its target, but either would ease a check after it failed. Both are as they were.
+for its target, but either would ease a check after it failed. Both are as they were, and the product was changed ([notices.md](notices.md#a-void-notice-refused-a-member)).
 
 ## A second reading
 

@@ -22,3 +22,21 @@ signer restored from an old disk, which reuses a number, does not void its own n
 - A pardon names signer and machine. One that named only the machine would make it immune to every later lone notice.
 - Stored notices are not verified again at start. Their approvers may have been removed since, and that must not lift them.
 - Disablement secrets are notices too. They spread, persist and expire (when the head stops listing them) by the same code.
+
+## A void notice refused a member
+
+Lab seed 539849590 broke P6: a liar kept a machine short of a stolen signer's removal, and it obeyed the thief's notice. We took that for unavoidable, since the
+refusal was right at that head. But a test showed the machine refusing even after it had pulled the removal from its peer. A head is enforced before it is stored, and
+notices were dropped only afterwards; on a failing disk, never. The same gap counted a sealed revocation twice against the budget, which voided an honest signer's other notices meanwhile.
+Notices are now judged against the head that is given.
+
+That leaves two machines that are both behind.
+
+| Option | Why not |
+|---|---|
+| Obey a notice only at a fresh head | Notices exist for when nothing can be sealed. |
+| Every machine looks for a newer head at each notice | 40,000 links or more for each real one. |
+| **Only a machine that a notice parts from a peer looks, and refuses 4 s later** | Chosen. No traffic passes meanwhile. A revoked machine waits that long for its reason. |
+
+The lab seldom meets this, because any contact spreads the removal. That seed passed on the unfixed code when it was run again, and so did 10 runs with 100 machines and a thief.
+With 16 machines and three thieves (`scenarios/regressions/thief-*`), 1 of 10 runs failed before the fix. None of 30 did after it.
