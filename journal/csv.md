@@ -28,6 +28,22 @@ became another depot. Totals are now refused, fences skipped, and names composed
 One ordinary form is still refused on purpose: `1.2E+01`. A spreadsheet writes the digits that it shows, so such a
 number may have been rounded. `1,500` and `1.500` are refused because they differ by country.
 
+## Wrong machines, with exit 0
+
+"Every row must name a machine that exists" was taken for enough. It is not when two columns both hold machines. A row was
+read from the first of five name columns that was not blank, so `,hypervisor` under `Name,Host` revoked the hypervisor, and
+`Anna,till7` under `Name,Hostname` revoked the machine `anna`.
+
+| Option | Against |
+|---|---|
+| Another order of columns | Each order is wrong for somebody's export. |
+| Refuse any file with two name columns | Breaks inventories whose `Host` is a rack or an outside server. |
+| **Look both up. A second column that names any machine must agree throughout.** | If no cell of it names a machine, the first column is believed. |
+
+Taking the best heading also made titles of a whole table above it, and of rows that a sort had moved there. A title cannot be told
+from a row by its shape, so three checks share the work: a second heading is refused, a title that names a machine is refused,
+and whatever is still passed over is counted aloud.
+
 ## Safe reruns
 
 Revocation keeps no record of progress: the log is the record, and machines that have gone are passed over. Tokens

@@ -1,159 +1,189 @@
 package cli
 
 import (
-	"fmt"
-	"io"
-	"os"
 	"slices"
 	"strings"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/sheet"
-	"meshlock/internal/operator/terminal"
 )
 
 const machinesCSVHelp = `A CSV file needs a heading row with a column called name, machine, hostname,
 identity or key; ` + "`meshlock list --csv`" + ` writes one. If it has a depot column, that
 must match. Every bad row is named before anything is done.`
 
-// machineColumns name a machine, the most exact first.
-var machineColumns = []string{"identity", "key", "name", "machine", "hostname", "machine name", "host"}
+var keyColumns = []string{"identity", "key"}
 
-// wanted is one machine as an operator gave it.
-type wanted struct {
-	// line is 0 for an argument.
-	line        int
-	text        string
-	name, depot string
+// A selection is some machines as an operator gave them: as arguments, or in a file.
+type selection struct {
+	arguments []string
+	file      string
+	table     *sheet.Table
+	// keys and names are the table's columns of each kind.
+	keys, names []string
 }
 
-// problems collects everything that is wrong with an input, to report at once.
-type problems []problem
-
-type problem struct {
-	// line is 0 for an argument.
-	line int
-	text string
-}
-
-func (p *problems) add(line int, format string, args ...any) {
-	*p = append(*p, problem{line, terminal.Escape(fmt.Sprintf(format, args...))})
-}
-
-func (p problems) String() string {
-	slices.SortStableFunc(p, func(x, y problem) int { return x.line - y.line })
-	texts := make([]string, len(p))
-	for i, one := range p {
-		if texts[i] = one.text; one.line > 0 {
-			texts[i] = fmt.Sprintf("line %d: %s", one.line, one.text)
-		}
-	}
-	return strings.Join(texts, "\n  ")
-}
-
-func (p problems) in(file string) error {
-	if len(p) == 0 {
-		return nil
-	}
-	return invalid("%s has %s; nothing was changed:\n  %s", file, terminal.Count(len(p), "bad row"), p)
-}
-
-func (a *app) readSheet(path string, columns ...string) ([]sheet.Row, error) {
-	input := io.NopCloser(a.in)
-	if path != "-" {
-		var err error
-		if input, err = os.Open(path); err != nil {
-			return nil, err
-		}
-	}
-	defer input.Close()
-	rows, err := sheet.Read(input, columns...)
-	if err != nil {
-		return nil, invalid("%s: %v", path, err)
-	}
-	if len(rows) == 0 {
-		return nil, invalid("%s has no rows below its heading", path)
-	}
-	return rows, nil
-}
-
-// selectMachines finds the machines given as arguments or in a CSV file, once
-// each. If any is unknown it returns none.
+// selectMachines reads a selection and finds its machines.
 func (a *app) selectMachines(client *control.Client, names []string, csvFile string) ([]control.Machine, error) {
+	s, err := a.readSelection(names, csvFile)
+	if err != nil {
+		return nil, err
+	}
+	return a.find(client, s)
+}
+
+func (a *app) readSelection(names []string, csvFile string) (_ *selection, err error) {
 	if (len(names) == 0) == (csvFile == "") {
 		return nil, invalid("give either machines or a CSV file of them")
 	}
-	var list []wanted
-	var bad problems
+	s := &selection{file: csvFile}
 	for _, name := range names {
-		list = append(list, wanted{text: composed(name)})
+		s.arguments = append(s.arguments, composed(name))
 	}
 	if csvFile != "" {
-		rows, err := a.readSheet(csvFile, append(machineColumns, "depot")...)
-		if err != nil {
+		if s.table, err = a.readSheet(csvFile, slices.Concat(nameColumns, keyColumns), "depot"); err != nil {
 			return nil, err
 		}
-		list = wantedIn(rows, &bad)
+		s.keys, s.names = s.table.Has(keyColumns...), s.table.Has(nameColumns...)
 	}
-	machines, err := a.resolve(client, list, &bad)
-	switch {
-	case err != nil:
-		return nil, err
-	case csvFile != "":
-		return machines, bad.in(csvFile)
-	case len(bad) > 0:
-		return nil, control.Errorf(control.NotFound, "%s", bad).WithHint("`meshlock list --name 'part*'` searches")
-	}
-	return machines, nil
+	return s, nil
 }
 
-func wantedIn(rows []sheet.Row, bad *problems) []wanted {
-	var list []wanted
-	for _, row := range rows {
-		w := wanted{line: row.Line, text: row.Get(machineColumns...), depot: row.Get("depot")}
-		if row.Get(machineColumns[:2]...) != "" {
-			w.name = row.Get(machineColumns[2:]...)
-		}
-		switch {
-		case row.Problem != "":
-			bad.add(row.Line, "%s", row.Problem)
-		case w.text == "":
-			bad.add(row.Line, "it names no machine")
-		default:
-			list = append(list, w)
-		}
-	}
-	return list
-}
+// meanings are what the log makes of each text in a selection.
+type meanings map[string]control.Resolution
 
-func (a *app) resolve(client *control.Client, list []wanted, bad *problems) ([]control.Machine, error) {
-	texts := make([]string, len(list))
-	for i, w := range list {
-		texts[i] = w.text
-	}
+// find returns a selection's machines, once each. If any is in doubt it returns none.
+func (a *app) find(client *control.Client, s *selection) ([]control.Machine, error) {
+	texts := s.texts()
 	resolutions, err := call(a, client, control.ResolveRoute, texts)
 	if err != nil {
 		return nil, err
 	}
-	var machines []control.Machine
-	seen := map[trust.PublicKey]bool{}
-	differs := func(given, actual string) bool {
-		return given != "" && trust.FoldName(given) != trust.FoldName(composed(actual))
-	}
+	meant := make(meanings, len(texts))
 	for i, r := range resolutions {
-		switch w, m := list[i], r.Machine; {
-		case m == nil:
-			bad.add(w.line, "%s", r.Problem)
-		case differs(w.name, m.Name):
-			bad.add(w.line, "that key belongs to %q, not %q", m.Name, w.name)
-		case differs(w.depot, m.Depot):
-			bad.add(w.line, "%s is in depot %q, not %q", m.Name, m.Depot, w.depot)
-		case !seen[m.Identity]:
-			machines, seen[m.Identity] = append(machines, *m), true
+		meant[texts[i]] = r
+	}
+	var machines []control.Machine
+	var bad problems
+	if s.table != nil {
+		machines = s.inTable(meant, &bad)
+	}
+	for _, text := range s.arguments {
+		if r := meant[text]; r.Machine == nil {
+			bad.add(0, "%s", r.Problem)
+		} else {
+			machines = append(machines, *r.Machine)
 		}
 	}
-	return machines, nil
+	if len(bad) > 0 && s.table != nil {
+		return nil, bad.in(s.file)
+	} else if len(bad) > 0 {
+		return nil, control.Errorf(control.NotFound, "%s", bad).WithHint("`meshlock list --name 'part*'` searches")
+	}
+	seen := map[trust.PublicKey]bool{}
+	return slices.DeleteFunc(machines, func(m control.Machine) (repeated bool) {
+		repeated, seen[m.Identity] = seen[m.Identity], true
+		return repeated
+	}), nil
+}
+
+// texts returns all that has to be looked up.
+func (s *selection) texts() []string {
+	if s.table == nil {
+		return s.arguments
+	}
+	texts := []string{}
+	for _, row := range slices.Concat(s.table.Titles, s.table.Rows) {
+		columns := filled(row, s.keys)
+		if len(columns) == 0 || row.Line < s.table.HeadingLine {
+			columns = append(columns, filled(row, s.names)...)
+		}
+		for _, column := range columns {
+			texts = append(texts, row.Get(column))
+		}
+	}
+	return texts
+}
+
+func filled(row sheet.Row, columns []string) []string {
+	return slices.DeleteFunc(slices.Clone(columns), func(column string) bool { return row.Get(column) == "" })
+}
+
+func (s *selection) inTable(meant meanings, bad *problems) (machines []control.Machine) {
+	for _, title := range s.table.Titles {
+		for _, column := range slices.Concat(s.keys, s.names) {
+			if m := meant[title.Get(column)].Machine; m != nil {
+				bad.add(title.Line, "it names %s, but is above the heading on line %d", m.Name, s.table.HeadingLine)
+				break
+			}
+		}
+	}
+	// A second column of names is just another column, unless it does name machines.
+	names := slices.DeleteFunc(slices.Clone(s.names), func(column string) bool {
+		return column != s.names[0] && !slices.ContainsFunc(s.table.Rows, func(row sheet.Row) bool { return meant[row.Get(column)].Machine != nil })
+	})
+	for _, row := range s.table.Rows {
+		if m := s.inRow(row, names, meant, bad); m != nil {
+			machines = append(machines, *m)
+		}
+	}
+	return machines
+}
+
+// inRow returns the machine that all of a row's keys mean, or else all of its names.
+func (s *selection) inRow(row sheet.Row, names []string, meant meanings, bad *problems) *control.Machine {
+	name, columns := "", filled(row, s.keys)
+	if len(names) > 0 {
+		name = row.Get(names[0])
+	}
+	keyed := len(columns) > 0
+	if !keyed {
+		columns = filled(row, names)
+	}
+	switch {
+	case row.Problem != "":
+		bad.add(row.Line, "%s", row.Problem)
+		return nil
+	case len(columns) == 0:
+		bad.add(row.Line, "it names no machine")
+		return nil
+	case !keyed && name == "":
+		bad.add(row.Line, "its %s is blank, and its %s does not stand in for that", names[0], columns[0])
+		return nil
+	}
+	text := row.Get(columns[0])
+	m := meant[text].Machine
+	rival := slices.IndexFunc(columns, func(column string) bool { return !meant.agree(text, row.Get(column)) })
+	switch {
+	case rival >= 0:
+		bad.add(row.Line, "its %s is %q, but its %s is %q; rename the column that does not mean the machine",
+			columns[0], text, columns[rival], row.Get(columns[rival]))
+	case m == nil:
+		bad.add(row.Line, "%s", meant[text].Problem)
+	case keyed && sameName(text, m.Name) && !proposal.NamesKey(text, m.Identity):
+		bad.add(row.Line, "its %s, %q, is not a key", columns[0], text)
+	case keyed && name != "" && !sameName(name, m.Name):
+		bad.add(row.Line, "that key belongs to %q, not %q", m.Name, name)
+	case row.Get("depot") != "" && !sameName(row.Get("depot"), m.Depot):
+		bad.add(row.Line, "%s is in depot %q, not %q", m.Name, m.Depot, row.Get("depot"))
+	default:
+		return m
+	}
+	return nil
+}
+
+// agree reports whether other means what text does. It may add a DNS domain.
+func (meant meanings) agree(text, other string) bool {
+	if x, y := meant[text].Machine, meant[other].Machine; y != nil {
+		return x != nil && x.Identity == y.Identity
+	}
+	return strings.HasPrefix(trust.FoldName(other)+".", trust.FoldName(text)+".")
+}
+
+func sameName(given, actual string) bool {
+	return trust.FoldName(given) == trust.FoldName(composed(actual))
 }
 
 func targetsOf(machines []control.Machine) []trust.Target {

@@ -21,7 +21,7 @@ import (
 const minTokenBatch = 250
 
 var (
-	nameColumns = []string{"name", "machine", "hostname", "machine name", "host", "label"}
+	labelColumns = slices.Concat(nameColumns, []string{"label"})
 	// issuedColumns head the output, which is also the record of what is done.
 	issuedColumns = []string{"name", "depot", "uses", "valid until", "id", "token"}
 )
@@ -70,15 +70,16 @@ func (a *app) issueFromSheet(csvFile, outFile string, defaults control.TokenRequ
 }
 
 func (a *app) tokenRequests(csvFile string, defaults control.TokenRequest) ([]control.TokenRequest, error) {
-	rows, err := a.readSheet(csvFile, append(nameColumns, "depot", "uses", "expires")...)
+	table, err := a.readSheet(csvFile, labelColumns, "depot", "uses", "expires")
 	if err != nil {
 		return nil, err
 	}
 	var requests []control.TokenRequest
 	var bad problems
 	lines := map[string]int{}
-	for _, row := range rows {
-		request, err := tokenRequestOf(row, defaults)
+	labelColumn := table.Has(labelColumns...)[0]
+	for _, row := range table.Rows {
+		request, err := tokenRequestOf(row, labelColumn, defaults)
 		if name := trust.FoldName(request.Label); err != nil {
 			bad.add(row.Line, "%v", err)
 		} else if first := lines[name]; first > 0 {
@@ -90,12 +91,12 @@ func (a *app) tokenRequests(csvFile string, defaults control.TokenRequest) ([]co
 	return requests, bad.in(csvFile)
 }
 
-func tokenRequestOf(row sheet.Row, request control.TokenRequest) (_ control.TokenRequest, err error) {
+func tokenRequestOf(row sheet.Row, labelColumn string, request control.TokenRequest) (_ control.TokenRequest, err error) {
 	if row.Problem != "" {
 		return request, errors.New(row.Problem)
 	}
-	if request.Label = row.Get(nameColumns...); request.Label == "" {
-		return request, errors.New("it has no name")
+	if request.Label = row.Get(labelColumn); request.Label == "" {
+		return request, fmt.Errorf("it has no %s", labelColumn)
 	}
 	request.Depot = cmp.Or(row.Get("depot"), request.Depot)
 	if text := row.Get("uses"); text != "" {
@@ -116,23 +117,23 @@ func (a *app) issuedSoFar(outFile string) ([][]string, error) {
 	if outFile == "" {
 		return nil, nil
 	}
-	rows, err := a.readSheet(outFile, issuedColumns...)
+	foreign := invalid("%s exists, and is not the output of an earlier run", outFile).WithHint("meshlock does not overwrite it; choose another --out")
+	table, err := a.readSheet(outFile, issuedColumns)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	} else if err != nil || len(table.Titles) > 0 { // saving it again would drop those
+		return nil, foreign
 	}
 	var done [][]string
-	for _, row := range rows {
-		if _, err = trust.ParseToken(row.Get("token")); err != nil {
-			break
+	for _, row := range table.Rows {
+		if _, err := trust.ParseToken(row.Get("token")); err != nil {
+			return nil, foreign
 		}
 		cells := make([]string, len(issuedColumns))
 		for i, column := range issuedColumns {
 			cells[i] = row.Get(column)
 		}
 		done = append(done, cells)
-	}
-	if err != nil {
-		return nil, invalid("%s exists, and is not the output of an earlier run", outFile).WithHint("meshlock does not overwrite it; choose another --out")
 	}
 	return done, nil
 }

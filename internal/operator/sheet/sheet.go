@@ -2,7 +2,7 @@
 //
 // A file is found by its heading row, so titles above it, the order and case of
 // its columns, extra columns, empty rows and the choice of comma, semicolon or
-// tab make no difference.
+// tab make no difference. A file holds one table.
 package sheet
 
 import (
@@ -23,16 +23,26 @@ import (
 
 const (
 	maxBytes = 64 << 20
-	// maxTitleRows is how far down the heading row is looked for.
-	maxTitleRows = 50
-	separators   = ",;\t|"
 	// codeFence ends a table that was pasted from a chat or a wiki.
 	codeFence = "```"
 	// formulaStarts are the characters that make a spreadsheet run a cell.
 	formulaStarts = "=+-@\t\r"
 )
 
-// Row is one row below the heading.
+// A Table is what a file holds.
+type Table struct {
+	// HeadingLine is where the heading is. Titles are the rows above it, and Rows those below.
+	HeadingLine  int
+	Titles, Rows []Row
+	heading      []string
+}
+
+// Has returns those of the columns that the table has, in the order given.
+func (t *Table) Has(columns ...string) []string {
+	return slices.DeleteFunc(slices.Clone(columns), func(column string) bool { return !slices.Contains(t.heading, column) })
+}
+
+// Row is one row that is not empty.
 type Row struct {
 	Line int
 	// Problem says why the row cannot be read, if it cannot.
@@ -40,15 +50,8 @@ type Row struct {
 	cells   map[string]string
 }
 
-// Get returns the first of the columns' cells that is not empty, without surrounding space.
-func (r Row) Get(columns ...string) string {
-	for _, column := range columns {
-		if cell := r.cells[column]; cell != "" {
-			return cell
-		}
-	}
-	return ""
-}
+// Get returns a column's cell, without surrounding space.
+func (r Row) Get(column string) string { return r.cells[column] }
 
 // wholeNumber allows the zero decimals of a formatted cell, but not three of
 // them: 1.000 is a thousand in much of the world.
@@ -64,9 +67,9 @@ func WholeNumber(cell string) (uint32, error) {
 	return 0, errors.New("want a whole number in plain digits, such as 1500")
 }
 
-// Read returns the rows below the first row that has one of the columns, which
-// are named in lower case. It leaves out empty rows and repeated headings.
-func Read(r io.Reader, columns ...string) ([]Row, error) {
+// Read finds the table whose heading has one of the columns in names, and perhaps
+// some of the others. All are in lower case. It leaves out empty rows and repeated headings.
+func Read(r io.Reader, names []string, others ...string) (*Table, error) {
 	decoder := textunicode.BOMOverride(textunicode.UTF8.NewDecoder())
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, decoder), maxBytes+1))
 	if err != nil {
@@ -79,98 +82,73 @@ func Read(r io.Reader, columns ...string) ([]Row, error) {
 	if strings.ContainsRune(text, 0) {
 		return nil, errors.New(`this is not CSV text; save it as "CSV UTF-8"`)
 	}
-	reader, heading := findHeading(text, columns)
-	if reader == nil {
-		return nil, fmt.Errorf("no heading row: want one with a column called %s", strings.Join(columns, ", "))
+	l := layout{names: names, columns: slices.Concat(names, others)}
+	if l.findHeading(text); l.heading == nil {
+		return nil, fmt.Errorf("no heading row: want one with a column called %s", strings.Join(names, ", "))
 	}
-	for _, column := range columns {
-		if first := slices.Index(heading, column); first >= 0 && slices.Contains(heading[first+1:], column) {
+	for _, column := range l.columns {
+		if first := slices.Index(l.heading, column); first >= 0 && slices.Contains(l.heading[first+1:], column) {
 			return nil, fmt.Errorf("two columns are called %s", column)
 		}
 	}
-	return readRows(reader, heading, columns)
+	if line := l.tableAbove(text); line > 0 {
+		return nil, fmt.Errorf("lines %d and %d both look like headings; %s", line, l.line, oneTable)
+	}
+	return l.read(text)
 }
 
-// findHeading returns the row, under any separator, that names the most
-// columns, and a reader positioned after it.
-func findHeading(text string, columns []string) (*csv.Reader, []string) {
-	var bestSeparator rune
-	bestRow, bestScore := 0, 0
-	for _, separator := range separators {
-		reader := newReader(text, separator)
-		for row := range maxTitleRows {
-			record, _ := reader.Read() // a row that cannot be read is no heading
-			if score := countKnown(columnNames(record), columns); score > bestScore {
-				bestSeparator, bestRow, bestScore = separator, row, score
-			}
-		}
-	}
-	if bestScore == 0 {
-		return nil, nil
-	}
-	reader := newReader(text, bestSeparator)
-	var record []string
-	for range bestRow + 1 {
-		record, _ = reader.Read()
-	}
-	return reader, columnNames(record)
-}
-
-func newReader(text string, separator rune) *csv.Reader {
-	reader := csv.NewReader(strings.NewReader(text))
-	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
-	return reader
-}
-
-func columnNames(record []string) []string {
-	names := make([]string, len(record))
-	for i, cell := range record {
-		names[i] = strings.ToLower(clean(cell))
-	}
-	return names
-}
-
-func countKnown(names, columns []string) (n int) {
-	for _, column := range columns {
-		if slices.Contains(names, column) {
-			n++
-		}
-	}
-	return n
-}
-
-func readRows(reader *csv.Reader, heading, columns []string) ([]Row, error) {
-	var rows []Row
-	for {
+func (l *layout) read(text string) (*Table, error) {
+	table := &Table{HeadingLine: l.line, heading: l.heading}
+	for reader := newReader(text, l.separator); ; {
+		var row Row
 		record, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			return rows, nil
-		}
-		if broken, ok := errors.AsType[*csv.ParseError](err); ok {
-			rows = append(rows, Row{Line: broken.StartLine, Problem: broken.Err.Error()})
-			continue
+			return table, nil
+		} else if broken, ok := errors.AsType[*csv.ParseError](err); ok {
+			row = Row{Line: broken.StartLine, Problem: broken.Err.Error()}
 		} else if err != nil {
 			return nil, err
-		}
-		if whole := clean(strings.Join(record, "")); whole == "" || whole == codeFence || slices.Equal(columnNames(record), heading) {
+		} else if isEmpty(record) || !isEscaped(record) && slices.Equal(columnNames(record), l.heading) {
 			continue
+		} else {
+			row = l.row(record)
+			row.Line, _ = reader.FieldPos(0)
 		}
-		row := Row{cells: map[string]string{}}
-		row.Line, _ = reader.FieldPos(0)
-		for i, cell := range record {
-			if cell = clean(cell); i >= len(heading) && cell != "" {
-				row.Problem = fmt.Sprintf("it has %d cells, and the heading has %d", len(record), len(heading))
-			} else if i < len(heading) && slices.Contains(columns, heading[i]) {
-				if row.cells[heading[i]] = cell; strings.ContainsRune(cell, unicode.ReplacementChar) {
-					row.Problem = fmt.Sprintf(`its %s is not UTF-8; save the file as "CSV UTF-8"`, heading[i])
-				}
+		if row.Line < l.line {
+			table.Titles = append(table.Titles, row)
+		} else if row.Line > l.line {
+			table.Rows = append(table.Rows, row)
+		}
+	}
+}
+
+func (l *layout) row(record []string) Row {
+	row := Row{cells: map[string]string{}}
+	for i, cell := range record {
+		if cell = clean(cell); i >= len(l.heading) && cell != "" {
+			row.Problem = fmt.Sprintf("it has %d cells, and the heading has %d", len(record), len(l.heading))
+		} else if i < len(l.heading) && slices.Contains(l.columns, l.heading[i]) {
+			if row.cells[l.heading[i]] = cell; strings.ContainsRune(cell, unicode.ReplacementChar) {
+				row.Problem = fmt.Sprintf(`its %s is not UTF-8; save the file as "CSV UTF-8"`, l.heading[i])
 			}
 		}
-		if totals.MatchString(clean(record[0])) && !strings.HasPrefix(record[0], "'") {
-			row.Problem = "it looks like a row of totals; delete it, or put an apostrophe before a real name"
-		}
-		rows = append(rows, row)
 	}
+	if totals.MatchString(clean(record[0])) && !strings.HasPrefix(record[0], "'") {
+		row.Problem = "it looks like a row of totals; delete it, or put an apostrophe before a real name"
+	} else if l.isAnotherHeading(record) {
+		row.Problem = "it looks like another heading; " + oneTable + ", or put an apostrophe before a real name"
+	}
+	return row
+}
+
+func isEmpty(record []string) bool {
+	whole := clean(strings.Join(record, ""))
+	return whole == "" || whole == codeFence
+}
+
+// isEscaped reports whether an apostrophe marks a row as data.
+func isEscaped(record []string) bool {
+	return slices.ContainsFunc(record, func(cell string) bool { return strings.HasPrefix(cell, "'") })
 }
 
 var totals = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum):?$`)

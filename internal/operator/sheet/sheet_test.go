@@ -11,12 +11,12 @@ import (
 )
 
 func describe(text string) string {
-	rows, err := Read(strings.NewReader(text), "name", "depot")
+	table, err := Read(strings.NewReader(text), []string{"name", "host"}, "depot")
 	if err != nil {
 		return err.Error()
 	}
 	var cells []string
-	for _, row := range rows {
+	for _, row := range table.Rows {
 		if row.Problem != "" {
 			cells = append(cells, fmt.Sprint("bad line ", row.Line))
 		} else {
@@ -68,6 +68,22 @@ func TestBadFilesNameTheirCause(t *testing.T) {
 	}
 }
 
+func TestASecondTableIsNeverPassedOver(t *testing.T) {
+	for text, want := range map[string]string{
+		"name\na\nname,depot\nb,york\n":           "lines 1 and 3 both look like headings",
+		"Host;notes\na;\n\nname,depot\nb,york\n":  "lines 1 and 4 both look like headings",
+		"name,depot\na,leeds\nname\nb\n":          "a@leeds bad line 3",
+		"name,depot\na,leeds\nDepot,Name\nyork,b": "a@leeds bad line 3",
+		"name,depot\na,leeds\nname;depot\nb;york": "a@leeds bad line 3",
+		"Host,exporter\n\nname,depot\nhost,york":  "host@york",
+		"name\n'name\n'host\n":                    "name@ host@",
+	} {
+		if got := describe(text); !strings.HasPrefix(got, want) {
+			t.Errorf("%q: got %q, want %q", text, got, want)
+		}
+	}
+}
+
 func TestWrittenCellsStayTextAndReadBack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		cell := rapid.StringMatching(`[-=+@'",;0-9a-e]{1,8}`).Draw(t, "cell")
@@ -78,8 +94,8 @@ func TestWrittenCellsStayTextAndReadBack(t *testing.T) {
 		if row := strings.TrimPrefix(strings.Split(file.String(), "\n")[1], `"`); strings.ContainsAny(row[:1], "=+-@") {
 			t.Fatalf("a spreadsheet would run %q", row)
 		}
-		if rows, err := Read(&file, "name", "depot"); err != nil || rows[0].Get("name") != cell {
-			t.Fatalf("read back %v, %v", rows, err)
+		if table, err := Read(&file, []string{"name"}, "depot"); err != nil || table.Rows[0].Get("name") != cell {
+			t.Fatalf("read back %v, %v", table, err)
 		}
 	})
 }
@@ -95,7 +111,11 @@ func TestWholeNumberRefusesWhatIsAmbiguous(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add("name;depot\n\"a\";b\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		rows, _ := Read(strings.NewReader(text), "name", "depot")
+		table, err := Read(strings.NewReader(text), []string{"name"}, "depot")
+		if err != nil {
+			return
+		}
+		rows := table.Rows
 		for i, row := range rows {
 			if row.Line < 2 || i > 0 && row.Line <= rows[i-1].Line {
 				t.Fatalf("row %d is said to be on line %d", i, row.Line)
