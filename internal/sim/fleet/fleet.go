@@ -58,6 +58,7 @@ type fleet struct {
 	shown      []trust.Credential // every one that a machine has had
 	repairs    []*repair
 
+	theft       bool
 	secretShown bool
 	withholding bool
 	removed     *server // the one signer whose removal may have been proposed
@@ -85,6 +86,9 @@ func Run(seed uint64, log io.Writer) (result Result) {
 
 func (f *fleet) build(seed uint64) {
 	signers := pick(f, []int{4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 5, 7, 8, 12})
+	if f.theft = seed >= firstTheftSeed; f.theft {
+		signers = 5 // one can go, and the rest tolerate as much
+	}
 	f.network = trusttest.New(seed, signers)
 	liars := f.random.IntN(f.network.State.Authority().Tolerance() + 1)
 	f.note("start", "%d signers, of which %d lie", signers, liars)

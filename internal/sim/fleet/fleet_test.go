@@ -85,3 +85,14 @@ func TestASeedReplaysExactly(t *testing.T) {
 		t.Error("two seeds have the same trace")
 	}
 }
+
+func TestMachinesComeThroughTheirRevouches(t *testing.T) {
+	for seed := uint64(firstTheftSeed); seed < firstTheftSeed+100; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := Run(seed, nil).Err; err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

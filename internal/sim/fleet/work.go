@@ -41,6 +41,9 @@ func (f *fleet) storm() {
 	end := 2*time.Second + time.Duration(f.random.Int64N(int64(8*time.Second)))
 	f.repeat(end, 300*time.Millisecond, append(some(f, work), work[0], action{2, (*fleet).revouch}))
 	f.repeat(end, pick(f, []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, time.Second}), some(f, faults))
+	if f.theft {
+		f.recoverFromTheft(end)
+	}
 	f.run(end)
 }
 
