@@ -20,6 +20,11 @@ one that had itself jumped held nothing.
 
 A credential is about 300 bytes, so the cap of 256 adds under 80 KB to a jump. The roster proves each with one hash.
 
+## Seeds that all have re-vouches
+
+Only 28 were sealed in 5,000 ordinary seeds, so seeds from 1,000,000,000 up start with a theft. Of the first 1,000, six failed before this change, on P4 or P6, and none after.
+The next 10,000 found four more, all alike: writing the re-vouches failed, writing the head then worked, and the power went. A head is now stored only after them.
+
 ## What is left
 
 A lying or older source can leave them out. The machine is then at a head whose key it cannot name until any other node answers it. It keeps both keys

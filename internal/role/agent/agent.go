@@ -130,7 +130,7 @@ func (a *Agent) open() error {
 	a.loadRevouches()
 	a.loadNames()
 	a.loadNameIndex()
-	a.feed = feed.New(a.env, a.verifier, &a.storage, feed.Config{
+	a.feed = feed.New(a.env, a.verifier, headStore{&a.storage, a}, feed.Config{
 		Fork:           a.loadFork(),
 		Forked:         a.forked,
 		Verified:       a.verified,

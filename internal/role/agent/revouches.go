@@ -5,7 +5,6 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent/store"
 )
@@ -23,8 +22,8 @@ const (
 // revouches holds re-vouched credentials, nearest first. A machine that has jumped over
 // its re-vouch cannot work out its credential, nor even which of its keys is current.
 type revouches struct {
-	held  []trust.Credential
-	retry node.Timer
+	held    []trust.Credential
+	unsaved bool
 }
 
 func (r *revouches) Code(c *codec.Coder) { codec.List(c, &r.held, maxRevouches) }
@@ -59,12 +58,12 @@ func (a *Agent) keepReplayed(applied []trust.Applied) {
 	a.keepRevouches(a.head, changed)
 }
 
-// keepRevouches stores those that a head proves, before that head is stored.
+// keepRevouches takes those that a head proves.
 func (a *Agent) keepRevouches(head *trust.State, offered []trust.Credential) {
 	if len(offered) == 0 {
 		return
 	}
-	r, changed := &a.revouches, false
+	r := &a.revouches
 	r.held = slices.DeleteFunc(r.held, func(k trust.Credential) bool { return k.Admitted <= head.Height() && !head.Holds(k.Target()) })
 	for i := range offered {
 		k := &offered[i]
@@ -83,18 +82,42 @@ func (a *Agent) keepRevouches(head *trust.State, offered []trust.Credential) {
 		default:
 			continue
 		}
-		changed = true
-	}
-	if changed {
-		a.saveRevouches()
+		r.unsaved = true
 	}
 }
 
-func (a *Agent) saveRevouches() {
-	if err := store.Save(a.cfg.Disk, revouchesFile, &a.revouches); err != nil {
-		a.diskFailed(err)
-		a.later(&a.revouches.retry, upkeepDelay, a.saveRevouches)
+// headStore stores no head before the re-vouches that came with it. A start would
+// find that head, and could not get them back from it.
+type headStore struct {
+	*storage
+	agent *Agent
+}
+
+func (s headStore) Append(next *trust.State, applied []trust.Applied) error {
+	if err := s.agent.saveRevouches(); err != nil {
+		return err
 	}
+	return s.storage.Append(next, applied)
+}
+
+func (s headStore) Jump(next *trust.State) error {
+	if err := s.agent.saveRevouches(); err != nil {
+		return err
+	}
+	return s.storage.Jump(next)
+}
+
+func (a *Agent) saveRevouches() error {
+	if r := &a.revouches; r.unsaved {
+		if err := store.Save(a.cfg.Disk, revouchesFile, r); err != nil {
+			return err
+		}
+		r.unsaved = false
+	}
+	if a.keys.revouched != nil && a.storage.keysUnsaved {
+		return a.saveKeys()
+	}
+	return nil
 }
 
 // near reports whether a machine is of this one's depot, or has it for a keeper.

@@ -1,11 +1,13 @@
 package agent_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/role/agent"
 )
 
@@ -73,4 +75,25 @@ func TestRevouchThatAJumpLeftOutComesFromAnyMachine(t *testing.T) {
 	}
 	holder.powerCycle()
 	f.talk(holder, m)
+}
+
+// appendOnly is a disk with room for more heads, and none for a second copy of a file.
+type appendOnly struct{ *disk.Memory }
+
+func (appendOnly) Write(string, ...[]byte) error { return errors.New("no space left on device") }
+
+func TestNoHeadIsStoredWithoutItsRevouches(t *testing.T) {
+	f := newFleet(t, 3, 1)
+	cutOff := f.net.State.Height()
+	m := f.enrol(3, "south", 1)[0]
+	must(f.seal(f.loseInMidRotation(m)))
+	f.commit(f.net.Remove(3, 1, cutOff, true, f.net.Revouch(2, m.keys)))
+	m.config.Disk = appendOnly{m.disk}
+	m.powerCycle()
+	f.talk(m, f.machines[0])
+	f.world.Isolate(m.node)
+	m.config.Disk = nil
+	if m.powerCycle(); !m.is(agent.StandingMember) {
+		t.Fatalf("it restarted as %s, at height %d", m.Status().Standing, m.Status().Head.Height)
+	}
 }
