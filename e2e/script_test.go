@@ -61,6 +61,7 @@ func TestScripts(t *testing.T) {
 		s := &session{ctx: ctx}
 		env.Values["session"] = s
 		env.Setenv("MESHLOCK_DIR", env.WorkDir+"/signer1")
+		env.Setenv("meshlock", harness.Binary) // for a command that runs in the background
 		env.Defer(func() {
 			cancel()
 			if s.network != nil {

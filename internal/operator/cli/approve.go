@@ -37,6 +37,11 @@ type outcome struct {
 func (a *app) propose(draft control.Draft) error {
 	client := a.signer()
 	preview, err := call(a, client, control.PreviewRoute, draft)
+	if err == nil && preview.Done && len(draft.Pardon) == 0 { // a pardon is not in the log
+		if err = a.catchUp(); err == nil {
+			preview, err = call(a, client, control.PreviewRoute, draft)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -186,21 +186,35 @@ func (a *app) signerRefill() *cobra.Command {
 		Use:   "refill [SIGNER...]",
 		Short: "Propose to refill signers' budgets for revoking alone (default: all that have spent any)",
 		RunE: a.run(func(names []string) error {
-			if len(names) > 0 {
-				return a.propose(control.Draft{Edit: control.Edit{Refill: names}})
+			var err error
+			if len(names) == 0 {
+				names, err = a.spenders()
 			}
-			authority, err := a.authority()
+			if err == nil && len(names) == 0 {
+				if err = a.catchUp(); err == nil {
+					names, err = a.spenders()
+				}
+			}
 			if err != nil {
 				return err
-			}
-			for _, s := range authority.Signers {
-				if s.State == control.SignerCurrent && s.Budget < int(authority.Budget) {
-					names = append(names, s.SigningKey.String())
-				}
 			}
 			return a.propose(control.Draft{Edit: control.Edit{Refill: names}})
 		}),
 	})
+}
+
+// spenders returns the keys of the signers whose budgets are not full.
+func (a *app) spenders() (keys []string, err error) {
+	authority, err := a.authority()
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range authority.Signers {
+		if s.State == control.SignerCurrent && s.Budget < int(authority.Budget) {
+			keys = append(keys, s.SigningKey.String())
+		}
+	}
+	return keys, nil
 }
 
 // policyFlags are the settings that init and `policy set` share.

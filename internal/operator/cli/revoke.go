@@ -67,13 +67,38 @@ already gone are passed over, so an interrupted run is safe to repeat.`,
 	return a.withDryRun(cmd)
 }
 
+// revoke acts on whatever head the signer has, so that it needs nobody else. But
+// names pass from one machine to another, so it succeeds only on a confirmed head.
 func (a *app) revoke(names []string, csvFile string) (revocation, error) {
 	client := a.signer()
-	result := revocation{Machines: []control.Machine{}}
-	machines, err := a.selectMachines(client, names, csvFile)
+	chosen, err := a.readSelection(names, csvFile)
 	if err != nil {
+		return revocation{}, err
+	}
+	result, err := a.planRevocation(client, chosen)
+	if control.Is(err, control.NotFound) || control.Is(err, control.Invalid) {
+		if behind := a.catchUpWithin(briefly); behind != nil {
+			return result, fmt.Errorf("%s\nbut %w", err.Error(), behind)
+		}
+		result, err = a.planRevocation(client, chosen)
+	} else if err == nil && len(result.Machines) == 0 {
+		if behind := a.catchUp(); behind != nil {
+			return result, fmt.Errorf("nothing was revoked: this signer knows only of machines that have gone, but %w", behind)
+		}
+		result, err = a.planRevocation(client, chosen)
+	}
+	if err != nil || len(result.Machines) == 0 || a.dryRun {
 		return result, err
 	}
+	if err := a.carryOut(client, &result); err != nil {
+		return result, err
+	}
+	return result, a.checkNoneMissed(client, chosen, &result)
+}
+
+func (a *app) planRevocation(client *control.Client, chosen *selection) (revocation, error) {
+	result := revocation{Machines: []control.Machine{}}
+	machines, err := a.find(client, chosen)
 	for _, m := range machines {
 		if m.Gone() {
 			result.AlreadyGone = append(result.AlreadyGone, m)
@@ -81,21 +106,49 @@ func (a *app) revoke(names []string, csvFile string) (revocation, error) {
 			result.Machines = append(result.Machines, m)
 		}
 	}
-	if len(result.Machines) == 0 || a.dryRun {
-		return result, nil
+	return result, err
+}
+
+// checkNoneMissed reads the selection again on a confirmed head.
+func (a *app) checkNoneMissed(client *control.Client, chosen *selection, done *revocation) error {
+	if done.Receipt == nil {
+		// Proposals are of use without a quorum, and their exit code claims nothing.
+		if behind := a.catchUpWithin(briefly); behind != nil {
+			a.note("Repeat this command once the signer has caught up: %v.", behind)
+			return nil
+		}
+	} else if behind := a.catchUp(); behind != nil {
+		return fmt.Errorf("the revocation is sealed, but a name may have passed to another machine: %w", behind)
 	}
+	now, err := a.planRevocation(client, chosen)
+	if err != nil {
+		return control.Errorf(control.Unavailable, "the revocation went ahead, but could not be checked on the latest head: %v", err)
+	}
+	covered := map[trust.PublicKey]bool{}
+	for _, m := range done.Machines {
+		covered[m.Identity] = true
+	}
+	if missed := slices.DeleteFunc(now.Machines, func(m control.Machine) bool { return covered[m.Identity] }); len(missed) > 0 {
+		listSome(a.note, missed)
+		return control.Errorf(control.Unavailable, "this signer was behind, and missed %s that took over a name or address", terminal.Count(len(missed), "machine")).
+			WithHint("it has caught up, so repeat the command")
+	}
+	return nil
+}
+
+func (a *app) carryOut(client *control.Client, result *revocation) error {
 	if !a.yes {
 		listSome(a.note, result.Machines)
 	}
 	if err := a.confirm("Revoke %s for good?", terminal.Count(len(result.Machines), "machine")); err != nil {
-		return result, err
+		return err
 	}
 	receipt, err := a.revokeAlone(client, result.Machines)
 	if control.Is(err, control.NeedsApprovals) {
-		return result, a.revokeTogether(client, &result)
+		return a.revokeTogether(client, result)
 	}
 	result.Receipt = &receipt
-	return result, err
+	return err
 }
 
 func (a *app) revokeAlone(client *control.Client, machines []control.Machine) (control.Receipt, error) {

@@ -98,6 +98,9 @@ func (a *app) admit(paths []string) error {
 	if err := a.confirm("Admit %s?", terminal.Count(len(applications), "machine")); err != nil {
 		return err
 	}
+	if err := a.catchUp(); err != nil {
+		return err // an old head may still hold a machine that has been revoked
+	}
 	receipt, err := call(a, a.signer(), control.AdmitRoute, applications)
 	if err != nil {
 		return err
@@ -119,7 +122,14 @@ func (a *app) admit(paths []string) error {
 
 func (a *app) vouchAgain(names []string, csvFile string) error {
 	client := a.signer()
-	machines, err := a.selectMachines(client, names, csvFile)
+	chosen, err := a.readSelection(names, csvFile)
+	if err == nil {
+		err = a.catchUp()
+	}
+	if err != nil {
+		return err
+	}
+	machines, err := a.find(client, chosen)
 	if err != nil {
 		return err
 	}

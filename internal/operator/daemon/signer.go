@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
@@ -40,6 +41,9 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		handle(server, s, control.TokensRoute, issueTokens)
 		handle(server, s, control.TokenListRoute, listTokens)
 		handleLater(server, s, control.AdmitRoute, admit)
+		handleLater(server, s, control.ConfirmRoute, func(k signerRole, patience time.Duration, done func(control.None, error)) {
+			k.role.ConfirmHead(patience, func(err error) { done(control.None{}, err) })
+		})
 		handleLater(server, s, control.WithdrawRoute, func(k signerRole, ids []trust.PublicKey, done func(control.Receipt, error)) {
 			k.role.WithdrawTokens(ids, receipting(done))
 		})

@@ -68,8 +68,9 @@ type Signer struct {
 	tokens    map[trust.PublicKey]*tokenRecord
 	proposals []*held // oldest first
 	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
-	concluded []*held
-	drains    []*drain
+	concluded     []*held
+	drains        []*drain
+	confirmations []*confirmation
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
 	lead        lead
@@ -159,6 +160,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.settleProposals()
 	s.flushSoon()
 	s.checkDrains()
+	s.checkConfirmations(nil)
 }
 
 func (s *Signer) noticesChanged() {

@@ -1,0 +1,47 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+func (c *cluster) confirm(signer int) *result[trust.Head] {
+	r, s := expect[trust.Head](c), c.signers[signer]
+	s.ConfirmHead(5*time.Second, func(err error) { r.done(s.state().Head(), err) })
+	return r
+}
+
+func TestAHeadIsNotConfirmedWhileALaterOneIsWithheld(t *testing.T) {
+	for name, misses := range map[string]func(signer int) bool{
+		"from one signer":                   func(signer int) bool { return signer == 3 },
+		"from all, who have only locked it": func(int) bool { return true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4)
+			c.confirm(3).must()
+			c.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+				_, blocks := m.(*wire.Blocks)
+				for i, s := range c.signers {
+					if blocks && to == s.node && misses(i) {
+						return false
+					}
+				}
+				return true
+			}
+			c.send(c.admissionBy(0)).must()
+			c.want(c.confirm(3).wait(), ErrBehind)
+			if !c.signers[3].Status().Ready {
+				t.Fatal("the signer knew that it was behind")
+			}
+			c.world.Intercept = nil
+			c.enrol(0, 1)
+			if head := c.confirm(3).must(); head != c.head().Head() {
+				t.Fatalf("confirmed height %d of %d", head.Height, c.head().Height())
+			}
+		})
+	}
+}
