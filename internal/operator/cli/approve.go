@@ -48,6 +48,9 @@ func (a *app) propose(draft control.Draft) error {
 	if preview.Done {
 		return a.print(outcome{Review: preview}, func() { a.say("That is so already; there is nothing to propose.") })
 	}
+	if preview.CutOffKept {
+		a.note("This removal was proposed before, with a cut-off at height %d. Only a height moves that later.", *preview.CutOff)
+	}
 	if a.dryRun {
 		return a.print(outcome{Review: preview}, func() { describeReview(a.say, preview) })
 	}

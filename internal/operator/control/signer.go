@@ -92,9 +92,11 @@ type Review struct {
 	// Done says that the log already holds all that the proposal asks for.
 	Done bool `json:"done"`
 	// CutOff is set for a removal, which hands over Adopted machines and cuts off ShutOut.
-	CutOff  *uint64   `json:"cut_off,omitempty"`
-	Adopted int       `json:"machines_adopted,omitempty"`
-	ShutOut []Machine `json:"machines_shut_out,omitempty"`
+	CutOff *uint64 `json:"cut_off,omitempty"`
+	// CutOffKept says that a time was given, and that an earlier proposal's cut-off stands.
+	CutOffKept bool      `json:"cut_off_kept,omitempty"`
+	Adopted    int       `json:"machines_adopted,omitempty"`
+	ShutOut    []Machine `json:"machines_shut_out,omitempty"`
 }
 
 // The parts of a Draft.

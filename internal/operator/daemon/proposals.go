@@ -14,7 +14,11 @@ import (
 func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handle(server, s, control.PreviewRoute, func(k signerRole, draft control.Draft) (control.Review, error) {
 		p, err := k.role.Draft(signer.Draft(draft))
-		return reviewDraft(k, p, err)
+		review, err := reviewDraft(k, p, err)
+		if removals := draft.Edit.Remove; len(removals) == 1 && !removals[0].Before.IsZero() && review.CutOff != nil {
+			review.CutOffKept = k.role.CutOffProposed(removals[0].Signer, *review.CutOff)
+		}
+		return review, err
 	})
 	handleLater(server, s, control.ProposeRoute, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
 		k.role.Propose(signer.Draft(draft), func(p *proposal.Proposal, err error) { done(reviewDraft(k, p, err)) })

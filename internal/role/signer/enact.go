@@ -169,12 +169,14 @@ func (s *Signer) settleProposals() {
 			h.end(ledger.Receipt{}, err)
 		}
 	}
+	s.renewRemovals()
 }
 
 const keptConcluded = 64
 
 func (s *Signer) conclude(h *held) {
 	s.concluded = append(slices.Clone(s.concluded[max(0, len(s.concluded)+1-keptConcluded):]), h)
+	s.keepCutOffs(h)
 	if h.change != nil {
 		s.visitAfterReceipt()
 	}

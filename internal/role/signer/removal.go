@@ -59,6 +59,12 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 		if height, err = s.heldAt(r.Before); err != nil {
 			return trust.Head{}, err
 		}
+		// "36h ago" is later each time that it is said.
+		earlier, err := s.earlierCutOff(id)
+		if err != nil {
+			return trust.Head{}, err
+		}
+		height = min(height, earlier)
 	case *r.CutOff > s.state().Height():
 		return trust.Head{}, fmt.Errorf("%w: %d is above the head, %d", trust.ErrUnknownCutOff, *r.CutOff, s.state().Height())
 	default:

@@ -174,6 +174,7 @@ func (s *Signer) caughtUp() {
 	s.env.Log().Info("caught up and voting", "height", s.state().Height())
 	s.adoptOwnNotices()
 	s.resumeWithdrawals()
+	s.renewRemovals()
 	s.broadcast(s.holdings())
 	s.flushSoon()
 }

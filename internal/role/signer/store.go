@@ -17,6 +17,7 @@ const (
 	tokenPrefix    = "St" // by token key: a tokenRecord
 	proposalPrefix = "Sp" // by digest: a held proposal
 	latePrefix     = "Sl" // by minute: the first block that came long after its date
+	cutOffPrefix   = "Sc" // by signer: the cut-off of a removal that was voided
 	arrivalPrefix  = "Sa" // by height: when the signer came to hold a vouch
 )
 

@@ -1,0 +1,135 @@
+package signer
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+)
+
+// A change is for one epoch, so any other change that is sealed first voids a
+// removal. The key is no less stolen for that, and no later.
+
+func cutOffKey(id trust.SignerID) []byte {
+	return binary.BigEndian.AppendUint64([]byte(cutOffPrefix), uint64(id))
+}
+
+// stolenCutOff returns a proposal's cut-off for a key, unless only that key approves of it.
+func stolenCutOff(h *held, id trust.SignerID) (height uint64, ok bool) {
+	if !h.removes(id) || !slices.ContainsFunc(h.approvers(), func(approver trust.SignerID) bool { return approver != id }) {
+		return 0, false
+	}
+	handOver := handOverIn(&h.Proposal, id)
+	return handOver.CutOff.Height, handOver.Stolen
+}
+
+// keepCutOffs saves those of a proposal that the log has passed by.
+func (s *Signer) keepCutOffs(h *held) {
+	for _, id := range s.state().Authority().ActiveIDs() {
+		if height, ok := stolenCutOff(h, id); ok {
+			earlier, _ := s.earlierCutOff(id)
+			var batch kv.Batch
+			batch.Set(cutOffKey(id), binary.BigEndian.AppendUint64(nil, min(height, earlier)))
+			_ = s.write(&batch) // a failure ends the signer
+		}
+	}
+}
+
+const noCutOff = ^uint64(0)
+
+// earlierCutOff returns the lowest that an open or voided removal gave for a current signer, or noCutOff.
+func (s *Signer) earlierCutOff(id trust.SignerID) (height uint64, err error) {
+	if height = noCutOff; s.state().Authority().Active(id) == nil {
+		return height, nil
+	}
+	if row, err := s.cfg.DB.Get(cutOffKey(id)); len(row) == 8 {
+		height = binary.BigEndian.Uint64(row)
+	} else if !errors.Is(err, kv.ErrNotFound) && s.fatal(err) != nil {
+		return height, err
+	}
+	for _, h := range s.proposals {
+		if proposed, ok := stolenCutOff(h, id); ok {
+			height = min(height, proposed)
+		}
+	}
+	if n := s.strictestRemoval(id); n != nil && n.Change.Authority.Signers[id].HandOver.Stolen {
+		height = min(height, n.Change.Authority.Signers[id].HandOver.CutOff.Height)
+	}
+	return height, nil
+}
+
+// CutOffProposed reports whether a height is the cut-off that an earlier removal holds a signer's to.
+func (s *Signer) CutOffProposed(signer string, height uint64) bool {
+	id, err := proposal.FindSigner(s.state().Authority(), signer)
+	if err != nil {
+		return false
+	}
+	earlier, err := s.earlierCutOff(id)
+	return err == nil && earlier == height
+}
+
+// strictestRemoval returns the notice that removes a signer with the lowest cut-off, theft before retirement.
+func (s *Signer) strictestRemoval(id trust.SignerID) (strictest *trust.Notice) {
+	if !s.Notices().Suspends(s.state(), id) {
+		return nil
+	}
+	var best *trust.HandOver
+	for _, n := range s.Notices().All() {
+		h := handOverIn(&proposal.Proposal{Change: n.Change}, id)
+		if h != nil && (best == nil || h.Stolen && !best.Stolen || h.Stolen == best.Stolen && h.CutOff.Height < best.CutOff.Height) {
+			best, strictest = h, &n
+		}
+	}
+	return strictest
+}
+
+// renewRemovals approves again the removals that this signer approved, and that
+// were voided after their notices had suspended the key. Only a sealed removal
+// ends that suspension. Every approver writes the same proposal, because a
+// hand-over and its re-vouches name no epoch.
+func (s *Signer) renewRemovals() {
+	if s.Notices().Len() == 0 || !s.voting.voter.Ready() {
+		return
+	}
+	own, err := s.id()
+	if err != nil {
+		return
+	}
+	for _, id := range s.state().Authority().ActiveIDs() {
+		n := s.strictestRemoval(id)
+		if n == nil || n.Change.Authority.Epoch > s.state().Authority().Epoch || !s.approvedNotice(own, n) {
+			continue
+		}
+		if err := s.renewRemoval(own, id, n.Change); err != nil {
+			s.env.Log().Debug("cannot renew a voided removal", "signer", id, "error", err)
+		}
+	}
+}
+
+func (s *Signer) approvedNotice(own trust.SignerID, n *trust.Notice) bool {
+	i := slices.IndexFunc(n.Approvals, func(v trust.Vote) bool { return v.Signer == own })
+	return i >= 0 && s.verifier.Verify(s.cfg.Signing.Public(), n.Statement(s.state().Network), n.Approvals[i].Signature)
+}
+
+func (s *Signer) renewRemoval(own, id trust.SignerID, voided *trust.Change) (err error) {
+	change := &trust.Change{Authority: s.state().Authority().Next(), Revouches: voided.Revouches}
+	change.Authority.Signers[id].HandOver = voided.Authority.Signers[id].HandOver
+	p := &proposal.Proposal{Proof: s.state().Epochs, Kind: proposal.KindChange, Change: change}
+	if h := s.findHeld(digestOf(p)); h != nil && (h.discarded || slices.Contains(h.approvers(), own)) {
+		return nil
+	}
+	kept := make([]trust.Target, len(change.Revouches))
+	for i, r := range change.Revouches {
+		kept[i] = r.Machine
+	}
+	if p.Machines, err = s.credentials(kept); err != nil {
+		return err
+	}
+	if _, err = s.take(p, true); err == nil {
+		s.env.Log().Warn("another change voided an approved removal, so it is approved again", "proposal", p.ID())
+	}
+	return err
+}

@@ -1,0 +1,69 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/sim"
+)
+
+func setBudget(n uint32) Draft { return Draft{Edit: proposal.Edit{Budget: &n}} }
+
+func TestRepeatingARemovalLaterDoesNotMoveItsCutOff(t *testing.T) {
+	c := newCluster(t, 5)
+	c.enrol(0, 1)
+	c.world.Run(time.Minute)
+	theft, good := c.world.Elapsed(), c.head().Height()
+	c.world.Run(time.Second)
+	c.enrol(0, 1)
+	c.world.Run(time.Hour)
+	ago := c.world.Elapsed() - theft
+	again := func() Draft {
+		return remove(proposal.Removal{Signer: "signer-0", Stolen: true, Before: sim.Epoch.Add(c.world.Elapsed() - ago)})
+	}
+	expectCutOff := func(when string, signer int, d Draft, want uint64) {
+		t.Helper()
+		if got := handOverIn(trusttest.Must(c.signers[signer].Draft(d)), 0).CutOff.Height; got != want {
+			t.Errorf("%s, the cut-off is %d, want %d", when, got, want)
+		}
+	}
+	c.propose(1, again()).must()
+	c.world.Run(10 * time.Minute)
+	expectCutOff("while it waits", 1, again(), good)
+
+	c.enact(setBudget(20), 2, 3)
+	c.signers[1].node.Restart()
+	c.settle()
+	expectCutOff("once it is void", 1, again(), good)
+	expectCutOff("on another heir", 4, again(), good)
+	expectCutOff("given as a height", 1, remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(good + 1)}), good+1)
+}
+
+func TestARemovalThatIsVoidedAfterItsNoticeIsStillSealed(t *testing.T) {
+	c := newCluster(t, 5)
+	c.enrol(0, 1)
+	cutOff := c.head().Height()
+	later := c.enrol(0, 2)
+	removal := trusttest.Must(c.signers[1].Draft(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: &cutOff, Keep: later[:1]})))
+	rival := c.propose(3, setBudget(20)).must()
+
+	// The removal is approved in an outage, and its last approver is away when that ends.
+	c.stopReplicas()
+	c.approve(removal, 1, 2)
+	c.await("the notice", func() bool { return c.signers[2].Notices().Suspends(c.signers[2].state(), 0) })
+	c.signers[2].node.Crash()
+	c.startReplicas()
+	c.submit(4, c.approve(rival, 4)).must()
+	c.signers[2].node.Restart()
+
+	c.await("the removal", func() bool { return c.head().Authority().Active(0) == nil })
+	c.settle()
+	if a := c.head().Authority(); a.Policy.Budget != 20 || a.Signers[0].HandOver.CutOff.Height != cutOff {
+		t.Fatalf("the budget is %d, and the hand-over %+v", a.Policy.Budget, a.Signers[0].HandOver)
+	}
+	c.check(c.gate(later[0]))
+	c.want(c.gate(later[1]), trust.ErrVouchCutOff)
+}
