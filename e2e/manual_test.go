@@ -92,6 +92,7 @@ func (r *reader) run(node *localnet.Node, line string) {
 		node.Kill()
 	case words[0] == "systemctl":
 		r.check(node.Start())
+		r.check(node.AwaitUp(r.ctx))
 	case words[len(words)-1] == "&":
 		r.check(node.Start(words[3 : len(words)-1]...))
 		r.check(node.AwaitUp(r.ctx))
@@ -187,6 +188,25 @@ func TestRunbooks(t *testing.T) {
 			r.requireSigner("dave", control.SignerRetired)
 			r.requireWorking()
 		}},
+		"No quorum, for good": {
+			before: func(r *reader) {
+				harness.Must(harness.Join(r.ctx, r.network, r.host("dave"), "stolen1", "leeds"))(r.t)
+				r.check(harness.Settle(r.ctx, r.network))
+				r.host("carol").Kill()
+				r.host("dave").Kill()
+				r.shell(r.host("alice"), fmt.Sprintf("%q revoke stolen1 --yes --timeout 4s 2>&1 | grep 'as a notice'", harness.Binary))
+				for _, name := range []string{"erin", "frank", "grace", "heidi"} {
+					r.network.NewNode(home.Signer, name)
+				}
+			},
+			after: func(r *reader) {
+				r.requireWorking()
+				r.shell(r.host("erin"), "! grep stolen1 tokens.csv")
+				if moved := r.status("laptop1"); moved.Network != r.status("erin").Network || moved.Network == r.status("alice").Network || moved.LockOff {
+					r.t.Errorf("laptop1 is not locked in the new network: %+v", moved)
+				}
+			},
+		},
 		"Switching the lock off and on": {after: func(r *reader) {
 			r.check(r.host("web1").Await(r.ctx, "locked", func(s control.Status) bool { return s.Authority.Epoch == 1 && !s.LockOff }))
 			r.requireWorking()

@@ -21,7 +21,7 @@ never moves back. The question was whether to import the package or to keep only
 | Every machine verifies for itself and filters its peers | A hijacked server can then only withhold. |
 | A machine rotates its WireGuard key with a longer-lived key of its own | Rotation needs no signer awake and no person. |
 | Votes on keys, and the order among rivals: weight, then a removal, then the lower hash | It is deterministic and favours taking trust away. Here it is the last tie-break, below seals and prepares. |
-| Disablement by a secret whose digest is in the state | The way out needs no signing key, which is what may have been lost. |
+| Disablement by a secret whose digest is in the state | Switching the lock off needs no signing key. Unlike in TKA it is no cure for lost keys, since only a seal admits a machine. |
 | The names of the commands | Operators know them. `docs/tailnet-lock.md` maps them. |
 
 ## Changed

@@ -25,8 +25,8 @@ const (
 	clearScreen = "\x1b[H\x1b[2J\x1b[3J"
 )
 
-const secretsHelp = `A disablement secret switches the lock off, and is the only way out if too many
-signers' keys are lost. The command does not finish until one has been read back
+const secretsHelp = `A disablement secret switches the lock off, with no signer or replica, and
+nothing else can. The command does not finish until one has been read back
 from where it was stored. There are three ways:
 
   on a terminal   the secrets are shown once, and you type one back
