@@ -163,30 +163,42 @@ func (a *app) tokenList() *cobra.Command {
 
 func (a *app) tokenWithdraw() *cobra.Command {
 	var tokenFile string
+	var lost bool
 	cmd := &cobra.Command{
 		Use:     "withdraw ID|LABEL...",
 		Aliases: []string{"revoke"},
 		Short:   "Withdraw tokens; machines that they admitted stay",
 		Long: `Withdraw tokens. Machines that they admitted earlier stay. On the signer that
 issued a token, its label or the start of its ID will do. Any other signer needs
-the whole ID, or the token itself with --token-file.`,
+the whole ID, or the token itself with --token-file.
+
+Labels are only on the issuer's disk. So once a label has been withdrawn, that
+signer refuses any token whose record it has lost, or loses later.`,
 		RunE: a.run(func(args []string) error {
+			if len(args) == 0 && tokenFile == "" && !lost {
+				return invalid("give the tokens' IDs or labels, or --token-file")
+			}
 			client := a.signer()
-			ids, err := a.findTokens(client, args, tokenFile)
+			w, err := a.findTokens(client, args, tokenFile)
 			if err != nil {
 				return err
 			}
-			if err := a.confirm("Withdraw %s?", terminal.Count(len(ids), "token")); err != nil {
+			count, also := terminal.Count(len(w.IDs), "token"), ""
+			if w.Lost = w.Lost || lost; w.Lost {
+				also = ", and any that this signer has lost its record of"
+			}
+			if err := a.confirm("Withdraw %s%s?", count, also); err != nil {
 				return err
 			}
-			receipt, err := call(a, client, control.WithdrawRoute, ids)
+			receipt, err := call(a, client, control.WithdrawRoute, w)
 			if err != nil {
 				return err
 			}
-			return a.print(receipt, func() { a.say("Withdrew %s at height %d.", terminal.Count(len(ids), "token"), receipt.Height) })
+			return a.print(receipt, func() { a.say("Withdrew %s at height %d%s.", count, receipt.Height, also) })
 		}),
 	}
 	cmd.Flags().StringVar(&tokenFile, "token-file", "", "withdraw the token in this `file`")
+	cmd.Flags().BoolVar(&lost, "lost", false, "withdraw those that this signer has no record of, as any label does")
 	return cmd
 }
 
@@ -202,36 +214,34 @@ func (a *app) readToken(path string) (*trust.Token, error) {
 	return token, nil
 }
 
-func (a *app) findTokens(client *control.Client, names []string, tokenFile string) (ids []trust.PublicKey, err error) {
+func (a *app) findTokens(client *control.Client, names []string, tokenFile string) (w control.Withdrawal, err error) {
 	if tokenFile != "" {
 		token, err := a.readToken(tokenFile)
 		if err != nil {
-			return nil, err
+			return w, err
 		}
-		ids = append(ids, token.Grant.Key)
-	} else if len(names) == 0 {
-		return nil, invalid("give the tokens' IDs or labels, or --token-file")
+		w.IDs = append(w.IDs, token.Grant.Key)
 	}
 	issued, err := call(a, client, control.TokenListRoute, control.None{})
 	if err != nil {
-		return nil, err
+		return w, err
 	}
 	for i, name := range names {
-		before := len(ids)
+		before, label := len(w.IDs), composed(name)
 		for _, token := range issued {
-			if name != "" && token.Label == name || proposal.NamesKey(name, token.ID) {
-				ids = append(ids, token.ID)
+			if labelled := name != "" && composed(token.Label) == label; labelled || proposal.NamesKey(name, token.ID) {
+				w.IDs, w.Lost = append(w.IDs, token.ID), w.Lost || labelled
 			}
 		}
-		if len(ids) > before {
+		if len(w.IDs) > before {
 			continue
 		}
 		var id trust.PublicKey
 		if id.UnmarshalText([]byte(name)) != nil { // name may be a token given by mistake, so it is not quoted
-			return nil, control.Errorf(control.NotFound, "argument %d is not the ID or label of a token that this signer issued", i+1).
-				WithHint("`meshlock token list --all` shows them")
+			return w, control.Errorf(control.NotFound, "argument %d is not the ID or label of a token that this signer lists", i+1).
+				WithHint("`meshlock token list --all` shows them; if the signer has lost data since it issued this one, use --lost")
 		}
-		ids = append(ids, id)
+		w.IDs = append(w.IDs, id)
 	}
-	return ids, nil
+	return w, nil
 }

@@ -11,7 +11,7 @@ import (
 var (
 	TokensRoute    = Route[[]TokenRequest, []Token]{Path: "/v1/tokens/issue"}
 	TokenListRoute = Route[None, []Token]{Path: "/v1/tokens/list"}
-	WithdrawRoute  = Route[[]trust.PublicKey, Receipt]{Path: "/v1/tokens/withdraw"}
+	WithdrawRoute  = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}
 	AdmitRoute     = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
 	RevouchRoute   = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
 	// RevokeRoute spends the signer's budget, and fails with NeedsApprovals if that is too small.
@@ -63,6 +63,13 @@ type Token struct {
 	Used    uint32    `json:"used"`
 	Expires time.Time `json:"expires"`
 	State   string    `json:"state"`
+}
+
+// Withdrawal names tokens to stop.
+type Withdrawal struct {
+	IDs []trust.PublicKey `json:"ids"`
+	// Lost adds those of this signer's tokens that it has no record of.
+	Lost bool `json:"lost,omitempty"`
 }
 
 // The states of a Token.

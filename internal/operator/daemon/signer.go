@@ -44,8 +44,12 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		handleLater(server, s, control.ConfirmRoute, func(k signerRole, patience time.Duration, done func(control.None, error)) {
 			k.role.ConfirmHead(patience, func(err error) { done(control.None{}, err) })
 		})
-		handleLater(server, s, control.WithdrawRoute, func(k signerRole, ids []trust.PublicKey, done func(control.Receipt, error)) {
-			k.role.WithdrawTokens(ids, receipting(done))
+		handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {
+			if w.Lost {
+				k.role.WithdrawWithLost(w.IDs, receipting(done))
+			} else {
+				k.role.WithdrawTokens(w.IDs, receipting(done))
+			}
 		})
 		handleLater(server, s, control.RevouchRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
 			k.role.Revouch(targets, receipting(done))

@@ -83,6 +83,8 @@ func describeItem(u *trust.Update, item int, old *trust.Credential) string {
 	switch {
 	case u.Kind == trust.KindAdmit:
 		return fmt.Sprintf("%s in %s", u.Admissions[item].Name, u.Admissions[item].Depot)
+	case u.Kind == trust.KindWithdraw && u.Tokens[item] == trust.LostTokens(u.Signer):
+		return "any token of its own that it has no record of"
 	case u.Kind == trust.KindWithdraw:
 		return fmt.Sprintf("token %.16s", u.Tokens[item])
 	case old == nil && u.Kind == trust.KindRevoke:

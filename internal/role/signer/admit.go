@@ -203,7 +203,7 @@ func (s *Signer) answerAtOnce(a *applicant, stopped error) bool {
 		return true
 	}
 	err := directory.CheckAdmission(&a.Admission)
-	if token := s.tokens[a.Token]; token != nil && token.withdrawn {
+	if a.Token != (trust.PublicKey{}) && s.tokenWithdrawn(a.Token) {
 		err = trust.ErrTokenWithdrawn
 	}
 	if stopped != nil {

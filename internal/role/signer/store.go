@@ -15,6 +15,7 @@ import (
 const (
 	voteKey        = "Sv" // the voter's record
 	tokenPrefix    = "St" // by token key: a tokenRecord
+	foundPrefix    = "Sf" // likewise, for a token whose first record was lost
 	proposalPrefix = "Sp" // by digest: a held proposal
 	latePrefix     = "Sl" // by minute: the first block that came long after its date
 	cutOffPrefix   = "Sc" // by signer: the cut-off of a removal that was voided
@@ -48,9 +49,9 @@ func Salvage(damaged, fresh kv.Store) error {
 	if votes, err := damaged.Get([]byte(voteKey)); err == nil && sealing.CheckRecord(votes) == nil {
 		batch.Set([]byte(voteKey), votes)
 	}
-	if tokens, err := loadRows[tokenRecord](damaged, tokenPrefix); err == nil {
+	if tokens, err := readTokens(damaged); err == nil {
 		for _, t := range tokens {
-			batch.Set(rowKey(tokenPrefix, t.grant.Key), codec.Encode(t))
+			batch.Set(t.rowKey(), codec.Encode(t))
 		}
 	}
 	return fresh.Write(&batch)

@@ -52,12 +52,21 @@ func (t *TokenSpec) check() error {
 }
 
 // A tokenRecord is what the signer remembers of a token, which is no secret.
-// A grant proves itself, so a token still works if its record is lost.
+// A grant proves itself, so a token outlives its record, until trust.LostTokens is withdrawn.
 type tokenRecord struct {
 	grant trust.Grant
 	label string
 	// withdrawn is set at once, before the log says so.
 	withdrawn bool
+	// found marks a record that was made again from a grant, so its label is unknown.
+	found bool
+}
+
+func (t *tokenRecord) rowKey() []byte {
+	if t.found {
+		return rowKey(foundPrefix, t.grant.Key)
+	}
+	return rowKey(tokenPrefix, t.grant.Key)
 }
 
 func (t *tokenRecord) Code(c *codec.Coder) {
@@ -68,11 +77,20 @@ func (t *tokenRecord) Code(c *codec.Coder) {
 
 func (s *Signer) putToken(batch *kv.Batch, t *tokenRecord) {
 	s.tokens[t.grant.Key] = t
-	batch.Set(rowKey(tokenPrefix, t.grant.Key), codec.Encode(t))
+	batch.Set(t.rowKey(), codec.Encode(t))
+}
+
+func readTokens(db kv.Store) ([]*tokenRecord, error) {
+	issued, issuedErr := loadRows[tokenRecord](db, tokenPrefix)
+	found, foundErr := loadRows[tokenRecord](db, foundPrefix)
+	for _, t := range found {
+		t.found = true
+	}
+	return append(issued, found...), errors.Join(issuedErr, foundErr)
 }
 
 func (s *Signer) loadTokens() error {
-	records, err := loadRows[tokenRecord](s.cfg.DB, tokenPrefix)
+	records, err := readTokens(s.cfg.DB)
 	s.tokens = make(map[trust.PublicKey]*tokenRecord, len(records))
 	for _, t := range records {
 		s.tokens[t.grant.Key] = t
@@ -121,7 +139,7 @@ func (s *Signer) forgetExpired(batch *kv.Batch) {
 	for key, t := range s.tokens {
 		if s.env.Now().After(expiry(&t.grant)) {
 			delete(s.tokens, key)
-			batch.Delete(rowKey(tokenPrefix, key))
+			batch.Delete(t.rowKey())
 		}
 	}
 }
@@ -130,16 +148,31 @@ func (s *Signer) forgetExpired(batch *kv.Batch) {
 // token whose record was lost comes back into the list.
 func (s *Signer) checkGrant(grant *trust.Grant) error {
 	switch t := s.tokens[grant.Key]; {
-	case t != nil && t.withdrawn, s.ledger.Directory().Token(grant.Key).Withdrawn:
+	case s.tokenWithdrawn(grant.Key):
 		return trust.ErrTokenWithdrawn
 	case s.env.Now().After(expiry(grant)):
 		return trust.ErrTokenExpired
 	case t == nil && len(s.tokens) < maxTokens:
 		var batch kv.Batch
-		s.putToken(&batch, &tokenRecord{grant: *grant})
+		s.putToken(&batch, &tokenRecord{grant: *grant, found: true})
 		return s.fatal(s.cfg.DB.WriteUnsynced(&batch))
 	}
 	return nil
+}
+
+// tokenWithdrawn reports whether one of the signer's own tokens is withdrawn, here or in the log.
+func (s *Signer) tokenWithdrawn(key trust.PublicKey) bool {
+	named := func(key trust.PublicKey) bool {
+		t := s.tokens[key]
+		return t != nil && t.withdrawn || s.ledger.Directory().Token(key).Withdrawn
+	}
+	t := s.tokens[key]
+	return named(key) || (t == nil || t.found) && named(s.lostTokens())
+}
+
+func (s *Signer) lostTokens() trust.PublicKey {
+	id, _ := s.state().Authority().Find(s.cfg.Signing.Public())
+	return trust.LostTokens(id)
 }
 
 // TokenInfo describes a token that this signer issued.
@@ -161,9 +194,9 @@ func (s *Signer) Tokens() []TokenInfo {
 		use := s.ledger.Directory().Token(key)
 		info := TokenInfo{Key: key, Label: t.label, Depot: t.grant.Depot, Uses: t.grant.Uses, Used: use.Uses, Expires: expiry(&t.grant)}
 		switch {
-		case now.Sub(info.Expires) > listedFor:
+		case now.Sub(info.Expires) > listedFor, t.grant.Uses == 0: // the record of LostTokens has no uses
 			continue
-		case t.withdrawn || use.Withdrawn:
+		case s.tokenWithdrawn(key):
 			info.Refusal = trust.ErrTokenWithdrawn
 		case info.Used >= info.Uses:
 			info.Refusal = trust.ErrTokenUsedUp
@@ -198,6 +231,19 @@ func (s *Signer) WithdrawTokens(keys []trust.PublicKey, done func(ledger.Receipt
 		return
 	}
 	enqueueAll(s, keys, withdrawal, done)
+}
+
+// WithdrawWithLost is WithdrawTokens for keys that were picked by label. A token
+// whose record was lost may have had that label, and no disk can tell that it
+// is old. So from now on the signer refuses every token that it has no record of.
+func (s *Signer) WithdrawWithLost(keys []trust.PublicKey, done func(ledger.Receipt, error)) {
+	if _, err := s.id(); err != nil {
+		done(ledger.Receipt{}, err)
+		return
+	}
+	lost := s.lostTokens()
+	s.tokens[lost] = &tokenRecord{grant: trust.Grant{Key: lost}} // so that it is stored and resumed like the rest
+	s.WithdrawTokens(append(slices.Clone(keys), lost), done)
 }
 
 func withdrawal(keys []trust.PublicKey) trust.Update {

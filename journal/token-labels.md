@@ -1,0 +1,24 @@
+# Withdrawing a label after a lost disk
+
+## The problem
+
+A token proves itself, and its label is only on the issuer's disk. After a restore, `token withdraw imaging` withdrew the tokens in the
+backup and reported success, and a later one with that label still admitted machines.
+
+## Options
+
+| Option | Against |
+|---|---|
+| Refuse every token without a record | A lost disk would always spoil the tokens in disk images, even where nothing had leaked. |
+| The label in the grant | A new signed format that older agents and replicas cannot read, and no help for tokens already out. |
+| Log each token as it is issued | Issuing would need a seal, and 100,000 tokens would reach every machine. |
+| Mark the store in `restore` | A disk that is rolled back by other means carries no mark. |
+| **A label also withdraws "whatever this signer has no record of"** | It never lapses, because a grant does not say when it was issued. |
+
+The last is one more key in the same withdrawal: a hash that no token has. So it is in the log, outlasts the next lost disk, and
+needs no new rule. A record that was made again from a grant has a row prefix of its own, since an empty label would not tell it from a token that never had one.
+
+## What is left
+
+Records that an older version made again look like tokens without a label. Restoring an older backup, withdrawing, and then
+restoring a newer one brings back the records in between. In both cases `token list` shows the tokens as valid.
