@@ -7,6 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"meshlock/internal/edge/disk"
 )
 
@@ -30,6 +33,12 @@ func ReadAll(r io.Reader, name string) ([]byte, error) {
 		return nil, fmt.Errorf("%s is larger than %d MiB", name, maxFile>>20)
 	}
 	return data, err
+}
+
+// Text undoes what an editor or shell did to a file that begins with a byte-order mark.
+func Text(data []byte) []byte {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), data) // what it cannot decode, no parser takes
+	return text
 }
 
 // WriteNew durably creates a file that only its owner can read. It fails with

@@ -23,7 +23,7 @@ func ReadGenesis(path string) (trust.Checkpoint, error) {
 	if err != nil {
 		return trust.Checkpoint{}, err
 	}
-	genesis, err := ParseGenesis(data)
+	genesis, err := ParseGenesis(Text(data))
 	if err != nil {
 		return genesis, fmt.Errorf("%s: %w", path, err)
 	}
