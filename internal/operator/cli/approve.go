@@ -243,7 +243,7 @@ func (a *app) approveOffline(path, genesisFile, passphraseFile string) (outcome,
 		return outcome{}, err
 	}
 	var p proposal.Proposal
-	if err = p.UnmarshalText(text); err == nil {
+	if err = p.UnmarshalText(home.Text(text)); err == nil {
 		err = p.Verify(new(trust.Verifier), genesis.Header.Hash())
 	}
 	if err != nil {

@@ -44,7 +44,7 @@ func (a *app) forkCheck() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			text, err := home.ReadFile(args[0])
+			text, err := a.readFile(args[0])
 			if err != nil {
 				return err
 			}

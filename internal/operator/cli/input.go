@@ -58,8 +58,13 @@ func (a *app) ledger() *control.Client { return a.client(home.Signer, home.Repli
 // composed gives a name one spelling, since systems type accents in two ways.
 func composed(name string) string { return norm.NFC.String(name) }
 
-// readFile reads a small file, or standard input for "-".
+// readFile reads a small text file, or standard input for "-".
 func (a *app) readFile(path string) ([]byte, error) {
+	data, err := a.readBytes(path)
+	return home.Text(data), err
+}
+
+func (a *app) readBytes(path string) ([]byte, error) {
 	if path == "-" {
 		return home.ReadAll(a.in, "standard input")
 	}
@@ -69,6 +74,10 @@ func (a *app) readFile(path string) ([]byte, error) {
 // readSecret takes a one-line secret from a file if one is named, or else from
 // standard input, without echo on a terminal.
 func (a *app) readSecret(path, what string) (string, error) {
+	return a.readSecretBy(a.readFile, path, what)
+}
+
+func (a *app) readSecretBy(read func(string) ([]byte, error), path, what string) (string, error) {
 	var secret string
 	if (path == "" || path == "-") && terminal.IsTerminal(a.in) {
 		typed, err := terminal.AskSecret(a.ctx, a.in, a.errOut, what)
@@ -80,7 +89,7 @@ func (a *app) readSecret(path, what string) (string, error) {
 		if path == "" {
 			path = "-"
 		}
-		data, err := a.readFile(path)
+		data, err := read(path)
 		if err != nil {
 			return "", err
 		}
@@ -105,7 +114,7 @@ func (a *app) passphrase(path, prompt string) (string, error) {
 		return "", invalid("the signer's keys need a passphrase, and input is not a terminal").
 			WithHint("pass --passphrase-file, or the systemd credential %s", passphraseCredential)
 	}
-	return a.readSecret(path, prompt)
+	return a.readSecretBy(a.readBytes, path, prompt) // decoding would change a passphrase that is in use
 }
 
 // newPassphrase asks twice, if it has to ask.
