@@ -149,7 +149,7 @@ func (a *Agent) open() error {
 	a.verified(a.head, nil)
 	a.advanced(a.head, nil)
 	a.startTimers()
-	a.awaitNotices()
+	a.awaitNotices(a.env.Uptime())
 	return nil
 }
 
@@ -211,6 +211,7 @@ func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 
 func (a *Agent) noticesChanged() {
 	a.enforce(false)
+	a.markNotices()
 	a.reconsider()
 	if tell := a.cfg.Observer.Notices; tell != nil {
 		tell(a.head, a.feed.Notices())

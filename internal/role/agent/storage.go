@@ -3,10 +3,8 @@ package agent
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"time"
 
-	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/protocol/node"
@@ -62,22 +60,6 @@ func (s *storage) Jump(next *trust.State) error {
 	return s.Heads.Jump(next)
 }
 
-func noticeList(notices *[]trust.Notice) codec.Func {
-	return func(c *codec.Coder) { codec.List(c, notices, 1<<20) }
-}
-
-// Notices implements feed.Store.
-func (s *storage) Notices() []trust.Notice { return s.notices }
-
-// SaveNotices implements feed.Store.
-func (s *storage) SaveNotices(notices []trust.Notice) error {
-	if err := store.Save(s.disk, noticesFile, noticeList(&notices)); err != nil {
-		return err
-	}
-	s.notices = notices
-	return nil
-}
-
 // recoverHeads notes how high the machine had been before the damaged file,
 // which is the only evidence of that, is written over.
 func (a *Agent) recoverHeads(loss *store.Loss) error {
@@ -94,40 +76,6 @@ func (a *Agent) recoverHeads(loss *store.Loss) error {
 		return fmt.Errorf("no traffic can pass: %w, and %w", loss.Cause, err)
 	}
 	return nil
-}
-
-func (a *Agent) loadNotices() error {
-	err := store.Load(a.cfg.Disk, noticesFile, noticeList(&a.storage.notices))
-	switch {
-	case err == nil || errors.Is(err, fs.ErrNotExist):
-		return nil
-	case !errors.Is(err, store.ErrDamaged):
-		return fmt.Errorf("no traffic can pass without the stored notices: %w", err)
-	}
-	a.storage.notices, a.storage.noticesLost = nil, true
-	a.storage.damage = errors.Join(a.storage.damage, err)
-	a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", err)
-	return nil
-}
-
-// awaitNotices holds traffic after notices were lost, until the machine has had
-// a source for a while. A source sends its notices as soon as the two differ.
-func (a *Agent) awaitNotices() {
-	if !a.storage.noticesLost {
-		return
-	}
-	before := a.relay.Source()
-	a.env.After(upkeepDelay, func() {
-		if before == nil || a.relay.Source() != before {
-			a.awaitNotices()
-			return
-		}
-		a.storage.noticesLost = false
-		if err := a.saveEvidence(); err != nil {
-			a.diskFailed(err)
-		}
-		a.reconsider()
-	})
 }
 
 // loadFork passes over damaged evidence, which other machines will offer again.
@@ -152,9 +100,6 @@ func (a *Agent) saveEvidence() error {
 		if err := store.Save(a.cfg.Disk, forkFile, fork); err != nil {
 			return err
 		}
-	}
-	if a.storage.noticesLost {
-		return nil // the damaged file is what keeps a restart from forgetting that
 	}
 	return a.storage.SaveNotices(a.feed.Notices().All())
 }

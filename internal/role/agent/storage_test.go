@@ -215,6 +215,7 @@ func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
 		"snapshot header": func(d *disk.Memory) { flip(d, "heads", 0) },
 		"snapshot":        func(d *disk.Memory) { flip(d, "heads", 0.2) },
 		"journal":         func(d *disk.Memory) { flip(d, "heads", 0.8) },
+		"no notices":      func(d *disk.Memory) { must(d.Remove("notices")) },
 		"notices":         func(d *disk.Memory) { flip(d, "notices", 0.5) },
 	}
 	for name, damage := range damages {

@@ -12,13 +12,19 @@ import (
 var ErrDamaged = errors.New("damaged")
 
 // Save durably replaces a small file by one value.
-func Save(d disk.Disk, name string, v codec.Value) error {
-	pieces, _ := frame(kindValue, 0, codec.Encode(v))
+func Save(d disk.Disk, name string, v codec.Value) error { return SaveMarked(d, name, v, 0) }
+
+// SaveMarked also keeps a number, in the place of the record's height. Older programs ignore it.
+func SaveMarked(d disk.Disk, name string, v codec.Value, mark uint64) error {
+	pieces, _ := frame(kindValue, mark, codec.Encode(v))
 	return disk.Replace(d, name, pieces...)
 }
 
 // Load reads what Save wrote.
-func Load(d disk.Disk, name string, v codec.Value) error {
+func Load(d disk.Disk, name string, v codec.Value) error { return LoadMarked(d, name, v, new(uint64)) }
+
+// LoadMarked reads what SaveMarked wrote.
+func LoadMarked(d disk.Disk, name string, v codec.Value, mark *uint64) error {
 	data, err := d.Read(name)
 	if err != nil {
 		return err
@@ -30,5 +36,6 @@ func Load(d disk.Disk, name string, v codec.Value) error {
 	if err := codec.Decode(r.body, v); err != nil {
 		return fmt.Errorf("%s is %w: %w", name, ErrDamaged, err)
 	}
+	*mark = r.height
 	return nil
 }

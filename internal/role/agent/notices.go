@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/agent/store"
+)
+
+func noticeList(notices *[]trust.Notice) codec.Func {
+	return func(c *codec.Coder) { codec.List(c, notices, 1<<20) }
+}
+
+// Notices implements feed.Store.
+func (s *storage) Notices() []trust.Notice { return s.notices }
+
+// SaveNotices implements feed.Store.
+func (s *storage) SaveNotices(notices []trust.Notice) error {
+	if s.noticesLost {
+		return nil // the missing or damaged file is what keeps a restart from forgetting that
+	}
+	if err := store.Save(s.disk, noticesFile, noticeList(&notices)); err != nil {
+		return err
+	}
+	s.notices = notices
+	return nil
+}
+
+func (a *Agent) loadNotices() error {
+	err := store.Load(a.cfg.Disk, noticesFile, noticeList(&a.storage.notices))
+	switch missing := errors.Is(err, fs.ErrNotExist); {
+	case err == nil || missing && a.keys.notices == 0:
+		return nil
+	case missing:
+		err = errors.New("the file of notices is missing")
+	case !errors.Is(err, store.ErrDamaged):
+		return fmt.Errorf("no traffic can pass without the stored notices: %w", err)
+	}
+	a.storage.notices, a.storage.noticesLost = nil, true
+	a.storage.damage = errors.Join(a.storage.damage, err)
+	a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", err)
+	return nil
+}
+
+func (a *Agent) noticesMark() uint64 {
+	digest := a.feed.Notices().Digest()
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// markNotices records in the keyring which notices the machine holds.
+func (a *Agent) markNotices() {
+	if mark := a.noticesMark(); mark != a.keys.notices && !a.storage.noticesLost {
+		a.keys.notices = mark
+		_ = a.saveKeys() // it is tried again
+	}
+}
+
+// awaitNotices holds traffic after notices were lost, until the machine has the
+// same again, or has had a source for a while. A source sends its notices as soon
+// as the two differ. But it may be the very machine that they blocked, so if there
+// were any, others are asked too, and the source must be in touch with the log.
+func (a *Agent) awaitNotices(since time.Duration) {
+	if !a.storage.noticesLost {
+		a.markNotices()
+		return
+	}
+	a.doubt()
+	source := a.relay.Source()
+	a.env.After(upkeepDelay, func() {
+		had, steady := a.keys.notices, source != nil && a.relay.Source() == source
+		same := had != 0 && had == a.noticesMark()
+		if !same && (!steady || had != 0 && !a.inTouch(source, since)) {
+			a.awaitNotices(since)
+			return
+		}
+		a.storage.noticesLost = false
+		if err := a.saveEvidence(); err != nil {
+			a.diskFailed(err)
+		}
+		a.markNotices()
+		a.reconsider()
+	})
+}
+
+// inTouch reports whether the machine has all of a source's heads, and that source
+// is a replica or the signers have been heard from since a time.
+func (a *Agent) inTouch(source node.Link, since time.Duration) bool {
+	return a.feed.Height(source) <= a.head.Height() && (a.head.Authority().Lists(source.Peer()) || a.feed.Age() < a.env.Uptime()-since)
+}
