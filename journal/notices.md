@@ -14,12 +14,44 @@ signer restored from an old disk, which reuses a number, does not void its own n
 - **Count the unsettled ones against what the log says is left.** Chosen. No number exists, so none can be reused. It needs
   an exact answer to "is this admission gone?" from the roster alone, which is why an entry has two occupant bytes.
 
+## Counting alone was wrong
+
+The guess was that with no number to reuse, a restored disk could do no harm. But it forgets what was spent, so an honest
+signer overspent, and voiding the lot unblocked a stolen machine.
+
+- **Let the signer check first.** It may reach only machines that are as ignorant as it is.
+- **Each node keeps what it heard first.** Nodes never agree, and a thief blocks a different budget's worth on each.
+- **Keep those with the lowest hashes.** Nodes agree, but the new notice may still displace the old.
+- **Keep the earliest by the issuer's own date.** Chosen. A thief can back-date, which only changes which of its victims are
+  blocked. Each change is gossip for the fleet, so four budgets of notices still void them all. An honest signer
+  whose clock also went back can displace its own notice; it then proposes that one for approval.
+
+The log must agree with that order, so a signer submits no revocation before its roll call, and gives up the newest ones that do not fit.
+If the earlier notice has reached neither it nor a replica by then, the later revocation is sealed, and the earlier one needs approvals.
+
+## A notice whose signer is retired
+
+It stayed on the nodes that had it, but no other would accept it, and nobody submitted it.
+
+- **Accept a retired key's notices.** A key that leaks years later could then block machines.
+- **Any signer seals any notice.** Each seal frees the issuer's budget, so one thief drains all twelve.
+- **A log entry charged to the issuer.** The cleanest, and it would seal a dead issuer's notice without a retirement, but it is a new version of the rules.
+- **Every holder approves at the retirement.** A thief with the coordinator shows each a different set, and gets three budgets.
+- **The heir takes them over.** Chosen. It is one signer's view, and fixed once the key is removed.
+
+## A missing file
+
+Older disks lack `notices` if they never held any, so its absence alone says nothing. A new field in `keys` would make that file unreadable
+after a downgrade, so the mark is in its record's unused height. It is a digest, not a flag, because the first source to answer may
+be the blocked machine, and the digest lets a cut-off machine tell when it has everything back.
+
 ## Details that came out of writing the tests
 
-- A node keeps one notice more than a full budget as the proof of a flood, and drops the rest. Two nodes may keep different
+- A node keeps one notice too many as the proof of a flood, and drops the rest. Two nodes may keep different
   proofs, and would then gossip for ever, so the digest names the flooded signer instead of its notices.
 - Retiring a signer does not lift its notices: the laptop is still stolen. Removing it as stolen does.
 - A pardon names signer and machine. One that named only the machine would make it immune to every later lone notice.
+  It also names a round, for without one the machine was immune to that signer for ever.
 - Stored notices are not verified again at start. Their approvers may have been removed since, and that must not lift them.
 - Disablement secrets are notices too. They spread, persist and expire (when the head stops listing them) by the same code.
 

@@ -33,6 +33,9 @@ const (
 	KindChange Kind = iota + 1
 	KindRevoke
 	KindPardon
+
+	// tagLaterPardon only tags the encoding of a pardon that has a round.
+	tagLaterPardon
 )
 
 // A Proposal is one thing to approve, and the approvals so far.
@@ -44,7 +47,9 @@ type Proposal struct {
 	// Machines are those revoked, pardoned or, in a change, vouched for again.
 	Machines []trust.Credential
 	// Pardoned is the signer whose notices a pardon lifts.
-	Pardoned  trust.SignerID
+	Pardoned trust.SignerID
+	// Round is the last round of those notices that it lifts.
+	Round     uint32
 	Approvals []Approval
 }
 
@@ -62,15 +67,28 @@ func (a *Approval) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (p *Proposal) Code(c *codec.Coder) {
-	codec.Uint(c, &p.Kind)
+	tag := p.tag()
+	if codec.Uint(c, &tag); tag != p.tag() {
+		p.Kind = min(tag, KindPardon)
+	}
+	if tag == tagLaterPardon {
+		codec.Uint(c, &p.Round)
+	}
 	codec.List(c, &p.Proof, maxEpochs)
 	codec.Optional(c, &p.Change)
 	codec.List(c, &p.Machines, maxMachines)
 	codec.Uint(c, &p.Pardoned)
 	codec.List(c, &p.Approvals, trust.MaxActiveSigners)
-	if p.Kind < KindChange || p.Kind > KindPardon || len(p.Proof) == 0 || (p.Kind == KindChange) != (p.Change != nil) {
+	if p.Kind < KindChange || p.Kind > KindPardon || tag != p.tag() || len(p.Proof) == 0 || (p.Kind == KindChange) != (p.Change != nil) {
 		c.Reject("not a kind of proposal that this version knows")
 	}
+}
+
+func (p *Proposal) tag() Kind {
+	if p.Kind == KindPardon && p.Round != 0 {
+		return tagLaterPardon
+	}
+	return p.Kind
 }
 
 // Text returns the proposal as it is kept in a file.
@@ -121,7 +139,7 @@ func (p *Proposal) Statements() []trust.Statement {
 		if p.Kind == KindRevoke {
 			statements = append(statements, trust.RevokeStatement(network, batch))
 		} else {
-			pardon := trust.Notice{Kind: trust.NoticePardon, Signer: p.Pardoned, Targets: batch}
+			pardon := trust.Notice{Kind: trust.NoticePardon, Signer: p.Pardoned, Targets: batch, Round: p.Round}
 			statements = append(statements, pardon.Statement(network))
 		}
 	}

@@ -42,14 +42,16 @@ func samples() map[string]codec.Value {
 	all["fork"] = &trust.Fork{Ours: n.State.SealedHeader, Rival: n.State.Epochs[1].SealedHeader}
 	targets := []trust.Target{n.Credential(ms[0]).Target()}
 	for name, notice := range map[string]trust.Notice{
-		"approved": {Kind: trust.NoticeApproved, Targets: targets},
-		"pardon":   {Kind: trust.NoticePardon, Signer: 1, Targets: targets},
-		"removal":  {Kind: trust.NoticeRemoval, Change: removal.Change},
+		"approved":     {Kind: trust.NoticeApproved, Targets: targets},
+		"pardon":       {Kind: trust.NoticePardon, Signer: 1, Targets: targets},
+		"later pardon": {Kind: trust.NoticePardon, Signer: 1, Targets: targets, Round: 1},
+		"removal":      {Kind: trust.NoticeRemoval, Change: removal.Change},
 	} {
 		notice.Approvals = n.Approve(notice.Statement(n.ID))
 		all["notice "+name] = &notice
 	}
 	all["notice revoke"] = new(trust.NewRevokeNotice(n.ID, 1, n.Signers[1].Signing, targets[0]))
+	all["notice dated revoke"] = new(trust.NewRevokeNotice(n.ID, 1, n.Signers[1].Signing, targets[0]).Date(n.ID, n.Signers[1].Signing, 1, 9000))
 	all["notice disable"] = &trust.Notice{Kind: trust.NoticeDisable, Secret: n.Secret}
 	return all
 }

@@ -28,6 +28,10 @@ const (
 	NoticePardon
 	// NoticeDisable presents a disablement secret.
 	NoticeDisable
+
+	// These two only tag the encodings that older programs cannot read.
+	tagDatedRevoke
+	tagLaterPardon
 )
 
 // A Notice takes effect without being sealed. Its Kind says which fields it has.
@@ -39,11 +43,41 @@ type Notice struct {
 	Change    *Change   // removal
 	Approvals []Vote    // approved, removal, pardon
 	Secret    Secret    // disable
+
+	// Round counts the earlier pardons of this signer's notices against this
+	// machine. A pardon lifts the revocations of its round and of those before.
+	Round uint32
+	// Issued dates a revocation by its signer's clock, in Unix milliseconds. It
+	// is only compared with that signer's other dates. Older signers give none.
+	Issued uint64
+	// Dating signs a dated revocation, whose Signature is that of its Plain form.
+	Dating Signature
+}
+
+func (n *Notice) tag() NoticeKind {
+	switch {
+	case n.Kind == NoticeRevoke && n.Issued != 0:
+		return tagDatedRevoke
+	case n.Kind == NoticePardon && n.Round != 0:
+		return tagLaterPardon
+	}
+	return n.Kind
+}
+
+// Extended reports whether older programs cannot read the notice.
+func (n *Notice) Extended() bool { return n.tag() != n.Kind }
+
+// Plain returns a lone revocation without its round and date, for older programs.
+func (n *Notice) Plain() Notice {
+	return Notice{Kind: NoticeRevoke, Signer: n.Signer, Targets: n.Targets, Signature: n.Signature}
 }
 
 // codeMeaning codes what the notice says, without its proof.
 func (n *Notice) codeMeaning(c *codec.Coder) {
-	codec.Uint(c, &n.Kind)
+	tag := n.tag()
+	if codec.Uint(c, &tag); tag != n.tag() {
+		n.Kind = tag.kind()
+	}
 	switch n.Kind {
 	case NoticeRevoke, NoticePardon:
 		codec.Uint(c, &n.Signer)
@@ -57,6 +91,27 @@ func (n *Notice) codeMeaning(c *codec.Coder) {
 	default:
 		c.Reject("unknown kind of notice %d", n.Kind)
 	}
+	if tag != n.Kind {
+		codec.Uint(c, &n.Round)
+	}
+	if tag == tagDatedRevoke {
+		codec.Uint(c, &n.Issued)
+	}
+	if tag != n.tag() {
+		c.Reject("a notice of kind %d has a shorter encoding", tag)
+	}
+}
+
+// kind returns the kind that a tag stands for.
+func (k NoticeKind) kind() NoticeKind {
+	switch k {
+	case tagDatedRevoke:
+		return NoticeRevoke
+	case tagLaterPardon:
+		return NoticePardon
+	default:
+		return k
+	}
 }
 
 // Code implements codec.Value.
@@ -64,7 +119,9 @@ func (n *Notice) Code(c *codec.Coder) {
 	n.codeMeaning(c)
 	switch n.Kind {
 	case NoticeRevoke:
-		n.Signature.Code(c)
+		if n.Signature.Code(c); n.Extended() {
+			n.Dating.Code(c)
+		}
 	case NoticeDisable:
 	default:
 		CodeVotes(c, &n.Approvals)
@@ -94,6 +151,13 @@ func NewRevokeNotice(network Hash, signer SignerID, signingKey PrivateKey, targe
 	return n
 }
 
+// Date gives a lone revocation a round and a date, which must not be 0.
+func (n Notice) Date(network Hash, signingKey PrivateKey, round uint32, issued uint64) Notice {
+	n.Round, n.Issued = round, issued
+	n.Dating = signingKey.Sign(n.Statement(network))
+	return n
+}
+
 // check verifies the notice's proof against the signers of a head.
 func (n *Notice) check(v *Verifier, s *State) error {
 	authority := s.Authority()
@@ -109,7 +173,9 @@ func (n *Notice) check(v *Verifier, s *State) error {
 		return authority.CheckApprovals(v, n.Statement(s.Network), n.Approvals)
 	case authority.Active(n.Signer) == nil:
 		return ErrNotSigner
-	case !v.Verify(authority.Signers[n.Signer].SigningKey, n.Statement(s.Network), n.Signature):
+	}
+	key, plain := authority.Signers[n.Signer].SigningKey, n.Plain()
+	if !v.Verify(key, plain.Statement(s.Network), n.Signature) || n.Extended() && !v.Verify(key, n.Statement(s.Network), n.Dating) {
 		return ErrBadSignature
 	}
 	return nil

@@ -9,12 +9,7 @@ import (
 
 // Notices is the set of notices that a node holds. The zero value is empty.
 // Its methods take the node's head, and Prune must follow each new one. Denies
-// and Void need not wait for that, since a head is enforced before it is stored.
-//
-// A signer's lone notices count against its revocation budget until the log
-// settles them. Once more are known than the budget allows, they are all void,
-// so a stolen signer cannot block the fleet. One more than a full budget is
-// kept, and spread, as the proof of that.
+// and Standing need not wait for that, since a head is enforced before it is stored.
 type Notices struct {
 	held   []heldNotice // by id
 	digest Hash
@@ -24,6 +19,8 @@ type heldNotice struct {
 	id Hash
 	Notice
 }
+
+func compareHashes(a, b Hash) int { return bytes.Compare(a[:], b[:]) }
 
 // All returns the notices, to store or send.
 func (set *Notices) All() []Notice {
@@ -39,6 +36,20 @@ func (set *Notices) Clone() *Notices { return &Notices{slices.Clone(set.held), s
 
 // Len returns the number of notices held.
 func (set *Notices) Len() int { return len(set.held) }
+
+// InForce counts the machines that lone notices block, and the other notices but for pardons.
+func (set *Notices) InForce(s *State) int {
+	count := 0
+	for i := range set.held {
+		if kind := set.held[i].Kind; kind != NoticeRevoke && kind != NoticePardon {
+			count++
+		}
+	}
+	for _, id := range set.Issuers() {
+		count += len(set.Blocked(s, id))
+	}
+	return count
+}
 
 // Digest is the same on two nodes at one head that have nothing to tell each
 // other. It is zero for an empty set.
@@ -56,7 +67,7 @@ func (set *Notices) Add(v *Verifier, s *State, n Notice) (added bool, err error)
 	if err := n.check(v, s); err != nil {
 		return false, err
 	}
-	if !n.open(s) || n.Kind == NoticeRevoke && (set.pardoned(&n) || set.overflowed(s, n.Signer)) {
+	if !n.open(s) || n.Kind == NoticeRevoke && (set.outdone(&n) || set.full(s, n.Signer, n.Extended())) {
 		return false, nil
 	}
 	set.held = slices.Insert(set.held, at, heldNotice{id, n})
@@ -77,38 +88,70 @@ func (set *Notices) Load(s *State, notices []Notice) {
 }
 
 func (set *Notices) search(id Hash) (int, bool) {
-	return slices.BinarySearchFunc(set.held, id, func(h heldNotice, id Hash) int { return bytes.Compare(h.id[:], id[:]) })
+	return slices.BinarySearchFunc(set.held, id, func(h heldNotice, id Hash) int { return compareHashes(h.id, id) })
 }
 
 // Prune drops what a head has settled or a pardon has lifted, and reports
 // whether there was any.
 func (set *Notices) Prune(s *State) bool {
-	var kept []heldNotice
-	for _, h := range set.held {
-		if h.open(s) && (h.Kind != NoticeRevoke || !set.pardoned(&h.Notice)) {
-			kept = append(kept, h)
+	before := len(set.held)
+	set.drop(func(n *Notice) bool { return !n.open(s) || n.Kind == NoticeRevoke && set.outdone(n) })
+	// A retired signer's budget is spent no more, so those beyond it would each get a turn.
+	for _, id := range set.Issuers() {
+		if s.Authority().Active(id) == nil {
+			blocked := set.Blocked(s, id)
+			set.drop(func(n *Notice) bool { return n.lone(id) && !slices.Contains(blocked, n.Targets[0]) })
 		}
 	}
-	changed := len(kept) != len(set.held)
-	set.held, set.digest = kept, Hash{}
-	if len(kept) > 0 {
+	if set.digest = (Hash{}); len(set.held) > 0 {
 		set.digest = HashOf("notices", codec.Func(func(c *codec.Coder) { set.codeDigest(c, s) }))
 	}
-	return changed
+	return len(set.held) != before
 }
 
-// codeDigest names an overflowed signer instead of its notices, since two
-// nodes may hold different proofs of the overflow.
-func (set *Notices) codeDigest(c *codec.Coder, s *State) {
+// drop lets unwanted see the whole set.
+func (set *Notices) drop(unwanted func(*Notice) bool) {
+	var kept []heldNotice
 	for i := range set.held {
-		if h := &set.held[i]; h.Kind != NoticeRevoke || !set.overflowed(s, h.Signer) {
-			h.id.Code(c)
+		if !unwanted(&set.held[i].Notice) {
+			kept = append(kept, set.held[i])
 		}
 	}
-	for _, id := range s.Authority().ActiveIDs() {
-		if set.overflowed(s, id) {
-			codec.Uint(c, &id)
+	set.held = kept
+}
+
+// codeDigest names a flooding signer instead of its notices, since two nodes may
+// hold different proofs of the flood. It leaves out dates while they decide
+// nothing, so that older programs get the same digest.
+func (set *Notices) codeDigest(c *codec.Coder, s *State) {
+	var ids []Hash
+	var flooding []SignerID
+	for i := range set.held {
+		if set.held[i].Kind != NoticeRevoke {
+			ids = append(ids, set.held[i].id)
 		}
+	}
+	for _, id := range set.Issuers() {
+		if set.flooded(s, id) {
+			flooding = append(flooding, id)
+			continue
+		}
+		queue := set.queue(s, id)
+		undated := len(queue) <= s.Authority().budget(s.Summary.Tallies[id])
+		for _, h := range queue {
+			if plain := h.Plain(); undated && h.Round == 0 {
+				ids = append(ids, plain.ID())
+			} else {
+				ids = append(ids, h.id)
+			}
+		}
+	}
+	slices.SortFunc(ids, compareHashes)
+	for i := range ids {
+		ids[i].Code(c)
+	}
+	for i := range flooding {
+		codec.Uint(c, &flooding[i])
 	}
 }
 
@@ -136,42 +179,6 @@ func (n *Notice) removes(id SignerID) *HandOver {
 	return n.Change.Authority.Signers[id].HandOver
 }
 
-func (set *Notices) pardoned(revoke *Notice) bool {
-	pardon := Notice{Kind: NoticePardon, Signer: revoke.Signer, Targets: revoke.Targets}
-	_, known := set.search(pardon.ID())
-	return known
-}
-
-// Unsettled returns how many of a signer's lone notices are held.
-func (set *Notices) Unsettled(id SignerID) int {
-	count := 0
-	for i := range set.held {
-		if set.held[i].Kind == NoticeRevoke && set.held[i].Signer == id {
-			count++
-		}
-	}
-	return count
-}
-
-func (set *Notices) overflowed(s *State, id SignerID) bool {
-	return set.Unsettled(id) > int(s.Authority().Policy.Budget)
-}
-
-// Void reports whether a signer's lone notices have no effect.
-func (set *Notices) Void(s *State, id SignerID) bool {
-	unsettled := 0
-	for i := range set.held {
-		n := &set.held[i].Notice
-		if handOver := n.removes(id); handOver != nil && handOver.Stolen && n.open(s) {
-			return true
-		}
-		if n.Kind == NoticeRevoke && n.Signer == id && n.open(s) {
-			unsettled++
-		}
-	}
-	return unsettled > s.Authority().budget(s.Summary.Tallies[id])
-}
-
 // Suspends reports whether a notice removes a signer that the log still trusts.
 func (set *Notices) Suspends(s *State, id SignerID) bool {
 	return s.Authority().Active(id) != nil && slices.ContainsFunc(set.held, func(h heldNotice) bool { return h.removes(id) != nil })
@@ -184,7 +191,7 @@ func (set *Notices) Denies(s *State, k *Credential) error {
 		n := &set.held[i].Notice
 		switch n.Kind {
 		case NoticeRevoke, NoticeApproved:
-			if slices.Contains(n.Targets, target) && n.open(s) && (n.Kind == NoticeApproved || !set.Void(s, n.Signer)) {
+			if slices.Contains(n.Targets, target) && n.open(s) && (n.Kind == NoticeApproved || slices.Contains(set.Blocked(s, n.Signer), target)) {
 				return ErrRevokedByNotice
 			}
 		case NoticeRemoval:

@@ -252,6 +252,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onAskOwn(f.hear(link))
 	case *wire.Notices:
 		f.onNotices(f.hear(link), m)
+	case *wire.ExtendedNotices:
+		f.onNotices(f.hear(link), (*wire.Notices)(m))
 	case *wire.Fresh:
 		_ = f.takeBeacon(f.hear(link), &m.Beacon) // a bad beacon only fails to refresh us
 	case *wire.Witness:

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -107,19 +108,37 @@ func (f *Feed) tellNotices(p *peer, height uint64) {
 }
 
 // noticeFrames sends each large notice alone, so that every frame is within
-// its limit. Pardons go first, so that what they lift never takes effect.
+// its limit. Pardons go first, so that what they lift never takes effect, but
+// after the revocations of later rounds, so that those leave no gap. The plain
+// forms go last, where they are news only to older programs.
 func noticeFrames(notices []trust.Notice) []wire.Frame {
-	var frames []wire.Frame
-	var lone []trust.Notice
+	var others []wire.Frame
+	var renewed, dated, plain []trust.Notice
 	for _, n := range notices {
-		if n.Kind == trust.NoticeRevoke {
-			lone = append(lone, n)
-		} else {
-			frames = append(frames, wire.Encode(&wire.Notices{Notices: []trust.Notice{n}}))
+		switch {
+		case n.Kind != trust.NoticeRevoke:
+			others = append(others, batches([]trust.Notice{n})...)
+			continue
+		case n.Round > 0:
+			renewed = append(renewed, n)
+		case n.Extended():
+			dated = append(dated, n)
 		}
+		plain = append(plain, n.Plain())
 	}
-	for batch := range slices.Chunk(lone, wire.MaxNotices) {
-		frames = append(frames, wire.Encode(&wire.Notices{Notices: batch}))
+	// Any start of the list is then in force as it is in the whole.
+	slices.SortStableFunc(dated, func(a, b trust.Notice) int { return cmp.Compare(a.Issued, b.Issued) })
+	return slices.Concat(batches(renewed), others, batches(dated), batches(plain))
+}
+
+// batches frames notices that are all extended, or of which none is.
+func batches(notices []trust.Notice) (frames []wire.Frame) {
+	for batch := range slices.Chunk(notices, wire.MaxNotices) {
+		if batch[0].Extended() {
+			frames = append(frames, wire.Encode(&wire.ExtendedNotices{Notices: batch}))
+		} else {
+			frames = append(frames, wire.Encode(&wire.Notices{Notices: batch}))
+		}
 	}
 	return frames
 }

@@ -25,6 +25,7 @@ func init() {
 	define[PullPages](4 << 10)
 	define[Pages](1 << 20)
 	define[Notices](2 << 20)
+	define[ExtendedNotices](64 << 10)
 	define[Fresh](8 << 10)
 	define[Witness](8 << 10)
 	define[Forked](16 << 10)
@@ -161,6 +162,15 @@ func (*Notices) Kind() Kind { return 7 }
 
 // Code implements codec.Value.
 func (m *Notices) Code(c *codec.Coder) { codec.List(c, &m.Notices, MaxNotices) }
+
+// ExtendedNotices passes on those that older programs cannot read. They skip it.
+type ExtendedNotices Notices
+
+// Kind implements Message.
+func (*ExtendedNotices) Kind() Kind { return 29 }
+
+// Code implements codec.Value.
+func (m *ExtendedNotices) Code(c *codec.Coder) { (*Notices)(m).Code(c) }
 
 // Fresh passes on a beacon.
 type Fresh struct{ trust.Beacon }

@@ -127,7 +127,7 @@ func (a *Agent) Status() Status {
 		}
 		s.Epoch, s.Machines = state.Authority().Epoch, state.Summary.Machines
 		s.Relay, s.RotationLate = a.relay.Status(), a.rotationLate()
-		s.Notices, s.Stale, s.ClockSkew = a.feed.Notices().Len(), a.feed.Stale(), a.feed.Skew()
+		s.Notices, s.Stale, s.ClockSkew = a.feed.Notices().InForce(a.head), a.feed.Stale(), a.feed.Skew()
 		if s.Fork = a.feed.Fork(); s.Fork != nil {
 			s.Alarms = append(s.Alarms, AlarmFork)
 		}

@@ -32,7 +32,7 @@ func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
 		p.Machines, err = s.credentials(d.Revoke)
 	case len(d.Pardon) > 0:
 		p.Kind = proposal.KindPardon
-		if p.Pardoned, err = s.blocker(d.Pardon); err == nil {
+		if p.Pardoned, p.Round, err = s.blocker(d.Pardon); err == nil {
 			p.Machines, err = s.credentials(d.Pardon)
 		}
 	default:
@@ -63,21 +63,6 @@ func (s *Signer) credentials(targets []trust.Target) ([]trust.Credential, error)
 		}
 	}
 	return list, nil
-}
-
-// blocker returns the first signer that has a notice against all of the targets.
-func (s *Signer) blocker(targets []trust.Target) (trust.SignerID, error) {
-	notices := s.Notices().All()
-	for id := range trust.SignerID(len(s.state().Authority().Signers)) {
-		if !slices.ContainsFunc(targets, func(t trust.Target) bool { return !holds(notices, trust.NoticeRevoke, id, t) }) {
-			return id, nil
-		}
-	}
-	return 0, errors.New("no one signer has a notice against each of those machines")
-}
-
-func holds(notices []trust.Notice, kind trust.NoticeKind, id trust.SignerID, target trust.Target) bool {
-	return slices.ContainsFunc(notices, func(n trust.Notice) bool { return n.Kind == kind && n.Signer == id && n.Targets[0] == target })
 }
 
 // spent reports whether a secret's hash must not be listed again. The lock

@@ -71,7 +71,7 @@ func (s *Signer) standBy(h *held) {
 
 // enact submits a proposal if it has enough approvals.
 func (s *Signer) enact(h *held) (err error) {
-	if h.started || h.Missing() > 0 {
+	if h.started || h.Missing() > 0 || s.leftToHeir(h) {
 		return nil
 	}
 	switch h.Kind {
@@ -130,7 +130,7 @@ func (s *Signer) announceProposal(h *held) error {
 		for i, targets := range h.Targets() {
 			notice := trust.Notice{Kind: trust.NoticeApproved, Targets: targets, Approvals: h.Votes(i)}
 			if h.Kind == proposal.KindPardon {
-				notice.Kind, notice.Signer = trust.NoticePardon, h.Pardoned
+				notice.Kind, notice.Signer, notice.Round = trust.NoticePardon, h.Pardoned, h.Round
 			}
 			notices = append(notices, notice)
 		}

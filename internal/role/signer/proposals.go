@@ -312,6 +312,7 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 		h := s.hold(merged, known)
 		_ = s.saveProposal(h, s.cfg.DB.WriteUnsynced)
 		s.standBy(h)
+		s.inheritSoon()
 	}
 	// The promise to stop vouching must outlast a crash, so it does need a sync.
 	if merged.Kind == proposal.KindChange && errors.Is(s.mayVouch(), ErrStopped) && s.write(new(kv.Batch)) == nil {

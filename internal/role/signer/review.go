@@ -104,9 +104,10 @@ func (s *Signer) settled(h *held) bool {
 	case proposal.KindRevoke:
 		return !slices.ContainsFunc(h.Machines, func(k trust.Credential) bool { return s.stillIn(k.Target()) })
 	default:
-		notices, signer := s.Notices().All(), s.state().Authority().Signers[h.Pardoned]
+		signer := s.state().Authority().Signers[h.Pardoned]
 		return signer.HandOver != nil && signer.HandOver.Stolen || !slices.ContainsFunc(h.Machines, func(k trust.Credential) bool {
-			return s.stillIn(k.Target()) && !holds(notices, trust.NoticePardon, h.Pardoned, k.Target())
+			round, pardoned := s.Notices().Round(trust.NoticePardon, h.Pardoned, k.Target())
+			return s.stillIn(k.Target()) && (!pardoned || round < h.Round)
 		})
 	}
 }

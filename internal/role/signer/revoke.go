@@ -113,8 +113,7 @@ func (s *Signer) loneJobs() map[trust.Target]*job {
 	return pending
 }
 
-// budget leaves out what unsealed revocations will spend. Going over it would
-// void all of the signer's notices.
+// budget leaves out what unsealed revocations will spend.
 func (s *Signer) budget(id trust.SignerID) int { return max(0, s.state().Budget(id)-len(s.loneJobs())) }
 
 // revoked gives the result of a revocation whose updates have all ended.
@@ -148,65 +147,4 @@ func (s *Signer) endOf(targets []trust.Target) (ledger.Receipt, error) {
 	receipt, err := s.ledger.Cause(last.End.Height, last.End.Kind, last.Identity)
 	receipt.Outcomes = nil
 	return receipt, s.fatal(err)
-}
-
-// announceRevocations spreads those of the targets that still await their seal,
-// and reports whether notices now block them all. They do not if the signer's
-// notices are void, or if one of them was pardoned before.
-func (s *Signer) announceRevocations(id trust.SignerID, targets []trust.Target) (blocked bool) {
-	pending := s.loneJobs()
-	blocked = true
-	for _, target := range targets {
-		j := pending[target]
-		if j == nil {
-			continue
-		}
-		err := s.announce(trust.NewRevokeNotice(s.state().Network, id, s.cfg.Signing, target))
-		if err != nil || s.Notices().Void(s.state(), id) || !holds(s.Notices().All(), trust.NoticeRevoke, id, target) {
-			s.env.Log().Error("a revocation is not sealed yet, and this signer's notice of it has no effect", "machine", target.Identity, "error", err)
-			blocked = false
-			continue
-		}
-		s.env.Log().Warn("a revocation is not sealed yet, and is spread as a notice", "machine", target.Identity)
-		j.noticed = true
-	}
-	return blocked
-}
-
-// adoptOwnNotices submits the revocations behind the signer's own notices. They
-// come back from its disk after a crash, or from others after a lost disk.
-func (s *Signer) adoptOwnNotices() {
-	id, err := s.id()
-	if err != nil || s.Notices().Unsettled(id) == 0 || s.Notices().Void(s.state(), id) {
-		return
-	}
-	pending := s.loneJobs()
-	for _, n := range s.Notices().All() {
-		if n.Kind != trust.NoticeRevoke || n.Signer != id || pending[n.Targets[0]] != nil || !s.stillIn(n.Targets[0]) {
-			continue
-		}
-		if j, err := s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: n.Targets}, nil); err == nil {
-			j.noticed = true
-		}
-	}
-}
-
-// dropPardoned stops submitting revocations whose notices were pardoned. The
-// other machines of such an update have notices too, and are adopted again. A
-// revocation asked for after the pardon has no notice, and stands.
-func (s *Signer) dropPardoned() {
-	id, err := s.id()
-	if err != nil {
-		return
-	}
-	for _, n := range s.Notices().All() {
-		if n.Kind != trust.NoticePardon || n.Signer != id {
-			continue
-		}
-		if j := s.loneJobs()[n.Targets[0]]; j != nil && j.noticed {
-			s.sequences[trust.SequenceControl].remove(j)
-			s.number(trust.SequenceControl, id)
-			tell(j.waiters, ledger.Receipt{}, ErrPardoned)
-		}
-	}
 }

@@ -8,8 +8,6 @@ import (
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/ledger"
-	"meshlock/internal/protocol/wire"
-	"meshlock/internal/sim"
 )
 
 // hermit runs the feed at a machine's address. It dials nobody, so it learns
@@ -95,7 +93,7 @@ func TestASignerWithAnEmptyDiskSealsItsForgottenNotice(t *testing.T) {
 	target := c.enrol(0, 1)[0]
 	c.signers[2].node.Crash()
 	c.signers[3].node.Crash()
-	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.Submit).Kind() }
+	c.dropSubmissions()
 	c.revoke(0, target)
 	c.await("the notice", func() bool { return c.signers[1].Notices().Len() == 1 })
 	c.signers[0].restartWith(kv.NewMemory())
@@ -118,7 +116,7 @@ func TestSignersBringHeadsToMachinesThatTheCoordinatorIgnores(t *testing.T) {
 func TestAPardonLiftsANoticeAndEndsItsSubmission(t *testing.T) {
 	c := newCluster(t, 4)
 	targets := c.enrol(0, 2)
-	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.Submit).Kind() }
+	c.dropSubmissions()
 	mistake := c.revoke(0, targets...)
 	c.await("the notices", func() bool { return c.signers[1].Notices().Len() == 2 && c.signers[2].Notices().Len() == 2 })
 	c.want(c.signers[1].Notices().Denies(c.head(), c.newest().ledger.Directory().Target(targets[0])), trust.ErrRevokedByNotice)
@@ -131,14 +129,21 @@ func TestAPardonLiftsANoticeAndEndsItsSubmission(t *testing.T) {
 	c.check(c.gate(targets[0]))
 	c.want(c.gate(targets[1]), trust.ErrNoSuchMachine)
 
-	// The same signer may still revoke that machine, though only through the log.
-	other := c.enrol(0, 1)[0]
-	c.stopReplicas()
-	meant := expect[ledger.Receipt](c)
-	c.signers[0].Revoke(targets[:1], func() { t.Error("it claims a notice that the pardon lifts") }, meant.done)
-	c.revoke(0, other)
-	c.world.Run(2 * NoticeDelay)
-	c.startReplicas()
+	// The same signer can block that machine again, and be overruled again.
+	machine := c.newest().ledger.Directory().Target(targets[0])
+	denial := func() error { return c.signers[1].Notices().Denies(c.head(), machine) }
+	c.dropSubmissions()
+	for range 2 {
+		again, noticed := expect[ledger.Receipt](c), false
+		c.signers[0].Revoke(targets[:1], func() { noticed = true }, again.done)
+		c.await("the new notice", func() bool { return noticed && denial() != nil })
+		c.submit(2, c.approve(c.propose(1, Draft{Pardon: targets[:1]}).must(), 2)).must()
+		c.want(again.wait(), ErrPardoned)
+		c.await("the new pardon", func() bool { return denial() == nil })
+	}
+	meant := c.revoke(0, targets[0])
+	c.await("the last notice", func() bool { return denial() != nil })
+	c.world.Intercept = nil
 	meant.must()
 }
 

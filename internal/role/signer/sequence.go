@@ -98,6 +98,9 @@ func (q *sequence) remove(j *job) {
 
 // number chains the first jobs to the sealed head, and sends those that changed.
 func (s *Signer) number(stream trust.Sequence, id trust.SignerID) {
+	if stream == trust.SequenceControl && !s.voting.voter.Ready() {
+		return // an old disk might spend the budget that a forgotten notice needs
+	}
 	state, jobs := s.state(), s.sequences[stream].jobs
 	after := state.Summary.Tallies[id].Sequences[stream]
 	for _, j := range jobs[:min(len(jobs), window)] {
@@ -122,6 +125,9 @@ func (s *Signer) settleSequences(applied []trust.Applied) {
 		s.visitAfterReceipt()
 	}
 	id, err := s.id()
+	if err == nil {
+		s.keepWithinBudget(id)
+	}
 	for stream := range trust.Sequences {
 		if err == nil {
 			s.number(stream, id)
@@ -195,8 +201,11 @@ func (sub *submission) cancel() {
 	}
 }
 
-// problem says why the update has not been sealed.
+// problem says why the update has not been sealed. It may be called on nil.
 func (sub *submission) problem() error {
+	if sub == nil {
+		return ErrBehind
+	}
 	if sub.refusal != nil {
 		return sub.refusal
 	}

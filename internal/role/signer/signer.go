@@ -73,6 +73,7 @@ type Signer struct {
 	confirmations []*confirmation
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
+	inheriting  bool // a pass over the notices is posted
 	lead        lead
 	presence    presence
 	postage     map[route]*rate.Limiter
@@ -158,6 +159,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.client.SetCoordinators(s.coordinators())
 	s.settleSequences(applied)
 	s.settleProposals()
+	s.inheritSoon()
 	s.flushSoon()
 	s.checkDrains()
 	s.checkConfirmations(nil)
@@ -167,12 +169,14 @@ func (s *Signer) noticesChanged() {
 	s.dropPardoned()
 	s.adoptOwnNotices()
 	s.settleProposals()
+	s.inheritSoon()
 }
 
 // caughtUp starts the work that must not be done from an old head.
 func (s *Signer) caughtUp() {
 	s.env.Log().Info("caught up and voting", "height", s.state().Height())
 	s.adoptOwnNotices()
+	s.inheritSoon()
 	s.resumeWithdrawals()
 	s.renewRemovals()
 	s.broadcast(s.holdings())

@@ -43,7 +43,7 @@ func (s *Signer) Status() Status {
 		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()),
 		Heard:      s.heard(),
 		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),
-		Notices:    s.Notices().Len(), LockOff: s.Notices().LockOff(state), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
+		Notices:    s.Notices().InForce(state), LockOff: s.Notices().LockOff(state), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
 	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
 		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil
