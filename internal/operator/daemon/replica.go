@@ -60,7 +60,7 @@ func reportReplica(k replicaRole, status *control.Status) {
 	own, state, feed := k.role.Status(), k.role.Ledger().State(), k.role.Feed()
 	reportHead(status, state)
 	status.Ready, status.Problem = own.Ready, own.Waiting
-	status.LockOff, status.Notices, status.Stale, status.ClockSkew = feed.Notices().LockOff(state), feed.Notices().Len(), feed.Stale(), feed.Skew()
+	status.LockOff, status.Notices, status.Stale, status.ClockSkew = feed.Notices().LockOff(state), feed.Notices().InForce(state), feed.Stale(), feed.Skew()
 	if feed.Fork() != nil {
 		status.Alarms = append(status.Alarms, forkAlarm)
 	}
