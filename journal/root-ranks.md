@@ -25,6 +25,8 @@ All four had joined one depot during the run. A root looked at its rank only eve
 - **Every machine checks its rank at each head.** That reads the roster on the path of a revocation.
 - **The first four of a depot check, 250 ms after a wave.** Chosen. They read only as far as their own slots.
 
+Two runs of that scenario afterwards had no such stragglers. Their maxima, 1.5 and 1.3 s, came with no replica frozen, from 2,000 machines sharing one core.
+
 ## What is left
 
 A depot of one machine has one root, and waits the 2.5 s. So does one whose three machines after the first root all go within a minute.

@@ -44,6 +44,10 @@ Each byte there costs two, and with 8 MiB of memtables a signer collects only ev
 The directory, receipts and windows did not grow. Nor did the program's mapped pages, or malloc's arenas in the cgo build, by more than 0.5 MB.
 The runtime keeps a few hundred kB of ended goroutines and pooled buffers, which the number of cores bounds.
 
+In one 30-minute soak afterwards (static build, `GOMAXPROCS=32`, three shared cores), the servers were level after about five minutes. From the middle third
+to the last, their resident memory changed by -0.5% to 1.3%. The run still failed the rule, on the process that holds the 500 machines: its resident memory
+rose by 7.8% and its heap goal by 5.2%. That was not traced.
+
 Smaller memtables would save 12 MB more and were not tried, since they would flush and compact four times as often.
 
 ## The soak's rule
