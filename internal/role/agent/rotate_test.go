@@ -254,3 +254,20 @@ func TestAKeySwitchDuringASlowFirstExchangeLocksNobodyOut(t *testing.T) {
 		}
 	}
 }
+
+func TestRotationsThatWaitInLineShareARest(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	m, peer := f.machines[0], f.enrol(0, "south", 1)[0]
+	f.world.Network = sim.Network{Delay: 75 * time.Millisecond}
+	f.await(5*time.Second, "a first exchange", func() bool { return f.send(m, peer) })
+	left := 30
+	var again func(agent.Rotation, error)
+	again = func(agent.Rotation, error) {
+		if left--; left > 0 {
+			m.Rotate(again)
+		}
+	}
+	m.Rotate(again)
+	f.await(15*time.Second, "30 rotations", func() bool { return left == 0 })
+	f.await(5*time.Second, "an exchange with the last key", func() bool { return f.send(peer, m) })
+}

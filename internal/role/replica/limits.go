@@ -20,7 +20,7 @@ type Rate struct {
 // Limits are the rates at the door. What is over them is pushed back, and its
 // sender tries again. A zero Rate has its default.
 type Limits struct {
-	// Rotations is for each machine. The default is 32, then one in 10 s.
+	// Rotations is for each machine. The default is 128, then one in 10 s.
 	Rotations Rate
 	// Vouches is the machines that each signer admits or vouches for again.
 	// The default is 50,000, then 2,000 a second.
@@ -48,7 +48,7 @@ type author struct {
 }
 
 func newLimiter(l Limits) *limiter {
-	l.Rotations = cmp.Or(l.Rotations, Rate{0.1, 32})
+	l.Rotations = cmp.Or(l.Rotations, Rate{0.1, 128})
 	l.Vouches = cmp.Or(l.Vouches, Rate{2000, 50_000})
 	l.Revocations = cmp.Or(l.Revocations, Rate{100, 5000})
 	l.Strangers = cmp.Or(l.Strangers, Rate{8000, 20_000})
