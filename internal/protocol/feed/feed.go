@@ -109,8 +109,11 @@ type peer struct {
 	since, heard, sent time.Duration
 	introduced         bool
 	patient            bool
-	// delivered counts the heads that came from it first.
+	// delivered counts the heads that came from it first, and brought is the height of the last.
 	delivered int
+	brought   uint64
+	// pushed is the last height that it sent unasked, news or not.
+	pushed uint64
 	// told and witnessed keep us from repeating ourselves.
 	told      toldNotices
 	witnessed uint64
@@ -211,6 +214,12 @@ func (f *Feed) Activity(link node.Link) (silence time.Duration, delivered int, b
 		return 0, 0, false
 	}
 	return f.env.Uptime() - p.heard, p.delivered, p.asked || p.serving || p.waiting != nil
+}
+
+// KeepsUp reports whether a source has pushed the last head that another link brought first, or a later one.
+func (f *Feed) KeepsUp(source, other node.Link) bool {
+	s, o := f.byLink[source], f.byLink[other]
+	return s != nil && o != nil && s.pushed >= o.brought
 }
 
 // Followers returns the number of links that this node pushes to.

@@ -203,6 +203,7 @@ func (f *Feed) onBlocks(p *peer, m *wire.Blocks) {
 	if len(m.Blocks) == 0 {
 		return
 	}
+	p.pushed = m.Blocks[len(m.Blocks)-1].Header.Height
 	if n := len(p.inbox); n > 0 && (n >= maxReplay || p.inbox[n-1].Header.Height+1 != m.Blocks[0].Header.Height) {
 		f.drain(p)
 	}

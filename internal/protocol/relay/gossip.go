@@ -89,7 +89,7 @@ func (g *gossip) partner() (netip.AddrPort, bool) {
 // few that follow a replica try another one.
 func (g *gossip) lookElsewhere(stale bool) {
 	if stale && g.stranger.IsValid() {
-		visit(g.env, g.feed, candidate{address: g.stranger.String(), beat: machineBeat}, nil)
+		g.visitBeside(candidate{address: g.stranger.String(), beat: machineBeat}, nil)
 	}
 	g.stranger, g.crowded = netip.AddrPort{}, false
 	partner, found := g.partner()
@@ -167,7 +167,7 @@ func (g *gossip) followLead(probe wire.Probe, address netip.AddrPort) {
 		return
 	}
 	own := g.feed.Mark()
-	visit(g.env, g.feed, candidate{address: address.String(), beat: machineBeat}, func() {
+	g.visitBeside(candidate{address: address.String(), beat: machineBeat}, func() {
 		forget()
 		if own == g.feed.Mark() {
 			g.fruitless, g.fruitlessUntil = [2]wire.Mark{own, probe.Mark}, g.env.Uptime()+staleVisitEvery

@@ -87,7 +87,7 @@ func (r *Relay) keepHurrying() {
 
 func (r *Relay) visitReplica(beat uint8, done func()) {
 	replicas := r.replicas(0, beat, false)
-	visit(r.env, r.feed, replicas[r.env.Rand().IntN(len(replicas))], done)
+	r.visitBeside(replicas[r.env.Rand().IntN(len(replicas))], done)
 }
 
 // Status describes a machine's place in the tree.

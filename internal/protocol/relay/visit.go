@@ -60,20 +60,29 @@ type visitor struct {
 	delivered int
 	usefulAt  time.Duration
 	done      func()
+	// source, if set, returns the link that the visit stands in for.
+	source func() node.Link
 }
 
 // visit follows the candidate if it has a beat. Such a visit stays for as long
 // as it is the first to bring new heads, so it stands in for a failed source.
-func visit(env node.Env, f *feed.Feed, to candidate, done func()) {
+func visit(env node.Env, f *feed.Feed, to candidate, done func()) *visitor {
 	v := &visitor{env: env, feed: f, usefulAt: env.Uptime(), done: done}
 	v.link = env.Dial(to.address, to.key, v)
 	f.Follow(v.link, to.beat)
 	v.timer = env.After(visitTime, v.review)
+	return v
+}
+
+// visitBeside is a visit that also ends once the machine's source brings the same. Visits
+// that are only quicker would gather at a depot that is often ahead, until they filled its uplink.
+func (r *Relay) visitBeside(to candidate, done func()) {
+	visit(r.env, r.feed, to, done).source = r.Source
 }
 
 func (v *visitor) review() {
 	_, delivered, busy := v.feed.Activity(v.link)
-	if delivered > v.delivered {
+	if delivered > v.delivered && (v.source == nil || !v.feed.KeepsUp(v.source(), v.link)) {
 		v.delivered, v.usefulAt = delivered, v.env.Uptime()
 	} else if !busy || v.env.Uptime()-v.usefulAt > maxIdleVisit {
 		v.link.Close()

@@ -1,0 +1,46 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+func TestAVisitStaysWhileTheTreeFailsAndEndsOnceItOnlyLags(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		leaf, visited := f.machines[159], 0
+		var depot []*sim.Node
+		for _, n := range f.machines[150:159] {
+			depot = append(depot, n.Node)
+		}
+		// revoke seals a block every 250 ms, and counts those that the leaf is pushed from outside its depot.
+		revoke := func(count int, withheld bool, each func()) {
+			visited = 0
+			f.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+				_, blocks := m.(*wire.Blocks)
+				if to == leaf.Node && blocks && !slices.Contains(depot, from) {
+					visited++
+				}
+				have, is := m.(*wire.Have)
+				return !withheld || to != leaf.Node || !slices.Contains(depot, from) || is && have.Height <= leaf.Height()
+			}
+			for range count {
+				f.Partition([]*sim.Node{leaf.Node}, depot)
+				f.seal(f.replicas)
+				each()
+				f.Run(20 * time.Millisecond)
+				f.Heal()
+				f.Run(230 * time.Millisecond)
+			}
+		}
+		revoke(80, true, func() {})
+		revoke(40, true, func() { f.expectHead("by the visit", f.machines[159:160], 20*time.Millisecond) })
+		revoke(28, false, func() {})
+		if revoke(40, false, func() {}); visited > 0 {
+			f.t.Fatalf("%d blocks still came from another depot", visited)
+		}
+	})
+}
