@@ -16,6 +16,9 @@ const (
 	probeEvery = 2500 * time.Millisecond
 	// grace is how long the tree gets to deliver what a probe told of.
 	grace = 600 * time.Millisecond
+	// A depot's first ranks act on a lead first. Each eightfold rank above them waits deferStep
+	// longer, or a large depot that is late would fill its own link with visits, and be later still.
+	firstRanks, deferStep = 16, time.Second
 	// noticesSettle is how long after a new notice others are expected to differ,
 	// because it is still spreading.
 	noticesSettle = 3 * time.Second
@@ -35,8 +38,7 @@ type gossip struct {
 	*Relay
 	timer                node.Timer
 	answeredAt, visitDue time.Duration
-	// leads are the slots that claimed to have more, and are yet to be checked.
-	leads []uint32
+	leads                []*lead
 	// fruitless is the last difference of marks that a visit did not mend.
 	fruitless      [2]wire.Mark
 	fruitlessUntil time.Duration
@@ -47,6 +49,13 @@ type gossip struct {
 	// It may have joined or moved since, like every other machine that has more.
 	stranger netip.AddrPort
 	stopped  bool
+}
+
+// A lead is a machine that claimed to have more. Its timer is nil once it is being visited.
+type lead struct {
+	wire.Probe
+	address netip.AddrPort
+	timer   node.Timer
 }
 
 func startGossip(r *Relay) *gossip {
@@ -133,16 +142,31 @@ func (g *gossip) onProbe(from netip.AddrPort, datagram []byte) {
 		g.answeredAt = now
 		g.probe(sender.Address, true)
 	}
-	if !g.worthVisit(probe.Mark) || slices.Contains(g.leads, probe.Slot) {
-		return
+	if g.worthVisit(probe.Mark) {
+		g.addLead(&lead{Probe: probe, address: sender.Address})
 	}
-	if len(g.leads) >= maxLeads {
+}
+
+func (g *gossip) addLead(added *lead) {
+	g.leads = slices.DeleteFunc(g.leads, func(l *lead) bool {
+		overtaken := l.timer != nil && l.Height < added.Height && !g.worthVisit(l.Mark)
+		if overtaken {
+			l.timer.Stop()
+		}
+		return overtaken
+	})
+	switch {
+	case slices.ContainsFunc(g.leads, func(l *lead) bool { return l.Slot == added.Slot }):
+	case len(g.leads) >= maxLeads:
 		g.crowded = true
-	} else {
-		g.leads = append(g.leads, probe.Slot)
+	default:
+		g.leads = append(g.leads, added)
 		// One depot may get a wave early. All that hear from it must not visit, or they fill its uplink.
-		wait := max(node.Jitter(g.env, grace, 2*grace)*time.Duration(len(g.leads)), g.feed.AwaitWave(probe.Height))
-		g.env.After(wait, func() { g.followLead(probe, sender.Address) })
+		wait := max(node.Jitter(g.env, grace, 2*grace)*time.Duration(len(g.leads)), g.feed.AwaitWave(added.Height))
+		for rank := g.place.Rank; rank >= firstRanks; rank /= 8 {
+			wait += deferStep
+		}
+		added.timer = g.env.After(wait, func() { g.followLead(added) })
 	}
 }
 
@@ -158,19 +182,17 @@ func (g *gossip) worthVisit(theirs wire.Mark) bool {
 }
 
 // followLead visits a machine if the tree has still not brought what it claimed.
-func (g *gossip) followLead(probe wire.Probe, address netip.AddrPort) {
-	forget := func() {
-		g.leads = slices.DeleteFunc(g.leads, func(slot uint32) bool { return slot == probe.Slot })
-	}
-	if g.stopped || !g.worthVisit(probe.Mark) {
+func (g *gossip) followLead(followed *lead) {
+	forget := func() { g.leads = slices.DeleteFunc(g.leads, func(l *lead) bool { return l == followed }) }
+	if followed.timer = nil; g.stopped || !g.worthVisit(followed.Mark) {
 		forget()
 		return
 	}
 	own := g.feed.Mark()
-	g.visitBeside(candidate{address: address.String(), beat: machineBeat}, func() {
+	g.visitBeside(candidate{address: followed.address.String(), beat: machineBeat}, func() {
 		forget()
 		if own == g.feed.Mark() {
-			g.fruitless, g.fruitlessUntil = [2]wire.Mark{own, probe.Mark}, g.env.Uptime()+staleVisitEvery
+			g.fruitless, g.fruitlessUntil = [2]wire.Mark{own, followed.Mark}, g.env.Uptime()+staleVisitEvery
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -42,5 +43,30 @@ func TestAVisitStaysWhileTheTreeFailsAndEndsOnceItOnlyLags(t *testing.T) {
 		if revoke(40, false, func() {}); visited > 0 {
 			f.t.Fatalf("%d blocks still came from another depot", visited)
 		}
+	})
+}
+
+func TestOnlyTheFirstMachinesOfALateDepotVisitAtOnce(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		late, visitors := f.machines[:150], map[int]bool{}
+		rank := func(n *sim.Node) int {
+			return slices.IndexFunc(late, func(m *feedtest.Node) bool { return m.Node == n })
+		}
+		f.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+			if have, is := m.(*wire.Have); is && have.Follow != 0 && rank(from) >= 2 && rank(to) < 0 {
+				visitors[rank(from)] = true
+			}
+			_, blocks := m.(*wire.Blocks)
+			return !blocks || rank(to) < 0 // as if its downlink were full
+		}
+		f.seal(f.replicas)
+		f.Run(1600 * time.Millisecond)
+		for visitor := range visitors {
+			if visitor >= 16 {
+				f.t.Fatalf("%d machines have gone visiting, among them that of rank %d", len(visitors), visitor)
+			}
+		}
+		f.Intercept = nil
+		f.expectHead("once blocks pass", late, 5*time.Second)
 	})
 }
