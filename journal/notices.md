@@ -72,3 +72,9 @@ That leaves two machines that are both behind.
 
 The lab seldom meets this, because any contact spreads the removal. That seed passed on the unfixed code when it was run again, and so did 10 runs with 100 machines and a thief.
 With 16 machines and three thieves (`scenarios/regressions/thief-*`), 1 of 10 runs failed before the fix. None of 30 did after it.
+
+## Going back to an older program
+
+A replica or signer stored kinds 6 and 7 in the row that older programs read, and those take an unknown kind for damage. Notices are out when nothing can be
+sealed, which is just when an upgrade is rolled back, so every copy of the log could have been set aside at once. That row now holds the plain forms, and a second row the rest.
+An agent's file is unchanged: an older agent takes it for damaged, and fetches the notices from any source.

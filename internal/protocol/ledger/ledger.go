@@ -83,13 +83,13 @@ func (l *Ledger) Append(next *trust.State, applied []trust.Applied) error {
 	return nil
 }
 
-// Notices returns the notices that were saved last.
+// Notices returns the notices that were saved last. After a start, the plain forms of dated ones are among them.
 func (l *Ledger) Notices() []trust.Notice { return l.notices }
 
 // SaveNotices replaces the notices. They are durable on return.
 func (l *Ledger) SaveNotices(notices []trust.Notice) error {
 	var w writer
-	w.put(noticesRow.key(), noticeList(&notices))
+	w.putNotices(notices)
 	if err := l.db.Write(&w.batch); err != nil {
 		return fmt.Errorf("store notices: %w", err)
 	}
@@ -109,6 +109,20 @@ func (l *Ledger) SaveFork(fork trust.Fork) error {
 	}
 	l.fork = &fork
 	return nil
+}
+
+// putNotices keeps apart what older programs cannot read, for they would take it for damage.
+func (w *writer) putNotices(notices []trust.Notice) {
+	var plain, extended []trust.Notice
+	for _, n := range notices {
+		if !n.Extended() {
+			plain = append(plain, n)
+		} else if extended = append(extended, n); n.Kind == trust.NoticeRevoke {
+			plain = append(plain, n.Plain())
+		}
+	}
+	w.put(noticesRow.key(), noticeList(&plain))
+	w.put(extendedRow.key(), noticeList(&extended))
 }
 
 func noticeList(notices *[]trust.Notice) codec.Func {

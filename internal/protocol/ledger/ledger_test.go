@@ -253,6 +253,30 @@ func TestNoticesOutlastACrash(t *testing.T) {
 	}
 }
 
+// Older programs would take the store for damaged, so a rollback would set every copy of the log aside.
+func TestDatedNoticesLeaveAStoreThatOlderProgramsOpen(t *testing.T) {
+	n := history(1, 0)
+	l, db := filled(t, n, 10)
+	plain := trust.NewRevokeNotice(n.ID, 1, n.Signers[1].Signing, l.Directory().Slot(3).Target())
+	pardon := trust.Notice{Kind: trust.NoticePardon, Signer: 2, Targets: plain.Targets, Round: 1}
+	var held trust.Notices
+	held.Load(l.State(), []trust.Notice{plain.Date(n.ID, n.Signers[1].Signing, 0, 5), pardon})
+	for _, c := range []struct{ saved, older []trust.Notice }{{held.All(), []trust.Notice{plain}}, {}} {
+		if err := l.SaveNotices(c.saved); err != nil {
+			t.Fatal(err)
+		}
+		db.Crash()
+		var older []trust.Notice
+		if _, err := l.get(noticesRow.key(), noticeList(&older)); err != nil || !reflect.DeepEqual(older, c.older) {
+			t.Fatalf("older programs read %+v, %v", older, err)
+		}
+		var loaded trust.Notices
+		if loaded.Load(l.State(), open(t, db, n).Notices()); !reflect.DeepEqual(loaded.All(), c.saved) {
+			t.Fatalf("got %+v", loaded.All())
+		}
+	}
+}
+
 func TestC22OneQueryFindsAMachineByWhateverIsKnown(t *testing.T) {
 	n := trusttest.New(1, 4)
 	north, south := n.Enrol(0, "North", 3), n.Enrol(1, "south", 2)

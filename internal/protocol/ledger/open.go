@@ -51,6 +51,11 @@ func OpenHead(db kv.Store, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger
 	} else if !found {
 		return nil, damaged("the notices are missing")
 	}
+	var extended []trust.Notice
+	if _, err := l.get(extendedRow.key(), noticeList(&extended)); err != nil {
+		return nil, err
+	}
+	l.notices = append(l.notices, extended...)
 	var fork trust.Fork
 	if found, err := l.get(forkRow.key(), &fork); err != nil {
 		return nil, err

@@ -16,10 +16,11 @@ import (
 type table byte
 
 const (
-	headRow    table = 'h' // the head's checkpoint
-	noticesRow table = 'n' // the notices
-	forkRow    table = 'x' // the evidence of a fork, if one was seen
-	countRow   table = 'm' // how many token rows there are, which the head does not say
+	headRow     table = 'h' // the head's checkpoint
+	noticesRow  table = 'n' // the notices, as older programs read them
+	extendedRow table = 'd' // the notices that have a date or a round; older stores lack it
+	forkRow     table = 'x' // the evidence of a fork, if one was seen
+	countRow    table = 'm' // how many token rows there are, which the head does not say
 
 	blockRows      table = 'b' // by height: the block, with its seal if that is held
 	epochRows      table = 'e' // by epoch: the checkpoint that opened it
