@@ -18,7 +18,7 @@ func (p *Proposal) Describe() []string {
 		case KindRevoke:
 			lines = append(lines, "Revoke "+machine+".")
 		case KindPardon:
-			lines = append(lines, fmt.Sprintf("Lift the notice of signer %q against %s.", p.Authority().Signers[p.Pardoned].Name, machine))
+			lines = append(lines, fmt.Sprintf("Lift the %s of signer %q against %s.", p.lifted(), p.Authority().Signers[p.Pardoned].Name, machine))
 		default:
 			lines = append(lines, fmt.Sprintf("Keep %s in, on the word of %q.", machine, p.Change.Authority.Signers[p.Change.Revouches[i].Voucher].Name))
 		}
@@ -27,6 +27,14 @@ func (p *Proposal) Describe() []string {
 		return append(DescribeChange(p.Authority(), p.Change), lines...)
 	}
 	return lines
+}
+
+// lifted shows a pardon's round, which may cover notices that are yet to be issued.
+func (p *Proposal) lifted() string {
+	if p.Round == 0 {
+		return "notice"
+	}
+	return fmt.Sprintf("first %d notices", uint64(p.Round)+1)
 }
 
 // DescribeChange says how a valid change differs from the authority before it.

@@ -106,14 +106,18 @@ func (s *Signer) dropPardoned() {
 
 // blocker returns a signer that has a notice against all of the targets, and their
 // last round. A retired one comes first, or its heir would take the notice over again.
+// Round 0 is not mixed with others, since older nodes read only its pardon.
 func (s *Signer) blocker(targets []trust.Target) (trust.SignerID, uint32, error) {
 	issuers := s.Notices().Issuers()
 	retired := slices.DeleteFunc(slices.Clone(issuers), func(id trust.SignerID) bool { return s.state().Authority().Active(id) != nil })
 	for _, id := range slices.Concat(retired, issuers) {
-		last, all := uint32(0), true
+		last, first, all := uint32(0), false, true
 		for _, target := range targets {
 			round, held := s.Notices().Round(trust.NoticeRevoke, id, target)
-			last, all = max(last, round), all && held
+			last, first, all = max(last, round), first || round == 0, all && held
+		}
+		if all && first && last > 0 {
+			return 0, 0, errors.New("only some of those machines were pardoned before: pardon them separately")
 		}
 		if all {
 			return id, last, nil

@@ -139,3 +139,27 @@ func TestARestoredSignerThatOverspendsSealsItsEarlierNotice(t *testing.T) {
 	c.approve(c.signers[1].Proposals()[0].Proposal, 1)
 	c.awaitGone(targets[2])
 }
+
+// Older nodes cannot read a later round's pardon, and would block the other machine for ever.
+func TestAFirstPardonIsNotGivenALaterRound(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 2)
+	c.dropSubmissions()
+	blocked := func(n int) func() bool {
+		return func() bool { return len(c.signers[1].Notices().Blocked(c.head(), 0)) == n }
+	}
+	first := c.revoke(0, targets[0])
+	c.await("the notice", blocked(1))
+	c.submit(2, c.approve(c.propose(1, Draft{Pardon: targets[:1]}).must(), 2)).must()
+	c.want(first.wait(), ErrPardoned)
+	c.revoke(0, targets...)
+	c.await("both notices", blocked(2))
+	if p, err := c.signers[1].Draft(Draft{Pardon: targets}); err == nil {
+		t.Fatalf("both are pardoned in round %d", p.Round)
+	}
+	for i, round := range []uint32{1, 0} {
+		if p, err := c.signers[1].Draft(Draft{Pardon: targets[i : i+1]}); err != nil || p.Round != round {
+			t.Fatalf("machine %d alone: %+v, %v", i, p, err)
+		}
+	}
+}
