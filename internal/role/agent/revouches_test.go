@@ -97,3 +97,22 @@ func TestNoHeadIsStoredWithoutItsRevouches(t *testing.T) {
 		t.Fatalf("it restarted as %s, at height %d", m.Status().Standing, m.Status().Head.Height)
 	}
 }
+
+// Another network's would stand in the way of those for the same slots.
+func TestEnrollingAgainForgetsTheRevouchesAndNames(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	m, files := f.machines[0], []string{"revouches", "names", "name-index"}
+	left := errors.New("not yet")
+	m.Leave(func(err error) { left = err })
+	f.await(time.Second, "leaving", func() bool { return left == nil })
+	m.node.Crash()
+	for _, name := range files {
+		must(disk.Replace(m.disk, name, []byte("old")))
+	}
+	must(agent.Enrol(m.disk, agent.Enrolment{Token: f.token(1), Name: "again"}))
+	for _, name := range files {
+		if _, err := m.disk.Read(name); err == nil {
+			t.Errorf("%s is still there", name)
+		}
+	}
+}

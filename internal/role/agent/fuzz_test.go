@@ -1,0 +1,31 @@
+package agent_test
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/role/agent"
+	"meshlock/internal/role/agent/store"
+)
+
+// FuzzSmallFiles gives a file right checksums and any body. The machine must start and find its peer.
+func FuzzSmallFiles(f *testing.F) {
+	files := []string{"revouches", "name-index", "notices"}
+	one := func(v codec.Value) []byte { return append([]byte{1}, codec.Encode(v)...) }
+	f.Add(uint8(0), one(&trust.Credential{Slot: 1, Vouched: 9}))
+	f.Add(uint8(1), []byte{1, 7, 1})
+	f.Add(uint8(2), one(&trust.Notice{Kind: trust.NoticeRevoke, Targets: []trust.Target{{Admitted: 99}}, Round: 1, Issued: 5}))
+	f.Fuzz(func(t *testing.T, file uint8, body []byte) {
+		fleet := newFleet(t, 1, 2)
+		m, name := fleet.machines[0], fleet.machines[1].keys.Application.Name
+		m.node.Crash()
+		must(store.Save(m.disk, files[int(file)%len(files)], codec.Func(func(c *codec.Coder) { c.Fixed(body) })))
+		m.node.Restart()
+		fleet.await(20*time.Second, "the start", func() bool { return m.is(agent.StandingMember) })
+		if _, err := fleet.find(m, name); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
