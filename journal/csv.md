@@ -38,7 +38,7 @@ read from the first of five name columns that was not blank, so `,hypervisor` un
 |---|---|
 | Another order of columns | Each order is wrong for somebody's export. |
 | Refuse any file with two name columns | Breaks inventories whose `Host` is a rack or an outside server. |
-| **Look both up. A second column that names any machine must agree throughout.** | If no cell of it names a machine, the first column is believed. |
+| **Look both up. A second column that names any machine must agree throughout.** | If no cell of it names a machine, even without its DNS domain, the first column is believed. |
 
 Taking the best heading also made titles of a whole table above it, and of rows that a sort had moved there. A title cannot be told
 from a row by its shape, so three checks share the work: a second heading is refused, a title that names a machine is refused,

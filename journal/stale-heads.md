@@ -22,6 +22,7 @@ The call then waits for that block. The reports are of one moment, so a busy log
 
 `revoke` confirms afterwards. Names and addresses pass on only when their holder has gone, so an old head can aim at a
 machine that has gone and never at another one that is in. Asking first would hold up the notice in just the outage that it is for.
+An address or an old node key means nothing once its machine has gone, so on the second look such a text keeps its first meaning.
 A machine that turns out to be missed is named and not revoked, since the operator has not seen it.
 
 `disable` and `pardon` are left alone: they must work without a quorum, and claim nothing about the log.

@@ -120,7 +120,7 @@ func (a *app) checkNoneMissed(client *control.Client, chosen *selection, done *r
 	} else if behind := a.catchUp(); behind != nil {
 		return fmt.Errorf("the revocation is sealed, but a name may have passed to another machine: %w", behind)
 	}
-	now, err := a.planRevocation(client, chosen)
+	now, err := a.findAgain(client, chosen)
 	if err != nil {
 		return control.Errorf(control.Unavailable, "the revocation went ahead, but could not be checked on the latest head: %v", err)
 	}
@@ -128,7 +128,7 @@ func (a *app) checkNoneMissed(client *control.Client, chosen *selection, done *r
 	for _, m := range done.Machines {
 		covered[m.Identity] = true
 	}
-	if missed := slices.DeleteFunc(now.Machines, func(m control.Machine) bool { return covered[m.Identity] }); len(missed) > 0 {
+	if missed := slices.DeleteFunc(now, func(m control.Machine) bool { return m.Gone() || covered[m.Identity] }); len(missed) > 0 {
 		listSome(a.note, missed)
 		return control.Errorf(control.Unavailable, "this signer was behind, and missed %s that took over a name or address", terminal.Count(len(missed), "machine")).
 			WithHint("it has caught up, so repeat the command")

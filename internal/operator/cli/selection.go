@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -23,6 +25,8 @@ type selection struct {
 	table     *sheet.Table
 	// keys and names are the table's columns of each kind.
 	keys, names []string
+	// meant is what the texts meant when they were last looked up.
+	meant meanings
 }
 
 // selectMachines reads a selection and finds its machines.
@@ -55,23 +59,45 @@ func (a *app) readSelection(names []string, csvFile string) (_ *selection, err e
 type meanings map[string]control.Resolution
 
 // find returns a selection's machines, once each. If any is in doubt it returns none.
-func (a *app) find(client *control.Client, s *selection) ([]control.Machine, error) {
-	texts := s.texts()
-	resolutions, err := call(a, client, control.ResolveRoute, texts)
+func (a *app) find(client *control.Client, s *selection) (_ []control.Machine, err error) {
+	if s.meant, err = a.lookUp(client, s); err != nil {
+		return nil, err
+	}
+	return s.machines()
+}
+
+// findAgain is find after a revocation. An address or old key that means nothing now keeps its meaning.
+func (a *app) findAgain(client *control.Client, s *selection) ([]control.Machine, error) {
+	now, err := a.lookUp(client, s)
 	if err != nil {
 		return nil, err
 	}
+	for text, r := range now {
+		if r.Machine != nil {
+			s.meant[text] = r
+		}
+	}
+	return s.machines()
+}
+
+func (a *app) lookUp(client *control.Client, s *selection) (meanings, error) {
+	texts := s.texts()
+	resolutions, err := call(a, client, control.ResolveRoute, texts)
 	meant := make(meanings, len(texts))
 	for i, r := range resolutions {
 		meant[texts[i]] = r
 	}
+	return meant, err
+}
+
+func (s *selection) machines() ([]control.Machine, error) {
 	var machines []control.Machine
 	var bad problems
 	if s.table != nil {
-		machines = s.inTable(meant, &bad)
+		machines = s.inTable(s.meant, &bad)
 	}
 	for _, text := range s.arguments {
-		if r := meant[text]; r.Machine == nil {
+		if r := s.meant[text]; r.Machine == nil {
 			bad.add(0, "%s", r.Problem)
 		} else {
 			machines = append(machines, *r.Machine)
@@ -101,10 +127,22 @@ func (s *selection) texts() []string {
 			columns = append(columns, filled(row, s.names)...)
 		}
 		for _, column := range columns {
-			texts = append(texts, row.Get(column))
+			text := row.Get(column)
+			if texts = append(texts, text); len(s.names) > 1 && withoutDomain(text) != text {
+				texts = append(texts, withoutDomain(text))
+			}
 		}
 	}
 	return texts
+}
+
+// withoutDomain cuts a DNS name down to its host. An IP address stays whole.
+func withoutDomain(text string) string {
+	if _, err := netip.ParseAddr(text); err == nil {
+		return text
+	}
+	host, _, _ := strings.Cut(text, ".")
+	return cmp.Or(host, text)
 }
 
 func filled(row sheet.Row, columns []string) []string {
@@ -122,7 +160,9 @@ func (s *selection) inTable(meant meanings, bad *problems) (machines []control.M
 	}
 	// A second column of names is just another column, unless it does name machines.
 	names := slices.DeleteFunc(slices.Clone(s.names), func(column string) bool {
-		return column != s.names[0] && !slices.ContainsFunc(s.table.Rows, func(row sheet.Row) bool { return meant[row.Get(column)].Machine != nil })
+		return column != s.names[0] && !slices.ContainsFunc(s.table.Rows, func(row sheet.Row) bool {
+			return meant[row.Get(column)].Machine != nil || meant[withoutDomain(row.Get(column))].Machine != nil
+		})
 	})
 	for _, row := range s.table.Rows {
 		if m := s.inRow(row, names, meant, bad); m != nil {

@@ -55,10 +55,11 @@ func (l *layout) tableAbove(text string) (line int) {
 
 // isAnotherHeading lets a row pass that merely has a cell such as "host".
 func (l *layout) isAnotherHeading(record []string) bool {
-	if isEscaped(record) || slices.ContainsFunc(record, func(cell string) bool { return strings.ContainsAny(cell, "0123456789") }) {
+	line := strings.ToLower(strings.Join(record, ","))
+	if isEscaped(record) || !slices.ContainsFunc(l.names, func(name string) bool { return strings.Contains(line, name) }) {
 		return false
 	}
-	cells := looseCells(strings.Join(record, ","))
+	cells := looseCells(line)
 	return countKnown(cells, l.names) > 0 && countKnown(cells, l.columns) >= min(2, len(cells))
 }
 

@@ -75,6 +75,8 @@ func TestASecondTableIsNeverPassedOver(t *testing.T) {
 		"name,depot\na,leeds\nname\nb\n":          "a@leeds bad line 3",
 		"name,depot\na,leeds\nDepot,Name\nyork,b": "a@leeds bad line 3",
 		"name,depot\na,leeds\nname;depot\nb;york": "a@leeds bad line 3",
+		"name,depot,x\na,leeds\nDepot,Name,Q1\n":  "a@leeds bad line 3",
+		"name,depot,x\nhost,york,1\n":             "host@york",
 		"Host,exporter\n\nname,depot\nhost,york":  "host@york",
 		"name\n'name\n'host\n":                    "name@ host@",
 	} {
