@@ -10,6 +10,7 @@ stayed suspended on some nodes and trusted in the log, with nothing in `proposal
 ## The cut-off
 
 A time is capped by the lowest cut-off among open proposals, notices and a row that each signer writes when it sees a removal voided.
+A sealed cut-off is one more cap. The command used to put it in place of any time, so an earlier time was called "so already" and the thief's machines stayed in.
 Refusing relative times would have broken the runbook, and a record in the command's directory would not serve another heir.
 One stolen signer can propose a cut-off that is too early for another key. That errs towards a review, the preview says so, and a height overrides it.
 

@@ -45,11 +45,11 @@ func (a *app) propose(draft control.Draft) error {
 	if err != nil {
 		return err
 	}
-	if preview.Done {
-		return a.print(outcome{Review: preview}, func() { a.say("That is so already; there is nothing to propose.") })
-	}
 	if preview.CutOffKept {
 		a.note("This removal was proposed before, with a cut-off at height %d. Only a height moves that later.", *preview.CutOff)
+	}
+	if preview.Done {
+		return a.print(outcome{Review: preview}, func() { a.say("That is so already; there is nothing to propose.") })
 	}
 	if a.dryRun {
 		return a.print(outcome{Review: preview}, func() { describeReview(a.say, preview) })
@@ -143,7 +143,7 @@ func (a *app) proposalArgument(arg string) (string, error) {
 	if _, err := os.Stat(arg); arg != "-" && errors.Is(err, os.ErrNotExist) && strings.Trim(arg, "0123456789abcdef") == "" {
 		return arg, nil
 	}
-	data, err := a.readFile(arg)
+	data, err := a.readArmored(arg)
 	return string(data), err
 }
 
@@ -238,12 +238,15 @@ func (a *app) approveOffline(path, genesisFile, passphraseFile string) (outcome,
 	if err != nil {
 		return outcome{}, err
 	}
-	text, err := home.ReadFile(path)
+	if path == "-" {
+		return outcome{}, invalid("--offline signs a file in place, so it cannot take standard input")
+	}
+	text, err := a.readArmored(path)
 	if err != nil {
 		return outcome{}, err
 	}
 	var p proposal.Proposal
-	if err = p.UnmarshalText(home.Text(text)); err == nil {
+	if err = p.UnmarshalText(text); err == nil {
 		err = p.Verify(new(trust.Verifier), genesis.Header.Hash())
 	}
 	if err != nil {

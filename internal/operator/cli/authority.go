@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
@@ -118,9 +117,6 @@ func (a *app) removeSigner(name string, flags *removalFlags) error {
 	if err := parseCutOff(flags.cutOff, &removal); err != nil {
 		return err
 	}
-	if err := a.holdCutOff(&removal); err != nil {
-		return err
-	}
 	if len(flags.keep) > 0 || flags.keepCSV != "" {
 		kept, err := a.selectMachines(a.signer(), flags.keep, flags.keepCSV)
 		if err != nil {
@@ -129,27 +125,6 @@ func (a *app) removeSigner(name string, flags *removalFlags) error {
 		removal.Keep = targetsOf(kept)
 	}
 	return a.propose(control.Draft{Edit: control.Edit{Remove: []control.Removal{removal}}})
-}
-
-// holdCutOff keeps a repeated command from moving a sealed cut-off: "36h" means
-// a later moment each time, and would let the thief's machines back in.
-func (a *app) holdCutOff(removal *control.Removal) error {
-	authority, err := a.authority()
-	if err != nil || removal.CutOff != nil {
-		return err
-	}
-	var named *control.Signer
-	for i, s := range authority.Signers {
-		matches := proposal.NamesSigner(removal.Signer, trust.Signer{Name: s.Name, SigningKey: s.SigningKey, SealingKey: s.SealingKey})
-		if matches && (named == nil || named.State != control.SignerCurrent) {
-			named = &authority.Signers[i]
-		}
-	}
-	if named != nil && named.State == control.SignerStolen {
-		a.note("%s was removed with a cut-off at height %d. Only a height corrects that.", named.Name, named.CutOff)
-		removal.CutOff, removal.Before = &named.CutOff, time.Time{}
-	}
-	return nil
 }
 
 func parseCutOff(text string, removal *control.Removal) error {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -62,6 +63,15 @@ func composed(name string) string { return norm.NFC.String(name) }
 func (a *app) readFile(path string) ([]byte, error) {
 	data, err := a.readBytes(path)
 	return home.Text(data), err
+}
+
+// readArmored reads a file that holds one application or proposal.
+func (a *app) readArmored(path string) ([]byte, error) {
+	text, err := a.readFile(path)
+	if n := bytes.Count(text, []byte("-----BEGIN ")); err == nil && n > 1 {
+		return nil, invalid("%s holds %d items; give each a file of its own", path, n)
+	}
+	return text, err
 }
 
 func (a *app) readBytes(path string) ([]byte, error) {

@@ -84,7 +84,7 @@ been found good. ` + "`meshlock list --state cut-off`" + ` lists those that wait
 func (a *app) admit(paths []string) error {
 	applications := make([]trust.Application, len(paths))
 	for i, path := range paths {
-		text, err := a.readFile(path)
+		text, err := a.readArmored(path)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
@@ -85,7 +86,7 @@ func (a *app) readCards(paths []string, role home.Role) ([]home.Card, error) {
 		if err != nil {
 			return nil, err
 		}
-		cards, err := home.ParseCards(data)
+		cards, err := home.ParseCards(bytes.ReplaceAll(data, []byte("\ufeff{"), []byte("{"))) // cat keeps each card's byte-order mark
 		if err != nil {
 			return nil, invalid("%s: %v", path, err).WithHint("`signer keygen` and `replica keygen` print cards")
 		}

@@ -90,6 +90,9 @@ func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err err
 		keep = append(keep, edit.Remove[i].Keep...)
 	}
 	if proposal.ChangesNothing(current, p.Change) {
+		if slices.ContainsFunc(keep, s.isCutOff) {
+			return errors.New("the removal is sealed already, and has cut off a machine that was to be kept: let it back with `meshlock sign --again`")
+		}
 		return ErrNothingToDo
 	}
 	if err := current.CheckSuccessor(&p.Change.Authority); err != nil || len(keep) == 0 {

@@ -12,6 +12,11 @@ func cutsOff(h *trust.HandOver, k *trust.Credential) bool {
 	return h != nil && k.Vouched > h.CutOff.Height
 }
 
+func (s *Signer) isCutOff(target trust.Target) bool {
+	k := s.ledger.Directory().Target(target)
+	return k != nil && cutsOff(s.state().Authority().Signers[k.Voucher].HandOver, k)
+}
+
 // Revouch vouches again for machines that are cut off. It passes over those
 // that are not, so it is safe to repeat.
 func (s *Signer) Revouch(targets []trust.Target, done func(ledger.Receipt, error)) {

@@ -23,13 +23,14 @@ func stolenCutOff(h *held, id trust.SignerID) (height uint64, ok bool) {
 		return 0, false
 	}
 	handOver := handOverIn(&h.Proposal, id)
-	return handOver.CutOff.Height, handOver.Stolen
+	return handOver.CutOff.Height, handOver.Stolen && slices.Contains(h.Authority().NewHandOvers(&h.Change.Authority), id)
 }
 
 // keepCutOffs saves those of a proposal that the log has passed by.
 func (s *Signer) keepCutOffs(h *held) {
-	for _, id := range s.state().Authority().ActiveIDs() {
-		if height, ok := stolenCutOff(h, id); ok {
+	for i, signer := range s.state().Authority().Signers {
+		id := trust.SignerID(i)
+		if height, ok := stolenCutOff(h, id); ok && height < sealedCutOff(signer) {
 			earlier, _ := s.earlierCutOff(id)
 			var batch kv.Batch
 			batch.Set(cutOffKey(id), binary.BigEndian.AppendUint64(nil, min(height, earlier)))
@@ -40,13 +41,18 @@ func (s *Signer) keepCutOffs(h *held) {
 
 const noCutOff = ^uint64(0)
 
-// earlierCutOff returns the lowest that an open or voided removal gave for a current signer, or noCutOff.
-func (s *Signer) earlierCutOff(id trust.SignerID) (height uint64, err error) {
-	if height = noCutOff; s.state().Authority().Active(id) == nil {
-		return height, nil
+func sealedCutOff(signer trust.Signer) uint64 {
+	if signer.HandOver == nil || !signer.HandOver.Stolen {
+		return noCutOff
 	}
+	return signer.HandOver.CutOff.Height
+}
+
+// earlierCutOff returns the lowest that a sealed, open or voided removal gave for a stolen key, or noCutOff.
+func (s *Signer) earlierCutOff(id trust.SignerID) (height uint64, err error) {
+	height = sealedCutOff(s.state().Authority().Signers[id])
 	if row, err := s.cfg.DB.Get(cutOffKey(id)); len(row) == 8 {
-		height = binary.BigEndian.Uint64(row)
+		height = min(height, binary.BigEndian.Uint64(row))
 	} else if !errors.Is(err, kv.ErrNotFound) && s.fatal(err) != nil {
 		return height, err
 	}
@@ -61,19 +67,19 @@ func (s *Signer) earlierCutOff(id trust.SignerID) (height uint64, err error) {
 	return height, nil
 }
 
-// CutOffProposed reports whether a height is the cut-off that an earlier removal holds a signer's to.
-func (s *Signer) CutOffProposed(signer string, height uint64) bool {
+// EarlierCutOff returns the height beyond which no time moves a signer's cut-off, if there is one.
+func (s *Signer) EarlierCutOff(signer string) (height uint64, ok bool) {
 	id, err := proposal.FindSigner(s.state().Authority(), signer)
 	if err != nil {
-		return false
+		return 0, false
 	}
-	earlier, err := s.earlierCutOff(id)
-	return err == nil && earlier == height
+	height, err = s.earlierCutOff(id)
+	return height, err == nil && height != noCutOff
 }
 
 // strictestRemoval returns the notice that removes a signer with the lowest cut-off, theft before retirement.
 func (s *Signer) strictestRemoval(id trust.SignerID) (strictest *trust.Notice) {
-	if !s.Notices().Suspends(s.state(), id) {
+	if s.state().Authority().Active(id) == nil || !s.Notices().Suspends(s.state(), id) {
 		return nil
 	}
 	var best *trust.HandOver
