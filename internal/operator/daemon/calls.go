@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -105,7 +106,11 @@ func classify(err error) error {
 			return &control.Error{Code: class.code, Message: err.Error(), Hint: class.hint}
 		}
 	}
-	if _, refused := errors.AsType[trust.Refusal](err); refused {
+	away, turnedAway := errors.AsType[*agent.TurnedAwayError](err)
+	if turnedAway && strings.HasPrefix(away.Reason, agent.ErrNotReady.Error()) { // only the gate's reasons have a number
+		return control.Errorf(control.Unavailable, "%v", err).WithHint("`meshlock status` on the peer says what it waits for")
+	}
+	if _, refused := errors.AsType[trust.Refusal](err); refused || turnedAway {
 		return control.Errorf(control.Refused, "%v", err)
 	}
 	return err
