@@ -67,3 +67,22 @@ func TestARemovalThatIsVoidedAfterItsNoticeIsStillSealed(t *testing.T) {
 	c.check(c.gate(later[0]))
 	c.want(c.gate(later[1]), trust.ErrVouchCutOff)
 }
+
+func TestARemovalIsRenewedThoughAKeptMachineHasGone(t *testing.T) {
+	c := newCluster(t, 5)
+	kept := c.enrol(0, 2)
+	removal := trusttest.Must(c.signers[1].Draft(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(uint64(0)), Keep: kept})))
+	rival := c.propose(3, setBudget(20)).must()
+
+	c.stopReplicas()
+	c.approve(removal, 1, 2)
+	c.await("the notice", func() bool { return c.signers[2].Notices().Suspends(c.signers[2].state(), 0) })
+	c.signers[2].node.Crash()
+	c.startReplicas()
+	c.submit(4, c.approve(rival, 4)).must()
+	c.revoke(3, kept[1]).must()
+	c.signers[2].node.Restart()
+
+	c.await("the removal", func() bool { return c.head().Authority().Active(0) == nil })
+	c.check(c.gate(kept[0]))
+}
