@@ -140,8 +140,17 @@ one run each:
 | Exchanges over 5 s, of 880 | 26 | 0 |
 | Slowest, s | 8.5 | 4.6 |
 
-The lab used to give one machine's rotations a key each, one after another, which the rest turned into an endless queue. Those that wait
-together now share a key, as the agent's own callers do.
+The lab gives one machine's rotations a key each, one after another, which the rest turned into an endless queue. For a while those that waited
+together shared a key, as the agent's own callers do. That was an easier workload, and was undone (`lab-audit.md`). So the product had to change: rotations
+that have waited now follow each other for up to a second between two rests. With one machine making most of 3 rotations a second:
+
+| | Round trips of 100 to 150 ms, slowest receipt in three runs | 200 to 300 ms |
+|---|---|---|
+| A rest for each key | 42 to 60 s, and one run left rotations unsaved | unsaved |
+| A run, if four dials' time is left of the 5 s | not run | all saved, but one exchange took 5.6 s |
+| **A run, if six dials' time is left**; chosen | 6 to 8 s | unsaved, and no late exchange |
+
+A late exchange breaks P6, and a rotation that waits breaks nothing, so the last row stands. A machine cannot be both always reachable and always on a new key.
 
 ## Names
 

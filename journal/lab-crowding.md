@@ -92,3 +92,15 @@ The heap is advised to use huge pages, and its headroom is touched before time 0
 
 On one host, revocation latency is mostly the time for one pass over the fleet: it measures the cost of a seal check, and hardly
 the network or the coordinator. Receipts took 27 ms at the median in the last row. Separate hosts decide trade-offs.
+
+## Turns that adapt, not kept
+
+A version gave the two queues a share that followed the load. The first 35 s of `steady-wan.json` on a slower EPYC VM, three runs of each in turn:
+
+| | Revocation p99, s | Late exchanges |
+|---|---|---|
+| 0.2.0 | 6.2, 6.4, 4.7 | 0, 35, 36 |
+| Waves a second apart, fixed turns; kept | 6.7, 5.1, 4.9 | none |
+| The same, turns that adapt | 6.1, 5.0, 4.5 | none |
+
+The difference is inside the noise, and it would have been one more bias of the lab's. Its commit was not kept.

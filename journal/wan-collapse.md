@@ -34,3 +34,24 @@ waits for the next wave too.
 
 Both waits have one price. A machine whose tree fails just after a wave learns of the next revocation from its peers up to 2.5 s after
 that wave, and no sooner.
+
+## A third time, on one host
+
+On one host `steady-wan.json` still broke P6 in some runs, and we had put that down to the processors. This time bytes were counted by kind. The late exchanges
+were all with the largest depot, whose link was full of blocks that gossip visits had asked for. There were two causes.
+
+- **Visits that never ended.** A visit stayed for as long as it was first with a head. On a crowded host some depot is always a little ahead, so
+  visits gathered there, and each took its own copy of every block. A visit now ends once the machine's own source has pushed the same.
+- **A herd.** When a large depot was late, all its machines that heard of a newer head visited at once. That made its tree later, which drew more. One visit is enough,
+  since what it learns goes up and down the tree. Ranks from 16 up now wait a second longer for each eightfold.
+
+The first 35 s of the scenario, held to 22 cores to provoke it:
+
+| | Late exchanges in each run | Pushed to visitors, MB |
+|---|---|---|
+| 0.2.0 | 85, 9 | 26 |
+| Visits end | 0, 52 | 10 to 12 |
+| And high ranks wait; kept | 0, 0, 0 | 0.8 to 1.8 |
+
+The first fix alone looked enough after one run. The price of the second is paid when a coordinator withholds from a depot whose first 16 machines
+are down, or hear nothing: the way round takes up to 3 s longer in the largest depots.

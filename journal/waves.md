@@ -21,16 +21,27 @@ to 25 ms.
 Three leaks had to be closed, or the wave came early by another route:
 
 - Signs of life and gossip probes show the head last *released*, not the newest.
-- A machine that has pulled a block early holds it for 2.5 s, or each contact would start a wave in two depots.
+- A machine that has pulled a block early holds it until the wave is 0.5 s overdue, or each contact would start a wave in two depots.
 - What arrives over the tree, or by a gossip visit, is passed on at once. Holding at every hop would add up, and would slow the way
   round a coordinator that withholds.
 
-After a wave with a revocation the pause is 2 s, not 1. With revocations at random at one a second, that cuts the waves from 1.58 to
-1.21 a second, by arithmetic.
+## The pause after a revocation
+
+Until 0.2.0 the pause after a wave with a revocation was 2 s, not 1. With revocations at random at one a second, that cuts the waves from 1.58 to
+1.21 a second, by arithmetic. But that counted seals and not the tail. Routine blocks pile up in the pause, and the next revocation must carry them all,
+so the slowest revocations were those after a quiet spell. A queue model of one host, with the costs from the profile, gave these for `steady-wan.json` on 28 cores:
+
+| Routine blocks wait | Revocation p99, s | max, s |
+|---|---|---|
+| 2 s after a revocation | 1.37 | 1.70 |
+| **1 s after any wave**; chosen, as the simplest | 1.21 | 1.46 |
+| Until six have gathered | 1.21 | 1.46 |
+
+For `steady.json` it gave 0.67 s against 0.62. These are a model's figures. The change was measured only together with others, in `one-host-floor.md`.
 
 ## What it costs
 
-A rotated-out key, or a machine that has left, is accepted by machines at the older head for up to 2 s longer. Revocations and
+A rotated-out key, or a machine that has left, is accepted by machines at the older head for up to a second longer. Revocations and
 authority changes never wait.
 
 ## A wrong guess
