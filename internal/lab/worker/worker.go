@@ -46,7 +46,7 @@ func Run(ctx context.Context, config Config) error {
 	hello := remote.Hello{Role: remote.RoleWorker, Address: config.Address, Worker: config.Number}
 	w := &Worker{
 		name: fmt.Sprintf("worker-%d", config.Number), session: remote.NewSession(ctx, hello, config.Dir),
-		machines: map[record.MachineID]*machine{},
+		machines: map[record.MachineID]*machine{}, gauged: config.Metrics != "",
 	}
 	w.clock = w.session.Clock
 	w.ctx, w.callOff = context.WithCancel(w.session.Context())
@@ -58,6 +58,7 @@ type Worker struct {
 	name    string
 	session *remote.Session
 	clock   *remote.Clock
+	gauged  bool
 	// ctx ends when the run does, and work is held for what must then still be recorded.
 	ctx     context.Context
 	callOff context.CancelFunc
@@ -87,7 +88,11 @@ func (w *Worker) Prepare(setup Setup, _ *remote.None) (err error) {
 		return err
 	}
 	w.turns = shareProcessors(setup.Processors, setup.RealDisks)
-	prepareHeap(setup)
+	// WireGuard's pools count as live for two collections, so rare collections would
+	// make a gauge measure the lab's own pacing. It gets Go's default, as an agent does.
+	if !w.gauged {
+		prepareHeap(setup)
+	}
 	w.setup = setup
 	if err := codec.Decode(setup.Genesis, &w.genesis); err != nil {
 		return err
