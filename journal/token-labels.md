@@ -18,7 +18,20 @@ backup and reported success, and a later one with that label still admitted mach
 The last is one more key in the same withdrawal: a hash that no token has. So it is in the log, outlasts the next lost disk, and
 needs no new rule. A record that was made again from a grant has a row prefix of its own, since an empty label would not tell it from a token that never had one.
 
+## A newer backup brought them back
+
+Restoring an older backup, withdrawing, and then restoring a newer one brought back the records in between, and with them the tokens. We first wrote
+that down as a caveat. The independent check rightly called it a fault.
+
+| Option | Against |
+|---|---|
+| Number the withdrawals, and end every token on a disk that missed one | The usual restore, of last night's backup, would end tokens of unrelated labels. |
+| A hash of the label in the log | The label could never be used again, and could be guessed. |
+| **A numbered mark for each label, hashed with the signer's secret** | A second update, since only a signer at the head knows the next number. |
+
+A disk that finds a mark in the log that it has no record of takes its tokens with that label for withdrawn. It writes that down before it issues another.
+`--lost` knows no label, so it falls back on the first option.
+
 ## What is left
 
-Records that an older version made again look like tokens without a label. Restoring an older backup, withdrawing, and then
-restoring a newer one brings back the records in between. In both cases `token list` shows the tokens as valid.
+Records that an older version made again look like tokens without a label, and `token list` shows them as valid.

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -184,7 +185,10 @@ signer refuses any token whose record it has lost, or loses later.`,
 				return err
 			}
 			count, also := terminal.Count(len(w.IDs), "token"), ""
-			if w.Lost = w.Lost || lost; w.Lost {
+			if lost {
+				w.Labels = append(w.Labels, "")
+			}
+			if len(w.Labels) > 0 {
 				also = ", and any that this signer has lost its record of"
 			}
 			if err := a.confirm("Withdraw %s%s?", count, also); err != nil {
@@ -230,7 +234,10 @@ func (a *app) findTokens(client *control.Client, names []string, tokenFile strin
 		before, label := len(w.IDs), composed(name)
 		for _, token := range issued {
 			if labelled := name != "" && composed(token.Label) == label; labelled || proposal.NamesKey(name, token.ID) {
-				w.IDs, w.Lost = append(w.IDs, token.ID), w.Lost || labelled
+				w.IDs = append(w.IDs, token.ID)
+				if labelled && !slices.Contains(w.Labels, label) {
+					w.Labels = append(w.Labels, label)
+				}
 			}
 		}
 		if len(w.IDs) > before {

@@ -68,8 +68,9 @@ type Token struct {
 // Withdrawal names tokens to stop.
 type Withdrawal struct {
 	IDs []trust.PublicKey `json:"ids"`
-	// Lost adds those of this signer's tokens that it has no record of.
-	Lost bool `json:"lost,omitempty"`
+	// Labels are those by which IDs were picked, and add the tokens that this signer
+	// has no record of. An empty one stands for a label that has itself been lost.
+	Labels []string `json:"labels,omitempty"`
 }
 
 // The states of a Token.

@@ -45,8 +45,8 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			k.role.ConfirmHead(patience, func(err error) { done(control.None{}, err) })
 		})
 		handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {
-			if w.Lost {
-				k.role.WithdrawWithLost(w.IDs, receipting(done))
+			if len(w.Labels) > 0 {
+				k.role.WithdrawLabels(w.IDs, w.Labels, receipting(done))
 			} else {
 				k.role.WithdrawTokens(w.IDs, receipting(done))
 			}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -13,7 +12,6 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
-	"meshlock/internal/protocol/ledger"
 )
 
 const (
@@ -61,6 +59,9 @@ type tokenRecord struct {
 	// found marks a record that was made again from a grant, so its label is unknown.
 	found bool
 }
+
+// isMark reports whether the record stands for a withdrawal, and not for a token.
+func (t *tokenRecord) isMark() bool { return t.grant.Uses == 0 }
 
 func (t *tokenRecord) rowKey() []byte {
 	if t.found {
@@ -123,7 +124,9 @@ func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 	}
 	id, _ := s.id()
 	tokens := make([]*trust.Token, len(specs))
+	s.settleLabel(&batch, AnyLabel)
 	for i, spec := range specs {
+		s.settleLabel(&batch, spec.Label)
 		grant := trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: uint64(max(0, s.env.Now().Add(spec.Lifetime).Unix()))}
 		tokens[i] = s.state().NewToken(s.cfg.Signing, trust.GenerateKey(s.env.Entropy()).Seed(), grant)
 		tokens[i].Coordinators = s.coordinators()
@@ -137,7 +140,7 @@ func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 
 func (s *Signer) forgetExpired(batch *kv.Batch) {
 	for key, t := range s.tokens {
-		if s.env.Now().After(expiry(&t.grant)) {
+		if !t.isMark() && s.env.Now().After(expiry(&t.grant)) {
 			delete(s.tokens, key)
 			batch.Delete(t.rowKey())
 		}
@@ -160,21 +163,6 @@ func (s *Signer) checkGrant(grant *trust.Grant) error {
 	return nil
 }
 
-// tokenWithdrawn reports whether one of the signer's own tokens is withdrawn, here or in the log.
-func (s *Signer) tokenWithdrawn(key trust.PublicKey) bool {
-	named := func(key trust.PublicKey) bool {
-		t := s.tokens[key]
-		return t != nil && t.withdrawn || s.ledger.Directory().Token(key).Withdrawn
-	}
-	t := s.tokens[key]
-	return named(key) || (t == nil || t.found) && named(s.lostTokens())
-}
-
-func (s *Signer) lostTokens() trust.PublicKey {
-	id, _ := s.state().Authority().Find(s.cfg.Signing.Public())
-	return trust.LostTokens(id)
-}
-
 // TokenInfo describes a token that this signer issued.
 type TokenInfo struct {
 	Key          trust.PublicKey
@@ -194,7 +182,7 @@ func (s *Signer) Tokens() []TokenInfo {
 		use := s.ledger.Directory().Token(key)
 		info := TokenInfo{Key: key, Label: t.label, Depot: t.grant.Depot, Uses: t.grant.Uses, Used: use.Uses, Expires: expiry(&t.grant)}
 		switch {
-		case now.Sub(info.Expires) > listedFor, t.grant.Uses == 0: // the record of LostTokens has no uses
+		case now.Sub(info.Expires) > listedFor, t.isMark():
 			continue
 		case s.tokenWithdrawn(key):
 			info.Refusal = trust.ErrTokenWithdrawn
@@ -210,51 +198,3 @@ func (s *Signer) Tokens() []TokenInfo {
 }
 
 func compareKeys(a, b trust.PublicKey) int { return bytes.Compare(a[:], b[:]) }
-
-// WithdrawTokens stops tokens, whoever issued them. This signer refuses its own
-// at once; done is called when the log holds the withdrawal, which no lost disk
-// can undo. Machines that the tokens admitted stay.
-func (s *Signer) WithdrawTokens(keys []trust.PublicKey, done func(ledger.Receipt, error)) {
-	if len(keys) == 0 || slices.Contains(keys, trust.PublicKey{}) {
-		done(ledger.Receipt{}, errors.New("no token is named"))
-		return
-	}
-	var batch kv.Batch
-	for _, key := range keys {
-		if t := s.tokens[key]; t != nil {
-			t.withdrawn = true
-			s.putToken(&batch, t)
-		}
-	}
-	if err := s.write(&batch); err != nil {
-		done(ledger.Receipt{}, err)
-		return
-	}
-	enqueueAll(s, keys, withdrawal, done)
-}
-
-// WithdrawWithLost is WithdrawTokens for keys that were picked by label. A token
-// whose record was lost may have had that label, and no disk can tell that it
-// is old. So from now on the signer refuses every token that it has no record of.
-func (s *Signer) WithdrawWithLost(keys []trust.PublicKey, done func(ledger.Receipt, error)) {
-	if _, err := s.id(); err != nil {
-		done(ledger.Receipt{}, err)
-		return
-	}
-	lost := s.lostTokens()
-	s.tokens[lost] = &tokenRecord{grant: trust.Grant{Key: lost}} // so that it is stored and resumed like the rest
-	s.WithdrawTokens(append(slices.Clone(keys), lost), done)
-}
-
-func withdrawal(keys []trust.PublicKey) trust.Update {
-	return trust.Update{Kind: trust.KindWithdraw, Tokens: keys}
-}
-
-// resumeWithdrawals logs those that a crash interrupted.
-func (s *Signer) resumeWithdrawals() {
-	unlogged := slices.DeleteFunc(slices.Collect(maps.Keys(s.tokens)), func(key trust.PublicKey) bool {
-		return !s.tokens[key].withdrawn || s.ledger.Directory().Token(key).Withdrawn
-	})
-	slices.SortFunc(unlogged, compareKeys)
-	enqueueAll(s, unlogged, withdrawal, func(ledger.Receipt, error) {})
-}
