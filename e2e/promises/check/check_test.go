@@ -43,6 +43,13 @@ func (s *story) status(name string, at, started float64, node string, height uin
 	})
 }
 
+// headless adds a status of b that shows nothing.
+func (s *story) headless(at float64, role string) *Event {
+	s.add("headless", at, at, Event{Kind: Status, Node: "b", Trusted: Keys(nil)})
+	s.events["headless"].Role = role
+	return s.events["headless"]
+}
+
 func (s *story) block(authority *Authority, updates ...Update) {
 	height := len(s.log)
 	s.log = append(s.log, Block{Head: fmt.Sprint("h", height), Parent: fmt.Sprint("h", height-1), Updates: updates, Authority: authority})
@@ -136,6 +143,10 @@ var spoilers = []struct {
 	{"P3 agree", "a machine has another head", func(s *story) { s.events["b follows"].Head = "rival" }},
 	{"P3 agree", "a machine has other keys", func(s *story) { s.events["b locks"].Trusted = "five" }},
 	{"P3 agree", "a machine has a head that is lost", func(s *story) { s.events["b ends"].Height = 8 }},
+	{"P3 agree", "a machine loses its head", func(s *story) { s.headless(50, Resident) }},
+	{"P3 agree", "a server has no head", func(s *story) { s.headless(0, Replica).Node = "new" }},
+	{"P3 agree", "a member has no head", func(s *story) { s.headless(0, Resident).Member = true }},
+	{"P3 agree", "keys are trusted without a head", func(s *story) { s.headless(0, Resident).Trusted = "five" }},
 	{"P3 agree", "a fork alarm", func(s *story) { s.events["b ends"].Alarms = "fork" }},
 	{"P3 agree", "a replica has another log", func(s *story) { s.events["export"].Log[7].Head = "rival" }},
 	{"P4 key", "a key that was never sealed", func(s *story) { s.events["before crash"].NodeKey = "unsigned" }},
@@ -180,6 +191,14 @@ func TestEachCheckFailsOnARecordThatBreaksItsPromise(t *testing.T) {
 				t.Errorf("it passed; the others said: %v", report.Err())
 			}
 		})
+	}
+}
+
+func TestAJoiningMachineMayHaveNoHeadYet(t *testing.T) {
+	s := newStory()
+	s.headless(0, Resident)
+	if err := s.check(t).Err(); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -21,7 +21,14 @@ func (h *history) forward(r *Result) {
 // agree is P3: one height has one head and one set of trusted keys, everywhere and for good.
 func (h *history) agree(r *Result) {
 	lastExport := h.of[record.Exported][len(h.of[record.Exported])-1]
+	hadHead := map[string]bool{}
 	for _, e := range h.of[record.Status] {
+		if e.Head == "" && !hadHead[e.Node] && (e.Role == record.Resident || e.Role == record.Guest) { // it is still joining
+			r.expect(!e.Member && e.Height == 0 && e.Trusted == record.Keys(nil) && e.Alarms == "",
+				"before its first head, %s showed membership, a height, keys or an alarm at %s", e.Node, e.At)
+			continue
+		}
+		hadHead[e.Node] = true
 		if e.Height >= uint64(len(h.log)) {
 			r.expect(e.At.Add(h.skew) > lastExport.Began, "%s showed height %d at %s, which no final log has", e.Node, e.Height, e.At)
 			continue
