@@ -66,6 +66,28 @@ heap grew by about 450 MB, and the next goal was twice that. The intake bounds w
 for the process was not built, because the directory's size depends on the fleet. With the pace, 48 such frames at once may crowd each
 other out before they are whole, so that flood now also runs on four links.
 
+## The third pass
+
+Every run on one host was made once at 5add145, with new seeds but for the kept scenarios, and none failed. Rereading the caveats found one fault.
+The manual said that a newer backup brings back tokens whose label was withdrawn. A script showed such a token refused as withdrawn, and then admitting
+a machine. That was fixed in 851f3a9 ([token-labels.md](token-labels.md)), and the script passes there. The long runs were made before that fix.
+
+| Change made after a failure | Verdict |
+|---|---|
+| A gauged worker collects at Go's default (d49acd7) | Stricter. The rule did not change, and it allows 5% of the live heap, which fell from about 910 to 300 MB. |
+| A machine without a head is not compared with the genesis (bf0e0d9) | It accepts one kind of status that failed before, and only if that status claims nothing. Four spoiled records bound it. |
+| The door lets 128 rotations through, not 32 (8275462) | No test was eased, but a stolen machine's first burst is four times as large. |
+
+The smallest leak that fails the soak was computed from the gauges, and none was planted. On a level baseline it was 4.5 MB a minute for the 500 machines,
+and is now 1.5, or 1.0 on top of this run's own drift. The first figure comes from minutes 10 to 20 of an unfinished run, and leaves out that a leak would also have
+lengthened the old cycles. In that run's heap profiles, WireGuard's pooled buffers were 55 of the 60 MB by which the heap grew.
+
+The worker's memory still rose by 1.3% in the last third, and its fleet by 1.2%. That the one explains the other is reasoned. The soak had four cores, and
+the last one that failed had 32 threads.
+
+Other caveats that were added, and stand: a machine that has lost its notices may believe the blocked machine; a notice that had not reached the heir by
+a retirement stays only with its holders; and an heir with a slow clock that has heard no true time can be misled about a cut-off.
+
 ## Not fixed
 
 - A machine obeys a stolen signer's notices if a liar keeps the removal from it, from its peer and from all that they ask in 4 s ([notices.md](notices.md)).
