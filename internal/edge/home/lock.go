@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,4 +32,17 @@ func (d Dir) Lock() (unlock func(), err error) {
 		_ = unix.Flock(int(file.Fd()), unix.LOCK_UN)
 		file.Close()
 	}, nil
+}
+
+// lockPatience covers a process that was just killed: the kernel may remove its
+// TUN device and its sockets before it lets go of the lock.
+const lockPatience = 2 * time.Second
+
+// AwaitLock is Lock for a caller that has no other way forward.
+func (d Dir) AwaitLock() (unlock func(), err error) {
+	for deadline := time.Now().Add(lockPatience); ; time.Sleep(10 * time.Millisecond) {
+		if unlock, err = d.Lock(); !errors.Is(err, ErrInUse) || time.Now().After(deadline) {
+			return unlock, err
+		}
+	}
 }

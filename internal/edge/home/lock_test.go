@@ -2,9 +2,11 @@ package home_test
 
 import (
 	"context"
+	"errors"
 	"os/exec"
 	"sync"
 	"testing"
+	"time"
 
 	"meshlock/internal/edge/home"
 )
@@ -29,4 +31,21 @@ func TestAnUnlockedDirectoryIsFreeEvenWhileChildrenStart(t *testing.T) {
 		}
 		unlock()
 	}
+}
+
+func TestAwaitLockOutlastsADyingHolderAndNotALiveOne(t *testing.T) {
+	dir := home.Dir(t.TempDir())
+	unlock, err := dir.Lock()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := dir.AwaitLock(); !errors.Is(err, home.ErrInUse) {
+		t.Fatalf("beside a live holder: %v", err)
+	}
+	time.AfterFunc(30*time.Millisecond, unlock)
+	next, err := dir.AwaitLock()
+	if err != nil {
+		t.Fatal(err)
+	}
+	next()
 }

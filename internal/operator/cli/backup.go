@@ -139,7 +139,7 @@ func (a *app) restore(dir home.Dir, path string, withPermits bool) (backupResult
 	if err := dir.Make(); err != nil {
 		return result, err
 	}
-	unlock, err := dir.Lock()
+	unlock, err := dir.AwaitLock()
 	if err != nil {
 		return result, err
 	}

@@ -74,7 +74,7 @@ func (a *app) resetAgent(dir home.Dir, config home.Config, enrolment agent.Enrol
 	if err := dir.Make(); err != nil {
 		return err
 	}
-	unlock, err := dir.Lock()
+	unlock, err := dir.AwaitLock()
 	if errors.Is(err, home.ErrInUse) {
 		return control.AsError(err).WithHint("stop the agent first, and keep it from starting again before the disk is copied")
 	} else if err != nil {

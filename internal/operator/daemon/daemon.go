@@ -66,7 +66,7 @@ type supervisor[T any] struct {
 // is an error, since the cause is probably in how it was set up, unless it is
 // a fault of the disk, which may pass.
 func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server)) error {
-	unlock, err := s.Dir.Lock()
+	unlock, err := s.Dir.AwaitLock()
 	if err != nil {
 		return err
 	}
