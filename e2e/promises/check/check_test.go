@@ -144,6 +144,10 @@ var spoilers = []struct {
 	{"P3 agree", "a machine has other keys", func(s *story) { s.events["b locks"].Trusted = "five" }},
 	{"P3 agree", "a machine has a head that is lost", func(s *story) { s.events["b ends"].Height = 8 }},
 	{"P3 agree", "a machine loses its head", func(s *story) { s.headless(50, Resident) }},
+	{"P3 agree", "a machine has joined and has no head", func(s *story) {
+		s.command("", 0, 0.1, Event{Node: "b", Op: Join, Subject: "b"})
+		s.headless(0.2, Resident)
+	}},
 	{"P3 agree", "a server has no head", func(s *story) { s.headless(0, Replica).Node = "new" }},
 	{"P3 agree", "a member has no head", func(s *story) { s.headless(0, Resident).Member = true }},
 	{"P3 agree", "keys are trusted without a head", func(s *story) { s.headless(0, Resident).Trusted = "five" }},

@@ -21,9 +21,16 @@ func (h *history) forward(r *Result) {
 // agree is P3: one height has one head and one set of trusted keys, everywhere and for good.
 func (h *history) agree(r *Result) {
 	lastExport := h.of[record.Exported][len(h.of[record.Exported])-1]
-	hadHead := map[string]bool{}
+	hadHead, joined := map[string]bool{}, map[string]record.Time{}
+	for _, e := range slices.Backward(h.of[record.Answer]) {
+		if e.Op == record.Join && e.Exit == 0 {
+			joined[e.Node] = e.At
+		}
+	}
 	for _, e := range h.of[record.Status] {
-		if e.Head == "" && !hadHead[e.Node] && (e.Role == record.Resident || e.Role == record.Guest) { // it is still joining
+		at, hasJoined := joined[e.Node]
+		joining := (e.Role == record.Resident || e.Role == record.Guest) && !hadHead[e.Node] && (!hasJoined || e.Began < at)
+		if e.Head == "" && joining {
 			r.expect(!e.Member && e.Height == 0 && e.Trusted == record.Keys(nil) && e.Alarms == "",
 				"before its first head, %s showed membership, a height, keys or an alarm at %s", e.Node, e.At)
 			continue
