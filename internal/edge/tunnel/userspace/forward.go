@@ -33,7 +33,7 @@ func (s *Stack) Expose(port uint16, local string) error {
 }
 
 func (s *Stack) relayAll(listener net.Listener, dial func(context.Context) (net.Conn, error)) {
-	go s.serve(listener, func(client net.Conn) {
+	s.serve(listener, func(client net.Conn) {
 		ctx, cancel := context.WithTimeout(s.alive, dialTimeout)
 		server, err := dial(ctx)
 		cancel()
@@ -45,9 +45,19 @@ func (s *Stack) relayAll(listener net.Listener, dial func(context.Context) (net.
 	})
 }
 
-// serve runs handle for each connection, and then closes it.
+// serve runs handle for each connection, in the background, and then closes it.
 func (s *Stack) serve(listener net.Listener, handle func(net.Conn)) {
-	defer context.AfterFunc(s.alive, func() { listener.Close() })()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.alive.Err() != nil {
+		listener.Close()
+		return
+	}
+	s.listeners = append(s.listeners, listener)
+	go s.accept(listener, handle)
+}
+
+func (s *Stack) accept(listener net.Listener, handle func(net.Conn)) {
 	slots := make(chan struct{}, maxConnections)
 	for {
 		conn, err := listener.Accept()

@@ -46,7 +46,7 @@ type Resolve func(ctx context.Context, name string) (netip.Addr, error)
 // listener or the Stack is closed. It offers CONNECT alone, reaches nothing
 // but the mesh, and never asks DNS. Without resolve it takes only addresses.
 func (s *Stack) ServeSOCKS(listener net.Listener, resolve Resolve) {
-	go s.serve(listener, func(client net.Conn) {
+	s.serve(listener, func(client net.Conn) {
 		_ = client.SetDeadline(time.Now().Add(2 * dialTimeout)) // a broken client fails its next read
 		server, err := s.connectSOCKS(client, resolve)
 		outcome := succeeded

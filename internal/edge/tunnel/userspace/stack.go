@@ -34,12 +34,13 @@ type Stack struct {
 	ip   *stack.Stack
 	link *link
 
-	// alive ends at Close, and takes listeners and relays with it.
+	// alive ends at Close, and takes relays with it.
 	alive context.Context
 	end   context.CancelFunc
 
-	mu      sync.Mutex
-	address tcpip.Address
+	mu        sync.Mutex
+	address   tcpip.Address
+	listeners []net.Listener
 }
 
 var _ tunnel.Device = (*Stack)(nil)
@@ -112,6 +113,12 @@ func (s *Stack) Write(buffers [][]byte, offset int) (int, error) {
 // Close ends every connection, and closes the listeners that were passed in.
 func (s *Stack) Close() error {
 	s.end()
+	s.mu.Lock()
+	for _, listener := range s.listeners {
+		listener.Close()
+	}
+	s.listeners = nil
+	s.mu.Unlock()
 	s.ip.Close()
 	return nil
 }

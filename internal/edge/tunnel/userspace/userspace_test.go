@@ -140,3 +140,11 @@ func TestSOCKSRefusals(t *testing.T) {
 		}
 	}
 }
+
+func TestAListenersPortIsFreeOnceTheStackIsClosed(t *testing.T) {
+	near, _ := newMesh(t)
+	listener := listen(t)
+	near.ServeSOCKS(listener, nil)
+	near.Close()
+	must(net.Listen("tcp", listener.Addr().String())).Close()
+}
