@@ -28,10 +28,14 @@ func (a *app) ensureAgent(dir home.Dir, mesh *meshFlags) (*os.Process, error) {
 	if err := dir.Make(); err != nil {
 		return nil, err
 	}
-	unlock, err := dir.Lock()
-	if errors.Is(err, home.ErrInUse) { // it is starting
-		return nil, a.poll("the agent to start", func() (bool, error) { return answers() == nil, nil })
-	} else if err != nil {
+	var unlock func()
+	err := a.poll("the agent to start", func() (_ bool, err error) {
+		if unlock, err = dir.Lock(); errors.Is(err, home.ErrInUse) { // one is starting, or dying
+			return answers() == nil, nil
+		}
+		return true, err
+	})
+	if err != nil || unlock == nil {
 		return nil, err
 	}
 	_, err = mesh.save(dir)
