@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -224,5 +225,19 @@ func TestMovedMachineIsFoundWithTheCoordinatorDown(t *testing.T) {
 		f.replica.Restart()
 		f.await(30*time.Second, "the new address in the log", func() bool { return f.net.Credential(mover.keys).Address == moved })
 		f.talk(f.machines[0], mover)
+	}
+}
+
+func TestAPeerThatTheRosterHasComeToHoldIsNotCalledGone(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	m := f.machines[0]
+	m.node.PowerOff()
+	peer := f.enrol(0, "south", 1)[0]
+	f.awaitHead(peer)
+	address := peer.Status().Address
+	peer.node.Pause()
+	m.powerCycle()
+	if err := f.reach(m, address); !errors.Is(err, agent.ErrUnreachable) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -41,6 +41,8 @@ type want struct {
 	contacts map[netip.AddrPort]*contact
 	// missed is set once a dial has come to nothing.
 	dialled, missed, searched bool
+	// vacant says that the roster lacked the machine at the last dial.
+	vacant bool
 
 	pause   time.Duration
 	timer   node.Timer
@@ -112,7 +114,10 @@ func (w *want) dial() {
 		if a.head.Height() == 0 && a.relay != nil {
 			a.relay.Hurry()
 		}
+	} else if w.vacant {
+		w.problem = nil
 	}
+	w.vacant = !entry.Occupied()
 	known := a.placeOf(w.slot)
 	addresses := []netip.AddrPort{known.worked, entry.Address}
 	if known.hint != nil {
