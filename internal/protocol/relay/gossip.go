@@ -48,6 +48,8 @@ type gossip struct {
 	// stranger last claimed a higher head from an address that the roster does not give it.
 	// It may have joined or moved since, like every other machine that has more.
 	stranger netip.AddrPort
+	// hurryDue is the earliest time for hurry's next visit.
+	hurryDue time.Duration
 	stopped  bool
 }
 
@@ -114,6 +116,15 @@ func (g *gossip) lookElsewhere(stale bool) {
 	}
 }
 
+// hurry visits the stranger at once for a machine that has traffic waiting and no
+// roster. With the replicas down, a probe's source is the only address that it can learn.
+func (g *gossip) hurry() {
+	if now := g.env.Uptime(); g.hurrying && g.stranger.IsValid() && now >= g.hurryDue {
+		g.hurryDue = now + probeEvery
+		visit(g.env, g.feed, candidate{address: g.stranger.String()}, nil)
+	}
+}
+
 func (g *gossip) probe(to netip.AddrPort, answer bool) {
 	network := g.feed.State().Network
 	g.env.SendProbe(to, codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: g.config.Slot, Mark: g.feed.Released(), Answer: answer}))
@@ -133,6 +144,7 @@ func (g *gossip) onProbe(from netip.AddrPort, datagram []byte) {
 	sender := state.Roster.Entry(probe.Slot)
 	if sender.Address != from && probe.Height > state.Height() {
 		g.stranger = from
+		g.hurry()
 	}
 	if !sender.Occupied() || probe.Slot == g.config.Slot {
 		return

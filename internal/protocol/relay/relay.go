@@ -72,11 +72,12 @@ func (r *Relay) Stop() {
 const hurryFor = 2 * time.Second
 
 // Hurry is for a machine that has traffic waiting and no roster. Its depot may
-// be as empty as it is, so it also fetches one from a replica.
+// be as empty as it is, so it also fetches one from a replica, or from a machine that probes it.
 func (r *Relay) Hurry() {
 	if r.hurryUntil = r.env.Uptime() + hurryFor; !r.hurrying {
 		r.keepHurrying()
 	}
+	r.gossip.hurry()
 }
 
 func (r *Relay) keepHurrying() {

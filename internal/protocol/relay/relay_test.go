@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
@@ -373,4 +374,20 @@ func TestFewEmptyMachinesDialReplicasThatComeBack(t *testing.T) {
 			f.t.Fatalf("%d of %d machines asked on a link", asked, len(f.machines))
 		}
 	})
+}
+
+func TestAnEmptyMachineWithTrafficVisitsTheFirstMachineThatProbesIt(t *testing.T) {
+	f := newFleet(t, 1, false)
+	f.Run(time.Second)
+	for _, replica := range f.replicas {
+		replica.Crash()
+	}
+	last, sender := f.machines[159], f.machines[0]
+	last.Store = feedtest.Store{Head: f.network.Begin()}
+	last.Restart()
+	f.relays[159].Hurry()
+	head := sender.Feed.State()
+	probe := wire.Probe{Network: [4]byte(head.Network[:]), Mark: sender.Feed.Mark()}
+	sender.Env().SendProbe(head.Roster.Entry(159).Address, codec.Encode(&probe))
+	f.expectHead("after one probe", f.machines[159:160], 100*time.Millisecond)
 }
