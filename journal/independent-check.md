@@ -88,8 +88,25 @@ the last one that failed had 32 threads.
 Other caveats that were added, and stand: a machine that has lost its notices may believe the blocked machine; a notice that had not reached the heir by
 a retirement stays only with its holders; and an heir with a slow clock that has heard no true time can be misled about a cut-off.
 
+## The fourth pass
+
+Two failures came between the passes. The separate-hosts run at 5add145 reported P3 agree broken, on one status of a machine in its first join that had no
+head yet. That was the checker's fault, mended in bf0e0d9. And `e2e/hosts` failed once, because a killed agent's TUN device went before its lock did. 60f9ffb mends that in the product.
+
+Every run on one host was then made once at 60f9ffb, with new seeds but for the kept scenarios. The soak passed with 32 threads. One random schedule of 200 broke P6.
+The changes since 5add145 eased no test beyond bf0e0d9, which f30ba1e has since narrowed.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A machine with no roster knows only the replicas. With all of them dead or lying, its traffic waits (P6). | Seed 19404038: an exchange took 5.1 s. The lab's relay before each replica carries no datagrams, which is why the machine was still empty at 1.6 s. Repeated, 7 runs of 24. | In part, by 755d70d, which visits a prober at once: 1 run of 24 |
+| A want kept "not in the roster" as its reason after the roster had come, so an unreachable member was called revoked | That schedule with a longer lie; then 16 of the same 24 runs | 082e03b: none of 24 |
+| 60f9ffb missed `join` and `apply`, which took a dying agent for a starting one and timed out | Found by reading; shown for `join`, with `flock` in the agent's place | 3579c9c |
+
+The pass was not repeated after these fixes.
+
 ## Not fixed
 
+- A machine with no roster cannot begin an exchange until an honest replica answers or another node contacts it. P6 makes no such exception.
 - A machine obeys a stolen signer's notices if a liar keeps the removal from it, from its peer and from all that they ask in 4 s ([notices.md](notices.md)).
 
 ## Not proved
