@@ -235,7 +235,9 @@ func TestAPeerThatTheRosterHasComeToHoldIsNotCalledGone(t *testing.T) {
 	peer := f.enrol(0, "south", 1)[0]
 	f.awaitHead(peer)
 	address := peer.Status().Address
-	peer.node.Pause()
+	f.world.Partition([]*sim.Node{m.node}, []*sim.Node{peer.node}) // so that the dial hangs
+	f.replica.Pause()
+	f.world.After(3*time.Second, f.replica.Resume) // and outlasts the attempt
 	m.powerCycle()
 	if err := f.reach(m, address); !errors.Is(err, agent.ErrUnreachable) {
 		t.Errorf("got %v", err)
