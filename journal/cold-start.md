@@ -92,3 +92,17 @@ with long round trips much slower, and the rules that I sketched to widen the li
 **The aim of 8 s is missed, and what remains is processor time.** In the best run the workers spent, in CPU-seconds: reading 57, writing 51, the four seals from the genesis 44,
 handshakes 43, hashing 38 and the first snapshot 17. That is 250, or 7.8 s of 32 cores, before the scheduler, the replicas and the blocks that the first machines replay meanwhile. The prototype
 that took 2.3 ms a machine moved 640 KB and checked one seal. Ours has addresses in its roster, so 1,080 KB, and four epochs.
+
+## An empty machine with no replica: shortened, not solved
+
+Random schedule 19404038 broke P6, one in 400 that day. A machine booted with only its keys and the genesis, every replica was killed before it had a roster, and a liar
+took their place. Its exchange worked after 5.1 s, when the lie ended. The only addresses that it knew were the replicas'.
+
+| Option | Result |
+|---|---|
+| Visit the sender of a probe with the stale machine's visits, every 10 to 20 s | as it was |
+| **Visit it at once while traffic waits, one in 2.5 s at most** | Kept. Probes come at random, one in 3.75 s, so by arithmetic a quarter of such waits still pass 5 s. |
+| Parents dial a follower that has gone quiet | Not built. Every switched-off laptop would be dialled for ever. |
+| Keep a few neighbours' addresses beside the keys | Not built, and the thing to try next. It closes the case for a lost file of heads, but not for a newcomer, unless the receipt names neighbours. |
+
+The schedule is kept as `scenarios/regressions/random-19404038.json`, and can still fail.
