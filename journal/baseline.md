@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit 3285ad3, the first at which `steady.json` (40,000 machines, 300,000 updates) kept every promise on one
+The baseline is commit 3285ad3, the first at which `steady.json` (40,000 machines, 300,000 updates) kept every promise on one
 32-core host with a revocation p99 under 2 s. It already has waves, because nothing earlier got under 2 s on that host.
 
 | Host | Revocation p50 / p99 / max, ms | Memory |

@@ -105,4 +105,4 @@ took their place. Its exchange worked after 5.1 s, when the lie ended. The only 
 | Parents dial a follower that has gone quiet | Not built. Every switched-off laptop would be dialled for ever. |
 | Keep a few neighbours' addresses beside the keys | Not built, and the thing to try next. It closes the case for a lost file of heads, but not for a newcomer, unless the receipt names neighbours. |
 
-The schedule is kept as `scenarios/regressions/random-19404038.json`, and can still fail.
+The schedule is kept as `scenarios/regressions/random-19404038.json`. It failed 7 runs of 24 before the change, and 1 of 24 after.

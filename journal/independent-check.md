@@ -102,7 +102,14 @@ The changes since 5add145 eased no test beyond bf0e0d9, which f30ba1e has since 
 | A want kept "not in the roster" as its reason after the roster had come, so an unreachable member was called revoked | That schedule with a longer lie; then 16 of the same 24 runs | 082e03b: none of 24 |
 | 60f9ffb missed `join` and `apply`, which took a dying agent for a starting one and timed out | Found by reading; shown for `join`, with `flock` in the agent's place | 3579c9c |
 
-The pass was not repeated after these fixes.
+The separate-hosts run at 60f9ffb broke no promise, but showed a restarting agent's SOCKS port still in use: `Close` did not wait for its listeners. Its review also showed
+that bf0e0d9 let a joined guest without a head pass. Both were mended.
+
+## The fifth pass
+
+At 755d70d the soak, 200 small schedules, and the black-box, upgrade and separate-hosts runs were made again with new seeds, on virtual machines, and none broke a promise.
+A first batch of schedules was abandoned after 24 passes, because 12 others could not bind their ports and gave no verdict. Fuzzing, the long simulation and the schedules at 40,000
+were not repeated. A clean batch does not close the gap below, which 1 of these 600 schedules found.
 
 ## Not fixed
 

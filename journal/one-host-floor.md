@@ -54,3 +54,22 @@ The rows about pages' nodes and 64 slots were timed on 1,000 rosters in one proc
   where now they can only fork valid blocks. On separate hosts it would be slower.
 - **One threshold signature.** It needs a key ceremony at every authority change, and a seal would no longer show who signed it.
 - **AVX-512 verification.** The one Go library that we found could not be obtained, so it was not measured.
+
+## A faster processor moved more than we did
+
+For 0.3.0 we shortened the pause after a revocation (`waves.md`), stopped gossip from filling an uplink (`wan-collapse.md`), ran calls on the caller's goroutine, and kept the lab's
+workers from collecting together. On a Zen 5 host every aim but `signer-removal.json` and `tenfold.json` was then met, and our first thought was that the changes had done it.
+They had not. One run of 0.2.0 on that host also met the aims of `steady-wan.json`:
+
+| `steady-wan.json`, revocation p99 in s | Zen 3 | Zen 4 | Zen 5 |
+|---|---|---|---|
+| 0.2.0 | 10.2, 7.1, 5.4 | 2.0 | 1.03 |
+| 0.3.0 | 5.4, 5.8, 6.4 | not run | 0.85, 0.92, 0.77 |
+
+A host near its capacity turns a third more speed into several times less waiting. On Zen 3 the two versions cannot be told apart. What the changes did buy is P6,
+which held in every such run of 0.3.0, and routine updates about a second sooner.
+
+On Zen 5, `signer-removal.json` spends 54% in signatures, 14% in the rest of replay, 5% in system calls and 5% collecting. Its 200 rotations are 8 million signature checks, which
+at about 15 µs are 3.7 s of 32 cores. Only the refused options above would bring that under 2 s.
+
+`tenfold.json` would also need over 120 GB on one host for what machines hold besides their rosters, at about 370 KB each.
