@@ -108,7 +108,7 @@ that bf0e0d9 let a joined guest without a head pass. Both were mended.
 ## The fifth pass
 
 At 755d70d the soak, 200 small schedules, and the black-box, upgrade and separate-hosts runs were made again with new seeds, on virtual machines, and none broke a promise.
-A first batch of schedules was abandoned after 24 passes, because 12 others could not bind their ports and gave no verdict. Fuzzing, the long simulation and the schedules at 40,000
+A first batch of schedules was abandoned after 24 passes, because 12 others could not bind their ports and gave no verdict. Five schedules at 40,000 passed on one host. Fuzzing and the long simulation
 were not repeated. A clean batch does not close the gap below, which 1 of these 600 schedules found.
 
 ## Not fixed
