@@ -46,7 +46,9 @@ The runtime keeps a few hundred kB of ended goroutines and pooled buffers, which
 
 In one 30-minute soak afterwards (static build, `GOMAXPROCS=32`, three shared cores), the servers were level after about five minutes. From the middle third
 to the last, their resident memory changed by -0.5% to 1.3%. The run still failed the rule, on the process that holds the 500 machines: its resident memory
-rose by 7.8% and its heap goal by 5.2%. That was not traced.
+rose by 7.8% and its heap goal by 5.2%. Heap profiles later showed the cause. Over half of its live heap was WireGuard's pooled buffers, which count as live for two
+collections, and the lab set each goal at five times the live heap, so every cycle lengthened the next. A fixed goal would have hidden leaks. So a gauged worker
+now collects at Go's default, and takes about 0.7 GB where it took 5 (`independent-check.md`).
 
 Smaller memtables would save 12 MB more and were not tried, since they would flush and compact four times as often.
 
