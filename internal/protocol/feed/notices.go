@@ -30,6 +30,14 @@ func (f *Feed) Notify(n trust.Notice) error {
 	return err
 }
 
+// RestoreNotices puts back notices that this node verified and stored earlier.
+func (f *Feed) RestoreNotices(notices []trust.Notice) {
+	if len(notices) > 0 {
+		f.notices.Load(f.State(), notices)
+		f.noticesChanged()
+	}
+}
+
 // NoticesAge is the time since a notice was last news.
 func (f *Feed) NoticesAge() time.Duration { return f.env.Uptime() - f.noticedAt }
 

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,6 +13,10 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/agent/store"
 )
+
+// noticesCopyFile says who was blocked if the other file is lost, which no
+// source can be trusted to. Older programs do not keep it up, so it may lack some.
+const noticesCopyFile = "notices-copy"
 
 func noticeList(notices *[]trust.Notice) codec.Func {
 	return func(c *codec.Coder) { codec.List(c, notices, 1<<20) }
@@ -29,13 +34,19 @@ func (s *storage) SaveNotices(notices []trust.Notice) error {
 		return err
 	}
 	s.notices = notices
-	return nil
+	return store.Save(s.disk, noticesCopyFile, noticeList(&notices))
 }
 
 func (a *Agent) loadNotices() error {
+	if store.Load(a.cfg.Disk, noticesCopyFile, noticeList(&a.storage.spare)) != nil {
+		a.storage.spare = nil
+	}
 	err := store.Load(a.cfg.Disk, noticesFile, noticeList(&a.storage.notices))
 	switch missing := errors.Is(err, fs.ErrNotExist); {
-	case err == nil || missing && a.keys.notices == 0:
+	case err == nil:
+		a.keepNotices()
+		return nil
+	case missing && a.keys.notices == 0 && len(a.storage.spare) == 0:
 		return nil
 	case missing:
 		err = errors.New("the file of notices is missing")
@@ -46,6 +57,20 @@ func (a *Agent) loadNotices() error {
 	a.storage.damage = errors.Join(a.storage.damage, err)
 	a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", err)
 	return nil
+}
+
+// keepNotices follows a start that found the file whole.
+func (a *Agent) keepNotices() {
+	s := &a.storage
+	if !bytes.Equal(codec.Encode(noticeList(&s.notices)), codec.Encode(noticeList(&s.spare))) {
+		if err := store.Save(s.disk, noticesCopyFile, noticeList(&s.notices)); err != nil {
+			a.diskFailed(err)
+		}
+	}
+	// A head from before their signers were added would drop them.
+	if s.spare = nil; len(s.notices) > 0 && a.head.Height() < a.keys.floor {
+		s.spare, s.spareWhole, s.noticesLost = s.notices, true, true
+	}
 }
 
 func (a *Agent) noticesMark() uint64 {
@@ -65,6 +90,7 @@ func (a *Agent) markNotices() {
 // same again, or has had a source for a while. A source sends its notices as soon
 // as the two differ. But it may be the very machine that they blocked, so if there
 // were any, others are asked too, and the source must be in touch with the log.
+// Whatever it left out is then put back from the spare.
 func (a *Agent) awaitNotices(since time.Duration) {
 	if !a.storage.noticesLost {
 		a.markNotices()
@@ -74,12 +100,13 @@ func (a *Agent) awaitNotices(since time.Duration) {
 	source := a.relay.Source()
 	a.env.After(upkeepDelay, func() {
 		had, steady := a.keys.notices, source != nil && a.relay.Source() == source
-		same := had != 0 && had == a.noticesMark()
-		if !same && (!steady || had != 0 && !a.inTouch(source, since)) {
+		same := a.storage.spareWhole || had != 0 && had == a.noticesMark()
+		if !a.caughtUp() || !same && (!steady || had != 0 && !a.inTouch(source, since)) {
 			a.awaitNotices(since)
 			return
 		}
-		a.storage.noticesLost = false
+		a.feed.RestoreNotices(a.storage.spare)
+		a.storage.spare, a.storage.spareWhole, a.storage.noticesLost = nil, false, false
 		if err := a.saveEvidence(); err != nil {
 			a.diskFailed(err)
 		}

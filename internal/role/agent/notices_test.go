@@ -5,8 +5,11 @@ import (
 	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
+	"meshlock/internal/sim"
 )
 
 func TestC3ACutOffMachineGetsLostNoticesBackFromAPeerThatHasThem(t *testing.T) {
@@ -70,4 +73,90 @@ func TestOlderDisksNeedTheirNoticesOnlyIfTheyHaveSome(t *testing.T) {
 	if m.node.Restart(); !m.is(agent.StandingCatchingUp) {
 		t.Fatalf("status: %+v", m.Status())
 	}
+}
+
+// withholdNotices leaves each notice with the machine that is given it.
+func (f *fleet) withholdNotices() {
+	f.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		return m.Kind() != new(wire.Notices).Kind() && m.Kind() != new(wire.ExtendedNotices).Kind()
+	}
+}
+
+// The blocked machine has a new head to show, and says nothing of its notice.
+func TestAMachineThatLostItsNoticesStillBlocksItsOnlySource(t *testing.T) {
+	for name, lose := range map[string]func(*machine){
+		"missing": func(m *machine) { must(m.disk.Remove("notices")) },
+		"damaged": func(m *machine) { flip(m.disk, "notices", 0.5) },
+		"after an upgrade": func(m *machine) {
+			_ = m.disk.Remove("notices-copy")
+			m.node.Restart()
+			m.node.Crash()
+			must(m.disk.Remove("notices"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 1, 3)
+			thief, peer, m := f.machines[0], f.machines[1], f.machines[2]
+			f.awaitHead(f.machines...)
+			f.withholdNotices()
+			must(m.Notify(f.noticeOf(0, thief)))
+			m.node.Crash()
+			lose(m)
+			must(m.disk.SyncDir())
+			f.churn(1)
+			f.awaitHead(thief, peer)
+			f.replica.PowerOff()
+			peer.node.Crash()
+
+			for range 2 {
+				m.powerCycle()
+				f.awaitHead(m)
+				f.mute(m, thief)
+			}
+			peer.node.Restart()
+			f.talk(m, peer)
+		})
+	}
+}
+
+func TestALostNoticeThatTheLogHasSettledLocksNobodyOut(t *testing.T) {
+	for _, files := range [][]string{{"notices"}, {"notices", "notices-copy"}} {
+		f := newFleet(t, 1, 3)
+		peer, thief, m := f.machines[0], f.machines[1], f.machines[2]
+		f.awaitHead(f.machines...)
+		must(m.Notify(f.noticeOf(0, thief)))
+		m.node.Crash()
+		for _, file := range files {
+			must(m.disk.Remove(file))
+		}
+		f.commit(f.net.Revoke(0, thief.keys))
+		f.awaitHead(peer)
+		f.replica.PowerOff()
+		m.node.Restart()
+		f.awaitHead(m)
+		if f.talk(m, peer); m.Status().Notices != 0 {
+			t.Fatalf("without %v: %+v", files, m.Status())
+		}
+	}
+}
+
+// At the genesis, the notice's signer is not known yet.
+func TestAMachineThatLostItsHeadsKeepsItsNotices(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	thief, m := f.machines[0], f.machines[1]
+	f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, f.net.NewSigner()) }))
+	f.awaitHead(f.machines...)
+	f.withholdNotices()
+	must(m.Notify(f.noticeOf(4, thief)))
+	m.node.Crash()
+	must(m.disk.Remove("heads"))
+	must(m.disk.SyncDir())
+	m.reported = 0
+	f.world.Isolate(m.node)
+	m.node.Restart()
+	f.world.Run(5 * time.Second)
+	m.powerCycle()
+	f.world.Heal()
+	f.awaitHead(m)
+	f.mute(m, thief)
 }

@@ -26,6 +26,9 @@ type storage struct {
 	disk    disk.Disk
 	pin     trust.Pin
 	notices []trust.Notice
+	// spare is what the disk still has of lost notices. spareWhole says that it is all of them.
+	spare      []trust.Notice
+	spareWhole bool
 
 	noticesLost bool
 	keysUnsaved bool
