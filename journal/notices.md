@@ -39,11 +39,32 @@ It stayed on the nodes that had it, but no other would accept it, and nobody sub
 - **Every holder approves at the retirement.** A thief with the coordinator shows each a different set, and gets three budgets.
 - **The heir takes them over.** Chosen. It is one signer's view, and fixed once the key is removed.
 
+That lost a notice that other signers held and the heir did not. Holders cannot simply propose its revocation, for their approvals would merge into the
+three budgets above. So each mails the heir the notice with its own signature, and the heir counts what it has taken over against what was left of the issuer's budget.
+A leaked key is of no use without a current signer's, and with one it gains that remainder once. An heir that loses its disk forgets the count.
+
+A notice that only machines or replicas hold is still not sealed, and no design can seal it. The heir would see the same bytes if the key had leaked after its retirement
+and the thief had shown them through any machine. Nor can a retirement wait for every machine, since a cut-off depot would then keep a key trusted.
+
 ## A missing file
 
 Older disks lack `notices` if they never held any, so its absence alone says nothing. A new field in `keys` would make that file unreadable
 after a downgrade, so the mark is in its record's unused height. It is a digest, not a flag, because the first source to answer may
 be the blocked machine, and the digest lets a cut-off machine tell when it has everything back.
+
+A digest cannot say who was blocked, though. Once the sets differed, a blocked machine with one new head to show was let in.
+
+| Option | Why not |
+|---|---|
+| Wait for the same digest, or for a replica | A notice that was settled meanwhile never comes back, so a cut-off machine is locked out. And notices are for when the replicas lie. |
+| Want a second source | A depot of two is locked out, and the second may have heard only the first. |
+| Put the notices in `keys` | Older programs reject any more bytes there. A filter in the mark's 64 bits would refuse honest peers. |
+| **A second file** | Chosen. It is put back when the wait ends, whatever the source said. |
+
+If both files are lost, nothing can be done. A machine whose only source shows a new head sees the same whether that source is honest and the lost notice settled,
+or the source is the blocked machine and silent about it. Refusing the second refuses the first, against P6.
+
+The tests showed a second loss. A machine without its `heads` judged its notices at the genesis, and dropped those of signers added since. They now wait until it has caught up.
 
 ## Details that came out of writing the tests
 

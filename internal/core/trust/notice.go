@@ -174,7 +174,12 @@ func (n *Notice) check(v *Verifier, s *State) error {
 	case authority.Active(n.Signer) == nil:
 		return ErrNotSigner
 	}
-	key, plain := authority.Signers[n.Signer].SigningKey, n.Plain()
+	return n.checkSignatures(v, s)
+}
+
+// checkSignatures verifies a lone revocation by a current or a removed signer.
+func (n *Notice) checkSignatures(v *Verifier, s *State) error {
+	key, plain := s.Authority().Signers[n.Signer].SigningKey, n.Plain()
 	if !v.Verify(key, plain.Statement(s.Network), n.Signature) || n.Extended() && !v.Verify(key, n.Statement(s.Network), n.Dating) {
 		return ErrBadSignature
 	}

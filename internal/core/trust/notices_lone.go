@@ -137,3 +137,13 @@ func (set *Notices) Revocation(network Hash, id SignerID, signingKey PrivateKey,
 	}
 	return NewRevokeNotice(network, id, signingKey, target).Date(network, signingKey, round, issued)
 }
+
+// Inheritable reports whether a notice is a retired signer's, unsettled and not pardoned,
+// and returns what was left of that signer's budget. It may have been signed since the retirement.
+func (set *Notices) Inheritable(v *Verifier, s *State, n *Notice) (budget int, ok bool) {
+	if n.Kind != NoticeRevoke || len(n.Targets) != 1 || !n.open(s) || s.Authority().Active(n.Signer) != nil ||
+		set.outdone(n) || n.checkSignatures(v, s) != nil {
+		return 0, false
+	}
+	return s.Authority().budget(s.Summary.Tallies[n.Signer]), true
+}

@@ -14,6 +14,9 @@ const (
 	kindHoldings
 	kindDrained
 	kindPresent
+	kindBequest
+	kindAskTime
+	kindToldTime
 )
 
 const (
@@ -31,6 +34,9 @@ func init() {
 	define[Holdings](trust.MaxBody)
 	define[Drained](16)
 	define[Present](len(trust.Signature{}))
+	define[Bequest](512)
+	define[AskTime](len(trust.Hash{}))
+	define[ToldTime](128)
 }
 
 // Mail is a message from one signer to others. A replica forwards it unchanged,
@@ -101,3 +107,59 @@ func (*Present) Kind() Kind { return kindPresent }
 
 // Code implements codec.Value.
 func (m *Present) Code(c *codec.Coder) { m.Signature.Code(c) }
+
+// A Bequest gives an heir a retired signer's lone notice. With its sealing key, the
+// sender signs that it verified the notice before the retirement.
+type Bequest struct {
+	Notice    trust.Notice
+	Signature trust.Signature
+}
+
+// Kind implements Message.
+func (*Bequest) Kind() Kind { return kindBequest }
+
+// Code implements codec.Value.
+func (m *Bequest) Code(c *codec.Coder) {
+	m.Notice.Code(c)
+	m.Signature.Code(c)
+}
+
+// Statement is what the sender signs.
+func (m *Bequest) Statement(network trust.Hash) trust.Statement {
+	return trust.NewStatement("bequest", network, new(m.Notice.ID()))
+}
+
+// AskTime asks every signer for a ToldTime.
+type AskTime struct{ Nonce trust.Hash }
+
+// Kind implements Message.
+func (*AskTime) Kind() Kind { return kindAskTime }
+
+// Code implements codec.Value.
+func (m *AskTime) Code(c *codec.Coder) { m.Nonce.Code(c) }
+
+// ToldTime is a signer's clock, in Unix milliseconds, signed by its sealing key.
+type ToldTime struct {
+	Nonce     trust.Hash
+	Time      uint64
+	Signature trust.Signature
+}
+
+// Kind implements Message.
+func (*ToldTime) Kind() Kind { return kindToldTime }
+
+// Code implements codec.Value.
+func (m *ToldTime) Code(c *codec.Coder) {
+	m.codeSigned(c)
+	m.Signature.Code(c)
+}
+
+func (m *ToldTime) codeSigned(c *codec.Coder) {
+	m.Nonce.Code(c)
+	codec.Uint(c, &m.Time)
+}
+
+// Statement is what the sender signs.
+func (m *ToldTime) Statement(network trust.Hash) trust.Statement {
+	return trust.NewStatement("time", network, codec.Func(m.codeSigned))
+}

@@ -65,11 +65,16 @@ func (s *Signer) noteArrival(applied []trust.Applied) {
 	last := &applied[len(applied)-1].Header
 	now := s.heardTime(last.Time)
 	s.noteLate(applied, now)
-	if slices.ContainsFunc(s.state().Summary.Tallies, func(t trust.Tally) bool { return t.LastVouch >= applied[0].Header.Height }) {
+	if first := applied[0].Header.Height; s.vouchedSince(first) {
+		s.timeVouches(first)
 		var batch kv.Batch
 		batch.Set(arrivalKey(last.Height), binary.BigEndian.AppendUint64(nil, uint64(max(now.UnixMilli(), 0))))
 		_ = s.fatal(s.cfg.DB.WriteUnsynced(&batch)) // a lost row only moves a cut-off back
 	}
+}
+
+func (s *Signer) vouchedSince(height uint64) bool {
+	return slices.ContainsFunc(s.state().Summary.Tallies, func(t trust.Tally) bool { return t.LastVouch >= height })
 }
 
 // noteLate keeps the height of the first late block in each minute.
@@ -101,7 +106,10 @@ func (s *Signer) heldAt(t time.Time) (uint64, error) {
 	if err := s.fatal(err); err != nil {
 		return 0, err
 	}
-	return height, s.checkDates(height, t)
+	if err := s.checkDates(height, t); err != nil {
+		return 0, err
+	}
+	return s.timedBefore(height, t)
 }
 
 // checkDates refuses a height that was found from a time, if a block up to it came late and after that time.
@@ -114,7 +122,11 @@ func (s *Signer) checkDates(height uint64, t time.Time) error {
 		return false
 	})
 	if s.fatal(err) == nil && first <= height {
-		return fmt.Errorf("%w: they begin at height %d; use a signer that was running then, or give a height below that", ErrLateBlocks, first)
+		return lateFrom(first)
 	}
 	return err
+}
+
+func lateFrom(height uint64) error {
+	return fmt.Errorf("%w: they begin at height %d; use a signer that was running then, or give a height below that", ErrLateBlocks, height)
 }

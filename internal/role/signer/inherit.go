@@ -40,6 +40,9 @@ func (s *Signer) inherit(id trust.SignerID) {
 			}
 		} else if heir := currentHeir(authority, issuer); heir != issuer {
 			for _, target := range blocked {
+				if heir == id {
+					s.noteInherited(issuer, target)
+				}
 				if heir != id || !s.takeOver(id, target) {
 					s.backRevocation(id, heir, target)
 				}

@@ -75,6 +75,7 @@ type Signer struct {
 	owesDrained bool
 	inheriting  bool // a pass over the notices is posted
 	lead        lead
+	timing      timing
 	presence    presence
 	postage     map[route]*rate.Limiter
 	visits      visits
@@ -98,7 +99,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.loadTokens, s.loadProposals, s.startVoting} {
+	for _, start := range []func() error{s.loadTokens, s.loadProposals, s.startVoting, s.startTiming} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -106,6 +107,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	node.Every(env, holdingsInterval*3/4, holdingsInterval*5/4, func() {
 		s.renewNonce()
 		s.broadcast(s.holdings())
+		s.bequeath()
 	})
 	node.Every(env, visitInterval*3/4, visitInterval*5/4, s.routineVisit)
 	return s, nil

@@ -20,6 +20,9 @@ const (
 	latePrefix     = "Sl" // by minute: the first block that came long after its date
 	cutOffPrefix   = "Sc" // by signer: the cut-off of a removal that was voided
 	arrivalPrefix  = "Sa" // by height: when the signer came to hold a vouch
+	timedPrefix    = "Sq" // by the other signers' time, then height: vouches from that height had come
+	timedKey       = "Sh" // the height up to which vouches have those rows
+	bequestPrefix  = "Si" // by retired signer and machine: a notice that was taken over
 )
 
 func rowKey(prefix string, id [32]byte) []byte { return append([]byte(prefix), id[:]...) }

@@ -1,0 +1,216 @@
+package signer
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A signer's clock may be slow, and a hijacked coordinator can be as slow. So once a vouch has
+// come, the signer asks the others the time, with a fresh nonce. The vouch came before their
+// answers, and a coordinator that holds those up can only make it seem later.
+const (
+	// askEvery is the pause before a question is repeated, and between new ones after askBurst.
+	askEvery = time.Second
+	askBurst = 8
+	// agreeWithin is how close two clocks must be for a question to end before its first repeat.
+	agreeWithin = time.Second
+)
+
+// ErrUntimed means that a cut-off cannot be found from a time, for want of the other signers' clocks.
+var ErrUntimed = errors.New("too few other signers have told this one the time since vouches reached it")
+
+type timing struct {
+	// asked are the vouches that the open question is for, and next those that came since.
+	asked, next *untimed
+	nonce       trust.Hash
+	answers     map[trust.SignerID]uint64
+	repeated    bool
+	timer       node.Timer
+	allowance   *rate.Limiter
+}
+
+// untimed is a run of blocks that holds vouches.
+type untimed struct {
+	first, last uint64
+	// overdue is the uptime after which a cut-off is refused, rather than moved back before them.
+	overdue time.Duration
+}
+
+// startTiming leaves what an older program stored to that program's record.
+func (s *Signer) startTiming() error {
+	s.timing.allowance = rate.NewLimiter(rate.Every(askEvery), askBurst)
+	row, err := s.cfg.DB.Get([]byte(timedKey))
+	if errors.Is(err, kv.ErrNotFound) {
+		var batch kv.Batch
+		batch.Set([]byte(timedKey), binary.BigEndian.AppendUint64(nil, s.state().Height()))
+		return s.cfg.DB.Write(&batch)
+	}
+	var timed uint64
+	if len(row) == 8 {
+		timed = binary.BigEndian.Uint64(row)
+	}
+	if err == nil && s.vouchedSince(timed+1) {
+		s.timing.next = &untimed{first: timed + 1, last: s.state().Height()}
+		s.askTime()
+	}
+	return err
+}
+
+// timeVouches follows new blocks, from a height up to the head, that hold a vouch.
+func (s *Signer) timeVouches(first uint64) {
+	t := &s.timing
+	t.next = cmp.Or(t.next, &untimed{first: first, overdue: s.env.Uptime() + lateAfter})
+	if t.next.last = s.state().Height(); t.asked == nil {
+		s.askTime()
+	}
+}
+
+// askTime repeats the open question, or opens the next if one is due.
+func (s *Signer) askTime() {
+	t := &s.timing
+	if t.timer != nil {
+		t.timer.Stop()
+	}
+	if t.asked == nil && t.next == nil {
+		return
+	}
+	t.timer = s.env.After(askEvery, func() {
+		if t.repeated = true; t.asked == nil || !s.concludeTiming() {
+			s.askTime()
+		}
+	})
+	id, err := s.id()
+	if err != nil {
+		return // nobody would answer
+	}
+	if t.asked == nil {
+		if !t.allowance.AllowN(time.Unix(0, 0).Add(s.env.Uptime()), 1) {
+			return
+		}
+		t.asked, t.next, t.repeated = t.next, nil, false
+		t.nonce, t.answers = trust.GenerateKey(s.env.Entropy()).Seed(), map[trust.SignerID]uint64{}
+	}
+	// Each copy costs every signer a signature, so only a repeat goes through all the replicas.
+	if links, ask := s.client.Links(), (&wire.AskTime{Nonce: t.nonce}); t.repeated || len(links) == 0 {
+		s.broadcast(ask)
+	} else {
+		s.mail(links[int(t.nonce[0])%len(links)], trust.PublicKey{}, ask)
+	}
+	s.receiveTime(id, s.tellTime(t.nonce))
+}
+
+func (s *Signer) tellTime(nonce trust.Hash) *wire.ToldTime {
+	m := &wire.ToldTime{Nonce: nonce, Time: uint64(max(s.env.Now().UnixMilli(), 0))}
+	m.Signature = s.cfg.Sealing.Sign(m.Statement(s.state().Network))
+	return m
+}
+
+// receiveTime keeps each signer's earliest answer.
+func (s *Signer) receiveTime(sender trust.SignerID, m *wire.ToldTime) {
+	t, state := &s.timing, s.state()
+	if known, ok := t.answers[sender]; t.asked == nil || m.Nonce != t.nonce || ok && known <= m.Time {
+		return
+	}
+	if state.Authority().CheckVote(s.verifier, m.Statement(state.Network), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
+		t.answers[sender] = m.Time
+		s.concludeTiming()
+	}
+}
+
+// concludeTiming records the open question's result, if it has one.
+func (s *Signer) concludeTiming() bool {
+	t := &s.timing
+	id, err := s.id()
+	if err != nil {
+		return false
+	}
+	margin := agreeWithin
+	if t.repeated {
+		margin = mostLead
+	}
+	at, ok := agreedTime(s.state().Authority(), id, t.answers, margin)
+	if !ok {
+		return false
+	}
+	var batch kv.Batch
+	batch.Set(binary.BigEndian.AppendUint64(timedFrom(at), t.asked.first), []byte{1})
+	batch.Set([]byte(timedKey), binary.BigEndian.AppendUint64(nil, t.asked.last))
+	_ = s.fatal(s.cfg.DB.WriteUnsynced(&batch)) // if it is lost, the next start asks again
+	t.asked = nil
+	s.askTime()
+	return true
+}
+
+// agreedTime needs a quorum's answers. It returns the earliest time that is no earlier than
+// those of more other signers than may lie. So that one fast clock cannot give it, a second
+// must be within the margin.
+func agreedTime(authority *trust.Authority, own trust.SignerID, answers map[trust.SignerID]uint64, margin time.Duration) (uint64, bool) {
+	ids, votes := slices.Collect(maps.Keys(answers)), 0
+	for _, id := range ids {
+		votes += authority.Weight(id)
+	}
+	if votes < authority.Quorum() {
+		return 0, false
+	}
+	slices.SortFunc(ids, func(a, b trust.SignerID) int { return cmp.Or(cmp.Compare(answers[a], answers[b]), cmp.Compare(a, b)) })
+	last, others := len(ids)-1, 0
+	for i, id := range ids[:last] {
+		if id != own {
+			others += authority.Weight(id)
+		}
+		if others > authority.Tolerance() {
+			return answers[ids[i]], true
+		}
+	}
+	at := answers[ids[last]]
+	return at, last == 0 || at-answers[ids[last-1]] <= uint64(margin.Milliseconds())
+}
+
+func timedFrom(unixMilli uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(timedPrefix), unixMilli)
+}
+
+// timedBefore lowers a height until the other signers' clocks show that each
+// vouch up to it came before a time. It refuses if that may be far too low.
+func (s *Signer) timedBefore(height uint64, t time.Time) (uint64, error) {
+	first, at, from := height+1, uint64(0), timedFrom(uint64(max(t.UnixMilli(), 0)))
+	err := s.cfg.DB.Scan(from, kv.PrefixEnd([]byte(timedPrefix)), func(key, _ []byte) bool {
+		if len(key) == len(from)+8 && binary.BigEndian.Uint64(key[len(from):]) < first {
+			first, at = binary.BigEndian.Uint64(key[len(from):]), binary.BigEndian.Uint64(key[len(timedPrefix):])
+		}
+		return true
+	})
+	if err := s.fatal(err); err != nil {
+		return 0, err
+	}
+	if first <= height {
+		block, err := s.ledger.Block(first)
+		if err := s.fatal(err); err != nil {
+			return 0, err
+		}
+		if at > block.Header.Time+uint64(lateAfter.Milliseconds()) {
+			return 0, lateFrom(first)
+		}
+		return first - 1, nil
+	}
+	switch open := cmp.Or(s.timing.asked, s.timing.next); {
+	case open == nil || open.first > height:
+		return height, nil
+	case s.env.Uptime() < open.overdue:
+		return open.first - 1, nil
+	default:
+		return 0, fmt.Errorf("%w: they begin at height %d; use another signer, or give a height", ErrUntimed, open.first)
+	}
+}
