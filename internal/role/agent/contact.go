@@ -50,6 +50,8 @@ type contact struct {
 	open, greeted, admitted bool
 	theirs                  *wire.Hello
 	hellos                  int
+	// switchedAt is the height at which this machine's credential last changed during the contact.
+	switchedAt uint64
 	// objection is this side's latest reason to refuse, and told says that it
 	// was sent. turnedAway is the other side's, and heeded says that it was acted on.
 	objection    error
@@ -87,7 +89,7 @@ func (c *contact) startOver() {
 	if c.want != nil {
 		c.theirs, c.turnedAway = nil, nil
 	}
-	c.greeted, c.admitted, c.told = false, false, false
+	c.greeted, c.admitted, c.told, c.switchedAt = false, false, false, c.agent.head.Height()
 	c.keepForExchange()
 	c.agent.env.Post(func() { c.agent.feed.Bring(c.link) }) // once the head is stored
 }
@@ -253,6 +255,11 @@ func (c *contact) judge() {
 	a.notePlace(credential, c.theirs.Address)
 	if c.want != nil || a.denied() == nil { // a dialler that holds the same notice has not let this machine in
 		a.reached(peer)
+	}
+	if c.want != nil && c.theirs.Height < c.switchedAt {
+		// They answered an earlier greeting, and need this link to follow the switch.
+		c.keepUntil = max(c.keepUntil, a.env.Uptime()+c.dialTime)
+		a.env.Post(func() { a.feed.Bring(c.link) })
 	}
 	if c.keepForExchange(); c.want != nil && c.open && c.theirs.Height == a.head.Height() && c.dialTime < slowDial {
 		c.close(nil)

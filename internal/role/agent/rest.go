@@ -38,8 +38,8 @@ func (r *keyRest) switched(now time.Duration, hadPeers bool) {
 }
 
 // room is how long a run can last without making an exchange late that it interrupts.
-// That takes up to six dials' time: the start, the last rotation, and a whole second try.
-func (r *keyRest) room() time.Duration { return min(longestRun, wantLimit-6*r.dialTime) }
+// That takes up to seven dials' time: the start, the last rotation, and a whole second try.
+func (r *keyRest) room() time.Duration { return min(longestRun, wantLimit-7*r.dialTime) }
 
 func (r *keyRest) dialled(now, took time.Duration) {
 	r.dialTime = max(took, r.dialTime/2)

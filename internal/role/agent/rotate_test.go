@@ -175,33 +175,40 @@ func TestJumpingClockCostsOneRotationADay(t *testing.T) {
 // A real tunnel needs the same two keys at both ends for two round trips: a
 // handshake, and a packet with its reply.
 func TestRotatingWithoutPauseAcrossAWANLocksNobodyOut(t *testing.T) {
-	for seed := uint64(30); seed < 42; seed++ { // in 41, a switch crosses the peer hanging up
-		f := newFleet(t, seed, 1)
-		m, peer := f.machines[0], f.enrol(0, "south", 1)[0]
-		delay := time.Duration(1+seed/2%6) * 30 * time.Millisecond
-		f.world.Network = sim.Network{Delay: delay}
-		var again func(agent.Rotation, error)
-		again = func(agent.Rotation, error) { m.Rotate(again) }
-		m.Rotate(again)
-		from, to := m, peer
-		if seed%2 == 1 {
-			from, to = peer, m
-		}
-		for range 10 {
-			f.world.Run(time.Duration(f.world.Rand().Int64N(int64(3 * time.Second))))
-			key, since := m.tunnel.key, f.world.Elapsed()
-			f.await(5*time.Second, fmt.Sprint("an exchange at a delay of ", delay), func() bool {
-				if !f.send(from, to) || m.tunnel.key != key {
-					key, since = m.tunnel.key, f.world.Elapsed()
-				}
-				return f.world.Elapsed()-since >= 4*delay
-			})
-			m.tunnel.events.Idle(peer.Status().Address)
-			peer.tunnel.events.Idle(m.Status().Address)
-		}
-		if generation := m.Status().Credential.Generation; generation < 10 {
-			t.Errorf("seed %d: only %d rotations", seed, generation)
-		}
+	for seed := uint64(30); seed < 90; seed++ {
+		rotateWithoutPause(t, seed, time.Duration(1+seed/2%6)*30*time.Millisecond)
+	}
+	for seed := uint64(3040); seed < 3060; seed++ { // here a run of rotations only just fits
+		rotateWithoutPause(t, seed, time.Duration(21+seed/2%2)*10*time.Millisecond)
+	}
+}
+
+func rotateWithoutPause(t *testing.T, seed uint64, delay time.Duration) {
+	t.Helper()
+	f := newFleet(t, seed, 1)
+	m, peer := f.machines[0], f.enrol(0, "south", 1)[0]
+	f.world.Network = sim.Network{Delay: delay}
+	var again func(agent.Rotation, error)
+	again = func(agent.Rotation, error) { m.Rotate(again) }
+	m.Rotate(again)
+	from, to := m, peer
+	if seed%2 == 1 {
+		from, to = peer, m
+	}
+	for range 10 {
+		f.world.Run(time.Duration(f.world.Rand().Int64N(int64(3 * time.Second))))
+		key, since := m.tunnel.key, f.world.Elapsed()
+		f.await(5*time.Second, fmt.Sprint("an exchange at a delay of ", delay), func() bool {
+			if !f.send(from, to) || m.tunnel.key != key {
+				key, since = m.tunnel.key, f.world.Elapsed()
+			}
+			return f.world.Elapsed()-since >= 4*delay
+		})
+		m.tunnel.events.Idle(peer.Status().Address)
+		peer.tunnel.events.Idle(m.Status().Address)
+	}
+	if generation := m.Status().Credential.Generation; generation < 10 {
+		t.Errorf("seed %d: only %d rotations", seed, generation)
 	}
 }
 
