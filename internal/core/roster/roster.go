@@ -70,16 +70,27 @@ func (r Roster) Entry(slot uint32) Entry {
 	return r.shelves[slot/shelfSlots].entry(slot % shelfSlots)
 }
 
-// Members yields the occupied slots of a depot, lowest first.
-func (r Roster) Members(depot Depot) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
+// Depots yields each occupied slot with its depot, lowest slot first.
+func (r Roster) Depots() iter.Seq2[uint32, Depot] {
+	return func(yield func(uint32, Depot) bool) {
 		var room [MaxPageBytes]byte
 		for index := range r.Pages() {
 			page := r.page(index, room[:0])
 			for slot := index * PageSlots; slot < (index+1)*PageSlots; slot++ {
-				if depotOf(cell(page, slot)) == depot && !yield(slot) {
+				if depot := depotOf(cell(page, slot)); depot != 0 && !yield(slot, depot) {
 					return
 				}
+			}
+		}
+	}
+}
+
+// Members yields the occupied slots of a depot, lowest first.
+func (r Roster) Members(depot Depot) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for slot, its := range r.Depots() {
+			if its == depot && !yield(slot) {
+				return
 			}
 		}
 	}

@@ -68,7 +68,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	f.freshAt, f.beacon = f.env.Uptime(), nil
 	if from != nil {
 		from.delivered++
-		from.brought, from.failures = next.Height(), 0
+		from.brought, from.failures = [2]uint64{from.brought[1], next.Height()}, 0
 	}
 	settled := f.notices.Prune(next)
 	f.announce(from, applied)

@@ -9,6 +9,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -109,9 +110,9 @@ type peer struct {
 	since, heard, sent time.Duration
 	introduced         bool
 	patient            bool
-	// delivered counts the heads that came from it first, and brought is the height of the last.
+	// delivered counts the heads that came from it first, and brought holds the heights of the last two.
 	delivered int
-	brought   uint64
+	brought   [2]uint64
 	// pushed is the last height that it sent unasked, news or not.
 	pushed uint64
 	// told and witnessed keep us from repeating ourselves.
@@ -216,10 +217,11 @@ func (f *Feed) Activity(link node.Link) (silence time.Duration, delivered int, b
 	return f.env.Uptime() - p.heard, p.delivered, p.asked || p.serving || p.waiting != nil
 }
 
-// KeepsUp reports whether a source has pushed the last head that another link brought first, or a later one.
+// KeepsUp reports whether a source has pushed the heads that another link brought first. The last of
+// several may still be on its way, or a look that fell in step with the heads would never see the source catch up.
 func (f *Feed) KeepsUp(source, other node.Link) bool {
 	s, o := f.byLink[source], f.byLink[other]
-	return s != nil && o != nil && s.pushed >= o.brought
+	return s != nil && o != nil && s.pushed >= cmp.Or(o.brought[0], o.brought[1])
 }
 
 // Followers returns the number of links that this node pushes to.

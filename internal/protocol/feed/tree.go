@@ -90,10 +90,8 @@ func (f *Feed) sourcesFor(asker uint32, depot roster.Depot) wire.Sources {
 	table := f.State().Roster
 	if f.depots == nil {
 		f.depots = map[roster.Depot][]uint32{}
-		for slot := range table.Slots() {
-			if entry := table.Entry(slot); entry.Occupied() {
-				f.depots[entry.Depot] = append(f.depots[entry.Depot], slot)
-			}
+		for slot, its := range table.Depots() {
+			f.depots[its] = append(f.depots[its], slot)
 		}
 		f.env.After(depotsLife, func() { f.depots = nil })
 	}

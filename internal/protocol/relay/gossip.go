@@ -48,9 +48,9 @@ type gossip struct {
 	// stranger last claimed a higher head from an address that the roster does not give it.
 	// It may have joined or moved since, like every other machine that has more.
 	stranger netip.AddrPort
-	// hurryDue is the earliest time for hurry's next visit.
-	hurryDue time.Duration
-	stopped  bool
+	// hurryDue and neighboursDue are the earliest times for hurry's next visit, and to probe the neighbours again.
+	hurryDue, neighboursDue time.Duration
+	stopped                 bool
 }
 
 // A lead is a machine that claimed to have more. Its timer is nil once it is being visited.
@@ -76,7 +76,10 @@ func (g *gossip) tick() {
 	g.timer = g.env.After(node.Jitter(g.env, probeEvery, 2*probeEvery), g.tick)
 	if partner, ok := g.partner(); ok {
 		g.probe(partner, false)
+	} else if !g.feed.Jumping() {
+		g.askNeighbours()
 	}
+	g.reviewWards()
 	stale := g.feed.Stale() || g.feed.State().Height() == 0 && !g.main.promising()
 	if now := g.env.Uptime(); now >= g.visitDue && (stale || g.crowded) {
 		g.visitDue = now + node.Jitter(g.env, staleVisitEvery, 2*staleVisitEvery)
@@ -105,7 +108,7 @@ func (g *gossip) lookElsewhere(stale bool) {
 	g.stranger, g.crowded = netip.AddrPort{}, false
 	partner, found := g.partner()
 	if found {
-		visit(g.env, g.feed, candidate{address: partner.String()}, nil)
+		g.visitBeside(candidate{address: partner.String()}, nil)
 	}
 	current := g.main.current
 	if !found && current == nil && g.main.redirects == 0 {
@@ -116,12 +119,21 @@ func (g *gossip) lookElsewhere(stale bool) {
 	}
 }
 
-// hurry visits the stranger at once for a machine that has traffic waiting and no
-// roster. With the replicas down, a probe's source is the only address that it can learn.
+// askNeighbours is for a machine that has lost its roster. Their answers call it.
+func (g *gossip) askNeighbours() {
+	if now := g.env.Uptime(); g.feed.State().Height() == 0 && now >= g.neighboursDue {
+		g.neighboursDue = now + callEvery
+		for _, neighbour := range g.config.Neighbours {
+			g.probe(neighbour, false)
+		}
+	}
+}
+
+// hurry visits the stranger at once for a machine that has traffic waiting and no roster.
 func (g *gossip) hurry() {
 	if now := g.env.Uptime(); g.hurrying && g.stranger.IsValid() && now >= g.hurryDue {
 		g.hurryDue = now + probeEvery
-		visit(g.env, g.feed, candidate{address: g.stranger.String()}, nil)
+		g.visitBeside(candidate{address: g.stranger.String()}, nil)
 	}
 }
 
@@ -144,10 +156,15 @@ func (g *gossip) onProbe(from netip.AddrPort, datagram []byte) {
 	sender := state.Roster.Entry(probe.Slot)
 	if sender.Address != from && probe.Height > state.Height() {
 		g.stranger = from
-		g.hurry()
+		if g.hurry(); probe.Answer && state.Height() == 0 {
+			g.answerCall(from)
+		}
 	}
 	if !sender.Occupied() || probe.Slot == g.config.Slot {
 		return
+	}
+	if probe.Answer && sender.Depot == g.depot {
+		g.calledBy(probe.Slot)
 	}
 	own, now := g.feed.Released(), g.env.Uptime()
 	if probe.Height < own.Height && !probe.Answer && now-g.answeredAt >= answerEvery {

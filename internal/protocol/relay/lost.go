@@ -67,6 +67,13 @@ func (s *source) probe(a *attempt) {
 
 func (s *source) awaitsPlace() bool { return s.probed != nil && s.current == nil && !s.stopped }
 
+// headsFor reports whether the machine follows or dials an address, or waits for its turn to dial its parents.
+func (s *source) headsFor(address string) bool {
+	return s.staggered() || s.current != nil && s.current.address == address || s.dials(address)
+}
+
+func (s *source) staggered() bool { return s.redirects == 1 && s.relay.env.Uptime() < s.staggeredUntil }
+
 func (s *source) knock(a *attempt) {
 	s.knocked = a
 	s.relay.env.Knock(a.address, func(listening bool) {

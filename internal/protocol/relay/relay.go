@@ -8,6 +8,7 @@
 package relay
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type Config struct {
 	// Coordinators are tried besides those of the head, which may be too old
 	// to know where the replicas are now.
 	Coordinators []trust.Coordinator
+	// Neighbours are machines that it knew of when it last had a roster.
+	Neighbours []netip.AddrPort
 	// Handler, if set, gets the messages on source links that are not the feed's.
 	Handler func(link node.Link, message wire.Message)
 }
@@ -45,6 +48,7 @@ type Relay struct {
 	// by side, so that each covers for the other's replica.
 	main, side *source
 	gossip     *gossip
+	rollCall   rollCall
 	rankCheck  node.Timer
 	hurrying   bool
 	hurryUntil time.Duration
@@ -57,6 +61,7 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r.gossip = startGossip(r)
 	r.main.search()
 	r.side.search()
+	r.startRollCall()
 	f.Watch(r.advanced)
 	return r
 }
@@ -66,17 +71,19 @@ func (r *Relay) Stop() {
 	r.main.stop()
 	r.side.stop()
 	r.gossip.stop()
+	r.rollCall.stop()
 }
 
 // hurryFor is how long replicas that are down are tried again after a call of Hurry.
 const hurryFor = 2 * time.Second
 
 // Hurry is for a machine that has traffic waiting and no roster. Its depot may
-// be as empty as it is, so it also fetches one from a replica, or from a machine that probes it.
+// be as empty as it is, so it also fetches one from a replica, a neighbour, or a machine that probes it.
 func (r *Relay) Hurry() {
 	if r.hurryUntil = r.env.Uptime() + hurryFor; !r.hurrying {
 		r.keepHurrying()
 	}
+	r.gossip.askNeighbours()
 	r.gossip.hurry()
 }
 
@@ -118,6 +125,9 @@ func (r *Relay) Source() node.Link {
 
 // advanced moves on from a source that the roster no longer puts there.
 func (r *Relay) advanced() {
+	if r.rollCall.empty {
+		r.beginCalling()
+	}
 	table := r.feed.State().Roster
 	if current := r.main.current; current != nil && current.fromRoster && table.Entry(current.slot).Depot != r.depot {
 		current.fromRoster = false

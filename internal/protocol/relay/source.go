@@ -136,7 +136,7 @@ func (s *source) tryNext() {
 		s.probe(a)
 	case a.knock:
 		s.knock(a)
-	case !slices.ContainsFunc(s.attempts, func(other *attempt) bool { return other.address == a.address }):
+	case !s.dials(a.address):
 		s.dial(a)
 	}
 	hedge := s.hedge()
@@ -144,6 +144,10 @@ func (s *source) tryNext() {
 		hedge = probeTimeout
 	}
 	s.after(node.Jitter(s.relay.env, hedge, 2*hedge), s.tryNext)
+}
+
+func (s *source) dials(address string) bool {
+	return slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.address == address })
 }
 
 func (s *source) dial(a *attempt) {
@@ -170,7 +174,7 @@ func (s *source) hedge() time.Duration {
 // promising reports whether a first roster may be on its way from the source.
 func (s *source) promising() bool {
 	if s.current == nil {
-		return len(s.attempts) > 0 || s.redirects == 1 && s.relay.env.Uptime() < s.staggeredUntil
+		return len(s.attempts) > 0 || s.staggered()
 	}
 	_, _, busy := s.relay.feed.Activity(s.current.link)
 	return busy || s.relay.env.Uptime()-s.settledAt < max(emptyVisitAfter, 3*s.slowness)

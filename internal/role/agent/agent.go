@@ -51,14 +51,15 @@ type Agent struct {
 	leaving  leaving
 	await    *await // nil unless the head is below one of the machine's own updates
 
-	peers     []*livePeer // by slot
-	contacts  []*contact
-	wants     []*want
-	places    places
-	revouches revouches
-	names     names
-	nameIndex nameIndex
-	refusals  refusals
+	peers      []*livePeer // by slot
+	contacts   []*contact
+	wants      []*want
+	places     places
+	neighbours neighbours
+	revouches  revouches
+	names      names
+	nameIndex  nameIndex
+	refusals   refusals
 
 	lockOff   bool
 	nextDoubt time.Duration
@@ -127,6 +128,7 @@ func (a *Agent) open() error {
 		return err
 	}
 	a.loadPlaces()
+	a.loadNeighbours()
 	a.loadRevouches()
 	a.loadNames()
 	a.loadNameIndex()
@@ -158,7 +160,9 @@ func (a *Agent) follow(slot uint32, depot string) {
 	if a.relay != nil {
 		a.relay.Stop()
 	}
-	a.relay = relay.Start(a.env, a.feed, relay.Config{Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators()})
+	a.relay = relay.Start(a.env, a.feed, relay.Config{
+		Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses,
+	})
 }
 
 // coordinators returns the newest list of replicas that the machine can trust.
@@ -205,6 +209,7 @@ func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 		tell(next, applied)
 	}
 	a.indexNames(applied)
+	a.reviewNeighbours()
 	a.stored()
 	a.settle()
 }
