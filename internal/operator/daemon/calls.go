@@ -97,6 +97,9 @@ var classes = []struct {
 
 const newToken = "ask for a new one: `meshlock token create` on a signer"
 
+// olderNotReady is how a peer that sends no number for it says that it is not ready.
+const olderNotReady = "this machine passes no traffic yet"
+
 func classify(err error) error {
 	if _, classified := errors.AsType[*control.Error](err); classified || err == nil {
 		return err
@@ -107,7 +110,7 @@ func classify(err error) error {
 		}
 	}
 	away, turnedAway := errors.AsType[*agent.TurnedAwayError](err)
-	if turnedAway && strings.HasPrefix(away.Reason, agent.ErrNotReady.Error()) { // only the gate's reasons have a number
+	if turnedAway && (away.NotReady || strings.HasPrefix(away.Reason, olderNotReady)) {
 		return control.Errorf(control.Unavailable, "%v", err).WithHint("`meshlock status` on the peer says what it waits for")
 	}
 	if _, refused := errors.AsType[trust.Refusal](err); refused || turnedAway {

@@ -18,3 +18,9 @@ func TestAPeersRefusalHasAnExitCode(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatIsNotReadyMaySaySoInAnyWords(t *testing.T) {
+	if err := classify(&agent.TurnedAwayError{NotReady: true, Reason: "later"}); !control.Is(err, control.Unavailable) {
+		t.Errorf("%v: the code is not %v", err, control.Unavailable)
+	}
+}

@@ -54,14 +54,23 @@ type TurnedAway struct {
 	Height      uint64
 	// Refusal is zero for a reason that is not the gate's.
 	Refusal trust.Refusal
-	Reason  string
+	// NotReady says that the sender passes no traffic yet. It excludes a Refusal.
+	NotReady bool
+	Reason   string
 }
+
+// notReady travels in the place of a Refusal, where older nodes accept any number.
+const notReady trust.Refusal = 255
 
 // Code implements codec.Value.
 func (m *TurnedAway) Code(c *codec.Coder) {
 	c.Fixed(m.Fingerprint[:])
 	codec.Uint(c, &m.Height)
-	codec.Uint(c, &m.Refusal)
+	if m.NotReady {
+		codec.Uint(c, new(notReady))
+	} else if codec.Uint(c, &m.Refusal); m.Refusal == notReady {
+		m.Refusal, m.NotReady = 0, true
+	}
 	c.String(&m.Reason, MaxReason)
 }
 

@@ -199,7 +199,7 @@ func (c *contact) advance() {
 // heed accepts their refusal, unless catching up with them may change the
 // credential that they refused, or their catching up may void a notice.
 func (c *contact) heed(m *wire.TurnedAway) {
-	a, cause := c.agent, &TurnedAwayError{m.Refusal, m.Reason, m.Height}
+	a, cause := c.agent, &TurnedAwayError{m.Refusal, m.NotReady, m.Reason, m.Height}
 	if c.want != nil {
 		c.want.problem = cause
 	}
@@ -313,7 +313,7 @@ func (c *contact) refuse() {
 	c.told = true
 	a, reason := c.agent, c.objection.Error()
 	m := &wire.TurnedAway{Fingerprint: c.theirs.Credential.Fingerprint(), Height: a.head.Height(), Reason: reason[:min(len(reason), wire.MaxReason)]}
-	errors.As(c.objection, &m.Refusal)
+	m.NotReady = !errors.As(c.objection, &m.Refusal) && errors.Is(c.objection, ErrNotReady)
 	node.Send(c.link, m)
 	a.refused(Refusal{Credential: &c.theirs.Credential, From: c.link.Remote(), Height: m.Height, Cause: c.objection})
 	if c.want != nil && c.want.soleContact(c) {
@@ -325,8 +325,10 @@ func (c *contact) refuse() {
 type TurnedAwayError struct {
 	// Refusal is zero for a reason that is not the gate's.
 	Refusal trust.Refusal
-	Reason  string
-	Height  uint64
+	// NotReady says that the peer passes no traffic yet. Older peers never set it.
+	NotReady bool
+	Reason   string
+	Height   uint64
 }
 
 func (e *TurnedAwayError) Error() string {
