@@ -87,6 +87,9 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if err := plan.noteMode(d.Dir); err != nil {
+		d.Log.Warn("cannot note the kind of networking for the next boot", "error", err)
+	}
 	m := new(machine)
 	if m.mesh, err = plan.open(d.Log, d.resolve); err != nil {
 		return nil, err

@@ -71,16 +71,19 @@ func planMesh(config home.Config) (plan meshPlan, err error) {
 	if config.WireGuardPort == 0 && plan.listen.Port() != 0 {
 		plan.wireGuard = netip.AddrPortFrom(plan.listen.Addr(), plan.listen.Port()+1)
 	}
-	wantsUserspace := config.Userspace || config.SOCKS != "" || len(config.Forward) > 0 || len(config.Expose) > 0
 	switch {
-	case wantsUserspace && config.TUN != "":
+	case wantsUserspace(config) && config.TUN != "":
 		return plan, errors.New("socks, forward and expose are for userspace networking; with a TUN device programs use mesh addresses directly")
-	case wantsUserspace:
+	case wantsUserspace(config):
 		return plan, plan.planUserspace(config.Mesh)
 	case config.TUN != "" || mayMakeDevices():
 		plan.tun = cmp.Or(config.TUN, defaultTUN)
 	}
 	return plan, nil
+}
+
+func wantsUserspace(config home.Config) bool {
+	return config.Userspace || config.SOCKS != "" || len(config.Forward) > 0 || len(config.Expose) > 0
 }
 
 func (p *meshPlan) planUserspace(mesh home.Mesh) error {

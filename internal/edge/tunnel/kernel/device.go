@@ -34,7 +34,7 @@ func Open(name string) (tunnel.Device, error) {
 	}
 	link, err := netlink.LinkByName(name)
 	if err == nil {
-		err = errors.Join(fenceOutgoing(), netlink.LinkSetUp(link))
+		err = errors.Join(Fence(), netlink.LinkSetUp(link))
 	}
 	if err != nil {
 		created.Close()
@@ -67,6 +67,7 @@ func (d *device) SetAddress(address netip.Addr) error {
 	return nil
 }
 
+// Close renews the table of Fence first, in case a firewall's script has flushed it.
 func (d *device) Close() error {
-	return errors.Join(d.Device.Close(), d.fence.tables.CloseLasting())
+	return errors.Join(fenceUnrouted(d.fence.tables), d.Device.Close(), d.fence.tables.CloseLasting())
 }

@@ -15,16 +15,10 @@ import (
 )
 
 // Linux would let mesh addresses go around the tunnel, and so around the gate,
-// in two ways. This file closes both.
+// in two ways. This file stops them coming in while the interface exists, and
+// Fence does the rest.
 
 var mesh = &net.IPNet{IP: trust.MeshPrefix.Addr().AsSlice(), Mask: net.CIDRMask(trust.MeshPrefix.Bits(), 32)}
-
-// fenceOutgoing keeps packets for the mesh off the default route whenever the
-// interface is missing. The route has the lowest priority, and is meant to
-// outlast this process.
-func fenceOutgoing() error {
-	return netlink.RouteReplace(&netlink.Route{Dst: mesh, Type: unix.RTN_UNREACHABLE, Priority: 1<<31 - 1})
-}
 
 // An incomingFence is an nftables table that belongs to one netlink socket.
 // Nobody else can change it, `nft flush ruleset` spares it, and it goes when
@@ -78,10 +72,7 @@ func (f incomingFence) set(link *netlink.LinkAttrs, address netip.Addr) error {
 	const loopbackIndex, destinationOffset = 1, 16
 	tables, table := f.tables, f.table
 	tables.FlushTable(table)
-	chain := tables.AddChain(&nftables.Chain{
-		Table: table, Name: "fence", Type: nftables.ChainTypeFilter,
-		Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw,
-	})
+	chain := addFenceChain(tables, table)
 	rule := func(load expr.Any, equals []byte, verdict expr.VerdictKind) {
 		tables.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
 			load, &expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: equals}, &expr.Verdict{Kind: verdict},
@@ -94,4 +85,11 @@ func (f incomingFence) set(link *netlink.LinkAttrs, address netip.Addr) error {
 	rule(&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: destinationOffset, Len: 4}, address.AsSlice(), expr.VerdictDrop)
 	rule(&expr.Fib{Register: 1, FlagSADDR: true, ResultOIF: true}, index, expr.VerdictDrop)
 	return tables.Flush()
+}
+
+func addFenceChain(tables *nftables.Conn, table *nftables.Table) *nftables.Chain {
+	return tables.AddChain(&nftables.Chain{
+		Table: table, Name: "fence", Type: nftables.ChainTypeFilter,
+		Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw,
+	})
 }

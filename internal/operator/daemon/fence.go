@@ -1,0 +1,62 @@
+package daemon
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"meshlock/internal/edge/home"
+	"meshlock/internal/edge/tunnel/kernel"
+)
+
+// modeFile holds the mode of the agent's last start, if its flags or privileges
+// made that differ from what the saved settings give a privileged agent.
+const (
+	modeFile      = "mode"
+	modeTUN       = "tun\n"
+	modeUserspace = "userspace\n"
+)
+
+// Fence makes mesh addresses unreachable if the agent in dir would do so at its
+// start, and reports whether it would. It writes no file, so it can run early in a boot.
+func Fence(dir home.Dir) (bool, error) {
+	held, err := os.ReadDir(dir.Data())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	if len(held) == 0 || lastMode(dir) == modeUserspace {
+		return false, nil
+	}
+	return true, kernel.Fence()
+}
+
+func lastMode(dir home.Dir) string {
+	noted, _ := home.ReadFile(dir.Path(modeFile)) // it is usually absent
+	if mode := string(noted); mode == modeTUN || mode == modeUserspace {
+		return mode
+	}
+	return savedMode(dir)
+}
+
+// savedMode takes unreadable settings for the defaults, so that damage leaks nothing.
+func savedMode(dir home.Dir) string {
+	if config, err := dir.Config(); err == nil && wantsUserspace(config) {
+		return modeUserspace
+	}
+	return modeTUN
+}
+
+// noteMode leaves for Fence what the saved settings cannot tell it.
+func (p *meshPlan) noteMode(dir home.Dir) error {
+	mode := modeTUN
+	if p.tun == "" {
+		mode = modeUserspace
+	}
+	switch mode {
+	case lastMode(dir):
+		return nil
+	case savedMode(dir):
+		return os.Remove(dir.Path(modeFile))
+	}
+	return home.Replace(dir.Path(modeFile), []byte(mode))
+}
