@@ -1,17 +1,13 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
-	"strconv"
 	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/sheet"
 	"meshlock/internal/operator/terminal"
@@ -20,18 +16,16 @@ import (
 // minTokenBatch is the fewest tokens that are issued between two saves of the output.
 const minTokenBatch = 250
 
-var (
-	labelColumns = slices.Concat(nameColumns, []string{"label"})
-	// issuedColumns head the output, which is also the record of what is done.
-	issuedColumns = []string{"name", "depot", "uses", "valid until", "id", "token"}
-)
+var labelColumns = slices.Concat(nameColumns, []string{"label"})
 
 type sheetResult struct {
 	Wanted []control.TokenRequest `json:"tokens"`
 	// Earlier counts the rows that an earlier run had done.
-	Earlier int    `json:"issued_earlier"`
-	Issued  int    `json:"issued"`
-	Out     string `json:"out,omitempty"`
+	Earlier int `json:"issued_earlier"`
+	Issued  int `json:"issued"`
+	// Replaced counts the rows to issue whose earlier token has expired or was withdrawn.
+	Replaced int    `json:"replaced"`
+	Out      string `json:"out,omitempty"`
 }
 
 func (a *app) issueFromSheet(csvFile, outFile string, defaults control.TokenRequest) error {
@@ -42,15 +36,15 @@ func (a *app) issueFromSheet(csvFile, outFile string, defaults control.TokenRequ
 	if err != nil {
 		return err
 	}
-	done, err := a.issuedSoFar(outFile)
+	out, err := a.readTokenFile(outFile)
 	if err != nil {
 		return err
 	}
-	missing, err := stillMissing(wanted, done, outFile)
+	missing, replaced, err := a.stillMissing(wanted, out)
 	if err != nil {
 		return err
 	}
-	result := sheetResult{Wanted: wanted, Earlier: len(wanted) - len(missing), Out: outFile}
+	result := sheetResult{Wanted: wanted, Earlier: len(wanted) - len(missing), Replaced: replaced, Out: outFile}
 	if a.dryRun {
 		return a.print(result, func() {
 			a.say("Would issue %s:", terminal.Count(len(missing), "token"))
@@ -61,7 +55,7 @@ func (a *app) issueFromSheet(csvFile, outFile string, defaults control.TokenRequ
 			table.Flush()
 		})
 	}
-	if result.Issued, err = a.issueAll(missing, done, outFile); err != nil {
+	if result.Issued, err = a.issueAll(missing, out); err != nil {
 		return fmt.Errorf("after %d of %d tokens: %w", result.Earlier+result.Issued, len(wanted), err)
 	}
 	return a.print(result, func() {
@@ -112,54 +106,56 @@ func tokenRequestOf(row sheet.Row, labelColumn string, request control.TokenRequ
 	return request, checkTokenRequest(request)
 }
 
-// issuedSoFar returns the rows of an earlier run's output, and refuses any other file.
-func (a *app) issuedSoFar(outFile string) ([][]string, error) {
-	if outFile == "" {
-		return nil, nil
-	}
-	foreign := invalid("%s exists, and is not the output of an earlier run", outFile).WithHint("meshlock does not overwrite it; choose another --out")
-	table, err := a.readSheet(outFile, issuedColumns)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil || len(table.Titles) > 0 { // saving it again would drop those
-		return nil, foreign
-	}
-	var done [][]string
-	for _, row := range table.Rows {
-		if _, err := trust.ParseToken(row.Get("token")); err != nil {
-			return nil, foreign
+// stillMissing returns the requests that have no token yet, or one that ended before
+// all its machines had joined, and counts the latter.
+func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missing []control.TokenRequest, replaced int, err error) {
+	listed := map[trust.PublicKey]control.Token{}
+	if len(out.rows) > 0 {
+		tokens, err := call(a, a.signer(), control.TokenListRoute, control.None{})
+		if err != nil {
+			return nil, 0, err
 		}
-		cells := make([]string, len(issuedColumns))
-		for i, column := range issuedColumns {
-			cells[i] = row.Get(column)
+		for _, t := range tokens {
+			listed[t.ID] = t
 		}
-		done = append(done, cells)
 	}
-	return done, nil
-}
-
-func stillMissing(wanted []control.TokenRequest, done [][]string, outFile string) (missing []control.TokenRequest, err error) {
-	byName := map[string][]string{}
-	for _, cells := range done {
-		byName[trust.FoldName(cells[0])] = cells
-	}
+	var usedUp, unlisted int
 	for _, request := range wanted {
-		cells, issued := byName[trust.FoldName(request.Label)]
-		if !issued {
+		earlier := out.find(request.Label)
+		if earlier == nil {
 			missing = append(missing, request)
-		} else if cells[1] != request.Depot || cells[2] != strconv.Itoa(int(request.Uses)) {
-			return nil, invalid("%s already holds a token for %q, with another depot or number of uses", outFile, request.Label).
+			continue
+		}
+		switch t, known := listed[earlier.id]; {
+		case known && t.Used >= t.Uses:
+			usedUp++
+		case known && t.State != control.TokenValid, time.Now().After(earlier.expires):
+			missing, replaced = append(missing, request), replaced+1
+			continue
+		case !known:
+			unlisted++
+		}
+		if !earlier.fits(request) {
+			return nil, 0, invalid("%s already holds a token for %q, with another depot or number of uses", out.path, request.Label).
 				WithHint("withdraw that token and delete its row, or choose another --out")
 		}
 	}
-	return missing, nil
+	if replaced > 0 {
+		a.note("Replacing %s that had expired or been withdrawn.", terminal.Count(replaced, "token"))
+	}
+	if usedUp > 0 {
+		a.note("Keeping %s that machines have used up; delete a row of %s to get another.", terminal.Count(usedUp, "token"), out.path)
+	}
+	if unlisted > 0 {
+		a.note("This signer has no record of %s in %s, so it checked only the expiry.", terminal.Count(unlisted, "token"), out.path)
+	}
+	return missing, replaced, nil
 }
 
 // issueAll replaces the output after each batch. A crash in between loses that
 // batch's secrets, so nobody can use those tokens, and the next run issues others.
-func (a *app) issueAll(missing []control.TokenRequest, rows [][]string, outFile string) (issued int, err error) {
+func (a *app) issueAll(missing []control.TokenRequest, out *tokenFile) (issued int, err error) {
 	client := a.signer()
-	rows = append([][]string{issuedColumns}, rows...)
 	progress := terminal.NewProgress(a.errOut, "issuing", len(missing))
 	defer progress.Close()
 	for batch := range slices.Chunk(missing, min(max(minTokenBatch, len(missing)/20), trust.MaxItems)) {
@@ -168,13 +164,9 @@ func (a *app) issueAll(missing []control.TokenRequest, rows [][]string, outFile 
 			return issued, err
 		}
 		for _, t := range tokens {
-			rows = append(rows, []string{t.Label, t.Depot, strconv.Itoa(int(t.Uses)), t.Expires.Format(time.RFC3339), t.ID.String(), t.Secret})
+			out.put(t)
 		}
-		var file bytes.Buffer
-		if err := sheet.Write(&file, rows); err != nil {
-			return issued, err
-		}
-		if err := home.Replace(outFile, file.Bytes()); err != nil {
+		if err := out.save(); err != nil {
 			return issued, err
 		}
 		issued += len(batch)
