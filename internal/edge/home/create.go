@@ -90,7 +90,7 @@ func (d Dir) create(config Config, card Card, s seeds, passphrase string) error 
 	if err := d.Make(); err != nil {
 		return err
 	}
-	unlock, err := d.Lock()
+	unlock, err := d.AwaitLock()
 	if err != nil {
 		return err
 	}

@@ -2,12 +2,14 @@ package home_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"os/exec"
 	"sync"
 	"testing"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 )
 
@@ -48,4 +50,16 @@ func TestAwaitLockOutlastsADyingHolderAndNotALiveOne(t *testing.T) {
 		t.Fatal(err)
 	}
 	next()
+}
+
+func TestMakingKeysOutlastsADyingHolder(t *testing.T) {
+	dir := home.Dir(t.TempDir())
+	unlock, err := dir.Lock()
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.AfterFunc(30*time.Millisecond, unlock)
+	if _, err := dir.NewReplica(trust.GenerateKey(rand.Reader), "127.0.0.1:1", home.Config{}); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -60,17 +60,11 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool) (backupResult, er
 	} else if config.Role == home.Agent {
 		return result, invalid("an agent needs no backup").WithHint("a machine that loses its disk joins again")
 	}
-	folder := "."
-	if unlock, err := dir.Lock(); err == nil {
-		defer unlock()
-	} else if !errors.Is(err, home.ErrInUse) {
+	folder, release, err := a.stillStore(dir)
+	if err != nil {
 		return result, err
-	} else if folder, err = call(a, control.Dial(string(dir)), control.SnapshotRoute, control.None{}); err != nil {
-		return result, err
-	} else {
-		folder = filepath.Base(folder)
-		defer os.RemoveAll(dir.Path(folder))
 	}
+	defer release()
 	if _, err := os.Stat(home.Dir(dir.Path(folder)).Data()); err != nil {
 		return result, invalid("%s holds no log yet", dir)
 	}
@@ -83,6 +77,33 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool) (backupResult, er
 	}
 	result.Network = genesis.Header.Hash()
 	return result, dir.Archive(path, folder, withKeys)
+}
+
+// stillStore returns a folder of dir whose store stays as it is until release: dir
+// itself, locked, or a running node's snapshot. A node that is starting or dying
+// holds the lock and does not answer, so both ways are tried until one works.
+func (a *app) stillStore(dir home.Dir) (folder string, release func(), err error) {
+	var silence error
+	err = a.poll("a snapshot", func() (bool, error) {
+		silence = nil
+		unlock, err := dir.Lock()
+		if !errors.Is(err, home.ErrInUse) {
+			folder, release = ".", unlock
+			return true, err
+		}
+		snapshot, err := call(a, control.Dial(string(dir)), control.SnapshotRoute, control.None{})
+		if control.Is(err, control.Unavailable) {
+			silence = err
+			return false, nil
+		}
+		folder, release = filepath.Base(snapshot), func() { os.RemoveAll(dir.Path(folder)) }
+		return true, err
+	})
+	if silence != nil {
+		err = control.Errorf(control.Unavailable, "%s is in use, and gave no snapshot: %v", dir, silence).
+			WithHint("another backup or a restore may be running; --timeout waits longer")
+	}
+	return folder, release, err
 }
 
 // verifyStore checks a store's head and directory from the genesis on, and returns its height.
