@@ -66,6 +66,17 @@ or the source is the blocked machine and silent about it. Refusing the second re
 
 The tests showed a second loss. A machine without its `heads` judged its notices at the genesis, and dropped those of signers added since. They now wait until it has caught up.
 
+## An inflated pardon
+
+A stolen signer could propose a pardon in any round, and only a careful reader would refuse it. Signers now check the round when they approve or import.
+
+- **Require the notice.** An approver that is cut off, or that missed a retired signer's notice, could not approve an honest pardon.
+- **Require the earlier pardons.** A node that missed one never accepts it once its approvers are removed.
+- **Require each machine's exact round.** Released signers give one proposal the last round among its machines.
+- **Allow the round of a held notice, or the one after a held pardon.** Chosen. A first pardon, and any of a removed signer, need neither.
+
+Nodes accept a pardon's notice as before. A cold signer holds no notices, so the signer that imports its approval checks for it.
+
 ## Details that came out of writing the tests
 
 - A node keeps one notice too many as the proof of a flood, and drops the rest. Two nodes may keep different

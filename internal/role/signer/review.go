@@ -136,9 +136,11 @@ func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
 	}
 }
 
-// problem applies the rules that need the log to an unsettled proposal.
+// problem applies the rules that need the log or the notices to an unsettled proposal.
 func (s *Signer) problem(h *held) error {
-	if h.Kind != proposal.KindChange {
+	if h.Kind == proposal.KindPardon {
+		return s.checkRound(&h.Proposal)
+	} else if h.Kind != proposal.KindChange {
 		return nil
 	}
 	state := s.state()
