@@ -38,12 +38,13 @@ func (c Card) Coordinator() trust.Coordinator {
 	return trust.Coordinator{Address: c.Address, Key: c.Key}
 }
 
-// ParseCards reads one or more cards.
+// ParseCards reads one or more cards. Each is decoded as a file of its own, since cat keeps their byte-order marks.
 func ParseCards(data []byte) ([]Card, error) {
 	var cards []Card
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
 	for {
+		data = Text(bytes.TrimLeft(data, " \t\r\n"))
+		decoder := json.NewDecoder(bytes.NewReader(data))
+		decoder.DisallowUnknownFields()
 		var card Card
 		err := decoder.Decode(&card)
 		if errors.Is(err, io.EOF) && len(cards) > 0 {
@@ -56,7 +57,7 @@ func ParseCards(data []byte) ([]Card, error) {
 		if replica := card.Role == Replica && card.Key != none; !signer && !replica {
 			return nil, errors.New("not a card: it needs the role and keys of a signer or a replica")
 		}
-		cards = append(cards, card)
+		cards, data = append(cards, card), data[decoder.InputOffset():]
 	}
 }
 

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
@@ -82,11 +81,11 @@ func (a *app) printCard(dir home.Dir, card home.Card) error {
 func (a *app) readCards(paths []string, role home.Role) ([]home.Card, error) {
 	var all []home.Card
 	for _, path := range paths {
-		data, err := a.readFile(path)
+		data, err := a.readBytes(path)
 		if err != nil {
 			return nil, err
 		}
-		cards, err := home.ParseCards(bytes.ReplaceAll(data, []byte("\ufeff{"), []byte("{"))) // cat keeps each card's byte-order mark
+		cards, err := home.ParseCards(data)
 		if err != nil {
 			return nil, invalid("%s: %v", path, err).WithHint("`signer keygen` and `replica keygen` print cards")
 		}

@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
+	"meshlock/internal/role/signer"
 )
 
 func init() { register(groupMachines, (*app).tokenCommand) }
@@ -187,7 +188,7 @@ signer refuses any token whose record it has lost, or loses later.`,
 			}
 			count, also := terminal.Count(len(w.IDs), "token"), ""
 			if lost {
-				w.Labels = append(w.Labels, "")
+				w.Labels = append(w.Labels, signer.AnyLabel)
 			}
 			if len(w.Labels) > 0 {
 				also = ", and any that this signer has lost its record of"

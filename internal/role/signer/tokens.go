@@ -177,14 +177,14 @@ type TokenInfo struct {
 // expired over 30 days ago are left out.
 func (s *Signer) Tokens() []TokenInfo {
 	var list []TokenInfo
-	now := s.env.Now()
+	now, swept := s.env.Now(), s.sweeps()
 	for key, t := range s.tokens {
 		use := s.ledger.Directory().Token(key)
 		info := TokenInfo{Key: key, Label: t.label, Depot: t.grant.Depot, Uses: t.grant.Uses, Used: use.Uses, Expires: expiry(&t.grant)}
 		switch {
 		case now.Sub(info.Expires) > listedFor, t.isMark():
 			continue
-		case s.tokenWithdrawn(key):
+		case s.withdrawnAmid(swept, key):
 			info.Refusal = trust.ErrTokenWithdrawn
 		case info.Used >= info.Uses:
 			info.Refusal = trust.ErrTokenUsedUp

@@ -124,19 +124,30 @@ func (s *Signer) settleLabel(batch *kv.Batch, label string) {
 }
 
 // tokenWithdrawn reports whether one of the signer's own tokens is withdrawn, here or in the log.
-func (s *Signer) tokenWithdrawn(key trust.PublicKey) bool {
-	named := func(key trust.PublicKey) bool {
-		t := s.tokens[key]
-		return t != nil && t.withdrawn || s.ledger.Directory().Token(key).Withdrawn
-	}
+func (s *Signer) tokenWithdrawn(key trust.PublicKey) bool { return s.withdrawnAmid(s.sweeps(), key) }
+
+// sweeps are the withdrawals that are the same for every token, so a list finds them once.
+type sweeps struct{ lost, anyLabel bool }
+
+func (s *Signer) sweeps() sweeps {
+	lost := s.withdrawnByKey(s.lostTokens())
+	return sweeps{lost: lost, anyLabel: lost && s.withdrawnElsewhere(AnyLabel)}
+}
+
+func (s *Signer) withdrawnAmid(swept sweeps, key trust.PublicKey) bool {
 	switch t := s.tokens[key]; {
-	case named(key):
+	case s.withdrawnByKey(key):
 		return true
-	case !named(s.lostTokens()): // no label was ever withdrawn
+	case !swept.lost: // no label was ever withdrawn
 		return false
 	default:
-		return t == nil || t.found || s.withdrawnElsewhere(t.label) || s.withdrawnElsewhere(AnyLabel)
+		return t == nil || t.found || swept.anyLabel || s.withdrawnElsewhere(t.label)
 	}
+}
+
+func (s *Signer) withdrawnByKey(key trust.PublicKey) bool {
+	t := s.tokens[key]
+	return t != nil && t.withdrawn || s.ledger.Directory().Token(key).Withdrawn
 }
 
 func withdrawal(keys []trust.PublicKey) trust.Update {
