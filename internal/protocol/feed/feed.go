@@ -207,6 +207,20 @@ func (f *Feed) Height(link node.Link) uint64 {
 	return 0
 }
 
+// Oldest returns the longest-standing link whose other end has a head, or nil.
+func (f *Feed) Oldest() node.Link {
+	var oldest *peer
+	for _, p := range f.peers {
+		if p.height > 0 && (oldest == nil || p.since < oldest.since) {
+			oldest = p
+		}
+	}
+	if oldest == nil {
+		return nil
+	}
+	return oldest.link
+}
+
 // Activity returns how long a link's feed has been silent, how many new heads
 // it has brought, and whether a catch-up is under way on it.
 func (f *Feed) Activity(link node.Link) (silence time.Duration, delivered int, busy bool) {

@@ -97,9 +97,9 @@ func (a *Agent) awaitNotices(since time.Duration) {
 		return
 	}
 	a.doubt()
-	source := a.relay.Source()
+	source := a.noticeSource()
 	a.env.After(upkeepDelay, func() {
-		had, steady := a.keys.notices, source != nil && a.relay.Source() == source
+		had, steady := a.keys.notices, source != nil && a.noticeSource() == source
 		same := a.storage.spareWhole || had != 0 && had == a.noticesMark()
 		if !a.caughtUp() || !same && (!steady || had != 0 && !a.inTouch(source, since)) {
 			a.awaitNotices(since)
@@ -113,6 +113,14 @@ func (a *Agent) awaitNotices(since time.Duration) {
 		a.markNotices()
 		a.reconsider()
 	})
+}
+
+// noticeSource is any other machine for a root whose replicas are down.
+func (a *Agent) noticeSource() node.Link {
+	if source := a.relay.Source(); source != nil {
+		return source
+	}
+	return a.feed.Oldest()
 }
 
 // inTouch reports whether the machine has all of a source's heads, and that source

@@ -160,3 +160,23 @@ func TestAMachineThatLostItsHeadsKeepsItsNotices(t *testing.T) {
 	f.awaitHead(m)
 	f.mute(m, thief)
 }
+
+func TestARootThatLostItsNoticesNeedsNoReplica(t *testing.T) {
+	for _, depot := range []string{"north", "alone"} {
+		f := newFleet(t, 1, 3)
+		m, thief, peer := f.machines[0], f.machines[1], f.machines[2]
+		if depot == "alone" {
+			m = f.enrol(0, depot, 1)[0]
+		}
+		f.awaitHead(f.machines...)
+		must(m.Notify(f.noticeOf(0, thief)))
+		m.node.Crash()
+		must(m.disk.Remove("notices"))
+		f.commit(f.net.Revoke(0, thief.keys))
+		f.awaitHead(peer)
+		f.replica.PowerOff()
+		m.node.Restart()
+		f.await(5*time.Second, depot, func() bool { return f.send(m, peer) })
+		f.mute(m, thief)
+	}
+}
