@@ -93,7 +93,7 @@ with long round trips much slower, and the rules that I sketched to widen the li
 handshakes 43, hashing 38 and the first snapshot 17. That is 250, or 7.8 s of 32 cores, before the scheduler, the replicas and the blocks that the first machines replay meanwhile. The prototype
 that took 2.3 ms a machine moved 640 KB and checked one seal. Ours has addresses in its roster, so 1,080 KB, and four epochs.
 
-## An empty machine with no replica: shortened, not solved
+## An empty machine with no replica
 
 Random schedule 19404038 broke P6, one in 400 that day. A machine booted with only its keys and the genesis, every replica was killed before it had a roster, and a liar
 took their place. Its exchange worked after 5.1 s, when the lie ended. The only addresses that it knew were the replicas'.
@@ -106,3 +106,31 @@ took their place. Its exchange worked after 5.1 s, when the lie ended. The only 
 | Keep a few neighbours' addresses beside the keys | Not built, and the thing to try next. It closes the case for a lost file of heads, but not for a newcomer, unless the receipt names neighbours. |
 
 The schedule is kept as `scenarios/regressions/random-19404038.json`. It failed 7 runs of 24 before the change, and 1 of 24 after.
+
+### Calls
+
+The plan above was wrong for this schedule. The lab's empty machines have only keys, credential and genesis, by definition, so giving them neighbours would have eased the test.
+Such a machine knows no address, and only being found on a schedule can bound its wait.
+
+| Option | Cost, by arithmetic | Result |
+|---|---|---|
+| Each machine probes the next slot every 2 s | 4 MB a day more, where 1.1 is left of the 20; and the one before it may be off | not built |
+| Probe only while the replicas seem down | nothing | not built: a liar can starve one machine and serve the rest |
+| The empty machine broadcasts | nothing | not built: it stops at a router, and goes to hosts that are not ours |
+| **A parent probes the children that it has no link from** | nothing while all are there; a datagram in 2 s for each machine that is off | kept |
+| **and each root probes a root of the next depot** | 5 MB a day on a root's uplink | kept, for depots of one machine and depots that are all empty |
+| **and neighbours' addresses in a file** | one small write | kept: after a power cut the parent still holds the old link, until TCP gives up, and does not call |
+
+A parent tells who is there by the links' source addresses. A slot that the follower states would be exact on shared hosts, but anyone could state the victim's.
+Ranks shift, so a parent would call some healthy machines for ever. They therefore move to it, spread over 30 s: when a depot loses a root, all of its machines do.
+
+| Runs that broke P6 | Before | After |
+|---|---|---|
+| `random-19404038.json` | 1 of 24 | 0 of 24 |
+| `empty-without-replicas.json`: 30% empty, 40 small depots, no replica for 9 s | 3 of 4 | 0 of 4 |
+| 24 variations, with frozen and lying replicas, a WAN, and up to half the fleet empty | not run | 0 |
+
+My first version answered a call at once. That undid the stagger: up to 144 of 190 machines fetched together, and a test said so. A machine without traffic now waits 0.3 to 0.6 s for the replicas' answer first.
+
+The new timers also shifted the simulation's random numbers, and two old tests failed. Both had been passing by luck, as more seeds on the old code showed:
+one found a late exchange ([contact.md](contact.md)), and the other visits that never ended ([gossip.md](gossip.md)).

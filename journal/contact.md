@@ -152,6 +152,10 @@ that have waited now follow each other for up to a second between two rests. Wit
 
 A late exchange breaks P6, and a rotation that waits breaks nothing, so the last row stands. A machine cannot be both always reachable and always on a new key.
 
+The test of this had twelve seeds, and passed by luck. With 1,200, it failed 78 times, 77 of them at a round trip of 360 ms with the other machine dialling. A rotating machine that switched
+keys during its own dial took the answer to its old greeting for an answer to the new one, and hung up before the peer could fetch the block. It now keeps the link, and pushes the block, if the answer's height is below the switch.
+That left 10 late exchanges in 9,000 seeds with round trips from 40 to 600 ms, all at 420 to 440 ms; the one that I traced was 30 ms over. Leaving seven dials' time left none. The table's runs were not repeated.
+
 ## Names
 
 The roster holds no names, so one that a machine had never used needed a replica. Reasoned, not measured against each other:

@@ -40,6 +40,12 @@ A probe often arrives while the block is on its way down the tree. Dialling at o
 of handshakes just when the host is busiest. A machine waits 0.6 to 1.2 s and dials only if it is still behind. A visit that
 brings heads first stays open, so a depot that is being lied to pays the grace once, not for every block.
 
+## Visits that never ended
+
+A visit ends once the tree brings the same blocks, but 3 of 40 seeds of its test kept one for good. There were two causes, and each alone still failed seeds.
+A visit looks every 3 s, so with blocks at a fixed beat it could always look in the moment when the tree's copy was on its way. It now judges by the block before the last.
+And a stale machine's visits had no such end at all. With both mended, 60 of 60 pass.
+
 ## Beacons only in silence
 
 A beacon every 10 s would be about 6.5 MB a day and a seal check on every machine. A new block already shows that the
