@@ -77,6 +77,10 @@ A stolen signer could propose a pardon in any round, and only a careful reader w
 
 Nodes accept a pardon's notice as before. A cold signer holds no notices, so the signer that imports its approval checks for it.
 
+A pardon in the last round, which a released signer may have approved, made the next notice wrap to round 0. The machine was then immune to that signer's notices.
+Stopping the count at the last round is not enough, for the pardon lifts that too. So no pardon lifts a notice of the last round, and signers refuse to approve one.
+A thief gains nothing: it could always answer a pardon with the next round. Released nodes drop such a notice, and enforce the revocation once it is sealed.
+
 ## Details that came out of writing the tests
 
 - A node keeps one notice too many as the proof of a flood, and drops the rest. Two nodes may keep different

@@ -45,7 +45,7 @@ type Notice struct {
 	Secret    Secret    // disable
 
 	// Round counts the earlier pardons of this signer's notices against this
-	// machine. A pardon lifts the revocations of its round and of those before.
+	// machine. A pardon lifts the revocations of its round and of those before, but see LastRound.
 	Round uint32
 	// Issued dates a revocation by its signer's clock, in Unix milliseconds. It
 	// is only compared with that signer's other dates. Older signers give none.

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -16,6 +17,10 @@ import (
 // floodBudgets is how many whole budgets of dated notices make a flood. An honest
 // signer gets there only by spending its budget again after each of four restores.
 const floodBudgets = 4
+
+// LastRound has no round after it. So no pardon lifts a notice of that round, or the
+// machine would be immune to the signer for ever.
+const LastRound = math.MaxUint32
 
 func (n *Notice) lone(id SignerID) bool { return n.Kind == NoticeRevoke && n.Signer == id }
 
@@ -50,7 +55,7 @@ func (set *Notices) Round(kind NoticeKind, id SignerID, target Target) (round ui
 func (set *Notices) outdone(revoke *Notice) bool {
 	for i := range set.held {
 		n := &set.held[i].Notice
-		lifts := n.Kind == NoticePardon && n.Round >= revoke.Round
+		lifts := n.Kind == NoticePardon && n.Round >= revoke.Round && revoke.Round != LastRound
 		dates := n.Kind == NoticeRevoke && n.Extended() && !revoke.Extended()
 		if (lifts || dates) && n.concerns(revoke.Signer, revoke.Targets[0]) {
 			return true
@@ -132,7 +137,7 @@ func (set *Notices) Revocation(network Hash, id SignerID, signingKey PrivateKey,
 		}
 	}
 	round, pardoned := set.Round(NoticePardon, id, target)
-	if pardoned {
+	if pardoned && round != LastRound {
 		round++
 	}
 	return NewRevokeNotice(network, id, signingKey, target).Date(network, signingKey, round, issued)

@@ -90,3 +90,13 @@ func TestAPardonLiftsOnlyItsRoundAndThoseBefore(t *testing.T) {
 		b.blocks("after its pardon")
 	}
 }
+
+func TestAPardonInTheLastRoundMakesNoMachineImmune(t *testing.T) {
+	b := newNoticeBoard(t)
+	first := b.dated(0, 0, 1)
+	b.add(first, nil)
+	b.add(b.approved(trust.Notice{Kind: trust.NoticePardon, Signer: 1, Targets: first.Targets, Round: trust.LastRound}), nil)
+	b.blocks("after the pardon")
+	b.add(b.Revocation(b.ID, 1, b.Signers[1].Signing, first.Targets[0], 2), nil)
+	b.blocks("by the next notice", 0)
+}

@@ -116,6 +116,9 @@ func (s *Signer) blocker(targets []trust.Target) (trust.SignerID, uint32, error)
 			round, held := s.Notices().Round(trust.NoticeRevoke, id, target)
 			last, first, all = max(last, round), first || round == 0, all && held
 		}
+		if all && last == trust.LastRound {
+			return 0, 0, errLastRound
+		}
 		if all && first && last > 0 {
 			return 0, 0, errors.New("only some of those machines were pardoned before: pardon them separately")
 		}

@@ -11,9 +11,14 @@ import (
 // ErrInflatedPardon means that a pardon would lift notices that are yet to be issued.
 var ErrInflatedPardon = errors.New("the pardon covers more notices than this signer knows of")
 
+var errLastRound = errors.New("a notice in the last round cannot be pardoned, and ends only if its signer is removed as stolen")
+
 // checkRound refuses a pardon in a later round than blocker would give it. That is
 // the last round among its machines, none of which may then be in its first.
 func (s *Signer) checkRound(p *proposal.Proposal) error {
+	if p.Round == trust.LastRound {
+		return fmt.Errorf("%w: %w", ErrInflatedPardon, errLastRound)
+	}
 	if p.Round == 0 || s.state().Authority().Active(p.Pardoned) == nil { // a removed signer issues no more
 		return nil
 	}

@@ -104,3 +104,14 @@ func TestARetiredSignersNoticeIsPardonedInAnyRound(t *testing.T) {
 	_, err := c.signers[2].Approve(c.pardonBy1(3, target))
 	c.check(err)
 }
+
+func TestANoticeInTheLastRoundIsNotReportedAsPardoned(t *testing.T) {
+	c := newCluster(t, 4)
+	target := c.enrol(0, 1)[0]
+	key := c.net.Signers[0].Signing
+	c.check(c.signers[2].feed.Notify(trust.NewRevokeNotice(c.net.ID, 0, key, target).Date(c.net.ID, key, trust.LastRound, 1)))
+	_, err := c.signers[2].Draft(Draft{Pardon: []trust.Target{target}})
+	c.want(err, errLastRound)
+	_, err = c.signers[2].Approve(c.pardonBy1(trust.LastRound, target))
+	c.want(err, errLastRound)
+}
