@@ -46,6 +46,20 @@ A leaked key is of no use without a current signer's, and with one it gains that
 A notice that only machines or replicas hold is still not sealed, and no design can seal it. The heir would see the same bytes if the key had leaked after its retirement
 and the thief had shown them through any machine. Nor can a retirement wait for every machine, since a cut-off depot would then keep a key trusted.
 
+## A notice whose signer is stolen
+
+The removal ended a genuine notice from before the theft, and the laptop came back with no word in the plan.
+
+| Option | Why not |
+|---|---|
+| Keep notices that are dated before the cut-off | The date is the thief's word. |
+| The heir takes over those that it held by then | It records when vouches came, but not notices. A block has a height, and a notice has none; on a stalled log, which is when notices exist, one height spans the theft. |
+| Start to record that | The approvers sign a height and never see the time, so the heir alone would turn a late guess into revocations. A cut-off can be corrected, and a revocation cannot. |
+| **List them in the plan and in each review** | Chosen. Only a person knows which were meant, and one command revokes each again. |
+
+The list first seemed to be the notices in force. But a thief can displace a genuine notice with earlier dates or void it with a flood, and the removal's own notice voids them all.
+So it names every one that is held.
+
 ## A missing file
 
 Older disks lack `notices` if they never held any, so its absence alone says nothing. A new field in `keys` would make that file unreadable

@@ -99,6 +99,15 @@ func (set *Notices) queue(s *State, id SignerID) []*heldNotice {
 	})
 }
 
+// Named returns the machines that a signer's lone notices name, in force or not, the earliest first.
+func (set *Notices) Named(s *State, id SignerID) []Target {
+	var targets []Target
+	for _, h := range set.queue(s, id) {
+		targets = append(targets, h.Targets[0])
+	}
+	return targets
+}
+
 // Standing returns the machines that a signer's lone notices block, and those that
 // they would block with more budget. It returns neither if the notices are void.
 func (set *Notices) Standing(s *State, id SignerID) (blocked, beyond []Target) {

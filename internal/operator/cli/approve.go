@@ -121,11 +121,23 @@ func describeReview(line func(string, ...any), review control.Review) {
 		line("It hands over %s, and shuts out %d.", terminal.Count(review.Adopted, "machine"), len(review.ShutOut))
 		listSome(line, review.ShutOut)
 	}
+	listEnded(line, review.NoticesEnded)
 	if review.Problem != "" {
 		line("It cannot take effect: %s.", review.Problem)
 	}
 	if len(review.Approved) > 0 {
 		line("Approved so far by: %s.", strings.Join(review.Approved, ", "))
+	}
+}
+
+// listEnded leaves none out, since nothing lists them once the removal is sealed.
+func listEnded(line func(string, ...any), machines []control.Machine) {
+	if len(machines) == 0 {
+		return
+	}
+	line("It ENDS the stolen signer's unsealed revocations of %s. Revoke again any that must stay out:", terminal.Count(len(machines), "machine"))
+	for _, m := range machines {
+		line("  meshlock revoke %s  # %s in %s (%s)", m.Identity, m.Name, m.Depot, m.MeshIP)
 	}
 }
 

@@ -75,7 +75,8 @@ before it proposes anything, and is safe to repeat.
 
 A retired signer first stops admitting, and all its machines stay in. Those that
 a stolen one vouched for after --cut-off are shut out, unless they are kept;
-` + "`meshlock list --state cut-off` lists them, and `meshlock sign --again` lets one back."
+` + "`meshlock list --state cut-off` lists them, and `meshlock sign --again` lets one back." + `
+Its unsealed revocations end too. The command lists them, to be made again.`
 
 func (a *app) signerRemove() *cobra.Command {
 	var flags removalFlags

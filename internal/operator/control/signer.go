@@ -105,6 +105,8 @@ type Review struct {
 	CutOffKept bool      `json:"cut_off_kept,omitempty"`
 	Adopted    int       `json:"machines_adopted,omitempty"`
 	ShutOut    []Machine `json:"machines_shut_out,omitempty"`
+	// NoticesEnded are the machines whose unsealed revocations end with a stolen signer's removal.
+	NoticesEnded []Machine `json:"notices_ended,omitempty"`
 }
 
 // The parts of a Draft.

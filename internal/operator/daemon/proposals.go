@@ -102,5 +102,8 @@ func describeReview(k signerRole, r signer.Review) control.Review {
 	for _, credential := range r.ShutOut {
 		review.ShutOut = append(review.ShutOut, view.Describe(ledger.Machine{Credential: credential}))
 	}
+	for _, credential := range r.NoticesEnded {
+		review.NoticesEnded = append(review.NoticesEnded, view.Describe(ledger.Machine{Credential: credential}))
+	}
 	return review
 }

@@ -170,3 +170,31 @@ func TestOneSignerCannotStopAllTheOthersAdmitting(t *testing.T) {
 		c.enrol(signer, 1)
 	}
 }
+
+func TestARemovalListsTheNoticesThatItEnds(t *testing.T) {
+	c := newCluster(t, 4, budgetOf(1))
+	targets := c.enrol(1, 3)
+	c.signers[0].node.Crash()
+	for _, target := range targets[:2] { // one is beyond the budget
+		c.check(c.signers[1].feed.Notify(c.noticeOfZero(target)))
+	}
+	c.world.Run(5 * time.Second)
+	ended := func(signer int, p *proposal.Proposal, want int) {
+		t.Helper()
+		review, err := c.signers[signer].Review(p)
+		if c.check(err); len(review.NoticesEnded) != want {
+			t.Fatalf("signer %d lists %d notices, want %d", signer, len(review.NoticesEnded), want)
+		}
+	}
+	retirement, err := c.signers[1].Draft(retire("signer-0"))
+	c.check(err)
+	ended(1, retirement, 0)
+
+	c.stopReplicas()
+	p := c.propose(1, remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())})).must()
+	ended(1, p, 2)
+	ended(2, p, 2)
+	c.approve(p, 2)
+	c.await("the removal's notice", func() bool { return c.signers[2].Notices().Suspends(c.head(), 0) })
+	ended(2, p, 2)
+}

@@ -26,6 +26,9 @@ type Review struct {
 	// those that it cuts off.
 	Adopted int
 	ShutOut []*trust.Credential
+	// NoticesEnded lists the machines against which a stolen signer has notices. Its
+	// removal ends them all, since a thief can give its own any date.
+	NoticesEnded []*trust.Credential
 }
 
 // Review verifies a proposal and does nothing with it.
@@ -80,6 +83,7 @@ func (s *Signer) review(h *held) Review {
 	if len(removed) == 0 {
 		return r
 	}
+	r.NoticesEnded = s.noticesEnded(&h.Proposal, removed)
 	kept := map[trust.Target]bool{}
 	for _, item := range h.Change.Revouches {
 		kept[item.Machine] = true
@@ -94,6 +98,21 @@ func (s *Signer) review(h *held) Review {
 		}
 	}
 	return r
+}
+
+// noticesEnded includes notices that are not in force, since the thief may have displaced or voided them.
+func (s *Signer) noticesEnded(p *proposal.Proposal, removed []trust.SignerID) (machines []*trust.Credential) {
+	for _, id := range removed {
+		if !handOverIn(p, id).Stolen {
+			continue
+		}
+		for _, target := range s.Notices().Named(s.state(), id) {
+			if k := s.ledger.Directory().Target(target); k != nil && !slices.ContainsFunc(machines, func(m *trust.Credential) bool { return m.Target() == target }) {
+				machines = append(machines, k)
+			}
+		}
+	}
+	return machines
 }
 
 // settled reports whether nothing is left to do about a proposal.
