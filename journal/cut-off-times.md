@@ -34,6 +34,9 @@ The time taken is the earliest that more other signers than the tolerance agree 
 cut-off until its date came. The result only ever lowers what the heir's own record gives, so those rows are unchanged and older programs still read them.
 It costs a round of mail for each signer and each block with a vouch, at most one a second after the first eight, and nothing on a quiet log.
 
+Its rows were first left unsynced, like the arrivals, on the guess that losing one was as harmless. But on a quiet log the last one stayed unsynced for days. After a crash the heir
+asked again, took the vouch for days late, and refused every time in between. It now syncs once the log has been quiet for a second. In a stream the next block does that.
+
 ## What is left
 
 Vouches that an heir stored under an older program have only that program's record. Refusing them all would take times away for the whole past, on every upgraded signer.

@@ -84,6 +84,8 @@ func (s *Signer) askTime() {
 		t.timer.Stop()
 	}
 	if t.asked == nil && t.next == nil {
+		// On a quiet log nothing else syncs the last result, and asking again after a crash would time it late.
+		t.timer = s.env.After(askEvery, func() { _ = s.write(new(kv.Batch)) }) // a failure ends the signer
 		return
 	}
 	t.timer = s.env.After(askEvery, func() {
@@ -211,6 +213,6 @@ func (s *Signer) timedBefore(height uint64, t time.Time) (uint64, error) {
 	case s.env.Uptime() < open.overdue:
 		return open.first - 1, nil
 	default:
-		return 0, fmt.Errorf("%w: they begin at height %d; use another signer, or give a height", ErrUntimed, open.first)
+		return 0, fmt.Errorf("%w: they begin at height %d; use another signer, or give a height below that", ErrUntimed, open.first)
 	}
 }

@@ -102,3 +102,16 @@ func TestOneWrongClockAmongTheOthersMovesNoCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestAnHeirThatCrashedOnAQuietLogStillTakesATime(t *testing.T) {
+	c := newCluster(t, 4)
+	c.enrol(3, 1)
+	c.world.Run(4 * lateAfter)
+	theft, good := c.theft(), c.head().Height()
+	c.signers[0].node.Restart()
+	c.enrol(3, 1)
+	p, err := c.signers[0].Draft(stolenAt(theft))
+	if c.check(err); handOverIn(p, 3).CutOff.Height != good {
+		t.Fatalf("the cut-off is %d, want %d", handOverIn(p, 3).CutOff.Height, good)
+	}
+}
