@@ -30,3 +30,16 @@ Two more came from rereading the mail path as a thief would. Names in a proposal
 can vouch any name for any identity, and so ask to revoke "lost-laptop" while naming a server; running signers now compare
 names with their log. And checking a large proposal takes thousands of signatures, so a flood could have kept the others from
 sealing the thief's removal; mail now has a rate for each sender and replica.
+
+## Why a retired signer does not erase its own key
+
+A quorum of old sealing keys can show a long-absent machine a false history, so it would be good if each went with its signer. Erasing it at the signer's own
+sealed removal is not safe:
+
+- The seal may have reached this signer alone, from a coordinator that then died or lied. The others are still in the old epoch, and with four down they need
+  this signer to hand it on or to answer their roll call. The sealing key signs that answer, and is also its identity on every link.
+- Both keys are in one file under a passphrase, which the running signer does not keep. It could only delete the file, and then neither this program nor an older one would start.
+- The file's backups would keep the key, and so would a signer that is down or lost, which is a common reason to retire one. The operator would
+  still have to destroy those, having been told that the key was gone.
+
+Waiting for a seal of the next epoch would answer only the first. So destroying the keys stays a step of the retirement.
