@@ -56,6 +56,11 @@ func (d Dir) Write(name string, pieces ...[]byte) error {
 // Append implements Disk.
 func (d Dir) Append(name string, pieces ...[]byte) error { return d.write(name, os.O_APPEND, pieces) }
 
+// Overwrite implements Disk.
+func (d Dir) Overwrite(name string, pieces ...[]byte) error {
+	return d.write(name, os.O_CREATE, pieces)
+}
+
 func (d Dir) write(name string, flags int, pieces [][]byte) error {
 	file, err := os.OpenFile(d.path(name), os.O_WRONLY|flags, 0o600)
 	if err != nil {

@@ -20,6 +20,9 @@ type Disk interface {
 	Write(name string, pieces ...[]byte) error
 	// Append adds to a file that exists.
 	Append(name string, pieces ...[]byte) error
+	// Overwrite replaces the start of a file in place, and creates it if need be.
+	// Unlike Write, it does not make a file system allocate or flush each time.
+	Overwrite(name string, pieces ...[]byte) error
 	Sync(name string) error
 	// Rename replaces to in one step.
 	Rename(from, to string) error

@@ -52,6 +52,8 @@ func TestBothKindsBehaveAlike(t *testing.T) {
 		want(t, d, "g", "one two three")
 		must(t, d.Remove("g"))
 		want(t, d, "g", "missing")
+		must(t, d.Overwrite("g", []byte("ab")), d.Overwrite("g", []byte("cd"), []byte("ef")), d.Overwrite("g", []byte("X")))
+		want(t, d, "g", "Xdef")
 	}
 }
 

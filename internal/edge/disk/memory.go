@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -21,7 +22,10 @@ type Memory struct {
 	faults  faults
 }
 
-type file struct{ written, synced contents }
+type file struct {
+	written, synced contents
+	overwritten     bool
+}
 
 // contents is only ever appended to, so copies of it can share memory.
 type contents []unique.Handle[string]
@@ -68,15 +72,34 @@ func (m *Memory) Read(name string) (data []byte, err error) {
 // Write implements Disk.
 func (m *Memory) Write(name string, pieces ...[]byte) error {
 	return m.do("write", name, func() error {
-		if m.names == nil {
-			m.names = map[string]*file{}
-		}
-		if m.names[name] == nil {
-			m.names[name] = new(file)
-		}
-		m.names[name].written = nil
-		return m.add(m.names[name], pieces)
+		f := m.create(name)
+		f.written = nil
+		return m.add(f, pieces)
 	})
+}
+
+// Overwrite implements Disk. It needs room only to make the file longer.
+func (m *Memory) Overwrite(name string, pieces ...[]byte) error {
+	return m.do("overwrite", name, func() error {
+		f, data := m.create(name), bytes.Join(pieces, nil)
+		kept := f.written.bytes()
+		n := copy(kept, data)
+		f.written, f.overwritten = contents{}.with(kept), true
+		if n == len(data) {
+			return nil
+		}
+		return m.add(f, [][]byte{data[n:]})
+	})
+}
+
+func (m *Memory) create(name string) *file {
+	if m.names == nil {
+		m.names = map[string]*file{}
+	}
+	if m.names[name] == nil {
+		m.names[name] = new(file)
+	}
+	return m.names[name]
 }
 
 // Append implements Disk.
@@ -175,7 +198,8 @@ func (m *Memory) Crash() {
 }
 
 // CrashTorn is Crash, but some of what was not synced survives: the changes of
-// names or none of them, and the start of each file's new contents.
+// names or none of them, and the start of each file's new contents. What
+// was written in place often survives whole.
 func (m *Memory) CrashTorn(random *rand.Rand) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -184,8 +208,8 @@ func (m *Memory) CrashTorn(random *rand.Rand) {
 		names = m.names
 	}
 	m.restore(names, func(f *file) contents {
-		if slices.Equal(f.written, f.synced) {
-			return f.synced
+		if slices.Equal(f.written, f.synced) || f.overwritten && random.IntN(2) == 0 {
+			return f.written
 		}
 		data, safe := f.written.bytes(), 0
 		if len(f.synced) <= len(f.written) && slices.Equal(f.written[:len(f.synced)], f.synced) {

@@ -94,6 +94,10 @@ func (d *fusedDisk) Append(name string, pieces ...[]byte) error {
 	return d.do(func() error { return d.Disk.Append(name, pieces...) })
 }
 
+func (d *fusedDisk) Overwrite(name string, pieces ...[]byte) error {
+	return d.do(func() error { return d.Disk.Overwrite(name, pieces...) })
+}
+
 func (d *fusedDisk) Rename(from, to string) error {
 	return d.do(func() error { return d.Disk.Rename(from, to) })
 }

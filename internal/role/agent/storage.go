@@ -143,8 +143,11 @@ func (a *Agent) diskFailed(err error) {
 	a.later(&a.storage.upkeep, upkeepDelay, a.tendDisk)
 }
 
-// stored follows each durable head.
+// stored follows each durable head, once it has been relayed.
 func (a *Agent) stored() {
+	if err := a.storage.NoteHeight(); err != nil {
+		a.diskFailed(err)
+	}
 	if a.feed.Followers() > 0 {
 		a.storage.Relaying()
 	}
@@ -177,13 +180,14 @@ func (a *Agent) tendHeads() error {
 			return err
 		}
 	}
-	if !a.storage.NeedsCompacting() {
-		return nil
+	if a.storage.NeedsCompacting() {
+		wasDurable := a.storage.Durable()
+		if err := a.storage.Compact(); err != nil {
+			return err
+		}
+		if !wasDurable {
+			a.advanced(a.storage.State(), nil)
+		}
 	}
-	wasDurable := a.storage.Durable()
-	err := a.storage.Compact()
-	if err == nil && !wasDurable {
-		a.advanced(a.storage.State(), nil)
-	}
-	return err
+	return a.storage.NoteHeight()
 }

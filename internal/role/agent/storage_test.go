@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/role/agent"
 )
@@ -217,6 +218,8 @@ func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
 		"journal":         func(d *disk.Memory) { flip(d, "heads", 0.8) },
 		"no notices":      func(d *disk.Memory) { must(d.Remove("notices")) },
 		"notices":         func(d *disk.Memory) { flip(d, "notices", 0.5) },
+
+		"no heads, no height": func(d *disk.Memory) { must(errors.Join(d.Remove("heads"), d.Remove("height"))) },
 	}
 	for name, damage := range damages {
 		t.Run(name, func(t *testing.T) {
@@ -230,7 +233,7 @@ func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
 			f.world.Run(time.Second)
 			m.node.Crash()
 			damage(m.disk)
-			if name == "no heads" || name == "empty heads" {
+			if name == "no heads, no height" {
 				m.reported = 0 // nothing on the disk says otherwise
 			}
 			f.world.Isolate(m.node)
@@ -249,6 +252,63 @@ func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
 			f.talk(m, f.machines[1])
 			f.mute(m, thief)
 		})
+	}
+}
+
+func TestC3DamageToTheLastRecordLetsNoRevokedMachineBackIn(t *testing.T) {
+	damages := map[string]func(data []byte, last int) []byte{
+		"body":       func(data []byte, _ int) []byte { data[len(data)-5] ^= 1; return data },
+		"header":     func(data []byte, last int) []byte { data[last] ^= 1; return data },
+		"cut short":  func(data []byte, _ int) []byte { return data[:len(data)-5] },
+		"cut off":    func(data []byte, last int) []byte { return data[:last] },
+		"zeroed out": func(data []byte, last int) []byte { clear(data[last:]); return data },
+	}
+	for name, damage := range damages {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 7, 3)
+			good, m, thief := f.machines[0], f.machines[1], f.machines[2]
+			f.talk(m, thief)
+			thief.node.PowerOff()
+			last := len(trusttest.Must(m.disk.Read("heads")))
+			f.commit(f.net.Revoke(0, thief.keys))
+			f.awaitHead(m, good)
+			m.node.Crash()
+			must(disk.Replace(m.disk, "heads", damage(trusttest.Must(m.disk.Read("heads")), last)))
+			f.world.Isolate(m.node, thief.node)
+			thief.node.Restart()
+			if m.node.Restart(); m.Status().Damage == nil {
+				t.Error("the damage is not reported")
+			}
+			for range 2 {
+				if f.mute(m, thief); !m.is(agent.StandingCatchingUp) {
+					t.Fatalf("status: %+v", m.Status())
+				}
+				m.powerCycle()
+			}
+			f.replica.PowerOff() // a neighbour is enough
+			f.world.Heal()
+			f.awaitHead(m)
+			f.talk(m, good)
+			f.mute(m, thief)
+		})
+	}
+}
+
+func TestTornHeadStallsNoCutOffMachine(t *testing.T) {
+	for seed := range uint64(30) {
+		f := newFleet(t, seed, 2)
+		m, neighbour := f.machines[0], f.machines[1]
+		neighbour.node.PowerOff()
+		must(m.disk.SyncDir())
+		m.disk.CutPowerAt(1+int(seed%3), m.node.PowerOff) // the append, its sync, the note
+		f.churn(1)
+		f.await(30*time.Second, "the power cut", func() bool { return !m.node.Up() })
+		f.world.Isolate(m.node, neighbour.node)
+		neighbour.node.Restart()
+		if m.powerCycle(); m.Status().Damage != nil {
+			t.Fatalf("seed %d: %v", seed, m.Status().Damage)
+		}
+		f.talk(m, neighbour)
 	}
 }
 

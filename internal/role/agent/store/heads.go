@@ -45,6 +45,8 @@ type Heads struct {
 	unsound bool
 	// unsynced is set while the head that was loaded may be only in the cache.
 	unsynced bool
+	// noted is the height in HeightFile.
+	noted uint64
 }
 
 // A Loss says that the file of heads held less than it once did.
@@ -59,18 +61,20 @@ type Loss struct {
 // cannot be read, which may pass and so must not cost the head.
 func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roster.Pool, random *rand.Rand) (*Heads, *Loss, error) {
 	h := &Heads{disk: d, state: genesis, share: 0.25 + random.Float64()/2, unsound: true}
+	h.noted = notedHeight(d, genesis.Network)
 	data, err := d.Read(HeadsFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return h, &Loss{Cause: errors.New("the file of heads is missing")}, nil
+		return h, &Loss{errors.New("the file of heads is missing"), h.noted}, nil
 	} else if err != nil {
 		return nil, nil, err
 	}
 	found := scanRecords(data)
-	if err = h.load(v, pool, found.records); err == nil && h.state.Height() < found.reached {
+	reached := max(found.reached, h.noted)
+	if err = h.load(v, pool, found.records); err == nil && h.state.Height() < reached {
 		err = errors.New("a record is unreadable")
 	}
 	if err != nil {
-		return h, &Loss{fmt.Errorf("the file of heads is damaged: %w", err), found.reached}, nil
+		return h, &Loss{fmt.Errorf("the file of heads is damaged: %w", err), reached}, nil
 	}
 	// What was read may be only in the cache, if the last run died before its
 	// sync. It must be durable before it is reported.

@@ -24,6 +24,7 @@ const (
 	kindBlocks
 	kindValue // the only record of a small file
 	kindJump
+	kindHeight // the only record of HeightFile
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -1,0 +1,40 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+)
+
+// HeightFile names a height that the file of heads has held durably. That tells
+// a damaged or shortened end from an unfinished write. It is written only after
+// that head's sync, so it needs none itself: whenever it reaches the disk it is true.
+const HeightFile = "height"
+
+// NoteHeight brings HeightFile up to the durable head. It is no part of Append
+// or Jump, so that a head is relayed first.
+func (h *Heads) NoteHeight() error {
+	height := h.state.Height()
+	if h.unsound || height <= h.noted {
+		return nil
+	}
+	pieces, _ := frame(kindHeight, height, h.state.Network[:])
+	if err := h.disk.Overwrite(HeightFile, pieces...); err != nil {
+		return fmt.Errorf("noting head %d: %w", height, err)
+	}
+	h.noted = height
+	return nil
+}
+
+// notedHeight returns 0 for a note that is missing, unreadable or torn, which
+// must stall nobody. So it does for another network's, which an older program
+// leaves behind when it joins again.
+func notedHeight(d disk.Disk, network trust.Hash) uint64 {
+	data, err := d.Read(HeightFile)
+	if r, _, whole := unframe(data); err == nil && whole && r.kind == kindHeight && bytes.Equal(r.body, network[:]) {
+		return r.height
+	}
+	return 0
+}
