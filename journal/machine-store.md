@@ -30,9 +30,48 @@ is still in. So each record's header has its own checksum and the height. Whatev
 snapshot's header still says how high the machine was. That height goes into the keys' file before the damaged one is
 written over, and no traffic passes below it. A test flips a bit in every byte before the last record.
 
-The last record cannot be told from a torn write. Treating it as damage would lock out a cut-off machine after an ordinary
-power cut, waiting for a head that nobody near it has. So it is dropped, and rot in exactly that record costs one batch of
-blocks without a report.
+### The last record
+
+The file alone cannot tell a damaged last record from a torn write, and treating both as damage would lock out a cut-off
+machine after an ordinary power cut. So the first version dropped it, and counted the cost as one batch of blocks. That was
+wrong: the batch may be a revocation. With one bit flipped, a machine restarted a head lower, reported ready and talked to the
+machine that it had cut off. Truncation did the same for any number of records.
+
+| Option | Why not |
+|---|---|
+| Take a last record of full length for damage | a power cut can leave the new length without the data |
+| A second fsync, for a commit mark | doubles the disk's share of a head |
+| An unsynced trailer after each record | truncation or a bad last sector takes it with the record |
+| A small file, emptied and written again | a kill in between loses it, and ext4 flushes such a file when it is closed |
+| **A small file, `height`, overwritten in place and never synced** | chosen |
+
+The note is written after the head's sync and after relaying, so whenever it reaches the disk it is true, and a torn head is
+never noted. A bad note is ignored. It names the network, because an older program leaves it behind when it joins another.
+The file of heads did not change, so either program opens the other's data.
+
+| A head, on a shared Xeon VM | Without | With | Command |
+|---|---|---|---|
+| Memory disk, median of 8 | 40 µs (38 to 49) | 40 µs (37 to 50) | `go test ./internal/role/agent -run - -bench Head -benchtime 30000x` |
+| Storing alone, on ext4, median of 4 | 294 µs | 302 µs | `go test ./internal/role/agent/store -run - -bench RealDisk -benchtime 1000x` |
+
+Wear was not measured. The note dirties one page, which Linux by default writes back about every 30 s however many heads come.
+
+What is left takes two faults: damage to the end of the heads, and a note that is damaged too or that a power cut caught
+before its write-back. The disk is then byte for byte one that a torn write could have left.
+
+## A full disk and a restart
+
+On a full disk a machine enforces heads that it cannot store. Restarted while cut off, it is at its stored head, and talks to a peer
+that a later head revoked. This was reproduced in the simulated fleet, and is not fixed. No head that it reported is lost.
+
+An overwrite in place needs no room, so the note could hold the enforced height. But the note is safe only because the height
+was durable on this disk, so that it takes damage to stall the machine. Disks in one depot fill together, from one image and
+the same logs. If that depot is cut off and restarts, each machine would wait for a head that none of them has, and P6 is broken.
+Noting only heads that revoke does not help, since a fleet has those all day. Waiting for a limited time is the same leak, later.
+
+A height says that something was missed, not whom to refuse. A fix must keep the heads themselves, or the slots that they emptied,
+in room that was set aside earlier, and the gate must read that. Any such room is finite, and a copy-on-write file system does not
+honour it. That is another mechanism, and was not built.
 
 ## After a failure, a new file
 

@@ -47,3 +47,13 @@ The daemon now does that itself. Three things shaped how:
 
 Pebble's source marks only some damage as corruption: a table of the wrong size is a plain error. So any failure to open counts as
 damage unless it carries a system error other than "no such file".
+
+## Damage to the end of pebble's log
+
+Pebble takes damage near the end of its newest log for a torn write. With three small synced batches in a closed store and one bit
+flipped in the first, second or third, it opened without an error and had lost that batch and those after it.
+
+A machine needed [a note of its height](machine-store.md#the-last-record) for this, because it must pass traffic on its disk's word
+alone. Signers and replicas never do: the result is an old disk, which they assume at every start. A signer votes only after a quorum has
+answered a fresh nonce, and a leader proposes only after the roll call. As with any old disk, a signer that lost a vote counts against
+the tolerance at that height, and nothing reports the loss.
