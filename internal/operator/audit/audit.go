@@ -51,10 +51,12 @@ type pass struct {
 	point     Point
 	directory *trust.Directory
 	hashes    []trust.Hash
+	stamps    stamps
 	passed    bool
 }
 
 // Verify checks every seal, signature, hash and rule of an exported log.
+// It returns a *StampsError for a time around which the stamps go backwards.
 func Verify(ctx context.Context, in io.Reader, network trust.Hash, point Point) (*Result, error) {
 	r, err := newReader(in)
 	if err != nil {
@@ -71,11 +73,16 @@ func Verify(ctx context.Context, in io.Reader, network trust.Hash, point Point) 
 	p := &pass{point: point, directory: trust.NewDirectory(state, nil), hashes: []trust.Hash{network}}
 	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority()}
 
+	p.stamps.before(state.Header)
+
 	replays, ctx := errgroup.WithContext(ctx)
 	replays.SetLimit(runtime.GOMAXPROCS(0) + 1)
 	replays.Go(func() error { return p.run(ctx, r, replays) })
 	if err := replays.Wait(); err != nil {
 		return nil, err
+	}
+	if !point.Time.IsZero() && p.stamps.disorder != nil {
+		return nil, p.stamps.disorder
 	}
 	p.pass()
 	return &p.Result, nil
@@ -143,7 +150,10 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 		}
 	}
 	p.hashes = append(p.hashes, block.Hash)
-	if !p.passed {
+	if p.passed {
+		p.stamps.after(block.Header)
+	} else {
+		p.stamps.before(block.Header)
 		p.At, p.Authority = block.Header, authority
 	}
 	return nil
