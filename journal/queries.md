@@ -60,3 +60,14 @@ over a second, and a leader is replaced after 0.6 s of silence. A search now cop
 
 Searches by the start of a key, or for a machine that has gone, still read every former machine. An index would cure that, at the price of
 more rows for each departure and a migration. Whole lists, `export`, `audit` and `backup` cost in proportion to what they write or verify.
+
+## Confirming the head
+
+A query now [calls the signers' roll](stale-heads.md#queries) first. Whole commands in ms, medians of 101 alternating runs on a shared AMD EPYC VM,
+with 3 replicas, 12 signers and 2 machines on loopback. Between hosts, add a round trip from a replica to the signers, or two from a signer.
+
+| Command | Signer, before | After | Replica, before | After |
+|---|---|---|---|---|
+| `why` | 10.0 | 12.0 | 10.4 | 11.7 |
+| `list` | 9.3 | 11.5 | 9.3 | 10.5 |
+| `log` | 8.9 | 11.1 | 9.5 | 11.2 |

@@ -26,3 +26,26 @@ An address or an old node key means nothing once its machine has gone, so on the
 A machine that turns out to be missed is named and not revoked, since the operator has not seen it.
 
 `disable` and `pardon` are left alone: they must work without a quorum, and claim nothing about the log.
+
+## Queries
+
+Queries were first left at the node's own head, with a caveat in the manual. That was wrong: a signer that missed a revocation and came
+back alone said "Yes" to `why`, and listed the machine as trusted, in the list that the no-quorum runbook turns into tokens.
+
+| Option | Against |
+|---|---|
+| Warn on standard error | A script sees exit code 0. |
+| Accept a recent beacon, or remember a roll call | `revoke` on one signer, then `why` on another, could still say yes. |
+| Confirm inside each route of the daemon | The dashboard, the lab and `revoke` read the same routes, and must work without a quorum. |
+| **The command calls the roll first, unless given `--local`** | One round trip for each query: see [queries.md](queries.md). |
+
+Replicas had no such call. Signers dial every replica and answer a roll call from any, so it needs no leader and no new message.
+A machine cannot call the roll, so its answers say that they are its own. `disable` now asks before it calls a secret wrong.
+
+The promises driver passes `--local`. Without it, `export` would give a lagging node time to catch up, and hide the lag from the check.
+
+## Times in an audit
+
+`audit --at TIME` stopped at the first block stamped later, so one false stamp moved the answer. A file holds no second clock.
+Refusing every time after any step back would let one leader with a slow clock spoil the rest of the log, so only the two blocks
+beside the time must be in order with all others. False stamps that stay in order remain invisible.

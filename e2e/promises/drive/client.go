@@ -148,10 +148,19 @@ func command[R any](ctx context.Context, c *client, op, subject string, describe
 
 func noResult(struct{}) record.Event { return record.Event{} }
 
+// askOwnHead asks what the node holds now, with no wait in which it could catch up.
+func askOwnHead[R any](ctx context.Context, c *client, args ...string) (R, error) {
+	result, err := localnet.Ask[R](ctx, c.Node, append(args, "--local")...)
+	if failure, exited := errors.AsType[*localnet.Failure](err); exited && failure.Code == 2 {
+		return localnet.Ask[R](ctx, c.Node, args...) // an older release has no such flag, and never waits
+	}
+	return result, err
+}
+
 // export records the node's whole log, once `meshlock audit` has passed it.
 func (c *client) export(ctx context.Context, path string) error {
 	defer os.Remove(path)
-	result, err := localnet.Ask[struct{ Network string }](ctx, c.Node, "export", path)
+	result, err := askOwnHead[struct{ Network string }](ctx, c, "export", path)
 	if err == nil {
 		_, err = c.Run(ctx, "", "audit", path, "--network", result.Network)
 	}

@@ -32,7 +32,7 @@ func (c *client) operate(ctx context.Context, r *rand.Rand, number int) {
 }
 
 func (c *client) revokeGuest(ctx context.Context, r *rand.Rand) {
-	guests, _ := localnet.Ask[[]machineJSON](ctx, c.Node, "list", "--name", guestPrefix+"*", "--timeout", answerWithin) // none while it is down
+	guests, _ := askOwnHead[[]machineJSON](ctx, c, "list", "--name", guestPrefix+"*", "--timeout", answerWithin) // none while it is down
 	guests = slices.DeleteFunc(guests, func(k machineJSON) bool { return k.Generation == 0 })
 	if len(guests) == 0 {
 		return

@@ -29,7 +29,7 @@ type exported struct {
 }
 
 func (a *app) exportCommand() *cobra.Command {
-	return &cobra.Command{
+	return a.withLocal(&cobra.Command{
 		Use:   "export FILE",
 		Short: "Write the whole log to a file, for `audit` (on a signer or replica)",
 		Args:  cobra.ExactArgs(1),
@@ -43,7 +43,7 @@ func (a *app) exportCommand() *cobra.Command {
 				a.say("  meshlock audit %s --network %s", result.File, result.Network)
 			})
 		}),
-	}
+	})
 }
 
 func (a *app) export(path string) (exported, error) {
@@ -51,6 +51,9 @@ func (a *app) export(path string) (exported, error) {
 		return exported{}, &os.PathError{Op: "create", Path: path, Err: os.ErrExist}
 	}
 	client := a.ledger()
+	if err := a.requireCurrent(client); err != nil {
+		return exported{}, err
+	}
 	status, err := call(a, client, control.StatusRoute, control.None{})
 	if err != nil {
 		return exported{}, err
@@ -114,7 +117,8 @@ func (a *app) auditCommand() *cobra.Command {
 It needs no daemon and no network, only the genesis hash that init printed.
 
 With --at it answers for an earlier height or time. Times are the coordinator's
-stamps on the blocks, which nobody verifies. A file cannot show that no later
+stamps on the blocks, which nobody verifies, so only a height is proof. A time
+around which the stamps go backwards is refused. A file cannot show that no later
 block exists: compare its head with ` + "`meshlock status`" + `.`,
 		Example: "  meshlock audit mesh.log --network 3f2a... --at 2027-03-01T12:00:00Z --machine laptop-17",
 		Args:    cobra.ExactArgs(1),
@@ -126,6 +130,9 @@ block exists: compare its head with ` + "`meshlock status`" + `.`,
 			report := reportAudit(result, list, machine)
 			if machine != "" && len(report.At.Machines) == 0 {
 				return control.Errorf(control.NotFound, "the log verifies, and had no machine %q at height %d", machine, report.At.Height)
+			}
+			if _, err := time.Parse(time.RFC3339, at); err == nil {
+				a.note("By the coordinator's stamps, which nobody verifies, that time is height %d. Only the height is proof.", report.At.Height)
 			}
 			return a.print(report, func() { a.printAudit(&report) })
 		}),
@@ -161,6 +168,10 @@ func (a *app) audit(path, networkText, at string) (*audit.Result, error) {
 	}
 	defer file.Close()
 	result, err := audit.Verify(a.ctx, file, network, point)
+	if stamps, ok := errors.AsType[*audit.StampsError](err); ok {
+		return nil, control.Errorf(control.Refused, "the log verifies, but %v", stamps).
+			WithHint("give --at a height, such as %d; `meshlock log` lists the heights", max(stamps.Earlier, 1)-1)
+	}
 	switch {
 	case err != nil:
 		return nil, control.Errorf(control.Refused, "%s does not verify: %v", path, err)

@@ -21,7 +21,7 @@ func init() {
 func (a *app) authority() (*control.Authority, error) {
 	status, err := call(a, a.client(anyRole...), control.StatusRoute, control.None{})
 	if err == nil && status.Authority == nil {
-		err = control.Errorf(control.Unavailable, "the %s has no verified head: %s", status.Role, status.Problem)
+		err = noHead(&status)
 	}
 	return status.Authority, err
 }
@@ -239,7 +239,7 @@ func (a *app) policyCommand() *cobra.Command {
 		Short: "Show or change what it takes to seal, approve and revoke",
 		Args:  cobra.NoArgs,
 		RunE: a.run(func([]string) error {
-			authority, err := a.authority()
+			authority, err := a.currentAuthority()
 			if err != nil {
 				return err
 			}
@@ -255,5 +255,5 @@ func (a *app) policyCommand() *cobra.Command {
 		}),
 	}
 	cmd.AddCommand(a.withDryRun(set))
-	return cmd
+	return a.withLocal(cmd)
 }

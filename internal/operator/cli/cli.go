@@ -28,6 +28,7 @@ type app struct {
 	json    bool
 	yes     bool
 	dryRun  bool
+	local   bool
 	timeout time.Duration
 
 	// parsed is set once the command line has been accepted.

@@ -43,7 +43,7 @@ the others to be up. The secret spreads from there, so it is spent.
 		RunE: a.run(func([]string) error {
 			secret, err := a.readDisablement(secretFile)
 			if err == nil {
-				err = a.checkListed(secret, "")
+				err = a.checkSpendable(secret)
 			}
 			if err == nil {
 				err = a.confirm("Spend this secret and switch the lock off on every machine?")
@@ -60,6 +60,24 @@ the others to be up. The secret spreads from there, so it is spent.
 	secretFileFlag(cmd, &secretFile)
 	waitFlag(cmd, &wait)
 	return cmd
+}
+
+// checkSpendable needs no quorum to accept a secret. It asks one before it calls a
+// secret wrong, because an old head does not list a new set.
+func (a *app) checkSpendable(secret trust.Secret) error {
+	unlisted := a.checkListed(secret, "")
+	if !control.Is(unlisted, control.Refused) {
+		return unlisted
+	}
+	_, err := call(a, a.client(anyRole...), control.ConfirmRoute, min(briefly, a.timeout*3/4))
+	switch {
+	case err == nil:
+		return a.checkListed(secret, "")
+	case control.Is(err, control.Unavailable):
+		return control.Errorf(control.Unavailable, "this node's head does not list that secret, and may be old: %v", err).
+			WithHint("give it on the node whose `meshlock status` shows the highest head")
+	}
+	return control.AsError(unlisted).WithHint("that is by this node's own head; `meshlock disablement check` on a signer answers for the network")
 }
 
 func (a *app) reportDisabled(secret trust.Secret, wait bool) (err error) {
@@ -149,11 +167,15 @@ func (a *app) disablementCheck() *cobra.Command {
 		Use:   "check",
 		Short: "Check a secret without spending it",
 		Long: `Check that a secret would switch the lock off. The secret never leaves this
-process: its hash is compared with those at the local node's head or, with
---genesis, with those in a genesis file, on a machine with no network.`,
+process: its hash is compared with those that the log lists. A signer or replica
+first has a quorum confirm its head. A machine tells only what it enforces itself.
+With --genesis it is compared with those in a genesis file, which needs no network.`,
 		Args: noSecretArgument,
 		RunE: a.run(func([]string) error {
 			secret, err := a.readDisablement(secretFile)
+			if err == nil && genesisFile == "" {
+				err = a.requireCurrent(a.client(anyRole...))
+			}
 			if err == nil {
 				err = a.checkListed(secret, genesisFile)
 			}
@@ -161,9 +183,12 @@ process: its hash is compared with those at the local node's head or, with
 				return err
 			}
 			return a.print(secretResult{Hash: secret.Hash()}, func() {
-				if genesisFile != "" {
+				switch {
+				case genesisFile != "":
 					a.say("The genesis lists this secret. It is valid unless the set has been replaced since.")
-				} else {
+				case a.local:
+					a.say("This node's own head lists the secret, and checking it has not spent it.")
+				default:
 					a.say("The secret is valid, and checking it has not spent it.")
 				}
 			})
@@ -171,7 +196,7 @@ process: its hash is compared with those at the local node's head or, with
 	}
 	secretFileFlag(cmd, &secretFile)
 	cmd.Flags().StringVar(&genesisFile, "genesis", "", "check against this genesis `file` instead of a running node")
-	return cmd
+	return a.withLocal(cmd)
 }
 
 func (a *app) checkListed(secret trust.Secret, genesisFile string) error {

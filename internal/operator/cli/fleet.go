@@ -51,11 +51,14 @@ make it look well, but a relay or the coordinator can make it look silent.`,
 	cmd.Flags().StringVar(&query.Depot, "depot", "", "only this `depot`")
 	cmd.Flags().BoolVar(&query.All, "all", false, "list every machine")
 	cmd.Flags().BoolVar(&cached, "cached", false, "show the last answers at once, without asking again")
-	return cmd
+	return a.withLocal(cmd)
 }
 
 func (a *app) askFleet(query control.FleetQuery, cached bool) (control.Fleet, error) {
 	client := a.ledger()
+	if err := a.requireCurrent(client); err != nil {
+		return control.Fleet{}, err
+	}
 	status, err := call(a, client, control.StatusRoute, control.None{})
 	if err != nil {
 		return control.Fleet{}, err

@@ -11,12 +11,18 @@ import (
 
 func init() { register(groupMachines, (*app).pingCommand, (*app).rotateCommand, (*app).leaveCommand) }
 
+const enforcedHere = "this is what the two machines enforce at their own heads; `meshlock why` on a signer answers for the network"
+
 func (a *app) pingCommand() *cobra.Command {
 	var count int
 	cmd := &cobra.Command{
 		Use:   "ping MACHINE",
 		Short: "Reach a peer through WireGuard, or say why not (on a machine)",
-		Args:  cobra.ExactArgs(1),
+		Long: `Reach a peer through WireGuard, or say why not. Run it on a machine. It tells what
+this machine and the peer enforce at their own heads, and needs no signer or replica.
+
+` + "`meshlock why` on a signer or replica answers for the network.",
+		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			if count < 1 {
 				return invalid("--count must be at least 1")
@@ -24,6 +30,9 @@ func (a *app) pingCommand() *cobra.Command {
 			var pongs []control.Pong
 			for len(pongs) < count {
 				pong, err := call(a, a.agent(), control.PingRoute, args[0])
+				if control.Is(err, control.Refused) && control.AsError(err).Hint == "" {
+					err = control.AsError(err).WithHint(enforcedHere)
+				}
 				if err != nil {
 					return fmt.Errorf("%s: %w", args[0], err)
 				}
@@ -34,7 +43,7 @@ func (a *app) pingCommand() *cobra.Command {
 					time.Sleep(200 * time.Millisecond)
 				}
 			}
-			return a.print(pongs, func() {})
+			return a.print(pongs, func() { a.note("Note: %s.", enforcedHere) })
 		}),
 	}
 	cmd.Flags().IntVarP(&count, "count", "c", 1, "how many times")

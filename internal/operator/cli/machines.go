@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/sheet"
 )
@@ -27,6 +28,9 @@ func (a *app) listCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			q.Name, q.Depot = composed(q.Name), composed(q.Depot)
+			if err := a.requireCurrent(a.ledger()); err != nil {
+				return err
+			}
 			machines, err := call(a, a.ledger(), control.MachinesRoute, q)
 			if err != nil {
 				return err
@@ -50,7 +54,7 @@ func (a *app) listCommand() *cobra.Command {
 	flags.StringVar(&q.Signer, "signer", "", "the signer that vouched for them")
 	flags.StringVar(&q.State, "state", "", "trusted, cut-off, blocked, revoked, left or any (default: all that are in the roster)")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
-	return cmd
+	return a.withLocal(cmd)
 }
 
 func (a *app) printMachines(machines []control.Machine) {
@@ -84,11 +88,14 @@ func machineRows(machines control.Machines) ([]byte, error) {
 }
 
 func (a *app) showCommand() *cobra.Command {
-	return &cobra.Command{
+	return a.withLocal(&cobra.Command{
 		Use:   "show MACHINE",
 		Short: "Show a machine, by name, mesh address or key, with its chain of trust",
 		Args:  cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
+			if err := a.requireCurrent(a.ledger()); err != nil {
+				return err
+			}
 			machines, err := a.selectMachines(a.ledger(), args, "")
 			if err != nil {
 				return err
@@ -109,7 +116,7 @@ func (a *app) showCommand() *cobra.Command {
 				a.printChain(&m)
 			})
 		}),
-	}
+	})
 }
 
 func (a *app) printChain(m *control.Machine) {
@@ -132,21 +139,28 @@ type verdict struct {
 }
 
 func (a *app) whyCommand() *cobra.Command {
-	return &cobra.Command{
+	return a.withLocal(&cobra.Command{
 		Use:   "why MACHINE MACHINE",
 		Short: "Say whether two machines may talk, with the signatures or the reason",
-		Long: `Say whether two machines may talk at this node's head, with each one's chain of
-signatures or the reason for its refusal. Run it on a signer or replica. It exits
-with code 3 if they may not.
+		Long: `Say whether two machines may talk, with each one's chain of signatures or the
+reason for its refusal. Run it on a signer or replica. It exits with code 3 if
+they may not, and with 5 if no quorum confirms that this node's head is current.
 
 If they may and still cannot, run ` + "`meshlock ping`" + ` on one of them: that tries the
-network, and shows the other's own answer.`,
+network, and shows what those two machines enforce at their own heads.`,
 		Args: cobra.ExactArgs(2),
 		RunE: a.run(func(args []string) error {
 			client := a.ledger()
+			if err := a.requireCurrent(client); err != nil {
+				return err
+			}
 			status, err := call(a, client, control.StatusRoute, control.None{})
 			if err != nil {
 				return err
+			}
+			if status.Role == string(home.Agent) {
+				return invalid("a machine does not hold the log that `why` reads").
+					WithHint("run it on a signer or replica; here, `meshlock ping MACHINE` tells what this machine enforces")
 			}
 			ends, err := call(a, client, control.ResolveRoute, []string{composed(args[0]), composed(args[1])})
 			if err != nil {
@@ -154,12 +168,9 @@ network, and shows the other's own answer.`,
 			}
 			trusted := func(r control.Resolution) bool { return r.Machine != nil && r.Machine.State == control.StateTrusted }
 			v := verdict{trusted(ends[0]) && trusted(ends[1]), status.Height, status.LockOff, ends}
-			if status.Stale {
-				a.note("This %s has heard nothing fresh, so its head may be old.", status.Role)
-			}
 			return cmp.Or(a.print(v, func() { a.printVerdict(v, args) }), v.refusal(args))
 		}),
-	}
+	})
 }
 
 func (v verdict) refusal(names []string) error {

@@ -88,12 +88,12 @@ func (a *app) replicaRun() *cobra.Command {
 }
 
 func (a *app) replicaList() *cobra.Command {
-	return &cobra.Command{
+	return a.withLocal(&cobra.Command{
 		Use:   "list",
 		Short: "List the replicas that the log names",
 		Args:  cobra.NoArgs,
 		RunE: a.run(func([]string) error {
-			authority, err := a.authority()
+			authority, err := a.currentAuthority()
 			if err != nil {
 				return err
 			}
@@ -105,7 +105,7 @@ func (a *app) replicaList() *cobra.Command {
 				table.Flush()
 			})
 		}),
-	}
+	})
 }
 
 func (a *app) readReplicas(cardFiles []string) (replicas []trust.Coordinator, err error) {

@@ -165,18 +165,18 @@ func (a *app) signerPassphrase() *cobra.Command {
 }
 
 func (a *app) signerList() *cobra.Command {
-	return &cobra.Command{
+	return a.withLocal(&cobra.Command{
 		Use:   "list",
 		Short: "List the signers, current and removed",
 		Args:  cobra.NoArgs,
 		RunE: a.run(func([]string) error {
-			authority, err := a.authority()
+			authority, err := a.currentAuthority()
 			if err != nil {
 				return err
 			}
 			return a.print(authority.Signers, func() { a.printSigners(authority.Signers) })
 		}),
-	}
+	})
 }
 
 func (a *app) printSigners(signers []control.Signer) {

@@ -103,6 +103,9 @@ func (a *app) logCommand() *cobra.Command {
 			if limit < 1 {
 				return invalid("--limit must be at least 1")
 			}
+			if err := a.requireCurrent(a.ledger()); err != nil {
+				return err
+			}
 			log, err := a.readLog(before, limit)
 			if err != nil {
 				return err
@@ -112,7 +115,7 @@ func (a *app) logCommand() *cobra.Command {
 	}
 	cmd.Flags().IntVarP(&limit, "limit", "n", 50, "the most updates to list")
 	cmd.Flags().Uint64Var(&before, "before", 0, "list only updates below this `height`")
-	return cmd
+	return a.withLocal(cmd)
 }
 
 func (a *app) readLog(before uint64, limit int) ([]control.LogEntry, error) {

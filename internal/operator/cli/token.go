@@ -138,6 +138,9 @@ func (a *app) tokenList() *cobra.Command {
 		Short: "List the tokens that this signer issued and that still work",
 		Args:  cobra.NoArgs,
 		RunE: a.run(func([]string) error {
+			if err := a.requireCurrent(a.signer()); err != nil {
+				return err
+			}
 			issued, err := call(a, a.signer(), control.TokenListRoute, control.None{})
 			if err != nil {
 				return err
@@ -161,7 +164,7 @@ func (a *app) tokenList() *cobra.Command {
 		}),
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "also those that are used up, expired or withdrawn")
-	return cmd
+	return a.withLocal(cmd)
 }
 
 func (a *app) tokenWithdraw() *cobra.Command {

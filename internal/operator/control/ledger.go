@@ -14,6 +14,8 @@ var (
 	// ResolveRoute finds the one machine that each text names, or none.
 	ResolveRoute = Route[[]string, []Resolution]{Path: "/v1/resolve"}
 	LogRoute     = Route[LogRequest, []LogEntry]{Path: "/v1/log"}
+	// ConfirmRoute waits, for at most the time given, until a quorum has shown that the node's head is the latest.
+	ConfirmRoute = Route[time.Duration, None]{Path: "/v1/confirm"}
 	// BlocksRoute returns some of the blocks after a height.
 	BlocksRoute = Route[uint64, Blocks]{Path: "/v1/blocks"}
 	// SnapshotRoute copies the store to data/ in a new scratch folder of the

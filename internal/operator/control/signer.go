@@ -16,8 +16,6 @@ var (
 	RevouchRoute   = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
 	// RevokeRoute spends the signer's budget, and fails with NeedsApprovals if that is too small.
 	RevokeRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revoke"}
-	// ConfirmRoute waits, for at most the time given, until a quorum has shown that the signer's head is the latest.
-	ConfirmRoute = Route[time.Duration, None]{Path: "/v1/confirm"}
 
 	// PreviewRoute says what ProposeRoute would propose, and changes nothing.
 	PreviewRoute = Route[Draft, Review]{Path: "/v1/proposals/preview"}

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/operator/permit"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/agent"
+	"meshlock/internal/role/replica"
 	"meshlock/internal/role/signer"
 )
 
@@ -78,6 +79,7 @@ var classes = []struct {
 	{trust.ErrTokenWithdrawn, control.Refused, newToken},
 	{trust.ErrTokenDepot, control.Refused, "leave --depot out, to join the token's depot"},
 	{signer.ErrBehind, control.Unavailable, "`meshlock doctor` says what it waits for"},
+	{replica.ErrUnconfirmed, control.Unavailable, "`meshlock doctor` says what it waits for"},
 	{signer.ErrBusy, control.Unavailable, "try again shortly"},
 	{signer.ErrStopped, control.Refused, "use another signer, or `meshlock proposal discard` if the removal is abandoned"},
 	{signer.ErrPardoned, control.Refused, ""},

@@ -71,6 +71,8 @@ type Replica struct {
 	pool     *pool
 	joins    joins
 
+	confirmations []*confirmation
+
 	members   []trust.Coordinator
 	reign     *reign       // nil unless this replica leads
 	proposed  *trust.Block // the last proposal that Raft committed
@@ -150,6 +152,7 @@ func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
 		r.followAuthority()
 	}
 	r.giveReceipts()
+	r.checkConfirmations(nil)
 }
 
 func (r *Replica) noticesChanged() {
@@ -247,6 +250,9 @@ func (r *Replica) fromSigner(from *conn, message wire.Message) bool {
 		r.passMail(from, m)
 	case *wire.JoinReply:
 		r.passJoinReply(from, m)
+	case *wire.RollReport:
+		r.checkConfirmations(&m.Report)
+		return r.reign != nil && r.reign.fromSigner(from.signer, message)
 	default:
 		return r.reign != nil && r.reign.fromSigner(from.signer, message)
 	}
