@@ -7,6 +7,9 @@ import (
 	"meshlock/internal/core/roster"
 )
 
+// One in orphanShare of a parent's children at another machine shows that the parent is off.
+const orphanShare = 8
+
 // Wards are the machines that one machine looks out for. The tree is built from
 // below, so a machine that knows no address can join it only if it is called.
 type Wards struct {
@@ -59,7 +62,7 @@ func WardsOf(table roster.Roster, slot uint32, depot roster.Depot) (wards Wards)
 func (w Wards) Any() bool { return len(w.children)+len(w.foster)+len(w.nextRoot) > 0 }
 
 // Missing returns the addresses of the wards that do not follow this node. Foster children
-// count only if their parent is known to be off, or one of them has come here.
+// count only if their parent is known to be off, or enough of them have come here: a few may be visitors.
 func (f *Feed) Missing(wards Wards, parentOff bool) []netip.AddrPort {
 	followers := map[netip.Addr]int{}
 	for _, p := range f.peers {
@@ -68,7 +71,7 @@ func (f *Feed) Missing(wards Wards, parentOff bool) []netip.AddrPort {
 		}
 	}
 	missing, _ := f.callRoll(wards.children, followers)
-	if foster, anyHere := f.callRoll(wards.foster, followers); anyHere || parentOff {
+	if foster, here := f.callRoll(wards.foster, followers); here*orphanShare >= len(wards.foster) || parentOff {
 		missing = append(missing, foster...)
 	}
 	abroad, _ := f.callRoll(wards.nextRoot, nil)
@@ -77,7 +80,7 @@ func (f *Feed) Missing(wards Wards, parentOff bool) []netip.AddrPort {
 
 // callRoll takes slots off the count of followers at their hosts. A link does not show
 // which machine of a host made it, so all of a host's are missing if one is.
-func (f *Feed) callRoll(slots []uint32, followers map[netip.Addr]int) (missing []netip.AddrPort, anyHere bool) {
+func (f *Feed) callRoll(slots []uint32, followers map[netip.Addr]int) (missing []netip.AddrPort, here int) {
 	short := map[netip.Addr]bool{}
 	for _, slot := range slots {
 		entry := f.State().Roster.Entry(slot)
@@ -87,12 +90,12 @@ func (f *Feed) callRoll(slots []uint32, followers map[netip.Addr]int) (missing [
 		missing = append(missing, entry.Address)
 		if host := hostOf(entry.Address); followers[host] > 0 {
 			followers[host]--
-			anyHere = true
+			here++
 		} else {
 			short[host] = true
 		}
 	}
-	return slices.DeleteFunc(missing, func(address netip.AddrPort) bool { return !short[hostOf(address)] }), anyHere
+	return slices.DeleteFunc(missing, func(address netip.AddrPort) bool { return !short[hostOf(address)] }), here
 }
 
 func hostOf(address netip.AddrPort) netip.Addr { return address.Addr().Unmap().WithZone("") }

@@ -67,9 +67,9 @@ func (s *source) probe(a *attempt) {
 
 func (s *source) awaitsPlace() bool { return s.probed != nil && s.current == nil && !s.stopped }
 
-// headsFor reports whether the machine follows or dials an address, or waits for its turn to dial its parents.
-func (s *source) headsFor(address string) bool {
-	return s.staggered() || s.current != nil && s.current.address == address || s.dials(address)
+// hasParent reports whether the machine follows or dials another, or waits for its turn to.
+func (s *source) hasParent() bool {
+	return s.staggered() || s.current != nil && !s.current.replica || slices.ContainsFunc(s.attempts, func(a *attempt) bool { return !a.replica })
 }
 
 func (s *source) staggered() bool { return s.redirects == 1 && s.relay.env.Uptime() < s.staggeredUntil }

@@ -25,7 +25,7 @@ type rollCall struct {
 	// empty is set until the machine has a roster.
 	empty bool
 	wards feed.Wards
-	// foundAt is the membership that gave the wards, and reviewDue when a machine without any looks again.
+	// foundAt is the membership that gave the wards, and reviewDue the earliest time to find them again.
 	foundAt   membership
 	reviewDue time.Duration
 	timer     node.Timer
@@ -49,34 +49,43 @@ func (c *rollCall) stop() {
 // startRollCall gives children that are starting too the time to come by themselves.
 func (r *Relay) startRollCall() {
 	c := &r.rollCall
-	c.reviewDue = r.env.Uptime() + node.Jitter(r.env, 0, 2*reviewEvery)
-	if c.empty = r.feed.State().Height() == 0; !c.empty && r.likelyParent() {
+	if c.empty = r.feed.State().Height() == 0; !c.empty && r.mayHaveWards() {
 		c.timer = r.env.After(node.Jitter(r.env, callEvery/2, callEvery), r.call)
 	}
 }
 
 // beginCalling follows a first roster at once, since the children may be as empty as this machine was.
 func (r *Relay) beginCalling() {
-	if r.rollCall.empty = r.feed.State().Height() == 0; !r.rollCall.empty && !r.main.stopped {
+	if r.rollCall.empty = r.feed.State().Height() == 0; !r.rollCall.empty && !r.main.stopped && r.mayHaveWards() {
 		r.rollCall.timer = r.env.After(0, r.call)
 	}
 }
 
-func (r *Relay) likelyParent() bool { return r.place.Rank <= feed.Roots || r.feed.Followers() > 0 }
+// mayHaveWards spares most machines reading the roster to find that they have none.
+func (r *Relay) mayHaveWards() bool {
+	if r.feed.Followers() > 0 {
+		return true
+	}
+	if r.placedAt == 0 {
+		return !r.main.hasParent()
+	}
+	return r.place.Rank < firstRanks
+}
 
-// reviewWards is for a machine that had none. Most never have any, and seldom read the roster to see.
+// reviewWards is for a machine that had none.
 func (r *Relay) reviewWards() {
-	if c := &r.rollCall; c.timer == nil && !c.empty && (r.env.Uptime() >= c.reviewDue || r.likelyParent()) {
+	if c := &r.rollCall; c.timer == nil && !c.empty && r.mayHaveWards() {
 		r.call()
 	}
 }
 
 func (r *Relay) call() {
 	c, state := &r.rollCall, r.feed.State()
-	if now := (membership{state.Summary.Admissions, uint64(state.Summary.Machines)}); now != c.foundAt {
+	if now := (membership{state.Summary.Admissions, uint64(state.Summary.Machines)}); now != c.foundAt && r.env.Uptime() >= c.reviewDue {
 		c.wards, c.foundAt = feed.WardsOf(state.Roster, r.config.Slot, r.depot), now
+		c.reviewDue = r.env.Uptime() + node.Jitter(r.env, reviewEvery/2, reviewEvery)
 	}
-	if c.timer, c.reviewDue = nil, r.env.Uptime()+node.Jitter(r.env, reviewEvery, 2*reviewEvery); !c.wards.Any() {
+	if c.timer = nil; !c.wards.Any() {
 		return
 	}
 	c.timer = r.env.After(node.Jitter(r.env, callEvery, callEvery*4/3), r.call)
@@ -87,6 +96,7 @@ func (r *Relay) call() {
 }
 
 // answerCall visits a caller for a first roster, if the replicas do not give the machine its place first.
+// A second source would double the work of a fleet that starts empty.
 func (r *Relay) answerCall(from netip.AddrPort) {
 	c := &r.rollCall
 	if len(c.answering) >= maxAnswers || slices.Contains(c.answering, from) {
@@ -97,7 +107,7 @@ func (r *Relay) answerCall(from netip.AddrPort) {
 		c.answering = slices.DeleteFunc(c.answering, func(other netip.AddrPort) bool { return other == from })
 	}
 	r.env.After(node.Jitter(r.env, grace/2, grace), func() {
-		if !c.empty || r.main.stopped || r.main.headsFor(from.String()) {
+		if !c.empty || r.main.stopped || r.main.hasParent() || r.feed.Jumping() {
 			done()
 			return
 		}

@@ -136,7 +136,7 @@ func (s *source) tryNext() {
 		s.probe(a)
 	case a.knock:
 		s.knock(a)
-	case !s.dials(a.address):
+	case !slices.ContainsFunc(s.attempts, func(other *attempt) bool { return other.address == a.address }):
 		s.dial(a)
 	}
 	hedge := s.hedge()
@@ -144,10 +144,6 @@ func (s *source) tryNext() {
 		hedge = probeTimeout
 	}
 	s.after(node.Jitter(s.relay.env, hedge, 2*hedge), s.tryNext)
-}
-
-func (s *source) dials(address string) bool {
-	return slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.address == address })
 }
 
 func (s *source) dial(a *attempt) {
