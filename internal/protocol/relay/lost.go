@@ -129,7 +129,7 @@ func (a *attempt) redirect(sources *wire.Sources) {
 	stagger := min(s.slowness/2, maxStagger, firstSlotStagger+time.Duration(s.relay.config.Slot)*staggerPerSlot)
 	if a.byProbe && last.makeshift && s.slowness > probeTimeout {
 		s.staggeredUntil = s.relay.env.Uptime() + stagger
-		s.after(node.Jitter(s.relay.env, stagger/4, stagger), s.tryNext)
+		s.after(node.Jitter(s.relay.env, stagger*3/4, stagger), s.tryNext)
 	} else {
 		s.tryNext()
 	}
