@@ -114,6 +114,17 @@ func TestOneGoodReplicaOutweighsABadOne(t *testing.T) {
 	}
 }
 
+func TestTheFirstReplicaToComeUpCannotRefuseAlone(t *testing.T) {
+	for seed := range uint64(200) {
+		f := newFixture(seed, true)
+		f.standIns[0].script, f.standIns[1].script = refusing, proving(f.network.Blocks[1])
+		f.submit()
+		if f.Run(2 * time.Second); f.answers != 1 || f.err != nil {
+			t.Fatalf("seed %d: %d answers, the last %v", seed, f.answers, f.err)
+		}
+	}
+}
+
 func TestRefusalStandsWhenNoReplicaContradictsIt(t *testing.T) {
 	for refusers := 1; refusers <= 3; refusers++ {
 		f := newFixture(1, false)

@@ -61,7 +61,11 @@ func (c *Client) Submit(update *trust.Update, done func(Receipt, error)) *Call {
 		}
 		return false
 	}
-	call.lapped = func() bool { return refusal != nil && refuse() }
+	began := c.env.Uptime()
+	call.lapped = func() bool {
+		// A round leaves out standing links that are still being made.
+		return refusal != nil && (len(call.asked) == len(c.replicas) || c.env.Uptime()-began >= hedgeDelay) && refuse()
+	}
 	call.next()
 	return call
 }
