@@ -132,5 +132,12 @@ Ranks shift, so a parent would call some healthy machines for ever. They therefo
 
 My first version answered a call at once. That undid the stagger: up to 144 of 190 machines fetched together, and a test said so. A machine without traffic now waits 0.3 to 0.6 s for the replicas' answer first.
 
+It also made `cold-storm.json` slower: 16.1, 16.6 and 21.9 s against 9.6, 11.0 and 11.0, alternating on a Zen 3 host. A parent took any visitor from its sibling's children as a sign that the sibling was off,
+and called them all, so they fetched twice. And every machine read its whole roster to find that it had no children, which I had put at 0.15 ms and which took 0.75 ms, or 7% of the run.
+
+Those runs showed an older fault too. In three of the six, two of them on the old code, a transfer between two empty machines had not flowed when its revocation came, 1.6 s after the replicas. That fails the run.
+The dialler had its roster at once, but the crowd set off 0.3 s after the replicas' answer, and from then on each of the contact's 13 steps took about 170 ms. The stagger now uses only the last quarter of its time.
+On 22 cores that transfer then flowed within 0.5 s in three runs of three, where it had taken over 2 s.
+
 The new timers also shifted the simulation's random numbers, and two old tests failed. Both had been passing by luck, as more seeds on the old code showed:
 one found a late exchange ([contact.md](contact.md)), and the other visits that never ended ([gossip.md](gossip.md)).

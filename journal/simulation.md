@@ -68,3 +68,15 @@ The run of 100,000 seeds was made at commit 00e8801, after the six fixes, on a h
 it was clear that it would take too long. The other 81,000 used a scratch build that checks signatures singly and remembers good
 ones, its own included: 0.058 s a seed against 0.13 s, with the same event counts on the 60 seeds compared. One seed failed,
 80181, which is the last of the wrong checks above. It passes with the corrected check; the rest were not run again.
+
+## Tests that pass by their seed
+
+After two tests had turned out to pass by luck ([cold-start.md](cold-start.md)), every test that makes a simulated world, apart from the seeded fleets, was run with twelve other seeds. Five failed at least once.
+
+| Test | Of 12 | What it showed |
+|---|---|---|
+| `TestOneGoodReplicaOutweighsABadOne` | 2 | A fault. One replica's refusal stood while the other links were still being made. Fixed. |
+| `TestARevocationDoesNotQueueBehindABurstOfJoins` | 2 | Up to 4.2 copies of the blocks on an uplink, where it allows 4. The revocations took 0.6 s. Left. |
+| `TestMovedMachineHearsOfNewHeadsWithTheCoordinatorDown` | 2 | Over its 5 s, where P2 allows 60. Left, and not traced. |
+| `TestForgedProbesCannotSilenceGossip` | 1 | Over its 20 s, likewise. |
+| `TestC7ThousandRotationsCostNothing` | 1 | 195 KiB on disk, where it allows 192. Left. |
