@@ -135,14 +135,14 @@ func (a *app) stopDemo() error {
 	if err != nil {
 		return err
 	}
-	stopped := []string{}
-	for _, dir := range dirs {
-		if _, err := call(a, control.Dial(string(dir)), control.StopRoute, control.None{}); err == nil {
+	stopped, pids := []string{}, make([]int, len(dirs))
+	for i, dir := range dirs {
+		if pids[i], err = a.askToStop(dir); err == nil {
 			stopped = append(stopped, string(dir))
 		}
 	}
-	for _, dir := range dirs {
-		if err := a.awaitStop(dir); err != nil {
+	for i, dir := range dirs {
+		if err := a.awaitStop(dir, pids[i]); err != nil {
 			return err
 		}
 	}

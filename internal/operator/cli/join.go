@@ -114,7 +114,7 @@ func (a *app) enrol(flags *enrolFlags, tokenDepot string, request func(control.E
 	case err == nil || control.Is(err, control.Unavailable):
 		a.note("The agent runs in the background as process %d, and logs to %s. `meshlock stop` ends it.", started.Pid, dir.Path(agentLog))
 	case started.Signal(syscall.SIGTERM) == nil:
-		err = cmp.Or(err, a.awaitStop(dir))
+		err = cmp.Or(err, a.awaitStop(dir, started.Pid))
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"strings"
@@ -110,10 +111,11 @@ func (a *app) stopCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			dir := a.dir(home.Agent, home.Signer, home.Replica)
-			if _, err := call(a, control.Dial(string(dir)), control.StopRoute, control.None{}); err != nil {
+			pid, err := a.askToStop(dir)
+			if err != nil {
 				return err
 			}
-			if err := a.awaitStop(dir); err != nil {
+			if err := a.awaitStop(dir, pid); err != nil {
 				return err
 			}
 			return a.print(control.None{}, func() { a.say("Stopped.") })
@@ -121,10 +123,30 @@ func (a *app) stopCommand() *cobra.Command {
 	}
 }
 
-func (a *app) awaitStop(dir home.Dir) error {
+// askToStop returns the process that it asked.
+func (a *app) askToStop(dir home.Dir) (pid int, err error) {
+	pid = pidIn(a.ctx, dir)
+	_, err = call(a, control.Dial(string(dir)), control.StopRoute, control.None{})
+	return pid, err
+}
+
+// pidIn returns 0 unless a process in the directory answers promptly.
+func pidIn(ctx context.Context, dir home.Dir) int {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	status, _ := control.Dial(string(dir)).Status(ctx)
+	return status.PID
+}
+
+// awaitStop waits for the directory's lock, which may pass straight to another process.
+func (a *app) awaitStop(dir home.Dir, pid int) error {
 	return a.poll("the process to end", func() (bool, error) {
 		unlock, err := dir.Lock()
 		if errors.Is(err, home.ErrInUse) {
+			if next := pidIn(a.ctx, dir); pid != 0 && next != 0 && next != pid {
+				return true, control.Errorf(control.Unavailable, "process %d has ended, but process %d now runs in %s", pid, next, dir).
+					WithHint("run `meshlock stop` again, or stop the service that starts it")
+			}
 			return false, nil
 		} else if err == nil {
 			unlock()
