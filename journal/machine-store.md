@@ -61,17 +61,42 @@ before its write-back. The disk is then byte for byte one that a torn write coul
 
 ## A full disk and a restart
 
-On a full disk a machine enforces heads that it cannot store. Restarted while cut off, it is at its stored head, and talks to a peer
-that a later head revoked. This was reproduced in the simulated fleet, and is not fixed. No head that it reported is lost.
+On a full disk a machine enforces heads that it cannot store. Restarted while cut off, it was at its stored head, and talked to a peer
+that a later head had revoked. No head that it had reported was lost.
 
 An overwrite in place needs no room, so the note could hold the enforced height. But the note is safe only because the height
 was durable on this disk, so that it takes damage to stall the machine. Disks in one depot fill together, from one image and
 the same logs. If that depot is cut off and restarts, each machine would wait for a head that none of them has, and P6 is broken.
 Noting only heads that revoke does not help, since a fleet has those all day. Waiting for a limited time is the same leak, later.
 
-A height says that something was missed, not whom to refuse. A fix must keep the heads themselves, or the slots that they emptied,
-in room that was set aside earlier, and the gate must read that. Any such room is finite, and a copy-on-write file system does not
-honour it. That is another mechanism, and was not built.
+A height says that something was missed, not whom to refuse. So room is set aside at the first start. When a head is refused,
+the machine compares it with the stored one, overwrites that room with whom it shuts out, and syncs. The gate denies those
+for as long as its head is below that one. Nothing clears the record, so a healthy disk never writes there again.
+
+| What the room could hold | Why not |
+|---|---|
+| The blocks | rotations and admissions would fill it first, and a jump has none |
+| The live peers that were dropped | a revoked machine that was not a peer at the time would get in |
+| A list that only grows | a corrected cut-off must let machines back in |
+| **The slots whose machine went, and the new cut-offs, since the stored head** | chosen |
+
+The roster does not say who vouched for a slot, so a cut-off is kept as a rule: that signer's vouches above that height. The rule
+alone would break P6. A machine that was re-vouched on a full disk restarts with its old vouch, and its neighbours would refuse it.
+So the record also lists the slots that the rule spares. Blocks say which were re-vouched. After a jump it is all that changed.
+
+There are two files of 4 KiB, written in turn, because a torn overwrite of a single one would lose the earlier revocations too.
+
+The first draft wrote the record when the file of heads failed. But a head that brings re-vouches fails earlier, on their file, and that
+is the very head that removes a stolen signer. The record now follows either failure.
+
+| Limit | What happens |
+|---|---|
+| More departures than fit | Slots are stored as gaps, most in one byte. By arithmetic about 3,600 fit in a fleet of 40,000, and 1,800 in any. The lowest slots are kept. |
+| No room for all, and the spared slots take over half | The cut-offs are dropped, since a part of that list would deny good machines. |
+| A machine that was cut off also rotated, within an unstored jump | It is spared. |
+| A key that an unstored head replaced | It passes again. Its machine is still a member, and may have restarted with that key. |
+| A disk that is read-only, dead, or was full before the room was made | Nothing is kept. The disk's alarm says so. |
+| A full copy-on-write file system | It may refuse the overwrite, with the same result. Only tmpfs was tried. |
 
 ## After a failure, a new file
 

@@ -127,6 +127,7 @@ func (a *Agent) open() error {
 	if err := errors.Join(a.recoverHeads(loss), a.loadNotices()); err != nil {
 		return err
 	}
+	a.loadReserve()
 	a.loadPlaces()
 	a.loadNeighbours()
 	a.loadRevouches()

@@ -168,4 +168,9 @@ func Provision(d disk.Disk, m Machine) error {
 // ProvisionHead writes a head, which may be older than the machine's
 // credential. It holds nothing of any one machine, so the disk can be copied
 // for many before Provision.
-func ProvisionHead(d disk.Disk, state *trust.State) error { return store.WriteHead(d, state) }
+func ProvisionHead(d disk.Disk, state *trust.State) error {
+	if err := store.WriteHead(d, state); err != nil {
+		return err
+	}
+	return store.OpenReserve(d, state.Network).SetAside()
+}

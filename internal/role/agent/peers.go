@@ -56,6 +56,9 @@ func (a *Agent) gate(credential *trust.Credential) error {
 	if err := a.head.Gate(a.verifier, credential); err != nil {
 		return err
 	}
+	if err := a.storage.reserve.Denies(a.head, credential); err != nil {
+		return err
+	}
 	return a.feed.Notices().Denies(a.head, credential)
 }
 

@@ -94,17 +94,19 @@ type headStore struct {
 }
 
 func (s headStore) Append(next *trust.State, applied []trust.Applied) error {
-	if err := s.agent.saveRevouches(); err != nil {
-		return err
+	err := s.agent.saveRevouches()
+	if err == nil {
+		err = s.storage.Append(next, applied)
 	}
-	return s.storage.Append(next, applied)
+	return s.refused(next, applied, err)
 }
 
 func (s headStore) Jump(next *trust.State) error {
-	if err := s.agent.saveRevouches(); err != nil {
-		return err
+	err := s.agent.saveRevouches()
+	if err == nil {
+		err = s.storage.Jump(next)
 	}
-	return s.storage.Jump(next)
+	return s.refused(next, nil, err)
 }
 
 func (a *Agent) saveRevouches() error {

@@ -24,6 +24,7 @@ const (
 type storage struct {
 	*store.Heads
 	disk    disk.Disk
+	reserve *store.Reserve
 	pin     trust.Pin
 	notices []trust.Notice
 	// spare is what the disk still has of lost notices. spareWhole says that it is all of them.
@@ -61,6 +62,25 @@ func (s *storage) Jump(next *trust.State) error {
 		return errOffPin
 	}
 	return s.Heads.Jump(next)
+}
+
+// refused keeps what it can of a head that was not stored, and returns the cause.
+// The feed offers the head again.
+func (s *storage) refused(next *trust.State, applied []trust.Applied, cause error) error {
+	if cause == nil || !s.onPinnedPath(next) {
+		return cause
+	}
+	if err := s.reserve.Keep(s.State(), next, applied); err != nil {
+		return fmt.Errorf("%w; %w", cause, err)
+	}
+	return cause
+}
+
+func (a *Agent) loadReserve() {
+	a.storage.reserve = store.OpenReserve(a.cfg.Disk, a.keys.network)
+	if err := a.storage.reserve.SetAside(); err != nil {
+		a.diskFailed(err)
+	}
 }
 
 // recoverHeads notes how high the machine had been before the damaged file,
@@ -189,5 +209,8 @@ func (a *Agent) tendHeads() error {
 			a.advanced(a.storage.State(), nil)
 		}
 	}
-	return a.storage.NoteHeight()
+	if err := a.storage.NoteHeight(); err != nil {
+		return err
+	}
+	return a.storage.reserve.SetAside()
 }

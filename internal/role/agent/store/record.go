@@ -24,7 +24,8 @@ const (
 	kindBlocks
 	kindValue // the only record of a small file
 	kindJump
-	kindHeight // the only record of HeightFile
+	kindHeight     // the only record of HeightFile
+	kindExclusions // at the start of a Reserve's file
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -1,0 +1,108 @@
+package agent_test
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"meshlock/internal/role/agent"
+)
+
+func (f *fleet) fillDisks(machines ...*machine) {
+	for _, m := range machines {
+		m.disk.SetCapacity(m.disk.Size())
+	}
+}
+
+// Each of these shuts out a machine that signer 1 vouched for, as it did for a neighbour.
+var exclusions = map[string]func(f *fleet, out, neighbour *machine){
+	"revoked": func(f *fleet, out, _ *machine) { f.commit(f.net.Revoke(0, out.keys)) },
+	"left":    func(f *fleet, out, _ *machine) { f.commit(f.net.Leave(out.keys)) },
+	"cut off": func(f *fleet, _, neighbour *machine) {
+		f.commit(f.net.Remove(1, 0, 1, true, f.net.Revouch(0, neighbour.keys)))
+	},
+}
+
+func TestFullDiskAndARestartLetNoExcludedMachineBackIn(t *testing.T) {
+	for name, exclude := range exclusions {
+		for how, further := range map[string]int{"blocks": 1, "jump": 300} {
+			t.Run(name+"/"+how, func(t *testing.T) {
+				f := newFleet(t, 8, 1)
+				m, vouched := f.machines[0], f.enrol(1, "north", 2)
+				out, neighbour := vouched[0], vouched[1]
+				neighbour.config.Direct = true // m relays no head that it cannot store
+				neighbour.node.Restart()
+				f.awaitHead(f.machines...)
+				f.talk(m, out)
+				out.node.PowerOff()
+				f.fillDisks(m, neighbour)
+				stored := m.Status().Head
+				exclude(f, out, neighbour)
+				f.churn(further)
+				f.world.Run(10 * time.Second)
+				for _, s := range []agent.Status{m.Status(), neighbour.Status()} {
+					if s.Head != stored || !errors.Is(s.DiskError, syscall.ENOSPC) {
+						t.Fatalf("status: %+v", s)
+					}
+				}
+
+				f.replica.PowerOff()
+				neighbour.node.PowerOff()
+				for range 2 {
+					out.node.PowerOff()
+					m.powerCycle()
+					neighbour.powerCycle()
+					out.node.Restart()
+					f.mute(m, out)
+					f.mute(neighbour, out)
+					f.talk(m, neighbour) // P6, though neither has the head
+					neighbour.node.PowerOff()
+				}
+
+				m.disk.SetCapacity(-1)
+				f.replica.Restart()
+				f.awaitHead(m)
+				f.mute(m, out)
+			})
+		}
+	}
+}
+
+func TestCorrectedCutOffLocksNobodyOutAfterARestartOnAFullDisk(t *testing.T) {
+	f := newFleet(t, 9, 1)
+	m, good := f.machines[0], f.enrol(1, "north", 1)[0]
+	f.awaitHead(m, good)
+	good.node.PowerOff()
+	f.fillDisks(m)
+	for _, cutOff := range []uint64{1, 2} {
+		f.commit(f.net.Remove(1, 0, cutOff, true))
+		f.world.Run(5 * time.Second)
+	}
+	f.replica.PowerOff()
+	m.powerCycle()
+	good.node.Restart()
+	f.talk(m, good)
+}
+
+func TestRoomIsSetAsideOnceTheDiskHasSome(t *testing.T) {
+	f := newFleet(t, 10, 3)
+	good, m, thief := f.machines[0], f.machines[1], f.machines[2]
+	must(errors.Join(m.disk.Remove("reserve-0"), m.disk.Remove("reserve-1"))) // as an older program left it
+	f.fillDisks(m)
+	m.node.Restart()
+	f.talk(m, good)
+	m.disk.SetCapacity(-1)
+	f.await(5*time.Second, "a sound disk", func() bool { return m.Status().DiskError == nil })
+
+	thief.node.PowerOff()
+	f.fillDisks(m)
+	f.commit(f.net.Revoke(0, thief.keys))
+	f.world.Run(5 * time.Second)
+	f.world.Isolate(m.node, thief.node)
+	m.powerCycle()
+	thief.node.Restart()
+	if f.mute(m, thief); !m.is(agent.StandingMember) {
+		t.Fatalf("status: %+v", m.Status())
+	}
+}
