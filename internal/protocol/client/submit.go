@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
@@ -39,6 +40,7 @@ func (c *Client) Submit(update *trust.Update, done func(Receipt, error)) *Call {
 	call.urgent = update.Kind == trust.KindRevoke || update.Kind == trust.KindChange
 	var refusal error
 	var refusers []*replica
+	var refusedAt time.Duration
 	refuse := func() bool {
 		call.Cancel()
 		done(Receipt{}, refusal)
@@ -54,6 +56,9 @@ func (c *Client) Submit(update *trust.Update, done func(Receipt, error)) *Call {
 			}
 			return ok
 		case *wire.Refusal:
+			if refusal == nil {
+				refusedAt = c.env.Uptime()
+			}
 			if refusal = (&RefusedError{m.Reason, m.Detail}); !slices.Contains(refusers, r) {
 				refusers = append(refusers, r)
 			}
@@ -61,11 +66,8 @@ func (c *Client) Submit(update *trust.Update, done func(Receipt, error)) *Call {
 		}
 		return false
 	}
-	began := c.env.Uptime()
-	call.lapped = func() bool {
-		// A round leaves out standing links that are still being made.
-		return refusal != nil && (len(call.asked) == len(c.replicas) || c.env.Uptime()-began >= hedgeDelay) && refuse()
-	}
+	// A round can end at once while standing links are still being made.
+	call.lapped = func() bool { return refusal != nil && c.env.Uptime()-refusedAt >= hedgeDelay && refuse() }
 	call.next()
 	return call
 }
