@@ -76,7 +76,7 @@ After two tests had turned out to pass by luck ([cold-start.md](cold-start.md)),
 | Test | Of 12 | What it showed |
 |---|---|---|
 | `TestOneGoodReplicaOutweighsABadOne` | 2 | A fault. One replica's refusal stood while the other links were still being made. Fixed. |
-| `TestARevocationDoesNotQueueBehindABurstOfJoins` | 2 | Up to 4.2 copies of the blocks on an uplink, where it allows 4. The revocations took 0.6 s. Left. |
+| `TestARevocationDoesNotQueueBehindABurstOfJoins` | 2 | Up to 4.2 copies of the blocks on an uplink, where it allows 4. A later change then tipped its own seed to 5.3. Each newcomer in a block just under 8 KiB pulled that block for itself. With the limit for a large block at 8, 4 and 2 KiB, the worst of 24 seeds had 5.3, 4.0 and 3.6 copies. It is now 2 KiB. |
 | `TestMovedMachineHearsOfNewHeadsWithTheCoordinatorDown` | 2 | Over its 5 s, where P2 allows 60. Left, and not traced. |
 | `TestForgedProbesCannotSilenceGossip` | 1 | Over its 20 s, likewise. |
 | `TestC7ThousandRotationsCostNothing` | 1 | 195 KiB on disk, where it allows 192. Left. |

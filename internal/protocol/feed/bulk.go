@@ -10,7 +10,7 @@ import (
 // A burst of joins makes large blocks, which each newcomer and then its peers would
 // pull across the WAN. The tree carries them there twice, so it gets a head start.
 const (
-	bulkBytes     = 8 << 10
+	bulkBytes     = 2 << 10
 	treeHeadStart = time.Second
 	// amendAfter is how long a pull goes unanswered before it is taken to be held.
 	amendAfter = 100 * time.Millisecond
