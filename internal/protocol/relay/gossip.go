@@ -28,6 +28,8 @@ const (
 	maxLeads = 3
 	// staleVisitEvery is the least time between a stale machine's visits.
 	staleVisitEvery = 10 * time.Second
+	// staleAskers is about how many of a stale fleet's other machines visit a replica in that time.
+	staleAskers = 16
 	// emptyVisitAfter is how long a machine waits for its first roster before
 	// it counts as stale.
 	emptyVisitAfter = 8 * time.Second
@@ -99,8 +101,8 @@ func (g *gossip) partner() (netip.AddrPort, bool) {
 	return sample(table, random, g.config.Slot)
 }
 
-// lookElsewhere is for a stale machine. Of those that have a roster, only the
-// few that follow a replica try another one.
+// lookElsewhere is for a stale machine. Of those that have a roster, the few that follow a replica
+// try another one. So do a few more, which is all of a fleet so small that every partner may be stuck.
 func (g *gossip) lookElsewhere(stale bool) {
 	if stale && g.stranger.IsValid() {
 		g.visitBeside(candidate{address: g.stranger.String(), beat: machineBeat}, nil)
@@ -114,7 +116,8 @@ func (g *gossip) lookElsewhere(stale bool) {
 	if !found && current == nil && g.main.redirects == 0 {
 		return // no replica has answered yet, and it is still asking them all
 	}
-	if !found || g.place.Root() && !g.config.Direct || current != nil && current.replica {
+	drawn := found && stale && g.env.Rand().IntN(max(1, int(g.feed.State().Summary.Machines))) < staleAskers
+	if !found || drawn || g.place.Root() && !g.config.Direct || current != nil && current.replica {
 		g.visitReplica(rootBeat, nil)
 	}
 }

@@ -243,3 +243,14 @@ func TestAPeerThatTheRosterHasComeToHoldIsNotCalledGone(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestARootWhoseDiskFailsHoldsNobodyBehind(t *testing.T) {
+	for seed := range uint64(10) {
+		f := newFleet(t, seed, 3)
+		f.awaitHead(f.machines...)
+		f.machines[1].node.PowerOff()
+		f.machines[0].disk.SetReadOnly(true)
+		f.churn(1)
+		f.await(time.Minute, "the head", f.machines[2].atHead)
+	}
+}
