@@ -119,7 +119,7 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 			listed[t.ID] = t
 		}
 	}
-	var usedUp, unlisted int
+	var usedUp, unlisted, unknown int
 	for _, request := range wanted {
 		earlier := out.find(request.Label)
 		if earlier == nil {
@@ -130,7 +130,9 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 		case known && t.Used >= t.Uses:
 			usedUp++
 		case known && t.State != control.TokenValid, time.Now().After(earlier.expires):
-			missing, replaced = append(missing, request), replaced+1
+			if missing, replaced = append(missing, request), replaced+1; !known {
+				unknown++
+			}
 			continue
 		case !known:
 			unlisted++
@@ -142,6 +144,9 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 	}
 	if replaced > 0 {
 		a.note("Replacing %s that had expired or been withdrawn.", terminal.Count(replaced, "token"))
+	}
+	if unknown > 0 {
+		a.note("This signer has no record of %d of those, so their machines may have joined; withdraw any new token that is not needed.", unknown)
 	}
 	if usedUp > 0 {
 		a.note("Keeping %s that machines have used up; delete a row of %s to get another.", terminal.Count(usedUp, "token"), out.path)

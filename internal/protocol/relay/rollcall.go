@@ -16,7 +16,7 @@ import (
 const (
 	// callEvery is the least time between calls to one machine.
 	callEvery = 1500 * time.Millisecond
-	// maxAnswers bounds the visits that calls can have under way.
+	// maxAnswers bounds the visits that calls can have under way. Forged calls can take all, so neighbours need none.
 	maxAnswers = 3
 )
 
@@ -99,7 +99,7 @@ func (r *Relay) call() {
 // A second source would double the work of a fleet that starts empty.
 func (r *Relay) answerCall(from netip.AddrPort) {
 	c := &r.rollCall
-	if len(c.answering) >= maxAnswers || slices.Contains(c.answering, from) {
+	if len(c.answering) >= maxAnswers && !slices.Contains(r.config.Neighbours, from) || slices.Contains(c.answering, from) {
 		return
 	}
 	c.answering = append(c.answering, from)

@@ -1,9 +1,14 @@
 package agent_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent/store"
 )
 
@@ -26,3 +31,33 @@ func TestAMachineThatLostItsHeadsAsksItsNeighbours(t *testing.T) {
 		})
 	}
 }
+
+func TestForgedCallsCannotCrowdOutTheNeighbours(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newFleet(t, seed, 4)
+		m := f.machines[3]
+		f.world.Run(5 * time.Second)
+		f.replica.PowerOff()
+		m.node.Crash()
+		must(m.disk.Remove(store.HeadsFile))
+		m.reported = 0
+		call := codec.Encode(&wire.Probe{Network: [4]byte(f.net.ID[:]), Slot: 99, Mark: wire.Mark{Height: 99}, Answer: true})
+		for i := range 40 {
+			f.world.Add(fmt.Sprint("forger-", i), f.spareAddress(), trust.PublicKey{}, func(env node.Env) error {
+				env.Accept(deaf{})
+				node.Every(env, 5*time.Millisecond, 15*time.Millisecond, func() { env.SendProbe(m.node.Address(), call) })
+				return nil
+			})
+		}
+		f.world.Run(time.Second)
+		m.node.Restart()
+		f.talk(m, f.machines[0])
+	}
+}
+
+// deaf takes links and says nothing.
+type deaf struct{}
+
+func (deaf) Opened(node.Link)                 {}
+func (deaf) Received(node.Link, wire.Message) {}
+func (deaf) Closed(node.Link, error)          {}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/codec"
@@ -27,18 +28,39 @@ func (s *storage) Notices() []trust.Notice { return s.notices }
 
 // SaveNotices implements feed.Store.
 func (s *storage) SaveNotices(notices []trust.Notice) error {
-	if s.noticesLost {
+	switch {
+	case s.spareWhole:
+		notices = withNotices(s.spare, notices)
+	case s.noticesLost:
 		return nil // the missing or damaged file is what keeps a restart from forgetting that
 	}
 	if err := store.Save(s.disk, noticesFile, noticeList(&notices)); err != nil {
 		return err
 	}
 	s.notices = notices
-	return store.Save(s.disk, noticesCopyFile, noticeList(&notices))
+	return s.copyNotices()
 }
 
+func withNotices(held, more []trust.Notice) []trust.Notice {
+	known := map[string]bool{}
+	return slices.DeleteFunc(slices.Concat(held, more), func(n trust.Notice) bool {
+		encoded := string(codec.Encode(&n))
+		repeated := known[encoded]
+		known[encoded] = true
+		return repeated
+	})
+}
+
+// copyNotices marks the copy with the network, since an older program that joins another leaves it behind.
+func (s *storage) copyNotices() error {
+	return store.SaveMarked(s.disk, noticesCopyFile, noticeList(&s.notices), s.networkMark())
+}
+
+func (s *storage) networkMark() uint64 { return binary.BigEndian.Uint64(s.State().Network[:]) }
+
 func (a *Agent) loadNotices() error {
-	if store.Load(a.cfg.Disk, noticesCopyFile, noticeList(&a.storage.spare)) != nil {
+	var network uint64
+	if store.LoadMarked(a.cfg.Disk, noticesCopyFile, noticeList(&a.storage.spare), &network) != nil || network != a.storage.networkMark() {
 		a.storage.spare = nil
 	}
 	err := store.Load(a.cfg.Disk, noticesFile, noticeList(&a.storage.notices))
@@ -63,7 +85,7 @@ func (a *Agent) loadNotices() error {
 func (a *Agent) keepNotices() {
 	s := &a.storage
 	if !bytes.Equal(codec.Encode(noticeList(&s.notices)), codec.Encode(noticeList(&s.spare))) {
-		if err := store.Save(s.disk, noticesCopyFile, noticeList(&s.notices)); err != nil {
+		if err := s.copyNotices(); err != nil {
 			a.diskFailed(err)
 		}
 	}

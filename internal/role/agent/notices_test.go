@@ -180,3 +180,36 @@ func TestARootThatLostItsNoticesNeedsNoReplica(t *testing.T) {
 		f.mute(m, thief)
 	}
 }
+
+func TestANoticeThatComesWhileTheHeadsAreFetchedIsStored(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	m := f.machines[2]
+	f.awaitHead(f.machines...)
+	f.withholdNotices()
+	must(m.Notify(f.noticeOf(0, f.machines[0])))
+	m.node.Crash()
+	must(m.disk.Remove("heads"))
+	must(m.disk.SyncDir())
+	m.reported = 0
+	f.world.Isolate(m.node)
+	m.node.Restart()
+	must(m.Notify(f.noticeOf(0, f.machines[1])))
+	m.powerCycle()
+	f.world.Heal()
+	if f.awaitHead(m); m.Status().Notices != 2 {
+		t.Fatalf("status: %+v", m.Status())
+	}
+}
+
+func TestACopyOfAnotherNetworksNoticesIsIgnored(t *testing.T) {
+	other, f := newFleet(t, 2, 2), newFleet(t, 1, 1)
+	must(other.machines[1].Notify(other.noticeOf(0, other.machines[0])))
+	left, err := other.machines[1].disk.Read("notices-copy")
+	must(err)
+	m := f.machines[0]
+	m.node.Crash()
+	must(m.disk.Write("notices-copy", left))
+	if m.node.Restart(); !m.is(agent.StandingMember) || m.Status().Damage != nil {
+		t.Fatalf("status: %+v", m.Status())
+	}
+}

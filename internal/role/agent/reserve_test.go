@@ -2,6 +2,8 @@ package agent_test
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -104,5 +106,42 @@ func TestRoomIsSetAsideOnceTheDiskHasSome(t *testing.T) {
 	thief.node.Restart()
 	if f.mute(m, thief); !m.is(agent.StandingMember) {
 		t.Fatalf("status: %+v", m.Status())
+	}
+}
+
+// The excluded machine itself brings the block that admitted it.
+func TestFullDiskAndARestartLetNoExcludedNewcomerIn(t *testing.T) {
+	for name, exclude := range exclusions {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 8, 1)
+			m := f.machines[0]
+			f.world.Run(5 * time.Second)
+			f.fillDisks(m)
+			newcomers := f.enrol(1, "south", 2)
+			out, neighbour := newcomers[0], newcomers[1]
+			f.world.Run(5 * time.Second)
+			out.node.PowerOff()
+			neighbour.node.PowerOff()
+			exclude(f, out, neighbour)
+			f.world.Run(10 * time.Second)
+			f.replica.PowerOff()
+			m.powerCycle()
+			out.node.Restart()
+			neighbour.node.Restart()
+			f.mute(m, out)
+			f.talk(m, neighbour)
+		})
+	}
+}
+
+func TestAReadOnlyDiskKeepsSayingThatARestartWouldForget(t *testing.T) {
+	f := newFleet(t, 8, 2)
+	m := f.machines[0]
+	m.disk.SetReadOnly(true)
+	f.commit(f.net.Revoke(0, f.machines[1].keys))
+	for range 10 {
+		if f.world.Run(700 * time.Millisecond); !strings.Contains(fmt.Sprint(m.Status().DiskError), "a restart would forget") {
+			t.Fatalf("status: %+v", m.Status())
+		}
 	}
 }

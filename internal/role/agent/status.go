@@ -106,7 +106,7 @@ func (a *Agent) Status() Status {
 	s := Status{
 		Standing: a.standing(), NoTraffic: a.ready(), Problem: a.problem(),
 		Network: a.keys.network, Identity: a.identity.Public(), Credential: a.self.credential,
-		LockOff: a.lockOff, Stale: true, DiskError: a.storage.failure, Damage: a.damageReport(),
+		LockOff: a.lockOff, Stale: true, DiskError: a.storage.diskError(), Damage: a.damageReport(),
 		Refused: a.refusals.count, Refusals: slices.Clone(a.refusals.latest),
 	}
 	if a.keys.credential != nil {

@@ -34,6 +34,7 @@ type storage struct {
 	noticesLost bool
 	keysUnsaved bool
 	failure     error // the latest, until all has been written again
+	unkept      error // why the reserve lacks whom an unstored head shuts out
 	damage      error // what was found at the start
 	upkeep      node.Timer
 }
@@ -67,13 +68,20 @@ func (s *storage) Jump(next *trust.State) error {
 // refused keeps what it can of a head that was not stored, and returns the cause.
 // The feed offers the head again.
 func (s *storage) refused(next *trust.State, applied []trust.Applied, cause error) error {
-	if cause == nil || !s.onPinnedPath(next) {
-		return cause
-	}
-	if err := s.reserve.Keep(s.State(), next, applied); err != nil {
-		return fmt.Errorf("%w; %w", cause, err)
+	if cause == nil {
+		s.unkept = nil
+	} else if s.onPinnedPath(next) {
+		s.unkept = s.reserve.Keep(s.State(), next, applied)
 	}
 	return cause
+}
+
+// diskError is the latest failure, with what it would cost.
+func (s *storage) diskError() error {
+	if s.failure != nil && s.unkept != nil {
+		return fmt.Errorf("%w; %w", s.failure, s.unkept)
+	}
+	return s.failure
 }
 
 func (a *Agent) loadReserve() {

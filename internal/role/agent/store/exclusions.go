@@ -8,14 +8,17 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// exclusions names machines that the stored head lets in and a later, verified
-// head shuts out. It may leave some out, but never names another.
+// exclusions names machines that the stored head, or one after it, lets in and a later,
+// verified head shuts out. It may leave some out, but never names another.
 type exclusions struct {
 	network trust.Hash
 	// from and to are the heights of the two heads.
 	from, to uint64
-	gone     slots
-	cutOffs  []cutOff
+	// gone lost the machine that the stored head has, and passing one that was admitted since.
+	gone, passing slots
+	// cutOffs apply to vouches up to a height. After a jump nothing tells which later ones were renewed.
+	cutOffs     []cutOff
+	vouchedUpTo uint64
 	// spared may have been re-vouched. On a full disk they restart with the old vouch.
 	spared slots
 }
@@ -59,6 +62,8 @@ func (e *exclusions) Code(c *codec.Coder) {
 	codec.Uint(c, &e.from)
 	codec.Uint(c, &e.to)
 	e.gone.Code(c)
+	e.passing.Code(c)
+	codec.Uint(c, &e.vouchedUpTo)
 	codec.List(c, &e.cutOffs, reserveSize)
 	e.spared.Code(c)
 }
@@ -67,13 +72,16 @@ func (e *exclusions) Code(c *codec.Coder) {
 func excludedBetween(stored, next *trust.State, applied []trust.Applied) exclusions {
 	e := exclusions{network: stored.Network, from: stored.Height(), to: next.Height(), cutOffs: newCutOffs(stored, next)}
 	var changed slots
-	for page := range min(stored.Roster.Pages(), next.Roster.Pages()) {
-		if stored.Roster.PageHash(page) == next.Roster.PageHash(page) {
+	for page := range next.Roster.Pages() {
+		if page < stored.Roster.Pages() && stored.Roster.PageHash(page) == next.Roster.PageHash(page) {
 			continue
 		}
 		for slot := page * roster.PageSlots; slot < (page+1)*roster.PageSlots; slot++ {
 			switch was, is := stored.Roster.Entry(slot), next.Roster.Entry(slot); {
 			case !was.Occupied():
+				if !is.Occupied() && is != was {
+					e.passing = append(e.passing, slot)
+				}
 			case !is.Occupied() || is.Occupant != was.Occupant:
 				e.gone = append(e.gone, slot)
 			case is.Fingerprint != was.Fingerprint:
@@ -81,56 +89,61 @@ func excludedBetween(stored, next *trust.State, applied []trust.Applied) exclusi
 			}
 		}
 	}
-	if len(e.cutOffs) > 0 {
-		e.spared = revouched(changed, applied)
+	switch {
+	case len(e.cutOffs) == 0:
+	case len(applied) == 0:
+		e.vouchedUpTo, e.spared = e.from, changed
+	default:
+		e.vouchedUpTo, e.spared = e.to, revouched(applied)
 	}
 	return e
 }
 
 func newCutOffs(stored, next *trust.State) (cutOffs []cutOff) {
-	before, after := stored.Authority().Signers, next.Authority().Signers
-	for id := range min(len(before), len(after)) {
-		if was, is := before[id].HandOver, after[id].HandOver; is != nil && (was == nil || is.CutOff.Height < was.CutOff.Height) {
+	before := stored.Authority().Signers
+	for id, signer := range next.Authority().Signers {
+		is := signer.HandOver
+		if is != nil && (id >= len(before) || before[id].HandOver == nil || is.CutOff.Height < before[id].HandOver.CutOff.Height) {
 			cutOffs = append(cutOffs, cutOff{trust.SignerID(id), is.CutOff.Height})
 		}
 	}
 	return cutOffs
 }
 
-// revouched leaves out the slots that only rotated, which takes the blocks to tell.
-func revouched(changed slots, applied []trust.Applied) slots {
-	if len(applied) == 0 {
-		return changed
-	}
-	vouched := map[uint32]bool{}
+func revouched(applied []trust.Applied) (renewed slots) {
 	for i := range applied {
 		for _, effect := range applied[i].Effects {
-			if effect.New != nil && effect.New.Vouched == applied[i].Header.Height {
-				vouched[effect.New.Slot] = true
+			if k := effect.New; k != nil && k.Vouched == applied[i].Header.Height && k.Vouched > k.Admitted {
+				renewed = append(renewed, k.Slot)
 			}
 		}
 	}
-	return slices.DeleteFunc(changed, func(slot uint32) bool { return !vouched[slot] })
+	slices.Sort(renewed)
+	return slices.Compact(renewed)
 }
 
 // shrinkTo forgets exclusions until the encoding fits. A cut-off cannot be kept
 // without all whom it spares.
 func (e *exclusions) shrinkTo(size int) {
 	rest := *e
-	if rest.gone = nil; len(codec.Encode(e)) > size && len(codec.Encode(&rest)) > size/2 {
+	if rest.gone, rest.passing = nil, nil; len(codec.Encode(e)) > size && len(codec.Encode(&rest)) > size/2 {
 		e.cutOffs, e.spared = nil, nil
 	}
 	for len(codec.Encode(e)) > size {
-		e.gone = e.gone[:min(size, len(e.gone)*63/64)]
+		longer := &e.gone
+		if len(e.passing) > len(e.gone) {
+			longer = &e.passing
+		}
+		*longer = (*longer)[:min(size, len(*longer)*63/64)]
 	}
 }
 
 func (e *exclusions) denies(k *trust.Credential) error {
-	if k.Admitted <= e.from && slices.Contains(e.gone, k.Slot) {
+	if k.Admitted <= e.from && slices.Contains(e.gone, k.Slot) || k.Admitted <= e.to && slices.Contains(e.passing, k.Slot) {
 		return trust.ErrNoSuchMachine
 	}
 	for _, o := range e.cutOffs {
-		if k.Voucher == o.signer && o.height < k.Vouched && k.Vouched <= e.from && !slices.Contains(e.spared, k.Slot) {
+		if k.Voucher == o.signer && o.height < k.Vouched && k.Vouched <= e.vouchedUpTo && !slices.Contains(e.spared, k.Slot) {
 			return trust.ErrVouchCutOff
 		}
 	}
