@@ -200,13 +200,18 @@ func (c *conductor) has(action scenario.Action) bool {
 }
 
 func (c *conductor) awaitReady(ctx context.Context, id servers.ID) error {
-	return c.insist(ctx, "starting "+id.String(), func() error {
-		status, err := ask(ctx, c, id, control.StatusRoute, control.None{})
-		if err == nil && !status.Ready {
+	_, err := c.readyStatus(ctx, "starting "+id.String(), id)
+	return err
+}
+
+func (c *conductor) readyStatus(ctx context.Context, what string, id servers.ID) (status control.Status, err error) {
+	err = c.insist(ctx, what, func() (err error) {
+		if status, err = ask(ctx, c, id, control.StatusRoute, control.None{}); err == nil && !status.Ready {
 			return control.Errorf(control.Unavailable, "%s", status.Problem)
 		}
 		return err
 	})
+	return status, err
 }
 
 func (c *conductor) provisionFleet(ctx context.Context, stage *stage) error {

@@ -18,6 +18,8 @@ type occasion struct {
 	scenario.Event
 	index  int
 	random *rand.Rand
+	// overtime, if set, returns once a fault whose time is up may end.
+	overtime func(context.Context)
 }
 
 // A phase begins or ends a fault, and notes in it what was struck.
@@ -87,6 +89,9 @@ func (c *conductor) planSpan(o occasion, begin, end phase) {
 			return fmt.Errorf("%s: %w", o.Do, err)
 		}
 		c.clock.SleepUntil(ctx, due.Add(o.For.Duration()))
+		if o.overtime != nil {
+			o.overtime(ctx)
+		}
 		fault.End = c.clock.Now()
 		fault.Marker = c.submitMarker(ctx, fault.End)
 		if err := end(ctx, &fault); err != nil {

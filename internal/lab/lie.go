@@ -7,12 +7,15 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/lab/servers"
 )
+
+const maxLieOvertime = 8 * time.Second
 
 func (c *conductor) planLie(o occasion) {
 	lie := servers.Lie{Event: o.index, Mode: o.Mode, Signers: []netip.Addr{localhost}}
@@ -22,6 +25,7 @@ func (c *conductor) planLie(o occasion) {
 	var victims []*machine
 	victims, lie.Victims = c.pickDupes(o)
 	hosts := c.hostsOf(c.replicaIDs())
+	o.overtime = func(ctx context.Context) { c.awaitFirstLie(ctx, hosts, o.index) }
 	c.planSpan(o, func(ctx context.Context, fault *record.Fault) error {
 		fault.Machines = idsOf(victims)
 		lie.Splitter = (c.findLeader(ctx) + 1) % scenario.Replicas
@@ -37,6 +41,19 @@ func (c *conductor) planLie(o occasion) {
 			return err
 		})
 	})
+}
+
+// awaitFirstLie keeps up a lie that other faults have kept from all its victims.
+func (c *conductor) awaitFirstLie(ctx context.Context, hosts []*remote.Peer, event int) {
+	told := func(host *remote.Peer) bool {
+		result, err := servers.CountLies.Call(ctx, host, event)
+		return err != nil || result.Lies > 0 // ending the lie reports the error
+	}
+	for began := c.clock.Now(); !slices.ContainsFunc(hosts, told) && c.clock.Since(began) < maxLieOvertime; {
+		if !remote.Sleep(ctx, retryPause) {
+			return
+		}
+	}
 }
 
 // pickDupes picks the machines that are lied to: whole depots while any fits,

@@ -48,11 +48,7 @@ func (c *conductor) planRemoval(o occasion) error {
 // removeStolen plays first the thief, then the operator who finds out, and then the thief again.
 func (c *conductor) removeStolen(ctx context.Context, o occasion, s *signer, newcomers []*machine) error {
 	intruders := newcomers[:plantedIntruders]
-	var before control.Status
-	err := c.insist(ctx, "finding the cut-off", func() (err error) {
-		before, err = ask(ctx, c, s.id(), control.StatusRoute, control.None{})
-		return err
-	})
+	before, err := c.readyStatus(ctx, "finding the cut-off", s.id()) // a wiped signer is at height 0 until then
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func (c *conductor) plan() error {
 	}
 	c.planLag()
 	for i, event := range c.scenario.Events {
-		if err := c.planEvent(occasion{event, i, c.random(fmt.Sprintf("event %d", i))}); err != nil {
+		if err := c.planEvent(occasion{Event: event, index: i, random: c.random(fmt.Sprintf("event %d", i))}); err != nil {
 			return fmt.Errorf("events[%d] (%s): %w", i, event.Do, err)
 		}
 	}

@@ -36,6 +36,14 @@ func (h *Host) StopLie(event int, result *liar.Result) error {
 	return nil
 }
 
+// CountLies answers the order of that name.
+func (h *Host) CountLies(event int, result *liar.Result) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	*result = h.liars[event].Result()
+	return nil
+}
+
 func among(addresses []netip.Addr) func(netip.Addr) bool {
 	set := map[netip.Addr]bool{}
 	for _, address := range addresses {

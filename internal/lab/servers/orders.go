@@ -41,8 +41,9 @@ const (
 	// Snapshot keeps a server's disk as it is now, for a later Rollback.
 	Snapshot = remote.Order[Fault, remote.None]("Host.Snapshot")
 	// StartLie hijacks the host's replicas until StopLie names the same event.
-	StartLie = remote.Order[Lie, remote.None]("Host.StartLie")
-	StopLie  = remote.Order[int, liar.Result]("Host.StopLie")
+	StartLie  = remote.Order[Lie, remote.None]("Host.StartLie")
+	StopLie   = remote.Order[int, liar.Result]("Host.StopLie")
+	CountLies = remote.Order[int, liar.Result]("Host.CountLies")
 	// Ask makes one call on a server's control socket.
 	Ask = remote.Order[Question, Answer]("Host.Ask")
 	// Meter returns what a replica has used since the last such order.
