@@ -26,6 +26,7 @@ type tokenRow struct {
 	cells []string
 	// These come from the token itself, since a spreadsheet may rewrite their cells.
 	id      trust.PublicKey
+	uses    uint32
 	expires time.Time
 }
 
@@ -55,7 +56,7 @@ func (a *app) readTokenFile(path string) (*tokenFile, error) {
 		for i, column := range issuedColumns {
 			cells[i] = row.Get(column)
 		}
-		f.add(&tokenRow{cells, token.Grant.Key, time.Unix(int64(token.Grant.Expires), 0)})
+		f.add(&tokenRow{cells, token.Grant.Key, token.Grant.Uses, time.Unix(int64(token.Grant.Expires), 0)})
 	}
 	return f, nil
 }
@@ -68,7 +69,7 @@ func (f *tokenFile) find(name string) *tokenRow { return f.byName[trust.FoldName
 
 // put gives a token the row of its name, so that a search by name finds one token.
 func (f *tokenFile) put(t control.Token) {
-	row := tokenRow{[]string{t.Label, t.Depot, strconv.Itoa(int(t.Uses)), t.Expires.Format(time.RFC3339), t.ID.String(), t.Secret}, t.ID, t.Expires}
+	row := tokenRow{[]string{t.Label, t.Depot, strconv.Itoa(int(t.Uses)), t.Expires.Format(time.RFC3339), t.ID.String(), t.Secret}, t.ID, t.Uses, t.Expires}
 	if earlier := f.find(t.Label); earlier != nil {
 		*earlier = row
 	} else {

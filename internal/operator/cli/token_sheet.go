@@ -119,7 +119,10 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 			listed[t.ID] = t
 		}
 	}
-	var usedUp, unlisted, unknown int
+	if err := a.addExpired(listed, out); err != nil {
+		return nil, 0, err
+	}
+	var usedUp, unlisted int
 	for _, request := range wanted {
 		earlier := out.find(request.Label)
 		if earlier == nil {
@@ -129,10 +132,8 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 		switch t, known := listed[earlier.id]; {
 		case known && t.Used >= t.Uses:
 			usedUp++
-		case known && t.State != control.TokenValid, time.Now().After(earlier.expires):
-			if missing, replaced = append(missing, request), replaced+1; !known {
-				unknown++
-			}
+		case known && t.State != control.TokenValid:
+			missing, replaced = append(missing, request), replaced+1
 			continue
 		case !known:
 			unlisted++
@@ -145,9 +146,6 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 	if replaced > 0 {
 		a.note("Replacing %s that had expired or been withdrawn.", terminal.Count(replaced, "token"))
 	}
-	if unknown > 0 {
-		a.note("This signer has no record of %d of those, so their machines may have joined; withdraw any new token that is not needed.", unknown)
-	}
 	if usedUp > 0 {
 		a.note("Keeping %s that machines have used up; delete a row of %s to get another.", terminal.Count(usedUp, "token"), out.path)
 	}
@@ -155,6 +153,29 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 		a.note("This signer has no record of %s in %s, so it checked only the expiry.", terminal.Count(unlisted, "token"), out.path)
 	}
 	return missing, replaced, nil
+}
+
+// addExpired asks the log about the expired tokens that this signer does not list.
+func (a *app) addExpired(listed map[trust.PublicKey]control.Token, out *tokenFile) error {
+	var ids []trust.PublicKey
+	for _, row := range out.rows {
+		if _, known := listed[row.id]; !known && time.Now().After(row.expires) {
+			ids, listed[row.id] = append(ids, row.id), control.Token{Uses: row.uses, State: control.TokenExpired}
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	if err := a.catchUp(); err != nil {
+		return err
+	}
+	uses, err := call(a, a.signer(), control.TokenUsesRoute, ids)
+	for i := range min(len(ids), len(uses)) {
+		t := listed[ids[i]]
+		t.Used = uses[i]
+		listed[ids[i]] = t
+	}
+	return err
 }
 
 // issueAll replaces the output after each batch. A crash in between loses that

@@ -11,6 +11,8 @@ import (
 var (
 	TokensRoute    = Route[[]TokenRequest, []Token]{Path: "/v1/tokens/issue"}
 	TokenListRoute = Route[None, []Token]{Path: "/v1/tokens/list"}
+	// TokenUsesRoute counts the machines that each token has admitted, whoever issued it.
+	TokenUsesRoute = Route[[]trust.PublicKey, []uint32]{Path: "/v1/tokens/uses"}
 	WithdrawRoute  = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}
 	AdmitRoute     = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
 	RevouchRoute   = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}

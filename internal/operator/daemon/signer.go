@@ -40,6 +40,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		proposalRoutes(server, s)
 		handle(server, s, control.TokensRoute, issueTokens)
 		handle(server, s, control.TokenListRoute, listTokens)
+		handle(server, s, control.TokenUsesRoute, countUses)
 		handleLater(server, s, control.AdmitRoute, admit)
 		handleLater(server, s, control.ConfirmRoute, func(k signerRole, patience time.Duration, done func(control.None, error)) {
 			k.role.ConfirmHead(patience, func(err error) { done(control.None{}, err) })
@@ -149,6 +150,14 @@ var tokenStates = map[trust.Refusal]string{
 	trust.ErrTokenUsedUp:    control.TokenUsedUp,
 	trust.ErrTokenExpired:   control.TokenExpired,
 	trust.ErrTokenWithdrawn: control.TokenWithdrawn,
+}
+
+func countUses(k signerRole, ids []trust.PublicKey) ([]uint32, error) {
+	uses := make([]uint32, len(ids))
+	for i, id := range ids {
+		uses[i] = k.role.Ledger().Directory().Token(id).Uses
+	}
+	return uses, nil
 }
 
 func listTokens(k signerRole, _ control.None) ([]control.Token, error) {
