@@ -132,11 +132,12 @@ func (g *gossip) askNeighbours() {
 	}
 }
 
-// hurry visits the stranger at once for a machine that has traffic waiting and no roster.
+// hurry visits the stranger at once for a machine that has traffic for one that its roster lacks.
 func (g *gossip) hurry() {
-	if now := g.env.Uptime(); g.hurrying && g.stranger.IsValid() && now >= g.hurryDue {
+	if now := g.env.Uptime(); now < g.hurryUntil && g.stranger.IsValid() && now >= g.hurryDue {
 		g.hurryDue = now + probeEvery
 		g.visitBeside(candidate{address: g.stranger.String()}, nil)
+		g.stranger = netip.AddrPort{}
 	}
 }
 

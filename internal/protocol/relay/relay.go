@@ -77,8 +77,8 @@ func (r *Relay) Stop() {
 // hurryFor is how long replicas that are down are tried again after a call of Hurry.
 const hurryFor = 2 * time.Second
 
-// Hurry is for a machine that has traffic waiting and no roster. Its depot may
-// be as empty as it is, so it also fetches one from a replica, a neighbour, or a machine that probes it.
+// Hurry is for a machine that has traffic for one that its roster lacks. It visits a stranger that
+// claims more. With no roster at all, its depot may be as empty, so it also tries a replica and its neighbours.
 func (r *Relay) Hurry() {
 	if r.hurryUntil = r.env.Uptime() + hurryFor; !r.hurrying {
 		r.keepHurrying()

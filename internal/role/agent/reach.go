@@ -111,7 +111,7 @@ func (w *want) dial() {
 	if !entry.Occupied() {
 		w.problem = trust.ErrNoSuchMachine
 		a.noteWaiting()
-		if a.head.Height() == 0 && a.relay != nil {
+		if a.relay != nil {
 			a.relay.Hurry()
 		}
 	} else if w.vacant {

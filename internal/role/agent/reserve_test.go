@@ -112,26 +112,47 @@ func TestRoomIsSetAsideOnceTheDiskHasSome(t *testing.T) {
 // The excluded machine itself brings the block that admitted it.
 func TestFullDiskAndARestartLetNoExcludedNewcomerIn(t *testing.T) {
 	for name, exclude := range exclusions {
-		t.Run(name, func(t *testing.T) {
-			f := newFleet(t, 8, 1)
-			m := f.machines[0]
-			f.world.Run(5 * time.Second)
-			f.fillDisks(m)
-			newcomers := f.enrol(1, "south", 2)
-			out, neighbour := newcomers[0], newcomers[1]
-			f.world.Run(5 * time.Second)
-			out.node.PowerOff()
-			neighbour.node.PowerOff()
-			exclude(f, out, neighbour)
-			f.world.Run(10 * time.Second)
-			f.replica.PowerOff()
-			m.powerCycle()
-			out.node.Restart()
-			neighbour.node.Restart()
-			f.mute(m, out)
-			f.talk(m, neighbour)
-		})
+		for how, further := range map[string]int{"blocks": 1, "then a jump": 300} {
+			t.Run(name+"/"+how, func(t *testing.T) {
+				f := newFleet(t, 8, 1)
+				m := f.machines[0]
+				f.world.Run(5 * time.Second)
+				f.fillDisks(m)
+				newcomers := f.enrol(1, "south", 2)
+				out, neighbour := newcomers[0], newcomers[1]
+				f.world.Run(5 * time.Second)
+				out.node.PowerOff()
+				neighbour.node.PowerOff()
+				exclude(f, out, neighbour)
+				f.world.Run(10 * time.Second)
+				f.churn(further)
+				f.world.Run(10 * time.Second)
+				f.replica.PowerOff()
+				m.powerCycle()
+				out.node.Restart()
+				neighbour.node.Restart()
+				f.mute(m, out)
+				f.talk(m, neighbour)
+			})
+		}
 	}
+}
+
+func TestACutOffThatCameByAJumpLocksNoRevouchedNewcomerOut(t *testing.T) {
+	f := newFleet(t, 8, 1)
+	m := f.machines[0]
+	f.world.Run(5 * time.Second)
+	f.fillDisks(m)
+	kept := f.enrol(1, "south", 1)[0]
+	f.world.Run(5 * time.Second)
+	kept.node.PowerOff()
+	f.net.Commit(f.net.Remove(1, 0, 1, true, f.net.Revouch(0, kept.keys)))
+	f.churn(300)
+	f.world.Run(10 * time.Second)
+	f.replica.PowerOff()
+	m.powerCycle()
+	kept.node.Restart()
+	f.talk(m, kept)
 }
 
 func TestAReadOnlyDiskKeepsSayingThatARestartWouldForget(t *testing.T) {

@@ -16,22 +16,22 @@ type exclusions struct {
 	from, to uint64
 	// gone lost the machine that the stored head has, and passing one that was admitted since.
 	gone, passing slots
-	// cutOffs apply to vouches up to a height. After a jump nothing tells which later ones were renewed.
-	cutOffs     []cutOff
-	vouchedUpTo uint64
+	cutOffs       []cutOff
 	// spared may have been re-vouched. On a full disk they restart with the old vouch.
 	spared slots
 }
 
+// A cutOff ends a signer's vouches above a height, and up to another.
 type cutOff struct {
-	signer trust.SignerID
-	height uint64
+	signer       trust.SignerID
+	height, upTo uint64
 }
 
 // Code implements codec.Value.
 func (o *cutOff) Code(c *codec.Coder) {
 	codec.Uint(c, &o.signer)
 	codec.Uint(c, &o.height)
+	codec.Uint(c, &o.upTo)
 }
 
 // slots is in rising order, and is encoded as the gaps between.
@@ -63,13 +63,12 @@ func (e *exclusions) Code(c *codec.Coder) {
 	codec.Uint(c, &e.to)
 	e.gone.Code(c)
 	e.passing.Code(c)
-	codec.Uint(c, &e.vouchedUpTo)
 	codec.List(c, &e.cutOffs, reserveSize)
 	e.spared.Code(c)
 }
 
 // excludedBetween compares two heads. Applied is the blocks between, or nil after a jump.
-func excludedBetween(stored, next *trust.State, applied []trust.Applied) exclusions {
+func excludedBetween(stored, next *trust.State, applied []trust.Applied, earlier *exclusions) exclusions {
 	e := exclusions{network: stored.Network, from: stored.Height(), to: next.Height(), cutOffs: newCutOffs(stored, next)}
 	var changed slots
 	for page := range next.Roster.Pages() {
@@ -92,11 +91,28 @@ func excludedBetween(stored, next *trust.State, applied []trust.Applied) exclusi
 	switch {
 	case len(e.cutOffs) == 0:
 	case len(applied) == 0:
-		e.vouchedUpTo, e.spared = e.from, changed
+		e.afterJump(changed, earlier)
 	default:
-		e.vouchedUpTo, e.spared = e.to, revouched(applied)
+		e.spared = revouched(applied)
 	}
 	return e
+}
+
+// afterJump limits the cut-offs, since nothing tells which newcomers were re-vouched.
+// What an earlier record knew of them still stands.
+func (e *exclusions) afterJump(changed slots, earlier *exclusions) {
+	e.spared = changed
+	for i := range e.cutOffs {
+		o := &e.cutOffs[i]
+		o.upTo = e.from
+		for _, known := range earlier.cutOffs {
+			if known.signer == o.signer && known.upTo > e.from {
+				o.upTo, e.spared = known.upTo, slices.Concat(changed, earlier.spared)
+			}
+		}
+	}
+	slices.Sort(e.spared)
+	e.spared = slices.Compact(e.spared)
 }
 
 func newCutOffs(stored, next *trust.State) (cutOffs []cutOff) {
@@ -104,7 +120,7 @@ func newCutOffs(stored, next *trust.State) (cutOffs []cutOff) {
 	for id, signer := range next.Authority().Signers {
 		is := signer.HandOver
 		if is != nil && (id >= len(before) || before[id].HandOver == nil || is.CutOff.Height < before[id].HandOver.CutOff.Height) {
-			cutOffs = append(cutOffs, cutOff{trust.SignerID(id), is.CutOff.Height})
+			cutOffs = append(cutOffs, cutOff{trust.SignerID(id), is.CutOff.Height, next.Height()})
 		}
 	}
 	return cutOffs
@@ -143,7 +159,7 @@ func (e *exclusions) denies(k *trust.Credential) error {
 		return trust.ErrNoSuchMachine
 	}
 	for _, o := range e.cutOffs {
-		if k.Voucher == o.signer && o.height < k.Vouched && k.Vouched <= e.vouchedUpTo && !slices.Contains(e.spared, k.Slot) {
+		if k.Voucher == o.signer && o.height < k.Vouched && k.Vouched <= o.upTo && !slices.Contains(e.spared, k.Slot) {
 			return trust.ErrVouchCutOff
 		}
 	}

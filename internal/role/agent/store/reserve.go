@@ -69,7 +69,7 @@ func (r *Reserve) Keep(stored, next *trust.State, applied []trust.Applied) error
 	if !r.outdatedBy(stored.Height(), next.Height()) {
 		return nil
 	}
-	e := excludedBetween(stored, next, applied)
+	e := excludedBetween(stored, next, applied, &r.record)
 	e.shrinkTo(reserveSize - headerSize)
 	pieces, _ := frame(kindExclusions, e.to, codec.Encode(&e))
 	err := r.disk.Overwrite(reserveFiles[r.turn], pieces...)
