@@ -33,13 +33,22 @@ func (f *Feed) directory() *trust.Directory {
 	return nil
 }
 
+func anyRemoved(state *trust.State) bool {
+	return slices.ContainsFunc(state.Authority().Signers, func(s trust.Signer) bool { return s.HandOver != nil })
+}
+
+// revouchesLoading reports whether a jump from this node would leave out re-vouches that it will soon know.
+func (f *Feed) revouchesLoading() bool {
+	store, ok := f.store.(interface{ Loading() bool })
+	return ok && store.Loading() && anyRemoved(f.State())
+}
+
 func (f *Feed) heldRevouched() []trust.Credential {
 	if keeper := f.config.Revouches; keeper != nil {
 		return keeper.Revouched()
 	}
 	state, directory, cache := f.State(), f.directory(), &f.revouchCache
-	anyRemoved := slices.ContainsFunc(state.Authority().Signers, func(s trust.Signer) bool { return s.HandOver != nil })
-	if directory != nil && anyRemoved && cache.height != state.Height() {
+	if directory != nil && anyRemoved(state) && cache.height != state.Height() {
 		*cache = revouchCache{height: state.Height()}
 		for k := range directory.Credentials() {
 			if k.Vouched > k.Admitted {

@@ -28,6 +28,8 @@ const (
 	// A transfer ends after this long without a request, or sooner if others wait.
 	transferTimeout        = 20 * time.Second
 	crowdedTransferTimeout = 3 * time.Second
+	// loadingPause is how often a jump that waits for the directory looks again.
+	loadingPause = 50 * time.Millisecond
 )
 
 // server is the feed's state as a source.
@@ -149,6 +151,16 @@ func (f *Feed) sendBlocks(p *peer, m *wire.Pull) bool {
 }
 
 func (f *Feed) sendCheckpoints(p *peer, after uint64) {
+	if f.revouchesLoading() {
+		p.activeAt, p.leadsTo = f.env.Uptime(), f.State().Height()
+		began := p.transfer
+		f.env.After(loadingPause, func() {
+			if p.transfer == began {
+				f.sendCheckpoints(p, after)
+			}
+		})
+		return
+	}
 	p.pinned, p.leadsTo = f.State(), f.State().Height()
 	var answer wire.Checkpoints
 	size := 0

@@ -25,6 +25,9 @@ type missed struct {
 // OpenHead it is nil until SetDirectory.
 func (l *Ledger) Directory() *trust.Directory { return l.directory }
 
+// Loading reports whether the directory is yet to be set.
+func (l *Ledger) Loading() bool { return l.directory == nil }
+
 // ReadDirectory loads and verifies the directory. It may run beside Append.
 func (l *Ledger) ReadDirectory() (loaded *Loaded, err error) {
 	err = l.db.View(func(rows kv.Reader) error {

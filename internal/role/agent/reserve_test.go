@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/role/agent"
 )
 
@@ -165,4 +166,23 @@ func TestAReadOnlyDiskKeepsSayingThatARestartWouldForget(t *testing.T) {
 			t.Fatalf("status: %+v", m.Status())
 		}
 	}
+}
+
+func TestARevouchThatCameByAJumpLiftsAnEarlierCutOff(t *testing.T) {
+	f := newFleet(t, 8, 1)
+	m := f.machines[0]
+	f.world.Run(5 * time.Second)
+	f.fillDisks(m)
+	kept := f.enrol(1, "south", 1)[0]
+	f.world.Run(5 * time.Second)
+	kept.node.PowerOff()
+	f.commit(f.net.Remove(1, 0, 1, true))
+	f.world.Run(10 * time.Second)
+	f.net.Commit(f.net.Change(func(c *trust.Change) { c.Revouches = append(c.Revouches, f.net.Revouch(0, kept.keys)) }))
+	f.churn(300)
+	f.world.Run(10 * time.Second)
+	f.replica.PowerOff()
+	m.powerCycle()
+	kept.node.Restart()
+	f.talk(m, kept)
 }

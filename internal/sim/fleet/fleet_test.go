@@ -96,3 +96,10 @@ func TestMachinesComeThroughTheirRevouches(t *testing.T) {
 		})
 	}
 }
+
+// In this seed, a replica that was still loading its directory served a jump without the re-vouches.
+func TestASeedThatOnceFailed(t *testing.T) {
+	if err := Run(1007205456, nil).Err; err != nil {
+		t.Fatal(err)
+	}
+}

@@ -19,6 +19,8 @@ type exclusions struct {
 	cutOffs       []cutOff
 	// spared may have been re-vouched. On a full disk they restart with the old vouch.
 	spared slots
+	// table is the later head's roster. It is not stored.
+	table roster.Roster
 }
 
 // A cutOff ends a signer's vouches above a height, and up to another.
@@ -69,7 +71,7 @@ func (e *exclusions) Code(c *codec.Coder) {
 
 // excludedBetween compares two heads. Applied is the blocks between, or nil after a jump.
 func excludedBetween(stored, next *trust.State, applied []trust.Applied, earlier *exclusions) exclusions {
-	e := exclusions{network: stored.Network, from: stored.Height(), to: next.Height(), cutOffs: newCutOffs(stored, next)}
+	e := exclusions{network: stored.Network, from: stored.Height(), to: next.Height(), cutOffs: newCutOffs(stored, next), table: next.Roster}
 	var changed slots
 	for page := range next.Roster.Pages() {
 		if page < stored.Roster.Pages() && stored.Roster.PageHash(page) == next.Roster.PageHash(page) {
@@ -99,15 +101,21 @@ func excludedBetween(stored, next *trust.State, applied []trust.Applied, earlier
 }
 
 // afterJump limits the cut-offs, since nothing tells which newcomers were re-vouched.
-// What an earlier record knew of them still stands.
+// What an earlier record knew still stands for those that have not changed since its roster.
 func (e *exclusions) afterJump(changed slots, earlier *exclusions) {
 	e.spared = changed
+	var since slots
+	for slot := range earlier.table.Slots() {
+		if was, is := earlier.table.Entry(slot), e.table.Entry(slot); is.Occupied() && is != was {
+			since = append(since, slot)
+		}
+	}
 	for i := range e.cutOffs {
 		o := &e.cutOffs[i]
 		o.upTo = e.from
 		for _, known := range earlier.cutOffs {
-			if known.signer == o.signer && known.upTo > e.from {
-				o.upTo, e.spared = known.upTo, slices.Concat(changed, earlier.spared)
+			if known.signer == o.signer && known.upTo > e.from && earlier.table.Slots() > 0 {
+				o.upTo, e.spared = known.upTo, slices.Concat(changed, since, earlier.spared)
 			}
 		}
 	}
