@@ -109,11 +109,42 @@ that bf0e0d9 let a joined guest without a head pass. Both were mended.
 
 At 755d70d the soak, 200 small schedules, and the black-box, upgrade and separate-hosts runs were made again with new seeds, on virtual machines, and none broke a promise.
 A first batch of schedules was abandoned after 24 passes, because 12 others could not bind their ports and gave no verdict. Five schedules at 40,000 passed on one host. Fuzzing and the long simulation
-were not repeated. A clean batch does not close the gap below, which 1 of these 600 schedules found.
+were not repeated. A clean batch did not close the gap of seed 19404038, which 1 of these 600 schedules found. Calls and neighbours (8a8da15) were built for it.
+
+## The sixth pass
+
+The pass at 44b9ec4 was stopped early. Three of its 200 schedules failed, all through the lab. A second checker agreed, and found the mended lab as strict as before.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| The lab took cut-off 0 from a wiped signer | Seed 642261796 | 75f8ed4: it asks a ready signer |
+| Other faults kept the liar from every victim, so no lie was tested | Seeds 642261939 and 642261941 | 75f8ed4: such a lie runs up to 8 s over |
+| A jump weakened the cut-off in a full disk's reserve | Review | 3ae5dac |
+| A used-up token was issued again | Review | 6293f09 |
+| Rules that no test guarded | 8 of 31 planted faults survived | d227e44 adds the tests that catch them |
+
+## The seventh pass
+
+At 3ae5dac one simulation seed failed, and every other run that ended passed, the one on separate hosts included. The schedules at 40,000 were stopped when 4 of the 5 had finished.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A replica that was still loading its directory served a jump without the re-vouches (P4) | Seed 1007205456, kept as a test | 4934397: the jump waits |
+| After a restart on a full disk, a machine refused a newcomer that had been re-vouched within a jump (P6) | Review, then kept as a test | 4934397 |
+
+## The eighth pass
+
+Every run on one host was made once at 4934397, with new seeds but for the kept scenarios, and one simulation seed failed. It is not fixed, and heads the list below.
+Nothing else failed. The separate-hosts run was not repeated.
+Both changes since 3ae5dac act only once a signer has been removed, and all 27,302 statuses of that run show the same trusted keys.
 
 ## Not fixed
 
-- A machine with no roster cannot begin an exchange until an honest replica answers or another node contacts it. P6 makes no such exception.
+- [Seed 1021701788](../docs/simulation.md#a-seed-that-fails) breaks P4. `keepRevouches` prunes by the enforced head, and jumps are served from the stored one, which a full disk holds back.
+  A trace showed the credential dropped at height 11, with 7 stored. 0.3.0 has the same code. This is the second such seed in two batches of 6,000, so a clean batch would prove little.
+- A machine with no roster waits for gossip if the replicas, its neighbours and those that would call it are all down. P6 makes no such exception.
+- A full disk's reserve [has limits](../docs/machines.md#files). For one, a jump after a restart spares all that joined since the stored head, whatever the cut-off.
+- On disks capped at 20 operations a second, rotations alone silenced two healthy residents for up to 7.1 s. The mechanism was not found. That is within this check's 20 s, and over the lab's 5 s.
 - A machine obeys a stolen signer's notices if a liar keeps the removal from it, from its peer and from all that they ask in 4 s ([notices.md](notices.md)).
 
 ## Not proved
@@ -126,5 +157,7 @@ were not repeated. A clean batch does not close the gap below, which 1 of these 
 - The black-box runs use userspace networking. `e2e/hosts` covers the TUN device, without these faults.
 - P6's 20 s is this check's own number. The clients redial every 4 s, so it cannot measure a shorter outage.
 - On separate hosts only the cut from replicas to machines outlasted P2's 60 s, and only that and the cut from signers to replicas P6's 20 s.
-- Going back from a newer version to 0.1.0 was not run.
+- The separate-hosts run is from 3ae5dac, and removes no signer. So cut-offs and re-vouches have not met real power losses or full disks.
+- Jumps that wait for a replica's directory keep their turns, so 64 of them hold up its other large answers until it has loaded. This was read, and not measured.
+- Only the upgrade from 0.3.0 was run at 4934397. Going back to an older version was not run.
 - A rolled-back machine is excused until it is a member again, and that needs the coordinator if it has lost its key.
