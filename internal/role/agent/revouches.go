@@ -64,7 +64,8 @@ func (a *Agent) keepRevouches(head *trust.State, offered []trust.Credential) {
 		return
 	}
 	r := &a.revouches
-	r.held = slices.DeleteFunc(r.held, func(k trust.Credential) bool { return k.Admitted <= head.Height() && !head.Holds(k.Target()) })
+	stored := a.storage.State() // jumps are served from it, and a failing disk holds it back
+	r.held = slices.DeleteFunc(r.held, func(k trust.Credential) bool { return k.Admitted <= stored.Height() && !stored.Holds(k.Target()) })
 	for i := range offered {
 		k := &offered[i]
 		if k.Vouched <= k.Admitted || head.Current(k) != nil {

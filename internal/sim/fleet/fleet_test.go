@@ -97,9 +97,11 @@ func TestMachinesComeThroughTheirRevouches(t *testing.T) {
 	}
 }
 
-// In this seed, a replica that was still loading its directory served a jump without the re-vouches.
-func TestASeedThatOnceFailed(t *testing.T) {
-	if err := Run(1007205456, nil).Err; err != nil {
-		t.Fatal(err)
+// In these seeds a jump lacked a re-vouch: its source was loading its directory, or had a full disk.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{1007205456, 1021701788} {
+		if err := Run(seed, nil).Err; err != nil {
+			t.Errorf("-replay %d: %v", seed, err)
+		}
 	}
 }
