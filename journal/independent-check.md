@@ -134,14 +134,15 @@ At 3ae5dac one simulation seed failed, and every other run that ended passed, th
 
 ## The eighth pass
 
-Every run on one host was made once at 4934397, with new seeds but for the kept scenarios, and one simulation seed failed. It is not fixed, and heads the list below.
-Nothing else failed. The separate-hosts run was not repeated.
+Every run on one host was made once at 4934397, with new seeds but for the kept scenarios, and one simulation seed failed. Nothing else failed. The separate-hosts run was not repeated.
 Both changes since 3ae5dac act only once a signer has been removed, and all 27,302 statuses of that run show the same trusted keys.
+
+In seed 1021701788 a machine with a full disk had stored height 7 and enforced height 11, which revokes a second machine. It pruned re-vouches by the enforced head but served jumps from the stored one,
+so the second machine landed on 7 and could not tell which of its keys was current (P4). 0.3.0 has the same code. 444ee7e prunes by the stored head. Those 6,000 seeds and the next 6,000 then passed, and the
+rest of the pass was not repeated. This was the second such seed in two batches, so one clean batch proves little. Whether a member can suffer likewise, when an unstored head re-vouches it again, is not tested.
 
 ## Not fixed
 
-- [Seed 1021701788](../docs/simulation.md#a-seed-that-fails) breaks P4. `keepRevouches` prunes by the enforced head, and jumps are served from the stored one, which a full disk holds back.
-  A trace showed the credential dropped at height 11, with 7 stored. 0.3.0 has the same code. This is the second such seed in two batches of 6,000, so a clean batch would prove little.
 - A machine with no roster waits for gossip if the replicas, its neighbours and those that would call it are all down. P6 makes no such exception.
 - A full disk's reserve [has limits](../docs/machines.md#files). For one, a jump after a restart spares all that joined since the stored head, whatever the cut-off.
 - On disks capped at 20 operations a second, rotations alone silenced two healthy residents for up to 7.1 s. The mechanism was not found. That is within this check's 20 s, and over the lab's 5 s.
