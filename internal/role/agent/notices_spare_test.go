@@ -14,12 +14,7 @@ func TestANoticeThatComesWhileTheHeadsAreFetchedDisplacesNoOther(t *testing.T) {
 	f.awaitHead(f.machines...)
 	f.withholdNotices()
 	must(m.Notify(f.noticeOf(4, first)))
-	m.node.Crash()
-	must(m.disk.Remove("heads"))
-	must(m.disk.SyncDir())
-	m.reported = 0
-	f.world.Isolate(m.node)
-	m.node.Restart()
+	f.restartAloneWithoutHeads(m)
 	must(m.Notify(f.noticeOf(0, second)))
 	m.powerCycle()
 	f.world.Heal()

@@ -140,6 +140,15 @@ func TestALostNoticeThatTheLogHasSettledLocksNobodyOut(t *testing.T) {
 	}
 }
 
+func (f *fleet) restartAloneWithoutHeads(m *machine) {
+	m.node.Crash()
+	must(m.disk.Remove("heads"))
+	must(m.disk.SyncDir())
+	m.reported = 0
+	f.world.Isolate(m.node)
+	m.node.Restart()
+}
+
 // At the genesis, the notice's signer is not known yet.
 func TestAMachineThatLostItsHeadsKeepsItsNotices(t *testing.T) {
 	f := newFleet(t, 1, 2)
@@ -148,12 +157,7 @@ func TestAMachineThatLostItsHeadsKeepsItsNotices(t *testing.T) {
 	f.awaitHead(f.machines...)
 	f.withholdNotices()
 	must(m.Notify(f.noticeOf(4, thief)))
-	m.node.Crash()
-	must(m.disk.Remove("heads"))
-	must(m.disk.SyncDir())
-	m.reported = 0
-	f.world.Isolate(m.node)
-	m.node.Restart()
+	f.restartAloneWithoutHeads(m)
 	f.world.Run(5 * time.Second)
 	m.powerCycle()
 	f.world.Heal()
@@ -187,12 +191,7 @@ func TestANoticeThatComesWhileTheHeadsAreFetchedIsStored(t *testing.T) {
 	f.awaitHead(f.machines...)
 	f.withholdNotices()
 	must(m.Notify(f.noticeOf(0, f.machines[0])))
-	m.node.Crash()
-	must(m.disk.Remove("heads"))
-	must(m.disk.SyncDir())
-	m.reported = 0
-	f.world.Isolate(m.node)
-	m.node.Restart()
+	f.restartAloneWithoutHeads(m)
 	must(m.Notify(f.noticeOf(0, f.machines[1])))
 	m.powerCycle()
 	f.world.Heal()

@@ -139,7 +139,9 @@ func TestFullDiskAndARestartLetNoExcludedNewcomerIn(t *testing.T) {
 	}
 }
 
-func TestACutOffThatCameByAJumpLocksNoRevouchedNewcomerOut(t *testing.T) {
+// newcomerAfterAFullDisk returns a machine, and a stopped one whose admission it could not store.
+func newcomerAfterAFullDisk(t *testing.T) (*fleet, *machine, *machine) {
+	t.Helper()
 	f := newFleet(t, 8, 1)
 	m := f.machines[0]
 	f.world.Run(5 * time.Second)
@@ -147,6 +149,11 @@ func TestACutOffThatCameByAJumpLocksNoRevouchedNewcomerOut(t *testing.T) {
 	kept := f.enrol(1, "south", 1)[0]
 	f.world.Run(5 * time.Second)
 	kept.node.PowerOff()
+	return f, m, kept
+}
+
+func TestACutOffThatCameByAJumpLocksNoRevouchedNewcomerOut(t *testing.T) {
+	f, m, kept := newcomerAfterAFullDisk(t)
 	f.net.Commit(f.net.Remove(1, 0, 1, true, f.net.Revouch(0, kept.keys)))
 	f.churn(300)
 	f.world.Run(10 * time.Second)
@@ -169,13 +176,7 @@ func TestAReadOnlyDiskKeepsSayingThatARestartWouldForget(t *testing.T) {
 }
 
 func TestARevouchThatCameByAJumpLiftsAnEarlierCutOff(t *testing.T) {
-	f := newFleet(t, 8, 1)
-	m := f.machines[0]
-	f.world.Run(5 * time.Second)
-	f.fillDisks(m)
-	kept := f.enrol(1, "south", 1)[0]
-	f.world.Run(5 * time.Second)
-	kept.node.PowerOff()
+	f, m, kept := newcomerAfterAFullDisk(t)
 	f.commit(f.net.Remove(1, 0, 1, true))
 	f.world.Run(10 * time.Second)
 	f.net.Commit(f.net.Change(func(c *trust.Change) { c.Revouches = append(c.Revouches, f.net.Revouch(0, kept.keys)) }))
