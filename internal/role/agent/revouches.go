@@ -21,6 +21,8 @@ const (
 
 // revouches holds re-vouched credentials, nearest first. A machine that has jumped over
 // its re-vouch cannot work out its credential, nor even which of its keys is current.
+// A slot's newest comes first. Older ones follow it until the stored head proves that one:
+// jumps are served from the stored head, and a failing disk holds it back.
 type revouches struct {
 	held    []trust.Credential
 	unsaved bool
@@ -63,19 +65,16 @@ func (a *Agent) keepRevouches(head *trust.State, offered []trust.Credential) {
 	if len(offered) == 0 {
 		return
 	}
-	r := &a.revouches
-	stored := a.storage.State() // jumps are served from it, and a failing disk holds it back
-	r.held = slices.DeleteFunc(r.held, func(k trust.Credential) bool { return k.Admitted <= stored.Height() && !stored.Holds(k.Target()) })
+	r, stored := &a.revouches, a.storage.State()
+	r.prune(stored)
 	for i := range offered {
 		k := &offered[i]
-		if k.Vouched <= k.Admitted || head.Current(k) != nil {
+		if k.Vouched <= k.Admitted || !proves(head, k) || slices.Contains(r.held, *k) {
 			continue
 		}
 		switch at := r.index(k.Slot); {
-		case at >= 0 && (r.held[at] == *k || r.held[at].Vouched > k.Vouched):
-			continue
 		case at >= 0:
-			r.held[at] = *k
+			r.update(at, *k, stored)
 		case a.near(head, k):
 			r.held = slices.Insert(r.held[:min(len(r.held), maxRevouches-1)], 0, *k)
 		case len(r.held) < wire.MaxRevouched:
@@ -85,6 +84,34 @@ func (a *Agent) keepRevouches(head *trust.State, offered []trust.Credential) {
 		}
 		r.unsaved = true
 	}
+}
+
+// proves ignores cut-offs. A machine that is cut off must still know its key.
+func proves(head *trust.State, k *trust.Credential) bool {
+	return head.Roster.Entry(k.Slot).Fingerprint == k.Fingerprint()
+}
+
+// update takes another credential for a slot. Of one vouch, any will do for its own machine.
+func (r *revouches) update(at int, k trust.Credential, stored *trust.State) {
+	newest := &r.held[at]
+	if newest.Vouched <= k.Vouched {
+		*newest, k = k, *newest
+	}
+	if len(r.held) < maxRevouches && (k.Vouched < newest.Vouched || proves(stored, &k)) {
+		r.held = append(r.held, k)
+	}
+}
+
+// prune drops those whose machine has gone from the stored head, or has a newer one there.
+func (r *revouches) prune(stored *trust.State) {
+	settled := map[uint32]bool{}
+	r.held = slices.DeleteFunc(r.held, func(k trust.Credential) bool {
+		if settled[k.Slot] || k.Admitted <= stored.Height() && !stored.Holds(k.Target()) {
+			return true
+		}
+		settled[k.Slot] = proves(stored, &k)
+		return false
+	})
 }
 
 // headStore stores no head before the re-vouches that came with it. A start would

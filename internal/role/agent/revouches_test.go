@@ -116,3 +116,54 @@ func TestEnrollingAgainForgetsTheRevouchesAndNames(t *testing.T) {
 		}
 	}
 }
+
+// The source enforces a head that it cannot store, and serves the one before it.
+func TestAJumpFromAFullDiskCarriesTheRevouchesOfTheHeadThatItServes(t *testing.T) {
+	for name, unstored := range map[string]func(f *fleet, m *machine, cutOff uint64){
+		"re-vouched again": func(f *fleet, m *machine, cutOff uint64) {
+			f.commit(f.net.Remove(2, 1, cutOff, true, f.net.Revouch(1, m.keys)))
+		},
+		"revoked": func(f *fleet, m *machine, _ uint64) { f.commit(f.net.Revoke(0, m.keys)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleetOf(t, 4, 7, 1)
+			source, cutOff := f.machines[0], f.net.State.Height()
+			m := f.enrol(3, "south", 1)[0]
+			must(f.seal(f.loseInMidRotation(m)))
+			f.commit(f.net.Remove(3, 1, cutOff, true, f.net.Revouch(2, m.keys)))
+			f.churn(300)
+			f.awaitHead(source)
+			served, want := f.net.State.Head(), f.net.Credential(m.keys).NodeKey
+			f.fillDisks(source)
+			unstored(f, m, cutOff)
+			f.world.Run(10 * time.Second)
+			f.replica.PowerOff()
+
+			m.powerCycle()
+			f.await(30*time.Second, "the jump", func() bool { return m.Status().Head == served })
+			if !m.is(agent.StandingMember) || m.tunnel.key != want {
+				t.Fatalf("it is %s, or not on the key that its head names", m.Status().Standing)
+			}
+		})
+	}
+}
+
+func TestARevouchedMachinesRotationsDoNotPileUpOnOthers(t *testing.T) {
+	f := newFleet(t, 5, 1)
+	holder, cutOff := f.machines[0], f.net.State.Height()
+	m := f.enrol(3, "south", 1)[0]
+	m.node.PowerOff()
+	f.commit(f.net.Remove(3, 1, cutOff, true, f.net.Revouch(2, m.keys)))
+	sizeAfter := func(rotations int) int {
+		for range rotations {
+			f.commit(f.net.Rotate(m.keys))
+			f.awaitHead(holder)
+		}
+		file, err := holder.disk.Read("revouches")
+		must(err)
+		return len(file)
+	}
+	if early, late := sizeAfter(2), sizeAfter(20); late != early {
+		t.Fatalf("the file grew from %d bytes to %d", early, late)
+	}
+}

@@ -127,8 +127,10 @@ func (a *Agent) locate(applied []trust.Applied) {
 // successors lists what the machine's credential may have become.
 func (a *Agent) successors(applied []trust.Applied) (candidates []*trust.Credential) {
 	vouches := []*trust.Credential{a.self.credential, a.keys.revouched, a.self.offered}
-	if at := a.revouches.index(a.self.credential.Slot); at >= 0 {
-		vouches = append(vouches, new(a.revouches.held[at]))
+	for i := range a.revouches.held {
+		if k := &a.revouches.held[i]; k.Slot == a.self.credential.Slot {
+			vouches = append(vouches, new(*k))
+		}
 	}
 	for _, vouched := range vouches {
 		if vouched == nil {
