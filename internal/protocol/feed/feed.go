@@ -109,7 +109,7 @@ type peer struct {
 	height             uint64
 	since, heard, sent time.Duration
 	introduced         bool
-	patient            bool
+	patient, hurried   bool
 	// delivered counts the heads that came from it first, and brought holds the heights of the last two.
 	delivered int
 	brought   [2]uint64

@@ -15,8 +15,13 @@ type jump struct {
 	// draft is nil while checkpoints are still arriving.
 	draft *roster.Draft
 	form  form
-	next  uint32
+	// next is the first page that has yet to come, and unasked the first not asked for.
+	next, unasked uint32
 }
+
+// hurriedPulls is how many requests for pages are under way at once while traffic
+// waits. Their answers stay within maxUnread, and hold a roster of 49,152 machines.
+const hurriedPulls = 3
 
 // A form is how a roster is fetched.
 type form uint8
@@ -137,19 +142,31 @@ func (j *jump) setPages(pages [][]byte) error {
 	return nil
 }
 
-func (j *jump) request() wire.Message {
+func (j *jump) request(first uint32) wire.Message {
 	held := j.base.Roster
 	if j.form == byRuns {
-		return &wire.PullRun{First: j.next}
+		return &wire.PullRun{First: first}
 	}
 	if j.form == byChanges {
-		return &wire.PullChanges{First: j.next, Tags: held.Tags(j.next, wire.PagesPerPull)}
+		return &wire.PullChanges{First: first, Tags: held.Tags(first, wire.PagesPerPull)}
 	}
-	request := &wire.PullPages{First: j.next}
-	for page := j.next; page < min(j.next+wire.PagesPerPull, held.Pages()); page++ {
+	request := &wire.PullPages{First: first}
+	for page := first; page < min(first+wire.PagesPerPull, held.Pages()); page++ {
 		request.Held = append(request.Held, shortPageHash(held, page))
 	}
 	return request
+}
+
+// askForPages asks ahead only for a contact. A crowd that did so would fill its source's uplink.
+func (f *Feed) askForPages(p *peer) {
+	j, ahead := p.jump, uint32(1)
+	if p.hurried {
+		ahead = hurriedPulls
+	}
+	p.askedAt = f.env.Uptime()
+	for end := min(j.next+ahead*wire.PagesPerPull, roster.PagesFor(j.trail.Summary.Slots)); j.unasked < end; j.unasked += wire.PagesPerPull {
+		f.ask(p, j.request(j.unasked))
+	}
 }
 
 // continueJump asks for the next pages, or adopts the head once all are in.
@@ -157,7 +174,7 @@ func (f *Feed) continueJump(p *peer) {
 	j := p.jump
 	overtaken := j.trail.Height() <= f.State().Height()
 	if !overtaken && j.next < roster.PagesFor(j.trail.Summary.Slots) {
-		f.ask(p, j.request())
+		f.askForPages(p)
 		return
 	}
 	revouched := p.revouched

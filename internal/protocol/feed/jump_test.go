@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -66,5 +68,50 @@ func TestPagesServeWhereEntriesAndRunsDoNot(t *testing.T) {
 				t.Errorf("%s, from height %d: %d answers with pages, and %d jumps", name, start.Height(), pages, n.Store.Jumps)
 			}
 		}
+	}
+}
+
+func TestOnlyAContactThatWaitsAsksAheadForPages(t *testing.T) {
+	w := newWorld(t, int(wire.PagesPerPull*roster.PageSlots)+1) // two runs
+	w.World.Network.Delay, w.World.Network.Jitter = 100*time.Millisecond, 0
+	source := w.add(w.State)
+	contact := func(n *feedtest.Node) {
+		link := n.Env().Dial(source.Address().String(), trust.PublicKey{}, n)
+		n.Feed.Attach(link, feed.Patient)
+		n.Feed.Hurry(link)
+	}
+	took := func(attach func(*feedtest.Node)) time.Duration {
+		n, began := w.add(w.Begin()), w.Elapsed()
+		attach(n)
+		w.awaitHead(n, 5*time.Second)
+		return w.Elapsed() - began
+	}
+	visit := took(func(n *feedtest.Node) { n.Link(source, feed.Visit) })
+	if saved := visit - took(contact); saved != 2*w.World.Network.Delay {
+		t.Errorf("a contact saved %v, not one round trip", saved)
+	}
+
+	// It loses its turn, so both of its requests wait for the next.
+	slow, runs := w.add(w.Begin()), 0
+	w.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Checkpoints:
+			if to == slow.Node {
+				w.Cut(to, from)
+				w.After(5*time.Second, w.Heal)
+			}
+			return to == slow.Node // the others sit on their turns
+		case *wire.Run:
+			runs++
+		}
+		return true
+	}
+	contact(slow)
+	w.Run(2 * time.Second)
+	for range 200 {
+		w.add(w.Begin()).Link(source, feed.Visit)
+	}
+	if w.awaitHead(slow, 10*time.Second); runs != 2 {
+		t.Errorf("%d runs were sent", runs)
 	}
 }

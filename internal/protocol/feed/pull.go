@@ -88,7 +88,7 @@ func (f *Feed) leftToTree(p *peer) bool {
 // Hurry pulls what a link has at once, even if it was attached as Patient.
 func (f *Feed) Hurry(link node.Link) {
 	if p := f.byLink[link]; p != nil && p.patient {
-		p.patient = false
+		p.patient, p.hurried = false, true
 		f.pullSoon()
 	}
 }

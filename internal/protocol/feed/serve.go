@@ -18,7 +18,7 @@ const (
 	// maxBatchBytes is about the size of one answer to a Pull.
 	maxBatchBytes = 512 << 10
 	// maxUnread is the backlog at which a request goes unanswered. An honest node
-	// reads one answer before it asks for the next.
+	// has at most hurriedPulls under way.
 	maxUnread = 2 << 20
 	// smallGap is how far behind a node is answered without a turn.
 	smallGap = 8
@@ -55,8 +55,8 @@ type pageRequest struct {
 // transfer is what one peer has asked of us.
 type transfer struct {
 	waiting *wire.Pull
-	// resuming is the next request of one that was slow and lost its turn.
-	resuming *pageRequest
+	// resuming holds the next requests of one that was slow and lost its turn.
+	resuming []*pageRequest
 	serving  bool
 	// leadsTo is the height that the transfer will bring it to.
 	leadsTo  uint64
@@ -88,9 +88,11 @@ func (f *Feed) serveQueue() {
 		p := f.queue[0]
 		f.queue[0], f.queue = nil, f.queue[1:]
 		m := p.waiting
-		if next := p.resuming; next != nil {
+		if requests := p.resuming; requests != nil {
 			p.resuming, p.serving, f.transfers = nil, true, append(f.transfers, p)
-			f.servePages(p, next)
+			for _, r := range requests {
+				f.servePages(p, r)
+			}
 			continue
 		}
 		if m == nil {
@@ -153,9 +155,9 @@ func (f *Feed) sendBlocks(p *peer, m *wire.Pull) bool {
 func (f *Feed) sendCheckpoints(p *peer, after uint64) {
 	if f.revouchesLoading() {
 		p.activeAt, p.leadsTo = f.env.Uptime(), f.State().Height()
-		began := p.transfer
+		began := p.activeAt
 		f.env.After(loadingPause, func() {
-			if p.transfer == began {
+			if p.serving && p.pinned == nil && p.activeAt == began {
 				f.sendCheckpoints(p, after)
 			}
 		})
@@ -194,7 +196,9 @@ func (f *Feed) servePages(p *peer, r *pageRequest) {
 		if p.resuming == nil {
 			f.queue = slices.Insert(f.queue, 0, p)
 		}
-		p.resuming = r
+		if len(p.resuming) < hurriedPulls {
+			p.resuming = append(p.resuming, r)
+		}
 		f.serveQueue()
 		return
 	}
