@@ -44,6 +44,14 @@ A machine cannot call the roll, so its answers say that they are its own. `disab
 
 The promises driver passes `--local`. Without it, `export` would give a lagging node time to catch up, and hide the lag from the check.
 
+## Tokens
+
+A repeated `token create --csv` keeps or replaces each row by its uses and withdrawals. A signer's own tokens are no exception: a
+restored backup lacks their uses, and any signer can withdraw them. So the command confirms first whenever a wanted name has a row.
+It has no `--local`, because it acts on the answer.
+
+`token withdraw` reads no count. An admission does, but an old head can only count too few, and the log checks again.
+
 ## Times in an audit
 
 `audit --at TIME` stopped at the first block stamped later, so one false stamp moved the answer. A file holds no second clock.

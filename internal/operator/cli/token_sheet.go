@@ -109,17 +109,8 @@ func tokenRequestOf(row sheet.Row, labelColumn string, request control.TokenRequ
 // stillMissing returns the requests that have no token yet, or one that ended before
 // all its machines had joined, and counts the latter.
 func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missing []control.TokenRequest, replaced int, err error) {
-	listed := map[trust.PublicKey]control.Token{}
-	if len(out.rows) > 0 {
-		tokens, err := call(a, a.signer(), control.TokenListRoute, control.None{})
-		if err != nil {
-			return nil, 0, err
-		}
-		for _, t := range tokens {
-			listed[t.ID] = t
-		}
-	}
-	if err := a.addExpired(listed, out); err != nil {
+	listed, err := a.earlierTokens(wanted, out)
+	if err != nil {
 		return nil, 0, err
 	}
 	var usedUp, unlisted int
@@ -155,19 +146,43 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 	return missing, replaced, nil
 }
 
+// earlierTokens says what became of the tokens that wanted names already have. An old
+// head lacks uses and withdrawals, even of the signer's own tokens, so a quorum confirms
+// it first. If no name has a token, nothing is asked.
+func (a *app) earlierTokens(wanted []control.TokenRequest, out *tokenFile) (map[trust.PublicKey]control.Token, error) {
+	var rows []*tokenRow
+	for _, request := range wanted {
+		if row := out.find(request.Label); row != nil {
+			rows = append(rows, row)
+		}
+	}
+	if len(rows) == 0 {
+		return nil, nil
+	}
+	if err := a.catchUp(); err != nil {
+		return nil, fmt.Errorf("cannot tell what became of the tokens in %s: %w", out.path, err)
+	}
+	tokens, err := call(a, a.signer(), control.TokenListRoute, control.None{})
+	if err != nil {
+		return nil, err
+	}
+	listed := make(map[trust.PublicKey]control.Token, len(tokens))
+	for _, t := range tokens {
+		listed[t.ID] = t
+	}
+	return listed, a.addExpired(listed, rows)
+}
+
 // addExpired asks the log about the expired tokens that this signer does not list.
-func (a *app) addExpired(listed map[trust.PublicKey]control.Token, out *tokenFile) error {
+func (a *app) addExpired(listed map[trust.PublicKey]control.Token, rows []*tokenRow) error {
 	var ids []trust.PublicKey
-	for _, row := range out.rows {
+	for _, row := range rows {
 		if _, known := listed[row.id]; !known && time.Now().After(row.expires) {
 			ids, listed[row.id] = append(ids, row.id), control.Token{Uses: row.uses, State: control.TokenExpired}
 		}
 	}
 	if len(ids) == 0 {
 		return nil
-	}
-	if err := a.catchUp(); err != nil {
-		return err
 	}
 	uses, err := call(a, a.signer(), control.TokenUsesRoute, ids)
 	for i := range min(len(ids), len(uses)) {
