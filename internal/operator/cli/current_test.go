@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+)
+
+// olderReplica serves a directory as a replica does that was not restarted after
+// an upgrade: it has a head and answers for it, but lacks ConfirmRoute.
+func olderReplica(t *testing.T) (dir string) {
+	server := control.NewServer(string(home.Replica), slog.New(slog.DiscardHandler))
+	control.Handle(server, control.StatusRoute, func(context.Context, control.None) (control.Status, error) {
+		return control.Status{Role: string(home.Replica), Ready: true, Height: 7, Authority: &control.Authority{}}, nil
+	})
+	control.Handle(server, control.MachinesRoute, func(context.Context, control.Query) (control.Machines, error) {
+		return control.Machines{{Name: "laptop"}}, nil
+	})
+	dir = t.TempDir()
+	if err := server.Listen(dir); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(server.Close)
+	return dir
+}
+
+func TestAReplicaThatCannotConfirmItsHeadAnswersOnlyWithLocal(t *testing.T) {
+	dir := olderReplica(t)
+	run := func(args ...string) (code int, stdout, stderr string) {
+		var out, errOut bytes.Buffer
+		secret := strings.NewReader("meshlock-secret-1-" + strings.Repeat("0", 64))
+		code = Main(t.Context(), slices.Concat(args, []string{"--dir", dir}), secret, &out, &errOut)
+		return code, out.String(), errOut.String()
+	}
+	for _, query := range [][]string{
+		{"list"}, {"show", "laptop"}, {"why", "laptop", "till"}, {"log"}, {"export", filepath.Join(t.TempDir(), "log")},
+		{"fleet"}, {"signer", "list"}, {"replica", "list"}, {"policy"}, {"disablement", "check", "--secret-file", "-"},
+	} {
+		code, stdout, stderr := run(query...)
+		if code != 5 || stdout != "" || !strings.Contains(stderr, "this replica runs an older version") || !strings.Contains(stderr, "restart it") {
+			t.Errorf("%v: exit code %d, output %q, diagnostics %q", query, code, stdout, stderr)
+		}
+	}
+	code, stdout, stderr := run("list", "--local")
+	if code != 0 || !strings.Contains(stdout, "laptop") || !strings.Contains(stderr, "own head, at height 7") {
+		t.Errorf("list --local: exit code %d, output %q, diagnostics %q", code, stdout, stderr)
+	}
+}
