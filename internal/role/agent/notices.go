@@ -19,6 +19,24 @@ import (
 // source can be trusted to. Older programs do not keep it up, so it may lack some.
 const noticesCopyFile = "notices-copy"
 
+// awaitedNotices are those that the machine had before it started, and has yet to
+// enforce again. No traffic passes while there may be any. The zero value is none.
+type awaitedNotices struct {
+	cause awaitCause
+	// spare is what the disk still has of them.
+	spare []trust.Notice
+}
+
+type awaitCause uint8
+
+const (
+	noneAwaited awaitCause = iota
+	fileLost               // their file is missing or damaged, so the spare may lack some
+	headLost               // the head may be too old to accept them, and the spare is all of them
+)
+
+func (w *awaitedNotices) pending() bool { return w.cause != noneAwaited }
+
 func noticeList(notices *[]trust.Notice) codec.Func {
 	return func(c *codec.Coder) { codec.List(c, notices, 1<<20) }
 }
@@ -28,10 +46,10 @@ func (s *storage) Notices() []trust.Notice { return s.notices }
 
 // SaveNotices implements feed.Store.
 func (s *storage) SaveNotices(notices []trust.Notice) error {
-	switch {
-	case s.spareWhole:
-		notices = withNotices(s.spare, notices)
-	case s.noticesLost:
+	switch s.awaited.cause {
+	case headLost:
+		notices = withNotices(s.awaited.spare, notices)
+	case fileLost:
 		return nil // the missing or damaged file is what keeps a restart from forgetting that
 	}
 	if err := store.Save(s.disk, noticesFile, noticeList(&notices)); err != nil {
@@ -58,40 +76,46 @@ func (s *storage) copyNotices() error {
 
 func (s *storage) networkMark() uint64 { return binary.BigEndian.Uint64(s.State().Network[:]) }
 
-func (a *Agent) loadNotices() error {
+// loadCopy returns nothing of a copy that is damaged or another network's.
+func (s *storage) loadCopy() (copied []trust.Notice) {
 	var network uint64
-	if store.LoadMarked(a.cfg.Disk, noticesCopyFile, noticeList(&a.storage.spare), &network) != nil || network != a.storage.networkMark() {
-		a.storage.spare = nil
+	if store.LoadMarked(s.disk, noticesCopyFile, noticeList(&copied), &network) != nil || network != s.networkMark() {
+		return nil
 	}
+	return copied
+}
+
+func (a *Agent) loadNotices() error {
+	copied := a.storage.loadCopy()
 	err := store.Load(a.cfg.Disk, noticesFile, noticeList(&a.storage.notices))
 	switch missing := errors.Is(err, fs.ErrNotExist); {
 	case err == nil:
-		a.keepNotices()
+		a.keepNotices(copied)
 		return nil
-	case missing && a.keys.notices == 0 && len(a.storage.spare) == 0:
+	case missing && a.keys.notices == 0 && len(copied) == 0:
 		return nil
 	case missing:
 		err = errors.New("the file of notices is missing")
 	case !errors.Is(err, store.ErrDamaged):
 		return fmt.Errorf("no traffic can pass without the stored notices: %w", err)
 	}
-	a.storage.notices, a.storage.noticesLost = nil, true
+	a.storage.notices, a.storage.awaited = nil, awaitedNotices{fileLost, copied}
 	a.storage.damage = errors.Join(a.storage.damage, err)
 	a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", err)
 	return nil
 }
 
 // keepNotices follows a start that found the file whole.
-func (a *Agent) keepNotices() {
+func (a *Agent) keepNotices(copied []trust.Notice) {
 	s := &a.storage
-	if !bytes.Equal(codec.Encode(noticeList(&s.notices)), codec.Encode(noticeList(&s.spare))) {
+	if !bytes.Equal(codec.Encode(noticeList(&s.notices)), codec.Encode(noticeList(&copied))) {
 		if err := s.copyNotices(); err != nil {
 			a.diskFailed(err)
 		}
 	}
 	// A head from before their signers were added would drop them.
-	if s.spare = nil; len(s.notices) > 0 && a.head.Height() < a.keys.floor {
-		s.spare, s.spareWhole, s.noticesLost = s.notices, true, true
+	if len(s.notices) > 0 && a.head.Height() < a.keys.floor {
+		s.awaited = awaitedNotices{headLost, s.notices}
 	}
 }
 
@@ -102,7 +126,7 @@ func (a *Agent) noticesMark() uint64 {
 
 // markNotices records in the keyring which notices the machine holds.
 func (a *Agent) markNotices() {
-	if mark := a.noticesMark(); mark != a.keys.notices && !a.storage.noticesLost {
+	if mark := a.noticesMark(); mark != a.keys.notices && !a.storage.awaited.pending() {
 		a.keys.notices = mark
 		_ = a.saveKeys() // it is tried again
 	}
@@ -114,7 +138,7 @@ func (a *Agent) markNotices() {
 // were any, others are asked too, and the source must be in touch with the log.
 // Whatever it left out is then put back from the spare.
 func (a *Agent) awaitNotices(since time.Duration) {
-	if !a.storage.noticesLost {
+	if !a.storage.awaited.pending() {
 		a.markNotices()
 		return
 	}
@@ -122,13 +146,13 @@ func (a *Agent) awaitNotices(since time.Duration) {
 	source := a.noticeSource()
 	a.env.After(upkeepDelay, func() {
 		had, steady := a.keys.notices, source != nil && a.noticeSource() == source
-		same := a.storage.spareWhole || had != 0 && had == a.noticesMark()
+		same := a.storage.awaited.cause == headLost || had != 0 && had == a.noticesMark()
 		if !a.caughtUp() || !same && (!steady || had != 0 && !a.inTouch(source, since)) {
 			a.awaitNotices(since)
 			return
 		}
-		a.feed.RestoreNotices(a.storage.spare)
-		a.storage.spare, a.storage.spareWhole, a.storage.noticesLost = nil, false, false
+		a.feed.RestoreNotices(a.storage.awaited.spare)
+		a.storage.awaited = awaitedNotices{}
 		if err := a.saveEvidence(); err != nil {
 			a.diskFailed(err)
 		}

@@ -61,7 +61,7 @@ func (a *Agent) ready() error {
 		return ErrCloned
 	case !a.self.keyed:
 		return fmt.Errorf("%w: it must replace a node key that it does not hold", ErrNotReady)
-	case !a.self.inRoster || !a.caughtUp() || a.storage.noticesLost:
+	case !a.self.inRoster || !a.caughtUp() || a.storage.awaited.pending():
 		return fmt.Errorf("%w: it is catching up", ErrNotReady)
 	}
 	return nil

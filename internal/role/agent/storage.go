@@ -27,11 +27,8 @@ type storage struct {
 	reserve *store.Reserve
 	pin     trust.Pin
 	notices []trust.Notice
-	// spare is what the disk still has of lost notices. spareWhole says that it is all of them.
-	spare      []trust.Notice
-	spareWhole bool
+	awaited awaitedNotices
 
-	noticesLost bool
 	keysUnsaved bool
 	failure     error // the latest, until all has been written again
 	unkept      error // why the reserve lacks whom an unstored head shuts out
