@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
@@ -60,9 +61,17 @@ func handleQuery[T, Q, R any](server *control.Server, s *supervisor[*keeper[T]],
 	})
 }
 
+// A confirmer can have a quorum show that its head is the latest.
+type confirmer interface {
+	ConfirmHead(patience time.Duration, done func(error))
+}
+
 // ledgerRoutes serves the questions that any holder of the log can answer.
-func ledgerRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
+func ledgerRoutes[T confirmer](server *control.Server, s *supervisor[*keeper[T]]) {
 	fleetRoutes(server, s)
+	handleLater(server, s, control.ConfirmRoute, func(k *keeper[T], patience time.Duration, done func(control.None, error)) {
+		k.role.ConfirmHead(patience, func(err error) { done(control.None{}, err) })
+	})
 	handle(server, s, control.ForkRoute, func(k *keeper[T], _ control.None) ([]byte, error) {
 		return exportFork(k.feed().State(), k.feed().Fork())
 	})

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/host"
@@ -36,9 +35,6 @@ func RunReplica(ctx context.Context, o Options) error {
 	})
 	return s.serve(ctx, func(server *control.Server) {
 		ledgerRoutes(server, s)
-		handleLater(server, s, control.ConfirmRoute, func(k replicaRole, patience time.Duration, done func(control.None, error)) {
-			k.role.ConfirmHead(patience, func(err error) { done(control.None{}, err) })
-		})
 		handle(server, s, control.DisableRoute, func(k replicaRole, secret trust.Secret) (control.None, error) {
 			return control.None{}, k.role.Feed().Notify(trust.Notice{Kind: trust.NoticeDisable, Secret: secret})
 		})

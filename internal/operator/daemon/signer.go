@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
@@ -42,9 +41,6 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		handle(server, s, control.TokenListRoute, listTokens)
 		handle(server, s, control.TokenUsesRoute, countUses)
 		handleLater(server, s, control.AdmitRoute, admit)
-		handleLater(server, s, control.ConfirmRoute, func(k signerRole, patience time.Duration, done func(control.None, error)) {
-			k.role.ConfirmHead(patience, func(err error) { done(control.None{}, err) })
-		})
 		handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {
 			if len(w.Labels) > 0 {
 				k.role.WithdrawLabels(w.IDs, w.Labels, receipting(done))

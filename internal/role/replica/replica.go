@@ -26,6 +26,7 @@ import (
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
@@ -70,8 +71,7 @@ type Replica struct {
 	door     door
 	pool     *pool
 	joins    joins
-
-	confirmations []*confirmation
+	roll     *confirm.Roll
 
 	members   []trust.Coordinator
 	reign     *reign       // nil unless this replica leads
@@ -97,7 +97,7 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 	if r.ledger, err = open(cfg.DB, cfg.Genesis, r.verifier); err != nil {
 		return nil, fmt.Errorf("open the ledger: %w", err)
 	}
-	r.links = newLinks(r)
+	r.links, r.roll = newLinks(r), r.newRoll()
 	r.feed = feed.New(env, r.verifier, r.ledger, feed.Config{
 		Advanced:       r.advanced,
 		NoticesChanged: r.noticesChanged,
@@ -152,7 +152,7 @@ func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
 		r.followAuthority()
 	}
 	r.giveReceipts()
-	r.checkConfirmations(nil)
+	r.roll.Advanced()
 }
 
 func (r *Replica) noticesChanged() {
@@ -248,13 +248,12 @@ func (r *Replica) fromSigner(from *conn, message wire.Message) bool {
 	switch m := message.(type) {
 	case *wire.Mail:
 		r.passMail(from, m)
+		return true
 	case *wire.JoinReply:
 		r.passJoinReply(from, m)
+		return true
 	case *wire.RollReport:
-		r.checkConfirmations(&m.Report)
-		return r.reign != nil && r.reign.fromSigner(from.signer, message)
-	default:
-		return r.reign != nil && r.reign.fromSigner(from.signer, message)
+		r.roll.Heard(&m.Report) // a leader has a roll call of its own too
 	}
-	return true
+	return r.reign != nil && r.reign.fromSigner(from.signer, message)
 }

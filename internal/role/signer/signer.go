@@ -25,6 +25,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
@@ -61,6 +62,7 @@ type Signer struct {
 	ledger   *ledger.Ledger
 	feed     *feed.Feed
 	client   *client.Client
+	roll     *confirm.Roll
 
 	voting    voting
 	sequences [trust.Sequences]sequence
@@ -68,9 +70,8 @@ type Signer struct {
 	tokens    map[trust.PublicKey]*tokenRecord
 	proposals []*held // oldest first
 	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
-	concluded     []*held
-	drains        []*drain
-	confirmations []*confirmation
+	concluded []*held
+	drains    []*drain
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
 	inheriting  bool // a pass over the notices is posted
@@ -92,6 +93,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.joins.byIdentity = map[trust.PublicKey]*applicant{}
 	s.presence.heard, s.postage = map[trust.SignerID]time.Duration{}, map[route]*rate.Limiter{}
 	s.renewNonce()
+	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
 		Advanced: s.advanced, NoticesChanged: s.noticesChanged, StoreFailed: env.Fail,
 		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
@@ -164,7 +166,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.inheritSoon()
 	s.flushSoon()
 	s.checkDrains()
-	s.checkConfirmations(nil)
+	s.roll.Advanced()
 }
 
 func (s *Signer) noticesChanged() {

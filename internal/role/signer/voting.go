@@ -65,7 +65,7 @@ func (s *Signer) report(call *wire.RollCall) *wire.RollReport {
 }
 
 func (s *Signer) receiveReport(m *wire.RollReport) {
-	s.checkConfirmations(&m.Report)
+	s.roll.Heard(&m.Report)
 	if !s.voting.voter.Ready() {
 		s.voting.rollCall.Add(s.state(), &m.Report)
 		s.catchUp()
