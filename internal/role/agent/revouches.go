@@ -126,7 +126,7 @@ func (s headStore) Append(next *trust.State, applied []trust.Applied) error {
 	if err == nil {
 		err = s.storage.Append(next, applied)
 	}
-	return s.refused(next, applied, err)
+	return s.noteOutcome(next, applied, err)
 }
 
 func (s headStore) Jump(next *trust.State) error {
@@ -134,7 +134,7 @@ func (s headStore) Jump(next *trust.State) error {
 	if err == nil {
 		err = s.storage.Jump(next)
 	}
-	return s.refused(next, nil, err)
+	return s.noteOutcome(next, nil, err)
 }
 
 func (a *Agent) saveRevouches() error {

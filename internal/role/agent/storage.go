@@ -62,15 +62,15 @@ func (s *storage) Jump(next *trust.State) error {
 	return s.Heads.Jump(next)
 }
 
-// refused keeps what it can of a head that was not stored, and returns the cause.
-// The feed offers the head again.
-func (s *storage) refused(next *trust.State, applied []trust.Applied, cause error) error {
-	if cause == nil {
+// noteOutcome follows each attempt to store a head, and returns its error. After a
+// failure it keeps what it can of the head, which the feed offers again.
+func (s *storage) noteOutcome(next *trust.State, applied []trust.Applied, err error) error {
+	if err == nil {
 		s.unkept = nil
 	} else if s.onPinnedPath(next) {
 		s.unkept = s.reserve.Keep(s.State(), next, applied)
 	}
-	return cause
+	return err
 }
 
 // diskError is the latest failure, with what it would cost.
