@@ -88,6 +88,7 @@ func (l *link) transmit(frame wire.Frame) {
 	if l.other != nil {
 		due += w.cross(l.process.node, l.other.process.node, len(frame)) - w.now
 	}
+	due += l.process.lead()
 	if w.chance(w.Network.Loss) {
 		due += retransmission
 	}

@@ -113,8 +113,8 @@ func (w *World) resolve(address string) *Node {
 
 func (p *process) Dial(address string, peer trust.PublicKey, h node.Handler) node.Link {
 	l := newLink(p, h)
-	p.world.After(3*p.world.latency(), func() { l.connect(address, peer) })
-	p.world.After(dialTimeout, func() {
+	p.world.After(p.lead()+3*p.world.latency(), func() { l.connect(address, peer) })
+	p.world.After(p.lead()+dialTimeout, func() {
 		if l.other == nil {
 			l.abort(ErrTimeout)
 		}
@@ -130,7 +130,7 @@ func (p *process) Knock(address string, done func(listening bool)) {
 	if to != nil && (to.off || !w.Reaches(p.node, to) || !w.Reaches(to, p.node)) {
 		listening, wait = false, dialTimeout
 	}
-	w.After(wait, func() { p.call(func() { done(listening) }) })
+	w.After(p.lead()+wait, func() { p.call(func() { done(listening) }) })
 }
 
 // connect is the handshake. Where it gets no answer, it tries again as TCP does.
@@ -161,7 +161,7 @@ func (p *process) SendProbe(address netip.AddrPort, probe []byte) {
 		return
 	}
 	probe = slices.Clone(probe)
-	w.After(w.latency(), func() {
+	w.After(p.lead()+w.latency(), func() {
 		to := w.byAddress[address]
 		if to == nil || to.process == nil || to.process.probes == nil || !w.Reaches(p.node, to) {
 			return

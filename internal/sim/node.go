@@ -130,6 +130,15 @@ func (n *Node) Pause() {
 	}
 }
 
+// Block makes the running callback take d longer, as a slow disk does. What it sends
+// from here on leaves that much later, and the next callback waits. Links are still accepted.
+func (n *Node) Block(d time.Duration) {
+	if p := n.process; p != nil {
+		p.blockedUntil = n.world.now + p.lead() + d
+		n.world.After(p.lead(), p.drain)
+	}
+}
+
 // Resume ends a pause.
 func (n *Node) Resume() {
 	if p := n.process; p != nil && p.paused {

@@ -25,7 +25,9 @@ type process struct {
 	links  []*link
 
 	paused bool
-	held   []func() // the callbacks that fell due during a pause
+	held   []func() // the callbacks that fell due during a pause or a block
+	// blockedUntil is when the last callback returns, if that is still to come.
+	blockedUntil time.Duration
 }
 
 func newProcess(n *Node) *process {
@@ -49,8 +51,11 @@ func (w *World) virtualTime(groups []string, a slog.Attr) slog.Attr {
 	return a
 }
 
-func (p *process) Now() time.Time        { return Epoch.Add(p.world.now).Add(p.node.Skew) }
-func (p *process) Uptime() time.Duration { return p.world.now - p.started }
+// lead is how far a callback that has blocked is ahead of the world.
+func (p *process) lead() time.Duration { return max(0, p.blockedUntil-p.world.now) }
+
+func (p *process) Now() time.Time        { return Epoch.Add(p.world.now + p.lead()).Add(p.node.Skew) }
+func (p *process) Uptime() time.Duration { return p.world.now + p.lead() - p.started }
 func (p *process) Rand() *rand.Rand      { return p.rand }
 func (p *process) Entropy() io.Reader    { return p.entropy }
 func (p *process) Log() *slog.Logger     { return p.log }
@@ -64,7 +69,7 @@ func (p *process) alive() bool { return p.node.process == p }
 func (p *process) call(f func()) {
 	switch {
 	case !p.alive():
-	case p.paused || len(p.held) > 0:
+	case p.paused || p.lead() > 0 || len(p.held) > 0:
 		p.held = append(p.held, f)
 	default:
 		f()
@@ -72,7 +77,7 @@ func (p *process) call(f func()) {
 }
 
 func (p *process) drain() {
-	for p.alive() && !p.paused && len(p.held) > 0 {
+	for p.alive() && !p.paused && p.lead() == 0 && len(p.held) > 0 {
 		f := p.held[0]
 		p.held = p.held[1:]
 		f()
@@ -91,7 +96,7 @@ func (t *timer) fire() {
 
 func (p *process) After(d time.Duration, f func()) node.Timer {
 	t := &timer{f}
-	p.world.After(d, func() { p.call(t.fire) })
+	p.world.After(p.lead()+max(d, 0), func() { p.call(t.fire) })
 	return t
 }
 

@@ -122,3 +122,23 @@ func TestFailedProgramIsSilencedAndRestarted(t *testing.T) {
 		t.Fatalf("heard %v", p.far.heard)
 	}
 }
+
+func TestABlockedCallbackHoldsUpWhatFollowsIt(t *testing.T) {
+	p := newPair(1)
+	p.Run(time.Second)
+	env, next := p.client.Env(), time.Duration(0)
+	p.say(1)
+	env.Post(func() { next = p.Elapsed() })
+	p.client.Block(time.Second)
+	p.client.Block(time.Second)
+	p.say(2)
+	if uptime := env.Uptime(); uptime != 3*time.Second {
+		t.Errorf("the callback's clock shows %v", uptime)
+	}
+	if p.Run(1900 * time.Millisecond); !slices.Equal(p.far.heard, []byte{1}) {
+		t.Errorf("heard %v during the block", p.far.heard)
+	}
+	if p.Run(200 * time.Millisecond); !slices.Equal(p.far.heard, []byte{1, 2}) || next != 3*time.Second {
+		t.Errorf("heard %v, and the next callback ran at %v", p.far.heard, next)
+	}
+}
