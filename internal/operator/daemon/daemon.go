@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -54,7 +55,8 @@ type supervisor[T any] struct {
 	report  func(role T, status *control.Status)
 	started time.Time
 	// interludes carries work that needs the role stopped.
-	interludes chan interlude
+	interludes  chan interlude
+	inInterlude atomic.Bool
 
 	mu       sync.Mutex
 	current  *life[T] // nil between lives
@@ -148,10 +150,12 @@ func (s *supervisor[T]) supervise(ctx context.Context, current *life[T]) {
 		case <-retry:
 			current, _ = s.restart(1)
 		case i := <-s.interludes:
+			s.inInterlude.Store(true)
 			s.end(current)
 			workErr := i.work()
 			var startErr error
 			current, startErr = s.restart(0)
+			s.inInterlude.Store(false)
 			i.done <- cmp.Or(workErr, startErr)
 		}
 	}
@@ -204,6 +208,9 @@ func (s *supervisor[T]) living() (*life[T], error) {
 }
 
 func (s *supervisor[T]) down(cause error) error {
+	if s.inInterlude.Load() {
+		return control.Errorf(control.Unavailable, "the %s is starting again, and waits for its disk", s.Config.Role).WithHint("try again shortly")
+	}
 	return control.Errorf(control.Unavailable, "the %s is down, and keeps trying to start: %v", s.Config.Role, cause).
 		WithHint("`meshlock doctor --dir %s` checks its disk", s.Dir)
 }

@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -78,5 +80,39 @@ func TestFailedRoleSaysWhyAndRecoversOnceTheFaultIsGone(t *testing.T) {
 	stop()
 	if err := <-served; err != nil || open.Load() != 0 {
 		t.Errorf("it ended with %v, and %d stores open", err, open.Load())
+	}
+}
+
+// A join stops the agent to write its token, which on a slow disk takes seconds.
+func TestRoleThatIsStoppedForWorkOnItsFilesIsNotCalledDown(t *testing.T) {
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	s := &supervisor[*host.Host]{Options: Options{Dir: home.Dir(t.TempDir()), Config: home.Config{Role: home.Agent}, Log: slog.New(slog.DiscardHandler)}}
+	s.report = func(_ *host.Host, status *control.Status) { status.Ready = true }
+	var problems []string
+	look := func() error {
+		status, err := s.status(ctx, control.None{})
+		problems = append(problems, status.Problem)
+		return err
+	}
+	s.start = func() (*life[*host.Host], error) {
+		if len(problems) > 0 {
+			_ = look()
+		}
+		return begin(host.Config{Key: trust.GenerateKey(rand.Reader)}, func() {}, func(h *host.Host) (*host.Host, error) { return h, nil })
+	}
+	serving, served := make(chan struct{}), make(chan error)
+	go func() { served <- s.serve(ctx, func(*control.Server) { close(serving) }) }()
+	<-serving
+	if err := cmp.Or(s.pauseFor(ctx, look), look()); err != nil {
+		t.Error(err)
+	}
+	const busy = "the agent is starting again, and waits for its disk"
+	if !slices.Equal(problems, []string{busy, busy, ""}) {
+		t.Errorf("during the work, during the start and afterwards, status said %q", problems)
+	}
+	stop()
+	if err := <-served; err != nil {
+		t.Error(err)
 	}
 }
