@@ -38,6 +38,7 @@ type Agent struct {
 
 	keys    *keyring
 	storage storage
+	chores  chores
 	// head is the newest verified head. It is ahead of the durable one only
 	// while the disk fails. It, feed, relay and the stored heads are unset until
 	// the genesis is known.
@@ -82,6 +83,8 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	// cache. None may be submitted until it is durable.
 	unsynced := cfg.Disk.SyncDir()
 	a := &Agent{env: env, cfg: cfg, keys: keys, identity: trust.NewKey(*keys.identity), verifier: new(trust.Verifier)}
+	a.chores.disk = &timedDisk{Disk: cfg.Disk, env: env}
+	a.cfg.Disk = a.chores.disk
 	a.client = client.New(env, client.Config{
 		Coordinators: a.coordinators(),
 		State:        func() *trust.State { return a.head },

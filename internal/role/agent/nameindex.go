@@ -68,11 +68,7 @@ func (a *Agent) indexNames(applied []trust.Applied) {
 			}
 			x.entries = append(slices.DeleteFunc(x.entries, func(e indexedName) bool { return e.slot == seen.slot }), seen)
 			x.entries = slices.Delete(x.entries, 0, max(0, len(x.entries)-maxIndexed))
-			a.later(&x.save, indexSaveDelay, func() {
-				if err := store.Save(a.cfg.Disk, nameIndexFile, x); err != nil {
-					a.diskFailed(err)
-				}
-			})
+			a.saveCache(&x.save, indexSaveDelay, nameIndexFile, x)
 		}
 	}
 }

@@ -38,13 +38,13 @@ func (a *Agent) remember(k *trust.Credential) {
 	if slices.Contains(a.names.known, *k) {
 		return
 	}
+	// A rotation changes nothing that Find reads, so it is not worth a slow disk's time.
+	same := slices.ContainsFunc(a.names.known, func(old trust.Credential) bool { return old.Target() == k.Target() && old.Name == k.Name })
 	known := append(slices.DeleteFunc(a.names.known, func(old trust.Credential) bool { return hasName(&old, k.Name) }), *k)
 	a.names.known = known[max(0, len(known)-maxNames):]
-	a.later(&a.names.save, upkeepDelay, func() {
-		if err := store.Save(a.cfg.Disk, namesFile, &a.names); err != nil {
-			a.diskFailed(err)
-		}
-	})
+	if !same || !a.chores.giveWay() {
+		a.saveCache(&a.names.save, upkeepDelay, namesFile, &a.names)
+	}
 }
 
 // Find returns the credential of the machine with a name, once it has passed

@@ -37,7 +37,7 @@ func (a *Agent) loadNeighbours() {
 // reviewNeighbours follows each durable head. While there are few, any head may bring more.
 func (a *Agent) reviewNeighbours() {
 	if n := &a.neighbours; a.env.Uptime() >= n.due && a.head.Height() > 0 {
-		a.later(&n.timer, upkeepDelay, a.saveNeighbours)
+		a.later(&n.timer, upkeepDelay, func() { a.putOff(neighboursFile, a.saveNeighbours) })
 	}
 }
 

@@ -81,11 +81,7 @@ func (a *Agent) setPlace(p place) {
 		known = append(known, p)
 	}
 	a.places.known = known[max(0, len(known)-maxPlaces):]
-	a.later(&a.places.save, upkeepDelay, func() {
-		if err := store.Save(a.cfg.Disk, addressesFile, &a.places); err != nil {
-			a.diskFailed(err)
-		}
-	})
+	a.saveCache(&a.places.save, upkeepDelay, addressesFile, &a.places)
 }
 
 // notePlace remembers where a new peer says that it is.

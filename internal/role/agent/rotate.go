@@ -3,6 +3,7 @@ package agent
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -39,6 +40,8 @@ type Rotation struct {
 // the old one is erased only when a durable head shows the new.
 type rotation struct {
 	wanted bool
+	// itsTurn is set while a key that has given way to contacts may be made.
+	itsTurn bool
 	// queued wait for a key that is yet to be made, and waiters for the
 	// submitted one.
 	queued, waiters []func(Rotation, error)
@@ -118,6 +121,12 @@ func (a *Agent) pursueRotation() {
 	case a.keys.submitted() != nil:
 	case r.wanted && a.self.keyed && r.rest.goesOn(a.env.Uptime(), len(a.wants) > 0):
 		a.later(&r.rest.timer, restStep, a.settle)
+	case r.wanted && a.self.keyed && !r.itsTurn && a.chores.giveWay():
+		a.putOff("the next key", func() {
+			r.itsTurn = true
+			a.settle()
+			r.itsTurn = false
+		})
 	case r.wanted || !a.self.keyed && !a.keys.yielded:
 		a.makeKey()
 	}
@@ -206,17 +215,23 @@ func (a *Agent) recordCredential() {
 	if rotated && !a.self.keyed {
 		a.displaced(old)
 	}
-	err := a.saveKeys()
 	if !rotated || !a.self.keyed {
+		_ = a.saveKeys() // tried again until it works
 		return
 	}
-	// The durable head and the durable key together decide, so the rotation is
-	// complete even if the old key could not be erased yet.
-	if err == nil {
-		r.step(a, RotationErased, own.Claim)
-	}
-	a.env.Log().Info("rotated the node key", "generation", own.Generation)
-	r.tell(Rotation{own, a.rotationOf(own.Claim).Hash(), a.head.Head()}, nil)
+	result, waiters := Rotation{own, a.rotationOf(own.Claim).Hash(), a.head.Head()}, r.waiters
+	r.waiters = nil
+	a.putOff(fmt.Sprint("the keys before generation ", own.Generation), func() {
+		// The durable head and the durable key together decide, so the rotation is
+		// complete even if the old key could not be erased yet.
+		if a.saveKeys() == nil {
+			r.step(a, RotationErased, own.Claim)
+		}
+		a.env.Log().Info("rotated the node key", "generation", own.Generation)
+		for _, done := range waiters {
+			done(result, nil)
+		}
+	})
 }
 
 // displaced handles a slot that holds a key which this machine never made. Once,
