@@ -21,10 +21,13 @@ const (
 // Visit dials n machines at random and evens out heads and notices with each.
 // Signers and the owners of receipts use it to get round a coordinator that
 // withholds.
-func Visit(env node.Env, f *feed.Feed, n int) {
+func Visit(env node.Env, f *feed.Feed, n int) { VisitOthers(env, f, roster.MaxSlots, n) }
+
+// VisitOthers is Visit by the machine in slot self, which wastes no draw on its own entry.
+func VisitOthers(env node.Env, f *feed.Feed, self uint32, n int) {
 	visited := map[netip.AddrPort]bool{}
 	for range n {
-		if address, ok := sample(f.State().Roster, env.Rand(), roster.MaxSlots); ok && !visited[address] {
+		if address, ok := sample(f.State().Roster, env.Rand(), self); ok && !visited[address] {
 			visited[address] = true
 			visit(env, f, candidate{address: address.String()}, nil)
 		}

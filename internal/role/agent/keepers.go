@@ -41,7 +41,7 @@ func (a *Agent) announce() {
 		return
 	}
 	a.later(&a.places.announcing, announceInterval, a.announce)
-	relay.Visit(a.env, a.feed, movedVisits) // gossip goes to its old address
+	relay.VisitOthers(a.env, a.feed, own.Slot, movedVisits) // gossip goes to its old address
 	for _, keeper := range keepers(a.head.Roster, own.Slot) {
 		a.runErrand(keeper, func(link node.Link) wire.Message {
 			hint := &wire.Whereabouts{Credential: *own, Address: a.addressOn(link)}

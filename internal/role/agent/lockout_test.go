@@ -187,15 +187,18 @@ func TestMovedMachineIsFoundBehindAStrangerAtItsOldAddress(t *testing.T) {
 }
 
 func TestMovedMachineHearsOfNewHeadsWithTheCoordinatorDown(t *testing.T) {
-	f := newFleet(t, 11, 1)
-	other, mover := f.machines[0], f.enrol(0, "south", 1)[0]
-	mover.node.PowerOff()
-	f.churn(1)
-	f.awaitHead(other)
-	f.replica.PowerOff()
-	mover.node.Move(f.spareAddress())
-	mover.powerCycle()
-	f.await(5*time.Second, "the head", mover.atHead)
+	// In all but the first, three draws from the whole roster would each be the mover itself.
+	for _, seed := range []uint64{11, 16, 1347} {
+		f := newFleet(t, seed, 1)
+		other, mover := f.machines[0], f.enrol(0, "south", 1)[0]
+		mover.node.PowerOff()
+		f.churn(1)
+		f.awaitHead(other)
+		f.replica.PowerOff()
+		mover.node.Move(f.spareAddress())
+		mover.powerCycle()
+		f.await(5*time.Second, "the head", mover.atHead)
+	}
 }
 
 func TestMovedMachineIsFoundWithTheCoordinatorDown(t *testing.T) {
