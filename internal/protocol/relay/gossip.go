@@ -24,7 +24,8 @@ const (
 	noticesSettle = 3 * time.Second
 	// answerEvery limits the answers that probes can draw from a machine.
 	answerEvery = 100 * time.Millisecond
-	// maxLeads bounds the visits that probes can have under way.
+	// maxLeads bounds the visits that probes can have under way. There is room for one more
+	// to the machine's own partner, whom a forger cannot choose.
 	maxLeads = 3
 	// staleVisitEvery is the least time between a stale machine's visits.
 	staleVisitEvery = 10 * time.Second
@@ -41,6 +42,8 @@ type gossip struct {
 	timer                node.Timer
 	answeredAt, visitDue time.Duration
 	leads                []*lead
+	// asked is the partner that was probed last.
+	asked netip.AddrPort
 	// fruitless is the last difference of marks that a visit did not mend.
 	fruitless      [2]wire.Mark
 	fruitlessUntil time.Duration
@@ -77,6 +80,7 @@ func (g *gossip) stop() {
 func (g *gossip) tick() {
 	g.timer = g.env.After(node.Jitter(g.env, probeEvery, 2*probeEvery), g.tick)
 	if partner, ok := g.partner(); ok {
+		g.asked = partner
 		g.probe(partner, false)
 	} else if !g.feed.Jumping() {
 		g.askNeighbours()
@@ -109,6 +113,9 @@ func (g *gossip) lookElsewhere(stale bool) {
 	}
 	g.stranger, g.crowded = netip.AddrPort{}, false
 	partner, found := g.partner()
+	if found && partner.String() == g.Status().Source { // it has had its chance
+		partner, found = sample(g.feed.State().Roster, g.env.Rand(), g.config.Slot)
+	}
 	if found {
 		g.visitBeside(candidate{address: partner.String()}, nil)
 	}
@@ -188,9 +195,13 @@ func (g *gossip) addLead(added *lead) {
 		}
 		return overtaken
 	})
+	room := maxLeads
+	if added.address == g.asked {
+		room++
+	}
 	switch {
 	case slices.ContainsFunc(g.leads, func(l *lead) bool { return l.Slot == added.Slot }):
-	case len(g.leads) >= maxLeads:
+	case len(g.leads) >= room:
 		g.crowded = true
 	default:
 		g.leads = append(g.leads, added)

@@ -14,7 +14,21 @@ import (
 )
 
 func TestForgedProbesCannotSilenceGossip(t *testing.T) {
-	f := newFleet(t, 1, false)
+	// In all but the first, visits to machines drawn at random find one that is away, or the victim's own source.
+	for _, seed := range []uint64{1, 14, 249, 3132} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { forgeProbes(newFleet(t, seed, false)) })
+	}
+	t.Run("with no answers to its own probes", func(t *testing.T) {
+		f := newFleet(t, 762, false)
+		for _, n := range f.machines[:159] {
+			n.Env().AcceptProbes(func(netip.AddrPort, []byte) {})
+		}
+		forgeProbes(f)
+	})
+}
+
+// forgeProbes floods a machine whose source withholds a block, and expects it to get that anyway.
+func forgeProbes(f *fleet) {
 	f.Run(6 * time.Second)
 	victim, parent := f.machines[159], f.relays[159].Status().Source
 	f.Intercept = func(from, to *sim.Node, m wire.Message) bool {
