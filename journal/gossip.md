@@ -46,6 +46,29 @@ A visit ends once the tree brings the same blocks, but 3 of 40 seeds of its test
 A visit looks every 3 s, so with blocks at a fixed beat it could always look in the moment when the tree's copy was on its way. It now judges by the block before the last.
 And a stale machine's visits had no such end at all. With both mended, 60 of 60 pass.
 
+## Forged leads
+
+A machine follows three leads at most, and forged probes that name absent machines can hold all three. The way out was one visit to a random
+partner each 10 to 25 s. In a small depot, one such draw in eight was the machine's own source, which was the one withholding, and a few misses in a row passed 60 s.
+
+A forger cannot choose whom the machine probes, so the last partner now has room for a fourth lead. That gives a try every 2.5 to 5 s, and costs an idle machine
+nothing. The random visit stays, because a flood may drown the answers, and it draws again if it gets the source. Making that visit at every probe was not
+built: a late depot has crowded leads too, and would add handshakes to a link that is already full.
+
+Seconds until the victim of `TestForgedProbesCannotSilenceGossip` has the head, in its fleet of 190:
+
+| Case | Seeds | Median | 99% | Worst | Over 20 s |
+|---|---|---|---|---|---|
+| 8 machines away, before | 4,000 | 7.0 | 29.8 | 60.4 | 229 |
+| 8 away | 4,000 | 4.8 | 9.5 | 14.8 | 0 |
+| 88 away | 500 | 5.6 | 16.4 | 21.2 | 2 |
+| 8 away and no probe answered, before | 1,000 | 7.2 | 27.2 | 39.2 | 47 |
+| 8 away and no probe answered | 1,000 | 6.7 | 21.8 | 29.8 | 18 |
+| 88 away and no probe answered | 500 | 8.3 | 46.4 | 60.9 | 101 |
+
+Partners are random, so the tail is geometric and has no hard end. It reached 60 s only in the last row, once, with a source that withholds, a flood that
+also drowns the answers, and nearly half of the fleet away.
+
 ## Beacons only in silence
 
 A beacon every 10 s would be about 6.5 MB a day and a seal check on every machine. A new block already shows that the

@@ -77,6 +77,18 @@ After two tests had turned out to pass by luck ([cold-start.md](cold-start.md)),
 |---|---|---|
 | `TestOneGoodReplicaOutweighsABadOne` | 2 | A fault. One replica's refusal stood while the other links were still being made. Fixed. |
 | `TestARevocationDoesNotQueueBehindABurstOfJoins` | 2 | Up to 4.2 copies of the blocks on an uplink, where it allows 4. A later change then tipped its own seed to 5.3. Each newcomer in a block just under 8 KiB pulled that block for itself. With the limit for a large block at 8, 4 and 2 KiB, the worst of 24 seeds had 5.3, 4.0 and 3.6 copies. It is now 2 KiB. |
-| `TestMovedMachineHearsOfNewHeadsWithTheCoordinatorDown` | 2 | Over its 5 s, where P2 allows 60. Left, and not traced. |
-| `TestForgedProbesCannotSilenceGossip` | 1 | Over its 20 s, likewise. |
-| `TestC7ThousandRotationsCostNothing` | 1 | 195 KiB on disk, where it allows 192. Left. |
+| `TestMovedMachineHearsOfNewHeadsWithTheCoordinatorDown` | 2 | A fault. In one seed of eight, all three of its visits went to its own old address. Fixed: over 2,000 seeds, 246 missed the 5 s and the worst took 33 s; now all take 10 ms. |
+| `TestForgedProbesCannotSilenceGossip` | 1 | A fault, which passed the 60 s of P2 in one seed of 4,000. Fixed ([gossip.md](gossip.md#forged-leads)). |
+| `TestC7ThousandRotationsCostNothing` | 1 | No fault: the disk is bounded, but at about 205 KiB, where the test allows 192. Left as it is. |
+
+Over 200 seeds, that test's largest disk was 126 KiB at least, 165 at the median and 203 at most, and 14 seeds passed 192. Eight seeds of 10,000 rotations
+reached 204, so it does not grow with the count. The size has three parts:
+
+| Part | KiB |
+|---|---|
+| The other files, mostly the reserve | 9 |
+| The journal when compaction falls due, a share drawn at each start | 32 to 96 |
+| What arrives in the 0.5 to 1.5 s until it runs, at the test's 93 rotations a second of 693 bytes | 32 to 95 |
+
+Both draws are there so that a fleet does not compact at once, or in the way of a head. The test's own seed draws low enough. If a change to
+the order of random draws tips it, compare the size with this sum before looking for a leak.
