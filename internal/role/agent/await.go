@@ -8,7 +8,6 @@ import (
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -100,7 +99,7 @@ func (a *Agent) widenAwait() {
 	for _, link := range a.client.Links() {
 		a.feed.Attach(link, feed.Visit)
 	}
-	relay.Visit(a.env, a.feed, awaitVisits)
+	a.visitOthers(awaitVisits)
 }
 
 // replicaLinks hears of the short links on which the client makes requests.

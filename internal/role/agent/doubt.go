@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/relay"
 )
 
 // A notice stops traffic at once, but it may be void: its signer removed as stolen, or the
@@ -26,7 +25,7 @@ func (a *Agent) doubt() {
 	if now := a.env.Uptime(); now >= a.nextDoubt {
 		a.nextDoubt = now + doubtEvery
 		a.noteWaiting()
-		relay.Visit(a.env, a.feed, doubtVisits)
+		a.visitOthers(doubtVisits)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -41,7 +40,7 @@ func (a *Agent) announce() {
 		return
 	}
 	a.later(&a.places.announcing, announceInterval, a.announce)
-	relay.VisitOthers(a.env, a.feed, own.Slot, movedVisits) // gossip goes to its old address
+	a.visitOthers(movedVisits) // gossip goes to its old address
 	for _, keeper := range keepers(a.head.Roster, own.Slot) {
 		a.runErrand(keeper, func(link node.Link) wire.Message {
 			hint := &wire.Whereabouts{Credential: *own, Address: a.addressOn(link)}

@@ -8,7 +8,6 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -194,7 +193,7 @@ func (a *Agent) lookUpSelf() {
 				a.foundSelf(found.Credential)
 			}
 		})
-		relay.Visit(a.env, a.feed, awaitVisits)
+		a.visitOthers(awaitVisits)
 	}
 	a.feed.AskOwn()
 	a.later(&a.self.lookupTimer, keepersDelay, a.lookUpSelf)
