@@ -66,8 +66,15 @@ Seconds until the victim of `TestForgedProbesCannotSilenceGossip` has the head, 
 | 8 away and no probe answered | 1,000 | 6.7 | 21.8 | 29.8 | 18 |
 | 88 away and no probe answered | 500 | 8.3 | 46.4 | 60.9 | 101 |
 
-Partners are random, so the tail is geometric and has no hard end. It reached 60 s only in the last row, once, with a source that withholds, a flood that
-also drowns the answers, and nearly half of the fleet away.
+The last row still passes 60 s. So a machine that is both stale and crowded now visits three at every probe. A late depot is crowded but
+not stale, and a fleet without a coordinator is stale but not crowded, so neither pays for it. With 88 away, chosen afresh, and no probe answered:
+
+| | Seeds | Median | 99% | Worst |
+|---|---|---|---|---|
+| Before | 2,000 | 8.0 | 40.5 | 74.6 |
+| After | 2,000 | 8.0 | 26.5 | 32.6 |
+
+Partners are random, so the tail is geometric and has no hard end. But about 24 draws now fall between going stale and 60 s, where there were two.
 
 ## Beacons only in silence
 

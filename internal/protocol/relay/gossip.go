@@ -87,6 +87,10 @@ func (g *gossip) tick() {
 	}
 	g.reviewWards()
 	stale := g.feed.Stale() || g.feed.State().Height() == 0 && !g.main.promising()
+	if g.crowded && g.feed.Stale() && !g.feed.Jumping() {
+		// Its leads have brought nothing, and half of P2's minute has gone.
+		VisitOthers(g.env, g.feed, g.config.Slot, maxLeads)
+	}
 	if now := g.env.Uptime(); now >= g.visitDue && (stale || g.crowded) {
 		g.visitDue = now + node.Jitter(g.env, staleVisitEvery, 2*staleVisitEvery)
 		g.lookElsewhere(stale)

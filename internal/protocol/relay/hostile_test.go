@@ -16,19 +16,28 @@ import (
 func TestForgedProbesCannotSilenceGossip(t *testing.T) {
 	// In all but the first, visits to machines drawn at random find one that is away, or the victim's own source.
 	for _, seed := range []uint64{1, 14, 249, 3132} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { forgeProbes(newFleet(t, seed, false)) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { forgeProbes(newFleet(t, seed, false), 8, beforeStale) })
 	}
 	t.Run("with no answers to its own probes", func(t *testing.T) {
-		f := newFleet(t, 762, false)
-		for _, n := range f.machines[:159] {
-			n.Env().AcceptProbes(func(netip.AddrPort, []byte) {})
-		}
-		forgeProbes(f)
+		forgeProbes(deafToProbes(newFleet(t, 762, false)), 8, beforeStale)
+	})
+	t.Run("and half of the fleet away", func(t *testing.T) {
+		forgeProbes(deafToProbes(newFleet(t, 1848, false)), 88, 45*time.Second)
 	})
 }
 
+// The victim would be stale, and look elsewhere for that reason, 30 s after its start.
+const beforeStale = 20 * time.Second
+
+func deafToProbes(f *fleet) *fleet {
+	for _, n := range f.machines[:159] {
+		n.Env().AcceptProbes(func(netip.AddrPort, []byte) {})
+	}
+	return f
+}
+
 // forgeProbes floods a machine whose source withholds a block, and expects it to get that anyway.
-func forgeProbes(f *fleet) {
+func forgeProbes(f *fleet, away int, limit time.Duration) {
 	f.Run(6 * time.Second)
 	victim, parent := f.machines[159], f.relays[159].Status().Source
 	f.Intercept = func(from, to *sim.Node, m wire.Message) bool {
@@ -36,14 +45,14 @@ func forgeProbes(f *fleet) {
 		return !blocks || to != victim.Node || from.Address().String() != parent
 	}
 	// The probes name machines that are away, so the visits that they prompt bring nothing.
-	const away = 8
-	for _, n := range f.machines[100:][:away] {
+	firstAway := 108 - away
+	for _, n := range f.machines[firstAway:][:away] {
 		f.Isolate(n.Node)
 	}
 	forger, sent := feedtest.Add(f.World, netip.MustParseAddrPort("127.0.2.1:1"), trust.PublicKey{1}, f.network.State, nil), 0
 	var forge func()
 	forge = func() {
-		slot := f.network.Credential(f.keys[100+sent%away]).Slot
+		slot := f.network.Credential(f.keys[firstAway+sent%away]).Slot
 		forger.Env().SendProbe(victim.Address(), codec.Encode(&wire.Probe{Network: [4]byte(f.network.ID[:]), Slot: slot, Mark: wire.Mark{Height: 1 << 50}}))
 		sent++
 		f.After(time.Millisecond, forge)
@@ -51,8 +60,7 @@ func forgeProbes(f *fleet) {
 	forge()
 	f.Run(time.Second)
 	f.seal(f.replicas)
-	// It would be stale, and look elsewhere for that reason, 30 s after its start.
-	f.expectHead("under forged probes", []*feedtest.Node{victim}, 20*time.Second)
+	f.expectHead("under forged probes", []*feedtest.Node{victim}, limit)
 }
 
 func TestAReplicaThatAnswersOnlyDatagramsCannotKeepAMachineEmpty(t *testing.T) {
