@@ -138,7 +138,10 @@ and called them all, so they fetched twice. And every machine read its whole ros
 Those runs showed an older fault too. In three of the six, two of them on the old code, a transfer between two empty machines had not flowed when its revocation came, 1.6 s after the replicas. That fails the run.
 The dialler had its roster at once, but the crowd set off 0.3 s after the replicas' answer, and from then on each of the contact's 13 steps took about 170 ms. The stagger now uses only the last quarter of its time.
 On 22 cores that transfer then flowed within 0.5 s in three runs of three, where it had taken over 2 s.
-That was not enough on Zen 3, where it still failed in three runs of three, two of them on a very busy host. The steps there were not traced. Asking for all runs of pages at once would save four of the 13.
+That was not enough on Zen 3, where it still failed in three runs of three, two of them on a very busy host. The steps there were not traced.
+
+A contact with traffic waiting now asks for three runs of pages at once, which saves four of the 13 steps. Alternating on Zen 3, the run passed two times in three with that (15256b4), and never without (edc7c88).
+Recovery did not move: 10.7, 11.2 and 10.1 s against 11.3, 10.5 and 10.0. Only contacts ask ahead. By reasoning, a crowd that did so would triple what each source has queued on its uplink.
 
 What calls cost in `steady.json` on one host, of about 830 CPU-seconds: 5.6 for calling, and about 16 for machines that moved to their proper parent (handshakes and finding the place). Not moving would
 leave them called for ever. Letting the parent that a machine really follows answer for it might save most of that, and was not built.

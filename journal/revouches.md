@@ -25,6 +25,17 @@ A credential is about 300 bytes, so the cap of 256 adds under 80 KB to a jump. T
 Only 28 were sealed in 5,000 ordinary seeds, so seeds from 1,000,000,000 up start with a theft. Of the first 1,000, six failed before this change, on P4 or P6, and none after.
 The next 10,000 found four more, all alike: writing the re-vouches failed, writing the head then worked, and the power went. A head is now stored only after them.
 
+## The stored head is not the enforced one
+
+A machine with a full disk enforces new heads and serves jumps from its last stored one. Its list of re-vouches followed the enforced head, and that failed twice: seed 1021701788
+pruned the entry of a machine that only an unstored head revoked, and a test then showed a second re-vouch displacing the first.
+
+| Option | Why not |
+|---|---|
+| Serve no jump while the disk fails | An empty neighbour may have no other source (P6). |
+| Take new re-vouches only once their head is stored | They must be on disk before that head, or a power cut between the two loses them. |
+| **Keep the older one too, until the stored head proves the newer** | Chosen. The file's format stays, and an older agent uses the first entry for a slot, which is the newest. |
+
 ## What is left
 
 A lying or older source can leave them out. The machine is then at a head whose key it cannot name until any other node answers it. It keeps both keys
