@@ -120,7 +120,8 @@ func (j *jump) take(answer wire.Message, count uint32) error {
 		}
 	case *wire.Changes:
 		if j.form == byChanges {
-			return j.draft.Apply(m.Changes, j.trail.Summary.Slots)
+			// Entries beyond these pages answer a later request, so the source has dropped this one.
+			return j.draft.Apply(m.Changes, min(j.trail.Summary.Slots, (j.next+count)*roster.PageSlots))
 		}
 	case *wire.Pages:
 		if j.form == byPages && len(m.Pages) == int(count) {

@@ -115,3 +115,32 @@ func TestOnlyAContactThatWaitsAsksAheadForPages(t *testing.T) {
 		t.Errorf("%d runs were sent", runs)
 	}
 }
+
+// An older source keeps only the last request of an asker that has lost its turn.
+func TestAskingAheadSurvivesASourceThatAnswersOnlyTheLastRequest(t *testing.T) {
+	w := newWorld(t, int(wire.PagesPerPull*roster.PageSlots)+1) // two runs
+	old := w.State
+	for i := range 300 {
+		w.Commit(w.Rotate(w.machines[len(w.machines)-1-i*50]))
+	}
+	source := w.add(w.State)
+	for _, start := range []*trust.State{w.Begin(), old} {
+		n, dropped := w.add(start), false
+		w.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+			switch m.(type) {
+			case *wire.PullRun, *wire.PullChanges:
+				if !dropped {
+					dropped = true
+					return false
+				}
+			}
+			return true
+		}
+		link := n.Env().Dial(source.Address().String(), trust.PublicKey{}, n)
+		n.Feed.Attach(link, feed.Patient)
+		n.Feed.Hurry(link)
+		if w.awaitHead(n, time.Second); !dropped {
+			t.Error("no request was dropped")
+		}
+	}
+}
