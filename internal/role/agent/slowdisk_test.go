@@ -152,3 +152,42 @@ func TestClonesOnSlowDisksRaiseTheAlarm(t *testing.T) {
 		return len(original.alarms) > 0 && original.is(agent.StandingDisplaced) || len(clone.alarms) > 0 && clone.is(agent.StandingDisplaced)
 	})
 }
+
+// Each request comes while an earlier one is at another step, and shares or follows its key.
+func TestRotationsAmidEndlessContactsBeatTheCommandsTimeout(t *testing.T) {
+	const defaultTimeout = 30 * time.Second
+	f := newSlowFleet(t, 1, 3)
+	m, waiting, longest := f.machines[0], 0, time.Duration(0)
+	keepDialling(m, f.machines[1])
+	for range 60 {
+		f.send(m, f.machines[2])
+		m.node.Env().Post(func() {
+			asked := f.world.Elapsed()
+			waiting++
+			m.Rotate(func(_ agent.Rotation, err error) {
+				must(err)
+				waiting, longest = waiting-1, max(longest, f.world.Elapsed()-asked)
+			})
+		})
+		f.world.Run(time.Second)
+	}
+	if f.world.Run(defaultTimeout); waiting > 0 || longest > defaultTimeout {
+		t.Errorf("%d requests have no answer, and one took %v", waiting, longest)
+	}
+	t.Log("the slowest took", longest)
+}
+
+func TestARevocationEndsARotationThatGivesWay(t *testing.T) {
+	for delay := time.Duration(0); delay < 14*time.Second; delay += time.Second {
+		f := newSlowFleet(t, 1, 2)
+		m, answers := f.machines[0], 0
+		keepDialling(m, f.machines[1])
+		m.Rotate(func(agent.Rotation, error) { answers++ })
+		f.world.Run(delay)
+		f.commit(f.net.Revoke(0, m.keys))
+		f.world.Run(15 * time.Second)
+		if answers != 1 || !m.is(agent.StandingDeparted) || holdsOnDisk(m, m.keys.NodeSecret) {
+			t.Errorf("revoked after %v, it is %s and gave %d answers, or kept its key", delay, m.Status().Standing, answers)
+		}
+	}
+}
