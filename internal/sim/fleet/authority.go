@@ -21,20 +21,22 @@ func (f *fleet) replaceSecret() {
 func (f *fleet) removeSigner() {
 	heir, gone := pick(f, f.signers), pick(f, f.signers[:2]) // signer 0 vouched for the first machines
 	total := f.notary.honest + f.notary.liars
-	if (total-1)/3 != (total-2)/3 || f.removed != nil || heir == gone || !running(heir.Node) {
+	anyRemoved := slices.ContainsFunc(f.signers, func(s *server) bool { return s.removed })
+	if (total-1)/3 != (total-2)/3 || anyRemoved || heir == gone || !running(heir.Node) {
 		return
 	}
 	removal := proposal.Removal{Signer: gone.Name}
-	if f.removed, f.cutOff = gone, 1; f.oneIn(2) {
-		f.cutOff = f.random.Uint64N(min(heir.ledger.State().Height(), 2) + 1)
-		removal.Stolen, removal.CutOff = true, &f.cutOff
+	if gone.removed, gone.cutOff = true, 1; f.oneIn(2) {
+		gone.cutOff = f.random.Uint64N(min(heir.ledger.State().Height(), 2) + 1)
+		removal.Stolen, removal.CutOff = true, &gone.cutOff
 	}
 	f.propose(heir, proposal.Edit{Remove: []proposal.Removal{removal}})
 }
 
 // revouch lets back in some of the machines that a removal has cut off.
-func (f *fleet) revouch() {
-	s := pick(f, f.signers)
+func (f *fleet) revouch() { f.revouchBy(pick(f, f.signers)) }
+
+func (f *fleet) revouchBy(s *server) {
 	if !running(s.Node) {
 		return
 	}

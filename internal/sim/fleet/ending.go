@@ -77,7 +77,8 @@ func (f *fleet) belongs(m *machine, t *truth) bool {
 // mayBeSuspended covers a vouch after the cut-off of a proposed removal.
 // If that removal spread as a notice and was never sealed, the vouch is void.
 func (f *fleet) mayBeSuspended(o occupant, t *truth) bool {
-	return f.removed != nil && o.voucher == f.removed.id && o.vouched > f.cutOff && slices.Contains(t.signers, o.voucher)
+	return slices.Contains(t.signers, o.voucher) &&
+		slices.ContainsFunc(f.signers, func(s *server) bool { return s.removed && s.id == o.voucher && o.vouched > s.cutOff })
 }
 
 // awaitTraffic has each machine exchange traffic with the next.
@@ -129,7 +130,7 @@ func (f *fleet) recovered() error {
 	for _, s := range f.signers {
 		status := s.signer.Status()
 		// A removal that lost its epoch to a rival change leaves the key suspended.
-		waiting := status.Unsealed > 0 && s != f.removed
+		waiting := status.Unsealed > 0 && !s.removed
 		if slices.Contains(t.signers, s.id) && (!status.Ready || status.Head.Height < height || waiting) {
 			return fmt.Errorf("%s is not done at height %d: %+v", s.Name, height, status)
 		}
@@ -150,7 +151,7 @@ func (f *fleet) unsettled(m *machine, t *truth) string {
 	status := m.agent.Status()
 	slot, in := t.find(m.Key)
 	switch {
-	case !in && (m.doomed || m.issuer != nil && (m.issuer == f.removed || m.issuer.Env().Now().After(m.expires))):
+	case !in && (m.doomed || m.issuer != nil && (m.issuer.removed || m.issuer.Env().Now().After(m.expires))):
 	case !in:
 		return "is not in the roster"
 	case status.Head.Height < t.height:
@@ -183,7 +184,7 @@ func (f *fleet) writeAgain() {
 		return nil
 	})
 	s, m := pick(f, f.signers), f.machines[len(f.machines)-1]
-	if f.await("progress", f.recovered); f.failed() || s == f.removed || !slices.Contains(f.newest().signers, s.id) || m.tunnel.own == nil || !s.Up() {
+	if f.await("progress", f.recovered); f.failed() || s.removed || !slices.Contains(f.newest().signers, s.id) || m.tunnel.own == nil || !s.Up() {
 		return
 	}
 	m.doomed = true

@@ -58,11 +58,10 @@ type fleet struct {
 	shown      []trust.Credential // every one that a machine has had
 	repairs    []*repair
 
-	theft       bool
+	slow        bool // some machines get slow disks
+	thefts      int  // how many signers are to be removed as stolen
 	secretShown bool
 	withholding bool
-	removed     *server // the one signer whose removal may have been proposed
-	cutOff      uint64  // no higher than that removal's
 }
 
 // Run simulates one seed. If log is not nil it receives the faults, the messages
@@ -86,8 +85,13 @@ func Run(seed uint64, log io.Writer) (result Result) {
 
 func (f *fleet) build(seed uint64) {
 	signers := pick(f, []int{4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 5, 5, 5, 7, 8, 12})
-	if f.theft = seed >= firstTheftSeed; f.theft {
-		signers = 5 // one can go, and the rest tolerate as much
+	if f.slow = seed >= firstSlowSeed; f.slow {
+		f.thefts = pick(f, []int{0, 0, 1, 2})
+	} else if seed >= firstTheftSeed {
+		f.thefts = 1
+	}
+	if f.thefts > 0 {
+		signers = 4 + f.thefts // those can go, and the rest tolerate as much
 	}
 	f.network = trusttest.New(seed, signers)
 	liars := f.random.IntN(f.network.State.Authority().Tolerance() + 1)

@@ -86,8 +86,12 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
-func TestMachinesComeThroughTheirRevouches(t *testing.T) {
-	for seed := uint64(firstTheftSeed); seed < firstTheftSeed+100; seed++ {
+func TestMachinesComeThroughTheirRevouches(t *testing.T) { runHundred(t, firstTheftSeed) }
+
+func TestSlowDisksAmidOtherFaults(t *testing.T) { runHundred(t, firstSlowSeed) }
+
+func runHundred(t *testing.T, first uint64) {
+	for seed := first; seed < first+100; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if err := Run(seed, nil).Err; err != nil {

@@ -85,7 +85,7 @@ func (f *fleet) awaitHighestHead(members []*machine, cutOff bool) (highest uint6
 func (f *fleet) revokeByNotice(talking []*machine) {
 	s := pick(f, f.signers[:f.notary.honest])
 	// A signer whose disk is empty knows no machine's address.
-	if f.failed() || len(talking) < 3 || !s.Up() || s == f.removed || s.ledger.State().Height() == 0 {
+	if f.failed() || len(talking) < 3 || !s.Up() || s.removed || s.ledger.State().Height() == 0 {
 		return
 	}
 	witness, victim := talking[len(talking)-2], talking[len(talking)-1]

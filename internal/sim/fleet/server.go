@@ -31,6 +31,9 @@ type server struct {
 	id           trust.SignerID
 	signer       *signer.Signer
 	highestAsked uint64 // the height of any request for its vote
+	// removed says that its removal may have been proposed, with a cut-off no lower than cutOff.
+	removed bool
+	cutOff  uint64
 	// forgetful is set from the loss of a signer's disk until it has recovered.
 	// It may have voted up to height lostVotes.
 	forgetful bool

@@ -41,8 +41,15 @@ func (f *fleet) storm() {
 	end := 2*time.Second + time.Duration(f.random.Int64N(int64(8*time.Second)))
 	f.repeat(end, 300*time.Millisecond, append(some(f, work), work[0], action{2, (*fleet).revouch}))
 	f.repeat(end, pick(f, []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, time.Second}), some(f, faults))
-	if f.theft {
+	if f.thefts > 0 {
 		f.recoverFromTheft(end)
+	}
+	if f.thefts > 1 {
+		f.repeat(end, 200*time.Millisecond, []action{{1, (*fleet).stealAgain}})
+	}
+	if f.slow {
+		f.After(f.upTo(end), f.slowDisks)
+		f.repeat(end, 3*time.Second, []action{{1, (*fleet).slowDisks}})
 	}
 	f.run(end)
 }

@@ -1,0 +1,45 @@
+package fleet
+
+import (
+	"time"
+
+	"meshlock/internal/edge/disk"
+)
+
+// firstSlowSeed starts the seeds with slow disks, on which an agent puts off some of its writes.
+const firstSlowSeed = 2_000_000_000
+
+const quickestSlowSync, slowestSync = 100 * time.Millisecond, 700 * time.Millisecond
+
+// A slowDisk blocks its machine at each sync, while the fault lasts.
+type slowDisk struct {
+	disk.Disk
+	tunnel *fakeTunnel // of the run that uses it
+}
+
+func (d slowDisk) Sync(name string) error {
+	d.block()
+	return d.Disk.Sync(name)
+}
+
+func (d slowDisk) SyncDir() error {
+	d.block()
+	return d.Disk.SyncDir()
+}
+
+func (d slowDisk) block() {
+	if f, m := d.tunnel.f, d.tunnel.m; f.Elapsed() < m.slowUntil && d.tunnel.alive() {
+		f.result.Counts["slow sync"]++
+		m.Block(quickestSlowSync + time.Duration(f.random.Int64N(int64(m.slowest-quickestSlowSync)+1)))
+	}
+}
+
+// slowDisks slows some machines' disks. The end of the storm does not repair
+// them, so they also meet the outage and the recovery.
+func (f *fleet) slowDisks() {
+	for _, m := range append(some(f, f.machines), pick(f, f.machines)) {
+		m.slowUntil = f.Elapsed() + pick(f, []time.Duration{2 * time.Second, 5 * time.Second, longestFault, deadline / 2})
+		m.slowest = pick(f, []time.Duration{2 * quickestSlowSync, slowestSync})
+		f.note("slow disk", "%s, up to %v a sync until %v", m.Name, m.slowest, m.slowUntil)
+	}
+}
