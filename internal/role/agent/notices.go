@@ -52,7 +52,8 @@ func (s *storage) SaveNotices(notices []trust.Notice) error {
 	case fileLost:
 		return nil // the missing or damaged file is what keeps a restart from forgetting that
 	}
-	if err := store.Save(s.disk, noticesFile, noticeList(&notices)); err != nil {
+	err := store.Save(s.disk, noticesFile, noticeList(&notices))
+	if s.noticesUnsaved = err != nil; err != nil {
 		return err
 	}
 	s.notices = notices
@@ -124,9 +125,10 @@ func (a *Agent) noticesMark() uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
-// markNotices records in the keyring which notices the machine holds.
+// markNotices records in the keyring which notices the machine holds, once they are
+// durable. A start would take a mark without its file for their loss, and pass no traffic.
 func (a *Agent) markNotices() {
-	if mark := a.noticesMark(); mark != a.keys.notices && !a.storage.awaited.pending() {
+	if mark := a.noticesMark(); mark != a.keys.notices && !a.storage.awaited.pending() && !a.storage.noticesUnsaved {
 		a.keys.notices = mark
 		_ = a.saveKeys() // it is tried again
 	}

@@ -212,3 +212,40 @@ func TestACopyOfAnotherNetworksNoticesIsIgnored(t *testing.T) {
 		t.Fatalf("status: %+v", m.Status())
 	}
 }
+
+// A mark without its file would pass for lost notices, which nobody has any more once the log has settled them.
+func TestANoticeThatWasNeverStoredLocksNobodyOut(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	m, peer, thief := f.machines[0], f.machines[1], f.machines[2]
+	f.awaitHead(f.machines...)
+	f.world.Run(5 * time.Second)
+	m.disk.FailAt(1, false)
+	_ = m.Notify(f.noticeOf(0, thief))
+	m.node.PowerOff()
+	f.commit(f.net.Revoke(0, thief.keys))
+	f.awaitHead(peer)
+	f.replica.PowerOff()
+	m.powerCycle()
+	f.await(20*time.Second, "the head", func() bool { return m.Status().Head == f.net.State.Head() })
+	m.powerCycle() // this start finds no newer head
+	f.await(20*time.Second, "traffic", func() bool { return m.is(agent.StandingMember) })
+	f.talk(m, peer)
+}
+
+func TestANoticeIsMarkedOnceItsWriteHasWorked(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	m, thief := f.machines[0], f.machines[1]
+	f.awaitHead(f.machines...)
+	f.world.Run(5 * time.Second)
+	f.replica.PowerOff()
+	thief.node.PowerOff()
+	m.disk.FailAt(1, false)
+	_ = m.Notify(f.noticeOf(0, thief))
+	f.world.Run(5 * time.Second)
+	m.node.Crash()
+	must(m.disk.Remove("notices"))
+	must(m.disk.Remove("notices-copy"))
+	if m.node.Restart(); !m.is(agent.StandingCatchingUp) {
+		t.Fatalf("it does not miss its notices: %+v", m.Status())
+	}
+}

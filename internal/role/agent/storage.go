@@ -29,11 +29,12 @@ type storage struct {
 	notices []trust.Notice
 	awaited awaitedNotices
 
-	keysUnsaved bool
-	failure     error // the latest, until all has been written again
-	unkept      error // why the reserve lacks whom an unstored head shuts out
-	damage      error // what was found at the start
-	upkeep      node.Timer
+	keysUnsaved, noticesUnsaved bool
+
+	failure error // the latest, until all has been written again
+	unkept  error // why the reserve lacks whom an unstored head shuts out
+	damage  error // what was found at the start
+	upkeep  node.Timer
 }
 
 // errOffPin is no failure of the disk.
@@ -195,6 +196,9 @@ func (a *Agent) tendDisk() {
 	if a.storage.failure != nil {
 		a.storage.failure = nil
 		a.env.Log().Info("the disk works again")
+		if a.feed != nil {
+			a.markNotices()
+		}
 		a.settle()
 	}
 }

@@ -101,9 +101,10 @@ func runHundred(t *testing.T, first uint64) {
 	}
 }
 
-// In these seeds a jump lacked a re-vouch: its source was loading its directory, or had a full disk.
+// In the first two seeds a jump lacked a re-vouch: its source was loading its directory, or had a full disk.
+// In the third, a machine waited for a notice that it had marked and never stored.
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{1007205456, 1021701788} {
+	for _, seed := range []uint64{1007205456, 1021701788, 2000021839} {
 		if err := Run(seed, nil).Err; err != nil {
 			t.Errorf("-replay %d: %v", seed, err)
 		}
