@@ -17,8 +17,27 @@ second does the same, the two copies take turns for ever.
 Raising the alarm and giving up are separate. A copy gives up only when it loses a key that it made to heal, so exactly one
 keeps the slot and the rotations stop. Which one is arbitrary: nothing tells the original from the copy.
 
-Two copies that never run at the same time raise no alarm. They look like repeated restores, and each takes the slot back
-when it boots. A virtual machine rolled back with its memory looks like a clone.
+A virtual machine rolled back with its memory looks like a clone.
+
+### Copies that run in turn
+
+Stopping one copy and starting the other is the same history as taking a backup and restoring the one before. No rule can
+tell them apart, so this alarm is a suspicion, and the machine keeps taking its slot back.
+
+| Rule | What is wrong with it |
+|---|---|
+| Count foreign generations in the log | a backup from three weeks ago sees three |
+| Two lost keys | two restores in a month, with nightly backups, are ordinary |
+| Three, however far apart | every long-lived machine gets there |
+| A period by the log's time | the coordinator could let the count expire |
+| Give up the slot at the alarm | a false alarm would lock a machine out |
+| **Three of the disk's own keys lost within 30 days of its wall clock** | chosen: copies that swap weekly reach it, and restores must form a chain, each across a rotation |
+
+The count is in a file of its own, so older programs still read `keys`. It names each lost generation once, so a crash, or a
+restore of `keys` alone, does not count twice. Clearing the alarm keeps the count: a copy that is still in use shows at once.
+
+The fleet simulation fails on any clone alarm. It could draw such a chain of three restores on one machine; its judge makes no
+exception for that.
 
 ## The week
 

@@ -129,7 +129,7 @@ func reportAgent(m *machine, status *control.Status) {
 	}
 	for _, alarm := range own.Alarms {
 		status.Alarms = append(status.Alarms, map[agent.Alarm]string{
-			agent.AlarmFork: forkAlarm, agent.AlarmClone: "clone: another machine uses this one's identity"}[alarm])
+			agent.AlarmFork: forkAlarm, agent.AlarmClone: "clone: another machine uses this one's identity, or its disk was restored repeatedly"}[alarm])
 	}
 	for _, trouble := range []error{own.DiskError, own.Damage} {
 		if trouble != nil {

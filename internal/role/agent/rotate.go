@@ -206,6 +206,7 @@ func (r *rotation) stop() {
 // recordCredential writes the credential that a durable head holds.
 func (a *Agent) recordCredential() {
 	r, old, own := &a.rotation, a.keys.credential, a.self.credential
+	held := a.keys.holds(old) != nil
 	a.keys.adopt(own)
 	rotated := own.Generation > old.Generation
 	if rotated {
@@ -213,7 +214,7 @@ func (a *Agent) recordCredential() {
 		a.keys.rotated = a.rotationTime()
 	}
 	if rotated && !a.self.keyed {
-		a.displaced(old)
+		a.displaced(old, held)
 	}
 	if !rotated || !a.self.keyed {
 		_ = a.saveKeys() // tried again until it works
@@ -232,23 +233,4 @@ func (a *Agent) recordCredential() {
 			done(result, nil)
 		}
 	})
-}
-
-// displaced handles a slot that holds a key which this machine never made. Once,
-// that is a restored disk, and the machine rotates again. But a key that it made
-// since it started can only have been replaced by a running copy of it.
-func (a *Agent) displaced(old *trust.Credential) {
-	r := &a.rotation
-	if old.NodeKey != r.made {
-		a.env.Log().Warn("the log holds a node key that this disk does not: it was restored or copied")
-		return
-	}
-	a.keys.yielded = r.healing // or the two would take turns for ever
-	if !a.keys.cloned {
-		a.keys.cloned = true
-		a.raise(AlarmClone, "another machine is using this one's identity: revoke it and enrol each copy afresh")
-	}
-	if a.keys.yielded {
-		r.tell(Rotation{}, ErrCloned)
-	}
 }
