@@ -17,6 +17,21 @@ machine is silent.
 Two faults were found later. The report first shared its signing purpose with the signers' roll call. And the dashboard's first page
 showed every machine as silent, because it had not polled yet.
 
+### The allowance
+
+A machine drops polls beyond 32 in 15 s, which bounds the signatures that a source can ask of it. A dropped poll looks like silence.
+
+| Option | Why not |
+|---|---|
+| A higher limit | a loop still reaches it, and older machines keep theirs |
+| A fixed share for each node | 12 signers and 3 replicas would get two polls in 15 s each |
+| Answer from the last poll if it is recent | the answer could predate what the operator has just done |
+| Machines reply that they are busy | a new message, which older machines do not send |
+| **Each node paces itself by all the polls that it sees, and waiting requests share the next** | chosen: polls already reach every signer and replica, so it needs no message |
+
+Pacing stops at 24, which leaves 8 for polls that cross on the way. Older nodes do not pace, and more than 8 could cross. So a node
+that sees 32 also says for 17 s that it is busy, in place of calling machines silent. The price is that a loop of `fleet` runs about once a second.
+
 ## The audit
 
 Every seal of 300,000 blocks is about a minute on one core, by arithmetic, and the aim is 10 s. States are immutable, so one pass

@@ -83,7 +83,9 @@ func (a *app) checkSpendable(secret trust.Secret) error {
 func (a *app) reportDisabled(secret trust.Secret, wait bool) (err error) {
 	result := secretResult{Hash: secret.Hash()}
 	if wait {
-		if result.Enforcement, err = a.awaitEnforcement(a.ledger(), true); err != nil {
+		if result.Enforcement, err = a.awaitEnforcement(a.ledger(), true); control.IsFleetBusy(err) {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("the lock is off on this node, but only a signer or replica can ask the others: %w", err)
 		}
 	}

@@ -67,7 +67,7 @@ func (a *app) askFleet(query control.FleetQuery, cached bool) (control.Fleet, er
 		query.Limit = math.MaxInt32
 	}
 	if cached {
-		return call(a, client, control.FleetRoute, query)
+		return a.sumFleet(client, query)
 	}
 	return a.watchFleet(client, query, quietFleet)
 }
@@ -75,17 +75,19 @@ func (a *app) askFleet(query control.FleetQuery, cached bool) (control.Fleet, er
 // watchFleet polls until every machine has confirmed, none has for the given
 // time, or --timeout is over.
 func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patience time.Duration) (control.Fleet, error) {
-	var polled time.Time
+	var err error
+	if query.Since, err = a.firstPoll(client, query.Height); err != nil {
+		return control.Fleet{}, err
+	}
 	var progress *terminal.Progress
-	started, moved, confirmed := time.Now(), time.Now(), 0
+	started := time.Now() // the wait for a turn is no silence of the machines
+	polled, moved, confirmed := started, started, 0
 	for pause := 5 * time.Millisecond; a.ctx.Err() == nil; pause = min(2*pause, 100*time.Millisecond) {
-		if time.Since(polled) > pollAgain && time.Since(moved) > time.Second || polled.IsZero() {
-			asked, err := call(a, client, control.PollRoute, query.Height)
-			if err != nil {
+		if time.Since(polled) > pollAgain && time.Since(moved) > time.Second {
+			if _, err := call(a, client, control.PollRoute, query.Height); err == nil {
+				polled = time.Now()
+			} else if !control.IsFleetBusy(err) {
 				return control.Fleet{}, err
-			}
-			if polled = time.Now(); query.Since.IsZero() {
-				query.Since = asked
 			}
 		}
 		time.Sleep(pause)
@@ -106,7 +108,26 @@ func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patie
 			break
 		}
 	}
-	return call(a, client, control.FleetRoute, query)
+	return a.sumFleet(client, query)
+}
+
+// firstPoll waits for a turn to poll, up to --timeout.
+func (a *app) firstPoll(client *control.Client, height uint64) (time.Time, error) {
+	for started := time.Now(); ; {
+		asked, err := call(a, client, control.PollRoute, height)
+		if !control.IsFleetBusy(err) || time.Since(started) > a.timeout {
+			return asked, err
+		}
+	}
+}
+
+// sumFleet refuses to call machines silent that may have dropped the poll.
+func (a *app) sumFleet(client *control.Client, query control.FleetQuery) (control.Fleet, error) {
+	fleet, err := call(a, client, control.FleetRoute, query)
+	if err == nil && fleet.Busy {
+		return control.Fleet{}, control.FleetBusy()
+	}
+	return fleet, err
 }
 
 func (a *app) printFleet(fleet *control.Fleet) {
@@ -158,7 +179,9 @@ func (a *app) awaitEnforcement(client *control.Client, lockOff bool) (*enforceme
 		return nil, err
 	}
 	fleet, err := a.watchFleet(client, control.FleetQuery{Height: status.Height, LockOff: lockOff, Limit: math.MaxInt32}, a.timeout)
-	if err != nil {
+	if control.IsFleetBusy(err) {
+		return nil, control.FleetBusy().WithHint("the change is made, but not confirmed; `meshlock fleet` asks again")
+	} else if err != nil {
 		return nil, err
 	}
 	unconfirmed := slices.DeleteFunc(fleet.Listed, func(m control.MachineReport) bool { return m.Answer == control.Confirmed })

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -8,13 +9,27 @@ import (
 
 var (
 	// PollRoute asks the machines to report, and to do so again on reaching a
-	// height. It returns at once, with the time for a FleetQuery's Since.
+	// height. It returns the time for a FleetQuery's Since, once a poll has begun
+	// that is newer than the call. It gives FleetBusy if none can begin soon.
 	PollRoute = Route[uint64, time.Time]{Path: "/v1/fleet/poll"}
 	// FleetRoute sums up the reports that have come so far.
 	FleetRoute = Route[FleetQuery, Fleet]{Path: "/v1/fleet"}
 	// GenesisRoute returns the encoded genesis checkpoint.
 	GenesisRoute = Route[None, []byte]{Path: "/v1/genesis"}
 )
+
+const fleetBusy = "busy: the fleet is being polled too often"
+
+// FleetBusy returns the error of a poll that machines could not be relied on to answer.
+func FleetBusy() *Error {
+	return Errorf(Unavailable, fleetBusy).WithHint("ask again shortly; other commands and dashboards, on any signer or replica, share the allowance")
+}
+
+// IsFleetBusy recognises FleetBusy on either side of the socket.
+func IsFleetBusy(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Message == fleetBusy
+}
 
 // FleetQuery says what counts as confirmed, and which machines to list.
 type FleetQuery struct {
@@ -33,6 +48,9 @@ type FleetQuery struct {
 // Fleet is who belongs, which this node has verified, and how each machine is,
 // which is that machine's own signed word.
 type Fleet struct {
+	// Busy says that the silent machines may only have been polled too often.
+	Busy bool `json:"busy,omitempty"`
+
 	Height uint64 `json:"verified_height"`
 	Tally
 	// Conditions counts the machines that report each.

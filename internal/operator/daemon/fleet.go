@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"iter"
+	mathrand "math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"meshlock/internal/core/codec"
@@ -14,31 +16,73 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
+const (
+	// pollPatience is how long a request waits for its turn to poll.
+	pollPatience = 2 * time.Second
+	// pollRetry is the least pause between its tries. A random part is added, so
+	// that nodes which wait for the same turn do not all take it.
+	pollRetry = 100 * time.Millisecond
+)
+
 // fleetRoutes serves the census, which outlives restarts of the role.
 func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 	reports := census.New()
-	handle(server, s, control.PollRoute, func(k *keeper[T], height uint64) (time.Time, error) {
-		log := k.view().Ledger
-		poll := census.Poll{Network: log.State().Network, Asked: time.Now()}
-		_, _ = rand.Read(poll.Nonce[:]) // it never fails
-		k.feed().Poll(wire.Poll{Nonce: poll.Nonce, Height: height}, func(answers []wire.Report) {
-			reports.Take(poll, answers, log.Directory())
-		})
-		return poll.Asked, nil
-	})
+	control.Handle(server, control.PollRoute, (&poller[T]{s: s, reports: reports}).poll)
 	control.Handle(server, control.FleetRoute, func(ctx context.Context, q control.FleetQuery) (control.Fleet, error) {
 		var head trust.Head
+		var crowded bool
 		machines, err := ask(ctx, s, func(k *keeper[T]) (iter.Seq[*trust.Credential], error) {
 			log := k.view().Ledger
-			head = log.State().Head()
+			head, crowded = log.State().Head(), k.feed().PollsCrowded()
 			return log.Directory().Credentials(), nil
 		})
 		if err != nil {
 			return control.Fleet{}, err
 		}
-		return reports.Sum(q, head, slices.Collect(machines)), nil
+		fleet := reports.Sum(q, head, slices.Collect(machines))
+		fleet.Busy = crowded && fleet.Silent > 0
+		return fleet, nil
 	})
 	handle(server, s, control.GenesisRoute, func(k *keeper[T], _ control.None) ([]byte, error) {
 		return codec.Encode(&k.view().Ledger.State().Epochs[0]), nil
 	})
+}
+
+// A poller lets the requests that wait for a turn share one poll.
+type poller[T any] struct {
+	s       *supervisor[*keeper[T]]
+	reports *census.Census
+	last    atomic.Pointer[sentPoll]
+}
+
+type sentPoll struct {
+	asked  time.Time
+	height uint64
+}
+
+func (p *poller[T]) poll(ctx context.Context, height uint64) (time.Time, error) {
+	wanted := time.Now()
+	for {
+		asked, err := ask(ctx, p.s, func(k *keeper[T]) (time.Time, error) { return p.try(k, wanted, height) })
+		if !control.IsFleetBusy(err) || time.Since(wanted) > pollPatience {
+			return asked, err
+		}
+		time.Sleep(pollRetry + mathrand.N(2*pollRetry))
+	}
+}
+
+// try never settles for a poll that is older than the request.
+func (p *poller[T]) try(k *keeper[T], wanted time.Time, height uint64) (time.Time, error) {
+	if last := p.last.Load(); last != nil && last.asked.After(wanted) && last.height >= height {
+		return last.asked, nil
+	}
+	log := k.view().Ledger
+	poll := census.Poll{Network: log.State().Network, Asked: time.Now()}
+	_, _ = rand.Read(poll.Nonce[:]) // it never fails
+	take := func(answers []wire.Report) { p.reports.Take(poll, answers, log.Directory()) }
+	if !k.feed().Poll(wire.Poll{Nonce: poll.Nonce, Height: height}, take) {
+		return time.Time{}, control.FleetBusy()
+	}
+	p.last.Store(&sentPoll{poll.Asked, height})
+	return poll.Asked, nil
 }

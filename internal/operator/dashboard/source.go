@@ -45,7 +45,7 @@ type overview struct {
 	Err    error
 	Status control.Status
 	Fleet  control.Fleet
-	// Asking is set while the first answers are on their way.
+	// Asking is set while the first answers are on their way, or machines may have dropped the poll.
 	Asking bool
 	// Heard are the signers that the node hears, and Votes is their weight.
 	Heard []string
@@ -99,19 +99,21 @@ func (s *source) fill(ctx context.Context, o *overview) (err error) {
 func (s *source) fillFleet(ctx context.Context, o *overview) (err error) {
 	if age := time.Since(s.polled); age > pollEvery || age > pollSoon && o.Revocation != nil && o.Revocation.Height > s.target {
 		asked, err := control.PollRoute.Call(ctx, s.client, o.Status.Height)
-		if err != nil {
+		switch {
+		case control.IsFleetBusy(err) && age <= 2*pollEvery: // the last answers stand until the next refresh
+		case err != nil:
 			return err
-		}
-		s.polledBefore, s.polled, s.target = s.polled, asked, o.Status.Height
-		if age > 2*pollEvery {
-			s.polledBefore, s.opened = asked, asked
+		case age > 2*pollEvery:
+			s.polledBefore, s.polled, s.opened, s.target = asked, asked, asked, o.Status.Height
+		default:
+			s.polledBefore, s.polled, s.target = s.polled, asked, o.Status.Height
 		}
 	}
 	query := control.FleetQuery{Since: s.polledBefore, Height: s.target, Limit: troubledShown}
 	if o.Fleet, err = control.FleetRoute.Call(ctx, s.client, query); err != nil {
 		return err
 	}
-	if o.Asking = o.Fleet.Silent > 0 && time.Since(s.opened) < answerTime; o.Revocation == nil {
+	if o.Asking = o.Fleet.Busy || o.Fleet.Silent > 0 && time.Since(s.opened) < answerTime; o.Revocation == nil {
 		return nil
 	}
 	spread, err := control.FleetRoute.Call(ctx, s.client, control.FleetQuery{Height: o.Revocation.Height})

@@ -14,6 +14,14 @@ const (
 	// that a source can ask of it.
 	maxPolls = 32
 	pollLife = 15 * time.Second
+	// Signers and replicas see each other's polls, and together stay under that
+	// limit: pollBurst at once, then one in each pollGap, up to pollCeiling. The
+	// rest is for polls that cross on the way.
+	pollBurst   = 8
+	pollGap     = time.Second
+	pollCeiling = 24
+	// pollMemory allows for a poll reaching a machine late, and so expiring late.
+	pollMemory = pollLife + 2*time.Second
 	// gather is how long a relay collects reports before it passes them up.
 	gather = 20 * time.Millisecond
 	// maxReportBacklog is where reports are dropped rather than delay the feed.
@@ -25,6 +33,16 @@ type polls struct {
 	open     []*poll
 	identity trust.PrivateKey
 	describe func() (slot uint32, conditions wire.Condition, ok bool)
+
+	// seen is when the latest polls were opened here, oldest first.
+	seen         []time.Duration
+	crowdedUntil time.Duration
+}
+
+// recent counts the polls that a machine may still hold against its limit.
+func (p *polls) recent(now time.Duration) int {
+	p.seen = slices.DeleteFunc(p.seen, func(at time.Duration) bool { return now-at >= pollMemory })
+	return len(p.seen)
 }
 
 type poll struct {
@@ -43,10 +61,20 @@ func (f *Feed) AnswerPolls(identity trust.PrivateKey, describe func() (slot uint
 }
 
 // Poll asks the fleet for reports, from a signer or a replica. For some seconds
-// deliver gets what comes back, unverified.
-func (f *Feed) Poll(question wire.Poll, deliver func([]wire.Report)) {
+// deliver gets what comes back, unverified. It returns false, and asks nobody, if
+// the fleet has been polled too often of late.
+func (f *Feed) Poll(question wire.Poll, deliver func([]wire.Report)) bool {
+	now := f.env.Uptime()
+	if n := f.polls.recent(now); n >= pollCeiling || n >= pollBurst && now-f.polls.seen[n-1] < pollGap {
+		return false
+	}
 	f.openPoll(question, deliver, (*peer).inTree)
+	return true
 }
+
+// PollsCrowded reports whether machines may have dropped a recent poll over their
+// limit, so that silence says nothing about them.
+func (f *Feed) PollsCrowded() bool { return f.env.Uptime() < f.polls.crowdedUntil }
 
 // onPoll takes polls only from a source, a signer or a replica.
 func (f *Feed) onPoll(from *peer, m *wire.Poll) {
@@ -70,6 +98,10 @@ func (f *Feed) findPoll(nonce [16]byte) *poll {
 }
 
 func (f *Feed) openPoll(question wire.Poll, deliver func([]wire.Report), asks func(*peer) bool) {
+	now := f.env.Uptime()
+	if f.polls.seen = append(f.polls.seen, now); f.polls.recent(now) >= maxPolls {
+		f.polls.crowdedUntil = now + pollMemory
+	}
 	opened := &poll{Poll: question, deliver: deliver}
 	f.polls.open = append(f.polls.open, opened)
 	f.env.After(pollLife, func() {

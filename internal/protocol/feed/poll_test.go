@@ -1,0 +1,64 @@
+package feed_test
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+// pollers returns nodes that all follow each other, and a machine follows the first.
+func (w *world) pollers(count int) (nodes []*feedtest.Node) {
+	for range count {
+		n := w.add(w.State)
+		for _, other := range nodes {
+			n.Link(other, feed.Upstream)
+			other.Link(n, feed.Upstream)
+		}
+		nodes = append(nodes, n)
+	}
+	machine := w.add(w.State)
+	machine.Feed.AnswerPolls(w.machines[0].Identity, func() (uint32, wire.Condition, bool) { return 0, 0, true })
+	machine.Link(nodes[0], feed.Upstream)
+	w.Run(time.Second)
+	return nodes
+}
+
+func TestNodesThatPollWithoutPauseGetEveryPollAnswered(t *testing.T) {
+	for _, count := range []int{1, 3, 15} {
+		w := newWorld(t, 1)
+		w.World.Network = sim.Network{Delay: 20 * time.Millisecond, Jitter: 20 * time.Millisecond}
+		nodes, sent, answered := w.pollers(count), 0, 0
+		for range 60 * 5 * count { // each tries five times a second
+			n := nodes[w.Rand().IntN(count)]
+			if n.Feed.Poll(wire.Poll{Nonce: [16]byte{byte(sent), byte(sent >> 8)}}, func([]wire.Report) { answered++ }) {
+				sent++
+			}
+			if w.Run(200 * time.Millisecond / time.Duration(count)); n.Feed.PollsCrowded() {
+				t.Fatalf("%d nodes: crowded after %d polls", count, sent)
+			}
+		}
+		if w.Run(time.Second); answered != sent || sent < 50 {
+			t.Errorf("%d nodes: %d of %d polls were answered", count, answered, sent)
+		}
+	}
+}
+
+func TestNodesKnowWhenCrossingPollsUsedUpTheAllowance(t *testing.T) {
+	w := newWorld(t, 1)
+	nodes := w.pollers(5)
+	for i := range 8 * len(nodes) {
+		nodes[i/8].Feed.Poll(wire.Poll{Nonce: [16]byte{byte(i)}}, func([]wire.Report) {})
+	}
+	for _, after := range []time.Duration{time.Second, 17 * time.Second} {
+		w.Run(after)
+		for i, n := range nodes {
+			if crowded := n.Feed.PollsCrowded(); crowded != (after == time.Second) {
+				t.Errorf("node %d after %v: crowded %t", i, after, crowded)
+			}
+		}
+	}
+}
