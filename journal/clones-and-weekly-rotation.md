@@ -37,7 +37,7 @@ The count is in a file of its own, so older programs still read `keys`. It names
 restore of `keys` alone, does not count twice. Clearing the alarm keeps the count: a copy that is still in use shows at once.
 
 The fleet simulation fails on any clone alarm. It could draw such a chain of three restores on one machine; its judge makes no
-exception for that.
+exception for that. In 3,000 seeds from 7310000, a disk's count reached one 478 times, two twice, and never three.
 
 ## The week
 
