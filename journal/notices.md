@@ -95,6 +95,22 @@ A pardon in the last round, which a released signer may have approved, made the 
 Stopping the count at the last round is not enough, for the pardon lifts that too. So no pardon lifts a notice of the last round, and signers refuse to approve one.
 A thief gains nothing: it could always answer a pardon with the next round. Released nodes drop such a notice, and enforce the revocation once it is sealed.
 
+## A pardon that the seal undid
+
+The leader proposes a revocation at once, and asks for votes until it has them. So with no quorum, a pardoned revocation was always sealed when the quorum returned.
+
+| Option | Why not |
+|---|---|
+| Signers refuse to vote for it | A quorum may be locked on its block, and then nothing more can be sealed. |
+| Drop it once, when the pardon arrives | A follower's copy or a retry that crosses the pardon brings it back. |
+| Refuse it while the pardon stands | A signer that never hears the pardon, or whose new notice is void, could never use its sequence again. |
+| **Leave it out of blocks, until it has been submitted for 30 s more** | Chosen. Only the leader's choice of block changes. The followers' copies expire sooner than that. |
+
+The leader withdraws its proposal and calls the roll, so a block that signers are locked on is still sealed. An update that names several machines is left out whole,
+and its signer submits the rest again from their notices.
+
+Revoking the machine again can give the very same bytes. The notice of the next round tells the two apart, so the signer spreads it without the usual 2 s wait.
+
 ## Details that came out of writing the tests
 
 - A node keeps one notice too many as the proof of a flood, and drops the rest. Two nodes may keep different

@@ -116,11 +116,19 @@ func (g *reign) tick() {
 	g.tickBeacon()
 }
 
-// noticesChanged withdraws a proposal that signers will no longer vote for.
+// noticesChanged withdraws a proposal that signers will no longer vote for, or that a pardon has overtaken.
 func (g *reign) noticesChanged() {
 	suspended := func(e trust.Entry) bool { return isSuspended(g.head(), g.feed.Notices(), &e.Update) }
-	if g.proposal != nil && slices.ContainsFunc(g.proposal.Entries, suspended) {
+	switch {
+	case g.proposal == nil:
+		g.considerSoon() // a later notice may have ended a hold
+	case slices.ContainsFunc(g.proposal.Entries, suspended):
 		g.startHeight()
+	case g.undoesPardon(g.proposal):
+		// Signers may be locked on it. A new roll call then has it sealed now, and not with the next update.
+		g.roll, g.caughtUp = sealing.NewRollCall(g.env.Entropy(), g.verifier), false
+		g.startHeight()
+		g.callRoll(everySigner)
 	}
 }
 
@@ -176,7 +184,7 @@ func (g *reign) inherited() *trust.Proposal {
 		return nil
 	}
 	proposal, err := trust.CheckProposal(g.head(), g.ledger.Directory(), g.verifier, block)
-	if err != nil {
+	if err != nil || g.undoesPardon(proposal) {
 		return nil
 	}
 	return proposal

@@ -34,7 +34,7 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 	for _, l := range p.lanes {
 		switch l.class {
 		case classControl:
-			control = append(control, l.queue)
+			control = append(control, slices.DeleteFunc(slices.Clone(l.queue), (*submission).heldBack))
 		case classChange:
 			changes = slices.Clone(l.queue)
 		default:

@@ -64,6 +64,7 @@ type submission struct {
 	waiters []waiter
 	asked   time.Duration // when it was last submitted
 	height  uint64        // of its block, once this replica holds that
+	hold    hold
 	removed bool
 }
 

@@ -156,6 +156,9 @@ func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
 }
 
 func (r *Replica) noticesChanged() {
+	for _, s := range r.pool.queued() {
+		r.reviewHold(s)
+	}
 	if r.reign != nil {
 		r.reign.noticesChanged()
 	}

@@ -40,6 +40,11 @@ func (s *Signer) checkRound(p *proposal.Proposal) error {
 	return nil
 }
 
+func (s *Signer) wasPardoned(id trust.SignerID, target trust.Target) bool {
+	_, held := s.Notices().Round(trust.NoticePardon, id, target)
+	return held
+}
+
 // currentRound is that of a signer's notice against a machine. A pardon also
 // tells it, since the notice that follows may not have come here yet.
 func (s *Signer) currentRound(id trust.SignerID, target trust.Target) uint64 {

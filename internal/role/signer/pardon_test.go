@@ -2,14 +2,18 @@ package signer
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
 )
 
 // pardonBy1 is signer 1's pardon of signer 0's notices, in any round.
@@ -114,4 +118,74 @@ func TestANoticeInTheLastRoundIsNotReportedAsPardoned(t *testing.T) {
 	c.want(err, errLastRound)
 	_, err = c.signers[2].Approve(c.pardonBy1(trust.LastRound, target))
 	c.want(err, errLastRound)
+}
+
+// pardonWithoutQuorum has signer 0 revoke machines while two of four signers are down, and pardons the first.
+func (c *cluster) pardonWithoutQuorum(targets ...trust.Target) {
+	c.signers[2].node.Crash()
+	c.signers[3].node.Crash()
+	c.revoke(0, targets...)
+	c.await("the notices", func() bool { return c.signers[1].Notices().Len() == len(targets) })
+	c.submit(0, c.approve(c.propose(1, Draft{Pardon: targets[:1]}).must(), 0)).must()
+	c.world.Run(time.Second)
+}
+
+func TestAPardonHoldsWhenTheQuorumReturns(t *testing.T) {
+	for name, meanwhile := range map[string]func(*cluster){
+		"at once":                func(*cluster) {},
+		"much later":             func(c *cluster) { c.world.Run(time.Minute) },
+		"the issuer restarts":    func(c *cluster) { c.signers[0].node.Restart() },
+		"replica 0 is lost":      func(c *cluster) { c.replicas[0].node.Crash() },
+		"replica 1 is lost":      func(c *cluster) { c.replicas[1].node.Crash() },
+		"replica 2 is lost":      func(c *cluster) { c.replicas[2].node.Crash() },
+		"every replica restarts": func(c *cluster) { c.stopReplicas(); c.startReplicas() },
+	} {
+		for _, machines := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, "/", machines), func(t *testing.T) {
+				c := newCluster(t, 4)
+				targets := c.enrol(0, machines+1)
+				c.pardonWithoutQuorum(targets[:machines]...)
+				meanwhile(c)
+				c.signers[2].node.Restart()
+				c.signers[3].node.Restart()
+				c.revoke(0, targets[machines]).must()
+				c.awaitGone(targets[1:]...)
+				c.world.Run(time.Minute)
+				c.check(c.gate(targets[0]))
+
+				start := c.world.Elapsed()
+				c.revoke(0, targets[0]).must()
+				if took := c.world.Elapsed() - start; took >= NoticeDelay {
+					t.Fatalf("revoking it again took %v", took)
+				}
+			})
+		}
+	}
+}
+
+func TestASignerThatInsistsOnAPardonedRevocationIsNotWedged(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 2)
+	c.dropSubmissions()
+	c.revoke(0, targets[0])
+	c.await("the notice", func() bool { return c.signers[1].Notices().Len() == 1 })
+	submitting := false
+	c.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Notices, *wire.Mail:
+			return to != c.signers[0].node
+		case *wire.Submit:
+			return submitting
+		}
+		return true
+	}
+	c.submit(2, c.approve(c.propose(1, Draft{Pardon: targets[:1]}).must(), 2)).must()
+	c.world.Run(time.Second)
+	submitting = true
+	next := c.revoke(0, targets[1])
+	c.world.Run(10 * time.Second)
+	if !c.head().Holds(targets[0]) {
+		t.Fatal("the replicas did not hold the revocation back")
+	}
+	next.must()
 }

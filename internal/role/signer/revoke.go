@@ -50,7 +50,11 @@ func (s *Signer) revoke(targets []trust.Target, noticed func(), done func(ledger
 		done(s.endOf(targets))
 		return nil
 	}
-	timer := s.env.After(NoticeDelay, func() {
+	delay := NoticeDelay
+	if slices.ContainsFunc(fresh, func(t trust.Target) bool { return s.wasPardoned(id, t) }) {
+		delay = 0 // only a new notice tells the replicas that this is not the pardoned revocation
+	}
+	timer := s.env.After(delay, func() {
 		if s.announceRevocations(id, targets) && noticed != nil {
 			noticed()
 		}
