@@ -34,3 +34,18 @@ keep with no exceptions, so it is now described.
 `signer add`, `remove` and the rest send the wanted result, not a step. Applied to an authority that already has
 it, an edit changes nothing, and the command says so. Signatures are deterministic, and a retirement's cut-off is the
 signer's last vouch and not the head, so repeating a command after a crash gives the same proposal and keeps its approvals.
+
+## Taking an approval back
+
+A discard was local, so the others went on showing a mistaken revocation as its proposer's wish. The log accepts an approval for ever, so a discard can only ask honest signers not to count it.
+
+| Option | Trouble |
+|---|---|
+| Approvals that expire, or that the log withdraws | A new version of the rules, and of no use when nothing can be sealed. |
+| An unsigned message | A replica could cancel any proposal, and no other signer could pass it on. |
+| A signed mark on the held proposal | Signatures are deterministic, so approving again needs a counter too. A proposal with no approvals must be kept for its marks. |
+| **One signed, versioned list for each signer** | Chosen. It is bounded, has a row of its own that older programs ignore, and approving again is a new version. |
+
+A list is sent when it changes, and to a signer whose holdings disagree with it. Its version is at least the time, so a signer that lost its disk can still replace it.
+
+A proposal that has all its approvals keeps them. It may be out as a notice, and if the signers stopped submitting it, machines would enforce for ever what the log never says.

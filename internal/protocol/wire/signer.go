@@ -17,6 +17,7 @@ const (
 	kindBequest
 	kindAskTime
 	kindToldTime
+	kindRetractions
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	MaxHoldings = 4096
 	// MaxProposed is the size of the largest proposal that is mailed, in bytes.
 	MaxProposed = trust.MaxBody
+	// MaxRetractions is the most proposals that one Retractions may list.
+	MaxRetractions = 256
 )
 
 func init() {
@@ -37,6 +40,7 @@ func init() {
 	define[Bequest](512)
 	define[AskTime](len(trust.Hash{}))
 	define[ToldTime](128)
+	define[Retractions](MaxRetractions*len(trust.Hash{}) + 128)
 }
 
 // Mail is a message from one signer to others. A replica forwards it unchanged,
@@ -87,6 +91,36 @@ func (m *Holdings) Code(c *codec.Coder) {
 		h.ID.Code(c)
 		codec.ListOf(c, &h.Approvers, trust.MaxActiveSigners, codec.Uint)
 	})
+}
+
+// Retractions lists the proposals of which a signer has taken its approval back,
+// the oldest first. It is signed by that signer's sealing key, so any other can
+// pass it on, and it replaces any of a lower version.
+type Retractions struct {
+	Signer    trust.SignerID
+	Version   uint64
+	Proposals []trust.Hash
+	Signature trust.Signature
+}
+
+// Kind implements Message.
+func (*Retractions) Kind() Kind { return kindRetractions }
+
+// Code implements codec.Value.
+func (m *Retractions) Code(c *codec.Coder) {
+	m.codeSigned(c)
+	m.Signature.Code(c)
+}
+
+func (m *Retractions) codeSigned(c *codec.Coder) {
+	codec.Uint(c, &m.Signer)
+	codec.Uint(c, &m.Version)
+	codec.List(c, &m.Proposals, MaxRetractions)
+}
+
+// Statement is what the signer signs.
+func (m *Retractions) Statement(network trust.Hash) trust.Statement {
+	return trust.NewStatement("retractions", network, codec.Func(m.codeSigned))
 }
 
 // Drained says that a signer whose removal is proposed has stopped vouching,

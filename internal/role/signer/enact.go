@@ -191,7 +191,7 @@ func (s *Signer) conclude(h *held) {
 // rebaseHeld follows a change of signers, which may have taken approvals away.
 func (s *Signer) rebaseHeld(h *held) {
 	switch h.rebase(s.state()); {
-	case len(h.Approvals) == 0:
+	case h.abandoned():
 		s.drop(h, ledger.Receipt{}, trust.ErrTooFewApprovals)
 	case h.Missing() > 0:
 		h.end(ledger.Receipt{}, trust.ErrTooFewApprovals)

@@ -73,6 +73,8 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 		s.receiveReport(m)
 	case *wire.Proposed:
 		s.receiveProposal(&m.Proposal)
+	case *wire.Retractions:
+		s.receiveRetractions(m)
 	case *wire.Holdings:
 		s.answerPresent(via, sender, m.Nonce)
 		s.sendMissing(via, mail.From, m)

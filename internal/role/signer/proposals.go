@@ -26,7 +26,7 @@ const (
 	maxChargedMachines = 100_000
 )
 
-// A held proposal is verified, and has at least one approval.
+// A held proposal is verified, and has at least one approval unless it is discarded.
 type held struct {
 	proposal.Proposal
 	// digest covers all that is signed. The proposal's ID is only a short form.
@@ -77,6 +77,8 @@ func (h *held) approvers() []trust.SignerID {
 	return ids
 }
 
+func (h *held) abandoned() bool { return len(h.Approvals) == 0 && !h.discarded }
+
 // removes reports whether the proposal, unless discarded, has a signer removed.
 func (h *held) removes(id trust.SignerID) bool {
 	return !h.discarded && handOverIn(&h.Proposal, id) != nil
@@ -101,9 +103,9 @@ func (s *Signer) loadProposals() (err error) {
 		h.rebase(s.state())
 		h.digest = digestOf(&h.Proposal)
 	}
-	s.proposals = slices.DeleteFunc(s.proposals, func(h *held) bool { return len(h.Approvals) == 0 })
+	s.proposals = slices.DeleteFunc(s.proposals, (*held).abandoned)
 	s.env.Post(s.settleProposals)
-	return nil
+	return s.discountHeld()
 }
 
 func (s *Signer) findHeld(digest trust.Hash) *held {
@@ -197,7 +199,7 @@ func (s *Signer) Submit(p *proposal.Proposal, noticed func(), done func(ledger.R
 
 // take is an operator's hand on a proposal.
 func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
-	merged, known, err := s.verify(p)
+	merged, known, err := s.verifyCounted(p)
 	if err != nil {
 		return nil, err
 	}
@@ -213,11 +215,18 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 			return nil, err
 		}
 	}
-	if len(merged.Approvals) == 0 {
+	if len(merged.Approvals) == 0 && len(s.retractors(merged)) > 0 {
+		return merged, nil // its review says why there is nothing to keep
+	} else if len(merged.Approvals) == 0 {
 		return nil, fmt.Errorf("%w: nobody has yet", trust.ErrTooFewApprovals)
 	}
 	if known == nil && s.overCharged(merged, false) {
 		return nil, fmt.Errorf("%w: too many of one signer's proposals are open, so settle or discard some", ErrBusy)
+	}
+	if approve {
+		if err := s.setRetracted(merged.digest, false); err != nil {
+			return nil, err
+		}
 	}
 	changed := known == nil || known.discarded || len(merged.Approvals) > len(known.Approvals)
 	h := s.hold(merged, known)
@@ -278,8 +287,8 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 	h.end(receipt, err)
 }
 
-// Discard takes a proposal off this signer's list and stops it acting on it.
-// Approvals that other signers hold still count.
+// Discard takes a proposal off this signer's list and stops it acting on it. Unless
+// the proposal has all its approvals, the others are told not to count this signer's.
 func (s *Signer) Discard(p *proposal.Proposal) error {
 	_, h, err := s.verify(p)
 	if err != nil || h == nil {
@@ -287,7 +296,13 @@ func (s *Signer) Discard(p *proposal.Proposal) error {
 	}
 	h.discarded = true
 	h.end(ledger.Receipt{}, errors.New("the proposal was discarded"))
-	return s.saveProposal(h, s.cfg.DB.Write)
+	if err := s.saveProposal(h, s.cfg.DB.Write); err != nil {
+		return err
+	}
+	if id, err := s.id(); err == nil && h.Missing() > 0 && slices.Contains(h.approvers(), id) {
+		return s.setRetracted(h.digest, true)
+	}
+	return nil
 }
 
 // mailable returns nil for a proposal so large that it must travel as a file.
@@ -304,7 +319,11 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 	if len(p.Approvals) == 0 {
 		return
 	}
-	merged, known, err := s.verify(p)
+	verify := s.verifyCounted
+	if len(p.Approvals) >= s.state().Authority().Approvals() {
+		verify = s.verify // its sender is submitting it
+	}
+	merged, known, err := verify(p)
 	if err != nil || len(merged.Approvals) == 0 || s.settled(merged) {
 		return
 	}
@@ -335,6 +354,7 @@ func (s *Signer) sendMissing(via node.Link, to trust.PublicKey, m *wire.Holdings
 	for _, holding := range m.Held {
 		theirs[holding.ID] = holding.Approvers
 	}
+	s.sendRetractions(via, to, theirs)
 	for _, h := range s.proposals {
 		lacking := slices.ContainsFunc(h.approvers(), func(id trust.SignerID) bool { return !slices.Contains(theirs[h.digest], id) })
 		if !lacking || h.discarded || via.Backlog() >= mailBacklog {

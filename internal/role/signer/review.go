@@ -20,6 +20,11 @@ type Review struct {
 	Proposal *proposal.Proposal
 	// Done says that all that the proposal asks for is in force.
 	Done bool
+	// Noticed says that this signer has spread it as a notice, and awaits its seal.
+	Noticed bool
+	// Retracted lists the signers that have taken their approvals back, and OwnRetracted says that this is one.
+	Retracted    []trust.SignerID
+	OwnRetracted bool
 	// Problem is why it cannot take effect, however many approve.
 	Problem error
 	// Adopted counts the machines that a removal hands over, and ShutOut lists
@@ -33,7 +38,7 @@ type Review struct {
 
 // Review verifies a proposal and does nothing with it.
 func (s *Signer) Review(p *proposal.Proposal) (Review, error) {
-	h, _, err := s.verify(p)
+	h, _, err := s.verifyCounted(p)
 	if err != nil {
 		return Review{}, err
 	}
@@ -76,6 +81,10 @@ func (s *Signer) review(h *held) Review {
 		r.Done = r.Problem == nil
 		return r
 	}
+	known := s.findHeld(h.digest)
+	r.Noticed, r.Retracted = known != nil && known.spread, s.retractors(h)
+	own, err := s.id()
+	r.OwnRetracted = err == nil && slices.Contains(r.Retracted, own)
 	if r.Problem = s.problem(h); h.Kind != proposal.KindChange {
 		return r
 	}

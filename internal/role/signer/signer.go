@@ -71,7 +71,9 @@ type Signer struct {
 	proposals []*held // oldest first
 	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
 	concluded []*held
-	drains    []*drain
+	// retractions holds each signer's latest list.
+	retractions map[trust.SignerID]*wire.Retractions
+	drains      []*drain
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
 	inheriting  bool // a pass over the notices is posted
@@ -101,7 +103,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.loadTokens, s.loadProposals, s.startVoting, s.startTiming} {
+	for _, start := range []func() error{s.loadTokens, s.loadRetractions, s.loadProposals, s.startVoting, s.startTiming} {
 		if err := start(); err != nil {
 			return nil, err
 		}

@@ -23,6 +23,8 @@ const (
 	timedPrefix    = "Sq" // by the other signers' time, then height: vouches from that height had come
 	timedKey       = "Sh" // the height up to which vouches have those rows
 	bequestPrefix  = "Si" // by retired signer and machine: a notice that was taken over
+
+	retractionPrefix = "Sr" // by signer: the approvals that it has taken back
 )
 
 func rowKey(prefix string, id [32]byte) []byte { return append([]byte(prefix), id[:]...) }

@@ -1,0 +1,134 @@
+package signer
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// An approval is a signature, and the log accepts it for ever. So a signer that
+// takes one back asks the others not to count it, in a signed list of which they
+// keep the latest. Approving again takes the proposal off that list.
+//
+// A proposal that has had all its approvals keeps them. It may be out as a
+// notice, which only its seal ends.
+
+func (s *Signer) loadRetractions() error {
+	lists, err := loadRows[wire.Retractions](s.cfg.DB, retractionPrefix)
+	s.retractions = map[trust.SignerID]*wire.Retractions{}
+	for _, list := range lists {
+		s.retractions[list.Signer] = list
+	}
+	return err
+}
+
+func (s *Signer) retracted(id trust.SignerID, digest trust.Hash) bool {
+	list := s.retractions[id]
+	return list != nil && slices.Contains(list.Proposals, digest)
+}
+
+// discount takes the retracted approvals out of a proposal, and reports whether there were any.
+func (s *Signer) discount(h *held) bool {
+	before := len(h.Approvals)
+	h.Approvals = slices.DeleteFunc(slices.Clone(h.Approvals), func(a proposal.Approval) bool { return s.retracted(a.Signer, h.digest) })
+	return len(h.Approvals) < before
+}
+
+// verifyCounted is verify, less the approvals that no longer count.
+func (s *Signer) verifyCounted(p *proposal.Proposal) (merged, known *held, err error) {
+	if merged, known, err = s.verify(p); err == nil && (known == nil || known.Missing() > 0) {
+		s.discount(merged)
+	}
+	return merged, known, err
+}
+
+// retractors lists the signers whose approvals of a proposal are taken back.
+func (s *Signer) retractors(h *held) []trust.SignerID {
+	return slices.DeleteFunc(h.Authority().ActiveIDs(), func(id trust.SignerID) bool {
+		return !s.retracted(id, h.digest) || slices.Contains(h.approvers(), id)
+	})
+}
+
+// setRetracted puts a proposal on this signer's own list, or takes it off.
+func (s *Signer) setRetracted(digest trust.Hash, retract bool) error {
+	id, _ := s.state().Authority().Find(s.cfg.Signing.Public())
+	if s.retracted(id, digest) == retract {
+		return nil
+	}
+	// The clock puts the list above those that a lost disk has forgotten.
+	list := &wire.Retractions{Signer: id, Version: uint64(max(1, s.env.Now().UnixMilli()))}
+	if last := s.retractions[id]; last != nil {
+		list.Version = max(list.Version, last.Version+1)
+		list.Proposals = slices.DeleteFunc(slices.Clone(last.Proposals), func(other trust.Hash) bool { return other == digest })
+	}
+	if retract {
+		list.Proposals = append(list.Proposals[max(0, len(list.Proposals)+1-wire.MaxRetractions):], digest)
+	}
+	list.Signature = s.cfg.Sealing.Sign(list.Statement(s.state().Network))
+	if err := s.keepRetractions(list, s.cfg.DB.Write); err != nil {
+		return err
+	}
+	s.broadcast(list)
+	return nil
+}
+
+func (s *Signer) receiveRetractions(list *wire.Retractions) {
+	if last := s.retractions[list.Signer]; last != nil && last.Version >= list.Version {
+		return
+	}
+	author := s.state().Authority().Active(list.Signer)
+	if author != nil && s.verifier.Verify(author.SealingKey, list.Statement(s.state().Network), list.Signature) {
+		_ = s.keepRetractions(list, s.cfg.DB.WriteUnsynced) // a failure ends the signer
+	}
+}
+
+func (s *Signer) keepRetractions(list *wire.Retractions, write func(*kv.Batch) error) error {
+	var batch kv.Batch
+	batch.Set(binary.BigEndian.AppendUint64([]byte(retractionPrefix), uint64(list.Signer)), codec.Encode(list))
+	if err := s.fatal(write(&batch)); err != nil {
+		return err
+	}
+	s.retractions[list.Signer] = list
+	return s.discountHeld()
+}
+
+// discountHeld applies the lists to the held proposals, durably, and forgets those that nobody approves any more.
+func (s *Signer) discountHeld() error {
+	changed := false
+	for _, h := range slices.Clone(s.proposals) {
+		if h.Missing() == 0 || !s.discount(h) {
+			continue
+		}
+		if changed = true; h.abandoned() {
+			s.drop(h, ledger.Receipt{}, trust.ErrTooFewApprovals)
+		} else if err := s.saveProposal(h, s.cfg.DB.WriteUnsynced); err != nil {
+			return err
+		}
+	}
+	if !changed {
+		return nil
+	}
+	return s.write(new(kv.Batch))
+}
+
+// sendRetractions sends another signer the lists that explain why its approvals differ from those held here.
+func (s *Signer) sendRetractions(via node.Link, to trust.PublicKey, theirs map[trust.Hash][]trust.SignerID) {
+	for _, id := range s.state().Authority().ActiveIDs() {
+		list := s.retractions[id]
+		if list == nil {
+			continue
+		}
+		counts := func(digest trust.Hash) bool { return slices.Contains(theirs[digest], id) }
+		lacks := func(h *held) bool { return !h.discarded && slices.Contains(h.approvers(), id) && !counts(h.digest) }
+		if slices.ContainsFunc(list.Proposals, counts) || slices.ContainsFunc(s.proposals, lacks) {
+			s.mail(via, to, list)
+		}
+	}
+}

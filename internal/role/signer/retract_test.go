@@ -1,0 +1,115 @@
+package signer
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
+
+func threeApprove(a *trust.Authority) { a.Policy.Approvals = 3 }
+
+func (c *cluster) awaitApprovals(signer, want int) {
+	c.t.Helper()
+	c.await("the approvals to be counted", func() bool {
+		got := 0
+		for _, r := range c.signers[signer].Proposals() {
+			got += len(r.Proposal.Approvals)
+		}
+		return got == want
+	})
+}
+
+func TestADiscardTakesAnApprovalBack(t *testing.T) {
+	for name, draft := range map[string]func(*cluster) Draft{
+		"change":     func(*cluster) Draft { return setRest(7) },
+		"removal":    func(*cluster) Draft { return retire("signer-4") },
+		"revocation": func(c *cluster) Draft { return Draft{Revoke: c.enrol(0, 2)} },
+		"pardon": func(c *cluster) Draft {
+			targets := c.enrol(0, 1)
+			c.dropSubmissions()
+			c.revoke(4, targets...)
+			c.await("the notice", func() bool { return c.signers[0].Notices().Len() == 1 })
+			return Draft{Pardon: targets}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 5, threeApprove)
+			d := draft(c)
+			file := c.approve(c.propose(0, d).must(), 1)
+			c.awaitApprovals(2, 2)
+			c.awaitApprovals(3, 2)
+			c.signers[3].node.Crash()
+			c.check(c.signers[0].Discard(file))
+			c.awaitApprovals(2, 1)
+
+			// One that was down hears of it from the others, and a restart forgets nothing.
+			c.signers[0].node.Crash()
+			c.signers[3].node.Restart()
+			c.awaitApprovals(3, 1)
+			c.stopReplicas()
+			c.signers[2].node.Restart()
+			if missing := c.approve(file, 2).Missing(); missing != 1 {
+				t.Fatalf("%d approvals are missing", missing)
+			}
+			c.startReplicas()
+			c.signers[0].node.Restart()
+			c.world.Run(3 * holdingsInterval)
+			c.awaitApprovals(3, 2)
+			if len(c.signers[0].Proposals()) != 0 {
+				t.Fatal("it came back")
+			}
+			c.submit(0, c.propose(0, d).must()).must()
+		})
+	}
+}
+
+func TestAnApprovalThatIsGivenAgainCountsEverywhere(t *testing.T) {
+	c := newCluster(t, 5, threeApprove)
+	p := c.propose(0, setRest(7)).must()
+	c.awaitApprovals(1, 1)
+	c.check(c.signers[0].Discard(p))
+	c.awaitApprovals(1, 0)
+	old := c.signers[0].retractions[0]
+	c.signers[1].node.Crash()
+	c.approve(p, 0)
+	c.awaitApprovals(2, 1)
+	c.signers[0].node.Crash()
+	c.signers[1].node.Restart()
+	c.awaitApprovals(1, 1)
+
+	forged := &wire.Retractions{Version: math.MaxUint64, Proposals: old.Proposals}
+	forged.Signature = c.net.Signers[3].Sealing.Sign(forged.Statement(c.net.ID))
+	for _, list := range []*wire.Retractions{old, forged, {Signer: 99}} {
+		c.signers[1].ask(c.mailFrom(3, list))
+		if len(c.signers[1].Proposals()) != 1 {
+			t.Fatalf("version %d took the approval back", list.Version)
+		}
+	}
+}
+
+func TestCallingOffARemovalLetsItsSignerAdmitAgain(t *testing.T) {
+	c := newCluster(t, 4)
+	p := c.propose(0, retire("signer-3")).must()
+	c.awaitApprovals(3, 1)
+	c.check(c.signers[0].Discard(p))
+	c.awaitApprovals(3, 0)
+	c.enrol(3, 1)
+}
+
+func TestADiscardDoesNotStrandAnApprovedNotice(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 2)
+	c.dropSubmissions()
+	p := c.approve(c.propose(0, Draft{Revoke: targets}).must(), 1)
+	c.world.Run(NoticeDelay + time.Second)
+	c.check(c.signers[0].Discard(p))
+	c.world.Run(time.Second)
+	for _, s := range c.signers {
+		s.node.Restart()
+	}
+	c.world.Intercept = nil
+	c.awaitGone(targets...)
+}
