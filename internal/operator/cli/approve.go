@@ -78,7 +78,15 @@ func (a *app) settle(client *control.Client, review control.Review) (outcome, er
 		return outcome{Review: review}, nil
 	}
 	receipt, err := call(a, client, control.SubmitRoute, review.Proposal)
-	review.Done = true
+	if control.Is(err, control.Unavailable) {
+		if now, _ := call(a, client, control.ReviewRoute, review.Proposal); now.Noticed {
+			err = control.Errorf(control.Unavailable, "proposal %s is approved and spreading as a notice, which machines enforce, but is not sealed yet", review.ID).
+				WithHint("the signer keeps trying until it is sealed; `meshlock doctor` says what is holding it up")
+		}
+	}
+	if review.Done, review.Noticed = true, false; review.Pardon {
+		return outcome{Review: review}, err
+	}
 	return outcome{review, &receipt}, err
 }
 
@@ -86,6 +94,13 @@ func (a *app) printOutcome(o outcome) {
 	switch {
 	case o.Receipt != nil:
 		a.say("Proposal %s is approved, and sealed at height %d.", o.ID, o.Receipt.Height)
+	case o.Done && o.Pardon:
+		a.say("Proposal %s is approved, and the pardon is spreading as a notice.", o.ID)
+		a.say("The revocation can still take effect if a quorum votes for it before the coordinator hears of the pardon, or if the coordinator lies.")
+	case o.Noticed:
+		a.say("Proposal %s is approved and spreading as a notice, but is not sealed yet.", o.ID)
+	case len(o.Approved) == 0 && !o.Done:
+		a.say("Proposal %s has no approval that counts, and needs %s.", o.ID, terminal.Count(o.Missing, "approval"))
 	case o.Done:
 		a.say("Proposal %s has already taken effect.", o.ID)
 	default:
@@ -127,6 +142,9 @@ func describeReview(line func(string, ...any), review control.Review) {
 	}
 	if len(review.Approved) > 0 {
 		line("Approved so far by: %s.", strings.Join(review.Approved, ", "))
+	}
+	if len(review.Retracted) > 0 {
+		line("Approved and then DISCARDED by: %s.", strings.Join(review.Retracted, ", "))
 	}
 }
 

@@ -127,13 +127,26 @@ func (a *app) proposalWait() *cobra.Command {
 func (a *app) proposalDiscard() *cobra.Command {
 	return &cobra.Command{
 		Use:   "discard ID",
-		Short: "Drop a proposal from this signer; approvals already given still count",
+		Short: "Drop a proposal from this signer, and take back this signer's approval",
 		Args:  cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
-			if _, err := call(a, a.signer(), control.DiscardRoute, args[0]); err != nil {
+			result, err := call(a, a.signer(), control.DiscardRoute, args[0])
+			if err != nil {
 				return err
 			}
-			return a.print(control.None{}, func() { a.say("Discarded.") })
+			return a.print(result, func() { a.printDiscarded(result) })
 		}),
+	}
+}
+
+func (a *app) printDiscarded(d control.Discarded) {
+	switch {
+	case d.TooLate:
+		a.say("Discarded on this signer only. It already has all its approvals, so it can still take effect.")
+	case d.Retracted:
+		a.say("Discarded. Each other signer stops counting this one's approval as soon as it hears, through the replicas.")
+		a.say("A file that was handed out cannot be called back. The approval in it still counts on a signer that has not heard.")
+	default:
+		a.say("Discarded on this signer only. The others can still approve it.")
 	}
 }

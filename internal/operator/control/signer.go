@@ -25,7 +25,7 @@ var (
 	ProposeRoute = Route[Draft, Review]{Path: "/v1/proposals/propose"}
 	// These take a proposal's text, or the start of its ID. The last approval
 	// submits it, and SubmitRoute waits until it is sealed.
-	DiscardRoute = Route[string, None]{Path: "/v1/proposals/discard"}
+	DiscardRoute = Route[string, Discarded]{Path: "/v1/proposals/discard"}
 	ImportRoute  = Route[string, Review]{Path: "/v1/proposals/import"}
 	ReviewRoute  = Route[string, Review]{Path: "/v1/proposals/review"}
 	ApproveRoute = Route[string, Review]{Path: "/v1/proposals/approve"}
@@ -95,10 +95,16 @@ type Review struct {
 	Does     []string `json:"does"`
 	Approved []string `json:"approved_by"`
 	Missing  int      `json:"approvals_missing"`
+	// Retracted are the signers that approved it and then discarded it.
+	Retracted []string `json:"retracted_by,omitempty"`
 	// Problem says why a proposal that has its approvals is not sealed.
 	Problem string `json:"problem,omitempty"`
 	// Done says that the log already holds all that the proposal asks for.
 	Done bool `json:"done"`
+	// Pardon marks a pardon, which takes effect as a notice and is never sealed.
+	Pardon bool `json:"pardon,omitempty"`
+	// Noticed says that it is in force as a notice until it is sealed.
+	Noticed bool `json:"noticed,omitempty"`
 	// CutOff is set for a removal, which hands over Adopted machines and cuts off ShutOut.
 	CutOff *uint64 `json:"cut_off,omitempty"`
 	// CutOffKept says that a time was given, and that an earlier proposal's cut-off stands.
@@ -107,6 +113,14 @@ type Review struct {
 	ShutOut    []Machine `json:"machines_shut_out,omitempty"`
 	// NoticesEnded are the machines whose unsealed revocations end with a stolen signer's removal.
 	NoticesEnded []Machine `json:"notices_ended,omitempty"`
+}
+
+// Discarded says what discarding a proposal did beyond this signer's own list.
+type Discarded struct {
+	// Retracted says that the other signers are told not to count this one's approval.
+	Retracted bool `json:"approval_retracted"`
+	// TooLate says that the proposal has all its approvals, and keeps them.
+	TooLate bool `json:"too_late"`
 }
 
 // The parts of a Draft.

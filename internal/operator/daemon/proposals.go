@@ -35,12 +35,16 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 			k.role.Submit(p, nil, receipting(done))
 		}
 	})
-	handle(server, s, control.DiscardRoute, func(k signerRole, text string) (control.None, error) {
+	handle(server, s, control.DiscardRoute, func(k signerRole, text string) (control.Discarded, error) {
 		p, err := findProposal(k, text)
 		if err == nil {
 			err = k.role.Discard(p)
 		}
-		return control.None{}, err
+		if err != nil {
+			return control.Discarded{}, err
+		}
+		review, err := k.role.Review(p)
+		return control.Discarded{Retracted: review.OwnRetracted, TooLate: err == nil && review.Proposal.Missing() == 0}, err
 	})
 	handle(server, s, control.ProposalsRoute, func(k signerRole, _ control.None) ([]control.Review, error) {
 		reviews := []control.Review{}
@@ -95,6 +99,10 @@ func reviewDraft(k signerRole, p *proposal.Proposal, err error) (control.Review,
 func describeReview(k signerRole, r signer.Review) control.Review {
 	review := query.Summarize(r.Proposal)
 	review.Done, review.Adopted = r.Done, r.Adopted
+	review.Pardon, review.Noticed = r.Proposal.Kind == proposal.KindPardon, r.Noticed
+	for _, id := range r.Retracted {
+		review.Retracted = append(review.Retracted, r.Proposal.Authority().Signers[id].Name)
+	}
 	if r.Problem != nil {
 		review.Problem = r.Problem.Error()
 	}
