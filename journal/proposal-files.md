@@ -46,6 +46,6 @@ A discard was local, so the others went on showing a mistaken revocation as its 
 | A signed mark on the held proposal | Signatures are deterministic, so approving again needs a counter too. A proposal with no approvals must be kept for its marks. |
 | **One signed, versioned list for each signer** | Chosen. It is bounded, has a row of its own that older programs ignore, and approving again is a new version. |
 
-A list is sent when it changes, and to a signer whose holdings disagree with it. Its version is at least the time, so a signer that lost its disk can still replace it.
+A list is sent when it changes, when a signer connects, and to a signer whose holdings disagree with it. Its version is at least the time, so a signer that lost its disk can still replace it.
 
 A proposal that has all its approvals keeps them. It may be out as a notice, and if the signers stopped submitting it, machines would enforce for ever what the log never says.

@@ -18,6 +18,7 @@ const (
 	kindAskTime
 	kindToldTime
 	kindRetractions
+	kindAskRetractions
 )
 
 const (
@@ -41,6 +42,7 @@ func init() {
 	define[AskTime](len(trust.Hash{}))
 	define[ToldTime](128)
 	define[Retractions](MaxRetractions*len(trust.Hash{}) + 128)
+	define[AskRetractions](0)
 }
 
 // Mail is a message from one signer to others. A replica forwards it unchanged,
@@ -122,6 +124,15 @@ func (m *Retractions) codeSigned(c *codec.Coder) {
 func (m *Retractions) Statement(network trust.Hash) trust.Statement {
 	return trust.NewStatement("retractions", network, codec.Func(m.codeSigned))
 }
+
+// AskRetractions asks every signer for all the Retractions that it holds.
+type AskRetractions struct{}
+
+// Kind implements Message.
+func (*AskRetractions) Kind() Kind { return kindAskRetractions }
+
+// Code implements codec.Value.
+func (*AskRetractions) Code(*codec.Coder) {}
 
 // Drained says that a signer whose removal is proposed has stopped vouching,
 // and that all its vouches are at or below a height. It only ends a wait early.

@@ -75,6 +75,8 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 		s.receiveProposal(&m.Proposal)
 	case *wire.Retractions:
 		s.receiveRetractions(m)
+	case *wire.AskRetractions:
+		s.sendAllRetractions(via, mail.From)
 	case *wire.Holdings:
 		s.answerPresent(via, sender, m.Nonce)
 		s.sendMissing(via, mail.From, m)

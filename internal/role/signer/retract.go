@@ -118,6 +118,21 @@ func (s *Signer) discountHeld() error {
 	return s.write(new(kv.Batch))
 }
 
+// exchangeRetractions makes up for the time without a link. A signer needs the
+// lists even for proposals that it does not hold, since it may be handed a file.
+func (s *Signer) exchangeRetractions(via node.Link) {
+	s.sendAllRetractions(via, trust.PublicKey{})
+	s.mail(via, trust.PublicKey{}, &wire.AskRetractions{})
+}
+
+func (s *Signer) sendAllRetractions(via node.Link, to trust.PublicKey) {
+	for _, id := range s.state().Authority().ActiveIDs() {
+		if list := s.retractions[id]; list != nil {
+			s.mail(via, to, list)
+		}
+	}
+}
+
 // sendRetractions sends another signer the lists that explain why its approvals differ from those held here.
 func (s *Signer) sendRetractions(via node.Link, to trust.PublicKey, theirs map[trust.Hash][]trust.SignerID) {
 	for _, id := range s.state().Authority().ActiveIDs() {

@@ -113,3 +113,17 @@ func TestADiscardDoesNotStrandAnApprovedNotice(t *testing.T) {
 	c.world.Intercept = nil
 	c.awaitGone(targets...)
 }
+
+func TestASignerThatNeverHeldAProposalHearsOfItsRetraction(t *testing.T) {
+	c := newCluster(t, 4)
+	c.signers[3].node.Crash()
+	file := c.propose(0, setRest(7)).must()
+	c.check(c.signers[0].Discard(file))
+	c.world.Run(time.Second)
+	c.signers[0].node.Crash()
+	c.signers[3].node.Restart()
+	c.world.Run(time.Second)
+	if missing := c.approve(file, 3).Missing(); missing != 1 {
+		t.Fatalf("%d approvals are missing", missing)
+	}
+}

@@ -195,6 +195,7 @@ type replicaLinks Signer
 func (h *replicaLinks) Opened(link node.Link) {
 	s := (*Signer)(h)
 	s.feed.Attach(link, feed.Upstream)
+	s.exchangeRetractions(link)
 	if s.voting.voter.Ready() {
 		s.mail(link, trust.PublicKey{}, s.holdings())
 	} else {
