@@ -135,12 +135,13 @@ func (l *Ledger) Machine(identity trust.PublicKey) (Machine, error) {
 }
 
 // ByKey is Machine for an identity key, or for any node key that the machine has had.
+// An identity comes first, since a machine can give any bytes as its node key.
 func (l *Ledger) ByKey(key [32]byte) (Machine, error) {
-	if k := l.directory.ByNodeKey(key); k != nil {
-		return Machine{Credential: k}, nil
-	}
 	identity := trust.PublicKey(key)
 	if !l.directory.EverAdmitted(identity) {
+		if k := l.directory.ByNodeKey(key); k != nil {
+			return Machine{Credential: k}, nil
+		}
 		if _, err := l.get(oldKeyRows.key(key[:]...), &identity); err != nil {
 			return Machine{}, err
 		}
