@@ -34,7 +34,17 @@ type outcome struct {
 }
 
 // propose shows what a draft would do, asks, and proposes it.
-func (a *app) propose(draft control.Draft) error {
+func (a *app) propose(draft control.Draft) error { return a.proposeWith(draft, proposalSteps{}) }
+
+// proposalSteps are a command's own. Either may be nil, and an error stops the proposal.
+type proposalSteps struct {
+	// vet comes before the plan is shown, in a dry run too.
+	vet func(preview control.Review) error
+	// prepare comes once the plan is confirmed.
+	prepare func() error
+}
+
+func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 	client := a.signer()
 	preview, err := call(a, client, control.PreviewRoute, draft)
 	if err == nil && preview.Done && len(draft.Pardon) == 0 { // a pardon is not in the log
@@ -51,12 +61,22 @@ func (a *app) propose(draft control.Draft) error {
 	if preview.Done {
 		return a.print(outcome{Review: preview}, func() { a.say("That is so already; there is nothing to propose.") })
 	}
+	if steps.vet != nil {
+		if err := steps.vet(preview); err != nil {
+			return err
+		}
+	}
 	if a.dryRun {
 		return a.print(outcome{Review: preview}, func() { describeReview(a.say, preview) })
 	}
 	describeReview(a.note, preview)
 	if err := a.confirm("Propose and approve this?"); err != nil {
 		return err
+	}
+	if steps.prepare != nil {
+		if err := steps.prepare(); err != nil {
+			return err
+		}
 	}
 	if len(draft.Edit.Remove) > 0 && preview.CutOff != nil && draft.Edit.Remove[0].Stolen {
 		draft.Edit.Remove[0].CutOff, draft.Edit.Remove[0].Before = preview.CutOff, time.Time{} // exactly the one that was shown

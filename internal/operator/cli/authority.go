@@ -76,7 +76,9 @@ before it proposes anything, and is safe to repeat.
 A retired signer first stops admitting, and all its machines stay in. Those that
 a stolen one vouched for after --cut-off are shut out, unless they are kept;
 ` + "`meshlock list --state cut-off` lists them, and `meshlock sign --again` lets one back." + `
-Its unsealed revocations end too. The command lists them, to be made again.`
+Its unsealed revocations end too. The command lists them, to be made again.
+
+` + impostorHelp
 
 func (a *app) signerRemove() *cobra.Command {
 	var flags removalFlags
@@ -118,14 +120,21 @@ func (a *app) removeSigner(name string, flags *removalFlags) error {
 	if err := parseCutOff(flags.cutOff, &removal); err != nil {
 		return err
 	}
-	if len(flags.keep) > 0 || flags.keepCSV != "" {
-		kept, err := a.selectMachines(a.signer(), flags.keep, flags.keepCSV)
-		if err != nil {
-			return err
-		}
-		removal.Keep = targetsOf(kept)
+	draft := control.Draft{Edit: control.Edit{Remove: []control.Removal{removal}}}
+	if len(flags.keep) == 0 && flags.keepCSV == "" {
+		return a.propose(draft)
 	}
-	return a.propose(control.Draft{Edit: control.Edit{Remove: []control.Removal{removal}}})
+	kept, err := a.readSelection(flags.keep, flags.keepCSV)
+	if err != nil {
+		return err
+	}
+	machines, err := a.find(a.signer(), kept)
+	if err != nil {
+		return err
+	}
+	keeping := &draft.Edit.Remove[0]
+	keeping.Keep = targetsOf(machines)
+	return a.proposeWith(draft, proposalSteps{vet: func(preview control.Review) error { return a.vetKept(kept, keeping, preview) }})
 }
 
 func parseCutOff(text string, removal *control.Removal) error {

@@ -27,6 +27,16 @@ type selection struct {
 	keys, names []string
 	// meant is what the texts meant when they were last looked up.
 	meant meanings
+	// picks say how each machine was last found.
+	picks []pick
+}
+
+// A pick is the text by which an argument or a row led to a machine.
+type pick struct {
+	// line is 0 for an argument.
+	line    int
+	text    string
+	machine *control.Machine
 }
 
 // selectMachines reads a selection and finds its machines.
@@ -93,6 +103,7 @@ func (a *app) lookUp(client *control.Client, s *selection) (meanings, error) {
 func (s *selection) machines() ([]control.Machine, error) {
 	var machines []control.Machine
 	var bad problems
+	s.picks = nil
 	if s.table != nil {
 		machines = s.inTable(s.meant, &bad)
 	}
@@ -100,7 +111,7 @@ func (s *selection) machines() ([]control.Machine, error) {
 		if r := s.meant[text]; r.Machine == nil {
 			bad.add(0, "%s", r.Problem)
 		} else {
-			machines = append(machines, *r.Machine)
+			machines, s.picks = append(machines, *r.Machine), append(s.picks, pick{0, text, r.Machine})
 		}
 	}
 	if len(bad) > 0 && s.table != nil {
@@ -209,6 +220,7 @@ func (s *selection) inRow(row sheet.Row, names []string, meant meanings, bad *pr
 	case row.Get("depot") != "" && !sameName(row.Get("depot"), m.Depot):
 		bad.add(row.Line, "%s is in depot %q, not %q", m.Name, m.Depot, row.Get("depot"))
 	default:
+		s.picks = append(s.picks, pick{row.Line, text, m})
 		return m
 	}
 	return nil

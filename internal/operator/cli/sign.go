@@ -65,7 +65,9 @@ func (a *app) signCommand() *cobra.Command {
 		Long: `Admit machines by hand, from the files that ` + "`meshlock apply`" + ` printed on them.
 
 With --again, vouch for machines that were cut off with a stolen signer and have
-been found good. ` + "`meshlock list --state cut-off`" + ` lists those that wait.`,
+been found good. ` + "`meshlock list --state cut-off`" + ` lists those that wait.
+
+` + impostorHelp,
 		RunE: a.run(func(args []string) error {
 			if again {
 				return a.vouchAgain(args, csvFile)
@@ -143,6 +145,9 @@ func (a *app) vouchAgain(names []string, csvFile string) error {
 	}
 	if len(cutOff) == 0 {
 		return a.print(control.None{}, func() { a.say("None of them is cut off; there is nothing to do.") })
+	}
+	if err := a.refuseImpostors(chosen, targetsOf(cutOff), control.Choices{}); err != nil {
+		return err
 	}
 	listSome(a.note, cutOff)
 	if err := a.confirm("Vouch for %s?", terminal.Count(len(cutOff), "machine")); err != nil {

@@ -14,6 +14,8 @@ var (
 	// ResolveRoute finds the one machine that each text names, or none.
 	ResolveRoute = Route[[]string, []Resolution]{Path: "/v1/resolve"}
 	LogRoute     = Route[LogRequest, []LogEntry]{Path: "/v1/log"}
+	// DoubtsRoute says why each choice may be a thief's machine, or gives "".
+	DoubtsRoute = Route[Choices, []string]{Path: "/v1/doubts"}
 	// ConfirmRoute waits, for at most the time given, until a quorum has shown that the node's head is the latest.
 	ConfirmRoute = Route[time.Duration, None]{Path: "/v1/confirm"}
 	// BlocksRoute returns some of the blocks after a height.
@@ -123,6 +125,20 @@ func (m *Machine) Gone() bool { return m.State == StateRevoked || m.State == Sta
 type Resolution struct {
 	Machine *Machine `json:"machine,omitempty"`
 	Problem string   `json:"problem,omitempty"`
+}
+
+// Choices are machines that are to be vouched for again.
+type Choices struct {
+	Machines []Choice `json:"machines"`
+	// Stolen and CutOff are those of a removal that is not sealed yet, if there is one.
+	Stolen string `json:"stolen,omitempty"`
+	CutOff uint64 `json:"cut_off,omitempty"`
+}
+
+// Choice is a text other than an identity, and the machine that it led to.
+type Choice struct {
+	Text     string          `json:"text"`
+	Identity trust.PublicKey `json:"identity"`
 }
 
 // LogRequest asks for the newest entries at or below a height.

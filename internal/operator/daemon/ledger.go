@@ -77,6 +77,7 @@ func ledgerRoutes[T confirmer](server *control.Server, s *supervisor[*keeper[T]]
 	})
 	handleQuery(server, s, control.MachinesRoute, query.View.Machines)
 	handleQuery(server, s, control.ResolveRoute, query.View.Resolve)
+	handleQuery(server, s, control.DoubtsRoute, query.View.Doubts)
 	control.Handle(server, control.LogRoute, func(ctx context.Context, request control.LogRequest) ([]control.LogEntry, error) {
 		k, err := ask(ctx, s, func(k *keeper[T]) (query.View, error) { return k.view(), nil })
 		if err != nil {
