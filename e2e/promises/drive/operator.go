@@ -55,9 +55,9 @@ func (c *client) approveAll(ctx context.Context) {
 }
 
 // insist proposes a change again and again, as rival changes void it, until the signer's head shows it.
-func (c *client) insist(ctx context.Context, done func(*status) bool, args ...string) {
-	for ctx.Err() == nil {
-		c.propose(ctx, args...)
+func (c *client) insist(ctx context.Context, done func(*status) bool, args func(try int) []string) {
+	for try := 0; ctx.Err() == nil; try++ {
+		c.propose(ctx, args(try)...)
 		if c.await(ctx, 4*time.Second, done) {
 			return
 		}

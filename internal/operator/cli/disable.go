@@ -236,14 +236,11 @@ Once it is sealed the old secrets do nothing, and a lock that was off is on agai
 			if err := secrets.check(a); err != nil {
 				return err
 			}
-			if _, err := call(a, a.signer(), control.ProposalsRoute, control.None{}); err != nil {
-				return err // before any secret is made
-			}
-			hashes, err := secrets.establish(a)
+			hashes, establish, err := secrets.choose(a)
 			if err != nil {
 				return err
 			}
-			return a.propose(control.Draft{Edit: control.Edit{Disablements: hashes}})
+			return a.proposeWith(control.Draft{Edit: control.Edit{Disablements: hashes}}, proposalSteps{prepare: establish})
 		}),
 	}
 	secrets.bind(cmd)

@@ -66,9 +66,14 @@ func (a *app) found(cardFiles []string, out string, secrets *secretFlags, settin
 	if err := a.confirm("Found this network?"); err != nil {
 		return err
 	}
-	if authority.Disablements, err = secrets.establish(a); err != nil {
+	hashes, establish, err := secrets.choose(a)
+	if err == nil {
+		err = establish()
+	}
+	if err != nil {
 		return err
 	}
+	authority.Disablements = hashes
 	genesis, err := trust.NewGenesis(*authority, uint64(time.Now().UnixMilli()))
 	if err != nil {
 		return invalid("%v", err)

@@ -3,7 +3,9 @@ package cli
 import (
 	"crypto/rand"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,8 +21,9 @@ import (
 )
 
 const (
-	secretPrefix  = "meshlock-secret-1-"
-	readBackTries = 3
+	secretPrefix     = "meshlock-secret-1-"
+	secretFilePrefix = "secret-"
+	readBackTries    = 3
 	// clearScreen also clears the scroll-back, so the secret must come from where it was stored.
 	clearScreen = "\x1b[H\x1b[2J\x1b[3J"
 )
@@ -31,7 +34,7 @@ from where it was stored. There are three ways:
 
   on a terminal   the secrets are shown once, and you type one back
   --secrets-dir   each is written to a file there, such as on a removable drive,
-                  and read back from it
+                  and read back from it; the directory must hold no other secrets
   --hash          they were made elsewhere by ` + "`meshlock disablement generate`" + `;
                   give their hashes, and one of the secrets with --read-back`
 
@@ -64,13 +67,30 @@ func newSecrets(count int) (secrets []trust.Secret, hashes []trust.Hash) {
 	return secrets, hashes
 }
 
+// checkSecretsDir refuses a directory that holds secrets, since two sets look alike and
+// at most one works. Those are not used again either: nothing says who has seen them.
+func checkSecretsDir(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return strings.HasPrefix(e.Name(), secretFilePrefix) }) {
+		return invalid("%s already holds disablement secrets, and new ones would look the same; nothing was changed", dir).
+			WithHint("name another directory; `meshlock disablement check --secret-file FILE` says whether a secret works")
+	}
+	return nil
+}
+
 // storeSecrets names each file after its hash, so that none is ever overwritten.
 func storeSecrets(dir string, secrets []trust.Secret) (paths []string, err error) {
+	if err := checkSecretsDir(dir); err != nil {
+		return nil, err
+	}
 	if _, err := disk.MakeDir(dir); err != nil {
 		return nil, err
 	}
 	for _, secret := range secrets {
-		path := filepath.Join(dir, "secret-"+short(secret.Hash()))
+		path := filepath.Join(dir, secretFilePrefix+short(secret.Hash()))
 		if err := home.WriteNew(path, []byte(revealSecret(secret)+"\n")); err != nil {
 			return nil, err
 		}
@@ -98,7 +118,7 @@ func (f *secretFlags) bind(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("read-back", "secrets-dir")
 }
 
-// check fails early where establish could not succeed.
+// check fails early where storing the secrets could not succeed.
 func (f *secretFlags) check(a *app) error {
 	switch {
 	case f.count < 1 || max(f.count, len(f.hashes)) > trust.MaxDisablements:
@@ -108,36 +128,43 @@ func (f *secretFlags) check(a *app) error {
 	case f.dir == "" && f.readBack == "" && (!terminal.IsTerminal(a.in) || !terminal.IsTerminal(a.errOut)):
 		return invalid("a disablement secret must be stored and read back, and this is not a terminal").
 			WithHint("pass --secrets-dir, or --hash with --read-back")
+	case f.dir != "":
+		return checkSecretsDir(f.dir)
 	}
 	return nil
 }
 
-// establish returns the hashes of a set of secrets, one of which has been read back.
-func (f *secretFlags) establish(a *app) ([]trust.Hash, error) {
+// choose returns the hashes of a set of secrets. Nothing may list them before
+// establish has stored the secrets and read one back.
+func (f *secretFlags) choose(a *app) (hashes []trust.Hash, establish func() error, err error) {
 	if len(f.hashes) > 0 {
-		hashes := make([]trust.Hash, len(f.hashes))
+		hashes = make([]trust.Hash, len(f.hashes))
 		for i, text := range f.hashes {
 			if hashes[i].UnmarshalText([]byte(text)) != nil {
-				return nil, invalid("--hash number %d is not 64 hexadecimal digits", i+1)
+				return nil, nil, invalid("--hash number %d is not 64 hexadecimal digits", i+1)
 			}
 		}
-		return hashes, a.readBack(f.readBack, hashes)
+		return hashes, func() error { return a.readBack(f.readBack, hashes) }, nil
 	}
 	secrets, hashes := newSecrets(f.count)
 	if f.dir == "" {
-		return hashes, a.dictate(secrets, hashes)
+		return hashes, func() error { return a.dictate(secrets, hashes) }, nil
 	}
-	paths, err := storeSecrets(f.dir, secrets)
+	return hashes, func() error { return a.storeAndReadBack(f.dir, secrets, hashes) }, nil
+}
+
+func (a *app) storeAndReadBack(dir string, secrets []trust.Secret, hashes []trust.Hash) error {
+	paths, err := storeSecrets(dir, secrets)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, path := range paths {
 		if err := a.readBack(path, hashes); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	a.note("Stored %s in %s and read them back. Whoever holds one can switch the lock off.", terminal.Count(len(paths), "disablement secret"), f.dir)
-	return hashes, nil
+	a.note("Stored %s in %s and read them back. Whoever holds one can switch the lock off.", terminal.Count(len(paths), "disablement secret"), dir)
+	return nil
 }
 
 func (a *app) readBack(path string, hashes []trust.Hash) error {
