@@ -129,8 +129,8 @@ func (a *app) restoreCommand() *cobra.Command {
 first, and the store that it replaces is moved aside, not erased. A new directory
 needs a backup that was made --with-keys.
 
-Permits are restored only with --with-permits, because one that was withdrawn
-since the backup would work again. A directory that has permits keeps its own.
+Permits are restored only with --with-permits, because one whose withdrawal never
+reached the log would work again. A directory that has permits keeps its own.
 
 The node catches up with the others before it votes or answers. Never run a
 restored signer beside the original.`,
@@ -146,7 +146,7 @@ restored signer beside the original.`,
 					a.say("The old store is in %s; delete it when all is well.", result.Aside)
 				}
 				if result.PermitsLeft {
-					a.say("The backup's permits were left out. If none has been withdrawn since, repeat this with --with-permits.")
+					a.say("The backup's permits were left out. To take them, repeat this with --with-permits; those that the log shows as withdrawn stay refused.")
 				}
 			})
 		}),

@@ -62,3 +62,14 @@ func (a *app) currentAuthority() (*control.Authority, error) {
 func noHead(status *control.Status) error {
 	return control.Errorf(control.Unavailable, "the %s has no verified head: %s", status.Role, status.Problem)
 }
+
+// blameVersion explains the failure of a well-formed call that a daemon in the given role does not understand.
+func (a *app) blameVersion(err error, role home.Role, cannot string) error {
+	if !control.Is(err, control.Invalid) {
+		return err
+	}
+	if status, failure := call(a, a.client(role), control.StatusRoute, control.None{}); failure != nil || status.Role != string(role) {
+		return err
+	}
+	return control.Errorf(control.Unavailable, "this %s runs an older version, which cannot %s", role, cannot).WithHint("restart it, and repeat the command")
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -97,7 +98,11 @@ func (a *app) permitList() *cobra.Command {
 			return a.print(held, func() {
 				table := a.table("LABEL", "DEPOT", "TODAY", "PER DAY", "EXPIRES")
 				for _, t := range held.Permits {
-					table.Row(t.Label, t.Depot, t.SpentOn(time.Now()), t.PerDay, t.Expires.Format(time.RFC3339))
+					ends := t.Expires.Format(time.RFC3339)
+					if t.Withdrawn {
+						ends = "withdrawn, but not yet in the log"
+					}
+					table.Row(t.Label, t.Depot, t.SpentOn(time.Now()), t.PerDay, ends)
 				}
 				table.Flush()
 			})
@@ -110,11 +115,14 @@ func (a *app) permitWithdraw() *cobra.Command {
 		Use:     "withdraw LABEL",
 		Aliases: []string{"revoke"},
 		Short:   "End a permit",
-		Args:    cobra.ExactArgs(1),
+		Long: `End a permit. The signer refuses it at once, and then logs the withdrawal, so that
+no backup or old disk brings it back. If that cannot be sealed, the command exits
+with 5; the permit is refused all the same, and the signer keeps trying.`,
+		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
 			err := a.confirm("Withdraw the permit %q?", args[0])
 			if err == nil {
-				_, err = call(a, a.signer(), control.PermitWithdrawRoute, args[0])
+				err = a.withdrawPermit(args[0])
 			}
 			if err != nil {
 				return err
@@ -124,6 +132,19 @@ func (a *app) permitWithdraw() *cobra.Command {
 			})
 		}),
 	}
+}
+
+// withdrawPermit takes two steps, so that a failure can say whether the permit still works.
+func (a *app) withdrawPermit(label string) error {
+	if _, err := call(a, a.signer(), control.PermitEndRoute, label); err != nil {
+		return a.blameVersion(err, home.Signer, "log a permit's withdrawal, so nothing was withdrawn")
+	}
+	_, err := call(a, a.signer(), control.PermitWithdrawRoute, label)
+	if err == nil || control.Is(err, control.NotFound) { // only the log's word makes the signer forget one
+		return nil
+	}
+	return control.AsError(fmt.Errorf("this signer refuses the permit, but an old disk could bring it back until the log holds that: %w", err)).
+		WithHint("repeat the command once a quorum is up; `meshlock permit list` shows the permit until then")
 }
 
 func (a *app) tokenFetch() *cobra.Command {

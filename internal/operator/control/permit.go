@@ -6,7 +6,9 @@ import "meshlock/internal/operator/permit"
 var (
 	PermitListRoute = Route[None, Permits]{Path: "/v1/permits/list"}
 	PermitAddRoute  = Route[permit.Terms, None]{Path: "/v1/permits/add"}
-	// PermitWithdrawRoute takes a label.
+	// PermitEndRoute takes a label, and ends that permit on this disk. It needs no quorum.
+	PermitEndRoute = Route[string, None]{Path: "/v1/permits/end"}
+	// PermitWithdrawRoute does the same, and then waits until the log holds the withdrawal.
 	PermitWithdrawRoute = Route[string, None]{Path: "/v1/permits/withdraw"}
 )
 

@@ -17,6 +17,8 @@ import (
 const (
 	maxPermitLinks = 256
 	issuePatience  = 5 * time.Second
+	// confirmPatience is shorter, because the signer can say why it gave up.
+	confirmPatience = 3 * time.Second
 )
 
 // permitDesk serves the holders of permits. It has a host of its own, so a
@@ -41,15 +43,50 @@ func openPermitDesk(s *supervisor[signerRole], key trust.PrivateKey) (_ *permitD
 }
 
 func (d *permitDesk) routes(server *control.Server) {
-	control.Handle(server, control.PermitListRoute, func(context.Context, control.None) (control.Permits, error) {
-		return control.Permits{Listen: d.signer.Config.Listen, Permits: d.book.List()}, nil
+	control.Handle(server, control.PermitListRoute, func(ctx context.Context, _ control.None) (control.Permits, error) {
+		err := d.forgetLogged(ctx)
+		return control.Permits{Listen: d.signer.Config.Listen, Permits: d.book.List()}, err
 	})
 	control.Handle(server, control.PermitAddRoute, func(_ context.Context, terms permit.Terms) (control.None, error) {
 		return control.None{}, classify(d.book.Add(terms))
 	})
-	control.Handle(server, control.PermitWithdrawRoute, func(_ context.Context, label string) (control.None, error) {
-		return control.None{}, classify(d.book.Withdraw(label))
+	control.Handle(server, control.PermitEndRoute, func(_ context.Context, label string) (control.None, error) {
+		_, err := d.book.Withdraw(label)
+		return control.None{}, classify(err)
 	})
+	control.Handle(server, control.PermitWithdrawRoute, func(ctx context.Context, label string) (control.None, error) {
+		return control.None{}, classify(d.withdraw(ctx, label))
+	})
+}
+
+func (d *permitDesk) withdraw(ctx context.Context, label string) error {
+	key, err := d.book.Withdraw(label)
+	if err != nil {
+		return err
+	}
+	_, err = await(ctx, d.signer, func(k signerRole, done func(control.Receipt, error)) { k.role.WithdrawPermit(key, receipting(done)) })
+	if err != nil {
+		return err
+	}
+	return d.book.Forget(key)
+}
+
+// forgetLogged drops the permits that an old disk brought back, and those whose
+// withdrawal was sealed after its command gave up.
+func (d *permitDesk) forgetLogged(ctx context.Context) error {
+	held := d.book.List()
+	logged, err := ask(ctx, d.signer, func(k signerRole) (keys []trust.PublicKey, _ error) {
+		for _, t := range held {
+			if k.role.Ledger().Directory().Token(t.Key).Withdrawn {
+				keys = append(keys, t.Key)
+			}
+		}
+		return keys, nil
+	})
+	if err != nil {
+		return err
+	}
+	return d.book.Forget(logged...)
 }
 
 func (*permitDesk) Opened(node.Link)        {}
@@ -78,22 +115,32 @@ func (d *permitDesk) issue(holder trust.PublicKey, wanted wire.TokenWanted) (con
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), issuePatience)
 	defer cancel()
-	token, err := ask(ctx, d.signer, func(k signerRole) (control.Token, error) {
-		if own := k.role.Status(); !own.Ready {
-			return control.Token{}, signer.ErrBehind // before the permit's allowance is spent
-		}
-		allowed, err := d.book.Spend(holder, wanted, time.Now())
-		if err != nil {
-			return control.Token{}, err
-		}
-		tokens, err := issueTokens(k, []control.TokenRequest{control.TokenRequest(allowed)})
-		if err != nil {
-			return control.Token{}, err
-		}
-		return tokens[0], nil
+	token, err := await(ctx, d.signer, func(k signerRole, done func(control.Token, error)) {
+		k.role.PermitWithdrawn(holder, confirmPatience, func(withdrawn bool, err error) {
+			switch {
+			case withdrawn:
+				done(control.Token{}, permit.ErrUnknown)
+			case err != nil:
+				done(control.Token{}, err)
+			default:
+				done(d.spend(k, holder, wanted))
+			}
+		})
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = classify(signer.ErrBusy)
 	}
 	return token, err
+}
+
+func (d *permitDesk) spend(k signerRole, holder trust.PublicKey, wanted wire.TokenWanted) (control.Token, error) {
+	allowed, err := d.book.Spend(holder, wanted, time.Now())
+	if err != nil {
+		return control.Token{}, err
+	}
+	tokens, err := issueTokens(k, []control.TokenRequest{control.TokenRequest(allowed)})
+	if err != nil {
+		return control.Token{}, err
+	}
+	return tokens[0], nil
 }

@@ -35,7 +35,12 @@ type Terms struct {
 	// Spent counts against PerDay on Day.
 	Day   time.Time `json:"day,omitzero"`
 	Spent uint32    `json:"spent"`
+
+	// Withdrawn marks a permit that has ended here, and is kept until the log says so too.
+	Withdrawn bool `json:"withdrawn,omitempty"`
 }
+
+func (t *Terms) heldBy(holder trust.PublicKey) bool { return t.Key == holder && !t.Withdrawn }
 
 // Book is a signer's permits, kept in a file. It is safe for concurrent use.
 type Book struct {
@@ -88,7 +93,7 @@ func (b *Book) List() []Terms {
 func (b *Book) Knows(holder trust.PublicKey) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.ContainsFunc(b.terms, func(t Terms) bool { return t.Key == holder })
+	return slices.ContainsFunc(b.terms, func(t Terms) bool { return t.heldBy(holder) })
 }
 
 // Add records a permit.
@@ -108,14 +113,27 @@ func (b *Book) Add(t Terms) error {
 	})
 }
 
-// Withdraw forgets the permit with a label.
-func (b *Book) Withdraw(label string) error {
-	return b.edit(func(all []Terms) ([]Terms, error) {
+// Withdraw ends the permit with a label, and returns its key. It may be repeated until Forget.
+func (b *Book) Withdraw(label string) (key trust.PublicKey, err error) {
+	err = b.edit(func(all []Terms) ([]Terms, error) {
 		at := slices.IndexFunc(all, func(t Terms) bool { return t.Label == label })
 		if at < 0 {
 			return nil, ErrUnknown
 		}
-		return slices.Delete(all, at, at+1), nil
+		// The expiry is for a version that does not read Withdrawn.
+		key, all[at].Withdrawn, all[at].Expires = all[at].Key, true, time.Time{}
+		return all, nil
+	})
+	return key, err
+}
+
+// Forget drops permits whose withdrawal is in the log.
+func (b *Book) Forget(keys ...trust.PublicKey) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	return b.edit(func(all []Terms) ([]Terms, error) {
+		return slices.DeleteFunc(all, func(t Terms) bool { return slices.Contains(keys, t.Key) }), nil
 	})
 }
 
@@ -131,7 +149,7 @@ type Allowance struct {
 // A token that then fails to be issued stays counted, so a crash never gives more.
 func (b *Book) Spend(holder trust.PublicKey, wanted wire.TokenWanted, now time.Time) (allowed Allowance, err error) {
 	err = b.edit(func(all []Terms) ([]Terms, error) {
-		at := slices.IndexFunc(all, func(t Terms) bool { return t.Key == holder })
+		at := slices.IndexFunc(all, func(t Terms) bool { return t.heldBy(holder) })
 		if at < 0 {
 			return nil, ErrUnknown
 		}

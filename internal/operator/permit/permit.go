@@ -4,8 +4,8 @@
 // A permit is a key, and the signer keeps its limits: a depot, so many machines a
 // day, a longest life for a token, and an expiry. The pipeline dials the signer's
 // permit port, both ends prove their keys, and the only thing that can be asked
-// for is a token. The signer keeps no secret of the permit's, and forgetting a
-// permit ends it at once.
+// for is a token. The signer keeps no secret of the permit's, and withdrawing a
+// permit ends it at once. Its key then goes into the log, which no old disk can undo.
 package permit
 
 import (

@@ -63,6 +63,8 @@ type Signer struct {
 	feed     *feed.Feed
 	client   *client.Client
 	roll     *confirm.Roll
+	// confirmed is set once a quorum has confirmed the head for a permit.
+	confirmed bool
 
 	voting    voting
 	sequences [trust.Sequences]sequence
