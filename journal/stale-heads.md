@@ -50,6 +50,10 @@ A repeated `token create --csv` keeps or replaces each row by its uses and withd
 restored backup lacks their uses, and any signer can withdraw them. So the command confirms first whenever a wanted name has a row.
 It has no `--local`, because it acts on the answer.
 
+A token that the signer does not list is judged from its grant: the log has its uses, its withdrawal and whether its issuer is still a signer.
+Refusing such a run would leave no way to repeat it once the issuer is retired. Replacing every unlisted token would leave two that work for one name.
+For that reason another issuer's withdrawal of lost tokens is not held against them: only that issuer knows which it lost.
+
 `token withdraw` reads no count. An admission does, but an old head can only count too few, and the log checks again.
 
 ## Times in an audit

@@ -94,8 +94,9 @@ With --csv it issues a token for each row, into the CSV file --out. The heading
 row needs a column called name, and may have depot, uses and expires; the flags
 fill what a row leaves empty. Every bad row is named before any token is issued.
 A run is safe to repeat: it keeps the tokens in --out that still work or are
-used up, and replaces those that have expired or were withdrawn. Telling which is
-which needs a quorum of signers; without one it exits with 5 and changes nothing.`,
+used up, and replaces those that have expired, were withdrawn or came from a signer
+since removed. Telling which is which needs a quorum of signers; without one it
+exits with 5 and changes nothing.`,
 		Example: "  meshlock token create --depot leeds --uses 200 --expires 7d > leeds.token\n  meshlock token create --csv tills.csv --out tills-tokens.csv",
 		Args:    noSecretArgument,
 		RunE: a.run(func([]string) error {

@@ -24,10 +24,9 @@ type tokenFile struct {
 
 type tokenRow struct {
 	cells []string
-	// These come from the token itself, since a spreadsheet may rewrite their cells.
-	id      trust.PublicKey
-	uses    uint32
-	expires time.Time
+	// These come from the token itself, since a spreadsheet may rewrite the cells. Only a row of an earlier run has them.
+	control.Grant
+	network trust.Hash
 }
 
 func (r *tokenRow) fits(request control.TokenRequest) bool {
@@ -56,7 +55,8 @@ func (a *app) readTokenFile(path string) (*tokenFile, error) {
 		for i, column := range issuedColumns {
 			cells[i] = row.Get(column)
 		}
-		f.add(&tokenRow{cells, token.Grant.Key, token.Grant.Uses, time.Unix(int64(token.Grant.Expires), 0)})
+		g := &token.Grant
+		f.add(&tokenRow{cells, control.Grant{ID: g.Key, Issuer: g.Issuer, Uses: g.Uses, Expires: g.Expires}, token.Network})
 	}
 	return f, nil
 }
@@ -69,7 +69,7 @@ func (f *tokenFile) find(name string) *tokenRow { return f.byName[trust.FoldName
 
 // put gives a token the row of its name, so that a search by name finds one token.
 func (f *tokenFile) put(t control.Token) {
-	row := tokenRow{[]string{t.Label, t.Depot, strconv.Itoa(int(t.Uses)), t.Expires.Format(time.RFC3339), t.ID.String(), t.Secret}, t.ID, t.Uses, t.Expires}
+	row := tokenRow{cells: []string{t.Label, t.Depot, strconv.Itoa(int(t.Uses)), t.Expires.Format(time.RFC3339), t.ID.String(), t.Secret}}
 	if earlier := f.find(t.Label); earlier != nil {
 		*earlier = row
 	} else {

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/sheet"
 	"meshlock/internal/operator/terminal"
@@ -23,7 +23,7 @@ type sheetResult struct {
 	// Earlier counts the rows that an earlier run had done.
 	Earlier int `json:"issued_earlier"`
 	Issued  int `json:"issued"`
-	// Replaced counts the rows to issue whose earlier token has expired or was withdrawn.
+	// Replaced counts the rows to issue whose earlier token no longer works.
 	Replaced int    `json:"replaced"`
 	Out      string `json:"out,omitempty"`
 }
@@ -109,7 +109,7 @@ func tokenRequestOf(row sheet.Row, labelColumn string, request control.TokenRequ
 // stillMissing returns the requests that have no token yet, or one that ended before
 // all its machines had joined, and counts the latter.
 func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missing []control.TokenRequest, replaced int, err error) {
-	listed, err := a.earlierTokens(wanted, out)
+	fates, err := a.earlierTokens(wanted, out)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -120,13 +120,13 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 			missing = append(missing, request)
 			continue
 		}
-		switch t, known := listed[earlier.id]; {
-		case known && t.Used >= t.Uses:
+		switch t := fates[earlier.ID]; {
+		case t.Used >= t.Uses:
 			usedUp++
-		case known && t.State != control.TokenValid:
+		case t.State != control.TokenValid:
 			missing, replaced = append(missing, request), replaced+1
 			continue
-		case !known:
+		case t.unlisted:
 			unlisted++
 		}
 		if !earlier.fits(request) {
@@ -135,21 +135,27 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 		}
 	}
 	if replaced > 0 {
-		a.note("Replacing %s that had expired or been withdrawn.", terminal.Count(replaced, "token"))
+		a.note("Replacing %s that had expired, been withdrawn or ended with a removed signer.", terminal.Count(replaced, "token"))
 	}
 	if usedUp > 0 {
 		a.note("Keeping %s that machines have used up; delete a row of %s to get another.", terminal.Count(usedUp, "token"), out.path)
 	}
 	if unlisted > 0 {
-		a.note("This signer has no record of %s in %s, so it checked only the expiry.", terminal.Count(unlisted, "token"), out.path)
+		a.note("This signer has no record of %s in %s, so it went by the log and the expiry.", terminal.Count(unlisted, "token"), out.path)
 	}
 	return missing, replaced, nil
+}
+
+// A fate is what became of a token.
+type fate struct {
+	control.Token
+	unlisted bool
 }
 
 // earlierTokens says what became of the tokens that wanted names already have. An old
 // head lacks uses and withdrawals, even of the signer's own tokens, so a quorum confirms
 // it first. If no name has a token, nothing is asked.
-func (a *app) earlierTokens(wanted []control.TokenRequest, out *tokenFile) (map[trust.PublicKey]control.Token, error) {
+func (a *app) earlierTokens(wanted []control.TokenRequest, out *tokenFile) (map[trust.PublicKey]fate, error) {
 	var rows []*tokenRow
 	for _, request := range wanted {
 		if row := out.find(request.Label); row != nil {
@@ -166,31 +172,37 @@ func (a *app) earlierTokens(wanted []control.TokenRequest, out *tokenFile) (map[
 	if err != nil {
 		return nil, err
 	}
-	listed := make(map[trust.PublicKey]control.Token, len(tokens))
+	fates := make(map[trust.PublicKey]fate, len(tokens))
 	for _, t := range tokens {
-		listed[t.ID] = t
+		fates[t.ID] = fate{Token: t}
 	}
-	return listed, a.addExpired(listed, rows)
+	rows = slices.DeleteFunc(rows, func(row *tokenRow) bool { _, listed := fates[row.ID]; return listed })
+	return fates, a.addUnlisted(fates, rows, out.path)
 }
 
-// addExpired asks the log about the expired tokens that this signer does not list.
-func (a *app) addExpired(listed map[trust.PublicKey]control.Token, rows []*tokenRow) error {
-	var ids []trust.PublicKey
-	for _, row := range rows {
-		if _, known := listed[row.id]; !known && time.Now().After(row.expires) {
-			ids, listed[row.id] = append(ids, row.id), control.Token{Uses: row.uses, State: control.TokenExpired}
+// addUnlisted asks about the tokens that this signer does not list.
+func (a *app) addUnlisted(fates map[trust.PublicKey]fate, rows []*tokenRow, path string) error {
+	status, err := call(a, a.signer(), control.StatusRoute, control.None{})
+	if err != nil {
+		return err
+	}
+	grants := make([]control.Grant, len(rows))
+	for i, row := range rows {
+		if grants[i] = row.Grant; row.network != status.Network {
+			return invalid("%s holds a token for %q that is another network's", path, row.cells[0]).
+				WithHint("meshlock does not overwrite it; choose another --out")
 		}
 	}
-	if len(ids) == 0 {
-		return nil
+	for batch := range slices.Chunk(grants, trust.MaxItems) {
+		tokens, err := call(a, a.signer(), control.TokenJudgeRoute, batch)
+		if err != nil {
+			return a.blameVersion(err, home.Signer, "check tokens that it does not list")
+		}
+		for _, t := range tokens {
+			fates[t.ID] = fate{t, true}
+		}
 	}
-	uses, err := call(a, a.signer(), control.TokenUsesRoute, ids)
-	for i := range min(len(ids), len(uses)) {
-		t := listed[ids[i]]
-		t.Used = uses[i]
-		listed[ids[i]] = t
-	}
-	return err
+	return nil
 }
 
 // issueAll replaces the output after each batch. A crash in between loses that

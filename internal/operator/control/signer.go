@@ -11,11 +11,11 @@ import (
 var (
 	TokensRoute    = Route[[]TokenRequest, []Token]{Path: "/v1/tokens/issue"}
 	TokenListRoute = Route[None, []Token]{Path: "/v1/tokens/list"}
-	// TokenUsesRoute counts the machines that each token has admitted, whoever issued it.
-	TokenUsesRoute = Route[[]trust.PublicKey, []uint32]{Path: "/v1/tokens/uses"}
-	WithdrawRoute  = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}
-	AdmitRoute     = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
-	RevouchRoute   = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
+	// TokenJudgeRoute says what became of each token, whoever issued it.
+	TokenJudgeRoute = Route[[]Grant, []Token]{Path: "/v1/tokens/judge"}
+	WithdrawRoute   = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}
+	AdmitRoute      = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
+	RevouchRoute    = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
 	// RevokeRoute spends the signer's budget, and fails with NeedsApprovals if that is too small.
 	RevokeRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revoke"}
 
@@ -63,6 +63,15 @@ type Token struct {
 	Used    uint32    `json:"used"`
 	Expires time.Time `json:"expires"`
 	State   string    `json:"state"`
+}
+
+// Grant is as much of a token as it takes to judge it. It is no secret.
+type Grant struct {
+	ID     trust.PublicKey `json:"id"`
+	Issuer trust.SignerID  `json:"issuer"`
+	Uses   uint32          `json:"uses"`
+	// Expires is in Unix seconds.
+	Expires uint64 `json:"expires"`
 }
 
 // Withdrawal names tokens to stop.

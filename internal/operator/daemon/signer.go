@@ -39,7 +39,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		proposalRoutes(server, s)
 		handle(server, s, control.TokensRoute, issueTokens)
 		handle(server, s, control.TokenListRoute, listTokens)
-		handle(server, s, control.TokenUsesRoute, countUses)
+		handle(server, s, control.TokenJudgeRoute, judgeTokens)
 		handleLater(server, s, control.AdmitRoute, admit)
 		handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {
 			if len(w.Labels) > 0 {
@@ -148,22 +148,26 @@ var tokenStates = map[trust.Refusal]string{
 	trust.ErrTokenWithdrawn: control.TokenWithdrawn,
 }
 
-func countUses(k signerRole, ids []trust.PublicKey) ([]uint32, error) {
-	uses := make([]uint32, len(ids))
-	for i, id := range ids {
-		uses[i] = k.role.Ledger().Directory().Token(id).Uses
+func judgeTokens(k signerRole, asked []control.Grant) ([]control.Token, error) {
+	grants := make([]trust.Grant, len(asked))
+	for i, g := range asked {
+		grants[i] = trust.Grant{Key: g.ID, Issuer: g.Issuer, Uses: g.Uses, Expires: g.Expires}
 	}
-	return uses, nil
+	return describeTokens(k.role.JudgeTokens(grants)), nil
 }
 
 func listTokens(k signerRole, _ control.None) ([]control.Token, error) {
+	return describeTokens(k.role.Tokens()), nil
+}
+
+func describeTokens(list []signer.TokenInfo) []control.Token {
 	tokens := []control.Token{}
-	for _, t := range k.role.Tokens() {
+	for _, t := range list {
 		state, known := tokenStates[t.Refusal]
 		if !known {
 			state = control.TokenWithdrawn // with its signer
 		}
 		tokens = append(tokens, control.Token{ID: t.Key, Label: t.Label, Depot: t.Depot, Uses: t.Uses, Used: t.Used, Expires: t.Expires.UTC(), State: state})
 	}
-	return tokens, nil
+	return tokens
 }

@@ -163,7 +163,7 @@ func (s *Signer) checkGrant(grant *trust.Grant) error {
 	return nil
 }
 
-// TokenInfo describes a token that this signer issued.
+// TokenInfo describes a token.
 type TokenInfo struct {
 	Key          trust.PublicKey
 	Label, Depot string
@@ -179,22 +179,43 @@ func (s *Signer) Tokens() []TokenInfo {
 	var list []TokenInfo
 	now, swept := s.env.Now(), s.sweeps()
 	for key, t := range s.tokens {
-		use := s.ledger.Directory().Token(key)
-		info := TokenInfo{Key: key, Label: t.label, Depot: t.grant.Depot, Uses: t.grant.Uses, Used: use.Uses, Expires: expiry(&t.grant)}
-		switch {
-		case now.Sub(info.Expires) > listedFor, t.isMark():
-			continue
-		case s.withdrawnAmid(swept, key):
-			info.Refusal = trust.ErrTokenWithdrawn
-		case info.Used >= info.Uses:
-			info.Refusal = trust.ErrTokenUsedUp
-		case now.After(info.Expires):
-			info.Refusal = trust.ErrTokenExpired
+		if !t.isMark() && now.Sub(expiry(&t.grant)) <= listedFor {
+			info := s.describe(&t.grant, s.withdrawnAmid(swept, key), now)
+			info.Label = t.label
+			list = append(list, info)
 		}
-		list = append(list, info)
 	}
 	slices.SortFunc(list, func(a, b TokenInfo) int { return cmp.Or(a.Expires.Compare(b.Expires), compareKeys(a.Key, b.Key)) })
 	return list
+}
+
+// JudgeTokens says what became of tokens of this network, listed or not, whoever issued
+// them. Of another signer's it knows only what the log says.
+func (s *Signer) JudgeTokens(grants []trust.Grant) []TokenInfo {
+	list := make([]TokenInfo, len(grants))
+	now, swept, authority := s.env.Now(), s.sweeps(), s.state().Authority()
+	own, isSigner := authority.Find(s.cfg.Signing.Public())
+	for i := range grants {
+		grant := &grants[i]
+		withdrawn := s.withdrawnByKey(grant.Key) || isSigner && grant.Issuer == own && s.withdrawnAmid(swept, grant.Key)
+		if list[i] = s.describe(grant, withdrawn, now); list[i].Refusal == 0 && authority.Active(grant.Issuer) == nil {
+			list[i].Refusal = trust.ErrNotSigner
+		}
+	}
+	return list
+}
+
+func (s *Signer) describe(grant *trust.Grant, withdrawn bool, now time.Time) TokenInfo {
+	info := TokenInfo{Key: grant.Key, Depot: grant.Depot, Uses: grant.Uses, Used: s.ledger.Directory().Token(grant.Key).Uses, Expires: expiry(grant)}
+	switch {
+	case withdrawn:
+		info.Refusal = trust.ErrTokenWithdrawn
+	case info.Used >= info.Uses:
+		info.Refusal = trust.ErrTokenUsedUp
+	case now.After(info.Expires):
+		info.Refusal = trust.ErrTokenExpired
+	}
+	return info
 }
 
 func compareKeys(a, b trust.PublicKey) int { return bytes.Compare(a[:], b[:]) }
