@@ -161,6 +161,16 @@ func TestRunbooks(t *testing.T) {
 	t.Parallel()
 	type trial struct{ before, after func(*reader) }
 	trials := map[string]trial{
+		"A leaked token or permit": {
+			before: func(r *reader) {
+				r.shell(r.host("alice"), "meshlock token create --depot leeds --uses 5 --label imaging > leaked.token")
+				r.shell(r.host("till1"), "meshlock join --name till1 --token-file leaked.token")
+			},
+			after: func(r *reader) {
+				r.shell(r.host("alice"), "meshlock list --state revoked | grep till1")
+				r.requireWorking()
+			},
+		},
 		"A stolen machine": {after: func(r *reader) {
 			if status := r.status("web1"); status.Machines != 1 {
 				r.t.Errorf("web1 still trusts %d machines", status.Machines)

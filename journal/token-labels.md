@@ -32,6 +32,19 @@ that down as a caveat. The independent check rightly called it a fault.
 A disk that finds a mark in the log that it has no record of takes its tokens with that label for withdrawn. It writes that down before it issues another.
 `--lost` knows no label, so it falls back on the first option.
 
+## Finding a token's machines
+
+An admission names its token, but a credential does not.
+
+| Option | Against |
+|---|---|
+| The token in the credential | A new signed format, which every peer would carry. |
+| An index by token in the ledger | Existing stores would need it built, and an older version would leave gaps in it. |
+| Scan the log | The cost grows with the log, and most of it is rotations. |
+| **Read the block at each machine's height of admission** | The cost grows with the fleet. It is paid off the signer's goroutine. |
+
+A label is looked up in all of the signer's records. `token list` hides those that expired over 30 days ago, and a permit lives longer than that.
+
 ## What is left
 
 Records that an older version made again look like tokens without a label, and `token list` shows them as valid.

@@ -71,5 +71,9 @@ func (a *app) blameVersion(err error, role home.Role, cannot string) error {
 	if status, failure := call(a, a.client(role), control.StatusRoute, control.None{}); failure != nil || status.Role != string(role) {
 		return err
 	}
-	return control.Errorf(control.Unavailable, "this %s runs an older version, which cannot %s", role, cannot).WithHint("restart it, and repeat the command")
+	return olderVersion(string(role), cannot)
+}
+
+func olderVersion(node, cannot string) error {
+	return control.Errorf(control.Unavailable, "this %s runs an older version, which cannot %s", node, cannot).WithHint("restart it, and repeat the command")
 }

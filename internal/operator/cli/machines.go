@@ -10,9 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/sheet"
+	"meshlock/internal/operator/terminal"
 )
 
 func init() { register(groupAnswers, (*app).listCommand, (*app).showCommand, (*app).whyCommand) }
@@ -20,19 +22,29 @@ func init() { register(groupAnswers, (*app).listCommand, (*app).showCommand, (*a
 func (a *app) listCommand() *cobra.Command {
 	var q control.Query
 	var asCSV bool
-	cmd := &cobra.Command{
+	var token, tokenFile string
+	var cmd *cobra.Command
+	cmd = &cobra.Command{
 		Use:     "list",
 		Aliases: []string{"ls", "machines"},
-		Short:   "List machines by name, depot, key, signer or state (on a signer or replica)",
-		Example: "  meshlock list --depot leeds\n  meshlock list --name 'till-*' --csv > tills.csv\n  meshlock list --state cut-off",
+		Short:   "List machines by name, depot, key, signer, token or state (on a signer or replica)",
+		Example: "  meshlock list --depot leeds\n  meshlock list --name 'till-*' --csv > tills.csv\n  meshlock list --state cut-off\n  meshlock list --token imaging --csv > suspects.csv",
 		Args:    cobra.NoArgs,
-		RunE: a.run(func([]string) error {
+		RunE: a.run(func([]string) (err error) {
 			q.Name, q.Depot = composed(q.Name), composed(q.Depot)
 			if err := a.requireCurrent(a.ledger()); err != nil {
 				return err
 			}
+			// An empty one is an error, or a script's unset variable would list the whole fleet for revoking.
+			if cmd.Flags().Changed("token") || cmd.Flags().Changed("token-file") {
+				if q.Tokens, err = a.tokensMeant(token, tokenFile); err != nil {
+					return err
+				}
+			}
 			machines, err := call(a, a.ledger(), control.MachinesRoute, q)
-			if err != nil {
+			if err != nil && strings.Contains(err.Error(), `unknown field "tokens"`) {
+				return olderVersion("node", "list machines by token")
+			} else if err != nil {
 				return err
 			}
 			if asCSV && !a.json {
@@ -53,8 +65,40 @@ func (a *app) listCommand() *cobra.Command {
 	flags.StringVar(&q.Key, "key", "", "an identity or node key, or its first digits")
 	flags.StringVar(&q.Signer, "signer", "", "the signer that vouched for them")
 	flags.StringVar(&q.State, "state", "", "trusted, cut-off, blocked, revoked, left or any (default: all that are in the roster)")
+	flags.StringVar(&token, "token", "", "the `ID` of the token that admitted them; on its issuer, also its label or the start of its ID")
+	flags.StringVar(&tokenFile, "token-file", "", "the `file` that holds that token")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
+	cmd.MarkFlagsMutuallyExclusive("token", "token-file")
 	return a.withLocal(cmd)
+}
+
+// tokensMeant returns at least one ID. Its errors do not quote name, which may be a token given by mistake.
+func (a *app) tokensMeant(name, file string) ([]trust.PublicKey, error) {
+	var id trust.PublicKey
+	switch {
+	case file != "":
+		token, err := a.readToken(file)
+		if err != nil {
+			return nil, err
+		}
+		return []trust.PublicKey{token.Grant.Key}, nil
+	case name == "":
+		return nil, invalid("give a token's ID or label to --token, or a file to --token-file")
+	case id.UnmarshalText([]byte(name)) == nil:
+		return []trust.PublicKey{id}, nil
+	}
+	const elsewhere = "only a token's issuer knows its label; any signer or replica takes its whole ID, or --token-file"
+	ids, err := call(a, a.ledger(), control.TokenFindRoute, name)
+	switch err = a.blameVersion(err, home.Signer, "list machines by token"); {
+	case control.Is(err, control.Invalid):
+		return nil, invalid("--token is not a whole ID, and this is not a signer").WithHint(elsewhere)
+	case err != nil:
+		return nil, err
+	case len(ids) == 0:
+		return nil, control.Errorf(control.NotFound, "--token is not the ID or label of a token that this signer has a record of").WithHint(elsewhere)
+	}
+	a.note("That is %s in this signer's records. Any whose record it has lost are left out.", terminal.Count(len(ids), "token"))
+	return ids, nil
 }
 
 func (a *app) printMachines(machines []control.Machine) {

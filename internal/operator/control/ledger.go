@@ -34,6 +34,8 @@ type Query struct {
 	Key    string `json:"key,omitempty"`
 	Signer string `json:"signer,omitempty"`
 	State  string `json:"state,omitempty"`
+	// Tokens are IDs, of which one must have admitted the machine.
+	Tokens []trust.PublicKey `json:"tokens,omitempty"`
 }
 
 // The states of a Machine.

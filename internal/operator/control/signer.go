@@ -11,6 +11,8 @@ import (
 var (
 	TokensRoute    = Route[[]TokenRequest, []Token]{Path: "/v1/tokens/issue"}
 	TokenListRoute = Route[None, []Token]{Path: "/v1/tokens/list"}
+	// TokenFindRoute takes a label or the start of an ID, and finds even tokens too old to be listed.
+	TokenFindRoute = Route[string, []trust.PublicKey]{Path: "/v1/tokens/find"}
 	// TokenJudgeRoute says what became of each token, whoever issued it.
 	TokenJudgeRoute = Route[[]Grant, []Token]{Path: "/v1/tokens/judge"}
 	WithdrawRoute   = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}

@@ -39,6 +39,9 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		proposalRoutes(server, s)
 		handle(server, s, control.TokensRoute, issueTokens)
 		handle(server, s, control.TokenListRoute, listTokens)
+		handle(server, s, control.TokenFindRoute, func(k signerRole, name string) ([]trust.PublicKey, error) {
+			return k.role.FindTokens(name), nil
+		})
 		handle(server, s, control.TokenJudgeRoute, judgeTokens)
 		handleLater(server, s, control.AdmitRoute, admit)
 		handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {

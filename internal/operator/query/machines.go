@@ -28,6 +28,9 @@ func (v View) Machines(q control.Query) (Answer[control.Machines], error) {
 	search := v.Ledger.Search(filter)
 	return func() (control.Machines, error) {
 		found, err := search()
+		if err == nil && len(q.Tokens) > 0 {
+			found, err = v.Ledger.AdmittedBy(q.Tokens, found)
+		}
 		machines := make(control.Machines, 0, len(found))
 		for _, m := range found {
 			if described := v.Describe(m); q.State == "" || q.State == control.StateAny || q.State == described.State {

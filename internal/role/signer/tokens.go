@@ -9,7 +9,10 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 )
@@ -187,6 +190,17 @@ func (s *Signer) Tokens() []TokenInfo {
 	}
 	slices.SortFunc(list, func(a, b TokenInfo) int { return cmp.Or(a.Expires.Compare(b.Expires), compareKeys(a.Key, b.Key)) })
 	return list
+}
+
+// FindTokens returns, in no order, the signer's tokens that have a label or a start of their key, however old they are.
+func (s *Signer) FindTokens(name string) (keys []trust.PublicKey) {
+	label := norm.NFC.String(name)
+	for key, t := range s.tokens {
+		if !t.isMark() && (label != "" && norm.NFC.String(t.label) == label || proposal.NamesKey(name, key)) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // JudgeTokens says what became of tokens of this network, listed or not, whoever issued

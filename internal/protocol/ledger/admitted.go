@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"runtime"
+	"slices"
+
+	"meshlock/internal/core/parallel"
+	"meshlock/internal/core/trust"
+)
+
+// AdmittedBy keeps those of some machines that one of the tokens admitted. It reads
+// only the blocks that admitted them, so any goroutine may call it.
+func (l *Ledger) AdmittedBy(tokens []trust.PublicKey, machines []Machine) ([]Machine, error) {
+	wanted := make(map[trust.PublicKey]bool, len(tokens))
+	for _, token := range tokens {
+		wanted[token] = token != trust.PublicKey{} // which stands for an admission by hand
+	}
+	heights := make([]uint64, len(machines))
+	for i, m := range machines {
+		heights[i] = m.Admitted
+	}
+	slices.Sort(heights)
+	heights = slices.Compact(heights)
+	found := make([][]trust.PublicKey, len(heights))
+	err := parallel.Each(len(heights), runtime.GOMAXPROCS(0)/coreShare, func(i int) (err error) {
+		found[i], err = l.admittedAt(heights[i], wanted)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	admitted := map[trust.PublicKey]bool{} // no identity is admitted twice
+	for _, identity := range slices.Concat(found...) {
+		admitted[identity] = true
+	}
+	return slices.DeleteFunc(machines, func(m Machine) bool { return !admitted[m.Identity] }), nil
+}
+
+func (l *Ledger) admittedAt(height uint64, tokens map[trust.PublicKey]bool) (identities []trust.PublicKey, _ error) {
+	block, err := l.Block(height)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := block.Entries()
+	if err != nil {
+		return nil, damaged("%v", err)
+	}
+	for i := range entries {
+		e := &entries[i]
+		for item := range e.Update.Admissions {
+			if a := &e.Update.Admissions[item]; tokens[a.Token] && e.Outcomes[item].Refusal == 0 {
+				identities = append(identities, a.Identity)
+			}
+		}
+	}
+	return identities, nil
+}
