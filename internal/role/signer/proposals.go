@@ -319,12 +319,16 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 	if len(p.Approvals) == 0 {
 		return
 	}
-	verify := s.verifyCounted
-	if len(p.Approvals) >= s.state().Authority().Approvals() {
-		verify = s.verify // its sender is submitting it
+	merged, known, err := s.verify(p)
+	if err != nil {
+		return
 	}
-	merged, known, err := verify(p)
-	if err != nil || len(merged.Approvals) == 0 || s.settled(merged) {
+	// A sender that has all the approvals is submitting it.
+	complete := len(p.Approvals) >= merged.Authority().Approvals() && merged.Missing() == 0
+	if !complete && (known == nil || known.Missing() > 0) {
+		s.discount(merged)
+	}
+	if len(merged.Approvals) == 0 || s.settled(merged) {
 		return
 	}
 	if known == nil || len(merged.Approvals) > len(known.Approvals) {

@@ -3,6 +3,7 @@ package signer
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
@@ -99,7 +100,7 @@ func (s *Signer) keepRetractions(list *wire.Retractions, write func(*kv.Batch) e
 	return s.discountHeld()
 }
 
-// discountHeld applies the lists to the held proposals, durably, and forgets those that nobody approves any more.
+// discountHeld applies the lists to the held proposals, and forgets those that nobody approves any more.
 func (s *Signer) discountHeld() error {
 	changed := false
 	for _, h := range slices.Clone(s.proposals) {
@@ -115,6 +116,30 @@ func (s *Signer) discountHeld() error {
 	if !changed {
 		return nil
 	}
+	return s.syncRetractions()
+}
+
+// retractionSyncGap keeps a stolen signer, which can approve and retract without
+// end, from holding up votes with synced writes.
+const retractionSyncGap = time.Second
+
+// A syncPace spaces out synced writes.
+type syncPace struct{ resting, owed bool }
+
+// syncRetractions makes earlier writes durable at once, or at the end of the gap.
+// What a crash loses in between comes again with the next link.
+func (s *Signer) syncRetractions() error {
+	if s.retractionSync.resting {
+		s.retractionSync.owed = true
+		return nil
+	}
+	s.retractionSync.resting = true
+	s.env.After(retractionSyncGap, func() {
+		owed := s.retractionSync.owed
+		if s.retractionSync = (syncPace{}); owed {
+			_ = s.syncRetractions() // a failure ends the signer
+		}
+	})
 	return s.write(new(kv.Batch))
 }
 

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -125,5 +128,52 @@ func TestASignerThatNeverHeldAProposalHearsOfItsRetraction(t *testing.T) {
 	c.world.Run(time.Second)
 	if missing := c.approve(file, 3).Missing(); missing != 1 {
 		t.Fatalf("%d approvals are missing", missing)
+	}
+}
+
+func TestPaddingDoesNotBringARetractedApprovalBack(t *testing.T) {
+	c := newCluster(t, 5, threeApprove)
+	file := c.propose(0, retire("signer-2")).must()
+	c.awaitApprovals(2, 1)
+	c.check(c.signers[0].Discard(file))
+	c.awaitApprovals(2, 0)
+	file.Approvals = append(file.Approvals, proposal.Approval{Signer: 98}, proposal.Approval{Signer: 99})
+	c.signers[2].ask(c.mailFrom(3, &wire.Proposed{Proposal: *file}))
+	if len(c.signers[2].Proposals()) != 0 {
+		t.Error("the approval counts again")
+	}
+	c.check(c.signers[2].mayVouch())
+}
+
+// Votes wait for the disk too, so a stolen signer must not be able to keep it busy.
+func TestAFloodOfRetractionsCostsFewSyncs(t *testing.T) {
+	c := newCluster(t, 4)
+	s, thief, syncs := c.signers[0], c.net.Signers[3], 0
+	p := trusttest.Must(s.Draft(setRest(7)))
+	c.check(p.Approve(thief.Signing))
+	s.db.SetFault(func(op kv.Op) error {
+		if op == kv.OpSync {
+			syncs++
+		}
+		return nil
+	})
+	send := func(version uint64, proposals ...trust.Hash) {
+		list := &wire.Retractions{Signer: 3, Version: version, Proposals: proposals}
+		list.Signature = thief.Sealing.Sign(list.Statement(c.net.ID))
+		s.ask(c.mailFrom(3, list))
+	}
+	for i := range uint64(200) {
+		send(2*i + 1)
+		s.ask(c.mailFrom(3, &wire.Proposed{Proposal: *p}))
+		c.awaitApprovals(0, 1)
+		send(2*i+2, digestOf(p))
+	}
+	if c.world.Run(2 * time.Second); syncs > 5 {
+		t.Errorf("%d syncs", syncs)
+	}
+	c.stopReplicas()
+	s.node.Restart()
+	if !s.retracted(3, digestOf(p)) || s.retractions[3].Version != 400 {
+		t.Error("a restart forgot the last retraction")
 	}
 }

@@ -74,8 +74,9 @@ type Signer struct {
 	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
 	concluded []*held
 	// retractions holds each signer's latest list.
-	retractions map[trust.SignerID]*wire.Retractions
-	drains      []*drain
+	retractions    map[trust.SignerID]*wire.Retractions
+	retractionSync syncPace
+	drains         []*drain
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
 	inheriting  bool // a pass over the notices is posted
