@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -113,9 +115,13 @@ func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patie
 
 // firstPoll waits for a turn to poll, up to --timeout.
 func (a *app) firstPoll(client *control.Client, height uint64) (time.Time, error) {
-	for started := time.Now(); ; {
-		asked, err := call(a, client, control.PollRoute, height)
-		if !control.IsFleetBusy(err) || time.Since(started) > a.timeout {
+	ctx, cancel := context.WithTimeout(a.ctx, a.timeout)
+	defer cancel()
+	for {
+		switch asked, err := control.PollRoute.Call(ctx, client, height); {
+		case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded): // the node holds a call while it waits for a turn
+			return time.Time{}, control.FleetBusy()
+		case !control.IsFleetBusy(err):
 			return asked, err
 		}
 	}
