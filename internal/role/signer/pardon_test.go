@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/ledger"
@@ -188,4 +189,40 @@ func TestASignerThatInsistsOnAPardonedRevocationIsNotWedged(t *testing.T) {
 		t.Fatal("the replicas did not hold the revocation back")
 	}
 	next.must()
+}
+
+// The leader cannot withdraw a block that signers are locked on, and must not stall over it.
+func TestAPardonAtEachStepOfSealingStallsNothing(t *testing.T) {
+	for _, step := range []sealing.Step{sealing.StepPrepare, sealing.StepCommit} {
+		for reached := range 5 {
+			t.Run(fmt.Sprint("step ", step, "/", reached, " signers"), func(t *testing.T) {
+				c := newCluster(t, 4)
+				targets := c.enrol(0, 3)
+				c.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+					switch m := m.(type) {
+					case *wire.SealRequest:
+						return m.Step != step || slices.ContainsFunc(c.signers[:reached], func(s *testSigner) bool { return s.node == to })
+					case *wire.SealReply:
+						return m.Step != step
+					}
+					return true
+				}
+				c.revoke(0, targets[0])
+				c.await("the notice", func() bool { return c.signers[1].Notices().Len() == 1 })
+				behind, beside := c.revoke(0, targets[1]), c.revoke(3, targets[2])
+				c.submit(2, c.approve(c.propose(1, Draft{Pardon: targets[:1]}).must(), 2)).must()
+				c.world.Run(time.Second)
+				c.world.Intercept = nil
+				start := c.world.Elapsed()
+				behind.must()
+				beside.must()
+				if took := c.world.Elapsed() - start; took >= NoticeDelay {
+					t.Errorf("the other revocations took %v", took)
+				}
+				if step == sealing.StepPrepare {
+					c.check(c.gate(targets[0]))
+				}
+			})
+		}
+	}
 }
