@@ -13,8 +13,11 @@ import (
 
 // doubt asks about keeping what a text leads to, if signer 0 were removed as stolen.
 func (f *fleet) doubt(text string, cutOff uint64) string {
-	m := trusttest.Must(f.Resolve([]string{text}))[0].Machine
-	q := control.Choices{Machines: []control.Choice{{Text: text, Identity: m.Identity}}, Stolen: f.State.Authority().Signers[0].Name, CutOff: cutOff}
+	return f.doubtOf(text, trusttest.Must(f.Resolve([]string{text}))[0].Machine.Identity, cutOff)
+}
+
+func (f *fleet) doubtOf(text string, identity trust.PublicKey, cutOff uint64) string {
+	q := control.Choices{Machines: []control.Choice{{Text: text, Identity: identity}}, Stolen: f.State.Authority().Signers[0].Name, CutOff: cutOff}
 	return trusttest.Must(trusttest.Must(f.view().Doubts(q))())[0]
 }
 
@@ -83,8 +86,9 @@ func TestACopiedKeyStandsInForNoMachine(t *testing.T) {
 		t.Errorf("an identity that another machine took for its node key gave %+v", got.Machine)
 	}
 	f.commit(t, f.Revoke(0, genuine))
-	f.admitWithNodeKey(t, "other", genuine.Application.NodeKey)
-	if got := f.doubt(genuine.Application.NodeKey.String(), 1); !strings.Contains(got, "node key") {
+	other := f.admitWithNodeKey(t, "other", genuine.Application.NodeKey)
+	f.requireAmbiguous(t, genuine.Application.NodeKey.String(), genuine, other)
+	if got := f.doubtOf(genuine.Application.NodeKey.String(), other.Identity.Public(), 1); !strings.Contains(got, "node key") {
 		t.Errorf("a copied node key: %q", got)
 	}
 }

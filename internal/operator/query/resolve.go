@@ -62,8 +62,12 @@ func (v View) resolutions(searches []search) []control.Resolution {
 		case 1:
 			resolutions[i].Machine = new(describe(s.found[0]))
 		default:
-			resolutions[i].Problem = fmt.Sprintf("%q could be %s (identity %s) or %s (identity %s); give the whole identity",
-				s.text, s.found[0].Name, s.found[0].Identity, s.found[1].Name, s.found[1].Identity)
+			others := ""
+			if more := len(s.found) - 2; more > 0 {
+				others = fmt.Sprintf(" or %d more", more)
+			}
+			resolutions[i].Problem = fmt.Sprintf("%q could be %s (identity %s) or %s (identity %s)%s; give the whole identity",
+				s.text, s.found[0].Name, s.found[0].Identity, s.found[1].Name, s.found[1].Identity, others)
 		}
 	}
 	return resolutions
@@ -71,21 +75,30 @@ func (v View) resolutions(searches []search) []control.Resolution {
 
 // lookUp uses the ledger's indexes, and reports whether that settles the search.
 func (v View) lookUp(s *search) (settled bool, err error) {
-	if key, whole := parseKey(s.text); whole {
-		if m, err := v.Ledger.ByKey(key); err != nil || m.Credential != nil {
-			s.add(m)
-			return true, err // a key that exists outranks a machine that took it for a name
-		}
+	var holders []ledger.Machine
+	key, whole := parseKey(s.text)
+	if whole {
+		holders, err = v.Ledger.ByKey(key)
+	} else if isKeyPrefix(s.text) {
+		holders, err = v.Ledger.ByOldKey(strings.ToLower(s.text))
+	}
+	for _, m := range holders {
+		s.add(m)
+	}
+	// A whole key is too long for a name in hexadecimal, but not in base64.
+	if err != nil || whole && len(s.text) > trust.MaxName {
+		return true, err
 	}
 	directory := v.Ledger.Directory()
-	s.add(ledger.Machine{Credential: directory.ByName(s.text)})
-	s.named = len(s.found) > 0
+	named := directory.ByName(s.text)
+	s.add(ledger.Machine{Credential: named})
+	s.named = named != nil
 	if address, err := netip.ParseAddr(s.text); err == nil {
 		if slot, ok := trust.SlotOf(address); ok {
 			s.add(ledger.Machine{Credential: directory.Slot(slot)})
 		}
 	}
-	return len(s.found) > 0 && !isKeyPrefix(s.text), nil
+	return len(s.found) > 0 && !whole && !isKeyPrefix(s.text), nil
 }
 
 // scan returns a pass over every machine, for the starts of keys and the names of those that have gone.

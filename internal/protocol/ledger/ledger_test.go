@@ -326,3 +326,28 @@ func TestC22OneQueryFindsAMachineByWhateverIsKnown(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldKeysRowFromAnOlderStoreIsStillFound(t *testing.T) {
+	n := trusttest.New(1, 4)
+	db := kv.NewMemory()
+	l := trusttest.Must(Open(db, n.Genesis, n.Verifier))
+	commit := func(u trust.Update) {
+		applied := n.Commit(u)
+		if err := l.Append(n.State, []trust.Applied{applied}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m := n.NewMachine("north")
+	commit(n.Admit(0, m))
+	old := n.Credential(m)
+	commit(n.Rotate(m))
+	var w writer
+	w.batch.Delete(oldKeyRow(old))
+	w.put(oldKeyRows.key(old.NodeKey[:]...), &old.Identity)
+	if err := db.Write(&w.batch); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := l.ByKey(old.NodeKey); err != nil || len(got) != 1 || got[0].Identity != old.Identity {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

@@ -1,12 +1,15 @@
 package ledger
 
 import (
+	"encoding/hex"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
 )
 
 // A Machine is one that was ever admitted, with its latest credential.
@@ -67,15 +70,18 @@ func (f *Filter) matcher() func(Machine) bool {
 // Search does the part of a search that needs the appending goroutine, which is quick at any
 // size. Any goroutine may call the result, and gets the machines as they were at this head:
 // the current ones that match, by slot, and then the former ones, the latest to go first.
+// The holders of a key are in no such order.
 func (l *Ledger) Search(f Filter) func() ([]Machine, error) {
 	head, matches := l.State(), f.matcher()
 	if f.Key != [32]byte{} {
-		m, err := l.ByKey(f.Key)
-		return func() ([]Machine, error) {
-			if m.Credential == nil || !matches(m) {
-				return nil, err
+		holders, err := l.ByKey(f.Key)
+		return func() (found []Machine, _ error) {
+			for _, m := range holders {
+				if matches(m) {
+					found = append(found, m)
+				}
 			}
-			return []Machine{m}, err
+			return found, err
 		}
 	}
 	candidates := l.candidates(f.Name)
@@ -134,17 +140,49 @@ func (l *Ledger) Machine(identity trust.PublicKey) (Machine, error) {
 	return m, nil
 }
 
-// ByKey is Machine for an identity key, or for any node key that the machine has had.
-// An identity comes first, since a machine can give any bytes as its node key.
-func (l *Ledger) ByKey(key [32]byte) (Machine, error) {
-	identity := trust.PublicKey(key)
-	if !l.directory.EverAdmitted(identity) {
-		if k := l.directory.ByNodeKey(key); k != nil {
-			return Machine{Credential: k}, nil
+// ByKey returns the machine with an identity key, or else all that have had it as a node key.
+// An identity comes first and there may be several, since a machine can give any bytes as its node key.
+func (l *Ledger) ByKey(key [32]byte) ([]Machine, error) {
+	if l.directory.EverAdmitted(key) {
+		m, err := l.Machine(key)
+		if err != nil {
+			return nil, err
 		}
-		if _, err := l.get(oldKeyRows.key(key[:]...), &identity); err != nil {
-			return Machine{}, err
+		return []Machine{m}, nil
+	}
+	holders, err := l.ByOldKey(hex.EncodeToString(key[:]))
+	if k := l.directory.ByNodeKey(key); k != nil && !slices.ContainsFunc(holders, func(m Machine) bool { return m.Identity == k.Identity }) {
+		holders = append(holders, Machine{Credential: k})
+	}
+	return holders, err
+}
+
+// ByOldKey returns the machines that have given up a node key which starts with some lower-case hexadecimal digits.
+func (l *Ledger) ByOldKey(digits string) (holders []Machine, _ error) {
+	start, err := hex.DecodeString(digits[:len(digits)/2*2])
+	if err != nil {
+		return nil, err
+	}
+	var identities []trust.PublicKey
+	from := oldKeyRows.key(start...)
+	err = l.scanTo(from, kv.PrefixEnd(from), func(key, row []byte) error {
+		var identity trust.PublicKey
+		err := decode(key, row, &identity)
+		if strings.HasPrefix(hex.EncodeToString(key[len(oldKeyRows.key()):]), digits) && !slices.Contains(identities, identity) {
+			identities = append(identities, identity)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, identity := range identities {
+		m, err := l.Machine(identity)
+		if err != nil {
+			return nil, err
+		} else if m.Credential != nil {
+			holders = append(holders, m)
 		}
 	}
-	return l.Machine(identity)
+	return holders, nil
 }

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 )
 
@@ -29,7 +30,7 @@ const (
 	formerRows     table = 'f' // by identity: a Machine that was revoked or left
 	tokenRows      table = 't' // by token key: its use
 	updateRows     table = 'u' // by update hash: the height that holds it
-	oldKeyRows     table = 'k' // by node key no longer in use: its machine's identity
+	oldKeyRows     table = 'k' // by node key that was given up, slot and height of admission: that machine's identity
 )
 
 func (t table) key(rest ...byte) []byte {
@@ -37,6 +38,13 @@ func (t table) key(rest ...byte) []byte {
 }
 
 func (t table) at(n uint64) []byte { return binary.BigEndian.AppendUint64(t.key(), n) }
+
+// oldKeyRow names the machine too, or one that took the key later would erase this holder.
+// Rows of older stores end with the node key.
+func oldKeyRow(k *trust.Credential) []byte {
+	key := binary.BigEndian.AppendUint64(oldKeyRows.key(k.NodeKey[:]...), uint64(k.Slot))
+	return binary.BigEndian.AppendUint64(key, k.Admitted)
+}
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 

@@ -29,7 +29,7 @@ func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64) {
 	if e.Old == nil || e.Kind == trust.KindRevouch {
 		return
 	}
-	w.put(oldKeyRows.key(e.Old.NodeKey[:]...), &e.Old.Identity)
+	w.put(oldKeyRow(e.Old), &e.Old.Identity)
 	if e.New == nil {
 		end := End{Kind: e.Kind, Height: height, Revoker: cause.Signer}
 		w.put(formerRows.key(e.Old.Identity[:]...), &Machine{e.Old, &end})
