@@ -61,6 +61,26 @@ func (a *app) readTokenFile(path string) (*tokenFile, error) {
 	return f, nil
 }
 
+// refuseOtherNetworks checks every row, so that no file comes to mix the tokens of two networks.
+func (a *app) refuseOtherNetworks(f *tokenFile) error {
+	if len(f.rows) == 0 {
+		return nil
+	}
+	status, err := call(a, a.signer(), control.StatusRoute, control.None{})
+	if err != nil {
+		return err
+	} else if status.Authority == nil {
+		return noHead(&status)
+	}
+	for _, row := range f.rows {
+		if row.network != status.Network {
+			return invalid("%s holds a token for %q that is another network's", f.path, row.cells[0]).
+				WithHint("meshlock does not overwrite it; choose another --out")
+		}
+	}
+	return nil
+}
+
 func (f *tokenFile) add(row *tokenRow) {
 	f.rows, f.byName[trust.FoldName(row.cells[0])] = append(f.rows, row), row
 }

@@ -37,6 +37,9 @@ func (a *app) issueFromSheet(csvFile, outFile string, defaults control.TokenRequ
 		return err
 	}
 	out, err := a.readTokenFile(outFile)
+	if err == nil {
+		err = a.refuseOtherNetworks(out)
+	}
 	if err != nil {
 		return err
 	}
@@ -177,21 +180,14 @@ func (a *app) earlierTokens(wanted []control.TokenRequest, out *tokenFile) (map[
 		fates[t.ID] = fate{Token: t}
 	}
 	rows = slices.DeleteFunc(rows, func(row *tokenRow) bool { _, listed := fates[row.ID]; return listed })
-	return fates, a.addUnlisted(fates, rows, out.path)
+	return fates, a.addUnlisted(fates, rows)
 }
 
 // addUnlisted asks about the tokens that this signer does not list.
-func (a *app) addUnlisted(fates map[trust.PublicKey]fate, rows []*tokenRow, path string) error {
-	status, err := call(a, a.signer(), control.StatusRoute, control.None{})
-	if err != nil {
-		return err
-	}
+func (a *app) addUnlisted(fates map[trust.PublicKey]fate, rows []*tokenRow) error {
 	grants := make([]control.Grant, len(rows))
 	for i, row := range rows {
-		if grants[i] = row.Grant; row.network != status.Network {
-			return invalid("%s holds a token for %q that is another network's", path, row.cells[0]).
-				WithHint("meshlock does not overwrite it; choose another --out")
-		}
+		grants[i] = row.Grant
 	}
 	for batch := range slices.Chunk(grants, trust.MaxItems) {
 		tokens, err := call(a, a.signer(), control.TokenJudgeRoute, batch)
