@@ -16,7 +16,7 @@ kept his in while the plan said "shuts out 0". `--keep` and `sign --again` read 
 | **Refuse a name that another machine has held since the cut-off** | Chosen. A machine that was honestly reinstalled in that time needs its identity too. |
 
 Mesh addresses change hands as well, and a thief can hurry that by admitting machines, so they follow the same rule. A node key needs no
-proof of possession, and the ledger remembers only its last holder, so it is always refused. For the same reason a look-up by key now tries
+proof of possession, and older stores remember only its last holder, so it is always refused. For the same reason a look-up by key now tries
 identities first: a machine could otherwise take another's identity for its node key, and be kept or revoked in its place.
 
 ## Where the check runs
@@ -30,3 +30,10 @@ A dry run with an inventory of 39,000 names that kept 1,000 took 0.95 to 0.99 s 
 ## What is left
 
 A name that was free at the cut-off, and that only the thief has used since, looks like any honest newcomer's.
+
+## Keys that changed hands
+
+`revoke` by a node key hit a decoy that had taken the key after its owner rotated. The row of an old key now ends with the machine's slot and height of
+admission, so a later holder erases no earlier one, and a look-up scans the key's rows. Keeping only the first holder would have cost a read for each rotation.
+A look-up by a node key or the start of a key costs 30 µs on the node's own goroutine (1.2 s for 40,000 of them among 260,000 old keys, three runs on a shared EPYC VM). Other names and whole identities cost nothing more.
+Rows from before 0.5.0 still hold only the last machine to have given a key up.
