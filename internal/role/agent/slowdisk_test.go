@@ -7,37 +7,23 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/disk"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
 )
 
-// A slowDisk blocks its machine for 0.5 to 0.7 s at each sync, as a shared disk of 20 operations a second does.
-type slowDisk struct {
-	disk.Disk
-	machine *machine
-}
-
-func (d slowDisk) block() {
-	d.machine.node.Block(time.Duration(500+d.machine.fleet.world.Rand().IntN(200)) * time.Millisecond)
-}
-
-func (d slowDisk) Sync(name string) error {
-	d.block()
-	return d.Disk.Sync(name)
-}
-
-func (d slowDisk) SyncDir() error {
-	d.block()
-	return d.Disk.SyncDir()
+// slowDown blocks a machine for 0.5 to 0.7 s at each sync, as a shared disk of 20 operations a second does.
+func (m *machine) slowDown() {
+	m.config.Disk = sim.SlowDisk{Disk: m.disk, Wait: func() {
+		m.node.Block(time.Duration(500+m.fleet.world.Rand().IntN(200)) * time.Millisecond)
+	}}
 }
 
 func newSlowFleet(t *testing.T, seed uint64, machines int) *fleet {
 	f := newFleet(t, seed, machines)
 	f.world.Network = sim.Network{Delay: 5 * time.Millisecond, Jitter: time.Millisecond}
 	for _, m := range f.machines {
-		m.config.Disk = slowDisk{m.disk, m}
+		m.slowDown()
 		m.node.Restart()
 	}
 	f.world.Run(10 * time.Second)
@@ -144,7 +130,7 @@ func TestClonesOnSlowDisksRaiseTheAlarm(t *testing.T) {
 	f := newSlowFleet(t, 1, 2)
 	original := f.machines[0]
 	clone := f.add(original.disk.Clone(), netip.AddrPort{})
-	clone.config.Disk = slowDisk{clone.disk, clone}
+	clone.slowDown()
 	clone.node.Restart()
 	keepDialling(original, f.machines[1])
 	original.Rotate(func(agent.Rotation, error) {})

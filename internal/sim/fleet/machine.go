@@ -74,7 +74,7 @@ func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
 	observer := agent.Observer{
 		Head: t.head, Credential: t.credential, PeerAdded: t.passed, Lock: t.lock, Rotation: t.rotation, Alarm: t.alarm,
 	}
-	m.agent, err = agent.Start(env, agent.Config{Disk: slowDisk{m.disk, t}, Tunnel: t, Address: m.Address(), Direct: m.direct, Observer: observer})
+	m.agent, err = agent.Start(env, agent.Config{Disk: sim.SlowDisk{Disk: m.disk, Wait: t.waitForDisk}, Tunnel: t, Address: m.Address(), Direct: m.direct, Observer: observer})
 	if err == nil && t.alive() && m.agent.State() != nil && m.height() < m.reported {
 		f.fail("P3: %s had reported height %d, and restarted at %d", m.Name, m.reported, m.height())
 	}

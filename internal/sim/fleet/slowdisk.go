@@ -1,34 +1,15 @@
 package fleet
 
-import (
-	"time"
-
-	"meshlock/internal/edge/disk"
-)
+import "time"
 
 // firstSlowSeed starts the seeds with slow disks, on which an agent puts off some of its writes.
 const firstSlowSeed = 2_000_000_000
 
 const quickestSlowSync, slowestSync = 100 * time.Millisecond, 700 * time.Millisecond
 
-// A slowDisk blocks its machine at each sync, while the fault lasts.
-type slowDisk struct {
-	disk.Disk
-	tunnel *fakeTunnel // of the run that uses it
-}
-
-func (d slowDisk) Sync(name string) error {
-	d.block()
-	return d.Disk.Sync(name)
-}
-
-func (d slowDisk) SyncDir() error {
-	d.block()
-	return d.Disk.SyncDir()
-}
-
-func (d slowDisk) block() {
-	if f, m := d.tunnel.f, d.tunnel.m; f.Elapsed() < m.slowUntil && d.tunnel.alive() {
+// waitForDisk blocks the run that has this tunnel, while its machine's disk is slow.
+func (t *fakeTunnel) waitForDisk() {
+	if f, m := t.f, t.m; f.Elapsed() < m.slowUntil && t.alive() {
 		f.result.Counts["slow sync"]++
 		m.Block(quickestSlowSync + time.Duration(f.random.Int64N(int64(m.slowest-quickestSlowSync)+1)))
 	}
