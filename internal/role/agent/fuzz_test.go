@@ -1,6 +1,8 @@
 package agent_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
+	"meshlock/internal/sim"
 )
 
 // FuzzSmallFiles gives a file right checksums and any body. The machine must start and find its peer.
@@ -27,5 +30,28 @@ func FuzzSmallFiles(f *testing.F) {
 		if _, err := fleet.find(m, name); err != nil {
 			t.Fatal(err)
 		}
+	})
+}
+
+// FuzzDisplacements restores a machine from a backup that lacks its current key, which makes
+// it read its count of lost keys. Whatever that file holds, the machine takes its slot back.
+func FuzzDisplacements(f *testing.F) {
+	recent := binary.AppendUvarint([]byte{0}, uint64(sim.Epoch.Unix()))
+	f.Add(true, []byte{0})
+	f.Add(true, append([]byte{3}, bytes.Repeat(recent, 3)...))
+	f.Add(false, append(make([]byte, len(trust.PublicKey{})), 1, 7, 1))
+	f.Fuzz(func(t *testing.T, own bool, body []byte) {
+		fleet := newFleet(t, 1, 2)
+		m := fleet.machines[0]
+		backup := m.disk.Clone()
+		fleet.rotate(m)
+		must(store.Save(backup, "displacements", codec.Func(func(c *codec.Coder) {
+			if own { // or the count is another machine's, and ignored
+				identity := m.Status().Identity
+				identity.Code(c)
+			}
+			c.Fixed(body)
+		})))
+		fleet.takeTurn(m, backup)
 	})
 }
