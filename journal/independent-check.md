@@ -141,6 +141,18 @@ In seed 1021701788 a machine with a full disk had stored height 7 and enforced h
 so the second machine landed on 7 and could not tell which of its keys was current (P4). 0.3.0 has the same code. 444ee7e prunes by the stored head. Those 6,000 seeds and the next 6,000 then passed, and the
 rest of the pass was not repeated. This was the second such seed in two batches, so one clean batch proves little. Whether a member can suffer likewise, when an unstored head re-vouches it again, is not tested.
 
+## The ninth pass
+
+Every run on one host was made once at af02d79, with new seeds but for the kept scenarios. The upgrade was run from both 0.4.0 and 0.3.0. One simulation seed of 18,000 failed, and nothing else did.
+
+In seed 1551802017 a machine raised a false clone alarm. A trace showed backups at 1.6, 2.9 and 4.1 s, restored at 2.8, 3.6 and 6.9 s, which lost the keys of generations 0, 2 and 5.
+That is the chain of restores that the manual names, and the judge makes no exception for it ([clones-and-weekly-rotation.md](clones-and-weekly-rotation.md)). Neither the product nor the judge was changed, so the seed still fails.
+A failure ends a seed, so it was replayed once in a scratch build that only logged alarms. It then ran to its end with no other alarm and no broken promise.
+
+No fuzz target read the agent's `displacements`. `FuzzDisplacements` now does, and passed ten minutes, with 105,791 inputs. `FuzzMessage` already covered both messages about retractions.
+
+Against running signers of 0.4.0, `permit withdraw`, `list --token` and `--keep` by name exited with 5, and a dry run of `--keep` by identity worked. That was tried once, and no test repeats it.
+
 ## Not fixed
 
 - A machine with no roster waits for gossip if the replicas, its neighbours and those that would call it are all down. P6 makes no such exception.
@@ -160,5 +172,5 @@ rest of the pass was not repeated. This was the second such seed in two batches,
 - On separate hosts only the cut from replicas to machines outlasted P2's 60 s, and only that and the cut from signers to replicas P6's 20 s.
 - The separate-hosts run is from 3ae5dac, and removes no signer. So cut-offs and re-vouches have not met real power losses or full disks.
 - Jumps that wait for a replica's directory keep their turns, so 64 of them hold up its other large answers until it has loaded. This was read, and not measured.
-- Only the upgrade from 0.3.0 was run at 4934397. Going back to an older version was not run.
+- Only the upgrades from 0.3.0 and 0.4.0 were run at af02d79. Going back to an older version was not run.
 - A rolled-back machine is excused until it is a member again, and that needs the coordinator if it has lost its key.
