@@ -36,8 +36,13 @@ tell them apart, so this alarm is a suspicion, and the machine keeps taking its 
 The count is in a file of its own, so older programs still read `keys`. It names each lost generation once, so a crash, or a
 restore of `keys` alone, does not count twice. Clearing the alarm keeps the count: a copy that is still in use shows at once.
 
-The fleet simulation fails on any clone alarm. It could draw such a chain of three restores on one machine; its judge makes no
-exception for that. In 3,000 seeds from 7310000, a disk's count reached one 478 times, two twice, and never three.
+The fleet simulation used to fail on any clone alarm. In 3,000 seeds from 7310000, a disk's count reached one 478 times, two twice, and never three, so we left it so.
+Seed 1551802017 then drew such a chain, and failed.
+
+| Option | Why not |
+|---|---|
+| Count the losses within an hour as one | The chain is still drawn once a clock jumps, and copies that are swapped quickly go unnoticed for two hours. |
+| **The judge counts each disk's restores across a rotation, and allows the alarm from the third** | Chosen. The design asks for an alarm when the loss repeats. Every other alarm still fails the seed, and the machine must still talk. |
 
 ## The week
 

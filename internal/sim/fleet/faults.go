@@ -277,7 +277,7 @@ func (f *fleet) restoreMachine() {
 	m := pick(f, f.machines)
 	f.note("old machine disk", "%s", m.Name)
 	m.PowerOff()
-	m.disk, m.reported, m.restored = pick(f, m.backups).Clone(), 0, true
+	m.disk, m.reported, m.restored = m.backups.restore(pick(f, m.backups.held)), 0, true
 	f.reviveLater(m.Node)
 }
 

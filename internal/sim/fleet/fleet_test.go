@@ -110,3 +110,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainOfThreeRestoresRaisesTheCloneAlarmAndLocksNobodyOut(t *testing.T) {
+	if result := Run(1551802017, nil); result.Err != nil || result.Counts["due clone alarm"] != 1 {
+		t.Errorf("%d alarms, and %v", result.Counts["due clone alarm"], result.Err)
+	}
+}

@@ -20,7 +20,7 @@ import (
 type machine struct {
 	*sim.Node
 	disk    *disk.Memory
-	backups []*disk.Memory
+	backups backups
 	direct  bool
 	issuer  *server // of its token, if it joined during the run
 	expires time.Time
@@ -57,7 +57,8 @@ func (f *fleet) addJoiner(token *trust.Token, issuer *server) {
 }
 
 func (f *fleet) addMachine(name string, address netip.AddrPort, identity trust.PublicKey, d *disk.Memory) *machine {
-	m := &machine{disk: d, backups: []*disk.Memory{d.Clone()}, direct: f.oneIn(8)}
+	m := &machine{disk: d, direct: f.oneIn(8)}
+	m.backups.take(d)
 	m.Node = f.AddStopped(name, address, identity, func(env node.Env) error { return f.bootMachine(m, env) })
 	f.machines = append(f.machines, m)
 	m.Restart()
@@ -195,13 +196,20 @@ func (t *fakeTunnel) lock(on bool) {
 }
 
 func (t *fakeTunnel) rotation(step agent.RotationStep, update *trust.Update) {
+	if step == agent.RotationSubmitted && t.alive() {
+		t.m.backups.noteSubmitted(update.Claim.NodeKey)
+	}
 	if step == agent.RotationAcknowledged && t.alive() {
 		t.f.acknowledged(t.m.Name, update.Hash())
 	}
 }
 
 func (t *fakeTunnel) alarm(alarm agent.Alarm) {
-	if t.alive() {
+	switch {
+	case !t.alive():
+	case alarm == agent.AlarmClone && t.m.backups.setbacks >= setbacksForAlarm:
+		t.f.note("due clone alarm", "%s", t.m.Name)
+	default:
 		t.f.fail("%s raised a false %s alarm", t.m.Name, alarm)
 	}
 }

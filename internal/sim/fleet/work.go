@@ -143,6 +143,6 @@ func (f *fleet) backUp() {
 		s.backups = append(s.backups, s.db.Clone())
 	}
 	for _, m := range f.machines {
-		m.backups = append(m.backups, m.disk.Clone())
+		m.backups.take(m.disk)
 	}
 }

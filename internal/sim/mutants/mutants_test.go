@@ -53,6 +53,7 @@ var mutants = []struct {
 	{"replica rejoins its old group", guard{"role/replica/group", "TestRestartedReplicaNeverRejoins", nil}, "--- FAIL", []edit{{"role/replica/group/founding.go", "slices.Contains(members, wire.Member{Key: g.cfg.Key, Boot: g.boot})", "true"}}},
 	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"role/replica/group/raft.go", "inc.held[0].height <= height", "true"}}},
 	{"live peers not rechecked", simulation, "P1: ", []edit{{"role/agent/peers.go", "i := len(a.peers) - 1; i >= 0", "i := -1; i >= 0"}}},
+	{"one restore raises the clone alarm", simulation, "false clone alarm", []edit{{"role/agent/clones.go", "cloneCount  = 3", "cloneCount  = 1"}}},
 	{"any secret disables", simulation, "P5: ", []edit{{"core/trust/notices.go", "slices.Contains(authority.Disablements, n.Secret.Hash())", "true"}}},
 }
 
