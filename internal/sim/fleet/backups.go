@@ -14,32 +14,51 @@ const setbacksForAlarm = 3
 // A backup is a copy of a machine's disk.
 type backup struct {
 	disk *disk.Memory
-	// submitted is how many keys the machine had submitted by then, from any disk.
-	submitted int
-	setbacks  int
+	// made is how many keys the machine had made by then, on any disk.
+	made     int
+	restores []restore
 }
 
-// backups holds a machine's, and the judge's own count of the keys that its present disk can have lost.
+// A restore is the keys that were made between a backup and its return.
+type restore []trust.NodeKey
+
+// backups holds a machine's, and the judge's own record of the keys that its present disk has missed.
 type backups struct {
-	held      []backup
-	submitted []trust.NodeKey
-	// setbacks counts the restores across a rotation that led to the present disk.
-	setbacks int
+	held []backup
+	made []trust.NodeKey
+	// restores are those that led to the present disk.
+	restores []restore
 }
 
 func (b *backups) take(d *disk.Memory) {
-	b.held = append(b.held, backup{d.Clone(), len(b.submitted), b.setbacks})
+	b.held = append(b.held, backup{d.Clone(), len(b.made), b.restores})
 }
 
-func (b *backups) noteSubmitted(key trust.NodeKey) {
-	if !slices.Contains(b.submitted, key) {
-		b.submitted = append(b.submitted, key)
+func (b *backups) noteKey(key trust.NodeKey) {
+	if !slices.Contains(b.made, key) {
+		b.made = append(b.made, key)
 	}
 }
 
 func (b *backups) restore(old backup) *disk.Memory {
-	if b.setbacks = old.setbacks; len(b.submitted) > old.submitted {
-		b.setbacks++
-	}
+	b.restores = append(slices.Clone(old.restores), b.made[old.made:])
 	return old.disk.Clone()
+}
+
+// setbacks counts the restores across a rotation that led to a machine's present disk.
+// A key that was submitted and never took the slot is no rotation.
+func (f *fleet) setbacks(m *machine) (n int) {
+	var inLog []trust.NodeKey
+	for height := range f.notary.sealed {
+		t := f.truthAt(uint64(height))
+		if slot, in := t.find(m.Key); in {
+			inLog = append(inLog, t.slots[slot].key)
+		}
+	}
+	for _, missed := range m.backups.restores {
+		if slices.ContainsFunc(missed, func(key trust.NodeKey) bool { return slices.Contains(inLog, key) }) {
+			n++
+		}
+	}
+	return n
 }

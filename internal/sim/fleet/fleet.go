@@ -163,7 +163,12 @@ func (f *fleet) note(kind, format string, args ...any) {
 	}
 }
 
-func (f *fleet) run(d time.Duration) { f.RunUntil(d, f.failed) }
+func (f *fleet) run(d time.Duration) {
+	f.RunUntil(d, func() bool {
+		f.checkAlarmed()
+		return f.failed()
+	})
+}
 
 func (f *fleet) oneIn(n int) bool { return f.random.IntN(n) == 0 }
 

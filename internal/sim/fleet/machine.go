@@ -30,6 +30,7 @@ type machine struct {
 	reported uint64 // the highest head that it has reported from this disk
 	unsynced bool   // the power was cut, so the disk is to forget
 	restored bool   // it has been given an old disk, which may lack its key
+	alarmed  bool   // it has raised a clone alarm that was due
 	moved    bool
 	doomed   bool // its revocation or departure has been asked for
 
@@ -102,6 +103,7 @@ type fakeTunnel struct {
 	env    node.Env
 	events tunnel.Events
 	key    trust.NodeKey
+	made   []trust.NodeKey // the keys that this run has stored
 	own    *trust.Credential
 	peers  map[uint32]livePeer
 	gated  livePeer // the last that the agent said had passed its gate
@@ -196,21 +198,36 @@ func (t *fakeTunnel) lock(on bool) {
 }
 
 func (t *fakeTunnel) rotation(step agent.RotationStep, update *trust.Update) {
-	if step == agent.RotationSubmitted && t.alive() {
-		t.m.backups.noteSubmitted(update.Claim.NodeKey)
+	if step == agent.RotationStored {
+		t.made = append(t.made, update.Claim.NodeKey)
+	}
+	// A key that the disk refused at first is submitted without the earlier step.
+	if (step == agent.RotationStored || step == agent.RotationSubmitted) && t.alive() {
+		t.m.backups.noteKey(update.Claim.NodeKey)
 	}
 	if step == agent.RotationAcknowledged && t.alive() {
 		t.f.acknowledged(t.m.Name, update.Hash())
 	}
 }
 
+// alarm allows only what a chain of restores explains. No restore takes away a key of the current run.
 func (t *fakeTunnel) alarm(alarm agent.Alarm) {
 	switch {
 	case !t.alive():
-	case alarm == agent.AlarmClone && t.m.backups.setbacks >= setbacksForAlarm:
+	case alarm == agent.AlarmClone && t.f.setbacks(t.m) >= setbacksForAlarm && !slices.Contains(t.made, t.key):
+		t.m.alarmed = true
 		t.f.note("due clone alarm", "%s", t.m.Name)
 	default:
 		t.f.fail("%s raised a false %s alarm", t.m.Name, alarm)
+	}
+}
+
+// checkAlarmed follows every event, for the next rotation or restore would hide a lock-out.
+func (f *fleet) checkAlarmed() {
+	for _, m := range f.machines {
+		if m.alarmed && m.Up() && m.agent.Status().Standing == agent.StandingDisplaced {
+			f.fail("P6: %s gave up its slot, and has no clone", m.Name)
+		}
 	}
 }
 

@@ -26,6 +26,8 @@ var (
 	// Any change to the product reshuffles what each seed does, so the simulation
 	// gets far more seeds than it has needed. It stops at the first failure.
 	simulation = guard{"sim/fleet", "TestSeeds", []string{"-seeds=3000"}}
+	// Too few seeds draw a chain of restores for a search to find one.
+	chainOfRestores = guard{"sim/fleet", "TestAChainOfThreeRestores", nil}
 
 	noLock = edit{"core/sealing/voter.go", "if !r.Lock.allows(hash, unlock) {", "if false {"}
 )
@@ -54,6 +56,8 @@ var mutants = []struct {
 	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"role/replica/group/raft.go", "inc.held[0].height <= height", "true"}}},
 	{"live peers not rechecked", simulation, "P1: ", []edit{{"role/agent/peers.go", "i := len(a.peers) - 1; i >= 0", "i := -1; i >= 0"}}},
 	{"one restore raises the clone alarm", simulation, "false clone alarm", []edit{{"role/agent/clones.go", "cloneCount  = 3", "cloneCount  = 1"}}},
+	{"two restores raise the clone alarm", chainOfRestores, "false clone alarm", []edit{{"role/agent/clones.go", "cloneCount  = 3", "cloneCount  = 2"}}},
+	{"slot given up on a suspicion", chainOfRestores, "P6: .* gave up its slot", []edit{{"role/agent/clones.go", "// This is no proof, so the machine still takes its slot back.", "a.keys.yielded = true"}}},
 	{"any secret disables", simulation, "P5: ", []edit{{"core/trust/notices.go", "slices.Contains(authority.Disablements, n.Secret.Hash())", "true"}}},
 }
 
