@@ -42,7 +42,7 @@ Seed 1551802017 then drew such a chain, and failed.
 | Option | Why not |
 |---|---|
 | Count the losses within an hour as one | The chain is still drawn once a clock jumps, and copies that are swapped quickly go unnoticed for two hours. |
-| **The judge counts each disk's restores across a rotation, and allows the alarm from the third** | Chosen. The design asks for an alarm when the loss repeats. Every other alarm still fails the seed, and the machine must still talk. |
+| **The judge counts each disk's restores across a rotation, and allows the alarm from the third** | Chosen. The design asks for an alarm when the loss repeats. Every other alarm still fails the seed, and so does a machine that gives up its slot after this one. |
 
 ## The week
 

@@ -141,13 +141,32 @@ In seed 1021701788 a machine with a full disk had stored height 7 and enforced h
 so the second machine landed on 7 and could not tell which of its keys was current (P4). 0.3.0 has the same code. 444ee7e prunes by the stored head. Those 6,000 seeds and the next 6,000 then passed, and the
 rest of the pass was not repeated. This was the second such seed in two batches, so one clean batch proves little. Whether a member can suffer likewise, when an unstored head re-vouches it again, is not tested.
 
+## Before the ninth pass
+
+The loose ends of the earlier passes were followed up, and the caveats reread by someone who had not written them. Every fault here was shown by a failing test or a measurement first.
+
+| Found by | Fault | More in |
+|---|---|---|
+| The eighth pass's untested case | A second re-vouch displaced the one that a full disk's jumps needed | [revouches.md](revouches.md) |
+| Tracing the 7.1 s silence | Writes on a slow disk held up contacts, for up to 17 s | [slow-disks.md](slow-disks.md) |
+| Thousands of seeds for two tests that had passed by their own | Forged probes kept a head from a machine for up to 75 s (P2). A moved machine visited itself. | [gossip.md](gossip.md) |
+| Slow disks in the simulation, seed 2000021839 | A notice that was marked and never stored locked its machine out (P6) | |
+| The caveats | Clones in turn raised no alarm. A pardon was called sealed, and then lost. An old disk revived a permit. A thief's machine was kept by name. A leaked token's machines could not be found. Dead tokens were kept, and dead secrets mixed with live ones. A discarded approval still counted. The 33rd poll showed the fleet as silent. | each subject's file |
+| Reviewing those fixes | A copied key, or a name that is a key, had another machine revoked. Retractions could keep disks busy, or be undone by padding. Asking ahead stalled on an older source. | |
+
+Eight passes had reread the caveats, and this reading still found nine faults. It differed in trying each doubtful one on the real binary. So the next such reading may find more.
+One finding stands as a stated limit: whoever has the genesis can read the log.
+
 ## The ninth pass
 
 Every run on one host was made once at af02d79, with new seeds but for the kept scenarios. The upgrade was run from both 0.4.0 and 0.3.0. One simulation seed of 18,000 failed, and nothing else did.
 
 In seed 1551802017 a machine raised a false clone alarm. A trace showed backups at 1.6, 2.9 and 4.1 s, restored at 2.8, 3.6 and 6.9 s, which lost the keys of generations 0, 2 and 5.
-That is the chain of restores that the manual names, and the judge makes no exception for it ([clones-and-weekly-rotation.md](clones-and-weekly-rotation.md)). Neither the product nor the judge was changed, so the seed still fails.
-A failure ends a seed, so it was replayed once in a scratch build that only logged alarms. It then ran to its end with no other alarm and no broken promise.
+That is the history of copies that run in turn, for which the design asks for an alarm. So the judge was wrong, and it was changed ([clones-and-weekly-rotation.md](clones-and-weekly-rotation.md)). The product was not.
+
+A second checker agreed, but found the first new judge too lax: it passed a machine that was planted to give up its slot, and an alarm for a key of the current run. With both caught, the failed batch passed, and so did 18,000 new seeds.
+
+The run on separate hosts could not be repeated. No virtual machines could be had, and the failed attempt used up the allowance.
 
 No fuzz target read the agent's `displacements`. `FuzzDisplacements` now does, and passed ten minutes, with 105,791 inputs. `FuzzMessage` already covered both messages about retractions.
 
@@ -157,7 +176,7 @@ Against running signers of 0.4.0, `permit withdraw`, `list --token` and `--keep`
 
 - A machine with no roster waits for gossip if the replicas, its neighbours and those that would call it are all down. P6 makes no such exception.
 - A full disk's reserve [has limits](../docs/machines.md#files). For one, a jump after a restart spares all that joined since the stored head, whatever the cut-off.
-- On disks capped at 20 operations a second, rotations alone silenced two healthy residents for up to 7.1 s. The mechanism was not found. That is within this check's 20 s, and over the lab's 5 s.
+- A key switch silences a pair for about eight syncs, so above 0.5 s a sync it passes the lab's 5 s ([slow-disks.md](slow-disks.md)).
 - A machine obeys a stolen signer's notices if a liar keeps the removal from it, from its peer and from all that they ask in 4 s ([notices.md](notices.md)).
 
 ## Not proved
