@@ -167,6 +167,11 @@ That is the history of copies that run in turn, for which the design asks for an
 A second checker agreed, but found the first new judge too lax: it passed a machine that was planted to give up its slot, and an alarm for a key of the current run. With both caught, the failed batch passed, and so did 18,000 new seeds.
 
 The run on separate hosts could not be repeated. No virtual machines could be had, and the failed attempt used up the allowance.
+Its faults were run in 11 network namespaces instead, with ext4 on loop devices, and broke no promise. By mistake, runs of 40,000 machines shared the host for its last five minutes.
+
+A rehearsal of that run failed two checks. P2 reach failed because the rig left three nodes stopped. P2 order failed on one answer: a signer that had been off was told to revoke a guest
+that had left meanwhile, and gave the receipt of that departure. The check allows only the reverse, and passes without that answer. It was left as it is, since it errs on the strict side.
+By reading, `revoke` then says "Revoked" for a machine that had left.
 
 No fuzz target read the agent's `displacements`. `FuzzDisplacements` now does, and passed ten minutes, with 105,791 inputs. `FuzzMessage` already covered both messages about retractions.
 
@@ -176,7 +181,7 @@ Against running signers of 0.4.0, `permit withdraw`, `list --token` and `--keep`
 
 - A machine with no roster waits for gossip if the replicas, its neighbours and those that would call it are all down. P6 makes no such exception.
 - A full disk's reserve [has limits](../docs/machines.md#files). For one, a jump after a restart spares all that joined since the stored head, whatever the cut-off.
-- A key switch silences a pair for about eight syncs, so above 0.5 s a sync it passes the lab's 5 s ([slow-disks.md](slow-disks.md)).
+- A key switch silences a pair for about eight syncs, so above 0.5 s a sync it passes the lab's 5 s. On capped disks it took 7.0 s ([slow-disks.md](slow-disks.md)).
 - A machine obeys a stolen signer's notices if a liar keeps the removal from it, from its peer and from all that they ask in 4 s ([notices.md](notices.md)).
 
 ## Not proved
@@ -189,7 +194,7 @@ Against running signers of 0.4.0, `permit withdraw`, `list --token` and `--keep`
 - The black-box runs use userspace networking. `e2e/hosts` covers the TUN device, without these faults.
 - P6's 20 s is this check's own number. The clients redial every 4 s, so it cannot measure a shorter outage.
 - On separate hosts only the cut from replicas to machines outlasted P2's 60 s, and only that and the cut from signers to replicas P6's 20 s.
-- The separate-hosts run is from 3ae5dac, and removes no signer. So cut-offs and re-vouches have not met real power losses or full disks.
+- The separate-hosts run is from 3ae5dac. Neither it nor the run in namespaces removes a signer. So cut-offs and re-vouches have not met real power losses or full disks.
 - Jumps that wait for a replica's directory keep their turns, so 64 of them hold up its other large answers until it has loaded. This was read, and not measured.
 - Only the upgrades from 0.3.0 and 0.4.0 were run at af02d79. Going back to an older version was not run.
 - A rolled-back machine is excused until it is a member again, and that needs the coordinator if it has lost its key.

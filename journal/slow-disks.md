@@ -62,6 +62,10 @@ We blamed the rotating machine's own writes. But a cache on its peers, rewritten
 Heads, notices and compactions never wait, and nor does a write that has waited 5 s. A write that has begun holds up a contact that comes
 after it. So the longest silences still last about eight syncs, and 5 s holds only up to about 0.5 s a sync.
 
+The fix has not run on separate hosts. In namespaces, with ext4 capped at 20 operations a second, a guest on each disk and 2% loss, rotations alone still gave 7.0 s of silence.
+The sync time under that load was not measured, so we do not know whether that is the eight syncs above or another cause. The longest silence of all on those disks was 8.4 s, against 14.4 s on
+the hosts, but the two rigs differ too much to credit the fix with that.
+
 ## "The agent is down"
 
 A join stops the agent, writes the token and starts it again, which takes several syncs. If the command timed out meanwhile, it asked for the status,
