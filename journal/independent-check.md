@@ -179,6 +179,7 @@ Against running signers of 0.4.0, `permit withdraw`, `list --token` and `--keep`
 
 ## Not fixed
 
+- On an overloaded host, `signer-removal.json` broke P6's 5 s in one run of three, and so did 0.4.0 in its one run ([one-host-floor.md](one-host-floor.md)).
 - A machine with no roster waits for gossip if the replicas, its neighbours and those that would call it are all down. P6 makes no such exception.
 - A full disk's reserve [has limits](../docs/machines.md#files). For one, a jump after a restart spares all that joined since the stored head, whatever the cut-off.
 - A key switch silences a pair for about eight syncs, so above 0.5 s a sync it passes the lab's 5 s. On capped disks it took 7.0 s ([slow-disks.md](slow-disks.md)).

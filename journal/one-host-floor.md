@@ -73,3 +73,12 @@ On Zen 5, `signer-removal.json` spends 54% in signatures, 14% in the rest of rep
 at about 15 µs are 3.7 s of 32 cores. Only the refused options above would bring that under 2 s.
 
 `tenfold.json` would also need over 120 GB on one host for what machines hold besides their rosters, at about 370 KB each.
+
+## The same VM, by the hour
+
+For 0.5.0, `steady-wan.json` took 7.7 s at p99 where 0.4.0 had taken 1.4 and 1.7 s two hours earlier, and one run of `signer-removal.json` broke P6. We first suspected the new code, since
+a starved machine can take its disk for a slow one. But the replicas, whose code had hardly changed, used about a third more CPU for the same work: 29 s against 21 and 22.
+Alternating then showed 0.4.0 about as slow (5.8 s against 6.7), and breaking P6 in the same scenario. One pair cannot rule out a small loss. In three pairs of `steady.json` the versions did not differ.
+
+So only alternated runs compare versions on this VM. In the traced break, a machine in the slowest worker got 111 blocks 4.1 s into a contact, just after the contact's 4 s of patience, and the exchange worked at 5.7 s.
+Longer patience might save such an exchange, and was not tried.
