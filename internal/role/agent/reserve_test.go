@@ -152,15 +152,20 @@ func newcomerAfterAFullDisk(t *testing.T) (*fleet, *machine, *machine) {
 	return f, m, kept
 }
 
-func TestACutOffThatCameByAJumpLocksNoRevouchedNewcomerOut(t *testing.T) {
-	f, m, kept := newcomerAfterAFullDisk(t)
-	f.net.Commit(f.net.Remove(1, 0, 1, true, f.net.Revouch(0, kept.keys)))
+// talkAfterAJumpAndARestart has m jump, and then restart with no replica to ask.
+func (f *fleet) talkAfterAJumpAndARestart(m, kept *machine) {
 	f.churn(300)
 	f.world.Run(10 * time.Second)
 	f.replica.PowerOff()
 	m.powerCycle()
 	kept.node.Restart()
 	f.talk(m, kept)
+}
+
+func TestACutOffThatCameByAJumpLocksNoRevouchedNewcomerOut(t *testing.T) {
+	f, m, kept := newcomerAfterAFullDisk(t)
+	f.net.Commit(f.net.Remove(1, 0, 1, true, f.net.Revouch(0, kept.keys)))
+	f.talkAfterAJumpAndARestart(m, kept)
 }
 
 func TestAReadOnlyDiskKeepsSayingThatARestartWouldForget(t *testing.T) {
@@ -180,10 +185,5 @@ func TestARevouchThatCameByAJumpLiftsAnEarlierCutOff(t *testing.T) {
 	f.commit(f.net.Remove(1, 0, 1, true))
 	f.world.Run(10 * time.Second)
 	f.net.Commit(f.net.Change(func(c *trust.Change) { c.Revouches = append(c.Revouches, f.net.Revouch(0, kept.keys)) }))
-	f.churn(300)
-	f.world.Run(10 * time.Second)
-	f.replica.PowerOff()
-	m.powerCycle()
-	kept.node.Restart()
-	f.talk(m, kept)
+	f.talkAfterAJumpAndARestart(m, kept)
 }
