@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Action is what an event does.
@@ -23,6 +24,9 @@ const (
 	RollbackSigners   Action = "rollback_signers"
 	CutDepots         Action = "cut_depots"
 	CrashMachines     Action = "crash_machines"
+	FreezeMachines    Action = "freeze_machines"
+	SlowDisks         Action = "slow_disks"
+	FullDisks         Action = "full_disks"
 	CloneMachines     Action = "clone_machines"
 	SkewClocks        Action = "skew_clocks"
 	ConcurrentSigners Action = "concurrent_signers"
@@ -34,8 +38,13 @@ const (
 	Disable           Action = "disable"
 )
 
-// The values of Event.During, Event.Mode and Event.Secret.
+// The values of Event.Who, Event.During, Event.Mode and Event.Secret.
 const (
+	WhoMachines = "machines"
+	WhoRelays   = "relays"
+	WhoSigners  = "signers"
+	WhoLeader   = "leader"
+
 	DuringAny      = "any"
 	DuringRotation = "rotation"
 
@@ -64,6 +73,9 @@ var arguments = map[Action][]string{
 	RollbackSigners:   {"count", "to_s", "for_s"},
 	CutDepots:         {"count", "for_s"},
 	CrashMachines:     {"count", "for_s", "during"},
+	FreezeMachines:    {"who", "count", "for_s"},
+	SlowDisks:         {"who", "count", "sync_ms", "for_s"},
+	FullDisks:         {"who", "count", "for_s"},
 	CloneMachines:     {"count"},
 	SkewClocks:        {"count", "by_s"},
 	ConcurrentSigners: {"signers", "updates_each"},
@@ -84,6 +96,8 @@ type Event struct {
 	To          Seconds `json:"to_s"`
 	By          Seconds `json:"by_s"`
 	Count       int     `json:"count"`
+	Who         string  `json:"who"`
+	SyncMS      float64 `json:"sync_ms"`
 	During      string  `json:"during"`
 	Signers     int     `json:"signers"`
 	UpdatesEach int     `json:"updates_each"`
@@ -92,6 +106,9 @@ type Event struct {
 	Machines    int     `json:"machines"`
 	Secret      string  `json:"secret"`
 }
+
+// SyncTime is how long each sync of a slow disk takes.
+func (e Event) SyncTime() time.Duration { return Seconds(e.SyncMS / 1000).Duration() }
 
 // plainEvent has Event's fields without its methods.
 type plainEvent Event

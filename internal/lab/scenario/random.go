@@ -71,7 +71,7 @@ func (d *draft) drawFleet(machines int) {
 var randomActions = []Action{
 	KillReplica, PauseReplica, IsolateReplica, WipeReplica, RollbackReplica, KillSigners, WipeSigners, RollbackSigners,
 	CutDepots, CrashMachines, CrashMachines, CloneMachines, SkewClocks, ConcurrentSigners, RemoveSigner,
-	RevokeMachines, BurstJoins, Lie, Lie, Lie, Intruders, Disable,
+	RevokeMachines, BurstJoins, Lie, Lie, Lie, Intruders, Disable, FreezeMachines, SlowDisks, SlowDisks, FullDisks,
 }
 
 func (d *draft) drawEvent() Event {
@@ -103,6 +103,17 @@ func (d *draft) drawArguments(e *Event) {
 		if e.During == DuringRotation {
 			e.Count = min(e.Count, 20) // each is an update
 		}
+	case FreezeMachines, FullDisks:
+		e.Who, e.Count = oneOf(d, WhoMachines, WhoRelays), d.between(1, min(machines/5, 1000))
+	case SlowDisks:
+		e.Who, e.SyncMS = oneOf(d, WhoMachines, WhoRelays, WhoSigners, WhoLeader), oneOf[float64](d, 30, 200, 500, 2000, 15000)
+		e.Count = d.between(1, min(machines/5, 1000))
+		switch e.Who {
+		case WhoSigners:
+			e.Count = d.between(1, tolerance)
+		case WhoLeader:
+			e.Count = 1
+		}
 	case SkewClocks:
 		e.Count, e.By = d.between(1, machines/3), oneOf[Seconds](d, -1.7e9, -86400, -90, 90, 86400, 3.15e8)
 	case CloneMachines:
@@ -124,18 +135,20 @@ func (d *draft) drawArguments(e *Event) {
 
 // allows keeps the schedule within the tolerance and the fleet's size.
 func (d *draft) allows(next Event) bool {
-	doubted, used := 0, 0
+	doubted, slowed, used := 0, 0, 0
 	for _, e := range append(slices.Clone(d.Events), next) {
 		switch {
 		case e.Do == WipeSigners || e.Do == RollbackSigners:
 			doubted += e.Count
 		case e.Do == RemoveSigner && e.Mode == Compromised:
 			doubted++
+		case e.Who == WhoSigners:
+			slowed += e.Count
 		case e.Do == RevokeMachines || e.Do == CloneMachines || e.Do == ConcurrentSigners:
 			used += e.Count + e.Signers
 		}
 	}
-	return doubted <= tolerance && used <= d.Fleet.Machines/3 && !slices.ContainsFunc(d.Events, func(e Event) bool {
+	return doubted+slowed <= tolerance && used <= d.Fleet.Machines/3 && !slices.ContainsFunc(d.Events, func(e Event) bool {
 		return e.Do == RemoveSigner && next.Do == RemoveSigner && e.Signer == next.Signer || e.silences(next) || next.silences(e)
 	})
 }
@@ -148,7 +161,8 @@ func (e Event) silences(lie Event) bool {
 	if lie.Do != Lie || e.At > lie.At+lie.For || lie.At > e.At+e.For {
 		return false
 	}
-	onServers := e.Do.Takes("replica") || e.Do == KillSigners || e.Do == WipeSigners || e.Do == RollbackSigners
+	onServers := e.Do.Takes("replica") || e.Do == KillSigners || e.Do == WipeSigners || e.Do == RollbackSigners ||
+		e.Who == WhoSigners || e.Who == WhoLeader
 	isolates := e.Do == IsolateReplica && e.Replica == AllReplicas && e.At <= lie.At && e.At+e.For >= lie.At+lie.For
 	return e.Do == Lie || isolates || lie.Mode == SplitView && onServers
 }

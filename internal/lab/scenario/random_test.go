@@ -17,7 +17,7 @@ func TestRandomSchedulesAreValidRepeatableAndWithinTheTolerance(t *testing.T) {
 		}
 		doubted := 0
 		for _, e := range s.Events {
-			if drawn[e.Do] = true; e.Do == WipeSigners || e.Do == RollbackSigners || e.Mode == Compromised {
+			if drawn[e.Do] = true; e.Do == WipeSigners || e.Do == RollbackSigners || e.Mode == Compromised || e.Who == WhoSigners {
 				doubted += max(e.Count, 1)
 			}
 			if e.Do == Lie && e.Machines < machines/s.Fleet.Depots {
@@ -25,7 +25,7 @@ func TestRandomSchedulesAreValidRepeatableAndWithinTheTolerance(t *testing.T) {
 			}
 		}
 		if doubted > 3 {
-			t.Errorf("seed %d wipes, rolls back or steals %d of 12 signers", seed, doubted)
+			t.Errorf("seed %d wipes, rolls back, slows or steals %d of 12 signers", seed, doubted)
 		}
 	}
 	for action := range arguments {
@@ -36,11 +36,13 @@ func TestRandomSchedulesAreValidRepeatableAndWithinTheTolerance(t *testing.T) {
 }
 
 func TestNoLiarIsIsolatedThroughout(t *testing.T) {
-	events := Random(539849534, MinRandomMachines).Events // a seed that first draws one
-	for _, lie := range events {
-		for _, e := range events {
-			if lie.Do == Lie && e.Do == IsolateReplica && e.Replica == AllReplicas && e.At <= lie.At && e.At+e.For >= lie.At+lie.For {
-				t.Errorf("%+v covers %+v", e, lie)
+	for seed := range int64(5000) {
+		events := Random(seed, MinRandomMachines).Events
+		for _, lie := range events {
+			for _, e := range events {
+				if lie.Do == Lie && e.Do == IsolateReplica && e.Replica == AllReplicas && e.At <= lie.At && e.At+e.For >= lie.At+lie.For {
+					t.Errorf("seed %d: %+v covers %+v", seed, e, lie)
+				}
 			}
 		}
 	}

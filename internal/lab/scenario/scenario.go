@@ -5,6 +5,7 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,12 +17,20 @@ import (
 // Replicas is the size of the coordinator in every scenario.
 const Replicas = 3
 
+// The kinds of disk that machines can have.
+const (
+	RealDisk   = "real"
+	MemoryDisk = "memory"
+)
+
 const maxFileBytes = 4 << 20
 
 // A Scenario is one run of the lab.
 type Scenario struct {
-	Name     string   `json:"name"`
-	Seed     int64    `json:"seed"`
+	Name string `json:"name"`
+	Seed int64  `json:"seed"`
+	// Disk is RealDisk, MemoryDisk, or empty to choose by the fleet's size.
+	Disk     string   `json:"disk,omitempty"`
 	Fleet    Fleet    `json:"fleet"`
 	Lag      []Lag    `json:"lag"`
 	Duration Seconds  `json:"duration_s"`
@@ -39,7 +48,14 @@ type Fleet struct {
 	SignerSkew float64 `json:"signer_skew"`
 	// History counts the updates already in the log.
 	History int `json:"history"`
+	// OutboundOnly is the share of the depots that cannot be dialled from outside.
+	OutboundOnly float64 `json:"outbound_only,omitempty"`
+	// Running, unless it is 0, is how many of the machines boot. The rest are only in the roster.
+	Running int `json:"running,omitempty"`
 }
+
+// Booted is how many of the machines run.
+func (f Fleet) Booted() int { return cmp.Or(f.Running, f.Machines) }
 
 // Lag starts a share of the machines behind the head.
 type Lag struct {
@@ -62,6 +78,8 @@ type Network struct {
 	// RTT is the range, low and high, of a depot's round trip in milliseconds.
 	RTT       []float64 `json:"rtt_ms"`
 	DepotMbit float64   `json:"depot_mbit"`
+	// ServersRTT, if given, is the same range for each replica and each signer.
+	ServersRTT []float64 `json:"servers_rtt_ms,omitempty"`
 }
 
 // Seconds is a length of time, or an instant counted from the start of the load.

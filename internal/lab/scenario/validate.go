@@ -45,6 +45,9 @@ func (s *Scenario) Validate() error {
 	if s.Name == "" {
 		p.addf("name is missing")
 	}
+	if s.Disk != "" {
+		p.oneOf("disk", s.Disk, RealDisk, MemoryDisk)
+	}
 	within(&p, "duration_s", s.Duration, 0.001, maxSeconds)
 	s.Fleet.validate(&p)
 	s.Load.validate(&p)
@@ -78,6 +81,10 @@ func (f Fleet) validate(p *problems) {
 	within(p, "fleet.signers", f.Signers, 1, maxSigners)
 	within(p, "fleet.signer_skew", f.SignerSkew, 0, maxSkew)
 	within(p, "fleet.history", f.History, 0, maxHistory)
+	within(p, "fleet.outbound_only", f.OutboundOnly, 0, 1)
+	if f.Running != 0 {
+		within(p, "fleet.running", f.Running, 2, f.Machines)
+	}
 }
 
 func (l Load) validate(p *problems) {
@@ -90,13 +97,20 @@ func (l Load) validate(p *problems) {
 }
 
 func (n Network) validate(p *problems) {
-	if len(n.RTT) != 2 {
-		p.addf("network.rtt_ms has %d numbers: want [low, high]", len(n.RTT))
+	p.roundTrips("network.rtt_ms", n.RTT)
+	within(p, "network.depot_mbit", n.DepotMbit, 0.001, 1_000_000)
+	if n.ServersRTT != nil {
+		p.roundTrips("network.servers_rtt_ms", n.ServersRTT)
+	}
+}
+
+func (p *problems) roundTrips(key string, bounds []float64) {
+	if len(bounds) != 2 {
+		p.addf("%s has %d numbers: want [low, high]", key, len(bounds))
 		return
 	}
-	within(p, "network.rtt_ms[0]", n.RTT[0], 0, 60_000)
-	within(p, "network.rtt_ms[1]", n.RTT[1], n.RTT[0], 60_000)
-	within(p, "network.depot_mbit", n.DepotMbit, 0.001, 1_000_000)
+	within(p, key+"[0]", bounds[0], 0, 60_000)
+	within(p, key+"[1]", bounds[1], bounds[0], 60_000)
 }
 
 func (s *Scenario) validateLag(p *problems) {
@@ -126,11 +140,16 @@ func (s *Scenario) validateEvent(p *problems, e Event) {
 		within(p, "to_s", e.To, 0, e.At)
 	}
 	if e.Do.Takes("count") {
-		within(p, "count", e.Count, 1, s.mostOf(e.Do))
+		within(p, "count", e.Count, 1, s.mostOf(e))
 	}
 	switch e.Do {
 	case CrashMachines:
 		p.oneOf("during", e.During, DuringAny, DuringRotation)
+	case FreezeMachines, FullDisks:
+		p.oneOf("who", e.Who, WhoMachines, WhoRelays)
+	case SlowDisks:
+		p.oneOf("who", e.Who, WhoMachines, WhoRelays, WhoSigners, WhoLeader)
+		within(p, "sync_ms", e.SyncMS, 0, maxSeconds*1000)
 	case SkewClocks:
 		within(p, "by_s", e.By, -maxClockS, maxClockS)
 	case ConcurrentSigners:
@@ -141,15 +160,21 @@ func (s *Scenario) validateEvent(p *problems, e Event) {
 		p.oneOf("mode", e.Mode, Retire, Compromised)
 	case Lie:
 		p.oneOf("mode", e.Mode, Withhold, Rollback, Forge, SplitView, FakeDisable)
-		within(p, "machines", e.Machines, 1, s.Fleet.Machines)
+		within(p, "machines", e.Machines, 1, s.Fleet.Booted())
 	case Disable:
 		p.oneOf("secret", e.Secret, ValidSecret, WrongSecret)
 	}
 }
 
-// mostOf is the largest count that an action can take.
-func (s *Scenario) mostOf(action Action) int {
-	switch action {
+// mostOf is the largest count that an event can take.
+func (s *Scenario) mostOf(e Event) int {
+	switch e.Who {
+	case WhoSigners:
+		return s.Fleet.Signers
+	case WhoLeader:
+		return 1
+	}
+	switch e.Do {
 	case KillSigners, WipeSigners, RollbackSigners:
 		return s.Fleet.Signers
 	case CutDepots:
@@ -157,5 +182,5 @@ func (s *Scenario) mostOf(action Action) int {
 	case BurstJoins, Intruders:
 		return maxMachines
 	}
-	return s.Fleet.Machines
+	return s.Fleet.Booted()
 }
