@@ -36,8 +36,7 @@ func (e *RefusedError) Unwrap() error { return e.Reason }
 // One replica's refusal counts only once the others have had their turn.
 func (c *Client) Submit(update *trust.Update, done func(Receipt, error)) *Call {
 	hash := update.Hash()
-	call := c.newCall(func(tag uint64) wire.Message { return &wire.Submit{Tag: tag, Update: *update} })
-	call.urgent = update.Kind == trust.KindRevoke || update.Kind == trust.KindChange
+	call := c.newSubmission(update)
 	var refusal error
 	var refusers []*replica
 	var refusedAt time.Duration
@@ -69,6 +68,12 @@ func (c *Client) Submit(update *trust.Update, done func(Receipt, error)) *Call {
 	// A round can end at once while standing links are still being made.
 	call.lapped = func() bool { return refusal != nil && c.env.Uptime()-refusedAt >= hedgeDelay && refuse() }
 	call.next()
+	return call
+}
+
+func (c *Client) newSubmission(update *trust.Update) *Call {
+	call := c.newCall(func(tag uint64) wire.Message { return &wire.Submit{Tag: tag, Update: *update} })
+	call.urgent = update.Kind == trust.KindRevoke || update.Kind == trust.KindChange
 	return call
 }
 

@@ -28,6 +28,8 @@ type coordinator struct {
 	// holding keeps submissions unsealed and unanswered, in held.
 	holding bool
 	held    []trust.Update
+	// minority seals and serves but gives no receipts, as a leader without followers does.
+	minority bool
 	// falseRefusals is how many joins or look-ups it is yet to refuse without cause.
 	falseRefusals int
 	// tamper, if set, replaces each credential that it hands out.
@@ -137,6 +139,9 @@ func (c *coordinator) submit(link node.Link, m *wire.Submit) {
 			node.Send(link, refusal)
 			return
 		}
+	}
+	if c.minority {
+		return
 	}
 	node.Send(link, &wire.Proof{Blocks: c.net.Blocks[c.sealed[hash]-1:][:1]})
 	node.Send(link, &wire.Receipt{Tag: m.Tag})

@@ -1,21 +1,25 @@
 package agent
 
 import (
+	"errors"
+
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 )
 
 type leaving struct {
-	call    *client.Call
+	call *client.Call
+	// saved is set once the replicas hold the departure, or an earlier end of the machine.
+	saved   bool
 	waiters []func(error)
 }
 
-// Leave retires the machine. Done gets nil once a durable head shows it gone,
-// whether by this or by an earlier departure.
+// Leave retires the machine. Done gets nil once a durable head shows it gone, and
+// the replicas have given a receipt or say that it had already been revoked.
 func (a *Agent) Leave(done func(error)) {
 	l := &a.leaving
 	switch {
-	case a.keys.departed:
+	case a.keys.departed && l.saved:
 		done(nil)
 		return
 	case a.keys.credential == nil:
@@ -30,11 +34,16 @@ func (a *Agent) Leave(done func(error)) {
 	}
 	update := trust.NewLeave(a.keys.network, a.identity, a.keys.credential.Target())
 	l.call = a.client.Submit(&update, func(receipt client.Receipt, err error) {
-		if l.call = nil; err != nil {
+		l.call = nil
+		l.saved = l.saved || err == nil || (a.self.gone || a.keys.departed) && errors.Is(err, trust.ErrNoSuchMachine)
+		switch {
+		case !l.saved:
 			l.tell(err)
-			return
+		case a.keys.departed:
+			l.tell(nil)
+		case err == nil:
+			a.awaitReceipt(receipt)
 		}
-		a.awaitReceipt(receipt)
 	})
 }
 
@@ -61,6 +70,7 @@ func (a *Agent) completeDeparture() {
 	if a.joining != nil {
 		a.joining.tell(Admission{}, ErrDeparted)
 	}
-	a.leaving.call.Cancel()
-	a.leaving.tell(nil)
+	if a.leaving.saved {
+		a.leaving.tell(nil)
+	}
 }

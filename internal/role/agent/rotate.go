@@ -48,6 +48,8 @@ type rotation struct {
 	call            *client.Call
 	timer           node.Timer
 	problem         error
+	// receipted is the newest key that a majority of replicas is known to hold.
+	receipted trust.NodeKey
 
 	// made is the newest key of this run, and healing says that it was made to
 	// take back the slot. Losing the slot again after either is no restored disk.
@@ -95,9 +97,9 @@ func (a *Agent) keyOlderThan(age time.Duration) bool {
 	return a.env.Uptime()-a.rotation.lastMade > age || made != 0 && a.head.Header.Time > made+uint64(age.Milliseconds())
 }
 
-// Rotate replaces the node key by one made after this call. It waits for as long
-// as the coordinator is away. It also takes the slot back from a clone, and
-// clears that alarm. After an error from the disk the rotation goes on later.
+// Rotate replaces the node key by one made after this call. It succeeds only on a
+// receipt, however long the coordinator is away. It also takes the slot back from a
+// clone, and clears that alarm. After an error from the disk the rotation goes on later.
 func (a *Agent) Rotate(done func(Rotation, error)) {
 	switch r := &a.rotation; {
 	case a.self.gone || a.keys.departed:
@@ -173,6 +175,7 @@ func (a *Agent) submit(claim trust.Claim) {
 		a.later(&r.timer, resubmitDelay, a.settle)
 		switch {
 		case err == nil:
+			r.receipted = claim.NodeKey
 			r.step(a, RotationAcknowledged, claim)
 			a.awaitReceipt(receipt)
 		case errors.Is(err, trust.ErrNodeKeyTaken) && len(a.keys.nodeKeys) < maxNodeKeys:
@@ -220,8 +223,14 @@ func (a *Agent) recordCredential() {
 		_ = a.saveKeys() // tried again until it works
 		return
 	}
-	result, waiters := Rotation{own, a.rotationOf(own.Claim).Hash(), a.head.Head()}, r.waiters
+	update, waiters := a.rotationOf(own.Claim), r.waiters
+	result, receipted := Rotation{own, update.Hash(), a.head.Head()}, r.receipted == own.NodeKey
 	r.waiters = nil
+	succeed := func() {
+		for _, done := range waiters {
+			done(result, nil)
+		}
+	}
 	a.putOff(fmt.Sprint("the keys before generation ", own.Generation), func() {
 		// The durable head and the durable key together decide, so the rotation is
 		// complete even if the old key could not be erased yet.
@@ -229,8 +238,10 @@ func (a *Agent) recordCredential() {
 			r.step(a, RotationErased, own.Claim)
 		}
 		a.env.Log().Info("rotated the node key", "generation", own.Generation)
-		for _, done := range waiters {
-			done(result, nil)
+		if receipted || len(waiters) == 0 {
+			succeed()
+		} else {
+			a.client.AwaitReceipt(update, succeed)
 		}
 	})
 }
