@@ -203,6 +203,9 @@ func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 	sameReplicas := !newEpoch && next != a.head && a.head.Height() >= a.keys.pin.Height
 	a.head = next
 	a.enforce(newEpoch)
+	if tell := a.cfg.Observer.Enforced; tell != nil {
+		tell(Enforcement{Head: next, Replayed: applied != nil, WholeRoster: true})
+	}
 	a.locate(applied)
 	a.keepReplayed(applied)
 	if !sameReplicas {
@@ -231,9 +234,6 @@ func (a *Agent) noticesChanged() {
 	a.enforce(false)
 	a.markNotices()
 	a.reconsider()
-	if tell := a.cfg.Observer.Notices; tell != nil {
-		tell(a.head, a.feed.Notices())
-	}
 }
 
 // Notify verifies a notice, enforces it and spreads it.

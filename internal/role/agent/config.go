@@ -44,8 +44,13 @@ type Observer struct {
 	// Head tells of a head that is enforced and durable, the one found at the
 	// start included. Applied is nil unless the head was reached by replay.
 	Head func(state *trust.State, applied []trust.Applied)
-	// Notices tells of a changed set of notices, once it is enforced.
-	Notices func(state *trust.State, notices *trust.Notices)
+	// Enforced tells of a head by which the gate and the tunnel now go, stored or
+	// not, the one found at the start included. It comes before Head.
+	Enforced func(Enforcement)
+	// Denied tells of the machines that one unsealed revocation shuts out, once no
+	// packet of theirs can pass. Stored says that a restart would also keep them
+	// out. It may tell the same again.
+	Denied func(machines []trust.Target, stored bool)
 	// Lock tells of the lock going off, or on again.
 	Lock func(on bool)
 	// Credential tells of a credential that the machine starts to show.
@@ -62,6 +67,16 @@ type Observer struct {
 	// Rotation tells of each step of the rotation that is the given update.
 	Rotation func(step RotationStep, update *trust.Update)
 	Alarm    func(Alarm)
+}
+
+// An Enforcement is a head that has taken force.
+type Enforcement struct {
+	Head *trust.State
+	// Replayed says that the machine verified every update since its last head itself.
+	Replayed bool
+	// WholeRoster says that it has every page of this head's roster. If the
+	// last of them comes later, the head is told again.
+	WholeRoster bool
 }
 
 // A RotationStep is a point in a rotation.

@@ -134,6 +134,8 @@ func (m *machine) boot(env node.Env) error {
 	}
 	config.Observer = agent.Observer{
 		Head:        m.checkHead,
+		Enforced:    m.config.Observer.Enforced,
+		Denied:      m.config.Observer.Denied,
 		Rotation:    m.checkRotation,
 		Alarm:       func(alarm agent.Alarm) { m.alarms = append(m.alarms, alarm) },
 		PeerRefused: func(refusal agent.Refusal) { m.refusals = append(m.refusals, refusal) },

@@ -128,9 +128,29 @@ func (a *Agent) noticesMark() uint64 {
 // markNotices records in the keyring which notices the machine holds, once they are
 // durable. A start would take a mark without its file for their loss, and pass no traffic.
 func (a *Agent) markNotices() {
-	if mark := a.noticesMark(); mark != a.keys.notices && !a.storage.awaited.pending() && !a.storage.noticesUnsaved {
+	stored := !a.storage.awaited.pending() && !a.storage.noticesUnsaved
+	a.tellDenied(stored)
+	if mark := a.noticesMark(); mark != a.keys.notices && stored {
 		a.keys.notices = mark
 		_ = a.saveKeys() // it is tried again
+	}
+}
+
+// tellDenied shows the observer the revocations that are in force by notice.
+func (a *Agent) tellDenied(stored bool) {
+	tell, notices := a.cfg.Observer.Denied, a.feed.Notices()
+	if tell == nil {
+		return
+	}
+	for _, id := range notices.Issuers() {
+		for target := range slices.Chunk(notices.Blocked(a.head, id), 1) {
+			tell(target, stored)
+		}
+	}
+	for _, n := range notices.All() {
+		if n.Kind == trust.NoticeApproved {
+			tell(n.Targets, stored)
+		}
 	}
 }
 
