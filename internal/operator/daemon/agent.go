@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/underlay"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
 	"meshlock/internal/role/agent"
@@ -96,7 +97,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	}
 	return begin(host.Config{Key: key, Listen: plan.listen.String(), Log: d.Log}, m.mesh.close, func(h *host.Host) (*machine, error) {
 		m.agent, err = agent.Start(h, agent.Config{
-			Disk: store, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), HasAddress: hasAddress,
+			Disk: store, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable,
 			Coordinators: d.coordinators(), Direct: d.settings.Direct,
 		})
 		return m, err

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -195,14 +194,4 @@ func (p *meshPlan) connect(stack *userspace.Stack, resolve userspace.Resolve) er
 		}
 	}
 	return nil
-}
-
-// hasAddress reports whether an interface of this host has an IP address. When
-// in doubt it says yes, which leaves the machine's address as it is.
-func hasAddress(ip netip.Addr) bool {
-	addresses, err := net.InterfaceAddrs()
-	return err != nil || ip.IsLoopback() || slices.ContainsFunc(addresses, func(address net.Addr) bool {
-		network, ok := address.(*net.IPNet)
-		return ok && network.IP.Equal(ip.AsSlice())
-	})
 }

@@ -42,6 +42,8 @@ const (
 	NoTraffic
 	ClockSkewed
 	RotationLate
+	BadAddress
+	RangeClash
 )
 
 // A Report is a machine's own word on its state, signed by its identity key.

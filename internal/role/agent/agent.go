@@ -292,7 +292,7 @@ func stop(timer *node.Timer) {
 
 func (a *Agent) startTimers() {
 	node.Every(a.env, scheduleInterval/2, scheduleInterval*3/2, a.rotateIfDue)
-	if a.cfg.HasAddress != nil {
+	if a.cfg.Usable != nil {
 		node.Every(a.env, addressInterval/2, addressInterval*3/2, a.checkAddress)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/protocol/wire"
 )
 
 // Config describes an agent. Disk, Tunnel and the port of Address are required.
@@ -16,9 +17,11 @@ type Config struct {
 	// Address is where others can dial the Env. If its IP address is unset or
 	// unspecified, the machine takes the one from which it reaches a replica.
 	Address netip.AddrPort
-	// HasAddress reports whether the host still has an IP address that it took
-	// in that way. Without it, the machine assumes so.
-	HasAddress func(netip.Addr) bool
+	// Usable judges an IP address that it took in that way. It returns that one, a
+	// better one, or none if the host has lost it. Without it, every address stands.
+	Usable func(ip netip.Addr, replicas []trust.Coordinator) netip.Addr
+	// Conditions, if set, adds what is wrong with the host to the answer to a poll.
+	Conditions func() wire.Condition
 	// Coordinators, if set, replace those that the log names.
 	Coordinators []trust.Coordinator
 	// Direct switches relaying off: the machine follows a replica itself.

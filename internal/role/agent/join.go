@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"time"
@@ -178,12 +179,24 @@ func (a *Agent) ownAddress() netip.AddrPort {
 	if ip.IsValid() && !ip.IsUnspecified() {
 		return netip.AddrPortFrom(ip, port)
 	}
-	has := func(ip netip.Addr) bool { return ip.IsValid() && (a.cfg.HasAddress == nil || a.cfg.HasAddress(ip)) }
-	switch own := a.self.credential; {
-	case own != nil && has(own.Address.Addr()):
-		return netip.AddrPortFrom(own.Address.Addr(), port)
-	case own == nil || has(a.places.seenAs):
-		return netip.AddrPortFrom(a.places.seenAs, port)
+	own := a.self.credential
+	if own == nil {
+		return netip.AddrPortFrom(cmp.Or(a.usable(a.places.seenAs), a.places.seenAs), port)
+	}
+	for _, known := range []netip.Addr{own.Address.Addr(), a.places.seenAs} {
+		if ip := a.usable(known); ip.IsValid() {
+			return netip.AddrPortFrom(ip, port)
+		}
 	}
 	return netip.AddrPort{}
+}
+
+func (a *Agent) usable(ip netip.Addr) netip.Addr {
+	switch {
+	case !ip.IsValid() || a.cfg.Usable == nil:
+		return ip
+	case a.head == nil:
+		return a.cfg.Usable(ip, a.keys.pinned)
+	}
+	return a.cfg.Usable(ip, a.head.Authority().Coordinators)
 }

@@ -207,7 +207,12 @@ func TestMovedMachineIsFoundWithTheCoordinatorDown(t *testing.T) {
 		mover, stranger := f.machines[2], f.machines[10]
 		if !configured {
 			mover.config.Address = netip.AddrPortFrom(netip.IPv4Unspecified(), 7400)
-			mover.config.HasAddress = func(ip netip.Addr) bool { return ip == mover.node.Address().Addr() }
+			mover.config.Usable = func(ip netip.Addr, _ []trust.Coordinator) netip.Addr {
+				if ip != mover.node.Address().Addr() {
+					return netip.Addr{}
+				}
+				return ip
+			}
 			mover.powerCycle()
 		}
 		f.replica.PowerOff()

@@ -142,6 +142,9 @@ func (a *Agent) conditions() (slot uint32, conditions wire.Condition, ok bool) {
 	if a.self.credential == nil || !a.storage.Durable() {
 		return 0, 0, false
 	}
+	if a.cfg.Conditions != nil {
+		conditions = a.cfg.Conditions()
+	}
 	for condition, holds := range map[wire.Condition]bool{
 		wire.LockOff:      a.lockOff,
 		wire.Stale:        a.feed.Stale(),
