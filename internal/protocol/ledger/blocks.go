@@ -118,17 +118,19 @@ func (l *Ledger) Receipt(update trust.Hash) (Receipt, error) {
 // Cause returns the receipt of the admission, revocation or departure that
 // took effect on an identity at a height.
 func (l *Ledger) Cause(height uint64, kind trust.Kind, identity trust.PublicKey) (Receipt, error) {
-	return l.Find(height, func(e *trust.Entry) bool {
-		for i, o := range e.Outcomes {
-			if e.Update.Kind != kind || o.Refusal != 0 {
-				continue
-			}
-			if kind == trust.KindAdmit && e.Update.Admissions[i].Identity == identity || o.Old != nil && o.Old.Identity == identity {
-				return true
-			}
+	return l.Find(height, func(e *trust.Entry) bool { return caused(e, kind, identity) })
+}
+
+func caused(e *trust.Entry, kind trust.Kind, identity trust.PublicKey) bool {
+	for i, o := range e.Outcomes {
+		if e.Update.Kind != kind || o.Refusal != 0 {
+			continue
 		}
-		return false
-	})
+		if kind == trust.KindAdmit && e.Update.Admissions[i].Identity == identity || o.Old != nil && o.Old.Identity == identity {
+			return true
+		}
+	}
+	return false
 }
 
 // Find returns the receipt of a block's first entry that matches, or ErrNotFound.

@@ -181,6 +181,7 @@ func (s *Signer) submit(u trust.Update) *submission {
 		}
 		sub.call = s.client.Submit(&u, func(receipt client.Receipt, err error) {
 			if sub.refusal = err; err == nil {
+				s.receipts.note(receipt.Head.Height)
 				s.adoptChecked(receipt.Blocks)
 				_ = s.feed.Offer(receipt.Blocks) // if they are ahead of the head, the feed fills the gap
 			}

@@ -68,6 +68,7 @@ type Signer struct {
 
 	voting    voting
 	sequences [trust.Sequences]sequence
+	receipts  receipts
 	joins     joins
 	tokens    map[trust.PublicKey]*tokenRecord
 	proposals []*held // oldest first
@@ -95,7 +96,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	if s.ledger, err = ledger.Open(cfg.DB, cfg.Genesis, s.verifier); err != nil {
 		return nil, err
 	}
-	s.joins.byIdentity = map[trust.PublicKey]*applicant{}
+	s.joins.byIdentity, s.receipts.awaited = map[trust.PublicKey]*applicant{}, map[uint64]*awaitedReceipt{}
 	s.presence.heard, s.postage = map[trust.SignerID]time.Duration{}, map[route]*rate.Limiter{}
 	s.renewNonce()
 	s.roll = s.newRoll()

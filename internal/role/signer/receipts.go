@@ -1,0 +1,57 @@
+package signer
+
+import (
+	"maps"
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/client"
+)
+
+// receipts is what the signer knows of the replicas' disks. A leader spreads a
+// block as soon as it is sealed, so the ledger may be ahead of any majority.
+type receipts struct {
+	// saved is the greatest height that a receipt has named. It covers all below.
+	saved   uint64
+	awaited map[uint64]*awaitedReceipt // by height
+}
+
+type awaitedReceipt struct {
+	call    *client.Call
+	waiters []func(error)
+}
+
+// AwaitSaved calls done once a majority of replicas has stored the ledger up to a
+// height. Whoever reports a change as made must wait for it. Enforcement never does.
+func (s *Signer) AwaitSaved(height uint64, done func(error)) {
+	r := &s.receipts
+	switch block := r.awaited[height]; {
+	case height <= r.saved:
+		done(nil)
+	case block == nil:
+		// Any update of the block will do, and the first is the most urgent.
+		var first trust.Update
+		if _, err := s.ledger.Find(height, func(e *trust.Entry) bool { first = e.Update; return true }); err != nil {
+			done(err)
+			return
+		}
+		r.awaited[height] = &awaitedReceipt{s.client.AwaitReceipt(&first, func() { r.note(height) }), []func(error){done}}
+	case len(block.waiters) >= maxApplicants:
+		done(ErrBusy)
+	default:
+		block.waiters = append(block.waiters, done)
+	}
+}
+
+func (r *receipts) note(height uint64) {
+	r.saved = max(r.saved, height)
+	for _, awaited := range slices.Sorted(maps.Keys(r.awaited)) {
+		if block := r.awaited[awaited]; block != nil && awaited <= r.saved {
+			delete(r.awaited, awaited)
+			block.call.Cancel()
+			for _, done := range block.waiters {
+				done(nil)
+			}
+		}
+	}
+}
