@@ -23,6 +23,9 @@ type revocation struct {
 	// Machines are those that this run acts on, and AlreadyGone those that it need not.
 	Machines    []control.Machine `json:"machines"`
 	AlreadyGone []control.Machine `json:"already_gone,omitempty"`
+	// Depots are those that it leaves empty, whose tokens it withdraws.
+	Depots          []string `json:"depots_emptied,omitempty"`
+	TokensWithdrawn bool     `json:"tokens_withdrawn,omitempty"`
 	// Receipt is of the last update that was sealed, if every one was.
 	Receipt     *control.Receipt `json:"receipt,omitempty"`
 	Proposals   []outcome        `json:"proposals,omitempty"`
@@ -31,7 +34,7 @@ type revocation struct {
 
 func (a *app) revokeCommand() *cobra.Command {
 	var csvFile string
-	var wait bool
+	var wait, keepTokens bool
 	cmd := &cobra.Command{
 		Use:   "revoke MACHINE... | --csv FILE",
 		Short: "Cut machines off for good (on a signer)",
@@ -42,11 +45,14 @@ One signer may revoke a few machines alone, and that works even with the
 coordinator and the other signers down. Beyond its budget the command makes
 proposals for other signers to approve, and exits with code 7.
 
+If that leaves a depot without machines, every signer's tokens for the depot are
+withdrawn at once, unless --keep-tokens is given.
+
 ` + machinesCSVHelp + ` Machines that have
 already gone are passed over, so an interrupted run is safe to repeat.`,
 		Example: "  meshlock revoke laptop-17\n  meshlock revoke --csv closed-depot.csv --dry-run",
 		RunE: a.run(func(args []string) error {
-			result, err := a.revoke(args, csvFile)
+			result, err := a.revoke(args, csvFile, keepTokens)
 			if err == nil && wait && !a.dryRun && (result.Receipt != nil || len(result.Machines) == 0) {
 				result.Enforcement, err = a.awaitEnforcement(a.signer(), false)
 			}
@@ -63,13 +69,14 @@ already gone are passed over, so an interrupted run is safe to repeat.`,
 		}),
 	}
 	cmd.Flags().StringVar(&csvFile, "csv", "", "read the machines from this `file`")
+	cmd.Flags().BoolVar(&keepTokens, "keep-tokens", false, "leave the tokens of a depot that this empties")
 	waitFlag(cmd, &wait)
 	return a.withDryRun(cmd)
 }
 
 // revoke acts on whatever head the signer has, so that it needs nobody else. But
 // names pass from one machine to another, so it succeeds only on a confirmed head.
-func (a *app) revoke(names []string, csvFile string) (revocation, error) {
+func (a *app) revoke(names []string, csvFile string, keepTokens bool) (revocation, error) {
 	client := a.signer()
 	chosen, err := a.readSelection(names, csvFile)
 	if err != nil {
@@ -86,6 +93,9 @@ func (a *app) revoke(names []string, csvFile string) (revocation, error) {
 			return result, fmt.Errorf("nothing was revoked: this signer knows only of machines that have gone, but %w", behind)
 		}
 		result, err = a.planRevocation(client, chosen)
+	}
+	if err == nil && len(result.Machines) > 0 && !keepTokens {
+		result.Depots, err = call(a, client, control.EmptiedRoute, targetsOf(result.Machines))
 	}
 	if err != nil || len(result.Machines) == 0 || a.dryRun {
 		return result, err
@@ -140,9 +150,17 @@ func (a *app) carryOut(client *control.Client, result *revocation) error {
 	if !a.yes {
 		listSome(a.note, result.Machines)
 	}
-	if err := a.confirm("Revoke %s for good?", terminal.Count(len(result.Machines), "machine")); err != nil {
+	also := ""
+	if len(result.Depots) > 0 {
+		also = ", and withdraw every token for " + depotNames(result.Depots)
+	}
+	if err := a.confirm("Revoke %s for good%s?", terminal.Count(len(result.Machines), "machine"), also); err != nil {
 		return err
 	}
+	return a.closeDepots(client, result, func() error { return a.revokeMachines(client, result) })
+}
+
+func (a *app) revokeMachines(client *control.Client, result *revocation) error {
 	receipt, err := a.revokeAlone(client, result.Machines)
 	if control.Is(err, control.NeedsApprovals) {
 		return a.revokeTogether(client, result)
@@ -216,6 +234,11 @@ func (a *app) printRevocation(r revocation) {
 		for _, proposed := range r.Proposals {
 			a.printOutcome(proposed)
 		}
+	}
+	if r.TokensWithdrawn {
+		a.say("Withdrew every token for %s, which this leaves empty.", depotNames(r.Depots))
+	} else if a.dryRun && len(r.Depots) > 0 {
+		a.say("Would withdraw every token for %s, which this leaves empty.", depotNames(r.Depots))
 	}
 }
 

@@ -172,8 +172,9 @@ func (a *app) tokenList() *cobra.Command {
 func (a *app) tokenWithdraw() *cobra.Command {
 	var tokenFile string
 	var lost bool
+	var depots []string
 	cmd := &cobra.Command{
-		Use:     "withdraw ID|LABEL...",
+		Use:     "withdraw ID|LABEL... | --depot DEPOT",
 		Aliases: []string{"revoke"},
 		Short:   "Withdraw tokens; machines that they admitted stay",
 		Long: `Withdraw tokens. Machines that they admitted earlier stay. On the signer that
@@ -181,10 +182,15 @@ issued a token, its label or the start of its ID will do. Any other signer needs
 the whole ID, or the token itself with --token-file.
 
 Labels are only on the issuer's disk. So once a label has been withdrawn, that
-signer refuses any token whose record it has lost, or loses later.`,
+signer refuses any token whose record it has lost, or loses later.
+
+With --depot, any signer withdraws every token that was issued for that depot so
+far, whoever issued it. Tokens that name no depot are not touched.`,
 		RunE: a.run(func(args []string) error {
-			if len(args) == 0 && tokenFile == "" && !lost {
-				return invalid("give the tokens' IDs or labels, or --token-file")
+			if named := len(args) > 0 || tokenFile != "" || lost; named == (len(depots) > 0) {
+				return invalid("give either the tokens' IDs or labels, or --token-file, or else --depot")
+			} else if !named {
+				return a.withdrawDepots(depots)
 			}
 			client := a.signer()
 			w, err := a.findTokens(client, args, tokenFile)
@@ -209,6 +215,7 @@ signer refuses any token whose record it has lost, or loses later.`,
 		}),
 	}
 	cmd.Flags().StringVar(&tokenFile, "token-file", "", "withdraw the token in this `file`")
+	cmd.Flags().StringArrayVar(&depots, "depot", nil, "withdraw every signer's tokens for this `depot`")
 	cmd.Flags().BoolVar(&lost, "lost", false, "withdraw those that this signer has no record of, as any label does")
 	return cmd
 }

@@ -56,7 +56,7 @@ func (a *app) readTokenFile(path string) (*tokenFile, error) {
 			cells[i] = row.Get(column)
 		}
 		g := &token.Grant
-		f.add(&tokenRow{cells, control.Grant{ID: g.Key, Issuer: g.Issuer, Uses: g.Uses, Expires: g.Expires}, token.Network})
+		f.add(&tokenRow{cells, control.Grant{ID: g.Key, Issuer: g.Issuer, Uses: g.Uses, Depot: g.Depot, Expires: g.Expires}, token.Network})
 	}
 	return f, nil
 }

@@ -16,8 +16,12 @@ var (
 	// TokenJudgeRoute says what became of each token, whoever issued it.
 	TokenJudgeRoute = Route[[]Grant, []Token]{Path: "/v1/tokens/judge"}
 	WithdrawRoute   = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}
-	AdmitRoute      = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
-	RevouchRoute    = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
+	// WithdrawDepotsRoute ends every signer's tokens for some depots.
+	WithdrawDepotsRoute = Route[Closure, Closed]{Path: "/v1/tokens/withdraw-depots"}
+	// EmptiedRoute names the depots that have no machine but some of these.
+	EmptiedRoute = Route[[]trust.Target, []string]{Path: "/v1/depots/emptied"}
+	AdmitRoute   = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
+	RevouchRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
 	// RevokeRoute spends the signer's budget, and fails with NeedsApprovals if that is too small.
 	RevokeRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revoke"}
 
@@ -72,6 +76,7 @@ type Grant struct {
 	ID     trust.PublicKey `json:"id"`
 	Issuer trust.SignerID  `json:"issuer"`
 	Uses   uint32          `json:"uses"`
+	Depot  string          `json:"depot,omitempty"`
 	// Expires is in Unix seconds.
 	Expires uint64 `json:"expires"`
 }
@@ -82,6 +87,19 @@ type Withdrawal struct {
 	// Labels are those by which IDs were picked, and add the tokens that this signer
 	// has no record of. An empty one stands for a label that has itself been lost.
 	Labels []string `json:"labels,omitempty"`
+}
+
+// Closure names depots whose tokens are to stop.
+type Closure struct {
+	Depots []string `json:"depots"`
+	// Going, unless it is empty, spares a depot that has a machine besides these.
+	Going []trust.Target `json:"going,omitempty"`
+}
+
+// Closed names the depots whose tokens were withdrawn.
+type Closed struct {
+	Receipt
+	Depots []string `json:"depots"`
 }
 
 // The states of a Token.

@@ -51,6 +51,10 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 				k.role.WithdrawTokens(w.IDs, receipting(done))
 			}
 		})
+		handleLater(server, s, control.WithdrawDepotsRoute, closeDepots)
+		handle(server, s, control.EmptiedRoute, func(k signerRole, targets []trust.Target) ([]string, error) {
+			return k.role.DepotsEmptiedBy(targets), nil
+		})
 		handleLater(server, s, control.RevouchRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
 			k.role.Revouch(targets, receipting(done))
 		})
@@ -104,6 +108,12 @@ func receipting(done func(control.Receipt, error)) func(ledger.Receipt, error) {
 	}
 }
 
+func closeDepots(k signerRole, c control.Closure, done func(control.Closed, error)) {
+	k.role.WithdrawDepots(c.Depots, c.Going, func(closed []string, sealed ledger.Receipt, err error) {
+		receipting(func(r control.Receipt, err error) { done(control.Closed{Receipt: r, Depots: closed}, err) })(sealed, err)
+	})
+}
+
 // admit answers once every application has. It fails only if all of them do.
 func admit(k signerRole, applications []trust.Application, done func(control.Receipt, error)) {
 	if len(applications) == 0 {
@@ -154,7 +164,7 @@ var tokenStates = map[trust.Refusal]string{
 func judgeTokens(k signerRole, asked []control.Grant) ([]control.Token, error) {
 	grants := make([]trust.Grant, len(asked))
 	for i, g := range asked {
-		grants[i] = trust.Grant{Key: g.ID, Issuer: g.Issuer, Uses: g.Uses, Expires: g.Expires}
+		grants[i] = trust.Grant{Key: g.ID, Issuer: g.Issuer, Uses: g.Uses, Depot: g.Depot, Expires: g.Expires}
 	}
 	return describeTokens(k.role.JudgeTokens(grants)), nil
 }

@@ -35,11 +35,15 @@ type joins struct {
 	byIdentity map[trust.PublicKey]*applicant
 	waiting    []*applicant // verified, and in no update yet
 	flushing   bool
+	// unconfirmed have a depot's token, and wait for the next confirmation of the head.
+	unconfirmed []*applicant
+	confirming  bool
 }
 
 // An applicant is a machine whose proofs the signer has verified.
 type applicant struct {
 	trust.Admission
+	grant   *trust.Grant // nil if it is signed by hand
 	waiters []func(Admitted, error)
 }
 
@@ -50,7 +54,7 @@ func (s *Signer) Admit(application trust.Application, done func(Admitted, error)
 			done(Admitted{}, err)
 			return
 		}
-		s.apply(trust.Admission{Application: application}, nil, done)
+		s.apply(&applicant{Admission: trust.Admission{Application: application}}, nil, done)
 	})
 }
 
@@ -96,6 +100,7 @@ func (s *Signer) readInbox() {
 	if len(j.inbox) == 0 || len(j.waiting) >= batchSize && s.roomToVouch() {
 		s.flush()
 	}
+	s.confirmDepots()
 }
 
 // join checks a token and the machine's proof of its keys. Only the issuer
@@ -113,18 +118,19 @@ func (s *Signer) join(request *trust.JoinRequest, done func(Admitted, error)) {
 		return
 	}
 	grant := &request.Grant
-	s.apply(trust.Admission{Application: request.Application, Token: grant.Key, TokenUses: grant.Uses}, s.checkGrant(grant), done)
+	admission := trust.Admission{Application: request.Application, Token: grant.Key, TokenUses: grant.Uses}
+	s.apply(&applicant{Admission: admission, grant: grant}, s.checkGrant(grant), done)
 }
 
 // apply answers or queues a verified application. A machine that is in, or on
 // its way in, is not refused for what has since become of its token.
-func (s *Signer) apply(admission trust.Admission, tokenErr error, done func(Admitted, error)) {
+func (s *Signer) apply(fresh *applicant, tokenErr error, done func(Admitted, error)) {
 	j := &s.joins
-	if k := s.ledger.Directory().ByIdentity(admission.Identity); k != nil {
+	if k := s.ledger.Directory().ByIdentity(fresh.Identity); k != nil {
 		done(s.admitted(k))
 		return
 	}
-	switch a := j.byIdentity[admission.Identity]; {
+	switch a := j.byIdentity[fresh.Identity]; {
 	case a != nil:
 		a.waiters = addWaiter(a.waiters, done)
 	case tokenErr != nil && !s.voting.voter.Ready():
@@ -134,8 +140,12 @@ func (s *Signer) apply(admission trust.Admission, tokenErr error, done func(Admi
 	case len(j.byIdentity) >= maxApplicants:
 		done(Admitted{}, ErrBusy)
 	default:
-		a = &applicant{admission, []func(Admitted, error){done}}
-		j.byIdentity[a.Identity], j.waiting = a, append(j.waiting, a)
+		fresh.waiters, j.byIdentity[fresh.Identity] = append(fresh.waiters, done), fresh
+		if fresh.grant != nil && fresh.grant.Depot != "" {
+			j.unconfirmed = append(j.unconfirmed, fresh)
+		} else {
+			j.waiting = append(j.waiting, fresh)
+		}
 	}
 }
 
@@ -203,7 +213,7 @@ func (s *Signer) answerAtOnce(a *applicant, stopped error) bool {
 		return true
 	}
 	err := directory.CheckAdmission(&a.Admission)
-	if a.Token != (trust.PublicKey{}) && s.tokenWithdrawn(a.Token) {
+	if a.grant != nil && s.tokenWithdrawn(a.grant) {
 		err = trust.ErrTokenWithdrawn
 	}
 	if stopped != nil {

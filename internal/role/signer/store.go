@@ -14,7 +14,8 @@ import (
 // The signer's own rows, beside the ledger's. Losing any of them is safe.
 const (
 	voteKey        = "Sv" // the voter's record
-	tokenPrefix    = "St" // by token key: a tokenRecord
+	datedPrefix    = "Sd" // by token key: a tokenRecord
+	tokenPrefix    = "St" // likewise, for a mark or a token that has no date
 	foundPrefix    = "Sf" // likewise, for a token whose first record was lost
 	proposalPrefix = "Sp" // by digest: a held proposal
 	latePrefix     = "Sl" // by minute: the first block that came long after its date

@@ -61,14 +61,33 @@ type tokenRecord struct {
 	withdrawn bool
 	// found marks a record that was made again from a grant, so its label is unknown.
 	found bool
+	// issued is nil for a token that counts as older than anything in the log.
+	issued *issuance
+}
+
+// An issuance is where the log stood when a token was issued.
+type issuance struct {
+	height uint64
+	// closures is how often the token's depot had been closed.
+	closures uint64
+}
+
+func (t *tokenRecord) issuance() issuance {
+	if t == nil || t.issued == nil {
+		return issuance{}
+	}
+	return *t.issued
 }
 
 // isMark reports whether the record stands for a withdrawal, and not for a token.
 func (t *tokenRecord) isMark() bool { return t.grant.Uses == 0 }
 
 func (t *tokenRecord) rowKey() []byte {
-	if t.found {
+	switch {
+	case t.found:
 		return rowKey(foundPrefix, t.grant.Key)
+	case t.issued != nil:
+		return rowKey(datedPrefix, t.grant.Key)
 	}
 	return rowKey(tokenPrefix, t.grant.Key)
 }
@@ -77,6 +96,18 @@ func (t *tokenRecord) Code(c *codec.Coder) {
 	t.grant.Code(c)
 	c.String(&t.label, MaxLabel)
 	c.Bool(&t.withdrawn)
+	if t.issued != nil {
+		codec.Uint(c, &t.issued.height)
+		codec.Uint(c, &t.issued.closures)
+	}
+}
+
+// A datedRecord decodes a tokenRecord that has an issuance.
+type datedRecord struct{ tokenRecord }
+
+func (d *datedRecord) Code(c *codec.Coder) {
+	d.issued = cmp.Or(d.issued, new(issuance))
+	d.tokenRecord.Code(c)
 }
 
 func (s *Signer) putToken(batch *kv.Batch, t *tokenRecord) {
@@ -90,7 +121,12 @@ func readTokens(db kv.Store) ([]*tokenRecord, error) {
 	for _, t := range found {
 		t.found = true
 	}
-	return append(issued, found...), errors.Join(issuedErr, foundErr)
+	dated, datedErr := loadRows[datedRecord](db, datedPrefix)
+	records := append(issued, found...)
+	for _, d := range dated {
+		records = append(records, &d.tokenRecord)
+	}
+	return records, errors.Join(issuedErr, foundErr, datedErr)
 }
 
 func (s *Signer) loadTokens() error {
@@ -133,7 +169,7 @@ func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 		grant := trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: uint64(max(0, s.env.Now().Add(spec.Lifetime).Unix()))}
 		tokens[i] = s.state().NewToken(s.cfg.Signing, trust.GenerateKey(s.env.Entropy()).Seed(), grant)
 		tokens[i].Coordinators = s.coordinators()
-		s.putToken(&batch, &tokenRecord{grant: tokens[i].Grant, label: spec.Label})
+		s.putToken(&batch, &tokenRecord{grant: tokens[i].Grant, label: spec.Label, issued: &issuance{s.state().Height(), s.closures(spec.Depot)}})
 	}
 	if err := s.write(&batch); err != nil {
 		return nil, err
@@ -154,7 +190,7 @@ func (s *Signer) forgetExpired(batch *kv.Batch) {
 // token whose record was lost comes back into the list.
 func (s *Signer) checkGrant(grant *trust.Grant) error {
 	switch t := s.tokens[grant.Key]; {
-	case s.tokenWithdrawn(grant.Key):
+	case s.tokenWithdrawn(grant):
 		return trust.ErrTokenWithdrawn
 	case s.env.Now().After(expiry(grant)):
 		return trust.ErrTokenExpired
@@ -181,9 +217,9 @@ type TokenInfo struct {
 func (s *Signer) Tokens() []TokenInfo {
 	var list []TokenInfo
 	now, swept := s.env.Now(), s.sweeps()
-	for key, t := range s.tokens {
+	for _, t := range s.tokens {
 		if !t.isMark() && now.Sub(expiry(&t.grant)) <= listedFor {
-			info := s.describe(&t.grant, s.withdrawnAmid(swept, key), now)
+			info := s.describe(&t.grant, s.withdrawnAmid(swept, &t.grant), now)
 			info.Label = t.label
 			list = append(list, info)
 		}
@@ -204,14 +240,15 @@ func (s *Signer) FindTokens(name string) (keys []trust.PublicKey) {
 }
 
 // JudgeTokens says what became of tokens of this network, listed or not, whoever issued
-// them. Of another signer's it knows only what the log says.
+// them. Of another signer's it knows only what the log says, and takes one for a depot that was ever closed for withdrawn.
 func (s *Signer) JudgeTokens(grants []trust.Grant) []TokenInfo {
 	list := make([]TokenInfo, len(grants))
 	now, swept, authority := s.env.Now(), s.sweeps(), s.state().Authority()
 	own, isSigner := authority.Find(s.cfg.Signing.Public())
 	for i := range grants {
 		grant := &grants[i]
-		withdrawn := s.withdrawnByKey(grant.Key) || isSigner && grant.Issuer == own && s.withdrawnAmid(swept, grant.Key)
+		withdrawn := s.withdrawnByKey(grant.Key) || isSigner && grant.Issuer == own && s.withdrawnAmid(swept, grant)
+		withdrawn = withdrawn || s.tokens[grant.Key] == nil && s.closures(grant.Depot) > 0
 		if list[i] = s.describe(grant, withdrawn, now); list[i].Refusal == 0 && authority.Active(grant.Issuer) == nil {
 			list[i].Refusal = trust.ErrNotSigner
 		}

@@ -124,7 +124,7 @@ func (s *Signer) settleLabel(batch *kv.Batch, label string) {
 }
 
 // tokenWithdrawn reports whether one of the signer's own tokens is withdrawn, here or in the log.
-func (s *Signer) tokenWithdrawn(key trust.PublicKey) bool { return s.withdrawnAmid(s.sweeps(), key) }
+func (s *Signer) tokenWithdrawn(grant *trust.Grant) bool { return s.withdrawnAmid(s.sweeps(), grant) }
 
 // sweeps are the withdrawals that are the same for every token, so a list finds them once.
 type sweeps struct{ lost, anyLabel bool }
@@ -134,9 +134,9 @@ func (s *Signer) sweeps() sweeps {
 	return sweeps{lost: lost, anyLabel: lost && s.withdrawnElsewhere(AnyLabel)}
 }
 
-func (s *Signer) withdrawnAmid(swept sweeps, key trust.PublicKey) bool {
-	switch t := s.tokens[key]; {
-	case s.withdrawnByKey(key):
+func (s *Signer) withdrawnAmid(swept sweeps, grant *trust.Grant) bool {
+	switch t := s.tokens[grant.Key]; {
+	case s.withdrawnByKey(grant.Key), s.closures(grant.Depot) > t.issuance().closures:
 		return true
 	case !swept.lost: // no label was ever withdrawn
 		return false

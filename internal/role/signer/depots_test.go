@@ -1,0 +1,115 @@
+package signer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/wire"
+)
+
+func (c *cluster) depotToken(signer int, depot string) *trust.Token {
+	return c.token(signer, TokenSpec{Uses: 9, Depot: depot, Lifetime: time.Hour})
+}
+
+func (c *cluster) closeDepot(signer int, depot string) *result[ledger.Receipt] {
+	r := expect[ledger.Receipt](c)
+	c.signers[signer].WithdrawDepots([]string{depot}, nil, func(_ []string, receipt ledger.Receipt, err error) { r.done(receipt, err) })
+	return r
+}
+
+func TestClosingADepotEndsEveryIssuersEarlierTokensOnAnyDisk(t *testing.T) {
+	for _, disk := range []string{"kept", "old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			c := newCluster(t, 4)
+			issuer := c.signers[1]
+			for range 2 {
+				old := []*trust.Token{c.depotToken(0, "york"), c.depotToken(1, "York")}
+				other, backup := c.depotToken(1, "leeds"), issuer.db.Clone()
+				c.closeDepot(2, "YORK").must()
+				issuer.restartWith(map[string]*kv.Memory{"kept": issuer.db, "old": backup, "empty": kv.NewMemory()}[disk])
+				c.settle()
+				for _, token := range old {
+					c.want(c.joinNew(token, "york").wait(), trust.ErrTokenWithdrawn)
+					c.want(c.signers[3].JudgeTokens([]trust.Grant{token.Grant})[0].Refusal, trust.ErrTokenWithdrawn)
+				}
+				c.joinNew(other, "leeds").must()
+				later := c.depotToken(1, "york")
+				issuer.restartWith(issuer.db)
+				c.joinNew(later, "york").must()
+				c.settle()
+			}
+		})
+	}
+}
+
+func TestASignerThatIsBehindStillClosesADepot(t *testing.T) {
+	c := newCluster(t, 4)
+	c.signers[2].node.Crash()
+	c.closeDepot(0, "york").must()
+	c.closeDepot(0, "york").must()
+	c.settle()
+	token := c.depotToken(1, "york")
+	c.signers[2].node.Restart()
+	c.closeDepot(2, "york").must()
+	c.want(c.joinNew(token, "york").wait(), trust.ErrTokenWithdrawn)
+}
+
+func TestASignerThatIsBehindLeavesADepotThatHasGrown(t *testing.T) {
+	c := newCluster(t, 4)
+	token, behind := c.depotToken(1, "york"), c.signers[2]
+	going := []trust.Target{c.joinNew(token, "york").must().Credential.Target()}
+	c.settle()
+	behind.node.Crash()
+	c.joinNew(token, "york").must()
+	behind.node.Restart()
+	closed := expect[[]string](c)
+	behind.WithdrawDepots(behind.DepotsEmptiedBy(going), going, func(depots []string, _ ledger.Receipt, err error) { closed.done(depots, err) })
+	if depots := closed.must(); len(depots) > 0 {
+		t.Fatalf("it closed %q", depots)
+	}
+	c.joinNew(token, "york").must()
+}
+
+func TestAnIssuerThatMissedAClosureAdmitsNobody(t *testing.T) {
+	c := newCluster(t, 4)
+	issuer, token := c.signers[1], c.depotToken(1, "york")
+	issuer.node.Pause()
+	c.closeDepot(2, "york").must()
+	request := token.Request(c.net.NewMachine("york").Application)
+	joined := expect[Admitted](c)
+	issuer.join(&request, joined.done) // before it has read the blocks
+	issuer.confirmDepots()
+	issuer.flush()
+	issuer.node.Resume()
+	c.want(joined.wait(), trust.ErrTokenWithdrawn)
+	c.settle()
+	if admissions := c.entries(trust.KindAdmit); len(admissions) > 0 {
+		t.Fatal("the log holds an admission")
+	}
+}
+
+func TestOnlyADepotsLastMachinesEmptyIt(t *testing.T) {
+	c := newCluster(t, 4)
+	var joins []*wire.JoinReply
+	for _, depot := range []string{"york", "York", "leeds"} {
+		joins = append(joins, c.joinNew(c.depotToken(0, depot), depot).must())
+	}
+	c.settle()
+	emptied := func(machines ...int) []string {
+		var targets []trust.Target
+		for _, i := range machines {
+			targets = append(targets, joins[i].Credential.Target())
+		}
+		return c.signers[0].DepotsEmptiedBy(targets)
+	}
+	if got := emptied(0, 2); !slices.Equal(got, []string{"leeds"}) {
+		t.Errorf("one of two and one of one empty %q", got)
+	}
+	if got := emptied(1, 0); !slices.Equal(got, []string{"york"}) {
+		t.Errorf("two of two empty %q", got)
+	}
+}
