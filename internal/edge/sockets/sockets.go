@@ -6,10 +6,19 @@ package sockets
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"syscall"
 	"time"
+)
+
+// These fit the narrowest path that meshlock supports, which has an MTU of
+// 1,280, under the header of either IP version.
+const (
+	// MaxDatagram is the largest UDP payload.
+	MaxDatagram = 1280 - 40 - 8
+	maxSegment  = 1280 - 40 - 20
 )
 
 // A Network opens sockets.
@@ -39,7 +48,7 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 1
 
 // Listen implements Network.
 func (OS) Listen(address string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAliveConfig: keepAlive}
+	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: fitNarrowPaths}
 	config.SetMultipathTCP(false)
 	return config.Listen(context.Background(), "tcp", address)
 }
@@ -56,12 +65,23 @@ func (OS) ListenPacket(address netip.AddrPort) (PacketConn, error) {
 // Dial implements Network. It ignores a source that cannot reach the address:
 // one of the other IP version, or a loopback source for another host.
 func (OS) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAliveConfig: keepAlive}
+	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: fitNarrowPaths}
 	if reaches(source, address) {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
-		dialer.Control = func(_, _ string, raw syscall.RawConn) error { return raw.Control(choosePortLate) }
+		dialer.Control = func(network, address string, raw syscall.RawConn) error {
+			return errors.Join(raw.Control(choosePortLate), fitNarrowPaths(network, address, raw))
+		}
 	}
 	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// fitNarrowPaths keeps both ends of a stream to small segments. Where ICMP is
+// dropped, a larger one would be sent again for ever.
+func fitNarrowPaths(_, address string, raw syscall.RawConn) error {
+	if parsed, err := netip.ParseAddrPort(address); err == nil && parsed.Addr().IsLoopback() {
+		return nil
+	}
+	return raw.Control(limitSegments)
 }
 
 func reaches(source netip.Addr, address string) bool {

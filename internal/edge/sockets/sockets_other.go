@@ -3,3 +3,5 @@
 package sockets
 
 func choosePortLate(uintptr) {}
+
+func limitSegments(uintptr) {}

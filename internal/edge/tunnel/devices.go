@@ -63,7 +63,7 @@ type Port struct {
 }
 
 // MaxPayload is the most that a Port sends in one packet.
-const MaxPayload = MTU - header.IPv4MinimumSize - header.UDPMinimumSize
+const MaxPayload = maxPacket - header.IPv4MinimumSize - header.UDPMinimumSize
 
 // portNumber is that of the echo service, which is what Ports are used as.
 const portNumber = 7

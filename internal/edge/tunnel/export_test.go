@@ -24,3 +24,5 @@ func (t *Tunnel) Inject(packet []byte) {
 
 // SawSent shows the Tunnel a datagram as if WireGuard had sent it.
 func (t *Tunnel) SawSent(to netip.AddrPort, datagram []byte) { t.sentOpening(to, datagram) }
+
+var Narrow = new(Tunnel).narrow

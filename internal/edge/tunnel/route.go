@@ -81,7 +81,7 @@ func (t *Tunnel) routeTo(to netip.Addr, packets [][]byte, now time.Time) {
 		r = t.newRoute(to)
 		t.wake(r, now)
 	}
-	r.sent = now
+	r.sent, packets = now, t.narrow(packets)
 	if !r.ready || now.Sub(r.heard) > livelyFor {
 		t.hold(r, packets)
 	}
@@ -147,6 +147,7 @@ func (t *Tunnel) receive(buffers [][]byte, offset int) [][]byte {
 			t.heardFrom(r, now)
 		}
 		if !t.takeEcho(r, packet) {
+			clampSegments(packet)
 			passed = append(passed, buffer)
 		}
 	}

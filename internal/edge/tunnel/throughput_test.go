@@ -117,7 +117,7 @@ func streamBetween(b *testing.B, near, far namespace) {
 	stream(b, listener, client)
 }
 
-func newBare(b *testing.B, created tun.Device) *device.Device {
+func newBare(b testing.TB, created tun.Device) *device.Device {
 	wireguard := device.NewDevice(created, conn.NewDefaultBind(), device.NewLogger(device.LogLevelSilent, ""))
 	b.Cleanup(wireguard.Close)
 	return wireguard
@@ -131,11 +131,14 @@ func connectBare(b *testing.B, devices ...*device.Device) {
 	}
 	for i, wireguard := range devices {
 		ends[i].Close()
-		peer := ends[1-i].Peer
-		check(wireguard.IpcSet(fmt.Sprintf("private_key=%x\nlisten_port=%d\npublic_key=%s\nendpoint=%s\nallowed_ip=%s/32\n",
-			ends[i].Private, ends[i].Port(), peer.Key, peer.Endpoint, peer.Address)))
-		check(wireguard.Up())
+		configureBare(wireguard, ends[i], ends[1-i].Peer)
 	}
+}
+
+func configureBare(wireguard *device.Device, as *tunneltest.End, peer tunnel.Peer) {
+	check(wireguard.IpcSet(fmt.Sprintf("private_key=%x\nlisten_port=%d\npublic_key=%s\nendpoint=%s\nallowed_ip=%s/32\n",
+		as.Private, as.Port(), peer.Key, peer.Endpoint, peer.Address)))
+	check(wireguard.Up())
 }
 
 // A stillTUN reports no events, which WireGuard would act on from outside the
@@ -155,7 +158,7 @@ func (d stillTUN) Events() <-chan tun.Event {
 // A namespace runs functions on a thread that has a network of its own.
 type namespace chan func()
 
-func newNamespace(b *testing.B) namespace {
+func newNamespace(b testing.TB) namespace {
 	if os.Geteuid() != 0 {
 		b.Skip("network namespaces need root")
 	}

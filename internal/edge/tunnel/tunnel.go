@@ -28,7 +28,7 @@ import (
 	"meshlock/internal/edge/sockets"
 )
 
-// MTU is the largest packet. With WireGuard's headers it fits in 1,500 bytes.
+// MTU is the largest packet that a Device should send, on any path.
 const MTU = 1420
 
 // ErrClosed reports the use of a closed Tunnel.
@@ -37,7 +37,7 @@ var ErrClosed = errors.New("the tunnel is closed")
 // A Device is where a machine's own IPv4 packets come from and go to.
 type Device interface {
 	// Start gives the device the function that sends its packets. That may
-	// block while WireGuard is behind, and keeps no packet after it returns.
+	// block while WireGuard is behind, and change the packets. It keeps none.
 	Start(send func(packets [][]byte))
 	// SetAddress gives the device its mesh address.
 	SetAddress(address netip.Addr) error
@@ -108,6 +108,7 @@ type Tunnel struct {
 	routes    map[netip.Addr]*route
 	opening   map[netip.AddrPort]*route // peers not yet heard from
 	heldBytes int
+	splits    uint16 // numbers the packets that are sent in pieces
 	pings     map[uint64]ping
 
 	anyOpening atomic.Bool
