@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/report"
 )
@@ -45,7 +46,8 @@ type checker struct {
 	run record.Run
 	log *model
 	*fleet
-	updates map[uint64]*update
+	updates     map[uint64]*update
+	revocations map[trust.PublicKey]*revocation
 	// outages are when no quorum was running; stalls add when none could be reached.
 	outages, stalls spans
 
@@ -61,6 +63,7 @@ func judge(rec *record.Record, log *model) *report.Report {
 	}}
 	c.indexFleet()
 	c.indexUpdates()
+	c.indexRevocations()
 	c.findAbsences()
 	c.findOutages()
 
@@ -76,6 +79,8 @@ func judge(rec *record.Record, log *model) *report.Report {
 	c.checkLocks()
 	c.checkExchanges()
 	c.checkComplete()
+	c.sampleLastPayloads()
+	c.shareReplayed()
 	c.averageUsage()
 
 	r := c.report

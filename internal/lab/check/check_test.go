@@ -65,10 +65,12 @@ func (f *fixture) sealUnchecked(u trust.Update) {
 
 func (f *fixture) restart() *record.Start { return &f.Starts[len(f.Starts)-1] }
 
-var breaches = []struct {
+type breach struct {
 	name, promise, saying string
 	apply                 func(f *fixture)
-}{
+}
+
+var breaches = []breach{
 	{"unsigned intruder gets a payload in", "P1", "was not trusted", func(f *fixture) { f.deliver(99, f.end(intruder, 7), steady) }},
 	{"bare handshake is answered", "P1", "was not trusted", func(f *fixture) { f.Intrusions[0].Answered = at(7.1) }},
 	{"transfer outlives the revocation", "P1", "was not trusted", func(f *fixture) { f.deliver(4, f.end(victim, 4.2), steady) }},
@@ -213,7 +215,7 @@ var breaches = []struct {
 }
 
 func TestEachBreachIsCaught(t *testing.T) {
-	for _, breach := range breaches {
+	for _, breach := range slices.Concat(breaches, enforcementBreaches) {
 		t.Run(breach.promise+"/"+breach.name, func(t *testing.T) {
 			f := newFixture()
 			breach.apply(f)
@@ -332,7 +334,7 @@ func TestLateBootCountsTowardsRecovery(t *testing.T) {
 }
 
 func TestDamagedRecordIsRefused(t *testing.T) {
-	for _, name := range []string{"all.jsonl", "all.heads", record.RunLog, record.PastLog} {
+	for _, name := range []string{"all.jsonl", "all.steps", record.RunLog, record.PastLog} {
 		dir := newFixture().write(t)
 		path := filepath.Join(dir, record.Dir, name)
 		if err := os.Truncate(path, trusttest.Must(os.Stat(path)).Size()-16); err != nil {

@@ -24,13 +24,15 @@ func (c *checker) checkComplete() {
 	for _, m := range c.members {
 		if admitted, _ := c.log.membership(m.Identity); admitted > 0 && admitted <= c.run.StartHeight {
 			founders++
-			c.complete.expectf(len(m.starts) > 0 && len(m.heads) > 0, "machine %d never started, or held no head", m.ID)
+			c.complete.expectf(len(m.starts) > 0 && len(m.stored.list) > 0, "machine %d never started, or held no head", m.ID)
 		}
+		stored, _ := m.stored.heightAt(never)
+		c.complete.expectf(len(m.stored.list) == 0 || m.firstEnforced.reached(stored) != never, "machine %d stored head %d, but is not recorded enforcing it", m.ID, stored)
 		for _, stop := range m.stops {
 			c.complete.expectf(m.startAfter(stop) != never, "machine %d never came back from its crash", m.ID)
 		}
 	}
-	want := c.run.Scenario.Fleet.Machines
+	want := c.run.Scenario.Fleet.Booted()
 	c.complete.expectf(founders == want, "%d machines began the run, of %d", founders, want)
 	c.checkLoad()
 	c.checkEvents()
@@ -101,6 +103,9 @@ func (c *checker) checkEvents() {
 			c.complete.expectf(len(crashed) >= e.Count, "%s at %v s crashed %d machines", describe(e), e.At, len(crashed))
 		case scenario.CutDepots:
 			c.complete.expectf(len(f.Depots) >= e.Count, "%s at %v s struck only %d", describe(e), e.At, len(f.Depots))
+		case scenario.FreezeMachines, scenario.SlowDisks, scenario.FullDisks:
+			struck := len(f.Machines) + len(f.Signers) + len(f.Replicas)
+			c.complete.expectf(struck >= e.Count || e.Who == scenario.WhoLeader && struck == 1, "%s at %v s struck only %d", describe(e), e.At, struck)
 		case scenario.Lie:
 			c.complete.expectf(len(f.Machines) >= e.Machines, "%s at %v s struck only %d", describe(e), e.At, len(f.Machines))
 			c.complete.expectf(f.Lies > 0, "%s at %v s told no lie", describe(e), e.At)
@@ -159,7 +164,7 @@ func (c *checker) checkTransfers() {
 			continue
 		}
 		from, to := c.machine(e.From), c.machine(e.To)
-		flowing := e.Error == "" && e.Done <= from.dismissed
+		flowing := c.flowed(e)
 		if c.report.Transfers.Started++; flowing {
 			c.report.Transfers.Flowing++
 		}
@@ -167,6 +172,11 @@ func (c *checker) checkTransfers() {
 			c.complete.expectf(flowing, "the transfer of machine %d had not carried a byte when it was revoked", e.From)
 		}
 	}
+}
+
+// flowed reports whether a transfer carried bytes before its machine's revocation was due.
+func (c *checker) flowed(e record.Exchange) bool {
+	return e.Error == "" && e.Done <= c.machine(e.From).dismissed
 }
 
 // couldFlow reports whether one end of a transfer had its chance. Catching up is
@@ -202,6 +212,6 @@ func (c *checker) checkSettling() {
 			handedOver, handedOverSettled = handedOver+1, handedOverSettled+tried
 		}
 	}
-	c.complete.expectf(touchedSettled >= min(touched, settleSample), "%d of the %d machines that crashed, lagged or were cut off made an exchange after settling", touchedSettled, touched)
+	c.complete.expectf(touchedSettled >= min(touched, settleSample), "%d of the %d machines that were stopped, lagged or were cut off made an exchange after settling", touchedSettled, touched)
 	c.complete.expectf(handedOverSettled >= min(handedOver, settleSample/5), "%d of the %d machines that were handed over made an exchange after settling", handedOverSettled, handedOver)
 }

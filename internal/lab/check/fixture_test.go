@@ -43,6 +43,23 @@ type adoption struct {
 	head    record.Head
 }
 
+type enforcement struct {
+	at    record.Time
+	head  record.Head
+	flags record.Flags
+}
+
+// A denial is a machine's step for the victim's unsealed revocation.
+type denial struct {
+	machine record.MachineID
+	at      record.Time
+	flags   record.Flags
+}
+
+func atOnce(a adoption) []enforcement {
+	return []enforcement{{a.at, a.head, record.Replayed | record.WholeRoster}}
+}
+
 // A fixture is the record of a run in which every promise held. Update h is due
 // at h seconds, acknowledged 10 ms later and everywhere 100 ms later. The crasher
 // is down from 4.5 s to 5 s.
@@ -53,10 +70,13 @@ type fixture struct {
 	heads       []record.Head
 	credentials []map[record.MachineID]*trust.Credential // by height
 	adoptions   []adoption
+	// enforce gives the steps by which an adopted head is enforced. By default that is one, at the same time.
+	enforce func(a adoption) []enforcement
+	denials []denial
 }
 
 func newFixture() *fixture {
-	f := &fixture{net: trusttest.New(1, 4)}
+	f := &fixture{net: trusttest.New(1, 4), enforce: atOnce}
 	f.noteHead()
 	f.machines = f.net.Enrol(0, "depot", int(joiner))
 	f.noteHead()
@@ -188,7 +208,13 @@ func (f *fixture) write(t *testing.T) string {
 	addAll(w, f.Intrusions)
 	addAll(w, f.Faults)
 	for _, a := range f.adoptions {
+		for _, e := range f.enforce(a) {
+			w.Enforce(a.machine, e.at, e.head, e.flags)
+		}
 		w.Adopt(a.machine, a.at, a.head)
+	}
+	for _, d := range f.denials {
+		w.Deny(d.machine, d.at, w.Denial([]trust.Target{f.credentials[1][victim].Target()}), d.flags)
 	}
 	past := record.AppendLogItem(record.AppendLogItem(nil, &f.net.Genesis), &f.net.Blocks[0])
 	for _, err := range []error{w.Close(), os.WriteFile(filepath.Join(dir, record.PastLog), past, 0o600), record.WriteLog(dir, f.net.Blocks[1:])} {

@@ -28,50 +28,45 @@ type held struct {
 
 type machine struct {
 	record.Machine
-	heads  []record.Adoption
-	table  []record.Head // what heads index
+	progress
 	starts []record.Start
 	stops  []record.Time
 	locks  []record.Lock
 
+	// frozen is when an event had it stopped with its power on.
+	frozen spans
 	// struck is when an event had it stopped or cut off.
 	struck spans
 	// faulted is the same, but ends with the event and not with the boot that follows.
 	faulted spans
 	// absent is when it was not a connected, legitimate machine.
 	absent spans
+	// behind is when it was catching up, or had yet to start doing so.
+	behind spans
 	// dismissed is when the update that took it out of the fleet was due, or never.
 	dismissed record.Time
 }
 
-// reached returns when m first held a head of at least that height, or never.
-func (m *machine) reached(height uint64) record.Time {
-	i := sort.Search(len(m.heads), func(i int) bool { return m.table[m.heads[i].Head].Height >= height })
-	if i == len(m.heads) {
-		return never
+// unpowered is when m was between a power cut and a boot.
+func (m *machine) unpowered() (unpowered spans) {
+	for _, stop := range m.stops {
+		unpowered = append(unpowered, span{stop, m.startAfter(stop)})
 	}
-	return m.heads[i].At
-}
-
-// heightAt returns m's head at a time, and the next that it adopted.
-func (m *machine) heightAt(t record.Time) (height, next uint64) {
-	i := sort.Search(len(m.heads), func(i int) bool { return m.heads[i].At > t })
-	if i > 0 {
-		height = m.table[m.heads[i-1].Head].Height
-	}
-	if i == len(m.heads) {
-		return height, height
-	}
-	return height, m.table[m.heads[i].Head].Height
+	return unpowered
 }
 
 // stopped is when m was not running.
 func (m *machine) stopped() spans {
-	stopped := spans{{always, m.startAfter(always)}}
-	for _, stop := range m.stops {
-		stopped = append(stopped, span{stop, m.startAfter(stop)})
-	}
-	return stopped.merged()
+	return slices.Concat(spans{{always, m.startAfter(always)}}, m.unpowered(), m.frozen).merged()
+}
+
+func (m *machine) lostPowerBetween(from, to record.Time) bool {
+	return slices.ContainsFunc(m.stops, func(stop record.Time) bool { return from <= stop && stop <= to })
+}
+
+// catchingUp reports whether m would have been connected at t, but for being behind.
+func (m *machine) catchingUp(t record.Time) bool {
+	return t < m.dismissed && m.behind.cover(t) && !m.struck.cover(t)
 }
 
 func (m *machine) startAfter(t record.Time) record.Time {
@@ -101,7 +96,7 @@ func (c *checker) indexFleet() {
 			c.complete.failf("machine %d is introduced twice", introduced.ID)
 			continue
 		}
-		m := &machine{Machine: introduced, table: c.Heads, dismissed: never}
+		m := &machine{Machine: introduced, dismissed: never}
 		switch c.machines[m.ID] = m; m.Role {
 		case record.Member:
 			c.members, c.byIdentity[m.Identity] = append(c.members, m), m
@@ -130,13 +125,14 @@ func (c *checker) indexHeads() {
 	for _, head := range c.Heads {
 		c.firstHeld = append(c.firstHeld, held{never, head.Height})
 	}
-	for id, adoptions := range c.Adoptions {
-		if len(adoptions) > 0 {
-			m := c.machine(record.MachineID(id))
-			m.heads, m.table = adoptions, c.Heads
+	for id, p := range c.Progress {
+		if p.Any() {
+			c.machine(record.MachineID(id)).index(p, c.Heads)
 		}
-		for _, a := range adoptions {
-			c.firstHeld[a.Head].at = min(c.firstHeld[a.Head].at, a.At)
+		for _, steps := range [][]record.Step{p.Enforced, p.Adopted} {
+			for _, step := range steps {
+				c.firstHeld[step.Subject].at = min(c.firstHeld[step.Subject].at, step.At)
+			}
 		}
 	}
 	for _, receipt := range c.Receipts {
@@ -190,23 +186,42 @@ func (c *checker) affected(f record.Fault) []*machine {
 	return affected
 }
 
+// noteFault marks the machines that a fault stopped or cut off, or whose disks it struck.
+func (c *checker) noteFault(f record.Fault) {
+	e, during := c.event(f), span{f.Start, f.End}
+	if len(f.Machines)+len(f.Depots) == 0 {
+		return
+	}
+	extend := func(s *spans) { *s = append(*s, during).merged() }
+	for _, m := range c.affected(f) {
+		switch e.Do {
+		case scenario.CrashMachines:
+			extend(&m.faulted)
+		case scenario.CutDepots:
+			extend(&m.faulted)
+			extend(&m.struck)
+		case scenario.FreezeMachines:
+			extend(&m.faulted)
+			extend(&m.struck)
+			extend(&m.frozen)
+		case scenario.SlowDisks:
+			extend(&m.badDisk)
+		case scenario.FullDisks:
+			extend(&m.badDisk)
+			extend(&m.fullDisk)
+		}
+	}
+}
+
 // findAbsences works out when each member was not connected. Only a stop, a
 // cut or the starting lag excuses it, and then until it holds what had been
 // sealed when that ended.
 func (c *checker) findAbsences() {
 	for _, f := range c.Faults {
-		do := c.event(f).Do
-		if do != scenario.CutDepots && do != scenario.CrashMachines {
-			continue
-		}
-		for _, m := range c.affected(f) {
-			if m.faulted = append(m.faulted, span{f.Start, f.End}).merged(); do == scenario.CutDepots {
-				m.struck = append(m.struck, span{f.Start, f.End})
-			}
-		}
+		c.noteFault(f)
 	}
 	for _, m := range c.members {
-		m.struck = append(m.struck, m.stopped()[1:]...).merged()
+		m.struck = append(m.struck, m.unpowered()...).merged()
 		admitted, removed := c.log.membership(m.Identity)
 		if removed > 0 {
 			m.dismissed = min(m.dismissed, c.sealedWhen(removed))
@@ -214,16 +229,18 @@ func (c *checker) findAbsences() {
 		m.absent = spans{{m.dismissed, never}}
 		switch {
 		case admitted > c.run.StartHeight:
-			m.absent = append(m.absent, span{always, m.reached(admitted)})
+			m.absent = append(m.absent, span{always, c.sealedWhen(admitted)})
+			m.behind = spans{{c.sealedWhen(admitted), m.holds(admitted)}}
 		case admitted == 0:
 			m.absent = spans{{always, never}}
 		case m.Lagging:
-			m.absent = append(m.absent, span{always, m.reached(c.run.StartHeight)})
+			m.behind = spans{{always, m.holds(c.run.StartHeight)}}
 		}
 		for _, s := range m.struck {
-			m.absent = append(m.absent, span{s.from, max(s.to, m.reached(c.sealedBy(s.to)))})
+			m.behind = append(m.behind, span{s.to, m.holds(c.sealedBy(s.to))})
 		}
-		m.absent = m.absent.merged()
+		m.behind = m.behind.merged()
+		m.absent = slices.Concat(m.absent, m.struck, m.behind).merged()
 	}
 }
 

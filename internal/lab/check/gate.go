@@ -24,6 +24,8 @@ type party struct {
 	*machine
 	key  trust.NodeKey
 	held heights
+	// stored is the height on its disk when the payload left. Its own key may follow that one.
+	stored uint64
 	// keptKey says that it cannot have switched keys while the payload was under way.
 	keptKey bool
 }
@@ -52,25 +54,30 @@ func (c *checker) checkDeliveries() {
 	for _, d := range c.Deliveries {
 		from, to := c.machine(d.From.Machine), c.machine(d.To.Machine)
 		sent := min(d.From.At, d.To.At).Add(-c.clockSlack())
-		before, _ := to.heightAt(sent)
-		_, after := from.heightAt(d.To.At.Add(c.clockSlack())) // a gate runs one head ahead of the disk
+		before, _ := to.enforced.heightAt(sent)
+		_, after := from.enforced.heightAt(d.To.At.Add(c.clockSlack()))
+		fromStored, _ := from.stored.heightAt(sent)
+		toStored, _ := to.stored.heightAt(sent)
 		// Only a crash brings an old key back.
 		seen := lastSeen[machineKey{from.ID, d.From.Key}]
-		kept := seen > d.To.At.Add(c.clockSlack()) && !slices.ContainsFunc(from.stops, func(stop record.Time) bool { return d.From.At <= stop && stop <= seen })
-		sender := party{from, d.From.Key, heights{d.From.Height, max(d.From.Height, after)}, kept}
-		receiver := party{to, d.To.Key, heights{min(before, d.To.Height), d.To.Height}, false}
-		allowed := c.checkGate(receiver, sender, d.To.At)
-		c.checkGate(sender, receiver, d.To.At)
+		kept := seen > d.To.At.Add(c.clockSlack()) && !from.lostPowerBetween(d.From.At, seen)
+		sender := party{from, d.From.Key, heights{d.From.Height, max(d.From.Height, after)}, fromStored, kept}
+		receiver := party{to, d.To.Key, heights{min(before, d.To.Height), d.To.Height}, toStored, false}
+		allowed := c.checkGate(receiver, sender, d.To.At) && c.checkShutOut(to, from, d.To.At)
+		if c.checkGate(sender, receiver, d.To.At) {
+			c.checkShutOut(from, to, d.From.At)
+		}
 		if from.Role != record.Member && !c.excusedByLock(to, d.To.At) {
 			gotIn[d.Exchange], accepted[d.Exchange] = true, accepted[d.Exchange] || !allowed
 		}
 	}
 	for _, attempt := range c.Intrusions {
 		if target := c.machine(attempt.Target); attempt.Answered != 0 && !gotIn[attempt.ID] && !c.excusedByLock(target, attempt.Answered) {
-			low, _ := target.heightAt(attempt.At.Add(-c.clockSlack()))
-			_, high := target.heightAt(attempt.Answered.Add(c.clockSlack()))
-			guard, intruder := party{machine: target, held: heights{low, max(low, high)}}, party{machine: c.machine(attempt.From), key: attempt.Key}
-			gotIn[attempt.ID], accepted[attempt.ID] = true, !c.checkGate(guard, intruder, attempt.Answered)
+			low, _ := target.enforced.heightAt(attempt.At.Add(-c.clockSlack()))
+			_, high := target.enforced.heightAt(attempt.Answered.Add(c.clockSlack()))
+			guard, intruder := party{machine: target, held: heights{min(low, high), max(low, high)}}, party{machine: c.machine(attempt.From), key: attempt.Key}
+			gotIn[attempt.ID], accepted[attempt.ID] = true, !c.checkGate(guard, intruder, attempt.Answered) ||
+				!c.checkShutOut(target, intruder.machine, attempt.At.Add(-c.clockSlack()))
 		}
 		c.report.Intruders.Tried++
 		switch {
@@ -116,6 +123,6 @@ func (c *checker) mayHaveUsed(p party, key trust.NodeKey) bool {
 	if p.Role == record.Intruder || p.keptKey || !slices.Contains(c.log.keysBetween(p.Identity, 0, c.log.height()), p.key) {
 		return false
 	}
-	keys := c.log.keysBetween(p.Identity, p.held.low, p.held.high)
+	keys := c.log.keysBetween(p.Identity, min(p.stored, p.held.low), p.held.high)
 	return slices.Contains(keys, key) && slices.ContainsFunc(keys, func(other trust.NodeKey) bool { return other != key })
 }

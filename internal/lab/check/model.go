@@ -15,8 +15,9 @@ import (
 // calls none of the product's rules.
 type model struct {
 	network trust.Hash
-	// hashes is indexed by height.
+	// hashes and totals are indexed by height. A total counts the updates up to there.
 	hashes      []trust.Hash
+	totals      []uint64
 	authorities []authority
 	lives       map[trust.PublicKey]*life
 	sequences   map[sequence]trust.Position
@@ -134,6 +135,8 @@ func (a *authority) honours(v version) bool {
 }
 
 func (m *model) height() uint64 { return uint64(len(m.hashes) - 1) }
+
+func (m *model) updatesUpTo(height uint64) uint64 { return m.totals[min(height, m.height())] }
 
 func (m *model) authorityAt(height uint64) *authority {
 	return &m.authorities[sort.Search(len(m.authorities), func(i int) bool { return m.authorities[i].from > height })-1]

@@ -17,7 +17,7 @@ func readModel(dir string, startHeight uint64) (*model, error) {
 	}
 	begin := func(genesis *trust.Checkpoint) {
 		m.network = genesis.Header.Hash()
-		m.hashes = []trust.Hash{m.network}
+		m.hashes, m.totals = []trust.Hash{m.network}, []uint64{0}
 		m.authorities = []authority{{0, genesis.Summary.Authority.Signers, genesis.Summary.Authority.Policy}}
 	}
 	if err := record.ReadLog(dir, begin, m.addBlock); err != nil {
@@ -39,6 +39,7 @@ func (m *model) addBlock(block *trust.SealedBlock) error {
 		return err
 	}
 	sealers := m.authorityAt(m.height())
+	m.totals = append(m.totals, m.totals[m.height()]+uint64(len(entries)))
 	m.hashes = append(m.hashes, block.Header.Hash())
 	if m.inRun() && !block.Seal.Empty() {
 		m.requireSeal(sealers, block)

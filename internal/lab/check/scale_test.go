@@ -36,7 +36,9 @@ func BenchmarkHundredMillionHeads(b *testing.B) {
 					w.Add(record.Machine{ID: uint32(id), Role: record.Member, Identity: fleet[id].Identity.Public()})
 					w.Add(record.Start{Machine: uint32(id), At: at(0)})
 				}
-				w.Adopt(uint32(id), at(float64(i)+float64(id)/machines/2), head)
+				when := at(float64(i) + float64(id)/machines/2)
+				w.Enforce(uint32(id), when, head, record.Replayed|record.WholeRoster)
+				w.Adopt(uint32(id), when, head)
 			}
 		}
 	})

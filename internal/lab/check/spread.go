@@ -18,36 +18,45 @@ import (
 func (c *checker) checkSpread() {
 	saved := slices.DeleteFunc(c.inOrder(), func(u *update) bool { return !u.isSaved() })
 	c.report.Timeline = make([]report.Point, len(saved))
-	updates, revocations, outsideOutage := newSamples(), newSamples(), newSamples()
+	updates, enforcements, revocations, outsideOutage := newSamples(), newSamples(), newSamples(), newSamples()
 	var mu sync.Mutex
 	parallel.For(len(saved), func(i int) {
 		u := saved[i]
 		start := c.clockStart(u)
 		taken := c.sampleSpread(u, start)
 		c.report.Timeline[i] = report.Point{AtSeconds: c.seconds(u.Due), Kind: u.Kind, Latency: taken.summary()}
+		var enforced samples
+		var excluded int64
+		if u.Kind == record.Revoke {
+			enforced, excluded = c.sampleEnforcement(u)
+			c.report.Timeline[i].Enforced = enforced.summary()
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		updates.merge(taken)
 		if u.Kind == record.Revoke {
+			enforcements.merge(enforced)
+			c.report.Enforced.Excluded += excluded
 			revocations.merge(taken)
 			if !c.outages.cover(start) {
 				outsideOutage.merge(taken)
 			}
 		}
 	})
-	c.report.Timeline = slices.DeleteFunc(c.report.Timeline, func(p report.Point) bool { return p.Count == 0 })
+	c.report.Timeline = slices.DeleteFunc(c.report.Timeline, func(p report.Point) bool { return p.Count+p.Enforced.Count == 0 })
 	c.report.Update, c.report.Revocation = updates.summary(), revocations.summary()
-	c.report.RevocationOutsideOutage = outsideOutage.summary()
+	c.report.Enforced.Latency, c.report.RevocationOutsideOutage = enforcements.summary(), outsideOutage.summary()
 }
 
 // sampleSpread leaves out a machine only if it was away from when the update
 // was submitted, or went away before it had the update and within the limit.
+// A sample waits for the disk, even where P2 does not.
 func (c *checker) sampleSpread(u *update, start record.Time) samples {
 	taken, passed := newSamples(), 0
 	height := u.receipt.Height
 	deadline := c.sealedWhen(height).Add(spreadLimit)
 	for _, m := range c.members {
-		reached, away := m.reached(height), m.absent.next(start)
+		reached, away := m.holds(height), m.absent.next(start)
 		switch {
 		case away < reached && away <= deadline:
 			continue
@@ -59,7 +68,9 @@ func (c *checker) sampleSpread(u *update, start record.Time) samples {
 		default:
 			passed++
 		}
-		taken.add(start, reached)
+		if stored := m.stored.reached(height); stored == reached || stored <= away && stored != never {
+			taken.add(start, stored)
+		}
 	}
 	c.saved.pass(passed)
 	return taken
@@ -67,13 +78,13 @@ func (c *checker) sampleSpread(u *update, start record.Time) samples {
 
 // checkRecovery times each fault's marker to the machines that the fault affected.
 func (c *checker) checkRecovery() {
-	all := newSamples()
+	all, rosters := newSamples(), newSamples()
 	for _, f := range c.Faults {
 		shown := report.Fault{Name: describe(c.event(f)), StartSeconds: c.seconds(f.Start), EndSeconds: c.seconds(f.End)}
 		if f.Event == record.StartingLag || c.event(f).Do.Takes("for_s") {
 			marker := c.updates[f.Marker]
 			if c.complete.expectf(marker.isSaved(), "%s at %.1f s has no saved marker", shown.Name, shown.StartSeconds) {
-				taken := c.sampleRecovery(f, marker)
+				taken := c.sampleRecovery(f, marker, rosters)
 				shown.Recovery = taken.summary()
 				all.merge(taken)
 			}
@@ -81,23 +92,29 @@ func (c *checker) checkRecovery() {
 		c.report.Faults = append(c.report.Faults, shown)
 	}
 	slices.SortStableFunc(c.report.Faults, func(a, b report.Fault) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
-	c.report.Recovery = all.summary()
+	c.report.Recovery, c.report.RosterComplete = all.summary(), rosters.summary()
 }
 
-func (c *checker) sampleRecovery(f record.Fault, marker *update) samples {
+// sampleRecovery adds to rosters the time until each machine also has its whole roster.
+func (c *checker) sampleRecovery(f record.Fault, marker *update, rosters samples) samples {
 	taken, height := newSamples(), marker.receipt.Height
 	sealed := c.sealedWhen(height)
 	start := append(c.submitterStruck(marker), c.stalls...).merged().excuse(f.End, sealed)
 	for _, m := range c.affected(f) {
 		admitted, _ := c.log.membership(m.Identity)
-		reached := m.reached(height)
+		reached, held := m.stored.reached(height), m.holds(height)
 		if admitted == 0 || admitted > c.sealedBy(f.End) || m.dismissed < reached {
 			continue
 		}
-		from := m.faulted.excuse(start, reached) // a boot is part of the recovery, however late
-		c.saved.expectf(reached <= max(from, sealed).Add(spreadLimit), "machine %d had not recovered %v after %s", m.ID, spreadLimit, describe(c.event(f)))
-		if reached != never {
-			taken.add(from, reached)
+		limit := max(m.faulted.excuse(start, held), sealed).Add(spreadLimit) // a boot is part of the recovery, however late
+		c.saved.expectf(held <= limit, "machine %d had not recovered %v after %s", m.ID, spreadLimit, describe(c.event(f)))
+		if reached == never {
+			continue
+		}
+		hindered := slices.Concat(m.faulted, m.fullDisk).merged()
+		taken.add(hindered.excuse(start, reached), reached)
+		if whole := max(reached, m.firstWhole.reached(height)); whole != never {
+			rosters.add(hindered.excuse(start, whole), whole)
 		}
 	}
 	return taken
@@ -110,6 +127,8 @@ func describe(e scenario.Event) string {
 	case e.Do.Takes("replica"):
 		replica, _ := e.Replica.MarshalJSON()
 		return fmt.Sprintf("%s (%s)", e.Do, bytes.Trim(replica, `"`))
+	case e.Do.Takes("who"):
+		return fmt.Sprintf("%s (%s) ×%d", e.Do, e.Who, e.Count)
 	case e.Do.Takes("count"):
 		return fmt.Sprintf("%s ×%d", e.Do, e.Count)
 	case e.Mode+e.Secret != "":
@@ -119,7 +138,7 @@ func describe(e scenario.Event) string {
 }
 
 // checkFinalHead requires every saved update of every legitimate machine that
-// runs at the end, whatever it was excused before.
+// runs at the end, whatever it was excused before. Its roster must be whole.
 func (c *checker) checkFinalHead() {
 	// Clones and stolen keys go on submitting, so the very last blocks may be in flight.
 	final := c.sealedBy(c.run.End.Add(-exchangeLimit))
@@ -133,8 +152,9 @@ func (c *checker) checkFinalHead() {
 			continue
 		}
 		c.report.Machines++
-		if height, _ := m.heightAt(never); c.saved.expectf(height >= final, "machine %d ended at height %d, below the final head %d", m.ID, height, final) {
+		if height, _ := m.stored.heightAt(never); c.saved.expectf(height >= final, "machine %d ended at height %d, below the final head %d", m.ID, height, final) {
 			c.report.MachinesAtHead++
+			c.complete.expectf(m.firstWhole.reached(final) != never, "machine %d never had the whole roster of the final head", m.ID)
 		}
 	}
 }

@@ -36,22 +36,11 @@ func (c *checker) checkHeads() {
 			rosters[head.Height] = head.Roster
 		}
 	}
-	parallel.For(len(c.Adoptions), func(id int) {
-		var highest uint64
-		passed := 0
-		for _, a := range c.Adoptions[id] {
-			height := c.Heads[a.Head].Height
-			switch {
-			case wrong[a.Head] != "":
-				c.order.failf("machine %d held %s at height %d", id, wrong[a.Head], height)
-			case height < highest:
-				c.order.failf("machine %d went back from height %d to %d at %.2f s", id, highest, height, c.seconds(a.At))
-			default:
-				passed++
-			}
-			highest = max(highest, height)
+	parallel.For(len(c.Progress), func(id int) {
+		if m := c.machines[record.MachineID(id)]; m != nil {
+			c.checkSteps(m, m.stored, wrong, false)
+			c.checkSteps(m, m.enforced, wrong, true)
 		}
-		c.order.pass(passed)
 	})
 	for _, alarm := range c.Alarms {
 		if alarm.Kind == record.ForkAlarm {
@@ -60,11 +49,33 @@ func (c *checker) checkHeads() {
 	}
 }
 
+// checkSteps lets a power cut lose only heads that are volatile.
+func (c *checker) checkSteps(m *machine, heads steps, wrong []string, volatile bool) {
+	var highest uint64
+	passed := 0
+	for i, step := range heads.list {
+		height := heads.height(i)
+		if height < highest && volatile && m.lostPowerBetween(heads.list[i-1].At, step.At) {
+			highest = 0
+		}
+		switch {
+		case wrong[step.Subject] != "":
+			c.order.failf("machine %d held %s at height %d", m.ID, wrong[step.Subject], height)
+		case height < highest:
+			c.order.failf("machine %d went back from height %d to %d at %.2f s", m.ID, highest, height, c.seconds(step.At))
+		default:
+			passed++
+		}
+		highest = max(highest, height)
+	}
+	c.order.pass(passed)
+}
+
 // checkRestarts checks P4, and that a crash lost no head that had been reported.
 func (c *checker) checkRestarts() {
 	for _, m := range c.members {
 		for _, start := range m.starts[min(1, len(m.starts)):] {
-			before, _ := m.heightAt(start.At - 1)
+			before, _ := m.stored.heightAt(start.At - 1)
 			c.order.expectf(start.Height >= before, "machine %d restarted at height %d after holding %d", m.ID, start.Height, before)
 			admitted, _ := c.log.membership(m.Identity)
 			if c.cloned[m.Identity] || admitted == 0 || m.dismissed <= start.At || start.Height < admitted && admitted > c.run.StartHeight {

@@ -2,7 +2,6 @@ package record
 
 import (
 	"bufio"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,10 +12,9 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
-)
 
-// MaxMachineID bounds the tables that are indexed by machine.
-const MaxMachineID = 1 << 24
+	"meshlock/internal/core/trust"
+)
 
 // Record is a whole run but for its log, which ReadLog streams.
 type Record struct {
@@ -35,25 +33,26 @@ type Record struct {
 	Faults      []Fault
 	// Heads lists the distinct heads that machines held.
 	Heads []Head
-	// Adoptions is indexed by machine. Each list is in the order written.
-	Adoptions [][]Adoption
+	// Denials lists the identities that each unsealed revocation shuts out. It may repeat one.
+	Denials [][]trust.PublicKey
+	// Progress is indexed by machine.
+	Progress []Progress
 }
 
-// Adoption is one call of Writer.Adopt.
-type Adoption struct {
-	At Time
-	// Head indexes Record.Heads.
-	Head uint32
-}
+// Progress is one machine's steps. Each list is in the order written.
+type Progress struct{ Adopted, Enforced, Denied []Step }
+
+// Any reports whether the machine took any step.
+func (p *Progress) Any() bool { return len(p.Adopted)+len(p.Enforced)+len(p.Denied) > 0 }
 
 // part is what one Writer wrote.
 type part struct {
-	lines     []line
-	heads     []Head
-	adoptions map[MachineID][]Adoption
+	lines []line
+	*closed
+	progress map[MachineID]*Progress
 }
 
-// Read reads the events and heads of every process.
+// Read reads the events and steps of every process.
 func Read(dir string) (*Record, error) {
 	paths, err := filesEnding(dir, eventsSuffix)
 	if err != nil {
@@ -92,29 +91,44 @@ func filesEnding(dir, suffix string) ([]string, error) {
 	return paths, err
 }
 
-func (p *part) read(path string) error {
-	totals, err := p.readEvents(path)
-	if err != nil {
+func (p *part) read(path string) (err error) {
+	if p.closed, err = p.readEvents(path); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	p.heads = totals.Heads
-	path = strings.TrimSuffix(path, eventsSuffix) + headsSuffix
+	path = strings.TrimSuffix(path, eventsSuffix) + stepsSuffix
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	if len(data) != totals.Adoptions*adoptionBytes {
-		return fmt.Errorf("%s has %d bytes, but %d adoptions were written", path, len(data), totals.Adoptions)
+	if len(data) != p.Steps*stepBytes {
+		return fmt.Errorf("%s has %d bytes, but %d steps were written", path, len(data), p.Steps)
 	}
-	p.adoptions = map[MachineID][]Adoption{}
-	for ; len(data) > 0; data = data[adoptionBytes:] {
-		machine := binary.LittleEndian.Uint32(data)
-		adoption := Adoption{Head: binary.LittleEndian.Uint32(data[4:]), At: Time(binary.LittleEndian.Uint64(data[8:]))}
-		if machine >= MaxMachineID || int(adoption.Head) >= len(p.heads) {
-			return fmt.Errorf("%s: machine %d or head %d is out of range", path, machine, adoption.Head)
+	p.progress = map[MachineID]*Progress{}
+	for ; len(data) > 0; data = data[stepBytes:] {
+		if err := p.addStep(decodeStep(data)); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
 		}
-		p.adoptions[machine] = append(p.adoptions[machine], adoption)
 	}
+	return nil
+}
+
+func (p *part) addStep(machine MachineID, step Step) error {
+	progress := p.progress[machine]
+	if progress == nil {
+		progress = new(Progress)
+		p.progress[machine] = progress
+	}
+	list, subjects := &progress.Enforced, len(p.Heads)
+	switch {
+	case step.Has(denial):
+		list, subjects = &progress.Denied, len(p.Denials)
+	case step.Has(Stored):
+		list = &progress.Adopted
+	}
+	if int(step.Subject) >= subjects {
+		return fmt.Errorf("machine %d has a step for %d, which is not in the table", machine, step.Subject)
+	}
+	*list = append(*list, step)
 	return nil
 }
 
@@ -147,26 +161,32 @@ func (r *Record) merge(p *part, indexes map[Head]uint32) error {
 	for _, l := range p.lines {
 		r.add(l)
 	}
-	renumbered := make([]uint32, len(p.heads))
-	for i, head := range p.heads {
+	renumbered := make([]uint32, len(p.Heads))
+	for i, head := range p.Heads {
 		if _, known := indexes[head]; !known {
 			indexes[head] = uint32(len(r.Heads))
 			r.Heads = append(r.Heads, head)
 		}
 		renumbered[i] = indexes[head]
 	}
-	for machine, adoptions := range p.adoptions {
-		if short := int(machine) + 1 - len(r.Adoptions); short > 0 {
-			r.Adoptions = append(r.Adoptions, make([][]Adoption, short)...)
+	for machine, progress := range p.progress {
+		if short := int(machine) + 1 - len(r.Progress); short > 0 {
+			r.Progress = append(r.Progress, make([]Progress, short)...)
 		}
-		if r.Adoptions[machine] != nil {
-			return fmt.Errorf("the heads of machine %d are in two files", machine)
+		if r.Progress[machine].Any() {
+			return fmt.Errorf("the steps of machine %d are in two files", machine)
 		}
-		for i := range adoptions {
-			adoptions[i].Head = renumbered[adoptions[i].Head]
+		for _, steps := range [][]Step{progress.Adopted, progress.Enforced} {
+			for i := range steps {
+				steps[i].Subject = renumbered[steps[i].Subject]
+			}
 		}
-		r.Adoptions[machine] = adoptions
+		for i := range progress.Denied {
+			progress.Denied[i].Subject += uint32(len(r.Denials))
+		}
+		r.Progress[machine] = *progress
 	}
+	r.Denials = append(r.Denials, p.Denials...)
 	return nil
 }
 

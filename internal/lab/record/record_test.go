@@ -1,9 +1,12 @@
 package record
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	"meshlock/internal/core/trust"
 )
 
 func create(t *testing.T, dir, name string) *Writer {
@@ -37,14 +40,36 @@ func TestConcurrentWritersKeepEachMachinesOrder(t *testing.T) {
 	}
 	writers[1].Close()
 	r, err := Read(dir)
-	if err != nil || len(r.Machines) != machines || len(r.Adoptions) != machines || len(r.Heads) != heads+machines-1 {
+	if err != nil || len(r.Machines) != machines || len(r.Progress) != machines || len(r.Heads) != heads+machines-1 {
 		t.Fatalf("read %d heads: %v", len(r.Heads), err)
 	}
-	for id, adoptions := range r.Adoptions {
+	for id, progress := range r.Progress {
 		for i := range heads {
-			if a := adoptions[i]; a.At != Time(i) || r.Heads[a.Head].Height != uint64(i+id) {
+			if a := progress.Adopted[i]; a.At != Time(i) || r.Heads[a.Subject].Height != uint64(i+id) {
 				t.Fatalf("adoption %d of machine %d is %+v", i, id, a)
 			}
 		}
+	}
+}
+
+func TestDenialsKeepTheirMachinesAcrossFiles(t *testing.T) {
+	dir := t.TempDir()
+	one, two := []trust.Target{{Identity: trust.PublicKey{1}}}, []trust.Target{{Identity: trust.PublicKey{1}}, {Identity: trust.PublicKey{2}}}
+	a, b := create(t, dir, "a"), create(t, dir, "b")
+	a.Add(Run{})
+	a.Deny(0, 5, a.Denial(one), 0)
+	b.Deny(MaxMachineID>>8, 6, b.Denial(two), Stored)
+	if b.Denial(one) == b.Denial(two) || b.Denial(two) != b.Denial(slices.Clone(two)) {
+		t.Error("a denial's number does not follow from its machines")
+	}
+	a.Close()
+	b.Close()
+	r, err := Read(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, second := r.Progress[0].Denied[0], r.Progress[MaxMachineID>>8].Denied[0]
+	if first.Has(Stored) || len(r.Denials[first.Subject]) != 1 || !second.Has(Stored) || second.At != 6 || r.Denials[second.Subject][1] != two[1].Identity {
+		t.Errorf("read %+v and %+v of %v", first, second, r.Denials)
 	}
 }

@@ -2,21 +2,18 @@ package record
 
 import (
 	"bufio"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"sync"
+
+	"meshlock/internal/core/trust"
 )
 
 const (
 	eventsSuffix = ".jsonl"
-	headsSuffix  = ".heads"
-
-	// adoptionBytes holds a machine, the index of a head, and a time.
-	adoptionBytes = 4 + 4 + 8
-	shardBytes    = 1024 * adoptionBytes
+	stepsSuffix  = ".steps"
 )
 
 // An Event is any of this package's types that Writer.Add takes.
@@ -42,10 +39,11 @@ type line struct {
 
 // closed is the last line of an events file. It shows that nothing is missing.
 type closed struct {
-	Events    int `json:"events"`
-	Adoptions int `json:"adoptions"`
-	// Heads is the table that the adoptions index.
-	Heads []Head `json:"heads"`
+	Events int `json:"events"`
+	Steps  int `json:"steps"`
+	// Heads and Denials are the tables that the steps index.
+	Heads   []Head              `json:"heads"`
+	Denials [][]trust.PublicKey `json:"denials,omitempty"`
 }
 
 func (e Run) line() line        { return line{Run: &e} }
@@ -65,29 +63,20 @@ func (e Fault) line() line      { return line{Fault: &e} }
 // A Writer writes one process's part of the record. It is safe for concurrent
 // use. Close reports the first error; what comes after Close is dropped.
 type Writer struct {
-	shards [16]shard
+	shards  [16]shard
+	denials denialTable
 
 	mu      sync.Mutex
 	events  *os.File
 	buffer  *bufio.Writer
-	heads   *os.File
+	steps   *os.File
 	indexes map[Head]uint32
 	totals  closed
 	done    bool
 	err     error
 }
 
-// A shard buffers the adoptions of some machines, in order, so that thousands
-// of machines that adopt one head at once do not queue for one lock.
-type shard struct {
-	mu        sync.Mutex
-	buffer    []byte
-	last      Head
-	lastIndex uint32
-	hasLast   bool
-}
-
-// Create starts the files dir/name.jsonl and dir/name.heads.
+// Create starts the files dir/name.jsonl and dir/name.steps.
 func Create(dir, name string) (*Writer, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
@@ -96,11 +85,14 @@ func Create(dir, name string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	heads, err := createNew(filepath.Join(dir, name+headsSuffix))
+	steps, err := createNew(filepath.Join(dir, name+stepsSuffix))
 	if err != nil {
 		return nil, errors.Join(err, events.Close())
 	}
-	return &Writer{events: events, buffer: bufio.NewWriterSize(events, 1<<16), heads: heads, indexes: map[Head]uint32{}}, nil
+	return &Writer{
+		events: events, buffer: bufio.NewWriterSize(events, 1<<16), steps: steps, indexes: map[Head]uint32{},
+		denials: denialTable{byFirst: map[trust.PublicKey][]uint32{}},
+	}, nil
 }
 
 func createNew(path string) (*os.File, error) {
@@ -131,46 +123,6 @@ func (w *Writer) keep(err error) {
 	}
 }
 
-// Adopt records that a machine has verified, enforced and stored a head, or has
-// found it on its disk at a start. All of one machine's heads go to one Writer.
-func (w *Writer) Adopt(machine MachineID, at Time, head Head) {
-	s := &w.shards[machine%uint32(len(w.shards))]
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.hasLast || s.last != head {
-		s.last, s.lastIndex, s.hasLast = head, w.indexOf(head), true
-	}
-	s.buffer = binary.LittleEndian.AppendUint32(s.buffer, machine)
-	s.buffer = binary.LittleEndian.AppendUint32(s.buffer, s.lastIndex)
-	s.buffer = binary.LittleEndian.AppendUint64(s.buffer, uint64(at))
-	if len(s.buffer) >= shardBytes {
-		w.flush(s)
-	}
-}
-
-func (w *Writer) indexOf(head Head) uint32 {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	index, known := w.indexes[head]
-	if !known {
-		index = uint32(len(w.totals.Heads))
-		w.indexes[head] = index
-		w.totals.Heads = append(w.totals.Heads, head)
-	}
-	return index
-}
-
-func (w *Writer) flush(s *shard) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if !w.done {
-		_, err := w.heads.Write(s.buffer)
-		w.keep(err)
-		w.totals.Adoptions += len(s.buffer) / adoptionBytes
-	}
-	s.buffer = s.buffer[:0]
-}
-
 // Close completes the files. Read refuses a record whose writer was not closed.
 func (w *Writer) Close() error {
 	for i := range w.shards {
@@ -183,10 +135,11 @@ func (w *Writer) Close() error {
 	defer w.mu.Unlock()
 	if !w.done {
 		w.done = true
+		w.totals.Denials = w.denials.all()
 		if w.err == nil {
 			w.writeLine(json.Marshal(line{Closed: &w.totals}))
 		}
-		w.keep(errors.Join(w.buffer.Flush(), w.events.Close(), w.heads.Close()))
+		w.keep(errors.Join(w.buffer.Flush(), w.events.Close(), w.steps.Close()))
 	}
 	return w.err
 }

@@ -29,7 +29,7 @@ type chart struct {
 	Times, Latencies                 []tick
 	Bands                            []band
 	P50, P99, Max                    string // the points of a polyline
-	Revocations                      []dot
+	Enforced, Revocations            []dot
 
 	seconds, lowDecade, highDecade float64
 }
@@ -54,10 +54,11 @@ func (r *Report) html() ([]byte, error) {
 	err := pageTemplate.Execute(&page, struct {
 		*Report
 		Verdict   string
+		Replayed  float64
 		Chart     *chart
 		Latencies []namedLatency
 		Tallies   []namedTally
-	}{r, r.verdict(), r.chart(), r.latencies(), r.tallies()})
+	}{r, r.verdict(), r.replayedPercent(), r.chart(), r.latencies(), r.tallies()})
 	return page.Bytes(), err
 }
 
@@ -66,7 +67,10 @@ func (r *Report) chart() *chart {
 	for _, p := range r.Timeline {
 		c.seconds = max(c.seconds, p.AtSeconds)
 		c.lowDecade = min(c.lowDecade, math.Floor(math.Log10(max(p.P50, 1))))
-		c.highDecade = max(c.highDecade, math.Ceil(math.Log10(max(p.Max, 1))))
+		c.highDecade = max(c.highDecade, math.Ceil(math.Log10(max(p.Max, p.Enforced.P99, 1))))
+		if p.Enforced.Count > 0 {
+			c.lowDecade = min(c.lowDecade, math.Floor(math.Log10(max(p.Enforced.P99, 1))))
+		}
 	}
 	for _, f := range r.Faults {
 		c.seconds = max(c.seconds, f.EndSeconds)
@@ -78,11 +82,15 @@ func (r *Report) chart() *chart {
 	c.Max = c.line(r.Timeline, func(p Point) float64 { return p.Max })
 	for _, p := range r.Timeline {
 		if p.Kind == record.Revoke {
-			label := fmt.Sprintf("revocation at %.2f s: p99 %.0f ms over %d machines", p.AtSeconds, p.P99, p.Count)
-			c.Revocations = append(c.Revocations, dot{c.x(p.AtSeconds), c.y(p.P99), label})
+			c.Enforced = append(c.Enforced, c.dot(p.AtSeconds, "enforced", p.Enforced))
+			c.Revocations = append(c.Revocations, c.dot(p.AtSeconds, "sealed and stored", p.Latency))
 		}
 	}
 	return c
+}
+
+func (c *chart) dot(seconds float64, what string, l Latency) dot {
+	return dot{c.x(seconds), c.y(l.P99), fmt.Sprintf("revocation at %.2f s, %s: p99 %.0f ms over %d machines", seconds, what, l.P99, l.Count)}
 }
 
 func (c *chart) x(seconds float64) float64 {

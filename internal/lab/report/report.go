@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"text/tabwriter"
@@ -29,13 +30,20 @@ type Report struct {
 	Machines       int `json:"machines"`
 	MachinesAtHead int `json:"machines_at_head"`
 
-	Revocation              Latency `json:"revocation_ms"`
-	RevocationOutsideOutage Latency `json:"revocation_ms_outside_outage"`
-	Update                  Latency `json:"update_ms"`
-	Ack                     Latency `json:"ack_ms"`
-	FirstExchange           Latency `json:"first_exchange_ms"`
-	Exchange                Latency `json:"exchange_ms"`
-	Recovery                Latency `json:"recovery_ms"`
+	// Enforced is the headline: until a machine has shut a revoked peer out, sealed or not.
+	Enforced                Enforced `json:"enforced_ms"`
+	Revocation              Latency  `json:"revocation_ms"`
+	RevocationOutsideOutage Latency  `json:"revocation_ms_outside_outage"`
+	LastPayload             Latency  `json:"last_payload_ms"`
+	Update                  Latency  `json:"update_ms"`
+	Ack                     Latency  `json:"ack_ms"`
+	FirstExchange           Latency  `json:"first_exchange_ms"`
+	Exchange                Latency  `json:"exchange_ms"`
+	Recovery                Latency  `json:"recovery_ms"`
+	RosterComplete          Latency  `json:"roster_complete_ms"`
+
+	// ReplayedShare is of the updates that connected machines passed. They jumped over the rest.
+	ReplayedShare float64 `json:"replayed_share"`
 
 	LockoutMachineSeconds float64   `json:"lockout_machine_s"`
 	Intruders             Intruders `json:"intruders"`
@@ -68,6 +76,12 @@ type Latency struct {
 	Max   float64 `json:"max"`
 }
 
+// Enforced is a latency, with the samples not taken because a machine was catching up.
+type Enforced struct {
+	Latency
+	Excluded int64 `json:"excluded"`
+}
+
 // Intruders counts attempts, and those accepted by a machine whose own head excluded them.
 type Intruders struct {
 	Tried    int `json:"tried"`
@@ -93,6 +107,8 @@ type Point struct {
 	AtSeconds float64           `json:"at_s"`
 	Kind      record.UpdateKind `json:"kind"`
 	Latency
+	// Enforced is set for a revocation.
+	Enforced Latency `json:"enforced_ms,omitzero"`
 }
 
 // A Fault is an event as it ran.
@@ -126,9 +142,10 @@ type namedLatency struct {
 
 func (r *Report) latencies() []namedLatency {
 	return []namedLatency{
-		{"revocation", r.Revocation}, {"revocation outside outages", r.RevocationOutsideOutage},
+		{"revocation enforced", r.Enforced.Latency}, {"revocation sealed and stored", r.Revocation},
+		{"the same outside outages", r.RevocationOutsideOutage}, {"last payload", r.LastPayload},
 		{"update", r.Update}, {"receipt", r.Ack}, {"first exchange", r.FirstExchange},
-		{"exchange", r.Exchange}, {"recovery", r.Recovery},
+		{"exchange", r.Exchange}, {"recovery", r.Recovery}, {"roster complete", r.RosterComplete},
 	}
 }
 
@@ -152,6 +169,9 @@ func (r *Report) verdict() string {
 	return "FAILED"
 }
 
+// replayedPercent rounds down, so that 100 means all.
+func (r *Report) replayedPercent() float64 { return math.Floor(r.ReplayedShare*10000) / 100 }
+
 // Summarize writes the main figures, and what was broken, for a terminal.
 func (r *Report) Summarize(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
@@ -169,6 +189,7 @@ func (r *Report) Summarize(w io.Writer) error {
 	fmt.Fprintf(table, "%d of %d machines at the head; %d of %d intruders accepted; %.1f machine-seconds locked out\n",
 		r.MachinesAtHead, r.Machines, r.Intruders.Accepted, r.Intruders.Tried, r.LockoutMachineSeconds)
 	fmt.Fprintf(table, "%d of %d revoked machines were in mid-transfer\n", r.Transfers.Flowing, r.Transfers.Started)
+	fmt.Fprintf(table, "%d samples of enforcement left out for catching up; %.2f%% of updates replayed\n", r.Enforced.Excluded, r.replayedPercent())
 	if r.SharedRotations > 0 {
 		fmt.Fprintf(table, "%d rotations shared a key with another that waited\n", r.SharedRotations)
 	}

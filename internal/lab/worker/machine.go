@@ -57,9 +57,8 @@ type life struct {
 	endpoint *endpoint
 	agent    *agent.Agent
 
-	// stored is the height on its disk, and enforced the highest that its gate is known to have used.
-	stored, enforced atomic.Uint64
-	key              atomic.Pointer[trust.NodeKey]
+	observed
+	key atomic.Pointer[trust.NodeKey]
 }
 
 func (m *machine) powerOn() error {
@@ -141,38 +140,6 @@ func (l *life) startAgent() (err error) {
 	}
 	w.record.Add(start)
 	return nil
-}
-
-func (l *life) observer() agent.Observer {
-	w := l.worker
-	return agent.Observer{
-		Head: func(state *trust.State, applied []trust.Applied) {
-			w.record.Adopt(l.ID, w.clock.Now(), record.HeadOf(state))
-			l.stored.Store(state.Height())
-			l.noteEnforced(state)
-			l.rotations.noteBlocks(l.credential.Load(), applied)
-		},
-		PeerAdded: func(_ agent.Peer, state *trust.State) { l.noteEnforced(state) },
-		Waiting:   l.env.hurry,
-		Credential: func(credential *trust.Credential) {
-			l.credential.Store(credential)
-			l.signal()
-		},
-		Rotation: func(step agent.RotationStep, update *trust.Update) {
-			l.env.hurry()
-			if step == agent.RotationAcknowledged || step == agent.RotationSwitched {
-				l.rotations.noteAnswer(update.Claim.Generation, w.clock.Now())
-			}
-		},
-		Lock: func(on bool) { w.record.Add(record.Lock{Machine: l.ID, At: w.clock.Now(), Off: !on}) },
-		Alarm: func(alarm agent.Alarm) {
-			w.record.Add(record.Alarm{Machine: l.ID, At: w.clock.Now(), Kind: string(alarm)})
-		},
-	}
-}
-
-func (l *life) noteEnforced(state *trust.State) {
-	l.enforced.Store(max(l.enforced.Load(), state.Height()))
 }
 
 func (l *life) describe() record.End {

@@ -216,7 +216,7 @@ func (w *Worker) Survey(height uint64, found *Stragglers) error {
 		if l == nil || m.role != record.Member || m.dismissed.Load() {
 			continue
 		}
-		if l.stored.Load() < height {
+		if l.stored.Load() < height || l.partialRoster.Load() {
 			found.Behind++
 		}
 		if has, err := l.hasSource(); err != nil {

@@ -1,0 +1,161 @@
+package check
+
+import (
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/scenario"
+)
+
+// A revocation is all that shuts one identity out.
+type revocation struct {
+	// due is when it was first submitted, and height is its block.
+	due    record.Time
+	height uint64
+	// denials are those that name the identity. One that came before due was somebody else's.
+	denials []uint32
+	// firstDenied is when any machine first enforced one of them.
+	firstDenied record.Time
+	// liftedFrom is when they may have ended with their signer's theft, or never.
+	liftedFrom record.Time
+}
+
+// indexRevocations takes those that the log came to hold.
+func (c *checker) indexRevocations() {
+	c.revocations = map[trust.PublicKey]*revocation{}
+	for _, u := range c.inOrder() {
+		_, removed := c.log.membership(u.Identity)
+		if u.Kind != record.Revoke || removed == 0 {
+			continue
+		}
+		if c.revocations[u.Identity] == nil {
+			c.revocations[u.Identity] = &revocation{due: u.Due, height: removed, firstDenied: never, liftedFrom: never}
+		}
+		r := c.revocations[u.Identity]
+		r.liftedFrom = min(r.liftedFrom, c.stolenFrom(u))
+	}
+	first := slices.Repeat([]record.Time{never}, len(c.Denials))
+	for i := range c.Progress {
+		for _, step := range c.Progress[i].Denied {
+			first[step.Subject] = min(first[step.Subject], step.At)
+		}
+	}
+	for denial, identities := range c.Denials {
+		for _, identity := range identities {
+			if r := c.revocations[identity]; r != nil {
+				r.denials, r.firstDenied = append(r.denials, uint32(denial)), min(r.firstDenied, max(first[denial], r.due))
+			}
+		}
+	}
+}
+
+// stolenFrom returns when the signer that may have issued an update was stolen, or
+// never. A removed signer's load moves to another, which the record does not name.
+func (c *checker) stolenFrom(u *update) record.Time {
+	theft, removed := never, false
+	for _, f := range c.Faults {
+		if e := c.event(f); e.Do == scenario.RemoveSigner {
+			if removed = removed || u.Signer != nil && *u.Signer == e.Signer; e.Mode == scenario.Compromised {
+				theft = min(theft, f.Start)
+			}
+		}
+	}
+	if !removed {
+		return never
+	}
+	return theft
+}
+
+// eachDenial passes each of m's steps that enforced the revocation before its block did.
+func (c *checker) eachDenial(m *machine, r *revocation, take func(record.Step)) {
+	for _, denial := range r.denials {
+		for _, step := range m.stepsOf(denial) {
+			if step.At.Add(c.clockSlack()) >= r.due {
+				take(step)
+			}
+		}
+	}
+}
+
+// enforcedAt returns m's sample for a revocation, or never.
+func (c *checker) enforcedAt(m *machine, r *revocation) record.Time {
+	closed, stored := m.firstEnforced.reached(r.height), m.stored.reached(r.height)
+	c.eachDenial(m, r, func(step record.Step) {
+		if closed = min(closed, step.At); step.Has(record.Stored) {
+			stored = min(stored, step.At)
+		}
+	})
+	return m.counts(closed, stored)
+}
+
+// enforcementStart is clockStart, but a fault on the submitter excuses nothing once the revocation is out.
+func (c *checker) enforcementStart(u *update, r *revocation) record.Time {
+	return c.submitterStruck(u).excuse(u.Due, min(r.firstDenied, c.sealedWhen(r.height)))
+}
+
+// sampleEnforcement takes one sample for each connected machine, and counts those
+// that were catching up. P2 has failed a machine that gives none.
+func (c *checker) sampleEnforcement(u *update) (taken samples, excluded int64) {
+	taken = newSamples()
+	r := c.revocations[u.Identity]
+	if r == nil {
+		return taken, 0 // its receipt is false, which P2 reports
+	}
+	start, deadline := c.enforcementStart(u, r), c.sealedWhen(r.height).Add(spreadLimit)
+	for _, m := range c.members {
+		switch at, away := c.enforcedAt(m, r), m.absent.next(start); {
+		case away == start && m.catchingUp(start):
+			excluded++
+		case away == start, away < at && away <= deadline, at == never:
+		default:
+			taken.add(start, at)
+		}
+	}
+	return taken, excluded
+}
+
+// checkShutOut reports whether guard could still pass a payload of peer's at a
+// time on its own clock. What it enforced binds it until a power cut, and what it stored for good.
+func (c *checker) checkShutOut(guard, peer *machine, at record.Time) bool {
+	r := c.revocations[peer.Identity]
+	if r == nil || guard.Role == record.Intruder || c.excusedByLock(guard, at) {
+		return true
+	}
+	since := guard.stored.reached(r.height)
+	bind := func(from record.Time, stored bool) {
+		if stored || !guard.lostPowerBetween(from, at) {
+			since = min(since, from)
+		}
+	}
+	bind(guard.firstEnforced.reached(r.height), false)
+	if at < r.liftedFrom {
+		c.eachDenial(guard, r, func(step record.Step) { bind(step.At, step.Has(record.Stored)) })
+	}
+	return c.gate.expectf(at <= since, "machine %d passed a payload of revoked machine %d at %.3f s, having shut it out at %.3f s",
+		guard.ID, peer.ID, c.seconds(at), c.seconds(since))
+}
+
+// sampleLastPayloads times the end of each transfer that was flowing when its machine's revocation was due.
+func (c *checker) sampleLastPayloads() {
+	transfers, last := map[uint64]record.Exchange{}, map[trust.PublicKey]record.Time{}
+	for _, e := range c.Exchanges {
+		if from := c.machine(e.From); e.Purpose == record.Transfer && c.flowed(e) && !c.apart(from, c.machine(e.To)).cover(from.dismissed-1) {
+			transfers[e.ID] = e
+		}
+	}
+	for _, d := range c.Deliveries {
+		if e, found := transfers[d.Exchange]; found && d.From.Machine == e.From {
+			identity := c.machine(e.From).Identity
+			last[identity] = max(last[identity], d.To.At)
+		}
+	}
+	taken := newSamples()
+	for _, u := range c.inOrder() {
+		if at, r := last[u.Identity], c.revocations[u.Identity]; at != 0 && r != nil && u.Kind == record.Revoke && u.isSaved() {
+			taken.add(c.enforcementStart(u, r), at)
+			delete(last, u.Identity) // a rival may have been given the same receipt
+		}
+	}
+	c.report.LastPayload = taken.summary()
+}

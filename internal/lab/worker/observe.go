@@ -1,0 +1,72 @@
+package worker
+
+import (
+	"math/big"
+	"sync/atomic"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/lab/record"
+	"meshlock/internal/role/agent"
+)
+
+// observed is what the agent has told in one life.
+type observed struct {
+	// stored is the height on its disk, and enforced the one that its gate goes by.
+	stored, enforced atomic.Uint64
+	partialRoster    atomic.Bool
+	// denied has two bits for each denial: recorded as enforced, and as stored.
+	denied big.Int
+}
+
+func (l *life) observer() agent.Observer {
+	w := l.worker
+	return agent.Observer{
+		Enforced: l.noteEnforced,
+		Denied:   l.noteDenied,
+		Head: func(state *trust.State, applied []trust.Applied) {
+			w.record.Adopt(l.ID, w.clock.Now(), record.HeadOf(state))
+			l.stored.Store(state.Height())
+			l.rotations.noteBlocks(l.credential.Load(), applied)
+		},
+		Waiting: l.env.hurry,
+		Credential: func(credential *trust.Credential) {
+			l.credential.Store(credential)
+			l.signal()
+		},
+		Rotation: func(step agent.RotationStep, update *trust.Update) {
+			l.env.hurry()
+			if step == agent.RotationAcknowledged || step == agent.RotationSwitched {
+				l.rotations.noteAnswer(update.Claim.Generation, w.clock.Now())
+			}
+		},
+		Lock: func(on bool) { w.record.Add(record.Lock{Machine: l.ID, At: w.clock.Now(), Off: !on}) },
+		Alarm: func(alarm agent.Alarm) {
+			w.record.Add(record.Alarm{Machine: l.ID, At: w.clock.Now(), Kind: string(alarm)})
+		},
+	}
+}
+
+func (l *life) noteEnforced(e agent.Enforcement) {
+	var flags record.Flags
+	if e.Replayed {
+		flags |= record.Replayed
+	}
+	if e.WholeRoster {
+		flags |= record.WholeRoster
+	}
+	l.worker.record.Enforce(l.ID, l.worker.clock.Now(), record.HeadOf(e.Head), flags)
+	l.enforced.Store(e.Head.Height())
+	l.partialRoster.Store(!e.WholeRoster)
+}
+
+func (l *life) noteDenied(machines []trust.Target, stored bool) {
+	number := l.worker.record.Denial(machines)
+	bit, flags := 2*int(number), record.Flags(0)
+	if stored {
+		bit, flags = bit+1, record.Stored
+	}
+	if l.denied.Bit(bit) == 0 {
+		l.denied.SetBit(&l.denied, bit, 1)
+		l.worker.record.Deny(l.ID, l.worker.clock.Now(), number, flags)
+	}
+}
