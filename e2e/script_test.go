@@ -9,6 +9,7 @@
 //	start NAME [FLAG...]        start a node and wait until it answers
 //	background ARG...           run the binary until it is stopped
 //	crash NAME...               kill nodes
+//	crash-followers             kill every replica but the leader
 //	settle                      wait until all nodes hold the same head
 //	meshlock ARG...             run the binary, which must succeed
 //	exits CODE meshlock ARG...  run it, and require that exit code
@@ -47,7 +48,8 @@ func TestScripts(t *testing.T) {
 	for name, run := range map[string]func(*session, *testscript.TestScript, []string){
 		"network": (*session).found, "node": (*session).reserve, "machine": (*session).machine,
 		"background": (*session).background, "start": (*session).start, "crash": (*session).crash, "settle": (*session).settle,
-		"meshlock": (*session).succeeds, "exits": (*session).exits, "eventually": (*session).eventually, "capture": (*session).capture,
+		"crash-followers": (*session).crashFollowers,
+		"meshlock":        (*session).succeeds, "exits": (*session).exits, "eventually": (*session).eventually, "capture": (*session).capture,
 	} {
 		commands[name] = func(ts *testscript.TestScript, negated bool, args []string) {
 			if negated {
@@ -140,6 +142,15 @@ func (s *session) background(ts *testscript.TestScript, args []string) {
 func (s *session) crash(ts *testscript.TestScript, names []string) {
 	for _, name := range names {
 		s.find(ts, name).Kill()
+	}
+}
+
+func (s *session) crashFollowers(ts *testscript.TestScript, _ []string) {
+	for _, replica := range s.network.Replicas {
+		status, err := replica.Client().Status(s.ctx)
+		if ts.Check(err); !status.Replica.Leader {
+			replica.Kill()
+		}
 	}
 }
 

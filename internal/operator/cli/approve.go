@@ -31,6 +31,10 @@ type outcome struct {
 	control.Review
 	// Receipt is set if the proposal had its last approval and was sealed.
 	Receipt *control.Receipt `json:"receipt,omitempty"`
+	// AlreadyGone counts the machines that left or were revoked before the proposal could revoke them.
+	AlreadyGone int `json:"already_gone,omitempty"`
+	// answer is the signer's, which lists them.
+	answer control.Receipt
 }
 
 // propose shows what a draft would do, asks, and proposes it.
@@ -50,6 +54,9 @@ func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 	if err == nil && preview.Done && len(draft.Pardon) == 0 { // a pardon is not in the log
 		if err = a.catchUp(); err == nil {
 			preview, err = call(a, client, control.PreviewRoute, draft)
+		}
+		if err == nil && preview.Done {
+			err = a.awaitSaved()
 		}
 	}
 	if err != nil {
@@ -92,28 +99,49 @@ func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 	return cmp.Or(a.print(result, func() { a.printOutcome(result) }), pending(result))
 }
 
-// settle waits for the seal of a proposal that has all its approvals.
+// settle waits for the receipt of a proposal that has all its approvals, or is done.
 func (a *app) settle(client *control.Client, review control.Review) (outcome, error) {
-	if review.Missing > 0 || review.Proposal == "" {
+	switch {
+	case review.Missing > 0 && !review.Done:
 		return outcome{Review: review}, nil
+	case review.Proposal == "": // there was nothing to propose
+		return outcome{Review: review}, a.awaitSaved()
 	}
 	receipt, err := call(a, client, control.SubmitRoute, review.Proposal)
 	if control.Is(err, control.Unavailable) {
 		if now, _ := call(a, client, control.ReviewRoute, review.Proposal); now.Noticed {
 			err = control.Errorf(control.Unavailable, "proposal %s is approved and spreading as a notice, which machines enforce, but is not sealed yet", review.ID).
 				WithHint("the signer keeps trying until it is sealed; `meshlock doctor` says what is holding it up")
+		} else if now.Done {
+			err = unsaved("proposal " + review.ID)
 		}
 	}
-	if review.Done, review.Noticed = true, false; review.Pardon {
-		return outcome{Review: review}, err
+	review.Done, review.Noticed = true, false
+	result := outcome{review, receipt.Sealed(), len(receipt.Refused()), receipt}
+	if err == nil && result.AlreadyGone > 0 {
+		err = a.awaitSaved()
 	}
-	return outcome{review, &receipt}, err
+	return result, err
+}
+
+// settleEarlier is settle for a proposal that was done before this command acted.
+func (a *app) settleEarlier(client *control.Client, review control.Review) (outcome, error) {
+	result, err := a.settle(client, review)
+	result.Receipt = nil
+	return result, err
+}
+
+func unsaved(what string) error {
+	return control.Errorf(control.Unavailable, "%s is sealed and machines enforce it, but no majority of replicas has confirmed storing it", what).
+		WithHint("`meshlock doctor` says which replicas are away; repeat the command once they are back")
 }
 
 func (a *app) printOutcome(o outcome) {
 	switch {
 	case o.Receipt != nil:
 		a.say("Proposal %s is approved, and sealed at height %d.", o.ID, o.Receipt.Height)
+	case o.AlreadyGone > 0 && o.answer.Sealed() == nil:
+		a.say("Proposal %s revoked nothing.", o.ID)
 	case o.Done && o.Pardon:
 		a.say("Proposal %s is approved, and the pardon is spreading as a notice.", o.ID)
 		a.say("The revocation can still take effect if a quorum votes for it before the coordinator hears of the pardon, or if the coordinator lies.")
@@ -125,6 +153,9 @@ func (a *app) printOutcome(o outcome) {
 		a.say("Proposal %s has already taken effect.", o.ID)
 	default:
 		a.say("Proposal %s is approved by %s, and needs %s.", o.ID, strings.Join(o.Approved, ", "), terminal.Count(o.Missing, "more approval"))
+	}
+	if o.AlreadyGone > 0 {
+		a.say("Of the machines that it names, %d had already gone.", o.AlreadyGone)
 	}
 }
 
@@ -253,8 +284,10 @@ func (a *app) eachProposal(args []string, act func(arg string) (outcome, error))
 func (a *app) approveOnline(arg string) (outcome, error) {
 	client := a.signer()
 	review, err := a.review(client, control.ReviewRoute, arg)
-	if err != nil || review.Done {
-		return outcome{Review: review}, err
+	if err != nil {
+		return outcome{}, err
+	} else if review.Done {
+		return a.settleEarlier(client, review)
 	}
 	describeReview(a.note, review)
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {

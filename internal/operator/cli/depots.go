@@ -62,7 +62,7 @@ func (a *app) closeDepots(client *control.Client, r *revocation, revoke func() e
 		return err
 	}
 	var impatient <-chan time.Time
-	if r.Receipt == nil { // proposals are of use without a quorum
+	if pending(r.Proposals...) != nil { // proposals are of use without a quorum
 		impatient = time.After(briefly)
 	}
 	select {

@@ -140,7 +140,10 @@ func (a *app) withdrawPermit(label string) error {
 		return a.blameVersion(err, home.Signer, "log a permit's withdrawal, so nothing was withdrawn")
 	}
 	_, err := call(a, a.signer(), control.PermitWithdrawRoute, label)
-	if err == nil || control.Is(err, control.NotFound) { // only the log's word makes the signer forget one
+	if control.Is(err, control.NotFound) { // only the log's word makes the signer forget one
+		err = a.awaitSaved()
+	}
+	if err == nil {
 		return nil
 	}
 	return control.AsError(fmt.Errorf("this signer refuses the permit, but an old disk could bring it back until the log holds that: %w", err)).

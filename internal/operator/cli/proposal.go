@@ -114,7 +114,7 @@ func (a *app) proposalWait() *cobra.Command {
 					return outcome{}, err
 				}
 				if review.Done {
-					return outcome{Review: review}, nil
+					return a.settleEarlier(client, review)
 				} else if review.Missing > 0 {
 					return outcome{}, control.Errorf(control.Refused, "%s", review.Problem)
 				}

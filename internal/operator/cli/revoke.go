@@ -30,6 +30,8 @@ type revocation struct {
 	Receipt     *control.Receipt `json:"receipt,omitempty"`
 	Proposals   []outcome        `json:"proposals,omitempty"`
 	Enforcement *enforcement     `json:"enforcement,omitempty"`
+	// overtaken are the identities of those that turned out to have left, or to have been revoked by others.
+	overtaken []string
 }
 
 func (a *app) revokeCommand() *cobra.Command {
@@ -97,13 +99,18 @@ func (a *app) revoke(names []string, csvFile string, keepTokens bool) (revocatio
 	if err == nil && len(result.Machines) > 0 && !keepTokens {
 		result.Depots, err = call(a, client, control.EmptiedRoute, targetsOf(result.Machines))
 	}
-	if err != nil || len(result.Machines) == 0 || a.dryRun {
+	if err != nil || a.dryRun {
 		return result, err
 	}
-	if err := a.carryOut(client, &result); err != nil {
-		return result, err
+	if len(result.Machines) > 0 {
+		if err = a.carryOut(client, &result); err == nil {
+			err = a.checkNoneMissed(client, chosen, &result)
+		}
 	}
-	return result, a.checkNoneMissed(client, chosen, &result)
+	if err == nil && len(result.AlreadyGone) > 0 && pending(result.Proposals...) == nil {
+		err = a.awaitSaved()
+	}
+	return result, err
 }
 
 func (a *app) planRevocation(client *control.Client, chosen *selection) (revocation, error) {
@@ -121,14 +128,14 @@ func (a *app) planRevocation(client *control.Client, chosen *selection) (revocat
 
 // checkNoneMissed reads the selection again on a confirmed head.
 func (a *app) checkNoneMissed(client *control.Client, chosen *selection, done *revocation) error {
-	if done.Receipt == nil {
+	if pending(done.Proposals...) != nil {
 		// Proposals are of use without a quorum, and their exit code claims nothing.
 		if behind := a.catchUpWithin(briefly); behind != nil {
 			a.note("Repeat this command once the signer has caught up: %v.", behind)
 			return nil
 		}
 	} else if behind := a.catchUp(); behind != nil {
-		return fmt.Errorf("the revocation is sealed, but a name may have passed to another machine: %w", behind)
+		return fmt.Errorf("the machines have gone, but a name may have passed to another machine: %w", behind)
 	}
 	now, err := a.findAgain(client, chosen)
 	if err != nil {
@@ -157,7 +164,10 @@ func (a *app) carryOut(client *control.Client, result *revocation) error {
 	if err := a.confirm("Revoke %s for good%s?", terminal.Count(len(result.Machines), "machine"), also); err != nil {
 		return err
 	}
-	return a.closeDepots(client, result, func() error { return a.revokeMachines(client, result) })
+	if err := a.closeDepots(client, result, func() error { return a.revokeMachines(client, result) }); err != nil {
+		return err
+	}
+	return a.setAsideOvertaken(client, result)
 }
 
 func (a *app) revokeMachines(client *control.Client, result *revocation) error {
@@ -165,7 +175,31 @@ func (a *app) revokeMachines(client *control.Client, result *revocation) error {
 	if control.Is(err, control.NeedsApprovals) {
 		return a.revokeTogether(client, result)
 	}
-	result.Receipt = &receipt
+	result.take(receipt, targetsOf(result.Machines))
+	return err
+}
+
+// take records the signer's answer for some of the machines.
+func (r *revocation) take(answer control.Receipt, targets []trust.Target) {
+	r.Receipt = cmp.Or(answer.Sealed(), r.Receipt)
+	for _, i := range answer.Refused() {
+		r.overtaken = append(r.overtaken, targets[i].Identity.String())
+	}
+}
+
+// setAsideOvertaken says of each machine that went in another way how it went.
+func (a *app) setAsideOvertaken(client *control.Client, r *revocation) error {
+	if len(r.overtaken) == 0 {
+		return nil
+	}
+	found, err := call(a, client, control.ResolveRoute, r.overtaken)
+	gone := map[trust.PublicKey]bool{}
+	for _, each := range found {
+		if m := each.Machine; m != nil {
+			r.AlreadyGone, gone[m.Identity] = append(r.AlreadyGone, *m), true
+		}
+	}
+	r.Machines = slices.DeleteFunc(r.Machines, func(m control.Machine) bool { return gone[m.Identity] })
 	return err
 }
 
@@ -180,6 +214,8 @@ func (a *app) revokeAlone(client *control.Client, machines []control.Machine) (c
 		if len(now) == 1 && now[0].Machine != nil && now[0].Machine.State == control.StateBlocked {
 			err = control.Errorf(control.Unavailable, "the revocation is spreading as a notice, but is not sealed yet").
 				WithHint("the signer keeps trying; `meshlock doctor` says what is holding it up")
+		} else if len(now) == 1 && now[0].Machine != nil && now[0].Machine.State == control.StateRevoked {
+			err = unsaved("the revocation")
 		}
 	}
 	return receipt, err
@@ -202,7 +238,8 @@ func (a *app) revokeTogether(client *control.Client, result *revocation) error {
 			return fmt.Errorf("after %d of %d machines: %w", done, len(targets), err)
 		}
 		proposed.Does = nil // the result already lists the machines
-		result.Proposals, result.Receipt = append(result.Proposals, proposed), proposed.Receipt
+		result.Proposals = append(result.Proposals, proposed)
+		result.take(proposed.answer, batch)
 		done += len(batch)
 		progress.Set(done)
 	}

@@ -144,6 +144,9 @@ func (a *app) vouchAgain(names []string, csvFile string) error {
 		}
 	}
 	if len(cutOff) == 0 {
+		if err := a.awaitSaved(); err != nil {
+			return err
+		}
 		return a.print(control.None{}, func() { a.say("None of them is cut off; there is nothing to do.") })
 	}
 	if err := a.refuseImpostors(chosen, targetsOf(cutOff), control.Choices{}); err != nil {

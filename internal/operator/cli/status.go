@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -140,7 +139,7 @@ func (a *app) printLog(log []control.LogEntry) {
 		if len(items) > maxShown {
 			items = append(items[:maxShown:maxShown], fmt.Sprintf("and %d more; --json lists them all", len(items)-maxShown))
 		}
-		table.Row(entry.Height, entry.Time.Format(time.RFC3339), entry.Kind, strings.Join(entry.By, ", "), items[0])
+		table.Row(entry.Height, entry.Time.Format(time.RFC3339), entry.Kind, entry.Authors(), items[0])
 		for _, item := range items[1:] {
 			table.Row("", "", "", "", item)
 		}

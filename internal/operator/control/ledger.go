@@ -2,6 +2,8 @@ package control
 
 import (
 	"net/netip"
+	"slices"
+	"strings"
 	"time"
 
 	"meshlock/internal/core/codec"
@@ -158,7 +160,18 @@ type LogEntry struct {
 	Time   time.Time  `json:"time"`
 	Update trust.Hash `json:"update"`
 	Kind   string     `json:"kind"`
-	// By names the signers, or the machine, that signed.
-	By    []string `json:"by"`
-	Items []string `json:"items"`
+	// By names the signer or machine that made the update alone, or else all who approved it.
+	By []string `json:"by"`
+	// Proposer is the one of them who proposed a revocation, if this node knows.
+	Proposer string   `json:"proposer,omitempty"`
+	Items    []string `json:"items"`
+}
+
+// Authors is By as text, with the proposer marked.
+func (e LogEntry) Authors() string {
+	names := slices.Clone(e.By)
+	if i := slices.Index(names, e.Proposer); i >= 0 {
+		names[i] += " (proposer)"
+	}
+	return strings.Join(names, ", ")
 }

@@ -7,7 +7,7 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// A signer's routes. Those that return a Receipt wait for the seal.
+// A signer's routes. Those that return a Receipt wait until a majority of replicas has stored the update.
 var (
 	TokensRoute    = Route[[]TokenRequest, []Token]{Path: "/v1/tokens/issue"}
 	TokenListRoute = Route[None, []Token]{Path: "/v1/tokens/list"}
@@ -24,6 +24,8 @@ var (
 	RevouchRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
 	// RevokeRoute spends the signer's budget, and fails with NeedsApprovals if that is too small.
 	RevokeRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revoke"}
+	// SavedRoute waits until a majority of replicas has stored all of the signer's log.
+	SavedRoute = Route[None, None]{Path: "/v1/saved"}
 
 	// PreviewRoute says what ProposeRoute would propose, and changes nothing.
 	PreviewRoute = Route[Draft, Review]{Path: "/v1/proposals/preview"}
@@ -40,13 +42,40 @@ var (
 	ProposalsRoute = Route[None, []Review]{Path: "/v1/proposals/list"}
 )
 
-// Receipt says where an update was sealed.
+// Receipt says where an update was sealed. That of a revocation refuses the machines
+// which had gone in another way, and names no update if all had.
 type Receipt struct {
 	Update trust.Hash `json:"update,omitzero"`
 	Height uint64     `json:"height"`
 	Head   trust.Hash `json:"head"`
 	// Refusals has one text for each item, empty if it took effect. It is nil if all did.
 	Refusals []string `json:"refusals,omitempty"`
+}
+
+// Refuse records why one of so many items took no effect.
+func (r *Receipt) Refuse(item, items int, why error) {
+	if r.Refusals == nil {
+		r.Refusals = make([]string, items)
+	}
+	r.Refusals[item] = why.Error()
+}
+
+// Refused lists the items that took no effect.
+func (r *Receipt) Refused() (items []int) {
+	for item, why := range r.Refusals {
+		if why != "" {
+			items = append(items, item)
+		}
+	}
+	return items
+}
+
+// Sealed returns the receipt without its refusals, or nil if it names no update.
+func (r *Receipt) Sealed() *Receipt {
+	if r.Update == (trust.Hash{}) {
+		return nil
+	}
+	return &Receipt{Update: r.Update, Height: r.Height, Head: r.Head}
 }
 
 // TokenRequest asks for one join token.

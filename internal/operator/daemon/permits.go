@@ -64,7 +64,7 @@ func (d *permitDesk) withdraw(ctx context.Context, label string) error {
 	if err != nil {
 		return err
 	}
-	_, err = await(ctx, d.signer, func(k signerRole, done func(control.Receipt, error)) { k.role.WithdrawPermit(key, receipting(done)) })
+	_, err = await(ctx, d.signer, func(k signerRole, done func(control.Receipt, error)) { k.role.WithdrawPermit(key, receipting(k, done)) })
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 		if p, err := findProposal(k, text); err != nil {
 			done(control.Receipt{}, err)
 		} else {
-			k.role.Submit(p, nil, receipting(done))
+			k.role.Submit(p, nil, receipting(k, done))
 		}
 	})
 	handle(server, s, control.DiscardRoute, func(k signerRole, text string) (control.Discarded, error) {

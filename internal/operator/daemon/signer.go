@@ -25,7 +25,12 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: genesis,
 				Refilling: len(o.Dir.Damaged()) > 0, Coordinators: o.coordinators(),
 			})
-			return &keeper[*signer.Signer]{r, db, func() query.View { return query.NewView(r.Ledger(), r.Notices()) }, r.Feed}, err
+			view := func() query.View {
+				v := query.NewView(r.Ledger(), r.Notices())
+				v.Proposer = r.Proposer
+				return v
+			}
+			return &keeper[*signer.Signer]{r, db, view, r.Feed}, err
 		})
 	})
 	desk, stop, err := openPermitDesk(s, keys.Sealing)
@@ -46,9 +51,9 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		handleLater(server, s, control.AdmitRoute, admit)
 		handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {
 			if len(w.Labels) > 0 {
-				k.role.WithdrawLabels(w.IDs, w.Labels, receipting(done))
+				k.role.WithdrawLabels(w.IDs, w.Labels, receipting(k, done))
 			} else {
-				k.role.WithdrawTokens(w.IDs, receipting(done))
+				k.role.WithdrawTokens(w.IDs, receipting(k, done))
 			}
 		})
 		handleLater(server, s, control.WithdrawDepotsRoute, closeDepots)
@@ -56,14 +61,17 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			return k.role.DepotsEmptiedBy(targets), nil
 		})
 		handleLater(server, s, control.RevouchRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
-			k.role.Revouch(targets, receipting(done))
+			k.role.Revouch(targets, receipting(k, done))
 		})
 		handleLater(server, s, control.RevokeRoute, func(k signerRole, targets []trust.Target, done func(control.Receipt, error)) {
 			if len(targets) > trust.MaxBudget {
 				done(control.Receipt{}, trust.ErrBudgetSpent)
 				return
 			}
-			k.role.Revoke(targets, nil, receipting(done))
+			k.role.Revoke(targets, nil, receipting(k, done))
+		})
+		handleLater(server, s, control.SavedRoute, func(k signerRole, _ control.None, done func(control.None, error)) {
+			k.role.AwaitSaved(k.role.Ledger().State().Height(), func(err error) { done(control.None{}, err) })
 		})
 		handle(server, s, control.DisableRoute, func(k signerRole, secret trust.Secret) (control.None, error) {
 			return control.None{}, k.role.Disable(secret)
@@ -102,15 +110,26 @@ func reportSigner(k signerRole, status *control.Status) {
 	}
 }
 
-func receipting(done func(control.Receipt, error)) func(ledger.Receipt, error) {
+// receipting passes on the result of a change, once a majority of replicas has stored it.
+func receipting(k signerRole, done func(control.Receipt, error)) func(ledger.Receipt, error) {
 	return func(r ledger.Receipt, err error) {
-		done(control.Receipt{Update: r.Update, Height: r.Head.Height, Head: r.Head.Hash}, err)
+		if err != nil {
+			done(control.Receipt{}, err)
+			return
+		}
+		receipt := control.Receipt{Update: r.Update, Height: r.Head.Height, Head: r.Head.Hash}
+		for i, outcome := range r.Outcomes {
+			if outcome.Refusal == trust.ErrNoSuchMachine {
+				receipt.Refuse(i, len(r.Outcomes), outcome.Refusal)
+			}
+		}
+		k.role.AwaitSaved(receipt.Height, func(err error) { done(receipt, err) })
 	}
 }
 
 func closeDepots(k signerRole, c control.Closure, done func(control.Closed, error)) {
 	k.role.WithdrawDepots(c.Depots, c.Going, func(closed []string, sealed ledger.Receipt, err error) {
-		receipting(func(r control.Receipt, err error) { done(control.Closed{Receipt: r, Depots: closed}, err) })(sealed, err)
+		receipting(k, func(r control.Receipt, err error) { done(control.Closed{Receipt: r, Depots: closed}, err) })(sealed, err)
 	})
 }
 
@@ -125,17 +144,15 @@ func admit(k signerRole, applications []trust.Application, done func(control.Rec
 	for i, application := range applications {
 		k.role.Admit(application, func(admitted signer.Admitted, err error) {
 			if err != nil {
-				if failed++; receipt.Refusals == nil {
-					receipt.Refusals = make([]string, len(applications))
-				}
-				receipt.Refusals[i] = err.Error()
+				failed++
+				receipt.Refuse(i, len(applications), err)
 			} else if admitted.Head.Height >= receipt.Height {
 				receipt.Update, receipt.Height, receipt.Head = admitted.Update, admitted.Head.Height, admitted.Head.Hash
 			}
 			if left--; failed == len(applications) {
 				done(receipt, err)
 			} else if left == 0 {
-				done(receipt, nil)
+				k.role.AwaitSaved(receipt.Height, func(err error) { done(receipt, err) })
 			}
 		})
 	}

@@ -34,7 +34,7 @@ func (v View) Log(request control.LogRequest) ([]control.LogEntry, error) {
 			return nil, err
 		}
 		for i := len(entries) - 1; i >= 0; i-- {
-			log = append(log, LogEntry(&state.Trail, &block.Header, &entries[i]))
+			log = append(log, v.logEntry(&block.Header, &entries[i]))
 		}
 	}
 	return log, nil
@@ -52,19 +52,15 @@ func genesisEntry(state *trust.State) control.LogEntry {
 // HeaderTime returns the coordinator's date of a block.
 func HeaderTime(h *trust.Header) time.Time { return time.UnixMilli(int64(h.Time)).UTC() }
 
-// LogEntry describes one update of a block that the trail has passed.
-func LogEntry(trail *trust.Trail, header *trust.Header, e *trust.Entry) control.LogEntry {
-	authority, u := &trail.Epochs[header.Epoch].Summary.Authority, &e.Update
+func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
+	authority, u := &v.head.Epochs[header.Epoch].Summary.Authority, &e.Update
 	entry := control.LogEntry{Height: header.Height, Head: header.Hash(), Time: HeaderTime(header), Update: u.Hash(), Kind: u.Kind.String()}
-	if _, sequenced := u.Kind.Sequence(); sequenced {
+	if len(u.Approvals) > 0 {
+		entry.By, entry.Proposer = v.approvers(u)
+	} else if _, sequenced := u.Kind.Sequence(); sequenced {
 		entry.By = []string{SignerName(authority, u.Signer)}
 	} else if u.Kind != trust.KindChange && e.Outcomes[0].Old != nil {
 		entry.By = []string{e.Outcomes[0].Old.Name}
-	}
-	for _, approval := range u.Approvals {
-		if u.Kind == trust.KindChange || approval.Signer != u.Signer {
-			entry.By = append(entry.By, SignerName(authority, approval.Signer))
-		}
 	}
 	if u.Kind == trust.KindChange {
 		entry.Items = proposal.DescribeChange(authority, u.Change)

@@ -17,14 +17,16 @@ import (
 // A View is a ledger's head and the notices held with it. Make it and ask it in one
 // turn of the ledger's goroutine.
 type View struct {
-	Ledger  *ledger.Ledger
-	head    *trust.State
-	notices *trust.Notices
+	Ledger *ledger.Ledger
+	// Proposer says who proposed an approved revocation, which the log does not. It may be nil.
+	Proposer func(*trust.Update) (id trust.SignerID, known bool)
+	head     *trust.State
+	notices  *trust.Notices
 }
 
 // NewView returns the view of a ledger as it stands.
 func NewView(l *ledger.Ledger, notices *trust.Notices) View {
-	return View{l, l.State(), notices.Clone()}
+	return View{Ledger: l, head: l.State(), notices: notices.Clone()}
 }
 
 // An Answer is the slow part of a question, which any goroutine may work out.
@@ -87,7 +89,7 @@ func (v View) Describe(m ledger.Machine) control.Machine {
 	case m.End != nil && m.End.Kind == trust.KindLeave:
 		out.State, out.Reason = control.StateLeft, fmt.Sprintf("it left at height %d", m.End.Height)
 	case m.End != nil:
-		out.State, out.Reason = control.StateRevoked, fmt.Sprintf("%s revoked it at height %d", SignerName(a, m.End.Revoker), m.End.Height)
+		out.State, out.Reason = control.StateRevoked, v.whoRevoked(m)
 	case out.State == control.StateTrusted:
 		if err := v.notices.Denies(v.head, m.Credential); err != nil {
 			out.State, out.Reason = control.StateBlocked, err.Error()

@@ -135,17 +135,9 @@ func caused(e *trust.Entry, kind trust.Kind, identity trust.PublicKey) bool {
 
 // Find returns the receipt of a block's first entry that matches, or ErrNotFound.
 func (l *Ledger) Find(height uint64, matches func(*trust.Entry) bool) (Receipt, error) {
-	block := l.decoded.Load()
-	if block == nil || block.Header.Height != height {
-		stored, err := l.Block(height)
-		if err != nil {
-			return Receipt{}, err
-		}
-		block = &trust.Applied{SealedBlock: *stored, Hash: stored.Header.Hash()}
-		if block.Entries, err = stored.Entries(); err != nil {
-			return Receipt{}, damaged("%v", err)
-		}
-		l.decoded.Store(block)
+	block, err := l.Decoded(height)
+	if err != nil {
+		return Receipt{}, err
 	}
 	for i := range block.Entries {
 		if e := &block.Entries[i]; matches(e) {
@@ -153,4 +145,21 @@ func (l *Ledger) Find(height uint64, matches func(*trust.Entry) bool) (Receipt, 
 		}
 	}
 	return Receipt{}, fmt.Errorf("the update is %w at height %d", ErrNotFound, height)
+}
+
+// Decoded returns a block with its hash and entries. It is shared, and must not be changed.
+func (l *Ledger) Decoded(height uint64) (*trust.Applied, error) {
+	if block := l.decoded.Load(); block != nil && block.Header.Height == height {
+		return block, nil
+	}
+	stored, err := l.Block(height)
+	if err != nil {
+		return nil, err
+	}
+	block := &trust.Applied{SealedBlock: *stored, Hash: stored.Header.Hash()}
+	if block.Entries, err = stored.Entries(); err != nil {
+		return nil, damaged("%v", err)
+	}
+	l.decoded.Store(block)
+	return block, nil
 }

@@ -1,13 +1,21 @@
 package ledger
 
-import "meshlock/internal/core/trust"
+import (
+	"slices"
 
-// Ending returns the update that took a former machine out of the roster, and its receipt.
-// The update is shared, and must not be changed.
-func (l *Ledger) Ending(m Machine) (update *trust.Update, receipt Receipt, err error) {
-	receipt, err = l.Find(m.End.Height, func(e *trust.Entry) bool {
-		update = &e.Update
-		return caused(e, m.End.Kind, m.Identity)
-	})
-	return update, receipt, err
+	"meshlock/internal/core/trust"
+)
+
+// Ending returns the update that took a former machine out of the roster. It is
+// shared, and must not be changed.
+func (l *Ledger) Ending(m Machine) (*trust.Update, error) {
+	block, err := l.Decoded(m.End.Height)
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(block.Entries, func(e trust.Entry) bool { return caused(&e, m.End.Kind, m.Identity) })
+	if i < 0 {
+		return nil, damaged("block %d does not end machine %s", m.End.Height, m.Identity)
+	}
+	return &block.Entries[i].Update, nil
 }

@@ -33,7 +33,7 @@ type End struct {
 	// Kind is KindRevoke or KindLeave.
 	Kind   trust.Kind
 	Height uint64
-	// Revoker is the signer of the revocation.
+	// Revoker submitted the revocation. If that has approvals, they decided it: see Ending.
 	Revoker trust.SignerID
 }
 

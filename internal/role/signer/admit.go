@@ -59,13 +59,24 @@ func (s *Signer) Admit(application trust.Application, done func(Admitted, error)
 }
 
 func (s *Signer) receiveJoin(link node.Link, m *wire.Join) {
-	done := func(admitted Admitted, err error) {
-		reply := &wire.JoinReply{Tag: m.Tag, Credential: admitted.Credential, Update: admitted.Update, Head: admitted.Head}
+	refuse := func(err error) {
+		reply := &wire.JoinReply{Tag: m.Tag}
 		errors.As(err, &reply.Refusal) // any other error asks for a retry
 		node.Send(link, reply)
-		if err == nil {
-			s.escort(admitted.Credential.Address)
+	}
+	done := func(admitted Admitted, err error) {
+		if err != nil {
+			refuse(err)
+			return
 		}
+		s.AwaitSaved(admitted.Head.Height, func(err error) { // the machine has joined as soon as it hears
+			if err != nil {
+				refuse(err)
+				return
+			}
+			node.Send(link, &wire.JoinReply{Tag: m.Tag, Credential: admitted.Credential, Update: admitted.Update, Head: admitted.Head})
+			s.escort(admitted.Credential.Address)
+		})
 	}
 	if a := s.joins.byIdentity[m.Request.Application.Identity]; a != nil && a.Application == m.Request.Application {
 		a.waiters = addWaiter(a.waiters, done) // a retry, which is not worth verifying again

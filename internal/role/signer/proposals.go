@@ -33,6 +33,8 @@ type held struct {
 	digest  trust.Hash
 	order   uint64
 	charged trust.SignerID
+	// proposed says that it came with the charged signer's approval alone, during this run.
+	proposed bool
 	// discarded keeps a proposal from coming back by mail.
 	discarded bool
 
@@ -249,7 +251,7 @@ func (s *Signer) hold(merged, known *held) *held {
 		known.Approvals = merged.Approvals
 		return known
 	}
-	merged.charged = merged.Approvals[0].Signer
+	merged.charged, merged.proposed = merged.Approvals[0].Signer, len(merged.Approvals) == 1 && len(s.retractors(merged)) == 0
 	for s.overCharged(merged, true) {
 		own := slices.DeleteFunc(slices.Clone(s.proposals), func(h *held) bool { return h.charged != merged.charged })
 		s.drop(own[max(0, slices.IndexFunc(own, func(h *held) bool { return h.discarded }))], ledger.Receipt{}, ErrBusy)
@@ -275,6 +277,7 @@ func (s *Signer) overCharged(fresh *held, withDiscarded bool) bool {
 func (s *Signer) saveProposal(h *held, write func(*kv.Batch) error) error {
 	var batch kv.Batch
 	batch.Set(rowKey(proposalPrefix, h.digest), codec.Encode(h.brief()))
+	h.putProposer(&batch)
 	return s.fatal(write(&batch))
 }
 
@@ -283,6 +286,9 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 	s.proposals = slices.DeleteFunc(s.proposals, func(other *held) bool { return other == h })
 	var batch kv.Batch
 	batch.Delete(rowKey(proposalPrefix, h.digest))
+	if !s.settled(h) {
+		h.deleteProposer(&batch)
+	}
 	_ = s.fatal(s.cfg.DB.WriteUnsynced(&batch))
 	h.end(receipt, err)
 }

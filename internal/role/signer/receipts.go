@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 )
 
@@ -30,12 +29,17 @@ func (s *Signer) AwaitSaved(height uint64, done func(error)) {
 		done(nil)
 	case block == nil:
 		// Any update of the block will do, and the first is the most urgent.
-		var first trust.Update
-		if _, err := s.ledger.Find(height, func(e *trust.Entry) bool { first = e.Update; return true }); err != nil {
+		sealed, err := s.ledger.Decoded(height)
+		if err != nil {
 			done(err)
 			return
 		}
-		r.awaited[height] = &awaitedReceipt{s.client.AwaitReceipt(&first, func() { r.note(height) }), []func(error){done}}
+		if len(sealed.Entries) == 0 {
+			s.AwaitSaved(height-1, done)
+			return
+		}
+		call := s.client.AwaitReceipt(&sealed.Entries[0].Update, func() { r.note(height) })
+		r.awaited[height] = &awaitedReceipt{call, []func(error){done}}
 	case len(block.waiters) >= maxApplicants:
 		done(ErrBusy)
 	default:

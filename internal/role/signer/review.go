@@ -141,17 +141,20 @@ func (s *Signer) settled(h *held) bool {
 }
 
 // outcome returns the receipt of a settled proposal, or why it failed. A pardon
-// is not logged, so its receipt names no update.
+// is not logged, so its receipt is empty.
 func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
-	targets := slices.Concat(h.Targets()...)
+	batches := h.Targets()
+	targets := slices.Concat(batches...)
 	switch h.Kind {
 	case proposal.KindRevoke:
-		return s.endOf(targets)
+		return s.endOf(targets, func(u *trust.Update) bool {
+			return len(u.Approvals) > 0 && slices.ContainsFunc(batches, func(batch []trust.Target) bool { return slices.Equal(batch, u.Targets) })
+		})
 	case proposal.KindPardon:
 		if i := slices.IndexFunc(targets, func(t trust.Target) bool { return !s.stillIn(t) }); i >= 0 {
 			return ledger.Receipt{}, fmt.Errorf("too late to pardon %q: %w", h.Machines[i].Name, trust.ErrNoSuchMachine)
 		}
-		return ledger.Receipt{Head: s.state().Head()}, nil
+		return ledger.Receipt{}, nil
 	default:
 		receipt, err := s.ledger.Find(s.state().Epochs[h.Change.Authority.Epoch].Header.Height, func(e *trust.Entry) bool {
 			return e.Update.Change != nil && slices.Equal(e.Update.Change.Statement(s.state().Network), h.Statements()[0])

@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ var ErrPardoned = errors.New("the revocation was pardoned before it was sealed")
 // Revoke revokes machines on the signer's own budget, and fails at once with
 // trust.ErrBudgetSpent if that is too small for all of them. If the revocation
 // is spread as a notice, noticed is called, unless it is nil. Repeating it
-// spends nothing more, and gives the first receipt.
+// spends nothing more, and gives the first receipt. The receipt is as endOf describes it.
 func (s *Signer) Revoke(targets []trust.Target, noticed func(), done func(ledger.Receipt, error)) {
 	if err := s.revoke(targets, noticed, done); err != nil {
 		done(ledger.Receipt{}, err)
@@ -47,7 +48,7 @@ func (s *Signer) revoke(targets []trust.Target, noticed func(), done func(ledger
 		jobs = append(jobs, j)
 	}
 	if len(jobs) == 0 {
-		done(s.endOf(targets))
+		done(s.endedAlone(targets))
 		return nil
 	}
 	delay := NoticeDelay
@@ -124,7 +125,7 @@ func (s *Signer) budget(id trust.SignerID) int { return max(0, s.state().Budget(
 func (s *Signer) revoked(targets []trust.Target, failure error) (ledger.Receipt, error) {
 	switch {
 	case !slices.ContainsFunc(targets, func(t trust.Target) bool { return s.ledger.Directory().Target(t) != nil }):
-		return s.endOf(targets)
+		return s.endedAlone(targets)
 	case failure != nil:
 		return ledger.Receipt{}, failure
 	}
@@ -132,23 +133,54 @@ func (s *Signer) revoked(targets []trust.Target, failure error) (ledger.Receipt,
 	return ledger.Receipt{}, trust.ErrBudgetSpent
 }
 
-// endOf returns the receipt of the update that took the last of some machines
-// out of the roster. It has no outcomes.
-func (s *Signer) endOf(targets []trust.Target) (ledger.Receipt, error) {
-	var last ledger.Machine
+// endedAlone is endOf for what this signer revoked on its budget.
+func (s *Signer) endedAlone(targets []trust.Target) (ledger.Receipt, error) {
+	id, _ := s.state().Authority().Find(s.cfg.Signing.Public())
+	return s.endOf(targets, func(u *trust.Update) bool { return u.Signer == id && len(u.Approvals) == 0 })
+}
+
+// endOf gives the result of a request to revoke machines that have all gone. The
+// receipt is of the last of the request's own updates that revoked any, and names no
+// update if none did. A target that went in another way has trust.ErrNoSuchMachine
+// as its outcome.
+func (s *Signer) endOf(targets []trust.Target, own func(*trust.Update) bool) (receipt ledger.Receipt, err error) {
+	heights, revoked := map[uint64]bool{}, map[trust.Target]bool{}
 	for _, target := range targets {
-		m, err := s.ledger.Machine(target.Identity)
-		if s.fatal(err) != nil {
-			return ledger.Receipt{}, err
-		}
-		if m.End == nil {
-			return ledger.Receipt{}, fmt.Errorf("machine %s in slot %d: %w", target.Identity, target.Slot, trust.ErrNoSuchMachine)
-		}
-		if last.End == nil || m.End.Height > last.End.Height {
-			last = m
+		switch m, err := s.ledger.Machine(target.Identity); {
+		case s.fatal(err) != nil:
+			return receipt, err
+		case m.End == nil:
+			return receipt, fmt.Errorf("machine %s in slot %d: %w", target.Identity, target.Slot, trust.ErrNoSuchMachine)
+		case m.End.Kind == trust.KindRevoke:
+			heights[m.End.Height], revoked[target] = true, false
 		}
 	}
-	receipt, err := s.ledger.Cause(last.End.Height, last.End.Kind, last.Identity)
-	receipt.Outcomes = nil
-	return receipt, s.fatal(err)
+	for _, height := range slices.Sorted(maps.Keys(heights)) {
+		block, err := s.ledger.Decoded(height)
+		if s.fatal(err) != nil {
+			return receipt, err
+		}
+		for i := range block.Entries {
+			if e := &block.Entries[i]; e.Update.Kind == trust.KindRevoke && own(&e.Update) && markRevoked(e, revoked) {
+				receipt.Update, receipt.Head = e.Update.Hash(), block.Head()
+			}
+		}
+	}
+	receipt.Outcomes = make([]trust.Outcome, len(targets))
+	for i, target := range targets {
+		if !revoked[target] {
+			receipt.Outcomes[i].Refusal = trust.ErrNoSuchMachine
+		}
+	}
+	return receipt, nil
+}
+
+// markRevoked marks those of the wanted targets on which an entry took effect, and reports whether there were any.
+func markRevoked(e *trust.Entry, wanted map[trust.Target]bool) (found bool) {
+	for i, target := range e.Update.Targets {
+		if _, listed := wanted[target]; listed && e.Outcomes[i].Refusal == 0 {
+			wanted[target], found = true, true
+		}
+	}
+	return found
 }

@@ -24,10 +24,11 @@ func TestARepeatedRevocationSpendsOnceAndGivesTheFirstReceipt(t *testing.T) {
 	receipt := first.must()
 	overlapping.must()
 	c.settle()
-	for _, signer := range []int{1, 2} {
-		if again := c.revoke(signer, targets[0]).must(); again.Update != receipt.Update || again.Head != receipt.Head {
-			t.Errorf("signer %d gives another receipt", signer)
-		}
+	if again := c.revoke(1, targets[0]).must(); again.Update != receipt.Update || again.Head != receipt.Head || again.Outcomes[0].Refusal != 0 {
+		t.Errorf("the repeat gives %+v", again)
+	}
+	if other := c.revoke(2, targets[0]).must(); other.Update != (trust.Hash{}) || other.Outcomes[0].Refusal != trust.ErrNoSuchMachine {
+		t.Errorf("another signer claims the revocation: %+v", other)
 	}
 	if c.head().Budget(1) != 14 || c.head().Budget(2) != 16 {
 		t.Errorf("budgets are %d and %d", c.head().Budget(1), c.head().Budget(2))
