@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"meshlock/internal/lab/brake"
 )
 
 // A Process is a running child, or one that has ended.
@@ -30,6 +32,8 @@ type Spec struct {
 	// OneCPU starts the child on a single processor, so that runtime.NumCPU
 	// is 1 there. The child then calls Spread.
 	OneCPU bool
+	// Brake, if set, has the say over the child's syncs. It does not go with OneCPU.
+	Brake *brake.Brake
 }
 
 // Start runs a child that the kernel kills when this process ends.
@@ -43,7 +47,7 @@ func Start(spec Spec) (*Process, error) {
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	started := make(chan error)
-	go p.parent(spec.OneCPU, started)
+	go p.parent(spec, started)
 	if err := <-started; err != nil {
 		return nil, fmt.Errorf("start %s: %w", spec.Path, err)
 	}
@@ -52,12 +56,14 @@ func Start(spec Spec) (*Process, error) {
 
 // parent keeps a thread for the child's whole life: the death signal and the
 // processor mask both belong to the thread that forked.
-func (p *Process) parent(oneCPU bool, started chan<- error) {
+func (p *Process) parent(spec Spec, started chan<- error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	start := p.cmd.Start
-	if oneCPU {
+	if spec.OneCPU {
 		start = p.startOnOneCPU
+	} else if spec.Brake != nil {
+		start = func() error { return spec.Brake.Start(p.cmd) }
 	}
 	err := start()
 	started <- err
@@ -114,6 +120,9 @@ func Spread(nice int) error {
 	}
 	return nil
 }
+
+// ID is the child's process ID.
+func (p *Process) ID() int { return p.cmd.Process.Pid }
 
 // Ended is closed once the child has ended.
 func (p *Process) Ended() <-chan struct{} { return p.ended }

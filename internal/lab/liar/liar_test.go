@@ -115,7 +115,7 @@ func newStage(t *testing.T, mode string) *stage {
 		s.network.Commit(s.network.Rotate(machines[1]))
 	}
 	hidden := newPeer(t, key, "127.0.0.1:0", s.network.State).host.Address()
-	s.front = trusttest.Must(netem.NewFront("127.0.0.1:0", hidden.String(), nil))
+	s.front = trusttest.Must(netem.NewFront(netem.FrontConfig{Public: "127.0.0.1:0", Hidden: hidden.String()}))
 	t.Cleanup(func() { s.front.Close() })
 	everyone := func(netip.Addr) bool { return true }
 	s.liar = trusttest.Must(Start(Config{mode, s.network.Genesis, []Replica{{key, s.front, hidden, true}}, everyone, everyone}))

@@ -3,9 +3,13 @@ package netem
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"meshlock/internal/edge/sockets"
@@ -13,10 +17,10 @@ import (
 
 // A Front stands on a replica's public address and relays each stream to the
 // hidden address where the replica listens. So the lab can cut off a replica
-// that runs unchanged, or hand some of its clients to an impostor.
+// that runs unchanged, put it far away, or hand some of its clients to an impostor.
 type Front struct {
 	listener net.Listener
-	hidden   string
+	config   FrontConfig
 	own      gate
 
 	mu         sync.Mutex
@@ -35,15 +39,23 @@ type stream struct {
 	target string
 }
 
-// NewFront listens on public. peers are the addresses that the other replicas
-// dial from, which Block takes.
-func NewFront(public, hidden string, peers []netip.Addr) (*Front, error) {
-	listener, err := sockets.OS{}.Listen(public)
+// FrontConfig describes a Front.
+type FrontConfig struct {
+	Public, Hidden string
+	// Peers are the addresses that the other replicas dial from, which Block takes.
+	Peers []netip.Addr
+	// Client, if set, gives the delay each way on a stream that has come in, and says whether a server dialled it.
+	Client func(net.Conn) (delay time.Duration, server bool)
+}
+
+// NewFront listens on the public address.
+func NewFront(config FrontConfig) (*Front, error) {
+	listener, err := sockets.OS{}.Listen(config.Public)
 	if err != nil {
 		return nil, err
 	}
-	f := &Front{listener: listener, hidden: hidden, sources: map[netip.Addr]*gate{}, streams: map[net.Conn]stream{}}
-	for _, peer := range peers {
+	f := &Front{listener: listener, config: config, sources: map[netip.Addr]*gate{}, streams: map[net.Conn]stream{}}
+	for _, peer := range config.Peers {
 		f.sources[peer] = new(gate)
 	}
 	go f.accept()
@@ -84,7 +96,7 @@ func (f *Front) reroute(change func()) {
 }
 
 func (f *Front) targetLocked(source netip.Addr) string {
-	target := f.hidden
+	target := f.config.Hidden
 	for _, d := range f.diversions {
 		if d.match(source) {
 			target = d.to
@@ -113,18 +125,51 @@ func (f *Front) accept() {
 	}
 }
 
+// A stream costs the process its two sockets, and two more if an impostor stands behind the front.
+const filesRelayed, filesDiverted = 2, 4
+
+// frontFiles counts those of all the process's fronts. At the limit they turn machines
+// away, as a replica does at its own, and leave the process the files for its other work.
+var (
+	frontFiles      atomic.Int64
+	frontFilesLimit = sync.OnceValue(func() int64 {
+		files := syscall.Rlimit{Cur: 1024}
+		_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // else the guess stands
+		return int64(min(files.Cur, math.MaxInt32) * 9 / 10)
+	})
+	warnOfCrowding = sync.OnceFunc(func() {
+		slog.Warn("the relays in front of the replicas are short of open files, and turn machines away")
+	})
+)
+
 func (f *Front) relay(client net.Conn) {
 	source := sockets.AddrPort(client.RemoteAddr()).Addr()
+	path, fromServer := &lane{gates: []*gate{&f.own}}, false
+	if f.config.Client != nil {
+		path.delay, fromServer = f.config.Client(client)
+	}
 	f.mu.Lock()
 	target := f.targetLocked(source)
 	f.streams[client] = stream{source, target}
 	f.mu.Unlock()
+	files := int64(filesRelayed)
+	if target != f.config.Hidden {
+		files = filesDiverted
+	}
+	crowded := frontFiles.Add(files) > frontFilesLimit()
 	forget := func() {
+		frontFiles.Add(-files)
 		client.Close()
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		delete(f.streams, client)
 	}
+	if crowded && !fromServer {
+		warnOfCrowding()
+		forget()
+		return
+	}
+	time.Sleep(2 * path.delay) // the handshake of TCP
 	var from netip.Addr
 	if source.IsLoopback() {
 		from = source // so the replica still tells its clients apart
@@ -134,7 +179,6 @@ func (f *Front) relay(client net.Conn) {
 		forget()
 		return
 	}
-	path := &lane{gates: []*gate{&f.own}}
 	if g := f.sources[source]; g != nil {
 		path.gates = append(path.gates, g)
 	}

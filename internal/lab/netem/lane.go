@@ -27,6 +27,18 @@ func (g *gate) set(cut bool) {
 	}
 }
 
+// await waits until the gate is open. It reports false if stop came first.
+func (g *gate) await(stop <-chan struct{}) bool {
+	for healed := g.healed.Load(); healed != nil; healed = g.healed.Load() {
+		select {
+		case <-*healed:
+		case <-stop:
+			return false
+		}
+	}
+	return true
+}
+
 // A lane is one direction of a link, shared by all that use it.
 type lane struct {
 	gates          []*gate
@@ -40,22 +52,34 @@ type lane struct {
 // packetOverhead is what the headers of IP and TCP add to a packet of packetBytes.
 const packetOverhead, packetBytes = 52, 1448
 
-// admit books the lane for size bytes and returns when they will have left. It
-// refuses if they would first wait for longer than patience.
-func (l *lane) admit(size int, patience time.Duration) (left time.Time, ok bool) {
+// queueLimit is the most that a capped lane holds back. A packet that finds more is lost.
+const queueLimit = 500 * time.Millisecond
+
+// backlog is how long a packet would wait.
+func (l *lane) backlog() time.Duration {
+	if l.bytesPerSecond == 0 {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Until(l.free)
+}
+
+// admit books the lane for size bytes and returns when they will have left, unless its queue is full.
+func (l *lane) admit(size int) (left time.Time, ok bool) {
 	now := time.Now()
 	if l.bytesPerSecond == 0 {
 		return now, true
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.free.Sub(now) > patience {
+	if l.free.Sub(now) > queueLimit {
 		return now, false
 	}
 	if l.free.Before(now) {
 		l.free = now
 	}
-	size += packetOverhead * (1 + size/packetBytes)
+	size += packetOverhead * (1 + (size-1)/packetBytes)
 	l.free = l.free.Add(time.Duration(float64(size) / l.bytesPerSecond * float64(time.Second)))
 	return l.free, true
 }
@@ -72,12 +96,8 @@ func (l *lane) cut() <-chan struct{} {
 
 // await waits until due and until the lane is open. It reports false if stop came first.
 func (l *lane) await(due time.Time, stop <-chan struct{}) bool {
-	if wait := time.Until(due); wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-stop:
-			return false
-		}
+	if !sleep(time.Until(due), stop) {
+		return false
 	}
 	for healed := l.cut(); healed != nil; healed = l.cut() {
 		select {

@@ -131,7 +131,7 @@ func TestDatagramsAreDelayedAndLostInACut(t *testing.T) {
 
 func TestFrontIsolatesAndDiverts(t *testing.T) {
 	plain := sockets.OS{}
-	front := must(NewFront("127.0.0.1:0", serve(t, plain, inDepot0, "real"), []netip.Addr{inDepot1}))
+	front := must(NewFront(FrontConfig{Public: "127.0.0.1:0", Hidden: serve(t, plain, inDepot0, "real"), Peers: []netip.Addr{inDepot1}}))
 	defer front.Close()
 	address := front.Address().String()
 	client, peer := dial(t, plain, alsoInDepot0, address), dial(t, plain, inDepot1, address)

@@ -12,12 +12,10 @@ import (
 	"meshlock/internal/edge/sockets"
 )
 
-// queueLimit is the longest that a datagram waits for a busy lane before it is dropped.
-const queueLimit = 500 * time.Millisecond
-
 type packetConn struct {
 	*net.UDPConn
-	network *network
+	network  *network
+	firewall *firewall
 
 	reading sync.Mutex
 	flight  []datagram // read from the socket but not yet due, in order
@@ -34,7 +32,11 @@ func (n *network) ListenPacket(address netip.AddrPort) (sockets.PacketConn, erro
 	if err != nil {
 		return nil, err
 	}
-	return &packetConn{UDPConn: conn, network: n}, nil
+	c := &packetConn{UDPConn: conn, network: n}
+	if n.outboundOnly {
+		c.firewall = &firewall{flows: map[netip.AddrPort]time.Time{}}
+	}
+	return c, nil
 }
 
 // transit returns when a datagram arrives, unless it is lost.
@@ -42,7 +44,7 @@ func (l *lane) transit(size int) (due time.Time, arrives bool) {
 	if l.cut() != nil {
 		return due, false
 	}
-	left, ok := l.admit(size, queueLimit)
+	left, ok := l.admit(size)
 	return left.Add(l.delay), ok
 }
 
@@ -50,6 +52,7 @@ func (c *packetConn) WriteToUDPAddrPort(packet []byte, to netip.AddrPort) (int, 
 	if !c.network.crosses(to) {
 		return c.UDPConn.WriteToUDPAddrPort(packet, to)
 	}
+	c.firewall.sent(sockets.Unmap(to), time.Now())
 	due, arrives := c.network.up.transit(len(packet))
 	if wait := time.Until(due); arrives && wait <= 0 {
 		return c.UDPConn.WriteToUDPAddrPort(packet, to)
@@ -91,7 +94,7 @@ func (c *packetConn) next(packet []byte) (int, netip.AddrPort, error) {
 		if err != nil || !c.network.crosses(from) {
 			return n, from, err
 		}
-		if due, arrives := c.network.down.transit(n); arrives {
+		if due, arrives := c.network.down.transit(n); arrives && c.firewall.admits(sockets.Unmap(from), time.Now()) {
 			c.flight = append(c.flight, datagram{chunk{bytes.Clone(packet[:n]), due}, from})
 		}
 	}

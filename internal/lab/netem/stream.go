@@ -2,7 +2,6 @@ package netem
 
 import (
 	"bytes"
-	"math"
 	"net"
 	"time"
 )
@@ -58,7 +57,7 @@ func (l *lane) load(from net.Conn, flight chan<- chunk, ended chan<- struct{}) {
 	for {
 		n, err := from.Read(buffer)
 		if n > 0 {
-			left, _ := l.admit(n, math.MaxInt64)
+			left := l.book(n)
 			flight <- chunk{bytes.Clone(buffer[:n]), left.Add(l.delay)}
 			time.Sleep(time.Until(left) - lookahead)
 		}
@@ -71,6 +70,26 @@ func (l *lane) load(from net.Conn, flight chan<- chunk, ended chan<- struct{}) {
 			buffer = make([]byte, largeChunk)
 		}
 	}
+}
+
+// book returns when size bytes will have left. As TCP does, a stream sends one packet
+// at a time into a long queue, and waits ever longer to send a lost one again.
+func (l *lane) book(size int) (left time.Time) {
+	for lost := 0; size > 0; {
+		time.Sleep(time.Until(left) - lookahead)
+		piece := size
+		if l.backlog() > queueLimit/4 {
+			piece = min(size, packetBytes)
+		}
+		var admitted bool
+		if left, admitted = l.admit(piece); admitted {
+			size, lost = size-piece, 0
+		} else {
+			time.Sleep(min((firstResend+2*l.delay)<<min(lost, 10), lastResend))
+			lost++
+		}
+	}
+	return left
 }
 
 func (l *lane) unload(flight <-chan chunk, to net.Conn, toEnded <-chan struct{}) {

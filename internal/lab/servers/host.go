@@ -97,13 +97,9 @@ func (h *Host) StartWorker(spec WorkerSpec, _ *remote.None) error {
 
 // Install answers the order of that name.
 func (h *Host) Install(spec Spec, _ *remote.None) error {
-	s, err := install(h, spec)
-	if err != nil {
+	if err := install(h, spec); err != nil {
 		return fmt.Errorf("set up %s: %w", spec.ID, err)
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.servers[spec.ID] = s
 	return nil
 }
 

@@ -64,8 +64,18 @@ type Spec struct {
 	Address netip.AddrPort
 	// Fronted puts the lab between a replica and those who dial it.
 	Fronted bool
+	// Braked lets a Slow delay its syncs.
+	Braked bool
 	// Replicas are the addresses from which the replicas dial, for a front to know them by.
 	Replicas []netip.Addr
+	// Sites says where every server is, for a front.
+	Sites map[ID]Site
+}
+
+// Site is the address from which a server dials, and its delay each way to everything else.
+type Site struct {
+	Address netip.Addr
+	Delay   time.Duration
 }
 
 // Harm is what a fault does to a server.
@@ -79,16 +89,19 @@ const (
 	Deafen
 	Wipe
 	Rollback
+	Slow
 )
 
 // Fault is one harm to one server.
 type Fault struct {
 	Server ID
 	Harm   Harm
-	// Event tells the snapshots of different rollbacks apart.
+	// Event tells different rollbacks and slow disks apart.
 	Event int
 	// To is the replica whose links a Deafen stalls.
 	To netip.Addr
+	// Sync is how long a Slow makes each sync take.
+	Sync time.Duration
 }
 
 // Lie is one event's lie.

@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/lab/brake"
 	"meshlock/internal/lab/child"
 	"meshlock/internal/lab/history"
 	"meshlock/internal/lab/layout"
@@ -26,30 +28,40 @@ type server struct {
 	dir     home.Dir
 	control *control.Client
 	front   *netem.Front // nil unless the spec asks for one
+	brake   *brake.Brake // likewise
+	pid     atomic.Int64 // of its latest process
 
 	mu      sync.Mutex
 	process *child.Process // nil while killed
 	// The faults in force.
 	killed, paused int
+	slowed         map[int]func() // releases, by event
 	meter          meter
 }
 
-func install(h *Host, spec Spec) (*server, error) {
+func install(h *Host, spec Spec) error {
 	dir := filepath.Join(h.config.Dir, DataFolder, spec.ID.String())
-	s := &server{host: h, spec: spec, dir: home.Dir(dir), control: control.Dial(dir)}
+	s := &server{host: h, spec: spec, dir: home.Dir(dir), control: control.Dial(dir), slowed: map[int]func(){}}
+	if spec.Braked {
+		s.brake = new(brake.Brake)
+	}
 	err := codec.Decode(spec.Genesis, &s.genesis)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := s.makeHome(); err != nil {
-		return nil, err
+		return err
 	}
 	if err := history.LinkStore(filepath.Join(h.config.Dir, LedgerFolder), s.dir.Data()); err != nil {
-		return nil, err
+		return err
 	}
+	h.mu.Lock()
+	h.servers[spec.ID] = s // before its first dial, which a front traces back to it
+	h.mu.Unlock()
 	if spec.Fronted {
-		if s.front, err = netem.NewFront(spec.Address.String(), spec.listen().String(), spec.Replicas); err != nil {
-			return nil, err
+		config := netem.FrontConfig{Public: spec.Address.String(), Hidden: spec.listen().String(), Peers: spec.Replicas, Client: s.placeClient}
+		if s.front, err = netem.NewFront(config); err != nil {
+			return err
 		}
 		context.AfterFunc(h.session.Context(), func() { _ = s.front.Close() })
 	}
@@ -58,7 +70,7 @@ func install(h *Host, spec Spec) (*server, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s, s.conform()
+	return s.conform()
 }
 
 func (s *server) makeHome() error {
@@ -89,10 +101,11 @@ func (s *server) conform() (err error) {
 	}
 	if s.process == nil {
 		s.meter.newProcess()
-		spec := child.Spec{Path: s.host.config.Meshlock, Args: []string{string(s.spec.ID.Role), "run", "--dir", string(s.dir)}}
+		spec := child.Spec{Path: s.host.config.Meshlock, Args: []string{string(s.spec.ID.Role), "run", "--dir", string(s.dir)}, Brake: s.brake}
 		if s.process, err = s.host.spawn(s.spec.ID.String(), spec, s.wasKilled); err != nil {
 			return err
 		}
+		s.pid.Store(int64(s.process.ID()))
 	}
 	if s.paused > 0 {
 		s.process.Freeze()
@@ -113,6 +126,12 @@ func (s *server) count(fault Fault, by int) {
 	switch fault.Harm {
 	case Pause:
 		s.paused += by
+	case Slow:
+		if by > 0 {
+			s.slowed[fault.Event] = s.brake.Slow(fault.Sync)
+		} else {
+			s.slowed[fault.Event]()
+		}
 	case Isolate:
 		s.front.Isolate(by > 0)
 	case Deafen:
