@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"meshlock/internal/lab"
 	"meshlock/internal/lab/scenario"
 )
 
@@ -90,7 +89,7 @@ func (c campaign) runOne(ctx context.Context, p programs, seed int64) (passed bo
 	if err := writeSchedule(path, scenario.Random(seed, c.machines)); err != nil {
 		return false, err
 	}
-	run := exec.CommandContext(ctx, p.meshlab, "run", path, "--out", dir, "--cache", cache, "--disk", lab.MemoryDisk, "--meshlock", p.meshlock)
+	run := exec.CommandContext(ctx, p.meshlab, "run", path, "--out", dir, "--cache", cache, "--disk", scenario.MemoryDisk, "--meshlock", p.meshlock)
 	run.Cancel = func() error { return run.Process.Signal(syscall.SIGTERM) }
 	output, outcome := run.CombinedOutput()
 	if ctx.Err() != nil {

@@ -28,7 +28,7 @@ func runCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Out, "out", "", "write the record, the report and the logs to `DIR`")
-	flags.StringVar(&options.Disk, "disk", "", "give machines real or memory disks (default: memory above 5,000 on a host)")
+	flags.StringVar(&options.Disk, "disk", "", "give machines real or memory disks (default: as the scenario says, else memory above 5,000 on a host)")
 	flags.BoolVar(&options.Direct, "direct", false, "switch relaying off, so that every machine follows a replica")
 	flags.BoolVar(&options.Profile, "profile", false, "write each worker's CPU and heap profiles to DIR/profiles")
 	flags.BoolVar(&options.Gauges, "gauges", false, "sample each process's memory, open files and goroutines into DIR/gauges, and fail if one grows")
@@ -46,8 +46,8 @@ func runCommand() *cobra.Command {
 
 func run(command *cobra.Command, path, late string, options lab.Options) (err error) {
 	switch {
-	case options.Disk != "" && options.Disk != lab.RealDisk && options.Disk != lab.MemoryDisk:
-		return fmt.Errorf("--disk is %q: want %s or %s", options.Disk, lab.RealDisk, lab.MemoryDisk)
+	case options.Disk != "" && options.Disk != scenario.RealDisk && options.Disk != scenario.MemoryDisk:
+		return fmt.Errorf("--disk is %q: want %s or %s", options.Disk, scenario.RealDisk, scenario.MemoryDisk)
 	case options.Hosts < 1 && options.Listen != "":
 		return errors.New("--hosts must be at least 1")
 	case options.Hosts < 1 && late != "":

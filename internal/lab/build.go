@@ -1,7 +1,6 @@
 package lab
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -20,12 +19,8 @@ import (
 	"meshlock/internal/operator/control"
 )
 
-const (
-	// Above these numbers of machines on a host, disks are in memory and rosters share pages.
-	mostRealDisks, mostOwnRosters = 5000, 40000
-	// startTimeout is how long servers get to become ready, and then machines to connect.
-	startTimeout = 5 * time.Minute
-)
+// startTimeout is how long servers get to become ready, and then machines to connect.
+const startTimeout = 5 * time.Minute
 
 // build does everything that comes before time 0.
 func (c *conductor) build(ctx context.Context, stage *stage) error {
@@ -69,53 +64,15 @@ func (c *conductor) build(ctx context.Context, stage *stage) error {
 	return c.connectFleet(ctx)
 }
 
-// place lays the run out on its hosts.
-func (c *conductor) place(lane *layout.Lane) (err error) {
-	s := c.scenario
-	var hosts []remote.Hello
-	for _, host := range c.hosts {
-		hosts = append(hosts, host.Hello)
-	}
-	newcomers := int(s.Load.Joins * float64(s.Duration))
-	for _, event := range s.Events {
-		if event.Do == scenario.BurstJoins || event.Do == scenario.CloneMachines || event.Do == scenario.Intruders {
-			newcomers += event.Count
-		}
-	}
-	depots := history.Depots(s.Fleet)
-	if c.layout, err = layout.New(hosts, lane, layout.Fleet{Depots: depots, Newcomers: newcomers, Signers: s.Fleet.Signers}); err != nil {
-		return err
-	}
-	var founders []*machine
-	onHost := make([]int, len(hosts))
-	for w, place := range c.layout.Workers {
-		onHost[place.Host] += place.End - place.First
-		for id := place.First; id < place.End; id++ {
-			address, err := c.layout.Allocate(place.Host)
-			if err != nil {
-				return err
-			}
-			founders = append(founders, &machine{id: record.MachineID(id), depot: depots[id], worker: w, address: address, inUse: true})
-		}
-	}
-	c.fleet = newFleet(s, founders)
-	c.setup.Disk, c.setup.SharedPages = RealDisk, slices.Max(onHost) > mostOwnRosters
-	if slices.Max(onHost) > mostRealDisks {
-		c.setup.Disk = MemoryDisk
-	}
-	c.setup.Disk = cmp.Or(c.options.Disk, c.setup.Disk)
-	return nil
-}
-
-func (c *conductor) openHistory(ctx context.Context) error {
+func (c *conductor) openHistory(ctx context.Context) (err error) {
 	spec := history.Spec{Seed: c.scenario.Seed, Fleet: c.scenario.Fleet, Gone: c.layout.Gone, CacheDir: c.options.Cache}
 	for _, lag := range c.scenario.Lag {
 		if lag.Behind > 0 {
 			spec.Behind = append(spec.Behind, int(lag.Behind))
 		}
 	}
-	for _, m := range c.fleet.machines {
-		spec.Machines = append(spec.Machines, m.address)
+	if spec.Machines, err = c.rosterAddresses(); err != nil {
+		return err
 	}
 	for i, replica := range c.layout.Replicas {
 		spec.Replicas[i] = replica.Address.String()
@@ -135,6 +92,7 @@ func (c *conductor) openHistory(ctx context.Context) error {
 			return err
 		}
 	}
+	c.history.Narrow(c.booted)
 	for id, behind := range c.history.Lagging(c.scenario.Lag) {
 		m, credential := c.fleet.machines[id], &c.history.Machines[id].Credential
 		m.behind, m.touched, m.slot, m.voucher = behind, behind != 0, credential.Slot, int(credential.Voucher)
@@ -178,15 +136,15 @@ func (c *conductor) startServers(ctx context.Context) error {
 }
 
 func (c *conductor) specOf(id servers.ID) servers.Spec {
-	spec := servers.Spec{ID: id, Genesis: codec.Encode(&c.history.Genesis)}
+	spec := servers.Spec{ID: id, Genesis: codec.Encode(&c.history.Genesis), Braked: c.slows(id.Role)}
 	if id.Role == home.Signer {
 		keys := c.history.Signers[id.Index]
 		spec.Name, spec.Key, spec.SealingKey = c.signers.all[id.Index].name, keys.Signing.Seed(), keys.Sealing.Seed()
 		return spec
 	}
 	spec.Key, spec.Address = c.history.Replicas[id.Index].Seed(), c.layout.Replicas[id.Index].Address
-	if c.needsFronts() {
-		spec.Fronted = true
+	if c.needsFronts() || c.serversAreApart() {
+		spec.Fronted, spec.Sites = true, c.serverSites()
 		for _, replica := range c.layout.Replicas {
 			spec.Replicas = append(spec.Replicas, replica.Address.Addr())
 		}
@@ -197,6 +155,12 @@ func (c *conductor) specOf(id servers.ID) servers.Spec {
 // has reports whether the scenario has such an event.
 func (c *conductor) has(action scenario.Action) bool {
 	return slices.ContainsFunc(c.scenario.Events, func(e scenario.Event) bool { return e.Do == action })
+}
+
+// slows reports whether an event slows the disk of a server in that role.
+func (c *conductor) slows(role home.Role) bool {
+	who := map[home.Role]string{home.Replica: scenario.WhoLeader, home.Signer: scenario.WhoSigners}[role]
+	return slices.ContainsFunc(c.scenario.Events, func(e scenario.Event) bool { return e.Who == who })
 }
 
 func (c *conductor) awaitReady(ctx context.Context, id servers.ID) error {
@@ -259,11 +223,14 @@ func keysOf(m *history.Machine) worker.Keys {
 func (c *conductor) workerSetup() worker.Setup {
 	s := c.scenario
 	setup := worker.Setup{
-		Seed: s.Seed, Genesis: codec.Encode(&c.history.Genesis), RealDisks: c.setup.Disk == RealDisk, SharePages: c.setup.SharedPages,
+		Seed: s.Seed, Genesis: codec.Encode(&c.history.Genesis), RealDisks: c.setup.Disk == scenario.RealDisk, SharePages: c.setup.SharedPages,
 		Direct: c.options.Direct, Profile: c.options.Profile, Verbose: c.options.Verbose,
-		Depots: s.Fleet.Depots, Network: s.Network, Cuts: c.has(scenario.CutDepots),
+		Depots: s.Fleet.Depots, Network: s.Network, Cuts: c.has(scenario.CutDepots), OutboundOnly: pickOutboundOnly(s),
 	}
-	if setup.Network != nil || setup.Cuts {
+	for _, replica := range c.layout.Replicas {
+		setup.Replicas = append(setup.Replicas, replica.Address)
+	}
+	if setup.Network != nil || setup.Cuts || len(setup.OutboundOnly) > 0 {
 		for _, m := range c.fleet.machines {
 			setup.Places = append(setup.Places, m.place())
 		}

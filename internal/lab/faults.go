@@ -19,7 +19,7 @@ type occasion struct {
 	index  int
 	random *rand.Rand
 	// overtime, if set, returns once a fault whose time is up may end.
-	overtime func(context.Context)
+	overtime func(context.Context) error
 }
 
 // A phase begins or ends a fault, and notes in it what was struck.
@@ -29,7 +29,7 @@ var harms = map[scenario.Action]servers.Harm{
 	scenario.KillReplica: servers.Kill, scenario.KillSigners: servers.Kill,
 	scenario.WipeReplica: servers.Wipe, scenario.WipeSigners: servers.Wipe,
 	scenario.RollbackReplica: servers.Rollback, scenario.RollbackSigners: servers.Rollback,
-	scenario.PauseReplica: servers.Pause, scenario.IsolateReplica: servers.Isolate,
+	scenario.PauseReplica: servers.Pause, scenario.IsolateReplica: servers.Isolate, scenario.SlowDisks: servers.Slow,
 }
 
 func (c *conductor) planEvent(o occasion) error {
@@ -42,6 +42,8 @@ func (c *conductor) planEvent(o occasion) error {
 		c.planCut(o)
 	case scenario.CrashMachines:
 		c.planCrash(o)
+	case scenario.FreezeMachines, scenario.SlowDisks, scenario.FullDisks:
+		c.planByWho(o)
 	case scenario.CloneMachines:
 		return c.planClones(o)
 	case scenario.SkewClocks:
@@ -64,6 +66,18 @@ func (c *conductor) planEvent(o occasion) error {
 		return fmt.Errorf("the lab cannot run %q", o.Do)
 	}
 	return nil
+}
+
+func (c *conductor) planByWho(o occasion) {
+	switch o.Who {
+	case scenario.WhoSigners:
+		c.planServerFault(o, c.signerIDs(), c.pickSigners)
+	case scenario.WhoLeader:
+		o.Replica = scenario.Leader
+		c.planServerFault(o, c.replicaIDs(), c.pickReplicas)
+	default:
+		c.planAilment(o)
+	}
 }
 
 // planOnce plans an event that is over when act returns.
@@ -90,7 +104,9 @@ func (c *conductor) planSpan(o occasion, begin, end phase) {
 		}
 		c.clock.SleepUntil(ctx, due.Add(o.For.Duration()))
 		if o.overtime != nil {
-			o.overtime(ctx)
+			if err := o.overtime(ctx); err != nil {
+				return fmt.Errorf("end of %s: %w", o.Do, err)
+			}
 		}
 		fault.End = c.clock.Now()
 		fault.Marker = c.submitMarker(ctx, fault.End)
@@ -135,13 +151,17 @@ func (c *conductor) planServerFault(o occasion, candidates []servers.ID, pick fu
 		})
 	}
 	var struck []servers.ID
+	down := 1
+	if o.Do == scenario.SlowDisks {
+		down = 0 // a slow signer keeps its share of the load
+	}
 	c.planSpan(o, func(ctx context.Context, fault *record.Fault) error {
 		<-kept
 		struck = pick(ctx, o, fault)
-		c.signers.countDown(fault.Signers, +1)
+		c.signers.countDown(fault.Signers, +down)
 		return order(ctx, servers.Strike, struck)
 	}, func(ctx context.Context, fault *record.Fault) error {
-		defer c.signers.countDown(fault.Signers, -1)
+		defer c.signers.countDown(fault.Signers, -down)
 		return order(ctx, servers.Spare, struck)
 	})
 }
@@ -149,7 +169,7 @@ func (c *conductor) planServerFault(o occasion, candidates []servers.ID, pick fu
 // faultsOf spells an event out. A replica is isolated only once the others no longer hear it either.
 func (c *conductor) faultsOf(o occasion, ids []servers.ID) (faults []servers.Fault) {
 	for _, id := range ids {
-		faults = append(faults, servers.Fault{Server: id, Harm: harms[o.Do], Event: o.index})
+		faults = append(faults, servers.Fault{Server: id, Harm: harms[o.Do], Event: o.index, Sync: o.SyncTime()})
 		for _, other := range c.replicaIDs() {
 			if o.Do == scenario.IsolateReplica && other != id {
 				faults = append(faults, servers.Fault{Server: other, Harm: servers.Deafen, To: c.layout.Replicas[id.Index].Address.Addr()})
@@ -189,7 +209,8 @@ func sampleOf[T any](random *rand.Rand, items []T, count int) []T {
 }
 
 func (c *conductor) planCut(o occasion) {
-	depots := o.random.Perm(c.scenario.Fleet.Depots)[:o.Count]
+	depots := c.fleet.drawDepots(o.random)
+	depots = depots[:min(o.Count, len(depots))]
 	for _, depot := range depots {
 		for _, m := range c.fleet.byDepot[depot] {
 			m.troubled = true
@@ -215,7 +236,7 @@ func (c *conductor) planCrash(o occasion) {
 	}
 	c.planSpan(o, func(ctx context.Context, fault *record.Fault) error {
 		fault.Machines = idsOf(victims)
-		c.fleet.update(func(m *machine) { m.crashes, m.touched = m.crashes+1, true }, victims...)
+		c.fleet.update(func(m *machine) { m.stops, m.touched = m.stops+1, true }, victims...)
 		return each(victims, func(m *machine) error {
 			order := worker.PowerCut{Machine: m.id, Seed: c.randomFor(fmt.Sprint("crash ", o.index), m).Uint64()}
 			if o.During == scenario.DuringRotation {
@@ -224,7 +245,7 @@ func (c *conductor) planCrash(o occasion) {
 			return worker.Crash.Do(ctx, c.workers[m.worker], order)
 		})
 	}, func(ctx context.Context, _ *record.Fault) error {
-		defer c.fleet.update(func(m *machine) { m.crashes-- }, victims...)
+		defer c.fleet.update(func(m *machine) { m.stops-- }, victims...)
 		return c.boot(ctx, victims)
 	})
 }

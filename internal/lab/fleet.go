@@ -20,14 +20,14 @@ type machine struct {
 	address  netip.AddrPort
 	behind   scenario.Behind
 	reserved bool // will be revoked or cloned
-	troubled bool // will crash or be cut off
+	troubled bool // will crash, freeze or be cut off
 
 	// Guarded by the fleet's mutex.
 	slot    uint32
 	voucher int
 	inUse   bool // a member that the load may pick
-	crashes int  // in force
-	touched bool // has lagged, crashed or been cut off
+	stops   int  // crashes and freezes in force
+	touched bool // has lagged, crashed, frozen or been cut off
 }
 
 func (m *machine) place() worker.Place {
@@ -37,9 +37,10 @@ func (m *machine) place() worker.Place {
 // A fleet is every machine of the run, by its ID. The first are those of the
 // history, and the rest start later.
 type fleet struct {
-	machines []*machine
-	founders int
-	byDepot  [][]*machine
+	machines     []*machine
+	founders     int
+	byDepot      [][]*machine // empty for a depot that is switched off
+	outboundOnly []bool       // by depot
 	// Skewed picks rank the founders in an order of their own for each purpose.
 	peers, rotators ranking
 	unreserved      []int
@@ -56,19 +57,43 @@ type ranking struct {
 
 func (r ranking) draw(random *rand.Rand) int { return r.order[r.zipf.Draw(random)] }
 
-func newFleet(s *scenario.Scenario, founders []*machine) *fleet {
-	n := len(founders)
+// newFleet makes founders in these depots. They have no address yet.
+func newFleet(s *scenario.Scenario, depots []int) *fleet {
+	n := len(depots)
 	f := &fleet{
-		machines: founders, founders: n,
+		founders: n, outboundOnly: make([]bool, s.Fleet.Depots),
 		byDepot: make([][]*machine, s.Fleet.Depots), cuts: make([]int, s.Fleet.Depots),
 		peers:      ranking{scenario.NewZipf(n, s.Load.PeerSkew), scenario.Rand(s.Seed, "peer ranks").Perm(n)},
 		rotators:   ranking{scenario.NewZipf(n, s.Load.RotationSkew), scenario.Rand(s.Seed, "rotation ranks").Perm(n)},
 		unreserved: scenario.Rand(s.Seed, "victims").Perm(n),
 	}
-	for _, m := range founders {
-		f.byDepot[m.depot] = append(f.byDepot[m.depot], m)
+	for id, depot := range depots {
+		m := &machine{id: record.MachineID(id), depot: depot, inUse: true}
+		f.machines, f.byDepot[depot] = append(f.machines, m), append(f.byDepot[depot], m)
+	}
+	for _, depot := range pickOutboundOnly(s) {
+		f.outboundOnly[depot] = true
 	}
 	return f
+}
+
+// contacts shares out the two ends of so many exchanges among the founders, as the load would.
+func (f *fleet) contacts(exchanges float64) []float64 {
+	ends := make([]float64, f.founders)
+	for rank, id := range f.peers.order {
+		ends[id] = exchanges * (1/float64(f.founders) + f.peers.zipf.Share(rank))
+	}
+	return ends
+}
+
+// drawDepots lists the depots that run, in a random order.
+func (f *fleet) drawDepots(random *rand.Rand) []int {
+	return slices.DeleteFunc(random.Perm(len(f.byDepot)), func(depot int) bool { return len(f.byDepot[depot]) == 0 })
+}
+
+// canDial reports whether no firewall keeps one machine from another.
+func (f *fleet) canDial(from, to *machine) bool {
+	return from.depot == to.depot || !f.outboundOnly[to.depot]
 }
 
 // reserve sets a founder aside to be revoked or cloned. It returns nil rather
@@ -104,13 +129,22 @@ func (f *fleet) sample(random *rand.Rand, count int) (picked []*machine) {
 	return picked
 }
 
-// partner picks a machine that will be there whenever m is ready to talk.
+// partner picks a machine that will be there whenever m is ready to talk, and that m
+// can dial. Failing that it picks any that m can dial, and failing that any other.
 func (f *fleet) partner(random *rand.Rand, m *machine) *machine {
-	for {
-		if other := f.calm[random.IntN(len(f.calm))]; other != m {
+	suits := func(other *machine) bool { return other != m && f.canDial(m, other) }
+	for range draws {
+		if other := f.calm[random.IntN(len(f.calm))]; suits(other) {
 			return other
 		}
 	}
+	if i := slices.IndexFunc(f.calm, suits); i >= 0 {
+		return f.calm[i]
+	}
+	if i := slices.IndexFunc(f.unreserved, func(id int) bool { return suits(f.machines[id]) }); i >= 0 {
+		return f.machines[f.unreserved[i]]
+	}
+	return f.calm[slices.IndexFunc(f.calm, func(other *machine) bool { return other != m })]
 }
 
 // draws is how often a pick is repeated before the fleet counts as having nobody to offer.
@@ -137,28 +171,28 @@ func (f *fleet) pair(random *rand.Rand) (from, to *machine) {
 		if neighbours := f.byDepot[from.depot]; f.cuts[from.depot] > 0 {
 			to = neighbours[random.IntN(len(neighbours))]
 		}
-		reachable := from.depot == to.depot || f.cuts[to.depot] == 0
+		reachable := from.depot == to.depot || f.cuts[to.depot] == 0 && f.canDial(from, to)
 		if from != to && reachable && from.running() && to.running() {
 			return from, to
 		}
 	}
-	from = f.partner(random, nil)
+	from = f.calm[random.IntN(len(f.calm))]
 	return from, f.partner(random, from)
 }
 
-// target picks a running member outside the depots that are cut off, or none.
-func (f *fleet) target(random *rand.Rand) *machine {
+// target picks a running member that an intruder can dial, outside the depots that are cut off, or none.
+func (f *fleet) target(random *rand.Rand, intruder *machine) *machine {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for range draws {
-		if m := f.machines[random.IntN(f.founders)]; m.running() && f.cuts[m.depot] == 0 {
+		if m := f.machines[random.IntN(f.founders)]; m.running() && f.cuts[m.depot] == 0 && f.canDial(intruder, m) {
 			return m
 		}
 	}
 	return nil
 }
 
-func (m *machine) running() bool { return m.inUse && m.crashes == 0 }
+func (m *machine) running() bool { return m.inUse && m.stops == 0 }
 
 // update changes machines under the fleet's mutex.
 func (f *fleet) update(change func(*machine), machines ...*machine) {

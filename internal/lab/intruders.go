@@ -66,12 +66,12 @@ func (c *conductor) planIntruders(o occasion) error {
 	}
 	c.planOnce(o, func(ctx context.Context, _ *record.Fault) error {
 		for i, m := range intruders {
-			target := c.fleet.target(o.random)
+			target := c.fleet.target(o.random, m)
 			if target == nil {
 				target = c.fleet.partner(o.random, m)
 			}
 			kind, loot := c.loot([]string{unsigned, revoked, rotatedOut}[i%3], m, o.random)
-			if loot.peer != nil {
+			if loot.peer != nil && c.fleet.canDial(m, loot.peer) {
 				target = loot.peer
 			}
 			c.launch(ctx, func() error {

@@ -25,7 +25,10 @@ func (c *conductor) planLie(o occasion) {
 	var victims []*machine
 	victims, lie.Victims = c.pickDupes(o)
 	hosts := c.hostsOf(c.replicaIDs())
-	o.overtime = func(ctx context.Context) { c.awaitFirstLie(ctx, hosts, o.index) }
+	o.overtime = func(ctx context.Context) error {
+		c.awaitFirstLie(ctx, hosts, o.index)
+		return nil
+	}
 	c.planSpan(o, func(ctx context.Context, fault *record.Fault) error {
 		fault.Machines = idsOf(victims)
 		lie.Splitter = (c.findLeader(ctx) + 1) % scenario.Replicas
@@ -60,11 +63,11 @@ func (c *conductor) awaitFirstLie(ctx context.Context, hosts []*remote.Peer, eve
 // then part of one. The liar knows them by their IP addresses, so on several
 // hosts it lies to whole hosts, and the depots are neighbours to keep those few.
 func (c *conductor) pickDupes(o occasion) (victims []*machine, addresses []netip.Addr) {
-	depots := o.random.Perm(len(c.fleet.byDepot))
+	depots := c.fleet.drawDepots(o.random)
 	if first := depots[0]; c.options.Hosts > 0 {
-		for i := range depots {
-			depots[i] = (first + i) % len(depots)
-		}
+		slices.Sort(depots)
+		at := slices.Index(depots, first)
+		depots = slices.Concat(depots[at:], depots[:at])
 	}
 	var picked, spare []*machine
 	for _, depot := range depots {

@@ -139,11 +139,11 @@ func vouchedAfter(cutOff uint64, machines []control.Machine) (targets []trust.Ta
 // them on the replicas and on members.
 func (c *conductor) keepTrying(ctx context.Context, o occasion, s *signer, intruders []*machine, planted []worker.Keys) error {
 	for round := 0; round == 0 || c.clock.Since(c.zero) < c.scenario.Duration.Duration(); round++ {
-		target := c.fleet.target(o.random)
+		i := round % len(intruders)
+		target := c.fleet.target(o.random, intruders[i])
 		if target == nil {
 			return nil
 		}
-		i := round % len(intruders)
 		name := fmt.Sprintf("planted-late-%d-%d", s.index, round)
 		late := c.inventKeys(name, name, c.layout.Gone)
 		c.vouchAs(s, &late.Credential, 0, 0)

@@ -30,12 +30,6 @@ import (
 	"meshlock/internal/lab/servers"
 )
 
-// The kinds of disk that machines can have.
-const (
-	RealDisk   = "real"
-	MemoryDisk = "memory"
-)
-
 // Options say where and how to run a scenario.
 type Options struct {
 	// Out is the run's directory. It must not hold an earlier run.
@@ -44,7 +38,7 @@ type Options struct {
 	Cache string
 	// Meshlock and Meshlab are the programs to run.
 	Meshlock, Meshlab string
-	// Disk is RealDisk, MemoryDisk, or empty to choose by the fleet's size.
+	// Disk, if set, overrides the scenario's.
 	Disk string
 	// Direct switches relaying off.
 	Direct bool
@@ -74,6 +68,7 @@ type conductor struct {
 	hosts, workers []*remote.Peer
 	layout         *layout.Layout
 	history        *history.History
+	booted         []int // each founder's index in the whole roster
 	setup          record.Setup
 	fleet          *fleet
 	signers        signerPool

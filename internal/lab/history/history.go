@@ -92,6 +92,15 @@ func DepotName(depot int) string { return fmt.Sprintf("depot-%d", depot) }
 // State returns the state at a lag of 0, of scenario.BehindAll or in Spec.Behind.
 func (h *History) State(behind scenario.Behind) *trust.State { return h.states[behind] }
 
+// Narrow keeps in Machines only those with these indexes. The log still holds them all.
+func (h *History) Narrow(indexes []int) {
+	machines, changed := make([]Machine, len(indexes)), make([]uint64, len(indexes))
+	for i, index := range indexes {
+		machines[i], changed[i] = h.Machines[index], h.changed[index]
+	}
+	h.Machines, h.changed = machines, changed
+}
+
 // Lagging chooses how far behind each machine starts.
 //
 // A machine that rotated or joined at some height has seen that height. So a

@@ -9,6 +9,7 @@ package layout
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 	"sort"
@@ -18,9 +19,9 @@ import (
 )
 
 const (
-	// machinesPerWorker keeps a worker, with about six sockets a machine,
-	// below a limit of 20,000 open files.
-	machinesPerWorker = 2500
+	// A worker's sockets leave a quarter of a limit of 20,000 open files for what cannot be foreseen.
+	machinesPerWorker, socketsPerMachine = 2500, 6
+	socketsPerWorker                     = machinesPerWorker * socketsPerMachine
 
 	// A host's ports run from firstPort to below lastPort, clear of the
 	// ephemeral range. A node takes two: a machine's second is for WireGuard,
@@ -56,6 +57,8 @@ type Worker struct{ Host, First, End int }
 type Fleet struct {
 	// Depots holds each machine's depot, in ascending order.
 	Depots []int
+	// Contacts, if set, holds how many more sockets the load may make each machine keep open.
+	Contacts []float64
 	// Newcomers is about how many more machines will start during the run.
 	Newcomers int
 	Signers   int
@@ -104,28 +107,48 @@ func (l *Layout) withRole(roles ...remote.Role) (hosts []int) {
 	return hosts
 }
 
-// divide shares the machines among hosts by their cores, and each host's among its workers.
+// divide shares the machines among hosts by their cores, and each host's among its workers by their sockets.
 func (l *Layout) divide(hosts []int, fleet Fleet) {
 	machines, allCores := len(fleet.Depots), 0
 	for _, host := range hosts {
 		allCores += l.hosts[host].Cores
 	}
+	sockets := make([]float64, machines+1) // of the machines before each
+	for id := range machines {
+		if sockets[id+1] = sockets[id] + socketsPerMachine; fleet.Contacts != nil {
+			sockets[id+1] += fleet.Contacts[id]
+		}
+	}
 	first, cores := 0, 0
 	for _, host := range hosts {
 		from := machines * cores / allCores
 		cores += l.hosts[host].Cores
-		share := machines*cores/allCores - from
+		to := machines * cores / allCores
+		share, load := to-from, sockets[to]-sockets[from]
 		// Newcomers count in whole workers' worth, so a few do not change the layout.
-		load := share + fleet.Newcomers*share/machines/machinesPerWorker*machinesPerWorker
-		workers := (load + machinesPerWorker - 1) / machinesPerWorker
-		for n := 1; n <= workers; n++ {
-			end := nearDepotEdge(fleet.Depots, from+share*n/workers, share/workers/16)
-			if end > first {
-				l.Workers = append(l.Workers, Worker{host, first, end})
-				first = end
-			}
+		workers := int(math.Ceil(load/socketsPerWorker)) + fleet.Newcomers*share/machines/machinesPerWorker
+		for first < to && workers > 0 {
+			end := nextCut(fleet.Depots, sockets, first, to, workers)
+			l.Workers = append(l.Workers, Worker{host, first, end})
+			first, workers = end, max(workers-1, int(math.Ceil((sockets[max(end, to)]-sockets[end])/mostSockets)))
 		}
 	}
+}
+
+// mostSockets is how far a worker may go over its share to keep a depot whole.
+const mostSockets = socketsPerWorker * 17 / 16
+
+// nextCut ends the first of so many workers, which share the machines from first to before to.
+// A machine that is too busy for any worker gets one to itself.
+func nextCut(depots []int, sockets []float64, first, to, workers int) int {
+	within := func(limit float64) int { // the furthest end, give or take the rounding
+		return max(first+1, sort.SearchFloat64s(sockets, sockets[first]+limit+0.5)-1)
+	}
+	cut := min(within((sockets[to]-sockets[first])/float64(workers)), to)
+	if edge := nearDepotEdge(depots, cut, (cut-first)/16); edge <= within(mostSockets) && (workers > 1 || edge >= cut) {
+		return edge
+	}
+	return cut
 }
 
 // nearDepotEdge moves a cut by at most slack, if that keeps a depot whole.
@@ -158,6 +181,14 @@ func (l *Layout) Allocate(host int) (netip.AddrPort, error) {
 		return netip.AddrPort{}, fmt.Errorf("host %s has ports for only %d machines: add hosts", l.hosts[host].Address, n)
 	}
 	return netip.AddrPortFrom(l.hosts[host].Address, uint16(port)), nil
+}
+
+// Unused returns an address at which nothing will listen. Only a lane has enough to give each caller its own.
+func (l *Layout) Unused() (netip.AddrPort, error) {
+	if l.lane == nil {
+		return l.Gone, nil
+	}
+	return l.Allocate(0)
 }
 
 // Replace puts a host in the place of the one that was assumed for it, unless

@@ -75,6 +75,7 @@ func (l *lane) load(from net.Conn, flight chan<- chunk, ended chan<- struct{}) {
 // book returns when size bytes will have left. As TCP does, a stream sends one packet
 // at a time into a long queue, and waits ever longer to send a lost one again.
 func (l *lane) book(size int) (left time.Time) {
+	left = time.Now()
 	for lost := 0; size > 0; {
 		time.Sleep(time.Until(left) - lookahead)
 		piece := size

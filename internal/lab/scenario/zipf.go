@@ -38,6 +38,14 @@ func (z Zipf) Draw(random *rand.Rand) int {
 	return rank
 }
 
+// Share is the chance that Draw picks a rank.
+func (z Zipf) Share(rank int) float64 {
+	if rank == 0 {
+		return z.cumulative[0]
+	}
+	return z.cumulative[rank] - z.cumulative[rank-1]
+}
+
 // Split shares total among the ranks by weight. Each gets at least one if
 // there are enough.
 func (z Zipf) Split(total int) []int {

@@ -21,7 +21,8 @@ const (
 // A crowdedHost is a host whose posted work waits for its turn.
 type crowdedHost struct {
 	*host.Host
-	turns *turns
+	turns  *turns
+	stalls *stalls
 
 	// newcomer is set for a machine that joins in the run, for which its operator waits.
 	newcomer    bool

@@ -84,12 +84,73 @@ func (t *turns) take(change time.Duration) (next *crowdedHost, awaited bool) {
 
 func (t *turns) serve() {
 	var change time.Duration
+	relief := t.serve
 	for {
 		next, awaited := t.take(change)
 		began := time.Now()
+		stall, free := next.stalls.enter(relief)
+		if !free {
+			next.Host.Post(next.runPosted)
+			change = 0
+			continue
+		}
 		_ = next.Do(next.runPosted) // a machine without power loses its turn
+		if replaced := next.stalls.leave(stall); replaced {
+			return
+		}
 		if change = time.Since(began); awaited {
 			change = -change
 		}
 	}
+}
+
+// stalls counts the waits that faults force on one machine. A machine that waits
+// uses no processor, so it must not keep a turn from the others.
+type stalls struct {
+	mu      sync.Mutex
+	current int
+	begun   int
+	// reliefs holds, for each turn that the machine has, what is to run in its place.
+	reliefs []func()
+}
+
+func (s *stalls) begin() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, relief := range s.reliefs {
+		go relief()
+	}
+	s.current, s.begun, s.reliefs = s.current+1, s.begun+1, nil
+}
+
+func (s *stalls) end() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.current--
+}
+
+func (s *stalls) any() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.current > 0
+}
+
+// enter gives the machine a turn, unless it is stalled. What it returns is for leave.
+func (s *stalls) enter(relief func()) (begun int, free bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.current == 0 {
+		s.reliefs = append(s.reliefs, relief)
+	}
+	return s.begun, s.current == 0
+}
+
+// leave ends a turn, and reports whether its relief has taken over meanwhile.
+func (s *stalls) leave(begun int) (replaced bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.begun == begun {
+		s.reliefs = s.reliefs[:len(s.reliefs)-1]
+	}
+	return s.begun != begun
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/lab/record"
@@ -59,51 +58,3 @@ func (m *machine) diskBytes() (bytes uint64) {
 	}
 	return bytes
 }
-
-// A fusedDisk is one life's view of a disk. It can lose its power just before
-// any call, and takes the whole machine with it.
-type fusedDisk struct {
-	disk.Disk
-	blown atomic.Bool
-	fuse  atomic.Int64 // calls until it blows, if positive
-	// onBlow ends the machine's host, so that nothing follows the failed call.
-	onBlow func()
-}
-
-func (d *fusedDisk) blow() {
-	if !d.blown.Swap(true) {
-		d.onBlow()
-	}
-}
-
-func (d *fusedDisk) do(call func() error) error {
-	if d.fuse.Add(-1) == 0 {
-		d.blow()
-	}
-	if d.blown.Load() {
-		return disk.ErrPowerOff
-	}
-	return call()
-}
-
-func (d *fusedDisk) Write(name string, pieces ...[]byte) error {
-	return d.do(func() error { return d.Disk.Write(name, pieces...) })
-}
-
-func (d *fusedDisk) Append(name string, pieces ...[]byte) error {
-	return d.do(func() error { return d.Disk.Append(name, pieces...) })
-}
-
-func (d *fusedDisk) Overwrite(name string, pieces ...[]byte) error {
-	return d.do(func() error { return d.Disk.Overwrite(name, pieces...) })
-}
-
-func (d *fusedDisk) Rename(from, to string) error {
-	return d.do(func() error { return d.Disk.Rename(from, to) })
-}
-
-func (d *fusedDisk) Sync(name string) error { return d.do(func() error { return d.Disk.Sync(name) }) }
-func (d *fusedDisk) Remove(name string) error {
-	return d.do(func() error { return d.Disk.Remove(name) })
-}
-func (d *fusedDisk) SyncDir() error { return d.do(d.Disk.SyncDir) }

@@ -131,7 +131,7 @@ func (w *Worker) press(env node.Env, member node.Link, theft *Theft) {
 // anyState returns the head of one of the worker's machines, which is no secret.
 func (w *Worker) anyState() (state *trust.State) {
 	for _, m := range w.all() {
-		if l := m.life.Load(); l != nil && l.host.Do(func() { state = l.agent.State() }) == nil && state != nil {
+		if l := m.life.Load(); l != nil && !m.stalls.any() && l.host.Do(func() { state = l.agent.State() }) == nil && state != nil {
 			break
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"meshlock/internal/core/codec"
@@ -16,7 +17,9 @@ import (
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/lab/layout"
+	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/remote"
 	"meshlock/internal/role/agent"
 )
 
@@ -24,9 +27,13 @@ import (
 // is a hundred goroutines, and one host cannot keep 40,000 of those.
 const idleAfter = 10 * time.Second
 
+// restartPause follows a start that a full disk has failed.
+const restartPause = time.Second
+
 // A machine is a disk and an address, and a life while it has power.
 type machine struct {
 	Place
+	ailments
 	worker   *Worker
 	role     record.Role
 	disk     disk.Disk
@@ -50,6 +57,7 @@ type machine struct {
 // A life is one run of the agent, from power to power cut.
 type life struct {
 	*machine
+	sockets  *netem.Life
 	fuse     *fusedDisk
 	host     *host.Host
 	env      *crowdedHost
@@ -58,7 +66,8 @@ type life struct {
 	agent    *agent.Agent
 
 	observed
-	key atomic.Pointer[trust.NodeKey]
+	key    atomic.Pointer[trust.NodeKey]
+	source atomic.Pointer[netip.AddrPort] // when it was last asked
 }
 
 func (m *machine) powerOn() error {
@@ -67,10 +76,14 @@ func (m *machine) powerOn() error {
 	if m.cuts--; m.cuts > 0 {
 		return nil
 	}
-	return m.boot()
+	err := m.boot()
+	for errors.Is(err, syscall.ENOSPC) && remote.Sleep(m.worker.ctx, restartPause) {
+		err = m.boot()
+	}
+	return err
 }
 
-// powerOff loses whatever the disk has not synced.
+// powerOff loses whatever the disk has not synced, and tells no peer.
 func (m *machine) powerOff() {
 	m.power.Lock()
 	defer m.power.Unlock()
@@ -85,24 +98,32 @@ func (m *machine) powerOff() {
 }
 
 func (m *machine) halt() {
-	l := m.life.Swap(nil)
+	m.life.Swap(nil).end()
+	m.signal()
+}
+
+// end returns once nothing of this life can touch the disk.
+func (l *life) end() {
 	l.fuse.blow()
 	_ = l.tunnel.Close()
 	l.host.Stop()
-	m.signal()
+	l.fuse.betweenCalls(func() {})
 }
 
 // boot wires an agent as the daemon does, on the lab's sockets and clock.
 func (m *machine) boot() error {
 	w := m.worker
-	l := &life{machine: m, fuse: &fusedDisk{Disk: m.disk}}
+	l := &life{machine: m, sockets: m.net.PowerOn()}
+	l.fuse = &fusedDisk{Disk: m.disk, ailments: &m.ailments, power: l.sockets}
+	l.sockets.Runs() // a frozen machine starts at its thaw
+	l.source.Store(new(netip.AddrPort))
 	l.key.Store(new(trust.NodeKey))
 	l.endpoint = w.newEndpoint(l.describe)
 	identity, err := agent.Identity(l.fuse, rand.Reader)
 	if err != nil {
 		return fmt.Errorf("machine %d cannot start: %w", m.ID, err)
 	}
-	network, log := w.site.Network(m.Depot), w.log.With("machine", m.ID)
+	network, log := l.sockets, w.log.With("machine", m.ID)
 	l.tunnel, err = tunnel.New(tunnel.Config{
 		Device: l.endpoint.port, Listen: layout.Second(m.Address), Network: network, IdleAfter: idleAfter, Log: log,
 	})
@@ -115,9 +136,11 @@ func (m *machine) boot() error {
 	}
 	l.fuse.onBlow = func() { l.host.Fail(disk.ErrPowerOff) }
 	if stopped := l.host.Do(func() { err = l.startAgent() }); err != nil || stopped != nil {
+		l.end()
 		return fmt.Errorf("machine %d cannot start: %w", m.ID, errors.Join(err, stopped))
 	}
 	m.life.Store(l)
+	l.holdIfFrozen()
 	m.signal()
 	return nil
 }
@@ -125,7 +148,7 @@ func (m *machine) boot() error {
 func (l *life) startAgent() (err error) {
 	w := l.worker
 	start := record.Start{Machine: l.ID, At: w.clock.Now()}
-	l.env = &crowdedHost{Host: l.host, turns: w.turns, newcomer: l.token != ""}
+	l.env = &crowdedHost{Host: l.host, turns: w.turns, stalls: &l.stalls, newcomer: l.token != ""}
 	l.agent, err = agent.Start(l.env, agent.Config{
 		Disk: l.fuse, Tunnel: watchedTunnel{l.tunnel, l}, Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
 	})
@@ -168,7 +191,12 @@ func (t watchedTunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 
 // hasSource reports whether the machine follows another or a replica.
 func (l *life) hasSource() (has bool, err error) {
-	err = l.host.Do(func() { has = l.agent.Status().Relay.Source != "" })
+	err = l.host.Do(func() {
+		source := l.agent.Status().Relay.Source
+		address, _ := netip.ParseAddrPort(source) // a name is no machine's
+		l.source.Store(&address)
+		has = source != ""
+	})
 	if l.fuse.blown.Load() {
 		return true, nil
 	}

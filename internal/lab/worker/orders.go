@@ -41,7 +41,13 @@ const (
 	// Dismiss says that the machines' revocation is saved. They keep running.
 	Dismiss = remote.Order[[]record.MachineID, remote.None]("Worker.Dismiss")
 
-	Crash   = remote.Order[PowerCut, remote.None]("Worker.Crash")
+	Crash = remote.Order[PowerCut, remote.None]("Worker.Crash")
+	// Afflict freezes machines or harms their disks, until Cure names the same event.
+	Afflict = remote.Order[Affliction, remote.None]("Worker.Afflict")
+	Cure    = remote.Order[int, remote.None]("Worker.Cure")
+	// Sources returns whom each running member follows, or the zero address.
+	Sources = remote.Order[remote.None, map[record.MachineID]netip.AddrPort]("Worker.Sources")
+
 	Clone   = remote.Order[Cloning, remote.None]("Worker.Clone")
 	Skew    = remote.Order[Skewing, remote.None]("Worker.Skew")
 	Cut     = remote.Order[Cutting, remote.None]("Worker.Cut")
@@ -73,9 +79,12 @@ type Setup struct {
 	Depots  int
 	Network *scenario.Network
 	Cuts    bool
+	// OutboundOnly lists the depots that cannot be dialled, and Replicas the replicas' addresses.
+	OutboundOnly []int
+	Replicas     []netip.AddrPort
 	// Shares holds this worker's part of each depot that it shares with another.
 	Shares map[int]float64
-	// Places lists every machine of the run, if depots can be slow or cut off.
+	// Places lists every machine of the run, if depots can be slow, cut off or outbound only.
 	Places []Place
 }
 
@@ -160,6 +169,15 @@ type PowerCut struct {
 	Machine record.MachineID
 	During  *Rotation
 	Seed    uint64
+}
+
+// Affliction is an event that freezes machines, or makes their disks slow or full.
+type Affliction struct {
+	Event    int
+	Do       scenario.Action
+	Machines []record.MachineID
+	// Sync is how long each sync of a slow disk takes.
+	Sync time.Duration
 }
 
 // Cloning boots a copy of a machine's disk.

@@ -187,7 +187,9 @@ func (w *Worker) Clone(cloning Cloning, _ *remote.None) (err error) {
 		if l == nil {
 			return w.ctx.Err()
 		}
-		_ = l.host.Do(func() { copied, err = w.copyDisk(original, cloning.Copy.ID) }) // between two writes
+		_ = l.host.Do(func() {
+			l.fuse.betweenCalls(func() { copied, err = w.copyDisk(original, cloning.Copy.ID) })
+		})
 	}
 	if err != nil {
 		return err

@@ -213,7 +213,7 @@ func (m *machine) hurry() {
 }
 
 func (m *machine) send(talk Talk) {
-	if l := m.life.Load(); l != nil {
+	if l := m.life.Load(); l != nil && !m.net.Frozen() {
 		l.endpoint.send(trust.MeshAddress(talk.To.Slot), talk.ID, false)
 	}
 }

@@ -46,7 +46,7 @@ func Run(ctx context.Context, config Config) error {
 	hello := remote.Hello{Role: remote.RoleWorker, Address: config.Address, Worker: config.Number}
 	w := &Worker{
 		name: fmt.Sprintf("worker-%d", config.Number), session: remote.NewSession(ctx, hello, config.Dir),
-		machines: map[record.MachineID]*machine{}, gauged: config.Metrics != "",
+		machines: map[record.MachineID]*machine{}, cures: map[int][]func(){}, gauged: config.Metrics != "",
 	}
 	w.clock = w.session.Clock
 	w.ctx, w.callOff = context.WithCancel(w.session.Context())
@@ -78,6 +78,7 @@ type Worker struct {
 
 	mu       sync.Mutex
 	machines map[record.MachineID]*machine
+	cures    map[int][]func() // by event
 }
 
 // Prepare answers the order of that name.
@@ -121,7 +122,7 @@ func newSite(setup Setup) *netem.Site {
 		depots[place.Address], depots[layout.Second(place.Address)] = place.Depot, place.Depot
 	}
 	return netem.NewSite(netem.Config{
-		Seed: setup.Seed, Depots: setup.Depots, Network: setup.Network, Cuts: setup.Cuts,
+		Seed: setup.Seed, Depots: setup.Depots, Network: setup.Network, Cuts: setup.Cuts, OutboundOnly: setup.OutboundOnly, Servers: setup.Replicas,
 		DepotOf: func(address netip.AddrPort) int {
 			if depot, found := depots[address]; found {
 				return depot
@@ -177,6 +178,7 @@ func (w *Worker) add(place Place, about record.Machine, d disk.Disk) *machine {
 	about.ID, about.Depot = place.ID, place.Depot
 	w.record.Add(about)
 	m := &machine{Place: place, worker: w, role: about.Role, identity: about.Identity, disk: d, cuts: 1}
+	m.net = w.site.Machine(place.Depot)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.machines[place.ID] = m
@@ -198,7 +200,16 @@ func (w *Worker) all() []*machine {
 
 // Boot answers the order of that name.
 func (w *Worker) Boot(ids []record.MachineID, _ *remote.None) error {
-	return inParallel(w, ids, func(id record.MachineID) error { return w.machine(id).powerOn() })
+	var ailing errgroup.Group // each may take until its fault ends, and keeps no other waiting
+	err := inParallel(w, ids, func(id record.MachineID) error {
+		m := w.machine(id)
+		if !m.ailing() {
+			return m.powerOn()
+		}
+		ailing.Go(m.powerOn)
+		return nil
+	})
+	return errors.Join(err, ailing.Wait())
 }
 
 // Dismiss answers the order of that name.

@@ -1,0 +1,107 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"meshlock/internal/lab/record"
+	"meshlock/internal/lab/remote"
+	"meshlock/internal/lab/scenario"
+	"meshlock/internal/lab/worker"
+)
+
+// planAilment freezes machines, or makes their disks slow or full.
+func (c *conductor) planAilment(o occasion) {
+	var victims []*machine
+	freezes := o.Do == scenario.FreezeMachines
+	if o.Who == scenario.WhoMachines {
+		victims = c.fleet.sample(o.random, o.Count)
+		for _, m := range victims {
+			m.troubled = m.troubled || freezes
+		}
+	}
+	begin := func(ctx context.Context, fault *record.Fault) (err error) {
+		if o.Who == scenario.WhoRelays {
+			if victims, err = c.findRelays(ctx, o.Count); err != nil {
+				return err
+			}
+		}
+		fault.Machines = idsOf(victims)
+		if freezes {
+			c.fleet.update(func(m *machine) { m.stops, m.touched = m.stops+1, true }, victims...)
+		}
+		return c.byWorker(victims, func(w *remote.Peer, ids []record.MachineID) error {
+			return worker.Afflict.Do(ctx, w, worker.Affliction{Event: o.index, Do: o.Do, Machines: ids, Sync: o.SyncTime()})
+		})
+	}
+	cure := func(ctx context.Context) error {
+		return each(c.workers, func(w *remote.Peer) error { return worker.Cure.Do(ctx, w, o.index) })
+	}
+	if !freezes {
+		o.overtime = cure // the recorded span covers every call that the fault touched
+		c.planSpan(o, begin, func(context.Context, *record.Fault) error { return nil })
+		return
+	}
+	c.planSpan(o, begin, func(ctx context.Context, _ *record.Fault) error {
+		defer c.fleet.update(func(m *machine) { m.stops-- }, victims...)
+		return cure(ctx)
+	})
+}
+
+// findRelays asks every machine whom it follows, and picks those on which the most depend.
+func (c *conductor) findRelays(ctx context.Context, count int) ([]*machine, error) {
+	var mu sync.Mutex
+	sources := map[record.MachineID]netip.AddrPort{}
+	err := each(c.workers, func(w *remote.Peer) error {
+		found, err := worker.Sources.Call(ctx, w, remote.None{})
+		mu.Lock()
+		defer mu.Unlock()
+		maps.Copy(sources, found)
+		return err
+	})
+	return c.fleet.relays(sources, count), err
+}
+
+// relays goes round the depots, largest first, and takes from each the machine with
+// the most dependants that is left. Only the machines in sources are running.
+func (f *fleet) relays(sources map[record.MachineID]netip.AddrPort, count int) []*machine {
+	dependants := f.countDependants(sources)
+	running := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool {
+		_, runs := sources[m.id]
+		return !runs
+	})
+	slices.SortStableFunc(running, func(a, b *machine) int { return dependants[b] - dependants[a] })
+	round, taken := map[*machine]int{}, map[int]int{}
+	for _, m := range running {
+		round[m] = taken[m.depot]
+		taken[m.depot]++
+	}
+	slices.SortFunc(running, func(a, b *machine) int { return cmp.Or(round[a]-round[b], a.depot-b.depot) })
+	for _, m := range f.machines[:f.founders] { // if too few run, the rest are struck once they do
+		if _, runs := sources[m.id]; !runs {
+			running = append(running, m)
+		}
+	}
+	return running[:count]
+}
+
+// countDependants counts for each machine those that follow it, directly or not.
+func (f *fleet) countDependants(sources map[record.MachineID]netip.AddrPort) map[*machine]int {
+	at := map[netip.AddrPort]*machine{}
+	for _, m := range f.machines {
+		at[m.address] = m
+	}
+	dependants := map[*machine]int{}
+	for id, source := range sources {
+		passed := []*machine{f.machines[id]} // a tree that is changing may show a loop
+		for m := at[source]; m != nil && !slices.Contains(passed, m); m = at[sources[m.id]] {
+			dependants[m]++
+			passed = append(passed, m)
+		}
+	}
+	return dependants
+}

@@ -1,0 +1,103 @@
+package worker
+
+import (
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/lab/brake"
+	"meshlock/internal/lab/netem"
+)
+
+// ailments are the faults in force on a machine. They outlast its lives.
+type ailments struct {
+	net    *netem.Machine
+	brake  brake.Brake
+	full   atomic.Int32
+	stalls stalls
+}
+
+// A fusedDisk is one life's view of a disk, and is safe for concurrent use. It can be slow, full
+// or frozen. It can lose its power just before any call, and takes the whole machine with it.
+type fusedDisk struct {
+	disk.Disk
+	ailments *ailments
+	power    *netem.Life
+	blown    atomic.Bool
+	fuse     atomic.Int64 // calls until it blows, if positive
+	// onBlow ends the machine's host, so that nothing follows the failed call.
+	onBlow func()
+	// calls is read-locked by each call that has reached the disk.
+	calls sync.RWMutex
+}
+
+func (d *fusedDisk) blow() {
+	already := d.blown.Swap(true)
+	if d.power.PowerOff(); !already {
+		d.onBlow()
+	}
+}
+
+// betweenCalls runs f while no call is at work on the disk. After blow, none follows.
+func (d *fusedDisk) betweenCalls(f func()) {
+	d.calls.Lock()
+	defer d.calls.Unlock()
+	f()
+}
+
+func (d *fusedDisk) do(call func() error) error {
+	if d.fuse.Add(-1) == 0 {
+		d.blow()
+	}
+	d.power.Runs()
+	d.calls.RLock()
+	defer d.calls.RUnlock()
+	if d.blown.Load() {
+		return disk.ErrPowerOff
+	}
+	return call()
+}
+
+func (d *fusedDisk) write(name string, call func() error) error {
+	return d.do(func() error {
+		if d.ailments.full.Load() > 0 {
+			return &fs.PathError{Op: "write", Path: name, Err: syscall.ENOSPC}
+		}
+		return call()
+	})
+}
+
+// sync makes nothing durable until its time is up.
+func (d *fusedDisk) sync(call func() error) error {
+	if a := d.ailments; a.brake.Applied() {
+		a.stalls.begin()
+		_ = a.brake.Wait(d.power.Off()) // only a power cut fails it, and do reports that
+		a.stalls.end()
+	}
+	return d.do(call)
+}
+
+func (d *fusedDisk) Write(name string, pieces ...[]byte) error {
+	return d.write(name, func() error { return d.Disk.Write(name, pieces...) })
+}
+
+func (d *fusedDisk) Append(name string, pieces ...[]byte) error {
+	return d.write(name, func() error { return d.Disk.Append(name, pieces...) })
+}
+
+func (d *fusedDisk) Overwrite(name string, pieces ...[]byte) error {
+	return d.write(name, func() error { return d.Disk.Overwrite(name, pieces...) })
+}
+
+func (d *fusedDisk) Rename(from, to string) error {
+	return d.do(func() error { return d.Disk.Rename(from, to) })
+}
+
+func (d *fusedDisk) Remove(name string) error {
+	return d.do(func() error { return d.Disk.Remove(name) })
+}
+
+func (d *fusedDisk) Sync(name string) error { return d.sync(func() error { return d.Disk.Sync(name) }) }
+func (d *fusedDisk) SyncDir() error         { return d.sync(d.Disk.SyncDir) }
