@@ -97,7 +97,7 @@ func TestARunPassesAndItsRecordAloneGivesTheSameReport(t *testing.T) {
 
 	// Half of a worker's record cannot be read, and without all of it samples are missing.
 	for i, want := range []int{exitError, exitBroken} {
-		if err := os.Remove(filepath.Join(copied, record.Dir, []string{"worker-0.heads", "worker-0.jsonl"}[i])); err != nil {
+		if err := os.Remove(filepath.Join(copied, record.Dir, []string{"worker-0.steps", "worker-0.jsonl"}[i])); err != nil {
 			t.Fatal(err)
 		}
 		expectExit(t, want, "check", copied)
