@@ -39,3 +39,23 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "A {{ $labels.role }} cannot do its job. Run meshlock doctor there."}
+      - alert: MeshlockDisk
+        expr: meshlock_disk_alarm > 0
+        labels: {severity: warning}
+        annotations: {summary: "This {{ $labels.role }} cannot write to its disk, or found damage there. Run meshlock doctor there."}
+      # A dead process serves no metric, so these three look for what is missing.
+      - alert: MeshlockServerDown
+        expr: up == 0 and on (job, instance) present_over_time(meshlock_ready{role=~"replica|signer"}[7d])
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The replica or signer at {{ $labels.instance }} does not answer."}
+      - alert: MeshlockNoLeader
+        expr: absent(meshlock_leader == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No replica leads, or none answers. Nothing can be saved, revocations included."}
+      - alert: MeshlockNoSigner
+        expr: absent(meshlock_ready{role="signer"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No signer is ready, or none answers. Nothing can be sealed."}

@@ -84,3 +84,44 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, role: signer}
             exp_annotations: {summary: "A signer cannot do its job. Run meshlock doctor there."}
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_disk_alarm{role="replica"}', values: '0 1'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: MeshlockDisk, exp_alerts: []}
+      - eval_time: 1m
+        alertname: MeshlockDisk
+        exp_alerts:
+          - exp_labels: {severity: warning, role: replica}
+            exp_annotations: {summary: "This replica cannot write to its disk, or found damage there. Run meshlock doctor there."}
+  # Every process dies. A machine that is off raises nothing.
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_leader{role="replica",job="mesh",instance="r"}', values: '1x9 stale'}
+      - {series: 'meshlock_ready{role="replica",job="mesh",instance="r"}', values: '1x9 stale'}
+      - {series: 'meshlock_ready{role="signer",job="mesh",instance="s"}', values: '1x9 stale'}
+      - {series: 'meshlock_ready{role="agent",job="mesh",instance="a"}', values: '1x9 stale'}
+      - {series: 'up{job="mesh",instance="r"}', values: '1x9 0x9'}
+      - {series: 'up{job="mesh",instance="s"}', values: '1x9 0x9'}
+      - {series: 'up{job="mesh",instance="a"}', values: '1x9 0x9'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: MeshlockServerDown, exp_alerts: []}
+      - {eval_time: 9m, alertname: MeshlockNoLeader, exp_alerts: []}
+      - {eval_time: 9m, alertname: MeshlockNoSigner, exp_alerts: []}
+      - eval_time: 13m
+        alertname: MeshlockServerDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: mesh, instance: r}
+            exp_annotations: {summary: "The replica or signer at r does not answer."}
+          - exp_labels: {severity: warning, job: mesh, instance: s}
+            exp_annotations: {summary: "The replica or signer at s does not answer."}
+      - eval_time: 13m
+        alertname: MeshlockNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No replica leads, or none answers. Nothing can be saved, revocations included."}
+      - eval_time: 13m
+        alertname: MeshlockNoSigner
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No signer is ready, or none answers. Nothing can be sealed."}

@@ -28,6 +28,15 @@ func TestAlertRulesFire(t *testing.T) {
 	}
 }
 
+func TestEveryAlertRuleIsTested(t *testing.T) {
+	cases := string(must(os.ReadFile(rules + "alerts_test.yml"))(t))
+	for _, rule := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(string(must(os.ReadFile(rules+"alerts.yml"))(t)), -1) {
+		if !strings.Contains(cases, "alertname: "+rule[1]+"\n") {
+			t.Errorf("no case fires %s", rule[1])
+		}
+	}
+}
+
 func TestEveryRoleServesWhatTheAlertsRead(t *testing.T) {
 	n := start(t, "till")
 	nodes := []*localnet.Node{n.Replicas[0], n.signer, n.machines[0]}
@@ -45,7 +54,13 @@ func TestEveryRoleServesWhatTheAlertsRead(t *testing.T) {
 		_, text := get(node, "/metrics")
 		scraped += text
 	}
-	for _, name := range regexp.MustCompile(`meshlock_\w+`).FindAllString(string(must(os.ReadFile(rules+"alerts.yml"))(t)), -1) {
+	alerts := string(must(os.ReadFile(rules + "alerts.yml"))(t))
+	for _, alarm := range regexp.MustCompile(`meshlock_\w+_alarm`).FindAllString(scraped, -1) {
+		if !strings.Contains(alerts, alarm) {
+			t.Errorf("no rule reads %s", alarm)
+		}
+	}
+	for _, name := range regexp.MustCompile(`meshlock_\w+`).FindAllString(alerts, -1) {
 		if !strings.Contains(scraped, "\n"+name+"{") {
 			t.Errorf("no role serves %s", name)
 		}
