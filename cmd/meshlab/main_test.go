@@ -112,6 +112,16 @@ func TestAReplicaCanBeRolledBackToAWipedDisk(t *testing.T) {
 	expectExit(t, 0, "run", "testdata/wiped-rollback.json", "--out", t.TempDir())
 }
 
+func TestARunWithBadDisksFreezesAndDistantServers(t *testing.T) {
+	out := t.TempDir()
+	expectExit(t, 0, "run", "testdata/ailing.json", "--out", out)
+	// No seal is made in less than the round trip between two servers.
+	const running, joins, leastRoundTrip = 48, 3, 40
+	if r, raw := readReport(t, out); r.Setup.Disk != "memory" || r.Machines > running+joins || r.Revocation.P50 < leastRoundTrip {
+		t.Errorf("the report does not show what the scenario asks for:\n%s", raw)
+	}
+}
+
 func TestARunAcrossHosts(t *testing.T) {
 	// Addresses of this process's own keep it clear of other runs on the host.
 	subnet := fmt.Sprintf("127.%d.%d.", 1+os.Getpid()/256%63, os.Getpid()%256)

@@ -116,3 +116,26 @@ func TestPortsInUseAreLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestNoWorkerGetsMoreSocketsThanItCanHold(t *testing.T) {
+	const machines, open = 40000, 36000 // contacts at a time
+	for seed := range int64(20) {
+		fleet, zipf := Fleet{Depots: depotsOf(machines, 300), Contacts: make([]float64, machines), Signers: 12}, scenario.NewZipf(machines, 1.1)
+		for rank, id := range scenario.Rand(seed, "test").Perm(machines) {
+			fleet.Contacts[id] = open * (1.0/machines + zipf.Share(rank))
+		}
+		l, err := New(hostsOf(1, remote.RoleAll, 32, nil), &Lane{port: firstLanePort}, fleet)
+		if err != nil || l.MachinesOn(0) != machines {
+			t.Fatalf("seed %d: %+v, %v", seed, l, err)
+		}
+		for _, w := range l.Workers {
+			sockets := 0.0
+			for _, contacts := range fleet.Contacts[w.First:w.End] {
+				sockets += socketsPerMachine + contacts
+			}
+			if sockets > mostSockets+1 {
+				t.Errorf("seed %d: worker %+v has %.0f sockets", seed, w, sockets)
+			}
+		}
+	}
+}
