@@ -26,6 +26,10 @@ groups:
         expr: max(meshlock_fork_alarm) > 0
         labels: {severity: critical}
         annotations: {summary: "Two rival blocks were sealed: more signers lied than the policy tolerates."}
+      - alert: MeshlockGap
+        expr: max(meshlock_gap_alarm) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Sealed blocks are on no server, so nothing more is sealed. `meshlock status` names the heights."}
       - alert: MeshlockClone
         expr: meshlock_clone_alarm > 0
         labels: {severity: critical}

@@ -56,6 +56,16 @@ tests:
             exp_annotations: {summary: "Two rival blocks were sealed: more signers lied than the policy tolerates."}
   - interval: 1m
     input_series:
+      - {series: 'meshlock_gap_alarm{role="signer"}', values: '0 1'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: MeshlockGap, exp_alerts: []}
+      - eval_time: 1m
+        alertname: MeshlockGap
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Sealed blocks are on no server, so nothing more is sealed. `meshlock status` names the heights."}
+  - interval: 1m
+    input_series:
       - {series: 'meshlock_clone_alarm{role="agent"}', values: '0 1'}
     alert_rule_test:
       - {eval_time: 0m, alertname: MeshlockClone, exp_alerts: []}

@@ -61,7 +61,10 @@ func (c *conductor) build(ctx context.Context, stage *stage) error {
 	if err := each(starts, func(start func() error) error { return start() }); err != nil {
 		return err
 	}
-	return c.connectFleet(ctx)
+	if err := c.connectFleet(ctx); err != nil {
+		return err
+	}
+	return c.awaitServers(ctx) // signers that start together wait for machines
 }
 
 func (c *conductor) openHistory(ctx context.Context) (err error) {
@@ -118,6 +121,22 @@ func (c *conductor) startServers(ctx context.Context) error {
 	if err := each(ids, func(id servers.ID) error { return servers.Install.Do(ctx, c.hostOf(id), c.specOf(id)) }); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return each(ids, func(id servers.ID) error {
+		return c.insist(ctx, "starting "+id.String(), func() error {
+			status, err := ask(ctx, c, id, control.StatusRoute, control.None{})
+			if err == nil && status.Authority == nil { // it is still loading the log
+				return control.Errorf(control.Unavailable, "%s", status.Problem)
+			}
+			return err
+		})
+	})
+}
+
+// awaitServers waits until updates can be sealed, and takes a token from each signer.
+func (c *conductor) awaitServers(ctx context.Context) error {
+	ids := append(c.replicaIDs(), c.signerIDs()...)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if err := each(ids, func(id servers.ID) error { return c.awaitReady(ctx, id) }); err != nil {

@@ -33,7 +33,16 @@ func (r *Report) Code(c *codec.Coder) {
 // It is not a status: anyone may call the roll, and must not be able to open
 // rounds with the answers.
 func (r *Report) Statement(network trust.Hash, nonce Nonce) trust.Statement {
-	return trust.NewStatement("report", network, codec.Func(func(c *codec.Coder) {
+	return r.statement(network, nonce, true)
+}
+
+// statement differs for a signer that has not caught up, so that nobody takes it for one that has.
+func (r *Report) statement(network trust.Hash, nonce Nonce, caughtUp bool) trust.Statement {
+	purpose := "report"
+	if !caughtUp {
+		purpose = "report at start"
+	}
+	return trust.NewStatement(purpose, network, codec.Func(func(c *codec.Coder) {
 		c.Fixed(nonce[:])
 		codec.Uint(c, &r.Height)
 		codec.Uint(c, &r.Standing.Opening.Round)
@@ -53,10 +62,18 @@ func (r *Report) Statement(network trust.Hash, nonce Nonce) trust.Statement {
 // above ours, the only later block that can have been sealed is the one of the
 // highest lock. A report of a higher head is not believed or doubted: it counts
 // once the node has that head, which it can only get with its seal.
+//
+// That holds only of signers that remember what they committed. One that has just
+// started may not, so its report counts only where machines bear the head out.
 type RollCall struct {
 	Nonce    Nonce
 	verifier *trust.Verifier
-	reports  []*Report // one for each signer
+	answers  []answer // for each signer, one from before it caught up and one from after
+}
+
+type answer struct {
+	*Report
+	caughtUp bool
 }
 
 // NewRollCall draws a nonce from a source that cannot fail.
@@ -72,44 +89,80 @@ func (c *RollCall) Add(head *trust.State, report *Report) {
 }
 
 func (c *RollCall) add(b *ballot, report *Report) {
-	// Any answer to the nonce will do. The lowest is the soonest to count.
-	i := slices.IndexFunc(c.reports, func(r *Report) bool { return r.Key == report.Key })
-	if i >= 0 && c.reports[i].Height <= report.Height || b.weightOfKey(report.Key) == 0 {
+	if b.weightOfKey(report.Key) == 0 {
 		return
 	}
-	if !c.verifier.Verify(report.Key, report.Statement(b.network, c.Nonce), report.Signature) {
+	for _, caughtUp := range []bool{true, false} {
+		// Any answer to the nonce will do. The lowest is the soonest to count.
+		i := slices.IndexFunc(c.answers, func(a answer) bool { return a.Key == report.Key && a.caughtUp == caughtUp })
+		switch {
+		case i >= 0 && c.answers[i].Height <= report.Height:
+			return
+		case !c.verifier.Verify(report.Key, report.statement(b.network, c.Nonce, caughtUp), report.Signature):
+			continue
+		case i >= 0:
+			c.answers[i].Report = report
+		default:
+			c.answers = append(c.answers, answer{report, caughtUp})
+		}
 		return
-	}
-	if i >= 0 {
-		c.reports[i] = report
-	} else {
-		c.reports = append(c.reports, report)
 	}
 }
 
-// Result returns the highest round and lock after head, once a quorum has
-// reported no higher head. It may be asked again with a later head.
+// Result returns the highest round and lock after head, once a quorum of signers that
+// have caught up has reported no higher head. It may be asked again with a later head.
 func (c *RollCall) Result(head *trust.State) (Standing, bool) {
 	b := ballotAfter(head, c.verifier)
-	return c.result(&b, Standing{})
-}
-
-func (c *RollCall) result(b *ballot, standing Standing) (Standing, bool) {
-	var votes int
-	c.reports = slices.DeleteFunc(c.reports, func(r *Report) bool {
-		if r.Height == b.height {
-			var err error
-			if standing, _, err = b.merge(standing, &r.Standing); err != nil {
-				return true // a relay may have spoiled the proof: make room for a good copy
-			}
-		}
-		if r.Height <= b.height {
-			votes += b.weightOfKey(r.Key)
-		}
-		return false
-	})
-	if votes < b.Quorum() {
+	standing := c.merge(&b, Standing{})
+	if !c.quorate(&b, true) {
 		return Standing{}, false
 	}
 	return standing, true
+}
+
+// Answered reports whether a quorum of any signers has reported no higher head.
+func (c *RollCall) Answered(head *trust.State) bool {
+	b := ballotAfter(head, c.verifier)
+	return c.quorate(&b, false)
+}
+
+// Awaited names the voting signers that have not reported, or only a higher head.
+func (c *RollCall) Awaited(head *trust.State) (names []string) {
+	b := ballotAfter(head, c.verifier)
+	counted := c.counted(&b, false)
+	for _, id := range b.ActiveIDs() {
+		if signer := &b.Signers[id]; b.Weight(id) > 0 && !slices.Contains(counted, signer.SealingKey) {
+			names = append(names, signer.Name)
+		}
+	}
+	return names
+}
+
+// merge raises a standing to the highest that was reported and proved.
+func (c *RollCall) merge(b *ballot, standing Standing) Standing {
+	c.answers = slices.DeleteFunc(c.answers, func(a answer) bool {
+		var err error
+		if a.Height == b.height {
+			standing, _, err = b.merge(standing, &a.Standing)
+		}
+		return err != nil // a relay may have spoiled the proof: make room for a good copy
+	})
+	return standing
+}
+
+func (c *RollCall) counted(b *ballot, onlyCaughtUp bool) (keys []trust.PublicKey) {
+	for _, a := range c.answers {
+		if a.Height <= b.height && (a.caughtUp || !onlyCaughtUp) && !slices.Contains(keys, a.Key) {
+			keys = append(keys, a.Key)
+		}
+	}
+	return keys
+}
+
+func (c *RollCall) quorate(b *ballot, onlyCaughtUp bool) bool {
+	votes := 0
+	for _, key := range c.counted(b, onlyCaughtUp) {
+		votes += b.weightOfKey(key)
+	}
+	return votes >= b.Quorum()
 }

@@ -10,7 +10,7 @@ func (f *fixture) rollCall() *RollCall { return NewRollCall(rand.Reader, f.ballo
 func (s *testSigner) hear(f *fixture, call *RollCall, reports ...Report) {
 	for _, report := range reports {
 		call.Add(f.head, &report)
-		must(s.t, s.CatchUp(call))
+		must(s.t, s.CatchUp(call, always))
 	}
 }
 
@@ -76,7 +76,7 @@ func TestHigherHeadCountsOnlyOnceItIsHeld(t *testing.T) {
 		t.Fatal("ready while behind")
 	}
 	s.Advance(later.head)
-	must(t, s.CatchUp(call))
+	must(t, s.CatchUp(call, always))
 	s.expect(Conflict, later.prepare(1, later.blocks[0]))
 }
 
@@ -103,3 +103,5 @@ func TestRollCallAndDriverSealAForgottenBlockAgain(t *testing.T) {
 	second.send(second.driver.Resume(standing))
 	second.expect(f.blocks[0], second.drive(nil, 0))
 }
+
+func always() bool { return true }

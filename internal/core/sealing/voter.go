@@ -3,6 +3,7 @@ package sealing
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"meshlock/internal/core/codec"
@@ -52,6 +53,8 @@ type Voter struct {
 	record record       // as it is on disk
 	seen   *trust.Block // the last block offered, so that a commit need not carry it
 	ready  bool
+	// sealed is a height that is known to have a seal, though the head may be lower.
+	sealed uint64
 	failed error
 }
 
@@ -81,7 +84,10 @@ func (v *Voter) Advance(head *trust.State) {
 }
 
 // Ready reports whether the voter has caught up, and so votes.
-func (v *Voter) Ready() bool { return v.ready }
+func (v *Voter) Ready() bool { return v.ready && v.ballot.height > v.sealed }
+
+// Outrun tells the voter that a height is sealed. It is not ready until its head is that high.
+func (v *Voter) Outrun(height uint64) { v.sealed = max(v.sealed, height) }
 
 // Standing is the voter's round and lock.
 func (v *Voter) Standing() Standing { return v.record.Standing }
@@ -97,7 +103,7 @@ func (v *Voter) Handle(request *Request) (Reply, error) {
 	case request.Height < v.record.Height:
 		reply.Outcome = Passed
 		return reply, nil
-	case request.Height > v.ballot.height || !v.ready:
+	case request.Height > v.ballot.height || !v.Ready():
 		reply.Outcome = NotYet
 		return reply, nil
 	}
@@ -220,24 +226,27 @@ func (v *Voter) save(next record) error {
 }
 
 // Report answers a roll call. The voter need not be ready, so signers that all
-// start at once do not wait for each other.
+// start at once do not wait for each other, but its signature says whether it is.
 func (v *Voter) Report(nonce Nonce) Report {
 	report := Report{Key: v.config.Key.Public(), Height: v.record.Height, Standing: v.record.Standing}
-	report.Signature = v.config.Key.Sign(report.Statement(v.ballot.network, nonce))
+	report.Signature = v.config.Key.Sign(report.statement(v.ballot.network, nonce, v.Ready()))
 	return report
 }
 
-// CatchUp is the start-up rule. If the roll call, with the voter's own report,
-// has a result at its head, the voter adopts that round and lock and becomes
-// ready. Otherwise call it again after the next report or head. The roll call
-// must be younger than the voter. An error is a failed Save.
-func (v *Voter) CatchUp(call *RollCall) error {
-	if v.ready || v.failed != nil || v.record.Height != v.ballot.height {
+// CatchUp is the start-up rule. It needs a quorum that reports no higher head: of signers
+// that have caught up, or else of any, the voter included, if machines agree. The voter
+// then adopts their round and lock and becomes ready. Otherwise call it again later.
+// The roll call must be younger than the voter. An error is a failed Save.
+func (v *Voter) CatchUp(call *RollCall, machinesAgree func() bool) error {
+	if v.ready || v.failed != nil || v.record.Height != v.ballot.height || v.ballot.height <= v.sealed {
 		return v.failed
 	}
-	own := v.Report(call.Nonce)
-	call.add(&v.ballot, &own)
-	standing, ok := call.result(&v.ballot, v.record.Standing)
+	if !slices.Contains(call.counted(&v.ballot, false), v.config.Key.Public()) {
+		own := v.Report(call.Nonce)
+		call.answers = append(call.answers, answer{Report: &own})
+	}
+	standing := call.merge(&v.ballot, v.record.Standing)
+	ok := call.quorate(&v.ballot, true) || call.quorate(&v.ballot, false) && machinesAgree()
 	if !ok {
 		return nil
 	}

@@ -6,6 +6,7 @@
 //	genesis       the network that this node belongs to
 //	data/         the store
 //	data-damaged* stores that were found damaged, and set aside
+//	held-a-log    says that a signer's store has held blocks
 //	permits.json  a signer's permits
 //	lock          held by the one process that runs here
 //	control.sock  see package control

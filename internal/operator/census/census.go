@@ -94,8 +94,34 @@ var conditionNames = []struct {
 	{wire.BadAddress, "address unusable"}, {wire.RangeClash, "network in the mesh's range"},
 }
 
-// Sum answers a query about the machines of a head.
-func (c *Census) Sum(q control.FleetQuery, head trust.Head, machines []*trust.Credential) control.Fleet {
+// A chain is a server's log, as far as reports have named its heights.
+type chain struct {
+	headAt func(height uint64) (trust.Head, error)
+	// hashes holds nil for a height that the server lacks.
+	hashes map[uint64]*trust.Hash
+}
+
+// doubt says why a head is not known to be on the chain, if it is not.
+func (c chain) doubt(mark wire.Mark) string {
+	hash, read := c.hashes[mark.Height]
+	if !read {
+		if head, err := c.headAt(mark.Height); err == nil {
+			hash = &head.Hash
+		}
+		c.hashes[mark.Height] = hash
+	}
+	switch {
+	case hash == nil:
+		return "unknown head"
+	case mark.Head != [8]byte(hash[:]):
+		return "rival head"
+	}
+	return ""
+}
+
+// Sum answers a query about the machines of a head. HeadAt reads the log that leads there.
+func (c *Census) Sum(q control.FleetQuery, head trust.Head, headAt func(uint64) (trust.Head, error), machines []*trust.Credential) control.Fleet {
+	log := chain{headAt, map[uint64]*trust.Hash{}}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.forgetDeparted(machines)
@@ -109,7 +135,7 @@ func (c *Census) Sum(q control.FleetQuery, head trust.Head, machines []*trust.Cr
 		if _, known := depots[depot]; !known {
 			depots[depot], fleet.Depots = len(fleet.Depots), append(fleet.Depots, control.DepotTally{Depot: k.Depot})
 		}
-		report := c.describe(k, q, head)
+		report := c.describe(k, q, log)
 		count(&fleet.Tally, &report)
 		count(&fleet.Depots[depots[depot]].Tally, &report)
 		for _, name := range report.Conditions {
@@ -140,7 +166,7 @@ func (c *Census) forgetDeparted(machines []*trust.Credential) {
 	c.latest = kept
 }
 
-func (c *Census) describe(k *trust.Credential, q control.FleetQuery, head trust.Head) control.MachineReport {
+func (c *Census) describe(k *trust.Credential, q control.FleetQuery, log chain) control.MachineReport {
 	report := control.MachineReport{Name: k.Name, Depot: k.Depot, Identity: k.Identity, Answer: control.Silent}
 	latest, known := c.latest[k.Identity]
 	if !known || latest.asked.Before(q.Since) {
@@ -152,11 +178,11 @@ func (c *Census) describe(k *trust.Credential, q control.FleetQuery, head trust.
 			report.Conditions = append(report.Conditions, condition.name)
 		}
 	}
-	rival := latest.Height == head.Height && latest.Head != [8]byte(head.Hash[:])
-	if rival {
-		report.Conditions = append(report.Conditions, "rival head")
+	doubt := log.doubt(latest.Mark)
+	if doubt != "" {
+		report.Conditions = append(report.Conditions, doubt)
 	}
-	if rival || latest.Height < q.Height || q.LockOff && latest.conditions&wire.LockOff == 0 {
+	if doubt != "" || latest.Height < q.Height || q.LockOff && latest.conditions&wire.LockOff == 0 {
 		report.Answer = control.Behind
 	}
 	return report

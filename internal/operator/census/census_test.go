@@ -6,9 +6,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/operator/census"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -35,9 +37,15 @@ func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
 		}, n.Directory)
 		synctest.Wait()
 
+		headAt := func(height uint64) (trust.Head, error) {
+			if height > head.Height {
+				return trust.Head{}, ledger.ErrNotFound
+			}
+			return n.HeadAt(height), nil
+		}
 		answers := func(q control.FleetQuery) (answers []string) {
 			q.Height, q.All, q.Limit = head.Height, true, 10
-			for _, m := range c.Sum(q, head, slices.Collect(n.Directory.Credentials())).Listed {
+			for _, m := range c.Sum(q, head, headAt, slices.Collect(n.Directory.Credentials())).Listed {
 				answers = append(answers, m.Answer)
 			}
 			return answers
@@ -54,6 +62,20 @@ func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
 			if got := answers(c.query); !slices.Equal(got, c.want) {
 				t.Errorf("%+v: %v, want %v", c.query, got, c.want)
 			}
+		}
+
+		// A head counts only on the server's own chain, whether it is lower, as high or higher.
+		older := n.HeadAt(1)
+		poll.Asked = poll.Asked.Add(1)
+		c.Take(poll, []wire.Report{
+			sign(0, 0, 1, wire.Mark{Height: 1, Head: [8]byte(older.Hash[:])}, 0),
+			sign(1, 1, 1, wire.Mark{Height: 1}, 0),
+			sign(2, 2, 1, wire.Mark{Height: head.Height + 400}, 0),
+		}, n.Directory)
+		synctest.Wait()
+		fleet := c.Sum(control.FleetQuery{Height: 1, Since: poll.Asked}, head, headAt, slices.Collect(n.Directory.Credentials()))
+		if fleet.Confirmed != 1 || fleet.Conditions["rival head"] != 1 || fleet.Conditions["unknown head"] != 1 {
+			t.Errorf("%d confirmed, with conditions %v", fleet.Confirmed, fleet.Conditions)
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/census"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -30,16 +31,17 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 	control.Handle(server, control.PollRoute, (&poller[T]{s: s, reports: reports}).poll)
 	control.Handle(server, control.FleetRoute, func(ctx context.Context, q control.FleetQuery) (control.Fleet, error) {
 		var head trust.Head
+		var log *ledger.Ledger
 		var crowded bool
 		machines, err := ask(ctx, s, func(k *keeper[T]) (iter.Seq[*trust.Credential], error) {
-			log := k.view().Ledger
+			log = k.view().Ledger
 			head, crowded = log.State().Head(), k.feed().PollsCrowded()
 			return log.Directory().Credentials(), nil
 		})
 		if err != nil {
 			return control.Fleet{}, err
 		}
-		fleet := reports.Sum(q, head, slices.Collect(machines))
+		fleet := reports.Sum(q, head, log.HeadAt, slices.Collect(machines))
 		fleet.Busy = crowded && fleet.Silent > 0
 		return fleet, nil
 	})

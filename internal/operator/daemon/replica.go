@@ -61,9 +61,7 @@ func reportReplica(k replicaRole, status *control.Status) {
 	reportHead(status, state)
 	status.Ready, status.Problem = own.Ready, own.Waiting
 	status.LockOff, status.Notices, status.Stale, status.ClockSkew = feed.Notices().LockOff(state), feed.Notices().InForce(state), feed.Stale(), feed.Skew()
-	if feed.Fork() != nil {
-		status.Alarms = append(status.Alarms, forkAlarm)
-	}
+	status.Alarms = append(status.Alarms, logAlarms(feed)...)
 	status.Replica = &control.ReplicaStatus{Leader: own.Leader, LeaderAddress: own.LeaderName, Signers: []string{}, Votes: own.Votes, Waiting: own.Pending}
 	for _, id := range own.Signers {
 		status.Replica.Signers = append(status.Replica.Signers, query.SignerName(state.Authority(), id))

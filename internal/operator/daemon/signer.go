@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
@@ -10,6 +11,7 @@ import (
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer"
 )
@@ -23,8 +25,11 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		return keep(&o, host.Config{Key: keys.Sealing}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
 			r, err := signer.Start(h, signer.Config{
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: genesis,
-				Refilling: len(o.Dir.Damaged()) > 0, Coordinators: o.coordinators(),
+				Refilling: o.Dir.HeldLog(), Coordinators: o.coordinators(),
 			})
+			if err == nil {
+				o.noteFirstBlock(r.Feed())
+			}
 			view := func() query.View {
 				v := query.NewView(r.Ledger(), r.Notices())
 				v.Proposer = r.Proposer
@@ -79,6 +84,18 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	})
 }
 
+// noteFirstBlock records outside the store, which may be lost, that the network is no longer new.
+func (o *Options) noteFirstBlock(f *feed.Feed) {
+	note := sync.OnceFunc(func() {
+		if err := o.Dir.NoteHeldLog(); err != nil {
+			o.Log.Warn("cannot note that the store holds blocks", "error", err)
+		}
+	})
+	if f.Watch(note); f.State().Height() > 0 {
+		note()
+	}
+}
+
 func reportSigner(k signerRole, status *control.Status) {
 	own := k.role.Status()
 	reportHead(status, k.role.Ledger().State())
@@ -98,16 +115,14 @@ func reportSigner(k signerRole, status *control.Status) {
 	case own.Replicas == 0:
 		status.Problem = fmt.Sprintf("none of the %d replicas can be reached", own.Coordinators)
 	case !own.Ready:
-		status.Problem = "it has yet to hear from a quorum of signers, and catch up with them"
+		status.Problem = own.Waiting
 	default:
 		status.Ready, status.Problem = true, own.Problem
 	}
 	if own.Stopped {
 		status.Alarms = append(status.Alarms, signer.ErrStopped.Error())
 	}
-	if own.Fork != nil {
-		status.Alarms = append(status.Alarms, forkAlarm)
-	}
+	status.Alarms = append(status.Alarms, logAlarms(k.feed())...)
 }
 
 // receipting passes on the result of a change, once a majority of replicas has stored it.

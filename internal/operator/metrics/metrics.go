@@ -127,7 +127,7 @@ func (e emitter) node(s *control.Status) {
 	e.flag("lock_off", "Whether a disablement secret has switched the lock off.", s.LockOff)
 	e.flag("stale", "Whether nothing has lately shown the head to be the newest.", s.Stale)
 	e.gauge("clock_skew_seconds", "How far the clock is ahead of the network's.", s.ClockSkew.Seconds())
-	for _, kind := range []string{"fork", "clone", "disk"} {
+	for _, kind := range []string{"fork", "gap", "clone", "disk"} {
 		raised := slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, kind+":") })
 		e.flag(kind+"_alarm", "Whether the "+kind+" alarm is raised.", raised)
 	}

@@ -1,5 +1,6 @@
 // Package confirm lets a signer or replica find out that its head is the latest,
-// by calling the roll of signers for as long as an operator waits.
+// by calling the roll of signers for as long as an operator waits. Signers that
+// have all just started canvass machines first.
 package confirm
 
 import (
@@ -19,6 +20,8 @@ const askInterval = 250 * time.Millisecond
 type Config struct {
 	Verifier *trust.Verifier
 	Head     func() *trust.State
+	// Outrun reports whether a sealed head above that one is known.
+	Outrun func() bool
 	// Ask sends a roll call to the signers. It may call Heard before it returns.
 	Ask func(*wire.RollCall)
 	// Unconfirmed makes the error for a head that no quorum confirmed in time.
@@ -73,7 +76,7 @@ func (r *Roll) Advanced() { r.endConfirmed() }
 func (r *Roll) endConfirmed() {
 	for _, w := range slices.Clone(r.waiting) {
 		// A locked block may have been sealed and acknowledged already.
-		if standing, ok := w.call.Result(r.cfg.Head()); ok && standing.Lock == nil {
+		if standing, ok := w.call.Result(r.cfg.Head()); ok && standing.Lock == nil && !r.cfg.Outrun() {
 			r.end(w, nil)
 		}
 	}

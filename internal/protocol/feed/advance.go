@@ -70,6 +70,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		from.delivered++
 		from.brought, from.failures = [2]uint64{from.brought[1], next.Height()}, 0
 	}
+	f.gainOnShown()
 	settled := f.notices.Prune(next)
 	f.announce(from, applied)
 	if f.config.Advanced != nil {

@@ -49,6 +49,10 @@ type Config struct {
 	// Fork is evidence that the node stored earlier, and Forked reports new.
 	Fork   *trust.Fork
 	Forked func(trust.Fork)
+	// Outrun reports that a server has been shown a sealed head above its own: see Shown.
+	Outrun func()
+	// Claimed reports each height that the other end of a link says it has.
+	Claimed func(link node.Link, height uint64)
 	// Revouches is for a machine. Other nodes serve them from their store's Directory.
 	Revouches RevouchKeeper
 }
@@ -90,6 +94,7 @@ type Feed struct {
 	pusher
 	server
 	freshness
+	outrun
 	revouchCache revouchCache
 	bulk         bulk
 	polls        polls
@@ -119,6 +124,10 @@ type peer struct {
 	told      toldNotices
 	witnessed uint64
 	toldFork  bool
+	// compared is its last head that was checked against our chain.
+	compared [8]byte
+	// doubtedUntil is when its checkpoints are next read, after some that proved nothing.
+	doubtedUntil time.Duration
 	// forger is set once it has sent a notice with a bad signature, which is bad at every head.
 	forger bool
 	// heldPull waits for the tree's head start.
@@ -260,7 +269,11 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Blocks:
 		f.onBlocks(f.hear(link), m)
 	case *wire.Checkpoints:
-		f.takeAnswer(f.hear(link), func(p *peer) { f.onCheckpoints(p, m) })
+		if f.isServer() {
+			f.onProof(f.hear(link), m)
+		} else {
+			f.takeAnswer(f.hear(link), func(p *peer) { f.onCheckpoints(p, m) })
+		}
 	case *wire.Offer:
 		f.hear(link).offered = true
 	case *wire.PullPages:
@@ -309,13 +322,19 @@ func (f *Feed) send(p *peer, frame wire.Frame) {
 }
 
 func (f *Feed) sendHave(p *peer) {
-	p.introduced = true
 	f.send(p, wire.Encode(&wire.Have{Mark: f.Mark(), Follow: p.follow}))
+	if !p.introduced {
+		p.introduced = true
+		f.passShown(p)
+	}
 }
 
 func (f *Feed) onHave(p *peer, m *wire.Have) {
 	own := f.Mark()
 	p.height = max(p.height, m.Height)
+	if f.config.Claimed != nil {
+		f.config.Claimed(p.link, m.Height)
+	}
 	if m.Follow != 0 {
 		f.adoptFollower(p, m.Follow)
 	}
@@ -328,9 +347,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 			f.sendBeacon(p)
 		}
 	}
-	if m.Height == own.Height && m.Head != own.Head {
-		f.sendWitness(p)
-	}
+	f.compareMark(p, m.Mark)
 	if own.Forked && !m.Forked {
 		f.sendFork(p)
 	}

@@ -23,24 +23,45 @@ func (f *Feed) sendWitness(p *peer) {
 	}
 }
 
-// onWitness compares a peer's head with our own block at that height.
-func (f *Feed) onWitness(rival *trust.SealedHeader) {
-	height := rival.Header.Height
-	if f.fork != nil || height == 0 || height > f.State().Height() {
+// compareMark shows a sealed header to a peer whose head is not on our chain. The peer
+// then holds both halves of the evidence. A machine can look back only a few blocks.
+func (f *Feed) compareMark(p *peer, theirs wire.Mark) {
+	own := f.State().Height()
+	if f.fork != nil || theirs.Height == 0 || theirs.Height > own || theirs.Head == p.compared || !f.isServer() && theirs.Height+waveBlocks < own {
 		return
 	}
-	ours := f.State().SealedHeader
-	if height < ours.Header.Height {
-		blocks, err := f.store.Blocks(height-1, 1)
-		if err != nil {
-			f.storeFailed(err)
-		}
-		if len(blocks) > 0 {
-			last := &blocks[len(blocks)-1]
-			ours = trust.SealedHeader{Header: last.Header, Seal: last.Seal}
-		}
+	p.compared = theirs.Head
+	if hash, sealed := f.chainAt(theirs.Height); sealed != nil && [8]byte(hash[:]) != theirs.Head {
+		f.send(p, wire.Encode(&wire.Witness{SealedHeader: *sealed}))
 	}
-	f.takeFork(trust.Fork{Ours: ours, Rival: *rival})
+}
+
+// chainAt returns the hash of our block at a height from 1 to the head's, and the first
+// sealed header from there on. That is nil if the block is not held.
+func (f *Feed) chainAt(height uint64) (trust.Hash, *trust.SealedHeader) {
+	if state := f.State(); height == state.Height() {
+		return state.Head().Hash, &state.SealedHeader
+	}
+	blocks, err := f.store.Blocks(height-1, 1)
+	if err != nil {
+		f.storeFailed(err)
+	}
+	if len(blocks) == 0 {
+		return trust.Hash{}, nil
+	}
+	last := &blocks[len(blocks)-1]
+	return blocks[0].Header.Hash(), &trust.SealedHeader{Header: last.Header, Seal: last.Seal}
+}
+
+// onWitness compares a sealed header with our own block at that height, or the one before.
+func (f *Feed) onWitness(rival *trust.SealedHeader) {
+	height := min(rival.Header.Height, f.State().Height())
+	if f.fork != nil || height == 0 {
+		return
+	}
+	if _, ours := f.chainAt(height); ours != nil {
+		f.takeFork(trust.Fork{Ours: *ours, Rival: *rival})
+	}
 }
 
 func (f *Feed) takeFork(fork trust.Fork) {

@@ -53,7 +53,7 @@ func (f *Feed) takeAnswer(p *peer, handle func(*peer)) {
 }
 
 func (f *Feed) onCheckpoints(p *peer, m *wire.Checkpoints) {
-	if !p.asked || f.pullMode(p) == wire.PullBlocks || p.jump != nil && p.jump.draft != nil {
+	if !p.asked || p.jump != nil && p.jump.draft != nil {
 		return
 	}
 	if p.jump == nil {

@@ -250,13 +250,16 @@ func (f *Feed) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
 		return
 	}
 	p.asked, p.jump = false, nil
-	if len(blocks) == 0 || blocks[len(blocks)-1].Header.Height <= p.askedAfter {
-		f.rest(p)
-	} else {
+	helped := len(blocks) > 0 && blocks[len(blocks)-1].Header.Height > p.askedAfter
+	if helped {
 		p.height = max(p.height, blocks[len(blocks)-1].Header.Height)
-		f.replayFrom(p, blocks)
+		helped = f.replayFrom(p, blocks)
+	} else {
+		f.rest(p)
 	}
-	f.pulled(p)
+	if f.pulled(p); !helped {
+		f.askProof(p, f.State().Height())
+	}
 }
 
 // pulled tells a source where its answer left us, and looks for more.

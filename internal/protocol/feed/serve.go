@@ -164,9 +164,18 @@ func (f *Feed) sendCheckpoints(p *peer, after uint64) {
 		return
 	}
 	p.pinned, p.leadsTo = f.State(), f.State().Height()
-	var answer wire.Checkpoints
-	size := 0
-	for _, checkpoint := range p.pinned.Proof() {
+	answer := CheckpointsAfter(&p.pinned.Trail, after)
+	f.send(p, wire.Encode(&wire.Offer{}))
+	if !answer.More {
+		f.sendRevouched(p)
+	}
+	f.send(p, wire.Encode(answer))
+}
+
+// CheckpointsAfter returns as many of a trail's checkpoints above a height as one message holds.
+func CheckpointsAfter(trail *trust.Trail, after uint64) *wire.Checkpoints {
+	answer, size := new(wire.Checkpoints), 0
+	for _, checkpoint := range trail.Proof() {
 		if checkpoint.Header.Height <= after {
 			continue
 		}
@@ -177,11 +186,7 @@ func (f *Feed) sendCheckpoints(p *peer, after uint64) {
 		size += len(codec.Encode(&checkpoint))
 		answer.Checkpoints = append(answer.Checkpoints, checkpoint)
 	}
-	f.send(p, wire.Encode(&wire.Offer{}))
-	if !answer.More {
-		f.sendRevouched(p)
-	}
-	f.send(p, wire.Encode(&answer))
+	return answer
 }
 
 func (f *Feed) servePages(p *peer, r *pageRequest) {

@@ -22,7 +22,7 @@ type beaconRound struct {
 
 func (g *reign) tickBeacon() {
 	now := g.env.Uptime()
-	if !g.caughtUp || now < max(g.beacon.due, g.lastBlock+beaconInterval) {
+	if !g.current() || now < max(g.beacon.due, g.lastBlock+beaconInterval) {
 		return
 	}
 	beacon := &trust.Beacon{Head: g.head().Head(), Time: unixMilli(g.env.Now())}

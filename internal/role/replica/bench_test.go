@@ -46,7 +46,7 @@ func newRig(b *testing.B, machines int) *rig {
 	for _, keys := range r.network.Signers {
 		db := r.store()
 		r.run(host.Config{Key: keys.Sealing}, func(env node.Env) {
-			trusttest.Must(signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: r.network.Genesis}))
+			trusttest.Must(signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: r.network.Genesis})).EndWait()
 		})
 	}
 	return r

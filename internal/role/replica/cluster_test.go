@@ -95,7 +95,10 @@ func newCluster(t *testing.T, s shape) *cluster {
 	for i, keys := range c.network.Signers {
 		disk := seeded.Clone()
 		c.signers = append(c.signers, c.Add(fmt.Sprint("signer-", i), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
-			_, err := signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: disk, Genesis: c.network.Genesis, Coordinators: c.peers})
+			s, err := signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: disk, Genesis: c.network.Genesis, Coordinators: c.peers})
+			if err == nil {
+				s.EndWait() // no machine runs here
+			}
 			return err
 		}))
 	}

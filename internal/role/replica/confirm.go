@@ -16,6 +16,7 @@ func (r *Replica) newRoll() *confirm.Roll {
 	return confirm.New(r.env, confirm.Config{
 		Verifier:    r.verifier,
 		Head:        r.head,
+		Outrun:      func() bool { return r.feed.Shown() != nil },
 		Ask:         func(call *wire.RollCall) { r.links.sendToSigners(call, everySigner) },
 		Unconfirmed: func(height uint64) error { return fmt.Errorf("%w, at height %d", ErrUnconfirmed, height) },
 	})

@@ -155,7 +155,7 @@ func (r *Replica) plausible(a arrival) bool {
 
 // turnAway refuses an update, unless the fault may lie with this replica's head.
 func (r *Replica) turnAway(w waiter, cause error) {
-	if r.reign != nil && r.reign.caughtUp || errors.Is(cause, trust.ErrBadSignature) {
+	if r.reign != nil && r.reign.current() || errors.Is(cause, trust.ErrBadSignature) {
 		r.counts.Refusals++
 		w.conn.send(refusalOf(cause, w.tag))
 	} else {

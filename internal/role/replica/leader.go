@@ -39,6 +39,9 @@ func newReign(r *Replica) *reign {
 	}
 }
 
+// current reports whether the replica's head is, for all it knows, the latest.
+func (g *reign) current() bool { return g.caughtUp && g.feed.Shown() == nil }
+
 func (g *reign) begin() {
 	g.group.Propose(nil)
 	g.callRoll(everySigner)
@@ -96,7 +99,7 @@ func (g *reign) signerLinked(id trust.SignerID) {
 }
 
 func (g *reign) call(call *sealing.Call) {
-	if call != nil {
+	if call != nil && g.feed.Shown() == nil {
 		g.links.sendToSigners(&wire.SealRequest{Request: call.Request}, func(c *conn) bool { return slices.Contains(call.To, c.signer) })
 	}
 }
@@ -160,7 +163,7 @@ func (g *reign) considerSoon() {
 // consider proposes a block if one is due, and otherwise waits until it is.
 func (g *reign) consider() {
 	g.posted = false
-	if g.reign != g || !g.caughtUp || g.proposal != nil {
+	if g.reign != g || !g.current() || g.proposal != nil {
 		return
 	}
 	if inherited := g.inherited(); inherited != nil {

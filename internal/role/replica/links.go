@@ -81,10 +81,15 @@ func (l *links) follow(others []trust.Coordinator) {
 			l.targets = append(l.targets, &target{Coordinator: other, dialled: -redialTicks})
 		}
 	}
-	for _, c := range slices.SortedFunc(maps.Values(l.conns), func(a, b *conn) int { return cmp.Compare(a.serial, b.serial) }) {
+	for _, c := range l.inOrder() {
 		l.name(c)
 	}
 	l.dial()
+}
+
+// inOrder returns every open link, oldest first.
+func (l *links) inOrder() []*conn {
+	return slices.SortedFunc(maps.Values(l.conns), func(a, b *conn) int { return cmp.Compare(a.serial, b.serial) })
 }
 
 func (l *links) name(c *conn) {
@@ -147,6 +152,7 @@ func (l *links) Opened(link node.Link) {
 	c := &conn{link: link, key: link.Peer(), serial: l.serial, heard: l.r.ticks}
 	l.conns[link] = c
 	if l.name(c); c.role == roleStranger {
+		l.r.pollMachine(c)
 		return
 	}
 	l.closeSurplus(c)

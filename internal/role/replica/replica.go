@@ -72,6 +72,7 @@ type Replica struct {
 	pool     *pool
 	joins    joins
 	roll     *confirm.Roll
+	canvass  canvass
 
 	members   []trust.Coordinator
 	reign     *reign       // nil unless this replica leads
@@ -86,7 +87,7 @@ type Replica struct {
 // Start opens the ledger and begins to serve.
 func Start(env node.Env, cfg Config) (*Replica, error) {
 	r := &Replica{
-		env: env, cfg: cfg, verifier: &trust.Verifier{}, limiter: newLimiter(cfg.Limits), pool: newPool(),
+		env: env, cfg: cfg, verifier: &trust.Verifier{}, limiter: newLimiter(cfg.Limits), pool: newPool(), canvass: newCanvass(),
 		joins: joins{byTag: map[uint64]joinRoute{}}, lastBlock: env.Uptime() - routinePace,
 	}
 	open := ledger.Open
@@ -195,6 +196,9 @@ func (r *Replica) tick() {
 	r.env.After(tickInterval, r.tick)
 	r.ticks++
 	r.links.tick()
+	if r.ticks%rollCallTicks == 0 {
+		r.tickCanvass()
+	}
 	r.group.SetCanSeal(r.links.signerVotes() >= r.head().Authority().Quorum())
 	if r.reign != nil {
 		r.reign.tick()
@@ -208,6 +212,9 @@ func (r *Replica) tick() {
 
 // received sorts a message by who may send it.
 func (r *Replica) received(from *conn, message wire.Message) {
+	if reports, ok := message.(*wire.Reports); ok {
+		r.passAnswers(from, reports)
+	}
 	handled := r.feed.Handle(from.link, message) ||
 		from.role == roleReplica && r.fromReplica(from, message) ||
 		from.role == roleSigner && r.fromSigner(from, message)
@@ -254,6 +261,9 @@ func (r *Replica) fromSigner(from *conn, message wire.Message) bool {
 		return true
 	case *wire.JoinReply:
 		r.passJoinReply(from, m)
+		return true
+	case *wire.AskMachines:
+		r.canvass.asking[from.signer] = askedAt{m.Nonce, r.ticks}
 		return true
 	case *wire.RollReport:
 		r.roll.Heard(&m.Report) // a leader has a roll call of its own too

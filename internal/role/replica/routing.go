@@ -51,7 +51,7 @@ func (r *Replica) join(w waiter, request *trust.JoinRequest) {
 	switch {
 	case admitted != nil:
 		r.repeatAdmission(w, admitted)
-	case authority.Active(id) == nil && (int(id) < len(authority.Signers) || r.reign != nil && r.reign.caughtUp):
+	case authority.Active(id) == nil && (int(id) < len(authority.Signers) || r.reign != nil && r.reign.current()):
 		w.conn.send(&wire.JoinReply{Tag: w.tag, Refusal: trust.ErrNotSigner})
 	case issuer == nil:
 		w.conn.send(&wire.JoinReply{Tag: w.tag})

@@ -62,12 +62,14 @@ func (r *Replica) Status() Status {
 		s.Waiting = fmt.Sprintf("the authority at height %d does not list this replica's key", s.Height)
 	case r.loading():
 		s.Waiting = "loading the directory"
+	case r.feed.Shown() != nil:
+		s.Waiting = fmt.Sprintf("height %d is sealed, and it is looking for the blocks above its own, %d", r.feed.Shown().Height(), s.Height)
 	case s.LeaderName == "":
 		s.Waiting = "no leader: that needs a majority of the replicas"
 	case s.Votes < s.Quorum:
 		s.Waiting = fmt.Sprintf("signers with %d votes are linked, and a seal needs %d", s.Votes, s.Quorum)
 	case r.reign != nil && !r.reign.caughtUp:
-		s.Waiting = "catching up with the signers"
+		s.Waiting = "catching up with the signers, or waiting for them to catch up"
 	case r.group.Behind():
 		s.Waiting = "catching up with the leader"
 	default:

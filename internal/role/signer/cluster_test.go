@@ -33,6 +33,8 @@ type cluster struct {
 	replicas []*testReplica
 	// machines asks the replicas, as a joining machine would.
 	machines *client.Client
+	// canvassing makes signers that start wait for machines. Otherwise no machine runs, and they do not.
+	canvassing bool
 }
 
 type testSigner struct {
@@ -95,6 +97,9 @@ func (c *cluster) addSigner(id trust.SignerID, db *kv.Memory) *testSigner {
 		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Refilling: s.refilling})
 		if err == nil {
 			s.Signer = started
+			if !c.canvassing {
+				started.EndWait()
+			}
 		}
 		return err
 	})

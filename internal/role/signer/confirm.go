@@ -14,6 +14,7 @@ func (s *Signer) newRoll() *confirm.Roll {
 	return confirm.New(s.env, confirm.Config{
 		Verifier: s.verifier,
 		Head:     s.state,
+		Outrun:   func() bool { return s.feed.Shown() != nil },
 		Ask: func(call *wire.RollCall) {
 			s.broadcast(call)
 			s.roll.Heard(&s.report(call).Report)

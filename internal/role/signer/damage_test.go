@@ -17,6 +17,7 @@ func TestDamageToEveryStoreAtOnceStartsNoRivalLog(t *testing.T) {
 		c.enrol(0, 1)
 		c.settle()
 		c.stopReplicas()
+		c.canvassing = true
 		whole := c.replicas[0].db
 		for _, r := range c.replicas {
 			r.db = kv.NewMemory()
@@ -32,6 +33,9 @@ func TestDamageToEveryStoreAtOnceStartsNoRivalLog(t *testing.T) {
 		c.send(c.net.Admit(1, c.net.NewMachine("york")))
 		if c.world.Run(patience); c.head().Height() != 0 {
 			t.Fatalf("salvaged %v: a rival log was sealed, up to height %d", salvaged, c.head().Height())
+		}
+		for _, s := range c.signers {
+			s.EndWait() // no machine runs here
 		}
 		c.replicas[0].db = whole
 		c.replicas[0].node.Restart()

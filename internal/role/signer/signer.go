@@ -47,8 +47,8 @@ type Config struct {
 	// DB holds the ledger and the signer's own rows. It may be old or empty.
 	DB      kv.Store
 	Genesis trust.Checkpoint
-	// Refilling says that DB replaces a damaged store. The signer then does not vote
-	// from an empty log, so damage to every store at once cannot start a rival one.
+	// Refilling says that an earlier store may have held blocks. The signer then does not take
+	// an empty log for a new network's, so the loss of every store cannot start a rival one.
 	Refilling bool
 	// Coordinators, if set, are dialled in place of the authority's.
 	Coordinators []trust.Coordinator
@@ -67,6 +67,7 @@ type Signer struct {
 	confirmed bool
 
 	voting    voting
+	canvass   canvass
 	sequences [trust.Sequences]sequence
 	receipts  receipts
 	joins     joins
@@ -101,7 +102,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.renewNonce()
 	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
-		Advanced: s.advanced, NoticesChanged: s.noticesChanged, StoreFailed: env.Fail,
+		Advanced: s.advanced, NoticesChanged: s.noticesChanged, StoreFailed: env.Fail, Outrun: s.outrun, Claimed: s.claimed,
 		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
 	})
 	s.client = client.New(env, client.Config{
@@ -216,6 +217,8 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.vote(link, m)
 	case *wire.RollCall:
 		node.Send(link, s.report(m))
+	case *wire.MachineAnswers:
+		s.receiveAnswers(m)
 	case *wire.BeaconRequest:
 		s.signBeacon(link, m)
 	case *wire.Join:

@@ -12,7 +12,9 @@ type Status struct {
 	Head    trust.Head
 	Epoch   uint32
 	// Ready is set once the signer has caught up, and so votes and admits.
-	Ready bool
+	// Otherwise Waiting says for what.
+	Ready   bool
+	Waiting string
 	// Round is the round of sealing that it is in.
 	Round uint64
 	// Replicas counts the open links, of Coordinators that it dials.
@@ -39,7 +41,7 @@ func (s *Signer) Status() Status {
 	state := s.state()
 	status := Status{
 		Head: state.Head(), Epoch: state.Authority().Epoch,
-		Ready: s.voting.voter.Ready(), Round: s.voting.voter.Standing().Opening.Round,
+		Ready: s.voting.voter.Ready(), Waiting: s.waitingFor(), Round: s.voting.voter.Standing().Opening.Round,
 		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()),
 		Heard:      s.heard(),
 		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),

@@ -44,6 +44,7 @@ func (s *Signer) startVoting() error {
 	s.voting.rollCall = sealing.NewRollCall(s.env.Entropy(), s.verifier)
 	s.adoptOwnNotices()
 	s.env.Post(s.callRoll)
+	s.startCanvass()
 	return nil
 }
 
@@ -73,11 +74,8 @@ func (s *Signer) receiveReport(m *wire.RollReport) {
 }
 
 func (s *Signer) catchUp() {
-	if s.cfg.Refilling && s.state().Height() == 0 {
-		return
-	}
 	v := &s.voting
-	if !v.voter.Ready() && s.fatal(v.voter.CatchUp(v.rollCall)) == nil && v.voter.Ready() {
+	if !v.voter.Ready() && s.fatal(v.voter.CatchUp(v.rollCall, s.machinesAgree)) == nil && v.voter.Ready() {
 		s.answerEarly()
 		s.caughtUp()
 	}
@@ -88,6 +86,24 @@ func (s *Signer) advanceVoter(next *trust.State) {
 	s.voting.checked = nil
 	s.catchUp()
 	s.answerEarly()
+	if s.feed.Shown() != nil {
+		s.env.Post(s.sealLock)
+	}
+}
+
+// outrun stops the voting, because a sealed head above the signer's own has been shown.
+func (s *Signer) outrun() {
+	s.voting.voter.Outrun(s.feed.Shown().Height())
+	s.startCanvass()
+	s.env.Post(s.sealLock)
+}
+
+// sealLock completes the block that the signer is locked on, if that is the one shown.
+// So whoever gathers a seal gains nothing by showing it without its block.
+func (s *Signer) sealLock() {
+	if shown, lock := s.feed.Shown(), s.voting.voter.Standing().Lock; shown != nil && lock != nil && lock.Block.Header == shown.Header {
+		_ = s.feed.Offer([]trust.SealedBlock{{Block: lock.Block, Seal: shown.Seal}}) // the feed reports a failed write itself
+	}
 }
 
 func (s *Signer) answerEarly() {

@@ -33,6 +33,7 @@ var faults = []action{
 	{2, (*fleet).loseCoordinatorAtReceipt},
 	{3, (*fleet).restoreSigner},
 	{1, (*fleet).restoreMachine},
+	{1, (*fleet).restoreRack},
 	{3, (*fleet).hijack},
 	{1, (*fleet).ambush},
 	{2, (*fleet).intrude},
@@ -49,14 +50,18 @@ func (r *repair) do() {
 }
 
 // later repairs a fault after a random time, or at the end of the storm.
-func (f *fleet) later(undo func()) {
+func (f *fleet) later(undo func()) { f.repairAfter(f.upTo(longestFault), undo) }
+
+func (f *fleet) repairAfter(d time.Duration, undo func()) {
 	r := &repair{undo}
 	f.repairs = append(f.repairs, r)
-	f.After(f.upTo(longestFault), r.do)
+	f.After(d, r.do)
 }
 
-func (f *fleet) reviveLater(n *sim.Node) {
-	f.later(func() {
+func (f *fleet) reviveLater(n *sim.Node) { f.reviveAfter(n, f.upTo(longestFault)) }
+
+func (f *fleet) reviveAfter(n *sim.Node, d time.Duration) {
+	f.repairAfter(d, func() {
 		if !n.Up() {
 			n.Restart()
 		}
@@ -274,7 +279,12 @@ func (f *fleet) restoreSigner() {
 }
 
 func (f *fleet) restoreMachine() {
-	m := pick(f, f.machines)
+	if !f.rackIsBehind() {
+		f.rollBack(pick(f, f.machines))
+	}
+}
+
+func (f *fleet) rollBack(m *machine) {
 	f.note("old machine disk", "%s", m.Name)
 	m.PowerOff()
 	m.disk, m.reported, m.restored = m.backups.restore(pick(f, m.backups.held)), 0, true

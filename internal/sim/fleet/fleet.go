@@ -62,11 +62,15 @@ type fleet struct {
 	thefts      int  // how many signers are to be removed as stolen
 	secretShown bool
 	withholding bool
+	rackHeight  uint64 // the head at the last restore of a whole rack
 }
 
 // Run simulates one seed. If log is not nil it receives the faults, the messages
 // and every node's log, which changes nothing else.
-func Run(seed uint64, log io.Writer) (result Result) {
+func Run(seed uint64, log io.Writer) Result { return play(seed, log, (*fleet).storm) }
+
+// play is Run with a script in place of the storm.
+func play(seed uint64, log io.Writer, script func(*fleet)) (result Result) {
 	f := &fleet{World: sim.NewWorld(seed), log: log, truths: map[trust.Hash]*truth{}, plots: map[trust.Hash]*plot{}}
 	f.random, f.LogTo, f.Intercept, f.result.Counts = f.Rand(), log, f.overhear, map[string]int{}
 	defer func() {
@@ -78,7 +82,7 @@ func Run(seed uint64, log io.Writer) (result Result) {
 	}()
 	f.Network = calm
 	f.build(seed)
-	f.storm()
+	script(f)
 	f.end()
 	return f.result
 }

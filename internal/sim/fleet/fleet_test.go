@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 var (
@@ -68,6 +69,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 var mustOccur = []string{
 	"crash", "power cut", "power cut in a write", "pause", "partition", "bad network", "clock",
 	"server disk fault", "machine disk fault", "old replica disk", "old signer disk", "old machine disk",
+	"old rack", "servers alone", "confirmed head",
 	"coordinator's lie", "signer's lie", "intruder", "no coordinator", "sealed above round 0", "notice", "lock off",
 	"join", "update: rotate", "update: revoke", "update: leave", "update: authority-change", "traffic amid faults",
 }
@@ -89,6 +91,28 @@ func TestASeedReplaysExactly(t *testing.T) {
 func TestMachinesComeThroughTheirRevouches(t *testing.T) { runHundred(t, firstTheftSeed) }
 
 func TestSlowDisksAmidOtherFaults(t *testing.T) { runHundred(t, firstSlowSeed) }
+
+func TestARestoredRackNeitherForksNorAnswersFromThePast(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := play(seed, nil, func(f *fleet) {
+				for range 3 {
+					f.backUp()
+					f.rotate()
+					f.run(2 * time.Second)
+				}
+				if f.restoreRack(); f.oneIn(4) {
+					f.hijack()
+				}
+				f.run(longestFault)
+			})
+			if result.Err != nil || result.Counts["old rack"] != 1 {
+				t.Errorf("%d restores, and %v", result.Counts["old rack"], result.Err)
+			}
+		})
+	}
+}
 
 func runHundred(t *testing.T, first uint64) {
 	for seed := first; seed < first+100; seed++ {
@@ -112,7 +136,19 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 func TestAChainOfThreeRestoresRaisesTheCloneAlarmAndLocksNobodyOut(t *testing.T) {
-	if result := Run(1551802017, nil); result.Err != nil || result.Counts["due clone alarm"] != 1 {
+	result := play(1, nil, func(f *fleet) {
+		m := f.machines[0]
+		for range setbacksForAlarm {
+			f.await("progress", f.recovered)
+			m.backups.held = nil
+			m.backups.take(m.disk)
+			f.rotateOn(m)
+			f.run(5 * time.Second)
+			f.rollBack(m)
+			f.run(longestFault)
+		}
+	})
+	if result.Err != nil || result.Counts["due clone alarm"] != 1 {
 		t.Errorf("%d alarms, and %v", result.Counts["due clone alarm"], result.Err)
 	}
 }

@@ -115,7 +115,7 @@ func (f *fleet) addSigner(id trust.SignerID, db *kv.Memory) {
 	s.id = id
 	s.Node = f.AddStopped(fmt.Sprintf("signer-%d", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) (err error) {
 		s.db.Crash()
-		config := signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: f.network.Genesis}
+		config := signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: f.network.Genesis, Refilling: s.everStored > 0}
 		if s.signer, err = signer.Start(env, config); err == nil {
 			f.opened(s, s.signer.Ledger())
 		}
@@ -141,6 +141,9 @@ func (f *fleet) restore(s *server) {
 // It counts nowhere if every other honest signer is past all of its votes: the
 // start-up rule must then keep it from voting at those heights again.
 func (f *fleet) mayForget(s *server) bool {
+	if f.rackIsBehind() {
+		return false
+	}
 	lowest, forgetful := f.lowestSigner(s), []*server{s}
 	for _, other := range f.signers {
 		if other.forgetful && other.Up() && other.signer.Status().Ready && f.lowestSigner(nil) >= other.lostVotes {

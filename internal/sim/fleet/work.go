@@ -33,6 +33,7 @@ var work = []action{
 	{1, (*fleet).replaceReplica},
 	{1, (*fleet).disable},
 	{3, (*fleet).backUp},
+	{2, (*fleet).query},
 }
 
 // storm draws work and faults for some seconds. Each seed has only some of the
@@ -108,7 +109,10 @@ func (f *fleet) doom() *machine {
 func (f *fleet) receipts(s *server) func(ledger.Receipt, error) {
 	env := s.Env()
 	return func(receipt ledger.Receipt, err error) {
-		if err == nil && s.Env() == env && f.checkHead(s.Name, receipt.Head) {
+		// Machines that had all gone in another way make a receipt that claims nothing.
+		claims := receipt.Update != trust.Hash{} || len(receipt.Outcomes) == 0 ||
+			slices.ContainsFunc(receipt.Outcomes, func(o trust.Outcome) bool { return o.Refusal == 0 })
+		if err == nil && claims && s.Env() == env && f.checkHead(s.Name, receipt.Head) {
 			f.acknowledged(s.Name, receipt.Update)
 		}
 	}

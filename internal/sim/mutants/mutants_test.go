@@ -28,6 +28,7 @@ var (
 	simulation = guard{"sim/fleet", "TestSeeds", []string{"-seeds=3000"}}
 	// Too few seeds draw a chain of restores for a search to find one.
 	chainOfRestores = guard{"sim/fleet", "TestAChainOfThreeRestores", nil}
+	restoredRack    = guard{"sim/fleet", "TestARestoredRack", nil}
 
 	noLock = edit{"core/sealing/voter.go", "if !r.Lock.allows(hash, unlock) {", "if false {"}
 )
@@ -51,6 +52,8 @@ var mutants = []struct {
 	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"role/agent/store/heads.go", "err = h.disk.Sync(HeadsFile)", "_ = err"}}},
 	{"machine's keys not synced", simulation, "P4: |is down|down: ", []edit{{"edge/disk/disk.go", "err = d.Sync(draft)", "_ = err"}}},
 	{"signer votes without a roll call", simulation, "voted twice|P3: fork", []edit{{"core/sealing/voter.go", "if !ok {", "if _ = ok; false {"}}},
+	{"restored signers vouch for each other", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "nonce, v.Ready())", "nonce, true)"}}},
+	{"no machine is asked", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", " && machinesAgree()", ""}}},
 	{"leader leads without a roll call", simulation, "P2 after the coordinator's loss", []edit{{"role/replica/leader.go", "g.roll.Result(g.head())", "sealing.Standing{}, true"}}},
 	{"replica rejoins its old group", guard{"role/replica/group", "TestRestartedReplicaNeverRejoins", nil}, "--- FAIL", []edit{{"role/replica/group/founding.go", "slices.Contains(members, wire.Member{Key: g.cfg.Key, Boot: g.boot})", "true"}}},
 	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"role/replica/group/raft.go", "inc.held[0].height <= height", "true"}}},

@@ -1,0 +1,24 @@
+package daemon
+
+import (
+	"fmt"
+
+	"meshlock/internal/protocol/feed"
+)
+
+// logAlarms are those of a signer or a replica whose log is not the fleet's.
+func logAlarms(f *feed.Feed) (alarms []string) {
+	if f.Fork() != nil {
+		alarms = append(alarms, forkAlarm)
+	}
+	lost := f.Lost()
+	if lost == nil {
+		return alarms
+	}
+	own := f.State().Height()
+	if lost.Rival && f.Fork() == nil {
+		alarms = append(alarms, fmt.Sprintf("fork: sealed block %d is dated before this server's block %d, so they seem to be on rival chains", lost.Height(), own))
+	}
+	return append(alarms, fmt.Sprintf("gap: blocks %d to %d are sealed, as %s showed, and nobody has them; nothing more will be sealed. "+
+		"Start a server whose disk has them, or run `meshlock recover` on a signer", own+1, lost.Height(), lost.At.Addr()))
+}

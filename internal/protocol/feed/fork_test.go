@@ -1,0 +1,60 @@
+package feed_test
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/feed/feedtest"
+)
+
+// rivals returns a server and a machine without blocks, each so far along its own chain.
+func rivals(t *testing.T, serverBlocks, machineBlocks int) (w *world, server, machine *feedtest.Node) {
+	w, theirs := newWorld(t, 2), newWorld(t, 2)
+	w.rotate(serverBlocks)
+	theirs.Commit(theirs.Leave(theirs.machines[1]))
+	theirs.rotate(machineBlocks - 1)
+	server = w.source()
+	server.WholeLog = true
+	server.Restart()
+	return w, server, w.add(theirs.State)
+}
+
+func TestRivalChainsRaiseTheAlarmAtDifferentHeights(t *testing.T) {
+	for _, blocks := range [][2]int{{3, 4}, {4, 3}, {50, 3}, {400, 3}} {
+		w, server, machine := rivals(t, blocks[0], blocks[1])
+		machine.Link(server, feed.Upstream)
+		w.Run(time.Second)
+		for _, n := range []*feedtest.Node{server, machine} {
+			if n.Feed.Fork() == nil || w.Begin().CheckFork(new(trust.Verifier), n.Feed.Fork()) != nil {
+				t.Errorf("%v blocks: %s has no evidence that the genesis verifies", blocks, n.Name)
+			}
+		}
+	}
+}
+
+func TestAHigherHeadThatIsDatedEarlierIsTakenForARival(t *testing.T) {
+	w, server, machine := rivals(t, 3, 10)
+	late := trust.NewBuilder(w.State, w.Directory, nil).Finish(1 << 40).Block
+	if err := server.Feed.Offer([]trust.SealedBlock{{Block: late, Seal: w.Seal(&late)}}); err != nil {
+		t.Fatal(err)
+	}
+	machine.Link(server, feed.Upstream)
+	if w.Run(time.Second); server.Feed.Shown() == nil || server.Feed.Lost() != nil {
+		t.Fatal("the head must be shown at once, and its blocks not yet given up")
+	}
+	if w.Run(10 * time.Second); server.Feed.Lost() == nil || !server.Feed.Lost().Rival {
+		t.Errorf("the server holds %+v", server.Feed.Lost())
+	}
+}
+
+func TestAServerBelievesNoHeadWithoutAQuorumsSeal(t *testing.T) {
+	w, server, machine := rivals(t, 3, 10)
+	seal := &machine.Store.Head.Seal
+	seal.Votes = seal.Votes[1:]
+	machine.Link(server, feed.Upstream)
+	if w.Run(time.Minute); server.Feed.Shown() != nil {
+		t.Error("it believes it is behind")
+	}
+}

@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+)
+
+func init() {
+	define[AskMachines](len(trust.Hash{}))
+	define[MachineAnswers](MaxReports*160 + trust.MaxActiveSigners*len(trust.Hash{}) + 16)
+}
+
+// AskMachines is from a signer that has just started. It asks a replica to poll
+// some of the machines that have dialled in.
+type AskMachines struct{ Nonce trust.Hash }
+
+// Kind implements Message.
+func (*AskMachines) Kind() Kind { return 122 }
+
+// Code implements codec.Value.
+func (m *AskMachines) Code(c *codec.Coder) { m.Nonce.Code(c) }
+
+// Askers are the nonces of the signers that share one poll.
+type Askers []trust.Hash
+
+// Code implements codec.Value.
+func (a *Askers) Code(c *codec.Coder) { codec.List(c, (*[]trust.Hash)(a), trust.MaxActiveSigners) }
+
+// Nonce is the poll's. Nobody could know it before each asker had drawn its own.
+func (a *Askers) Nonce() [16]byte {
+	digest := trust.HashOf("askers", a)
+	return [16]byte(digest[:])
+}
+
+// MachineAnswers brings a signer the reports of a shared poll.
+type MachineAnswers struct {
+	Askers  Askers
+	Reports []Report
+}
+
+// Kind implements Message.
+func (*MachineAnswers) Kind() Kind { return 123 }
+
+// Code implements codec.Value.
+func (m *MachineAnswers) Code(c *codec.Coder) {
+	m.Askers.Code(c)
+	codec.List(c, &m.Reports, MaxReports)
+}
