@@ -108,6 +108,7 @@ func (n *Node) stop(off bool) {
 			l.Close()
 		}
 	}
+	p.abandonChores()
 	if n.Stopped != nil {
 		n.Stopped()
 	}
@@ -130,10 +131,12 @@ func (n *Node) Pause() {
 	}
 }
 
-// Block makes the running callback take d longer, as a slow disk does. What it sends
-// from here on leaves that much later, and the next callback waits. Links are still accepted.
+// Block makes the caller take d longer, as a slow disk does. Work beside the loop only holds up later
+// work. What a callback sends from here on leaves that much later, and the next callback waits.
 func (n *Node) Block(d time.Duration) {
-	if p := n.process; p != nil {
+	if c := n.world.working; c != nil {
+		c.wait(d)
+	} else if p := n.process; p != nil {
 		p.blockedUntil = n.world.now + p.lead() + d
 		n.world.After(p.lead(), p.drain)
 	}

@@ -28,6 +28,8 @@ type process struct {
 	held   []func() // the callbacks that fell due during a pause or a block
 	// blockedUntil is when the last callback returns, if that is still to come.
 	blockedUntil time.Duration
+
+	chores []*chore // the first is under way
 }
 
 func newProcess(n *Node) *process {

@@ -55,6 +55,7 @@ type World struct {
 	byName    map[string]*Node
 	cuts      map[route]bool
 	stalled   []*link
+	working   *chore // the work beside a loop that is running now
 }
 
 // NewWorld returns an empty world with a quick network that loses nothing.

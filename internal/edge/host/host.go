@@ -80,11 +80,13 @@ type Host struct {
 	err     error
 	queue   []event
 	running bool
+	closed  bool // it has ended, and its sockets are closed
 	probes  sockets.PacketConn
 	timers  map[*timer]struct{}
 	links   linkTable
 	intake  intake
 	pace    pace
+	chores  []chore // the first is running
 }
 
 var _ node.Env = (*Host)(nil)
@@ -196,17 +198,25 @@ func (h *Host) Fail(err error) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.enqueueLocked(event{call: func() { close(h.done) }, last: true})
+	h.closed = true
+	h.finishLocked()
+}
+
+// finishLocked closes Done after the last callback, once the ports are free and no work is running.
+func (h *Host) finishLocked() {
+	if h.closed && len(h.chores) == 0 {
+		h.enqueueLocked(event{call: func() { close(h.done) }, last: true})
+	}
 }
 
 // Stop ends the node as a crash would, and waits until its ports are free and
-// no callback is running. A callback must use Fail instead.
+// no callback or work is running. A callback must use Fail instead.
 func (h *Host) Stop() {
 	h.Fail(ErrStopped)
 	<-h.done
 }
 
-// Done is closed once the node has ended and its last callback has returned.
+// Done is closed once the node has ended and its last callback and work have returned.
 func (h *Host) Done() <-chan struct{} { return h.done }
 
 // Err says why the node ended. It is nil until then.

@@ -36,6 +36,11 @@ type Env interface {
 	// Post calls f soon, after the messages that have already been read.
 	// So work posted by the first message of a burst covers the whole burst.
 	Post(f func())
+	// Beside runs work off the loop, and then done as a callback. A node's work
+	// runs one piece at a time, in order, and may take as long as a disk does. It
+	// must touch neither the Env nor anything that callbacks touch before done.
+	// If the node ends, work that has not started is dropped.
+	Beside(work, done func())
 
 	// Dial opens a link to a host:port. Unless peer is zero, the other end
 	// must prove that key. The link accepts frames at once; h then gets
