@@ -162,13 +162,10 @@ func (d *Disk) write(batch *Batch, options *pebble.WriteOptions) error {
 		b := db.NewBatch()
 		for _, c := range batch.changes {
 			var err error
-			switch c.kind {
-			case setKey:
-				err = b.Set(c.key, c.value, nil)
-			case deleteKey:
+			if c.deleted {
 				err = b.Delete(c.key, nil)
-			case deleteRange:
-				err = b.DeleteRange(c.key, c.value, nil)
+			} else {
+				err = b.Set(c.key, c.value, nil)
 			}
 			if err != nil {
 				return err

@@ -2,7 +2,8 @@
 // byte strings that is changed in atomic batches.
 //
 // Disk keeps the map in pebble. Memory is its deterministic twin for
-// simulations, with crashes, old disks and faults on demand.
+// simulations, with crashes, old disks and faults on demand. A Writer puts
+// either behind an event loop.
 //
 // A store that has failed once fails every later call, because what it holds
 // in memory may no longer be what is on the disk. Its owner opens it again and
@@ -28,14 +29,20 @@ type Reader interface {
 	Scan(from, to []byte, visit func(key, value []byte) bool) error
 }
 
-// A Store is an ordered map on a disk. Its methods may be called concurrently.
-type Store interface {
+// A Map is an ordered map that is changed in batches.
+type Map interface {
 	Reader
 	// View shows read the map as it is now, whatever is written meanwhile. Read
-	// must not call the Store itself.
+	// must not call the Map itself.
 	View(read func(Reader) error) error
-	// Write applies a batch. On return it and all earlier ones are durable.
+	// Write applies a batch.
 	Write(batch *Batch) error
+}
+
+// A Store is a Map on a disk, whose writes are durable when they return. Its
+// methods may be called concurrently.
+type Store interface {
+	Map
 	// WriteUnsynced applies a batch that a crash may lose, with all later ones.
 	WriteUnsynced(batch *Batch) error
 	Close() error
@@ -45,31 +52,18 @@ type Store interface {
 // zero Batch is empty. It keeps the slices that it is given.
 type Batch struct{ changes []change }
 
-type changeKind uint8
-
-const (
-	setKey changeKind = iota
-	deleteKey
-	deleteRange // value is the range's end
-)
-
 type change struct {
-	kind       changeKind
 	key, value []byte
+	deleted    bool
 }
+
+func (c change) size() int { return len(c.key) + len(c.value) }
 
 // Set gives key a value.
-func (b *Batch) Set(key, value []byte) { b.changes = append(b.changes, change{setKey, key, value}) }
+func (b *Batch) Set(key, value []byte) { b.changes = append(b.changes, change{key: key, value: value}) }
 
 // Delete removes key.
-func (b *Batch) Delete(key []byte) { b.changes = append(b.changes, change{kind: deleteKey, key: key}) }
-
-// DeleteRange removes the keys in [from, to).
-func (b *Batch) DeleteRange(from, to []byte) {
-	if bytes.Compare(from, to) < 0 {
-		b.changes = append(b.changes, change{deleteRange, from, to})
-	}
-}
+func (b *Batch) Delete(key []byte) { b.changes = append(b.changes, change{key: key, deleted: true}) }
 
 // Len is the number of changes.
 func (b *Batch) Len() int { return len(b.changes) }

@@ -52,8 +52,6 @@ func TestMemoryAgreesWithDisk(t *testing.T) {
 		var batch kv.Batch
 		for range random.IntN(8) {
 			switch n := random.IntN(40); {
-			case n == 0:
-				batch.DeleteRange(key(), key())
 			case n < 8:
 				batch.Delete(key())
 			default:

@@ -146,16 +146,10 @@ func (m *Memory) write(batch *Batch, synced bool) error {
 }
 
 func (m *Memory) apply(c change) {
-	switch c.kind {
-	case setKey:
-		m.rows.ReplaceOrInsert(row{bytes.Clone(c.key), bytes.Clone(c.value)})
-	case deleteKey:
+	if c.deleted {
 		m.rows.Delete(row{key: c.key})
-	case deleteRange:
-		m.rows.Clone().AscendRange(row{key: c.key}, row{key: c.value}, func(r row) bool {
-			m.rows.Delete(r)
-			return true
-		})
+	} else {
+		m.rows.ReplaceOrInsert(row{bytes.Clone(c.key), bytes.Clone(c.value)})
 	}
 }
 

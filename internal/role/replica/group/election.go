@@ -10,6 +10,8 @@ const (
 	presenceTicks = 2  // between announcements, and between Raft's heartbeats
 	silenceTicks  = 12 // after which a replica is taken for dead
 	deferTicks    = 10 // for which a replica gives way to a fitter one
+	diskTicks     = 5  // after which a disk that lacks a block is slow
+	slowTicks     = 3  // for which a leader with a slow disk must know a quicker one
 	quorumTicks   = 20 // after which a leader that hears no majority steps down
 )
 
@@ -29,6 +31,7 @@ func (g *Group) tick() {
 	for _, p := range g.peers {
 		p.alive = max(p.alive-1, 0)
 	}
+	copy(g.verified[1:], g.verified[:])
 	if g.election.ticks++; g.election.ticks%presenceTicks == 0 {
 		g.announce()
 	}
@@ -43,22 +46,27 @@ func (g *Group) tickLeader() {
 	g.current.tick()
 	g.expectLeader()
 	g.flushSoon()
-	fitter := g.fitterPeer()
+	fitter, patience := g.fitterPeer(), deferTicks
+	if g.height < g.verified[diskTicks] {
+		patience = slowTicks
+	}
 	if fitter == nil {
 		g.election.outdone = 0
-	} else if g.election.outdone++; g.election.outdone%deferTicks == 0 {
+	} else if g.election.outdone++; g.election.outdone%patience == 0 {
 		g.current.handOver(g.raftID(fitter.key))
 	}
 }
 
 // fitterPeer returns a running replica that would lead better: its ledger is
-// longer, or it alone reaches a quorum of signers.
+// longer, its disk keeps up and this one's does not, or it alone reaches a quorum of signers.
 func (g *Group) fitterPeer() *peer {
+	due := g.verified[diskTicks]
 	for _, p := range g.peers {
 		if p.alive == 0 {
 			continue
 		}
-		if p.CanSeal == g.canSeal && p.Height > g.height || p.CanSeal && !g.canSeal && p.Height >= g.height {
+		ahead := p.Height > max(g.height, g.verified[0]) || g.height < due && p.Height >= due
+		if p.CanSeal == g.canSeal && ahead || p.CanSeal && !g.canSeal && p.Height >= g.height {
 			return p
 		}
 	}

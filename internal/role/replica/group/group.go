@@ -42,10 +42,12 @@ type Group struct {
 	cfg  Config
 	boot uint64
 
-	keys    []trust.PublicKey // the replicas, in the authority's order
-	peers   []*peer           // the others among them
-	height  uint64
-	canSeal bool
+	keys   []trust.PublicKey // the replicas, in the authority's order
+	peers  []*peer           // the others among them
+	height uint64            // on this replica's disk
+	// verified is the height of its head, now and at each of the last ticks.
+	verified [diskTicks + 1]uint64
+	canSeal  bool
 
 	current  *incarnation       // nil while in none
 	highest  wire.IncarnationID // the highest ever joined; none is joined twice
@@ -103,6 +105,9 @@ func (g *Group) SetHeight(height uint64) {
 	g.height = height
 	g.flushSoon()
 }
+
+// SetVerified says that this replica has the log up to height, and is storing it.
+func (g *Group) SetVerified(height uint64) { g.verified[0] = height }
 
 // SetCanSeal says whether this replica reaches a quorum of signers. One that
 // does not leaves the lead to one that does.
