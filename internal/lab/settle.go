@@ -57,12 +57,18 @@ func (c *conductor) settle(ctx context.Context) error {
 		last := c.saved
 		c.mu.Unlock()
 		stragglers, err := c.survey(ctx, last.height)
-		if err != nil || stragglers.Behind == 0 || c.clock.Since(last.at) > promised {
+		if err != nil || stragglers.Behind == 0 || c.clock.Now() > spreadBy(quiet, last.at) {
 			return err
 		}
 		c.logf("%d machines are still below height %d", stragglers.Behind, last.height)
 		remote.Sleep(ctx, time.Second)
 	}
+}
+
+// spreadBy is when the lab stops waiting for an update. One that was saved too late gets
+// no time of its own, or a fleet that saves a trickle of them would keep the run going.
+func spreadBy(quiet, saved record.Time) record.Time {
+	return min(saved, quiet.Add(promised)).Add(promised)
 }
 
 func (c *conductor) survey(ctx context.Context, height uint64) (total worker.Stragglers, err error) {
