@@ -86,7 +86,7 @@ func TestNoNeighbourSendsFromAMeshAddressWhileTheAgentIsDown(t *testing.T) {
 		for conf in all eth0; do echo 0 >/proc/sys/net/ipv4/conf/$conf/rp_filter; done`)
 	h.startServer()
 	neighbour.run("ip address add %s/32 dev eth0; ip address add 100.100.0.1/32 dev eth0; curl -sS http://10.0.0.1/", aMeshAddress)
-	// The second packet, from a range with a route of its own, shows that the first would have arrived.
+	// The second packet, from an excluded range, shows that the first would have arrived.
 	arrives := func(word string) bool {
 		neighbour.run(`for from in %s 100.100.0.1; do ip route replace 10.0.0.1 dev eth0 src $from; echo %s >/dev/udp/10.0.0.1/9; done`, aMeshAddress, word)
 		h.await("grep '100.100.0.1 %s' server.log", word)
@@ -95,7 +95,7 @@ func TestNoNeighbourSendsFromAMeshAddressWhileTheAgentIsDown(t *testing.T) {
 	if !arrives("unfenced") {
 		t.Fatal("the neighbour's packets do not arrive even without a fence")
 	}
-	h.enrol("")
+	h.enrol("--exclude 100.100.0.0/16")
 	if h.reboot(); arrives("booted") {
 		t.Error("a packet arrived before the agent had started")
 	}

@@ -152,14 +152,20 @@ func (s *site) add(name string, n int) *host {
 	h.address = fmt.Sprint("10.0.0.", n)
 	s.hosts[name] = h
 	check(os.Symlink(deb, filepath.Join(h.dir, filepath.Base(deb))))
+	s.plug(h, "eth0", n)
+	return h
+}
+
+// plug gives a host an interface on the switch, at 10.0.0.n.
+func (s *site) plug(h *host, device string, n int) {
+	s.t.Helper()
 	port := fmt.Sprint("port", n)
-	cable := exec.Command("nsenter", "--net", "--target", s.hub.pid, "ip", "link", "add", port, "type", "veth", "peer", "name", "eth0", "netns", h.pid)
+	cable := exec.Command("nsenter", "--net", "--target", s.hub.pid, "ip", "link", "add", port, "type", "veth", "peer", "name", device, "netns", h.pid)
 	if out, err := cable.CombinedOutput(); err != nil {
 		s.t.Fatalf("%v: %s", err, out)
 	}
 	s.hub.run("ip link set %s master lan up", port)
-	h.run("ip address add %s/24 dev eth0; ip link set eth0 up", h.address)
-	return h
+	h.run("ip address add 10.0.0.%d/24 dev %s; ip link set %[2]s up", n, device)
 }
 
 // try runs a script as root, with the stand-ins of testdata/bin in its path.

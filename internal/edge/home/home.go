@@ -86,6 +86,8 @@ type Mesh struct {
 	// agent that is allowed to make a device does, and any other stays in userspace.
 	TUN       string `json:"tun,omitempty"`
 	Userspace bool   `json:"userspace,omitempty"`
+	// Exclude holds the parts of the mesh's range that are left to the host's own network.
+	Exclude []string `json:"exclude,omitempty"`
 	// Direct switches relaying off: the machine follows a replica itself.
 	Direct bool `json:"direct,omitempty"`
 	// SOCKS is the host:port of a SOCKS5 proxy into the mesh.

@@ -1,8 +1,9 @@
-// Package underlay judges the addresses at which machines dial each other,
-// which belong to the network beneath the mesh. It only reads the host's settings.
+// Package underlay chooses and judges the addresses at which machines dial each
+// other, which belong to the network beneath the mesh. It changes nothing on the host.
 package underlay
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"slices"
@@ -14,25 +15,27 @@ import (
 )
 
 // Usable returns ip if the host has it on an interface that is up, and else no
-// address. For a loopback address it returns a better one, if there is any.
+// address. For one that does not reach past the host or its link, it returns a
+// better one if there is any.
 func Usable(ip netip.Addr, replicas []trust.Coordinator) netip.Addr {
-	if ip.IsLoopback() && onOneHost(replicas) {
+	if ip.IsLoopback() && OnOneHost(replicas) {
 		return ip
 	}
-	held, err := addresses()
-	switch {
-	case err != nil: // in doubt, the machine stays where it is
+	host, err := Survey()
+	if err != nil { // in doubt, the machine stays where it is
 		return ip
-	case ip.IsLoopback():
-		return outward(held, ip)
-	case slices.ContainsFunc(held, func(a address) bool { return a.ip == ip && a.up }):
+	}
+	if ip.IsLoopback() || ip.Is6() && ip.IsLinkLocalUnicast() {
+		return cmp.Or(host.outward(), ip)
+	}
+	if _, up := host.Find(ip); up {
 		return ip
 	}
 	return netip.Addr{}
 }
 
-// onOneHost reports whether only this host can reach the replicas, as in the demo.
-func onOneHost(replicas []trust.Coordinator) bool {
+// OnOneHost reports whether the replicas have only loopback addresses, as in the demo.
+func OnOneHost(replicas []trust.Coordinator) bool {
 	return !slices.ContainsFunc(replicas, func(replica trust.Coordinator) bool {
 		name, _, _ := net.SplitHostPort(replica.Address)
 		ip, _ := netip.ParseAddr(name)
@@ -40,24 +43,67 @@ func onOneHost(replicas []trust.Coordinator) bool {
 	})
 }
 
-// elsewhere holds addresses that no network has, so the default routes lead to them.
-var elsewhere = []netip.Addr{netip.MustParseAddr("198.51.100.1"), netip.MustParseAddr("3fff::1")}
+// A Host is the addresses that this host had at one moment, IPv4 first.
+type Host []address
 
-// outward returns the address of the default route, or else the host's first, or else fallback.
-func outward(held []address, fallback netip.Addr) netip.Addr {
-	held = slices.DeleteFunc(held, func(a address) bool { return !a.up || !dialable(a.ip) })
-	for _, far := range elsewhere {
-		if ip := sourceFor(far); slices.ContainsFunc(held, func(a address) bool { return a.ip == ip }) {
+type address struct {
+	ip   netip.Addr
+	link int
+}
+
+// Survey lists the host's addresses.
+func Survey() (Host, error) {
+	assigned, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
+	host := make(Host, len(assigned))
+	for i, a := range assigned {
+		ip, _ := netip.AddrFromSlice(a.IP)
+		host[i] = address{ip.Unmap(), a.LinkIndex}
+	}
+	return host, err
+}
+
+// Find names the interface that has an address, if any. That is not up if it
+// is set down or has no carrier.
+func (h Host) Find(ip netip.Addr) (device string, up bool) {
+	for _, a := range h {
+		if a.ip != ip {
+			continue
+		}
+		if link, err := netlink.LinkByIndex(a.link); err == nil && !up {
+			device, up = link.Attrs().Name, link.Attrs().Flags&net.FlagRunning != 0
+		}
+	}
+	return device, up
+}
+
+// Has reports whether the host has an address for the world of the same IP
+// version as another, besides its mesh address.
+func (h Host) Has(like, mesh netip.Addr) bool {
+	return slices.ContainsFunc(h, func(a address) bool { return a.ip.Is4() == like.Is4() && a.ip != mesh && h.worldly(a.ip) })
+}
+
+func (h Host) worldly(ip netip.Addr) bool {
+	if !ip.IsGlobalUnicast() {
+		return false
+	}
+	_, up := h.Find(ip)
+	return up
+}
+
+// outward returns the address of a default route, or else the host's first.
+func (h Host) outward() netip.Addr {
+	// No network has these two addresses, so the default routes lead to them.
+	candidates := []netip.Addr{sourceFor(netip.MustParseAddr("198.51.100.1")), sourceFor(netip.MustParseAddr("3fff::1"))}
+	for _, a := range h {
+		candidates = append(candidates, a.ip)
+	}
+	for _, ip := range candidates {
+		if !trust.MeshPrefix.Contains(ip) && h.worldly(ip) {
 			return ip
 		}
 	}
-	if len(held) > 0 {
-		return held[0].ip
-	}
-	return fallback
+	return netip.Addr{}
 }
-
-func dialable(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !trust.MeshPrefix.Contains(ip) }
 
 // sourceFor returns the address from which the host reaches another, if it has a route. It sends nothing.
 func sourceFor(to netip.Addr) netip.Addr {
@@ -67,29 +113,4 @@ func sourceFor(to netip.Addr) netip.Addr {
 	}
 	defer conn.Close()
 	return sockets.AddrPort(conn.LocalAddr()).Addr()
-}
-
-// An address is one of the host's own.
-type address struct {
-	ip     netip.Addr
-	device string
-	// up is false for an interface that is set down, or has no carrier.
-	up bool
-}
-
-// addresses lists IPv4 first.
-func addresses() ([]address, error) {
-	devices, err := net.Interfaces()
-	if err != nil {
-		return nil, err
-	}
-	assigned, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
-	var held []address
-	for _, a := range assigned {
-		if i := slices.IndexFunc(devices, func(d net.Interface) bool { return d.Index == a.LinkIndex }); i >= 0 {
-			ip, _ := netip.AddrFromSlice(a.IP)
-			held = append(held, address{ip.Unmap(), devices[i].Name, devices[i].Flags&net.FlagRunning != 0})
-		}
-	}
-	return held, err
 }

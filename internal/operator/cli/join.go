@@ -87,6 +87,11 @@ func (a *app) join(flags *enrolFlags, tokenFile string) error {
 		return control.Errorf(control.Refused, "this machine has already joined, as %q", machine.Name).
 			WithHint("to rename it, `meshlock leave` and join with a new token")
 	}
+	if status, err := call(a, a.agent(), control.StatusRoute, control.None{}); err == nil && status.Agent != nil {
+		for _, trouble := range status.Agent.Troubles {
+			a.note("Warning: %s. To mend it, %s.", trouble.Detail, trouble.Next)
+		}
+	}
 	return a.print(machine, func() { a.say("This machine is %s in depot %s, at %s.", machine.Name, machine.Depot, machine.MeshIP) })
 }
 

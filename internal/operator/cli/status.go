@@ -83,6 +83,11 @@ func roleRows(table terminal.Table, s *control.Status) {
 		table.Row("connected", terminal.Count(r.Replicas, "replica"))
 		table.Row("waiting", terminal.Count(r.Waiting, "update")+", "+terminal.Count(r.Proposals, "proposal"))
 	}
+	if r := s.Agent; r != nil {
+		for _, trouble := range r.Troubles {
+			table.Row("WARNING", trouble.Detail)
+		}
+	}
 	if r := s.Agent; r != nil && r.Machine != nil {
 		table.Row("machine", fmt.Sprintf("%s in %s, at %s", r.Machine.Name, r.Machine.Depot, r.Machine.MeshIP))
 		table.Row("identity", r.Machine.Identity)

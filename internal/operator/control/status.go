@@ -95,6 +95,17 @@ type AgentStatus struct {
 	// Refused counts the peers turned away, and KeyMade is when the node key came into use.
 	Refused uint64    `json:"peers_refused"`
 	KeyMade time.Time `json:"key_made,omitzero"`
+	// Troubles are what is wrong with the host's network.
+	Troubles []Trouble `json:"troubles,omitempty"`
+}
+
+// A Trouble is a finding for `doctor`, with what to do next.
+type Trouble struct {
+	Check  string `json:"check"`
+	Detail string `json:"detail"`
+	Next   string `json:"next"`
+	// Serious says that it stops traffic with every machine, in one direction at least.
+	Serious bool `json:"serious"`
 }
 
 // Authority is a trust.Authority with what follows from it.

@@ -25,6 +25,7 @@ const pingLimit = 5 * time.Second
 type machine struct {
 	agent *agent.Agent
 	mesh  *mesh
+	plan  meshPlan
 }
 
 type agentDaemon struct {
@@ -84,20 +85,20 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	key, err := agent.Identity(store, rand.Reader)
 	if errors.Is(err, agent.ErrNotEnrolled) {
 		d.Log.Warn("waiting for meshlock join", "reason", err)
-		return begin(host.Config{Key: trust.GenerateKey(rand.Reader)}, func() {}, func(*host.Host) (*machine, error) { return new(machine), nil })
+		return begin(host.Config{Key: trust.GenerateKey(rand.Reader)}, func() {}, func(*host.Host) (*machine, error) { return &machine{plan: plan}, nil })
 	} else if err != nil {
 		return nil, err
 	}
 	if err := plan.noteMode(d.Dir); err != nil {
 		d.Log.Warn("cannot note the kind of networking for the next boot", "error", err)
 	}
-	m := new(machine)
+	m := &machine{plan: plan}
 	if m.mesh, err = plan.open(d.Log, d.resolve); err != nil {
 		return nil, err
 	}
-	return begin(host.Config{Key: key, Listen: plan.listen.String(), Log: d.Log}, m.mesh.close, func(h *host.Host) (*machine, error) {
+	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, m.mesh.close, func(h *host.Host) (*machine, error) {
 		m.agent, err = agent.Start(h, agent.Config{
-			Disk: store, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable,
+			Disk: store, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.conditions,
 			Coordinators: d.coordinators(), Direct: d.settings.Direct,
 		})
 		return m, err
@@ -106,6 +107,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 
 func reportAgent(m *machine, status *control.Status) {
 	status.Agent = new(control.AgentStatus)
+	defer m.reportHost(status)
 	if m.agent == nil {
 		status.Problem = agent.ErrNotEnrolled.Error()
 		return

@@ -19,7 +19,7 @@ func (d *agentDaemon) join(ctx context.Context, request control.JoinRequest) (co
 	if err != nil {
 		return control.Machine{}, control.Errorf(control.Invalid, "%v", err)
 	}
-	err = d.enrol(ctx, token.Network, request.Config, func(store disk.Disk, _ meshPlan) error {
+	err = d.enrol(ctx, token.Network, token.Coordinators, request.Config, func(store disk.Disk, _ meshPlan) error {
 		return agent.Enrol(store, agent.Enrolment{Token: token, Name: request.Name, Depot: request.Depot})
 	})
 	if err != nil && !errors.Is(err, agent.ErrJoined) {
@@ -35,7 +35,7 @@ func (d *agentDaemon) apply(ctx context.Context, request control.ApplyRequest) (
 	if err != nil {
 		return application, control.Errorf(control.Invalid, "%v", err)
 	}
-	err = d.enrol(ctx, genesis.Header.Hash(), request.Config, func(store disk.Disk, plan meshPlan) (err error) {
+	err = d.enrol(ctx, genesis.Header.Hash(), genesis.Summary.Authority.Coordinators, request.Config, func(store disk.Disk, plan meshPlan) (err error) {
 		address := cmp.Or(plan.advertise, plan.listen)
 		if trust.CheckAddress(address) != nil {
 			return control.Errorf(control.Invalid, "an application must say where other machines reach this one").WithHint("pass --advertise IP:PORT")
@@ -47,8 +47,10 @@ func (d *agentDaemon) apply(ctx context.Context, request control.ApplyRequest) (
 }
 
 // enrol has record write to the store while the agent is stopped, and then saves
-// any new settings. It never disturbs a machine that is already in a network.
-func (d *agentDaemon) enrol(ctx context.Context, network trust.Hash, settings *home.Config, record func(disk.Disk, meshPlan) error) error {
+// any new settings. It never disturbs a machine that is already in a network, nor
+// cuts a host off from a network of its own, from which the operator may be logged in.
+func (d *agentDaemon) enrol(ctx context.Context, network trust.Hash, replicas []trust.Coordinator, settings *home.Config,
+	record func(disk.Disk, meshPlan) error) error {
 	status, _ := d.status(ctx, control.None{})
 	if own := status.Agent; own != nil && own.Machine != nil && !own.Machine.Gone() {
 		if status.Network == network && settings != nil {
@@ -65,6 +67,9 @@ func (d *agentDaemon) enrol(ctx context.Context, network trust.Hash, settings *h
 		plan, err := planMesh(next)
 		if err != nil {
 			return control.Errorf(control.Invalid, "%v", err)
+		}
+		if clashes := append(plan.clashesAhead(), plan.replicaClashes(replicas)...); len(clashes) > 0 {
+			return control.Errorf(control.Refused, "%s", clashes[0].Detail).WithHint("%s", clashes[0].Next)
 		}
 		store, err := disk.MakeDir(d.Dir.Data())
 		if err == nil {

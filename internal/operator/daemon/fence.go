@@ -1,10 +1,14 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
+	"net/netip"
 	"os"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/tunnel/kernel"
 )
@@ -27,7 +31,23 @@ func Fence(dir home.Dir) (bool, error) {
 	if len(held) == 0 || lastMode(dir) == modeUserspace {
 		return false, nil
 	}
-	return true, kernel.Fence()
+	config, _ := dir.Config() // damaged settings exclude nothing
+	exclude, _ := parseExcluded(config.Exclude)
+	return true, kernel.Fence(cmp.Or(config.TUN, defaultTUN), exclude...)
+}
+
+func parseExcluded(texts []string) (ranges []netip.Prefix, _ error) {
+	if len(texts) > kernel.MaxExcluded {
+		return nil, fmt.Errorf("exclude takes at most %d ranges", kernel.MaxExcluded)
+	}
+	for _, text := range texts {
+		part, err := netip.ParsePrefix(text)
+		if err != nil || part != part.Masked() || !kernel.InMesh(part) || part == trust.MeshPrefix {
+			return nil, fmt.Errorf("exclude %q is not a part of %s, such as 100.100.0.0/16 or 100.100.2.136/32", text, trust.MeshPrefix)
+		}
+		ranges = append(ranges, part)
+	}
+	return ranges, nil
 }
 
 func lastMode(dir home.Dir) string {

@@ -32,6 +32,7 @@ type meshPlan struct {
 	listen, advertise, wireGuard netip.AddrPort
 	// tun is empty for userspace networking.
 	tun      string
+	exclude  []netip.Prefix
 	socks    string
 	forwards []forward
 	exposed  []exposure
@@ -69,6 +70,9 @@ func planMesh(config home.Config) (plan meshPlan, err error) {
 	plan.wireGuard = netip.AddrPortFrom(plan.listen.Addr(), config.WireGuardPort)
 	if config.WireGuardPort == 0 && plan.listen.Port() != 0 {
 		plan.wireGuard = netip.AddrPortFrom(plan.listen.Addr(), plan.listen.Port()+1)
+	}
+	if plan.exclude, err = parseExcluded(config.Exclude); err != nil {
+		return plan, err
 	}
 	switch {
 	case wantsUserspace(config) && config.TUN != "":
@@ -124,6 +128,8 @@ func mayMakeDevices() bool {
 // mesh is an agent's open tunnel and what hangs on it.
 type mesh struct {
 	*tunnel.Tunnel
+	// device is nil for userspace networking.
+	device   *kernel.Device
 	wgStatus io.Closer
 }
 
@@ -138,7 +144,11 @@ func (p *meshPlan) open(log *slog.Logger, resolve userspace.Resolve) (*mesh, err
 		return nil, fmt.Errorf("WireGuard: %w", err)
 	}
 	m := &mesh{Tunnel: t}
-	if p.tun != "" {
+	if m.device, _ = device.(*kernel.Device); m.device != nil {
+		if err := m.device.Keep(log); err != nil {
+			t.Close()
+			return nil, err
+		}
 		if m.wgStatus, err = kernel.ServeStatus(p.tun, t); err != nil {
 			m.wgStatus = nil
 			log.Warn("wg show will not work", "error", err)
@@ -156,7 +166,7 @@ func (m *mesh) close() {
 
 func (p *meshPlan) device(resolve userspace.Resolve) (tunnel.Device, error) {
 	if p.tun != "" {
-		device, err := kernel.Open(p.tun)
+		device, err := kernel.Open(p.tun, p.exclude...)
 		if err != nil {
 			return nil, fmt.Errorf("%w; --userspace needs no device", err)
 		}

@@ -25,6 +25,15 @@ func (e *exam) checkStatus(s *control.Status) {
 	for _, alarm := range s.Alarms {
 		e.found(Failure, "alarm", "see docs/runbooks.md", "%s", alarm)
 	}
+	if s.Agent != nil {
+		for _, trouble := range s.Agent.Troubles {
+			level := Warning
+			if trouble.Serious {
+				level = Failure
+			}
+			e.found(level, trouble.Check, trouble.Next, "%s", trouble.Detail)
+		}
+	}
 	if s.Authority == nil {
 		return
 	}
@@ -50,6 +59,8 @@ func adviceFor(s *control.Status) string {
 	switch {
 	case s.Agent != nil && (s.Agent.Standing == "" || s.Agent.Standing == "departed"):
 		return "meshlock join, with a new token"
+	case s.Agent != nil && s.Agent.Member:
+		return "see the checks below"
 	case s.Agent != nil:
 		return "on a signer, `meshlock show` this machine; and check that a replica or another machine can be reached"
 	case s.Signer != nil && !s.Signer.Trusted:

@@ -44,6 +44,7 @@ const (
 	RotationLate
 	BadAddress
 	RangeClash
+	InterfaceDamaged
 )
 
 // A Report is a machine's own word on its state, signed by its identity key.

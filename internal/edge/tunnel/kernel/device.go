@@ -1,73 +1,217 @@
 // Package kernel puts a machine on the mesh through a Linux TUN device, so that
 // every program on it can use mesh addresses. It needs CAP_NET_ADMIN.
+//
+// One function, reconcile, compares the host with what it should be and mends
+// the difference. It sets the interface up, and it repairs it.
 package kernel
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
 
+	"github.com/google/nftables"
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 	"golang.zx2c4.com/wireguard/tun"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
 )
 
-type device struct {
-	tunnel.Device
-	link    netlink.Link
-	address *netlink.Addr
-	fence   incomingFence
+// MaxExcluded is the most ranges that can be excluded.
+const MaxExcluded = 16
+
+type config struct {
+	name    string
+	exclude []netip.Prefix
+}
+
+// Health is what the last look at the host found.
+type Health struct {
+	// Damage is what could not be repaired.
+	Damage  error
+	Clashes []Clash
+}
+
+// A Device is a tunnel.Device that is a network interface.
+type Device struct {
+	config config
+	owner  *nftables.Conn
+	// tun is replaced if the interface is deleted.
+	tun    atomic.Pointer[tunnel.Device]
+	health atomic.Pointer[Health]
+	// stopKeeping undoes Keep.
+	stopKeeping func()
+
+	mu      sync.Mutex // held by reconcile
+	index   int
+	address netip.Addr
+	send    func(packets [][]byte)
 }
 
 // Open creates a network interface. It vanishes on Close or when the process
-// ends, and mesh addresses are unreachable from then on.
-func Open(name string) (tunnel.Device, error) {
-	created, err := tun.CreateTUN(name, tunnel.MTU)
-	if errors.Is(err, os.ErrPermission) {
-		return nil, fmt.Errorf("cannot create the interface %q without root or CAP_NET_ADMIN: %w", name, err)
-	}
+// ends, and mesh addresses are unreachable from then on. The excluded parts of
+// the mesh's range are left to the host's own routes.
+func Open(name string, exclude ...netip.Prefix) (*Device, error) {
+	d := &Device{config: config{name, exclude}, stopKeeping: func() {}}
+	err := d.create()
 	if err != nil {
-		return nil, fmt.Errorf("cannot create the interface %q: %w", name, err)
+		return nil, err
 	}
-	link, err := netlink.LinkByName(name)
-	if err == nil {
-		err = errors.Join(Fence(), netlink.LinkSetUp(link))
+	if d.owner, err = ownTable(); err != nil {
+		d.current().Close()
+		return nil, err
 	}
-	if err != nil {
-		created.Close()
-		return nil, fmt.Errorf("cannot bring up the interface %q: %w", name, err)
+	if err := d.reconcile(); err != nil {
+		d.Close()
+		return nil, err
 	}
-	fence, err := newIncomingFence(name)
-	if err != nil {
-		created.Close()
-		return nil, fmt.Errorf("cannot guard the interface %q, which takes Linux 5.12 with nftables: %w", name, err)
-	}
-	return &device{Device: tunnel.FromTUN(created), link: link, fence: fence}, nil
+	return d, nil
 }
 
-// SetAddress also routes the whole mesh to the interface.
-func (d *device) SetAddress(address netip.Addr) error {
-	if d.address != nil {
-		if err := netlink.AddrDel(d.link, d.address); err != nil {
-			return err
-		}
-		d.address = nil
-	}
-	if err := d.fence.set(d.link.Attrs(), address); err != nil {
-		return fmt.Errorf("a TUN device needs a kernel with nftables and its fib expression: %w", err)
-	}
-	next := &netlink.Addr{IPNet: &net.IPNet{IP: address.AsSlice(), Mask: mesh.Mask}}
-	if err := netlink.AddrReplace(d.link, next); err != nil {
-		return err
-	}
-	d.address = next
+func (d *Device) current() tunnel.Device { return *d.tun.Load() }
+
+// Start implements tunnel.Device.
+func (d *Device) Start(send func(packets [][]byte)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.send = send
+	d.current().Start(send)
+}
+
+// Write implements tunnel.Device.
+func (d *Device) Write(buffers [][]byte, offset int) (int, error) {
+	return d.current().Write(buffers, offset)
+}
+
+// SetAddress also routes the mesh to the interface. It leaves any failure to
+// Health, so that the agent stays up to report it.
+func (d *Device) SetAddress(address netip.Addr) error {
+	d.mu.Lock()
+	d.address = address
+	d.mu.Unlock()
+	_ = d.reconcile()
 	return nil
 }
 
-// Close renews the table of Fence first, in case a firewall's script has flushed it.
-func (d *device) Close() error {
-	return errors.Join(fenceUnrouted(d.fence.tables), d.Device.Close(), d.fence.tables.CloseLasting())
+// Health never waits.
+func (d *Device) Health() Health { return *d.health.Load() }
+
+// Keep repairs the interface, its routes and the fence after every change to
+// the host's network, until Close.
+func (d *Device) Keep(log *slog.Logger) error {
+	var told string
+	stop, err := watch(func() bool {
+		err := d.reconcile()
+		switch text := fmt.Sprint(err); {
+		case err != nil && text != told:
+			log.Error("cannot repair the mesh interface", "error", err)
+			told = text
+		case err == nil && told != "":
+			log.Info("repaired the mesh interface")
+			told = ""
+		}
+		return err == nil
+	})
+	if err != nil {
+		return fmt.Errorf("cannot watch the host's network: %w", err)
+	}
+	d.stopKeeping = func() {
+		stop()
+		_ = netlink.RuleDel(meshRule()) // it does no harm if it stays
+	}
+	return nil
+}
+
+// Close implements tunnel.Device.
+func (d *Device) Close() error {
+	d.stopKeeping()
+	return errors.Join(d.current().Close(), d.owner.CloseLasting())
+}
+
+// reconcile changes nothing on a host that is as it should be.
+func (d *Device) reconcile() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err := keepTable(d.owner, ownedTable, d.config.chains(d.address))
+	if err == nil { // the interface gets no address without the fence
+		err = d.keepInterface()
+	}
+	routes, unread := meshRoutes()
+	if err = cmp.Or(err, unread); err == nil && d.address.IsValid() {
+		err = d.config.keepRouted(routes, d.index)
+	}
+	err = cmp.Or(err, d.config.keepStanding(routes, d.address)) // both run, whichever fails
+	d.health.Store(&Health{err, d.config.clashes(routes)})
+	return err
+}
+
+func (d *Device) keepInterface() error {
+	link, err := netlink.LinkByIndex(d.index)
+	if _, gone := errors.AsType[netlink.LinkNotFoundError](err); gone || err == nil && link.Attrs().Name != d.config.name {
+		if err := d.create(); err != nil {
+			return err
+		}
+		link, err = netlink.LinkByIndex(d.index)
+	}
+	if err == nil && link.Attrs().Flags&net.FlagUp == 0 {
+		err = netlink.LinkSetUp(link)
+	}
+	if err == nil && d.address.IsValid() {
+		err = d.keepAddress(link)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot bring up the interface %q: %w", d.config.name, err)
+	}
+	return nil
+}
+
+// create makes the interface, in place of any that was deleted, renamed or moved away.
+func (d *Device) create() error {
+	name := d.config.name
+	created, err := tun.CreateTUN(name, tunnel.MTU)
+	if errors.Is(err, os.ErrPermission) {
+		return fmt.Errorf("cannot create the interface %q without root or CAP_NET_ADMIN: %w", name, err)
+	} else if err != nil {
+		return fmt.Errorf("cannot create the interface %q: %w", name, err)
+	}
+	link, err := netlink.LinkByName(name)
+	if err != nil {
+		created.Close()
+		return fmt.Errorf("cannot find the new interface %q: %w", name, err)
+	}
+	d.index = link.Attrs().Index
+	if old := d.tun.Swap(new(tunnel.FromTUN(created))); old != nil {
+		(*old).Close()
+	}
+	if d.send != nil {
+		d.current().Start(d.send)
+	}
+	return nil
+}
+
+// keepAddress leaves the interface one IPv4 address, so that every packet is sent from it.
+func (d *Device) keepAddress(link netlink.Link) error {
+	held, err := netlink.AddrList(link, netlink.FAMILY_V4)
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return err
+	}
+	wanted := netlink.Addr{IPNet: ipNet(netip.PrefixFrom(d.address, trust.MeshPrefix.Bits())), Flags: unix.IFA_F_NOPREFIXROUTE}
+	for _, address := range held {
+		if !address.Equal(wanted) {
+			_ = netlink.AddrDel(link, &address) // it may have gone with another
+		}
+	}
+	if slices.ContainsFunc(held, wanted.Equal) {
+		return nil
+	}
+	return netlink.AddrReplace(link, &wanted)
 }

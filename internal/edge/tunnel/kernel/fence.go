@@ -1,50 +1,152 @@
 package kernel
 
 import (
-	"net"
+	"errors"
+	"fmt"
 	"net/netip"
+	"reflect"
+	"slices"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/binaryutil"
 	"github.com/google/nftables/expr"
 	nl "github.com/mdlayher/netlink"
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"meshlock/internal/core/trust"
 )
 
-// Linux would let mesh addresses go around the tunnel, and so around the gate,
-// in two ways. This file stops them coming in while the interface exists, and
-// Fence does the rest.
+// Linux would let mesh addresses go around the tunnel, and so around the gate:
+// in from any neighbour, and out by any closer route or bound socket. The fence
+// drops those packets. Two nftables tables hold the same rules.
+var (
+	// standingTable outlasts the agent, but anyone may flush it.
+	standingTable = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "meshlock"}
+	// ownedTable belongs to one netlink socket. Nobody else can change it, `nft
+	// flush ruleset` spares it, and it goes when the socket closes.
+	//
+	// A saved ruleset that named it would be refused whole while the agent runs.
+	// So its name ends in a space, which nft prints and does not read back: the
+	// saved copy is another table, and goes when nft exits.
+	ownedTable = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "meshlock-agent "}
+)
 
-var mesh = &net.IPNet{IP: trust.MeshPrefix.Addr().AsSlice(), Mask: net.CIDRMask(trust.MeshPrefix.Bits(), 32)}
-
-// An incomingFence is an nftables table that belongs to one netlink socket.
-// Nobody else can change it, `nft flush ruleset` spares it, and it goes when
-// the socket closes.
-type incomingFence struct {
-	tables *nftables.Conn
-	table  *nftables.Table
+// Fence stops packets to and from mesh addresses while the interface is
+// missing. It is meant to outlast this process, and may be repeated.
+func Fence(name string, exclude ...netip.Prefix) error {
+	routes, err := meshRoutes()
+	if err != nil {
+		return err
+	}
+	return config{name, exclude}.keepStanding(routes, netip.Addr{})
 }
 
-func newIncomingFence(device string) (incomingFence, error) {
-	table := &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "meshlock-" + device}
-	tables, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *nl.Conn) error {
-		err := addOwnedTable(socket, table)
+func (c config) keepStanding(routes []route, own netip.Addr) error {
+	return errors.Join(c.keepUnreachable(routes), keepTable(new(nftables.Conn), standingTable, c.chains(own)))
+}
+
+// A chain is rules at one hook.
+type chain struct {
+	nftables.Chain
+	rules [][]expr.Any
+}
+
+// chains names interfaces and never numbers them, so that a saved ruleset loads
+// before the interface exists. own is unset until the machine has an address.
+func (c config) chains(own netip.Addr) []chain {
+	const source, destination = 12, 16 // offsets in an IPv4 header
+	passing := func(interfaceKey expr.MetaKey) [][]expr.Any {
+		return [][]expr.Any{onInterface(interfaceKey, c.name), onInterface(interfaceKey, "lo")}
+	}
+	in, out := passing(expr.MetaKeyIIFNAME), passing(expr.MetaKeyOIFNAME)
+	if own.IsValid() {
+		in = append(in, inRange(destination, netip.PrefixFrom(own, 32), expr.VerdictDrop))
+	}
+	for _, excluded := range c.exclude {
+		in = append(in, inRange(source, excluded, expr.VerdictAccept))
+		out = append(out, inRange(destination, excluded, expr.VerdictAccept))
+	}
+	return []chain{
+		{
+			nftables.Chain{Name: "fence", Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw},
+			append(in, inRange(source, trust.MeshPrefix, expr.VerdictDrop)),
+		},
+		{ // Sent and forwarded packets both pass here, after every rerouting and DNAT.
+			nftables.Chain{Name: "fence-out", Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityFilter},
+			append(out, inRange(destination, trust.MeshPrefix, expr.VerdictDrop)),
+		},
+	}
+}
+
+func onInterface(key expr.MetaKey, name string) []expr.Any {
+	padded := make([]byte, unix.IFNAMSIZ)
+	copy(padded, name)
+	return []expr.Any{
+		&expr.Meta{Key: key, Register: 1},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: padded},
+		&expr.Verdict{Kind: expr.VerdictAccept},
+	}
+}
+
+func inRange(offset uint32, addresses netip.Prefix, verdict expr.VerdictKind) []expr.Any {
+	network := ipNet(addresses)
+	return []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: network.Mask, Xor: make([]byte, 4)},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: network.IP},
+		&expr.Verdict{Kind: verdict},
+	}
+}
+
+// keepTable rewrites a table in one transaction, unless it has these rules.
+func keepTable(writer *nftables.Conn, table *nftables.Table, chains []chain) error {
+	differs := func(c chain) bool {
+		found, _ := new(nftables.Conn).GetRules(table, &c.Chain) // what cannot be read is rewritten
+		return !slices.EqualFunc(found, c.rules, func(a *nftables.Rule, b []expr.Any) bool { return reflect.DeepEqual(a.Exprs, b) })
+	}
+	if !slices.ContainsFunc(chains, differs) {
+		return nil
+	}
+	if table != ownedTable {
+		writer.DelTable(writer.AddTable(table))
+		writer.AddTable(table)
+	}
+	writer.FlushTable(table)
+	for _, c := range chains {
+		c.Table, c.Type = table, nftables.ChainTypeFilter
+		added := writer.AddChain(&c.Chain)
+		for _, rule := range c.rules {
+			writer.AddRule(&nftables.Rule{Table: table, Chain: added, Exprs: rule})
+		}
+	}
+	if err := writer.Flush(); err != nil {
+		return fmt.Errorf("cannot write the nftables table %q: %w", table.Name, err)
+	}
+	return nil
+}
+
+// ownTable makes ownedTable, and returns the only connection that can change it.
+func ownTable() (*nftables.Conn, error) {
+	owner, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *nl.Conn) error {
+		err := addOwnedTable(socket)
 		if err != nil {
 			socket.Close()
 		}
 		return err
 	}))
-	return incomingFence{tables, table}, err
+	if errors.Is(err, unix.EPERM) {
+		return nil, errors.New("another agent has a TUN device on this host")
+	} else if err != nil {
+		return nil, fmt.Errorf("a TUN device takes Linux 5.12 with nftables: %w", err)
+	}
+	return owner, nil
 }
 
 // addOwnedTable is needed because package nftables cannot set a table's flags.
-func addOwnedTable(socket *nl.Conn, table *nftables.Table) error {
+func addOwnedTable(socket *nl.Conn) error {
 	const flagOwner = 2 // NFT_TABLE_F_OWNER
 	attributes, err := nl.MarshalAttributes([]nl.Attribute{
-		{Type: unix.NFTA_TABLE_NAME, Data: append([]byte(table.Name), 0)},
+		{Type: unix.NFTA_TABLE_NAME, Data: append([]byte(ownedTable.Name), 0)},
 		{Type: unix.NFTA_TABLE_FLAGS, Data: binaryutil.BigEndian.PutUint32(flagOwner)},
 	})
 	if err != nil {
@@ -55,7 +157,7 @@ func addOwnedTable(socket *nl.Conn, table *nftables.Table) error {
 		{Header: nl.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: nl.Request}, Data: batch},
 		{
 			Header: nl.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWTABLE, Flags: nl.Request | nl.Acknowledge | nl.Create},
-			Data:   append([]byte{byte(table.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
+			Data:   append([]byte{byte(ownedTable.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
 		},
 		{Header: nl.Header{Type: unix.NFNL_MSG_BATCH_END, Flags: nl.Request}, Data: batch},
 	})
@@ -63,33 +165,4 @@ func addOwnedTable(socket *nl.Conn, table *nftables.Table) error {
 		_, err = socket.Receive()
 	}
 	return err
-}
-
-// set drops what other interfaces receive for this machine's mesh address, or
-// from an address that is routed to the tunnel. By default Linux accepts both
-// from any neighbour.
-func (f incomingFence) set(link *netlink.LinkAttrs, address netip.Addr) error {
-	const loopbackIndex, destinationOffset = 1, 16
-	tables, table := f.tables, f.table
-	tables.FlushTable(table)
-	chain := addFenceChain(tables, table)
-	rule := func(load expr.Any, equals []byte, verdict expr.VerdictKind) {
-		tables.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
-			load, &expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: equals}, &expr.Verdict{Kind: verdict},
-		}})
-	}
-	arrivedOn := &expr.Meta{Key: expr.MetaKeyIIF, Register: 1}
-	index := binaryutil.NativeEndian.PutUint32(uint32(link.Index))
-	rule(arrivedOn, index, expr.VerdictAccept)
-	rule(arrivedOn, binaryutil.NativeEndian.PutUint32(loopbackIndex), expr.VerdictAccept)
-	rule(&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: destinationOffset, Len: 4}, address.AsSlice(), expr.VerdictDrop)
-	rule(&expr.Fib{Register: 1, FlagSADDR: true, ResultOIF: true}, index, expr.VerdictDrop)
-	return tables.Flush()
-}
-
-func addFenceChain(tables *nftables.Conn, table *nftables.Table) *nftables.Chain {
-	return tables.AddChain(&nftables.Chain{
-		Table: table, Name: "fence", Type: nftables.ChainTypeFilter,
-		Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw,
-	})
 }

@@ -1,0 +1,181 @@
+package kernel
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"meshlock/internal/core/trust"
+)
+
+// The package knows its own routes by their metrics, which are the two worst.
+// They are marked as the kernel's, since systemd-networkd may delete any other.
+const (
+	unreachableMetric = 1<<31 - 1
+	interfaceMetric   = unreachableMetric - 1
+
+	// A rule puts meshTable before the main one, so that no closer route takes a peer's packets.
+	meshTable    = 7411
+	rulePriority = 741
+)
+
+// A route is what tells one of the kernel's IPv4 routes from another.
+type route struct {
+	to                        netip.Prefix
+	via                       netip.Addr
+	table, kind, link, metric int
+	protocol                  netlink.RouteProtocol
+}
+
+func ownRoute(to netip.Prefix, table, kind, link, metric int) route {
+	return route{to: to, table: table, kind: kind, link: link, metric: metric, protocol: unix.RTPROT_KERNEL}
+}
+
+func (r route) netlink() *netlink.Route {
+	return &netlink.Route{Dst: ipNet(r.to), Table: r.table, Type: r.kind, LinkIndex: r.link, Priority: r.metric, Protocol: r.protocol}
+}
+
+func ipNet(p netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), 32)}
+}
+
+func ipOf(ip net.IP) netip.Addr {
+	address, _ := netip.AddrFromSlice(ip)
+	return address.Unmap()
+}
+
+// InMesh reports whether a range lies within the mesh's.
+func InMesh(p netip.Prefix) bool {
+	return p.Bits() >= trust.MeshPrefix.Bits() && trust.MeshPrefix.Contains(p.Addr())
+}
+
+// meshRoutes lists the routes of every table that lead into the mesh's range, or by a gateway in it.
+func meshRoutes() (routes []route, err error) {
+	err = netlink.RouteListFilteredIter(netlink.FAMILY_V4, new(netlink.Route), netlink.RT_FILTER_TABLE, func(r netlink.Route) bool {
+		bits, _ := r.Dst.Mask.Size()
+		found := route{netip.PrefixFrom(ipOf(r.Dst.IP), bits), ipOf(r.Gw), r.Table, r.Type, r.LinkIndex, r.Priority, r.Protocol}
+		if InMesh(found.to) || trust.MeshPrefix.Contains(found.via) {
+			routes = append(routes, found)
+		}
+		return true
+	})
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) { // the change that interrupted it prompts another look
+		return nil, fmt.Errorf("cannot read the routes: %w", err)
+	}
+	return routes, nil
+}
+
+// without returns the fewest ranges that cover all of one but the excluded parts.
+func without(whole netip.Prefix, excluded []netip.Prefix) []netip.Prefix {
+	switch {
+	case !slices.ContainsFunc(excluded, whole.Overlaps):
+		return []netip.Prefix{whole}
+	case slices.ContainsFunc(excluded, func(e netip.Prefix) bool { return e.Overlaps(whole) && e.Bits() <= whole.Bits() }):
+		return nil
+	}
+	bits, upper := whole.Bits(), whole.Addr().As4()
+	upper[bits/8] |= 0x80 >> (bits % 8)
+	return append(without(netip.PrefixFrom(whole.Addr(), bits+1), excluded), without(netip.PrefixFrom(netip.AddrFrom4(upper), bits+1), excluded)...)
+}
+
+// keepRoutes makes the routes with one metric be those that are wanted.
+func keepRoutes(found []route, metric int, wanted []route) (err error) {
+	for _, r := range wanted {
+		if !slices.Contains(found, r) {
+			err = cmp.Or(err, netlink.RouteReplace(r.netlink()))
+		}
+	}
+	for _, r := range found {
+		if r.metric == metric && !slices.Contains(wanted, r) {
+			_ = netlink.RouteDel(r.netlink()) // it may just have been replaced
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("cannot set a route for %s: %w", trust.MeshPrefix, err)
+	}
+	return nil
+}
+
+// keepUnreachable gives programs an error at once while the interface is missing.
+func (c config) keepUnreachable(found []route) error {
+	var wanted []route
+	for _, part := range without(trust.MeshPrefix, c.exclude) {
+		wanted = append(wanted, ownRoute(part, unix.RT_TABLE_MAIN, unix.RTN_UNREACHABLE, 0, unreachableMetric))
+	}
+	return keepRoutes(found, unreachableMetric, wanted)
+}
+
+// keepRouted leads the mesh to an interface, and checks that nothing overrules that.
+func (c config) keepRouted(found []route, link int) error {
+	var wanted []route
+	parts := without(trust.MeshPrefix, c.exclude)
+	for _, part := range parts {
+		for _, table := range []int{unix.RT_TABLE_MAIN, meshTable} {
+			wanted = append(wanted, ownRoute(part, table, unix.RTN_UNICAST, link, interfaceMetric))
+		}
+	}
+	for _, r := range found {
+		// A strict rp_filter would ignore the ARP requests of a gateway that is routed to the tunnel.
+		if trust.MeshPrefix.Contains(r.via) {
+			gateway := netip.PrefixFrom(r.via, 32)
+			wanted = slices.DeleteFunc(wanted, func(w route) bool { return w.to == gateway && w.table == meshTable })
+			wanted = append(wanted, ownRoute(gateway, meshTable, unix.RTN_THROW, 0, interfaceMetric))
+		}
+	}
+	if err := keepRoutes(found, interfaceMetric, wanted); err != nil || len(parts) == 0 {
+		return err
+	}
+	if err := netlink.RuleAdd(meshRule()); err != nil && !errors.Is(err, unix.EEXIST) {
+		return fmt.Errorf("cannot add a routing rule: %w", err)
+	}
+	// Of four addresses in a row, one is neither the host's nor a gateway's.
+	probe := parts[0].Addr()
+	for range 4 {
+		if taken, err := netlink.RouteGet(probe.AsSlice()); err == nil && len(taken) > 0 && taken[0].LinkIndex == link {
+			return nil
+		}
+		probe = probe.Next()
+	}
+	return fmt.Errorf("a routing rule before number %d leads %s elsewhere", rulePriority, trust.MeshPrefix)
+}
+
+func meshRule() *netlink.Rule {
+	rule := netlink.NewRule()
+	rule.Dst, rule.Table, rule.Priority, rule.Protocol = ipNet(trust.MeshPrefix), meshTable, rulePriority, unix.RTPROT_KERNEL
+	return rule
+}
+
+// A Clash is a network of the host's that lies in the mesh's range, and that the fence cuts off.
+type Clash struct {
+	Network netip.Prefix
+	Device  string
+}
+
+// Clashes leaves out a network of which some part is excluded: the operator has seen to that one.
+func Clashes(name string, exclude ...netip.Prefix) ([]Clash, error) {
+	routes, err := meshRoutes()
+	return config{name, exclude}.clashes(routes), err
+}
+
+func (c config) clashes(routes []route) (clashes []Clash) {
+	const enough = 4 // another VPN may have a route for each of thousands of peers
+	for _, r := range routes {
+		if len(clashes) == enough || r.kind != unix.RTN_UNICAST || !InMesh(r.to) || slices.ContainsFunc(c.exclude, r.to.Overlaps) {
+			continue
+		}
+		clash := Clash{r.to, "several interfaces"}
+		if link, err := netlink.LinkByIndex(r.link); err == nil {
+			clash.Device = link.Attrs().Name
+		}
+		if clash.Device != c.name && r.metric != interfaceMetric && !slices.Contains(clashes, clash) {
+			clashes = append(clashes, clash)
+		}
+	}
+	return clashes
+}

@@ -1,0 +1,51 @@
+package underlay
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/sockets"
+)
+
+// ipv4Patience is how long the preferred version has before both are tried.
+const ipv4Patience = time.Second
+
+// Network is the operating system's, for an agent. A machine advertises the
+// address from which it reaches a replica, so it dials a name of both IP
+// versions by the one in which most machines can call it back.
+type Network struct{ sockets.OS }
+
+// Dial implements sockets.Network.
+func (n Network) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
+	name, port, _ := net.SplitHostPort(address)
+	found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", name)
+	if err != nil {
+		return nil, err
+	}
+	if ip := preferred(found, sourceFor); ip.IsValid() {
+		brief, cancel := context.WithTimeout(ctx, ipv4Patience)
+		defer cancel()
+		if conn, err := n.OS.Dial(brief, source, net.JoinHostPort(ip.String(), port)); err == nil {
+			return conn, nil
+		}
+	}
+	return n.OS.Dial(ctx, source, address)
+}
+
+// preferred returns the IPv4 address of a name that has both versions, unless
+// the way there shows NAT, behind which nobody could call this machine.
+func preferred(found []netip.Addr, sourceFor func(netip.Addr) netip.Addr) netip.Addr {
+	v4 := slices.IndexFunc(found, func(ip netip.Addr) bool { return ip.Unmap().Is4() })
+	if v4 < 0 || !slices.ContainsFunc(found, func(ip netip.Addr) bool { return !ip.Unmap().Is4() }) {
+		return netip.Addr{}
+	}
+	to := found[v4].Unmap()
+	if from := sourceFor(to); from.IsValid() && !trust.MeshPrefix.Contains(from) && (to.IsPrivate() || !from.IsPrivate()) {
+		return to
+	}
+	return netip.Addr{}
+}

@@ -1,0 +1,179 @@
+package daemon
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/tunnel/kernel"
+	"meshlock/internal/edge/underlay"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+	"meshlock/internal/protocol/wire"
+)
+
+// The checks of the host's network, and the conditions that they are in `fleet`.
+const (
+	checkInterface = "interface"
+	checkAddress   = "address"
+	checkRange     = "range"
+	checkPeers     = "peers"
+)
+
+var conditionOf = map[string]wire.Condition{checkInterface: wire.InterfaceDamaged, checkAddress: wire.BadAddress, checkRange: wire.RangeClash}
+
+const excludeAdvice = "pass --exclude with the part of it that this host needs, on machines that call into it too; or use --userspace"
+
+// conditions is the host's part of the answer to a poll.
+func (m *machine) conditions() (conditions wire.Condition) {
+	for _, trouble := range m.ownTroubles() {
+		conditions |= conditionOf[trouble.Check]
+	}
+	return conditions
+}
+
+// reportHost adds what is wrong with the host's network to a status.
+func (m *machine) reportHost(status *control.Status) {
+	if m.agent == nil {
+		status.Agent.Troubles = m.plan.clashesAhead()
+		return
+	}
+	status.Agent.Troubles = append(m.ownTroubles(), m.peerTroubles()...)
+	if damage := m.health().Damage; damage != nil && status.Ready {
+		status.Ready, status.Problem = false, "the mesh interface is damaged"
+	}
+}
+
+func (m *machine) health() kernel.Health {
+	if m.mesh.device == nil {
+		return kernel.Health{}
+	}
+	return m.mesh.device.Health()
+}
+
+func (m *machine) ownTroubles() []control.Trouble {
+	health := m.health()
+	troubles := describeClashes(health.Clashes)
+	if health.Damage != nil {
+		troubles = append(troubles, control.Trouble{Check: checkInterface, Serious: true,
+			Detail: health.Damage.Error(), Next: "remove what is in the way; the agent keeps trying to repair it"})
+	}
+	own, state := m.agent.Status().Credential, m.agent.State()
+	if own == nil || state == nil {
+		return troubles
+	}
+	troubles = append(troubles, m.plan.replicaClashes(state.Authority().Coordinators)...)
+	if flaw := m.plan.flawOf(own.Address.Addr(), state.Authority().Coordinators); flaw != "" {
+		troubles = append(troubles, control.Trouble{Check: checkAddress, Serious: true,
+			Detail: fmt.Sprintf("other machines cannot call this one at %s, which %s", own.Address, flaw),
+			Next:   "give the host an address that they can reach, or name one with `meshlock agent configure --advertise`"})
+	} else if m.plan.takes(own.Address.Addr()) {
+		troubles = append(troubles, control.Trouble{Check: checkRange,
+			Detail: fmt.Sprintf("this machine's address %s lies in the mesh's range, %s, so its callers must exclude it", own.Address, trust.MeshPrefix),
+			Next:   "pass --exclude with its network, here and on those machines"})
+	}
+	return troubles
+}
+
+// flawOf says why the machine's advertised address is of no use, if that shows from here.
+func (p *meshPlan) flawOf(ip netip.Addr, replicas []trust.Coordinator) string {
+	switch {
+	case ip.IsLoopback() && underlay.OnOneHost(replicas):
+		return ""
+	case ip.IsLoopback():
+		return "is a loopback address"
+	case ip.Is6() && ip.IsLinkLocalUnicast():
+		return "is a link-local address"
+	}
+	host, err := underlay.Survey()
+	switch device, up := host.Find(ip); {
+	case err != nil || up:
+	case device != "":
+		return fmt.Sprintf("is on %s, and that is down", device)
+	case !p.advertise.IsValid(): // else a router may forward it
+		return "this host no longer has"
+	}
+	return ""
+}
+
+// takes reports whether an address is routed to the mesh, given these settings.
+func (p *meshPlan) takes(ip netip.Addr) bool {
+	return trust.MeshPrefix.Contains(ip) && !slices.ContainsFunc(p.exclude, func(e netip.Prefix) bool { return e.Contains(ip) })
+}
+
+// An obstacle keeps this machine from calling another.
+type obstacle struct{ cause, next string }
+
+// peerTroubles counts the machines in the roster that this host cannot call.
+func (m *machine) peerTroubles() (troubles []control.Trouble) {
+	own, state := m.agent.Status().Credential, m.agent.State()
+	host, err := underlay.Survey()
+	if own == nil || state == nil || err != nil || underlay.OnOneHost(state.Authority().Coordinators) {
+		return nil
+	}
+	const advertise = "on those machines, `meshlock agent configure --advertise` another address"
+	tun, mesh := m.plan.tun != "", trust.MeshAddress(own.Slot)
+	has4, has6 := host.Has(netip.IPv4Unspecified(), mesh), host.Has(netip.IPv6Unspecified(), mesh)
+	obstacleTo := func(slot uint32, ip netip.Addr) obstacle {
+		switch {
+		case tun && !m.plan.takes(trust.MeshAddress(slot)):
+			return obstacle{"the mesh address is excluded here, so packets for it leave in clear", "narrow --exclude"}
+		case ip.IsLoopback():
+			return obstacle{"a loopback address is advertised", advertise}
+		case ip.Is4() && !has4:
+			return obstacle{"an IPv4 address is advertised, and this host has none", "give this host IPv4; or, " + advertise}
+		case ip.Is6() && !has6:
+			return obstacle{"an IPv6 address is advertised, and this host has none", "give this host IPv6; or, " + advertise}
+		case tun && m.plan.takes(ip):
+			return obstacle{fmt.Sprintf("an address in the mesh's range, %s, is advertised", trust.MeshPrefix), "pass --exclude with their network"}
+		}
+		return obstacle{}
+	}
+	var firsts []uint32
+	counts := map[obstacle]int{}
+	for slot := range state.Roster.Slots() {
+		if entry := state.Roster.Entry(slot); entry.Occupied() && slot != own.Slot {
+			if o := obstacleTo(slot, entry.Address.Addr()); o != (obstacle{}) {
+				if counts[o]++; counts[o] == 1 {
+					firsts = append(firsts, slot)
+				}
+			}
+		}
+	}
+	for _, slot := range firsts {
+		address := state.Roster.Entry(slot).Address
+		o := obstacleTo(slot, address.Addr())
+		troubles = append(troubles, control.Trouble{Check: checkPeers, Next: o.next, Detail: fmt.Sprintf(
+			"cannot call %s, such as %s at %s: %s", terminal.Count(counts[o], "machine"), trust.MeshAddress(slot), address, o.cause)})
+	}
+	return troubles
+}
+
+// clashesAhead lists the host's networks that a TUN device would cut off.
+func (p *meshPlan) clashesAhead() []control.Trouble {
+	if p.tun == "" {
+		return nil
+	}
+	clashes, _ := kernel.Clashes(p.tun, p.exclude...) // if routes cannot be read, opening the device says so
+	return describeClashes(clashes)
+}
+
+// replicaClashes lists the replicas whose addresses a TUN device takes for mesh addresses.
+func (p *meshPlan) replicaClashes(replicas []trust.Coordinator) (troubles []control.Trouble) {
+	for _, replica := range replicas {
+		if address, _ := netip.ParseAddrPort(replica.Address); p.tun != "" && p.takes(address.Addr()) {
+			troubles = append(troubles, control.Trouble{Check: checkRange, Next: fmt.Sprintf("pass --exclude %s/32", address.Addr()), Detail: fmt.Sprintf(
+				"the replica at %s lies in the mesh's range, %s, so the mesh cuts this host off from it", address, trust.MeshPrefix)})
+		}
+	}
+	return troubles
+}
+
+func describeClashes(clashes []kernel.Clash) (troubles []control.Trouble) {
+	for _, clash := range clashes {
+		troubles = append(troubles, control.Trouble{Check: checkRange, Next: excludeAdvice, Detail: fmt.Sprintf(
+			"the network %s on %s lies in the mesh's range, %s, so the mesh cuts this host off from it", clash.Network, clash.Device, trust.MeshPrefix)})
+	}
+	return troubles
+}
