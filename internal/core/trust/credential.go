@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"net/netip"
 
 	"meshlock/internal/core/codec"
@@ -135,9 +136,9 @@ func (a *Application) Code(c *codec.Coder) {
 	a.Claim.Code(c)
 }
 
-// Check verifies an application's form and its signature.
+// Check verifies an application's form, its keys and its signature.
 func (a *Application) Check(v *Verifier, network Hash) error {
-	if err := a.form().Err(); err != nil {
+	if err := cmp.Or(a.form().Err(), a.checkKeys()); err != nil {
 		return err
 	}
 	if !v.Verify(a.Identity, a.statement(network, &a.Subject), a.Signature) {

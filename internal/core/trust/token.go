@@ -142,7 +142,7 @@ func (t *Trail) CheckJoin(v *Verifier, j *JoinRequest) error {
 	if issuer == nil {
 		return ErrNotSigner
 	}
-	if !v.all([]signed{
+	if j.Grant.Key.Weak() || !v.all([]signed{
 		bySigner(issuer.SigningKey, j.Grant.statement(t.Network), j.Grant.Signature),
 		{key: j.Grant.Key, statement: NewStatement("join", t.Network, &j.Application), signature: j.Signature},
 	}) {

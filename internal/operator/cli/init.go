@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -106,7 +107,7 @@ func (a *app) firstAuthority(cardFiles []string, settings control.Edit) (*trust.
 		}
 	}
 	if err = settings.SetPolicy(&authority.Policy); err == nil {
-		err = authority.Check()
+		err = cmp.Or(authority.Check(), authority.CheckNewKeys(new(trust.Authority)))
 	}
 	if err != nil {
 		return nil, invalid("%v", err)

@@ -53,6 +53,9 @@ func (a *app) options(f *runFlags, dir home.Dir, config home.Config) (daemon.Opt
 			return daemon.Options{}, err
 		}
 		for _, replica := range replicas {
+			if replica.Key.Weak() {
+				return daemon.Options{}, invalid("--coordinator %s has a weak key, which anyone can prove or nobody can", text)
+			}
 			config.Coordinators = append(config.Coordinators, home.Coordinator(replica))
 		}
 	}

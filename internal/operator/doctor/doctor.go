@@ -57,6 +57,7 @@ func Examine(ctx context.Context, dir home.Dir) ([]Finding, error) {
 	} else {
 		e.checkStatus(&status)
 	}
+	e.checkWeakKeys(status.Authority)
 	e.checkReplicas(ctx, status.Authority)
 	return e.findings, nil
 }

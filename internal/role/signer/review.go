@@ -174,6 +174,9 @@ func (s *Signer) problem(h *held) error {
 	} else if h.Kind != proposal.KindChange {
 		return nil
 	}
+	if err := h.CheckNewKeys(); err != nil { // a stored proposal is not verified again
+		return err
+	}
 	state := s.state()
 	for _, id := range state.Authority().NewHandOvers(&h.Change.Authority) {
 		handOver := handOverIn(&h.Proposal, id)
