@@ -131,7 +131,7 @@ func TestC20ExactlyTheStalledMachinesAreUnconfirmed(t *testing.T) {
 
 func TestAuditNeedsOnlyTheFileAndTheHash(t *testing.T) {
 	n := start(t, "till", "laptop")
-	must(n.signer.Run(n.ctx, "", "revoke", "laptop", "--yes"))(t)
+	must(n.signer.Run(n.ctx, "", "revoke", "laptop", "--yes", "--keep-tokens"))(t)
 	file := filepath.Join(t.TempDir(), "mesh.log")
 	hash := must(localnet.Ask[struct{ Network string }](n.ctx, n.signer, "export", file))(t).Network
 	if _, err := n.signer.Run(n.ctx, "", "export", file); exitCode(err) != 2 {
