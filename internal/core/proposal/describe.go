@@ -12,8 +12,11 @@ func (p *Proposal) Describe() []string {
 	var lines []string
 	for i := range p.Machines {
 		k := &p.Machines[i]
-		machine := fmt.Sprintf("machine %q of depot %q (%s, identity %.16s, named by %q)",
-			k.Name, k.Depot, trust.MeshAddress(k.Slot), k.Identity, p.Authority().Signers[k.Voucher].Name)
+		machine := fmt.Sprintf("the machine at %s, known only by its roster entry %.16s", trust.MeshAddress(k.Slot), k.Identity)
+		if !k.StandsIn() {
+			machine = fmt.Sprintf("machine %q of depot %q (%s, identity %.16s, named by %q)",
+				k.Name, k.Depot, trust.MeshAddress(k.Slot), k.Identity, p.Authority().Signers[k.Voucher].Name)
+		}
 		switch p.Kind {
 		case KindRevoke:
 			lines = append(lines, "Revoke "+machine+".")
@@ -42,6 +45,11 @@ func (p *Proposal) lifted() string {
 func DescribeChange(old *trust.Authority, change *trust.Change) []string {
 	next := &change.Authority
 	var d description
+	if r := change.Recovery; r != nil {
+		d.add("RECOVER the log from the sealed head at height %d, without the blocks that the servers lack.", r.From)
+		d.add("Stop waiting for machines. A higher head that one of them holds would become a fork.")
+		d.add("End every join token and permit.")
+	}
 	for id := range next.Signers {
 		d.signer(old, next, id)
 	}

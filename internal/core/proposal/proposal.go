@@ -75,7 +75,7 @@ func (p *Proposal) Code(c *codec.Coder) {
 		codec.Uint(c, &p.Round)
 	}
 	codec.List(c, &p.Proof, maxEpochs)
-	codec.Optional(c, &p.Change)
+	trust.CodeChange(c, &p.Change)
 	codec.List(c, &p.Machines, maxMachines)
 	codec.Uint(c, &p.Pardoned)
 	codec.List(c, &p.Approvals, trust.MaxActiveSigners)
@@ -105,6 +105,10 @@ func (p *Proposal) Network() trust.Hash { return p.Proof[0].Header.Hash() }
 
 // Authority returns the authority whose signers are to approve.
 func (p *Proposal) Authority() *trust.Authority { return &p.Proof[len(p.Proof)-1].Summary.Authority }
+
+// Recovers reports whether the proposal is for a recovery. Its Proof then ends at the
+// head that the log is to go on from, which signers may have yet to reach.
+func (p *Proposal) Recovers() bool { return p.Change != nil && p.Change.Recovery != nil }
 
 // ID names what is approved, whoever has approved it so far.
 func (p *Proposal) ID() string {
@@ -215,6 +219,12 @@ func (p *Proposal) checkContent() error {
 		}
 		return nil
 	}
+	if from := (trust.Trail{Checkpoint: p.Proof[len(p.Proof)-1]}); p.Recovers() {
+		if p.Change.Recovery.From != from.Height() || len(p.Machines) > 0 {
+			return trust.ErrMalformed
+		}
+		return from.CheckRecovery(p.Change)
+	}
 	next := &p.Change.Authority
 	if err := p.Authority().CheckSuccessor(next); err != nil {
 		return err
@@ -233,6 +243,9 @@ func (p *Proposal) checkNames(v *trust.Verifier) error {
 	signers, network := p.Authority().Signers, p.Network()
 	for i := range p.Machines {
 		k := &p.Machines[i]
+		if k.StandsIn() && p.Kind == KindRevoke {
+			continue // Describe shows only what is signed of it
+		}
 		if int(k.Voucher) >= len(signers) || !v.Verify(signers[k.Voucher].SigningKey, k.VouchStatement(network), k.Vouch) {
 			return fmt.Errorf("the name of machine %s: %w", k.Identity, trust.ErrBadSignature)
 		}

@@ -49,6 +49,10 @@ func (r *run) authorize(u *Update) error {
 		r.pending = append(r.pending, signed{key: u.Machine.Identity, statement: u.statement(r.network), signature: u.Signature})
 	case KindChange:
 		return r.authorizeChange(u)
+	case KindRestore:
+		if u.Credential == nil || u.Recovered == 0 || u.Recovered != r.summary.Recovered() {
+			return ErrWrongEpoch
+		}
 	default:
 		return r.authorizeSequenced(u)
 	}
@@ -89,6 +93,11 @@ func (r *run) authorizeChange(u *Update) error {
 	if err := current.CheckSuccessor(next); err != nil {
 		return err
 	}
+	if u.Recovers() {
+		if err := u.Change.checkRecovery(current, r.height-1); err != nil {
+			return err
+		}
+	}
 	if slices.ContainsFunc(u.Change.Refill, func(id SignerID) bool { return next.Active(id) == nil }) {
 		return ErrNotSigner
 	}
@@ -122,6 +131,9 @@ func (r *run) open(u *Update) {
 	for _, id := range u.Change.Refill {
 		r.summary.Tallies[id].Spent = 0
 	}
+	if u.Recovers() {
+		r.recover(u)
+	}
 }
 
 // enact applies one item of an opened update, or refuses it and changes nothing.
@@ -132,11 +144,13 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 	case KindWithdraw:
 		r.effects = append(r.effects, Effect{Kind: KindWithdraw, Token: u.Tokens[item]})
 		return 0
+	case KindRestore:
+		return r.restore(u.Credential)
 	}
 	if o.Old == nil || o.Old.Target() != u.target(item) {
 		return ErrNoSuchMachine
 	}
-	if entry := r.roster.Entry(o.Old.Slot); !entry.Occupied() || entry.Fingerprint != o.Old.Fingerprint() {
+	if !o.Old.Fills(r.roster.Entry(o.Old.Slot)) || o.Old.StandsIn() && (u.Kind != KindRevoke || r.summary.Recovered() == 0) {
 		return ErrNotCurrent
 	}
 	switch u.Kind {

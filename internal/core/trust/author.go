@@ -11,6 +11,7 @@ func (t *Trail) CheckAuthors(v *Verifier, updates []*Update) []error {
 		switch signer := t.Authority().Active(u.Signer); {
 		case u.Kind == KindChange:
 			errs[i] = t.Authority().CheckApprovals(v, u.Change.Statement(t.Network), u.Approvals)
+		case u.Kind == KindRestore: // it has no author: see Directory.CheckRestoration
 		case u.byMachine():
 			signatures, owners = append(signatures, u.machineSigned(t.Network)), append(owners, i)
 		case signer == nil:

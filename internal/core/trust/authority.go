@@ -85,10 +85,10 @@ type Policy struct {
 }
 
 // Rules is the newest version of the validity rules that this program knows.
-const Rules = 1
+const Rules = recoveryRules
 
-// DefaultPolicy returns the settings of a new network.
-func DefaultPolicy() Policy { return Policy{Rules: Rules, Budget: 16, Rest: 2000} }
+// DefaultPolicy returns the settings of a new network. It has the oldest rules, which every agent can replay.
+func DefaultPolicy() Policy { return Policy{Rules: 1, Budget: 16, Rest: 2000} }
 
 // Code implements codec.Value.
 func (p *Policy) Code(c *codec.Coder) {

@@ -151,7 +151,8 @@ func (o *Outcome) Code(c *codec.Coder) {
 type Effect struct {
 	Kind Kind
 	// Old and New are a slot's credential before and after. Old is nil for an
-	// admission, New for a departure, and both for a token's withdrawal.
+	// admission, New for a departure, and both for a token's withdrawal. Old is a
+	// stand-in if New is restored, and may be one if it is revoked.
 	Old, New *Credential
 	// Token is the token that was used or withdrawn, if any.
 	Token PublicKey
@@ -165,6 +166,8 @@ type Applied struct {
 	Hash    Hash
 	Entries []Entry
 	Effects []Effect
+	// Recovery is the state after the block if that is a recovery. A directory begins again from it.
+	Recovery *State
 }
 
 // SealedBlocks returns the blocks alone, to store or send.

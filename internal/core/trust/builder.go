@@ -38,12 +38,15 @@ func (b *Builder) Len() int { return len(b.entries) }
 //
 // After an error the block is as before. ErrBlockFull and ErrNumberEarly mean
 // that the update may fit a later block. An authority change fills its block.
+// A recovery stands alone, and nothing else fits a directory that awaits one.
 func (b *Builder) Add(u *Update) ([]Outcome, error) {
 	size := len(codec.Encode(u)) + (u.Items()+1)*maxOutcomeBytes
 	switch {
 	case size > MaxBody:
 		return nil, ErrMalformed
 	case b.size+size > MaxBody || len(b.entries) == maxEntries || b.run.authority != b.parent.authority:
+		return nil, ErrBlockFull
+	case u.Recovers() && len(b.entries) > 0, !u.Recovers() && b.directory.awaitsRecovery:
 		return nil, ErrBlockFull
 	}
 	before := len(b.run.pending)
@@ -73,7 +76,7 @@ func (b *Builder) add(u *Update) ([]Outcome, error) {
 	for item := range outcomes {
 		outcomes[item] = b.decide(u, item)
 	}
-	if (u.Kind == KindRotate || u.Kind == KindLeave) && outcomes[0].Refusal != 0 {
+	if (u.byMachine() || u.Kind == KindRestore) && outcomes[0].Refusal != 0 {
 		return nil, outcomes[0].Refusal
 	}
 	return outcomes, nil
@@ -92,7 +95,8 @@ func (b *Builder) authorizeItems(u *Update) error {
 	if u.Kind == KindChange {
 		for _, id := range authority.NewHandOvers(&u.Change.Authority) {
 			cutOff := u.Change.Authority.Signers[id].HandOver.CutOff
-			if cutOff.Height > b.parent.Height() || !b.directory.sealed(cutOff) {
+			// Servers differ in which blocks they hold from before a recovery.
+			if cutOff.Height > b.parent.Height() || cutOff.Height >= r.summary.Recovered() && !b.directory.sealed(cutOff) {
 				return ErrUnknownCutOff
 			}
 		}
@@ -111,8 +115,10 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 	var o Outcome
 	switch u.Kind {
 	case KindWithdraw:
+	case KindRestore:
+		o.Refusal = b.directory.refusesRestoration(u.Credential)
 	case KindAdmit:
-		o.Refusal = b.directory.refuses(&u.Admissions[item])
+		o.Refusal = b.directory.refuses(&u.Admissions[item], b.directory.admitted)
 		o.Slot = b.directory.nextSlot(b.run.summary.Admissions, b.run.roster.Slots())
 	default:
 		o.Old = b.directory.Target(u.target(item))
@@ -192,5 +198,5 @@ func (p *Proposal) Adopt(seal Certificate) (*State, []Applied) {
 	if len(next.Epochs) > len(p.parent.Epochs) {
 		next.Epochs = append(slices.Clip(p.parent.Epochs), next.Checkpoint)
 	}
-	return &next, []Applied{{SealedBlock{p.Block, seal}, next.hash, p.Entries, p.Effects}}
+	return &next, []Applied{{SealedBlock{p.Block, seal}, next.hash, p.Entries, p.Effects, next.recovery()}}
 }

@@ -24,6 +24,8 @@ func (t *TokenUse) Code(c *codec.Coder) {
 // A Directory is what replicas and signers derive from the log beyond the
 // state: whole credentials, every identity ever admitted, and token use. It
 // follows one state at a time, through Record. Its credentials never change.
+//
+// What it decides depends only on the log since the latest recovery.
 type Directory struct {
 	// under is set in a Builder's layer, which holds only its own changes.
 	under  *Directory
@@ -33,11 +35,20 @@ type Directory struct {
 	slots   []*Credential
 	changed map[uint32]*Credential
 	// former is sorted, and holds those who had gone when the directory was loaded.
-	former     []PublicKey
+	former []PublicKey
+	// forgotten is likewise those who went before it began again. They decide nothing in a block.
+	forgotten []PublicKey
+	// goneBefore counts all who went before then, and awaitsRecovery says that no recovery is sealed since.
+	goneBefore     uint64
+	awaitsRecovery bool
+
 	identities map[PublicKey]uint32
 	names      map[string]uint32
 	nodeKeys   map[NodeKey]uint32
-	tokens     map[PublicKey]TokenUse
+	// twins are slots that have shared a name or node key, as one may that was given
+	// out while its holder had a stand-in. The indexes can miss them.
+	twins  []uint32
+	tokens map[PublicKey]TokenUse
 	// vacancies are the freed slots, in order of reuse. A layer only reads them.
 	vacancies []vacancy
 }
@@ -87,6 +98,7 @@ func NewExcerpt(credentials []*Credential, tokens map[PublicKey]TokenUse) *Direc
 func (d *Directory) layer() *Directory {
 	top := emptyDirectory(0)
 	top.under, top.sealed, top.vacancies, top.changed = d, d.sealed, d.vacancies, map[uint32]*Credential{}
+	top.awaitsRecovery = d.awaitsRecovery
 	return top
 }
 
@@ -107,6 +119,10 @@ func (d *Directory) Record(effects []Effect) {
 			delete(d.names, FoldName(e.Old.Name))
 			delete(d.nodeKeys, e.Old.NodeKey)
 			d.setSlot(e.Old.Slot, nil)
+		}
+		if e.Kind == KindRestore {
+			delete(d.identities, e.Old.Identity)
+			d.noteTwins(e.New)
 		}
 		if k := e.New; k != nil {
 			d.setSlot(k.Slot, k)
@@ -184,14 +200,46 @@ func (d *Directory) find(hint func(*Directory) uint32, matches func(*Credential)
 		if k := d.Slot(hint(l)); k != nil && matches(k) {
 			return k
 		}
+		for _, slot := range l.twins {
+			if k := d.Slot(slot); k != nil && matches(k) {
+				return k
+			}
+		}
 	}
 	return nil
 }
 
-// EverAdmitted reports whether an identity is or was in the roster.
+// noteTwins comes before a credential is indexed.
+func (d *Directory) noteTwins(k *Credential) {
+	for _, twin := range []*Credential{d.ByName(k.Name), d.ByNodeKey(k.NodeKey)} {
+		if twin != nil && twin.Slot != k.Slot {
+			d.twins = append(d.twins, twin.Slot, k.Slot)
+		}
+	}
+}
+
+// Named returns the current machines with a name. Only a recovery can make that more than one.
+func (d *Directory) Named(name string) (named []*Credential) {
+	if k := d.ByName(name); k != nil {
+		named = append(named, k)
+	}
+	for _, slot := range d.twins {
+		if k := d.Slot(slot); k != nil && FoldName(k.Name) == FoldName(name) && !slices.Contains(named, k) {
+			named = append(named, k)
+		}
+	}
+	return named
+}
+
+// EverAdmitted reports whether an identity is known to be or have been in the roster.
 func (d *Directory) EverAdmitted(identity PublicKey) bool {
+	return d.admitted(identity) || listed(d.forgotten, identity)
+}
+
+// admitted is the part of EverAdmitted on which all directories agree.
+func (d *Directory) admitted(identity PublicKey) bool {
 	_, known := d.identities[identity]
-	return known || d.isFormer(identity) || d.under != nil && d.under.EverAdmitted(identity)
+	return known || listed(d.former, identity) || d.under != nil && d.under.admitted(identity)
 }
 
 // Token returns what the log says of a token.
@@ -216,13 +264,31 @@ func (d *Directory) Credentials() iter.Seq[*Credential] {
 	}
 }
 
-// CheckAdmission applies the directory's rules to an admission.
-func (d *Directory) CheckAdmission(a *Admission) error { return d.refuses(a).Err() }
+// CheckRestoration says why a credential cannot take the place of a stand-in, if so.
+func (d *Directory) CheckRestoration(k *Credential) error { return d.refusesRestoration(k).Err() }
 
-func (d *Directory) refuses(a *Admission) Refusal {
+// refusesRestoration lets a name or node key be shared, or its machine could never rotate.
+func (d *Directory) refusesRestoration(k *Credential) Refusal {
+	switch held := d.Slot(k.Slot); {
+	case held == nil:
+		return ErrNoSuchMachine
+	case !held.StandsIn():
+		return ErrCredentialKnown
+	case [16]byte(held.Identity[:]) != k.Fingerprint():
+		return ErrNotCurrent
+	case d.admitted(k.Identity):
+		return ErrIdentityUsed
+	}
+	return 0
+}
+
+// CheckAdmission applies the directory's rules to an admission, and all that it remembers of identities.
+func (d *Directory) CheckAdmission(a *Admission) error { return d.refuses(a, d.EverAdmitted).Err() }
+
+func (d *Directory) refuses(a *Admission, admitted func(PublicKey) bool) Refusal {
 	use := d.Token(a.Token)
 	switch {
-	case d.EverAdmitted(a.Identity):
+	case admitted(a.Identity):
 		return ErrIdentityUsed
 	case use.Withdrawn:
 		return ErrTokenWithdrawn

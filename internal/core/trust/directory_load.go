@@ -15,7 +15,6 @@ import (
 // beside the other Load methods.
 func (d *Directory) LoadCredentials(current []*Credential) {
 	var indexing sync.WaitGroup
-	defer indexing.Wait()
 	for _, index := range []func(*Credential){
 		func(k *Credential) { d.identities[k.Identity] = k.Slot },
 		func(k *Credential) { d.nodeKeys[k.NodeKey] = k.Slot },
@@ -32,19 +31,43 @@ func (d *Directory) LoadCredentials(current []*Credential) {
 			}
 		})
 	}
+	if indexing.Wait(); len(d.names) < len(current) || len(d.nodeKeys) < len(current) {
+		for _, k := range current {
+			d.noteTwins(k)
+		}
+	}
 }
 
-// LoadFormer takes the identities of the machines that were revoked or left. It
-// is quickest if they are in order.
-func (d *Directory) LoadFormer(identities []PublicKey) {
-	slices.SortFunc(identities, compareKeys)
-	d.former = slices.Compact(identities)
+// LoadFormer takes the identities of the machines that were revoked or left: since the
+// directory began, and any that are known from before. It is quickest if they are in order.
+func (d *Directory) LoadFormer(since, before []PublicKey) {
+	slices.SortFunc(since, compareKeys)
+	slices.SortFunc(before, compareKeys)
+	d.former, d.forgotten = slices.Compact(since), before
+}
+
+// LoadBeginning says at which checkpoint the directory began again, from stand-ins. Unless that
+// is a recovery, other directories may differ, so this one builds and accepts no block but a recovery.
+func (d *Directory) LoadBeginning(at *Checkpoint) {
+	d.goneBefore = at.Summary.Admissions - uint64(at.Summary.Machines)
+	d.awaitsRecovery = at.Summary.Recovered() != at.Header.Height
+}
+
+// AwaitsRecovery reports whether the directory began after a gap, and no recovery has been sealed since.
+func (d *Directory) AwaitsRecovery() bool { return d.awaitsRecovery }
+
+// RecoveredDirectory returns the directory that follows a recovery.
+func RecoveredDirectory(s *State, sealed func(Head) bool) *Directory {
+	d := NewDirectory(s, sealed)
+	d.LoadBeginning(&s.Checkpoint)
+	d.LoadCredentials(s.StandIns())
+	return d
 }
 
 func compareKeys(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) }
 
-func (d *Directory) isFormer(identity PublicKey) bool {
-	_, found := slices.BinarySearchFunc(d.former, identity, compareKeys)
+func listed(sorted []PublicKey, identity PublicKey) bool {
+	_, found := slices.BinarySearchFunc(sorted, identity, compareKeys)
 	return found
 }
 
@@ -54,8 +77,8 @@ func (d *Directory) LoadToken(key PublicKey, use TokenUse) { d.tokens[key] = use
 // Check verifies that a loaded directory holds the state's credentials, and as
 // many identities as were ever admitted.
 func (d *Directory) Check(s *State) error {
-	current, ever := len(d.identities), len(d.identities)+len(d.former)
-	if current != int(s.Summary.Machines) || uint64(ever) != s.Summary.Admissions {
+	current, ever := len(d.identities), d.goneBefore+uint64(len(d.identities)+len(d.former))
+	if current != int(s.Summary.Machines) || ever != s.Summary.Admissions {
 		return ErrWrongState.with("the directory has %d machines of %d ever admitted, and the head %d of %d",
 			current, ever, s.Summary.Machines, s.Summary.Admissions)
 	}
@@ -75,5 +98,5 @@ func (d *Directory) agrees(s *State, slot uint32) bool {
 	if k == nil {
 		return !entry.Occupied()
 	}
-	return entry.Fingerprint == k.Fingerprint() && !d.isFormer(k.Identity)
+	return k.Fills(entry) && !listed(d.former, k.Identity)
 }

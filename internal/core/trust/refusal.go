@@ -47,6 +47,8 @@ const (
 	ErrSignerSuspended
 	ErrWrongSecret
 	ErrNotAFork
+	ErrCredentialKnown
+	ErrCredentialUnknown
 )
 
 var reasons = [...]string{
@@ -89,6 +91,8 @@ var reasons = [...]string{
 	ErrSignerSuspended:    "the signer is suspended by a removal notice",
 	ErrWrongSecret:        "not a current disablement secret",
 	ErrNotAFork:           "the two heads do not conflict",
+	ErrCredentialKnown:    "the log already has the credential of that slot",
+	ErrCredentialUnknown:  "the log has lacked this machine's credential since a recovery; an agent from 0.6.0 on gives it",
 }
 
 func (r Refusal) Error() string {

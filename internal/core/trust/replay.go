@@ -49,13 +49,14 @@ func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied
 			return nil, nil, fmt.Errorf("block %d: %w", last.Header.Height, err)
 		}
 		parent = last.Header.Hash()
-		applied = append(applied, Applied{SealedBlock{Block: last.Block}, parent, entries, r.effects})
+		applied = append(applied, Applied{SealedBlock{Block: last.Block}, parent, entries, r.effects, nil})
 	}
 	applied[len(applied)-1].Seal = last.Seal
 	next, err := s.conclude(v, r, SealedHeader{last.Header, last.Seal}, parent)
 	if err != nil {
 		return nil, nil, fmt.Errorf("block %d: %w", last.Header.Height, err)
 	}
+	applied[len(applied)-1].Recovery = next.recovery()
 	return next, applied, nil
 }
 
@@ -115,7 +116,7 @@ func (r *run) replay(b *Block) ([]Entry, error) {
 	r.height, r.effects = r.height+1, nil
 	for i := range entries {
 		u, outcomes := &entries[i].Update, entries[i].Outcomes
-		if len(outcomes) != u.Items() || u.Kind == KindChange && i != len(entries)-1 {
+		if len(outcomes) != u.Items() || u.Kind == KindChange && i != len(entries)-1 || u.Recovers() && i > 0 {
 			return nil, ErrMalformed
 		}
 		if err := r.authorize(u); err != nil {

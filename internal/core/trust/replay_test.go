@@ -91,7 +91,7 @@ func expectReloadedDirectoryAgrees(t *testing.T, n *trusttest.Network, s *trust.
 			former = append(former, k.Identity)
 		}
 	}
-	directory.LoadFormer(former)
+	directory.LoadFormer(former, nil)
 	expect(t, "an unfilled directory", directory.Check(s), trust.ErrWrongState)
 	directory.LoadCredentials(current)
 	expect(t, "a filled directory", directory.Check(s), nil)

@@ -22,10 +22,11 @@ const (
 	KindRevouch
 	KindWithdraw
 	KindChange
+	KindRestore
 )
 
 func (k Kind) String() string {
-	names := [...]string{"admit", "rotate", "revoke", "leave", "re-vouch", "withdraw-token", "authority-change"}
+	names := [...]string{"admit", "rotate", "revoke", "leave", "re-vouch", "withdraw-token", "authority-change", "restore-credential"}
 	if k == 0 || int(k) > len(names) {
 		return fmt.Sprintf("kind-%d", uint8(k))
 	}
@@ -82,6 +83,8 @@ type Update struct {
 	Machine    Target      // rotate, leave
 	Claim      Claim       // rotate, which has no other signature
 	Change     *Change     // authority change, which has only approvals
+	Recovered  uint64      // restore: the height of the latest recovery
+	Credential *Credential // restore, which has no signature
 
 	// Approvals are optional on a revocation, which then spends no budget.
 	Approvals []Vote
@@ -110,11 +113,17 @@ func (u *Update) codeSigned(c *codec.Coder) {
 	case KindWithdraw:
 		codec.List(c, &u.Tokens, MaxItems)
 	case KindChange:
-		codec.Optional(c, &u.Change)
+		CodeChange(c, &u.Change)
 		CodeVotes(c, &u.Approvals)
 		if u.Change == nil {
 			c.Reject("authority change without a change")
 		}
+	case KindRestore:
+		if u.Credential == nil {
+			u.Credential = new(Credential)
+		}
+		codec.Uint(c, &u.Recovered)
+		u.Credential.Code(c)
 	default:
 		c.Reject("unknown update %v", u.Kind)
 	}
@@ -123,7 +132,7 @@ func (u *Update) codeSigned(c *codec.Coder) {
 // Code implements codec.Value.
 func (u *Update) Code(c *codec.Coder) {
 	u.codeSigned(c)
-	if u.Kind != KindRotate && u.Kind != KindChange {
+	if u.Kind != KindRotate && u.Kind != KindChange && u.Kind != KindRestore {
 		u.Signature.Code(c)
 	}
 }
@@ -235,9 +244,11 @@ type Change struct {
 	Refill []SignerID
 	// Revouches keep good machines in when their voucher is cut off.
 	Revouches []Revouch
+	// Recovery is nil in an ordinary change.
+	Recovery *Recovery
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. It leaves the Recovery to CodeChange.
 func (k *Change) Code(c *codec.Coder) {
 	k.Authority.Code(c)
 	codec.ListOf(c, &k.Refill, MaxActiveSigners, codec.Uint)
@@ -246,5 +257,8 @@ func (k *Change) Code(c *codec.Coder) {
 
 // Statement is what a signer signs to approve the change.
 func (k *Change) Statement(network Hash) Statement {
+	if k.Recovery != nil {
+		return NewStatement("approve recovery", network, codec.Func(func(c *codec.Coder) { CodeChange(c, &k) }))
+	}
 	return NewStatement("approve change", network, k)
 }

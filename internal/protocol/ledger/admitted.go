@@ -37,6 +37,9 @@ func (l *Ledger) AdmittedBy(tokens []trust.PublicKey, machines []Machine) ([]Mac
 }
 
 func (l *Ledger) admittedAt(height uint64, tokens map[trust.PublicKey]bool) (identities []trust.PublicKey, _ error) {
+	if height == 0 || l.GapAt(height) != nil {
+		return nil, nil // nothing says which token it was
+	}
 	block, err := l.Block(height)
 	if err != nil {
 		return nil, err

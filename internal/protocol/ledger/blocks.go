@@ -15,6 +15,9 @@ func (l *Ledger) Block(height uint64) (*trust.SealedBlock, error) {
 	if height == 0 || height > l.State().Height() {
 		return nil, fmt.Errorf("block %d is %w", height, ErrNotFound)
 	}
+	if l.GapAt(height) != nil {
+		return nil, fmt.Errorf("block %d is %w", height, ErrLost)
+	}
 	block := new(trust.SealedBlock)
 	if found, err := l.get(blockRows.at(height), block); err != nil {
 		return nil, err
@@ -29,6 +32,9 @@ func (l *Ledger) HeadAt(height uint64) (trust.Head, error) {
 	if height == 0 {
 		return trust.Head{Hash: l.State().Network}, nil
 	}
+	if g := l.GapAt(height); g != nil && g.End() == height {
+		return g.Landing.Header.Head(), nil
+	}
 	block, err := l.Block(height)
 	if err != nil {
 		return trust.Head{}, err
@@ -37,9 +43,12 @@ func (l *Ledger) HeadAt(height uint64) (trust.Head, error) {
 }
 
 // HeightAt returns the height of the last block dated before t. Dates are the
-// coordinator's word, so this is a guide for people and proves nothing.
+// coordinator's word, so this is a guide for people and proves nothing. A lost block has the date of its gap's last.
 func (l *Ledger) HeightAt(t time.Time) (height uint64, err error) {
 	before := sort.Search(int(l.State().Height()), func(i int) bool {
+		if g := l.GapAt(uint64(i) + 1); g != nil {
+			return !time.UnixMilli(int64(g.Landing.Header.Time)).Before(t)
+		}
 		block, failure := l.Block(uint64(i) + 1)
 		if failure != nil {
 			err = failure
@@ -52,9 +61,12 @@ func (l *Ledger) HeightAt(t time.Time) (height uint64, err error) {
 
 // Blocks returns consecutive blocks after a height, of which the last has a
 // seal. They exceed maxBytes only if no seal comes sooner. There are none at or
-// above the head.
+// above the head, and they stop at a gap.
 func (l *Ledger) Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error) {
 	head := l.State().Height()
+	if g := l.NextGap(after); g != nil {
+		head = min(head, g.After)
+	}
 	if after >= head {
 		return nil, nil
 	}

@@ -12,6 +12,8 @@ import (
 type Loaded struct {
 	height    uint64
 	directory *trust.Directory
+	earlier   earlier
+	began     uint64 // the height at which the directory did
 	tokens    uint64 // rows
 }
 
@@ -42,12 +44,16 @@ func (l *Ledger) ReadDirectory() (loaded *Loaded, err error) {
 
 // SetDirectory brings what ReadDirectory gave up to the head, and uses it from then on.
 func (l *Ledger) SetDirectory(loaded *Loaded) {
-	l.directory, l.tokens = loaded.directory, loaded.tokens
+	if l.directory != nil {
+		return // it has begun again meanwhile
+	}
+	l.directory, l.earlier, l.tokens = loaded.directory, loaded.earlier, loaded.tokens
 	for _, block := range l.missed {
 		if block.height > loaded.height {
 			changed := newChanges()
 			changed.note(block.effects, l.directory)
 			l.directory.Record(block.effects)
+			l.earlier.follow(block.effects)
 			l.tokens += changed.newTokens
 		}
 	}
@@ -64,12 +70,14 @@ func (l *Ledger) Excerpt(targets []trust.Target) (*trust.Directory, error) {
 		}
 		if found, err := l.get(credentialRows.at(uint64(target.Slot)), k); err != nil {
 			return nil, err
-		} else if !found || k.Fingerprint() != entry.Fingerprint {
+		} else if !found || !k.Fills(entry) {
 			return nil, damaged("the credential in slot %d is not the roster's", target.Slot)
 		}
 		credentials = append(credentials, k)
 	}
-	return trust.NewExcerpt(credentials, nil), nil
+	excerpt := trust.NewExcerpt(credentials, nil)
+	excerpt.LoadBeginning(beginning(l.State(), l.Gaps()))
+	return excerpt, nil
 }
 
 // recorder returns the directory in which an append works out its rows.
@@ -98,8 +106,14 @@ func (l *Ledger) isSealed(head trust.Head) bool {
 }
 
 func (l *Ledger) loadDirectory(r reader, head *trust.State) (*Loaded, error) {
-	loaded := &Loaded{height: head.Height(), directory: trust.NewDirectory(head, l.isSealed)}
-	loads := []func(reader, *trust.State) error{loaded.loadCredentials, loaded.loadFormer, loaded.loadTokens}
+	gaps, err := r.loadGaps()
+	if err != nil {
+		return nil, err
+	}
+	began := beginning(head, gaps)
+	loaded := &Loaded{height: head.Height(), directory: trust.NewDirectory(head, l.isSealed), began: began.Header.Height}
+	loaded.directory.LoadBeginning(began)
+	loads := []func(reader, *trust.State) error{loaded.loadCredentials, loaded.loadFormer, loaded.loadTokens, loaded.loadEarlier}
 	together := min(len(loads), int(partsFor(head.Summary.Admissions)))
 	if err := parallel.Each(len(loads), together, func(i int) error { return loads[i](r, head) }); err != nil {
 		return nil, err
@@ -122,6 +136,9 @@ func (d *Loaded) loadCredentials(r reader, head *trust.State) error {
 
 // loadFormer takes each identity from its row's key, which the checksum covers.
 func (d *Loaded) loadFormer(r reader, head *trust.State) error {
+	if d.began > 0 {
+		return d.sortFormer(r, head)
+	}
 	former, err := gather(r, formerBounds(head), func(found *[]trust.PublicKey, key, row []byte) error {
 		_, err := checked(key, row)
 		if err == nil {
@@ -129,7 +146,33 @@ func (d *Loaded) loadFormer(r reader, head *trust.State) error {
 		}
 		return err
 	})
-	d.directory.LoadFormer(former)
+	d.directory.LoadFormer(former, nil)
+	return err
+}
+
+// sortFormer reads each row, to tell those who went before the directory began.
+func (d *Loaded) sortFormer(r reader, head *trust.State) error {
+	type gone struct {
+		identity trust.PublicKey
+		height   uint64
+	}
+	all, err := gather(r, formerBounds(head), func(found *[]gone, key, row []byte) error {
+		var m Machine
+		err := decode(key, row, &m)
+		if err == nil && m.End != nil {
+			*found = append(*found, gone{m.Identity, m.End.Height})
+		}
+		return err
+	})
+	var since, before []trust.PublicKey
+	for _, m := range all {
+		if m.height > d.began {
+			since = append(since, m.identity)
+		} else {
+			before = append(before, m.identity)
+		}
+	}
+	d.directory.LoadFormer(since, before)
 	return err
 }
 

@@ -15,6 +15,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"meshlock/internal/core/codec"
@@ -36,7 +37,9 @@ type Ledger struct {
 	reader
 	db        kv.Store
 	state     atomic.Pointer[trust.State]
+	gaps      atomic.Pointer[[]Gap]
 	directory *trust.Directory
+	earlier   earlier
 	missed    []missed
 	notices   []trust.Notice
 	fork      *trust.Fork
@@ -59,6 +62,21 @@ func (l *Ledger) Append(next *trust.State, applied []trust.Applied) error {
 		head.Height()+uint64(len(applied)) != next.Height() || last.Seal.Empty() {
 		return fmt.Errorf("append at height %d: %w", head.Height(), trust.ErrBrokenChain)
 	}
+	// A recovery ends a write, since the directory begins again there.
+	for len(applied) > 0 {
+		i := slices.IndexFunc(applied, func(b trust.Applied) bool { return b.Recovery != nil })
+		if i < 0 {
+			return l.append(next, applied)
+		}
+		if err := l.append(applied[i].Recovery, applied[:i+1]); err != nil {
+			return err
+		}
+		applied = applied[i+1:]
+	}
+	return nil
+}
+
+func (l *Ledger) append(next *trust.State, applied []trust.Applied) error {
 	directory, err := l.recorder(applied)
 	if err != nil {
 		return err
@@ -66,16 +84,27 @@ func (l *Ledger) Append(next *trust.State, applied []trust.Applied) error {
 	var w writer
 	changed := newChanges()
 	for i := range applied {
-		w.putBlock(&applied[i])
+		w.putBlock(&applied[i], l.reader)
 		changed.note(applied[i].Effects, directory)
 		directory.Record(applied[i].Effects)
+		l.earlier.follow(applied[i].Effects)
 	}
-	w.putChanges(changed, next, directory)
+	recovers := applied[len(applied)-1].Recovery != nil
+	if recovers {
+		clear(changed.tokens)
+	}
+	if w.putChanges(changed, next, directory); recovers {
+		unwritten := map[uint32]*trust.Credential{}
+		for slot := range changed.slots {
+			unwritten[slot] = directory.Slot(slot)
+		}
+		return l.beginAgain(&w, next, l.Gaps(), unwritten)
+	}
 	if changed.newTokens > 0 {
 		l.tokens += changed.newTokens
 		w.put(countRow.key(), number(&l.tokens))
 	}
-	w.putHead(next, len(head.Epochs))
+	w.putHead(next, len(l.State().Epochs))
 	if err := l.db.Write(&w.batch); err != nil {
 		return fmt.Errorf("store block %d: %w", next.Height(), err)
 	}

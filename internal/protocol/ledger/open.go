@@ -39,6 +39,11 @@ func OpenHead(db kv.Store, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger
 	if err != nil {
 		return nil, err
 	}
+	gaps, err := l.loadGaps()
+	if err != nil {
+		return nil, err
+	}
+	l.gaps.Store(&gaps)
 	l.state.Store(state)
 	if err := l.checkLastBlock(); err != nil {
 		return nil, err

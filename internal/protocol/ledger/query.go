@@ -28,9 +28,12 @@ func (m *Machine) Code(c *codec.Coder) {
 	codec.Optional(c, &m.End)
 }
 
+// EndLost is the Kind of an End that lies in a gap, whose last height it has.
+const EndLost trust.Kind = 0
+
 // An End is how a machine went out of the roster.
 type End struct {
-	// Kind is KindRevoke or KindLeave.
+	// Kind is KindRevoke, KindLeave or EndLost.
 	Kind   trust.Kind
 	Height uint64
 	// Revoker submitted the revocation. If that has approvals, they decided it: see Ending.
@@ -59,10 +62,11 @@ type Filter struct {
 // matcher leaves the key to the caller.
 func (f *Filter) matcher() func(Machine) bool {
 	name, depot := trust.FoldName(f.Name), trust.FoldName(f.Depot)
+	unknownDepot := trust.UnknownDepot(trust.DepotOf(depot))
 	return func(m Machine) bool {
 		return (f.Former || m.End == nil) && (f.Voucher == nil || m.Voucher == *f.Voucher) &&
 			(name == "" || len(name) == len(m.Name) && name == trust.FoldName(m.Name)) &&
-			(depot == "" || len(depot) == len(m.Depot) && depot == trust.FoldName(m.Depot)) &&
+			(depot == "" || len(depot) == len(m.Depot) && depot == trust.FoldName(m.Depot) || m.StandsIn() && m.Depot == unknownDepot) &&
 			(f.Also == nil || f.Also(m))
 	}
 }
@@ -101,9 +105,13 @@ func (l *Ledger) Search(f Filter) func() ([]Machine, error) {
 
 func (l *Ledger) candidates(name string) iter.Seq[*trust.Credential] {
 	if name == "" {
-		return l.directory.Credentials()
+		return l.Credentials()
 	}
-	return slices.Values([]*trust.Credential{l.directory.ByName(name)})
+	var found []*trust.Credential
+	for _, m := range l.Named(name) {
+		found = append(found, m.Credential)
+	}
+	return slices.Values(found)
 }
 
 // former relies on a former machine's row never changing.
@@ -129,7 +137,9 @@ func (l *Ledger) former(head *trust.State, matches func(Machine) bool) ([]Machin
 // identity was never admitted.
 func (l *Ledger) Machine(identity trust.PublicKey) (Machine, error) {
 	m := Machine{Credential: l.directory.ByIdentity(identity)}
-	if m.Credential != nil || !l.directory.EverAdmitted(identity) {
+	if m.Credential != nil {
+		return l.InSlot(m.Slot), nil
+	} else if !l.directory.EverAdmitted(identity) {
 		return m, nil
 	}
 	if found, err := l.get(formerRows.key(identity[:]...), &m); err != nil {

@@ -31,6 +31,9 @@ const (
 	tokenRows      table = 't' // by token key: its use
 	updateRows     table = 'u' // by update hash: the height that holds it
 	oldKeyRows     table = 'k' // by node key that was given up, slot and height of admission: that machine's identity
+	gapRows        table = 'g' // by its last height: a Gap
+	landingRows    table = 's' // by the same: a snapshot of the state there
+	earlierRows    table = 'o' // by slot: the credential last known of a machine that has a stand-in
 )
 
 func (t table) key(rest ...byte) []byte {
@@ -66,6 +69,14 @@ func (w *writer) put(key []byte, value codec.Value) {
 	w.scratch = codec.Append(w.scratch[:0], value)
 	w.scratch = binary.BigEndian.AppendUint32(w.scratch, checksum(key, w.scratch))
 	w.batch.Set(key, bytes.Clone(w.scratch))
+}
+
+// clear deletes the rows that a table has in a store.
+func (w *writer) clear(t table, stored reader) error {
+	return stored.scan(t.key(), func(key, _ []byte) error {
+		w.batch.Delete(bytes.Clone(key))
+		return nil
+	})
 }
 
 // checked returns a row's encoding, if its checksum is right.

@@ -7,7 +7,7 @@ import (
 )
 
 // putBlock writes the rows that are never changed again.
-func (w *writer) putBlock(block *trust.Applied) {
+func (w *writer) putBlock(block *trust.Applied, stored reader) {
 	height := block.Header.Height
 	w.put(blockRows.at(height), &block.SealedBlock)
 	effects := block.Effects
@@ -17,7 +17,7 @@ func (w *writer) putBlock(block *trust.Applied) {
 		w.put(updateRows.key(hash[:]...), number(&height))
 		for _, outcome := range entry.Outcomes {
 			if outcome.Refusal == 0 {
-				w.putPast(effects[0], &entry.Update, height)
+				w.putPast(effects[0], &entry.Update, height, stored)
 				effects = effects[1:]
 			}
 		}
@@ -25,11 +25,19 @@ func (w *writer) putBlock(block *trust.Applied) {
 }
 
 // putPast keeps what an effect takes out of the directory.
-func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64) {
+func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, stored reader) {
 	if e.Old == nil || e.Kind == trust.KindRevouch {
 		return
 	}
-	w.put(oldKeyRow(e.Old), &e.Old.Identity)
+	if e.Old.StandsIn() {
+		key, before := earlierRows.at(uint64(e.Old.Slot)), new(trust.Credential)
+		if found, err := stored.get(key, before); found && err == nil { // or it only goes without a name
+			e.Old = named(e.Old, before)
+		}
+		w.batch.Delete(key)
+	} else {
+		w.put(oldKeyRow(e.Old), &e.Old.Identity)
+	}
 	if e.New == nil {
 		end := End{Kind: e.Kind, Height: height, Revoker: cause.Signer}
 		w.put(formerRows.key(e.Old.Identity[:]...), &Machine{e.Old, &end})

@@ -54,8 +54,12 @@ func New(seed uint64, signers int, edits ...func(*trust.Authority)) *Network {
 	n.Genesis = Must(trust.NewGenesis(authority, 0))
 	n.ID = n.Genesis.Header.Hash()
 	n.State = n.Begin()
-	n.Directory = trust.NewDirectory(n.State, func(h trust.Head) bool { return h.Height <= n.State.Height() && n.HeadAt(h.Height) == h })
+	n.Directory = trust.NewDirectory(n.State, n.sealed)
 	return n
+}
+
+func (n *Network) sealed(h trust.Head) bool {
+	return h.Height <= n.State.Height() && n.HeadAt(h.Height) == h
 }
 
 // Must returns value, or panics with err.
@@ -130,7 +134,9 @@ func (n *Network) Commit(updates ...trust.Update) trust.Applied {
 	proposal := Must(n.Propose(updates...))
 	next, applied := proposal.Adopt(n.Seal(&proposal.Block))
 	n.State, n.Blocks = next, append(n.Blocks, applied[0].SealedBlock)
-	n.Directory.Record(applied[0].Effects)
+	if n.Directory.Record(applied[0].Effects); applied[0].Recovery != nil {
+		n.Directory = trust.RecoveredDirectory(next, n.sealed)
+	}
 	return applied[0]
 }
 
@@ -221,6 +227,11 @@ func (n *Network) Change(edit func(*trust.Change)) trust.Update {
 	change := &trust.Change{Authority: n.State.Authority().Next()}
 	edit(change)
 	return trust.Update{Kind: trust.KindChange, Change: change, Approvals: n.Approve(change.Statement(n.ID))}
+}
+
+// Recover returns an approved recovery from the head.
+func (n *Network) Recover() trust.Update {
+	return n.Change(func(c *trust.Change) { *c = *trust.NewRecovery(&n.State.Trail) })
 }
 
 // Remove returns the approved removal of a signer.

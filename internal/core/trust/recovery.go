@@ -1,0 +1,130 @@
+package trust
+
+import (
+	"encoding/binary"
+
+	"meshlock/internal/core/codec"
+)
+
+// recoveryRules is the version of the rules that a recovery brings into force.
+const recoveryRules = 2
+
+// A Recovery marks an authority change that continues the log although servers
+// lack some of its blocks. They may each lack others, so all that was derived from
+// earlier blocks stops counting: the directory begins again, with a stand-in for each machine.
+type Recovery struct {
+	// From is the highest sealed head that the approvers knew. Any later one of its epoch will do too.
+	From uint64
+}
+
+// NewRecovery returns the change that continues the log from a head.
+func NewRecovery(from *Trail) *Change {
+	return &Change{Authority: from.Authority().recovered(), Recovery: &Recovery{from.Height()}}
+}
+
+func (a *Authority) recovered() Authority {
+	next := a.Next()
+	next.Policy.Rules = max(next.Policy.Rules, recoveryRules)
+	return next
+}
+
+// CodeChange codes a change that may be nil, with its Recovery.
+func CodeChange(c *codec.Coder, change **Change) {
+	const none, plain, recovery uint8 = 0, 1, 2
+	tag := none
+	if k := *change; k != nil && k.Recovery != nil {
+		tag = recovery
+	} else if k != nil {
+		tag = plain
+	}
+	if codec.Uint(c, &tag); tag > recovery {
+		c.Reject("unknown kind of change")
+	} else if tag != none {
+		if *change == nil {
+			*change = new(Change)
+		}
+		k := *change
+		if k.Code(c); tag == recovery {
+			if k.Recovery == nil {
+				k.Recovery = new(Recovery)
+			}
+			codec.Uint(c, &k.Recovery.From)
+		}
+	}
+}
+
+// Recovers reports whether an update is a recovery.
+func (u *Update) Recovers() bool { return u.Change != nil && u.Change.Recovery != nil }
+
+// CheckRecovery refuses a change that is not a recovery, and no more than that, from this head or one below it.
+func (t *Trail) CheckRecovery(change *Change) error {
+	return change.checkRecovery(t.Authority(), t.Height())
+}
+
+func (k *Change) checkRecovery(current *Authority, height uint64) error {
+	switch want := current.recovered(); {
+	case k.Authority.Epoch != want.Epoch:
+		return ErrWrongEpoch
+	case k.Recovery == nil || k.Authority.Hash() != want.Hash() || len(k.Refill)+len(k.Revouches) > 0:
+		return ErrMalformed
+	case k.Recovery.From > height:
+		return ErrBrokenChain
+	}
+	return nil
+}
+
+// CheckOrder verifies that an update is an approved recovery that may follow this head.
+// It is what lets a server take the head without the blocks that lead to it.
+func (t *Trail) CheckOrder(v *Verifier, u *Update) error {
+	if u.Kind != KindChange || !u.Recovers() {
+		return ErrMalformed
+	}
+	if err := t.CheckRecovery(u.Change); err != nil {
+		return err
+	}
+	return t.Authority().CheckApprovals(v, u.Change.Statement(t.Network), u.Approvals)
+}
+
+// Leads reports whether a head is above this one, and descends from the opening of its epoch.
+func (t *Trail) Leads(to *Trail) bool {
+	epoch := t.Authority().Epoch
+	return to.Height() > t.Height() && int(epoch) < len(to.Epochs) && to.Epochs[epoch].Header == t.Epochs[epoch].Header
+}
+
+// Recovered returns the height of the latest recovery, or 0.
+func (s *Summary) Recovered() uint64 {
+	height, _ := binary.Uvarint(s.Extension)
+	return height
+}
+
+// recover also voids the admissions that are signed and not sealed, since their tokens end here.
+func (r *run) recover(u *Update) {
+	r.summary.Extension = binary.AppendUvarint(nil, r.height)
+	for id := range r.summary.Tallies {
+		at := &r.summary.Tallies[id].Sequences[SequenceVouch]
+		*at = Position{at.Number + 1, u.Hash()}
+	}
+}
+
+// recovery returns the state if its own block is a recovery, and otherwise nil.
+func (s *State) recovery() *State {
+	if s.Summary.Recovered() != s.Height() {
+		return nil
+	}
+	return s
+}
+
+// NewRestoration returns the update that logs a credential again after the
+// recovery at a height. It needs no signature, since the roster proves it.
+func NewRestoration(recovered uint64, k *Credential) Update {
+	return Update{Kind: KindRestore, Recovered: recovered, Credential: k}
+}
+
+func (r *run) restore(k *Credential) Refusal {
+	entry := r.roster.Entry(k.Slot)
+	if !entry.Occupied() || entry.Fingerprint != k.Fingerprint() {
+		return ErrNotCurrent
+	}
+	r.effects = append(r.effects, Effect{Kind: KindRestore, Old: StandIn(k.Slot, entry), New: new(*k)})
+	return 0
+}
