@@ -39,6 +39,9 @@ type Result struct {
 	// Updates counts them by kind, and Seals those that the file holds.
 	Updates map[trust.Kind]int
 	Seals   int
+	// Gaps are the runs of blocks that the file lacks, and Recoveries the heights at which the log was recovered.
+	Gaps       []Gap
+	Recoveries []uint64
 
 	// At is the chosen head, with the authority and the roster's credentials then.
 	At          trust.Header
@@ -50,13 +53,17 @@ type pass struct {
 	Result
 	point     Point
 	directory *trust.Directory
-	hashes    []trust.Hash
-	stamps    stamps
-	passed    bool
+	// hashes are those of the heads from the height base on.
+	hashes []trust.Hash
+	base   uint64
+	inGap  *GapError
+	stamps stamps
+	passed bool
 }
 
 // Verify checks every seal, signature, hash and rule of an exported log.
-// It returns a *StampsError for a time around which the stamps go backwards.
+// It returns a *StampsError for a time around which the stamps go backwards, and a
+// *GapError for a point among lost blocks.
 func Verify(ctx context.Context, in io.Reader, network trust.Hash, point Point) (*Result, error) {
 	r, err := newReader(in)
 	if err != nil {
@@ -81,6 +88,9 @@ func Verify(ctx context.Context, in io.Reader, network trust.Hash, point Point) 
 	if err := replays.Wait(); err != nil {
 		return nil, err
 	}
+	if p.inGap != nil {
+		return nil, p.inGap
+	}
 	if !point.Time.IsZero() && p.stamps.disorder != nil {
 		return nil, p.stamps.disorder
 	}
@@ -94,6 +104,15 @@ func (p *pass) run(ctx context.Context, r reader, replays *errgroup.Group) error
 			return err
 		}
 		start := p.Head
+		if x, err := r.crossing(); x != nil || err != nil {
+			if err == nil {
+				err = p.cross(x)
+			}
+			if err != nil {
+				return fmt.Errorf("the gap after block %d: %w", start.Height(), err)
+			}
+			continue
+		}
 		blocks, end, err := r.segment()
 		if err != nil {
 			return fmt.Errorf("after block %d: %w", start.Height()+uint64(len(blocks)), err)
@@ -149,19 +168,31 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 			effects = effects[1:]
 		}
 	}
-	p.hashes = append(p.hashes, block.Hash)
-	if p.passed {
-		p.stamps.after(block.Header)
-	} else {
-		p.stamps.before(block.Header)
-		p.At, p.Authority = block.Header, authority
+	if block.Recovery != nil {
+		p.Recoveries, p.directory = append(p.Recoveries, block.Header.Height), trust.RecoveredDirectory(block.Recovery, nil)
+		p.hashes = nil // from here on, a lower cut-off is taken by its height alone
 	}
+	p.reach(&block.Header, authority)
 	return nil
+}
+
+// reach notes the next head that the file has.
+func (p *pass) reach(header *trust.Header, authority *trust.Authority) {
+	if header.Height != p.base+uint64(len(p.hashes)) || p.hashes == nil {
+		p.base, p.hashes = header.Height, nil
+	}
+	if p.hashes = append(p.hashes, header.Hash()); p.passed {
+		p.stamps.after(*header)
+	} else {
+		p.stamps.before(*header)
+		p.At, p.Authority = *header, authority
+	}
 }
 
 func (p *pass) checkCutOffs(before, after *trust.Authority) error {
 	for _, id := range before.NewHandOvers(after) {
-		if cutOff := after.Signers[id].HandOver.CutOff; cutOff.Height >= uint64(len(p.hashes)) || p.hashes[cutOff.Height] != cutOff.Hash {
+		cutOff := after.Signers[id].HandOver.CutOff
+		if i := cutOff.Height - p.base; cutOff.Height >= p.base && (i >= uint64(len(p.hashes)) || p.hashes[i] != cutOff.Hash) {
 			return trust.ErrUnknownCutOff
 		}
 	}
@@ -171,6 +202,9 @@ func (p *pass) checkCutOffs(before, after *trust.Authority) error {
 func (p *pass) checkItem(u *trust.Update, item int) error {
 	if u.Kind == trust.KindAdmit {
 		return p.directory.CheckAdmission(&u.Admissions[item])
+	}
+	if u.Kind == trust.KindRestore {
+		return p.directory.CheckRestoration(u.Credential)
 	}
 	if u.Kind == trust.KindRotate && p.directory.ByNodeKey(u.Claim.NodeKey) != nil {
 		return trust.ErrNodeKeyTaken
@@ -189,7 +223,7 @@ func replay(state *trust.State, blocks []trust.SealedBlock) error {
 		}
 		for i := range applied {
 			for _, e := range applied[i].Effects {
-				if e.Kind != trust.KindAdmit && e.Kind != trust.KindRevouch {
+				if e.Kind != trust.KindAdmit && e.Kind != trust.KindRevouch && e.Kind != trust.KindRestore {
 					continue
 				}
 				if err := next.CheckSignatures(v, e.New); err != nil {

@@ -12,8 +12,8 @@ import (
 )
 
 // An exported log is this line and then records, each a varint length and that
-// many bytes: the genesis checkpoint, the sealed blocks in order, and an empty
-// record that shows the file to be whole.
+// many bytes: the genesis checkpoint, the sealed blocks in order with GapRecords
+// for any that are lost, and an empty record that shows the file to be whole.
 const (
 	magic     = "meshlock log 1\n"
 	maxRecord = trust.MaxBody + 16<<10
@@ -30,7 +30,7 @@ func NewWriter(out io.Writer, genesis []byte) *Writer {
 	return w
 }
 
-// Add appends an encoded sealed block.
+// Add appends an encoded sealed block, or one of GapRecords.
 func (w *Writer) Add(block []byte) {
 	_, _ = w.out.Write(binary.AppendUvarint(nil, uint64(len(block))))
 	_, _ = w.out.Write(block)
@@ -80,6 +80,13 @@ func (r reader) next(value codec.Value) (size int, err error) {
 	return 0, nil
 }
 
+// atPiece reports whether the next record is part of a gap.
+func (r reader) atPiece() bool {
+	start, _ := r.in.Peek(binary.MaxVarintLen32 + 1) // next reports what is wrong
+	length, size := binary.Uvarint(start)
+	return length > 0 && size > 0 && size < len(start) && start[size] == 0
+}
+
 const (
 	segmentBlocks = 256
 	segmentBytes  = 4 << 20
@@ -87,9 +94,12 @@ const (
 	maxUnsealedBytes = 32 << 20
 )
 
-// segment reads the next run of blocks, ending in one with a seal.
+// segment reads the next run of blocks, ending in one with a seal or at a gap.
 func (r reader) segment() (blocks []trust.SealedBlock, last bool, err error) {
 	for total := 0; total <= maxUnsealedBytes; {
+		if r.atPiece() {
+			return blocks, false, nil
+		}
 		var block trust.SealedBlock
 		size, err := r.next(&block)
 		if err != nil || size == 0 {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -23,9 +24,23 @@ import (
 func init() { register(groupAnswers, (*app).exportCommand, (*app).auditCommand) }
 
 type exported struct {
-	File    string     `json:"file"`
-	Network trust.Hash `json:"network"`
-	Height  uint64     `json:"height"`
+	File    string       `json:"file"`
+	Network trust.Hash   `json:"network"`
+	Height  uint64       `json:"height"`
+	Gaps    []lostBlocks `json:"gaps,omitempty"`
+}
+
+type lostBlocks struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// blocksHeld returns how many a log of some height has.
+func blocksHeld(height uint64, gaps []lostBlocks) uint64 {
+	for _, gap := range gaps {
+		height -= gap.Last + 1 - gap.First
+	}
+	return height
 }
 
 func (a *app) exportCommand() *cobra.Command {
@@ -39,7 +54,7 @@ func (a *app) exportCommand() *cobra.Command {
 				return err
 			}
 			return a.print(result, func() {
-				a.say("Wrote %s to %s. To verify them anywhere:", terminal.Count(result.Height, "block"), result.File)
+				a.say("Wrote %s to %s. To verify them anywhere:", terminal.Count(blocksHeld(result.Height, result.Gaps), "block"), result.File)
 				a.say("  meshlock audit %s --network %s", result.File, result.Network)
 			})
 		}),
@@ -75,13 +90,19 @@ func (a *app) export(path string) (exported, error) {
 		if err != nil {
 			return result, err
 		}
+		reached := result.Height + uint64(len(blocks))
 		if len(blocks) == 0 {
-			return result, errors.New("the node's log became shorter during the export")
+			gap, err := call(a, client, control.GapRoute, result.Height)
+			if err != nil || gap.Last == 0 {
+				return result, cmp.Or(err, errors.New("the node's log became shorter during the export"))
+			}
+			result.Gaps = append(result.Gaps, lostBlocks{result.Height + 1, gap.Last})
+			blocks, reached = gap.Records, gap.Last
 		}
 		for _, block := range blocks {
 			log.Add(block)
 		}
-		result.Height += uint64(len(blocks))
+		result.Height = reached
 		progress.Set(int(min(result.Height, status.Height)))
 	}
 	if err := log.Close(); err != nil {
@@ -91,19 +112,23 @@ func (a *app) export(path string) (exported, error) {
 }
 
 type auditReport struct {
-	Height  uint64         `json:"height"`
-	Head    trust.Hash     `json:"head"`
-	Seals   int            `json:"seals"`
-	Updates map[string]int `json:"updates"`
-	At      auditPoint     `json:"at"`
+	Height     uint64         `json:"height"`
+	Head       trust.Hash     `json:"head"`
+	Seals      int            `json:"seals"`
+	Updates    map[string]int `json:"updates"`
+	Gaps       []lostBlocks   `json:"gaps,omitempty"`
+	Recoveries []uint64       `json:"recoveries,omitempty"`
+	At         auditPoint     `json:"at"`
 }
 
 type auditPoint struct {
 	Height uint64    `json:"height"`
 	Time   time.Time `json:"time"`
 	// Signers were current then, and Trusted counts the machines that passed the gate.
-	Signers  []string          `json:"signers"`
-	Trusted  int               `json:"trusted"`
+	Signers []string `json:"signers"`
+	Trusted int      `json:"trusted"`
+	// Unknown counts those of which the log had only the roster's entry, after a recovery.
+	Unknown  int               `json:"unknown,omitempty"`
 	Machines []control.Machine `json:"machines,omitempty"`
 }
 
@@ -172,6 +197,9 @@ func (a *app) audit(path, networkText, at string) (*audit.Result, error) {
 		return nil, control.Errorf(control.Refused, "the log verifies, but %v", stamps).
 			WithHint("give --at a height, such as %d; `meshlock log` lists the heights", max(stamps.Earlier, 1)-1)
 	}
+	if gap, ok := errors.AsType[*audit.GapError](err); ok {
+		return nil, control.Errorf(control.Refused, "the log verifies, but %v", gap).WithHint("give --at %d, or %d or above", gap.Before.Height, gap.Last.Height)
+	}
 	switch {
 	case err != nil:
 		return nil, control.Errorf(control.Refused, "%s does not verify: %v", path, err)
@@ -186,6 +214,10 @@ func reportAudit(r *audit.Result, list bool, name string) auditReport {
 	for kind, count := range r.Updates {
 		report.Updates[kind.String()] = count
 	}
+	for _, gap := range r.Gaps {
+		report.Gaps = append(report.Gaps, lostBlocks{gap.Before.Height + 1, gap.Last.Height})
+	}
+	report.Recoveries = r.Recoveries
 	report.At = auditPoint{Height: r.At.Height, Time: query.HeaderTime(&r.At)}
 	for _, id := range r.Authority.ActiveIDs() {
 		report.At.Signers = append(report.At.Signers, r.Authority.Signers[id].Name)
@@ -194,6 +226,8 @@ func reportAudit(r *audit.Result, list bool, name string) auditReport {
 		cutOff := r.Authority.Honours(k)
 		if cutOff == nil {
 			report.At.Trusted++
+		} else if k.StandsIn() {
+			report.At.Unknown++
 		}
 		if list && name == "" || trust.FoldName(k.Name) == trust.FoldName(name) {
 			described := query.Credential(r.Authority, k)
@@ -207,12 +241,21 @@ func reportAudit(r *audit.Result, list bool, name string) auditReport {
 }
 
 func (a *app) printAudit(r *auditReport) {
-	a.say("The log verifies: %s and %s, up to head %s.", terminal.Count(r.Height, "block"), terminal.Count(r.Seals, "seal"), r.Head)
+	a.say("The log verifies: %s and %s, up to head %s.", terminal.Count(blocksHeld(r.Height, r.Gaps), "block"), terminal.Count(r.Seals, "seal"), r.Head)
 	for _, kind := range slices.Sorted(maps.Keys(r.Updates)) {
 		a.say("  %8d %s", r.Updates[kind], kind)
 	}
+	for _, gap := range r.Gaps {
+		a.say("GAP: blocks %d to %d are lost. The sealed state after them verifies, and an approved recovery allows the gap.", gap.First, gap.Last)
+	}
+	for _, height := range r.Recoveries {
+		a.say("The log was recovered at height %d.", height)
+	}
 	a.say("At height %d (%s), %s and %s were trusted.", r.At.Height, r.At.Time.Format(time.RFC3339),
 		terminal.Count(len(r.At.Signers), "signer"), terminal.Count(r.At.Trusted, "machine"))
+	if r.At.Unknown > 0 {
+		a.say("The roster held %s more, whose credentials the log lacked.", terminal.Count(r.At.Unknown, "machine"))
+	}
 	if len(r.At.Machines) > 0 {
 		a.printMachines(r.At.Machines)
 	}

@@ -64,7 +64,7 @@ func (a *app) listCommand() *cobra.Command {
 	flags.StringVar(&q.Depot, "depot", "", "a depot")
 	flags.StringVar(&q.Key, "key", "", "an identity or node key, or its first digits")
 	flags.StringVar(&q.Signer, "signer", "", "the signer that vouched for them")
-	flags.StringVar(&q.State, "state", "", "trusted, cut-off, blocked, revoked, left or any (default: all that are in the roster)")
+	flags.StringVar(&q.State, "state", "", "trusted, cut-off, blocked, unknown, revoked, left or any (default: all that are in the roster)")
 	flags.StringVar(&token, "token", "", "the `ID` of the token that admitted them; on its issuer, also its label or the start of its ID")
 	flags.StringVar(&tokenFile, "token-file", "", "the `file` that holds that token")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
@@ -164,7 +164,10 @@ func (a *app) showCommand() *cobra.Command {
 }
 
 func (a *app) printChain(m *control.Machine) {
-	if m.State != control.StateTrusted {
+	if m.State == control.StateUnknown {
+		a.say("\n%s may still pass traffic: %s.", m.Name, m.Reason)
+		return
+	} else if m.State != control.StateTrusted {
 		a.say("\n%s is refused: %s.", m.Name, m.Reason)
 		return
 	}

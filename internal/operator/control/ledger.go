@@ -47,6 +47,8 @@ const (
 	StateCutOff = "cut-off"
 	// StateBlocked is a machine denied by a notice that the log has yet to settle.
 	StateBlocked = "blocked"
+	// StateUnknown is a machine of which the log has had only the roster's entry since a recovery.
+	StateUnknown = "unknown"
 	StateRevoked = "revoked"
 	StateLeft    = "left"
 	// StateAny is for a Query that wants machines in every state.

@@ -141,9 +141,10 @@ const (
 
 // Draft asks for a proposal: to revoke, to pardon, or else to change the authority.
 type Draft struct {
-	Revoke []trust.Target `json:"revoke,omitempty"`
-	Pardon []trust.Target `json:"pardon,omitempty"`
-	Edit   Edit           `json:"edit,omitzero"`
+	Revoke  []trust.Target `json:"revoke,omitempty"`
+	Pardon  []trust.Target `json:"pardon,omitempty"`
+	Edit    Edit           `json:"edit,omitzero"`
+	Recover bool           `json:"recover,omitempty"`
 }
 
 // Review is a verified proposal, and what this signer's log adds to it.

@@ -36,7 +36,7 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 		machines, err := ask(ctx, s, func(k *keeper[T]) (iter.Seq[*trust.Credential], error) {
 			log = k.view().Ledger
 			head, crowded = log.State().Head(), k.feed().PollsCrowded()
-			return log.Directory().Credentials(), nil
+			return log.Credentials(), nil
 		})
 		if err != nil {
 			return control.Fleet{}, err

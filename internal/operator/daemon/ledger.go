@@ -69,6 +69,7 @@ type confirmer interface {
 // ledgerRoutes serves the questions that any holder of the log can answer.
 func ledgerRoutes[T confirmer](server *control.Server, s *supervisor[*keeper[T]]) {
 	fleetRoutes(server, s)
+	gapRoute(server, s)
 	handleLater(server, s, control.ConfirmRoute, func(k *keeper[T], patience time.Duration, done func(control.None, error)) {
 		k.role.ConfirmHead(patience, func(err error) { done(control.None{}, err) })
 	})

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -47,8 +48,11 @@ func (d *permitDesk) routes(server *control.Server) {
 		err := d.forgetLogged(ctx)
 		return control.Permits{Listen: d.signer.Config.Listen, Permits: d.book.List()}, err
 	})
-	control.Handle(server, control.PermitAddRoute, func(_ context.Context, terms permit.Terms) (control.None, error) {
-		return control.None{}, classify(d.book.Add(terms))
+	control.Handle(server, control.PermitAddRoute, func(ctx context.Context, terms permit.Terms) (_ control.None, err error) {
+		if terms.Height, err = ask(ctx, d.signer, func(k signerRole) (uint64, error) { return k.role.Ledger().State().Height(), nil }); err == nil {
+			err = classify(d.book.Add(terms))
+		}
+		return control.None{}, err
 	})
 	control.Handle(server, control.PermitEndRoute, func(_ context.Context, label string) (control.None, error) {
 		_, err := d.book.Withdraw(label)
@@ -71,13 +75,13 @@ func (d *permitDesk) withdraw(ctx context.Context, label string) error {
 	return d.book.Forget(key)
 }
 
-// forgetLogged drops the permits that an old disk brought back, and those whose
-// withdrawal was sealed after its command gave up.
+// forgetLogged drops the permits that an old disk brought back or a recovery ended, and
+// those whose withdrawal was sealed after its command gave up.
 func (d *permitDesk) forgetLogged(ctx context.Context) error {
 	held := d.book.List()
 	logged, err := ask(ctx, d.signer, func(k signerRole) (keys []trust.PublicKey, _ error) {
 		for _, t := range held {
-			if k.role.Ledger().Directory().Token(t.Key).Withdrawn {
+			if k.role.Ledger().Directory().Token(t.Key).Withdrawn || k.role.EndedByRecovery(t.Height) {
 				keys = append(keys, t.Key)
 			}
 		}
@@ -118,7 +122,7 @@ func (d *permitDesk) issue(holder trust.PublicKey, wanted wire.TokenWanted) (con
 	token, err := await(ctx, d.signer, func(k signerRole, done func(control.Token, error)) {
 		k.role.PermitWithdrawn(holder, confirmPatience, func(withdrawn bool, err error) {
 			switch {
-			case withdrawn:
+			case withdrawn, slices.ContainsFunc(d.book.List(), func(t permit.Terms) bool { return t.Key == holder && k.role.EndedByRecovery(t.Height) }):
 				done(control.Token{}, permit.ErrUnknown)
 			case err != nil:
 				done(control.Token{}, err)

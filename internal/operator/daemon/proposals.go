@@ -25,6 +25,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleLater(server, s, control.ProposeRoute, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
 		k.role.Propose(signer.Draft(draft), func(p *proposal.Proposal, err error) { done(reviewDraft(k, p, err)) })
 	})
+	handleLater(server, s, control.SurveyRoute, survey)
 	handle(server, s, control.ReviewRoute, reviewing((*signer.Signer).Review))
 	handle(server, s, control.ApproveRoute, reviewing((*signer.Signer).Approve))
 	handle(server, s, control.ImportRoute, reviewing((*signer.Signer).Import))

@@ -31,6 +31,8 @@ type Terms struct {
 	PerDay        uint32        `json:"per_day"`
 	TokenLifetime time.Duration `json:"token_lifetime_ns"`
 	Expires       time.Time     `json:"expires"`
+	// Height is the signer's when it was made. A later recovery ends it.
+	Height uint64 `json:"height,omitempty"`
 
 	// Spent counts against PerDay on Day.
 	Day   time.Time `json:"day,omitzero"`

@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/ledger"
 )
 
 // maxLogEntries bounds one page, which holds up the node while it is read.
@@ -24,6 +25,10 @@ func (v View) Log(request control.LogRequest) ([]control.LogEntry, error) {
 	for ; len(log) < min(request.Limit, maxLogEntries); height-- {
 		if height == 0 {
 			return append(log, genesisEntry(state)), nil
+		}
+		if gap := v.Ledger.GapAt(height); gap != nil {
+			log, height = append(log, v.gapEntry(gap)), gap.After+1
+			continue
 		}
 		block, err := v.Ledger.Block(height)
 		if err != nil {
@@ -49,6 +54,14 @@ func genesisEntry(state *trust.State) control.LogEntry {
 	return entry
 }
 
+func (v View) gapEntry(gap *ledger.Gap) control.LogEntry {
+	last := &gap.Landing.Header
+	entry := control.LogEntry{Height: last.Height, Head: last.Hash(), Time: HeaderTime(last), Kind: "gap"}
+	entry.By, _ = v.approvers(&gap.Order)
+	entry.Items = []string{fmt.Sprintf("blocks %d to %d are lost", gap.After+1, gap.End())}
+	return entry
+}
+
 // HeaderTime returns the coordinator's date of a block.
 func HeaderTime(h *trust.Header) time.Time { return time.UnixMilli(int64(h.Time)).UTC() }
 
@@ -59,6 +72,8 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 		entry.By, entry.Proposer = v.approvers(u)
 	} else if _, sequenced := u.Kind.Sequence(); sequenced {
 		entry.By = []string{SignerName(authority, u.Signer)}
+	} else if u.Kind == trust.KindRestore {
+		entry.By = []string{}
 	} else if u.Kind != trust.KindChange && e.Outcomes[0].Old != nil {
 		entry.By = []string{e.Outcomes[0].Old.Name}
 	}
@@ -79,6 +94,8 @@ func describeItem(u *trust.Update, item int, old *trust.Credential) string {
 	switch {
 	case u.Kind == trust.KindAdmit:
 		return fmt.Sprintf("%s in %s", u.Admissions[item].Name, u.Admissions[item].Depot)
+	case u.Kind == trust.KindRestore:
+		return fmt.Sprintf("%s in %s", u.Credential.Name, u.Credential.Depot)
 	case u.Kind == trust.KindWithdraw && u.Tokens[item] == trust.LostTokens(u.Signer):
 		return "any token of its own that it has no record of"
 	case u.Kind == trust.KindWithdraw:

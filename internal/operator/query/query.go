@@ -73,7 +73,9 @@ func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
 		Identity: k.Identity, NodeKey: k.NodeKey, Generation: k.Generation, Slot: k.Slot, Admitted: k.Admitted,
 		Voucher: SignerName(a, k.Voucher), Vouched: k.Vouched,
 	}
-	if errors.Is(a.Honours(k), trust.ErrVouchCutOff) {
+	if k.StandsIn() {
+		out.State, out.Voucher, out.Reason = control.StateUnknown, "", "it is in the roster, but its credential has not turned up since the recovery"
+	} else if errors.Is(a.Honours(k), trust.ErrVouchCutOff) {
 		out.State = control.StateCutOff
 		out.Reason = fmt.Sprintf("%s vouched for it at height %d, and was removed with a cut-off at height %d",
 			out.Voucher, k.Vouched, a.Signers[k.Voucher].HandOver.CutOff.Height)
@@ -88,6 +90,8 @@ func (v View) Describe(m ledger.Machine) control.Machine {
 	switch {
 	case m.End != nil && m.End.Kind == trust.KindLeave:
 		out.State, out.Reason = control.StateLeft, fmt.Sprintf("it left at height %d", m.End.Height)
+	case m.End != nil && m.End.Kind == ledger.EndLost:
+		out.State, out.Reason = control.StateRevoked, fmt.Sprintf("it was revoked, or left, in the lost blocks up to height %d", m.End.Height)
 	case m.End != nil:
 		out.State, out.Reason = control.StateRevoked, v.whoRevoked(m)
 	case out.State == control.StateTrusted:

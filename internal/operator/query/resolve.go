@@ -89,13 +89,13 @@ func (v View) lookUp(s *search) (settled bool, err error) {
 	if err != nil || whole && len(s.text) > trust.MaxName {
 		return true, err
 	}
-	directory := v.Ledger.Directory()
-	named := directory.ByName(s.text)
-	s.add(ledger.Machine{Credential: named})
-	s.named = named != nil
+	for _, m := range v.Ledger.Named(s.text) {
+		s.add(m)
+		s.named = true
+	}
 	if address, err := netip.ParseAddr(s.text); err == nil {
 		if slot, ok := trust.SlotOf(address); ok {
-			s.add(ledger.Machine{Credential: directory.Slot(slot)})
+			s.add(v.Ledger.InSlot(slot))
 		}
 	}
 	return len(s.found) > 0 && !whole && !isKeyPrefix(s.text), nil

@@ -118,7 +118,9 @@ func (f *Feed) retrySave() {
 }
 
 func (f *Feed) save(next *trust.State, applied []trust.Applied) error {
-	if applied == nil {
+	if next == f.State() {
+		return nil
+	} else if applied == nil {
 		return f.store.(Jumper).Jump(next)
 	}
 	return f.store.Append(next, applied)

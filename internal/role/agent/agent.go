@@ -50,6 +50,7 @@ type Agent struct {
 	joining  *joining
 	rotation rotation
 	leaving  leaving
+	offer    offer
 	await    *await // nil unless the head is below one of the machine's own updates
 
 	peers      []*livePeer // by slot

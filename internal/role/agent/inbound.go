@@ -22,6 +22,8 @@ func (a inbound) Received(link node.Link, message wire.Message) {
 		a.answer(link, m)
 	case *wire.WhereIs:
 		a.tellWhere(link, m.Slot)
+	case *wire.AskCredential:
+		a.showCredential(link)
 	case *wire.WhoIs:
 		a.tellSlot(link, m.Name)
 	case *wire.Whereabouts:

@@ -37,6 +37,8 @@ func (a *Agent) Leave(done func(error)) {
 		l.call = nil
 		l.saved = l.saved || err == nil || (a.self.gone || a.keys.departed) && errors.Is(err, trust.ErrNoSuchMachine)
 		switch {
+		case a.offerIfAsked(err):
+			a.env.After(resubmitDelay, func() { a.Leave(func(error) {}) })
 		case !l.saved:
 			l.tell(err)
 		case a.keys.departed:

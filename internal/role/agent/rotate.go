@@ -178,6 +178,7 @@ func (a *Agent) submit(claim trust.Claim) {
 			r.receipted = claim.NodeKey
 			r.step(a, RotationAcknowledged, claim)
 			a.awaitReceipt(receipt)
+		case a.offerIfAsked(err):
 		case errors.Is(err, trust.ErrNodeKeyTaken) && len(a.keys.nodeKeys) < maxNodeKeys:
 			a.makeKey() // the refused key is kept, in case the refusal is a lie
 		}

@@ -243,6 +243,7 @@ func (a *Agent) settle() {
 		a.completeDeparture()
 	case a.self.inRoster:
 		a.announceJoin()
+		a.offerIfDue()
 		if a.keys.credential != a.self.credential {
 			a.recordCredential()
 		}

@@ -140,17 +140,35 @@ func (r *Replica) findInLog(a arrival) (found bool) {
 
 // plausible answers an arrival that is not worth a signature check.
 func (r *Replica) plausible(a arrival) bool {
-	switch u := a.update; {
+	u := a.update
+	switch err := r.machineProblem(u); {
 	case !r.group.IsMember(r.cfg.Key):
 		r.pushBack(a.waiter, "this is not one of the coordinator's replicas")
-	case laneOf(u).class == classMachine && r.ledger.Directory().Target(u.Machine) == nil:
-		r.turnAway(a.waiter, trust.ErrNoSuchMachine)
+	case err != nil:
+		r.turnAway(a.waiter, err)
 	case u.Kind == trust.KindChange && u.Change.Authority.Epoch != r.head().Authority().Epoch+1:
 		r.turnAway(a.waiter, trust.ErrWrongEpoch)
 	default:
 		return true
 	}
 	return false
+}
+
+// machineProblem says why the directory has no place for a machine's own update, if so.
+func (r *Replica) machineProblem(u *trust.Update) error {
+	switch directory := r.ledger.Directory(); {
+	case laneOf(u).class != classMachine:
+		return nil
+	case u.Kind == trust.KindRestore && u.Recovered != r.head().Summary.Recovered():
+		return trust.ErrWrongEpoch
+	case u.Kind == trust.KindRestore:
+		return directory.CheckRestoration(u.Credential)
+	case directory.Target(u.Machine) != nil:
+		return nil
+	case r.head().Holds(u.Machine) && directory.Slot(u.Machine.Slot).StandsIn():
+		return trust.ErrCredentialUnknown
+	}
+	return trust.ErrNoSuchMachine
 }
 
 // turnAway refuses an update, unless the fault may lie with this replica's head.
@@ -246,6 +264,9 @@ func (r *Replica) lookUp(w waiter, m *wire.Lookup) {
 	found := r.ledger.Directory().Slot(m.Slot)
 	if m.Name != "" {
 		found = r.ledger.Directory().ByName(m.Name)
+	}
+	if found != nil && found.StandsIn() {
+		found = nil
 	}
 	w.conn.send(&wire.Found{Tag: w.tag, Credential: found})
 }

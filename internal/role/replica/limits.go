@@ -75,11 +75,11 @@ func (l *limiter) allowStranger(now time.Duration, from netip.Addr, bytes int) b
 }
 
 // allowAuthor charges an update, whose signature must be good, to its author.
-// Departures and authority changes limit themselves.
+// Departures, authority changes and restored credentials limit themselves.
 func (l *limiter) allowAuthor(now time.Duration, u *trust.Update) bool {
 	who, limit, cost := author{laneID: laneOf(u)}, l.Revocations, 1
 	switch {
-	case u.Kind == trust.KindLeave || u.Kind == trust.KindChange:
+	case u.Kind == trust.KindLeave || u.Kind == trust.KindChange || u.Kind == trust.KindRestore:
 		return true
 	case u.Kind == trust.KindRotate:
 		who.slot, limit = u.Machine.Slot, l.Rotations

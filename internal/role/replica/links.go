@@ -240,6 +240,14 @@ func (l *links) sendToSigners(message wire.Message, chosen func(*conn) bool) {
 	}
 }
 
+// servers returns the links of signers and replicas.
+func (l *links) servers() (open []node.Link) {
+	for _, c := range l.named {
+		open = append(open, c.link)
+	}
+	return open
+}
+
 func everySigner(*conn) bool { return true }
 
 // reachableSigners lists the signers that were heard lately, in order.

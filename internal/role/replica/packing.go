@@ -24,7 +24,7 @@ type refusal struct {
 }
 
 // pack takes revocations, then the best authority change, which ends a block,
-// and then routine updates.
+// and then routine updates. A recovery goes before all: signers may accept nothing else.
 // It reports whether it left routine updates out for the sake of urgent ones,
 // which it does only if it may hurry.
 func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
@@ -41,9 +41,11 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 			routine = append(routine, l.queue)
 		}
 	}
-	k.takeInTurn(control)
 	k.sortRivals(changes)
-	k.takeInTurn([][]*submission{changes})
+	recovers := func(s *submission) bool { return s.update.Recovers() }
+	k.takeInTurn([][]*submission{slices.DeleteFunc(slices.Clone(changes), func(s *submission) bool { return !recovers(s) })})
+	k.takeInTurn(control)
+	k.takeInTurn([][]*submission{slices.DeleteFunc(changes, recovers)})
 	if mayHurry && k.builder.Len() > 0 && p.backlog(k.head).routine > companyItems {
 		return true
 	}

@@ -30,6 +30,7 @@ import (
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/recovery"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/replica/group"
 )
@@ -73,6 +74,7 @@ type Replica struct {
 	joins    joins
 	roll     *confirm.Roll
 	canvass  canvass
+	bridge   *recovery.Bridge
 
 	members   []trust.Coordinator
 	reign     *reign       // nil unless this replica leads
@@ -110,6 +112,7 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 			}
 		},
 	})
+	r.bridge = recovery.New(env, recovery.Config{Ledger: r.ledger, Feed: r.feed, Verifier: r.verifier, Servers: r.links.servers})
 	r.group = group.New(env, group.Config{
 		Key:           cfg.Key,
 		Send:          r.links.sendToReplica,
@@ -215,7 +218,7 @@ func (r *Replica) received(from *conn, message wire.Message) {
 	if reports, ok := message.(*wire.Reports); ok {
 		r.passAnswers(from, reports)
 	}
-	handled := r.feed.Handle(from.link, message) ||
+	handled := r.bridge.Handle(from.link, message) || r.feed.Handle(from.link, message) ||
 		from.role == roleReplica && r.fromReplica(from, message) ||
 		from.role == roleSigner && r.fromSigner(from, message)
 	if handled {

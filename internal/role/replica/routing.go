@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"maps"
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -49,7 +51,7 @@ func (r *Replica) join(w waiter, request *trust.JoinRequest) {
 		admitted = r.ledger.Directory().ByIdentity(request.Application.Identity)
 	}
 	switch {
-	case admitted != nil:
+	case admitted != nil && !admitted.StandsIn():
 		r.repeatAdmission(w, admitted)
 	case authority.Active(id) == nil && (int(id) < len(authority.Signers) || r.reign != nil && r.reign.current()):
 		w.conn.send(&wire.JoinReply{Tag: w.tag, Refusal: trust.ErrNotSigner})
@@ -75,7 +77,7 @@ func (r *Replica) repeatAdmission(w waiter, k *trust.Credential) {
 		return
 	}
 	receipt, err := r.ledger.Cause(k.Admitted, trust.KindAdmit, k.Identity)
-	if err != nil {
+	if err != nil && !errors.Is(err, ledger.ErrLost) {
 		r.env.Fail(err)
 		return
 	}

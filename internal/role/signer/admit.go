@@ -163,6 +163,9 @@ func (s *Signer) apply(fresh *applicant, tokenErr error, done func(Admitted, err
 // admitted finds the first receipt of a machine that is already in.
 func (s *Signer) admitted(k *trust.Credential) (Admitted, error) {
 	receipt, err := s.ledger.Cause(k.Admitted, trust.KindAdmit, k.Identity)
+	if errors.Is(err, ledger.ErrLost) {
+		return Admitted{Credential: k, Head: s.state().Head()}, nil // the roster proves it all the same
+	}
 	return Admitted{k, receipt.Update, receipt.Head}, s.fatal(err)
 }
 
@@ -185,7 +188,7 @@ func (s *Signer) flushSoon() {
 // are refused here, so the holder of a token cannot fill the log with refusals.
 func (s *Signer) flush() {
 	stopped := s.mayVouch()
-	if len(s.joins.waiting) == 0 || !s.voting.voter.Ready() || stopped == nil && !s.roomToVouch() {
+	if len(s.joins.waiting) == 0 || !s.voting.voter.Ready() || s.recovering.bridge.Order() != nil || stopped == nil && !s.roomToVouch() {
 		return
 	}
 	taken := takenBy(&s.sequences[trust.SequenceVouch])

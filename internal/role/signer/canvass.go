@@ -21,6 +21,8 @@ const (
 	canvassDepots = 12
 	// mostNamed bounds the depots that a status names.
 	mostNamed = 8
+
+	overrideHint = "; if none can be reached, `meshlock recover` ends the wait"
 )
 
 // canvass asks machines for their heads while the signer does not vote. It dials some, whose
@@ -53,11 +55,7 @@ func (s *Signer) depotNames(chosen func(roster.Depot) bool) (names []string) {
 		if !chosen(depot) {
 			continue
 		}
-		name := fmt.Sprintf("#%06x", uint32(depot))
-		if k := s.ledger.Directory().Slot(s.canvass.members[depot][0]); k != nil {
-			name = k.Depot
-		}
-		names = append(names, name)
+		names = append(names, s.ledger.InSlot(s.canvass.members[depot][0]).Depot)
 	}
 	slices.Sort(names)
 	return names
@@ -118,7 +116,11 @@ func (s *Signer) dialDepots() {
 			continue
 		}
 		slots := c.members[depots[i]]
-		relay.VisitAt(s.env, s.feed, s.state().Roster.Entry(slots[random.IntN(len(slots))]).Address, nil)
+		if slot := slots[random.IntN(len(slots))]; s.ledger.Directory().Slot(slot).StandsIn() {
+			s.inquire(s.state(), slot, func(height uint64) { c.Add(depots[i], height) })
+		} else {
+			relay.VisitAt(s.env, s.feed, s.state().Roster.Entry(slot).Address, nil)
+		}
 		if dialled++; dialled == canvassDepots {
 			return
 		}
@@ -142,7 +144,7 @@ func (s *Signer) receiveAnswers(m *wire.MachineAnswers) {
 	nonce := m.Askers.Nonce()
 	for i := range m.Reports {
 		report := &m.Reports[i]
-		k := s.ledger.Directory().Slot(report.Slot)
+		k := s.ledger.Known(report.Slot)
 		if k == nil {
 			continue
 		}
@@ -165,7 +167,7 @@ func (s *Signer) waitingFor() string {
 	case !call.Answered(head):
 		return "it has yet to hear from a quorum of signers, and catch up with them; it waits for " + strings.Join(call.Awaited(head), ", ")
 	case s.emptied():
-		return "its log is empty, but the network is not new: it waits for a server that has the log, or a machine that holds a head"
+		return "its log is empty, but the network is not new: it waits for a server that has the log, or a machine that holds a head" + overrideHint
 	}
 	lacking := s.canvass.Lacking(s.depots(), head.Height())
 	if lacking == 0 {
@@ -176,5 +178,5 @@ func (s *Signer) waitingFor() string {
 		names = append(names[:mostNamed], fmt.Sprintf("and %d others", more))
 	}
 	return fmt.Sprintf("the signers have just started, and their disks may be old: it waits for a machine in %d of these depots: %s",
-		lacking, strings.Join(names, ", "))
+		lacking, strings.Join(names, ", ")) + overrideHint
 }

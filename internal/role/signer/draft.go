@@ -19,6 +19,8 @@ type Draft struct {
 	Pardon []trust.Target
 	// Edit's removals make this signer the heir.
 	Edit proposal.Edit
+	// Recover continues the log from the highest known head, without the blocks that are lost.
+	Recover bool
 }
 
 // Draft writes a proposal and does nothing with it, so it serves as a preview.
@@ -27,6 +29,8 @@ func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
 	p := &proposal.Proposal{Proof: s.state().Epochs}
 	var err error
 	switch {
+	case d.Recover:
+		return s.draftRecovery()
 	case len(d.Revoke) > 0:
 		p.Kind = proposal.KindRevoke
 		p.Machines, err = s.credentials(d.Revoke)
@@ -123,7 +127,7 @@ func (s *Signer) Propose(d Draft, done func(*proposal.Proposal, error)) {
 		return
 	}
 	retiring := s.retiredBy(first)
-	if len(retiring) == 0 {
+	if len(retiring) == 0 || d.Recover {
 		done(first, nil)
 		return
 	}

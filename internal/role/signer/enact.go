@@ -71,7 +71,13 @@ func (s *Signer) standBy(h *held) {
 
 // enact submits a proposal if it has enough approvals.
 func (s *Signer) enact(h *held) (err error) {
-	if h.started || h.Missing() > 0 || s.leftToHeir(h) {
+	if h.started || h.Missing() > 0 || !h.Recovers() && s.leftToHeir(h) {
+		return nil
+	}
+	if h.Recovers() {
+		h.started = true
+		s.recovering.bridge.Enact(orderOf(h))
+		s.env.Post(s.followRecovery)
 		return nil
 	}
 	switch h.Kind {
@@ -114,11 +120,11 @@ func (s *Signer) enactRevocation(h *held) error {
 
 // enactChange first builds a block, because the replicas' refusal would prove nothing.
 func (s *Signer) enactChange(h *held) error {
-	update := trust.Update{Kind: trust.KindChange, Change: h.Change, Approvals: h.Votes(0)}
-	if _, err := trust.NewBuilder(s.state(), s.ledger.Directory(), s.verifier).Add(&update); err != nil {
+	update := orderOf(h)
+	if _, err := trust.NewBuilder(s.state(), s.ledger.Directory(), s.verifier).Add(update); err != nil {
 		return err
 	}
-	h.change = s.submit(update)
+	h.change = s.submit(*update)
 	return nil
 }
 

@@ -50,10 +50,12 @@ func (h *held) Code(c *codec.Coder) {
 }
 
 // brief returns a copy whose proof is only the genesis, to store or mail. Every
-// signer has the rest in its log.
+// signer has the rest in its log, unless that is to be recovered.
 func (h *held) brief() *held {
 	short := *h
-	short.Proof = h.Proof[:1]
+	if !h.Recovers() {
+		short.Proof = h.Proof[:1]
+	}
 	return &short
 }
 
@@ -89,6 +91,9 @@ func (h *held) removes(id trust.SignerID) bool {
 // rebase puts a proposal under the authority whose approvals count: a change's
 // predecessor, and for the others the current one.
 func (h *held) rebase(state *trust.State) {
+	if h.Recovers() {
+		return
+	}
 	h.Proof = state.Epochs
 	if h.Kind == proposal.KindChange {
 		h.Proof = h.Proof[:min(len(h.Proof), int(h.Change.Authority.Epoch))]
@@ -126,6 +131,8 @@ func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
 		return nil, nil, trust.ErrMalformed
 	case p.Network() != state.Network:
 		return nil, nil, fmt.Errorf("the proposal %w", trust.ErrWrongNetwork)
+	case p.Recovers():
+		return s.verifyRecovery(p)
 	case p.Authority().Epoch > state.Authority().Epoch, p.Kind == proposal.KindChange && p.Change.Authority.Epoch > state.Authority().Epoch+1:
 		return nil, nil, ErrBehind
 	}
@@ -157,7 +164,7 @@ func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
 func (s *Signer) checkNames(p *proposal.Proposal) error {
 	for i := range p.Machines {
 		shown := &p.Machines[i]
-		if k := s.ledger.Directory().ByIdentity(shown.Identity); k != nil && k.Subject != shown.Subject {
+		if k := s.ledger.Directory().ByIdentity(shown.Identity); k != nil && k.Subject != shown.Subject && !k.StandsIn() {
 			return fmt.Errorf("the proposal calls machine %q of depot %q by another name", k.Name, k.Depot)
 		}
 	}
@@ -232,7 +239,10 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	}
 	changed := known == nil || known.discarded || len(merged.Approvals) > len(known.Approvals)
 	h := s.hold(merged, known)
-	h.discarded = false
+	if h.discarded = false; h.Recovers() {
+		s.recovering.backed = h.digest
+	}
+	s.env.Post(s.followRecovery)
 	enactErr := s.enact(h) // before the write, which a revocation need not wait for
 	if changed && slices.Contains(s.proposals, h) {
 		if err := s.saveProposal(h, s.cfg.DB.Write); err != nil {
@@ -342,6 +352,7 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 		_ = s.saveProposal(h, s.cfg.DB.WriteUnsynced)
 		s.standBy(h)
 		s.inheritSoon()
+		s.followRecovery()
 	}
 	// The promise to stop vouching must outlast a crash, so it does need a sync.
 	if merged.Kind == proposal.KindChange && errors.Is(s.mayVouch(), ErrStopped) && s.write(new(kv.Batch)) == nil {

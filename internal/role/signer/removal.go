@@ -70,6 +70,14 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 	default:
 		height = *r.CutOff
 	}
+	return s.cutOffAt(height)
+}
+
+// cutOffAt gives only the height of a head from before a recovery, since servers may lack its block.
+func (s *Signer) cutOffAt(height uint64) (trust.Head, error) {
+	if height < s.state().Summary.Recovered() {
+		return trust.Head{Height: height}, nil
+	}
 	head, err := s.ledger.HeadAt(height)
 	return head, s.fatal(err)
 }

@@ -85,7 +85,7 @@ func (s *Signer) review(h *held) Review {
 	r.Noticed, r.Retracted = known != nil && known.spread, s.retractors(h)
 	own, err := s.id()
 	r.OwnRetracted = err == nil && slices.Contains(r.Retracted, own)
-	if r.Problem = s.problem(h); h.Kind != proposal.KindChange {
+	if r.Problem = s.problem(h); h.Kind != proposal.KindChange || h.Recovers() {
 		return r
 	}
 	removed := s.state().Authority().NewHandOvers(&h.Change.Authority)
@@ -173,6 +173,8 @@ func (s *Signer) problem(h *held) error {
 		return s.checkRound(&h.Proposal)
 	} else if h.Kind != proposal.KindChange {
 		return nil
+	} else if h.Recovers() {
+		return s.recoveryProblem(h)
 	}
 	if err := h.CheckNewKeys(); err != nil { // a stored proposal is not verified again
 		return err
@@ -187,9 +189,9 @@ func (s *Signer) problem(h *held) error {
 		if handOver.CutOff.Height > state.Height() {
 			return ErrBehind
 		}
-		if head, err := s.ledger.HeadAt(handOver.CutOff.Height); s.fatal(err) != nil {
+		if head, err := s.cutOffAt(handOver.CutOff.Height); err != nil {
 			return err
-		} else if head != handOver.CutOff {
+		} else if head != handOver.CutOff && head.Height >= state.Summary.Recovered() {
 			return trust.ErrUnknownCutOff
 		}
 		if !handOver.Stolen && state.Summary.Tallies[id].LastVouch > handOver.CutOff.Height {

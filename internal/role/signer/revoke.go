@@ -149,6 +149,8 @@ func (s *Signer) endOf(targets []trust.Target, own func(*trust.Update) bool) (re
 		switch m, err := s.ledger.Machine(target.Identity); {
 		case s.fatal(err) != nil:
 			return receipt, err
+		case m.End == nil && target.StandsIn():
+			return receipt, fmt.Errorf("the machine at %s is not revoked: its credential has just turned up, so name it again", trust.MeshAddress(target.Slot))
 		case m.End == nil:
 			return receipt, fmt.Errorf("machine %s in slot %d: %w", target.Identity, target.Slot, trust.ErrNoSuchMachine)
 		case m.End.Kind == trust.KindRevoke:

@@ -66,13 +66,14 @@ type Signer struct {
 	// confirmed is set once a quorum has confirmed the head for a permit.
 	confirmed bool
 
-	voting    voting
-	canvass   canvass
-	sequences [trust.Sequences]sequence
-	receipts  receipts
-	joins     joins
-	tokens    map[trust.PublicKey]*tokenRecord
-	proposals []*held // oldest first
+	voting     voting
+	canvass    canvass
+	sequences  [trust.Sequences]sequence
+	receipts   receipts
+	joins      joins
+	recovering recovering
+	tokens     map[trust.PublicKey]*tokenRecord
+	proposals  []*held // oldest first
 	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
 	concluded []*held
 	// retractions holds each signer's latest list.
@@ -108,7 +109,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.loadTokens, s.loadRetractions, s.loadProposals, s.startVoting, s.startTiming} {
+	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.loadRetractions, s.loadProposals, s.startVoting, s.startTiming} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -156,7 +157,7 @@ func (s *Signer) coordinators() []trust.Coordinator {
 
 // fatal ends the signer if err is a failure of its storage, and returns err.
 func (s *Signer) fatal(err error) error {
-	if err != nil {
+	if err != nil && !errors.Is(err, ledger.ErrLost) {
 		err = fmt.Errorf("the signer's storage: %w", err)
 		s.env.Fail(err)
 	}
@@ -168,6 +169,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.noteArrival(applied)
 	s.advanceVoter(next)
 	s.client.SetCoordinators(s.coordinators())
+	s.afterBlocks(applied)
 	s.settleSequences(applied)
 	s.settleProposals()
 	s.inheritSoon()
@@ -212,6 +214,9 @@ func (h *replicaLinks) Closed(link node.Link, _ error) { h.feed.Detach(link) }
 
 func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 	s := (*Signer)(h)
+	if s.recovering.bridge.Handle(link, message) {
+		return
+	}
 	switch m := message.(type) {
 	case *wire.SealRequest:
 		s.vote(link, m)

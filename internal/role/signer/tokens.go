@@ -248,7 +248,7 @@ func (s *Signer) JudgeTokens(grants []trust.Grant) []TokenInfo {
 	for i := range grants {
 		grant := &grants[i]
 		withdrawn := s.withdrawnByKey(grant.Key) || isSigner && grant.Issuer == own && s.withdrawnAmid(swept, grant)
-		withdrawn = withdrawn || s.tokens[grant.Key] == nil && s.closures(grant.Depot) > 0
+		withdrawn = withdrawn || s.tokens[grant.Key] == nil && (s.closures(grant.Depot) > 0 || s.EndedByRecovery(0))
 		if list[i] = s.describe(grant, withdrawn, now); list[i].Refusal == 0 && authority.Active(grant.Issuer) == nil {
 			list[i].Refusal = trust.ErrNotSigner
 		}

@@ -74,7 +74,7 @@ func (s *Signer) WithdrawLabels(keys []trust.PublicKey, labels []string, done fu
 
 // addMark makes a record for a key that is no token's, so that it is stored and resumed like the rest.
 func (s *Signer) addMark(key trust.PublicKey) *tokenRecord {
-	s.tokens[key] = &tokenRecord{grant: trust.Grant{Key: key}, withdrawn: true}
+	s.tokens[key] = &tokenRecord{grant: trust.Grant{Key: key}, withdrawn: true, issued: &issuance{height: s.state().Height()}}
 	return s.tokens[key]
 }
 
@@ -136,7 +136,7 @@ func (s *Signer) sweeps() sweeps {
 
 func (s *Signer) withdrawnAmid(swept sweeps, grant *trust.Grant) bool {
 	switch t := s.tokens[grant.Key]; {
-	case s.withdrawnByKey(grant.Key), s.closures(grant.Depot) > t.issuance().closures:
+	case s.withdrawnByKey(grant.Key), s.closures(grant.Depot) > t.issuance().closures, s.EndedByRecovery(t.issuance().height):
 		return true
 	case !swept.lost: // no label was ever withdrawn
 		return false
@@ -157,7 +157,7 @@ func withdrawal(keys []trust.PublicKey) trust.Update {
 // resumeWithdrawals logs those that a crash interrupted.
 func (s *Signer) resumeWithdrawals() {
 	unlogged := slices.DeleteFunc(slices.Collect(maps.Keys(s.tokens)), func(key trust.PublicKey) bool {
-		return !s.tokens[key].withdrawn || s.ledger.Directory().Token(key).Withdrawn
+		return !s.tokens[key].withdrawn || s.EndedByRecovery(s.tokens[key].issuance().height) || s.ledger.Directory().Token(key).Withdrawn
 	})
 	slices.SortFunc(unlogged, compareKeys)
 	enqueueAll(s, unlogged, withdrawal, func(ledger.Receipt, error) {})

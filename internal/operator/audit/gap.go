@@ -1,0 +1,99 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+)
+
+// A Gap is a run of blocks that a log goes on without, as an approved recovery allowed.
+type Gap struct{ Before, Last trust.Header }
+
+// A GapError reports a Point that lies in a gap.
+type GapError struct{ Gap }
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("that point lies in blocks %d to %d, which were lost before a recovery", e.Before.Height+1, e.Last.Height)
+}
+
+// A crossing is what a file has in place of a gap's blocks.
+type crossing struct {
+	order    trust.Update
+	snapshot []byte
+}
+
+const maxCrossing = 256 << 20
+
+func (x *crossing) Code(c *codec.Coder) {
+	x.order.Code(c)
+	c.Bytes(&x.snapshot, maxCrossing)
+}
+
+// A piece is a record with part of a crossing. Its first byte is 0, which no block's is.
+type piece struct {
+	last bool
+	data []byte
+}
+
+func (p *piece) Code(c *codec.Coder) {
+	c.Fixed([]byte{0})
+	c.Bool(&p.last)
+	c.Bytes(&p.data, trust.MaxBody)
+}
+
+// GapRecords returns the records that stand for a gap: the order that allowed it, and the state at its end.
+func GapRecords(order *trust.Update, landing *trust.State) (records [][]byte) {
+	pieces := slices.Collect(slices.Chunk(codec.Encode(&crossing{*order, landing.Snapshot()}), trust.MaxBody))
+	for i, data := range pieces {
+		records = append(records, codec.Encode(&piece{i == len(pieces)-1, data}))
+	}
+	return records
+}
+
+// crossing reads a gap's records, if they come next.
+func (r reader) crossing() (*crossing, error) {
+	if !r.atPiece() {
+		return nil, nil
+	}
+	var whole []byte
+	for p := new(piece); !p.last; whole = append(whole, p.data...) {
+		if !r.atPiece() || len(whole) > maxCrossing {
+			return nil, errors.New("the record of a gap is cut short or too long")
+		}
+		if _, err := r.next(p); err != nil {
+			return nil, err
+		}
+	}
+	x := new(crossing)
+	return x, codec.Decode(whole, x)
+}
+
+// cross verifies a gap, which only approvals can excuse, and goes on after it.
+func (p *pass) cross(x *crossing) error {
+	v := new(trust.Verifier)
+	landing, err := trust.Restore(v, p.Head.Network, x.snapshot, nil)
+	if err != nil {
+		return err
+	}
+	if !p.Head.Leads(&landing.Trail) {
+		return trust.ErrBrokenChain
+	}
+	if err := landing.CheckOrder(v, &x.order); err != nil {
+		return fmt.Errorf("the recovery that allows it: %w", err)
+	}
+	gap := Gap{p.Head.Header, landing.Header}
+	if p.point.excludes(&landing.Header) {
+		exact := p.point.Height == gap.Before.Height || p.point.Time.Equal(time.UnixMilli(int64(gap.Before.Time)))
+		if !p.passed && !exact {
+			p.inGap = &GapError{gap}
+		}
+		p.pass()
+	}
+	p.Gaps, p.Head, p.directory = append(p.Gaps, gap), landing, trust.RecoveredDirectory(landing, nil)
+	p.reach(&landing.Header, landing.Authority())
+	return nil
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"cmp"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+)
+
+func init() { register(groupUpkeep, (*app).recoverCommand) }
+
+type recovered struct {
+	outcome
+	Survey control.Survey `json:"survey"`
+}
+
+func (a *app) recoverCommand() *cobra.Command {
+	return a.withDryRun(&cobra.Command{
+		Use:   "recover",
+		Short: "Continue the log when no server has its latest blocks (on a signer; needs approvals)",
+		Long: `Continue the log from the highest sealed head that a machine holds, when no signer
+or replica has the blocks that lead to it. It also ends the wait of signers that
+have all just started and cannot hear the machines. First start every server that
+may still have its disk: if one has the blocks, no recovery is needed.
+
+It asks machines in every depot, and lists the depots that did not answer. If one
+of those holds a later head, the recovery forks the log, so reach them if you can.
+
+Nobody joins again, and no revoked machine returns. Every join token and permit
+ends. Each machine gives its credential again by itself, and until then it is in
+` + "`meshlock list --state unknown`" + `. If a crash interrupts it, run it again.`,
+		Args: cobra.NoArgs,
+		RunE: a.run(func([]string) error { return a.recover() }),
+	})
+}
+
+func (a *app) recover() error {
+	client, draft := a.signer(), control.Draft{Recover: true}
+	a.note("Asking the machines for their heads...")
+	survey, err := call(a, client, control.SurveyRoute, control.None{})
+	if err != nil {
+		return err
+	}
+	review, err := call(a, client, control.PreviewRoute, draft)
+	if err != nil {
+		return err
+	}
+	describe := func(line func(string, ...any)) {
+		describeSurvey(line, survey)
+		describeReview(line, review)
+	}
+	if a.dryRun {
+		return a.print(recovered{outcome{Review: review}, survey}, func() { describe(a.say) })
+	}
+	describe(a.note)
+	if err := a.confirm("Propose and approve this?"); err != nil {
+		return err
+	}
+	if review, err = call(a, client, control.ApproveRoute, review.Proposal); err != nil {
+		return err
+	}
+	result, err := a.settle(client, review)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(a.print(recovered{result, survey}, func() { a.printOutcome(result) }), pending(result))
+}
+
+// describeSurvey leaves out no depot, since the approvers answer for each.
+func describeSurvey(line func(string, ...any), s control.Survey) {
+	line("The highest sealed head found is at height %d, with %s.", s.From, terminal.Count(s.Machines, "machine"))
+	if s.Held < s.From {
+		line("Blocks %d to %d are lost.", s.Held+1, s.From)
+	}
+	switch {
+	case s.Heard == 0 && len(s.Unheard) == 0:
+		line("NO MACHINE is known or has answered. Any that this network has would be left on another chain.")
+	case len(s.Unheard) == 0:
+		line("A machine has answered in every depot.")
+	default:
+		line("No machine has answered in %d of %s. Any of them may hold a later head:", len(s.Unheard), terminal.Count(s.Heard+len(s.Unheard), "depot"))
+	}
+	for _, depot := range s.Unheard {
+		line("  %s (%s, one at %s)", depot.Depot, terminal.Count(depot.Machines, "machine"), depot.Address)
+	}
+}

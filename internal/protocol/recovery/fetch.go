@@ -1,0 +1,139 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// fetchPatience is how long a source has for each answer, before the next has its turn.
+	fetchPatience = 5 * time.Second
+	maxSources    = 32
+)
+
+// A source may have a head above this server's.
+type source struct {
+	link node.Link
+	// offer is nil for one that claimed blocks and had none, as a machine does.
+	offer *wire.Landing
+}
+
+// A fetch is one source's checkpoints, and then its roster.
+type fetch struct {
+	source
+	trail trust.Trail
+	// draft is nil until the last checkpoint has come.
+	draft   *roster.Draft
+	next    uint32
+	askedAt time.Duration
+}
+
+// addSource queues each link once. A server's offer always finds room.
+func (b *Bridge) addSource(s source) {
+	switch i := slices.IndexFunc(b.sources, func(other source) bool { return other.link == s.link }); {
+	case i >= 0 && s.offer != nil:
+		b.sources[i] = s
+	case i >= 0:
+	case b.cfg.Ledger.State().Authority().Lists(s.link.Peer()) && s.offer != nil:
+		b.sources = slices.Insert(b.sources[:min(len(b.sources), maxSources-1)], 0, s)
+	default:
+		b.sources = append(b.sources[max(0, len(b.sources)+1-maxSources):], s)
+	}
+}
+
+// wanted reports whether a source claims something that this server needs.
+func (b *Bridge) wanted(s source) bool {
+	furthest := b.Furthest().Height()
+	if s.offer != nil {
+		return s.offer.Height > furthest || s.offer.Order != nil && s.offer.Height > b.cfg.Ledger.State().Height()
+	}
+	lost := b.cfg.Feed.Lost()
+	return lost != nil && lost.Height() > furthest && b.cfg.Feed.Height(s.link) > furthest
+}
+
+// pursue starts a fetch from the next source, unless one is being answered.
+func (b *Bridge) pursue() {
+	if b.fetch != nil && b.env.Uptime()-b.fetch.askedAt < fetchPatience {
+		return
+	}
+	b.fetch = nil
+	if i := slices.IndexFunc(b.sources, b.wanted); i >= 0 {
+		b.fetch = &fetch{source: b.sources[i], trail: b.cfg.Ledger.State().Trail}
+		b.sources = slices.Delete(b.sources, i, i+1)
+		b.ask()
+	}
+}
+
+// ask speaks to a machine as another machine would, so one of any version will do.
+func (b *Bridge) ask() {
+	f := b.fetch
+	f.askedAt = b.env.Uptime()
+	switch {
+	case f.draft == nil && f.offer == nil:
+		node.Send(f.link, &wire.Pull{After: f.trail.Height(), Mode: wire.PullCheckpoints})
+	case f.draft == nil:
+		node.Send(f.link, &wire.AskLanding{Height: f.offer.Height, After: f.trail.Height()})
+	case f.offer == nil:
+		node.Send(f.link, &wire.PullPages{First: f.next})
+	default:
+		node.Send(f.link, &wire.AskLandingPages{Height: f.offer.Height, First: f.next})
+	}
+}
+
+// onCheckpoints passes over those that answer the feed, or that another server sent unasked.
+func (b *Bridge) onCheckpoints(link node.Link, m *wire.Checkpoints) {
+	f := b.fetch
+	if f == nil || f.link != link || f.draft != nil || len(m.Checkpoints) == 0 {
+		return
+	}
+	trail, err := f.trail.Follow(b.cfg.Verifier, m.Checkpoints)
+	if err != nil || f.offer != nil && (trail.Height() > f.offer.Height || trail.Height() < f.offer.Height && !m.More) {
+		return
+	}
+	if f.trail = trail; !m.More {
+		f.draft = roster.Roster{}.Edit()
+	}
+	b.proceed()
+}
+
+func (b *Bridge) onPages(link node.Link, m *wire.Pages) {
+	f := b.fetch
+	if f == nil || f.link != link || f.draft == nil {
+		return
+	}
+	whole := len(m.Pages) == int(min(wire.PagesPerPull, roster.PagesFor(f.trail.Summary.Slots)-f.next))
+	for i := 0; whole && i < len(m.Pages); i++ {
+		whole = f.draft.SetPage(f.next+uint32(i), m.Pages[i]) == nil
+	}
+	if f.next += uint32(len(m.Pages)); !whole {
+		b.fetch = nil
+		return
+	}
+	b.proceed()
+}
+
+// proceed asks for what the fetch still lacks, or ends it.
+func (b *Bridge) proceed() {
+	f := b.fetch
+	if f.draft == nil || f.next < roster.PagesFor(f.trail.Summary.Slots) {
+		b.ask()
+		return
+	}
+	b.fetch = nil
+	state, err := f.trail.Complete(f.draft)
+	if err != nil {
+		return
+	}
+	if f.offer != nil && b.cross(state, f.offer.Order) || b.cross(state, b.Order()) {
+		return
+	}
+	if state.Height() > b.Furthest().Height() {
+		b.ahead = state
+		b.Announce()
+	}
+}
