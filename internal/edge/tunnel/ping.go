@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"sync"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -62,6 +63,24 @@ func (t *Tunnel) Ping(ctx context.Context, to netip.Addr) (time.Duration, error)
 		return time.Since(start), nil
 	case <-ctx.Done():
 		return 0, fmt.Errorf("no reply from %s: %w", to, ctx.Err())
+	}
+}
+
+// flushFor is the longest that a closing Tunnel waits for a peer.
+const flushFor = 250 * time.Millisecond
+
+// flush waits for what the device has sent since a moment, by pinging behind it.
+func (t *Tunnel) flush(since time.Time) {
+	ctx, cancel := context.WithTimeout(context.Background(), flushFor)
+	defer cancel()
+	var pings sync.WaitGroup
+	defer pings.Wait()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, r := range t.peers {
+		if r.sent.After(since) {
+			pings.Go(func() { _, _ = t.Ping(ctx, r.address) }) // a peer that misses it finds out by its own probes
+		}
 	}
 }
 

@@ -87,7 +87,8 @@ type Peer struct {
 
 // A Tunnel is one machine's end of the mesh. It is safe for concurrent use.
 type Tunnel struct {
-	config Config
+	config  Config
+	closing sync.Once
 
 	// control orders changes to WireGuard. It is taken before mu, and never
 	// on a packet's path.
@@ -264,13 +265,21 @@ func (t *Tunnel) removePeer(r *route) {
 	}
 }
 
-// Close stops all traffic, and frees the port and the device.
-func (t *Tunnel) Close() error {
+// Close stops all traffic, and frees the port and the device. The device goes
+// first, so that peers learn of the connections that it resets.
+func (t *Tunnel) Close() (err error) {
+	t.closing.Do(func() {
+		began := time.Now()
+		err = t.config.Device.Close()
+		t.flush(began)
+		t.shut()
+	})
+	return err
+}
+
+func (t *Tunnel) shut() {
 	t.control.Lock()
 	defer t.control.Unlock()
-	if t.closed {
-		return nil
-	}
 	t.mu.Lock()
 	t.closed = true
 	for _, r := range t.routes {
@@ -280,5 +289,4 @@ func (t *Tunnel) Close() error {
 	t.mu.Unlock()
 	t.stopEngine()
 	t.freePort()
-	return t.config.Device.Close()
 }

@@ -33,7 +33,7 @@ func (f *meshFlags) bind(cmd *cobra.Command) {
 	flags.StringSliceVar(&c.Exclude, "exclude", nil, "leave this `range` within 100.64.0.0/10 to the host's own network, in clear (repeatable)")
 	flags.BoolVar(&c.Userspace, "userspace", false, "make no device: programs use --socks, --forward and --expose")
 	flags.StringVar(&c.SOCKS, "socks", "", "in userspace, run a SOCKS5 proxy into the mesh on this `host:port`")
-	flags.StringArrayVar(&c.Forward, "forward", nil, "in userspace, relay a local port to a peer: `127.0.0.1:8080=100.64.0.2:80` (repeatable)")
+	flags.StringArrayVar(&c.Forward, "forward", nil, "in userspace, relay a local port to a peer, by name or mesh address: `127.0.0.1:8080=web1:80` (repeatable)")
 	flags.StringArrayVar(&c.Expose, "expose", nil, "in userspace, let peers reach a local port: `80=127.0.0.1:8080` (repeatable)")
 	flags.BoolVar(&c.Direct, "direct", false, "follow a replica directly, and not through the depot's relays")
 }
@@ -118,6 +118,7 @@ func (a *app) agentRun() *cobra.Command {
 
 func (a *app) agentConfigure() *cobra.Command {
 	var mesh meshFlags
+	var rebind string
 	cmd := &cobra.Command{
 		Use:   "configure",
 		Short: "Save settings for the agent's next start",
@@ -125,6 +126,9 @@ func (a *app) agentConfigure() *cobra.Command {
 		RunE: a.run(func([]string) error {
 			dir := a.dir(home.Agent)
 			config, err := mesh.save(dir)
+			if err == nil && rebind != "" {
+				err = daemon.Rebind(dir, rebind)
+			}
 			if err != nil {
 				return err
 			}
@@ -136,6 +140,7 @@ func (a *app) agentConfigure() *cobra.Command {
 			})
 		}),
 	}
+	cmd.Flags().StringVar(&rebind, "rebind", "", "let the forwards to this `name or address` take the machine that has it now")
 	mesh.bind(cmd)
 	return cmd
 }

@@ -93,13 +93,13 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 		d.Log.Warn("cannot note the kind of networking for the next boot", "error", err)
 	}
 	m := &machine{plan: plan}
-	if m.mesh, err = plan.open(d.Log, d.resolve); err != nil {
+	if m.mesh, err = plan.open(d); err != nil {
 		return nil, err
 	}
 	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, m.mesh.close, func(h *host.Host) (*machine, error) {
 		m.agent, err = agent.Start(h, agent.Config{
 			Disk: store, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.conditions,
-			Coordinators: d.coordinators(), Direct: d.settings.Direct,
+			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.relays.observer(),
 		})
 		return m, err
 	})
@@ -130,6 +130,7 @@ func reportAgent(m *machine, status *control.Status) {
 	} else if problem := cmp.Or(own.NoTraffic, own.Problem); problem != nil {
 		status.Problem = problem.Error()
 	}
+	status.Alarms = append(status.Alarms, m.mesh.relays.alarms()...)
 	for _, alarm := range own.Alarms {
 		status.Alarms = append(status.Alarms, map[agent.Alarm]string{
 			agent.AlarmFork: forkAlarm, agent.AlarmClone: "clone: another machine uses this one's identity, or its disk was restored repeatedly"}[alarm])

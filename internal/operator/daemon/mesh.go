@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"net"
 	"net/netip"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +14,6 @@ import (
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/edge/tunnel/kernel"
-	"meshlock/internal/edge/tunnel/userspace"
 )
 
 const (
@@ -31,21 +27,9 @@ const (
 type meshPlan struct {
 	listen, advertise, wireGuard netip.AddrPort
 	// tun is empty for userspace networking.
-	tun      string
-	exclude  []netip.Prefix
-	socks    string
-	forwards []forward
-	exposed  []exposure
-}
-
-type forward struct {
-	local string
-	to    netip.AddrPort
-}
-
-type exposure struct {
-	port  uint16
-	local string
+	tun     string
+	exclude []netip.Prefix
+	relayPlan
 }
 
 // CheckAgentConfig says what is wrong with an agent's settings, if anything.
@@ -89,36 +73,6 @@ func wantsUserspace(config home.Config) bool {
 	return config.Userspace || config.SOCKS != "" || len(config.Forward) > 0 || len(config.Expose) > 0
 }
 
-func (p *meshPlan) planUserspace(mesh home.Mesh) error {
-	if p.socks = mesh.SOCKS; p.socks != "" && !isHostPort(p.socks) {
-		return fmt.Errorf("socks %q is not a host and a port, such as 127.0.0.1:1080", p.socks)
-	}
-	for _, text := range mesh.Forward {
-		local, remote, _ := strings.Cut(text, "=")
-		to, err := netip.ParseAddrPort(remote)
-		if err != nil || !isHostPort(local) || !trust.MeshPrefix.Contains(to.Addr()) {
-			return fmt.Errorf("forward %q is not a local address and a mesh one, such as 127.0.0.1:8080=100.64.0.2:80", text)
-		}
-		p.forwards = append(p.forwards, forward{local, to})
-	}
-	for _, text := range mesh.Expose {
-		digits, local, _ := strings.Cut(text, "=")
-		port, err := strconv.ParseUint(digits, 10, 16)
-		if err != nil || port == 0 || !isHostPort(local) {
-			return fmt.Errorf("expose %q is not a mesh port and a local address, such as 80=127.0.0.1:8080", text)
-		}
-		p.exposed = append(p.exposed, exposure{uint16(port), local})
-	}
-	return nil
-}
-
-// isHostPort wants the host spelt out, so that nobody opens the mesh to the LAN by leaving it off.
-func isHostPort(text string) bool {
-	host, port, err := net.SplitHostPort(text)
-	_, portErr := strconv.ParseUint(port, 10, 16)
-	return err == nil && portErr == nil && host != ""
-}
-
 func mayMakeDevices() bool {
 	var sets [2]unix.CapUserData
 	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
@@ -131,10 +85,13 @@ type mesh struct {
 	// device is nil for userspace networking.
 	device   *kernel.Device
 	wgStatus io.Closer
+	// relays is nil with a TUN device.
+	relays *relays
 }
 
-func (p *meshPlan) open(log *slog.Logger, resolve userspace.Resolve) (*mesh, error) {
-	device, err := p.device(resolve)
+func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
+	log := d.Log
+	device, err := p.device(d)
 	if err != nil {
 		return nil, err
 	}
@@ -154,6 +111,7 @@ func (p *meshPlan) open(log *slog.Logger, resolve userspace.Resolve) (*mesh, err
 			log.Warn("wg show will not work", "error", err)
 		}
 	}
+	m.relays, _ = device.(*relays)
 	return m, nil
 }
 
@@ -164,7 +122,7 @@ func (m *mesh) close() {
 	m.Close()
 }
 
-func (p *meshPlan) device(resolve userspace.Resolve) (tunnel.Device, error) {
+func (p *meshPlan) device(d *agentDaemon) (tunnel.Device, error) {
 	if p.tun != "" {
 		device, err := kernel.Open(p.tun, p.exclude...)
 		if err != nil {
@@ -172,36 +130,5 @@ func (p *meshPlan) device(resolve userspace.Resolve) (tunnel.Device, error) {
 		}
 		return device, nil
 	}
-	stack, err := userspace.New()
-	if err != nil {
-		return nil, err
-	}
-	if err := p.connect(stack, resolve); err != nil {
-		stack.Close()
-		return nil, err
-	}
-	return stack, nil
-}
-
-func (p *meshPlan) connect(stack *userspace.Stack, resolve userspace.Resolve) error {
-	if p.socks != "" {
-		listener, err := net.Listen("tcp", p.socks)
-		if err != nil {
-			return fmt.Errorf("socks: %w", err)
-		}
-		stack.ServeSOCKS(listener, resolve)
-	}
-	for _, f := range p.forwards {
-		listener, err := net.Listen("tcp", f.local)
-		if err != nil {
-			return fmt.Errorf("forward: %w", err)
-		}
-		stack.Forward(listener, f.to)
-	}
-	for _, e := range p.exposed {
-		if err := stack.Expose(e.port, e.local); err != nil {
-			return fmt.Errorf("expose: %w", err)
-		}
-	}
-	return nil
+	return d.openRelays(p.relayPlan)
 }

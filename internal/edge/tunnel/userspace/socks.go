@@ -46,9 +46,11 @@ type Resolve func(ctx context.Context, name string) (netip.Addr, error)
 // listener or the Stack is closed. It offers CONNECT alone, reaches nothing
 // but the mesh, and never asks DNS. Without resolve it takes only addresses.
 func (s *Stack) ServeSOCKS(listener net.Listener, resolve Resolve) {
-	s.serve(listener, func(client net.Conn) {
+	s.serve(listener, func(c *session) {
+		client := c.client.stream
+		defer c.client.finish()                                 // so that a refusal is read
 		_ = client.SetDeadline(time.Now().Add(2 * dialTimeout)) // a broken client fails its next read
-		server, err := s.connectSOCKS(client, resolve)
+		server, err := s.connectSOCKS(c, resolve)
 		outcome := succeeded
 		if err != nil && !errors.As(err, &outcome) {
 			return
@@ -56,20 +58,20 @@ func (s *Stack) ServeSOCKS(listener net.Listener, resolve Resolve) {
 		_, _ = client.Write([]byte{socksVersion, byte(outcome), 0, addressIPv4, 0, 0, 0, 0, 0, 0})
 		if server != nil {
 			_ = client.SetDeadline(time.Time{})
-			join(client, server)
+			c.join(server)
 		}
 	})
 }
 
-func (s *Stack) connectSOCKS(client net.Conn, resolve Resolve) (net.Conn, error) {
-	if err := greet(client); err != nil {
+func (s *Stack) connectSOCKS(c *session, resolve Resolve) (net.Conn, error) {
+	if err := greet(c.client); err != nil {
 		return nil, err
 	}
-	host, port, err := readRequest(client)
+	host, port, err := readRequest(c.client)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(s.alive, dialTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 	defer cancel()
 	address, err := netip.ParseAddr(host)
 	if err != nil && resolve != nil {
@@ -81,7 +83,7 @@ func (s *Stack) connectSOCKS(client net.Conn, resolve Resolve) (net.Conn, error)
 	if address = address.Unmap(); !trust.MeshPrefix.Contains(address) {
 		return nil, networkUnreachable
 	}
-	server, err := s.Dial(ctx, netip.AddrPortFrom(address, port))
+	server, err := s.dialFor(ctx, c, netip.AddrPortFrom(address, port))
 	switch {
 	case err == nil:
 		return server, nil

@@ -8,14 +8,13 @@ package userspace
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/buffer"
 	"gvisor.dev/gvisor/pkg/tcpip"
-	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
@@ -23,7 +22,6 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/icmp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 
-	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
 )
 
@@ -34,13 +32,16 @@ type Stack struct {
 	ip   *stack.Stack
 	link *link
 
+	maxConnections int
+	probeEvery     time.Duration
+
 	// alive ends at Close, and takes relays with it.
 	alive context.Context
 	end   context.CancelFunc
 
-	mu        sync.Mutex
-	address   tcpip.Address
-	listeners []net.Listener
+	mu       sync.Mutex
+	address  tcpip.Address
+	services []*service
 }
 
 var _ tunnel.Device = (*Stack)(nil)
@@ -54,6 +55,9 @@ func New() (*Stack, error) {
 			HandleLocal:        true,
 		}),
 		link: &link{Endpoint: channel.New(0, tunnel.MTU, "")},
+
+		maxConnections: maxConnections,
+		probeEvery:     probeEvery,
 	}
 	sack := tcpip.TCPSACKEnabled(true)
 	if err := s.ip.SetTransportProtocolOption(tcp.ProtocolNumber, &sack); err != nil {
@@ -110,37 +114,15 @@ func (s *Stack) Write(buffers [][]byte, offset int) (int, error) {
 	return len(buffers), nil
 }
 
-// Close ends every connection, and closes the listeners that were passed in.
+// Close resets every connection, and closes the listeners that were passed in.
 func (s *Stack) Close() error {
 	s.end()
 	s.mu.Lock()
-	for _, listener := range s.listeners {
-		listener.Close()
+	for _, v := range s.services {
+		v.listener.Close()
 	}
-	s.listeners = nil
+	s.services = nil
 	s.mu.Unlock()
 	s.ip.Close()
 	return nil
-}
-
-// Dial opens a TCP connection to a mesh address.
-func (s *Stack) Dial(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
-	if !trust.MeshPrefix.Contains(to.Addr()) {
-		return nil, fmt.Errorf("network is unreachable: %s is not a mesh address", to.Addr())
-	}
-	target := tcpip.FullAddress{NIC: nic, Addr: tcpip.AddrFrom4(to.Addr().As4()), Port: to.Port()}
-	conn, err := gonet.DialContextTCP(ctx, s.ip, target, ipv4.ProtocolNumber)
-	if err != nil {
-		return nil, err
-	}
-	return conn, nil
-}
-
-// Listen accepts TCP connections to a port of this machine's mesh address.
-func (s *Stack) Listen(port uint16) (net.Listener, error) {
-	listener, err := gonet.ListenTCP(s.ip, tcpip.FullAddress{Port: port}, ipv4.ProtocolNumber)
-	if err != nil {
-		return nil, fmt.Errorf("cannot listen on mesh port %d: %w", port, err)
-	}
-	return listener, nil
 }

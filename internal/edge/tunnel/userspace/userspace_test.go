@@ -22,6 +22,8 @@ const echoPort = 7
 
 var server = netip.MustParseAddr("100.64.0.2")
 
+func locateServer(context.Context) (netip.Addr, error) { return server, nil }
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
@@ -70,7 +72,7 @@ func newMesh(t *testing.T) (near *userspace.Stack, echo net.Listener) {
 func TestAForwardedPortCarriesEveryByteAndTheHalfClose(t *testing.T) {
 	near, _ := newMesh(t)
 	listener := listen(t)
-	near.Forward(listener, netip.AddrPortFrom(server, echoPort))
+	near.Forward(listener, echoPort, locateServer)
 	conn, want := dial(t, listener), make([]byte, 4<<20)
 	rand.Read(want)
 	go func() {
@@ -85,7 +87,7 @@ func TestAForwardedPortCarriesEveryByteAndTheHalfClose(t *testing.T) {
 func TestACutConnectionIsAnErrorNotAnEnd(t *testing.T) {
 	near, _ := newMesh(t)
 	listener := listen(t)
-	near.Forward(listener, netip.AddrPortFrom(server, echoPort))
+	near.Forward(listener, echoPort, locateServer)
 	conn := dial(t, listener)
 	must(conn.Write([]byte("x")))
 	must(conn.Read(make([]byte, 1)))

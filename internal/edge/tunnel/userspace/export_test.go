@@ -1,0 +1,17 @@
+package userspace
+
+import "time"
+
+// Shrink must come before any connection or listener.
+func (s *Stack) Shrink(connections int, probeEvery time.Duration) {
+	s.maxConnections, s.probeEvery = connections, probeEvery
+}
+
+func (s *Stack) Sessions() (n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range s.services {
+		n += len(v.sessions)
+	}
+	return n
+}

@@ -1,0 +1,111 @@
+package userspace
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"meshlock/internal/edge/sockets"
+)
+
+const maxConnections = 4096 // for each listener
+
+// A service is a listener and its open connections, oldest first. It is under Stack.mu.
+type service struct {
+	listener net.Listener
+	sessions []*session
+}
+
+// A session is one accepted connection, and whatever it is relayed to.
+type session struct {
+	client *side
+	caller netip.Addr
+	target netip.Addr // on the mesh, once it is dialled
+	ctx    context.Context
+	cut    context.CancelFunc
+}
+
+// serve runs handle for each connection, in the background. Whatever handle
+// has not finished is reset.
+func (s *Stack) serve(listener net.Listener, handle func(*session)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.alive.Err() != nil {
+		listener.Close()
+		return
+	}
+	v := &service{listener: listener}
+	s.services = append(s.services, v)
+	go s.accept(v, handle)
+}
+
+func (s *Stack) accept(v *service, handle func(*session)) {
+	for {
+		conn, err := v.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil { // such as a lack of file descriptors
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		c := &session{client: newSide(conn), caller: sockets.AddrPort(conn.RemoteAddr()).Addr()}
+		c.ctx, c.cut = context.WithCancel(s.alive)
+		context.AfterFunc(c.ctx, c.client.reset)
+		if !s.admit(v, c) {
+			c.cut()
+			continue
+		}
+		go func() {
+			defer s.dismiss(v, c)
+			handle(c)
+		}()
+	}
+}
+
+// admit makes room at the limit only at the cost of a caller that holds more
+// than this one, so that no machine's connections, dead or alive, keep another out.
+func (s *Stack) admit(v *service, c *session) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(v.sessions) >= s.maxConnections {
+		held, most := map[netip.Addr]int{}, c.caller
+		for _, other := range v.sessions {
+			if held[other.caller]++; held[other.caller] > held[most] {
+				most = other.caller
+			}
+		}
+		if held[most] <= held[c.caller]+1 {
+			return false
+		}
+		oldest := slices.IndexFunc(v.sessions, func(other *session) bool { return other.caller == most })
+		v.sessions[oldest].cut()
+		v.sessions = slices.Delete(v.sessions, oldest, oldest+1)
+	}
+	v.sessions = append(v.sessions, c)
+	return true
+}
+
+func (s *Stack) dismiss(v *service, c *session) {
+	c.cut()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v.sessions = slices.DeleteFunc(v.sessions, func(other *session) bool { return other == c })
+}
+
+// Cut resets the relayed connections to and from the mesh addresses in a range. It does not block.
+func (s *Stack) Cut(gone netip.Prefix) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range s.services {
+		_, exposed := v.listener.(*meshListener)
+		for _, c := range v.sessions {
+			if gone.Contains(c.target) || exposed && gone.Contains(c.caller) {
+				c.cut()
+			}
+		}
+	}
+}

@@ -1,0 +1,225 @@
+package daemon
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"net/url"
+	"os"
+	"sync"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/role/agent"
+)
+
+// A binding is the machine that a forward's name or address first meant.
+type binding struct {
+	Name     string          `json:"name,omitempty"`
+	Identity trust.PublicKey `json:"identity,omitzero"`
+	// Occupant is the roster's short mark of the machine, or nobody. It stands in
+	// for the identity of one that was given by address and has not answered yet.
+	Occupant string `json:"occupant,omitempty"`
+}
+
+const (
+	nobody = "nobody"
+	// lastLook is the longest pause between looks for a machine that is not there yet.
+	lastLook = time.Minute
+)
+
+func (b binding) isSet() bool   { return b != binding{} }
+func (b binding) isExact() bool { return b.Identity != trust.PublicKey{} }
+
+func (b binding) allows(found binding) bool {
+	if b.isExact() {
+		return b.Identity == found.Identity
+	}
+	return !b.isSet() || b.Occupant == found.Occupant
+}
+
+func bindingPath(dir home.Dir, host string) string {
+	return dir.Path("forward-" + url.PathEscape(trust.FoldName(host)) + ".json")
+}
+
+// Rebind has the forwards to a name or address take whichever machine has it at the agent's next start.
+func Rebind(dir home.Dir, host string) error {
+	err := os.Remove(bindingPath(dir, host))
+	if errors.Is(err, fs.ErrNotExist) {
+		return control.Errorf(control.Invalid, "no forward is bound to %q", host).WithHint("give the name or address as it is in --forward")
+	}
+	return err
+}
+
+// A target is where forwards lead. Names and addresses pass to other machines,
+// so it keeps to the one that it found first, also across restarts.
+type target struct {
+	daemon *agentDaemon
+	host   string
+	met    chan struct{} // closed if a connection is the first to learn the identity
+	stored binding       // what the disk holds
+
+	mu      sync.Mutex
+	bound   binding
+	alarm   string
+	problem string // the last one in the log
+}
+
+func (d *agentDaemon) loadTarget(host string) *target {
+	t := &target{daemon: d, host: host, met: make(chan struct{})}
+	data, err := home.ReadFile(bindingPath(d.Dir, host))
+	if !errors.Is(err, fs.ErrNotExist) && (json.Unmarshal(data, &t.bound) != nil || !t.bound.isSet()) {
+		t.bound = binding{Occupant: nobody}
+		t.refuse("the record of its machine is damaged")
+	}
+	t.stored = t.bound
+	return t
+}
+
+func (t *target) state() (bound binding, alarm string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.bound, t.alarm
+}
+
+func (t *target) refuse(reason string) string {
+	t.alarm = fmt.Sprintf("forward: connections to %q are refused, because %s; to use the machine that is there now, "+
+		"run `meshlock agent configure --rebind %q` and restart the agent", t.host, reason, t.host)
+	return t.alarm
+}
+
+// accept binds the target to a machine, unless it is bound to another.
+func (t *target) accept(found binding) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case !t.bound.allows(found) && t.bound.isExact():
+		return errors.New(t.refuse(fmt.Sprintf("it was set up for %q (%.16s), and that is now %q (%.16s)",
+			t.bound.Name, t.bound.Identity, found.Name, found.Identity)))
+	case !t.bound.allows(found):
+		return errors.New(t.refuse(fmt.Sprintf("%q is not known to be the machine that it was set up for", found.Name)))
+	case !t.bound.isExact():
+		t.bound = found
+		close(t.met)
+	}
+	t.alarm, t.problem = "", ""
+	return nil
+}
+
+// locate returns the address of the target's machine, once that has passed the
+// gate there. It waits for a machine that is starting, be it this one or that.
+func (t *target) locate(ctx context.Context) (netip.Addr, error) {
+	for {
+		address, err := t.daemon.resolve(ctx, t.host)
+		if err == nil {
+			err = t.meet(ctx, address)
+		}
+		if err == nil {
+			return address, nil
+		}
+		if ctx.Err() != nil || !control.Is(err, control.Unavailable) {
+			t.complain(err)
+			return netip.Addr{}, err
+		}
+		time.Sleep(firstPause)
+	}
+}
+
+func (t *target) meet(ctx context.Context, address netip.Addr) error {
+	found, err := awaitEnrolled(ctx, t.daemon, func(m *machine, done func(binding, error)) {
+		m.agent.Reach(address, func(peer agent.Peer, err error) {
+			if errors.Is(err, agent.ErrOwnAddress) {
+				peer.Credential, err = m.agent.Status().Credential, nil
+			}
+			done(identify(m.agent, peer.Credential), err)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return t.accept(found)
+}
+
+func identify(a *agent.Agent, k *trust.Credential) binding {
+	if k == nil {
+		return binding{}
+	}
+	return binding{k.Name, k.Identity, occupantOf(a.State(), k.Slot)}
+}
+
+// occupantOf is empty for a slot that no machine has had yet.
+func occupantOf(head *trust.State, slot uint32) string {
+	switch entry := head.Roster.Entry(slot); {
+	case entry.Occupied():
+		return hex.EncodeToString(entry.Occupant[:])
+	case slot < head.Roster.Slots():
+		return nobody
+	}
+	return ""
+}
+
+func (t *target) complain(err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.problem != err.Error() {
+		t.problem = err.Error()
+		t.daemon.Log.Warn("cannot forward a connection", "to", t.host, "error", err)
+	}
+}
+
+// settle binds the target without waiting for a connection, which may come
+// only after the machine has gone, and stores the binding.
+func (t *target) settle(ctx context.Context) {
+	met := t.met
+	for pause := firstPause; ; pause = min(2*pause, lastLook) {
+		bound, _ := t.state()
+		if !bound.isSet() {
+			t.bind(ctx)
+			bound, _ = t.state()
+		}
+		if bound != t.stored {
+			data, _ := json.Marshal(bound) // it holds only text
+			if err := home.Replace(bindingPath(t.daemon.Dir, t.host), data); err == nil {
+				t.stored = bound
+			} else if pause < lastLook {
+				t.daemon.Log.Warn("cannot yet store which machine a forward leads to", "to", t.host, "error", err)
+			}
+		}
+		if t.stored.isExact() {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-met:
+			met = nil
+		case <-time.After(pause):
+		}
+	}
+}
+
+// bind needs no answer from the machine itself, which may be switched off.
+func (t *target) bind(ctx context.Context) {
+	address, _ := netip.ParseAddr(t.host)
+	slot, byAddress := trust.SlotOf(address)
+	found, err := awaitEnrolled(ctx, t.daemon, func(m *machine, done func(binding, error)) {
+		if !byAddress {
+			m.agent.Find(t.host, func(k *trust.Credential, err error) { done(identify(m.agent, k), err) })
+		} else if own := m.agent.Status(); own.NoTraffic != nil || own.Stale {
+			done(binding{}, agent.ErrNotReady)
+		} else {
+			done(binding{Occupant: occupantOf(m.agent.State(), slot)}, nil)
+		}
+	})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err == nil && !t.bound.isSet() {
+		t.bound = found
+	}
+}
