@@ -91,6 +91,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	e.flag("ready", "Whether the role can do its job.", err == nil && s.Ready)
 	e.counter("restarts_total", "Times that the role was started again after a failure.", float64(s.Restarts))
+	e.alarms(&s) // a failing disk may leave the node with no head to report
 	if err != nil || s.Authority == nil {
 		return
 	}
@@ -119,6 +120,13 @@ type emitter struct {
 	labels prometheus.Labels
 }
 
+func (e emitter) alarms(s *control.Status) {
+	for _, kind := range []string{"fork", "gap", "clone", "disk"} {
+		raised := slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, kind+":") })
+		e.flag(kind+"_alarm", "Whether the "+kind+" alarm is raised.", raised)
+	}
+}
+
 func (e emitter) node(s *control.Status) {
 	e.gauge("head_height", "Height of the verified, durable head.", float64(s.Height))
 	e.gauge("epoch", "Number of authority changes so far.", float64(s.Authority.Epoch))
@@ -127,10 +135,6 @@ func (e emitter) node(s *control.Status) {
 	e.flag("lock_off", "Whether a disablement secret has switched the lock off.", s.LockOff)
 	e.flag("stale", "Whether nothing has lately shown the head to be the newest.", s.Stale)
 	e.gauge("clock_skew_seconds", "How far the clock is ahead of the network's.", s.ClockSkew.Seconds())
-	for _, kind := range []string{"fork", "gap", "clone", "disk"} {
-		raised := slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, kind+":") })
-		e.flag(kind+"_alarm", "Whether the "+kind+" alarm is raised.", raised)
-	}
 	e.gauge("links", "Open links.", float64(s.Links.Open))
 	e.counter("sent_bytes_total", "Bytes sent on links.", float64(s.Links.SentBytes))
 	e.counter("received_bytes_total", "Bytes received on links.", float64(s.Links.ReceivedBytes))

@@ -19,3 +19,14 @@ func TestAScrapeKeepsNoCompressor(t *testing.T) {
 		t.Errorf("the reply is %q, encoded as %q", reply.Body.String()[:min(reply.Body.Len(), 40)], encoding)
 	}
 }
+
+func TestAlarmsAreServedWithoutAHead(t *testing.T) {
+	server := NewServer(func(context.Context) (control.Status, error) {
+		return control.Status{Role: "agent", Alarms: []string{"disk: no space left on device"}}, nil
+	})
+	reply := httptest.NewRecorder()
+	server.Handler.ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
+	if !strings.Contains(reply.Body.String(), `meshlock_disk_alarm{role="agent"} 1`) {
+		t.Error("the alarm is missing")
+	}
+}
