@@ -63,6 +63,9 @@ func OpenOn(fs vfs.FS, dir string) (*Disk, error) {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
+	if err := renameStrays(fs, dir); err != nil {
+		return nil, fmt.Errorf("open %s: %w", dir, err)
+	}
 	db, err := pebble.Open(dir, options)
 	if err == nil && f.failure() != nil {
 		_ = db.Close() // the failure says more

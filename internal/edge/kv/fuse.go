@@ -113,21 +113,6 @@ func (f *fuse) OpenReadWrite(name string, category vfs.DiskWriteCategory, option
 	return f.writable(name, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
 }
 
-// maxOptionsBytes is far above the 2 kB that pebble writes.
-const maxOptionsBytes = 1 << 20
-
-// Open refuses an oversized file of options, which pebble would read whole.
-func (f *fuse) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasPrefix(f.PathBase(name), "OPTIONS-") {
-		if info, err := f.Stat(name); err != nil {
-			return nil, err
-		} else if info.Size() > maxOptionsBytes {
-			return nil, fmt.Errorf("%s has %d bytes, which is too many", name, info.Size())
-		}
-	}
-	return f.FS.Open(name, options...)
-}
-
 // OpenDir reports its own errors, which pebble handles. A failed sync of the
 // directory blows the fuse.
 func (f *fuse) OpenDir(name string) (vfs.File, error) {

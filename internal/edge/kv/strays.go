@@ -1,0 +1,120 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	strayPrefix = "stray-"
+	// maxOptionsBytes is far above the 2 kB that pebble writes.
+	maxOptionsBytes = 1 << 20
+	// logLead is how far the number of a log without records may be above the other files'.
+	logLead = 8
+	// Each block of a log starts with a header, which has the log's number at that offset.
+	logBlockBytes, logNumberAt = 32 << 10, 7
+)
+
+var (
+	// lookalike matches every name that pebble acts on, and own those that it writes.
+	lookalike = regexp.MustCompile(`^(?s:LOCK|CURRENT|marker\..*|(MANIFEST|OPTIONS)-\d+|\d+(-\d+)?\.log|\d+\.(sst|blob)|(CURRENT|temporary)\.\d+\.dbtmp)$`)
+	own       = regexp.MustCompile(strings.ReplaceAll(
+		`^(?:LOCK|marker\.manifest\.#\.MANIFEST-#|marker\.format-version\.#\.\d{3}|(?:MANIFEST|OPTIONS)-#|#\.(?:log|sst|blob)|temporary\.#\.dbtmp)$`,
+		"#", `(?:\d{6}|[1-9]\d{6,14})`))
+	digits = regexp.MustCompile(`\d+`)
+)
+
+// renameStrays renames the files that pebble would take for its own, and then find
+// damaged: a dated log, an editor's copy. None of them can hold a row.
+func renameStrays(files vfs.FS, dir string) error {
+	names, err := files.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	has := func(prefix string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) && own.MatchString(name) })
+	}
+	if has("MANIFEST-") && !has("marker.manifest.") {
+		return nil // a lookalike may be the marker itself, without which pebble would start afresh
+	}
+	var highest uint64
+	for _, name := range names {
+		if own.MatchString(name) && !strings.HasSuffix(name, ".log") {
+			highest = max(highest, numberIn(name))
+		}
+	}
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !lookalike.MatchString(name) }) {
+		path := files.PathJoin(dir, name)
+		stray, err := isStray(files, path, highest)
+		if err == nil && stray {
+			err = files.Rename(path, files.PathJoin(dir, strayPrefix+name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func numberIn(name string) uint64 {
+	number, _ := strconv.ParseUint(digits.FindString(name), 10, 64) // zero if it has none
+	return number
+}
+
+func isStray(files vfs.FS, path string, highest uint64) (bool, error) {
+	name := files.PathBase(path)
+	info, err := files.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist): // a link to nothing
+		return true, nil
+	case err != nil:
+		return false, err
+	case !own.MatchString(name) || !info.Mode().IsRegular():
+		return true, nil
+	case strings.HasPrefix(name, "OPTIONS-"):
+		if info.Size() > maxOptionsBytes {
+			return true, nil
+		}
+		return examine(files, path, func(file vfs.File) (bool, error) {
+			text, err := io.ReadAll(file)
+			return pebble.DefaultOptions().CheckCompatibility(files.PathDir(path), string(text)) != nil, err
+		})
+	case strings.HasSuffix(name, ".log") && numberIn(name) > highest+logLead:
+		return examine(files, path, func(file vfs.File) (bool, error) { return lacksRecords(file, uint32(numberIn(name))) })
+	}
+	return false, nil
+}
+
+func examine(files vfs.FS, path string, judge func(vfs.File) (bool, error)) (bool, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return false, err
+	}
+	verdict, err := judge(file)
+	return verdict, errors.Join(err, file.Close())
+}
+
+func lacksRecords(log io.ReaderAt, number uint32) (bool, error) {
+	var found [4]byte
+	for offset := int64(logNumberAt); ; offset += logBlockBytes {
+		if n, err := log.ReadAt(found[:], offset); n < len(found) && errors.Is(err, io.EOF) {
+			return true, nil
+		} else if n < len(found) {
+			return false, err
+		}
+		if binary.LittleEndian.Uint32(found[:]) == number {
+			return false, nil
+		}
+	}
+}
