@@ -13,9 +13,11 @@ func (f *Fork) Code(c *codec.Coder) {
 }
 
 // Conflict reports whether two headers are rivals at one height, or the later
-// follows a rival of the earlier.
+// follows a rival of the earlier or is of an earlier epoch.
 func Conflict(a, b *Header) bool {
 	switch {
+	case a.Height < b.Height && a.Epoch > b.Epoch, a.Height > b.Height && a.Epoch < b.Epoch:
+		return true
 	case a.Height == b.Height:
 		return *a != *b
 	case a.Height+1 == b.Height:

@@ -34,6 +34,26 @@ func TestRivalChainsRaiseTheAlarmAtDifferentHeights(t *testing.T) {
 	}
 }
 
+func TestAFarHigherRivalIsProvedByItsEpochs(t *testing.T) {
+	for _, changed := range [][2]bool{{true, false}, {false, true}, {true, true}} {
+		w, theirs := newWorld(t, 2), newWorld(t, 2)
+		for i, chain := range []*world{w, theirs} {
+			if changed[i] {
+				chain.Commit(chain.Remove(trust.SignerID(1+i), 0, 1, false))
+			}
+		}
+		w.rotate(3)
+		theirs.rotate(20)
+		server := w.source()
+		server.WholeLog = true
+		server.Restart()
+		w.add(theirs.State).Link(server, feed.Upstream)
+		if w.Run(time.Second); server.Feed.Fork() == nil {
+			t.Errorf("signers changed on %v of the chains: no alarm", changed)
+		}
+	}
+}
+
 func TestAHigherHeadThatIsDatedEarlierIsTakenForARival(t *testing.T) {
 	w, server, machine := rivals(t, 3, 10)
 	late := trust.NewBuilder(w.State, w.Directory, nil).Finish(1 << 40).Block

@@ -258,7 +258,7 @@ func (f *Feed) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
 		f.rest(p)
 	}
 	if f.pulled(p); !helped {
-		f.askProof(p, f.State().Height())
+		f.askProof(p, 0) // the earlier epochs show where a rival chain parted
 	}
 }
 

@@ -62,15 +62,21 @@ func (f *Feed) askProof(p *peer, after uint64) {
 
 // onProof takes checkpoints on a server, whether or not it asked for them.
 func (f *Feed) onProof(p *peer, m *wire.Checkpoints) {
+	if f.env.Uptime() < p.doubtedUntil || len(m.Checkpoints) == 0 {
+		return
+	}
+	if m.More {
+		f.askProof(p, m.Checkpoints[len(m.Checkpoints)-1].Header.Height)
+	}
 	base := f.furthest()
 	first := slices.IndexFunc(m.Checkpoints, func(k trust.Checkpoint) bool { return k.Header.Height > base.Height() })
-	if first < 0 || f.env.Uptime() < p.doubtedUntil {
+	if first < 0 {
 		return
 	}
 	trail, err := base.Follow(f.verifier, m.Checkpoints[first:])
 	if err != nil {
 		p.doubtedUntil = f.env.Uptime() + maxRest
-		f.onWitness(&m.Checkpoints[first].SealedHeader)
+		f.compareEpochs(m.Checkpoints)
 		return
 	}
 	if f.shown == nil {
@@ -78,9 +84,6 @@ func (f *Feed) onProof(p *peer, m *wire.Checkpoints) {
 		f.env.Log().Warn("shown a sealed head above this server's", "height", trail.Height(), "own", f.State().Height(), "by", p.link.Remote())
 	}
 	f.shown = &Shown{trail, p.link.Peer(), p.link.Remote(), trail.Header.Time < f.State().Header.Time}
-	if m.More {
-		f.askProof(p, trail.Height())
-	}
 	for _, other := range f.peers {
 		if other != p {
 			f.passShown(other)
@@ -91,13 +94,23 @@ func (f *Feed) onProof(p *peer, m *wire.Checkpoints) {
 	}
 }
 
+// compareEpochs looks for a fork at the first of some checkpoints that opened no epoch of ours.
+func (f *Feed) compareEpochs(checkpoints []trust.Checkpoint) {
+	for i := range checkpoints {
+		theirs := &checkpoints[i]
+		if !slices.ContainsFunc(f.State().Epochs, func(ours trust.Checkpoint) bool { return ours.Header == theirs.Header }) {
+			f.onWitness(&theirs.SealedHeader)
+			return
+		}
+	}
+}
+
 // passShown tells another server of the shown head. A server follows only servers.
 func (f *Feed) passShown(p *peer) {
 	if f.shown == nil || p.follow == 0 && !f.inAuthority(p) {
 		return
 	}
-	// Whatever it lacks below our own head, it gets as blocks.
-	for after := f.State().Height(); after < f.shown.Height(); {
+	for after := uint64(0); after < f.shown.Height(); {
 		batch := CheckpointsAfter(&f.shown.Trail, after)
 		after, batch.More = batch.Checkpoints[len(batch.Checkpoints)-1].Header.Height, false
 		f.send(p, wire.Encode(batch))
