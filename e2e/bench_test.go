@@ -169,6 +169,7 @@ func grownNetwork(b *testing.B, machines int) (*localnet.Network, *history.Histo
 		must(home.CreateSigner(string(node.Dir), node.Name, home.SignerKeys(keys), past.Genesis))
 	}
 	must(localnet.Each(n.Nodes(), func(node *localnet.Node) error { return cmp.Or(past.LinkLedger(node.Dir.Data()), node.Start()) }))
+	answerForDepots(b, past)
 	must(localnet.Each(n.Nodes(), func(node *localnet.Node) error { return node.AwaitReady(b.Context()) }))
 	return n, past
 }

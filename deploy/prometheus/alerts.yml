@@ -29,7 +29,7 @@ groups:
       - alert: MeshlockGap
         expr: max(meshlock_gap_alarm) > 0
         labels: {severity: critical}
-        annotations: {summary: "Sealed blocks are on no server, so nothing more is sealed. `meshlock status` names the heights."}
+        annotations: {summary: "A server lacks sealed blocks, can find them nowhere, and has stopped. `meshlock status` names the heights."}
       - alert: MeshlockClone
         expr: meshlock_clone_alarm > 0
         labels: {severity: critical}

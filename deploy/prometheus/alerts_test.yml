@@ -63,7 +63,7 @@ tests:
         alertname: MeshlockGap
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Sealed blocks are on no server, so nothing more is sealed. `meshlock status` names the heights."}
+            exp_annotations: {summary: "A server lacks sealed blocks, can find them nowhere, and has stopped. `meshlock status` names the heights."}
   - interval: 1m
     input_series:
       - {series: 'meshlock_clone_alarm{role="agent"}', values: '0 1'}

@@ -19,6 +19,6 @@ func logAlarms(f *feed.Feed) (alarms []string) {
 	if lost.Rival && f.Fork() == nil {
 		alarms = append(alarms, fmt.Sprintf("fork: sealed block %d is dated before this server's block %d, so they seem to be on rival chains", lost.Height(), own))
 	}
-	return append(alarms, fmt.Sprintf("gap: blocks %d to %d are sealed, as %s showed, and nobody has them; nothing more will be sealed. "+
-		"Start a server whose disk has them, or run `meshlock recover` on a signer", own+1, lost.Height(), lost.At.Addr()))
+	return append(alarms, fmt.Sprintf("gap: blocks %d to %d are sealed, but no node that this server can reach has them, so it has stopped. "+
+		"Start a server whose disk has them, or run `meshlock recover` on a signer", own+1, lost.Height()))
 }
