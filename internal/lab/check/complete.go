@@ -26,7 +26,7 @@ func (c *checker) checkComplete() {
 			founders++
 			c.complete.expectf(len(m.starts) > 0 && len(m.stored.list) > 0, "machine %d never started, or held no head", m.ID)
 		}
-		stored, _ := m.stored.heightAt(never)
+		stored := m.stored.heightAt(never)
 		c.complete.expectf(len(m.stored.list) == 0 || m.firstEnforced.reached(stored) != never, "machine %d stored head %d, but is not recorded enforcing it", m.ID, stored)
 		for _, stop := range m.stops {
 			c.complete.expectf(m.startAfter(stop) != never, "machine %d never came back from its crash", m.ID)

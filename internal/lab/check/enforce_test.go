@@ -259,3 +259,19 @@ func TestReplayedShareCountsTheUpdatesOfConnectedMachines(t *testing.T) {
 		t.Errorf("with a jump over two updates, the share is %v", r.ReplayedShare)
 	}
 }
+
+func TestAPayloadIsJudgedByAHeadThatItsSenderThenLost(t *testing.T) {
+	f := newFixture()
+	f.delay(crasher, joinHeight, 6)
+	f.restart().Height = 1
+	f.changeEnforcement(crasher, joinHeight, func(e enforcement) []enforcement {
+		if e.head.Height > joinHeight {
+			return []enforcement{e}
+		}
+		return []enforcement{{at(2.305), e.head, e.flags}, {at(5), f.heads[1], record.WholeRoster}, e}
+	})
+	early := f.end(crasher, 2.3)
+	early.Height = 1 // it waits in the tunnel for the head that admits the joiner
+	f.deliver(2, early, joiner)
+	mustPass(t, f)
+}

@@ -54,15 +54,13 @@ func (c *checker) checkDeliveries() {
 	for _, d := range c.Deliveries {
 		from, to := c.machine(d.From.Machine), c.machine(d.To.Machine)
 		sent := min(d.From.At, d.To.At).Add(-c.clockSlack())
-		before, _ := to.enforced.heightAt(sent)
-		_, after := from.enforced.heightAt(d.To.At.Add(c.clockSlack()))
-		fromStored, _ := from.stored.heightAt(sent)
-		toStored, _ := to.stored.heightAt(sent)
+		arrived := d.To.At.Add(c.clockSlack())
+		before, after := to.enforced.between(sent, d.To.At).low, from.enforced.between(d.From.At, arrived).high
 		// Only a crash brings an old key back.
 		seen := lastSeen[machineKey{from.ID, d.From.Key}]
-		kept := seen > d.To.At.Add(c.clockSlack()) && !from.lostPowerBetween(d.From.At, seen)
-		sender := party{from, d.From.Key, heights{d.From.Height, max(d.From.Height, after)}, fromStored, kept}
-		receiver := party{to, d.To.Key, heights{min(before, d.To.Height), d.To.Height}, toStored, false}
+		kept := seen > arrived && !from.lostPowerBetween(d.From.At, seen)
+		sender := party{from, d.From.Key, heights{d.From.Height, max(d.From.Height, after)}, from.stored.heightAt(sent), kept}
+		receiver := party{to, d.To.Key, heights{min(before, d.To.Height), d.To.Height}, to.stored.heightAt(sent), false}
 		allowed := c.checkGate(receiver, sender, d.To.At) && c.checkShutOut(to, from, d.To.At)
 		if c.checkGate(sender, receiver, d.To.At) {
 			c.checkShutOut(from, to, d.From.At)
@@ -73,9 +71,8 @@ func (c *checker) checkDeliveries() {
 	}
 	for _, attempt := range c.Intrusions {
 		if target := c.machine(attempt.Target); attempt.Answered != 0 && !gotIn[attempt.ID] && !c.excusedByLock(target, attempt.Answered) {
-			low, _ := target.enforced.heightAt(attempt.At.Add(-c.clockSlack()))
-			_, high := target.enforced.heightAt(attempt.Answered.Add(c.clockSlack()))
-			guard, intruder := party{machine: target, held: heights{min(low, high), max(low, high)}}, party{machine: c.machine(attempt.From), key: attempt.Key}
+			held := target.enforced.between(attempt.At.Add(-c.clockSlack()), attempt.Answered.Add(c.clockSlack()))
+			guard, intruder := party{machine: target, held: held}, party{machine: c.machine(attempt.From), key: attempt.Key}
 			gotIn[attempt.ID], accepted[attempt.ID] = true, !c.checkGate(guard, intruder, attempt.Answered) ||
 				!c.checkShutOut(target, intruder.machine, attempt.At.Add(-c.clockSlack()))
 		}

@@ -25,16 +25,28 @@ func (s steps) reached(height uint64) record.Time {
 	return s.list[i].At
 }
 
-// heightAt returns the height at a time, and the next.
-func (s steps) heightAt(t record.Time) (height, next uint64) {
-	i := sort.Search(len(s.list), func(i int) bool { return s.list[i].At > t })
-	if i > 0 {
-		height = s.height(i - 1)
+func (s steps) firstAfter(t record.Time) int {
+	return sort.Search(len(s.list), func(i int) bool { return s.list[i].At > t })
+}
+
+func (s steps) heightAt(t record.Time) uint64 {
+	if i := s.firstAfter(t); i > 0 {
+		return s.height(i - 1)
 	}
-	if i == len(s.list) {
-		return height, height
+	return 0
+}
+
+// between returns the lowest and highest heads from one time to another; a restart may put them in any order.
+// The highest may be the next, since a gate takes a head just before its step is written.
+func (s steps) between(from, to record.Time) heights {
+	held := heights{s.heightAt(from), s.heightAt(from)}
+	for i := s.firstAfter(from); i < len(s.list); i++ {
+		if held.high = max(held.high, s.height(i)); s.list[i].At > to {
+			break
+		}
+		held.low = min(held.low, s.height(i))
 	}
-	return height, s.height(i)
+	return held
 }
 
 // rising keeps the steps with a flag that go above all such before them. It copies only if that drops one.

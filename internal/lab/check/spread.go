@@ -152,7 +152,7 @@ func (c *checker) checkFinalHead() {
 			continue
 		}
 		c.report.Machines++
-		if height, _ := m.stored.heightAt(never); c.saved.expectf(height >= final, "machine %d ended at height %d, below the final head %d", m.ID, height, final) {
+		if height := m.stored.heightAt(never); c.saved.expectf(height >= final, "machine %d ended at height %d, below the final head %d", m.ID, height, final) {
 			c.report.MachinesAtHead++
 			c.complete.expectf(m.firstWhole.reached(final) != never, "machine %d never had the whole roster of the final head", m.ID)
 		}

@@ -75,7 +75,7 @@ func (c *checker) checkSteps(m *machine, heads steps, wrong []string, volatile b
 func (c *checker) checkRestarts() {
 	for _, m := range c.members {
 		for _, start := range m.starts[min(1, len(m.starts)):] {
-			before, _ := m.stored.heightAt(start.At - 1)
+			before := m.stored.heightAt(start.At - 1)
 			c.order.expectf(start.Height >= before, "machine %d restarted at height %d after holding %d", m.ID, start.Height, before)
 			admitted, _ := c.log.membership(m.Identity)
 			if c.cloned[m.Identity] || admitted == 0 || m.dismissed <= start.At || start.Height < admitted && admitted > c.run.StartHeight {
