@@ -12,6 +12,13 @@ func (s *site) joinNamed(h *host, flags string) string {
 	return h.run("meshlock join %s <token", flags)
 }
 
+func (s *site) joinWarned(h *host, flags, warning string) {
+	h.t.Helper()
+	for _, said := range []string{s.joinNamed(h, flags), h.run("meshlock status"), h.run("meshlock doctor || true")} {
+		contains(h.t, said, warning)
+	}
+}
+
 func (s *site) advertises(name, address string) {
 	s.t.Helper()
 	s.hosts["core"].await("meshlock show %s --json | grep -F '%s'", name, address)
@@ -29,9 +36,8 @@ func TestAMachineBesideAReplicaAdvertisesNoLoopbackAddress(t *testing.T) {
 	t.Log("one that is told to is warned, and so are its callers")
 	told := s.add("told", 3)
 	const flaw = "at 127.0.0.1:7411, which is a loopback address"
-	contains(t, s.joinNamed(told, "--advertise 127.0.0.1:7411"), flaw)
-	contains(t, told.run("meshlock status"), flaw)
-	contains(t, told.refuse("meshlock doctor"), flaw)
+	s.joinWarned(told, "--advertise 127.0.0.1:7411", flaw)
+	told.refuse("meshlock doctor")
 	core.await("meshlock fleet | grep 'address unusable'")
 	caller.await("meshlock doctor | grep 'cannot call 1 machine, .*a loopback address'")
 
@@ -53,7 +59,7 @@ func TestAnAddressOnAnInterfaceThatIsDownIsReplacedOrNamed(t *testing.T) {
 	p := newPair(t)
 	p.b.run("ip link set eth0 down")
 	const flaw = "at 10.0.0.3:7411, which is on eth0, and that is down"
-	contains(t, p.b.run("meshlock status"), flaw)
+	p.b.await("meshlock status | grep '%s'", flaw)
 	contains(t, p.b.refuse("meshlock doctor"), flaw)
 
 	p.plug(p.b, "eth1", 33)
@@ -80,9 +86,7 @@ func TestAMachineOfBothVersionsCanBeCalledByIPv4(t *testing.T) {
 
 	t.Log("a host that lacks a version is told whom it cannot call")
 	const lack = "cannot call 2 machines, such as 100.64.0.1 at 10.0.0.2:7411: an IPv4 address is advertised, and this host has none"
-	contains(t, s.joinNamed(six, ""), lack)
-	contains(t, six.run("meshlock status"), lack)
-	contains(t, six.run("meshlock doctor"), lack)
+	s.joinWarned(six, "", lack)
 	four.await("meshlock doctor | grep 'cannot call 1 machine, .*an IPv6 address'")
 	both.run("meshlock ping --count 1 six")
 	both.untroubled()

@@ -5,6 +5,14 @@ import "testing"
 // settings prints all that the agent keeps on the host.
 const settings = `ip -4 -brief address show up; ip -4 route show table all; ip rule; nft list table meshlock`
 
+// survives runs a script on a, and waits for the settings in the file "before" and for traffic.
+func (p *pair) survives(script string) {
+	p.t.Log(script)
+	p.a.run("%s", script)
+	p.a.await("diff before <(%s)", settings)
+	p.talk()
+}
+
 func TestTheAgentRepairsWhatOthersUndo(t *testing.T) {
 	p := newPair(t)
 	p.a.run("(%s) >before", settings)
@@ -24,10 +32,7 @@ func TestTheAgentRepairsWhatOthersUndo(t *testing.T) {
 		"nft insert rule meshlock fence accept",
 		"ip link delete meshlock0; nft flush ruleset; ip route flush type unreachable; ip rule delete priority 741",
 	} {
-		t.Log(damage)
-		p.a.run("%s", damage)
-		p.a.await("diff before <(%s)", settings)
-		p.talk()
+		p.survives(damage)
 	}
 	p.a.untroubled()
 	contains(t, p.a.run("meshlock status --json"), `"restarts": 0`)
@@ -64,11 +69,8 @@ func TestASavedFirewallLoadsWhileTheAgentRunsAndAtBoot(t *testing.T) {
 		"systemctl stop meshlock-agent; nft flush ruleset; nft -f saved.nft; systemctl start meshlock-fence; systemctl start meshlock-agent",
 		"systemctl stop meshlock-agent; nft flush ruleset; systemctl start meshlock-fence; nft -f bare.nft; systemctl start meshlock-agent",
 	} {
-		t.Log(load)
-		p.a.run("%s; nft list table inet own", load)
-		p.a.await("diff before <(%s)", settings)
-		p.talk()
-		p.a.run("test $(nft list tables | wc -l) = 3")
+		p.survives(load)
+		p.a.run("nft list table inet own; test $(nft list tables | wc -l) = 3")
 	}
 
 	t.Log("rules that were saved under other settings give way")

@@ -8,8 +8,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/vishvananda/netlink"
-
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/sockets"
 )
@@ -21,8 +19,8 @@ func Usable(ip netip.Addr, replicas []trust.Coordinator) netip.Addr {
 	if ip.IsLoopback() && OnOneHost(replicas) {
 		return ip
 	}
-	host, err := Survey()
-	if err != nil { // in doubt, the machine stays where it is
+	host, known := Survey()
+	if !known { // in doubt, the machine stays where it is
 		return ip
 	}
 	if ip.IsLoopback() || ip.Is6() && ip.IsLinkLocalUnicast() {
@@ -43,53 +41,6 @@ func OnOneHost(replicas []trust.Coordinator) bool {
 	})
 }
 
-// A Host is the addresses that this host had at one moment, IPv4 first.
-type Host []address
-
-type address struct {
-	ip   netip.Addr
-	link int
-}
-
-// Survey lists the host's addresses.
-func Survey() (Host, error) {
-	assigned, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
-	host := make(Host, len(assigned))
-	for i, a := range assigned {
-		ip, _ := netip.AddrFromSlice(a.IP)
-		host[i] = address{ip.Unmap(), a.LinkIndex}
-	}
-	return host, err
-}
-
-// Find names the interface that has an address, if any. That is not up if it
-// is set down or has no carrier.
-func (h Host) Find(ip netip.Addr) (device string, up bool) {
-	for _, a := range h {
-		if a.ip != ip {
-			continue
-		}
-		if link, err := netlink.LinkByIndex(a.link); err == nil && !up {
-			device, up = link.Attrs().Name, link.Attrs().Flags&net.FlagRunning != 0
-		}
-	}
-	return device, up
-}
-
-// Has reports whether the host has an address for the world of the same IP
-// version as another, besides its mesh address.
-func (h Host) Has(like, mesh netip.Addr) bool {
-	return slices.ContainsFunc(h, func(a address) bool { return a.ip.Is4() == like.Is4() && a.ip != mesh && h.worldly(a.ip) })
-}
-
-func (h Host) worldly(ip netip.Addr) bool {
-	if !ip.IsGlobalUnicast() {
-		return false
-	}
-	_, up := h.Find(ip)
-	return up
-}
-
 // outward returns the address of a default route, or else the host's first.
 func (h Host) outward() netip.Addr {
 	// No network has these two addresses, so the default routes lead to them.
@@ -98,7 +49,7 @@ func (h Host) outward() netip.Addr {
 		candidates = append(candidates, a.ip)
 	}
 	for _, ip := range candidates {
-		if !trust.MeshPrefix.Contains(ip) && h.worldly(ip) {
+		if _, up := h.Find(ip); up && ip.IsGlobalUnicast() && !trust.MeshPrefix.Contains(ip) {
 			return ip
 		}
 	}

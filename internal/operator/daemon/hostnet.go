@@ -9,7 +9,6 @@ import (
 	"meshlock/internal/edge/tunnel/kernel"
 	"meshlock/internal/edge/underlay"
 	"meshlock/internal/operator/control"
-	"meshlock/internal/operator/terminal"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -86,9 +85,9 @@ func (p *meshPlan) flawOf(ip netip.Addr, replicas []trust.Coordinator) string {
 	case ip.Is6() && ip.IsLinkLocalUnicast():
 		return "is a link-local address"
 	}
-	host, err := underlay.Survey()
+	host, known := underlay.Survey()
 	switch device, up := host.Find(ip); {
-	case err != nil || up:
+	case !known || up:
 	case device != "":
 		return fmt.Sprintf("is on %s, and that is down", device)
 	case !p.advertise.IsValid(): // else a router may forward it
@@ -100,54 +99,6 @@ func (p *meshPlan) flawOf(ip netip.Addr, replicas []trust.Coordinator) string {
 // takes reports whether an address is routed to the mesh, given these settings.
 func (p *meshPlan) takes(ip netip.Addr) bool {
 	return trust.MeshPrefix.Contains(ip) && !slices.ContainsFunc(p.exclude, func(e netip.Prefix) bool { return e.Contains(ip) })
-}
-
-// An obstacle keeps this machine from calling another.
-type obstacle struct{ cause, next string }
-
-// peerTroubles counts the machines in the roster that this host cannot call.
-func (m *machine) peerTroubles() (troubles []control.Trouble) {
-	own, state := m.agent.Status().Credential, m.agent.State()
-	host, err := underlay.Survey()
-	if own == nil || state == nil || err != nil || underlay.OnOneHost(state.Authority().Coordinators) {
-		return nil
-	}
-	const advertise = "on those machines, `meshlock agent configure --advertise` another address"
-	tun, mesh := m.plan.tun != "", trust.MeshAddress(own.Slot)
-	has4, has6 := host.Has(netip.IPv4Unspecified(), mesh), host.Has(netip.IPv6Unspecified(), mesh)
-	obstacleTo := func(slot uint32, ip netip.Addr) obstacle {
-		switch {
-		case tun && !m.plan.takes(trust.MeshAddress(slot)):
-			return obstacle{"the mesh address is excluded here, so packets for it leave in clear", "narrow --exclude"}
-		case ip.IsLoopback():
-			return obstacle{"a loopback address is advertised", advertise}
-		case ip.Is4() && !has4:
-			return obstacle{"an IPv4 address is advertised, and this host has none", "give this host IPv4; or, " + advertise}
-		case ip.Is6() && !has6:
-			return obstacle{"an IPv6 address is advertised, and this host has none", "give this host IPv6; or, " + advertise}
-		case tun && m.plan.takes(ip):
-			return obstacle{fmt.Sprintf("an address in the mesh's range, %s, is advertised", trust.MeshPrefix), "pass --exclude with their network"}
-		}
-		return obstacle{}
-	}
-	var firsts []uint32
-	counts := map[obstacle]int{}
-	for slot := range state.Roster.Slots() {
-		if entry := state.Roster.Entry(slot); entry.Occupied() && slot != own.Slot {
-			if o := obstacleTo(slot, entry.Address.Addr()); o != (obstacle{}) {
-				if counts[o]++; counts[o] == 1 {
-					firsts = append(firsts, slot)
-				}
-			}
-		}
-	}
-	for _, slot := range firsts {
-		address := state.Roster.Entry(slot).Address
-		o := obstacleTo(slot, address.Addr())
-		troubles = append(troubles, control.Trouble{Check: checkPeers, Next: o.next, Detail: fmt.Sprintf(
-			"cannot call %s, such as %s at %s: %s", terminal.Count(counts[o], "machine"), trust.MeshAddress(slot), address, o.cause)})
-	}
-	return troubles
 }
 
 // clashesAhead lists the host's networks that a TUN device would cut off.

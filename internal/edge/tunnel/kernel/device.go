@@ -24,6 +24,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/edge/underlay"
 )
 
 // MaxExcluded is the most ranges that can be excluded.
@@ -109,7 +110,7 @@ func (d *Device) Health() Health { return *d.health.Load() }
 // the host's network, until Close.
 func (d *Device) Keep(log *slog.Logger) error {
 	var told string
-	stop, err := watch(func() bool {
+	stop, err := underlay.Watch(func() bool {
 		err := d.reconcile()
 		switch text := fmt.Sprint(err); {
 		case err != nil && text != told:
@@ -120,7 +121,7 @@ func (d *Device) Keep(log *slog.Logger) error {
 			told = ""
 		}
 		return err == nil
-	})
+	}, underlay.Addresses, underlay.Routes, underlay.Firewall)
 	if err != nil {
 		return fmt.Errorf("cannot watch the host's network: %w", err)
 	}

@@ -1,4 +1,4 @@
-package kernel
+package underlay
 
 import (
 	"context"
@@ -17,16 +17,26 @@ const (
 	watchRetry = time.Second
 )
 
-// watch calls look at once, after each change to the host's interfaces, IPv4
-// addresses, routes or firewall, again while it fails, and a last time in stop.
-func watch(look func() (ok bool)) (stop func(), err error) {
+// A Topic is a kind of change to the host's network.
+type Topic struct {
+	family int
+	groups uint32
+}
+
+// The topics. Routes are IPv4's, with the rules, and Firewall needs CAP_NET_ADMIN.
+var (
+	Addresses = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV6_IFADDR}
+	Routes    = Topic{unix.NETLINK_ROUTE, unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV4_RULE}
+	Firewall  = Topic{unix.NETLINK_NETFILTER, 1 << (unix.NFNLGRP_NFTABLES - 1)}
+)
+
+// Watch calls look on a goroutine of its own: at once, after each change, again
+// while it fails, and a last time in stop.
+func Watch(look func() (ok bool), topics ...Topic) (stop func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	changed := make(chan struct{}, 1)
-	for family, groups := range map[int]uint32{
-		unix.NETLINK_ROUTE:     unix.RTMGRP_LINK | unix.RTMGRP_IPV4_IFADDR | unix.RTMGRP_IPV4_ROUTE | unix.RTMGRP_IPV4_RULE,
-		unix.NETLINK_NETFILTER: 1 << (unix.NFNLGRP_NFTABLES - 1),
-	} {
-		socket, err := nl.Dial(family, &nl.Config{Groups: groups})
+	for _, topic := range topics {
+		socket, err := nl.Dial(topic.family, &nl.Config{Groups: topic.groups})
 		if err != nil {
 			cancel()
 			return nil, err
