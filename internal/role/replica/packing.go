@@ -81,6 +81,9 @@ func (k *packing) add(u *trust.Update) error {
 	if isSuspended(k.head, k.notices, u) {
 		return trust.ErrSignerSuspended
 	}
+	if err := u.CheckNewKeys(k.head.Authority()); err != nil {
+		return err
+	}
 	_, err := k.builder.AddChecked(u)
 	return err
 }

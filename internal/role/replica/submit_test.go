@@ -160,7 +160,7 @@ func TestOneMachineCannotFloodTheLogAndIsNeverLockedOut(t *testing.T) {
 	k := c.network.Credential(m)
 	start := c.Elapsed()
 	for generation := range uint32(8) {
-		c.save(time.Minute, trust.NewRotation(c.network.ID, m.Identity, k.Target(), generation+1, trust.NodeKey{byte(generation + 1)}, k.Address))
+		c.save(time.Minute, trust.NewRotation(c.network.ID, m.Identity, k.Target(), generation+1, trust.NodeKey{9, byte(generation)}, k.Address))
 	}
 	if took := c.Elapsed() - start; took < 49*time.Second {
 		t.Fatalf("8 rotations were let through in %v", took)

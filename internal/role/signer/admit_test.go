@@ -48,7 +48,7 @@ func TestC15UnattendedEnrolmentAddsNoTrustedKey(t *testing.T) {
 	for i := 0; i < len(machines); i += 500 {
 		k := joins[i].value.Credential
 		c.check(c.head().Gate(c.net.Verifier, k))
-		c.send(trust.NewRotation(c.net.ID, machines[i].Identity, k.Target(), 1, trust.NodeKey{1, byte(i / 500)}, k.Address)).must()
+		c.send(trust.NewRotation(c.net.ID, machines[i].Identity, k.Target(), 1, trust.NodeKey{9, byte(i / 500)}, k.Address)).must()
 		c.settle()
 		c.check(c.gate(k.Target()))
 		c.want(c.head().Gate(c.net.Verifier, k), trust.ErrNotCurrent)
