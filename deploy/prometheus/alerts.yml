@@ -47,6 +47,11 @@ groups:
         expr: meshlock_disk_alarm > 0
         labels: {severity: warning}
         annotations: {summary: "This {{ $labels.role }} cannot write to its disk, or found damage there. Run meshlock doctor there."}
+      - alert: MeshlockStoppedAdmitting
+        expr: meshlock_stopped_alarm > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "This signer admits nobody, because its removal is proposed. Finish the removal or discard it."}
       # A dead process serves no metric, so these three look for what is missing.
       - alert: MeshlockServerDown
         expr: up == 0 and on (job, instance) present_over_time(meshlock_ready{role=~"replica|signer"}[7d])

@@ -104,6 +104,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, role: replica}
             exp_annotations: {summary: "This replica cannot write to its disk, or found damage there. Run meshlock doctor there."}
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_stopped_alarm{role="signer"}', values: '1x70'}
+    alert_rule_test:
+      - {eval_time: 59m, alertname: MeshlockStoppedAdmitting, exp_alerts: []}
+      - eval_time: 61m
+        alertname: MeshlockStoppedAdmitting
+        exp_alerts:
+          - exp_labels: {severity: warning, role: signer}
+            exp_annotations: {summary: "This signer admits nobody, because its removal is proposed. Finish the removal or discard it."}
   # Every process dies. A machine that is off raises nothing.
   - interval: 1m
     input_series:

@@ -120,7 +120,7 @@ func reportSigner(k signerRole, status *control.Status) {
 		status.Ready, status.Problem = true, own.Problem
 	}
 	if own.Stopped {
-		status.Alarms = append(status.Alarms, signer.ErrStopped.Error())
+		status.Alarms = append(status.Alarms, "stopped: "+signer.ErrStopped.Error())
 	}
 	status.Alarms = append(status.Alarms, logAlarms(k.feed())...)
 }
