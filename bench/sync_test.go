@@ -150,8 +150,9 @@ func processCPU() time.Duration {
 
 type noNotices struct{ *store.Heads }
 
-func (noNotices) Notices() []trust.Notice          { return nil }
-func (noNotices) SaveNotices([]trust.Notice) error { return nil }
+func (noNotices) Blocks(uint64, int) ([]trust.SealedBlock, error) { return nil, nil }
+func (noNotices) Notices() []trust.Notice                         { return nil }
+func (noNotices) SaveNotices([]trust.Notice) error                { return nil }
 
 // links gives a feed every message.
 type links struct{ feed *feed.Feed }

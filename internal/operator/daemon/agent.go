@@ -28,6 +28,14 @@ type machine struct {
 	plan  meshPlan
 }
 
+func (m *machine) flush(done func()) {
+	if m.agent == nil {
+		done()
+	} else {
+		m.agent.Flush(done)
+	}
+}
+
 type agentDaemon struct {
 	*supervisor[*machine]
 	// settings is read and written only while the role is stopped.
@@ -36,7 +44,7 @@ type agentDaemon struct {
 
 // RunAgent runs an agent until ctx ends. One that has no keys waits for a join.
 func RunAgent(ctx context.Context, o Options) error {
-	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent}, o.Config}
+	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, flush: (*machine).flush}, o.Config}
 	d.start = d.startMachine
 	return d.serve(ctx, func(server *control.Server) {
 		control.Handle(server, control.JoinRoute, d.join)
@@ -52,7 +60,8 @@ func RunAgent(ctx context.Context, o Options) error {
 			done(exportFork(a.State(), a.Status().Fork))
 		})
 		handleEnrolled(server, d, control.DisableRoute, func(a *agent.Agent, secret trust.Secret, done func(control.None, error)) {
-			done(control.None{}, a.Disable(secret))
+			err := a.Disable(secret)
+			a.Flush(func() { done(control.None{}, err) })
 		})
 	})
 }
@@ -114,7 +123,7 @@ func reportAgent(m *machine, status *control.Status) {
 	}
 	own := m.agent.Status()
 	status.Network, status.LockOff, status.Notices, status.Stale, status.ClockSkew = own.Network, own.LockOff, own.Notices, own.Stale, own.ClockSkew
-	if state := m.agent.State(); state != nil && state.Head() == own.Head { // else it is not durable
+	if state := m.agent.Stored(); state != nil {
 		reportHead(status, state)
 	}
 	member := own.Standing == agent.StandingMember

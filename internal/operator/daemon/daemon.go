@@ -52,7 +52,9 @@ type supervisor[T any] struct {
 	Options
 	start func() (*life[T], error)
 	// report fills in the role's part of a status.
-	report  func(role T, status *control.Status)
+	report func(role T, status *control.Status)
+	// flush, if set, lets the role finish its writes before it is stopped.
+	flush   func(role T, done func())
 	started time.Time
 	// interludes carries work that needs the role stopped.
 	interludes  chan interlude
@@ -164,6 +166,10 @@ func (s *supervisor[T]) supervise(ctx context.Context, current *life[T]) {
 func (s *supervisor[T]) end(l *life[T]) {
 	if l == nil {
 		return
+	}
+	if s.flush != nil {
+		l.host.Post(func() { s.flush(l.role, func() { l.host.Fail(host.ErrStopped) }) })
+		<-l.host.Done()
 	}
 	l.host.Stop()
 	s.mu.Lock()

@@ -5,7 +5,7 @@
 // follow it, and pulls from any that claims more: blocks if it is a little
 // behind, checkpoints and the roster pages that differ if it is far behind.
 // Everything carried proves itself, so no neighbour is trusted; the worst that
-// one can do is to waste a little time. A head is on disk before it is passed on.
+// one can do is to waste a little time. For the same reason, nothing waits for a disk before it is passed on.
 package feed
 
 import (
@@ -19,7 +19,9 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// A Store holds a node's head. Writes are durable when they return.
+// A Store holds a node's verified head and notices. It may take them before they are
+// durable, and keeps a notice on disk until the head that settles it is. An error
+// means that it has not taken them.
 type Store interface {
 	State() *trust.State
 	// Blocks returns consecutive blocks after a height, about maxBytes of
@@ -38,13 +40,11 @@ type Jumper interface {
 // Config connects a Feed to its node. Every field is optional. In both head
 // callbacks, applied is nil after a jump.
 type Config struct {
-	// Verified is called before a head is stored, with rising heights, so that
-	// a failing disk does not hold up enforcement.
-	Verified func(next *trust.State, applied []trust.Applied)
-	// Advanced is called once a head is durable.
-	Advanced       func(next *trust.State, applied []trust.Applied)
+	// Verified is called before a new head is passed on, and Advanced after.
+	Verified, Advanced func(next *trust.State, applied []trust.Applied)
+	// NoticesChanged is called before they are passed on or saved.
 	NoticesChanged func()
-	// StoreFailed reports a failed read or write. The feed tries again later.
+	// StoreFailed reports an error from the store.
 	StoreFailed func(error)
 	// Fork is evidence that the node stored earlier, and Forked reports new.
 	Fork   *trust.Fork
@@ -81,11 +81,8 @@ type Feed struct {
 	peers  []*peer
 	byLink map[node.Link]*peer
 
-	// verified is the highest height given to Config.Verified.
-	verified uint64
-	unsaved  *unsaved
-	notices  trust.Notices
-	fork     *trust.Fork
+	notices trust.Notices
+	fork    *trust.Fork
 
 	// depots lists the machines of each depot while sources are being asked for.
 	depots map[roster.Depot][]uint32
@@ -98,7 +95,6 @@ type Feed struct {
 	revouchCache revouchCache
 	bulk         bulk
 	polls        polls
-	noticeRetry  node.Timer
 	offered      []offeredNotice
 	noticedAt    time.Duration
 	watchers     []func()
@@ -113,8 +109,10 @@ type peer struct {
 	// height is the most that it has claimed or been sent.
 	height             uint64
 	since, heard, sent time.Duration
-	introduced         bool
-	patient, hurried   bool
+	// notices is the digest in its latest mark, or nil before the first.
+	notices          *[8]byte
+	introduced       bool
+	patient, hurried bool
 	// delivered counts the heads that came from it first, and brought holds the heights of the last two.
 	delivered int
 	brought   [2]uint64
@@ -140,8 +138,7 @@ type peer struct {
 // New returns a feed on a store's head.
 func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Feed {
 	f := &Feed{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}, fork: config.Fork}
-	f.verified, f.freshAt = store.State().Height(), env.Uptime()
-	f.released = store.State().Head()
+	f.released, f.freshAt = store.State().Head(), env.Uptime()
 	if _, machine := store.(Jumper); !machine {
 		env.AcceptProbes(f.onSourcesProbe)
 	}
@@ -150,16 +147,19 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	return f
 }
 
-// State returns the durable head.
+// State returns the verified head.
 func (f *Feed) State() *trust.State { return f.store.State() }
 
-// Mark returns what this node claims to hold.
-func (f *Feed) Mark() wire.Mark {
-	head, digest := f.State().Head(), f.notices.Digest()
+// Mark returns what this node can pass on.
+func (f *Feed) Mark() wire.Mark { return f.MarkOf(f.State(), &f.notices) }
+
+// MarkOf is Mark with another head and other notices.
+func (f *Feed) MarkOf(state *trust.State, notices *trust.Notices) wire.Mark {
+	head, digest := state.Head(), notices.Digest()
 	return wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:]), Notices: [8]byte(digest[:]), Forked: f.fork != nil}
 }
 
-// Watch calls changed after each new durable head.
+// Watch calls changed after each new head.
 func (f *Feed) Watch(changed func()) { f.watchers = append(f.watchers, changed) }
 
 // Attach starts the feed on a link, which need not be open yet.
@@ -214,6 +214,12 @@ func (f *Feed) Height(link node.Link) uint64 {
 		return p.height
 	}
 	return 0
+}
+
+// Level reports whether the other end of a link has said what it has, and this node has all of that.
+func (f *Feed) Level(link node.Link) bool {
+	p, own := f.byLink[link], f.Mark()
+	return p != nil && p.notices != nil && p.height > 0 && p.height <= own.Height && (*p.notices == own.Notices || *p.notices == [8]byte{})
 }
 
 // Oldest returns the longest-standing link whose other end has a head, or nil.
@@ -331,7 +337,7 @@ func (f *Feed) sendHave(p *peer) {
 
 func (f *Feed) onHave(p *peer, m *wire.Have) {
 	own := f.Mark()
-	p.height = max(p.height, m.Height)
+	p.height, p.notices = max(p.height, m.Height), &m.Notices
 	if f.config.Claimed != nil {
 		f.config.Claimed(p.link, m.Height)
 	}

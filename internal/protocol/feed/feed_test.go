@@ -217,21 +217,19 @@ func TestACrowdOfEmptyMachinesTakesTurns(t *testing.T) {
 	}
 }
 
-func TestAHeadIsEnforcedAtOnceButRelayedOnlyWhenDurable(t *testing.T) {
+func TestAHeadThatTheStoreDoesNotTakeIsNeitherEnforcedNorRelayed(t *testing.T) {
 	w := newWorld(t, 2)
 	source, middle, leaf := w.source(), w.add(w.State), w.add(w.State)
 	middle.Link(source, feed.Upstream)
 	leaf.Link(middle, feed.Upstream)
 	w.Run(time.Second)
-	middle.Store.Err = errors.New("disk full")
+	middle.Store.Err = errors.New("off the pinned path")
 	w.rotate(2)
 	w.offer(source)
 	w.Run(5 * time.Second)
-	if middle.Verified != 3 || middle.Feed.Mark().Height != 1 || leaf.Height() != 1 {
-		t.Fatalf("enforced %d, claimed %d, relayed %d; want 3, 1, 1", middle.Verified, middle.Feed.Mark().Height, leaf.Height())
+	if middle.Verified != 0 || middle.Feed.Mark().Height != 1 || leaf.Height() != 1 {
+		t.Fatalf("enforced %d, claimed %d, relayed %d; want 0, 1, 1", middle.Verified, middle.Feed.Mark().Height, leaf.Height())
 	}
-	source.Crash()
-	w.Run(time.Second)
 	middle.Store.Err = nil
 	w.awaitHead(leaf, 10*time.Second)
 }

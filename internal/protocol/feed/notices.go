@@ -20,12 +20,12 @@ type toldNotices struct {
 // Notices returns the notices in force. The caller only reads them.
 func (f *Feed) Notices() *trust.Notices { return &f.notices }
 
-// Notify verifies, enforces, stores and spreads a notice. One that is already
+// Notify verifies, enforces, spreads and stores a notice. One that is already
 // known or settled is no error.
 func (f *Feed) Notify(n trust.Notice) error {
 	added, err := f.notices.Add(f.verifier, f.State(), n)
 	if added {
-		f.spread([]offeredNotice{{Notice: n}})
+		f.noticesChanged([]offeredNotice{{Notice: n}})
 	}
 	return err
 }
@@ -34,7 +34,7 @@ func (f *Feed) Notify(n trust.Notice) error {
 func (f *Feed) RestoreNotices(notices []trust.Notice) {
 	if len(notices) > 0 {
 		f.notices.Load(f.State(), notices)
-		f.noticesChanged()
+		f.noticesChanged(nil)
 	}
 }
 
@@ -80,14 +80,13 @@ func (f *Feed) drainNotices() {
 		}
 	}
 	if f.offered = nil; len(news) > 0 {
-		f.spread(news)
+		f.noticesChanged(news)
 	}
 }
 
 // spread spares a peer the news only if all of it came from that peer.
 func (f *Feed) spread(news []offeredNotice) {
 	f.noticedAt = f.env.Uptime()
-	f.noticesChanged()
 	from := news[0].from
 	var notices []trust.Notice
 	for _, offer := range news {
@@ -151,23 +150,15 @@ func batches(notices []trust.Notice) (frames []wire.Frame) {
 	return frames
 }
 
-func (f *Feed) noticesChanged() {
-	f.saveNotices()
+// noticesChanged enforces them, passes on any news, and only then stores them.
+func (f *Feed) noticesChanged(news []offeredNotice) {
 	if f.config.NoticesChanged != nil {
 		f.config.NoticesChanged()
 	}
-}
-
-func (f *Feed) saveNotices() {
-	err := f.store.SaveNotices(f.notices.All())
-	if err == nil {
-		return
+	if len(news) > 0 {
+		f.spread(news)
 	}
-	f.storeFailed(err)
-	if f.noticeRetry == nil {
-		f.noticeRetry = f.env.After(storeRetry, func() {
-			f.noticeRetry = nil
-			f.saveNotices()
-		})
+	if err := f.store.SaveNotices(f.notices.All()); err != nil {
+		f.storeFailed(err)
 	}
 }

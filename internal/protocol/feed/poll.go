@@ -24,6 +24,8 @@ const (
 	pollMemory = pollLife + 2*time.Second
 	// gather is how long a relay collects reports before it passes them up.
 	gather = 20 * time.Millisecond
+	// storePatience is how long a report waits for the disk, so that one is enough.
+	storePatience = 250 * time.Millisecond
 	// maxReportBacklog is where reports are dropped rather than delay the feed.
 	maxReportBacklog = 2 << 20
 )
@@ -32,7 +34,7 @@ const (
 type polls struct {
 	open     []*poll
 	identity trust.PrivateKey
-	describe func() (slot uint32, conditions wire.Condition, ok bool)
+	describe func() (wire.Report, bool)
 
 	// seen is when the latest polls were opened here, oldest first.
 	seen         []time.Duration
@@ -50,13 +52,13 @@ type poll struct {
 	// deliver takes the reports one step nearer to whoever asked.
 	deliver  func([]wire.Report)
 	gathered []wire.Report
-	// owed is set while this machine is still to report reaching the height.
-	owed bool
+	// reported is set once this machine has answered, and finished once that was with all that it awaits.
+	reported, finished bool
 }
 
-// AnswerPolls makes a machine report on itself. Describe returns false while it
-// has no slot.
-func (f *Feed) AnswerPolls(identity trust.PrivateKey, describe func() (slot uint32, conditions wire.Condition, ok bool)) {
+// AnswerPolls makes a machine report on itself. Describe gives the mark of what is
+// durable, or false if the machine has nothing to report yet.
+func (f *Feed) AnswerPolls(identity trust.PrivateKey, describe func() (wire.Report, bool)) {
 	f.polls.identity, f.polls.describe = identity, describe
 }
 
@@ -113,29 +115,31 @@ func (f *Feed) openPoll(question wire.Poll, deliver func([]wire.Report), asks fu
 			f.send(p, frame)
 		}
 	}
-	f.report(opened)
-}
-
-func (f *Feed) report(to *poll) {
 	if f.polls.describe == nil {
 		return
 	}
-	slot, conditions, ok := f.polls.describe()
-	if !ok {
-		return
+	if f.report(opened, f.State().Height() < question.Height); !opened.reported {
+		f.env.After(storePatience, func() { f.report(opened, !opened.reported) })
 	}
-	report := wire.Report{Slot: slot, Mark: f.Mark(), Conditions: conditions}
-	report.Signature = f.polls.identity.Sign(report.Statement(f.State().Network, to.Nonce))
-	to.owed = report.Height < to.Height
-	f.collect(to, []wire.Report{report})
 }
 
-// reportProgress follows each new head.
-func (f *Feed) reportProgress() {
+// report answers once the poll's height and the notices are durable, or regardless of that.
+func (f *Feed) report(to *poll, regardless bool) {
+	if to.finished {
+		return
+	}
+	report, ok := f.polls.describe()
+	to.finished = ok && report.Height >= to.Height && report.Notices == f.Mark().Notices
+	if to.finished || ok && regardless {
+		to.reported, report.Signature = true, f.polls.identity.Sign(report.Statement(f.State().Network, to.Nonce))
+		f.collect(to, []wire.Report{report})
+	}
+}
+
+// Stored tells the feed that more is durable, which a poll may be waiting to hear.
+func (f *Feed) Stored() {
 	for _, p := range f.polls.open {
-		if p.owed && f.State().Height() >= p.Height {
-			f.report(p)
-		}
+		f.report(p, false)
 	}
 }
 

@@ -21,7 +21,7 @@ func (w *world) pollers(count int) (nodes []*feedtest.Node) {
 		nodes = append(nodes, n)
 	}
 	machine := w.add(w.State)
-	machine.Feed.AnswerPolls(w.machines[0].Identity, func() (uint32, wire.Condition, bool) { return 0, 0, true })
+	machine.Feed.AnswerPolls(w.machines[0].Identity, func() (wire.Report, bool) { return wire.Report{Mark: machine.Feed.Mark()}, true })
 	machine.Link(nodes[0], feed.Upstream)
 	w.Run(time.Second)
 	return nodes

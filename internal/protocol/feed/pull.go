@@ -187,7 +187,7 @@ func (f *Feed) rest(p *peer) {
 }
 
 func (f *Feed) failed(p *peer, err error) {
-	if now := f.env.Uptime(); !errors.Is(err, ErrStore) && now >= f.warnAt {
+	if now := f.env.Uptime(); now >= f.warnAt {
 		f.warnAt = now + time.Second
 		f.env.Log().Warn("refused what a source sent", "source", p.link.Remote(), "error", err)
 	}

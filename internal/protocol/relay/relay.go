@@ -49,6 +49,7 @@ type Relay struct {
 	main, side *source
 	gossip     *gossip
 	rollCall   rollCall
+	survey     *survey // nil unless it has just started or woken
 	rankCheck  node.Timer
 	hurrying   bool
 	hurryUntil time.Duration

@@ -286,6 +286,7 @@ func (a *attempt) Received(link node.Link, message wire.Message) {
 	if !r.feed.Handle(link, message) && r.config.Handler != nil {
 		r.config.Handler(link, message)
 	}
+	r.heard()
 }
 
 // Closed implements node.Handler.

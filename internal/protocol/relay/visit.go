@@ -65,6 +65,8 @@ type visitor struct {
 	done      func()
 	// source, if set, returns the link that the visit stands in for.
 	source func() node.Link
+	// heard, if set, follows each message.
+	heard func()
 }
 
 // visit follows the candidate if it has a beat. Such a visit stays for as long
@@ -88,18 +90,26 @@ func (v *visitor) review() {
 	if delivered > v.delivered && (v.source == nil || !v.feed.KeepsUp(v.source(), v.link)) {
 		v.delivered, v.usefulAt = delivered, v.env.Uptime()
 	} else if !busy || v.env.Uptime()-v.usefulAt > maxIdleVisit {
-		v.link.Close()
-		v.Closed(v.link, nil)
+		v.end()
 		return
 	}
 	v.timer = v.env.After(visitTime, v.review)
+}
+
+func (v *visitor) end() {
+	v.link.Close()
+	v.Closed(v.link, nil)
 }
 
 // Opened implements node.Handler.
 func (*visitor) Opened(node.Link) {}
 
 // Received implements node.Handler.
-func (v *visitor) Received(link node.Link, message wire.Message) { v.feed.Handle(link, message) }
+func (v *visitor) Received(link node.Link, message wire.Message) {
+	if v.feed.Handle(link, message); v.heard != nil {
+		v.heard()
+	}
+}
 
 // Closed implements node.Handler.
 func (v *visitor) Closed(link node.Link, _ error) {

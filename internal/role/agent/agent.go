@@ -1,12 +1,12 @@
 // Package agent is the program on each machine. It follows the sealed log, and
 // lets WireGuard carry traffic only for peers that pass the gate at its head.
 //
-//	feed, relay --verified head--> enforce --> store --> settle own keys
-//	                                  |
-//	tunnel --needs a peer--> contact: credentials, catch-up, gate --> tunnel
+//	feed, relay --head, notices--> view --verdict--> peers --> tunnel
+//	                                |                  ^
+//	                      writer, beside the loop    contact <-- the tunnel needs a peer
 //
-// A head is enforced as soon as it is verified, and reported or relayed only
-// once it is durable. So a failing disk delays nothing but the reporting.
+// The view is enforced and passed on as soon as it is verified. Only three things wait for
+// the disk: saying that a head or a notice is held, submitting a new key, and erasing an old one.
 //
 // An Agent is a reactor on a node.Env. Call its methods from a callback of that
 // Env; the functions that they are given are called in one too, perhaps at once.
@@ -14,7 +14,6 @@ package agent
 
 import (
 	"errors"
-	"fmt"
 	"net/netip"
 	"time"
 
@@ -33,37 +32,41 @@ type Agent struct {
 	env      node.Env
 	cfg      Config
 	identity trust.PrivateKey
-	verifier *trust.Verifier
 	client   *client.Client
 
-	keys    *keyring
-	storage storage
-	chores  chores
-	// head is the newest verified head. It is ahead of the durable one only
-	// while the disk fails. It, feed, relay and the stored heads are unset until
-	// the genesis is known.
-	head  *trust.State
+	// The view's head, feed, relay and chain are unset until the genesis is known.
+	view
 	feed  *feed.Feed
 	relay *relay.Relay
 
 	self     self
+	peers    peerSet
+	contacts []*contact
+	wants    []*want
+	refusals refusals
+	wake     wakeWatch
+
 	joining  *joining
 	rotation rotation
 	leaving  leaving
+	moving   moving
 	offer    offer
-	await    *await // nil unless the head is below one of the machine's own updates
+	await    await
 
-	peers      []*livePeer // by slot
-	contacts   []*contact
-	wants      []*want
-	places     places
-	neighbours neighbours
-	revouches  revouches
-	names      names
-	nameIndex  nameIndex
-	refusals   refusals
+	writer        *store.Writer
+	keys          *keyFile
+	chain         *store.Chain
+	noticeFile    noticeFile
+	fork          storedFork
+	places        places
+	neighbours    neighbours
+	revouches     revouches
+	names         names
+	nameIndex     nameIndex
+	displacements displacements
+	// damage is what the start found wrong with the files.
+	damage error
 
-	lockOff   bool
 	nextDoubt time.Duration
 }
 
@@ -80,30 +83,27 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	if keys.identity == nil {
 		return nil, errors.New("the machine has no identity yet")
 	}
-	// A run that failed or was killed may have left keys that are only in the
-	// cache. None may be submitted until it is durable.
-	unsynced := cfg.Disk.SyncDir()
-	a := &Agent{env: env, cfg: cfg, keys: keys, identity: trust.NewKey(*keys.identity), verifier: new(trust.Verifier)}
-	a.chores.disk = &timedDisk{Disk: cfg.Disk, env: env}
-	a.cfg.Disk = a.chores.disk
+	a := &Agent{env: env, cfg: cfg, identity: trust.NewKey(*keys.identity), view: view{verifier: new(trust.Verifier)}}
+	a.peers = peerSet{tunnel: cfg.Tunnel, observer: &a.cfg.Observer}
+	a.rotation.agent, a.leaving.agent, a.moving.agent = a, a, a
+	a.writer = store.NewWriter(env, cfg.Disk, a.written)
+	a.keys = newKeyFile(a.writer, keys, cfg.Disk.SyncDir() == nil)
 	a.client = client.New(env, client.Config{
 		Coordinators: a.coordinators(),
 		State:        func() *trust.State { return a.head },
 		Verifier:     a.verifier,
 		Handler:      replicaLinks{a},
 	})
-	if a.storage.keysUnsaved = unsynced != nil; unsynced != nil {
-		a.diskFailed(unsynced)
-	}
 	env.Accept(inbound{a})
-	cfg.Tunnel.SetEvents(tunnel.Events{Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.idle)})
+	cfg.Tunnel.SetEvents(tunnel.Events{Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.peers.idle)})
 	if keys.genesis != nil {
 		if err := a.open(); err != nil {
 			return nil, err
 		}
 	}
 	if keys.credential == nil {
-		a.startJoining()
+		a.joining = &joining{agent: a}
+		a.joining.start()
 	}
 	return a, nil
 }
@@ -117,44 +117,34 @@ func (a *Agent) posted(handle func(slot uint32)) func(netip.Addr) {
 	}
 }
 
-// open loads all that hangs from the genesis, and starts to follow the log.
+// open starts to follow the log.
 func (a *Agent) open() error {
-	genesis, err := trust.Begin(a.keys.network, *a.keys.genesis, a.cfg.Pool)
-	if err != nil {
-		return fmt.Errorf("the pinned genesis: %w", err)
-	}
-	heads, loss, err := store.OpenHeads(a.cfg.Disk, a.verifier, genesis, a.cfg.Pool, a.env.Rand())
-	if err != nil {
-		return fmt.Errorf("no traffic can pass without the stored head: %w", err)
-	}
-	a.storage.Heads, a.storage.disk, a.storage.pin, a.head = heads, a.cfg.Disk, a.keys.pin, heads.State()
-	if err := errors.Join(a.recoverHeads(loss), a.loadNotices()); err != nil {
+	if err := a.load(); err != nil {
 		return err
 	}
-	a.loadReserve()
-	a.loadPlaces()
-	a.loadNeighbours()
-	a.loadRevouches()
-	a.loadNames()
-	a.loadNameIndex()
-	a.feed = feed.New(a.env, a.verifier, headStore{&a.storage, a}, feed.Config{
-		Fork:           a.loadFork(),
+	a.feed = feed.New(a.env, a.verifier, feedStore{a.chain, &a.noticeFile, a.keys}, feed.Config{
+		Fork:           a.fork.evidence,
 		Forked:         a.forked,
 		Verified:       a.verified,
 		Advanced:       a.advanced,
 		NoticesChanged: a.noticesChanged,
 		Revouches:      revouchKeeper{a},
-		StoreFailed:    a.diskFailed,
 	})
-	a.feed.AnswerPolls(a.identity, a.conditions)
+	a.notices, a.await = a.feed.Notices(), await{env: a.env, client: a.client, feed: a.feed, visitOthers: a.visitOthers}
+	a.feed.AnswerPolls(a.identity, a.report)
 	if a.keys.credential != nil {
 		a.show(a.keys.credential)
 		a.follow(a.keys.credential.Slot, a.keys.credential.Depot)
+		a.relay.Survey(a.reconsider)
 	} else {
 		a.follow(roster.MaxSlots, a.keys.enrolment.Depot) // fetches the roster while the admission is sealed
 	}
 	a.verified(a.head, nil)
-	a.advanced(a.head, nil)
+	if head, durable := a.chain.Stored(); durable {
+		a.headStored(head, nil)
+	}
+	a.neighbours.review(a.env, a.head, a.self.credential)
+	a.settle()
 	a.startTimers()
 	a.awaitNotices(a.env.Uptime())
 	return nil
@@ -195,46 +185,50 @@ func (a *Agent) extraCoordinators() []trust.Coordinator {
 	return a.keys.pinned
 }
 
-// verified enforces a head, before it is stored.
+// verified enforces a head, before it is passed on.
 func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
-	if next != a.head && !a.storage.onPinnedPath(next) {
-		return
-	}
-	newEpoch := next.Authority().Epoch != a.head.Authority().Epoch
-	sameReplicas := !newEpoch && next != a.head && a.head.Height() >= a.keys.pin.Height
+	sameReplicas := next != a.head && next.Authority().Epoch == a.head.Authority().Epoch && a.head.Height() >= a.keys.pin.Height
 	a.head = next
-	a.enforce(newEpoch)
+	a.enforce()
 	if tell := a.cfg.Observer.Enforced; tell != nil {
 		tell(Enforcement{Head: next, Replayed: applied != nil, WholeRoster: true})
 	}
 	a.locate(applied)
-	a.keepReplayed(applied)
+	a.keepRevouches(next, revouchedIn(applied))
 	if !sameReplicas {
 		a.client.SetCoordinators(a.coordinators())
 	}
-	a.reviewAwait()
+	a.await.review()
 	a.reconsider()
 }
 
-// advanced does what must wait until a head is durable.
+// advanced stores a head, once it has been passed on.
 func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
-	if next.Height() > a.head.Height() {
-		a.verified(next, applied) // the feed had verified a higher head that was off the pin
+	a.chain.Save()
+	if a.feed.Followers() > 0 {
+		a.chain.Relaying()
 	}
-	// A disk that has failed may store a head that enforcement has left behind.
-	if tell := a.cfg.Observer.Head; tell != nil && a.storage.Durable() && next.Height() >= max(a.keys.floor, a.head.Height()) {
-		tell(next, applied)
-	}
-	a.indexNames(applied)
-	a.reviewNeighbours()
-	a.stored()
-	a.settle()
+	a.nameIndex.note(next.Roster, a.self.credential, applied)
+	a.neighbours.review(a.env, next, a.self.credential)
 }
 
 func (a *Agent) noticesChanged() {
-	a.enforce(false)
-	a.markNotices()
+	a.enforce()
+	a.tellDenied(a.notices, false)
 	a.reconsider()
+}
+
+// enforce brings the lock and the tunnel into line with a changed view.
+func (a *Agent) enforce() {
+	wasOff := a.lockOff
+	a.lockOff = a.notices.LockOff(a.head)
+	a.redial(a.peers.apply(&a.view)) // they may hold what voids the notice
+	if a.lockOff != wasOff {
+		a.env.Log().Warn("the lock was switched", "on", !a.lockOff)
+		if tell := a.cfg.Observer.Lock; tell != nil {
+			tell(!a.lockOff)
+		}
+	}
 }
 
 // Notify verifies a notice, enforces it and spreads it.
@@ -251,13 +245,18 @@ func (a *Agent) Disable(secret trust.Secret) error {
 	return a.Notify(trust.Notice{Kind: trust.NoticeDisable, Secret: secret})
 }
 
-// State returns the stored head, or nil before the genesis is known. It is for
-// looking things up: the head to report is that of Status.
-func (a *Agent) State() *trust.State {
-	if a.feed == nil {
-		return nil
+// State returns the verified head, or nil before the genesis is known. It is for
+// looking things up: the head to report is the stored one.
+func (a *Agent) State() *trust.State { return a.head }
+
+// Stored returns the durable head, or nil if there is none.
+func (a *Agent) Stored() *trust.State {
+	if a.chain != nil {
+		if head, durable := a.chain.Stored(); durable {
+			return head
+		}
 	}
-	return a.storage.State()
+	return nil
 }
 
 func (a *Agent) noteWaiting() {
@@ -274,9 +273,9 @@ func (a *Agent) raise(alarm Alarm, advice string) {
 }
 
 // later calls f after about d, unless the timer already has a call pending.
-func (a *Agent) later(timer *node.Timer, d time.Duration, f func()) {
+func later(env node.Env, timer *node.Timer, d time.Duration, f func()) {
 	if *timer == nil {
-		*timer = a.env.After(node.Jitter(a.env, d/2, d*3/2), func() {
+		*timer = env.After(node.Jitter(env, d/2, d*3/2), func() {
 			*timer = nil
 			f()
 		})
@@ -292,8 +291,10 @@ func stop(timer *node.Timer) {
 }
 
 func (a *Agent) startTimers() {
-	node.Every(a.env, scheduleInterval/2, scheduleInterval*3/2, a.rotateIfDue)
+	node.Every(a.env, scheduleInterval/2, scheduleInterval*3/2, a.rotation.startIfDue)
 	if a.cfg.Usable != nil {
-		node.Every(a.env, addressInterval/2, addressInterval*3/2, a.checkAddress)
+		node.Every(a.env, addressInterval/2, addressInterval*3/2, a.moving.check)
 	}
+	a.wake = wakeWatch{env: a.env, busy: func() bool { return len(a.peers.live)+len(a.contacts) > 0 }, woke: a.woke}
+	a.wake.look()
 }

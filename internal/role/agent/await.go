@@ -26,7 +26,12 @@ const (
 // An await fetches the block that holds the machine's own update, which the
 // relay tree would bring only with its next wave. It lasts until the head is there.
 type await struct {
-	height uint64
+	env         node.Env
+	client      *client.Client
+	feed        *feed.Feed
+	visitOthers func(n int)
+
+	wanted uint64
 	// blocks are a receipt's, which apply once the head has come up to them.
 	blocks []trust.SealedBlock
 
@@ -38,76 +43,69 @@ type await struct {
 	timer   node.Timer
 }
 
-// awaitReceipt also puts a receipt's block into the feed, so that a coordinator
+// receipt also puts a receipt's block into the feed, so that a coordinator
 // cannot keep an update that it has acknowledged from the fleet.
-func (a *Agent) awaitReceipt(receipt client.Receipt) {
-	_ = a.feed.Offer(receipt.Blocks) // fails if the machine is behind
-	a.awaitHeight(receipt.Head.Height, receipt.Blocks)
+func (w *await) receipt(receipt client.Receipt) {
+	_ = w.feed.Offer(receipt.Blocks) // fails if the machine is behind
+	w.height(receipt.Head.Height, receipt.Blocks)
 }
 
-func (a *Agent) awaitHeight(height uint64, blocks []trust.SealedBlock) {
-	if a.await == nil {
-		a.await = new(await)
-	}
-	a.await.height, a.await.blocks = height, blocks
-	a.reviewAwait()
+func (w *await) height(wanted uint64, blocks []trust.SealedBlock) {
+	w.wanted, w.blocks = wanted, blocks
+	w.review()
 }
 
-// reviewAwait follows each verified head, and each new height to wait for.
-func (a *Agent) reviewAwait() {
-	w := a.await
-	switch {
-	case w == nil:
-	case a.head.Height() >= w.height || a.self.gone:
-		w.links.Cancel()
-		stop(&w.timer)
-		a.await = nil
-	case a.head.Height() == 0:
+// review follows each verified head, and each new height to wait for.
+func (w *await) review() {
+	switch height := w.feed.State().Height(); {
+	case height >= w.wanted:
+		w.stop()
+	case height == 0:
 	case w.timer == nil:
-		a.askReplica()
-	case len(w.blocks) > 0 && a.head.Height()+1 == w.blocks[0].Header.Height:
-		a.env.Post(func() { _ = a.feed.Offer(w.blocks) }) // if it fails, the other sources remain
+		w.began, w.links, w.timer = w.env.Uptime(), w.client.KeepLinks().Patient(answerPatience), w.env.After(awaitStep, w.widen)
+		if link := w.client.Answerer(); link != nil {
+			w.ask(link)
+		}
+	case len(w.blocks) > 0 && height+1 == w.blocks[0].Header.Height:
+		w.env.Post(func() { _ = w.feed.Offer(w.blocks) }) // if it fails, the other sources remain
 	}
 }
 
-func (a *Agent) askReplica() {
-	w := a.await
-	w.began, w.links, w.timer = a.env.Uptime(), a.client.KeepLinks().Patient(answerPatience), a.env.After(awaitStep, a.widenAwait)
-	if link := a.client.Answerer(); link != nil {
-		a.askFirst(link)
-	}
+func (w *await) stop() {
+	w.links.Cancel()
+	stop(&w.timer)
+	w.wanted, w.blocks, w.links, w.first, w.widened = 0, nil, nil, nil, false
 }
 
-func (a *Agent) askFirst(link node.Link) {
-	if w := a.await; w != nil && w.links != nil && (w.first == nil || w.widened) {
+func (w *await) ask(link node.Link) {
+	if w.links != nil && (w.first == nil || w.widened) {
 		w.first = cmp.Or(w.first, link)
-		a.feed.Attach(link, feed.Visit)
+		w.feed.Attach(link, feed.Visit)
 	}
 }
 
-func (a *Agent) widenAwait() {
-	w := a.await
-	waited := a.env.Uptime() - w.began
-	w.timer = a.env.After(min(max(waited/2, awaitStep), lastAwaitStep), a.widenAwait)
-	if _, _, answering := a.feed.Activity(w.first); answering && waited < answerPatience {
+func (w *await) widen() {
+	waited := w.env.Uptime() - w.began
+	w.timer = w.env.After(min(max(waited/2, awaitStep), lastAwaitStep), w.widen)
+	if _, _, answering := w.feed.Activity(w.first); answering && waited < answerPatience {
 		return
 	}
 	if !w.widened {
 		w.widened = true
 		w.links.Everywhere()
 	}
-	for _, link := range a.client.Links() {
-		a.feed.Attach(link, feed.Visit)
+	for _, link := range w.client.Links() {
+		w.feed.Attach(link, feed.Visit)
 	}
-	a.visitOthers(awaitVisits)
+	w.visitOthers(awaitVisits)
 }
 
 // replicaLinks hears of the short links on which the client makes requests.
 type replicaLinks struct{ *Agent }
 
 func (a replicaLinks) Opened(link node.Link) {
-	a.places.seenAs = link.Local().Addr().Unmap().WithZone("")
-	a.askFirst(link)
+	a.moving.seenAs = link.Local().Addr().Unmap().WithZone("")
+	a.await.ask(link)
 }
 
 func (a replicaLinks) Received(link node.Link, message wire.Message) {

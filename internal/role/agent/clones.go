@@ -23,6 +23,7 @@ const (
 type displacements struct {
 	identity trust.PublicKey
 	latest   []displacement // oldest first
+	file     *store.File
 }
 
 type displacement struct {
@@ -50,45 +51,40 @@ func (d *displacements) add(generation uint32, now time.Time) {
 	}
 }
 
-// countDisplacement records a lost key, and reports whether that has happened too
+// count records a lost key, and reports whether that has happened too
 // often. A record that is damaged or not written only delays the alarm.
-func (a *Agent) countDisplacement(generation uint32) (repeated bool) {
-	var d displacements
-	if store.Load(a.cfg.Disk, displacementsFile, &d) != nil || d.identity != a.identity.Public() {
-		d = displacements{identity: a.identity.Public()}
+func (d *displacements) count(lost *trust.Credential, now time.Time) (repeated bool) {
+	if d.identity != lost.Identity {
+		d.identity, d.latest = lost.Identity, nil
 	}
-	d.add(generation, a.env.Now())
-	a.putOff(displacementsFile, func() {
-		if err := store.Save(a.cfg.Disk, displacementsFile, &d); err != nil {
-			a.diskFailed(err)
-		}
-	})
+	d.add(lost.Generation, now)
+	d.file.Save()
 	return len(d.latest) == cloneCount
 }
 
 // displaced handles a slot that holds a key which this machine never made. Once,
-// that is a restored disk, and the machine rotates again. Held says that the old key
-// was this disk's: a restored one may replay several foreign keys in a row.
-func (a *Agent) displaced(old *trust.Credential, held bool) {
-	r := &a.rotation
+// that is a restored disk, and the machine rotates again. Only this disk's own keys
+// count as lost: a restored one may replay several foreign keys in a row.
+func (r *rotation) displaced(old *trust.Credential) {
+	a := r.agent
 	if old.NodeKey != r.made {
 		a.env.Log().Warn("the log holds a node key that this disk does not: it was restored or copied")
-		if held && a.countDisplacement(old.Generation) {
+		if a.keys.holds(old) != nil && a.displacements.count(old, a.env.Now()) {
 			// This is no proof, so the machine still takes its slot back.
-			a.raiseClone("this machine keeps losing its slot: if it has a copy, revoke it and enrol each afresh; if it was only restored, rotate its key to clear the alarm")
+			r.raiseClone("this machine keeps losing its slot: if it has a copy, revoke it and enrol each afresh; if it was only restored, rotate its key to clear the alarm")
 		}
 		return
 	}
 	// A key made since the start can only have been replaced by a running copy.
 	a.keys.yielded = r.healing // or the two would take turns for ever
-	a.raiseClone("another machine is using this one's identity: revoke it and enrol each copy afresh")
+	r.raiseClone("another machine is using this one's identity: revoke it and enrol each copy afresh")
 	if a.keys.yielded {
 		r.tell(Rotation{}, ErrCloned)
 	}
 }
 
-func (a *Agent) raiseClone(advice string) {
-	if !a.keys.cloned {
+func (r *rotation) raiseClone(advice string) {
+	if a := r.agent; !a.keys.cloned {
 		a.keys.cloned = true
 		a.raise(AlarmClone, advice)
 	}

@@ -45,7 +45,8 @@ type Tunnel interface {
 // function may be nil. None may block, or change what it is given.
 type Observer struct {
 	// Head tells of a head that is enforced and durable, the one found at the
-	// start included. Applied is nil unless the head was reached by replay.
+	// start included. A slow disk skips some, and a later head may be enforced by then.
+	// Applied is the blocks since the last, or nil if not all are known.
 	Head func(state *trust.State, applied []trust.Applied)
 	// Enforced tells of a head by which the gate and the tunnel now go, stored or
 	// not, the one found at the start included. It comes before Head.

@@ -32,7 +32,10 @@ const (
 	maxHellos   = 8 // on one link
 )
 
-var errCrowded = errors.New("too many contacts are under way")
+var (
+	errCrowded   = errors.New("too many contacts are under way")
+	errSurveying = fmt.Errorf("%w: it is asking what it has missed", ErrNotReady)
+)
 
 // A contact is one link on which two machines decide whether to be peers:
 //
@@ -91,7 +94,7 @@ func (c *contact) startOver() {
 	}
 	c.greeted, c.admitted, c.told, c.switchedAt = false, false, false, c.agent.head.Height()
 	c.keepForExchange()
-	c.agent.env.Post(func() { c.agent.feed.Bring(c.link) }) // once the head is stored
+	c.agent.env.Post(func() { c.agent.feed.Bring(c.link) }) // once the head is enforced
 }
 
 // keepForExchange allows a slow link three round trips: a greeting, a handshake and a reply.
@@ -106,7 +109,7 @@ func (c *contact) Opened(link node.Link) {
 	now := c.agent.env.Uptime()
 	c.open, c.dialTime = true, now-c.began
 	c.agent.rotation.rest.dialled(now, c.dialTime)
-	if _, live := c.agent.findPeer(c.want.slot); live && c.want.met {
+	if c.want.met && c.agent.peers.at(c.want.slot) != nil {
 		c.close(nil) // another link was quicker, and a second greeting would reset its session
 		return
 	}
@@ -181,7 +184,7 @@ func (c *contact) advance() {
 	if !c.open {
 		return
 	}
-	if c.want != nil && !c.greeted && a.ready() == nil {
+	if c.want != nil && !c.greeted && c.ready() == nil {
 		c.greet()
 	}
 	if c.theirs != nil && !c.admitted {
@@ -210,8 +213,8 @@ func (c *contact) heed(m *wire.TurnedAway) {
 		return
 	}
 	c.heeded = true
-	if i := slices.IndexFunc(a.peers, func(p *livePeer) bool { return p.Credential.Identity == c.link.Peer() }); i >= 0 {
-		a.removePeer(a.peers[i].Credential.Slot, cause)
+	if p := a.peers.find(func(k *trust.Credential) bool { return k.Identity == c.link.Peer() }); p != nil {
+		a.peers.remove(p.Credential.Slot, cause)
 	}
 	if c.want != nil && c.want.soleContact(c) {
 		c.want.end(cause)
@@ -221,7 +224,7 @@ func (c *contact) heed(m *wire.TurnedAway) {
 func (c *contact) greet() {
 	a := c.agent
 	c.greeted = true
-	node.Send(c.link, &wire.Hello{Credential: *a.self.credential, Height: a.head.Height(), TunnelPort: a.cfg.Tunnel.Port(), Address: a.addressOn(c.link)})
+	node.Send(c.link, &wire.Hello{Credential: *a.self.credential, Height: a.head.Height(), TunnelPort: a.cfg.Tunnel.Port(), Address: a.moving.addressOn(c.link)})
 }
 
 // judge runs the gate on their Hello, and adds the peer if it passes.
@@ -231,9 +234,9 @@ func (c *contact) judge() {
 		c.close(fmt.Errorf("another machine answers at %s", c.link.Remote()))
 		return
 	}
-	peer := Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}
-	if peer.Listed, c.objection = c.check(credential); c.objection == nil {
-		c.objection = a.addPeer(peer)
+	peer := &livePeer{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, contacted: a.env.Uptime()}
+	if peer.pass, c.objection = c.check(credential); c.objection == nil {
+		c.objection = a.peers.add(peer, a.head)
 	}
 	if c.objection != nil {
 		if c.want != nil {
@@ -252,9 +255,9 @@ func (c *contact) judge() {
 		c.greet()
 	}
 	a.rotation.rest.used(a.env.Uptime())
-	a.notePlace(credential, c.theirs.Address)
+	a.places.note(a.head, credential.Slot, c.theirs.Address)
 	if c.want != nil || a.denied() == nil { // a dialler that holds the same notice has not let this machine in
-		a.reached(peer)
+		a.reached(peer.Peer)
 	}
 	if c.want != nil && c.theirs.Height < c.switchedAt {
 		// They answered an earlier greeting, and need this link to follow the switch.
@@ -266,29 +269,42 @@ func (c *contact) judge() {
 	}
 }
 
-func (c *contact) check(credential *trust.Credential) (listed bool, err error) {
+// ready returns why this machine is not yet in a state to judge the other, or nil.
+func (c *contact) ready() error {
+	a := c.agent
+	if err := a.ready(); err != nil {
+		return err
+	}
+	if a.wake.look(); !a.relay.Surveyed(c.link.Peer()) {
+		return errSurveying
+	}
+	return nil
+}
+
+func (c *contact) check(credential *trust.Credential) (pass, error) {
 	a := c.agent
 	if credential.Identity != c.link.Peer() {
-		return false, ErrNotOwner
+		return pass{}, ErrNotOwner
 	}
-	if err := a.ready(); err != nil {
-		return false, err
+	if err := c.ready(); err != nil {
+		return pass{}, err
 	}
-	err = a.gate(credential)
-	if err == nil || !a.lockOff || a.feed.Notices().Denies(a.head, credential) != nil {
-		return false, err
+	given, err := a.verdict(credential, pass{})
+	if err == nil || !a.lockOff {
+		return given, err
 	}
-	if c.listed != nil && *c.listed == *credential {
-		return true, nil
-	}
-	if c.lookup == nil {
+	switch ifListed, denied := a.verdict(credential, a.passOn(listed, credential)); {
+	case denied != nil:
+	case c.listed != nil && *c.listed == *credential:
+		return ifListed, nil
+	case c.lookup == nil:
 		c.lookup = a.client.Lookup(credential.Slot, "", func(found *trust.Credential) bool {
 			c.listed = cmp.Or(found, new(trust.Credential))
 			c.advance()
 			return true
 		})
 	}
-	return false, err
+	return pass{}, err
 }
 
 // hopeless reports whether no catching up, by either side, can lift the objection.
@@ -315,7 +331,7 @@ func (c *contact) refuse() {
 	m := &wire.TurnedAway{Fingerprint: c.theirs.Credential.Fingerprint(), Height: a.head.Height(), Reason: reason[:min(len(reason), wire.MaxReason)]}
 	m.NotReady = !errors.As(c.objection, &m.Refusal) && errors.Is(c.objection, ErrNotReady)
 	node.Send(c.link, m)
-	a.refused(Refusal{Credential: &c.theirs.Credential, From: c.link.Remote(), Height: m.Height, Cause: c.objection})
+	a.refusals.add(a.env, a.cfg.Observer.PeerRefused, Refusal{Credential: &c.theirs.Credential, From: c.link.Remote(), Height: m.Height, Cause: c.objection})
 	if c.want != nil && c.want.soleContact(c) {
 		c.want.end(c.objection)
 	}

@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -54,8 +55,8 @@ func (c *coordinator) Directory() *trust.Directory {
 	return c.net.Directory
 }
 
-func (c *coordinator) Blocks(after uint64, _ int) ([]trust.SealedBlock, error) {
-	return c.net.Blocks[after:c.served.Height()], nil
+func (c *coordinator) Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error) {
+	return feedtest.Batch(c.net.Blocks[after:c.served.Height()], maxBytes), nil
 }
 
 func (c *coordinator) Append(next *trust.State, _ []trust.Applied) error {

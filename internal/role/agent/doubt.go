@@ -34,5 +34,5 @@ func (a *Agent) denied() error {
 	if a.self.credential == nil {
 		return nil
 	}
-	return a.feed.Notices().Denies(a.head, a.self.credential)
+	return a.notices.Denies(a.head, a.self.credential)
 }

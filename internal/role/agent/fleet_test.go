@@ -60,6 +60,7 @@ func newFleetOf(t testing.TB, seed uint64, signers, machines int) *fleet {
 	if os.Getenv("MESHLOCK_TEST_LOG") != "" {
 		f.world.LogTo = os.Stderr
 	}
+	t.Cleanup(f.world.Close)
 	replica := net.State.Authority().Coordinators[0]
 	f.replica = f.world.Add("replica", netip.MustParseAddrPort(replica.Address), replica.Key, f.boot)
 	f.replica.Stopped = func() { f.feed = nil }
@@ -134,7 +135,7 @@ func (m *machine) boot(env node.Env) error {
 	}
 	config.Observer = agent.Observer{
 		Head:        m.checkHead,
-		Enforced:    m.config.Observer.Enforced,
+		Enforced:    m.checkEnforced,
 		Denied:      m.config.Observer.Denied,
 		Rotation:    m.checkRotation,
 		Alarm:       func(alarm agent.Alarm) { m.alarms = append(m.alarms, alarm) },
@@ -161,6 +162,16 @@ func (m *machine) checkHead(state *trust.State, _ []trust.Applied) {
 		m.fleet.Errorf("%s went back from height %d to %d", m.node.Name, m.reported, state.Height())
 	}
 	m.reported = state.Height()
+}
+
+func (m *machine) checkEnforced(e agent.Enforcement) {
+	if tell := m.config.Observer.Enforced; tell != nil {
+		tell(e)
+	}
+	if m.tunnel == nil {
+		return
+	}
+	state := e.Head
 	for _, peer := range m.tunnel.peers {
 		if err := state.Current(peer.admitted.Credential); err != nil && !peer.admitted.Listed {
 			m.fleet.Errorf("%s keeps %s at height %d: %v", m.node.Name, peer.Address, state.Height(), err)
@@ -175,6 +186,18 @@ func (m *machine) checkRotation(step agent.RotationStep, update *trust.Update) {
 	if keys, _ := m.disk.Clone().Read("keys"); !bytes.Contains(keys, update.Claim.NodeKey[:]) {
 		m.fleet.Errorf("%s submitted a key that is not durable", m.node.Name)
 	}
+}
+
+// notify gives the machine a notice, and lets it store that.
+func (m *machine) notify(notice trust.Notice) {
+	must(m.Notify(notice))
+	m.flush()
+}
+
+func (m *machine) flush() {
+	flushed := false
+	m.Flush(func() { flushed = true })
+	m.fleet.world.RunUntil(time.Minute, func() bool { return flushed })
 }
 
 func (m *machine) powerCycle() {

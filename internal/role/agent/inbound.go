@@ -41,14 +41,14 @@ func (a inbound) Closed(link node.Link, _ error) {
 	}
 }
 
-func (a *Agent) hangUp(link node.Link) {
+func (a inbound) hangUp(link node.Link) {
 	a.feed.Detach(link)
 	link.Close()
 }
 
 // answer makes room for a new contact by ending the oldest that others began,
 // so that idle strangers cannot keep a peer out.
-func (a *Agent) answer(link node.Link, hello *wire.Hello) {
+func (a inbound) answer(link node.Link, hello *wire.Hello) {
 	if len(a.contacts) >= maxContacts {
 		if i := slices.IndexFunc(a.contacts, func(c *contact) bool { return c.want == nil }); i >= 0 {
 			a.contacts[i].close(errCrowded)

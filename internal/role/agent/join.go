@@ -1,9 +1,7 @@
 package agent
 
 import (
-	"cmp"
 	"fmt"
-	"net/netip"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -35,6 +33,7 @@ type Admission struct {
 // credential, once a durable head holds it. Every request repeats the same
 // application, so an interrupted join costs no second use of the token.
 type joining struct {
+	agent   *Agent
 	call    *client.Call
 	timer   node.Timer
 	offer   Admission // not yet verified
@@ -65,27 +64,25 @@ func (j *joining) tell(admission Admission, err error) {
 	}
 }
 
-func (a *Agent) startJoining() {
-	a.joining = new(joining)
+func (j *joining) start() {
+	a := j.agent
 	if a.keys.genesis != nil {
-		a.pursueJoin()
+		j.pursue()
 		return
 	}
-	a.joining.call = a.client.Genesis(a.keys.network, func(genesis trust.Checkpoint) {
-		a.joining.call = nil
-		a.keys.prepareApplication(genesis, a.ownAddress(), a.env.Entropy())
-		if a.saveKeys() == nil {
-			a.pursueJoin()
-		}
+	j.call = a.client.Genesis(a.keys.network, func(genesis trust.Checkpoint) {
+		j.call = nil
+		a.keys.prepareApplication(genesis, a.moving.address(), a.env.Entropy())
+		a.keys.file.Save()
 	})
 }
 
-// pursueJoin asks for admission, once the node key is durable.
-func (a *Agent) pursueJoin() {
-	j := a.joining
-	if j == nil || j.call != nil || j.timer != nil || a.keys.genesis == nil || a.storage.keysUnsaved || a.self.credential != nil {
+// pursue asks for admission, once the node key is durable.
+func (j *joining) pursue() {
+	if j == nil || j.call != nil || j.timer != nil || j.agent.keys.durable.genesis == nil || j.agent.self.credential != nil {
 		return
 	}
+	a := j.agent
 	if a.feed == nil {
 		if err := a.open(); err != nil {
 			a.env.Fail(err)
@@ -98,7 +95,7 @@ func (a *Agent) pursueJoin() {
 	application := a.keys.application()
 	if a.keys.enrolment.Token == nil {
 		j.call = a.client.Lookup(0, application.Name, func(found *trust.Credential) bool {
-			return found != nil && a.joinAnswered(&wire.JoinReply{Credential: found})
+			return found != nil && j.answered(&wire.JoinReply{Credential: found})
 		})
 		return
 	}
@@ -115,12 +112,12 @@ func (a *Agent) pursueJoin() {
 				doubted = true
 				return false
 			}
-			return a.joinAnswered(reply)
+			return j.answered(reply)
 		}).Patient(joinPatience)
 }
 
-func (a *Agent) joinAnswered(reply *wire.JoinReply) bool {
-	j, offered := a.joining, reply.Credential
+func (j *joining) answered(reply *wire.JoinReply) bool {
+	a, offered := j.agent, reply.Credential
 	if offered != nil && offered.Identity != a.identity.Public() {
 		return false
 	}
@@ -128,24 +125,24 @@ func (a *Agent) joinAnswered(reply *wire.JoinReply) bool {
 	if offered == nil {
 		j.refusal = fmt.Errorf("the join was refused: %w", reply.Refusal)
 		a.env.Log().Warn("the join was refused", "reason", reply.Refusal.Error())
-		a.later(&j.timer, refusedDelay, a.pursueJoin)
+		later(a.env, &j.timer, refusedDelay, j.pursue)
 		j.tell(Admission{}, j.refusal)
 		return true
 	}
 	j.refusal, j.offer = nil, Admission{offered, reply.Update, reply.Head}
-	a.later(&j.timer, rejoinDelay, a.pursueJoin)
-	a.awaitHeight(offered.Admitted, nil)
+	later(a.env, &j.timer, rejoinDelay, j.pursue)
+	a.await.height(offered.Admitted, nil)
 	a.locate(nil)
 	a.settle()
 	return true
 }
 
 // admitted takes the offered credential once the head bears it out.
-func (a *Agent) admitted() bool {
-	if a.joining == nil || a.joining.offer.Credential == nil || !a.caughtUp() {
+func (j *joining) admitted() bool {
+	if j == nil || j.offer.Credential == nil || !j.agent.caughtUp() {
 		return false
 	}
-	offered := a.joining.offer.Credential
+	a, offered := j.agent, j.offer.Credential
 	if a.head.Gate(a.verifier, offered) != nil {
 		return false
 	}
@@ -154,49 +151,23 @@ func (a *Agent) admitted() bool {
 	return true
 }
 
-// recordJoin swaps the token for the credential.
-func (a *Agent) recordJoin() {
-	a.keys.enrolment, a.keys.rotated = nil, a.rotationTime()
+// record swaps the token for the credential.
+func (j *joining) record() {
+	a := j.agent
+	a.keys.enrolment, a.keys.rotated = nil, a.rotation.now()
 	a.keys.adopt(a.self.credential)
-	_ = a.saveKeys() // tried again until it works, and only then announced
+	a.keys.file.Save()
 }
 
-func (a *Agent) announceJoin() {
-	j := a.joining
-	if j == nil || a.storage.keysUnsaved {
+// announce ends the join once the credential is durable.
+func (j *joining) announce() {
+	if j == nil || j.agent.keys.durable.credential == nil {
 		return
 	}
+	a := j.agent
 	a.joining = nil
 	j.call.Cancel()
 	own := a.self.credential
 	a.env.Log().Info("joined", "name", own.Name, "depot", own.Depot, "address", trust.MeshAddress(own.Slot))
 	j.tell(j.offer, nil)
-}
-
-// ownAddress is where the machine is now, as far as it knows.
-func (a *Agent) ownAddress() netip.AddrPort {
-	ip, port := a.cfg.Address.Addr().Unmap(), a.cfg.Address.Port()
-	if ip.IsValid() && !ip.IsUnspecified() {
-		return netip.AddrPortFrom(ip, port)
-	}
-	own := a.self.credential
-	if own == nil {
-		return netip.AddrPortFrom(cmp.Or(a.usable(a.places.seenAs), a.places.seenAs), port)
-	}
-	for _, known := range []netip.Addr{own.Address.Addr(), a.places.seenAs} {
-		if ip := a.usable(known); ip.IsValid() {
-			return netip.AddrPortFrom(ip, port)
-		}
-	}
-	return netip.AddrPort{}
-}
-
-func (a *Agent) usable(ip netip.Addr) netip.Addr {
-	switch {
-	case !ip.IsValid() || a.cfg.Usable == nil:
-		return ip
-	case a.head == nil:
-		return a.cfg.Usable(ip, a.keys.pinned)
-	}
-	return a.cfg.Usable(ip, a.head.Authority().Coordinators)
 }

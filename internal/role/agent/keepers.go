@@ -19,9 +19,7 @@ import (
 //
 // And they hold its re-vouched credential however many others there are.
 const (
-	announceInterval = 10 * time.Second
-	errandLimit      = 3 * time.Second
-	movedVisits      = 3
+	errandLimit = 3 * time.Second
 	// keepersEach is the number of keepers in the depot, and again in others.
 	keepersEach = 3
 )
@@ -30,23 +28,6 @@ const (
 func (a *Agent) askKeepers(slot uint32, answer func(wire.Message)) {
 	for _, keeper := range keepers(a.head.Roster, slot) {
 		a.runErrand(keeper, func(node.Link) wire.Message { return &wire.WhereIs{Slot: slot} }, answer)
-	}
-}
-
-// announce leaves a hint with each keeper, for as long as the roster is wrong.
-func (a *Agent) announce() {
-	own := a.self.credential
-	if a.ready() != nil || a.ownAddress() == own.Address {
-		return
-	}
-	a.later(&a.places.announcing, announceInterval, a.announce)
-	a.visitOthers(movedVisits) // gossip goes to its old address
-	for _, keeper := range keepers(a.head.Roster, own.Slot) {
-		a.runErrand(keeper, func(link node.Link) wire.Message {
-			hint := &wire.Whereabouts{Credential: *own, Address: a.addressOn(link)}
-			hint.Signature = a.identity.Sign(hint.Statement(a.keys.network))
-			return hint
-		}, func(wire.Message) {})
 	}
 }
 
@@ -67,30 +48,17 @@ func keepers(table roster.Roster, slot uint32) (slots []uint32) {
 	return slots
 }
 
-// keepHint stores a hint if the machine that now holds its slot signed it.
-func (a *Agent) keepHint(hint *wire.Whereabouts) (genuine bool) {
-	if trust.CheckAddress(hint.Address) != nil || a.head.Current(&hint.Credential) != nil ||
-		!a.verifier.Verify(hint.Credential.Identity, hint.Statement(a.keys.network), hint.Signature) {
-		return false
-	}
-	if p := a.placeOf(hint.Credential.Slot); p.hint == nil || *p.hint != *hint {
-		p.hint = hint
-		a.setPlace(p)
-	}
-	return true
-}
-
 // keepWhereabouts takes an unasked hint only from its own machine, so that a
 // stranger cannot put an older one back.
-func (a *Agent) keepWhereabouts(link node.Link, hint *wire.Whereabouts) {
+func (a inbound) keepWhereabouts(link node.Link, hint *wire.Whereabouts) {
 	if link.Peer() == hint.Credential.Identity {
-		a.keepHint(hint)
+		a.places.keepHint(&a.view, hint)
 	}
 	a.hangUp(link)
 }
 
-func (a *Agent) tellWhere(link node.Link, slot uint32) {
-	if p := a.placeOf(slot); p.hint != nil {
+func (a inbound) tellWhere(link node.Link, slot uint32) {
+	if p := a.places.of(a.head, slot); p.hint != nil {
 		node.Send(link, p.hint)
 	} else if at := a.revouches.index(slot); at >= 0 {
 		node.Send(link, &wire.Found{Credential: &a.revouches.held[at]})
@@ -106,7 +74,7 @@ func (w *want) search() {
 	}
 	w.searched = true
 	a.askKeepers(w.slot, func(m wire.Message) {
-		if hint, ok := m.(*wire.Whereabouts); ok && hint.Credential.Slot == w.slot && a.keepHint(hint) && !w.over {
+		if hint, ok := m.(*wire.Whereabouts); ok && hint.Credential.Slot == w.slot && a.places.keepHint(&a.view, hint) && !w.over {
 			w.dial()
 		}
 	})
@@ -124,7 +92,7 @@ func (a *Agent) runErrand(slot uint32, message func(node.Link) wire.Message, ans
 		return
 	}
 	e := &errand{message: message, answer: answer}
-	address := cmp.Or(a.placeOf(slot).worked, a.head.Roster.Entry(slot).Address)
+	address := cmp.Or(a.places.of(a.head, slot).worked, a.head.Roster.Entry(slot).Address)
 	link := a.env.Dial(address.String(), trust.PublicKey{}, e)
 	e.timer = a.env.After(errandLimit, func() { e.Received(link, nil) })
 }

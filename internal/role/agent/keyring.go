@@ -101,6 +101,13 @@ func loadKeyring(d disk.Disk) (*keyring, error) {
 
 func (k *keyring) save(d disk.Disk) error { return store.SaveMarked(d, keysFile, k, k.notices) }
 
+// onPinnedPath reports whether a head is in or after the pinned epoch. Signers
+// that were removed before then could seal any other, and since a head never
+// moves back, adopting it would strand the machine.
+func (k *keyring) onPinnedPath(next *trust.State) bool {
+	return next.Reaches(trust.Pin{Epoch: k.pin.Epoch, Opening: k.pin.Opening})
+}
+
 func (k *keyring) makeIdentity(entropy io.Reader) (made bool) {
 	if made = k.identity == nil; made {
 		k.identity = new(seed(randomSecret(entropy)))

@@ -8,7 +8,8 @@ import (
 )
 
 type leaving struct {
-	call *client.Call
+	agent *Agent
+	call  *client.Call
 	// saved is set once the replicas hold the departure, or an earlier end of the machine.
 	saved   bool
 	waiters []func(error)
@@ -20,7 +21,7 @@ func (a *Agent) Leave(done func(error)) {
 	l := &a.leaving
 	switch {
 	case a.keys.departed && l.saved:
-		done(nil)
+		a.keys.file.Then(func(error) { done(nil) })
 		return
 	case a.keys.credential == nil:
 		done(a.ready())
@@ -42,9 +43,9 @@ func (a *Agent) Leave(done func(error)) {
 		case !l.saved:
 			l.tell(err)
 		case a.keys.departed:
-			l.tell(nil)
+			l.succeed()
 		case err == nil:
-			a.awaitReceipt(receipt)
+			a.await.receipt(receipt)
 		}
 	})
 }
@@ -57,13 +58,17 @@ func (l *leaving) tell(err error) {
 	}
 }
 
-// completeDeparture erases the node keys of a machine that left or was revoked.
-func (a *Agent) completeDeparture() {
+// succeed answers once the keys are erased. If the disk fails at that, the durable head already says so.
+func (l *leaving) succeed() { l.agent.keys.file.Then(func(error) { l.tell(nil) }) }
+
+// complete erases the node keys of a machine that left or was revoked.
+func (l *leaving) complete() {
+	a := l.agent
 	if a.keys.departed {
 		return
 	}
 	a.keys.departed, a.keys.nodeKeys = true, nil
-	_ = a.saveKeys() // tried again until it works; the durable head already says so
+	a.keys.file.Save()
 	a.env.Log().Warn("this machine is no longer in the roster, and passes no traffic")
 	r := &a.rotation
 	r.stop()
@@ -72,7 +77,7 @@ func (a *Agent) completeDeparture() {
 	if a.joining != nil {
 		a.joining.tell(Admission{}, ErrDeparted)
 	}
-	if a.leaving.saved {
-		a.leaving.tell(nil)
+	if l.saved {
+		l.succeed()
 	}
 }

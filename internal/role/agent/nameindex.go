@@ -3,6 +3,7 @@ package agent
 import (
 	"hash/crc32"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ const (
 // rest. So together they can stand in for the replicas, and send nothing until asked.
 type nameIndex struct {
 	entries []indexedName
-	save    node.Timer
+	file    *store.File
 }
 
 type indexedName struct{ tag, slot uint32 }
@@ -48,14 +49,8 @@ func shares(table roster.Roster, slot, tag uint32) bool {
 	return slot&mask == tag&mask
 }
 
-func (a *Agent) loadNameIndex() {
-	if store.Load(a.cfg.Disk, nameIndexFile, &a.nameIndex) != nil {
-		a.nameIndex.entries = nil // only a cache
-	}
-}
-
-func (a *Agent) indexNames(applied []trust.Applied) {
-	own, x := a.self.credential, &a.nameIndex
+// note takes the names in new blocks that are a machine's to know.
+func (x *nameIndex) note(table roster.Roster, own *trust.Credential, applied []trust.Applied) {
 	for i := 0; own != nil && i < len(applied); i++ {
 		for _, effect := range applied[i].Effects {
 			k := effect.New
@@ -63,41 +58,41 @@ func (a *Agent) indexNames(applied []trust.Applied) {
 				continue
 			}
 			seen := indexedName{nameTag(k.Name), k.Slot}
-			if k.Depot != own.Depot && !shares(a.head.Roster, own.Slot, seen.tag) || slices.Contains(x.entries, seen) {
+			if k.Depot != own.Depot && !shares(table, own.Slot, seen.tag) || slices.Contains(x.entries, seen) {
 				continue
 			}
 			x.entries = append(slices.DeleteFunc(x.entries, func(e indexedName) bool { return e.slot == seen.slot }), seen)
 			x.entries = slices.Delete(x.entries, 0, max(0, len(x.entries)-maxIndexed))
-			a.saveCache(&x.save, indexSaveDelay, nameIndexFile, x)
+			x.file.SaveIn(indexSaveDelay)
 		}
 	}
 }
 
 // slotOf returns where a name probably is. Only a contact can show that it is.
-func (a *Agent) slotOf(name string) (slot uint32, known bool) {
-	if own := a.self.credential; own != nil && hasName(own, name) {
+func (x *nameIndex) slotOf(table roster.Roster, own *trust.Credential, name string) (slot uint32, known bool) {
+	if own != nil && hasName(own, name) {
 		return own.Slot, true
 	}
 	tag := nameTag(name)
-	for _, e := range slices.Backward(a.nameIndex.entries) {
-		if e.tag == tag && a.head.Roster.Entry(e.slot).Occupied() {
+	for _, e := range slices.Backward(x.entries) {
+		if e.tag == tag && table.Entry(e.slot).Occupied() {
 			return e.slot, true
 		}
 	}
 	return 0, false
 }
 
-func (a *Agent) tellSlot(link node.Link, name string) {
-	if slot, known := a.slotOf(name); known {
+func (a inbound) tellSlot(link node.Link, name string) {
+	if slot, known := a.nameIndex.slotOf(a.head.Roster, a.self.credential, name); known {
 		node.Send(link, &wire.NameAt{Slot: slot})
 	}
 	a.hangUp(link)
 }
 
 // indexersOf picks machines that may know a name: some with its share, and some of this depot.
-func (a *Agent) indexersOf(name string) (slots []uint32) {
-	table, own, tag := a.head.Roster, a.self.credential.Slot, nameTag(name)
-	start, depot, sharing, near := a.env.Rand().Uint32N(table.Slots()), table.Entry(own).Depot, 0, 0
+func indexersOf(table roster.Roster, own uint32, name string, random *rand.Rand) (slots []uint32) {
+	tag := nameTag(name)
+	start, depot, sharing, near := random.Uint32N(table.Slots()), table.Entry(own).Depot, 0, 0
 	for step := uint32(0); step < table.Slots() && sharing+near < 2*keepersEach; step++ {
 		slot := (start + step) % table.Slots()
 		switch entry := table.Entry(slot); {

@@ -6,7 +6,6 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/agent/store"
 )
 
@@ -19,32 +18,23 @@ const (
 // has no names, so without it two machines would need a replica to go on talking.
 type names struct {
 	known []trust.Credential
-	save  node.Timer
+	file  *store.File
 }
 
 func (n *names) Code(c *codec.Coder) { codec.List(c, &n.known, maxNames) }
-
-func (a *Agent) loadNames() {
-	if store.Load(a.cfg.Disk, namesFile, &a.names) != nil {
-		a.names.known = nil // only a cache
-	}
-}
 
 func hasName(k *trust.Credential, name string) bool {
 	return trust.FoldName(k.Name) == trust.FoldName(name)
 }
 
-func (a *Agent) remember(k *trust.Credential) {
-	if slices.Contains(a.names.known, *k) {
+// remember passes over a rotation, which changes nothing that Find reads.
+func (n *names) remember(k *trust.Credential) {
+	if slices.ContainsFunc(n.known, func(old trust.Credential) bool { return old.Target() == k.Target() && old.Name == k.Name }) {
 		return
 	}
-	// A rotation changes nothing that Find reads, so it is not worth a slow disk's time.
-	same := slices.ContainsFunc(a.names.known, func(old trust.Credential) bool { return old.Target() == k.Target() && old.Name == k.Name })
-	known := append(slices.DeleteFunc(a.names.known, func(old trust.Credential) bool { return hasName(&old, k.Name) }), *k)
-	a.names.known = known[max(0, len(known)-maxNames):]
-	if !same || !a.chores.giveWay() {
-		a.saveCache(&a.names.save, upkeepDelay, namesFile, &a.names)
-	}
+	known := append(slices.DeleteFunc(n.known, func(old trust.Credential) bool { return hasName(&old, k.Name) }), *k)
+	n.known = known[max(0, len(known)-maxNames):]
+	n.file.SaveIn(cacheDelay)
 }
 
 // Find returns the credential of the machine with a name, once it has passed
@@ -60,12 +50,12 @@ func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
 	}
 	found := func(k *trust.Credential, err error) {
 		if err == nil {
-			a.remember(k)
+			a.names.remember(k)
 		}
 		done(k, err)
 	}
-	if i := slices.IndexFunc(a.peers, func(p *livePeer) bool { return hasName(p.Credential, name) }); i >= 0 {
-		found(a.peers[i].Credential, nil)
+	if p := a.peers.find(func(k *trust.Credential) bool { return hasName(k, name) }); p != nil {
+		found(p.Credential, nil)
 		return
 	}
 	i := slices.IndexFunc(a.names.known, func(k trust.Credential) bool { return hasName(&k, name) && a.head.Holds(k.Target()) })

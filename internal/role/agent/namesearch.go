@@ -51,7 +51,7 @@ func (s *nameSearch) end(found *trust.Credential, err error) {
 func (s *nameSearch) answered(found *trust.Credential) bool {
 	deniedBefore := errors.Is(s.problem, ErrUnknownName)
 	if s.problem = ErrUnknownName; found != nil && hasName(found, s.name) {
-		s.problem = s.agent.gate(found)
+		s.problem = s.agent.objection(found)
 	}
 	switch {
 	case s.problem == nil:
@@ -78,10 +78,10 @@ func (s *nameSearch) askMachines() {
 	}
 	s.widened = true
 	a := s.agent
-	if slot, known := a.slotOf(s.name); known {
+	if slot, known := a.nameIndex.slotOf(a.head.Roster, a.self.credential, s.name); known {
 		s.try(slot)
 	}
-	for _, indexer := range a.indexersOf(s.name) {
+	for _, indexer := range indexersOf(a.head.Roster, a.self.credential.Slot, s.name, a.env.Rand()) {
 		s.pending++
 		a.runErrand(indexer, func(node.Link) wire.Message { return &wire.WhoIs{Name: s.name} }, func(m wire.Message) {
 			if at, ok := m.(*wire.NameAt); ok {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/agent/store"
 )
@@ -21,42 +22,27 @@ const (
 type neighbours struct {
 	addresses []netip.AddrPort
 	due       time.Duration
-	timer     node.Timer
+	file      *store.File
 }
 
 func (n *neighbours) Code(c *codec.Coder) {
 	codec.ListOf(c, &n.addresses, 2*keepersEach, (*codec.Coder).Address)
 }
 
-func (a *Agent) loadNeighbours() {
-	if store.Load(a.cfg.Disk, neighboursFile, &a.neighbours) != nil {
-		a.neighbours.addresses = nil // only a cache
-	}
-}
-
-// reviewNeighbours follows each durable head. While there are few, any head may bring more.
-func (a *Agent) reviewNeighbours() {
-	if n := &a.neighbours; a.env.Uptime() >= n.due && a.head.Height() > 0 {
-		a.later(&n.timer, upkeepDelay, func() { a.putOff(neighboursFile, a.saveNeighbours) })
-	}
-}
-
-func (a *Agent) saveNeighbours() {
-	if !a.self.inRoster {
+// review follows each head. While there are few, any head may bring more.
+func (n *neighbours) review(env node.Env, head *trust.State, own *trust.Credential) {
+	if env.Uptime() < n.due || own == nil || !proves(head, own) {
 		return
 	}
-	var found neighbours
-	for _, slot := range keepers(a.head.Roster, a.self.credential.Slot) {
-		found.addresses = append(found.addresses, a.head.Roster.Entry(slot).Address)
+	var found []netip.AddrPort
+	for _, slot := range keepers(head.Roster, own.Slot) {
+		found = append(found, head.Roster.Entry(slot).Address)
 	}
-	if !slices.Equal(found.addresses, a.neighbours.addresses) {
-		if err := store.Save(a.cfg.Disk, neighboursFile, &found); err != nil {
-			a.diskFailed(err)
-			return
-		}
-		a.neighbours.addresses = found.addresses
+	if !slices.Equal(found, n.addresses) {
+		n.addresses = found
+		n.file.SaveIn(cacheDelay)
 	}
-	if len(found.addresses) >= keepersEach {
-		a.neighbours.due = a.env.Uptime() + neighboursInterval
+	if n.due = env.Uptime(); len(found) >= keepersEach {
+		n.due += neighboursInterval
 	}
 }

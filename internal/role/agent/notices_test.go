@@ -19,8 +19,8 @@ func TestC3ACutOffMachineGetsLostNoticesBackFromAPeerThatHasThem(t *testing.T) {
 	thief.node.Crash()
 	f.replica.PowerOff()
 	notice := f.noticeOf(0, thief)
-	must(m.Notify(notice))
-	must(witness.Notify(notice))
+	m.notify(notice)
+	witness.notify(notice)
 	witness.node.Crash()
 	m.node.Crash()
 	must(m.disk.Remove("notices"))
@@ -63,7 +63,7 @@ func TestOlderDisksNeedTheirNoticesOnlyIfTheyHaveSome(t *testing.T) {
 	}
 	f.talk(m, peer)
 
-	must(m.Notify(f.noticeOf(0, thief)))
+	m.notify(f.noticeOf(0, thief))
 	m.node.Crash()
 	unmarkKeys(t, m)
 	m.node.Restart()
@@ -90,6 +90,7 @@ func TestAMachineThatLostItsNoticesStillBlocksItsOnlySource(t *testing.T) {
 		"after an upgrade": func(m *machine) {
 			_ = m.disk.Remove("notices-copy")
 			m.node.Restart()
+			m.flush()
 			m.node.Crash()
 			must(m.disk.Remove("notices"))
 		},
@@ -99,7 +100,7 @@ func TestAMachineThatLostItsNoticesStillBlocksItsOnlySource(t *testing.T) {
 			thief, peer, m := f.machines[0], f.machines[1], f.machines[2]
 			f.awaitHead(f.machines...)
 			f.withholdNotices()
-			must(m.Notify(f.noticeOf(0, thief)))
+			m.notify(f.noticeOf(0, thief))
 			m.node.Crash()
 			lose(m)
 			must(m.disk.SyncDir())
@@ -124,7 +125,7 @@ func TestALostNoticeThatTheLogHasSettledLocksNobodyOut(t *testing.T) {
 		f := newFleet(t, 1, 3)
 		peer, thief, m := f.machines[0], f.machines[1], f.machines[2]
 		f.awaitHead(f.machines...)
-		must(m.Notify(f.noticeOf(0, thief)))
+		m.notify(f.noticeOf(0, thief))
 		m.node.Crash()
 		for _, file := range files {
 			must(m.disk.Remove(file))
@@ -156,7 +157,7 @@ func TestAMachineThatLostItsHeadsKeepsItsNotices(t *testing.T) {
 	f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, f.net.NewSigner()) }))
 	f.awaitHead(f.machines...)
 	f.withholdNotices()
-	must(m.Notify(f.noticeOf(4, thief)))
+	m.notify(f.noticeOf(4, thief))
 	f.restartAloneWithoutHeads(m)
 	f.world.Run(5 * time.Second)
 	m.powerCycle()
@@ -173,7 +174,7 @@ func TestARootThatLostItsNoticesNeedsNoReplica(t *testing.T) {
 			m = f.enrol(0, depot, 1)[0]
 		}
 		f.awaitHead(f.machines...)
-		must(m.Notify(f.noticeOf(0, thief)))
+		m.notify(f.noticeOf(0, thief))
 		m.node.Crash()
 		must(m.disk.Remove("notices"))
 		f.commit(f.net.Revoke(0, thief.keys))
@@ -190,9 +191,9 @@ func TestANoticeThatComesWhileTheHeadsAreFetchedIsStored(t *testing.T) {
 	m := f.machines[2]
 	f.awaitHead(f.machines...)
 	f.withholdNotices()
-	must(m.Notify(f.noticeOf(0, f.machines[0])))
+	m.notify(f.noticeOf(0, f.machines[0]))
 	f.restartAloneWithoutHeads(m)
-	must(m.Notify(f.noticeOf(0, f.machines[1])))
+	m.notify(f.noticeOf(0, f.machines[1]))
 	m.powerCycle()
 	f.world.Heal()
 	if f.awaitHead(m); m.Status().Notices != 2 {
@@ -202,7 +203,7 @@ func TestANoticeThatComesWhileTheHeadsAreFetchedIsStored(t *testing.T) {
 
 func TestACopyOfAnotherNetworksNoticesIsIgnored(t *testing.T) {
 	other, f := newFleet(t, 2, 2), newFleet(t, 1, 1)
-	must(other.machines[1].Notify(other.noticeOf(0, other.machines[0])))
+	other.machines[1].notify(other.noticeOf(0, other.machines[0]))
 	left, err := other.machines[1].disk.Read("notices-copy")
 	must(err)
 	m := f.machines[0]
@@ -220,7 +221,7 @@ func TestANoticeThatWasNeverStoredLocksNobodyOut(t *testing.T) {
 	f.awaitHead(f.machines...)
 	f.world.Run(5 * time.Second)
 	m.disk.FailAt(1, false)
-	_ = m.Notify(f.noticeOf(0, thief))
+	m.notify(f.noticeOf(0, thief))
 	m.node.PowerOff()
 	f.commit(f.net.Revoke(0, thief.keys))
 	f.awaitHead(peer)

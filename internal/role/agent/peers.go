@@ -31,112 +31,94 @@ type Peer struct {
 // Address returns the peer's mesh address.
 func (p Peer) Address() netip.Addr { return trust.MeshAddress(p.Credential.Slot) }
 
+// A peerSet owns the tunnel's peers: no other code adds or removes one.
+type peerSet struct {
+	tunnel   Tunnel
+	observer *Observer
+	live     []*livePeer // by slot
+}
+
 type livePeer struct {
 	Peer
-	// entry is what the roster held in the peer's slot when it was let in.
-	entry     [16]byte
+	pass      pass
 	contacted time.Duration
 }
 
-func (a *Agent) findPeer(slot uint32) (int, bool) {
-	return slices.BinarySearchFunc(a.peers, slot, func(p *livePeer, slot uint32) int { return cmp.Compare(p.Credential.Slot, slot) })
+func (s *peerSet) search(slot uint32) (int, bool) {
+	return slices.BinarySearchFunc(s.live, slot, func(p *livePeer, slot uint32) int { return cmp.Compare(p.Credential.Slot, slot) })
 }
 
-// PeerAt returns the live peer that has a mesh address.
-func (a *Agent) PeerAt(address netip.Addr) (Peer, bool) {
-	slot, ok := trust.SlotOf(address)
-	if at, live := a.findPeer(slot); ok && live {
-		return a.peers[at].Peer, true
+// at returns the live peer in a slot, or nil.
+func (s *peerSet) at(slot uint32) *livePeer {
+	if i, live := s.search(slot); live {
+		return s.live[i]
 	}
-	return Peer{}, false
+	return nil
 }
 
-// gate returns why a credential may not exchange traffic with this machine now.
-func (a *Agent) gate(credential *trust.Credential) error {
-	if err := a.head.Gate(a.verifier, credential); err != nil {
-		return err
+// find returns a live peer whose credential matches, or nil.
+func (s *peerSet) find(matches func(*trust.Credential) bool) *livePeer {
+	if i := slices.IndexFunc(s.live, func(p *livePeer) bool { return matches(p.Credential) }); i >= 0 {
+		return s.live[i]
 	}
-	if err := a.storage.reserve.Denies(a.head, credential); err != nil {
-		return err
-	}
-	return a.feed.Notices().Denies(a.head, credential)
+	return nil
 }
 
-// addPeer is the only way into the tunnel. Its caller has run the gate.
-func (a *Agent) addPeer(peer Peer) error {
-	slot := peer.Credential.Slot
-	if at, live := a.findPeer(slot); live && *a.peers[at].Credential != *peer.Credential {
-		a.removePeer(slot, errReplaced)
+// add lets in a peer to which the view at a head has given a pass.
+func (s *peerSet) add(p *livePeer, head *trust.State) error {
+	slot := p.Credential.Slot
+	if old := s.at(slot); old != nil && *old.Credential != *p.Credential {
+		s.remove(slot, errReplaced)
 	}
-	added := &livePeer{peer, a.head.Roster.Entry(slot).Fingerprint, a.env.Uptime()}
-	if at, live := a.findPeer(slot); live {
-		a.peers[at] = added
+	p.Listed = p.pass.ground == listed
+	if i, live := s.search(slot); live {
+		s.live[i] = p
 	} else {
-		a.peers = slices.Insert(a.peers, at, added)
+		s.live = slices.Insert(s.live, i, p)
 	}
-	if tell := a.cfg.Observer.PeerAdded; tell != nil {
-		tell(peer, a.head)
+	if tell := s.observer.PeerAdded; tell != nil {
+		tell(p.Peer, head)
 	}
-	err := a.cfg.Tunnel.AddPeer(tunnel.Peer{Key: peer.Credential.NodeKey, Address: peer.Address(), Endpoint: peer.Endpoint, Reset: true})
+	err := s.tunnel.AddPeer(tunnel.Peer{Key: p.Credential.NodeKey, Address: p.Address(), Endpoint: p.Endpoint, Reset: true})
 	if err != nil {
-		a.removePeer(slot, err)
+		s.remove(slot, err)
 	}
 	return err
 }
 
-func (a *Agent) removePeer(slot uint32, cause error) {
-	at, live := a.findPeer(slot)
+func (s *peerSet) remove(slot uint32, cause error) {
+	i, live := s.search(slot)
 	if !live {
 		return
 	}
-	peer := a.peers[at].Peer
-	a.cfg.Tunnel.RemovePeer(peer.Address())
-	a.peers = slices.Delete(a.peers, at, at+1)
-	if tell := a.cfg.Observer.PeerRemoved; tell != nil {
+	peer := s.live[i].Peer
+	s.tunnel.RemovePeer(peer.Address())
+	s.live = slices.Delete(s.live, i, i+1)
+	if tell := s.observer.PeerRemoved; tell != nil {
 		tell(peer, cause)
 	}
 }
 
-func (a *Agent) dropPeers(cause error) {
-	for len(a.peers) > 0 {
-		a.removePeer(a.peers[len(a.peers)-1].Credential.Slot, cause)
+func (s *peerSet) idle(slot uint32) { s.remove(slot, errIdle) }
+
+// clear removes every peer, and returns their slots.
+func (s *peerSet) clear(cause error) (slots []uint32) {
+	for _, p := range slices.Backward(s.live) {
+		slots = append(slots, p.Credential.Slot)
+		s.remove(p.Credential.Slot, cause)
 	}
+	return slots
 }
 
-func (a *Agent) idle(slot uint32) { a.removePeer(slot, errIdle) }
-
-// enforce checks every live peer against the head and the notices.
-func (a *Agent) enforce(newEpoch bool) {
-	wasOff := a.lockOff
-	a.lockOff = a.feed.Notices().LockOff(a.head)
-	for i := len(a.peers) - 1; i >= 0; i-- {
-		if err := a.recheck(a.peers[i], newEpoch); err != nil {
-			slot := a.peers[i].Credential.Slot
-			if a.removePeer(slot, err); byNotice(err) {
-				a.env.Post(func() { _, _ = a.wantSlot(slot) }) // it may hold what voids the notice
-			}
+// apply removes each peer that a view refuses. It returns the slots of those that a notice cut off.
+func (s *peerSet) apply(v *view) (noticed []uint32) {
+	for _, p := range slices.Backward(s.live) {
+		var err error
+		if p.pass, err = v.verdict(p.Credential, p.pass); err == nil {
+			p.Listed = p.pass.ground == listed
+		} else if s.remove(p.Credential.Slot, err); byNotice(err) {
+			noticed = append(noticed, p.Credential.Slot)
 		}
 	}
-	if a.lockOff != wasOff {
-		a.env.Log().Warn("the lock was switched", "on", !a.lockOff)
-		if tell := a.cfg.Observer.Lock; tell != nil {
-			tell(!a.lockOff)
-		}
-	}
-}
-
-// recheck costs one roster look-up for a peer whose slot and voucher have not
-// changed.
-func (a *Agent) recheck(p *livePeer, newEpoch bool) error {
-	credential := p.Credential
-	unchanged := a.head.Roster.Entry(credential.Slot).Fingerprint == p.entry
-	switch {
-	case p.Listed && a.lockOff && unchanged:
-	case p.Listed, !unchanged, newEpoch && a.head.Authority().Active(credential.Voucher) == nil:
-		if err := a.gate(credential); err != nil {
-			return err
-		}
-		p.Listed, p.entry = false, credential.Fingerprint()
-	}
-	return a.feed.Notices().Denies(a.head, credential)
+	return noticed
 }

@@ -70,10 +70,26 @@ func (a *Agent) Reach(address netip.Addr, done func(Peer, error)) {
 	}
 }
 
+// PeerAt returns the live peer that has a mesh address.
+func (a *Agent) PeerAt(address netip.Addr) (Peer, bool) {
+	slot, ok := trust.SlotOf(address)
+	if p := a.peers.at(slot); ok && p != nil {
+		return p.Peer, true
+	}
+	return Peer{}, false
+}
+
+// redial soon contacts machines that were peers until now.
+func (a *Agent) redial(slots []uint32) {
+	for _, slot := range slots {
+		a.env.Post(func() { _, _ = a.wantSlot(slot) })
+	}
+}
+
 // needed contacts a machine that the tunnel lacks, or a live peer that has gone
 // silent and may have restarted or moved.
 func (a *Agent) needed(slot uint32) {
-	if at, live := a.findPeer(slot); !live || a.env.Uptime()-a.peers[at].contacted >= recontactRest {
+	if p := a.peers.at(slot); p == nil || a.env.Uptime()-p.contacted >= recontactRest {
 		_, _ = a.wantSlot(slot) // the tunnel asks again
 	}
 }
@@ -118,7 +134,7 @@ func (w *want) dial() {
 		w.problem = nil
 	}
 	w.vacant = !entry.Occupied()
-	known := a.placeOf(w.slot)
+	known := a.places.of(a.head, w.slot)
 	addresses := []netip.AddrPort{known.worked, entry.Address}
 	if known.hint != nil {
 		addresses = append(addresses, known.hint.Address)

@@ -21,7 +21,7 @@ type offer struct {
 	call      *client.Call
 }
 
-// offerIfDue follows each durable head. A machine cannot see whether the log has
+// offerIfDue follows each write. A machine cannot see whether the log has
 // its credential, so it offers that once in each run, until it has rotated.
 func (a *Agent) offerIfDue() {
 	recovered := a.head.Summary.Recovered()

@@ -34,8 +34,6 @@ func TestFullDiskAndARestartLetNoExcludedMachineBackIn(t *testing.T) {
 				f := newFleet(t, 8, 1)
 				m, vouched := f.machines[0], f.enrol(1, "north", 2)
 				out, neighbour := vouched[0], vouched[1]
-				neighbour.config.Direct = true // m relays no head that it cannot store
-				neighbour.node.Restart()
 				f.awaitHead(f.machines...)
 				f.talk(m, out)
 				out.node.PowerOff()

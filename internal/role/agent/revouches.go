@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent/store"
@@ -22,10 +23,10 @@ const (
 // revouches holds re-vouched credentials, nearest first. A machine that has jumped over
 // its re-vouch cannot work out its credential, nor even which of its keys is current.
 // A slot's newest comes first. Older ones follow it until the stored head proves that one:
-// jumps are served from the stored head, and a failing disk holds it back.
+// a restart goes back to that head, and serves jumps from it.
 type revouches struct {
-	held    []trust.Credential
-	unsaved bool
+	held []trust.Credential
+	file *store.File
 }
 
 func (r *revouches) Code(c *codec.Coder) { codec.List(c, &r.held, maxRevouches) }
@@ -34,22 +35,17 @@ func (r *revouches) index(slot uint32) int {
 	return slices.IndexFunc(r.held, func(k trust.Credential) bool { return k.Slot == slot })
 }
 
-// loadRevouches also takes those that an older agent kept with its addresses.
-func (a *Agent) loadRevouches() {
-	r := &a.revouches
-	if store.Load(a.cfg.Disk, revouchesFile, r) != nil {
-		r.held = nil // other machines have them too
-	}
-	for _, p := range a.places.known {
+// inherit takes those that an older agent kept with its addresses.
+func (r *revouches) inherit(known []place) {
+	for _, p := range known {
 		if p.revouched != nil && r.index(p.slot) < 0 && len(r.held) < maxRevouches {
 			r.held = append(r.held, *p.revouched)
 		}
 	}
 }
 
-// keepReplayed takes the re-vouches of new blocks, and follows those machines' rotations.
-func (a *Agent) keepReplayed(applied []trust.Applied) {
-	var changed []trust.Credential
+// revouchedIn returns the re-vouches of new blocks, and those machines' rotations.
+func revouchedIn(applied []trust.Applied) (changed []trust.Credential) {
 	for i := range applied {
 		for _, effect := range applied[i].Effects {
 			if k := effect.New; k != nil && k.Vouched > k.Admitted {
@@ -57,15 +53,17 @@ func (a *Agent) keepReplayed(applied []trust.Applied) {
 			}
 		}
 	}
-	a.keepRevouches(a.head, changed)
+	return changed
 }
 
-// keepRevouches takes those that a head proves.
 func (a *Agent) keepRevouches(head *trust.State, offered []trust.Credential) {
-	if len(offered) == 0 {
-		return
+	if stored, _ := a.chain.Stored(); len(offered) > 0 && a.revouches.keep(head, stored, a.self.credential, offered) {
+		a.revouches.file.Save()
 	}
-	r, stored := &a.revouches, a.storage.State()
+}
+
+// keep takes those that a head proves.
+func (r *revouches) keep(head, stored *trust.State, own *trust.Credential, offered []trust.Credential) (changed bool) {
 	r.prune(stored)
 	for i := range offered {
 		k := &offered[i]
@@ -75,15 +73,16 @@ func (a *Agent) keepRevouches(head *trust.State, offered []trust.Credential) {
 		switch at := r.index(k.Slot); {
 		case at >= 0:
 			r.update(at, *k, stored)
-		case a.near(head, k):
+		case near(head.Roster, own, k):
 			r.held = slices.Insert(r.held[:min(len(r.held), maxRevouches-1)], 0, *k)
 		case len(r.held) < wire.MaxRevouched:
 			r.held = append(r.held, *k)
 		default:
 			continue
 		}
-		r.unsaved = true
+		changed = true
 	}
+	return changed
 }
 
 // proves ignores cut-offs. A machine that is cut off must still know its key.
@@ -114,45 +113,8 @@ func (r *revouches) prune(stored *trust.State) {
 	})
 }
 
-// headStore stores no head before the re-vouches that came with it. A start would
-// find that head, and could not get them back from it.
-type headStore struct {
-	*storage
-	agent *Agent
-}
-
-func (s headStore) Append(next *trust.State, applied []trust.Applied) error {
-	err := s.agent.saveRevouches()
-	if err == nil {
-		err = s.storage.Append(next, applied)
-	}
-	return s.noteOutcome(next, applied, err)
-}
-
-func (s headStore) Jump(next *trust.State) error {
-	err := s.agent.saveRevouches()
-	if err == nil {
-		err = s.storage.Jump(next)
-	}
-	return s.noteOutcome(next, nil, err)
-}
-
-func (a *Agent) saveRevouches() error {
-	if r := &a.revouches; r.unsaved {
-		if err := store.Save(a.cfg.Disk, revouchesFile, r); err != nil {
-			return err
-		}
-		r.unsaved = false
-	}
-	if a.keys.revouched != nil && a.storage.keysUnsaved {
-		return a.saveKeys()
-	}
-	return nil
-}
-
 // near reports whether a machine is of this one's depot, or has it for a keeper.
-func (a *Agent) near(head *trust.State, k *trust.Credential) bool {
-	own, table := a.self.credential, head.Roster
+func near(table roster.Roster, own, k *trust.Credential) bool {
 	if own == nil {
 		return false
 	}
@@ -166,7 +128,7 @@ type revouchKeeper struct{ *Agent }
 func (a revouchKeeper) Revouched() []trust.Credential { return a.revouches.held }
 
 func (a revouchKeeper) KeepRevouched(head *trust.State, offered []trust.Credential) {
-	if a.storage.onPinnedPath(head) {
+	if a.keys.onPinnedPath(head) {
 		a.keepRevouches(head, offered)
 	}
 	if i := slices.IndexFunc(offered, func(k trust.Credential) bool { return k.Identity == a.identity.Public() }); i >= 0 {

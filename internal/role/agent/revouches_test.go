@@ -117,13 +117,18 @@ func TestEnrollingAgainForgetsTheRevouchesAndNames(t *testing.T) {
 	}
 }
 
-// The source enforces a head that it cannot store, and serves the one before it.
+// The source serves a head that it cannot store, or after a restart the one before it.
 func TestAJumpFromAFullDiskCarriesTheRevouchesOfTheHeadThatItServes(t *testing.T) {
-	for name, unstored := range map[string]func(f *fleet, m *machine, cutOff uint64){
-		"re-vouched again": func(f *fleet, m *machine, cutOff uint64) {
-			f.commit(f.net.Remove(2, 1, cutOff, true, f.net.Revouch(1, m.keys)))
-		},
-		"revoked": func(f *fleet, m *machine, _ uint64) { f.commit(f.net.Revoke(0, m.keys)) },
+	again := func(f *fleet, m *machine, cutOff uint64) {
+		f.commit(f.net.Remove(2, 1, cutOff, true, f.net.Revouch(1, m.keys)))
+	}
+	for name, c := range map[string]struct {
+		unstored func(f *fleet, m *machine, cutOff uint64)
+		restarts bool
+	}{
+		"re-vouched again":          {again, false},
+		"re-vouched, and a restart": {again, true},
+		"revoked, and a restart":    {func(f *fleet, m *machine, _ uint64) { f.commit(f.net.Revoke(0, m.keys)) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleetOf(t, 4, 7, 1)
@@ -135,9 +140,13 @@ func TestAJumpFromAFullDiskCarriesTheRevouchesOfTheHeadThatItServes(t *testing.T
 			f.awaitHead(source)
 			served, want := f.net.State.Head(), f.net.Credential(m.keys).NodeKey
 			f.fillDisks(source)
-			unstored(f, m, cutOff)
+			c.unstored(f, m, cutOff)
 			f.world.Run(10 * time.Second)
-			f.replica.PowerOff()
+			if f.replica.PowerOff(); c.restarts {
+				source.powerCycle()
+			} else {
+				served = f.net.State.Head()
+			}
 
 			m.powerCycle()
 			f.await(30*time.Second, "the jump", func() bool { return m.Status().Head == served })

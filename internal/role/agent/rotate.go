@@ -3,8 +3,6 @@ package agent
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"net/netip"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -39,9 +37,8 @@ type Rotation struct {
 // keyring: a new key is durable beside the old one before it is submitted, and
 // the old one is erased only when a durable head shows the new.
 type rotation struct {
+	agent  *Agent
 	wanted bool
-	// itsTurn is set while a key that has given way to contacts may be made.
-	itsTurn bool
 	// queued wait for a key that is yet to be made, and waiters for the
 	// submitted one.
 	queued, waiters []func(Rotation, error)
@@ -66,35 +63,40 @@ type rotationTime struct {
 	logTime uint64 // of the head
 }
 
-func (a *Agent) rotationTime() rotationTime {
+func (r *rotation) now() rotationTime {
+	a := r.agent
 	identity, seconds := a.identity.Public(), uint64(week/time.Second)
 	phase := binary.BigEndian.Uint64(identity[:]) % seconds
 	return rotationTime{1 + (uint64(max(0, a.env.Now().Unix()))+phase)/seconds, a.head.Header.Time}
 }
 
-// rotateIfDue rotates when the wall clock enters another week, forward or back.
+// startIfDue rotates when the wall clock enters another week, forward or back.
 // The log's clock and the uptime each cover for a wall clock that stands still.
-func (a *Agent) rotateIfDue() {
+func (r *rotation) startIfDue() {
+	a := r.agent
 	if a.ready() != nil || a.joining != nil || a.keys.submitted() != nil {
 		return
 	}
-	now, last, age := a.rotationTime(), a.keys.rotated, a.env.Uptime()-a.rotation.lastMade
+	now, last, age := r.now(), a.keys.rotated, a.env.Uptime()-r.lastMade
 	if last.week == 0 {
 		a.keys.rotated = now // provisioned with a key of unknown age
-		_ = a.saveKeys()     // tried again until it works
+		a.keys.file.Save()
 		return
 	}
-	due := now.week != last.week || a.keyOlderThan(week+scheduleRest)
-	if due && (a.rotation.made == trust.NodeKey{} || age > scheduleRest) {
-		a.rotation.wanted = true
+	due := now.week != last.week || r.keyOlderThan(week+scheduleRest)
+	if due && (r.made == trust.NodeKey{} || age > scheduleRest) {
+		r.wanted = true
 		a.settle()
 	}
 }
 
+func (r *rotation) late() bool { return r.keyOlderThan(week + 2*scheduleRest) }
+
 // keyOlderThan asks the uptime and the log's clock, not the wall clock.
-func (a *Agent) keyOlderThan(age time.Duration) bool {
+func (r *rotation) keyOlderThan(age time.Duration) bool {
+	a := r.agent
 	made := a.keys.rotated.logTime
-	return a.env.Uptime()-a.rotation.lastMade > age || made != 0 && a.head.Header.Time > made+uint64(age.Milliseconds())
+	return a.env.Uptime()-r.lastMade > age || made != 0 && a.head.Header.Time > made+uint64(age.Milliseconds())
 }
 
 // Rotate replaces the node key by one made after this call. It succeeds only on a
@@ -106,8 +108,8 @@ func (a *Agent) Rotate(done func(Rotation, error)) {
 		done(Rotation{}, ErrDeparted)
 	case a.keys.credential == nil:
 		done(Rotation{}, a.ready())
-	case a.storage.failure != nil:
-		done(Rotation{}, a.storage.failure)
+	case a.writer.Err() != nil:
+		done(Rotation{}, a.writer.Err())
 	case len(r.queued) >= maxWaiters:
 		done(Rotation{}, ErrBusy)
 	default:
@@ -116,29 +118,24 @@ func (a *Agent) Rotate(done func(Rotation, error)) {
 	}
 }
 
-// pursueRotation makes the next key if one is called for, and submits it.
-func (a *Agent) pursueRotation() {
-	r := &a.rotation
+// pursue makes the next key if one is called for, and submits it.
+func (r *rotation) pursue() {
+	a := r.agent
 	switch {
 	case a.keys.submitted() != nil:
 	case r.wanted && a.self.keyed && r.rest.goesOn(a.env.Uptime(), len(a.wants) > 0):
-		a.later(&r.rest.timer, restStep, a.settle)
-	case r.wanted && a.self.keyed && !r.itsTurn && a.chores.giveWay():
-		a.putOff("the next key", func() {
-			r.itsTurn = true
-			a.settle()
-			r.itsTurn = false
-		})
+		later(a.env, &r.rest.timer, restStep, a.settle)
 	case r.wanted || !a.self.keyed && !a.keys.yielded:
-		a.makeKey()
+		r.makeKey()
 	}
-	if next := a.keys.submitted(); next != nil && r.call == nil && r.timer == nil && !a.storage.keysUnsaved {
-		a.submit(next.claim)
+	if next := a.keys.submitted(); next != nil && r.call == nil && r.timer == nil && a.keys.isDurable(next) {
+		r.submit(next.claim)
 	}
 }
 
-func (a *Agent) makeKey() {
-	r, own, address := &a.rotation, a.keys.credential, a.ownAddress()
+func (r *rotation) makeKey() {
+	a := r.agent
+	own, address := a.keys.credential, a.moving.address()
 	if trust.CheckAddress(address) != nil {
 		address = own.Address
 	}
@@ -146,49 +143,47 @@ func (a *Agent) makeKey() {
 		a.keys.cloned, a.keys.yielded = false, false
 	}
 	secret := randomSecret(a.env.Entropy())
-	update := a.rotationTo(own.Generation+1, PublicNodeKey(secret), address)
+	update := trust.NewRotation(a.keys.network, a.identity, own.Target(), own.Generation+1, PublicNodeKey(secret), address)
 	a.keys.nodeKeys = append(a.keys.nodeKeys, nodeKey{secret, update.Claim})
 	r.wanted, r.waiters, r.queued = false, append(r.waiters, r.queued...), nil
 	r.made, r.healing, r.lastMade = update.Claim.NodeKey, !a.self.keyed, a.env.Uptime()
-	if err := a.saveKeys(); err != nil {
-		r.tell(Rotation{}, err)
-		return
-	}
-	r.step(a, RotationStored, update.Claim)
+	a.keys.save(func(err error) {
+		if err != nil {
+			r.tell(Rotation{}, err)
+		} else {
+			r.step(RotationStored, update.Claim)
+		}
+	})
 }
 
-func (a *Agent) rotationTo(generation uint32, key trust.NodeKey, address netip.AddrPort) trust.Update {
-	return trust.NewRotation(a.keys.network, a.identity, a.self.credential.Target(), generation, key, address)
+func (r *rotation) updateOf(claim trust.Claim) *trust.Update {
+	return &trust.Update{Kind: trust.KindRotate, Machine: r.agent.self.credential.Target(), Claim: claim}
 }
 
-func (a *Agent) rotationOf(claim trust.Claim) *trust.Update {
-	return &trust.Update{Kind: trust.KindRotate, Machine: a.self.credential.Target(), Claim: claim}
-}
-
-func (a *Agent) submit(claim trust.Claim) {
-	r := &a.rotation
-	r.call = a.client.Submit(a.rotationOf(claim), func(receipt client.Receipt, err error) {
+func (r *rotation) submit(claim trust.Claim) {
+	a := r.agent
+	r.call = a.client.Submit(r.updateOf(claim), func(receipt client.Receipt, err error) {
 		if err == nil {
 			err = receipt.Outcomes[0].Refusal.Err()
 		}
 		r.call, r.problem = nil, err
-		a.later(&r.timer, resubmitDelay, a.settle)
+		later(a.env, &r.timer, resubmitDelay, a.settle)
 		switch {
 		case err == nil:
 			r.receipted = claim.NodeKey
-			r.step(a, RotationAcknowledged, claim)
-			a.awaitReceipt(receipt)
+			r.step(RotationAcknowledged, claim)
+			a.await.receipt(receipt)
 		case a.offerIfAsked(err):
 		case errors.Is(err, trust.ErrNodeKeyTaken) && len(a.keys.nodeKeys) < maxNodeKeys:
-			a.makeKey() // the refused key is kept, in case the refusal is a lie
+			r.makeKey() // the refused key is kept, in case the refusal is a lie
 		}
 	})
-	r.step(a, RotationSubmitted, claim)
+	r.step(RotationSubmitted, claim)
 }
 
-func (r *rotation) step(a *Agent, step RotationStep, claim trust.Claim) {
-	if tell := a.cfg.Observer.Rotation; tell != nil {
-		tell(step, a.rotationOf(claim))
+func (r *rotation) step(step RotationStep, claim trust.Claim) {
+	if tell := r.agent.cfg.Observer.Rotation; tell != nil {
+		tell(step, r.updateOf(claim))
 	}
 }
 
@@ -207,36 +202,31 @@ func (r *rotation) stop() {
 	r.call, r.problem = nil, nil
 }
 
-// recordCredential writes the credential that a durable head holds.
-func (a *Agent) recordCredential() {
-	r, old, own := &a.rotation, a.keys.credential, a.self.credential
-	held := a.keys.holds(old) != nil
-	a.keys.adopt(own)
-	rotated := own.Generation > old.Generation
-	if rotated {
+// record writes the credential that a durable head holds, which erases the old key.
+func (r *rotation) record() {
+	a := r.agent
+	own, rotated := a.self.credential, a.self.credential.Generation > a.keys.credential.Generation
+	if a.keys.adopt(own); rotated {
 		r.stop()
-		a.keys.rotated = a.rotationTime()
-	}
-	if rotated && !a.self.keyed {
-		a.displaced(old, held)
+		a.keys.rotated = r.now()
 	}
 	if !rotated || !a.self.keyed {
-		_ = a.saveKeys() // tried again until it works
+		a.keys.file.Save()
 		return
 	}
-	update, waiters := a.rotationOf(own.Claim), r.waiters
-	result, receipted := Rotation{own, update.Hash(), a.head.Head()}, r.receipted == own.NodeKey
+	update, waiters := r.updateOf(own.Claim), r.waiters
+	result, receipted := Rotation{own, update.Hash(), a.Stored().Head()}, r.receipted == own.NodeKey
 	r.waiters = nil
 	succeed := func() {
 		for _, done := range waiters {
 			done(result, nil)
 		}
 	}
-	a.putOff(fmt.Sprint("the keys before generation ", own.Generation), func() {
+	a.keys.save(func(err error) {
 		// The durable head and the durable key together decide, so the rotation is
 		// complete even if the old key could not be erased yet.
-		if a.saveKeys() == nil {
-			r.step(a, RotationErased, own.Claim)
+		if err == nil {
+			r.step(RotationErased, own.Claim)
 		}
 		a.env.Log().Info("rotated the node key", "generation", own.Generation)
 		if receipted || len(waiters) == 0 {

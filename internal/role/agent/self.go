@@ -42,6 +42,8 @@ type self struct {
 	// inRoster says that the head holds the credential.
 	inRoster bool
 	gone     bool
+	// since is the height at which the credential was taken up, or the machine found gone.
+	since uint64
 
 	// offered is a source's word for the credential. Only the roster can bear it out.
 	offered     *trust.Credential
@@ -60,7 +62,7 @@ func (a *Agent) ready() error {
 		return ErrCloned
 	case !a.self.keyed:
 		return fmt.Errorf("%w: it must replace a node key that it does not hold", ErrNotReady)
-	case !a.self.inRoster || !a.caughtUp() || a.storage.awaited.pending():
+	case !a.self.inRoster || !a.caughtUp() || a.noticeFile.awaited != noneAwaited:
 		return fmt.Errorf("%w: it is catching up", ErrNotReady)
 	}
 	return nil
@@ -72,14 +74,12 @@ func (a *Agent) caughtUp() bool { return a.head.Height() >= a.keys.floor && a.he
 func (a *Agent) show(credential *trust.Credential) {
 	old, key := a.self.credential, a.keys.holds(credential)
 	a.self.credential, a.self.fingerprint, a.self.keyed = credential, credential.Fingerprint(), key != nil
+	a.self.since = a.head.Height()
 	if old != nil && old.NodeKey != credential.NodeKey {
-		a.rotation.rest.switched(a.env.Uptime(), len(a.peers) > 0)
+		a.rotation.rest.switched(a.env.Uptime(), len(a.peers.live) > 0)
 		// Peers would go on sending to the old key until this head reached them. Even one
 		// that an open contact lets in again is dialled, for it may have hung up.
-		for _, p := range a.peers {
-			a.env.Post(func() { _, _ = a.wantSlot(p.Credential.Slot) })
-		}
-		a.dropPeers(errOwnKeyChanged)
+		a.redial(a.peers.clear(errOwnKeyChanged))
 	}
 	if key != nil {
 		if err := a.cfg.Tunnel.SetIdentity(key.secret, trust.MeshAddress(credential.Slot)); err != nil {
@@ -99,7 +99,7 @@ func (a *Agent) show(credential *trust.Credential) {
 // locate finds the machine in a new head. The roster alone says which of its
 // keys is current, whatever was or was not acknowledged.
 func (a *Agent) locate(applied []trust.Applied) {
-	if a.self.credential == nil && !a.admitted() || a.self.gone {
+	if a.self.credential == nil && !a.joining.admitted() || a.self.gone {
 		return
 	}
 	own := a.self.credential
@@ -119,8 +119,8 @@ func (a *Agent) locate(applied []trust.Applied) {
 			return
 		}
 	}
-	a.dropPeers(errOwnKeyChanged)
-	a.later(&a.self.lookupTimer, lookupDelay, a.lookUpSelf)
+	a.peers.clear(errOwnKeyChanged)
+	later(a.env, &a.self.lookupTimer, lookupDelay, a.lookUpSelf)
 }
 
 // successors lists what the machine's credential may have become.
@@ -168,13 +168,15 @@ func (a *Agent) succeed(next *trust.Credential) bool {
 	}
 	if next.Vouched > own.Vouched {
 		a.keys.revouched = next
-		_ = a.saveKeys() // before the head is stored; tried again until it works
+		a.keys.file.Save()
 	}
 	a.self.inRoster = true
 	a.self.stopLookup()
 	a.show(next)
 	if a.self.keyed && next.NodeKey != own.NodeKey {
-		a.rotation.step(a, RotationSwitched, next.Claim)
+		a.rotation.step(RotationSwitched, next.Claim)
+	} else if !a.self.keyed && next.Generation > own.Generation {
+		a.rotation.displaced(own)
 	}
 	return true
 }
@@ -196,7 +198,7 @@ func (a *Agent) lookUpSelf() {
 		a.visitOthers(awaitVisits)
 	}
 	a.feed.AskOwn()
-	a.later(&a.self.lookupTimer, keepersDelay, a.lookUpSelf)
+	later(a.env, &a.self.lookupTimer, keepersDelay, a.lookUpSelf)
 }
 
 // foundSelf tries a credential, and its vouch with each of the machine's keys. The
@@ -223,31 +225,30 @@ func (s *self) stopLookup() {
 }
 
 func (a *Agent) depart() {
-	a.self.gone, a.self.inRoster = true, false
+	a.self.gone, a.self.inRoster, a.self.since = true, false, a.head.Height()
 	a.self.stopLookup()
-	a.dropPeers(ErrDeparted)
+	a.await.stop()
+	a.peers.clear(ErrDeparted)
 }
 
-// settle brings the keyring up to the head, and does what that calls for. It
-// waits for the head to be durable: a crash must find the old key as long as it
-// may find the old head.
+// settle brings the keyring up to the machine's place in the roster, and does what that calls for.
+// It waits until a durable head shows that place: a crash must find the old key as long as it may find the old head.
 func (a *Agent) settle() {
 	switch {
 	case a.self.credential == nil:
-		a.pursueJoin()
-	case !a.storage.Durable() || a.storage.State().Height() < a.head.Height():
+		a.joining.pursue()
+	case !a.chain.Holds(a.self.since):
 	case a.keys.credential == nil:
-		a.recordJoin()
-		a.settle()
+		a.joining.record()
 	case a.self.gone:
-		a.completeDeparture()
+		a.leaving.complete()
 	case a.self.inRoster:
-		a.announceJoin()
+		a.joining.announce()
 		a.offerIfDue()
 		if a.keys.credential != a.self.credential {
-			a.recordCredential()
+			a.rotation.record()
 		}
-		a.checkAddress()
-		a.pursueRotation()
+		a.moving.check()
+		a.rotation.pursue()
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"meshlock/internal/sim"
 )
 
-// slowDown blocks a machine for 0.5 to 0.7 s at each sync, as a shared disk of 20 operations a second does.
+// slowDown makes each sync take 0.5 to 0.7 s, as a shared disk of 20 operations a second does.
 func (m *machine) slowDown() {
 	m.config.Disk = sim.SlowDisk{Disk: m.disk, Wait: func() {
 		m.node.Block(time.Duration(500+m.fleet.world.Rand().IntN(200)) * time.Millisecond)
@@ -76,7 +76,7 @@ func silenceOnSlowDisks(t *testing.T, seed uint64, pause time.Duration) (longest
 func TestRotationsOnSlowDisksLockNobodyOut(t *testing.T) {
 	for seed := range uint64(3) {
 		for _, pause := range []time.Duration{2 * time.Second, 20 * time.Second} {
-			if silence, rotations := silenceOnSlowDisks(t, seed, pause); silence > 5*time.Second || rotations < 20 {
+			if silence, rotations := silenceOnSlowDisks(t, seed, pause); silence > time.Second || rotations < 20 {
 				t.Errorf("seed %d, pauses of up to %v: a silence of %v in %d rotations", seed, pause, silence, rotations)
 			}
 		}
@@ -95,7 +95,7 @@ func holdsOnDisk(m *machine, secret [32]byte) bool {
 	return bytes.Contains(keys, secret[:])
 }
 
-func TestEndlessContactsPutOffARotationOnASlowDiskOnlySoLong(t *testing.T) {
+func TestARotationOnASlowDiskIsAnsweredAfterTheErasure(t *testing.T) {
 	f := newSlowFleet(t, 1, 2)
 	m, done := f.machines[0], false
 	keepDialling(m, f.machines[1])
@@ -104,7 +104,7 @@ func TestEndlessContactsPutOffARotationOnASlowDiskOnlySoLong(t *testing.T) {
 			t.Errorf("it answered %v, and not after erasing the old key", err)
 		}
 	})
-	f.await(15*time.Second, "two waits of 5 s and five syncs", func() bool { return done })
+	f.await(5*time.Second, "five syncs", func() bool { return done })
 }
 
 func TestPowerCutWhileAnOldKeyWaitsToBeErased(t *testing.T) {
@@ -113,10 +113,10 @@ func TestPowerCutWhileAnOldKeyWaitsToBeErased(t *testing.T) {
 	keepDialling(m, f.machines[1])
 	m.Rotate(func(agent.Rotation, error) {})
 	f.await(10*time.Second, "the switch", func() bool { return m.tunnel.key != m.keys.Application.NodeKey })
-	f.world.Run(2 * time.Second)
+	f.await(5*time.Second, "the durable head", m.atHead)
 	key := m.tunnel.key
 	if !holdsOnDisk(m, m.keys.NodeSecret) {
-		t.Fatal("the erasure did not give way to the contact")
+		t.Fatal("the old key is already erased")
 	}
 	f.replica.PowerOff()
 	m.powerCycle()
@@ -163,8 +163,8 @@ func TestRotationsAmidEndlessContactsBeatTheCommandsTimeout(t *testing.T) {
 	t.Log("the slowest took", longest)
 }
 
-func TestARevocationEndsARotationThatGivesWay(t *testing.T) {
-	for delay := time.Duration(0); delay < 14*time.Second; delay += time.Second {
+func TestARevocationEndsARotationAtAnyStep(t *testing.T) {
+	for delay := time.Duration(0); delay < 5*time.Second; delay += time.Second / 3 {
 		f := newSlowFleet(t, 1, 2)
 		m, answers := f.machines[0], 0
 		keepDialling(m, f.machines[1])

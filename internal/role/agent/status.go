@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
@@ -44,14 +45,13 @@ type refusals struct {
 	quietUntil time.Duration
 }
 
-func (a *Agent) refused(refusal Refusal) {
-	r := &a.refusals
+func (r *refusals) add(env node.Env, tell func(Refusal), refusal Refusal) {
 	r.count, r.latest = r.count+1, append(r.latest[max(0, len(r.latest)+1-keptRefusals):], refusal)
-	if now := a.env.Uptime(); now >= r.quietUntil {
+	if now := env.Uptime(); now >= r.quietUntil {
 		r.quietUntil = now + refusalQuiet
-		a.env.Log().Warn("refused a peer", "claims", refusal.Credential.Name, "from", refusal.From, "reason", refusal.Cause.Error())
+		env.Log().Warn("refused a peer", "claims", refusal.Credential.Name, "from", refusal.From, "reason", refusal.Cause.Error())
 	}
-	if tell := a.cfg.Observer.PeerRefused; tell != nil {
+	if tell != nil {
 		tell(refusal)
 	}
 }
@@ -81,7 +81,8 @@ type Status struct {
 	Epoch    uint32
 	Machines uint32
 	LockOff  bool
-	Notices  int
+	// Notices counts those in force that are durable.
+	Notices int
 	// Stale says that nothing has lately shown the head to be the newest.
 	Stale bool
 	// Relay is the machine's place in its depot's tree.
@@ -91,7 +92,7 @@ type Status struct {
 
 	Alarms []Alarm
 	Fork   *trust.Fork
-	// DiskError is set while writes fail. Damage is what the start found wrong
+	// DiskError is set while writes fail or hang. Damage is what the start found wrong
 	// with the stored state, and what was done about it.
 	DiskError, Damage error
 
@@ -106,7 +107,7 @@ func (a *Agent) Status() Status {
 	s := Status{
 		Standing: a.standing(), NoTraffic: a.ready(), Problem: a.problem(),
 		Network: a.keys.network, Identity: a.identity.Public(), Credential: a.self.credential,
-		LockOff: a.lockOff, Stale: true, DiskError: a.storage.diskError(), Damage: a.damageReport(),
+		LockOff: a.lockOff, Stale: true, DiskError: a.writer.Err(), Damage: a.damageReport(),
 		Refused: a.refusals.count, Refusals: slices.Clone(a.refusals.latest),
 	}
 	if a.keys.credential != nil {
@@ -118,16 +119,15 @@ func (a *Agent) Status() Status {
 	if a.keys.cloned {
 		s.Alarms = append(s.Alarms, AlarmClone)
 	}
-	for _, p := range a.peers {
+	for _, p := range a.peers.live {
 		s.Peers = append(s.Peers, p.Peer)
 	}
-	if state := a.State(); state != nil {
-		if a.storage.Durable() {
-			s.Head = state.Head()
-		}
-		s.Epoch, s.Machines = state.Authority().Epoch, state.Summary.Machines
-		s.Relay, s.RotationLate = a.relay.Status(), a.rotationLate()
-		s.Notices, s.Stale, s.ClockSkew = a.feed.Notices().InForce(a.head), a.feed.Stale(), a.feed.Skew()
+	if stored := a.Stored(); stored != nil {
+		s.Head, s.Epoch, s.Machines = stored.Head(), stored.Authority().Epoch, stored.Summary.Machines
+	}
+	if a.feed != nil {
+		s.Relay, s.RotationLate = a.relay.Status(), a.rotation.late()
+		s.Notices, s.Stale, s.ClockSkew = a.noticeFile.held.InForce(a.head), a.feed.Stale(), a.feed.Skew()
 		if s.Fork = a.feed.Fork(); s.Fork != nil {
 			s.Alarms = append(s.Alarms, AlarmFork)
 		}
@@ -135,13 +135,13 @@ func (a *Agent) Status() Status {
 	return s
 }
 
-func (a *Agent) rotationLate() bool { return a.keyOlderThan(week + 2*scheduleRest) }
-
-// conditions is the machine's answer to a poll of the fleet.
-func (a *Agent) conditions() (slot uint32, conditions wire.Condition, ok bool) {
-	if a.self.credential == nil || !a.storage.Durable() {
-		return 0, 0, false
+// report is the machine's answer to a poll of the fleet.
+func (a *Agent) report() (wire.Report, bool) {
+	stored := a.Stored()
+	if a.self.credential == nil || stored == nil {
+		return wire.Report{}, false
 	}
+	var conditions wire.Condition
 	if a.cfg.Conditions != nil {
 		conditions = a.cfg.Conditions()
 	}
@@ -150,16 +150,16 @@ func (a *Agent) conditions() (slot uint32, conditions wire.Condition, ok bool) {
 		wire.Stale:        a.feed.Stale(),
 		wire.CloneAlarm:   a.keys.cloned,
 		wire.ForkAlarm:    a.feed.Fork() != nil,
-		wire.DiskFailing:  a.storage.failure != nil,
+		wire.DiskFailing:  a.writer.Err() != nil,
 		wire.NoTraffic:    a.ready() != nil,
 		wire.ClockSkewed:  a.feed.Skew().Abs() > notableSkew,
-		wire.RotationLate: a.rotationLate(),
+		wire.RotationLate: a.rotation.late(),
 	} {
 		if holds {
 			conditions |= condition
 		}
 	}
-	return a.self.credential.Slot, conditions, true
+	return wire.Report{Slot: a.self.credential.Slot, Mark: a.feed.MarkOf(stored, a.noticeFile.held), Conditions: conditions}, true
 }
 
 func (a *Agent) standing() Standing {
@@ -189,7 +189,7 @@ func (a *Agent) problem() error {
 	case r.call != nil:
 		return r.call.Problem()
 	case a.ready() == nil:
-		return a.gate(a.self.credential)
+		return a.objection(a.self.credential)
 	}
 	return nil
 }

@@ -5,221 +5,142 @@ import (
 	"fmt"
 	"time"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/disk"
-	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/agent/store"
 )
 
 const (
-	noticesFile = "notices"
-	forkFile    = "fork"
-
-	// upkeepDelay keeps compaction off the path of the head that made it due,
-	// and is the pause between attempts on a failing disk.
-	upkeepDelay = time.Second
+	forkFile = "fork"
+	// cacheDelay lets changes to a file that the machine can do without gather.
+	cacheDelay = time.Second
 )
 
-// storage is the feed's view of the disk, and what has gone wrong with it.
-type storage struct {
-	*store.Heads
-	disk    disk.Disk
-	reserve *store.Reserve
-	pin     trust.Pin
-	notices []trust.Notice
-	awaited awaitedNotices
-
-	keysUnsaved, noticesUnsaved bool
-
-	failure error // the latest, until all has been written again
-	unkept  error // why the reserve lacks whom an unstored head shuts out
-	damage  error // what was found at the start
-	upkeep  node.Timer
-}
-
-// errOffPin is no failure of the disk.
 var errOffPin = errors.New("the head does not descend from the one that the join token pins")
 
-// onPinnedPath reports whether a head is in or after the pinned epoch. Signers
-// that were removed before then could seal any other, and since a head never
-// moves back, adopting it would strand the machine.
-func (s *storage) onPinnedPath(next *trust.State) bool {
-	return next.Reaches(trust.Pin{Epoch: s.pin.Epoch, Opening: s.pin.Opening})
+// feedStore is the feed's view of what the machine holds. It never waits for the disk.
+type feedStore struct {
+	*store.Chain
+	*noticeFile
+	keys *keyFile
 }
 
 // Append implements feed.Store.
-func (s *storage) Append(next *trust.State, applied []trust.Applied) error {
-	if !s.onPinnedPath(next) {
+func (s feedStore) Append(next *trust.State, applied []trust.Applied) error {
+	if !s.keys.onPinnedPath(next) {
 		return errOffPin
 	}
-	return s.Heads.Append(next, applied)
-}
-
-// Jump implements feed.Jumper.
-func (s *storage) Jump(next *trust.State) error {
-	if !s.onPinnedPath(next) {
-		return errOffPin
-	}
-	return s.Heads.Jump(next)
-}
-
-// noteOutcome follows each attempt to store a head, and returns its error. After a
-// failure it keeps what it can of the head, which the feed offers again.
-func (s *storage) noteOutcome(next *trust.State, applied []trust.Applied, err error) error {
-	if err == nil {
-		s.unkept = nil
-	} else if s.onPinnedPath(next) {
-		s.unkept = s.reserve.Keep(s.State(), next, applied)
-	}
-	return err
-}
-
-// diskError is the latest failure, with what it would cost.
-func (s *storage) diskError() error {
-	if s.failure != nil && s.unkept != nil {
-		return fmt.Errorf("%w; %w", s.failure, s.unkept)
-	}
-	return s.failure
-}
-
-func (a *Agent) loadReserve() {
-	a.storage.reserve = store.OpenReserve(a.cfg.Disk, a.keys.network)
-	if err := a.storage.reserve.SetAside(); err != nil {
-		a.diskFailed(err)
-	}
-}
-
-// recoverHeads notes how high the machine had been before the damaged file,
-// which is the only evidence of that, is written over.
-func (a *Agent) recoverHeads(loss *store.Loss) error {
-	if loss == nil || a.keys.credential == nil && loss.Reached == 0 {
-		return nil
-	}
-	a.storage.damage = loss.Cause
-	a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", a.storage.damage)
-	if loss.Reached <= a.keys.floor {
-		return nil
-	}
-	a.keys.floor = loss.Reached
-	if err := a.keys.save(a.cfg.Disk); err != nil {
-		return fmt.Errorf("no traffic can pass: %w, and %w", loss.Cause, err)
-	}
+	s.Advance(next, applied)
 	return nil
 }
 
-// loadFork passes over damaged evidence, which other machines will offer again.
-func (a *Agent) loadFork() *trust.Fork {
-	var fork trust.Fork
-	if store.Load(a.cfg.Disk, forkFile, &fork) != nil {
-		return nil
-	}
-	return &fork
-}
+// Jump implements feed.Jumper.
+func (s feedStore) Jump(next *trust.State) error { return s.Append(next, nil) }
 
-func (a *Agent) forked(trust.Fork) {
-	if err := a.saveEvidence(); err != nil {
-		a.diskFailed(err)
+// load reads all that hangs from the genesis.
+func (a *Agent) load() error {
+	genesis, err := trust.Begin(a.keys.network, *a.keys.genesis, a.cfg.Pool)
+	if err != nil {
+		return fmt.Errorf("the pinned genesis: %w", err)
 	}
-	a.raise(AlarmFork, "signers have sealed two rival blocks: this machine keeps its head and the evidence")
-}
-
-// saveEvidence writes the notices and the fork.
-func (a *Agent) saveEvidence() error {
-	if fork := a.feed.Fork(); fork != nil {
-		if err := store.Save(a.cfg.Disk, forkFile, fork); err != nil {
-			return err
+	heads, loss, err := store.OpenHeads(a.cfg.Disk, a.verifier, genesis, a.cfg.Pool, a.env.Rand())
+	if err != nil {
+		return fmt.Errorf("no traffic can pass without the stored head: %w", err)
+	}
+	a.head = heads.State()
+	if loss != nil && (a.keys.credential != nil || loss.Reached > 0) {
+		a.damage = loss.Cause
+		if loss.Reached > a.keys.floor {
+			a.keys.floor = loss.Reached
+			a.keys.file.Save()
 		}
 	}
-	return a.storage.SaveNotices(a.feed.Notices().All())
+	if err := a.loadNotices(); err != nil {
+		return err
+	}
+	if a.damage != nil {
+		a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", a.damage)
+	}
+	a.places.file = store.AddValue(a.writer, addressesFile, &a.places)
+	a.neighbours.file = store.AddValue(a.writer, neighboursFile, &a.neighbours)
+	a.revouches.file = store.AddValue(a.writer, revouchesFile, &a.revouches)
+	a.names.file = store.AddValue(a.writer, namesFile, &a.names)
+	a.nameIndex.file = store.AddValue(a.writer, nameIndexFile, &a.nameIndex)
+	a.displacements.file = store.AddValue(a.writer, displacementsFile, &a.displacements)
+	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)
+	a.revouches.inherit(a.places.known)
+
+	reserve := store.OpenReserve(a.cfg.Disk, a.keys.network)
+	a.excluded = reserve.Excluded()
+	a.chain = store.NewChain(a.writer, store.ChainConfig{Heads: heads, Reserve: reserve, First: a.beforeHead, Stored: a.headStored})
+	return nil
+}
+
+// beforeHead lists what a start could not get back from the head: the re-vouches that came
+// with it, and the height that a damaged file was the only evidence of.
+func (a *Agent) beforeHead() []*store.File {
+	if a.keys.revouched != nil || a.keys.floor > a.keys.reached {
+		return []*store.File{a.revouches.file, a.keys.file}
+	}
+	return []*store.File{a.revouches.file}
+}
+
+func (a *Agent) headStored(head *trust.State, applied []trust.Applied) {
+	a.keys.reached = head.Height()
+	if tell := a.cfg.Observer.Head; tell != nil && head.Height() >= a.keys.floor {
+		tell(head, applied)
+	}
+	a.noticeFile.headStored(head)
+}
+
+// written does what has waited for the disk.
+func (a *Agent) written() {
+	a.settle()
+	if a.feed != nil {
+		a.feed.Stored()
+	}
+}
+
+// Flush calls done once the disk has the head, notices and keys as they now stand, or has failed or hung on them.
+func (a *Agent) Flush(done func()) {
+	keys := func(error) { a.keys.file.Then(func(error) { done() }) }
+	if a.feed == nil {
+		keys(nil)
+		return
+	}
+	a.chain.Then(func(error) {
+		a.settle()
+		a.noticeFile.file.Then(func(error) { a.noticeFile.copy.Then(keys) })
+	})
 }
 
 // damageReport says what the start found wrong, and how far the repair is.
 func (a *Agent) damageReport() error {
-	switch damage := a.storage.damage; {
-	case damage == nil:
+	switch {
+	case a.damage == nil:
 		return nil
 	case errors.Is(a.ready(), ErrNotReady):
-		return fmt.Errorf("%w; it is being fetched and verified again from the pinned genesis", damage)
+		return fmt.Errorf("%w; it is being fetched and verified again from the pinned genesis", a.damage)
 	default:
-		return fmt.Errorf("at the last start, %w; it has been verified again from the pinned genesis", damage)
+		return fmt.Errorf("at the last start, %w; it has been verified again from the pinned genesis", a.damage)
 	}
 }
 
-// saveKeys writes the keyring. After a failure it is tried again until it works.
-func (a *Agent) saveKeys() error {
-	if a.feed != nil && a.storage.Durable() {
-		a.keys.floor = max(a.keys.floor, a.State().Height())
-	}
-	err := a.keys.save(a.cfg.Disk)
-	if a.storage.keysUnsaved = err != nil; err != nil {
-		a.diskFailed(err)
-	}
-	return err
+// storedFork is the evidence of two rival seals. If it is damaged, other machines offer it again.
+type storedFork struct {
+	evidence *trust.Fork
+	file     *store.File
 }
 
-func (a *Agent) diskFailed(err error) {
-	if errors.Is(err, errOffPin) {
-		a.env.Log().Warn("refused what a source sent", "error", err)
-		return
+func (f *storedFork) Code(c *codec.Coder) {
+	if f.evidence == nil {
+		f.evidence = new(trust.Fork)
 	}
-	if a.storage.failure == nil {
-		a.env.Log().Error("the disk fails; traffic and enforcement go on", "error", err)
-	}
-	a.storage.failure = err
-	a.later(&a.storage.upkeep, upkeepDelay, a.tendDisk)
+	f.evidence.Code(c)
 }
 
-// stored follows each durable head, once it has been relayed.
-func (a *Agent) stored() {
-	if err := a.storage.NoteHeight(); err != nil {
-		a.diskFailed(err)
-	}
-	if a.feed.Followers() > 0 {
-		a.storage.Relaying()
-	}
-	if a.storage.NeedsCompacting() {
-		a.later(&a.storage.upkeep, upkeepDelay, a.tendDisk)
-	}
-}
-
-// tendDisk compacts, and writes again whatever could not be written.
-func (a *Agent) tendDisk() {
-	if a.storage.keysUnsaved && a.saveKeys() != nil {
-		return
-	}
-	if a.feed != nil {
-		if err := a.tendHeads(); err != nil {
-			a.diskFailed(err)
-			return
-		}
-	}
-	if a.storage.failure != nil {
-		a.storage.failure = nil
-		a.env.Log().Info("the disk works again")
-		if a.feed != nil {
-			a.markNotices()
-		}
-		a.settle()
-	}
-}
-
-func (a *Agent) tendHeads() error {
-	if a.storage.failure != nil {
-		if err := a.saveEvidence(); err != nil {
-			return err
-		}
-	}
-	if a.storage.NeedsCompacting() {
-		wasDurable := a.storage.Durable()
-		if err := a.storage.Compact(); err != nil {
-			return err
-		}
-		if !wasDurable {
-			a.advanced(a.storage.State(), nil)
-		}
-	}
-	if err := a.storage.NoteHeight(); err != nil {
-		return err
-	}
-	return a.storage.reserve.SetAside()
+func (a *Agent) forked(fork trust.Fork) {
+	a.fork.evidence = &fork
+	a.fork.file.Save()
+	a.raise(AlarmFork, "signers have sealed two rival blocks: this machine keeps its head and the evidence")
 }

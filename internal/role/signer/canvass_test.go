@@ -46,7 +46,7 @@ func (r *rack) grow() *trust.State {
 func (r *rack) run(member int, head *trust.State) *feedtest.Node {
 	m := r.members[member]
 	return feedtest.Add(r.world, m.Application.Address, m.Identity.Public(), head, func(n *feedtest.Node, _ node.Env) {
-		n.Feed.AnswerPolls(m.Identity, func() (uint32, wire.Condition, bool) { return uint32(member), 0, true })
+		n.Feed.AnswerPolls(m.Identity, func() (wire.Report, bool) { return wire.Report{Slot: uint32(member), Mark: n.Feed.Mark()}, true })
 	})
 }
 

@@ -77,6 +77,7 @@ func play(seed uint64, log io.Writer, script func(*fleet)) (result Result) {
 		if cause := recover(); cause != nil {
 			f.fail("panic: %v\n%s", cause, debug.Stack())
 		}
+		f.Close()
 		f.result.Trace = f.Trace()
 		result = f.result
 	}()

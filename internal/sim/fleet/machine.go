@@ -77,17 +77,17 @@ func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
 		Head: t.head, Credential: t.credential, PeerAdded: t.passed, Lock: t.lock, Rotation: t.rotation, Alarm: t.alarm,
 	}
 	m.agent, err = agent.Start(env, agent.Config{Disk: sim.SlowDisk{Disk: m.disk, Wait: t.waitForDisk}, Tunnel: t, Address: m.Address(), Direct: m.direct, Observer: observer})
-	if err == nil && t.alive() && m.agent.State() != nil && m.height() < m.reported {
+	if err == nil && t.alive() && m.agent.Stored() != nil && m.height() < m.reported {
 		f.fail("P3: %s had reported height %d, and restarted at %d", m.Name, m.reported, m.height())
 	}
 	return err
 }
 
 func (m *machine) height() uint64 {
-	if m.agent == nil || m.agent.State() == nil {
+	if m.agent == nil || m.agent.Stored() == nil {
 		return 0
 	}
-	return m.agent.State().Height()
+	return m.agent.Stored().Height()
 }
 
 func (m *machine) cutPower() {

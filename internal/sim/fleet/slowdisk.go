@@ -2,12 +2,12 @@ package fleet
 
 import "time"
 
-// firstSlowSeed starts the seeds with slow disks, on which an agent puts off some of its writes.
+// firstSlowSeed starts the seeds with slow disks.
 const firstSlowSeed = 2_000_000_000
 
 const quickestSlowSync, slowestSync = 100 * time.Millisecond, 700 * time.Millisecond
 
-// waitForDisk blocks the run that has this tunnel, while its machine's disk is slow.
+// waitForDisk holds up the writes of the run that has this tunnel, while its machine's disk is slow.
 func (t *fakeTunnel) waitForDisk() {
 	if f, m := t.f, t.m; f.Elapsed() < m.slowUntil && t.alive() {
 		f.result.Counts["slow sync"]++

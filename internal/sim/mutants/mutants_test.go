@@ -57,7 +57,7 @@ var mutants = []struct {
 	{"leader leads without a roll call", simulation, "P2 after the coordinator's loss", []edit{{"role/replica/leader.go", "g.roll.Result(g.head())", "sealing.Standing{}, true"}}},
 	{"replica rejoins its old group", guard{"role/replica/group", "TestRestartedReplicaNeverRejoins", nil}, "--- FAIL", []edit{{"role/replica/group/founding.go", "slices.Contains(members, wire.Member{Key: g.cfg.Key, Boot: g.boot})", "true"}}},
 	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"role/replica/group/raft.go", "inc.held[0].height <= height", "true"}}},
-	{"live peers not rechecked", simulation, "P1: ", []edit{{"role/agent/peers.go", "i := len(a.peers) - 1; i >= 0", "i := -1; i >= 0"}}},
+	{"live peers not rechecked", simulation, "P1: ", []edit{{"role/agent/peers.go", "p.pass, err = v.verdict(p.Credential, p.pass); err == nil", "err == nil"}}},
 	{"one restore raises the clone alarm", simulation, "false clone alarm", []edit{{"role/agent/clones.go", "cloneCount  = 3", "cloneCount  = 1"}}},
 	{"two restores raise the clone alarm", chainOfRestores, "false clone alarm", []edit{{"role/agent/clones.go", "cloneCount  = 3", "cloneCount  = 2"}}},
 	{"slot given up on a suspicion", chainOfRestores, "P6: .* gave up its slot", []edit{{"role/agent/clones.go", "// This is no proof, so the machine still takes its slot back.", "a.keys.yielded = true"}}},

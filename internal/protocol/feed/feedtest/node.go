@@ -4,6 +4,7 @@ package feedtest
 import (
 	"net/netip"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
@@ -30,13 +31,17 @@ func (s *Store) Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error) 
 	if behind > uint64(len(s.blocks)) {
 		return nil, nil
 	}
-	blocks := s.blocks[len(s.blocks)-int(behind):]
+	return Batch(s.blocks[len(s.blocks)-int(behind):], maxBytes), nil
+}
+
+// Batch cuts blocks off at the first seal beyond maxBytes, as a real store does.
+func Batch(blocks []trust.SealedBlock, maxBytes int) []trust.SealedBlock {
 	for i := range blocks {
-		if maxBytes -= len(blocks[i].Body); maxBytes <= 0 && !blocks[i].Seal.Empty() {
-			return blocks[:i+1], nil
+		if maxBytes -= len(codec.Encode(&blocks[i])); maxBytes <= 0 && !blocks[i].Seal.Empty() {
+			return blocks[:i+1]
 		}
 	}
-	return blocks, nil
+	return blocks
 }
 
 // Append implements feed.Store.
@@ -97,7 +102,7 @@ func Add(w *sim.World, address netip.AddrPort, key trust.PublicKey, head *trust.
 	return n
 }
 
-// Height returns the durable head's height.
+// Height returns the head's height.
 func (n *Node) Height() uint64 { return n.Store.Head.Height() }
 
 // Link dials another node and starts the feed.

@@ -5,6 +5,8 @@
 // followed by the blocks and short jumps since, so a new head costs one append and one sync.
 // Checksums only tell damage from an unfinished write: whatever is loaded is
 // verified again from the genesis.
+//
+// A running machine leaves all writing to a Writer, and keeps its head in a Chain.
 package store
 
 import (
@@ -29,11 +31,12 @@ const (
 	minJournal = 32 << 10
 )
 
-// Heads is a machine's durable head and the blocks just before it.
+// Heads is the file of heads. Its writes are durable when they return.
 type Heads struct {
-	disk   disk.Disk
-	state  *trust.State
-	recent window
+	disk  disk.Disk
+	state *trust.State
+	// loaded is the last of the blocks that were found at the start.
+	loaded window
 
 	snapshotSize, journalSize int
 	// share is the part of the snapshot's size that the journal may reach. It
@@ -121,8 +124,8 @@ func (h *Heads) replay(v *trust.Verifier, blocks []trust.SealedBlock) error {
 		return err
 	}
 	h.state = state
-	h.recent.add(trust.SealedBlocks(applied))
-	h.recent.trim(0)
+	h.loaded.add(trust.SealedBlocks(applied))
+	h.loaded.trim(0)
 	return nil
 }
 
@@ -137,48 +140,44 @@ func (h *Heads) Durable() bool { return !h.unsynced }
 // State returns the stored head.
 func (h *Heads) State() *trust.State { return h.state }
 
-// Blocks returns consecutive blocks above a height, ending in one with a seal,
-// or none if they are no longer held.
-func (h *Heads) Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error) {
-	return h.recent.after(after, maxBytes), nil
+// bringTo makes next the durable head, in the cheapest way that leaves the file sound and short.
+func (h *Heads) bringTo(next *trust.State, applied []trust.Applied) error {
+	switch {
+	case h.NeedsCompacting():
+		return h.rewrite(next)
+	case next == h.state:
+		return nil
+	case applied == nil:
+		return h.Jump(next)
+	}
+	return h.Append(next, applied)
 }
-
-// Relaying keeps more blocks for a while, because other machines follow this one.
-func (h *Heads) Relaying() { h.recent.demand = relayHeads }
 
 // Append makes next, the result of the applied blocks, the durable head.
 func (h *Heads) Append(next *trust.State, applied []trust.Applied) error {
-	blocks := trust.SealedBlocks(applied)
-	save := func() error { return h.journal(kindBlocks, next.Height(), blockList(&blocks)) }
 	if h.unsound {
-		save = func() error { return h.rewrite(next) }
+		return h.rewrite(next)
 	}
-	if err := save(); err != nil {
-		return err
-	}
-	h.state = next
-	h.recent.add(blocks)
-	h.recent.trim(len(blocks))
-	return nil
+	return h.journal(kindBlocks, next, blockList(new(trust.SealedBlocks(applied))))
 }
 
 // encodings recycles the memory in which records are encoded.
 var encodings = sync.Pool{New: func() any { return new([]byte) }}
 
-func (h *Heads) journal(kind recordKind, height uint64, body codec.Value) error {
+func (h *Heads) journal(kind recordKind, next *trust.State, body codec.Value) error {
 	encoding := encodings.Get().(*[]byte)
 	defer encodings.Put(encoding)
 	*encoding = codec.Append((*encoding)[:0], body)
-	pieces, size := frame(kind, height, *encoding)
+	pieces, size := frame(kind, next.Height(), *encoding)
 	err := h.disk.Append(HeadsFile, pieces...)
 	if err == nil {
 		err = h.disk.Sync(HeadsFile)
 	}
 	if err != nil {
 		h.unsound = true
-		return fmt.Errorf("storing head %d: %w", height, err)
+		return fmt.Errorf("storing head %d: %w", next.Height(), err)
 	}
-	h.journalSize += size
+	h.state, h.journalSize = next, h.journalSize+size
 	return nil
 }
 
@@ -195,7 +194,7 @@ func (h *Heads) rewrite(state *trust.State) error {
 	if h.unsound = err != nil; h.unsound {
 		return fmt.Errorf("storing head %d: %w", state.Height(), err)
 	}
-	h.snapshotSize, h.journalSize, h.unsynced = size, 0, false
+	h.state, h.snapshotSize, h.journalSize, h.unsynced = state, size, 0, false
 	return nil
 }
 

@@ -114,22 +114,6 @@ func TestEachHeadCostsOneAppendAndOneSyncAndTheFileStaysFlat(t *testing.T) {
 	}
 }
 
-func TestWindowGrowsOnlyForThoseWhoAreAsked(t *testing.T) {
-	l := newLog(t, 4, 1)
-	behind := func(n uint64) int { return len(trusttest.Must(l.heads.Blocks(l.net.State.Height()-n, 1<<20))) }
-	for _, want := range []int{0, 200} {
-		for range 200 {
-			l.advance()
-		}
-		if got := behind(200); got != want || behind(10) != 10 || behind(0) != 0 {
-			t.Fatalf("%d blocks for one 200 behind, want %d", got, want)
-		}
-	}
-	if blocks := trusttest.Must(l.heads.Blocks(l.net.State.Height()-5, 1)); len(blocks) != 1 || blocks[0].Seal.Empty() {
-		t.Fatalf("%d blocks for the smallest request", len(blocks))
-	}
-}
-
 func TestRecordFormatIsFrozen(t *testing.T) {
 	d, text := disk.NewMemory(), "value"
 	if err := store.Save(d, "f", codec.Func(func(c *codec.Coder) { c.String(&text, 8) })); err != nil {

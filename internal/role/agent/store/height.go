@@ -13,8 +13,7 @@ import (
 // that head's sync, so it needs none itself: whenever it reaches the disk it is true.
 const HeightFile = "height"
 
-// NoteHeight brings HeightFile up to the durable head. It is no part of Append
-// or Jump, so that a head is relayed first.
+// NoteHeight brings HeightFile up to the durable head.
 func (h *Heads) NoteHeight() error {
 	height := h.state.Height()
 	if h.unsound || height <= h.noted {

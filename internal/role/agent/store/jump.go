@@ -24,15 +24,10 @@ func (j *jump) Code(c *codec.Coder) {
 
 // Jump makes a head that was fetched without its blocks the durable one.
 func (h *Heads) Jump(next *trust.State) error {
-	save := func() error { return h.rewrite(next) }
 	if j := h.jumpTo(next); j != nil {
-		save = func() error { return h.journal(kindJump, next.Height(), j) }
+		return h.journal(kindJump, next, j)
 	}
-	if err := save(); err != nil {
-		return err
-	}
-	h.state, h.recent = next, window{}
-	return nil
+	return h.rewrite(next)
 }
 
 // jumpTo returns nil if it takes a snapshot to store next.
@@ -64,7 +59,7 @@ func (h *Heads) loadJump(v *trust.Verifier, body []byte) error {
 	}
 	state, err := trail.Complete(draft)
 	if err == nil {
-		h.state, h.recent = state, window{}
+		h.state, h.loaded = state, window{}
 	}
 	return err
 }

@@ -83,13 +83,21 @@ func (r *Reserve) Keep(stored, next *trust.State, applied []trust.Applied) error
 	return nil
 }
 
-// Denies returns why a head above this one, verified before a restart, shut a machine out.
-func (r *Reserve) Denies(head *trust.State, k *trust.Credential) error {
-	if head.Height() >= r.record.to {
+func (r *Reserve) incomplete() bool { return r.missing != [len(reserveFiles)]bool{} }
+
+// Excluded returns whom the reserve names now.
+func (r *Reserve) Excluded() Excluded { return Excluded{new(r.record)} }
+
+// Excluded is whom a head that was verified before a restart, and not stored, shut out. It never changes.
+type Excluded struct{ record *exclusions }
+
+// Denies returns why that head shut a machine out, if it is above this one.
+func (e Excluded) Denies(head *trust.State, k *trust.Credential) error {
+	if e.record == nil || head.Height() >= e.record.to {
 		return nil
 	}
-	if err := r.record.denies(k); err != nil {
-		return fmt.Errorf("%w, as of head %d, which the disk could not store", err, r.record.to)
+	if err := e.record.denies(k); err != nil {
+		return fmt.Errorf("%w, as of head %d, which the disk could not store", err, e.record.to)
 	}
 	return nil
 }

@@ -16,8 +16,13 @@ func Save(d disk.Disk, name string, v codec.Value) error { return SaveMarked(d, 
 
 // SaveMarked also keeps a number, in the place of the record's height. Older programs ignore it.
 func SaveMarked(d disk.Disk, name string, v codec.Value, mark uint64) error {
+	return Replacement(name, v, mark)(d)
+}
+
+// Replacement encodes a value now, and returns the SaveMarked of that for later.
+func Replacement(name string, v codec.Value, mark uint64) func(disk.Disk) error {
 	pieces, _ := frame(kindValue, mark, codec.Encode(v))
-	return disk.Replace(d, name, pieces...)
+	return func(d disk.Disk) error { return disk.Replace(d, name, pieces...) }
 }
 
 // Load reads what Save wrote.

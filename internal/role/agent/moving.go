@@ -1,0 +1,108 @@
+package agent
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	addressInterval  = 2 * time.Second
+	announceInterval = 10 * time.Second
+	movedVisits      = 3
+)
+
+// moving keeps the machine findable when its address is not the one in the roster.
+type moving struct {
+	agent *Agent
+	// seenAs is its IP address on its latest link to a replica.
+	seenAs     netip.Addr
+	probe      *client.Call
+	announcing node.Timer
+}
+
+// address is where the machine is now, as far as it knows.
+func (m *moving) address() netip.AddrPort {
+	a := m.agent
+	ip, port := a.cfg.Address.Addr().Unmap(), a.cfg.Address.Port()
+	if ip.IsValid() && !ip.IsUnspecified() {
+		return netip.AddrPortFrom(ip, port)
+	}
+	own := a.self.credential
+	if own == nil {
+		return netip.AddrPortFrom(cmp.Or(m.usable(m.seenAs), m.seenAs), port)
+	}
+	for _, known := range []netip.Addr{own.Address.Addr(), m.seenAs} {
+		if ip := m.usable(known); ip.IsValid() {
+			return netip.AddrPortFrom(ip, port)
+		}
+	}
+	return netip.AddrPort{}
+}
+
+func (m *moving) usable(ip netip.Addr) netip.Addr {
+	a := m.agent
+	switch {
+	case !ip.IsValid() || a.cfg.Usable == nil:
+		return ip
+	case a.head == nil:
+		return a.cfg.Usable(ip, a.keys.pinned)
+	}
+	return a.cfg.Usable(ip, a.head.Authority().Coordinators)
+}
+
+// addressOn is where the other end of a link can dial this machine.
+func (m *moving) addressOn(link node.Link) netip.AddrPort {
+	a := m.agent
+	if address := m.address(); address.IsValid() {
+		return address
+	}
+	return netip.AddrPortFrom(link.Local().Addr().Unmap(), a.cfg.Address.Port())
+}
+
+// check notices that the machine has moved.
+func (m *moving) check() {
+	a := m.agent
+	if a.ready() != nil || a.joining != nil || a.keys.credential != a.self.credential || m.address() == a.self.credential.Address {
+		return
+	}
+	if m.announcing == nil {
+		m.announce()
+	}
+	switch {
+	case m.address().IsValid():
+		if a.keys.submitted() == nil {
+			a.rotation.wanted = true
+			a.rotation.pursue()
+		}
+	case m.probe == nil:
+		// Any request opens a link to a replica, which shows the new address.
+		m.probe = a.client.Lookup(a.self.credential.Slot, "", func(*trust.Credential) bool {
+			m.probe = nil
+			return true
+		})
+	}
+}
+
+// announce leaves a hint with each keeper, for as long as the roster is wrong.
+func (m *moving) announce() {
+	a := m.agent
+	own := a.self.credential
+	if a.ready() != nil || m.address() == own.Address {
+		return
+	}
+	later(a.env, &m.announcing, announceInterval, m.announce)
+	a.visitOthers(movedVisits) // gossip goes to its old address
+	for _, keeper := range keepers(a.head.Roster, own.Slot) {
+		a.runErrand(keeper, func(link node.Link) wire.Message {
+			hint := &wire.Whereabouts{Credential: *own, Address: m.addressOn(link)}
+			hint.Signature = a.identity.Sign(hint.Statement(a.keys.network))
+			return hint
+		}, func(wire.Message) {})
+	}
+}

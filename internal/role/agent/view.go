@@ -1,0 +1,65 @@
+package agent
+
+import (
+	"meshlock/internal/core/trust"
+	"meshlock/internal/role/agent/store"
+)
+
+// A view is all that the machine has verified, whatever of it the disk holds.
+type view struct {
+	verifier *trust.Verifier
+	head     *trust.State
+	notices  *trust.Notices
+	// excluded is whom a higher head shut out before the start.
+	excluded store.Excluded
+	lockOff  bool
+}
+
+// A pass is the ground on which a credential was let in. The zero value is none.
+type pass struct {
+	ground ground
+	// entry is what the roster then held in its slot.
+	entry [16]byte
+	epoch uint32
+}
+
+type ground uint8
+
+const (
+	// signed says that its signatures chain to a signer of the head.
+	signed ground = iota + 1
+	// listed says that a replica lists it, which counts only while the lock is off.
+	listed
+)
+
+func (v *view) passOn(ground ground, k *trust.Credential) pass {
+	return pass{ground, v.head.Roster.Entry(k.Slot).Fingerprint, v.head.Authority().Epoch}
+}
+
+// verdict decides whether the holder of a credential may exchange traffic with this
+// machine. If its last pass still stands, that costs one look at the roster.
+func (v *view) verdict(k *trust.Credential, last pass) (pass, error) {
+	next := v.passOn(signed, k)
+	switch same := next.entry == last.entry; {
+	case same && last.ground == listed && v.lockOff:
+		next.ground = listed
+	case same && last.ground == signed && (next.epoch == last.epoch || v.head.Authority().Active(k.Voucher) != nil):
+	default:
+		if err := v.head.Gate(v.verifier, k); err != nil {
+			return pass{}, err
+		}
+		if err := v.excluded.Denies(v.head, k); err != nil {
+			return pass{}, err
+		}
+	}
+	if err := v.notices.Denies(v.head, k); err != nil {
+		return pass{}, err
+	}
+	return next, nil
+}
+
+// objection is the verdict on a credential that has no pass.
+func (v *view) objection(k *trust.Credential) error {
+	_, err := v.verdict(k, pass{})
+	return err
+}

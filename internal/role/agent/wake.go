@@ -1,0 +1,51 @@
+package agent
+
+import (
+	"errors"
+	"time"
+
+	"meshlock/internal/protocol/node"
+)
+
+const (
+	// A machine looks at its clocks this often with peers or contacts, and without.
+	busyWakeCheck, idleWakeCheck = 500 * time.Millisecond, 5 * time.Second
+	// shortestSleep is how late a look must be to show that the machine has not been running.
+	shortestSleep = 5 * time.Second
+)
+
+var errWoken = errors.New("this machine has been asleep")
+
+// A wakeWatch notices that the machine was frozen, which makes its timers late, or suspended,
+// which only the wall clock shows. A clock that is set forward passes for that too.
+type wakeWatch struct {
+	env  node.Env
+	busy func() bool
+	woke func()
+
+	dueUptime time.Duration
+	dueTime   time.Time
+	timer     node.Timer
+}
+
+// look calls woke if the last look was too long ago, and arranges the next.
+func (w *wakeWatch) look() {
+	uptime, now := w.env.Uptime(), w.env.Now().Round(0)
+	slept := w.timer != nil && max(uptime-w.dueUptime, now.Sub(w.dueTime)) >= shortestSleep
+	pause := idleWakeCheck
+	if w.busy() {
+		pause = busyWakeCheck
+	}
+	stop(&w.timer)
+	w.dueUptime, w.dueTime, w.timer = uptime+pause, now.Add(pause), w.env.After(pause, w.look)
+	if slept {
+		w.woke()
+	}
+}
+
+// woke holds all traffic until others have said what the machine missed.
+func (a *Agent) woke() {
+	a.env.Log().Info("the machine has been asleep, and asks what it has missed")
+	a.relay.Survey(a.reconsider)
+	a.redial(a.peers.clear(errWoken))
+}
