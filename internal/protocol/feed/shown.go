@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -16,9 +15,6 @@ const lostAfter = 5 * time.Second
 // give. A claim proves nothing, but this proves that the server is behind.
 type Shown struct {
 	trust.Trail
-	// By and At are the other end of the link that brought it: a machine, or a server that passed it on.
-	By trust.PublicKey
-	At netip.AddrPort
 	// Rival says that it is dated before the server's lower head, and so is probably on another chain.
 	Rival bool
 }
@@ -83,7 +79,7 @@ func (f *Feed) onProof(p *peer, m *wire.Checkpoints) {
 		f.stuckSince = f.env.Uptime()
 		f.env.Log().Warn("shown a sealed head above this server's", "height", trail.Height(), "own", f.State().Height(), "by", p.link.Remote())
 	}
-	f.shown = &Shown{trail, p.link.Peer(), p.link.Remote(), trail.Header.Time < f.State().Header.Time}
+	f.shown = &Shown{trail, trail.Header.Time < f.State().Header.Time}
 	for _, other := range f.peers {
 		if other != p {
 			f.passShown(other)

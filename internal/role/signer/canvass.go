@@ -16,9 +16,9 @@ import (
 
 const (
 	canvassTick = 50 * time.Millisecond
-	// In each canvassRound the signer dials a machine in each of canvassDepots depots.
-	canvassRound  = 500 * time.Millisecond
-	canvassDepots = 12
+	// In each canvassRound the signer dials up to canvassDials machines, and depotDials in one depot.
+	canvassRound             = 500 * time.Millisecond
+	canvassDials, depotDials = 12, 3
 	// mostNamed bounds the depots that a status names.
 	mostNamed = 8
 
@@ -108,21 +108,24 @@ func (s *Signer) tickCanvass() {
 	}
 }
 
-// dialDepots visits a random machine in each of some depots that have yet to give a useful answer.
+// dialDepots visits random machines, in as many as it can of the depots that have yet to give a useful answer.
 func (s *Signer) dialDepots() {
-	c, depots, random, dialled := &s.canvass, s.depots(), s.env.Rand(), 0
-	for _, i := range random.Perm(len(depots)) {
-		if c.Vouches(depots[i], s.state().Height()) || s.feed.Shown() != nil && c.Heard(depots[i]) {
-			continue
-		}
-		slots := c.members[depots[i]]
-		if slot := slots[random.IntN(len(slots))]; s.ledger.Directory().Slot(slot).StandsIn() {
-			s.inquire(s.state(), slot, func(height uint64) { c.Add(depots[i], height) })
-		} else {
-			relay.VisitAt(s.env, s.feed, s.state().Roster.Entry(slot).Address, nil)
-		}
-		if dialled++; dialled == canvassDepots {
-			return
+	c, random := &s.canvass, s.env.Rand()
+	depots := slices.DeleteFunc(slices.Clone(s.depots()), func(d roster.Depot) bool {
+		return c.Vouches(d, s.state().Height()) || s.feed.Shown() != nil && c.Heard(d)
+	})
+	random.Shuffle(len(depots), func(i, j int) { depots[i], depots[j] = depots[j], depots[i] })
+	var dialled []uint32
+	for i := range min(canvassDials, depotDials*len(depots)) {
+		depot := depots[i%len(depots)]
+		slots := c.members[depot]
+		if slot := slots[random.IntN(len(slots))]; !slices.Contains(dialled, slot) {
+			dialled = append(dialled, slot)
+			if s.ledger.Directory().Slot(slot).StandsIn() {
+				s.inquire(s.state(), slot, func(height uint64) { c.Add(depot, height) })
+			} else {
+				relay.VisitAt(s.env, s.feed, s.state().Roster.Entry(slot).Address, nil)
+			}
 		}
 	}
 }

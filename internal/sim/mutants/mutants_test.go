@@ -51,7 +51,7 @@ var mutants = []struct {
 	{"ledger not synced", simulation, "P2: .* restarted at", []edit{{"protocol/ledger/ledger.go", "len(head.Epochs))\n\tif err := l.db.Write(", "len(head.Epochs))\n\tif err := l.db.WriteUnsynced("}}},
 	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"role/agent/store/heads.go", "err = h.disk.Sync(HeadsFile)", "_ = err"}}},
 	{"machine's keys not synced", simulation, "P4: |is down|down: ", []edit{{"edge/disk/disk.go", "err = d.Sync(draft)", "_ = err"}}},
-	{"signer votes without a roll call", simulation, "voted twice|P3: fork", []edit{{"core/sealing/voter.go", "if !ok {", "if _ = ok; false {"}}},
+	{"signer votes without a roll call", simulation, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "if !ok {", "if _ = ok; false {"}}},
 	{"restored signers vouch for each other", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "nonce, v.Ready())", "nonce, true)"}}},
 	{"no machine is asked", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", " && machinesAgree()", ""}}},
 	{"leader leads without a roll call", simulation, "P2 after the coordinator's loss", []edit{{"role/replica/leader.go", "g.roll.Result(g.head())", "sealing.Standing{}, true"}}},
