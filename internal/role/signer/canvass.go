@@ -45,17 +45,12 @@ func (s *Signer) EndWait() {
 	s.catchUp()
 }
 
-// Depots names the depots of the signer's roster, by whether a machine there has answered since its start.
-func (s *Signer) Depots() (heard, unheard []string) {
-	return s.depotNames(s.canvass.Heard), s.depotNames(func(d roster.Depot) bool { return !s.canvass.Heard(d) })
-}
-
-func (s *Signer) depotNames(chosen func(roster.Depot) bool) (names []string) {
+// awaitedDepots names those that have yet to vouch for the head.
+func (s *Signer) awaitedDepots() (names []string) {
 	for _, depot := range s.depots() {
-		if !chosen(depot) {
-			continue
+		if !s.canvass.Vouches(depot, s.state().Height()) {
+			names = append(names, s.ledger.InSlot(s.canvass.members[depot][0]).Depot)
 		}
-		names = append(names, s.ledger.InSlot(s.canvass.members[depot][0]).Depot)
 	}
 	slices.Sort(names)
 	return names
@@ -176,7 +171,7 @@ func (s *Signer) waitingFor() string {
 	if lacking == 0 {
 		return "the signers have just started, and it is listening for a machine with a later head"
 	}
-	names := s.depotNames(func(d roster.Depot) bool { return !s.canvass.Vouches(d, head.Height()) })
+	names := s.awaitedDepots()
 	if more := len(names) - mostNamed; more > 0 {
 		names = append(names[:mostNamed], fmt.Sprintf("and %d others", more))
 	}

@@ -118,9 +118,6 @@ func TestSignersThatStartTogetherWaitForSeveralDepotsOrTheOverride(t *testing.T)
 	r.run(1, r.net.Begin()).Store.Err = kv.ErrNotFound // it holds no head, and can store none
 	r.restore(r.snapshot)
 	r.staysStopped("a machine in 1 of these depots: bern, rome")
-	if heard, unheard := r.signers[0].Depots(); !slices.Equal(heard, []string{"oslo"}) || !slices.Equal(unheard, []string{"bern", "rome"}) {
-		t.Errorf("heard from %v, and not from %v", heard, unheard)
-	}
 	for _, s := range r.signers[:3] {
 		s.EndWait()
 	}
