@@ -57,7 +57,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	if f.config.Verified != nil {
 		f.config.Verified(next, applied)
 	}
-	f.announce(from, applied)
+	f.announce(from, applied, f.noteBulk(applied))
 	if f.config.Advanced != nil {
 		f.config.Advanced(next, applied)
 	}
@@ -77,4 +77,9 @@ func (f *Feed) take(next *trust.State, applied []trust.Applied) error {
 		return f.store.(Jumper).Jump(next)
 	}
 	return f.store.Append(next, applied)
+}
+
+// Crossed follows a head that a server's ledger has taken without its blocks.
+func (f *Feed) Crossed() {
+	_ = f.advance(nil, f.State(), nil) // it is stored already
 }

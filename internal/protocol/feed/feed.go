@@ -9,11 +9,8 @@
 package feed
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
-	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -71,92 +68,35 @@ const (
 	Patient
 )
 
-// A Feed is one node's end of the protocol, on any number of links.
+// A Feed is one node's end of the protocol, on any number of links. It moves the
+// head, and hands each message to the part whose job that is.
 type Feed struct {
-	env      node.Env
-	verifier *trust.Verifier
-	store    Store
-	config   Config
-
-	peers  []*peer
-	byLink map[node.Link]*peer
-
-	notices trust.Notices
-	fork    *trust.Fork
-
-	// depots lists the machines of each depot while sources are being asked for.
-	depots map[roster.Depot][]uint32
-
+	*station
 	puller
 	pusher
 	server
+	board
+	witness
 	freshness
-	outrun
-	revouchCache revouchCache
-	bulk         bulk
-	polls        polls
-	offered      []offeredNotice
-	noticedAt    time.Duration
-	watchers     []func()
-}
-
-// A peer is the other end of one link.
-type peer struct {
-	link  node.Link
-	index int
-	// follow is what we ask of it, and follower what it asks of us, as in wire.Have.
-	follow, follower uint8
-	// height is the most that it has claimed or been sent.
-	height             uint64
-	since, heard, sent time.Duration
-	// notices is the digest in its latest mark, or nil before the first.
-	notices          *[8]byte
-	introduced       bool
-	patient, hurried bool
-	// delivered counts the heads that came from it first, and brought holds the heights of the last two.
-	delivered int
-	brought   [2]uint64
-	// pushed is the last height that it sent unasked, news or not.
-	pushed uint64
-	// told and witnessed keep us from repeating ourselves.
-	told      toldNotices
-	witnessed uint64
-	toldFork  bool
-	// compared is its last head that was checked against our chain.
-	compared [8]byte
-	// doubtedUntil is when its checkpoints are next read, after some that proved nothing.
-	doubtedUntil time.Duration
-	// forger is set once it has sent a notice with a bad signature, which is bad at every head.
-	forger bool
-	// heldPull waits for the tree's head start.
-	heldPull *wire.Pull
-
-	pull
-	transfer
+	census
+	guide
+	watchers []func()
 }
 
 // New returns a feed on a store's head.
 func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Feed {
-	f := &Feed{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}, fork: config.Fork}
-	f.released, f.freshAt = store.State().Head(), env.Uptime()
-	if _, machine := store.(Jumper); !machine {
+	st := &station{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}, fork: config.Fork}
+	f := &Feed{station: st, server: server{station: st}, witness: witness{station: st}, census: census{station: st}, guide: guide{station: st}}
+	f.pusher = pusher{station: st, released: store.State().Head()}
+	f.freshness = freshness{station: st, freshAt: env.Uptime()}
+	f.puller = puller{station: st, head: f, waves: &f.pusher, freshness: &f.freshness, witness: &f.witness}
+	f.board = board{station: st, hurry: f.Hurry}
+	if st.introduced = f.passShown; f.isServer() {
 		env.AcceptProbes(f.onSourcesProbe)
 	}
 	f.Watch(f.amendPulls)
 	f.notices.Load(store.State(), store.Notices())
 	return f
-}
-
-// State returns the verified head.
-func (f *Feed) State() *trust.State { return f.store.State() }
-
-// Mark returns what this node can pass on.
-func (f *Feed) Mark() wire.Mark { return f.MarkOf(f.State(), &f.notices) }
-
-// MarkOf is Mark with another head and other notices.
-func (f *Feed) MarkOf(state *trust.State, notices *trust.Notices) wire.Mark {
-	head, digest := state.Head(), notices.Digest()
-	return wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:]), Notices: [8]byte(digest[:]), Forked: f.fork != nil}
 }
 
 // Watch calls changed after each new head.
@@ -183,15 +123,6 @@ func (f *Feed) Follow(link node.Link, seconds uint8) {
 	f.sendHave(p)
 }
 
-func (f *Feed) peer(link node.Link) *peer {
-	p := f.byLink[link]
-	if p == nil {
-		p = &peer{link: link, index: len(f.peers), since: f.env.Uptime(), heard: f.env.Uptime()}
-		f.peers, f.byLink[link] = append(f.peers, p), p
-	}
-	return p
-}
-
 // Detach forgets a link, if it was attached. The caller closes it.
 func (f *Feed) Detach(link node.Link) {
 	p := f.byLink[link]
@@ -206,62 +137,6 @@ func (f *Feed) Detach(link node.Link) {
 	if p.asked {
 		f.pullSoon()
 	}
-}
-
-// Height returns the height that the other end of a link has claimed or been sent.
-func (f *Feed) Height(link node.Link) uint64 {
-	if p := f.byLink[link]; p != nil {
-		return p.height
-	}
-	return 0
-}
-
-// Level reports whether the other end of a link has said what it has, and this node has all of that.
-func (f *Feed) Level(link node.Link) bool {
-	p, own := f.byLink[link], f.Mark()
-	return p != nil && p.notices != nil && p.height > 0 && p.height <= own.Height && (*p.notices == own.Notices || *p.notices == [8]byte{})
-}
-
-// Oldest returns the longest-standing link whose other end has a head, or nil.
-func (f *Feed) Oldest() node.Link {
-	var oldest *peer
-	for _, p := range f.peers {
-		if p.height > 0 && (oldest == nil || p.since < oldest.since) {
-			oldest = p
-		}
-	}
-	if oldest == nil {
-		return nil
-	}
-	return oldest.link
-}
-
-// Activity returns how long a link's feed has been silent, how many new heads
-// it has brought, and whether a catch-up is under way on it.
-func (f *Feed) Activity(link node.Link) (silence time.Duration, delivered int, busy bool) {
-	p := f.byLink[link]
-	if p == nil {
-		return 0, 0, false
-	}
-	return f.env.Uptime() - p.heard, p.delivered, p.asked || p.serving || p.waiting != nil
-}
-
-// KeepsUp reports whether a source has pushed the heads that another link brought first. The last of
-// several may still be on its way, or a look that fell in step with the heads would never see the source catch up.
-func (f *Feed) KeepsUp(source, other node.Link) bool {
-	s, o := f.byLink[source], f.byLink[other]
-	return s != nil && o != nil && s.pushed >= cmp.Or(o.brought[0], o.brought[1])
-}
-
-// Followers returns the number of links that this node pushes to.
-func (f *Feed) Followers() int {
-	count := 0
-	for _, p := range f.peers {
-		if p.follower != 0 {
-			count++
-		}
-	}
-	return count
 }
 
 // Handle takes a message if it belongs to the feed. The link's owner must call
@@ -316,25 +191,6 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	return true
 }
 
-func (f *Feed) hear(link node.Link) *peer {
-	p := f.peer(link)
-	p.heard = f.env.Uptime()
-	return p
-}
-
-func (f *Feed) send(p *peer, frame wire.Frame) {
-	p.sent = f.env.Uptime()
-	p.link.Send(frame)
-}
-
-func (f *Feed) sendHave(p *peer) {
-	f.send(p, wire.Encode(&wire.Have{Mark: f.Mark(), Follow: p.follow}))
-	if !p.introduced {
-		p.introduced = true
-		f.passShown(p)
-	}
-}
-
 func (f *Feed) onHave(p *peer, m *wire.Have) {
 	own := f.Mark()
 	p.height, p.notices = max(p.height, m.Height), &m.Notices
@@ -364,11 +220,5 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 		f.pull() // a source has nothing more on its way
 	} else if m.Height > own.Height {
 		f.pullSoon()
-	}
-}
-
-func (f *Feed) storeFailed(err error) {
-	if f.config.StoreFailed != nil {
-		f.config.StoreFailed(err)
 	}
 }

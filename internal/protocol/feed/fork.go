@@ -1,50 +1,57 @@
 package feed
 
 import (
+	"time"
+
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 )
 
-// Fork returns the evidence of two rival seals, or nil. It stops nothing: the
-// node keeps its head and goes on syncing.
-func (f *Feed) Fork() *trust.Fork { return f.fork }
+// A witness compares others' sealed heads with this node's chain. It finds
+// rival seals and, on a server, heads whose blocks are missing.
+type witness struct {
+	*station
+	shown *Shown
+	// stuckSince is when the server fell behind, or last got a block.
+	stuckSince time.Duration
+}
 
 // compare looks for a fork between our head and a block that a peer sent.
-func (f *Feed) compare(b *trust.SealedBlock) {
-	if own := &f.State().SealedHeader; !b.Seal.Empty() && trust.Conflict(&own.Header, &b.Header) {
-		f.takeFork(trust.Fork{Ours: *own, Rival: trust.SealedHeader{Header: b.Header, Seal: b.Seal}})
+func (w *witness) compare(b *trust.SealedBlock) {
+	if own := &w.State().SealedHeader; !b.Seal.Empty() && trust.Conflict(&own.Header, &b.Header) {
+		w.takeFork(trust.Fork{Ours: *own, Rival: trust.SealedHeader{Header: b.Header, Seal: b.Seal}})
 	}
 }
 
-func (f *Feed) sendWitness(p *peer) {
-	if state := f.State(); p.witnessed < state.Height() && f.fork == nil {
+func (w *witness) sendWitness(p *peer) {
+	if state := w.State(); p.witnessed < state.Height() && w.fork == nil {
 		p.witnessed = state.Height()
-		f.send(p, wire.Encode(&wire.Witness{SealedHeader: state.SealedHeader}))
+		w.send(p, wire.Encode(&wire.Witness{SealedHeader: state.SealedHeader}))
 	}
 }
 
 // compareMark shows a sealed header to a peer whose head is not on our chain. The peer
 // then holds both halves of the evidence. A machine can look back only a few blocks.
-func (f *Feed) compareMark(p *peer, theirs wire.Mark) {
-	own := f.State().Height()
-	if f.fork != nil || theirs.Height == 0 || theirs.Height > own || theirs.Head == p.compared || !f.isServer() && theirs.Height+waveBlocks < own {
+func (w *witness) compareMark(p *peer, theirs wire.Mark) {
+	own := w.State().Height()
+	if w.fork != nil || theirs.Height == 0 || theirs.Height > own || theirs.Head == p.compared || !w.isServer() && theirs.Height+waveBlocks < own {
 		return
 	}
 	p.compared = theirs.Head
-	if hash, sealed := f.chainAt(theirs.Height); sealed != nil && [8]byte(hash[:]) != theirs.Head {
-		f.send(p, wire.Encode(&wire.Witness{SealedHeader: *sealed}))
+	if hash, sealed := w.chainAt(theirs.Height); sealed != nil && [8]byte(hash[:]) != theirs.Head {
+		w.send(p, wire.Encode(&wire.Witness{SealedHeader: *sealed}))
 	}
 }
 
 // chainAt returns the hash of our block at a height from 1 to the head's, and the first
 // sealed header from there on. That is nil if the block is not held.
-func (f *Feed) chainAt(height uint64) (trust.Hash, *trust.SealedHeader) {
-	if state := f.State(); height == state.Height() {
+func (w *witness) chainAt(height uint64) (trust.Hash, *trust.SealedHeader) {
+	if state := w.State(); height == state.Height() {
 		return state.Head().Hash, &state.SealedHeader
 	}
-	blocks, err := f.store.Blocks(height-1, 1)
+	blocks, err := w.store.Blocks(height-1, 1)
 	if err != nil {
-		f.storeFailed(err)
+		w.storeFailed(err)
 	}
 	if len(blocks) == 0 {
 		return trust.Hash{}, nil
@@ -54,34 +61,34 @@ func (f *Feed) chainAt(height uint64) (trust.Hash, *trust.SealedHeader) {
 }
 
 // onWitness compares a sealed header with our own block at that height, or the one before.
-func (f *Feed) onWitness(rival *trust.SealedHeader) {
-	height := min(rival.Header.Height, f.State().Height())
-	if f.fork != nil || height == 0 {
+func (w *witness) onWitness(rival *trust.SealedHeader) {
+	height := min(rival.Header.Height, w.State().Height())
+	if w.fork != nil || height == 0 {
 		return
 	}
-	if _, ours := f.chainAt(height); ours != nil {
-		f.takeFork(trust.Fork{Ours: *ours, Rival: *rival})
+	if _, ours := w.chainAt(height); ours != nil {
+		w.takeFork(trust.Fork{Ours: *ours, Rival: *rival})
 	}
 }
 
-func (f *Feed) takeFork(fork trust.Fork) {
-	if f.fork != nil || f.State().CheckFork(f.verifier, &fork) != nil {
+func (w *witness) takeFork(fork trust.Fork) {
+	if w.fork != nil || w.State().CheckFork(w.verifier, &fork) != nil {
 		return
 	}
-	f.fork = &fork
-	f.env.Log().Error("two rival blocks are sealed: more signers lied than the policy tolerates",
+	w.fork = &fork
+	w.env.Log().Error("two rival blocks are sealed: more signers lied than the policy tolerates",
 		"height", fork.Rival.Header.Height, "ours", fork.Ours.Header.Hash(), "rival", fork.Rival.Header.Hash())
-	if f.config.Forked != nil {
-		f.config.Forked(fork)
+	if w.config.Forked != nil {
+		w.config.Forked(fork)
 	}
-	for _, p := range f.peers {
-		f.sendFork(p)
+	for _, p := range w.peers {
+		w.sendFork(p)
 	}
 }
 
-func (f *Feed) sendFork(p *peer) {
+func (w *witness) sendFork(p *peer) {
 	if !p.toldFork {
 		p.toldFork = true
-		f.send(p, wire.Encode(&wire.Forked{Fork: *f.fork}))
+		w.send(p, wire.Encode(&wire.Forked{Fork: *w.fork}))
 	}
 }

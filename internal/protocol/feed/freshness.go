@@ -11,7 +11,9 @@ import (
 // calls itself stale. One or the other is due about every 10 s.
 const StaleAfter = 30 * time.Second
 
+// freshness knows when the signers were last heard from.
 type freshness struct {
+	*station
 	// freshAt is the uptime of the last sign that the signers are at our head.
 	freshAt time.Duration
 	beacon  *trust.Beacon
@@ -19,24 +21,24 @@ type freshness struct {
 }
 
 // Age returns the time since the last new head or beacon, or since the start.
-func (f *Feed) Age() time.Duration { return f.env.Uptime() - f.freshAt }
+func (f *freshness) Age() time.Duration { return f.env.Uptime() - f.freshAt }
 
 // Stale reports whether the node may be missing newer heads.
-func (f *Feed) Stale() bool { return f.Age() > StaleAfter }
+func (f *freshness) Stale() bool { return f.Age() > StaleAfter }
 
 // Skew returns how far this node's clock was ahead of the network's when it
 // last got a new block or beacon as it was made. It is only for reports.
-func (f *Feed) Skew() time.Duration { return f.skew }
+func (f *freshness) Skew() time.Duration { return f.skew }
 
-func (f *Feed) noteClock(unixMilli uint64) {
+func (f *freshness) noteClock(unixMilli uint64) {
 	f.skew = f.env.Now().Sub(time.UnixMilli(int64(unixMilli)))
 }
 
 // OfferBeacon verifies a beacon and passes it on. One for another head, or no
 // newer than the last, is passed over.
-func (f *Feed) OfferBeacon(b trust.Beacon) error { return f.takeBeacon(nil, &b) }
+func (f *freshness) OfferBeacon(b trust.Beacon) error { return f.takeBeacon(nil, &b) }
 
-func (f *Feed) takeBeacon(from *peer, b *trust.Beacon) error {
+func (f *freshness) takeBeacon(from *peer, b *trust.Beacon) error {
 	state := f.State()
 	if b.Head != state.Head() || f.beacon != nil && b.Time <= f.beacon.Time {
 		return nil
@@ -56,7 +58,7 @@ func (f *Feed) takeBeacon(from *peer, b *trust.Beacon) error {
 }
 
 // sendBeacon gives a newcomer our beacon while that is recent.
-func (f *Feed) sendBeacon(p *peer) {
+func (f *freshness) sendBeacon(p *peer) {
 	if f.beacon != nil && f.Age() < StaleAfter/2 {
 		f.send(p, wire.Encode(&wire.Fresh{Beacon: *f.beacon}))
 	}

@@ -33,55 +33,55 @@ const (
 )
 
 // Jumping reports whether the roster of a verified newer head is arriving.
-func (f *Feed) Jumping() bool {
-	return slices.ContainsFunc(f.peers, func(p *peer) bool { return p.jump != nil && p.jump.draft != nil })
+func (pl *puller) Jumping() bool {
+	return slices.ContainsFunc(pl.peers, func(p *peer) bool { return p.jump != nil && p.jump.draft != nil })
 }
 
 // takeAnswer handles part of a jump. A long one down the tree is bulk work, and goes
 // behind the messages already read. A short one stands in for a wave whose blocks
 // the source lacks, and a contact's has traffic waiting for it.
-func (f *Feed) takeAnswer(p *peer, handle func(*peer)) {
-	if own := f.State().Height(); p.follow == 0 || own > 0 && p.height <= own+maxReplay {
+func (pl *puller) takeAnswer(p *peer, handle func(*peer)) {
+	if own := pl.State().Height(); p.follow == 0 || own > 0 && p.height <= own+maxReplay {
 		handle(p)
 	} else if p.asked && !p.answerPosted {
 		p.answerPosted = true
-		f.env.Post(func() {
+		pl.env.Post(func() {
 			p.answerPosted = false
 			handle(p)
 		})
 	}
 }
 
-func (f *Feed) onCheckpoints(p *peer, m *wire.Checkpoints) {
+func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 	if !p.asked || p.jump != nil && p.jump.draft != nil {
 		return
 	}
 	if p.jump == nil {
-		p.jump = &jump{trail: f.State().Trail, base: f.State()}
+		p.jump = &jump{trail: pl.State().Trail, base: pl.State()}
 	}
 	j, checkpoints := p.jump, m.Checkpoints
 	for len(checkpoints) > 0 && checkpoints[0].Header.Height <= j.trail.Height() {
 		checkpoints = checkpoints[1:]
 	}
 	if len(checkpoints) == 0 {
-		f.rest(p)
-		f.pulled(p)
+		pl.rest(p)
+		pl.pulled(p)
 		return
 	}
-	trail, err := j.trail.Follow(f.verifier, checkpoints)
+	trail, err := j.trail.Follow(pl.verifier, checkpoints)
 	if err != nil {
-		f.failed(p, err)
+		pl.failed(p, err)
 		return
 	}
 	j.trail, p.height = trail, max(p.height, trail.Height())
 	if m.More {
-		f.ask(p, &wire.Pull{After: trail.Height(), Mode: wire.PullCheckpoints})
+		pl.ask(p, &wire.Pull{After: trail.Height(), Mode: wire.PullCheckpoints})
 		return
 	}
 	if j.draft = j.base.Roster.Edit(); p.offered && !p.misled {
 		j.form = j.cheapestForm()
 	}
-	f.continueJump(p)
+	pl.continueJump(p)
 }
 
 // cheapestForm takes each block to have changed one entry. Tags pay once they
@@ -98,18 +98,18 @@ func (j *jump) cheapestForm() form {
 }
 
 // onRoster takes the answer to a request.
-func (f *Feed) onRoster(p *peer, answer wire.Message) {
+func (pl *puller) onRoster(p *peer, answer wire.Message) {
 	j := p.jump
 	if j == nil || j.draft == nil {
 		return
 	}
 	count := min(wire.PagesPerPull, roster.PagesFor(j.trail.Summary.Slots)-j.next)
 	if err := j.take(answer, count); err != nil {
-		f.failed(p, err)
+		pl.failed(p, err)
 		return
 	}
 	j.next += count
-	f.continueJump(p)
+	pl.continueJump(p)
 }
 
 func (j *jump) take(answer wire.Message, count uint32) error {
@@ -159,23 +159,23 @@ func (j *jump) request(first uint32) wire.Message {
 }
 
 // askForPages asks ahead only for a contact. A crowd that did so would fill its source's uplink.
-func (f *Feed) askForPages(p *peer) {
+func (pl *puller) askForPages(p *peer) {
 	j, ahead := p.jump, uint32(1)
 	if p.hurried {
 		ahead = hurriedPulls
 	}
-	p.askedAt = f.env.Uptime()
+	p.askedAt = pl.env.Uptime()
 	for end := min(j.next+ahead*wire.PagesPerPull, roster.PagesFor(j.trail.Summary.Slots)); j.unasked < end; j.unasked += wire.PagesPerPull {
-		f.ask(p, j.request(j.unasked))
+		pl.ask(p, j.request(j.unasked))
 	}
 }
 
 // continueJump asks for the next pages, or adopts the head once all are in.
-func (f *Feed) continueJump(p *peer) {
+func (pl *puller) continueJump(p *peer) {
 	j := p.jump
-	overtaken := j.trail.Height() <= f.State().Height()
+	overtaken := j.trail.Height() <= pl.State().Height()
 	if !overtaken && j.next < roster.PagesFor(j.trail.Summary.Slots) {
-		f.askForPages(p)
+		pl.askForPages(p)
 		return
 	}
 	revouched := p.revouched
@@ -185,18 +185,40 @@ func (f *Feed) continueJump(p *peer) {
 		// Tags can match by chance, and entries do not show how wide their page is. Pages are exact.
 		if p.misled = err != nil; !p.misled {
 			if len(revouched) > 0 {
-				f.config.Revouches.KeepRevouched(next, revouched)
+				pl.config.Revouches.KeepRevouched(next, revouched)
 			}
-			err = f.advance(p, next, nil)
+			err = pl.head.advance(p, next, nil)
 		}
 		if err != nil {
-			f.failed(p, err)
+			pl.failed(p, err)
 		}
 	}
-	f.pulled(p)
+	pl.pulled(p)
 }
 
 func shortPageHash(r roster.Roster, page uint32) [16]byte {
 	hash := r.PageHash(page)
 	return [16]byte(hash[:])
+}
+
+// AskOwn asks every neighbour for this machine's credential.
+func (pl *puller) AskOwn() {
+	frame := wire.Encode(&wire.AskOwn{})
+	for _, p := range pl.peers {
+		p.askedOwn = true
+		pl.send(p, frame)
+	}
+}
+
+func (pl *puller) onRevouched(p *peer, m *wire.Revouched) {
+	if pl.config.Revouches == nil {
+		return
+	}
+	if p.asked && (p.jump == nil || p.jump.draft == nil) {
+		p.revouched = m.Credentials
+	}
+	if p.askedOwn {
+		p.askedOwn = false
+		pl.config.Revouches.KeepRevouched(pl.State(), m.Credentials)
+	}
 }

@@ -7,8 +7,18 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
+
+// A board takes notices and spreads them.
+type board struct {
+	*station
+	// hurry pulls what a link has.
+	hurry     func(node.Link)
+	offered   []offeredNotice
+	noticedAt time.Duration
+}
 
 // toldNotices is the occasion on which a peer was last sent every notice. It
 // may refuse some while it is behind, so its height is part of the occasion.
@@ -17,29 +27,26 @@ type toldNotices struct {
 	height uint64
 }
 
-// Notices returns the notices in force. The caller only reads them.
-func (f *Feed) Notices() *trust.Notices { return &f.notices }
-
 // Notify verifies, enforces, spreads and stores a notice. One that is already
 // known or settled is no error.
-func (f *Feed) Notify(n trust.Notice) error {
-	added, err := f.notices.Add(f.verifier, f.State(), n)
+func (b *board) Notify(n trust.Notice) error {
+	added, err := b.notices.Add(b.verifier, b.State(), n)
 	if added {
-		f.noticesChanged([]offeredNotice{{Notice: n}})
+		b.noticesChanged([]offeredNotice{{Notice: n}})
 	}
 	return err
 }
 
 // RestoreNotices puts back notices that this node verified and stored earlier.
-func (f *Feed) RestoreNotices(notices []trust.Notice) {
+func (b *board) RestoreNotices(notices []trust.Notice) {
 	if len(notices) > 0 {
-		f.notices.Load(f.State(), notices)
-		f.noticesChanged(nil)
+		b.notices.Load(b.State(), notices)
+		b.noticesChanged(nil)
 	}
 }
 
 // NoticesAge is the time since a notice was last news.
-func (f *Feed) NoticesAge() time.Duration { return f.env.Uptime() - f.noticedAt }
+func (b *board) NoticesAge() time.Duration { return b.env.Uptime() - b.noticedAt }
 
 // An offeredNotice is one that a peer sent.
 type offeredNotice struct {
@@ -49,44 +56,44 @@ type offeredNotice struct {
 
 // onNotices lets a burst gather, so that it is stored and passed on once.
 // Only lone revocations are cheap enough for that, or come several to a frame.
-func (f *Feed) onNotices(from *peer, m *wire.Notices) {
+func (b *board) onNotices(from *peer, m *wire.Notices) {
 	dear := slices.ContainsFunc(m.Notices, func(n trust.Notice) bool { return n.Kind != trust.NoticeRevoke })
 	if dear && len(m.Notices) > 1 {
 		return
 	}
-	if len(f.offered) == 0 {
-		f.env.Post(f.drainNotices)
+	if len(b.offered) == 0 {
+		b.env.Post(b.drainNotices)
 	}
 	for _, n := range m.Notices {
-		f.offered = append(f.offered, offeredNotice{n, from})
+		b.offered = append(b.offered, offeredNotice{n, from})
 	}
-	if dear || len(f.offered) >= wire.MaxNotices {
-		f.drainNotices()
+	if dear || len(b.offered) >= wire.MaxNotices {
+		b.drainNotices()
 	}
 }
 
-func (f *Feed) drainNotices() {
+func (b *board) drainNotices() {
 	var news []offeredNotice
-	for _, offer := range f.offered {
+	for _, offer := range b.offered {
 		if offer.from.forger {
 			continue
 		}
 		// A refused notice may belong to another head. The marks will differ
 		// until it is offered again or settled.
-		added, err := f.notices.Add(f.verifier, f.State(), offer.Notice)
+		added, err := b.notices.Add(b.verifier, b.State(), offer.Notice)
 		if offer.from.forger = errors.Is(err, trust.ErrBadSignature); added {
 			news = append(news, offer)
-			f.Hurry(offer.from.link) // a head that it has may void the notice
+			b.hurry(offer.from.link) // a head that it has may void the notice
 		}
 	}
-	if f.offered = nil; len(news) > 0 {
-		f.noticesChanged(news)
+	if b.offered = nil; len(news) > 0 {
+		b.noticesChanged(news)
 	}
 }
 
 // spread spares a peer the news only if all of it came from that peer.
-func (f *Feed) spread(news []offeredNotice) {
-	f.noticedAt = f.env.Uptime()
+func (b *board) spread(news []offeredNotice) {
+	b.noticedAt = b.env.Uptime()
 	from := news[0].from
 	var notices []trust.Notice
 	for _, offer := range news {
@@ -95,22 +102,22 @@ func (f *Feed) spread(news []offeredNotice) {
 		}
 	}
 	for _, frame := range noticeFrames(notices) {
-		for _, p := range f.peers {
+		for _, p := range b.peers {
 			if p != from {
-				f.send(p, frame)
+				b.send(p, frame)
 			}
 		}
 	}
 }
 
-func (f *Feed) tellNotices(p *peer, height uint64) {
-	occasion := toldNotices{f.notices.Digest(), height}
+func (b *board) tellNotices(p *peer, height uint64) {
+	occasion := toldNotices{b.notices.Digest(), height}
 	if p.told == occasion {
 		return
 	}
 	p.told = occasion
-	for _, frame := range noticeFrames(f.notices.All()) {
-		f.send(p, frame)
+	for _, frame := range noticeFrames(b.notices.All()) {
+		b.send(p, frame)
 	}
 }
 
@@ -151,14 +158,14 @@ func batches(notices []trust.Notice) (frames []wire.Frame) {
 }
 
 // noticesChanged enforces them, passes on any news, and only then stores them.
-func (f *Feed) noticesChanged(news []offeredNotice) {
-	if f.config.NoticesChanged != nil {
-		f.config.NoticesChanged()
+func (b *board) noticesChanged(news []offeredNotice) {
+	if b.config.NoticesChanged != nil {
+		b.config.NoticesChanged()
 	}
 	if len(news) > 0 {
-		f.spread(news)
+		b.spread(news)
 	}
-	if err := f.store.SaveNotices(f.notices.All()); err != nil {
-		f.storeFailed(err)
+	if err := b.store.SaveNotices(b.notices.All()); err != nil {
+		b.storeFailed(err)
 	}
 }

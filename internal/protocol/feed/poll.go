@@ -30,8 +30,9 @@ const (
 	maxReportBacklog = 2 << 20
 )
 
-// polls is the feed's part in a census of the fleet.
-type polls struct {
+// A census passes polls down the tree, and reports back up.
+type census struct {
+	*station
 	open     []*poll
 	identity trust.PrivateKey
 	describe func() (wire.Report, bool)
@@ -42,9 +43,9 @@ type polls struct {
 }
 
 // recent counts the polls that a machine may still hold against its limit.
-func (p *polls) recent(now time.Duration) int {
-	p.seen = slices.DeleteFunc(p.seen, func(at time.Duration) bool { return now-at >= pollMemory })
-	return len(p.seen)
+func (c *census) recent(now time.Duration) int {
+	c.seen = slices.DeleteFunc(c.seen, func(at time.Duration) bool { return now-at >= pollMemory })
+	return len(c.seen)
 }
 
 type poll struct {
@@ -58,98 +59,98 @@ type poll struct {
 
 // AnswerPolls makes a machine report on itself. Describe gives the mark of what is
 // durable, or false if the machine has nothing to report yet.
-func (f *Feed) AnswerPolls(identity trust.PrivateKey, describe func() (wire.Report, bool)) {
-	f.polls.identity, f.polls.describe = identity, describe
+func (c *census) AnswerPolls(identity trust.PrivateKey, describe func() (wire.Report, bool)) {
+	c.identity, c.describe = identity, describe
 }
 
 // Poll asks the fleet for reports, from a signer or a replica. For some seconds
 // deliver gets what comes back, unverified. It returns false, and asks nobody, if
 // the fleet has been polled too often of late.
-func (f *Feed) Poll(question wire.Poll, deliver func([]wire.Report)) bool {
-	now := f.env.Uptime()
-	if n := f.polls.recent(now); n >= pollCeiling || n >= pollBurst && now-f.polls.seen[n-1] < pollGap {
+func (c *census) Poll(question wire.Poll, deliver func([]wire.Report)) bool {
+	now := c.env.Uptime()
+	if n := c.recent(now); n >= pollCeiling || n >= pollBurst && now-c.seen[n-1] < pollGap {
 		return false
 	}
-	f.openPoll(question, deliver, (*peer).inTree)
+	c.openPoll(question, deliver, (*peer).inTree)
 	return true
 }
 
 // PollsCrowded reports whether machines may have dropped a recent poll over their
 // limit, so that silence says nothing about them.
-func (f *Feed) PollsCrowded() bool { return f.env.Uptime() < f.polls.crowdedUntil }
+func (c *census) PollsCrowded() bool { return c.env.Uptime() < c.crowdedUntil }
 
 // onPoll takes polls only from a source, a signer or a replica.
-func (f *Feed) onPoll(from *peer, m *wire.Poll) {
-	if from.follow == 0 && !f.inAuthority(from) || len(f.polls.open) >= maxPolls || f.findPoll(m.Nonce) != nil {
+func (c *census) onPoll(from *peer, m *wire.Poll) {
+	if from.follow == 0 && !c.inAuthority(from) || len(c.open) >= maxPolls || c.findPoll(m.Nonce) != nil {
 		return
 	}
-	f.openPoll(*m, func(reports []wire.Report) {
+	c.openPoll(*m, func(reports []wire.Report) {
 		for batch := range slices.Chunk(reports, wire.MaxReports) {
-			if f.byLink[from.link] == from && from.link.Backlog() < maxReportBacklog {
+			if c.byLink[from.link] == from && from.link.Backlog() < maxReportBacklog {
 				node.Send(from.link, &wire.Reports{Nonce: m.Nonce, Reports: batch})
 			}
 		}
 	}, func(p *peer) bool { return p != from && p.follower != 0 })
 }
 
-func (f *Feed) findPoll(nonce [16]byte) *poll {
-	if i := slices.IndexFunc(f.polls.open, func(p *poll) bool { return p.Nonce == nonce }); i >= 0 {
-		return f.polls.open[i]
+func (c *census) findPoll(nonce [16]byte) *poll {
+	if i := slices.IndexFunc(c.open, func(p *poll) bool { return p.Nonce == nonce }); i >= 0 {
+		return c.open[i]
 	}
 	return nil
 }
 
-func (f *Feed) openPoll(question wire.Poll, deliver func([]wire.Report), asks func(*peer) bool) {
-	now := f.env.Uptime()
-	if f.polls.seen = append(f.polls.seen, now); f.polls.recent(now) >= maxPolls {
-		f.polls.crowdedUntil = now + pollMemory
+func (c *census) openPoll(question wire.Poll, deliver func([]wire.Report), asks func(*peer) bool) {
+	now := c.env.Uptime()
+	if c.seen = append(c.seen, now); c.recent(now) >= maxPolls {
+		c.crowdedUntil = now + pollMemory
 	}
 	opened := &poll{Poll: question, deliver: deliver}
-	f.polls.open = append(f.polls.open, opened)
-	f.env.After(pollLife, func() {
-		f.polls.open = slices.DeleteFunc(f.polls.open, func(p *poll) bool { return p == opened })
+	c.open = append(c.open, opened)
+	c.env.After(pollLife, func() {
+		c.open = slices.DeleteFunc(c.open, func(p *poll) bool { return p == opened })
 	})
 	frame := wire.Encode(&question)
-	for _, p := range f.peers {
+	for _, p := range c.peers {
 		if asks(p) {
-			f.send(p, frame)
+			c.send(p, frame)
 		}
 	}
-	if f.polls.describe == nil {
+	if c.describe == nil {
 		return
 	}
-	if f.report(opened, f.State().Height() < question.Height); !opened.reported {
-		f.env.After(storePatience, func() { f.report(opened, !opened.reported) })
+	if c.report(opened, c.State().Height() < question.Height); !opened.reported {
+		c.env.After(storePatience, func() { c.report(opened, !opened.reported) })
 	}
 }
 
 // report answers once the poll's height and the notices are durable, or regardless of that.
-func (f *Feed) report(to *poll, regardless bool) {
+func (c *census) report(to *poll, regardless bool) {
 	if to.finished {
 		return
 	}
-	report, ok := f.polls.describe()
-	to.finished = ok && report.Height >= to.Height && report.Notices == f.Mark().Notices
+	report, ok := c.describe()
+	to.finished = ok && report.Height >= to.Height && report.Notices == c.Mark().Notices
 	if to.finished || ok && regardless {
-		to.reported, report.Signature = true, f.polls.identity.Sign(report.Statement(f.State().Network, to.Nonce))
-		f.collect(to, []wire.Report{report})
+		to.reported, report.Signature = true, c.identity.Sign(report.Statement(c.State().Network, to.Nonce))
+		c.collect(to, []wire.Report{report})
 	}
 }
 
 // Stored tells the feed that more is durable, which a poll may be waiting to hear.
-func (f *Feed) Stored() {
-	for _, p := range f.polls.open {
-		f.report(p, false)
+func (c *census) Stored() {
+	for _, p := range c.open {
+		c.report(p, false)
 	}
 }
 
-func (f *Feed) onReports(m *wire.Reports) {
-	if p := f.findPoll(m.Nonce); p != nil {
-		f.collect(p, m.Reports)
+func (c *census) onReports(m *wire.Reports) {
+	if p := c.findPoll(m.Nonce); p != nil {
+		c.collect(p, m.Reports)
 	}
 }
 
-func (f *Feed) collect(p *poll, reports []wire.Report) {
+func (c *census) collect(p *poll, reports []wire.Report) {
 	flush := func() {
 		if gathered := p.gathered; len(gathered) > 0 {
 			p.gathered = nil
@@ -157,7 +158,7 @@ func (f *Feed) collect(p *poll, reports []wire.Report) {
 		}
 	}
 	if len(p.gathered) == 0 {
-		f.env.After(gather, flush)
+		c.env.After(gather, flush)
 	}
 	if p.gathered = append(p.gathered, reports...); len(p.gathered) >= wire.MaxReports {
 		flush()

@@ -22,6 +22,8 @@ const (
 	// go unasked while it has more. Others that drip answers, or crowd in with
 	// claims, delay a node only that much.
 	passedOverFor = 2 * time.Second
+	// amendAfter is how long a pull goes unanswered before it is taken to be held.
+	amendAfter = 100 * time.Millisecond
 	// pullTimeout ends the wait for an answer.
 	pullTimeout = 20 * time.Second
 	// A source that failed is left alone for a time that doubles between these.
@@ -29,8 +31,20 @@ const (
 	maxRest = 8 * time.Second
 )
 
-// puller is the feed's state as a node that is behind.
+// A mover takes what a source has brought.
+type mover interface {
+	replay(from *peer, blocks []trust.SealedBlock) error
+	advance(from *peer, next *trust.State, applied []trust.Applied) error
+}
+
+// A puller catches up with whoever has more.
 type puller struct {
+	*station
+	head      mover
+	waves     *pusher
+	freshness *freshness
+	witness   *witness
+
 	pullPosted bool
 	pullTimer  node.Timer
 	// warnAt keeps a flood of bad answers out of the log.
@@ -65,95 +79,95 @@ type pull struct {
 
 // AwaitWave returns how long the tree may yet take to bring a height with its next wave.
 // It is zero if that wave is overdue, or the height is not a little ahead.
-func (f *Feed) AwaitWave(height uint64) time.Duration {
-	if own := f.State().Height(); height <= own || height > own+waveBlocks {
+func (pl *puller) AwaitWave(height uint64) time.Duration {
+	if own := pl.State().Height(); height <= own || height > own+waveBlocks {
 		return 0
 	}
-	return max(0, f.quietUntil+waveOverdue-f.env.Uptime())
+	return max(0, pl.waves.quietUntil+waveOverdue-pl.env.Uptime())
 }
 
 // leftToTree reports whether a patient link's head can wait: for the next wave,
 // or for a source that has a whole roster to give. A busy peer would otherwise
 // serve one to each of its callers.
-func (f *Feed) leftToTree(p *peer) bool {
+func (pl *puller) leftToTree(p *peer) bool {
 	if !p.patient {
 		return false
 	}
-	far := f.State().Height() + maxReplay
-	return f.AwaitWave(p.height) > 0 || p.height > far && slices.ContainsFunc(f.peers, func(source *peer) bool {
-		return source.follow != 0 && source.failures == 0 && (source.height > far || f.env.Uptime()-source.since < passedOverFor)
+	far := pl.State().Height() + maxReplay
+	return pl.AwaitWave(p.height) > 0 || p.height > far && slices.ContainsFunc(pl.peers, func(source *peer) bool {
+		return source.follow != 0 && source.failures == 0 && (source.height > far || pl.env.Uptime()-source.since < passedOverFor)
 	})
 }
 
 // Hurry pulls what a link has at once, even if it was attached as Patient.
-func (f *Feed) Hurry(link node.Link) {
-	if p := f.byLink[link]; p != nil && p.patient {
+func (pl *puller) Hurry(link node.Link) {
+	if p := pl.byLink[link]; p != nil && p.patient {
 		p.patient, p.hurried = false, true
-		f.pullSoon()
+		pl.pullSoon()
 	}
 }
 
-func (f *Feed) pullSoon() {
-	if !f.pullPosted {
-		f.pullPosted = true
-		f.env.Post(func() {
-			f.pullPosted = false
-			f.pull()
+func (pl *puller) pullSoon() {
+	if !pl.pullPosted {
+		pl.pullPosted = true
+		pl.env.Post(func() {
+			pl.pullPosted = false
+			pl.pull()
 		})
 	}
 }
 
 // pull asks one more source, unless one is already answering.
-func (f *Feed) pull() {
-	now, height := f.env.Uptime(), f.State().Height()
+func (pl *puller) pull() {
+	now, height := pl.env.Uptime(), pl.State().Height()
 	var best *peer
 	behind, answering := false, false
-	for _, p := range f.peers {
+	for _, p := range pl.peers {
 		if p.asked && now-p.askedAt > pullTimeout {
-			f.rest(p)
+			pl.rest(p)
 		}
 		if p.height <= height {
 			p.turnAt = 0
 			continue
 		}
 		behind = true
-		f.giveTurn(p, now)
+		pl.giveTurn(p, now)
 		switch {
 		case p.asked:
 			answering = answering || now-p.askedAt < hedgeAfter || p.jump != nil && now-p.askedAt < hedgePagesAfter
-		case f.leftToTree(p):
+		case pl.leftToTree(p):
 		case now >= p.restUntil && (best == nil || p.betterSourceThan(best)):
 			best = p
 		}
 	}
 	if best != nil && !answering {
-		f.askForMore(best)
+		pl.askForMore(best)
 	}
-	if behind && f.pullTimer == nil {
-		f.pullTimer = f.env.After(hedgeAfter, func() {
-			f.pullTimer = nil
-			f.pull()
+	if behind && pl.pullTimer == nil {
+		pl.pullTimer = pl.env.After(hedgeAfter, func() {
+			pl.pullTimer = nil
+			pl.pull()
 		})
 	}
 }
 
 // giveTurn asks a peer that has been passed over for too long, whoever else is answering.
-func (f *Feed) giveTurn(p *peer, now time.Duration) {
+func (pl *puller) giveTurn(p *peer, now time.Duration) {
 	switch {
-	case p.asked, f.leftToTree(p):
+	case p.asked, pl.leftToTree(p):
 	case p.turnAt == 0:
 		p.turnAt = now + passedOverFor
-	case now >= max(p.turnAt, p.restUntil) && f.preferred(p):
-		f.askForMore(p)
+	case now >= max(p.turnAt, p.restUntil) && pl.preferred(p):
+		pl.askForMore(p)
 	}
 }
 
 // preferred reports whether a peer is more than someone who dialled this node.
-func (f *Feed) preferred(p *peer) bool { return p.chosen || f.inAuthority(p) }
+func (pl *puller) preferred(p *peer) bool { return p.chosen || pl.inAuthority(p) }
 
-func (f *Feed) askForMore(p *peer) {
-	p.askedAfter, p.turnAt = f.State().Height(), 0
-	f.ask(p, &wire.Pull{After: p.askedAfter, Mode: f.pullMode(p)})
+func (pl *puller) askForMore(p *peer) {
+	p.askedAfter, p.turnAt = pl.State().Height(), 0
+	pl.ask(p, &wire.Pull{After: p.askedAfter, Mode: pl.pullMode(p)})
 }
 
 func (p *peer) betterSourceThan(other *peer) bool {
@@ -163,9 +177,9 @@ func (p *peer) betterSourceThan(other *peer) bool {
 	return p.delivered > other.delivered
 }
 
-func (f *Feed) pullMode(p *peer) wire.PullMode {
-	switch _, jumps := f.store.(Jumper); {
-	case !jumps:
+func (pl *puller) pullMode(p *peer) wire.PullMode {
+	switch {
+	case pl.isServer():
 		return wire.PullBlocks
 	case p.unreadable:
 		return wire.PullCheckpoints
@@ -174,30 +188,30 @@ func (f *Feed) pullMode(p *peer) wire.PullMode {
 	}
 }
 
-func (f *Feed) ask(p *peer, m wire.Message) {
-	p.asked, p.askedAt = true, f.env.Uptime()
-	f.send(p, wire.Encode(m))
+func (pl *puller) ask(p *peer, m wire.Message) {
+	p.asked, p.askedAt = true, pl.env.Uptime()
+	pl.send(p, wire.Encode(m))
 }
 
 // rest gives up what was asked of a peer, and asks it nothing for a while.
-func (f *Feed) rest(p *peer) {
+func (pl *puller) rest(p *peer) {
 	p.asked, p.jump = false, nil
-	p.restUntil = f.env.Uptime() + min(minRest<<min(p.failures, 8), maxRest)
+	p.restUntil = pl.env.Uptime() + min(minRest<<min(p.failures, 8), maxRest)
 	p.failures++
 }
 
-func (f *Feed) failed(p *peer, err error) {
-	if now := f.env.Uptime(); now >= f.warnAt {
-		f.warnAt = now + time.Second
-		f.env.Log().Warn("refused what a source sent", "source", p.link.Remote(), "error", err)
+func (pl *puller) failed(p *peer, err error) {
+	if now := pl.env.Uptime(); now >= pl.warnAt {
+		pl.warnAt = now + time.Second
+		pl.env.Log().Warn("refused what a source sent", "source", p.link.Remote(), "error", err)
 	}
-	f.rest(p)
-	f.pullSoon()
+	pl.rest(p)
+	pl.pullSoon()
 }
 
-func (f *Feed) onBlocks(p *peer, m *wire.Blocks) {
+func (pl *puller) onBlocks(p *peer, m *wire.Blocks) {
 	if m.Pulled {
-		f.onPulledBlocks(p, m.Blocks)
+		pl.onPulledBlocks(p, m.Blocks)
 		return
 	}
 	if len(m.Blocks) == 0 {
@@ -205,7 +219,7 @@ func (f *Feed) onBlocks(p *peer, m *wire.Blocks) {
 	}
 	p.pushed = m.Blocks[len(m.Blocks)-1].Header.Height
 	if n := len(p.inbox); n > 0 && (n >= maxReplay || p.inbox[n-1].Header.Height+1 != m.Blocks[0].Header.Height) {
-		f.drain(p)
+		pl.drain(p)
 	}
 	first := len(p.inbox) == 0
 	if first {
@@ -213,39 +227,39 @@ func (f *Feed) onBlocks(p *peer, m *wire.Blocks) {
 	} else {
 		p.inbox = append(p.inbox, m.Blocks...)
 	}
-	if !f.preferred(p) {
-		f.drain(p) // now, so that the time is counted against its link
+	if !pl.preferred(p) {
+		pl.drain(p) // now, so that the time is counted against its link
 	} else if first {
-		f.env.Post(func() { f.drain(p) })
+		pl.env.Post(func() { pl.drain(p) })
 	}
 }
 
 // drain replays the blocks that a peer pushed.
-func (f *Feed) drain(p *peer) {
-	blocks, before := p.inbox, f.State().Height()
+func (pl *puller) drain(p *peer) {
+	blocks, before := p.inbox, pl.State().Height()
 	if len(blocks) == 0 {
 		return
 	}
 	p.inbox, p.height = nil, max(p.height, blocks[len(blocks)-1].Header.Height)
-	if blocks[0].Header.Height > before+1 || f.env.Uptime() < p.restUntil {
-		f.pullSoon()
-	} else if f.replayFrom(p, blocks) && f.State().Height() > before {
-		f.noteClock(f.State().Header.Time)
-	} else if _, machine := f.store.(Jumper); machine && f.nextWave != nil && p.height >= before {
-		f.release() // the wave has come, with what this machine had pulled already
+	if blocks[0].Header.Height > before+1 || pl.env.Uptime() < p.restUntil {
+		pl.pullSoon()
+	} else if pl.replayFrom(p, blocks) && pl.State().Height() > before {
+		pl.freshness.noteClock(pl.State().Header.Time)
+	} else if !pl.isServer() && pl.waves.nextWave != nil && p.height >= before {
+		pl.waves.release() // the wave has come, with what this machine had pulled already
 	}
 }
 
-func (f *Feed) replayFrom(p *peer, blocks []trust.SealedBlock) bool {
-	err := f.replay(p, blocks)
+func (pl *puller) replayFrom(p *peer, blocks []trust.SealedBlock) bool {
+	err := pl.head.replay(p, blocks)
 	if err != nil {
 		p.unreadable = errors.Is(err, trust.ErrUnknownRule) || errors.Is(err, trust.ErrMalformed)
-		f.failed(p, err)
+		pl.failed(p, err)
 	}
 	return err == nil
 }
 
-func (f *Feed) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
+func (pl *puller) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
 	if !p.asked {
 		return
 	}
@@ -253,19 +267,28 @@ func (f *Feed) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
 	helped := len(blocks) > 0 && blocks[len(blocks)-1].Header.Height > p.askedAfter
 	if helped {
 		p.height = max(p.height, blocks[len(blocks)-1].Header.Height)
-		helped = f.replayFrom(p, blocks)
+		helped = pl.replayFrom(p, blocks)
 	} else {
-		f.rest(p)
+		pl.rest(p)
 	}
-	if f.pulled(p); !helped {
-		f.askProof(p, 0) // the earlier epochs show where a rival chain parted
+	if pl.pulled(p); !helped {
+		pl.witness.askProof(p, 0) // the earlier epochs show where a rival chain parted
 	}
 }
 
 // pulled tells a source where its answer left us, and looks for more.
-func (f *Feed) pulled(p *peer) {
-	if f.byLink[p.link] == p {
-		f.sendHave(p)
+func (pl *puller) pulled(p *peer) {
+	if pl.byLink[p.link] == p {
+		pl.sendHave(p)
 	}
-	f.pullSoon()
+	pl.pullSoon()
+}
+
+// amendPulls tells the sources that have yet to answer how far others have brought this node.
+func (pl *puller) amendPulls() {
+	for _, p := range pl.peers {
+		if p.asked && p.jump == nil && pl.env.Uptime()-p.askedAt >= amendAfter {
+			pl.sendHave(p)
+		}
+	}
 }

@@ -24,8 +24,9 @@ const (
 	keepAliveTick  = 500 * time.Millisecond
 )
 
-// pusher is the feed's state as a node in the tree.
+// A pusher passes heads down the tree.
 type pusher struct {
+	*station
 	// released is the head of the last wave, and routine blocks wait for quietUntil.
 	released   trust.Head
 	quietUntil time.Duration
@@ -35,29 +36,26 @@ type pusher struct {
 
 // Released is Mark with the head that this node last passed down the tree.
 // Gossip and signs of life show it, so they do not pull a wave ahead of time.
-func (f *Feed) Released() wire.Mark {
-	mark := f.Mark()
-	mark.Height, mark.Head = f.released.Height, [8]byte(f.released.Hash[:])
+func (ps *pusher) Released() wire.Mark {
+	mark := ps.Mark()
+	mark.Height, mark.Head = ps.released.Height, [8]byte(ps.released.Hash[:])
 	return mark
 }
 
-func (p *peer) inTree() bool { return p.follow != 0 || p.follower != 0 }
-
 // announce passes on a new head: at once to those that wait for it, and to the
 // tree with the next wave.
-func (f *Feed) announce(from *peer, applied []trust.Applied) {
-	_, machine := f.store.(Jumper)
-	wait, large := f.quietUntil-f.env.Uptime(), f.noteBulk(applied)
+func (ps *pusher) announce(from *peer, applied []trust.Applied, large bool) {
+	machine, wait := !ps.isServer(), ps.quietUntil-ps.env.Uptime()
 	if machine {
 		wait = treeFirst
 	}
 	if slices.ContainsFunc(applied, isUrgent) || large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.inTree() {
-		f.release()
+		ps.release()
 		return
 	}
-	f.push(func(p *peer) bool { return !p.inTree() || !machine && f.inAuthority(p) })
-	if f.nextWave == nil {
-		f.nextWave = f.env.After(wait, f.release)
+	ps.push(func(p *peer) bool { return !p.inTree() || !machine && ps.inAuthority(p) })
+	if ps.nextWave == nil {
+		ps.nextWave = ps.env.After(wait, ps.release)
 	}
 }
 
@@ -67,24 +65,21 @@ func isUrgent(block trust.Applied) bool {
 	})
 }
 
-// inAuthority reports whether a peer is a current signer or replica.
-func (f *Feed) inAuthority(p *peer) bool { return f.State().Authority().Lists(p.link.Peer()) }
-
 // release starts a wave.
-func (f *Feed) release() {
-	if f.nextWave != nil {
-		f.nextWave.Stop()
+func (ps *pusher) release() {
+	if ps.nextWave != nil {
+		ps.nextWave.Stop()
 	}
-	f.released, f.quietUntil, f.nextWave = f.State().Head(), f.env.Uptime()+waveEvery, nil
-	f.push(func(*peer) bool { return true })
+	ps.released, ps.quietUntil, ps.nextWave = ps.State().Head(), ps.env.Uptime()+waveEvery, nil
+	ps.push(func(*peer) bool { return true })
 }
 
 // push sends the chosen followers the blocks that they lack, if those are few,
 // and tells the other chosen peers of the head.
-func (f *Feed) push(chosen func(*peer) bool) {
-	height := f.State().Height()
+func (ps *pusher) push(chosen func(*peer) bool) {
+	height := ps.State().Height()
 	frames := map[uint64]wire.Frame{}
-	for _, p := range f.peers {
+	for _, p := range ps.peers {
 		if p.height >= height || !chosen(p) {
 			continue
 		}
@@ -92,61 +87,58 @@ func (f *Feed) push(chosen func(*peer) bool) {
 		if p.follower != 0 && p.height+maxReplay >= height && p.link.Backlog() < maxPushBacklog {
 			var built bool
 			if frame, built = frames[p.height]; !built && len(frames) < smallGap {
-				frame = f.pushFrame(p.height)
+				frame = ps.pushFrame(p.height)
 				frames[p.height] = frame
 			}
 		}
 		if frame == nil {
-			f.sendHave(p)
+			ps.sendHave(p)
 			continue
 		}
 		p.height = height
-		f.send(p, frame)
+		ps.send(p, frame)
 	}
 }
 
 // pushFrame returns all the blocks after a height, or nil if they are too many.
-func (f *Feed) pushFrame(after uint64) wire.Frame {
-	blocks := f.blocks(after)
-	if len(blocks) == 0 || blocks[len(blocks)-1].Header.Height != f.State().Height() {
+func (ps *pusher) pushFrame(after uint64) wire.Frame {
+	blocks := ps.blocks(after)
+	if len(blocks) == 0 || blocks[len(blocks)-1].Header.Height != ps.State().Height() {
 		return nil
 	}
 	return wire.Encode(&wire.Blocks{Blocks: blocks})
 }
 
-// blocks reads a batch, without the seals that replaying it does not need.
-func (f *Feed) blocks(after uint64) []trust.SealedBlock {
-	blocks, err := f.store.Blocks(after, maxBatchBytes)
-	if err != nil {
-		f.storeFailed(err)
-		return nil
-	}
-	blocks = slices.Clone(blocks)
-	for i := 1; i < len(blocks); i++ {
-		if blocks[i].Header.Epoch == blocks[i-1].Header.Epoch {
-			blocks[i-1].Seal = trust.Certificate{}
-		}
-	}
-	return blocks
-}
-
-func (f *Feed) adoptFollower(p *peer, seconds uint8) {
+func (ps *pusher) adoptFollower(p *peer, seconds uint8) {
 	p.follower = seconds
-	if f.keepAlive == nil {
-		f.keepAlive = f.env.After(keepAliveTick, f.keepFollowersAlive)
+	if ps.keepAlive == nil {
+		ps.keepAlive = ps.env.After(keepAliveTick, ps.keepFollowersAlive)
 	}
 }
 
-func (f *Feed) keepFollowersAlive() {
-	f.keepAlive = nil
-	now, mark := f.env.Uptime(), f.Released()
-	for _, p := range f.peers {
+func (ps *pusher) keepFollowersAlive() {
+	ps.keepAlive = nil
+	now, mark := ps.env.Uptime(), ps.Released()
+	for _, p := range ps.peers {
 		if p.follower == 0 {
 			continue
 		}
-		f.adoptFollower(p, p.follower)
+		ps.adoptFollower(p, p.follower)
 		if now-p.sent > time.Duration(p.follower)*time.Second-keepAliveTick {
-			f.send(p, wire.Encode(&wire.Have{Mark: mark, Follow: p.follow}))
+			ps.send(p, wire.Encode(&wire.Have{Mark: mark, Follow: p.follow}))
 		}
+	}
+}
+
+// Bring pushes the few blocks that the other end of a link lacks, which saves it
+// the round trip of a pull. It is for a peer that cannot go on without them.
+func (ps *pusher) Bring(link node.Link) {
+	p, height := ps.byLink[link], ps.State().Height()
+	if p == nil || p.height >= height || p.height+smallGap < height {
+		return
+	}
+	if frame := ps.pushFrame(p.height); frame != nil {
+		p.height = height
+		ps.send(p, frame)
 	}
 }

@@ -26,8 +26,8 @@ type revouchCache struct {
 	credentials []trust.Credential
 }
 
-func (f *Feed) directory() *trust.Directory {
-	if store, ok := f.store.(interface{ Directory() *trust.Directory }); ok {
+func (sv *server) directory() *trust.Directory {
+	if store, ok := sv.store.(interface{ Directory() *trust.Directory }); ok {
 		return store.Directory()
 	}
 	return nil
@@ -38,16 +38,16 @@ func anyRemoved(state *trust.State) bool {
 }
 
 // revouchesLoading reports whether a jump from this node would leave out re-vouches that it will soon know.
-func (f *Feed) revouchesLoading() bool {
-	store, ok := f.store.(interface{ Loading() bool })
-	return ok && store.Loading() && anyRemoved(f.State())
+func (sv *server) revouchesLoading() bool {
+	store, ok := sv.store.(interface{ Loading() bool })
+	return ok && store.Loading() && anyRemoved(sv.State())
 }
 
-func (f *Feed) heldRevouched() []trust.Credential {
-	if keeper := f.config.Revouches; keeper != nil {
+func (sv *server) heldRevouched() []trust.Credential {
+	if keeper := sv.config.Revouches; keeper != nil {
 		return keeper.Revouched()
 	}
-	state, directory, cache := f.State(), f.directory(), &f.revouchCache
+	state, directory, cache := sv.State(), sv.directory(), &sv.revouchCache
 	if directory != nil && anyRemoved(state) && cache.height != state.Height() {
 		*cache = revouchCache{height: state.Height()}
 		for k := range directory.Credentials() {
@@ -60,11 +60,11 @@ func (f *Feed) heldRevouched() []trust.Credential {
 }
 
 // credentialOf returns the peer's own credential, if this node has it.
-func (f *Feed) credentialOf(p *peer) *trust.Credential {
-	if directory := f.directory(); directory != nil {
+func (sv *server) credentialOf(p *peer) *trust.Credential {
+	if directory := sv.directory(); directory != nil {
 		return directory.ByIdentity(p.link.Peer())
 	}
-	held := f.heldRevouched()
+	held := sv.heldRevouched()
 	if i := slices.IndexFunc(held, func(k trust.Credential) bool { return k.Identity == p.link.Peer() }); i >= 0 {
 		return &held[i]
 	}
@@ -72,12 +72,12 @@ func (f *Feed) credentialOf(p *peer) *trust.Credential {
 }
 
 // sendRevouched puts the peer's own first and then its depot's, in case there are too many.
-func (f *Feed) sendRevouched(p *peer) {
-	held := f.heldRevouched()
+func (sv *server) sendRevouched(p *peer) {
+	held := sv.heldRevouched()
 	if len(held) == 0 {
 		return
 	}
-	own := f.credentialOf(p)
+	own := sv.credentialOf(p)
 	rank := func(k *trust.Credential) int {
 		switch {
 		case own == nil || k.Depot != own.Depot:
@@ -95,33 +95,11 @@ func (f *Feed) sendRevouched(p *peer) {
 			}
 		}
 	}
-	f.send(p, wire.Encode(&m))
+	sv.send(p, wire.Encode(&m))
 }
 
-// AskOwn asks every neighbour for this machine's credential.
-func (f *Feed) AskOwn() {
-	frame := wire.Encode(&wire.AskOwn{})
-	for _, p := range f.peers {
-		p.askedOwn = true
-		f.send(p, frame)
-	}
-}
-
-func (f *Feed) onAskOwn(p *peer) {
-	if own := f.credentialOf(p); own != nil && p.link.Backlog() <= maxUnread {
-		f.send(p, wire.Encode(&wire.Revouched{Credentials: []trust.Credential{*own}}))
-	}
-}
-
-func (f *Feed) onRevouched(p *peer, m *wire.Revouched) {
-	if f.config.Revouches == nil {
-		return
-	}
-	if p.asked && (p.jump == nil || p.jump.draft == nil) {
-		p.revouched = m.Credentials
-	}
-	if p.askedOwn {
-		p.askedOwn = false
-		f.config.Revouches.KeepRevouched(f.State(), m.Credentials)
+func (sv *server) onAskOwn(p *peer) {
+	if own := sv.credentialOf(p); own != nil && p.link.Backlog() <= maxUnread {
+		sv.send(p, wire.Encode(&wire.Revouched{Credentials: []trust.Credential{*own}}))
 	}
 }

@@ -32,8 +32,12 @@ const (
 	loadingPause = 50 * time.Millisecond
 )
 
-// server is the feed's state as a source.
+// A server answers those that pull.
 type server struct {
+	*station
+	bulk         bulk
+	revouchCache revouchCache
+
 	transfers, queue []*peer
 	transferTimer    node.Timer
 	// runs holds the answers to empty machines while transfers last, so
@@ -65,82 +69,82 @@ type transfer struct {
 	pinned *trust.State
 }
 
-func (f *Feed) onPull(p *peer, m *wire.Pull) {
+func (sv *server) onPull(p *peer, m *wire.Pull) {
 	if p.link.Backlog() > maxUnread {
 		return
 	}
 	p.height = m.After
 	if p.serving || p.pinned != nil {
-		f.endTransfer(p)
+		sv.endTransfer(p)
 	}
 	if p.waiting == nil {
-		if m.Mode != wire.PullCheckpoints && m.After+smallGap >= f.State().Height() && f.sendBlocks(p, m) {
+		if m.Mode != wire.PullCheckpoints && m.After+smallGap >= sv.State().Height() && sv.sendBlocks(p, m) {
 			return
 		}
-		f.queue = append(f.queue, p)
+		sv.queue = append(sv.queue, p)
 	}
 	p.waiting = m
-	f.serveQueue()
+	sv.serveQueue()
 }
 
-func (f *Feed) serveQueue() {
-	for len(f.queue) > 0 && len(f.transfers) < maxTransfers {
-		p := f.queue[0]
-		f.queue[0], f.queue = nil, f.queue[1:]
+func (sv *server) serveQueue() {
+	for len(sv.queue) > 0 && len(sv.transfers) < maxTransfers {
+		p := sv.queue[0]
+		sv.queue[0], sv.queue = nil, sv.queue[1:]
 		m := p.waiting
 		if requests := p.resuming; requests != nil {
-			p.resuming, p.serving, f.transfers = nil, true, append(f.transfers, p)
+			p.resuming, p.serving, sv.transfers = nil, true, append(sv.transfers, p)
 			for _, r := range requests {
-				f.servePages(p, r)
+				sv.servePages(p, r)
 			}
 			continue
 		}
 		if m == nil {
 			continue // detached while it waited
 		}
-		p.transfer = transfer{serving: true, activeAt: f.env.Uptime()}
-		f.transfers = append(f.transfers, p)
-		near := m.Mode == wire.PullBlocks || m.Mode == wire.PullEither && m.After > 0 && m.After+maxReplay >= f.State().Height()
-		if !near || !f.sendBlocks(p, m) {
-			f.sendCheckpoints(p, m.After)
+		p.transfer = transfer{serving: true, activeAt: sv.env.Uptime()}
+		sv.transfers = append(sv.transfers, p)
+		near := m.Mode == wire.PullBlocks || m.Mode == wire.PullEither && m.After > 0 && m.After+maxReplay >= sv.State().Height()
+		if !near || !sv.sendBlocks(p, m) {
+			sv.sendCheckpoints(p, m.After)
 		}
 	}
-	if len(f.transfers) == 0 {
-		f.runs = nil
-	} else if f.transferTimer == nil {
-		f.transferTimer = f.env.After(time.Second, f.expireTransfers)
+	if len(sv.transfers) == 0 {
+		sv.runs = nil
+	} else if sv.transferTimer == nil {
+		sv.transferTimer = sv.env.After(time.Second, sv.expireTransfers)
 	}
 }
 
-func (f *Feed) endTransfer(p *peer) {
+func (sv *server) endTransfer(p *peer) {
 	serving := p.serving
 	p.transfer = transfer{}
 	if serving {
-		f.transfers = slices.DeleteFunc(f.transfers, func(other *peer) bool { return other == p })
-		f.serveQueue()
+		sv.transfers = slices.DeleteFunc(sv.transfers, func(other *peer) bool { return other == p })
+		sv.serveQueue()
 	}
 }
 
-func (f *Feed) expireTransfers() {
-	f.transferTimer = nil
-	for _, p := range slices.Clone(f.transfers) {
-		idle := f.env.Uptime() - p.activeAt
-		if idle > transferTimeout || idle > crowdedTransferTimeout && len(f.queue) > 0 && p.link.Backlog() == 0 {
+func (sv *server) expireTransfers() {
+	sv.transferTimer = nil
+	for _, p := range slices.Clone(sv.transfers) {
+		idle := sv.env.Uptime() - p.activeAt
+		if idle > transferTimeout || idle > crowdedTransferTimeout && len(sv.queue) > 0 && p.link.Backlog() == 0 {
 			// It loses its turn but not its head, so the pages that it has stay good.
 			pinned, leadsTo := p.pinned, p.leadsTo
-			f.endTransfer(p)
+			sv.endTransfer(p)
 			p.pinned, p.leadsTo = pinned, leadsTo
 		}
 	}
-	f.serveQueue()
+	sv.serveQueue()
 }
 
 // sendBlocks answers a Pull with blocks. It reports false if it has none and
 // checkpoints would do.
-func (f *Feed) sendBlocks(p *peer, m *wire.Pull) bool {
+func (sv *server) sendBlocks(p *peer, m *wire.Pull) bool {
 	var blocks []trust.SealedBlock
-	if m.After < f.State().Height() {
-		if blocks = f.blocks(m.After); len(blocks) == 0 && m.Mode != wire.PullBlocks {
+	if m.After < sv.State().Height() {
+		if blocks = sv.blocks(m.After); len(blocks) == 0 && m.Mode != wire.PullBlocks {
 			return false
 		}
 	}
@@ -148,28 +152,28 @@ func (f *Feed) sendBlocks(p *peer, m *wire.Pull) bool {
 		p.height = blocks[len(blocks)-1].Header.Height
 		p.leadsTo = p.height
 	}
-	f.send(p, wire.Encode(&wire.Blocks{Blocks: blocks, Pulled: true}))
+	sv.send(p, wire.Encode(&wire.Blocks{Blocks: blocks, Pulled: true}))
 	return true
 }
 
-func (f *Feed) sendCheckpoints(p *peer, after uint64) {
-	if f.revouchesLoading() {
-		p.activeAt, p.leadsTo = f.env.Uptime(), f.State().Height()
+func (sv *server) sendCheckpoints(p *peer, after uint64) {
+	if sv.revouchesLoading() {
+		p.activeAt, p.leadsTo = sv.env.Uptime(), sv.State().Height()
 		began := p.activeAt
-		f.env.After(loadingPause, func() {
+		sv.env.After(loadingPause, func() {
 			if p.serving && p.pinned == nil && p.activeAt == began {
-				f.sendCheckpoints(p, after)
+				sv.sendCheckpoints(p, after)
 			}
 		})
 		return
 	}
-	p.pinned, p.leadsTo = f.State(), f.State().Height()
+	p.pinned, p.leadsTo = sv.State(), sv.State().Height()
 	answer := CheckpointsAfter(&p.pinned.Trail, after)
-	f.send(p, wire.Encode(&wire.Offer{}))
+	sv.send(p, wire.Encode(&wire.Offer{}))
 	if !answer.More {
-		f.sendRevouched(p)
+		sv.sendRevouched(p)
 	}
-	f.send(p, wire.Encode(answer))
+	sv.send(p, wire.Encode(answer))
 }
 
 // CheckpointsAfter returns as many of a trail's checkpoints above a height as one message holds.
@@ -189,44 +193,44 @@ func CheckpointsAfter(trail *trust.Trail, after uint64) *wire.Checkpoints {
 	return answer
 }
 
-func (f *Feed) servePages(p *peer, r *pageRequest) {
+func (sv *server) servePages(p *peer, r *pageRequest) {
 	if p.link.Backlog() > maxUnread {
 		return
 	}
 	if p.pinned == nil || r.first >= p.pinned.Roster.Pages() || r.first%wire.PagesPerPull != 0 {
-		f.send(p, wire.Encode(&wire.Pages{}))
+		sv.send(p, wire.Encode(&wire.Pages{}))
 		return
 	}
 	if !p.serving {
 		if p.resuming == nil {
-			f.queue = slices.Insert(f.queue, 0, p)
+			sv.queue = slices.Insert(sv.queue, 0, p)
 		}
 		if len(p.resuming) < hurriedPulls {
 			p.resuming = append(p.resuming, r)
 		}
-		f.serveQueue()
+		sv.serveQueue()
 		return
 	}
-	p.activeAt = f.env.Uptime()
+	p.activeAt = sv.env.Uptime()
 	switch table := p.pinned.Roster; m := r.message.(type) {
 	case *wire.PullRun:
-		f.send(p, f.wholeRun(p.pinned, m.First))
+		sv.send(p, sv.wholeRun(p.pinned, m.First))
 	case *wire.PullChanges:
-		f.send(p, wire.Encode(&wire.Changes{Changes: table.Unlike(m.First, wire.PagesPerPull, m.Tags)}))
+		sv.send(p, wire.Encode(&wire.Changes{Changes: table.Unlike(m.First, wire.PagesPerPull, m.Tags)}))
 	case *wire.PullPages:
-		f.send(p, wire.Encode(differingPages(table, m)))
+		sv.send(p, wire.Encode(differingPages(table, m)))
 	}
 }
 
-func (f *Feed) wholeRun(state *trust.State, first uint32) wire.Frame {
+func (sv *server) wholeRun(state *trust.State, first uint32) wire.Frame {
 	name := runName{state.Height(), first}
-	if f.runs[name] == nil {
-		if f.runs == nil || len(f.runs) >= maxTransfers {
-			f.runs = map[runName]wire.Frame{}
+	if sv.runs[name] == nil {
+		if sv.runs == nil || len(sv.runs) >= maxTransfers {
+			sv.runs = map[runName]wire.Frame{}
 		}
-		f.runs[name] = wire.Encode(&wire.Run{Run: state.Roster.Run(first)})
+		sv.runs[name] = wire.Encode(&wire.Run{Run: state.Roster.Run(first)})
 	}
-	return f.runs[name]
+	return sv.runs[name]
 }
 
 func differingPages(table roster.Roster, m *wire.PullPages) *wire.Pages {

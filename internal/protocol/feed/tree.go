@@ -69,36 +69,43 @@ func placeAbove(lower []uint32, random *rand.Rand) Place {
 // fleet may ask for sources at once, and each answer would read the roster.
 const depotsLife = 2 * time.Second
 
-func (f *Feed) onSourcesProbe(_ netip.AddrPort, datagram []byte) {
+// A guide finds parents for machines that have no roster yet.
+type guide struct {
+	*station
+	// depots lists the machines of each depot while sources are being asked for.
+	depots map[roster.Depot][]uint32
+}
+
+func (g *guide) onSourcesProbe(_ netip.AddrPort, datagram []byte) {
 	var m wire.SourcesProbe
-	if codec.Decode(datagram, &m) != nil || m.Answer || m.Network != wire.SourcesTag(f.State().Network) {
+	if codec.Decode(datagram, &m) != nil || m.Answer || m.Network != wire.SourcesTag(g.State().Network) {
 		return
 	}
-	asker := f.State().Roster.Entry(m.Slot)
+	asker := g.State().Roster.Entry(m.Slot)
 	if !asker.Occupied() {
 		return
 	}
-	m.Answer, m.Sources = true, f.sourcesFor(m.Slot, asker.Depot)
+	m.Answer, m.Sources = true, g.sourcesFor(m.Slot, asker.Depot)
 	for len(codec.Encode(&m)) > node.MaxProbe {
 		m.Addresses = m.Addresses[:len(m.Addresses)-1]
 	}
-	f.env.SendProbe(asker.Address, codec.Encode(&m))
+	g.env.SendProbe(asker.Address, codec.Encode(&m))
 }
 
 // sourcesFor finds the parents of a machine that has no roster yet.
-func (f *Feed) sourcesFor(asker uint32, depot roster.Depot) wire.Sources {
-	table := f.State().Roster
-	if f.depots == nil {
-		f.depots = map[roster.Depot][]uint32{}
+func (g *guide) sourcesFor(asker uint32, depot roster.Depot) wire.Sources {
+	table := g.State().Roster
+	if g.depots == nil {
+		g.depots = map[roster.Depot][]uint32{}
 		for slot, its := range table.Depots() {
-			f.depots[its] = append(f.depots[its], slot)
+			g.depots[its] = append(g.depots[its], slot)
 		}
-		f.env.After(depotsLife, func() { f.depots = nil })
+		g.env.After(depotsLife, func() { g.depots = nil })
 	}
-	members := f.depots[depot]
+	members := g.depots[depot]
 	rank, _ := slices.BinarySearch(members, asker)
 	var answer wire.Sources
-	if place := placeAbove(members[:rank], f.env.Rand()); !place.Root() {
+	if place := placeAbove(members[:rank], g.env.Rand()); !place.Root() {
 		for _, slot := range place.Parents {
 			if entry := table.Entry(slot); entry.Occupied() {
 				answer.Addresses = append(answer.Addresses, entry.Address)

@@ -63,27 +63,27 @@ func (w Wards) Any() bool { return len(w.children)+len(w.foster)+len(w.nextRoot)
 
 // Missing returns the addresses of the wards that do not follow this node. Foster children
 // count only if their parent is known to be off, or enough of them have come here: a few may be visitors.
-func (f *Feed) Missing(wards Wards, parentOff bool) []netip.AddrPort {
+func (st *station) Missing(wards Wards, parentOff bool) []netip.AddrPort {
 	followers := map[netip.Addr]int{}
-	for _, p := range f.peers {
+	for _, p := range st.peers {
 		if p.follower != 0 {
 			followers[hostOf(p.link.Remote())]++
 		}
 	}
-	missing, _ := f.callRoll(wards.children, followers)
-	if foster, here := f.callRoll(wards.foster, followers); here*orphanShare >= len(wards.foster) || parentOff {
+	missing, _ := st.callRoll(wards.children, followers)
+	if foster, here := st.callRoll(wards.foster, followers); here*orphanShare >= len(wards.foster) || parentOff {
 		missing = append(missing, foster...)
 	}
-	abroad, _ := f.callRoll(wards.nextRoot, nil)
+	abroad, _ := st.callRoll(wards.nextRoot, nil)
 	return append(missing, abroad...)
 }
 
 // callRoll takes slots off the count of followers at their hosts. A link does not show
 // which machine of a host made it, so all of a host's are missing if one is.
-func (f *Feed) callRoll(slots []uint32, followers map[netip.Addr]int) (missing []netip.AddrPort, here int) {
+func (st *station) callRoll(slots []uint32, followers map[netip.Addr]int) (missing []netip.AddrPort, here int) {
 	short := map[netip.Addr]bool{}
 	for _, slot := range slots {
-		entry := f.State().Roster.Entry(slot)
+		entry := st.State().Roster.Entry(slot)
 		if !entry.Occupied() {
 			continue
 		}

@@ -1,0 +1,197 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A station is what every part of a Feed works on: what the node holds, and its links.
+type station struct {
+	env      node.Env
+	verifier *trust.Verifier
+	store    Store
+	config   Config
+
+	notices trust.Notices
+	fork    *trust.Fork
+
+	peers  []*peer
+	byLink map[node.Link]*peer
+	// introduced follows the first mark that is sent on a link.
+	introduced func(*peer)
+}
+
+// A peer is the other end of one link.
+type peer struct {
+	link  node.Link
+	index int
+	// follow is what we ask of it, and follower what it asks of us, as in wire.Have.
+	follow, follower uint8
+	// height is the most that it has claimed or been sent.
+	height             uint64
+	since, heard, sent time.Duration
+	// notices is the digest in its latest mark, or nil before the first.
+	notices          *[8]byte
+	introduced       bool
+	patient, hurried bool
+	// delivered counts the heads that came from it first, and brought holds the heights of the last two.
+	delivered int
+	brought   [2]uint64
+	// pushed is the last height that it sent unasked, news or not.
+	pushed uint64
+	// told and witnessed keep us from repeating ourselves.
+	told      toldNotices
+	witnessed uint64
+	toldFork  bool
+	// compared is its last head that was checked against our chain.
+	compared [8]byte
+	// doubtedUntil is when its checkpoints are next read, after some that proved nothing.
+	doubtedUntil time.Duration
+	// forger is set once it has sent a notice with a bad signature, which is bad at every head.
+	forger bool
+	// heldPull waits for the tree's head start.
+	heldPull *wire.Pull
+
+	pull
+	transfer
+}
+
+// State returns the verified head.
+func (st *station) State() *trust.State { return st.store.State() }
+
+// Mark returns what this node can pass on.
+func (st *station) Mark() wire.Mark { return st.MarkOf(st.State(), &st.notices) }
+
+// MarkOf is Mark with another head and other notices.
+func (st *station) MarkOf(state *trust.State, notices *trust.Notices) wire.Mark {
+	head, digest := state.Head(), notices.Digest()
+	return wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:]), Notices: [8]byte(digest[:]), Forked: st.fork != nil}
+}
+
+// Notices returns the notices in force. The caller only reads them.
+func (st *station) Notices() *trust.Notices { return &st.notices }
+
+// Fork returns the evidence of two rival seals, or nil. It stops nothing: the
+// node keeps its head and goes on syncing.
+func (st *station) Fork() *trust.Fork { return st.fork }
+
+func (st *station) isServer() bool {
+	_, machine := st.store.(Jumper)
+	return !machine
+}
+
+// blocks reads a batch, without the seals that replaying it does not need.
+func (st *station) blocks(after uint64) []trust.SealedBlock {
+	blocks, err := st.store.Blocks(after, maxBatchBytes)
+	if err != nil {
+		st.storeFailed(err)
+		return nil
+	}
+	blocks = slices.Clone(blocks)
+	for i := 1; i < len(blocks); i++ {
+		if blocks[i].Header.Epoch == blocks[i-1].Header.Epoch {
+			blocks[i-1].Seal = trust.Certificate{}
+		}
+	}
+	return blocks
+}
+
+func (st *station) storeFailed(err error) {
+	if st.config.StoreFailed != nil {
+		st.config.StoreFailed(err)
+	}
+}
+
+// inAuthority reports whether a peer is a current signer or replica.
+func (st *station) inAuthority(p *peer) bool { return st.State().Authority().Lists(p.link.Peer()) }
+
+func (p *peer) inTree() bool { return p.follow != 0 || p.follower != 0 }
+
+func (st *station) peer(link node.Link) *peer {
+	p := st.byLink[link]
+	if p == nil {
+		p = &peer{link: link, index: len(st.peers), since: st.env.Uptime(), heard: st.env.Uptime()}
+		st.peers, st.byLink[link] = append(st.peers, p), p
+	}
+	return p
+}
+
+func (st *station) hear(link node.Link) *peer {
+	p := st.peer(link)
+	p.heard = st.env.Uptime()
+	return p
+}
+
+func (st *station) send(p *peer, frame wire.Frame) {
+	p.sent = st.env.Uptime()
+	p.link.Send(frame)
+}
+
+func (st *station) sendHave(p *peer) {
+	st.send(p, wire.Encode(&wire.Have{Mark: st.Mark(), Follow: p.follow}))
+	if !p.introduced {
+		p.introduced = true
+		st.introduced(p)
+	}
+}
+
+// Height returns the height that the other end of a link has claimed or been sent.
+func (st *station) Height(link node.Link) uint64 {
+	if p := st.byLink[link]; p != nil {
+		return p.height
+	}
+	return 0
+}
+
+// Level reports whether the other end of a link has said what it has, and this node has all of that.
+func (st *station) Level(link node.Link) bool {
+	p, own := st.byLink[link], st.Mark()
+	return p != nil && p.notices != nil && p.height > 0 && p.height <= own.Height && (*p.notices == own.Notices || *p.notices == [8]byte{})
+}
+
+// Oldest returns the longest-standing link whose other end has a head, or nil.
+func (st *station) Oldest() node.Link {
+	var oldest *peer
+	for _, p := range st.peers {
+		if p.height > 0 && (oldest == nil || p.since < oldest.since) {
+			oldest = p
+		}
+	}
+	if oldest == nil {
+		return nil
+	}
+	return oldest.link
+}
+
+// Activity returns how long a link's feed has been silent, how many new heads
+// it has brought, and whether a catch-up is under way on it.
+func (st *station) Activity(link node.Link) (silence time.Duration, delivered int, busy bool) {
+	p := st.byLink[link]
+	if p == nil {
+		return 0, 0, false
+	}
+	return st.env.Uptime() - p.heard, p.delivered, p.asked || p.serving || p.waiting != nil
+}
+
+// KeepsUp reports whether a source has pushed the heads that another link brought first. The last of
+// several may still be on its way, or a look that fell in step with the heads would never see the source catch up.
+func (st *station) KeepsUp(source, other node.Link) bool {
+	s, o := st.byLink[source], st.byLink[other]
+	return s != nil && o != nil && s.pushed >= cmp.Or(o.brought[0], o.brought[1])
+}
+
+// Followers returns the number of links that this node pushes to.
+func (st *station) Followers() int {
+	count := 0
+	for _, p := range st.peers {
+		if p.follower != 0 {
+			count++
+		}
+	}
+	return count
+}
