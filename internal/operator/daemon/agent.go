@@ -28,11 +28,11 @@ type machine struct {
 	plan  meshPlan
 }
 
-func (m *machine) flush(done func()) {
-	if m.agent == nil {
-		done()
+func closeMachine(l *life[*machine]) {
+	if l.role.agent == nil {
+		l.host.Fail(host.ErrStopped)
 	} else {
-		m.agent.Flush(done)
+		l.role.agent.Close(host.ErrStopped)
 	}
 }
 
@@ -44,7 +44,7 @@ type agentDaemon struct {
 
 // RunAgent runs an agent until ctx ends. One that has no keys waits for a join.
 func RunAgent(ctx context.Context, o Options) error {
-	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, flush: (*machine).flush}, o.Config}
+	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine}, o.Config}
 	d.start = d.startMachine
 	return d.serve(ctx, func(server *control.Server) {
 		control.Handle(server, control.JoinRoute, d.join)

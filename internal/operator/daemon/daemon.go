@@ -53,8 +53,8 @@ type supervisor[T any] struct {
 	start func() (*life[T], error)
 	// report fills in the role's part of a status.
 	report func(role T, status *control.Status)
-	// flush, if set, lets the role finish its writes before it is stopped.
-	flush   func(role T, done func())
+	// close, if set, is how the role ends itself when it is to stop.
+	close   func(*life[T])
 	started time.Time
 	// interludes carries work that needs the role stopped.
 	interludes  chan interlude
@@ -167,8 +167,8 @@ func (s *supervisor[T]) end(l *life[T]) {
 	if l == nil {
 		return
 	}
-	if s.flush != nil {
-		l.host.Post(func() { s.flush(l.role, func() { l.host.Fail(host.ErrStopped) }) })
+	if s.close != nil {
+		l.host.Post(func() { s.close(l) })
 		<-l.host.Done()
 	}
 	l.host.Stop()

@@ -195,3 +195,22 @@ func TestANoticeStaysOnDiskUntilTheHeadThatSettlesItDoes(t *testing.T) {
 	f.replica.Restart()
 	f.await(10*time.Second, "one notice", func() bool { return m.atHead() && m.Status().Notices == 1 })
 }
+
+func TestAnAgentThatIsClosedStoresWhatItEnforcedOrElseGivesUpWithNoPeerLeft(t *testing.T) {
+	for _, syncTime := range []time.Duration{time.Second, time.Hour} {
+		f := newFleet(t, 1, 3)
+		m, peer, thief := f.machines[0], f.machines[1], f.machines[2]
+		beforeSync := m.onSync()
+		f.talk(m, peer)
+		*beforeSync = func() { m.node.Block(syncTime) }
+		f.churn(1)
+		f.commit(f.net.Revoke(0, thief.keys))
+		f.world.Run(100 * time.Millisecond)
+		tunnel := m.tunnel
+		m.Close(errors.New("stopped"))
+		f.await(10*time.Second, "its end", func() bool { return !m.node.Up() })
+		if stored := m.reported == f.net.State.Height(); len(tunnel.peers) > 0 || stored != (syncTime == time.Second) {
+			t.Errorf("with syncs of %v it left %d peers, and stored height %d", syncTime, len(tunnel.peers), m.reported)
+		}
+	}
+}

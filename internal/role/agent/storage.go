@@ -114,6 +114,15 @@ func (a *Agent) Flush(done func()) {
 	})
 }
 
+// Close flushes, and then ends the node without a peer. Its last write may hang for
+// long after that, and the tunnel must not go on with nobody to enforce the view.
+func (a *Agent) Close(cause error) {
+	a.Flush(func() {
+		a.peers.clear(cause)
+		a.env.Fail(cause)
+	})
+}
+
 // damageReport says what the start found wrong, and how far the repair is.
 func (a *Agent) damageReport() error {
 	switch {
