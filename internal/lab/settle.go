@@ -2,9 +2,11 @@ package lab
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
+	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
 	"meshlock/internal/lab/servers"
@@ -94,9 +96,15 @@ func (c *conductor) wrapUp(ctx context.Context) error {
 	} else if doubt > 0 {
 		c.logf("the hosts' clocks still agree within %v", doubt)
 	}
-	if err := each(c.workers, func(w *remote.Peer) error { return worker.Finish.Do(ctx, w, remote.None{}) }); err != nil {
+	err := each(c.workers, func(w *remote.Peer) error {
+		turnedAway, err := worker.Finish.Call(ctx, w, remote.None{})
+		c.warnOfFiles(fmt.Sprint("worker ", w.Worker), turnedAway)
+		return err
+	})
+	if err != nil {
 		return err
 	}
+	c.warnOfFiles("the relays in front of the replicas", netem.TurnedAway())
 	if err := c.recordLog(ctx); err != nil || c.options.Hosts == 0 {
 		return err
 	}
@@ -106,6 +114,12 @@ func (c *conductor) wrapUp(ctx context.Context) error {
 			return host.Fetch(ctx, folder, c.options.Out)
 		})
 	})
+}
+
+func (c *conductor) warnOfFiles(who string, turnedAway int) {
+	if turnedAway > 0 {
+		c.logf("%s ran short of open files and turned %d streams away, which counts against the product", who, turnedAway)
+	}
 }
 
 // proveRecovered has the machines that a fault or a hand-over touched each complete an exchange.

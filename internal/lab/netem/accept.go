@@ -23,6 +23,9 @@ type listener struct {
 
 func (l listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
+	for err == nil && turnAway(conn) {
+		conn, err = l.Listener.Accept()
+	}
 	if err != nil {
 		return nil, err
 	}

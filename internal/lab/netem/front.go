@@ -3,13 +3,9 @@ package netem
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"math"
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"meshlock/internal/edge/sockets"
@@ -125,51 +121,25 @@ func (f *Front) accept() {
 	}
 }
 
-// A stream costs the process its two sockets, and two more if an impostor stands behind the front.
-const filesRelayed, filesDiverted = 2, 4
-
-// frontFiles counts those of all the process's fronts. At the limit they turn machines
-// away, as a replica does at its own, and leave the process the files for its other work.
-var (
-	frontFiles      atomic.Int64
-	frontFilesLimit = sync.OnceValue(func() int64 {
-		files := syscall.Rlimit{Cur: 1024}
-		_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // else the guess stands
-		return int64(min(files.Cur, math.MaxInt32) * 9 / 10)
-	})
-	warnOfCrowding = sync.OnceFunc(func() {
-		slog.Warn("the relays in front of the replicas are short of open files, and turn machines away")
-	})
-)
-
 func (f *Front) relay(client net.Conn) {
 	source := sockets.AddrPort(client.RemoteAddr()).Addr()
 	path, fromServer := &lane{gates: []*gate{&f.own}}, false
 	if f.config.Client != nil {
 		path.delay, fromServer = f.config.Client(client)
 	}
+	if !fromServer && turnAway(client) {
+		return
+	}
 	f.mu.Lock()
 	target := f.targetLocked(source)
 	f.streams[client] = stream{source, target}
 	f.mu.Unlock()
-	files := int64(filesRelayed)
-	if target != f.config.Hidden {
-		files = filesDiverted
-	}
-	crowded := frontFiles.Add(files) > frontFilesLimit()
 	forget := func() {
-		frontFiles.Add(-files)
 		client.Close()
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		delete(f.streams, client)
 	}
-	if crowded && !fromServer {
-		warnOfCrowding()
-		forget()
-		return
-	}
-	time.Sleep(2 * path.delay) // the handshake of TCP
 	var from netip.Addr
 	if source.IsLoopback() {
 		from = source // so the replica still tells its clients apart
@@ -179,6 +149,7 @@ func (f *Front) relay(client net.Conn) {
 		forget()
 		return
 	}
+	time.Sleep(2 * path.delay) // the handshake of TCP
 	if g := f.sources[source]; g != nil {
 		path.gates = append(path.gates, g)
 	}

@@ -22,7 +22,10 @@ type Machine struct {
 }
 
 // Machine adds a machine to a depot. It has no power yet.
-func (s *Site) Machine(depot int) *Machine { return &Machine{network: s.Network(depot)} }
+func (s *Site) Machine(depot int) *Machine {
+	unpowered.Add(1)
+	return &Machine{network: s.Network(depot)}
+}
 
 // Freeze stops the machine's programs at their next use of a socket, or with
 // false takes back one freeze. Its kernel still accepts streams and buffers what comes.
@@ -34,6 +37,7 @@ func (m *Machine) Frozen() bool { return m.frozen.healed.Load() != nil }
 // PowerOn begins a life.
 func (m *Machine) PowerOn() *Life {
 	m.powered.Add(1)
+	unpowered.Add(-1)
 	return &Life{machine: m, off: make(chan struct{})}
 }
 
@@ -48,6 +52,7 @@ type Life struct {
 func (l *Life) PowerOff() {
 	if !l.isOff.Swap(true) {
 		l.machine.powered.Add(-1)
+		unpowered.Add(1)
 		close(l.off)
 	}
 }

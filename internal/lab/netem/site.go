@@ -124,9 +124,9 @@ func (n *network) Dial(ctx context.Context, source netip.Addr, address string) (
 		again := time.Now().Add(resendDial)
 		if !crosses || n.reach(target, ctx.Done()) {
 			conn, err := sockets.OS{}.Dial(ctx, source, address)
-			if err == nil {
+			if err == nil && !turnAway(conn) {
 				return n.dialled(conn, crosses), nil
-			} else if !errors.Is(err, syscall.ECONNREFUSED) || slices.Contains(n.site.config.Servers, target) {
+			} else if err != nil && (!errors.Is(err, syscall.ECONNREFUSED) || slices.Contains(n.site.config.Servers, target)) {
 				return nil, err
 			}
 		}

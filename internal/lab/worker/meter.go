@@ -8,6 +8,7 @@ import (
 	"runtime/pprof"
 	"sync/atomic"
 
+	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
 )
@@ -35,7 +36,8 @@ func (w *Worker) Begin(remote.None, *remote.None) (err error) {
 }
 
 // Finish answers the order of that name.
-func (w *Worker) Finish(remote.None, *remote.None) error {
+func (w *Worker) Finish(_ remote.None, turnedAway *int) error {
+	*turnedAway = netem.TurnedAway()
 	w.callOff()
 	w.work.Lock() // never unlocked: no more work starts
 	pprof.StopCPUProfile()

@@ -28,9 +28,9 @@ const (
 	Boot = remote.Order[[]record.MachineID, remote.None]("Worker.Boot")
 	// Survey counts the running members that are not yet where they should be.
 	Survey = remote.Order[uint64, Stragglers]("Worker.Survey")
-	// Begin marks the start of the timed part, and Finish closes the record.
+	// Begin marks the start of the timed part, and Finish closes the record and returns netem.TurnedAway.
 	Begin  = remote.Order[remote.None, remote.None]("Worker.Begin")
-	Finish = remote.Order[remote.None, remote.None]("Worker.Finish")
+	Finish = remote.Order[remote.None, int]("Worker.Finish")
 
 	Join = remote.Order[Joining, Joined]("Worker.Join")
 	// Rotate returns a receipt, which has no height if the machine jumped over that block.
