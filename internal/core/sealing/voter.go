@@ -19,12 +19,12 @@ type VoterConfig struct {
 	// about a block that a quorum has prepared, so a signer that has since
 	// learned to dislike the block cannot leave the others locked on it for ever.
 	Check func(*trust.Block) error
-	// Save replaces the voter's record, and returns once it is durable.
+	// Save replaces the voter's record. No reply may leave until that, and the head, are durable.
 	Save func(record []byte) error
 }
 
-// A record is all that a voter must remember. One write replaces it, and only
-// a durable head lets it move to the next height.
+// A record is all that a voter must remember. One write replaces it, and it
+// must not reach the disk before the head below its height.
 type record struct {
 	Height uint64
 	Standing
@@ -50,7 +50,7 @@ func (r *record) enter(o Opening) {
 type Voter struct {
 	config VoterConfig
 	ballot ballot
-	record record       // as it is on disk
+	record record       // as it was last saved
 	seen   *trust.Block // the last block offered, so that a commit need not carry it
 	ready  bool
 	// sealed is a height that is known to have a seal, though the head may be lower.
@@ -75,7 +75,7 @@ func NewVoter(config VoterConfig, head *trust.State, saved []byte) (*Voter, erro
 // CheckRecord reports whether NewVoter could read a saved record.
 func CheckRecord(saved []byte) error { return codec.Decode(saved, new(record)) }
 
-// Advance moves the voter to the height after a new head, which must be durable.
+// Advance moves the voter to the height after a new head.
 func (v *Voter) Advance(head *trust.State) {
 	v.ballot = ballotAfter(head, v.config.Verifier)
 	if v.record.Height < v.ballot.height {
@@ -92,7 +92,7 @@ func (v *Voter) Outrun(height uint64) { v.sealed = max(v.sealed, height) }
 // Standing is the voter's round and lock.
 func (v *Voter) Standing() Standing { return v.record.Standing }
 
-// Handle answers a request. Whatever the reply relies on is already durable.
+// Handle answers a request, after saving whatever the reply relies on.
 // An error is a failed Save: nothing may be sent, and the voter is finished,
 // because nobody knows which record the disk now holds.
 func (v *Voter) Handle(request *Request) (Reply, error) {

@@ -152,16 +152,8 @@ func (r reader) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 }
 
 // Write implements Store.
-func (d *Disk) Write(batch *Batch) error { return d.write(batch, pebble.Sync) }
-
-// WriteUnsynced implements Store.
-func (d *Disk) WriteUnsynced(batch *Batch) error { return d.write(batch, pebble.NoSync) }
-
-func (d *Disk) write(batch *Batch, options *pebble.WriteOptions) error {
+func (d *Disk) Write(batch *Batch) error {
 	return d.use(func(db *pebble.DB) error {
-		if batch.Len() == 0 {
-			return db.LogData(nil, options) // pebble would not sync for an empty batch
-		}
 		b := db.NewBatch()
 		for _, c := range batch.changes {
 			var err error
@@ -175,7 +167,7 @@ func (d *Disk) write(batch *Batch, options *pebble.WriteOptions) error {
 			}
 		}
 		size := b.Len()
-		if err := errors.Join(b.Commit(options), b.Close()); err != nil {
+		if err := errors.Join(b.Commit(pebble.Sync), b.Close()); err != nil {
 			return err
 		}
 		return d.flushTrickle(db, size)

@@ -43,8 +43,6 @@ type Map interface {
 // methods may be called concurrently.
 type Store interface {
 	Map
-	// WriteUnsynced applies a batch that a crash may lose, with all later ones.
-	WriteUnsynced(batch *Batch) error
 	Close() error
 }
 

@@ -92,11 +92,10 @@ func TestAViewDoesNotSeeLaterWrites(t *testing.T) {
 	}
 }
 
-func TestMemoryCrashKeepsWhatWasSynced(t *testing.T) {
+func TestMemoryKeepsItsRowsThroughACrashAndApartFromItsClone(t *testing.T) {
 	memory := kv.NewMemory()
-	must(t, memory.WriteUnsynced(setting("a", "1")))
+	must(t, memory.Write(setting("a", "1")))
 	must(t, memory.Write(setting("b", "2")))
-	must(t, memory.WriteUnsynced(setting("c", "3")))
 	old := memory.Clone()
 	memory.Crash()
 	must(t, memory.Write(setting("d", "4")))

@@ -27,9 +27,8 @@ type row struct{ key, value []byte }
 type Memory struct {
 	mu      sync.Mutex
 	rows    *btree.BTreeG[row]
-	durable *btree.BTreeG[row] // nil while everything in rows is durable
 	fault   func(Op) error
-	noSync  bool
+	wait    func()
 	failure error
 }
 
@@ -38,24 +37,17 @@ func NewMemory() *Memory {
 	return &Memory{rows: btree.NewG(8, func(a, b row) bool { return bytes.Compare(a.key, b.key) < 0 })}
 }
 
-// Crash loses the unsynced batches and clears a failure, as a power cut and a
-// new start would.
+// Crash clears a failure, as a power cut and a new start would.
 func (m *Memory) Crash() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.durable != nil {
-		m.rows, m.durable = m.durable, nil
-	}
 	m.failure = nil
 }
 
-// Clone returns a separate store that holds what is durable now.
+// Clone returns a separate store that holds the same.
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.durable != nil {
-		return &Memory{rows: m.durable.Clone()}
-	}
 	return &Memory{rows: m.rows.Clone()}
 }
 
@@ -66,12 +58,8 @@ func (m *Memory) SetFault(fault func(Op) error) {
 	m.fault = fault
 }
 
-// SkipSyncs makes a disk that lies: while skip is set, no write is durable.
-func (m *Memory) SkipSyncs(skip bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.noSync = skip
-}
+// SetWait has each later write call wait first, to make a slow disk. Call it only between writes.
+func (m *Memory) SetWait(wait func()) { m.wait = wait }
 
 func (m *Memory) step(op Op) error {
 	if m.failure == nil && m.fault != nil {
@@ -120,27 +108,17 @@ func (m *Memory) View(read func(Reader) error) error {
 }
 
 // Write implements Store.
-func (m *Memory) Write(batch *Batch) error { return m.write(batch, true) }
-
-// WriteUnsynced implements Store.
-func (m *Memory) WriteUnsynced(batch *Batch) error { return m.write(batch, false) }
-
-func (m *Memory) write(batch *Batch, synced bool) error {
+func (m *Memory) Write(batch *Batch) error {
+	if m.wait != nil {
+		m.wait()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err := m.step(OpWrite); err != nil {
 		return err
 	}
-	if synced && !m.noSync {
-		m.durable = nil
-	} else if m.durable == nil {
-		m.durable = m.rows.Clone()
-	}
 	for _, c := range batch.changes {
 		m.apply(c)
-	}
-	if !synced {
-		return nil
 	}
 	return m.step(OpSync)
 }

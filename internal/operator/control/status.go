@@ -37,6 +37,8 @@ type Status struct {
 	Head     trust.Hash `json:"head,omitzero"`
 	HeadTime time.Time  `json:"head_time,omitzero"`
 	Machines uint32     `json:"machines"`
+	// StoredHeight is how much of its log a signer or replica has on disk.
+	StoredHeight *uint64 `json:"stored_height,omitempty"`
 	LockOff  bool       `json:"lock_off"`
 	Stale    bool       `json:"stale"`
 	Notices  int        `json:"notices"`

@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/ledger"
 )
 
 const blocksPage = 4 << 20
@@ -23,6 +24,34 @@ type keeper[T any] struct {
 	db   *kv.Disk
 	view func() query.View
 	feed func() *feed.Feed
+	// storage is how far the role's writes have reached db.
+	storage func() *ledger.Live
+}
+
+// stored delays a successful answer until what the role has written is on its disk.
+func stored[T, R any](k *keeper[T], done func(R, error)) func(R, error) {
+	return func(reply R, err error) {
+		if err != nil {
+			done(reply, err)
+			return
+		}
+		k.storage().Disk.Then("", func() { done(reply, nil) })
+	}
+}
+
+// handleStored is handle for a route whose answer says that something is kept.
+func handleStored[T, Q, R any](server *control.Server, s *supervisor[*keeper[T]], route control.Route[Q, R], serve func(*keeper[T], Q) (R, error)) {
+	handleLater(server, s, route, func(k *keeper[T], request Q, done func(R, error)) { stored(k, done)(serve(k, request)) })
+}
+
+// report fills in what signers and replicas both say of their log.
+func (k *keeper[T]) report(status *control.Status) {
+	reportHead(status, k.storage().State())
+	status.StoredHeight = new(k.storage().Stored())
+	if err := k.storage().Hung(); err != nil {
+		status.Alarms = append(status.Alarms, "disk: "+err.Error())
+	}
+	status.Alarms = append(status.Alarms, logAlarms(k.feed())...)
 }
 
 // keep opens the store, and starts a role on it.
@@ -98,8 +127,8 @@ func ledgerRoutes[T confirmer](server *control.Server, s *supervisor[*keeper[T]]
 		}
 		return encoded, err
 	})
-	control.Handle(server, control.SnapshotRoute, func(context.Context, control.None) (string, error) {
-		l, err := s.living()
+	control.Handle(server, control.SnapshotRoute, func(ctx context.Context, _ control.None) (string, error) {
+		db, err := await(ctx, s, func(k *keeper[T], done func(*kv.Disk, error)) { stored(k, done)(k.db, nil) })
 		if err != nil {
 			return "", err
 		}
@@ -107,7 +136,7 @@ func ledgerRoutes[T confirmer](server *control.Server, s *supervisor[*keeper[T]]
 		if err != nil {
 			return "", err
 		}
-		if err := l.role.db.Checkpoint(s.Dir.Path(filepath.Join(folder, "data"))); err != nil {
+		if err := db.Checkpoint(s.Dir.Path(filepath.Join(folder, "data"))); err != nil {
 			os.RemoveAll(s.Dir.Path(folder))
 			return "", err
 		}

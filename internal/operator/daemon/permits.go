@@ -119,30 +119,34 @@ func (d *permitDesk) issue(holder trust.PublicKey, wanted wire.TokenWanted) (con
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), issuePatience)
 	defer cancel()
-	token, err := await(ctx, d.signer, func(k signerRole, done func(control.Token, error)) {
-		k.role.PermitWithdrawn(holder, confirmPatience, func(withdrawn bool, err error) {
-			switch {
-			case withdrawn, slices.ContainsFunc(d.book.List(), func(t permit.Terms) bool { return t.Key == holder && k.role.EndedByRecovery(t.Height) }):
-				done(control.Token{}, permit.ErrUnknown)
-			case err != nil:
-				done(control.Token{}, err)
-			default:
-				done(d.spend(k, holder, wanted))
-			}
-		})
-	})
+	token, err := d.spend(ctx, holder, wanted)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = classify(signer.ErrBusy)
 	}
 	return token, err
 }
 
-func (d *permitDesk) spend(k signerRole, holder trust.PublicKey, wanted wire.TokenWanted) (control.Token, error) {
-	allowed, err := d.book.Spend(holder, wanted, time.Now())
+// spend writes the book between two callbacks, so that the signer does not wait for that.
+func (d *permitDesk) spend(ctx context.Context, holder trust.PublicKey, wanted wire.TokenWanted) (control.Token, error) {
+	held := d.book.List()
+	ended, err := await(ctx, d.signer, func(k signerRole, done func(bool, error)) {
+		k.role.PermitWithdrawn(holder, confirmPatience, func(withdrawn bool, err error) {
+			done(withdrawn || slices.ContainsFunc(held, func(t permit.Terms) bool { return t.Key == holder && k.role.EndedByRecovery(t.Height) }), err)
+		})
+	})
+	if ended {
+		err = classify(permit.ErrUnknown)
+	}
 	if err != nil {
 		return control.Token{}, err
 	}
-	tokens, err := issueTokens(k, []control.TokenRequest{control.TokenRequest(allowed)})
+	allowed, err := d.book.Spend(holder, wanted, time.Now())
+	if err != nil {
+		return control.Token{}, classify(err)
+	}
+	tokens, err := await(ctx, d.signer, func(k signerRole, done func([]control.Token, error)) {
+		stored(k, done)(issueTokens(k, []control.TokenRequest{control.TokenRequest(allowed)}))
+	})
 	if err != nil {
 		return control.Token{}, err
 	}

@@ -23,12 +23,12 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 		return review, err
 	})
 	handleLater(server, s, control.ProposeRoute, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
-		k.role.Propose(signer.Draft(draft), func(p *proposal.Proposal, err error) { done(reviewDraft(k, p, err)) })
+		k.role.Propose(signer.Draft(draft), func(p *proposal.Proposal, err error) { stored(k, done)(reviewDraft(k, p, err)) })
 	})
 	handleLater(server, s, control.SurveyRoute, survey)
 	handle(server, s, control.ReviewRoute, reviewing((*signer.Signer).Review))
-	handle(server, s, control.ApproveRoute, reviewing((*signer.Signer).Approve))
-	handle(server, s, control.ImportRoute, reviewing((*signer.Signer).Import))
+	handleStored(server, s, control.ApproveRoute, reviewing((*signer.Signer).Approve))
+	handleStored(server, s, control.ImportRoute, reviewing((*signer.Signer).Import))
 	handleLater(server, s, control.SubmitRoute, func(k signerRole, text string, done func(control.Receipt, error)) {
 		if p, err := findProposal(k, text); err != nil {
 			done(control.Receipt{}, err)
@@ -36,7 +36,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 			k.role.Submit(p, nil, receipting(k, done))
 		}
 	})
-	handle(server, s, control.DiscardRoute, func(k signerRole, text string) (control.Discarded, error) {
+	handleStored(server, s, control.DiscardRoute, func(k signerRole, text string) (control.Discarded, error) {
 		p, err := findProposal(k, text)
 		if err == nil {
 			err = k.role.Discard(p)

@@ -28,14 +28,14 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 				Refilling: o.Dir.HeldLog(), Coordinators: o.coordinators(),
 			})
 			if err == nil {
-				o.noteFirstBlock(r.Feed())
+				o.noteFirstBlock(h, r.Feed())
 			}
 			view := func() query.View {
 				v := query.NewView(r.Ledger(), r.Notices())
 				v.Proposer = r.Proposer
 				return v
 			}
-			return &keeper[*signer.Signer]{r, db, view, r.Feed}, err
+			return &keeper[*signer.Signer]{r, db, view, r.Feed, r.Storage}, err
 		})
 	})
 	desk, stop, err := openPermitDesk(s, keys.Sealing)
@@ -47,7 +47,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		desk.routes(server)
 		ledgerRoutes(server, s)
 		proposalRoutes(server, s)
-		handle(server, s, control.TokensRoute, issueTokens)
+		handleStored(server, s, control.TokensRoute, issueTokens)
 		handle(server, s, control.TokenListRoute, listTokens)
 		handle(server, s, control.TokenFindRoute, func(k signerRole, name string) ([]trust.PublicKey, error) {
 			return k.role.FindTokens(name), nil
@@ -78,18 +78,20 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		handleLater(server, s, control.SavedRoute, func(k signerRole, _ control.None, done func(control.None, error)) {
 			k.role.AwaitSaved(k.role.Ledger().State().Height(), func(err error) { done(control.None{}, err) })
 		})
-		handle(server, s, control.DisableRoute, func(k signerRole, secret trust.Secret) (control.None, error) {
+		handleStored(server, s, control.DisableRoute, func(k signerRole, secret trust.Secret) (control.None, error) {
 			return control.None{}, k.role.Disable(secret)
 		})
 	})
 }
 
 // noteFirstBlock records outside the store, which may be lost, that the network is no longer new.
-func (o *Options) noteFirstBlock(f *feed.Feed) {
+func (o *Options) noteFirstBlock(h *host.Host, f *feed.Feed) {
 	note := sync.OnceFunc(func() {
-		if err := o.Dir.NoteHeldLog(); err != nil {
-			o.Log.Warn("cannot note that the store holds blocks", "error", err)
-		}
+		h.Beside(func() {
+			if err := o.Dir.NoteHeldLog(); err != nil {
+				o.Log.Warn("cannot note that the store holds blocks", "error", err)
+			}
+		}, func() {})
 	})
 	if f.Watch(note); f.State().Height() > 0 {
 		note()
@@ -98,7 +100,7 @@ func (o *Options) noteFirstBlock(f *feed.Feed) {
 
 func reportSigner(k signerRole, status *control.Status) {
 	own := k.role.Status()
-	reportHead(status, k.role.Ledger().State())
+	k.report(status)
 	status.LockOff, status.Notices, status.Stale = own.LockOff, own.Notices, own.Stale
 	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
 		Waiting: own.Unsealed, Proposals: own.Proposals}
@@ -122,7 +124,6 @@ func reportSigner(k signerRole, status *control.Status) {
 	if own.Stopped {
 		status.Alarms = append(status.Alarms, "stopped: "+signer.ErrStopped.Error())
 	}
-	status.Alarms = append(status.Alarms, logAlarms(k.feed())...)
 }
 
 // receipting passes on the result of a change, once a majority of replicas has stored it.

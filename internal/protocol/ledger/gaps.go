@@ -70,7 +70,7 @@ func snapshotBytes(snapshot *[]byte) codec.Func {
 }
 
 // Cross takes a verified later head without its blocks, on an order that has passed
-// its CheckOrder. It is one atomic write, and durable on return.
+// its CheckOrder. It is one atomic write.
 func (l *Ledger) Cross(next *trust.State, order *trust.Update) error {
 	head := l.State()
 	if !head.Leads(&next.Trail) {

@@ -2,9 +2,11 @@
 // is derived from it: the head, the directory, and the indexes behind receipts
 // and operators' queries.
 //
-// An append is one atomic, synced write of the blocks and of every row that
+// An append is one atomic write of the blocks and of every row that
 // they change. So the rows always describe the head, there is nothing to repair
 // after a crash, and Open reads no block but the last.
+//
+// On a kv.Store a write is durable when it returns. A running server uses a Live ledger.
 //
 // The ledger trusts its caller to have verified what it appends, but not its
 // disk. Each row has a checksum, and Open verifies the head from the genesis
@@ -35,7 +37,7 @@ var (
 // to the one that appends. After a failed write it must be opened again.
 type Ledger struct {
 	reader
-	db        kv.Store
+	db        kv.Map
 	state     atomic.Pointer[trust.State]
 	gaps      atomic.Pointer[[]Gap]
 	directory *trust.Directory
@@ -48,11 +50,10 @@ type Ledger struct {
 	decoded atomic.Pointer[trust.Applied]
 }
 
-// State returns the durable head.
+// State returns the head.
 func (l *Ledger) State() *trust.State { return l.state.Load() }
 
 // Append stores any number of verified blocks that lead from the head to next.
-// They are durable on return.
 func (l *Ledger) Append(next *trust.State, applied []trust.Applied) error {
 	if len(applied) == 0 {
 		return nil
@@ -115,7 +116,7 @@ func (l *Ledger) append(next *trust.State, applied []trust.Applied) error {
 // Notices returns the notices that were saved last. After a start, the plain forms of dated ones are among them.
 func (l *Ledger) Notices() []trust.Notice { return l.notices }
 
-// SaveNotices replaces the notices. They are durable on return.
+// SaveNotices replaces the notices.
 func (l *Ledger) SaveNotices(notices []trust.Notice) error {
 	var w writer
 	w.putNotices(notices)
@@ -129,7 +130,7 @@ func (l *Ledger) SaveNotices(notices []trust.Notice) error {
 // Fork returns the evidence that was saved, or nil.
 func (l *Ledger) Fork() *trust.Fork { return l.fork }
 
-// SaveFork keeps the evidence of a fork. It is durable on return.
+// SaveFork keeps the evidence of a fork.
 func (l *Ledger) SaveFork(fork trust.Fork) error {
 	var w writer
 	w.put(forkRow.key(), &fork)

@@ -11,7 +11,7 @@ import (
 
 // Open loads and verifies the ledger in db, or starts one at the genesis if db
 // holds none.
-func Open(db kv.Store, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, error) {
+func Open(db kv.Map, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, error) {
 	l, err := OpenHead(db, genesis, v)
 	if err != nil {
 		return nil, err
@@ -26,7 +26,7 @@ func Open(db kv.Store, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, er
 
 // OpenHead is Open without the directory, which is nearly all of the work. Until
 // SetDirectory, the ledger takes and serves blocks but cannot search for machines.
-func OpenHead(db kv.Store, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, error) {
+func OpenHead(db kv.Map, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, error) {
 	first, err := trust.Begin(genesis.Header.Hash(), genesis, nil)
 	if err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)

@@ -108,7 +108,7 @@ func (g *reign) tick() {
 	if g.ticks%rollCallTicks == 0 {
 		g.callRoll(everySigner)
 	}
-	if g.ticks%ticksPerSecond == 0 && g.group.Durable() < g.head().Height() {
+	if g.ticks%ticksPerSecond == 0 && g.group.Durable() < g.ledger.Stored() {
 		g.group.Propose(nil) // Raft drops proposals while it hands over, or is far ahead of its followers
 	}
 	g.call(g.driver.Tick())
@@ -140,7 +140,6 @@ func (g *reign) advanced() {
 	if g.proposal != nil && g.proposal.Head() == g.head().Head() {
 		g.refuse(g.refused)
 	}
-	g.group.Propose(nil)
 	g.startHeight()
 }
 

@@ -8,8 +8,8 @@
 //     and passes it to the leader (door.go, pool.go).
 //  2. The leader decides when to make a block and what goes in (pacing.go,
 //     packing.go), and gathers the signers' two rounds of votes (leader.go).
-//  3. It stores the sealed block, and the feed takes that to the other
-//     replicas, the signers and the machines at once: a seal is final.
+//  3. The feed takes the sealed block to the other replicas, the signers and
+//     the machines at once, since a seal is final. Each stores it meanwhile.
 //  4. When Raft reports the block on a majority of disks (package group), the
 //     replica that took the update gives the receipt (receipts.go).
 //
@@ -64,7 +64,7 @@ type Replica struct {
 	env      node.Env
 	cfg      Config
 	verifier *trust.Verifier
-	ledger   *ledger.Ledger
+	ledger   *ledger.Live
 	feed     *feed.Feed
 	group    *group.Group
 	links    *links
@@ -97,22 +97,18 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 		open = ledger.OpenHead
 	}
 	var err error
-	if r.ledger, err = open(cfg.DB, cfg.Genesis, r.verifier); err != nil {
+	if r.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return open(db, cfg.Genesis, r.verifier) }); err != nil {
 		return nil, fmt.Errorf("open the ledger: %w", err)
 	}
 	r.links, r.roll = newLinks(r), r.newRoll()
 	r.feed = feed.New(env, r.verifier, r.ledger, feed.Config{
 		Advanced:       r.advanced,
 		NoticesChanged: r.noticesChanged,
-		StoreFailed:    env.Fail,
+		StoreFailed:    r.ledger.Failed,
 		Fork:           r.ledger.Fork(),
-		Forked: func(fork trust.Fork) {
-			if err := r.ledger.SaveFork(fork); err != nil {
-				env.Fail(err)
-			}
-		},
+		Forked:         func(fork trust.Fork) { r.ledger.Failed(r.ledger.SaveFork(fork)) },
 	})
-	r.bridge = recovery.New(env, recovery.Config{Ledger: r.ledger, Feed: r.feed, Verifier: r.verifier, Servers: r.links.servers})
+	r.bridge = recovery.New(env, recovery.Config{Ledger: r.ledger.Ledger, Feed: r.feed, Verifier: r.verifier, Servers: r.links.servers})
 	r.group = group.New(env, group.Config{
 		Key:           cfg.Key,
 		Send:          r.links.sendToReplica,
@@ -137,26 +133,38 @@ func (r *Replica) Loaded(directory *ledger.Loaded) {
 func (r *Replica) loading() bool { return r.ledger.Directory() == nil }
 
 // Ledger returns the replica's copy of the log, for reading.
-func (r *Replica) Ledger() *ledger.Ledger { return r.ledger }
+func (r *Replica) Ledger() *ledger.Ledger { return r.ledger.Ledger }
+
+// Storage says how far the ledger has reached the disk.
+func (r *Replica) Storage() *ledger.Live { return r.ledger }
 
 // Feed returns the replica's feed, for its notices and alarms.
 func (r *Replica) Feed() *feed.Feed { return r.feed }
 
 func (r *Replica) head() *trust.State { return r.ledger.State() }
 
-// advanced follows each new head, once it is on this replica's disk.
+// advanced follows each new head. The next block need not wait for the disk.
 func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
 	r.lastBlock = r.env.Uptime()
 	r.noteSealed(applied)
-	r.group.SetHeight(head.Height())
+	r.group.SetVerified(head.Height())
 	if r.reign != nil {
 		r.reign.advanced()
 	}
 	if head.Authority().Epoch != r.epoch {
 		r.followAuthority()
 	}
-	r.giveReceipts()
 	r.roll.Advanced()
+	r.ledger.StoreHead(r.stored)
+}
+
+// stored follows the disk. A receipt waits for this on a majority of replicas.
+func (r *Replica) stored() {
+	r.group.SetHeight(r.ledger.Stored())
+	if r.reign != nil {
+		r.group.Propose(nil)
+	}
+	r.giveReceipts()
 }
 
 func (r *Replica) noticesChanged() {

@@ -186,6 +186,7 @@ func TestAWithdrawalOutlastsACrashAndThenALostDisk(t *testing.T) {
 	issuer, token := c.signers[0], c.token(0, TokenSpec{Uses: 9, Lifetime: time.Hour})
 	c.stopReplicas()
 	c.withdraw(0, token)
+	c.stored(issuer)
 	issuer.node.Restart()
 	c.startReplicas()
 	c.want(c.joinNew(token, "depot").wait(), trust.ErrTokenWithdrawn)

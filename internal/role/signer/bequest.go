@@ -65,7 +65,7 @@ func inheritedKey(issuer trust.SignerID, target trust.Target) []byte {
 // othersInherited counts the machines but one for which a signer's notices were taken over.
 func (s *Signer) othersInherited(issuer trust.SignerID, but trust.Target) (count int) {
 	prefix := inheritedPrefix(issuer)
-	_ = s.fatal(s.cfg.DB.Scan(prefix, kv.PrefixEnd(prefix), func(key, _ []byte) bool {
+	_ = s.fatal(s.disk.Scan(prefix, kv.PrefixEnd(prefix), func(key, _ []byte) bool {
 		if !slices.Equal(key, inheritedKey(issuer, but)) {
 			count++
 		}
@@ -74,13 +74,14 @@ func (s *Signer) othersInherited(issuer trust.SignerID, but trust.Target) (count
 	return count
 }
 
-// noteInherited reports whether a notice is durably counted against its issuer.
+// noteInherited reports whether a notice is counted against its issuer.
 func (s *Signer) noteInherited(issuer trust.SignerID, target trust.Target) bool {
 	key := inheritedKey(issuer, target)
-	if _, err := s.cfg.DB.Get(key); !errors.Is(err, kv.ErrNotFound) {
+	if _, err := s.disk.Get(key); !errors.Is(err, kv.ErrNotFound) {
 		return s.fatal(err) == nil
 	}
 	var batch kv.Batch
 	batch.Set(key, []byte{1})
-	return s.write(&batch) == nil
+	s.disk.Put(&batch)
+	return true
 }

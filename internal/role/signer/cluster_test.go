@@ -39,8 +39,9 @@ type cluster struct {
 
 type testSigner struct {
 	*Signer
-	node *sim.Node
-	db   *kv.Memory
+	node  *sim.Node
+	db    *kv.Memory
+	world *sim.World
 	// override is the next start's Config.Coordinators.
 	override  []trust.Coordinator
 	refilling bool
@@ -91,7 +92,7 @@ func (c *cluster) addReplica(at trust.Coordinator, db *kv.Memory) {
 }
 
 func (c *cluster) addSigner(id trust.SignerID, db *kv.Memory) *testSigner {
-	s, keys := &testSigner{db: db}, c.net.Signers[id]
+	s, keys := &testSigner{db: db, world: c.world}, c.net.Signers[id]
 	s.node = c.world.Add(fmt.Sprint("signer-", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
 		s.db.Crash()
 		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Refilling: s.refilling})

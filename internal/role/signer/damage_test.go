@@ -66,6 +66,7 @@ func TestSignersAndReplicasKeepAForkAcrossARestart(t *testing.T) {
 	replica, signer := c.replicas[0], c.signers[0]
 	c.replicas[1].node.Env().Dial(replica.node.Address().String(), replica.node.Key, witness{trust.SealedHeader{Header: rival.Header, Seal: seal}})
 	c.await("the fork is known", func() bool { return replica.Feed().Fork() != nil && signer.Feed().Fork() != nil })
+	c.stored(signer)
 	replica.node.Restart()
 	signer.node.Restart()
 	if replica.Feed().Fork() == nil || signer.Feed().Fork() == nil { // no time has passed, so nobody has told them again

@@ -69,7 +69,7 @@ func (s *Signer) noteArrival(applied []trust.Applied) {
 		s.timeVouches(first)
 		var batch kv.Batch
 		batch.Set(arrivalKey(last.Height), binary.BigEndian.AppendUint64(nil, uint64(max(now.UnixMilli(), 0))))
-		_ = s.fatal(s.cfg.DB.WriteUnsynced(&batch)) // a lost row only moves a cut-off back
+		s.disk.Put(&batch) // a lost row only moves a cut-off back
 	}
 }
 
@@ -83,10 +83,10 @@ func (s *Signer) noteLate(applied []trust.Applied, now time.Time) {
 	if i < 0 {
 		return
 	}
-	if _, err := s.cfg.DB.Get(lateKey(now)); errors.Is(err, kv.ErrNotFound) {
+	if _, err := s.disk.Get(lateKey(now)); errors.Is(err, kv.ErrNotFound) {
 		var batch kv.Batch
 		batch.Set(lateKey(now), binary.BigEndian.AppendUint64(nil, applied[i].Header.Height))
-		_ = s.write(&batch) // a failure ends the signer
+		s.disk.Put(&batch)
 	}
 }
 
@@ -95,7 +95,7 @@ func (s *Signer) noteLate(applied []trust.Applied, now time.Time) {
 func (s *Signer) heldAt(t time.Time) (uint64, error) {
 	height, err := s.ledger.HeightAt(t.Add(-lateAfter))
 	if err == nil {
-		err = s.cfg.DB.Scan(arrivalKey(height+1), kv.PrefixEnd([]byte(arrivalPrefix)), func(key, row []byte) bool {
+		err = s.disk.Scan(arrivalKey(height+1), kv.PrefixEnd([]byte(arrivalPrefix)), func(key, row []byte) bool {
 			held := len(key) == len(arrivalKey(0)) && len(row) == 8 && int64(binary.BigEndian.Uint64(row)) < t.UnixMilli()
 			if held {
 				height = binary.BigEndian.Uint64(key[len(arrivalPrefix):])
@@ -115,7 +115,7 @@ func (s *Signer) heldAt(t time.Time) (uint64, error) {
 // checkDates refuses a height that was found from a time, if a block up to it came late and after that time.
 func (s *Signer) checkDates(height uint64, t time.Time) error {
 	first := height + 1
-	err := s.cfg.DB.Scan(lateKey(t), kv.PrefixEnd([]byte(latePrefix)), func(_, row []byte) bool {
+	err := s.disk.Scan(lateKey(t), kv.PrefixEnd([]byte(latePrefix)), func(_, row []byte) bool {
 		if len(row) == 8 {
 			first = binary.BigEndian.Uint64(row)
 		}

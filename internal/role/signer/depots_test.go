@@ -28,7 +28,9 @@ func TestClosingADepotEndsEveryIssuersEarlierTokensOnAnyDisk(t *testing.T) {
 			issuer := c.signers[1]
 			for range 2 {
 				old := []*trust.Token{c.depotToken(0, "york"), c.depotToken(1, "York")}
-				other, backup := c.depotToken(1, "leeds"), issuer.db.Clone()
+				other := c.depotToken(1, "leeds")
+				c.stored(issuer)
+				backup := issuer.db.Clone()
 				c.closeDepot(2, "YORK").must()
 				issuer.restartWith(map[string]*kv.Memory{"kept": issuer.db, "old": backup, "empty": kv.NewMemory()}[disk])
 				c.settle()
@@ -38,6 +40,7 @@ func TestClosingADepotEndsEveryIssuersEarlierTokensOnAnyDisk(t *testing.T) {
 				}
 				c.joinNew(other, "leeds").must()
 				later := c.depotToken(1, "york")
+				c.stored(issuer)
 				issuer.restartWith(issuer.db)
 				c.joinNew(later, "york").must()
 				c.settle()

@@ -102,7 +102,7 @@ func (h *held) rebase(state *trust.State) {
 }
 
 func (s *Signer) loadProposals() (err error) {
-	if s.proposals, err = loadRows[held](s.cfg.DB, proposalPrefix); err != nil {
+	if s.proposals, err = loadRows[held](s.disk, proposalPrefix); err != nil {
 		return err
 	}
 	slices.SortFunc(s.proposals, func(a, b *held) int { return cmp.Compare(a.order, b.order) })
@@ -112,7 +112,8 @@ func (s *Signer) loadProposals() (err error) {
 	}
 	s.proposals = slices.DeleteFunc(s.proposals, (*held).abandoned)
 	s.env.Post(s.settleProposals)
-	return s.discountHeld()
+	s.discountHeld()
+	return nil
 }
 
 func (s *Signer) findHeld(digest trust.Hash) *held {
@@ -233,9 +234,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 		return nil, fmt.Errorf("%w: too many of one signer's proposals are open, so settle or discard some", ErrBusy)
 	}
 	if approve {
-		if err := s.setRetracted(merged.digest, false); err != nil {
-			return nil, err
-		}
+		s.setRetracted(merged.digest, false)
 	}
 	changed := known == nil || known.discarded || len(merged.Approvals) > len(known.Approvals)
 	h := s.hold(merged, known)
@@ -243,11 +242,9 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 		s.recovering.backed = h.digest
 	}
 	s.env.Post(s.followRecovery)
-	enactErr := s.enact(h) // before the write, which a revocation need not wait for
+	enactErr := s.enact(h)
 	if changed && slices.Contains(s.proposals, h) {
-		if err := s.saveProposal(h, s.cfg.DB.Write); err != nil {
-			return nil, err
-		}
+		s.saveProposal(h)
 	}
 	if m := mailable(h); m != nil && (changed || h.Kind == proposal.KindChange) {
 		s.broadcast(m)
@@ -284,11 +281,11 @@ func (s *Signer) overCharged(fresh *held, withDiscarded bool) bool {
 	return count >= maxCharged || count > 0 && machines+len(fresh.Machines) > maxChargedMachines
 }
 
-func (s *Signer) saveProposal(h *held, write func(*kv.Batch) error) error {
+func (s *Signer) saveProposal(h *held) {
 	var batch kv.Batch
 	batch.Set(rowKey(proposalPrefix, h.digest), codec.Encode(h.brief()))
 	h.putProposer(&batch)
-	return s.fatal(write(&batch))
+	s.disk.Put(&batch)
 }
 
 // drop forgets a proposal. If a crash undoes that, it is dropped again.
@@ -299,7 +296,7 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 	if !s.settled(h) {
 		h.deleteProposer(&batch)
 	}
-	_ = s.fatal(s.cfg.DB.WriteUnsynced(&batch))
+	s.disk.Put(&batch)
 	h.end(receipt, err)
 }
 
@@ -312,11 +309,9 @@ func (s *Signer) Discard(p *proposal.Proposal) error {
 	}
 	h.discarded = true
 	h.end(ledger.Receipt{}, errors.New("the proposal was discarded"))
-	if err := s.saveProposal(h, s.cfg.DB.Write); err != nil {
-		return err
-	}
+	s.saveProposal(h)
 	if id, err := s.id(); err == nil && h.Missing() > 0 && slices.Contains(h.approvers(), id) {
-		return s.setRetracted(h.digest, true)
+		s.setRetracted(h.digest, true)
 	}
 	return nil
 }
@@ -330,7 +325,6 @@ func mailable(h *held) *wire.Proposed {
 	return m
 }
 
-// receiveProposal needs no sync: whoever approved has it on disk, and sends it again.
 func (s *Signer) receiveProposal(p *proposal.Proposal) {
 	if len(p.Approvals) == 0 {
 		return
@@ -349,15 +343,17 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 	}
 	if known == nil || len(merged.Approvals) > len(known.Approvals) {
 		h := s.hold(merged, known)
-		_ = s.saveProposal(h, s.cfg.DB.WriteUnsynced)
+		s.saveProposal(h)
 		s.standBy(h)
 		s.inheritSoon()
 		s.followRecovery()
 	}
-	// The promise to stop vouching must outlast a crash, so it does need a sync.
-	if merged.Kind == proposal.KindChange && errors.Is(s.mayVouch(), ErrStopped) && s.write(new(kv.Batch)) == nil {
-		s.owesDrained = true
-		s.checkDrains()
+	// The promise to stop vouching must outlast a crash, so it waits for the disk.
+	if merged.Kind == proposal.KindChange && errors.Is(s.mayVouch(), ErrStopped) {
+		s.disk.Then("drained", func() {
+			s.owesDrained = true
+			s.checkDrains()
+		})
 	}
 }
 

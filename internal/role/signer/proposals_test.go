@@ -62,6 +62,7 @@ func TestApprovalsGivenApartOutlastACrashAndMeetLater(t *testing.T) {
 	c.propose(0, setRest(7)).must()
 	c.propose(1, setRest(7)).must()
 	for _, s := range c.signers {
+		c.stored(s)
 		s.node.Restart()
 	}
 	c.startReplicas()
@@ -158,6 +159,7 @@ func TestADiscardedProposalStaysOffTheList(t *testing.T) {
 	p := c.propose(0, setRest(7)).must()
 	c.world.Run(time.Second)
 	c.check(c.signers[1].Discard(p))
+	c.stored(c.signers[1])
 	c.signers[1].node.Restart()
 	c.world.Run(3 * holdingsInterval)
 	if len(c.signers[1].Proposals()) != 0 || len(c.signers[2].Proposals()) != 1 {

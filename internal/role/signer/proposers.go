@@ -42,7 +42,7 @@ func signerNumber(id *trust.SignerID) codec.Func { return func(c *codec.Coder) {
 // Proposer returns who proposed an approved revocation, if this signer knows. Any
 // goroutine may call it.
 func (s *Signer) Proposer(revocation *trust.Update) (id trust.SignerID, known bool) {
-	row, err := s.cfg.DB.Get(proposerRow(revocation.Targets))
+	row, err := s.disk.Get(proposerRow(revocation.Targets))
 	known = err == nil && codec.Decode(row, signerNumber(&id)) == nil
 	return id, known
 }

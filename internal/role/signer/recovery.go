@@ -32,7 +32,7 @@ type recovering struct {
 }
 
 func (s *Signer) startRecovery() error {
-	s.recovering.bridge = recovery.New(s.env, recovery.Config{Ledger: s.ledger, Feed: s.feed, Verifier: s.verifier, Servers: s.client.Links})
+	s.recovering.bridge = recovery.New(s.env, recovery.Config{Ledger: s.ledger.Ledger, Feed: s.feed, Verifier: s.verifier, Servers: s.client.Links})
 	s.env.Post(s.followRecovery)
 	return nil
 }

@@ -3,7 +3,6 @@ package signer
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
@@ -22,7 +21,7 @@ import (
 // notice, which only its seal ends.
 
 func (s *Signer) loadRetractions() error {
-	lists, err := loadRows[wire.Retractions](s.cfg.DB, retractionPrefix)
+	lists, err := loadRows[wire.Retractions](s.disk, retractionPrefix)
 	s.retractions = map[trust.SignerID]*wire.Retractions{}
 	for _, list := range lists {
 		s.retractions[list.Signer] = list
@@ -58,10 +57,10 @@ func (s *Signer) retractors(h *held) []trust.SignerID {
 }
 
 // setRetracted puts a proposal on this signer's own list, or takes it off.
-func (s *Signer) setRetracted(digest trust.Hash, retract bool) error {
+func (s *Signer) setRetracted(digest trust.Hash, retract bool) {
 	id, _ := s.state().Authority().Find(s.cfg.Signing.Public())
 	if s.retracted(id, digest) == retract {
-		return nil
+		return
 	}
 	// The clock puts the list above those that a lost disk has forgotten.
 	list := &wire.Retractions{Signer: id, Version: uint64(max(1, s.env.Now().UnixMilli()))}
@@ -73,11 +72,8 @@ func (s *Signer) setRetracted(digest trust.Hash, retract bool) error {
 		list.Proposals = append(list.Proposals[max(0, len(list.Proposals)+1-wire.MaxRetractions):], digest)
 	}
 	list.Signature = s.cfg.Sealing.Sign(list.Statement(s.state().Network))
-	if err := s.keepRetractions(list, s.cfg.DB.Write); err != nil {
-		return err
-	}
+	s.keepRetractions(list)
 	s.broadcast(list)
-	return nil
 }
 
 func (s *Signer) receiveRetractions(list *wire.Retractions) {
@@ -86,61 +82,30 @@ func (s *Signer) receiveRetractions(list *wire.Retractions) {
 	}
 	author := s.state().Authority().Active(list.Signer)
 	if author != nil && s.verifier.Verify(author.SealingKey, list.Statement(s.state().Network), list.Signature) {
-		_ = s.keepRetractions(list, s.cfg.DB.WriteUnsynced) // a failure ends the signer
+		s.keepRetractions(list)
 	}
 }
 
-func (s *Signer) keepRetractions(list *wire.Retractions, write func(*kv.Batch) error) error {
+func (s *Signer) keepRetractions(list *wire.Retractions) {
 	var batch kv.Batch
 	batch.Set(binary.BigEndian.AppendUint64([]byte(retractionPrefix), uint64(list.Signer)), codec.Encode(list))
-	if err := s.fatal(write(&batch)); err != nil {
-		return err
-	}
+	s.disk.Put(&batch)
 	s.retractions[list.Signer] = list
-	return s.discountHeld()
+	s.discountHeld()
 }
 
 // discountHeld applies the lists to the held proposals, and forgets those that nobody approves any more.
-func (s *Signer) discountHeld() error {
-	changed := false
+func (s *Signer) discountHeld() {
 	for _, h := range slices.Clone(s.proposals) {
 		if h.Missing() == 0 || !s.discount(h) {
 			continue
 		}
-		if changed = true; h.abandoned() {
+		if h.abandoned() {
 			s.drop(h, ledger.Receipt{}, trust.ErrTooFewApprovals)
-		} else if err := s.saveProposal(h, s.cfg.DB.WriteUnsynced); err != nil {
-			return err
+		} else {
+			s.saveProposal(h)
 		}
 	}
-	if !changed {
-		return nil
-	}
-	return s.syncRetractions()
-}
-
-// retractionSyncGap keeps a stolen signer, which can approve and retract without
-// end, from holding up votes with synced writes.
-const retractionSyncGap = time.Second
-
-// A syncPace spaces out synced writes.
-type syncPace struct{ resting, owed bool }
-
-// syncRetractions makes earlier writes durable at once, or at the end of the gap.
-// What a crash loses in between comes again with the next link.
-func (s *Signer) syncRetractions() error {
-	if s.retractionSync.resting {
-		s.retractionSync.owed = true
-		return nil
-	}
-	s.retractionSync.resting = true
-	s.env.After(retractionSyncGap, func() {
-		owed := s.retractionSync.owed
-		if s.retractionSync = (syncPace{}); owed {
-			_ = s.syncRetractions() // a failure ends the signer
-		}
-	})
-	return s.write(new(kv.Batch))
 }
 
 // exchangeRetractions makes up for the time without a link. A signer needs the

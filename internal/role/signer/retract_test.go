@@ -53,6 +53,7 @@ func TestADiscardTakesAnApprovalBack(t *testing.T) {
 			c.signers[3].node.Restart()
 			c.awaitApprovals(3, 1)
 			c.stopReplicas()
+			c.stored(c.signers[2])
 			c.signers[2].node.Restart()
 			if missing := c.approve(file, 2).Missing(); missing != 1 {
 				t.Fatalf("%d approvals are missing", missing)
@@ -76,6 +77,7 @@ func TestAnApprovalThatIsGivenAgainCountsEverywhere(t *testing.T) {
 	c.check(c.signers[0].Discard(p))
 	c.awaitApprovals(1, 0)
 	old := c.signers[0].retractions[0]
+	c.stored(c.signers[1])
 	c.signers[1].node.Crash()
 	c.approve(p, 0)
 	c.awaitApprovals(2, 1)
@@ -145,7 +147,7 @@ func TestPaddingDoesNotBringARetractedApprovalBack(t *testing.T) {
 	c.check(c.signers[2].mayVouch())
 }
 
-// Votes wait for the disk too, so a stolen signer must not be able to keep it busy.
+// Votes wait for the disk too, so what a stolen signer sends must share its writes.
 func TestAFloodOfRetractionsCostsFewSyncs(t *testing.T) {
 	c := newCluster(t, 4)
 	s, thief, syncs := c.signers[0], c.net.Signers[3], 0

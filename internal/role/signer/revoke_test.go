@@ -73,6 +73,7 @@ func TestOneSignerAloneCutsOffAMachineAndTheLogSettlesItLater(t *testing.T) {
 	for _, s := range c.signers[1:] {
 		s.node.Crash()
 	}
+	c.stored(c.signers[0])
 	c.signers[0].node.Restart() // so it cannot even catch up
 	noticed := false
 	c.signers[0].Revoke(targets[:1], func() { noticed = true }, expect[ledger.Receipt](c).done)
@@ -157,6 +158,7 @@ func TestDisablementNeedsTheSecretAndNothingElse(t *testing.T) {
 		t.Fatal("a wrong secret switched the lock off")
 	}
 	c.check(c.signers[0].Disable(c.net.Secret))
+	c.stored(c.signers[0])
 	c.signers[0].node.Restart()
 	c.await("the lock to go off", func() bool { return peer.Feed.Notices().LockOff(peer.Store.Head) })
 }

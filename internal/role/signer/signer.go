@@ -59,7 +59,8 @@ type Signer struct {
 	env      node.Env
 	cfg      Config
 	verifier *trust.Verifier
-	ledger   *ledger.Ledger
+	ledger   *ledger.Live
+	disk     *kv.Writer
 	feed     *feed.Feed
 	client   *client.Client
 	roll     *confirm.Roll
@@ -77,9 +78,8 @@ type Signer struct {
 	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
 	concluded []*held
 	// retractions holds each signer's latest list.
-	retractions    map[trust.SignerID]*wire.Retractions
-	retractionSync syncPace
-	drains         []*drain
+	retractions map[trust.SignerID]*wire.Retractions
+	drains      []*drain
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
 	inheriting  bool // a pass over the notices is posted
@@ -95,15 +95,16 @@ type Signer struct {
 func Start(env node.Env, cfg Config) (*Signer, error) {
 	s := &Signer{env: env, cfg: cfg, verifier: new(trust.Verifier), escorts: map[netip.AddrPort]bool{}}
 	var err error
-	if s.ledger, err = ledger.Open(cfg.DB, cfg.Genesis, s.verifier); err != nil {
+	if s.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return ledger.Open(db, cfg.Genesis, s.verifier) }); err != nil {
 		return nil, err
 	}
+	s.disk = s.ledger.Disk
 	s.joins.byIdentity, s.receipts.awaited = map[trust.PublicKey]*applicant{}, map[uint64]*awaitedReceipt{}
 	s.presence.heard, s.postage = map[trust.SignerID]time.Duration{}, map[route]*rate.Limiter{}
 	s.renewNonce()
 	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
-		Advanced: s.advanced, NoticesChanged: s.noticesChanged, StoreFailed: env.Fail, Outrun: s.outrun, Claimed: s.claimed,
+		Advanced: s.advanced, NoticesChanged: s.noticesChanged, StoreFailed: s.ledger.Failed, Outrun: s.outrun, Claimed: s.claimed,
 		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
 	})
 	s.client = client.New(env, client.Config{
@@ -124,7 +125,11 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 }
 
 // Ledger returns the signer's copy of the log, to read.
-func (s *Signer) Ledger() *ledger.Ledger { return s.ledger }
+func (s *Signer) Ledger() *ledger.Ledger { return s.ledger.Ledger }
+
+// Storage says how far the signer's writes have reached the disk. No method waits for
+// that, so a caller that reports something as kept does.
+func (s *Signer) Storage() *ledger.Live { return s.ledger }
 
 // Feed returns the signer's feed, for its alarms and freshness.
 func (s *Signer) Feed() *feed.Feed { return s.feed }
@@ -164,9 +169,10 @@ func (s *Signer) fatal(err error) error {
 	return err
 }
 
-// advanced follows a new durable head.
+// advanced follows a new verified head.
 func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.noteArrival(applied)
+	s.ledger.StoreHead(nil)
 	s.advanceVoter(next)
 	s.client.SetCoordinators(s.coordinators())
 	s.afterBlocks(applied)
@@ -219,7 +225,7 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 	}
 	switch m := message.(type) {
 	case *wire.SealRequest:
-		s.vote(link, m)
+		s.receiveRequest(link, m)
 	case *wire.RollCall:
 		node.Send(link, s.report(m))
 	case *wire.MachineAnswers:

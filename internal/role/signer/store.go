@@ -31,11 +31,8 @@ const (
 
 func rowKey(prefix string, id [32]byte) []byte { return append([]byte(prefix), id[:]...) }
 
-// write makes a batch durable, or ends the signer.
-func (s *Signer) write(batch *kv.Batch) error { return s.fatal(s.cfg.DB.Write(batch)) }
-
 // loadRows decodes every row under a prefix, in the order of their keys.
-func loadRows[T any, P codec.Pointer[T]](db kv.Store, prefix string) (rows []*T, err error) {
+func loadRows[T any, P codec.Pointer[T]](db kv.Reader, prefix string) (rows []*T, err error) {
 	var damage error
 	err = db.Scan([]byte(prefix), kv.PrefixEnd([]byte(prefix)), func(key, value []byte) bool {
 		row := new(T)

@@ -51,11 +51,12 @@ type untimed struct {
 // startTiming leaves what an older program stored to that program's record.
 func (s *Signer) startTiming() error {
 	s.timing.allowance = rate.NewLimiter(rate.Every(askEvery), askBurst)
-	row, err := s.cfg.DB.Get([]byte(timedKey))
+	row, err := s.disk.Get([]byte(timedKey))
 	if errors.Is(err, kv.ErrNotFound) {
 		var batch kv.Batch
 		batch.Set([]byte(timedKey), binary.BigEndian.AppendUint64(nil, s.state().Height()))
-		return s.cfg.DB.Write(&batch)
+		s.disk.Put(&batch)
+		return nil
 	}
 	var timed uint64
 	if len(row) == 8 {
@@ -84,8 +85,6 @@ func (s *Signer) askTime() {
 		t.timer.Stop()
 	}
 	if t.asked == nil && t.next == nil {
-		// On a quiet log nothing else syncs the last result, and asking again after a crash would time it late.
-		t.timer = s.env.After(askEvery, func() { _ = s.write(new(kv.Batch)) }) // a failure ends the signer
 		return
 	}
 	t.timer = s.env.After(askEvery, func() {
@@ -149,7 +148,7 @@ func (s *Signer) concludeTiming() bool {
 	var batch kv.Batch
 	batch.Set(binary.BigEndian.AppendUint64(timedFrom(at), t.asked.first), []byte{1})
 	batch.Set([]byte(timedKey), binary.BigEndian.AppendUint64(nil, t.asked.last))
-	_ = s.fatal(s.cfg.DB.WriteUnsynced(&batch)) // if it is lost, the next start asks again
+	s.disk.Put(&batch) // if it is lost, the next start asks again
 	t.asked = nil
 	s.askTime()
 	return true
@@ -188,7 +187,7 @@ func timedFrom(unixMilli uint64) []byte {
 // vouch up to it came before a time. It refuses if that may be far too low.
 func (s *Signer) timedBefore(height uint64, t time.Time) (uint64, error) {
 	first, at, from := height+1, uint64(0), timedFrom(uint64(max(t.UnixMilli(), 0)))
-	err := s.cfg.DB.Scan(from, kv.PrefixEnd([]byte(timedPrefix)), func(key, _ []byte) bool {
+	err := s.disk.Scan(from, kv.PrefixEnd([]byte(timedPrefix)), func(key, _ []byte) bool {
 		if len(key) == len(from)+8 && binary.BigEndian.Uint64(key[len(from):]) < first {
 			first, at = binary.BigEndian.Uint64(key[len(from):]), binary.BigEndian.Uint64(key[len(timedPrefix):])
 		}

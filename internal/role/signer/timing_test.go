@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"meshlock/internal/core/proposal"
-	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -74,7 +73,7 @@ func TestAnHeirThatIsKeptFromTheOthersClocksKeepsNoLaterVouch(t *testing.T) {
 	if c.check(err); handOverIn(p, 3).CutOff.Height != good {
 		t.Fatalf("the cut-off is %d, want %d", handOverIn(p, 3).CutOff.Height, good)
 	}
-	c.check(heir.write(new(kv.Batch))) // so that its own record outlasts a restart
+	c.stored(heir) // so that its own record outlasts a restart
 	for range 2 {
 		c.world.Run(2 * lateAfter)
 		_, err := heir.Draft(stolenAt(theft))

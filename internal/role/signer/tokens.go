@@ -115,7 +115,7 @@ func (s *Signer) putToken(batch *kv.Batch, t *tokenRecord) {
 	batch.Set(t.rowKey(), codec.Encode(t))
 }
 
-func readTokens(db kv.Store) ([]*tokenRecord, error) {
+func readTokens(db kv.Reader) ([]*tokenRecord, error) {
 	issued, issuedErr := loadRows[tokenRecord](db, tokenPrefix)
 	found, foundErr := loadRows[tokenRecord](db, foundPrefix)
 	for _, t := range found {
@@ -130,7 +130,7 @@ func readTokens(db kv.Store) ([]*tokenRecord, error) {
 }
 
 func (s *Signer) loadTokens() error {
-	records, err := readTokens(s.cfg.DB)
+	records, err := readTokens(s.disk)
 	s.tokens = make(map[trust.PublicKey]*tokenRecord, len(records))
 	for _, t := range records {
 		s.tokens[t.grant.Key] = t
@@ -155,11 +155,12 @@ func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 		return nil, ErrBehind
 	}
 	var batch kv.Batch
+	defer s.disk.Put(&batch)
 	if len(s.tokens)+len(specs) > maxTokens {
 		s.forgetExpired(&batch)
 	}
 	if len(s.tokens)+len(specs) > maxTokens {
-		return nil, errors.Join(fmt.Errorf("a signer lists at most %d tokens: issue fewer, with more uses each", maxTokens), s.write(&batch))
+		return nil, fmt.Errorf("a signer lists at most %d tokens: issue fewer, with more uses each", maxTokens)
 	}
 	id, _ := s.id()
 	tokens := make([]*trust.Token, len(specs))
@@ -170,9 +171,6 @@ func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 		tokens[i] = s.state().NewToken(s.cfg.Signing, trust.GenerateKey(s.env.Entropy()).Seed(), grant)
 		tokens[i].Coordinators = s.coordinators()
 		s.putToken(&batch, &tokenRecord{grant: tokens[i].Grant, label: spec.Label, issued: &issuance{s.state().Height(), s.closures(spec.Depot)}})
-	}
-	if err := s.write(&batch); err != nil {
-		return nil, err
 	}
 	return tokens, nil
 }
@@ -197,7 +195,7 @@ func (s *Signer) checkGrant(grant *trust.Grant) error {
 	case t == nil && len(s.tokens) < maxTokens:
 		var batch kv.Batch
 		s.putToken(&batch, &tokenRecord{grant: *grant, found: true})
-		return s.fatal(s.cfg.DB.WriteUnsynced(&batch))
+		s.disk.Put(&batch)
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func (s *Signer) keepCutOffs(h *held) {
 			earlier, _ := s.earlierCutOff(id)
 			var batch kv.Batch
 			batch.Set(cutOffKey(id), binary.BigEndian.AppendUint64(nil, min(height, earlier)))
-			_ = s.write(&batch) // a failure ends the signer
+			s.disk.Put(&batch)
 		}
 	}
 }
@@ -51,7 +51,7 @@ func sealedCutOff(signer trust.Signer) uint64 {
 // earlierCutOff returns the lowest that a sealed, open or voided removal gave for a stolen key, or noCutOff.
 func (s *Signer) earlierCutOff(id trust.SignerID) (height uint64, err error) {
 	height = sealedCutOff(s.state().Authority().Signers[id])
-	if row, err := s.cfg.DB.Get(cutOffKey(id)); len(row) == 8 {
+	if row, err := s.disk.Get(cutOffKey(id)); len(row) == 8 {
 		height = min(height, binary.BigEndian.Uint64(row))
 	} else if !errors.Is(err, kv.ErrNotFound) && s.fatal(err) != nil {
 		return height, err

@@ -49,6 +49,7 @@ func (c *cluster) voidAfterNotice(removal *proposal.Proposal) {
 	c.stopReplicas()
 	c.approve(removal, 1, 2)
 	c.await("the notice", func() bool { return c.signers[2].Notices().Suspends(c.signers[2].state(), 0) })
+	c.stored(c.signers[2])
 	c.signers[2].node.Crash()
 	c.startReplicas()
 	c.submit(4, c.approve(rival, 4)).must()

@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/sealing"
@@ -24,16 +25,22 @@ type voting struct {
 	rollCall *sealing.RollCall
 	// checked is the last block that was found valid, with its result.
 	checked *trust.Proposal
-	// early is the last request that came too soon to be answered. It is
-	// answered when it can be, which is sooner than its sender would repeat it.
-	early     *wire.SealRequest
-	earlyFrom node.Link
+	// requests holds each replica's latest. One that came too soon is answered when
+	// it can be, which is sooner than its sender would repeat it.
+	requests  []request
+	answering bool
+}
+
+type request struct {
+	*wire.SealRequest
+	from   node.Link
+	putOff bool
 }
 
 // startVoting applies the start-up rule: the disk may be old or empty, so there
 // is no vote until a quorum has said where sealing stands.
 func (s *Signer) startVoting() error {
-	saved, err := s.cfg.DB.Get([]byte(voteKey))
+	saved, err := s.disk.Get([]byte(voteKey))
 	if err != nil && !errors.Is(err, kv.ErrNotFound) {
 		return err
 	}
@@ -51,7 +58,7 @@ func (s *Signer) startVoting() error {
 func (s *Signer) saveVote(record []byte) error {
 	var batch kv.Batch
 	batch.Set([]byte(voteKey), record)
-	return s.cfg.DB.Write(&batch)
+	return s.disk.Write(&batch)
 }
 
 func (s *Signer) callRoll() {
@@ -76,7 +83,7 @@ func (s *Signer) receiveReport(m *wire.RollReport) {
 func (s *Signer) catchUp() {
 	v := &s.voting
 	if !v.voter.Ready() && s.fatal(v.voter.CatchUp(v.rollCall, s.machinesAgree)) == nil && v.voter.Ready() {
-		s.answerEarly()
+		s.answerSoon()
 		s.caughtUp()
 	}
 }
@@ -85,7 +92,7 @@ func (s *Signer) advanceVoter(next *trust.State) {
 	s.voting.voter.Advance(next)
 	s.voting.checked = nil
 	s.catchUp()
-	s.answerEarly()
+	s.answerSoon()
 	if s.feed.Shown() != nil {
 		s.env.Post(s.sealLock)
 	}
@@ -106,28 +113,49 @@ func (s *Signer) sealLock() {
 	}
 }
 
-func (s *Signer) answerEarly() {
-	if v := &s.voting; v.early != nil && v.voter.Ready() && v.early.Height <= s.state().Height()+1 {
-		request := v.early
-		v.early = nil
-		s.vote(v.earlyFrom, request)
-	}
+// receiveRequest leaves a request until the messages at hand are read. So a signer that is
+// behind takes the sealed blocks in a batch, and votes only at the height that is open.
+func (s *Signer) receiveRequest(link node.Link, m *wire.SealRequest) {
+	v := &s.voting
+	v.requests = append(slices.DeleteFunc(v.requests, func(r request) bool { return r.from.Peer() == link.Peer() }), request{m, link, false})
+	s.answerSoon()
 }
 
-// vote answers a request. The voter returns only once the vote is on disk.
-func (s *Signer) vote(link node.Link, m *wire.SealRequest) {
-	reply, err := s.voting.voter.Handle(&m.Request)
+func (s *Signer) answerSoon() {
+	v := &s.voting
+	if v.answering || len(v.requests) == 0 {
+		return
+	}
+	v.answering = true
+	s.env.Post(func() {
+		requests := v.requests
+		v.answering, v.requests = false, nil
+		for _, r := range requests {
+			s.vote(r)
+		}
+	})
+}
+
+// vote answers a request once all that the answer relies on is on disk.
+func (s *Signer) vote(r request) {
+	reply, err := s.voting.voter.Handle(&r.Request)
 	if s.fatal(err) != nil {
 		return
 	}
+	send := func() { node.Send(r.from, &wire.SealReply{Reply: reply}) }
 	switch reply.Outcome {
 	case sealing.NotYet:
-		s.voting.early, s.voting.earlyFrom = m, link
+		if !r.putOff {
+			send()
+		}
+		r.putOff = true
+		s.voting.requests = append(s.voting.requests, r)
+		return
 	case sealing.Invalid:
 		s.env.Log().Warn("refused to vote for a block", "height", reply.Height, "reason", reply.Reason)
 	default:
 	}
-	node.Send(link, &wire.SealReply{Reply: reply})
+	s.disk.Then("vote for "+r.from.Peer().String(), send)
 }
 
 // checkBlock decides whether a block may follow the head.

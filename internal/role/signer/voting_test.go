@@ -33,6 +33,9 @@ func (l *recordingLink) Backlog() int           { return 0 }
 func (s *testSigner) ask(message wire.Message) wire.Message {
 	link := new(recordingLink)
 	(*replicaLinks)(s.Signer).Received(link, message)
+	if _, vote := message.(*wire.SealRequest); vote {
+		s.world.Run(time.Microsecond) // for its writer
+	}
 	if len(link.frames) == 0 {
 		return nil
 	}
@@ -145,7 +148,7 @@ func TestC23ASignerThatTheQuorumNeedsFailsAtEveryStepOfItsDisk(t *testing.T) {
 			c.signers[3].node.Crash()
 			hit = false
 			var reported uint64
-			failAt(victim.db, kind, n, func() { hit, reported = true, victim.Status().Head.Height })
+			failAt(victim.db, kind, n, func() { hit, reported = true, victim.ledger.Stored() })
 			if kind == kv.OpRead {
 				victim.node.Restart()
 			}
@@ -169,10 +172,18 @@ func TestAFullDiskAcknowledgesNothing(t *testing.T) {
 	c := newCluster(t, 4)
 	s := c.signers[0]
 	s.db.SetFault(func(op kv.Op) error { return map[kv.Op]error{kv.OpWrite: errDisk}[op] })
-	_, err := s.IssueTokens([]TokenSpec{{Uses: 1, Lifetime: time.Hour}})
-	c.want(err, errDisk)
-	c.await("the restart", func() bool { return s.node.Up() && s.Status().Ready })
-	c.want(c.propose(0, refill("signer-1")).wait(), errDisk)
+	c.stopReplicas() // or the others would hand the proposal back
+	for _, act := range []func(){
+		func() { c.token(0, TokenSpec{Uses: 1, Lifetime: time.Hour}) },
+		func() { c.propose(0, refill("signer-1")).must() },
+	} {
+		act()
+		s.disk.Then("", func() { t.Error("it was acknowledged") })
+		c.await("the failure", func() bool { return !s.node.Up() })
+		c.want(s.node.Err, errDisk)
+		c.await("the restart", s.node.Up)
+	}
+	c.startReplicas()
 	c.admit(1, c.net.NewMachine("depot")).must()
 	s.db.SetFault(nil)
 	c.await("the restart", s.node.Up)

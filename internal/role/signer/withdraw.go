@@ -35,10 +35,7 @@ func (s *Signer) WithdrawTokens(keys []trust.PublicKey, done func(ledger.Receipt
 }
 
 func (s *Signer) logWithdrawal(batch *kv.Batch, keys []trust.PublicKey, done func(ledger.Receipt, error)) {
-	if err := s.write(batch); err != nil {
-		done(ledger.Receipt{}, err)
-		return
-	}
+	s.disk.Put(batch)
 	enqueueAll(s, keys, withdrawal, done)
 }
 

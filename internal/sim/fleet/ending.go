@@ -115,7 +115,7 @@ func (f *fleet) recovered() error {
 			return fmt.Errorf("%s is down: %w", s.Name, s.Err)
 		}
 		s.noteHeight()
-		height = max(height, s.everStored)
+		height = max(height, s.everHeld)
 	}
 	for _, m := range f.machines {
 		height = max(height, m.reported)

@@ -78,7 +78,7 @@ func (f *fleet) query() {
 	}
 	for _, other := range servers {
 		other.noteHeight()
-		stored = max(stored, other.everStored)
+		stored = max(stored, other.everHeld)
 	}
 	env := s.Env()
 	judge := func(err error) {

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"time"
@@ -21,12 +20,15 @@ type server struct {
 	*sim.Node
 	db      *kv.Memory
 	backups []*kv.Memory
-	ledger  *ledger.Ledger // of the latest run on this disk
-	// stored is the height on this disk, and everStored the most on any.
-	stored, everStored uint64
+	ledger  *ledger.Live // of the latest run on this disk
+	// stored is the height on this disk, and everHeld the most on any.
+	stored, everHeld uint64
 
 	replica  *replica.Replica
 	hijacked bool
+
+	// slowUntil is when its disk is quick again.
+	slowUntil time.Duration
 
 	id           trust.SignerID
 	signer       *signer.Signer
@@ -53,8 +55,8 @@ func serverAt(servers []*server, n *sim.Node) *server {
 
 func (s *server) noteHeight() {
 	if s.ledger != nil {
-		s.stored = s.ledger.State().Height()
-		s.everStored = max(s.everStored, s.stored)
+		s.stored = s.ledger.Stored()
+		s.everHeld = max(s.everHeld, s.ledger.State().Height())
 	}
 }
 
@@ -67,16 +69,17 @@ func (f *fleet) firstDisk() *kv.Memory {
 	l := trusttest.Must(ledger.Open(db, f.network.Genesis, f.network.Verifier))
 	next, applied, err := l.State().Replay(f.network.Verifier, f.network.Blocks)
 	trusttest.Must(next, err)
-	return trusttest.Must(db, errors.Join(l.Append(next, applied), db.Write(new(kv.Batch))))
+	return trusttest.Must(db, l.Append(next, applied))
 }
 
 // opened checks the ledger that a server has just started with.
-func (f *fleet) opened(s *server, l *ledger.Ledger) {
+func (f *fleet) opened(s *server, l *ledger.Live) {
 	s.noteHeight()
 	if height := l.State().Height(); height < s.stored {
 		f.fail("P2: %s had stored height %d, and restarted at %d", s.Name, s.stored, height)
 	}
 	s.ledger = l
+	s.db.SetWait(func() { s.Block(f.syncTime(s)) })
 	f.checkHead(s.Name, l.State().Head())
 }
 
@@ -88,7 +91,7 @@ func (f *fleet) addReplica(c trust.Coordinator, db *kv.Memory) {
 			return nil
 		}
 		if s.replica, err = replica.Start(env, replica.Config{Key: key, DB: s.db, Genesis: f.network.Genesis, Early: true}); err == nil {
-			f.opened(s, s.replica.Ledger())
+			f.opened(s, s.replica.Storage())
 			loadDirectory(env, s.replica)
 		}
 		return err
@@ -115,9 +118,9 @@ func (f *fleet) addSigner(id trust.SignerID, db *kv.Memory) {
 	s.id = id
 	s.Node = f.AddStopped(fmt.Sprintf("signer-%d", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) (err error) {
 		s.db.Crash()
-		config := signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: f.network.Genesis, Refilling: s.everStored > 0}
+		config := signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: f.network.Genesis, Refilling: s.everHeld > 0}
 		if s.signer, err = signer.Start(env, config); err == nil {
-			f.opened(s, s.signer.Ledger())
+			f.opened(s, s.signer.Storage())
 		}
 		return err
 	})

@@ -1,6 +1,9 @@
 package fleet
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // firstSlowSeed starts the seeds with slow disks.
 const firstSlowSeed = 2_000_000_000
@@ -15,9 +18,21 @@ func (t *fakeTunnel) waitForDisk() {
 	}
 }
 
-// slowDisks slows some machines' disks. The end of the storm does not repair
-// them, so they also meet the outage and the recovery.
+// syncTime is never nothing, so that a server can always crash with a write under way.
+func (f *fleet) syncTime(s *server) time.Duration {
+	if f.Elapsed() < s.slowUntil {
+		f.result.Counts["slow sync on a server"]++
+		return quickestSlowSync + f.upTo(slowestSync)
+	}
+	return f.upTo(5 * time.Millisecond)
+}
+
+// slowDisks slows the disks of some machines and of one server. The end of the storm
+// does not repair them, so they also meet the outage and the recovery.
 func (f *fleet) slowDisks() {
+	s := pick(f, slices.Concat(f.replicas, f.signers))
+	s.slowUntil = f.Elapsed() + f.upTo(longestFault)
+	f.note("slow disk", "%s, until %v", s.Name, s.slowUntil)
 	for _, m := range append(some(f, f.machines), pick(f, f.machines)) {
 		m.slowUntil = f.Elapsed() + pick(f, []time.Duration{2 * time.Second, 5 * time.Second, longestFault, deadline / 2})
 		m.slowest = pick(f, []time.Duration{2 * quickestSlowSync, slowestSync})
