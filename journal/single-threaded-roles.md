@@ -18,7 +18,7 @@ Decided by reasoning; only the last was built.
 
 ## What it costs
 
-A role stands still during its own fsync, and a slow query holds up a signer's votes, so heavy work (checking a census,
+A role stands still during its own fsync (since [mended](one-view.md)), and a slow query holds up a signer's votes, so heavy work (checking a census,
 an audit) runs outside the role on immutable values. Nothing in the compiler stops a role from ranging over a map or
 reading the real clock; the test that runs a seed twice and compares traces does.
 

@@ -1,5 +1,16 @@
 # On a slow disk, writes give way to contacts
 
+This was the answer of 0.5.0. It is gone, for [writes now run beside the loop](one-view.md), and a switch of keys waits for none.
+
+| Longest silence of a run | 0.5.0's way | Beside the loop |
+|---|---|---|
+| The simulation below, pauses of up to 2 s: median and maximum of 40 seeds | 3.4 s, 4.6 s | 0.2 s, 0.2 s |
+| The same, up to 20 s | 2.6 s, 4.0 s | 0.1 s, 0.2 s |
+| Two real agents with 0.6 s added to each sync, rotating with pauses of up to 2 s for 90 s and pinging every 0.1 s; one run | 2.5 s | 0.18 s |
+
+The 7.0 s of the last section but one was never traced, and that rig was not run again. The silences of 0.5.0 lasted up to about eight syncs, which would take 0.9 s
+a sync there. That is plausible for a shared disk, but it is an inference. What is measured is that the silence no longer contains a sync.
+
 ## Problem
 
 On hosts whose disks were capped at 20 operations a second, rotations alone silenced healthy machines for 7.1 s. One pair was still silent

@@ -61,13 +61,13 @@ func TestTrafficWaitsForTwoAnswersAndForTwoSecondsAtMost(t *testing.T) {
 		reachable   []int // besides the peer, of the replica (-1), the parent (0) and another
 		least, most time.Duration
 	}{
-		"nobody":                  {nil, 2 * time.Second, 2100 * time.Millisecond},
-		"a replica and a parent":  {[]int{-1, 0}, 2 * time.Second, 2100 * time.Millisecond},
-		"one other machine":       {[]int{3}, 2 * time.Second, 2100 * time.Millisecond},
-		"a parent and one other ": {[]int{0, 3}, 0, 400 * time.Millisecond},
+		"nobody":                 {nil, 2 * time.Second, 2100 * time.Millisecond},
+		"a replica and a parent": {[]int{-1, 0}, 2 * time.Second, 2100 * time.Millisecond},
+		"one other machine":      {[]int{3}, 2 * time.Second, 2100 * time.Millisecond},
+		"a parent and one other": {[]int{0, 3}, 0, 400 * time.Millisecond},
 	} {
 		f := newFleet(t, 1, 5)
-		m, peer := f.machines[2], f.machines[4]
+		m, peer := f.machines[1], f.machines[4] // the second root follows both a replica and a machine
 		f.world.Run(5 * time.Second)
 		island := []*sim.Node{m.node, peer.node}
 		for _, i := range c.reachable {
