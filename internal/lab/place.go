@@ -20,6 +20,8 @@ const (
 	mostRealDisks, mostOwnRosters = 5000, 40000
 	// contactSeconds is how long an exchange can keep a socket open at each end, on a host that is behind with its work.
 	contactSeconds = 12
+	// congestedSockets is how many more a machine keeps open while laggards fill its depot's link.
+	congestedSockets = 4
 )
 
 // place lays the run out on its hosts.
@@ -39,6 +41,11 @@ func (c *conductor) place(lane *layout.Lane) (err error) {
 	}
 	c.fleet = newFleet(s, depots)
 	placed := layout.Fleet{Depots: depots, Newcomers: countNewcomers(s), Signers: s.Fleet.Signers, Contacts: c.fleet.contacts(s.Load.Exchanges * contactSeconds)}
+	if s.Network != nil && len(s.Lag) > 0 {
+		for id := range placed.Contacts {
+			placed.Contacts[id] += congestedSockets
+		}
+	}
 	if c.layout, err = layout.New(hosts, lane, placed); err != nil {
 		return err
 	}
