@@ -40,6 +40,20 @@ func (s *Signer) startRecovery() error {
 // EndedByRecovery reports whether a token or permit that was issued at a height has ended, as its withdrawal may be lost.
 func (s *Signer) EndedByRecovery(issued uint64) bool { return issued < s.state().Summary.Recovered() }
 
+// unlisted explains a target of which the directory has no record. It returns nil for one that went in lost blocks.
+func (s *Signer) unlisted(target trust.Target) error {
+	address, k := trust.MeshAddress(target.Slot), s.ledger.Directory().Slot(target.Slot)
+	switch holds := s.state().Holds(target); {
+	case target.StandsIn() && k != nil && !k.StandsIn():
+		return fmt.Errorf("the machine at %s is not revoked: its credential has just turned up, so name it again", address)
+	case holds && k.StandsIn():
+		return fmt.Errorf("the machine at %s is not revoked: the log lacks its credential, so name it by that address", address)
+	case !holds && !target.StandsIn() && target.Admitted < s.state().Summary.Recovered():
+		return nil
+	}
+	return fmt.Errorf("machine %s in slot %d: %w", target.Identity, target.Slot, trust.ErrNoSuchMachine)
+}
+
 // sound reports whether the log runs without a recovery, as far as this signer knows.
 func (s *Signer) sound() bool {
 	return s.voting.voter.Ready() && !s.ledger.Directory().AwaitsRecovery()

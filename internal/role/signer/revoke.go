@@ -84,8 +84,8 @@ func (s *Signer) planRevocation(id trust.SignerID, targets []trust.Target) (jobs
 	for _, target := range targets {
 		switch j := pending[target]; {
 		case seen[target]:
-		case !s.stillIn(target) && !s.ledger.Directory().EverAdmitted(target.Identity):
-			return nil, nil, fmt.Errorf("machine %s: %w", target.Identity, trust.ErrNoSuchMachine)
+		case !s.stillIn(target) && !s.ledger.Directory().EverAdmitted(target.Identity) && s.unlisted(target) != nil:
+			return nil, nil, s.unlisted(target)
 		case !s.stillIn(target):
 		case j == nil:
 			fresh = append(fresh, target)
@@ -149,10 +149,9 @@ func (s *Signer) endOf(targets []trust.Target, own func(*trust.Update) bool) (re
 		switch m, err := s.ledger.Machine(target.Identity); {
 		case s.fatal(err) != nil:
 			return receipt, err
-		case m.End == nil && target.StandsIn():
-			return receipt, fmt.Errorf("the machine at %s is not revoked: its credential has just turned up, so name it again", trust.MeshAddress(target.Slot))
+		case m.End == nil && s.unlisted(target) != nil:
+			return receipt, s.unlisted(target)
 		case m.End == nil:
-			return receipt, fmt.Errorf("machine %s in slot %d: %w", target.Identity, target.Slot, trust.ErrNoSuchMachine)
 		case m.End.Kind == trust.KindRevoke:
 			heights[m.End.Height], revoked[target] = true, false
 		}
