@@ -144,7 +144,7 @@ func (s *Signer) apply(fresh *applicant, tokenErr error, done func(Admitted, err
 	switch a := j.byIdentity[fresh.Identity]; {
 	case a != nil:
 		a.waiters = addWaiter(a.waiters, done)
-	case tokenErr != nil && !s.voting.voter.Ready():
+	case tokenErr != nil && !s.voter.Ready():
 		done(Admitted{}, ErrBehind)
 	case tokenErr != nil:
 		done(Admitted{}, tokenErr)
@@ -188,7 +188,7 @@ func (s *Signer) flushSoon() {
 // are refused here, so the holder of a token cannot fill the log with refusals.
 func (s *Signer) flush() {
 	stopped := s.mayVouch()
-	if len(s.joins.waiting) == 0 || !s.voting.voter.Ready() || s.recovering.bridge.Order() != nil || stopped == nil && !s.roomToVouch() {
+	if len(s.joins.waiting) == 0 || !s.voter.Ready() || s.recovering.bridge.Order() != nil || stopped == nil && !s.roomToVouch() {
 		return
 	}
 	taken := takenBy(&s.sequences[trust.SequenceVouch])

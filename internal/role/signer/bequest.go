@@ -40,7 +40,7 @@ func (s *Signer) bequeath() {
 // receiveBequest waits for inherit, so that the heir's own notices are counted first.
 func (s *Signer) receiveBequest(sender trust.SignerID, m *wire.Bequest) {
 	id, err := s.id()
-	if err != nil || s.inheriting || !s.voting.voter.Ready() {
+	if err != nil || s.inheriting || !s.voter.Ready() {
 		return
 	}
 	state, n := s.state(), &m.Notice

@@ -25,6 +25,13 @@ const (
 // ErrLateBlocks means that a cut-off cannot be found from a time.
 var ErrLateBlocks = errors.New("blocks dated before that time reached this signer only after it, so their dates may be false")
 
+// A timekeeper records when vouches came, to find a cut-off from a time.
+type timekeeper struct {
+	*base
+	lead   lead
+	timing timing
+}
+
 // A lead is the furthest that the coordinator's clock has lately been ahead of the signer's.
 // Arrivals are timed by the faster of the two, since a slow clock would hide backdating.
 type lead struct {
@@ -44,9 +51,9 @@ func (l *lead) note(by, uptime time.Duration) time.Duration {
 }
 
 // heardTime takes the coordinator's word for the time, and returns the latest that it may be.
-func (s *Signer) heardTime(unixMilli uint64) time.Time {
-	now := s.env.Now()
-	return now.Add(s.lead.note(time.UnixMilli(int64(unixMilli)).Sub(now), s.env.Uptime()))
+func (tk *timekeeper) heardTime(unixMilli uint64) time.Time {
+	now := tk.env.Now()
+	return now.Add(tk.lead.note(time.UnixMilli(int64(unixMilli)).Sub(now), tk.env.Uptime()))
 }
 
 func arrivalKey(height uint64) []byte {
@@ -58,44 +65,44 @@ func lateKey(t time.Time) []byte {
 }
 
 // noteArrival records when blocks came. A cut-off bears only on vouches, so other blocks need no row.
-func (s *Signer) noteArrival(applied []trust.Applied) {
+func (tk *timekeeper) noteArrival(applied []trust.Applied) {
 	if len(applied) == 0 {
 		return
 	}
 	last := &applied[len(applied)-1].Header
-	now := s.heardTime(last.Time)
-	s.noteLate(applied, now)
-	if first := applied[0].Header.Height; s.vouchedSince(first) {
-		s.timeVouches(first)
+	now := tk.heardTime(last.Time)
+	tk.noteLate(applied, now)
+	if first := applied[0].Header.Height; tk.vouchedSince(first) {
+		tk.timeVouches(first)
 		var batch kv.Batch
 		batch.Set(arrivalKey(last.Height), binary.BigEndian.AppendUint64(nil, uint64(max(now.UnixMilli(), 0))))
-		s.disk.Put(&batch) // a lost row only moves a cut-off back
+		tk.disk.Put(&batch) // a lost row only moves a cut-off back
 	}
 }
 
-func (s *Signer) vouchedSince(height uint64) bool {
-	return slices.ContainsFunc(s.state().Summary.Tallies, func(t trust.Tally) bool { return t.LastVouch >= height })
+func (tk *timekeeper) vouchedSince(height uint64) bool {
+	return slices.ContainsFunc(tk.state().Summary.Tallies, func(t trust.Tally) bool { return t.LastVouch >= height })
 }
 
 // noteLate keeps the height of the first late block in each minute.
-func (s *Signer) noteLate(applied []trust.Applied, now time.Time) {
+func (tk *timekeeper) noteLate(applied []trust.Applied, now time.Time) {
 	i := slices.IndexFunc(applied, func(b trust.Applied) bool { return now.Sub(time.UnixMilli(int64(b.Header.Time))) > lateAfter })
 	if i < 0 {
 		return
 	}
-	if _, err := s.disk.Get(lateKey(now)); errors.Is(err, kv.ErrNotFound) {
+	if _, err := tk.disk.Get(lateKey(now)); errors.Is(err, kv.ErrNotFound) {
 		var batch kv.Batch
 		batch.Set(lateKey(now), binary.BigEndian.AppendUint64(nil, applied[i].Header.Height))
-		s.disk.Put(&batch)
+		tk.disk.Put(&batch)
 	}
 }
 
 // heldAt returns a height that the signer had reached before a time. It is at or after
 // the last vouch that the signer has seen come by then, and before any that came later.
-func (s *Signer) heldAt(t time.Time) (uint64, error) {
-	height, err := s.ledger.HeightAt(t.Add(-lateAfter))
+func (tk *timekeeper) heldAt(t time.Time) (uint64, error) {
+	height, err := tk.ledger.HeightAt(t.Add(-lateAfter))
 	if err == nil {
-		err = s.disk.Scan(arrivalKey(height+1), kv.PrefixEnd([]byte(arrivalPrefix)), func(key, row []byte) bool {
+		err = tk.disk.Scan(arrivalKey(height+1), kv.PrefixEnd([]byte(arrivalPrefix)), func(key, row []byte) bool {
 			held := len(key) == len(arrivalKey(0)) && len(row) == 8 && int64(binary.BigEndian.Uint64(row)) < t.UnixMilli()
 			if held {
 				height = binary.BigEndian.Uint64(key[len(arrivalPrefix):])
@@ -103,25 +110,25 @@ func (s *Signer) heldAt(t time.Time) (uint64, error) {
 			return held
 		})
 	}
-	if err := s.fatal(err); err != nil {
+	if err := tk.fatal(err); err != nil {
 		return 0, err
 	}
-	if err := s.checkDates(height, t); err != nil {
+	if err := tk.checkDates(height, t); err != nil {
 		return 0, err
 	}
-	return s.timedBefore(height, t)
+	return tk.timedBefore(height, t)
 }
 
 // checkDates refuses a height that was found from a time, if a block up to it came late and after that time.
-func (s *Signer) checkDates(height uint64, t time.Time) error {
+func (tk *timekeeper) checkDates(height uint64, t time.Time) error {
 	first := height + 1
-	err := s.disk.Scan(lateKey(t), kv.PrefixEnd([]byte(latePrefix)), func(_, row []byte) bool {
+	err := tk.disk.Scan(lateKey(t), kv.PrefixEnd([]byte(latePrefix)), func(_, row []byte) bool {
 		if len(row) == 8 {
 			first = binary.BigEndian.Uint64(row)
 		}
 		return false
 	})
-	if s.fatal(err) == nil && first <= height {
+	if tk.fatal(err) == nil && first <= height {
 		return lateFrom(first)
 	}
 	return err

@@ -24,15 +24,15 @@ const (
 //
 // The log counts how often each depot was closed, as numbered marks among the withdrawn
 // keys. An issuer notes that count with each token, and refuses the token once it has grown.
-func (s *Signer) WithdrawDepots(depots []string, going []trust.Target, done func(closed []string, _ ledger.Receipt, _ error)) {
+func (book *tokenBook) WithdrawDepots(depots []string, going []trust.Target, done func(closed []string, _ ledger.Receipt, _ error)) {
 	if len(depots) == 0 || slices.ContainsFunc(depots, func(depot string) bool { return trust.CheckName(depot) != nil }) {
 		done(nil, ledger.Receipt{}, fmt.Errorf("the depots: %w", trust.ErrBadName))
 		return
 	}
 	// An old head would give a number that is taken, or miss a depot's newer machines.
-	s.ConfirmHead(closingPatience, func(err error) {
+	book.ConfirmHead(closingPatience, func(err error) {
 		if err == nil && len(going) > 0 {
-			emptied := s.DepotsEmptiedBy(going)
+			emptied := book.DepotsEmptiedBy(going)
 			depots = slices.DeleteFunc(depots, func(depot string) bool { return !slices.Contains(emptied, depot) })
 		}
 		if err != nil || len(depots) == 0 {
@@ -42,10 +42,10 @@ func (s *Signer) WithdrawDepots(depots []string, going []trust.Target, done func
 		var batch kv.Batch
 		marks := make([]trust.PublicKey, len(depots))
 		for i, depot := range depots {
-			marks[i] = depotMark(depot, s.closures(depot))
-			s.putToken(&batch, s.addMark(marks[i]))
+			marks[i] = depotMark(depot, book.closures(depot))
+			book.putToken(&batch, book.addMark(marks[i]))
 		}
-		s.logWithdrawal(&batch, marks, func(receipt ledger.Receipt, err error) { done(depots, receipt, err) })
+		book.logWithdrawal(&batch, marks, func(receipt ledger.Receipt, err error) { done(depots, receipt, err) })
 	})
 }
 
@@ -58,19 +58,19 @@ func depotMark(depot string, number uint64) trust.PublicKey {
 }
 
 // closures counts a depot's marks in the log.
-func (s *Signer) closures(depot string) (count uint64) {
-	for depot != "" && s.ledger.Directory().Token(depotMark(depot, count)).Withdrawn {
+func (book *tokenBook) closures(depot string) (count uint64) {
+	for depot != "" && book.ledger.Directory().Token(depotMark(depot, count)).Withdrawn {
 		count++
 	}
 	return count
 }
 
 // DepotsEmptiedBy returns the depots that have no machine but some of the targets.
-func (s *Signer) DepotsEmptiedBy(targets []trust.Target) []string {
-	directory := s.ledger.Directory()
+func (book *tokenBook) DepotsEmptiedBy(targets []trust.Target) []string {
+	directory := book.ledger.Directory()
 	depots, going := map[string]string{}, map[uint32]bool{}
 	for _, target := range targets {
-		if m, err := s.ledger.Machine(target.Identity); s.fatal(err) == nil && m.Credential != nil {
+		if m, err := book.ledger.Machine(target.Identity); book.fatal(err) == nil && m.Credential != nil {
 			depots[trust.FoldName(m.Depot)] = m.Depot
 			going[m.Slot] = going[m.Slot] || m.End == nil
 		}

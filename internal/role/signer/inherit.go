@@ -22,7 +22,7 @@ func (s *Signer) inheritSoon() {
 	s.inheriting = true
 	s.env.Post(func() {
 		s.inheriting = false
-		if id, err := s.id(); err == nil && s.voting.voter.Ready() {
+		if id, err := s.id(); err == nil && s.voter.Ready() {
 			s.inherit(id)
 		}
 	})

@@ -30,30 +30,30 @@ type route struct {
 }
 
 // mail writes through one replica to a sealing key, or to all if that is zero.
-func (s *Signer) mail(via node.Link, to trust.PublicKey, message wire.Message) {
+func (b *base) mail(via node.Link, to trust.PublicKey, message wire.Message) {
 	if via.Backlog() < mailBacklog {
-		node.Send(via, &wire.Mail{From: s.cfg.Sealing.Public(), To: to, Body: wire.Encode(message)})
+		node.Send(via, &wire.Mail{From: b.cfg.Sealing.Public(), To: to, Body: wire.Encode(message)})
 	}
 }
 
 // broadcast writes to every signer through every replica, since any may drop it.
-func (s *Signer) broadcast(message wire.Message) {
-	for _, link := range s.client.Links() {
-		s.mail(link, trust.PublicKey{}, message)
+func (b *base) broadcast(message wire.Message) {
+	for _, link := range b.client.Links() {
+		b.mail(link, trust.PublicKey{}, message)
 	}
 }
 
 // accept returns the sender of mail that is a current signer's and within its rate.
-func (s *Signer) accept(via node.Link, mail *wire.Mail) (sender trust.SignerID, ok bool) {
-	authority := s.state().Authority()
+func (b *base) accept(via node.Link, mail *wire.Mail) (sender trust.SignerID, ok bool) {
+	authority := b.state().Authority()
 	if sender, ok = authority.Find(mail.From); !ok || authority.Active(sender) == nil {
 		return 0, false
 	}
 	from := route{via.Peer(), sender}
-	if s.postage[from] == nil {
-		s.postage[from] = rate.NewLimiter(mailRate, mailBurst)
+	if b.postage[from] == nil {
+		b.postage[from] = rate.NewLimiter(mailRate, mailBurst)
 	}
-	return sender, s.postage[from].AllowN(time.Unix(0, 0).Add(s.env.Uptime()), 1+len(mail.Body)>>10)
+	return sender, b.postage[from].AllowN(time.Unix(0, 0).Add(b.env.Uptime()), 1+len(mail.Body)>>10)
 }
 
 func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {

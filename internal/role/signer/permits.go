@@ -10,28 +10,28 @@ import (
 
 // WithdrawPermit logs a permit's key as if it were a token's, so that no old disk
 // brings the permit back. It carries on after a crash, like any withdrawal.
-func (s *Signer) WithdrawPermit(key trust.PublicKey, done func(ledger.Receipt, error)) {
+func (book *tokenBook) WithdrawPermit(key trust.PublicKey, done func(ledger.Receipt, error)) {
 	var batch kv.Batch
-	s.putToken(&batch, s.addMark(key))
-	s.logWithdrawal(&batch, []trust.PublicKey{key}, done)
+	book.putToken(&batch, book.addMark(key))
+	book.logWithdrawal(&batch, []trust.PublicKey{key}, done)
 }
 
 // PermitWithdrawn finds out whether a permit was withdrawn, on this disk or on one
 // that it replaced. Being ready is not enough for a no, because a quorum may know the
 // last block only as a lock. So the head is confirmed, but only once after each start:
 // later withdrawals are this signer's own.
-func (s *Signer) PermitWithdrawn(key trust.PublicKey, patience time.Duration, done func(bool, error)) {
+func (book *tokenBook) PermitWithdrawn(key trust.PublicKey, patience time.Duration, done func(bool, error)) {
 	switch {
-	case s.withdrawnByKey(key):
+	case book.withdrawnByKey(key):
 		done(true, nil)
-	case !s.voting.voter.Ready():
+	case !book.voter.Ready():
 		done(false, ErrBehind)
-	case s.confirmed:
+	case book.confirmed:
 		done(false, nil)
 	default:
-		s.ConfirmHead(patience, func(err error) {
-			s.confirmed = s.confirmed || err == nil
-			done(s.withdrawnByKey(key), err)
+		book.ConfirmHead(patience, func(err error) {
+			book.confirmed = book.confirmed || err == nil
+			done(book.withdrawnByKey(key), err)
 		})
 	}
 }

@@ -15,18 +15,19 @@ const heardFor = holdingsInterval * 5 / 2
 // presence is how a signer knows the quorum's margin without taking a
 // replica's word: the others sign its nonce. Nothing but Status reads it.
 type presence struct {
+	*base
 	nonce trust.Hash
 	drawn time.Duration
-	// heard is when the last nonce that each signer answered was drawn.
-	heard map[trust.SignerID]time.Duration
+	// answered is when the last nonce that each signer answered was drawn.
+	answered map[trust.SignerID]time.Duration
 }
 
-func (s *Signer) renewNonce() {
-	s.presence.nonce, s.presence.drawn = trust.GenerateKey(s.env.Entropy()).Seed(), s.env.Uptime()
+func (p *presence) renewNonce() {
+	p.nonce, p.drawn = trust.GenerateKey(p.env.Entropy()).Seed(), p.env.Uptime()
 }
 
-func (s *Signer) presentStatement(nonce trust.Hash) trust.Statement {
-	return trust.NewStatement("present", s.state().Network, &nonce)
+func (p *presence) presentStatement(nonce trust.Hash) trust.Statement {
+	return trust.NewStatement("present", p.state().Network, &nonce)
 }
 
 // answerPresent also asks back if the sender has only just appeared.
@@ -38,21 +39,20 @@ func (s *Signer) answerPresent(via node.Link, sender trust.SignerID, nonce trust
 	}
 }
 
-func (s *Signer) receivePresent(sender trust.SignerID, m *wire.Present) {
-	p := &s.presence
-	if at, ever := p.heard[sender]; ever && at == p.drawn {
+func (p *presence) receivePresent(sender trust.SignerID, m *wire.Present) {
+	if at, ever := p.answered[sender]; ever && at == p.drawn {
 		return
 	}
-	if s.state().Authority().CheckVote(s.verifier, s.presentStatement(p.nonce), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
-		p.heard[sender] = p.drawn
+	if p.state().Authority().CheckVote(p.verifier, p.presentStatement(p.nonce), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
+		p.answered[sender] = p.drawn
 	}
 }
 
-func (s *Signer) hears(id trust.SignerID) bool {
-	at, ever := s.presence.heard[id]
-	return ever && s.env.Uptime()-at <= heardFor || s.state().Authority().Signers[id].SealingKey == s.cfg.Sealing.Public()
+func (p *presence) hears(id trust.SignerID) bool {
+	at, ever := p.answered[id]
+	return ever && p.env.Uptime()-at <= heardFor || p.state().Authority().Signers[id].SealingKey == p.cfg.Sealing.Public()
 }
 
-func (s *Signer) heard() []trust.SignerID {
-	return slices.DeleteFunc(s.state().Authority().ActiveIDs(), func(id trust.SignerID) bool { return !s.hears(id) })
+func (p *presence) heard() []trust.SignerID {
+	return slices.DeleteFunc(p.state().Authority().ActiveIDs(), func(id trust.SignerID) bool { return !p.hears(id) })
 }

@@ -26,6 +26,16 @@ const (
 	maxChargedMachines = 100_000
 )
 
+// A docket holds the open proposals and their approvals.
+type docket struct {
+	*base
+	proposals []*held // oldest first
+	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
+	concluded []*held
+	// retractions holds each signer's latest list.
+	retractions map[trust.SignerID]*wire.Retractions
+}
+
 // A held proposal is verified, and has at least one approval unless it is discarded.
 type held struct {
 	proposal.Proposal
@@ -116,9 +126,9 @@ func (s *Signer) loadProposals() (err error) {
 	return nil
 }
 
-func (s *Signer) findHeld(digest trust.Hash) *held {
-	if i := slices.IndexFunc(s.proposals, func(h *held) bool { return h.digest == digest }); i >= 0 {
-		return s.proposals[i]
+func (dk *docket) findHeld(digest trust.Hash) *held {
+	if i := slices.IndexFunc(dk.proposals, func(h *held) bool { return h.digest == digest }); i >= 0 {
+		return dk.proposals[i]
 	}
 	return nil
 }
@@ -162,10 +172,10 @@ func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
 
 // checkNames compares the names that approvers will read with the log's. A
 // stolen signer can sign any name for any machine.
-func (s *Signer) checkNames(p *proposal.Proposal) error {
+func (dk *docket) checkNames(p *proposal.Proposal) error {
 	for i := range p.Machines {
 		shown := &p.Machines[i]
-		if k := s.ledger.Directory().ByIdentity(shown.Identity); k != nil && k.Subject != shown.Subject && !k.StandsIn() {
+		if k := dk.ledger.Directory().ByIdentity(shown.Identity); k != nil && k.Subject != shown.Subject && !k.StandsIn() {
 			return fmt.Errorf("the proposal calls machine %q of depot %q by another name", k.Name, k.Depot)
 		}
 	}
@@ -271,9 +281,9 @@ func (s *Signer) hold(merged, known *held) *held {
 }
 
 // overCharged reports whether a new proposal would take its first approver over a limit.
-func (s *Signer) overCharged(fresh *held, withDiscarded bool) bool {
+func (dk *docket) overCharged(fresh *held, withDiscarded bool) bool {
 	count, machines := 0, 0
-	for _, h := range s.proposals {
+	for _, h := range dk.proposals {
 		if h.charged == fresh.Approvals[0].Signer && (withDiscarded || !h.discarded) {
 			count, machines = count+1, machines+len(h.Machines)
 		}
@@ -281,11 +291,11 @@ func (s *Signer) overCharged(fresh *held, withDiscarded bool) bool {
 	return count >= maxCharged || count > 0 && machines+len(fresh.Machines) > maxChargedMachines
 }
 
-func (s *Signer) saveProposal(h *held) {
+func (dk *docket) saveProposal(h *held) {
 	var batch kv.Batch
 	batch.Set(rowKey(proposalPrefix, h.digest), codec.Encode(h.brief()))
 	h.putProposer(&batch)
-	s.disk.Put(&batch)
+	dk.disk.Put(&batch)
 }
 
 // drop forgets a proposal. If a crash undoes that, it is dropped again.
@@ -366,19 +376,19 @@ func (s *Signer) holdings() *wire.Holdings {
 }
 
 // sendMissing sends another signer the proposals of which it lacks an approval.
-func (s *Signer) sendMissing(via node.Link, to trust.PublicKey, m *wire.Holdings) {
+func (dk *docket) sendMissing(via node.Link, to trust.PublicKey, m *wire.Holdings) {
 	theirs := map[trust.Hash][]trust.SignerID{}
 	for _, holding := range m.Held {
 		theirs[holding.ID] = holding.Approvers
 	}
-	s.sendRetractions(via, to, theirs)
-	for _, h := range s.proposals {
+	dk.sendRetractions(via, to, theirs)
+	for _, h := range dk.proposals {
 		lacking := slices.ContainsFunc(h.approvers(), func(id trust.SignerID) bool { return !slices.Contains(theirs[h.digest], id) })
 		if !lacking || h.discarded || via.Backlog() >= mailBacklog {
 			continue
 		}
 		if proposed := mailable(h); proposed != nil {
-			s.mail(via, to, proposed)
+			dk.mail(via, to, proposed)
 		}
 	}
 }

@@ -41,8 +41,8 @@ func signerNumber(id *trust.SignerID) codec.Func { return func(c *codec.Coder) {
 
 // Proposer returns who proposed an approved revocation, if this signer knows. Any
 // goroutine may call it.
-func (s *Signer) Proposer(revocation *trust.Update) (id trust.SignerID, known bool) {
-	row, err := s.disk.Get(proposerRow(revocation.Targets))
+func (dk *docket) Proposer(revocation *trust.Update) (id trust.SignerID, known bool) {
+	row, err := dk.disk.Get(proposerRow(revocation.Targets))
 	known = err == nil && codec.Decode(row, signerNumber(&id)) == nil
 	return id, known
 }

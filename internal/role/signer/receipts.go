@@ -22,23 +22,23 @@ type awaitedReceipt struct {
 
 // AwaitSaved calls done once a majority of replicas has stored the ledger up to a
 // height. Whoever reports a change as made must wait for it. Enforcement never does.
-func (s *Signer) AwaitSaved(height uint64, done func(error)) {
-	r := &s.receipts
+func (o *outbox) AwaitSaved(height uint64, done func(error)) {
+	r := &o.receipts
 	switch block := r.awaited[height]; {
 	case height <= r.saved:
 		done(nil)
 	case block == nil:
 		// Any update of the block will do, and the first is the most urgent.
-		sealed, err := s.ledger.Decoded(height)
+		sealed, err := o.ledger.Decoded(height)
 		if err != nil {
 			done(err)
 			return
 		}
 		if len(sealed.Entries) == 0 {
-			s.AwaitSaved(height-1, done)
+			o.AwaitSaved(height-1, done)
 			return
 		}
-		call := s.client.AwaitReceipt(&sealed.Entries[0].Update, func() { r.note(height) })
+		call := o.client.AwaitReceipt(&sealed.Entries[0].Update, func() { r.note(height) })
 		r.awaited[height] = &awaitedReceipt{call, []func(error){done}}
 	case len(block.waiters) >= maxApplicants:
 		done(ErrBusy)

@@ -38,7 +38,7 @@ func (s *Signer) startRecovery() error {
 }
 
 // EndedByRecovery reports whether a token or permit that was issued at a height has ended, as its withdrawal may be lost.
-func (s *Signer) EndedByRecovery(issued uint64) bool { return issued < s.state().Summary.Recovered() }
+func (b *base) EndedByRecovery(issued uint64) bool { return issued < b.state().Summary.Recovered() }
 
 // unlisted explains a target of which the directory has no record. It returns nil for one that went in lost blocks.
 func (s *Signer) unlisted(target trust.Target) error {
@@ -56,7 +56,7 @@ func (s *Signer) unlisted(target trust.Target) error {
 
 // sound reports whether the log runs without a recovery, as far as this signer knows.
 func (s *Signer) sound() bool {
-	return s.voting.voter.Ready() && !s.ledger.Directory().AwaitsRecovery()
+	return s.voter.Ready() && !s.ledger.Directory().AwaitsRecovery()
 }
 
 // draftRecovery returns the open recovery that would do for the highest known head, or else a new one.
@@ -141,7 +141,7 @@ func (s *Signer) backedOrder() *trust.Update {
 
 // obey ends the wait for machines, once the head is one that the order may follow.
 func (s *Signer) obey(order *trust.Update) {
-	if !s.voting.voter.Ready() && s.state().CheckOrder(s.verifier, order) == nil {
+	if !s.voter.Ready() && s.state().CheckOrder(s.verifier, order) == nil {
 		if s.recovering.bridge.Order() == nil {
 			s.recovering.bridge.Enact(order)
 			s.env.Post(s.followRecovery)

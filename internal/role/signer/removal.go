@@ -161,7 +161,7 @@ func (s *Signer) checkDrains() {
 			wait.finish()
 		}
 	}
-	if s.owesDrained && s.voting.voter.Ready() && len(s.sequences[trust.SequenceVouch].jobs) == 0 {
+	if s.owesDrained && s.voter.Ready() && len(s.sequences[trust.SequenceVouch].jobs) == 0 {
 		s.owesDrained = false
 		s.broadcast(&wire.Drained{Height: s.state().Height()})
 	}

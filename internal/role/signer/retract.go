@@ -20,24 +20,24 @@ import (
 // A proposal that has had all its approvals keeps them. It may be out as a
 // notice, which only its seal ends.
 
-func (s *Signer) loadRetractions() error {
-	lists, err := loadRows[wire.Retractions](s.disk, retractionPrefix)
-	s.retractions = map[trust.SignerID]*wire.Retractions{}
+func (dk *docket) loadRetractions() error {
+	lists, err := loadRows[wire.Retractions](dk.disk, retractionPrefix)
+	dk.retractions = map[trust.SignerID]*wire.Retractions{}
 	for _, list := range lists {
-		s.retractions[list.Signer] = list
+		dk.retractions[list.Signer] = list
 	}
 	return err
 }
 
-func (s *Signer) retracted(id trust.SignerID, digest trust.Hash) bool {
-	list := s.retractions[id]
+func (dk *docket) retracted(id trust.SignerID, digest trust.Hash) bool {
+	list := dk.retractions[id]
 	return list != nil && slices.Contains(list.Proposals, digest)
 }
 
 // discount takes the retracted approvals out of a proposal, and reports whether there were any.
-func (s *Signer) discount(h *held) bool {
+func (dk *docket) discount(h *held) bool {
 	before := len(h.Approvals)
-	h.Approvals = slices.DeleteFunc(slices.Clone(h.Approvals), func(a proposal.Approval) bool { return s.retracted(a.Signer, h.digest) })
+	h.Approvals = slices.DeleteFunc(slices.Clone(h.Approvals), func(a proposal.Approval) bool { return dk.retracted(a.Signer, h.digest) })
 	return len(h.Approvals) < before
 }
 
@@ -50,9 +50,9 @@ func (s *Signer) verifyCounted(p *proposal.Proposal) (merged, known *held, err e
 }
 
 // retractors lists the signers whose approvals of a proposal are taken back.
-func (s *Signer) retractors(h *held) []trust.SignerID {
+func (dk *docket) retractors(h *held) []trust.SignerID {
 	return slices.DeleteFunc(h.Authority().ActiveIDs(), func(id trust.SignerID) bool {
-		return !s.retracted(id, h.digest) || slices.Contains(h.approvers(), id)
+		return !dk.retracted(id, h.digest) || slices.Contains(h.approvers(), id)
 	})
 }
 
@@ -110,30 +110,30 @@ func (s *Signer) discountHeld() {
 
 // exchangeRetractions makes up for the time without a link. A signer needs the
 // lists even for proposals that it does not hold, since it may be handed a file.
-func (s *Signer) exchangeRetractions(via node.Link) {
-	s.sendAllRetractions(via, trust.PublicKey{})
-	s.mail(via, trust.PublicKey{}, &wire.AskRetractions{})
+func (dk *docket) exchangeRetractions(via node.Link) {
+	dk.sendAllRetractions(via, trust.PublicKey{})
+	dk.mail(via, trust.PublicKey{}, &wire.AskRetractions{})
 }
 
-func (s *Signer) sendAllRetractions(via node.Link, to trust.PublicKey) {
-	for _, id := range s.state().Authority().ActiveIDs() {
-		if list := s.retractions[id]; list != nil {
-			s.mail(via, to, list)
+func (dk *docket) sendAllRetractions(via node.Link, to trust.PublicKey) {
+	for _, id := range dk.state().Authority().ActiveIDs() {
+		if list := dk.retractions[id]; list != nil {
+			dk.mail(via, to, list)
 		}
 	}
 }
 
 // sendRetractions sends another signer the lists that explain why its approvals differ from those held here.
-func (s *Signer) sendRetractions(via node.Link, to trust.PublicKey, theirs map[trust.Hash][]trust.SignerID) {
-	for _, id := range s.state().Authority().ActiveIDs() {
-		list := s.retractions[id]
+func (dk *docket) sendRetractions(via node.Link, to trust.PublicKey, theirs map[trust.Hash][]trust.SignerID) {
+	for _, id := range dk.state().Authority().ActiveIDs() {
+		list := dk.retractions[id]
 		if list == nil {
 			continue
 		}
 		counts := func(digest trust.Hash) bool { return slices.Contains(theirs[digest], id) }
 		lacks := func(h *held) bool { return !h.discarded && slices.Contains(h.approvers(), id) && !counts(h.digest) }
-		if slices.ContainsFunc(list.Proposals, counts) || slices.ContainsFunc(s.proposals, lacks) {
-			s.mail(via, to, list)
+		if slices.ContainsFunc(list.Proposals, counts) || slices.ContainsFunc(dk.proposals, lacks) {
+			dk.mail(via, to, list)
 		}
 	}
 }

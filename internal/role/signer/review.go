@@ -57,9 +57,9 @@ func (s *Signer) Proposals() []Review {
 }
 
 // FindProposal returns the one proposal, held or lately settled, whose ID starts with a prefix.
-func (s *Signer) FindProposal(prefix string) (*proposal.Proposal, error) {
+func (dk *docket) FindProposal(prefix string) (*proposal.Proposal, error) {
 	var found *proposal.Proposal
-	for _, h := range slices.Concat(s.concluded, s.proposals) {
+	for _, h := range slices.Concat(dk.concluded, dk.proposals) {
 		if prefix == "" || !strings.HasPrefix(h.ID(), strings.ToLower(prefix)) {
 			continue
 		}
@@ -110,13 +110,13 @@ func (s *Signer) review(h *held) Review {
 }
 
 // noticesEnded includes notices that are not in force, since the thief may have displaced or voided them.
-func (s *Signer) noticesEnded(p *proposal.Proposal, removed []trust.SignerID) (machines []*trust.Credential) {
+func (dk *docket) noticesEnded(p *proposal.Proposal, removed []trust.SignerID) (machines []*trust.Credential) {
 	for _, id := range removed {
 		if !handOverIn(p, id).Stolen {
 			continue
 		}
-		for _, target := range s.Notices().Named(s.state(), id) {
-			if k := s.ledger.Directory().Target(target); k != nil && !slices.ContainsFunc(machines, func(m *trust.Credential) bool { return m.Target() == target }) {
+		for _, target := range dk.Notices().Named(dk.state(), id) {
+			if k := dk.ledger.Directory().Target(target); k != nil && !slices.ContainsFunc(machines, func(m *trust.Credential) bool { return m.Target() == target }) {
 				machines = append(machines, k)
 			}
 		}

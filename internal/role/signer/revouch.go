@@ -12,9 +12,9 @@ func cutsOff(h *trust.HandOver, k *trust.Credential) bool {
 	return h != nil && k.Vouched > h.CutOff.Height
 }
 
-func (s *Signer) isCutOff(target trust.Target) bool {
-	k := s.ledger.Directory().Target(target)
-	return k != nil && cutsOff(s.state().Authority().Signers[k.Voucher].HandOver, k)
+func (b *base) isCutOff(target trust.Target) bool {
+	k := b.ledger.Directory().Target(target)
+	return k != nil && cutsOff(b.state().Authority().Signers[k.Voucher].HandOver, k)
 }
 
 // Revouch vouches again for machines that are cut off. It passes over those
@@ -30,7 +30,7 @@ func (s *Signer) Revouch(targets []trust.Target, done func(ledger.Receipt, error
 		build := func(items []trust.Revouch) trust.Update {
 			return trust.Update{Kind: trust.KindRevouch, Revouches: items}
 		}
-		enqueueAll(s, items, build, func(receipt ledger.Receipt, err error) {
+		enqueueAll(s.outbox, items, build, func(receipt ledger.Receipt, err error) {
 			for i, outcome := range receipt.Outcomes {
 				if outcome.Refusal != 0 && outcome.Refusal != trust.ErrVouchStillGood {
 					err = errors.Join(err, fmt.Errorf("machine %s: %w", items[i].Machine.Identity, outcome.Refusal))
@@ -64,8 +64,8 @@ func (s *Signer) revouches(targets []trust.Target, authority *trust.Authority) (
 }
 
 // unknown says why the directory lacks a target.
-func (s *Signer) unknown(target trust.Target) error {
-	if target.Admitted > s.state().Height() {
+func (b *base) unknown(target trust.Target) error {
+	if target.Admitted > b.state().Height() {
 		return ErrBehind
 	}
 	return fmt.Errorf("machine %s: %w", target.Identity, trust.ErrNoSuchMachine)

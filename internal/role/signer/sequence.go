@@ -17,6 +17,13 @@ const (
 	retryDelay = 250 * time.Millisecond
 )
 
+// An outbox submits the signer's own updates until its log holds them.
+type outbox struct {
+	*sealer
+	sequences [trust.Sequences]sequence
+	receipts  receipts
+}
+
 // A sequence holds the signer's unsealed updates of one numbered stream.
 //
 // Nothing of it is on disk. Numbers are counted from the sealed head, and
@@ -42,13 +49,13 @@ func contentOf(u trust.Update) trust.Hash {
 
 // enqueue adds an unsigned update, unless the same one is already waiting. done
 // may be nil.
-func (s *Signer) enqueue(u trust.Update, done func(ledger.Receipt, error)) (*job, error) {
-	id, err := s.id()
+func (o *outbox) enqueue(u trust.Update, done func(ledger.Receipt, error)) (*job, error) {
+	id, err := o.id()
 	if err != nil {
 		return nil, err
 	}
 	stream, _ := u.Kind.Sequence()
-	q, content := &s.sequences[stream], contentOf(u)
+	q, content := &o.sequences[stream], contentOf(u)
 	j := q.find(content)
 	if j == nil {
 		if len(q.jobs) >= maxJobs {
@@ -56,7 +63,7 @@ func (s *Signer) enqueue(u trust.Update, done func(ledger.Receipt, error)) (*job
 		}
 		j = &job{update: u, content: content}
 		q.jobs = append(q.jobs, j)
-		s.number(stream, id)
+		o.number(stream, id)
 	}
 	if done != nil {
 		j.waiters = addWaiter(j.waiters, done)
@@ -97,18 +104,18 @@ func (q *sequence) remove(j *job) {
 }
 
 // number chains the first jobs to the sealed head, and sends those that changed.
-func (s *Signer) number(stream trust.Sequence, id trust.SignerID) {
-	if stream == trust.SequenceControl && !s.voting.voter.Ready() {
+func (o *outbox) number(stream trust.Sequence, id trust.SignerID) {
+	if stream == trust.SequenceControl && !o.voter.Ready() {
 		return // an old disk might spend the budget that a forgotten notice needs
 	}
-	state, jobs := s.state(), s.sequences[stream].jobs
+	state, jobs := o.state(), o.sequences[stream].jobs
 	after := state.Summary.Tallies[id].Sequences[stream]
 	for _, j := range jobs[:min(len(jobs), window)] {
 		if j.sending == nil || j.update.After != after {
-			j.update.Sign(state.Network, id, after, s.cfg.Signing)
+			j.update.Sign(state.Network, id, after, o.cfg.Signing)
 			j.next = j.update.Position()
 			j.sending.cancel()
-			j.sending = s.submit(j.update)
+			j.sending = o.submit(j.update)
 		}
 		after = j.next
 	}
@@ -143,8 +150,8 @@ func (s *Signer) settleSequences(applied []trust.Applied) {
 	}
 }
 
-func (s *Signer) takeSealed(applied []trust.Applied) (outcomes []func()) {
-	own, _ := s.state().Authority().Find(s.cfg.Signing.Public())
+func (o *outbox) takeSealed(applied []trust.Applied) (outcomes []func()) {
+	own, _ := o.state().Authority().Find(o.cfg.Signing.Public())
 	for i := range applied {
 		block := &applied[i]
 		for e := range block.Entries {
@@ -153,8 +160,8 @@ func (s *Signer) takeSealed(applied []trust.Applied) (outcomes []func()) {
 			if !sequenced || entry.Update.Signer != own {
 				continue
 			}
-			if j := s.sequences[stream].find(contentOf(entry.Update)); j != nil {
-				s.sequences[stream].remove(j)
+			if j := o.sequences[stream].find(contentOf(entry.Update)); j != nil {
+				o.sequences[stream].remove(j)
 				receipt := ledger.Receipt{Update: entry.Update.Hash(), Head: trust.Head{Height: block.Header.Height, Hash: block.Hash}, Outcomes: entry.Outcomes}
 				outcomes = append(outcomes, func() { tell(j.waiters, receipt, nil) })
 			}
@@ -172,21 +179,21 @@ type submission struct {
 	cancelled bool
 }
 
-func (s *Signer) submit(u trust.Update) *submission {
+func (o *outbox) submit(u trust.Update) *submission {
 	sub := new(submission)
 	var send func()
 	send = func() {
 		if sub.cancelled {
 			return
 		}
-		sub.call = s.client.Submit(&u, func(receipt client.Receipt, err error) {
+		sub.call = o.client.Submit(&u, func(receipt client.Receipt, err error) {
 			if sub.refusal = err; err == nil {
-				s.receipts.note(receipt.Head.Height)
-				s.adoptChecked(receipt.Blocks)
-				_ = s.feed.Offer(receipt.Blocks) // if they are ahead of the head, the feed fills the gap
+				o.receipts.note(receipt.Head.Height)
+				o.adoptChecked(receipt.Blocks)
+				_ = o.feed.Offer(receipt.Blocks) // if they are ahead of the head, the feed fills the gap
 			}
 			if !sub.cancelled {
-				s.env.After(retryDelay, send)
+				o.env.After(retryDelay, send)
 			}
 		})
 	}
@@ -215,7 +222,7 @@ func (sub *submission) problem() error {
 
 // enqueueAll spreads items over as many updates as they need. done gets the
 // last one's receipt with the outcomes of them all, or the first error.
-func enqueueAll[T any](s *Signer, items []T, build func([]T) trust.Update, done func(ledger.Receipt, error)) {
+func enqueueAll[T any](o *outbox, items []T, build func([]T) trust.Update, done func(ledger.Receipt, error)) {
 	var outcomes []trust.Outcome
 	failed := false
 	sealed := func(receipt ledger.Receipt, err error) {
@@ -226,7 +233,7 @@ func enqueueAll[T any](s *Signer, items []T, build func([]T) trust.Update, done 
 		}
 	}
 	for chunk := range slices.Chunk(items, trust.MaxItems) {
-		if _, err := s.enqueue(build(chunk), sealed); err != nil {
+		if _, err := o.enqueue(build(chunk), sealed); err != nil {
 			sealed(ledger.Receipt{}, err)
 			return
 		}

@@ -16,7 +16,6 @@ package signer
 
 import (
 	"errors"
-	"fmt"
 	"net/netip"
 	"time"
 
@@ -25,7 +24,6 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/client"
-	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
@@ -54,53 +52,40 @@ type Config struct {
 	Coordinators []trust.Coordinator
 }
 
-// A Signer is one running signer.
+// A Signer is one running signer. It joins its parts, none of which can reach back to it.
 type Signer struct {
-	env      node.Env
-	cfg      Config
-	verifier *trust.Verifier
-	ledger   *ledger.Live
-	disk     *kv.Writer
-	feed     *feed.Feed
-	client   *client.Client
-	roll     *confirm.Roll
-	// confirmed is set once a quorum has confirmed the head for a permit.
-	confirmed bool
+	*base
+	*sealer
+	*outbox
+	*tokenBook
+	*docket
+	*timekeeper
+	*presence
 
-	voting     voting
-	canvass    canvass
-	sequences  [trust.Sequences]sequence
-	receipts   receipts
 	joins      joins
 	recovering recovering
-	tokens     map[trust.PublicKey]*tokenRecord
-	proposals  []*held // oldest first
-	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
-	concluded []*held
-	// retractions holds each signer's latest list.
-	retractions map[trust.SignerID]*wire.Retractions
-	drains      []*drain
+	drains     []*drain
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
 	inheriting  bool // a pass over the notices is posted
-	lead        lead
-	timing      timing
-	presence    presence
-	postage     map[route]*rate.Limiter
 	visits      visits
 	escorts     map[netip.AddrPort]bool
 }
 
 // Start opens the signer's store and dials the replicas.
 func Start(env node.Env, cfg Config) (*Signer, error) {
-	s := &Signer{env: env, cfg: cfg, verifier: new(trust.Verifier), escorts: map[netip.AddrPort]bool{}}
+	b := &base{env: env, cfg: cfg, verifier: new(trust.Verifier), postage: map[route]*rate.Limiter{}}
 	var err error
-	if s.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return ledger.Open(db, cfg.Genesis, s.verifier) }); err != nil {
+	if b.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return ledger.Open(db, cfg.Genesis, b.verifier) }); err != nil {
 		return nil, err
 	}
-	s.disk = s.ledger.Disk
-	s.joins.byIdentity, s.receipts.awaited = map[trust.PublicKey]*applicant{}, map[uint64]*awaitedReceipt{}
-	s.presence.heard, s.postage = map[trust.SignerID]time.Duration{}, map[route]*rate.Limiter{}
+	b.disk = b.ledger.Disk
+	s := &Signer{base: b, docket: &docket{base: b}, timekeeper: &timekeeper{base: b}, escorts: map[netip.AddrPort]bool{}}
+	s.sealer = &sealer{base: b, onReady: s.caughtUp, askMachine: s.inquire}
+	s.outbox = &outbox{sealer: s.sealer, receipts: receipts{awaited: map[uint64]*awaitedReceipt{}}}
+	s.tokenBook = &tokenBook{outbox: s.outbox}
+	s.presence = &presence{base: b, answered: map[trust.SignerID]time.Duration{}}
+	s.joins.byIdentity = map[trust.PublicKey]*applicant{}
 	s.renewNonce()
 	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
@@ -122,51 +107,6 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	})
 	node.Every(env, visitInterval*3/4, visitInterval*5/4, s.routineVisit)
 	return s, nil
-}
-
-// Ledger returns the signer's copy of the log, to read.
-func (s *Signer) Ledger() *ledger.Ledger { return s.ledger.Ledger }
-
-// Storage says how far the signer's writes have reached the disk. No method waits for
-// that, so a caller that reports something as kept does.
-func (s *Signer) Storage() *ledger.Live { return s.ledger }
-
-// Feed returns the signer's feed, for its alarms and freshness.
-func (s *Signer) Feed() *feed.Feed { return s.feed }
-
-// Notices returns the notices that the signer holds, to read.
-func (s *Signer) Notices() *trust.Notices { return s.feed.Notices() }
-
-func (s *Signer) state() *trust.State { return s.ledger.State() }
-
-// id returns the signer's number, or ErrNotSigner if its head has yet to add it
-// or has removed it.
-func (s *Signer) id() (trust.SignerID, error) {
-	authority := s.state().Authority()
-	id, found := authority.Find(s.cfg.Signing.Public())
-	switch {
-	case found && authority.Active(id) != nil:
-		return id, nil
-	case !found && !s.voting.voter.Ready():
-		return 0, fmt.Errorf("%w, and its head does not list it as a signer", ErrBehind)
-	}
-	return 0, trust.ErrNotSigner
-}
-
-func (s *Signer) coordinators() []trust.Coordinator {
-	if len(s.cfg.Coordinators) > 0 {
-		return s.cfg.Coordinators
-	}
-	return s.state().Authority().Coordinators
-}
-
-// fatal ends the signer if err is a failure of its storage, and returns err.
-func (s *Signer) fatal(err error) error {
-	if err != nil && !errors.Is(err, ledger.ErrLost) {
-		err = fmt.Errorf("the signer's storage: %w", err)
-		s.env.Fail(err)
-	}
-	return err
 }
 
 // advanced follows a new verified head.
@@ -209,7 +149,7 @@ func (h *replicaLinks) Opened(link node.Link) {
 	s := (*Signer)(h)
 	s.feed.Attach(link, feed.Upstream)
 	s.exchangeRetractions(link)
-	if s.voting.voter.Ready() {
+	if s.voter.Ready() {
 		s.mail(link, trust.PublicKey{}, s.holdings())
 	} else {
 		s.mail(link, trust.PublicKey{}, &wire.RollCall{Nonce: s.voting.rollCall.Nonce})

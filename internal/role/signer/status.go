@@ -41,7 +41,7 @@ func (s *Signer) Status() Status {
 	state := s.state()
 	status := Status{
 		Head: state.Head(), Epoch: state.Authority().Epoch,
-		Ready: s.voting.voter.Ready(), Waiting: s.waitingFor(), Round: s.voting.voter.Standing().Opening.Round,
+		Ready: s.voter.Ready(), Waiting: s.waitingFor(), Round: s.voter.Standing().Opening.Round,
 		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()),
 		Heard:      s.heard(),
 		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),

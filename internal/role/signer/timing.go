@@ -49,91 +49,91 @@ type untimed struct {
 }
 
 // startTiming leaves what an older program stored to that program's record.
-func (s *Signer) startTiming() error {
-	s.timing.allowance = rate.NewLimiter(rate.Every(askEvery), askBurst)
-	row, err := s.disk.Get([]byte(timedKey))
+func (tk *timekeeper) startTiming() error {
+	tk.timing.allowance = rate.NewLimiter(rate.Every(askEvery), askBurst)
+	row, err := tk.disk.Get([]byte(timedKey))
 	if errors.Is(err, kv.ErrNotFound) {
 		var batch kv.Batch
-		batch.Set([]byte(timedKey), binary.BigEndian.AppendUint64(nil, s.state().Height()))
-		s.disk.Put(&batch)
+		batch.Set([]byte(timedKey), binary.BigEndian.AppendUint64(nil, tk.state().Height()))
+		tk.disk.Put(&batch)
 		return nil
 	}
 	var timed uint64
 	if len(row) == 8 {
 		timed = binary.BigEndian.Uint64(row)
 	}
-	if err == nil && s.vouchedSince(timed+1) {
-		s.timing.next = &untimed{first: timed + 1, last: s.state().Height()}
-		s.askTime()
+	if err == nil && tk.vouchedSince(timed+1) {
+		tk.timing.next = &untimed{first: timed + 1, last: tk.state().Height()}
+		tk.askTime()
 	}
 	return err
 }
 
 // timeVouches follows new blocks, from a height up to the head, that hold a vouch.
-func (s *Signer) timeVouches(first uint64) {
-	t := &s.timing
-	t.next = cmp.Or(t.next, &untimed{first: first, overdue: s.env.Uptime() + lateAfter})
-	if t.next.last = s.state().Height(); t.asked == nil {
-		s.askTime()
+func (tk *timekeeper) timeVouches(first uint64) {
+	t := &tk.timing
+	t.next = cmp.Or(t.next, &untimed{first: first, overdue: tk.env.Uptime() + lateAfter})
+	if t.next.last = tk.state().Height(); t.asked == nil {
+		tk.askTime()
 	}
 }
 
 // askTime repeats the open question, or opens the next if one is due.
-func (s *Signer) askTime() {
-	t := &s.timing
+func (tk *timekeeper) askTime() {
+	t := &tk.timing
 	if t.timer != nil {
 		t.timer.Stop()
 	}
 	if t.asked == nil && t.next == nil {
 		return
 	}
-	t.timer = s.env.After(askEvery, func() {
-		if t.repeated = true; t.asked == nil || !s.concludeTiming() {
-			s.askTime()
+	t.timer = tk.env.After(askEvery, func() {
+		if t.repeated = true; t.asked == nil || !tk.concludeTiming() {
+			tk.askTime()
 		}
 	})
-	id, err := s.id()
+	id, err := tk.id()
 	if err != nil {
 		return // nobody would answer
 	}
 	if t.asked == nil {
-		if !t.allowance.AllowN(time.Unix(0, 0).Add(s.env.Uptime()), 1) {
+		if !t.allowance.AllowN(time.Unix(0, 0).Add(tk.env.Uptime()), 1) {
 			return
 		}
 		t.asked, t.next, t.repeated = t.next, nil, false
-		t.nonce, t.answers = trust.GenerateKey(s.env.Entropy()).Seed(), map[trust.SignerID]uint64{}
+		t.nonce, t.answers = trust.GenerateKey(tk.env.Entropy()).Seed(), map[trust.SignerID]uint64{}
 	}
 	// Each copy costs every signer a signature, so only a repeat goes through all the replicas.
-	if links, ask := s.client.Links(), (&wire.AskTime{Nonce: t.nonce}); t.repeated || len(links) == 0 {
-		s.broadcast(ask)
+	if links, ask := tk.client.Links(), (&wire.AskTime{Nonce: t.nonce}); t.repeated || len(links) == 0 {
+		tk.broadcast(ask)
 	} else {
-		s.mail(links[int(t.nonce[0])%len(links)], trust.PublicKey{}, ask)
+		tk.mail(links[int(t.nonce[0])%len(links)], trust.PublicKey{}, ask)
 	}
-	s.receiveTime(id, s.tellTime(t.nonce))
+	tk.receiveTime(id, tk.tellTime(t.nonce))
 }
 
-func (s *Signer) tellTime(nonce trust.Hash) *wire.ToldTime {
-	m := &wire.ToldTime{Nonce: nonce, Time: uint64(max(s.env.Now().UnixMilli(), 0))}
-	m.Signature = s.cfg.Sealing.Sign(m.Statement(s.state().Network))
+func (tk *timekeeper) tellTime(nonce trust.Hash) *wire.ToldTime {
+	m := &wire.ToldTime{Nonce: nonce, Time: uint64(max(tk.env.Now().UnixMilli(), 0))}
+	m.Signature = tk.cfg.Sealing.Sign(m.Statement(tk.state().Network))
 	return m
 }
 
 // receiveTime keeps each signer's earliest answer.
-func (s *Signer) receiveTime(sender trust.SignerID, m *wire.ToldTime) {
-	t, state := &s.timing, s.state()
+func (tk *timekeeper) receiveTime(sender trust.SignerID, m *wire.ToldTime) {
+	t, state := &tk.timing, tk.state()
 	if known, ok := t.answers[sender]; t.asked == nil || m.Nonce != t.nonce || ok && known <= m.Time {
 		return
 	}
-	if state.Authority().CheckVote(s.verifier, m.Statement(state.Network), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
+	if state.Authority().CheckVote(tk.verifier, m.Statement(state.Network), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
 		t.answers[sender] = m.Time
-		s.concludeTiming()
+		tk.concludeTiming()
 	}
 }
 
 // concludeTiming records the open question's result, if it has one.
-func (s *Signer) concludeTiming() bool {
-	t := &s.timing
-	id, err := s.id()
+func (tk *timekeeper) concludeTiming() bool {
+	t := &tk.timing
+	id, err := tk.id()
 	if err != nil {
 		return false
 	}
@@ -141,16 +141,16 @@ func (s *Signer) concludeTiming() bool {
 	if t.repeated {
 		margin = mostLead
 	}
-	at, ok := agreedTime(s.state().Authority(), id, t.answers, margin)
+	at, ok := agreedTime(tk.state().Authority(), id, t.answers, margin)
 	if !ok {
 		return false
 	}
 	var batch kv.Batch
 	batch.Set(binary.BigEndian.AppendUint64(timedFrom(at), t.asked.first), []byte{1})
 	batch.Set([]byte(timedKey), binary.BigEndian.AppendUint64(nil, t.asked.last))
-	s.disk.Put(&batch) // if it is lost, the next start asks again
+	tk.disk.Put(&batch) // if it is lost, the next start asks again
 	t.asked = nil
-	s.askTime()
+	tk.askTime()
 	return true
 }
 
@@ -185,20 +185,20 @@ func timedFrom(unixMilli uint64) []byte {
 
 // timedBefore lowers a height until the other signers' clocks show that each
 // vouch up to it came before a time. It refuses if that may be far too low.
-func (s *Signer) timedBefore(height uint64, t time.Time) (uint64, error) {
+func (tk *timekeeper) timedBefore(height uint64, t time.Time) (uint64, error) {
 	first, at, from := height+1, uint64(0), timedFrom(uint64(max(t.UnixMilli(), 0)))
-	err := s.disk.Scan(from, kv.PrefixEnd([]byte(timedPrefix)), func(key, _ []byte) bool {
+	err := tk.disk.Scan(from, kv.PrefixEnd([]byte(timedPrefix)), func(key, _ []byte) bool {
 		if len(key) == len(from)+8 && binary.BigEndian.Uint64(key[len(from):]) < first {
 			first, at = binary.BigEndian.Uint64(key[len(from):]), binary.BigEndian.Uint64(key[len(timedPrefix):])
 		}
 		return true
 	})
-	if err := s.fatal(err); err != nil {
+	if err := tk.fatal(err); err != nil {
 		return 0, err
 	}
 	if first <= height {
-		block, err := s.ledger.Block(first)
-		if err := s.fatal(err); err != nil {
+		block, err := tk.ledger.Block(first)
+		if err := tk.fatal(err); err != nil {
 			return 0, err
 		}
 		if at > block.Header.Time+uint64(lateAfter.Milliseconds()) {
@@ -206,10 +206,10 @@ func (s *Signer) timedBefore(height uint64, t time.Time) (uint64, error) {
 		}
 		return first - 1, nil
 	}
-	switch open := cmp.Or(s.timing.asked, s.timing.next); {
+	switch open := cmp.Or(tk.timing.asked, tk.timing.next); {
 	case open == nil || open.first > height:
 		return height, nil
-	case s.env.Uptime() < open.overdue:
+	case tk.env.Uptime() < open.overdue:
 		return open.first - 1, nil
 	default:
 		return 0, fmt.Errorf("%w: they begin at height %d; use another signer, or give a height below that", ErrUntimed, open.first)

@@ -28,6 +28,14 @@ const (
 	listedFor = 30 * 24 * time.Hour
 )
 
+// A tokenBook lists the signer's tokens, and withdraws any signer's.
+type tokenBook struct {
+	*outbox
+	tokens map[trust.PublicKey]*tokenRecord
+	// confirmed is set once a quorum has confirmed the head for a permit.
+	confirmed bool
+}
+
 // A TokenSpec gives the limits of a new token.
 type TokenSpec struct {
 	Uses uint32
@@ -110,8 +118,8 @@ func (d *datedRecord) Code(c *codec.Coder) {
 	d.tokenRecord.Code(c)
 }
 
-func (s *Signer) putToken(batch *kv.Batch, t *tokenRecord) {
-	s.tokens[t.grant.Key] = t
+func (book *tokenBook) putToken(batch *kv.Batch, t *tokenRecord) {
+	book.tokens[t.grant.Key] = t
 	batch.Set(t.rowKey(), codec.Encode(t))
 }
 
@@ -129,11 +137,11 @@ func readTokens(db kv.Reader) ([]*tokenRecord, error) {
 	return records, errors.Join(issuedErr, foundErr, datedErr)
 }
 
-func (s *Signer) loadTokens() error {
-	records, err := readTokens(s.disk)
-	s.tokens = make(map[trust.PublicKey]*tokenRecord, len(records))
+func (book *tokenBook) loadTokens() error {
+	records, err := readTokens(book.disk)
+	book.tokens = make(map[trust.PublicKey]*tokenRecord, len(records))
 	for _, t := range records {
-		s.tokens[t.grant.Key] = t
+		book.tokens[t.grant.Key] = t
 	}
 	return err
 }
@@ -151,7 +159,7 @@ func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 	if err := s.mayVouch(); err != nil {
 		return nil, err
 	}
-	if !s.voting.voter.Ready() {
+	if !s.voter.Ready() {
 		return nil, ErrBehind
 	}
 	var batch kv.Batch
@@ -175,10 +183,10 @@ func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 	return tokens, nil
 }
 
-func (s *Signer) forgetExpired(batch *kv.Batch) {
-	for key, t := range s.tokens {
-		if !t.isMark() && s.env.Now().After(expiry(&t.grant)) {
-			delete(s.tokens, key)
+func (book *tokenBook) forgetExpired(batch *kv.Batch) {
+	for key, t := range book.tokens {
+		if !t.isMark() && book.env.Now().After(expiry(&t.grant)) {
+			delete(book.tokens, key)
 			batch.Delete(t.rowKey())
 		}
 	}
@@ -186,16 +194,16 @@ func (s *Signer) forgetExpired(batch *kv.Batch) {
 
 // checkGrant applies the limits that the log cannot, to a verified grant. A
 // token whose record was lost comes back into the list.
-func (s *Signer) checkGrant(grant *trust.Grant) error {
-	switch t := s.tokens[grant.Key]; {
-	case s.tokenWithdrawn(grant):
+func (book *tokenBook) checkGrant(grant *trust.Grant) error {
+	switch t := book.tokens[grant.Key]; {
+	case book.tokenWithdrawn(grant):
 		return trust.ErrTokenWithdrawn
-	case s.env.Now().After(expiry(grant)):
+	case book.env.Now().After(expiry(grant)):
 		return trust.ErrTokenExpired
-	case t == nil && len(s.tokens) < maxTokens:
+	case t == nil && len(book.tokens) < maxTokens:
 		var batch kv.Batch
-		s.putToken(&batch, &tokenRecord{grant: *grant, found: true})
-		s.disk.Put(&batch)
+		book.putToken(&batch, &tokenRecord{grant: *grant, found: true})
+		book.disk.Put(&batch)
 	}
 	return nil
 }
@@ -212,12 +220,12 @@ type TokenInfo struct {
 
 // Tokens lists the signer's tokens, the first to expire first. Those that
 // expired over 30 days ago are left out.
-func (s *Signer) Tokens() []TokenInfo {
+func (book *tokenBook) Tokens() []TokenInfo {
 	var list []TokenInfo
-	now, swept := s.env.Now(), s.sweeps()
-	for _, t := range s.tokens {
+	now, swept := book.env.Now(), book.sweeps()
+	for _, t := range book.tokens {
 		if !t.isMark() && now.Sub(expiry(&t.grant)) <= listedFor {
-			info := s.describe(&t.grant, s.withdrawnAmid(swept, &t.grant), now)
+			info := book.describe(&t.grant, book.withdrawnAmid(swept, &t.grant), now)
 			info.Label = t.label
 			list = append(list, info)
 		}
@@ -227,9 +235,9 @@ func (s *Signer) Tokens() []TokenInfo {
 }
 
 // FindTokens returns, in no order, the signer's tokens that have a label or a start of their key, however old they are.
-func (s *Signer) FindTokens(name string) (keys []trust.PublicKey) {
+func (book *tokenBook) FindTokens(name string) (keys []trust.PublicKey) {
 	label := norm.NFC.String(name)
-	for key, t := range s.tokens {
+	for key, t := range book.tokens {
 		if !t.isMark() && (label != "" && norm.NFC.String(t.label) == label || proposal.NamesKey(name, key)) {
 			keys = append(keys, key)
 		}
@@ -239,23 +247,23 @@ func (s *Signer) FindTokens(name string) (keys []trust.PublicKey) {
 
 // JudgeTokens says what became of tokens of this network, listed or not, whoever issued
 // them. Of another signer's it knows only what the log says, and takes one for a depot that was ever closed for withdrawn.
-func (s *Signer) JudgeTokens(grants []trust.Grant) []TokenInfo {
+func (book *tokenBook) JudgeTokens(grants []trust.Grant) []TokenInfo {
 	list := make([]TokenInfo, len(grants))
-	now, swept, authority := s.env.Now(), s.sweeps(), s.state().Authority()
-	own, isSigner := authority.Find(s.cfg.Signing.Public())
+	now, swept, authority := book.env.Now(), book.sweeps(), book.state().Authority()
+	own, isSigner := authority.Find(book.cfg.Signing.Public())
 	for i := range grants {
 		grant := &grants[i]
-		withdrawn := s.withdrawnByKey(grant.Key) || isSigner && grant.Issuer == own && s.withdrawnAmid(swept, grant)
-		withdrawn = withdrawn || s.tokens[grant.Key] == nil && (s.closures(grant.Depot) > 0 || s.EndedByRecovery(0))
-		if list[i] = s.describe(grant, withdrawn, now); list[i].Refusal == 0 && authority.Active(grant.Issuer) == nil {
+		withdrawn := book.withdrawnByKey(grant.Key) || isSigner && grant.Issuer == own && book.withdrawnAmid(swept, grant)
+		withdrawn = withdrawn || book.tokens[grant.Key] == nil && (book.closures(grant.Depot) > 0 || book.EndedByRecovery(0))
+		if list[i] = book.describe(grant, withdrawn, now); list[i].Refusal == 0 && authority.Active(grant.Issuer) == nil {
 			list[i].Refusal = trust.ErrNotSigner
 		}
 	}
 	return list
 }
 
-func (s *Signer) describe(grant *trust.Grant, withdrawn bool, now time.Time) TokenInfo {
-	info := TokenInfo{Key: grant.Key, Depot: grant.Depot, Uses: grant.Uses, Used: s.ledger.Directory().Token(grant.Key).Uses, Expires: expiry(grant)}
+func (book *tokenBook) describe(grant *trust.Grant, withdrawn bool, now time.Time) TokenInfo {
+	info := TokenInfo{Key: grant.Key, Depot: grant.Depot, Uses: grant.Uses, Used: book.ledger.Directory().Token(grant.Key).Uses, Expires: expiry(grant)}
 	switch {
 	case withdrawn:
 		info.Refusal = trust.ErrTokenWithdrawn

@@ -27,14 +27,14 @@ func stolenCutOff(h *held, id trust.SignerID) (height uint64, ok bool) {
 }
 
 // keepCutOffs saves those of a proposal that the log has passed by.
-func (s *Signer) keepCutOffs(h *held) {
-	for i, signer := range s.state().Authority().Signers {
+func (dk *docket) keepCutOffs(h *held) {
+	for i, signer := range dk.state().Authority().Signers {
 		id := trust.SignerID(i)
 		if height, ok := stolenCutOff(h, id); ok && height < sealedCutOff(signer) {
-			earlier, _ := s.earlierCutOff(id)
+			earlier, _ := dk.earlierCutOff(id)
 			var batch kv.Batch
 			batch.Set(cutOffKey(id), binary.BigEndian.AppendUint64(nil, min(height, earlier)))
-			s.disk.Put(&batch)
+			dk.disk.Put(&batch)
 		}
 	}
 }
@@ -49,41 +49,41 @@ func sealedCutOff(signer trust.Signer) uint64 {
 }
 
 // earlierCutOff returns the lowest that a sealed, open or voided removal gave for a stolen key, or noCutOff.
-func (s *Signer) earlierCutOff(id trust.SignerID) (height uint64, err error) {
-	height = sealedCutOff(s.state().Authority().Signers[id])
-	if row, err := s.disk.Get(cutOffKey(id)); len(row) == 8 {
+func (dk *docket) earlierCutOff(id trust.SignerID) (height uint64, err error) {
+	height = sealedCutOff(dk.state().Authority().Signers[id])
+	if row, err := dk.disk.Get(cutOffKey(id)); len(row) == 8 {
 		height = min(height, binary.BigEndian.Uint64(row))
-	} else if !errors.Is(err, kv.ErrNotFound) && s.fatal(err) != nil {
+	} else if !errors.Is(err, kv.ErrNotFound) && dk.fatal(err) != nil {
 		return height, err
 	}
-	for _, h := range s.proposals {
+	for _, h := range dk.proposals {
 		if proposed, ok := stolenCutOff(h, id); ok {
 			height = min(height, proposed)
 		}
 	}
-	if n := s.strictestRemoval(id); n != nil && n.Change.Authority.Signers[id].HandOver.Stolen {
+	if n := dk.strictestRemoval(id); n != nil && n.Change.Authority.Signers[id].HandOver.Stolen {
 		height = min(height, n.Change.Authority.Signers[id].HandOver.CutOff.Height)
 	}
 	return height, nil
 }
 
 // EarlierCutOff returns the height beyond which no time moves a signer's cut-off, if there is one.
-func (s *Signer) EarlierCutOff(signer string) (height uint64, ok bool) {
-	id, err := proposal.FindSigner(s.state().Authority(), signer)
+func (dk *docket) EarlierCutOff(signer string) (height uint64, ok bool) {
+	id, err := proposal.FindSigner(dk.state().Authority(), signer)
 	if err != nil {
 		return 0, false
 	}
-	height, err = s.earlierCutOff(id)
+	height, err = dk.earlierCutOff(id)
 	return height, err == nil && height != noCutOff
 }
 
 // strictestRemoval returns the notice that removes a signer with the lowest cut-off, theft before retirement.
-func (s *Signer) strictestRemoval(id trust.SignerID) (strictest *trust.Notice) {
-	if s.state().Authority().Active(id) == nil || !s.Notices().Suspends(s.state(), id) {
+func (dk *docket) strictestRemoval(id trust.SignerID) (strictest *trust.Notice) {
+	if dk.state().Authority().Active(id) == nil || !dk.Notices().Suspends(dk.state(), id) {
 		return nil
 	}
 	var best *trust.HandOver
-	for _, n := range s.Notices().All() {
+	for _, n := range dk.Notices().All() {
 		h := handOverIn(&proposal.Proposal{Change: n.Change}, id)
 		if h != nil && (best == nil || h.Stolen && !best.Stolen || h.Stolen == best.Stolen && h.CutOff.Height < best.CutOff.Height) {
 			best, strictest = h, &n
@@ -97,7 +97,7 @@ func (s *Signer) strictestRemoval(id trust.SignerID) (strictest *trust.Notice) {
 // ends that suspension. Every approver writes the same proposal, because a
 // hand-over and its re-vouches name no epoch.
 func (s *Signer) renewRemovals() {
-	if s.Notices().Len() == 0 || !s.voting.voter.Ready() {
+	if s.Notices().Len() == 0 || !s.voter.Ready() {
 		return
 	}
 	own, err := s.id()
@@ -115,9 +115,9 @@ func (s *Signer) renewRemovals() {
 	}
 }
 
-func (s *Signer) approvedNotice(own trust.SignerID, n *trust.Notice) bool {
+func (dk *docket) approvedNotice(own trust.SignerID, n *trust.Notice) bool {
 	i := slices.IndexFunc(n.Approvals, func(v trust.Vote) bool { return v.Signer == own })
-	return i >= 0 && s.verifier.Verify(s.cfg.Signing.Public(), n.Statement(s.state().Network), n.Approvals[i].Signature)
+	return i >= 0 && dk.verifier.Verify(dk.cfg.Signing.Public(), n.Statement(dk.state().Network), n.Approvals[i].Signature)
 }
 
 func (s *Signer) renewRemoval(own, id trust.SignerID, voided *trust.Change) (err error) {

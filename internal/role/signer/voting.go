@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -20,8 +21,18 @@ const (
 	beaconSkew = time.Minute
 )
 
+// A sealer finds out whether the signer's head is the latest, and then votes on the next block.
+type sealer struct {
+	*base
+	voting  voting
+	canvass canvass
+	roll    *confirm.Roll
+	// onReady follows each time that it begins to vote.
+	onReady    func()
+	askMachine func(head *trust.State, slot uint32, answer func(height uint64))
+}
+
 type voting struct {
-	voter    *sealing.Voter
 	rollCall *sealing.RollCall
 	// checked is the last block that was found valid, with its result.
 	checked *trust.Proposal
@@ -45,7 +56,7 @@ func (s *Signer) startVoting() error {
 		return err
 	}
 	config := sealing.VoterConfig{Key: s.cfg.Sealing, Verifier: s.verifier, Check: s.checkBlock, Save: s.saveVote}
-	if s.voting.voter, err = sealing.NewVoter(config, s.state(), saved); err != nil {
+	if s.voter, err = sealing.NewVoter(config, s.state(), saved); err != nil {
 		return fmt.Errorf("%w: %w", ledger.ErrDamaged, err)
 	}
 	s.voting.rollCall = sealing.NewRollCall(s.env.Entropy(), s.verifier)
@@ -55,91 +66,91 @@ func (s *Signer) startVoting() error {
 	return nil
 }
 
-func (s *Signer) saveVote(record []byte) error {
+func (se *sealer) saveVote(record []byte) error {
 	var batch kv.Batch
 	batch.Set([]byte(voteKey), record)
-	return s.disk.Write(&batch)
+	return se.disk.Write(&batch)
 }
 
-func (s *Signer) callRoll() {
-	if s.catchUp(); !s.voting.voter.Ready() {
-		s.broadcast(&wire.RollCall{Nonce: s.voting.rollCall.Nonce})
-		s.env.After(rollCallInterval, s.callRoll)
+func (se *sealer) callRoll() {
+	if se.catchUp(); !se.voter.Ready() {
+		se.broadcast(&wire.RollCall{Nonce: se.voting.rollCall.Nonce})
+		se.env.After(rollCallInterval, se.callRoll)
 	}
 }
 
-func (s *Signer) report(call *wire.RollCall) *wire.RollReport {
-	return &wire.RollReport{Report: s.voting.voter.Report(call.Nonce)}
+func (se *sealer) report(call *wire.RollCall) *wire.RollReport {
+	return &wire.RollReport{Report: se.voter.Report(call.Nonce)}
 }
 
-func (s *Signer) receiveReport(m *wire.RollReport) {
-	s.roll.Heard(&m.Report)
-	if !s.voting.voter.Ready() {
-		s.voting.rollCall.Add(s.state(), &m.Report)
-		s.catchUp()
+func (se *sealer) receiveReport(m *wire.RollReport) {
+	se.roll.Heard(&m.Report)
+	if !se.voter.Ready() {
+		se.voting.rollCall.Add(se.state(), &m.Report)
+		se.catchUp()
 	}
 }
 
-func (s *Signer) catchUp() {
-	v := &s.voting
-	if !v.voter.Ready() && s.fatal(v.voter.CatchUp(v.rollCall, s.machinesAgree)) == nil && v.voter.Ready() {
-		s.answerSoon()
-		s.caughtUp()
+func (se *sealer) catchUp() {
+	v := &se.voting
+	if !se.voter.Ready() && se.fatal(se.voter.CatchUp(v.rollCall, se.machinesAgree)) == nil && se.voter.Ready() {
+		se.answerSoon()
+		se.onReady()
 	}
 }
 
-func (s *Signer) advanceVoter(next *trust.State) {
-	s.voting.voter.Advance(next)
-	s.voting.checked = nil
-	s.catchUp()
-	s.answerSoon()
-	if s.feed.Shown() != nil {
-		s.env.Post(s.sealLock)
+func (se *sealer) advanceVoter(next *trust.State) {
+	se.voter.Advance(next)
+	se.voting.checked = nil
+	se.catchUp()
+	se.answerSoon()
+	if se.feed.Shown() != nil {
+		se.env.Post(se.sealLock)
 	}
 }
 
 // outrun stops the voting, because a sealed head above the signer's own has been shown.
-func (s *Signer) outrun() {
-	s.voting.voter.Outrun(s.feed.Shown().Height())
-	s.startCanvass()
-	s.env.Post(s.sealLock)
+func (se *sealer) outrun() {
+	se.voter.Outrun(se.feed.Shown().Height())
+	se.startCanvass()
+	se.env.Post(se.sealLock)
 }
 
 // sealLock completes the block that the signer is locked on, if that is the one shown.
 // So whoever gathers a seal gains nothing by showing it without its block.
-func (s *Signer) sealLock() {
-	if shown, lock := s.feed.Shown(), s.voting.voter.Standing().Lock; shown != nil && lock != nil && lock.Block.Header == shown.Header {
-		_ = s.feed.Offer([]trust.SealedBlock{{Block: lock.Block, Seal: shown.Seal}}) // the feed reports a failed write itself
+func (se *sealer) sealLock() {
+	if shown, lock := se.feed.Shown(), se.voter.Standing().Lock; shown != nil && lock != nil && lock.Block.Header == shown.Header {
+		_ = se.feed.Offer([]trust.SealedBlock{{Block: lock.Block, Seal: shown.Seal}}) // the feed reports a failed write itself
 	}
 }
 
 // receiveRequest leaves a request until the messages at hand are read. So a signer that is
 // behind takes the sealed blocks in a batch, and votes only at the height that is open.
-func (s *Signer) receiveRequest(link node.Link, m *wire.SealRequest) {
-	v := &s.voting
+func (se *sealer) receiveRequest(link node.Link, m *wire.SealRequest) {
+	v := &se.voting
 	v.requests = append(slices.DeleteFunc(v.requests, func(r request) bool { return r.from.Peer() == link.Peer() }), request{m, link, false})
-	s.answerSoon()
+	se.answerSoon()
 }
 
-func (s *Signer) answerSoon() {
-	v := &s.voting
+func (se *sealer) answerSoon() {
+	v := &se.voting
 	if v.answering || len(v.requests) == 0 {
 		return
 	}
 	v.answering = true
-	s.env.Post(func() {
+	se.env.Post(func() {
 		requests := v.requests
 		v.answering, v.requests = false, nil
 		for _, r := range requests {
-			s.vote(r)
+			se.vote(r)
 		}
 	})
 }
 
 // vote answers a request once all that the answer relies on is on disk.
-func (s *Signer) vote(r request) {
-	reply, err := s.voting.voter.Handle(&r.Request)
-	if s.fatal(err) != nil {
+func (se *sealer) vote(r request) {
+	reply, err := se.voter.Handle(&r.Request)
+	if se.fatal(err) != nil {
 		return
 	}
 	send := func() { node.Send(r.from, &wire.SealReply{Reply: reply}) }
@@ -149,48 +160,48 @@ func (s *Signer) vote(r request) {
 			send()
 		}
 		r.putOff = true
-		s.voting.requests = append(s.voting.requests, r)
+		se.voting.requests = append(se.voting.requests, r)
 		return
 	case sealing.Invalid:
-		s.env.Log().Warn("refused to vote for a block", "height", reply.Height, "reason", reply.Reason)
+		se.env.Log().Warn("refused to vote for a block", "height", reply.Height, "reason", reply.Reason)
 	default:
 	}
-	s.disk.Then("vote for "+r.from.Peer().String(), send)
+	se.disk.Then("vote for "+r.from.Peer().String(), send)
 }
 
 // checkBlock decides whether a block may follow the head.
-func (s *Signer) checkBlock(block *trust.Block) error {
-	proposed, err := trust.CheckProposal(s.state(), s.ledger.Directory(), s.verifier, block)
+func (se *sealer) checkBlock(block *trust.Block) error {
+	proposed, err := trust.CheckProposal(se.state(), se.ledger.Directory(), se.verifier, block)
 	if err != nil {
 		return err
 	}
 	for i := range proposed.Entries {
 		u := &proposed.Entries[i].Update
-		if _, signed := u.Kind.Sequence(); signed && s.Notices().Suspends(s.state(), u.Signer) {
+		if _, signed := u.Kind.Sequence(); signed && se.Notices().Suspends(se.state(), u.Signer) {
 			return fmt.Errorf("update %d of block %d: %w", i, block.Header.Height, trust.ErrSignerSuspended)
 		}
 	}
-	s.voting.checked = proposed
+	se.voting.checked = proposed
 	return nil
 }
 
 // adoptChecked takes the block that the signer has just verified to vote on it,
 // if that is the first of blocks. Only its seal is new, so only that is checked.
 // Any other block, or a bad seal, is left to the feed.
-func (s *Signer) adoptChecked(blocks []trust.SealedBlock) {
-	checked := s.voting.checked
+func (se *sealer) adoptChecked(blocks []trust.SealedBlock) {
+	checked := se.voting.checked
 	if checked == nil || len(blocks) == 0 || blocks[0].Header != checked.Header {
 		return
 	}
-	if next, applied, err := checked.Seal(s.verifier, blocks[0].Seal); err == nil {
-		_ = s.feed.Adopt(next, applied) // the feed reports a failed write itself
+	if next, applied, err := checked.Seal(se.verifier, blocks[0].Seal); err == nil {
+		_ = se.feed.Adopt(next, applied) // the feed reports a failed write itself
 	}
 }
 
 func (s *Signer) signBeacon(link node.Link, m *wire.BeaconRequest) {
 	s.heardTime(m.Time)
 	skew := s.env.Now().Sub(time.UnixMilli(int64(m.Time))).Abs()
-	if s.voting.voter.Ready() && m.Head == s.state().Head() && skew <= beaconSkew {
+	if s.voter.Ready() && m.Head == s.state().Head() && skew <= beaconSkew {
 		beacon := trust.Beacon{Head: m.Head, Time: m.Time}
 		node.Send(link, &wire.BeaconVote{Signature: s.cfg.Sealing.Sign(beacon.Statement(s.state().Network))})
 	}

@@ -1,0 +1,74 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/time/rate"
+
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+)
+
+// base is what every part of a signer has: its keys, its log and its links.
+type base struct {
+	env      node.Env
+	cfg      Config
+	verifier *trust.Verifier
+	ledger   *ledger.Live
+	disk     *kv.Writer
+	feed     *feed.Feed
+	client   *client.Client
+	voter    *sealing.Voter
+	postage  map[route]*rate.Limiter
+}
+
+// Ledger returns the signer's copy of the log, to read.
+func (b *base) Ledger() *ledger.Ledger { return b.ledger.Ledger }
+
+// Storage says how far the signer's writes have reached the disk. No method waits for
+// that, so a caller that reports something as kept does.
+func (b *base) Storage() *ledger.Live { return b.ledger }
+
+// Feed returns the signer's feed, for its alarms and freshness.
+func (b *base) Feed() *feed.Feed { return b.feed }
+
+// Notices returns the notices that the signer holds, to read.
+func (b *base) Notices() *trust.Notices { return b.feed.Notices() }
+
+func (b *base) state() *trust.State { return b.ledger.State() }
+
+// id returns the signer's number, or ErrNotSigner if its head has yet to add it
+// or has removed it.
+func (b *base) id() (trust.SignerID, error) {
+	authority := b.state().Authority()
+	id, found := authority.Find(b.cfg.Signing.Public())
+	switch {
+	case found && authority.Active(id) != nil:
+		return id, nil
+	case !found && !b.voter.Ready():
+		return 0, fmt.Errorf("%w, and its head does not list it as a signer", ErrBehind)
+	}
+	return 0, trust.ErrNotSigner
+}
+
+func (b *base) coordinators() []trust.Coordinator {
+	if len(b.cfg.Coordinators) > 0 {
+		return b.cfg.Coordinators
+	}
+	return b.state().Authority().Coordinators
+}
+
+// fatal ends the signer if err is a failure of its storage, and returns err.
+func (b *base) fatal(err error) error {
+	if err != nil && !errors.Is(err, ledger.ErrLost) {
+		err = fmt.Errorf("the signer's storage: %w", err)
+		b.env.Fail(err)
+	}
+	return err
+}
