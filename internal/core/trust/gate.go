@@ -3,7 +3,7 @@ package trust
 // Gate decides whether a machine at this head may exchange traffic with the
 // holder of a credential. The credential must be Current, and every signature
 // from its node key to a signer of this head must verify here.
-func (s *State) Gate(v *Verifier, k *Credential) error {
+func (s *Sight) Gate(v *Verifier, k *Credential) error {
 	if err := s.Current(k); err != nil {
 		return err
 	}
@@ -12,12 +12,14 @@ func (s *State) Gate(v *Verifier, k *Credential) error {
 
 // Current is the part of the gate that can change from head to head. It checks
 // no signature, so it is only for credentials that have passed Gate before.
-func (s *State) Current(k *Credential) error {
-	entry := s.Roster.Entry(k.Slot)
+func (s *Sight) Current(k *Credential) error {
+	entry, known := s.Known.Entry(k.Slot)
 	switch {
+	case !known:
+		return ErrUnproved
 	case entry.Occupied() && entry.Fingerprint == k.Fingerprint():
 		return s.Authority().honours(k).Err()
-	case s.Holds(k.Target()):
+	case k.Target().occupies(entry):
 		return ErrNotCurrent
 	default:
 		return ErrNoSuchMachine
@@ -26,7 +28,7 @@ func (s *State) Current(k *Credential) error {
 
 // CheckSignatures is the other part of the gate: the claim, the vouch and each
 // hand-over from the voucher to a current signer.
-func (s *State) CheckSignatures(v *Verifier, k *Credential) error {
+func (s *Sight) CheckSignatures(v *Verifier, k *Credential) error {
 	authority := s.Authority()
 	if int(k.Voucher) >= len(authority.Signers) {
 		return ErrNotSigner
@@ -45,10 +47,7 @@ func (s *State) CheckSignatures(v *Verifier, k *Credential) error {
 // Holds reports whether the roster still seems to hold an admission. False is
 // certain. True is wrong for 1 in 65,536 later occupants of the slot, so it
 // never grants anything.
-func (s *State) Holds(t Target) bool {
-	entry := s.Roster.Entry(t.Slot)
-	return entry.Occupied() && entry.Occupant == t.occupant()
-}
+func (s *State) Holds(t Target) bool { return t.occupies(s.Roster.Entry(t.Slot)) }
 
 // Honours reports whether a credential's vouch counts under the authority.
 func (a *Authority) Honours(k *Credential) error { return a.honours(k).Err() }

@@ -136,7 +136,7 @@ func (r *run) replay(b *Block) ([]Entry, error) {
 }
 
 func (s *State) successor(r *run, sealed SealedHeader, hash Hash, table roster.Roster) *State {
-	next := &State{Trail{s.Network, Checkpoint{sealed, r.summary}, s.Epochs, hash, r.authority}, table}
+	next := Trail{s.Network, Checkpoint{sealed, r.summary}, s.Epochs, hash, r.authority}.with(table)
 	if r.authority != s.authority {
 		next.Epochs = append(slices.Clip(s.Epochs), next.Checkpoint)
 	}

@@ -90,11 +90,13 @@ func NewGenesis(authority Authority, time uint64) (Checkpoint, error) {
 	return genesis, nil
 }
 
-// A State is a verified head with its roster. It never changes.
+// A State is a verified head with its whole roster. It never changes.
 type State struct {
-	Trail
+	Sight
 	Roster roster.Roster
 }
+
+func (t Trail) with(table roster.Roster) *State { return &State{Sight{t, table.Part()}, table} }
 
 // Begin returns the state at the genesis of a network. The pool is nil unless
 // one process holds many machines.
@@ -107,11 +109,11 @@ func Begin(network Hash, genesis Checkpoint, pool *roster.Pool) (*State, error) 
 		return nil, ErrWrongNetwork
 	}
 	trail := Trail{Network: network, Checkpoint: rebuilt, Epochs: []Checkpoint{rebuilt}, hash: network, authority: rebuilt.Summary.Authority.Hash()}
-	return &State{Trail: trail, Roster: pool.Empty()}, nil
+	return trail.with(pool.Empty()), nil
 }
 
 // Budget returns how many more machines a signer may revoke alone.
-func (s *State) Budget(id SignerID) int {
+func (s *Sight) Budget(id SignerID) int {
 	if s.Authority().Active(id) == nil {
 		return 0
 	}

@@ -81,7 +81,7 @@ func (t Trail) Complete(pages *roster.Draft) (*State, error) {
 	if err != nil || table.Root() != t.Summary.Roster {
 		return nil, ErrWrongState
 	}
-	return &State{t, table}, nil
+	return t.with(table), nil
 }
 
 // A Pin is a head that a new machine must reach before it passes traffic. It

@@ -1,0 +1,117 @@
+package roster
+
+import (
+	"crypto/sha256"
+	"slices"
+)
+
+// A Part is as much of one roster as has been proved against its root. It never changes.
+// It is no Roster, and cannot be walked: all it answers is one slot, with whether that is known.
+type Part struct {
+	// Every branch of table has its hash. A shelf that is there has the hashes of all its pages, and holds some of them.
+	table   Roster
+	partial bool
+}
+
+// Part returns the Part that lacks nothing.
+func (r Roster) Part() Part { return Part{table: r} }
+
+// Whole reports whether the part was made from a Roster.
+func (p Part) Whole() bool { return !p.partial }
+
+// Entry returns a slot's entry. Unless it is known, the slot may be vacant or hold any machine.
+func (p Part) Entry(slot uint32) (e Entry, known bool) {
+	if !p.Knows(slot) {
+		return Entry{}, false
+	}
+	return p.table.Entry(slot), true
+}
+
+// Knows reports whether a slot's entry is proved. The slots that were never used always are.
+func (p Part) Knows(slot uint32) bool { return slot >= p.table.slots || p.holds(slot/PageSlots) }
+
+func (p Part) holds(page uint32) bool {
+	s := p.shelf(page / fanout)
+	return s != nil && s.held.has(page%fanout)
+}
+
+func (p Part) shelf(index uint32) *shelf {
+	if int(index) >= len(p.table.shelves) {
+		return nil
+	}
+	return p.table.shelves[index].shelf
+}
+
+// Outlined returns the part that knows no page, if a proof's outline is that of the roster with this root and size.
+func Outlined(root [32]byte, slots uint32, proof *Proof) (Part, error) {
+	count := int(PagesFor(slots)+fanout-1) / fanout
+	if slots == 0 || slots > MaxSlots || len(proof.Outline) != count*sha256.Size {
+		return Part{}, ErrBadPage
+	}
+	shelves := make([]branch, count)
+	for i := range shelves {
+		shelves[i].hash = [32]byte(proof.Outline[i*sha256.Size:])
+	}
+	if hashAbove(shelves, depth-1) != root {
+		return Part{}, ErrBadPage
+	}
+	return Part{Roster{shelves: shelves, root: root, slots: slots}, true}, nil
+}
+
+// With adds the pages of a proof, which may be nil, and of other parts. They may be of any
+// head or of none: a page is taken only if its hash leads to this root. It keeps no bytes of the proof.
+func (p Part) With(proof *Proof, others ...Part) Part {
+	if !p.partial {
+		return p
+	}
+	branches, pages := proof.byHash()
+	p.table.shelves = slices.Clone(p.table.shelves)
+	for i := range p.table.shelves {
+		b, count := &p.table.shelves[i], min(fanout, p.table.Pages()-uint32(i)*fanout)
+		var donors []*shelf
+		for _, other := range others {
+			if s := other.shelf(uint32(i)); s != nil && s != b.shelf {
+				if donors = append(donors, s); b.shelf == nil && other.table.shelves[i].hash == b.hash {
+					b.shelf = s
+				}
+			}
+		}
+		if hashes := branches[b.hash]; b.shelf == nil && len(hashes) == int(count)*sha256.Size {
+			b.shelf = new(shelf)
+			for page := range count {
+				b.hashes[page] = [32]byte(hashes[page*sha256.Size:])
+			}
+		}
+		if b.shelf != nil {
+			b.shelf = b.filled(count, pages, donors)
+		}
+	}
+	return p
+}
+
+// filled returns a shelf of count pages with those that it lacks and that are at hand.
+func (s *shelf) filled(count uint32, pages map[[32]byte][]byte, donors []*shelf) *shelf {
+	own := s
+	for page := range count {
+		if s.held.has(page) {
+			continue
+		}
+		contents := pages[s.hashes[page]]
+		for _, donor := range donors {
+			if contents == nil && donor.held.has(page) && donor.hashes[page] == s.hashes[page] {
+				contents = donor.page(page, nil)
+			}
+		}
+		if contents == nil {
+			continue
+		}
+		if own == s {
+			own = s.editable()
+		}
+		own.setPage(page, contents, 0)
+	}
+	if own != s {
+		own.stale, own.ownsBytes = 0, false
+	}
+	return own
+}
