@@ -40,6 +40,7 @@ A stall now hands the turn to a new goroutine. The stalled machine's posted work
 | The same | `wide.json`, 10 workers | 20,000 in four. A joiner could not listen, which ended the run. |
 | The same | A tenth of its roster and links, and a fifth of its running machines, 2 workers | 18,064 |
 | Four more sockets a machine if some lag behind capped links, and closed streams end at their next loss | That copy, 3 workers | 11,462 |
+| The four sockets, and the reserve below | `wide.json`, 15 workers | 19,098. Four workers turned 47,344 streams away, and the run ended with a report. |
 
 Our first guess was that the most popular peers fill a worker. But the one that overflowed at 3,000 exchanges a second held none of
 the six most called, and we did not find what crowded it. So sizing is not relied on: streams may not take a process's last 5% of files, nor
@@ -47,7 +48,8 @@ those that its machines need to boot, and the run says how many it turned away. 
 the 5% alone was too little for the lagging machines.
 
 We also guessed that closed streams, waiting to send a lost packet again, held most of the files. Ending them lowered the copy's total by
-about a tenth, which is within the noise, so that was taken out again.
+about a tenth, which is within the noise, so that was taken out again. It was not tried on `wide.json` itself. There, at the peak, 18,000 of the machines'
+accepted sockets had been closed by the other end, so it may help more.
 
 ## A run that did not end
 
