@@ -23,7 +23,7 @@ func TestASignerHearsOnlyThoseThatSignItsNonce(t *testing.T) {
 		}
 	}
 	hears(time.Second, 0, 1, 2, 3)
-	old := c.mailFrom(2, &wire.Present{Signature: c.net.Signers[2].Sealing.Sign(s.presentStatement(s.presence.nonce))})
+	old := c.mailFrom(2, &wire.Present{Signature: c.net.Signers[2].Sealing.Sign(s.presentStatement(s.nonce))})
 	c.signers[2].node.Crash()
 	hears(heardFor, 0, 1, 3)
 	s.ask(old)

@@ -368,7 +368,7 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 }
 
 func (s *Signer) holdings() *wire.Holdings {
-	m := wire.Holdings{Nonce: s.presence.nonce}
+	m := wire.Holdings{Nonce: s.nonce}
 	for _, h := range s.proposals[:min(len(s.proposals), wire.MaxHoldings)] {
 		m.Held = append(m.Held, wire.Holding{ID: h.digest, Approvers: h.approvers()})
 	}
