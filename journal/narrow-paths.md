@@ -21,7 +21,7 @@ Links set `TCP_MAXSEG`, except on loopback. Probes are 64 bytes at most.
 
 ## What it costs
 
-One stream, `-bench Throughput`, on a 32-core Xeon VM that was busy with other work. MB/s, medians and ranges of five alternating runs:
+One stream, `-bench Throughput`, on a 32-core EPYC VM that was busy with other work. MB/s, medians and ranges of five alternating runs:
 
 | Device | Cores | 0.5.0 | Now | Change |
 |---|---|---|---|---|

@@ -87,11 +87,8 @@ packet can therefore arrive twice, as IP allows.
 
 ## Removal
 
-We planned to shut a packet-level check and remove the WireGuard peer in the background. That leaves
-outgoing packets that are already being encrypted, and at the bind they cannot be told apart reliably,
-since a peer may roam. Upstream's `RemovePeer` waits for the peer's sender and receiver, so we call it
-in line after shutting the check. In mid-transfer that took 67 µs on average and 260 µs at worst in 50
-runs (`-bench RemovePeer`).
+We first called upstream's `RemovePeer` in line, since outgoing packets could not be told apart at the bind. That waits for the
+uplink; [teardown.md](teardown.md) has what replaced it.
 
 ## Memory
 

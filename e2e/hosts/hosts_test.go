@@ -39,7 +39,7 @@ func TestMain(m *testing.M) {
 }
 
 // need skips the test if this machine cannot run it, but never in CI.
-func need(t *testing.T, programs ...string) {
+func need(t testing.TB, programs ...string) {
 	t.Helper()
 	stop := t.Skipf
 	if os.Getenv("CI") == "true" {
@@ -68,21 +68,21 @@ var buildPackage = sync.OnceValues(func() (string, error) {
 
 // A site is hosts on one switch, in 10.0.0.0/24, with no way out.
 type site struct {
-	t     *testing.T
+	t     testing.TB
 	dir   string // holds each host's working directory
 	hub   *host
 	hosts map[string]*host
 }
 
 type host struct {
-	t       *testing.T
+	t       testing.TB
 	name    string
 	address string
 	dir     string
 	pid     string
 }
 
-func newSite(t *testing.T) *site {
+func newSite(t testing.TB) *site {
 	s := &site{t: t, dir: t.TempDir(), hosts: map[string]*host{}}
 	s.hub = s.boot("switch")
 	s.hub.run("ip link add lan type bridge; ip link set lan up")
@@ -210,7 +210,7 @@ func (h *host) refuse(format string, args ...any) string {
 	return out
 }
 
-func contains(t *testing.T, text string, wanted ...string) {
+func contains(t testing.TB, text string, wanted ...string) {
 	t.Helper()
 	for _, want := range wanted {
 		if !strings.Contains(text, want) {

@@ -4,9 +4,11 @@ import "testing"
 
 // found starts one replica and one signer on the host "core", at 10.0.0.1. As on
 // Debian, that host takes its own name for a loopback address.
-func found(t *testing.T, replica string) *site {
+func found(t testing.TB, replica string) *site {
 	need(t, "curl", "nft")
-	t.Parallel()
+	if test, ok := t.(*testing.T); ok {
+		test.Parallel()
+	}
 	s := newSite(t)
 	s.add("core", 1).run(`dpkg -i meshlock_*.deb; echo '127.0.1.1 core' >/etc/hosts
 		[[ %[1]s != 100.* ]] || ip address add %[1]s/32 dev eth0

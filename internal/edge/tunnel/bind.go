@@ -13,7 +13,8 @@ import (
 	"meshlock/internal/edge/sockets"
 )
 
-// A watchedBind shows a Tunnel the handshakes that pass through a conn.Bind.
+// A watchedBind shows a Tunnel the handshakes that pass through a conn.Bind,
+// and lets packets out only to its peers.
 type watchedBind struct {
 	conn.Bind
 	tunnel *Tunnel
@@ -38,7 +39,7 @@ func (b watchedBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 func (b watchedBind) passes(datagram []byte, from conn.Endpoint) bool {
 	switch {
 	case len(datagram) == device.MessageInitiationSize && datagram[0] == device.MessageInitiationType:
-		return !b.tunnel.isCopy(addressOf(from), datagram)
+		return !b.tunnel.keepEarly(from, datagram) && !b.tunnel.isCopy(addressOf(from), datagram)
 	case len(datagram) == device.MessageResponseSize && datagram[0] == device.MessageResponseType:
 		b.tunnel.receivedResponse(addressOf(from))
 	case len(datagram) == device.MessageCookieReplySize && datagram[0] == device.MessageCookieReplyType:
@@ -48,7 +49,17 @@ func (b watchedBind) passes(datagram []byte, from conn.Endpoint) bool {
 }
 
 func (b watchedBind) Send(datagrams [][]byte, to conn.Endpoint) error {
-	if len(datagrams) > 0 && b.tunnel.anyOpening.Load() {
+	if len(datagrams) == 0 {
+		return nil
+	}
+	if carriesPacket(datagrams[0]) { // a batch is for one peer
+		r := b.tunnel.letOut(datagrams[0])
+		if r == nil {
+			return nil
+		}
+		defer r.passing.RUnlock()
+	}
+	if b.tunnel.anyOpening.Load() {
 		b.tunnel.sentOpening(addressOf(to), datagrams[0])
 	}
 	return b.Bind.Send(datagrams, to)

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -12,6 +13,7 @@ import (
 	"golang.zx2c4.com/wireguard/conn"
 	"golang.zx2c4.com/wireguard/device"
 	"golang.zx2c4.com/wireguard/tun"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/sockets"
@@ -26,6 +28,7 @@ type engine struct {
 	tunnel    *Tunnel
 	wireguard *device.Device
 	bind      conn.Bind
+	sockets   []sendControl
 	outbox    outbox
 	events    chan tun.Event
 }
@@ -72,6 +75,10 @@ func (t *Tunnel) startEngine() error {
 		e.wireguard.Close()
 		return fmt.Errorf("cannot start WireGuard on UDP port %d: %w", t.Port(), err)
 	}
+	e.sockets = socketsOf(e.bind)
+	for _, socket := range e.sockets {
+		_ = socket.SetWriteBuffer(sendBuffer) // it fails only if closed
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.engine = e
@@ -105,7 +112,7 @@ func (t *Tunnel) stopEngineSoon() {
 func (t *Tunnel) stopIdleEngine() {
 	t.control.Lock()
 	defer t.control.Unlock()
-	if t.engine == nil || len(t.peers) > 0 {
+	if t.engine == nil || !t.isUnused() {
 		return
 	}
 	t.stopEngine()
@@ -133,6 +140,7 @@ func (t *Tunnel) stopEngine() {
 	t.engine = nil
 	t.mu.Unlock()
 	if e != nil {
+		e.interrupt(true)
 		e.wireguard.Close()
 	}
 }
@@ -146,14 +154,36 @@ func (e *engine) addPeer(peer Peer) error {
 	return e.wireguard.IpcSet(fmt.Sprintf("public_key=%s\nendpoint=%s\nallowed_ip=%s/32\n", peer.Key, endpoint, peer.Address))
 }
 
-// removePeer returns once the peer's sender and receiver have stopped.
+// detachPeer leaves a peer nowhere to send to. Stop waits for its goroutines,
+// and unlike WireGuard's RemovePeer holds no lock that other peers need.
+func (e *engine) detachPeer(key trust.NodeKey) (stop func()) {
+	peer := e.wireguard.LookupPeer(device.NoisePublicKey(key))
+	if peer == nil {
+		return func() {}
+	}
+	peer.SetEndpointFromPacket(nil)
+	return peer.Stop
+}
+
 func (e *engine) removePeer(key trust.NodeKey) { e.wireguard.RemovePeer(device.NoisePublicKey(key)) }
 
-func (e *engine) restartHandshake(key trust.NodeKey) {
-	if peer := e.wireguard.LookupPeer(device.NoisePublicKey(key)); peer != nil {
-		peer.ExpireCurrentKeypairs()
-		peer.FlushStagedPackets()
-		_ = peer.SendHandshakeInitiation(false) // WireGuard logs it and retries
+// dropSession returns what starts a new one, which may wait for the socket.
+func (e *engine) dropSession(key trust.NodeKey) (initiate func()) {
+	peer := e.wireguard.LookupPeer(device.NoisePublicKey(key))
+	peer.ExpireCurrentKeypairs()
+	peer.FlushStagedPackets()
+	return func() { _ = peer.SendHandshakeInitiation(false) } // WireGuard logs it and retries
+}
+
+// respond answers an initiation if it is a current peer's.
+func (e *engine) respond(to *earlyInitiation) {
+	var message device.MessageInitiation
+	if _, err := binary.Decode(to.datagram, binary.LittleEndian, &message); err != nil {
+		return
+	}
+	if peer := e.wireguard.ConsumeMessageInitiation(&message); peer != nil {
+		peer.SetEndpointFromPacket(to.from)
+		_ = peer.SendHandshakeResponse() // WireGuard logs it, and the peer tries again
 	}
 }
 
@@ -162,14 +192,22 @@ func (e *engine) resend(datagram []byte, to netip.AddrPort) {
 }
 
 func (e *engine) Read(buffers [][]byte, sizes []int, offset int) (int, error) {
-	return e.outbox.pop(buffers, sizes, offset)
+	n, err := e.outbox.pop(buffers, sizes, offset)
+	for _, buffer := range buffers[:n] {
+		copy(label(buffer), header.IPv4(buffer[offset:]).DestinationAddressSlice())
+	}
+	return n, err
 }
 
 func (e *engine) Write(buffers [][]byte, offset int) (int, error) {
-	if passed := e.tunnel.receive(buffers, offset); len(passed) > 0 {
-		return e.tunnel.config.Device.Write(passed, offset)
+	passed, r := e.tunnel.letIn(buffers, offset)
+	if r != nil {
+		defer r.passing.RUnlock()
 	}
-	return 0, nil
+	if len(passed) == 0 {
+		return 0, nil
+	}
+	return e.tunnel.config.Device.Write(passed, offset)
 }
 
 func (e *engine) Close() error {

@@ -1,6 +1,11 @@
 package tunnel
 
-import "net/netip"
+import (
+	"net"
+	"net/netip"
+
+	"golang.zx2c4.com/wireguard/device"
+)
 
 var EchoRequest = echoRequest
 
@@ -26,3 +31,32 @@ func (t *Tunnel) Inject(packet []byte) {
 func (t *Tunnel) SawSent(to netip.AddrPort, datagram []byte) { t.sentOpening(to, datagram) }
 
 var Narrow = new(Tunnel).narrow
+
+func (t *Tunnel) Leaving() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.leaving)
+}
+
+func (t *Tunnel) Backlogged() bool {
+	t.engine.outbox.mu.Lock()
+	defer t.engine.outbox.mu.Unlock()
+	return len(t.engine.outbox.filling) > outboxRoom
+}
+
+func (t *Tunnel) SendKeepalive(to Peer) {
+	t.engine.wireguard.LookupPeer(device.NoisePublicKey(to.Key)).SendKeepalive()
+}
+
+func (t *Tunnel) Sockets() (all []*net.UDPConn) {
+	for _, socket := range t.engine.sockets {
+		all = append(all, socket.(*net.UDPConn))
+	}
+	return all
+}
+
+func (t *Tunnel) HasEarlyInitiation() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.leaving[0].early != nil
+}

@@ -30,7 +30,9 @@ func newMachine(t testing.TB, n byte, config tunnel.Config) *machine {
 		need: make(chan netip.Addr, 100), silent: make(chan netip.Addr, 100), idle: make(chan netip.Addr, 100),
 	}
 	m.port = tunnel.NewPort(func(_ netip.Addr, payload []byte) { offer(m.received, string(payload)) })
-	config.Network = m.wire
+	if config.Network == nil {
+		config.Network = m.wire
+	}
 	if config.Device == nil {
 		config.Device = m.port
 	}

@@ -143,10 +143,12 @@ func (t *Tunnel) reviewOpening(r *route, now time.Time) func() {
 // restartHandshake also sends the held packets again. On a slow machine the
 // old handshake may yet have finished, and taken them into a doomed session.
 func (t *Tunnel) restartHandshake(r *route) {
+	initiate := func() {}
 	t.control.Lock()
-	defer t.control.Unlock()
 	if t.peers[r.peer.Key] == r {
-		t.engine.restartHandshake(r.peer.Key)
+		initiate = t.engine.dropSession(r.peer.Key)
 		t.release(r)
 	}
+	t.control.Unlock()
+	initiate()
 }

@@ -14,10 +14,10 @@ const (
 // An outbox queues packets for WireGuard's one reader. Each is stored after
 // its length in one of two buffers, which the writers and the reader swap.
 type outbox struct {
-	mu             sync.Mutex
-	filled, popped sync.Cond
-	filling        []byte
-	closed         bool
+	mu              sync.Mutex
+	filled, popped  sync.Cond
+	filling         []byte
+	closed, hurried bool
 
 	draining, rest []byte // the reader's
 }
@@ -38,9 +38,17 @@ func (o *outbox) push(packets [][]byte) {
 func (o *outbox) awaitRoom() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.filling) > outboxRoom && !o.closed {
+	for len(o.filling) > outboxRoom && !o.closed && !o.hurried {
 		o.popped.Wait()
 	}
+}
+
+// hurry keeps devices from waiting, for as long as it is on.
+func (o *outbox) hurry(on bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.hurried = on
+	o.popped.Broadcast()
 }
 
 func (o *outbox) pop(buffers [][]byte, sizes []int, offset int) (int, error) {

@@ -3,6 +3,7 @@ package tunnel
 import (
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -34,6 +35,10 @@ type route struct {
 	admitted bool // its packets may come in
 	ready    bool // WireGuard knows it, so packets may go out
 
+	// passing is read-locked from a packet-level check until the device or the
+	// socket has the packets. Removal locks it for good.
+	passing sync.RWMutex
+
 	// held waits for a peer. With one, it is a copy of what has been sent and
 	// not answered, to send again if the session has to be replaced.
 	held [][]byte
@@ -44,6 +49,7 @@ type route struct {
 	probed   time.Time
 	reported time.Time // the last event about it
 	first    firstHandshake
+	early    *earlyInitiation
 
 	timer *time.Timer
 	due   time.Time
@@ -125,33 +131,41 @@ func (t *Tunnel) dropHeld(r *route) {
 	r.held = nil
 }
 
-// receive is the packet-level check on what WireGuard has decrypted: it must
-// come from a current peer and be for this machine. It returns what the device
-// should get.
-func (t *Tunnel) receive(buffers [][]byte, offset int) [][]byte {
+// letIn is the packet-level check on what WireGuard has decrypted, one peer's
+// packets at a time: they must come from a current peer and be for this machine.
+// It returns what the device should get, and any route whose passing the caller must release.
+func (t *Tunnel) letIn(buffers [][]byte, offset int) (passed [][]byte, r *route) {
 	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	passed := buffers[:0]
-	var r *route
+	passed = buffers[:0]
 	for _, buffer := range buffers {
 		packet := buffer[offset:]
 		if to := destination(packet); !to.IsValid() || to != t.address {
 			continue
 		}
-		if from := source(packet); r == nil || r.address != from {
-			if r = t.routes[from]; r == nil || !r.admitted {
-				r = nil
+		if r == nil {
+			if r = t.pass(source(packet)); r == nil {
 				continue
 			}
 			t.heardFrom(r, now)
 		}
-		if !t.takeEcho(r, packet) {
+		if source(packet) == r.address && !t.takeEcho(r, packet) {
 			clampSegments(packet)
 			passed = append(passed, buffer)
 		}
 	}
-	return passed
+	return passed, r
+}
+
+// pass returns nil unless there is a peer at an address.
+func (t *Tunnel) pass(address netip.Addr) *route {
+	r := t.routes[address]
+	if r == nil || !r.admitted {
+		return nil
+	}
+	r.passing.RLock()
+	return r
 }
 
 func (t *Tunnel) heardFrom(r *route, now time.Time) {
@@ -191,12 +205,13 @@ func (t *Tunnel) release(r *route) {
 	t.wake(r, now.Add(t.config.IdleAfter))
 }
 
-// expel shuts the packet-level check to a peer. Its unanswered packets wait
+// expel shuts the packet-level checks to a peer. Its unanswered packets wait
 // for a successor, such as the same machine with a new key.
 func (t *Tunnel) expel(r *route) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.peers, r.peer.Key)
+	t.leaving = append(t.leaving, r)
 	held := r.held
 	t.forget(r)
 	if len(held) > 0 && time.Since(r.sent) < holdFor {

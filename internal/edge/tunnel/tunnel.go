@@ -96,14 +96,18 @@ type Tunnel struct {
 	private     [32]byte
 	reservation io.Closer // holds the port while WireGuard is stopped
 	linger      *time.Timer
+	// These wait for a teardown: peers that were added, and a change of key.
+	waiting map[trust.NodeKey]Peer
+	rekey   bool
 
-	// Writing engine, address, public, closed or peers takes both locks.
+	// Writing engine, address, public, closed, peers or leaving takes both locks.
 	mu      sync.Mutex
 	engine  *engine
 	address netip.Addr
 	public  trust.NodeKey
 	closed  bool
 	peers   map[trust.NodeKey]*route
+	leaving []*route // removed, and still known to WireGuard
 
 	events    Events
 	routes    map[netip.Addr]*route
@@ -134,6 +138,7 @@ func New(config Config) (*Tunnel, error) {
 	t := &Tunnel{
 		config:  config,
 		peers:   map[trust.NodeKey]*route{},
+		waiting: map[trust.NodeKey]Peer{},
 		routes:  map[netip.Addr]*route{},
 		opening: map[netip.AddrPort]*route{},
 	}
@@ -174,6 +179,7 @@ func (t *Tunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 	if err != nil {
 		return err
 	}
+	clear(t.waiting)
 	for _, r := range t.peers {
 		t.removePeer(r)
 	}
@@ -185,10 +191,8 @@ func (t *Tunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 	t.mu.Lock()
 	t.private, t.public, t.address = private, trust.NodeKey(public), address
 	t.mu.Unlock()
-	if t.engine != nil {
-		return t.engine.setKey(private)
-	}
-	return nil
+	t.rekey = t.engine != nil
+	return t.resume(t.leaving)
 }
 
 // AddPeer lets packets pass to and from a peer, starting with those that are
@@ -208,6 +212,11 @@ func (t *Tunnel) AddPeer(peer Peer) error {
 		t.removePeer(known)
 	}
 	t.removeAddress(peer.Address)
+	t.waiting[peer.Key] = peer
+	return t.resume(t.leaving)
+}
+
+func (t *Tunnel) install(peer Peer) error {
 	if err := t.startEngine(); err != nil {
 		return err
 	}
@@ -236,35 +245,6 @@ func (t *Tunnel) checkPeer(peer Peer) error {
 	return nil
 }
 
-// RemovePeer cuts off the peer at an address, if there is one. No packet
-// passes either way once it has returned.
-func (t *Tunnel) RemovePeer(address netip.Addr) {
-	t.control.Lock()
-	defer t.control.Unlock()
-	t.removeAddress(address)
-}
-
-func (t *Tunnel) removeAddress(address netip.Addr) {
-	t.mu.Lock()
-	r := t.routes[address]
-	present := r != nil && r.admitted
-	t.mu.Unlock()
-	if present {
-		t.removePeer(r)
-	}
-}
-
-// removePeer first shuts the packet-level check, and then waits for the
-// packets that had already passed it.
-func (t *Tunnel) removePeer(r *route) {
-	key := r.peer.Key
-	t.expel(r)
-	t.engine.removePeer(key)
-	if len(t.peers) == 0 {
-		t.stopEngineSoon()
-	}
-}
-
 // Close stops all traffic, and frees the port and the device. The device goes
 // first, so that peers learn of the connections that it resets.
 func (t *Tunnel) Close() (err error) {
@@ -286,6 +266,7 @@ func (t *Tunnel) shut() {
 		t.forget(r)
 	}
 	clear(t.peers)
+	t.leaving = nil
 	t.mu.Unlock()
 	t.stopEngine()
 	t.freePort()
