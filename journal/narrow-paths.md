@@ -29,7 +29,11 @@ One stream, `-bench Throughput`, on a 32-core EPYC VM that was busy with other w
 | TUN | 2 | 455 (261-616) | 406 (218-537) | -11% |
 | Userspace | 32 | 221 (179-269) | 160 (88-193) | -28% |
 
-There are 19% more packets. Where the wire is the limit, arithmetic gives 1.4% less payload over IPv4.
+There are 19% more packets. Seven more runs, with the new teardown and on a busier host, gave -1% (411 to 406) and -20% (433 to 345) for TUN.
+Userspace gave 192 before and 158 after, and 214 once gVisor's own segmentation offload was switched on, so that stays on. Three transfers each
+through a queue of 10 Mbit/s, and with 2% loss, showed no harm from it.
+
+Where the wire is the limit, real agents took 1 to 4% longer, at 100 Mbit/s and at 1 Gbit/s, in two runs timed to 0.2 s in 5.7.
 A packet of 1,201 to 1,420 bytes that is not TCP becomes two; that was not timed.
 
 ## With 0.5.0

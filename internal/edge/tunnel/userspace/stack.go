@@ -59,6 +59,7 @@ func New() (*Stack, error) {
 		maxConnections: maxConnections,
 		probeEvery:     probeEvery,
 	}
+	s.link.SupportedGSOKind = stack.GVisorGSOSupported // TCP works on large segments, and cuts them up last
 	sack := tcpip.TCPSACKEnabled(true)
 	if err := s.ip.SetTransportProtocolOption(tcp.ProtocolNumber, &sack); err != nil {
 		return nil, fmt.Errorf("cannot set up TCP: %s", err)
