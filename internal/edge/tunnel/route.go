@@ -64,9 +64,9 @@ func (t *Tunnel) send(packets [][]byte) {
 
 // route queues or holds each packet, and never blocks.
 func (t *Tunnel) route(packets [][]byte) *engine {
-	now := time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	now := time.Now()
 	for len(packets) > 0 {
 		to, n := destination(packets[0]), 1
 		for n < len(packets) && destination(packets[n]) == to {

@@ -32,6 +32,7 @@ func closeMachine(l *life[*machine]) {
 	if l.role.agent == nil {
 		l.host.Fail(host.ErrStopped)
 	} else {
+		l.role.mesh.Close() // while it has peers, which the resets of open connections must reach
 		l.role.agent.Close(host.ErrStopped)
 	}
 }
