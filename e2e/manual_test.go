@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -125,6 +126,15 @@ func (r *reader) requireWorking() {
 	r.shell(r.host("laptop1"), "meshlock ping web1")
 }
 
+// loseData restarts nodes together, without a file or folder of their directories.
+func (r *reader) loseData(name string, nodes ...*localnet.Node) {
+	for _, node := range nodes {
+		node.Kill()
+		r.check(os.RemoveAll(node.Dir.Path(name)))
+	}
+	r.check(localnet.Each(nodes, func(node *localnet.Node) error { return errors.Join(node.Start(), node.AwaitUp(r.ctx)) }))
+}
+
 func (r *reader) requireSigner(name, state string) {
 	if !slices.ContainsFunc(r.status("alice").Authority.Signers, func(s control.Signer) bool { return s.Name == name && s.State == state }) {
 		r.t.Errorf("%s is not %s", name, state)
@@ -198,6 +208,23 @@ func TestRunbooks(t *testing.T) {
 			r.requireSigner("dave", control.SignerRetired)
 			r.requireWorking()
 		}},
+		"No server has the latest blocks": {
+			before: func(r *reader) {
+				harness.Must(harness.Join(r.ctx, r.network, r.host("dave"), "stolen1", "leeds"))(r.t).Kill()
+				r.shell(r.host("alice"), "meshlock revoke stolen1")
+				r.shell(r.host("web1"), "for i in 1 2 3 4 5 6; do meshlock rotate; done")
+				r.loseData("data/heads", r.host("web1"), r.host("laptop1")) // they fetch the head again, but not its blocks
+				r.shell(r.host("laptop1"), "meshlock status --wait && meshlock ping web1")
+				r.loseData("data", slices.Concat(r.network.Replicas, r.network.Signers)...)
+			},
+			after: func(r *reader) {
+				r.requireWorking()
+				r.shell(r.host("carol"), "meshlock log | grep 'blocks 1 to 10 are lost'")
+				if status := r.status("carol"); status.Machines != 2 || len(status.Alarms) > 0 {
+					r.t.Errorf("carol has %d machines, and alarms %v", status.Machines, status.Alarms)
+				}
+			},
+		},
 		"No quorum, for good": {
 			before: func(r *reader) {
 				harness.Must(harness.Join(r.ctx, r.network, r.host("dave"), "stolen1", "leeds"))(r.t)

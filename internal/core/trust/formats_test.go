@@ -53,6 +53,11 @@ func samples() map[string]codec.Value {
 	all["notice revoke"] = new(trust.NewRevokeNotice(n.ID, 1, n.Signers[1].Signing, targets[0]))
 	all["notice dated revoke"] = new(trust.NewRevokeNotice(n.ID, 1, n.Signers[1].Signing, targets[0]).Date(n.ID, n.Signers[1].Signing, 1, 9000))
 	all["notice disable"] = &trust.Notice{Kind: trust.NoticeDisable, Secret: n.Secret}
+	restored := n.Credential(ms[0])
+	all["update recovery"] = new(n.Recover())
+	all["block recovery"] = new(n.Commit(n.Recover()).SealedBlock)
+	all["stand-in"] = n.Directory.Slot(0)
+	commit(trust.NewRestoration(n.State.Height(), restored))
 	return all
 }
 

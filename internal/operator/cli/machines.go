@@ -152,10 +152,14 @@ func (a *app) showCommand() *cobra.Command {
 				table.Row("state", strings.TrimSuffix(m.State+": "+m.Reason, ": "))
 				table.Row("mesh address", m.MeshIP)
 				table.Row("reached at", m.Address)
-				table.Row("identity", m.Identity)
-				table.Row("node key", fmt.Sprintf("%s (generation %d)", m.NodeKey, m.Generation))
-				table.Row("admitted", fmt.Sprintf("at height %d", m.Admitted))
-				table.Row("voucher", fmt.Sprintf("%s, at height %d", m.Voucher, m.Vouched))
+				if m.Target().StandsIn() {
+					table.Row("roster entry", m.Identity)
+				} else {
+					table.Row("identity", m.Identity)
+					table.Row("node key", fmt.Sprintf("%s (generation %d)", m.NodeKey, m.Generation))
+					table.Row("admitted", fmt.Sprintf("at height %d", m.Admitted))
+					table.Row("voucher", fmt.Sprintf("%s, at height %d", m.Voucher, m.Vouched))
+				}
 				table.Flush()
 				a.printChain(&m)
 			})

@@ -113,7 +113,7 @@ func (l *Ledger) loadDirectory(r reader, head *trust.State) (*Loaded, error) {
 	began := beginning(head, gaps)
 	loaded := &Loaded{height: head.Height(), directory: trust.NewDirectory(head, l.isSealed), began: began.Header.Height}
 	loaded.directory.LoadBeginning(began)
-	loads := []func(reader, *trust.State) error{loaded.loadCredentials, loaded.loadFormer, loaded.loadTokens, loaded.loadEarlier}
+	loads := []func(reader, *trust.State) error{loaded.loadCredentials, loaded.loadFormer, loaded.loadTokens}
 	together := min(len(loads), int(partsFor(head.Summary.Admissions)))
 	if err := parallel.Each(len(loads), together, func(i int) error { return loads[i](r, head) }); err != nil {
 		return nil, err
@@ -121,7 +121,10 @@ func (l *Ledger) loadDirectory(r reader, head *trust.State) (*Loaded, error) {
 	if err := loaded.directory.Check(head); err != nil {
 		return nil, damaged("%v", err)
 	}
-	return loaded, nil
+	if loaded.began == 0 {
+		return loaded, nil
+	}
+	return loaded, loaded.loadEarlier(r)
 }
 
 func (d *Loaded) loadCredentials(r reader, head *trust.State) error {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -14,22 +15,39 @@ import (
 type earlier struct {
 	bySlot map[uint32]*trust.Credential
 	byName map[string]uint32
+	// depots gives the name of each that is known, by what a stand-in calls it. It is nil before any recovery.
+	depots map[string]string
 }
 
-func (d *Loaded) loadEarlier(r reader, _ *trust.State) error {
-	d.earlier = earlier{map[uint32]*trust.Credential{}, map[string]uint32{}}
-	return r.scan(earlierRows.key(), func(key, row []byte) error {
+func (d *Loaded) loadEarlier(r reader) error {
+	e := earlier{map[uint32]*trust.Credential{}, map[string]uint32{}, map[string]string{}}
+	err := r.scan(earlierRows.key(), func(key, row []byte) error {
 		k := new(trust.Credential)
 		err := decode(key, row, k)
-		d.earlier.bySlot[k.Slot], d.earlier.byName[trust.FoldName(k.Name)] = k, k.Slot
+		e.bySlot[k.Slot], e.byName[trust.FoldName(k.Name)] = k, k.Slot
 		return err
 	})
+	seen := map[string]bool{}
+	for k := range d.directory.Credentials() {
+		if k = cmp.Or(e.bySlot[k.Slot], k); !seen[k.Depot] {
+			seen[k.Depot] = true
+			e.noteDepot(k)
+		}
+	}
+	d.earlier = e
+	return err
 }
 
-// follow drops those whose stand-ins a block has ended.
+func (e earlier) noteDepot(k *trust.Credential) {
+	if e.depots != nil && k != nil && !k.StandsIn() {
+		e.depots[trust.UnknownDepot(trust.DepotOf(k.Depot))] = k.Depot
+	}
+}
+
+// follow takes the effects of a block, which may end stand-ins.
 func (e earlier) follow(effects []trust.Effect) {
 	for _, effect := range effects {
-		if effect.Old == nil {
+		if e.noteDepot(effect.New); effect.Old == nil {
 			continue
 		}
 		if k := e.bySlot[effect.Old.Slot]; k != nil {
@@ -39,28 +57,22 @@ func (e earlier) follow(effects []trust.Effect) {
 	}
 }
 
-// named gives a stand-in the name and depot of an earlier credential, which may be nil.
-func named(k, earlier *trust.Credential) *trust.Credential {
-	if k == nil || earlier == nil || !k.StandsIn() {
+// named gives a stand-in what is known of its name and depot.
+func (e earlier) named(k *trust.Credential) *trust.Credential {
+	if k == nil || !k.StandsIn() {
 		return k
 	}
 	shown := *k
-	shown.Name, shown.Depot = earlier.Name, earlier.Depot
+	if shown.Depot = cmp.Or(e.depots[k.Depot], k.Depot); e.bySlot[k.Slot] != nil {
+		shown.Name = e.bySlot[k.Slot].Name
+	}
 	return &shown
 }
 
 // InSlot returns the machine in a slot. Its Credential is nil if there is none. Like every
 // Machine that has a stand-in, it has the name and depot that it had before, if they are known.
 func (l *Ledger) InSlot(slot uint32) Machine {
-	return Machine{Credential: named(l.directory.Slot(slot), l.earlier.bySlot[slot])}
-}
-
-// Known returns the last real credential that the ledger has had for a slot's machine, or nil.
-func (l *Ledger) Known(slot uint32) *trust.Credential {
-	if k := l.directory.Slot(slot); k != nil && !k.StandsIn() {
-		return k
-	}
-	return l.earlier.bySlot[slot]
+	return Machine{Credential: l.earlier.named(l.directory.Slot(slot))}
 }
 
 // Named returns the current machines with a name. Only a recovery can make that more than one.
@@ -74,6 +86,26 @@ func (l *Ledger) Named(name string) (found []Machine) {
 	return found
 }
 
+// Credentials is the directory's, with the names that are known for stand-ins.
+func (l *Ledger) Credentials() iter.Seq[*trust.Credential] {
+	all, now := l.directory.Credentials(), earlier{bySlot: maps.Clone(l.earlier.bySlot), depots: maps.Clone(l.earlier.depots)}
+	return func(yield func(*trust.Credential) bool) {
+		for k := range all {
+			if !yield(now.named(k)) {
+				return
+			}
+		}
+	}
+}
+
+// Known returns the last real credential that the ledger has had for a slot's machine, or nil.
+func (l *Ledger) Known(slot uint32) *trust.Credential {
+	if k := l.directory.Slot(slot); k != nil && !k.StandsIn() {
+		return k
+	}
+	return l.earlier.bySlot[slot]
+}
+
 // Restorable returns the earlier credentials that are still the roster's, by slot.
 func (l *Ledger) Restorable() (current []*trust.Credential) {
 	for _, slot := range slices.Sorted(maps.Keys(l.earlier.bySlot)) {
@@ -82,16 +114,4 @@ func (l *Ledger) Restorable() (current []*trust.Credential) {
 		}
 	}
 	return current
-}
-
-// Credentials is the directory's, with the names that are known for stand-ins.
-func (l *Ledger) Credentials() iter.Seq[*trust.Credential] {
-	all, before := l.directory.Credentials(), maps.Clone(l.earlier.bySlot)
-	return func(yield func(*trust.Credential) bool) {
-		for k := range all {
-			if !yield(named(k, before[k.Slot])) {
-				return
-			}
-		}
-	}
 }

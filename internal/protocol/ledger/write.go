@@ -32,7 +32,8 @@ func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, sto
 	if e.Old.StandsIn() {
 		key, before := earlierRows.at(uint64(e.Old.Slot)), new(trust.Credential)
 		if found, err := stored.get(key, before); found && err == nil { // or it only goes without a name
-			e.Old = named(e.Old, before)
+			e.Old = new(*e.Old)
+			e.Old.Name, e.Old.Depot = before.Name, before.Depot
 		}
 		w.batch.Delete(key)
 	} else {

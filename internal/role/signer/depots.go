@@ -67,15 +67,14 @@ func (book *tokenBook) closures(depot string) (count uint64) {
 
 // DepotsEmptiedBy returns the depots that have no machine but some of the targets.
 func (book *tokenBook) DepotsEmptiedBy(targets []trust.Target) []string {
-	directory := book.ledger.Directory()
 	depots, going := map[string]string{}, map[uint32]bool{}
 	for _, target := range targets {
-		if m, err := book.ledger.Machine(target.Identity); book.fatal(err) == nil && m.Credential != nil {
+		if m, err := book.ledger.Machine(target.Identity); book.fatal(err) == nil && m.Credential != nil && !m.DepotUnknown() {
 			depots[trust.FoldName(m.Depot)] = m.Depot
 			going[m.Slot] = going[m.Slot] || m.End == nil
 		}
 	}
-	for k := range directory.Credentials() {
+	for k := range book.ledger.Credentials() {
 		if !going[k.Slot] {
 			delete(depots, trust.FoldName(k.Depot))
 		}

@@ -86,7 +86,8 @@ func (v *survey) round() {
 	v.dial(silent)
 	shown := v.feed.Shown()
 	fetching := shown != nil && (shown.Height() > v.listed.Height() || v.feed.Lost() == nil)
-	asking := now < v.quietAt && (len(silent) > 0 || len(v.untried) == 0)
+	// With nothing known to be lost, the start-up wait gets its chance to end by itself.
+	asking := now < v.quietAt && (len(silent) > 0 || v.listed == v.state())
 	if now < v.deadline && !v.sound() && (fetching || asking) {
 		v.env.After(surveyRound, v.round)
 		return
