@@ -214,3 +214,25 @@ func TestAnAgentThatIsClosedStoresWhatItEnforcedOrElseGivesUpWithNoPeerLeft(t *t
 		}
 	}
 }
+
+func TestAMachineThatLostItsHeadsTalksAtOnceButIsCalledAMemberOnlyWithAStoredHead(t *testing.T) {
+	for _, files := range [][]string{{"heads"}, {"heads", "height"}} {
+		f := newFleet(t, 1, 2)
+		m := f.machines[0]
+		beforeSync := m.onSync()
+		f.churn(3)
+		f.awaitHead(m)
+		m.node.Crash()
+		for _, file := range files {
+			must(m.disk.Remove(file))
+		}
+		m.reported = 0
+		m.node.Restart()
+		*beforeSync = func() { m.node.Block(4 * time.Second) }
+		f.await(3*time.Second, "traffic", func() bool { return f.send(m, f.machines[1]) })
+		f.await(30*time.Second, "a member", func() bool { return m.is(agent.StandingMember) })
+		if !m.atHead() {
+			t.Errorf("without %v, it is a member at height %d", files, m.Status().Head.Height)
+		}
+	}
+}

@@ -22,7 +22,7 @@ const (
 // A Standing is a machine's place in its network, in one word.
 type Standing string
 
-// Only a member passes traffic.
+// Only a member passes traffic, and one whose disk alone has yet to catch up.
 const (
 	StandingJoining    Standing = "joining"
 	StandingCatchingUp Standing = "catching-up"
@@ -171,6 +171,10 @@ func (a *Agent) standing() Standing {
 	case errors.Is(err, ErrCloned):
 		return StandingDisplaced
 	case err != nil:
+		return StandingCatchingUp
+	}
+	// A member's head never goes back, and the one that it reports is the stored one.
+	if stored, _ := a.chain.Stored(); stored.Height() < max(a.keys.floor, a.keys.credential.Admitted) {
 		return StandingCatchingUp
 	}
 	return StandingMember
