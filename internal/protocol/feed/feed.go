@@ -183,6 +183,10 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onPoll(f.hear(link), m)
 	case *wire.Reports:
 		f.onReports(m)
+	case *wire.Spare:
+		f.hear(link).standBy()
+	case *wire.DialBack:
+		f.dialBack(link, m.Slot)
 	case *wire.AskSources:
 		node.Send(link, new(f.sourcesFor(m.Slot, m.Depot)))
 	default:
@@ -193,6 +197,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 
 func (f *Feed) onHave(p *peer, m *wire.Have) {
 	own := f.Mark()
+	f.noteLead(p, m.Height)
 	p.height, p.notices = max(p.height, m.Height), &m.Notices
 	if f.config.Claimed != nil {
 		f.config.Claimed(p.link, m.Height)

@@ -90,6 +90,9 @@ func (pl *puller) AwaitWave(height uint64) time.Duration {
 // or for a source that has a whole roster to give. A busy peer would otherwise
 // serve one to each of its callers.
 func (pl *puller) leftToTree(p *peer) bool {
+	if pl.spareWaits(p) {
+		return true
+	}
 	if !p.patient {
 		return false
 	}

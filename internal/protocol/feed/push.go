@@ -49,11 +49,11 @@ func (ps *pusher) announce(from *peer, applied []trust.Applied, large bool) {
 	if machine {
 		wait = treeFirst
 	}
-	if slices.ContainsFunc(applied, isUrgent) || large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.inTree() {
+	if slices.ContainsFunc(applied, isUrgent) || large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.standing() {
 		ps.release()
 		return
 	}
-	ps.push(func(p *peer) bool { return !p.inTree() || !machine && ps.inAuthority(p) })
+	ps.push(func(p *peer) bool { return !p.standing() || !machine && ps.inAuthority(p) })
 	if ps.nextWave == nil {
 		ps.nextWave = ps.env.After(wait, ps.release)
 	}

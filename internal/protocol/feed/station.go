@@ -57,6 +57,7 @@ type peer struct {
 	// heldPull waits for the tree's head start.
 	heldPull *wire.Pull
 
+	standby
 	pull
 	transfer
 }

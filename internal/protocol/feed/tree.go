@@ -36,7 +36,7 @@ type Place struct {
 func (p Place) Root() bool { return p.Rank < Roots }
 
 // PlaceOf finds a slot's place in a depot.
-func PlaceOf(table roster.Roster, slot uint32, depot roster.Depot, random *rand.Rand) Place {
+func PlaceOf(table roster.Roster, slot uint32, depot roster.Depot) Place {
 	var lower []uint32
 	for member := range table.Members(depot) {
 		if member >= slot {
@@ -44,17 +44,24 @@ func PlaceOf(table roster.Roster, slot uint32, depot roster.Depot, random *rand.
 		}
 		lower = append(lower, member)
 	}
-	return placeAbove(lower, random)
+	return placeAbove(lower, slot)
 }
 
-func placeAbove(lower []uint32, random *rand.Rand) Place {
+// Brood returns the ranks that have a rank for their parent or their spare.
+func Brood(rank int) (first, end int) {
+	first = Roots + rank&^1*fanout
+	return first, first + 2*fanout
+}
+
+func placeAbove(lower []uint32, slot uint32) Place {
 	place := Place{Rank: len(lower)}
 	if place.Root() {
 		place.Parents = lower
 		return place
 	}
-	// Beyond the proper parent come others on its level, then the first ranks,
-	// which gather a depot that has lost its roots.
+	// The parent's twin is the spare. Then come others on its level, and the first ranks, which
+	// gather a depot that has lost its roots. The slot draws them, so that they stay the same.
+	random := rand.New(rand.NewPCG(uint64(slot), 0))
 	parent := (place.Rank - Roots) / fanout
 	level := max(Roots, parent)
 	for _, rank := range []int{parent, parent ^ 1, random.IntN(level), random.IntN(level), Roots, Roots + 1, random.IntN(place.Rank)} {
@@ -74,6 +81,8 @@ type guide struct {
 	*station
 	// depots lists the machines of each depot while sources are being asked for.
 	depots map[roster.Depot][]uint32
+	// knocks counts the machines that are being dialled back.
+	knocks int
 }
 
 func (g *guide) onSourcesProbe(_ netip.AddrPort, datagram []byte) {
@@ -105,7 +114,7 @@ func (g *guide) sourcesFor(asker uint32, depot roster.Depot) wire.Sources {
 	members := g.depots[depot]
 	rank, _ := slices.BinarySearch(members, asker)
 	var answer wire.Sources
-	if place := placeAbove(members[:rank], g.env.Rand()); !place.Root() {
+	if place := placeAbove(members[:rank], asker); !place.Root() {
 		for _, slot := range place.Parents {
 			if entry := table.Entry(slot); entry.Occupied() {
 				answer.Addresses = append(answer.Addresses, entry.Address)

@@ -6,241 +6,163 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"meshlock/internal/core/codec"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
 const (
-	// probeEvery is the least time between a machine's own probes.
-	probeEvery = 2500 * time.Millisecond
-	// grace is how long the tree gets to deliver what a probe told of.
-	grace = 600 * time.Millisecond
-	// A depot's first ranks act on a lead first. Each eightfold rank above them waits deferStep
-	// longer, or a large depot that is late would fill its own link with visits, and be later still.
-	firstRanks, deferStep = 16, time.Second
-	// noticesSettle is how long after a new notice others are expected to differ,
-	// because it is still spreading.
-	noticesSettle = 3 * time.Second
-	// answerEvery limits the answers that probes can draw from a machine.
-	answerEvery = 100 * time.Millisecond
-	// maxLeads bounds the visits that probes can have under way. There is room for one more
-	// to the machine's own partner, whom a forger cannot choose.
-	maxLeads = 3
-	// staleVisitEvery is the least time between a stale machine's visits.
-	staleVisitEvery = 10 * time.Second
-	// staleAskers is about how many of a stale fleet's other machines visit a replica in that time.
+	// A search for far machines pings searchPings in each round. If nine in ten are behind NAT, it finds two.
+	searchPings = 20
+	// staleAskers is about how many of a stale fleet's other machines try a replica each time.
 	staleAskers = 16
-	// emptyVisitAfter is how long a machine waits for its first roster before
-	// it counts as stale.
-	emptyVisitAfter = 8 * time.Second
 )
 
-// gossip finds out when the tree has failed a machine.
+// gossip finds out when the standing links have all failed a machine. It pings a random other,
+// and tries it if that is ahead. Anyone can forge a datagram, but not choose whom the machine pings.
 type gossip struct {
 	*Relay
-	timer                node.Timer
-	answeredAt, visitDue time.Duration
-	leads                []*lead
-	// asked is the partner that was probed last.
-	asked netip.AddrPort
-	// fruitless is the last difference of marks that a visit did not mend.
-	fruitless      [2]wire.Mark
-	fruitlessUntil time.Duration
-	// crowded says that a lead was dropped for want of room. Anyone can forge
-	// probes, so the machine then looks elsewhere as a stale one does.
-	crowded bool
-	// stranger last claimed a higher head from an address that the roster does not give it.
-	// It may have joined or moved since, like every other machine that has more.
+	answers *rate.Limiter
+	// partner was pinged last, and sought in the last round of a search.
+	partner netip.AddrPort
+	sought  []uint32
+	// stranger last claimed a higher head unasked. It may have joined or moved since, like every other that has more.
 	stranger netip.AddrPort
-	// hurryDue and neighboursDue are the earliest times for hurry's next visit, and to probe the neighbours again.
-	hurryDue, neighboursDue time.Duration
-	stopped                 bool
+	trialDue time.Duration
 }
 
-// A lead is a machine that claimed to have more. Its timer is nil once it is being visited.
-type lead struct {
-	wire.Probe
-	address netip.AddrPort
-	timer   node.Timer
-}
-
-func startGossip(r *Relay) *gossip {
-	g := &gossip{Relay: r, visitDue: r.env.Uptime() + node.Jitter(r.env, emptyVisitAfter, 2*emptyVisitAfter), answeredAt: -answerEvery}
+func (r *Relay) startGossip() {
+	g := &r.gossip
+	*g = gossip{Relay: r, answers: rate.NewLimiter(rate.Every(answerGap), answerBurst)}
+	g.trialDue = r.env.Uptime() + node.Jitter(r.env, staleTrial, 2*staleTrial)
 	r.env.AcceptProbes(g.onProbe)
-	g.timer = r.env.After(node.Jitter(r.env, 0, 2*probeEvery), g.tick)
-	return g
-}
-
-func (g *gossip) stop() {
-	g.stopped = true
-	g.timer.Stop()
+	r.env.After(node.Jitter(r.env, 0, pingEvery), g.tick)
 }
 
 func (g *gossip) tick() {
-	g.timer = g.env.After(node.Jitter(g.env, probeEvery, 2*probeEvery), g.tick)
-	if partner, ok := g.partner(); ok {
-		g.asked = partner
-		g.probe(partner, false)
-	} else if !g.feed.Jumping() {
-		g.askNeighbours()
+	if g.stopped {
+		return
 	}
-	g.reviewWards()
-	stale := g.feed.Stale() || g.feed.State().Height() == 0 && !g.main.promising()
-	if g.crowded && g.feed.Stale() && !g.feed.Jumping() {
-		// Its leads have brought nothing, and half of P2's minute has gone.
-		VisitOthers(g.env, g.feed, g.config.Slot, maxLeads)
+	g.env.After(node.Jitter(g.env, pingEvery, 2*pingEvery), g.tick)
+	if slot, found := g.draw(0); found {
+		g.partner = g.feed.State().Roster.Entry(slot).Address
+		g.ping(g.partner)
 	}
-	if now := g.env.Uptime(); now >= g.visitDue && (stale || g.crowded) {
-		g.visitDue = now + node.Jitter(g.env, staleVisitEvery, 2*staleVisitEvery)
-		g.lookElsewhere(stale)
+	g.lost.pingNeighbours()
+	if now := g.env.Uptime(); now >= g.trialDue && (g.feed.Stale() || g.lost.stuck()) {
+		g.trialDue = now + staleTrial
+		g.lookElsewhere()
 	}
 }
 
-// partner samples the whole roster, and one time in four the machine's own
-// depot, which may be all that it can reach.
-func (g *gossip) partner() (netip.AddrPort, bool) {
-	table, random := g.feed.State().Roster, g.env.Rand()
-	if parents := g.place.Parents; len(parents) > 0 && random.IntN(4) == 0 {
-		if entry := table.Entry(parents[random.IntN(len(parents))]); entry.Occupied() {
-			return entry.Address, true
-		}
+// lookElsewhere is for a stale machine. Heads try another replica. So do a few
+// more, which is all of a fleet so small that every other machine may be stuck.
+func (g *gossip) lookElsewhere() {
+	g.tryStranger()
+	g.TryOthers(1)
+	if slot, found := g.draw(g.depot); found && g.head { // which may be all that it can reach
+		g.Try(g.feed.State().Roster.Entry(slot).Address)
 	}
-	return sample(table, random, g.config.Slot)
-}
-
-// lookElsewhere is for a stale machine. Of those that have a roster, the few that follow a replica
-// try another one. So do a few more, which is all of a fleet so small that every partner may be stuck.
-func (g *gossip) lookElsewhere(stale bool) {
-	if stale && g.stranger.IsValid() {
-		g.visitBeside(candidate{address: g.stranger.String(), beat: machineBeat}, nil)
-	}
-	g.stranger, g.crowded = netip.AddrPort{}, false
-	partner, found := g.partner()
-	if found && partner.String() == g.Status().Source { // it has had its chance
-		partner, found = sample(g.feed.State().Roster, g.env.Rand(), g.config.Slot)
-	}
-	if found {
-		g.visitBeside(candidate{address: partner.String()}, nil)
-	}
-	current := g.main.current
-	if !found && current == nil && g.main.redirects == 0 {
-		return // no replica has answered yet, and it is still asking them all
-	}
-	drawn := found && stale && g.env.Rand().IntN(max(1, int(g.feed.State().Summary.Machines))) < staleAskers
-	if !found || drawn || g.place.Root() && !g.config.Direct || current != nil && current.replica {
-		g.visitReplica(rootBeat, nil)
+	machines := int(g.feed.State().Summary.Machines)
+	if machines == 0 && g.lost.answered || machines > 0 && (g.head && g.chart.abroad().own >= smallDepot || g.env.Rand().IntN(machines) < staleAskers) {
+		g.try(g.anyReplica(replicaBeat))
 	}
 }
 
-// askNeighbours is for a machine that has lost its roster. Their answers call it.
-func (g *gossip) askNeighbours() {
-	if now := g.env.Uptime(); g.feed.State().Height() == 0 && now >= g.neighboursDue {
-		g.neighboursDue = now + callEvery
-		for _, neighbour := range g.config.Neighbours {
-			g.probe(neighbour, false)
-		}
-	}
-}
-
-// hurry visits the stranger at once for a machine that has traffic for one that its roster lacks.
-func (g *gossip) hurry() {
-	if now := g.env.Uptime(); now < g.hurryUntil && g.stranger.IsValid() && now >= g.hurryDue {
-		g.hurryDue = now + probeEvery
-		g.visitBeside(candidate{address: g.stranger.String()}, nil)
+func (g *gossip) tryStranger() {
+	if g.stranger.IsValid() {
+		g.try(candidate{address: g.stranger.String(), beat: machineBeat})
 		g.stranger = netip.AddrPort{}
 	}
 }
 
-func (g *gossip) probe(to netip.AddrPort, answer bool) {
-	network := g.feed.State().Network
-	g.env.SendProbe(to, codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: g.config.Slot, Mark: g.feed.Released(), Answer: answer}))
+// search looks for far machines that can be dialled. Where datagrams are blocked, it has the one that it dials unasked.
+func (g *gossip) search(known *abroad) {
+	g.sought = g.sought[:0]
+	for range min(searchPings, len(known.slots)) {
+		known.slots = append(known.slots[1:], known.slots[0])
+		g.sought = append(g.sought, known.slots[0])
+		g.ping(g.feed.State().Roster.Entry(known.slots[0]).Address)
+	}
+	if waited := g.now - g.searchBegan; waited > longRest {
+		g.chart.others = nil // it may have drawn none that can
+	}
+	if len(known.slots) > 0 && g.now-g.searchBegan >= hedge {
+		g.dialFar(known.slots[g.env.Rand().IntN(len(known.slots))])
+	}
+}
+
+// ping claims nothing, so every machine that has a roster answers it.
+func (g *gossip) ping(to netip.AddrPort) { g.send(to, wire.Mark{}, false) }
+
+func (g *gossip) send(to netip.AddrPort, mark wire.Mark, answer bool) {
+	if network := g.feed.State().Network; to.IsValid() {
+		g.env.SendProbe(to, codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: g.config.Slot, Mark: mark, Answer: answer}))
+	}
 }
 
 func (g *gossip) onProbe(from netip.AddrPort, datagram []byte) {
 	var probe wire.Probe
 	var sources wire.SourcesProbe
-	state := g.feed.State()
-	if tag := wire.SourcesTag(state.Network); bytes.HasPrefix(datagram, tag[:]) && codec.Decode(datagram, &sources) == nil {
-		g.main.onSourcesProbe(&sources)
-		return
+	network := g.feed.State().Network
+	switch tag := wire.SourcesTag(network); {
+	case g.stopped:
+	case bytes.HasPrefix(datagram, tag[:]) && codec.Decode(datagram, &sources) == nil:
+		if sources.Answer && sources.Slot == g.config.Slot && g.lost.asked > 0 {
+			g.lost.directed(&sources.Sources, nil)
+		}
+	case bytes.HasPrefix(datagram, network[:4]) && codec.Decode(datagram, &probe) == nil && probe.Slot != g.config.Slot:
+		g.take(from, &probe)
 	}
-	if g.stopped || codec.Decode(datagram, &probe) != nil || probe.Network != [4]byte(state.Network[:]) {
-		return
+}
+
+func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
+	sender, own := g.feed.State().Roster.Entry(probe.Slot), g.feed.Released()
+	// An answer goes to the datagram's source, which may be a NAT. It is no longer than the ping, but for the height.
+	if !probe.Answer && (probe.Height < own.Height || probe.Height == 0) && g.answers.AllowN(time.Time{}.Add(g.env.Uptime()), 1) {
+		g.send(from, own, true)
 	}
-	sender := state.Roster.Entry(probe.Slot)
-	if sender.Address != from && probe.Height > state.Height() {
+	switch i := slices.Index(g.sought, probe.Slot); {
+	case probe.Answer && i >= 0:
+		if g.sought = slices.Delete(g.sought, i, i+1); g.head && len(g.far(true)) <= farSpares && len(g.far(false)) <= 2*farSpares {
+			g.dialFar(probe.Slot)
+			g.repairIn(0)
+		}
+	case probe.Answer && g.partner.IsValid() && (from == g.partner || sender.Address == g.partner) && probe.Head != [8]byte{}:
+		g.compare(g.partner, probe.Mark)
+		g.partner = netip.AddrPort{}
+	case own.Height == 0 && probe.Height > 0:
+		g.lost.called(from)
+	case probe.Answer && sender.Depot == g.depot && probe.Slot < g.config.Slot && probe.Head == [8]byte{} && probe.Height > 0:
+		g.called(probe.Slot, sender.Address.String())
+	case probe.Height > g.feed.State().Height():
 		g.stranger = from
-		if g.hurry(); probe.Answer && state.Height() == 0 {
-			g.answerCall(from)
-		}
+		g.lost.hurryToStranger()
 	}
-	if !sender.Occupied() || probe.Slot == g.config.Slot {
+}
+
+// compare tries a partner if the tree does not bring what it has. One that is far behind is told
+// so, since its roster may list nobody who is running.
+func (g *gossip) compare(partner netip.AddrPort, theirs wire.Mark) {
+	hasMore := func() bool {
+		own := g.feed.Mark()
+		return theirs.Height > own.Height || theirs.Height == own.Height && theirs.Head != own.Head || theirs.Forked && !own.Forked
+	}
+	if own := g.feed.Released(); theirs.Height < own.Height {
+		g.send(partner, own, true)
+	}
+	if !hasMore() {
 		return
 	}
-	if probe.Answer && sender.Depot == g.depot {
-		g.calledBy(probe.Slot)
+	wait := max(node.Jitter(g.env, grace, 2*grace), g.feed.AwaitWave(theirs.Height))
+	for rank := g.chart.rank; rank >= firstRanks; rank /= 8 {
+		wait += rankStep
 	}
-	own, now := g.feed.Released(), g.env.Uptime()
-	if probe.Height < own.Height && !probe.Answer && now-g.answeredAt >= answerEvery {
-		g.answeredAt = now
-		g.probe(sender.Address, true)
-	}
-	if g.worthVisit(probe.Mark) {
-		g.addLead(&lead{Probe: probe, address: sender.Address})
-	}
-}
-
-func (g *gossip) addLead(added *lead) {
-	g.leads = slices.DeleteFunc(g.leads, func(l *lead) bool {
-		overtaken := l.timer != nil && l.Height < added.Height && !g.worthVisit(l.Mark)
-		if overtaken {
-			l.timer.Stop()
-		}
-		return overtaken
-	})
-	room := maxLeads
-	if added.address == g.asked {
-		room++
-	}
-	switch {
-	case slices.ContainsFunc(g.leads, func(l *lead) bool { return l.Slot == added.Slot }):
-	case len(g.leads) >= room:
-		g.crowded = true
-	default:
-		g.leads = append(g.leads, added)
-		// One depot may get a wave early. All that hear from it must not visit, or they fill its uplink.
-		wait := max(node.Jitter(g.env, grace, 2*grace)*time.Duration(len(g.leads)), g.feed.AwaitWave(added.Height))
-		for rank := g.place.Rank; rank >= firstRanks; rank /= 8 {
-			wait += deferStep
-		}
-		added.timer = g.env.After(wait, func() { g.followLead(added) })
-	}
-}
-
-func (g *gossip) worthVisit(theirs wire.Mark) bool {
-	own := g.feed.Mark()
-	if theirs.Height != own.Height {
-		return theirs.Height > own.Height
-	}
-	if theirs.Head == own.Head && theirs.Forked == own.Forked && g.feed.NoticesAge() < noticesSettle {
-		return false
-	}
-	return theirs != own && (g.fruitless != [2]wire.Mark{own, theirs} || g.env.Uptime() > g.fruitlessUntil)
-}
-
-// followLead visits a machine if the tree has still not brought what it claimed.
-func (g *gossip) followLead(followed *lead) {
-	forget := func() { g.leads = slices.DeleteFunc(g.leads, func(l *lead) bool { return l == followed }) }
-	if followed.timer = nil; g.stopped || !g.worthVisit(followed.Mark) {
-		forget()
-		return
-	}
-	own := g.feed.Mark()
-	g.visitBeside(candidate{address: followed.address.String(), beat: machineBeat}, func() {
-		forget()
-		if own == g.feed.Mark() {
-			g.fruitless, g.fruitlessUntil = [2]wire.Mark{own, followed.Mark}, g.env.Uptime()+staleVisitEvery
+	g.env.After(wait, func() {
+		if hasMore() && g.count(func(t *tie) bool { return t.use == trial && t.beat != 0 }) < maxTrials {
+			g.try(candidate{address: partner.String(), beat: machineBeat})
 		}
 	})
 }

@@ -11,126 +11,142 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// A lost machine has no roster that shows its depot, and asks the replicas for a place.
-// A whole fleet may do that at once, so it asks by datagram. It uses a link, which costs a
-// replica a handshake, only once datagrams have gone unanswered while one was listening.
-
 const (
-	// probeTimeout is how long a datagram gets before the next step.
-	probeTimeout = 275 * time.Millisecond
-	// So many datagrams come before the first knock, before each later one, and after one that was answered.
-	firstProbes, laterProbes, lastProbes = 1, 4, 4
-	// maxStagger bounds the time over which machines that waited for the replicas dial their parents.
-	// A small fleet needs less, and a machine's slot is all that tells it of the fleet's size.
-	maxStagger, firstSlotStagger, staggerPerSlot = 2 * time.Second, 200 * time.Millisecond, 500 * time.Microsecond
+	// A replica is asked on a link once so many datagrams have gone unanswered since one was found listening.
+	askTries = 4
+	// maxTrials bounds the links that datagrams can prompt. Forged calls can take all, so neighbours need none.
+	maxTrials = 3
 )
 
-// linksForSources starts at another replica after each answer, in case that led nowhere.
-func (r *Relay) linksForSources() []candidate {
-	return r.replicas(int(r.config.Slot)+r.main.redirects, rootBeat, true)
+// lost is the state of a machine whose roster does not show its depot. It asks the replicas for a place.
+// A whole fleet may do that at once, so it asks by datagram, which spares them the handshakes.
+type lost struct {
+	*Relay
+	// asked counts the datagrams. From linkAt of them on, unless that is 0, it asks on a link.
+	asked, linkAt int
+	since, askDue time.Duration
+	// named are the parents that a replica gave when it answered, to be dialled from turn on.
+	answered bool
+	named    []candidate
+	turn     time.Duration
+	// over is set once the machine has had a new head.
+	over bool
+
+	callers                               []netip.AddrPort
+	hurryUntil, replicaDue, neighboursDue time.Duration
+	strangerDue                           time.Duration
 }
 
-func (r *Relay) planLost() []candidate {
-	plan := r.linksForSources()
-	if r.main.current != nil || r.config.Slot >= roster.MaxSlots {
-		return plan // one that is still joining has no slot, so no datagram could reach it
+// ask reports whether a replica has answered.
+func (l *lost) ask() bool {
+	if l.answered {
+		return l.reached(l.turn)
 	}
-	count := firstProbes
-	if r.main.pause > 0 {
-		count = laterProbes
-	}
-	first := probes(plan, 0, count)
-	for i := range plan {
-		plan[i].knock = len(first) > 0
-	}
-	return append(first, plan...)
-}
-
-// probes goes round the replicas from a starting point. Those known only by name get no datagram.
-func probes(replicas []candidate, start, count int) (plan []candidate) {
-	for i := range count {
-		c := replicas[(start+i)%len(replicas)]
-		if _, err := netip.ParseAddrPort(c.address); err == nil {
-			c.byProbe = true
-			plan = append(plan, c)
+	replicas := l.replicas(int(l.config.Slot), replicaBeat)
+	next := replicas[l.asked%len(replicas)].address
+	address, err := netip.ParseAddrPort(next)
+	// No datagram can reach a replica by its name, or come back to a machine that has no slot yet.
+	if err != nil || l.config.Slot >= roster.MaxSlots || l.linkAt > 0 && l.asked >= l.linkAt && l.reached(l.askDue) {
+		for i := range replicas {
+			replicas[i].question = &wire.AskSources{Slot: l.config.Slot, Depot: l.depot}
 		}
-	}
-	return plan
-}
-
-func (s *source) probe(a *attempt) {
-	r := s.relay
-	s.probed = a
-	probe := wire.SourcesProbe{Network: wire.SourcesTag(r.feed.State().Network), Slot: r.config.Slot}
-	r.env.SendProbe(netip.MustParseAddrPort(a.address), codec.Encode(&probe))
-}
-
-func (s *source) awaitsPlace() bool { return s.probed != nil && s.current == nil && !s.stopped }
-
-// hasParent reports whether the machine follows or dials another, or waits for its turn to.
-func (s *source) hasParent() bool {
-	return s.staggered() || s.current != nil && !s.current.replica || slices.ContainsFunc(s.attempts, func(a *attempt) bool { return !a.replica })
-}
-
-func (s *source) staggered() bool { return s.redirects == 1 && s.relay.env.Uptime() < s.staggeredUntil }
-
-func (s *source) knock(a *attempt) {
-	s.knocked = a
-	s.relay.env.Knock(a.address, func(listening bool) {
-		switch {
-		case s.knocked == nil || !s.awaitsPlace():
-		case listening:
-			links, start := s.relay.linksForSources(), 0
-			for i := range links {
-				if links[i].address == a.address {
-					start = i
+		l.keep(replicas, 1, followed, orphanRest)
+	} else if l.reached(l.askDue) {
+		l.env.SendProbe(address, codec.Encode(&wire.SourcesProbe{Network: wire.SourcesTag(l.feed.State().Network), Slot: l.config.Slot}))
+		if l.asked%askTries == 1 && l.linkAt == 0 {
+			l.env.Knock(next, func(listening bool) {
+				if listening && l.linkAt == 0 {
+					l.linkAt = l.asked + askTries
 				}
-			}
-			s.knocked, s.searching = nil, true
-			s.remaining = slices.Concat(probes(links, start, lastProbes), links[start:], links[:start])
-			s.tryNext()
-		case s.knocked == a && s.searching:
-			s.tryNext()
+			})
+		}
+		gap := min(max(askEvery, (l.now-l.since)/30), orphanRest)
+		l.asked, l.askDue = l.asked+1, l.now+node.Jitter(l.env, gap, gap*3/2)
+		l.reached(l.askDue)
+	}
+	return false
+}
+
+// directed takes one answer, on a link or else by datagram. A forged one costs as much time as a lying replica's.
+func (l *lost) directed(sources *wire.Sources, on *tie) {
+	if l.answered {
+		return
+	}
+	now := l.env.Uptime()
+	l.answered, l.slowness = true, min(now-l.since, crowdedHedge/2)
+	for _, address := range sources.Addresses {
+		l.named = append(l.named, candidate{address: address.String(), beat: machineBeat})
+	}
+	if on != nil {
+		on.question = nil // a root follows it
+	} else if len(l.named) > 0 && l.slowness > askEvery {
+		// All that waited are answered together. Roots, and machines with traffic, get their rosters first.
+		stagger := min(l.slowness/2, maxStagger, firstSlotStagger+time.Duration(l.config.Slot)*staggerPerSlot)
+		l.turn = now + node.Jitter(l.env, stagger*3/4, stagger)
+	}
+	l.repairIn(0)
+}
+
+func (l *lost) empty() bool { return l.feed.State().Height() == 0 && !l.feed.Jumping() }
+
+// stuck reports whether a first roster is overdue.
+func (l *lost) stuck() bool {
+	return l.empty() && l.count(func(t *tie) bool {
+		_, _, busy := l.feed.Activity(t.link)
+		return t.wanted && (busy || l.env.Uptime()-t.since < max(staleTrial, 3*l.slowness))
+	}) == 0
+}
+
+// called tries a caller for a first roster, if the replicas do not give the machine its place first.
+func (l *lost) called(from netip.AddrPort) {
+	pending := len(l.callers) + l.count(func(t *tie) bool { return t.use == trial && !t.replica() })
+	if slices.Contains(l.callers, from) || l.find(from.String()) != nil || pending >= maxTrials && !slices.Contains(l.config.Neighbours, from) {
+		return
+	}
+	l.callers = append(l.callers, from)
+	wait, hurried := node.Jitter(l.env, grace/2, grace), l.env.Uptime() < l.hurryUntil
+	if hurried {
+		wait = 0
+	}
+	l.env.After(wait, func() {
+		l.callers = slices.DeleteFunc(l.callers, func(other netip.AddrPort) bool { return other == from })
+		hasParent := l.env.Uptime() < l.turn || l.count(func(t *tie) bool { return t.wanted && !t.replica() }) > 0
+		if l.empty() && (hurried || !hasParent || l.stuck()) {
+			l.try(candidate{address: from.String(), beat: machineBeat})
 		}
 	})
 }
 
-// onSourcesProbe takes one answer for each question. A forged one costs as much
-// time as a lying replica's.
-func (s *source) onSourcesProbe(m *wire.SourcesProbe) {
-	if s.awaitsPlace() && m.Answer && m.Slot == s.relay.config.Slot {
-		s.probed.redirect(&m.Sources)
+func (l *lost) pingNeighbours() {
+	if now := l.env.Uptime(); l.empty() && now >= l.neighboursDue {
+		l.neighboursDue = now + callEvery
+		for _, neighbour := range l.config.Neighbours {
+			l.gossip.ping(neighbour)
+		}
 	}
 }
 
-// redirect tries the machines that a replica suggested, and then that replica.
-// If they bring no roster, the machine goes stale and visits elsewhere.
-func (a *attempt) redirect(sources *wire.Sources) {
-	s := a.source
-	s.redirects++
-	a.askSources, s.probed, s.slowness = false, nil, min(s.relay.env.Uptime()-s.soughtAt, crowdedTimeout/2)
-	if len(sources.Addresses) == 0 && !a.byProbe {
-		s.relay.feed.Follow(a.link, a.beat)
-		return
+// Hurry is for a machine that has traffic for one that its roster lacks. It tries a stranger that
+// claims more. With no roster at all, its depot may be as empty, so it also tries a replica and its neighbours.
+func (r *Relay) Hurry() {
+	r.lost.hurryUntil = r.env.Uptime() + hurryFor
+	r.lost.pingNeighbours()
+	r.lost.hurryToStranger()
+	r.repairIn(0)
+}
+
+func (l *lost) hurryToStranger() {
+	if now := l.env.Uptime(); now < l.hurryUntil && now >= l.strangerDue && l.gossip.stranger.IsValid() {
+		l.strangerDue = now + hurryFor
+		l.gossip.tryStranger()
 	}
-	s.remaining, s.searching = nil, true
-	for _, address := range sources.Addresses {
-		s.remaining = append(s.remaining, candidate{address: address.String(), beat: machineBeat})
-	}
-	last := candidate{address: a.address, key: a.key, beat: rootBeat, replica: true}
-	if len(sources.Addresses) > 0 {
-		last.beat, last.makeshift = directBeat, true
-	}
-	s.remaining = append(s.remaining, last)
-	for len(s.attempts) > 0 {
-		s.drop(s.attempts[0])
-	}
-	// All that waited are answered together. Roots, and machines with traffic, get their rosters first.
-	stagger := min(s.slowness/2, maxStagger, firstSlotStagger+time.Duration(s.relay.config.Slot)*staggerPerSlot)
-	if a.byProbe && last.makeshift && s.slowness > probeTimeout {
-		s.staggeredUntil = s.relay.env.Uptime() + stagger
-		s.after(node.Jitter(s.relay.env, stagger*3/4, stagger), s.tryNext)
-	} else {
-		s.tryNext()
+}
+
+// hurry keeps a trial of a replica going.
+func (l *lost) hurry() {
+	trying := l.count(func(t *tie) bool { return t.use == trial && t.replica() && t.question == nil }) > 0
+	if l.now < l.hurryUntil && l.feed.State().Height() == 0 && !trying && l.reached(l.replicaDue) {
+		l.replicaDue = l.now + node.Jitter(l.env, minRest, 2*minRest)
+		l.try(l.anyReplica(0))
 	}
 }

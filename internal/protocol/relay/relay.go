@@ -1,10 +1,15 @@
-// Package relay chooses where a machine's feed comes from.
+// Package relay keeps the overlay: the standing links on which heads and denials travel.
 //
-// Heads normally flow down a tree: two roots in each depot follow the replicas,
-// and the rest follow each other. Every machine works out its place from the
-// roster, so nobody configures it. The tree is only for speed. Gossip is what
-// guarantees delivery: every few seconds a machine compares marks with a random
-// other, and visits any that stays ahead.
+// Every link is dialled by the machine that depends on it, so one that can only dial out hears
+// everything. A machine follows a parent in its depot and keeps a spare with other ancestors. The two
+// that have no such pair are the depot's heads: they follow the replicas, and keep spares to other depots.
+// Signers keep spares to machines. Each works out its own place from the roster, so nobody configures it.
+//
+//	links.go, tie.go, trial.go  the repair loop, for machines and signers
+//	relay.go, chart.go          which links a machine wants
+//	gossip.go, calls.go         datagrams, which find whom to dial when those fail
+//	lost.go, survey.go          a machine without a roster, and one that has just started
+//	timing.go                   every interval, and why
 package relay
 
 import (
@@ -19,210 +24,241 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
+const (
+	// A head keeps farSpares to other depots.
+	farSpares = 2
+	// In a fleet of more than manyDepots, one of under smallDepot machines that can only dial out follows another depot.
+	manyDepots, smallDepot = 64, 4
+)
+
 // Config describes the machine.
 type Config struct {
 	Slot  uint32
 	Depot string
-	// Direct makes the machine follow the replicas, whatever its place.
+	// Direct makes the machine follow the replicas, whatever its place, and keep no spare.
 	Direct bool
 	// Coordinators are tried besides those of the head, which may be too old
 	// to know where the replicas are now.
 	Coordinators []trust.Coordinator
 	// Neighbours are machines that it knew of when it last had a roster.
 	Neighbours []netip.AddrPort
-	// Handler, if set, gets the messages on source links that are not the feed's.
-	Handler func(link node.Link, message wire.Message)
 }
 
 // A Relay keeps one machine's feed supplied.
 type Relay struct {
-	env    node.Env
-	feed   *feed.Feed
+	Links
 	config Config
 	depot  roster.Depot
+	chart  chart
+	gossip gossip
+	lost   lost
+	survey *survey // nil unless it has just started or woken
 
-	place feed.Place
-	// placedAt is the height of the roster that gave the place.
-	placedAt uint64
-	// main is the machine's source. The second root also follows the first,
-	// by side, so that each covers for the other's replica.
-	main, side *source
-	gossip     *gossip
-	rollCall   rollCall
-	survey     *survey // nil unless it has just started or woken
-	rankCheck  node.Timer
-	hurrying   bool
-	hurryUntil time.Duration
+	// head is set while the machine has no two links up into its depot.
+	head  bool
+	epoch uint32
+
+	reach              Reach
+	knockDue, callsDue time.Duration
 }
 
-// Start finds a source and starts gossiping. It takes the node's probes.
+// Reach says whether a machine can be dialled from outside its depot.
+type Reach uint8
+
+// A machine finds out by asking another to dial it back.
+const (
+	ReachUnknown Reach = iota
+	Reachable
+	DialsOutOnly
+)
+
+// Start begins to keep a machine's links. It takes the node's probes.
 func Start(env node.Env, f *feed.Feed, config Config) *Relay {
-	r := &Relay{env: env, feed: f, config: config, depot: trust.DepotOf(config.Depot)}
-	r.main, r.side = &source{relay: r, plan: r.planMain}, &source{relay: r, plan: r.planSide}
-	r.gossip = startGossip(r)
-	r.main.search()
-	r.side.search()
-	r.startRollCall()
+	r, now := &Relay{config: config, depot: trust.DepotOf(config.Depot)}, env.Uptime()
+	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, searchBegan: now}
+	r.chart, r.lost = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, lost{Relay: r, since: now}
+	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
+	r.startGossip()
 	f.Watch(r.advanced)
+	r.repair()
 	return r
 }
 
-// Stop closes the source links and ends the gossip.
-func (r *Relay) Stop() {
-	r.main.stop()
-	r.side.stop()
-	r.gossip.stop()
-	r.rollCall.stop()
-}
-
-// hurryFor is how long replicas that are down are tried again after a call of Hurry.
-const hurryFor = 2 * time.Second
-
-// Hurry is for a machine that has traffic for one that its roster lacks. It visits a stranger that
-// claims more. With no roster at all, its depot may be as empty, so it also tries a replica and its neighbours.
-func (r *Relay) Hurry() {
-	if r.hurryUntil = r.env.Uptime() + hurryFor; !r.hurrying {
-		r.keepHurrying()
-	}
-	r.gossip.askNeighbours()
-	r.gossip.hurry()
-}
-
-func (r *Relay) keepHurrying() {
-	if r.hurrying = r.feed.State().Height() == 0 && r.env.Uptime() < r.hurryUntil && !r.main.stopped; r.hurrying {
-		r.visitReplica(0, func() { r.env.After(node.Jitter(r.env, minPause, 2*minPause), r.keepHurrying) })
-	}
-}
-
-func (r *Relay) visitReplica(beat uint8, done func()) {
-	replicas := r.replicas(0, beat, false)
-	r.visitBeside(replicas[r.env.Rand().IntN(len(replicas))], done)
-}
-
-// Status describes a machine's place in the tree.
+// Status describes a machine's place in the overlay.
 type Status struct {
 	// Source is the address that it follows, or empty.
 	Source      string
 	FromReplica bool
-	Followers   int
+	// Spares counts its other standing links that are alive, and Followers those that follow it.
+	Spares, Followers int
+	Reach             Reach
 }
 
-// Status returns the machine's place in the tree.
+// Status returns the machine's place in the overlay.
 func (r *Relay) Status() Status {
-	status := Status{Followers: r.feed.Followers()}
-	if current := r.main.current; current != nil {
-		status.Source, status.FromReplica = current.address, current.replica
+	source := r.source()
+	status := Status{Followers: r.feed.Followers(), Reach: r.reach}
+	status.Spares = r.count(func(t *tie) bool { return t.wanted && t != source && t.live() })
+	if source != nil {
+		status.Source, status.FromReplica = source.address, source.replica()
 	}
 	return status
 }
 
-// Source returns the link that the machine follows, or nil.
-func (r *Relay) Source() node.Link {
-	if r.main.current == nil {
-		return nil
-	}
-	return r.main.current.link
-}
+func (r *Relay) is(slot uint32) bool { return slot == r.config.Slot }
 
-// advanced moves on from a source that the roster no longer puts there.
+// advanced runs the loop only if the head may have moved the machine, which few do.
 func (r *Relay) advanced() {
-	if r.rollCall.empty {
-		r.beginCalling()
-	}
-	table := r.feed.State().Roster
-	if current := r.main.current; current != nil && current.fromRoster && table.Entry(current.slot).Depot != r.depot {
-		current.fromRoster = false
-		r.main.search()
-	}
-	if r.main.current != nil && r.main.current.replica && !r.config.Direct && r.placedAt == 0 {
-		r.main.search()
-	}
-	if r.placedAt > 0 && r.place.Rank < 2*feed.Roots && !r.config.Direct && r.rankCheck == nil {
-		r.rankCheck = r.env.After(rankCheckAfter, r.checkRank)
+	state, first := r.feed.State(), r.chart.height == 0 && !r.lost.over
+	if r.chart.outdate() || first || state.Authority().Epoch != r.epoch {
+		if r.epoch = state.Authority().Epoch; first {
+			r.callsDue, r.lost.over = 0, true // its children may be as empty as it was
+		}
+		r.repairIn(0)
 	}
 }
 
-// rankCheckAfter keeps the check out of the way of the wave that prompts it.
-const rankCheckAfter = 250 * time.Millisecond
-
-// checkRank keeps a depot on two replicas, and in one tree, when a root goes or a newcomer gets a lower slot.
-func (r *Relay) checkRank() {
-	before := r.place.Rank
-	r.rankCheck = nil
-	if r.locate(); r.place.Rank != before && min(r.place.Rank, before) < feed.Roots {
-		r.main.search()
-		r.side.search()
+func (r *Relay) choose() {
+	r.lost.hurry()
+	parents, known := r.parents()
+	if !known {
+		return
+	}
+	up := r.keepParents(parents)
+	if r.head {
+		r.keepOutside(up)
+	}
+	if r.listed() {
+		r.call()
+		r.askToBeDialled()
 	}
 }
 
-// locate refreshes the machine's place. Finding it reads the whole roster, so
-// it is kept while the head stays.
-func (r *Relay) locate() {
-	state := r.feed.State()
-	if state.Height() != r.placedAt {
-		r.place, r.placedAt = feed.PlaceOf(state.Roster, r.config.Slot, r.depot, r.env.Rand()), state.Height()
-	}
-}
+// listed reports whether the machine's roster has it in it.
+func (r *Relay) listed() bool { return r.feed.State().Roster.Entry(r.config.Slot).Occupied() }
 
-// planMain lists the sources to try, best first.
-func (r *Relay) planMain() []candidate {
+// parents lists the machines to link to in the depot, best first. Those that a replica
+// has named do for as long as they work, which spares a fleet that starts empty reading its rosters.
+func (r *Relay) parents() (list []candidate, known bool) {
 	if r.config.Direct {
-		return r.replicas(int(r.config.Slot), directBeat, false)
+		return nil, true
 	}
-	r.locate()
-	if r.place.Root() {
-		if r.side.current == nil && r.placedAt > 0 {
-			r.env.Post(r.side.search)
-		}
-		// A roster that does not reach our slot may not show the depot either.
-		lost := r.feed.State().Roster.Slots() <= r.config.Slot && r.place.Rank == 0
-		if lost {
-			return r.planLost()
-		}
-		return r.replicas(int(r.depot)+r.place.Rank, rootBeat, false)
+	if r.chart.height == 0 && len(r.lost.named) > 0 && (!r.head || r.feed.State().Height() == 0) && r.chart.placeDue == 0 {
+		return r.lost.named, r.reached(r.lost.turn)
 	}
-	var plan []candidate
-	for _, slot := range r.place.Parents {
-		plan = append(plan, r.machine(slot))
+	if r.chart.placeDue == 0 && r.chart.height == 0 || r.chart.placeDue != 0 && r.reached(r.chart.placeDue) {
+		r.chart.place()
 	}
-	for _, fallback := range r.replicas(int(r.config.Slot), directBeat, false) {
-		fallback.makeshift = true
-		plan = append(plan, fallback)
+	if r.chart.rank == 0 && r.feed.State().Roster.Slots() <= r.config.Slot { // the roster may be older than the depot
+		return r.lost.named, r.lost.ask()
 	}
-	return plan
+	return r.chart.parents, true
 }
 
-func (r *Relay) planSide() []candidate {
-	if r.config.Direct || !r.place.Root() || len(r.place.Parents) == 0 {
-		return nil
+// keepParents keeps two links up into the depot, or makes the machine a head.
+func (r *Relay) keepParents(parents []candidate) (live int) {
+	want, rest := 2, orphanRest
+	if r.feed.State().Height() == 0 {
+		want = 1 // a second source would double the work of a fleet that starts empty
 	}
-	return []candidate{r.machine(r.place.Parents[0])}
+	if r.count(func(t *tie) bool { return t.use != trial && t.live() }) >= want {
+		rest = longRest
+	}
+	up, dialling := r.keep(parents, want, followed, rest)
+	wasHead := r.head
+	if r.head = len(up) < want && (r.head || !dialling || len(parents) < want); r.head && !wasHead {
+		r.searchBegan, r.roundAt = r.now, 0
+		r.chart.moved(0)
+		r.reached(r.chart.placeDue)
+	}
+	return len(up)
 }
 
-func (r *Relay) machine(slot uint32) candidate {
-	return candidate{address: r.feed.State().Roster.Entry(slot).Address.String(), beat: machineBeat, fromRoster: true, slot: slot}
+// keepOutside keeps a head's links to a replica and to other depots.
+func (r *Relay) keepOutside(parents int) {
+	start, beat, rest := int(r.depot)+r.chart.rank%feed.Roots, uint8(replicaBeat), headRest
+	if r.config.Direct || parents == 0 && r.chart.rank >= firstRanks || r.chart.height == 0 && len(r.lost.named) > 0 {
+		start, beat, rest = int(r.config.Slot), machineBeat, orphanRest // many may be here at once
+	}
+	if r.listed() && !r.config.Direct {
+		abroad := r.chart.abroad()
+		search := func() { r.gossip.search(abroad) }
+		if abroad.depots <= manyDepots || abroad.own >= smallDepot || r.reach == Reachable {
+			r.roam(min(farSpares, len(abroad.slots)), spare, search)
+		} else if len(r.roam(farSpares+1, followed, search)) > 0 || r.source() == nil && !r.reached(r.searchBegan+detourTime) {
+			return // whoever it follows can be dialled, and so follows a replica
+		}
+	}
+	if r.count(func(t *tie) bool { return t.replica() && t.use == followed && t.live() }) > 0 {
+		rest = longRest
+	}
+	r.keep(r.replicas(start, beat), 1, followed, rest)
 }
 
 // replicas lists the coordinators from a starting point. The two roots start at
 // neighbours and walk apart, so they still differ after one replica fails.
-func (r *Relay) replicas(start int, beat uint8, askSources bool) []candidate {
-	known := r.feed.State().Authority().Coordinators
-	step := 1
-	if r.place.Rank == 0 {
+func (r *Relay) replicas(start int, beat uint8) (list []candidate) {
+	known, step := r.feed.State().Authority().Coordinators, 1
+	if r.chart.rank%feed.Roots == 0 {
 		step = len(known) - 1
 	}
-	var ordered []trust.Coordinator
-	for i := range known {
-		ordered = append(ordered, known[(start+i*step)%len(known)])
-	}
-	for _, extra := range r.config.Coordinators {
-		if !slices.Contains(ordered, extra) {
-			ordered = append(ordered, extra)
+	for i := range len(known) + len(r.config.Coordinators) {
+		k := known[(start+i*step)%len(known)]
+		if i >= len(known) {
+			k = r.config.Coordinators[i-len(known)]
+		}
+		if c := (candidate{address: k.Address, key: k.Key, beat: beat}); !slices.Contains(list, c) {
+			list = append(list, c)
 		}
 	}
-	plan := make([]candidate, len(ordered))
-	for i, k := range ordered {
-		plan[i] = candidate{address: k.Address, key: k.Key, beat: beat, replica: true, askSources: askSources}
+	return list
+}
+
+func (r *Relay) anyReplica(beat uint8) candidate {
+	list := r.replicas(0, beat)
+	return list[r.env.Rand().IntN(len(list))]
+}
+
+func (r *Relay) knockIn(least time.Duration) time.Duration {
+	spread := time.Duration(r.feed.State().Roster.Slots()+1) * knockPerSlot
+	return r.env.Uptime() + node.Jitter(r.env, least, least+spread)
+}
+
+// askToBeDialled finds out the machine's Reach. A head also asks each far machine that it links to.
+func (r *Relay) askToBeDialled() {
+	if r.reached(r.knockDue) {
+		r.knockDue = r.knockIn(4 * longRest) // unless it is answered
+		question := r.anyReplica(0)
+		question.question = &wire.DialBack{Slot: r.config.Slot}
+		r.dial(question).trialEnd = r.now + 2*answerTime
 	}
-	return plan
+	for _, t := range r.ties {
+		if t.far && t.answered && !t.knocked && r.reach != Reachable {
+			t.knocked = true
+			node.Send(t.link, &wire.DialBack{Slot: r.config.Slot})
+		}
+	}
+}
+
+func (r *Relay) received(from *tie, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Sources:
+		if from.question != nil {
+			r.lost.directed(m, from)
+		}
+	case *wire.DialledBack:
+		if m.Reached {
+			r.reach = Reachable
+		} else if r.reach == ReachUnknown || from.replica() {
+			r.reach = DialsOutOnly
+		}
+		if from.question != nil {
+			r.knockDue = r.knockIn(knockEvery)
+			from.close()
+		}
+		r.repairIn(0)
+	}
+	if r.survey != nil && r.collect() {
+		r.survey.retry()
+	}
 }

@@ -195,7 +195,7 @@ func TestC12GossipGetsRoundACoordinatorThatWithholds(t *testing.T) {
 		}
 		signer := feedtest.Add(f.World, netip.MustParseAddrPort("127.0.2.1:1"), trust.PublicKey{1}, f.network.State, nil)
 		f.seal([]*feedtest.Node{signer})
-		relay.Visit(signer.Env(), signer.Feed, 1)
+		relay.ForSigner(signer.Env(), signer.Feed)
 		f.expectHead("withheld from all", f.machines, 5*time.Second)
 	})
 }

@@ -161,13 +161,7 @@ func (a *Agent) follow(slot uint32, depot string) {
 }
 
 // visitOthers evens out heads and notices with up to n machines at random.
-func (a *Agent) visitOthers(n int) {
-	own := uint32(roster.MaxSlots)
-	if a.self.credential != nil {
-		own = a.self.credential.Slot
-	}
-	relay.VisitOthers(a.env, a.feed, own, n)
-}
+func (a *Agent) visitOthers(n int) { a.relay.TryOthers(n) }
 
 // coordinators returns the newest list of replicas that the machine can trust.
 func (a *Agent) coordinators() []trust.Coordinator {

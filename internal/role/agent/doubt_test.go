@@ -19,12 +19,14 @@ func (f *fleet) noticeOf(signer trust.SignerID, victim *machine) trust.Notice {
 	return trust.NewRevokeNotice(f.net.ID, signer, f.net.Signers[signer].Signing, victim.Status().Credential.Target())
 }
 
-// apartFleet has each machine in a depot of its own, and no gossip. With the replica
+// apartFleet has each machine in a depot of its own, no spares and no gossip. With the replica
 // off, one hears of a head only on a link that the agent opens for a reason.
 func apartFleet(t *testing.T, machines int) *fleet {
 	f := newFleet(t, 1, 0)
 	for i := range machines {
-		f.enrol(0, fmt.Sprint("depot-", i), 1)
+		m := f.enrol(0, fmt.Sprint("depot-", i), 1)[0]
+		m.config.Direct = true
+		m.node.Restart()
 	}
 	f.awaitHead(f.machines...)
 	f.world.Run(3 * time.Second)

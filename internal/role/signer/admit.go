@@ -75,7 +75,7 @@ func (s *Signer) receiveJoin(link node.Link, m *wire.Join) {
 				return
 			}
 			node.Send(link, &wire.JoinReply{Tag: m.Tag, Credential: admitted.Credential, Update: admitted.Update, Head: admitted.Head})
-			s.escort(admitted.Credential.Address)
+			s.machines.Welcome(admitted.Credential.Address)
 		})
 	}
 	if a := s.joins.byIdentity[m.Request.Application.Identity]; a != nil && a.Application == m.Request.Application {

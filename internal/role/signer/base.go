@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 )
 
 // base is what every part of a signer has: its keys, its log and its links.
@@ -24,6 +25,7 @@ type base struct {
 	disk     *kv.Writer
 	feed     *feed.Feed
 	client   *client.Client
+	machines *relay.Links
 	voter    *sealing.Voter
 	postage  map[route]*rate.Limiter
 }

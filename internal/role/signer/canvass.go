@@ -10,7 +10,6 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/node"
-	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -119,7 +118,7 @@ func (se *sealer) dialDepots() {
 			if se.ledger.Directory().Slot(slot).StandsIn() {
 				se.askMachine(se.state(), slot, func(height uint64) { c.Add(depot, height) })
 			} else {
-				relay.VisitAt(se.env, se.feed, se.state().Roster.Entry(slot).Address, nil)
+				se.machines.Try(se.state().Roster.Entry(slot).Address)
 			}
 		}
 	}

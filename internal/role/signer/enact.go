@@ -183,9 +183,6 @@ const keptConcluded = 64
 func (s *Signer) conclude(h *held) {
 	s.concluded = append(slices.Clone(s.concluded[max(0, len(s.concluded)+1-keptConcluded):]), h)
 	s.keepCutOffs(h)
-	if h.change != nil {
-		s.visitAfterReceipt()
-	}
 	if len(h.waiters) == 0 {
 		s.drop(h, ledger.Receipt{}, nil)
 		return

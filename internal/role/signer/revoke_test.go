@@ -110,7 +110,7 @@ func TestSignersBringHeadsToMachinesThatTheCoordinatorIgnores(t *testing.T) {
 	targets := c.enrol(0, 2)
 	peer := c.hermit(targets[1])
 	receipt := c.revoke(1, targets[0]).must()
-	if !c.world.RunUntil(2*receiptGap, func() bool { return peer.Height() == receipt.Head.Height }) {
+	if !c.world.RunUntil(2*250*time.Millisecond, func() bool { return peer.Height() == receipt.Head.Height }) {
 		t.Fatal("the receipt's owner did not push its block")
 	}
 }

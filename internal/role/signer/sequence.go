@@ -128,9 +128,6 @@ func (s *Signer) settleSequences(applied []trust.Applied) {
 	}
 	// Waiters may add jobs, so they are told once the sequences are in order.
 	outcomes := s.takeSealed(applied)
-	if len(outcomes) > 0 {
-		s.visitAfterReceipt()
-	}
 	id, err := s.id()
 	if err == nil {
 		s.keepWithinBudget(id)

@@ -16,7 +16,6 @@ package signer
 
 import (
 	"errors"
-	"net/netip"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,6 +26,7 @@ import (
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -68,8 +68,6 @@ type Signer struct {
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
 	inheriting  bool // a pass over the notices is posted
-	visits      visits
-	escorts     map[netip.AddrPort]bool
 }
 
 // Start opens the signer's store and dials the replicas.
@@ -80,7 +78,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 		return nil, err
 	}
 	b.disk = b.ledger.Disk
-	s := &Signer{base: b, docket: &docket{base: b}, timekeeper: &timekeeper{base: b}, escorts: map[netip.AddrPort]bool{}}
+	s := &Signer{base: b, docket: &docket{base: b}, timekeeper: &timekeeper{base: b}}
 	s.sealer = &sealer{base: b, onReady: s.caughtUp, askMachine: s.inquire}
 	s.outbox = &outbox{sealer: s.sealer, receipts: receipts{awaited: map[uint64]*awaitedReceipt{}}}
 	s.tokenBook = &tokenBook{outbox: s.outbox}
@@ -105,7 +103,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 		s.broadcast(s.holdings())
 		s.bequeath()
 	})
-	node.Every(env, visitInterval*3/4, visitInterval*5/4, s.routineVisit)
+	s.machines = relay.ForSigner(env, s.feed)
 	return s, nil
 }
 

@@ -1,0 +1,89 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// spareWait is how long the tree has to bring a head that a spare has told of. It covers the
+	// difference between two paths across a WAN, so that a block crosses an uplink by the tree alone.
+	spareWait = 250 * time.Millisecond
+	// maxKnocks bounds the machines that are being dialled back at one time.
+	maxKnocks = 128
+)
+
+// standby is the state of a link that stands by for the tree, as in Plumtree: it
+// carries every denial, but of the blocks only marks.
+type standby struct {
+	// spare is set at both ends, and kept at the one that was dialled.
+	spare, kept bool
+	// pullAt is when the head that it told of is pulled from it, if the tree has not brought it.
+	pullAt time.Duration
+}
+
+func (p *peer) standing() bool { return p.spare || p.inTree() }
+
+func (p *peer) standBy() { p.spare, p.kept, p.follower = true, true, 0 }
+
+// Spare attaches a link as a spare, or makes one of a link that was followed.
+func (f *Feed) Spare(link node.Link) {
+	p := f.peer(link)
+	p.spare, p.follow, p.chosen = true, 0, true
+	if !p.introduced {
+		f.sendHave(p)
+	}
+	f.send(p, wire.Encode(&wire.Spare{}))
+}
+
+// Ping draws a sign of life from a link, by asking for what follows the head.
+func (f *Feed) Ping(link node.Link) {
+	if p := f.byLink[link]; p != nil && !p.asked && f.State().Height() > 0 {
+		f.send(p, wire.Encode(&wire.Pull{After: f.State().Height(), Mode: wire.PullBlocks}))
+	}
+}
+
+// Dependants returns the links that others keep to this node.
+func (st *station) Dependants() (links []node.Link) {
+	for _, p := range st.peers {
+		if p.follower != 0 || p.kept {
+			links = append(links, p.link)
+		}
+	}
+	return links
+}
+
+// noteLead starts the wait for a height that a spare is about to be credited with. There is none on
+// a new link, nor on one that has been bringing what the tree does not: that is the better way for now.
+func (pl *puller) noteLead(p *peer, height uint64) {
+	own := pl.State().Height()
+	if !p.spare || p.inTree() || p.height == 0 || p.height > own || height <= own {
+		return
+	}
+	brought := cmp.Or(p.brought[0], p.brought[1])
+	if slices.ContainsFunc(pl.peers, func(source *peer) bool { return source.follow != 0 && source.pushed >= brought }) {
+		p.pullAt = pl.env.Uptime() + max(spareWait, pl.AwaitWave(height))
+	}
+}
+
+func (pl *puller) spareWaits(p *peer) bool { return pl.env.Uptime() < p.pullAt }
+
+// dialBack knocks only at the host that is asking. One that asks from another address is behind NAT.
+func (g *guide) dialBack(link node.Link, slot uint32) {
+	entry, answer := g.State().Roster.Entry(slot), func(reached bool) { node.Send(link, &wire.DialledBack{Reached: reached}) }
+	switch {
+	case !entry.Occupied() || g.knocks >= maxKnocks:
+	case entry.Address.Addr().Unmap() != link.Remote().Addr().Unmap().WithZone(""):
+		answer(false)
+	default:
+		g.knocks++
+		g.env.Knock(entry.Address.String(), func(listening bool) {
+			g.knocks--
+			answer(listening)
+		})
+	}
+}

@@ -1,0 +1,234 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A candidate is somewhere to dial.
+type candidate struct {
+	address string
+	// key is a replica's, and zero for a machine.
+	key trust.PublicKey
+	// beat is what is asked of it when it is followed. A trial without one only evens out heads and denials.
+	beat uint8
+	// far marks a machine that was drawn from outside the depot, and slot is then its own.
+	far  bool
+	slot uint32
+	// newcomer marks a machine that a signer welcomes.
+	newcomer bool
+	// question, if set, is sent in place of starting the feed.
+	question wire.Message
+}
+
+func (c candidate) replica() bool { return c.key != trust.PublicKey{} }
+
+type failure struct {
+	at    time.Duration
+	count int
+	// luck, from a half to one, scales the rest that follows.
+	luck float64
+}
+
+// Links are the links that a node has dialled for its feed. One loop repairs them: it asks which
+// are wanted, dials those that are missing, and closes those that are dead or of no use.
+type Links struct {
+	env   node.Env
+	feed  *feed.Feed
+	owner owner
+
+	ties     []*tie
+	failures map[string]failure
+	// slowness is how long the replicas took to name the parents of a machine without a roster.
+	slowness time.Duration
+	// searchBegan and roundAt pace the search for far machines.
+	searchBegan, roundAt time.Duration
+
+	now, due time.Duration // of the current pass, and of the next
+	timer    node.Timer
+	stopped  bool
+}
+
+// An owner decides what Links are for.
+type owner interface {
+	// choose calls keep and roam for the links that are wanted now.
+	choose()
+	received(*tie, wire.Message)
+	// is reports whether a slot is the node's own.
+	is(slot uint32) bool
+}
+
+// repair is the loop's one pass. It runs when something has changed, or a time that it waits for has come.
+func (l *Links) repair() {
+	if l.stopped {
+		return
+	}
+	l.now = l.env.Uptime()
+	l.due = l.now + longRest
+	for _, t := range slices.Clone(l.ties) {
+		t.wanted = false
+		t.watch()
+	}
+	l.owner.choose()
+	for _, t := range slices.Clone(l.ties) {
+		t.judge()
+	}
+	maps.DeleteFunc(l.failures, func(_ string, f failure) bool { return l.now-f.at > 4*longRest })
+	l.repairIn(l.due - l.now)
+}
+
+func (l *Links) repairIn(d time.Duration) {
+	if l.timer != nil {
+		l.timer.Stop()
+	}
+	l.timer = l.env.After(d, l.repair)
+}
+
+// reached reports whether a time has come. If not, there will be a pass when it has.
+func (l *Links) reached(at time.Duration) bool {
+	if at > l.now {
+		l.due = min(l.due, at)
+	}
+	return at <= l.now
+}
+
+// keep wants the first n candidates that are alive, and follows the first of those if told to.
+// It dials one at a time, and keeps a worse link until a better one has answered.
+func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) (live []*tie, dialling bool) {
+	for _, c := range list {
+		if len(live) == n {
+			break
+		}
+		t := l.find(c.address)
+		if t == nil && !dialling && l.rested(c.address, maxRest) {
+			t = l.dial(c)
+		}
+		if t == nil {
+			continue
+		}
+		if t.wanted = true; len(live) == 0 {
+			t.put(first)
+		} else {
+			t.put(spare)
+		}
+		if t.live() {
+			live = append(live, t)
+		} else if !t.answered && !l.reached(t.hedgeAt) {
+			dialling = true
+		}
+	}
+	return live, dialling
+}
+
+// roam is keep for machines that are drawn at random, of which most may be off or behind NAT.
+// While too few are alive it calls search now and then, which is to dial more.
+func (l *Links) roam(n int, first use, search func()) (live []*tie) {
+	if len(l.far(true)) >= n {
+		l.searchBegan = l.now
+	} else if l.reached(l.nextRound()) {
+		l.roundAt = max(l.now, 1)
+		l.reached(l.nextRound())
+		search()
+	}
+	live, _ = l.keep(slices.Concat(l.far(true), l.far(false)), n, first, longRest)
+	return live
+}
+
+func (l *Links) nextRound() time.Duration {
+	if l.roundAt == 0 {
+		return 0
+	}
+	return l.roundAt + min(max(searchRound, (l.roundAt-l.searchBegan)/4), longRest)
+}
+
+// far lists the far machines that are still in the roster, and are alive or not.
+func (l *Links) far(live bool) (list []candidate) {
+	for _, t := range l.ties {
+		if t.far && t.live() == live && l.feed.State().Roster.Entry(t.slot).Occupied() {
+			list = append(list, t.candidate)
+		}
+	}
+	return list
+}
+
+// dialFar adds a candidate for roam.
+func (l *Links) dialFar(slot uint32) {
+	if entry := l.feed.State().Roster.Entry(slot); entry.Occupied() && l.rested(entry.Address.String(), longRest) {
+		t := l.find(entry.Address.String())
+		if t == nil {
+			t = l.dial(candidate{address: entry.Address.String()})
+		}
+		t.far, t.slot, t.beat = true, slot, machineBeat
+	}
+}
+
+func (l *Links) find(address string) *tie {
+	if i := slices.IndexFunc(l.ties, func(t *tie) bool { return t.address == address && (t.question == nil || t.trialEnd == 0) }); i >= 0 {
+		return l.ties[i]
+	}
+	return nil
+}
+
+func (l *Links) count(match func(*tie) bool) (n int) {
+	for _, t := range l.ties {
+		if match(t) {
+			n++
+		}
+	}
+	return n
+}
+
+func (l *Links) rested(address string, maxRest time.Duration) bool {
+	f, failed := l.failures[address]
+	return !failed || l.reached(f.at+time.Duration(f.luck*float64(min(minRest<<min(f.count-1, 10), maxRest))))
+}
+
+func (l *Links) dial(to candidate) *tie {
+	wait := hedge
+	if l.feed.State().Height() == 0 {
+		wait = min(max(hedge, l.slowness)*time.Duration(1+l.count(func(t *tie) bool { return !t.answered && t.use != trial })), crowdedHedge)
+	}
+	now := l.env.Uptime()
+	t := &tie{candidate: to, links: l, since: now, usefulAt: now, hedgeAt: now + node.Jitter(l.env, wait, 2*wait)}
+	t.link, l.ties = l.env.Dial(to.address, to.key, t), append(l.ties, t)
+	if to.question != nil {
+		node.Send(t.link, to.question)
+	}
+	return t
+}
+
+// Stop closes the links.
+func (l *Links) Stop() {
+	l.stopped = true
+	l.closeAll()
+}
+
+func (l *Links) closeAll() {
+	for len(l.ties) > 0 {
+		l.ties[0].close()
+	}
+}
+
+// Source returns the link that the node follows, or nil.
+func (l *Links) Source() node.Link {
+	if t := l.source(); t != nil {
+		return t.link
+	}
+	return nil
+}
+
+// source prefers a replica, which a head follows beside its parent.
+func (l *Links) source() (found *tie) {
+	for _, t := range l.ties {
+		if t.use == followed && t.wanted && t.live() && (found == nil || t.replica()) {
+			found = t
+		}
+	}
+	return found
+}

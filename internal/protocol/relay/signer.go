@@ -1,0 +1,56 @@
+package relay
+
+import (
+	"net/netip"
+
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A signer keeps signerLinks, and dials signerDials at a time to find them: it has no port for pings.
+const signerLinks, signerDials = 6, 12
+
+// maxWelcomes is low, because in a burst each may send a roster over a full uplink.
+const maxWelcomes = 4
+
+// ForSigner keeps links to a few machines, so that what a signer knows reaches the fleet without the coordinator.
+func ForSigner(env node.Env, f *feed.Feed) *Links {
+	l := &Links{env: env, feed: f, failures: map[string]failure{}, searchBegan: env.Uptime()}
+	l.owner = signer{l}
+	l.repairIn(0)
+	f.Watch(func() { // with news and nobody to tell, it searches as it does at first
+		if len(l.far(true)) == 0 {
+			l.searchBegan = env.Uptime()
+			l.repairIn(0)
+		}
+	})
+	node.Every(env, signerTrial*3/4, signerTrial*5/4, func() { l.TryOthers(1) })
+	return l
+}
+
+type signer struct{ *Links }
+
+func (s signer) choose() {
+	s.roam(min(signerLinks, int(s.feed.State().Summary.Machines)), spare, func() {
+		for range signerDials {
+			if slot, found := s.draw(0); found {
+				s.dialFar(slot)
+			}
+		}
+	})
+}
+
+func (signer) received(*tie, wire.Message) {}
+
+func (signer) is(uint32) bool { return false }
+
+// Welcome tries a machine that has just been told of its admission. It knows no address but the replicas' until it
+// has a roster, and they may withhold that. One that is left out in a burst asks again, and is welcomed then.
+func (l *Links) Welcome(newcomer netip.AddrPort) {
+	l.env.After(welcomeAfter, func() {
+		if l.count(func(t *tie) bool { return t.newcomer }) < maxWelcomes && l.find(newcomer.String()) == nil {
+			l.try(candidate{address: newcomer.String(), newcomer: true})
+		}
+	})
+}

@@ -1,0 +1,148 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A use is what a link is kept for.
+type use uint8
+
+const (
+	trial use = iota
+	spare
+	followed
+)
+
+// A tie is a link that this node dialled.
+type tie struct {
+	candidate
+	links *Links
+	link  node.Link
+	use   use
+	// answered is set once the other end has sent its mark.
+	answered bool
+	// knocked is set once it has been asked to dial back.
+	knocked bool
+	// wanted is set if the current pass of the repair loop has chosen it.
+	wanted bool
+	// since is when it was dialled, and hedgeAt when the next candidate is, unless it has answered.
+	since, hedgeAt, pingedAt time.Duration
+	// A tie that is not wanted is next judged at trialEnd, by whether it has delivered more heads.
+	trialEnd, usefulAt time.Duration
+	delivered          int
+}
+
+// put tells the other end what the link is for.
+func (t *tie) put(u use) {
+	l := t.links
+	if t.use == u || t.question != nil {
+		return
+	}
+	if u == spare {
+		l.feed.Spare(t.link)
+	} else {
+		l.feed.Follow(t.link, t.beat)
+		if t.answered { // it has not been asked for beats until now
+			t.pingedAt = l.env.Uptime()
+			l.feed.Ping(t.link)
+		}
+	}
+	t.use = u
+}
+
+// deadline is when the link will count as dead, unless something arrives.
+func (t *tie) deadline() time.Duration {
+	silence, _, _ := t.links.feed.Activity(t.link)
+	heard := t.links.env.Uptime() - silence
+	switch {
+	case !t.answered:
+		return t.since + longRest
+	case t.use == followed:
+		return max(heard, t.pingedAt) + time.Duration(t.beat)*2*time.Second + time.Second/2
+	}
+	return heard + spareQuiet + answerTime
+}
+
+func (t *tie) live() bool { return t.answered && t.links.env.Uptime() < t.deadline() }
+
+// watch asks a quiet spare for a sign of life, and closes a link that has stayed dead.
+func (t *tie) watch() {
+	l, deadline := t.links, t.deadline()
+	if t.use == spare && t.answered && l.reached(deadline-answerTime) {
+		t.ping()
+	}
+	if l.reached(deadline) && l.reached(deadline+answerTime) {
+		t.fail()
+	}
+}
+
+func (t *tie) ping() {
+	if now := t.links.env.Uptime(); t.use == spare && t.answered && now-t.pingedAt >= callEvery {
+		t.pingedAt = now
+		t.links.feed.Ping(t.link)
+	}
+}
+
+// judge closes a link that is not wanted, unless it is bringing what the source does not. Links
+// that are only quicker would gather at a depot that is often ahead, until they filled its uplink.
+func (t *tie) judge() {
+	l := t.links
+	_, delivered, busy := l.feed.Activity(t.link)
+	switch {
+	case t.wanted:
+		t.delivered, t.usefulAt = delivered, l.now
+		l.reached(t.deadline())
+		return
+	case !l.reached(t.trialEnd):
+		return
+	case delivered > t.delivered && !l.feed.KeepsUp(l.Source(), t.link):
+		t.delivered, t.usefulAt = delivered, l.now
+	case !busy || l.now-t.usefulAt > longRest:
+		t.close()
+		return
+	}
+	t.trialEnd = l.now + trialTime
+	l.reached(t.trialEnd)
+}
+
+func (t *tie) close() {
+	t.links.feed.Detach(t.link)
+	t.link.Close()
+	t.links.ties = slices.DeleteFunc(t.links.ties, func(other *tie) bool { return other == t })
+}
+
+// fail also rests the address: the longer, the more often it has failed without working for a while in between.
+func (t *tie) fail() {
+	l := t.links
+	t.close()
+	now, count := l.env.Uptime(), l.failures[t.address].count
+	if t.answered && now-t.since > 2*answerTime {
+		count = 0
+	}
+	l.failures[t.address] = failure{now, count + 1, (1 + l.env.Rand().Float64()) / 2}
+}
+
+// Opened implements node.Handler.
+func (*tie) Opened(node.Link) {}
+
+// Received implements node.Handler.
+func (t *tie) Received(link node.Link, message wire.Message) {
+	l, wasLive := t.links, t.live()
+	if _, marks := message.(*wire.Have); marks {
+		t.answered = true
+	}
+	if l.feed.Handle(link, message); !wasLive && t.answered {
+		l.repairIn(0)
+	}
+	l.owner.received(t, message)
+}
+
+// Closed implements node.Handler.
+func (t *tie) Closed(node.Link, error) {
+	t.fail()
+	t.links.repairIn(0)
+}

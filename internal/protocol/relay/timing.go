@@ -1,0 +1,80 @@
+package relay
+
+import "time"
+
+// Signs of life. A followed link is dead once it has missed two beats, which are in seconds.
+const (
+	// Few machines follow a replica, and a depot waits for each.
+	replicaBeat = 1
+	// A beat costs 13 MB a day divided by its length. It can be slow, since a spare covers for a silent parent.
+	machineBeat = 4
+	// A spare carries a mark with each wave, so it is asked for a sign of life only in a quiet network.
+	spareQuiet = 25 * time.Second
+	// answerTime is how long a spare has to give it, and a silent link to speak again before it is closed.
+	answerTime = 5 * time.Second
+)
+
+// Dialling.
+const (
+	// After one or two hedges without an answer, the next candidate is dialled too. A fleet that starts empty
+	// is slow because everyone is asking, so there the hedge grows with each open dial, up to crowdedHedge.
+	hedge, crowdedHedge = time.Second, 8 * time.Second
+	// An address that failed is left alone for a time that doubles from minRest. The limit is
+	// headRest for a depot without a replica, orphanRest for the far more numerous machines
+	// without a parent, and longRest for one that only wants a better link.
+	minRest, headRest, orphanRest, longRest = 100 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second, 30 * time.Second
+	// A search for machines in other depots goes in rounds, which thin out from searchRound to longRest.
+	searchRound = 400 * time.Millisecond
+	// A small depot gives that search detourTime before it falls back on a replica.
+	detourTime = 3 * time.Second
+	// A trial lasts trialTime, and goes on while it brings heads that the parent does not.
+	trialTime = 3 * time.Second
+	// Reading a roster takes 20 ns a slot, so a machine does it again no sooner than after this much for each.
+	chartLifePerSlot = 500 * time.Microsecond
+)
+
+// Datagrams.
+const (
+	// A ping and its answer every one or two pingEvery cost 3.3 MB a day.
+	pingEvery = 4 * time.Second
+	// Answers are limited to a burst and then one in answerGap, so that a machine is no use as a reflector.
+	answerBurst, answerGap = 64, 20 * time.Millisecond
+	// The tree gets one or two graces to bring what an answer told of. Ranks from firstRanks up wait rankStep
+	// longer for each eightfold, or a large depot that is late would fill its uplink with trials.
+	grace, firstRanks, rankStep = 600 * time.Millisecond, 16, time.Second
+	// A stale machine tries others every one or two staleTrial, which is three times within P2's minute.
+	staleTrial = 7 * time.Second
+	// callEvery keeps the wait of a machine that knows no address within P6's five seconds.
+	callEvery = 1500 * time.Millisecond
+	// hurryFor is how long a machine with traffic waiting goes on asking everywhere for a roster.
+	hurryFor = 2 * time.Second
+	// A head shouts a denial after shoutAfter, when the links have had the processors and the uplink.
+	// Others wait longer, and at random, so that the first to shout in a depot is nearly always the only one.
+	shoutAfter, echoAfter = 250 * time.Millisecond, 400 * time.Millisecond
+)
+
+// Asking the replicas for a place.
+const (
+	// askEvery grows to orphanRest as an outage drags on.
+	askEvery = 275 * time.Millisecond
+	// All that waited are answered together, and spread their dials over at most maxStagger.
+	// A small fleet needs less, and a machine's slot is all that tells it of the fleet's size.
+	maxStagger, firstSlotStagger, staggerPerSlot = 2 * time.Second, 200 * time.Millisecond, 500 * time.Microsecond
+)
+
+// After a start or a wake.
+const (
+	// surveyLimit is the longest that traffic waits for answers, and surveyStep how often more machines are asked.
+	surveyLimit, surveyStep = 2 * time.Second, 250 * time.Millisecond
+	// A machine asks a replica to dial it back, at first after knockAfter, when a burst of joins is over, and then every knockEvery.
+	// A random wait of up to knockPerSlot for each slot keeps a fleet to ten handshakes a second.
+	knockAfter, knockEvery, knockPerSlot = 20 * time.Second, time.Hour, 100 * time.Millisecond
+)
+
+// Signers.
+const (
+	// A signer tries a random machine this often, in case its standing links all end in one cut-off place.
+	signerTrial = 2 * time.Second
+	// welcomeAfter lets a newcomer get its roster from its own depot first.
+	welcomeAfter = time.Second
+)
