@@ -56,7 +56,7 @@ func (l *link) Remote() netip.AddrPort {
 	if l.other == nil {
 		return netip.AddrPort{}
 	}
-	return l.other.Local()
+	return l.other.process.node.seenBy(l.process.node.nat)
 }
 
 func (l *link) open(other *link) {

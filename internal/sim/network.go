@@ -103,12 +103,15 @@ func (w *World) latency() time.Duration {
 	return w.Network.Delay + time.Duration(w.rand.Int64N(int64(w.Network.Jitter)+1))
 }
 
-func (w *World) resolve(address string) *Node {
-	if parsed, err := netip.ParseAddrPort(address); err == nil {
-		return w.byAddress[parsed]
-	}
+// resolve finds whom the node dials at an address, and whether its packets are lost.
+func (n *Node) resolve(address string) (to *Node, lost bool) {
 	host, _, _ := net.SplitHostPort(address)
-	return w.byName[host]
+	if parsed, err := netip.ParseAddrPort(address); err == nil {
+		to, lost = n.nodeAt(parsed)
+	} else {
+		to = n.world.byName[host]
+	}
+	return to, lost || to != nil && (to.off || !n.CanDial(to) || !n.world.Reaches(n, to) || !n.world.Reaches(to, n))
 }
 
 func (p *process) Dial(address string, peer trust.PublicKey, h node.Handler) node.Link {
@@ -125,9 +128,10 @@ func (p *process) Dial(address string, peer trust.PublicKey, h node.Handler) nod
 // Knock is answered for a paused node too, by its kernel.
 func (p *process) Knock(address string, done func(listening bool)) {
 	w := p.world
-	to, wait := w.resolve(address), 2*w.latency()
+	to, lost := p.node.resolve(address)
+	wait := 2 * w.latency()
 	listening := to != nil && to.process != nil && to.process.accept != nil
-	if to != nil && (to.off || !w.Reaches(p.node, to) || !w.Reaches(to, p.node)) {
+	if lost {
 		listening, wait = false, dialTimeout
 	}
 	w.After(p.lead()+wait, func() { p.call(func() { done(listening) }) })
@@ -136,10 +140,10 @@ func (p *process) Knock(address string, done func(listening bool)) {
 // connect is the handshake. Where it gets no answer, it tries again as TCP does.
 func (l *link) connect(address string, peer trust.PublicKey) {
 	w, from := l.world, l.process.node
-	to := w.resolve(address)
+	to, lost := from.resolve(address)
 	switch {
 	case l.closed:
-	case to != nil && (to.off || to.Paused() || !w.Reaches(from, to) || !w.Reaches(to, from)):
+	case lost || to != nil && to.Paused():
 		w.After(time.Second, func() { l.connect(address, peer) })
 	case to == nil || to.process == nil || to.process.accept == nil:
 		l.abort(ErrRefused)
@@ -162,13 +166,13 @@ func (p *process) SendProbe(address netip.AddrPort, probe []byte) {
 	}
 	probe = slices.Clone(probe)
 	w.After(p.lead()+w.latency(), func() {
-		to := w.byAddress[address]
-		if to == nil || to.process == nil || to.process.probes == nil || !w.Reaches(p.node, to) {
+		to, _ := p.node.nodeAt(address)
+		if to == nil || !w.admits(p.node, to) || to.process == nil || to.process.probes == nil || !w.Reaches(p.node, to) {
 			return
 		}
 		w.record(to, probe)
 		w.Meter(p.node, to, Probe, len(probe))
 		receiver := to.process
-		receiver.call(func() { receiver.probes(p.node.Address(), probe) })
+		receiver.call(func() { receiver.probes(p.node.seenBy(to.nat), probe) })
 	})
 }

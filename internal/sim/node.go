@@ -31,6 +31,7 @@ type Node struct {
 	world   *World
 	number  uint64
 	address netip.AddrPort
+	nat     *NAT
 	boot    func(node.Env) error
 	process *process // nil while the program is down
 	off     bool     // without power, so it does not even refuse a dial
@@ -61,13 +62,17 @@ func (n *Node) Address() netip.AddrPort { return n.address }
 
 // Move gives the node another address. A node without one can only dial.
 func (n *Node) Move(address netip.AddrPort) {
-	if other := n.world.byAddress[address]; other != nil && other != n {
+	known := n.world.byAddress
+	if n.nat != nil {
+		known, n.world.private[address] = n.nat.inside, true
+	}
+	if other := known[address]; other != nil && other != n {
 		panic(fmt.Sprintf("sim: %s and %s both have the address %s", n.Name, other.Name, address))
 	}
-	delete(n.world.byAddress, n.address)
+	delete(known, n.address)
 	n.address = address
 	if address.IsValid() {
-		n.world.byAddress[address] = n
+		known[address] = n
 	}
 }
 

@@ -52,6 +52,7 @@ type World struct {
 	scheduled uint64
 	trace     hash.Hash64
 	byAddress map[netip.AddrPort]*Node
+	private   map[netip.AddrPort]bool // addresses behind a NAT
 	byName    map[string]*Node
 	cuts      map[route]bool
 	stalled   []*link
@@ -64,10 +65,10 @@ func NewWorld(seed uint64) *World {
 		Network:   Network{Delay: 500 * time.Microsecond, Jitter: 500 * time.Microsecond},
 		rand:      rand.New(rand.NewPCG(seed, 0)),
 		trace:     fnv.New64a(),
-		byAddress: map[netip.AddrPort]*Node{},
-		byName:    map[string]*Node{},
-		cuts:      map[route]bool{},
-		Meter:     func(*Node, *Node, Traffic, int) {},
+		byAddress: map[netip.AddrPort]*Node{}, private: map[netip.AddrPort]bool{},
+		byName: map[string]*Node{},
+		cuts:   map[route]bool{},
+		Meter:  func(*Node, *Node, Traffic, int) {},
 	}
 }
 

@@ -88,7 +88,11 @@ func (f *fleet) awaitTraffic(machines []*machine) {
 	}
 	f.await("P6", func() (err error) {
 		for i, from := range machines {
-			if to := machines[(i+1)%len(machines)]; !f.send(from, to) {
+			to := machines[(i+1)%len(machines)]
+			if !from.CanDial(to.Node) {
+				from, to = to, from
+			}
+			if !f.send(from, to) {
 				err = fmt.Errorf("%s cannot talk to %s", describe(from), describe(to))
 			}
 		}

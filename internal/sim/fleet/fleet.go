@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/netip"
 	"runtime/debug"
 	"time"
 
@@ -58,6 +59,8 @@ type fleet struct {
 	shown      []trust.Credential // every one that a machine has had
 	repairs    []*repair
 
+	// nat, in a quarter of the seeds, hides the depot in the south.
+	nat         *sim.NAT
 	slow        bool // some machines get slow disks
 	thefts      int  // how many signers are to be removed as stolen
 	secretShown bool
@@ -106,6 +109,9 @@ func (f *fleet) build(seed uint64) {
 	for i := range members {
 		members[i] = f.network.NewMachine(f.depot())
 	}
+	if seed%4 == 3 && members[0].Application.Depot != hiddenDepot { // the first machine stays, and can always be dialled
+		f.nat = sim.NewNAT(netip.MustParseAddr("198.51.100.1"))
+	}
 	f.network.Commit(f.network.Admit(0, members...))
 	f.knowHistory(members)
 
@@ -125,7 +131,9 @@ func (f *fleet) build(seed uint64) {
 	f.addIntruder()
 }
 
-func (f *fleet) depot() string { return pick(f, []string{"north", "north", "south"}) }
+const hiddenDepot = "south"
+
+func (f *fleet) depot() string { return pick(f, []string{"north", "north", hiddenDepot}) }
 
 // overhear sees every message that is delivered.
 func (f *fleet) overhear(from, to *sim.Node, message wire.Message) bool {

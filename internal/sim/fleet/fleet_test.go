@@ -67,7 +67,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 
 // mustOccur keeps the simulation from passing by doing nothing.
 var mustOccur = []string{
-	"crash", "power cut", "power cut in a write", "pause", "partition", "bad network", "clock",
+	"behind NAT", "crash", "power cut", "power cut in a write", "pause", "partition", "bad network", "clock",
 	"server disk fault", "machine disk fault", "old replica disk", "old signer disk", "old machine disk",
 	"old rack", "servers alone", "confirmed head",
 	"coordinator's lie", "signer's lie", "intruder", "no coordinator", "sealed above round 0", "notice", "lock off",

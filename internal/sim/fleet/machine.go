@@ -22,6 +22,7 @@ type machine struct {
 	disk    *disk.Memory
 	backups backups
 	direct  bool
+	hidden  bool    // behind the NAT
 	issuer  *server // of its token, if it joined during the run
 	expires time.Time
 	agent   *agent.Agent
@@ -44,23 +45,28 @@ func (f *fleet) addMember(member *trusttest.Machine) {
 	trusttest.Must(d, agent.Provision(d, agent.Machine{
 		Identity: member.Identity, NodeSecret: member.NodeSecret, Credential: f.network.Credential(member), Genesis: f.network.Genesis,
 	}))
-	f.addMachine(member.Application.Name, member.Application.Address, member.Identity.Public(), d)
+	f.addMachine(member.Application.Name, member.Application.Depot, member.Application.Address, member.Identity.Public(), d)
 }
 
 func (f *fleet) addJoiner(token *trust.Token, issuer *server) {
-	d, name := disk.NewMemory(), fmt.Sprintf("joiner-%d", len(f.machines))
-	trusttest.Must(d, agent.Enrol(d, agent.Enrolment{Token: token, Name: name, Depot: f.depot()}))
+	d, name, depot := disk.NewMemory(), fmt.Sprintf("joiner-%d", len(f.machines)), f.depot()
+	trusttest.Must(d, agent.Enrol(d, agent.Enrolment{Token: token, Name: name, Depot: depot}))
 	identity := trusttest.Must(agent.Identity(d, f.network.Entropy)).Public()
 	f.legitimate = append(f.legitimate, identity)
 	address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 2, 0, byte(len(f.machines))}), 7410)
-	m := f.addMachine(name, address, identity, d)
+	m := f.addMachine(name, depot, address, identity, d)
 	m.issuer, m.expires = issuer, time.Unix(int64(token.Grant.Expires), 0)
 }
 
-func (f *fleet) addMachine(name string, address netip.AddrPort, identity trust.PublicKey, d *disk.Memory) *machine {
+func (f *fleet) addMachine(name, depot string, address netip.AddrPort, identity trust.PublicKey, d *disk.Memory) *machine {
 	m := &machine{disk: d, direct: f.oneIn(8)}
 	m.backups.take(d)
 	m.Node = f.AddStopped(name, address, identity, func(env node.Env) error { return f.bootMachine(m, env) })
+	if m.hidden = f.nat != nil && depot == hiddenDepot; m.hidden {
+		f.note("behind NAT", "%s", name)
+		m.direct = false // which would leave it no link but to the replicas
+		m.Hide(f.nat)
+	}
 	f.machines = append(f.machines, m)
 	m.Restart()
 	return m

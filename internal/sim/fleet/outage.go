@@ -24,10 +24,10 @@ func (f *fleet) doWithoutCoordinator() {
 	}
 	f.run(poll)
 	// A machine needs a replica if it is still joining, or may lack its key, or
-	// has moved before it had any roster: it knows nobody, and nobody can find it.
+	// has no roster and has moved or is behind NAT: it knows nobody, and nobody can find it.
 	members := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool {
 		return m.restored || !m.Up() || m.agent.Status().Standing == agent.StandingJoining ||
-			m.moved && m.height() == 0 || !f.belongs(m, f.newest())
+			(m.moved || m.hidden) && m.height() == 0 || !f.belongs(m, f.newest())
 	})
 	cutOff := f.oneIn(3)
 	if cutOff {
@@ -50,7 +50,8 @@ func (f *fleet) doWithoutCoordinator() {
 // cutOffSome leaves some machines with only each other, as in a depot that has
 // lost its line. One that has moved would know no other that can tell of it.
 func (f *fleet) cutOffSome(members []*machine) []*machine {
-	members = slices.DeleteFunc(members, func(m *machine) bool { return m.moved || f.oneIn(4) })
+	hidden := f.nat != nil && f.oneIn(2)
+	members = slices.DeleteFunc(members, func(m *machine) bool { return m.moved || m.hidden != hidden || f.oneIn(4) })
 	var nodes []*sim.Node
 	for _, m := range members {
 		nodes = append(nodes, m.Node)
