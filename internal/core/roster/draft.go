@@ -46,6 +46,19 @@ func (d *Draft) SetPage(index uint32, page []byte) error {
 	return nil
 }
 
+// SetPages is SetPage for consecutive pages. Those that are empty stay as they are.
+func (d *Draft) SetPages(first uint32, pages [][]byte) error {
+	for i, page := range pages {
+		if len(page) == 0 {
+			continue
+		}
+		if err := d.SetPage(first+uint32(i), page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // FinishPages ends a draft made with SetPage, AppendRun or Apply as a roster of the given size. It
 // fails if a page is missing or spare. The caller compares the root.
 func (d *Draft) FinishPages(slots uint32) (Roster, error) {

@@ -35,10 +35,10 @@ func (r Roster) Run(first uint32) Run {
 	return run
 }
 
-// AppendRun adds count pages to a draft that began empty, and holds only whole runs.
+// AppendRun adds count pages to a draft that holds only whole runs.
 // It keeps the run's bytes, which must not be changed.
 func (d *Draft) AppendRun(run Run, count uint32) error {
-	d.edited = true
+	d.table.shelves, d.edited = slices.Clone(d.table.shelves), true
 	rest := run.Bytes
 	for i := uint32(0); i*fanout < min(count, RunPages); i++ {
 		held := pageSet(1<<min(fanout, count-i*fanout) - 1)

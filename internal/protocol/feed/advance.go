@@ -42,6 +42,9 @@ func (f *Feed) replay(from *peer, blocks []trust.SealedBlock) error {
 
 // advance is the one way in which the head moves.
 func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) error {
+	if !f.leadsToFront(next) {
+		return errOffFront
+	}
 	if err := f.take(next, applied); err != nil {
 		f.storeFailed(err)
 		return err
@@ -51,12 +54,14 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		from.delivered++
 		from.brought, from.failures = [2]uint64{from.brought[1], next.Height()}, 0
 	}
+	f.caughtUp(next)
 	f.gainOnShown()
 	before := f.notices.Digest()
 	settled := f.notices.Prune(next) || f.notices.Digest() != before
 	if f.config.Verified != nil {
 		f.config.Verified(next, applied)
 	}
+	f.offerFrontToAll()
 	f.announce(from, applied, f.noteBulk(applied))
 	if f.config.Advanced != nil {
 		f.config.Advanced(next, applied)
@@ -68,6 +73,11 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		changed()
 	}
 	return nil
+}
+
+// frontMoved follows a higher front, or more of its pages.
+func (f *Feed) frontMoved() {
+	f.config.Front.Lead(f.front)
 }
 
 func (f *Feed) take(next *trust.State, applied []trust.Applied) error {

@@ -52,6 +52,8 @@ type Config struct {
 	Claimed func(link node.Link, height uint64)
 	// Revouches is for a machine. Other nodes serve them from their store's Directory.
 	Revouches RevouchKeeper
+	// Front is for a machine too. Without it a head waits for its whole roster.
+	Front FrontKeeper
 }
 
 // A Role is what a node wants of a link.
@@ -80,6 +82,7 @@ type Feed struct {
 	freshness
 	census
 	guide
+	scout
 	watchers []func()
 }
 
@@ -89,7 +92,11 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	f := &Feed{station: st, server: server{station: st}, witness: witness{station: st}, census: census{station: st}, guide: guide{station: st}}
 	f.pusher = pusher{station: st, released: store.State().Head()}
 	f.freshness = freshness{station: st, freshAt: env.Uptime()}
-	f.puller = puller{station: st, head: f, waves: &f.pusher, freshness: &f.freshness, witness: &f.witness}
+	f.puller = puller{station: st, head: f, waves: &f.pusher, freshness: &f.freshness, witness: &f.witness, scout: &f.scout}
+	f.scout = scout{station: st, moved: f.frontMoved, fill: f.pullSoon}
+	if config.Front != nil && config.Front.Stored().Height() > store.State().Height() {
+		st.front = config.Front.Stored().With(nil, config.Front.Guess().Part())
+	}
 	f.board = board{station: st, hurry: f.Hurry}
 	if st.introduced = f.passShown; f.isServer() {
 		env.AcceptProbes(f.onSourcesProbe)
@@ -137,6 +144,9 @@ func (f *Feed) Detach(link node.Link) {
 	if p.asked {
 		f.pullSoon()
 	}
+	if p.question != nil {
+		f.Seek()
+	}
 }
 
 // Handle takes a message if it belongs to the feed. The link's owner must call
@@ -155,6 +165,12 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		} else {
 			f.takeAnswer(f.hear(link), func(p *peer) { f.onCheckpoints(p, m) })
 		}
+	case *wire.Ahead:
+		f.onAhead(f.hear(link), m)
+	case *wire.AskFront:
+		f.onAskFront(f.hear(link), m)
+	case *wire.Front:
+		f.onFront(f.hear(link), m)
 	case *wire.Offer:
 		f.hear(link).offered = true
 	case *wire.PullPages:
@@ -208,6 +224,8 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	if (p.serving || p.pinned != nil) && m.Height >= p.leadsTo {
 		f.endTransfer(p)
 	}
+	p.marked = true
+	f.offerFront(p)
 	if !p.introduced {
 		f.sendHave(p)
 		if m.Height == own.Height {

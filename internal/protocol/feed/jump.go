@@ -2,46 +2,52 @@ package feed
 
 import (
 	"slices"
+	"time"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 )
 
-// A jump is a verified checkpoint whose roster is arriving.
+// maxFillRest bounds the pause between two requests of a jump behind a front, so that it keeps its turn at the source.
+const maxFillRest = time.Second
+
+// A jump is a verified checkpoint whose roster is arriving, a run of pages at a time.
 type jump struct {
 	trail trust.Trail
-	base  *trust.State
-	// draft is nil while checkpoints are still arriving.
-	draft *roster.Draft
-	form  form
-	// next is the first page that has yet to come, and unasked the first not asked for.
-	next, unasked uint32
+	// blocks is how many it passes over. It is 0 while checkpoints are still arriving.
+	blocks uint64
+	// table is the checkpoint's roster below the page next, if the source is honest, and an older one from there on.
+	table roster.Roster
+	next  uint32
+	// request is unset unless the source owes an answer.
+	request wire.Message
 }
 
-// hurriedPulls is how many requests for pages are under way at once while traffic
-// waits. Their answers stay within maxUnread, and hold a roster of 49,152 machines.
-const hurriedPulls = 3
-
-// A form is how a roster is fetched.
-type form uint8
-
-const (
-	byPages form = iota
-	byRuns
-	byChanges
-)
-
-// Jumping reports whether the roster of a verified newer head is arriving.
+// Jumping reports whether the roster of a verified newer head is arriving, or is about to be asked for.
 func (pl *puller) Jumping() bool {
-	return slices.ContainsFunc(pl.peers, func(p *peer) bool { return p.jump != nil && p.jump.draft != nil })
+	return pl.env.Uptime() < pl.fillAt || slices.ContainsFunc(pl.peers, func(p *peer) bool { return p.jump != nil && p.jump.blocks > 0 })
+}
+
+// fillWaits reports whether a peer is not to be asked for a whole roster now. Behind a front
+// nothing waits for that, so traffic goes first, then the depot has its chance, and one source that keeps sending is enough.
+func (pl *puller) fillWaits(p *peer) bool {
+	now := pl.env.Uptime()
+	if !far(pl.State().Height(), p.height) {
+		return false
+	}
+	return now < pl.fillAt || pl.front != nil && slices.ContainsFunc(pl.peers, func(source *peer) bool {
+		sending := source.jump != nil && pl.preferred(source) && now-source.askedAt < hedgePagesAfter
+		nearer := pl.inDepot(source) && !pl.inDepot(p) && source.failures == 0 && far(pl.State().Height(), source.height)
+		return sending || nearer && now < pl.fillAt+passedOverFor
+	})
 }
 
 // takeAnswer handles part of a jump. A long one down the tree is bulk work, and goes
 // behind the messages already read. A short one stands in for a wave whose blocks
 // the source lacks, and a contact's has traffic waiting for it.
 func (pl *puller) takeAnswer(p *peer, handle func(*peer)) {
-	if own := pl.State().Height(); p.follow == 0 || own > 0 && p.height <= own+maxReplay {
+	if p.follow == 0 || !far(pl.State().Height(), p.height) {
 		handle(p)
 	} else if p.asked && !p.answerPosted {
 		p.answerPosted = true
@@ -53,22 +59,24 @@ func (pl *puller) takeAnswer(p *peer, handle func(*peer)) {
 }
 
 func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
-	if !p.asked || p.jump != nil && p.jump.draft != nil {
+	if !p.asked || p.jump != nil && p.jump.blocks > 0 {
 		return
 	}
+	own := pl.State()
 	if p.jump == nil {
-		p.jump = &jump{trail: pl.State().Trail, base: pl.State()}
+		p.jump = &jump{trail: own.Trail}
 	}
-	j, checkpoints := p.jump, m.Checkpoints
-	for len(checkpoints) > 0 && checkpoints[0].Header.Height <= j.trail.Height() {
-		checkpoints = checkpoints[1:]
-	}
+	j, checkpoints := p.jump, above(m.Checkpoints, p.jump.trail.Height())
 	if len(checkpoints) == 0 {
 		pl.rest(p)
 		pl.pulled(p)
 		return
 	}
-	trail, err := j.trail.Follow(pl.verifier, checkpoints)
+	// The seals on the way to the front have been checked.
+	if checked := pl.Front().Back(checkpoints[len(checkpoints)-1].Header.Height); checked.Height() > j.trail.Height() {
+		j.trail = checked
+	}
+	trail, err := j.trail.Follow(pl.verifier, above(checkpoints, j.trail.Height()))
 	if err != nil {
 		pl.failed(p, err)
 		return
@@ -78,116 +86,111 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 		pl.ask(p, &wire.Pull{After: trail.Height(), Mode: wire.PullCheckpoints})
 		return
 	}
-	if j.draft = j.base.Roster.Edit(); p.offered && !p.misled {
-		j.form = j.cheapestForm()
+	j.blocks, j.table = trail.Height()-min(own.Height(), trail.Height()), own.Roster
+	if keeper := pl.config.Front; keeper != nil && keeper.Guess().Slots() <= trail.Summary.Slots {
+		j.table = keeper.Guess()
 	}
-	pl.continueJump(p)
+	pl.continueJump(p, 0)
 }
 
-// cheapestForm takes each block to have changed one entry. Tags pay once they
-// are fewer bytes than the pages that differ, and until most of them differ.
-func (j *jump) cheapestForm() form {
-	held, blocks := j.base.Roster, j.trail.Height()-j.base.Height()
+// cheapestRequest takes each block to have changed one entry. Tags pay once they are fewer bytes than the
+// pages that differ, and until most of them differ. But they can match by chance, and only pages are exact.
+func (j *jump) cheapestRequest(exact bool) wire.Message {
+	held := j.table
 	switch {
-	case held.Slots() == 0:
-		return byRuns
-	case blocks > uint64(held.Pages())/16 && blocks < uint64(held.Slots())/8:
-		return byChanges
+	case exact:
+	case held.Pages() <= j.next:
+		return &wire.PullRun{First: j.next}
+	case j.blocks > uint64(held.Pages())/16 && j.blocks < uint64(held.Slots())/8:
+		return &wire.PullChanges{First: j.next, Tags: held.Tags(j.next, wire.PagesPerPull)}
 	}
-	return byPages
-}
-
-// onRoster takes the answer to a request.
-func (pl *puller) onRoster(p *peer, answer wire.Message) {
-	j := p.jump
-	if j == nil || j.draft == nil {
-		return
-	}
-	count := min(wire.PagesPerPull, roster.PagesFor(j.trail.Summary.Slots)-j.next)
-	if err := j.take(answer, count); err != nil {
-		pl.failed(p, err)
-		return
-	}
-	j.next += count
-	pl.continueJump(p)
-}
-
-func (j *jump) take(answer wire.Message, count uint32) error {
-	switch m := answer.(type) {
-	case *wire.Run:
-		if j.form == byRuns {
-			return j.draft.AppendRun(m.Run, count)
-		}
-	case *wire.Changes:
-		if j.form == byChanges {
-			// Entries beyond these pages answer a later request, so the source has dropped this one.
-			return j.draft.Apply(m.Changes, min(j.trail.Summary.Slots, (j.next+count)*roster.PageSlots))
-		}
-	case *wire.Pages:
-		if j.form == byPages && len(m.Pages) == int(count) {
-			return j.setPages(m.Pages)
-		}
-	}
-	return roster.ErrBadPage
-}
-
-func (j *jump) setPages(pages [][]byte) error {
-	for i, page := range pages {
-		if len(page) == 0 {
-			continue
-		}
-		if err := j.draft.SetPage(j.next+uint32(i), page); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (j *jump) request(first uint32) wire.Message {
-	held := j.base.Roster
-	if j.form == byRuns {
-		return &wire.PullRun{First: first}
-	}
-	if j.form == byChanges {
-		return &wire.PullChanges{First: first, Tags: held.Tags(first, wire.PagesPerPull)}
-	}
-	request := &wire.PullPages{First: first}
-	for page := first; page < min(first+wire.PagesPerPull, held.Pages()); page++ {
+	request := &wire.PullPages{First: j.next}
+	for page := j.next; page < min(j.next+wire.PagesPerPull, held.Pages()); page++ {
 		request.Held = append(request.Held, shortPageHash(held, page))
 	}
 	return request
 }
 
-// askForPages asks ahead only for a contact. A crowd that did so would fill its source's uplink.
-func (pl *puller) askForPages(p *peer) {
-	j, ahead := p.jump, uint32(1)
-	if p.hurried {
-		ahead = hurriedPulls
+// onRoster takes the answer to a request.
+func (pl *puller) onRoster(p *peer, answer wire.Message) {
+	j := p.jump
+	if j == nil || j.request == nil {
+		return
 	}
-	p.askedAt = pl.env.Uptime()
-	for end := min(j.next+ahead*wire.PagesPerPull, roster.PagesFor(j.trail.Summary.Slots)); j.unasked < end; j.unasked += wire.PagesPerPull {
-		pl.ask(p, j.request(j.unasked))
+	if err := j.take(answer); err != nil {
+		p.misled = true
+		pl.failed(p, err)
+		return
+	}
+	var rest time.Duration
+	if keeper := pl.config.Front; keeper != nil && pl.front != nil && j.unfinished() {
+		// It leaves the link idle for as long as it has used it.
+		rest = min(pl.env.Uptime()-p.askedAt, maxFillRest)
+		if j.table.Slots() >= keeper.Guess().Slots() && j.trail.Height() > pl.State().Height() {
+			keeper.KeepGuess(j.table)
+			pl.scout.guessed()
+		}
+	}
+	pl.continueJump(p, rest)
+}
+
+func (j *jump) unfinished() bool { return j.next < roster.PagesFor(j.trail.Summary.Slots) }
+
+func (j *jump) take(answer wire.Message) error {
+	slots, draft, err := j.trail.Summary.Slots, j.table.Edit(), roster.ErrBadPage
+	count := min(wire.PagesPerPull, roster.PagesFor(slots)-j.next)
+	end := min(slots, (j.next+count)*roster.PageSlots)
+	switch m := answer.(type) {
+	case *wire.Run:
+		if _, asked := j.request.(*wire.PullRun); asked {
+			err = draft.AppendRun(m.Run, count)
+		}
+	case *wire.Changes:
+		err = draft.Apply(m.Changes, end)
+	case *wire.Pages:
+		if len(m.Pages) == int(count) {
+			err = draft.SetPages(j.next, m.Pages)
+		}
+	}
+	if err == nil {
+		j.table, err = draft.FinishPages(max(end, j.table.Slots()))
+	}
+	j.next, j.request = j.next+count, nil
+	return err
+}
+
+// continueJump asks for the next pages after a rest, or adopts the head once all are in.
+func (pl *puller) continueJump(p *peer, rest time.Duration) {
+	j := p.jump
+	overtaken := j.trail.Height() <= pl.State().Height()
+	switch {
+	case overtaken || !j.unfinished():
+		pl.endJump(p, overtaken)
+	case rest > 0:
+		p.askedAt = pl.env.Uptime()
+		pl.env.After(rest, func() {
+			if p.jump == j && pl.byLink[p.link] == p {
+				pl.continueJump(p, 0)
+			}
+		})
+	default:
+		j.request = j.cheapestRequest(!p.offered || p.misled)
+		pl.ask(p, j.request)
 	}
 }
 
-// continueJump asks for the next pages, or adopts the head once all are in.
-func (pl *puller) continueJump(p *peer) {
-	j := p.jump
-	overtaken := j.trail.Height() <= pl.State().Height()
-	if !overtaken && j.next < roster.PagesFor(j.trail.Summary.Slots) {
-		pl.askForPages(p)
-		return
-	}
-	revouched := p.revouched
+func (pl *puller) endJump(p *peer, overtaken bool) {
+	j, revouched := p.jump, p.revouched
 	p.asked, p.jump, p.unreadable, p.revouched = false, nil, false, nil
 	if !overtaken {
-		next, err := j.trail.Complete(j.draft)
-		// Tags can match by chance, and entries do not show how wide their page is. Pages are exact.
+		next, err := j.trail.Complete(j.table.Edit())
 		if p.misled = err != nil; !p.misled {
 			if len(revouched) > 0 {
 				pl.config.Revouches.KeepRevouched(next, revouched)
 			}
 			err = pl.head.advance(p, next, nil)
+		} else if keeper := pl.config.Front; keeper != nil {
+			keeper.KeepGuess(pl.State().Roster)
 		}
 		if err != nil {
 			pl.failed(p, err)
@@ -214,7 +217,7 @@ func (pl *puller) onRevouched(p *peer, m *wire.Revouched) {
 	if pl.config.Revouches == nil {
 		return
 	}
-	if p.asked && (p.jump == nil || p.jump.draft == nil) {
+	if p.asked && (p.jump == nil || p.jump.blocks == 0) {
 		p.revouched = m.Credentials
 	}
 	if p.askedOwn {

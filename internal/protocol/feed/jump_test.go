@@ -7,7 +7,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
-	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -71,76 +71,27 @@ func TestPagesServeWhereEntriesAndRunsDoNot(t *testing.T) {
 	}
 }
 
-func TestOnlyAContactThatWaitsAsksAheadForPages(t *testing.T) {
+// An agent of 0.5.0 asks for several runs at once while traffic waits.
+func TestAnAskerThatHasLostItsTurnGetsAnAnswerToEachRequest(t *testing.T) {
 	w := newWorld(t, int(wire.PagesPerPull*roster.PageSlots)+1) // two runs
-	w.World.Network.Delay, w.World.Network.Jitter = 100*time.Millisecond, 0
-	source := w.add(w.State)
-	contact := func(n *feedtest.Node) {
-		link := n.Env().Dial(source.Address().String(), trust.PublicKey{}, n)
-		n.Feed.Attach(link, feed.Patient)
-		n.Feed.Hurry(link)
-	}
-	took := func(attach func(*feedtest.Node)) time.Duration {
-		n, began := w.add(w.Begin()), w.Elapsed()
-		attach(n)
-		w.awaitHead(n, 5*time.Second)
-		return w.Elapsed() - began
-	}
-	visit := took(func(n *feedtest.Node) { n.Link(source, feed.Visit) })
-	if saved := visit - took(contact); saved != 2*w.World.Network.Delay {
-		t.Errorf("a contact saved %v, not one round trip", saved)
-	}
-
-	// It loses its turn, so both of its requests wait for the next.
-	slow, runs := w.add(w.Begin()), 0
-	w.Intercept = func(from, to *sim.Node, m wire.Message) bool {
-		switch m.(type) {
-		case *wire.Checkpoints:
-			if to == slow.Node {
-				w.Cut(to, from)
-				w.After(5*time.Second, w.Heal)
-			}
-			return to == slow.Node // the others sit on their turns
-		case *wire.Run:
+	source, slow, runs := w.add(w.State), w.add(w.Begin()), 0
+	w.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+		if _, is := m.(*wire.Run); is && to == slow.Node {
 			runs++
 		}
-		return true
+		_, is := m.(*wire.Checkpoints)
+		return !is // so all sit on their turns
 	}
-	contact(slow)
+	link := slow.Env().Dial(source.Address().String(), trust.PublicKey{}, slow)
+	node.Send(link, &wire.Pull{})
 	w.Run(2 * time.Second)
 	for range 200 {
 		w.add(w.Begin()).Link(source, feed.Visit)
 	}
-	if w.awaitHead(slow, 10*time.Second); runs != 2 {
+	w.Run(3 * time.Second)
+	node.Send(link, &wire.PullRun{First: 0})
+	node.Send(link, &wire.PullRun{First: wire.PagesPerPull})
+	if w.Run(5 * time.Second); runs != 2 {
 		t.Errorf("%d runs were sent", runs)
-	}
-}
-
-// An older source keeps only the last request of an asker that has lost its turn.
-func TestAskingAheadSurvivesASourceThatAnswersOnlyTheLastRequest(t *testing.T) {
-	w := newWorld(t, int(wire.PagesPerPull*roster.PageSlots)+1) // two runs
-	old := w.State
-	for i := range 300 {
-		w.Commit(w.Rotate(w.machines[len(w.machines)-1-i*50]))
-	}
-	source := w.add(w.State)
-	for _, start := range []*trust.State{w.Begin(), old} {
-		n, dropped := w.add(start), false
-		w.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
-			switch m.(type) {
-			case *wire.PullRun, *wire.PullChanges:
-				if !dropped {
-					dropped = true
-					return false
-				}
-			}
-			return true
-		}
-		link := n.Env().Dial(source.Address().String(), trust.PublicKey{}, n)
-		n.Feed.Attach(link, feed.Patient)
-		n.Feed.Hurry(link)
-		if w.awaitHead(n, time.Second); !dropped {
-			t.Error("no request was dropped")
-		}
 	}
 }

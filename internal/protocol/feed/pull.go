@@ -44,6 +44,7 @@ type puller struct {
 	waves     *pusher
 	freshness *freshness
 	witness   *witness
+	scout     *scout
 
 	pullPosted bool
 	pullTimer  node.Timer
@@ -90,14 +91,14 @@ func (pl *puller) AwaitWave(height uint64) time.Duration {
 // or for a source that has a whole roster to give. A busy peer would otherwise
 // serve one to each of its callers.
 func (pl *puller) leftToTree(p *peer) bool {
-	if pl.spareWaits(p) {
+	if pl.spareWaits(p) || pl.fillWaits(p) {
 		return true
 	}
-	if !p.patient {
+	if !p.patient && (p.ahead == 0 || p.inTree() || !p.hurried) {
 		return false
 	}
 	far := pl.State().Height() + maxReplay
-	return pl.AwaitWave(p.height) > 0 || p.height > far && slices.ContainsFunc(pl.peers, func(source *peer) bool {
+	return p.patient && pl.AwaitWave(p.height) > 0 || p.height > far && slices.ContainsFunc(pl.peers, func(source *peer) bool {
 		return source.follow != 0 && source.failures == 0 && (source.height > far || pl.env.Uptime()-source.since < passedOverFor)
 	})
 }
@@ -122,6 +123,7 @@ func (pl *puller) pullSoon() {
 
 // pull asks one more source, unless one is already answering.
 func (pl *puller) pull() {
+	pl.scout.seek()
 	now, height := pl.env.Uptime(), pl.State().Height()
 	var best *peer
 	behind, answering := false, false

@@ -17,9 +17,10 @@ const (
 	maxReplay = 256
 	// maxBatchBytes is about the size of one answer to a Pull.
 	maxBatchBytes = 512 << 10
-	// maxUnread is the backlog at which a request goes unanswered. An honest node
-	// has at most hurriedPulls under way.
-	maxUnread = 2 << 20
+	// maxUnread is the backlog at which a request goes unanswered. It has room for the
+	// answers to maxPipelined requests, which is the most that an honest node has under way.
+	maxUnread    = 2 << 20
+	maxPipelined = 3
 	// smallGap is how far behind a node is answered without a turn.
 	smallGap = 8
 	// maxTransfers bounds the large answers under way, and so their memory.
@@ -205,7 +206,7 @@ func (sv *server) servePages(p *peer, r *pageRequest) {
 		if p.resuming == nil {
 			sv.queue = slices.Insert(sv.queue, 0, p)
 		}
-		if len(p.resuming) < hurriedPulls {
+		if len(p.resuming) < maxPipelined {
 			p.resuming = append(p.resuming, r)
 		}
 		sv.serveQueue()

@@ -19,6 +19,9 @@ type station struct {
 
 	notices trust.Notices
 	fork    *trust.Fork
+	// front is nil unless a head above the State is in force. No roster is asked for before fillAt.
+	front  *trust.Sight
+	fillAt time.Duration
 
 	peers  []*peer
 	byLink map[node.Link]*peer
@@ -60,6 +63,7 @@ type peer struct {
 	standby
 	pull
 	transfer
+	lookout
 }
 
 // State returns the verified head.
@@ -109,7 +113,7 @@ func (st *station) storeFailed(err error) {
 }
 
 // inAuthority reports whether a peer is a current signer or replica.
-func (st *station) inAuthority(p *peer) bool { return st.State().Authority().Lists(p.link.Peer()) }
+func (st *station) inAuthority(p *peer) bool { return st.Front().Authority().Lists(p.link.Peer()) }
 
 func (p *peer) inTree() bool { return p.follow != 0 || p.follower != 0 }
 
@@ -152,7 +156,7 @@ func (st *station) Height(link node.Link) uint64 {
 // Level reports whether the other end of a link has said what it has, and this node has all of that.
 func (st *station) Level(link node.Link) bool {
 	p, own := st.byLink[link], st.Mark()
-	return p != nil && p.notices != nil && p.height > 0 && p.height <= own.Height && (*p.notices == own.Notices || *p.notices == [8]byte{})
+	return p != nil && p.notices != nil && p.height > 0 && max(p.height, p.ahead) <= st.Front().Height() && (*p.notices == own.Notices || *p.notices == [8]byte{})
 }
 
 // Oldest returns the longest-standing link whose other end has a head, or nil.
@@ -176,7 +180,7 @@ func (st *station) Activity(link node.Link) (silence time.Duration, delivered in
 	if p == nil {
 		return 0, 0, false
 	}
-	return st.env.Uptime() - p.heard, p.delivered, p.asked || p.serving || p.waiting != nil
+	return st.env.Uptime() - p.heard, p.delivered, p.asked || p.serving || p.waiting != nil || p.ahead > 0 && st.env.Uptime() < st.fillAt
 }
 
 // KeepsUp reports whether a source has pushed the heads that another link brought first. The last of
