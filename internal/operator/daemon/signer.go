@@ -27,15 +27,16 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: genesis,
 				Refilling: o.Dir.HeldLog(), Coordinators: o.coordinators(),
 			})
-			if err == nil {
-				o.noteFirstBlock(h, r.Feed())
+			if err != nil {
+				return nil, err
 			}
+			o.noteFirstBlock(h, r.Feed())
 			view := func() query.View {
 				v := query.NewView(r.Ledger(), r.Notices())
 				v.Proposer = r.Proposer
 				return v
 			}
-			return &keeper[*signer.Signer]{r, db, view, r.Feed, r.Storage}, err
+			return &keeper[*signer.Signer]{r, db, view, r.Feed, r.Storage}, nil
 		})
 	})
 	desk, stop, err := openPermitDesk(s, keys.Sealing)
