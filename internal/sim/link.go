@@ -31,18 +31,24 @@ type link struct {
 	unread   int           // bytes sent that the other program has not read
 	lastDue  time.Duration // when the newest segment arrives
 	stalls   int           // counts the starts and ends of stalls: odd during one
-	closed   bool          // sends nothing more
-	silenced bool          // the handler hears nothing more
+	stirred  time.Duration // when bytes last arrived, or else the dial
+	arriving bool          // they were part of a frame
+	// waiting holds the frames that have yet to get onto an uplink, but for the first's crossed bytes.
+	waiting  []wire.Frame
+	crossed  int
+	closed   bool // sends nothing more
+	silenced bool // the handler hears nothing more
 }
 
-// A segment is a frame on its way. A nil frame ends the stream.
+// A segment is a frame on its way, or a part of one that is not its last. A nil frame ends the stream.
 type segment struct {
-	frame wire.Frame
-	due   time.Duration
+	frame        wire.Frame
+	part, urgent bool
+	due          time.Duration
 }
 
 func newLink(p *process, h node.Handler) *link {
-	l := &link{world: p.world, process: p, handler: h, closed: !p.alive()}
+	l := &link{world: p.world, process: p, handler: h, stirred: p.world.now, closed: !p.alive()}
 	p.links = append(p.links, l)
 	return l
 }
@@ -52,6 +58,9 @@ func (l *link) Handle(h node.Handler) { l.handler = h }
 func (l *link) Peer() trust.PublicKey { return l.peer }
 func (l *link) Local() netip.AddrPort { return l.process.node.address }
 
+func (l *link) Arriving() bool         { return l.arriving }
+func (l *link) Silence() time.Duration { return l.world.now - l.stirred }
+
 func (l *link) Remote() netip.AddrPort {
 	if l.other == nil {
 		return netip.AddrPort{}
@@ -60,7 +69,7 @@ func (l *link) Remote() netip.AddrPort {
 }
 
 func (l *link) open(other *link) {
-	l.other, l.peer = other, other.process.node.Key
+	l.other, l.peer, l.stirred = other, other.process.node.Key, l.world.now
 	l.process.Post(func() {
 		if !l.silenced {
 			l.handler.Opened(l)
@@ -69,7 +78,17 @@ func (l *link) open(other *link) {
 	l.world.After(l.world.latency(), l.pump)
 }
 
-func (l *link) Send(frame wire.Frame) {
+func (l *link) Send(frame wire.Frame) { l.send(frame, l.queue) }
+
+func (l *link) SendFirst(frame wire.Frame) {
+	if len(frame) > piece {
+		l.Send(frame)
+	} else {
+		l.send(frame, func(wire.Frame) { l.transmit(segment{frame: frame, urgent: true}, len(frame)) })
+	}
+}
+
+func (l *link) send(frame wire.Frame, by func(wire.Frame)) {
 	switch {
 	case l.closed:
 	case l.Backlog() > maxBacklog:
@@ -78,23 +97,25 @@ func (l *link) Send(frame wire.Frame) {
 		l.abort(ErrReset)
 	default:
 		l.unread += len(frame)
-		l.transmit(frame)
+		by(frame)
 	}
 }
 
-func (l *link) transmit(frame wire.Frame) {
+// transmit returns when the segment's bytes will have passed the uplinks.
+func (l *link) transmit(s segment, size int) (passed time.Duration) {
 	w := l.world
-	due := w.now + w.latency()
-	if l.other != nil {
-		due += w.cross(l.process.node, l.other.process.node, len(frame)) - w.now
+	if passed = w.now; l.other != nil {
+		passed = w.cross(l.process.node, l.other.process.node, size)
 	}
-	due += l.process.lead()
+	due := passed + w.latency() + l.process.lead()
 	if w.chance(w.Network.Loss) {
 		due += retransmission
 	}
 	l.lastDue = max(l.lastDue, due)
-	l.outbox = append(l.outbox, segment{frame, l.lastDue})
+	s.due = l.lastDue
+	l.outbox = append(l.outbox, s)
 	w.After(l.lastDue-w.now, l.pump)
+	return passed
 }
 
 func (l *link) Close() {
@@ -106,7 +127,7 @@ func (l *link) Close() {
 func (l *link) shut() {
 	if !l.closed {
 		l.forget()
-		l.transmit(nil)
+		l.queue(nil)
 	}
 }
 
@@ -122,7 +143,7 @@ func (l *link) abort(cause error) {
 	if l.closed {
 		return
 	}
-	l.outbox = nil
+	l.outbox, l.waiting, l.crossed = nil, nil, 0
 	l.shut()
 	l.process.Post(func() { l.tellClosed(cause) })
 }
@@ -150,12 +171,14 @@ func (l *link) pump() {
 			l.stall()
 			return
 		}
-		frame := l.outbox[0].frame
+		s := l.outbox[0]
 		l.outbox = l.outbox[1:]
 		if !receiver.alive() && receiver.node.Up() {
 			l.abort(ErrReset) // the host has restarted, and knows no such link
 		}
-		receiver.call(func() { l.other.receive(frame) })
+		if l.other.stirred, l.other.arriving = l.world.now, s.part || s.urgent && l.other.arriving; !s.part {
+			receiver.call(func() { l.other.receive(s.frame) })
+		}
 	}
 }
 

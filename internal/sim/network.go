@@ -152,7 +152,7 @@ func (l *link) connect(address string, peer trust.PublicKey) {
 	default:
 		w.Meter(from, to, Handshake, 0)
 		accepted := newLink(to.process, to.process.accept)
-		l.lastDue = max(l.lastDue, w.cross(from, to, handshakeBytes))
+		l.lastDue = max(l.lastDue, w.cross(from, to, handshakeBytes+l.unread))
 		accepted.lastDue = w.cross(to, from, handshakeBytes)
 		accepted.open(l)
 		l.open(accepted)

@@ -1,14 +1,26 @@
 package sim
 
-import "time"
+import (
+	"time"
 
-// handshakeBytes is what TCP and TLS send each way to open a link.
-const handshakeBytes = 2500
+	"meshlock/internal/protocol/wire"
+)
 
-// An Uplink is a site's line to all outside it. Frames queue on it in the order
+const (
+	// handshakeBytes is what TCP and TLS send each way to open a link.
+	handshakeBytes = 2500
+	// A link has one piece on an uplink at a time, which stands for the window of a real one.
+	piece = 16 << 10
+	// A frame is seen to arrive packet by packet, and each packet has the headers of IP, TCP and TLS.
+	packetBytes, packetHeaders = 1400, 75
+)
+
+// An Uplink is a site's line to all outside it. Packets queue on it in the order
 // in which they were sent, whatever their link.
 type Uplink struct {
 	BytesPerSecond int
+	// Out and In count the bytes that have been put on it.
+	Out, In int
 	// out and in are when each direction will be free.
 	out, in time.Duration
 }
@@ -16,15 +28,43 @@ type Uplink struct {
 // cross books the uplinks between two nodes, and returns when size bytes will have passed.
 func (w *World) cross(from, to *Node, size int) time.Duration {
 	passed := w.now
+	size += packetHeaders
 	book := func(u *Uplink, free *time.Duration) {
 		*free = max(*free, w.now) + time.Duration(size)*time.Second/time.Duration(u.BytesPerSecond)
 		passed = max(passed, *free)
 	}
 	if u := from.Uplink; u != nil && u != to.Uplink {
+		u.Out += size
 		book(u, &u.out)
 	}
 	if u := to.Uplink; u != nil && u != from.Uplink {
+		u.In += size
 		book(u, &u.in)
 	}
 	return passed
+}
+
+// queue sends an ordinary frame, behind those that wait for an uplink.
+func (l *link) queue(frame wire.Frame) {
+	if len(l.waiting) == 0 && (l.other == nil || l.process.node.Uplink == l.other.process.node.Uplink) {
+		l.transmit(segment{frame: frame}, len(frame))
+	} else if l.waiting = append(l.waiting, frame); len(l.waiting) == 1 {
+		l.sendPiece()
+	}
+}
+
+// sendPiece puts the next piece of the waiting frames on the uplinks, and the one after when that has passed.
+func (l *link) sendPiece() {
+	var passed time.Duration
+	for room := piece; len(l.waiting) > 0 && room > 0; {
+		frame := l.waiting[0]
+		size := min(len(frame)-l.crossed, packetBytes)
+		l.crossed, room = l.crossed+size, room-size
+		if passed = l.transmit(segment{frame: frame, part: l.crossed < len(frame)}, size); l.crossed == len(frame) {
+			l.waiting, l.crossed = l.waiting[1:], 0
+		}
+	}
+	if len(l.waiting) > 0 {
+		l.world.After(passed-l.world.now, l.sendPiece)
+	}
 }

@@ -83,9 +83,8 @@ func (h *Host) admit(conn net.Conn) {
 		victim.abort(ErrCrowded)
 	}
 	if victim != l {
-		deadline := time.Now().Add(h.config.Limits.Handshake)
 		spawn(func() {
-			if err := l.handshake(conn, trust.PublicKey{}, deadline); err != nil {
+			if err := l.handshake(conn, trust.PublicKey{}); err != nil {
 				h.Log().Debug("refused a link", "from", conn.RemoteAddr(), "error", err)
 				l.abort(err)
 			}
@@ -97,6 +96,7 @@ func (h *Host) admit(conn net.Conn) {
 func (h *Host) Dial(address string, peer trust.PublicKey, handler node.Handler) node.Link {
 	ctx, cancel := context.WithTimeout(context.Background(), h.config.Limits.Handshake)
 	l := &link{host: h, handler: handler, cancelDial: cancel}
+	l.stir()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.err != nil {
@@ -146,24 +146,21 @@ func (l *link) dial(ctx context.Context, address string, peer trust.PublicKey) e
 		conn.Close()
 		return err
 	}
-	deadline, _ := ctx.Deadline()
-	return l.handshake(conn, peer, deadline)
+	return l.handshake(conn, peer)
 }
 
 // handshake opens the link and starts its reader.
-func (l *link) handshake(conn net.Conn, want trust.PublicKey, deadline time.Time) error {
+func (l *link) handshake(conn net.Conn, want trust.PublicKey) error {
 	config, err := l.host.identity.tlsConfig(want)
 	if err != nil {
 		return err
 	}
-	if err := conn.SetDeadline(deadline); err != nil {
-		return err
-	}
-	under := &transport{Conn: conn, host: l.host}
+	under := &transport{Conn: conn, host: l.host, link: l, latest: time.Now().Add(handshakeSteps * l.host.config.Limits.Handshake)}
+	under.stir()
 	var stream *tls.Conn
 	if l.accepted {
 		config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			return nil, under.awaitTurn(deadline)
+			return nil, under.awaitTurn()
 		}
 		stream = tls.Server(under, config)
 	} else {
@@ -181,8 +178,9 @@ func (l *link) handshake(conn net.Conn, want trust.PublicKey, deadline time.Time
 	if !l.host.mayStay(l, peer) {
 		return ErrCrowded
 	}
-	under.reader = &reader{link: l, socket: conn, stream: stream, timed: true}
-	l.open(stream, peer, sockets.AddrPort(conn.LocalAddr()), sockets.AddrPort(conn.RemoteAddr()))
+	plain := stream.ConnectionState().NegotiatedProtocol == plainProtocol
+	under.reader = &reader{link: l, socket: conn, stream: byteReader{Reader: stream}, plain: plain, timed: true}
+	l.open(stream, plain, peer, sockets.AddrPort(conn.LocalAddr()), sockets.AddrPort(conn.RemoteAddr()))
 	go under.reader.run()
 	return nil
 }

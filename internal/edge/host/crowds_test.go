@@ -22,6 +22,7 @@ func crowd(t *testing.T, to *testNode, size int) (streams []*tls.Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	config.NextProtos = []string{plainProtocol}
 	for i := range size {
 		stream := tls.Client(plainClient(t, to, fmt.Sprint("127.0.1.", i+1)), config)
 		if err := stream.Handshake(); err != nil {

@@ -13,20 +13,24 @@ type debt struct {
 	strangers int64 // counted against all strangers together
 }
 
+func (d debt) plus(other debt) debt {
+	return debt{d.address + other.address, d.strangers + other.strangers}
+}
+
 // borrowLocked charges for a frame. A large one that goes to many links is held once, and counts once.
-func (l *link) borrowLocked(frame wire.Frame, answer bool) {
+func (l *link) borrowLocked(frame wire.Frame, answer bool) (d debt) {
 	h, cost := l.host, int64(len(frame)+frameOverhead)
 	if answer {
-		l.queued.address += cost
+		d.address = cost
 		l.unpaid.address += cost
 		l.owed.Add(cost)
 	}
 	if !l.stranger() || !answer && len(frame) <= recordSize {
-		return
+		return d
 	}
 	if len(frame) > recordSize {
 		if h.lent[&frame[0]] {
-			return
+			return d
 		} else if h.lent == nil {
 			h.lent = map[*byte]bool{}
 		}
@@ -35,9 +39,10 @@ func (l *link) borrowLocked(frame wire.Frame, answer bool) {
 	if l.unpaid.strangers == 0 {
 		l.owingSince.Store(int64(h.Uptime()))
 	}
-	l.queued.strangers += cost
+	d.strangers = cost
 	l.unpaid.strangers += cost
 	h.owed.Add(cost)
+	return d
 }
 
 // repayLocked does nothing for a link that has ended, which repaid all.

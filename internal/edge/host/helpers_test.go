@@ -95,6 +95,7 @@ func rawClient(t *testing.T, to *testNode) *tls.Conn {
 	if err != nil {
 		t.Fatal(err)
 	}
+	config.NextProtos = []string{plainProtocol}
 	stream := tls.Client(plainClient(t, to, "127.0.0.1"), config)
 	if err := stream.Handshake(); err != nil {
 		t.Fatal(err)

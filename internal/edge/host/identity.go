@@ -10,17 +10,19 @@ import (
 	"fmt"
 	"io"
 	"math/big"
+	"slices"
 	"sync"
 	"time"
 
 	"meshlock/internal/core/trust"
 )
 
-// protocol is negotiated by ALPN, so a link is never mistaken for other TLS.
-const protocol = "meshlock/1"
+// The protocol is negotiated by ALPN, so a link is never mistaken for other TLS.
+// The two differ only in that the first cuts its frames into chunks.
+const protocol, plainProtocol = "meshlock/2", "meshlock/1"
 
 var (
-	protocols = []string{protocol}
+	protocols = []string{protocol, plainProtocol}
 	curves    = []tls.CurveID{tls.X25519}
 )
 
@@ -85,7 +87,7 @@ func (id *identity) tlsConfig(want trust.PublicKey) (*tls.Config, error) {
 
 func peerKey(state tls.ConnectionState) (trust.PublicKey, error) {
 	const maxCertificate = 1024 // a link keeps it for life
-	if state.NegotiatedProtocol != protocol {
+	if !slices.Contains(protocols, state.NegotiatedProtocol) {
 		return trust.PublicKey{}, errors.New("the other end does not speak " + protocol)
 	}
 	if len(state.PeerCertificates) != 1 || len(state.PeerCertificates[0].Raw) > maxCertificate {

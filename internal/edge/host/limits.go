@@ -23,7 +23,8 @@ type Limits struct {
 	// those, the bytes in frames that are half read. The default is 32 MiB.
 	// Of the frames that wait, one address's count as half of it at most.
 	Intake int
-	// Handshake is the time allowed to open a link. The default is 5 s.
+	// Handshake is how long a link that is opening may be silent. The default is 5 s.
+	// It must be open after handshakeSteps times that.
 	Handshake time.Duration
 	// Stall is how long a write, a half-sent frame or the first frame of an
 	// accepted link may keep the Host waiting. The default is 20 s.
@@ -38,6 +39,15 @@ const (
 	frameOverhead = 256       // charged for each frame, so tiny ones count
 	slowestByte   = time.Millisecond
 	closeGrace    = 2 * time.Second
+
+	// On a full uplink each flight of a handshake may take seconds, and starting again only fills it further.
+	handshakeSteps = 3
+	// A piece is the unit in which ordinary bytes are reported read, and the largest urgent frame.
+	piece = recordSize
+	// leastWindow is how many may always be unread: a quarter of a second at 1 Mbit/s, and above TCP's first window.
+	leastWindow = 2 * piece
+	// longQueue is the wait beyond a path's own delay at which the window shrinks.
+	longQueue = 100 * time.Millisecond
 )
 
 // The reasons for which a Host closes a link.

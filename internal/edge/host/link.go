@@ -3,10 +3,8 @@ package host
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +21,9 @@ type link struct {
 	accepted bool
 	source   netip.Addr   // of an accepted link
 	heard    atomic.Int64 // uptime at the last frame
+	// stirred is the uptime at the last bytes, or else at the dial. arriving is set while they are part of a frame.
+	stirred  atomic.Int64
+	arriving atomic.Bool
 	// owed is the unsent answers of all accepted links from the source.
 	owed *atomic.Int64
 	// owingSince is the uptime since which a stranger has had something to read, or zero.
@@ -41,11 +42,11 @@ type link struct {
 	cancelDial context.CancelFunc
 	socket     net.Conn
 	stream     *tls.Conn // nil until open
-	queue      []wire.Frame
+	out        outbox
 	backlog    int
-	queued     debt // for what is in the queue
-	unpaid     debt // for that, and for what is being written
+	unpaid     debt // for what is queued or being written
 	writing    bool
+	stall      *time.Timer // set while the window holds frames back
 	closing    *time.Timer // set when nothing more may be queued
 	cause      error       // set when the link has ended
 }
@@ -53,6 +54,10 @@ type link struct {
 func (l *link) Peer() trust.PublicKey  { return l.peer }
 func (l *link) Local() netip.AddrPort  { return l.local }
 func (l *link) Remote() netip.AddrPort { return l.remote }
+
+func (l *link) Arriving() bool         { return l.arriving.Load() }
+func (l *link) Silence() time.Duration { return l.host.Uptime() - time.Duration(l.stirred.Load()) }
+func (l *link) stir()                  { l.stirred.Store(int64(l.host.Uptime())) }
 
 // stranger reports whether a link is neither dialled nor a favourite's.
 func (l *link) stranger() bool { return l.accepted && !l.favoured }
@@ -70,13 +75,13 @@ func (l *link) Backlog() int {
 }
 
 // open tells the node of a finished handshake, and sends what it has queued.
-func (l *link) open(stream *tls.Conn, peer trust.PublicKey, local, remote netip.AddrPort) {
+func (l *link) open(stream *tls.Conn, plain bool, peer trust.PublicKey, local, remote netip.AddrPort) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.cause != nil {
 		return
 	}
-	l.stream = stream
+	l.stream, l.out.plain = stream, plain
 	l.startWritingLocked()
 	l.host.Post(func() { // under l.mu, so that it comes before Closed
 		l.peer, l.local, l.remote = peer, local, remote
@@ -89,13 +94,19 @@ func (l *link) open(stream *tls.Conn, peer trust.PublicKey, local, remote netip.
 	})
 }
 
-func (l *link) Send(frame wire.Frame) {
+func (l *link) Send(frame wire.Frame)      { l.send(frame, false) }
+func (l *link) SendFirst(frame wire.Frame) { l.send(frame, len(frame) <= piece) }
+
+func (l *link) send(frame wire.Frame, urgent bool) {
 	l.mu.Lock()
 	limit, answer := l.host.config.Limits.Backlog, l.accepted && l.host.asker == l
 	overflow := l.backlog+len(frame) > limit || answer && l.owed.Load() > 2*int64(limit)
 	if !overflow && l.cause == nil && l.closing == nil {
-		l.borrowLocked(frame, answer)
-		l.queue = append(l.queue, frame)
+		queue := &l.out.ordinary
+		if urgent && l.stream != nil && !l.out.plain && l.backlog+len(frame) > l.out.room() {
+			queue = &l.out.urgent
+		}
+		*queue = append(*queue, parcel{frame, l.borrowLocked(frame, answer)})
 		l.backlog += len(frame)
 		l.startWritingLocked()
 	}
@@ -112,7 +123,7 @@ func (l *link) Send(frame wire.Frame) {
 func (l *link) Close() {
 	l.handler = nil
 	l.mu.Lock()
-	unused := l.stream == nil && len(l.queue) == 0
+	unused := l.stream == nil && l.backlog == 0
 	if !unused {
 		l.windDownLocked(net.ErrClosed)
 		l.startWritingLocked()
@@ -139,9 +150,11 @@ func (l *link) abort(cause error) {
 		return
 	}
 	l.repayLocked(l.unpaid)
-	l.cause, l.queue, l.backlog = cause, nil, 0
-	if l.closing != nil {
-		l.closing.Stop()
+	l.cause, l.out, l.backlog = cause, outbox{}, 0
+	for _, timer := range []*time.Timer{l.closing, l.stall} {
+		if timer != nil {
+			timer.Stop()
+		}
 	}
 	socket, cancelDial, known := l.socket, l.cancelDial, l.stream != nil || !l.accepted
 	l.mu.Unlock()
@@ -164,92 +177,4 @@ func (l *link) abort(cause error) {
 			}
 		}})
 	}
-}
-
-func (l *link) startWritingLocked() {
-	if !l.writing && l.stream != nil && l.cause == nil && (len(l.queue) > 0 || l.closing != nil) {
-		l.writing = true
-		spawn(l.write)
-	}
-}
-
-// recordSize is the most that one TLS record holds.
-const recordSize = 16 << 10
-
-var records = sync.Pool{New: func() any { return new([recordSize]byte) }}
-
-// write sends the queue until it is empty.
-func (l *link) write() {
-	for written := (debt{}); ; {
-		l.mu.Lock()
-		l.repayLocked(written)
-		frames, closing := l.queue, l.closing != nil
-		written, l.queue, l.queued = l.queued, nil, debt{}
-		l.writing = len(frames) > 0 || closing // a closed link never writes again
-		l.mu.Unlock()
-		if len(frames) == 0 {
-			if closing {
-				_ = l.stream.CloseWrite() // the grace period covers a failure
-			}
-			return
-		}
-		if err := l.writeFrames(frames); err != nil {
-			l.writeFailed(err)
-			return
-		}
-	}
-}
-
-// writeFrames packs frames into as few records as it can.
-func (l *link) writeFrames(frames []wire.Frame) error {
-	buffer := records.Get().(*[recordSize]byte)
-	defer records.Put(buffer)
-	used := 0
-	for i, frame := range frames {
-		frames[i] = nil
-		for len(frame) > 0 {
-			if whole := min(len(frame)/recordSize, maxGathered); used == 0 && whole > 1 {
-				l.stream.NetConn().(*transport).toGather.Store(int32(whole))
-				if err := l.writeRecord(frame[:whole*recordSize]); err != nil {
-					return err
-				}
-				frame = frame[whole*recordSize:]
-				continue
-			}
-			n := copy(buffer[used:], frame)
-			frame, used = frame[n:], used+n
-			if used == recordSize {
-				if err := l.writeRecord(buffer[:]); err != nil {
-					return err
-				}
-				used = 0
-			}
-		}
-	}
-	if used == 0 {
-		return nil
-	}
-	return l.writeRecord(buffer[:used])
-}
-
-func (l *link) writeRecord(record []byte) error {
-	if err := l.stream.SetWriteDeadline(time.Now().Add(l.host.config.Limits.Stall)); err != nil {
-		return err
-	}
-	_, err := l.stream.Write(record)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.backlog = max(l.backlog-len(record), 0)
-	return err
-}
-
-// writeFailed leaves the reader a moment to deliver the other end's last words.
-func (l *link) writeFailed(err error) {
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		l.abort(ErrStalled)
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.windDownLocked(err)
 }

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -18,7 +17,10 @@ import (
 type reader struct {
 	link   *link
 	socket net.Conn
-	stream *tls.Conn
+	stream byteReader
+	// plain is as in outbox. inChunk is the ordinary bytes before the next chunk, and unreported those read since the last whole piece.
+	plain               bool
+	inChunk, unreported int
 
 	batch     []wire.Message
 	batchCost int
@@ -36,14 +38,17 @@ func (r *reader) run() {
 	for {
 		message, err := wire.Read(r)
 		if err == nil {
-			r.batch = append(r.batch, message)
-			r.batchCost += r.consumed + frameOverhead
+			r.take(message, r.consumed)
 		} else if !errors.Is(err, wire.ErrUnknownKind) {
 			r.stop(err)
 			return
 		}
 		r.spoke, r.waits, r.consumed, r.expected, r.began = true, 0, 0, 0, time.Time{}
 	}
+}
+
+func (r *reader) take(message wire.Message, size int) {
+	r.batch, r.batchCost = append(r.batch, message), r.batchCost+size+frameOverhead
 }
 
 func (r *reader) stop(cause error) {
@@ -60,7 +65,7 @@ func (r *reader) stop(cause error) {
 
 func (r *reader) Read(p []byte) (int, error) {
 	r.expected = r.consumed + len(p)
-	n, err := r.stream.Read(p)
+	n, err := r.readOrdinary(p)
 	r.consumed += n
 	return n, err
 }
@@ -91,6 +96,7 @@ func (r *reader) beforeWaiting() {
 	if r.consumed > 0 {
 		partial = r.expected
 	}
+	l.arriving.Store(r.consumed > 0 || r.waits > 0)
 	h.mu.Lock()
 	r.handOverLocked()
 	h.intake.setPartial(l, partial, h.Uptime())

@@ -15,8 +15,11 @@ import (
 type transport struct {
 	net.Conn
 	host    *Host
+	link    *link
 	reader  *reader // nil during the handshake
 	hasTurn bool
+	// latest is when the handshake must be over, however much of it keeps arriving.
+	latest time.Time
 	// toGather is how many records are about to be written. They go to the socket together.
 	toGather atomic.Int32
 	gathered *bytes.Buffer
@@ -25,10 +28,10 @@ type transport struct {
 // awaitTurn lets only as many greetings be answered at once as there are
 // cores, so that in a storm the node's own work still gets to run. The turn
 // ends before the next read, so a slow client cannot hold it.
-func (t *transport) awaitTurn(deadline time.Time) error {
+func (t *transport) awaitTurn() error {
 	t.host.greeting <- struct{}{}
 	t.hasTurn = true
-	if time.Now().After(deadline) {
+	if t.link.Silence() > t.host.config.Limits.Handshake {
 		return errors.New("too many handshakes at once")
 	}
 	return nil
@@ -47,8 +50,17 @@ func (t *transport) Read(p []byte) (int, error) {
 		t.reader.beforeWaiting()
 	}
 	n, err := t.Conn.Read(p)
-	t.host.received.Add(uint64(n))
+	if t.host.received.Add(uint64(n)); n > 0 {
+		t.stir()
+	}
 	return n, err
+}
+
+// stir notes a sign of life, which gives a handshake more time.
+func (t *transport) stir() {
+	if t.link.stir(); t.reader == nil {
+		_ = t.SetDeadline(time.Now().Add(min(t.host.config.Limits.Handshake, time.Until(t.latest)))) // a broken socket fails its next use
+	}
 }
 
 // maxGathered is the most records in one write to a socket.

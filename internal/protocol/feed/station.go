@@ -173,14 +173,14 @@ func (st *station) Oldest() node.Link {
 	return oldest.link
 }
 
-// Activity returns how long a link's feed has been silent, how many new heads
+// Activity returns how long no bytes have come on a link, how many new heads
 // it has brought, and whether a catch-up is under way on it.
 func (st *station) Activity(link node.Link) (silence time.Duration, delivered int, busy bool) {
 	p := st.byLink[link]
 	if p == nil {
 		return 0, 0, false
 	}
-	return st.env.Uptime() - p.heard, p.delivered, p.asked || p.serving || p.waiting != nil || p.ahead > 0 && st.env.Uptime() < st.fillAt
+	return link.Silence(), p.delivered, p.asked || p.serving || p.waiting != nil || p.ahead > 0 && st.env.Uptime() < st.fillAt
 }
 
 // KeepsUp reports whether a source has pushed the heads that another link brought first. The last of

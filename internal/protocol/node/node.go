@@ -44,7 +44,7 @@ type Env interface {
 
 	// Dial opens a link to a host:port. Unless peer is zero, the other end
 	// must prove that key. The link accepts frames at once; h then gets
-	// Opened, or Closed if the attempt fails or takes over a few seconds.
+	// Opened, or Closed if the attempt fails or is silent for a few seconds.
 	Dial(address string, peer trust.PublicKey, h Handler) Link
 	// Knock finds out whether anything listens at a host:port, and costs it no
 	// handshake. Done is called within a few seconds.
@@ -75,6 +75,14 @@ type Link interface {
 	// Send queues a frame and never blocks. A link whose queue outgrows its
 	// limit is closed.
 	Send(frame wire.Frame)
+	// SendFirst is Send for a small frame that must not wait. It passes the
+	// frames that a slow path is holding up, even one that is half sent.
+	SendFirst(frame wire.Frame)
+	// Silence is the time since any bytes arrived, or else since the dial. A
+	// link is alive while they do, however long a handshake or a frame takes.
+	Silence() time.Duration
+	// Arriving reports whether part of a frame is here, and the rest is not.
+	Arriving() bool
 	// Backlog is the number of bytes queued.
 	Backlog() int
 	// Close sends what is queued, if that is quick, and ends the link. The

@@ -24,10 +24,11 @@ type recordingLink struct {
 	frames []wire.Frame
 }
 
-func (l *recordingLink) Send(frame wire.Frame)  { l.frames = append(l.frames, frame) }
-func (l *recordingLink) Remote() netip.AddrPort { return netip.AddrPort{} }
-func (l *recordingLink) Peer() trust.PublicKey  { return trust.PublicKey{} }
-func (l *recordingLink) Backlog() int           { return 0 }
+func (l *recordingLink) Send(frame wire.Frame)      { l.frames = append(l.frames, frame) }
+func (l *recordingLink) SendFirst(frame wire.Frame) { l.Send(frame) }
+func (l *recordingLink) Remote() netip.AddrPort     { return netip.AddrPort{} }
+func (l *recordingLink) Peer() trust.PublicKey      { return trust.PublicKey{} }
+func (l *recordingLink) Backlog() int               { return 0 }
 
 // ask hands a signer a message as a replica would, and returns its reply or nil.
 func (s *testSigner) ask(message wire.Message) wire.Message {
