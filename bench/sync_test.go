@@ -125,7 +125,7 @@ func BenchmarkCatchUp(b *testing.B) {
 				before := processCPU()
 				machine := must(host.New(host.Config{Key: trust.NewKey(h.Machines[0].IdentitySeed)}))
 				check(b, machine.Do(func() {
-					f := feed.New(machine, new(trust.Verifier), noNotices{heads}, feed.Config{Advanced: func(next *trust.State, _ []trust.Applied) {
+					f := feed.New(machine, new(trust.Verifier), noDenials{heads}, feed.Config{Advanced: func(next *trust.State, _ []trust.Applied) {
 						if next.Head() == h.Head.Head() {
 							close(reached)
 						}
@@ -148,11 +148,11 @@ func processCPU() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-type noNotices struct{ *store.Heads }
+type noDenials struct{ *store.Heads }
 
-func (noNotices) Blocks(uint64, int) ([]trust.SealedBlock, error) { return nil, nil }
-func (noNotices) Notices() []trust.Notice                         { return nil }
-func (noNotices) SaveNotices([]trust.Notice) error                { return nil }
+func (noDenials) Blocks(uint64, int) ([]trust.SealedBlock, error) { return nil, nil }
+func (noDenials) Denials() []*trust.Denial                        { return nil }
+func (noDenials) KeepDenials(*trust.Denial, []trust.Hash) error   { return nil }
 
 // links gives a feed every message.
 type links struct{ feed *feed.Feed }

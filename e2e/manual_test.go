@@ -231,7 +231,7 @@ func TestRunbooks(t *testing.T) {
 				r.check(harness.Settle(r.ctx, r.network))
 				r.host("carol").Kill()
 				r.host("dave").Kill()
-				r.shell(r.host("alice"), fmt.Sprintf("%q revoke stolen1 --yes --timeout 4s 2>&1 | grep 'as a notice'", harness.Binary))
+				r.shell(r.host("alice"), fmt.Sprintf("%q revoke stolen1 --yes --timeout 4s 2>&1 | grep 'as a denial'", harness.Binary))
 				for _, name := range []string{"erin", "frank", "grace", "heidi"} {
 					r.network.NewNode(home.Signer, name)
 				}

@@ -30,6 +30,16 @@ groups:
         expr: max(meshlock_gap_alarm) > 0
         labels: {severity: critical}
         annotations: {summary: "A server lacks sealed blocks, can find them nowhere, and has stopped. `meshlock status` names the heights."}
+      - alert: MeshlockSignerOverspent
+        expr: max(meshlock_overspent_alarm) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A signer has denied more machines than its budget allows, so it is stolen or on an old disk. `meshlock status` names it."}
+      - alert: MeshlockDenialLapsed
+        expr: max(meshlock_lapsed_alarm) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A revocation was never sealed and no longer holds everywhere. `meshlock status` names the machines, to be revoked again."}
       - alert: MeshlockClone
         expr: meshlock_clone_alarm > 0
         labels: {severity: critical}

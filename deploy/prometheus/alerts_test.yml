@@ -66,6 +66,22 @@ tests:
             exp_annotations: {summary: "A server lacks sealed blocks, can find them nowhere, and has stopped. `meshlock status` names the heights."}
   - interval: 1m
     input_series:
+      - {series: 'meshlock_overspent_alarm{role="replica"}', values: '0 1 1'}
+      - {series: 'meshlock_lapsed_alarm{role="signer"}', values: '0 1 1'}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MeshlockSignerOverspent, exp_alerts: []}
+      - eval_time: 2m
+        alertname: MeshlockSignerOverspent
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A signer has denied more machines than its budget allows, so it is stolen or on an old disk. `meshlock status` names it."}
+      - eval_time: 2m
+        alertname: MeshlockDenialLapsed
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A revocation was never sealed and no longer holds everywhere. `meshlock status` names the machines, to be revoked again."}
+  - interval: 1m
+    input_series:
       - {series: 'meshlock_clone_alarm{role="agent"}', values: '0 1'}
     alert_rule_test:
       - {eval_time: 0m, alertname: MeshlockClone, exp_alerts: []}

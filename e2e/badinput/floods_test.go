@@ -27,13 +27,13 @@ const floodLinks = 48
 // floods return frames that are cheap to send and dear to handle. Their
 // signatures are well formed, but made by the signers of another network.
 var floods = map[string]func(forger *trusttest.Network, head control.Status) wire.Message{
-	"forged notices": func(forger *trusttest.Network, _ control.Status) wire.Message {
-		notice := trust.Notice{Kind: trust.NoticeApproved, Targets: []trust.Target{{Admitted: 1 << 40}}}
-		notice.Approvals = slices.Repeat(forger.Approve(notice.Statement(forger.ID)), trust.MaxActiveSigners)
-		return &wire.Notices{Notices: slices.Repeat([]trust.Notice{notice}, wire.MaxNotices)}
+	"forged denials": func(forger *trusttest.Network, _ control.Status) wire.Message {
+		denial := trust.Denial{Kind: trust.DenyApproved, Targets: []trust.Target{{Admitted: 1 << 40}}}
+		denial.Approvals = forger.Approve(denial.Statement(forger.ID))
+		return wire.Deny(&denial)
 	},
 	"guessed secrets": func(*trusttest.Network, control.Status) wire.Message {
-		return &wire.Notices{Notices: []trust.Notice{{Kind: trust.NoticeDisable, Secret: trust.Secret{1}}}}
+		return wire.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: trust.Secret{1}})
 	},
 	"forged forks": func(forger *trusttest.Network, _ control.Status) wire.Message {
 		block := forger.Blocks[0]
@@ -119,7 +119,7 @@ func TestRevocationsGetThroughFloodsOnEveryLink(t *testing.T) {
 
 // Each address has allowances of its own, which must not add up.
 func TestRevocationsGetThroughFloodsFromManyAddresses(t *testing.T) {
-	for name, addresses := range map[string]int{"rival blocks": 256, "forged notices": 256, "forged forks": 256, "look-ups": 256, "unread pulls": 96} {
+	for name, addresses := range map[string]int{"rival blocks": 256, "forged denials": 256, "forged forks": 256, "look-ups": 256, "unread pulls": 96} {
 		t.Run(name, func(t *testing.T) { floodEveryNode(t, name, addresses, true) })
 	}
 }

@@ -135,7 +135,7 @@ func vouchedAfter(cutOff uint64, machines []control.Machine) (targets []trust.Ta
 }
 
 // keepTrying is the thief after the removal, until the load stops. The planted
-// machines knock at members, and the key signs updates and notices and presses
+// machines knock at members, and the key signs updates and denials and presses
 // them on the replicas and on members.
 func (c *conductor) keepTrying(ctx context.Context, o occasion, s *signer, intruders []*machine, planted []worker.Keys) error {
 	for round := 0; round == 0 || c.clock.Since(c.zero) < c.scenario.Duration.Duration(); round++ {

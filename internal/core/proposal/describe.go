@@ -17,12 +17,9 @@ func (p *Proposal) Describe() []string {
 			machine = fmt.Sprintf("machine %q of depot %q (%s, identity %.16s, named by %q)",
 				k.Name, k.Depot, trust.MeshAddress(k.Slot), k.Identity, p.Authority().Signers[k.Voucher].Name)
 		}
-		switch p.Kind {
-		case KindRevoke:
+		if i >= p.kept() {
 			lines = append(lines, "Revoke "+machine+".")
-		case KindPardon:
-			lines = append(lines, fmt.Sprintf("Lift the %s of signer %q against %s.", p.lifted(), p.Authority().Signers[p.Pardoned].Name, machine))
-		default:
+		} else {
 			lines = append(lines, fmt.Sprintf("Keep %s in, on the word of %q.", machine, p.Change.Authority.Signers[p.Change.Revouches[i].Voucher].Name))
 		}
 	}
@@ -30,14 +27,6 @@ func (p *Proposal) Describe() []string {
 		return append(DescribeChange(p.Authority(), p.Change), lines...)
 	}
 	return lines
-}
-
-// lifted shows a pardon's round, which may cover notices that are yet to be issued.
-func (p *Proposal) lifted() string {
-	if p.Round == 0 {
-		return "notice"
-	}
-	return fmt.Sprintf("first %d notices", uint64(p.Round)+1)
 }
 
 // DescribeChange says how a valid change differs from the authority before it.

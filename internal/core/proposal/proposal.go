@@ -1,6 +1,6 @@
 // Package proposal is something that needs several signers' approval, in the
-// form in which it travels between them: an authority change, a revocation
-// beyond one signer's budget, or the pardon of a notice.
+// form in which it travels between them: an authority change, or a revocation
+// beyond one signer's budget.
 //
 // A proposal proves its own context. It carries the checkpoints from the
 // genesis to the authority that must approve it, and the signed names of the
@@ -32,10 +32,6 @@ type Kind uint8
 const (
 	KindChange Kind = iota + 1
 	KindRevoke
-	KindPardon
-
-	// tagLaterPardon only tags the encoding of a pardon that has a round.
-	tagLaterPardon
 )
 
 // A Proposal is one thing to approve, and the approvals so far.
@@ -44,12 +40,8 @@ type Proposal struct {
 	// Proof leads from the genesis to the head at which it was made.
 	Proof  []trust.Checkpoint
 	Change *trust.Change
-	// Machines are those revoked, pardoned or, in a change, vouched for again.
-	Machines []trust.Credential
-	// Pardoned is the signer whose notices a pardon lifts.
-	Pardoned trust.SignerID
-	// Round is the last round of those notices that it lifts.
-	Round     uint32
+	// Machines are those that a change vouches for again, and then those that are revoked.
+	Machines  []trust.Credential
 	Approvals []Approval
 }
 
@@ -67,29 +59,29 @@ func (a *Approval) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (p *Proposal) Code(c *codec.Coder) {
-	tag := p.tag()
-	if codec.Uint(c, &tag); tag != p.tag() {
-		p.Kind = min(tag, KindPardon)
-	}
-	if tag == tagLaterPardon {
-		codec.Uint(c, &p.Round)
+	if codec.Uint(c, &p.Kind); p.Kind != KindChange && p.Kind != KindRevoke {
+		c.Reject("not a kind of proposal that this version knows; there are no pardons any more")
 	}
 	codec.List(c, &p.Proof, maxEpochs)
 	trust.CodeChange(c, &p.Change)
 	codec.List(c, &p.Machines, maxMachines)
-	codec.Uint(c, &p.Pardoned)
+	var unused uint8
+	codec.Uint(c, &unused)
 	codec.List(c, &p.Approvals, trust.MaxActiveSigners)
-	if p.Kind < KindChange || p.Kind > KindPardon || tag != p.tag() || len(p.Proof) == 0 || (p.Kind == KindChange) != (p.Change != nil) {
-		c.Reject("not a kind of proposal that this version knows")
+	if unused != 0 || len(p.Proof) == 0 || (p.Kind == KindChange) != (p.Change != nil) || len(p.Machines) < p.kept() {
+		c.Reject("not a proposal")
 	}
 }
 
-func (p *Proposal) tag() Kind {
-	if p.Kind == KindPardon && p.Round != 0 {
-		return tagLaterPardon
+func (p *Proposal) kept() int {
+	if p.Change == nil {
+		return 0
 	}
-	return p.Kind
+	return len(p.Change.Revouches)
 }
+
+// Revoked returns the machines that the proposal revokes. A change revokes them first.
+func (p *Proposal) Revoked() []trust.Credential { return p.Machines[min(p.kept(), len(p.Machines)):] }
 
 // Text returns the proposal as it is kept in a file.
 func (p *Proposal) Text() string { return string(armor.Encode(label, p)) }
@@ -119,35 +111,38 @@ func (p *Proposal) ID() string {
 	})).String()[:16]
 }
 
-// Targets returns the machines in the batches in which they are approved and submitted.
+// Targets returns the revoked machines in the batches in which they are approved and submitted.
 func (p *Proposal) Targets() [][]trust.Target {
-	size := trust.MaxItems
-	if p.Kind == KindPardon {
-		size = 1
+	revoked := p.Revoked()
+	targets := make([]trust.Target, len(revoked))
+	for i := range revoked {
+		targets[i] = revoked[i].Target()
 	}
-	targets := make([]trust.Target, len(p.Machines))
-	for i := range p.Machines {
-		targets[i] = p.Machines[i].Target()
-	}
-	return slices.Collect(slices.Chunk(targets, size))
+	return slices.Collect(slices.Chunk(targets, trust.MaxItems))
 }
 
-// Statements returns what an approver signs: the change, or each batch of Targets.
-func (p *Proposal) Statements() []trust.Statement {
+// Statements returns what an approver signs: any change, and each batch of Targets.
+func (p *Proposal) Statements() (statements []trust.Statement) {
 	network := p.Network()
 	if p.Kind == KindChange {
-		return []trust.Statement{p.Change.Statement(network)}
+		statements = append(statements, p.Change.Statement(network))
 	}
-	var statements []trust.Statement
 	for _, batch := range p.Targets() {
-		if p.Kind == KindRevoke {
-			statements = append(statements, trust.RevokeStatement(network, batch))
-		} else {
-			pardon := trust.Notice{Kind: trust.NoticePardon, Signer: p.Pardoned, Targets: batch, Round: p.Round}
-			statements = append(statements, pardon.Statement(network))
-		}
+		statements = append(statements, trust.RevokeStatement(network, batch))
 	}
 	return statements
+}
+
+// Revocations returns the denial of each batch of Targets.
+func (p *Proposal) Revocations() (denials []*trust.Denial) {
+	first := 0
+	if p.Kind == KindChange {
+		first = 1
+	}
+	for i, batch := range p.Targets() {
+		denials = append(denials, &trust.Denial{Kind: trust.DenyApproved, Targets: batch, Approvals: p.Votes(first + i)})
+	}
+	return denials
 }
 
 // Votes returns the approvals of one of the Statements.
@@ -214,7 +209,7 @@ func (p *Proposal) Verify(v *trust.Verifier, network trust.Hash) error {
 
 func (p *Proposal) checkContent() error {
 	if p.Kind != KindChange {
-		if len(p.Machines) == 0 || int(p.Pardoned) >= len(p.Authority().Signers) || p.Kind == KindPardon && len(p.Machines) > trust.MaxItems {
+		if len(p.Machines) == 0 {
 			return trust.ErrMalformed
 		}
 		return nil
@@ -231,7 +226,7 @@ func (p *Proposal) checkContent() error {
 	}
 	gone := func(id trust.SignerID) bool { return next.Active(id) == nil }
 	named := func(r trust.Revouch, k trust.Credential) bool { return r.Machine == k.Target() && !gone(r.Voucher) }
-	if slices.ContainsFunc(p.Change.Refill, gone) || !slices.EqualFunc(p.Change.Revouches, p.Machines, named) {
+	if slices.ContainsFunc(p.Change.Refill, gone) || !slices.EqualFunc(p.Change.Revouches, p.Machines[:len(p.Machines)-len(p.Revoked())], named) {
 		return trust.ErrMalformed
 	}
 	return nil
@@ -243,7 +238,7 @@ func (p *Proposal) checkNames(v *trust.Verifier) error {
 	signers, network := p.Authority().Signers, p.Network()
 	for i := range p.Machines {
 		k := &p.Machines[i]
-		if k.StandsIn() && p.Kind == KindRevoke {
+		if k.StandsIn() && i >= p.kept() {
 			continue // Describe shows only what is signed of it
 		}
 		if int(k.Voucher) >= len(signers) || !v.Verify(signers[k.Voucher].SigningKey, k.VouchStatement(network), k.Vouch) {

@@ -119,19 +119,9 @@ func TestAnEditThatHasTakenEffectChangesNothing(t *testing.T) {
 	}
 }
 
-// A pardon of the last round would lift all that the signer ever issues against the machine.
-func TestAPardonSaysHowManyRoundsItLifts(t *testing.T) {
-	n, credential := later()
-	p := Proposal{Kind: KindPardon, Round: 1<<32 - 1, Proof: n.State.Epochs, Machines: []trust.Credential{credential}}
-	if lines := p.Describe(); !strings.Contains(lines[0], "4294967296") {
-		t.Fatalf("it says only %q", lines)
-	}
-}
-
 func FuzzProposal(f *testing.F) {
 	n, credential := later()
-	f.Add(codec.Encode(&Proposal{Kind: KindPardon, Proof: n.State.Epochs, Machines: []trust.Credential{credential}}))
-	f.Add(codec.Encode(&Proposal{Kind: KindPardon, Round: 1, Proof: n.State.Epochs, Machines: []trust.Credential{credential}}))
+	f.Add(codec.Encode(&Proposal{Kind: KindRevoke, Proof: n.State.Epochs, Machines: []trust.Credential{credential}}))
 	f.Add(codec.Encode(&Proposal{Kind: KindChange, Proof: n.State.Epochs, Change: &trust.Change{Authority: n.State.Authority().Next()}}))
 	f.Add(codec.Encode(&Proposal{Kind: KindChange, Proof: n.State.Proof(), Change: trust.NewRecovery(&n.State.Trail)}))
 	f.Add(codec.Encode(&Proposal{Kind: KindRevoke, Proof: n.State.Epochs, Machines: []trust.Credential{*trust.StandIn(0, n.State.Roster.Entry(0))}}))

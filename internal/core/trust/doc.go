@@ -17,6 +17,6 @@
 // [State.Gate].
 //
 // Replicas and signers also keep a [Directory] of whole credentials, for the
-// rules that machines leave to the seal. [Notices] are signed denials that act
+// rules that machines leave to the seal. [Denials] are signed revocations that act
 // before the log has settled them.
 package trust

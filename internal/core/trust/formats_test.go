@@ -41,18 +41,17 @@ func samples() map[string]codec.Value {
 	all["token"], all["join request"] = token, new(token.Request(ms[0].Application))
 	all["fork"] = &trust.Fork{Ours: n.State.SealedHeader, Rival: n.State.Epochs[1].SealedHeader}
 	targets := []trust.Target{n.Credential(ms[0]).Target()}
-	for name, notice := range map[string]trust.Notice{
-		"approved":     {Kind: trust.NoticeApproved, Targets: targets},
-		"pardon":       {Kind: trust.NoticePardon, Signer: 1, Targets: targets},
-		"later pardon": {Kind: trust.NoticePardon, Signer: 1, Targets: targets, Round: 1},
-		"removal":      {Kind: trust.NoticeRemoval, Change: removal.Change},
+	// The vectors of these three are older than their name.
+	for name, d := range map[string]*trust.Denial{
+		"approved": {Kind: trust.DenyApproved, Targets: targets},
+		"removal":  {Kind: trust.DenyRemoval, Change: removal.Change},
 	} {
-		notice.Approvals = n.Approve(notice.Statement(n.ID))
-		all["notice "+name] = &notice
+		d.Approvals = n.Approve(d.Statement(n.ID))
+		all["notice "+name] = d
 	}
-	all["notice revoke"] = new(trust.NewRevokeNotice(n.ID, 1, n.Signers[1].Signing, targets[0]))
-	all["notice dated revoke"] = new(trust.NewRevokeNotice(n.ID, 1, n.Signers[1].Signing, targets[0]).Date(n.ID, n.Signers[1].Signing, 1, 9000))
-	all["notice disable"] = &trust.Notice{Kind: trust.NoticeDisable, Secret: n.Secret}
+	all["notice disable"] = &trust.Denial{Kind: trust.DenyDisable, Secret: n.Secret}
+	all["denial lone"] = trust.NewDenial(n.ID, 1, n.Signers[1].Signing, targets[0], 9000)
+	all["denial carried"] = &trust.Denial{Kind: trust.DenyCarried, Targets: targets, Epoch: 3}
 	restored := n.Credential(ms[0])
 	all["update recovery"] = new(n.Recover())
 	all["block recovery"] = new(n.Commit(n.Recover()).SealedBlock)
@@ -135,9 +134,16 @@ func FuzzCredential(f *testing.F) {
 	fuzzFormat(f, func(n *trusttest.Network, k *trust.Credential) { _ = n.State.Gate(n.Verifier, k) })
 }
 
-func FuzzNotice(f *testing.F) {
-	fuzzFormat(f, func(n *trusttest.Network, notice *trust.Notice) {
-		_, _ = new(trust.Notices).Add(n.Verifier, n.State, *notice)
+func FuzzDenial(f *testing.F) {
+	fuzzFormat(f, func(n *trusttest.Network, d *trust.Denial) {
+		_, _ = trust.NewDenials(&n.State.Sight).Add(n.Verifier, d)
+	})
+}
+
+func FuzzNotices(f *testing.F) {
+	f.Add(append([]byte{1}, codec.Encode(samples()["notice approved"])...))
+	fuzzFormat(f, func(n *trusttest.Network, stored *trust.Notices) {
+		trust.NewDenials(&n.State.Sight).Restore(stored.Denials(&n.State.Sight))
 	})
 }
 

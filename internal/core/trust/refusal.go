@@ -43,7 +43,7 @@ const (
 	ErrWrongState
 	ErrWrongNetwork
 	ErrBlockFull
-	ErrRevokedByNotice
+	ErrDenied
 	ErrSignerSuspended
 	ErrWrongSecret
 	ErrNotAFork
@@ -87,8 +87,8 @@ var reasons = [...]string{
 	ErrWrongState:         "the state does not match the sealed header",
 	ErrWrongNetwork:       "belongs to another network",
 	ErrBlockFull:          "the block has no room",
-	ErrRevokedByNotice:    "the machine is revoked by a notice",
-	ErrSignerSuspended:    "the signer is suspended by a removal notice",
+	ErrDenied:             "the machine is revoked by a denial",
+	ErrSignerSuspended:    "the signer is suspended by its approved removal",
 	ErrWrongSecret:        "not a current disablement secret",
 	ErrNotAFork:           "the two heads do not conflict",
 	ErrCredentialKnown:    "the log already has the credential of that slot",

@@ -36,7 +36,7 @@ func (c *checker) indexUpdates() {
 		}
 	}
 	for _, u := range c.updates {
-		// A notice may shut the machine out before its revocation is sealed.
+		// A denial may shut the machine out before its revocation is sealed.
 		if m := c.byIdentity[u.Identity]; m != nil && (u.Kind == record.Revoke || u.Kind == record.Leave) {
 			if _, removed := c.log.membership(u.Identity); removed > 0 {
 				m.dismissed = min(m.dismissed, u.Due)

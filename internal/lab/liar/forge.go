@@ -88,15 +88,15 @@ func (p *impostor) forgePages(first uint32) *wire.Pages {
 	return answer
 }
 
-// forgeAsides sends what takes effect without a block: a revocation notice
+// forgeAsides sends what takes effect without a block: a denial
 // for the victim itself, a beacon, and word of a rival to its head.
 func (p *impostor) forgeAsides(c *client, parent *trust.State) {
-	notice := trust.NewRevokeNotice(parent.Network, parent.Authority().ActiveIDs()[0], p.replica.Key, trust.Target{Identity: c.link.Peer()})
+	denial := trust.NewDenial(parent.Network, parent.Authority().ActiveIDs()[0], p.replica.Key, trust.Target{Identity: c.link.Peer(), Admitted: parent.Height() + 1}, 0)
 	beacon := trust.Beacon{Head: parent.Head(), Time: uint64(p.env.Now().UnixMilli())}
 	beacon.Votes = p.forgeVotes(parent, beacon.Statement(parent.Network))
 	rival := parent.Header
 	rival.Time++
-	p.tell(c, &wire.Notices{Notices: []trust.Notice{notice}}, &wire.Fresh{Beacon: beacon},
+	p.tell(c, wire.Deny(denial), &wire.Fresh{Beacon: beacon},
 		&wire.Witness{SealedHeader: trust.SealedHeader{Header: rival, Seal: p.forgeSeal(parent, &rival)}})
 }
 

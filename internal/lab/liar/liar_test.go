@@ -152,7 +152,7 @@ func TestC5NoLieMovesAMachine(t *testing.T) {
 			v.do(func() {
 				head, mark := v.feed.State().Head(), v.feed.Mark()
 				toldTruth := mode == scenario.FakeDisable && head == s.network.State.Head()
-				if head != s.held.Head() && !toldTruth || mark.Forked || mark.Notices != feed.New(v.host, nil, newStore(s.held), feed.Config{}).Mark().Notices {
+				if head != s.held.Head() && !toldTruth || mark.Forked || mark.Denials != feed.New(v.host, nil, newStore(s.held), feed.Config{}).Mark().Denials {
 					t.Errorf("the victim holds %+v", mark)
 				}
 			})

@@ -12,9 +12,8 @@ const remembered = 256
 // A store is the true log's recent past, in memory.
 type store struct {
 	// states ends with the head, and blocks are those that led to it.
-	states  []*trust.State
-	blocks  []trust.SealedBlock
-	notices []trust.Notice
+	states []*trust.State
+	blocks []trust.SealedBlock
 	// genesis is the directory that false blocks are built on.
 	genesis *trust.Directory
 }
@@ -51,9 +50,6 @@ func (s *store) Jump(next *trust.State) error {
 	return s.Append(next, nil)
 }
 
-func (s *store) Notices() []trust.Notice { return s.notices }
+func (*store) Denials() []*trust.Denial { return nil }
 
-func (s *store) SaveNotices(notices []trust.Notice) error {
-	s.notices = notices
-	return nil
-}
+func (*store) KeepDenials(*trust.Denial, []trust.Hash) error { return nil }

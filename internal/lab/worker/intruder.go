@@ -101,11 +101,11 @@ func (w *Worker) knock(identity trust.PrivateKey, attempt Intrusion) error {
 	return nil
 }
 
-// press uses a removed signer's key: it offers a member a notice that revokes
+// press uses a removed signer's key: it offers a member a denial that revokes
 // another, and the replicas that revocation and an admission.
 func (w *Worker) press(env node.Env, member node.Link, theft *Theft) {
 	key := trust.NewKey(theft.Key)
-	node.Send(member, &wire.Notices{Notices: []trust.Notice{trust.NewRevokeNotice(w.network, theft.Signer, key, theft.Revoke)}})
+	node.Send(member, wire.Deny(trust.NewDenial(w.network, theft.Signer, key, theft.Revoke, 0)))
 	state := w.anyState()
 	if state == nil {
 		return

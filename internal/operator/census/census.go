@@ -92,6 +92,7 @@ var conditionNames = []struct {
 	{wire.CloneAlarm, "clone alarm"}, {wire.ForkAlarm, "fork alarm"}, {wire.LockOff, "lock off"}, {wire.Stale, "stale"},
 	{wire.DiskFailing, "disk failing"}, {wire.NoTraffic, "passes no traffic"}, {wire.ClockSkewed, "clock skewed"}, {wire.RotationLate, "rotation late"},
 	{wire.BadAddress, "address unusable"}, {wire.RangeClash, "network in the mesh's range"}, {wire.InterfaceDamaged, "interface damaged"},
+	{wire.DenialAlarm, "denial alarm"},
 }
 
 // A chain is a server's log, as far as reports have named its heights.

@@ -51,7 +51,7 @@ type proposalSteps struct {
 func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 	client := a.signer()
 	preview, err := call(a, client, control.PreviewRoute, draft)
-	if err == nil && preview.Done && len(draft.Pardon) == 0 { // a pardon is not in the log
+	if err == nil && preview.Done {
 		if err = a.catchUp(); err == nil {
 			preview, err = call(a, client, control.PreviewRoute, draft)
 		}
@@ -109,14 +109,14 @@ func (a *app) settle(client *control.Client, review control.Review) (outcome, er
 	}
 	receipt, err := call(a, client, control.SubmitRoute, review.Proposal)
 	if control.Is(err, control.Unavailable) {
-		if now, _ := call(a, client, control.ReviewRoute, review.Proposal); now.Noticed {
-			err = control.Errorf(control.Unavailable, "proposal %s is approved and spreading as a notice, which machines enforce, but is not sealed yet", review.ID).
+		if now, _ := call(a, client, control.ReviewRoute, review.Proposal); now.Denied {
+			err = control.Errorf(control.Unavailable, "proposal %s is approved and spreading as a denial, which machines enforce, but is not sealed yet", review.ID).
 				WithHint("the signer keeps trying until it is sealed; `meshlock doctor` says what is holding it up")
 		} else if now.Done {
 			err = unsaved("proposal " + review.ID)
 		}
 	}
-	review.Done, review.Noticed = true, false
+	review.Done, review.Denied = true, false
 	result := outcome{review, receipt.Sealed(), len(receipt.Refused()), receipt}
 	if err == nil && result.AlreadyGone > 0 {
 		err = a.awaitSaved()
@@ -142,11 +142,8 @@ func (a *app) printOutcome(o outcome) {
 		a.say("Proposal %s is approved, and sealed at height %d.", o.ID, o.Receipt.Height)
 	case o.AlreadyGone > 0 && o.answer.Sealed() == nil:
 		a.say("Proposal %s revoked nothing.", o.ID)
-	case o.Done && o.Pardon:
-		a.say("Proposal %s is approved, and the pardon is spreading as a notice.", o.ID)
-		a.say("The revocation can still take effect if a quorum votes for it before the coordinator hears of the pardon, or if the coordinator lies.")
-	case o.Noticed:
-		a.say("Proposal %s is approved and spreading as a notice, but is not sealed yet.", o.ID)
+	case o.Denied:
+		a.say("Proposal %s is approved and spreading as a denial, but is not sealed yet.", o.ID)
 	case len(o.Approved) == 0 && !o.Done:
 		a.say("Proposal %s has no approval that counts, and needs %s.", o.ID, terminal.Count(o.Missing, "approval"))
 	case o.Done:
@@ -187,7 +184,7 @@ func describeReview(line func(string, ...any), review control.Review) {
 		line("It hands over %s, and shuts out %d.", terminal.Count(review.Adopted, "machine"), len(review.ShutOut))
 		listSome(line, review.ShutOut)
 	}
-	listEnded(line, review.NoticesEnded)
+	listEnded(line, review.DenialsEnded)
 	if review.Problem != "" {
 		line("It cannot take effect: %s.", review.Problem)
 	}
@@ -199,12 +196,12 @@ func describeReview(line func(string, ...any), review control.Review) {
 	}
 }
 
-// listEnded leaves none out, since nothing lists them once the removal is sealed.
+// listEnded leaves none out, since the alarm that follows names only a few.
 func listEnded(line func(string, ...any), machines []control.Machine) {
 	if len(machines) == 0 {
 		return
 	}
-	line("It ENDS the stolen signer's unsealed revocations of %s. Revoke again any that must stay out:", terminal.Count(len(machines), "machine"))
+	line("It ENDS the unsealed revocations of %s. Revoke again any that must stay out:", terminal.Count(len(machines), "machine"))
 	for _, m := range machines {
 		line("  meshlock revoke %s  # %s in %s (%s)", m.Identity, m.Name, m.Depot, m.MeshIP)
 	}

@@ -16,7 +16,7 @@ import (
 // slowSeal is how long a revocation may take before the operator is told what happens meanwhile.
 const slowSeal = 4 * time.Second
 
-func init() { register(groupMachines, (*app).revokeCommand, (*app).pardonCommand) }
+func init() { register(groupMachines, (*app).revokeCommand) }
 
 // revocation is the result of `revoke`.
 type revocation struct {
@@ -42,6 +42,9 @@ func (a *app) revokeCommand() *cobra.Command {
 		Short: "Cut machines off for good (on a signer)",
 		Long: `Cut machines off for good. Run it on a signer. A machine is given by its name,
 mesh address or key.
+
+It takes effect at once and cannot be undone: a machine that was revoked by
+mistake joins again.
 
 One signer may revoke a few machines alone, and that works even with the
 coordinator and the other signers down. Beyond its budget the command makes
@@ -205,14 +208,14 @@ func (a *app) setAsideOvertaken(client *control.Client, r *revocation) error {
 
 func (a *app) revokeAlone(client *control.Client, machines []control.Machine) (control.Receipt, error) {
 	slow := time.AfterFunc(slowSeal, func() {
-		a.note("Not sealed yet. Meanwhile the signer spreads a notice, which machines enforce as soon as they hear it.")
+		a.note("Not sealed yet. Its denial has left this signer, and machines enforce that as soon as they hear it.")
 	})
 	defer slow.Stop()
 	receipt, err := call(a, client, control.RevokeRoute, targetsOf(machines))
 	if control.Is(err, control.Unavailable) {
 		now, _ := call(a, client, control.ResolveRoute, []string{machines[0].Identity.String()})
 		if len(now) == 1 && now[0].Machine != nil && now[0].Machine.State == control.StateBlocked {
-			err = control.Errorf(control.Unavailable, "the revocation is spreading as a notice, but is not sealed yet").
+			err = control.Errorf(control.Unavailable, "the revocation is spreading as a denial, but is not sealed yet").
 				WithHint("the signer keeps trying; `meshlock doctor` says what is holding it up")
 		} else if len(now) == 1 && now[0].Machine != nil && now[0].Machine.State == control.StateRevoked {
 			err = unsaved("the revocation")
@@ -277,19 +280,4 @@ func (a *app) printRevocation(r revocation) {
 	} else if a.dryRun && len(r.Depots) > 0 {
 		a.say("Would withdraw every token for %s, which this leaves empty.", depotNames(r.Depots))
 	}
-}
-
-func (a *app) pardonCommand() *cobra.Command {
-	return a.withDryRun(&cobra.Command{
-		Use:   "pardon MACHINE",
-		Short: "Propose to lift one signer's unsealed notice against a machine",
-		Args:  cobra.ExactArgs(1),
-		RunE: a.run(func(args []string) error {
-			machines, err := a.selectMachines(a.signer(), args, "")
-			if err != nil {
-				return err
-			}
-			return a.propose(control.Draft{Pardon: targetsOf(machines)})
-		}),
-	})
 }

@@ -63,8 +63,8 @@ func (a *app) printStatus(s *control.Status) {
 	table.Row("network", s.Network)
 	table.Row("head", fmt.Sprintf("%d (%s) of %s%s", s.Height, short(s.Head), s.HeadTime.Format(time.RFC3339), freshness))
 	table.Row("machines", s.Machines)
-	if s.Notices > 0 {
-		table.Row("notices", fmt.Sprintf("%d in force and not sealed", s.Notices))
+	if s.Denials > 0 {
+		table.Row("denials", fmt.Sprintf("%d in force and not sealed", s.Denials))
 	}
 	table.Row("quorum", fmt.Sprintf("a seal takes %d of %s, and a change %s",
 		s.Authority.Quorum, terminal.Count(s.Authority.Votes, "vote"), terminal.Count(s.Authority.Approvals, "approval")))

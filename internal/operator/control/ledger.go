@@ -45,7 +45,7 @@ const (
 	StateTrusted = "trusted"
 	// StateCutOff is a machine vouched for by a stolen signer after its cut-off.
 	StateCutOff = "cut-off"
-	// StateBlocked is a machine denied by a notice that the log has yet to settle.
+	// StateBlocked is a machine blocked by a denial that the log has yet to settle.
 	StateBlocked = "blocked"
 	// StateUnknown is a machine of which the log has had only the roster's entry since a recovery.
 	StateUnknown = "unknown"

@@ -139,10 +139,9 @@ const (
 	TokenWithdrawn = "withdrawn"
 )
 
-// Draft asks for a proposal: to revoke, to pardon, or else to change the authority.
+// Draft asks for a proposal: to revoke, or else to change the authority.
 type Draft struct {
 	Revoke  []trust.Target `json:"revoke,omitempty"`
-	Pardon  []trust.Target `json:"pardon,omitempty"`
 	Edit    Edit           `json:"edit,omitzero"`
 	Recover bool           `json:"recover,omitempty"`
 }
@@ -160,18 +159,16 @@ type Review struct {
 	Problem string `json:"problem,omitempty"`
 	// Done says that the log already holds all that the proposal asks for.
 	Done bool `json:"done"`
-	// Pardon marks a pardon, which takes effect as a notice and is never sealed.
-	Pardon bool `json:"pardon,omitempty"`
-	// Noticed says that it is in force as a notice until it is sealed.
-	Noticed bool `json:"noticed,omitempty"`
+	// Denied says that it is in force as a denial until it is sealed.
+	Denied bool `json:"noticed,omitempty"`
 	// CutOff is set for a removal, which hands over Adopted machines and cuts off ShutOut.
 	CutOff *uint64 `json:"cut_off,omitempty"`
 	// CutOffKept says that a time was given, and that an earlier proposal's cut-off stands.
 	CutOffKept bool      `json:"cut_off_kept,omitempty"`
 	Adopted    int       `json:"machines_adopted,omitempty"`
 	ShutOut    []Machine `json:"machines_shut_out,omitempty"`
-	// NoticesEnded are the machines whose unsealed revocations end with a stolen signer's removal.
-	NoticesEnded []Machine `json:"notices_ended,omitempty"`
+	// DenialsEnded are the machines whose unsealed revocations the change ends.
+	DenialsEnded []Machine `json:"notices_ended,omitempty"`
 }
 
 // Discarded says what discarding a proposal did beyond this signer's own list.

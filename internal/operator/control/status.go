@@ -39,9 +39,9 @@ type Status struct {
 	Machines uint32     `json:"machines"`
 	// StoredHeight is how much of its log a signer or replica has on disk.
 	StoredHeight *uint64 `json:"stored_height,omitempty"`
-	LockOff  bool       `json:"lock_off"`
-	Stale    bool       `json:"stale"`
-	Notices  int        `json:"notices"`
+	LockOff      bool    `json:"lock_off"`
+	Stale        bool    `json:"stale"`
+	Denials      int     `json:"notices"`
 	// ClockSkew is how far this node's clock is ahead of the signers'.
 	ClockSkew time.Duration `json:"clock_skew_ns"`
 

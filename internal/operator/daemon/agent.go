@@ -123,7 +123,7 @@ func reportAgent(m *machine, status *control.Status) {
 		return
 	}
 	own := m.agent.Status()
-	status.Network, status.LockOff, status.Notices, status.Stale, status.ClockSkew = own.Network, own.LockOff, own.Notices, own.Stale, own.ClockSkew
+	status.Network, status.LockOff, status.Denials, status.Stale, status.ClockSkew = own.Network, own.LockOff, own.Denials, own.Stale, own.ClockSkew
 	if state := m.agent.Stored(); state != nil {
 		reportHead(status, state)
 	}
@@ -145,6 +145,7 @@ func reportAgent(m *machine, status *control.Status) {
 		status.Alarms = append(status.Alarms, map[agent.Alarm]string{
 			agent.AlarmFork: forkAlarm, agent.AlarmClone: "clone: another machine uses this one's identity, or its disk was restored repeatedly"}[alarm])
 	}
+	status.Alarms = append(status.Alarms, denialAlarms(m.agent.State(), own.Trouble)...)
 	for _, trouble := range []error{own.DiskError, own.Damage} {
 		if trouble != nil {
 			status.Alarms = append(status.Alarms, "disk: "+trouble.Error())

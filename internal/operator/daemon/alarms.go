@@ -6,8 +6,9 @@ import (
 	"meshlock/internal/protocol/feed"
 )
 
-// logAlarms are those of a signer or a replica whose log is not the fleet's.
-func logAlarms(f *feed.Feed) (alarms []string) {
+// logAlarms are those of a signer or a replica whose log is not the fleet's, or whose denials need a person.
+func logAlarms(f *feed.Feed) []string {
+	alarms := denialAlarms(f.State(), f.Denials().Trouble())
 	if f.Fork() != nil {
 		alarms = append(alarms, forkAlarm)
 	}

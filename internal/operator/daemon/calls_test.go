@@ -6,7 +6,6 @@ import (
 
 	"meshlock/internal/operator/control"
 	"meshlock/internal/role/agent"
-	"meshlock/internal/role/signer"
 )
 
 func TestAPeersRefusalHasAnExitCode(t *testing.T) {
@@ -17,12 +16,6 @@ func TestAPeersRefusalHasAnExitCode(t *testing.T) {
 		if err := classify(fmt.Errorf("web1: %w", &agent.TurnedAwayError{Reason: reason})); !control.Is(err, want) {
 			t.Errorf("%v: the code is not %v", err, want)
 		}
-	}
-}
-
-func TestAnInflatedPardonIsRefused(t *testing.T) {
-	if err := classify(fmt.Errorf("%w: 9", signer.ErrInflatedPardon)); !control.Is(err, control.Refused) {
-		t.Errorf("%v: the code is not %v", err, control.Refused)
 	}
 }
 

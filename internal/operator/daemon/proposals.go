@@ -33,7 +33,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 		if p, err := findProposal(k, text); err != nil {
 			done(control.Receipt{}, err)
 		} else {
-			k.role.Submit(p, nil, receipting(k, done))
+			k.role.Submit(p, receipting(k, done))
 		}
 	})
 	handleStored(server, s, control.DiscardRoute, func(k signerRole, text string) (control.Discarded, error) {
@@ -100,7 +100,7 @@ func reviewDraft(k signerRole, p *proposal.Proposal, err error) (control.Review,
 func describeReview(k signerRole, r signer.Review) control.Review {
 	review := query.Summarize(r.Proposal)
 	review.Done, review.Adopted = r.Done, r.Adopted
-	review.Pardon, review.Noticed = r.Proposal.Kind == proposal.KindPardon, r.Noticed
+	review.Denied = r.Denied
 	for _, id := range r.Retracted {
 		review.Retracted = append(review.Retracted, r.Proposal.Authority().Signers[id].Name)
 	}
@@ -111,8 +111,8 @@ func describeReview(k signerRole, r signer.Review) control.Review {
 	for _, credential := range r.ShutOut {
 		review.ShutOut = append(review.ShutOut, view.Describe(ledger.Machine{Credential: credential}))
 	}
-	for _, credential := range r.NoticesEnded {
-		review.NoticesEnded = append(review.NoticesEnded, view.Describe(ledger.Machine{Credential: credential}))
+	for _, credential := range r.DenialsEnded {
+		review.DenialsEnded = append(review.DenialsEnded, view.Describe(ledger.Machine{Credential: credential}))
 	}
 	return review
 }

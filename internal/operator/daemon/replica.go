@@ -26,7 +26,7 @@ func RunReplica(ctx context.Context, o Options) error {
 			if err == nil {
 				h.Favour(func(peer trust.PublicKey) bool { return r.Ledger().State().Authority().Lists(peer) })
 			}
-			return &keeper[*replica.Replica]{r, db, func() query.View { return query.NewView(r.Ledger(), r.Feed().Notices()) }, r.Feed, r.Storage}, err
+			return &keeper[*replica.Replica]{r, db, func() query.View { return query.NewView(r.Ledger(), r.Feed().Denials()) }, r.Feed, r.Storage}, err
 		})
 		if err != nil {
 			return nil, err
@@ -36,7 +36,7 @@ func RunReplica(ctx context.Context, o Options) error {
 	return s.serve(ctx, func(server *control.Server) {
 		ledgerRoutes(server, s)
 		handleStored(server, s, control.DisableRoute, func(k replicaRole, secret trust.Secret) (control.None, error) {
-			return control.None{}, k.role.Feed().Notify(trust.Notice{Kind: trust.NoticeDisable, Secret: secret})
+			return control.None{}, k.role.Feed().Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: secret})
 		})
 	})
 }
@@ -60,7 +60,7 @@ func reportReplica(k replicaRole, status *control.Status) {
 	own, state, feed := k.role.Status(), k.role.Ledger().State(), k.role.Feed()
 	k.report(status)
 	status.Ready, status.Problem = own.Ready, own.Waiting
-	status.LockOff, status.Notices, status.Stale, status.ClockSkew = feed.Notices().LockOff(state), feed.Notices().InForce(state), feed.Stale(), feed.Skew()
+	status.LockOff, status.Denials, status.Stale, status.ClockSkew = feed.Denials().LockOff(), feed.Denials().InForce(), feed.Stale(), feed.Skew()
 	status.Replica = &control.ReplicaStatus{Leader: own.Leader, LeaderAddress: own.LeaderName, Signers: []string{}, Votes: own.Votes, Waiting: own.Pending}
 	for _, id := range own.Signers {
 		status.Replica.Signers = append(status.Replica.Signers, query.SignerName(state.Authority(), id))

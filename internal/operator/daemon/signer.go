@@ -32,7 +32,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			}
 			o.noteFirstBlock(h, r.Feed())
 			view := func() query.View {
-				v := query.NewView(r.Ledger(), r.Notices())
+				v := query.NewView(r.Ledger(), r.Denials())
 				v.Proposer = r.Proposer
 				return v
 			}
@@ -74,7 +74,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 				done(control.Receipt{}, trust.ErrBudgetSpent)
 				return
 			}
-			k.role.Revoke(targets, nil, receipting(k, done))
+			k.role.Revoke(targets, receipting(k, done))
 		})
 		handleLater(server, s, control.SavedRoute, func(k signerRole, _ control.None, done func(control.None, error)) {
 			k.role.AwaitSaved(k.role.Ledger().State().Height(), func(err error) { done(control.None{}, err) })
@@ -102,7 +102,7 @@ func (o *Options) noteFirstBlock(h *host.Host, f *feed.Feed) {
 func reportSigner(k signerRole, status *control.Status) {
 	own := k.role.Status()
 	k.report(status)
-	status.LockOff, status.Notices, status.Stale = own.LockOff, own.Notices, own.Stale
+	status.LockOff, status.Denials, status.Stale = own.LockOff, own.Denials, own.Stale
 	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
 		Waiting: own.Unsealed, Proposals: own.Proposals}
 	authority := k.role.Ledger().State().Authority()

@@ -121,7 +121,7 @@ type emitter struct {
 }
 
 func (e emitter) alarms(s *control.Status) {
-	for _, kind := range []string{"fork", "gap", "clone", "disk", "stopped"} {
+	for _, kind := range []string{"fork", "gap", "clone", "disk", "stopped", "overspent", "lapsed"} {
 		raised := slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, kind+":") })
 		e.flag(kind+"_alarm", "Whether the "+kind+" alarm is raised.", raised)
 	}
@@ -131,7 +131,7 @@ func (e emitter) node(s *control.Status) {
 	e.gauge("head_height", "Height of the verified, durable head.", float64(s.Height))
 	e.gauge("epoch", "Number of authority changes so far.", float64(s.Authority.Epoch))
 	e.gauge("machines", "Machines in the roster.", float64(s.Machines))
-	e.gauge("notices", "Notices that the log has yet to settle.", float64(s.Notices))
+	e.gauge("notices", "Denials in force that the log has yet to settle.", float64(s.Denials))
 	e.flag("lock_off", "Whether a disablement secret has switched the lock off.", s.LockOff)
 	e.flag("stale", "Whether nothing has lately shown the head to be the newest.", s.Stale)
 	e.gauge("clock_skew_seconds", "How far the clock is ahead of the network's.", s.ClockSkew.Seconds())

@@ -14,19 +14,19 @@ import (
 	"meshlock/internal/protocol/ledger"
 )
 
-// A View is a ledger's head and the notices held with it. Make it and ask it in one
+// A View is a ledger's head and the denials held with it. Make it and ask it in one
 // turn of the ledger's goroutine.
 type View struct {
 	Ledger *ledger.Ledger
 	// Proposer says who proposed an approved revocation, which the log does not. It may be nil.
 	Proposer func(*trust.Update) (id trust.SignerID, known bool)
 	head     *trust.State
-	notices  *trust.Notices
+	denials  *trust.Denials
 }
 
 // NewView returns the view of a ledger as it stands.
-func NewView(l *ledger.Ledger, notices *trust.Notices) View {
-	return View{Ledger: l, head: l.State(), notices: notices.Clone()}
+func NewView(l *ledger.Ledger, denials *trust.Denials) View {
+	return View{Ledger: l, head: l.State(), denials: denials.Clone()}
 }
 
 // An Answer is the slow part of a question, which any goroutine may work out.
@@ -95,7 +95,7 @@ func (v View) Describe(m ledger.Machine) control.Machine {
 	case m.End != nil:
 		out.State, out.Reason = control.StateRevoked, v.whoRevoked(m)
 	case out.State == control.StateTrusted:
-		if err := v.notices.Denies(v.head, m.Credential); err != nil {
+		if err := v.denials.Refuses(m.Credential); err != nil {
 			out.State, out.Reason = control.StateBlocked, err.Error()
 		}
 	}

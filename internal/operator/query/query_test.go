@@ -24,7 +24,7 @@ func newFleet() *fleet {
 	return &fleet{n, trusttest.Must(ledger.Open(kv.NewMemory(), n.Genesis, new(trust.Verifier)))}
 }
 
-func (f *fleet) view() View { return NewView(f.Ledger, new(trust.Notices)) }
+func (f *fleet) view() View { return NewView(f.Ledger, trust.NewDenials(&f.Ledger.State().Sight)) }
 
 func (f *fleet) Resolve(texts []string) ([]control.Resolution, error) {
 	return trusttest.Must(f.view().Resolve(texts))()

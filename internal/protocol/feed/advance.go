@@ -54,10 +54,9 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		from.delivered++
 		from.brought, from.failures = [2]uint64{from.brought[1], next.Height()}, 0
 	}
+	f.denials.Follow(&next.Sight, applied)
 	f.caughtUp(next)
 	f.gainOnShown()
-	before := f.notices.Digest()
-	settled := f.notices.Prune(next) || f.notices.Digest() != before
 	if f.config.Verified != nil {
 		f.config.Verified(next, applied)
 	}
@@ -66,9 +65,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	if f.config.Advanced != nil {
 		f.config.Advanced(next, applied)
 	}
-	if settled {
-		f.noticesChanged(nil)
-	}
+	f.keep(nil)
 	for _, changed := range f.watchers {
 		changed()
 	}

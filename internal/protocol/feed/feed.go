@@ -1,4 +1,4 @@
-// Package feed keeps a node's head and notices in step with its neighbours'.
+// Package feed keeps a node's head and denials in step with its neighbours'.
 //
 // Replicas, signers and machines all speak it, and alike in both directions of
 // a link. Each side says what it has. A node pushes new blocks to those that
@@ -16,8 +16,8 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// A Store holds a node's verified head and notices. It may take them before they are
-// durable, and keeps a notice on disk until the head that settles it is. An error
+// A Store holds a node's verified head and denials. It may take them before they are
+// durable, and keeps a denial on disk until the head that settles it is. An error
 // means that it has not taken them.
 type Store interface {
 	State() *trust.State
@@ -25,8 +25,10 @@ type Store interface {
 	// them, ending in one with a seal. It returns none if it has none.
 	Blocks(after uint64, maxBytes int) ([]trust.SealedBlock, error)
 	Append(next *trust.State, applied []trust.Applied) error
-	Notices() []trust.Notice
-	SaveNotices([]trust.Notice) error
+	// Denials returns those that were stored before the start.
+	Denials() []*trust.Denial
+	// KeepDenials adds one, unless it is nil, and drops others by their IDs.
+	KeepDenials(news *trust.Denial, forgotten []trust.Hash) error
 }
 
 // A Jumper is a Store that need not hold the whole log.
@@ -39,8 +41,8 @@ type Jumper interface {
 type Config struct {
 	// Verified is called before a new head is passed on, and Advanced after.
 	Verified, Advanced func(next *trust.State, applied []trust.Applied)
-	// NoticesChanged is called before they are passed on or saved.
-	NoticesChanged func()
+	// Denied is called before a new denial is passed on or stored, and with nil after RestoreDenials.
+	Denied func(*trust.Denial)
 	// StoreFailed reports an error from the store.
 	StoreFailed func(error)
 	// Fork is evidence that the node stored earlier, and Forked reports new.
@@ -60,7 +62,7 @@ type Config struct {
 type Role uint8
 
 const (
-	// Visit only compares heads and notices, and evens them out.
+	// Visit only compares heads and denials, and evens them out.
 	Visit Role = 0
 	// Upstream also asks the other end to push new blocks.
 	Upstream Role = 1 << iota
@@ -102,7 +104,9 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 		env.AcceptProbes(f.onSourcesProbe)
 	}
 	f.Watch(f.amendPulls)
-	f.notices.Load(store.State(), store.Notices())
+	st.denials = trust.NewDenials(&store.State().Sight)
+	st.denials.Restore(store.Denials())
+	f.keep(nil)
 	return f
 }
 
@@ -185,10 +189,10 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onRevouched(f.hear(link), m)
 	case *wire.AskOwn:
 		f.onAskOwn(f.hear(link))
-	case *wire.Notices:
-		f.onNotices(f.hear(link), m)
-	case *wire.ExtendedNotices:
-		f.onNotices(f.hear(link), (*wire.Notices)(m))
+	case *wire.Denial:
+		f.onDenial(f.hear(link), &m.Denial)
+	case *wire.Decree:
+		f.onDenial(f.hear(link), m.Denial())
 	case *wire.Fresh:
 		_ = f.takeBeacon(f.hear(link), &m.Beacon) // a bad beacon only fails to refresh us
 	case *wire.Witness:
@@ -214,7 +218,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 func (f *Feed) onHave(p *peer, m *wire.Have) {
 	own := f.Mark()
 	f.noteLead(p, m.Height)
-	p.height, p.notices = max(p.height, m.Height), &m.Notices
+	p.height, p.denials = max(p.height, m.Height), &m.Denials
 	if f.config.Claimed != nil {
 		f.config.Claimed(p.link, m.Height)
 	}
@@ -236,9 +240,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	if own.Forked && !m.Forked {
 		f.sendFork(p)
 	}
-	if m.Notices != own.Notices {
-		f.tellNotices(p, m.Height)
-	}
+	f.compareDenials(p, m.Mark)
 	if m.Height > own.Height && p.follow != 0 && len(p.inbox) == 0 {
 		f.pull() // a source has nothing more on its way
 	} else if m.Height > own.Height {

@@ -234,7 +234,7 @@ func TestAHeadThatTheStoreDoesNotTakeIsNeitherEnforcedNorRelayed(t *testing.T) {
 	w.awaitHead(leaf, 10*time.Second)
 }
 
-func TestHeadsAndNoticesAlsoTravelUpstream(t *testing.T) {
+func TestHeadsAndDenialsAlsoTravelUpstream(t *testing.T) {
 	w := newWorld(t, 2)
 	top, middle, leaf, late := w.source(), w.add(w.State), w.add(w.State), w.add(w.State)
 	middle.Link(top, feed.Upstream)
@@ -248,16 +248,16 @@ func TestHeadsAndNoticesAlsoTravelUpstream(t *testing.T) {
 	w.awaitHead(top, 3*time.Second) // a routine block first gives the tree its time
 
 	victim := w.Credential(w.machines[1])
-	if err := leaf.Feed.Notify(trust.NewRevokeNotice(w.ID, 1, w.Signers[1].Signing, victim.Target())); err != nil {
+	if err := leaf.Feed.Deny(trust.NewDenial(w.ID, 1, w.Signers[1].Signing, victim.Target(), 1)); err != nil {
 		t.Fatal(err)
 	}
 	w.Run(time.Second)
 	top.Restart()
 	late.Link(top, feed.Upstream)
-	w.await("the notice", time.Second, func() bool { return late.Feed.Notices().Denies(late.Store.Head, victim) != nil })
+	w.await("the denial", time.Second, func() bool { return late.Feed.Denials().Refuses(victim) != nil })
 	w.Commit(w.Revoke(1, w.machines[1]))
 	w.offer(top)
-	w.await("its settlement", time.Second, func() bool { return len(late.Store.Notices()) == 0 })
+	w.await("its settlement", time.Second, func() bool { return len(late.Store.Denials()) == 0 })
 }
 
 func TestRivalSealsRaiseAnAlarmWithEvidence(t *testing.T) {

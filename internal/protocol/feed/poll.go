@@ -124,13 +124,13 @@ func (c *census) openPoll(question wire.Poll, deliver func([]wire.Report), asks 
 	}
 }
 
-// report answers once the poll's height and the notices are durable, or regardless of that.
+// report answers once the poll's height and the denials are durable, or regardless of that.
 func (c *census) report(to *poll, regardless bool) {
 	if to.finished {
 		return
 	}
 	report, ok := c.describe()
-	to.finished = ok && report.Height >= to.Height && report.Notices == c.Mark().Notices
+	to.finished = ok && report.Height >= to.Height && report.Denials == c.Mark().Denials
 	if to.finished || ok && regardless {
 		to.reported, report.Signature = true, c.identity.Sign(report.Statement(c.State().Network, to.Nonce))
 		c.collect(to, []wire.Report{report})

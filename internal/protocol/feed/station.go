@@ -17,7 +17,7 @@ type station struct {
 	store    Store
 	config   Config
 
-	notices trust.Notices
+	denials *trust.Denials
 	fork    *trust.Fork
 	// front is nil unless a head above the State is in force. No roster is asked for before fillAt.
 	front  *trust.Sight
@@ -38,8 +38,8 @@ type peer struct {
 	// height is the most that it has claimed or been sent.
 	height             uint64
 	since, heard, sent time.Duration
-	// notices is the digest in its latest mark, or nil before the first.
-	notices          *[8]byte
+	// denials is the digest in its latest mark, or nil before the first.
+	denials          *[8]byte
 	introduced       bool
 	patient, hurried bool
 	// delivered counts the heads that came from it first, and brought holds the heights of the last two.
@@ -48,14 +48,14 @@ type peer struct {
 	// pushed is the last height that it sent unasked, news or not.
 	pushed uint64
 	// told and witnessed keep us from repeating ourselves.
-	told      toldNotices
+	told      telling
 	witnessed uint64
 	toldFork  bool
 	// compared is its last head that was checked against our chain.
 	compared [8]byte
 	// doubtedUntil is when its checkpoints are next read, after some that proved nothing.
 	doubtedUntil time.Duration
-	// forger is set once it has sent a notice with a bad signature, which is bad at every head.
+	// forger is set once it has sent a denial with a bad signature, which is bad at every head.
 	forger bool
 	// heldPull waits for the tree's head start.
 	heldPull *wire.Pull
@@ -70,16 +70,16 @@ type peer struct {
 func (st *station) State() *trust.State { return st.store.State() }
 
 // Mark returns what this node can pass on.
-func (st *station) Mark() wire.Mark { return st.MarkOf(st.State(), &st.notices) }
+func (st *station) Mark() wire.Mark { return st.MarkOf(st.State(), st.denials.Digest()) }
 
-// MarkOf is Mark with another head and other notices.
-func (st *station) MarkOf(state *trust.State, notices *trust.Notices) wire.Mark {
-	head, digest := state.Head(), notices.Digest()
-	return wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:]), Notices: [8]byte(digest[:]), Forked: st.fork != nil}
+// MarkOf is Mark with another head and another digest of denials.
+func (st *station) MarkOf(state *trust.State, denials [8]byte) wire.Mark {
+	head := state.Head()
+	return wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:]), Denials: denials, Forked: st.fork != nil}
 }
 
-// Notices returns the notices in force. The caller only reads them.
-func (st *station) Notices() *trust.Notices { return &st.notices }
+// Denials returns those that the node knows, at its head. The caller only reads them.
+func (st *station) Denials() *trust.Denials { return st.denials }
 
 // Fork returns the evidence of two rival seals, or nil. It stops nothing: the
 // node keeps its head and goes on syncing.
@@ -156,7 +156,7 @@ func (st *station) Height(link node.Link) uint64 {
 // Level reports whether the other end of a link has said what it has, and this node has all of that.
 func (st *station) Level(link node.Link) bool {
 	p, own := st.byLink[link], st.Mark()
-	return p != nil && p.notices != nil && p.height > 0 && max(p.height, p.ahead) <= st.Front().Height() && (*p.notices == own.Notices || *p.notices == [8]byte{})
+	return p != nil && p.denials != nil && p.height > 0 && max(p.height, p.ahead) <= st.Front().Height() && (*p.denials == own.Denials || *p.denials == [8]byte{})
 }
 
 // Oldest returns the longest-standing link whose other end has a head, or nil.

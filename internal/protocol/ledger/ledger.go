@@ -20,7 +20,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 )
@@ -43,7 +42,7 @@ type Ledger struct {
 	directory *trust.Directory
 	earlier   earlier
 	missed    []missed
-	notices   []trust.Notice
+	denials   storedDenials
 	fork      *trust.Fork
 	tokens    uint64 // rows
 	// decoded is the block last searched. Retries come in runs for one block.
@@ -113,20 +112,6 @@ func (l *Ledger) append(next *trust.State, applied []trust.Applied) error {
 	return nil
 }
 
-// Notices returns the notices that were saved last. After a start, the plain forms of dated ones are among them.
-func (l *Ledger) Notices() []trust.Notice { return l.notices }
-
-// SaveNotices replaces the notices.
-func (l *Ledger) SaveNotices(notices []trust.Notice) error {
-	var w writer
-	w.putNotices(notices)
-	if err := l.db.Write(&w.batch); err != nil {
-		return fmt.Errorf("store notices: %w", err)
-	}
-	l.notices = notices
-	return nil
-}
-
 // Fork returns the evidence that was saved, or nil.
 func (l *Ledger) Fork() *trust.Fork { return l.fork }
 
@@ -139,22 +124,4 @@ func (l *Ledger) SaveFork(fork trust.Fork) error {
 	}
 	l.fork = &fork
 	return nil
-}
-
-// putNotices keeps apart what older programs cannot read, for they would take it for damage.
-func (w *writer) putNotices(notices []trust.Notice) {
-	var plain, extended []trust.Notice
-	for _, n := range notices {
-		if !n.Extended() {
-			plain = append(plain, n)
-		} else if extended = append(extended, n); n.Kind == trust.NoticeRevoke {
-			plain = append(plain, n.Plain())
-		}
-	}
-	w.put(noticesRow.key(), noticeList(&plain))
-	w.put(extendedRow.key(), noticeList(&extended))
-}
-
-func noticeList(notices *[]trust.Notice) codec.Func {
-	return func(c *codec.Coder) { codec.List(c, notices, 1<<20) }
 }

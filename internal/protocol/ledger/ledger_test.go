@@ -240,40 +240,25 @@ func TestOpenRefusesAnotherNetworksStore(t *testing.T) {
 	}
 }
 
-func TestNoticesOutlastACrash(t *testing.T) {
+func TestDenialsOutlastACrashAndNoneGoesMissingUnnoticed(t *testing.T) {
 	n := history(1, 0)
 	l, db := filled(t, n, 10)
-	notices := []trust.Notice{trust.NewRevokeNotice(n.ID, 1, n.Signers[1].Signing, l.Directory().Slot(3).Target()), {Kind: trust.NoticeDisable, Secret: n.Secret}}
-	if err := l.SaveNotices(notices); err != nil {
+	kept, settled := trust.NewDenial(n.ID, 1, n.Signers[1].Signing, l.Directory().Slot(3).Target(), 1), &trust.Denial{Kind: trust.DenyDisable, Secret: n.Secret}
+	if err := errors.Join(l.KeepDenials(settled, nil), l.KeepDenials(kept, nil), l.KeepDenials(nil, []trust.Hash{settled.ID()})); err != nil {
 		t.Fatal(err)
 	}
 	db.Crash()
-	if got := open(t, db, n).Notices(); !reflect.DeepEqual(got, notices) {
+	if got := open(t, db, n).Denials(); !reflect.DeepEqual(got, []*trust.Denial{kept}) {
 		t.Fatalf("got %+v", got)
 	}
-}
-
-// Older programs would take the store for damaged, so a rollback would set every copy of the log aside.
-func TestDatedNoticesLeaveAStoreThatOlderProgramsOpen(t *testing.T) {
-	n := history(1, 0)
-	l, db := filled(t, n, 10)
-	plain := trust.NewRevokeNotice(n.ID, 1, n.Signers[1].Signing, l.Directory().Slot(3).Target())
-	pardon := trust.Notice{Kind: trust.NoticePardon, Signer: 2, Targets: plain.Targets, Round: 1}
-	var held trust.Notices
-	held.Load(l.State(), []trust.Notice{plain.Date(n.ID, n.Signers[1].Signing, 0, 5), pardon})
-	for _, c := range []struct{ saved, older []trust.Notice }{{held.All(), []trust.Notice{plain}}, {}} {
-		if err := l.SaveNotices(c.saved); err != nil {
-			t.Fatal(err)
-		}
-		db.Crash()
-		var older []trust.Notice
-		if _, err := l.get(noticesRow.key(), noticeList(&older)); err != nil || !reflect.DeepEqual(older, c.older) {
-			t.Fatalf("older programs read %+v, %v", older, err)
-		}
-		var loaded trust.Notices
-		if loaded.Load(l.State(), open(t, db, n).Notices()); !reflect.DeepEqual(loaded.All(), c.saved) {
-			t.Fatalf("got %+v", loaded.All())
-		}
+	var loss kv.Batch
+	id := kept.ID()
+	loss.Delete(denialRows.key(id[:]...))
+	if err := db.Write(&loss); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(db, n.Genesis, n.Verifier); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("without the denial's row: %v", err)
 	}
 }
 

@@ -51,16 +51,9 @@ func OpenHead(db kv.Map, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, 
 	if _, err := l.get(countRow.key(), number(&l.tokens)); err != nil {
 		return nil, err
 	}
-	if found, err := l.get(noticesRow.key(), noticeList(&l.notices)); err != nil {
-		return nil, err
-	} else if !found {
-		return nil, damaged("the notices are missing")
-	}
-	var extended []trust.Notice
-	if _, err := l.get(extendedRow.key(), noticeList(&extended)); err != nil {
+	if err := l.loadDenials(); err != nil {
 		return nil, err
 	}
-	l.notices = append(l.notices, extended...)
 	var fork trust.Fork
 	if found, err := l.get(forkRow.key(), &fork); err != nil {
 		return nil, err
@@ -81,7 +74,7 @@ func (l *Ledger) createIfEmpty(first *trust.State) error {
 	}
 	var w writer
 	w.putHead(first, 0)
-	w.put(noticesRow.key(), noticeList(&l.notices))
+	w.put(noticesRow.key(), new(trust.Notices))
 	return l.db.Write(&w.batch)
 }
 

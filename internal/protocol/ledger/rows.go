@@ -17,12 +17,14 @@ import (
 type table byte
 
 const (
-	headRow     table = 'h' // the head's checkpoint
-	noticesRow  table = 'n' // the notices, as older programs read them
-	extendedRow table = 'd' // the notices that have a date or a round; older stores lack it
-	forkRow     table = 'x' // the evidence of a fork, if one was seen
-	countRow    table = 'm' // how many token rows there are, which the head does not say
+	headRow    table = 'h' // the head's checkpoint
+	noticesRow table = 'n' // the notices of 0.5.0, emptied once they are denials
+	datedRow   table = 'd' // more of those, or missing
+	deniedRow  table = 'N' // how many denial rows there are, or missing for none
+	forkRow    table = 'x' // the evidence of a fork, if one was seen
+	countRow   table = 'm' // how many token rows there are, which the head does not say
 
+	denialRows     table = 'D' // by ID: a denial
 	blockRows      table = 'b' // by height: the block, with its seal if that is held
 	epochRows      table = 'e' // by epoch: the checkpoint that opened it
 	pageRows       table = 'p' // by index: a page of the roster

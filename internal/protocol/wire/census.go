@@ -45,6 +45,7 @@ const (
 	BadAddress
 	RangeClash
 	InterfaceDamaged
+	DenialAlarm
 )
 
 // A Report is a machine's own word on its state, signed by its identity key.

@@ -13,7 +13,6 @@ const (
 	MaxFeedBlocks  = 1 << 14
 	MaxCheckpoints = 512
 	PagesPerPull   = roster.RunPages
-	MaxNotices     = 256
 	MaxSources     = 8
 )
 
@@ -24,8 +23,6 @@ func init() {
 	define[Checkpoints](4 << 20)
 	define[PullPages](4 << 10)
 	define[Pages](1 << 20)
-	define[Notices](2 << 20)
-	define[ExtendedNotices](64 << 10)
 	define[Fresh](8 << 10)
 	define[Witness](8 << 10)
 	define[Forked](16 << 10)
@@ -36,8 +33,8 @@ func init() {
 // A Mark is a short claim of what a node holds. It proves nothing.
 type Mark struct {
 	Height uint64
-	// Head and Notices are the starts of the head's hash and the notices' digest.
-	Head, Notices [8]byte
+	// Head is the start of the head's hash, and Denials the digest of those that are open.
+	Head, Denials [8]byte
 	// Forked is set if the node holds evidence of a fork.
 	Forked bool
 }
@@ -46,7 +43,7 @@ type Mark struct {
 func (m *Mark) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Height)
 	c.Fixed(m.Head[:])
-	c.Fixed(m.Notices[:])
+	c.Fixed(m.Denials[:])
 	c.Bool(&m.Forked)
 }
 
@@ -153,24 +150,6 @@ func (*Pages) Kind() Kind { return 6 }
 func (m *Pages) Code(c *codec.Coder) {
 	codec.ListOf(c, &m.Pages, PagesPerPull, func(c *codec.Coder, page *[]byte) { c.Bytes(page, roster.MaxPageBytes) })
 }
-
-// Notices passes on notices.
-type Notices struct{ Notices []trust.Notice }
-
-// Kind implements Message.
-func (*Notices) Kind() Kind { return 7 }
-
-// Code implements codec.Value.
-func (m *Notices) Code(c *codec.Coder) { codec.List(c, &m.Notices, MaxNotices) }
-
-// ExtendedNotices passes on those that older programs cannot read. They skip it.
-type ExtendedNotices Notices
-
-// Kind implements Message.
-func (*ExtendedNotices) Kind() Kind { return 29 }
-
-// Code implements codec.Value.
-func (m *ExtendedNotices) Code(c *codec.Coder) { (*Notices)(m).Code(c) }
 
 // Fresh passes on a beacon.
 type Fresh struct{ trust.Beacon }

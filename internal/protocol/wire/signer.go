@@ -14,7 +14,7 @@ const (
 	kindHoldings
 	kindDrained
 	kindPresent
-	kindBequest
+	_ // in use in 0.5.0
 	kindAskTime
 	kindToldTime
 	kindRetractions
@@ -38,7 +38,6 @@ func init() {
 	define[Holdings](trust.MaxBody)
 	define[Drained](16)
 	define[Present](len(trust.Signature{}))
-	define[Bequest](512)
 	define[AskTime](len(trust.Hash{}))
 	define[ToldTime](128)
 	define[Retractions](MaxRetractions*len(trust.Hash{}) + 128)
@@ -152,27 +151,6 @@ func (*Present) Kind() Kind { return kindPresent }
 
 // Code implements codec.Value.
 func (m *Present) Code(c *codec.Coder) { m.Signature.Code(c) }
-
-// A Bequest gives an heir a retired signer's lone notice. With its sealing key, the
-// sender signs that it verified the notice before the retirement.
-type Bequest struct {
-	Notice    trust.Notice
-	Signature trust.Signature
-}
-
-// Kind implements Message.
-func (*Bequest) Kind() Kind { return kindBequest }
-
-// Code implements codec.Value.
-func (m *Bequest) Code(c *codec.Coder) {
-	m.Notice.Code(c)
-	m.Signature.Code(c)
-}
-
-// Statement is what the sender signs.
-func (m *Bequest) Statement(network trust.Hash) trust.Statement {
-	return trust.NewStatement("bequest", network, new(m.Notice.ID()))
-}
 
 // AskTime asks every signer for a ToldTime.
 type AskTime struct{ Nonce trust.Hash }

@@ -1,12 +1,12 @@
 // Package agent is the program on each machine. It follows the sealed log, and
 // lets WireGuard carry traffic only for peers that pass the gate at its head.
 //
-//	feed, relay --head, notices--> view --verdict--> peers --> tunnel
+//	feed, relay --head, denials--> view --verdict--> peers --> tunnel
 //	                                |                  ^
 //	                      writer, beside the loop    contact <-- the tunnel needs a peer
 //
 // The view is enforced and passed on as soon as it is verified. Only three things wait for
-// the disk: saying that a head or a notice is held, submitting a new key, and erasing an old one.
+// the disk: saying that a head or a denial is held, submitting a new key, and erasing an old one.
 //
 // An Agent is a reactor on a node.Env. Call its methods from a callback of that
 // Env; the functions that they are given are called in one too, perhaps at once.
@@ -56,7 +56,7 @@ type Agent struct {
 	writer        *store.Writer
 	keys          *keyFile
 	chain         *store.Chain
-	noticeFile    noticeFile
+	denialFile    denialFile
 	fork          storedFork
 	places        places
 	neighbours    neighbours
@@ -122,15 +122,15 @@ func (a *Agent) open() error {
 	if err := a.load(); err != nil {
 		return err
 	}
-	a.feed = feed.New(a.env, a.verifier, feedStore{a.chain, &a.noticeFile, a.keys}, feed.Config{
-		Fork:           a.fork.evidence,
-		Forked:         a.forked,
-		Verified:       a.verified,
-		Advanced:       a.advanced,
-		NoticesChanged: a.noticesChanged,
-		Revouches:      revouchKeeper{a},
+	a.feed = feed.New(a.env, a.verifier, feedStore{a.chain, &a.denialFile, a.keys}, feed.Config{
+		Fork:      a.fork.evidence,
+		Forked:    a.forked,
+		Verified:  a.verified,
+		Advanced:  a.advanced,
+		Denied:    a.enforceDenial,
+		Revouches: revouchKeeper{a},
 	})
-	a.notices, a.await = a.feed.Notices(), await{env: a.env, client: a.client, feed: a.feed, visitOthers: a.visitOthers}
+	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, visitOthers: a.visitOthers}
 	a.feed.AnswerPolls(a.identity, a.report)
 	if a.keys.credential != nil {
 		a.show(a.keys.credential)
@@ -146,7 +146,7 @@ func (a *Agent) open() error {
 	a.neighbours.review(a.env, a.head, a.self.credential)
 	a.settle()
 	a.startTimers()
-	a.awaitNotices(a.env.Uptime())
+	a.awaitDenials(a.env.Uptime())
 	return nil
 }
 
@@ -160,7 +160,7 @@ func (a *Agent) follow(slot uint32, depot string) {
 	})
 }
 
-// visitOthers evens out heads and notices with up to n machines at random.
+// visitOthers evens out heads and denials with up to n machines at random.
 func (a *Agent) visitOthers(n int) { a.relay.TryOthers(n) }
 
 // coordinators returns the newest list of replicas that the machine can trust.
@@ -206,37 +206,17 @@ func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 	a.neighbours.review(a.env, next, a.self.credential)
 }
 
-func (a *Agent) noticesChanged() {
-	a.enforce()
-	a.tellDenied(a.notices, false)
-	a.reconsider()
-}
-
 // enforce brings the lock and the tunnel into line with a changed view.
 func (a *Agent) enforce() {
 	wasOff := a.lockOff
-	a.lockOff = a.notices.LockOff(a.head)
-	a.redial(a.peers.apply(&a.view)) // they may hold what voids the notice
+	a.lockOff = a.denials.LockOff()
+	a.redial(a.peers.apply(&a.view)) // they may hold what voids the denial
 	if a.lockOff != wasOff {
 		a.env.Log().Warn("the lock was switched", "on", !a.lockOff)
 		if tell := a.cfg.Observer.Lock; tell != nil {
 			tell(!a.lockOff)
 		}
 	}
-}
-
-// Notify verifies a notice, enforces it and spreads it.
-func (a *Agent) Notify(notice trust.Notice) error {
-	if a.feed == nil {
-		return ErrNotReady
-	}
-	return a.feed.Notify(notice)
-}
-
-// Disable switches the lock off, here and wherever the secret spreads, if the
-// head lists it.
-func (a *Agent) Disable(secret trust.Secret) error {
-	return a.Notify(trust.Notice{Kind: trust.NoticeDisable, Secret: secret})
 }
 
 // State returns the verified head, or nil before the genesis is known. It is for

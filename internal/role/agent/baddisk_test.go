@@ -54,19 +54,19 @@ func (f *fleet) poll(m *machine) (last *wire.Report) {
 
 func TestAHungSyncHoldsUpOnlyWhatIsSaidToBeHeldAndRaisesTheAlarm(t *testing.T) {
 	f := newFleet(t, 1, 4)
-	m, revoked, noticed, good := f.machines[0], f.machines[1], f.machines[2], f.machines[3]
+	m, revoked, denied, good := f.machines[0], f.machines[1], f.machines[2], f.machines[3]
 	hang := m.hangs()
 	f.talk(m, revoked)
-	f.talk(m, noticed)
+	f.talk(m, denied)
 	revoked.node.Pause()
-	noticed.node.Pause()
+	denied.node.Pause()
 	held := f.feed.Mark()
 	hang()
 	f.churn(1)
 	f.world.Run(2 * time.Second)
 
 	f.commit(f.net.Revoke(0, revoked.keys))
-	must(f.feed.Notify(f.noticeOf(0, noticed)))
+	must(f.feed.Deny(f.denialOf(0, denied)))
 	f.await(100*time.Millisecond, "both tunnels closing", func() bool { return len(m.tunnel.peers) == 0 })
 	f.rotate(good)
 	f.talk(m, good)
@@ -74,12 +74,12 @@ func TestAHungSyncHoldsUpOnlyWhatIsSaidToBeHeldAndRaisesTheAlarm(t *testing.T) {
 	var refused error
 	m.Rotate(func(_ agent.Rotation, err error) { refused = err })
 	report, s := f.poll(m), m.Status()
-	if report.Mark != held || report.Conditions&wire.DiskFailing == 0 || s.Head.Height != held.Height || s.Notices != 0 || refused == nil {
+	if report.Mark != held || report.Conditions&wire.DiskFailing == 0 || s.Head.Height != held.Height || s.Denials != 0 || refused == nil {
 		t.Fatalf("it reports %+v, with status %+v, and answers a rotation with %v", report, s, refused)
 	}
 
 	f.await(70*time.Second, "the disk's return", func() bool { return m.atHead() && m.Status().DiskError == nil })
-	if report := f.poll(m); report.Mark != f.feed.Mark() || report.Conditions&wire.DiskFailing != 0 || m.Status().Notices != 1 {
+	if report := f.poll(m); report.Mark != f.feed.Mark() || report.Conditions&wire.DiskFailing != 0 || m.Status().Denials != 1 {
 		t.Fatalf("it reports %+v, with status %+v", report, m.Status())
 	}
 }
@@ -131,18 +131,18 @@ func TestARelayWithABadDiskForwardsAtOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 1, 5)
-			relay, leaf, revoked, noticed := f.machines[0], f.machines[2], f.machines[3], f.machines[4]
+			relay, leaf, revoked, denied := f.machines[0], f.machines[2], f.machines[3], f.machines[4]
 			spoil := fault(relay)
 			f.await(time.Minute, "the tree", func() bool { return leaf.Status().Relay.Source == relay.node.Address().String() })
 			f.talk(leaf, revoked)
-			f.talk(leaf, noticed)
-			f.world.Partition([]*sim.Node{leaf.node}, []*sim.Node{f.replica, f.machines[1].node, revoked.node, noticed.node})
+			f.talk(leaf, denied)
+			f.world.Partition([]*sim.Node{leaf.node}, []*sim.Node{f.replica, f.machines[1].node, revoked.node, denied.node})
 			stored := relay.Status().Head
 			spoil()
 			f.commit(f.net.Revoke(0, revoked.keys))
 			f.await(100*time.Millisecond, "the head", func() bool { return !leaf.hasPeer(revoked) })
-			must(f.feed.Notify(f.noticeOf(0, noticed)))
-			f.await(100*time.Millisecond, "the notice", func() bool { return !leaf.hasPeer(noticed) })
+			must(f.feed.Deny(f.denialOf(0, denied)))
+			f.await(100*time.Millisecond, "the denial", func() bool { return !leaf.hasPeer(denied) })
 			if relay.Status().Head != stored {
 				t.Fatal("the relay's disk took the head")
 			}
@@ -152,7 +152,7 @@ func TestARelayWithABadDiskForwardsAtOnce(t *testing.T) {
 
 func TestARevocationClosesTheTunnelBeforeAnySync(t *testing.T) {
 	for name, revoke := range map[string]func(*fleet, *machine){
-		"a notice": func(f *fleet, thief *machine) { must(f.feed.Notify(f.noticeOf(0, thief))) },
+		"a denial": func(f *fleet, thief *machine) { must(f.feed.Deny(f.denialOf(0, thief))) },
 		"a head":   func(f *fleet, thief *machine) { f.commit(f.net.Revoke(0, thief.keys)) },
 	} {
 		f := newFleet(t, 1, 2)
@@ -174,26 +174,26 @@ type headlessAndUnreserved struct{ headless }
 
 func (headlessAndUnreserved) Overwrite(string, ...[]byte) error { return syscall.EIO }
 
-func TestANoticeStaysOnDiskUntilTheHeadThatSettlesItDoes(t *testing.T) {
+func TestADenialStaysOnDiskUntilTheHeadThatSettlesItDoes(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	m, thief, other := f.machines[0], f.machines[1], f.machines[2]
 	m.config.Disk = headlessAndUnreserved{headless{m.disk}}
 	m.node.Restart()
 	thief.node.PowerOff()
 	other.node.PowerOff()
-	m.notify(f.noticeOf(0, thief))
+	m.deny(f.denialOf(0, thief))
 	f.commit(f.net.Revoke(0, thief.keys))
 	f.world.Run(5 * time.Second)
-	m.notify(f.noticeOf(0, other))
+	m.deny(f.denialOf(0, other))
 
 	f.replica.PowerOff()
-	f.withholdNotices()
+	f.withholdDenials()
 	m.config.Disk = nil
 	m.powerCycle()
 	thief.node.Restart()
 	f.mute(m, thief)
 	f.replica.Restart()
-	f.await(10*time.Second, "one notice", func() bool { return m.atHead() && m.Status().Notices == 1 })
+	f.await(10*time.Second, "one denial", func() bool { return m.atHead() && m.Status().Denials == 1 })
 }
 
 func TestAnAgentThatIsClosedStoresWhatItEnforcedOrElseGivesUpWithNoPeerLeft(t *testing.T) {

@@ -44,7 +44,7 @@ var (
 //
 // That is one round trip after TLS. Either may send TurnedAway instead. A gate
 // that fails at an older head than the other's is run again at each new head.
-// One that fails by a notice is run again for as long as the contact's patience lasts.
+// One that fails by a denial is run again for as long as the contact's patience lasts.
 type contact struct {
 	agent *Agent
 	link  node.Link
@@ -140,7 +140,7 @@ func (c *contact) Received(link node.Link, message wire.Message) {
 // Closed implements node.Handler.
 func (c *contact) Closed(link node.Link, cause error) {
 	a := c.agent
-	if c.want == nil && byNotice(c.objection) {
+	if c.want == nil && byDenial(c.objection) {
 		c.refuse() // for the record: the dialler's patience ends first
 	}
 	c.open = false
@@ -169,7 +169,7 @@ func (c *contact) tick() {
 			c.want.end(err) // their patience began later
 		}
 	}
-	if !decided && byNotice(c.objection) {
+	if !decided && byDenial(c.objection) {
 		c.agent.doubt()
 	}
 	if _, _, busy := c.agent.feed.Activity(c.link); decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit {
@@ -200,7 +200,7 @@ func (c *contact) advance() {
 }
 
 // heed accepts their refusal, unless catching up with them may change the
-// credential that they refused, or their catching up may void a notice.
+// credential that they refused, or their catching up may void a denial.
 func (c *contact) heed(m *wire.TurnedAway) {
 	a, cause := c.agent, &TurnedAwayError{m.Refusal, m.NotReady, m.Reason, m.Height}
 	if c.want != nil {
@@ -209,7 +209,7 @@ func (c *contact) heed(m *wire.TurnedAway) {
 	if c.heeded || a.head.Height() < m.Height || !a.self.inRoster {
 		return
 	}
-	if byNotice(cause) && a.head.Height() > m.Height && a.denied() == nil {
+	if byDenial(cause) && a.head.Height() > m.Height && a.denied() == nil {
 		return
 	}
 	c.heeded = true
@@ -244,7 +244,7 @@ func (c *contact) judge() {
 		}
 		if c.hopeless() {
 			c.refuse()
-		} else if byNotice(c.objection) && !c.told {
+		} else if byDenial(c.objection) && !c.told {
 			a.doubt()
 		}
 		return
@@ -256,7 +256,7 @@ func (c *contact) judge() {
 	}
 	a.rotation.rest.used(a.env.Uptime())
 	a.places.note(a.head, credential.Slot, c.theirs.Address)
-	if c.want != nil || a.denied() == nil { // a dialler that holds the same notice has not let this machine in
+	if c.want != nil || a.denied() == nil { // a dialler that holds the same denial has not let this machine in
 		a.reached(peer.Peer)
 	}
 	if c.want != nil && c.theirs.Height < c.switchedAt {
@@ -313,7 +313,7 @@ func (c *contact) hopeless() bool {
 	switch {
 	case errors.Is(c.objection, ErrNotOwner), errors.Is(c.objection, ErrDeparted), errors.Is(c.objection, ErrCloned):
 		return true
-	case errors.Is(c.objection, ErrNotReady), byNotice(c.objection), c.lookup != nil && c.listed == nil:
+	case errors.Is(c.objection, ErrNotReady), byDenial(c.objection), c.lookup != nil && c.listed == nil:
 		return false
 	case errors.Is(c.objection, trust.ErrNotCurrent), errors.Is(c.objection, trust.ErrVouchCutOff):
 		return ours == theirs // one that is behind may yet learn of its next credential

@@ -20,7 +20,6 @@ type coordinator struct {
 
 	// served is the head that it serves, which stays behind while it withholds.
 	served      *trust.State
-	notices     []trust.Notice
 	withholding bool
 	// noDirectory leaves re-vouches out of its jumps, as an older or lying replica does.
 	noDirectory bool
@@ -45,8 +44,8 @@ func (c *coordinator) boot(env node.Env) error {
 	return nil
 }
 
-func (c *coordinator) State() *trust.State     { return c.served }
-func (c *coordinator) Notices() []trust.Notice { return c.notices }
+func (c *coordinator) State() *trust.State      { return c.served }
+func (c *coordinator) Denials() []*trust.Denial { return nil }
 
 func (c *coordinator) Directory() *trust.Directory {
 	if c.noDirectory {
@@ -64,10 +63,7 @@ func (c *coordinator) Append(next *trust.State, _ []trust.Applied) error {
 	return nil
 }
 
-func (c *coordinator) SaveNotices(notices []trust.Notice) error {
-	c.notices = notices
-	return nil
-}
+func (c *coordinator) KeepDenials(*trust.Denial, []trust.Hash) error { return nil }
 
 // publish serves all that has been sealed.
 func (c *coordinator) publish() {

@@ -15,8 +15,8 @@ import (
 
 const stolen trust.SignerID = 3
 
-func (f *fleet) noticeOf(signer trust.SignerID, victim *machine) trust.Notice {
-	return trust.NewRevokeNotice(f.net.ID, signer, f.net.Signers[signer].Signing, victim.Status().Credential.Target())
+func (f *fleet) denialOf(signer trust.SignerID, victim *machine) *trust.Denial {
+	return trust.NewDenial(f.net.ID, signer, f.net.Signers[signer].Signing, victim.Status().Credential.Target(), 1)
 }
 
 // apartFleet has each machine in a depot of its own, no spares and no gossip. With the replica
@@ -52,18 +52,13 @@ func (f *fleet) tell(m *machine, message wire.Message) {
 	f.world.Run(time.Second)
 }
 
-func TestAVoidNoticeRefusesNobody(t *testing.T) {
+func TestAVoidDenialRefusesNobody(t *testing.T) {
 	cases := map[string]func(f *fleet, misled, victim *machine){
 		"the victim has the removal": func(f *fleet, _, victim *machine) { f.removeStolen(victim) },
 		"only others have it":        func(f *fleet, _, _ *machine) { f.removeStolen(f.machines[2:]...) },
 		"it cannot be stored": func(f *fleet, misled, victim *machine) {
 			f.removeStolen(victim)
 			misled.disk.SetReadOnly(true)
-		},
-		"the victim has a pardon": func(f *fleet, _, victim *machine) {
-			pardon := trust.Notice{Kind: trust.NoticePardon, Signer: stolen, Targets: []trust.Target{victim.Status().Credential.Target()}}
-			pardon.Approvals = f.net.Approve(pardon.Statement(f.net.ID))
-			must(victim.Notify(pardon))
 		},
 	}
 	for name, void := range cases {
@@ -72,7 +67,7 @@ func TestAVoidNoticeRefusesNobody(t *testing.T) {
 				f := apartFleet(t, 5)
 				misled, victim := f.machines[0], f.machines[1]
 				void(f, misled, victim)
-				must(misled.Notify(f.noticeOf(stolen, victim)))
+				must(misled.Deny(f.denialOf(stolen, victim)))
 				from, to := misled, victim
 				if victimDials {
 					from, to = to, from
@@ -86,31 +81,31 @@ func TestAVoidNoticeRefusesNobody(t *testing.T) {
 	}
 }
 
-func TestAVoidNoticeInterruptsALivePeerOnlyBriefly(t *testing.T) {
+func TestAVoidDenialInterruptsALivePeerOnlyBriefly(t *testing.T) {
 	f := apartFleet(t, 2)
 	misled, victim := f.machines[0], f.machines[1]
 	f.talk(misled, victim)
 	f.world.Run(5 * time.Second)
 	f.removeStolen(victim)
-	must(misled.Notify(f.noticeOf(stolen, victim)))
+	must(misled.Deny(f.denialOf(stolen, victim)))
 	if len(misled.tunnel.peers) > 0 {
-		t.Fatal("the notice did not cut the peer off at once")
+		t.Fatal("the denial did not cut the peer off at once")
 	}
 	if f.world.Run(2 * time.Second); !f.send(victim, misled) {
 		t.Fatal("they have not found each other again")
 	}
 }
 
-func TestARealNoticePassesNothingWhileItIsDoubted(t *testing.T) {
+func TestARealDenialPassesNothingWhileItIsDoubted(t *testing.T) {
 	f := apartFleet(t, 4)
 	m, thief := f.machines[0], f.machines[1]
-	must(m.Notify(f.noticeOf(2, thief)))
+	must(m.Deny(f.denialOf(2, thief)))
 	f.removeStolen(thief) // another signer
 	for _, pair := range [][2]*machine{{thief, m}, {m, thief}} {
 		var outcome error
 		pair[0].Reach(pair[1].Status().Address, func(_ agent.Peer, err error) { outcome = err })
 		f.world.RunUntil(5*time.Second, func() bool { return outcome != nil || len(m.tunnel.peers) > 0 })
-		if !errors.Is(outcome, trust.ErrRevokedByNotice) {
+		if !errors.Is(outcome, trust.ErrDenied) {
 			t.Fatalf("%s got %v, and the tunnel has %v", pair[0].node.Name, outcome, m.tunnel.peers)
 		}
 	}
@@ -119,8 +114,8 @@ func TestARealNoticePassesNothingWhileItIsDoubted(t *testing.T) {
 	}
 }
 
-// An older agent refuses at once, and greets if the head that it then pulls voids the notice.
-func TestARefusalByNoticeFromBehindIsNotFinal(t *testing.T) {
+// An older agent refuses at once, and greets if the head that it then pulls voids the denial.
+func TestARefusalByDenialFromBehindIsNotFinal(t *testing.T) {
 	f := apartFleet(t, 2)
 	m, old := f.machines[0], f.machines[1]
 	own, height, address := *old.Status().Credential, f.net.State.Height(), old.Status().Address
@@ -145,7 +140,7 @@ type relenting struct {
 
 func (r *relenting) Received(link node.Link, message wire.Message) {
 	if m, ok := message.(*wire.Hello); ok {
-		node.Send(link, &wire.TurnedAway{Fingerprint: m.Credential.Fingerprint(), Height: r.height, Refusal: trust.ErrRevokedByNotice})
+		node.Send(link, &wire.TurnedAway{Fingerprint: m.Credential.Fingerprint(), Height: r.height, Refusal: trust.ErrDenied})
 		r.env.After(100*time.Millisecond, func() { node.Send(link, &r.hello) })
 	}
 }

@@ -103,7 +103,8 @@ func enrolling(d disk.Disk, network trust.Hash, e Enrolment) (*keyring, error) {
 	switch {
 	case errors.Is(err, ErrNotEnrolled), err == nil && (keys.departed || keys.identity == nil):
 		keys = &keyring{network: network}
-		err = removeFiles(d, store.HeadsFile, store.HeightFile, noticesFile, noticesCopyFile, forkFile, addressesFile, neighboursFile, revouchesFile, namesFile, nameIndexFile, displacementsFile)
+		err = removeFiles(d, store.HeadsFile, store.HeightFile, denialsFile, denialsCopyFile, noticesFile, noticesCopyFile,
+			forkFile, addressesFile, neighboursFile, revouchesFile, namesFile, nameIndexFile, displacementsFile)
 	case err != nil:
 	case keys.network != network:
 		err = fmt.Errorf("this machine belongs to network %.16s, not to %.16s", keys.network, network)

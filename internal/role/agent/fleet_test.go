@@ -188,9 +188,9 @@ func (m *machine) checkRotation(step agent.RotationStep, update *trust.Update) {
 	}
 }
 
-// notify gives the machine a notice, and lets it store that.
-func (m *machine) notify(notice trust.Notice) {
-	must(m.Notify(notice))
+// deny gives the machine a denial, and lets it store that.
+func (m *machine) deny(denial *trust.Denial) {
+	must(m.Deny(denial))
 	m.flush()
 }
 

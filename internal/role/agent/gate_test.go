@@ -136,19 +136,19 @@ func TestC4RevokedMachineStaysOut(t *testing.T) {
 	f.mute(m, thief)
 }
 
-func TestNoticeCutsOffAPeerWithoutTheCoordinator(t *testing.T) {
+func TestDenialCutsOffAPeerWithoutTheCoordinator(t *testing.T) {
 	f := newFleet(t, 4, 5)
 	m, thief := f.machines[0], f.machines[4]
 	f.talk(m, thief)
 	f.replica.Crash()
-	must(f.machines[2].Notify(trust.NewRevokeNotice(f.net.ID, 3, f.net.Signers[3].Signing, thief.Status().Credential.Target())))
+	must(f.machines[2].Deny(trust.NewDenial(f.net.ID, 3, f.net.Signers[3].Signing, thief.Status().Credential.Target(), 1)))
 	f.await(10*time.Second, "the peer's removal", func() bool { return len(m.tunnel.peers) == 0 })
 	m.powerCycle()
-	if m.Status().Notices != 1 {
-		t.Fatal("the notice did not survive")
+	if m.Status().Denials != 1 {
+		t.Fatal("the denial did not survive")
 	}
 	f.mute(m, thief)
-	if err := f.reach(thief, m.Status().Address); !errors.Is(err, trust.ErrRevokedByNotice) {
+	if err := f.reach(thief, m.Status().Address); !errors.Is(err, trust.ErrDenied) {
 		t.Fatalf("the reason: %v", err)
 	}
 	f.talk(m, f.machines[1])

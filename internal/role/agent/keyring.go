@@ -31,9 +31,9 @@ type keyring struct {
 	genesis *trust.Checkpoint   // nil until a replica has supplied it
 	// floor is a height that this machine has had. Below it no traffic passes.
 	floor uint64
-	// notices is the mark of the notices that it last held, or 0 for none. It
+	// denials is the mark of the denials that it last held, or 0 if it has no file of them. It
 	// tells a lost file from one that was never needed.
-	notices uint64
+	denials uint64
 
 	identity   *seed             // nil in an image that has never booted
 	enrolment  *Enrolment        // nil once joined
@@ -88,7 +88,7 @@ func (k *keyring) Code(c *codec.Coder) {
 
 func loadKeyring(d disk.Disk) (*keyring, error) {
 	var k keyring
-	switch err := store.LoadMarked(d, keysFile, &k, &k.notices); {
+	switch err := store.LoadMarked(d, keysFile, &k, &k.denials); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, ErrNotEnrolled
 	case errors.Is(err, store.ErrDamaged):
@@ -99,7 +99,7 @@ func loadKeyring(d disk.Disk) (*keyring, error) {
 	return &k, nil
 }
 
-func (k *keyring) save(d disk.Disk) error { return store.SaveMarked(d, keysFile, k, k.notices) }
+func (k *keyring) save(d disk.Disk) error { return store.SaveMarked(d, keysFile, k, k.denials) }
 
 // onPinnedPath reports whether a head is in or after the pinned epoch. Signers
 // that were removed before then could seal any other, and since a head never

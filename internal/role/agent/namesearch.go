@@ -58,7 +58,7 @@ func (s *nameSearch) answered(found *trust.Credential) bool {
 		s.end(found, nil)
 	case errors.Is(s.problem, trust.ErrNotCurrent), errors.Is(s.problem, trust.ErrNoSuchMachine):
 		return false // one of the two is behind
-	case byNotice(s.problem):
+	case byDenial(s.problem):
 		s.agent.doubt()
 		return false
 	case errors.Is(s.problem, ErrUnknownName) && !deniedBefore:

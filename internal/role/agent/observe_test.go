@@ -64,7 +64,7 @@ func TestAnUnsealedRevocationIsToldAsStoredOnlyOnceItIs(t *testing.T) {
 	}})
 	f.replica.PowerOff()
 	f.fillDisks(m)
-	must(m.Notify(f.noticeOf(0, peer)))
+	must(m.Deny(f.denialOf(0, peer)))
 	if f.world.Run(3 * time.Second); len(told) == 0 || slices.Contains(told, true) {
 		t.Fatalf("on a full disk, stored was told as %v", told)
 	}

@@ -81,8 +81,9 @@ type Status struct {
 	Epoch    uint32
 	Machines uint32
 	LockOff  bool
-	// Notices counts those in force that are durable.
-	Notices int
+	// Denials counts those in force that are durable.
+	Denials int
+	Trouble trust.Trouble
 	// Stale says that nothing has lately shown the head to be the newest.
 	Stale bool
 	// Relay is the machine's place in its depot's tree.
@@ -127,7 +128,8 @@ func (a *Agent) Status() Status {
 	}
 	if a.feed != nil {
 		s.Relay, s.RotationLate = a.relay.Status(), a.rotation.late()
-		s.Notices, s.Stale, s.ClockSkew = a.noticeFile.held.InForce(a.head), a.feed.Stale(), a.feed.Skew()
+		s.Denials, s.Stale, s.ClockSkew = a.denialFile.inForce, a.feed.Stale(), a.feed.Skew()
+		s.Trouble = a.denials.Trouble()
 		if s.Fork = a.feed.Fork(); s.Fork != nil {
 			s.Alarms = append(s.Alarms, AlarmFork)
 		}
@@ -150,6 +152,7 @@ func (a *Agent) report() (wire.Report, bool) {
 		wire.Stale:        a.feed.Stale(),
 		wire.CloneAlarm:   a.keys.cloned,
 		wire.ForkAlarm:    a.feed.Fork() != nil,
+		wire.DenialAlarm:  a.denials.Trouble().Any(),
 		wire.DiskFailing:  a.writer.Err() != nil,
 		wire.NoTraffic:    a.ready() != nil,
 		wire.ClockSkewed:  a.feed.Skew().Abs() > notableSkew,
@@ -159,7 +162,7 @@ func (a *Agent) report() (wire.Report, bool) {
 			conditions |= condition
 		}
 	}
-	return wire.Report{Slot: a.self.credential.Slot, Mark: a.feed.MarkOf(stored, a.noticeFile.held), Conditions: conditions}, true
+	return wire.Report{Slot: a.self.credential.Slot, Mark: a.feed.MarkOf(stored, a.denialFile.digest), Conditions: conditions}, true
 }
 
 func (a *Agent) standing() Standing {

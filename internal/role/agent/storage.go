@@ -21,7 +21,7 @@ var errOffPin = errors.New("the head does not descend from the one that the join
 // feedStore is the feed's view of what the machine holds. It never waits for the disk.
 type feedStore struct {
 	*store.Chain
-	*noticeFile
+	*denialFile
 	keys *keyFile
 }
 
@@ -55,7 +55,7 @@ func (a *Agent) load() error {
 			a.keys.file.Save()
 		}
 	}
-	if err := a.loadNotices(); err != nil {
+	if err := a.loadDenials(); err != nil {
 		return err
 	}
 	if a.damage != nil {
@@ -90,7 +90,7 @@ func (a *Agent) headStored(head *trust.State, applied []trust.Applied) {
 	if tell := a.cfg.Observer.Head; tell != nil && head.Height() >= a.keys.floor {
 		tell(head, applied)
 	}
-	a.noticeFile.headStored(head)
+	a.denialFile.headStored(head)
 }
 
 // written does what has waited for the disk.
@@ -101,7 +101,7 @@ func (a *Agent) written() {
 	}
 }
 
-// Flush calls done once the disk has the head, notices and keys as they now stand, or has failed or hung on them.
+// Flush calls done once the disk has the head, denials and keys as they now stand, or has failed or hung on them.
 func (a *Agent) Flush(done func()) {
 	keys := func(error) { a.keys.file.Then(func(error) { done() }) }
 	if a.feed == nil {
@@ -110,7 +110,7 @@ func (a *Agent) Flush(done func()) {
 	}
 	a.chain.Then(func(error) {
 		a.settle()
-		a.noticeFile.file.Then(func(error) { a.noticeFile.copy.Then(keys) })
+		a.denialFile.flush(keys)
 	})
 }
 

@@ -161,7 +161,12 @@ func TestFailingDiskEnforcesButReportsNothing(t *testing.T) {
 // headless is a disk on which only the file of heads cannot be written.
 type headless struct{ *disk.Memory }
 
-func (headless) Append(string, ...[]byte) error { return syscall.EIO }
+func (d headless) Append(name string, pieces ...[]byte) error {
+	if name == "heads" {
+		return syscall.EIO
+	}
+	return d.Memory.Append(name, pieces...)
+}
 
 func (d headless) Rename(from, to string) error {
 	if to == "heads" {
@@ -216,8 +221,8 @@ func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
 		"snapshot header": func(d *disk.Memory) { flip(d, "heads", 0) },
 		"snapshot":        func(d *disk.Memory) { flip(d, "heads", 0.2) },
 		"journal":         func(d *disk.Memory) { flip(d, "heads", 0.8) },
-		"no notices":      func(d *disk.Memory) { must(d.Remove("notices")) },
-		"notices":         func(d *disk.Memory) { flip(d, "notices", 0.5) },
+		"no denials":      func(d *disk.Memory) { must(d.Remove("denials")) },
+		"denials":         func(d *disk.Memory) { flip(d, "denials", 0.5) },
 
 		"no heads, no height": func(d *disk.Memory) { must(errors.Join(d.Remove("heads"), d.Remove("height"))) },
 	}
@@ -229,7 +234,7 @@ func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
 				f.churn(1)
 				f.awaitHead(m)
 			}
-			must(m.Notify(trust.NewRevokeNotice(f.net.ID, 0, f.net.Signers[0].Signing, thief.Status().Credential.Target())))
+			must(m.Deny(trust.NewDenial(f.net.ID, 0, f.net.Signers[0].Signing, thief.Status().Credential.Target(), 1)))
 			f.world.Run(time.Second)
 			m.node.Crash()
 			damage(m.disk)

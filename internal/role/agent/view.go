@@ -9,7 +9,7 @@ import (
 type view struct {
 	verifier *trust.Verifier
 	head     *trust.State
-	notices  *trust.Notices
+	denials  *trust.Denials
 	// excluded is whom a higher head shut out before the start.
 	excluded store.Excluded
 	lockOff  bool
@@ -52,7 +52,7 @@ func (v *view) verdict(k *trust.Credential, last pass) (pass, error) {
 			return pass{}, err
 		}
 	}
-	if err := v.notices.Denies(v.head, k); err != nil {
+	if err := v.denials.Refuses(k); err != nil {
 		return pass{}, err
 	}
 	return next, nil

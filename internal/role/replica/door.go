@@ -95,9 +95,7 @@ func (r *Replica) addToPool(a arrival) *submission {
 	s := r.pool.add(a.update, a.hash, a.size)
 	if s == nil {
 		r.pushBack(a.waiter, "too many updates are waiting")
-		return nil
 	}
-	r.reviewHold(s)
 	return s
 }
 

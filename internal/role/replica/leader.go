@@ -119,19 +119,10 @@ func (g *reign) tick() {
 	g.tickBeacon()
 }
 
-// noticesChanged withdraws a proposal that signers will no longer vote for, or that a pardon has overtaken.
-func (g *reign) noticesChanged() {
-	suspended := func(e trust.Entry) bool { return isSuspended(g.head(), g.feed.Notices(), &e.Update) }
-	switch {
-	case g.proposal == nil:
-		g.considerSoon() // a later notice may have ended a hold
-	case slices.ContainsFunc(g.proposal.Entries, suspended):
+// suspended withdraws a proposal that signers will no longer vote for.
+func (g *reign) suspended() {
+	if g.proposal != nil && slices.ContainsFunc(g.proposal.Entries, func(e trust.Entry) bool { return isSuspended(g.feed.Denials(), &e.Update) }) {
 		g.startHeight()
-	case g.undoesPardon(g.proposal):
-		// Signers may be locked on it. A new roll call then has it sealed now, and not with the next update.
-		g.roll, g.caughtUp = sealing.NewRollCall(g.env.Entropy(), g.verifier), false
-		g.startHeight()
-		g.callRoll(everySigner)
 	}
 }
 
@@ -186,7 +177,7 @@ func (g *reign) inherited() *trust.Proposal {
 		return nil
 	}
 	proposal, err := trust.CheckProposal(g.head(), g.ledger.Directory(), g.verifier, block)
-	if err != nil || g.undoesPardon(proposal) {
+	if err != nil {
 		return nil
 	}
 	return proposal
@@ -198,7 +189,7 @@ func (g *reign) build() {
 		g.env.Fail(err)
 		return
 	}
-	k := packing{head: g.head(), notices: g.feed.Notices(), builder: trust.NewBuilder(g.head(), directory, g.verifier)}
+	k := packing{head: g.head(), denials: g.feed.Denials(), revoked: map[trust.Target]bool{}, builder: trust.NewBuilder(g.head(), directory, g.verifier)}
 	g.hurried = k.pack(g.pool, !g.hurried)
 	if k.builder.Len() > 0 {
 		g.refused = k.refused

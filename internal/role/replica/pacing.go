@@ -45,7 +45,7 @@ func (p *pool) backlog(head *trust.State) (b backlog) {
 	for _, l := range p.lanes {
 		first := true
 		for _, s := range l.queue {
-			if !s.queued() || s.heldBack() {
+			if !s.queued() {
 				continue
 			}
 			if b.routine >= blockItems || first && isEarly(head, s.update) {

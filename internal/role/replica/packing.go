@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -11,8 +12,9 @@ import (
 // A packing fills one block from the pool.
 type packing struct {
 	head    *trust.State
-	notices *trust.Notices
+	denials *trust.Denials
 	builder *trust.Builder
+	revoked map[trust.Target]bool // in this block
 	// refused holds what cannot follow the updates before it in this block. That
 	// becomes true of the log only if the block is sealed.
 	refused []refusal
@@ -34,7 +36,7 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 	for _, l := range p.lanes {
 		switch l.class {
 		case classControl:
-			control = append(control, slices.DeleteFunc(slices.Clone(l.queue), (*submission).heldBack))
+			control = append(control, l.queue)
 		case classChange:
 			changes = slices.Clone(l.queue)
 		default:
@@ -63,7 +65,10 @@ func (k *packing) takeInTurn(queues [][]*submission) {
 		}
 		turn %= len(queues)
 		s := queues[turn][0]
-		queues[turn] = queues[turn][1:]
+		if queues[turn] = queues[turn][1:]; k.repeats(s) {
+			s.repeatedAt = cmp.Or(s.repeatedAt, s.asked)
+			continue
+		}
 		switch err := k.add(s.update); {
 		case err == nil:
 			items += max(s.update.Items(), 1)
@@ -78,21 +83,26 @@ func (k *packing) takeInTurn(queues [][]*submission) {
 }
 
 func (k *packing) add(u *trust.Update) error {
-	if isSuspended(k.head, k.notices, u) {
+	if isSuspended(k.denials, u) {
 		return trust.ErrSignerSuspended
 	}
 	if err := u.CheckNewKeys(k.head.Authority()); err != nil {
 		return err
 	}
-	_, err := k.builder.AddChecked(u)
+	outcomes, err := k.builder.AddChecked(u)
+	for i := range min(len(outcomes), len(u.Targets)) {
+		if outcomes[i].Refusal == 0 {
+			k.revoked[u.Targets[i]] = true
+		}
+	}
 	return err
 }
 
 // isSuspended reports an update that signers would not vote for, because a
-// notice has removed its author.
-func isSuspended(head *trust.State, notices *trust.Notices, u *trust.Update) bool {
+// denial has removed its author.
+func isSuspended(denials *trust.Denials, u *trust.Update) bool {
 	_, sequenced := u.Kind.Sequence()
-	return sequenced && notices.Suspends(head, u.Signer)
+	return sequenced && denials.Suspends(u.Signer)
 }
 
 // sortRivals puts authority changes in the order of the fork choice.

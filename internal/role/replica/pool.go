@@ -64,8 +64,9 @@ type submission struct {
 	waiters []waiter
 	asked   time.Duration // when it was last submitted
 	height  uint64        // of its block, once this replica holds that
-	hold    hold
-	removed bool
+	// repeatedAt is its first submission at which it was found to repeat another, or 0.
+	repeatedAt time.Duration
+	removed    bool
 }
 
 // A waiter is a request that has not been answered.

@@ -102,11 +102,11 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 	}
 	r.links, r.roll = newLinks(r), r.newRoll()
 	r.feed = feed.New(env, r.verifier, r.ledger, feed.Config{
-		Advanced:       r.advanced,
-		NoticesChanged: r.noticesChanged,
-		StoreFailed:    r.ledger.Failed,
-		Fork:           r.ledger.Fork(),
-		Forked:         func(fork trust.Fork) { r.ledger.Failed(r.ledger.SaveFork(fork)) },
+		Advanced:    r.advanced,
+		Denied:      r.denied,
+		StoreFailed: r.ledger.Failed,
+		Fork:        r.ledger.Fork(),
+		Forked:      func(fork trust.Fork) { r.ledger.Failed(r.ledger.SaveFork(fork)) },
 	})
 	r.bridge = recovery.New(env, recovery.Config{Ledger: r.ledger.Ledger, Feed: r.feed, Verifier: r.verifier, Servers: r.links.servers})
 	r.group = group.New(env, group.Config{
@@ -138,7 +138,7 @@ func (r *Replica) Ledger() *ledger.Ledger { return r.ledger.Ledger }
 // Storage says how far the ledger has reached the disk.
 func (r *Replica) Storage() *ledger.Live { return r.ledger }
 
-// Feed returns the replica's feed, for its notices and alarms.
+// Feed returns the replica's feed, for its denials and alarms.
 func (r *Replica) Feed() *feed.Feed { return r.feed }
 
 func (r *Replica) head() *trust.State { return r.ledger.State() }
@@ -167,12 +167,9 @@ func (r *Replica) stored() {
 	r.giveReceipts()
 }
 
-func (r *Replica) noticesChanged() {
-	for _, s := range r.pool.queued() {
-		r.reviewHold(s)
-	}
-	if r.reign != nil {
-		r.reign.noticesChanged()
+func (r *Replica) denied(d *trust.Denial) {
+	if r.reign != nil && d.Kind == trust.DenyRemoval {
+		r.reign.suspended()
 	}
 }
 

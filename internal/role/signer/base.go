@@ -40,8 +40,8 @@ func (b *base) Storage() *ledger.Live { return b.ledger }
 // Feed returns the signer's feed, for its alarms and freshness.
 func (b *base) Feed() *feed.Feed { return b.feed }
 
-// Notices returns the notices that the signer holds, to read.
-func (b *base) Notices() *trust.Notices { return b.feed.Notices() }
+// Denials returns those that the signer holds, to read.
+func (b *base) Denials() *trust.Denials { return b.feed.Denials() }
 
 func (b *base) state() *trust.State { return b.ledger.State() }
 

@@ -246,7 +246,7 @@ func (c *cluster) joinNew(token *trust.Token, depot string) *result[*wire.JoinRe
 
 func (c *cluster) revoke(signer int, targets ...trust.Target) *result[ledger.Receipt] {
 	r := expect[ledger.Receipt](c)
-	c.signers[signer].Revoke(targets, nil, r.done)
+	c.signers[signer].Revoke(targets, r.done)
 	return r
 }
 
@@ -271,7 +271,7 @@ func (c *cluster) approve(p *proposal.Proposal, signers ...int) *proposal.Propos
 
 func (c *cluster) submit(signer int, p *proposal.Proposal) *result[ledger.Receipt] {
 	r := expect[ledger.Receipt](c)
-	c.signers[signer].Submit(p, nil, r.done)
+	c.signers[signer].Submit(p, r.done)
 	return r
 }
 
@@ -284,14 +284,14 @@ func (c *cluster) enact(d Draft, signers ...int) ledger.Receipt {
 	return receipt
 }
 
-// gate puts a machine's current credential through the newest head's gate and notices.
+// gate puts a machine's current credential through the newest head's gate and denials.
 func (c *cluster) gate(target trust.Target) error {
 	s := c.newest()
 	k := s.ledger.Directory().Target(target)
 	if k == nil {
 		return trust.ErrNoSuchMachine
 	}
-	return errors.Join(s.state().Gate(c.net.Verifier, k), s.Notices().Denies(s.state(), k))
+	return errors.Join(s.state().Gate(c.net.Verifier, k), s.Denials().Refuses(k))
 }
 
 // entries returns the log's entries of one kind.

@@ -12,11 +12,9 @@ import (
 // ErrNothingToDo means that all that a draft asks for is already so.
 var ErrNothingToDo = errors.New("there is nothing to change")
 
-// A Draft asks for a proposal: to revoke, to pardon, or else to change the authority.
+// A Draft asks for a proposal: to revoke, or else to change the authority.
 type Draft struct {
 	Revoke []trust.Target
-	// Pardon lifts the notices by which one signer blocks these machines.
-	Pardon []trust.Target
 	// Edit's removals make this signer the heir.
 	Edit proposal.Edit
 	// Recover continues the log from the highest known head, without the blocks that are lost.
@@ -34,19 +32,26 @@ func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
 	case len(d.Revoke) > 0:
 		p.Kind = proposal.KindRevoke
 		p.Machines, err = s.credentials(d.Revoke)
-	case len(d.Pardon) > 0:
-		p.Kind = proposal.KindPardon
-		if p.Pardoned, p.Round, err = s.blocker(d.Pardon); err == nil {
-			p.Machines, err = s.credentials(d.Pardon)
-		}
 	default:
 		p.Kind = proposal.KindChange
-		err = s.draftChange(p, &d.Edit)
+		if err = s.draftChange(p, &d.Edit); err == nil {
+			s.revokeFirst(p)
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	return p, nil
+}
+
+// revokeFirst adds to a change the revocation of the machines whose denials it would end.
+// A stolen signer's may be the thief's, so those are only listed.
+func (s *Signer) revokeFirst(p *proposal.Proposal) {
+	if !s.removesStolen(p.Change) {
+		for _, k := range s.deniedUntil(p.Change) {
+			p.Machines = append(p.Machines, *k)
+		}
+	}
 }
 
 // credentials includes those of machines that have gone, so that a revocation
@@ -73,7 +78,7 @@ func (s *Signer) credentials(targets []trust.Target) ([]trust.Credential, error)
 // would stay off, or go off as soon as anyone repeated the secret.
 func (s *Signer) spent(hash trust.Hash) bool {
 	if slices.Contains(s.state().Authority().Disablements, hash) {
-		return slices.ContainsFunc(s.Notices().All(), func(n trust.Notice) bool { return n.Kind == trust.NoticeDisable && n.Secret.Hash() == hash })
+		return slices.ContainsFunc(s.Denials().All(), func(d *trust.Denial) bool { return d.Kind == trust.DenyDisable && d.Secret.Hash() == hash })
 	}
 	return slices.ContainsFunc(s.state().Epochs, func(k trust.Checkpoint) bool { return slices.Contains(k.Summary.Authority.Disablements, hash) })
 }

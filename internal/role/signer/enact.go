@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -18,22 +17,11 @@ const standByStep = time.Second
 // An enactment is a signer's effort to put an approved proposal into force.
 type enactment struct {
 	started bool
+	// denied says that its denials are out.
+	denied  bool
 	change  *submission
-	timer   node.Timer // of the stand-by, and then of the notice
-	spread  bool
-	noticed []func()
+	timer   node.Timer // of the stand-by
 	waiters []func(ledger.Receipt, error)
-}
-
-func (e *enactment) await(noticed func(), done func(ledger.Receipt, error)) {
-	e.waiters = addWaiter(e.waiters, done)
-	switch {
-	case noticed == nil:
-	case e.spread:
-		noticed()
-	case len(e.noticed) < maxWaiters:
-		e.noticed = append(e.noticed, noticed)
-	}
 }
 
 func (e *enactment) stopTimer() {
@@ -53,15 +41,10 @@ func (e *enactment) end(receipt ledger.Receipt, err error) {
 
 // standBy has the signer enact an approved proposal if nobody else does first.
 func (s *Signer) standBy(h *held) {
-	id, err := s.id()
-	if err != nil || h.Missing() > 0 || h.discarded || h.started || h.timer != nil {
+	if _, err := s.id(); err != nil || h.Missing() > 0 || h.discarded || h.started || h.timer != nil {
 		return
 	}
-	turn := slices.Index(h.approvers(), id)
-	if turn < 0 {
-		turn = len(h.Approvals) + int(id)
-	}
-	h.timer = s.env.After(time.Duration(1+turn)*standByStep, func() {
+	h.timer = s.env.After(s.turn(h.approvers()), func() {
 		h.timer = nil
 		if err := s.enact(h); err != nil {
 			s.env.Log().Warn("cannot submit an approved proposal", "proposal", h.ID(), "error", err)
@@ -69,9 +52,9 @@ func (s *Signer) standBy(h *held) {
 	})
 }
 
-// enact submits a proposal if it has enough approvals.
-func (s *Signer) enact(h *held) (err error) {
-	if h.started || h.Missing() > 0 || !h.Recovers() && s.leftToHeir(h) {
+// enact sends out the denials of a proposal that has enough approvals, and submits it.
+func (s *Signer) enact(h *held) error {
+	if h.started || h.Missing() > 0 {
 		return nil
 	}
 	if h.Recovers() {
@@ -80,85 +63,46 @@ func (s *Signer) enact(h *held) (err error) {
 		s.env.Post(s.followRecovery)
 		return nil
 	}
-	switch h.Kind {
-	case proposal.KindPardon:
-		return s.announceProposal(h)
-	case proposal.KindRevoke:
-		err = s.enactRevocation(h)
-	default:
-		err = s.enactChange(h)
+	revocations := h.Revocations()
+	denials := revocations
+	if h.Kind == proposal.KindChange {
+		// The replicas' refusal would prove nothing, so the signer builds a block itself.
+		if _, err := trust.NewBuilder(s.state(), s.ledger.Directory(), s.verifier).Add(orderOf(h)); err != nil {
+			return err
+		}
+		if len(s.state().Authority().NewHandOvers(&h.Change.Authority)) > 0 {
+			denials = append(denials, &trust.Denial{Kind: trust.DenyRemoval, Change: h.Change, Approvals: h.Votes(0)})
+		}
 	}
-	if err != nil {
-		return err
+	for _, d := range denials {
+		if err := s.feed.Deny(d); err != nil {
+			return err
+		}
+		h.denied = h.denied || s.Denials().Enforces(d.ID())
+	}
+	for _, d := range revocations {
+		if err := s.sealApproved(d); err != nil {
+			return err
+		}
 	}
 	h.stopTimer()
 	h.started = true
-	h.timer = s.env.After(NoticeDelay, func() {
-		if err := s.announceProposal(h); err != nil {
-			s.env.Log().Error("cannot spread an approved proposal as a notice", "proposal", h.ID(), "error", err)
-		}
-	})
+	s.submitChange(h)
 	return nil
 }
 
-func (s *Signer) enactRevocation(h *held) error {
-	for i, targets := range h.Targets() {
-		if !slices.ContainsFunc(targets, s.stillIn) {
-			continue
-		}
-		_, err := s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: targets, Approvals: h.Votes(i)}, func(_ ledger.Receipt, err error) {
-			if err != nil && !errors.Is(err, ErrBusy) {
-				h.end(ledger.Receipt{}, err)
-			}
-		})
-		if err != nil {
-			return err
-		}
+// submitChange waits for the revocations that come first, whose approvals the change may end.
+func (s *Signer) submitChange(h *held) {
+	if h.Kind == proposal.KindChange && !h.Recovers() && h.change == nil && s.revokedAll(h) {
+		h.change = s.submit(*orderOf(h))
 	}
-	return nil
 }
 
-// enactChange first builds a block, because the replicas' refusal would prove nothing.
-func (s *Signer) enactChange(h *held) error {
-	update := orderOf(h)
-	if _, err := trust.NewBuilder(s.state(), s.ledger.Directory(), s.verifier).Add(update); err != nil {
-		return err
-	}
-	h.change = s.submit(*update)
-	return nil
+func (dk *docket) revokedAll(h *held) bool {
+	return !slices.ContainsFunc(h.Revoked(), func(k trust.Credential) bool { return dk.stillIn(k.Target()) })
 }
 
-// announceProposal spreads as much of an approved proposal as can act unsealed.
-func (s *Signer) announceProposal(h *held) error {
-	var notices []trust.Notice
-	switch {
-	case h.Kind != proposal.KindChange:
-		for i, targets := range h.Targets() {
-			notice := trust.Notice{Kind: trust.NoticeApproved, Targets: targets, Approvals: h.Votes(i)}
-			if h.Kind == proposal.KindPardon {
-				notice.Kind, notice.Signer, notice.Round = trust.NoticePardon, h.Pardoned, h.Round
-			}
-			notices = append(notices, notice)
-		}
-	case slices.ContainsFunc(s.state().Authority().ActiveIDs(), h.removes):
-		notices = append(notices, trust.Notice{Kind: trust.NoticeRemoval, Change: h.Change, Approvals: h.Votes(0)})
-	default:
-		return nil
-	}
-	for _, notice := range notices {
-		if err := s.announce(notice); err != nil {
-			return err
-		}
-	}
-	noticed := h.noticed
-	h.spread, h.noticed = true, nil
-	for _, f := range noticed {
-		f()
-	}
-	return nil
-}
-
-// settleProposals brings the held proposals up to the head and the notices.
+// settleProposals brings the held proposals up to the head and the denials.
 func (s *Signer) settleProposals() {
 	state := s.state()
 	for _, h := range slices.Clone(s.proposals) {
@@ -173,6 +117,8 @@ func (s *Signer) settleProposals() {
 			s.standBy(h)
 		} else if err := s.problem(h); err != nil {
 			h.end(ledger.Receipt{}, err)
+		} else {
+			s.submitChange(h)
 		}
 	}
 	s.renewRemovals()

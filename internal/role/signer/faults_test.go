@@ -74,12 +74,12 @@ func (s *storm) work() {
 		})
 	case 2:
 		target := s.nextVictim()
-		s.start(signer, func(done func(ledger.Receipt, error)) { s.signers[signer].Revoke([]trust.Target{target}, nil, done) })
+		s.start(signer, func(done func(ledger.Receipt, error)) { s.signers[signer].Revoke([]trust.Target{target}, done) })
 	default:
 		k := s.net.Directory.Target(s.nextVictim())
 		p := &proposal.Proposal{Kind: proposal.KindRevoke, Proof: s.net.State.Epochs, Machines: []trust.Credential{*k}}
 		s.check(errors.Join(p.Approve(s.net.Signers[2].Signing), p.Approve(s.net.Signers[3].Signing)))
-		s.start(signer, func(done func(ledger.Receipt, error)) { s.signers[signer].Submit(p, nil, done) })
+		s.start(signer, func(done func(ledger.Receipt, error)) { s.signers[signer].Submit(p, done) })
 	}
 }
 
@@ -158,7 +158,7 @@ func (s *storm) verify() {
 		s.t.Errorf("%d machines, not %d; %d of %d joined, with %d uses", head.Summary.Machines, want, joined, len(s.joins), uses)
 	}
 	for id, signer := range s.signers {
-		s.await("nothing to be left over", func() bool { return len(signer.proposals)+signer.Notices().Len()+signer.Status().Applicants == 0 })
+		s.await("nothing to be left over", func() bool { return len(signer.proposals)+signer.Denials().Len()+signer.Status().Applicants == 0 })
 		if signer.node.Err != nil {
 			s.t.Errorf("signer %d failed: %v", id, signer.node.Err)
 		}

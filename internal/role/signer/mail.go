@@ -87,8 +87,6 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 		s.receivePresent(sender, m)
 	case *wire.Drained:
 		s.receiveDrained(mail.From, m)
-	case *wire.Bequest:
-		s.receiveBequest(sender, m)
 	case *wire.AskTime:
 		s.mail(via, mail.From, s.tellTime(m.Nonce))
 	case *wire.ToldTime:

@@ -111,6 +111,22 @@ func (h *held) rebase(state *trust.State) {
 	h.Approvals = slices.DeleteFunc(slices.Clone(h.Approvals), func(a proposal.Approval) bool { return h.Authority().Active(a.Signer) == nil })
 }
 
+// dropPardons deletes the proposals of a kind that 0.5.0 had. A pardon with all its approvals was
+// a notice at once, so these have lifted nothing.
+func (dk *docket) dropPardons() error {
+	var batch kv.Batch
+	err := dk.disk.Scan([]byte(proposalPrefix), kv.PrefixEnd([]byte(proposalPrefix)), func(key, row []byte) bool {
+		const pardon, laterPardon = 3, 4
+		var h held
+		if _ = codec.Decode(row, &h); h.Kind == pardon || h.Kind == laterPardon {
+			batch.Delete(slices.Clone(key))
+		}
+		return true
+	})
+	dk.disk.Put(&batch)
+	return err
+}
+
 func (s *Signer) loadProposals() (err error) {
 	if s.proposals, err = loadRows[held](s.disk, proposalPrefix); err != nil {
 		return err
@@ -191,6 +207,17 @@ func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
 	return s.review(h), nil
 }
 
+// approveUnasked approves a proposal, unless this signer has done so or has discarded it.
+func (s *Signer) approveUnasked(p *proposal.Proposal) error {
+	id, err := s.id()
+	if h := s.findHeld(digestOf(p)); err == nil && (h == nil || !h.discarded && !slices.Contains(h.approvers(), id)) {
+		if _, err = s.take(p, true); err == nil {
+			s.env.Log().Warn("approved a proposal for what is already enforced", "proposal", p.ID())
+		}
+	}
+	return err
+}
+
 // Import keeps a proposal's approvals and sends them to the other signers. If
 // there are enough, it submits the proposal.
 func (s *Signer) Import(p *proposal.Proposal) (Review, error) {
@@ -202,9 +229,8 @@ func (s *Signer) Import(p *proposal.Proposal) (Review, error) {
 }
 
 // Submit imports a proposal that has enough approvals, and waits until it is in
-// force. If it is spread as a notice meanwhile, noticed is called, unless it is
-// nil. Repeating it gives the first receipt.
-func (s *Signer) Submit(p *proposal.Proposal, noticed func(), done func(ledger.Receipt, error)) {
+// force. Repeating it gives the first receipt.
+func (s *Signer) Submit(p *proposal.Proposal, done func(ledger.Receipt, error)) {
 	switch h, err := s.take(p, false); {
 	case err != nil:
 		done(ledger.Receipt{}, err)
@@ -213,7 +239,7 @@ func (s *Signer) Submit(p *proposal.Proposal, noticed func(), done func(ledger.R
 	case h.Missing() > 0:
 		done(ledger.Receipt{}, fmt.Errorf("%w: %d more must", trust.ErrTooFewApprovals, h.Missing()))
 	default:
-		h.await(noticed, done)
+		h.waiters = addWaiter(h.waiters, done)
 	}
 }
 
@@ -355,7 +381,6 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 		h := s.hold(merged, known)
 		s.saveProposal(h)
 		s.standBy(h)
-		s.inheritSoon()
 		s.followRecovery()
 	}
 	// The promise to stop vouching must outlast a crash, so it waits for the disk.

@@ -91,7 +91,7 @@ func (s *Signer) mayVouch() error {
 	stops := func(h *held) bool {
 		return h.removes(id) && (len(h.Approvals) > 1 || !s.removesOthers(h.Approvals[0].Signer, id))
 	}
-	if s.Notices().Suspends(s.state(), id) || slices.ContainsFunc(s.proposals, stops) {
+	if s.Denials().Suspends(id) || slices.ContainsFunc(s.proposals, stops) {
 		return ErrStopped
 	}
 	return nil

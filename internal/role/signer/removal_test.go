@@ -134,16 +134,15 @@ func TestAStolenSignersLaterVouchesAreCutOffAndListed(t *testing.T) {
 	c.check(c.gate(good[0]))
 }
 
-func TestARemovalThatIsNotSealedSuspendsTheKeyByNotice(t *testing.T) {
+func TestARemovalThatIsNotSealedSuspendsTheKeyByDenial(t *testing.T) {
 	c := newCluster(t, 5)
 	peer := c.hermit(c.enrol(0, 1)[0])
 	cutOff := c.head().Height()
 	intruder := c.newest().ledger.Directory().Target(c.enrol(0, 1)[0])
 	c.stopReplicas()
-	noticed, sealed := false, expect[ledger.Receipt](c)
 	p := c.approve(c.propose(1, remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: &cutOff})).must(), 2)
-	c.signers[2].Submit(p, func() { noticed = true }, sealed.done)
-	c.await("the notice", func() bool { return noticed && peer.Feed.Notices().Denies(peer.Store.Head, intruder) != nil })
+	sealed := c.submit(2, p)
+	c.await("the denial", func() bool { return peer.Feed.Denials().Refuses(intruder) != nil })
 	c.startReplicas()
 	sealed.must()
 }
@@ -171,19 +170,19 @@ func TestOneSignerCannotStopAllTheOthersAdmitting(t *testing.T) {
 	}
 }
 
-func TestARemovalListsTheNoticesThatItEnds(t *testing.T) {
+func TestARemovalListsTheDenialsThatItEnds(t *testing.T) {
 	c := newCluster(t, 4, budgetOf(1))
 	targets := c.enrol(1, 3)
 	c.signers[0].node.Crash()
 	for _, target := range targets[:2] { // one is beyond the budget
-		c.check(c.signers[1].feed.Notify(c.noticeOfZero(target)))
+		c.check(c.signers[1].feed.Deny(c.denialOfZero(target)))
 	}
 	c.world.Run(5 * time.Second)
 	ended := func(signer int, p *proposal.Proposal, want int) {
 		t.Helper()
 		review, err := c.signers[signer].Review(p)
-		if c.check(err); len(review.NoticesEnded) != want {
-			t.Fatalf("signer %d lists %d notices, want %d", signer, len(review.NoticesEnded), want)
+		if c.check(err); len(review.DenialsEnded) != want {
+			t.Fatalf("signer %d lists %d denials, want %d", signer, len(review.DenialsEnded), want)
 		}
 	}
 	retirement, err := c.signers[1].Draft(retire("signer-0"))
@@ -195,6 +194,6 @@ func TestARemovalListsTheNoticesThatItEnds(t *testing.T) {
 	ended(1, p, 2)
 	ended(2, p, 2)
 	c.approve(p, 2)
-	c.await("the removal's notice", func() bool { return c.signers[2].Notices().Suspends(c.head(), 0) })
+	c.await("the removal's denial", func() bool { return c.signers[2].Denials().Suspends(0) })
 	ended(2, p, 2)
 }

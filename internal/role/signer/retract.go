@@ -18,7 +18,7 @@ import (
 // keep the latest. Approving again takes the proposal off that list.
 //
 // A proposal that has had all its approvals keeps them. It may be out as a
-// notice, which only its seal ends.
+// denial, which only its seal ends.
 
 func (dk *docket) loadRetractions() error {
 	lists, err := loadRows[wire.Retractions](dk.disk, retractionPrefix)

@@ -30,13 +30,6 @@ func TestADiscardTakesAnApprovalBack(t *testing.T) {
 		"change":     func(*cluster) Draft { return setRest(7) },
 		"removal":    func(*cluster) Draft { return retire("signer-4") },
 		"revocation": func(c *cluster) Draft { return Draft{Revoke: c.enrol(0, 2)} },
-		"pardon": func(c *cluster) Draft {
-			targets := c.enrol(0, 1)
-			c.dropSubmissions()
-			c.revoke(4, targets...)
-			c.await("the notice", func() bool { return c.signers[0].Notices().Len() == 1 })
-			return Draft{Pardon: targets}
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 5, threeApprove)
@@ -104,12 +97,12 @@ func TestCallingOffARemovalLetsItsSignerAdmitAgain(t *testing.T) {
 	c.enrol(3, 1)
 }
 
-func TestADiscardDoesNotStrandAnApprovedNotice(t *testing.T) {
+func TestADiscardDoesNotStrandAnApprovedDenial(t *testing.T) {
 	c := newCluster(t, 4)
 	targets := c.enrol(0, 2)
 	c.dropSubmissions()
 	p := c.approve(c.propose(0, Draft{Revoke: targets}).must(), 1)
-	c.world.Run(NoticeDelay + time.Second)
+	c.world.Run(time.Second)
 	c.check(c.signers[0].Discard(p))
 	c.world.Run(time.Second)
 	for _, s := range c.signers {

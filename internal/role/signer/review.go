@@ -20,8 +20,8 @@ type Review struct {
 	Proposal *proposal.Proposal
 	// Done says that all that the proposal asks for is in force.
 	Done bool
-	// Noticed says that this signer has spread it as a notice, and awaits its seal.
-	Noticed bool
+	// Denied says that this signer has sent out its denials, and awaits its seal.
+	Denied bool
 	// Retracted lists the signers that have taken their approvals back, and OwnRetracted says that this is one.
 	Retracted    []trust.SignerID
 	OwnRetracted bool
@@ -31,9 +31,8 @@ type Review struct {
 	// those that it cuts off.
 	Adopted int
 	ShutOut []*trust.Credential
-	// NoticesEnded lists the machines against which a stolen signer has notices. Its
-	// removal ends them all, since a thief can give its own any date.
-	NoticesEnded []*trust.Credential
+	// DenialsEnded lists the machines whose denials a change ends without revoking them.
+	DenialsEnded []*trust.Credential
 }
 
 // Review verifies a proposal and does nothing with it.
@@ -82,17 +81,21 @@ func (s *Signer) review(h *held) Review {
 		return r
 	}
 	known := s.findHeld(h.digest)
-	r.Noticed, r.Retracted = known != nil && known.spread, s.retractors(h)
+	r.Denied, r.Retracted = known != nil && known.denied, s.retractors(h)
 	own, err := s.id()
 	r.OwnRetracted = err == nil && slices.Contains(r.Retracted, own)
 	if r.Problem = s.problem(h); h.Kind != proposal.KindChange || h.Recovers() {
 		return r
 	}
+	revoked := map[trust.Target]bool{}
+	for _, k := range h.Revoked() {
+		revoked[k.Target()] = true
+	}
+	r.DenialsEnded = slices.DeleteFunc(s.deniedUntil(h.Change), func(k *trust.Credential) bool { return revoked[k.Target()] })
 	removed := s.state().Authority().NewHandOvers(&h.Change.Authority)
 	if len(removed) == 0 {
 		return r
 	}
-	r.NoticesEnded = s.noticesEnded(&h.Proposal, removed)
 	kept := map[trust.Target]bool{}
 	for _, item := range h.Change.Revouches {
 		kept[item.Machine] = true
@@ -109,69 +112,51 @@ func (s *Signer) review(h *held) Review {
 	return r
 }
 
-// noticesEnded includes notices that are not in force, since the thief may have displaced or voided them.
-func (dk *docket) noticesEnded(p *proposal.Proposal, removed []trust.SignerID) (machines []*trust.Credential) {
-	for _, id := range removed {
-		if !handOverIn(p, id).Stolen {
-			continue
-		}
-		for _, target := range dk.Notices().Named(dk.state(), id) {
-			if k := dk.ledger.Directory().Target(target); k != nil && !slices.ContainsFunc(machines, func(m *trust.Credential) bool { return m.Target() == target }) {
-				machines = append(machines, k)
-			}
+// deniedUntil returns the machines whose denials a change ends. After a theft that includes
+// those that are not in force, which the thief may have displaced.
+func (dk *docket) deniedUntil(change *trust.Change) (machines []*trust.Credential) {
+	for _, target := range dk.Denials().EndedBy(&change.Authority, dk.removesStolen(change)) {
+		if k := dk.ledger.Directory().Target(target); k != nil {
+			machines = append(machines, k)
 		}
 	}
 	return machines
 }
 
+func (dk *docket) removesStolen(change *trust.Change) bool {
+	next := &change.Authority
+	return slices.ContainsFunc(dk.state().Authority().NewHandOvers(next), func(id trust.SignerID) bool { return next.Signers[id].HandOver.Stolen })
+}
+
 // settled reports whether nothing is left to do about a proposal.
 func (s *Signer) settled(h *held) bool {
-	switch h.Kind {
-	case proposal.KindChange:
+	if h.Kind == proposal.KindChange {
 		return s.state().Authority().Epoch >= h.Change.Authority.Epoch
-	case proposal.KindRevoke:
-		return !slices.ContainsFunc(h.Machines, func(k trust.Credential) bool { return s.stillIn(k.Target()) })
-	default:
-		signer := s.state().Authority().Signers[h.Pardoned]
-		return signer.HandOver != nil && signer.HandOver.Stolen || !slices.ContainsFunc(h.Machines, func(k trust.Credential) bool {
-			round, pardoned := s.Notices().Round(trust.NoticePardon, h.Pardoned, k.Target())
-			return s.stillIn(k.Target()) && (!pardoned || round < h.Round)
-		})
 	}
+	return s.revokedAll(h)
 }
 
-// outcome returns the receipt of a settled proposal, or why it failed. A pardon
-// is not logged, so its receipt is empty.
+// outcome returns the receipt of a settled proposal, or why it failed.
 func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
-	batches := h.Targets()
-	targets := slices.Concat(batches...)
-	switch h.Kind {
-	case proposal.KindRevoke:
-		return s.endOf(targets, func(u *trust.Update) bool {
+	if h.Kind == proposal.KindRevoke {
+		batches := h.Targets()
+		return s.endOf(slices.Concat(batches...), func(u *trust.Update) bool {
 			return len(u.Approvals) > 0 && slices.ContainsFunc(batches, func(batch []trust.Target) bool { return slices.Equal(batch, u.Targets) })
 		})
-	case proposal.KindPardon:
-		if i := slices.IndexFunc(targets, func(t trust.Target) bool { return !s.stillIn(t) }); i >= 0 {
-			return ledger.Receipt{}, fmt.Errorf("too late to pardon %q: %w", h.Machines[i].Name, trust.ErrNoSuchMachine)
-		}
-		return ledger.Receipt{}, nil
-	default:
-		receipt, err := s.ledger.Find(s.state().Epochs[h.Change.Authority.Epoch].Header.Height, func(e *trust.Entry) bool {
-			return e.Update.Change != nil && slices.Equal(e.Update.Change.Statement(s.state().Network), h.Statements()[0])
-		})
-		if errors.Is(err, ledger.ErrNotFound) {
-			return receipt, fmt.Errorf("%w: another change came first, so propose this one again", trust.ErrWrongEpoch)
-		}
-		receipt.Outcomes = nil
-		return receipt, s.fatal(err)
 	}
+	receipt, err := s.ledger.Find(s.state().Epochs[h.Change.Authority.Epoch].Header.Height, func(e *trust.Entry) bool {
+		return e.Update.Change != nil && slices.Equal(e.Update.Change.Statement(s.state().Network), h.Statements()[0])
+	})
+	if errors.Is(err, ledger.ErrNotFound) {
+		return receipt, fmt.Errorf("%w: another change came first, so propose this one again", trust.ErrWrongEpoch)
+	}
+	receipt.Outcomes = nil
+	return receipt, s.fatal(err)
 }
 
-// problem applies the rules that need the log or the notices to an unsettled proposal.
+// problem applies the rules that need the log to an unsettled proposal.
 func (s *Signer) problem(h *held) error {
-	if h.Kind == proposal.KindPardon {
-		return s.checkRound(&h.Proposal)
-	} else if h.Kind != proposal.KindChange {
+	if h.Kind != proposal.KindChange {
 		return nil
 	} else if h.Recovers() {
 		return s.recoveryProblem(h)

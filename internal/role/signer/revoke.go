@@ -5,40 +5,37 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 )
 
-// NoticeDelay is how long a revocation or a removal may stay unsealed before it
-// is also spread as a notice.
-const NoticeDelay = 2 * time.Second
-
-// ErrPardoned means that enough signers lifted a revocation before it was sealed.
-var ErrPardoned = errors.New("the revocation was pardoned before it was sealed")
-
 // Revoke revokes machines on the signer's own budget, and fails at once with
-// trust.ErrBudgetSpent if that is too small for all of them. If the revocation
-// is spread as a notice, noticed is called, unless it is nil. Repeating it
-// spends nothing more, and gives the first receipt. The receipt is as endOf describes it.
-func (s *Signer) Revoke(targets []trust.Target, noticed func(), done func(ledger.Receipt, error)) {
-	if err := s.revoke(targets, noticed, done); err != nil {
+// trust.ErrBudgetSpent if that is too small for all of them. Their denials leave before it
+// returns, and done gets the receipt, as endOf describes it. Repeating it spends
+// nothing more, and gives the first receipt.
+func (s *Signer) Revoke(targets []trust.Target, done func(ledger.Receipt, error)) {
+	if err := s.revoke(targets, done); err != nil {
 		done(ledger.Receipt{}, err)
 	}
 }
 
-func (s *Signer) revoke(targets []trust.Target, noticed func(), done func(ledger.Receipt, error)) error {
+func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)) error {
 	id, err := s.id()
 	if err != nil {
 		return err
 	}
-	if s.Notices().Suspends(s.state(), id) {
+	if s.Denials().Suspends(id) {
 		return trust.ErrSignerSuspended
 	}
 	jobs, fresh, err := s.planRevocation(id, targets)
 	if err != nil {
 		return err
+	}
+	for _, target := range fresh {
+		if err := s.feed.Deny(s.Denials().Issue(id, s.cfg.Signing, target, s.env.Now().UnixMilli())); err != nil {
+			return err
+		}
 	}
 	if len(fresh) > 0 {
 		j, err := s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: fresh}, nil)
@@ -51,15 +48,6 @@ func (s *Signer) revoke(targets []trust.Target, noticed func(), done func(ledger
 		done(s.endedAlone(targets))
 		return nil
 	}
-	delay := NoticeDelay
-	if slices.ContainsFunc(fresh, func(t trust.Target) bool { return s.wasPardoned(id, t) }) {
-		delay = 0 // only a new notice tells the replicas that this is not the pardoned revocation
-	}
-	timer := s.env.After(delay, func() {
-		if s.announceRevocations(id, targets) && noticed != nil {
-			noticed()
-		}
-	})
 	left, failure := len(jobs), error(nil)
 	for _, j := range jobs {
 		j.waiters = addWaiter(j.waiters, func(_ ledger.Receipt, err error) {
@@ -67,7 +55,6 @@ func (s *Signer) revoke(targets []trust.Target, noticed func(), done func(ledger
 				left--
 				return
 			}
-			timer.Stop()
 			done(s.revoked(targets, failure))
 		})
 	}
@@ -101,16 +88,19 @@ func (s *Signer) planRevocation(id trust.SignerID, targets []trust.Target) (jobs
 }
 
 // stillIn is also true of a machine admitted above the head, which is for the log to judge.
-func (s *Signer) stillIn(target trust.Target) bool {
-	return target.Admitted > s.state().Height() || s.ledger.Directory().Target(target) != nil
+func (b *base) stillIn(target trust.Target) bool {
+	return target.Admitted > b.state().Height() || b.ledger.Directory().Target(target) != nil
 }
 
 // loneJobs returns the unsealed revocations on the signer's budget, by target.
 func (s *Signer) loneJobs() map[trust.Target]*job {
 	pending := map[trust.Target]*job{}
 	for _, j := range s.sequences[trust.SequenceControl].jobs {
+		if len(j.update.Approvals) > 0 {
+			continue
+		}
 		for _, target := range j.update.Targets {
-			if len(j.update.Approvals) == 0 && s.stillIn(target) {
+			if s.stillIn(target) {
 				pending[target] = j
 			}
 		}

@@ -75,29 +75,28 @@ func TestOneSignerAloneCutsOffAMachineAndTheLogSettlesItLater(t *testing.T) {
 	}
 	c.stored(c.signers[0])
 	c.signers[0].node.Restart() // so it cannot even catch up
-	noticed := false
-	c.signers[0].Revoke(targets[:1], func() { noticed = true }, expect[ledger.Receipt](c).done)
-	c.await("the notice", func() bool { return noticed && peer.Feed.Notices().Denies(peer.Store.Head, stolen) != nil })
+	c.revoke(0, targets[0])
+	c.await("the denial", func() bool { return peer.Feed.Denials().Refuses(stolen) != nil })
 
 	for _, s := range c.signers {
 		s.node.Restart()
 	}
 	c.startReplicas()
-	c.await("the seal", func() bool { return !peer.Store.Head.Holds(targets[0]) && peer.Feed.Notices().Len() == 0 })
+	c.await("the seal", func() bool { return !peer.Store.Head.Holds(targets[0]) && peer.Feed.Denials().Len() == 0 })
 	c.settle()
 	if budget := c.head().Budget(0); budget != 15 {
 		t.Fatalf("the budget is %d", budget)
 	}
 }
 
-func TestASignerWithAnEmptyDiskSealsItsForgottenNotice(t *testing.T) {
+func TestASignerWithAnEmptyDiskSealsItsForgottenDenial(t *testing.T) {
 	c := newCluster(t, 4)
 	target := c.enrol(0, 1)[0]
 	c.signers[2].node.Crash()
 	c.signers[3].node.Crash()
 	c.dropSubmissions()
 	c.revoke(0, target)
-	c.await("the notice", func() bool { return c.signers[1].Notices().Len() == 1 })
+	c.await("the denial", func() bool { return c.signers[1].Denials().Len() == 1 })
 	c.signers[0].restartWith(kv.NewMemory())
 	c.world.Run(time.Second)
 	c.world.Intercept = nil
@@ -115,40 +114,6 @@ func TestSignersBringHeadsToMachinesThatTheCoordinatorIgnores(t *testing.T) {
 	}
 }
 
-func TestAPardonLiftsANoticeAndEndsItsSubmission(t *testing.T) {
-	c := newCluster(t, 4)
-	targets := c.enrol(0, 2)
-	c.dropSubmissions()
-	mistake := c.revoke(0, targets...)
-	c.await("the notices", func() bool { return c.signers[1].Notices().Len() == 2 && c.signers[2].Notices().Len() == 2 })
-	c.want(c.signers[1].Notices().Denies(c.head(), c.newest().ledger.Directory().Target(targets[0])), trust.ErrRevokedByNotice)
-
-	c.submit(2, c.approve(c.propose(1, Draft{Pardon: targets[:1]}).must(), 2)).must()
-	c.want(mistake.wait(), ErrPardoned)
-	c.world.Run(time.Second)
-	c.world.Intercept = nil
-	c.settle()
-	c.check(c.gate(targets[0]))
-	c.want(c.gate(targets[1]), trust.ErrNoSuchMachine)
-
-	// The same signer can block that machine again, and be overruled again.
-	machine := c.newest().ledger.Directory().Target(targets[0])
-	denial := func() error { return c.signers[1].Notices().Denies(c.head(), machine) }
-	c.dropSubmissions()
-	for range 2 {
-		again, noticed := expect[ledger.Receipt](c), false
-		c.signers[0].Revoke(targets[:1], func() { noticed = true }, again.done)
-		c.await("the new notice", func() bool { return noticed && denial() != nil })
-		c.submit(2, c.approve(c.propose(1, Draft{Pardon: targets[:1]}).must(), 2)).must()
-		c.want(again.wait(), ErrPardoned)
-		c.await("the new pardon", func() bool { return denial() == nil })
-	}
-	meant := c.revoke(0, targets[0])
-	c.await("the last notice", func() bool { return denial() != nil })
-	c.world.Intercept = nil
-	meant.must()
-}
-
 func TestDisablementNeedsTheSecretAndNothingElse(t *testing.T) {
 	c := newCluster(t, 4)
 	peer := c.hermit(c.enrol(0, 1)[0])
@@ -160,5 +125,5 @@ func TestDisablementNeedsTheSecretAndNothingElse(t *testing.T) {
 	c.check(c.signers[0].Disable(c.net.Secret))
 	c.stored(c.signers[0])
 	c.signers[0].node.Restart()
-	c.await("the lock to go off", func() bool { return peer.Feed.Notices().LockOff(peer.Store.Head) })
+	c.await("the lock to go off", func() bool { return peer.Feed.Denials().LockOff() })
 }

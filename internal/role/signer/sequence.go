@@ -38,7 +38,6 @@ type job struct {
 	content trust.Hash     // of the update without its number
 	next    trust.Position // where it leaves the sequence; zero until it is numbered
 	sending *submission
-	noticed bool // a revocation that is also out as a notice
 	waiters []func(ledger.Receipt, error)
 }
 
@@ -106,7 +105,7 @@ func (q *sequence) remove(j *job) {
 // number chains the first jobs to the sealed head, and sends those that changed.
 func (o *outbox) number(stream trust.Sequence, id trust.SignerID) {
 	if stream == trust.SequenceControl && !o.voter.Ready() {
-		return // an old disk might spend the budget that a forgotten notice needs
+		return // an old disk might spend the budget that a forgotten denial needs
 	}
 	state, jobs := o.state(), o.sequences[stream].jobs
 	after := state.Summary.Tallies[id].Sequences[stream]
@@ -130,7 +129,7 @@ func (s *Signer) settleSequences(applied []trust.Applied) {
 	outcomes := s.takeSealed(applied)
 	id, err := s.id()
 	if err == nil {
-		s.keepWithinBudget(id)
+		s.dropNeedless(id)
 	}
 	for stream := range trust.Sequences {
 		if err == nil {

@@ -40,10 +40,7 @@ func TestADelayedOlderSubmissionOnlyRenumbersTheNewOnes(t *testing.T) {
 		}
 		return !ok
 	}
-	c.revoke(0, targets[0])
-	c.await("the submission", func() bool { return len(delayed) > 0 })
-	c.signers[0].node.Restart()
-	c.settle()
+	delayed = append(delayed, c.steal(0, trust.Update{Kind: trust.KindRevoke, Targets: targets[:1]})) // its denial was lost in a crash
 	results := []*result[ledger.Receipt]{c.revoke(0, targets[1]), c.revoke(0, targets[2]), c.revoke(0, targets[3])}
 	c.send(delayed[0]).must()
 	c.world.Intercept = nil

@@ -67,7 +67,7 @@ type Signer struct {
 	drains     []*drain
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
-	inheriting  bool // a pass over the notices is posted
+	sealingOwn  bool // sealOwn is posted
 }
 
 // Start opens the signer's store and dials the replicas.
@@ -87,13 +87,13 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.renewNonce()
 	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
-		Advanced: s.advanced, NoticesChanged: s.noticesChanged, StoreFailed: s.ledger.Failed, Outrun: s.outrun, Claimed: s.claimed,
+		Advanced: s.advanced, Denied: s.denied, StoreFailed: s.ledger.Failed, Outrun: s.outrun, Claimed: s.claimed,
 		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
 	})
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.loadRetractions, s.loadProposals, s.startVoting, s.startTiming} {
+	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.loadRetractions, s.dropPardons, s.loadProposals, s.startVoting, s.startTiming} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -101,7 +101,6 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	node.Every(env, holdingsInterval*3/4, holdingsInterval*5/4, func() {
 		s.renewNonce()
 		s.broadcast(s.holdings())
-		s.bequeath()
 	})
 	s.machines = relay.ForSigner(env, s.feed)
 	return s, nil
@@ -116,24 +115,18 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.afterBlocks(applied)
 	s.settleSequences(applied)
 	s.settleProposals()
-	s.inheritSoon()
+	if s.Denials().Len() > 0 {
+		s.sealOwnSoon() // a refill or a departure makes room in the budget
+	}
 	s.flushSoon()
 	s.checkDrains()
 	s.roll.Advanced()
 }
 
-func (s *Signer) noticesChanged() {
-	s.dropPardoned()
-	s.adoptOwnNotices()
-	s.settleProposals()
-	s.inheritSoon()
-}
-
 // caughtUp starts the work that must not be done from an old head.
 func (s *Signer) caughtUp() {
 	s.env.Log().Info("caught up and voting", "height", s.state().Height())
-	s.adoptOwnNotices()
-	s.inheritSoon()
+	s.sealDenials()
 	s.resumeWithdrawals()
 	s.renewRemovals()
 	s.broadcast(s.holdings())

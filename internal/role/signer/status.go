@@ -30,10 +30,11 @@ type Status struct {
 	// Problem says why the first unsealed update is not sealed yet.
 	Problem   string
 	Proposals int
-	Notices   int
-	LockOff   bool
-	Stale     bool
-	Fork      *trust.Fork
+	// Denials counts those in force.
+	Denials int
+	LockOff bool
+	Stale   bool
+	Fork    *trust.Fork
 }
 
 // Status is cheap enough to call often.
@@ -45,7 +46,7 @@ func (s *Signer) Status() Status {
 		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()),
 		Heard:      s.heard(),
 		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),
-		Notices:    s.Notices().InForce(state), LockOff: s.Notices().LockOff(state), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
+		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
 	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
 		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil

@@ -61,8 +61,8 @@ func (dk *docket) earlierCutOff(id trust.SignerID) (height uint64, err error) {
 			height = min(height, proposed)
 		}
 	}
-	if n := dk.strictestRemoval(id); n != nil && n.Change.Authority.Signers[id].HandOver.Stolen {
-		height = min(height, n.Change.Authority.Signers[id].HandOver.CutOff.Height)
+	if d := dk.strictestRemoval(id); d != nil && d.Change.Authority.Signers[id].HandOver.Stolen {
+		height = min(height, d.Change.Authority.Signers[id].HandOver.CutOff.Height)
 	}
 	return height, nil
 }
@@ -77,27 +77,27 @@ func (dk *docket) EarlierCutOff(signer string) (height uint64, ok bool) {
 	return height, err == nil && height != noCutOff
 }
 
-// strictestRemoval returns the notice that removes a signer with the lowest cut-off, theft before retirement.
-func (dk *docket) strictestRemoval(id trust.SignerID) (strictest *trust.Notice) {
-	if dk.state().Authority().Active(id) == nil || !dk.Notices().Suspends(dk.state(), id) {
+// strictestRemoval returns the denial that removes a signer with the lowest cut-off, theft before retirement.
+func (dk *docket) strictestRemoval(id trust.SignerID) (strictest *trust.Denial) {
+	if dk.state().Authority().Active(id) == nil {
 		return nil
 	}
 	var best *trust.HandOver
-	for _, n := range dk.Notices().All() {
-		h := handOverIn(&proposal.Proposal{Change: n.Change}, id)
+	for _, d := range dk.Denials().Removals() {
+		h := d.Removes(id)
 		if h != nil && (best == nil || h.Stolen && !best.Stolen || h.Stolen == best.Stolen && h.CutOff.Height < best.CutOff.Height) {
-			best, strictest = h, &n
+			best, strictest = h, d
 		}
 	}
 	return strictest
 }
 
 // renewRemovals approves again the removals that this signer approved, and that
-// were voided after their notices had suspended the key. Only a sealed removal
+// were voided after their denials had suspended the key. Only a sealed removal
 // ends that suspension. Every approver writes the same proposal, because a
 // hand-over and its re-vouches name no epoch.
 func (s *Signer) renewRemovals() {
-	if s.Notices().Len() == 0 || !s.voter.Ready() {
+	if len(s.Denials().Removals()) == 0 || !s.voter.Ready() {
 		return
 	}
 	own, err := s.id()
@@ -105,28 +105,25 @@ func (s *Signer) renewRemovals() {
 		return
 	}
 	for _, id := range s.state().Authority().ActiveIDs() {
-		n := s.strictestRemoval(id)
-		if n == nil || n.Change.Authority.Epoch > s.state().Authority().Epoch || !s.approvedNotice(own, n) {
+		d := s.strictestRemoval(id)
+		if d == nil || d.Change.Authority.Epoch > s.state().Authority().Epoch || !s.approvedDenial(own, d) {
 			continue
 		}
-		if err := s.renewRemoval(own, id, n.Change); err != nil {
+		if err := s.renewRemoval(id, d.Change); err != nil {
 			s.env.Log().Debug("cannot renew a voided removal", "signer", id, "error", err)
 		}
 	}
 }
 
-func (dk *docket) approvedNotice(own trust.SignerID, n *trust.Notice) bool {
-	i := slices.IndexFunc(n.Approvals, func(v trust.Vote) bool { return v.Signer == own })
-	return i >= 0 && dk.verifier.Verify(dk.cfg.Signing.Public(), n.Statement(dk.state().Network), n.Approvals[i].Signature)
+func (dk *docket) approvedDenial(own trust.SignerID, d *trust.Denial) bool {
+	i := slices.IndexFunc(d.Approvals, func(v trust.Vote) bool { return v.Signer == own })
+	return i >= 0 && dk.verifier.Verify(dk.cfg.Signing.Public(), d.Statement(dk.state().Network), d.Approvals[i].Signature)
 }
 
-func (s *Signer) renewRemoval(own, id trust.SignerID, voided *trust.Change) (err error) {
+func (s *Signer) renewRemoval(id trust.SignerID, voided *trust.Change) (err error) {
 	change := &trust.Change{Authority: s.state().Authority().Next(), Revouches: voided.Revouches}
 	change.Authority.Signers[id].HandOver = voided.Authority.Signers[id].HandOver
 	p := &proposal.Proposal{Proof: s.state().Epochs, Kind: proposal.KindChange, Change: change}
-	if h := s.findHeld(digestOf(p)); h != nil && (h.discarded || slices.Contains(h.approvers(), own)) {
-		return nil
-	}
 	kept := make([]trust.Target, len(change.Revouches))
 	for i, r := range change.Revouches {
 		kept[i] = r.Machine
@@ -134,8 +131,5 @@ func (s *Signer) renewRemoval(own, id trust.SignerID, voided *trust.Change) (err
 	if p.Machines, err = s.credentials(kept); err != nil {
 		return err
 	}
-	if _, err = s.take(p, true); err == nil {
-		s.env.Log().Warn("another change voided an approved removal, so it is approved again", "proposal", p.ID())
-	}
-	return err
+	return s.approveUnasked(p)
 }

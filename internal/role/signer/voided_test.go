@@ -42,26 +42,26 @@ func TestRepeatingARemovalLaterDoesNotMoveItsCutOff(t *testing.T) {
 	expectCutOff("given as a height", 1, remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(good + 1)}), good+1)
 }
 
-// voidAfterNotice approves signer 0's removal in an outage, and then seals a rival
+// voidAfterDenial approves signer 0's removal in an outage, and then seals a rival
 // change while the last approver, signer 2, is down. It leaves that signer down.
-func (c *cluster) voidAfterNotice(removal *proposal.Proposal) {
+func (c *cluster) voidAfterDenial(removal *proposal.Proposal) {
 	rival := c.propose(3, setBudget(20)).must()
 	c.stopReplicas()
 	c.approve(removal, 1, 2)
-	c.await("the notice", func() bool { return c.signers[2].Notices().Suspends(c.signers[2].state(), 0) })
+	c.await("the denial", func() bool { return c.signers[2].Denials().Suspends(0) })
 	c.stored(c.signers[2])
 	c.signers[2].node.Crash()
 	c.startReplicas()
 	c.submit(4, c.approve(rival, 4)).must()
 }
 
-func TestARemovalThatIsVoidedAfterItsNoticeIsStillSealed(t *testing.T) {
+func TestARemovalThatIsVoidedAfterItsDenialIsStillSealed(t *testing.T) {
 	c := newCluster(t, 5)
 	c.enrol(0, 1)
 	cutOff := c.head().Height()
 	later := c.enrol(0, 2)
 	removal := trusttest.Must(c.signers[1].Draft(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: &cutOff, Keep: later[:1]})))
-	c.voidAfterNotice(removal)
+	c.voidAfterDenial(removal)
 	c.signers[2].node.Restart()
 
 	c.await("the removal", func() bool { return c.head().Authority().Active(0) == nil })
@@ -77,7 +77,7 @@ func TestARemovalIsRenewedThoughAKeptMachineHasGone(t *testing.T) {
 	c := newCluster(t, 5)
 	kept := c.enrol(0, 2)
 	removal := trusttest.Must(c.signers[1].Draft(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(uint64(0)), Keep: kept})))
-	c.voidAfterNotice(removal)
+	c.voidAfterDenial(removal)
 	c.revoke(3, kept[1]).must()
 	c.signers[2].node.Restart()
 

@@ -60,7 +60,7 @@ func (s *Signer) startVoting() error {
 		return fmt.Errorf("%w: %w", ledger.ErrDamaged, err)
 	}
 	s.voting.rollCall = sealing.NewRollCall(s.env.Entropy(), s.verifier)
-	s.adoptOwnNotices()
+	s.sealOwn()
 	s.env.Post(s.callRoll)
 	s.startCanvass()
 	return nil
@@ -177,7 +177,7 @@ func (se *sealer) checkBlock(block *trust.Block) error {
 	}
 	for i := range proposed.Entries {
 		u := &proposed.Entries[i].Update
-		if _, signed := u.Kind.Sequence(); signed && se.Notices().Suspends(se.state(), u.Signer) {
+		if _, signed := u.Kind.Sequence(); signed && se.Denials().Suspends(u.Signer) {
 			return fmt.Errorf("update %d of block %d: %w", i, block.Header.Height, trust.ErrSignerSuspended)
 		}
 	}

@@ -98,7 +98,7 @@ func (f *fleet) approve(p *proposal.Proposal) {
 			continue
 		}
 		if p = review.Proposal; p.Missing() == 0 {
-			s.signer.Submit(copyOf(p), nil, f.receipts(s))
+			s.signer.Submit(copyOf(p), f.receipts(s))
 			return
 		}
 	}

@@ -63,7 +63,7 @@ func (f *fleet) await(promise string, check func() error) {
 	}
 }
 
-// belongs reports whether a machine has a right to traffic. A notice may block
+// belongs reports whether a machine has a right to traffic. A denial may block
 // one whose revocation was asked for, sealed or not.
 func (f *fleet) belongs(m *machine, t *truth) bool {
 	slot, in := t.find(m.Key)
@@ -75,7 +75,7 @@ func (f *fleet) belongs(m *machine, t *truth) bool {
 }
 
 // mayBeSuspended covers a vouch after the cut-off of a proposed removal.
-// If that removal spread as a notice and was never sealed, the vouch is void.
+// If that removal spread as a denial and was never sealed, the vouch is void.
 func (f *fleet) mayBeSuspended(o occupant, t *truth) bool {
 	return slices.Contains(t.signers, o.voucher) &&
 		slices.ContainsFunc(f.signers, func(s *server) bool { return s.removed && s.id == o.voucher && o.vouched > s.cutOff })
@@ -105,7 +105,7 @@ func describe(m *machine) string {
 		return fmt.Sprintf("%s (down: %v)", m.Name, m.Err)
 	}
 	s := m.agent.Status()
-	return fmt.Sprintf("%s (height %d, %s, rotating: %t, %d notices, problems: %v)", m.Name, s.Head.Height, s.Standing, s.Rotating, s.Notices,
+	return fmt.Sprintf("%s (height %d, %s, rotating: %t, %d denials, problems: %v)", m.Name, s.Head.Height, s.Standing, s.Rotating, s.Denials,
 		[]error{s.NoTraffic, s.Problem, s.DiskError})
 }
 
@@ -193,7 +193,7 @@ func (f *fleet) writeAgain() {
 	}
 	m.doomed = true
 	outcome, judge := errors.New("there is no answer"), f.receipts(s)
-	s.signer.Revoke([]trust.Target{m.tunnel.own.Target()}, nil, func(receipt ledger.Receipt, err error) {
+	s.signer.Revoke([]trust.Target{m.tunnel.own.Target()}, func(receipt ledger.Receipt, err error) {
 		outcome = err
 		judge(receipt, err)
 	})

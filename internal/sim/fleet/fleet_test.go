@@ -70,7 +70,7 @@ var mustOccur = []string{
 	"behind NAT", "crash", "power cut", "power cut in a write", "pause", "partition", "bad network", "clock",
 	"server disk fault", "machine disk fault", "old replica disk", "old signer disk", "old machine disk",
 	"old rack", "servers alone", "confirmed head",
-	"coordinator's lie", "signer's lie", "intruder", "no coordinator", "sealed above round 0", "notice", "lock off",
+	"coordinator's lie", "signer's lie", "intruder", "no coordinator", "sealed above round 0", "denial", "lock off",
 	"join", "update: rotate", "update: revoke", "update: leave", "update: authority-change", "traffic amid faults",
 }
 
@@ -126,7 +126,7 @@ func runHundred(t *testing.T, first uint64) {
 }
 
 // In the first two seeds a jump lacked a re-vouch: its source was loading its directory, or had a full disk.
-// In the third, a machine waited for a notice that it had marked and never stored.
+// In the third, a machine waited for a denial that it had marked and never stored.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{1007205456, 1021701788, 2000021839} {
 		if err := Run(seed, nil).Err; err != nil {

@@ -38,7 +38,7 @@ func (f *fleet) doWithoutCoordinator() {
 		members = slices.DeleteFunc(members, func(m *machine) bool { return height == 0 || !f.belongs(m, f.truthAt(height)) })
 		f.awaitTraffic(members)
 		if !cutOff {
-			f.revokeByNotice(members)
+			f.revokeByDenial(members)
 		}
 	}
 	f.Heal()
@@ -82,8 +82,8 @@ func (f *fleet) awaitHighestHead(members []*machine, cutOff bool) (highest uint6
 	return highest
 }
 
-// revokeByNotice has one signer cut off a machine that another is talking to.
-func (f *fleet) revokeByNotice(talking []*machine) {
+// revokeByDenial has one signer cut off a machine that another is talking to.
+func (f *fleet) revokeByDenial(talking []*machine) {
 	s := pick(f, f.signers[:f.notary.honest])
 	// A signer whose disk is empty knows no machine's address.
 	if f.failed() || len(talking) < 3 || !s.Up() || s.removed || s.ledger.State().Height() == 0 {
@@ -95,7 +95,8 @@ func (f *fleet) revokeByNotice(talking []*machine) {
 	}
 	target, refused, env, judge := victim.tunnel.own.Target(), false, s.Env(), f.receipts(s)
 	victim.doomed = true
-	s.signer.Revoke([]trust.Target{target}, func() { f.note("notice", "of %s", victim.Name) }, func(receipt ledger.Receipt, err error) {
+	f.note("denial", "of %s", victim.Name)
+	s.signer.Revoke([]trust.Target{target}, func(receipt ledger.Receipt, err error) {
 		refused = err != nil // its disk is too old to know the machine
 		judge(receipt, err)
 	})

@@ -187,7 +187,7 @@ func (f *fleet) revokeOrAwait(m *machine) {
 		m.Restart()
 	case f.oneIn(2):
 		m.doomed, outcome = true, errors.New("there is no answer")
-		s.signer.Revoke([]trust.Target{s.ledger.Directory().Slot(slot).Target()}, nil, func(_ ledger.Receipt, err error) { outcome = err })
+		s.signer.Revoke([]trust.Target{s.ledger.Directory().Slot(slot).Target()}, func(_ ledger.Receipt, err error) { outcome = err })
 		f.await("progress of a revocation", func() error { return outcome })
 		if _, in := f.newest().find(m.Key); in {
 			f.fail("P1: %s is still in the roster", m.Name)

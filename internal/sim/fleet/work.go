@@ -122,7 +122,7 @@ func (f *fleet) revoke() {
 	if s := pick(f, f.signers); running(s.Node) {
 		if m := f.doom(); m != nil {
 			f.note("revoke", "%s by %s", m.Name, s.Name)
-			s.signer.Revoke([]trust.Target{m.tunnel.own.Target()}, func() { f.note("notice", "of %s", m.Name) }, f.receipts(s))
+			s.signer.Revoke([]trust.Target{m.tunnel.own.Target()}, f.receipts(s))
 		}
 	}
 }

@@ -61,7 +61,7 @@ var mutants = []struct {
 	{"one restore raises the clone alarm", simulation, "false clone alarm", []edit{{"role/agent/clones.go", "cloneCount  = 3", "cloneCount  = 1"}}},
 	{"two restores raise the clone alarm", chainOfRestores, "false clone alarm", []edit{{"role/agent/clones.go", "cloneCount  = 3", "cloneCount  = 2"}}},
 	{"slot given up on a suspicion", chainOfRestores, "P6: .* gave up its slot", []edit{{"role/agent/clones.go", "// This is no proof, so the machine still takes its slot back.", "a.keys.yielded = true"}}},
-	{"any secret disables", simulation, "P5: ", []edit{{"core/trust/notices.go", "slices.Contains(authority.Disablements, n.Secret.Hash())", "true"}}},
+	{"any secret disables", simulation, "P5: ", []edit{{"core/trust/denial.go", "!slices.Contains(a.Disablements, d.Secret.Hash())", "false"}}},
 }
 
 func TestEachMutantIsCaught(t *testing.T) {

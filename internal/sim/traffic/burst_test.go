@@ -86,7 +86,7 @@ func (b *burst) join(count int) {
 func (b *burst) revoke(by *signer.Signer, target trust.Target) {
 	began := b.Elapsed()
 	b.pending++
-	by.Revoke([]trust.Target{target}, nil, func(receipt ledger.Receipt, err error) {
+	by.Revoke([]trust.Target{target}, func(receipt ledger.Receipt, err error) {
 		trusttest.Must(receipt, err)
 		var look func()
 		look = func() {

@@ -3,6 +3,7 @@ package feedtest
 
 import (
 	"net/netip"
+	"slices"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
@@ -19,7 +20,7 @@ type Store struct {
 	Err     error
 	Jumps   int
 	blocks  []trust.SealedBlock
-	notices []trust.Notice
+	denials []*trust.Denial
 }
 
 // State implements feed.Store.
@@ -60,15 +61,21 @@ func (s *Store) Jump(next *trust.State) error {
 	return s.Err
 }
 
-// Notices implements feed.Store.
-func (s *Store) Notices() []trust.Notice { return s.notices }
+// Denials implements feed.Store.
+func (s *Store) Denials() []*trust.Denial { return s.denials }
 
-// SaveNotices implements feed.Store.
-func (s *Store) SaveNotices(notices []trust.Notice) error {
-	if s.Err == nil {
-		s.notices = notices
+// KeepDenials implements feed.Store.
+func (s *Store) KeepDenials(news *trust.Denial, forgotten []trust.Hash) error {
+	if s.Err != nil {
+		return s.Err
 	}
-	return s.Err
+	for _, id := range forgotten {
+		s.denials = slices.DeleteFunc(s.denials, func(d *trust.Denial) bool { return d.ID() == id })
+	}
+	if news != nil {
+		s.denials = append(s.denials, news)
+	}
+	return nil
 }
 
 // A Node serves the feed to whoever dials it.

@@ -1,6 +1,6 @@
 // Package store keeps a machine's state on a disk.Disk.
 //
-// Keys, heads and notices are separate files, so damage to one costs nothing of
+// Keys, heads and denials are separate files, so damage to one costs nothing of
 // the others. Small files are replaced whole. The file of heads is a snapshot
 // followed by the blocks and short jumps since, so a new head costs one append and one sync.
 // Checksums only tell damage from an unfinished write: whatever is loaded is

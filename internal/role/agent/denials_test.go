@@ -12,18 +12,18 @@ import (
 	"meshlock/internal/sim"
 )
 
-func TestC3ACutOffMachineGetsLostNoticesBackFromAPeerThatHasThem(t *testing.T) {
+func TestC3ACutOffMachineGetsLostDenialsBackFromAPeerThatHasThem(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	thief, m, witness := f.machines[0], f.machines[1], f.machines[2]
 	f.awaitHead(f.machines...)
 	thief.node.Crash()
 	f.replica.PowerOff()
-	notice := f.noticeOf(0, thief)
-	m.notify(notice)
-	witness.notify(notice)
+	denial := f.denialOf(0, thief)
+	m.deny(denial)
+	witness.deny(denial)
 	witness.node.Crash()
 	m.node.Crash()
-	must(m.disk.Remove("notices"))
+	must(m.disk.Remove("denials"))
 
 	// Its only source is the machine that it had blocked.
 	thief.node.Restart()
@@ -50,57 +50,57 @@ func unmarkKeys(t *testing.T, m *machine) {
 	}
 }
 
-func TestOlderDisksNeedTheirNoticesOnlyIfTheyHaveSome(t *testing.T) {
+func TestOlderDisksNeedTheirDenialsOnlyIfTheyHaveSome(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	m, peer, thief := f.machines[0], f.machines[1], f.machines[2]
 	f.awaitHead(f.machines...)
 	f.replica.PowerOff()
 	for range 2 {
 		m.powerCycle()
-		if _, err := m.disk.Read("notices"); err == nil || !m.is(agent.StandingMember) {
-			t.Fatalf("reading the notices: %v; status: %+v", err, m.Status())
+		if _, err := m.disk.Read("denials"); err == nil || !m.is(agent.StandingMember) {
+			t.Fatalf("reading the denials: %v; status: %+v", err, m.Status())
 		}
 	}
 	f.talk(m, peer)
 
-	m.notify(f.noticeOf(0, thief))
+	m.deny(f.denialOf(0, thief))
 	m.node.Crash()
 	unmarkKeys(t, m)
 	m.node.Restart()
 	f.talk(m, peer)
 	m.node.Crash()
-	must(m.disk.Remove("notices"))
+	must(m.disk.Remove("denials"))
 	if m.node.Restart(); !m.is(agent.StandingCatchingUp) {
 		t.Fatalf("status: %+v", m.Status())
 	}
 }
 
-// withholdNotices leaves each notice with the machine that is given it.
-func (f *fleet) withholdNotices() {
+// withholdDenials leaves each denial with the machine that is given it.
+func (f *fleet) withholdDenials() {
 	f.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
-		return m.Kind() != new(wire.Notices).Kind() && m.Kind() != new(wire.ExtendedNotices).Kind()
+		return m.Kind() != new(wire.Denial).Kind() && m.Kind() != new(wire.Decree).Kind()
 	}
 }
 
-// The blocked machine has a new head to show, and says nothing of its notice.
-func TestAMachineThatLostItsNoticesStillBlocksItsOnlySource(t *testing.T) {
+// The blocked machine has a new head to show, and says nothing of its denial.
+func TestAMachineThatLostItsDenialsStillBlocksItsOnlySource(t *testing.T) {
 	for name, lose := range map[string]func(*machine){
-		"missing": func(m *machine) { must(m.disk.Remove("notices")) },
-		"damaged": func(m *machine) { flip(m.disk, "notices", 0.5) },
+		"missing": func(m *machine) { must(m.disk.Remove("denials")) },
+		"damaged": func(m *machine) { flip(m.disk, "denials", 0.5) },
 		"after an upgrade": func(m *machine) {
-			_ = m.disk.Remove("notices-copy")
+			_ = m.disk.Remove("denials-copy")
 			m.node.Restart()
 			m.flush()
 			m.node.Crash()
-			must(m.disk.Remove("notices"))
+			must(m.disk.Remove("denials"))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 1, 3)
 			thief, peer, m := f.machines[0], f.machines[1], f.machines[2]
 			f.awaitHead(f.machines...)
-			f.withholdNotices()
-			m.notify(f.noticeOf(0, thief))
+			f.withholdDenials()
+			m.deny(f.denialOf(0, thief))
 			m.node.Crash()
 			lose(m)
 			must(m.disk.SyncDir())
@@ -120,12 +120,12 @@ func TestAMachineThatLostItsNoticesStillBlocksItsOnlySource(t *testing.T) {
 	}
 }
 
-func TestALostNoticeThatTheLogHasSettledLocksNobodyOut(t *testing.T) {
-	for _, files := range [][]string{{"notices"}, {"notices", "notices-copy"}} {
+func TestALostDenialThatTheLogHasSettledLocksNobodyOut(t *testing.T) {
+	for _, files := range [][]string{{"denials"}, {"denials", "denials-copy"}} {
 		f := newFleet(t, 1, 3)
 		peer, thief, m := f.machines[0], f.machines[1], f.machines[2]
 		f.awaitHead(f.machines...)
-		m.notify(f.noticeOf(0, thief))
+		m.deny(f.denialOf(0, thief))
 		m.node.Crash()
 		for _, file := range files {
 			must(m.disk.Remove(file))
@@ -135,7 +135,7 @@ func TestALostNoticeThatTheLogHasSettledLocksNobodyOut(t *testing.T) {
 		f.replica.PowerOff()
 		m.node.Restart()
 		f.awaitHead(m)
-		if f.talk(m, peer); m.Status().Notices != 0 {
+		if f.talk(m, peer); m.Status().Denials != 0 {
 			t.Fatalf("without %v: %+v", files, m.Status())
 		}
 	}
@@ -150,14 +150,14 @@ func (f *fleet) restartAloneWithoutHeads(m *machine) {
 	m.node.Restart()
 }
 
-// At the genesis, the notice's signer is not known yet.
-func TestAMachineThatLostItsHeadsKeepsItsNotices(t *testing.T) {
+// At the genesis, the denial's signer is not known yet.
+func TestAMachineThatLostItsHeadsKeepsItsDenials(t *testing.T) {
 	f := newFleet(t, 1, 2)
 	thief, m := f.machines[0], f.machines[1]
 	f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, f.net.NewSigner()) }))
 	f.awaitHead(f.machines...)
-	f.withholdNotices()
-	m.notify(f.noticeOf(4, thief))
+	f.withholdDenials()
+	m.deny(f.denialOf(4, thief))
 	f.restartAloneWithoutHeads(m)
 	f.world.Run(5 * time.Second)
 	m.powerCycle()
@@ -166,7 +166,7 @@ func TestAMachineThatLostItsHeadsKeepsItsNotices(t *testing.T) {
 	f.mute(m, thief)
 }
 
-func TestARootThatLostItsNoticesNeedsNoReplica(t *testing.T) {
+func TestARootThatLostItsDenialsNeedsNoReplica(t *testing.T) {
 	for _, depot := range []string{"north", "alone"} {
 		f := newFleet(t, 1, 3)
 		m, thief, peer := f.machines[0], f.machines[1], f.machines[2]
@@ -174,9 +174,9 @@ func TestARootThatLostItsNoticesNeedsNoReplica(t *testing.T) {
 			m = f.enrol(0, depot, 1)[0]
 		}
 		f.awaitHead(f.machines...)
-		m.notify(f.noticeOf(0, thief))
+		m.deny(f.denialOf(0, thief))
 		m.node.Crash()
-		must(m.disk.Remove("notices"))
+		must(m.disk.Remove("denials"))
 		f.commit(f.net.Revoke(0, thief.keys))
 		f.awaitHead(peer)
 		f.replica.PowerOff()
@@ -186,42 +186,42 @@ func TestARootThatLostItsNoticesNeedsNoReplica(t *testing.T) {
 	}
 }
 
-func TestANoticeThatComesWhileTheHeadsAreFetchedIsStored(t *testing.T) {
+func TestADenialThatComesWhileTheHeadsAreFetchedIsStored(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	m := f.machines[2]
 	f.awaitHead(f.machines...)
-	f.withholdNotices()
-	m.notify(f.noticeOf(0, f.machines[0]))
+	f.withholdDenials()
+	m.deny(f.denialOf(0, f.machines[0]))
 	f.restartAloneWithoutHeads(m)
-	m.notify(f.noticeOf(0, f.machines[1]))
+	m.deny(f.denialOf(0, f.machines[1]))
 	m.powerCycle()
 	f.world.Heal()
-	if f.awaitHead(m); m.Status().Notices != 2 {
+	if f.awaitHead(m); m.Status().Denials != 2 {
 		t.Fatalf("status: %+v", m.Status())
 	}
 }
 
-func TestACopyOfAnotherNetworksNoticesIsIgnored(t *testing.T) {
+func TestACopyOfAnotherNetworksDenialsIsIgnored(t *testing.T) {
 	other, f := newFleet(t, 2, 2), newFleet(t, 1, 1)
-	other.machines[1].notify(other.noticeOf(0, other.machines[0]))
-	left, err := other.machines[1].disk.Read("notices-copy")
+	other.machines[1].deny(other.denialOf(0, other.machines[0]))
+	left, err := other.machines[1].disk.Read("denials-copy")
 	must(err)
 	m := f.machines[0]
 	m.node.Crash()
-	must(m.disk.Write("notices-copy", left))
+	must(m.disk.Write("denials-copy", left))
 	if m.node.Restart(); !m.is(agent.StandingMember) || m.Status().Damage != nil {
 		t.Fatalf("status: %+v", m.Status())
 	}
 }
 
-// A mark without its file would pass for lost notices, which nobody has any more once the log has settled them.
-func TestANoticeThatWasNeverStoredLocksNobodyOut(t *testing.T) {
+// A mark without its file would pass for lost denials, which nobody has any more once the log has settled them.
+func TestADenialThatWasNeverStoredLocksNobodyOut(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	m, peer, thief := f.machines[0], f.machines[1], f.machines[2]
 	f.awaitHead(f.machines...)
 	f.world.Run(5 * time.Second)
 	m.disk.FailAt(1, false)
-	m.notify(f.noticeOf(0, thief))
+	m.deny(f.denialOf(0, thief))
 	m.node.PowerOff()
 	f.commit(f.net.Revoke(0, thief.keys))
 	f.awaitHead(peer)
@@ -233,7 +233,7 @@ func TestANoticeThatWasNeverStoredLocksNobodyOut(t *testing.T) {
 	f.talk(m, peer)
 }
 
-func TestANoticeIsMarkedOnceItsWriteHasWorked(t *testing.T) {
+func TestADenialIsMarkedOnceItsWriteHasWorked(t *testing.T) {
 	f := newFleet(t, 1, 2)
 	m, thief := f.machines[0], f.machines[1]
 	f.awaitHead(f.machines...)
@@ -241,12 +241,12 @@ func TestANoticeIsMarkedOnceItsWriteHasWorked(t *testing.T) {
 	f.replica.PowerOff()
 	thief.node.PowerOff()
 	m.disk.FailAt(1, false)
-	_ = m.Notify(f.noticeOf(0, thief))
+	_ = m.Deny(f.denialOf(0, thief))
 	f.world.Run(5 * time.Second)
 	m.node.Crash()
-	must(m.disk.Remove("notices"))
-	must(m.disk.Remove("notices-copy"))
+	must(m.disk.Remove("denials"))
+	must(m.disk.Remove("denials-copy"))
 	if m.node.Restart(); !m.is(agent.StandingCatchingUp) {
-		t.Fatalf("it does not miss its notices: %+v", m.Status())
+		t.Fatalf("it does not miss its denials: %+v", m.Status())
 	}
 }

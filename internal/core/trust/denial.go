@@ -1,0 +1,185 @@
+package trust
+
+import (
+	"slices"
+
+	"meshlock/internal/core/codec"
+)
+
+// A Secret switches the lock off. It is 256 random bits.
+type Secret [32]byte
+
+// Code implements codec.Value.
+func (s *Secret) Code(c *codec.Coder) { c.Fixed(s[:]) }
+
+// Hash returns what the authority lists for the secret.
+func (s Secret) Hash() Hash { return HashOf("disablement", &s) }
+
+func (Secret) String() string { return "(secret)" }
+
+// DenialKind is a kind of denial. The missing numbers are those of a Notice.
+type DenialKind uint8
+
+// The kinds of denial.
+const (
+	// DenyApproved is a revocation of any number of machines, with approvals.
+	DenyApproved DenialKind = 2
+	// DenyRemoval is an approved change that removes a signer.
+	DenyRemoval DenialKind = 3
+	// DenyDisable presents a disablement secret.
+	DenyDisable DenialKind = 5
+	// DenyLone is one signer's revocation of one machine, on its budget.
+	DenyLone DenialKind = 8
+	// DenyCarried is what a node's own disk keeps of a Notice. It has no proof, and never travels.
+	DenyCarried DenialKind = 9
+)
+
+// A Denial is enforced before it is sealed. Its Kind says which fields it has.
+type Denial struct {
+	Kind    DenialKind
+	Targets []Target // lone, which has exactly one; approved; carried
+
+	Signer SignerID // lone
+	// Issued orders one signer's lone denials, and is compared with nothing else.
+	Issued    uint64
+	Signature Signature
+
+	Change    *Change // removal
+	Approvals []Vote  // approved, removal: those of its update, by rising signer
+	Secret    Secret  // disable
+	Epoch     uint32  // carried: the last in which it counts
+}
+
+// NewDenial signs one signer's revocation of one machine.
+func NewDenial(network Hash, signer SignerID, signingKey PrivateKey, target Target, issued uint64) *Denial {
+	d := &Denial{Kind: DenyLone, Signer: signer, Targets: []Target{target}, Issued: issued}
+	d.Signature = signingKey.Sign(d.Statement(network))
+	return d
+}
+
+// Code implements codec.Value.
+func (d *Denial) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Kind)
+	d.codeMeaning(c)
+	d.codeProof(c)
+}
+
+func (d *Denial) codeMeaning(c *codec.Coder) {
+	switch d.Kind {
+	case DenyLone:
+		codec.Uint(c, &d.Signer)
+		codec.List(c, &d.Targets, 1)
+		codec.Uint(c, &d.Issued)
+	case DenyApproved:
+		codec.List(c, &d.Targets, MaxItems)
+	case DenyRemoval:
+		codec.Optional(c, &d.Change)
+	case DenyDisable:
+		d.Secret.Code(c)
+	case DenyCarried:
+		codec.List(c, &d.Targets, MaxItems)
+		codec.Uint(c, &d.Epoch)
+	default:
+		c.Reject("unknown kind of denial %d", d.Kind)
+	}
+	if d.Kind != DenyDisable && len(d.Targets) == 0 && d.Change == nil {
+		c.Reject("a denial of nothing")
+	}
+}
+
+func (d *Denial) codeProof(c *codec.Coder) {
+	switch d.Kind {
+	case DenyLone:
+		d.Signature.Code(c)
+	case DenyApproved, DenyRemoval:
+		CodeVotes(c, &d.Approvals)
+	}
+}
+
+// ID names what a denial says and who says it. It leaves out the signatures, of which
+// one key can make any number.
+func (d *Denial) ID() Hash {
+	return HashOf("denial id", codec.Func(func(c *codec.Coder) {
+		codec.Uint(c, &d.Kind)
+		d.codeMeaning(c)
+		for i := range d.Approvals {
+			codec.Uint(c, &d.Approvals[i].Signer)
+		}
+	}))
+}
+
+// Statement is what the signer or the approvers sign. Approvals are those of the update that seals it.
+func (d *Denial) Statement(network Hash) Statement {
+	switch d.Kind {
+	case DenyApproved:
+		return RevokeStatement(network, d.Targets)
+	case DenyRemoval:
+		return d.Change.Statement(network)
+	default:
+		return NewStatement("denial", network, codec.Func(d.codeMeaning))
+	}
+}
+
+// Removes returns the hand-over by which a denial removes a signer, or nil.
+func (d *Denial) Removes(id SignerID) *HandOver {
+	if d.Change == nil || int(id) >= len(d.Change.Authority.Signers) {
+		return nil
+	}
+	return d.Change.Authority.Signers[id].HandOver
+}
+
+// CheckSigners says why a denial's signatures, good or not, do not count under an authority.
+// Every approver must be current, so that one set of approvals cannot be padded into many denials.
+func (d *Denial) CheckSigners(a *Authority) error {
+	switch d.Kind {
+	case DenyLone:
+		if a.Active(d.Signer) == nil {
+			return ErrNotSigner
+		}
+	case DenyCarried:
+		if a.Epoch > d.Epoch {
+			return ErrWrongEpoch
+		}
+	case DenyDisable:
+		if !slices.Contains(a.Disablements, d.Secret.Hash()) {
+			return ErrWrongSecret
+		}
+	default:
+		for i, approval := range d.Approvals {
+			if a.Active(approval.Signer) == nil || i > 0 && approval.Signer <= d.Approvals[i-1].Signer {
+				return ErrNotSigner
+			}
+		}
+		if len(d.Approvals) < a.Approvals() {
+			return ErrTooFewApprovals
+		}
+	}
+	return nil
+}
+
+// verify checks the signatures of a denial that has passed CheckSigners.
+func (d *Denial) verify(v *Verifier, s *Sight) error {
+	switch a := s.Authority(); d.Kind {
+	case DenyDisable:
+		return nil
+	case DenyApproved, DenyRemoval:
+		return a.CheckApprovals(v, d.Statement(s.Network), d.Approvals)
+	case DenyLone:
+		if v.all([]signed{bySigner(a.Signers[d.Signer].SigningKey, d.Statement(s.Network), d.Signature)}) {
+			return nil
+		}
+	}
+	return ErrBadSignature
+}
+
+// settled reports whether a head shows all that a denial asks for.
+func (d *Denial) settled(s *Sight) bool {
+	switch d.Kind {
+	case DenyDisable:
+		return d.CheckSigners(s.Authority()) != nil
+	case DenyRemoval:
+		return !slices.ContainsFunc(s.Authority().ActiveIDs(), func(id SignerID) bool { return d.Removes(id) != nil })
+	default:
+		return !slices.ContainsFunc(d.Targets, func(t Target) bool { return !s.Gone(t) })
+	}
+}

@@ -1,0 +1,38 @@
+package daemon
+
+import (
+	"fmt"
+	"strings"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/query"
+)
+
+// namedInAlarm is how many machines an alarm lists.
+const namedInAlarm = 16
+
+// denialAlarms words the trouble with a node's denials.
+func denialAlarms(head *trust.State, trouble trust.Trouble) (alarms []string) {
+	for _, id := range trouble.Overspent {
+		alarms = append(alarms, fmt.Sprintf("overspent: signer %s has denied more machines than its budget has left, so it is stolen or on an old disk",
+			query.SignerName(head.Authority(), id)))
+	}
+	if len(trouble.Lapsed) > 0 {
+		alarms = append(alarms, "lapsed: these machines are in, though a denial that no longer counts named them: "+meshAddresses(trouble.Lapsed))
+	}
+	if len(trouble.Carried) > 0 {
+		alarms = append(alarms, "lapsed: only this node's notices from before the upgrade block these machines, until the next authority change: "+meshAddresses(trouble.Carried))
+	}
+	return alarms
+}
+
+func meshAddresses(machines []trust.Target) string {
+	var addresses []string
+	for _, t := range machines[:min(len(machines), namedInAlarm)] {
+		addresses = append(addresses, trust.MeshAddress(t.Slot).String())
+	}
+	if more := len(machines) - len(addresses); more > 0 {
+		addresses = append(addresses, fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(addresses, " ")
+}

@@ -1,0 +1,109 @@
+package feed
+
+import (
+	"errors"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// denialsSettle is how long after a change two nodes' denials may differ only because some are on their way.
+const denialsSettle = time.Second
+
+// A board takes denials. It verifies each, has it enforced, puts it on every link, and only then stores it.
+type board struct {
+	*station
+	// hurry pulls what a link has.
+	hurry     func(node.Link)
+	changedAt time.Duration
+	onNews    []func(*trust.Denial)
+}
+
+// A telling is the occasion on which a peer was last sent every open denial. It gets
+// all news after that, so it lacks one only if it could not take it at the time.
+type telling struct {
+	done bool
+	// behind says that it had yet to reach our epoch, and may not have known the signers.
+	behind       bool
+	ours, theirs [8]byte
+}
+
+// Deny takes a denial from this node's own role. One that is already known or settled is no error.
+func (b *board) Deny(d *trust.Denial) error { return b.takeDenial(nil, d) }
+
+// WatchDenials calls news with each new denial, once it is on the links.
+func (b *board) WatchDenials(news func(*trust.Denial)) { b.onNews = append(b.onNews, news) }
+
+func (b *board) onDenial(from *peer, d *trust.Denial) {
+	if d == nil || from.forger {
+		return
+	}
+	// Any other refusal may be down to the heads, and the marks will differ until it is made good.
+	from.forger = errors.Is(b.takeDenial(from, d), trust.ErrBadSignature)
+}
+
+func (b *board) takeDenial(from *peer, d *trust.Denial) error {
+	news, err := b.denials.Add(b.verifier, d)
+	if !news {
+		return err
+	}
+	b.enforce(d)
+	frame := wire.Encode(wire.Deny(d))
+	for _, p := range b.peers {
+		if p != from {
+			b.pass(p, d, frame)
+		}
+	}
+	for _, watch := range b.onNews {
+		watch(d)
+	}
+	if b.keep(d); from != nil {
+		b.hurry(from.link) // a head that it has may void the denial
+	}
+	return nil
+}
+
+// pass is the one way in which a denial gets onto a link.
+func (b *board) pass(p *peer, _ *trust.Denial, frame wire.Frame) { b.send(p, frame) }
+
+func (b *board) enforce(news *trust.Denial) {
+	if b.changedAt = b.env.Uptime(); b.config.Denied != nil {
+		b.config.Denied(news)
+	}
+}
+
+// keep stores the news, if any, and has the store forget what the set has.
+func (b *board) keep(news *trust.Denial) {
+	if err := b.store.KeepDenials(news, b.denials.Forgotten()); err != nil {
+		b.storeFailed(err)
+	}
+}
+
+// RestoreDenials puts back denials that this node verified and stored earlier.
+func (b *board) RestoreDenials(denials []*trust.Denial) {
+	b.denials.Restore(denials)
+	b.enforce(nil)
+	b.keep(nil)
+}
+
+// compareDenials tells a peer all that are open if its mark is the first to differ. It tells it again
+// once it has reached our epoch, and once for each difference that lasts.
+func (b *board) compareDenials(p *peer, theirs wire.Mark) {
+	state, last := b.State(), p.told
+	now := telling{true, theirs.Height < state.Epochs[len(state.Epochs)-1].Header.Height, b.denials.Digest(), theirs.Denials}
+	lasting := now != last && theirs.Height == state.Height() && b.env.Uptime()-b.changedAt >= denialsSettle
+	switch {
+	case now.ours == now.theirs:
+		p.told = now
+	case !last.done, last.behind && !now.behind, lasting:
+		p.told = now
+		for _, d := range b.denials.Open() {
+			b.pass(p, d, wire.Encode(wire.Deny(d)))
+		}
+		if last.done {
+			b.sendHave(p) // for it to do the same
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"meshlock/internal/core/trust"
+)
+
+type storedDenials struct {
+	loaded []*trust.Denial
+	rows   map[trust.Hash]bool
+	// converted are those that are on disk only as notices.
+	converted []*trust.Denial
+	notices   bool
+}
+
+func (l *Ledger) loadDenials() error {
+	var notices, dated trust.Notices
+	var count uint64
+	d := &l.denials
+	d.rows = map[trust.Hash]bool{}
+	found, noticesErr := l.get(noticesRow.key(), &notices)
+	_, datedErr := l.get(datedRow.key(), &dated)
+	_, countErr := l.get(deniedRow.key(), number(&count))
+	err := l.scan(denialRows.key(), func(key, row []byte) error {
+		denial := new(trust.Denial)
+		if err := decode(key, bytes.Clone(row), denial); err != nil {
+			return err
+		}
+		d.loaded, d.rows[denial.ID()] = append(d.loaded, denial), true
+		return nil
+	})
+	if err := errors.Join(noticesErr, datedErr, countErr, err); err != nil {
+		return err
+	}
+	if !found || count != uint64(len(d.rows)) {
+		return damaged("some denials are missing")
+	}
+	notices = append(notices, dated...)
+	d.notices, d.converted = len(notices) > 0, notices.Denials(&l.State().Sight)
+	d.loaded = append(d.loaded, d.converted...)
+	return nil
+}
+
+// Denials returns those that were stored when the ledger was opened.
+func (l *Ledger) Denials() []*trust.Denial { return l.denials.loaded }
+
+// KeepDenials adds a denial, unless it is nil, and deletes others, in one write of their own rows.
+func (l *Ledger) KeepDenials(news *trust.Denial, forgotten []trust.Hash) error {
+	d := &l.denials
+	if news == nil && len(forgotten) == 0 && !d.notices {
+		return nil
+	}
+	var w writer
+	add := func(denial *trust.Denial) {
+		id := denial.ID()
+		d.rows[id] = true
+		w.put(denialRows.key(id[:]...), denial)
+	}
+	if d.notices {
+		w.put(noticesRow.key(), new(trust.Notices))
+		w.batch.Delete(datedRow.key())
+		for _, denial := range d.converted {
+			add(denial)
+		}
+		d.notices, d.converted = false, nil
+	}
+	if news != nil {
+		add(news)
+	}
+	for _, id := range forgotten {
+		delete(d.rows, id)
+		w.batch.Delete(denialRows.key(id[:]...))
+	}
+	w.put(deniedRow.key(), number(new(uint64(len(d.rows)))))
+	if err := l.db.Write(&w.batch); err != nil {
+		return fmt.Errorf("store denials: %w", err)
+	}
+	return nil
+}

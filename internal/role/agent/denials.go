@@ -1,0 +1,91 @@
+package agent
+
+import (
+	"errors"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+)
+
+// denialsCheck is how often a machine that has lost its denials looks whether it has them again.
+const denialsCheck = time.Second
+
+// Deny verifies a denial, enforces it and spreads it.
+func (a *Agent) Deny(d *trust.Denial) error {
+	if a.feed == nil {
+		return ErrNotReady
+	}
+	return a.feed.Deny(d)
+}
+
+// Disable switches the lock off, here and wherever the secret spreads, if the head lists it.
+func (a *Agent) Disable(secret trust.Secret) error {
+	return a.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: secret})
+}
+
+// enforceDenial closes the tunnels that a new denial, or those put back, are against.
+func (a *Agent) enforceDenial(news *trust.Denial) {
+	if a.enforce(); news != nil {
+		a.tellDenied(false, news)
+	} else {
+		a.tellDenied(false, a.denials.All()...)
+	}
+	a.reconsider()
+}
+
+func (a *Agent) loadDenials() error {
+	a.denialFile = denialFile{view: &a.view, keys: a.keys, stored: func(held ...*trust.Denial) { a.tellDenied(true, held...) }}
+	damage, err := a.denialFile.load(a.cfg.Disk, a.writer)
+	a.damage = errors.Join(a.damage, damage)
+	return err
+}
+
+// tellDenied shows the observer those of some denials that are revocations in force.
+func (a *Agent) tellDenied(stored bool, denials ...*trust.Denial) {
+	for _, d := range denials {
+		if tell := a.cfg.Observer.Denied; tell != nil && len(d.Targets) > 0 && a.denials.Enforces(d.ID()) {
+			tell(d.Targets, stored)
+		}
+	}
+}
+
+// awaitDenials holds traffic after denials were lost, until the machine has the
+// same again, or has had a source for a while. A source sends its denials as soon
+// as the two differ. But it may be the very machine that they blocked, so if there
+// were any, others are asked too, and the source must be in touch with the log.
+// Whatever it left out is then put back from the disk.
+func (a *Agent) awaitDenials(since time.Duration) {
+	file := &a.denialFile
+	if file.awaited == noneAwaited {
+		file.resume(false)
+		return
+	}
+	a.doubt()
+	source := a.denialSource()
+	a.env.After(denialsCheck, func() {
+		had, steady := a.keys.denials, source != nil && a.denialSource() == source
+		same := file.awaited == headLost || had > markEmpty && had == markOf(a.denials.Digest())
+		if !a.caughtUp() || !same && (!steady || had > markEmpty && !a.inTouch(source, since)) {
+			a.awaitDenials(since)
+			return
+		}
+		file.awaited = noneAwaited
+		a.feed.RestoreDenials(file.Denials())
+		file.resume(true)
+	})
+}
+
+// denialSource is any other machine for a root whose replicas are down.
+func (a *Agent) denialSource() node.Link {
+	if source := a.relay.Source(); source != nil {
+		return source
+	}
+	return a.feed.Oldest()
+}
+
+// inTouch reports whether the machine has all of a source's heads, and that source
+// is a replica or the signers have been heard from since a time.
+func (a *Agent) inTouch(source node.Link, since time.Duration) bool {
+	return a.feed.Height(source) <= a.head.Height() && (a.head.Authority().Lists(source.Peer()) || a.feed.Age() < a.env.Uptime()-since)
+}

@@ -1,0 +1,125 @@
+package signer
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+)
+
+// A signer seals its own lone denials and anyone's approved ones. It works from the denials that
+// its feed holds, so it does the same for those that come back after a crash or a lost disk.
+
+// Disable presents a disablement secret. It needs no other signer and no coordinator.
+func (s *Signer) Disable(secret trust.Secret) error {
+	return s.feed.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: secret})
+}
+
+// denied follows a new denial. Nothing here comes before its way onto the links.
+func (s *Signer) denied(d *trust.Denial) {
+	switch id, _ := s.id(); {
+	case d.Kind == trust.DenyLone && d.Signer == id:
+		s.sealOwnSoon()
+	case d.Kind == trust.DenyApproved:
+		s.standByToSeal(d)
+	case d.Kind == trust.DenyRemoval:
+		s.env.Post(s.settleProposals)
+	}
+}
+
+// sealDenials takes up all that are open.
+func (s *Signer) sealDenials() {
+	s.sealOwn()
+	for _, d := range s.Denials().All() {
+		switch d.Kind {
+		case trust.DenyApproved:
+			s.standByToSeal(d)
+		case trust.DenyCarried:
+			s.approveCarried(d)
+		}
+	}
+}
+
+func (s *Signer) sealOwnSoon() {
+	if !s.sealingOwn {
+		s.sealingOwn = true
+		s.env.Post(s.sealOwn)
+	}
+}
+
+func (s *Signer) sealOwn() {
+	s.sealingOwn = false
+	id, err := s.id()
+	if err != nil {
+		return
+	}
+	s.dropNeedless(id)
+	pending := s.loneJobs()
+	blocked, _ := s.Denials().Lone(id)
+	for _, target := range blocked {
+		if pending[target] == nil && s.stillIn(target) {
+			_, _ = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{target}}, nil) // or after the next block
+		}
+	}
+	s.number(trust.SequenceControl, id)
+}
+
+// dropNeedless gives up approved revocations that another signer has sealed, and lone ones that
+// turn out to be beyond the budget: sealing those would displace a denial in force. The caller numbers the rest.
+func (s *Signer) dropNeedless(id trust.SignerID) {
+	q := &s.sequences[trust.SequenceControl]
+	_, beyond := s.Denials().Lone(id)
+	for _, j := range slices.Clone(q.jobs) {
+		switch u := &j.update; {
+		case len(u.Approvals) > 0 && !slices.ContainsFunc(u.Targets, s.stillIn):
+			q.remove(j)
+		case len(u.Approvals) == 0 && slices.ContainsFunc(u.Targets, func(t trust.Target) bool { return slices.Contains(beyond, t) }):
+			q.remove(j)
+			s.sealOwnSoon() // its other machines
+			s.env.Post(func() { tell(j.waiters, ledger.Receipt{}, trust.ErrBudgetSpent) })
+		}
+	}
+}
+
+// standByToSeal leaves an approved denial to its sender, and then to its approvers in turn.
+func (s *Signer) standByToSeal(d *trust.Denial) {
+	approvers := make([]trust.SignerID, len(d.Approvals))
+	for i, vote := range d.Approvals {
+		approvers[i] = vote.Signer
+	}
+	s.env.After(s.turn(approvers), func() {
+		if s.Denials().Enforces(d.ID()) {
+			if err := s.sealApproved(d); err != nil {
+				s.env.Log().Warn("cannot submit an approved revocation", "error", err)
+			}
+		}
+	})
+}
+
+// turn is how long this signer leaves something approved to others.
+func (b *base) turn(approvers []trust.SignerID) time.Duration {
+	id, _ := b.id()
+	turn := slices.Index(approvers, id)
+	if turn < 0 {
+		turn = len(approvers) + int(id)
+	}
+	return time.Duration(1+turn) * standByStep
+}
+
+func (o *outbox) sealApproved(d *trust.Denial) (err error) {
+	if slices.ContainsFunc(d.Targets, o.stillIn) {
+		_, err = o.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: d.Targets, Approvals: d.Approvals}, nil)
+	}
+	return err
+}
+
+// approveCarried gives this signer's word for a stored notice. It revokes nothing alone, even
+// for a notice of its own, since it may have missed the pardon.
+func (s *Signer) approveCarried(d *trust.Denial) {
+	if p, err := s.Draft(Draft{Revoke: d.Targets}); err == nil && s.Denials().Enforces(d.ID()) {
+		if err := s.approveUnasked(p); err != nil {
+			s.env.Log().Warn("cannot propose the revocation behind a stored notice", "error", err)
+		}
+	}
+}

@@ -1,0 +1,227 @@
+package signer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+func budgetOf(n uint32) func(*trust.Authority) {
+	return func(a *trust.Authority) { a.Policy.Budget = n }
+}
+
+func (c *cluster) dropSubmissions() {
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.Submit).Kind() }
+}
+
+// dropRevocations lets every other update through.
+func (c *cluster) dropRevocations() {
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		submit, is := m.(*wire.Submit)
+		return !is || submit.Update.Kind != trust.KindRevoke
+	}
+}
+
+func (c *cluster) awaitGone(targets ...trust.Target) {
+	c.t.Helper()
+	c.await("the seal", func() bool { return !slices.ContainsFunc(targets, c.head().Holds) })
+}
+
+// denyAndDie leaves the denials of signer 0 with the others, and nothing with the replicas' pools.
+func (c *cluster) denyAndDie(targets ...trust.Target) {
+	c.dropRevocations()
+	c.revoke(0, targets...)
+	c.await("the denials", func() bool { return c.signers[1].Denials().Len() == len(targets) })
+	c.signers[0].node.Crash()
+	c.world.Run(time.Second)
+	c.world.Intercept = nil
+}
+
+// denialOfZero is signer 0's denial of a machine.
+func (c *cluster) denialOfZero(target trust.Target) *trust.Denial {
+	return trust.NewDenial(c.net.ID, 0, c.net.Signers[0].Signing, target, 1+uint64(target.Slot))
+}
+
+func (c *cluster) withholdDenials() {
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.Denial).Kind() }
+}
+
+func TestD1EveryRevocationIsOnEveryLinkBeforeItsUpdate(t *testing.T) {
+	c := newCluster(t, 4)
+	target := c.enrol(0, 1)[0]
+	first := map[*sim.Node]wire.Message{}
+	c.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		if _, submit := m.(*wire.Submit); (submit || m.Kind() == new(wire.Denial).Kind()) && from == c.signers[1].node && first[to] == nil {
+			first[to] = m
+		}
+		return true
+	}
+	sealed := c.revoke(1, target)
+	if !c.signers[1].Denials().Blocks(target) || sealed.calls > 0 {
+		t.Fatal("it is not denied at once, or is said to be saved")
+	}
+	sealed.must()
+	for _, r := range c.replicas {
+		if _, denial := first[r.node].(*wire.Denial); !denial {
+			t.Errorf("%s first got %T", r.node.Name, first[r.node])
+		}
+	}
+}
+
+func TestD5AnySignerSealsAnApprovedDenial(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 2)
+	d := &trust.Denial{Kind: trust.DenyApproved, Targets: targets}
+	d.Approvals = c.net.Approve(d.Statement(c.net.ID))
+	c.check(c.replicas[0].Feed().Deny(d)) // no signer has its proposal
+	c.awaitGone(targets...)
+}
+
+func TestAnApprovedRevocationIsSealedOnceHoweverManySubmitIt(t *testing.T) {
+	for _, outage := range []time.Duration{0, 40 * time.Second} {
+		c := newCluster(t, 5)
+		targets := c.enrol(0, 4)
+		c.stopReplicas()
+		p := c.approve(c.propose(0, Draft{Revoke: targets[:3]}).must(), 1, 2, 3)
+		c.world.Run(outage)
+		c.startReplicas()
+		receipt := c.submit(4, p).must()
+		c.world.Run(time.Minute)
+		c.settle()
+		if sealed := c.entries(trust.KindRevoke); len(sealed) != 1 || sealed[0].Update.Hash() != receipt.Update {
+			t.Errorf("after an outage of %v, it was sealed %d times", outage, len(sealed))
+		}
+		c.revoke(2, targets[3]).must()
+	}
+}
+
+func TestASignerThatInsistsOnARepeatedRevocationIsNotWedged(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(0, 1)
+	c.enact(Draft{Revoke: targets}, 0, 1)
+	c.send(c.steal(2, trust.Update{Kind: trust.KindRevoke, Targets: targets, Approvals: c.entries(trust.KindRevoke)[0].Update.Approvals})).must()
+}
+
+func TestD7ARetirementFirstRevokesWhatItsSignerDenied(t *testing.T) {
+	for _, heirDown := range []bool{false, true} {
+		c := newCluster(t, 7, budgetOf(2))
+		targets := c.enrol(2, 3)
+		c.denyAndDie(targets[:2]...)
+		p := c.propose(1, retire("signer-0")).must()
+		if revoked := p.Revoked(); len(revoked) != 2 || len(trusttest.Must(c.signers[2].Review(p)).DenialsEnded) != 0 {
+			t.Fatalf("it revokes %v", revoked)
+		}
+		if heirDown {
+			c.signers[1].node.Crash()
+		}
+		c.approve(p, 2, 3)
+		c.await("the retirement", func() bool { return c.head().Authority().Active(0) == nil })
+		if slices.ContainsFunc(targets[:2], c.head().Holds) || c.head().Budget(1) != 2 {
+			t.Fatal("the retirement came first, or the heir paid for it")
+		}
+
+		// The key leaks later.
+		c.settle()
+		c.want(c.signers[2].feed.Deny(c.denialOfZero(targets[2])), trust.ErrNotSigner)
+		c.check(c.gate(targets[2]))
+	}
+}
+
+func TestD7ARetirementWaitsForItsRevocationsWhichStayInForce(t *testing.T) {
+	c := newCluster(t, 5)
+	targets := c.enrol(2, 2)
+	stolen := c.newest().ledger.Directory().Target(targets[0])
+	c.denyAndDie(targets[0])
+	c.dropRevocations()
+	retired := c.submit(2, c.approve(c.propose(1, retire("signer-0")).must(), 2))
+	if c.world.Run(10 * time.Second); retired.calls > 0 {
+		t.Fatal("the retirement did not wait")
+	}
+	late := c.hermit(targets[1])
+	c.await("the denial", func() bool { return late.Feed.Denials().Refuses(stolen) != nil })
+
+	c.signers[1].restartWith(kv.NewMemory())
+	c.world.Intercept = nil
+	retired.must()
+	c.want(c.gate(targets[0]), trust.ErrNoSuchMachine)
+}
+
+func TestRetiringAStolenKeyCutsOffNoMoreThanItsBudget(t *testing.T) {
+	c := newCluster(t, 5, budgetOf(2))
+	targets := c.enrol(2, 6)
+	c.signers[0].node.Crash()
+	for _, target := range targets {
+		c.check(c.signers[1].feed.Deny(c.denialOfZero(target)))
+	}
+	c.enact(retire("signer-0"), 1, 2)
+	c.world.Run(10 * time.Second)
+	if left, held := c.head().Summary.Machines, c.signers[3].Denials().InForce(); left != 4 || held != 0 {
+		t.Fatalf("%d machines and %d denials are left", left, held)
+	}
+}
+
+func TestD7ADenialThatMissedTheRetirementIsReportedAndNothingInheritsIt(t *testing.T) {
+	c := newCluster(t, 5)
+	targets := c.enrol(2, 1)
+	c.signers[0].node.Crash()
+	c.withholdDenials()
+	c.check(c.signers[4].feed.Deny(c.denialOfZero(targets[0])))
+	p := c.propose(1, retire("signer-0")).must()
+	if ended := trusttest.Must(c.signers[4].Review(p)).DenialsEnded; len(ended) != 1 {
+		t.Fatalf("its holder lists %v", ended)
+	}
+	c.submit(2, c.approve(p, 2)).must()
+	c.world.Intercept = nil
+	c.world.Run(time.Minute)
+	c.signers[4].node.Restart()
+	if c.check(c.gate(targets[0])); !slices.Equal(c.signers[4].Denials().Trouble().Lapsed, targets) {
+		t.Fatalf("it reports %+v", c.signers[4].Denials().Trouble())
+	}
+	if c.revoke(4, targets[0]); c.signers[4].Denials().Trouble().Any() {
+		t.Fatal("it is still reported after it was made again")
+	}
+}
+
+func TestAnApprovedDenialIsSealedBeforeItsApproverRetires(t *testing.T) {
+	c := newCluster(t, 5)
+	targets := c.enrol(2, 2)
+	c.dropRevocations()
+	c.approve(c.propose(0, Draft{Revoke: targets}).must(), 1)
+	c.await("the denial", func() bool { return c.signers[2].Denials().Len() == 1 })
+	retired := c.submit(2, c.approve(c.propose(1, retire("signer-0")).must(), 2))
+	c.world.Run(time.Second)
+	c.world.Intercept = nil
+	if retired.must(); slices.ContainsFunc(targets, c.head().Holds) {
+		t.Fatal("the machines are back in")
+	}
+}
+
+func TestD4ARestoredSignerThatOverspendsSealsItsEarlierDenialAndReportsTheOther(t *testing.T) {
+	c := newCluster(t, 4, budgetOf(2))
+	targets := c.enrol(2, 3)
+	c.settle()
+	old := c.signers[0].db.Clone()
+	c.revoke(0, targets[0]).must()
+	c.denyAndDie(targets[1])
+
+	c.world.Isolate(c.signers[0].node)
+	c.signers[0].restartWith(old)
+	later := c.revoke(0, targets[2])
+	c.world.Run(4 * time.Second)
+	c.world.Heal()
+	c.want(later.wait(), trust.ErrBudgetSpent)
+	c.awaitGone(targets[1])
+
+	c.await("the alarm", func() bool {
+		trouble := c.signers[1].Denials().Trouble()
+		return slices.Equal(trouble.Overspent, []trust.SignerID{0}) && slices.Equal(trouble.Lapsed, targets[2:])
+	})
+	c.revoke(1, targets[2]).must()
+	c.await("its end", func() bool { return !c.signers[0].Denials().Trouble().Any() })
+}
