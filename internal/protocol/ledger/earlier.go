@@ -13,18 +13,19 @@ import (
 // ledgers may know more or less, so it decides nothing in a block: it names
 // machines for operators, and offers credentials to be logged again.
 type earlier struct {
-	bySlot map[uint32]*trust.Credential
-	byName map[string]uint32
+	bySlot     map[uint32]*trust.Credential
+	byName     map[string]uint32
+	byIdentity map[trust.PublicKey]uint32
 	// depots gives the name of each that is known, by what a stand-in calls it. It is nil before any recovery.
 	depots map[string]string
 }
 
 func (d *Loaded) loadEarlier(r reader) error {
-	e := earlier{map[uint32]*trust.Credential{}, map[string]uint32{}, map[string]string{}}
+	e := earlier{map[uint32]*trust.Credential{}, map[string]uint32{}, map[trust.PublicKey]uint32{}, map[string]string{}}
 	err := r.scan(earlierRows.key(), func(key, row []byte) error {
 		k := new(trust.Credential)
 		err := decode(key, row, k)
-		e.bySlot[k.Slot], e.byName[trust.FoldName(k.Name)] = k, k.Slot
+		e.bySlot[k.Slot], e.byName[trust.FoldName(k.Name)], e.byIdentity[k.Identity] = k, k.Slot, k.Slot
 		return err
 	})
 	seen := map[string]bool{}
@@ -52,6 +53,7 @@ func (e earlier) follow(effects []trust.Effect) {
 		}
 		if k := e.bySlot[effect.Old.Slot]; k != nil {
 			delete(e.bySlot, k.Slot)
+			delete(e.byIdentity, k.Identity)
 			delete(e.byName, trust.FoldName(k.Name))
 		}
 	}

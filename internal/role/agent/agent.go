@@ -20,6 +20,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/protocol/access"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
@@ -33,6 +34,7 @@ type Agent struct {
 	cfg      Config
 	identity trust.PrivateKey
 	client   *client.Client
+	guard    *access.Guard
 
 	// The view's head, feed, relay and chain are unset until the genesis is known.
 	view
@@ -84,6 +86,8 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 		return nil, errors.New("the machine has no identity yet")
 	}
 	a := &Agent{env: env, cfg: cfg, identity: trust.NewKey(*keys.identity), view: view{verifier: new(trust.Verifier)}}
+	env = a.guardLinks()
+	a.env = env
 	a.peers = peerSet{tunnel: cfg.Tunnel, observer: &a.cfg.Observer}
 	a.rotation.agent, a.leaving.agent, a.moving.agent = a, a, a
 	a.writer = store.NewWriter(env, cfg.Disk, a.written)
@@ -131,6 +135,7 @@ func (a *Agent) open() error {
 		Revouches: revouchKeeper{a},
 	})
 	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, visitOthers: a.visitOthers}
+	a.feed.Watch(a.guard.Review)
 	a.feed.AnswerPolls(a.identity, a.report)
 	if a.keys.credential != nil {
 		a.show(a.keys.credential)

@@ -130,6 +130,7 @@ func (j *joining) answered(reply *wire.JoinReply) bool {
 		return true
 	}
 	j.refusal, j.offer = nil, Admission{offered, reply.Update, reply.Head}
+	a.guard.Reintroduce()
 	later(a.env, &j.timer, rejoinDelay, j.pursue)
 	a.await.height(offered.Admitted, nil)
 	a.locate(nil)

@@ -102,13 +102,16 @@ func newCluster(t *testing.T, s shape) *cluster {
 			return err
 		}))
 	}
-	c.Add("client", netip.AddrPort{}, trust.PublicKey{9}, func(env node.Env) error {
+	c.Add("client", netip.AddrPort{}, c.readersKey(), func(env node.Env) error {
 		c.client = client.New(env, client.Config{Coordinators: c.network.State.Authority().Coordinators, State: c.head, Verifier: &trust.Verifier{}})
 		return nil
 	})
 	c.await(3*time.Second, "the cluster is ready", func() bool { return c.leader() != nil && c.leader().Status().Ready })
 	return c
 }
+
+// readersKey may read the log, and has no other right: a signer's link proves its sealing key.
+func (c *cluster) readersKey() trust.PublicKey { return c.network.Signers[3].Signing.Public() }
 
 func (c *cluster) addReplica(disk kv.Store) *testReplica {
 	at, r := coordinator(len(c.replicas)), &testReplica{disk: disk}
@@ -260,7 +263,7 @@ func (p *probe) Received(_ node.Link, m wire.Message) { p.received = append(p.re
 
 func (c *cluster) probe(name string, r *testReplica) *probe {
 	p := &probe{}
-	c.Add(name, netip.AddrPort{}, trust.PublicKey{8}, func(env node.Env) error {
+	c.Add(name, netip.AddrPort{}, c.readersKey(), func(env node.Env) error {
 		p.Link = env.Dial(r.Address().String(), r.Key, p)
 		return nil
 	})

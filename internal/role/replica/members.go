@@ -22,6 +22,14 @@ func (r *Replica) followAuthority() {
 	r.group.SetMembers(keysOf(r.members))
 }
 
+// named returns the replicas that this one was told of, while it syncs with them.
+func (r *Replica) named() []trust.Coordinator {
+	if r.replacing() || !r.head().Authority().Lists(r.cfg.Key) {
+		return r.cfg.Peers
+	}
+	return nil
+}
+
 // replacing reports whether this replica belongs to a replacement coordinator
 // that the log has yet to name. When the old replicas are lost or hijacked,
 // someone must get that change sealed, and only the signers need to agree. Once

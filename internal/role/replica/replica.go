@@ -26,6 +26,7 @@ import (
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/access"
 	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
@@ -68,6 +69,7 @@ type Replica struct {
 	feed     *feed.Feed
 	group    *group.Group
 	links    *links
+	guard    *access.Guard
 	limiter  *limiter
 	door     door
 	pool     *pool
@@ -100,6 +102,8 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 	if r.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return open(db, cfg.Genesis, r.verifier) }); err != nil {
 		return nil, fmt.Errorf("open the ledger: %w", err)
 	}
+	r.guard = access.New(env, r.verifier, access.Config{Head: r.ledger.Sight, Named: r.named, Register: r.ledger.Ledger})
+	env, r.env = r.guard, r.guard
 	r.links, r.roll = newLinks(r), r.newRoll()
 	r.feed = feed.New(env, r.verifier, r.ledger, feed.Config{
 		Advanced:    r.advanced,
@@ -108,6 +112,7 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 		Fork:        r.ledger.Fork(),
 		Forked:      func(fork trust.Fork) { r.ledger.Failed(r.ledger.SaveFork(fork)) },
 	})
+	r.feed.Watch(r.guard.Review)
 	r.bridge = recovery.New(env, recovery.Config{Ledger: r.ledger.Ledger, Feed: r.feed, Verifier: r.verifier, Servers: r.links.servers})
 	r.group = group.New(env, group.Config{
 		Key:           cfg.Key,
@@ -125,6 +130,7 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 // Loaded ends an Early start, with the result of the ledger's ReadDirectory.
 func (r *Replica) Loaded(directory *ledger.Loaded) {
 	r.ledger.SetDirectory(directory)
+	r.guard.Review()
 	if len(r.door.queue) > 0 {
 		r.env.Post(r.admitSlice)
 	}

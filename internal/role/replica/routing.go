@@ -67,7 +67,7 @@ func (r *Replica) join(w waiter, request *trust.JoinRequest) {
 }
 
 // repeatAdmission answers a machine that was admitted but missed the reply, when
-// its issuer is down or removed. Credentials are public, so anyone may ask.
+// its issuer is down or removed.
 func (r *Replica) repeatAdmission(w waiter, k *trust.Credential) {
 	if k.Admitted > r.group.Durable() {
 		w.conn.send(&wire.JoinReply{Tag: w.tag})

@@ -73,7 +73,8 @@ func startCluster(t testing.TB, net *trusttest.Network, seed uint64) *cluster {
 	for id := range net.Signers {
 		c.addSigner(trust.SignerID(id), history.Clone())
 	}
-	c.world.Add("machines", netip.AddrPort{}, trust.GenerateKey(net.Entropy).Public(), func(env node.Env) error {
+	// It speaks for every machine, under a key that may read the log and has no other right.
+	c.world.Add("machines", netip.AddrPort{}, net.Signers[len(net.Signers)-1].Signing.Public(), func(env node.Env) error {
 		c.machines = client.New(env, client.Config{Coordinators: net.State.Authority().Coordinators, State: c.head, Verifier: net.Verifier})
 		return nil
 	})

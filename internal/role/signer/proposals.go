@@ -322,11 +322,13 @@ func (dk *docket) saveProposal(h *held) {
 	batch.Set(rowKey(proposalPrefix, h.digest), codec.Encode(h.brief()))
 	h.putProposer(&batch)
 	dk.disk.Put(&batch)
+	dk.nameGuests(dk.client.Links()...)
 }
 
 // drop forgets a proposal. If a crash undoes that, it is dropped again.
 func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 	s.proposals = slices.DeleteFunc(s.proposals, func(other *held) bool { return other == h })
+	s.nameGuests(s.client.Links()...)
 	var batch kv.Batch
 	batch.Delete(rowKey(proposalPrefix, h.digest))
 	if !s.settled(h) {

@@ -77,7 +77,8 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	if b.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return ledger.Open(db, cfg.Genesis, b.verifier) }); err != nil {
 		return nil, err
 	}
-	b.disk = b.ledger.Disk
+	guard := b.guardLinks()
+	env, b.disk = guard, b.ledger.Disk
 	s := &Signer{base: b, docket: &docket{base: b}, timekeeper: &timekeeper{base: b}}
 	s.sealer = &sealer{base: b, onReady: s.caughtUp, askMachine: s.inquire}
 	s.outbox = &outbox{sealer: s.sealer, receipts: receipts{awaited: map[uint64]*awaitedReceipt{}}}
@@ -90,6 +91,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 		Advanced: s.advanced, Denied: s.denied, StoreFailed: s.ledger.Failed, Outrun: s.outrun, Claimed: s.claimed,
 		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
 	})
+	s.feed.Watch(guard.Review)
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
@@ -140,6 +142,7 @@ func (h *replicaLinks) Opened(link node.Link) {
 	s := (*Signer)(h)
 	s.feed.Attach(link, feed.Upstream)
 	s.exchangeRetractions(link)
+	s.nameGuests(link)
 	if s.voter.Ready() {
 		s.mail(link, trust.PublicKey{}, s.holdings())
 	} else {

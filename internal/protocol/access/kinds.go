@@ -1,0 +1,47 @@
+package access
+
+import "meshlock/internal/protocol/wire"
+
+// An audience is who may be sent a kind of message.
+type audience uint8
+
+const (
+	// readers is the audience of every kind that is not listed here.
+	readers audience = iota
+	// callees are also those that this node has dialled. These kinds say nothing of any other machine's name or address.
+	callees
+	// authors are also those that have submitted no update but their own.
+	authors
+	everyone
+)
+
+var audiences = func() (table [256]audience) {
+	for who, kinds := range [][]wire.Message{
+		callees: {&wire.Have{}, &wire.Spare{}, &wire.DialBack{}, &wire.Reports{}, &wire.AskSources{}, &wire.WhereIs{}, &wire.WhoIs{}, &wire.Whereabouts{}, &wire.AskCredential{}},
+		authors: {&wire.Proof{}},
+		everyone: {
+			// Requests for what the other end has offered.
+			&wire.Pull{}, &wire.PullPages{}, &wire.PullRun{}, &wire.PullChanges{}, &wire.AskFront{}, &wire.AskOwn{}, &wire.AskLanding{}, &wire.AskLandingPages{},
+			// Sealed headers and authorities.
+			&wire.Genesis{}, &wire.Ahead{}, &wire.Witness{}, &wire.Forked{}, &wire.Fresh{},
+			// Answers about the asker itself. An answerer sends Hello only to one that has passed its gate.
+			&wire.JoinReply{}, &wire.Receipt{}, &wire.Refusal{}, &wire.Pushback{}, &wire.Hello{}, &wire.TurnedAway{}, &wire.Ping{},
+		},
+	} {
+		for _, m := range kinds {
+			table[m.Kind()] = audience(who)
+		}
+	}
+	return table
+}()
+
+// isRequest reports whether a message asks for what only readers get. The answer would be held
+// back in any case, but holding the request spares the work, and gets an answer from a later head.
+func isRequest(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Pull, *wire.PullPages, *wire.PullRun, *wire.PullChanges, *wire.AskOwn, *wire.AskSources, *wire.Spare, *wire.DialBack,
+		*wire.WhereIs, *wire.WhoIs, *wire.AskLanding, *wire.AskLandingPages:
+		return true
+	}
+	return false
+}

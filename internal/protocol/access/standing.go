@@ -1,0 +1,82 @@
+package access
+
+import (
+	"slices"
+
+	"meshlock/internal/core/trust"
+)
+
+// A standing is what one head says of the other end of a link.
+type standing struct {
+	reader bool
+	// A machine reads for as long as its slot has the same occupant, whatever its keys and its
+	// voucher. A denial does not end that: it may be void, and only the log can say so.
+	machine  bool
+	slot     uint32
+	occupant [2]byte
+	// height is that of the head.
+	height uint64
+}
+
+// judge brings the link's standing up to a head.
+func (l *link) judge(head *trust.Sight) {
+	if head == nil {
+		l.standing = standing{reader: l.guard.named(l.key)}
+		return
+	}
+	s := l.standing
+	if !s.machine || !s.holds(head) {
+		s = l.guard.standingOf(head, l.key, l.shown)
+	}
+	s.height = head.Height()
+	l.standing = s
+}
+
+// holds takes a page that has yet to come for unchanged.
+func (s standing) holds(head *trust.Sight) bool {
+	entry, known := head.Known.Entry(s.slot)
+	return !known || entry.Occupied() && entry.Occupant == s.occupant
+}
+
+// standingOf checks no signature. The roster is sealed, so a credential that it holds needs none. One that it does not hold
+// counts for nothing, however it is signed: a vouch covers neither slot nor height, so a former machine could claim any.
+func (g *Guard) standingOf(head *trust.Sight, key trust.PublicKey, shown []trust.Credential) standing {
+	if slot, found := g.slotOf(head, key, shown); found {
+		entry, _ := head.Known.Entry(slot)
+		return standing{reader: true, machine: true, slot: slot, occupant: entry.Occupant}
+	}
+	return standing{reader: head.Authority().Lists(key) || g.named(key) || g.sponsored(head, key)}
+}
+
+func (g *Guard) slotOf(head *trust.Sight, key trust.PublicKey, shown []trust.Credential) (slot uint32, found bool) {
+	if i := slices.IndexFunc(shown, func(k trust.Credential) bool { return head.Shows(&k) }); i >= 0 {
+		return shown[i].Slot, true
+	}
+	if g.cfg.Register != nil {
+		target, current := g.cfg.Register.Member(key)
+		return target.Slot, current && !head.Gone(target)
+	}
+	if g.cfg.Revouched == nil {
+		return 0, false
+	}
+	// A machine that has missed its re-vouch knows its claim, and this one may know its vouch.
+	for _, k := range g.cfg.Revouched() {
+		if k.Identity == key && (head.Shows(&k) || slices.ContainsFunc(shown, func(old trust.Credential) bool {
+			k.Claim = old.Claim
+			return head.Shows(&k)
+		})) {
+			return k.Slot, true
+		}
+	}
+	return 0, false
+}
+
+func (g *Guard) named(key trust.PublicKey) bool {
+	return g.cfg.Named != nil && slices.ContainsFunc(g.cfg.Named(), func(c trust.Coordinator) bool { return c.Key == key })
+}
+
+func (g *Guard) sponsored(head *trust.Sight, key trust.PublicKey) bool {
+	return slices.ContainsFunc(g.sponsors, func(l *link) bool {
+		return !l.closed && slices.Contains(l.guests, key) && head.Authority().Lists(l.key)
+	})
+}

@@ -1,0 +1,60 @@
+package agent
+
+import (
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/access"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// guardLinks makes every link of the machine serve only those who may read the log.
+func (a *Agent) guardLinks() node.Env {
+	a.guard = access.New(a.env, a.verifier, access.Config{
+		Head:      a.sight,
+		Named:     a.extraCoordinators,
+		Own:       a.introduction,
+		Revouched: revouchKeeper{a}.Revouched,
+		Shown:     a.shownOutside,
+	})
+	return a.guard
+}
+
+func (a *Agent) sight() *trust.Sight {
+	if a.head == nil {
+		return nil
+	}
+	return &a.head.Sight
+}
+
+// introduction lists what another's roster may hold for this machine, whose rotation may have been sealed while it was away.
+func (a *Agent) introduction() (shown []trust.Credential) {
+	own := a.self.credential
+	if own == nil && a.joining != nil {
+		own = a.joining.offer.Credential
+	}
+	if own == nil {
+		return nil
+	}
+	for _, vouched := range []*trust.Credential{own, a.keys.revouched} {
+		if vouched == nil || vouched != own && vouched.Vouched <= own.Vouched {
+			continue
+		}
+		shown = append(shown, *vouched)
+		for _, key := range a.keys.nodeKeys {
+			if rotated := *vouched; key.claim.Generation > vouched.Generation {
+				rotated.Claim = key.claim
+				shown = append(shown, rotated)
+			}
+		}
+	}
+	return shown[:min(len(shown), wire.MaxShown)]
+}
+
+// shownOutside takes the proof that the machine is out, in place of the blocks that it may no longer read.
+func (a *Agent) shownOutside(sight *trust.Sight) {
+	if own := a.self.credential; own != nil && !a.self.gone && sight.Reaches(a.keys.pin) && sight.Gone(own.Target()) {
+		a.depart()
+		a.reconsider()
+		a.settle()
+	}
+}

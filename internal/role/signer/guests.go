@@ -1,0 +1,44 @@
+package signer
+
+import (
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/access"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// guardLinks makes every link of the signer serve only those who may read the log.
+func (b *base) guardLinks() *access.Guard {
+	guard := access.New(b.env, b.verifier, access.Config{
+		Head: b.ledger.Sight, Named: func() []trust.Coordinator { return b.cfg.Coordinators }, Register: b.ledger.Ledger,
+	})
+	b.env = guard
+	return guard
+}
+
+// nameGuests tells replicas whom the open proposals would add, so that those can copy the log before they count.
+func (dk *docket) nameGuests(links ...node.Link) {
+	var m wire.Guests
+	add := func(key trust.PublicKey) {
+		if len(m.Keys) < wire.MaxGuests && !dk.state().Authority().Lists(key) && !slices.Contains(m.Keys, key) {
+			m.Keys = append(m.Keys, key)
+		}
+	}
+	for _, h := range dk.proposals {
+		if h.Change == nil || h.discarded {
+			continue
+		}
+		next := &h.Change.Authority
+		for _, id := range next.ActiveIDs() {
+			add(next.Signers[id].SealingKey)
+		}
+		for _, replica := range next.Coordinators {
+			add(replica.Key)
+		}
+	}
+	for _, link := range links {
+		node.Send(link, &m)
+	}
+}
