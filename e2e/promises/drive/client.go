@@ -150,11 +150,7 @@ func noResult(struct{}) record.Event { return record.Event{} }
 
 // askOwnHead asks what the node holds now, with no wait in which it could catch up.
 func askOwnHead[R any](ctx context.Context, c *client, args ...string) (R, error) {
-	result, err := localnet.Ask[R](ctx, c.Node, append(args, "--local")...)
-	if failure, exited := errors.AsType[*localnet.Failure](err); exited && failure.Code == 2 {
-		return localnet.Ask[R](ctx, c.Node, args...) // an older release has no such flag, and never waits
-	}
-	return result, err
+	return localnet.Ask[R](ctx, c.Node, append(args, "--local")...)
 }
 
 // export records the node's whole log, once `meshlock audit` has passed it.

@@ -37,9 +37,6 @@ func (a *app) requireCurrent(client *control.Client) error {
 		a.note("This machine knows only what it enforces, at height %d. A signer or replica answers for the network.", status.Height)
 	case a.local:
 		a.note("This is the %s's own head, at height %d. No quorum was asked, so it may be old.", status.Role, status.Height)
-	case control.Is(unconfirmed, control.Invalid): // it has no such route
-		return control.Errorf(control.Unavailable, "this %s runs an older version, which cannot confirm its head", status.Role).
-			WithHint("restart it; --local answers from its own head, which may be old")
 	case control.Is(unconfirmed, control.Refused):
 		return control.Errorf(control.Unavailable, "this signer cannot confirm its head: %v", unconfirmed).
 			WithHint("ask a current signer or a replica; --local answers from this node's own head, which may be old")
@@ -61,19 +58,4 @@ func (a *app) currentAuthority() (*control.Authority, error) {
 
 func noHead(status *control.Status) error {
 	return control.Errorf(control.Unavailable, "the %s has no verified head: %s", status.Role, status.Problem)
-}
-
-// blameVersion explains the failure of a well-formed call that a daemon in the given role does not understand.
-func (a *app) blameVersion(err error, role home.Role, cannot string) error {
-	if !control.Is(err, control.Invalid) {
-		return err
-	}
-	if status, failure := call(a, a.client(role), control.StatusRoute, control.None{}); failure != nil || status.Role != string(role) {
-		return err
-	}
-	return olderVersion(string(role), cannot)
-}
-
-func olderVersion(node, cannot string) error {
-	return control.Errorf(control.Unavailable, "this %s runs an older version, which cannot %s", node, cannot).WithHint("restart it, and repeat the command")
 }

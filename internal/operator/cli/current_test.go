@@ -8,20 +8,23 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 )
 
-// olderReplica serves a directory as a replica does that was not restarted after
-// an upgrade: it has a head and answers for it, but lacks ConfirmRoute.
-func olderReplica(t *testing.T) (dir string) {
+// cutOffReplica serves a directory as a replica does that has a head and hears from no quorum.
+func cutOffReplica(t *testing.T) (dir string) {
 	server := control.NewServer(string(home.Replica), slog.New(slog.DiscardHandler))
 	control.Handle(server, control.StatusRoute, func(context.Context, control.None) (control.Status, error) {
 		return control.Status{Role: string(home.Replica), Ready: true, Height: 7, Authority: &control.Authority{}}, nil
 	})
 	control.Handle(server, control.MachinesRoute, func(context.Context, control.Query) (control.Machines, error) {
 		return control.Machines{{Name: "laptop"}}, nil
+	})
+	control.Handle(server, control.ConfirmRoute, func(context.Context, time.Duration) (control.None, error) {
+		return control.None{}, control.Errorf(control.Unavailable, "no quorum has confirmed its head")
 	})
 	dir = t.TempDir()
 	if err := server.Listen(dir); err != nil {
@@ -32,7 +35,7 @@ func olderReplica(t *testing.T) (dir string) {
 }
 
 func TestAReplicaThatCannotConfirmItsHeadAnswersOnlyWithLocal(t *testing.T) {
-	dir := olderReplica(t)
+	dir := cutOffReplica(t)
 	run := func(args ...string) (code int, stdout, stderr string) {
 		var out, errOut bytes.Buffer
 		secret := strings.NewReader("meshlock-secret-1-" + strings.Repeat("0", 64))
@@ -44,7 +47,7 @@ func TestAReplicaThatCannotConfirmItsHeadAnswersOnlyWithLocal(t *testing.T) {
 		{"fleet"}, {"signer", "list"}, {"replica", "list"}, {"policy"}, {"disablement", "check", "--secret-file", "-"},
 	} {
 		code, stdout, stderr := run(query...)
-		if code != 5 || stdout != "" || !strings.Contains(stderr, "this replica runs an older version") || !strings.Contains(stderr, "restart it") {
+		if code != 5 || stdout != "" || !strings.Contains(stderr, "no quorum has confirmed") || !strings.Contains(stderr, "--local") {
 			t.Errorf("%v: exit code %d, output %q, diagnostics %q", query, code, stdout, stderr)
 		}
 	}

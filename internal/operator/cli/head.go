@@ -3,7 +3,6 @@ package cli
 import (
 	"time"
 
-	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 )
 
@@ -28,5 +27,5 @@ func (a *app) awaitSaved() error {
 		return control.Errorf(control.Unavailable, "this signer's log shows nothing left to do, but no majority of replicas has confirmed storing it: %v", err).
 			WithHint("`meshlock doctor` says which replicas are away; repeat the command once they are back")
 	}
-	return a.blameVersion(err, home.Signer, "tell whether its log is saved")
+	return err
 }

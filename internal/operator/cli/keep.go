@@ -44,10 +44,7 @@ func (a *app) refuseImpostors(s *selection, targets []trust.Target, q control.Ch
 		q.Machines = append(q.Machines, control.Choice{Text: p.text, Identity: p.machine.Identity})
 	}
 	doubts, err := call(a, a.signer(), control.DoubtsRoute, q)
-	if control.Is(err, control.Invalid) { // it has no such route
-		return control.Errorf(control.Unavailable, "this signer runs an older version, which cannot tell whether a thief has taken a machine's name; nothing was changed").
-			WithHint("restart it, or give each machine by its identity")
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	var bad problems

@@ -42,9 +42,7 @@ func (a *app) listCommand() *cobra.Command {
 				}
 			}
 			machines, err := call(a, a.ledger(), control.MachinesRoute, q)
-			if err != nil && strings.Contains(err.Error(), `unknown field "tokens"`) {
-				return olderVersion("node", "list machines by token")
-			} else if err != nil {
+			if err != nil {
 				return err
 			}
 			if asCSV && !a.json {
@@ -89,7 +87,7 @@ func (a *app) tokensMeant(name, file string) ([]trust.PublicKey, error) {
 	}
 	const elsewhere = "only a token's issuer knows its label; any signer or replica takes its whole ID, or --token-file"
 	ids, err := call(a, a.ledger(), control.TokenFindRoute, name)
-	switch err = a.blameVersion(err, home.Signer, "list machines by token"); {
+	switch {
 	case control.Is(err, control.Invalid):
 		return nil, invalid("--token is not a whole ID, and this is not a signer").WithHint(elsewhere)
 	case err != nil:

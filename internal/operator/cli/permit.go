@@ -137,7 +137,7 @@ with 5; the permit is refused all the same, and the signer keeps trying.`,
 // withdrawPermit takes two steps, so that a failure can say whether the permit still works.
 func (a *app) withdrawPermit(label string) error {
 	if _, err := call(a, a.signer(), control.PermitEndRoute, label); err != nil {
-		return a.blameVersion(err, home.Signer, "log a permit's withdrawal, so nothing was withdrawn")
+		return err
 	}
 	_, err := call(a, a.signer(), control.PermitWithdrawRoute, label)
 	if control.Is(err, control.NotFound) { // only the log's word makes the signer forget one

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/sheet"
 	"meshlock/internal/operator/terminal"
@@ -192,7 +191,7 @@ func (a *app) addUnlisted(fates map[trust.PublicKey]fate, rows []*tokenRow) erro
 	for batch := range slices.Chunk(grants, trust.MaxItems) {
 		tokens, err := call(a, a.signer(), control.TokenJudgeRoute, batch)
 		if err != nil {
-			return a.blameVersion(err, home.Signer, "check tokens that it does not list")
+			return err
 		}
 		for _, t := range tokens {
 			fates[t.ID] = fate{t, true}

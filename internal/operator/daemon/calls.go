@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -98,9 +97,6 @@ var classes = []struct {
 
 const newToken = "ask for a new one: `meshlock token create` on a signer"
 
-// olderNotReady is how a peer that sends no number for it says that it is not ready.
-const olderNotReady = "this machine passes no traffic yet"
-
 func classify(err error) error {
 	if _, classified := errors.AsType[*control.Error](err); classified || err == nil {
 		return err
@@ -111,7 +107,7 @@ func classify(err error) error {
 		}
 	}
 	away, turnedAway := errors.AsType[*agent.TurnedAwayError](err)
-	if turnedAway && (away.NotReady || strings.HasPrefix(away.Reason, olderNotReady)) {
+	if turnedAway && away.NotReady {
 		return control.Errorf(control.Unavailable, "%v", err).WithHint("`meshlock status` on the peer says what it waits for")
 	}
 	if _, refused := errors.AsType[trust.Refusal](err); refused || turnedAway {

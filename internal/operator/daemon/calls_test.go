@@ -9,18 +9,12 @@ import (
 )
 
 func TestAPeersRefusalHasAnExitCode(t *testing.T) {
-	for reason, want := range map[string]control.Code{
-		agent.ErrNotReady.Error() + ": it is catching up": control.Unavailable,
-		agent.ErrDeparted.Error():                         control.Refused,
+	for refusal, want := range map[agent.TurnedAwayError]control.Code{
+		{NotReady: true, Reason: "later"}:   control.Unavailable,
+		{Reason: agent.ErrDeparted.Error()}: control.Refused,
 	} {
-		if err := classify(fmt.Errorf("web1: %w", &agent.TurnedAwayError{Reason: reason})); !control.Is(err, want) {
+		if err := classify(fmt.Errorf("web1: %w", &refusal)); !control.Is(err, want) {
 			t.Errorf("%v: the code is not %v", err, want)
 		}
-	}
-}
-
-func TestAPeerThatIsNotReadyMaySaySoInAnyWords(t *testing.T) {
-	if err := classify(&agent.TurnedAwayError{NotReady: true, Reason: "later"}); !control.Is(err, control.Unavailable) {
-		t.Errorf("%v: the code is not %v", err, control.Unavailable)
 	}
 }

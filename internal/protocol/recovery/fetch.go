@@ -69,7 +69,7 @@ func (b *Bridge) pursue() {
 	}
 }
 
-// ask speaks to a machine as another machine would, so one of any version will do.
+// ask speaks to a machine as another machine would.
 func (b *Bridge) ask() {
 	f := b.fetch
 	f.askedAt = b.env.Uptime()

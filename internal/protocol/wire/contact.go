@@ -59,7 +59,7 @@ type TurnedAway struct {
 	Reason   string
 }
 
-// notReady travels in the place of a Refusal, where older nodes accept any number.
+// notReady travels in the place of a Refusal.
 const notReady trust.Refusal = 255
 
 // Code implements codec.Value.

@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"bytes"
 	"testing"
 
 	"meshlock/internal/core/codec"
@@ -8,34 +9,16 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// olderTurnedAway is the message as nodes without NotReady code it.
-type olderTurnedAway struct {
-	fingerprint [16]byte
-	height      uint64
-	refusal     trust.Refusal
-	reason      string
-}
-
-func (m *olderTurnedAway) Code(c *codec.Coder) {
-	c.Fixed(m.fingerprint[:])
-	codec.Uint(c, &m.height)
-	codec.Uint(c, &m.refusal)
-	c.String(&m.reason, wire.MaxReason)
-}
-
-func TestOlderNodesAndThisOneReadEachOthersRefusals(t *testing.T) {
-	for ours, theirs := range map[wire.TurnedAway]olderTurnedAway{
-		{Height: 7, Reason: "why"}:                               {height: 7, reason: "why"},
-		{Height: 7, Reason: "why", Refusal: trust.ErrNotCurrent}: {height: 7, reason: "why", refusal: trust.ErrNotCurrent},
-		{Height: 7, Reason: "why", NotReady: true}:               {height: 7, reason: "why", refusal: 255},
+func TestARefusalKeepsItsReleasedEncoding(t *testing.T) {
+	for m, number := range map[wire.TurnedAway][]byte{
+		{Height: 7, Reason: "why"}:                               {0},
+		{Height: 7, Reason: "why", Refusal: trust.ErrNotCurrent}: {byte(trust.ErrNotCurrent)},
+		{Height: 7, Reason: "why", NotReady: true}:               {0xff, 1},
 	} {
-		var older olderTurnedAway
-		if err := codec.Decode(codec.Encode(&ours), &older); err != nil || older != theirs {
-			t.Errorf("an older node reads %+v as %+v: %v", ours, older, err)
-		}
-		var newer wire.TurnedAway
-		if err := codec.Decode(codec.Encode(&theirs), &newer); err != nil || newer != ours {
-			t.Errorf("this node reads %+v as %+v: %v", theirs, newer, err)
+		want := bytes.Join([][]byte{make([]byte, 16), {7}, number, []byte("\x03why")}, nil)
+		var read wire.TurnedAway
+		if err := codec.Decode(want, &read); err != nil || read != m || !bytes.Equal(codec.Encode(&m), want) {
+			t.Errorf("%+v is coded as %x, and %x is read as %+v: %v", m, codec.Encode(&m), want, read, err)
 		}
 	}
 }

@@ -341,7 +341,7 @@ func (c *contact) refuse() {
 type TurnedAwayError struct {
 	// Refusal is zero for a reason that is not the gate's.
 	Refusal trust.Refusal
-	// NotReady says that the peer passes no traffic yet. Older peers never set it.
+	// NotReady says that the peer passes no traffic yet.
 	NotReady bool
 	Reason   string
 	Height   uint64

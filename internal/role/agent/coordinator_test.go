@@ -21,7 +21,7 @@ type coordinator struct {
 	// served is the head that it serves, which stays behind while it withholds.
 	served      *trust.State
 	withholding bool
-	// noDirectory leaves re-vouches out of its jumps, as an older or lying replica does.
+	// noDirectory leaves re-vouches out of its jumps, as a lying replica does.
 	noDirectory bool
 	// deaf is a machine whose requests it answers, but to which it serves no feed.
 	deaf trust.PublicKey

@@ -114,7 +114,7 @@ func TestARealDenialPassesNothingWhileItIsDoubted(t *testing.T) {
 	}
 }
 
-// An older agent refuses at once, and greets if the head that it then pulls voids the denial.
+// A peer may refuse at once, and greet if the head that it then pulls voids the denial.
 func TestARefusalByDenialFromBehindIsNotFinal(t *testing.T) {
 	f := apartFleet(t, 2)
 	m, old := f.machines[0], f.machines[1]

@@ -17,7 +17,6 @@ func TestAMachineThatIsNotReadySaysSoByNumberAndInWords(t *testing.T) {
 	m.reported = 0
 	m.node.Restart()
 	away := f.call(m, own.Credential.Identity, own.Credential, own.Head.Height).turnedAway
-	// Older nodes go by these words.
 	if away == nil || !away.NotReady || away.Refusal != 0 || !strings.HasPrefix(away.Reason, "this machine passes no traffic yet") {
 		t.Fatalf("the answer: %+v", away)
 	}

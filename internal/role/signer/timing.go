@@ -48,7 +48,7 @@ type untimed struct {
 	overdue time.Duration
 }
 
-// startTiming leaves what an older program stored to that program's record.
+// startTiming takes a store without the row for timed up to its head.
 func (tk *timekeeper) startTiming() error {
 	tk.timing.allowance = rate.NewLimiter(rate.Every(askEvery), askBurst)
 	row, err := tk.disk.Get([]byte(timedKey))

@@ -28,8 +28,7 @@ func (h *Heads) NoteHeight() error {
 }
 
 // notedHeight returns 0 for a note that is missing, unreadable or torn, which
-// must stall nobody. So it does for another network's, which an older program
-// leaves behind when it joins again.
+// must stall nobody. So it does for another network's.
 func notedHeight(d disk.Disk, network trust.Hash) uint64 {
 	data, err := d.Read(HeightFile)
 	if r, _, whole := unframe(data); err == nil && whole && r.kind == kindHeight && bytes.Equal(r.body, network[:]) {

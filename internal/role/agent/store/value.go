@@ -14,7 +14,7 @@ var ErrDamaged = errors.New("damaged")
 // Save durably replaces a small file by one value.
 func Save(d disk.Disk, name string, v codec.Value) error { return SaveMarked(d, name, v, 0) }
 
-// SaveMarked also keeps a number, in the place of the record's height. Older programs ignore it.
+// SaveMarked also keeps a number, in the place of the record's height.
 func SaveMarked(d disk.Disk, name string, v codec.Value, mark uint64) error {
 	return Replacement(name, v, mark)(d)
 }
