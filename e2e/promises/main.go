@@ -47,6 +47,7 @@ func runCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&config.For, "for", 75*time.Second, "how long to begin new rounds of faults")
 	cmd.Flags().IntVar(&config.Residents, "residents", 4, "machines that stay")
 	cmd.Flags().IntVar(&config.Guests, "guests", 3, "machines at a time that come to be revoked")
+	cmd.Flags().BoolVar(&config.Upgrade, "upgrade", false, "first upgrade node by node; --binary is then the script upgrading")
 	cmd.Flags().IntVar(&networks, "networks", 4, "how many to run side by side; each takes about two cores")
 	return cmd
 }

@@ -28,6 +28,8 @@ type Config struct {
 	// For is how long new rounds of faults are begun. There is always one, with every fault in it.
 	For               time.Duration
 	Residents, Guests int
+	// Upgrade says that Binary is the script `upgrading`. The faults then follow an upgrade under load.
+	Upgrade bool
 }
 
 // patience only turns a hang into a failure.
@@ -146,9 +148,14 @@ func (w *world) load(watching context.Context, r *rand.Rand) error {
 	}
 	var plot errgroup.Group
 	faults, crises := fork(r), fork(r)
-	plot.Go(func() error { return w.playFaults(ctx, faults) })
-	plot.Go(func() error { return w.playCrises(ctx, crises, beforeTheft) })
-	err = plot.Wait()
+	if w.Upgrade {
+		err = w.playUpgrade(ctx, fork(r))
+	}
+	if err == nil {
+		plot.Go(func() error { return w.playFaults(ctx, faults) })
+		plot.Go(func() error { return w.playCrises(ctx, crises, beforeTheft) })
+	}
+	err = errors.Join(err, plot.Wait())
 	stop()
 	return errors.Join(err, clients.Wait())
 }
@@ -161,7 +168,7 @@ func (w *world) startClients(ctx context.Context, clients *errgroup.Group, r *ra
 			return err
 		}
 		place, r := w.network.NewNode(home.Agent, name), fork(r)
-		clients.Go(func() error { return hostGuests(ctx, r, place, w.out, w.names, token) })
+		clients.Go(func() error { return hostGuests(ctx, r, place, w.out, w.names, token, w.Upgrade) })
 	}
 	for _, m := range w.residents {
 		r := fork(r)
@@ -175,11 +182,17 @@ func (w *world) startClients(ctx context.Context, clients *errgroup.Group, r *ra
 }
 
 // hostGuests has one guest after another visit at the address of a node that is never started.
-func hostGuests(ctx context.Context, r *rand.Rand, place *localnet.Node, out *record.Writer, peers []string, tokenFile string) error {
+// In an upgrade, half of them run the newer binary.
+func hostGuests(ctx context.Context, r *rand.Rand, place *localnet.Node, out *record.Writer, peers []string, tokenFile string, upgrade bool) error {
 	for ; ctx.Err() == nil; pause(ctx, lineEvery) {
 		node := *place
 		suffix := fmt.Sprintf("-%x", time.Now().UnixMilli()%(1<<24))
 		node.Name, node.Dir = node.Name+suffix, node.Dir+home.Dir(suffix)
+		if upgrade && r.IntN(2) == 0 {
+			if err := markUpgraded(&node); err != nil {
+				return err
+			}
+		}
 		if err := newMachine(&node, record.Guest, out, peers).visit(ctx, r, tokenFile); err != nil {
 			return err
 		}
