@@ -122,7 +122,7 @@ func (f *fixture) noteHead() {
 	for id, m := range f.machines {
 		credentials[record.MachineID(id)] = f.net.Credential(m)
 	}
-	f.heads, f.credentials = append(f.heads, record.HeadOf(f.net.State)), append(f.credentials, credentials)
+	f.heads, f.credentials = append(f.heads, record.HeadOf(&f.net.State.Sight)), append(f.credentials, credentials)
 }
 
 func (f *fixture) commit(kind record.UpdateKind, about *trusttest.Machine, u trust.Update) uint64 {

@@ -18,11 +18,11 @@ func BenchmarkHundredMillionHeads(b *testing.B) {
 	dir := filepath.Join(run, record.Dir)
 	conductor := trusttest.Must(record.Create(dir, "conductor"))
 	fleet := network.Enrol(0, "depot", machines)
-	start, heads := network.State.Height(), []record.Head{record.HeadOf(network.State)}
+	start, heads := network.State.Height(), []record.Head{record.HeadOf(&network.State.Sight)}
 	for i := range updates {
 		id, due := uint64(i+1), float64(i+1)
 		height := network.Commit(network.Rotate(fleet[i])).Header.Height
-		heads = append(heads, record.HeadOf(network.State))
+		heads = append(heads, record.HeadOf(&network.State.Sight))
 		conductor.Add(record.Submission{ID: id, Kind: record.Rotate, Due: at(due), Identity: fleet[i].Identity.Public()})
 		conductor.Add(record.Receipt{Submission: id, At: at(due + 0.01), Height: height})
 	}

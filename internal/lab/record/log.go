@@ -25,7 +25,7 @@ const (
 )
 
 // HeadOf describes the head that a machine holds.
-func HeadOf(state *trust.State) Head {
+func HeadOf(state *trust.Sight) Head {
 	var room [16]trust.PublicKey
 	keys, signers := room[:0], state.Authority().Signers
 	for i := range signers {
@@ -33,7 +33,7 @@ func HeadOf(state *trust.State) Head {
 			keys = append(keys, signers[i].SigningKey)
 		}
 	}
-	return Head{Height: state.Height(), Hash: state.Head().Hash, Keys: KeysDigest(keys), Roster: state.Roster.Root()}
+	return Head{Height: state.Height(), Hash: state.Head().Hash, Keys: KeysDigest(keys), Roster: state.Summary.Roster}
 }
 
 // KeysDigest is the SHA-256 of the keys, one after another, in the signers' order.

@@ -23,7 +23,7 @@ func (l *life) observer() agent.Observer {
 	return agent.Observer{
 		Enforced: l.noteEnforced,
 		Denied:   l.noteDenied,
-		Head: func(state *trust.State, applied []trust.Applied) {
+		Head: func(state *trust.Sight, applied []trust.Applied) {
 			w.record.Adopt(l.ID, w.clock.Now(), record.HeadOf(state))
 			l.stored.Store(state.Height())
 			l.rotations.noteBlocks(l.credential.Load(), applied)

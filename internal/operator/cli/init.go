@@ -86,7 +86,7 @@ func (a *app) found(cardFiles []string, out string, secrets *secretFlags, settin
 	if err != nil {
 		return err
 	}
-	return a.print(initResult{state.Network, out, query.Authority(state)}, func() {
+	return a.print(initResult{state.Network, out, query.Authority(&state.Sight)}, func() {
 		a.say("Founded network %s.", state.Network)
 		a.say("Copy %s to each replica and signer, and start it with `run --genesis %s`.", out, out)
 	})

@@ -145,7 +145,7 @@ func reportAgent(m *machine, status *control.Status) {
 		status.Alarms = append(status.Alarms, map[agent.Alarm]string{
 			agent.AlarmFork: forkAlarm, agent.AlarmClone: "clone: another machine uses this one's identity, or its disk was restored repeatedly"}[alarm])
 	}
-	status.Alarms = append(status.Alarms, denialAlarms(m.agent.State(), own.Trouble)...)
+	status.Alarms = append(status.Alarms, denialAlarms(m.agent.Head(), own.Trouble)...)
 	for _, trouble := range []error{own.DiskError, own.Damage} {
 		if trouble != nil {
 			status.Alarms = append(status.Alarms, "disk: "+trouble.Error())
@@ -156,10 +156,10 @@ func reportAgent(m *machine, status *control.Status) {
 // describeOwn describes the machine itself, unless a call has failed.
 func describeOwn(a *agent.Agent, err error) (control.Machine, error) {
 	own := a.Status()
-	if err != nil || own.Credential == nil || a.State() == nil {
+	if err != nil || own.Credential == nil || a.Head() == nil {
 		return control.Machine{}, cmp.Or(err, own.NoTraffic, agent.ErrNotReady)
 	}
-	described := query.Credential(a.State().Authority(), own.Credential)
+	described := query.Credential(a.Head().Authority(), own.Credential)
 	if own.Standing == agent.StandingDeparted {
 		described.State, described.Reason = control.StateRevoked, own.NoTraffic.Error()
 	}
@@ -194,7 +194,7 @@ func (d *agentDaemon) reach(ctx context.Context, address netip.Addr) (contact, e
 			if err != nil {
 				done(contact{}, err)
 			} else {
-				done(contact{query.Credential(m.agent.State().Authority(), peer.Credential), m.mesh}, nil)
+				done(contact{query.Credential(m.agent.Head().Authority(), peer.Credential), m.mesh}, nil)
 			}
 		})
 	})

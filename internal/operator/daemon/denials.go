@@ -12,7 +12,7 @@ import (
 const namedInAlarm = 16
 
 // denialAlarms words the trouble with a node's denials.
-func denialAlarms(head *trust.State, trouble trust.Trouble) (alarms []string) {
+func denialAlarms(head *trust.Sight, trouble trust.Trouble) (alarms []string) {
 	for _, id := range trouble.Overspent {
 		alarms = append(alarms, fmt.Sprintf("overspent: signer %s has denied more machines than its budget has left, so it is stolen or on an old disk",
 			query.SignerName(head.Authority(), id)))

@@ -150,15 +150,15 @@ func identify(a *agent.Agent, k *trust.Credential) binding {
 	if k == nil {
 		return binding{}
 	}
-	return binding{k.Name, k.Identity, occupantOf(a.State(), k.Slot)}
+	return binding{k.Name, k.Identity, occupantOf(a.Head(), k.Slot)}
 }
 
-// occupantOf is empty for a slot that no machine has had yet.
-func occupantOf(head *trust.State, slot uint32) string {
-	switch entry := head.Roster.Entry(slot); {
+// occupantOf is empty for a slot that no machine has had yet, or whose page has not come.
+func occupantOf(head *trust.Sight, slot uint32) string {
+	switch entry, known := head.Known.Entry(slot); {
 	case entry.Occupied():
 		return hex.EncodeToString(entry.Occupant[:])
-	case slot < head.Roster.Slots():
+	case known && slot < head.Summary.Slots:
 		return nobody
 	}
 	return ""
@@ -214,7 +214,7 @@ func (t *target) bind(ctx context.Context) {
 		} else if own := m.agent.Status(); own.NoTraffic != nil || own.Stale {
 			done(binding{}, agent.ErrNotReady)
 		} else {
-			done(binding{Occupant: occupantOf(m.agent.State(), slot)}, nil)
+			done(binding{Occupant: occupantOf(m.agent.Head(), slot)}, nil)
 		}
 	})
 	t.mu.Lock()

@@ -58,7 +58,7 @@ func (m *machine) ownTroubles() []control.Trouble {
 		troubles = append(troubles, control.Trouble{Check: checkInterface, Serious: true,
 			Detail: health.Damage.Error(), Next: "remove what is in the way; the agent keeps trying to repair it"})
 	}
-	own, state := m.agent.Status().Credential, m.agent.State()
+	own, state := m.agent.Status().Credential, m.agent.Head()
 	if own == nil || state == nil {
 		return troubles
 	}

@@ -46,7 +46,7 @@ func handleStored[T, Q, R any](server *control.Server, s *supervisor[*keeper[T]]
 
 // report fills in what signers and replicas both say of their log.
 func (k *keeper[T]) report(status *control.Status) {
-	reportHead(status, k.storage().State())
+	reportHead(status, &k.storage().State().Sight)
 	status.StoredHeight = new(k.storage().Stored())
 	if err := k.storage().Hung(); err != nil {
 		status.Alarms = append(status.Alarms, "disk: "+err.Error())

@@ -35,7 +35,7 @@ func (s *supervisor[T]) status(ctx context.Context, _ control.None) (control.Sta
 	return status, nil
 }
 
-func reportHead(status *control.Status, state *trust.State) {
+func reportHead(status *control.Status, state *trust.Sight) {
 	status.Network, status.Height, status.Head = state.Network, state.Height(), state.Head().Hash
 	status.HeadTime, status.Machines = query.HeaderTime(&state.Header), state.Summary.Machines
 	status.Authority = query.Authority(state)

@@ -34,7 +34,7 @@ func NewView(l *ledger.Ledger, denials *trust.Denials) View {
 type Answer[T any] func() (T, error)
 
 // Authority describes a head's signers, replicas and settings.
-func Authority(state *trust.State) *control.Authority {
+func Authority(state *trust.Sight) *control.Authority {
 	a := state.Authority()
 	out := &control.Authority{
 		Epoch: a.Epoch, Votes: a.TotalVotes(), Quorum: a.Quorum(), Tolerance: a.Tolerance(), Approvals: a.Approvals(),

@@ -54,8 +54,12 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		from.delivered++
 		from.brought, from.failures = [2]uint64{from.brought[1], next.Height()}, 0
 	}
-	f.denials.Follow(&next.Sight, applied)
-	f.caughtUp(next)
+	hadFront := f.front != nil
+	if f.caughtUp(next); hadFront {
+		f.denials.Follow(f.Front(), nil)
+	} else {
+		f.denials.Follow(f.Front(), applied)
+	}
 	f.gainOnShown()
 	if f.config.Verified != nil {
 		f.config.Verified(next, applied)
@@ -73,8 +77,23 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 }
 
 // frontMoved follows a higher front, or more of its pages.
-func (f *Feed) frontMoved() {
+func (f *Feed) frontMoved(last *trust.Sight) {
+	if f.front.Height() > last.Height() {
+		f.freshAt = f.env.Uptime()
+	}
+	f.denials.Follow(f.front, nil)
 	f.config.Front.Lead(f.front)
+	f.keep(nil)
+	f.offerFrontToAll()
+	if f.Front().Authority().Epoch == last.Authority().Epoch {
+		return
+	}
+	for _, p := range f.peers { // they tell again the denials of signers that this node did not know
+		if p.marked {
+			f.sendAhead(p)
+			f.sendHave(p)
+		}
+	}
 }
 
 func (f *Feed) take(next *trust.State, applied []trust.Applied) error {

@@ -91,8 +91,8 @@ func (b *board) RestoreDenials(denials []*trust.Denial) {
 // compareDenials tells a peer all that are open if its mark is the first to differ. It tells it again
 // once it has reached our epoch, and once for each difference that lasts.
 func (b *board) compareDenials(p *peer, theirs wire.Mark) {
-	state, last := b.State(), p.told
-	now := telling{true, theirs.Height < state.Epochs[len(state.Epochs)-1].Header.Height, b.denials.Digest(), theirs.Denials}
+	state, last := b.Front(), p.told
+	now := telling{true, max(theirs.Height, p.ahead) < state.Epochs[len(state.Epochs)-1].Header.Height, b.denials.Digest(), theirs.Denials}
 	lasting := now != last && theirs.Height == state.Height() && b.env.Uptime()-b.changedAt >= denialsSettle
 	switch {
 	case now.ours == now.theirs:

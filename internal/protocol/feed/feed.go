@@ -104,7 +104,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 		env.AcceptProbes(f.onSourcesProbe)
 	}
 	f.Watch(f.amendPulls)
-	st.denials = trust.NewDenials(&store.State().Sight)
+	st.denials = trust.NewDenials(st.Front())
 	st.denials.Restore(store.Denials())
 	f.keep(nil)
 	return f

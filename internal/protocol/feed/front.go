@@ -47,7 +47,8 @@ type FrontKeeper interface {
 type scout struct {
 	*station
 	// moved follows each new front, and fill has the State catch up.
-	moved, fill func()
+	moved func(last *trust.Sight)
+	fill  func()
 
 	// next is a higher front that waits for its live peers' pages, until overdue.
 	next           *trust.Sight
@@ -85,12 +86,16 @@ func (st *station) Front() *trust.Sight {
 func far(from, to uint64) bool { return to > from+maxReplay || from == 0 && to > 0 }
 
 // offerFront tells a peer that is far behind where it can get a head at once. Marks tell it of later ones that are whole.
-func (sc *scout) offerFront(p *peer) {
-	front := sc.Front()
-	if far(p.height, front.Height()) && front.Summary.Slots > smallRoster && (p.toldAhead == 0 || sc.front != nil && p.toldAhead < front.Height()) {
-		p.toldAhead = front.Height()
-		sc.send(p, wire.Encode(&wire.Ahead{Height: p.toldAhead}))
+func (st *station) offerFront(p *peer) {
+	front := st.Front()
+	if far(p.height, front.Height()) && front.Summary.Slots > smallRoster && (p.toldAhead == 0 || st.front != nil && p.toldAhead < front.Height()) {
+		st.sendAhead(p)
 	}
+}
+
+func (st *station) sendAhead(p *peer) {
+	p.toldAhead = st.Front().Height()
+	st.send(p, wire.Encode(&wire.Ahead{Height: p.toldAhead}))
 }
 
 func (sc *scout) offerFrontToAll() {
@@ -144,7 +149,7 @@ func (sc *scout) seek() {
 	var best *peer
 	useful, answering := false, false
 	for _, p := range sc.peers {
-		if p.ahead == 0 || !lacking && sc.leadsTo(p) <= latest.Height() {
+		if (!lacking || max(p.height, p.ahead) == 0) && (p.ahead == 0 || sc.leadsTo(p) <= latest.Height()) {
 			continue
 		}
 		if useful = true; p.question != nil {
@@ -177,9 +182,9 @@ func (sc *scout) leadsTo(p *peer) uint64 {
 	return height
 }
 
-// worth puts first those that have every page, and among them the nearest. Strangers, who can claim anything, come last.
+// worth puts strangers, who can claim anything, behind the rest. Of those it prefers one that has every page, and then the nearest.
 func (sc *scout) worth(p *peer) (worth int) {
-	for _, merit := range []bool{p.chosen || sc.inAuthority(p), p.height >= sc.latest().Height(), p.misses == 0, sc.inDepot(p)} {
+	for _, merit := range []bool{p.chosen || sc.inAuthority(p), p.ahead > 0, p.height >= sc.latest().Height(), p.misses == 0, sc.inDepot(p)} {
 		if worth *= 2; merit {
 			worth++
 		}
@@ -205,7 +210,7 @@ func (sc *scout) held() []roster.Part {
 func (sc *scout) askForFront(p *peer) {
 	now, latest, slots := sc.env.Uptime(), sc.latest(), sc.needs()
 	missing := slices.DeleteFunc(slices.Clone(slots), latest.Known.Knows)
-	if sc.fillAt == 0 {
+	if sc.fillAt == 0 && p.ahead > 0 {
 		sc.fillAt = now + fillYieldLimit
 	}
 	p.question = &question{now, sc.leadsTo(p), slots}
@@ -282,10 +287,10 @@ func (sc *scout) consider(head *trust.Sight) {
 }
 
 func (sc *scout) lead() {
+	last := sc.Front()
 	sc.front = sc.next
 	sc.dropNext()
-	sc.moved()
-	sc.offerFrontToAll()
+	sc.moved(last)
 }
 
 func (sc *scout) dropNext() {

@@ -75,6 +75,7 @@ func (sv *server) onPull(p *peer, m *wire.Pull) {
 		return
 	}
 	p.height = m.After
+	sv.offerFront(p)
 	if p.serving || p.pinned != nil {
 		sv.endTransfer(p)
 	}

@@ -70,10 +70,10 @@ type peer struct {
 func (st *station) State() *trust.State { return st.store.State() }
 
 // Mark returns what this node can pass on.
-func (st *station) Mark() wire.Mark { return st.MarkOf(st.State(), st.denials.Digest()) }
+func (st *station) Mark() wire.Mark { return st.MarkOf(&st.State().Sight, st.denials.Digest()) }
 
 // MarkOf is Mark with another head and another digest of denials.
-func (st *station) MarkOf(state *trust.State, denials [8]byte) wire.Mark {
+func (st *station) MarkOf(state *trust.Sight, denials [8]byte) wire.Mark {
 	head := state.Head()
 	return wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:]), Denials: denials, Forked: st.fork != nil}
 }

@@ -14,7 +14,7 @@ func init() {
 	define[Front](4 << 20)
 }
 
-// Ahead tells a node that is far behind that the sender answers AskFront.
+// Ahead says that the sender answers AskFront. It goes to a node that is far behind, and to all when a front opens an epoch.
 type Ahead struct {
 	// Height is that of the sender's head in force, of which it may lack pages itself.
 	Height uint64

@@ -10,20 +10,13 @@ import (
 // guardLinks makes every link of the machine serve only those who may read the log.
 func (a *Agent) guardLinks() node.Env {
 	a.guard = access.New(a.env, a.verifier, access.Config{
-		Head:      a.sight,
+		Head:      a.Head,
 		Named:     a.extraCoordinators,
 		Own:       a.introduction,
 		Revouched: revouchKeeper{a}.Revouched,
 		Shown:     a.shownOutside,
 	})
 	return a.guard
-}
-
-func (a *Agent) sight() *trust.Sight {
-	if a.head == nil {
-		return nil
-	}
-	return &a.head.Sight
 }
 
 // introduction lists what another's roster may hold for this machine, whose rotation may have been sealed while it was away.

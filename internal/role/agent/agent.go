@@ -58,6 +58,7 @@ type Agent struct {
 	writer        *store.Writer
 	keys          *keyFile
 	chain         *store.Chain
+	fill          *store.Fill
 	denialFile    denialFile
 	fork          storedFork
 	places        places
@@ -69,6 +70,8 @@ type Agent struct {
 	// damage is what the start found wrong with the files.
 	damage error
 
+	// enforcing is set once the head found at the start has taken force.
+	enforcing bool
 	nextDoubt time.Duration
 }
 
@@ -94,7 +97,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	a.keys = newKeyFile(a.writer, keys, cfg.Disk.SyncDir() == nil)
 	a.client = client.New(env, client.Config{
 		Coordinators: a.coordinators(),
-		State:        func() *trust.State { return a.head },
+		State:        a.State,
 		Verifier:     a.verifier,
 		Handler:      replicaLinks{a},
 	})
@@ -133,6 +136,7 @@ func (a *Agent) open() error {
 		Advanced:  a.advanced,
 		Denied:    a.enforceDenial,
 		Revouches: revouchKeeper{a},
+		Front:     frontKeeper{a.fill, a},
 	})
 	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, visitOthers: a.visitOthers}
 	a.feed.Watch(a.guard.Review)
@@ -144,11 +148,12 @@ func (a *Agent) open() error {
 	} else {
 		a.follow(roster.MaxSlots, a.keys.enrolment.Depot) // fetches the roster while the admission is sealed
 	}
-	a.verified(a.head, nil)
+	a.enforceHead(nil)
+	a.client.SetCoordinators(a.coordinators())
 	if head, durable := a.chain.Stored(); durable {
 		a.headStored(head, nil)
 	}
-	a.neighbours.review(a.env, a.head, a.self.credential)
+	a.neighbours.review(a.env, a.State(), a.self.credential)
 	a.settle()
 	a.startTimers()
 	a.awaitDenials(a.env.Uptime())
@@ -184,17 +189,26 @@ func (a *Agent) extraCoordinators() []trust.Coordinator {
 	return a.keys.pinned
 }
 
-// verified enforces a head, before it is passed on.
+// verified follows each whole head, before it is passed on.
 func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
-	sameReplicas := next != a.head && next.Authority().Epoch == a.head.Authority().Epoch && a.head.Height() >= a.keys.pin.Height
-	a.head = next
-	a.enforce()
-	if tell := a.cfg.Observer.Enforced; tell != nil {
-		tell(Enforcement{Head: next, Replayed: applied != nil, WholeRoster: true})
-	}
-	a.locate(applied)
+	a.older = next.Roster
+	a.fill.Reset(next.Roster)
 	a.keepRevouches(next, revouchedIn(applied))
-	if !sameReplicas {
+	a.enforceHead(applied)
+}
+
+// enforceHead takes up the feed's head in force, or more of its pages. Applied is the blocks just replayed, if any.
+func (a *Agent) enforceHead(applied []trust.Applied) {
+	last := a.head
+	a.head = a.feed.Front()
+	a.enforce()
+	whole := a.head.Known.Whole()
+	if tell := a.cfg.Observer.Enforced; tell != nil && (whole || a.head.Height() > last.Height() || !a.enforcing) {
+		tell(Enforcement{Head: a.head, Replayed: whole && applied != nil, WholeRoster: whole})
+	}
+	a.enforcing = true
+	a.locate(applied)
+	if a.head.Authority().Epoch != last.Authority().Epoch || last.Height() < a.keys.pin.Height {
 		a.client.SetCoordinators(a.coordinators())
 	}
 	a.await.review()
@@ -224,12 +238,20 @@ func (a *Agent) enforce() {
 	}
 }
 
-// State returns the verified head, or nil before the genesis is known. It is for
+// Head returns the head in force, or nil before the genesis is known. It is for
 // looking things up: the head to report is the stored one.
-func (a *Agent) State() *trust.State { return a.head }
+func (a *Agent) Head() *trust.Sight { return a.head }
+
+// State returns the last head whose whole roster the machine has, or nil. It is below Head while that arrives.
+func (a *Agent) State() *trust.State {
+	if a.chain == nil {
+		return nil
+	}
+	return a.chain.State()
+}
 
 // Stored returns the durable head, or nil if there is none.
-func (a *Agent) Stored() *trust.State {
+func (a *Agent) Stored() *trust.Sight {
 	if a.chain != nil {
 		if head, durable := a.chain.Stored(); durable {
 			return head

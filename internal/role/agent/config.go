@@ -47,7 +47,7 @@ type Observer struct {
 	// Head tells of a head that is enforced and durable, the one found at the
 	// start included. A slow disk skips some, and a later head may be enforced by then.
 	// Applied is the blocks since the last, or nil if not all are known.
-	Head func(state *trust.State, applied []trust.Applied)
+	Head func(head *trust.Sight, applied []trust.Applied)
 	// Enforced tells of a head by which the gate and the tunnel now go, stored or
 	// not, the one found at the start included. It comes before Head.
 	Enforced func(Enforcement)
@@ -61,8 +61,8 @@ type Observer struct {
 	Credential func(*trust.Credential)
 
 	// PeerAdded comes before any packet of that peer can pass, and PeerRemoved
-	// after the last. The state is the head at which the gate was run.
-	PeerAdded   func(peer Peer, state *trust.State)
+	// after the last. The head is the one at which the gate was run.
+	PeerAdded   func(peer Peer, head *trust.Sight)
 	PeerRemoved func(peer Peer, cause error)
 	PeerRefused func(Refusal)
 	// Waiting tells that traffic may be held up for want of a newer head.
@@ -75,7 +75,7 @@ type Observer struct {
 
 // An Enforcement is a head that has taken force.
 type Enforcement struct {
-	Head *trust.State
+	Head *trust.Sight
 	// Replayed says that the machine verified every update since its last head itself.
 	Replayed bool
 	// WholeRoster says that it has every page of this head's roster. If the

@@ -193,6 +193,7 @@ func (c *contact) advance() {
 	if c.theirs != nil && !c.admitted || c.turnedAway != nil || a.ready() != nil {
 		a.noteWaiting()
 		a.feed.Hurry(c.link)
+		a.feed.Seek()
 	}
 	if m := c.turnedAway; m != nil && m.Fingerprint == a.self.fingerprint && c.open {
 		c.heed(m)
@@ -255,7 +256,7 @@ func (c *contact) judge() {
 		c.greet()
 	}
 	a.rotation.rest.used(a.env.Uptime())
-	a.places.note(a.head, credential.Slot, c.theirs.Address)
+	a.places.note(&a.view, credential.Slot, c.theirs.Address)
 	if c.want != nil || a.denied() == nil { // a dialler that holds the same denial has not let this machine in
 		a.reached(peer.Peer)
 	}

@@ -97,7 +97,7 @@ func (f *denialFile) Denials() []*trust.Denial {
 	if f.awaited != noneAwaited {
 		return nil
 	}
-	return slices.Concat(f.file.Held(), f.copy.Held(), f.notices.Denials(&f.view.head.Sight))
+	return slices.Concat(f.file.Held(), f.copy.Held(), f.notices.Denials(f.view.head))
 }
 
 // resume takes up writing, once the view has all that the disk had.
@@ -138,7 +138,7 @@ func (l *denialLog) add(news *trust.Denial, set *trust.Denials) {
 	}
 }
 
-func (f *denialFile) headStored(head *trust.State) { f.durableAt = head.Height() }
+func (f *denialFile) headStored(head *trust.Sight) { f.durableAt = head.Height() }
 
 func (f *denialFile) write(l *denialLog) store.Write {
 	news := l.news

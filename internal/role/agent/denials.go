@@ -32,6 +32,9 @@ func (a *Agent) enforceDenial(news *trust.Denial) {
 		a.tellDenied(false, a.denials.All()...)
 	}
 	a.reconsider()
+	if !a.head.Known.Whole() {
+		a.feed.Seek() // a page may settle it
+	}
 }
 
 func (a *Agent) loadDenials() error {

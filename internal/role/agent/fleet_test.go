@@ -140,7 +140,7 @@ func (m *machine) boot(env node.Env) error {
 		Rotation:    m.checkRotation,
 		Alarm:       func(alarm agent.Alarm) { m.alarms = append(m.alarms, alarm) },
 		PeerRefused: func(refusal agent.Refusal) { m.refusals = append(m.refusals, refusal) },
-		PeerAdded: func(peer agent.Peer, state *trust.State) {
+		PeerAdded: func(peer agent.Peer, state *trust.Sight) {
 			if m.config.Tunnel != nil {
 				return // a benchmark, which must not time this check
 			}
@@ -154,7 +154,7 @@ func (m *machine) boot(env node.Env) error {
 	return err
 }
 
-func (m *machine) checkHead(state *trust.State, _ []trust.Applied) {
+func (m *machine) checkHead(state *trust.Sight, _ []trust.Applied) {
 	if !m.node.Up() || m.tunnel == nil {
 		return // the rest of a callback in which the power went
 	}

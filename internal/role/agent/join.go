@@ -133,6 +133,7 @@ func (j *joining) answered(reply *wire.JoinReply) bool {
 	a.guard.Reintroduce()
 	later(a.env, &j.timer, rejoinDelay, j.pursue)
 	a.await.height(offered.Admitted, nil)
+	a.feed.Seek()
 	a.locate(nil)
 	a.settle()
 	return true

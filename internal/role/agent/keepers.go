@@ -26,7 +26,7 @@ const (
 
 // askKeepers asks a slot's keepers what they hold of it.
 func (a *Agent) askKeepers(slot uint32, answer func(wire.Message)) {
-	for _, keeper := range keepers(a.head.Roster, slot) {
+	for _, keeper := range keepers(a.older, slot) {
 		a.runErrand(keeper, func(node.Link) wire.Message { return &wire.WhereIs{Slot: slot} }, answer)
 	}
 }
@@ -58,7 +58,7 @@ func (a inbound) keepWhereabouts(link node.Link, hint *wire.Whereabouts) {
 }
 
 func (a inbound) tellWhere(link node.Link, slot uint32) {
-	if p := a.places.of(a.head, slot); p.hint != nil {
+	if p := a.places.of(&a.view, slot); p.hint != nil {
 		node.Send(link, p.hint)
 	} else if at := a.revouches.index(slot); at >= 0 {
 		node.Send(link, &wire.Found{Credential: &a.revouches.held[at]})
@@ -69,7 +69,7 @@ func (a inbound) tellWhere(link node.Link, slot uint32) {
 // search asks a slot's keepers where its machine is, if it has one.
 func (w *want) search() {
 	a := w.agent
-	if w.searched || !a.head.Roster.Entry(w.slot).Occupied() {
+	if w.searched || !a.likely(w.slot).Occupied() {
 		return
 	}
 	w.searched = true
@@ -92,7 +92,7 @@ func (a *Agent) runErrand(slot uint32, message func(node.Link) wire.Message, ans
 		return
 	}
 	e := &errand{message: message, answer: answer}
-	address := cmp.Or(a.places.of(a.head, slot).worked, a.head.Roster.Entry(slot).Address)
+	address := cmp.Or(a.places.of(&a.view, slot).worked, a.likely(slot).Address)
 	link := a.env.Dial(address.String(), trust.PublicKey{}, e)
 	e.timer = a.env.After(errandLimit, func() { e.Received(link, nil) })
 }

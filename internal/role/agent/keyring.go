@@ -104,7 +104,7 @@ func (k *keyring) save(d disk.Disk) error { return store.SaveMarked(d, keysFile,
 // onPinnedPath reports whether a head is in or after the pinned epoch. Signers
 // that were removed before then could seal any other, and since a head never
 // moves back, adopting it would strand the machine.
-func (k *keyring) onPinnedPath(next *trust.State) bool {
+func (k *keyring) onPinnedPath(next *trust.Trail) bool {
 	return next.Reaches(trust.Pin{Epoch: k.pin.Epoch, Opening: k.pin.Opening})
 }
 

@@ -98,7 +98,7 @@ func (m *moving) announce() {
 	}
 	later(a.env, &m.announcing, announceInterval, m.announce)
 	a.visitOthers(movedVisits) // gossip goes to its old address
-	for _, keeper := range keepers(a.head.Roster, own.Slot) {
+	for _, keeper := range keepers(a.older, own.Slot) {
 		a.runErrand(keeper, func(link node.Link) wire.Message {
 			hint := &wire.Whereabouts{Credential: *own, Address: m.addressOn(link)}
 			hint.Signature = a.identity.Sign(hint.Statement(a.keys.network))

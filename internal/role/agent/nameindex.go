@@ -83,7 +83,7 @@ func (x *nameIndex) slotOf(table roster.Roster, own *trust.Credential, name stri
 }
 
 func (a inbound) tellSlot(link node.Link, name string) {
-	if slot, known := a.nameIndex.slotOf(a.head.Roster, a.self.credential, name); known {
+	if slot, known := a.nameIndex.slotOf(a.older, a.self.credential, name); known {
 		node.Send(link, &wire.NameAt{Slot: slot})
 	}
 	a.hangUp(link)
@@ -92,7 +92,7 @@ func (a inbound) tellSlot(link node.Link, name string) {
 // indexersOf picks machines that may know a name: some with its share, and some of this depot.
 func indexersOf(table roster.Roster, own uint32, name string, random *rand.Rand) (slots []uint32) {
 	tag := nameTag(name)
-	start, depot, sharing, near := random.Uint32N(table.Slots()), table.Entry(own).Depot, 0, 0
+	start, depot, sharing, near := random.Uint32N(max(1, table.Slots())), table.Entry(own).Depot, 0, 0
 	for step := uint32(0); step < table.Slots() && sharing+near < 2*keepersEach; step++ {
 		slot := (start + step) % table.Slots()
 		switch entry := table.Entry(slot); {

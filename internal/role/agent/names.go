@@ -58,7 +58,7 @@ func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
 		found(p.Credential, nil)
 		return
 	}
-	i := slices.IndexFunc(a.names.known, func(k trust.Credential) bool { return hasName(&k, name) && a.head.Holds(k.Target()) })
+	i := slices.IndexFunc(a.names.known, func(k trust.Credential) bool { return hasName(&k, name) && !a.head.Gone(k.Target()) })
 	if i < 0 {
 		a.lookUpName(name, found)
 		return

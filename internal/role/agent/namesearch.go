@@ -56,6 +56,9 @@ func (s *nameSearch) answered(found *trust.Credential) bool {
 	switch {
 	case s.problem == nil:
 		s.end(found, nil)
+	case errors.Is(s.problem, trust.ErrUnproved):
+		s.try(found.Slot) // a contact fetches its page
+		return false
 	case errors.Is(s.problem, trust.ErrNotCurrent), errors.Is(s.problem, trust.ErrNoSuchMachine):
 		return false // one of the two is behind
 	case byDenial(s.problem):
@@ -78,10 +81,10 @@ func (s *nameSearch) askMachines() {
 	}
 	s.widened = true
 	a := s.agent
-	if slot, known := a.nameIndex.slotOf(a.head.Roster, a.self.credential, s.name); known {
+	if slot, known := a.nameIndex.slotOf(a.older, a.self.credential, s.name); known {
 		s.try(slot)
 	}
-	for _, indexer := range indexersOf(a.head.Roster, a.self.credential.Slot, s.name, a.env.Rand()) {
+	for _, indexer := range indexersOf(a.older, a.self.credential.Slot, s.name, a.env.Rand()) {
 		s.pending++
 		a.runErrand(indexer, func(node.Link) wire.Message { return &wire.WhoIs{Name: s.name} }, func(m wire.Message) {
 			if at, ok := m.(*wire.NameAt); ok {
@@ -93,7 +96,7 @@ func (s *nameSearch) askMachines() {
 }
 
 func (s *nameSearch) try(slot uint32) {
-	if s.done == nil || slices.Contains(s.tried, slot) || !s.agent.head.Roster.Entry(slot).Occupied() {
+	if s.done == nil || slices.Contains(s.tried, slot) || s.agent.head.Known.Knows(slot) && !s.agent.likely(slot).Occupied() {
 		return
 	}
 	s.tried, s.pending = append(s.tried, slot), s.pending+1

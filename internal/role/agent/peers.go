@@ -65,7 +65,7 @@ func (s *peerSet) find(matches func(*trust.Credential) bool) *livePeer {
 }
 
 // add lets in a peer to which the view at a head has given a pass.
-func (s *peerSet) add(p *livePeer, head *trust.State) error {
+func (s *peerSet) add(p *livePeer, head *trust.Sight) error {
 	slot := p.Credential.Slot
 	if old := s.at(slot); old != nil && *old.Credential != *p.Credential {
 		s.remove(slot, errReplaced)
@@ -110,13 +110,14 @@ func (s *peerSet) clear(cause error) (slots []uint32) {
 	return slots
 }
 
-// apply removes each peer that a view refuses. It returns the slots of those that a denial cut off.
+// apply removes each peer that a view refuses. It returns the slots of those that a denial cut off,
+// and of those whose pages have yet to come.
 func (s *peerSet) apply(v *view) (denied []uint32) {
 	for _, p := range slices.Backward(s.live) {
 		var err error
 		if p.pass, err = v.verdict(p.Credential, p.pass); err == nil {
 			p.Listed = p.pass.ground == listed
-		} else if s.remove(p.Credential.Slot, err); byDenial(err) {
+		} else if s.remove(p.Credential.Slot, err); byDenial(err) || errors.Is(err, trust.ErrUnproved) {
 			denied = append(denied, p.Credential.Slot)
 		}
 	}

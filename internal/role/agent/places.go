@@ -42,18 +42,18 @@ func (p *place) Code(c *codec.Coder) {
 
 func (p *places) Code(c *codec.Coder) { codec.List(c, &p.known, maxPlaces) }
 
-// of returns what is known of the credential that a head has in a slot.
-func (p *places) of(head *trust.State, slot uint32) place {
-	fingerprint := head.Roster.Entry(slot).Fingerprint
+// of returns what is known of the credential that is likely to be in a slot.
+func (p *places) of(v *view, slot uint32) place {
+	fingerprint := v.likely(slot).Fingerprint
 	if i := slices.IndexFunc(p.known, func(known place) bool { return known.slot == slot && known.fingerprint == fingerprint }); i >= 0 {
 		return p.known[i]
 	}
 	return place{slot: slot, fingerprint: fingerprint}
 }
 
-func (p *places) set(head *trust.State, changed place) {
+func (p *places) set(v *view, changed place) {
 	known := slices.DeleteFunc(p.known, func(old place) bool {
-		return old.slot == changed.slot || old.fingerprint != head.Roster.Entry(old.slot).Fingerprint
+		return old.slot == changed.slot || old.fingerprint != v.likely(old.slot).Fingerprint
 	})
 	if changed.worked.IsValid() || changed.hint != nil || changed.revouched != nil {
 		known = append(known, changed)
@@ -63,13 +63,13 @@ func (p *places) set(head *trust.State, changed place) {
 }
 
 // note remembers where a new peer says that it is.
-func (p *places) note(head *trust.State, slot uint32, address netip.AddrPort) {
-	if address == head.Roster.Entry(slot).Address || trust.CheckAddress(address) != nil {
+func (p *places) note(v *view, slot uint32, address netip.AddrPort) {
+	if address == v.likely(slot).Address || trust.CheckAddress(address) != nil {
 		address = netip.AddrPort{}
 	}
-	if known := p.of(head, slot); known.worked != address {
+	if known := p.of(v, slot); known.worked != address {
 		known.worked = address
-		p.set(head, known)
+		p.set(v, known)
 	}
 }
 
@@ -79,9 +79,9 @@ func (p *places) keepHint(v *view, hint *wire.Whereabouts) (genuine bool) {
 		!v.verifier.Verify(hint.Credential.Identity, hint.Statement(v.head.Network), hint.Signature) {
 		return false
 	}
-	if known := p.of(v.head, hint.Credential.Slot); known.hint == nil || *known.hint != *hint {
+	if known := p.of(v, hint.Credential.Slot); known.hint == nil || *known.hint != *hint {
 		known.hint = hint
-		p.set(v.head, known)
+		p.set(v, known)
 	}
 	return true
 }

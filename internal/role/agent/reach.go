@@ -41,8 +41,8 @@ type want struct {
 	contacts map[netip.AddrPort]*contact
 	// missed is set once a dial has come to nothing.
 	dialled, missed, searched bool
-	// vacant says that the roster lacked the machine at the last dial.
-	vacant bool
+	// vacant says that the roster lacked the machine at the last dial, and guessed that its page had not come.
+	vacant, guessed bool
 
 	pause   time.Duration
 	timer   node.Timer
@@ -114,18 +114,20 @@ func (a *Agent) wantSlot(slot uint32) (*want, error) {
 	return w, nil
 }
 
-// advance dials a machine that the head has only now come to hold.
+// advance dials a machine that the head has only now come to hold, or to show.
 func (w *want) advance() {
-	if !w.dialled && !w.over {
+	if (!w.dialled || w.guessed && w.agent.head.Known.Knows(w.slot)) && !w.over {
 		w.dial()
 	}
 }
 
 func (w *want) dial() {
 	a := w.agent
-	entry := a.head.Roster.Entry(w.slot)
+	entry, proved := a.likely(w.slot), a.head.Known.Knows(w.slot)
 	if !entry.Occupied() {
-		w.problem = trust.ErrNoSuchMachine
+		if w.problem = trust.ErrNoSuchMachine; !proved {
+			w.problem = errUnproved
+		}
 		a.noteWaiting()
 		if a.relay != nil {
 			a.relay.Hurry()
@@ -133,8 +135,10 @@ func (w *want) dial() {
 	} else if w.vacant {
 		w.problem = nil
 	}
-	w.vacant = !entry.Occupied()
-	known := a.places.of(a.head, w.slot)
+	if w.vacant, w.guessed = !entry.Occupied(), !proved; w.guessed {
+		a.feed.Seek()
+	}
+	known := a.places.of(&a.view, w.slot)
 	addresses := []netip.AddrPort{known.worked, entry.Address}
 	if known.hint != nil {
 		addresses = append(addresses, known.hint.Address)
@@ -180,7 +184,7 @@ func (w *want) cause() error {
 	if w.problem != nil {
 		return w.problem
 	}
-	return fmt.Errorf("%w %s: no answer", ErrUnreachable, w.agent.head.Roster.Entry(w.slot).Address)
+	return fmt.Errorf("%w %s: no answer", ErrUnreachable, w.agent.likely(w.slot).Address)
 }
 
 // soleContact reports whether c's outcome decides the want.

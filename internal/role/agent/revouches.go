@@ -57,7 +57,7 @@ func revouchedIn(applied []trust.Applied) (changed []trust.Credential) {
 }
 
 func (a *Agent) keepRevouches(head *trust.State, offered []trust.Credential) {
-	if stored, _ := a.chain.Stored(); len(offered) > 0 && a.revouches.keep(head, stored, a.self.credential, offered) {
+	if len(offered) > 0 && a.revouches.keep(head, a.chain.StoredWhole(), a.self.credential, offered) {
 		a.revouches.file.Save()
 	}
 }
@@ -128,7 +128,7 @@ type revouchKeeper struct{ *Agent }
 func (a revouchKeeper) Revouched() []trust.Credential { return a.revouches.held }
 
 func (a revouchKeeper) KeepRevouched(head *trust.State, offered []trust.Credential) {
-	if a.keys.onPinnedPath(head) {
+	if a.keys.onPinnedPath(&head.Trail) {
 		a.keepRevouches(head, offered)
 	}
 	if i := slices.IndexFunc(offered, func(k trust.Credential) bool { return k.Identity == a.identity.Public() }); i >= 0 {

@@ -103,14 +103,18 @@ func (a *Agent) locate(applied []trust.Applied) {
 		return
 	}
 	own := a.self.credential
-	if a.self.inRoster = a.head.Roster.Entry(own.Slot).Fingerprint == a.self.fingerprint; a.self.inRoster {
+	entry, known := a.head.Known.Entry(own.Slot)
+	if !known {
+		return // it stays as it was, for a missing page says nothing
+	}
+	if a.self.inRoster = entry.Fingerprint == a.self.fingerprint; a.self.inRoster {
 		a.self.stopLookup()
 		return
 	}
 	if a.head.Height() < own.Admitted || !a.caughtUp() {
 		return
 	}
-	if !a.head.Holds(own.Target()) {
+	if a.head.Gone(own.Target()) {
 		a.depart()
 		return
 	}
@@ -156,7 +160,7 @@ func (a *Agent) successors(applied []trust.Applied) (candidates []*trust.Credent
 // the machine's own past.
 func (a *Agent) succeed(next *trust.Credential) bool {
 	own := a.self.credential
-	if next.Slot != own.Slot || a.head.Roster.Entry(own.Slot).Fingerprint != next.Fingerprint() {
+	if next.Slot != own.Slot || !a.head.Shows(next) {
 		return false
 	}
 	if next.Target() != own.Target() {

@@ -27,7 +27,7 @@ type feedStore struct {
 
 // Append implements feed.Store.
 func (s feedStore) Append(next *trust.State, applied []trust.Applied) error {
-	if !s.keys.onPinnedPath(next) {
+	if !s.keys.onPinnedPath(&next.Trail) {
 		return errOffPin
 	}
 	s.Advance(next, applied)
@@ -47,7 +47,7 @@ func (a *Agent) load() error {
 	if err != nil {
 		return fmt.Errorf("no traffic can pass without the stored head: %w", err)
 	}
-	a.head = heads.State()
+	a.head, a.older = heads.Front(), heads.State().Roster
 	if loss != nil && (a.keys.credential != nil || loss.Reached > 0) {
 		a.damage = loss.Cause
 		if loss.Reached > a.keys.floor {
@@ -70,9 +70,11 @@ func (a *Agent) load() error {
 	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)
 	a.revouches.inherit(a.places.known)
 
+	a.fill = store.OpenFill(a.writer, a.older)
+
 	reserve := store.OpenReserve(a.cfg.Disk, a.keys.network)
 	a.excluded = reserve.Excluded()
-	a.chain = store.NewChain(a.writer, store.ChainConfig{Heads: heads, Reserve: reserve, First: a.beforeHead, Stored: a.headStored})
+	a.chain = store.NewChain(a.writer, store.ChainConfig{Heads: heads, Reserve: reserve, First: a.beforeHead, Slot: a.ownSlot, Stored: a.headStored})
 	return nil
 }
 
@@ -85,7 +87,7 @@ func (a *Agent) beforeHead() []*store.File {
 	return []*store.File{a.revouches.file}
 }
 
-func (a *Agent) headStored(head *trust.State, applied []trust.Applied) {
+func (a *Agent) headStored(head *trust.Sight, applied []trust.Applied) {
 	a.keys.reached = head.Height()
 	if tell := a.cfg.Observer.Head; tell != nil && head.Height() >= a.keys.floor {
 		tell(head, applied)

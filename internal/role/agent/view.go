@@ -1,15 +1,23 @@
 package agent
 
 import (
+	"cmp"
+	"fmt"
+
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/agent/store"
 )
 
+var errUnproved = fmt.Errorf("%w: %w", ErrNotReady, trust.ErrUnproved)
+
 // A view is all that the machine has verified, whatever of it the disk holds.
 type view struct {
 	verifier *trust.Verifier
-	head     *trust.State
-	denials  *trust.Denials
+	// head is in force. It may lack pages, and older is then the roster of a lower head.
+	head    *trust.Sight
+	older   roster.Roster
+	denials *trust.Denials
 	// excluded is whom a higher head shut out before the start.
 	excluded store.Excluded
 	lockOff  bool
@@ -33,7 +41,8 @@ const (
 )
 
 func (v *view) passOn(ground ground, k *trust.Credential) pass {
-	return pass{ground, v.head.Roster.Entry(k.Slot).Fingerprint, v.head.Authority().Epoch}
+	entry, _ := v.head.Known.Entry(k.Slot)
+	return pass{ground, entry.Fingerprint, v.head.Authority().Epoch}
 }
 
 // verdict decides whether the holder of a credential may exchange traffic with this
@@ -41,6 +50,8 @@ func (v *view) passOn(ground ground, k *trust.Credential) pass {
 func (v *view) verdict(k *trust.Credential, last pass) (pass, error) {
 	next := v.passOn(signed, k)
 	switch same := next.entry == last.entry; {
+	case !v.head.Known.Knows(k.Slot):
+		return pass{}, cmp.Or(v.denials.Refuses(k), errUnproved)
 	case same && last.ground == listed && v.lockOff:
 		next.ground = listed
 	case same && last.ground == signed && (next.epoch == last.epoch || v.head.Authority().Active(k.Voucher) != nil):

@@ -150,7 +150,7 @@ func (t *fakeTunnel) RemovePeer(address netip.Addr) {
 	delete(t.peers, slot)
 }
 
-func (t *fakeTunnel) passed(peer agent.Peer, state *trust.State) {
+func (t *fakeTunnel) passed(peer agent.Peer, state *trust.Sight) {
 	if t.alive() && t.f.checkHead(t.m.Name, state.Head()) {
 		t.gated = livePeer{since: max(state.Height(), t.m.reported), listed: peer.Listed}
 	}
@@ -162,7 +162,7 @@ func (t *fakeTunnel) checkPeer(slot uint32, height uint64) {
 	}
 }
 
-func (t *fakeTunnel) head(state *trust.State, _ []trust.Applied) {
+func (t *fakeTunnel) head(state *trust.Sight, _ []trust.Applied) {
 	f, m, height := t.f, t.m, state.Height()
 	if !t.alive() || !f.checkHead(m.Name, state.Head()) {
 		return

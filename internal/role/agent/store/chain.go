@@ -18,8 +18,10 @@ type Chain struct {
 	config ChainConfig
 
 	verified, stored *trust.State
-	durable          bool
-	recent           window
+	// front is the head in force, and storedFront the highest on the disk. Either may be above its whole one.
+	front, storedFront *trust.Sight
+	durable            bool
+	recent             window
 	// backlog is the last of the blocks above the stored head.
 	backlog []trust.Applied
 	weight  int
@@ -32,17 +34,19 @@ type ChainConfig struct {
 	Reserve *Reserve
 	// First lists the files that must be durable before the verified head is.
 	First func() []*File
+	// Slot returns the machine's own, whose page is stored with a front.
+	Slot func() uint32
 	// Stored tells of a durable head. Applied is the blocks since the last, unless some are not known.
-	Stored func(head *trust.State, applied []trust.Applied)
+	Stored func(head *trust.Sight, applied []trust.Applied)
 }
 
 // NewChain starts at the head that was loaded, and soon mends whatever is wrong with its files.
 func NewChain(w *Writer, config ChainConfig) *Chain {
 	h, incomplete := config.Heads, config.Reserve.incomplete()
-	c := &Chain{config: config, verified: h.state, stored: h.state, durable: h.Durable(), recent: h.loaded}
+	c := &Chain{config: config, verified: h.state, stored: h.state, front: h.Front(), storedFront: h.Front(), durable: h.Durable(), recent: h.loaded}
 	room := w.Add(func() Write { return Write{Do: func(disk.Disk) error { return config.Reserve.SetAside() }} })
 	c.File, h.loaded = w.Add(c.prepare), window{}
-	if h.noted < h.state.Height() {
+	if h.noted < h.Front().Height() {
 		c.Save()
 	} else if h.NeedsCompacting() {
 		c.SaveIn(retryAfter)
@@ -56,12 +60,18 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 // State returns the verified head.
 func (c *Chain) State() *trust.State { return c.verified }
 
-// Stored returns the head on the disk. That is not durable from a start on a
+// Lead makes a head that lacks pages the one to start from.
+func (c *Chain) Lead(front *trust.Sight) { c.front = front }
+
+// StoredWhole returns the last head whose roster is on the disk.
+func (c *Chain) StoredWhole() *trust.State { return c.stored }
+
+// Stored returns the highest head on the disk. That is not durable from a start on a
 // disk that cannot sync until the next good write.
-func (c *Chain) Stored() (head *trust.State, durable bool) { return c.stored, c.durable }
+func (c *Chain) Stored() (head *trust.Sight, durable bool) { return c.storedFront, c.durable }
 
 // Holds reports whether a head of at least some height is durable.
-func (c *Chain) Holds(height uint64) bool { return c.durable && c.stored.Height() >= height }
+func (c *Chain) Holds(height uint64) bool { return c.durable && c.storedFront.Height() >= height }
 
 // Blocks returns consecutive blocks above a height, ending in one with a seal,
 // or none if they are no longer held.
@@ -83,6 +93,9 @@ func (c *Chain) Advance(next *trust.State, applied []trust.Applied) {
 	if applied == nil || c.weight > maxBacklog {
 		c.backlog, c.weight = nil, 0
 	}
+	if next.Height() >= c.front.Height() {
+		c.front = &next.Sight
+	}
 	c.verified, c.backlog, c.weight = next, append(c.backlog, applied...), c.weight+weightOf(applied)
 }
 
@@ -98,6 +111,7 @@ func (c *Chain) prepare() Write {
 	if len(applied) == 0 || applied[0].Header.Height != c.stored.Height()+1 {
 		applied = nil
 	}
+	front, slot := c.front, c.config.Slot()
 	var first []Write
 	for _, f := range c.config.First() {
 		if f.Unsaved() {
@@ -115,6 +129,9 @@ func (c *Chain) prepare() Write {
 				err = heads.bringTo(next, applied)
 			}
 			if err == nil {
+				err = heads.keepFront(front, slot)
+			}
+			if err == nil {
 				return heads.NoteHeight()
 			}
 			if unkept := reserve.Keep(heads.state, next, applied); unkept != nil {
@@ -126,8 +143,8 @@ func (c *Chain) prepare() Write {
 			for _, write := range first {
 				write.Done(firstErr)
 			}
-			if heads.state == next && heads.Durable() && (next != c.stored || !c.durable) {
-				c.took(next, applied)
+			if heads.state == next && heads.Durable() {
+				c.took(next, heads.Front(), applied)
 			}
 			if heads.NeedsCompacting() {
 				c.SaveIn(retryAfter)
@@ -136,8 +153,12 @@ func (c *Chain) prepare() Write {
 	}
 }
 
-func (c *Chain) took(head *trust.State, applied []trust.Applied) {
-	c.stored, c.durable = head, true
+func (c *Chain) took(head *trust.State, front *trust.Sight, applied []trust.Applied) {
+	news := front.Height() > c.storedFront.Height() || !c.durable
+	if !front.Known.Whole() || !c.storedFront.Known.Whole() {
+		applied = nil
+	}
+	c.stored, c.storedFront, c.durable = head, front, true
 	waiting := slices.IndexFunc(c.backlog, func(b trust.Applied) bool { return b.Header.Height > head.Height() })
 	if waiting < 0 {
 		c.backlog = nil
@@ -145,5 +166,7 @@ func (c *Chain) took(head *trust.State, applied []trust.Applied) {
 		c.backlog = slices.Clone(c.backlog[waiting:])
 	}
 	c.weight = weightOf(c.backlog)
-	c.config.Stored(head, applied)
+	if news {
+		c.config.Stored(front, applied)
+	}
 }

@@ -33,7 +33,7 @@ func newChained(t *testing.T, signers int) *chained {
 		c.writer = store.NewWriter(env, d, func() {})
 		c.chain = store.NewChain(c.writer, store.ChainConfig{
 			Heads: heads, Reserve: store.OpenReserve(d, c.net.ID), First: func() []*store.File { return nil },
-			Stored: func(_ *trust.State, applied []trust.Applied) { c.stored = append(c.stored, len(applied)) },
+			Slot: func() uint32 { return 0 }, Stored: func(_ *trust.Sight, applied []trust.Applied) { c.stored = append(c.stored, len(applied)) },
 		})
 		return nil
 	})

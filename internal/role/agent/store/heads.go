@@ -35,6 +35,8 @@ const (
 type Heads struct {
 	disk  disk.Disk
 	state *trust.State
+	// front is what FrontFile holds, if that was above state when it was read or written.
+	front *trust.Sight
 	// loaded is the last of the blocks that were found at the start.
 	loaded window
 
@@ -66,22 +68,28 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	h := &Heads{disk: d, state: genesis, share: 0.25 + random.Float64()/2, unsound: true}
 	h.noted = notedHeight(d, genesis.Network)
 	data, err := d.Read(HeadsFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return h, &Loss{errors.New("the file of heads is missing"), h.noted}, nil
-	} else if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}
-	found := scanRecords(data)
-	reached := max(found.reached, h.noted)
-	if err = h.load(v, pool, found.records); err == nil && h.state.Height() < reached {
-		err = errors.New("a record is unreadable")
+	found, missing := scanRecords(data), err != nil
+	damage := h.load(v, pool, found.records)
+	if err := h.loadFront(v, genesis); err != nil {
+		return nil, nil, err
 	}
-	if err != nil {
-		return h, &Loss{fmt.Errorf("the file of heads is damaged: %w", err), reached}, nil
+	if damage == nil && (h.state.Height() < found.reached || h.Front().Height() < h.noted) {
+		damage = errors.New("a record is unreadable")
 	}
 	// What was read may be only in the cache, if the last run died before its
 	// sync. It must be durable before it is reported.
-	h.unsynced = errors.Join(d.Sync(HeadsFile), d.SyncDir()) != nil
+	if damage == nil || h.front != nil {
+		h.unsynced = !missing && d.Sync(HeadsFile) != nil || d.SyncDir() != nil
+	}
+	switch reached := max(found.reached, h.noted); {
+	case missing:
+		return h, &Loss{errors.New("the file of heads is missing"), reached}, nil
+	case damage != nil:
+		return h, &Loss{fmt.Errorf("the file of heads is damaged: %w", damage), reached}, nil
+	}
 	h.unsound = h.unsynced || found.size < len(data)
 	return h, nil, nil
 }

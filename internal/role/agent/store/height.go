@@ -15,7 +15,7 @@ const HeightFile = "height"
 
 // NoteHeight brings HeightFile up to the durable head.
 func (h *Heads) NoteHeight() error {
-	height := h.state.Height()
+	height := h.Front().Height()
 	if h.unsound || height <= h.noted {
 		return nil
 	}

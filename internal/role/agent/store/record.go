@@ -26,6 +26,8 @@ const (
 	kindJump
 	kindHeight     // the only record of HeightFile
 	kindExclusions // at the start of a Reserve's file
+	kindFront      // the only record of FrontFile
+	kindFill
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

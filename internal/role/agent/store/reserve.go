@@ -92,7 +92,7 @@ func (r *Reserve) Excluded() Excluded { return Excluded{new(r.record)} }
 type Excluded struct{ record *exclusions }
 
 // Denies returns why that head shut a machine out, if it is above this one.
-func (e Excluded) Denies(head *trust.State, k *trust.Credential) error {
+func (e Excluded) Denies(head *trust.Sight, k *trust.Credential) error {
 	if e.record == nil || head.Height() >= e.record.to {
 		return nil
 	}

@@ -41,7 +41,7 @@ func (f *fullDisk) keep(applied []trust.Applied) {
 func (f *fullDisk) denied(d disk.Disk, head *trust.State) (machines []int) {
 	reserve := store.OpenReserve(d, head.Network)
 	for i, k := range f.credentials {
-		if reserve.Excluded().Denies(head, k) != nil {
+		if reserve.Excluded().Denies(&head.Sight, k) != nil {
 			machines = append(machines, i)
 		}
 	}
@@ -69,7 +69,7 @@ func TestReserveDeniesOnlyWhomAHigherHeadExcluded(t *testing.T) {
 
 	successor := *f.credentials[1]
 	successor.Admitted = between.Height()
-	f.must(store.OpenReserve(f.disk, f.net.ID).Excluded().Denies(between, &successor))
+	f.must(store.OpenReserve(f.disk, f.net.ID).Excluded().Denies(&between.Sight, &successor))
 }
 
 func TestReserveSparesTheRevouchedAndAfterAJumpAllWhoMayBe(t *testing.T) {

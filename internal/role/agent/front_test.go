@@ -1,0 +1,284 @@
+package agent_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
+	"meshlock/internal/role/agent/store"
+	"meshlock/internal/sim"
+)
+
+// A wideFleet has a few running machines, each on a page of its own among many that are off.
+type wideFleet struct {
+	*fleet
+	// beside has, for each running machine, one that is off on the same page.
+	beside []*trusttest.Machine
+	// drop, if set, loses messages on their way to a machine.
+	drop func(from, to *sim.Node, m wire.Message) bool
+}
+
+func newWideFleet(t *testing.T, seed uint64, running, pagesEach int) *wideFleet {
+	f := &wideFleet{fleet: newFleet(t, seed, 0)}
+	verifier := f.net.Verifier
+	f.net.Verifier = nil
+	for range running {
+		off := f.net.Enrol(0, "elsewhere", pagesEach*roster.PageSlots-1)
+		f.beside = append(f.beside, off[len(off)-1])
+		f.enrol(1, "north", 1)
+	}
+	f.net.Verifier = verifier
+	f.awaitHead(f.machines...)
+	f.world.Run(3 * time.Second)
+	f.world.Intercept = func(from, to *sim.Node, m wire.Message) bool { return f.drop == nil || !f.drop(from, to, m) }
+	return f
+}
+
+func isFill(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Run, *wire.Pages, *wire.Changes:
+		return true
+	}
+	return false
+}
+
+// starve keeps from a machine the whole roster, and whatever else a function picks.
+func (f *wideFleet) starve(m *machine, also func(from *sim.Node, message wire.Message) bool) {
+	f.drop = func(from, to *sim.Node, message wire.Message) bool {
+		_, blocks := message.(*wire.Blocks)
+		return to == m.node && (isFill(message) || blocks || also != nil && also(from, message))
+	}
+}
+
+// withoutPages strips them from each front.
+func withoutPages(_ *sim.Node, message wire.Message) bool {
+	if front, is := message.(*wire.Front); is {
+		front.Pages = nil
+	}
+	return false
+}
+
+// leap changes every running machine's page, in more blocks than are replayed.
+func (f *wideFleet) leap(updates ...trust.Update) {
+	for _, u := range updates {
+		f.net.Commit(u)
+	}
+	for i := range 300 {
+		f.net.Commit(f.net.Rotate(f.beside[i%len(f.beside)]))
+	}
+	f.publish()
+}
+
+func (m *machine) empty() {
+	m.node.PowerOff()
+	for _, name := range []string{store.HeadsFile, store.HeightFile, store.FrontFile, store.FillFile} {
+		_ = m.disk.Remove(name) // it may have none
+	}
+	must(m.disk.SyncDir())
+	m.reported = 0
+	m.node.Restart()
+}
+
+func (m *machine) whole() bool { return m.atHead() && m.State().Head() == m.fleet.net.State.Head() }
+
+func TestAnEmptyMachineTalksAndEnforcesBeforeItHasARoster(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	m, revoked := f.machines[2], f.machines[3]
+	var told []agent.Enforcement
+	m.config.Observer.Enforced = func(e agent.Enforcement) { told = append(told, e) }
+	f.starve(m, nil)
+	m.empty()
+	f.talk(m, f.machines[0])
+	f.talk(f.machines[1], m)
+	f.talk(m, revoked)
+	f.commit(f.net.Revoke(0, revoked.keys))
+	f.await(2*time.Second, "the revocation", func() bool { return m.atHead() && len(m.Status().Peers) == 2 })
+	if last := told[len(told)-1]; m.State().Height() != 0 || last.WholeRoster || last.Replayed {
+		t.Fatalf("it has a roster at height %d, and tells %+v", m.State().Height(), last)
+	}
+	f.drop = nil
+	f.await(30*time.Second, "the whole roster", m.whole)
+	if last := told[len(told)-1]; !last.WholeRoster || !f.send(m, f.machines[0]) {
+		t.Errorf("with the whole roster it tells %+v, or has lost a peer", last)
+	}
+}
+
+func TestLivePeersOutlastALeapUntouched(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	m, revoked := f.machines[2], f.machines[3]
+	f.talk(m, f.machines[0])
+	f.talk(m, revoked)
+	f.starve(m, nil)
+	f.leap(f.net.Revoke(0, revoked.keys))
+	f.await(2*time.Second, "the head", func() bool {
+		if _, live := m.tunnel.peers[f.machines[0].tunnel.address]; !live {
+			t.Fatal("a live peer was dropped")
+		}
+		return m.atHead()
+	})
+	if len(m.Status().Peers) != 1 || m.whole() {
+		t.Errorf("it has %d peers, or a roster that nobody sent", len(m.Status().Peers))
+	}
+}
+
+func TestAHeadWithoutPagesTakesForceAndSaysNothingOfAnySlot(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	m, peer, revoked := f.machines[2], f.machines[0], f.machines[3]
+	f.talk(m, peer)
+	f.talk(m, revoked)
+	f.starve(m, withoutPages)
+	f.leap(f.net.Revoke(0, revoked.keys))
+	f.await(2*time.Second, "the head", m.atHead)
+	if peers := m.Status().Peers; len(peers) > 0 {
+		t.Fatalf("%d peers are unproved, and pass", len(peers))
+	}
+	if err := f.reach(m, peer.tunnel.address); !errors.Is(err, trust.ErrUnproved) {
+		t.Errorf("reaching a peer: %v", err)
+	}
+	m.powerCycle()
+	if f.world.Run(5 * time.Second); m.is(agent.StandingDeparted) || m.Status().Head != f.net.State.Head() {
+		t.Fatalf("without its own page it is %s at height %d", m.Status().Standing, m.Status().Head.Height)
+	}
+	// Only the peer itself has pages to give.
+	f.starve(m, func(from *sim.Node, message wire.Message) bool {
+		return from != peer.node && withoutPages(from, message)
+	})
+	f.talk(m, peer)
+	f.mute(m, revoked)
+}
+
+func TestAMachineThatAFrontShowsGoneErasesItsKeys(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	m := f.machines[2]
+	m.node.PowerOff()
+	f.leap(f.net.Revoke(0, m.keys))
+	f.starve(m, nil)
+	m.node.Restart()
+	f.await(5*time.Second, "its departure", func() bool { return m.is(agent.StandingDeparted) })
+}
+
+func TestADamagedFrontLetsNoOlderHeadPassTraffic(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	m, revoked := f.machines[2], f.machines[3]
+	f.starve(m, nil)
+	f.leap(f.net.Revoke(0, revoked.keys))
+	f.await(2*time.Second, "the head", m.atHead)
+	m.flush()
+	m.node.Crash()
+	must(m.disk.Overwrite(store.FrontFile, []byte("damage")))
+	f.drop = func(_, to *sim.Node, _ wire.Message) bool { return to == m.node }
+	m.node.Restart()
+	if f.world.Run(3 * time.Second); !m.is(agent.StandingCatchingUp) {
+		t.Fatalf("it is %s at height %d", m.Status().Standing, m.Head().Height())
+	}
+	f.drop = nil
+	f.await(time.Minute, "the whole roster", m.whole)
+}
+
+func TestACrashInMidFillFetchesOnlyTheRest(t *testing.T) {
+	f := newWideFleet(t, 1, 3, roster.RunPages/3+2) // two runs
+	m, sent := f.machines[2], 0
+	f.drop = func(from, _ *sim.Node, message wire.Message) bool {
+		ask, is := message.(*wire.PullRun)
+		return is && from == m.node && ask.First > 0
+	}
+	m.empty()
+	f.world.Run(10 * time.Second)
+	if !m.atHead() || m.whole() {
+		t.Fatal("it is not in mid-fill")
+	}
+	f.drop = func(_, to *sim.Node, message wire.Message) bool {
+		if to == m.node && isFill(message) {
+			sent += len(wire.Encode(message))
+		}
+		return false
+	}
+	if m.powerCycle(); !m.atHead() {
+		t.Errorf("it starts as %s at height %d", m.Status().Standing, m.Status().Head.Height)
+	}
+	if f.await(10*time.Second, "the whole roster", m.whole); sent > 30_000 {
+		t.Errorf("%d bytes of pages were sent again", sent)
+	}
+	f.world.Run(10 * time.Second)
+	if _, err := m.disk.Read(store.FillFile); err == nil {
+		t.Error("the pages stay on the disk twice")
+	}
+}
+
+// spoil changes a byte of the roster in a message, or loses it.
+func spoil(random *rand.Rand, message wire.Message) (lost bool) {
+	flip := func(data *[]byte) {
+		if *data = slices.Clone(*data); len(*data) > 0 {
+			(*data)[random.IntN(len(*data))] ^= 1
+		}
+	}
+	switch m := message.(type) {
+	case *wire.Front:
+		parts := []*[]byte{&m.Outline}
+		for _, list := range [][][]byte{m.Branches, m.Pages} {
+			for i := range list {
+				parts = append(parts, &list[i])
+			}
+		}
+		flip(parts[random.IntN(len(parts))])
+	case *wire.Ahead:
+		m.Height += random.Uint64N(1000)
+	case *wire.Run:
+		flip(&m.Bytes)
+	default:
+		return isFill(message)
+	}
+	return false
+}
+
+// The fleet's own checks fail this if an unproved or excluded peer ever passes, or a head moves back.
+func TestLeapsCrashesAndALyingSourceCostOnlyTime(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newWideFleet(t, seed, 6, 3)
+			random, members := f.world.Rand(), slices.Clone(f.machines)
+			pick := func() *machine { return members[random.IntN(len(members))] }
+			liar := f.machines[seed%3].node
+			f.drop = func(from, _ *sim.Node, message wire.Message) bool {
+				return from == liar && spoil(random, message) || isFill(message) && random.IntN(2) == 0
+			}
+			for range 25 {
+				switch m := pick(); random.IntN(6) {
+				case 0:
+					f.leap()
+				case 1:
+					m.powerCycle()
+				case 2:
+					m.empty()
+				case 3:
+					m.Rotate(func(agent.Rotation, error) {})
+				case 4:
+					if len(members) > 4 {
+						members = slices.DeleteFunc(members, func(other *machine) bool { return other == m })
+						f.leap(f.net.Revoke(0, m.keys))
+					}
+				default:
+					if other := pick(); other != m {
+						f.talk(m, other)
+					}
+				}
+				for range 10 {
+					f.send(pick(), f.machines[random.IntN(len(f.machines))])
+					f.world.Run(time.Duration(random.IntN(200)) * time.Millisecond)
+				}
+			}
+			f.drop = func(from, _ *sim.Node, message wire.Message) bool { return from == liar && spoil(random, message) }
+			f.await(time.Minute, "every roster", func() bool { return !slices.ContainsFunc(members, func(m *machine) bool { return !m.whole() }) })
+			f.talk(members[0], members[1])
+		})
+	}
+}
