@@ -160,12 +160,18 @@ func (s *site) add(name string, n int) *host {
 func (s *site) plug(h *host, device string, n int) {
 	s.t.Helper()
 	port := fmt.Sprint("port", n)
-	cable := exec.Command("nsenter", "--net", "--target", s.hub.pid, "ip", "link", "add", port, "type", "veth", "peer", "name", device, "netns", h.pid)
-	if out, err := cable.CombinedOutput(); err != nil {
-		s.t.Fatalf("%v: %s", err, out)
-	}
+	s.hub.cable(port, h, device)
 	s.hub.run("ip link set %s master lan up", port)
 	h.run("ip address add 10.0.0.%d/24 dev %s; ip link set %[2]s up", n, device)
+}
+
+// cable joins a new interface of one host to a new one of another.
+func (h *host) cable(device string, other *host, theirs string) {
+	h.t.Helper()
+	cable := exec.Command("nsenter", "--net", "--target", h.pid, "ip", "link", "add", device, "type", "veth", "peer", "name", theirs, "netns", other.pid)
+	if out, err := cable.CombinedOutput(); err != nil {
+		h.t.Fatalf("%v: %s", err, out)
+	}
 }
 
 // try runs a script as root, with the stand-ins of testdata/bin in its path.

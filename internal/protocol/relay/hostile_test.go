@@ -36,13 +36,13 @@ func deafToProbes(f *fleet) *fleet {
 	return f
 }
 
-// forgeProbes floods a machine whose source withholds a block, and expects it to get that anyway.
+// forgeProbes floods a machine whose parent and spare withhold a block, and expects it to get that anyway.
 func forgeProbes(f *fleet, away int, limit time.Duration) {
 	f.Run(6 * time.Second)
-	victim, parent := f.machines[159], f.relays[159].Status().Source
+	victim := f.machines[159]
 	f.Intercept = func(from, to *sim.Node, m wire.Message) bool {
 		_, blocks := m.(*wire.Blocks)
-		return !blocks || to != victim.Node || from.Address().String() != parent
+		return !blocks || to != victim.Node || from != f.machines[150].Node && from != f.machines[151].Node
 	}
 	// The probes name machines that are away, so the visits that they prompt bring nothing.
 	firstAway := 108 - away

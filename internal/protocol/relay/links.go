@@ -119,7 +119,7 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 		}
 		if t.live() {
 			live = append(live, t)
-		} else if !t.answered && !l.reached(t.hedgeAt) {
+		} else if !t.answered && !l.reached(t.heard()+t.hedge) {
 			dialling = true
 		}
 	}
@@ -192,10 +192,13 @@ func (l *Links) rested(address string, maxRest time.Duration) bool {
 func (l *Links) dial(to candidate) *tie {
 	wait := hedge
 	if l.feed.State().Height() == 0 {
-		wait = min(max(hedge, l.slowness)*time.Duration(1+l.count(func(t *tie) bool { return !t.answered && t.use != trial })), crowdedHedge)
+		if to.replica() {
+			wait *= 2
+		}
+		wait = min(max(wait, l.slowness)*time.Duration(1+l.count(func(t *tie) bool { return !t.answered })), crowdedHedge)
 	}
 	now := l.env.Uptime()
-	t := &tie{candidate: to, links: l, since: now, usefulAt: now, hedgeAt: now + node.Jitter(l.env, wait, 2*wait)}
+	t := &tie{candidate: to, links: l, since: now, usefulAt: now, hedge: node.Jitter(l.env, wait, 2*wait)}
 	t.link, l.ties = l.env.Dial(to.address, to.key, t), append(l.ties, t)
 	if to.question != nil {
 		node.Send(t.link, to.question)

@@ -28,12 +28,33 @@ type fleet struct {
 	replicas []*feedtest.Node
 	machines []*feedtest.Node
 	relays   []*relay.Relay
+	nats     []*sim.NAT // nil for a machine that can be dialled
 }
 
 func newFleet(t *testing.T, seed uint64, empty bool, edits ...func(*trust.Authority)) *fleet {
+	return layOut(t, seed, []depot{{size: 150}, {size: 10}, {size: 10}, {size: 10}, {size: 10}}, empty, edits...)
+}
+
+// A depot that is hidden is behind NAT, and has the same private addresses as every other such.
+type depot struct {
+	size   int
+	hidden bool
+}
+
+func layOut(t *testing.T, seed uint64, depots []depot, empty bool, edits ...func(*trust.Authority)) *fleet {
 	f := &fleet{World: sim.NewWorld(seed), t: t, network: trusttest.New(seed, 1, edits...)}
-	for depot, size := range []int{150, 10, 10, 10, 10} {
-		f.keys = append(f.keys, f.network.Enrol(0, fmt.Sprint(depot), size)...)
+	for number, d := range depots {
+		nat, members := sim.NewNAT(netip.AddrFrom4([4]byte{198, 18, byte(number >> 8), byte(number)})), make([]*trusttest.Machine, d.size)
+		for i := range members {
+			members[i] = f.network.NewMachine(fmt.Sprint(number))
+			if f.nats = append(f.nats, nil); d.hidden {
+				was, private := members[i].Application, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 168, byte(i >> 8), byte(i)}), 7410)
+				members[i].Application = trust.NewApplication(f.network.ID, members[i].Identity, was.Name, was.Depot, was.NodeKey, private)
+				f.nats[len(f.nats)-1] = nat
+			}
+		}
+		f.network.Commit(f.network.Admit(0, members...))
+		f.keys = append(f.keys, members...)
 	}
 	start := f.network.State
 	for _, k := range start.Authority().Coordinators {
@@ -48,9 +69,17 @@ func newFleet(t *testing.T, seed uint64, empty bool, edits ...func(*trust.Author
 	f.relays, f.machines = make([]*relay.Relay, len(f.keys)), make([]*feedtest.Node, len(f.keys))
 	for _, i := range f.Rand().Perm(len(f.keys)) {
 		k := f.network.Credential(f.keys[i])
-		f.machines[i] = feedtest.Add(f.World, k.Address, k.Identity, start, func(n *feedtest.Node, env node.Env) {
+		address := k.Address
+		if f.nats[i] != nil {
+			address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 1) // until it is hidden
+		}
+		f.machines[i] = feedtest.Add(f.World, address, k.Identity, start, func(n *feedtest.Node, env node.Env) {
 			f.relays[i] = relay.Start(env, n.Feed, relay.Config{Slot: k.Slot, Depot: k.Depot})
 		})
+		if f.nats[i] != nil {
+			f.machines[i].Hide(f.nats[i])
+			f.machines[i].Move(k.Address)
+		}
 		f.Run(time.Millisecond)
 	}
 	return f
@@ -102,11 +131,7 @@ func (f *fleet) expectTree(what string) {
 	f.t.Helper()
 	f.seal(f.replicas)
 	f.expectHead(what, f.machines, 20*time.Millisecond)
-	followers := 0
-	for _, replica := range f.replicas {
-		followers += replica.Feed.Followers()
-	}
-	if followers > 2*5 {
+	if followers := f.replicaFollowers(); followers > 2*5 {
 		f.t.Fatalf("%s: %d machines follow replicas", what, followers)
 	}
 }

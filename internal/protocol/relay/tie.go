@@ -29,8 +29,8 @@ type tie struct {
 	knocked bool
 	// wanted is set if the current pass of the repair loop has chosen it.
 	wanted bool
-	// since is when it was dialled, and hedgeAt when the next candidate is, unless it has answered.
-	since, hedgeAt, pingedAt time.Duration
+	// since is when it was dialled. If it is silent for hedge before it answers, the next candidate is too.
+	since, hedge, pingedAt time.Duration
 	// A tie that is not wanted is next judged at trialEnd, by whether it has delivered more heads.
 	trialEnd, usefulAt time.Duration
 	delivered          int
@@ -56,16 +56,16 @@ func (t *tie) put(u use) {
 
 // deadline is when the link will count as dead, unless something arrives.
 func (t *tie) deadline() time.Duration {
-	silence, _, _ := t.links.feed.Activity(t.link)
-	heard := t.links.env.Uptime() - silence
 	switch {
 	case !t.answered:
-		return t.since + longRest
+		return t.heard() + longRest
 	case t.use == followed:
-		return max(heard, t.pingedAt) + time.Duration(t.beat)*2*time.Second + time.Second/2
+		return max(t.heard(), t.pingedAt) + time.Duration(t.beat)*2*time.Second + time.Second/2
 	}
-	return heard + spareQuiet + answerTime
+	return t.heard() + spareQuiet + answerTime
 }
+
+func (t *tie) heard() time.Duration { return t.links.env.Uptime() - t.link.Silence() }
 
 func (t *tie) live() bool { return t.answered && t.links.env.Uptime() < t.deadline() }
 

@@ -7,7 +7,7 @@ const (
 	// Few machines follow a replica, and a depot waits for each.
 	replicaBeat = 1
 	// A beat costs 13 MB a day divided by its length. It can be slow, since a spare covers for a silent parent.
-	machineBeat = 4
+	machineBeat = 5
 	// A spare carries a mark with each wave, so it is asked for a sign of life only in a quiet network.
 	spareQuiet = 25 * time.Second
 	// answerTime is how long a spare has to give it, and a silent link to speak again before it is closed.
@@ -16,8 +16,8 @@ const (
 
 // Dialling.
 const (
-	// After one or two hedges without an answer, the next candidate is dialled too. A fleet that starts empty
-	// is slow because everyone is asking, so there the hedge grows with each open dial, up to crowdedHedge.
+	// After one or two hedges without a byte, the next candidate is dialled too. A fleet that starts empty
+	// is slow because everyone is asking, so there the hedge is doubled for a replica, and grows with each open dial, up to crowdedHedge.
 	hedge, crowdedHedge = time.Second, 8 * time.Second
 	// An address that failed is left alone for a time that doubles from minRest. The limit is
 	// headRest for a depot without a replica, orphanRest for the far more numerous machines
@@ -35,8 +35,8 @@ const (
 
 // Datagrams.
 const (
-	// A ping and its answer every one or two pingEvery cost 3.3 MB a day.
-	pingEvery = 4 * time.Second
+	// A ping and its answer every one or two pingEvery cost 2.5 MB a day.
+	pingEvery = 5 * time.Second
 	// Answers are limited to a burst and then one in answerGap, so that a machine is no use as a reflector.
 	answerBurst, answerGap = 64, 20 * time.Millisecond
 	// The tree gets one or two graces to bring what an answer told of. Ranks from firstRanks up wait rankStep

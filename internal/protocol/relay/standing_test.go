@@ -1,0 +1,122 @@
+package relay_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+// mostlyHidden has so many depots of a size, of which one in ten can be dialled.
+func mostlyHidden(t *testing.T, count, size int, test func(*fleet)) {
+	depots := make([]depot, count)
+	for i := range depots {
+		depots[i] = depot{size: size, hidden: i%10 != 0}
+	}
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			test(layOut(t, seed, depots, false))
+		})
+	}
+}
+
+// addSigner starts one that has no link but those to machines.
+func (f *fleet) addSigner() *feedtest.Node {
+	return feedtest.Add(f.World, netip.MustParseAddrPort("127.0.2.1:1"), trust.PublicKey{1}, f.network.State, func(n *feedtest.Node, env node.Env) {
+		relay.ForSigner(env, n.Feed)
+	})
+}
+
+func (f *fleet) replicaFollowers() (count int) {
+	for _, replica := range f.replicas {
+		count += replica.Feed.Followers()
+	}
+	return count
+}
+
+func TestDepotsBehindNATLearnOfNewReplicasFromTheSigners(t *testing.T) {
+	mostlyHidden(t, 30, 6, func(f *fleet) {
+		for _, replica := range f.replicas {
+			replica.Crash()
+		}
+		signer := f.addSigner()
+		f.Run(20 * time.Second)
+		fresh := trust.Coordinator{Address: "127.0.2.2:7400", Key: trust.GenerateKey(f.network.Entropy).Public()}
+		f.commit([]*feedtest.Node{signer}, f.network.Change(func(c *trust.Change) { c.Authority.Coordinators = []trust.Coordinator{fresh} }))
+		f.replicas = []*feedtest.Node{feedtest.Add(f.World, netip.MustParseAddrPort(fresh.Address), fresh.Key, f.network.State, nil)}
+		f.expectHead("by the spares", f.machines, time.Second)
+		signer.Crash()
+		f.Run(time.Second)
+		f.seal(f.replicas)
+		f.expectHead("from the new replica", f.machines, 20*time.Millisecond)
+	})
+}
+
+func TestTheReplicasKeepNoLinkForAHomeThatCanOnlyDialOut(t *testing.T) {
+	mostlyHidden(t, 300, 1, func(f *fleet) {
+		f.Run(20 * time.Second)
+		f.seal(f.replicas)
+		if f.expectHead("by way of the others", f.machines, 20*time.Millisecond); f.replicaFollowers() != 30 {
+			f.t.Fatalf("30 homes can be dialled, and %d follow a replica", f.replicaFollowers())
+		}
+		for i := 0; i < len(f.machines); i += 10 {
+			f.machines[i].PowerOff()
+		}
+		f.Run(45 * time.Second)
+		f.seal(f.replicas)
+		f.expectHead("with no other left", f.machines, 20*time.Millisecond)
+	})
+}
+
+func TestEveryMachineFindsOutWhetherItCanBeDialled(t *testing.T) {
+	mostlyHidden(t, 11, 4, func(f *fleet) {
+		f.Run(30 * time.Second)
+		for i, r := range f.relays {
+			if want := map[bool]relay.Reach{true: relay.Reachable, false: relay.DialsOutOnly}[f.nats[i] == nil]; r.Status().Reach != want {
+				f.t.Errorf("machine %d says %+v", i, r.Status())
+			}
+		}
+	})
+}
+
+func TestASpareStandsInForAFrozenParentAndThenBack(t *testing.T) {
+	for _, frozen := range []int{0, 1, 2} {
+		f := newFleet(t, 1, false)
+		f.Run(6 * time.Second)
+		f.machines[frozen].Pause()
+		f.seal(f.replicas)
+		f.expectHead("after a moment", f.machines, 650*time.Millisecond)
+		f.seal(f.replicas)
+		f.expectHead("by the way that worked", f.machines, 40*time.Millisecond)
+		f.machines[frozen].Resume()
+		f.Run(time.Second)
+		f.seal(f.replicas) // which shows that the parent is back
+		f.Run(2 * time.Second)
+		f.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+			if blocks, is := m.(*wire.Blocks); is && blocks.Pulled && len(blocks.Blocks) > 0 && slices.ContainsFunc(f.machines[2:150], func(n *feedtest.Node) bool { return n.Node == to }) {
+				t.Fatalf("%s still pulls from %s", to, from)
+			}
+			return true
+		}
+		f.expectTree("afterwards")
+	}
+}
+
+func TestASpareThatDiesInSilenceIsReplaced(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		f.machines[151].Pause()
+		f.Run(45 * time.Second)
+		f.machines[150].Pause()
+		f.seal(f.replicas)
+		f.expectHead("with both roots frozen", f.machines, 650*time.Millisecond)
+	})
+}
