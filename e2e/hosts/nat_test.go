@@ -57,7 +57,7 @@ func TestDepotsBehindNATHearOfARevocationWithTheCoordinatorDead(t *testing.T) {
 	core.run("systemctl stop meshlock-replica")
 	contains(t, core.refuse("meshlock revoke --yes --timeout 2s %s", victim.name), "not sealed")
 	for _, h := range append(york, leeds[0], server) {
-		h.awaitStatus(`"(notices|denials)":1`)
+		h.awaitStatus(`"notices":1`)
 	}
 	victim.refuse("curl -sS --max-time 2 http://%s/", server.meshAddress())
 }

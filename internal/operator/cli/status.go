@@ -9,6 +9,7 @@ import (
 
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
+	"meshlock/internal/protocol/relay"
 )
 
 func init() { register(groupAnswers, (*app).statusCommand, (*app).logCommand) }
@@ -93,6 +94,11 @@ func roleRows(table terminal.Table, s *control.Status) {
 		table.Row("identity", r.Machine.Identity)
 		table.Row("node key", fmt.Sprintf("%s (generation %d)", r.Machine.NodeKey, r.Machine.Generation))
 		table.Row("tunnels", r.Peers)
+		links := fmt.Sprintf("follows %s, with %s", cmp.Or(r.Source, "nobody"), terminal.Count(r.Spares, "spare"))
+		if r.Reach == relay.DialsOutOnly {
+			links += "; it can only dial out"
+		}
+		table.Row("links", links)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/relay"
 )
 
 // The routes of every role.
@@ -97,6 +98,11 @@ type AgentStatus struct {
 	// Refused counts the peers turned away, and KeyMade is when the node key came into use.
 	Refused uint64    `json:"peers_refused"`
 	KeyMade time.Time `json:"key_made,omitzero"`
+	// Source is the address that it follows, and Spares counts its other standing links.
+	Source string `json:"source,omitempty"`
+	Spares int    `json:"spares"`
+	// Reach is reachable or dials-out-only, once the machine has found out.
+	Reach relay.Reach `json:"reach,omitempty"`
 	// Troubles are what is wrong with the host's network.
 	Troubles []Trouble `json:"troubles,omitempty"`
 }

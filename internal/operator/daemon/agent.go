@@ -131,6 +131,7 @@ func reportAgent(m *machine, status *control.Status) {
 	_, refused := errors.AsType[trust.Refusal](own.Problem)
 	status.Ready = member && !refused
 	status.Agent.Standing, status.Agent.Member, status.Agent.Peers = string(own.Standing), status.Ready, len(own.Peers)
+	status.Agent.Source, status.Agent.Spares, status.Agent.Reach = own.Relay.Source, own.Relay.Spares, own.Relay.Reach
 	status.Agent.Refused, status.Agent.KeyMade = own.Refused, own.KeyMade
 	if machine, err := describeOwn(m.agent, nil); err == nil {
 		status.Agent.Machine = &machine

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/relay"
 )
 
 // maxSkew is well above the age of a fresh block or beacon, against which a clock is judged.
@@ -32,6 +33,10 @@ func (e *exam) checkStatus(s *control.Status) {
 				level = Failure
 			}
 			e.found(level, trouble.Check, trouble.Next, "%s", trouble.Detail)
+		}
+		if s.Agent.Reach == relay.DialsOutOnly {
+			e.found(Warning, "reach", "if others are to dial it, forward its ports and give it --advertise",
+				"this machine can only dial out: it hears every revocation, but must open each tunnel to another depot itself")
 		}
 	}
 	if s.Authority == nil {

@@ -8,7 +8,6 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
-	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -95,7 +94,7 @@ func (g *guide) onSourcesProbe(_ netip.AddrPort, datagram []byte) {
 		return
 	}
 	m.Answer, m.Sources = true, g.sourcesFor(m.Slot, asker.Depot)
-	for len(codec.Encode(&m)) > node.MaxProbe {
+	for len(codec.Encode(&m)) > wire.MaxSourcesProbe {
 		m.Addresses = m.Addresses[:len(m.Addresses)-1]
 	}
 	g.env.SendProbe(asker.Address, codec.Encode(&m))

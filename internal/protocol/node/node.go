@@ -64,7 +64,7 @@ type Env interface {
 }
 
 // MaxProbe is the largest probe, in bytes.
-const MaxProbe = 64
+const MaxProbe = 320
 
 // A Timer is a pending call. After Stop it is not made.
 type Timer interface{ Stop() }

@@ -27,7 +27,7 @@ func (r *Relay) call() {
 	missing := r.unlinked(wards)
 	if r.head {
 		if next := r.chart.abroad().nextRoots; len(next) > 0 {
-			missing = append(missing, r.feed.State().Roster.Entry(next[rank%len(next)]).Address)
+			missing = append(missing, r.addresses(next[rank%len(next):][:1])...)
 		}
 	}
 	for _, address := range missing {
@@ -40,19 +40,27 @@ func (r *Relay) call() {
 
 // unlinked returns the addresses of those slots that have no standing link to this machine. A link
 // does not show which machine of a host made it, so all of a host's are listed if one is missing.
-func (r *Relay) unlinked(slots []uint32) (missing []netip.AddrPort) {
+func (r *Relay) unlinked(slots []uint32) []netip.AddrPort {
 	host := func(address netip.AddrPort) netip.Addr { return address.Addr().Unmap().WithZone("") }
 	links := map[netip.Addr]int{}
 	for _, link := range r.feed.Dependants() {
 		links[host(link.Remote())]++
 	}
+	all := r.addresses(slots)
+	for _, address := range all {
+		links[host(address)]--
+	}
+	return slices.DeleteFunc(all, func(address netip.AddrPort) bool { return links[host(address)] >= 0 })
+}
+
+// addresses leaves out the machine's own, and slots that have been vacated.
+func (r *Relay) addresses(slots []uint32) (list []netip.AddrPort) {
 	for _, slot := range slots {
 		if entry := r.feed.State().Roster.Entry(slot); entry.Occupied() && slot != r.config.Slot {
-			missing = append(missing, entry.Address)
-			links[host(entry.Address)]--
+			list = append(list, entry.Address)
 		}
 	}
-	return slices.DeleteFunc(missing, func(address netip.AddrPort) bool { return links[host(address)] >= 0 })
+	return list
 }
 
 // called takes a call from a lower machine of the depot.

@@ -41,6 +41,9 @@ func (r *Relay) startGossip() {
 	r.env.After(node.Jitter(r.env, 0, pingEvery), g.tick)
 }
 
+// clock is the uptime as a limiter wants it.
+func (r *Relay) clock() time.Time { return time.Time{}.Add(r.env.Uptime()) }
+
 func (g *gossip) tick() {
 	if g.stopped {
 		return
@@ -107,8 +110,10 @@ func (g *gossip) onProbe(from netip.AddrPort, datagram []byte) {
 	var probe wire.Probe
 	var sources wire.SourcesProbe
 	network := g.feed.State().Network
-	switch tag := wire.SourcesTag(network); {
+	switch tag, shout := wire.SourcesTag(network), wire.ShoutTag(network); {
 	case g.stopped:
+	case bytes.HasPrefix(datagram, shout[:]):
+		g.shouts.hear(datagram)
 	case bytes.HasPrefix(datagram, tag[:]) && codec.Decode(datagram, &sources) == nil:
 		if sources.Answer && sources.Slot == g.config.Slot && g.lost.asked > 0 {
 			g.lost.directed(&sources.Sources, nil)
@@ -121,7 +126,7 @@ func (g *gossip) onProbe(from netip.AddrPort, datagram []byte) {
 func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 	sender, own := g.feed.State().Roster.Entry(probe.Slot), g.feed.Released()
 	// An answer goes to the datagram's source, which may be a NAT. It is no longer than the ping, but for the height.
-	if !probe.Answer && (probe.Height < own.Height || probe.Height == 0) && g.answers.AllowN(time.Time{}.Add(g.env.Uptime()), 1) {
+	if !probe.Answer && (probe.Height < own.Height || probe.Height == 0) && g.answers.AllowN(g.clock(), 1) {
 		g.send(from, own, true)
 	}
 	switch i := slices.Index(g.sought, probe.Slot); {

@@ -8,6 +8,7 @@
 //	links.go, tie.go, trial.go  the repair loop, for machines and signers
 //	relay.go, chart.go          which links a machine wants
 //	gossip.go, calls.go         datagrams, which find whom to dial when those fail
+//	shout.go                    datagrams that carry a denial past the dead
 //	lost.go, survey.go          a machine without a roster, and one that has just started
 //	timing.go                   every interval, and why
 package relay
@@ -52,6 +53,7 @@ type Relay struct {
 	chart  chart
 	gossip gossip
 	lost   lost
+	shouts shouts
 	survey *survey // nil unless it has just started or woken
 
 	// head is set while the machine has no two links up into its depot.
@@ -63,13 +65,13 @@ type Relay struct {
 }
 
 // Reach says whether a machine can be dialled from outside its depot.
-type Reach uint8
+type Reach string
 
 // A machine finds out by asking another to dial it back.
 const (
-	ReachUnknown Reach = iota
-	Reachable
-	DialsOutOnly
+	ReachUnknown Reach = ""
+	Reachable    Reach = "reachable"
+	DialsOutOnly Reach = "dials-out-only"
 )
 
 // Start begins to keep a machine's links. It takes the node's probes.
@@ -79,6 +81,7 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r.chart, r.lost = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, lost{Relay: r, since: now}
 	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
 	r.startGossip()
+	r.startShouts()
 	f.Watch(r.advanced)
 	r.repair()
 	return r

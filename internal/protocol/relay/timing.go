@@ -51,6 +51,8 @@ const (
 	// A head shouts a denial after shoutAfter, when the links have had the processors and the uplink.
 	// Others wait longer, and at random, so that the first to shout in a depot is nearly always the only one.
 	shoutAfter, echoAfter = 250 * time.Millisecond, 400 * time.Millisecond
+	// A run of denials is shouted only up to a burst, and then one in shoutGap. The links carry them all.
+	shoutBurst, shoutGap = 16, 250 * time.Millisecond
 )
 
 // Asking the replicas for a place.

@@ -195,8 +195,8 @@ func (m *Sources) Code(c *codec.Coder) {
 	codec.ListOf(c, &m.Addresses, MaxSources, (*codec.Coder).Address)
 }
 
-// A Probe is the gossip datagram. The receiver answers or dials the address
-// that its own roster has for the slot. Only a stale one tries the datagram's source.
+// A Probe is a ping, its answer or a call. A ping has an empty mark, and an answer the
+// sender's own. A call is an answer that nobody asked for, and has only a height of 1.
 type Probe struct {
 	// Network is the start of the network's hash.
 	Network [4]byte
@@ -224,6 +224,9 @@ type SourcesProbe struct {
 	Answer  bool
 	Sources
 }
+
+// MaxSourcesProbe is the size of the largest.
+const MaxSourcesProbe = 64
 
 // SourcesTag returns a SourcesProbe's Network.
 func SourcesTag(network trust.Hash) [4]byte { return [4]byte(network[4:]) }

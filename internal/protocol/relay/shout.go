@@ -1,0 +1,89 @@
+package relay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// shoutBatch datagrams go at a time, so that a large depot's do not overflow a socket.
+const shoutBatch = 128
+
+// shouts carry a denial to machines whose links have all died at once, and who do not know it yet. A head sends it
+// by datagram to the rest of its depot, and to a few machines in others. If it is news to one of those, that one does the same.
+// The datagram holds the whole denial, so however late a depot is, nobody dials because of it.
+type shouts struct {
+	*Relay
+	// pending are the timers of those that wait, by their datagrams.
+	pending map[string]node.Timer
+	// hearing is the shout that the feed is being given.
+	hearing *wire.Shout
+	// sent and refused bound the work that a run of denials, or of forged shouts, can cause.
+	sent, refused *rate.Limiter
+}
+
+func (r *Relay) startShouts() {
+	r.shouts = shouts{Relay: r, sent: rate.NewLimiter(rate.Every(shoutGap), shoutBurst), refused: rate.NewLimiter(rate.Every(answerGap), answerBurst)}
+	r.feed.WatchDenials(r.shouts.onNews)
+}
+
+func (s *shouts) datagram(d *trust.Denial, abroad bool) []byte {
+	return codec.Encode(&wire.Shout{Network: wire.ShoutTag(s.feed.State().Network), Abroad: abroad, Denial: *d})
+}
+
+func (s *shouts) onNews(d *trust.Denial) {
+	if s.stopped || s.config.Direct || !s.listed() || s.hearing == nil && !s.head || s.hearing != nil && !s.hearing.Abroad {
+		return
+	}
+	home, wait := s.datagram(d, false), shoutAfter
+	if len(home) > node.MaxProbe || !s.sent.AllowN(s.clock(), 1) {
+		return
+	}
+	if !s.head || s.chart.rank > 0 {
+		wait = node.Jitter(s.env, echoAfter, 2*echoAfter)
+	}
+	if s.pending == nil {
+		s.pending = map[string]node.Timer{}
+	}
+	s.pending[string(home)] = s.env.After(wait, func() {
+		delete(s.pending, string(home))
+		mates := s.chart.members()
+		first := min(len(mates), 2*feed.Roots) // which may be about to shout too
+		s.send(s.addresses(s.chart.abroad().shouts), s.datagram(d, true))
+		s.send(append(s.addresses(mates[:first]), s.unlinked(mates[first:])...), home)
+	})
+}
+
+func (s *shouts) send(to []netip.AddrPort, datagram []byte) {
+	for _, address := range to[:min(len(to), shoutBatch)] {
+		s.env.SendProbe(address, datagram)
+	}
+	if len(to) > shoutBatch {
+		s.env.After(time.Millisecond, func() { s.send(to[shoutBatch:], datagram) })
+	}
+}
+
+func (s *shouts) hear(datagram []byte) {
+	if timer := s.pending[string(datagram)]; timer != nil {
+		timer.Stop()
+		delete(s.pending, string(datagram))
+		return
+	}
+	var shout wire.Shout
+	if s.refused.TokensAt(s.clock()) < 1 || codec.Decode(slices.Clone(datagram), &shout) != nil {
+		return
+	}
+	s.hearing = &shout
+	if s.feed.Deny(&shout.Denial) != nil {
+		s.refused.AllowN(s.clock(), 1)
+	}
+	s.hearing = nil
+}
