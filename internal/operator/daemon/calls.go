@@ -81,6 +81,7 @@ var classes = []struct {
 	{replica.ErrUnconfirmed, control.Unavailable, "`meshlock doctor` says what it waits for"},
 	{signer.ErrBusy, control.Unavailable, "try again shortly"},
 	{signer.ErrStopped, control.Refused, "use another signer, or `meshlock proposal discard` if the removal is abandoned"},
+	{signer.ErrNothingLost, control.Refused, ""},
 	{signer.ErrNoProposal, control.NotFound, "`meshlock proposal list` shows those that wait; one that was sealed is in `meshlock log`"},
 	{proposal.ErrUnknown, control.NotFound, "`meshlock signer list` and `meshlock replica list` show them"},
 	{permit.ErrUnknown, control.NotFound, "`meshlock permit list` shows them"},

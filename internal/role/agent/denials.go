@@ -11,6 +11,9 @@ import (
 // denialsCheck is how often a machine that has lost its denials looks whether it has them again.
 const denialsCheck = time.Second
 
+// Denials returns those that the machine knows, to read, or nil before the genesis is known.
+func (a *Agent) Denials() *trust.Denials { return a.denials }
+
 // Deny verifies a denial, enforces it and spreads it.
 func (a *Agent) Deny(d *trust.Denial) error {
 	if a.feed == nil {

@@ -1,11 +1,14 @@
 package agent_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
@@ -248,5 +251,112 @@ func TestADenialIsMarkedOnceItsWriteHasWorked(t *testing.T) {
 	must(m.disk.Remove("denials-copy"))
 	if m.node.Restart(); !m.is(agent.StandingCatchingUp) {
 		t.Fatalf("it does not miss its denials: %+v", m.Status())
+	}
+}
+
+// At the genesis the first denial's signer is unknown, so only the disk holds that denial.
+func TestADenialThatComesWhileTheHeadsAreFetchedDisplacesNoOther(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	first, second, m := f.machines[0], f.machines[1], f.machines[2]
+	f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, f.net.NewSigner()) }))
+	f.awaitHead(f.machines...)
+	f.withholdDenials()
+	m.deny(f.denialOf(4, first))
+	f.restartAloneWithoutHeads(m)
+	m.deny(f.denialOf(0, second))
+	m.powerCycle()
+	f.world.Heal()
+	f.awaitHead(m)
+	f.mute(m, first)
+	f.mute(m, second)
+}
+
+func TestD2OnlyTheSealedRevocationMakesAMachineEraseItsKeys(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	victim, peer := f.machines[0], f.machines[1]
+	victim.deny(f.denialOf(stolen, victim))
+	f.world.Run(time.Minute)
+	victim.powerCycle()
+	f.mute(victim, peer)
+	f.commit(f.net.Remove(stolen, 1, f.net.State.Height(), true))
+	f.awaitHead(f.machines...)
+	f.talk(victim, peer)
+
+	f.commit(f.net.Revoke(0, victim.keys))
+	f.await(5*time.Second, "its departure", func() bool { return victim.is(agent.StandingDeparted) })
+}
+
+// A meter counts the bytes written to each file.
+type meter struct {
+	*disk.Memory
+	written map[string]int
+}
+
+func (d meter) Write(name string, pieces ...[]byte) error {
+	d.written[name] += len(slices.Concat(pieces...))
+	return d.Memory.Write(name, pieces...)
+}
+
+func (d meter) Append(name string, pieces ...[]byte) error {
+	d.written[name] += len(slices.Concat(pieces...))
+	return d.Memory.Append(name, pieces...)
+}
+
+func TestD8ADenialCostsAMachineOneAppendAndOneFrameHoweverManyAreOpen(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	absent := f.net.Enrol(0, "absent", 500)
+	f.publish()
+	m, d := f.machines[2], meter{f.machines[2].disk, map[string]int{}}
+	m.config.Disk = d
+	m.node.Restart()
+	deny := func(k *trusttest.Machine) trust.Update {
+		u := f.net.Revoke(0, k)
+		denial := &trust.Denial{Kind: trust.DenyApproved, Targets: u.Targets}
+		denial.Approvals = f.net.Approve(denial.Statement(f.net.ID))
+		must(f.feed.Deny(denial))
+		u.Approvals = denial.Approvals
+		return f.net.Sign(0, u)
+	}
+	for _, k := range absent[:400] {
+		deny(k)
+	}
+	f.world.Run(30 * time.Second)
+
+	clear(d.written)
+	frames := map[*sim.Node]int{}
+	f.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
+		if _, denial := message.(*wire.Decree); denial && to == m.node {
+			frames[from]++
+		}
+		return true
+	}
+	for _, k := range absent[400:] {
+		u := deny(k)
+		f.world.Run(300 * time.Millisecond)
+		f.commit(u)
+		f.world.Run(300 * time.Millisecond)
+	}
+	if f.world.Run(5 * time.Second); m.Status().Denials != 400 || d.written["denials"] > 100*250 || d.written["denials.new"] > 0 || d.written["denials-copy.new"] > 0 {
+		t.Errorf("for 100 denials beside %d it wrote %v", m.Status().Denials, d.written)
+	}
+	for from, count := range frames {
+		if count > 2*100 { // two machines may have a link each way
+			t.Errorf("%s sent it %d frames", from.Name, count)
+		}
+	}
+}
+
+func TestTheFileOfDenialsDoesNotGrowWithThoseThatAreSettled(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	m := f.machines[0]
+	m.deny(f.denialOf(1, f.machines[1]))
+	for _, k := range f.net.Enrol(0, "absent", 300) {
+		m.deny(trust.NewDenial(f.net.ID, 2, f.net.Signers[2].Signing, f.net.Credential(k).Target(), 1))
+		f.commit(f.net.Leave(k))
+		f.awaitHead(m)
+	}
+	m.powerCycle()
+	if data := trusttest.Must(m.disk.Read("denials")); len(data) > 70*150 || m.Status().Denials != 1 {
+		t.Fatalf("%d bytes hold %d denials", len(data), m.Status().Denials)
 	}
 }

@@ -1,0 +1,115 @@
+package agent_test
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
+)
+
+// upgraded gives the last of six machines the files that 0.5.0 wrote for it, but for some. Signer 1 had
+// noticed machines 0 to 2. Machine 1 was pardoned, 2 was pardoned and noticed again, and 3 had an approved notice.
+// The frames are 0.5.0's too: notices of machines 1 and 4, and the pardon of machine 2.
+func upgraded(t *testing.T, lost ...string) (f *fleet, m *machine, frames []wire.Frame) {
+	var old struct {
+		Files  map[string][]byte
+		Frames []wire.Frame
+	}
+	must(json.Unmarshal(trusttest.Must(os.ReadFile("testdata/notices-0.5.0.json")), &old))
+	f = newFleet(t, 1, 6)
+	f.awaitHead(f.machines...)
+	m = f.machines[5]
+	m.node.Crash()
+	for name, data := range old.Files {
+		must(m.disk.Write(name, data))
+		must(m.disk.Sync(name))
+	}
+	for _, name := range lost {
+		must(m.disk.Remove(name))
+	}
+	must(m.disk.SyncDir())
+	return f, m, old.Frames
+}
+
+func (f *fleet) wantBlocked(m *machine, want ...int) {
+	f.Helper()
+	var got []int
+	for i, other := range f.machines {
+		if m.Denials().Refuses(f.net.Credential(other.keys)) != nil {
+			got = append(got, i)
+		}
+	}
+	if !slices.Equal(got, want) {
+		f.Fatalf("%s blocks machines %v, want %v", m.node.Name, got, want)
+	}
+}
+
+func TestWhoeverANoticeBlockedStaysBlockedAndWhoeverWasPardonedStaysIn(t *testing.T) {
+	for _, lost := range [][]string{nil, {"notices"}, {"notices-copy"}, {"heads"}} {
+		f, m, _ := upgraded(t, lost...)
+		for range 2 {
+			m.reported = 0
+			m.powerCycle()
+			f.world.Run(time.Second)
+			f.churn(1) // a machine that has lost a file waits to hear from the log
+			f.await(30*time.Second, "traffic", func() bool { return m.is(agent.StandingMember) })
+			f.wantBlocked(m, 0, 2, 3)
+			f.mute(m, f.machines[0])
+			f.talk(m, f.machines[1])
+		}
+		if _, err := m.disk.Read("notices"); err == nil {
+			t.Errorf("without %v, the notices are still there", lost)
+		}
+	}
+}
+
+func TestAPowerCutAtAnyStepOfTheUpgradeLosesNoNotice(t *testing.T) {
+	for step := range 40 {
+		f, m, _ := upgraded(t)
+		f.withholdDenials()
+		m.disk.CutPowerAt(1+step, nil)
+		m.node.Restart()
+		f.world.Run(3 * time.Second)
+		m.powerCycle()
+		f.await(30*time.Second, "traffic", func() bool { return m.is(agent.StandingMember) })
+		f.wantBlocked(m, 0, 2, 3)
+	}
+}
+
+func TestNoNoticeOrPardonThatIsShownLaterChangesAnything(t *testing.T) {
+	f, m, frames := upgraded(t)
+	m.node.Restart()
+	newer := f.machines[4]
+	f.world.Add("old", f.spareAddress(), trust.PublicKey{1}, func(env node.Env) error {
+		for _, to := range []*machine{m, newer} {
+			link := env.Dial(to.node.Address().String(), trust.PublicKey{}, &quiet{})
+			for _, frame := range frames {
+				link.Send(frame)
+			}
+			node.Send(link, wire.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: f.net.Secret}))
+		}
+		return nil
+	})
+	f.world.Run(10 * time.Second)
+	if !m.Status().LockOff {
+		t.Fatal("the link did not outlast the old frames")
+	}
+	f.wantBlocked(m, 0, 2, 3)
+	f.wantBlocked(newer, 3)
+
+	// What only one machine's notices block is reported, and the next change of authority ends it.
+	if carried := m.Status().Trouble.Carried; len(carried) != 2 {
+		t.Fatalf("it reports %v", carried)
+	}
+	f.commit(f.net.Change(func(*trust.Change) {}))
+	f.awaitHead(m, newer)
+	m.powerCycle()
+	f.wantBlocked(m, 3)
+}

@@ -1,0 +1,97 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+)
+
+// A thief has a signer's key and the coordinator, and shows each machine other denials.
+func TestDenialsWithAStolenSignerAndALyingCoordinator(t *testing.T) {
+	for seed := uint64(firstTheftSeed); seed < firstTheftSeed+60; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := play(seed, nil, (*fleet).denyAmidTheft).Err; err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func (f *fleet) denyAmidTheft() {
+	f.await("progress", f.recovered)
+	f.run(5 * time.Second)
+	issuer, heir, stolen := f.signers[0], f.signers[1], f.signers[2]
+	head, victim := issuer.ledger.State(), f.machines[len(f.machines)-1]
+	target, budget := victim.tunnel.own.Target(), head.Budget(stolen.id)
+	stolen.Crash()
+	hijack := func(hijacked bool) {
+		for _, r := range f.replicas {
+			r.hijacked = hijacked
+			r.Restart()
+		}
+	}
+	hijack(true)
+
+	victim.doomed = true
+	issuer.signer.Revoke([]trust.Target{target}, f.receipts(issuer))
+	f.run(time.Second)
+	issuer.PowerOff()
+	for range 1 + f.random.IntN(6*budget) {
+		aim := trust.Target{Slot: f.random.Uint32N(1000), Admitted: 1 << 40}
+		if m := pick(f, f.machines); f.oneIn(4) && m.Up() && m.tunnel.own != nil {
+			aim = m.tunnel.own.Target()
+		}
+		if m := pick(f, f.machines); f.oneIn(20) {
+			m.cutPower()
+			m.Restart()
+		} else if running(m.Node) {
+			_ = m.agent.Deny(trust.NewDenial(head.Network, stolen.id, f.network.Signers[stolen.id].Signing, aim, f.random.Uint64N(50)))
+		}
+		f.run(f.upTo(100 * time.Millisecond))
+	}
+	others := f.machines[:len(f.machines)-1]
+	f.await("D3, D4 and D6", func() error {
+		first := others[0].agent.Denials()
+		want, beyond := first.Lone(stolen.id)
+		for _, m := range others {
+			set := m.agent.Denials()
+			switch blocked, _ := set.Lone(stolen.id); {
+			case len(blocked) > budget || set.Len() > 4*budget+3:
+				f.fail("D4: %s blocks %d and knows %d", m.Name, len(blocked), set.Len())
+			case !slices.Equal(blocked, want) || (len(set.Trouble().Overspent) > 0) != (len(beyond) > 0):
+				return fmt.Errorf("%s and %s disagree", describe(m), describe(others[0]))
+			case !set.Blocks(target) && !m.agent.State().Gone(target):
+				return fmt.Errorf("%s does not block %s", describe(m), victim.Name)
+			}
+		}
+		return nil
+	})
+
+	hijack(false)
+	if f.oneIn(2) && f.mayForget(issuer) {
+		f.restore(issuer)
+	}
+	issuer.Restart()
+	stolen.removed = true
+	f.await("D5", func() error {
+		if !heir.ledger.State().Gone(target) {
+			return errors.New("the revocation is not sealed")
+		}
+		return nil
+	})
+	f.removeAsStolen(stolen, heir)
+	f.await("D7", func() error {
+		for _, m := range others {
+			if set := m.agent.Denials(); m.agent.State().Authority().Active(stolen.id) != nil || set.InForce() > 0 {
+				return fmt.Errorf("%s still obeys the thief", describe(m))
+			}
+		}
+		return nil
+	})
+	stolen.Restart()
+}
