@@ -1,7 +1,9 @@
 package trust_test
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -239,18 +241,7 @@ func TestD4OneSignerBlocksNoMoreThanItsBudgetHasLeftOnceNodesHaveCompared(t *tes
 			b.seal(1, machine)
 		}
 		b.compare()
-		var want []int
-		for machine, issued := range earliest {
-			before := 0
-			for _, other := range earliest {
-				if other < issued {
-					before++
-				}
-			}
-			if before < denialBudget-spent {
-				want = append(want, machine)
-			}
-		}
+		want := slices.SortedFunc(maps.Keys(earliest), func(x, y int) int { return cmp.Compare(earliest[x], earliest[y]) })[:denialBudget-spent]
 		slices.Sort(want)
 		for _, set := range b.sets {
 			if b.want("after comparing", set, want...); !slices.Equal(set.Trouble().Overspent, []trust.SignerID{1}) || set.Digest() != b.sets[0].Digest() {
