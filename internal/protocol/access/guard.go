@@ -20,7 +20,7 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// Config is what a Guard knows of its node. Only Head is needed.
+// Config is what a Guard knows of its node. A server sets the first three, and a machine all but Register.
 type Config struct {
 	// Head returns the head in force, or nil before the genesis is known.
 	Head func() *trust.Sight
@@ -33,6 +33,10 @@ type Config struct {
 	Own func() []trust.Credential
 	// Revouched returns the re-vouched credentials that a machine holds.
 	Revouched func() []trust.Credential
+	// Rotated reports whether a machine holds a block that rotates an admission.
+	Rotated func(trust.Target) bool
+	// Unproved says that Guard.Unproved has grown.
+	Unproved func()
 	// Shown gets each head above Head that came with a page in place of the log.
 	Shown func(*trust.Sight)
 }
@@ -126,6 +130,16 @@ func (g *Guard) Review() {
 			l.reconsider()
 		}
 	})
+}
+
+// Unproved returns the slots claimed by those that wait for their pages of the head.
+func (g *Guard) Unproved() (slots []uint32) {
+	for _, l := range g.waiting {
+		if !l.closed && l.unproved() {
+			slots = append(slots, l.shown[0].Slot)
+		}
+	}
+	return slots
 }
 
 // Reintroduce follows a change in what Own returns.

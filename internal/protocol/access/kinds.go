@@ -2,18 +2,18 @@ package access
 
 import "meshlock/internal/protocol/wire"
 
-// An audience is who may be sent a kind of message.
+// An audience is who may be sent a kind of message. The zero value, of every kind that is not listed here, is the readers alone.
 type audience uint8
 
 const (
-	// readers is the audience of every kind that is not listed here.
-	readers audience = iota
 	// callees are also those that this node has dialled. These kinds say nothing of any other machine's name or address.
-	callees
+	callees audience = iota + 1
 	// authors are also those that have submitted no update but their own.
 	authors
 	everyone
 )
+
+var kindHave, kindPull, kindAskFront = new(wire.Have).Kind(), new(wire.Pull).Kind(), new(wire.AskFront).Kind()
 
 var audiences = func() (table [256]audience) {
 	for who, kinds := range [][]wire.Message{

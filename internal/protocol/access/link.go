@@ -37,6 +37,8 @@ type link struct {
 	shown    []trust.Credential
 	standing standing
 	guests   []trust.PublicKey
+	// encouraged is set once it has been sent a mark for being early.
+	encouraged bool
 	// foreign is set once it has submitted another's update while it was no reader.
 	foreign bool
 
@@ -89,8 +91,11 @@ func (l *link) passes(frame wire.Frame) bool {
 	switch who := audiences[frame[0]]; {
 	case l.standing.reader, who == callees && l.dialled, who == authors && !l.foreign:
 		return true
+	case wire.Kind(frame[0]) == kindHave && l.early():
+		l.encouraged = true
+		return true
 	case who == everyone:
-		if kind := wire.Kind(frame[0]); kind == new(wire.Pull).Kind() || kind == new(wire.AskFront).Kind() {
+		if kind := wire.Kind(frame[0]); kind == kindPull || kind == kindAskFront {
 			l.introduceToNewer()
 		}
 		return true
@@ -102,7 +107,7 @@ func (l *link) passes(frame wire.Frame) bool {
 func (l *link) withhold(frame wire.Frame) {
 	switch last := len(l.withheld) - 1; {
 	case l.closed, l.overflowed:
-	case last >= 0 && frame[0] == l.withheld[last][0] && wire.Kind(frame[0]) == new(wire.Have).Kind():
+	case last >= 0 && frame[0] == l.withheld[last][0] && wire.Kind(frame[0]) == kindHave:
 		l.withheld[last] = frame
 	case len(l.withheld) == maxWithheld || l.withheldBytes+len(frame) > maxWithheldBytes:
 		l.withheld, l.overflowed = nil, true
@@ -132,15 +137,20 @@ func (l *link) reconsider() {
 	if l.closed {
 		return
 	}
-	if l.judge(l.guard.cfg.Head()); !l.standing.reader {
+	switch l.judge(l.guard.cfg.Head()); {
+	case !l.standing.reader && l.encouraged && l.gone():
+		l.hangUp(errUnknown)
+	case !l.standing.reader:
 		l.checked = l.signed // a new head may know its voucher
 		l.wait()
-		return
-	}
-	if l.overflowed {
+	case l.overflowed:
 		l.hangUp(errOverflow) // the next link starts afresh
-		return
+	default:
+		l.release()
 	}
+}
+
+func (l *link) release() {
 	if !l.introduced && l.guard.cfg.Own != nil {
 		l.introduce()
 	}
@@ -158,7 +168,9 @@ func (l *link) reconsider() {
 
 func (l *link) show(credentials []trust.Credential) {
 	l.shown, l.signed = slices.DeleteFunc(credentials, func(k trust.Credential) bool { return k.Identity != l.key }), false
-	l.reconsider()
+	if l.reconsider(); l.unproved() && l.guard.cfg.Unproved != nil {
+		l.guard.cfg.Unproved()
+	}
 }
 
 func (l *link) hold(request wire.Message) {
@@ -193,15 +205,18 @@ func (l *link) fromOutsider(message wire.Message) wire.Message {
 	return message
 }
 
-// outsidersMark passes on a mark without its wish to follow. A machine hangs up on one that wants to follow
-// it, has shown nothing and offers nothing, so that it turns at once to a server, which may know its key.
+// outsidersMark passes on a mark without its wish to follow, and the other end gets none back, so it looks for
+// another source. Only one that is early is kept waiting with signs of life. A machine hangs up on a follower
+// that has shown nothing and offers nothing, so that it turns at once to a server, which may know its key.
 func (l *link) outsidersMark(m *wire.Have) wire.Message {
 	if head := l.guard.cfg.Head(); m.Follow != 0 && !l.met && l.guard.cfg.Register == nil && (head == nil || m.Height <= head.Height()) {
 		l.hangUp(errUnknown)
 		return nil
 	}
 	l.tellOutside(m.Height, false)
-	l.hold(m)
+	if l.hold(m); l.early() {
+		return m
+	}
 	return &wire.Have{Mark: m.Mark}
 }
 

@@ -34,9 +34,8 @@ func (l *link) tellOutside(after uint64, callee bool) {
 		}
 	}
 	_, wasSigner := head.Authority().Find(l.key)
-	wasMachine := slices.ContainsFunc(l.shown, func(k trust.Credential) bool { return head.Gone(k.Target()) })
 	lacksEpoch := after < head.Epochs[len(head.Epochs)-1].Header.Height
-	if page == nil && (l.toldEpochs == len(head.Epochs) || !wasSigner && !wasMachine && (!callee || !lacksEpoch)) {
+	if page == nil && (l.toldEpochs == len(head.Epochs) || !wasSigner && !l.gone() && (!callee || !lacksEpoch)) {
 		return
 	}
 	l.toldEpochs = len(head.Epochs)
@@ -84,7 +83,7 @@ func (l *link) furthest(head *trust.Sight) *trust.Trail {
 // it joined or rotated after the head, or its page has not come. A former machine can pose as one.
 func (l *link) vouched() bool {
 	head := l.guard.cfg.Head()
-	if len(l.shown) == 0 || head == nil || head.Gone(l.shown[0].Target()) {
+	if len(l.shown) == 0 || head == nil || l.gone() {
 		return false
 	}
 	if !l.checked {
@@ -109,7 +108,7 @@ func (l *link) tellFront(m *wire.AskFront) {
 		return
 	}
 	var slots []uint32
-	if g.cfg.Own != nil && len(l.shown) > 0 && !head.Known.Knows(l.shown[0].Slot) && l.vouched() {
+	if g.cfg.Own != nil && l.unproved() && l.vouched() {
 		for _, own := range g.cfg.Own() {
 			slots = append(slots, own.Slot)
 		}

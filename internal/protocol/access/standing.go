@@ -56,8 +56,12 @@ func (g *Guard) slotOf(head *trust.Sight, key trust.PublicKey, shown []trust.Cre
 		target, current := g.cfg.Register.Member(key)
 		return target.Slot, current && !head.Gone(target)
 	}
-	if g.cfg.Revouched == nil {
+	if g.cfg.Own == nil {
 		return 0, false
+	}
+	// A sealed rotation ties the key to its slot as well as a credential does.
+	if len(shown) > 0 && head.Known.Knows(shown[0].Slot) && !head.Gone(shown[0].Target()) && g.cfg.Rotated(shown[0].Target()) {
+		return shown[0].Slot, true
 	}
 	// A machine that has missed its re-vouch knows its claim, and this one may know its vouch.
 	for _, k := range g.cfg.Revouched() {
@@ -69,6 +73,24 @@ func (g *Guard) slotOf(head *trust.Sight, key trust.PublicKey, shown []trust.Cre
 		}
 	}
 	return 0, false
+}
+
+// unproved reports whether the other end has shown a credential whose page has yet to come.
+func (l *link) unproved() bool {
+	head := l.guard.cfg.Head()
+	return len(l.shown) > 0 && head != nil && !head.Known.Knows(l.shown[0].Slot)
+}
+
+// gone reports whether the head shows that the credential which it has shown has ended.
+func (l *link) gone() bool {
+	head := l.guard.cfg.Head()
+	return len(l.shown) > 0 && head != nil && head.Gone(l.shown[0].Target())
+}
+
+// early reports whether it will be a reader once this node has caught up, if its credential is true.
+func (l *link) early() bool {
+	head := l.guard.cfg.Head()
+	return l.unproved() || len(l.shown) > 0 && head != nil && l.shown[0].Vouched > head.Height()
 }
 
 func (g *Guard) named(key trust.PublicKey) bool {

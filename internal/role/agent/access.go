@@ -14,6 +14,8 @@ func (a *Agent) guardLinks() node.Env {
 		Named:     a.extraCoordinators,
 		Own:       a.introduction,
 		Revouched: revouchKeeper{a}.Revouched,
+		Rotated:   func(machine trust.Target) bool { return a.chain.Rotated(machine) },
+		Unproved:  func() { a.feed.Seek() },
 		Shown:     a.shownOutside,
 	})
 	return a.guard
@@ -43,10 +45,19 @@ func (a *Agent) introduction() (shown []trust.Credential) {
 	return shown[:min(len(shown), wire.MaxShown)]
 }
 
+// stayOut keeps a machine out that was shown its end, although its own head still lists it.
+func (a *Agent) stayOut() {
+	if a.keys.departed && a.keys.credential != nil && !a.head.Gone(a.keys.credential.Target()) {
+		a.depart()
+		a.relay.Stop()
+	}
+}
+
 // shownOutside takes the proof that the machine is out, in place of the blocks that it may no longer read.
 func (a *Agent) shownOutside(sight *trust.Sight) {
 	if own := a.self.credential; own != nil && !a.self.gone && sight.Reaches(a.keys.pin) && sight.Gone(own.Target()) {
 		a.depart()
+		a.relay.Stop()
 		a.reconsider()
 		a.settle()
 	}

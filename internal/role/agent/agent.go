@@ -148,6 +148,7 @@ func (a *Agent) open() error {
 	} else {
 		a.follow(roster.MaxSlots, a.keys.enrolment.Depot) // fetches the roster while the admission is sealed
 	}
+	a.stayOut()
 	a.enforceHead(nil)
 	a.client.SetCoordinators(a.coordinators())
 	if head, durable := a.chain.Stored(); durable {

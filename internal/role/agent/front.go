@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"slices"
+
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/agent/store"
@@ -12,7 +14,7 @@ type frontKeeper struct {
 	agent *Agent
 }
 
-// Needs lists, after the live peers, the machine itself, those that wait to be peers, and those that are denied.
+// Needs lists, after the live peers, the machine itself, those that wait to be peers, those that are denied, and those that wait to read.
 func (k frontKeeper) Needs() (live, others []uint32) {
 	a := k.agent
 	for _, p := range a.peers.live {
@@ -27,7 +29,7 @@ func (k frontKeeper) Needs() (live, others []uint32) {
 			others = append(others, c.theirs.Credential.Slot)
 		}
 	}
-	return live, append(others, a.denials.Slots()...)
+	return live, slices.Concat(others, a.denials.Slots(), a.guard.Unproved())
 }
 
 func (k frontKeeper) Stored() *trust.Sight           { return k.agent.head }

@@ -1,0 +1,33 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+)
+
+func TestProposedServersCopyTheLogUntilTheProposalEnds(t *testing.T) {
+	c := newCluster(t, 4)
+	c.enrol(0, 3)
+	at, card := trust.Coordinator{Address: "127.0.9.9:7400", Key: trust.GenerateKey(c.net.Entropy).Public()}, c.net.NewSigner()
+	c.addReplica(at, kv.NewMemory())
+	replica, signer := c.replicas[len(c.replicas)-1], c.addSigner(4, kv.NewMemory())
+	heights := func() [2]uint64 { return [2]uint64{replica.Ledger().State().Height(), signer.state().Height()} }
+	if c.world.Run(5 * time.Second); heights() != [2]uint64{} {
+		t.Fatalf("before any proposal they are at %v", heights())
+	}
+
+	p := c.propose(0, Draft{Edit: proposal.Edit{AddSigners: []trust.Signer{card}, SetReplicas: []trust.Coordinator{at}}}).must()
+	copied := [2]uint64{c.head().Height(), c.head().Height()}
+	c.await("their copies", func() bool { return heights() == copied })
+
+	c.check(c.signers[0].Discard(p))
+	c.world.Run(5 * time.Second)
+	c.enrol(0, 1)
+	if c.world.Run(5 * time.Second); heights() != copied {
+		t.Fatalf("after the discard they went from %v to %v", copied, heights())
+	}
+}
