@@ -20,7 +20,7 @@ import (
 
 const (
 	// A worker's sockets leave a quarter of a limit of 20,000 open files for what cannot be foreseen.
-	machinesPerWorker, socketsPerMachine = 1875, 8
+	machinesPerWorker, socketsPerMachine = 1666, 9
 	socketsPerWorker                     = machinesPerWorker * socketsPerMachine
 
 	// A host's ports run from firstPort to below lastPort, clear of the

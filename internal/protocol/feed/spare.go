@@ -41,10 +41,14 @@ func (f *Feed) Spare(link node.Link) {
 }
 
 // Ping draws a sign of life from a link, by asking for what follows the head.
-func (f *Feed) Ping(link node.Link) {
-	if p := f.byLink[link]; p != nil && !p.asked && f.State().Height() > 0 {
-		f.send(p, wire.Encode(&wire.Pull{After: f.State().Height(), Mode: wire.PullBlocks}))
+// It reports false if that would disturb a catch-up.
+func (f *Feed) Ping(link node.Link) bool {
+	p, height := f.byLink[link], f.State().Height()
+	if p == nil || p.asked || height == 0 || p.height > height {
+		return false
 	}
+	f.send(p, wire.Encode(&wire.Pull{After: height, Mode: wire.PullBlocks}))
+	return true
 }
 
 // Dependants returns the links that others keep to this node.

@@ -65,8 +65,11 @@ func (r *Relay) addresses(slots []uint32) (list []netip.AddrPort) {
 
 // called takes a call from a lower machine of the depot.
 func (r *Relay) called(slot uint32, address string) {
-	if t := r.find(address); t != nil {
+	if t := r.find(address); t != nil && t.untouched() {
+		t.close() // it was off when it was dialled
+	} else if t != nil {
 		t.ping() // it may have lost power, and the link with it
+		r.repairIn(0)
 		return
 	}
 	if f, failed := r.failures[address]; failed && r.env.Uptime()-f.at >= hedge {

@@ -75,7 +75,7 @@ func (c *chart) place() {
 	c.height, c.placedAt, c.placeDue, c.rank, c.parents = state.Height(), c.membership(), 0, place.Rank, nil
 	for _, slot := range slices.Concat(place.Parents, c.callers) {
 		entry := state.Roster.Entry(slot)
-		parent := candidate{address: entry.Address.String(), beat: machineBeat, slot: slot}
+		parent := candidate{address: entry.Address.String(), beat: machineBeat, near: true, slot: slot}
 		if entry.Depot == c.depot && !slices.Contains(c.parents, parent) {
 			c.parents = append(c.parents, parent)
 		}

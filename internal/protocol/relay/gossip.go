@@ -16,6 +16,8 @@ import (
 const (
 	// A search for far machines pings searchPings in each round. If nine in ten are behind NAT, it finds two.
 	searchPings = 20
+	// A stale machine that gets no answer pings stalePings at a time, since it may be cut off from most.
+	stalePings = 6
 	// staleAskers is about how many of a stale fleet's other machines try a replica each time.
 	staleAskers = 16
 )
@@ -25,12 +27,13 @@ const (
 type gossip struct {
 	*Relay
 	answers *rate.Limiter
-	// partner was pinged last, and sought in the last round of a search.
-	partner netip.AddrPort
-	sought  []uint32
+	// partners were pinged at the last tick, and sought in the last round of a search.
+	partners  []netip.AddrPort
+	heardBack bool
+	sought    []uint32
 	// stranger last claimed a higher head unasked. It may have joined or moved since, like every other that has more.
-	stranger netip.AddrPort
-	trialDue time.Duration
+	stranger              netip.AddrPort
+	trialDue, strangerDue time.Duration
 }
 
 func (r *Relay) startGossip() {
@@ -49,9 +52,16 @@ func (g *gossip) tick() {
 		return
 	}
 	g.env.After(node.Jitter(g.env, pingEvery, 2*pingEvery), g.tick)
-	if slot, found := g.draw(0); found {
-		g.partner = g.feed.State().Roster.Entry(slot).Address
-		g.ping(g.partner)
+	pings := 1
+	if g.feed.Stale() && !g.heardBack {
+		pings = stalePings
+	}
+	g.partners, g.heardBack = g.partners[:0], false
+	for range pings {
+		if slot, found := g.draw(0); found {
+			g.partners = append(g.partners, g.feed.State().Roster.Entry(slot).Address)
+			g.ping(g.partners[len(g.partners)-1])
+		}
 	}
 	g.lost.pingNeighbours()
 	if now := g.env.Uptime(); now >= g.trialDue && (g.feed.Stale() || g.lost.stuck()) {
@@ -74,8 +84,10 @@ func (g *gossip) lookElsewhere() {
 	}
 }
 
+// tryStranger is for a machine that is stale, or has traffic waiting.
 func (g *gossip) tryStranger() {
-	if g.stranger.IsValid() {
+	if now := g.env.Uptime(); g.stranger.IsValid() && now >= g.strangerDue && (now < g.lost.hurryUntil || g.feed.Stale()) {
+		g.strangerDue = now + hurryFor
 		g.try(candidate{address: g.stranger.String(), beat: machineBeat})
 		g.stranger = netip.AddrPort{}
 	}
@@ -129,22 +141,23 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 	if !probe.Answer && (probe.Height < own.Height || probe.Height == 0) && g.answers.AllowN(g.clock(), 1) {
 		g.send(from, own, true)
 	}
+	partner := slices.IndexFunc(g.partners, func(asked netip.AddrPort) bool { return asked == from || asked == sender.Address })
 	switch i := slices.Index(g.sought, probe.Slot); {
 	case probe.Answer && i >= 0:
 		if g.sought = slices.Delete(g.sought, i, i+1); g.head && len(g.far(true)) <= farSpares && len(g.far(false)) <= 2*farSpares {
 			g.dialFar(probe.Slot)
 			g.repairIn(0)
 		}
-	case probe.Answer && g.partner.IsValid() && (from == g.partner || sender.Address == g.partner) && probe.Head != [8]byte{}:
-		g.compare(g.partner, probe.Mark)
-		g.partner = netip.AddrPort{}
+	case probe.Answer && partner >= 0 && probe.Head != [8]byte{}:
+		g.compare(g.partners[partner], probe.Mark)
+		g.partners, g.heardBack = slices.Delete(g.partners, partner, partner+1), true
 	case own.Height == 0 && probe.Height > 0:
 		g.lost.called(from)
 	case probe.Answer && sender.Depot == g.depot && probe.Slot < g.config.Slot && probe.Head == [8]byte{} && probe.Height > 0:
 		g.called(probe.Slot, sender.Address.String())
 	case probe.Height > g.feed.State().Height():
 		g.stranger = from
-		g.lost.hurryToStranger()
+		g.tryStranger()
 	}
 }
 
@@ -168,6 +181,7 @@ func (g *gossip) compare(partner netip.AddrPort, theirs wire.Mark) {
 	g.env.After(wait, func() {
 		if hasMore() && g.count(func(t *tie) bool { return t.use == trial && t.beat != 0 }) < maxTrials {
 			g.try(candidate{address: partner.String(), beat: machineBeat})
+			g.doubt()
 		}
 	})
 }

@@ -18,9 +18,9 @@ type candidate struct {
 	key trust.PublicKey
 	// beat is what is asked of it when it is followed. A trial without one only evens out heads and denials.
 	beat uint8
-	// far marks a machine that was drawn from outside the depot, and slot is then its own.
-	far  bool
-	slot uint32
+	// near marks a parent in the depot, and far a machine that was drawn from outside it. Slot is theirs.
+	near, far bool
+	slot      uint32
 	// newcomer marks a machine that a signer welcomes.
 	newcomer bool
 	// question, if set, is sent in place of starting the feed.
@@ -119,7 +119,7 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 		}
 		if t.live() {
 			live = append(live, t)
-		} else if !t.answered && !l.reached(t.heard()+t.hedge) {
+		} else if !t.answered && !l.reached(t.overdue()) {
 			dialling = true
 		}
 	}
@@ -204,6 +204,14 @@ func (l *Links) dial(to candidate) *tie {
 		node.Send(t.link, to.question)
 	}
 	return t
+}
+
+// doubt asks every link for a sign of life, because news has come another way.
+func (l *Links) doubt() {
+	for _, t := range l.ties {
+		t.ping()
+	}
+	l.repairIn(0)
 }
 
 // Stop closes the links.

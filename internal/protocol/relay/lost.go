@@ -34,7 +34,6 @@ type lost struct {
 
 	callers                               []netip.AddrPort
 	hurryUntil, replicaDue, neighboursDue time.Duration
-	strangerDue                           time.Duration
 }
 
 // ask reports whether a replica has answered.
@@ -131,15 +130,8 @@ func (l *lost) pingNeighbours() {
 func (r *Relay) Hurry() {
 	r.lost.hurryUntil = r.env.Uptime() + hurryFor
 	r.lost.pingNeighbours()
-	r.lost.hurryToStranger()
+	r.gossip.tryStranger()
 	r.repairIn(0)
-}
-
-func (l *lost) hurryToStranger() {
-	if now := l.env.Uptime(); now < l.hurryUntil && now >= l.strangerDue && l.gossip.stranger.IsValid() {
-		l.strangerDue = now + hurryFor
-		l.gossip.tryStranger()
-	}
 }
 
 // hurry keeps a trial of a replica going.

@@ -25,7 +25,8 @@ type shouts struct {
 	// pending are the timers of those that wait, by their datagrams.
 	pending map[string]node.Timer
 	// hearing is the shout that the feed is being given.
-	hearing *wire.Shout
+	hearing  *wire.Shout
+	doubting bool
 	// sent and refused bound the work that a run of denials, or of forged shouts, can cause.
 	sent, refused *rate.Limiter
 }
@@ -76,6 +77,13 @@ func (s *shouts) hear(datagram []byte) {
 		timer.Stop()
 		delete(s.pending, string(datagram))
 		return
+	}
+	if !s.doubting { // links that are alive have brought it by then
+		s.doubting = true
+		s.env.After(shoutAfter, func() {
+			s.doubting = false
+			s.doubt()
+		})
 	}
 	var shout wire.Shout
 	if s.refused.TokensAt(s.clock()) < 1 || codec.Decode(slices.Clone(datagram), &shout) != nil {

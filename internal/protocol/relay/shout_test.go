@@ -64,6 +64,8 @@ func TestTheSurvivorsHearADenialWhenMostMachinesDieAtOnce(t *testing.T) {
 				signer.Link(replica, 0)
 			}
 			f.expectDenial(signer, 0, 2*time.Second)
+			f.seal(f.replicas)
+			f.expectHead("on new links", f.machines, 8*time.Second)
 		})
 	}
 }

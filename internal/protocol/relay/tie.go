@@ -24,7 +24,7 @@ type tie struct {
 	link  node.Link
 	use   use
 	// answered is set once the other end has sent its mark.
-	answered bool
+	opened, answered bool
 	// knocked is set once it has been asked to dial back.
 	knocked bool
 	// wanted is set if the current pass of the repair loop has chosen it.
@@ -46,10 +46,7 @@ func (t *tie) put(u use) {
 		l.feed.Spare(t.link)
 	} else {
 		l.feed.Follow(t.link, t.beat)
-		if t.answered { // it has not been asked for beats until now
-			t.pingedAt = l.env.Uptime()
-			l.feed.Ping(t.link)
-		}
+		t.ping() // a spare may have been quiet for longer than a parent can
 	}
 	t.use = u
 }
@@ -59,10 +56,12 @@ func (t *tie) deadline() time.Duration {
 	switch {
 	case !t.answered:
 		return t.heard() + longRest
+	case t.pingedAt > t.heard():
+		return t.pingedAt + pingTime
 	case t.use == followed:
-		return max(t.heard(), t.pingedAt) + time.Duration(t.beat)*2*time.Second + time.Second/2
+		return t.heard() + time.Duration(t.beat)*2*time.Second + time.Second/2
 	}
-	return t.heard() + spareQuiet + answerTime
+	return t.heard() + spareQuiet + pingTime
 }
 
 func (t *tie) heard() time.Duration { return t.links.env.Uptime() - t.link.Silence() }
@@ -71,21 +70,32 @@ func (t *tie) live() bool { return t.answered && t.links.env.Uptime() < t.deadli
 
 // watch asks a quiet spare for a sign of life, and closes a link that has stayed dead.
 func (t *tie) watch() {
-	l, deadline := t.links, t.deadline()
-	if t.use == spare && t.answered && l.reached(deadline-answerTime) {
+	l := t.links
+	if t.use == spare && l.reached(t.heard()+spareQuiet) {
 		t.ping()
 	}
-	if l.reached(deadline) && l.reached(deadline+answerTime) {
+	if deadline := t.deadline(); l.reached(deadline) && l.reached(deadline+answerTime) {
 		t.fail()
 	}
 }
 
+// ping asks for a sign of life, unless there has just been one, or one is owed.
 func (t *tie) ping() {
-	if now := t.links.env.Uptime(); t.use == spare && t.answered && now-t.pingedAt >= callEvery {
-		t.pingedAt = now
-		t.links.feed.Ping(t.link)
+	if t.answered && t.link.Silence() >= pingTime && t.pingedAt <= t.heard() && t.links.feed.Ping(t.link) {
+		t.pingedAt = t.links.env.Uptime()
 	}
 }
+
+// overdue returns when the next candidate is to be dialled, if this one has not answered.
+func (t *tie) overdue() time.Duration {
+	if t.near && t.untouched() {
+		return t.since + nearHedge
+	}
+	return t.heard() + t.hedge
+}
+
+// untouched reports whether nothing has even taken the connection.
+func (t *tie) untouched() bool { return t.heard() <= t.since+time.Millisecond && !t.opened }
 
 // judge closes a link that is not wanted, unless it is bringing what the source does not. Links
 // that are only quicker would gather at a depot that is often ahead, until they filled its uplink.
@@ -127,7 +137,7 @@ func (t *tie) fail() {
 }
 
 // Opened implements node.Handler.
-func (*tie) Opened(node.Link) {}
+func (t *tie) Opened(node.Link) { t.opened = true }
 
 // Received implements node.Handler.
 func (t *tie) Received(link node.Link, message wire.Message) {

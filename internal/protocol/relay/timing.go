@@ -10,7 +10,9 @@ const (
 	machineBeat = 5
 	// A spare carries a mark with each wave, so it is asked for a sign of life only in a quiet network.
 	spareQuiet = 25 * time.Second
-	// answerTime is how long a spare has to give it, and a silent link to speak again before it is closed.
+	// A link that is asked for one is dead after pingTime without it, which allows for a WAN and a lost packet.
+	pingTime = 1500 * time.Millisecond
+	// A dead link has answerTime to speak again before it is closed.
 	answerTime = 5 * time.Second
 )
 
@@ -19,6 +21,8 @@ const (
 	// After one or two hedges without a byte, the next candidate is dialled too. A fleet that starts empty
 	// is slow because everyone is asking, so there the hedge is doubled for a replica, and grows with each open dial, up to crowdedHedge.
 	hedge, crowdedHedge = time.Second, 8 * time.Second
+	// A machine of the same depot that is running takes a connection well within nearHedge.
+	nearHedge = 300 * time.Millisecond
 	// An address that failed is left alone for a time that doubles from minRest. The limit is
 	// headRest for a depot without a replica, orphanRest for the far more numerous machines
 	// without a parent, and longRest for one that only wants a better link.
@@ -42,7 +46,7 @@ const (
 	// The tree gets one or two graces to bring what an answer told of. Ranks from firstRanks up wait rankStep
 	// longer for each eightfold, or a large depot that is late would fill its uplink with trials.
 	grace, firstRanks, rankStep = 600 * time.Millisecond, 16, time.Second
-	// A stale machine tries others every one or two staleTrial, which is three times within P2's minute.
+	// A stale machine tries others this often, which is three times within what is left of P2's minute.
 	staleTrial = 7 * time.Second
 	// callEvery keeps the wait of a machine that knows no address within P6's five seconds.
 	callEvery = 1500 * time.Millisecond
