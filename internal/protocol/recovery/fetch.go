@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 const (
 	// fetchPatience is how long a source has for each answer, before the next has its turn.
 	fetchPatience = 5 * time.Second
-	maxSources    = 32
+	maxSources    = trust.MaxActiveSigners + 32
 )
 
 // A source may have a head above this server's.
@@ -33,16 +34,19 @@ type fetch struct {
 	askedAt time.Duration
 }
 
-// addSource queues each link once. A server's offer always finds room.
+// addSource queues each node once. A server's first offer goes to the front, and is never crowded out.
 func (b *Bridge) addSource(s source) {
-	switch i := slices.IndexFunc(b.sources, func(other source) bool { return other.link == s.link }); {
-	case i >= 0 && s.offer != nil:
-		b.sources[i] = s
+	isServer := func(s source) bool { return s.offer != nil && b.cfg.Ledger.State().Authority().Lists(s.link.Peer()) }
+	switch i := slices.IndexFunc(b.sources, func(other source) bool { return other.link.Peer() == s.link.Peer() }); {
 	case i >= 0:
-	case b.cfg.Ledger.State().Authority().Lists(s.link.Peer()) && s.offer != nil:
-		b.sources = slices.Insert(b.sources[:min(len(b.sources), maxSources-1)], 0, s)
+		b.sources[i] = source{s.link, cmp.Or(s.offer, b.sources[i].offer)}
+	case isServer(s):
+		b.sources = slices.Insert(b.sources, 0, s)
 	default:
-		b.sources = append(b.sources[max(0, len(b.sources)+1-maxSources):], s)
+		if b.sources = append(b.sources, s); len(b.sources) > maxSources {
+			oldest := slices.IndexFunc(b.sources, func(s source) bool { return !isServer(s) })
+			b.sources = slices.Delete(b.sources, oldest, oldest+1)
+		}
 	}
 }
 
@@ -56,7 +60,8 @@ func (b *Bridge) wanted(s source) bool {
 	return lost != nil && lost.Height() > furthest && b.cfg.Feed.Height(s.link) > furthest
 }
 
-// pursue starts a fetch from the next source, unless one is being answered.
+// pursue starts a fetch from the next source, unless one is being answered. That source
+// goes to the back, so one that offers again and again cannot keep the others from their turn.
 func (b *Bridge) pursue() {
 	if b.fetch != nil && b.env.Uptime()-b.fetch.askedAt < fetchPatience {
 		return
@@ -64,7 +69,7 @@ func (b *Bridge) pursue() {
 	b.fetch = nil
 	if i := slices.IndexFunc(b.sources, b.wanted); i >= 0 {
 		b.fetch = &fetch{source: b.sources[i], trail: b.cfg.Ledger.State().Trail}
-		b.sources = slices.Delete(b.sources, i, i+1)
+		b.sources = append(slices.Delete(b.sources, i, i+1), b.fetch.source)
 		b.ask()
 	}
 }

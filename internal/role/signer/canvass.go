@@ -21,7 +21,7 @@ const (
 	// mostNamed bounds the depots that a status names.
 	mostNamed = 8
 
-	overrideHint = "; if none can be reached, `meshlock recover` ends the wait"
+	overrideHint = "; if none can be switched on or reached, `meshlock recover` ends the wait"
 )
 
 // canvass asks machines for their heads while the signer does not vote. It dials some, whose
@@ -31,10 +31,7 @@ type canvass struct {
 	running, waived bool
 	rounds          int
 	roundDue        time.Duration
-	// depots and their members are those of the roster with the root listed.
-	listed  trust.Hash
-	depots  []roster.Depot
-	members map[roster.Depot][]uint32
+	listed          depotList
 }
 
 // EndWait lets the signer go on without the machines' answers, until it next starts.
@@ -48,7 +45,7 @@ func (se *sealer) EndWait() {
 func (se *sealer) awaitedDepots() (names []string) {
 	for _, depot := range se.depots() {
 		if !se.canvass.Vouches(depot, se.state().Height()) {
-			names = append(names, se.ledger.InSlot(se.canvass.members[depot][0]).Depot)
+			names = append(names, se.ledger.InSlot(se.canvass.listed.slots[depot][0]).Depot)
 		}
 	}
 	slices.Sort(names)
@@ -56,17 +53,8 @@ func (se *sealer) awaitedDepots() (names []string) {
 }
 
 func (se *sealer) depots() []roster.Depot {
-	c, table := &se.canvass, se.state().Roster
-	if c.members == nil || c.listed != table.Root() {
-		c.listed, c.depots, c.members = table.Root(), nil, map[roster.Depot][]uint32{}
-		for slot, depot := range table.Depots() {
-			if c.members[depot] == nil {
-				c.depots = append(c.depots, depot)
-			}
-			c.members[depot] = append(c.members[depot], slot)
-		}
-	}
-	return c.depots
+	se.canvass.listed.follow(se.state())
+	return se.canvass.listed.depots
 }
 
 // emptied reports that the log is empty although the network is known not to be new.
@@ -86,7 +74,7 @@ func (se *sealer) startCanvass() {
 func (se *sealer) tickCanvass() {
 	c := &se.canvass
 	if se.catchUp(); se.voter.Ready() {
-		c.running, c.depots, c.members = false, nil, nil
+		c.running, c.listed = false, depotList{}
 		return
 	}
 	se.env.After(canvassTick, se.tickCanvass)
@@ -112,7 +100,7 @@ func (se *sealer) dialDepots() {
 	var dialled []uint32
 	for i := range min(canvassDials, depotDials*len(depots)) {
 		depot := depots[i%len(depots)]
-		slots := c.members[depot]
+		slots := c.listed.slots[depot]
 		if slot := slots[random.IntN(len(slots))]; !slices.Contains(dialled, slot) {
 			dialled = append(dialled, slot)
 			if se.ledger.Directory().Slot(slot).StandsIn() {

@@ -58,7 +58,7 @@ func (s *Signer) sealOwn() {
 	pending := s.loneJobs()
 	blocked, _ := s.Denials().Lone(id)
 	for _, target := range blocked {
-		if pending[target] == nil && s.stillIn(target) {
+		if target = s.asLogged(target); pending[target] == nil && s.stillIn(target) {
 			_, _ = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{target}}, nil) // or after the next block
 		}
 	}

@@ -69,7 +69,7 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 	switch m := message.(type) {
 	case *wire.RollCall:
 		s.mail(via, mail.From, s.report(m))
-		s.urge(via, mail.From, m)
+		s.urge(via, sender, m)
 	case *wire.GoAhead:
 		s.receiveGoAhead(sender, m)
 	case *wire.RollReport:

@@ -4,18 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/client"
-	"meshlock/internal/protocol/ledger"
-	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/recovery"
-	"meshlock/internal/protocol/wire"
 )
 
 // ErrNothingLost means that a recovery is not called for.
-var ErrNothingLost = errors.New("this signer is voting and knows of no lost block, so there is nothing to recover")
+var ErrNothingLost = errors.New("this signer is voting and knows of no lost block, so there is nothing to recover here; a signer whose status says that it waits can propose it")
 
 // recovering is the signer's part in a recovery, and in what follows one.
 type recovering struct {
@@ -23,8 +20,12 @@ type recovering struct {
 	// sending puts the bridge's order, sent, to the replicas.
 	sending *submission
 	sent    *trust.Update
-	// backed is the recovery that this signer's operator has proposed, approved or imported during this run.
+	// backed is the recovery that this signer's operator has proposed, approved or imported
+	// during this run, and obeyed the one that has ended its wait.
 	backed trust.Hash
+	obeyed *trust.Update
+	// called is when each other signer last called the roll.
+	called map[trust.SignerID]time.Duration
 	// recovered is the height of the last recovery that was acted on, and restoring the credentials yet to be offered.
 	recovered uint64
 	restoring []*trust.Credential
@@ -33,12 +34,22 @@ type recovering struct {
 
 func (s *Signer) startRecovery() error {
 	s.recovering.bridge = recovery.New(s.env, recovery.Config{Ledger: s.ledger.Ledger, Feed: s.feed, Verifier: s.verifier, Servers: s.client.Links})
+	s.recovering.called = map[trust.SignerID]time.Duration{}
 	s.env.Post(s.followRecovery)
 	return nil
 }
 
 // EndedByRecovery reports whether a token or permit that was issued at a height has ended, as its withdrawal may be lost.
 func (b *base) EndedByRecovery(issued uint64) bool { return issued < b.state().Summary.Recovered() }
+
+// asLogged returns the stand-in's target for a machine that has one, so that a revocation
+// from before a recovery is sealed although the machine never gives its credential.
+func (b *base) asLogged(target trust.Target) trust.Target {
+	if k := b.ledger.Known(target.Slot); k != nil && k.Target() == target {
+		return b.ledger.Directory().Slot(target.Slot).Target()
+	}
+	return target
+}
 
 // unlisted explains a target of which the directory has no record. It returns nil for one that went in lost blocks.
 func (s *Signer) unlisted(target trust.Target) error {
@@ -101,9 +112,11 @@ func (s *Signer) verifyRecovery(p *proposal.Proposal) (merged, known *held, err 
 	return merged, known, err
 }
 
-// recoveryProblem keeps a signer that has the log from approving its loss.
+// recoveryProblem keeps a signer that has the log from approving its loss. It may end
+// another's wait at the same head, for those that vote may be too few to do so by themselves.
 func (s *Signer) recoveryProblem(h *held) error {
-	if h.Missing() > 0 && s.sound() && s.state().Height() >= h.Change.Recovery.From {
+	own, from := s.state().Height(), h.Change.Recovery.From
+	if h.Missing() > 0 && s.sound() && (own > from || own == from && !slices.ContainsFunc(h.approvers(), s.stillCalls)) {
 		return ErrNothingLost
 	}
 	return nil
@@ -129,88 +142,4 @@ func (s *Signer) followRecovery() {
 		r.recovered = recovered
 		s.restoreCredentials()
 	}
-}
-
-// backedOrder returns the recovery that has this run's operator behind it, once it has all its approvals.
-func (s *Signer) backedOrder() *trust.Update {
-	if h := s.findHeld(s.recovering.backed); h != nil && h.Missing() == 0 && !h.discarded {
-		return orderOf(h)
-	}
-	return nil
-}
-
-// obey ends the wait for machines, once the head is one that the order may follow.
-func (s *Signer) obey(order *trust.Update) {
-	if !s.voter.Ready() && s.state().CheckOrder(s.verifier, order) == nil {
-		if s.recovering.bridge.Order() == nil {
-			s.recovering.bridge.Enact(order)
-			s.env.Post(s.followRecovery)
-		}
-		s.EndWait()
-	}
-}
-
-// urge answers another signer's roll call.
-func (s *Signer) urge(via node.Link, to trust.PublicKey, call *wire.RollCall) {
-	if order := s.backedOrder(); order != nil {
-		m := &wire.GoAhead{Order: *order}
-		m.Signature = s.cfg.Sealing.Sign(m.Statement(s.state().Network, call.Nonce))
-		s.mail(via, to, m)
-	}
-}
-
-func (s *Signer) receiveGoAhead(sender trust.SignerID, m *wire.GoAhead) {
-	statement := m.Statement(s.state().Network, s.voting.rollCall.Nonce)
-	if !s.canvass.waived && s.state().Authority().CheckVote(s.verifier, statement, trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
-		s.obey(&m.Order)
-	}
-}
-
-// dropAdmissions follows a recovery, which has ended their tokens. Their machines ask again.
-func (s *Signer) dropAdmissions() {
-	q := &s.sequences[trust.SequenceVouch]
-	for _, j := range slices.Clone(q.jobs) {
-		q.remove(j)
-		tell(j.waiters, ledger.Receipt{}, ErrBusy)
-	}
-}
-
-// restoreCredentials logs again those that this signer's disk had, so that their machines need not be on.
-// Each signer begins at another place, and passes over what the others have done.
-func (s *Signer) restoreCredentials() {
-	id, err := s.id()
-	if err != nil {
-		return
-	}
-	all := s.ledger.Restorable()
-	first := len(all) * int(id) / len(s.state().Authority().Signers)
-	s.recovering.restoring = slices.Concat(all[first:], all[:first])
-	s.offerCredentials()
-}
-
-func (s *Signer) offerCredentials() {
-	r := &s.recovering
-	for len(r.restoring) > 0 && r.offering < window {
-		k := r.restoring[0]
-		if r.restoring = r.restoring[1:]; s.ledger.Directory().CheckRestoration(k) != nil {
-			continue
-		}
-		r.offering++
-		s.client.Submit(new(trust.NewRestoration(r.recovered, k)), func(client.Receipt, error) {
-			r.offering--
-			s.offerCredentials()
-		})
-	}
-}
-
-// afterBlocks does what recoveries and restored credentials among new blocks call for.
-func (s *Signer) afterBlocks(applied []trust.Applied) {
-	if slices.ContainsFunc(applied, func(b trust.Applied) bool { return b.Recovery != nil }) {
-		s.dropAdmissions()
-	}
-	restores := func(e trust.Effect) bool { return e.Kind == trust.KindRestore }
-	if s.Denials().Len() > 0 && slices.ContainsFunc(applied, func(b trust.Applied) bool { return slices.ContainsFunc(b.Effects, restores) }) {
-		s.env.Post(s.sealDenials) // one may name a machine that could not be revoked while it had a stand-in
-	}
-	s.env.Post(s.followRecovery)
 }

@@ -159,8 +159,8 @@ func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 	if err := s.mayVouch(); err != nil {
 		return nil, err
 	}
-	if !s.voter.Ready() {
-		return nil, ErrBehind
+	if !s.sound() { // a recovery would end them at once
+		return nil, fmt.Errorf("%w: %s", ErrBehind, cmp.Or(s.waitingFor(), "a recovery is yet to be sealed"))
 	}
 	var batch kv.Batch
 	defer s.disk.Put(&batch)

@@ -19,7 +19,10 @@ import (
 	"meshlock/internal/sim"
 )
 
-var recoveries = flag.Uint64("recoveries", 40, "how many seeds lose every server's disk")
+var recoveries = flag.Uint64("recoveries", 60, "how many seeds lose every server's disk")
+
+// recoveryFaults is how long faults go on after the servers are restored.
+const recoveryFaults = 20 * time.Second
 
 func TestTheFleetIsTheBackup(t *testing.T) {
 	seeds, log := [2]uint64{*first, *first + *recoveries}, io.Writer(nil)
@@ -68,7 +71,7 @@ func (f *fleet) loseEveryServer() {
 	height, absent := f.newest().height, f.machines[len(f.machines)-1]
 	absent.PowerOff()
 	late := f.restoreEveryServer()
-	f.repeat(longestFault, 2*time.Second, some(f, []action{
+	f.repeat(recoveryFaults, 2*time.Second, some(f, []action{
 		{3, (*fleet).crashAmidRecovery}, {1, (*fleet).cutEveryServersPower}, {1, (*fleet).resetLinks}, {1, (*fleet).rotate}, {1, (*fleet).talk},
 	}))
 	f.recoverAbove(height, late)
@@ -147,7 +150,7 @@ func (f *fleet) cutEveryServersPower() {
 // recoverAbove is an operator who repeats the command until the signers vote, but only from the newest head.
 // It may be needed twice: signers that all start again wait for a depot whose one machine is off.
 func (f *fleet) recoverAbove(height uint64, late *server) {
-	next, calm := f.Elapsed(), f.Elapsed()+2*longestFault
+	next, calm := f.Elapsed(), f.Elapsed()+recoveryFaults
 	done := func() error {
 		if !slices.ContainsFunc(f.signers, func(s *server) bool {
 			return s != late && slices.Contains(f.newest().signers, s.id) && (!s.Up() || !s.signer.Status().Ready || s.ledger.State().Summary.Recovered() <= height)
