@@ -1,5 +1,7 @@
 # Notices are counted, not numbered
 
+Notices were replaced by [denials](denials.md) in 0.6.0.
+
 ## Problem
 
 One signer must be able to cut off a laptop with everything else down, and one stolen signer must not be able to cut off
