@@ -45,6 +45,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	if !f.leadsToFront(next) {
 		return errOffFront
 	}
+	before := f.State().Height()
 	if err := f.take(next, applied); err != nil {
 		f.storeFailed(err)
 		return err
@@ -53,6 +54,9 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	if from != nil {
 		from.delivered++
 		from.brought, from.failures = [2]uint64{from.brought[1], next.Height()}, 0
+	}
+	if applied == nil && next.Height() > before+waveBlocks {
+		f.blocklessUntil = f.env.Uptime() + treeFirst
 	}
 	hadFront := f.front != nil
 	if f.caughtUp(next); hadFront {

@@ -95,3 +95,21 @@ func TestAnAskerThatHasLostItsTurnGetsAnAnswerToEachRequest(t *testing.T) {
 		t.Errorf("%d runs were sent", runs)
 	}
 }
+
+func TestOneMachinesJumpDoesNotSpreadToThoseThatKeepUp(t *testing.T) {
+	w := newWorld(t, 10)
+	w.rotate(300)
+	alone, withSpare := w.add(w.State), w.add(w.State)
+	w.rotate(2)
+	source, parent := w.source(), w.add(w.Begin())
+	alone.Link(parent, feed.Upstream)
+	withSpare.Link(parent, feed.Upstream)
+	parent.Link(source, feed.Upstream)
+	w.awaitHead(parent, time.Second)
+	w.Run(time.Second) // the other source's wave is later
+	withSpare.Link(source, feed.Visit)
+	w.awaitHead(withSpare, 100*time.Millisecond)
+	if w.awaitHead(alone, 1500*time.Millisecond); withSpare.Store.Jumps != 0 {
+		t.Error("a machine jumped over blocks that another source had")
+	}
+}

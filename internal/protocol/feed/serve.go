@@ -41,6 +41,8 @@ type server struct {
 
 	transfers, queue []*peer
 	transferTimer    node.Timer
+	// blocklessUntil is when the tree has had time to bring others what this node last jumped to.
+	blocklessUntil time.Duration
 	// runs holds the answers to empty machines while transfers last, so
 	// that a crowd of them shares one encoding.
 	runs map[runName]wire.Frame
@@ -146,7 +148,7 @@ func (sv *server) expireTransfers() {
 func (sv *server) sendBlocks(p *peer, m *wire.Pull) bool {
 	var blocks []trust.SealedBlock
 	if m.After < sv.State().Height() {
-		if blocks = sv.blocks(m.After); len(blocks) == 0 && m.Mode != wire.PullBlocks {
+		if blocks = sv.blocks(m.After); len(blocks) == 0 && m.Mode != wire.PullBlocks && !sv.othersHaveBlocks(m.After) {
 			return false
 		}
 	}
@@ -156,6 +158,12 @@ func (sv *server) sendBlocks(p *peer, m *wire.Pull) bool {
 	}
 	sv.send(p, wire.Encode(&wire.Blocks{Blocks: blocks, Pulled: true}))
 	return true
+}
+
+// othersHaveBlocks reports whether a node is behind only by the last wave, while this one has just come from far behind. If it
+// jumped too, it would have no blocks for the next, and one machine's jump would run through the fleet.
+func (sv *server) othersHaveBlocks(after uint64) bool {
+	return after > 0 && after+waveBlocks >= sv.State().Height() && sv.env.Uptime() < sv.blocklessUntil
 }
 
 func (sv *server) sendCheckpoints(p *peer, after uint64) {
