@@ -146,7 +146,7 @@ func (a *Agent) open() error {
 		a.follow(a.keys.credential.Slot, a.keys.credential.Depot)
 		a.relay.Survey(a.reconsider)
 	} else {
-		a.follow(roster.MaxSlots, a.keys.enrolment.Depot) // fetches the roster while the admission is sealed
+		a.follow(roster.MaxSlots, a.keys.enrolment.Depot) // its question waits at a replica until the admission is sealed
 	}
 	a.stayOut()
 	a.enforceHead(nil)
