@@ -15,17 +15,20 @@ package access
 import (
 	"slices"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
-// Config is what a Guard knows of its node. A server sets the first three, and a machine all but Register.
+// Config is what a Guard knows of its node. A machine sets all but Register, and a server those up to that.
 type Config struct {
 	// Head returns the head in force, or nil before the genesis is known.
 	Head func() *trust.Sight
 	// Named returns the replicas that an operator or a token has named, besides the head's.
 	Named func() []trust.Coordinator
+	// Shown gets each verified head above Head that came in place of the log, with an unverified page or nil.
+	Shown func(*trust.Trail, *roster.Proof)
 	// Register is a server's.
 	Register Register
 
@@ -37,8 +40,6 @@ type Config struct {
 	Rotated func(trust.Target) bool
 	// Unproved says that Guard.Unproved has grown.
 	Unproved func()
-	// Shown gets each head above Head that came with a page in place of the log.
-	Shown func(*trust.Sight)
 }
 
 // A Register knows machines by their identities.

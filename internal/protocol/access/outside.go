@@ -64,11 +64,8 @@ func (l *link) takeOutside(m *wire.Outside) {
 	}
 	l.trail, l.checked = &trail, false
 	l.introduceToNewer()
-	if m.Page == nil || g.cfg.Shown == nil {
-		return
-	}
-	if sight, err := trail.Sighted(m.Page); err == nil {
-		g.cfg.Shown(sight)
+	if g.cfg.Shown != nil {
+		g.cfg.Shown(&trail, m.Page)
 	}
 }
 

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/access"
 	"meshlock/internal/protocol/node"
@@ -54,8 +55,11 @@ func (a *Agent) stayOut() {
 }
 
 // shownOutside takes the proof that the machine is out, in place of the blocks that it may no longer read.
-func (a *Agent) shownOutside(sight *trust.Sight) {
-	if own := a.self.credential; own != nil && !a.self.gone && sight.Reaches(a.keys.pin) && sight.Gone(own.Target()) {
+func (a *Agent) shownOutside(head *trust.Trail, page *roster.Proof) {
+	if page == nil || a.self.credential == nil || a.self.gone || !head.Reaches(a.keys.pin) {
+		return
+	}
+	if sight, err := head.Sighted(page); err == nil && sight.Gone(a.self.credential.Target()) {
 		a.depart()
 		a.relay.Stop()
 		a.reconsider()

@@ -28,6 +28,8 @@ type base struct {
 	machines *relay.Links
 	voter    *sealing.Voter
 	postage  map[route]*rate.Limiter
+	// dismissed says that a later head than its own has removed the signer.
+	dismissed bool
 }
 
 // Ledger returns the signer's copy of the log, to read.
@@ -51,7 +53,7 @@ func (b *base) id() (trust.SignerID, error) {
 	authority := b.state().Authority()
 	id, found := authority.Find(b.cfg.Signing.Public())
 	switch {
-	case found && authority.Active(id) != nil:
+	case found && authority.Active(id) != nil && !b.dismissed:
 		return id, nil
 	case !found && !b.voter.Ready():
 		return 0, fmt.Errorf("%w, and its head does not list it as a signer", ErrBehind)

@@ -147,6 +147,8 @@ func (se *sealer) waitingFor() string {
 	switch shown := se.feed.Shown(); {
 	case se.voter.Ready():
 		return ""
+	case se.dismissed:
+		return "it was removed while it was away, and may no longer read the log"
 	case shown != nil:
 		return fmt.Sprintf("height %d is sealed, and it is looking for the blocks above its own, %d", shown.Height(), head.Height())
 	case !call.Answered(head):

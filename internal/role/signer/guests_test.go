@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,5 +30,19 @@ func TestProposedServersCopyTheLogUntilTheProposalEnds(t *testing.T) {
 	c.enrol(0, 1)
 	if c.world.Run(5 * time.Second); heights() != copied {
 		t.Fatalf("after the discard they went from %v to %v", copied, heights())
+	}
+}
+
+func TestASignerThatWasRemovedWhileAwayIsToldAndReadsNoMore(t *testing.T) {
+	c := newCluster(t, 5)
+	away := c.signers[0]
+	away.node.PowerOff()
+	p := c.propose(1, Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: "signer-0"}}}}).must()
+	c.submit(1, c.approve(p, 2, 3)).must()
+	c.enrol(1, 1)
+	away.node.Restart()
+	c.world.Run(10 * time.Second)
+	if status := away.Status(); status.Current || status.Head.Height > 0 || !strings.Contains(status.Waiting, "removed") {
+		t.Fatalf("%+v", status)
 	}
 }

@@ -49,7 +49,7 @@ func (s *Signer) Status() Status {
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
 	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
-		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil
+		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil && !s.dismissed
 		status.Budget, status.Stopped = s.budget(id), status.Current && s.mayVouch() != nil
 	}
 	for _, q := range s.sequences {
