@@ -57,8 +57,9 @@ type Relay struct {
 	survey *survey // nil unless it has just started or woken
 
 	// head is set while the machine has no two links up into its depot.
-	head  bool
-	epoch uint32
+	head      bool
+	headSince time.Duration
+	epoch     uint32
 
 	reach              Reach
 	knockDue, callsDue time.Duration
@@ -170,7 +171,7 @@ func (r *Relay) keepParents(parents []candidate) (live int) {
 	up, dialling := r.keep(parents, want, followed, rest)
 	wasHead := r.head
 	if r.head = len(up) < want && (r.head || !dialling || len(parents) < want); r.head && !wasHead {
-		r.searchBegan, r.roundAt = r.now, 0
+		r.headSince, r.searchBegan, r.roundAt = r.now, r.now, 0
 		r.chart.moved(0)
 		r.reached(r.chart.placeDue)
 	}
@@ -183,7 +184,8 @@ func (r *Relay) keepOutside(parents int) {
 	if r.config.Direct || parents == 0 && r.chart.rank >= firstRanks || r.chart.height == 0 && len(r.lost.named) > 0 {
 		start, beat, rest = int(r.config.Slot), machineBeat, orphanRest // many may be here at once
 	}
-	if r.listed() && !r.config.Direct {
+	// A high rank is a head mostly for a moment, while its depot starts.
+	if r.listed() && !r.config.Direct && (r.chart.rank < smallDepot || r.reached(r.headSince+detourTime)) {
 		abroad := r.chart.abroad()
 		search := func() { r.gossip.search(abroad) }
 		if abroad.depots <= manyDepots || abroad.own >= smallDepot || r.reach == Reachable {

@@ -120,3 +120,35 @@ func TestASpareThatDiesInSilenceIsReplaced(t *testing.T) {
 		f.expectHead("with both roots frozen", f.machines, 650*time.Millisecond)
 	})
 }
+
+func TestADepotThatStartsAgainFormsItsTreeWithFewLinksOutside(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		for _, n := range f.machines[:150] {
+			n.PowerOff()
+		}
+		f.seal(f.replicas)
+		f.Run(time.Minute)
+		inside, outside := 0, 0
+		f.Meter = func(from, to *sim.Node, kind sim.Traffic, _ int) {
+			within := func(n *sim.Node) bool {
+				return slices.ContainsFunc(f.machines[:150], func(m *feedtest.Node) bool { return m.Node == n })
+			}
+			if kind == sim.Handshake && within(from) && within(to) {
+				inside++
+			} else if kind == sim.Handshake && within(from) {
+				outside++
+			}
+		}
+		for _, i := range f.Rand().Perm(150) {
+			f.machines[i].Restart()
+			f.Run(10 * time.Millisecond)
+		}
+		f.expectHead("after the last has started", f.machines, 1500*time.Millisecond)
+		f.seal(f.replicas) // stale machines try replicas
+		f.Run(6 * time.Second)
+		if f.expectTree("afterwards"); inside > 4*150 || outside > 150/4 {
+			f.t.Errorf("150 machines opened %d links inside their depot, and %d outside", inside, outside)
+		}
+		f.t.Log(inside, outside)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/protocol/access"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -142,7 +143,12 @@ func (t *tie) Opened(node.Link) { t.opened = true }
 // Received implements node.Handler.
 func (t *tie) Received(link node.Link, message wire.Message) {
 	l, wasLive := t.links, t.live()
-	if _, marks := message.(*wire.Have); marks {
+	if _, marks := message.(*wire.Have); marks && !t.answered {
+		// An address is a guess: it may have passed to another machine, or mean one in each depot.
+		if slot, known := access.Member(link); known && (l.owner.is(slot) || (t.near || t.far) && slot != t.slot) {
+			t.Closed(link, nil)
+			return
+		}
 		t.answered = true
 	}
 	if l.feed.Handle(link, message); !wasLive && t.answered {

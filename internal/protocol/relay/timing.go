@@ -29,7 +29,7 @@ const (
 	minRest, headRest, orphanRest, longRest = 100 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second, 30 * time.Second
 	// A search for machines in other depots goes in rounds, which thin out from searchRound to longRest.
 	searchRound = 400 * time.Millisecond
-	// A small depot gives that search detourTime before it falls back on a replica.
+	// A small depot gives that search detourTime before it falls back on a replica. A high rank starts it only after that long.
 	detourTime = 3 * time.Second
 	// A trial lasts trialTime, and goes on while it brings heads that the parent does not.
 	trialTime = 3 * time.Second

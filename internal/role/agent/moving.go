@@ -14,7 +14,6 @@ import (
 const (
 	addressInterval  = 2 * time.Second
 	announceInterval = 10 * time.Second
-	movedVisits      = 3
 )
 
 // moving keeps the machine findable when its address is not the one in the roster.
@@ -97,7 +96,6 @@ func (m *moving) announce() {
 		return
 	}
 	later(a.env, &m.announcing, announceInterval, m.announce)
-	a.visitOthers(movedVisits) // gossip goes to its old address
 	for _, keeper := range keepers(a.older, own.Slot) {
 		a.runErrand(keeper, func(link node.Link) wire.Message {
 			hint := &wire.Whereabouts{Credential: *own, Address: m.addressOn(link)}
