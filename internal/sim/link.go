@@ -34,17 +34,21 @@ type link struct {
 	stirred  time.Duration // when bytes last arrived, or else the dial
 	arriving bool          // they were part of a frame
 	// waiting holds the frames that have yet to get onto an uplink, but for the first's crossed bytes.
-	waiting  []wire.Frame
-	crossed  int
+	waiting []wire.Frame
+	crossed int
+	// flights counts those of its handshake that have crossed an uplink.
+	flights  int
 	closed   bool // sends nothing more
 	silenced bool // the handler hears nothing more
 }
 
 // A segment is a frame on its way, or a part of one that is not its last. A nil frame ends the stream.
 type segment struct {
-	frame        wire.Frame
-	part, urgent bool
-	due          time.Duration
+	frame wire.Frame
+	part  bool
+	// urgent marks one that has passed others.
+	urgent bool
+	due    time.Duration
 }
 
 func newLink(p *process, h node.Handler) *link {
@@ -81,10 +85,10 @@ func (l *link) open(other *link) {
 func (l *link) Send(frame wire.Frame) { l.send(frame, l.queue) }
 
 func (l *link) SendFirst(frame wire.Frame) {
-	if len(frame) > piece {
+	if len(frame) > node.MaxUrgent {
 		l.Send(frame)
 	} else {
-		l.send(frame, func(wire.Frame) { l.transmit(segment{frame: frame, urgent: true}, len(frame)) })
+		l.send(frame, l.overtake)
 	}
 }
 
@@ -176,7 +180,7 @@ func (l *link) pump() {
 		if !receiver.alive() && receiver.node.Up() {
 			l.abort(ErrReset) // the host has restarted, and knows no such link
 		}
-		if l.other.stirred, l.other.arriving = l.world.now, s.part || s.urgent && l.other.arriving; !s.part {
+		if l.other.stirred, l.other.arriving = l.world.now, s.part || s.urgent; !s.part {
 			receiver.call(func() { l.other.receive(s.frame) })
 		}
 	}

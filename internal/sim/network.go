@@ -117,12 +117,18 @@ func (n *Node) resolve(address string) (to *Node, lost bool) {
 func (p *process) Dial(address string, peer trust.PublicKey, h node.Handler) node.Link {
 	l := newLink(p, h)
 	p.world.After(p.lead()+3*p.world.latency(), func() { l.connect(address, peer) })
-	p.world.After(p.lead()+dialTimeout, func() {
-		if l.other == nil {
-			l.abort(ErrTimeout)
-		}
-	})
+	p.world.After(p.lead()+dialTimeout, l.expireDial)
 	return l
+}
+
+func (l *link) expireDial() {
+	switch {
+	case l.other != nil:
+	case l.Silence() < dialTimeout:
+		l.world.After(dialTimeout-l.Silence(), l.expireDial)
+	default:
+		l.abort(ErrTimeout)
+	}
 }
 
 // Knock is answered for a paused node too, by its kernel.
@@ -149,11 +155,12 @@ func (l *link) connect(address string, peer trust.PublicKey) {
 		l.abort(ErrRefused)
 	case peer != trust.PublicKey{} && peer != to.Key:
 		l.abort(ErrWrongKey)
+	case l.flights < len(handshakeFlights) && from.Uplink != to.Uplink:
+		l.fly(to, func() { l.connect(address, peer) })
 	default:
 		w.Meter(from, to, Handshake, 0)
 		accepted := newLink(to.process, to.process.accept)
-		l.lastDue = max(l.lastDue, w.cross(from, to, handshakeBytes+l.unread))
-		accepted.lastDue = w.cross(to, from, handshakeBytes)
+		l.lastDue = max(l.lastDue, w.cross(from, to, lastFlight+l.unread))
 		accepted.open(l)
 		l.open(accepted)
 	}

@@ -6,9 +6,11 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
+// handshakeFlights are the bytes that TCP and TLS send out and back in turn to open a link, before the dialler's lastFlight.
+var handshakeFlights = [...]int{0, 0, 250, 650}
+
 const (
-	// handshakeBytes is what TCP and TLS send each way to open a link.
-	handshakeBytes = 2500
+	lastFlight = 400
 	// A link has one piece on an uplink at a time, which stands for the window of a real one.
 	piece = 16 << 10
 	// A frame is seen to arrive packet by packet, and each packet has the headers of IP, TCP and TLS.
@@ -44,9 +46,36 @@ func (w *World) cross(from, to *Node, size int) time.Duration {
 	return passed
 }
 
+// fly sends the next flight of a handshake across the uplinks. Its travel is part of the dial already.
+func (l *link) fly(answerer *Node, landed func()) {
+	w, from, to, back := l.world, l.process.node, answerer, l.flights%2 == 1
+	if back {
+		from, to = to, from
+	}
+	w.After(w.cross(from, to, handshakeFlights[l.flights])-w.now, func() {
+		if l.flights++; back {
+			l.stirred = w.now
+		}
+		landed()
+	})
+}
+
+func (l *link) crosses() bool {
+	return l.other != nil && l.process.node.Uplink != l.other.process.node.Uplink
+}
+
+// overtake sends an urgent frame, ahead of those that wait for an uplink.
+func (l *link) overtake(frame wire.Frame) {
+	size := len(frame)
+	for ; size > packetBytes && l.crosses(); size -= packetBytes {
+		l.transmit(segment{part: true}, packetBytes)
+	}
+	l.transmit(segment{frame: frame, urgent: len(l.waiting) > 0}, size)
+}
+
 // queue sends an ordinary frame, behind those that wait for an uplink.
 func (l *link) queue(frame wire.Frame) {
-	if len(l.waiting) == 0 && (l.other == nil || l.process.node.Uplink == l.other.process.node.Uplink) {
+	if len(l.waiting) == 0 && !l.crosses() {
 		l.transmit(segment{frame: frame}, len(frame))
 	} else if l.waiting = append(l.waiting, frame); len(l.waiting) == 1 {
 		l.sendPiece()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -54,7 +55,7 @@ func (r *reader) nextChunk() error {
 		return nil
 	case kind == chunkTaken:
 		err = r.link.noteDelivered(number)
-	case kind == chunkUrgent && number <= piece:
+	case kind == chunkUrgent && number <= node.MaxUrgent:
 		err = r.readUrgent(number)
 	default:
 		return errBadChunk
@@ -66,6 +67,8 @@ func (r *reader) nextChunk() error {
 }
 
 func (r *reader) readUrgent(size int) error {
+	r.urgent = size
+	defer func() { r.urgent = 0 }()
 	frame := make([]byte, size)
 	if _, err := io.ReadFull(r.stream.Reader, frame); err != nil {
 		return err

@@ -42,7 +42,7 @@ const (
 
 	// On a full uplink each flight of a handshake may take seconds, and starting again only fills it further.
 	handshakeSteps = 3
-	// A piece is the unit in which ordinary bytes are reported read, and the largest urgent frame.
+	// A piece is the unit in which ordinary bytes are reported read.
 	piece = recordSize
 	// leastWindow is how many may always be unread: a quarter of a second at 1 Mbit/s, and above TCP's first window.
 	leastWindow = 2 * piece

@@ -95,7 +95,7 @@ func (l *link) open(stream *tls.Conn, plain bool, peer trust.PublicKey, local, r
 }
 
 func (l *link) Send(frame wire.Frame)      { l.send(frame, false) }
-func (l *link) SendFirst(frame wire.Frame) { l.send(frame, len(frame) <= piece) }
+func (l *link) SendFirst(frame wire.Frame) { l.send(frame, len(frame) <= node.MaxUrgent) }
 
 func (l *link) send(frame wire.Frame, urgent bool) {
 	l.mu.Lock()

@@ -116,7 +116,7 @@ func TestBadChunksAndUnreportedPiecesCloseTheLink(t *testing.T) {
 	}{
 		"empty":            {chunkHead(chunkOrdinary, 0), errBadChunk},
 		"of no kind":       {chunkHead(3, 1), errBadChunk},
-		"too large":        {chunkHead(chunkUrgent, piece+1), errBadChunk},
+		"too large":        {chunkHead(chunkUrgent, node.MaxUrgent+1), errBadChunk},
 		"more than sent":   {chunkHead(chunkTaken, 100), errBadChunk},
 		"half a chunk":     {append(chunkHead(chunkUrgent, 9), 1), ErrStalled},
 		"reports no piece": {append(chunkHead(chunkOrdinary, len(frameOf(nil))), frameOf(nil)...), ErrStalled},

@@ -25,6 +25,7 @@ type reader struct {
 	batch     []wire.Message
 	batchCost int
 
+	urgent   int       // the size of an urgent frame that is being read
 	spoke    bool      // a frame has arrived
 	waits    int       // socket reads since the last frame ended
 	consumed int       // bytes of the current frame so far
@@ -92,9 +93,9 @@ func (r *reader) handOverLocked() {
 func (r *reader) beforeWaiting() {
 	l, h := r.link, r.link.host
 	limits := &h.config.Limits
-	partial := 0
+	partial := r.urgent
 	if r.consumed > 0 {
-		partial = r.expected
+		partial += r.expected
 	}
 	l.arriving.Store(r.consumed > 0 || r.waits > 0)
 	h.mu.Lock()

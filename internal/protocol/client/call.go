@@ -11,14 +11,6 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-const (
-	// hedgeDelay is how long one replica has before the next is asked too. It
-	// is long enough for a seal across a continent.
-	hedgeDelay = 400 * time.Millisecond
-	firstPause = 200 * time.Millisecond
-	lastPause  = 3 * time.Second
-)
-
 // ErrUnanswered is a call's Problem until it has a better one.
 var ErrUnanswered = errors.New("no replica has answered")
 
@@ -34,35 +26,30 @@ type Call struct {
 	pause   time.Duration      // before the next round
 	timer   node.Timer
 	problem error
+
+	// A paced request was last sent, or began to dial, at askedAt. It has yet to go to turnOf, if that is set.
+	paced   bool
+	askedAt time.Duration
+	turnOf  *replica
 }
 
 // Ask sends the request that build makes for a tag, until accept takes a reply.
 func (c *Client) Ask(build func(tag uint64) wire.Message, accept func(reply wire.Message) (done bool)) *Call {
+	return c.ask(build, accept, false)
+}
+
+func (c *Client) ask(build func(tag uint64) wire.Message, accept func(reply wire.Message) (done bool), paced bool) *Call {
 	call := c.newCall(build)
-	call.accept = func(_ *replica, reply wire.Reply) bool { return accept(reply) }
+	call.paced, call.accept = paced, func(_ *replica, reply wire.Reply) bool { return accept(reply) }
 	call.next()
 	return call
 }
 
-// KeepLinks opens links to the replicas in turn, as a request that nobody
-// answers would, and keeps them open until the call is cancelled.
-func (c *Client) KeepLinks() *Call {
-	return c.Ask(func(uint64) wire.Message { return &wire.Ping{} }, func(wire.Message) bool { return false })
-}
-
-// Patient gives a replica whose link is open that long before the next is asked
-// too. A slow answer may mean a full uplink, which more links would fill further.
-func (call *Call) Patient(hedge time.Duration) *Call {
-	if n := len(call.asked); n > 0 && call.asked[n-1].open {
-		call.after(hedge, call.next)
-	}
+// Hold asks nothing, and keeps the links that are open until it is cancelled.
+func (c *Client) Hold() *Call {
+	call := c.newCall(func(uint64) wire.Message { return &wire.Ping{} })
+	call.accept = func(*replica, wire.Reply) bool { return false }
 	return call
-}
-
-// Everywhere asks the remaining replicas now.
-func (call *Call) Everywhere() {
-	call.urgent = true
-	call.next()
 }
 
 func (c *Client) newCall(build func(tag uint64) wire.Message) *Call {
@@ -115,21 +102,26 @@ func (call *Call) next() {
 		}
 	}
 	if sent {
-		call.after(hedgeDelay, call.next)
 		return
 	}
 	if call.lapped != nil && call.lapped() {
 		call.Cancel()
 	}
 	call.pause = min(max(2*call.pause, firstPause), lastPause)
-	call.asked = nil
+	call.asked, call.turnOf = nil, nil
 	call.after(node.Jitter(c.env, call.pause/2, call.pause), call.next)
 }
 
 func (call *Call) send(r *replica) {
 	r.dial()
-	r.link.Send(call.frame)
-	call.asked = append(call.asked, r)
+	call.asked, call.askedAt = append(call.asked, r), call.client.env.Uptime()
+	if !call.paced {
+		r.link.Send(call.frame)
+	} else if call.turnOf = r; r.open {
+		call.awaitTurn(r)
+		return
+	}
+	call.hedge()
 }
 
 // moveOn stops waiting for r, if it was the last to be asked.
@@ -143,7 +135,6 @@ func (call *Call) moveOn(r *replica) {
 func (call *Call) linked(r *replica) {
 	call.asked = slices.DeleteFunc(call.asked, func(asked *replica) bool { return asked == r })
 	call.send(r)
-	call.after(hedgeDelay, call.next)
 }
 
 func (call *Call) unlinked(r *replica, cause error) {
@@ -160,6 +151,9 @@ func (call *Call) answered(r *replica, reply wire.Reply) {
 		return
 	}
 	c, before := call.client, call.client.preferred
+	if n := len(call.asked); call.paced && n > 0 && call.asked[n-1] == r {
+		r.lag = c.env.Uptime() - call.askedAt
+	}
 	c.preferred = max(slices.Index(c.replicas, r), 0) // for the requests that accepting leads to
 	if !call.accept(r, reply) {
 		c.preferred = before % len(c.replicas)

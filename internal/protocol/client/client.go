@@ -15,13 +15,6 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-const (
-	upkeepInterval = 500 * time.Millisecond
-	silentUpkeeps  = 6 // after which a standing link is dialled again
-	firstRedial    = 20 * time.Millisecond
-	lastRedial     = 100 * time.Millisecond
-)
-
 var (
 	errSilent  = errors.New("the replica is silent")
 	errRemoved = errors.New("the replica is no longer a coordinator")
@@ -52,6 +45,7 @@ type Client struct {
 	calls     map[uint64]*Call
 	lastTag   uint64
 	upkeeping bool
+	crowded   bool
 }
 
 // A replica is one coordinator address. It handles its own link's events.
@@ -60,9 +54,13 @@ type replica struct {
 	client *Client
 	link   node.Link // nil while there is none
 	open   bool
-	silent int // upkeeps since it was heard
-	redial time.Duration
-	proof  *proof // what its next receipts refer to
+	// silent is the time since it was heard, counted in upkeeps so that a pause of this node adds none.
+	silent time.Duration
+	// lag is how long the link took to open, from dialledAt, or then to answer a paced request.
+	lag, dialledAt time.Duration
+	pinged         bool
+	redial         time.Duration
+	proof          *proof // what its next receipts refer to
 }
 
 // New returns a client. One that is not standing costs nothing until it is used.
@@ -132,16 +130,26 @@ func (c *Client) scheduleUpkeep() {
 func (c *Client) upkeep() {
 	c.upkeeping = false
 	for _, r := range c.replicas {
-		switch r.silent++; {
-		case r.link == nil:
+		if r.link == nil {
 			continue
+		}
+		if r.silent += upkeepInterval; r.link.Silence() < upkeepInterval {
+			r.silent, r.pinged = upkeepInterval, false
+		}
+		quiet := max(quietFor, 2*r.lag)
+		if c.cfg.Standing {
+			quiet = 0
+		}
+		switch {
 		case !c.cfg.Standing && len(c.calls) == 0:
+			c.crowded = false
 			r.close(errIdle)
 			continue
-		case r.open && r.silent > silentUpkeeps:
+		case r.open && r.silent > deadAfter+2*quiet:
 			r.link.Close()
 			r.Closed(r.link, errSilent)
-		case r.open:
+		case r.open && (c.cfg.Standing || r.silent > quiet && !r.pinged):
+			r.pinged = true
 			node.Send(r.link, &wire.Ping{})
 		}
 		c.scheduleUpkeep()
@@ -150,7 +158,7 @@ func (c *Client) upkeep() {
 
 func (r *replica) dial() {
 	if r.link == nil && slices.Contains(r.client.replicas, r) {
-		r.link = r.client.env.Dial(r.Address, r.Key, r)
+		r.link, r.lag, r.dialledAt = r.client.env.Dial(r.Address, r.Key, r), 0, r.client.env.Uptime()
 		r.client.scheduleUpkeep()
 	}
 }
@@ -172,7 +180,8 @@ func (r *replica) forgetLink(cause error) {
 
 // Opened implements node.Handler.
 func (r *replica) Opened(link node.Link) {
-	r.open, r.silent = true, 0
+	r.open, r.silent, r.pinged, r.lag = true, 0, false, r.client.env.Uptime()-r.dialledAt
+	r.client.eachCall(func(call *Call) { call.opened(r) })
 	if r.client.cfg.Standing {
 		node.Send(link, &wire.Ping{})
 		r.client.eachCall(func(call *Call) { call.linked(r) })
@@ -184,7 +193,7 @@ func (r *replica) Opened(link node.Link) {
 
 // Received implements node.Handler.
 func (r *replica) Received(link node.Link, message wire.Message) {
-	r.silent, r.redial = 0, 0
+	r.silent, r.pinged, r.redial = 0, false, 0
 	switch m := message.(type) {
 	case *wire.Ping:
 	case *wire.Proof:

@@ -130,7 +130,7 @@ func (c *Client) Lookup(slot uint32, name string, accept func(*trust.Credential)
 
 // Genesis asks for a network's genesis, until a replica gives the right one.
 func (c *Client) Genesis(network trust.Hash, done func(trust.Checkpoint)) *Call {
-	return c.Ask(
+	return c.AskPaced(
 		func(tag uint64) wire.Message { return &wire.GetGenesis{Tag: tag} },
 		func(reply wire.Message) bool {
 			genesis, ok := reply.(*wire.Genesis)

@@ -18,6 +18,8 @@ type board struct {
 	// hurry pulls what a link has.
 	hurry     func(node.Link)
 	changedAt time.Duration
+	rumours   map[trust.Hash]*rumour
+	announced map[trust.Hash]announced
 	onNews    []func(*trust.Denial)
 }
 
@@ -46,14 +48,17 @@ func (b *board) onDenial(from *peer, d *trust.Denial) {
 
 func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	news, err := b.denials.Add(b.verifier, d)
+	if err == nil {
+		b.arrived(d)
+	}
 	if !news {
 		return err
 	}
 	b.enforce(d)
-	frame := wire.Encode(wire.Deny(d))
+	frames := b.framesOf(d)
 	for _, p := range b.peers {
 		if p != from {
-			b.pass(p, d, frame)
+			b.pass(p, frames)
 		}
 	}
 	for _, watch := range b.onNews {
@@ -64,9 +69,6 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	}
 	return nil
 }
-
-// pass is the one way in which a denial gets onto a link.
-func (b *board) pass(p *peer, _ *trust.Denial, frame wire.Frame) { b.send(p, frame) }
 
 func (b *board) enforce(news *trust.Denial) {
 	if b.changedAt = b.env.Uptime(); b.config.Denied != nil {
@@ -100,7 +102,7 @@ func (b *board) compareDenials(p *peer, theirs wire.Mark) {
 	case !last.done, last.behind && !now.behind, lasting:
 		p.told = now
 		for _, d := range b.denials.Open() {
-			b.pass(p, d, wire.Encode(wire.Deny(d)))
+			b.pass(p, b.framesOf(d))
 		}
 		if last.done {
 			b.sendHave(p) // for it to do the same

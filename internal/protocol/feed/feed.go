@@ -99,11 +99,10 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	if config.Front != nil && config.Front.Stored().Height() > store.State().Height() {
 		st.front = config.Front.Stored().With(nil, config.Front.Guess().Part())
 	}
-	f.board = board{station: st, hurry: f.Hurry}
+	f.board = board{station: st, rumours: map[trust.Hash]*rumour{}, announced: map[trust.Hash]announced{}, hurry: f.Hurry}
 	if st.introduced = f.passShown; f.isServer() {
 		env.AcceptProbes(f.onSourcesProbe)
 	}
-	f.Watch(f.amendPulls)
 	st.denials = trust.NewDenials(st.Front())
 	st.denials.Restore(store.Denials())
 	f.keep(nil)
@@ -160,7 +159,13 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Have:
 		f.onHave(f.hear(link), m)
 	case *wire.Pull:
-		f.pullBehindTree(f.hear(link), m)
+		f.onPull(f.hear(link), m)
+	case *wire.Rumoured:
+		f.onDenial(f.hear(link), m.Denial())
+	case *wire.Rumour:
+		f.onRumour(f.hear(link), m)
+	case *wire.Coming:
+		f.onComing(f.hear(link), m)
 	case *wire.Blocks:
 		f.onBlocks(f.hear(link), m)
 	case *wire.Checkpoints:

@@ -10,27 +10,6 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-const (
-	// A second source is asked when the first has been silent this long, so a
-	// slow or lying one delays a node only that much.
-	hedgeAfter      = 300 * time.Millisecond
-	hedgePagesAfter = 2 * time.Second
-	// A node expects the next wave to bring up to waveBlocks, until waveOverdue after it is due.
-	waveBlocks  = 32
-	waveOverdue = 500 * time.Millisecond
-	// passedOverFor is how long a source that we chose, a signer or a replica may
-	// go unasked while it has more. Others that drip answers, or crowd in with
-	// claims, delay a node only that much.
-	passedOverFor = 2 * time.Second
-	// amendAfter is how long a pull goes unanswered before it is taken to be held.
-	amendAfter = 100 * time.Millisecond
-	// pullTimeout ends the wait for an answer.
-	pullTimeout = 20 * time.Second
-	// A source that failed is left alone for a time that doubles between these.
-	minRest = 250 * time.Millisecond
-	maxRest = 8 * time.Second
-)
-
 // A mover takes what a source has brought.
 type mover interface {
 	replay(from *peer, blocks []trust.SealedBlock) error
@@ -46,8 +25,10 @@ type puller struct {
 	witness   *witness
 	scout     *scout
 
-	pullPosted bool
-	pullTimer  node.Timer
+	pullPosted             bool
+	pullTimer, comingTimer node.Timer
+	// suppliedAt is when a download was last seen to make progress.
+	suppliedAt time.Duration
 	// warnAt keeps a flood of bad answers out of the log.
 	warnAt time.Duration
 }
@@ -126,16 +107,18 @@ func (pl *puller) pull() {
 	pl.scout.seek()
 	now, height := pl.env.Uptime(), pl.State().Height()
 	var best *peer
-	behind, answering := false, false
+	behind, answering, supply := false, false, pl.supply()
 	for _, p := range pl.peers {
-		if p.asked && now-p.askedAt > pullTimeout {
+		if p.asked && now-p.askedAt > pullTimeout && !progresses(p.link) {
 			pl.rest(p)
 		}
 		if p.height <= height {
-			p.turnAt = 0
+			p.turnAt, p.heldSince = 0, 0
 			continue
 		}
-		behind = true
+		if behind = true; !p.asked && pl.held(p, supply) {
+			continue
+		}
 		pl.giveTurn(p, now)
 		switch {
 		case p.asked:
@@ -171,7 +154,7 @@ func (pl *puller) giveTurn(p *peer, now time.Duration) {
 func (pl *puller) preferred(p *peer) bool { return p.chosen || pl.inAuthority(p) }
 
 func (pl *puller) askForMore(p *peer) {
-	p.askedAfter, p.turnAt = pl.State().Height(), 0
+	p.askedAfter, p.turnAt, p.heldSince = pl.State().Height(), 0, 0
 	pl.ask(p, &wire.Pull{After: p.askedAfter, Mode: pl.pullMode(p)})
 }
 
@@ -287,13 +270,4 @@ func (pl *puller) pulled(p *peer) {
 		pl.sendHave(p)
 	}
 	pl.pullSoon()
-}
-
-// amendPulls tells the sources that have yet to answer how far others have brought this node.
-func (pl *puller) amendPulls() {
-	for _, p := range pl.peers {
-		if p.asked && p.jump == nil && pl.env.Uptime()-p.askedAt >= amendAfter {
-			pl.sendHave(p)
-		}
-	}
 }

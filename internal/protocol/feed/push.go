@@ -29,6 +29,7 @@ type pusher struct {
 	*station
 	// released is the head of the last wave, and routine blocks wait for quietUntil.
 	released   trust.Head
+	lastWave   uint64 // the height of the one before
 	quietUntil time.Duration
 	nextWave   node.Timer
 	keepAlive  node.Timer
@@ -53,7 +54,7 @@ func (ps *pusher) announce(from *peer, applied []trust.Applied, large bool) {
 		ps.release()
 		return
 	}
-	ps.push(func(p *peer) bool { return !p.standing() || !machine && ps.inAuthority(p) })
+	ps.push(func(p *peer) bool { return !p.standing() && (machine || !p.chosen) || !machine && ps.inAuthority(p) })
 	if ps.nextWave == nil {
 		ps.nextWave = ps.env.After(wait, ps.release)
 	}
@@ -70,6 +71,7 @@ func (ps *pusher) release() {
 	if ps.nextWave != nil {
 		ps.nextWave.Stop()
 	}
+	ps.lastWave = ps.released.Height
 	ps.released, ps.quietUntil, ps.nextWave = ps.State().Head(), ps.env.Uptime()+waveEvery, nil
 	ps.push(func(*peer) bool { return true })
 }
@@ -91,10 +93,12 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 				frames[p.height] = frame
 			}
 		}
-		if frame == nil {
+		// One that has missed a wave may have it coming by another way.
+		if frame == nil || p.height < ps.lastWave && len(frame) > 4*bulkBytes && !ps.inAuthority(p) {
 			ps.sendHave(p)
 			continue
 		}
+		ps.announceBulk(p)
 		p.height = height
 		ps.send(p, frame)
 	}

@@ -36,7 +36,6 @@ const (
 // A server answers those that pull.
 type server struct {
 	*station
-	bulk         bulk
 	revouchCache revouchCache
 
 	transfers, queue []*peer
@@ -147,7 +146,7 @@ func (sv *server) expireTransfers() {
 // checkpoints would do.
 func (sv *server) sendBlocks(p *peer, m *wire.Pull) bool {
 	var blocks []trust.SealedBlock
-	if m.After < sv.State().Height() {
+	if m.After < sv.State().Height() && !sv.crossed(p, m) {
 		if blocks = sv.blocks(m.After); len(blocks) == 0 && m.Mode != wire.PullBlocks && !sv.othersHaveBlocks(m.After) {
 			return false
 		}

@@ -23,6 +23,8 @@ type station struct {
 	front  *trust.Sight
 	fillAt time.Duration
 
+	bulk bulk
+
 	peers  []*peer
 	byLink map[node.Link]*peer
 	// introduced follows the first mark that is sent on a link.
@@ -57,10 +59,9 @@ type peer struct {
 	doubtedUntil time.Duration
 	// forger is set once it has sent a denial with a bad signature, which is bad at every head.
 	forger bool
-	// heldPull waits for the tree's head start.
-	heldPull *wire.Pull
 
 	standby
+	coming
 	pull
 	transfer
 	lookout
@@ -138,6 +139,7 @@ func (st *station) send(p *peer, frame wire.Frame) {
 }
 
 func (st *station) sendHave(p *peer) {
+	st.announceBulk(p)
 	st.send(p, wire.Encode(&wire.Have{Mark: st.Mark(), Follow: p.follow}))
 	if !p.introduced {
 		p.introduced = true

@@ -66,6 +66,9 @@ type Env interface {
 // MaxProbe is the largest probe, in bytes.
 const MaxProbe = 320
 
+// MaxUrgent holds the largest denial.
+const MaxUrgent = 64 << 10
+
 // A Timer is a pending call. After Stop it is not made.
 type Timer interface{ Stop() }
 
@@ -75,7 +78,7 @@ type Link interface {
 	// Send queues a frame and never blocks. A link whose queue outgrows its
 	// limit is closed.
 	Send(frame wire.Frame)
-	// SendFirst is Send for a small frame that must not wait. It passes the
+	// SendFirst is Send for a frame of up to MaxUrgent bytes that must not wait. It passes the
 	// frames that a slow path is holding up, even one that is half sent.
 	SendFirst(frame wire.Frame)
 	// Silence is the time since any bytes arrived, or else since the dial. A

@@ -179,7 +179,7 @@ func (g *gossip) compare(partner netip.AddrPort, theirs wire.Mark) {
 		wait += rankStep
 	}
 	g.env.After(wait, func() {
-		if hasMore() && g.count(func(t *tie) bool { return t.use == trial && t.beat != 0 }) < maxTrials {
+		if hasMore() && !g.feed.Supplied() && g.count(func(t *tie) bool { return t.use == trial && t.beat != 0 }) < maxTrials {
 			g.try(candidate{address: partner.String(), beat: machineBeat})
 			g.doubt()
 		}

@@ -23,8 +23,8 @@ const (
 type lost struct {
 	*Relay
 	// asked counts the datagrams. From linkAt of them on, unless that is 0, it asks on a link.
-	asked, linkAt int
-	since, askDue time.Duration
+	asked, linkAt              int
+	since, askDue, guidedUntil time.Duration
 	// named are the parents that a replica gave when it answered, to be dialled from turn on.
 	answered bool
 	named    []candidate
@@ -41,11 +41,14 @@ func (l *lost) ask() bool {
 	if l.answered {
 		return l.reached(l.turn)
 	}
+	if l.config.Slot >= roster.MaxSlots || !l.reached(l.guidedUntil) {
+		return false // only a member is told
+	}
 	replicas := l.replicas(int(l.config.Slot), replicaBeat)
 	next := replicas[l.asked%len(replicas)].address
 	address, err := netip.ParseAddrPort(next)
-	// No datagram can reach a replica by its name, or come back to a machine that has no slot yet.
-	if err != nil || l.config.Slot >= roster.MaxSlots || l.linkAt > 0 && l.asked >= l.linkAt && l.reached(l.askDue) {
+	// No datagram can reach a replica by its name.
+	if err != nil || l.linkAt > 0 && l.asked >= l.linkAt && l.reached(l.askDue) {
 		for i := range replicas {
 			replicas[i].question = &wire.AskSources{Slot: l.config.Slot, Depot: l.depot}
 		}
@@ -64,6 +67,20 @@ func (l *lost) ask() bool {
 		l.reached(l.askDue)
 	}
 	return false
+}
+
+func (l *lost) askGuide() {
+	if link := l.config.Guide; link != nil {
+		node.Send(link, &wire.AskSources{Slot: l.config.Slot, Depot: l.depot})
+		l.guidedUntil = l.since + 2*hedge
+	}
+}
+
+// Direct takes the answer of the Guide.
+func (r *Relay) Direct(sources *wire.Sources) {
+	if r.config.Guide != nil {
+		r.lost.directed(sources, nil)
+	}
 }
 
 // directed takes one answer, on a link or else by datagram. A forged one costs as much time as a lying replica's.
@@ -141,4 +158,14 @@ func (l *lost) hurry() {
 		l.replicaDue = l.now + node.Jitter(l.env, minRest, 2*minRest)
 		l.try(l.anyReplica(0))
 	}
+}
+
+// TryElsewhere is for a machine that waits for a block of its own. It tries the other replicas, and two machines.
+func (r *Relay) TryElsewhere() {
+	for _, replica := range r.replicas(0, 0) {
+		if r.find(replica.address) == nil {
+			r.try(replica)
+		}
+	}
+	r.TryOthers(2)
 }

@@ -43,6 +43,8 @@ type Config struct {
 	Coordinators []trust.Coordinator
 	// Neighbours are machines that it knew of when it last had a roster.
 	Neighbours []netip.AddrPort
+	// Guide, if set, is an open link to a replica, on which it first asks for its place. The link's owner calls Direct.
+	Guide node.Link
 }
 
 // A Relay keeps one machine's feed supplied.
@@ -81,6 +83,7 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, searchBegan: now}
 	r.chart, r.lost = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, lost{Relay: r, since: now}
 	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
+	r.lost.askGuide()
 	r.startGossip()
 	r.startShouts()
 	f.Watch(r.advanced)

@@ -2,14 +2,17 @@ package relay
 
 import (
 	"net/netip"
+	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
 // A signer keeps signerLinks, and dials signerDials at a time to find them: it has no port for pings.
-const signerLinks, signerDials = 6, 12
+// At most depotLinks go to one depot, since each sends its own marks and denials across that uplink.
+const signerLinks, signerDials, depotLinks = 6, 12, 3
 
 // maxWelcomes is low, because in a burst each may send a roster over a full uplink.
 const maxWelcomes = 4
@@ -34,10 +37,20 @@ type signer struct{ *Links }
 func (s signer) choose() {
 	s.roam(min(signerLinks, int(s.feed.State().Summary.Machines)), spare, func() {
 		for range signerDials {
-			if slot, found := s.draw(0); found {
+			if slot, found := s.draw(0); found && s.linksInto(s.depotOf(slot)) < depotLinks {
 				s.dialFar(slot)
 			}
 		}
+	})
+}
+
+func (s signer) depotOf(slot uint32) roster.Depot { return s.feed.State().Roster.Entry(slot).Depot }
+
+// linksInto counts those to a depot that are alive, and the dials that are new or show signs of life.
+func (s signer) linksInto(depot roster.Depot) int {
+	return s.count(func(t *tie) bool {
+		silence, age := t.link.Silence(), s.env.Uptime()-t.since
+		return t.far && s.depotOf(t.slot) == depot && (t.live() || age < hedge || silence < min(age-time.Millisecond, answerTime))
 	})
 }
 

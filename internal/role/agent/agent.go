@@ -138,15 +138,15 @@ func (a *Agent) open() error {
 		Revouches: revouchKeeper{a},
 		Front:     frontKeeper{a.fill, a},
 	})
-	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, visitOthers: a.visitOthers}
+	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, tryOthers: func() { a.relay.TryElsewhere() }}
 	a.feed.Watch(a.guard.Review)
 	a.feed.AnswerPolls(a.identity, a.report)
 	if a.keys.credential != nil {
 		a.show(a.keys.credential)
-		a.follow(a.keys.credential.Slot, a.keys.credential.Depot)
+		a.follow(a.keys.credential.Slot, a.keys.credential.Depot, nil)
 		a.relay.Survey(a.reconsider)
 	} else {
-		a.follow(roster.MaxSlots, a.keys.enrolment.Depot) // its question waits at a replica until the admission is sealed
+		a.follow(roster.MaxSlots, a.keys.enrolment.Depot, nil)
 	}
 	a.stayOut()
 	a.enforceHead(nil)
@@ -161,13 +161,13 @@ func (a *Agent) open() error {
 	return nil
 }
 
-// follow takes a place in a depot's relay tree.
-func (a *Agent) follow(slot uint32, depot string) {
+// follow takes a place in a depot's relay tree. A link to a replica, if one is open, saves it dialling one to ask where.
+func (a *Agent) follow(slot uint32, depot string, replica node.Link) {
 	if a.relay != nil {
 		a.relay.Stop()
 	}
 	a.relay = relay.Start(a.env, a.feed, relay.Config{
-		Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses,
+		Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses, Guide: replica,
 	})
 }
 

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -11,36 +10,24 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-const (
-	// awaitStep is how long one replica has to start serving before the others,
-	// and machines, are asked too.
-	awaitStep = time.Second
-	// answerPatience is how long it then has to finish. A slow answer usually
-	// means a full uplink, which more sources would only fill further.
-	answerPatience = 5 * time.Second
-	// lastAwaitStep is the longest pause between visits.
-	lastAwaitStep = 30 * time.Second
-	awaitVisits   = 2
-)
+// The replica that answered has awaitStep to bring the block. Then others are tried, less and less often.
+const awaitStep, lastAwaitStep = time.Second, 30 * time.Second
 
-// An await fetches the block that holds the machine's own update, which the
-// relay tree would bring only with its next wave. It lasts until the head is there.
+// An await fetches the block that holds the machine's own update, which the relay tree would bring
+// only with its next wave. It only finds links: the feed decides which of them to ask, and when.
 type await struct {
-	env         node.Env
-	client      *client.Client
-	feed        *feed.Feed
-	visitOthers func(n int)
+	env       node.Env
+	client    *client.Client
+	feed      *feed.Feed
+	tryOthers func()
 
 	wanted uint64
 	// blocks are a receipt's, which apply once the head has come up to them.
 	blocks []trust.SealedBlock
-
-	// The rest is unset until the machine has a roster, which is left to its depot.
-	began   time.Duration
-	links   *client.Call
-	first   node.Link // the replica that is asked alone
-	widened bool      // the others are asked too
-	timer   node.Timer
+	// hold keeps the link to the replica open.
+	hold *client.Call
+	// timer is unset until the machine has a roster, which is left to its depot.
+	timer node.Timer
 }
 
 // receipt also puts a receipt's block into the feed, so that a coordinator
@@ -51,7 +38,9 @@ func (w *await) receipt(receipt client.Receipt) {
 }
 
 func (w *await) height(wanted uint64, blocks []trust.SealedBlock) {
-	w.wanted, w.blocks = wanted, blocks
+	if w.wanted, w.blocks = wanted, blocks; w.hold == nil {
+		w.hold = w.client.Hold()
+	}
 	w.review()
 }
 
@@ -61,10 +50,12 @@ func (w *await) review() {
 	case height >= w.wanted:
 		w.stop()
 	case height == 0:
+	case w.timer == nil && w.client.Crowded():
+		w.widenAfter(2 * awaitStep) // the next wave costs the uplink nothing more
 	case w.timer == nil:
-		w.began, w.links, w.timer = w.env.Uptime(), w.client.KeepLinks().Patient(answerPatience), w.env.After(awaitStep, w.widen)
+		w.widenAfter(awaitStep)
 		if link := w.client.Answerer(); link != nil {
-			w.ask(link)
+			w.feed.Attach(link, feed.Visit)
 		}
 	case len(w.blocks) > 0 && height+1 == w.blocks[0].Header.Height:
 		w.env.Post(func() { _ = w.feed.Offer(w.blocks) }) // if it fails, the other sources remain
@@ -72,32 +63,17 @@ func (w *await) review() {
 }
 
 func (w *await) stop() {
-	w.links.Cancel()
+	w.hold.Cancel()
 	stop(&w.timer)
-	w.wanted, w.blocks, w.links, w.first, w.widened = 0, nil, nil, nil, false
+	w.wanted, w.blocks, w.hold = 0, nil, nil
 }
 
-func (w *await) ask(link node.Link) {
-	if w.links != nil && (w.first == nil || w.widened) {
-		w.first = cmp.Or(w.first, link)
-		w.feed.Attach(link, feed.Visit)
-	}
-}
-
-func (w *await) widen() {
-	waited := w.env.Uptime() - w.began
-	w.timer = w.env.After(min(max(waited/2, awaitStep), lastAwaitStep), w.widen)
-	if _, _, answering := w.feed.Activity(w.first); answering && waited < answerPatience {
-		return
-	}
-	if !w.widened {
-		w.widened = true
-		w.links.Everywhere()
-	}
-	for _, link := range w.client.Links() {
-		w.feed.Attach(link, feed.Visit)
-	}
-	w.visitOthers(awaitVisits)
+func (w *await) widenAfter(step time.Duration) {
+	w.timer = w.env.After(step, func() {
+		if w.widenAfter(min(step*3/2, lastAwaitStep)); !w.feed.Supplied() {
+			w.tryOthers()
+		}
+	})
 }
 
 // replicaLinks hears of the short links on which the client makes requests.
@@ -105,11 +81,12 @@ type replicaLinks struct{ *Agent }
 
 func (a replicaLinks) Opened(link node.Link) {
 	a.moving.seenAs = link.Local().Addr().Unmap().WithZone("")
-	a.await.ask(link)
 }
 
 func (a replicaLinks) Received(link node.Link, message wire.Message) {
-	if a.feed != nil {
+	if sources, named := message.(*wire.Sources); named && a.relay != nil {
+		a.relay.Direct(sources)
+	} else if a.feed != nil {
 		a.feed.Handle(link, message)
 	}
 }

@@ -12,11 +12,8 @@ import (
 
 const (
 	// A reply to a join proves nothing. So the machine asks again while no
-	// verified head bears it out, and now and then after a refusal.
-	rejoinDelay  = 3 * time.Second
-	refusedDelay = 30 * time.Second
-	// joinPatience is for the replica that has just supplied the genesis.
-	joinPatience = 2 * time.Second
+	// verified head bears it out: later if it is one of a crowd, and now and then after a refusal.
+	rejoinDelay, crowdedDelay, refusedDelay = 3 * time.Second, 12 * time.Second, 30 * time.Second
 )
 
 // An Admission is how a machine got in.
@@ -101,7 +98,7 @@ func (j *joining) pursue() {
 	}
 	request := a.keys.enrolment.Token.Request(application)
 	doubted := false // one replica's refusal is believed only when it is heard again
-	j.call = a.client.Ask(
+	j.call = a.client.AskPaced(
 		func(tag uint64) wire.Message { return &wire.Join{Tag: tag, Request: request} },
 		func(m wire.Message) bool {
 			reply, ok := m.(*wire.JoinReply)
@@ -113,7 +110,7 @@ func (j *joining) pursue() {
 				return false
 			}
 			return j.answered(reply)
-		}).Patient(joinPatience)
+		})
 }
 
 func (j *joining) answered(reply *wire.JoinReply) bool {
@@ -129,9 +126,17 @@ func (j *joining) answered(reply *wire.JoinReply) bool {
 		j.tell(Admission{}, j.refusal)
 		return true
 	}
+	placed := j.offer.Credential != nil && j.offer.Credential.Slot == offered.Slot
 	j.refusal, j.offer = nil, Admission{offered, reply.Update, reply.Head}
 	a.guard.Reintroduce()
-	later(a.env, &j.timer, rejoinDelay, j.pursue)
+	delay := rejoinDelay
+	if a.client.Crowded() {
+		delay = crowdedDelay
+	}
+	later(a.env, &j.timer, delay, j.pursue)
+	if !placed && a.head.Height() == 0 {
+		a.follow(offered.Slot, a.keys.enrolment.Depot, a.client.Answerer())
+	}
 	a.await.height(offered.Admitted, nil)
 	a.feed.Seek()
 	a.locate(nil)
@@ -149,7 +154,7 @@ func (j *joining) admitted() bool {
 		return false
 	}
 	a.show(offered)
-	a.env.Post(func() { a.follow(offered.Slot, offered.Depot) })
+	a.env.Post(func() { a.follow(offered.Slot, offered.Depot, nil) })
 	return true
 }
 

@@ -199,7 +199,7 @@ func (a *Agent) lookUpSelf() {
 				a.foundSelf(found.Credential)
 			}
 		})
-		a.visitOthers(awaitVisits)
+		a.visitOthers(2)
 	}
 	a.feed.AskOwn()
 	later(a.env, &a.self.lookupTimer, keepersDelay, a.lookUpSelf)

@@ -37,7 +37,7 @@ func newBurst(depots, members, absent, bytesPerSecond int) *burst {
 		b.uplinks = append(b.uplinks, &sim.Uplink{BytesPerSecond: bytesPerSecond})
 		enrolled = append(enrolled, b.network.Enrol(0, fmt.Sprint("depot-", depot), members))
 	}
-	b.network.Enrol(0, "absent", absent)
+	b.network.Enrol(0, "depot-0", absent)
 	b.startServers()
 	for depot, machines := range enrolled {
 		for _, member := range machines {

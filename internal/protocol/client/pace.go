@@ -1,0 +1,63 @@
+package client
+
+import (
+	"slices"
+
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// AskPaced is Ask for a request that may be one of a crowd. Its members do not know each other, but all
+// stand in the uplink's queue. So each stays with a replica that is slow and alive, and after a slow step waits its turn.
+func (c *Client) AskPaced(build func(tag uint64) wire.Message, accept func(reply wire.Message) (done bool)) *Call {
+	return c.ask(build, accept, true)
+}
+
+// Crowded reports whether a paced request has had to wait its turn since the links were last idle.
+func (c *Client) Crowded() bool { return c.crowded }
+
+// opened gives a paced request to the first replica that it has dialled and that is ready, and drops the other dials.
+func (call *Call) opened(r *replica) {
+	if call.turnOf == nil || call.turnOf.open && call.turnOf != r {
+		return
+	}
+	for _, other := range call.asked {
+		if !other.open && len(call.client.calls) == 1 {
+			other.close(errIdle)
+		}
+	}
+	call.asked, call.turnOf = append(slices.DeleteFunc(call.asked, func(other *replica) bool { return other == r }), r), r
+	call.awaitTurn(r)
+}
+
+// awaitTurn sends a paced request on a link that is open.
+func (call *Call) awaitTurn(r *replica) {
+	env, link := call.client.env, r.link
+	send := func() {
+		call.askedAt, call.turnOf = env.Uptime(), nil
+		link.Send(call.frame)
+		call.hedge()
+	}
+	if r.lag <= crowdedLag {
+		send()
+	} else {
+		call.client.crowded = true
+		call.after(node.Jitter(env, 0, min(spread*(r.lag-crowdedLag), maxSpread)), send)
+	}
+}
+
+// hedge goes on to the next replica once the last has had its time.
+func (call *Call) hedge() {
+	wait := hedgeDelay
+	if call.paced {
+		r, waited := call.asked[len(call.asked)-1], call.client.env.Uptime()-call.askedAt
+		if wait = 0; r.link != nil {
+			wait = min(max(pacedHedge, 2*r.lag)-min(r.link.Silence(), waited), pacedLimit-waited)
+		}
+		if wait > 0 {
+			call.after(wait, call.hedge)
+			return
+		}
+	}
+	call.after(max(wait, 0), call.next)
+}

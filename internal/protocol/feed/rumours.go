@@ -1,0 +1,178 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// maxRumours bounds those in which one link has a part.
+const maxRumours = 32
+
+// A rumour is a large denial that has been announced. Many machines of a depot hear of it from outside at once.
+// Its first root fetches it, or failing that whichever is first, and tells the depot to wait.
+type rumour struct {
+	id trust.Hash
+	// involved are the links that have spoken of it, and holders those that have it and have not been asked.
+	involved, holders []*peer
+	asked             *peer
+	since, askedAt    time.Duration
+	// fetched is set once the depot has been told that a machine is downloading it.
+	fetched bool
+	// luck spreads the depot's machines out in time.
+	luck  time.Duration
+	timer node.Timer
+	done  bool
+}
+
+// pass is the one way in which a denial gets onto a link.
+func (b *board) pass(p *peer, frames denialFrames) {
+	if frames.announcement == nil || b.isServer() && b.inAuthority(p) {
+		p.link.SendFirst(frames.whole)
+	} else {
+		p.link.SendFirst(frames.announcement)
+	}
+}
+
+type denialFrames struct{ whole, announcement wire.Frame }
+
+type announced struct {
+	denial *trust.Denial
+	expiry node.Timer
+}
+
+// framesOf keeps a large denial for a while, since its block may settle it here before it is asked for.
+func (b *board) framesOf(d *trust.Denial) denialFrames {
+	frames := denialFrames{whole: wire.Encode(wire.Deny(d))}
+	if len(frames.whole) > bulkBytes && d.Kind == trust.DenyApproved {
+		id := d.ID()
+		frames.announcement = wire.Encode(&wire.Rumour{Denial: id, Stage: wire.RumourHeld})
+		if earlier, found := b.announced[id]; found {
+			earlier.expiry.Stop()
+		}
+		b.announced[id] = announced{d, b.env.After(downloadLimit, func() { delete(b.announced, id) })}
+	}
+	return frames
+}
+
+func (b *board) onRumour(p *peer, m *wire.Rumour) {
+	if d := b.announced[m.Denial].denial; d != nil || b.denials.Get(m.Denial) != nil {
+		if m.Stage == wire.RumourWanted && d != nil && p.link.Backlog() <= maxUnread {
+			p.link.SendFirst(wire.Encode(&wire.Rumoured{Decree: wire.Decree{Notices: []trust.Notice{{Denial: *d}}}}))
+		}
+		return
+	}
+	waits := m.Stage == wire.RumourFetching && b.inDepot(p)
+	if m.Stage != wire.RumourHeld && !waits || p.forger {
+		return
+	}
+	r := b.involve(p, m.Denial)
+	switch {
+	case r == nil:
+		return
+	case waits:
+		b.tellToWait(r, p)
+	case !slices.Contains(r.holders, p):
+		r.holders = append(r.holders, p)
+	}
+	b.chase(r)
+}
+
+// involve returns a rumour, unless a link has had its share of them.
+func (b *board) involve(p *peer, id trust.Hash) *rumour {
+	r, now := b.rumours[id], b.env.Uptime()
+	if r != nil && slices.Contains(r.involved, p) {
+		return r
+	} else if p.rumours >= maxRumours {
+		return nil
+	} else if r == nil {
+		r = &rumour{id: id, since: now, luck: node.Jitter(b.env, 0, 2*rootFirst)}
+		b.rumours[id] = r
+		b.env.After(downloadLimit, func() {
+			delete(b.rumours, id)
+			r.done = true
+			for _, p := range r.involved {
+				p.rumours--
+			}
+		})
+	}
+	p.rumours, r.involved = p.rumours+1, append(r.involved, p)
+	return r
+}
+
+// chase asks one more holder, unless the last is answering.
+func (b *board) chase(r *rumour) {
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+	r.holders = slices.DeleteFunc(r.holders, func(p *peer) bool { return b.byLink[p.link] != p })
+	if r.done || len(r.holders) == 0 && r.asked == nil {
+		return
+	}
+	now, next := b.env.Uptime(), comingEvery
+	if p := r.asked; p != nil && now-r.askedAt >= comingLife && (!progresses(p.link) || now-r.askedAt > rumourLimit) {
+		r.asked = nil
+	}
+	if r.asked == nil && len(r.holders) > 0 {
+		best := slices.MaxFunc(r.holders, func(p, q *peer) int { return b.nearness(p) - b.nearness(q) })
+		if wait := r.since + b.patience(r, best) - now; wait > 0 {
+			next = wait
+		} else {
+			r.asked, r.askedAt, r.holders = best, now, slices.DeleteFunc(r.holders, func(p *peer) bool { return p == best })
+			best.link.SendFirst(wire.Encode(&wire.Rumour{Denial: r.id, Stage: wire.RumourWanted}))
+			if !b.inDepot(best) && (best.chosen || b.inAuthority(best)) {
+				b.tellToWait(r, nil)
+			}
+		}
+	}
+	r.timer = b.env.After(next, func() { b.chase(r) })
+}
+
+// patience is how long after the first word of a rumour a holder may be asked.
+func (b *board) patience(r *rumour, holder *peer) time.Duration {
+	hasParent := slices.ContainsFunc(b.peers, func(p *peer) bool { return p.follow != 0 && b.inDepot(p) })
+	switch {
+	case b.isServer(), b.inDepot(holder), holder.follow != 0 && !hasParent:
+		return 0
+	case !r.fetched:
+		return rootFirst + r.luck
+	case holder.follow != 0:
+		return rumourLimit / 2
+	}
+	return rumourLimit + 4*r.luck
+}
+
+// nearness puts the depot first, and links that this node chose before those of strangers, who can claim anything.
+func (b *board) nearness(p *peer) (nearness int) {
+	for _, merit := range []bool{b.inDepot(p), p.chosen || b.inAuthority(p), p.follow != 0} {
+		if nearness *= 2; merit {
+			nearness++
+		}
+	}
+	return nearness
+}
+
+func (b *board) tellToWait(r *rumour, from *peer) {
+	if r.fetched || b.isServer() {
+		return
+	}
+	r.fetched = true
+	frame := wire.Encode(&wire.Rumour{Denial: r.id, Stage: wire.RumourFetching})
+	for _, p := range b.peers {
+		if p != from && b.inDepot(p) {
+			p.link.SendFirst(frame)
+		}
+	}
+}
+
+// arrived ends the rumour of a denial, also of one that was no news.
+func (b *board) arrived(d *trust.Denial) {
+	if len(b.rumours) > 0 && d.Kind == trust.DenyApproved {
+		if r := b.rumours[d.ID()]; r != nil {
+			r.done = true
+		}
+	}
+}

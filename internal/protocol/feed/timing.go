@@ -1,0 +1,43 @@
+package feed
+
+import "time"
+
+// Choosing a source.
+const (
+	// A second source is asked when the first has been silent this long, so a
+	// slow or lying one delays a node only that much.
+	hedgeAfter      = 300 * time.Millisecond
+	hedgePagesAfter = 2 * time.Second
+	// A node expects the next wave to bring up to waveBlocks, until waveOverdue after it is due.
+	waveBlocks  = 32
+	waveOverdue = 500 * time.Millisecond
+	// passedOverFor is how long a source that we chose, a signer or a replica may
+	// go unasked while it has more. Others that drip answers, or crowd in with
+	// claims, delay a node only that much.
+	passedOverFor = 2 * time.Second
+	// pullTimeout ends the wait for an answer that has stopped arriving.
+	pullTimeout = 20 * time.Second
+	// A source that failed is left alone for a time that doubles between these.
+	minRest = 250 * time.Millisecond
+	maxRest = 8 * time.Second
+)
+
+// Downloads.
+const (
+	// Blocks or a denial of more than bulkBytes cost an uplink more than a link's handshake does.
+	bulkBytes = 2 << 10
+	// The thinnest uplink that is planned for has 1 Mbit/s.
+	thinBytesPerSecond = 125_000
+	// A download has stalled after stalledAfter without a byte, which allows for a packet that is lost twice.
+	stalledAfter = 2 * time.Second
+	// downloadLimit is time for the largest batch to reach both roots at 0.5 Mbit/s, and a third of P2's minute.
+	downloadLimit = 20 * time.Second
+	// An announcement holds for comingLife. It is passed down only if the blocks have not
+	// come after comingFirst, so a quick path costs no messages, and then every comingEvery.
+	comingFirst, comingEvery, comingLife = 200 * time.Millisecond, 600 * time.Millisecond, time.Second
+	// A parent's holds for parentsWord, since it cannot repeat it while it verifies the blocks.
+	parentsWord = 5 * time.Second
+	// A root hears of a large denial within rootFirst of the rest of its depot, unless the replicas fail it.
+	// Whoever only pretends to send one, or to fetch it, delays it by rumourLimit, or a root by half that.
+	rootFirst, rumourLimit = 250 * time.Millisecond, 4 * time.Second
+)

@@ -1,0 +1,100 @@
+package traffic
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer"
+	"meshlock/internal/sim"
+)
+
+const thin = 1e6 / 8
+
+// crossings lists the messages that arrive in a depot from outside, by type.
+func (b *burst) crossings() map[string][]int {
+	sizes := map[string][]int{}
+	b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		if to.Uplink != nil && from.Uplink != to.Uplink {
+			name := fmt.Sprintf("%T", m)
+			sizes[name] = append(sizes[name], len(wire.Encode(m)))
+		}
+		return true
+	}
+	return sizes
+}
+
+func larger(sizes []int, than int) int {
+	return len(slices.DeleteFunc(slices.Clone(sizes), func(size int) bool { return size <= than }))
+}
+
+// revokeMany has slots revoked with approvals.
+func (b *burst) revokeMany(slots []uint32) {
+	var draft signer.Draft
+	for _, slot := range slots {
+		draft.Revoke = append(draft.Revoke, b.network.Directory.Slot(slot).Target())
+	}
+	p := trusttest.Must(b.issuer.Draft(draft))
+	for _, s := range b.issuers {
+		if p.Missing() > 0 {
+			clone := new(proposal.Proposal)
+			p = trusttest.Must(s.Approve(trusttest.Must(clone, codec.Decode(codec.Encode(p), clone)))).Proposal
+		}
+	}
+	b.issuer.Submit(p, func(r ledger.Receipt, err error) { trusttest.Must(r, err) })
+}
+
+func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *testing.T) {
+	const members, absent = 140, 900
+	for name, relays := range map[string]bool{"of machines that are off": false, "of the first root and every other relay too": true} {
+		b := newBurst(1, members, absent+1, thin)
+		crossed, before := b.crossings(), b.issuer.Ledger().State().Height()
+		var slots []uint32
+		var staying []*machine
+		for slot := range uint32(members + absent) {
+			if slot >= members || relays && slot%2 == 0 {
+				slots = append(slots, slot)
+			} else {
+				staying = append(staying, b.members[slot])
+			}
+		}
+		b.revokeMany(slots)
+		b.Run(1500 * time.Millisecond)
+		last := b.network.Directory.Slot(members + absent).Target()
+		b.issuers[0].Revoke([]trust.Target{last}, func(ledger.Receipt, error) {})
+		denied := b.RunUntil(time.Second, func() bool {
+			return !slices.ContainsFunc(staying, func(m *machine) bool { return m.agent.Denials().Len() < 2 })
+		})
+		if !denied || slices.ContainsFunc(staying, func(m *machine) bool { return m.agent.State().Height() > before }) {
+			t.Errorf("%s: both denials did not come ahead of the block", name)
+		}
+		b.Run(20 * time.Second)
+		if slices.ContainsFunc(staying, func(m *machine) bool { return m.agent.State().Height() < before+2 }) {
+			t.Errorf("%s: the blocks did not come", name)
+		}
+		denials, blocks := larger(crossed["*wire.Rumoured"], 10_000), larger(crossed["*wire.Blocks"], 100_000)
+		if t.Logf("%s: %d copies of the denial and %d of the block", name, denials, blocks); denials != 1 || blocks != 2 {
+			t.Error("that is too many")
+		}
+	}
+}
+
+func TestABurstOfJoinsOnAThinUplinkFinishesLateAndCostsLittleEach(t *testing.T) {
+	const joins = 350
+	b := newBurst(1, 100, 0, thin)
+	crossed, before := b.crossings(), b.uplinks[0].In
+	b.join(joins)
+	b.RunUntil(time.Minute, func() bool { return b.pending == 0 })
+	each, genesis := (b.uplinks[0].In-before)/joins, len(crossed["*wire.Genesis"])
+	t.Logf("the slowest join took %v; %d bytes came in for each; %d links, and the genesis %d times", b.slowestJoin, each, b.links, genesis)
+	if b.pending > 0 || each > 10_000 || genesis > joins*11/10 {
+		t.Errorf("that is too much, and %d are still waiting", b.pending)
+	}
+}
