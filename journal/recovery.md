@@ -39,6 +39,10 @@ An expiry would read clocks. Instead a signer whose operator has just acted answ
 - The simulation revoked a machine that had gone in the gap, and got "no such machine" where a repeated revocation otherwise succeeds (10 of 150 seeds).
   The roster proves that it is out, so that now counts as done.
 - In 2 of 1,500 seeds all servers lost power just after the recovery, while a depot's only machine was off. They waited for that depot, as they should. The test's
-  operator had stopped too early, and now repeats the command until the signers vote.
+  operator had stopped too early, and now repeats the command until the signers vote. Nothing tells such a start from a restore to that moment.
+- That repetition hid that only an approver's own run kept the word alive: restarting the signers one by one left them waiting. Now each passes it on.
+- With one of four signers gone and a depot off, a second that restarted waited, and the two that voted refused to approve, since they had the log. Nothing could be sealed.
+- A replica that kept offering a head went to the front of the sources each time, so no machine was ever asked for the roster. Sources now take turns.
+- A revocation made during the outage was refused after the recovery, since its machine had a stand-in, and stayed a denial for good. Its signer now revokes the stand-in.
 - `recover`, run a moment after a start, proposed a recovery although the wait was about to end by itself. With nothing known to be lost, it now waits 3 s first.
 - I guessed that restarting a machine would leave it without blocks. It keeps them on disk, and the servers took them from it with no recovery.

@@ -71,7 +71,7 @@ func adviceFor(s *control.Status) string {
 	case s.Signer != nil && !s.Signer.Trusted:
 		return "on a current signer: meshlock signer add, with a new key if this one was removed"
 	}
-	return "start the replicas and signers that are missing below"
+	return "start what it waits for, and any replica or signer that is missing below"
 }
 
 func (e *exam) checkClock(s *control.Status) {
