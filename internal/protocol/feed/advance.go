@@ -70,6 +70,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	}
 	f.offerFrontToAll()
 	f.announce(from, applied, f.noteBulk(applied))
+	f.pushToHosts(applied)
 	if f.config.Advanced != nil {
 		f.config.Advanced(next, applied)
 	}

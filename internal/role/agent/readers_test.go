@@ -243,3 +243,16 @@ func TestOnlyAPageThatShowsItGoneMakesAMachineDepart(t *testing.T) {
 		t.Fatalf("after a restart: %+v", m.Status())
 	}
 }
+
+func TestANewcomerDoesNotWaitForTheNextWave(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	far := f.enrol(1, "south", 1)[0]
+	f.world.Run(5 * time.Second)
+	f.commit(f.net.Rotate(f.net.Enrol(1, "elsewhere", 1)[0])) // starts a wave
+	m, began := f.newcomer(f.token(1), "laptop"), f.world.Elapsed()
+	m.node.Restart()
+	must(f.joined(m))
+	if took := f.world.Elapsed() - began; took > 300*time.Millisecond || m.Status().Relay.FromReplica || far.atHead() {
+		t.Errorf("it joined in %v by %+v, and another depot is at %d of %d", took, m.Status().Relay, far.Status().Head.Height, f.net.State.Height())
+	}
+}
