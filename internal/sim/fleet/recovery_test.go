@@ -147,7 +147,7 @@ func (f *fleet) cutEveryServersPower() {
 	try()
 }
 
-// recoverAbove is an operator who repeats the command until the signers vote, but only from the newest head.
+// recoverAbove is an operator who repeats the command until the signers vote, but only from the newest head that anyone has held.
 // It may be needed twice: signers that all start again wait for a depot whose one machine is off.
 func (f *fleet) recoverAbove(height uint64, late *server) {
 	next, calm := f.Elapsed(), f.Elapsed()+recoveryFaults
@@ -160,7 +160,7 @@ func (f *fleet) recoverAbove(height uint64, late *server) {
 		if s := pick(f, f.signers); f.Elapsed() >= next && running(s.Node) {
 			next = f.Elapsed() + 3*time.Second
 			s.signer.Survey(func(found signer.Survey) {
-				if f.note("survey", "%+v on %s", found, s.Name); found.From == f.newest().height {
+				if f.note("survey", "%+v on %s", found, s.Name); found.From >= f.highestHeld() {
 					s.signer.Propose(signer.Draft{Recover: true}, func(p *proposal.Proposal, err error) {
 						if f.note("propose", "a recovery: %v", err); err == nil {
 							f.After(f.upTo(time.Second), func() { f.approve(p) })
@@ -176,6 +176,18 @@ func (f *fleet) recoverAbove(height uint64, late *server) {
 	}
 	f.await("progress of a recovery", done)
 	f.note("recovery", "")
+}
+
+// highestHeld leaves out a block whose last votes were cast but never gathered. No survey can find that.
+func (f *fleet) highestHeld() (height uint64) {
+	for _, s := range slices.Concat(f.replicas, f.signers) {
+		s.noteHeight()
+		height = max(height, s.everHeld)
+	}
+	for _, m := range f.machines {
+		height = max(height, m.reported, m.height())
+	}
+	return height
 }
 
 // revokeOrAwait deals with a machine that was off: it is revoked as the log knows it, or it comes back and rotates.
