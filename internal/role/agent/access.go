@@ -50,7 +50,6 @@ func (a *Agent) introduction() (shown []trust.Credential) {
 func (a *Agent) stayOut() {
 	if a.keys.departed && a.keys.credential != nil && !a.head.Gone(a.keys.credential.Target()) {
 		a.depart()
-		a.relay.Stop()
 	}
 }
 
@@ -61,7 +60,6 @@ func (a *Agent) shownOutside(head *trust.Trail, page *roster.Proof) {
 	}
 	if sight, err := head.Sighted(page); err == nil && sight.Gone(a.self.credential.Target()) {
 		a.depart()
-		a.relay.Stop()
 		a.reconsider()
 		a.settle()
 	}

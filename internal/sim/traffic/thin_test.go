@@ -76,6 +76,9 @@ func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *
 			t.Errorf("%s: both denials did not come ahead of the block", name)
 		}
 		b.Run(20 * time.Second)
+		if proofs := len(crossed["*wire.Outside"]); proofs > 20 {
+			t.Errorf("%s: the revoked went on dialling, and were told %d times that they are out", name, proofs)
+		}
 		if slices.ContainsFunc(staying, func(m *machine) bool { return m.agent.State().Height() < before+2 }) {
 			t.Errorf("%s: the blocks did not come", name)
 		}
