@@ -109,21 +109,28 @@ func describe(m *machine) string {
 		[]error{s.NoTraffic, s.Problem, s.DiskError})
 }
 
-// recovered requires every node to be at work, with nothing left waiting.
-// A block that can be sealed but that no node holds is no loss yet: the next
-// update brings it out.
-func (f *fleet) recovered() error {
-	var height uint64
+// highestHeld leaves out a block whose last votes were cast but never gathered.
+func (f *fleet) highestHeld() (height uint64) {
 	for _, s := range slices.Concat(f.replicas, f.signers) {
-		if !s.Up() {
-			return fmt.Errorf("%s is down: %w", s.Name, s.Err)
-		}
 		s.noteHeight()
 		height = max(height, s.everHeld)
 	}
 	for _, m := range f.machines {
 		height = max(height, m.reported)
 	}
+	return height
+}
+
+// recovered requires every node to be at work, with nothing left waiting.
+// A block that can be sealed but that no node holds is no loss yet: the next
+// update brings it out.
+func (f *fleet) recovered() error {
+	for _, s := range slices.Concat(f.replicas, f.signers) {
+		if !s.Up() {
+			return fmt.Errorf("%s is down: %w", s.Name, s.Err)
+		}
+	}
+	height := f.highestHeld()
 	t := f.truthAt(height)
 	for _, r := range f.replicas {
 		listed := slices.ContainsFunc(t.authority.Coordinators, func(c trust.Coordinator) bool { return c.Key == r.Key })

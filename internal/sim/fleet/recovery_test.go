@@ -178,18 +178,6 @@ func (f *fleet) recoverAbove(height uint64, late *server) {
 	f.note("recovery", "")
 }
 
-// highestHeld leaves out a block whose last votes were cast but never gathered. No survey can find that.
-func (f *fleet) highestHeld() (height uint64) {
-	for _, s := range slices.Concat(f.replicas, f.signers) {
-		s.noteHeight()
-		height = max(height, s.everHeld)
-	}
-	for _, m := range f.machines {
-		height = max(height, m.reported, m.height())
-	}
-	return height
-}
-
 // revokeOrAwait deals with a machine that was off: it is revoked as the log knows it, or it comes back and rotates.
 func (f *fleet) revokeOrAwait(m *machine) {
 	slot, _ := f.newest().find(m.Key)
