@@ -33,6 +33,7 @@ type gossip struct {
 	sought    []uint32
 	// stranger last claimed a higher head unasked. It may have joined or moved since, like every other that has more.
 	stranger              netip.AddrPort
+	claimed               uint64
 	trialDue, strangerDue time.Duration
 }
 
@@ -52,11 +53,14 @@ func (g *gossip) tick() {
 		return
 	}
 	g.env.After(node.Jitter(g.env, pingEvery, 2*pingEvery), g.tick)
+	if !g.heardBack && g.claimed > g.feed.State().Height() { // a flood of forged claims may be drowning the answers
+		g.TryOthers(2)
+	}
 	pings := 1
 	if g.feed.Stale() && !g.heardBack {
 		pings = stalePings
 	}
-	g.partners, g.heardBack = g.partners[:0], false
+	g.partners, g.heardBack, g.claimed = g.partners[:0], false, 0
 	for range pings {
 		if slot, found := g.draw(0); found {
 			g.partners = append(g.partners, g.feed.State().Roster.Entry(slot).Address)
@@ -156,7 +160,7 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 	case probe.Answer && sender.Depot == g.depot && probe.Slot < g.config.Slot && probe.Head == [8]byte{} && probe.Height > 0:
 		g.called(probe.Slot, sender.Address.String())
 	case probe.Height > g.feed.State().Height():
-		g.stranger = from
+		g.stranger, g.claimed = from, probe.Height
 		g.tryStranger()
 	}
 }

@@ -50,6 +50,9 @@ type Links struct {
 	// searchBegan and roundAt pace the search for far machines.
 	searchBegan, roundAt time.Duration
 
+	// slack is added to every wait for another node while this one's own timers are late.
+	slack, slackUntil time.Duration
+
 	now, due time.Duration // of the current pass, and of the next
 	timer    node.Timer
 	stopped  bool
@@ -87,7 +90,14 @@ func (l *Links) repairIn(d time.Duration) {
 	if l.timer != nil {
 		l.timer.Stop()
 	}
-	l.timer = l.env.After(d, l.repair)
+	due := l.env.Uptime() + d
+	l.timer = l.env.After(d, func() {
+		now := l.env.Uptime()
+		if slack := min(lateFactor*(now-due), crowdedHedge); slack > l.slack || now > l.slackUntil {
+			l.slack, l.slackUntil = slack, now+crowdedHedge
+		}
+		l.repair()
+	})
 }
 
 // reached reports whether a time has come. If not, there will be a pass when it has.
@@ -119,7 +129,7 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 		}
 		if t.live() {
 			live = append(live, t)
-		} else if !t.answered && !l.reached(t.overdue()) {
+		} else if !t.answered && !l.reached(t.overdue()+l.slack) {
 			dialling = true
 		}
 	}
@@ -195,8 +205,9 @@ func (l *Links) dial(to candidate) *tie {
 		if to.replica() {
 			wait *= 2
 		}
-		wait = min(max(wait, l.slowness)*time.Duration(1+l.count(func(t *tie) bool { return !t.answered })), crowdedHedge)
+		wait = max(wait, l.slowness)
 	}
+	wait = min(wait*time.Duration(1+l.count(func(t *tie) bool { return !t.answered && !t.untouched() })), crowdedHedge)
 	now := l.env.Uptime()
 	t := &tie{candidate: to, links: l, since: now, usefulAt: now, hedge: node.Jitter(l.env, wait, 2*wait)}
 	t.link, l.ties = l.env.Dial(to.address, to.key, t), append(l.ties, t)

@@ -152,3 +152,20 @@ func TestADepotThatStartsAgainFormsItsTreeWithFewLinksOutside(t *testing.T) {
 		f.t.Log(inside, outside)
 	})
 }
+
+func TestMachinesThatWereAllHeldUpKeepTheirLinks(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		dials := 0
+		f.Meter = func(_, _ *sim.Node, kind sim.Traffic, _ int) {
+			if kind == sim.Handshake {
+				dials++
+			}
+		}
+		for _, n := range f.machines {
+			n.Block(11*time.Second + time.Duration(f.Rand().IntN(1000))*time.Millisecond)
+		}
+		if f.Run(13 * time.Second); dials > len(f.machines)/10 {
+			f.t.Fatalf("they opened %d links", dials)
+		}
+	})
+}

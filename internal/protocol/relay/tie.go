@@ -58,11 +58,11 @@ func (t *tie) deadline() time.Duration {
 	case !t.answered:
 		return t.heard() + longRest
 	case t.pingedAt > t.heard():
-		return t.pingedAt + pingTime
+		return t.pingedAt + pingTime + t.links.slack
 	case t.use == followed:
-		return t.heard() + time.Duration(t.beat)*2*time.Second + time.Second/2
+		return t.heard() + time.Duration(t.beat)*2*time.Second + time.Second/2 + t.links.slack
 	}
-	return t.heard() + spareQuiet + pingTime
+	return t.heard() + spareQuiet + pingTime + t.links.slack
 }
 
 func (t *tie) heard() time.Duration { return t.links.env.Uptime() - t.link.Silence() }

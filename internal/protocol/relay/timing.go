@@ -18,15 +18,17 @@ const (
 
 // Dialling.
 const (
-	// After one or two hedges without a byte, the next candidate is dialled too. A fleet that starts empty
-	// is slow because everyone is asking, so there the hedge is doubled for a replica, and grows with each open dial, up to crowdedHedge.
+	// After one or two hedges without a byte, the next candidate is dialled too. One that connects and is
+	// slow shows a crowd, which more dials would only swell, so each such makes the hedge grow, up to crowdedHedge.
 	hedge, crowdedHedge = time.Second, 8 * time.Second
+	// A node whose own timer is late is short of processor time, or was stopped. It allows others lateFactor times as much.
+	lateFactor = 8
 	// A machine of the same depot that is running takes a connection well within nearHedge.
 	nearHedge = 300 * time.Millisecond
 	// An address that failed is left alone for a time that doubles from minRest. The limit is
 	// headRest for a depot without a replica, orphanRest for the far more numerous machines
 	// without a parent, and longRest for one that only wants a better link.
-	minRest, headRest, orphanRest, longRest = 100 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second, 30 * time.Second
+	minRest, headRest, orphanRest, longRest = 100 * time.Millisecond, time.Second, 3 * time.Second, 30 * time.Second
 	// A search for machines in other depots goes in rounds, which thin out from searchRound to longRest.
 	searchRound = 400 * time.Millisecond
 	// A small depot gives that search detourTime before it falls back on a replica. A high rank starts it only after that long.
