@@ -167,7 +167,11 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Coming:
 		f.onComing(f.hear(link), m)
 	case *wire.Blocks:
-		f.onBlocks(f.hear(link), m)
+		p := f.hear(link)
+		if len(p.inbox) == 0 {
+			p.blocksAt = f.env.Uptime()
+		}
+		f.onBlocks(p, m)
 	case *wire.Checkpoints:
 		if f.isServer() {
 			f.onProof(f.hear(link), m)
@@ -181,7 +185,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Front:
 		f.onFront(f.hear(link), m)
 	case *wire.Offer:
-		f.hear(link).offered = true
+		f.hear(link)
 	case *wire.PullPages:
 		f.servePages(f.hear(link), &pageRequest{m.First, m})
 	case *wire.PullRun:

@@ -149,7 +149,8 @@ func (sc *scout) seek() {
 	var best *peer
 	useful, answering := false, false
 	for _, p := range sc.peers {
-		if (!lacking || max(p.height, p.ahead) == 0) && (p.ahead == 0 || sc.leadsTo(p) <= latest.Height()) {
+		mayHavePages, leads := lacking && max(p.height, p.ahead) > 0, (p.ahead > 0 || sc.overrun) && sc.leadsTo(p) > latest.Height()
+		if !mayHavePages && !leads {
 			continue
 		}
 		if useful = true; p.question != nil {
@@ -169,14 +170,14 @@ func (sc *scout) seek() {
 	}
 }
 
-// leadsTo is the height of the front to be had from a peer, or 0. A roster that serves is not
-// given up on the word of one that may itself never get the pages, unless traffic waits for it.
+// leadsTo is the height of the front to be had from a peer, or 0. A roster that serves is not given
+// up for the front of one that may never get the pages, so a depot that is cut off again keeps talking.
 func (sc *scout) leadsTo(p *peer) uint64 {
-	own, height := sc.State().Height(), p.height
-	if own == 0 || sc.front != nil || p.hurried {
+	height := p.height
+	if sc.State().Height() == 0 || sc.front != nil {
 		height = max(height, p.ahead)
 	}
-	if !far(own, height) {
+	if !sc.leaps(height) {
 		return 0
 	}
 	return height
@@ -256,7 +257,7 @@ func known(head *trust.Sight, slots []uint32) (count int) {
 func (sc *scout) follow(m *wire.Front) (*trust.Sight, error) {
 	latest := sc.latest()
 	checkpoints := above(m.Checkpoints, latest.Height())
-	if len(checkpoints) == 0 || latest.Known.Whole() && !far(latest.Height(), checkpoints[len(checkpoints)-1].Header.Height) {
+	if len(checkpoints) == 0 || latest.Known.Whole() && !sc.leaps(checkpoints[len(checkpoints)-1].Header.Height) {
 		return latest.With(&m.Proof, sc.held()...), nil
 	}
 	trail, err := latest.Follow(sc.verifier, checkpoints)
@@ -319,6 +320,7 @@ func (sc *scout) leadsToFront(next *trust.State) bool {
 
 // caughtUp follows each new State, which takes the place of a front that it has reached.
 func (sc *scout) caughtUp(next *trust.State) {
+	sc.overrun = false
 	if sc.next != nil && (sc.next.Height() <= next.Height() || !sc.next.Reaches(next.Pin())) {
 		sc.dropNext()
 	}

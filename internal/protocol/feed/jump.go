@@ -49,17 +49,24 @@ func (pl *puller) fillWaits(p *peer) bool {
 func (pl *puller) takeAnswer(p *peer, handle func(*peer)) {
 	if p.follow == 0 || !far(pl.State().Height(), p.height) {
 		handle(p)
-	} else if p.asked && !p.answerPosted {
-		p.answerPosted = true
+	} else if p.asked && p.answersPosted < maxPipelined {
+		p.answersPosted++
 		pl.env.Post(func() {
-			p.answerPosted = false
+			p.answersPosted--
 			handle(p)
 		})
 	}
 }
 
 func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
-	if !p.asked || p.jump != nil && p.jump.blocks > 0 {
+	if !p.asked {
+		return
+	}
+	if j := p.jump; j != nil && j.blocks > 0 {
+		// The first answered a Pull that had been given up. The source serves the pages of this one.
+		if trail, err := j.trail.Follow(pl.verifier, above(m.Checkpoints, j.trail.Height())); err == nil && j.next == 0 {
+			j.trail = trail
+		}
 		return
 	}
 	own := pl.State()
@@ -118,7 +125,6 @@ func (pl *puller) onRoster(p *peer, answer wire.Message) {
 		return
 	}
 	if err := j.take(answer); err != nil {
-		p.misled = true
 		pl.failed(p, err)
 		return
 	}
@@ -174,7 +180,7 @@ func (pl *puller) continueJump(p *peer, rest time.Duration) {
 			}
 		})
 	default:
-		j.request = j.cheapestRequest(!p.offered || p.misled)
+		j.request = j.cheapestRequest(p.misled)
 		pl.ask(p, j.request)
 	}
 }

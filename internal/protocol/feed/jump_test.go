@@ -38,13 +38,6 @@ func TestAFewChangesOnEveryPageCostEntriesAndNotPages(t *testing.T) {
 func TestPagesServeWhereEntriesAndRunsDoNot(t *testing.T) {
 	w, old := scattered(t)
 	for name, pass := range map[string]func(wire.Message) bool{
-		"an older source": func(m wire.Message) bool {
-			switch m.(type) {
-			case *wire.Offer, *wire.PullRun, *wire.PullChanges:
-				return false
-			}
-			return true
-		},
 		"a missed entry or a wrong byte": func(m wire.Message) bool {
 			switch m := m.(type) {
 			case *wire.Changes:
@@ -112,4 +105,24 @@ func TestOneMachinesJumpDoesNotSpreadToThoseThatKeepUp(t *testing.T) {
 	if w.awaitHead(alone, 1500*time.Millisecond); withSpare.Store.Jumps != 0 {
 		t.Error("a machine jumped over blocks that another source had")
 	}
+}
+
+func TestAJumpGoesToTheHeadOfTheLastPullThatItsSourceAnswered(t *testing.T) {
+	w := newWorld(t, 10)
+	w.rotate(20) // a shorter log is sent as blocks
+	source, n, pulls := w.source(), w.add(w.Begin()), 0
+	link := n.Env().Dial(source.Address().String(), trust.PublicKey{}, n)
+	w.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		if _, is := m.(*wire.Pull); is {
+			if pulls++; pulls == 1 {
+				node.Send(link, m) // as one does that has waited too long
+			} else if pulls == 2 {
+				w.rotate(1)
+				w.offer(source)
+			}
+		}
+		return true
+	}
+	n.Feed.Attach(link, feed.Visit)
+	w.awaitHead(n, 100*time.Millisecond)
 }

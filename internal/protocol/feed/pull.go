@@ -12,7 +12,7 @@ import (
 
 // A mover takes what a source has brought.
 type mover interface {
-	replay(from *peer, blocks []trust.SealedBlock) error
+	replayOrStep(from *peer, blocks []trust.SealedBlock) error
 	advance(from *peer, next *trust.State, applied []trust.Applied) error
 }
 
@@ -48,15 +48,15 @@ type pull struct {
 	// revouched came with its checkpoints. askedOwn is set while it owes an answer to AskOwn.
 	revouched []trust.Credential
 	askedOwn  bool
-	// answerPosted is set while an answer waits for takeAnswer to handle it.
-	answerPosted bool
+	// answersPosted counts the answers that wait for takeAnswer to handle them.
+	answersPosted int
 	// unreadable is set when its blocks would not replay, perhaps because they
-	// follow newer rules. Checkpoints work regardless.
+	// follow newer rules, or were too much for this machine. Checkpoints work regardless.
 	unreadable bool
-	// offered is set once it has sent a wire.Offer, and misled once a roster that it sent was wrong.
-	offered, misled bool
-	failures        int
-	restUntil       time.Duration
+	// misled is set once a roster that it sent was wrong.
+	misled    bool
+	failures  int
+	restUntil time.Duration
 }
 
 // AwaitWave returns how long the tree may yet take to bring a height with its next wave.
@@ -239,7 +239,7 @@ func (pl *puller) drain(p *peer) {
 }
 
 func (pl *puller) replayFrom(p *peer, blocks []trust.SealedBlock) bool {
-	err := pl.head.replay(p, blocks)
+	err := pl.head.replayOrStep(p, blocks)
 	if err != nil {
 		p.unreadable = errors.Is(err, trust.ErrUnknownRule) || errors.Is(err, trust.ErrMalformed)
 		pl.failed(p, err)

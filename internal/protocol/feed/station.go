@@ -22,6 +22,9 @@ type station struct {
 	// front is nil unless a head above the State is in force. No roster is asked for before fillAt.
 	front  *trust.Sight
 	fillAt time.Duration
+	// overrun is set from when replay cannot keep up until the next whole head.
+	overrun    bool
+	replayTook time.Duration
 
 	bulk bulk
 
@@ -49,6 +52,8 @@ type peer struct {
 	brought   [2]uint64
 	// pushed is the last height that it sent unasked, news or not.
 	pushed uint64
+	// blocksAt is when the first of its blocks that are yet to be replayed were read.
+	blocksAt time.Duration
 	// told and witnessed keep us from repeating ourselves.
 	told      telling
 	witnessed uint64

@@ -44,6 +44,8 @@ type machine struct {
 	disk   *disk.Memory
 	tunnel *fakeTunnel
 	config agent.Config
+	// lag, if it is set at the start, delays all that the agent posts.
+	lag time.Duration
 
 	reported uint64 // the highest head, over all its starts
 	alarms   []agent.Alarm
@@ -149,6 +151,9 @@ func (m *machine) boot(env node.Env) error {
 			}
 			m.tunnel.adding = peer
 		},
+	}
+	if m.lag > 0 {
+		env = laggingEnv{env, m}
 	}
 	m.Agent, err = agent.Start(env, config)
 	return err

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
@@ -211,6 +212,64 @@ func TestACrashInMidFillFetchesOnlyTheRest(t *testing.T) {
 	if _, err := m.disk.Read(store.FillFile); err == nil {
 		t.Error("the pages stay on the disk twice")
 	}
+}
+
+func TestAFrontWithoutItsPagesDoesNotSpreadThroughADepotThatIsCutOffAgain(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	root, a, b := f.machines[0], f.machines[2], f.machines[3]
+	f.talk(a, b)
+	f.drop = func(from, to *sim.Node, message wire.Message) bool {
+		_, blocks := message.(*wire.Blocks)
+		return from == f.replica && (to != root.node || blocks || isFill(message) || withoutPages(from, message))
+	}
+	f.leap()
+	f.await(2*time.Second, "the front", root.atHead)
+	f.replica.PowerOff()
+	for range 100 {
+		f.send(a, root)
+		f.send(root, b)
+		if f.world.Run(100 * time.Millisecond); !f.send(a, b) {
+			t.Fatalf("two machines with whole rosters are parted at heights %d and %d", a.Head().Height(), b.Head().Height())
+		}
+	}
+}
+
+// A laggingEnv is a processor that has other work.
+type laggingEnv struct {
+	node.Env
+	m *machine
+}
+
+func (e laggingEnv) Post(work func()) { e.After(e.m.lag, work) }
+
+func TestOnlyAMachineThatCannotKeepUpStepsOverBlocks(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	m, revoked := f.machines[2], f.machines[3]
+	var steps []bool // whether each came with its whole roster
+	m.config.Observer.Enforced = func(e agent.Enforcement) {
+		if !e.Replayed {
+			steps = append(steps, e.WholeRoster)
+		}
+	}
+	m.lag = time.Microsecond
+	m.powerCycle()
+	f.talk(m, revoked)
+	for _, c := range []struct {
+		lag    time.Duration
+		blocks int
+		want   []bool
+	}{{time.Microsecond, 100, nil}, {1200 * time.Millisecond, 3, nil}, {1200 * time.Millisecond, 100, []bool{false, true}}} {
+		f.world.Run(5 * time.Second)
+		m.lag, steps = c.lag, nil
+		if c.want != nil {
+			f.net.Commit(f.net.Revoke(0, revoked.keys))
+		}
+		f.churn(c.blocks)
+		if f.await(10*time.Second, "the whole head", m.whole); !slices.Equal(steps, c.want) {
+			t.Errorf("%d blocks that wait for %v: steps %v", c.blocks, c.lag, steps)
+		}
+	}
+	f.mute(m, revoked)
 }
 
 // spoil changes a byte of the roster in a message, or loses it.

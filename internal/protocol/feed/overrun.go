@@ -1,0 +1,43 @@
+package feed
+
+import (
+	"time"
+
+	"meshlock/internal/core/trust"
+)
+
+const (
+	// A machine cannot keep up if blocks wait this long for its processor, or take it this long.
+	overrunAfter = time.Second
+	// Fewer bytes of blocks than this are no more work than a jump.
+	overrunBytes = 16 << 10
+)
+
+// replayOrStep replays what a peer has brought, or has a machine that cannot keep up jump over it.
+// The seal covers the state that the blocks lead to, and the gate still checks each peer's signatures.
+func (f *Feed) replayOrStep(from *peer, blocks []trust.SealedBlock) error {
+	began := f.env.Uptime()
+	if slow := f.overrun || max(began-from.blocksAt, f.replayTook) >= overrunAfter; slow && !f.isServer() && bytesAbove(blocks, f.State().Height()) >= overrunBytes {
+		f.overrun, f.replayTook, from.unreadable = true, 0, true
+		f.pullSoon()
+		return nil
+	}
+	err := f.replay(from, blocks)
+	f.replayTook = f.env.Uptime() - began
+	return err
+}
+
+func bytesAbove(blocks []trust.SealedBlock, height uint64) (size int) {
+	for i := range blocks {
+		if blocks[i].Header.Height > height {
+			size += len(blocks[i].Body)
+		}
+	}
+	return size
+}
+
+// leaps reports whether this node would take a front at a height.
+func (st *station) leaps(height uint64) bool {
+	own := st.State()
+	return far(own.Height(), height) || st.overrun && height > own.Height() && own.Summary.Slots > smallRoster
+}
