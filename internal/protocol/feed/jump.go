@@ -30,17 +30,32 @@ func (pl *puller) Jumping() bool {
 }
 
 // fillWaits reports whether a peer is not to be asked for a whole roster now. Behind a front
-// nothing waits for that, so traffic goes first, then the depot has its chance, and one source that keeps sending is enough.
+// nothing waits for that, so traffic goes first, and one source that keeps sending is enough.
 func (pl *puller) fillWaits(p *peer) bool {
 	now := pl.env.Uptime()
-	if !far(pl.State().Height(), p.height) {
-		return false
+	return far(pl.State().Height(), p.height) && (now < pl.fillAt || pl.front != nil && slices.ContainsFunc(pl.peers, func(source *peer) bool {
+		return source.jump != nil && pl.preferred(source) && now-source.askedAt < hedgePagesAfter
+	}))
+}
+
+// fillFromDepot asks one machine of the depot for the roster behind a front, even if that has begun to come over the uplink.
+func (pl *puller) fillFromDepot() {
+	if pl.front == nil || pl.env.Uptime() < pl.fillAt {
+		return
 	}
-	return now < pl.fillAt || pl.front != nil && slices.ContainsFunc(pl.peers, func(source *peer) bool {
-		sending := source.jump != nil && pl.preferred(source) && now-source.askedAt < hedgePagesAfter
-		nearer := pl.inDepot(source) && !pl.inDepot(p) && source.failures == 0 && far(pl.State().Height(), source.height)
-		return sending || nearer && now < pl.fillAt+passedOverFor
-	})
+	var best *peer
+	for _, p := range pl.peers {
+		switch {
+		case !pl.inDepot(p) || !far(pl.State().Height(), p.height):
+		case p.asked:
+			return
+		case p.failures == 0 && (best == nil || p.height > best.height):
+			best = p
+		}
+	}
+	if best != nil {
+		pl.askForMore(best)
+	}
 }
 
 // takeAnswer handles part of a jump. A long one down the tree is bulk work, and goes

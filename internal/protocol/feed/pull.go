@@ -105,6 +105,7 @@ func (pl *puller) pullSoon() {
 // pull asks one more source, unless one is already answering.
 func (pl *puller) pull() {
 	pl.scout.seek()
+	pl.fillFromDepot()
 	now, height := pl.env.Uptime(), pl.State().Height()
 	var best *peer
 	behind, answering, supply := false, false, pl.supply()

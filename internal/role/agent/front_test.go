@@ -272,6 +272,27 @@ func TestOnlyAMachineThatCannotKeepUpStepsOverBlocks(t *testing.T) {
 	f.mute(m, revoked)
 }
 
+func TestARootThatFillsOverTheUplinkTurnsToItsDepot(t *testing.T) {
+	f := newWideFleet(t, 1, 3, 6)
+	root, others := f.machines[0], f.machines[1:]
+	f.leap()
+	f.await(5*time.Second, "whole rosters", func() bool { return others[0].whole() && others[1].whole() })
+	for _, m := range others {
+		m.node.Crash()
+	}
+	asked := false
+	f.drop = func(from, to *sim.Node, message wire.Message) bool {
+		asked = asked || from == f.replica && isFill(message)
+		return from == f.replica && isFill(message)
+	}
+	root.empty()
+	f.await(5*time.Second, "a fill from the replica", func() bool { return asked })
+	for _, m := range others {
+		m.node.Restart()
+	}
+	f.await(time.Second, "the whole roster", root.whole)
+}
+
 // spoil changes a byte of the roster in a message, or loses it.
 func spoil(random *rand.Rand, message wire.Message) (lost bool) {
 	flip := func(data *[]byte) {
