@@ -35,14 +35,22 @@ func (h *Heads) loadFront(v *trust.Verifier, genesis *trust.State) error {
 	} else if err != nil {
 		return err
 	}
-	var stored storedFront
-	if r, _, whole := unframe(data); !whole || r.kind != kindFront || r.height <= h.state.Height() || codec.Decode(r.body, &stored) != nil {
-		return nil
-	}
-	if trail, err := genesis.Follow(v, stored.checkpoints); err == nil && trail.Height() > h.state.Height() {
-		h.front, _ = trail.Sighted(&stored.proof, h.state.Known)
+	if r, _, whole := unframe(data); whole && r.kind == kindFront && r.height > h.state.Height() {
+		h.front, _ = verifyFront(v, genesis, r.body, h.state.Known)
 	}
 	return nil
+}
+
+func verifyFront(v *trust.Verifier, genesis *trust.State, body []byte, older roster.Part) (*trust.Sight, error) {
+	var stored storedFront
+	if err := codec.Decode(body, &stored); err != nil {
+		return nil, err
+	}
+	trail, err := genesis.Follow(v, stored.checkpoints)
+	if err != nil {
+		return nil, err
+	}
+	return trail.Sighted(&stored.proof, older)
 }
 
 // Front returns the highest stored head, which may lack pages.

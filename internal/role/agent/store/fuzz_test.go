@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/role/agent/store"
@@ -14,9 +16,11 @@ import (
 // The layout of a record, from docs/machines.md.
 const kindAt, recordHeader = 4, 25
 
-func recordOf(kind byte, body []byte) []byte {
+func recordOf(kind byte, body []byte) []byte { return recordAt(kind, 1, body) }
+
+func recordAt(kind byte, height uint64, body []byte) []byte {
 	castagnoli := crc32.MakeTable(crc32.Castagnoli)
-	header := binary.BigEndian.AppendUint64(append([]byte("mlk1"), kind), 1)
+	header := binary.BigEndian.AppendUint64(append([]byte("mlk1"), kind), height)
 	header = binary.BigEndian.AppendUint32(header, uint32(len(body)))
 	header = binary.BigEndian.AppendUint32(header, crc32.Checksum(body, castagnoli))
 	return append(binary.BigEndian.AppendUint32(header, crc32.Checksum(header, castagnoli)), body...)
@@ -47,6 +51,39 @@ func FuzzJournal(f *testing.F) {
 		heads, _ := l.openBytes(slices.Concat(snapshot, recordOf(kind, body)))
 		if root, sealed := roots[heads.State().Head()]; !sealed || root != heads.State().Roster.Root() {
 			t.Fatal("loaded a head or a roster that was never sealed")
+		}
+	})
+}
+
+// FuzzFrontAndFill gives their records right checksums. Whatever they hold, the stored front knows only sealed entries.
+func FuzzFrontAndFill(f *testing.F) {
+	l := newLog(f, 4, 300)
+	l.net.Commit(l.net.Rotate(l.machines[0]))
+	head := l.net.State
+	proof := head.Known.Prove(roster.Wants([]uint32{0}))
+	front := slices.Concat([]byte{1}, codec.Encode(&head.Checkpoint), codec.Encode(&proof))
+	load := func(t testing.TB, front, fill []byte) *trust.Sight {
+		l.TB = t
+		d := l.disk.Clone()
+		l.must(d.Write(store.FrontFile, recordAt(7, head.Height(), front)))
+		l.must(d.Write(store.FillFile, recordOf(8, fill)))
+		heads, _ := l.open(d)
+		return heads.Front().With(nil, store.OpenFill(store.NewWriter(nil, d, nil), heads.State().Roster).Guess().Part())
+	}
+	fill := codec.Encode(codec.Func(func(c *codec.Coder) {
+		codec.Uint(c, new(head.Roster.Slots()))
+		codec.ListOf(c, &[][]byte{head.Roster.Page(0)}, 1, func(c *codec.Coder, page *[]byte) { c.Bytes(page, roster.MaxPageBytes) })
+	}))
+	if loaded := load(f, front, fill); loaded.Head() != head.Head() || !loaded.Known.Knows(0) {
+		f.Fatal("a good front does not load")
+	}
+	f.Add(front, fill)
+	f.Fuzz(func(t *testing.T, front, fill []byte) {
+		loaded := load(t, front, fill)
+		for slot := range head.Roster.Slots() {
+			if entry, known := loaded.Known.Entry(slot); !loaded.Known.Whole() && (loaded.Head() != head.Head() || known && entry != head.Roster.Entry(slot)) {
+				t.Fatal("loaded a head or an entry that was never sealed")
+			}
 		}
 	})
 }

@@ -68,10 +68,11 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	h := &Heads{disk: d, state: genesis, share: 0.25 + random.Float64()/2, unsound: true}
 	h.noted = notedHeight(d, genesis.Network)
 	data, err := d.Read(HeadsFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	missing := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !missing {
 		return nil, nil, err
 	}
-	found, missing := scanRecords(data), err != nil
+	found := scanRecords(data)
 	damage := h.load(v, pool, found.records)
 	if err := h.loadFront(v, genesis); err != nil {
 		return nil, nil, err
