@@ -64,6 +64,11 @@ func (c *conductor) build(ctx context.Context, stage *stage) error {
 	if err := c.connectFleet(ctx); err != nil {
 		return err
 	}
+	stop, err := c.startWitnesses()
+	defer stop()
+	if err != nil {
+		return err
+	}
 	return c.awaitServers(ctx) // signers that start together wait for machines
 }
 

@@ -1,0 +1,64 @@
+package lab
+
+import (
+	"errors"
+	"net/netip"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/lab/history"
+	"meshlock/internal/role/agent"
+)
+
+// witnessDepots is the most depots that signers wait for after they have started together.
+const witnessDepots = 3
+
+// startWitnesses is for a fleet in which too few depots have a machine that starts at the head. The servers
+// were running before the others fell behind, so a few of those are agents at the head until the set-up ends.
+func (c *conductor) startWitnesses() (stop func(), err error) {
+	var hosts []*host.Host
+	heard := map[int]bool{}
+	for _, m := range c.fleet.members(func(m *machine) bool { return m.behind == 0 }) {
+		heard[m.depot] = true
+	}
+	for _, m := range c.fleet.machines[:c.fleet.founders] {
+		if len(heard) < witnessDepots && !heard[m.depot] && err == nil {
+			var h *host.Host
+			if h, err = c.startWitness(&c.history.Machines[m.id]); h != nil {
+				hosts, heard[m.depot] = append(hosts, h), true
+			}
+		}
+	}
+	return func() {
+		for _, h := range hosts {
+			h.Stop()
+		}
+	}, err
+}
+
+func (c *conductor) startWitness(m *history.Machine) (*host.Host, error) {
+	d, identity := disk.NewMemory(), trust.NewKey(m.IdentitySeed)
+	keys := agent.Machine{Identity: identity, NodeSecret: m.NodeSecret, Credential: &m.Credential, Genesis: c.history.Genesis}
+	if err := errors.Join(agent.ProvisionHead(d, c.history.Head), agent.Provision(d, keys)); err != nil {
+		return nil, err
+	}
+	h, err := host.New(host.Config{Key: identity})
+	if err != nil {
+		return nil, err
+	}
+	stopped := h.Do(func() {
+		_, err = agent.Start(h, agent.Config{Disk: d, Tunnel: noTunnel{}, Address: m.Credential.Address, Direct: true})
+	})
+	return h, errors.Join(err, stopped)
+}
+
+// noTunnel carries nothing.
+type noTunnel struct{}
+
+func (noTunnel) Port() uint16                           { return 0 }
+func (noTunnel) SetEvents(tunnel.Events)                {}
+func (noTunnel) SetIdentity([32]byte, netip.Addr) error { return nil }
+func (noTunnel) AddPeer(tunnel.Peer) error              { return errors.ErrUnsupported }
+func (noTunnel) RemovePeer(netip.Addr)                  {}
