@@ -31,6 +31,8 @@ type Call struct {
 	paced   bool
 	askedAt time.Duration
 	turnOf  *replica
+	// counting is set while it waits to hear of the crowd there.
+	counting bool
 }
 
 // Ask sends the request that build makes for a tag, until accept takes a reply.
@@ -115,7 +117,7 @@ func (call *Call) next() {
 func (call *Call) send(r *replica) {
 	r.dial()
 	call.asked, call.askedAt = append(call.asked, r), call.client.env.Uptime()
-	if !call.paced {
+	if call.counting = false; !call.paced {
 		r.link.Send(call.frame)
 	} else if call.turnOf = r; r.open {
 		call.awaitTurn(r)

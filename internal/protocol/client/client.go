@@ -136,9 +136,11 @@ func (c *Client) upkeep() {
 		if r.silent += upkeepInterval; r.link.Silence() < upkeepInterval {
 			r.silent, r.pinged = upkeepInterval, false
 		}
-		quiet := max(quietFor, 2*r.lag)
+		quiet := quietFor
 		if c.cfg.Standing {
 			quiet = 0
+		} else if c.crowded {
+			quiet = crowdQuiet
 		}
 		switch {
 		case !c.cfg.Standing && len(c.calls) == 0:
@@ -196,6 +198,8 @@ func (r *replica) Received(link node.Link, message wire.Message) {
 	r.silent, r.pinged, r.redial = 0, false, 0
 	switch m := message.(type) {
 	case *wire.Ping:
+	case *wire.Crowd:
+		r.client.eachCall(func(call *Call) { call.takeTurn(r, m.Size) })
 	case *wire.Proof:
 		r.proof = &proof{blocks: m.Blocks}
 	case wire.Reply:

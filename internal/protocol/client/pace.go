@@ -2,13 +2,14 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
 // AskPaced is Ask for a request that may be one of a crowd. Its members do not know each other, but all
-// stand in the uplink's queue. So each stays with a replica that is slow and alive, and after a slow step waits its turn.
+// stand in the uplink's queue. So each stays with a replica that is slow and alive, and after a slow step in a crowd waits its turn.
 func (c *Client) AskPaced(build func(tag uint64) wire.Message, accept func(reply wire.Message) (done bool)) *Call {
 	return c.ask(build, accept, true)
 }
@@ -32,18 +33,33 @@ func (call *Call) opened(r *replica) {
 
 // awaitTurn sends a paced request on a link that is open.
 func (call *Call) awaitTurn(r *replica) {
-	env, link := call.client.env, r.link
+	if call.counting = true; r.lag <= slowLag {
+		call.takeTurn(r, 0)
+		return
+	}
+	node.Send(r.link, &wire.Crowd{})
+	call.after(2*pacedHedge, func() { call.takeTurn(r, uint32(laterSpread/turnEach)) }) // silence speaks of a crowd too
+}
+
+func (call *Call) takeTurn(r *replica, crowd uint32) {
+	if !call.counting || call.turnOf != r {
+		return
+	}
+	c, link, spread := call.client, r.link, firstSpread
 	send := func() {
-		call.askedAt, call.turnOf = env.Uptime(), nil
+		call.askedAt, call.turnOf = c.env.Uptime(), nil
 		link.Send(call.frame)
 		call.hedge()
 	}
-	if r.lag <= crowdedLag {
+	if call.counting = false; crowd <= fewJoins {
 		send()
-	} else {
-		call.client.crowded = true
-		call.after(node.Jitter(env, 0, min(spread*(r.lag-crowdedLag), maxSpread)), send)
+		return
 	}
+	if c.crowded {
+		spread = laterSpread
+	}
+	c.crowded = true
+	call.after(node.Jitter(c.env, 0, min(time.Duration(crowd-fewJoins)*turnEach, spread)), send)
 }
 
 // hedge goes on to the next replica once the last has had its time.
@@ -51,8 +67,12 @@ func (call *Call) hedge() {
 	wait := hedgeDelay
 	if call.paced {
 		r, waited := call.asked[len(call.asked)-1], call.client.env.Uptime()-call.askedAt
+		patience := pacedHedge
+		if r.open {
+			patience *= 2
+		}
 		if wait = 0; r.link != nil {
-			wait = min(max(pacedHedge, 2*r.lag)-min(r.link.Silence(), waited), pacedLimit-waited)
+			wait = min(patience-min(r.link.Silence(), waited), pacedLimit-waited)
 		}
 		if wait > 0 {
 			call.after(wait, call.hedge)

@@ -13,21 +13,23 @@ const (
 
 // Paced requests, which a crowd may make at one moment through one uplink.
 const (
-	// A replica may be silent for pacedHedge, or for two of its link's lags. A liar that keeps talking gets pacedLimit.
+	// A replica may be silent for pacedHedge, and twice that once its link is open: a full queue loses
+	// packets, and TCP waits ever longer to send them again. A liar that keeps talking gets pacedLimit.
 	pacedHedge, pacedLimit = 2 * time.Second, 10 * time.Second
-	// A step that took longer than crowdedLag has stood in a queue: a handshake round the world takes less.
-	crowdedLag = 800 * time.Millisecond
-	// The next step waits a random time of up to spread times the excess, and maxSpread at most. The
-	// handshakes of a crowd are about a fifth of what its joins cost, so that leaves the uplink half free.
-	spread, maxSpread = 12, 25 * time.Second
+	// After a step that took longer than slowLag, which may have stood in a queue, the replica is asked for the size of the crowd.
+	slowLag = 400 * time.Millisecond
+	// The next step waits a random time of up to turnEach for each in that crowd beyond fewJoins. A join costs an uplink
+	// 7 kB, and a replica sees a third of them, so that leaves room on 1 Mbit/s. The waits end within P2's minute.
+	turnEach, fewJoins       = 450 * time.Millisecond, 8
+	firstSpread, laterSpread = 35 * time.Second, 8 * time.Second
 )
 
 // Links.
 const (
 	upkeepInterval = 500 * time.Millisecond
 	// A standing link is pinged at each upkeep, and is dead after deadAfter without a byte. Any other is
-	// first left quiet for quietFor, and for two of its lags. The pings of a crowd would fill a thin uplink.
-	deadAfter, quietFor = 3 * time.Second, time.Second
+	// first left quiet for quietFor, or in a crowd for crowdQuiet. The pings of a crowd would fill a thin uplink.
+	deadAfter, quietFor, crowdQuiet = 3 * time.Second, 2 * time.Second, 12 * time.Second
 	// A signer is back within lastRedial of its replica.
 	firstRedial, lastRedial = 20 * time.Millisecond, 100 * time.Millisecond
 )

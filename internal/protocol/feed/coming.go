@@ -10,7 +10,7 @@ import (
 )
 
 // Large blocks should cross a depot's uplink by the tree alone. So a node that has just got some says so
-// before its mark, and one that is downloading keeps telling those below it. Nobody asks elsewhere meanwhile.
+// before its mark, and one that is downloading keeps telling its depot. Nobody asks elsewhere meanwhile.
 
 // bulk is the newest run of large blocks. An earlier and larger one lends it its size until sizeUntil.
 type bulk struct {
@@ -27,8 +27,8 @@ type coming struct {
 	// toldBulkAt is when it was told of toldBulk, and crossedAfter the last pull that crossed such word.
 	toldBulkAt   time.Duration
 	crossedAfter uint64
-	// heldSince is when it was first passed over for a download, or zero.
-	heldSince time.Duration
+	// heldSince is when it was found to be ahead, or zero.
+	heldSince, luck time.Duration
 	// rumours counts those in which it has a part.
 	rumours int
 }
@@ -74,26 +74,44 @@ func (st *station) crossed(p *peer, m *wire.Pull) bool {
 
 func (pl *puller) onComing(p *peer, m *wire.Coming) {
 	// Outside the tree the wait starts afresh only if the tree has brought something since.
-	if own := pl.State().Height(); p.follow != 0 || own > p.announcedOver || p.announced == 0 {
+	if own := pl.State().Height(); p.inTree() || own > p.announcedOver || p.announced == 0 {
 		p.announcedAt, p.announcedOver = pl.env.Uptime(), own
 		p.headStart = comingLife + node.Jitter(pl.env, thinTime(m.Bytes), 3*thinTime(m.Bytes)+1)
 	}
-	if p.announced = m.Height; p.follow != 0 && pl.comingTimer == nil {
-		pl.comingTimer = pl.env.After(comingFirst, pl.passComing)
+	if p.announced = m.Height; m.Height <= pl.State().Height() {
+		return
+	}
+	if m.Bytes == 0 && pl.inDepot(p) {
+		pl.tellDepot(m.Height, p)
+	} else if p.follow != 0 && pl.comingTimer == nil {
+		pl.comingTimer = pl.env.After(comingFirst, pl.reportDownload)
 	}
 }
 
-// passComing tells the followers for as long as the download lasts.
-func (pl *puller) passComing() {
+// reportDownload keeps the depot waiting for as long as this machine's download lasts.
+func (pl *puller) reportDownload() {
 	pl.comingTimer = nil
-	i := slices.IndexFunc(pl.peers, func(p *peer) bool { return p.announced > pl.State().Height() && pl.supplies(p) })
-	if i < 0 {
+	own, now := pl.State().Height(), pl.env.Uptime()
+	for _, p := range pl.peers {
+		expected := progresses(p.link) || p.announced > own && now-p.announcedAt < comingLife || !p.inTree() && now-p.askedAt < comingLife
+		if height := max(p.announced, p.height); height > own && expected && (p.follow != 0 || p.asked) && !pl.inDepot(p) && pl.preferred(p) {
+			pl.comingTimer = pl.env.After(comingEvery, pl.reportDownload)
+			pl.tellDepot(height, nil)
+			return
+		}
+	}
+}
+
+// tellDepot passes word of a download up and down the tree.
+func (pl *puller) tellDepot(height uint64, from *peer) {
+	now := pl.env.Uptime()
+	if now < pl.tellAt || pl.isServer() {
 		return
 	}
-	pl.comingTimer = pl.env.After(comingEvery, pl.passComing)
-	frame := wire.Encode(&wire.Coming{Height: pl.peers[i].announced})
+	pl.tellAt = now + comingEvery/2
+	frame := wire.Encode(&wire.Coming{Height: height})
 	for _, p := range pl.peers {
-		if p.follower != 0 && p.follow == 0 {
+		if p != from && pl.inDepot(p) {
 			pl.send(p, frame)
 		}
 	}
@@ -109,11 +127,18 @@ func (pl *puller) downloads(p *peer) bool {
 
 func (pl *puller) supplies(p *peer) bool {
 	age := pl.env.Uptime() - p.announcedAt
-	return pl.downloads(p) || p.follow != 0 && p.announced > pl.State().Height() && (age < comingLife || age < parentsWord && pl.inDepot(p))
+	return pl.downloads(p) || p.announced > pl.State().Height() && (age < comingLife && p.follow != 0 || age < parentsWord && pl.inDepot(p))
 }
 
-// Supplied reports whether a download is making progress, here or further up the tree.
+// Supplied reports whether a download is making progress, here or elsewhere in the depot.
 func (pl *puller) Supplied() bool { return slices.ContainsFunc(pl.peers, pl.supplies) }
+
+// LeaveToDepot is for a newcomer in a crowd. For a while it asks no signer or replica for what its parent will have.
+func (st *station) LeaveToDepot() { st.depotUntil = st.env.Uptime() + downloadLimit }
+
+func (st *station) deferred(p *peer) bool {
+	return st.env.Uptime() < st.depotUntil && st.inAuthority(p)
+}
 
 // A supply sums up a node's links for one pass over them.
 type supply struct{ expected, downloading bool }
@@ -130,16 +155,15 @@ func (pl *puller) supply() supply {
 // pretends to send one delays the others by downloadLimit, or less if traffic is waiting.
 func (pl *puller) held(p *peer, s supply) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
-	waits := s.downloading
-	if ownWay := p.follow != 0 && (pl.inDepot(p) || p.delivered > 0); !ownWay && !pl.isServer() && !far(own, p.height) {
-		waits = s.expected || p.announced > own && now < max(p.announcedAt, pl.suppliedAt)+p.headStart ||
-			own > 0 && pl.inAuthority(p) && !p.chosen && !p.standing() && now < pl.waves.quietUntil+waveOverdue // a signer drops in between waves
-	}
-	if !waits {
-		return false
-	}
 	if p.heldSince == 0 {
-		p.heldSince = now
+		p.heldSince, p.luck = now, node.Jitter(pl.env, 0, signersSpread)
 	}
-	return now-p.heldSince < downloadLimit && (!p.hurried || now-p.heldSince < passedOverFor)
+	waits := s.downloading || pl.deferred(p)
+	if ownWay := p.follow != 0 && (pl.inDepot(p) || p.delivered > 0); !ownWay && !pl.isServer() && !far(own, p.height) {
+		waits = waits || s.expected || p.announced > own && now < max(p.announcedAt, pl.suppliedAt)+p.headStart
+		if pl.inAuthority(p) && !p.chosen && slices.ContainsFunc(pl.peers, pl.inDepot) { // signers have links to many machines of a large depot, and one pull serves all
+			waits = waits || now < max(p.heldSince, pl.waves.quietUntil)+p.luck
+		}
+	}
+	return waits && now-p.heldSince < downloadLimit && (!p.hurried || now-p.heldSince < passedOverFor)
 }

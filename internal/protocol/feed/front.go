@@ -155,7 +155,7 @@ func (sc *scout) seek() {
 		}
 		if useful = true; p.question != nil {
 			answering = answering || now-p.question.at < hedgeAfter
-		} else if now >= p.nextAskAt && (best == nil || sc.worth(p) > sc.worth(best)) {
+		} else if now >= p.nextAskAt && !sc.deferred(p) && (best == nil || sc.worth(p) > sc.worth(best)) {
 			best = p
 		}
 	}

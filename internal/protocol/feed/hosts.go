@@ -20,7 +20,7 @@ func (f *Feed) pushToHosts(applied []trust.Applied) {
 	if len(depots) > 0 {
 		f.push(func(p *peer) bool {
 			k := directory.ByIdentity(p.link.Peer())
-			return p.follower != 0 && k != nil && depots[k.Depot]
+			return p.follower != 0 && k != nil && depots[k.Depot] && f.mayLeadWave(p)
 		})
 	}
 }

@@ -29,6 +29,8 @@ type puller struct {
 	pullTimer, comingTimer node.Timer
 	// suppliedAt is when a download was last seen to make progress.
 	suppliedAt time.Duration
+	// tellAt is the earliest time to tell the depot of one again.
+	tellAt time.Duration
 	// warnAt keeps a flood of bad answers out of the log.
 	warnAt time.Duration
 }
@@ -157,6 +159,9 @@ func (pl *puller) preferred(p *peer) bool { return p.chosen || pl.inAuthority(p)
 func (pl *puller) askForMore(p *peer) {
 	p.askedAfter, p.turnAt, p.heldSince = pl.State().Height(), 0, 0
 	pl.ask(p, &wire.Pull{After: p.askedAfter, Mode: pl.pullMode(p)})
+	if pl.comingTimer == nil && pl.inAuthority(p) && !p.chosen && !far(p.askedAfter, p.height) {
+		pl.reportDownload()
+	}
 }
 
 func (p *peer) betterSourceThan(other *peer) bool {

@@ -17,7 +17,8 @@ const (
 	waveEvery = time.Second
 	// treeFirst is how long a machine keeps a routine block that it got early
 	// before it passes that on itself.
-	treeFirst = waveEvery + waveOverdue
+	treeFirst    = waveEvery + waveOverdue
+	leadsPerWave = 2
 	// maxPushBacklog is how far a follower's link may fall behind before it is
 	// only told of new heads, and left to pull them.
 	maxPushBacklog = 256 << 10
@@ -54,10 +55,22 @@ func (ps *pusher) announce(from *peer, applied []trust.Applied, large bool) {
 		ps.release()
 		return
 	}
-	ps.push(func(p *peer) bool { return !p.standing() && (machine || !p.chosen) || !machine && ps.inAuthority(p) })
+	ps.push(func(p *peer) bool {
+		return !p.standing() && (machine || !p.chosen && !ps.inAuthority(p) && ps.mayLeadWave(p)) || !machine && ps.inAuthority(p)
+	})
 	if ps.nextWave == nil {
 		ps.nextWave = ps.env.After(wait, ps.release)
 	}
+}
+
+// mayLeadWave limits how often a server tells a machine of a head between waves. In a burst
+// each newcomer would otherwise get a mark, and each root a seal, for every other's block.
+func (ps *pusher) mayLeadWave(p *peer) bool {
+	if p.ledWave != ps.quietUntil {
+		p.ledWave, p.leads = ps.quietUntil, 0
+	}
+	p.leads++
+	return p.leads <= leadsPerWave
 }
 
 func isUrgent(block trust.Applied) bool {

@@ -27,6 +27,8 @@ type station struct {
 	replayTook time.Duration
 
 	bulk bulk
+	// depotUntil ends LeaveToDepot.
+	depotUntil time.Duration
 
 	peers  []*peer
 	byLink map[node.Link]*peer
@@ -50,6 +52,9 @@ type peer struct {
 	// delivered counts the heads that came from it first, and brought holds the heights of the last two.
 	delivered int
 	brought   [2]uint64
+	// leads counts the heads that it was to hear of before the wave that is due at ledWave.
+	leads   int
+	ledWave time.Duration
 	// pushed is the last height that it sent unasked, news or not.
 	pushed uint64
 	// blocksAt is when the first of its blocks that are yet to be replayed were read.

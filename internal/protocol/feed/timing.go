@@ -35,8 +35,10 @@ const (
 	// An announcement holds for comingLife. It is passed down only if the blocks have not
 	// come after comingFirst, so a quick path costs no messages, and then every comingEvery.
 	comingFirst, comingEvery, comingLife = 200 * time.Millisecond, 600 * time.Millisecond, time.Second
-	// A parent's holds for parentsWord, since it cannot repeat it while it verifies the blocks.
+	// Word from within the depot holds for parentsWord, since a machine cannot repeat it while it verifies the blocks.
 	parentsWord = 5 * time.Second
+	// Machines spread their pulls from signers over signersSpread, so that the first has time to tell the others.
+	signersSpread = time.Second
 	// A root hears of a large denial within rootFirst of the rest of its depot, unless the replicas fail it.
 	// Whoever only pretends to send one, or to fetch it, delays it by rumourLimit, or a root by half that.
 	rootFirst, rumourLimit = 250 * time.Millisecond, 4 * time.Second

@@ -10,11 +10,13 @@ import (
 const (
 	kindJoin Kind = 90 + iota
 	kindJoinReply
+	kindCrowd
 )
 
 func init() {
 	define[Join](1 << 10)
 	define[JoinReply](1 << 10)
+	define[Crowd](8)
 }
 
 // Join asks for a machine's admission. It is safe to repeat.
@@ -62,3 +64,12 @@ func (m *JoinReply) Code(c *codec.Coder) {
 	m.Head.Code(c)
 	codec.Uint(c, &m.Refusal)
 }
+
+// Crowd asks a replica how many machines are joining through it, and is its answer.
+type Crowd struct{ Size uint32 }
+
+// Kind implements Message.
+func (*Crowd) Kind() Kind { return kindCrowd }
+
+// Code implements codec.Value.
+func (m *Crowd) Code(c *codec.Coder) { codec.Uint(c, &m.Size) }

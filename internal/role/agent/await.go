@@ -51,7 +51,7 @@ func (w *await) review() {
 		w.stop()
 	case height == 0:
 	case w.timer == nil && w.client.Crowded():
-		w.widenAfter(2 * awaitStep) // the next wave costs the uplink nothing more
+		w.widenAfter(crowdedDelay) // the next wave costs the uplink nothing more
 	case w.timer == nil:
 		w.widenAfter(awaitStep)
 		if link := w.client.Answerer(); link != nil {
@@ -85,7 +85,9 @@ func (a replicaLinks) Opened(link node.Link) {
 
 func (a replicaLinks) Received(link node.Link, message wire.Message) {
 	if sources, named := message.(*wire.Sources); named && a.relay != nil {
-		a.relay.Direct(sources)
+		if a.relay.Direct(sources); len(sources.Addresses) > 0 && a.client.Crowded() {
+			a.feed.LeaveToDepot()
+		}
 	} else if a.feed != nil {
 		a.feed.Handle(link, message)
 	}
