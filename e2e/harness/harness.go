@@ -2,6 +2,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -58,10 +59,10 @@ func Network(t testing.TB, replicas, signers int, initFlags ...string) *localnet
 	return Start(t, localnet.Config{Replicas: replicas, Signers: signers, Init: initFlags})
 }
 
-// Start is Network for any Config. It fills in the binary and the directory.
+// Start is Network for any Config. It fills in the directory, and the binary unless one is named.
 func Start(t testing.TB, config localnet.Config) *localnet.Network {
 	t.Helper()
-	config.Binary, config.Dir = Binary, t.TempDir()
+	config.Binary, config.Dir = cmp.Or(config.Binary, Binary), t.TempDir()
 	n, err := localnet.Start(Context(t), config)
 	if err != nil {
 		t.Fatal(err)

@@ -36,6 +36,8 @@ type Config struct {
 	Init []string
 	// Detach lets the nodes outlive this process.
 	Detach bool
+	// Launch, if set, starts a node's process in place of cmd.Start.
+	Launch func(node *Node, cmd *exec.Cmd) error
 }
 
 // Network is a running network.

@@ -81,7 +81,11 @@ func (node *Node) Start(flags ...string) error {
 	if !node.network.Detach {
 		cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	}
-	if err := cmd.Start(); err != nil {
+	start := cmd.Start
+	if launch := node.network.Launch; launch != nil {
+		start = func() error { return launch(node, cmd) }
+	}
+	if err := start(); err != nil {
 		return err
 	}
 	exited := make(chan struct{})
