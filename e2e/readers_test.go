@@ -20,7 +20,9 @@ import (
 func TestOnlyMembersReadTheLogOfARealNetwork(t *testing.T) {
 	t.Parallel()
 	ctx, n := harness.Context(t), harness.Network(t, 1, 4)
-	join := func(name string) *localnet.Node { return harness.Must(harness.Join(ctx, n, n.Signers[0], name, "leeds"))(t) }
+	join := func(name string) *localnet.Node {
+		return harness.Must(harness.Join(ctx, n, n.Signers[0], name, "leeds"))(t)
+	}
 	till, laptop := join("secret-till"), join("stolen-laptop")
 	laptop.Kill()
 	stolen := harness.Must(agent.Identity(harness.Must(disk.MakeDir(laptop.Dir.Data()))(t), rand.Reader))(t)

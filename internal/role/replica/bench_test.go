@@ -118,11 +118,11 @@ func (w watcher) Received(link node.Link, message wire.Message) {
 // BenchmarkLoneRevocation times a revocation on an idle cluster: until it has
 // left every replica for the machines, and until its receipt.
 func BenchmarkLoneRevocation(b *testing.B) {
-	r := newRig(b, b.N+1)
+	r := newRig(b, b.N+2)
 	submit, pushes := r.submitter(r.network.Signers[1].Sealing), make(watcher, 16)
 	timed(submit, r.revocation(r.machines[0]))
 	time.Sleep(time.Second) // for every replica to hold that block
-	r.run(host.Config{Key: trust.GenerateKey(r.network.Entropy)}, func(env node.Env) {
+	r.run(host.Config{Key: r.machines[1].Identity}, func(env node.Env) {
 		for _, c := range r.coordinators() {
 			node.Send(env.Dial(c.Address, c.Key, pushes), &wire.Have{Mark: wire.Mark{Height: r.network.State.Height() + 1}, Follow: 1})
 		}
@@ -130,7 +130,7 @@ func BenchmarkLoneRevocation(b *testing.B) {
 	time.Sleep(time.Second)
 	var receipts, first, last []time.Duration
 	b.ResetTimer()
-	for _, m := range r.machines[1:] {
+	for _, m := range r.machines[2:] {
 		u := r.revocation(m)
 		start := time.Now()
 		receipts = append(receipts, timed(submit, u))
@@ -165,8 +165,8 @@ func burst(b *testing.B, count int, interval time.Duration) {
 	}
 	revoke := r.submitter(r.network.Signers[1].Sealing)
 	var submitters []func(trust.Update, func())
-	for range 12 {
-		submitters = append(submitters, r.submitter(trust.GenerateKey(r.network.Entropy)))
+	for _, m := range r.machines[:12] {
+		submitters = append(submitters, r.submitter(m.Identity))
 	}
 	timed(revoke, r.revocation(victims[0]))
 
