@@ -22,3 +22,7 @@ Two things were not in the first sketch.
   head confirmed first. The revocation does not wait for that.
 - The log cannot judge such a token, so an issuer that has not seen the mark would admit. It too has its head confirmed, once for each batch
   of applicants. That adds a roll call to a join with a depot's token. An admission that was signed before the closure can still be sealed after it.
+
+A closure that waited for its confirmation was at first only in memory, with a note to the operator. An independent check restarted the signer in an outage:
+the revocation was sealed, the repeated command said "already gone", and the old token worked. The closure is now a row on the signer's disk until its
+marks are. If that disk is lost too before the outage ends, only `token withdraw --depot` ends the tokens.

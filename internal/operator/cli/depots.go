@@ -58,7 +58,6 @@ func (a *app) closeDepots(client *control.Client, r *revocation, revoke func() e
 		withdrawn <- err
 	}()
 	if err := revoke(); err != nil {
-		a.note("If the signer restarts before this is sealed, run `meshlock token withdraw --depot` for %s.", depotNames(r.Depots))
 		return err
 	}
 	var impatient <-chan time.Time
@@ -67,7 +66,7 @@ func (a *app) closeDepots(client *control.Client, r *revocation, revoke func() e
 	}
 	select {
 	case <-impatient:
-		a.note("The tokens for %s are not withdrawn yet. The signer keeps trying until it is restarted.", depotNames(r.Depots))
+		a.note("The tokens for %s are not withdrawn yet. The signer keeps trying.", depotNames(r.Depots))
 		return nil
 	case err := <-withdrawn:
 		if err != nil {

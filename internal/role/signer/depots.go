@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/ledger"
@@ -29,17 +31,56 @@ func (book *tokenBook) WithdrawDepots(depots []string, going []trust.Target, don
 		done(nil, ledger.Receipt{}, fmt.Errorf("the depots: %w", trust.ErrBadName))
 		return
 	}
-	// An old head would give a number that is taken, or miss a depot's newer machines.
+	c := &closing{depots, going}
+	var batch kv.Batch
+	batch.Set(c.rowKey(), codec.Encode(c))
+	book.disk.Put(&batch)
+	book.close(c, done)
+}
+
+// A closing is a call of WithdrawDepots, kept until its marks are, so that it outlasts a crash.
+type closing struct {
+	depots []string
+	going  []trust.Target
+}
+
+// Code implements codec.Value.
+func (c *closing) Code(coder *codec.Coder) {
+	names := strings.Join(c.depots, "\n") // no name holds a line break
+	coder.String(&names, (trust.MaxName+1)*roster.MaxSlots)
+	c.depots = strings.Split(names, "\n")
+	codec.List(coder, &c.going, roster.MaxSlots)
+}
+
+func (c *closing) rowKey() []byte { return rowKey(closingPrefix, trust.HashOf("closing", c)) }
+
+func (book *tokenBook) resumeClosings() error {
+	closings, err := loadRows[closing](book.disk, closingPrefix)
+	for _, c := range closings {
+		book.env.Post(func() { book.close(c, func([]string, ledger.Receipt, error) {}) })
+	}
+	return err
+}
+
+// close first has the head confirmed. An old one would give a number that is taken, or miss a depot's newer machines.
+func (book *tokenBook) close(c *closing, done func(closed []string, _ ledger.Receipt, _ error)) {
 	book.ConfirmHead(closingPatience, func(err error) {
-		if err == nil && len(going) > 0 {
-			emptied := book.DepotsEmptiedBy(going)
-			depots = slices.DeleteFunc(depots, func(depot string) bool { return !slices.Contains(emptied, depot) })
-		}
-		if err != nil || len(depots) == 0 {
+		if err != nil {
 			done(nil, ledger.Receipt{}, err)
 			return
 		}
 		var batch kv.Batch
+		batch.Delete(c.rowKey())
+		depots := c.depots
+		if len(c.going) > 0 {
+			emptied := book.DepotsEmptiedBy(c.going)
+			depots = slices.DeleteFunc(slices.Clone(depots), func(depot string) bool { return !slices.Contains(emptied, depot) })
+		}
+		if len(depots) == 0 {
+			book.disk.Put(&batch)
+			done(nil, ledger.Receipt{}, nil)
+			return
+		}
 		marks := make([]trust.PublicKey, len(depots))
 		for i, depot := range depots {
 			marks[i] = depotMark(depot, book.closures(depot))
