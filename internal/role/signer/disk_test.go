@@ -123,13 +123,15 @@ func TestNoReceiptComesFromOneDiskAndEquallySlowReplicasKeepTheirLeader(t *testi
 	c.enrol(0, 1)
 	c.world.Run(time.Second)
 	leader := c.leader()
-	elections := leader.Status().Elections
+	elections, receipts := leader.Status().Elections, 0
 	for i, r := range c.replicas {
 		slowDown(r.node, r.db, time.Second+time.Duration(i)*20*time.Millisecond)
 	}
 	for range 100 {
 		c.signers[0].Admit(c.net.NewMachine("depot").Application, func(a Admitted, _ error) {
-			c.signers[0].AwaitSaved(a.Head.Height, func(error) {
+			c.signers[0].AwaitSaved(a.Head.Height, func(err error) {
+				c.check(err)
+				receipts++
 				if lacking := slices.DeleteFunc(slices.Clone(c.replicas), func(r *testReplica) bool { return r.Storage().Stored() >= a.Head.Height }); len(lacking) > 1 {
 					t.Errorf("a receipt for height %d, which %d replicas lack", a.Head.Height, len(lacking))
 				}
@@ -137,9 +139,13 @@ func TestNoReceiptComesFromOneDiskAndEquallySlowReplicasKeepTheirLeader(t *testi
 		})
 		c.world.Run(100 * time.Millisecond)
 	}
-	elections = leader.Status().Elections - elections
-	c.world.Run(5 * time.Second)
-	if saved := c.signers[0].receipts.saved; saved != c.head().Height() || elections > 0 {
-		t.Fatalf("%d of %d blocks are saved, after %d elections under load", saved, c.head().Height(), elections)
+	underLoad := leader.Status().Elections - elections
+	if c.world.Run(5 * time.Second); receipts != 100 || c.signers[0].receipts.saved != c.head().Height() {
+		t.Fatalf("%d of 100 receipts came, and %d of %d blocks are saved", receipts, c.signers[0].receipts.saved, c.head().Height())
+	}
+	// A follower may store the last block first, and so take the lead once.
+	c.world.Run(30 * time.Second)
+	if elections = leader.Status().Elections - elections; underLoad > 0 || elections > 1 {
+		t.Fatalf("%d elections under load, and %d in all", underLoad, elections)
 	}
 }

@@ -95,7 +95,7 @@ func (f *fleet) revokeByDenial(talking []*machine) {
 	}
 	target, refused, env, judge := victim.tunnel.own.Target(), false, s.Env(), f.receipts(s)
 	victim.doomed = true
-	f.note("denial", "of %s", victim.Name)
+	_, wasLive := witness.tunnel.peers[target.Slot]
 	s.signer.Revoke([]trust.Target{target}, func(receipt ledger.Receipt, err error) {
 		refused = err != nil // its disk is too old to know the machine
 		judge(receipt, err)
@@ -106,4 +106,7 @@ func (f *fleet) revokeByDenial(talking []*machine) {
 		}
 		return nil
 	})
+	if wasLive && !refused && s.Env() == env {
+		f.note("denial", "of %s", victim.Name)
+	}
 }

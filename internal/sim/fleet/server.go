@@ -21,8 +21,8 @@ type server struct {
 	db      *kv.Memory
 	backups []*kv.Memory
 	ledger  *ledger.Live // of the latest run on this disk
-	// stored is the height on this disk, and everHeld the most on any.
-	stored, everHeld uint64
+	// stored is the height on this disk, everStored the most on any, and everHeld the most in memory.
+	stored, everStored, everHeld uint64
 
 	replica  *replica.Replica
 	hijacked bool
@@ -56,7 +56,7 @@ func serverAt(servers []*server, n *sim.Node) *server {
 func (s *server) noteHeight() {
 	if s.ledger != nil {
 		s.stored = s.ledger.Stored()
-		s.everHeld = max(s.everHeld, s.ledger.State().Height())
+		s.everStored, s.everHeld = max(s.everStored, s.stored), max(s.everHeld, s.ledger.State().Height())
 	}
 }
 
