@@ -5,10 +5,6 @@ package badinput
 import (
 	"bufio"
 	"context"
-	"crypto/ed25519"
-	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"net"
 	"net/netip"
@@ -21,6 +17,7 @@ import (
 	"time"
 
 	"meshlock/e2e/harness"
+	"meshlock/e2e/promises/drive"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
@@ -143,22 +140,9 @@ func (w *target) from(stranger int) *target {
 
 // link opens a TLS link with a new key, as anyone may.
 func (w *target) link(ctx context.Context, address string) (net.Conn, error) {
-	public, private, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return nil, err
-	}
-	template := new(x509.Certificate)
-	der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
-	if err != nil {
-		return nil, err
-	}
 	raw, err := w.dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(raw, &tls.Config{
-		InsecureSkipVerify: true, NextProtos: []string{"meshlock/1"},
-		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
-	})
-	return conn, conn.HandshakeContext(ctx)
+	return drive.Stranger(ctx, raw)
 }

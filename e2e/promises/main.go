@@ -90,10 +90,9 @@ func runOne(ctx context.Context, config drive.Config) (report check.Report, err 
 	if config.Dir, err = os.MkdirTemp("", "promises-"); err != nil {
 		return nil, err
 	}
-	if err = drive.Run(ctx, config); err == nil {
-		report, err = judge(0, filepath.Join(config.Dir, drive.RecordFile))
-	}
-	if err != nil {
+	failure := drive.Run(ctx, config)
+	report, err = judge(0, filepath.Join(config.Dir, drive.RecordFile))
+	if err = errors.Join(failure, err); err != nil {
 		return report, fmt.Errorf("seed %d, kept in %s:\n%w", config.Seed, config.Dir, err)
 	}
 	return report, os.RemoveAll(config.Dir)

@@ -18,7 +18,11 @@ const (
 	// Reach is P2's limit for a head to reach a machine.
 	Reach = 60 * time.Second
 	// Silence is how long two healthy machines may fail to exchange a line before P6 counts as broken.
-	Silence = 20 * time.Second
+	Silence = 5 * time.Second
+	// Spread is how long a healthy machine may talk on with one that a signer has revoked or denied.
+	Spread = 5 * time.Second
+	// Alarm is how long a write may hang unreported: the manual's 5 s, and 2 s for the update to get there.
+	Alarm = 7 * time.Second
 )
 
 // A Result is what one check found.
@@ -48,6 +52,9 @@ var checks = []struct {
 	{"P2 order", "acknowledgements linearized by height", (*history).order},
 	{"P2 lifecycle", "joins, rotations and departures linearized by machine", (*history).lifecycle},
 	{"P2 reach", "acknowledgements that reached a machine in 60 s", (*history).reach},
+	{"P2 majority", "commands begun while most replicas could not sync, none acknowledged meanwhile", (*history).majority},
+	{"P2 votes", "the same, while no quorum of signers could sync", (*history).votes},
+	{"P2 resume", "waits for the next acknowledgement, under 60 s with every server up", (*history).resume},
 	{"P3 forward", "statuses of a machine no lower than its last", (*history).forward},
 	{"P3 agree", "statuses and final logs with the log's head and keys, and no fork alarm", (*history).agree},
 	{"P4 key", "statuses of a member whose key is the log's", (*history).key},
@@ -55,9 +62,19 @@ var checks = []struct {
 	{"P4 mid-rotation", "those of them in which a rotation was unanswered", (*history).restartRotating},
 	{"P5 lock", "statuses with the lock on, or off by a listed secret", (*history).lock},
 	{"P5 secrets", "secrets presented, of which only listed ones were taken", (*history).secrets},
-	{"P6 talk", "echoes between healthy residents, under 20 s apart", (*history).talk},
+	{"P6 talk", "echoes between healthy residents, under 5 s apart", (*history).talk},
 	{"P6 alone", "those of them with every replica down", (*history).talkAlone},
 	{"P6 back", "residents that ended as members, and servers at the head", (*history).back},
+	{"revoke true", "results of revoke that say what the log says", (*history).revokeTrue},
+	{"revoke cuts", "attempts by a revoked or denied machine from 5 s on, none answered", (*history).cuts},
+	{"denial alone", "those of them with every replica down and the machine not yet out of the log", (*history).cutsAlone},
+	{"denial sealed", "denied machines that the final log has out", (*history).denialsSealed},
+	{"show current", "answers for the network that hold all that was acknowledged before", (*history).current},
+	{"tokens ended", "joins with a closed depot's token or one from before a recovery, none admitted", (*history).tokensEnded},
+	{"disk held", "answers from a hung disk that claim nothing from after it hung", (*history).held},
+	{"disk alarm", "statuses 7 s into a hung write, with the alarm", (*history).diskAlarm},
+	{"members only", "links of a key that no log lists, on which nothing private came", (*history).membersOnly},
+	{"recovery", "gaps that no server could fill, announced, and continued from the highest head", (*history).recoveries},
 }
 
 // A Report has a Result for each check.

@@ -44,10 +44,10 @@ func (h *history) agree(r *Result) {
 			"at height %d %s showed the head %.16s, the keys %s and the alarms %q; the log has %.16s and %s",
 			e.Height, e.Node, e.Head, e.Trusted, e.Alarms, h.log[e.Height].Head, h.authority[e.Height].Trusted)
 	}
-	for _, e := range h.of[record.Exported] {
-		chained := true
+	for _, e := range slices.Concat(h.of[record.Exported], h.of[record.Archived]) {
+		chained := len(e.Log) <= len(h.log)
 		for height, block := range e.Log {
-			chained = chained && block.Head == h.log[height].Head && (height == 0 || block.Parent == e.Log[height-1].Head)
+			chained = chained && (block.Lost || block.Head == h.log[height].Head && (height == 0 || block.Parent == h.log[height-1].Head))
 		}
 		r.expect(chained, "the log of %s is not a prefix of the longest", e.Node)
 	}

@@ -22,6 +22,8 @@ type history struct {
 	machines map[string]*machine
 	// authority has the one in force at each height.
 	authority []*record.Authority
+	// gapEnds has the head from which each recovery went on. The log above has the lost blocks from the archives.
+	gapEnds []uint64
 }
 
 // A node is what the record says of one.
@@ -30,7 +32,9 @@ type node struct {
 	statuses []*record.Event
 	faults   []fault
 	stalls   []fault
-	last     record.Time
+	unsynced []fault
+	// last is its last event, and lastOld the last on an older release.
+	last, lastOld record.Time
 }
 
 type fault struct {
@@ -44,6 +48,8 @@ type machine struct {
 	// keys is indexed by generation. Heights of 0 mean never.
 	keys []key
 	gone uint64
+	// end is the update by which it went.
+	end record.Update
 }
 
 type key struct {
@@ -61,24 +67,47 @@ func newHistory(events []record.Event, skew time.Duration) (*history, error) {
 			h.byRole[e.Role] = append(h.byRole[e.Role], h.nodes[e.Node])
 		}
 		h.nodes[e.Node].add(e)
-		if len(e.Log) > len(h.log) {
-			h.log = e.Log
+		if e.Kind == record.Exported && len(e.Log) > len(h.log) {
+			h.log = slices.Clone(e.Log)
 		}
 	}
 	if h.log == nil {
 		return nil, errors.New("the record has no exported log")
 	}
+	h.fillGaps()
 	var authority *record.Authority
+	holders := map[uint32]string{}
 	for height, block := range h.log {
 		if block.Authority != nil {
 			authority = block.Authority
 		}
 		h.authority = append(h.authority, authority)
 		for _, u := range block.Updates {
+			for i, effect := range u.Effects {
+				if u.Kind == "admit" {
+					holders[effect.Slot] = effect.Machine
+				} else if effect.Machine == "" {
+					u.Effects[i].Machine = holders[effect.Slot]
+				}
+			}
 			h.apply(u, uint64(height))
 		}
 	}
 	return h, nil
+}
+
+// fillGaps takes each lost block from an archive. The checks then hold a recovered log to all that went before.
+func (h *history) fillGaps() {
+	for _, e := range slices.Concat(h.of[record.Archived], h.of[record.Exported]) {
+		for i, block := range e.Log {
+			if !block.Lost && i < len(h.log) && h.log[i].Lost {
+				h.log[i] = block
+			}
+			if !block.Lost && i > 0 && e.Log[i-1].Lost && !slices.Contains(h.gapEnds, uint64(i-1)) {
+				h.gapEnds = append(h.gapEnds, uint64(i-1))
+			}
+		}
+	}
 }
 
 func (n *node) add(e *record.Event) {
@@ -88,6 +117,8 @@ func (n *node) add(e *record.Event) {
 		n.statuses = append(n.statuses, e)
 	case e.Kind == record.Stalled:
 		n.stalls = append(n.stalls, fault{string(e.Kind), e.Began, e.At})
+	case e.Kind == record.Unsynced:
+		n.unsynced = append(n.unsynced, fault{e.Op, e.Began, e.At})
 	case e.Kind == record.Down:
 		n.faults = append(n.faults, fault{e.Op, e.At, never})
 	case e.Kind == record.Up && open:
@@ -95,7 +126,9 @@ func (n *node) add(e *record.Event) {
 	case e.Kind == record.Up && n.last != 0:
 		n.faults = append(n.faults, fault{record.Kill, n.last, e.At})
 	}
-	n.last = e.At
+	if n.last = e.At; e.Old {
+		n.lastOld = e.At
+	}
 }
 
 func (h *history) apply(u record.Update, height uint64) {
@@ -108,7 +141,7 @@ func (h *history) apply(u record.Update, height uint64) {
 		case u.Kind == "rotate":
 			m.keys = append(m.keys, key{effect.NodeKey, height})
 		case u.Kind == "revoke" || u.Kind == "leave":
-			m.gone = height
+			m.gone, m.end = height, u
 		}
 	}
 }
@@ -176,6 +209,10 @@ func covered(from, to record.Time, faults []fault) (total time.Duration) {
 // down reports whether one fault covers the whole of a span.
 func (n *node) down(from, to record.Time) bool {
 	return slices.ContainsFunc(n.faults, func(f fault) bool { return f.from <= from && to <= f.to })
+}
+
+func (h *history) servers() []*node {
+	return slices.Concat(h.byRole[record.Replica], h.byRole[record.Signer])
 }
 
 func (h *history) allMachines() []*node {

@@ -42,13 +42,14 @@ func (h *history) shutOut(r *Result) {
 }
 
 // talk is P6: between two echoes, two residents were never both healthy for longer than Silence.
-// A full disk is no excuse, and neither is anything that happens to a replica or signer.
+// A full, slow or hung disk is no excuse, and neither is anything that happens to a replica or signer.
 func (h *history) talk(r *Result) { h.gaps(r, func(record.Time) bool { return true }) }
 
-func (h *history) talkAlone(r *Result) {
-	h.gaps(r, func(t record.Time) bool {
-		return !slices.ContainsFunc(h.byRole[record.Replica], func(n *node) bool { return !n.down(t, t) })
-	})
+func (h *history) talkAlone(r *Result) { h.gaps(r, h.alone) }
+
+// alone reports whether every replica was down.
+func (h *history) alone(t record.Time) bool {
+	return !slices.ContainsFunc(h.byRole[record.Replica], func(n *node) bool { return !n.down(t, t) })
 }
 
 // gaps checks each gap between echoes that begins or ends at a time that counts.

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -20,11 +21,17 @@ type acknowledgement struct {
 	height uint64
 }
 
-func (h *history) acknowledgements() (acks []acknowledgement) {
+// firstCalls has when each command was first given for each subject.
+func (h *history) firstCalls() map[[2]string]record.Time {
 	firsts := map[[2]string]record.Time{}
 	for _, e := range h.of[record.Call] {
 		firsts[[2]string{e.Op, e.Subject}] = cmp.Or(firsts[[2]string{e.Op, e.Subject}], e.At)
 	}
+	return firsts
+}
+
+func (h *history) acknowledgements() (acks []acknowledgement) {
+	firsts := h.firstCalls()
 	for _, e := range h.of[record.Answer] {
 		ack, m := acknowledgement{e, firsts[[2]string{e.Op, e.Subject}], e.Height}, h.machines[e.Subject]
 		switch {
@@ -35,10 +42,11 @@ func (h *history) acknowledgements() (acks []acknowledgement) {
 			if m != nil && int(e.Generation) < len(m.keys) {
 				ack.height = m.keys[e.Generation].height
 			}
-		case e.Op == record.Leave:
-			ack.first = min(ack.first, cmp.Or(firsts[[2]string{record.Revoke, e.Subject}], never))
+		case e.Op == record.Leave || e.Op == record.Revoke && (e.State != "" || e.Height != 0):
+			// Either command may be answered with what the other did, which was then asked for by that one.
 			if m != nil {
-				ack.height = m.gone
+				cause := cmp.Or(firsts[[2]string{m.end.Kind, e.Subject}], never)
+				ack.first, ack.height = min(ack.first, cause), cmp.Or(e.Height, m.gone)
 			}
 		case e.Height == 0: // it had nothing to do, or needs more approvals
 			continue
@@ -90,7 +98,9 @@ func (h *history) logged(ack acknowledgement) bool {
 	case record.Rotate:
 		return m.keys[ack.Generation].key == ack.NodeKey
 	case record.Revoke:
-		return receipted && m != nil && m.gone != 0 && m.gone <= ack.height
+		return (receipted || ack.Height == 0) && m != nil && m.gone != 0 && m.gone <= ack.height
+	case record.Withdraw:
+		return receipted
 	case record.Approve:
 		return receipted && block.Authority != nil
 	}
@@ -105,6 +115,11 @@ func (h *history) once(r *Result) {
 		for _, u := range block.Updates {
 			inOrder := !seen[u.Hash] && (u.Sequence == "" || u.Follows == lastOf[u.Sequence])
 			seen[u.Hash], lastOf[u.Sequence] = true, u.Hash
+			for signer := range h.authority[height].Signers {
+				if u.Recovers { // which ends the admissions that were not sealed
+					lastOf[fmt.Sprint(signer, "/0")] = u.Hash
+				}
+			}
 			for _, effect := range u.Effects {
 				switch due := next[effect.Machine]; u.Kind {
 				case "admit", "rotate":
@@ -143,7 +158,7 @@ type life struct {
 func (h *history) lifecycle(r *Result) {
 	lives, answered := map[string][]porcupine.Operation{}, map[string]bool{}
 	for _, ack := range h.acknowledgements() {
-		if ack.Op != record.Approve {
+		if ack.Op != record.Approve && ack.Op != record.Withdraw {
 			lives[ack.Subject] = append(lives[ack.Subject], h.operation(ack))
 			answered[ack.Subject] = answered[ack.Subject] || ack.Op == record.Join
 		}

@@ -7,15 +7,18 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"meshlock/e2e/promises/record"
+	"meshlock/internal/lab/brake"
 	"meshlock/internal/operator/localnet"
 )
 
@@ -32,6 +35,11 @@ type client struct {
 	flags []string
 	out   *record.Writer
 	last  atomic.Pointer[status]
+	// disk is set on this host only, and revoked is the machine that a signer's operator last went for.
+	disk    *brake.Brake
+	revoked atomic.Pointer[string]
+	// old is set while it runs the older binary of an upgrade.
+	old atomic.Bool
 }
 
 // status is the documented JSON of `meshlock status`, as far as it is used.
@@ -41,6 +49,7 @@ type status struct {
 	Started   time.Time
 	Network   string
 	Height    uint64
+	Stored    *uint64 `json:"stored_height"`
 	Head      string
 	LockOff   bool `json:"lock_off"`
 	Alarms    []string
@@ -60,10 +69,10 @@ type status struct {
 }
 
 type machineJSON struct {
-	Name       string
-	Admitted   uint64
-	Generation uint32
-	NodeKey    string `json:"node_key"`
+	Name, State, Reason string
+	Admitted            uint64
+	Generation          uint32
+	NodeKey             string `json:"node_key"`
 }
 
 type receiptJSON struct {
@@ -82,7 +91,7 @@ func newClient(node *localnet.Node, role string, out *record.Writer, flags ...st
 }
 
 func (c *client) add(e record.Event) {
-	e.Node, e.Role = c.Name, c.role
+	e.Node, e.Role, e.Old = c.Name, c.role, c.old.Load()
 	c.out.Add(e)
 }
 
@@ -111,6 +120,7 @@ func (c *client) watch(ctx context.Context) {
 		}
 		c.add(record.Event{
 			Kind: record.Status, Began: began, Started: record.Time(s.Started.UnixNano()),
+			Stored: *cmp.Or(s.Stored, &s.Height),
 			Height: s.Height, Head: s.Head, Trusted: record.Keys(keys), LockOff: s.LockOff, Alarms: strings.Join(s.Alarms, "; "),
 			Member: s.Agent.Standing == "member", Generation: s.Agent.Machine.Generation, NodeKey: s.Agent.Machine.NodeKey,
 		})
@@ -132,7 +142,10 @@ func (c *client) await(ctx context.Context, within time.Duration, met func(*stat
 func command[R any](ctx context.Context, c *client, op, subject string, describe func(R) record.Event, args ...string) error {
 	began := record.Now()
 	c.add(record.Event{Kind: record.Call, Op: op, Subject: subject})
-	result, err := localnet.Ask[R](ctx, c.Node, append(args, "--yes", "--timeout", answerWithin)...)
+	if !slices.Contains(args, "--timeout") {
+		args = append(args, "--timeout", answerWithin)
+	}
+	result, err := localnet.Ask[R](ctx, c.Node, append(args, "--yes")...)
 	var answer record.Event
 	if failure, exited := errors.AsType[*localnet.Failure](err); exited {
 		answer = record.Event{Exit: failure.Code, Problem: failure.Stderr}
@@ -154,7 +167,7 @@ func askOwnHead[R any](ctx context.Context, c *client, args ...string) (R, error
 }
 
 // export records the node's whole log, once `meshlock audit` has passed it.
-func (c *client) export(ctx context.Context, path string) error {
+func (c *client) export(ctx context.Context, kind record.Kind, path string) error {
 	defer os.Remove(path)
 	result, err := askOwnHead[struct{ Network string }](ctx, c, "export", path)
 	if err == nil {
@@ -169,7 +182,7 @@ func (c *client) export(ctx context.Context, path string) error {
 	}
 	log, err := record.ParseLog(file)
 	if err == nil {
-		c.add(record.Event{Kind: record.Exported, Log: log})
+		c.add(record.Event{Kind: kind, Log: log})
 	}
 	return err
 }

@@ -19,20 +19,20 @@ func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
 
 func hold(r *rand.Rand) time.Duration { return 200*time.Millisecond + upTo(r, 1500*time.Millisecond) }
 
-// decks returns the faults of replicas, signers and machines. The three decks are played at the same time.
-func (w *world) decks(r *rand.Rand) [][]fault {
+// decks returns the faults of replicas, signers, machines and servers' disks. The decks are played at the same time.
+func (w *world) decks() [][]fault {
 	leader := func(*rand.Rand) []*client {
 		return []*client{w.replicas[max(0, slices.IndexFunc(w.replicas, func(c *client) bool { return c.last.Load().Replica.Leader }))]}
 	}
 	one := func(of ...*client) victims { return func(r *rand.Rand) []*client { return []*client{pick(r, of)} } }
 	all := func(of ...*client) victims { return func(*rand.Rand) []*client { return of } }
-	// A signer that forgets its votes counts against the tolerance, which is one.
-	forgetful := one(pick(r, w.signers))
+	forgetful := one(w.forgetful)
 	resident := func(r *rand.Rand) []*client { return []*client{pick(r, w.residents).client} }
 	return [][]fault{
 		{kill(leader), freeze(leader), kill(all(w.replicas...)), wipe(one(w.replicas...)), wipe(all(w.replicas...)), rollBack(leader), rollBack(all(w.replicas...))},
 		{kill(one(w.signers...)), freeze(one(w.signers...)), freeze(one(w.signers...)), kill(all(w.signers[:2]...)), wipe(forgetful), rollBack(forgetful)},
-		{w.killRotating, w.killRotating, w.killRotating, freeze(resident), w.loseHeads, w.rollBackMachine},
+		{w.killRotating, w.killRotating, w.killRotating, freeze(resident), w.loseHeads, w.rollBackMachine, slow(resident), slow(resident), hang(resident)},
+		{slow(leader), slow(one(w.signers...)), slow(all(w.replicas...)), hang(leader), hang(one(w.signers...)), hang(all(w.replicas[1:]...)), hang(all(w.signers[2:]...))},
 	}
 }
 
@@ -40,15 +40,27 @@ type victims func(*rand.Rand) []*client
 
 // restart kills nodes together, does something to each disk, and starts them again.
 func restart(ctx context.Context, nodes []*client, how string, away time.Duration, meanwhile func(data string) error) (err error) {
+	revive := killAll(how, nodes...)
+	pause(ctx, away)
+	for _, c := range nodes {
+		err = errors.Join(err, meanwhile(c.Dir.Data()))
+	}
+	return errors.Join(err, revive())
+}
+
+func killAll(how string, nodes ...*client) (revive func() error) {
 	for _, c := range nodes {
 		c.down(how)
 		c.Kill()
 	}
-	pause(ctx, away)
-	for _, c := range nodes {
-		err = errors.Join(err, meanwhile(c.Dir.Data()), c.start())
+	dead := record.Now()
+	return func() (err error) {
+		for _, c := range nodes {
+			c.add(record.Event{Kind: record.Unsynced, Op: record.Kill, Began: dead})
+			err = errors.Join(err, c.start())
+		}
+		return err
 	}
-	return err
 }
 
 func untouched(string) error { return nil }
@@ -131,18 +143,15 @@ func (w *world) forget(ctx context.Context, m *machine, damage func(data string)
 
 // blackOut kills every replica and signer, and restarts a machine that is rotating. The
 // servers stay down until all residents have talked, or for so long that P6 is broken.
+// It leaves a snapshot of each server's disk.
 func (w *world) blackOut(ctx context.Context, r *rand.Rand) (err error) {
-	servers := slices.Concat(w.replicas, w.signers, []*client{w.stolen})
-	for _, c := range servers {
-		c.down(record.Kill)
-		c.Kill()
-	}
+	revive := killAll(record.Kill, w.servers()...)
 	err = w.killRotating(ctx, r)
 	w.awaitTalk(ctx)
-	for _, c := range servers {
-		err = errors.Join(err, c.start())
+	for _, c := range w.servers() {
+		err = errors.Join(err, takeSnapshot(c.Dir.Data()))
 	}
-	return err
+	return errors.Join(err, revive())
 }
 
 func (w *world) awaitTalk(ctx context.Context) {

@@ -61,7 +61,7 @@ func Host(ctx, load context.Context, config HostConfig) (err error) {
 		guests := fork(r)
 		group.Go(func() { m.reside(load, r) })
 		for load.Err() == nil {
-			if err := hostGuests(load, guests, place, out, config.Residents, config.TokenFile, false); err != nil {
+			if err := hostGuests(load, guests, place, out, config.Residents, config.TokenFile, false, new(sync.Mutex)); err != nil {
 				slog.Warn("cannot host a guest; the disk may be full", "error", err)
 				pause(load, time.Second)
 			}
@@ -77,7 +77,7 @@ func Host(ctx, load context.Context, config HostConfig) (err error) {
 			group.Go(func() { c.operate(load, r, config.Number) })
 		}
 		c.watch(ctx)
-		return c.export(context.WithoutCancel(ctx), filepath.Join(filepath.Dir(config.Record), config.Name+".export"))
+		return c.export(context.WithoutCancel(ctx), record.Exported, filepath.Join(filepath.Dir(config.Record), config.Name+".export"))
 	}
 	return fmt.Errorf("the role %q is not replica, signer or resident", config.Role)
 }

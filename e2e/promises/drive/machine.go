@@ -36,6 +36,8 @@ type machine struct {
 	// echoed has, for each peer, when the last line that came back was sent.
 	echoed    sync.Map
 	rotateNow chan struct{}
+	// token is the one that admitted it.
+	token token
 }
 
 func newMachine(node *localnet.Node, role string, out *record.Writer, peers []string) *machine {

@@ -37,8 +37,48 @@ func (c *client) revokeGuest(ctx context.Context, r *rand.Rand) {
 	if len(guests) == 0 {
 		return
 	}
-	name := guests[r.IntN(len(guests))].Name
-	_ = command(ctx, c, record.Revoke, name, func(p proposalJSON) record.Event { return p.Receipt.event() }, "revoke", name) // recorded
+	_ = c.revoke(ctx, pick(r, guests).Name) // recorded
+}
+
+type revocationJSON struct {
+	AlreadyGone     []machineJSON `json:"already_gone"`
+	Depots          []string      `json:"depots_emptied"`
+	TokensWithdrawn bool          `json:"tokens_withdrawn"`
+	Receipt         receiptJSON
+}
+
+// revoke asks the signer, after a failure, whether it has at least denied the machine.
+func (c *client) revoke(ctx context.Context, name string, flags ...string) error {
+	c.revoked.Store(&name)
+	err := command(ctx, c, record.Revoke, name, func(result revocationJSON) record.Event {
+		e := result.Receipt.event()
+		for _, k := range result.AlreadyGone {
+			e.State, e.Reason = k.State, k.Reason
+		}
+		if result.TokensWithdrawn {
+			e.Depot = result.Depots[0]
+		}
+		return e
+	}, append([]string{"revoke", name}, flags...)...)
+	if err != nil {
+		_ = command(ctx, c, record.ShowOwn, name, machineJSON.shown, "show", name, "--local") // recorded
+	}
+	return err
+}
+
+func (k machineJSON) shown() record.Event {
+	return record.Event{State: k.State, Reason: k.Reason, Generation: k.Generation, NodeKey: k.NodeKey}
+}
+
+// inquire keeps asking a server about the residents, and about the machines that signers have just revoked.
+func (c *client) inquire(ctx context.Context, r *rand.Rand, residents []string, signers []*client) {
+	for ; ctx.Err() == nil; pause(ctx, upTo(r, time.Second)) {
+		name := pick(r, residents)
+		if revoked := pick(r, signers).revoked.Load(); revoked != nil && r.IntN(2) == 0 {
+			name = *revoked
+		}
+		_ = command(ctx, c, record.Show, name, machineJSON.shown, "show", name) // recorded
+	}
 }
 
 func (c *client) propose(ctx context.Context, args ...string) {

@@ -45,14 +45,26 @@ type world struct {
 	out               *record.Writer
 	replicas, signers []*client
 	stolen            *client
-	residents         []*machine
-	names             []string
+	// forgetful is the one signer that loses its votes while blocks are being sealed. The tolerance is one.
+	forgetful *client
+	disks     disks
+	// ended are the tokens that must admit nobody, and gatecrasher the machine that tries them.
+	ended       []token
+	gatecrasher *machine
+	// invitations are the guests' tokens.
+	invitations []token
+	residents   []*machine
+	names       []string
+	// planted is the machine that the stolen signer admits after its cut-off.
+	planted *machine
+	// visiting is held for reading by each guest, so that a fault can wait until there are none.
+	visiting sync.RWMutex
 	// watchers last until the end of the run.
 	watchers sync.WaitGroup
 }
 
 // Run founds a network, drives it through faults and lets it settle. An error
-// means that the run could not be made, or that a log failed its audit.
+// means that the run could not be completed, or that a log failed its audit. The record may say why.
 func Run(ctx context.Context, config Config) (err error) {
 	ctx, giveUp := context.WithTimeout(ctx, config.For+patience)
 	defer giveUp()
@@ -61,7 +73,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, w.out.Close()) }()
-	w.network, err = localnet.Start(ctx, localnet.Config{Binary: config.Binary, Dir: config.Dir, Replicas: 3, Signers: 5, Init: []string{"--budget", "256"}})
+	w.network, err = localnet.Start(ctx, localnet.Config{Binary: config.Binary, Dir: config.Dir, Replicas: 3, Signers: 5, Init: []string{"--budget", "256"}, Launch: w.disks.launch})
 	if err != nil {
 		return err
 	}
@@ -72,16 +84,14 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := w.populate(ctx); err != nil {
 		return err
 	}
-	if err := w.load(ctx, rand.New(rand.NewPCG(config.Seed, 0))); err != nil {
-		return err
-	}
-	return w.settle(ctx)
+	return errors.Join(w.load(ctx, rand.New(rand.NewPCG(config.Seed, 0))), w.settle(ctx))
 }
 
 func (w *world) populate(ctx context.Context) error {
 	watch := func(nodes []*localnet.Node, role string) (clients []*client) {
 		for _, node := range nodes {
 			c := newClient(node, role, w.out)
+			w.adopt(c)
 			w.watchers.Go(func() { c.watch(ctx) })
 			clients = append(clients, c)
 		}
@@ -109,34 +119,42 @@ func (w *world) populate(ctx context.Context) error {
 }
 
 func (w *world) admit(ctx context.Context, name, role string, voucher *client, depot string) (*machine, error) {
-	token, err := w.token(ctx, voucher, name, depot)
-	if err != nil {
+	token := w.newToken(voucher, name, depot)
+	if err := token.issue(ctx); err != nil {
 		return nil, err
 	}
-	m := newMachine(w.network.NewNode(home.Agent, name), role, w.out, w.names)
+	m := w.newMachine(name, role)
 	if err := m.start(); err != nil {
 		return nil, err
 	}
-	return m, m.join(ctx, token)
+	m.token = token
+	ctx, cancel := context.WithTimeout(ctx, check.Reach)
+	defer cancel()
+	return m, m.join(ctx, token.path)
 }
 
-// token returns the path of a new token.
-func (w *world) token(ctx context.Context, issuer *client, label, depot string) (string, error) {
-	text, err := issuer.Run(ctx, "", "token", "create", "--uses", "10000", "--depot", depot)
-	path := filepath.Join(w.Dir, label+".token")
-	return path, errors.Join(err, os.WriteFile(path, text, 0o600))
+func (w *world) newMachine(name, role string) *machine {
+	m := newMachine(w.network.NewNode(home.Agent, name), role, w.out, w.names)
+	w.adopt(m.client)
+	return m
 }
 
-// load runs the clients until the faults, the theft and the spell with the lock off are over.
+func (w *world) adopt(c *client) {
+	c.disk = w.disks.of(c.Node)
+	c.old.Store(w.Upgrade)
+}
+
+// load runs the clients until the faults, the theft, the spell with the lock off and the disasters are over.
 func (w *world) load(watching context.Context, r *rand.Rand) error {
 	newest := w.residents[len(w.residents)-1]
 	newest.await(watching, check.Reach, func(s *status) bool { return s.Agent.Standing == "member" })
 	beforeTheft := w.top()
-	planted, err := w.admit(watching, "planted", record.Guest, w.stolen, "depot0")
+	var err error
+	w.planted, err = w.admit(watching, "planted", record.Guest, w.stolen, "depot0")
 	if err != nil {
 		return err
 	}
-	if err := planted.serve(watching, &w.watchers); err != nil {
+	if err := w.planted.serve(watching, &w.watchers); err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancel(watching)
@@ -147,6 +165,7 @@ func (w *world) load(watching context.Context, r *rand.Rand) error {
 		return errors.Join(err, clients.Wait())
 	}
 	var plot errgroup.Group
+	w.forgetful, w.gatecrasher = pick(r, w.signers), w.newMachine("gatecrasher", record.Guest)
 	faults, crises := fork(r), fork(r)
 	if w.Upgrade {
 		err = w.playUpgrade(ctx, fork(r))
@@ -155,7 +174,9 @@ func (w *world) load(watching context.Context, r *rand.Rand) error {
 		plot.Go(func() error { return w.playFaults(ctx, faults) })
 		plot.Go(func() error { return w.playCrises(ctx, crises, beforeTheft) })
 	}
-	err = errors.Join(err, plot.Wait())
+	if err = errors.Join(err, plot.Wait()); err == nil {
+		err = w.playDisasters(ctx, r)
+	}
 	stop()
 	return errors.Join(err, clients.Wait())
 }
@@ -163,12 +184,15 @@ func (w *world) load(watching context.Context, r *rand.Rand) error {
 func (w *world) startClients(ctx context.Context, clients *errgroup.Group, r *rand.Rand) error {
 	for i := range w.Guests {
 		name := fmt.Sprint(guestPrefix, i+1)
-		token, err := w.token(ctx, w.signers[i%len(w.signers)], name, fmt.Sprint("depot", i%2))
-		if err != nil {
+		token := w.newToken(w.signers[i%len(w.signers)], name, fmt.Sprint("depot", i%2))
+		if err := token.issue(ctx); err != nil {
 			return err
 		}
+		w.invitations = append(w.invitations, token)
 		place, r := w.network.NewNode(home.Agent, name), fork(r)
-		clients.Go(func() error { return hostGuests(ctx, r, place, w.out, w.names, token, w.Upgrade) })
+		clients.Go(func() error {
+			return hostGuests(ctx, r, place, w.out, w.names, token.path, w.Upgrade, w.visiting.RLocker())
+		})
 	}
 	for _, m := range w.residents {
 		r := fork(r)
@@ -178,38 +202,47 @@ func (w *world) startClients(ctx context.Context, clients *errgroup.Group, r *ra
 		r := fork(r)
 		clients.Go(func() error { c.operate(ctx, r, i); return nil })
 	}
+	listeners, choices := slices.DeleteFunc(w.everyone(), func(c *client) bool { return c.role == record.Signer }), fork(r)
+	clients.Go(func() error { return pry(ctx, choices, listeners, w.names[0]) })
+	for _, c := range slices.Concat(w.replicas, w.signers) {
+		r := fork(r)
+		clients.Go(func() error { c.inquire(ctx, r, w.names, w.signers); return nil })
+	}
 	return nil
 }
 
 // hostGuests has one guest after another visit at the address of a node that is never started.
 // In an upgrade, half of them run the newer binary.
-func hostGuests(ctx context.Context, r *rand.Rand, place *localnet.Node, out *record.Writer, peers []string, tokenFile string, upgrade bool) error {
+func hostGuests(ctx context.Context, r *rand.Rand, place *localnet.Node, out *record.Writer, peers []string, tokenFile string, upgrade bool, visiting sync.Locker) error {
 	for ; ctx.Err() == nil; pause(ctx, lineEvery) {
 		node := *place
 		suffix := fmt.Sprintf("-%x", time.Now().UnixMilli()%(1<<24))
 		node.Name, node.Dir = node.Name+suffix, node.Dir+home.Dir(suffix)
-		if upgrade && r.IntN(2) == 0 {
+		guest := newMachine(&node, record.Guest, out, peers)
+		if guest.old.Store(upgrade && r.IntN(2) == 0); upgrade && !guest.old.Load() {
 			if err := markUpgraded(&node); err != nil {
 				return err
 			}
 		}
-		if err := newMachine(&node, record.Guest, out, peers).visit(ctx, r, tokenFile); err != nil {
+		visiting.Lock()
+		err := guest.visit(ctx, r, tokenFile)
+		if visiting.Unlock(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// playFaults plays rounds: the three shuffled decks at once, and then a black-out.
+// playFaults plays rounds: the shuffled decks at once, a black-out, and a restore from which one server is spared.
 func (w *world) playFaults(ctx context.Context, r *rand.Rand) error {
-	decks := w.decks(r)
+	decks := w.decks()
 	for end := time.Now().Add(w.For); ; {
 		var round errgroup.Group
 		for _, deck := range decks {
 			r := fork(r)
 			round.Go(func() error { return play(ctx, r, deck) })
 		}
-		err := errors.Join(round.Wait(), w.blackOut(ctx, r), ctx.Err())
+		err := errors.Join(round.Wait(), w.blackOut(ctx, r), w.closeDepot(ctx, r), w.restoreAllButOne(ctx, r), ctx.Err())
 		if err != nil || time.Now().After(end) {
 			return err
 		}
@@ -260,6 +293,8 @@ func (w *world) top() (height uint64) {
 	return height
 }
 
+func (w *world) servers() []*client { return slices.Concat(w.replicas, w.signers, []*client{w.stolen}) }
+
 func (w *world) everyone() []*client {
 	all := slices.Concat(w.replicas, w.signers)
 	for _, m := range w.residents {
@@ -280,7 +315,7 @@ func (w *world) settle(ctx context.Context) (err error) {
 	})
 	w.awaitTalk(ctx)
 	for _, c := range slices.Concat(w.replicas, w.signers) {
-		err = errors.Join(err, c.export(ctx, string(c.Dir)+".export"))
+		err = errors.Join(err, c.export(ctx, record.Exported, string(c.Dir)+".export"))
 	}
 	return err
 }

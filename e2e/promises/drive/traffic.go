@@ -18,6 +18,8 @@ const (
 	lineEvery = 100 * time.Millisecond
 	// A connection is kept across rotations and revocations, and then dialled anew.
 	connectionLife = 4 * time.Second
+	// After redialAfter without an echo another is tried beside it, so that the client adds little to a silence.
+	redialAfter = time.Second
 )
 
 // serveEchoes records and returns each line that a peer sends. A line is the
@@ -44,8 +46,16 @@ func (m *machine) serveEchoes(ctx context.Context, listener net.Listener) {
 
 // talk keeps sending lines to a peer, without waiting for their echoes.
 func (m *machine) talk(ctx context.Context, peer string) {
+	var conversations sync.WaitGroup
+	defer conversations.Wait()
 	for ; ctx.Err() == nil; pause(ctx, lineEvery) {
-		m.converse(ctx, peer)
+		latest, ended := context.WithCancel(ctx)
+		conversations.Go(func() { defer ended(); m.converse(ctx, peer) })
+		for answered := true; answered && latest.Err() == nil; {
+			since := record.Now()
+			pause(latest, redialAfter)
+			answered = m.heard(peer, since)
+		}
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 
 // A Block is one height of an exported log. The first is the genesis.
 type Block struct {
+	// Lost marks a height in a gap, of which the export has nothing.
+	Lost    bool     `json:"lost,omitempty"`
 	Head    string   `json:"head"`
 	Parent  string   `json:"parent"`
 	Updates []Update `json:"updates,omitempty"`
@@ -31,11 +33,15 @@ type Update struct {
 	Sequence string   `json:"sequence,omitempty"`
 	Follows  string   `json:"follows,omitempty"`
 	Effects  []Effect `json:"effects,omitempty"`
+	// Recovers marks a recovery, which every signer's next admission follows.
+	Recovers bool `json:"recovers,omitempty"`
 }
 
 // An Effect is on one machine. An admission and a rotation give it a key.
 type Effect struct {
+	// Machine is empty if the log knew it only by its Slot, after a recovery.
 	Machine    string `json:"machine"`
+	Slot       uint32 `json:"slot,omitempty"`
 	Generation uint32 `json:"generation,omitempty"`
 	NodeKey    string `json:"node_key,omitempty"`
 }
@@ -43,6 +49,8 @@ type Effect struct {
 // An Authority is what the promises need to know of one.
 type Authority struct {
 	Trusted string `json:"trusted"`
+	// Signers has the names of all, removed ones too.
+	Signers []string `json:"signers"`
 	// CutOffs has the height of each removed signer's cut-off.
 	CutOffs map[int]uint64 `json:"cut_offs,omitempty"`
 	Secrets []string       `json:"secrets"`
@@ -69,28 +77,32 @@ func ParseLog(file []byte) ([]Block, error) {
 		if size == 0 {
 			return log, nil
 		}
-		parse := parseBlock
-		if log == nil {
-			parse = parseGenesis
+		var err error
+		if data := rest[n:][:size]; log == nil {
+			log, err = parseGenesis(data)
+		} else if data[0] != 0 { // which begins the pieces of a gap
+			log, err = appendBlock(log, data)
 		}
-		block, err := parse(rest[n:][:size])
 		if err != nil {
 			return nil, fmt.Errorf("height %d: %w", len(log), err)
 		}
-		log, rest = append(log, block), rest[n:][size:]
+		rest = rest[n:][size:]
 	}
 }
 
-func parseGenesis(data []byte) (Block, error) {
+func parseGenesis(data []byte) ([]Block, error) {
 	var genesis trust.Checkpoint
 	err := codec.Decode(data, &genesis)
-	return Block{Head: genesis.Header.Hash().String(), Authority: authority(&genesis.Summary.Authority)}, err
+	return []Block{{Head: genesis.Header.Hash().String(), Authority: authority(&genesis.Summary.Authority)}}, err
 }
 
-func parseBlock(data []byte) (Block, error) {
+func appendBlock(log []Block, data []byte) ([]Block, error) {
 	var sealed trust.SealedBlock
 	if err := codec.Decode(data, &sealed); err != nil {
-		return Block{}, err
+		return log, err
+	}
+	for uint64(len(log)) < sealed.Header.Height {
+		log = append(log, Block{Lost: true})
 	}
 	entries, err := sealed.Entries()
 	block := Block{Head: sealed.Header.Hash().String(), Parent: sealed.Header.Parent.String()}
@@ -100,12 +112,12 @@ func parseBlock(data []byte) (Block, error) {
 			block.Authority = authority(&change.Authority)
 		}
 	}
-	return block, err
+	return append(log, block), err
 }
 
 func update(entry *trust.Entry) Update {
 	u := &entry.Update
-	out := Update{Hash: u.Hash().String(), Kind: u.Kind.String()}
+	out := Update{Hash: u.Hash().String(), Kind: u.Kind.String(), Recovers: u.Recovers()}
 	if sequence, numbered := u.Kind.Sequence(); numbered {
 		out.Signer, out.Sequence = int(u.Signer), fmt.Sprint(u.Signer, "/", sequence)
 		if u.After.Number > 0 {
@@ -114,11 +126,13 @@ func update(entry *trust.Entry) Update {
 	}
 	for i, outcome := range entry.Outcomes {
 		switch {
-		case outcome.Refusal != 0:
+		case outcome.Refusal != 0 || u.Kind == trust.KindRestore:
 		case u.Kind == trust.KindAdmit:
-			out.Effects = append(out.Effects, Effect{Machine: u.Admissions[i].Name, NodeKey: u.Admissions[i].NodeKey.String()})
+			out.Effects = append(out.Effects, Effect{Machine: u.Admissions[i].Name, Slot: outcome.Slot, NodeKey: u.Admissions[i].NodeKey.String()})
 		case u.Kind == trust.KindRotate:
-			out.Effects = append(out.Effects, Effect{outcome.Old.Name, u.Claim.Generation, u.Claim.NodeKey.String()})
+			out.Effects = append(out.Effects, Effect{Machine: outcome.Old.Name, Generation: u.Claim.Generation, NodeKey: u.Claim.NodeKey.String()})
+		case u.Kind == trust.KindRevoke && (outcome.Old == nil || outcome.Old.StandsIn()):
+			out.Effects = append(out.Effects, Effect{Slot: u.Targets[i].Slot})
 		case outcome.Old != nil:
 			out.Effects = append(out.Effects, Effect{Machine: outcome.Old.Name})
 		}
@@ -130,7 +144,7 @@ func authority(a *trust.Authority) *Authority {
 	out := &Authority{CutOffs: map[int]uint64{}}
 	var keys []string
 	for id, signer := range a.Signers {
-		if signer.HandOver != nil {
+		if out.Signers = append(out.Signers, signer.Name); signer.HandOver != nil {
 			out.CutOffs[id] = signer.HandOver.CutOff.Height
 		} else {
 			keys = append(keys, signer.SigningKey.String(), signer.SealingKey.String())

@@ -39,8 +39,15 @@ const (
 	Up   Kind = "up"
 	// Stalled is a time in which the host did not run Node's client.
 	Stalled Kind = "stalled"
-	// Exported is a node's whole log at the end.
+	// Unsynced is a time in which Node certainly synced nothing, since its disk hung or it was dead.
+	Unsynced Kind = "unsynced"
+	// Slowed is a time in which Node's syncs were slow. It excuses nothing.
+	Slowed Kind = "slowed"
+	// Exported is a node's whole log at the end, and Archived the same just before the servers lose their disks.
 	Exported Kind = "exported"
+	Archived Kind = "archived"
+	// Overheard is what a node sent to a key that no log lists. Problem says which of it was private.
+	Overheard Kind = "overheard"
 )
 
 // The commands in a Call or an Answer.
@@ -51,6 +58,14 @@ const (
 	Revoke  = "revoke"
 	Propose = "propose"
 	Approve = "approve"
+	// Show is answered for the network, and ShowOwn from the node's own view.
+	Show    = "show"
+	ShowOwn = "show-own"
+	// Issue makes a token, and Withdraw ends those of a depot.
+	Issue    = "issue"
+	Withdraw = "withdraw"
+	// Gatecrash is a join with a token that has ended.
+	Gatecrash = "gatecrash"
 	// Disable has the hash of the secret as its Subject.
 	Disable = "disable"
 )
@@ -65,6 +80,8 @@ const (
 	Cut = "cut"
 	// Full fills a disk.
 	Full = "full"
+	// Hang holds every sync. It is only in an Unsynced, since the node has to work on.
+	Hang = "hang"
 )
 
 // The machines that must always be able to talk have the role Resident. A Guest is there to be revoked.
@@ -91,11 +108,13 @@ func (t Time) String() string { return time.Unix(0, int64(t)).UTC().Format("15:0
 
 // An Event happened at Node between Began and At.
 type Event struct {
-	Kind  Kind   `json:"kind"`
-	Node  string `json:"node"`
-	Role  string `json:"role,omitempty"`
-	Began Time   `json:"began"`
-	At    Time   `json:"at"`
+	Kind Kind   `json:"kind"`
+	Node string `json:"node"`
+	Role string `json:"role,omitempty"`
+	// Old marks a node that an upgrade has not reached. It is held only to its own release's promises.
+	Old   bool `json:"old,omitempty"`
+	Began Time `json:"began"`
+	At    Time `json:"at"`
 
 	Op string `json:"op,omitempty"`
 	// Subject is the machine, peer, proposal or secret concerned.
@@ -110,6 +129,15 @@ type Event struct {
 	Generation uint32 `json:"generation,omitempty"`
 	NodeKey    string `json:"node_key,omitempty"`
 
+	// State and Reason are what an answer says of the Subject. That of a Revoke has them if it had already gone.
+	State  string `json:"state,omitempty"`
+	Reason string `json:"reason,omitempty"`
+	// Depot is the one whose tokens an answer calls withdrawn, or that of a Gatecrash's token, which was made at Issued.
+	Depot  string `json:"depot,omitempty"`
+	Issued Time   `json:"issued,omitempty"`
+
+	// Stored is the height that a status says is on the disk.
+	Stored uint64 `json:"stored,omitempty"`
 	// Started tells one run of a node from the next.
 	Started Time `json:"started,omitempty"`
 	// Trusted is the current signers' keys, as Keys writes them.

@@ -1,0 +1,171 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"meshlock/e2e/promises/check"
+	"meshlock/e2e/promises/record"
+)
+
+// playDisasters goes beyond what the servers tolerate. They may then stop, but not answer wrongly.
+func (w *world) playDisasters(ctx context.Context, r *rand.Rand) error {
+	victim, err := w.admit(ctx, "victim", record.Guest, pick(r, w.signers), "depot1")
+	if err != nil {
+		return err
+	}
+	// It talks to the end, so no restore may let it back in.
+	if err := victim.serve(ctx, &w.watchers); err != nil {
+		return err
+	}
+	if err := w.denyAlone(ctx, r, victim); err != nil {
+		return err
+	}
+	if err := w.restoreAll(ctx, r, oldOrEmpty(r)); err != nil {
+		return err
+	}
+	if err := w.restoreAll(ctx, r, os.RemoveAll); err != nil {
+		return err
+	}
+	// The recovered log must serve as any other.
+	return play(ctx, r, []fault{w.killRotating, w.loseHeads, kill(func(*rand.Rand) []*client { return w.servers() }), w.killRotating})
+}
+
+// denyAlone has a signer revoke with the other servers gone and every disk hung. That signer then
+// loses its own, and a machine restarts, so the denial can only come back from the machines.
+func (w *world) denyAlone(ctx context.Context, r *rand.Rand, victim *machine) error {
+	issuer, since := w.forgetful, record.Now()
+	await(ctx, check.Reach, func() bool { return victim.heard(w.names[0], since) })
+	admitted := victim.last.Load().Agent.Machine.Admitted
+	issuer.await(ctx, check.Reach, func(s *status) bool { return s.Height >= admitted })
+	others := slices.DeleteFunc(w.servers(), func(c *client) bool { return c == issuer })
+	revive := killAll(record.Kill, others...)
+	hung := []*client{issuer}
+	for _, m := range w.residents {
+		hung = append(hung, m.client)
+	}
+	release := hangAll(hung...)
+	_ = issuer.revoke(ctx, victim.Name, "--timeout", "1s") // recorded
+	denied := time.Now()
+	_ = command(ctx, issuer, record.Issue, "", noResult, "token", "create") // recorded
+	pause(ctx, time.Until(denied.Add(check.Alarm+time.Second)))
+	release()
+	reviveIssuer := killAll(record.Forget, issuer)
+	err := errors.Join(os.RemoveAll(issuer.Dir.Data()), w.killRotating(ctx, r))
+	w.awaitTalk(ctx)
+	pause(ctx, 2*redialAfter) // for the victim to try that machine
+	err = errors.Join(err, revive(), reviveIssuer())
+	w.awaitBlock(ctx, w.top())
+	return err
+}
+
+const snapshot = ".snapshot"
+
+func takeSnapshot(data string) error {
+	return errors.Join(os.RemoveAll(data+snapshot), os.CopyFS(data+snapshot, os.DirFS(data)))
+}
+
+// oldOrEmpty gives three disks in four the snapshot of the last black-out.
+func oldOrEmpty(r *rand.Rand) func(data string) error {
+	return func(data string) error {
+		if err := os.RemoveAll(data); err != nil || r.IntN(4) == 0 {
+			return err
+		}
+		return os.CopyFS(data, os.DirFS(data+snapshot))
+	}
+}
+
+// stopToRestore kills every server, and returns the highest sealed head. Restoring gives all but the spared ones another disk, and starts them.
+// Sealing stops a moment before, since a head that only the lost disks held cannot be detected.
+func (w *world) stopToRestore(ctx context.Context, damage func(data string) error, spared ...*client) (top uint64, restore, reviveSpared func() error, err error) {
+	stop := func(nodes []*client) func() error {
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(c *client) bool { return slices.Contains(spared, c) })
+		revive := killAll(record.Forget, nodes...)
+		return func() (err error) {
+			for _, c := range nodes {
+				err = errors.Join(err, damage(c.Dir.Data()))
+			}
+			return errors.Join(err, revive())
+		}
+	}
+	reviveSigners := stop(append([]*client{w.stolen}, w.signers...))
+	await(ctx, check.Reach, func() bool {
+		since := record.Now()
+		await(ctx, check.Silence, func() bool {
+			return !slices.ContainsFunc(w.replicas, func(c *client) bool { return c.last.Load().asked < since })
+		})
+		top = w.top()
+		return !slices.ContainsFunc(slices.Concat(w.replicas, spared, []*client{w.residents[0].client}), func(c *client) bool { return c.last.Load().Height < top })
+	})
+	for _, c := range w.replicas {
+		err = errors.Join(err, c.export(ctx, record.Archived, string(c.Dir)+".export"))
+	}
+	reviveReplicas, reviveSpared := stop(w.replicas), killAll(record.Kill, spared...)
+	return top, func() error { return errors.Join(reviveReplicas(), reviveSigners()) }, reviveSpared, err
+}
+
+// restoreAllButOne leaves a quorum of restored signers to themselves, and then with the machines, before the one server that has every block returns.
+func (w *world) restoreAllButOne(ctx context.Context, r *rand.Rand) error {
+	w.awaitBlock(ctx, w.top())
+	w.visiting.Lock()
+	top, restore, reviveSpared, err := w.stopToRestore(ctx, oldOrEmpty(r), pick(r, slices.Concat(w.replicas, w.signers)))
+	var frozen errgroup.Group
+	alone := 3*time.Second + upTo(r, 3*time.Second)
+	for _, m := range append([]*machine{w.planted}, w.residents...) {
+		frozen.Go(func() error { return m.freeze(ctx, alone) })
+	}
+	err = errors.Join(err, restore(), frozen.Wait())
+	w.visiting.Unlock()
+	pause(ctx, upTo(r, 3*time.Second))
+	err = errors.Join(err, reviveSpared())
+	w.awaitBlock(ctx, top)
+	return errors.Join(err, w.gatecrash(ctx))
+}
+
+// restoreAll spares no server, and follows the runbook if the gap alarm is raised. The operators approve.
+func (w *world) restoreAll(ctx context.Context, r *rand.Rand, damage func(data string) error) error {
+	earlier := w.newToken(pick(r, w.signers), "earlier-"+record.Now().String(), "depot0")
+	if err := earlier.issue(ctx); err != nil {
+		return err
+	}
+	top, restore, _, err := w.stopToRestore(ctx, damage)
+	if err = errors.Join(err, restore()); err != nil {
+		return err
+	}
+	proposer, recovered := pick(r, w.signers), false
+	resumed := func(s *status) bool { return s.Height > top }
+	alarmed := func(s *status) bool { return strings.Contains(strings.Join(s.Alarms, " "), "gap:") }
+	if proposer.await(ctx, check.Reach, func(s *status) bool { return resumed(s) || alarmed(s) }) && alarmed(proposer.last.Load()) {
+		limited, cancel := context.WithTimeout(ctx, check.Reach)
+		defer cancel()
+		proposer.insist(limited, resumed, func(int) []string { return []string{"recover"} })
+		recovered = true
+	}
+	w.awaitBlock(ctx, top)
+	if !recovered {
+		return w.gatecrash(ctx)
+	}
+	w.ended = append(w.ended, earlier)
+	for _, t := range w.invitations {
+		err = errors.Join(err, t.issue(ctx))
+	}
+	return errors.Join(err, w.gatecrash(ctx))
+}
+
+// awaitBlock waits until every replica and honest signer is well past a height, or for so long that P2 is broken.
+func (w *world) awaitBlock(ctx context.Context, height uint64) {
+	since := record.Now()
+	await(ctx, check.Reach+check.Silence, func() bool {
+		return !slices.ContainsFunc(slices.Concat(w.replicas, w.signers), func(c *client) bool {
+			s := c.last.Load()
+			return s.asked < since || s.Height <= height+2
+		})
+	})
+}

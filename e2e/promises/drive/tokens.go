@@ -1,0 +1,71 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"meshlock/e2e/promises/check"
+	"meshlock/e2e/promises/record"
+)
+
+// A token is a file that admits machines to one depot.
+type token struct {
+	issuer      *client
+	path, depot string
+	issued      record.Time
+}
+
+func (w *world) newToken(issuer *client, label, depot string) token {
+	return token{issuer: issuer, path: filepath.Join(w.Dir, label+".token"), depot: depot}
+}
+
+// issue replaces the file, repeating the command for as long as the servers may take to resume.
+func (t *token) issue(ctx context.Context) (err error) {
+	var text []byte
+	await(ctx, check.Reach, func() bool {
+		text, err = t.issuer.Run(ctx, "", "token", "create", "--uses", "10000", "--depot", t.depot)
+		return err == nil
+	})
+	t.issued = record.Now()
+	return errors.Join(err, os.WriteFile(t.path+".new", text, 0o600), os.Rename(t.path+".new", t.path))
+}
+
+// closeDepot opens a depot of one machine, and has any signer close it in one of the manual's two ways.
+func (w *world) closeDepot(ctx context.Context, r *rand.Rand) error {
+	name := fmt.Sprint("closing", len(w.ended))
+	m, err := w.admit(ctx, name, record.Guest, pick(r, w.signers), name)
+	if err != nil {
+		return err
+	}
+	defer m.Kill()
+	closer := pick(r, w.signers)
+	if r.IntN(2) == 0 || closer.revoke(ctx, name) != nil {
+		await(ctx, check.Reach, func() bool {
+			return command(ctx, closer, record.Withdraw, name, func(receipt receiptJSON) record.Event {
+				e := receipt.event()
+				e.Depot = name
+				return e
+			}, "token", "withdraw", "--depot", name) == nil
+		})
+	}
+	w.ended = append(w.ended, m.token)
+	return w.gatecrash(ctx)
+}
+
+// gatecrash tries each token that has ended.
+func (w *world) gatecrash(ctx context.Context) error {
+	m := w.gatecrasher
+	if err := errors.Join(m.start(), m.AwaitUp(ctx)); err != nil {
+		return err
+	}
+	for _, t := range w.ended {
+		m.add(record.Event{Kind: record.Call, Op: record.Gatecrash, Subject: m.Name, Depot: t.depot, Issued: t.issued})
+		_, _ = m.Run(ctx, "", "join", "--name", m.Name, "--token-file", t.path, "--timeout", answerWithin) // the log tells
+	}
+	m.Kill()
+	return os.RemoveAll(m.Dir.Data())
+}
