@@ -47,7 +47,7 @@ var mutants = []struct {
 	{"leader ignores locks", exhaustive, "dead end", []edit{{"core/sealing/driver.go", "lock := d.standing.Lock; lock != nil", "lock := d.standing.Lock; false"}}},
 
 	{"no lock in the fleet", simulation, "P3: fork", []edit{noLock}},
-	{"vote not synced", simulation, "voted twice|P3: fork", []edit{{"role/signer/voting.go", `s.disk.Then("vote for "+r.from.Peer().String(), send)`, "send()"}}},
+	{"vote not synced", simulation, "voted twice|P3: fork", []edit{{"role/signer/voting.go", `se.disk.Then("vote for "+r.from.Peer().String(), send)`, "send()"}}},
 	{"ledger not synced", simulation, "P2: .* restarted at", []edit{{"edge/kv/writer.go", "\tif last == nil {\n\t\tf()", "\tif true {\n\t\tf()"}}},
 	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"role/agent/store/heads.go", "err = h.disk.Sync(HeadsFile)", "_ = err"}}},
 	{"machine's keys not synced", simulation, "P4: |is down|down: ", []edit{{"edge/disk/disk.go", "err = d.Sync(draft)", "_ = err"}}},
