@@ -1,0 +1,33 @@
+# Checking the new promises from outside
+
+The black-box run killed, froze and rolled back nodes, but never touched a running disk and never restored all servers at once.
+So it passed on 0.5.0, which acknowledged updates from one replica and forked after such a restore.
+
+## What was chosen
+
+- **A span in which a node certainly synced nothing is recorded apart from its faults.** A fault is noted before it takes hold and after it ends,
+  which is right for excusing a silence and wrong for proving that no majority existed.
+- **A recovered log is judged whole.** The replicas' logs are exported just before the disks go, and fill the gap. Every earlier check then holds across a recovery,
+  and only one check is about the recovery itself.
+- **Sealing stops a moment before a restore.** A head that only the lost disks held cannot be detected, so without that the run would test a stated limit.
+- **The client dials again after 1 s of silence,** beside its old connection. It used to wait out that connection's 4 s, which would have used up most of P6's 5 s.
+
+## What failed
+
+- The first restore left the machines running. A binary whose restored signers vouch for each other passed it. Now every machine is frozen for the first 3 to 6 s,
+  and that binary forks the log.
+- Gaps were first read from the final log alone. A second recovery swallows the first one's gap, so 41 true answers were called false. They are now read from every export.
+- The check of signers' sequences did not know that a recovery ends unsealed admissions. It now requires the next admission to follow the recovery.
+- In an upgrade, `rotate` on an agent of 0.5.0 succeeds without a majority, though every server is upgraded. That is the old agent's own fault, so its answers are left out of that check.
+
+## Whether the checks bite
+
+One run had a binary with five faults put in. Each was found.
+
+| Fault | Check | Breaches |
+|---|---|---|
+| A receipt does not wait for Raft | P2 majority | 5 |
+| The verdict ignores denials | denial alone | 434 |
+| `token create` does not wait for the disk | disk held | 1 |
+| An agent's alarm takes 50 s | disk alarm | 15 |
+| Anyone may read | members only | 175 |
