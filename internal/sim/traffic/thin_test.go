@@ -101,3 +101,36 @@ func TestABurstOfJoinsOnAThinUplinkFinishesLateAndCostsLittleEach(t *testing.T) 
 		t.Errorf("that is too much, and %d are still waiting", b.pending)
 	}
 }
+
+func TestALoneJoinOnASlowPathWaitsForNoTurn(t *testing.T) {
+	b := newBurst(1, 3, 0, thin)
+	b.Network.Delay = 200 * time.Millisecond
+	b.join(1)
+	if !b.RunUntil(10*time.Second, func() bool { return b.pending == 0 }) {
+		t.Error("it has not joined")
+	}
+}
+
+func TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt(t *testing.T) {
+	const members, absent = 70, 200
+	b := newBurst(1, members, absent, thin)
+	b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Rumoured:
+			return from.Uplink != nil || b.signers[from]
+		case *wire.Blocks:
+			return to.Uplink == nil
+		}
+		return true
+	}
+	var slots []uint32
+	for slot := range uint32(absent) {
+		slots = append(slots, members+slot)
+	}
+	b.revokeMany(slots)
+	if !b.RunUntil(7*time.Second, func() bool {
+		return !slices.ContainsFunc(b.members, func(m *machine) bool { return m.agent.Denials().Len() == 0 })
+	}) {
+		t.Error("it has not reached every machine")
+	}
+}
