@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,12 @@ type coming struct {
 // thinTime is how long some bytes take on the thinnest uplink.
 func thinTime(bytes uint32) time.Duration {
 	return time.Duration(bytes) * time.Second / thinBytesPerSecond
+}
+
+// drawLuck returns a wait of up to spread that is seldom short. Of many machines that
+// each draw one, the first is then well ahead of the rest, and has time to tell them.
+func (st *station) drawLuck() time.Duration {
+	return time.Duration(float64(spread) * math.Cbrt(st.env.Rand().Float64()))
 }
 
 // noteBulk reports whether new blocks are large.
@@ -152,18 +159,18 @@ func (pl *puller) supply() supply {
 }
 
 // held reports whether a peer that is ahead is passed over for a download. Whoever only
-// pretends to send one delays the others by downloadLimit, or less if traffic is waiting.
+// pretends to send one delays the others by about downloadLimit, or less if traffic is waiting.
 func (pl *puller) held(p *peer, s supply) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
 	if p.heldSince == 0 {
-		p.heldSince, p.luck = now, node.Jitter(pl.env, 0, signersSpread)
+		p.heldSince, p.luck = now, pl.drawLuck()
 	}
 	waits := s.downloading || pl.deferred(p)
 	if ownWay := p.follow != 0 && (pl.inDepot(p) || p.delivered > 0); !ownWay && !pl.isServer() && !far(own, p.height) {
 		waits = waits || s.expected || p.announced > own && now < max(p.announcedAt, pl.suppliedAt)+p.headStart
 		if pl.inAuthority(p) && !p.chosen && slices.ContainsFunc(pl.peers, pl.inDepot) { // signers have links to many machines of a large depot, and one pull serves all
-			waits = waits || now < max(p.heldSince, pl.waves.quietUntil)+p.luck
+			waits = waits || now < max(p.heldSince, pl.waves.quietUntil)+p.luck/2
 		}
 	}
-	return waits && now-p.heldSince < downloadLimit && (!p.hurried || now-p.heldSince < passedOverFor)
+	return waits && now-p.heldSince < downloadLimit+3*p.luck && (!p.hurried || now-p.heldSince < passedOverFor)
 }

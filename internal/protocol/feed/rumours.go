@@ -89,7 +89,7 @@ func (b *board) involve(p *peer, id trust.Hash) *rumour {
 	} else if p.rumours >= maxRumours {
 		return nil
 	} else if r == nil {
-		r = &rumour{id: id, since: now, luck: node.Jitter(b.env, 0, 2*rootFirst)}
+		r = &rumour{id: id, since: now, luck: b.drawLuck()}
 		b.rumours[id] = r
 		b.env.After(downloadLimit, func() {
 			delete(b.rumours, id)
@@ -137,12 +137,16 @@ func (b *board) patience(r *rumour, holder *peer) time.Duration {
 	switch {
 	case b.isServer(), b.inDepot(holder), holder.follow != 0 && !hasParent:
 		return 0
+	case !r.fetched && !hasParent:
+		return rootFirst
+	case !r.fetched && holder.follow != 0:
+		return comingLife
 	case !r.fetched:
-		return rootFirst + r.luck
+		return comingLife + r.luck
 	case holder.follow != 0:
 		return rumourLimit / 2
 	}
-	return rumourLimit + 4*r.luck
+	return rumourLimit + r.luck
 }
 
 // nearness puts the depot first, and links that this node chose before those of strangers, who can claim anything.
