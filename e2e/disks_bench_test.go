@@ -2,13 +2,18 @@ package e2e
 
 import (
 	"context"
+	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"meshlock/e2e/harness"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
 )
 
 // binaryVariable names another build of meshlock, to time in place of this one.
@@ -88,4 +93,51 @@ func timeRevocation(b *testing.B, steps ...func(*theft)) time.Duration {
 		time.Sleep(silence / 10)
 	}
 	return s.arrived.Load().Sub(began)
+}
+
+// BenchmarkRotateOnSlowDisks has two machines rotate over and over for 30 s, with syncs as slow as on a
+// disk of 20 operations a second. Each pings the other, and the longest wait for an answer is reported.
+func BenchmarkRotateOnSlowDisks(b *testing.B) {
+	s := newTheft(b, os.Getenv(binaryVariable))
+	pair := []*localnet.Node{s.roots[0], s.join("kiosk", "station")}
+	harness.Must(0, harness.Settle(s.ctx, s.Network))(b)
+	var rotations atomic.Int64
+	var longest [2]time.Duration
+	for b.Loop() {
+		var group sync.WaitGroup
+		end := time.Now().Add(30 * time.Second)
+		for i, node := range pair {
+			s.disk(node).Slow(600 * time.Millisecond)
+			group.Go(func() {
+				for ; time.Now().Before(end); time.Sleep(rand.N(2 * time.Second)) {
+					if _, err := control.RotateRoute.Call(s.ctx, node.Client(), control.None{}); err != nil {
+						b.Error(err)
+					}
+					rotations.Add(1)
+				}
+			})
+			group.Go(func() { longest[i] = max(longest[i], longestSilence(s.ctx, node, pair[1-i].Name, end)) })
+		}
+		group.Wait()
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(rotations.Load())/float64(b.N), "rotations")
+	b.ReportMetric(float64(max(longest[0], longest[1]).Milliseconds()), "longest-silence-ms")
+}
+
+// longestSilence starts a ping every 50 ms, so that one which is lost holds up no other.
+func longestSilence(ctx context.Context, from *localnet.Node, to string, end time.Time) (longest time.Duration) {
+	ctx, cancel := context.WithDeadline(ctx, end)
+	defer cancel()
+	var answered atomic.Pointer[time.Time]
+	answered.Store(new(time.Now()))
+	for client := from.Client(); ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		longest = max(longest, time.Since(*answered.Load()))
+		go func() {
+			if _, err := control.PingRoute.Call(ctx, client, to); err == nil {
+				answered.Store(new(time.Now()))
+			}
+		}()
+	}
+	return longest
 }

@@ -26,6 +26,9 @@ func (s *supervisor[T]) status(ctx context.Context, _ control.None) (control.Sta
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if isDiskFault(s.failure) {
+		status.Alarms = append(status.Alarms, "disk: "+s.failure.Error())
+	}
 	status.Role, status.PID, status.Started, status.Restarts = string(s.Config.Role), os.Getpid(), s.started, s.restarts
 	if s.current != nil {
 		stats := s.current.host.Stats()
