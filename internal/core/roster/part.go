@@ -71,7 +71,7 @@ func (p Part) With(proof *Proof, others ...Part) Part {
 		var donors []*shelf
 		for _, other := range others {
 			if s := other.shelf(uint32(i)); s != nil && s != b.shelf {
-				if donors = append(donors, s); b.shelf == nil && other.table.shelves[i].hash == b.hash {
+				if donors = append(donors, s); other.table.shelves[i].hash == b.hash && (b.shelf == nil || b.held&^s.held == 0) {
 					b.shelf = s
 				}
 			}
@@ -91,27 +91,29 @@ func (p Part) With(proof *Proof, others ...Part) Part {
 
 // filled returns a shelf of count pages with those that it lacks and that are at hand.
 func (s *shelf) filled(count uint32, pages map[[32]byte][]byte, donors []*shelf) *shelf {
-	own := s
+	var found [fanout][]byte
+	size := len(s.bytes)
 	for page := range count {
 		if s.held.has(page) {
 			continue
 		}
-		contents := pages[s.hashes[page]]
+		found[page] = pages[s.hashes[page]]
 		for _, donor := range donors {
-			if contents == nil && donor.held.has(page) && donor.hashes[page] == s.hashes[page] {
-				contents = donor.page(page, nil)
+			if found[page] == nil && donor.held.has(page) && donor.hashes[page] == s.hashes[page] {
+				found[page] = donor.page(page, nil)
 			}
 		}
-		if contents == nil {
-			continue
-		}
-		if own == s {
-			own = s.editable()
-		}
-		own.setPage(page, contents, 0)
+		size += len(found[page])
 	}
-	if own != s {
-		own.stale, own.ownsBytes = 0, false
+	if size == len(s.bytes) {
+		return s
 	}
+	own := s.editable()
+	for page, contents := range found {
+		if contents != nil {
+			own.setPage(uint32(page), contents, size)
+		}
+	}
+	own.stale, own.ownsBytes = 0, false
 	return own
 }

@@ -148,7 +148,7 @@ func (f *Feed) Detach(link node.Link) {
 		f.pullSoon()
 	}
 	if p.question != nil {
-		f.Seek()
+		f.seekSoon()
 	}
 }
 

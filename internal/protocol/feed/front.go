@@ -130,7 +130,13 @@ func (sc *scout) latest() *trust.Sight {
 
 // Seek fetches the pages that the FrontKeeper has come to need.
 func (sc *scout) Seek() {
-	if !sc.seekPosted && sc.config.Front != nil {
+	if !sc.latest().Known.Whole() {
+		sc.seekSoon()
+	}
+}
+
+func (sc *scout) seekSoon() {
+	if !sc.seekPosted {
 		sc.seekPosted = true
 		sc.env.Post(func() {
 			sc.seekPosted = false
@@ -241,7 +247,7 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 		sc.fillAt = at
 		sc.env.After(at-now, sc.fill)
 	}
-	sc.Seek()
+	sc.seekSoon()
 }
 
 func known(head *trust.Sight, slots []uint32) (count int) {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"net/netip"
 
 	"meshlock/internal/core/codec"
@@ -145,6 +146,14 @@ type Pages struct{ Pages [][]byte }
 
 // Kind implements Message.
 func (*Pages) Kind() Kind { return 6 }
+
+// size spares Encode from growing its buffer page by page.
+func (m *Pages) size() (bytes int) {
+	for _, page := range m.Pages {
+		bytes += binary.MaxVarintLen16 + len(page)
+	}
+	return bytes
+}
 
 // Code implements codec.Value.
 func (m *Pages) Code(c *codec.Coder) {

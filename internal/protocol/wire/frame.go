@@ -60,7 +60,11 @@ func define[T any, P interface {
 // Encode returns the frame of m.
 func Encode(m Message) Frame {
 	const room = 1 + binary.MaxVarintLen32
-	buf := codec.Append(make([]byte, room, 128), m)
+	capacity := 128
+	if large, is := m.(interface{ size() int }); is {
+		capacity += large.size()
+	}
+	buf := codec.Append(make([]byte, room, capacity), m)
 	prefix := binary.AppendUvarint([]byte{byte(m.Kind())}, uint64(len(buf)-room))
 	buf = buf[room-len(prefix):]
 	copy(buf, prefix)

@@ -35,9 +35,7 @@ func (a *Agent) enforceDenial(news *trust.Denial) {
 		a.tellDenied(false, a.denials.All()...)
 	}
 	a.reconsider()
-	if !a.head.Known.Whole() {
-		a.feed.Seek() // a page may settle it
-	}
+	a.feed.Seek() // a page may settle it
 }
 
 func (a *Agent) loadDenials() error {
