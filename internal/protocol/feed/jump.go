@@ -10,7 +10,8 @@ import (
 )
 
 // maxFillRest bounds the pause between two requests of a jump behind a front, so that it keeps its turn at the source.
-const maxFillRest = time.Second
+// Inside a depot a slow answer shows a busy source and no full uplink, and maxDepotRest applies.
+const maxFillRest, maxDepotRest = time.Second, 100 * time.Millisecond
 
 // A jump is a verified checkpoint whose roster is arriving, a run of pages at a time.
 type jump struct {
@@ -146,7 +147,9 @@ func (pl *puller) onRoster(p *peer, answer wire.Message) {
 	var rest time.Duration
 	if keeper := pl.config.Front; keeper != nil && pl.front != nil && j.unfinished() {
 		// It leaves the link idle for as long as it has used it.
-		rest = min(pl.env.Uptime()-p.askedAt, maxFillRest)
+		if rest = min(pl.env.Uptime()-p.askedAt, maxFillRest); pl.inDepot(p) {
+			rest = min(rest, maxDepotRest)
+		}
 		if j.table.Slots() >= keeper.Guess().Slots() && j.trail.Height() > pl.State().Height() {
 			keeper.KeepGuess(j.table)
 			pl.scout.guessed()

@@ -293,6 +293,37 @@ func TestARootThatFillsOverTheUplinkTurnsToItsDepot(t *testing.T) {
 	f.await(time.Second, "the whole roster", root.whole)
 }
 
+func TestAMachineInMidFillPassesDenialsToThoseThatLinkToIt(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	root, child := f.machines[0], f.machines[3]
+	f.leap()
+	f.await(5*time.Second, "a whole roster", child.whole)
+	for _, m := range f.machines[1:] {
+		m.node.Crash()
+	}
+	f.drop = func(from, to *sim.Node, message wire.Message) bool {
+		return to == root.node && isFill(message) || from == f.replica && to == child.node
+	}
+	root.empty()
+	f.await(5*time.Second, "the front", root.atHead)
+	child.node.Restart()
+	f.world.Run(3 * time.Second)
+	must(root.Disable(f.net.Secret))
+	f.await(100*time.Millisecond, "the secret", func() bool { return child.Status().LockOff })
+}
+
+func TestSourcesThatServeNoFrontCostNoTime(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	f.leap()
+	f.world.Run(5 * time.Second)
+	f.drop = func(_, _ *sim.Node, message wire.Message) bool {
+		return message.Kind() == new(wire.Ahead).Kind() || message.Kind() == new(wire.AskFront).Kind() // as 0.5.0 does
+	}
+	f.machines[2].empty()
+	f.await(500*time.Millisecond, "the whole roster", f.machines[2].whole)
+	f.talk(f.machines[2], f.machines[3])
+}
+
 // spoil changes a byte of the roster in a message, or loses it.
 func spoil(random *rand.Rand, message wire.Message) (lost bool) {
 	flip := func(data *[]byte) {
