@@ -207,7 +207,7 @@ func (l *Links) dial(to candidate) *tie {
 		}
 		wait = max(wait, l.slowness)
 	}
-	wait = min(wait*time.Duration(1+l.count(func(t *tie) bool { return !t.answered && !t.untouched() })), crowdedHedge)
+	wait = min(wait*time.Duration(1+l.count((*tie).slow)), crowdedHedge)
 	now := l.env.Uptime()
 	t := &tie{candidate: to, links: l, since: now, usefulAt: now, hedge: node.Jitter(l.env, wait, 2*wait)}
 	t.link, l.ties = l.env.Dial(to.address, to.key, t), append(l.ties, t)

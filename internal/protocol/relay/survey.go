@@ -46,12 +46,14 @@ func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 	}
 	if !s.resting {
 		s.resting = true
-		for _, depot := range []roster.Depot{0, 0, r.depot} { // its own may be all that it can reach
+		// Those that have taken a connection are only slow, and more dials would make them slower.
+		depots := []roster.Depot{0, 0, r.depot} // its own may be all that it can reach
+		for _, depot := range depots[min(len(depots), r.count((*tie).slow)):] {
 			if slot, found := r.draw(depot); found {
 				r.Try(r.feed.State().Roster.Entry(slot).Address)
 			}
 		}
-		r.env.After(surveyStep, func() {
+		r.env.After(surveyStep+r.slack, func() {
 			s.resting = false
 			s.retry()
 		})

@@ -95,6 +95,8 @@ func (t *tie) overdue() time.Duration {
 	return t.heard() + t.hedge
 }
 
+func (t *tie) slow() bool { return !t.answered && !t.untouched() }
+
 // untouched reports whether nothing has even taken the connection.
 func (t *tie) untouched() bool { return t.heard() <= t.since+time.Millisecond && !t.opened }
 
