@@ -22,7 +22,22 @@ And each of 3,000 depots of one held a link to a replica.
 
 ## Runs
 
-RUNS
+One run each, on a 32-core host that other work kept at a load of 30 to 90, so only large differences count. "Before" is a6da1ec, which also has notices in place of denials: the gains
+are those of both changes. Times are `enforced_ms`, as p50, p99 and max.
+
+| | Before | Links alone, with notices | With denials and shouts |
+|---|---|---|---|
+| `no-coordinator.json` | 976, 9,429, 18,792 | 924, 3,633, 4,444 | 157, 823, 1,632 |
+| `homes.json` | 332, 2,662, 3,504 | 408, 1,947, 2,916 | 163, 482, 821 |
+| Its most links on a replica | 2,024 | 340 | 252 |
+| `evening.json` | 367, 8,294, 12,517 | 450, 8,188, 18,416 | 95, 1,169, 1,494 |
+| `bad-day.json` | 551, 33,309, 35,127 | 456, 2,411, 4,317, with one late exchange | 225, 1,361, 9,011, with P6 broken |
+
+So links alone do nothing for the evening, and shouts do it all. Two costs show. In `homes.json` the sealed block takes a hop more: its p50 rose from 332 to 516 ms.
+In `evening.json` the machines that came back recovered in 3.4 s at worst, against 1.8.
+
+Other runs broke P6: three of `no-coordinator.json`, one of `evening.json`, two of `bad-day.json`, and the only one of `steady.json`. All but one were at a load above 80, where the lab's workers, which run
+at a low priority, starve. In the profile of `steady.json` the repair loop had 1.4% of the processor time, datagrams 3%, and collecting garbage 22%.
 
 ## What went wrong
 
@@ -40,7 +55,12 @@ It was meant to shrink, and it grew.
 
 | | Lines before | Lines after |
 |---|---|---|
-SIZES
+| `protocol/relay` | 1,321 | 1,700 |
+| The feed's tree, wards and spares, and the new messages | 217 | 276 |
+| The signer's visits and escorts | 95 | 0 |
+| In all | 1,633 | 1,976 |
+
+About 500 of the new lines do what nothing did before: spares, the search for far machines, dialling back and shouts. Another 90 are the intervals, now in `timing.go`.
 
 Deleted: `source.go` (304), `visit.go` (126), `rollcall.go` (132), `feed/wards.go` (101), `signer/escort.go` (28) and the signers' three kinds of visit (55). The neighbours' file and calls stay, since a machine
 with only its keys has no other way in. So does asking the replicas by datagram, with its knock and stagger, which [a cold start](cold-start.md) needs.
