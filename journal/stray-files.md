@@ -15,9 +15,10 @@ whole store aside. With the test's 14 names and the fix left out, pebble also pa
 | Pass over every log that has no record of its own number | An empty or recycled log is like that after any ordinary stop. |
 | **Rename them before the store opens** | Chosen. It happens once, and deletes nothing. |
 
-A log is a stray only if its number is more than 8 above every other kind of file's and none of its blocks starts with that number, so damage to
-a real log is still found. Nothing is renamed if the manifest has no marker, since the marker itself may have been renamed.
+A log is a stray only if none of its blocks starts with its number, and pebble cannot have written it: the number is 0, another file's or more than 8 above
+all of theirs, or it is the last log and starts with no kind of header. So damage to a real log is still found. At first only high numbers counted,
+and `000001.log` still cost a young store, which replays every log until its first flush. Nothing is renamed if the manifest has no marker, since the marker itself may have been renamed.
 
 ## Left
 
-A file with exactly the name that pebble could have written next, or a well-formed marker that names no manifest, cannot be told from damage.
+An empty file with exactly the name that pebble could have written next, or a well-formed marker that names no manifest, cannot be told from damage.

@@ -22,6 +22,8 @@ const (
 	logLead = 8
 	// Each block of a log starts with a header, which has the log's number at that offset.
 	logBlockBytes, logNumberAt = 32 << 10, 7
+	// The byte before that is the header's kind.
+	lastHeaderKind = 12
 )
 
 var (
@@ -48,15 +50,19 @@ func renameStrays(files vfs.FS, dir string) error {
 	if has("MANIFEST-") && !has("marker.manifest.") {
 		return nil // a lookalike may be the marker itself, without which pebble would start afresh
 	}
-	var highest uint64
+	used := numbering{others: []uint64{0}}
 	for _, name := range names {
-		if own.MatchString(name) && !strings.HasSuffix(name, ".log") {
-			highest = max(highest, numberIn(name))
+		switch {
+		case !own.MatchString(name), strings.HasPrefix(name, "marker."):
+		case strings.HasSuffix(name, ".log"):
+			used.lastLog = max(used.lastLog, numberIn(name))
+		default:
+			used.others = append(used.others, numberIn(name))
 		}
 	}
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !lookalike.MatchString(name) }) {
 		path := files.PathJoin(dir, name)
-		stray, err := isStray(files, path, highest)
+		stray, err := isStray(files, path, used)
 		if err == nil && stray {
 			err = files.Rename(path, files.PathJoin(dir, strayPrefix+name))
 		}
@@ -67,12 +73,18 @@ func renameStrays(files vfs.FS, dir string) error {
 	return nil
 }
 
+// A numbering is that of a store's files. Pebble counts from 1, and gives no number twice.
+type numbering struct {
+	lastLog uint64
+	others  []uint64
+}
+
 func numberIn(name string) uint64 {
 	number, _ := strconv.ParseUint(digits.FindString(name), 10, 64) // zero if it has none
 	return number
 }
 
-func isStray(files vfs.FS, path string, highest uint64) (bool, error) {
+func isStray(files vfs.FS, path string, used numbering) (bool, error) {
 	name := files.PathBase(path)
 	info, err := files.Stat(path)
 	switch {
@@ -90,8 +102,21 @@ func isStray(files vfs.FS, path string, highest uint64) (bool, error) {
 			text, err := io.ReadAll(file)
 			return pebble.DefaultOptions().CheckCompatibility(files.PathDir(path), string(text)) != nil, err
 		})
-	case strings.HasSuffix(name, ".log") && numberIn(name) > highest+logLead:
-		return examine(files, path, func(file vfs.File) (bool, error) { return lacksRecords(file, uint32(numberIn(name))) })
+	case strings.HasSuffix(name, ".log"):
+		return examine(files, path, func(file vfs.File) (bool, error) { return isStrayLog(file, numberIn(name), used) })
+	}
+	return false, nil
+}
+
+// isStrayLog is true of one without records, if pebble cannot have given it its number. So it is of a last
+// one that is no log at all, which pebble would pass over too, but only after calling the real one's torn end damage.
+func isStrayLog(log io.ReaderAt, number uint64, used numbering) (bool, error) {
+	var kind [1]byte
+	if _, err := log.ReadAt(kind[:], logNumberAt-1); err != nil && !errors.Is(err, io.EOF) {
+		return false, err
+	}
+	if slices.Contains(used.others, number) || number > slices.Max(used.others)+logLead || number == used.lastLog && kind[0] > lastHeaderKind {
+		return lacksRecords(log, uint32(number))
 	}
 	return false, nil
 }

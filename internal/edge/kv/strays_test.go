@@ -54,7 +54,8 @@ func TestAStrayFileCostsNoRow(t *testing.T) {
 		"link":   func(path string) error { return os.Symlink("nowhere", path) },
 	}
 	for _, name := range []string{
-		"notes.txt", "20270105.log", "2027-01.log", "000099.log", strings.TrimLeft(log, "0"), "marker.txt", marker + "~", "marker.format-version.000099.bak",
+		"notes.txt", "20270105.log", "2027-01.log", "000099.log", "000000.log", "000001.log", "000003.log",
+		strings.TrimLeft(log, "0"), "marker.txt", marker + "~", "marker.format-version.000099.bak",
 		"OPTIONS-999999", "MANIFEST-999999", "999999.sst", "18446744073709551615.sst", "CURRENT", "temporary.000099.dbtmp",
 	} {
 		for kind, create := range makers {
@@ -67,6 +68,21 @@ func TestAStrayFileCostsNoRow(t *testing.T) {
 				wantRows(t, dir, want)
 			})
 		}
+	}
+}
+
+func TestJunkWithTheNameOfTheNextLogCostsNoRow(t *testing.T) {
+	dir, want := crashedStore(t)
+	must(t, os.WriteFile(filepath.Join(dir, "000004.log"), []byte("a note to myself\n"), 0o600))
+	wantRows(t, dir, want)
+}
+
+func TestARealLogThatTurnedToJunkIsDamage(t *testing.T) {
+	dir, _ := crashedStore(t)
+	must(t, os.WriteFile(onlyFile(t, dir, "*.log"), bytes.Repeat([]byte("junk"), 100), 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, "000004.log"), nil, 0o600))
+	if _, err := kv.Open(dir); !kv.IsCorrupt(err) {
+		t.Fatalf("got %v", err)
 	}
 }
 
