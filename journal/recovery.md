@@ -46,3 +46,17 @@ An expiry would read clocks. Instead a signer whose operator has just acted answ
 - A revocation made during the outage was refused after the recovery, since its machine had a stand-in, and stayed a denial for good. Its signer now revokes the stand-in.
 - `recover`, run a moment after a start, proposed a recovery although the wait was about to end by itself. With nothing known to be lost, it now waits 3 s first.
 - I guessed that restarting a machine would leave it without blocks. It keeps them on disk, and the servers took them from it with no recovery.
+
+## Denying a machine by its entry
+
+At first a signer could deny only what its own log held, and a stand-in's denial counted as settled at once, since no entry matched it. These were compared on paper.
+
+| A denial names | Against |
+|---|---|
+| The entry's fingerprint | The thief gives its credential after the recovery, rotates, and is back in. |
+| The entry's 16 bits of occupant | One later occupant in 65,536 is locked out. |
+| A credential fetched from the machine | A thief need not answer. |
+| **The occupant and the roster's height** | Chosen. A credential that is current and was admitted by then held the slot then. |
+
+All three values fit in the stand-in's identity, so no format changed. After a recovery the log takes such a target for the real credential too, or returning credentials
+would keep voiding the approvals of a large revocation. If the blocks turn up instead, the rules stay at version 1: the issuer signs again, and approvers approve again unasked.

@@ -39,7 +39,7 @@ groups:
         expr: max(meshlock_lapsed_alarm) > 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "A revocation was never sealed and no longer holds everywhere. `meshlock status` names the machines, to be revoked again."}
+        annotations: {summary: "A revocation or removal was never sealed and no longer holds everywhere. `meshlock status` names the machines or the signer."}
       - alert: MeshlockClone
         expr: meshlock_clone_alarm > 0
         labels: {severity: critical}

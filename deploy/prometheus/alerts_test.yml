@@ -79,7 +79,7 @@ tests:
         alertname: MeshlockDenialLapsed
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "A revocation was never sealed and no longer holds everywhere. `meshlock status` names the machines, to be revoked again."}
+            exp_annotations: {summary: "A revocation or removal was never sealed and no longer holds everywhere. `meshlock status` names the machines or the signer."}
   - interval: 1m
     input_series:
       - {series: 'meshlock_clone_alarm{role="agent"}', values: '0 1'}

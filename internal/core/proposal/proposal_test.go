@@ -124,7 +124,7 @@ func FuzzProposal(f *testing.F) {
 	f.Add(codec.Encode(&Proposal{Kind: KindRevoke, Proof: n.State.Epochs, Machines: []trust.Credential{credential}}))
 	f.Add(codec.Encode(&Proposal{Kind: KindChange, Proof: n.State.Epochs, Change: &trust.Change{Authority: n.State.Authority().Next()}}))
 	f.Add(codec.Encode(&Proposal{Kind: KindChange, Proof: n.State.Proof(), Change: trust.NewRecovery(&n.State.Trail)}))
-	f.Add(codec.Encode(&Proposal{Kind: KindRevoke, Proof: n.State.Epochs, Machines: []trust.Credential{*trust.StandIn(0, n.State.Roster.Entry(0))}}))
+	f.Add(codec.Encode(&Proposal{Kind: KindRevoke, Proof: n.State.Epochs, Machines: []trust.Credential{*trust.StandIn(0, n.State.Roster.Entry(0), 0)}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var p Proposal
 		if codec.Decode(data, &p) == nil && p.Verify(new(trust.Verifier), n.ID) == nil && len(p.Describe()) == 0 {

@@ -147,7 +147,7 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 	case KindRestore:
 		return r.restore(u.Credential)
 	}
-	if o.Old == nil || o.Old.Target() != u.target(item) {
+	if o.Old == nil || !r.names(u, item, o.Old) {
 		return ErrNoSuchMachine
 	}
 	if !o.Old.Fills(r.roster.Entry(o.Old.Slot)) || o.Old.StandsIn() && (u.Kind != KindRevoke || r.summary.Recovered() == 0) {
@@ -164,6 +164,11 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 	default:
 		return r.revouch(o.Old, &u.revouches()[item])
 	}
+}
+
+// names lets a revocation go by a roster entry, under the rules that a recovery brings.
+func (r *run) names(u *Update, item int, k *Credential) bool {
+	return u.target(item) == k.Target() || u.Kind == KindRevoke && r.summary.Recovered() > 0 && u.target(item).Names(k.Target())
 }
 
 // target returns the machine that an item acts on.

@@ -120,6 +120,8 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 	case KindAdmit:
 		o.Refusal = b.directory.refuses(&u.Admissions[item], b.directory.admitted)
 		o.Slot = b.directory.nextSlot(b.run.summary.Admissions, b.run.roster.Slots())
+	case KindRevoke:
+		o.Old = b.directory.Holder(u.target(item))
 	default:
 		o.Old = b.directory.Target(u.target(item))
 		if u.Kind == KindRotate && o.Old != nil && o.Old.Generation+1 == u.Claim.Generation && b.directory.ByNodeKey(u.Claim.NodeKey) != nil {

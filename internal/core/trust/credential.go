@@ -74,6 +74,9 @@ func compareTargets(a, b Target) int {
 }
 
 func (t *Target) occupant() [2]byte {
+	if t.StandsIn() {
+		return [2]byte(t.Identity[occupantAt:])
+	}
 	hash := HashOf("occupant", t)
 	return [2]byte(hash[:])
 }

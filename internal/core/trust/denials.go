@@ -30,7 +30,7 @@ type Denials struct {
 
 	// These hold only what is open.
 	bySlot   map[uint32][]naming
-	unseen   map[uint64][]naming   // machines that are admitted above the head, by that height
+	unseen   map[uint64][]naming   // machines that are known only above the head, by that height
 	queues   map[SignerID][]*known // each signer's earliest lone denial of each machine, the earliest first
 	removals []*known
 	secrets  int
@@ -162,8 +162,8 @@ func (set *Denials) insert(k *known) {
 	for i := range k.Targets {
 		if t := &k.Targets[i]; !set.head.Gone(*t) {
 			set.bySlot[t.Slot], k.left = append(set.bySlot[t.Slot], naming{k, t}), k.left+1
-			if t.Admitted > set.head.Height() {
-				set.unseen[t.Admitted] = append(set.unseen[t.Admitted], naming{k, t})
+			if t.Since() > set.head.Height() {
+				set.unseen[t.Since()] = append(set.unseen[t.Since()], naming{k, t})
 			}
 		}
 	}
@@ -197,7 +197,7 @@ func (set *Denials) close(k *known) {
 	at, t := set.rank(k), k.Targets[0]
 	set.queues[k.Signer] = slices.Delete(set.queues[k.Signer], at, at+1)
 	removeFrom(set.bySlot, t.Slot, func(n naming) bool { return n.by == k })
-	removeFrom(set.unseen, t.Admitted, func(n naming) bool { return n.by == k })
+	removeFrom(set.unseen, t.Since(), func(n naming) bool { return n.by == k })
 }
 
 func removeFrom[K comparable, V any](lists map[K][]V, key K, unwanted func(V) bool) {

@@ -390,6 +390,48 @@ func TestADenialOfAMachineAboveTheHeadWaitsForIt(t *testing.T) {
 	}
 }
 
+func TestADenialByRosterEntryOutlastsARotationAndHitsNoLaterOccupant(t *testing.T) {
+	b := newBoard(t, 1, 0)
+	thief := b.Enrol(0, "oslo", 1)[0]
+	entry := trust.StandIn(0, b.State.Roster.Entry(0), b.State.Height()).Target()
+	set := b.set(trust.NewDenial(b.ID, 1, b.Signers[1].Signing, entry, 1))
+	b.commit(b.Rotate(thief))
+	b.machines = append(b.machines, b.Credential(thief))
+	b.want("after a rotation", set, 0)
+
+	// The roster's 16 bits cannot tell this one from the thief.
+	later := *b.machines[0]
+	for later.Admitted = b.State.Height(); !b.State.Holds(later.Target()); later.Admitted++ {
+	}
+	if set.Refuses(&later) != nil || entry.Names(later.Target()) {
+		t.Error("it names a later occupant")
+	}
+	// Programs without the rules of a recovery must agree on every block before one.
+	if b.commit(b.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{entry}})); b.State.Gone(entry) {
+		t.Error("it was sealed by its entry before any recovery")
+	}
+	if b.seal(1, 0); set.Len() > 0 {
+		t.Error("the denial outlives its machine")
+	}
+}
+
+func TestD7ARemovalThatLapsesIsReportedUntilItIsMadeAgain(t *testing.T) {
+	b := newBoard(t, 1, 1)
+	removal := b.Remove(6, 5, 0, true)
+	set := b.set(removalOf(removal))
+	b.commit(b.Change(func(*trust.Change) {}))
+	if !set.Suspends(6) || set.Trouble().Any() {
+		t.Fatalf("while its approvals count, it reports %+v", set.Trouble())
+	}
+	b.commit(b.Remove(removal.Approvals[0].Signer, 5, b.State.Height(), false))
+	if trouble := set.Trouble(); set.Suspends(6) || !trouble.Any() || !slices.Equal(trouble.Unremoved, []trust.SignerID{6}) {
+		t.Fatalf("it reports %+v", trouble)
+	}
+	if b.offer(set, []*trust.Denial{removalOf(b.Remove(6, 5, 0, true))}); set.Trouble().Any() {
+		t.Fatalf("once it is made again, it reports %+v", set.Trouble())
+	}
+}
+
 func TestARemovalSuspendsAStolenKeyBeforeItIsSealed(t *testing.T) {
 	b := newBoard(t, 1, 2)
 	kept := b.Enrol(0, "oslo", 2)

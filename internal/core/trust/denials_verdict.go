@@ -22,7 +22,7 @@ func (set *Denials) Refuses(k *Credential) error {
 
 // Blocks reports whether a revocation of a machine is in force.
 func (set *Denials) Blocks(t Target) bool {
-	return slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool { return *n.Target == t && set.inForce(n.by) })
+	return slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool { return n.Names(t) && set.inForce(n.by) })
 }
 
 func (set *Denials) inForce(k *known) bool {
@@ -118,7 +118,7 @@ func (set *Denials) EndedBy(next *Authority, displaced bool) []Target {
 	survives := func(n naming) bool { return set.inForce(n.by) && n.by.CheckSigners(next) == nil }
 	return set.machines(func(k *known, t Target) bool {
 		return (set.inForce(k) || displaced) && k.CheckSigners(current) == nil && k.CheckSigners(next) != nil &&
-			!slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool { return *n.Target == t && survives(n) })
+			!slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool { return n.Names(t) && survives(n) })
 	})
 }
 
@@ -143,6 +143,8 @@ type Trouble struct {
 	Lapsed []Target
 	// Carried lists the machines that only this node's stored notices block.
 	Carried []Target
+	// Unremoved lists the signers that are trusted again, since their approved removal no longer counts.
+	Unremoved []SignerID
 }
 
 // Trouble reports on the set.
@@ -154,8 +156,13 @@ func (set *Denials) Trouble() (t Trouble) {
 	}
 	t.Lapsed = set.machines(func(k *known, t Target) bool { return !set.inForce(k) && !set.Blocks(t) })
 	t.Carried = set.machines(func(k *known, _ Target) bool { return k.open && k.Kind == DenyCarried })
+	for _, id := range set.head.Authority().ActiveIDs() {
+		if !set.Suspends(id) && slices.ContainsFunc(set.anyRemovals, func(d *Denial) bool { return d.Removes(id) != nil }) {
+			t.Unremoved = append(t.Unremoved, id)
+		}
+	}
 	return t
 }
 
 // Any reports whether there is any trouble.
-func (t Trouble) Any() bool { return len(t.Overspent)+len(t.Lapsed)+len(t.Carried) > 0 }
+func (t Trouble) Any() bool { return len(t.Overspent)+len(t.Lapsed)+len(t.Carried)+len(t.Unremoved) > 0 }

@@ -178,6 +178,14 @@ func (d *Directory) Target(t Target) *Credential {
 	return nil
 }
 
+// Holder returns the current credential that a revocation of a target Names, or nil.
+func (d *Directory) Holder(t Target) *Credential {
+	if k := d.Slot(t.Slot); k != nil && t.Names(k.Target()) {
+		return k
+	}
+	return nil
+}
+
 // ByIdentity returns the credential of a current machine, or nil.
 func (d *Directory) ByIdentity(identity PublicKey) *Credential {
 	return d.find(func(l *Directory) uint32 { return l.identities[identity] }, func(k *Credential) bool { return k.Identity == identity })

@@ -125,6 +125,6 @@ func (r *run) restore(k *Credential) Refusal {
 	if !entry.Occupied() || entry.Fingerprint != k.Fingerprint() {
 		return ErrNotCurrent
 	}
-	r.effects = append(r.effects, Effect{Kind: KindRestore, Old: StandIn(k.Slot, entry), New: new(*k)})
+	r.effects = append(r.effects, Effect{Kind: KindRestore, Old: StandIn(k.Slot, entry, r.summary.Recovered()), New: new(*k)})
 	return 0
 }

@@ -40,7 +40,7 @@ func (s *Sight) Shows(k *Credential) bool {
 // Gone reports whether the head proves that an admission has ended. A missing page proves nothing.
 func (s *Sight) Gone(t Target) bool {
 	entry, known := s.Known.Entry(t.Slot)
-	return known && t.Admitted <= s.Height() && !t.occupies(entry)
+	return known && t.Since() <= s.Height() && !t.occupies(entry)
 }
 
 func (t Target) occupies(entry roster.Entry) bool {

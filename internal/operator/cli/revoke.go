@@ -202,6 +202,12 @@ func (a *app) setAsideOvertaken(client *control.Client, r *revocation) error {
 			r.AlreadyGone, gone[m.Identity] = append(r.AlreadyGone, *m), true
 		}
 	}
+	for _, m := range r.Machines {
+		if !gone[m.Identity] && slices.Contains(r.overtaken, m.Identity.String()) { // the log has no record by that key
+			m.State, m.Reason = control.StateRevoked, "it was revoked, or left, meanwhile"
+			r.AlreadyGone, gone[m.Identity] = append(r.AlreadyGone, m), true
+		}
+	}
 	r.Machines = slices.DeleteFunc(r.Machines, func(m control.Machine) bool { return gone[m.Identity] })
 	return err
 }
@@ -214,6 +220,9 @@ func (a *app) revokeAlone(client *control.Client, machines []control.Machine) (c
 	receipt, err := call(a, client, control.RevokeRoute, targetsOf(machines))
 	if control.Is(err, control.Unavailable) {
 		now, _ := call(a, client, control.ResolveRoute, []string{machines[0].Identity.String()})
+		if len(now) == 1 && now[0].Machine == nil { // it is known only by its roster entry
+			now, _ = call(a, client, control.ResolveRoute, []string{machines[0].MeshIP.String()})
+		}
 		if len(now) == 1 && now[0].Machine != nil && now[0].Machine.State == control.StateBlocked {
 			err = control.Errorf(control.Unavailable, "the revocation is spreading as a denial, but is not sealed yet").
 				WithHint("the signer keeps trying; `meshlock doctor` says what is holding it up")

@@ -23,6 +23,9 @@ func denialAlarms(head *trust.Sight, trouble trust.Trouble) (alarms []string) {
 	if len(trouble.Carried) > 0 {
 		alarms = append(alarms, "lapsed: only this node's notices from before the upgrade block these machines, until the next authority change: "+meshAddresses(trouble.Carried))
 	}
+	for _, id := range trouble.Unremoved {
+		alarms = append(alarms, fmt.Sprintf("lapsed: signer %s is trusted again, since the approvals of its removal no longer count", query.SignerName(head.Authority(), id)))
+	}
 	return alarms
 }
 

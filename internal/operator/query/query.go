@@ -20,13 +20,15 @@ type View struct {
 	Ledger *ledger.Ledger
 	// Proposer says who proposed an approved revocation, which the log does not. It may be nil.
 	Proposer func(*trust.Update) (id trust.SignerID, known bool)
+	// Furthest is the highest sealed head whose roster is known. Resolve goes by it, though blocks below it are lost.
+	Furthest *trust.State
 	head     *trust.State
 	denials  *trust.Denials
 }
 
 // NewView returns the view of a ledger as it stands.
 func NewView(l *ledger.Ledger, denials *trust.Denials) View {
-	return View{Ledger: l, head: l.State(), denials: denials.Clone()}
+	return View{Ledger: l, Furthest: l.State(), head: l.State(), denials: denials.Clone()}
 }
 
 // An Answer is the slow part of a question, which any goroutine may work out.
@@ -74,7 +76,7 @@ func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
 		Voucher: SignerName(a, k.Voucher), Vouched: k.Vouched,
 	}
 	if k.StandsIn() {
-		out.State, out.Voucher, out.Reason = control.StateUnknown, "", "it is in the roster, but its credential has not turned up since the recovery"
+		out.State, out.Voucher, out.Reason = control.StateUnknown, "", "it is in the roster, but its credential has not turned up since blocks were lost"
 	} else if errors.Is(a.Honours(k), trust.ErrVouchCutOff) {
 		out.State = control.StateCutOff
 		out.Reason = fmt.Sprintf("%s vouched for it at height %d, and was removed with a cut-off at height %d",
@@ -94,7 +96,7 @@ func (v View) Describe(m ledger.Machine) control.Machine {
 		out.State, out.Reason = control.StateRevoked, fmt.Sprintf("it was revoked, or left, in the lost blocks up to height %d", m.End.Height)
 	case m.End != nil:
 		out.State, out.Reason = control.StateRevoked, v.whoRevoked(m)
-	case out.State == control.StateTrusted:
+	case out.State == control.StateTrusted, m.StandsIn() && v.denials.Blocks(m.Target()):
 		if err := v.denials.Refuses(m.Credential); err != nil {
 			out.State, out.Reason = control.StateBlocked, err.Error()
 		}

@@ -59,8 +59,11 @@ func (v View) resolutions(searches []search) []control.Resolution {
 		switch len(s.found) {
 		case 0:
 			resolutions[i].Problem = fmt.Sprintf("no machine has the name, key or mesh address %q", s.text)
+			if v.Furthest != v.head {
+				resolutions[i].Problem += "; one that joined in the lost blocks is known only by its mesh address"
+			}
 		case 1:
-			resolutions[i].Machine = new(describe(s.found[0]))
+			resolutions[i].Machine = new(describe(v.acrossGap(s.found[0])))
 		default:
 			others := ""
 			if more := len(s.found) - 2; more > 0 {
@@ -95,10 +98,27 @@ func (v View) lookUp(s *search) (settled bool, err error) {
 	}
 	if address, err := netip.ParseAddr(s.text); err == nil {
 		if slot, ok := trust.SlotOf(address); ok {
-			s.add(v.Ledger.InSlot(slot))
+			s.add(v.inSlot(slot))
 		}
 	}
 	return len(s.found) > 0 && !whole && !isKeyPrefix(s.text), nil
+}
+
+// inSlot gives a stand-in for a machine that joined in lost blocks.
+func (v View) inSlot(slot uint32) ledger.Machine {
+	m, entry := v.Ledger.InSlot(slot), v.Furthest.Roster.Entry(slot)
+	if entry.Occupied() && (m.Credential == nil || !v.Furthest.Holds(m.Target())) {
+		m.Credential = trust.StandIn(slot, entry, v.Furthest.Height())
+	}
+	return m
+}
+
+// acrossGap gives its end to a machine that went in lost blocks.
+func (v View) acrossGap(m ledger.Machine) ledger.Machine {
+	if m.End == nil && v.Furthest.Gone(m.Target()) {
+		m.End = &ledger.End{Kind: ledger.EndLost, Height: v.Furthest.Height()}
+	}
+	return m
 }
 
 // scan returns a pass over every machine, for the starts of keys and the names of those that have gone.

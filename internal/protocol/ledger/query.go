@@ -150,6 +150,35 @@ func (l *Ledger) Machine(identity trust.PublicKey) (Machine, error) {
 	return m, nil
 }
 
+// Machines is Machine for each target. A stand-in's finds the machine that it Names, which may take one pass over those that have gone.
+func (l *Ledger) Machines(targets []trust.Target) (found []Machine, err error) {
+	found = make([]Machine, len(targets))
+	sought := map[uint32][]int{}
+	for i, t := range targets {
+		if found[i], err = l.Machine(t.Identity); err != nil {
+			return nil, err
+		} else if found[i].Credential != nil || !t.StandsIn() || t.Since() > l.State().Height() {
+			continue
+		} else if l.directory.Holder(t) != nil {
+			found[i] = l.InSlot(t.Slot)
+		} else {
+			sought[t.Slot] = append(sought[t.Slot], i)
+		}
+	}
+	if len(sought) == 0 {
+		return found, nil
+	}
+	former, err := l.former(l.State(), func(m Machine) bool { return sought[m.Slot] != nil })
+	for _, m := range former {
+		for _, i := range sought[m.Slot] {
+			if found[i].Credential == nil && targets[i].Names(m.Target()) {
+				found[i] = m
+			}
+		}
+	}
+	return found, err
+}
+
 // ByKey returns the machine with an identity key, or else all that have had it as a node key.
 // An identity comes first and there may be several, since a machine can give any bytes as its node key.
 func (l *Ledger) ByKey(key [32]byte) ([]Machine, error) {

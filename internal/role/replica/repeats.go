@@ -15,5 +15,5 @@ const repeatPatience = 2 * requestLife
 // copy is in the log or in this block. Any signer may submit one, and after an outage all do.
 func (k *packing) repeats(s *submission) bool {
 	return len(s.update.Approvals) > 0 && s.update.Kind == trust.KindRevoke && (s.repeatedAt == 0 || s.asked-s.repeatedAt < repeatPatience) &&
-		!slices.ContainsFunc(s.update.Targets, func(t trust.Target) bool { return !k.revoked[t] && (t.StandsIn() || !k.head.Gone(t)) })
+		!slices.ContainsFunc(s.update.Targets, func(t trust.Target) bool { return !k.revoked[t] && !k.head.Gone(t) })
 }

@@ -36,7 +36,7 @@ func (s *Signer) sealDenials() {
 		case trust.DenyApproved:
 			s.standByToSeal(d)
 		case trust.DenyCarried:
-			s.approveCarried(d)
+			s.approveDenied(d, d.Targets) // not alone, even for a notice of its own: it may have missed the pardon
 		}
 	}
 }
@@ -70,15 +70,42 @@ func (s *Signer) sealOwn() {
 func (s *Signer) dropNeedless(id trust.SignerID) {
 	q := &s.sequences[trust.SequenceControl]
 	_, beyond := s.Denials().Lone(id)
+	beyond = retargeted(beyond, s.asLogged)
 	for _, j := range slices.Clone(q.jobs) {
+		s.retarget(j)
 		switch u := &j.update; {
 		case len(u.Approvals) > 0 && !slices.ContainsFunc(u.Targets, s.stillIn):
 			q.remove(j)
-		case len(u.Approvals) == 0 && slices.ContainsFunc(u.Targets, func(t trust.Target) bool { return slices.Contains(beyond, t) }):
+		case len(u.Approvals) == 0 && slices.ContainsFunc(u.Targets, func(t trust.Target) bool { return slices.Contains(beyond, s.asLogged(t)) }):
 			q.remove(j)
 			s.sealOwnSoon() // its other machines
 			s.env.Post(func() { tell(j.waiters, ledger.Receipt{}, trust.ErrBudgetSpent) })
 		}
+	}
+}
+
+func retargeted(targets []trust.Target, as func(trust.Target) trust.Target) []trust.Target {
+	targets = slices.Clone(targets)
+	for i := range targets {
+		targets[i] = as(targets[i])
+	}
+	return targets
+}
+
+// retarget has a lone revocation signed again if the log would no longer know its machines.
+func (o *outbox) retarget(j *job) {
+	if targets := retargeted(j.update.Targets, o.sealable); len(j.update.Approvals) == 0 && !slices.Equal(targets, j.update.Targets) {
+		j.sending.cancel()
+		j.update.Targets, j.sending = targets, nil
+		j.content = contentOf(j.update)
+	}
+}
+
+// approveAgain is retarget for an approved denial, which takes a new round of approvals.
+func (s *Signer) approveAgain(d *trust.Denial) {
+	unsealable := slices.DeleteFunc(slices.Clone(d.Targets), func(t trust.Target) bool { return s.sealable(t) == t })
+	if len(unsealable) > 0 && s.sound() {
+		s.approveDenied(d, retargeted(unsealable, s.sealable))
 	}
 }
 
@@ -89,7 +116,7 @@ func (s *Signer) standByToSeal(d *trust.Denial) {
 		approvers[i] = vote.Signer
 	}
 	s.env.After(s.turn(approvers), func() {
-		if s.Denials().Enforces(d.ID()) {
+		if s.approveAgain(d); s.Denials().Enforces(d.ID()) {
 			if err := s.sealApproved(d); err != nil {
 				s.env.Log().Warn("cannot submit an approved revocation", "error", err)
 			}
@@ -114,12 +141,11 @@ func (o *outbox) sealApproved(d *trust.Denial) (err error) {
 	return err
 }
 
-// approveCarried gives this signer's word for a stored notice. It revokes nothing alone, even
-// for a notice of its own, since it may have missed the pardon.
-func (s *Signer) approveCarried(d *trust.Denial) {
-	if p, err := s.Draft(Draft{Revoke: d.Targets}); err == nil && s.Denials().Enforces(d.ID()) {
+// approveDenied gives this signer's word for machines that a denial blocks, and whose proof the log cannot take.
+func (s *Signer) approveDenied(d *trust.Denial, targets []trust.Target) {
+	if p, err := s.Draft(Draft{Revoke: targets}); err == nil && s.Denials().Enforces(d.ID()) {
 		if err := s.approveUnasked(p); err != nil {
-			s.env.Log().Warn("cannot propose the revocation behind a stored notice", "error", err)
+			s.env.Log().Warn("cannot propose the revocation behind a denial", "error", err)
 		}
 	}
 }

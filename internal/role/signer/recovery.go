@@ -42,24 +42,34 @@ func (s *Signer) startRecovery() error {
 // EndedByRecovery reports whether a token or permit that was issued at a height has ended, as its withdrawal may be lost.
 func (b *base) EndedByRecovery(issued uint64) bool { return issued < b.state().Summary.Recovered() }
 
-// asLogged returns the stand-in's target for a machine that has one, so that a revocation
-// from before a recovery is sealed although the machine never gives its credential.
+// Furthest returns the highest sealed head of which the signer has the roster. It is above its log while blocks are lost.
+func (s *Signer) Furthest() *trust.State { return s.recovering.bridge.Furthest() }
+
+// asLogged returns what the directory calls a target's machine, whether either is a stand-in or not.
 func (b *base) asLogged(target trust.Target) trust.Target {
-	if k := b.ledger.Known(target.Slot); k != nil && k.Target() == target {
-		return b.ledger.Directory().Slot(target.Slot).Target()
+	directory, k := b.ledger.Directory(), b.ledger.Known(target.Slot)
+	if target.Since() <= b.state().Height() && (directory.Holder(target) != nil || k != nil && target.Names(k.Target())) {
+		return directory.Slot(target.Slot).Target()
 	}
 	return target
+}
+
+// sealable is asLogged only for a target that the log would refuse: a stand-in's if the lost blocks
+// have turned up, or that of a credential which is lost.
+func (b *base) sealable(target trust.Target) trust.Target {
+	if directory := b.ledger.Directory(); directory.Holder(target) != nil && (b.state().Summary.Recovered() > 0 || directory.AwaitsRecovery()) {
+		return target
+	}
+	return b.asLogged(target)
 }
 
 // unlisted explains a target of which the directory has no record. It returns nil for one that went in lost blocks.
 func (s *Signer) unlisted(target trust.Target) error {
 	address, k := trust.MeshAddress(target.Slot), s.ledger.Directory().Slot(target.Slot)
 	switch holds := s.state().Holds(target); {
-	case target.StandsIn() && k != nil && !k.StandsIn():
-		return fmt.Errorf("the machine at %s is not revoked: its credential has just turned up, so name it again", address)
 	case holds && k.StandsIn():
 		return fmt.Errorf("the machine at %s is not revoked: the log lacks its credential, so name it by that address", address)
-	case !holds && !target.StandsIn() && target.Admitted < s.state().Summary.Recovered():
+	case !holds && target.Since() < s.state().Summary.Recovered():
 		return nil
 	}
 	return fmt.Errorf("machine %s in slot %d: %w", target.Identity, target.Slot, trust.ErrNoSuchMachine)

@@ -2,11 +2,14 @@ package signer
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -126,6 +129,87 @@ func TestARevocationFromBeforeARecoveryIsSealedWithoutTheCredential(t *testing.T
 	r.await("the revocation", func() bool { return !r.head().Holds(stolen) })
 	if r.settle(); r.head().Summary.Machines != 1 || r.signers[2].Denials().Len() > 0 {
 		t.Errorf("%d machines and %d denials are left", r.head().Summary.Machines, r.signers[2].Denials().Len())
+	}
+}
+
+// loseAdmissions restores every server to before two machines joined, and returns their credentials and roster entries.
+func (r *rack) loseAdmissions() (witness *feedtest.Node, joined []*trust.Credential, entries []trust.Target) {
+	latest := r.grow()
+	r.settle()
+	for slot := uint32(len(r.members)); slot < latest.Summary.Slots; slot++ {
+		joined = append(joined, r.signers[0].ledger.Directory().Slot(slot))
+		entries = append(entries, trust.StandIn(slot, latest.Roster.Entry(slot), latest.Height()).Target())
+	}
+	r.restore(r.snapshot)
+	witness = r.run(0, latest)
+	r.dialIn(witness)
+	r.await("the roster", func() bool {
+		return !slices.ContainsFunc(r.signers, func(s *testSigner) bool { return s.Furthest().Height() < latest.Height() })
+	})
+	return witness, joined, entries
+}
+
+func TestAMachineKnownOnlyByItsEntryIsCutOffAtOnceAndSealedHoweverTheGapEnds(t *testing.T) {
+	for name, end := range map[string]func(*rack, []*trust.Credential, *kv.Memory){
+		"a recovery": func(r *rack, _ []*trust.Credential, _ *kv.Memory) { r.approveRecovery() },
+		"a recovery, and the credentials first": func(r *rack, joined []*trust.Credential, _ *kv.Memory) {
+			r.dropRevocations()
+			r.approveRecovery()
+			r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
+			for _, k := range joined {
+				r.send(trust.NewRestoration(r.head().Summary.Recovered(), k)).must()
+			}
+			r.world.Intercept = nil
+		},
+		"a disk with the blocks": func(r *rack, _ []*trust.Credential, whole *kv.Memory) {
+			r.signers[3].restartWith(whole)
+			r.world.Run(10 * time.Second)
+			for _, s := range r.signers {
+				s.EndWait() // no machine runs in the depot that was lost
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRack(t, "oslo")
+			whole := r.signers[3].db
+			witness, joined, entries := r.loseAdmissions()
+			alone := r.revoke(2, entries[0])
+			r.revoke(2, entries[0])
+			together := r.submit(1, r.approve(r.propose(0, Draft{Revoke: entries[1:]}).must(), 1))
+			r.world.Run(200 * time.Millisecond)
+			if set := witness.Feed.Denials(); set.Refuses(joined[0]) == nil || set.Refuses(joined[1]) == nil || set.Len() != 2 || alone.calls > 0 {
+				t.Fatalf("the machine holds %+v, and the revocation was answered %d times", set.All(), alone.calls)
+			}
+
+			end(r, joined, whole)
+			r.awaitGone(joined[0].Target(), joined[1].Target())
+			if receipt := alone.must(); receipt.Outcomes[0].Refusal != 0 || receipt.Head.Height == 0 {
+				t.Errorf("its receipt is %+v", receipt)
+			}
+			together.must()
+			r.world.Run(10 * time.Second)
+			if head := r.head(); head.Summary.Machines != 1 || head.Summary.Tallies[2].Spent != 1 || r.signers[2].Denials().Len()+len(r.signers[0].Proposals()) > 0 {
+				t.Errorf("left are %+v, %+v and %d proposals", head.Summary, r.signers[2].Denials().All(), len(r.signers[0].Proposals()))
+			}
+		})
+	}
+}
+
+func TestRevokingAStandInActsBeforeItIsSealed(t *testing.T) {
+	r := newRack(t, "oslo")
+	witness, joined, _ := r.loseAdmissions()
+	r.approveRecovery()
+	r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
+	r.settle()
+	r.dropRevocations()
+	sealed := r.revoke(1, r.signers[1].ledger.Directory().Slot(joined[0].Slot).Target())
+	if r.world.Run(200 * time.Millisecond); witness.Feed.Denials().Refuses(joined[0]) == nil || witness.Feed.Denials().Refuses(joined[1]) != nil {
+		t.Fatalf("the machine holds %+v", witness.Feed.Denials().All())
+	}
+	r.send(trust.NewRestoration(r.head().Summary.Recovered(), joined[0])).must()
+	r.world.Intercept = nil
+	if receipt := sealed.must(); receipt.Outcomes[0].Refusal != 0 || r.head().Holds(joined[0].Target()) {
+		t.Errorf("its receipt is %+v", receipt)
 	}
 }
 

@@ -51,7 +51,7 @@ func (s *Signer) afterBlocks(applied []trust.Applied) {
 		s.dropAdmissions()
 	}
 	restores := func(e trust.Effect) bool { return e.Kind == trust.KindRestore }
-	if s.Denials().Len() > 0 && slices.ContainsFunc(applied, func(b trust.Applied) bool { return slices.ContainsFunc(b.Effects, restores) }) {
+	if s.Denials().Len() > 0 && slices.ContainsFunc(applied, func(b trust.Applied) bool { return b.Recovery != nil || slices.ContainsFunc(b.Effects, restores) }) {
 		s.env.Post(s.sealDenials) // one may name a machine that could not be revoked while it had a stand-in
 	}
 	s.env.Post(s.followRecovery)

@@ -116,7 +116,7 @@ func (s *Signer) review(h *held) Review {
 // those that are not in force, which the thief may have displaced.
 func (dk *docket) deniedUntil(change *trust.Change) (machines []*trust.Credential) {
 	for _, target := range dk.Denials().EndedBy(&change.Authority, dk.removesStolen(change)) {
-		if k := dk.ledger.Directory().Target(target); k != nil {
+		if k := dk.ledger.Directory().Target(dk.asLogged(target)); k != nil && !slices.Contains(machines[max(0, len(machines)-1):], k) {
 			machines = append(machines, k)
 		}
 	}

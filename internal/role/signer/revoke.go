@@ -69,8 +69,11 @@ func (s *Signer) planRevocation(id trust.SignerID, targets []trust.Target) (jobs
 	}
 	pending, seen := s.loneJobs(), map[trust.Target]bool{}
 	for _, target := range targets {
-		switch j := pending[target]; {
-		case seen[target]:
+		logged := s.asLogged(target)
+		switch j := pending[logged]; {
+		case seen[logged]:
+		case target.StandsIn() && target.Since() > s.Furthest().Height():
+			return nil, nil, ErrBehind
 		case !s.stillIn(target) && !s.ledger.Directory().EverAdmitted(target.Identity) && s.unlisted(target) != nil:
 			return nil, nil, s.unlisted(target)
 		case !s.stillIn(target):
@@ -79,7 +82,7 @@ func (s *Signer) planRevocation(id trust.SignerID, targets []trust.Target) (jobs
 		case !slices.Contains(jobs, j):
 			jobs = append(jobs, j)
 		}
-		seen[target] = true
+		seen[logged] = true
 	}
 	if left := s.budget(id); len(fresh) > left {
 		return nil, nil, fmt.Errorf("%w: it may revoke %d more, and this would be %d", trust.ErrBudgetSpent, left, len(fresh))
@@ -87,12 +90,12 @@ func (s *Signer) planRevocation(id trust.SignerID, targets []trust.Target) (jobs
 	return jobs, fresh, nil
 }
 
-// stillIn is also true of a machine admitted above the head, which is for the log to judge.
+// stillIn is also true of a machine known only above the head, which is for the log to judge.
 func (b *base) stillIn(target trust.Target) bool {
-	return target.Admitted > b.state().Height() || b.ledger.Directory().Target(target) != nil
+	return target.Since() > b.state().Height() || b.ledger.Directory().Holder(target) != nil
 }
 
-// loneJobs returns the unsealed revocations on the signer's budget, by target.
+// loneJobs returns the unsealed revocations on the signer's budget, by their targets asLogged.
 func (s *Signer) loneJobs() map[trust.Target]*job {
 	pending := map[trust.Target]*job{}
 	for _, j := range s.sequences[trust.SequenceControl].jobs {
@@ -100,7 +103,7 @@ func (s *Signer) loneJobs() map[trust.Target]*job {
 			continue
 		}
 		for _, target := range j.update.Targets {
-			if s.stillIn(target) {
+			if target = s.asLogged(target); s.stillIn(target) {
 				pending[target] = j
 			}
 		}
@@ -108,13 +111,15 @@ func (s *Signer) loneJobs() map[trust.Target]*job {
 	return pending
 }
 
-// budget leaves out what unsealed revocations will spend.
-func (s *Signer) budget(id trust.SignerID) int { return max(0, s.state().Budget(id)-len(s.loneJobs())) }
+// budget leaves out what unsealed revocations will spend, and what lost blocks have spent.
+func (s *Signer) budget(id trust.SignerID) int {
+	return max(0, min(s.state().Budget(id), s.Furthest().Budget(id))-len(s.loneJobs()))
+}
 
 // revoked gives the result of a revocation whose updates have all ended.
 func (s *Signer) revoked(targets []trust.Target, failure error) (ledger.Receipt, error) {
 	switch {
-	case !slices.ContainsFunc(targets, func(t trust.Target) bool { return s.ledger.Directory().Target(t) != nil }):
+	case !slices.ContainsFunc(targets, func(t trust.Target) bool { return s.ledger.Directory().Holder(t) != nil }):
 		return s.endedAlone(targets)
 	case failure != nil:
 		return ledger.Receipt{}, failure
@@ -135,15 +140,19 @@ func (s *Signer) endedAlone(targets []trust.Target) (ledger.Receipt, error) {
 // as its outcome.
 func (s *Signer) endOf(targets []trust.Target, own func(*trust.Update) bool) (receipt ledger.Receipt, err error) {
 	heights, revoked := map[uint64]bool{}, map[trust.Target]bool{}
-	for _, target := range targets {
-		switch m, err := s.ledger.Machine(target.Identity); {
-		case s.fatal(err) != nil:
-			return receipt, err
+	machines, err := s.ledger.Machines(targets)
+	if s.fatal(err) != nil {
+		return receipt, err
+	}
+	targets = slices.Clone(targets)
+	for i, target := range targets {
+		switch m := machines[i]; {
 		case m.End == nil && s.unlisted(target) != nil:
 			return receipt, s.unlisted(target)
 		case m.End == nil:
 		case m.End.Kind == trust.KindRevoke:
-			heights[m.End.Height], revoked[target] = true, false
+			targets[i] = m.Target()
+			heights[m.End.Height], revoked[m.Target()] = true, false
 		}
 	}
 	for _, height := range slices.Sorted(maps.Keys(heights)) {
@@ -168,9 +177,12 @@ func (s *Signer) endOf(targets []trust.Target, own func(*trust.Update) bool) (re
 
 // markRevoked marks those of the wanted targets on which an entry took effect, and reports whether there were any.
 func markRevoked(e *trust.Entry, wanted map[trust.Target]bool) (found bool) {
-	for i, target := range e.Update.Targets {
-		if _, listed := wanted[target]; listed && e.Outcomes[i].Refusal == 0 {
-			wanted[target], found = true, true
+	for _, o := range e.Outcomes {
+		if o.Refusal != 0 {
+			continue
+		}
+		if _, listed := wanted[o.Old.Target()]; listed {
+			wanted[o.Old.Target()], found = true, true
 		}
 	}
 	return found

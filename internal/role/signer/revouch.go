@@ -65,7 +65,7 @@ func (s *Signer) revouches(targets []trust.Target, authority *trust.Authority) (
 
 // unknown says why the directory lacks a target.
 func (b *base) unknown(target trust.Target) error {
-	if target.Admitted > b.state().Height() {
+	if target.Since() > b.state().Height() {
 		return ErrBehind
 	}
 	return fmt.Errorf("machine %s: %w", target.Identity, trust.ErrNoSuchMachine)
