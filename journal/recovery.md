@@ -60,3 +60,6 @@ At first a signer could deny only what its own log held, and a stand-in's denial
 
 All three values fit in the stand-in's identity, so no format changed. After a recovery the log takes such a target for the real credential too, or returning credentials
 would keep voiding the approvals of a large revocation. If the blocks turn up instead, the rules stay at version 1: the issuer signs again, and approvers approve again unasked.
+
+The simulated machine was one that the old disks knew, so only the real binary showed that the denial went nowhere: servers judged readers by their own log,
+and withheld it from every machine. They now judge machines, and signers dial them, by the fetched roster.

@@ -33,7 +33,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			o.noteFirstBlock(h, r.Feed())
 			view := func() query.View {
 				v := query.NewView(r.Ledger(), r.Denials())
-				v.Proposer, v.Furthest = r.Proposer, r.Furthest()
+				v.Proposer, v.Furthest = r.Proposer, r.Feed().Furthest()
 				return v
 			}
 			return &keeper[*signer.Signer]{r, db, view, r.Feed, r.Storage}, nil

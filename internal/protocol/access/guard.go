@@ -21,7 +21,7 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// Config is what a Guard knows of its node. A machine sets all but Register, and a server those up to that.
+// Config is what a Guard knows of its node. A machine sets all but Furthest and Register, and a server those up to that.
 type Config struct {
 	// Head returns the head in force, or nil before the genesis is known.
 	Head func() *trust.Sight
@@ -29,6 +29,8 @@ type Config struct {
 	Named func() []trust.Coordinator
 	// Shown gets each verified head above Head that came in place of the log, with an unverified page or nil.
 	Shown func(*trust.Trail, *roster.Proof)
+	// Furthest is a server's. While blocks are lost it is above Head, and says who the machines are: they must hear denials.
+	Furthest func() *trust.State
 	// Register is a server's.
 	Register Register
 

@@ -25,11 +25,19 @@ func (l *link) judge(head *trust.Sight) {
 		return
 	}
 	s := l.standing
-	if !s.machine || !s.holds(head) {
+	if !s.machine || !s.holds(l.guard.machinesOf(head)) {
 		s = l.guard.standingOf(head, l.key, l.shown)
 	}
 	s.height = head.Height()
 	l.standing = s
+}
+
+// machinesOf returns the head whose roster counts.
+func (g *Guard) machinesOf(head *trust.Sight) *trust.Sight {
+	if g.cfg.Furthest != nil && g.cfg.Furthest().Height() > g.cfg.Head().Height() {
+		return &g.cfg.Furthest().Sight
+	}
+	return head
 }
 
 // holds takes a page that has yet to come for unchanged.
@@ -41,8 +49,9 @@ func (s standing) holds(head *trust.Sight) bool {
 // standingOf checks no signature. The roster is sealed, so a credential that it holds needs none. One that it does not hold
 // counts for nothing, however it is signed: a vouch covers neither slot nor height, so a former machine could claim any.
 func (g *Guard) standingOf(head *trust.Sight, key trust.PublicKey, shown []trust.Credential) standing {
-	if slot, found := g.slotOf(head, key, shown); found {
-		entry, _ := head.Known.Entry(slot)
+	machines := g.machinesOf(head)
+	if slot, found := g.slotOf(machines, key, shown); found {
+		entry, _ := machines.Known.Entry(slot)
 		return standing{reader: true, machine: true, slot: slot, occupant: entry.Occupant}
 	}
 	return standing{reader: head.Authority().Lists(key) || g.named(key) || g.sponsored(head, key)}

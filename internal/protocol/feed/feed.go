@@ -86,6 +86,7 @@ type Feed struct {
 	guide
 	scout
 	watchers []func()
+	furthest *trust.State
 }
 
 // New returns a feed on a store's head.

@@ -138,7 +138,7 @@ func (b *Bridge) proceed() {
 		return
 	}
 	if state.Height() > b.Furthest().Height() {
-		b.ahead = state
+		b.cfg.Feed.SetFurthest(state)
 		b.Announce()
 	}
 }

@@ -31,8 +31,7 @@ type Config struct {
 type Bridge struct {
 	env node.Env
 	cfg Config
-	// ahead is the highest whole state that was fetched, and order the last that was given to Enact.
-	ahead *trust.State
+	// order is the last that was given to Enact.
 	order *trust.Update
 	// landings are those of the ledger's gaps that others have asked for, by height.
 	landings map[uint64]*trust.State
@@ -49,13 +48,7 @@ func New(env node.Env, cfg Config) *Bridge {
 }
 
 // Furthest returns the highest head of which the server has the roster.
-func (b *Bridge) Furthest() *trust.State {
-	if own := b.cfg.Ledger.State(); b.ahead == nil || b.ahead.Height() <= own.Height() {
-		b.ahead = nil
-		return own
-	}
-	return b.ahead
-}
+func (b *Bridge) Furthest() *trust.State { return b.cfg.Feed.Furthest() }
 
 // Order returns the approved recovery that is yet to be sealed, or nil.
 func (b *Bridge) Order() *trust.Update {

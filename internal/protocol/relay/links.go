@@ -160,7 +160,7 @@ func (l *Links) nextRound() time.Duration {
 // far lists the far machines that are still in the roster, and are alive or not.
 func (l *Links) far(live bool) (list []candidate) {
 	for _, t := range l.ties {
-		if t.far && t.live() == live && l.feed.State().Roster.Entry(t.slot).Occupied() {
+		if t.far && t.live() == live && l.feed.Furthest().Roster.Entry(t.slot).Occupied() {
 			list = append(list, t.candidate)
 		}
 	}
@@ -169,7 +169,7 @@ func (l *Links) far(live bool) (list []candidate) {
 
 // dialFar adds a candidate for roam.
 func (l *Links) dialFar(slot uint32) {
-	if entry := l.feed.State().Roster.Entry(slot); entry.Occupied() && l.rested(entry.Address.String(), longRest) {
+	if entry := l.feed.Furthest().Roster.Entry(slot); entry.Occupied() && l.rested(entry.Address.String(), longRest) {
 		t := l.find(entry.Address.String())
 		if t == nil {
 			t = l.dial(candidate{address: entry.Address.String()})

@@ -35,7 +35,7 @@ func ForSigner(env node.Env, f *feed.Feed) *Links {
 type signer struct{ *Links }
 
 func (s signer) choose() {
-	s.roam(min(signerLinks, int(s.feed.State().Summary.Machines)), spare, func() {
+	s.roam(min(signerLinks, int(s.feed.Furthest().Summary.Machines)), spare, func() {
 		for range signerDials {
 			if slot, found := s.draw(0); found && s.linksInto(s.depotOf(slot)) < depotLinks {
 				s.dialFar(slot)
@@ -44,7 +44,7 @@ func (s signer) choose() {
 	})
 }
 
-func (s signer) depotOf(slot uint32) roster.Depot { return s.feed.State().Roster.Entry(slot).Depot }
+func (s signer) depotOf(slot uint32) roster.Depot { return s.feed.Furthest().Roster.Entry(slot).Depot }
 
 // linksInto counts those to a depot that are alive, and the dials that are new or show signs of life.
 func (s signer) linksInto(depot roster.Depot) int {

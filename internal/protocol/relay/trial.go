@@ -25,14 +25,14 @@ func (l *Links) Try(address netip.AddrPort) { l.try(candidate{address: address.S
 func (l *Links) TryOthers(n int) {
 	for range n {
 		if slot, found := l.draw(0); found {
-			l.Try(l.feed.State().Roster.Entry(slot).Address)
+			l.Try(l.feed.Furthest().Roster.Entry(slot).Address)
 		}
 	}
 }
 
 // draw returns a random machine that has not been dialled: of one depot, unless that is 0.
 func (l *Links) draw(depot roster.Depot) (slot uint32, found bool) {
-	table := l.feed.State().Roster
+	table := l.feed.Furthest().Roster
 	// A few draws nearly always do. The walk is for one depot, or a roster that is mostly vacant.
 	const draws = 8
 	for try := uint32(0); table.Slots() > 0 && try < draws+table.Slots(); try++ {

@@ -103,7 +103,9 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 	if r.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return open(db, cfg.Genesis, r.verifier) }); err != nil {
 		return nil, fmt.Errorf("open the ledger: %w", err)
 	}
-	r.guard = access.New(env, r.verifier, access.Config{Head: r.ledger.Sight, Named: r.named, Register: r.ledger.Ledger})
+	r.guard = access.New(env, r.verifier, access.Config{
+		Head: r.ledger.Sight, Named: r.named, Register: r.ledger.Ledger, Furthest: func() *trust.State { return r.feed.Furthest() },
+	})
 	env, r.env = r.guard, r.guard
 	r.links, r.roll = newLinks(r), r.newRoll()
 	r.feed = feed.New(env, r.verifier, r.ledger, feed.Config{

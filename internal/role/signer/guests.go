@@ -14,6 +14,7 @@ import (
 func (b *base) guardLinks() *access.Guard {
 	guard := access.New(b.env, b.verifier, access.Config{
 		Head: b.ledger.Sight, Shown: b.shownOutside, Named: func() []trust.Coordinator { return b.cfg.Coordinators }, Register: b.ledger.Ledger,
+		Furthest: func() *trust.State { return b.feed.Furthest() },
 	})
 	b.env = guard
 	return guard

@@ -144,7 +144,7 @@ func (r *rack) loseAdmissions() (witness *feedtest.Node, joined []*trust.Credent
 	witness = r.run(0, latest)
 	r.dialIn(witness)
 	r.await("the roster", func() bool {
-		return !slices.ContainsFunc(r.signers, func(s *testSigner) bool { return s.Furthest().Height() < latest.Height() })
+		return !slices.ContainsFunc(r.signers, func(s *testSigner) bool { return s.feed.Furthest().Height() < latest.Height() })
 	})
 	return witness, joined, entries
 }

@@ -72,7 +72,7 @@ func (s *Signer) planRevocation(id trust.SignerID, targets []trust.Target) (jobs
 		logged := s.asLogged(target)
 		switch j := pending[logged]; {
 		case seen[logged]:
-		case target.StandsIn() && target.Since() > s.Furthest().Height():
+		case target.StandsIn() && target.Since() > s.feed.Furthest().Height():
 			return nil, nil, ErrBehind
 		case !s.stillIn(target) && !s.ledger.Directory().EverAdmitted(target.Identity) && s.unlisted(target) != nil:
 			return nil, nil, s.unlisted(target)
@@ -113,7 +113,7 @@ func (s *Signer) loneJobs() map[trust.Target]*job {
 
 // budget leaves out what unsealed revocations will spend, and what lost blocks have spent.
 func (s *Signer) budget(id trust.SignerID) int {
-	return max(0, min(s.state().Budget(id), s.Furthest().Budget(id))-len(s.loneJobs()))
+	return max(0, min(s.state().Budget(id), s.feed.Furthest().Budget(id))-len(s.loneJobs()))
 }
 
 // revoked gives the result of a revocation whose updates have all ended.

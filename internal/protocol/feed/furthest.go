@@ -1,0 +1,21 @@
+package feed
+
+import "meshlock/internal/core/trust"
+
+// Furthest returns the highest sealed head of which the node has the whole roster. That is above
+// its State only on a server that lacks the blocks between, and says who the machines are meanwhile.
+func (f *Feed) Furthest() *trust.State {
+	if own := f.State(); f.furthest == nil || f.furthest.Height() <= own.Height() {
+		f.furthest = nil
+		return own
+	}
+	return f.furthest
+}
+
+// SetFurthest takes a verified state above Furthest. It is only held in memory.
+func (f *Feed) SetFurthest(state *trust.State) {
+	f.furthest = state
+	for _, changed := range f.watchers {
+		changed()
+	}
+}
