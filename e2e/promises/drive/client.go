@@ -46,14 +46,14 @@ type client struct {
 type status struct {
 	asked record.Time
 
-	Started   time.Time
-	Network   string
-	Height    uint64
-	Stored    *uint64 `json:"stored_height"`
-	Head      string
-	LockOff   bool `json:"lock_off"`
-	Alarms    []string
-	Authority struct {
+	Started          time.Time
+	Network, Problem string
+	Height           uint64
+	Stored           *uint64 `json:"stored_height"`
+	Head             string
+	LockOff          bool `json:"lock_off"`
+	Alarms           []string
+	Authority        struct {
 		Disablements []string
 		Signers      []struct {
 			Name, State string

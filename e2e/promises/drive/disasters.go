@@ -3,6 +3,7 @@ package drive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -61,9 +62,7 @@ func (w *world) denyAlone(ctx context.Context, r *rand.Rand, victim *machine) er
 	err := errors.Join(os.RemoveAll(issuer.Dir.Data()), w.killRotating(ctx, r))
 	w.awaitTalk(ctx)
 	pause(ctx, 2*redialAfter) // for the victim to try that machine
-	err = errors.Join(err, revive(), reviveIssuer())
-	w.awaitBlock(ctx, w.top())
-	return err
+	return errors.Join(err, revive(), reviveIssuer(), w.awaitBlock(ctx, w.top()))
 }
 
 const snapshot = ".snapshot"
@@ -113,7 +112,9 @@ func (w *world) stopToRestore(ctx context.Context, damage func(data string) erro
 
 // restoreAllButOne leaves a quorum of restored signers to themselves, and then with the machines, before the one server that has every block returns.
 func (w *world) restoreAllButOne(ctx context.Context, r *rand.Rand) error {
-	w.awaitBlock(ctx, w.top())
+	if err := w.awaitBlock(ctx, w.top()); err != nil {
+		return err
+	}
 	w.visiting.Lock()
 	top, restore, reviveSpared, err := w.stopToRestore(ctx, oldOrEmpty(r), pick(r, slices.Concat(w.replicas, w.signers)))
 	var frozen errgroup.Group
@@ -124,9 +125,7 @@ func (w *world) restoreAllButOne(ctx context.Context, r *rand.Rand) error {
 	err = errors.Join(err, restore(), frozen.Wait())
 	w.visiting.Unlock()
 	pause(ctx, upTo(r, 3*time.Second))
-	err = errors.Join(err, reviveSpared())
-	w.awaitBlock(ctx, top)
-	return errors.Join(err, w.gatecrash(ctx))
+	return errors.Join(err, reviveSpared(), w.awaitBlock(ctx, top), w.gatecrash(ctx))
 }
 
 // restoreAll spares no server, and follows the runbook if the gap alarm is raised. The operators approve.
@@ -148,9 +147,8 @@ func (w *world) restoreAll(ctx context.Context, r *rand.Rand, damage func(data s
 		proposer.insist(limited, resumed, func(int) []string { return []string{"recover"} })
 		recovered = true
 	}
-	w.awaitBlock(ctx, top)
-	if !recovered {
-		return w.gatecrash(ctx)
+	if err := w.awaitBlock(ctx, top); err != nil || !recovered {
+		return errors.Join(err, w.gatecrash(ctx))
 	}
 	w.ended = append(w.ended, earlier)
 	for _, t := range w.invitations {
@@ -160,12 +158,16 @@ func (w *world) restoreAll(ctx context.Context, r *rand.Rand, damage func(data s
 }
 
 // awaitBlock waits until every replica and honest signer is well past a height, or for so long that P2 is broken.
-func (w *world) awaitBlock(ctx context.Context, height uint64) {
+func (w *world) awaitBlock(ctx context.Context, height uint64) (err error) {
 	since := record.Now()
 	await(ctx, check.Reach+check.Silence, func() bool {
-		return !slices.ContainsFunc(slices.Concat(w.replicas, w.signers), func(c *client) bool {
-			s := c.last.Load()
-			return s.asked < since || s.Height <= height+2
-		})
+		err = nil
+		for _, c := range slices.Concat(w.replicas, w.signers) {
+			if s := c.last.Load(); s.asked < since || s.Height <= height+2 {
+				err = fmt.Errorf("%s has not resumed since %s, and is at height %d: %s", c.Name, since, s.Height, s.Problem)
+			}
+		}
+		return err == nil
 	})
+	return err
 }

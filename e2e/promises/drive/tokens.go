@@ -52,6 +52,10 @@ func (w *world) closeDepot(ctx context.Context, r *rand.Rand) error {
 			}, "token", "withdraw", "--depot", name) == nil
 		})
 	}
+	// The first such depot may keep a machine that is off. With half of the depots off, signers that start together wait for an operator.
+	if len(w.ended) > 0 {
+		await(ctx, check.Reach, func() bool { return closer.revoke(ctx, name, "--keep-tokens") == nil })
+	}
 	w.ended = append(w.ended, m.token)
 	return w.gatecrash(ctx)
 }
