@@ -48,9 +48,12 @@ A lower threshold without the count would have made a lone join on a slow path w
 
 | `enforced_ms` | p50 | p99 | Last join |
 |---|---|---|---|
-| `thin-link.json`, at a load of 110 to 150 | 2,593 | 4,252 | 44 s |
+| `thin-link.json`, at a load of about 40 | 1,766 | 2,138 | 46 s |
+| The same before the waits were spread, at a load of 110 to 150 | 2,593 | 4,252 | 44 s |
 | Its joins alone | 271 | 721 | 54 s |
 | Its mass revocation alone, on 1 Gbit/s, two runs | 3,424 and 724 | 8,700 and 1,317 | |
 
-The target of 1,500 ms was missed on this host. The mass revocation is 96% of the samples, and the last row shows that processors bound it there, whatever the line.
+The target of 1,500 ms was missed on this host. The mass revocation is 96% of the samples, and the last row shows that processors can bound it there, whatever the line.
+The denial also shares the line with the start of its own block. Holding that wave back for 0.5 s was tried and dropped: in the simulation, a depot whose root
+was among the revoked then took over 20 s to get the block. Why was not established.
 During the joins the line is about 80% full, and nothing gives a root's link priority over the others. A depot that does get far behind on such a line still recovers badly.
