@@ -53,7 +53,9 @@ func TestBadDisksRaiseTheAlarmAndKeepNoRevokedMachineIn(t *testing.T) {
 				mend()
 			}
 			height := s.status(s.Signers[0]).Height
-			awaitAll("well again", func(status control.Status) bool { return status.Ready && status.Height >= height && !hasDiskAlarm(status) })
+			awaitAll("well again", func(status control.Status) bool {
+				return status.Ready && status.Height >= height && !hasDiskAlarm(status)
+			})
 		})
 	}
 }

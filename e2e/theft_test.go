@@ -94,7 +94,9 @@ func (s *theft) steal(node *localnet.Node) *userspace.Stack {
 		keys = keys[1:]
 	}
 	time.Sleep(50 * time.Millisecond) // WireGuard ignores a handshake just after another
-	wireGuard := func(m *control.Machine) netip.AddrPort { return netip.AddrPortFrom(m.Address.Addr(), m.Address.Port()+1) }
+	wireGuard := func(m *control.Machine) netip.AddrPort {
+		return netip.AddrPortFrom(m.Address.Addr(), m.Address.Port()+1)
+	}
 	stack := harness.Must(userspace.New())(s.t)
 	bare := harness.Must(tunnel.New(tunnel.Config{Device: stack, Listen: wireGuard(own)}))(s.t)
 	s.t.Cleanup(func() { bare.Close() })
