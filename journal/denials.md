@@ -72,7 +72,8 @@ of a signer that never gives up, as those of 0.5.0 do not. It is sealed after 30
 | Old notices end some time after the upgrade | A blocked machine comes back while nobody is looking. |
 | **A notice blocks only where it is stored, and each signer that holds it approves the revocation** | Chosen. Nothing final happens on one signer's memory. |
 
-A node that missed a pardon blocks that machine until the next authority change, and raises an alarm meanwhile. That takes a person, and is the price of having no pardons on links.
+At first a node that had missed a pardon blocked that machine until the next authority change, which might never come. Now it asks each new peer, and stored pardons
+are kept to answer. They are in no digest, and a node takes one only if it lifts a notice of its own, so their number cannot grow.
 
 Approved notices and secrets kept their bytes and their message. Without that, an agent of 0.5.0 would never hear that the lock is off, since a secret is never sealed.
 

@@ -17,7 +17,7 @@ func (s Secret) Hash() Hash { return HashOf("disablement", &s) }
 
 func (Secret) String() string { return "(secret)" }
 
-// DenialKind is a kind of denial. The missing numbers are those of a Notice.
+// DenialKind is a kind of denial. The other numbers are those of a Notice.
 type DenialKind uint8
 
 // The kinds of denial.
@@ -30,7 +30,7 @@ const (
 	DenyDisable DenialKind = 5
 	// DenyLone is one signer's revocation of one machine, on its budget.
 	DenyLone DenialKind = 8
-	// DenyCarried is what a node's own disk keeps of a Notice. It has no proof, and never travels.
+	// DenyCarried is what a node's own disk keeps of a Notice. It has no proof, so no other node takes it.
 	DenyCarried DenialKind = 9
 )
 
@@ -48,6 +48,8 @@ type Denial struct {
 	Approvals []Vote  // approved, removal: those of its update, by rising signer
 	Secret    Secret  // disable
 	Epoch     uint32  // carried: the last in which it counts
+	// Round, with Signer, says which pardon of 0.5.0 lifts a carried one.
+	Round uint32
 }
 
 // NewDenial signs one signer's revocation of one machine.
@@ -79,6 +81,13 @@ func (d *Denial) codeMeaning(c *codec.Coder) {
 	case DenyCarried:
 		codec.List(c, &d.Targets, MaxItems)
 		codec.Uint(c, &d.Epoch)
+		codec.Uint(c, &d.Signer)
+		codec.Uint(c, &d.Round)
+	case noticePardon, noticeLaterPardon:
+		codec.Uint(c, &d.Signer)
+		if codec.List(c, &d.Targets, 1); d.Kind == noticeLaterPardon {
+			codec.Uint(c, &d.Round)
+		}
 	default:
 		c.Reject("unknown kind of denial %d", d.Kind)
 	}
@@ -91,7 +100,7 @@ func (d *Denial) codeProof(c *codec.Coder) {
 	switch d.Kind {
 	case DenyLone:
 		d.Signature.Code(c)
-	case DenyApproved, DenyRemoval:
+	case DenyApproved, DenyRemoval, noticePardon, noticeLaterPardon:
 		CodeVotes(c, &d.Approvals)
 	}
 }

@@ -27,6 +27,9 @@ type Denials struct {
 	head        *Sight
 	byID        map[Hash]*known
 	anyRemovals []*Denial
+	// These are left from 0.5.0. A pardon is never open.
+	carried []*known
+	pardons []*Denial
 
 	// These hold only what is open.
 	bySlot   map[uint32][]naming
@@ -81,7 +84,9 @@ func (set *Denials) Restore(denials []*Denial) {
 	for _, old := range slices.CompactFunc(all, func(a, b *known) bool { return a.id == b.id }) {
 		k := &known{Denial: old.Denial, id: old.id}
 		switch set.byID[k.id] = k; {
-		case k.settled(set.head), set.outdone(k), k.CheckSigners(set.head.Authority()) != nil && !reportsLapses(set.head):
+		case k.Pardon() && !k.settled(set.head):
+			set.pardons = append(set.pardons, k.Denial)
+		case k.settled(set.head), set.outdone(k), set.PardonOf(k.Denial) != nil, k.CheckSigners(set.head.Authority()) != nil && !reportsLapses(set.head):
 			set.forget(k)
 		case set.check(k) == nil:
 			set.insert(k)
@@ -99,6 +104,9 @@ func reportsLapses(s *Sight) bool {
 // Add verifies a denial and reports whether it was news. One that is known, settled
 // or too late in its signer's order is no error, and costs no signature check.
 func (set *Denials) Add(v *Verifier, d *Denial) (news bool, err error) {
+	if d.Pardon() {
+		return set.addPardon(v, d)
+	}
 	k := &known{Denial: d, id: d.ID()}
 	if held := set.byID[k.id]; held != nil && held.open || d.Kind != DenyDisable && d.settled(set.head) {
 		return false, nil
@@ -170,6 +178,8 @@ func (set *Denials) insert(k *known) {
 	switch k.Kind {
 	case DenyRemoval:
 		set.removals = append(set.removals, k)
+	case DenyCarried:
+		set.carried = append(set.carried, k)
 	case DenyDisable:
 		set.secrets++
 	case DenyLone:

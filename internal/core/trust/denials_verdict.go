@@ -53,7 +53,7 @@ func (set *Denials) InForce() int {
 }
 
 // Len counts the denials that are known, open or lapsed.
-func (set *Denials) Len() int { return len(set.byID) }
+func (set *Denials) Len() int { return len(set.byID) - len(set.pardons) }
 
 // Get returns a known denial, or nil.
 func (set *Denials) Get(id Hash) *Denial {
@@ -127,7 +127,7 @@ func (set *Denials) machines(wanted func(*known, Target) bool) []Target {
 	found := map[Target]bool{}
 	for _, k := range set.byID {
 		for _, t := range k.Targets {
-			if wanted(k, t) && !set.head.Gone(t) {
+			if !k.Pardon() && wanted(k, t) && !set.head.Gone(t) {
 				found[t] = true
 			}
 		}
@@ -165,4 +165,6 @@ func (set *Denials) Trouble() (t Trouble) {
 }
 
 // Any reports whether there is any trouble.
-func (t Trouble) Any() bool { return len(t.Overspent)+len(t.Lapsed)+len(t.Carried)+len(t.Unremoved) > 0 }
+func (t Trouble) Any() bool {
+	return len(t.Overspent)+len(t.Lapsed)+len(t.Carried)+len(t.Unremoved) > 0
+}

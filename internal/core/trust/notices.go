@@ -10,10 +10,9 @@ import (
 
 // A Notice is what 0.5.0 stored in place of a denial. Its approved kinds and its secrets are
 // denials, byte for byte. Its lone revocations could be pardoned, and a node cannot know that it
-// has every pardon, so none is ever taken from another node.
+// has every pardon, so none is ever taken from another node. A pardon is, by a node whose own notice it lifts.
 type Notice struct {
 	Denial
-	round  uint32
 	dating Signature
 }
 
@@ -30,7 +29,7 @@ func (list *Notices) Code(c *codec.Coder) { codec.List(c, (*[]Notice)(list), 1<<
 
 // Code implements codec.Value.
 func (n *Notice) Code(c *codec.Coder) {
-	if codec.Uint(c, &n.Kind); !n.lone() && !n.pardon() {
+	if codec.Uint(c, &n.Kind); !n.lone() {
 		n.codeMeaning(c)
 		n.codeProof(c)
 		return
@@ -39,43 +38,87 @@ func (n *Notice) Code(c *codec.Coder) {
 	if codec.List(c, &n.Targets, 1); len(n.Targets) == 0 {
 		c.Reject("a notice of nothing")
 	}
-	if n.Kind >= noticeDated {
-		codec.Uint(c, &n.round)
-	}
-	switch n.Kind {
-	case noticePlain:
+	if n.Kind == noticePlain {
 		n.Signature.Code(c)
-	case noticeDated:
-		codec.Uint(c, &n.Issued)
-		n.Signature.Code(c)
-		n.dating.Code(c)
-	default:
-		CodeVotes(c, &n.Approvals)
+		return
 	}
+	codec.Uint(c, &n.Round)
+	codec.Uint(c, &n.Issued)
+	n.Signature.Code(c)
+	n.dating.Code(c)
 }
 
-func (n *Notice) lone() bool   { return n.Kind == noticePlain || n.Kind == noticeDated }
-func (n *Notice) pardon() bool { return n.Kind == noticePardon || n.Kind == noticeLaterPardon }
+func (n *Notice) lone() bool { return n.Kind == noticePlain || n.Kind == noticeDated }
+
+// Pardon reports whether d is one that 0.5.0 approved. Nothing makes another, and it lifts no denial but a carried one.
+func (d *Denial) Pardon() bool { return d.Kind == noticePardon || d.Kind == noticeLaterPardon }
+
+// lastRound is beyond every pardon.
+const lastRound = math.MaxUint32
+
+func (d *Denial) lifts(notice *Denial) bool {
+	return d.Pardon() && d.Round >= notice.Round && notice.Round != lastRound && d.Signer == notice.Signer && d.Targets[0] == notice.Targets[0]
+}
+
+// Carried returns the open ones that a pardon could lift, for the node to ask its peers about.
+func (set *Denials) Carried() (open []*Denial) {
+	for _, k := range set.carried {
+		if k.open && k.Round != lastRound {
+			open = append(open, k.Denial)
+		}
+	}
+	return open
+}
+
+// PardonOf returns a stored pardon that lifts a carried denial, or nil.
+func (set *Denials) PardonOf(d *Denial) *Denial {
+	if i := slices.IndexFunc(set.pardons, func(p *Denial) bool { return d.Kind == DenyCarried && p.lifts(d) }); i >= 0 {
+		return set.pardons[i]
+	}
+	return nil
+}
+
+// addPardon takes the approvals of any epoch. A pardon was final, whoever has retired since.
+func (set *Denials) addPardon(v *Verifier, d *Denial) (news bool, err error) {
+	if !slices.ContainsFunc(set.Carried(), d.lifts) {
+		return false, nil
+	}
+	statement := NewStatement("notice", set.head.Network, codec.Func(func(c *codec.Coder) {
+		codec.Uint(c, &d.Kind)
+		d.codeMeaning(c)
+	}))
+	if !slices.ContainsFunc(set.head.Epochs, func(k Checkpoint) bool { return k.Summary.Authority.CheckApprovals(v, statement, d.Approvals) == nil }) {
+		return false, ErrBadSignature
+	}
+	set.Restore([]*Denial{d})
+	return true, nil
+}
 
 // Denials returns what blocks the same machines as the notices did at a head. What has no proof
 // that still counts is carried, on this node alone, until the next authority change.
 func (list Notices) Denials(s *Sight) (denials []*Denial) {
 	a := s.Authority()
-	carry := func(targets []Target) {
-		denials = append(denials, &Denial{Kind: DenyCarried, Targets: targets, Epoch: a.Epoch})
+	carry := func(targets []Target, signer SignerID, round uint32) {
+		denials = append(denials, &Denial{Kind: DenyCarried, Targets: targets, Epoch: a.Epoch, Signer: signer, Round: round})
 	}
 	for _, n := range list {
 		d := n.Denial
-		d.Approvals = slices.DeleteFunc(slices.Clone(d.Approvals), func(v Vote) bool { return a.Active(v.Signer) == nil })
+		d.Approvals = slices.DeleteFunc(slices.Clone(d.Approvals), func(v Vote) bool { return !d.Pardon() && a.Active(v.Signer) == nil })
 		if d.Kind == DenyApproved && d.CheckSigners(a) != nil {
-			carry(d.Targets)
-		} else if !n.lone() && !n.pardon() {
+			carry(d.Targets, 0, lastRound)
+		} else if !n.lone() {
 			denials = append(denials, &d)
 		}
 	}
 	for id := range SignerID(len(a.Signers)) {
 		for target := range slices.Chunk(list.blockedBy(s, id), 1) {
-			carry(target)
+			var round uint32
+			for _, n := range list {
+				if n.lone() && n.Signer == id && n.Targets[0] == target[0] {
+					round = max(round, n.Round)
+				}
+			}
+			carry(target, id, round)
 		}
 	}
 	return denials
@@ -113,6 +156,5 @@ func (list Notices) blockedBy(s *Sight, id SignerID) (blocked []Target) {
 
 // liftedBy reports whether another notice is the pardon of a lone one, or its dated form.
 func (n *Notice) liftedBy(other Notice) bool {
-	lifts := other.pardon() && other.round >= n.round && n.round != math.MaxUint32 || n.Kind == noticePlain && other.Kind == noticeDated
-	return lifts && other.Signer == n.Signer && other.Targets[0] == n.Targets[0]
+	return other.lifts(&n.Denial) || n.Kind == noticePlain && other.Kind == noticeDated && other.Signer == n.Signer && other.Targets[0] == n.Targets[0]
 }

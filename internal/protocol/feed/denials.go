@@ -42,6 +42,12 @@ func (b *board) onDenial(from *peer, d *trust.Denial) {
 	if d == nil || from.forger {
 		return
 	}
+	if d.Kind == trust.DenyCarried {
+		if pardon := b.denials.PardonOf(d); pardon != nil && from.link.Backlog() <= maxUnread {
+			node.Send(from.link, wire.Deny(pardon))
+		}
+		return
+	}
 	// Any other refusal may be down to the heads, and the marks will differ until it is made good.
 	from.forger = errors.Is(b.takeDenial(from, d), trust.ErrBadSignature)
 }
@@ -88,6 +94,16 @@ func (b *board) RestoreDenials(denials []*trust.Denial) {
 	b.denials.Restore(denials)
 	b.enforce(nil)
 	b.keep(nil)
+	for _, p := range b.peers {
+		b.askPardons(p)
+	}
+}
+
+// askPardons finds out whether this node missed the end of a notice that it stored under 0.5.0.
+func (b *board) askPardons(p *peer) {
+	for _, d := range b.denials.Carried() {
+		node.Send(p.link, wire.Deny(d))
+	}
 }
 
 // compareDenials tells a peer all that are open if its mark is the first to differ. It tells it again
@@ -96,6 +112,9 @@ func (b *board) compareDenials(p *peer, theirs wire.Mark) {
 	state, last := b.Front(), p.told
 	now := telling{true, max(theirs.Height, p.ahead) < state.Epochs[len(state.Epochs)-1].Header.Height, b.denials.Digest(), theirs.Denials}
 	lasting := now != last && theirs.Height == state.Height() && b.env.Uptime()-b.changedAt >= denialsSettle
+	if !last.done {
+		b.askPardons(p)
+	}
 	switch {
 	case now.ours == now.theirs:
 		p.told = now

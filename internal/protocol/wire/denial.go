@@ -12,13 +12,13 @@ func init() {
 
 // Deny returns the message in which a denial travels.
 func Deny(d *trust.Denial) Message {
-	if d.Kind == trust.DenyLone {
+	if d.Kind == trust.DenyLone || d.Kind == trust.DenyCarried {
 		return &Denial{*d}
 	}
 	return &Decree{[]trust.Notice{{Denial: *d}}}
 }
 
-// A Denial passes on a lone one.
+// A Denial passes on a lone one, or asks for the pardon of a carried one.
 type Denial struct{ trust.Denial }
 
 // Kind implements Message.
@@ -37,8 +37,7 @@ func (m *Decree) Code(c *codec.Coder) { codec.List(c, &m.Notices, 256) }
 // Denial returns what the message holds, or nil if that is no denial.
 func (m *Decree) Denial() *trust.Denial {
 	if len(m.Notices) == 1 {
-		switch d := &m.Notices[0].Denial; d.Kind {
-		case trust.DenyApproved, trust.DenyRemoval, trust.DenyDisable:
+		if d := &m.Notices[0].Denial; d.Kind == trust.DenyApproved || d.Kind == trust.DenyRemoval || d.Kind == trust.DenyDisable || d.Pardon() {
 			return d
 		}
 	}

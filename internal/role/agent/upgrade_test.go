@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
+	"meshlock/internal/role/agent/store"
 )
 
 // upgraded gives the last of six machines the files that 0.5.0 wrote for it, but for some. Signer 1 had
@@ -112,4 +113,34 @@ func TestNoNoticeOrPardonThatIsShownLaterChangesAnything(t *testing.T) {
 	f.awaitHead(m, newer)
 	m.powerCycle()
 	f.wantBlocked(m, 3)
+}
+
+func TestAMachineThatMissedAPardonGetsItFromAnyPeerAndKeepsIt(t *testing.T) {
+	f, holder, _ := upgraded(t)
+	var notices trust.Notices
+	must(store.Load(holder.disk, "notices", &notices))
+	pardons := slices.DeleteFunc(slices.Clone(notices), func(n trust.Notice) bool { return !n.Pardon() })
+	notices = slices.DeleteFunc(notices, func(n trust.Notice) bool { return n.Pardon() })
+	const plain = 1 // 0.5.0 deleted this one when the pardon came
+	notices = append(notices, trust.Notice{Denial: trust.Denial{Kind: plain, Signer: 1, Targets: []trust.Target{f.net.Credential(f.machines[1].keys).Target()}}})
+	f.commit(f.net.Remove(pardons[0].Approvals[0].Signer, 3, f.net.State.Height(), false))
+	m := f.machines[4]
+	f.awaitHead(m)
+	m.node.Crash()
+	must(store.Save(m.disk, "notices", &notices))
+	m.node.Restart()
+	for _, forged := range pardons {
+		forged.Approvals = forged.Approvals[:1]
+		_ = m.Deny(&forged.Denial)
+	}
+	f.world.Run(5 * time.Second)
+	f.wantBlocked(m, 0, 1, 2, 3)
+
+	holder.node.Restart()
+	f.await(2*time.Minute, "the pardon", func() bool { return len(m.Status().Trouble.Carried) == 3 })
+	f.world.Run(5 * time.Second)
+	holder.node.Crash()
+	m.powerCycle()
+	f.wantBlocked(m, 0, 2, 3)
+	f.talk(m, f.machines[1])
 }
