@@ -60,7 +60,7 @@ func (s *Signer) sealOwn() {
 	pending := s.loneJobs()
 	blocked, _ := s.Denials().Lone(id)
 	for _, target := range blocked {
-		if target = s.asLogged(target); pending[target] == nil && s.stillIn(target) {
+		if target = s.asLogged(target); pending[target] == nil && s.ledger.Directory().Target(target) != nil {
 			_, _ = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{target}}, nil) // or after the next block
 		}
 	}
@@ -96,9 +96,9 @@ func retargeted(targets []trust.Target, as func(trust.Target) trust.Target) []tr
 
 // retarget has a lone revocation signed again if the log would no longer know its machines.
 func (o *outbox) retarget(j *job) {
-	if targets := retargeted(j.update.Targets, o.sealable); len(j.update.Approvals) == 0 && !slices.Equal(targets, j.update.Targets) {
+	if len(j.update.Approvals) == 0 && slices.ContainsFunc(j.update.Targets, func(t trust.Target) bool { return o.sealable(t) != t }) {
 		j.sending.cancel()
-		j.update.Targets, j.sending = targets, nil
+		j.update.Targets, j.sending = retargeted(j.update.Targets, o.sealable), nil
 		j.content = contentOf(j.update)
 	}
 }
