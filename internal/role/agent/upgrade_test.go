@@ -55,11 +55,12 @@ func (f *fleet) wantBlocked(m *machine, want ...int) {
 func TestWhoeverANoticeBlockedStaysBlockedAndWhoeverWasPardonedStaysIn(t *testing.T) {
 	for _, lost := range [][]string{nil, {"notices"}, {"notices-copy"}, {"heads"}} {
 		f, m, _ := upgraded(t, lost...)
-		for range 2 {
+		for start := range 2 {
 			m.reported = 0
-			m.powerCycle()
-			f.world.Run(time.Second)
-			f.churn(1) // a machine that has lost a file waits to hear from the log
+			if m.powerCycle(); start == 0 && slices.Contains(lost, "notices") {
+				f.world.Run(time.Second)
+				f.churn(1) // it waits to hear from the log, and these tests have no signer to send a beacon
+			}
 			f.await(30*time.Second, "traffic", func() bool { return m.is(agent.StandingMember) })
 			f.wantBlocked(m, 0, 2, 3)
 			f.mute(m, f.machines[0])

@@ -55,6 +55,8 @@ func (c *cluster) withholdDenials() {
 func TestD1EveryRevocationIsOnEveryLinkBeforeItsUpdate(t *testing.T) {
 	c := newCluster(t, 4)
 	target := c.enrol(0, 1)[0]
+	c.world.Network = sim.Network{} // so what leaves at once arrives at once
+	c.world.Run(time.Second)
 	first := map[*sim.Node]wire.Message{}
 	c.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
 		if _, submit := m.(*wire.Submit); (submit || m.Kind() == new(wire.Denial).Kind()) && from == c.signers[1].node && first[to] == nil {
@@ -66,11 +68,22 @@ func TestD1EveryRevocationIsOnEveryLinkBeforeItsUpdate(t *testing.T) {
 	if !c.signers[1].Denials().Blocks(target) || sealed.calls > 0 {
 		t.Fatal("it is not denied at once, or is said to be saved")
 	}
-	sealed.must()
+	c.world.Run(time.Microsecond)
 	for _, r := range c.replicas {
 		if _, denial := first[r.node].(*wire.Denial); !denial {
 			t.Errorf("%s first got %T", r.node.Name, first[r.node])
 		}
+	}
+	sealed.must()
+}
+
+func TestADenialOfAMachineAboveEveryHeadIsNotSealedOverAndOver(t *testing.T) {
+	c := newCluster(t, 4)
+	c.enrol(0, 1)
+	height := c.head().Height()
+	c.check(c.replicas[0].Feed().Deny(c.denialOfZero(trust.Target{Slot: 9, Admitted: 1 << 60})))
+	if c.world.Run(5 * time.Second); c.head().Height() != height {
+		t.Fatalf("it made %d blocks", c.head().Height()-height)
 	}
 }
 

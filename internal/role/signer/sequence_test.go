@@ -38,9 +38,14 @@ func TestADelayedOlderSubmissionOnlyRenumbersTheNewOnes(t *testing.T) {
 		if ok = ok && from == c.signers[0].node; ok {
 			delayed = append(delayed, submit.Update)
 		}
-		return !ok
+		return !ok && m.Kind() != new(wire.Denial).Kind()
 	}
-	delayed = append(delayed, c.steal(0, trust.Update{Kind: trust.KindRevoke, Targets: targets[:1]})) // its denial was lost in a crash
+	c.settle()
+	withoutDenial := c.signers[0].db.Clone()
+	c.revoke(0, targets[0])
+	c.await("the submission", func() bool { return len(delayed) > 0 })
+	c.signers[0].restartWith(withoutDenial)
+	c.settle()
 	results := []*result[ledger.Receipt]{c.revoke(0, targets[1]), c.revoke(0, targets[2]), c.revoke(0, targets[3])}
 	c.send(delayed[0]).must()
 	c.world.Intercept = nil

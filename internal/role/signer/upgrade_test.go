@@ -78,7 +78,9 @@ func TestASignerThatMissedAPardonLiftsItsNoticeAndTakesItsApprovalBack(t *testin
 	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.Decree).Kind() }
 	s.node.Restart()
 	proposed := func(r Review) bool { return r.Proposal.Targets()[0][0] == targets[1] && len(r.Proposal.Approvals) > 0 }
-	c.await("its approval", func() bool { return s.Denials().Blocks(targets[1]) && slices.ContainsFunc(c.signers[3].Proposals(), proposed) })
+	c.await("its approval", func() bool {
+		return s.Denials().Blocks(targets[1]) && slices.ContainsFunc(c.signers[3].Proposals(), proposed)
+	})
 
 	c.world.Intercept = nil
 	c.stopReplicas()
