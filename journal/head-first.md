@@ -34,6 +34,7 @@ Of 1,578 CPU-seconds in the second run, handshakes took 381 and garbage collecti
   making progress kept all others from being asked. The depot is now asked as well.
 - **`replayed_share` was 93 to 97% in `smoke.json`.** A log of each jump showed a few machines catching up, and within 0.3 s hundreds jumping one block. A machine that has jumped has no
   blocks, so the next jumps too. Declining near pulls after every jump failed a test in which the jumper is the only source. It now declines only after a long jump.
+  `smoke.json` then replayed 100%. Its slowest lagging machine took 2.0 s to recover, which is as long as a refusal can last; I did not trace that.
 - **"The state does not match the sealed header" from honest sources.** I did not catch one in the act. One way to it is a second `Pull` sent before the first is answered: the
   source then serves the later head's pages against the earlier checkpoint. A test does that, and the jump now follows the later one.
 - Asking ahead for three runs on a contact is gone, since a contact no longer waits for a roster.
