@@ -144,7 +144,7 @@ func (pl *puller) Supplied() bool { return slices.ContainsFunc(pl.peers, pl.supp
 func (st *station) LeaveToDepot() { st.depotUntil = st.env.Uptime() + downloadLimit }
 
 func (st *station) deferred(p *peer) bool {
-	return st.env.Uptime() < st.depotUntil && st.inAuthority(p)
+	return st.env.Uptime() < st.depotUntil && st.inAuthority(p) && (p.follow == 0 || st.State().Height() == 0)
 }
 
 // A supply sums up a node's links for one pass over them.
@@ -166,7 +166,9 @@ func (pl *puller) held(p *peer, s supply) bool {
 		p.heldSince, p.luck = now, pl.drawLuck()
 	}
 	waits := s.downloading || pl.deferred(p)
-	if ownWay := p.follow != 0 && (pl.inDepot(p) || p.delivered > 0); !ownWay && !pl.isServer() && !far(own, p.height) {
+	// The top of a depot's tree has nobody to wait for, even if it has only just come there.
+	top := p.follow != 0 && !slices.ContainsFunc(pl.peers, func(parent *peer) bool { return parent.follow != 0 && pl.inDepot(parent) })
+	if ownWay := top || p.follow != 0 && (pl.inDepot(p) || p.delivered > 0); !ownWay && !pl.isServer() && !far(own, p.height) {
 		waits = waits || s.expected || p.announced > own && now < max(p.announcedAt, pl.suppliedAt)+p.headStart
 		if pl.inAuthority(p) && !p.chosen && slices.ContainsFunc(pl.peers, pl.inDepot) { // signers have links to many machines of a large depot, and one pull serves all
 			waits = waits || now < max(p.heldSince, pl.waves.quietUntil)+p.luck/2

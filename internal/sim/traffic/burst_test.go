@@ -30,7 +30,14 @@ type burst struct {
 }
 
 func newBurst(depots, members, absent, bytesPerSecond int) *burst {
+	return newBurstBelow(0, depots, members, absent, bytesPerSecond)
+}
+
+// newBurstBelow also leaves the lowest slots vacant, for the newcomers.
+func newBurstBelow(vacant, depots, members, absent, bytesPerSecond int) *burst {
 	b := &burst{site: emptySite()}
+	b.network = trusttest.New(1, 12, func(a *trust.Authority) { a.Policy.Rest = 0 })
+	gone := b.network.Enrol(0, "gone", vacant)
 	b.Network.Delay = 30 * time.Millisecond
 	var enrolled [][]*trusttest.Machine
 	for depot := range depots {
@@ -38,6 +45,9 @@ func newBurst(depots, members, absent, bytesPerSecond int) *burst {
 		enrolled = append(enrolled, b.network.Enrol(0, fmt.Sprint("depot-", depot), members))
 	}
 	b.network.Enrol(0, "depot-0", absent)
+	for _, m := range gone {
+		b.network.Commit(b.network.Leave(m))
+	}
 	b.startServers()
 	for depot, machines := range enrolled {
 		for _, member := range machines {
@@ -125,5 +135,18 @@ func TestARevocationDoesNotQueueBehindABurstOfJoins(t *testing.T) {
 	}
 	if updates > joins/3 {
 		t.Error("the joins hardly share updates, and every machine checks a signature for each")
+	}
+}
+
+func TestNewcomersThatBecomeTheRootsHoldUpNoDepot(t *testing.T) {
+	const vacant, depots, members, revocations = 200, 3, 50, 12
+	b := newBurstBelow(vacant, depots, members, revocations, 10e6/8)
+	b.join(300)
+	for i := range revocations {
+		target := b.network.Directory.Slot(uint32(vacant + depots*members + i)).Target()
+		b.After(time.Duration(i)*700*time.Millisecond, func() { b.revoke(b.issuers[i], target) })
+	}
+	if b.Run(15 * time.Second); b.pending > 0 || b.slowestRevocation > 3*time.Second {
+		t.Errorf("the slowest revocation took %v, and %d are still waiting", b.slowestRevocation, b.pending)
 	}
 }
