@@ -37,4 +37,6 @@ Of 1,578 CPU-seconds in the second run, handshakes took 381 and garbage collecti
   `smoke.json` then replayed 100%. Its slowest lagging machine took 2.0 s to recover, which is as long as a refusal can last; I did not trace that.
 - **"The state does not match the sealed header" from honest sources.** I did not catch one in the act. One way to it is a second `Pull` sent before the first is answered: the
   source then serves the later head's pages against the earlier checkpoint. A test does that, and the jump now follows the later one.
+- **Stepping too soon made overload worse.** A machine first stepped over 16 kB of blocks that had waited a second, by my estimate of what a jump costs. In `wan.json` on five cores,
+  side by side, that replayed 29% and gave an update p50 of 31.5 s; with 64 kB it was 94% and 14.3 s. A step is three round trips and work for the source, and its machine then has no blocks for others. It is now 128 kB.
 - Asking ahead for three runs on a contact is gone, since a contact no longer waits for a roster.

@@ -9,8 +9,9 @@ import (
 const (
 	// A machine cannot keep up if blocks wait this long for its processor, or take it this long.
 	overrunAfter = time.Second
-	// Fewer bytes of blocks than this are no more work than a jump.
-	overrunBytes = 16 << 10
+	// Fewer bytes of blocks than this are less work than a step, which takes three round
+	// trips, loads the source too, and leaves the machine without blocks to pass on.
+	overrunBytes = 128 << 10
 )
 
 // replayOrStep replays what a peer has brought, or has a machine that cannot keep up jump over it.

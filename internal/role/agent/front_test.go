@@ -255,18 +255,19 @@ func TestOnlyAMachineThatCannotKeepUpStepsOverBlocks(t *testing.T) {
 	m.powerCycle()
 	f.talk(m, revoked)
 	for _, c := range []struct {
-		lag    time.Duration
-		blocks int
-		want   []bool
-	}{{time.Microsecond, 100, nil}, {1200 * time.Millisecond, 3, nil}, {1200 * time.Millisecond, 100, []bool{false, true}}} {
+		lag   time.Duration
+		joins int
+		want  []bool
+	}{{time.Microsecond, 700, nil}, {1200 * time.Millisecond, 200, nil}, {1200 * time.Millisecond, 700, []bool{false, true}}} {
 		f.world.Run(5 * time.Second)
 		m.lag, steps = c.lag, nil
 		if c.want != nil {
 			f.net.Commit(f.net.Revoke(0, revoked.keys))
 		}
-		f.churn(c.blocks)
+		f.net.Enrol(0, "elsewhere", c.joins)
+		f.publish()
 		if f.await(10*time.Second, "the whole head", m.whole); !slices.Equal(steps, c.want) {
-			t.Errorf("%d blocks that wait for %v: steps %v", c.blocks, c.lag, steps)
+			t.Errorf("%d joins that wait for %v: steps %v", c.joins, c.lag, steps)
 		}
 	}
 	f.mute(m, revoked)
