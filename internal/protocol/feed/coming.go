@@ -109,10 +109,10 @@ func (pl *puller) reportDownload() {
 	}
 }
 
-// tellDepot passes word of a download up and down the tree.
+// tellDepot passes word of a download up and down the tree. One that is far behind will have no blocks to give, so it says nothing.
 func (pl *puller) tellDepot(height uint64, from *peer) {
 	now := pl.env.Uptime()
-	if now < pl.tellAt || pl.isServer() {
+	if now < pl.tellAt || pl.isServer() || far(pl.State().Height(), height) {
 		return
 	}
 	pl.tellAt = now + comingEvery/2

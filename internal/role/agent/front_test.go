@@ -325,6 +325,28 @@ func TestSourcesThatServeNoFrontCostNoTime(t *testing.T) {
 	f.talk(f.machines[2], f.machines[3])
 }
 
+func TestARootInMidFillDoesNotTellItsDepotToWaitForIt(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	root, told := f.machines[0], 0
+	f.leap()
+	f.world.Run(5 * time.Second)
+	f.starve(root, nil)
+	starved := f.drop
+	f.drop = func(from, to *sim.Node, message wire.Message) bool {
+		if _, is := message.(*wire.Coming); is && from == root.node {
+			told++
+		}
+		return starved(from, to, message)
+	}
+	root.empty()
+	f.world.Run(5 * time.Second)
+	f.net.Enrol(0, "elsewhere", 50) // a large block
+	f.publish()
+	if f.world.Run(3 * time.Second); told > 0 || root.Status().Relay.Followers == 0 {
+		t.Errorf("it told its %d followers %d times", root.Status().Relay.Followers, told)
+	}
+}
+
 // spoil changes a byte of the roster in a message, or loses it.
 func spoil(random *rand.Rand, message wire.Message) (lost bool) {
 	flip := func(data *[]byte) {
