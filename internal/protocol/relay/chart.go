@@ -58,6 +58,9 @@ type abroad struct {
 	slots []uint32
 	// shouts hear the head's denials by datagram, and nextRoots lead the next depot.
 	shouts, nextRoots []uint32
+
+	at        membership
+	keepUntil time.Duration
 }
 
 func (c *chart) membership() membership {
@@ -122,15 +125,16 @@ func (c *chart) calledBy(slot uint32) {
 
 func (c *chart) members() []uint32 {
 	if now := c.env.Uptime(); c.mates == nil || c.chartedAt != c.membership() && now >= c.keepUntil {
-		c.mates, c.others = slices.Collect(c.feed.State().Roster.Members(c.depot)), nil
+		c.mates = slices.Collect(c.feed.State().Roster.Members(c.depot))
 		c.chartedAt, c.keepUntil = c.membership(), now+node.Jitter(c.env, c.life(), 2*c.life())
 	}
 	return c.mates
 }
 
 func (c *chart) abroad() *abroad {
-	if mates := c.members(); c.others == nil {
-		c.others = c.lookAbroad(mates)
+	if now := c.env.Uptime(); c.others == nil || c.others.at != c.membership() && now >= c.others.keepUntil {
+		c.others = c.lookAbroad(c.members())
+		c.others.at, c.others.keepUntil = c.membership(), now+abroadLives*node.Jitter(c.env, c.life(), 2*c.life())
 	}
 	return c.others
 }

@@ -58,7 +58,9 @@ func (s *shouts) onNews(d *trust.Denial) {
 		delete(s.pending, string(home))
 		mates := s.chart.members()
 		first := min(len(mates), 2*feed.Roots) // which may be about to shout too
-		s.send(s.addresses(s.chart.abroad().shouts), s.datagram(d, true))
+		if len(mates) >= smallDepot {          // a smaller one's machines have as many links outside as it would send datagrams
+			s.send(s.addresses(s.chart.abroad().shouts), s.datagram(d, true))
+		}
 		s.send(append(s.addresses(mates[:first]), s.unlinked(mates[first:])...), home)
 	})
 }

@@ -37,6 +37,8 @@ const (
 	trialTime = 3 * time.Second
 	// Reading a roster takes 20 ns a slot, so a machine does it again no sooner than after this much for each.
 	chartLifePerSlot = 500 * time.Microsecond
+	// Sorting it into depots takes up to fifty times as long, and any machines of other depots will do.
+	abroadLives = 50
 )
 
 // Datagrams.
