@@ -63,7 +63,7 @@ func (st *station) noteBulk(applied []trust.Applied) bool {
 
 // announceBulk goes before whatever tells a peer of the head.
 func (st *station) announceBulk(p *peer) {
-	if b := &st.bulk; max(p.height, p.toldBulk) < b.Height && st.env.Uptime() < b.until {
+	if b := &st.bulk; !p.lazy && max(p.height, p.toldBulk) < b.Height && st.env.Uptime() < b.until {
 		p.toldBulk, p.toldBulkAt = b.Height, st.env.Uptime()
 		st.send(p, wire.Encode(&b.Coming))
 	}

@@ -12,6 +12,9 @@ import (
 // denialsSettle is how long after a change two nodes' denials may differ only because some are on their way.
 const denialsSettle = time.Second
 
+// fewDenials cost a link less than its handshake.
+const fewDenials = 4
+
 // A board takes denials. It verifies each, has it enforced, puts it on every link, and only then stores it.
 type board struct {
 	*station
@@ -62,8 +65,9 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	}
 	b.enforce(d)
 	frames := b.framesOf(d)
+	twin := b.twinOf(from)
 	for _, p := range b.peers {
-		if p != from {
+		if p != from && p != twin {
 			b.pass(p, frames)
 		}
 	}
@@ -99,6 +103,9 @@ func (b *board) RestoreDenials(denials []*trust.Denial) {
 	}
 }
 
+// Greeted marks a link as a contact.
+func (b *board) Greeted(link node.Link) { b.peer(link).contact = true }
+
 // askPardons finds out whether this node missed the end of a notice that it stored under 0.5.0.
 func (b *board) askPardons(p *peer) {
 	for _, d := range b.denials.Carried() {
@@ -109,6 +116,10 @@ func (b *board) askPardons(p *peer) {
 // compareDenials tells a peer all that are open if its mark is the first to differ. It tells it again
 // once it has reached our epoch, and once for each difference that lasts.
 func (b *board) compareDenials(p *peer, theirs wire.Mark) {
+	// While denials keep coming, marks always differ. Every contact would carry all that are open, and they are many just when the fleet is slow.
+	if b.byLink[p.link] != p || p.contact && !p.told.done && b.denials.Len() > fewDenials && b.env.Uptime()-b.changedAt < 2*denialsSettle {
+		return
+	}
 	state, last := b.Front(), p.told
 	now := telling{true, max(theirs.Height, p.ahead) < state.Epochs[len(state.Epochs)-1].Header.Height, b.denials.Digest(), theirs.Denials}
 	lasting := now != last && theirs.Height == state.Height() && b.env.Uptime()-b.changedAt >= denialsSettle

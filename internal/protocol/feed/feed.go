@@ -116,7 +116,7 @@ func (f *Feed) Watch(changed func()) { f.watchers = append(f.watchers, changed) 
 // Attach starts the feed on a link, which need not be open yet.
 func (f *Feed) Attach(link node.Link, role Role) {
 	p := f.peer(link)
-	p.patient = role&Patient != 0
+	p.patient, p.contact = role&Patient != 0, role&Patient != 0
 	p.chosen = true
 	if role&Upstream != 0 {
 		p.follow = 1
@@ -160,6 +160,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Have:
 		f.onHave(f.hear(link), m)
 	case *wire.Pull:
+		f.hear(link).eagerUntil = f.env.Uptime() + eagerFor
 		f.onPull(f.hear(link), m)
 	case *wire.Rumoured:
 		f.onDenial(f.hear(link), m.Denial())
@@ -214,7 +215,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Reports:
 		f.onReports(m)
 	case *wire.Spare:
-		f.hear(link).standBy()
+		f.hear(link).standBy(m.Twin)
 	case *wire.DialBack:
 		f.dialBack(link, m.Slot)
 	case *wire.AskSources:
@@ -250,7 +251,11 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	if own.Forked && !m.Forked {
 		f.sendFork(p)
 	}
-	f.compareDenials(p, m.Mark)
+	if p.told.done || p.chosen || p.standing() {
+		f.compareDenials(p, m.Mark)
+	} else {
+		f.env.Post(func() { f.compareDenials(p, m.Mark) }) // by when a contact has greeted
+	}
 	if m.Height > own.Height && p.follow != 0 && len(p.inbox) == 0 {
 		f.pull() // a source has nothing more on its way
 	} else if m.Height > own.Height {

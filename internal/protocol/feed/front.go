@@ -200,7 +200,7 @@ func (sc *scout) worth(p *peer) (worth int) {
 }
 
 // inDepot reports whether a link is thought not to cross the depot's uplink.
-func (st *station) inDepot(p *peer) bool { return p.inTree() && !st.inAuthority(p) }
+func (st *station) inDepot(p *peer) bool { return p.inTree() && !p.far && !st.inAuthority(p) }
 
 func (sc *scout) needs() []uint32 { return slices.Concat(sc.config.Front.Needs()) }
 

@@ -34,6 +34,7 @@ type pusher struct {
 	quietUntil time.Duration
 	nextWave   node.Timer
 	keepAlive  node.Timer
+	owedMarks  node.Timer
 }
 
 // Released is Mark with the head that this node last passed down the tree.
@@ -47,6 +48,9 @@ func (ps *pusher) Released() wire.Mark {
 // announce passes on a new head: at once to those that wait for it, and to the
 // tree with the next wave.
 func (ps *pusher) announce(from *peer, applied []trust.Applied, large bool) {
+	if twin := ps.twinOf(from); twin != nil && from.follow != 0 {
+		twin.height = max(twin.height, ps.State().Height())
+	}
 	machine, wait := !ps.isServer(), ps.quietUntil-ps.env.Uptime()
 	if machine {
 		wait = treeFirst
@@ -95,7 +99,7 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 	height := ps.State().Height()
 	frames := map[uint64]wire.Frame{}
 	for _, p := range ps.peers {
-		if p.height >= height || !chosen(p) {
+		if p.height >= height || !chosen(p) || ps.markWaits(p) {
 			continue
 		}
 		var frame wire.Frame
@@ -111,7 +115,9 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 			ps.sendHave(p)
 			continue
 		}
-		ps.announceBulk(p)
+		if ps.isServer() { // a machine's followers are nearly all in its depot
+			ps.announceBulk(p)
+		}
 		p.height = height
 		ps.send(p, frame)
 	}

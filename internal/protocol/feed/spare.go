@@ -13,6 +13,8 @@ const (
 	// spareWait is how long the tree has to bring a head that a spare has told of. It covers the
 	// difference between two paths across a WAN, so that a block crosses an uplink by the tree alone.
 	spareWait = 250 * time.Millisecond
+	// A twin sends one mark in markEvery at most, unless it has been pulled from within eagerFor.
+	markEvery, eagerFor = time.Second, 5 * time.Second
 	// maxKnocks bounds the machines that are being dialled back at one time.
 	maxKnocks = 128
 )
@@ -22,22 +24,62 @@ const (
 type standby struct {
 	// spare is set at both ends, and kept at the one that was dialled.
 	spare, kept bool
+	// lazy marks one that is a twin to the other end, and far a followed link that may leave the depot.
+	lazy, far bool
 	// pullAt is when the head that it told of is pulled from it, if the tree has not brought it.
 	pullAt time.Duration
+	// nextMark is the earliest time for another mark, and owesMark says that one waits for it.
+	nextMark, eagerUntil time.Duration
+	owesMark             bool
+}
+
+// Twin names two links that lead up to nodes with other sources. What comes down one is not sent up the other.
+func (st *station) Twin(links [2]node.Link) { st.twins = links }
+
+func (st *station) twinOf(p *peer) *peer {
+	if p != nil {
+		if i := slices.Index(st.twins[:], p.link); i >= 0 {
+			return st.byLink[st.twins[1-i]]
+		}
+	}
+	return nil
+}
+
+// markWaits reports whether a spare has had a mark too lately for another, which is then owed.
+func (ps *pusher) markWaits(p *peer) bool {
+	now := ps.env.Uptime()
+	if !p.lazy || p.inTree() || now < p.eagerUntil {
+		return false
+	}
+	if p.owesMark = now < p.nextMark; !p.owesMark {
+		p.nextMark = now + markEvery
+	} else if ps.owedMarks == nil {
+		ps.owedMarks = ps.env.After(p.nextMark-now, func() {
+			ps.owedMarks = nil
+			ps.push(func(p *peer) bool { return p.owesMark })
+		})
+	}
+	return p.owesMark
 }
 
 func (p *peer) standing() bool { return p.spare || p.inTree() }
 
-func (p *peer) standBy() { p.spare, p.kept, p.follower = true, true, 0 }
+func (p *peer) standBy(twin bool) { p.spare, p.kept, p.lazy, p.follower = true, true, twin, 0 }
 
 // Spare attaches a link as a spare, or makes one of a link that was followed.
-func (f *Feed) Spare(link node.Link) {
+func (f *Feed) Spare(link node.Link, twin bool) {
 	p := f.peer(link)
 	p.spare, p.follow, p.chosen = true, 0, true
 	if !p.introduced {
 		f.sendHave(p)
 	}
-	f.send(p, wire.Encode(&wire.Spare{}))
+	f.send(p, wire.Encode(&wire.Spare{Twin: twin}))
+}
+
+// FollowFar is Follow for a link that may leave the depot.
+func (f *Feed) FollowFar(link node.Link, seconds uint8) {
+	f.peer(link).far = true
+	f.Follow(link, seconds)
 }
 
 // Ping draws a sign of life from a link, by asking for what follows the head.

@@ -32,6 +32,7 @@ type station struct {
 
 	peers  []*peer
 	byLink map[node.Link]*peer
+	twins  [2]node.Link
 	// introduced follows the first mark that is sent on a link.
 	introduced func(*peer)
 }
@@ -49,6 +50,8 @@ type peer struct {
 	denials          *[8]byte
 	introduced       bool
 	patient, hurried bool
+	// contact marks a link that is for traffic, and passes.
+	contact bool
 	// delivered counts the heads that came from it first, and brought holds the heights of the last two.
 	delivered int
 	brought   [2]uint64

@@ -165,8 +165,8 @@ func (c *chart) lookAbroad(mates []uint32) *abroad {
 	for range farDraws {
 		add(&found.slots, depots[ring[random.IntN(len(ring))]])
 	}
-	for _, step := range shoutSteps {
-		for range shoutsEach {
+	for range shoutsEach {
+		for _, step := range shoutSteps {
 			add(&found.shouts, depots[ring[(step-1)%len(ring)]])
 		}
 	}

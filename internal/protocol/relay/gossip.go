@@ -108,7 +108,7 @@ func (g *gossip) search(known *abroad) {
 	if waited := g.now - g.searchBegan; waited > longRest {
 		g.chart.others = nil // it may have drawn none that can
 	}
-	if len(known.slots) > 0 && g.now-g.searchBegan >= hedge {
+	if len(known.slots) > 0 && g.now-g.searchBegan >= detourTime {
 		g.dialFar(known.slots[g.env.Rand().IntN(len(known.slots))])
 	}
 }
@@ -148,7 +148,7 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 	partner := slices.IndexFunc(g.partners, func(asked netip.AddrPort) bool { return asked == from || asked == sender.Address })
 	switch i := slices.Index(g.sought, probe.Slot); {
 	case probe.Answer && i >= 0:
-		if g.sought = slices.Delete(g.sought, i, i+1); g.head && len(g.far(true)) <= farSpares && len(g.far(false)) <= 2*farSpares {
+		if g.sought = slices.Delete(g.sought, i, i+1); g.head && g.count(func(t *tie) bool { return t.far && (t.live() || t.slow() || g.env.Uptime()-t.since < hedge) }) < farSpares {
 			g.dialFar(probe.Slot)
 			g.repairIn(0)
 		}

@@ -123,9 +123,9 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 			continue
 		}
 		if t.wanted = true; len(live) == 0 {
-			t.put(first)
+			t.put(first, false)
 		} else {
-			t.put(spare)
+			t.put(spare, first == followed)
 		}
 		if t.live() {
 			live = append(live, t)
@@ -143,8 +143,9 @@ func (l *Links) roam(n int, first use, search func()) (live []*tie) {
 		l.searchBegan = l.now
 	} else if l.reached(l.nextRound()) {
 		l.roundAt = max(l.now, 1)
-		l.reached(l.nextRound())
-		search()
+		if l.reached(l.nextRound()); l.count(func(t *tie) bool { return t.far && t.slow() }) == 0 {
+			search()
+		}
 	}
 	live, _ = l.keep(slices.Concat(l.far(true), l.far(false)), n, first, longRest)
 	return live
@@ -154,7 +155,7 @@ func (l *Links) nextRound() time.Duration {
 	if l.roundAt == 0 {
 		return 0
 	}
-	return l.roundAt + min(max(searchRound, (l.roundAt-l.searchBegan)/4), longRest)
+	return l.roundAt + min(max(searchRound, (l.roundAt-l.searchBegan)/4), longRest) + l.slack
 }
 
 // far lists the far machines that are still in the roster, and are alive or not.

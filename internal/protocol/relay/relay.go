@@ -127,6 +127,7 @@ func (r *Relay) advanced() {
 
 func (r *Relay) choose() {
 	r.lost.hurry()
+	r.feed.Twin([2]node.Link{})
 	parents, known := r.parents()
 	if !known {
 		return
@@ -178,7 +179,14 @@ func (r *Relay) keepParents(parents []candidate) (live int) {
 		r.chart.moved(0)
 		r.reached(r.chart.placeDue)
 	}
+	r.twin(up)
 	return len(up)
+}
+
+func (r *Relay) twin(up []*tie) {
+	if len(up) == 2 {
+		r.feed.Twin([2]node.Link{up[0].link, up[1].link})
+	}
 }
 
 // keepOutside keeps a head's links to a replica and to other depots.
@@ -190,10 +198,14 @@ func (r *Relay) keepOutside(parents int) {
 	// A high rank is a head mostly for a moment, while its depot starts.
 	if r.listed() && !r.config.Direct && (r.chart.rank < smallDepot || r.reached(r.headSince+detourTime)) {
 		abroad := r.chart.abroad()
+		if len(r.far(true)) > 0 { // the first head to get through tells the others
+			rest = min(max(rest, time.Duration(abroad.depots)*restPerDepot), crowdedHedge)
+		}
 		search := func() { r.gossip.search(abroad) }
 		if abroad.depots <= manyDepots || abroad.own >= smallDepot || r.reach == Reachable {
 			r.roam(min(farSpares, len(abroad.slots)), spare, search)
-		} else if len(r.roam(farSpares+1, followed, search)) > 0 || r.source() == nil && !r.reached(r.searchBegan+detourTime) {
+		} else if up := r.roam(farSpares, followed, search); len(up) > 0 || r.source() == nil && !r.reached(r.searchBegan+detourTime+r.slack) {
+			r.twin(up)
 			return // whoever it follows can be dialled, and so follows a replica
 		}
 	}

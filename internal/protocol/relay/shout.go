@@ -44,6 +44,10 @@ func (s *shouts) onNews(d *trust.Denial) {
 	if s.stopped || s.config.Direct || !s.listed() || s.hearing == nil && !s.head || s.hearing != nil && !s.hearing.Abroad {
 		return
 	}
+	// While a depot starts, many are heads for a moment, and all that is open is news to them.
+	if now := s.env.Uptime(); now < s.lost.since+answerTime || s.hearing == nil && s.chart.rank >= feed.Roots && now < s.headSince+detourTime {
+		return
+	}
 	home, wait := s.datagram(d, false), shoutAfter
 	if len(home) > node.MaxProbe || !s.sent.AllowN(s.clock(), 1) {
 		return
@@ -54,12 +58,16 @@ func (s *shouts) onNews(d *trust.Denial) {
 	if s.pending == nil {
 		s.pending = map[string]node.Timer{}
 	}
+	due := s.env.Uptime() + wait
 	s.pending[string(home)] = s.env.After(wait, func() {
-		delete(s.pending, string(home))
+		if delete(s.pending, string(home)); s.env.Uptime() > due+shoutLate {
+			return
+		}
 		mates := s.chart.members()
 		first := min(len(mates), 2*feed.Roots) // which may be about to shout too
 		if len(mates) >= smallDepot {          // a smaller one's machines have as many links outside as it would send datagrams
-			s.send(s.addresses(s.chart.abroad().shouts), s.datagram(d, true))
+			far := s.chart.abroad().shouts
+			s.send(s.addresses(far[:min(len(far), len(mates))]), s.datagram(d, true))
 		}
 		s.send(append(s.addresses(mates[:first]), s.unlinked(mates[first:])...), home)
 	})
@@ -82,9 +90,11 @@ func (s *shouts) hear(datagram []byte) {
 	}
 	if !s.doubting { // links that are alive have brought it by then
 		s.doubting = true
+		due := s.env.Uptime() + shoutAfter
 		s.env.After(shoutAfter, func() {
-			s.doubting = false
-			s.doubt()
+			if s.doubting = false; s.env.Uptime() <= due+shoutLate {
+				s.doubt()
+			}
 		})
 	}
 	var shout wire.Shout

@@ -38,15 +38,19 @@ type tie struct {
 }
 
 // put tells the other end what the link is for.
-func (t *tie) put(u use) {
+func (t *tie) put(u use, twin bool) {
 	l := t.links
 	if t.use == u || t.question != nil {
 		return
 	}
 	if u == spare {
-		l.feed.Spare(t.link)
+		l.feed.Spare(t.link, twin)
 	} else {
-		l.feed.Follow(t.link, t.beat)
+		if t.far {
+			l.feed.FollowFar(t.link, t.beat)
+		} else {
+			l.feed.Follow(t.link, t.beat)
+		}
 		t.ping() // a spare may have been quiet for longer than a parent can
 	}
 	t.use = u
@@ -135,6 +139,9 @@ func (t *tie) fail() {
 	now, count := l.env.Uptime(), l.failures[t.address].count
 	if t.answered && now-t.since > 2*answerTime {
 		count = 0
+	}
+	if t.untouched() && now-t.since >= hedge { // it is off, and will call when it is back
+		count += offFailures
 	}
 	l.failures[t.address] = failure{now, count + 1, (1 + l.env.Rand().Float64()) / 2}
 }

@@ -29,6 +29,10 @@ const (
 	// headRest for a depot without a replica, orphanRest for the far more numerous machines
 	// without a parent, and longRest for one that only wants a better link.
 	minRest, headRest, orphanRest, longRest = 100 * time.Millisecond, time.Second, 3 * time.Second, 30 * time.Second
+	// A dial that nothing takes counts as offFailures more, which makes the first rest 6 s.
+	offFailures = 6
+	// Heads that have spares try dead replicas less often the more they are, about 400 times a second in all.
+	restPerDepot = 20 * time.Millisecond
 	// A search for machines in other depots goes in rounds, which thin out from searchRound to longRest.
 	searchRound = 400 * time.Millisecond
 	// A small depot gives that search detourTime before it falls back on a replica. A high rank starts it only after that long.
@@ -59,6 +63,8 @@ const (
 	// A head shouts a denial after shoutAfter, when the links have had the processors and the uplink.
 	// Others wait longer, and at random, so that the first to shout in a depot is nearly always the only one.
 	shoutAfter, echoAfter = 250 * time.Millisecond, 400 * time.Millisecond
+	// A machine whose timer is later than shoutLate is short of processor time, and so are those that seem not to have heard.
+	shoutLate = 30 * time.Millisecond
 	// A run of denials is shouted only up to a burst, and then one in shoutGap. The links carry them all.
 	shoutBurst, shoutGap = 16, 250 * time.Millisecond
 )

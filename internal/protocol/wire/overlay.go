@@ -6,20 +6,23 @@ import (
 )
 
 func init() {
-	define[Spare](0)
+	define[Spare](1)
 	define[DialBack](8)
 	define[DialledBack](1)
 }
 
 // Spare says that the sender keeps this link without following it. Both ends then
 // send a mark with each wave, and blocks only when they are pulled.
-type Spare struct{}
+type Spare struct {
+	// Twin says that it stands by for a parent with other sources, so marks need not come at once.
+	Twin bool
+}
 
 // Kind implements Message.
 func (*Spare) Kind() Kind { return 124 }
 
 // Code implements codec.Value.
-func (*Spare) Code(*codec.Coder) {}
+func (m *Spare) Code(c *codec.Coder) { c.Bool(&m.Twin) }
 
 // DialBack asks whether the sender can be dialled at the address that the roster has for its slot.
 type DialBack struct{ Slot uint32 }

@@ -34,6 +34,7 @@ func (a *Agent) enforceDenial(news *trust.Denial) {
 	} else {
 		a.tellDenied(false, a.denials.All()...)
 	}
+	a.wake.stir()
 	a.reconsider()
 	a.feed.Seek() // a page may settle it
 }

@@ -57,5 +57,6 @@ func (a inbound) answer(link node.Link, hello *wire.Hello) {
 	c := a.newContact(nil)
 	c.link, c.open = link, true
 	link.Handle(c)
+	a.feed.Greeted(link)
 	c.Received(link, hello)
 }

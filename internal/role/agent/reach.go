@@ -170,7 +170,8 @@ func (w *want) retry() {
 // answered reports whether some address has a machine at it.
 func (w *want) answered() bool {
 	for _, c := range w.contacts {
-		if c.open {
+		if c.open || c.link.Silence()+time.Millisecond < w.agent.env.Uptime()-c.began { // a slow handshake is no reason for more
+
 			return true
 		}
 	}
@@ -213,8 +214,10 @@ func (a *Agent) reached(peer Peer) {
 // end gives up. Whoever answered may have been a stranger at the machine's old
 // address, so the keepers are asked for the sake of the next want.
 func (w *want) end(cause error) {
-	w.finish(Peer{}, cause)
-	w.search()
+	slow := w.answered() && w.problem == nil
+	if w.finish(Peer{}, cause); !slow {
+		w.search()
+	}
 }
 
 func (w *want) finish(peer Peer, err error) {
