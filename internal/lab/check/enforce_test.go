@@ -275,3 +275,11 @@ func TestAPayloadIsJudgedByAHeadThatItsSenderThenLost(t *testing.T) {
 	f.deliver(2, early, joiner)
 	mustPass(t, f)
 }
+
+// The lab restarts a newcomer that is to use another token, and records no power cut for that.
+func TestAnyRestartMayLoseAHeadThatWasNotStored(t *testing.T) {
+	m := &machine{starts: []record.Start{{At: at(1)}, {At: at(5)}}}
+	if !m.restartedBetween(at(4), at(6)) || m.restartedBetween(at(2), at(4)) {
+		t.Error("only the start at 5 s is a restart between two steps")
+	}
+}

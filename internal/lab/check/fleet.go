@@ -64,6 +64,10 @@ func (m *machine) lostPowerBetween(from, to record.Time) bool {
 	return slices.ContainsFunc(m.stops, func(stop record.Time) bool { return from <= stop && stop <= to })
 }
 
+func (m *machine) restartedBetween(from, to record.Time) bool {
+	return slices.ContainsFunc(m.starts, func(start record.Start) bool { return from < start.At && start.At <= to })
+}
+
 // catchingUp reports whether m would have been connected at t, but for being behind.
 func (m *machine) catchingUp(t record.Time) bool {
 	return t < m.dismissed && m.behind.cover(t) && !m.struck.cover(t)

@@ -49,13 +49,13 @@ func (c *checker) checkHeads() {
 	}
 }
 
-// checkSteps lets a power cut lose only heads that are volatile.
+// checkSteps lets a restart lose only heads that are volatile.
 func (c *checker) checkSteps(m *machine, heads steps, wrong []string, volatile bool) {
 	var highest uint64
 	passed := 0
 	for i, step := range heads.list {
 		height := heads.height(i)
-		if height < highest && volatile && m.lostPowerBetween(heads.list[i-1].At, step.At) {
+		if height < highest && volatile && m.restartedBetween(heads.list[i-1].At, step.At) {
 			highest = 0
 		}
 		switch {
