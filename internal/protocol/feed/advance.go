@@ -58,7 +58,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	if applied == nil && next.Height() > before+waveBlocks {
 		f.blocklessUntil = f.env.Uptime() + treeFirst
 	}
-	hadFront := f.front != nil
+	hadFront, haste := f.front != nil, f.hasteOf(applied)
 	if f.caughtUp(next); hadFront {
 		f.denials.Follow(f.Front(), nil)
 	} else {
@@ -69,7 +69,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		f.config.Verified(next, applied)
 	}
 	f.offerFrontToAll()
-	f.announce(from, applied, f.noteBulk(applied))
+	f.announce(from, applied, haste, f.noteBulk(applied))
 	f.pushToHosts(applied)
 	if f.config.Advanced != nil {
 		f.config.Advanced(next, applied)

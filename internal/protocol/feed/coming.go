@@ -100,7 +100,7 @@ func (pl *puller) reportDownload() {
 	pl.comingTimer = nil
 	own, now := pl.State().Height(), pl.env.Uptime()
 	for _, p := range pl.peers {
-		expected := progresses(p.link) || p.announced > own && now-p.announcedAt < comingLife || !p.inTree() && now-p.askedAt < comingLife
+		expected := progresses(p.link) || p.announced > own && now-p.announcedAt < comingLife && !pl.waitsToBeAsked(p) || !p.inTree() && now-p.askedAt < comingLife
 		if height := max(p.announced, p.height); height > own && expected && (p.follow != 0 || p.asked) && !pl.inDepot(p) && pl.preferred(p) {
 			pl.comingTimer = pl.env.After(comingEvery, pl.reportDownload)
 			pl.tellDepot(height, nil)
@@ -132,9 +132,12 @@ func (pl *puller) downloads(p *peer) bool {
 	return (p.follow != 0 || p.asked && pl.preferred(p)) && progresses(p.link)
 }
 
+// waitsToBeAsked reports whether a source has sent its mark in place of the blocks. Whatever it announces, nothing is on its way.
+func (pl *puller) waitsToBeAsked(p *peer) bool { return p.height > pl.State().Height() && !p.asked }
+
 func (pl *puller) supplies(p *peer) bool {
 	age := pl.env.Uptime() - p.announcedAt
-	return pl.downloads(p) || p.announced > pl.State().Height() && (age < comingLife && p.follow != 0 || age < parentsWord && pl.inDepot(p))
+	return pl.downloads(p) || p.announced > pl.State().Height() && (age < comingLife && p.follow != 0 && !pl.waitsToBeAsked(p) || age < parentsWord && pl.inDepot(p))
 }
 
 // Supplied reports whether a download is making progress, here or elsewhere in the depot.
@@ -162,6 +165,9 @@ func (pl *puller) supply() supply {
 // pretends to send one delays the others by about downloadLimit, or less if traffic is waiting.
 func (pl *puller) held(p *peer, s supply) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
+	if p.spare && !p.far && slices.Contains(pl.twins[:], p.link) {
+		return false // it is in the depot, so the blocks have crossed the uplink already
+	}
 	if p.heldSince == 0 {
 		p.heldSince, p.luck = now, pl.drawLuck()
 	}

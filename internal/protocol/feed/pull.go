@@ -204,7 +204,10 @@ func (pl *puller) failed(p *peer, err error) {
 }
 
 func (pl *puller) onBlocks(p *peer, m *wire.Blocks) {
-	if m.Pulled {
+	if pinged := p.pinged; m.Pulled {
+		if p.pinged = false; pinged && len(m.Blocks) == 0 {
+			return
+		}
 		pl.onPulledBlocks(p, m.Blocks)
 		return
 	}

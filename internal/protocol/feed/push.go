@@ -11,10 +11,13 @@ import (
 
 const (
 	// waveEvery is the least time from one wave of blocks down the tree to the
-	// next, unless that holds a revocation or an authority change. Each wave
+	// next, unless that holds an authority change or a revocation with no denial. Each wave
 	// costs every machine a seal check, and only the machine that joined or
 	// rotated, and its peers, need its block at once. They pull it.
 	waveEvery = time.Second
+	// Machines already enforce a revocation whose denial went ahead. Its wave is only heraldedHaste
+	// early, which still has it sealed on every machine within a second.
+	heraldedHaste = 350 * time.Millisecond
 	// treeFirst is how long a machine keeps a routine block that it got early
 	// before it passes that on itself.
 	treeFirst    = waveEvery + waveOverdue
@@ -47,21 +50,25 @@ func (ps *pusher) Released() wire.Mark {
 
 // announce passes on a new head: at once to those that wait for it, and to the
 // tree with the next wave.
-func (ps *pusher) announce(from *peer, applied []trust.Applied, large bool) {
+func (ps *pusher) announce(from *peer, applied []trust.Applied, haste time.Duration, large bool) {
 	if twin := ps.twinOf(from); twin != nil && from.follow != 0 {
 		twin.height = max(twin.height, ps.State().Height())
 	}
-	machine, wait := !ps.isServer(), ps.quietUntil-ps.env.Uptime()
+	machine, wait := !ps.isServer(), ps.quietUntil-ps.env.Uptime()-haste
 	if machine {
 		wait = treeFirst
 	}
-	if slices.ContainsFunc(applied, isUrgent) || large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.standing() {
+	if haste >= waveEvery || large && !machine || wait <= 0 || applied == nil || machine && from != nil && from.standing() {
 		ps.release()
 		return
 	}
 	ps.push(func(p *peer) bool {
-		return !p.standing() && (machine || !p.chosen && !ps.inAuthority(p) && ps.mayLeadWave(p)) || !machine && ps.inAuthority(p)
+		return !p.standing() && (machine || !p.chosen && !ps.inAuthority(p) && ps.mayLeadWave(p)) || !machine && (ps.inAuthority(p) || p.spare && haste > 0)
 	})
+	if ps.nextWave != nil && haste > 0 && !machine {
+		ps.nextWave.Stop()
+		ps.nextWave = nil
+	}
 	if ps.nextWave == nil {
 		ps.nextWave = ps.env.After(wait, ps.release)
 	}
@@ -77,10 +84,19 @@ func (ps *pusher) mayLeadWave(p *peer) bool {
 	return p.leads <= leadsPerWave
 }
 
-func isUrgent(block trust.Applied) bool {
-	return slices.ContainsFunc(block.Entries, func(e trust.Entry) bool {
-		return e.Update.Kind == trust.KindRevoke || e.Update.Kind == trust.KindChange
-	})
+// hasteOf returns how much sooner than others some blocks start a wave. It is asked before they settle their denials.
+func (ps *pusher) hasteOf(applied []trust.Applied) (haste time.Duration) {
+	unheralded := func(t trust.Target) bool { return !ps.denials.Blocks(t) }
+	for _, block := range applied {
+		for _, e := range block.Entries {
+			if e.Update.Kind == trust.KindChange || e.Update.Kind == trust.KindRevoke && slices.ContainsFunc(e.Update.Targets, unheralded) {
+				return waveEvery
+			} else if e.Update.Kind == trust.KindRevoke {
+				haste = heraldedHaste
+			}
+		}
+	}
+	return haste
 }
 
 // release starts a wave.

@@ -24,8 +24,10 @@ const (
 type standby struct {
 	// spare is set at both ends, and kept at the one that was dialled.
 	spare, kept bool
-	// lazy marks one that is a twin to the other end, and far a followed link that may leave the depot.
+	// lazy marks one that is a twin to the other end, and far one that may leave the depot.
 	lazy, far bool
+	// pinged is set while it owes the answer to a Ping, which is not that to a later pull.
+	pinged bool
 	// pullAt is when the head that it told of is pulled from it, if the tree has not brought it.
 	pullAt time.Duration
 	// nextMark is the earliest time for another mark, and owesMark says that one waits for it.
@@ -76,11 +78,8 @@ func (f *Feed) Spare(link node.Link, twin bool) {
 	f.send(p, wire.Encode(&wire.Spare{Twin: twin}))
 }
 
-// FollowFar is Follow for a link that may leave the depot.
-func (f *Feed) FollowFar(link node.Link, seconds uint8) {
-	f.peer(link).far = true
-	f.Follow(link, seconds)
-}
+// Far notes that a link may leave the depot.
+func (st *station) Far(link node.Link) { st.peer(link).far = true }
 
 // Ping draws a sign of life from a link, by asking for what follows the head.
 // It reports false if that would disturb a catch-up.
@@ -89,6 +88,7 @@ func (f *Feed) Ping(link node.Link) bool {
 	if p == nil || p.asked || height == 0 || p.height > height {
 		return false
 	}
+	p.pinged = true
 	f.send(p, wire.Encode(&wire.Pull{After: height, Mode: wire.PullBlocks}))
 	return true
 }

@@ -53,6 +53,7 @@ type Links struct {
 	// slack is added to every wait for another node while this one's own timers are late.
 	slack, slackUntil time.Duration
 
+	started  time.Duration
 	now, due time.Duration // of the current pass, and of the next
 	timer    node.Timer
 	stopped  bool

@@ -80,7 +80,7 @@ const (
 // Start begins to keep a machine's links. It takes the node's probes.
 func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r, now := &Relay{config: config, depot: trust.DepotOf(config.Depot)}, env.Uptime()
-	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, searchBegan: now}
+	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, searchBegan: now, started: now}
 	r.chart, r.lost = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, lost{Relay: r, since: now}
 	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
 	r.lost.askGuide()
@@ -117,7 +117,8 @@ func (r *Relay) is(slot uint32) bool { return slot == r.config.Slot }
 // advanced runs the loop only if the head may have moved the machine, which few do.
 func (r *Relay) advanced() {
 	state, first := r.feed.State(), r.chart.height == 0 && !r.lost.over
-	if r.chart.outdate() || first || state.Authority().Epoch != r.epoch {
+	vacated := func(t *tie) bool { return t.far && !state.Roster.Entry(t.slot).Occupied() }
+	if r.chart.outdate() || r.count(vacated) > 0 || first || state.Authority().Epoch != r.epoch {
 		if r.epoch = state.Authority().Epoch; first {
 			r.callsDue, r.lost.over = 0, true // its children may be as empty as it was
 		}

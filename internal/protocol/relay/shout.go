@@ -45,7 +45,7 @@ func (s *shouts) onNews(d *trust.Denial) {
 		return
 	}
 	// While a depot starts, many are heads for a moment, and all that is open is news to them.
-	if now := s.env.Uptime(); now < s.lost.since+answerTime || s.hearing == nil && s.chart.rank >= feed.Roots && now < s.headSince+detourTime {
+	if now := s.env.Uptime(); now < s.started+answerTime || s.hearing == nil && s.chart.rank >= feed.Roots && now < s.headSince+detourTime {
 		return
 	}
 	home, wait := s.datagram(d, false), shoutAfter

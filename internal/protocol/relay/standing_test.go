@@ -169,3 +169,17 @@ func TestMachinesThatWereAllHeldUpKeepTheirLinks(t *testing.T) {
 		}
 	})
 }
+
+func TestAHomeLeavesAMachineThatIsRevokedAtOnce(t *testing.T) {
+	mostlyHidden(t, 100, 1, func(f *fleet) {
+		f.Run(40 * time.Second)
+		f.seal(f.replicas, f.keys[0], f.keys[10], f.keys[20], f.keys[30])
+		f.Run(time.Second + 100*time.Millisecond)
+		for i := 0; i < 40; i += 10 {
+			f.machines[i].Pause()
+		}
+		f.Run(time.Second)
+		f.seal(f.replicas)
+		f.expectHead("by way of others", f.machines, 20*time.Millisecond)
+	})
+}

@@ -43,14 +43,13 @@ func (t *tie) put(u use, twin bool) {
 	if t.use == u || t.question != nil {
 		return
 	}
+	if t.far {
+		l.feed.Far(t.link)
+	}
 	if u == spare {
 		l.feed.Spare(t.link, twin)
 	} else {
-		if t.far {
-			l.feed.FollowFar(t.link, t.beat)
-		} else {
-			l.feed.Follow(t.link, t.beat)
-		}
+		l.feed.Follow(t.link, t.beat)
 		t.ping() // a spare may have been quiet for longer than a parent can
 	}
 	t.use = u
@@ -93,7 +92,7 @@ func (t *tie) ping() {
 
 // overdue returns when the next candidate is to be dialled, if this one has not answered.
 func (t *tie) overdue() time.Duration {
-	if t.near && t.untouched() {
+	if t.near && t.untouched() && t.since > t.links.started+answerTime { // at a start, the parent may be starting too
 		return t.since + nearHedge
 	}
 	return t.heard() + t.hedge

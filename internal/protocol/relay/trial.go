@@ -13,7 +13,8 @@ func (l *Links) try(to candidate) {
 	}
 	t := l.dial(to)
 	if t.trialEnd = t.since + trialTime; to.question == nil {
-		l.feed.FollowFar(t.link, to.beat)
+		l.feed.Far(t.link)
+		l.feed.Follow(t.link, to.beat)
 	}
 	l.repairIn(0)
 }
