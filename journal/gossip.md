@@ -1,5 +1,7 @@
 # Gossip is a datagram that prompts a link
 
+In 0.6.0 the [overlay](overlay.md) took over most of this.
+
 ## Problem
 
 Every machine must compare heads with random others every few seconds, or a coordinator that withholds wins. An idle agent

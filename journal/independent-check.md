@@ -162,7 +162,7 @@ One finding stands as a stated limit: whoever has the genesis can read the log.
 Every run on one host was made once at af02d79, with new seeds but for the kept scenarios. The upgrade was run from both 0.4.0 and 0.3.0. One simulation seed of 18,000 failed, and nothing else did.
 
 In seed 1551802017 a machine raised a false clone alarm. A trace showed backups at 1.6, 2.9 and 4.1 s, restored at 2.8, 3.6 and 6.9 s, which lost the keys of generations 0, 2 and 5.
-That is the history of copies that run in turn, for which the design asks for an alarm. So the judge was wrong, and it was changed ([clones-and-weekly-rotation.md](clones-and-weekly-rotation.md)). The product was not.
+That is the history of copies that run in turn, which should raise an alarm. So the judge was wrong, and it was changed ([clones-and-weekly-rotation.md](clones-and-weekly-rotation.md)). The product was not.
 
 A second checker agreed, but found the first new judge too lax: it passed a machine that was planted to give up its slot, and an alarm for a key of the current run. With both caught, the failed batch passed, and so did 18,000 new seeds.
 
