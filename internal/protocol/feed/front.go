@@ -22,6 +22,8 @@ const (
 	// for fillYields round trips, and for fillYieldLimit at most.
 	fillYields     = 20
 	fillYieldLimit = 2 * time.Second
+	// A look at what is needed passes over every peer, so seekGap spaces them out.
+	seekGap = 5 * time.Millisecond
 	// smallRoster is the most slots that are as quickly fetched whole.
 	smallRoster = 16 * roster.PageSlots
 )
@@ -54,6 +56,7 @@ type scout struct {
 	next           *trust.Sight
 	overdue, again node.Timer
 	seekPosted     bool
+	soughtAt       time.Duration
 }
 
 // A lookout is one peer's part in that.
@@ -135,8 +138,12 @@ func (sc *scout) Seek() {
 	}
 }
 
+// seekSoon asks at once, since traffic waits and the loop may have blocks to verify. The rest of a burst shares one more look.
 func (sc *scout) seekSoon() {
-	if !sc.seekPosted {
+	if now := sc.env.Uptime(); now >= sc.soughtAt+seekGap {
+		sc.soughtAt = now
+		sc.seek()
+	} else if !sc.seekPosted {
 		sc.seekPosted = true
 		sc.env.Post(func() {
 			sc.seekPosted = false

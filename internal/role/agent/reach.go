@@ -136,6 +136,7 @@ func (w *want) dial() {
 		w.problem = nil
 	}
 	if w.vacant, w.guessed = !entry.Occupied(), !proved; w.guessed {
+		a.noteWaiting()
 		a.feed.Seek()
 	}
 	known := a.places.of(&a.view, w.slot)
