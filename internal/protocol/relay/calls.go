@@ -72,8 +72,10 @@ func (r *Relay) called(slot uint32, address string) {
 		r.repairIn(0)
 		return
 	}
-	if f, failed := r.failures[address]; failed && r.env.Uptime()-f.at >= hedge {
-		delete(r.failures, address)
+	if f, failed := r.failures[address]; failed && f.luck > 0 && r.env.Uptime()-f.at >= hedge {
+		if delete(r.failures, address); r.count((*tie).live) >= 2 { // it is in no hurry, and a whole depot may be starting
+			r.failures[address] = failure{r.env.Uptime() + node.Jitter(r.env, 0, 4*r.chart.life()), 1, 0}
+		}
 	}
 	if r.chart.height > 0 || !slices.ContainsFunc(r.lost.named, func(c candidate) bool { return c.address == address }) {
 		r.chart.calledBy(slot)

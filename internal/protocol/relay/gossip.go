@@ -113,6 +113,22 @@ func (g *gossip) search(known *abroad) {
 	}
 }
 
+// wantsFar reports whether another that has answered is to be dialled. A firewall also lets through the
+// answer of one that has lately pinged this machine, so each dial that has not connected makes room for two.
+func (g *gossip) wantsFar() bool {
+	room := farSpares
+	for _, t := range g.ties {
+		switch {
+		case !t.far:
+		case t.untouched() && g.env.Uptime()-t.since >= searchRound:
+			room++
+		case t.live() || !t.answered:
+			room--
+		}
+	}
+	return room > 0 && len(g.far(true)) < farSpares
+}
+
 // ping claims nothing, so every machine that has a roster answers it.
 func (g *gossip) ping(to netip.AddrPort) { g.send(to, wire.Mark{}, false) }
 
@@ -148,7 +164,7 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 	partner := slices.IndexFunc(g.partners, func(asked netip.AddrPort) bool { return asked == from || asked == sender.Address })
 	switch i := slices.Index(g.sought, probe.Slot); {
 	case probe.Answer && i >= 0:
-		if g.sought = slices.Delete(g.sought, i, i+1); g.head && g.count(func(t *tie) bool { return t.far && (t.live() || t.slow() || g.env.Uptime()-t.since < hedge) }) < farSpares {
+		if g.sought = slices.Delete(g.sought, i, i+1); g.head && g.wantsFar() {
 			g.dialFar(probe.Slot)
 			g.repairIn(0)
 		}

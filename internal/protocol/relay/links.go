@@ -49,6 +49,7 @@ type Links struct {
 	slowness time.Duration
 	// searchBegan and roundAt pace the search for far machines.
 	searchBegan, roundAt time.Duration
+	farAlive             int
 
 	// slack is added to every wait for another node while this one's own timers are late.
 	slack, slackUntil time.Duration
@@ -110,7 +111,7 @@ func (l *Links) reached(at time.Duration) bool {
 }
 
 // keep wants the first n candidates that are alive, and follows the first of those if told to.
-// It dials one at a time, and keeps a worse link until a better one has answered.
+// While the host is crowded, a node that has a source dials no more. It dials one at a time, and keeps a worse link until a better one has answered.
 func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) (live []*tie, dialling bool) {
 	for _, c := range list {
 		if len(live) == n {
@@ -118,7 +119,9 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 		}
 		t := l.find(c.address)
 		if t == nil && !dialling && l.rested(c.address, maxRest) {
-			t = l.dial(c)
+			if dialling = l.slack > crowdedSlack && l.count((*tie).supplies) > 0 && !l.reached(l.slackUntil); !dialling {
+				t = l.dial(c)
+			}
 		}
 		if t == nil {
 			continue
@@ -140,9 +143,11 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 // roam is keep for machines that are drawn at random, of which most may be off or behind NAT.
 // While too few are alive it calls search now and then, which is to dial more.
 func (l *Links) roam(n int, first use, search func()) (live []*tie) {
-	if len(l.far(true)) >= n {
+	had := l.farAlive
+	if l.farAlive = len(l.far(true)); l.farAlive >= n || l.farAlive < had {
 		l.searchBegan = l.now
-	} else if l.reached(l.nextRound()) {
+	}
+	if l.farAlive < n && l.reached(l.nextRound()) {
 		l.roundAt = max(l.now, 1)
 		if l.reached(l.nextRound()); l.count(func(t *tie) bool { return t.far && t.slow() }) == 0 {
 			search()

@@ -91,6 +91,17 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	return r
 }
 
+// Leave is Stop for a machine that will hear no more. Those that depend on it are hung up on, once they have its last head.
+func (r *Relay) Leave() {
+	r.Stop()
+	r.env.After(hedge, func() {
+		for _, link := range r.feed.Dependants() {
+			r.feed.Detach(link)
+			link.Close()
+		}
+	})
+}
+
 // Status describes a machine's place in the overlay.
 type Status struct {
 	// Source is the address that it follows, or empty.

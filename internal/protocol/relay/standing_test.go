@@ -149,7 +149,6 @@ func TestADepotThatStartsAgainFormsItsTreeWithFewLinksOutside(t *testing.T) {
 		if f.expectTree("afterwards"); inside > 4*150 || outside > 150/4 {
 			f.t.Errorf("150 machines opened %d links inside their depot, and %d outside", inside, outside)
 		}
-		f.t.Log(inside, outside)
 	})
 }
 

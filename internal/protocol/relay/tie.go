@@ -98,6 +98,8 @@ func (t *tie) overdue() time.Duration {
 	return t.heard() + t.hedge
 }
 
+func (t *tie) supplies() bool { return t.use == followed && t.live() }
+
 func (t *tie) slow() bool { return !t.answered && !t.untouched() }
 
 // untouched reports whether nothing has even taken the connection.

@@ -23,6 +23,8 @@ const (
 	hedge, crowdedHedge = time.Second, 8 * time.Second
 	// A node whose own timer is late is short of processor time, or was stopped. It allows others lateFactor times as much.
 	lateFactor = 8
+	// Above crowdedSlack of such allowance, spares and better parents wait.
+	crowdedSlack = 500 * time.Millisecond
 	// A machine of the same depot that is running takes a connection well within nearHedge.
 	nearHedge = 300 * time.Millisecond
 	// An address that failed is left alone for a time that doubles from minRest. The limit is

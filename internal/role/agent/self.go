@@ -232,7 +232,7 @@ func (a *Agent) depart() {
 	a.self.gone, a.self.inRoster, a.self.since = true, false, a.head.Height()
 	a.self.stopLookup()
 	a.await.stop()
-	a.env.Post(func() { a.relay.Stop() }) // nobody serves it now, and it would dial for ever
+	a.env.Post(func() { a.relay.Leave() }) // nobody serves it now, and it would dial for ever
 	a.peers.clear(ErrDeparted)
 }
 
