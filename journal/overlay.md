@@ -39,6 +39,33 @@ In `evening.json` the machines that came back recovered in 3.4 s at worst, again
 Other runs broke P6: three of `no-coordinator.json`, one of `evening.json`, two of `bad-day.json`, and the only one of `steady.json`. All but one were at a load above 80, where the lab's workers, which run
 at a low priority, starve. In the profile of `steady.json` the repair loop had 1.4% of the processor time, datagrams 3%, and collecting garbage 22%.
 
+## It collapsed on a full host
+
+Those failures were not all down to the shared host. On quiet hosts of 8 slow cores, `wan.json` passed before this work and broke P6 in over half of its checks after it.
+Counting frames, datagrams and dials by cause showed delay making more work:
+
+| Cause | In 10 s | Change |
+|---|---|---|
+| Late blocks left many denials open, and every contact carried them all | 0.7 to 1.1 million frames | A contact skips them while they keep coming. |
+| A denial or mark from the parent went up to the spare too | 3.8 frames for each machine and denial | It does not; now 2 to 3. |
+| A timer 5 s late passed for a sleep, which drops every peer and link | 3,400 dials | A machine that is taking denials is awake. |
+| A slow handshake passed for a move | 4,700 dials to keepers | Only a dial that gets no bytes does. |
+| Each of 3,000 heads sorted the roster into depots every 2 s | 10% of the processor time | Fifty times less often. |
+
+| Checks of P6 broken, on those hosts | Before the changes | After |
+|---|---|---|
+| `wan.json`, of 8,400 | 4,259 to 6,410 | 0 to 322, by how fast the host was |
+| `homes.json`, of 735 | 214 to 499 | 0 to 4 |
+| `no-coordinator.json`, of 6,060 | 2,181 | 12 to 108 |
+| `evening.json`, of 3,175 | 1 | 0 to 1,572, in the exchanges after the return |
+
+What is left is cost. With 8,000 machines under the steady load the workers took 227 CPU-seconds, against 151 before denials and spares; a denial is about 140 µs for each machine there.
+Three things were tried against it, and gained nothing that showed through the hosts' differences: no shouts, a whole second's wait for a revocation's wave, and a longer wait on spares while replay lags.
+The second is kept at 0.65 s, since it spares a host that is not yet full some seal checks.
+
+Three stalls had nothing to do with load. Newcomers in low slots became roots and waited 20 s for a download that only their own depot announced. A frozen parent's last announcement kept its children
+from their spare for 7 s. And in `homes.json` a few homes went without news for up to 56 s. They probably had one link, because firewalls passed answers from machines that could not be dialled; it ended once those no longer counted.
+
 ## What went wrong
 
 - **Repair after the evening was slower than before.** The first version waited out the parent, then the spare that it had promoted, then each dead candidate: the sealed block's max was 29 s, against 12.5.
@@ -55,10 +82,10 @@ It was meant to shrink, and it grew.
 
 | | Lines before | Lines after |
 |---|---|---|
-| `protocol/relay` | 1,321 | 1,700 |
-| The feed's tree, wards and spares, and the new messages | 217 | 276 |
+| `protocol/relay` | 1,321 | 1,784 |
+| The feed's tree, wards and spares, and the new messages | 217 | 321 |
 | The signer's visits and escorts | 95 | 0 |
-| In all | 1,633 | 1,976 |
+| In all | 1,633 | 2,105 |
 
 About 500 of the new lines do what nothing did before: spares, the search for far machines, dialling back and shouts. Another 90 are the intervals, now in `timing.go`.
 
