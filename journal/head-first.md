@@ -39,4 +39,8 @@ Of 1,578 CPU-seconds in the second run, handshakes took 381 and garbage collecti
   source then serves the later head's pages against the earlier checkpoint. A test does that, and the jump now follows the later one.
 - **Stepping too soon made overload worse.** A machine first stepped over 16 kB of blocks that had waited a second, by my estimate of what a jump costs. In `wan.json` on five cores,
   side by side, that replayed 29% and gave an update p50 of 31.5 s; with 64 kB it was 94% and 14.3 s. A step is three round trips and work for the source, and its machine then has no blocks for others. It is now 128 kB.
+- **Late exchanges in `cold-morning.json`.** On a quiet host the first runs had 1,088 and 3,681, most of them at the busiest machine. Its profile showed no pass over its peers, and giving it a
+  process of its own in the lab left 1,365. With pages asked for at once and not behind posted work, and the overlay's changes of the same hour, runs had 12, 23 and 13. The same few machines were late each time:
+  their old rosters led to nobody who was running, as I read it. Trying others that the roster lists while traffic waits gave 4 and 1. P6 is still missed there.
+- A machine whose only links withheld the roster never looked elsewhere, since its front kept it fresh. A seeded test found that.
 - Asking ahead for three runs on a contact is gone, since a contact no longer waits for a roster.

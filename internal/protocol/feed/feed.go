@@ -240,7 +240,9 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 		f.endTransfer(p)
 	}
 	p.marked = true
-	f.offerFront(p)
+	if f.offerFront(p); p.ahead > 0 && f.config.Front != nil && f.leadsTo(p) > f.latest().Height() {
+		f.seekSoon()
+	}
 	if !p.introduced {
 		f.sendHave(p)
 		if m.Height == own.Height {

@@ -85,6 +85,11 @@ func (st *station) Front() *trust.Sight {
 	return &st.State().Sight
 }
 
+// Starved reports whether the front has been without its roster for so long that the node's sources may be withholding it.
+func (st *station) Starved() bool {
+	return st.front != nil && st.env.Uptime()-st.frontSince > StaleAfter
+}
+
 // far reports whether a node at one height would jump to another, and not replay.
 func far(from, to uint64) bool { return to > from+maxReplay || from == 0 && to > 0 }
 
@@ -302,6 +307,9 @@ func (sc *scout) consider(head *trust.Sight) {
 
 func (sc *scout) lead() {
 	last := sc.Front()
+	if sc.front == nil {
+		sc.frontSince = sc.env.Uptime()
+	}
 	sc.front = sc.next
 	sc.dropNext()
 	sc.moved(last)

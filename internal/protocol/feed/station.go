@@ -20,8 +20,8 @@ type station struct {
 	denials *trust.Denials
 	fork    *trust.Fork
 	// front is nil unless a head above the State is in force. No roster is asked for before fillAt.
-	front  *trust.Sight
-	fillAt time.Duration
+	front              *trust.Sight
+	fillAt, frontSince time.Duration
 	// overrun is set from when replay cannot keep up until the next whole head.
 	overrun    bool
 	replayTook time.Duration

@@ -68,7 +68,7 @@ func (g *gossip) tick() {
 		}
 	}
 	g.lost.pingNeighbours()
-	if now := g.env.Uptime(); now >= g.trialDue && (g.feed.Stale() || g.lost.stuck()) {
+	if now := g.env.Uptime(); now >= g.trialDue && (g.feed.Stale() || g.feed.Starved() || g.lost.stuck()) {
 		g.trialDue = now + staleTrial
 		g.lookElsewhere()
 	}
@@ -83,7 +83,7 @@ func (g *gossip) lookElsewhere() {
 		g.Try(g.feed.State().Roster.Entry(slot).Address)
 	}
 	machines := int(g.feed.State().Summary.Machines)
-	if machines == 0 && g.lost.answered || machines > 0 && (g.head && g.chart.abroad().own >= smallDepot || g.env.Rand().IntN(machines) < staleAskers) {
+	if g.feed.Starved() || machines == 0 && g.lost.answered || machines > 0 && (g.head && g.chart.abroad().own >= smallDepot || g.env.Rand().IntN(machines) < staleAskers) {
 		g.try(g.anyReplica(replicaBeat))
 	}
 }

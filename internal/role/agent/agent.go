@@ -70,9 +70,10 @@ type Agent struct {
 	// damage is what the start found wrong with the files.
 	damage error
 
-	// enforcing is set once the head found at the start has taken force.
-	enforcing bool
-	nextDoubt time.Duration
+	// enforcing is set once the head found at the start, at firstHeight, has taken force.
+	enforcing   bool
+	firstHeight uint64
+	nextDoubt   time.Duration
 }
 
 // Start runs a machine from its disk, which Enrol or Provision has prepared.
@@ -149,6 +150,7 @@ func (a *Agent) open() error {
 		a.follow(roster.MaxSlots, a.keys.enrolment.Depot, nil)
 	}
 	a.stayOut()
+	a.firstHeight = a.head.Height()
 	a.enforceHead(nil)
 	a.client.SetCoordinators(a.coordinators())
 	if head, durable := a.chain.Stored(); durable {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -345,6 +346,25 @@ func TestARootInMidFillDoesNotTellItsDepotToWaitForIt(t *testing.T) {
 	if f.world.Run(3 * time.Second); told > 0 || root.Status().Relay.Followers == 0 {
 		t.Errorf("it told its %d followers %d times", root.Status().Relay.Followers, told)
 	}
+}
+
+func TestAMachineNewerThanItsRosterAsksThoseThatItListsWhenTrafficWaits(t *testing.T) {
+	f := newFleet(t, 1, 6)
+	old := f.net.State
+	late := f.enrol(0, "south", 2)
+	m, peer := late[0], late[1]
+	f.replica.PowerOff()
+	m.node.PowerOff()
+	_ = m.disk.Remove(store.HeightFile) // it may have none
+	must(agent.ProvisionHead(m.disk, old))
+	f.world.Intercept = func(from, to *sim.Node, _ wire.Message) bool {
+		return to != m.node || from != peer.node || m.State() != nil && m.atHead()
+	}
+	m.reported = 0
+	m.node.Restart()
+	m.node.Env().AcceptProbes(func(netip.AddrPort, []byte) {}) // so nobody's call finds it
+	f.world.Run(3 * time.Second)
+	f.await(time.Second, "traffic", func() bool { return f.send(m, peer) })
 }
 
 // spoil changes a byte of the roster in a message, or loses it.

@@ -165,7 +165,15 @@ func (w *want) retry() {
 	if !w.answered() && (w.missed || a.env.Uptime()-w.began >= searchAfter) {
 		w.search()
 	}
+	if !w.answered() && a.mayBeFarBehind() {
+		a.doubt() // the roster may be too old to say where the machine is, and may list others that know
+	}
 	w.dial()
+}
+
+// mayBeFarBehind reports whether the machine has had no head since it started, and has no source or is itself newer than its roster.
+func (a *Agent) mayBeFarBehind() bool {
+	return a.head.Height() == a.firstHeight && (a.relay.Source() == nil || !a.self.inRoster)
 }
 
 // answered reports whether some address has a machine at it.
