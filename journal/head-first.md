@@ -44,3 +44,19 @@ Of 1,578 CPU-seconds in the second run, handshakes took 381 and garbage collecti
   their old rosters led to nobody who was running, as I read it. Trying others that the roster lists while traffic waits gave 4 and 1. P6 is still missed there.
 - A machine whose only links withheld the roster never looked elsewhere, since its front kept it fresh. A seeded test found that.
 - Asking ahead for three runs on a contact is gone, since a contact no longer waits for a roster.
+
+## Skimming
+
+With denials, `failover.json` no longer fitted the host. Each denial costs each machine about 140 µs for its signature and two copies, which is 450 s of the 1,280 that 32 cores have in
+the run, and replay already took most of the rest. Leaves waited over 25 s for their turn, and P6 broke 481 times. A front did not help: below 128 kB it costs more than the replay that it saves.
+
+The blocks are already there, so the cheap step is to apply them and check only the seal. That trusts exactly what a jump trusts, needs no round trip, and leaves the machine blocks to pass on.
+One run each, on a host with some other load:
+
+| `failover.json` | P6 broken | `enforced_ms` p99 | `revocation_ms` p50, p99 | `replayed_share` |
+|---|---|---|---|---|
+| Fronts only | 481 | 1,107 | 11,592, 30,949 | 0.975 |
+| With skimming | 0 | 786 | 1,464, 5,231 | 0.146 |
+
+The host is still full: seals then take 226 s of 1,253, since each machine checks one as often as it gets a turn. Not tried: letting a skimming leaf wait for a second wave, and
+sending the second copy of a denial only after a moment.

@@ -33,7 +33,11 @@ func (f *Feed) replay(from *peer, blocks []trust.SealedBlock) error {
 			f.sendWitness(from)
 		}
 	}
-	next, applied, err := state.Replay(f.verifier, blocks)
+	replay := state.Replay
+	if f.env.Uptime() < f.skimUntil {
+		replay = state.Skim
+	}
+	next, applied, err := replay(f.verifier, blocks)
 	if err != nil {
 		return err
 	}

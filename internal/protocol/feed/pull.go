@@ -31,6 +31,8 @@ type puller struct {
 	suppliedAt time.Duration
 	// tellAt is the earliest time to tell the depot of one again.
 	tellAt time.Duration
+	// skimUntil is set while blocks have lately had to wait for the processor.
+	skimUntil time.Duration
 	// warnAt keeps a flood of bad answers out of the log.
 	warnAt time.Duration
 }
@@ -248,6 +250,9 @@ func (pl *puller) drain(p *peer) {
 }
 
 func (pl *puller) replayFrom(p *peer, blocks []trust.SealedBlock) bool {
+	if now := pl.env.Uptime(); now-p.blocksAt >= overrunAfter && !pl.isServer() {
+		pl.skimUntil = now + 2*(now-p.blocksAt)
+	}
 	err := pl.head.replayOrStep(p, blocks)
 	if err != nil {
 		p.unreadable = errors.Is(err, trust.ErrUnknownRule) || errors.Is(err, trust.ErrMalformed)

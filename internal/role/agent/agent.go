@@ -15,6 +15,7 @@ package agent
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/roster"
@@ -207,7 +208,7 @@ func (a *Agent) enforceHead(applied []trust.Applied) {
 	a.enforce()
 	whole := a.head.Known.Whole()
 	if tell := a.cfg.Observer.Enforced; tell != nil && (whole || a.head.Height() > last.Height() || !a.enforcing) {
-		tell(Enforcement{Head: a.head, Replayed: whole && applied != nil, WholeRoster: whole})
+		tell(Enforcement{Head: a.head, Replayed: whole && applied != nil && !slices.ContainsFunc(applied, func(b trust.Applied) bool { return b.Skimmed }), WholeRoster: whole})
 	}
 	a.enforcing = true
 	a.locate(applied)

@@ -259,10 +259,10 @@ func TestOnlyAMachineThatCannotKeepUpStepsOverBlocks(t *testing.T) {
 		lag   time.Duration
 		joins int
 		want  []bool
-	}{{time.Microsecond, 700, nil}, {1200 * time.Millisecond, 200, nil}, {1200 * time.Millisecond, 700, []bool{false, true}}} {
+	}{{time.Microsecond, 700, nil}, {1200 * time.Millisecond, 200, []bool{true}}, {1200 * time.Millisecond, 700, []bool{false, true}}} {
 		f.world.Run(5 * time.Second)
 		m.lag, steps = c.lag, nil
-		if c.want != nil {
+		if len(c.want) > 1 {
 			f.net.Commit(f.net.Revoke(0, revoked.keys))
 		}
 		f.net.Enrol(0, "elsewhere", c.joins)
