@@ -25,6 +25,10 @@ that came too early, made general.
 Raft entries name the leader's stored height. Naming the verified one would save a sync's time on a receipt, but Raft counts the leader's own entry at once,
 so a follower would take its own disk for a majority.
 
+That missed the entries that a new leader inherits. `e2e/promises` (seed 943211) hung both followers' disks and froze the leader for a second. A follower won the election,
+counted itself for the old entries, and the thawed replica gave two receipts from the only copy. Such a leader now founds a new incarnation, whose log is empty.
+Refusing to stand until the disk has caught up could wait for ever, since only the dead leader may have the block.
+
 The old rule, "a peer's ledger is longer for 500 ms", misses a single 500 ms sync on a quiet log. Shortening it would make equally slow replicas pass the lead
 round for ever, since one is always ahead. The rule is now that a peer has stored what the leader verified 250 ms ago, and the leader has not. With syncs of
 1,000 to 1,040 ms on all three and ten admissions a second, the simulation shows no election under load. The first version of that test expected none at all,

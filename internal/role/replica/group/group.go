@@ -13,8 +13,9 @@
 // Nothing is lost with the old log, because sealed blocks are not in it. They
 // prove themselves, travel by the feed and live in each replica's ledger. A
 // Raft entry only names a height, and a follower holds back its acknowledgement
-// of the entry until its own ledger has that height on disk. A committed entry
-// therefore means that a majority has stored the log up to there.
+// of the entry until its own ledger has that height on disk. One that is elected
+// before then founds a new incarnation. A committed entry therefore means that a
+// majority has stored the log up to there.
 package group
 
 import (
@@ -221,6 +222,10 @@ func (g *Group) flush() {
 		if inc.broken != nil {
 			g.env.Log().Error("leaving the Raft group to found it anew", "error", inc.broken)
 			g.leave()
+		} else if inc.leading() && g.height < inc.named {
+			// Raft would count this leader for the entries that it inherited, though its disk lacks their blocks.
+			g.leave()
+			g.found()
 		}
 	}
 	g.reportLeader()

@@ -143,6 +143,27 @@ func TestHeightIsDurableOnlyOnceAMajorityHoldsIt(t *testing.T) {
 	}
 }
 
+func TestANewLeaderDoesNotCountItselfForAHeightThatItLacks(t *testing.T) {
+	for seed := range uint64(50) {
+		c := newCluster(t, seed, 3)
+		old := c.leader(time.Second)
+		old.SetHeight(5)
+		old.Propose(nil)
+		c.Run(100 * time.Millisecond)
+		old.node.Pause()
+		heir := c.leader(1500 * time.Millisecond)
+		old.node.Resume()
+		if c.Run(5 * time.Second); old.Durable() != 0 {
+			t.Fatalf("seed %d: height %d counts as durable, with one copy", seed, old.Durable())
+		}
+		heir.SetHeight(5)
+		c.leader(time.Second).Propose(nil)
+		if !c.RunUntil(time.Second, func() bool { return old.Durable() == 5 }) {
+			t.Fatalf("seed %d: two copies do not count as durable", seed)
+		}
+	}
+}
+
 func TestLogStaysShortAndALaggardCatchesUp(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	leader := c.leader(time.Second)
