@@ -25,7 +25,9 @@ func TestAFullDiskAndARestartLetNoRevokedMachineBackIn(t *testing.T) {
 	contains(t, web.run("wg show meshlock0 peers"), laptopKey)
 	s.follow("Revoke a machine")
 	web.await("peers=$(wg show meshlock0 peers); ! grep -F %s <<<$peers", laptopKey)
-	web.run("meshlock status || true") // answered after the head has been dealt with
+	// The denial did that. Only the sealed head, which may wait for a wave, is noted on a full disk.
+	height := s.hosts["bob"].run(`meshlock status --json | sed -n 's/^    "height": \([0-9]*\),/\1/p'`)
+	web.await("status=$(meshlock status || true); grep -F 'storing head %s:' <<<$status", height)
 
 	for _, h := range s.hosts {
 		if h != web && h != laptop {
