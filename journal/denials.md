@@ -81,3 +81,8 @@ Approved notices and secrets kept their bytes and their message. Without that, a
 
 A thief can go on issuing earlier denials. Each is news to the fleet, and costs every node a signature check and an append, until the key's removal is approved.
 The old rule stopped that by voiding all of a flooding signer's notices, real ones included.
+
+## The whole product
+
+With restores, recovery, the writers, the overlay, readers, partial rosters and the host's network, the product went from 42,858 lines at 0.5.0 to 53,699, and the manual
+from 35,814 words to about 44,000. The code that enforces a revocation was meant to shrink, and did not.

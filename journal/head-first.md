@@ -60,3 +60,5 @@ One run each, on a host with some other load:
 
 The host is still full: seals then take 226 s of 1,253, since each machine checks one as often as it gets a turn. Not tried: letting a skimming leaf wait for a second wave, and
 sending the second copy of a denial only after a moment.
+
+On a slower host skimming was not enough: `failover.json` broke P6 2,032 times and P2 once, and even `steady.json` replayed only 3% of its updates.
