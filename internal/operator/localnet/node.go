@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -85,15 +86,21 @@ func (node *Node) Start(flags ...string) error {
 	if launch := node.network.Launch; launch != nil {
 		start = func() error { return launch(node, cmd) }
 	}
-	if err := start(); err != nil {
+	started, exited := make(chan error), make(chan struct{})
+	go func() {
+		// Pdeathsig is sent when the thread that forked ends, so no other goroutine may have that thread.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := start()
+		if started <- err; err == nil {
+			_ = cmd.Wait() // its log says why
+			close(exited)
+		}
+	}()
+	if err := <-started; err != nil {
 		return err
 	}
-	exited := make(chan struct{})
 	node.process, node.exited = cmd.Process, exited
-	go func() {
-		_ = cmd.Wait() // its log says why
-		close(exited)
-	}()
 	return nil
 }
 
