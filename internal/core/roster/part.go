@@ -2,6 +2,7 @@ package roster
 
 import (
 	"crypto/sha256"
+	"math/bits"
 	"slices"
 )
 
@@ -40,6 +41,34 @@ func (p Part) shelf(index uint32) *shelf {
 		return nil
 	}
 	return p.table.shelves[index].shelf
+}
+
+// Beyond returns the first slot of each page that the part holds, and none of some others does.
+func (p Part) Beyond(others ...Part) (slots []uint32) {
+	for i, b := range p.table.shelves {
+		if b.shelf == nil {
+			continue
+		}
+		only := b.held
+		for _, other := range others {
+			if s := other.shelf(uint32(i)); s != nil {
+				only &^= s.held
+			}
+		}
+		for ; only != 0; only &= only - 1 {
+			slots = append(slots, uint32(i)*shelfSlots+uint32(bits.TrailingZeros16(uint16(only)))*PageSlots)
+		}
+	}
+	return slots
+}
+
+// Outline returns the part of the same roster that knows no page.
+func (p Part) Outline() Part {
+	shelves := make([]branch, len(p.table.shelves))
+	for i := range shelves {
+		shelves[i].hash = p.table.shelves[i].hash
+	}
+	return Part{Roster{shelves: shelves, root: p.table.root, slots: p.table.slots}, true}
 }
 
 // Outlined returns the part that knows no page, if a proof's outline is that of the roster with this root and size.

@@ -11,14 +11,16 @@ func (s *Sight) Gate(v *Verifier, k *Credential) error {
 }
 
 // Current is the part of the gate that can change from head to head. It checks
-// no signature, so it is only for credentials that have passed Gate before.
+// no signature, so it is only for credentials that have passed Gate before. A signer's
+// cut-off counts only for entries proved at or above it, since the same block re-vouched those that it keeps.
 func (s *Sight) Current(k *Credential) error {
-	entry, known := s.Known.Entry(k.Slot)
+	at := s.At(k.Slot)
+	entry, known := at.Known.Entry(k.Slot)
 	switch {
-	case !known:
+	case !known, at != s && k.Admitted > at.Height():
 		return ErrUnproved
 	case entry.Occupied() && entry.Fingerprint == k.Fingerprint():
-		return s.Authority().honours(k).Err()
+		return at.Authority().honours(k).Err()
 	case k.Target().occupies(entry):
 		return ErrNotCurrent
 	default:

@@ -10,12 +10,41 @@ import (
 // ErrUnproved is no verdict: the roster page that would give one has yet to come.
 var ErrUnproved = errors.New("the machine's page of the roster has not come yet")
 
-// A Sight is a verified head with as much of its roster as has been proved. That is
-// enough to enforce it, though not to replay what follows. It never changes.
+// A Sight is all that a node has proved of the log: a whole head, and as evidence any newer checkpoints
+// with some of their pages. Each slot is judged by the newest entry that is proved for it, so a
+// checkpoint without pages changes no verdict. A Sight never changes.
 type Sight struct {
+	// Trail leads to the newest checkpoint, and Known is what is proved there.
 	Trail
 	Known roster.Part
+	// earlier answers for the other slots. It is nil in a whole head.
+	earlier *Sight
 }
+
+// At returns the newest checkpoint at which a slot's entry is proved.
+func (s *Sight) At(slot uint32) *Sight {
+	for s.earlier != nil && !s.Known.Knows(slot) {
+		s = s.earlier
+	}
+	return s
+}
+
+// Whole returns the whole head, without the evidence.
+func (s *Sight) Whole() *Sight {
+	for s.earlier != nil {
+		s = s.earlier
+	}
+	return s
+}
+
+// Entry returns the newest entry that is proved for a slot.
+func (s *Sight) Entry(slot uint32) roster.Entry {
+	entry, _ := s.At(slot).Known.Entry(slot)
+	return entry
+}
+
+// Parts returns the pages of each checkpoint, the newest first.
+func (s *Sight) Parts() []roster.Part { return partsOf(s.layers()) }
 
 // Sighted joins the trail to a proof of some of its pages, and to those of other parts that still stand.
 func (t Trail) Sighted(proof *roster.Proof, others ...roster.Part) (*Sight, error) {
@@ -23,24 +52,31 @@ func (t Trail) Sighted(proof *roster.Proof, others ...roster.Part) (*Sight, erro
 	if err != nil {
 		return nil, ErrWrongState
 	}
-	return &Sight{t, outline.With(proof, others...)}, nil
+	return &Sight{Trail: t, Known: outline.With(proof, others...)}, nil
 }
 
 // With returns the same head with more pages: see roster.Part.With.
 func (s *Sight) With(proof *roster.Proof, others ...roster.Part) *Sight {
-	return &Sight{s.Trail, s.Known.With(proof, others...)}
+	return &Sight{s.Trail, s.Known.With(proof, others...), s.earlier}
 }
 
-// Shows reports whether the head is known to have a credential in its slot.
+// Shows reports whether a credential is the newest that is proved for its slot.
 func (s *Sight) Shows(k *Credential) bool {
-	entry, _ := s.Known.Entry(k.Slot)
+	entry := s.Entry(k.Slot)
 	return entry.Occupied() && entry.Fingerprint == k.Fingerprint()
+}
+
+// Showed reports whether it is proved there at any checkpoint that is still held.
+func (s *Sight) Showed(k *Credential) bool {
+	at := s.At(k.Slot)
+	return at.Shows(k) || at.earlier != nil && at.earlier.Showed(k)
 }
 
 // Gone reports whether the head proves that an admission has ended. A missing page proves nothing.
 func (s *Sight) Gone(t Target) bool {
-	entry, known := s.Known.Entry(t.Slot)
-	return known && t.Since() <= s.Height() && !t.occupies(entry)
+	at := s.At(t.Slot)
+	entry, known := at.Known.Entry(t.Slot)
+	return known && t.Since() <= at.Height() && !t.occupies(entry)
 }
 
 func (t Target) occupies(entry roster.Entry) bool {

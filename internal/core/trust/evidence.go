@@ -1,0 +1,154 @@
+package trust
+
+import (
+	"cmp"
+	"slices"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+)
+
+// Evidence is a checkpoint with some pages of its roster. It proves itself, so anyone may bring it.
+type Evidence struct {
+	// Checkpoints end in that one. Before it come those that open the epochs which the reader lacks.
+	// With none at all, the pages are of the reader's newest.
+	Checkpoints []Checkpoint
+	Proof       roster.Proof
+}
+
+// Code implements codec.Value.
+func (e *Evidence) Code(c *codec.Coder) {
+	codec.List(c, &e.Checkpoints, maxProof)
+	e.Proof.Code(c)
+}
+
+// Above returns those of some rising checkpoints that are above a height.
+func Above(checkpoints []Checkpoint, height uint64) []Checkpoint {
+	for len(checkpoints) > 0 && checkpoints[0].Header.Height <= height {
+		checkpoints = checkpoints[1:]
+	}
+	return checkpoints
+}
+
+// Learn verifies evidence and adds it. That may be of any height above the whole head, also of
+// one below the newest checkpoint. It returns s itself if there was no news.
+func (s *Sight) Learn(v *Verifier, e *Evidence) (*Sight, error) {
+	height := s.Height()
+	if n := len(e.Checkpoints); n > 0 {
+		height = e.Checkpoints[n-1].Header.Height
+	}
+	if height <= s.Whole().Height() {
+		return s, nil
+	}
+	layers := s.layers()
+	at, held := slices.BinarySearchFunc(layers, height, func(l Sight, height uint64) int { return cmp.Compare(height, l.Height()) })
+	others := partsOf(layers)
+	if !held {
+		trail, err := s.trailTo(v, e.Checkpoints)
+		if err != nil {
+			return nil, err
+		}
+		bare, err := trail.Sighted(&e.Proof)
+		if err != nil {
+			return nil, err
+		}
+		layers = slices.Insert(layers, at, *bare)
+	}
+	layers[at].Known = layers[at].Known.With(&e.Proof, others...)
+	if newer := others[:at]; held && len(layers[at].Known.Beyond(others[:at+1]...)) == 0 || at > 0 && len(layers[at].Known.Beyond(newer...)) == 0 {
+		return s, nil
+	}
+	return stack(layers, at), nil
+}
+
+// trailTo verifies the way to the last of some checkpoints. Below the newest, it must keep to the known epochs.
+func (s *Sight) trailTo(v *Verifier, checkpoints []Checkpoint) (Trail, error) {
+	from := s.Back(checkpoints[len(checkpoints)-1].Header.Height)
+	trail, err := from.Follow(v, Above(checkpoints, from.Height()))
+	if err == nil && trail.Height() < s.Height() && len(trail.Epochs) != len(from.Epochs) {
+		return Trail{}, ErrWrongEpoch
+	}
+	return trail, err
+}
+
+// Over returns a new whole head with the evidence that is still above it.
+func (s *Sight) Over(whole *State) *Sight {
+	if s.Height() <= whole.Height() {
+		return &whole.Sight
+	}
+	pin := whole.Pin()
+	layers := slices.DeleteFunc(s.layers(), func(l Sight) bool { return l.Height() <= whole.Height() || l.Known.Whole() || !l.Reaches(pin) })
+	if len(layers) == 0 {
+		return &whole.Sight
+	}
+	return stack(append(layers, whole.Sight), len(layers))
+}
+
+// layers returns a copy of each checkpoint with its own pages, the newest first.
+func (s *Sight) layers() (layers []Sight) {
+	for ; s != nil; s = s.earlier {
+		layers = append(layers, *s)
+	}
+	return layers
+}
+
+func partsOf(layers []Sight) (parts []roster.Part) {
+	for i := range layers {
+		parts = append(parts, layers[i].Known)
+	}
+	return parts
+}
+
+// stack joins layers, of which one has changed. The newer ones get those of its pages that
+// still stand, and any between the newest and the whole head goes if no slot is judged by it.
+func stack(layers []Sight, changed int) *Sight {
+	for i := range changed {
+		layers[i].Known = layers[i].Known.With(nil, layers[changed].Known)
+	}
+	parts := partsOf(layers)
+	var top *Sight
+	for i, layer := range slices.Backward(layers) {
+		if i == 0 || top == nil || len(layer.Known.Beyond(parts[:i]...)) > 0 {
+			layer.earlier, top = top, &layer
+		}
+	}
+	return top
+}
+
+// Prove returns the evidence by which a slot is judged, for a reader that knows the epochs up to a height.
+func (s *Sight) Prove(slot uint32, after uint64) *Evidence {
+	at := s.At(slot)
+	return &Evidence{at.proofAfter(after), at.Known.Prove(roster.Wants([]uint32{slot}))}
+}
+
+// proofAfter always ends in the trail's own checkpoint, unless that is the genesis.
+func (t *Trail) proofAfter(height uint64) []Checkpoint {
+	return Above(t.Proof(), min(height, max(t.Height(), 1)-1))
+}
+
+// EvidenceBeyond returns what another sight must Learn, in order, to have all the evidence of this one.
+func (s *Sight) EvidenceBeyond(other *Sight) (news []Evidence) {
+	ours, theirs := s.layers(), other.layers()
+	for i, layer := range ours {
+		if layer.Known.Whole() || layer.Height() <= other.Whole().Height() {
+			break
+		}
+		newer := slices.DeleteFunc(slices.Clone(theirs), func(l Sight) bool { return l.Height() < layer.Height() })
+		covered, held := append(partsOf(newer), partsOf(ours[:i])...), partsOf(theirs)
+		if len(newer) > 0 && len(layer.Known.Beyond(covered...)) == 0 {
+			continue
+		}
+		// The pages that the other holds need only their hashes, and whole shelves of them only the outline.
+		sent := layer.Known.Outline().With(nil, held...)
+		for first := true; ; first = false {
+			missing := layer.Known.Beyond(append(covered, sent)...)
+			if len(missing) == 0 && !first {
+				break
+			}
+			proof := layer.Known.Prove(roster.Wants(missing, held...))
+			sent, news = sent.With(&proof, held...), append(news, Evidence{layer.proofAfter(other.Height()), proof})
+		}
+	}
+	slices.Reverse(news) // the oldest first, so that no page is dropped before its hash is named
+	return news
+}
