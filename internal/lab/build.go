@@ -212,8 +212,10 @@ func (c *conductor) provisionFleet(ctx context.Context, stage *stage) error {
 		c.logf("the hosts' clocks are set to within %v", doubt)
 	}
 	snapshots := map[scenario.Behind][]byte{0: c.history.Head.Snapshot()}
-	for _, lag := range c.scenario.Lag {
-		snapshots[lag.Behind] = c.history.State(lag.Behind).Snapshot()
+	for _, m := range c.fleet.machines[:c.fleet.founders] {
+		if snapshots[m.behind] == nil {
+			snapshots[m.behind] = c.history.State(m.behind).Snapshot()
+		}
 	}
 	common := c.workerSetup()
 	// Most of the time goes on the workers' own disks, so the limit is only for the orders' memory.

@@ -53,9 +53,10 @@ func (k *contents) Code(c *codec.Coder) {
 func (s *Spec) lags() []scenario.Behind {
 	lags := []scenario.Behind{0, scenario.BehindAll}
 	for _, behind := range s.Behind {
-		lags = append(lags, scenario.Behind(behind))
+		lags = append(lags, ladder(scenario.Behind(behind))...)
 	}
-	return lags
+	slices.Sort(lags)
+	return slices.Compact(lags)
 }
 
 // Open returns the history of a Spec, and first makes it if it is not cached.

@@ -13,7 +13,6 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/lab/record"
-	"meshlock/internal/lab/scenario"
 	"meshlock/internal/protocol/ledger"
 )
 
@@ -127,11 +126,9 @@ func newGenerator(spec *Spec) (*generator, error) {
 	g.positions, g.spent = make([][trust.Sequences]trust.Position, len(g.signers)), make([]uint32, len(g.signers))
 	g.targets = make([]trust.Target, len(g.lives))
 	g.result.machines, g.result.changed = make([]Machine, spec.Fleet.Machines), make([]uint64, spec.Fleet.Machines)
-	g.wanted = map[int]*trust.State{len(g.steps): nil}
-	for _, behind := range spec.Behind {
-		if done := len(g.steps) - behind; done > 0 {
-			g.wanted[g.blockEnd(behind)] = nil
-		}
+	g.wanted = map[int]*trust.State{}
+	for _, behind := range spec.lags() {
+		g.wanted[g.blockEnd(behind)] = nil
 	}
 	g.wanted[0] = g.state
 	return g, nil
@@ -246,11 +243,7 @@ func (g *generator) conclude() *contents {
 	slices.Reverse(r.rotatedOut)
 	r.genesis = g.state.Epochs[0]
 	for _, behind := range g.spec.lags() {
-		done := 0
-		if behind != scenario.BehindAll {
-			done = g.blockEnd(int(behind))
-		}
-		r.snapshots = append(r.snapshots, g.wanted[done].Snapshot())
+		r.snapshots = append(r.snapshots, g.wanted[g.blockEnd(behind)].Snapshot())
 	}
 	return r
 }

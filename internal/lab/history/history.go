@@ -89,7 +89,7 @@ func Depots(fleet scenario.Fleet) []int {
 // DepotName is a depot's name in credentials.
 func DepotName(depot int) string { return fmt.Sprintf("depot-%d", depot) }
 
-// State returns the state at a lag of 0, of scenario.BehindAll or in Spec.Behind.
+// State returns the state at a lag of 0, of scenario.BehindAll, in Spec.Behind or from Lagging.
 func (h *History) State(behind scenario.Behind) *trust.State { return h.states[behind] }
 
 // Narrow keeps in Machines only those with these indexes. The log still holds them all.
@@ -105,8 +105,7 @@ func (h *History) Narrow(indexes []int) {
 //
 // A machine that rotated or joined at some height has seen that height. So a
 // lag goes to machines whose credential is older than it, and to others only
-// when those run out. Like those that are BehindAll, these then hold a
-// credential that their head does not list yet.
+// when those run out. These start only as far behind as their credential allows.
 func (h *History) Lagging(lags []scenario.Lag) []scenario.Behind {
 	behind := make([]scenario.Behind, len(h.Machines))
 	free := scenario.Rand(h.seed, "lag").Perm(len(h.Machines))
@@ -118,11 +117,29 @@ func (h *History) Lagging(lags []scenario.Lag) []scenario.Behind {
 		}
 		count := min(int(math.Round(lag.Share*float64(len(h.Machines)))), len(free))
 		for _, machine := range free[:count] {
-			behind[machine] = lag.Behind
+			behind[machine] = h.deepestLag(machine, lag.Behind)
 		}
 		free = free[count:]
 	}
 	return behind
+}
+
+// deepestLag returns the first rung of a lag's ladder at which the head lists a machine's credential.
+func (h *History) deepestLag(machine int, lag scenario.Behind) scenario.Behind {
+	if lag == scenario.BehindAll {
+		return lag
+	}
+	rungs := ladder(lag)
+	return rungs[slices.IndexFunc(rungs, func(rung scenario.Behind) bool { return h.State(rung).Height() >= h.changed[machine] })]
+}
+
+// ladder goes from a lag down to none in even steps. A state is kept at each.
+func ladder(lag scenario.Behind) (rungs []scenario.Behind) {
+	const steps = 8
+	for step := range scenario.Behind(steps + 1) {
+		rungs = append(rungs, lag-lag*step/steps)
+	}
+	return rungs
 }
 
 // A keyring derives every secret of a history from its seed.

@@ -100,6 +100,29 @@ func TestLaggingMachinesAreListedAtTheirOwnHead(t *testing.T) {
 	}
 }
 
+func TestNoMachineLagsBehindItsOwnCredential(t *testing.T) {
+	spec := specOf(t, 100, 4, 400)
+	spec.Behind = []int{3, 150, 400}
+	h := trusttest.Must(Open(spec))
+	for _, lag := range spec.Behind {
+		lag, lessened := scenario.Behind(lag), 0
+		for i, behind := range h.Lagging([]scenario.Lag{{Share: 1, Behind: lag}}) {
+			k := &h.Machines[i].Credential
+			if err := h.State(behind).Current(k); err != nil {
+				t.Errorf("machine %d, %d behind: %v", i, behind, err)
+			}
+			if behind != lag {
+				if lessened++; h.State(lag).Current(k) == nil {
+					t.Errorf("machine %d is %d behind, and could be %d", i, behind, lag)
+				}
+			}
+		}
+		if lessened == 0 {
+			t.Errorf("no credential is newer than a lag of %d", lag)
+		}
+	}
+}
+
 func TestShortAndOddHistories(t *testing.T) {
 	for _, size := range [][3]int{{2, 1, 0}, {3, 2, 50}, {500, 3, 100}, {20, 64, 60}} {
 		first, again := trusttest.Must(Open(specOf(t, size[0], size[1], size[2]))), trusttest.Must(Open(specOf(t, size[0], size[1], size[2])))

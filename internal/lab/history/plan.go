@@ -134,8 +134,11 @@ func (p *planner) depart() {
 
 // blockEnd returns the number of steps up to the last block that leaves at
 // least behind updates after it.
-func (p *plan) blockEnd(behind int) int {
-	done := max(len(p.steps)-behind, 0)
+func (p *plan) blockEnd(behind scenario.Behind) int {
+	if behind == scenario.BehindAll {
+		return 0
+	}
+	done := max(len(p.steps)-int(behind), 0)
 	for done > 0 && !p.steps[done-1].endsBlock {
 		done--
 	}
