@@ -19,7 +19,7 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// Stranger opens a link with a new key, as anyone may.
+// Stranger opens a link with a new key, as anyone may. What it reads and writes is frames.
 func Stranger(ctx context.Context, raw net.Conn) (net.Conn, error) {
 	public, private, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -31,10 +31,10 @@ func Stranger(ctx context.Context, raw net.Conn) (net.Conn, error) {
 		return nil, err
 	}
 	conn := tls.Client(raw, &tls.Config{
-		InsecureSkipVerify: true, NextProtos: []string{"meshlock/1"}, //nolint:gosec // a stranger trusts nobody, and has nothing to lose
+		InsecureSkipVerify: true, NextProtos: []string{"meshlock/2"}, //nolint:gosec // a stranger trusts nobody, and has nothing to lose
 		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
 	})
-	return conn, conn.HandshakeContext(ctx)
+	return &chunked{Conn: conn, in: bufio.NewReader(conn)}, conn.HandshakeContext(ctx)
 }
 
 // pry keeps asking nodes for the log, the roster and a member's name, with a key that no log lists.

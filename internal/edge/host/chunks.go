@@ -24,9 +24,6 @@ func (b *byteReader) ReadByte() (byte, error) {
 
 // readOrdinary reads bytes of the ordinary frames, and deals with the chunks that come between them.
 func (r *reader) readOrdinary(p []byte) (int, error) {
-	if r.plain {
-		return r.stream.Read(p)
-	}
 	for r.inChunk == 0 {
 		if err := r.nextChunk(); err != nil {
 			return 0, err

@@ -178,9 +178,8 @@ func (l *link) handshake(conn net.Conn, want trust.PublicKey) error {
 	if !l.host.mayStay(l, peer) {
 		return ErrCrowded
 	}
-	plain := stream.ConnectionState().NegotiatedProtocol == plainProtocol
-	under.reader = &reader{link: l, socket: conn, stream: byteReader{Reader: stream}, plain: plain, timed: true}
-	l.open(stream, plain, peer, sockets.AddrPort(conn.LocalAddr()), sockets.AddrPort(conn.RemoteAddr()))
+	under.reader = &reader{link: l, socket: conn, stream: byteReader{Reader: stream}, timed: true}
+	l.open(stream, peer, sockets.AddrPort(conn.LocalAddr()), sockets.AddrPort(conn.RemoteAddr()))
 	go under.reader.run()
 	return nil
 }

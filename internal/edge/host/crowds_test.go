@@ -2,8 +2,6 @@ package host
 
 import (
 	"bytes"
-	"crypto/rand"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -17,18 +15,9 @@ import (
 )
 
 // crowd opens one link from each of many addresses.
-func crowd(t *testing.T, to *testNode, size int) (streams []*tls.Conn) {
-	config, err := (&identity{key: trust.GenerateKey(rand.Reader)}).tlsConfig(to.key())
-	if err != nil {
-		t.Fatal(err)
-	}
-	config.NextProtos = []string{plainProtocol}
+func crowd(t *testing.T, to *testNode, size int) (streams []rawStream) {
 	for i := range size {
-		stream := tls.Client(plainClient(t, to, fmt.Sprint("127.0.1.", i+1)), config)
-		if err := stream.Handshake(); err != nil {
-			t.Fatal(err)
-		}
-		streams = append(streams, stream)
+		streams = append(streams, rawClientAt(t, to, fmt.Sprint("127.0.1.", i+1)))
 	}
 	return streams
 }

@@ -32,6 +32,7 @@ func TestOnlyAProvedKeyOpensALink(t *testing.T) {
 	for name, spoil := range map[string]func(*tls.Config){
 		"no certificate": func(c *tls.Config) { c.Certificates = nil },
 		"no ALPN":        func(c *tls.Config) { c.NextProtos, c.VerifyConnection = nil, nil },
+		"0.5.0's ALPN":   func(c *tls.Config) { c.NextProtos, c.VerifyConnection = []string{"meshlock/1"}, nil },
 		"TLS 1.2":        func(c *tls.Config) { c.MinVersion, c.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 },
 		"another's certificate": func(c *tls.Config) {
 			c.Certificates = []tls.Certificate{{Certificate: c.Certificates[0].Certificate, PrivateKey: other}}

@@ -88,19 +88,28 @@ func headOf(size int) []byte {
 	return binary.AppendUvarint([]byte{byte(new(wire.Raft).Kind())}, uint64(size))
 }
 
+// A rawStream sends each write as a chunk of ordinary bytes, and reports nothing read.
+type rawStream struct{ *tls.Conn }
+
+func (s rawStream) Write(p []byte) (int, error) {
+	_, err := s.Conn.Write(append(chunkHead(chunkOrdinary, len(p)), p...))
+	return len(p), err
+}
+
 // rawClient finishes a handshake, and leaves the stream to the test.
-func rawClient(t *testing.T, to *testNode) *tls.Conn {
+func rawClient(t *testing.T, to *testNode) rawStream { return rawClientAt(t, to, "127.0.0.1") }
+
+func rawClientAt(t *testing.T, to *testNode, source string) rawStream {
 	t.Helper()
 	config, err := (&identity{key: trust.GenerateKey(rand.Reader)}).tlsConfig(to.key())
 	if err != nil {
 		t.Fatal(err)
 	}
-	config.NextProtos = []string{plainProtocol}
-	stream := tls.Client(plainClient(t, to, "127.0.0.1"), config)
+	stream := tls.Client(plainClient(t, to, source), config)
 	if err := stream.Handshake(); err != nil {
 		t.Fatal(err)
 	}
-	return stream
+	return rawStream{stream}
 }
 
 func plainClient(t *testing.T, to *testNode, source string) net.Conn {

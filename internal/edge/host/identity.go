@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"math/big"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,11 +17,10 @@ import (
 )
 
 // The protocol is negotiated by ALPN, so a link is never mistaken for other TLS.
-// The two differ only in that the first cuts its frames into chunks.
-const protocol, plainProtocol = "meshlock/2", "meshlock/1"
+const protocol = "meshlock/2"
 
 var (
-	protocols = []string{protocol, plainProtocol}
+	protocols = []string{protocol}
 	curves    = []tls.CurveID{tls.X25519}
 )
 
@@ -87,7 +85,7 @@ func (id *identity) tlsConfig(want trust.PublicKey) (*tls.Config, error) {
 
 func peerKey(state tls.ConnectionState) (trust.PublicKey, error) {
 	const maxCertificate = 1024 // a link keeps it for life
-	if !slices.Contains(protocols, state.NegotiatedProtocol) {
+	if state.NegotiatedProtocol != protocol {
 		return trust.PublicKey{}, errors.New("the other end does not speak " + protocol)
 	}
 	if len(state.PeerCertificates) != 1 || len(state.PeerCertificates[0].Raw) > maxCertificate {

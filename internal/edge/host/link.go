@@ -75,13 +75,13 @@ func (l *link) Backlog() int {
 }
 
 // open tells the node of a finished handshake, and sends what it has queued.
-func (l *link) open(stream *tls.Conn, plain bool, peer trust.PublicKey, local, remote netip.AddrPort) {
+func (l *link) open(stream *tls.Conn, peer trust.PublicKey, local, remote netip.AddrPort) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.cause != nil {
 		return
 	}
-	l.stream, l.out.plain = stream, plain
+	l.stream = stream
 	l.startWritingLocked()
 	l.host.Post(func() { // under l.mu, so that it comes before Closed
 		l.peer, l.local, l.remote = peer, local, remote
@@ -103,7 +103,7 @@ func (l *link) send(frame wire.Frame, urgent bool) {
 	overflow := l.backlog+len(frame) > limit || answer && l.owed.Load() > 2*int64(limit)
 	if !overflow && l.cause == nil && l.closing == nil {
 		queue := &l.out.ordinary
-		if urgent && l.stream != nil && !l.out.plain && l.backlog+len(frame) > l.out.room() {
+		if urgent && l.stream != nil && l.backlog+len(frame) > l.out.room() {
 			queue = &l.out.urgent
 		}
 		*queue = append(*queue, parcel{frame, l.borrowLocked(frame, answer)})

@@ -32,8 +32,6 @@ type parcel struct {
 // An outbox decides what a link writes next. Bytes cannot be overtaken once they are in a socket,
 // a proxy or a router, so it lets out only as many ordinary ones as the path delivers promptly.
 type outbox struct {
-	// plain is for a link of the first version, whose stream is frames and nothing else.
-	plain            bool
 	urgent, ordinary []parcel
 	// taken counts the pieces that have been read here, and not yet reported.
 	taken int
@@ -68,7 +66,7 @@ func (o *outbox) next(now time.Duration, everything bool) (parts [][]byte, size 
 	for room := o.room(); len(o.ordinary) > 0 && (everything || ordinary < room); {
 		p := &o.ordinary[0]
 		n := len(p.rest)
-		if !everything && !o.plain {
+		if !everything {
 			n = min(n, room-ordinary)
 		}
 		parts, ordinary = append(parts, p.rest[:n]), ordinary+n
@@ -79,7 +77,7 @@ func (o *outbox) next(now time.Duration, everything bool) (parts [][]byte, size 
 	if len(o.ordinary) == 0 {
 		o.ordinary = nil
 	}
-	if ordinary > 0 && !o.plain {
+	if ordinary > 0 {
 		parts[head] = chunkHead(chunkOrdinary, ordinary)
 		for o.begun += ordinary; o.begun >= piece; o.begun -= piece {
 			o.flight = append(o.flight, now)

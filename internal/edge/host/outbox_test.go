@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"testing"
 	"time"
 
@@ -96,16 +95,6 @@ func TestTheWindowFillsAPathAndNotItsQueue(t *testing.T) {
 		if ideal := 4 << 20 * time.Second / time.Duration(rate); took > ideal+8*roundTrip || queued > 600*time.Millisecond {
 			t.Errorf("at %d bytes a second it took %v for %v, and queued for %v", rate, took, ideal, queued)
 		}
-	}
-}
-
-func TestAnEndWithoutChunksGetsWholeFramesInOrder(t *testing.T) {
-	server := newServer(t, Limits{})
-	stream := rawClient(t, server)
-	link, large, urgent := edgetest.Next(t, server.opened), frameOf(make([]byte, 1<<20)), frameOf([]byte("urgent"))
-	server.do(func() { link.Send(large); link.SendFirst(urgent); link.Close() })
-	if got, _ := io.ReadAll(stream); !bytes.Equal(got, slices.Concat(large, urgent)) {
-		t.Errorf("got %d bytes", len(got))
 	}
 }
 

@@ -18,8 +18,7 @@ type reader struct {
 	link   *link
 	socket net.Conn
 	stream byteReader
-	// plain is as in outbox. inChunk is the ordinary bytes before the next chunk, and unreported those read since the last whole piece.
-	plain               bool
+	// inChunk is the ordinary bytes before the next chunk, and unreported those read since the last whole piece.
 	inChunk, unreported int
 
 	batch     []wire.Message
