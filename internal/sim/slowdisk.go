@@ -19,3 +19,19 @@ func (d SlowDisk) SyncDir() error {
 	d.Wait()
 	return d.Disk.SyncDir()
 }
+
+// Open implements disk.Disk.
+func (d SlowDisk) Open(name string) (disk.File, error) {
+	file, err := d.Disk.Open(name)
+	return slowFile{file, d.Wait}, err
+}
+
+type slowFile struct {
+	disk.File
+	wait func()
+}
+
+func (f slowFile) Sync() error {
+	f.wait()
+	return f.File.Sync()
+}

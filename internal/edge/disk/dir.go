@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 )
 
-// Dir is the path of a real directory. It holds no file open between calls.
+// Dir is the path of a real directory. Only Open keeps a file open beyond its call.
 type Dir string
 
 // MakeDir creates a directory that only its owner can enter, unless it exists.
@@ -87,3 +87,19 @@ func (d Dir) Remove(name string) error { return os.Remove(d.path(name)) }
 
 // SyncDir implements Disk.
 func (d Dir) SyncDir() error { return d.Sync(".") }
+
+// Open implements Disk.
+func (d Dir) Open(name string) (File, error) {
+	file, err := os.OpenFile(d.path(name), os.O_WRONLY, 0)
+	if err != nil {
+		return nil, err
+	}
+	return realFile{file}, nil
+}
+
+type realFile struct{ *os.File }
+
+func (f realFile) WriteAt(offset int, pieces ...[]byte) error {
+	_, err := f.File.WriteAt(bytes.Join(pieces, nil), int64(offset))
+	return err
+}

@@ -2,8 +2,9 @@
 // directory, and only the calls whose order decides what survives a power cut.
 //
 // Nothing is durable until it is synced. Sync covers a file's contents, and
-// SyncDir covers which names exist. [Dir] is a real directory. [Memory] keeps
-// exactly those guarantees and no more, and can fail on demand.
+// SyncDir covers which names exist. What a failed sync should have covered stays
+// readable, and no later sync covers it until it is written again. [Dir] is a real
+// directory. [Memory] keeps exactly those guarantees and no more, and can fail on demand.
 package disk
 
 import "fmt"
@@ -28,6 +29,25 @@ type Disk interface {
 	Rename(from, to string) error
 	Remove(name string) error
 	SyncDir() error
+	// Open holds a file that exists. Nothing may rename or remove it meanwhile.
+	Open(name string) (File, error)
+}
+
+// A File is held open, to be written in place. Within what has been written
+// and synced before, that needs no room, and its Sync waits for no other file.
+type File interface {
+	WriteAt(offset int, pieces ...[]byte) error
+	// Sync covers the contents and the length, and leaves out the file's times.
+	Sync() error
+	Close() error
+}
+
+// Put durably writes to an open file.
+func Put(f File, offset int, pieces ...[]byte) error {
+	if err := f.WriteAt(offset, pieces...); err != nil {
+		return err
+	}
+	return f.Sync()
 }
 
 // Replace durably sets a file's contents. After a crash or an error the file

@@ -1,11 +1,14 @@
 package disk_test
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -54,6 +57,13 @@ func TestBothKindsBehaveAlike(t *testing.T) {
 		want(t, d, "g", "missing")
 		must(t, d.Overwrite("g", []byte("ab")), d.Overwrite("g", []byte("cd"), []byte("ef")), d.Overwrite("g", []byte("X")))
 		want(t, d, "g", "Xdef")
+		if _, err := d.Open("f"); !errors.Is(err, fs.ErrNotExist) {
+			t.Fatalf("opening a missing file: %v", err)
+		}
+		file, err := d.Open("g")
+		must(t, err)
+		must(t, disk.Put(file, 6, []byte("end")), disk.Put(file, 1, []byte("1"), make([]byte, 1)), disk.Put(file, 5, []byte("56")), file.Close())
+		want(t, d, "g", "X1\x00f\x0056nd")
 	}
 }
 
@@ -114,18 +124,61 @@ func TestFullDiskCutsAWriteShort(t *testing.T) {
 }
 
 func TestEqualContentsShareMemory(t *testing.T) {
-	heap := func() int {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc)
-	}
 	before, disks := heap(), make([]disk.Memory, 100)
 	for i := range disks {
-		must(t, disk.Replace(&disks[i], "f", make([]byte, 1<<20)))
+		must(t, disk.Replace(&disks[i], "f", bytes.Repeat([]byte{1}, 1<<20)))
 	}
 	if grown := heap() - before; grown > 4<<20 {
 		t.Fatalf("100 copies of 1 MiB took %d bytes", grown)
 	}
 	runtime.KeepAlive(disks)
+}
+
+func TestWhatAFailedSyncDroppedIsReadButNotDurableUntilWrittenAgain(t *testing.T) {
+	d := disk.NewMemory()
+	must(t, disk.Replace(d, "f", []byte("ab")), d.Append("f", []byte("cd")))
+	if d.FailAt(1, false); d.Sync("f") == nil {
+		t.Fatal("the sync worked")
+	}
+	must(t, d.Append("f", []byte("ef")), d.Sync("f"))
+	want(t, d, "f", "abcdef")
+	want(t, d.Clone(), "f", "ab\x00\x00ef")
+	file, err := d.Open("f")
+	must(t, err, disk.Put(file, 2, []byte("cd")))
+	want(t, d.Clone(), "f", "abcdef")
+}
+
+func TestATornWriteInPlaceKeepsItsStartOrItsEndAndAllAroundIt(t *testing.T) {
+	seen := map[string]bool{}
+	for seed := range uint64(200) {
+		d := disk.NewMemory()
+		must(t, disk.Replace(d, "f", []byte("abcde")))
+		file, err := d.Open("f")
+		must(t, err, file.WriteAt(1, []byte("BCD")))
+		d.CrashTorn(rand.New(rand.NewPCG(seed, 0)))
+		seen[read(t, d, "f")] = true
+	}
+	if got := strings.Join(slices.Sorted(maps.Keys(seen)), " "); got != "aBCDe aBCde aBcde abCDe abcDe abcde" {
+		t.Fatalf("outcomes: %s", got)
+	}
+}
+
+func TestRoomThatIsSetAsideTakesNoMemory(t *testing.T) {
+	before, disks := heap(), make([]disk.Memory, 100)
+	for i := range disks {
+		must(t, disk.Replace(&disks[i], "f", make([]byte, 1<<20+i)))
+		file, err := disks[i].Open("f")
+		must(t, err, disk.Put(file, i, []byte("record")))
+	}
+	if grown := heap() - before; grown > 512<<10 {
+		t.Fatalf("100 files of zeros took %d bytes", grown)
+	}
+	runtime.KeepAlive(disks)
+}
+
+func heap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
 }

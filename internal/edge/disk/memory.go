@@ -1,15 +1,13 @@
 package disk
 
 import (
-	"bytes"
+	"errors"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
-	"unique"
-	"unsafe"
 )
 
 // Memory is a Disk that forgets, at a crash, whatever was not synced. Equal
@@ -24,34 +22,16 @@ type Memory struct {
 
 type file struct {
 	written, synced contents
-	overwritten     bool
+	// next is what the next sync leaves, if a failed one has made that differ from what is read.
+	next        *contents
+	overwritten bool
 }
 
-// contents is only ever appended to, so copies of it can share memory.
-type contents []unique.Handle[string]
-
-func (c contents) size() (n int) {
-	for _, piece := range c {
-		n += len(piece.Value())
+func (f *file) syncable() contents {
+	if f.next != nil {
+		return *f.next
 	}
-	return n
-}
-
-func (c contents) bytes() []byte {
-	data := make([]byte, 0, c.size())
-	for _, piece := range c {
-		data = append(data, piece.Value()...)
-	}
-	return data
-}
-
-func (c contents) with(pieces ...[]byte) contents {
-	c = slices.Grow(c, len(pieces))
-	for _, piece := range pieces {
-		// Make copies a string before it keeps one, so this view does not escape.
-		c = append(c, unique.Make(unsafe.String(unsafe.SliceData(piece), len(piece)))) //nolint:gosec // see above
-	}
-	return c
+	return f.written
 }
 
 // NewMemory returns an empty disk.
@@ -73,23 +53,14 @@ func (m *Memory) Read(name string) (data []byte, err error) {
 func (m *Memory) Write(name string, pieces ...[]byte) error {
 	return m.do("write", name, func() error {
 		f := m.create(name)
-		f.written = nil
-		return m.add(f, pieces)
+		f.written, f.next = nil, nil
+		return m.write(f, 0, pieces)
 	})
 }
 
-// Overwrite implements Disk. It needs room only to make the file longer.
+// Overwrite implements Disk.
 func (m *Memory) Overwrite(name string, pieces ...[]byte) error {
-	return m.do("overwrite", name, func() error {
-		f, data := m.create(name), bytes.Join(pieces, nil)
-		kept := f.written.bytes()
-		n := copy(kept, data)
-		f.written, f.overwritten = contents{}.with(kept), true
-		if n == len(data) {
-			return nil
-		}
-		return m.add(f, [][]byte{data[n:]})
-	})
+	return m.do("overwrite", name, func() error { return m.write(m.create(name), 0, pieces) })
 }
 
 func (m *Memory) create(name string) *file {
@@ -104,31 +75,61 @@ func (m *Memory) create(name string) *file {
 
 // Append implements Disk.
 func (m *Memory) Append(name string, pieces ...[]byte) error {
-	return m.onFile("append", name, func(f *file) error { return m.add(f, pieces) })
+	return m.onFile("append", name, func(f *file) error { return m.write(f, f.written.size(), pieces) })
 }
 
-// add writes as much as fits.
-func (m *Memory) add(f *file, pieces [][]byte) error {
-	if !m.faults.limited {
-		f.written = f.written.with(pieces...)
-		return nil
-	}
-	room := max(0, m.faults.capacity-m.size())
-	for _, piece := range pieces {
-		f.written = f.written.with(piece[:min(room, len(piece))])
-		if room -= len(piece); room < 0 {
+// write writes as much as fits. It needs room only to make the file longer.
+func (m *Memory) write(f *file, offset int, pieces [][]byte) (err error) {
+	data, size := contentsOf(pieces...), f.written.size()
+	if m.faults.limited {
+		if room := size + max(0, m.faults.capacity-m.size()) - offset; room < 0 {
 			return syscall.ENOSPC
+		} else if room < data.size() {
+			data, _ = data.cut(room)
+			err = syscall.ENOSPC
 		}
 	}
-	return nil
+	if f.written = f.written.with(offset, data); f.next != nil {
+		*f.next = f.next.with(offset, data)
+	}
+	f.overwritten = f.overwritten || offset < size
+	return err
 }
 
-// Sync implements Disk.
+// Sync implements Disk. As on Linux, one that fails leaves the writes readable, and gives them up.
 func (m *Memory) Sync(name string) error {
-	return m.onFile("sync", name, func(f *file) error {
-		f.synced = slices.Clip(f.written)
+	err := m.onFile("sync", name, func(f *file) error {
+		f.synced = slices.Clip(f.syncable())
 		return nil
 	})
+	if err != nil && !errors.Is(err, ErrPowerOff) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if f := m.names[name]; f != nil {
+			f.next = new(f.synced)
+		}
+	}
+	return err
+}
+
+// Open implements Disk.
+func (m *Memory) Open(name string) (File, error) {
+	if err := m.onFile("open", name, func(*file) error { return nil }); err != nil {
+		return nil, err
+	}
+	return memoryFile{m, name}, nil
+}
+
+type memoryFile struct {
+	disk *Memory
+	name string
+}
+
+func (f memoryFile) Sync() error { return f.disk.Sync(f.name) }
+func (memoryFile) Close() error  { return nil }
+
+func (f memoryFile) WriteAt(offset int, pieces ...[]byte) error {
+	return f.disk.onFile("write", f.name, func(to *file) error { return f.disk.write(to, offset, pieces) })
 }
 
 // Rename implements Disk.
@@ -198,8 +199,8 @@ func (m *Memory) Crash() {
 }
 
 // CrashTorn is Crash, but some of what was not synced survives: the changes of
-// names or none of them, and the start of each file's new contents. What
-// was written in place often survives whole.
+// names or none of them, and the start of each file's new contents. What was
+// written in place survives whole, or its start or its end does.
 func (m *Memory) CrashTorn(random *rand.Rand) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -208,15 +209,37 @@ func (m *Memory) CrashTorn(random *rand.Rand) {
 		names = m.names
 	}
 	m.restore(names, func(f *file) contents {
-		if slices.Equal(f.written, f.synced) || f.overwritten && random.IntN(2) == 0 {
-			return f.written
+		next := f.syncable()
+		if slices.Equal(next, f.synced) || f.overwritten && random.IntN(2) == 0 {
+			return next
+		} else if f.overwritten {
+			return tornInPlace(f.synced, next, random)
 		}
-		data, safe := f.written.bytes(), 0
-		if len(f.synced) <= len(f.written) && slices.Equal(f.written[:len(f.synced)], f.synced) {
+		safe := 0
+		if len(f.synced) <= len(next) && slices.Equal(next[:len(f.synced)], f.synced) {
 			safe = f.synced.size()
 		}
-		return contents{}.with(data[:safe+random.IntN(len(data)-safe+1)])
+		kept, _ := next.cut(safe + random.IntN(next.size()-safe+1))
+		return kept
 	})
+}
+
+// tornInPlace cuts somewhere among the bytes that differ.
+func tornInPlace(old, next contents, random *rand.Rand) contents {
+	was, is := old.bytes(), next.bytes()
+	from, to := 0, len(is)
+	for from < min(to, len(was)) && was[from] == is[from] {
+		from++
+	}
+	for to > from && to <= len(was) && was[to-1] == is[to-1] {
+		to--
+	}
+	at := from + random.IntN(to-from+1)
+	start, end := next.cut(at)
+	if random.IntN(2) == 0 {
+		return old.with(0, start)
+	}
+	return old.with(at, end)
 }
 
 func (m *Memory) restore(names map[string]*file, survives func(*file) contents) {

@@ -101,3 +101,24 @@ func (d *fusedDisk) Remove(name string) error {
 
 func (d *fusedDisk) Sync(name string) error { return d.sync(func() error { return d.Disk.Sync(name) }) }
 func (d *fusedDisk) SyncDir() error         { return d.sync(d.Disk.SyncDir) }
+
+func (d *fusedDisk) Open(name string) (disk.File, error) {
+	file := fusedFile{disk: d, name: name}
+	err := d.do(func() (err error) {
+		file.File, err = d.Disk.Open(name)
+		return err
+	})
+	return file, err
+}
+
+type fusedFile struct {
+	disk.File
+	disk *fusedDisk
+	name string
+}
+
+func (f fusedFile) Sync() error { return f.disk.sync(f.File.Sync) }
+
+func (f fusedFile) WriteAt(offset int, pieces ...[]byte) error {
+	return f.disk.write(f.name, func() error { return f.File.WriteAt(offset, pieces...) })
+}
