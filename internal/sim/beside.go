@@ -9,6 +9,7 @@ import (
 // wait for virtual time, and the node can crash, in the middle of it.
 type chore struct {
 	process    *process
+	lane       *[]*chore
 	work, done func()
 
 	resume  func() (time.Duration, bool)
@@ -19,9 +20,12 @@ type chore struct {
 // abandoned is the panic that unwinds the work of a program that has ended.
 type abandoned struct{}
 
-func (p *process) Beside(work, done func()) {
-	if p.chores = append(p.chores, &chore{process: p, work: work, done: done}); len(p.chores) == 1 {
-		p.Post(p.chores[0].step)
+func (p *process) Beside(work, done func())   { p.addChore(&p.chores, work, done) }
+func (p *process) Urgently(work, done func()) { p.addChore(&p.urgent, work, done) }
+
+func (p *process) addChore(lane *[]*chore, work, done func()) {
+	if *lane = append(*lane, &chore{process: p, lane: lane, work: work, done: done}); len(*lane) == 1 {
+		p.Post((*lane)[0].step)
 	}
 }
 
@@ -39,8 +43,8 @@ func (c *chore) step() {
 		return
 	}
 	p.Post(c.done)
-	if p.chores[0], p.chores = nil, p.chores[1:]; len(p.chores) > 0 {
-		p.Post(p.chores[0].step)
+	if (*c.lane)[0], *c.lane = nil, (*c.lane)[1:]; len(*c.lane) > 0 {
+		p.Post((*c.lane)[0].step)
 	}
 }
 
@@ -62,8 +66,10 @@ func (c *chore) wait(d time.Duration) {
 
 // abandonChores ends work that is waiting. Work that has itself caused the crash ends at its next wait.
 func (p *process) abandonChores() {
-	if len(p.chores) > 0 && p.chores[0].stop != nil && p.chores[0] != p.world.working {
-		p.chores[0].stop()
+	for _, lane := range [][]*chore{p.chores, p.urgent} {
+		if len(lane) > 0 && lane[0].stop != nil && lane[0] != p.world.working {
+			lane[0].stop()
+		}
 	}
 }
 

@@ -30,6 +30,7 @@ type process struct {
 	blockedUntil time.Duration
 
 	chores []*chore // the first is under way
+	urgent []*chore // likewise
 }
 
 func newProcess(n *Node) *process {

@@ -4,29 +4,34 @@ package host
 type chore struct{ work, done func() }
 
 // Beside implements node.Env.
-func (h *Host) Beside(work, done func()) {
+func (h *Host) Beside(work, done func()) { h.addChore(&h.chores, chore{work, done}) }
+
+// Urgently implements node.Env.
+func (h *Host) Urgently(work, done func()) { h.addChore(&h.urgent, chore{work, done}) }
+
+func (h *Host) addChore(lane *[]chore, c chore) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.err != nil {
 		return
 	}
-	if h.chores = append(h.chores, chore{work, done}); len(h.chores) == 1 {
-		spawn(h.runChores)
+	if *lane = append(*lane, c); len(*lane) == 1 {
+		spawn(func() { h.runChores(lane) })
 	}
 }
 
 // runChores works until nothing is left, or the node has ended.
-func (h *Host) runChores() {
+func (h *Host) runChores(lane *[]chore) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for len(h.chores) > 0 && h.err == nil {
-		next := h.chores[0]
+	for len(*lane) > 0 && h.err == nil {
+		next := (*lane)[0]
 		h.mu.Unlock()
 		next.work()
 		h.mu.Lock()
-		h.chores[0], h.chores = chore{}, h.chores[1:]
+		(*lane)[0], *lane = chore{}, (*lane)[1:]
 		h.enqueueLocked(event{call: next.done})
 	}
-	h.chores = nil
+	*lane = nil
 	h.finishLocked()
 }

@@ -40,3 +40,21 @@ func TestStopWaitsForRunningWorkAndDropsTheRest(t *testing.T) {
 		t.Fatal("Stop returned while work was running")
 	}
 }
+
+func TestUrgentWorkWaitsForNoOtherAndStopWaitsForIt(t *testing.T) {
+	n, began, release, finished := newClient(t), make(chan struct{}, 1), make(chan struct{}), false
+	n.do(func() {
+		n.Beside(func() { <-release }, func() {})
+		n.Urgently(func() {
+			began <- struct{}{}
+			<-release
+			finished = true
+		}, func() {})
+	})
+	edgetest.Next(t, began)
+	n.Fail(nil)
+	go close(release)
+	if n.Stop(); !finished {
+		t.Fatal("Stop returned while work was running")
+	}
+}

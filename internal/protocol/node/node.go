@@ -41,6 +41,8 @@ type Env interface {
 	// must touch neither the Env nor anything that callbacks touch before done.
 	// If the node ends, work that has not started is dropped.
 	Beside(work, done func())
+	// Urgently is Beside in a lane of its own, which never waits for that one.
+	Urgently(work, done func())
 
 	// Dial opens a link to a host:port. Unless peer is zero, the other end
 	// must prove that key. The link accepts frames at once; h then gets
