@@ -106,7 +106,7 @@ func TestACutOffCountsOnlyForEntriesProvedAtOrAboveIt(t *testing.T) {
 	if err := paged.Gate(n.Verifier, &intruder); !errors.Is(err, trust.ErrVouchCutOff) {
 		t.Errorf("with its page, the intruder gets %v", err)
 	}
-	if err := paged.Gate(n.Verifier, n.Credential(machines[0])); err != nil || !paged.Showed(&kept) || paged.Shows(&kept) {
+	if err := paged.Gate(n.Verifier, n.Credential(machines[0])); err != nil || paged.Showing(&kept).Head() != before.Head() || paged.Current(&kept) != nil {
 		t.Errorf("with its page, the kept machine gets %v", err)
 	}
 }

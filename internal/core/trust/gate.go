@@ -21,10 +21,13 @@ func (s *Sight) Current(k *Credential) error {
 		return ErrUnproved
 	case entry.Occupied() && entry.Fingerprint == k.Fingerprint():
 		return at.Authority().honours(k).Err()
-	case k.Target().occupies(entry):
-		return ErrNotCurrent
-	default:
+	case !k.Target().occupies(entry):
 		return ErrNoSuchMachine
+	case at.earlier != nil && at.Authority().honours(k) == ErrVouchCutOff:
+		// It may have been re-vouched. A page does not tell a machine its new vouch, so the old one stands until a whole head does.
+		return at.earlier.Current(k)
+	default:
+		return ErrNotCurrent
 	}
 }
 

@@ -46,18 +46,13 @@ func (s *Sight) Entry(slot uint32) roster.Entry {
 // Parts returns the pages of each checkpoint, the newest first.
 func (s *Sight) Parts() []roster.Part { return partsOf(s.layers()) }
 
-// Sighted joins the trail to a proof of some of its pages, and to those of other parts that still stand.
-func (t Trail) Sighted(proof *roster.Proof, others ...roster.Part) (*Sight, error) {
+// Sighted joins the trail to a proof of some of its pages, and knows no other slot.
+func (t Trail) Sighted(proof *roster.Proof) (*Sight, error) {
 	outline, err := roster.Outlined(t.Summary.Roster, t.Summary.Slots, proof)
 	if err != nil {
 		return nil, ErrWrongState
 	}
-	return &Sight{Trail: t, Known: outline.With(proof, others...)}, nil
-}
-
-// With returns the same head with more pages: see roster.Part.With.
-func (s *Sight) With(proof *roster.Proof, others ...roster.Part) *Sight {
-	return &Sight{s.Trail, s.Known.With(proof, others...), s.earlier}
+	return &Sight{Trail: t, Known: outline.With(proof)}, nil
 }
 
 // Shows reports whether a credential is the newest that is proved for its slot.
@@ -66,10 +61,14 @@ func (s *Sight) Shows(k *Credential) bool {
 	return entry.Occupied() && entry.Fingerprint == k.Fingerprint()
 }
 
-// Showed reports whether it is proved there at any checkpoint that is still held.
-func (s *Sight) Showed(k *Credential) bool {
-	at := s.At(k.Slot)
-	return at.Shows(k) || at.earlier != nil && at.earlier.Showed(k)
+// Showing returns the newest checkpoint that is still held at which a credential is proved in its slot, or nil.
+func (s *Sight) Showing(k *Credential) *Sight {
+	for ; s != nil; s = s.earlier {
+		if s = s.At(k.Slot); s.Shows(k) {
+			break
+		}
+	}
+	return s
 }
 
 // Gone reports whether the head proves that an admission has ended. A missing page proves nothing.

@@ -96,7 +96,9 @@ type State struct {
 	Roster roster.Roster
 }
 
-func (t Trail) with(table roster.Roster) *State { return &State{Sight{Trail: t, Known: table.Part()}, table} }
+func (t Trail) with(table roster.Roster) *State {
+	return &State{Sight{Trail: t, Known: table.Part()}, table}
+}
 
 // Begin returns the state at the genesis of a network. The pool is nil unless
 // one process holds many machines.

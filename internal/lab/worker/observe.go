@@ -51,12 +51,10 @@ func (l *life) noteEnforced(e agent.Enforcement) {
 	if e.Replayed {
 		flags |= record.Replayed
 	}
-	if e.WholeRoster {
-		flags |= record.WholeRoster
-	}
+	flags |= record.WholeRoster
 	l.worker.record.Enforce(l.ID, l.worker.clock.Now(), record.HeadOf(e.Head), flags)
 	l.enforced.Store(e.Head.Height())
-	l.partialRoster.Store(!e.WholeRoster)
+	l.partialRoster.Store(false)
 }
 
 func (l *life) noteDenied(machines []trust.Target, stored bool) {

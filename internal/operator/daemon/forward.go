@@ -153,12 +153,12 @@ func identify(a *agent.Agent, k *trust.Credential) binding {
 	return binding{k.Name, k.Identity, occupantOf(a.Head(), k.Slot)}
 }
 
-// occupantOf is empty for a slot that no machine has had yet, or whose page has not come.
+// occupantOf is empty for a slot that no machine is known to have had.
 func occupantOf(head *trust.Sight, slot uint32) string {
-	switch entry, known := head.Known.Entry(slot); {
+	switch entry := head.Entry(slot); {
 	case entry.Occupied():
 		return hex.EncodeToString(entry.Occupant[:])
-	case known && slot < head.Summary.Slots:
+	case slot < head.At(slot).Summary.Slots:
 		return nobody
 	}
 	return ""

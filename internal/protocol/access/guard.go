@@ -23,7 +23,7 @@ import (
 
 // Config is what a Guard knows of its node. A machine sets all but Furthest and Register, and a server those up to that.
 type Config struct {
-	// Head returns the head in force, or nil before the genesis is known.
+	// Head returns the head with its evidence, or nil before the genesis is known.
 	Head func() *trust.Sight
 	// Named returns the replicas that an operator or a token has named, besides the head's.
 	Named func() []trust.Coordinator

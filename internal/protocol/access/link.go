@@ -248,6 +248,10 @@ func (e *events) Received(_ node.Link, message wire.Message) {
 		if !l.standing.reader && len(l.shown) == 0 {
 			l.show([]trust.Credential{m.Credential})
 		}
+	case *wire.AskFront:
+		if l.standing.machine && l.guard.cfg.Register == nil {
+			l.asker = []uint32{l.standing.slot}
+		}
 	}
 	if head := l.guard.cfg.Head(); head != nil && (l.standing.reader || head.Height() > l.standing.height) {
 		l.reconsider()

@@ -18,6 +18,8 @@ type outside struct {
 	// trail is the newer head that it has shown, and signed says that a signer there has vouched for it, once that is checked.
 	trail           *trust.Trail
 	signed, checked bool
+	// asker is its slot, if it asked for pages while it was a reader. A jump may end that before it has had its own.
+	asker []uint32
 }
 
 // tellOutside sends the checkpoints above a height to one that has been a member or a server. A callee
@@ -97,18 +99,46 @@ func (l *link) introduceToNewer() {
 	}
 }
 
-// tellFront answers with the head and no pages. A machine that lacks the asker's page
-// adds its own, for two that each had only their own would wait for each other.
+// tellFront answers with the head, and one page at most: that of an asker which was proved in its slot. A machine whose credential
+// is newer than its whole head shows its own to one that may be a member too, or two that cannot prove each other would both wait.
 func (l *link) tellFront(m *wire.AskFront) {
 	g, head := l.guard, l.guard.cfg.Head()
 	if head == nil || l.Backlog() > maxWithheldBytes {
 		return
 	}
-	var slots []uint32
-	if g.cfg.Own != nil && l.unproved() && l.vouched() {
-		for _, own := range g.cfg.Own() {
-			slots = append(slots, own.Slot)
+	slots := l.provedSlot(head)
+	if slots == nil {
+		slots, l.asker = l.asker, nil
+	}
+	if slots == nil && g.cfg.Own != nil {
+		if own := g.cfg.Own(); len(own) > 0 && !head.Whole().Shows(&own[0]) && l.vouched() {
+			slots = []uint32{own[0].Slot}
 		}
 	}
-	node.Send(l.Link, &wire.Front{Checkpoints: feed.CheckpointsAfter(&head.Trail, m.After).Checkpoints, Proof: head.Known.Prove(roster.Wants(slots))})
+	l.sendPages(m.After, slots)
+}
+
+func (l *link) sendPages(after uint64, slots []uint32) {
+	node.Send(l.Link, feed.FrontOf(l.guard.cfg.Head(), &wire.AskFront{After: after, Wants: roster.Wants(slots)}))
+}
+
+// provedSlot returns the other end's slot, if a checkpoint that is still held has it there, and otherwise nil.
+func (l *link) provedSlot(head *trust.Sight) []uint32 {
+	if l.standing.machine {
+		return []uint32{l.standing.slot}
+	}
+	if i := slices.IndexFunc(l.shown, func(k trust.Credential) bool { return head.Showing(&k) != nil }); i >= 0 {
+		return []uint32{l.shown[i].Slot}
+	}
+	return nil
+}
+
+// HandOver sends a machine that knows the epochs up to a height the page by which it is judged here.
+// It may have missed its own rotation, or its end.
+func HandOver(guarded node.Link, after uint64) {
+	if l, ok := guarded.(*link); ok {
+		if slots := l.provedSlot(l.guard.cfg.Head()); slots != nil {
+			l.sendPages(after, slots)
+		}
+	}
 }

@@ -40,10 +40,9 @@ func (g *Guard) machinesOf(head *trust.Sight) *trust.Sight {
 	return head
 }
 
-// holds takes a page that has yet to come for unchanged.
 func (s standing) holds(head *trust.Sight) bool {
-	entry, known := head.Known.Entry(s.slot)
-	return !known || entry.Occupied() && entry.Occupant == s.occupant
+	entry := head.Entry(s.slot)
+	return entry.Occupied() && entry.Occupant == s.occupant
 }
 
 // standingOf checks no signature. The roster is sealed, so a credential that it holds needs none. One that it does not hold
@@ -51,14 +50,13 @@ func (s standing) holds(head *trust.Sight) bool {
 func (g *Guard) standingOf(head *trust.Sight, key trust.PublicKey, shown []trust.Credential) standing {
 	machines := g.machinesOf(head)
 	if slot, found := g.slotOf(machines, key, shown); found {
-		entry, _ := machines.Known.Entry(slot)
-		return standing{reader: true, machine: true, slot: slot, occupant: entry.Occupant}
+		return standing{reader: true, machine: true, slot: slot, occupant: machines.Entry(slot).Occupant}
 	}
 	return standing{reader: head.Authority().Lists(key) || g.named(key) || g.sponsored(head, key)}
 }
 
 func (g *Guard) slotOf(head *trust.Sight, key trust.PublicKey, shown []trust.Credential) (slot uint32, found bool) {
-	if i := slices.IndexFunc(shown, func(k trust.Credential) bool { return head.Shows(&k) }); i >= 0 {
+	if i := slices.IndexFunc(shown, func(k trust.Credential) bool { return head.Shows(&k) || head.Current(&k) == nil }); i >= 0 {
 		return shown[i].Slot, true
 	}
 	if g.cfg.Register != nil {
@@ -69,7 +67,7 @@ func (g *Guard) slotOf(head *trust.Sight, key trust.PublicKey, shown []trust.Cre
 		return 0, false
 	}
 	// A sealed rotation ties the key to its slot as well as a credential does.
-	if len(shown) > 0 && head.Known.Knows(shown[0].Slot) && !head.Gone(shown[0].Target()) && g.cfg.Rotated(shown[0].Target()) {
+	if len(shown) > 0 && shown[0].Admitted <= head.At(shown[0].Slot).Height() && !head.Gone(shown[0].Target()) && g.cfg.Rotated(shown[0].Target()) {
 		return shown[0].Slot, true
 	}
 	// A machine that has missed its re-vouch knows its claim, and this one may know its vouch.

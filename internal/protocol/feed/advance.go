@@ -47,7 +47,7 @@ func (f *Feed) replay(from *peer, blocks []trust.SealedBlock) error {
 // advance is the one way in which the head moves.
 func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) error {
 	if !f.leadsToFront(next) {
-		return errOffFront
+		return errOffTrail
 	}
 	before := f.State().Height()
 	if err := f.take(next, applied); err != nil {
@@ -62,6 +62,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	if applied == nil && next.Height() > before+waveBlocks {
 		f.blocklessUntil = f.env.Uptime() + treeFirst
 	}
+	f.guess = next.Roster
 	hadFront, haste := f.front != nil, f.hasteOf(applied)
 	if f.caughtUp(next); hadFront {
 		f.denials.Follow(f.Front(), nil)
@@ -85,13 +86,10 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	return nil
 }
 
-// frontMoved follows a higher front, or more of its pages.
+// frontMoved follows new evidence.
 func (f *Feed) frontMoved(last *trust.Sight) {
-	if f.front.Height() > last.Height() {
-		f.freshAt = f.env.Uptime()
-	}
 	f.denials.Follow(f.front, nil)
-	f.config.Front.Lead(f.front)
+	f.config.Evidence.Proved(f.front)
 	f.keep(nil)
 	f.offerFrontToAll()
 	if f.Front().Authority().Epoch == last.Authority().Epoch {

@@ -54,8 +54,8 @@ type Config struct {
 	Claimed func(link node.Link, height uint64)
 	// Revouches is for a machine. Other nodes serve them from their store's Directory.
 	Revouches RevouchKeeper
-	// Front is for a machine too. Without it a head waits for its whole roster.
-	Front FrontKeeper
+	// Evidence is for a machine too. Without it nothing counts but whole heads.
+	Evidence EvidenceKeeper
 }
 
 // A Role is what a node wants of a link.
@@ -97,8 +97,8 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	f.freshness = freshness{station: st, freshAt: env.Uptime()}
 	f.puller = puller{station: st, head: f, waves: &f.pusher, freshness: &f.freshness, witness: &f.witness, scout: &f.scout}
 	f.scout = scout{station: st, moved: f.frontMoved, fill: f.pullSoon}
-	if config.Front != nil && config.Front.Stored().Height() > store.State().Height() {
-		st.front = config.Front.Stored().With(nil, config.Front.Guess().Part())
+	if f.guess = store.State().Roster; config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
+		st.front, st.frontSince = config.Evidence.Stored(), env.Uptime()
 	}
 	f.board = board{station: st, rumours: map[trust.Hash]*rumour{}, announced: map[trust.Hash]announced{}, hurry: f.Hurry}
 	if st.introduced = f.passShown; f.isServer() {
@@ -240,7 +240,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 		f.endTransfer(p)
 	}
 	p.marked = true
-	if f.offerFront(p); p.ahead > 0 && f.config.Front != nil && f.leadsTo(p) > f.latest().Height() {
+	if f.offerFront(p); f.leads(p) || f.front != nil && p.claim() > f.State().Height() {
 		f.seekSoon()
 	}
 	if !p.introduced {

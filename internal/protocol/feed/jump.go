@@ -80,7 +80,7 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 	}
 	if j := p.jump; j != nil && j.blocks > 0 {
 		// The first answered a Pull that had been given up. The source serves the pages of this one.
-		if trail, err := j.trail.Follow(pl.verifier, above(m.Checkpoints, j.trail.Height())); err == nil && j.next == 0 {
+		if trail, err := j.trail.Follow(pl.verifier, trust.Above(m.Checkpoints, j.trail.Height())); err == nil && j.next == 0 {
 			j.trail = trail
 		}
 		return
@@ -89,7 +89,7 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 	if p.jump == nil {
 		p.jump = &jump{trail: own.Trail}
 	}
-	j, checkpoints := p.jump, above(m.Checkpoints, p.jump.trail.Height())
+	j, checkpoints := p.jump, trust.Above(m.Checkpoints, p.jump.trail.Height())
 	if len(checkpoints) == 0 {
 		pl.rest(p)
 		pl.pulled(p)
@@ -99,7 +99,7 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 	if checked := pl.Front().Back(checkpoints[len(checkpoints)-1].Header.Height); checked.Height() > j.trail.Height() {
 		j.trail = checked
 	}
-	trail, err := j.trail.Follow(pl.verifier, above(checkpoints, j.trail.Height()))
+	trail, err := j.trail.Follow(pl.verifier, trust.Above(checkpoints, j.trail.Height()))
 	if err != nil {
 		pl.failed(p, err)
 		return
@@ -110,8 +110,8 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 		return
 	}
 	j.blocks, j.table = trail.Height()-min(own.Height(), trail.Height()), own.Roster
-	if keeper := pl.config.Front; keeper != nil && keeper.Guess().Slots() <= trail.Summary.Slots {
-		j.table = keeper.Guess()
+	if pl.guess.Slots() <= trail.Summary.Slots {
+		j.table = pl.guess
 	}
 	pl.continueJump(p, 0)
 }
@@ -145,14 +145,13 @@ func (pl *puller) onRoster(p *peer, answer wire.Message) {
 		return
 	}
 	var rest time.Duration
-	if keeper := pl.config.Front; keeper != nil && pl.front != nil && j.unfinished() {
+	if pl.front != nil && j.unfinished() {
 		// It leaves the link idle for as long as it has used it.
 		if rest = min(pl.env.Uptime()-p.askedAt, maxFillRest); pl.inDepot(p) {
 			rest = min(rest, maxDepotRest)
 		}
-		if j.table.Slots() >= keeper.Guess().Slots() && j.trail.Height() > pl.State().Height() {
-			keeper.KeepGuess(j.table)
-			pl.scout.guessed()
+		if j.table.Slots() >= pl.guess.Slots() && j.trail.Height() > pl.State().Height() {
+			pl.guess = j.table
 		}
 	}
 	pl.continueJump(p, rest)
@@ -213,8 +212,8 @@ func (pl *puller) endJump(p *peer, overtaken bool) {
 				pl.config.Revouches.KeepRevouched(next, revouched)
 			}
 			err = pl.head.advance(p, next, nil)
-		} else if keeper := pl.config.Front; keeper != nil {
-			keeper.KeepGuess(pl.State().Roster)
+		} else {
+			pl.guess = pl.State().Roster
 		}
 		if err != nil {
 			pl.failed(p, err)

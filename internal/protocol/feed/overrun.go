@@ -37,7 +37,7 @@ func bytesAbove(blocks []trust.SealedBlock, height uint64) (size int) {
 	return size
 }
 
-// leaps reports whether this node would take a front at a height.
+// leaps reports whether this node would jump to a height, and not replay.
 func (st *station) leaps(height uint64) bool {
 	own := st.State()
 	return far(own.Height(), height) || st.overrun && height > own.Height() && own.Summary.Slots > smallRoster

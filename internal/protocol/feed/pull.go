@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -24,6 +25,9 @@ type puller struct {
 	freshness *freshness
 	witness   *witness
 	scout     *scout
+
+	// guess is the State's roster with what an unfinished jump has fetched. It proves nothing.
+	guess roster.Roster
 
 	pullPosted             bool
 	pullTimer, comingTimer node.Timer

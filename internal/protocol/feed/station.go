@@ -19,7 +19,7 @@ type station struct {
 
 	denials *trust.Denials
 	fork    *trust.Fork
-	// front is nil unless a head above the State is in force. No roster is asked for before fillAt.
+	// front is nil unless there is evidence above the State. No roster is asked for before fillAt.
 	front              *trust.Sight
 	fillAt, frontSince time.Duration
 	// overrun is set from when replay cannot keep up until the next whole head.

@@ -16,7 +16,7 @@ func init() {
 
 // Ahead says that the sender answers AskFront. It goes to a node that is far behind, and to all when a front opens an epoch.
 type Ahead struct {
-	// Height is that of the sender's head in force, of which it may lack pages itself.
+	// Height is that of the sender's newest checkpoint, of which it may lack pages itself.
 	Height uint64
 }
 
@@ -41,7 +41,8 @@ func (m *AskFront) Code(c *codec.Coder) {
 	codec.List(c, &m.Wants, roster.MaxWants)
 }
 
-// Front answers AskFront. Its pages are of the sender's head in force, even if that is no higher than the asker's.
+// Front answers AskFront, from the newest checkpoint at which the sender has a wanted page. That is the last that it lists,
+// or with none the asker's. A machine also sends it unasked to a contact that it refuses on that page.
 type Front struct {
 	Checkpoints []trust.Checkpoint
 	roster.Proof

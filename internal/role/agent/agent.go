@@ -59,7 +59,6 @@ type Agent struct {
 	writer        *store.Writer
 	keys          *keyFile
 	chain         *store.Chain
-	fill          *store.Fill
 	denialFile    denialFile
 	fork          storedFork
 	places        places
@@ -74,6 +73,8 @@ type Agent struct {
 	// enforcing is set once the head found at the start, at firstHeight, has taken force.
 	enforcing   bool
 	firstHeight uint64
+	// toldStored is the last durable evidence that the observer was told of.
+	toldStored *trust.Sight
 	nextDoubt   time.Duration
 }
 
@@ -138,9 +139,10 @@ func (a *Agent) open() error {
 		Advanced:  a.advanced,
 		Denied:    a.enforceDenial,
 		Revouches: revouchKeeper{a},
-		Front:     frontKeeper{a.fill, a},
+		Evidence:  evidenceKeeper{a},
 	})
 	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, tryOthers: func() { a.relay.TryElsewhere() }}
+	a.floor = max(a.keys.floor, a.keys.pin.Height)
 	a.feed.Watch(a.guard.Review)
 	a.feed.AnswerPolls(a.identity, a.report)
 	if a.keys.credential != nil {
@@ -151,12 +153,13 @@ func (a *Agent) open() error {
 		a.follow(roster.MaxSlots, a.keys.enrolment.Depot, nil)
 	}
 	a.stayOut()
-	a.firstHeight = a.head.Height()
+	a.firstHeight = a.State().Height()
 	a.enforceHead(nil)
 	a.client.SetCoordinators(a.coordinators())
 	if head, durable := a.chain.Stored(); durable {
 		a.headStored(head, nil)
 	}
+	a.tellStored()
 	a.neighbours.review(a.env, a.State(), a.self.credential)
 	a.settle()
 	a.startTimers()
@@ -196,27 +199,33 @@ func (a *Agent) extraCoordinators() []trust.Coordinator {
 // verified follows each whole head, before it is passed on.
 func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 	a.older = next.Roster
-	a.fill.Reset(next.Roster)
 	a.keepRevouches(next, revouchedIn(applied))
 	a.enforceHead(applied)
 }
 
-// enforceHead takes up the feed's head in force, or more of its pages. Applied is the blocks just replayed, if any.
+// enforceHead takes up the feed's head and its evidence. Applied is the blocks just replayed, if any.
 func (a *Agent) enforceHead(applied []trust.Applied) {
 	last := a.head
 	a.head = a.feed.Front()
 	a.enforce()
-	whole := a.head.Known.Whole()
-	if tell := a.cfg.Observer.Enforced; tell != nil && (whole || a.head.Height() > last.Height() || !a.enforcing) {
-		tell(Enforcement{Head: a.head, Replayed: whole && applied != nil && !slices.ContainsFunc(applied, func(b trust.Applied) bool { return b.Skimmed }), WholeRoster: whole})
-	}
-	a.enforcing = true
+	a.tellEnforced(last, applied)
 	a.locate(applied)
 	if a.head.Authority().Epoch != last.Authority().Epoch || last.Height() < a.keys.pin.Height {
 		a.client.SetCoordinators(a.coordinators())
 	}
 	a.await.review()
 	a.reconsider()
+}
+
+func (a *Agent) tellEnforced(last *trust.Sight, applied []trust.Applied) {
+	whole := a.head.Whole()
+	if tell := a.cfg.Observer.Enforced; tell != nil && (whole.Height() > last.Whole().Height() || !a.enforcing) {
+		tell(Enforcement{Head: whole, Replayed: applied != nil && !slices.ContainsFunc(applied, func(b trust.Applied) bool { return b.Skimmed })})
+	}
+	if tell := a.cfg.Observer.Evidence; tell != nil && a.head != whole {
+		tell(a.head, false)
+	}
+	a.enforcing = true
 }
 
 // advanced stores a head, once it has been passed on.
@@ -242,11 +251,11 @@ func (a *Agent) enforce() {
 	}
 }
 
-// Head returns the head in force, or nil before the genesis is known. It is for
+// Head returns the whole head with the evidence above it, or nil before the genesis is known. It is for
 // looking things up: the head to report is the stored one.
 func (a *Agent) Head() *trust.Sight { return a.head }
 
-// State returns the last head whose whole roster the machine has, or nil. It is below Head while that arrives.
+// State returns the whole head, or nil.
 func (a *Agent) State() *trust.State {
 	if a.chain == nil {
 		return nil

@@ -44,13 +44,16 @@ type Tunnel interface {
 // An Observer is told what an agent does, from inside its callbacks. Any
 // function may be nil. None may block, or change what it is given.
 type Observer struct {
-	// Head tells of a head that is enforced and durable, the one found at the
+	// Head tells of a whole head that is enforced and durable, the one found at the
 	// start included. A slow disk skips some, and a later head may be enforced by then.
 	// Applied is the blocks since the last, or nil if not all are known.
 	Head func(head *trust.Sight, applied []trust.Applied)
-	// Enforced tells of a head by which the gate and the tunnel now go, stored or
+	// Enforced tells of a whole head by which the gate and the tunnel now go, stored or
 	// not, the one found at the start included. It comes before Head.
 	Enforced func(Enforcement)
+	// Evidence tells of the view after each change, while it has a checkpoint above the whole head.
+	// It tells again of what the disk then holds, with stored set.
+	Evidence func(sight *trust.Sight, stored bool)
 	// Denied tells of the machines that one unsealed revocation shuts out, once no
 	// packet of theirs can pass. Stored says that a restart would also keep them
 	// out. It may tell the same again.
@@ -61,7 +64,7 @@ type Observer struct {
 	Credential func(*trust.Credential)
 
 	// PeerAdded comes before any packet of that peer can pass, and PeerRemoved
-	// after the last. The head is the one at which the gate was run.
+	// after the last. The head is the checkpoint at which its entry was proved.
 	PeerAdded   func(peer Peer, head *trust.Sight)
 	PeerRemoved func(peer Peer, cause error)
 	PeerRefused func(Refusal)
@@ -78,9 +81,6 @@ type Enforcement struct {
 	Head *trust.Sight
 	// Replayed says that the machine verified every update since its last head itself.
 	Replayed bool
-	// WholeRoster says that it has every page of this head's roster. If the
-	// last of them comes later, the head is told again.
-	WholeRoster bool
 }
 
 // A RotationStep is a point in a rotation.

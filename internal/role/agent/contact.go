@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/access"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
@@ -21,6 +22,7 @@ const (
 	contactPatience = 4 * time.Second
 	// contactLinger is how long its link then stays open for a catch-up to
 	// begin. One that has begun may go on until contactLimit.
+	// It is also how long a contact waits for the other's page of the newest checkpoint.
 	contactLinger = time.Second
 	contactLimit  = time.Minute
 
@@ -50,9 +52,11 @@ type contact struct {
 	link  node.Link
 	want  *want // nil for the answerer
 
-	open, greeted, admitted bool
-	theirs                  *wire.Hello
-	hellos                  int
+	open, closed, greeted, admitted bool
+	theirs                          *wire.Hello
+	hellos                          int
+	// swapped says that the two have compared proofs since the last tick.
+	swapped bool
 	// switchedAt is the height at which this machine's credential last changed during the contact.
 	switchedAt uint64
 	// objection is this side's latest reason to refuse, and told says that it
@@ -92,7 +96,7 @@ func (c *contact) startOver() {
 	if c.want != nil {
 		c.theirs, c.turnedAway = nil, nil
 	}
-	c.greeted, c.admitted, c.told, c.switchedAt = false, false, false, c.agent.head.Height()
+	c.greeted, c.admitted, c.told, c.switchedAt = false, false, false, c.agent.self.since
 	c.keepForExchange()
 	c.agent.env.Post(func() { c.agent.feed.Bring(c.link) }) // once the head is enforced
 }
@@ -143,7 +147,7 @@ func (c *contact) Closed(link node.Link, cause error) {
 	if c.want == nil && byDenial(c.objection) {
 		c.refuse() // for the record: the dialler's patience ends first
 	}
-	c.open = false
+	c.open, c.closed = false, true
 	c.timer.Stop()
 	c.lookup.Cancel()
 	a.feed.Detach(link)
@@ -160,6 +164,11 @@ func (c *contact) close(cause error) {
 
 // tick ends a contact that has nothing left to wait for.
 func (c *contact) tick() {
+	if c.swapped = false; c.open && c.theirs != nil && !c.admitted {
+		if c.advance(); c.closed {
+			return
+		}
+	}
 	now := c.agent.env.Uptime()
 	decided := c.admitted || c.want != nil && c.want.over
 	if !decided && now-c.began >= contactPatience && !c.agent.feed.Jumping() {
@@ -207,7 +216,7 @@ func (c *contact) heed(m *wire.TurnedAway) {
 	if c.want != nil {
 		c.want.problem = cause
 	}
-	if c.heeded || a.head.Height() < m.Height || !a.self.inRoster {
+	if c.heeded || a.head.At(a.ownSlot()).Height() < m.Height || !a.self.inRoster {
 		return
 	}
 	if byDenial(cause) && a.head.Height() > m.Height && a.denied() == nil {
@@ -225,7 +234,7 @@ func (c *contact) heed(m *wire.TurnedAway) {
 func (c *contact) greet() {
 	a := c.agent
 	c.greeted = true
-	node.Send(c.link, &wire.Hello{Credential: *a.self.credential, Height: a.head.Height(), TunnelPort: a.cfg.Tunnel.Port(), Address: a.moving.addressOn(c.link)})
+	node.Send(c.link, &wire.Hello{Credential: *a.self.credential, Height: a.head.At(a.ownSlot()).Height(), TunnelPort: a.cfg.Tunnel.Port(), Address: a.moving.addressOn(c.link)})
 }
 
 // judge runs the gate on their Hello, and adds the peer if it passes.
@@ -243,7 +252,7 @@ func (c *contact) judge() {
 		if c.want != nil {
 			c.want.problem = c.objection
 		}
-		if c.hopeless() {
+		if c.swapProofs(); c.hopeless() {
 			c.refuse()
 		} else if byDenial(c.objection) && !c.told {
 			a.doubt()
@@ -265,8 +274,22 @@ func (c *contact) judge() {
 		c.keepUntil = max(c.keepUntil, a.env.Uptime()+c.dialTime)
 		a.env.Post(func() { a.feed.Bring(c.link) })
 	}
-	if c.keepForExchange(); c.want != nil && c.open && c.theirs.Height == a.head.Height() && c.dialTime < slowDial {
+	if c.keepForExchange(); c.want != nil && c.open && c.theirs.Height == a.head.At(a.ownSlot()).Height() && c.dialTime < slowDial {
 		c.close(nil)
+	}
+}
+
+// swapProofs has whichever side knows the newer entry of their slot show it to the other.
+func (c *contact) swapProofs() {
+	a, slot := c.agent, c.theirs.Credential.Slot
+	ours, theirs := a.head.At(slot).Height(), c.theirs.Height
+	if c.swapped || byDenial(c.objection) || errors.Is(c.objection, ErrNotOwner) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
+		return
+	}
+	if c.swapped = true; ours < theirs {
+		a.feed.AskProof(c.link, slot)
+	} else if ours > theirs && a.head.Current(&c.theirs.Credential) != nil {
+		access.HandOver(c.link, a.feed.Height(c.link))
 	}
 }
 
@@ -291,6 +314,9 @@ func (c *contact) check(credential *trust.Credential) (pass, error) {
 		return pass{}, err
 	}
 	given, err := a.verdict(credential, pass{})
+	if err == nil && !a.head.Known.Knows(credential.Slot) && a.env.Uptime()-c.began < contactLinger {
+		return pass{}, errUnproved
+	}
 	if err == nil || !a.lockOff {
 		return given, err
 	}
@@ -310,7 +336,7 @@ func (c *contact) check(credential *trust.Credential) (pass, error) {
 
 // hopeless reports whether no catching up, by either side, can lift the objection.
 func (c *contact) hopeless() bool {
-	ours, theirs := c.agent.head.Height(), c.theirs.Height
+	ours, theirs := c.agent.head.At(c.theirs.Credential.Slot).Height(), c.theirs.Height
 	switch {
 	case errors.Is(c.objection, ErrNotOwner), errors.Is(c.objection, ErrDeparted), errors.Is(c.objection, ErrCloned):
 		return true
@@ -329,7 +355,7 @@ func (c *contact) refuse() {
 	}
 	c.told = true
 	a, reason := c.agent, c.objection.Error()
-	m := &wire.TurnedAway{Fingerprint: c.theirs.Credential.Fingerprint(), Height: a.head.Height(), Reason: reason[:min(len(reason), wire.MaxReason)]}
+	m := &wire.TurnedAway{Fingerprint: c.theirs.Credential.Fingerprint(), Height: a.head.At(c.theirs.Credential.Slot).Height(), Reason: reason[:min(len(reason), wire.MaxReason)]}
 	m.NotReady = !errors.As(c.objection, &m.Refusal) && errors.Is(c.objection, ErrNotReady)
 	node.Send(c.link, m)
 	a.refusals.add(a.env, a.cfg.Observer.PeerRefused, Refusal{Credential: &c.theirs.Credential, From: c.link.Remote(), Height: m.Height, Cause: c.objection})

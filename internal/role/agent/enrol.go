@@ -103,7 +103,7 @@ func enrolling(d disk.Disk, network trust.Hash, e Enrolment) (*keyring, error) {
 	switch {
 	case errors.Is(err, ErrNotEnrolled), err == nil && (keys.departed || keys.identity == nil):
 		keys = &keyring{network: network}
-		err = removeFiles(d, store.HeadsFile, store.HeightFile, store.FrontFile, store.FillFile, denialsFile, denialsCopyFile, noticesFile, noticesCopyFile,
+		err = removeFiles(d, store.HeadsFile, store.HeightFile, store.FrontFile, "fill", denialsFile, denialsCopyFile, noticesFile, noticesCopyFile,
 			forkFile, addressesFile, neighboursFile, revouchesFile, namesFile, nameIndexFile, displacementsFile)
 	case err != nil:
 	case keys.network != network:

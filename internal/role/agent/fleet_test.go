@@ -138,6 +138,7 @@ func (m *machine) boot(env node.Env) error {
 	config.Observer = agent.Observer{
 		Head:        m.checkHead,
 		Enforced:    m.checkEnforced,
+		Evidence:    m.checkEvidence,
 		Denied:      m.config.Observer.Denied,
 		Rotation:    m.checkRotation,
 		Alarm:       func(alarm agent.Alarm) { m.alarms = append(m.alarms, alarm) },
@@ -149,7 +150,7 @@ func (m *machine) boot(env node.Env) error {
 			if err := state.Gate(m.fleet.net.Verifier, peer.Credential); err != nil && !peer.Listed {
 				m.fleet.Errorf("%s added %s: %v", m.node.Name, peer.Credential.Name, err)
 			}
-			m.tunnel.adding = peer
+			m.tunnel.adding = fakePeer{admitted: peer, provedAt: state.Height()}
 		},
 	}
 	if m.lag > 0 {
@@ -173,12 +174,24 @@ func (m *machine) checkEnforced(e agent.Enforcement) {
 	if tell := m.config.Observer.Enforced; tell != nil {
 		tell(e)
 	}
+	m.checkPeers(e.Head)
+}
+
+func (m *machine) checkEvidence(sight *trust.Sight, stored bool) {
+	if tell := m.config.Observer.Evidence; tell != nil {
+		tell(sight, stored)
+	}
+	if !stored {
+		m.checkPeers(sight)
+	}
+}
+
+func (m *machine) checkPeers(state *trust.Sight) {
 	if m.tunnel == nil {
 		return
 	}
-	state := e.Head
 	for _, peer := range m.tunnel.peers {
-		if err := state.Current(peer.admitted.Credential); err != nil && !peer.admitted.Listed {
+		if err := state.Current(peer.admitted.Credential); err != nil && !peer.admitted.Listed && peer.provedAt <= state.Height() {
 			m.fleet.Errorf("%s keeps %s at height %d: %v", m.node.Name, peer.Address, state.Height(), err)
 		}
 	}
@@ -287,12 +300,13 @@ type fakeTunnel struct {
 	key     trust.NodeKey
 	address netip.Addr
 	peers   map[netip.Addr]fakePeer
-	adding  agent.Peer
+	adding  fakePeer
 }
 
 type fakePeer struct {
 	tunnel.Peer
 	admitted agent.Peer
+	provedAt uint64
 }
 
 func (*fakeTunnel) Port() uint16                     { return 51820 }
@@ -308,7 +322,7 @@ func (t *fakeTunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 }
 
 func (t *fakeTunnel) AddPeer(peer tunnel.Peer) error {
-	t.peers[peer.Address] = fakePeer{peer, t.adding}
+	t.peers[peer.Address] = fakePeer{peer, t.adding.admitted, t.adding.provedAt}
 	return nil
 }
 

@@ -150,7 +150,7 @@ func (j *joining) admitted() bool {
 		return false
 	}
 	a, offered := j.agent, j.offer.Credential
-	if a.head.Gate(a.verifier, offered) != nil {
+	if !a.proves(offered.Slot) || a.head.Gate(a.verifier, offered) != nil {
 		return false
 	}
 	a.show(offered)

@@ -69,7 +69,7 @@ func (a inbound) tellWhere(link node.Link, slot uint32) {
 // search asks a slot's keepers where its machine is, if it has one.
 func (w *want) search() {
 	a := w.agent
-	if w.searched || !a.likely(w.slot).Occupied() {
+	if w.searched || !a.head.Entry(w.slot).Occupied() {
 		return
 	}
 	w.searched = true
@@ -92,7 +92,7 @@ func (a *Agent) runErrand(slot uint32, message func(node.Link) wire.Message, ans
 		return
 	}
 	e := &errand{message: message, answer: answer}
-	address := cmp.Or(a.places.of(&a.view, slot).worked, a.likely(slot).Address)
+	address := cmp.Or(a.places.of(&a.view, slot).worked, a.head.Entry(slot).Address)
 	link := a.env.Dial(address.String(), trust.PublicKey{}, e)
 	e.timer = a.env.After(errandLimit, func() { e.Received(link, nil) })
 }

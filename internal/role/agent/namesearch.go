@@ -96,7 +96,7 @@ func (s *nameSearch) askMachines() {
 }
 
 func (s *nameSearch) try(slot uint32) {
-	if s.done == nil || slices.Contains(s.tried, slot) || s.agent.head.Known.Knows(slot) && !s.agent.likely(slot).Occupied() {
+	if s.done == nil || slices.Contains(s.tried, slot) || s.agent.head.Known.Knows(slot) && !s.agent.head.Entry(slot).Occupied() {
 		return
 	}
 	s.tried, s.pending = append(s.tried, slot), s.pending+1

@@ -29,7 +29,7 @@ func TestAHeadIsToldAsEnforcedOnceTheTunnelIsClosedThoughTheDiskIsFull(t *testin
 			livePeers = len(m.tunnel.peers)
 		}
 	}})
-	if last.Head.Head() != f.net.State.Head() || last.Replayed || !last.WholeRoster {
+	if last.Head.Head() != f.net.State.Head() || last.Replayed {
 		t.Fatalf("the head found at the start was told as %+v", last)
 	}
 	f.fillDisks(m)

@@ -77,7 +77,7 @@ func (s *peerSet) add(p *livePeer, head *trust.Sight) error {
 		s.live = slices.Insert(s.live, i, p)
 	}
 	if tell := s.observer.PeerAdded; tell != nil {
-		tell(p.Peer, head)
+		tell(p.Peer, cmp.Or(head.Showing(p.Credential), head.At(slot)))
 	}
 	err := s.tunnel.AddPeer(tunnel.Peer{Key: p.Credential.NodeKey, Address: p.Address(), Endpoint: p.Endpoint, Reset: true})
 	if err != nil {
@@ -110,14 +110,13 @@ func (s *peerSet) clear(cause error) (slots []uint32) {
 	return slots
 }
 
-// apply removes each peer that a view refuses. It returns the slots of those that a denial cut off,
-// and of those whose pages have yet to come.
+// apply removes each peer that a view refuses. It returns the slots of those that a denial cut off.
 func (s *peerSet) apply(v *view) (denied []uint32) {
 	for _, p := range slices.Backward(s.live) {
 		var err error
 		if p.pass, err = v.verdict(p.Credential, p.pass); err == nil {
 			p.Listed = p.pass.ground == listed
-		} else if s.remove(p.Credential.Slot, err); byDenial(err) || errors.Is(err, trust.ErrUnproved) {
+		} else if s.remove(p.Credential.Slot, err); byDenial(err) {
 			denied = append(denied, p.Credential.Slot)
 		}
 	}

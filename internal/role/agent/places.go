@@ -44,7 +44,7 @@ func (p *places) Code(c *codec.Coder) { codec.List(c, &p.known, maxPlaces) }
 
 // of returns what is known of the credential that is likely to be in a slot.
 func (p *places) of(v *view, slot uint32) place {
-	fingerprint := v.likely(slot).Fingerprint
+	fingerprint := v.head.Entry(slot).Fingerprint
 	if i := slices.IndexFunc(p.known, func(known place) bool { return known.slot == slot && known.fingerprint == fingerprint }); i >= 0 {
 		return p.known[i]
 	}
@@ -53,7 +53,7 @@ func (p *places) of(v *view, slot uint32) place {
 
 func (p *places) set(v *view, changed place) {
 	known := slices.DeleteFunc(p.known, func(old place) bool {
-		return old.slot == changed.slot || old.fingerprint != v.likely(old.slot).Fingerprint
+		return old.slot == changed.slot || old.fingerprint != v.head.Entry(old.slot).Fingerprint
 	})
 	if changed.worked.IsValid() || changed.hint != nil || changed.revouched != nil {
 		known = append(known, changed)
@@ -64,7 +64,7 @@ func (p *places) set(v *view, changed place) {
 
 // note remembers where a new peer says that it is.
 func (p *places) note(v *view, slot uint32, address netip.AddrPort) {
-	if address == v.likely(slot).Address || trust.CheckAddress(address) != nil {
+	if address == v.head.Entry(slot).Address || trust.CheckAddress(address) != nil {
 		address = netip.AddrPort{}
 	}
 	if known := p.of(v, slot); known.worked != address {

@@ -123,7 +123,7 @@ func (w *want) advance() {
 
 func (w *want) dial() {
 	a := w.agent
-	entry, proved := a.likely(w.slot), a.head.Known.Knows(w.slot)
+	entry, proved := a.head.Entry(w.slot), a.head.Known.Knows(w.slot)
 	if !entry.Occupied() {
 		if w.problem = trust.ErrNoSuchMachine; !proved {
 			w.problem = errUnproved
@@ -173,7 +173,7 @@ func (w *want) retry() {
 
 // mayBeFarBehind reports whether the machine has had no head since it started, and has no source or is itself newer than its roster.
 func (a *Agent) mayBeFarBehind() bool {
-	return a.head.Height() == a.firstHeight && (a.relay.Source() == nil || !a.self.inRoster)
+	return a.State().Height() == a.firstHeight && (a.relay.Source() == nil || !a.self.inRoster)
 }
 
 // answered reports whether some address has a machine at it.
@@ -194,7 +194,7 @@ func (w *want) cause() error {
 	if w.problem != nil {
 		return w.problem
 	}
-	return fmt.Errorf("%w %s: no answer", ErrUnreachable, w.agent.likely(w.slot).Address)
+	return fmt.Errorf("%w %s: no answer", ErrUnreachable, w.agent.head.Entry(w.slot).Address)
 }
 
 // soleContact reports whether c's outcome decides the want.

@@ -215,7 +215,7 @@ func (r *rotation) record() {
 		return
 	}
 	update, waiters := r.updateOf(own.Claim), r.waiters
-	result, receipted := Rotation{own, update.Hash(), a.Stored().Head()}, r.receipted == own.NodeKey
+	result, receipted := Rotation{own, update.Hash(), a.chain.Proved().At(own.Slot).Head()}, r.receipted == own.NodeKey
 	r.waiters = nil
 	succeed := func() {
 		for _, done := range waiters {

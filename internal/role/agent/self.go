@@ -39,7 +39,7 @@ type self struct {
 	fingerprint [16]byte
 	// keyed says that the machine holds that credential's node key.
 	keyed bool
-	// inRoster says that the head holds the credential.
+	// inRoster says that the credential is its slot's, as far as the view shows.
 	inRoster bool
 	gone     bool
 	// since is the height at which the credential was taken up, or the machine found gone.
@@ -74,7 +74,7 @@ func (a *Agent) caughtUp() bool { return a.head.Height() >= a.keys.floor && a.he
 func (a *Agent) show(credential *trust.Credential) {
 	old, key := a.self.credential, a.keys.holds(credential)
 	a.self.credential, a.self.fingerprint, a.self.keyed = credential, credential.Fingerprint(), key != nil
-	a.self.since = a.head.Height()
+	a.self.since, a.floor = a.head.At(credential.Slot).Height(), max(a.floor, credential.Admitted)
 	if old != nil && old.NodeKey != credential.NodeKey {
 		a.rotation.rest.switched(a.env.Uptime(), len(a.peers.live) > 0)
 		// Peers would go on sending to the old key until this head reached them. Even one
@@ -103,15 +103,11 @@ func (a *Agent) locate(applied []trust.Applied) {
 		return
 	}
 	own := a.self.credential
-	entry, known := a.head.Known.Entry(own.Slot)
-	if !known {
-		return // it stays as it was, for a missing page says nothing
-	}
-	if a.self.inRoster = entry.Fingerprint == a.self.fingerprint; a.self.inRoster {
+	if a.self.inRoster = a.head.Entry(own.Slot).Fingerprint == a.self.fingerprint; a.self.inRoster {
 		a.self.stopLookup()
 		return
 	}
-	if a.head.Height() < own.Admitted || !a.caughtUp() {
+	if !a.proves(own.Slot) || !a.caughtUp() {
 		return
 	}
 	if a.head.Gone(own.Target()) {
@@ -123,7 +119,9 @@ func (a *Agent) locate(applied []trust.Applied) {
 			return
 		}
 	}
-	a.peers.clear(errOwnKeyChanged)
+	if a.self.inRoster = a.head.Current(own) == nil; !a.self.inRoster {
+		a.peers.clear(errOwnKeyChanged)
+	}
 	later(a.env, &a.self.lookupTimer, lookupDelay, a.lookUpSelf)
 }
 
@@ -185,10 +183,15 @@ func (a *Agent) succeed(next *trust.Credential) bool {
 	return true
 }
 
+// located reports whether the machine knows what its slot's newest entry stands for.
+func (a *Agent) located() bool {
+	return a.self.gone || a.head.Entry(a.self.credential.Slot).Fingerprint == a.self.fingerprint
+}
+
 // lookUpSelf fetches the credential that the machine cannot work out: after a
 // restored disk, a clone's rotation, or a jump that left out its re-vouch.
 func (a *Agent) lookUpSelf() {
-	if a.self.inRoster || a.self.gone {
+	if a.located() {
 		return
 	}
 	if slot := a.self.credential.Slot; a.self.lookup == nil {
@@ -211,10 +214,10 @@ func (a *Agent) foundSelf(found *trust.Credential) bool {
 	if found == nil || a.self.credential == nil || a.self.gone {
 		return false
 	}
-	if a.self.offered = found; a.self.inRoster {
+	if a.self.offered = found; a.located() {
 		return false
 	}
-	if a.locate(nil); !a.self.inRoster && !a.self.gone {
+	if a.locate(nil); !a.located() {
 		return false
 	}
 	a.reconsider()
@@ -229,7 +232,7 @@ func (s *self) stopLookup() {
 }
 
 func (a *Agent) depart() {
-	a.self.gone, a.self.inRoster, a.self.since = true, false, a.head.Height()
+	a.self.gone, a.self.inRoster, a.self.since = true, false, a.head.At(a.self.credential.Slot).Height()
 	a.self.stopLookup()
 	a.await.stop()
 	a.env.Post(func() { a.relay.Leave() }) // nobody serves it now, and it would dial for ever
@@ -237,12 +240,12 @@ func (a *Agent) depart() {
 }
 
 // settle brings the keyring up to the machine's place in the roster, and does what that calls for.
-// It waits until a durable head shows that place: a crash must find the old key as long as it may find the old head.
+// It waits until the disk proves that place: a crash must find the old key as long as it may find the old head.
 func (a *Agent) settle() {
 	switch {
 	case a.self.credential == nil:
 		a.joining.pursue()
-	case !a.chain.Holds(a.self.since):
+	case !a.chain.Proves(a.self.credential.Slot, a.self.since):
 	case a.keys.credential == nil:
 		a.joining.record()
 	case a.self.gone:

@@ -70,11 +70,9 @@ func (a *Agent) load() error {
 	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)
 	a.revouches.inherit(a.places.known)
 
-	a.fill = store.OpenFill(a.writer, a.older)
-
 	reserve := store.OpenReserve(a.cfg.Disk, a.keys.network)
 	a.excluded = reserve.Excluded()
-	a.chain = store.NewChain(a.writer, store.ChainConfig{Heads: heads, Reserve: reserve, First: a.beforeHead, Slot: a.ownSlot, Stored: a.headStored})
+	a.chain = store.NewChain(a.writer, store.ChainConfig{Heads: heads, Reserve: reserve, First: a.beforeHead, Stored: a.headStored})
 	return nil
 }
 
@@ -100,6 +98,7 @@ func (a *Agent) written() {
 	a.settle()
 	if a.feed != nil {
 		a.feed.Stored()
+		a.tellStored()
 	}
 }
 

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"meshlock/internal/core/roster"
@@ -14,9 +15,11 @@ var errUnproved = fmt.Errorf("%w: %w", ErrNotReady, trust.ErrUnproved)
 // A view is all that the machine has verified, whatever of it the disk holds.
 type view struct {
 	verifier *trust.Verifier
-	// head is in force. It may lack pages, and older is then the roster of a lower head.
-	head    *trust.Sight
-	older   roster.Roster
+	// head is the whole head with the evidence above it, and older is the whole one's roster.
+	head  *trust.Sight
+	older roster.Roster
+	// floor is the height below which no entry counts, so that an old proof brings nobody back.
+	floor   uint64
 	denials *trust.Denials
 	// excluded is whom a higher head shut out before the start.
 	excluded store.Excluded
@@ -41,25 +44,33 @@ const (
 )
 
 func (v *view) passOn(ground ground, k *trust.Credential) pass {
-	entry, _ := v.head.Known.Entry(k.Slot)
-	return pass{ground, entry.Fingerprint, v.head.Authority().Epoch}
+	at := v.head.At(k.Slot)
+	return pass{ground, at.Entry(k.Slot).Fingerprint, at.Authority().Epoch}
 }
+
+// proves reports whether a slot has an entry that counts.
+func (v *view) proves(slot uint32) bool { return v.head.At(slot).Height() >= v.floor }
 
 // verdict decides whether the holder of a credential may exchange traffic with this
 // machine. If its last pass still stands, that costs one look at the roster.
 func (v *view) verdict(k *trust.Credential, last pass) (pass, error) {
 	next := v.passOn(signed, k)
 	switch same := next.entry == last.entry; {
-	case !v.head.Known.Knows(k.Slot):
+	case !v.proves(k.Slot):
 		return pass{}, cmp.Or(v.denials.Refuses(k), errUnproved)
 	case same && last.ground == listed && v.lockOff:
 		next.ground = listed
 	case same && last.ground == signed && (next.epoch == last.epoch || v.head.Authority().Active(k.Voucher) != nil):
 	default:
-		if err := v.head.Gate(v.verifier, k); err != nil {
+		if err := v.head.Gate(v.verifier, k); errors.Is(err, trust.ErrUnproved) {
+			return pass{}, errUnproved
+		} else if err != nil {
 			return pass{}, err
 		}
-		if err := v.excluded.Denies(v.head, k); err != nil {
+		if !v.head.Shows(k) {
+			next.entry = [16]byte{} // an earlier entry lets it in, and only for now
+		}
+		if err := v.excluded.Denies(v.head.At(k.Slot), k); err != nil {
 			return pass{}, err
 		}
 	}

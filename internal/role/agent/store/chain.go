@@ -34,8 +34,6 @@ type ChainConfig struct {
 	Reserve *Reserve
 	// First lists the files that must be durable before the verified head is.
 	First func() []*File
-	// Slot returns the machine's own, whose page is stored with a front.
-	Slot func() uint32
 	// Stored tells of a durable head. Applied is the blocks since the last, unless some are not known.
 	Stored func(head *trust.Sight, applied []trust.Applied)
 }
@@ -60,18 +58,23 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 // State returns the verified head.
 func (c *Chain) State() *trust.State { return c.verified }
 
-// Lead makes a head that lacks pages the one to start from.
-func (c *Chain) Lead(front *trust.Sight) { c.front = front }
+// Lead has evidence stored with the next head.
+func (c *Chain) Lead(sight *trust.Sight) { c.front = sight }
 
-// StoredWhole returns the last head whose roster is on the disk.
+// StoredWhole returns the head on the disk.
 func (c *Chain) StoredWhole() *trust.State { return c.stored }
 
-// Stored returns the highest head on the disk. That is not durable from a start on a
+// Stored returns the head on the disk. That is not durable from a start on a
 // disk that cannot sync until the next good write.
-func (c *Chain) Stored() (head *trust.Sight, durable bool) { return c.storedFront, c.durable }
+func (c *Chain) Stored() (head *trust.Sight, durable bool) { return &c.stored.Sight, c.durable }
 
-// Holds reports whether a head of at least some height is durable.
-func (c *Chain) Holds(height uint64) bool { return c.durable && c.storedFront.Height() >= height }
+// Proved returns the head on the disk with its evidence.
+func (c *Chain) Proved() *trust.Sight { return c.storedFront }
+
+// Proves reports whether a slot's entry at some height or above is durable.
+func (c *Chain) Proves(slot uint32, height uint64) bool {
+	return c.durable && c.storedFront.At(slot).Height() >= height
+}
 
 // Blocks returns consecutive blocks above a height, ending in one with a seal,
 // or none if they are no longer held.
@@ -93,9 +96,7 @@ func (c *Chain) Advance(next *trust.State, applied []trust.Applied) {
 	if applied == nil || c.weight > maxBacklog {
 		c.backlog, c.weight = nil, 0
 	}
-	if next.Height() >= c.front.Height() {
-		c.front = &next.Sight
-	}
+	c.front = c.front.Over(next)
 	c.verified, c.backlog, c.weight = next, append(c.backlog, applied...), c.weight+weightOf(applied)
 }
 
@@ -111,7 +112,7 @@ func (c *Chain) prepare() Write {
 	if len(applied) == 0 || applied[0].Header.Height != c.stored.Height()+1 {
 		applied = nil
 	}
-	front, slot := c.front, c.config.Slot()
+	front := c.front
 	var first []Write
 	for _, f := range c.config.First() {
 		if f.Unsaved() {
@@ -129,7 +130,7 @@ func (c *Chain) prepare() Write {
 				err = heads.bringTo(next, applied)
 			}
 			if err == nil {
-				err = heads.keepFront(front, slot)
+				err = heads.keepFront(front)
 			}
 			if err == nil {
 				return heads.NoteHeight()
@@ -154,10 +155,7 @@ func (c *Chain) prepare() Write {
 }
 
 func (c *Chain) took(head *trust.State, front *trust.Sight, applied []trust.Applied) {
-	news := front.Height() > c.storedFront.Height() || !c.durable
-	if !front.Known.Whole() || !c.storedFront.Known.Whole() {
-		applied = nil
-	}
+	news := head.Height() > c.stored.Height() || !c.durable
 	c.stored, c.storedFront, c.durable = head, front, true
 	waiting := slices.IndexFunc(c.backlog, func(b trust.Applied) bool { return b.Header.Height > head.Height() })
 	if waiting < 0 {
@@ -167,6 +165,6 @@ func (c *Chain) took(head *trust.State, front *trust.Sight, applied []trust.Appl
 	}
 	c.weight = weightOf(c.backlog)
 	if news {
-		c.config.Stored(front, applied)
+		c.config.Stored(&head.Sight, applied)
 	}
 }

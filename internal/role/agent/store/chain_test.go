@@ -33,7 +33,7 @@ func newChained(t *testing.T, signers int) *chained {
 		c.writer = store.NewWriter(env, d, func() {})
 		c.chain = store.NewChain(c.writer, store.ChainConfig{
 			Heads: heads, Reserve: store.OpenReserve(d, c.net.ID), First: func() []*store.File { return nil },
-			Slot: func() uint32 { return 0 }, Stored: func(_ *trust.Sight, applied []trust.Applied) { c.stored = append(c.stored, len(applied)) },
+			Stored: func(_ *trust.Sight, applied []trust.Applied) { c.stored = append(c.stored, len(applied)) },
 		})
 		return nil
 	})
@@ -72,7 +72,7 @@ func TestHeadsThatWaitForAHungDiskShareOneWriteAndTooManyAreNotKept(t *testing.T
 		c.advance(1)
 		c.syncTime = 0
 		c.advance(waiting)
-		if c.world.Run(10 * time.Second); c.writer.Err() == nil || c.chain.Holds(2) {
+		if c.world.Run(10 * time.Second); c.writer.Err() == nil || c.chain.Proves(0, 2) {
 			t.Fatalf("the hung write gave %v, and stored %v", c.writer.Err(), c.stored)
 		}
 		c.world.Run(time.Minute)

@@ -1,13 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 )
@@ -16,59 +15,44 @@ import (
 // replaced whole, and says nothing once the file of heads has reached it.
 const FrontFile = "front"
 
-// A storedFront is the way from the genesis, and a few pages.
-type storedFront struct {
-	checkpoints []trust.Checkpoint
-	proof       roster.Proof
-}
-
-func (f *storedFront) Code(c *codec.Coder) {
-	codec.List(c, &f.checkpoints, 1<<20)
-	f.proof.Code(c)
+func evidenceList(list *[]trust.Evidence) codec.Func {
+	return func(c *codec.Coder) { codec.List(c, list, 1<<20) }
 }
 
 // loadFront passes over a file that is damaged. HeightFile then tells that something was lost.
-func (h *Heads) loadFront(v *trust.Verifier, genesis *trust.State) error {
+func (h *Heads) loadFront(v *trust.Verifier) error {
 	data, err := h.disk.Read(FrontFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if r, _, whole := unframe(data); whole && r.kind == kindFront && r.height > h.state.Height() {
-		h.front, _ = verifyFront(v, genesis, r.body, h.state.Known)
+	r, _, whole := unframe(data)
+	list := make([]trust.Evidence, 1)
+	if !whole || r.kind == kindFront && codec.Decode(r.body, &list[0]) != nil || r.kind != kindFront && codec.Decode(r.body, evidenceList(&list)) != nil {
+		return nil
+	}
+	for i := range list {
+		if front, err := h.Front().Learn(v, &list[i]); err == nil {
+			h.front = front
+		}
 	}
 	return nil
 }
 
-func verifyFront(v *trust.Verifier, genesis *trust.State, body []byte, older roster.Part) (*trust.Sight, error) {
-	var stored storedFront
-	if err := codec.Decode(body, &stored); err != nil {
-		return nil, err
-	}
-	trail, err := genesis.Follow(v, stored.checkpoints)
-	if err != nil {
-		return nil, err
-	}
-	return trail.Sighted(&stored.proof, older)
-}
-
-// Front returns the highest stored head, which may lack pages.
+// Front returns the stored head with its evidence.
 func (h *Heads) Front() *trust.Sight {
-	if h.front != nil && h.front.Height() > h.state.Height() {
-		return h.front
+	if h.front != nil && h.front.Whole() != &h.state.Sight {
+		h.front = h.front.Over(h.state)
 	}
-	return &h.state.Sight
+	return cmp.Or(h.front, &h.state.Sight)
 }
 
-// keepFront makes a front durable with the page of one slot. The others can be had from their machines.
-func (h *Heads) keepFront(front *trust.Sight, slot uint32) error {
-	last := h.Front()
-	if front.Known.Whole() || front.Height() == last.Height() && (last.Known.Knows(slot) || !front.Known.Knows(slot)) {
+func (h *Heads) keepFront(front *trust.Sight) error {
+	if len(front.EvidenceBeyond(h.Front())) == 0 {
 		return nil
 	}
-	stored := storedFront{slices.Delete(front.Proof(), 0, 1), front.Known.Prove(roster.Wants([]uint32{slot}))}
-	pieces, _ := frame(kindFront, front.Height(), codec.Encode(&stored))
+	pieces, _ := frame(kindValue, front.Height(), codec.Encode(evidenceList(new(front.EvidenceBeyond(&h.state.Sight)))))
 	if err := disk.Replace(h.disk, FrontFile, pieces...); err != nil {
 		return fmt.Errorf("storing head %d: %w", front.Height(), err)
 	}

@@ -55,31 +55,26 @@ func FuzzJournal(f *testing.F) {
 	})
 }
 
-// FuzzFrontAndFill gives their records right checksums. Whatever they hold, the stored front knows only sealed entries.
-func FuzzFrontAndFill(f *testing.F) {
+// FuzzFront gives its record right checksums. Whatever it holds, the stored front knows only sealed entries.
+func FuzzFront(f *testing.F) {
 	l := newLog(f, 4, 300)
 	l.net.Commit(l.net.Rotate(l.machines[0]))
 	head := l.net.State
 	proof := head.Known.Prove(roster.Wants([]uint32{0}))
 	front := slices.Concat([]byte{1}, codec.Encode(&head.Checkpoint), codec.Encode(&proof))
-	load := func(t testing.TB, front, fill []byte) *trust.Sight {
+	load := func(t testing.TB, front []byte) *trust.Sight {
 		l.TB = t
 		d := l.disk.Clone()
 		l.must(d.Write(store.FrontFile, recordAt(7, head.Height(), front)))
-		l.must(d.Write(store.FillFile, recordOf(8, fill)))
 		heads, _ := l.open(d)
-		return heads.Front().With(nil, store.OpenFill(store.NewWriter(nil, d, nil), heads.State().Roster).Guess().Part())
+		return heads.Front()
 	}
-	fill := codec.Encode(codec.Func(func(c *codec.Coder) {
-		codec.Uint(c, new(head.Roster.Slots()))
-		codec.ListOf(c, &[][]byte{head.Roster.Page(0)}, 1, func(c *codec.Coder, page *[]byte) { c.Bytes(page, roster.MaxPageBytes) })
-	}))
-	if loaded := load(f, front, fill); loaded.Head() != head.Head() || !loaded.Known.Knows(0) {
+	if loaded := load(f, front); loaded.Head() != head.Head() || !loaded.Known.Knows(0) {
 		f.Fatal("a good front does not load")
 	}
-	f.Add(front, fill)
-	f.Fuzz(func(t *testing.T, front, fill []byte) {
-		loaded := load(t, front, fill)
+	f.Add(front)
+	f.Fuzz(func(t *testing.T, front []byte) {
+		loaded := load(t, front)
 		for slot := range head.Roster.Slots() {
 			if entry, known := loaded.Known.Entry(slot); !loaded.Known.Whole() && (loaded.Head() != head.Head() || known && entry != head.Roster.Entry(slot)) {
 				t.Fatal("loaded a head or an entry that was never sealed")

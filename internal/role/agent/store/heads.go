@@ -74,7 +74,7 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	}
 	found := scanRecords(data)
 	damage := h.load(v, pool, found.records)
-	if err := h.loadFront(v, genesis); err != nil {
+	if err := h.loadFront(v); err != nil {
 		return nil, nil, err
 	}
 	if damage == nil && (h.state.Height() < found.reached || h.Front().Height() < h.noted) {

@@ -81,7 +81,7 @@ func (f *wideFleet) leap(updates ...trust.Update) {
 
 func (m *machine) empty() {
 	m.node.PowerOff()
-	for _, name := range []string{store.HeadsFile, store.HeightFile, store.FrontFile, store.FillFile} {
+	for _, name := range []string{store.HeadsFile, store.HeightFile, store.FrontFile} {
 		_ = m.disk.Remove(name) // it may have none
 	}
 	must(m.disk.SyncDir())
@@ -89,7 +89,9 @@ func (m *machine) empty() {
 	m.node.Restart()
 }
 
-func (m *machine) whole() bool { return m.atHead() && m.State().Head() == m.fleet.net.State.Head() }
+// knowsHead reports whether a machine has the newest checkpoint, and whole whether it has all of its roster.
+func (m *machine) knowsHead() bool { return m.Head().Head() == m.fleet.net.State.Head() }
+func (m *machine) whole() bool     { return m.atHead() && m.State().Head() == m.fleet.net.State.Head() }
 
 func TestAnEmptyMachineTalksAndEnforcesBeforeItHasARoster(t *testing.T) {
 	f := newWideFleet(t, 1, 4, 5)
@@ -102,13 +104,13 @@ func TestAnEmptyMachineTalksAndEnforcesBeforeItHasARoster(t *testing.T) {
 	f.talk(f.machines[1], m)
 	f.talk(m, revoked)
 	f.commit(f.net.Revoke(0, revoked.keys))
-	f.await(2*time.Second, "the revocation", func() bool { return m.atHead() && len(m.Status().Peers) == 2 })
-	if last := told[len(told)-1]; m.State().Height() != 0 || last.WholeRoster || last.Replayed {
+	f.await(2*time.Second, "the revocation", func() bool { return m.knowsHead() && len(m.Status().Peers) == 2 })
+	if last := told[len(told)-1]; m.State().Height() != 0 || last.Head.Height() != 0 || m.Status().Head.Height != 0 {
 		t.Fatalf("it has a roster at height %d, and tells %+v", m.State().Height(), last)
 	}
 	f.drop = nil
 	f.await(30*time.Second, "the whole roster", m.whole)
-	if last := told[len(told)-1]; !last.WholeRoster || !f.send(m, f.machines[0]) {
+	if last := told[len(told)-1]; last.Head.Head() != f.net.State.Head() || !f.send(m, f.machines[0]) {
 		t.Errorf("with the whole roster it tells %+v, or has lost a peer", last)
 	}
 }
@@ -124,36 +126,201 @@ func TestLivePeersOutlastALeapUntouched(t *testing.T) {
 		if _, live := m.tunnel.peers[f.machines[0].tunnel.address]; !live {
 			t.Fatal("a live peer was dropped")
 		}
-		return m.atHead()
+		return m.knowsHead() && len(m.Status().Peers) < 2
 	})
 	if len(m.Status().Peers) != 1 || m.whole() {
 		t.Errorf("it has %d peers, or a roster that nobody sent", len(m.Status().Peers))
 	}
 }
 
-func TestAHeadWithoutPagesTakesForceAndSaysNothingOfAnySlot(t *testing.T) {
+func TestAHeadWithoutPagesSaysNothingOfAnySlot(t *testing.T) {
 	f := newWideFleet(t, 1, 4, 5)
 	m, peer, revoked := f.machines[2], f.machines[0], f.machines[3]
 	f.talk(m, peer)
 	f.talk(m, revoked)
+	before := m.Status().Head
 	f.starve(m, withoutPages)
 	f.leap(f.net.Revoke(0, revoked.keys))
-	f.await(2*time.Second, "the head", m.atHead)
-	if peers := m.Status().Peers; len(peers) > 0 {
-		t.Fatalf("%d peers are unproved, and pass", len(peers))
-	}
-	if err := f.reach(m, peer.tunnel.address); !errors.Is(err, trust.ErrUnproved) {
-		t.Errorf("reaching a peer: %v", err)
+	f.await(2*time.Second, "the checkpoint", m.knowsHead)
+	if f.world.Run(3 * time.Second); len(m.Status().Peers) != 2 {
+		t.Fatalf("it has the peers %v", m.Status().Peers)
 	}
 	m.powerCycle()
-	if f.world.Run(5 * time.Second); m.is(agent.StandingDeparted) || m.Status().Head != f.net.State.Head() {
-		t.Fatalf("without its own page it is %s at height %d", m.Status().Standing, m.Status().Head.Height)
+	if f.talk(m, peer); !m.is(agent.StandingMember) || m.Status().Head != before || !m.knowsHead() {
+		t.Fatalf("without its own page it is %s at height %d, and knows of %d", m.Status().Standing, m.Status().Head.Height, m.Head().Height())
 	}
-	// Only the peer itself has pages to give.
+	// Only the peer has pages to give.
 	f.starve(m, func(from *sim.Node, message wire.Message) bool {
 		return from != peer.node && withoutPages(from, message)
 	})
-	f.talk(m, peer)
+	if err := f.reach(m, revoked.Status().Address); !errors.Is(err, trust.ErrNoSuchMachine) {
+		t.Errorf("reaching the revoked machine: %v", err)
+	}
+	f.mute(m, revoked)
+}
+
+// cutOff leaves the machines to each other. The coordinator goes on without them.
+func (f *wideFleet) cutOff() {
+	f.replica.PowerOff()
+	f.drop = nil
+}
+
+// show gives a machine the newest checkpoint and the pages of some slots, as anyone can.
+func (f *wideFleet) show(m *machine, slots ...uint32) {
+	state := f.net.State
+	f.world.Add("outsider", f.spareAddress(), trust.PublicKey{1}, func(env node.Env) error {
+		link := env.Dial(m.node.Address().String(), trust.PublicKey{}, &shower{front: wire.Front{Checkpoints: state.Proof(), Proof: state.Known.Prove(roster.Wants(slots))}})
+		node.Send(link, &wire.Ahead{Height: state.Height()})
+		node.Send(link, &wire.Have{Mark: wire.Mark{Height: state.Height()}})
+		env.After(500*time.Millisecond, link.Close)
+		return nil
+	})
+	f.await(time.Second, "the checkpoint", m.knowsHead)
+	f.world.Run(time.Second)
+}
+
+type shower struct {
+	quiet
+	front wire.Front
+}
+
+func (s *shower) Received(link node.Link, message wire.Message) {
+	if _, asks := message.(*wire.AskFront); asks {
+		node.Send(link, &s.front)
+	}
+}
+
+func (f *fleet) allTalk(machines ...*machine) {
+	f.Helper()
+	for i, a := range machines {
+		for _, b := range machines[:i] {
+			f.talk(a, b)
+		}
+	}
+}
+
+func (m *machine) slot() uint32 { return m.Status().Credential.Slot }
+
+func TestAnOutsiderWithAHeadAndNoPagesPartsNobody(t *testing.T) {
+	f := newWideFleet(t, 1, 6, 3)
+	f.cutOff()
+	f.leap()
+	for _, m := range f.machines {
+		f.show(m)
+	}
+	f.allTalk(f.machines...)
+	for _, m := range f.machines {
+		m.powerCycle()
+	}
+	f.allTalk(f.machines...)
+}
+
+func TestWhomAPageShutsOutStaysOutAndIsShownThat(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	m, revoked := f.machines[2], f.machines[3]
+	f.talk(m, revoked)
+	f.cutOff()
+	f.leap(f.net.Revoke(0, revoked.keys))
+	if f.show(m, revoked.slot()); len(m.Status().Peers) > 0 {
+		t.Fatal("the revoked machine is still a peer")
+	}
+	f.leap()
+	f.show(m) // a later checkpoint takes no page away
+	m.powerCycle()
+	if f.mute(m, revoked); !revoked.is(agent.StandingDeparted) {
+		t.Errorf("the revoked machine is %s", revoked.Status().Standing)
+	}
+}
+
+// rotateUnseen has a machine's rotation sealed, and keeps all word of that from every machine.
+func (f *wideFleet) rotateUnseen(m *machine) {
+	f.drop = func(from, _ *sim.Node, message wire.Message) bool {
+		_, beat := message.(*wire.Have)
+		_, blocks := message.(*wire.Blocks)
+		_, receipt := message.(*wire.Receipt)
+		return from == f.replica && (beat || blocks || receipt)
+	}
+	m.Rotate(func(agent.Rotation, error) {})
+	f.await(5*time.Second, "the rotation", func() bool { return f.net.Credential(m.keys).Generation > 0 })
+}
+
+func TestTwoMachinesWithCredentialsNewerThanTheirHeadsNeedNoThird(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	a, b, old := f.machines[1], f.machines[2], f.machines[3]
+	f.rotateUnseen(a)
+	f.rotateUnseen(b)
+	f.cutOff()
+	for _, m := range f.machines {
+		m.node.PowerOff()
+	}
+	for _, m := range []*machine{a, b} { // each at a checkpoint of its own
+		f.leap()
+		m.node.Restart()
+		f.show(m, m.slot())
+		if m.powerCycle(); m.Status().Credential.Generation != 1 {
+			t.Fatal("it has not kept its new credential")
+		}
+		m.node.PowerOff()
+	}
+	for _, pair := range [][2]*machine{{a, b}, {old, a}} {
+		pair[0].node.Restart()
+		pair[1].node.Restart()
+		f.talk(pair[0], pair[1])
+		pair[0].node.PowerOff()
+		pair[1].node.PowerOff()
+	}
+}
+
+func TestAMachineThatMissedItsRotationIsHandedTheProof(t *testing.T) {
+	for _, dials := range []bool{false, true} {
+		f := newWideFleet(t, 1, 4, 5)
+		m, other := f.machines[2], f.machines[3]
+		f.rotateUnseen(m)
+		f.cutOff()
+		for _, off := range f.machines[:3] {
+			off.node.PowerOff()
+		}
+		f.leap()
+		f.show(other, f.net.Credential(m.keys).Slot)
+		other.powerCycle()
+		if m.node.Restart(); !dials {
+			m, other = other, m
+		}
+		f.talk(m, other)
+	}
+}
+
+func TestAPageThatHidesARevouchPartsNobody(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	cutOff := f.net.State.Height()
+	m, kept := f.machines[2], f.enrol(stolen, "north", 1)[0]
+	f.awaitHead(f.machines...)
+	f.cutOff()
+	f.leap(f.net.Remove(stolen, 1, cutOff, true, f.net.Revouch(1, kept.keys)))
+	f.show(m, kept.slot())
+	f.show(kept, kept.slot())
+	f.talk(m, kept)
+	f.replica.Restart()
+	f.awaitHead(f.machines...)
+	if f.talk(m, kept); *m.Status().Peers[0].Credential != *f.net.Credential(kept.keys) {
+		t.Error("the old vouch outlasts the whole head")
+	}
+}
+
+func TestAnOldProofBringsNoRevokedMachineBack(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	m, revoked := f.machines[2], f.machines[3]
+	revoked.node.PowerOff()
+	f.leap(f.net.Revoke(0, revoked.keys))
+	f.await(10*time.Second, "the whole roster", m.whole)
+	f.rotate(m) // which notes that head beside its keys
+	f.cutOff()
+	f.machines[0].node.PowerOff()
+	f.machines[1].node.PowerOff()
+	m.empty()
+	f.leap()
+	f.show(m, m.slot())
+	revoked.node.Restart()
 	f.mute(m, revoked)
 }
 
@@ -172,7 +339,7 @@ func TestADamagedFrontLetsNoOlderHeadPassTraffic(t *testing.T) {
 	m, revoked := f.machines[2], f.machines[3]
 	f.starve(m, nil)
 	f.leap(f.net.Revoke(0, revoked.keys))
-	f.await(2*time.Second, "the head", m.atHead)
+	f.await(2*time.Second, "the head", m.knowsHead)
 	m.flush()
 	m.node.Crash()
 	must(m.disk.Overwrite(store.FrontFile, []byte("damage")))
@@ -185,16 +352,20 @@ func TestADamagedFrontLetsNoOlderHeadPassTraffic(t *testing.T) {
 	f.await(time.Minute, "the whole roster", m.whole)
 }
 
-func TestACrashInMidFillFetchesOnlyTheRest(t *testing.T) {
+func TestAFillGoesOnFromAnotherSourceAndARestartKeepsItsPeersProved(t *testing.T) {
 	f := newWideFleet(t, 1, 3, roster.RunPages/3+2) // two runs
 	m, sent := f.machines[2], 0
-	f.drop = func(from, _ *sim.Node, message wire.Message) bool {
+	midFill := func(from, _ *sim.Node, message wire.Message) bool {
 		ask, is := message.(*wire.PullRun)
 		return is && from == m.node && ask.First > 0
 	}
+	f.drop = midFill
 	m.empty()
-	f.world.Run(10 * time.Second)
-	if !m.atHead() || m.whole() {
+	f.talk(m, f.machines[0])
+	if m.powerCycle(); !m.knowsHead() || !m.Head().Shows(f.machines[0].Status().Credential) {
+		t.Errorf("it starts as %s, and knows of height %d", m.Status().Standing, m.Head().Height())
+	}
+	if f.world.Run(10 * time.Second); m.whole() {
 		t.Fatal("it is not in mid-fill")
 	}
 	f.drop = func(_, to *sim.Node, message wire.Message) bool {
@@ -203,15 +374,12 @@ func TestACrashInMidFillFetchesOnlyTheRest(t *testing.T) {
 		}
 		return false
 	}
-	if m.powerCycle(); !m.atHead() {
-		t.Errorf("it starts as %s at height %d", m.Status().Standing, m.Status().Head.Height)
+	for _, source := range f.machines[:2] {
+		source.node.Crash()
+		source.node.Restart()
 	}
 	if f.await(10*time.Second, "the whole roster", m.whole); sent > 30_000 {
 		t.Errorf("%d bytes of pages were sent again", sent)
-	}
-	f.world.Run(10 * time.Second)
-	if _, err := m.disk.Read(store.FillFile); err == nil {
-		t.Error("the pages stay on the disk twice")
 	}
 }
 
@@ -224,7 +392,7 @@ func TestAFrontWithoutItsPagesDoesNotSpreadThroughADepotThatIsCutOffAgain(t *tes
 		return from == f.replica && (to != root.node || blocks || isFill(message) || withoutPages(from, message))
 	}
 	f.leap()
-	f.await(2*time.Second, "the front", root.atHead)
+	f.await(2*time.Second, "the front", root.knowsHead)
 	f.replica.PowerOff()
 	for range 100 {
 		f.send(a, root)
@@ -249,7 +417,12 @@ func TestOnlyAMachineThatCannotKeepUpStepsOverBlocks(t *testing.T) {
 	var steps []bool // whether each came with its whole roster
 	m.config.Observer.Enforced = func(e agent.Enforcement) {
 		if !e.Replayed {
-			steps = append(steps, e.WholeRoster)
+			steps = append(steps, true)
+		}
+	}
+	m.config.Observer.Evidence = func(_ *trust.Sight, stored bool) {
+		if !stored {
+			steps = append(steps, false)
 		}
 	}
 	m.lag = time.Microsecond
@@ -307,7 +480,7 @@ func TestAMachineInMidFillPassesDenialsToThoseThatLinkToIt(t *testing.T) {
 		return to == root.node && isFill(message) || from == f.replica && to == child.node
 	}
 	root.empty()
-	f.await(5*time.Second, "the front", root.atHead)
+	f.await(5*time.Second, "the front", root.knowsHead)
 	child.node.Restart()
 	f.world.Run(3 * time.Second)
 	must(root.Disable(f.net.Secret))
@@ -319,7 +492,7 @@ func TestSourcesThatServeNoFrontCostNoTime(t *testing.T) {
 	f.leap()
 	f.world.Run(5 * time.Second)
 	f.drop = func(_, _ *sim.Node, message wire.Message) bool {
-		return message.Kind() == new(wire.Ahead).Kind() || message.Kind() == new(wire.AskFront).Kind() // as 0.5.0 does
+		return message.Kind() == new(wire.Ahead).Kind() || message.Kind() == new(wire.AskFront).Kind()
 	}
 	f.machines[2].empty()
 	f.await(500*time.Millisecond, "the whole roster", f.machines[2].whole)

@@ -1,0 +1,320 @@
+package feed
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A machine that is behind does not wait for the roster. One round trip brings it a newer checkpoint with
+// the few pages that its traffic needs. Those are evidence beside the State, until that has caught up.
+
+const (
+	// The traffic that has waited for the first pages has the uplink to itself
+	// for fillYields round trips, and for fillYieldLimit at most.
+	fillYields     = 20
+	fillYieldLimit = 2 * time.Second
+	// A look at what is needed passes over every peer, so they are seekGap apart, and more where there are many.
+	seekGap, seekGapPerSlot = 5 * time.Millisecond, 10 * time.Microsecond
+	// smallRoster is the most slots that are as quickly fetched whole.
+	smallRoster = 16 * roster.PageSlots
+)
+
+var errOffTrail = errors.New("the head is not on the way to the newest checkpoint")
+
+// An EvidenceKeeper is a machine, which goes by evidence until it has the whole roster.
+type EvidenceKeeper interface {
+	// Needs returns the slots whose entries the machine wants at the newest checkpoint.
+	Needs() []uint32
+	// Stored returns what it had proved before the start.
+	Stored() *trust.Sight
+	// Accepts reports whether the machine may take a head.
+	Accepts(head *trust.Trail) bool
+	// Proved enforces and stores new evidence.
+	Proved(*trust.Sight)
+}
+
+// A scout fetches evidence.
+type scout struct {
+	*station
+	// moved follows new evidence, and fill has the State catch up.
+	moved func(last *trust.Sight)
+	fill  func()
+
+	again, soon node.Timer
+	nextSeekAt  time.Duration
+	// missing holds the pages that the last look found lacking, and round counts the looks that found a new one.
+	missing map[uint32]bool
+	round   int
+}
+
+// A lookout is one peer's part in that.
+type lookout struct {
+	// ahead is the height of its newest checkpoint, if it has told of one, and toldAhead that in our last wire.Ahead.
+	ahead, toldAhead uint64
+	// marked is set once it has said what it has.
+	marked bool
+	// question is unset unless it owes a wire.Front.
+	question *question
+	// missed is the last that it could not answer. It is not asked the same before nextAskAt.
+	missed    question
+	misses    int
+	nextAskAt time.Duration
+}
+
+type question struct {
+	at     time.Duration
+	round  int
+	height uint64
+	slots  []uint32
+}
+
+// claim is the highest head of which the peer says that it has any page.
+func (p *peer) claim() uint64 { return max(p.height, p.ahead) }
+
+// Front returns the State with the evidence above it.
+func (st *station) Front() *trust.Sight {
+	if st.front != nil {
+		return st.front
+	}
+	return &st.State().Sight
+}
+
+// Starved reports whether a newer head has been without its roster for so long that the node's sources may be withholding it.
+func (st *station) Starved() bool {
+	return st.front != nil && st.env.Uptime()-st.frontSince > StaleAfter
+}
+
+// far reports whether a node at one height would jump to another, and not replay.
+func far(from, to uint64) bool { return to > from+maxReplay || from == 0 && to > 0 }
+
+// offerFront tells a peer that is far behind where it can get pages at once. Marks tell it of later heads that are whole.
+func (st *station) offerFront(p *peer) {
+	front := st.Front()
+	if far(p.height, front.Height()) && front.Summary.Slots > smallRoster && (p.toldAhead == 0 || st.front != nil && p.toldAhead < front.Height()) {
+		st.sendAhead(p)
+	}
+}
+
+func (st *station) sendAhead(p *peer) {
+	p.toldAhead = st.Front().Height()
+	st.send(p, wire.Encode(&wire.Ahead{Height: p.toldAhead}))
+}
+
+func (sc *scout) offerFrontToAll() {
+	for _, p := range sc.peers {
+		if p.marked {
+			sc.offerFront(p)
+		}
+	}
+}
+
+// FrontOf answers from the newest checkpoint at which a node has any of some pages, even if the asker knows of a newer.
+func FrontOf(sight *trust.Sight, ask *wire.AskFront) *wire.Front {
+	var from *trust.Sight
+	for _, want := range ask.Wants {
+		if at := sight.At(want.Page * roster.PageSlots); from == nil || at.Height() > from.Height() {
+			from = at
+		}
+	}
+	if from == nil {
+		from = sight
+	}
+	after := ask.After
+	if from.Height() < after {
+		after = max(from.Height(), 1) - 1
+	}
+	return &wire.Front{Checkpoints: CheckpointsAfter(&from.Trail, after).Checkpoints, Proof: from.Known.Prove(ask.Wants)}
+}
+
+// onAskFront takes no turn, since its answer is small and traffic waits for it.
+func (sc *scout) onAskFront(p *peer, m *wire.AskFront) {
+	if p.link.Backlog() <= maxUnread {
+		sc.send(p, wire.Encode(FrontOf(sc.Front(), m)))
+	}
+}
+
+func (sc *scout) onAhead(p *peer, m *wire.Ahead) {
+	if p.ahead = m.Height; sc.front == nil {
+		sc.seek() // before the mark that follows starts a jump
+	} else {
+		sc.Seek()
+	}
+}
+
+// Seek fetches the pages that the EvidenceKeeper has come to need.
+func (sc *scout) Seek() {
+	if sc.front != nil {
+		sc.seekSoon()
+	}
+}
+
+// seekSoon asks at once, since traffic waits and the loop may have blocks to verify. The rest of a burst shares one more look.
+func (sc *scout) seekSoon() {
+	if wait := sc.nextSeekAt - sc.env.Uptime(); wait <= 0 {
+		sc.seek()
+	} else if sc.soon == nil {
+		sc.soon = sc.env.After(wait, func() {
+			sc.soon = nil
+			sc.seek()
+		})
+	}
+}
+
+// seek asks one more peer for a newer checkpoint or for missing pages, unless one is about to answer.
+func (sc *scout) seek() {
+	if sc.config.Evidence == nil {
+		return
+	}
+	now, front := sc.env.Uptime(), sc.Front()
+	oldest := sc.review(front)
+	var best *peer
+	useful, answering := false, false
+	for _, p := range sc.peers {
+		if mayHavePages := oldest < front.Height() && p.claim() > oldest; !mayHavePages && !sc.leads(p) {
+			continue
+		}
+		if useful = true; p.question != nil {
+			answering = answering || now-p.question.at < hedgeAfter
+		} else if (now >= p.nextAskAt || p.missed.round != sc.round || p.missed.height < p.claim() && p.misses == 1) && !sc.deferred(p) && (best == nil || sc.worth(p) > sc.worth(best)) {
+			best = p
+		}
+	}
+	if best != nil && !answering {
+		sc.askForNeeds(best)
+	}
+	if useful && sc.again == nil {
+		sc.again = sc.env.After(hedgeAfter, func() {
+			sc.again = nil
+			sc.seek()
+		})
+	}
+}
+
+// review notes which pages are missing, and returns the oldest height at which a needed slot is judged.
+func (sc *scout) review(front *trust.Sight) (oldest uint64) {
+	if oldest = front.Height(); sc.front == nil {
+		sc.missing = nil
+		return oldest
+	}
+	needs, missing, news := sc.config.Evidence.Needs(), map[uint32]bool{}, false
+	for _, slot := range needs {
+		if at, page := front.At(slot), slot/roster.PageSlots; at != front {
+			oldest, missing[page], news = min(oldest, at.Height()), true, news || !sc.missing[page]
+		}
+	}
+	if sc.missing = missing; news {
+		sc.round++
+	}
+	sc.nextSeekAt = sc.env.Uptime() + seekGap + time.Duration(len(needs))*seekGapPerSlot
+	return oldest
+}
+
+// leads reports whether a peer has a newer checkpoint that this node would not soon reach by replay.
+func (sc *scout) leads(p *peer) bool {
+	return (p.ahead > 0 || sc.overrun) && p.claim() > sc.Front().Height() && sc.leaps(p.claim())
+}
+
+// worth puts strangers, who can claim anything, behind the rest. Of those it prefers one that has every page, and then the nearest.
+func (sc *scout) worth(p *peer) (worth int) {
+	for _, merit := range []bool{p.chosen || sc.inAuthority(p), p.ahead > 0, p.height >= sc.Front().Height(), p.misses == 0, sc.inDepot(p)} {
+		if worth *= 2; merit {
+			worth++
+		}
+	}
+	return worth
+}
+
+// inDepot reports whether a link is thought not to cross the depot's uplink.
+func (st *station) inDepot(p *peer) bool { return p.inTree() && !p.far && !st.inAuthority(p) }
+
+// askForNeeds names the pages that it has too if the peer claims more, since they may differ there.
+func (sc *scout) askForNeeds(p *peer) {
+	front, slots := sc.Front(), sc.config.Evidence.Needs()
+	wanted := slices.DeleteFunc(slices.Clone(slots), front.Known.Knows)
+	if p.claim() > front.Height() {
+		wanted = append(wanted, slots...)
+	}
+	if sc.fillAt == 0 && p.ahead > 0 && sc.leaps(p.claim()) {
+		sc.fillAt = sc.env.Uptime() + fillYieldLimit
+	}
+	sc.askFor(p, wanted)
+}
+
+func (sc *scout) askFor(p *peer, slots []uint32) {
+	front := sc.Front()
+	p.question = &question{sc.env.Uptime(), sc.round, p.claim(), slots}
+	sc.send(p, wire.Encode(&wire.AskFront{After: front.Height(), Wants: roster.Wants(slots, front.Parts()...)}))
+}
+
+// AskProof asks the other end of a contact for one slot's page.
+func (sc *scout) AskProof(link node.Link, slot uint32) {
+	if p := sc.byLink[link]; p != nil {
+		sc.askFor(p, []uint32{slot})
+	}
+}
+
+// Replays reports whether two ends of a link go by whole heads that are so close that the blocks between are less than a page.
+func (st *station) Replays(link node.Link, ours, theirs uint64) bool {
+	return ours <= st.State().Height() && theirs <= st.Height(link) && max(ours, theirs)-min(ours, theirs) <= waveBlocks && min(ours, theirs) > 0
+}
+
+// onFront takes an answer, or the proof that a contact hands over unasked.
+func (sc *scout) onFront(p *peer, m *wire.Front) {
+	asked, now, before := p.question, sc.env.Uptime(), sc.Front()
+	if sc.config.Evidence == nil || asked == nil && !p.contact {
+		return
+	}
+	front, err := before.Learn(sc.verifier, &trust.Evidence{Checkpoints: m.Checkpoints, Proof: m.Proof})
+	if p.question = nil; err == nil && front != before && sc.config.Evidence.Accepts(&front.Trail) {
+		if sc.front == nil {
+			sc.frontSince = now
+		}
+		sc.front = front
+		sc.moved(before)
+	}
+	if asked == nil {
+		return
+	}
+	// A full answer may have had no room for all.
+	front = sc.Front()
+	lacking := slices.ContainsFunc(asked.slots, func(slot uint32) bool { return !front.Known.Knows(slot) })
+	if full := len(m.Pages) == roster.MaxProofPages && front != before; front.Height() < asked.height || lacking && !full {
+		p.missed, p.nextAskAt = *asked, now+min(minRest<<min(p.misses, 8), passedOverFor)
+		p.misses++
+	} else {
+		p.misses, p.nextAskAt = 0, 0
+	}
+	if at := now + fillYields*(now-asked.at); at < sc.fillAt {
+		sc.fillAt = at
+		sc.env.After(at-now, sc.fill)
+	}
+	sc.seekSoon()
+}
+
+// leadsToFront reports whether a whole head is of the proved epochs. Signers that the
+// evidence shows removed could otherwise lead the old State past it, down a history of their own.
+func (sc *scout) leadsToFront(next *trust.State) bool {
+	if sc.front == nil {
+		return true
+	}
+	passed := sc.front.Back(next.Height())
+	return next.Reaches(passed.Pin())
+}
+
+// caughtUp follows each new State, which takes the place of the evidence that it has reached.
+func (sc *scout) caughtUp(next *trust.State) {
+	if sc.overrun = false; sc.front != nil {
+		if sc.front = sc.front.Over(next); sc.front.Known.Whole() {
+			sc.front = nil
+		}
+	}
+	if sc.front == nil && sc.env.Uptime() >= sc.fillAt {
+		sc.fillAt = 0
+	}
+}
