@@ -82,10 +82,14 @@ var breaches = []breach{
 	}},
 	{"rotated-out key is accepted from a machine that is behind", "P1", "was not trusted", func(f *fixture) {
 		f.delay(rotator, rotateHeight, 8)
-		old, later := f.end(rotator, 2.5), f.end(rotator, 2.5)
-		old.At, later.At = at(6), at(6.02)
+		old := f.end(rotator, 2.5)
+		old.At = at(6)
 		f.deliver(3, old, steady)
-		f.Deliveries = append(f.Deliveries, record.Delivery{Exchange: 3, From: f.end(steady, 2.5), To: later})
+	}},
+	{"payload comes by a session that the lab did not see", "P1", "was not trusted", func(f *fixture) { f.Deliveries[0].From.Key = trust.NodeKey{} }},
+	{"payload goes to a rotated-out key", "P1", "machine 0,", func(f *fixture) {
+		f.deliver(3, f.end(steady, 6), rotator)
+		f.Deliveries[len(f.Deliveries)-1].To.Key = f.credentials[1][rotator].NodeKey
 	}},
 	{"unsigned key is accepted just before a rotation", "P1", "was not trusted", func(f *fixture) {
 		forged := f.end(rotator, 2.5)
@@ -278,7 +282,7 @@ func TestIntrudersAreCountedByTheTargetsOwnHead(t *testing.T) {
 	}
 }
 
-func TestPayloadMayLeaveUnderAnyKeyHeldOnTheWay(t *testing.T) {
+func TestPayloadIsJudgedByTheKeyOfItsSession(t *testing.T) {
 	f := newFixture()
 	for range 2 {
 		height := f.commit(record.Rotate, f.machines[rotator], f.net.Rotate(f.machines[rotator]))
@@ -287,7 +291,11 @@ func TestPayloadMayLeaveUnderAnyKeyHeldOnTheWay(t *testing.T) {
 	f.Deliveries = append(f.Deliveries, record.Delivery{Exchange: 3, From: f.end(rotator, 5.9), To: f.end(remote, 6.9)})
 	f.adoptions = slices.DeleteFunc(f.adoptions, func(a adoption) bool { return a.machine == remote && a.head.Height == markerHeight+1 })
 	f.adoptions = slices.Insert(f.adoptions, len(f.adoptions)-int(intruder), adoption{remote, at(5.8), f.heads[markerHeight+1]})
-	mustPass(t, f) // the receiver knew only the second of the sender's three keys
+	if r := f.check(t); r.Promises["P1"].Broken != 1 {
+		t.Errorf("the receiver knew only the second of the sender's three keys, and took the first:\n%s", summary(r))
+	}
+	f.Deliveries[len(f.Deliveries)-1].From.Key = f.credentials[markerHeight+1][rotator].NodeKey
+	mustPass(t, f)
 }
 
 func TestValidSecretLiftsTheGate(t *testing.T) {

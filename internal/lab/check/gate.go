@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -24,43 +23,18 @@ type party struct {
 	*machine
 	key  trust.NodeKey
 	held heights
-	// stored is the height on its disk when the payload left. Its own key may follow that one.
-	stored uint64
-	// keptKey says that it cannot have switched keys while the payload was under way.
-	keptKey bool
-}
-
-type machineKey struct {
-	machine record.MachineID
-	key     trust.NodeKey
-}
-
-// lastSeen returns the last time at which a delivery shows each machine with each of its keys.
-func (c *checker) lastSeen() map[machineKey]record.Time {
-	last := map[machineKey]record.Time{}
-	for _, d := range c.Deliveries {
-		for _, end := range []record.End{d.From, d.To} {
-			seen := machineKey{end.Machine, end.Key}
-			last[seen] = max(last[seen], end.At)
-		}
-	}
-	return last
 }
 
 // checkDeliveries checks P1 at both ends of every payload that got through.
 func (c *checker) checkDeliveries() {
 	accepted, gotIn := map[uint64]bool{}, map[uint64]bool{}
-	lastSeen := c.lastSeen()
 	for _, d := range c.Deliveries {
 		from, to := c.machine(d.From.Machine), c.machine(d.To.Machine)
 		sent := min(d.From.At, d.To.At).Add(-c.clockSlack())
 		arrived := d.To.At.Add(c.clockSlack())
 		before, after := to.enforced.between(sent, d.To.At).low, from.enforced.between(d.From.At, arrived).high
-		// Only a crash brings an old key back.
-		seen := lastSeen[machineKey{from.ID, d.From.Key}]
-		kept := seen > arrived && !from.lostPowerBetween(d.From.At, seen)
-		sender := party{from, d.From.Key, heights{d.From.Height, max(d.From.Height, after)}, from.stored.heightAt(sent), kept}
-		receiver := party{to, d.To.Key, heights{min(before, d.To.Height), d.To.Height}, to.stored.heightAt(sent), false}
+		sender := party{from, d.From.Key, heights{d.From.Height, max(d.From.Height, after)}}
+		receiver := party{to, d.To.Key, heights{min(before, d.To.Height), d.To.Height}}
 		allowed := c.checkGate(receiver, sender, d.To.At) && c.checkShutOut(to, from, d.To.At)
 		if c.checkGate(sender, receiver, d.To.At) {
 			c.checkShutOut(from, to, d.From.At)
@@ -101,7 +75,7 @@ func (c *checker) checkGate(guard, peer party, at record.Time) bool {
 	// Newest first: for a machine that began empty, the range is the whole log.
 	for above := min(guard.held.high, c.log.height()) + 1; above > guard.held.low; above-- {
 		height := above - 1
-		if key, trusted := c.log.keyAt(peer.Identity, height); trusted && c.mayHaveUsed(peer, key) {
+		if key, trusted := c.log.keyAt(peer.Identity, height); trusted && key == peer.key {
 			c.gate.pass(1)
 			return true
 		}
@@ -109,17 +83,4 @@ func (c *checker) checkGate(guard, peer party, at record.Time) bool {
 	c.gate.failf("machine %d, at heights %d to %d, exchanged traffic at %.3f s with %s %d, whose key %.8s was not trusted there",
 		guard.ID, guard.held.low, guard.held.high, c.seconds(at), peer.Role, peer.ID, peer.key)
 	return false
-}
-
-// mayHaveUsed allows for an agent that switched keys while the payload was under way.
-// The key that it was seen with must still be one that the log gave it.
-func (c *checker) mayHaveUsed(p party, key trust.NodeKey) bool {
-	if p.key == key {
-		return true
-	}
-	if p.Role == record.Intruder || p.keptKey || !slices.Contains(c.log.keysBetween(p.Identity, 0, c.log.height()), p.key) {
-		return false
-	}
-	keys := c.log.keysBetween(p.Identity, min(p.stored, p.held.low), p.held.high)
-	return slices.Contains(keys, key) && slices.ContainsFunc(keys, func(other trust.NodeKey) bool { return other != key })
 }

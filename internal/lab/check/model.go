@@ -160,15 +160,6 @@ func (m *model) keyAt(identity trust.PublicKey, height uint64) (key trust.NodeKe
 	return v.key, (l.removed == 0 || height < l.removed) && m.authorityAt(height).honours(v)
 }
 
-// keysBetween lists a member's node keys from one height to another.
-func (m *model) keysBetween(identity trust.PublicKey, low, high uint64) (keys []trust.NodeKey) {
-	l := m.lives[identity]
-	for _, v := range l.versions[max(l.versionAt(low), 0) : l.versionAt(high)+1] {
-		keys = append(keys, v.key)
-	}
-	return keys
-}
-
 // handedOverSince reports whether a machine's voucher was removed after a height.
 func (m *model) handedOverSince(identity trust.PublicKey, height uint64) bool {
 	voucher := int(m.lives[identity].current.Voucher)

@@ -217,7 +217,8 @@ type End struct {
 	At      Time      `json:"at"`
 	// Height is the head that its gate enforces.
 	Height uint64 `json:"height"`
-	// Key is its own node key.
+	// Key is its node key in the handshake of the WireGuard session that carried the
+	// payload. The receiver reads both ends' off the wire.
 	Key trust.NodeKey `json:"key"`
 }
 

@@ -36,8 +36,8 @@ func (w *Worker) Intrude(attempt Intrusion, _ *remote.None) error {
 			ID: attempt.ID, At: w.clock.Now(), From: attempt.Place.ID, Target: attempt.Target.ID, Kind: attempt.Kind, Key: key, Bare: attempt.Bare,
 		}
 		defer func() { w.record.Add(outcome) }()
-		endpoint := w.newEndpoint(func() record.End { return record.End{Machine: attempt.Place.ID, At: w.clock.Now(), Key: key} })
-		t, err := tunnel.New(tunnel.Config{Device: endpoint.port, Listen: layout.Second(attempt.Address), Network: w.site.Network(attempt.Depot)})
+		config := tunnel.Config{Listen: layout.Second(attempt.Address), Network: w.site.Network(attempt.Depot)}
+		t, err := w.newEndpoint(config, func() record.End { return record.End{Machine: attempt.Place.ID, At: w.clock.Now()} })
 		if err != nil {
 			return err
 		}
@@ -58,8 +58,8 @@ func (w *Worker) Intrude(attempt Intrusion, _ *remote.None) error {
 		defer done()
 		ctx, cancel := context.WithTimeout(w.ctx, intruderPatience)
 		defer cancel()
-		outcome.Answered = repeatUntil(ctx, replies, resendAfter, func() { endpoint.send(target, attempt.ID, false) })
-		if outcome.Answered == 0 && shookHands(t) {
+		outcome.Answered = repeatUntil(ctx, replies, resendAfter, func() { t.send(target, attempt.ID, false) })
+		if outcome.Answered == 0 && shookHands(t.Tunnel) {
 			outcome.Answered = w.clock.Now()
 		}
 		return nil

@@ -61,7 +61,6 @@ type life struct {
 	fuse     *fusedDisk
 	host     *host.Host
 	env      *crowdedHost
-	tunnel   *tunnel.Tunnel
 	endpoint *endpoint
 	agent    *agent.Agent
 
@@ -105,7 +104,7 @@ func (m *machine) halt() {
 // end returns once nothing of this life can touch the disk.
 func (l *life) end() {
 	l.fuse.blow()
-	_ = l.tunnel.Close()
+	_ = l.endpoint.Close()
 	l.host.Stop()
 	l.fuse.betweenCalls(func() {})
 }
@@ -118,21 +117,18 @@ func (m *machine) boot() error {
 	l.sockets.Runs() // a frozen machine starts at its thaw
 	l.source.Store(new(netip.AddrPort))
 	l.key.Store(new(trust.NodeKey))
-	l.endpoint = w.newEndpoint(l.describe)
 	identity, err := agent.Identity(l.fuse, rand.Reader)
 	if err != nil {
 		return fmt.Errorf("machine %d cannot start: %w", m.ID, err)
 	}
 	network, log := l.sockets, w.log.With("machine", m.ID)
-	l.tunnel, err = tunnel.New(tunnel.Config{
-		Device: l.endpoint.port, Listen: layout.Second(m.Address), Network: network, IdleAfter: idleAfter, Log: log,
-	})
+	l.endpoint, err = w.newEndpoint(tunnel.Config{Listen: layout.Second(m.Address), Network: network, IdleAfter: idleAfter, Log: log}, l.describe)
 	if err != nil {
 		return fmt.Errorf("machine %d: %w", m.ID, err)
 	}
 	clock := func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) }
 	if l.host, err = host.New(host.Config{Key: identity, Listen: m.Address.String(), Network: network, Clock: clock, Log: log}); err != nil {
-		return fmt.Errorf("machine %d: %w", m.ID, errors.Join(err, l.tunnel.Close()))
+		return fmt.Errorf("machine %d: %w", m.ID, errors.Join(err, l.endpoint.Close()))
 	}
 	l.fuse.onBlow = func() { l.host.Fail(disk.ErrPowerOff) }
 	if stopped := l.host.Do(func() { err = l.startAgent() }); err != nil || stopped != nil {
@@ -150,7 +146,7 @@ func (l *life) startAgent() (err error) {
 	start := record.Start{Machine: l.ID, At: w.clock.Now()}
 	l.env = &crowdedHost{Host: l.host, turns: w.turns, stalls: &l.stalls, newcomer: l.token != ""}
 	l.agent, err = agent.Start(l.env, agent.Config{
-		Disk: l.fuse, Tunnel: watchedTunnel{l.tunnel, l}, Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
+		Disk: l.fuse, Tunnel: watchedTunnel{l.endpoint.tappedTunnel, l}, Address: l.Address, Direct: w.setup.Direct, Pool: w.pool, Observer: l.observer(),
 	})
 	if err != nil {
 		return err
@@ -166,12 +162,12 @@ func (l *life) startAgent() (err error) {
 }
 
 func (l *life) describe() record.End {
-	return record.End{Machine: l.ID, At: l.worker.clock.Now(), Height: l.enforced.Load(), Key: *l.key.Load()}
+	return record.End{Machine: l.ID, At: l.worker.clock.Now(), Height: l.enforced.Load()}
 }
 
 // watchedTunnel learns a machine's node key from what WireGuard is given, not from the agent's word.
 type watchedTunnel struct {
-	*tunnel.Tunnel
+	*tappedTunnel
 	life *life
 }
 
@@ -184,7 +180,7 @@ func (t watchedTunnel) SetEvents(events tunnel.Events) {
 }
 
 func (t watchedTunnel) SetIdentity(private [32]byte, address netip.Addr) error {
-	err := t.Tunnel.SetIdentity(private, address)
+	err := t.tappedTunnel.SetIdentity(private, address)
 	t.life.key.Store(new(agent.PublicNodeKey(private)))
 	return err
 }

@@ -42,35 +42,35 @@ func (p *payload) Code(c *codec.Coder) {
 	codec.Uint(c, &p.from.Machine)
 	codec.Uint(c, &at)
 	codec.Uint(c, &p.from.Height)
-	p.from.Key.Code(c)
 	p.from.At = record.Time(at)
 }
 
 // An endpoint is a tunnel's end, a machine's or an intruder's.
 type endpoint struct {
+	*tappedTunnel
 	worker *Worker
-	port   *tunnel.Port
-	// describe says how its owner stands now.
+	// describe says how its owner stands now, but for its key.
 	describe func() record.End
 }
 
-func (w *Worker) newEndpoint(describe func() record.End) *endpoint {
-	e := &endpoint{worker: w, describe: describe}
-	e.port = tunnel.NewPort(e.receive)
-	return e
+func (w *Worker) newEndpoint(config tunnel.Config, describe func() record.End) (e *endpoint, err error) {
+	e = &endpoint{worker: w, describe: describe}
+	e.tappedTunnel, err = newTappedTunnel(config, e.receive)
+	return e, err
 }
 
 func (e *endpoint) send(to netip.Addr, exchange uint64, reply bool) {
 	_ = e.port.Send(to, codec.Encode(&payload{exchange, reply, e.describe()})) // like any loss, it is sent again
 }
 
-func (e *endpoint) receive(from netip.Addr, data []byte) {
+func (e *endpoint) receive(by session, from netip.Addr, data []byte) {
 	var p payload
 	if err := codec.Decode(data, &p); err != nil {
 		e.worker.session.Fail(fmt.Errorf("a tunnel delivered bytes that nobody sent: %w", err))
 		return
 	}
 	to := e.describe()
+	p.from.Key, to.Key = by.peer, by.own
 	e.worker.record.Add(record.Delivery{Exchange: p.exchange, From: p.from, To: to})
 	if p.reply {
 		e.worker.talks.answer(p.exchange, to.At)
