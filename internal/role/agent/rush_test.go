@@ -1,0 +1,230 @@
+package agent_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/sockets"
+	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
+)
+
+var (
+	rushCalls  = flag.Int("calls", 2000, "calls a second in BenchmarkRush")
+	rushRedial = flag.Duration("redial", time.Second, "a caller's mean pause before it dials again in BenchmarkRush; 0 for never")
+	rushTarget = flag.String("rush-target", "", "makes the process BenchmarkRush's callers of this address")
+)
+
+const (
+	rushFleet = 30_000
+	// The rush is measured once it has settled. A trickle of calls follows it.
+	rushSettles, rushLasts, trickleLasts = 4 * time.Second, 10 * time.Second, 7 * time.Second
+	trickleCalls                         = 100
+	callPatience                         = 5 * time.Second
+)
+
+// A rushReport is what the callers saw. Served counts the calls that ended well while the rush was measured.
+type rushReport struct {
+	Served, Failed, Dials int
+	Median, Recovery      time.Duration
+}
+
+// BenchmarkRush has another process call one real agent: a link, a contact, WireGuard's handshake
+// and a ping, each from another machine. Run it with -benchtime 1x -cpu 4 -calls 4000.
+func BenchmarkRush(b *testing.B) {
+	network := trusttest.New(1, 12)
+	machines := network.Enrol(0, "north", rushFleet)
+	if *rushTarget != "" {
+		must(json.NewEncoder(os.Stderr).Encode(rush(network, machines[1:])))
+		return
+	}
+	h := startCallee(b, network, machines[0])
+	callers := exec.CommandContext(b.Context(), os.Args[0], "-test.run=^$", "-test.bench=Rush$", "-test.benchtime=1x",
+		fmt.Sprint("-calls=", *rushCalls), fmt.Sprint("-redial=", *rushRedial), "-rush-target="+h.Address().String())
+	said := json.NewDecoder(trusttest.Must(callers.StderrPipe()))
+	must(callers.Start())
+	must(said.Decode(new(rushReport))) // an empty one marks the start
+	time.Sleep(rushSettles)
+	var worst time.Duration
+	used := -processorTime()
+	for end := time.Now().Add(rushLasts - rushSettles); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		began := time.Now()
+		must(h.Do(func() {}))
+		worst = max(worst, time.Since(began))
+	}
+	used += processorTime()
+	var report rushReport
+	must(errors.Join(said.Decode(&report), callers.Wait()))
+	seconds := (rushLasts - rushSettles).Seconds()
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(report.Served)/seconds, "served/s")
+	b.ReportMetric(float64(report.Failed), "failed")
+	b.ReportMetric(float64(report.Dials)/seconds, "dials/s")
+	b.ReportMetric(float64(used.Microseconds())/float64(report.Served), "cpu-µs/served")
+	b.ReportMetric(used.Seconds()/seconds, "cores")
+	b.ReportMetric(report.Median.Seconds()*1000, "p50-ms")
+	b.ReportMetric(worst.Seconds()*1000, "worst-own-wait-ms")
+	b.ReportMetric(report.Recovery.Seconds(), "recovery-s")
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	must(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// answerOnly is a network on which a host sends nothing unasked, since the roster's addresses are made up.
+type answerOnly struct {
+	sockets.OS
+	sockets.PacketConn
+}
+
+func (answerOnly) Dial(context.Context, netip.Addr, string) (net.Conn, error) {
+	return nil, syscall.ECONNREFUSED
+}
+
+func (n answerOnly) ListenPacket(address netip.AddrPort) (_ sockets.PacketConn, err error) {
+	n.PacketConn, err = n.OS.ListenPacket(address)
+	return n, err
+}
+
+func (answerOnly) WriteToUDPAddrPort(p []byte, _ netip.AddrPort) (int, error) { return len(p), nil }
+
+func loopbackTunnel() *tunnel.Tunnel {
+	return trusttest.Must(tunnel.New(tunnel.Config{
+		Device: tunnel.NewPort(func(netip.Addr, []byte) {}), Listen: netip.MustParseAddrPort("127.0.0.1:0"), IdleAfter: 3 * time.Second,
+	}))
+}
+
+func startCallee(b *testing.B, network *trusttest.Network, m *trusttest.Machine) *host.Host {
+	d, wireguard := disk.NewMemory(), loopbackTunnel()
+	must(agent.ProvisionHead(d, network.State))
+	must(agent.Provision(d, agent.Machine{Identity: m.Identity, NodeSecret: m.NodeSecret, Credential: network.Credential(m), Genesis: network.Genesis}))
+	h := trusttest.Must(host.New(host.Config{Key: m.Identity, Listen: "127.0.0.1:0", Network: answerOnly{}}))
+	b.Cleanup(func() { h.Stop(); wireguard.Close() })
+	must(h.Do(func() {
+		trusttest.Must(agent.Start(h, agent.Config{Disk: d, Tunnel: wireguard, Address: m.Application.Address}))
+	}))
+	return h
+}
+
+// rush makes the calls. Its machines share a few tunnels, which take a caller's key once it has been let in.
+func rush(network *trusttest.Network, machines []*trusttest.Machine) (report rushReport) {
+	tunnels := make(chan *tunnel.Tunnel, 200)
+	for range cap(tunnels) {
+		tunnels <- loopbackTunnel()
+	}
+	must(json.NewEncoder(os.Stderr).Encode(report))
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	var times []time.Duration
+	began := time.Now()
+	measured := func() bool { return time.Since(began) >= rushSettles && time.Since(began) < rushLasts }
+	for i, due := 0, time.Duration(0); due < rushLasts+trickleLasts; i++ {
+		if due < rushLasts {
+			due += time.Second / time.Duration(*rushCalls)
+		} else {
+			due += time.Second / trickleCalls
+		}
+		time.Sleep(due - time.Since(began))
+		m, due := machines[i%len(machines)], due
+		calls.Go(func() {
+			err := call(m, network.Credential(m), network.State.Height(), tunnels, func() {
+				mu.Lock()
+				defer mu.Unlock()
+				if measured() {
+					report.Dials++
+				}
+			})
+			took := time.Since(began) - due
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				report.Failed++
+			} else if measured() {
+				times = append(times, took)
+			}
+			if took > 250*time.Millisecond {
+				report.Recovery = max(report.Recovery, due-rushLasts)
+			}
+		})
+	}
+	calls.Wait()
+	if slices.Sort(times); len(times) > 0 {
+		report.Served, report.Median = len(times), times[len(times)/2]
+	}
+	return report
+}
+
+func call(m *trusttest.Machine, k *trust.Credential, height uint64, tunnels chan *tunnel.Tunnel, dialling func()) error {
+	ctx, cancel := context.WithTimeout(context.Background(), callPatience)
+	defer cancel()
+	source := netip.AddrFrom4([4]byte{127, 200, byte(k.Slot >> 8), byte(k.Slot)})
+	h := trusttest.Must(host.New(host.Config{Key: m.Identity, Source: source}))
+	defer h.Stop()
+	c := &redialler{env: h, dialling: dialling, hello: wire.Hello{Credential: *k, Height: height, TunnelPort: 1, Address: k.Address}, answer: make(chan *wire.Hello, 1)}
+	h.Post(c.dial)
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case theirs := <-c.answer:
+		t := <-tunnels
+		defer func() { tunnels <- t }()
+		callee := tunnel.Peer{
+			Key: theirs.Credential.NodeKey, Address: trust.MeshAddress(theirs.Credential.Slot),
+			Endpoint: netip.AddrPortFrom(netip.MustParseAddrPort(*rushTarget).Addr(), theirs.TunnelPort),
+		}
+		must(errors.Join(t.SetIdentity(m.NodeSecret, trust.MeshAddress(k.Slot)), t.AddPeer(callee)))
+		_, err := t.Ping(ctx, callee.Address)
+		return err
+	}
+}
+
+// A redialler calls until it is greeted.
+type redialler struct {
+	env      node.Env
+	dialling func()
+	hello    wire.Hello
+	answer   chan *wire.Hello
+}
+
+func (c *redialler) dial() {
+	c.dialling()
+	c.env.Dial(*rushTarget, trust.PublicKey{}, c)
+}
+
+func (c *redialler) Opened(link node.Link) {
+	node.Send(link, &wire.Introduce{Credentials: []trust.Credential{c.hello.Credential}})
+	node.Send(link, &c.hello)
+}
+
+func (c *redialler) Received(link node.Link, message wire.Message) {
+	if hello, is := message.(*wire.Hello); is {
+		link.Close()
+		c.answer <- hello
+	}
+}
+
+func (c *redialler) Closed(node.Link, error) {
+	if *rushRedial > 0 {
+		c.env.After(node.Jitter(c.env, *rushRedial/2, *rushRedial*3/2), c.dial)
+	}
+}
