@@ -7,6 +7,7 @@
 package node
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -64,6 +65,10 @@ type Env interface {
 	// callbacks run. Its supervisor starts it again from its disk.
 	Fail(err error)
 }
+
+// ErrBusy is the cause of a dial that a node shed, because it has more callers than it can serve. So a
+// node is at that address, and the caller should only try again later. Anyone on the path can claim it.
+var ErrBusy = errors.New("the other end has too many callers")
 
 // MaxProbe is the largest probe, in bytes.
 const MaxProbe = 320
