@@ -27,8 +27,7 @@ type Denials struct {
 	head        *Sight
 	byID        map[Hash]*known
 	anyRemovals []*Denial
-	// These are left from 0.5.0. A pardon is never open.
-	carried []*known
+	// pardons are left from 0.5.0, and never open.
 	pardons []*Denial
 
 	// These hold only what is open.
@@ -86,7 +85,7 @@ func (set *Denials) Restore(denials []*Denial) {
 		switch set.byID[k.id] = k; {
 		case k.Pardon() && !k.settled(set.head):
 			set.pardons = append(set.pardons, k.Denial)
-		case k.settled(set.head), set.outdone(k), set.PardonOf(k.Denial) != nil, k.CheckSigners(set.head.Authority()) != nil && !reportsLapses(set.head):
+		case k.settled(set.head), set.outdone(k), slices.ContainsFunc(set.pardons, k.pardonedBy), k.CheckSigners(set.head.Authority()) != nil && !reportsLapses(set.head):
 			set.forget(k)
 		case set.check(k) == nil:
 			set.insert(k)
@@ -104,8 +103,8 @@ func reportsLapses(s *Sight) bool {
 // Add verifies a denial and reports whether it was news. One that is known, settled
 // or too late in its signer's order is no error, and costs no signature check.
 func (set *Denials) Add(v *Verifier, d *Denial) (news bool, err error) {
-	if d.Pardon() {
-		return set.addPardon(v, d)
+	if d.Pardon() || d.Kind == DenyCarried {
+		return false, nil
 	}
 	k := &known{Denial: d, id: d.ID()}
 	if held := set.byID[k.id]; held != nil && held.open || d.Kind != DenyDisable && d.settled(set.head) {
@@ -178,8 +177,6 @@ func (set *Denials) insert(k *known) {
 	switch k.Kind {
 	case DenyRemoval:
 		set.removals = append(set.removals, k)
-	case DenyCarried:
-		set.carried = append(set.carried, k)
 	case DenyDisable:
 		set.secrets++
 	case DenyLone:

@@ -10,7 +10,7 @@ import (
 
 // A Notice is what 0.5.0 stored in place of a denial. Its approved kinds and its secrets are
 // denials, byte for byte. Its lone revocations could be pardoned, and a node cannot know that it
-// has every pardon, so none is ever taken from another node. A pardon is, by a node whose own notice it lifts.
+// has every pardon, so neither is ever taken from another node.
 type Notice struct {
 	Denial
 	dating Signature
@@ -60,39 +60,7 @@ func (d *Denial) lifts(notice *Denial) bool {
 	return d.Pardon() && d.Round >= notice.Round && notice.Round != lastRound && d.Signer == notice.Signer && d.Targets[0] == notice.Targets[0]
 }
 
-// Carried returns the open ones that a pardon could lift, for the node to ask its peers about.
-func (set *Denials) Carried() (open []*Denial) {
-	for _, k := range set.carried {
-		if k.open && k.Round != lastRound {
-			open = append(open, k.Denial)
-		}
-	}
-	return open
-}
-
-// PardonOf returns a stored pardon that lifts a carried denial, or nil.
-func (set *Denials) PardonOf(d *Denial) *Denial {
-	if i := slices.IndexFunc(set.pardons, func(p *Denial) bool { return d.Kind == DenyCarried && p.lifts(d) }); i >= 0 {
-		return set.pardons[i]
-	}
-	return nil
-}
-
-// addPardon takes the approvals of any epoch. A pardon was final, whoever has retired since.
-func (set *Denials) addPardon(v *Verifier, d *Denial) (news bool, err error) {
-	if !slices.ContainsFunc(set.Carried(), d.lifts) {
-		return false, nil
-	}
-	statement := NewStatement("notice", set.head.Network, codec.Func(func(c *codec.Coder) {
-		codec.Uint(c, &d.Kind)
-		d.codeMeaning(c)
-	}))
-	if !slices.ContainsFunc(set.head.Epochs, func(k Checkpoint) bool { return k.Summary.Authority.CheckApprovals(v, statement, d.Approvals) == nil }) {
-		return false, ErrBadSignature
-	}
-	set.Restore([]*Denial{d})
-	return true, nil
-}
+func (d *Denial) pardonedBy(pardon *Denial) bool { return d.Kind == DenyCarried && pardon.lifts(d) }
 
 // Denials returns what blocks the same machines as the notices did at a head. What has no proof
 // that still counts is carried, on this node alone, until the next authority change.

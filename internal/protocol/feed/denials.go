@@ -42,13 +42,7 @@ func (b *board) Deny(d *trust.Denial) error { return b.takeDenial(nil, d) }
 func (b *board) WatchDenials(news func(*trust.Denial)) { b.onNews = append(b.onNews, news) }
 
 func (b *board) onDenial(from *peer, d *trust.Denial) {
-	if d == nil || from.forger {
-		return
-	}
-	if d.Kind == trust.DenyCarried {
-		if pardon := b.denials.PardonOf(d); pardon != nil && from.link.Backlog() <= maxUnread {
-			node.Send(from.link, wire.Deny(pardon))
-		}
+	if from.forger {
 		return
 	}
 	// Any other refusal may be down to the heads, and the marks will differ until it is made good.
@@ -98,20 +92,10 @@ func (b *board) RestoreDenials(denials []*trust.Denial) {
 	b.denials.Restore(denials)
 	b.enforce(nil)
 	b.keep(nil)
-	for _, p := range b.peers {
-		b.askPardons(p)
-	}
 }
 
 // Greeted marks a link as a contact.
 func (b *board) Greeted(link node.Link) { b.peer(link).contact = true }
-
-// askPardons finds out whether this node missed the end of a notice that it stored under 0.5.0.
-func (b *board) askPardons(p *peer) {
-	for _, d := range b.denials.Carried() {
-		node.Send(p.link, wire.Deny(d))
-	}
-}
 
 // compareDenials tells a peer all that are open if its mark is the first to differ. It tells it again
 // once it has reached our epoch, and once for each difference that lasts.
@@ -123,9 +107,6 @@ func (b *board) compareDenials(p *peer, theirs wire.Mark) {
 	state, last := b.Front(), p.told
 	now := telling{true, max(theirs.Height, p.ahead) < state.Epochs[len(state.Epochs)-1].Header.Height, b.denials.Digest(), theirs.Denials}
 	lasting := now != last && theirs.Height == state.Height() && b.env.Uptime()-b.changedAt >= denialsSettle
-	if !last.done {
-		b.askPardons(p)
-	}
 	switch {
 	case now.ours == now.theirs:
 		p.told = now

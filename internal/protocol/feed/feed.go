@@ -163,7 +163,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.hear(link).eagerUntil = f.env.Uptime() + eagerFor
 		f.onPull(f.hear(link), m)
 	case *wire.Rumoured:
-		f.onDenial(f.hear(link), m.Denial())
+		f.onDenial(f.hear(link), &m.Denial)
 	case *wire.Rumour:
 		f.onRumour(f.hear(link), m)
 	case *wire.Coming:
@@ -203,7 +203,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Denial:
 		f.onDenial(f.hear(link), &m.Denial)
 	case *wire.Decree:
-		f.onDenial(f.hear(link), m.Denial())
+		f.onDenial(f.hear(link), &m.Denial)
 	case *wire.Fresh:
 		_ = f.takeBeacon(f.hear(link), &m.Beacon) // a bad beacon only fails to refresh us
 	case *wire.Witness:

@@ -61,7 +61,7 @@ func (b *board) framesOf(d *trust.Denial) denialFrames {
 func (b *board) onRumour(p *peer, m *wire.Rumour) {
 	if d := b.announced[m.Denial].denial; d != nil || b.denials.Get(m.Denial) != nil {
 		if m.Stage == wire.RumourWanted && d != nil && p.link.Backlog() <= maxUnread {
-			p.link.SendFirst(wire.Encode(&wire.Rumoured{Decree: wire.Decree{Notices: []trust.Notice{{Denial: *d}}}}))
+			p.link.SendFirst(wire.Encode(&wire.Rumoured{Decree: wire.Decree{Denial: *d}}))
 		}
 		return
 	}

@@ -12,34 +12,29 @@ func init() {
 
 // Deny returns the message in which a denial travels.
 func Deny(d *trust.Denial) Message {
-	if d.Kind == trust.DenyLone || d.Kind == trust.DenyCarried {
+	if d.Kind == trust.DenyLone {
 		return &Denial{*d}
 	}
-	return &Decree{[]trust.Notice{{Denial: *d}}}
+	return &Decree{*d}
 }
 
-// A Denial passes on a lone one, or asks for the pardon of a carried one.
+// A Denial passes on a lone one.
 type Denial struct{ trust.Denial }
 
 // Kind implements Message.
 func (*Denial) Kind() Kind { return 30 }
 
-// A Decree passes on one approved denial or one secret, as a list. That is how 0.5.0
-// passes on all its notices, so the lock also goes off on its agents.
-type Decree struct{ Notices []trust.Notice }
+// A Decree passes on an approved denial or a secret.
+type Decree struct{ trust.Denial }
 
 // Kind implements Message.
 func (*Decree) Kind() Kind { return 7 }
 
-// Code implements codec.Value.
-func (m *Decree) Code(c *codec.Coder) { codec.List(c, &m.Notices, 256) }
-
-// Denial returns what the message holds, or nil if that is no denial.
-func (m *Decree) Denial() *trust.Denial {
-	if len(m.Notices) == 1 {
-		if d := &m.Notices[0].Denial; d.Kind == trust.DenyApproved || d.Kind == trust.DenyRemoval || d.Kind == trust.DenyDisable || d.Pardon() {
-			return d
-		}
+// Code implements codec.Value. On the wire it is a list of one.
+func (m *Decree) Code(c *codec.Coder) {
+	count := uint8(1)
+	if codec.Uint(c, &count); count != 1 {
+		c.Reject("a decree of %d denials", count)
 	}
-	return nil
+	m.Denial.Code(c)
 }

@@ -17,12 +17,9 @@ import (
 
 // upgraded gives the last of six machines the files that 0.5.0 wrote for it, but for some. Signer 1 had
 // noticed machines 0 to 2. Machine 1 was pardoned, 2 was pardoned and noticed again, and 3 had an approved notice.
-// The frames are 0.5.0's too: notices of machines 1 and 4, and the pardon of machine 2.
+// The frames are what 0.6.0 sends of such things: each pardon, and a question about each notice.
 func upgraded(t *testing.T, lost ...string) (f *fleet, m *machine, frames []wire.Frame) {
-	var old struct {
-		Files  map[string][]byte
-		Frames []wire.Frame
-	}
+	var old struct{ Files map[string][]byte }
 	must(json.Unmarshal(trusttest.Must(os.ReadFile("testdata/notices-0.5.0.json")), &old))
 	f = newFleet(t, 1, 6)
 	f.awaitHead(f.machines...)
@@ -32,11 +29,22 @@ func upgraded(t *testing.T, lost ...string) (f *fleet, m *machine, frames []wire
 		must(m.disk.Write(name, data))
 		must(m.disk.Sync(name))
 	}
+	var notices trust.Notices
+	must(store.Load(m.disk, "notices", &notices))
+	for _, d := range notices.Denials(&f.net.State.Sight) {
+		if d.Pardon() {
+			later := *d
+			later.Kind, later.Round = 7, 9 // would lift the second notice of machine 2
+			frames = append(frames, wire.Encode(wire.Deny(d)), wire.Encode(wire.Deny(&later)))
+		} else if d.Kind == trust.DenyCarried {
+			frames = append(frames, append(wire.Frame{30}, wire.Encode(&wire.Denial{Denial: *d})[1:]...))
+		}
+	}
 	for _, name := range lost {
 		must(m.disk.Remove(name))
 	}
 	must(m.disk.SyncDir())
-	return f, m, old.Frames
+	return f, m, frames
 }
 
 func (f *fleet) wantBlocked(m *machine, want ...int) {
@@ -114,34 +122,4 @@ func TestNoNoticeOrPardonThatIsShownLaterChangesAnything(t *testing.T) {
 	f.awaitHead(m, newer)
 	m.powerCycle()
 	f.wantBlocked(m, 3)
-}
-
-func TestAMachineThatMissedAPardonGetsItFromAnyPeerAndKeepsIt(t *testing.T) {
-	f, holder, _ := upgraded(t)
-	var notices trust.Notices
-	must(store.Load(holder.disk, "notices", &notices))
-	pardons := slices.DeleteFunc(slices.Clone(notices), func(n trust.Notice) bool { return !n.Pardon() })
-	notices = slices.DeleteFunc(notices, func(n trust.Notice) bool { return n.Pardon() })
-	const plain = 1 // 0.5.0 deleted this one when the pardon came
-	notices = append(notices, trust.Notice{Denial: trust.Denial{Kind: plain, Signer: 1, Targets: []trust.Target{f.net.Credential(f.machines[1].keys).Target()}}})
-	f.commit(f.net.Remove(pardons[0].Approvals[0].Signer, 3, f.net.State.Height(), false))
-	m := f.machines[4]
-	f.awaitHead(m)
-	m.node.Crash()
-	must(store.Save(m.disk, "notices", &notices))
-	m.node.Restart()
-	for _, forged := range pardons {
-		forged.Approvals = forged.Approvals[:1]
-		_ = m.Deny(&forged.Denial)
-	}
-	f.world.Run(5 * time.Second)
-	f.wantBlocked(m, 0, 1, 2, 3)
-
-	holder.node.Restart()
-	f.await(2*time.Minute, "the pardon", func() bool { return len(m.Status().Trouble.Carried) == 3 })
-	f.world.Run(5 * time.Second)
-	holder.node.Crash()
-	m.powerCycle()
-	f.wantBlocked(m, 0, 2, 3)
-	f.talk(m, f.machines[1])
 }

@@ -25,8 +25,6 @@ func (s *Signer) denied(d *trust.Denial) {
 		s.standByToSeal(d)
 	case d.Kind == trust.DenyRemoval:
 		s.env.Post(s.settleProposals)
-	case d.Pardon():
-		s.env.Post(func() { s.takeBackApproval(d.Targets) })
 	}
 }
 
@@ -141,15 +139,6 @@ func (o *outbox) sealApproved(d *trust.Denial) (err error) {
 		_, err = o.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: d.Targets, Approvals: d.Approvals}, nil)
 	}
 	return err
-}
-
-// takeBackApproval undoes approveDenied, once nothing blocks the machine.
-func (s *Signer) takeBackApproval(targets []trust.Target) {
-	if p, err := s.Draft(Draft{Revoke: targets}); err == nil && !s.Denials().Blocks(targets[0]) && s.findHeld(digestOf(p)) != nil {
-		if err := s.Discard(p); err != nil {
-			s.env.Log().Warn("cannot discard the revocation of a pardoned machine", "proposal", p.ID(), "error", err)
-		}
-	}
 }
 
 // approveDenied gives this signer's word for machines that a denial blocks, and whose proof the log cannot take.

@@ -3,15 +3,12 @@ package signer
 import (
 	"encoding/json"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
-	"meshlock/internal/protocol/wire"
-	"meshlock/internal/sim"
 )
 
 // upgraded starts the first signers and a replica on stores that 0.5.0 wrote. Signer 0 had noticed
@@ -66,27 +63,5 @@ func TestOneSignersStoredNoticeBlocksButRevokesNothingUntilAChangeWouldEndIt(t *
 	}
 	c.enact(refill("signer-1"), 0, 2)
 	c.want(c.gate(targets[0]), trust.ErrNoSuchMachine)
-	c.check(c.gate(targets[1]))
-}
-
-func TestASignerThatMissedAPardonLiftsItsNoticeAndTakesItsApprovalBack(t *testing.T) {
-	c, targets := upgraded(t, 1)
-	missed := &trust.Denial{Kind: trust.DenyCarried, Targets: targets[1:2]}
-	s := c.signers[2]
-	c.check(s.ledger.KeepDenials(missed, nil))
-	c.world.Run(time.Second)
-	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.Decree).Kind() }
-	s.node.Restart()
-	proposed := func(r Review) bool { return r.Proposal.Targets()[0][0] == targets[1] && len(r.Proposal.Approvals) > 0 }
-	c.await("its approval", func() bool {
-		return s.Denials().Blocks(targets[1]) && slices.ContainsFunc(c.signers[3].Proposals(), proposed)
-	})
-
-	c.world.Intercept = nil
-	c.stopReplicas()
-	c.startReplicas()
-	if c.world.Run(time.Minute); s.Denials().Blocks(targets[1]) || slices.ContainsFunc(c.signers[3].Proposals(), proposed) {
-		t.Fatalf("it holds %+v, and %+v are open", s.Denials().All(), c.signers[3].Proposals())
-	}
 	c.check(c.gate(targets[1]))
 }
