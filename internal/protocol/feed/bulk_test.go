@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/sim"
 )
 
-func TestABurstOfJoinsIsLeftToTheTreeForAWhile(t *testing.T) {
+func TestABurstOfJoinsIsLeftToTheTreeForASecond(t *testing.T) {
 	w := newWorld(t, 3)
 	replica := w.source()
 	replica.WholeLog = true
@@ -39,5 +39,5 @@ func TestABurstOfJoinsIsLeftToTheTreeForAWhile(t *testing.T) {
 	if sent[root.Node] != 1 || sent[newcomer.Node] != 0 {
 		t.Errorf("the replica sent the blocks %d times to the root, and %d to its follower", sent[root.Node], sent[newcomer.Node])
 	}
-	w.awaitHead(stranded, 2*time.Second)
+	w.awaitHead(stranded, time.Second)
 }

@@ -17,8 +17,8 @@ func TestADownloadIsAskedForElsewhereOnlyOnceItStallsOrDrips(t *testing.T) {
 		within         time.Duration
 	}{
 		"slow":     {5000, false, false, 8 * time.Second},
-		"stalled":  {5000, true, true, 9 * time.Second},
-		"dripping": {800, false, true, 30 * time.Second},
+		"stalled":  {5000, true, true, 8 * time.Second},
+		"dripping": {800, false, true, 23 * time.Second},
 	} {
 		w := newWorld(t, 3)
 		source, other, n := w.source(), w.source(), w.add(w.State)
