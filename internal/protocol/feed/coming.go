@@ -83,7 +83,10 @@ func (pl *puller) onComing(p *peer, m *wire.Coming) {
 	// Outside the tree the wait starts afresh only if the tree has brought something since.
 	if own := pl.State().Height(); p.inTree() || own > p.announcedOver || p.announced == 0 {
 		p.announcedAt, p.announcedOver = pl.env.Uptime(), own
-		p.headStart = comingLife + node.Jitter(pl.env, thinTime(m.Bytes), 3*thinTime(m.Bytes)+1)
+		p.headStart = comingLife
+		if slices.ContainsFunc(pl.peers, func(parent *peer) bool { return parent.follow != 0 }) { // which may keep the blocks for treeFirst
+			p.headStart = node.Jitter(pl.env, treeFirst+hedgeAfter, passedOverFor)
+		}
 	}
 	if p.announced = m.Height; m.Height <= pl.State().Height() {
 		return
@@ -162,7 +165,7 @@ func (pl *puller) supply() supply {
 }
 
 // held reports whether a peer that is ahead is passed over for a download. Whoever only
-// pretends to send one delays the others by about downloadLimit, or less if traffic is waiting.
+// pretends to send one delays the others by downloadLimit, or less if traffic is waiting.
 func (pl *puller) held(p *peer, s supply) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
 	if p.spare && !p.far && slices.Contains(pl.twins[:], p.link) {
@@ -180,5 +183,5 @@ func (pl *puller) held(p *peer, s supply) bool {
 			waits = waits || now < max(p.heldSince, pl.waves.quietUntil)+p.luck/2
 		}
 	}
-	return waits && now-p.heldSince < downloadLimit+3*p.luck && (!p.hurried || now-p.heldSince < passedOverFor)
+	return waits && now-p.heldSince < downloadLimit && (!p.hurried || now-p.heldSince < passedOverFor)
 }

@@ -34,7 +34,7 @@ const (
 	downloadLimit = 20 * time.Second
 	// An announcement holds for comingLife. It is passed down only if the blocks have not
 	// come after comingFirst, so a quick path costs no messages, and then every comingEvery.
-	comingFirst, comingEvery, comingLife = 200 * time.Millisecond, 600 * time.Millisecond, time.Second
+	comingFirst, comingEvery, comingLife = 200 * time.Millisecond, 600 * time.Millisecond, 3 * hedgeAfter
 	// Word from within the depot holds for parentsWord, since a machine cannot repeat it while it verifies the blocks.
 	parentsWord = 5 * time.Second
 	// The machines of a depot that could each fetch the same from outside wait up to spread longer.
