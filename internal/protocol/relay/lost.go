@@ -41,14 +41,15 @@ func (l *lost) ask() bool {
 	if l.answered {
 		return l.reached(l.turn)
 	}
-	if l.config.Slot >= roster.MaxSlots || !l.reached(l.guidedUntil) {
-		return false // only a member is told
+	joining := l.config.Slot >= roster.MaxSlots
+	if joining && l.config.Guide != nil || !l.reached(l.guidedUntil) {
+		return false // a join that is under way brings a slot, and saves a second handshake
 	}
 	replicas := l.replicas(int(l.config.Slot), replicaBeat)
 	next := replicas[l.asked%len(replicas)].address
 	address, err := netip.ParseAddrPort(next)
-	// No datagram can reach a replica by its name.
-	if err != nil || l.linkAt > 0 && l.asked >= l.linkAt && l.reached(l.askDue) {
+	// No datagram can reach a replica by its name, or come back to a machine that has no slot yet.
+	if err != nil || joining || l.linkAt > 0 && l.asked >= l.linkAt && l.reached(l.askDue) {
 		for i := range replicas {
 			replicas[i].question = &wire.AskSources{Slot: l.config.Slot, Depot: l.depot}
 		}
@@ -70,7 +71,7 @@ func (l *lost) ask() bool {
 }
 
 func (l *lost) askGuide() {
-	if link := l.config.Guide; link != nil {
+	if link := l.config.Guide; link != nil && l.config.Slot < roster.MaxSlots {
 		node.Send(link, &wire.AskSources{Slot: l.config.Slot, Depot: l.depot})
 		l.guidedUntil = l.since + 2*hedge
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/feed"
@@ -303,23 +304,10 @@ func TestAnEmptyMachineWithTrafficDoesNotWaitForItsDepot(t *testing.T) {
 	f.expectHead("in a hurry", f.machines[159:160], 100*time.Millisecond)
 }
 
-// A guideLink stands for the link on which a machine has joined.
-type guideLink struct{ *relay.Relay }
-
-func (*guideLink) Opened(node.Link)        {}
-func (*guideLink) Closed(node.Link, error) {}
-
-func (g *guideLink) Received(_ node.Link, m wire.Message) {
-	if sources, named := m.(*wire.Sources); named {
-		g.Direct(sources)
-	}
-}
-
 func TestAJoiningMachineWaitsForNoDatagram(t *testing.T) {
 	f := newFleet(t, 1, false)
-	guide := &guideLink{}
 	joining := feedtest.Add(f.World, netip.MustParseAddrPort("127.0.2.1:1"), trust.PublicKey{1}, f.network.Begin(), func(n *feedtest.Node, env node.Env) {
-		guide.Relay = relay.Start(env, n.Feed, relay.Config{Slot: f.network.State.Roster.Slots(), Depot: "1", Guide: env.Dial(f.replicas[0].Address().String(), trust.PublicKey{}, guide)})
+		relay.Start(env, n.Feed, relay.Config{Slot: roster.MaxSlots, Depot: "1"})
 	})
 	f.expectHead("while joining", []*feedtest.Node{joining}, 100*time.Millisecond)
 }

@@ -150,7 +150,7 @@ func (a *Agent) open() error {
 		a.follow(a.keys.credential.Slot, a.keys.credential.Depot, nil)
 		a.relay.Survey(a.reconsider)
 	} else {
-		a.follow(roster.MaxSlots, a.keys.enrolment.Depot, nil)
+		a.follow(roster.MaxSlots, a.keys.enrolment.Depot, a.client.Answerer())
 	}
 	a.stayOut()
 	a.firstHeight = a.State().Height()
