@@ -79,7 +79,7 @@ func (l *link) open(other *link) {
 			l.handler.Opened(l)
 		}
 	})
-	l.world.After(l.world.latency(), l.pump)
+	l.world.After(l.world.latency()+l.process.node.distanceTo(other.process.node), l.pump)
 }
 
 func (l *link) Send(frame wire.Frame) { l.send(frame, l.queue) }
@@ -108,10 +108,11 @@ func (l *link) send(frame wire.Frame, by func(wire.Frame)) {
 // transmit returns when the segment's bytes will have passed the uplinks.
 func (l *link) transmit(s segment, size int) (passed time.Duration) {
 	w := l.world
+	far := l.process.node.Distance
 	if passed = w.now; l.other != nil {
-		passed = w.cross(l.process.node, l.other.process.node, size)
+		passed, far = w.cross(l.process.node, l.other.process.node, size), l.process.node.distanceTo(l.other.process.node)
 	}
-	due := passed + w.latency() + l.process.lead()
+	due := passed + w.latency() + far + l.process.lead()
 	if w.chance(w.Network.Loss) {
 		due += retransmission
 	}

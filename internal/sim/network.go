@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -31,7 +32,7 @@ const (
 
 // The causes with which links close.
 var (
-	ErrRefused  = errors.New("connection refused")
+	ErrRefused  = error(syscall.ECONNREFUSED)
 	ErrReset    = errors.New("connection reset")
 	ErrTimeout  = errors.New("connection timed out")
 	ErrWrongKey = errors.New("peer proved another key")
@@ -103,6 +104,14 @@ func (w *World) latency() time.Duration {
 	return w.Network.Delay + time.Duration(w.rand.Int64N(int64(w.Network.Jitter)+1))
 }
 
+// distanceTo is the delay that two nodes' Distance adds between them.
+func (n *Node) distanceTo(other *Node) time.Duration {
+	if other == nil {
+		return 0
+	}
+	return n.Distance + other.Distance
+}
+
 // resolve finds whom the node dials at an address, and whether its packets are lost.
 func (n *Node) resolve(address string) (to *Node, lost bool) {
 	host, _, _ := net.SplitHostPort(address)
@@ -116,7 +125,11 @@ func (n *Node) resolve(address string) (to *Node, lost bool) {
 
 func (p *process) Dial(address string, peer trust.PublicKey, h node.Handler) node.Link {
 	l := newLink(p, h)
-	p.world.After(p.lead()+3*p.world.latency(), func() { l.connect(address, peer) })
+	to, _ := p.node.resolve(address)
+	if far := p.node.distanceTo(to); far > 0 {
+		p.world.After(p.lead()+2*far, func() { l.stirred = p.world.now }) // TCP's answer
+	}
+	p.world.After(p.lead()+3*p.world.latency()+4*p.node.distanceTo(to), func() { l.connect(address, peer) })
 	p.world.After(p.lead()+dialTimeout, l.expireDial)
 	return l
 }

@@ -20,6 +20,8 @@ type Node struct {
 	Key trust.PublicKey
 	// Skew is added to the node's wall clock.
 	Skew time.Duration
+	// Distance is added to the delay of its links, each way.
+	Distance time.Duration
 	// Uplink, if set, limits what it exchanges with nodes that do not share it.
 	Uplink *Uplink
 	// Err is the last error with which the program failed, or failed to start.
