@@ -29,6 +29,8 @@ func (p *Proposal) Describe() []string {
 	return lines
 }
 
+const stopWaiting = "Stop waiting for machines. A higher head that one of them holds would become a fork."
+
 // DescribeChange says how a valid change differs from the authority before it.
 // It leaves out the re-vouches.
 func DescribeChange(old *trust.Authority, change *trust.Change) []string {
@@ -36,8 +38,11 @@ func DescribeChange(old *trust.Authority, change *trust.Change) []string {
 	var d description
 	if r := change.Recovery; r != nil {
 		d.add("RECOVER the log from the sealed head at height %d, without the blocks that the servers lack.", r.From)
-		d.add("Stop waiting for machines. A higher head that one of them holds would become a fork.")
+		d.add(stopWaiting)
 		d.add("End every join token and permit.")
+	} else if ChangesNothing(old, change) {
+		d.add(stopWaiting)
+		d.add("Keep every join token and permit, and the same signers and settings.")
 	}
 	for id := range next.Signers {
 		d.signer(old, next, id)

@@ -132,7 +132,7 @@ func (e *Edit) setReplicas(next *trust.Authority) error {
 // ChangesNothing reports whether a change would only start a new epoch.
 func ChangesNothing(current *trust.Authority, change *trust.Change) bool {
 	same := current.Next()
-	return same.Hash() == change.Authority.Hash() && len(change.Refill) == 0 && len(change.Revouches) == 0
+	return same.Hash() == change.Authority.Hash() && len(change.Refill) == 0 && len(change.Revouches) == 0 && change.Recovery == nil
 }
 
 // FindSigner finds a signer by name or by the start of a key. A current signer

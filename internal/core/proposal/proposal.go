@@ -102,6 +102,12 @@ func (p *Proposal) Authority() *trust.Authority { return &p.Proof[len(p.Proof)-1
 // head that the log is to go on from, which signers may have yet to reach.
 func (p *Proposal) Recovers() bool { return p.Change != nil && p.Change.Recovery != nil }
 
+// EndsWait reports whether the proposal has signers that have just started go on without hearing
+// the machines. A recovery does, and so does a change that changes nothing, which has no other use.
+func (p *Proposal) EndsWait() bool {
+	return p.Recovers() || p.Change != nil && ChangesNothing(p.Authority(), p.Change)
+}
+
 // ID names what is approved, whoever has approved it so far.
 func (p *Proposal) ID() string {
 	return trust.HashOf("proposal", codec.Func(func(c *codec.Coder) {

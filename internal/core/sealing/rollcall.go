@@ -126,6 +126,12 @@ func (c *RollCall) Answered(head *trust.State) bool {
 	return c.quorate(&b, false)
 }
 
+// MostCaughtUp reports whether signers with most of the votes have caught up, and reported no higher head.
+func (c *RollCall) MostCaughtUp(head *trust.State) bool {
+	b := ballotAfter(head, c.verifier)
+	return 2*c.votes(&b, true) > b.TotalVotes()
+}
+
 // Awaited names the voting signers that have not reported, or only a higher head.
 func (c *RollCall) Awaited(head *trust.State) (names []string) {
 	b := ballotAfter(head, c.verifier)
@@ -160,9 +166,12 @@ func (c *RollCall) counted(b *ballot, onlyCaughtUp bool) (keys []trust.PublicKey
 }
 
 func (c *RollCall) quorate(b *ballot, onlyCaughtUp bool) bool {
-	votes := 0
+	return c.votes(b, onlyCaughtUp) >= b.Quorum()
+}
+
+func (c *RollCall) votes(b *ballot, onlyCaughtUp bool) (votes int) {
 	for _, key := range c.counted(b, onlyCaughtUp) {
 		votes += b.weightOfKey(key)
 	}
-	return votes >= b.Quorum()
+	return votes
 }

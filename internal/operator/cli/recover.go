@@ -17,27 +17,34 @@ type recovered struct {
 }
 
 func (a *app) recoverCommand() *cobra.Command {
-	return a.withDryRun(&cobra.Command{
+	var endTokens bool
+	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Continue the log when no server has its latest blocks (on a signer; needs approvals)",
 		Long: `Continue the log from the highest sealed head that a machine holds, when no signer
-or replica has the blocks that lead to it. It also ends the wait of signers that
-have all just started and cannot hear the machines. First start every server that
-may still have its disk: if one has the blocks, no recovery is needed.
+or replica has the blocks that lead to it. First start every server that may still
+have its disk: if one has the blocks, no recovery is needed.
+
+It also ends the wait of signers that have just started and cannot hear the
+machines. If nobody has shown a higher head, that is all it does, and tokens and
+permits go on working.
 
 It asks machines in every depot, and lists the depots that did not answer. If one
 of those holds a later head, the recovery forks the log, so reach them if you can.
 
-Nobody joins again, and no revoked machine returns. Every join token and permit
-ends. Each machine gives its credential again by itself, and until then it is in
-` + "`meshlock list --state unknown`" + `. If a crash interrupts it, run it again.`,
+Nobody joins again, and no revoked machine returns. If blocks are lost, every join
+token and permit ends. Each machine then gives its credential again by itself, and
+until then it is in ` + "`meshlock list --state unknown`" + `. If a crash interrupts it, run
+it again.`,
 		Args: cobra.NoArgs,
-		RunE: a.run(func([]string) error { return a.recover() }),
-	})
+		RunE: a.run(func([]string) error { return a.recover(endTokens) }),
+	}
+	cmd.Flags().BoolVar(&endTokens, "end-tokens", false, "recover in full though no higher head is found, as when the disks are known to be old")
+	return a.withDryRun(cmd)
 }
 
-func (a *app) recover() error {
-	client, draft := a.signer(), control.Draft{Recover: true}
+func (a *app) recover(endTokens bool) error {
+	client, draft := a.signer(), control.Draft{Recover: true, KeepTokens: !endTokens}
 	a.note("Asking the machines for their heads...")
 	survey, err := call(a, client, control.SurveyRoute, control.None{})
 	if err != nil {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,6 +48,9 @@ func (a *app) printStatus(s *control.Status) {
 	table.Row(s.Role, fmt.Sprintf("%s (process %d)", health, s.PID))
 	for _, alarm := range s.Alarms {
 		table.Row("ALARM", alarm)
+	}
+	if len(s.Starting) > 0 {
+		table.Row("starting", strings.Join(s.Starting, ", ")+": no vote until machines have answered; `meshlock status` there names the depots that it waits for")
 	}
 	roleRows(table, s)
 	if s.Authority == nil {

@@ -144,6 +144,8 @@ type Draft struct {
 	Revoke  []trust.Target `json:"revoke,omitempty"`
 	Edit    Edit           `json:"edit,omitzero"`
 	Recover bool           `json:"recover,omitempty"`
+	// KeepTokens has a recovery only end the wait for machines, if no block is known to be lost.
+	KeepTokens bool `json:"keep_tokens,omitempty"`
 }
 
 // Review is a verified proposal, and what this signer's log adds to it.

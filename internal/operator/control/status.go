@@ -32,6 +32,8 @@ type Status struct {
 	Problem string `json:"problem,omitempty"`
 	// Alarms are what needs a person, whether or not the node is ready.
 	Alarms []string `json:"alarms,omitempty"`
+	// Starting names the signers that have just started, and wait for machines before they vote.
+	Starting []string `json:"signers_starting,omitempty"`
 
 	Network  trust.Hash `json:"network,omitzero"`
 	Height   uint64     `json:"height"`
@@ -66,7 +68,7 @@ type Links struct {
 type ReplicaStatus struct {
 	Leader        bool   `json:"leader"`
 	LeaderAddress string `json:"leader_address,omitempty"`
-	// Signers are the names of those connected, and Votes their sum.
+	// Signers are the names of those connected, and Votes the sum of those that are not Starting.
 	Signers []string `json:"signers"`
 	Votes   int      `json:"votes"`
 	Waiting int      `json:"waiting_updates"`
@@ -81,7 +83,7 @@ type SignerStatus struct {
 	Replicas  int  `json:"replicas_connected"`
 	Waiting   int  `json:"waiting_updates"`
 	Proposals int  `json:"proposals"`
-	// Signers are the names of those that have lately proved to be up, and Votes their sum.
+	// Signers are the names of those that have lately proved to be up, and Votes the sum of those that are not Starting.
 	Signers []string `json:"signers"`
 	Votes   int      `json:"votes"`
 }

@@ -61,8 +61,6 @@ func reportReplica(k replicaRole, status *control.Status) {
 	k.report(status)
 	status.Ready, status.Problem = own.Ready, own.Waiting
 	status.LockOff, status.Denials, status.Stale, status.ClockSkew = feed.Denials().LockOff(), feed.Denials().InForce(), feed.Stale(), feed.Skew()
-	status.Replica = &control.ReplicaStatus{Leader: own.Leader, LeaderAddress: own.LeaderName, Signers: []string{}, Votes: own.Votes, Waiting: own.Pending}
-	for _, id := range own.Signers {
-		status.Replica.Signers = append(status.Replica.Signers, query.SignerName(state.Authority(), id))
-	}
+	status.Replica = &control.ReplicaStatus{Leader: own.Leader, LeaderAddress: own.LeaderName, Waiting: own.Pending}
+	status.Replica.Signers, status.Starting, status.Replica.Votes = tallySigners(state.Authority(), own.Signers, own.Starting)
 }

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"meshlock/internal/core/trust"
@@ -105,11 +106,7 @@ func reportSigner(k signerRole, status *control.Status) {
 	status.LockOff, status.Denials, status.Stale = own.LockOff, own.Denials, own.Stale
 	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
 		Waiting: own.Unsealed, Proposals: own.Proposals}
-	authority := k.role.Ledger().State().Authority()
-	for _, id := range own.Heard {
-		status.Signer.Signers = append(status.Signer.Signers, query.SignerName(authority, id))
-		status.Signer.Votes += authority.Weight(id)
-	}
+	status.Signer.Signers, status.Starting, status.Signer.Votes = tallySigners(k.role.Ledger().State().Authority(), own.Heard, own.Starting)
 	switch {
 	case own.Name == "":
 		status.Problem = "the log does not name this signer's key yet"
@@ -125,6 +122,20 @@ func reportSigner(k signerRole, status *control.Status) {
 	if own.Stopped {
 		status.Alarms = append(status.Alarms, "stopped: "+signer.ErrStopped.Error())
 	}
+}
+
+// tallySigners names the signers that are up and those that are starting, and adds up the votes that can be had.
+func tallySigners(authority *trust.Authority, up, starting []trust.SignerID) (upNames, startingNames []string, votes int) {
+	upNames = []string{}
+	for _, id := range authority.ActiveIDs() {
+		switch name := query.SignerName(authority, id); {
+		case slices.Contains(starting, id):
+			upNames, startingNames = append(upNames, name), append(startingNames, name)
+		case slices.Contains(up, id):
+			upNames, votes = append(upNames, name), votes+authority.Weight(id)
+		}
+	}
+	return upNames, startingNames, votes
 }
 
 // receipting passes on the result of a change, once a majority of replicas has stored it.

@@ -47,10 +47,10 @@ func (e *exam) checkStatus(s *control.Status) {
 	}
 	e.checkClock(s)
 	if r := s.Replica; r != nil {
-		e.checkQuorum(s.Authority, r.Signers, r.Votes)
+		e.checkQuorum(s, r.Signers, r.Votes)
 	}
 	if r := s.Signer; r != nil && r.Trusted {
-		e.checkQuorum(s.Authority, r.Signers, r.Votes)
+		e.checkQuorum(s, r.Signers, r.Votes)
 		if r.Budget == 0 {
 			e.found(Warning, "budget", "meshlock signer refill", "this signer can revoke no machine alone")
 		}
@@ -85,18 +85,26 @@ func (e *exam) checkClock(s *control.Status) {
 	}
 }
 
-func (e *exam) checkQuorum(a *control.Authority, heard []string, votes int) {
-	var missing []string
+func (e *exam) checkQuorum(s *control.Status, heard []string, votes int) {
+	a := s.Authority
+	var missing, steps []string
 	for _, signer := range a.Signers {
 		if signer.Votes > 0 && !slices.Contains(heard, signer.Name) {
 			missing = append(missing, signer.Name)
 		}
 	}
-	next := "start or reconnect " + strings.Join(missing, ", ")
+	if len(missing) > 0 {
+		steps = append(steps, "start or reconnect "+strings.Join(missing, ", "))
+	}
+	if len(s.Starting) > 0 {
+		steps = append(steps, "signers that have just started wait for machines before they vote: "+strings.Join(s.Starting, ", ")+
+			". If that lasts, switch on the depots that `meshlock status` names there, or else run `meshlock recover` there")
+	}
+	next := strings.Join(steps, "; ")
 	switch margin := votes - a.Quorum; {
 	case margin < 0:
 		e.found(Failure, "quorum", next, "%d of %d votes are up, and a seal needs %d: nothing can be sealed", votes, a.Votes, a.Quorum)
-	case len(missing) > 0:
+	case len(steps) > 0:
 		e.found(Warning, "quorum", next, "%d of %d votes are up; %d more may be lost", votes, a.Votes, margin)
 	case margin == 0:
 		e.found(Warning, "quorum", "meshlock signer add", "all %d votes are up, and a seal needs every one", votes)

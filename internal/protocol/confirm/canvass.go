@@ -1,6 +1,9 @@
 package confirm
 
 import (
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/roster"
@@ -10,88 +13,166 @@ import (
 const (
 	// severalDepots is the most depots that must answer.
 	severalDepots = 3
-	// The first machines to answer may be behind themselves, so the rest get lateAnswers more.
-	// One that claims a higher head gets proofPatience to prove it, and can cost no more than that.
-	lateAnswers   = 500 * time.Millisecond
-	proofPatience = 3 * time.Second
-	// dialIn is the time that machines get to find servers whose roster lists none.
-	// A younger network gets one part in youth of its age, so a new one starts at once.
-	dialIn = 5 * time.Second
-	youth  = 20
+	// sampleSize is how many machines are asked, if there are as many.
+	sampleSize = 100
+	// dialIn is the time that a silent machine has to be reached, or to find a replica: enough for
+	// a pause between dials, and for a handshake at a round trip of 2 s. If none is silent, those
+	// that were not asked still get shortListen.
+	dialIn, shortListen = 8 * time.Second, time.Second
+	// Patience is how long a machine whose answer is under way may send nothing.
+	Patience = 4 * time.Second
+	// Limit ends the listening, whatever is still under way. It outlasts the slowest handshake.
+	Limit = 20 * time.Second
+	// A network with no machines listens for one part in youth of its age, so a new one starts at once.
+	youth = 20
 )
 
 // A Canvass gathers the machines' word on whether a head is the latest, for signers
-// that have all just started and so cannot vouch for each other.
+// that have just started and so cannot vouch for each other.
 //
-// An answer counts once the head is as high as the one that it claims. It is judged by the
-// caller's own roster, however old: a machine that this lacks cannot vouch for the head,
-// but it can still disprove it, by showing a seal.
+// Whom it asks is drawn before anyone answers, so being quick gives a machine no more say. One
+// that the head's roster lacks cannot vouch, but can still disprove the head, by showing a seal.
 type Canvass struct {
-	// lowest is the least height that a machine of each depot has claimed, and highest the most of all.
-	lowest  map[roster.Depot]uint64
-	highest uint64
-	// enoughAt is when the last depot that was needed answered.
-	enough   bool
-	enoughAt time.Duration
+	head   *trust.State
+	depots []roster.Depot
+	// slots has each depot's machines in random order. The sample takes them from the depots in turn.
+	slots  map[roster.Depot][]uint32
+	sample []uint32
+	// since is when the listening began.
+	since  time.Duration
+	enough bool
+
+	answered, refused map[uint32]bool
+	// lowest is the least height that a machine of each depot has claimed.
+	lowest map[roster.Depot]uint64
+	// rumoured is the highest that was reported through a replica.
+	rumoured uint64
 }
 
-// Add takes a fresh answer that is known to come from a machine of the roster.
-// A machine that holds no head knows nothing.
-func (c *Canvass) Add(depot roster.Depot, height uint64) {
-	if height == 0 {
-		return
+// Follow makes it ask about a head, and reports whether that is another than before. Answers are kept.
+func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Duration) (changed bool) {
+	if c.head == head {
+		return false
 	}
-	if c.lowest == nil {
-		c.lowest = map[roster.Depot]uint64{}
+	if c.answered == nil {
+		c.answered, c.lowest = map[uint32]bool{}, map[roster.Depot]uint64{}
 	}
-	if !c.Heard(depot) || height < c.lowest[depot] {
+	c.listen(uptime)
+	c.head, c.slots, c.sample = head, map[roster.Depot][]uint32{}, nil
+	for slot, depot := range head.Roster.Depots() {
+		c.slots[depot] = append(c.slots[depot], slot)
+	}
+	c.depots = shuffled(slices.Sorted(maps.Keys(c.slots)), random)
+	machines := 0
+	for _, depot := range c.depots {
+		machines += len(shuffled(c.slots[depot], random))
+	}
+	for turn := 0; len(c.sample) < min(machines, sampleSize); turn++ {
+		for _, depot := range c.depots {
+			if turn < len(c.slots[depot]) && len(c.sample) < sampleSize {
+				c.sample = append(c.sample, c.slots[depot][turn])
+			}
+		}
+	}
+	return true
+}
+
+// listen begins the listening. A machine that refused a dial before may have started since.
+func (c *Canvass) listen(uptime time.Duration) { c.since, c.refused = uptime, map[uint32]bool{} }
+
+func shuffled[T any](list []T, random *rand.Rand) []T {
+	random.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	return list
+}
+
+// Rest lets go of the head, until the next Follow.
+func (c *Canvass) Rest() { c.head, c.depots, c.slots, c.sample = nil, nil, nil, nil }
+
+// Head returns the head that it asks about.
+func (c *Canvass) Head() *trust.State { return c.head }
+
+// Machines returns the slots of a depot, in random order.
+func (c *Canvass) Machines(depot roster.Depot) []uint32 { return c.slots[depot] }
+
+// Add takes a fresh answer that is known to come from a machine of the roster. Its
+// depot vouches once the head is as high. A machine that holds no head knows nothing.
+func (c *Canvass) Add(slot uint32, depot roster.Depot, height uint64) {
+	c.answered[slot] = true
+	if height != 0 && (!c.Heard(depot) || height < c.lowest[depot]) {
 		c.lowest[depot] = height
 	}
-	c.highest = max(c.highest, height)
 }
 
-// Changes reports whether an answer could make a difference at a head, and so is worth verifying.
-func (c *Canvass) Changes(depot roster.Depot, height, head uint64) bool {
-	return !c.Heard(depot) || height <= head && c.lowest[depot] > head || height > head && c.highest <= head
+// AddRelayed takes an answer that came through a replica. The proof of a higher head can only follow it.
+func (c *Canvass) AddRelayed(slot uint32, depot roster.Depot, height uint64) {
+	c.Add(slot, depot, height)
+	c.rumoured = max(c.rumoured, height)
 }
+
+// Changes reports whether a relayed answer could make a difference, and so is worth verifying.
+func (c *Canvass) Changes(slot uint32, depot roster.Depot, height uint64) bool {
+	if head := c.head.Height(); height > head {
+		return c.rumoured <= head
+	}
+	return !c.vouches(depot) || !c.answered[slot] && slices.Contains(c.sample, slot)
+}
+
+// Refused notes that the host at a machine's address runs no agent.
+func (c *Canvass) Refused(slot uint32) { c.refused[slot] = true }
+
+// Unanswered returns the machines of the sample that have yet to answer.
+func (c *Canvass) Unanswered() []uint32 {
+	return slices.DeleteFunc(slices.Clone(c.sample), func(slot uint32) bool { return c.answered[slot] })
+}
+
+// AsksAll reports whether the sample is the whole fleet.
+func (c *Canvass) AsksAll() bool { return len(c.sample) == int(c.head.Summary.Machines) }
 
 // Heard reports whether a depot has answered, with any head.
 func (c *Canvass) Heard(depot roster.Depot) bool { return c.lowest[depot] != 0 }
 
-// Vouches reports whether a machine of a depot knew of nothing above a head.
-func (c *Canvass) Vouches(depot roster.Depot, head uint64) bool {
-	return c.Heard(depot) && c.lowest[depot] <= head
+func (c *Canvass) vouches(depot roster.Depot) bool {
+	return c.Heard(depot) && c.lowest[depot] <= c.head.Height()
 }
 
-// Lacking returns how many more of the roster's depots must vouch for a head. Most of
+// Depots counts those of the roster.
+func (c *Canvass) Depots() int { return len(c.depots) }
+
+// Silent returns the depots in which no machine has vouched for the head, in random order.
+func (c *Canvass) Silent() []roster.Depot {
+	return slices.DeleteFunc(slices.Clone(c.depots), c.vouches)
+}
+
+// Lacking returns how many more of the roster's depots must vouch for the head. Most of
 // them must, up to several, so one depot can neither pass an old head nor stall a third.
-func (c *Canvass) Lacking(depots []roster.Depot, head uint64) int {
-	lacking := min(len(depots), len(depots)/2+1, severalDepots)
-	for _, depot := range depots {
-		if c.Vouches(depot, head) {
-			lacking--
-		}
-	}
-	return max(lacking, 0)
+func (c *Canvass) Lacking() int {
+	return max(0, min(len(c.depots), len(c.depots)/2+1, severalDepots)-len(c.depots)+len(c.Silent()))
 }
 
-// Done reports whether the machines have had their say. Call it regularly from the time that
-// the servers can be found. The wall clock only sets how long an empty roster is doubted.
-func (c *Canvass) Done(head *trust.State, depots []roster.Depot, uptime time.Duration, now time.Time) bool {
-	if c.Lacking(depots, head.Height()) > 0 {
-		c.enough = false
-		return false
-	}
-	if !c.enough {
-		c.enough, c.enoughAt = true, uptime
-	}
-	wait := lateAnswers
+// Listening reports whether the machines may yet have their say. The wall clock only sets how long an empty roster is doubted.
+//
+// A dial that fails says little of a machine, which may be behind NAT. So only a refusal
+// is taken for an answer, and only while most machines have given a real one.
+func (c *Canvass) Listening(uptime time.Duration, now time.Time) bool {
+	wait, missing := shortListen, c.Unanswered()
 	switch {
-	case c.highest > head.Height():
-		wait = proofPatience
-	case len(depots) == 0:
-		age := now.Sub(time.UnixMilli(int64(head.Epochs[0].Header.Time))).Abs()
-		wait = min(age/youth, dialIn)
+	case len(c.sample) == 0:
+		wait = min(now.Sub(time.UnixMilli(int64(c.head.Epochs[0].Header.Time))).Abs()/youth, dialIn)
+	case 2*len(missing) >= len(c.sample), slices.ContainsFunc(missing, func(slot uint32) bool { return !c.refused[slot] }), c.rumoured > c.head.Height():
+		wait = dialIn
 	}
-	return uptime-c.enoughAt >= wait
+	return uptime-c.since < wait
 }
+
+// Enough says whether the depots that have vouched are enough. The listening begins again
+// when they first are, since the way to the others may have opened only then.
+func (c *Canvass) Enough(enough bool, uptime time.Duration) bool {
+	if enough && !c.enough {
+		c.listen(uptime)
+	}
+	c.enough = enough
+	return enough
+}
+
+// Overdue reports whether answers that are still under way have had all their time.
+func (c *Canvass) Overdue(uptime time.Duration) bool { return uptime-c.since >= Limit }

@@ -1,6 +1,9 @@
 package confirm
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,36 +11,75 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 )
 
+// canvassOf begins one, an hour after its start, in a network with depots of these sizes.
+func canvassOf(sizes ...int) *Canvass {
+	n, c := trusttest.New(1, 1), new(Canvass)
+	for depot, size := range sizes {
+		n.Enrol(0, fmt.Sprint("depot", depot), size)
+	}
+	c.Follow(n.State, rand.New(rand.NewPCG(1, 1)), time.Hour)
+	return c
+}
+
+func (c *Canvass) depotOf(slot uint32) roster.Depot { return c.head.Roster.Entry(slot).Depot }
+
 func TestMostDepotsMustVouchUpToThree(t *testing.T) {
-	all := []roster.Depot{1, 2, 3, 4, 5, 6, 7, 8}
 	for depots, want := range []int{0, 1, 2, 2, 3, 3, 3, 3, 3} {
-		if got := new(Canvass).Lacking(all[:depots], 1); got != want {
+		if got := canvassOf(slices.Repeat([]int{1}, depots)...).Lacking(); got != want {
 			t.Errorf("of %d depots, %d must answer, want %d", depots, got, want)
 		}
 	}
 }
 
-func TestHowLongACanvassListens(t *testing.T) {
-	n := trusttest.New(1, 1)
-	n.Enrol(0, "oslo", 1)
+func TestTheSampleIsSpreadEvenlyOverTheDepots(t *testing.T) {
 	for name, c := range map[string]struct {
-		depots  []roster.Depot
-		answers []uint64
-		age     time.Duration
-		want    time.Duration
+		sizes               []int
+		asked, depots, most int
 	}{
-		"a new network":                {nil, nil, 0, 0},
-		"an old one with no machines":  {nil, nil, time.Hour, dialIn},
-		"the same, by a clock far off": {nil, nil, -time.Hour, dialIn},
-		"an answer":                    {[]roster.Depot{1}, []uint64{1}, time.Hour, lateAnswers},
-		"and a claim of more":          {[]roster.Depot{1}, []uint64{9, 1}, time.Hour, proofPatience},
+		"a small fleet":        {[]int{1, 5, 60}, 66, 3, 60},
+		"many small depots":    {slices.Repeat([]int{2}, 150), 100, 100, 1},
+		"two large, one small": {[]int{300, 2, 200}, 100, 3, 49},
 	} {
-		var canvass Canvass
-		for _, height := range c.answers {
-			canvass.Add(1, height)
+		canvass, asked, most := canvassOf(c.sizes...), map[roster.Depot]int{}, 0
+		sample := slices.Compact(slices.Sorted(slices.Values(canvass.Unanswered())))
+		for _, slot := range sample {
+			asked[canvass.depotOf(slot)]++
+			most = max(most, asked[canvass.depotOf(slot)])
+		}
+		if len(sample) != c.asked || len(asked) != c.depots || most != c.most {
+			t.Errorf("%s: %d machines are asked in %d depots, and up to %d in one", name, len(sample), len(asked), most)
+		}
+	}
+}
+
+func TestHowLongACanvassListens(t *testing.T) {
+	const silent, refused, answers, reportsMore = 0, 1, 2, 3
+	for name, c := range map[string]struct {
+		machines  []int
+		age, want time.Duration
+	}{
+		"a new network":                {nil, 0, 0},
+		"an old one with no machines":  {nil, time.Hour, dialIn},
+		"the same, by a clock far off": {nil, -time.Hour, dialIn},
+		"all answer":                   {[]int{answers, answers}, time.Hour, shortListen},
+		"one is silent":                {[]int{answers, answers, answers, silent}, time.Hour, dialIn},
+		"a few refuse":                 {[]int{answers, answers, refused}, time.Hour, shortListen},
+		"half refuse, as NATs may":     {[]int{answers, refused}, time.Hour, dialIn},
+		"a replica passes on a claim":  {[]int{answers, reportsMore}, time.Hour, dialIn},
+	} {
+		canvass := canvassOf(len(c.machines))
+		for i, does := range c.machines {
+			switch slot := canvass.sample[i]; does {
+			case refused:
+				canvass.Refused(slot)
+			case answers:
+				canvass.Add(slot, canvass.depotOf(slot), 1)
+			case reportsMore:
+				canvass.AddRelayed(slot, canvass.depotOf(slot), 9)
+			}
 		}
 		var waited time.Duration
-		for waited < time.Minute && !canvass.Done(n.State, c.depots, time.Hour+waited, time.UnixMilli(0).Add(c.age)) {
+		for waited < time.Minute && canvass.Listening(time.Hour+waited, time.UnixMilli(0).Add(c.age)) {
 			waited += 100 * time.Millisecond
 		}
 		if waited != c.want {

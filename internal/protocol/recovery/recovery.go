@@ -143,6 +143,13 @@ func (b *Bridge) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Pages:
 		b.onPages(link, m)
 		return true
+	case *wire.Ahead: // a checkpoint proves that the server is behind, whether or not the sender has its roster
+		if m.Height > b.Furthest().Height() {
+			send(link, &wire.AskFront{After: b.Furthest().Height()})
+		}
+		return true
+	case *wire.Front:
+		return b.cfg.Feed.Handle(link, &wire.Checkpoints{Checkpoints: m.Checkpoints})
 	case *wire.Checkpoints:
 		b.onCheckpoints(link, m)
 	case *wire.Pull:

@@ -7,8 +7,28 @@ import (
 
 func init() {
 	define[AskMachines](len(trust.Hash{}))
+	define[Starting](1)
+	define[Awaiting](1)
 	define[MachineAnswers](MaxReports*160 + trust.MaxActiveSigners*len(trust.Hash{}) + 16)
 }
+
+// Starting is from a signer that waits for machines before it votes, to every other server. It is repeated until the wait is Over.
+type Starting struct{ Over bool }
+
+// Kind implements Message.
+func (*Starting) Kind() Kind { return 127 }
+
+// Code implements codec.Value.
+func (m *Starting) Code(c *codec.Coder) { c.Bool(&m.Over) }
+
+// Awaiting tells such a signer whether machines that have dialled a replica still owe it answers.
+type Awaiting struct{ Answers bool }
+
+// Kind implements Message.
+func (*Awaiting) Kind() Kind { return 128 }
+
+// Code implements codec.Value.
+func (m *Awaiting) Code(c *codec.Coder) { c.Bool(&m.Answers) }
 
 // AskMachines is from a signer that has just started. It asks a replica to poll
 // some of the machines that have dialled in.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -19,8 +20,13 @@ const (
 	canvassed = 16
 )
 
-// canvass polls machines that have dialled in, for signers that have just started and cannot dial them.
+// canvass asks machines that have dialled in, for signers that have just started and cannot dial them. Each is
+// asked for any higher head, which proves itself. Some are also polled, for the signed word that they have none.
 type canvass struct {
+	starters confirm.Starters
+	// owing holds the machines that were asked for a higher head, and have yet to answer.
+	owing map[*conn]time.Duration
+
 	// asking holds the nonces that signers sent lately.
 	asking map[trust.SignerID]askedAt
 	pace   *rate.Limiter
@@ -37,7 +43,50 @@ type askedAt struct {
 }
 
 func newCanvass() canvass {
-	return canvass{asking: map[trust.SignerID]askedAt{}, pace: rate.NewLimiter(rate.Every(canvassEvery), 2)}
+	return canvass{
+		starters: confirm.Starters{}, owing: map[*conn]time.Duration{},
+		asking: map[trust.SignerID]askedAt{}, pace: rate.NewLimiter(rate.Every(canvassEvery), 2),
+	}
+}
+
+func (r *Replica) starters() []trust.SignerID { return r.canvass.starters.List(r.env.Uptime()) }
+
+// signerStarting asks every machine when a signer begins to wait. A proof reaches the signers ahead of the word that none is owed.
+func (r *Replica) signerStarting(from *conn, m *wire.Starting) {
+	c, now, first := &r.canvass, r.env.Uptime(), len(r.starters()) == 0
+	if c.starters.Note(from.signer, m, now); first && !m.Over {
+		for _, to := range r.links.inOrder() {
+			r.askForHead(to)
+		}
+	}
+	maps.DeleteFunc(c.owing, func(to *conn, asked time.Duration) bool {
+		return m.Over && len(c.starters) == 0 || to.closed || now-asked >= confirm.Patience && !to.link.Arriving()
+	})
+	from.send(&wire.Awaiting{Answers: len(c.owing) > 0})
+}
+
+func (r *Replica) askForHead(to *conn) {
+	if to.marked && to.role == roleStranger {
+		r.canvass.owing[to] = r.env.Uptime()
+		to.send(&wire.AskFront{After: r.head().Height()})
+	}
+}
+
+// noteForCanvass looks at a message before the feed takes it.
+func (r *Replica) noteForCanvass(from *conn, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Reports:
+		r.passAnswers(from, m)
+	case *wire.Front:
+		delete(r.canvass.owing, from)
+	case *wire.Have:
+		first := !from.marked
+		if from.marked = true; first && len(r.starters()) > 0 {
+			if r.askForHead(from); len(r.canvass.owing) == 1 {
+				r.links.sendToSigners(&wire.Awaiting{Answers: true}, everySigner)
+			}
+		}
+	}
 }
 
 // tickCanvass opens a poll if a signer waits that no open one serves.

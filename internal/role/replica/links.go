@@ -41,6 +41,7 @@ type conn struct {
 	signer trust.SignerID
 	heard  int    // the tick of its last message
 	proved uint64 // the height of the last proof sent on it
+	marked bool   // it has said what head it has
 	closed bool
 }
 
@@ -261,9 +262,11 @@ func (l *links) reachableSigners() (ids []trust.SignerID) {
 	return slices.Compact(ids)
 }
 
-func (l *links) signerVotes() (votes int) {
-	for _, id := range l.reachableSigners() {
-		votes += l.r.head().Authority().Weight(id)
+func (l *links) signerVotes() int { return l.r.votesOf(l.reachableSigners()) }
+
+func (r *Replica) votesOf(ids []trust.SignerID) (votes int) {
+	for _, id := range ids {
+		votes += r.head().Authority().Weight(id)
 	}
 	return votes
 }

@@ -229,9 +229,7 @@ func (r *Replica) tick() {
 
 // received sorts a message by who may send it.
 func (r *Replica) received(from *conn, message wire.Message) {
-	if reports, ok := message.(*wire.Reports); ok {
-		r.passAnswers(from, reports)
-	}
+	r.noteForCanvass(from, message)
 	handled := r.bridge.Handle(from.link, message) || r.feed.Handle(from.link, message) ||
 		from.role == roleReplica && r.fromReplica(from, message) ||
 		from.role == roleSigner && r.fromSigner(from, message)
@@ -281,6 +279,9 @@ func (r *Replica) fromSigner(from *conn, message wire.Message) bool {
 		return true
 	case *wire.JoinReply:
 		r.passJoinReply(from, m)
+		return true
+	case *wire.Starting:
+		r.signerStarting(from, m)
 		return true
 	case *wire.AskMachines:
 		r.canvass.asking[from.signer] = askedAt{m.Nonce, r.ticks}

@@ -41,6 +41,8 @@ type Status struct {
 	Signers []trust.SignerID
 	Votes   int
 	Quorum  int
+	// Starting are the signers that wait for machines before they vote.
+	Starting []trust.SignerID
 
 	Links   int
 	Pending int // updates without a receipt yet
@@ -54,7 +56,7 @@ func (r *Replica) Status() Status {
 		Leader: r.group.Leading(), LeaderName: r.leaderAddress(), RaftEntries: r.group.LogLength(),
 		Height: head.Height(), Head: head.Head().Hash, Epoch: r.epoch, Durable: r.group.Durable(),
 		Signers: r.links.reachableSigners(), Votes: r.links.signerVotes(), Quorum: head.Authority().Quorum(),
-		Links: len(r.links.conns), Pending: len(r.pool.byHash), Counts: r.counts,
+		Links: len(r.links.conns), Pending: len(r.pool.byHash), Counts: r.counts, Starting: r.starters(),
 	}
 	s.Incarnation, s.Term = r.group.Term()
 	switch {
@@ -68,6 +70,8 @@ func (r *Replica) Status() Status {
 		s.Waiting = "no leader: that needs a majority of the replicas"
 	case s.Votes < s.Quorum:
 		s.Waiting = fmt.Sprintf("signers with %d votes are linked, and a seal needs %d", s.Votes, s.Quorum)
+	case s.Votes-r.votesOf(s.Starting) < s.Quorum:
+		s.Waiting = "signers have just started, and wait for machines before they vote"
 	case r.reign != nil && !r.reign.caughtUp:
 		s.Waiting = "catching up with the signers, or waiting for them to catch up"
 	case r.group.Behind():

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -14,24 +15,32 @@ import (
 )
 
 const (
-	canvassTick = 50 * time.Millisecond
-	// In each canvassRound the signer dials up to canvassDials machines, and depotDials in one depot.
-	canvassRound             = 500 * time.Millisecond
-	canvassDials, depotDials = 12, 3
+	canvassTick, canvassRound = 50 * time.Millisecond, 250 * time.Millisecond
+	// Beyond its sample, the signer dials up to extraDials machines in each round, in depots that it still needs.
+	extraDials = 6
 	// mostNamed bounds the depots that a status names.
 	mostNamed = 8
 
 	overrideHint = "; if none can be switched on or reached, `meshlock recover` ends the wait"
 )
 
-// canvass asks machines for their heads while the signer does not vote. It dials some, whose
-// links prove their keys. From the second round on, the replicas poll others that dial in.
+// canvass asks machines for their heads while the signer does not vote. It dials
+// some, whose links prove their keys, and the replicas ask those that dial in.
 type canvass struct {
 	confirm.Canvass
 	running, waived bool
-	rounds          int
-	roundDue        time.Duration
-	listed          depotList
+	// announced is set while the other servers have been told that this one waits.
+	announced bool
+	roundDue  time.Duration
+	inquiries map[uint32]*inquiry
+	// awaiting has when each replica last said that a machine owes it an answer.
+	awaiting map[trust.PublicKey]time.Duration
+	// others are the other signers that wait.
+	others confirm.Starters
+}
+
+func newCanvass() canvass {
+	return canvass{inquiries: map[uint32]*inquiry{}, awaiting: map[trust.PublicKey]time.Duration{}, others: confirm.Starters{}}
 }
 
 // EndWait lets the signer go on without the machines' answers, until it next starts.
@@ -41,32 +50,47 @@ func (se *sealer) EndWait() {
 	se.catchUp()
 }
 
-// awaitedDepots names those that have yet to vouch for the head.
-func (se *sealer) awaitedDepots() (names []string) {
-	for _, depot := range se.depots() {
-		if !se.canvass.Vouches(depot, se.state().Height()) {
-			names = append(names, se.ledger.InSlot(se.canvass.listed.slots[depot][0]).Depot)
-		}
-	}
-	slices.Sort(names)
-	return names
-}
-
-func (se *sealer) depots() []roster.Depot {
-	se.canvass.listed.follow(se.state())
-	return se.canvass.listed.depots
-}
-
 // emptied reports that the log is empty although the network is known not to be new.
 func (se *sealer) emptied() bool { return se.cfg.Refilling && se.state().Height() == 0 }
 
+// highestSealed is above the signer's own height if it has been shown that it is behind.
+func (se *sealer) highestSealed() uint64 {
+	if shown := se.feed.Shown(); shown != nil {
+		return max(shown.Height(), se.feed.Furthest().Height())
+	}
+	return se.feed.Furthest().Height()
+}
+
+func (se *sealer) outranked() bool { return se.highestSealed() > se.state().Height() }
+
+// followFurthest has the canvass ask about the highest roster at hand.
+func (se *sealer) followFurthest() {
+	se.canvass.Follow(se.feed.Furthest(), se.env.Rand(), se.env.Uptime())
+}
+
+// depotsLacking is none if most signers have kept running, for then this is no restore of them all.
+func (se *sealer) depotsLacking() int {
+	if se.followFurthest(); se.voting.rollCall.MostCaughtUp(se.state()) {
+		return 0
+	}
+	return se.canvass.Lacking()
+}
+
 func (se *sealer) machinesAgree() bool {
-	return se.canvass.waived || !se.emptied() && se.canvass.Done(se.state(), se.depots(), se.env.Uptime(), se.env.Now())
+	c := &se.canvass
+	return c.waived || c.announced && !se.emptied() && !se.outranked() && c.Enough(se.depotsLacking() == 0, se.env.Uptime()) && !se.listening()
+}
+
+// listening reports whether a machine may yet answer, or is answering this signer or a replica.
+func (se *sealer) listening() bool {
+	c, now := &se.canvass, se.env.Uptime()
+	return c.Listening(now, se.env.Now()) || !c.Overdue(now) && (slices.ContainsFunc(slices.Collect(maps.Values(c.inquiries)), (*inquiry).underWay) ||
+		slices.ContainsFunc(slices.Collect(maps.Values(c.awaiting)), func(at time.Duration) bool { return now-at < confirm.WordLasts }))
 }
 
 func (se *sealer) startCanvass() {
 	if c := &se.canvass; !c.running {
-		c.running, c.rounds = true, 0
+		c.running = true
 		se.env.After(canvassTick, se.tickCanvass)
 	}
 }
@@ -74,56 +98,80 @@ func (se *sealer) startCanvass() {
 func (se *sealer) tickCanvass() {
 	c := &se.canvass
 	if se.catchUp(); se.voter.Ready() {
-		c.running, c.listed = false, depotList{}
+		c.running = false
+		c.Rest()
 		return
 	}
 	se.env.After(canvassTick, se.tickCanvass)
-	// A signer that is fetching blocks, or has yet to hear a quorum, has no head to ask about.
-	if now := se.env.Uptime(); now >= c.roundDue && (se.feed.Shown() != nil || se.voting.rollCall.Answered(se.state())) {
-		c.roundDue = now + canvassRound
-		se.dialDepots()
-		if c.rounds++; c.rounds > 1 && se.feed.Shown() == nil {
-			for _, link := range se.client.Links() {
-				node.Send(link, &wire.AskMachines{Nonce: trust.Hash(se.voting.rollCall.Nonce)})
-			}
-		}
-	}
-}
-
-// dialDepots visits random machines, in as many as it can of the depots that have yet to give a useful answer.
-func (se *sealer) dialDepots() {
-	c, random := &se.canvass, se.env.Rand()
-	depots := slices.DeleteFunc(slices.Clone(se.depots()), func(d roster.Depot) bool {
-		return c.Vouches(d, se.state().Height()) || se.feed.Shown() != nil && c.Heard(d)
-	})
-	random.Shuffle(len(depots), func(i, j int) { depots[i], depots[j] = depots[j], depots[i] })
-	var dialled []uint32
-	for i := range min(canvassDials, depotDials*len(depots)) {
-		depot := depots[i%len(depots)]
-		slots := c.listed.slots[depot]
-		if slot := slots[random.IntN(len(slots))]; !slices.Contains(dialled, slot) {
-			dialled = append(dialled, slot)
-			if se.ledger.Directory().Slot(slot).StandsIn() {
-				se.askMachine(se.state(), slot, func(height uint64) { c.Add(depot, height) })
-			} else {
-				se.machines.Try(se.state().Roster.Entry(slot).Address)
-			}
-		}
-	}
-}
-
-// claimed takes the height that the other end of a link says it has.
-func (se *sealer) claimed(link node.Link, height uint64) {
-	if !se.canvass.running {
+	if se.env.Uptime() < c.roundDue {
 		return
 	}
-	if k := se.ledger.Directory().ByIdentity(link.Peer()); k != nil {
-		se.canvass.Add(trust.DepotOf(k.Depot), height)
+	// A signer that has yet to hear a quorum has no head to ask about. One that is behind only looks for blocks.
+	switch {
+	case se.outranked():
+		se.announce(false)
+		se.followFurthest()
+		se.dialDepots(slices.DeleteFunc(c.Silent(), c.Heard))
+	case se.voting.rollCall.Answered(se.state()):
+		se.askMachines()
+	default:
+		return
+	}
+	c.roundDue = se.env.Uptime() + canvassRound
+}
+
+func (se *sealer) askMachines() {
+	c, lacking := &se.canvass, se.depotsLacking() > 0
+	if se.dialSample(); c.announced && lacking {
+		se.dialDepots(c.Silent())
+	}
+	// A poll has whole depots sign reports, so it is only for what the dials have not brought.
+	if c.announced && (lacking || c.AsksAll() && len(c.Unanswered()) > 0) {
+		se.tellReplicas(&wire.AskMachines{Nonce: trust.Hash(se.voting.rollCall.Nonce)})
+	}
+	se.announce(true)
+}
+
+// announce tells every other server that the signer waits for machines, or once that it no longer does.
+func (se *sealer) announce(waits bool) {
+	if waits || se.canvass.announced {
+		se.tellReplicas(&wire.Starting{Over: !waits})
+		se.broadcast(&wire.Starting{Over: !waits})
+	}
+	se.canvass.announced = waits
+}
+
+func (b *base) tellReplicas(m wire.Message) {
+	for _, link := range b.client.Links() {
+		node.Send(link, m)
+	}
+}
+
+func (se *sealer) dialSample() {
+	if c := &se.canvass; c.Listening(se.env.Uptime(), se.env.Now()) {
+		for _, slot := range c.Unanswered() {
+			se.askMachine(slot)
+		}
+	}
+}
+
+// dialDepots visits random machines of some depots.
+func (se *sealer) dialDepots(depots []roster.Depot) {
+	for range min(extraDials, 2*len(depots)) {
+		slots := se.canvass.Machines(depots[se.env.Rand().IntN(len(depots))])
+		se.askMachine(slots[se.env.Rand().IntN(len(slots))])
+	}
+}
+
+func (se *sealer) receiveAwaiting(from node.Link, m *wire.Awaiting) {
+	if se.canvass.awaiting[from.Peer()] = se.env.Uptime(); !m.Answers {
+		delete(se.canvass.awaiting, from.Peer())
 	}
 }
 
 func (se *sealer) receiveAnswers(m *wire.MachineAnswers) {
-	if !se.canvass.running || !slices.Contains(m.Askers, trust.Hash(se.voting.rollCall.Nonce)) {
+	c := &se.canvass
+	if !c.announced || !slices.Contains(m.Askers, trust.Hash(se.voting.rollCall.Nonce)) {
 		return
 	}
 	nonce := m.Askers.Nonce()
@@ -134,9 +182,8 @@ func (se *sealer) receiveAnswers(m *wire.MachineAnswers) {
 			continue
 		}
 		depot := trust.DepotOf(k.Depot)
-		if se.canvass.Changes(depot, report.Height, se.state().Height()) &&
-			se.verifier.Verify(k.Identity, report.Statement(se.state().Network, nonce), report.Signature) {
-			se.canvass.Add(depot, report.Height)
+		if c.Changes(report.Slot, depot, report.Height) && se.verifier.Verify(k.Identity, report.Statement(se.state().Network, nonce), report.Signature) {
+			c.AddRelayed(report.Slot, depot, report.Height)
 		}
 	}
 }
@@ -144,25 +191,28 @@ func (se *sealer) receiveAnswers(m *wire.MachineAnswers) {
 // waitingFor says why the signer does not vote, if it does not.
 func (se *sealer) waitingFor() string {
 	head, call := se.state(), se.voting.rollCall
-	switch shown := se.feed.Shown(); {
+	switch {
 	case se.voter.Ready():
 		return ""
 	case se.dismissed:
 		return "it was removed while it was away, and may no longer read the log"
-	case shown != nil:
-		return fmt.Sprintf("height %d is sealed, and it is looking for the blocks above its own, %d", shown.Height(), head.Height())
+	case se.outranked():
+		return fmt.Sprintf("height %d is sealed, and it is looking for the blocks above its own, %d", se.highestSealed(), head.Height())
 	case !call.Answered(head):
 		return "it has yet to hear from a quorum of signers, and catch up with them; it waits for " + strings.Join(call.Awaited(head), ", ")
 	case se.emptied():
 		return "its log is empty, but the network is not new: it waits for a server that has the log, or a machine that holds a head" + overrideHint
 	}
-	lacking := se.canvass.Lacking(se.depots(), head.Height())
+	lacking := se.depotsLacking()
 	if lacking == 0 {
-		return "the signers have just started, and it is listening for a machine with a later head"
+		return "the signers have just started, and it waits a few seconds for any machine with a later head"
 	}
-	names := se.awaitedDepots()
-	if more := len(names) - mostNamed; more > 0 {
-		names = append(names[:mostNamed], fmt.Sprintf("and %d others", more))
+	var names []string
+	for _, depot := range se.canvass.Silent() {
+		names = append(names, se.ledger.InSlot(se.canvass.Machines(depot)[0]).Depot)
+	}
+	if slices.Sort(names); len(names) > mostNamed {
+		names = append(names[:mostNamed], fmt.Sprintf("and %d others", len(names)-mostNamed))
 	}
 	return fmt.Sprintf("the signers have just started, and their disks may be old: it waits for a machine in %d of these depots: %s",
 		lacking, strings.Join(names, ", ")) + overrideHint

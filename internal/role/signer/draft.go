@@ -19,6 +19,8 @@ type Draft struct {
 	Edit proposal.Edit
 	// Recover continues the log from the highest known head, without the blocks that are lost.
 	Recover bool
+	// KeepTokens has it only end the wait for machines, if no block is known to be lost.
+	KeepTokens bool
 }
 
 // Draft writes a proposal and does nothing with it, so it serves as a preview.
@@ -28,7 +30,7 @@ func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
 	var err error
 	switch {
 	case d.Recover:
-		return s.draftRecovery()
+		return s.draftRecovery(d.KeepTokens)
 	case len(d.Revoke) > 0:
 		p.Kind = proposal.KindRevoke
 		p.Machines, err = s.credentials(d.Revoke)

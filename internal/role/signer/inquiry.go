@@ -1,102 +1,110 @@
 package signer
 
 import (
-	"maps"
-	"slices"
+	"errors"
+	"syscall"
 	"time"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
-// inquiryTime is how long a machine has to answer.
-const inquiryTime = 3 * time.Second
+// redialAfter is the pause before a machine whose link has ended is dialled again.
+const redialAfter = 500 * time.Millisecond
 
-// A depotList has the slots of each depot of one head.
-type depotList struct {
-	head   *trust.State
-	depots []roster.Depot
-	slots  map[roster.Depot][]uint32
-}
-
-// follow lists a head, and reports whether that is another than before.
-func (l *depotList) follow(head *trust.State) (changed bool) {
-	if l.head == head {
-		return false
-	}
-	l.head, l.slots = head, map[roster.Depot][]uint32{}
-	for slot, depot := range head.Roster.Depots() {
-		l.slots[depot] = append(l.slots[depot], slot)
-	}
-	l.depots = slices.Sorted(maps.Keys(l.slots))
-	return true
-}
-
-func (l *depotList) without(skip func(roster.Depot) bool) []roster.Depot {
-	return slices.DeleteFunc(slices.Clone(l.depots), skip)
-}
-
-// An inquiry is a visit to a machine whose credential the signer may lack. The machine shows it.
+// An inquiry is a visit to a machine, to learn the newest head that it can prove. Its mark
+// tells only of its whole head, so the signer also asks for any checkpoint above its own.
 type inquiry struct {
 	*Signer
-	entry  roster.Entry
-	link   node.Link
-	timer  node.Timer
-	proved bool
-	height *uint64
-	answer func(height uint64)
+	slot    uint32
+	entry   roster.Entry
+	link    node.Link
+	dialled time.Duration
+	// proved is set once the link's key is known to be that of the slot.
+	opened, proved, ended bool
+	// mark and front are the heights of its whole head and of its newest checkpoint.
+	mark, front *uint64
 }
 
-// inquire calls answer with the height of the machine in a slot of a head, once its link has proved its identity.
-func (s *Signer) inquire(head *trust.State, slot uint32, answer func(height uint64)) {
-	q := &inquiry{Signer: s, entry: head.Roster.Entry(slot), answer: answer}
+// inquire asks the machine in a slot of the canvassed head, unless that is being done.
+func (s *Signer) inquire(slot uint32) {
+	c := &s.canvass
+	if c.inquiries[slot] != nil {
+		return
+	}
+	q := &inquiry{Signer: s, slot: slot, entry: c.Head().Roster.Entry(slot), dialled: s.env.Uptime()}
 	var identity trust.PublicKey
-	if k := s.ledger.Known(slot); k != nil && head.Holds(k.Target()) {
+	if k := s.ledger.Known(slot); k != nil && c.Head().Holds(k.Target()) {
 		identity, q.proved = k.Identity, true
 	}
-	q.link = s.env.Dial(q.entry.Address.String(), identity, q)
+	c.inquiries[slot], q.link = q, s.env.Dial(q.entry.Address.String(), identity, q)
 	s.feed.Attach(q.link, feed.Visit)
-	node.Send(q.link, &wire.AskCredential{})
-	q.timer = s.env.After(inquiryTime, q.review)
+	if node.Send(q.link, &wire.AskFront{After: c.Head().Height()}); !q.proved {
+		node.Send(q.link, &wire.AskCredential{})
+	}
+	s.env.After(confirm.Limit, q.review)
 }
 
-// review keeps a machine that is ahead for as long as a survey might want its roster.
+func (q *inquiry) answered() bool { return q.proved && q.mark != nil && q.front != nil }
+
+// underWay reports whether something has taken the connection, and has neither answered nor fallen silent.
+func (q *inquiry) underWay() bool {
+	silence := q.link.Silence()
+	return !q.ended && !q.answered() && silence < confirm.Patience && (q.opened || silence+time.Millisecond < q.env.Uptime()-q.dialled)
+}
+
+// review keeps a machine for as long as it may be giving blocks or a roster.
 func (q *inquiry) review() {
-	if q.height != nil && *q.height > q.recovering.bridge.Furthest().Height() {
-		q.timer = q.env.After(surveyLimit, q.end)
+	if !q.ended && q.answered() && *q.mark > q.feed.Furthest().Height() && !q.voter.Ready() {
+		q.env.After(confirm.Patience, q.review)
 	} else {
 		q.end()
 	}
 }
 
 func (q *inquiry) end() {
-	q.link.Close()
-	q.feed.Detach(q.link)
+	if !q.ended {
+		q.ended = true
+		q.link.Close()
+		q.feed.Detach(q.link)
+		q.env.After(redialAfter, func() { delete(q.canvass.inquiries, q.slot) })
+	}
 }
 
-func (*inquiry) Opened(node.Link) {}
+func (q *inquiry) Opened(node.Link) { q.opened = true }
 
-func (q *inquiry) Closed(link node.Link, _ error) {
-	q.timer.Stop()
-	q.feed.Detach(link)
+func (q *inquiry) Closed(_ node.Link, cause error) {
+	if q.end(); errors.Is(cause, syscall.ECONNREFUSED) {
+		q.canvass.Refused(q.slot)
+	}
 }
 
 func (q *inquiry) Received(link node.Link, message wire.Message) {
+	wasAnswered := q.answered()
 	switch m := message.(type) {
 	case *wire.Found:
 		k := m.Credential
 		q.proved = q.proved || k != nil && k.Identity == link.Peer() && k.Fingerprint() == q.entry.Fingerprint
 	case *wire.Have:
-		q.height = &m.Height
+		q.mark = &m.Height
+	case *wire.Front:
+		if q.front = new(uint64); len(m.Checkpoints) > 0 {
+			*q.front = m.Checkpoints[len(m.Checkpoints)-1].Header.Height
+		}
 	}
 	if !q.recovering.bridge.Handle(link, message) {
 		q.feed.Handle(link, message)
 	}
-	if answer := q.answer; answer != nil && q.proved && q.height != nil {
-		q.answer = nil
-		answer(*q.height)
+	switch {
+	case wasAnswered:
+	case q.answered():
+		q.canvass.Add(q.slot, q.entry.Depot, max(*q.mark, *q.front))
+		q.env.After(confirm.Patience, q.review) // by when the feed has evened out their denials
+	case q.proved && q.mark != nil && *q.mark > q.feed.Furthest().Height():
+		q.canvass.Add(q.slot, q.entry.Depot, *q.mark) // a mere claim is waited for only while it is under way
 	}
 }

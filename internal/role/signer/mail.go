@@ -70,6 +70,8 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 	case *wire.RollCall:
 		s.mail(via, mail.From, s.report(m))
 		s.urge(via, sender, m)
+	case *wire.Starting:
+		s.canvass.others.Note(sender, m, s.env.Uptime())
 	case *wire.GoAhead:
 		s.receiveGoAhead(sender, m)
 	case *wire.RollReport:

@@ -3,18 +3,17 @@ package signer
 import (
 	"cmp"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
-// An approved recovery proves itself for ever, so it ends the wait for machines
-// only with a fresh word that goes back to an operator.
+// Approvers end the wait for machines by an order: a recovery, or where no block is known to be lost
+// a resumption, which is a change that changes nothing. An approved order proves itself for ever,
+// so it counts only with a fresh word that goes back to an operator.
 
-// callsMissed is how many roll calls of a waiting signer may be lost or late.
-const callsMissed = 8
-
-// backedOrder returns the recovery that has this run's operator behind it, once it has all its approvals.
+// backedOrder returns the order that has this run's operator behind it, once it has all its approvals.
 func (s *Signer) backedOrder() *trust.Update {
 	if h := s.findHeld(s.recovering.backed); h != nil && h.Missing() == 0 && !h.discarded {
 		return orderOf(h)
@@ -24,21 +23,33 @@ func (s *Signer) backedOrder() *trust.Update {
 
 // obey ends the wait for machines, once the head is one that the order may follow.
 func (s *Signer) obey(order *trust.Update) {
-	if !s.voter.Ready() && s.state().CheckOrder(s.verifier, order) == nil {
-		if s.recovering.bridge.Order() == nil {
-			s.recovering.bridge.Enact(order)
-			s.env.Post(s.followRecovery)
-		}
-		s.recovering.obeyed = order
-		s.EndWait()
+	if s.voter.Ready() || !s.resumesBy(order) && s.state().CheckOrder(s.verifier, order) != nil {
+		return
 	}
+	if order.Recovers() && s.recovering.bridge.Order() == nil {
+		s.recovering.bridge.Enact(order)
+		s.env.Post(s.followRecovery)
+	}
+	s.recovering.obeyed = order
+	s.EndWait()
+}
+
+// resumesBy reports whether an order is an approved resumption, and nothing is known to be lost.
+func (s *Signer) resumesBy(order *trust.Update) bool {
+	authority := s.state().Authority()
+	return order.Change != nil && proposal.ChangesNothing(authority, order.Change) && !s.lacksBlocks() &&
+		authority.CheckApprovals(s.verifier, order.Change.Statement(s.state().Network), order.Approvals) == nil
+}
+
+// lacksBlocks reports whether a block is known to have been sealed that the signer does not hold.
+func (s *Signer) lacksBlocks() bool {
+	return s.outranked() || s.emptied() || s.ledger.Directory().AwaitsRecovery()
 }
 
 // urge answers another signer's roll call. Each that has obeyed passes the word on until
-// the recovery is sealed, so it outlasts restarts unless they all come at once.
+// the order is sealed, so it outlasts restarts unless they all come at once.
 func (s *Signer) urge(via node.Link, sender trust.SignerID, call *wire.RollCall) {
 	authority := s.state().Authority()
-	s.recovering.called[sender] = s.env.Uptime()
 	if order := cmp.Or(s.backedOrder(), s.recovering.obeyed); order != nil && order.Change.Authority.Epoch > authority.Epoch {
 		m := &wire.GoAhead{Order: *order}
 		m.Signature = s.cfg.Sealing.Sign(m.Statement(s.state().Network, call.Nonce))
@@ -51,10 +62,4 @@ func (s *Signer) receiveGoAhead(sender trust.SignerID, m *wire.GoAhead) {
 	if !s.canvass.waived && s.state().Authority().CheckVote(s.verifier, statement, trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
 		s.obey(&m.Order)
 	}
-}
-
-// stillCalls reports whether a signer is calling the roll, as one that waits does all the time.
-func (s *Signer) stillCalls(id trust.SignerID) bool {
-	at, ever := s.recovering.called[id]
-	return ever && s.env.Uptime()-at <= callsMissed*rollCallInterval
 }

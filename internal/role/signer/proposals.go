@@ -274,7 +274,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	}
 	changed := known == nil || known.discarded || len(merged.Approvals) > len(known.Approvals)
 	h := s.hold(merged, known)
-	if h.discarded = false; h.Recovers() {
+	if h.discarded = false; h.EndsWait() {
 		s.recovering.backed = h.digest
 	}
 	s.env.Post(s.followRecovery)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -14,18 +13,18 @@ import (
 // ErrNothingLost means that a recovery is not called for.
 var ErrNothingLost = errors.New("this signer is voting and knows of no lost block, so there is nothing to recover here; a signer whose status says that it waits can propose it")
 
+var errBlocksLost = errors.New("this signer knows of sealed blocks that it lacks, so ending the wait is not enough; run `meshlock recover` again")
+
 // recovering is the signer's part in a recovery, and in what follows one.
 type recovering struct {
 	bridge *recovery.Bridge
 	// sending puts the bridge's order, sent, to the replicas.
 	sending *submission
 	sent    *trust.Update
-	// backed is the recovery that this signer's operator has proposed, approved or imported
+	// backed is the order that this signer's operator has proposed, approved or imported
 	// during this run, and obeyed the one that has ended its wait.
 	backed trust.Hash
 	obeyed *trust.Update
-	// called is when each other signer last called the roll.
-	called map[trust.SignerID]time.Duration
 	// recovered is the height of the last recovery that was acted on, and restoring the credentials yet to be offered.
 	recovered uint64
 	restoring []*trust.Credential
@@ -34,7 +33,6 @@ type recovering struct {
 
 func (s *Signer) startRecovery() error {
 	s.recovering.bridge = recovery.New(s.env, recovery.Config{Ledger: s.ledger.Ledger, Feed: s.feed, Verifier: s.verifier, Servers: s.client.Links})
-	s.recovering.called = map[trust.SignerID]time.Duration{}
 	s.env.Post(s.followRecovery)
 	return nil
 }
@@ -78,7 +76,8 @@ func (s *Signer) sound() bool {
 }
 
 // draftRecovery returns the open recovery that would do for the highest known head, or else a new one.
-func (s *Signer) draftRecovery() (*proposal.Proposal, error) {
+// If it is to keep tokens and no block is known to be lost, that is only a resumption.
+func (s *Signer) draftRecovery(keepTokens bool) (*proposal.Proposal, error) {
 	from := s.recovering.bridge.Furthest()
 	for _, h := range s.proposals {
 		if h.Recovers() && !h.discarded && from.CheckRecovery(h.Change) == nil && (h.Missing() == 0 || h.Change.Recovery.From == from.Height()) {
@@ -88,6 +87,8 @@ func (s *Signer) draftRecovery() (*proposal.Proposal, error) {
 	switch shown := s.feed.Shown(); {
 	case s.sound():
 		return nil, ErrNothingLost
+	case keepTokens && !s.lacksBlocks():
+		return &proposal.Proposal{Kind: proposal.KindChange, Proof: from.Epochs, Change: &trust.Change{Authority: from.Authority().Next()}}, nil
 	case shown != nil && s.feed.Lost() == nil:
 		return nil, fmt.Errorf("%w: it may yet get the blocks up to height %d", ErrBehind, shown.Height())
 	case shown != nil && shown.Height() > from.Height():
@@ -122,12 +123,19 @@ func (s *Signer) verifyRecovery(p *proposal.Proposal) (merged, known *held, err 
 // recoveryProblem keeps a signer that has the log from approving its loss. It may end
 // another's wait at the same head, for those that vote may be too few to do so by themselves.
 func (s *Signer) recoveryProblem(h *held) error {
-	own, from := s.state().Height(), h.Change.Recovery.From
-	if h.Missing() > 0 && s.sound() && (own > from || own == from && !slices.ContainsFunc(h.approvers(), s.stillCalls)) {
+	own, from := s.state().Height(), s.state().Height()
+	if h.Recovers() {
+		from = h.Change.Recovery.From
+	} else if s.lacksBlocks() {
+		return errBlocksLost
+	}
+	if h.Missing() > 0 && s.sound() && (own > from || own == from && !slices.ContainsFunc(s.canvass.others.List(s.env.Uptime()), h.approvedBy)) {
 		return ErrNothingLost
 	}
 	return nil
 }
+
+func (h *held) approvedBy(id trust.SignerID) bool { return slices.Contains(h.approvers(), id) }
 
 func orderOf(h *held) *trust.Update {
 	return &trust.Update{Kind: trust.KindChange, Change: h.Change, Approvals: h.Votes(0)}

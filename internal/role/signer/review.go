@@ -158,7 +158,7 @@ func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
 func (s *Signer) problem(h *held) error {
 	if h.Kind != proposal.KindChange {
 		return nil
-	} else if h.Recovers() {
+	} else if h.EndsWait() {
 		return s.recoveryProblem(h)
 	}
 	if err := h.CheckNewKeys(); err != nil { // a stored proposal is not verified again

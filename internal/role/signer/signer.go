@@ -80,7 +80,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	guard := b.guardLinks()
 	env, b.disk = guard, b.ledger.Disk
 	s := &Signer{base: b, docket: &docket{base: b}, timekeeper: &timekeeper{base: b}}
-	s.sealer = &sealer{base: b, onReady: s.caughtUp, askMachine: s.inquire}
+	s.sealer = &sealer{base: b, canvass: newCanvass(), onReady: s.caughtUp, askMachine: s.inquire}
 	s.outbox = &outbox{sealer: s.sealer, receipts: receipts{awaited: map[uint64]*awaitedReceipt{}}}
 	s.tokenBook = &tokenBook{outbox: s.outbox}
 	s.presence = &presence{base: b, answered: map[trust.SignerID]time.Duration{}}
@@ -88,7 +88,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.renewNonce()
 	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
-		Advanced: s.advanced, Denied: s.denied, StoreFailed: s.ledger.Failed, Outrun: s.outrun, Claimed: s.claimed,
+		Advanced: s.advanced, Denied: s.denied, StoreFailed: s.ledger.Failed, Outrun: s.outrun,
 		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
 	})
 	s.feed.Watch(guard.Review)
@@ -164,6 +164,8 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		node.Send(link, s.report(m))
 	case *wire.MachineAnswers:
 		s.receiveAnswers(m)
+	case *wire.Awaiting:
+		s.receiveAwaiting(link, m)
 	case *wire.BeaconRequest:
 		s.signBeacon(link, m)
 	case *wire.Join:

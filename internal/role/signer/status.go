@@ -21,6 +21,8 @@ type Status struct {
 	Replicas, Coordinators int
 	// Heard lists the current signers that lately proved to be running, this one included.
 	Heard []trust.SignerID
+	// Starting lists those that wait for machines before they vote.
+	Starting []trust.SignerID
 	// Budget is the machines that it may still revoke alone.
 	Budget int
 	// Stopped is set while it vouches for nobody because its removal is proposed.
@@ -44,12 +46,15 @@ func (s *Signer) Status() Status {
 		Head: state.Head(), Epoch: state.Authority().Epoch,
 		Ready: s.voter.Ready(), Waiting: s.waitingFor(), Round: s.voter.Standing().Opening.Round,
 		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()),
-		Heard:      s.heard(),
+		Heard: s.heard(), Starting: s.canvass.others.List(s.env.Uptime()),
 		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
 	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
 		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil && !s.dismissed
+		if s.canvass.announced {
+			status.Starting = append(status.Starting, id)
+		}
 		status.Budget, status.Stopped = s.budget(id), status.Current && s.mayVouch() != nil
 	}
 	for _, q := range s.sequences {

@@ -12,13 +12,10 @@ import (
 )
 
 const (
-	// A survey has a round each surveyRound, in which it dials a machine in each of up to surveyDepots depots.
-	surveyRound  = 250 * time.Millisecond
+	// In each round a survey dials a machine in each of up to surveyDepots depots.
 	surveyDepots = 128
 	// surveyTries is how many machines of a depot are dialled.
 	surveyTries = 8
-	// surveyLimit allows for blocks to be given up as lost, and for a roster to be fetched after that.
-	surveyLimit = 20 * time.Second
 )
 
 // A Survey says what a recovery would go on from, and who may know of more.
@@ -39,74 +36,72 @@ type SilentDepot struct {
 	Address netip.AddrPort
 }
 
+// A survey widens the canvass to every depot that it has not heard.
 type survey struct {
 	*Signer
 	done     func(Survey)
 	deadline time.Duration
-	// listed is the furthest head. Each depot's slots are in random order, and tried counts those dialled.
-	listed  depotList
-	tried   map[roster.Depot]int
-	answers confirm.Canvass
-	// quietAt is when the last inquiry will have had its time.
+	// tried counts the machines that were dialled in each depot of from.
+	from  *trust.State
+	tried map[roster.Depot]int
+	// quietAt is when the last of them will have had its time to take the connection.
 	quietAt time.Duration
 }
 
 // Survey asks machines in every depot for their heads. It changes nothing.
 func (s *Signer) Survey(done func(Survey)) {
-	v := &survey{Signer: s, done: done, deadline: s.env.Uptime() + surveyLimit}
+	v := &survey{Signer: s, done: done, deadline: s.env.Uptime() + confirm.Limit}
 	v.round()
 }
 
 func (v *survey) round() {
-	now, bridge := v.env.Uptime(), v.recovering.bridge
-	bridge.Announce()
-	from := bridge.Furthest()
-	if v.listed.follow(from) {
-		v.tried, v.quietAt = map[roster.Depot]int{}, now+inquiryTime
-		for _, depot := range v.listed.depots {
-			slots := v.listed.slots[depot]
-			v.env.Rand().Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
+	now, c := v.env.Uptime(), &v.canvass
+	v.recovering.bridge.Announce()
+	// A higher claim counts once it is proved, and its roster is asked in turn.
+	if v.followFurthest(); v.from != c.Head() {
+		v.from, v.tried = c.Head(), map[roster.Depot]int{}
+	}
+	fetching := v.highestSealed() > v.from.Height() || v.feed.Shown() != nil && v.feed.Lost() == nil
+	if now < v.deadline && !v.sound() {
+		v.dialSample()
+		// With nothing known to be lost, this also gives the start-up wait its chance to end by itself.
+		if v.dial(c.Silent()); fetching || v.listening() || v.endsSoon() || now < v.quietAt && len(c.Silent()) > 0 {
+			v.env.After(canvassRound, v.round)
+			return
 		}
 	}
-	// A higher claim counts once it is proved, and its roster is asked in turn.
-	silent := v.listed.without(func(depot roster.Depot) bool {
-		return v.answers.Vouches(depot, from.Height()) || from == v.state() && v.canvass.Vouches(depot, from.Height())
-	})
-	v.dial(silent)
-	shown := v.feed.Shown()
-	fetching := shown != nil && (shown.Height() > from.Height() || v.feed.Lost() == nil)
-	// With nothing known to be lost, the start-up wait gets its chance to end by itself.
-	asking := now < v.quietAt && (len(silent) > 0 || from == v.state())
-	if now < v.deadline && !v.sound() && (fetching || asking) {
-		v.env.After(surveyRound, v.round)
-		return
-	}
-	v.done(v.result(silent))
+	v.done(v.result())
+}
+
+// endsSoon reports whether the signer has only to listen for it to vote.
+func (v *survey) endsSoon() bool {
+	return v.canvass.announced && !v.emptied() && v.depotsLacking() == 0
 }
 
 // dial gives each depot a turn before any has another.
 func (v *survey) dial(depots []roster.Depot) {
-	depots = slices.DeleteFunc(slices.Clone(depots), func(depot roster.Depot) bool {
-		return v.tried[depot] == min(len(v.listed.slots[depot]), surveyTries)
+	depots = slices.DeleteFunc(depots, func(depot roster.Depot) bool {
+		return v.tried[depot] >= min(len(v.canvass.Machines(depot)), surveyTries)
 	})
 	slices.SortStableFunc(depots, func(a, b roster.Depot) int { return v.tried[a] - v.tried[b] })
 	for _, depot := range depots[:min(len(depots), surveyDepots)] {
-		v.inquire(v.listed.head, v.listed.slots[depot][v.tried[depot]], func(height uint64) { v.answers.Add(depot, height) })
+		slots := v.canvass.Machines(depot)
+		v.inquire(slots[len(slots)-1-v.tried[depot]]) // the sample has the first
 		v.tried[depot]++
-		v.quietAt = v.env.Uptime() + inquiryTime
+		v.quietAt = v.env.Uptime() + confirm.Patience
 	}
 }
 
-func (v *survey) result(silent []roster.Depot) Survey {
-	from := v.listed.head
-	result := Survey{Held: v.state().Height(), From: from.Height(), Machines: from.Summary.Machines, Heard: len(v.listed.depots) - len(silent)}
+func (v *survey) result() Survey {
+	silent := v.canvass.Silent()
+	result := Survey{Held: v.state().Height(), From: v.from.Height(), Machines: v.from.Summary.Machines, Heard: v.canvass.Depots() - len(silent)}
 	names := map[roster.Depot]string{}
 	for k := range v.ledger.Credentials() {
 		names[trust.DepotOf(k.Depot)] = k.Depot
 	}
 	for _, depot := range silent {
-		slots := v.listed.slots[depot]
-		result.Unheard = append(result.Unheard, SilentDepot{cmp.Or(names[depot], trust.UnknownDepot(depot)), len(slots), from.Roster.Entry(slices.Min(slots)).Address})
+		slots := v.canvass.Machines(depot)
+		result.Unheard = append(result.Unheard, SilentDepot{cmp.Or(names[depot], trust.UnknownDepot(depot)), len(slots), v.from.Roster.Entry(slices.Min(slots)).Address})
 	}
 	slices.SortFunc(result.Unheard, func(a, b SilentDepot) int { return cmp.Compare(a.Depot, b.Depot) })
 	return result

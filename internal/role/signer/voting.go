@@ -29,7 +29,7 @@ type sealer struct {
 	roll    *confirm.Roll
 	// onReady follows each time that it begins to vote.
 	onReady    func()
-	askMachine func(head *trust.State, slot uint32, answer func(height uint64))
+	askMachine func(slot uint32)
 }
 
 type voting struct {
@@ -94,6 +94,7 @@ func (se *sealer) receiveReport(m *wire.RollReport) {
 func (se *sealer) catchUp() {
 	v := &se.voting
 	if !se.voter.Ready() && se.fatal(se.voter.CatchUp(v.rollCall, se.machinesAgree)) == nil && se.voter.Ready() {
+		se.announce(false)
 		se.answerSoon()
 		se.onReady()
 	}
