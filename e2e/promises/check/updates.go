@@ -42,7 +42,7 @@ func (h *history) acknowledgements() (acks []acknowledgement) {
 			if m != nil && int(e.Generation) < len(m.keys) {
 				ack.height = m.keys[e.Generation].height
 			}
-		case e.Op == record.Leave || e.Op == record.Revoke && (e.State != "" || e.Height != 0):
+		case e.Op == record.Leave || e.Op == record.Revoke && (e.State != "" || e.Height != 0 || !e.Old):
 			// Either command may be answered with what the other did, which was then asked for by that one.
 			if m != nil {
 				cause := cmp.Or(firsts[[2]string{m.end.Kind, e.Subject}], never)
@@ -98,13 +98,28 @@ func (h *history) logged(ack acknowledgement) bool {
 	case record.Rotate:
 		return m.keys[ack.Generation].key == ack.NodeKey
 	case record.Revoke:
-		return (receipted || ack.Height == 0) && m != nil && m.gone != 0 && m.gone <= ack.height
+		return m != nil && m.gone != 0 && m.gone <= ack.height && (receipted && ack.Height != 0 || h.goneByThen(m, ack))
 	case record.Withdraw:
 		return receipted
 	case record.Approve:
 		return receipted && block.Authority != nil
 	}
 	return true
+}
+
+// goneByThen stands for the receipt of a revocation that found its machine gone. The answer must name the sealed
+// block that ended it, and the signer's next status must show a head of the log that holds that block.
+func (h *history) goneByThen(m *machine, ack acknowledgement) bool {
+	if ack.Height != 0 || !h.wentAsSaid(m, ack.Event) {
+		return false
+	}
+	statuses := h.nodes[ack.Node].statuses
+	i := slices.IndexFunc(statuses, func(e *record.Event) bool { return e.Began >= ack.At })
+	if i < 0 || statuses[i].Started > ack.Began {
+		return true // it was killed first, and may have come back on another disk
+	}
+	next := statuses[i]
+	return next.Height >= m.gone && next.Height < uint64(len(h.log)) && h.log[next.Height].Head == next.Head
 }
 
 // once is P2: the log repeats no update, and keeps each signer's and each machine's own order.

@@ -36,7 +36,10 @@ func (w *world) playDisasters(ctx context.Context, r *rand.Rand) error {
 		return err
 	}
 	// The recovered log must serve as any other.
-	return play(ctx, r, []fault{w.killRotating, w.loseHeads, kill(func(*rand.Rand) []*client { return w.servers() }), w.killRotating})
+	if err := play(ctx, r, []fault{w.killRotating, w.loseHeads, kill(func(*rand.Rand) []*client { return w.servers() }), w.killRotating}); err != nil {
+		return err
+	}
+	return w.cutPowerAtNight(ctx, r)
 }
 
 // denyAlone has a signer revoke with the other servers gone and every disk hung. That signer then

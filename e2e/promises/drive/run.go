@@ -123,6 +123,10 @@ func (w *world) admit(ctx context.Context, name, role string, voucher *client, d
 	if err := token.issue(ctx); err != nil {
 		return nil, err
 	}
+	return w.admitBy(ctx, name, role, token)
+}
+
+func (w *world) admitBy(ctx context.Context, name, role string, token token) (*machine, error) {
 	m := w.newMachine(name, role)
 	if err := m.start(); err != nil {
 		return nil, err
@@ -202,6 +206,7 @@ func (w *world) startClients(ctx context.Context, clients *errgroup.Group, r *ra
 		r := fork(r)
 		clients.Go(func() error { c.operate(ctx, r, i); return nil })
 	}
+	clients.Go(func() error { w.endWaits(ctx); return nil })
 	listeners, choices := slices.DeleteFunc(w.everyone(), func(c *client) bool { return c.role == record.Signer }), fork(r)
 	clients.Go(func() error { return pry(ctx, choices, listeners, w.names[0]) })
 	for _, c := range slices.Concat(w.replicas, w.signers) {

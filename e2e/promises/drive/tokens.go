@@ -36,7 +36,7 @@ func (t *token) issue(ctx context.Context) (err error) {
 
 // closeDepot opens a depot of one machine, and has any signer close it in one of the manual's two ways.
 func (w *world) closeDepot(ctx context.Context, r *rand.Rand) error {
-	name := fmt.Sprint("closing", len(w.ended))
+	name := fmt.Sprint(darkPrefix, len(w.ended))
 	m, err := w.admit(ctx, name, record.Guest, pick(r, w.signers), name)
 	if err != nil {
 		return err
@@ -51,10 +51,6 @@ func (w *world) closeDepot(ctx context.Context, r *rand.Rand) error {
 				return e
 			}, "token", "withdraw", "--depot", name) == nil
 		})
-	}
-	// The first such depot may keep a machine that is off. With half of the depots off, signers that start together wait for an operator.
-	if len(w.ended) > 0 {
-		await(ctx, check.Reach, func() bool { return closer.revoke(ctx, name, "--keep-tokens") == nil })
 	}
 	w.ended = append(w.ended, m.token)
 	return w.gatecrash(ctx)
