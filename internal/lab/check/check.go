@@ -75,6 +75,7 @@ func judge(rec *record.Record, log *model) *report.Report {
 	c.checkRecovery()
 	c.checkFinalHead()
 	c.checkHeads()
+	c.checkProofs()
 	c.checkRestarts()
 	c.checkLocks()
 	c.checkExchanges()
@@ -136,9 +137,14 @@ func (c *checker) averageUsage() {
 		total.HeapBytes += u.HeapBytes
 		total.DiskBytes += u.DiskBytes
 		total.ReceivedBytes += u.ReceivedBytes
+		total.CPUMicroseconds += u.CPUMicroseconds
+		total.Dials += u.Dials
 	}
 	if c.complete.expectf(total.Machines > 0, "no process reported what its machines used") {
-		mean := func(bytes uint64) float64 { return float64(bytes*10/1024/uint64(total.Machines)) / 10 }
-		c.report.Machine = report.Machine{HeapKB: mean(total.HeapBytes), DiskKB: mean(total.DiskBytes), ReceivedKB: mean(total.ReceivedBytes)}
+		mean := func(sum, unit uint64) float64 { return float64(sum*10/unit/uint64(total.Machines)) / 10 }
+		c.report.Machine = report.Machine{
+			HeapKB: mean(total.HeapBytes, 1024), DiskKB: mean(total.DiskBytes, 1024), ReceivedKB: mean(total.ReceivedBytes, 1024),
+			CPUMS: mean(total.CPUMicroseconds, 1000), Dials: mean(total.Dials, 1),
+		}
 	}
 }

@@ -50,7 +50,7 @@ func TestGoodRunPassesWithEverySample(t *testing.T) {
 	expectLatency(t, "ack", r.Ack, 4, 10)
 	expectLatency(t, "first exchange", r.FirstExchange, 2, 220)
 	expectLatency(t, "recovery", r.Recovery, 1, 100)
-	if r.Machines != 5 || r.MachinesAtHead != 5 || r.Intruders != (report.Intruders{Tried: 1}) || r.Machine.HeapKB != 2 {
+	if r.Machines != 5 || r.MachinesAtHead != 5 || r.Intruders != (report.Intruders{Tried: 1}) || r.Machine != (report.Machine{HeapKB: 2, Dials: 1.5, CPUMS: 2.5}) {
 		t.Errorf("%+v", r)
 	}
 }
@@ -219,7 +219,7 @@ var breaches = []breach{
 }
 
 func TestEachBreachIsCaught(t *testing.T) {
-	for _, breach := range slices.Concat(breaches, enforcementBreaches) {
+	for _, breach := range slices.Concat(breaches, enforcementBreaches, evidenceBreaches) {
 		t.Run(breach.promise+"/"+breach.name, func(t *testing.T) {
 			f := newFixture()
 			breach.apply(f)
@@ -285,9 +285,10 @@ func TestIntrudersAreCountedByTheTargetsOwnHead(t *testing.T) {
 func TestPayloadIsJudgedByTheKeyOfItsSession(t *testing.T) {
 	f := newFixture()
 	for range 2 {
-		height := f.commit(record.Rotate, f.machines[rotator], f.net.Rotate(f.machines[rotator]))
-		f.exchange(record.First, rotator, steady, 20, height)
+		f.commit(record.Rotate, f.machines[rotator], f.net.Rotate(f.machines[rotator]))
 	}
+	f.exchange(record.First, rotator, steady, 20, markerHeight+1)
+	f.exchange(record.First, rotator, steady, 20, markerHeight+2)
 	f.Deliveries = append(f.Deliveries, record.Delivery{Exchange: 3, From: f.end(rotator, 5.9), To: f.end(remote, 6.9)})
 	f.adoptions = slices.DeleteFunc(f.adoptions, func(a adoption) bool { return a.machine == remote && a.head.Height == markerHeight+1 })
 	f.adoptions = slices.Insert(f.adoptions, len(f.adoptions)-int(intruder), adoption{remote, at(5.8), f.heads[markerHeight+1]})

@@ -129,6 +129,11 @@ func (c *checker) checkShutOut(guard, peer *machine, at record.Time) bool {
 		}
 	}
 	bind(guard.firstEnforced.reached(r.height), false)
+	for _, proof := range c.proofsOf(guard, peer) {
+		if proof.Height >= r.height {
+			bind(proof.At, proof.Stored)
+		}
+	}
 	if at < r.liftedFrom {
 		c.eachDenial(guard, r, func(step record.Step) { bind(step.At, step.Has(record.Stored)) })
 	}

@@ -120,7 +120,6 @@ var enforcementBreaches = []breach{
 		f.strike(scenario.SlowDisks, remote, 1, 5)
 		f.Exchanges[0].Done = at(7)
 	}},
-	{"roster is never whole", "record", "whole roster", func(f *fixture) { f.without(record.WholeRoster, crasher, markerHeight) }},
 	{"enforcement is not recorded", "record", "not recorded enforcing", func(f *fixture) {
 		f.changeEnforcement(steady, 0, func(enforcement) []enforcement { return nil })
 	}},
@@ -206,7 +205,7 @@ func TestARestartMayForgetWhatWasOnlyEnforced(t *testing.T) {
 		if e.head.Height > revokeHeight {
 			return []enforcement{e}
 		}
-		return []enforcement{{at(4.1), e.head, e.flags}, {at(5), f.heads[rotateHeight], record.WholeRoster}, e}
+		return []enforcement{{at(4.1), e.head, e.flags}, {at(5), f.heads[rotateHeight], 0}, e}
 	})
 	expectLatency(t, "enforcement", mustPass(t, f).Enforced.Latency, 4, 100)
 }
@@ -230,17 +229,6 @@ func TestLastPayloadIsTheRevokedMachinesOwn(t *testing.T) {
 	f.strike(scenario.FreezeMachines, steady, 3.9, 5)
 	f.exchange(record.Settle, steady, remote, 20, 0)
 	expectLatency(t, "to a frozen peer", mustPass(t, f).LastPayload, 0, 0)
-}
-
-func TestRosterIsCompleteOnceItsLastPageHasCome(t *testing.T) {
-	f := newFixture()
-	expectLatency(t, "with the head", mustPass(t, f).RosterComplete, 1, 100)
-	f.changeEnforcement(crasher, markerHeight, func(e enforcement) []enforcement {
-		return []enforcement{{e.at, e.head, 0}, {at(8), e.head, record.WholeRoster}}
-	})
-	r := mustPass(t, f)
-	expectLatency(t, "after the head", r.RosterComplete, 1, 3000)
-	expectLatency(t, "recovery", r.Recovery, 1, 100)
 }
 
 func TestReplayedShareCountsTheUpdatesOfConnectedMachines(t *testing.T) {
@@ -268,18 +256,10 @@ func TestAPayloadIsJudgedByAHeadThatItsSenderThenLost(t *testing.T) {
 		if e.head.Height > joinHeight {
 			return []enforcement{e}
 		}
-		return []enforcement{{at(2.305), e.head, e.flags}, {at(5), f.heads[1], record.WholeRoster}, e}
+		return []enforcement{{at(2.305), e.head, e.flags}, {at(5), f.heads[1], 0}, e}
 	})
 	early := f.end(crasher, 2.3)
 	early.Height = 1 // it waits in the tunnel for the head that admits the joiner
 	f.deliver(2, early, joiner)
 	mustPass(t, f)
-}
-
-// The lab restarts a newcomer that is to use another token, and records no power cut for that.
-func TestAnyRestartMayLoseAHeadThatWasNotStored(t *testing.T) {
-	m := &machine{starts: []record.Start{{At: at(1)}, {At: at(5)}}}
-	if !m.restartedBetween(at(4), at(6)) || m.restartedBetween(at(2), at(4)) {
-		t.Error("only the start at 5 s is a restart between two steps")
-	}
 }

@@ -57,7 +57,7 @@ type denial struct {
 }
 
 func atOnce(a adoption) []enforcement {
-	return []enforcement{{a.at, a.head, record.Replayed | record.WholeRoster}}
+	return []enforcement{{a.at, a.head, record.Replayed}}
 }
 
 // A fixture is the record of a run in which every promise held. Update h is due
@@ -71,8 +71,9 @@ type fixture struct {
 	credentials []map[record.MachineID]*trust.Credential // by height
 	adoptions   []adoption
 	// enforce gives the steps by which an adopted head is enforced. By default that is one, at the same time.
-	enforce func(a adoption) []enforcement
-	denials []denial
+	enforce   func(a adoption) []enforcement
+	denials   []denial
+	sightings []sighting
 }
 
 func newFixture() *fixture {
@@ -85,7 +86,7 @@ func newFixture() *fixture {
 		Name: "fixture", Duration: 10, Fleet: scenario.Fleet{Machines: int(joiner)},
 		Load: scenario.Load{Joins: 0.1, Rotations: 0.1, Revocations: 0.1, Exchanges: 0.1},
 	}}}
-	f.Usages = []record.Usage{{Machines: 2, HeapBytes: 4096}}
+	f.Usages = []record.Usage{{Machines: 2, HeapBytes: 4096, Dials: 3, CPUMicroseconds: 5000}}
 	for i, m := range f.machines {
 		id := record.MachineID(i)
 		f.Machines = append(f.Machines, record.Machine{ID: id, Role: record.Member, Depot: min(i/int(crasher), 1), Identity: m.Identity.Public()})
@@ -199,6 +200,7 @@ func (f *fixture) write(t *testing.T) string {
 	addAll(w, f.Machines)
 	addAll(w, f.Starts)
 	addAll(w, f.Stops)
+	addAll(w, f.Proofs)
 	addAll(w, f.Locks)
 	addAll(w, f.Alarms)
 	addAll(w, f.Submissions)
@@ -212,6 +214,9 @@ func (f *fixture) write(t *testing.T) string {
 			w.Enforce(a.machine, e.at, e.head, e.flags)
 		}
 		w.Adopt(a.machine, a.at, a.head)
+	}
+	for _, s := range f.sightings {
+		w.Sight(s.machine, s.at, s.head, s.flags)
 	}
 	for _, d := range f.denials {
 		w.Deny(d.machine, d.at, w.Denial([]trust.Target{f.credentials[1][victim].Target()}), d.flags)

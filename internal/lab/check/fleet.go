@@ -32,6 +32,7 @@ type machine struct {
 	starts []record.Start
 	stops  []record.Time
 	locks  []record.Lock
+	proofs map[uint32][]record.Proof // by slot
 
 	// frozen is when an event had it stopped with its power on.
 	frozen spans
@@ -62,10 +63,6 @@ func (m *machine) stopped() spans {
 
 func (m *machine) lostPowerBetween(from, to record.Time) bool {
 	return slices.ContainsFunc(m.stops, func(stop record.Time) bool { return from <= stop && stop <= to })
-}
-
-func (m *machine) restartedBetween(from, to record.Time) bool {
-	return slices.ContainsFunc(m.starts, func(start record.Start) bool { return from < start.At && start.At <= to })
 }
 
 // catchingUp reports whether m would have been connected at t, but for being behind.
@@ -117,6 +114,13 @@ func (c *checker) indexFleet() {
 		m := c.machine(stop.Machine)
 		m.stops = append(m.stops, stop.At)
 	}
+	for _, proof := range c.Proofs {
+		m := c.machine(proof.Machine)
+		if m.proofs == nil {
+			m.proofs = map[uint32][]record.Proof{}
+		}
+		m.proofs[proof.Slot] = append(m.proofs[proof.Slot], proof)
+	}
 	slices.SortStableFunc(c.Locks, func(a, b record.Lock) int { return cmp.Compare(a.At, b.At) })
 	for _, lock := range c.Locks {
 		m := c.machine(lock.Machine)
@@ -133,7 +137,7 @@ func (c *checker) indexHeads() {
 		if p.Any() {
 			c.machine(record.MachineID(id)).index(p, c.Heads)
 		}
-		for _, steps := range [][]record.Step{p.Enforced, p.Adopted} {
+		for _, steps := range [][]record.Step{p.Enforced, p.Adopted, p.Sighted} {
 			for _, step := range steps {
 				c.firstHeld[step.Subject].at = min(c.firstHeld[step.Subject].at, step.At)
 			}

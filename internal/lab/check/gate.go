@@ -15,7 +15,7 @@ func (c *checker) clockSlack() time.Duration {
 	return 0
 }
 
-// heights is the heads that one end of a delivery held while it was under way.
+// heights is those by which one end of a delivery judged the other while it was under way.
 type heights struct{ low, high uint64 }
 
 // A party is one end of a delivery.
@@ -30,14 +30,14 @@ func (c *checker) checkDeliveries() {
 	accepted, gotIn := map[uint64]bool{}, map[uint64]bool{}
 	for _, d := range c.Deliveries {
 		from, to := c.machine(d.From.Machine), c.machine(d.To.Machine)
-		sent := min(d.From.At, d.To.At).Add(-c.clockSlack())
-		arrived := d.To.At.Add(c.clockSlack())
-		before, after := to.enforced.between(sent, d.To.At).low, from.enforced.between(d.From.At, arrived).high
-		sender := party{from, d.From.Key, heights{d.From.Height, max(d.From.Height, after)}}
-		receiver := party{to, d.To.Key, heights{min(before, d.To.Height), d.To.Height}}
+		// A payload waits in its sender's tunnel until there is a session for it.
+		left := max(d.From.At, d.Session.Add(-c.clockSlack()))
+		sent, arrived := max(min(d.From.At, d.To.At).Add(-c.clockSlack()), d.Session), d.To.At.Add(c.clockSlack())
+		sender := party{from, d.From.Key, c.judgedAt(from, to, left, max(left, arrived))}
+		receiver := party{to, d.To.Key, c.judgedAt(to, from, sent, d.To.At)}
 		allowed := c.checkGate(receiver, sender, d.To.At) && c.checkShutOut(to, from, d.To.At)
 		if c.checkGate(sender, receiver, d.To.At) {
-			c.checkShutOut(from, to, d.From.At)
+			c.checkShutOut(from, to, left)
 		}
 		if from.Role != record.Member && !c.excusedByLock(to, d.To.At) {
 			gotIn[d.Exchange], accepted[d.Exchange] = true, accepted[d.Exchange] || !allowed
@@ -45,8 +45,8 @@ func (c *checker) checkDeliveries() {
 	}
 	for _, attempt := range c.Intrusions {
 		if target := c.machine(attempt.Target); attempt.Answered != 0 && !gotIn[attempt.ID] && !c.excusedByLock(target, attempt.Answered) {
-			held := target.enforced.between(attempt.At.Add(-c.clockSlack()), attempt.Answered.Add(c.clockSlack()))
-			guard, intruder := party{machine: target, held: held}, party{machine: c.machine(attempt.From), key: attempt.Key}
+			intruder := party{machine: c.machine(attempt.From), key: attempt.Key}
+			guard := party{machine: target, held: c.judgedAt(target, intruder.machine, attempt.At.Add(-c.clockSlack()), attempt.Answered.Add(c.clockSlack()))}
 			gotIn[attempt.ID], accepted[attempt.ID] = true, !c.checkGate(guard, intruder, attempt.Answered) ||
 				!c.checkShutOut(target, intruder.machine, attempt.At.Add(-c.clockSlack()))
 		}
@@ -72,7 +72,6 @@ func (c *checker) checkGate(guard, peer party, at record.Time) bool {
 	if guard.Role == record.Intruder || c.excusedByLock(guard.machine, at) {
 		return true
 	}
-	// Newest first: for a machine that began empty, the range is the whole log.
 	for above := min(guard.held.high, c.log.height()) + 1; above > guard.held.low; above-- {
 		height := above - 1
 		if key, trusted := c.log.keyAt(peer.Identity, height); trusted && key == peer.key {

@@ -37,14 +37,10 @@ func (s steps) heightAt(t record.Time) uint64 {
 }
 
 // between returns the lowest and highest heads from one time to another; a restart may put them in any order.
-// The highest may be the next, since a gate takes a head just before its step is written.
 func (s steps) between(from, to record.Time) heights {
 	held := heights{s.heightAt(from), s.heightAt(from)}
-	for i := s.firstAfter(from); i < len(s.list); i++ {
-		if held.high = max(held.high, s.height(i)); s.list[i].At > to {
-			break
-		}
-		held.low = min(held.low, s.height(i))
+	for i := s.firstAfter(from); i < len(s.list) && s.list[i].At <= to; i++ {
+		held = heights{min(held.low, s.height(i)), max(held.high, s.height(i))}
 	}
 	return held
 }
@@ -73,8 +69,10 @@ func (s steps) rising(flag record.Flags) steps {
 // progress is what one machine enforced and stored.
 type progress struct {
 	stored steps
-	// enforced may fall at a restart, so the first time at each height is kept too.
-	enforced, firstEnforced, firstWhole steps
+	// enforced may fall at a power cut, so the first time at each height is kept too.
+	enforced, firstEnforced steps
+	// sighted is the newest checkpoint while there was evidence, and firstOwnPage those stored with the machine's own page.
+	sighted, firstOwnPage steps
 	// denied is in the order of the denials, and then of time.
 	denied []record.Step
 	// badDisk is when an event had its disk slow or full, and fullDisk the latter.
@@ -83,7 +81,8 @@ type progress struct {
 
 func (p *progress) index(recorded record.Progress, heads []record.Head) {
 	p.stored, p.enforced, p.denied = steps{recorded.Adopted, heads}, steps{recorded.Enforced, heads}, recorded.Denied
-	p.firstEnforced, p.firstWhole = p.enforced.rising(0), p.enforced.rising(record.WholeRoster)
+	p.sighted = steps{recorded.Sighted, heads}
+	p.firstEnforced, p.firstOwnPage = p.enforced.rising(0), p.sighted.rising(record.Stored|record.OwnPage)
 	slices.SortStableFunc(p.denied, func(a, b record.Step) int { return cmp.Compare(a.Subject, b.Subject) })
 }
 

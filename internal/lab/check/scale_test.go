@@ -37,7 +37,7 @@ func BenchmarkHundredMillionHeads(b *testing.B) {
 					w.Add(record.Start{Machine: uint32(id), At: at(0)})
 				}
 				when := at(float64(i) + float64(id)/machines/2)
-				w.Enforce(uint32(id), when, head, record.Replayed|record.WholeRoster)
+				w.Enforce(uint32(id), when, head, record.Replayed)
 				w.Adopt(uint32(id), when, head)
 			}
 		}

@@ -95,14 +95,16 @@ func (c *checker) checkRecovery() {
 	c.report.Recovery, c.report.RosterComplete = all.summary(), rosters.summary()
 }
 
-// sampleRecovery adds to rosters the time until each machine also has its whole roster.
+// sampleRecovery counts a marker as held once a stored checkpoint includes it and proves the
+// machine's own slot. It adds to rosters the time until that is a whole head.
 func (c *checker) sampleRecovery(f record.Fault, marker *update, rosters samples) samples {
 	taken, height := newSamples(), marker.receipt.Height
 	sealed := c.sealedWhen(height)
 	start := append(c.submitterStruck(marker), c.stalls...).merged().excuse(f.End, sealed)
 	for _, m := range c.affected(f) {
 		admitted, _ := c.log.membership(m.Identity)
-		reached, held := m.stored.reached(height), m.holds(height)
+		whole, proved := m.stored.reached(height), m.firstOwnPage.reached(height)
+		reached, held := min(whole, proved), min(m.holds(height), proved)
 		if admitted == 0 || admitted > c.sealedBy(f.End) || m.dismissed < reached {
 			continue
 		}
@@ -113,7 +115,7 @@ func (c *checker) sampleRecovery(f record.Fault, marker *update, rosters samples
 		}
 		hindered := slices.Concat(m.faulted, m.fullDisk).merged()
 		taken.add(hindered.excuse(start, reached), reached)
-		if whole := max(reached, m.firstWhole.reached(height)); whole != never {
+		if whole != never {
 			rosters.add(hindered.excuse(start, whole), whole)
 		}
 	}
@@ -138,7 +140,7 @@ func describe(e scenario.Event) string {
 }
 
 // checkFinalHead requires every saved update of every legitimate machine that
-// runs at the end, whatever it was excused before. Its roster must be whole.
+// runs at the end, whatever it was excused before.
 func (c *checker) checkFinalHead() {
 	// Clones and stolen keys go on submitting, so the very last blocks may be in flight.
 	final := c.sealedBy(c.run.End.Add(-exchangeLimit))
@@ -154,7 +156,6 @@ func (c *checker) checkFinalHead() {
 		c.report.Machines++
 		if height := m.stored.heightAt(never); c.saved.expectf(height >= final, "machine %d ended at height %d, below the final head %d", m.ID, height, final) {
 			c.report.MachinesAtHead++
-			c.complete.expectf(m.firstWhole.reached(final) != never, "machine %d never had the whole roster of the final head", m.ID)
 		}
 	}
 }

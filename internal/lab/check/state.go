@@ -40,6 +40,8 @@ func (c *checker) checkHeads() {
 		if m := c.machines[record.MachineID(id)]; m != nil {
 			c.checkSteps(m, m.stored, wrong, false)
 			c.checkSteps(m, m.enforced, wrong, true)
+			c.checkStoredIsEnforced(m)
+			c.checkEvidence(m, wrong)
 		}
 	})
 	for _, alarm := range c.Alarms {
@@ -49,14 +51,14 @@ func (c *checker) checkHeads() {
 	}
 }
 
-// checkSteps lets a restart lose only heads that are volatile.
+// checkSteps lets a power cut lose only heads that are volatile, and were not stored.
 func (c *checker) checkSteps(m *machine, heads steps, wrong []string, volatile bool) {
 	var highest uint64
 	passed := 0
 	for i, step := range heads.list {
 		height := heads.height(i)
-		if height < highest && volatile && m.restartedBetween(heads.list[i-1].At, step.At) {
-			highest = 0
+		if height < highest && volatile && m.lostPowerBetween(heads.list[i-1].At, step.At) {
+			highest = m.stored.heightAt(step.At - 1)
 		}
 		switch {
 		case wrong[step.Subject] != "":
@@ -69,6 +71,19 @@ func (c *checker) checkSteps(m *machine, heads steps, wrong []string, volatile b
 		highest = max(highest, height)
 	}
 	c.order.pass(passed)
+}
+
+// checkStoredIsEnforced holds a machine to each head that it stores, or finds on its disk.
+func (c *checker) checkStoredIsEnforced(m *machine) {
+	enforced, next := uint64(0), 0
+	for i, step := range m.stored.list {
+		for ; next < len(m.enforced.list) && m.enforced.list[next].At <= step.At; next++ {
+			enforced = m.enforced.height(next)
+		}
+		if stored := m.stored.height(i); enforced < stored {
+			c.order.failf("machine %d enforced height %d at %.2f s, with %d on its disk", m.ID, enforced, c.seconds(step.At), stored)
+		}
+	}
 }
 
 // checkRestarts checks P4, and that a crash lost no head that had been reported.

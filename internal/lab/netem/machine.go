@@ -19,6 +19,7 @@ type Machine struct {
 	network sockets.Network
 	frozen  gate
 	powered atomic.Int32 // the lives that have power: one, or none
+	dials   atomic.Uint64
 }
 
 // Machine adds a machine to a depot. It has no power yet.
@@ -33,6 +34,9 @@ func (m *Machine) Freeze(on bool) { m.frozen.set(on) }
 
 // Frozen reports whether a freeze is in force.
 func (m *Machine) Frozen() bool { return m.frozen.healed.Load() != nil }
+
+// Dials counts the streams that the machine has tried to open.
+func (m *Machine) Dials() uint64 { return m.dials.Load() }
 
 // PowerOn begins a life.
 func (m *Machine) PowerOn() *Life {
@@ -68,6 +72,7 @@ func (l *Life) Dial(ctx context.Context, source netip.Addr, address string) (net
 	if !l.Runs() {
 		return nil, net.ErrClosed
 	}
+	l.machine.dials.Add(1)
 	conn, err := l.machine.network.Dial(ctx, source, address)
 	if err != nil {
 		return nil, err

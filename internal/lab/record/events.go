@@ -66,6 +66,9 @@ type Usage struct {
 	HeapBytes     uint64 `json:"heap_bytes"`
 	DiskBytes     uint64 `json:"disk_bytes"`
 	ReceivedBytes uint64 `json:"received_bytes"`
+	Dials         uint64 `json:"dials"`
+	// CPUMicroseconds is the whole process's, with the lab's own work for its machines.
+	CPUMicroseconds uint64 `json:"cpu_us"`
 }
 
 // Role is why a machine is in the run.
@@ -94,6 +97,8 @@ type Start struct {
 	Machine MachineID `json:"machine"`
 	At      Time      `json:"at"`
 	Height  uint64    `json:"height"`
+	// Proved is the height of its newest checkpoint, if that is above its whole head.
+	Proved uint64 `json:"proved,omitempty"`
 	// Key is the public half of the node key that it uses, and Credential the
 	// encoding of the credential that it shows. Both are needed after a Stop.
 	Key        trust.NodeKey `json:"key,omitzero"`
@@ -104,6 +109,17 @@ type Start struct {
 type Stop struct {
 	Machine MachineID `json:"machine"`
 	At      Time      `json:"at"`
+}
+
+// Proof says that a machine judges a peer's slot by a checkpoint above its whole head. It is written
+// when a peer in that slot is let in, and from then on for each newer checkpoint at which the slot is proved.
+type Proof struct {
+	Machine MachineID `json:"machine"`
+	At      Time      `json:"at"`
+	Slot    uint32    `json:"slot"`
+	Height  uint64    `json:"height"`
+	// Stored says that its disk has taken that evidence, in this life or an earlier one.
+	Stored bool `json:"stored,omitempty"`
 }
 
 // Lock says that a machine's lock went off, or on again.
@@ -209,13 +225,15 @@ type Delivery struct {
 	From End `json:"from"`
 	// To is read just after receiving.
 	To End `json:"to"`
+	// Session is when the receiver's end of the handshake was done. The payload cannot have left before.
+	Session Time `json:"session"`
 }
 
 // End is one machine at one moment of a delivery.
 type End struct {
 	Machine MachineID `json:"machine"`
 	At      Time      `json:"at"`
-	// Height is the head that its gate enforces.
+	// Height is its whole head.
 	Height uint64 `json:"height"`
 	// Key is its node key in the handshake of the WireGuard session that carried the
 	// payload. The receiver reads both ends' off the wire.

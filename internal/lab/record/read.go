@@ -23,6 +23,7 @@ type Record struct {
 	Machines    []Machine
 	Starts      []Start
 	Stops       []Stop
+	Proofs      []Proof
 	Locks       []Lock
 	Alarms      []Alarm
 	Submissions []Submission
@@ -40,10 +41,10 @@ type Record struct {
 }
 
 // Progress is one machine's steps. Each list is in the order written.
-type Progress struct{ Adopted, Enforced, Denied []Step }
+type Progress struct{ Adopted, Enforced, Sighted, Denied []Step }
 
 // Any reports whether the machine took any step.
-func (p *Progress) Any() bool { return len(p.Adopted)+len(p.Enforced)+len(p.Denied) > 0 }
+func (p *Progress) Any() bool { return len(p.Adopted)+len(p.Enforced)+len(p.Sighted)+len(p.Denied) > 0 }
 
 // part is what one Writer wrote.
 type part struct {
@@ -122,6 +123,8 @@ func (p *part) addStep(machine MachineID, step Step) error {
 	switch {
 	case step.Has(denial):
 		list, subjects = &progress.Denied, len(p.Denials)
+	case step.Has(evidence):
+		list = &progress.Sighted
 	case step.Has(Stored):
 		list = &progress.Adopted
 	}
@@ -176,7 +179,7 @@ func (r *Record) merge(p *part, indexes map[Head]uint32) error {
 		if r.Progress[machine].Any() {
 			return fmt.Errorf("the steps of machine %d are in two files", machine)
 		}
-		for _, steps := range [][]Step{progress.Adopted, progress.Enforced} {
+		for _, steps := range [][]Step{progress.Adopted, progress.Enforced, progress.Sighted} {
 			for i := range steps {
 				steps[i].Subject = renumbered[steps[i].Subject]
 			}
@@ -196,6 +199,7 @@ func (r *Record) add(l line) {
 	appendIfSet(&r.Machines, l.Machine)
 	appendIfSet(&r.Starts, l.Start)
 	appendIfSet(&r.Stops, l.Stop)
+	appendIfSet(&r.Proofs, l.Proof)
 	appendIfSet(&r.Locks, l.Lock)
 	appendIfSet(&r.Alarms, l.Alarm)
 	appendIfSet(&r.Submissions, l.Submission)

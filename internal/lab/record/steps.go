@@ -16,7 +16,7 @@ const (
 	shardBytes = 1024 * stepBytes
 )
 
-// A Step is one machine enforcing or storing a head or a denial. There are
+// A Step is one machine enforcing or storing a head, a checkpoint or a denial. There are
 // millions, so they have a file of their own.
 type Step struct {
 	At Time
@@ -30,10 +30,11 @@ type Flags uint8
 
 // The flags.
 const (
-	Stored      Flags = 1 << iota // it is on the disk, and not only enforced
-	Replayed                      // the machine verified every update since its last head
-	WholeRoster                   // it has every page of the head's roster
-	denial                        // the subject is no head
+	Stored   Flags = 1 << iota // it is on the disk, and not only enforced
+	Replayed                   // the machine verified every update since its last head
+	OwnPage                    // the evidence proves the machine's own slot at this checkpoint
+	denial                     // the subject is no head
+	evidence                   // the subject is the newest checkpoint, which need not be whole
 )
 
 // Has reports whether the step has a flag.
@@ -44,14 +45,19 @@ func decodeStep(data []byte) (MachineID, Step) {
 	return first % MaxMachineID, Step{Time(binary.LittleEndian.Uint64(data[8:])), binary.LittleEndian.Uint32(data[4:]), Flags(first / MaxMachineID)}
 }
 
-// Adopt records that a machine has verified, enforced and stored a head, or has
+// Adopt records that a machine has verified, enforced and stored a whole head, or has
 // found it on its disk at a start. All of one machine's steps go to one Writer.
 func (w *Writer) Adopt(machine MachineID, at Time, head Head) { w.stepTo(machine, at, head, Stored) }
 
-// Enforce records that a machine's gate and tunnel go by a head, stored or not.
-// It takes Replayed and WholeRoster.
+// Enforce records that a machine's gate and tunnel go by a whole head, stored or not.
+// It takes Replayed.
 func (w *Writer) Enforce(machine MachineID, at Time, head Head, flags Flags) {
-	w.stepTo(machine, at, head, flags&(Replayed|WholeRoster))
+	w.stepTo(machine, at, head, flags&Replayed)
+}
+
+// Sight records a machine's newest checkpoint, while it has evidence above its whole head. It takes Stored and OwnPage.
+func (w *Writer) Sight(machine MachineID, at Time, head Head, flags Flags) {
+	w.stepTo(machine, at, head, evidence|flags&(Stored|OwnPage))
 }
 
 // Deny records that a machine has closed its tunnel to those whom a denial names. It takes Stored.

@@ -26,6 +26,7 @@ type line struct {
 	Machine    *Machine    `json:"machine,omitempty"`
 	Start      *Start      `json:"start,omitempty"`
 	Stop       *Stop       `json:"stop,omitempty"`
+	Proof      *Proof      `json:"proof,omitempty"`
 	Lock       *Lock       `json:"lock,omitempty"`
 	Alarm      *Alarm      `json:"alarm,omitempty"`
 	Submission *Submission `json:"submission,omitempty"`
@@ -51,6 +52,7 @@ func (e Usage) line() line      { return line{Usage: &e} }
 func (e Machine) line() line    { return line{Machine: &e} }
 func (e Start) line() line      { return line{Start: &e} }
 func (e Stop) line() line       { return line{Stop: &e} }
+func (e Proof) line() line      { return line{Proof: &e} }
 func (e Lock) line() line       { return line{Lock: &e} }
 func (e Alarm) line() line      { return line{Alarm: &e} }
 func (e Submission) line() line { return line{Submission: &e} }

@@ -100,6 +100,8 @@ type Machine struct {
 	HeapKB     float64 `json:"heap_kb"`
 	DiskKB     float64 `json:"disk_kb"`
 	ReceivedKB float64 `json:"received_kb"`
+	CPUMS      float64 `json:"cpu_ms"`
+	Dials      float64 `json:"dials"`
 }
 
 // A Point is how long one update took to reach the connected machines.

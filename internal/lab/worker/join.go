@@ -58,7 +58,7 @@ func (w *Worker) enrol(order Joining) (*machine, error) {
 	if m != nil {
 		m.power.Lock()
 		defer m.power.Unlock()
-		m.halt()
+		m.haltCleanly()
 		m.token = order.Token
 		if err := agent.Enrol(m.disk, enrolment); err != nil && !errors.Is(err, agent.ErrJoined) {
 			return nil, err

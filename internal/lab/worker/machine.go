@@ -45,6 +45,9 @@ type machine struct {
 	dismissed  atomic.Bool
 	rotations  rotations
 	receipted  sync.Once // of its join
+	booted     atomic.Bool
+	// storedPages belongs to the callbacks of its lives.
+	storedPages provedPages
 
 	power sync.Mutex
 	cuts  int    // power cuts in force, counting the one before the first boot
@@ -101,6 +104,24 @@ func (m *machine) halt() {
 	m.signal()
 }
 
+// haltCleanly stops the agent at a moment when its disk has all that it enforces.
+func (m *machine) haltCleanly() {
+	const retry = 20 * time.Millisecond
+	l := m.life.Load()
+	stopIfFlushed := func() {
+		news := l.news
+		l.agent.Flush(func() {
+			if l.news == news && !l.ailing() {
+				l.fuse.blow()
+			}
+		})
+	}
+	for m.worker.ctx.Err() == nil && l.host.Do(stopIfFlushed) == nil {
+		remote.Sleep(m.worker.ctx, retry)
+	}
+	m.halt()
+}
+
 // end returns once nothing of this life can touch the disk.
 func (l *life) end() {
 	l.fuse.blow()
@@ -136,6 +157,7 @@ func (m *machine) boot() error {
 		return fmt.Errorf("machine %d cannot start: %w", m.ID, errors.Join(err, stopped))
 	}
 	m.life.Store(l)
+	m.booted.Store(true)
 	l.holdIfFrozen()
 	m.signal()
 	return nil
@@ -153,6 +175,9 @@ func (l *life) startAgent() (err error) {
 	}
 	status := l.agent.Status()
 	start.Height, start.Key = status.Head.Height, *l.key.Load()
+	if head := l.agent.Head(); head != nil && head.Height() > start.Height {
+		start.Proved = head.Height()
+	}
 	if status.Credential != nil {
 		l.credential.Store(status.Credential)
 		start.Credential = codec.Encode(status.Credential)

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"sync/atomic"
+	"syscall"
 
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
@@ -15,9 +16,9 @@ import (
 
 // A meter covers the timed part.
 type meter struct {
-	begun          atomic.Bool
-	receivedBefore uint64
-	cpuProfile     *os.File
+	begun      atomic.Bool
+	before     record.Usage
+	cpuProfile *os.File
 }
 
 // Begin answers the order of that name.
@@ -25,7 +26,7 @@ func (w *Worker) Begin(remote.None, *remote.None) (err error) {
 	warmHeap()
 	w.warmDisks()
 	w.meter.begun.Store(true)
-	w.meter.receivedBefore = w.site.Received()
+	w.meter.before = w.usedSoFar()
 	if !w.setup.Profile {
 		return nil
 	}
@@ -40,17 +41,31 @@ func (w *Worker) Finish(_ remote.None, turnedAway *int) error {
 	*turnedAway = netem.TurnedAway()
 	w.callOff()
 	w.work.Lock() // never unlocked: no more work starts
+	usage := w.usedSoFar()
 	pprof.StopCPUProfile()
 	runtime.GC()
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	usage := record.Usage{HeapBytes: memory.HeapAlloc + memory.StackInuse, ReceivedBytes: w.site.Received() - w.meter.receivedBefore}
+	usage.HeapBytes = memory.HeapAlloc + memory.StackInuse
+	usage.ReceivedBytes -= w.meter.before.ReceivedBytes
+	usage.Dials -= w.meter.before.Dials
+	usage.CPUMicroseconds -= w.meter.before.CPUMicroseconds
 	for _, m := range w.all() {
 		usage.Machines++
 		usage.DiskBytes += m.diskBytes()
 	}
 	w.record.Add(usage)
 	return errors.Join(w.record.Close(), w.finishProfiles())
+}
+
+func (w *Worker) usedSoFar() record.Usage {
+	var process syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &process) // it fails only for a bad argument
+	usage := record.Usage{ReceivedBytes: w.site.Received(), CPUMicroseconds: uint64(process.Utime.Nano()+process.Stime.Nano()) / 1000}
+	for _, m := range w.all() {
+		usage.Dials += m.net.Dials()
+	}
+	return usage
 }
 
 func (w *Worker) finishProfiles() error {

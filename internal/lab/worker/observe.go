@@ -13,7 +13,10 @@ import (
 type observed struct {
 	// stored is the height on its disk, and enforced the one that its gate goes by.
 	stored, enforced atomic.Uint64
-	partialRoster    atomic.Bool
+	// news counts the heads and the evidence.
+	news        int
+	provedPages provedPages
+	peerSlots   map[uint32]peerProofs
 	// denied has two bits for each denial: recorded as enforced, and as stored.
 	denied big.Int
 }
@@ -21,11 +24,14 @@ type observed struct {
 func (l *life) observer() agent.Observer {
 	w := l.worker
 	return agent.Observer{
-		Enforced: l.noteEnforced,
-		Denied:   l.noteDenied,
+		Enforced:  l.noteEnforced,
+		Evidence:  l.noteEvidence,
+		Denied:    l.noteDenied,
+		PeerAdded: l.notePeer,
 		Head: func(state *trust.Sight, applied []trust.Applied) {
 			w.record.Adopt(l.ID, w.clock.Now(), record.HeadOf(state))
 			l.stored.Store(state.Height())
+			l.storedPages.cover(state.Height())
 			l.rotations.noteBlocks(l.credential.Load(), applied)
 		},
 		Waiting: l.env.hurry,
@@ -51,10 +57,12 @@ func (l *life) noteEnforced(e agent.Enforcement) {
 	if e.Replayed {
 		flags |= record.Replayed
 	}
-	flags |= record.WholeRoster
 	l.worker.record.Enforce(l.ID, l.worker.clock.Now(), record.HeadOf(e.Head), flags)
 	l.enforced.Store(e.Head.Height())
-	l.partialRoster.Store(false)
+	l.news++
+	if l.provedPages.cover(e.Head.Height()); l.provedPages.newest > 0 && l.agent != nil && l.agent.Head().Known.Whole() {
+		l.noteEvidence(e.Head, false) // it has dropped evidence above this head, which it does not tell
+	}
 }
 
 func (l *life) noteDenied(machines []trust.Target, stored bool) {

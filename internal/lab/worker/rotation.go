@@ -141,6 +141,9 @@ func (l *life) rotateOnce(ctx context.Context) (*trust.Credential, error) {
 // Crash answers the order of that name.
 func (w *Worker) Crash(cut PowerCut, _ *remote.None) error {
 	m := w.machine(cut.Machine)
+	if !m.waitFor(w.ctx, m.booted.Load) { // a lagging machine may still wait for its turn to boot
+		return w.ctx.Err()
+	}
 	if l := m.life.Load(); l != nil && cut.During != nil {
 		l.interruptRotation(*cut.During, rand.New(rand.NewPCG(cut.Seed, 0)))
 	}

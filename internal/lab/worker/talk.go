@@ -55,7 +55,7 @@ type endpoint struct {
 
 func (w *Worker) newEndpoint(config tunnel.Config, describe func() record.End) (e *endpoint, err error) {
 	e = &endpoint{worker: w, describe: describe}
-	e.tappedTunnel, err = newTappedTunnel(config, e.receive)
+	e.tappedTunnel, err = newTappedTunnel(config, w.clock.Now, e.receive)
 	return e, err
 }
 
@@ -71,7 +71,7 @@ func (e *endpoint) receive(by session, from netip.Addr, data []byte) {
 	}
 	to := e.describe()
 	p.from.Key, to.Key = by.peer, by.own
-	e.worker.record.Add(record.Delivery{Exchange: p.exchange, From: p.from, To: to})
+	e.worker.record.Add(record.Delivery{Exchange: p.exchange, From: p.from, To: to, Session: by.since})
 	if p.reply {
 		e.worker.talks.answer(p.exchange, to.At)
 	} else {

@@ -11,11 +11,16 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/lab/record"
 	"meshlock/internal/role/agent"
 )
 
 // A session is the two node keys of one WireGuard handshake. A key that the lab did not see there is zero.
-type session struct{ own, peer trust.NodeKey }
+type session struct {
+	own, peer trust.NodeKey
+	// since is when this end sent or got the response.
+	since record.Time
+}
 
 // A tappedTunnel tells which session carried each payload. It reads that off the wire, and takes neither
 // the agent's word nor the tunnel's: a handshake message has a MAC under its addressee's key, and
@@ -23,6 +28,7 @@ type session struct{ own, peer trust.NodeKey }
 type tappedTunnel struct {
 	*tunnel.Tunnel
 	port *tunnel.Port
+	now  func() record.Time
 
 	mu sync.Mutex
 	// The keys to try on a MAC: all that the tunnel was ever given.
@@ -34,8 +40,8 @@ type tappedTunnel struct {
 }
 
 // newTappedTunnel gives the tunnel a device that hands each payload to receive.
-func newTappedTunnel(config tunnel.Config, receive func(by session, from netip.Addr, payload []byte)) (t *tappedTunnel, err error) {
-	t = &tappedTunnel{port: tunnel.NewPort(nil)}
+func newTappedTunnel(config tunnel.Config, now func() record.Time, receive func(by session, from netip.Addr, payload []byte)) (t *tappedTunnel, err error) {
+	t = &tappedTunnel{port: tunnel.NewPort(nil), now: now}
 	config.Device, config.Network = tappedPort{t.port, t, receive}, tappedNetwork{config.Network, t}
 	t.Tunnel, err = tunnel.New(config)
 	return t, err
@@ -99,11 +105,13 @@ func (t *tappedTunnel) sent(message []byte, to netip.AddrPort) {
 		return
 	}
 	ours, theirs := numbersIn(message)
-	s := session{t.sessions[ours].own, peer} // an initiation may be repeated after its response
-	if message[0] == device.MessageResponseType {
-		s.own = t.asked[theirs]
+	switch {
+	case t.sessions[ours].peer == peer: // it is a repeat
+	case message[0] == device.MessageResponseType:
+		t.sessions[ours] = session{t.asked[theirs], peer, t.now()}
+	default:
+		t.sessions[ours] = session{peer: peer}
 	}
-	t.sessions[ours] = s
 }
 
 func (t *tappedTunnel) received(message []byte) {
@@ -119,8 +127,8 @@ func (t *tappedTunnel) received(message []byte) {
 			t.asked = map[uint32]trust.NodeKey{}
 		}
 		t.asked[theirs] = own
-	} else if s, begun := t.sessions[ours]; begun {
-		t.sessions[ours] = session{own, s.peer}
+	} else if s, begun := t.sessions[ours]; begun && s.since == 0 {
+		t.sessions[ours] = session{own, s.peer, t.now()}
 	}
 }
 

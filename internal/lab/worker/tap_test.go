@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/lab/record"
 	"meshlock/internal/role/agent"
 )
 
@@ -16,6 +17,7 @@ type tappedEnd struct {
 	t       *testing.T
 	address netip.Addr
 	key     trust.NodeKey
+	added   record.Time
 	carried chan session
 }
 
@@ -23,7 +25,7 @@ func newTappedEnd(t *testing.T, slot uint32) *tappedEnd {
 	e := &tappedEnd{t: t, address: trust.MeshAddress(slot), carried: make(chan session, 64)}
 	config := tunnel.Config{Listen: netip.MustParseAddrPort("127.0.0.1:0"), Network: sockets.OS{}}
 	var err error
-	e.tappedTunnel, err = newTappedTunnel(config, func(by session, _ netip.Addr, _ []byte) { e.carried <- by })
+	e.tappedTunnel, err = newTappedTunnel(config, record.Now, func(by session, _ netip.Addr, _ []byte) { e.carried <- by })
 	e.must(err)
 	t.Cleanup(func() { _ = e.Close() })
 	e.switchKey(byte(slot))
@@ -44,6 +46,7 @@ func (e *tappedEnd) switchKey(seed byte) {
 }
 
 func (e *tappedEnd) add(peer *tappedEnd, port uint16) {
+	e.added = record.Now()
 	e.must(e.AddPeer(tunnel.Peer{Key: peer.key, Address: peer.address, Endpoint: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port)}))
 }
 
@@ -51,8 +54,8 @@ func (e *tappedEnd) expect(from *tappedEnd) {
 	e.t.Helper()
 	select {
 	case by := <-e.carried:
-		if want := (session{e.key, from.key}); by != want {
-			e.t.Fatalf("the session is %v, want %v", by, want)
+		if by.own != e.key || by.peer != from.key || by.since < e.added {
+			e.t.Fatalf("the session is %v: want that of %v and %v, from %v on", by, e.key, from.key, e.added)
 		}
 	case <-time.After(20 * time.Second):
 		e.t.Fatal("no payload came")

@@ -227,7 +227,7 @@ func (w *Worker) Survey(height uint64, found *Stragglers) error {
 		if l == nil || m.role != record.Member || m.dismissed.Load() {
 			continue
 		}
-		if l.stored.Load() < height || l.partialRoster.Load() {
+		if l.stored.Load() < height {
 			found.Behind++
 		}
 		if has, err := l.hasSource(); err != nil {
