@@ -23,6 +23,8 @@ type bulk struct {
 type coming struct {
 	// announced is the height that it has or is fetching, by its word at announcedAt, when ours was announcedOver.
 	announced, announcedOver, toldBulk uint64
+	// announcedBytes is their size, if it has them.
+	announcedBytes uint32
 	// headStart is how long the tree gets for those blocks, once it has stopped showing progress.
 	announcedAt, headStart time.Duration
 	// toldBulkAt is when it was told of toldBulk, and crossedAfter the last pull that crossed such word.
@@ -88,8 +90,11 @@ func (pl *puller) onComing(p *peer, m *wire.Coming) {
 			p.headStart = node.Jitter(pl.env, treeFirst+hedgeAfter, passedOverFor)
 		}
 	}
-	if p.announced = m.Height; m.Height <= pl.State().Height() {
+	if p.announced, p.announcedBytes = m.Height, m.Bytes; m.Height <= pl.State().Height() {
 		return
+	}
+	if own := pl.State().Height(); pl.wordSince == 0 || pl.wordOver != own {
+		pl.wordSince, pl.wordOver = pl.env.Uptime(), own
 	}
 	if m.Bytes == 0 && pl.inDepot(p) {
 		pl.tellDepot(m.Height, p)
@@ -143,8 +148,11 @@ func (pl *puller) supplies(p *peer) bool {
 	return pl.downloads(p) || p.announced > pl.State().Height() && (age < comingLife && p.follow != 0 && !pl.waitsToBeAsked(p) || age < parentsWord && pl.inDepot(p))
 }
 
-// Supplied reports whether a download is making progress, here or elsewhere in the depot.
-func (pl *puller) Supplied() bool { return slices.ContainsFunc(pl.peers, pl.supplies) }
+// Supplied reports whether a download is making progress here, or the depot has been told for less than some time that one is elsewhere.
+func (pl *puller) Supplied(patience time.Duration) bool {
+	s := pl.supply()
+	return s.downloading || s.expected && pl.env.Uptime()-pl.wordSince < patience
+}
 
 // LeaveToDepot is for a newcomer in a crowd. For a while it asks no signer or replica for what its parent will have.
 func (st *station) LeaveToDepot() { st.depotUntil = st.env.Uptime() + downloadLimit }
@@ -157,15 +165,15 @@ func (st *station) deferred(p *peer) bool {
 type supply struct{ expected, downloading bool }
 
 func (pl *puller) supply() supply {
-	if !pl.Supplied() {
+	if !slices.ContainsFunc(pl.peers, pl.supplies) {
 		return supply{}
 	}
 	pl.suppliedAt = pl.env.Uptime()
 	return supply{true, slices.ContainsFunc(pl.peers, pl.downloads)}
 }
 
-// held reports whether a peer that is ahead is passed over for a download. Whoever only
-// pretends to send one delays the others by downloadLimit, or less if traffic is waiting.
+// held reports whether a peer that is ahead is passed over for a download. One whose bytes are arriving here holds it for
+// downloadLimit at most. Word of one does for passedOverFor, and for as much longer as the peer's own blocks need to reach the roots.
 func (pl *puller) held(p *peer, s supply) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
 	if p.spare && !p.far && slices.Contains(pl.twins[:], p.link) {
@@ -174,14 +182,23 @@ func (pl *puller) held(p *peer, s supply) bool {
 	if p.heldSince == 0 {
 		p.heldSince, p.luck = now, pl.drawLuck()
 	}
-	waits := s.downloading || pl.deferred(p)
+	waited := now - p.heldSince
+	if p.hurried && waited >= passedOverFor-hedgeAfter || waited >= downloadLimit-hedgeAfter {
+		return false
+	} else if s.downloading || pl.deferred(p) {
+		return true
+	}
 	// The top of a depot's tree has nobody to wait for, even if it has only just come there.
 	top := p.follow != 0 && !slices.ContainsFunc(pl.peers, func(parent *peer) bool { return parent.follow != 0 && pl.inDepot(parent) })
-	if ownWay := top || p.follow != 0 && (pl.inDepot(p) || p.delivered > 0); !ownWay && !pl.isServer() && !far(own, p.height) {
-		waits = waits || s.expected || p.announced > own && now < max(p.announcedAt, pl.suppliedAt)+p.headStart
-		if pl.inAuthority(p) && !p.chosen && slices.ContainsFunc(pl.peers, pl.inDepot) { // signers have links to many machines of a large depot, and one pull serves all
-			waits = waits || now < max(p.heldSince, pl.waves.quietUntil)+p.luck/2
-		}
+	if top || p.follow != 0 && (pl.inDepot(p) || p.delivered > 0) || pl.isServer() || far(own, p.height) {
+		return false
 	}
-	return waits && now-p.heldSince < downloadLimit && (!p.hurried || now-p.heldSince < passedOverFor)
+	// Signers have links to many machines of a large depot, and one pull serves all.
+	shared := pl.inAuthority(p) && !p.chosen && slices.ContainsFunc(pl.peers, pl.inDepot)
+	waits := shared && (s.expected || now < max(p.heldSince, pl.waves.quietUntil)+p.luck/2)
+	if p.announced <= own || p.announcedBytes == 0 {
+		return waits && waited < passedOverFor-hedgeAfter
+	}
+	crossing := time.Duration(float64(Roots*thinTime(p.announcedBytes)) * (1 + 2*float64(p.luck)/float64(spread)))
+	return (waits || s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart) && waited < passedOverFor+crossing
 }

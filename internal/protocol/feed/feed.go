@@ -140,7 +140,9 @@ func (f *Feed) Detach(link node.Link) {
 	if p == nil {
 		return
 	}
-	delete(f.byLink, link)
+	if delete(f.byLink, link); p.caller {
+		f.callers--
+	}
 	last := f.peers[len(f.peers)-1]
 	f.peers[p.index], last.index = last, p.index
 	f.peers = slices.Delete(f.peers, len(f.peers)-1, len(f.peers))

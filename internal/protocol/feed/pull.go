@@ -33,6 +33,9 @@ type puller struct {
 	pullTimer, comingTimer node.Timer
 	// suppliedAt is when a download was last seen to make progress.
 	suppliedAt time.Duration
+	// wordSince is when it was first told of one with its head at wordOver.
+	wordSince time.Duration
+	wordOver  uint64
 	// tellAt is the earliest time to tell the depot of one again.
 	tellAt time.Duration
 	// skimUntil is set while blocks have lately had to wait for the processor.
@@ -126,6 +129,7 @@ func (pl *puller) pull() {
 			continue
 		}
 		if behind = true; !p.asked && pl.held(p, supply) {
+			p.turnAt = p.heldSince + passedOverFor - hedgeAfter
 			continue
 		}
 		pl.giveTurn(p, now)

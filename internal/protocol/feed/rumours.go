@@ -9,8 +9,8 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// maxRumours bounds those in which one link has a part.
-const maxRumours = 32
+// A link has a part in at most maxRumours whose denials are yet to come, and a stranger's in strangersRumours.
+const maxRumours, strangersRumours = 1024, 32
 
 // A rumour is a large denial that has been announced. Many machines of a depot hear of it from outside at once.
 // Its first root fetches it, or failing that whichever is first, and tells the depot to wait.
@@ -21,7 +21,8 @@ type rumour struct {
 	asked             *peer
 	since, askedAt    time.Duration
 	// fetched is set once the depot has been told that a machine is downloading it.
-	fetched bool
+	fetched   bool
+	fetchedAt time.Duration
 	// luck spreads the depot's machines out in time.
 	luck  time.Duration
 	timer node.Timer
@@ -84,23 +85,30 @@ func (b *board) onRumour(p *peer, m *wire.Rumour) {
 // involve returns a rumour, unless a link has had its share of them.
 func (b *board) involve(p *peer, id trust.Hash) *rumour {
 	r, now := b.rumours[id], b.env.Uptime()
-	if r != nil && slices.Contains(r.involved, p) {
+	if r != nil && r.done {
+		return nil
+	} else if r != nil && slices.Contains(r.involved, p) {
 		return r
-	} else if p.rumours >= maxRumours {
+	} else if p.rumours >= maxRumours || p.rumours >= strangersRumours && !p.standing() && !p.chosen && !b.inAuthority(p) {
 		return nil
 	} else if r == nil {
 		r = &rumour{id: id, since: now, luck: b.drawLuck()}
 		b.rumours[id] = r
 		b.env.After(downloadLimit, func() {
 			delete(b.rumours, id)
-			r.done = true
-			for _, p := range r.involved {
-				p.rumours--
-			}
+			r.end()
 		})
 	}
 	p.rumours, r.involved = p.rumours+1, append(r.involved, p)
 	return r
+}
+
+// end gives the links their places back.
+func (r *rumour) end() {
+	for _, p := range r.involved {
+		p.rumours--
+	}
+	r.done, r.involved = true, nil
 }
 
 // chase asks one more holder, unless the last is answering.
@@ -144,9 +152,9 @@ func (b *board) patience(r *rumour, holder *peer) time.Duration {
 	case !r.fetched:
 		return comingLife + r.luck
 	case holder.follow != 0:
-		return rumourLimit / 2
+		return passedOverFor
 	}
-	return rumourLimit + r.luck
+	return max(comingLife+r.luck, r.fetchedAt-r.since+passedOverFor)
 }
 
 // nearness puts the depot first, and links that this node chose before those of strangers, who can claim anything.
@@ -163,7 +171,7 @@ func (b *board) tellToWait(r *rumour, from *peer) {
 	if r.fetched || b.isServer() {
 		return
 	}
-	r.fetched = true
+	r.fetched, r.fetchedAt = true, b.env.Uptime()
 	frame := wire.Encode(&wire.Rumour{Denial: r.id, Stage: wire.RumourFetching})
 	for _, p := range b.peers {
 		if p != from && b.inDepot(p) {
@@ -176,7 +184,7 @@ func (b *board) tellToWait(r *rumour, from *peer) {
 func (b *board) arrived(d *trust.Denial) {
 	if len(b.rumours) > 0 && d.Kind == trust.DenyApproved {
 		if r := b.rumours[d.ID()]; r != nil {
-			r.done = true
+			r.end()
 		}
 	}
 }

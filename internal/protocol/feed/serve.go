@@ -23,6 +23,8 @@ const (
 	maxPipelined = 3
 	// smallGap is how far behind a node is answered without a turn.
 	smallGap = 8
+	// A machine with more than maxCallersServed contacts under way gives them proofs and the last few blocks, and nothing more.
+	maxCallersServed = 32
 	// maxTransfers bounds the large answers under way, and so their memory.
 	// Other askers wait their turn, which costs nothing.
 	maxTransfers = 64
@@ -82,6 +84,10 @@ func (sv *server) onPull(p *peer, m *wire.Pull) {
 	}
 	if p.waiting == nil {
 		if m.Mode != wire.PullCheckpoints && m.After+smallGap >= sv.State().Height() && sv.sendBlocks(p, m) {
+			return
+		}
+		if sv.spares(p) {
+			sv.send(p, wire.Encode(&wire.Blocks{Pulled: true}))
 			return
 		}
 		sv.queue = append(sv.queue, p)

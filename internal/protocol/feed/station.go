@@ -30,9 +30,10 @@ type station struct {
 	// depotUntil ends LeaveToDepot.
 	depotUntil time.Duration
 
-	peers  []*peer
-	byLink map[node.Link]*peer
-	twins  [2]node.Link
+	callers int
+	peers   []*peer
+	byLink  map[node.Link]*peer
+	twins   [2]node.Link
 	// introduced follows the first mark that is sent on a link.
 	introduced func(*peer)
 }
@@ -51,7 +52,8 @@ type peer struct {
 	introduced       bool
 	patient, hurried bool
 	// contact marks a link that is for traffic, and passes.
-	contact bool
+	// caller marks one that the other end has dialled.
+	contact, caller bool
 	// delivered counts the heads that came from it first, and brought holds the heights of the last two.
 	delivered int
 	brought   [2]uint64
@@ -215,3 +217,13 @@ func (st *station) Followers() int {
 	}
 	return count
 }
+
+// Compare sends a link this node's mark, which has the other end send what it lacks.
+func (st *station) Compare(link node.Link) {
+	if p := st.byLink[link]; p != nil {
+		st.sendHave(p)
+	}
+}
+
+// spares reports whether a peer is a caller, and this machine has too many of those to be their source.
+func (st *station) spares(p *peer) bool { return p.caller && st.callers > maxCallersServed }

@@ -28,8 +28,8 @@ const (
 	bulkBytes = 2 << 10
 	// The thinnest uplink that is planned for has 1 Mbit/s.
 	thinBytesPerSecond = 125_000
-	// A download has stalled after stalledAfter without a byte, which allows for a packet that is lost three times.
-	stalledAfter = 4 * time.Second
+	// A download has stalled after stalledAfter without a byte, which allows for a packet that is lost twice.
+	stalledAfter = passedOverFor
 	// downloadLimit is time for the largest batch to reach both roots at 0.5 Mbit/s, and a third of P2's minute.
 	downloadLimit = 20 * time.Second
 	// An announcement holds for comingLife. It is passed down only if the blocks have not
@@ -40,6 +40,6 @@ const (
 	// The machines of a depot that could each fetch the same from outside wait up to spread longer.
 	spread = 3 * time.Second
 	// A root waits rootFirst for its replica to announce a large denial too, before it asks elsewhere.
-	// Whoever only pretends to send one, or to fetch it, delays it by rumourLimit, or a root by half that.
+	// One whose bytes keep arriving is waited for until rumourLimit.
 	rootFirst, rumourLimit = 250 * time.Millisecond, 4 * time.Second
 )

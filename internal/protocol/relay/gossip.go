@@ -54,7 +54,8 @@ func (g *gossip) tick() {
 	}
 	g.env.After(node.Jitter(g.env, pingEvery, 2*pingEvery), g.tick)
 	if !g.heardBack && g.claimed > g.feed.State().Height() { // a flood of forged claims may be drowning the answers
-		g.TryOthers(2)
+		g.lookAround(routine, 0)
+		g.lookAround(routine, 0)
 	}
 	pings := 1
 	if g.feed.Stale() && !g.heardBack {
@@ -78,13 +79,12 @@ func (g *gossip) tick() {
 // more, which is all of a fleet so small that every other machine may be stuck.
 func (g *gossip) lookElsewhere() {
 	g.tryStranger()
-	g.TryOthers(1)
-	if slot, found := g.draw(g.depot); found && g.head { // which may be all that it can reach
-		g.Try(g.feed.State().Roster.Entry(slot).Address)
+	if g.lookAround(routine, 0); g.head {
+		g.lookAround(routine, g.depot) // which may be all that it can reach
 	}
 	machines := int(g.feed.State().Summary.Machines)
 	if g.feed.Starved() || machines == 0 && g.lost.answered || machines > 0 && (g.head && g.chart.abroad().own >= smallDepot || g.env.Rand().IntN(machines) < staleAskers) {
-		g.try(g.anyReplica(replicaBeat))
+		g.look(routine, g.anyReplica(replicaBeat))
 	}
 }
 
@@ -92,7 +92,7 @@ func (g *gossip) lookElsewhere() {
 func (g *gossip) tryStranger() {
 	if now := g.env.Uptime(); g.stranger.IsValid() && now >= g.strangerDue && (now < g.lost.hurryUntil || g.feed.Stale()) {
 		g.strangerDue = now + hurryFor
-		g.try(candidate{address: g.stranger.String(), beat: machineBeat})
+		g.look(hearsay, candidate{address: g.stranger.String(), beat: machineBeat})
 		g.stranger = netip.AddrPort{}
 	}
 }
@@ -141,11 +141,16 @@ func (g *gossip) send(to netip.AddrPort, mark wire.Mark, answer bool) {
 func (g *gossip) onProbe(from netip.AddrPort, datagram []byte) {
 	var probe wire.Probe
 	var sources wire.SourcesProbe
+	var hint wire.HintProbe
 	network := g.feed.State().Network
-	switch tag, shout := wire.SourcesTag(network), wire.ShoutTag(network); {
+	switch tag, shout, hints := wire.SourcesTag(network), wire.ShoutTag(network), wire.HintTag(network); {
 	case g.stopped:
 	case bytes.HasPrefix(datagram, shout[:]):
 		g.shouts.hear(datagram)
+	case bytes.HasPrefix(datagram, hints[:]) && codec.Decode(datagram, &hint) == nil:
+		if g.config.Hint != nil {
+			g.config.Hint(from, &hint)
+		}
 	case bytes.HasPrefix(datagram, tag[:]) && codec.Decode(datagram, &sources) == nil:
 		if sources.Answer && sources.Slot == g.config.Slot && g.lost.asked > 0 {
 			g.lost.directed(&sources.Sources, nil)
@@ -194,13 +199,13 @@ func (g *gossip) compare(partner netip.AddrPort, theirs wire.Mark) {
 	if !hasMore() {
 		return
 	}
-	wait := max(node.Jitter(g.env, grace, 2*grace), g.feed.AwaitWave(theirs.Height))
+	wait, word := max(node.Jitter(g.env, grace, 2*grace), g.feed.AwaitWave(theirs.Height)), wordFirst
 	for rank := g.chart.rank; rank >= firstRanks; rank /= 8 {
-		wait += rankStep
+		wait, word = wait+rankStep, wordLimit
 	}
 	g.env.After(wait, func() {
-		if hasMore() && !g.feed.Supplied() && g.count(func(t *tie) bool { return t.use == trial && t.beat != 0 }) < maxTrials {
-			g.try(candidate{address: partner.String(), beat: machineBeat})
+		if hasMore() && !g.feed.Supplied(word) && g.count(func(t *tie) bool { return t.use == trial && t.beat != 0 }) < maxTrials {
+			g.look(routine, candidate{address: partner.String(), beat: machineBeat})
 			g.doubt()
 		}
 	})

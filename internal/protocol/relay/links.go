@@ -54,10 +54,10 @@ type Links struct {
 	// slack is added to every wait for another node while this one's own timers are late.
 	slack, slackUntil time.Duration
 
-	started  time.Duration
-	now, due time.Duration // of the current pass, and of the next
-	timer    node.Timer
-	stopped  bool
+	started, askLinksAt time.Duration
+	now, due            time.Duration // of the current pass, and of the next
+	timer               node.Timer
+	stopped             bool
 }
 
 // An owner decides what Links are for.
@@ -230,6 +230,19 @@ func (l *Links) doubt() {
 		t.ping()
 	}
 	l.repairIn(0)
+}
+
+// AskLinks asks the links that the node keeps whether they have a head or a denial that it lacks.
+func (l *Links) AskLinks() {
+	if now := l.env.Uptime(); now >= l.askLinksAt {
+		l.askLinksAt = now + pingTime
+		for _, t := range l.ties {
+			if t.answered {
+				l.feed.Compare(t.link)
+			}
+		}
+		l.doubt()
+	}
 }
 
 // Stop closes the links.

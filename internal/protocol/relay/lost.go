@@ -32,8 +32,8 @@ type lost struct {
 	// over is set once the machine has had a new head.
 	over bool
 
-	callers                               []netip.AddrPort
-	hurryUntil, replicaDue, neighboursDue time.Duration
+	callers                                            []netip.AddrPort
+	hurryUntil, replicaDue, replicaRest, neighboursDue time.Duration
 }
 
 // ask reports whether a replica has answered.
@@ -116,8 +116,12 @@ func (l *lost) stuck() bool {
 
 // called tries a caller for a first roster, if the replicas do not give the machine its place first.
 func (l *lost) called(from netip.AddrPort) {
+	why := hearsay
+	if slices.Contains(l.config.Neighbours, from) {
+		why = routine // they are all that it can draw
+	}
 	pending := len(l.callers) + l.count(func(t *tie) bool { return t.use == trial && !t.replica() })
-	if slices.Contains(l.callers, from) || l.find(from.String()) != nil || pending >= maxTrials && !slices.Contains(l.config.Neighbours, from) {
+	if slices.Contains(l.callers, from) || l.find(from.String()) != nil || pending >= maxTrials && why == hearsay {
 		return
 	}
 	l.callers = append(l.callers, from)
@@ -129,7 +133,7 @@ func (l *lost) called(from netip.AddrPort) {
 		l.callers = slices.DeleteFunc(l.callers, func(other netip.AddrPort) bool { return other == from })
 		hasParent := l.env.Uptime() < l.turn || l.count(func(t *tie) bool { return t.wanted && !t.replica() }) > 0
 		if l.empty() && (hurried || !hasParent || l.stuck()) {
-			l.try(candidate{address: from.String(), beat: machineBeat})
+			l.look(why, candidate{address: from.String(), beat: machineBeat})
 		}
 	})
 }
@@ -156,8 +160,9 @@ func (r *Relay) Hurry() {
 func (l *lost) hurry() {
 	trying := l.count(func(t *tie) bool { return t.use == trial && t.replica() && t.question == nil }) > 0
 	if l.now < l.hurryUntil && l.feed.State().Height() == 0 && !trying && l.reached(l.replicaDue) {
-		l.replicaDue = l.now + node.Jitter(l.env, minRest, 2*minRest)
-		l.try(l.anyReplica(0))
+		l.replicaRest = min(max(minRest, 2*l.replicaRest), 2*lookGap)
+		l.replicaDue = l.now + node.Jitter(l.env, l.replicaRest, 2*l.replicaRest)
+		l.look(hearsay, l.anyReplica(0))
 	}
 }
 
@@ -165,7 +170,7 @@ func (l *lost) hurry() {
 func (r *Relay) TryElsewhere() {
 	for _, replica := range r.replicas(0, 0) {
 		if r.find(replica.address) == nil {
-			r.try(replica)
+			r.look(Need, replica)
 		}
 	}
 	r.TryOthers(2)

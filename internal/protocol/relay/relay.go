@@ -5,7 +5,8 @@
 // that have no such pair are the depot's heads: they follow the replicas, and keep spares to other depots.
 // Signers keep spares to machines. Each works out its own place from the roster, so nobody configures it.
 //
-//	links.go, tie.go, trial.go  the repair loop, for machines and signers
+//	links.go, tie.go            the repair loop, for machines and signers
+//	trial.go                    dials that look for news, and their budget
 //	relay.go, chart.go          which links a machine wants
 //	gossip.go, calls.go         datagrams, which find whom to dial when those fail
 //	shout.go                    datagrams that carry a denial past the dead
@@ -17,6 +18,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -45,6 +48,8 @@ type Config struct {
 	Neighbours []netip.AddrPort
 	// Guide, if set, is an open link to a replica, on which it first asks for its place. The link's owner calls Direct.
 	Guide node.Link
+	// Hint, if set, gets the datagrams that ask or tell whether a machine has moved.
+	Hint func(from netip.AddrPort, probe *wire.HintProbe)
 }
 
 // A Relay keeps one machine's feed supplied.
@@ -56,6 +61,7 @@ type Relay struct {
 	gossip gossip
 	lost   lost
 	shouts shouts
+	budget *rate.Limiter
 	survey *survey // nil unless it has just started or woken
 
 	// head is set while the machine has no two links up into its depot.
@@ -80,6 +86,7 @@ const (
 // Start begins to keep a machine's links. It takes the node's probes.
 func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r, now := &Relay{config: config, depot: trust.DepotOf(config.Depot)}, env.Uptime()
+	r.budget = rate.NewLimiter(rate.Every(lookGap), lookBurst)
 	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, searchBegan: now, started: now}
 	r.chart, r.lost = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, lost{Relay: r, since: now}
 	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
@@ -290,7 +297,7 @@ func (r *Relay) received(from *tie, message wire.Message) {
 		}
 		r.repairIn(0)
 	}
-	if r.survey != nil && r.collect() {
+	if r.startSurvey(); r.survey != nil && r.collect() {
 		r.survey.retry()
 	}
 }

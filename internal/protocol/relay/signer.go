@@ -28,7 +28,11 @@ func ForSigner(env node.Env, f *feed.Feed) *Links {
 			l.repairIn(0)
 		}
 	})
-	node.Every(env, signerTrial*3/4, signerTrial*5/4, func() { l.TryOthers(1) })
+	node.Every(env, signerTrial*3/4, signerTrial*5/4, func() {
+		if slot, found := l.draw(0); found {
+			l.Try(f.Furthest().Roster.Entry(slot).Address)
+		}
+	})
 	return l
 }
 

@@ -2,6 +2,9 @@ package relay
 
 import (
 	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -12,25 +15,49 @@ import (
 type survey struct {
 	answered []*tie
 	retry    func()
-	resting  bool
+	// begun is set once it has reached anything, which starts its time.
+	begun, resting bool
+	since          time.Duration
 }
 
 // Survey starts to count answers. It calls retry whenever Surveyed may have changed.
 func (r *Relay) Survey(retry func()) {
-	s := &survey{retry: retry}
+	s := &survey{retry: retry, since: r.env.Uptime()}
 	if r.survey = s; r.count(func(t *tie) bool { return t.answered }) > 0 {
-		r.closeAll() // what arrives on those may be as old as the machine's own view
-		clear(r.failures)
-		r.searchBegan, r.roundAt = r.env.Uptime(), 0
-		r.repair()
+		r.startAfresh(func(*tie) bool { return true }) // what arrives on those may be as old as the machine's own view
 	}
 	if r.head {
 		r.TryOthers(1) // it may have no spare
 	}
+}
+
+// startAfresh closes some links, and forgets which dials have failed.
+func (r *Relay) startAfresh(closes func(*tie) bool) {
+	for _, t := range slices.Clone(r.ties) {
+		if closes(t) {
+			t.close()
+		}
+	}
+	clear(r.failures)
+	r.searchBegan, r.roundAt = r.env.Uptime(), 0
+	r.repair()
+}
+
+// startSurvey follows reaching any node. Until then the machine may have had no network, and so has asked nobody.
+func (r *Relay) startSurvey() {
+	s := r.survey
+	if s == nil || s.begun {
+		return
+	}
+	s.begun = true
+	if now := r.env.Uptime(); now-s.since > hedge {
+		r.budget = rate.NewLimiter(rate.Every(lookGap), lookBurst) // what it spent went nowhere
+		r.env.Post(func() { r.startAfresh(func(t *tie) bool { return t.untouched() && t.since < now }) })
+	}
 	r.env.After(surveyLimit, func() {
 		if r.survey == s {
 			r.survey = nil
-			retry()
+			s.retry()
 		}
 	})
 }
@@ -41,6 +68,7 @@ func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 	if s == nil {
 		return true
 	}
+	r.startSurvey()
 	if r.collect(); s.enoughFor(peer, int(r.feed.State().Summary.Machines)) {
 		return true
 	}
@@ -49,9 +77,7 @@ func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 		// Those that have taken a connection are only slow, and more dials would make them slower.
 		depots := []roster.Depot{0, 0, r.depot} // its own may be all that it can reach
 		for _, depot := range depots[min(len(depots), r.count((*tie).slow)):] {
-			if slot, found := r.draw(depot); found {
-				r.Try(r.feed.State().Roster.Entry(slot).Address)
-			}
+			r.lookAround(Need, depot)
 		}
 		r.env.After(surveyStep+r.slack, func() {
 			s.resting = false

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -168,7 +169,11 @@ func (t *tie) Received(link node.Link, message wire.Message) {
 }
 
 // Closed implements node.Handler.
-func (t *tie) Closed(node.Link, error) {
-	t.fail()
+func (t *tie) Closed(_ node.Link, cause error) {
+	if t.fail(); errors.Is(cause, node.ErrBusy) {
+		f := t.links.failures[t.address]
+		f.count = max(f.count, busyFailures)
+		t.links.failures[t.address] = f
+	}
 	t.links.repairIn(0)
 }

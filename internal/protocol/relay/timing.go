@@ -33,12 +33,16 @@ const (
 	minRest, headRest, orphanRest, longRest = 100 * time.Millisecond, time.Second, 3 * time.Second, 30 * time.Second
 	// A dial that nothing takes counts as offFailures more, which makes the first rest 6 s.
 	offFailures = 6
+	// One that is shed counts as busyFailures at least, which makes it 1.6 s.
+	busyFailures = 5
 	// Heads that have spares try dead replicas less often the more they are, about 400 times a second in all.
 	restPerDepot = 20 * time.Millisecond
 	// A search for machines in other depots goes in rounds, which thin out from searchRound to longRest.
 	searchRound = 400 * time.Millisecond
 	// A small depot gives that search detourTime before it falls back on a replica. A high rank starts it only after that long.
 	detourTime = 3 * time.Second
+	// A machine dials to look for news lookBurst times at once, and then once in lookGap.
+	lookBurst, lookGap = 12, time.Second
 	// A trial lasts trialTime, and goes on while it brings heads that the parent does not.
 	trialTime = 3 * time.Second
 	// Reading a roster takes 20 ns a slot, so a machine does it again no sooner than after this much for each.
@@ -56,6 +60,8 @@ const (
 	// The tree gets one or two graces to bring what an answer told of. Ranks from firstRanks up wait rankStep
 	// longer for each eightfold, or a large depot that is late would fill its uplink with trials.
 	grace, firstRanks, rankStep = 600 * time.Millisecond, 16, time.Second
+	// Word that the depot is downloading puts a trial off for wordFirst, and from firstRanks up for wordLimit.
+	wordFirst, wordLimit = 2 * time.Second, 20 * time.Second
 	// A stale machine tries others this often, which is three times within what is left of P2's minute.
 	staleTrial = 7 * time.Second
 	// callEvery keeps the wait of a machine that knows no address within P6's five seconds.

@@ -6,6 +6,46 @@ import (
 	"meshlock/internal/core/roster"
 )
 
+// A Prompt is why a machine would dial to look for news. All such dials share one budget,
+// and its number is how much of that a dial must leave. So no prompt can starve a later one.
+type Prompt int
+
+// The prompts.
+const (
+	// hearsay is a datagram that anyone could have sent, or a guess that is repeated while traffic waits.
+	hearsay Prompt = 5
+	// Need is something that the machine itself waits for.
+	Need Prompt = 2
+	// routine is its own timer, and leads to a machine that it has drawn itself.
+	routine Prompt = 0
+)
+
+// Afford takes one dial from the budget, if that has room.
+func (r *Relay) Afford(why Prompt) bool {
+	return r.budget.TokensAt(r.clock()) >= float64(why)+1 && r.budget.AllowN(r.clock(), 1)
+}
+
+// look is try for a machine, within its budget.
+func (r *Relay) look(why Prompt, to candidate) {
+	if r.Afford(why) {
+		r.try(to)
+	}
+}
+
+// lookAround looks at a random machine to which there is no link yet: of one depot, unless that is 0.
+func (r *Relay) lookAround(why Prompt, depot roster.Depot) {
+	if slot, found := r.draw(depot); found {
+		r.look(why, candidate{address: r.feed.State().Roster.Entry(slot).Address.String()})
+	}
+}
+
+// TryOthers evens out heads and denials with up to n machines at random, as far as the budget allows.
+func (r *Relay) TryOthers(n int) {
+	for range n {
+		r.lookAround(Need, 0)
+	}
+}
+
 // try dials a link that nobody wants yet.
 func (l *Links) try(to candidate) {
 	if l.stopped {
@@ -19,17 +59,8 @@ func (l *Links) try(to candidate) {
 	l.repairIn(0)
 }
 
-// Try evens out heads and denials with the machine at an address.
+// Try has a signer even out heads and denials with the machine at an address.
 func (l *Links) Try(address netip.AddrPort) { l.try(candidate{address: address.String()}) }
-
-// TryOthers does so with up to n machines at random, to which the node has no link yet.
-func (l *Links) TryOthers(n int) {
-	for range n {
-		if slot, found := l.draw(0); found {
-			l.Try(l.feed.Furthest().Roster.Entry(slot).Address)
-		}
-	}
-}
 
 // draw returns a random machine that has not been dialled: of one depot, unless that is 0.
 func (l *Links) draw(depot roster.Depot) (slot uint32, found bool) {

@@ -134,3 +134,21 @@ func (*WhereIs) Kind() Kind { return kindWhereIs }
 
 // Kind implements Message.
 func (*Whereabouts) Kind() Kind { return kindWhereabouts }
+
+// A HintProbe is a datagram that asks a keeper whether it has a slot's Whereabouts, or the answer, which is no longer.
+type HintProbe struct {
+	Network      [4]byte
+	Slot         uint32
+	Answer, Held bool
+}
+
+// HintTag returns a HintProbe's Network.
+func HintTag(network trust.Hash) [4]byte { return [4]byte(network[12:]) }
+
+// Code implements codec.Value.
+func (m *HintProbe) Code(c *codec.Coder) {
+	c.Fixed(m.Network[:])
+	codec.Uint(c, &m.Slot)
+	c.Bool(&m.Answer)
+	c.Bool(&m.Held)
+}

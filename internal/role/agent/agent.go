@@ -44,7 +44,7 @@ type Agent struct {
 
 	self     self
 	peers    peerSet
-	contacts []*contact
+	contacts contactSet
 	wants    []*want
 	refusals refusals
 	wake     wakeWatch
@@ -75,7 +75,7 @@ type Agent struct {
 	firstHeight uint64
 	// toldStored is the last durable evidence that the observer was told of.
 	toldStored *trust.Sight
-	nextDoubt   time.Duration
+	nextLook   time.Duration
 }
 
 // Start runs a machine from its disk, which Enrol or Provision has prepared.
@@ -174,11 +174,18 @@ func (a *Agent) follow(slot uint32, depot string, replica node.Link) {
 	}
 	a.relay = relay.Start(a.env, a.feed, relay.Config{
 		Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses, Guide: replica,
+		Hint: a.onHintProbe,
 	})
 }
 
-// visitOthers evens out heads and denials with up to n machines at random.
-func (a *Agent) visitOthers(n int) { a.relay.TryOthers(n) }
+// lookAround evens out heads and denials with a few machines outside the relay tree.
+func (a *Agent) lookAround() {
+	if now := a.env.Uptime(); now >= a.nextLook {
+		a.nextLook = now + lookEvery
+		a.noteWaiting()
+		a.relay.TryOthers(doubtVisits)
+	}
+}
 
 // coordinators returns the newest list of replicas that the machine can trust.
 func (a *Agent) coordinators() []trust.Coordinator {
@@ -242,7 +249,7 @@ func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 func (a *Agent) enforce() {
 	wasOff := a.lockOff
 	a.lockOff = a.denials.LockOff()
-	a.redial(a.peers.apply(&a.view)) // they may hold what voids the denial
+	a.part(a.peers.apply(&a.view))
 	if a.lockOff != wasOff {
 		a.env.Log().Warn("the lock was switched", "on", !a.lockOff)
 		if tell := a.cfg.Observer.Lock; tell != nil {
@@ -309,6 +316,6 @@ func (a *Agent) startTimers() {
 	if a.cfg.Usable != nil {
 		node.Every(a.env, addressInterval/2, addressInterval*3/2, a.moving.check)
 	}
-	a.wake = wakeWatch{env: a.env, busy: func() bool { return len(a.peers.live)+len(a.contacts) > 0 }, woke: a.woke}
+	a.wake = wakeWatch{env: a.env, busy: func() bool { return len(a.peers.live)+a.contacts.open > 0 }, woke: a.woke}
 	a.wake.look()
 }

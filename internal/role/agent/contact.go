@@ -68,22 +68,41 @@ type contact struct {
 	listed *trust.Credential
 	lookup *client.Call
 
-	// began is when it was made. It is not closed as finished before keepUntil.
-	began, keepUntil time.Duration
-	dialTime         time.Duration
-	timer            node.Timer
+	// began is when it was made, and heardAt when the two first had anything to judge. It is not closed as finished before keepUntil.
+	began, heardAt, keepUntil time.Duration
+	dialTime                  time.Duration
+	timer                     node.Timer
+}
+
+// A contactSet holds them oldest first. Closed ones are swept out together, so that no caller costs a walk over the others.
+type contactSet struct {
+	all  []*contact
+	open int
+}
+
+func isClosed(c *contact) bool { return c.closed }
+
+func (s *contactSet) list() []*contact { return slices.DeleteFunc(slices.Clone(s.all), isClosed) }
+
+func (s *contactSet) noteClosed() {
+	for s.open--; len(s.all) > 0 && s.all[0].closed; {
+		s.all[0], s.all = nil, s.all[1:]
+	}
+	if len(s.all) > 2*s.open {
+		s.all = slices.DeleteFunc(s.all, isClosed)
+	}
 }
 
 func (a *Agent) newContact(w *want) *contact {
-	c := &contact{agent: a, want: w, began: a.env.Uptime()}
-	a.contacts = append(a.contacts, c)
+	c := &contact{agent: a, want: w, began: a.env.Uptime(), heardAt: a.env.Uptime()}
+	a.contacts.all, a.contacts.open = append(a.contacts.all, c), a.contacts.open+1
 	c.timer = a.env.After(contactLinger, c.tick)
 	return c
 }
 
 // reconsider follows whatever may have changed a gate's answer.
 func (a *Agent) reconsider() {
-	for _, c := range slices.Clone(a.contacts) {
+	for _, c := range a.contacts.list() {
 		c.advance()
 	}
 	for _, w := range slices.Clone(a.wants) {
@@ -112,6 +131,7 @@ func (c *contact) keepForExchange() {
 func (c *contact) Opened(link node.Link) {
 	now := c.agent.env.Uptime()
 	c.open, c.dialTime = true, now-c.began
+	c.heardAt = now
 	c.agent.rotation.rest.dialled(now, c.dialTime)
 	if c.want.met && c.agent.peers.at(c.want.slot) != nil {
 		c.close(nil) // another link was quicker, and a second greeting would reset its session
@@ -129,6 +149,9 @@ func (c *contact) Received(link node.Link, message wire.Message) {
 			c.close(errors.New("the other side keeps changing its credential"))
 			return
 		}
+		if c.hellos == 1 {
+			c.heardAt = c.agent.env.Uptime()
+		}
 		// The dialler answers only a changed credential, which shows that the link is still up.
 		c.greeted = c.greeted && c.want != nil && (c.theirs == nil || c.theirs.Credential == m.Credential)
 		c.theirs, c.admitted, c.told, c.turnedAway = m, false, false, nil
@@ -144,6 +167,9 @@ func (c *contact) Received(link node.Link, message wire.Message) {
 // Closed implements node.Handler.
 func (c *contact) Closed(link node.Link, cause error) {
 	a := c.agent
+	if c.closed {
+		return
+	}
 	if c.want == nil && byDenial(c.objection) {
 		c.refuse() // for the record: the dialler's patience ends first
 	}
@@ -151,7 +177,7 @@ func (c *contact) Closed(link node.Link, cause error) {
 	c.timer.Stop()
 	c.lookup.Cancel()
 	a.feed.Detach(link)
-	a.contacts = slices.DeleteFunc(a.contacts, func(other *contact) bool { return other == c })
+	a.contacts.noteClosed()
 	if c.want != nil {
 		c.want.lost(c, cause)
 	}
@@ -170,8 +196,10 @@ func (c *contact) tick() {
 		}
 	}
 	now := c.agent.env.Uptime()
-	decided := c.admitted || c.want != nil && c.want.over
-	if !decided && now-c.began >= contactPatience && !c.agent.feed.Jumping() {
+	decided := c.admitted || c.want != nil && (c.want.over || c.told || c.heeded)
+	// A slow line is no reason to start again: that would only be slower.
+	slow := c.theirs == nil && c.turnedAway == nil && (!c.open || c.greeted && c.link.Silence() < contactPatience+c.dialTime)
+	if !decided && !slow && now-c.heardAt >= contactPatience && !c.agent.feed.Jumping() {
 		if decided = true; c.objection != nil {
 			c.refuse()
 		} else if err := c.agent.denied(); err != nil && c.want != nil && c.want.soleContact(c) {
@@ -179,7 +207,7 @@ func (c *contact) tick() {
 		}
 	}
 	if !decided && byDenial(c.objection) {
-		c.agent.doubt()
+		c.agent.relay.AskLinks()
 	}
 	if _, _, busy := c.agent.feed.Activity(c.link); decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit {
 		c.close(errors.New("no answer"))
@@ -223,12 +251,30 @@ func (c *contact) heed(m *wire.TurnedAway) {
 		return
 	}
 	c.heeded = true
-	if p := a.peers.find(func(k *trust.Credential) bool { return k.Identity == c.link.Peer() }); p != nil {
+	if p := c.peer(); p != nil {
 		a.peers.remove(p.Credential.Slot, cause)
 	}
 	if c.want != nil && c.want.soleContact(c) {
 		c.want.end(cause)
 	}
+}
+
+// answered reports whether anything has come from the other end, if only a part of its handshake.
+func (c *contact) answered() bool {
+	return c.open || c.link.Silence()+time.Millisecond < c.agent.env.Uptime()-c.began
+}
+
+// peer returns the live peer at the other end, or nil.
+func (c *contact) peer() (p *livePeer) {
+	if c.want != nil {
+		p = c.agent.peers.at(c.want.slot)
+	} else if c.theirs != nil {
+		p = c.agent.peers.at(c.theirs.Credential.Slot)
+	}
+	if p == nil || p.Credential.Identity != c.link.Peer() {
+		return nil
+	}
+	return p
 }
 
 func (c *contact) greet() {
@@ -250,12 +296,12 @@ func (c *contact) judge() {
 	}
 	if c.objection != nil {
 		if c.want != nil {
-			c.want.problem = c.objection
+			c.want.problem, c.want.shown = c.objection, credential
 		}
 		if c.swapProofs(); c.hopeless() {
 			c.refuse()
-		} else if byDenial(c.objection) && !c.told {
-			a.doubt()
+		} else if c.want != nil {
+			c.want.advance()
 		}
 		return
 	}

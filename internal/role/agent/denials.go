@@ -66,7 +66,7 @@ func (a *Agent) awaitDenials(since time.Duration) {
 		file.resume(false)
 		return
 	}
-	a.doubt()
+	a.lookAround()
 	source := a.denialSource()
 	a.env.After(denialsCheck, func() {
 		had, steady := a.keys.denials, source != nil && a.denialSource() == source

@@ -5,28 +5,20 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 )
 
 // A denial stops traffic at once, but it may be void: its signer removed as stolen, in news that a liar
-// keeps from this machine and its peer alike. So a machine that a denial parts from another
-// looks for that news before it refuses.
+// keeps from this machine and its peer alike. Nearly every denial is real and soon sealed, so the search
+// for such news starts late and cheaply, and thins out.
 const (
-	// doubtEvery is under contactLinger, so that each tick of a contact counts.
-	doubtEvery  = 750 * time.Millisecond
-	doubtVisits = 3
+	askLinksAfter, doubtDialsAfter, lastDoubtStep = time.Second, 2 * time.Second, 10 * time.Minute
+	doubtVisits                                   = 3
 )
 
 func byDenial(err error) bool {
 	return errors.Is(err, trust.ErrDenied) || errors.Is(err, trust.ErrSignerSuspended)
-}
-
-// doubt evens out heads and denials with a few machines outside the relay tree.
-func (a *Agent) doubt() {
-	if now := a.env.Uptime(); now >= a.nextDoubt {
-		a.nextDoubt = now + doubtEvery
-		a.noteWaiting()
-		a.visitOthers(doubtVisits)
-	}
 }
 
 // denied returns why this machine's own denials block it, or nil.
@@ -35,4 +27,50 @@ func (a *Agent) denied() error {
 		return nil
 	}
 	return a.denials.Refuses(a.self.credential)
+}
+
+// part remembers the live peers that a denial has cut off, so that their traffic does not dial them at once.
+func (a *Agent) part(denied []*trust.Credential) {
+	for _, k := range denied {
+		if w, err := a.wantFor(k.Slot); err == nil {
+			w.shown = k
+			w.plan()
+		}
+	}
+}
+
+// parted returns why a denial keeps the two machines apart, or nil.
+func (w *want) parted() error {
+	if err := w.agent.denied(); err != nil || w.shown == nil || w.agent.head.Gone(w.shown.Target()) {
+		return err
+	}
+	return w.agent.denials.Refuses(w.shown)
+}
+
+// A doubt is how far a want has got in that search.
+type doubt struct {
+	since, step time.Duration
+}
+
+// doubtIn starts the search, or returns the time to its next step.
+func (w *want) doubtIn() time.Duration {
+	now := w.agent.env.Uptime()
+	if w.doubt == nil {
+		w.doubt = &doubt{now, askLinksAfter}
+	}
+	return max(0, w.doubt.since+w.doubt.step-now)
+}
+
+func (w *want) doubtNow() {
+	a, d := w.agent, w.doubt
+	if d.step < doubtDialsAfter {
+		d.step = doubtDialsAfter
+		a.relay.AskLinks()
+		return
+	}
+	d.step += node.Jitter(a.env, min(d.step, lastDoubtStep), 2*min(d.step, lastDoubtStep))
+	if a.noteWaiting(); len(w.contacts) == 0 && a.relay.Afford(relay.Need) {
+		w.dial()
+	}
+	a.relay.TryOthers(doubtVisits)
 }

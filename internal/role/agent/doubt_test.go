@@ -91,9 +91,7 @@ func TestAVoidDenialInterruptsALivePeerOnlyBriefly(t *testing.T) {
 	if len(misled.tunnel.peers) > 0 {
 		t.Fatal("the denial did not cut the peer off at once")
 	}
-	if f.world.Run(2 * time.Second); !f.send(victim, misled) {
-		t.Fatal("they have not found each other again")
-	}
+	f.await(2*time.Second, "finding each other again", func() bool { return f.send(victim, misled) })
 }
 
 func TestARealDenialPassesNothingWhileItIsDoubted(t *testing.T) {

@@ -16,7 +16,7 @@ func (a evidenceKeeper) Needs() []uint32 {
 	for _, w := range a.wants {
 		slots = append(slots, w.slot)
 	}
-	for _, c := range a.contacts {
+	for _, c := range a.contacts.list() {
 		if c.theirs != nil && !c.admitted {
 			slots = append(slots, c.theirs.Credential.Slot)
 		}

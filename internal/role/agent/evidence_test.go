@@ -1,7 +1,6 @@
 package agent_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -153,7 +152,7 @@ func TestAHeadWithoutPagesSaysNothingOfAnySlot(t *testing.T) {
 	f.starve(m, func(from *sim.Node, message wire.Message) bool {
 		return from != peer.node && withoutPages(from, message)
 	})
-	if err := f.reach(m, revoked.Status().Address); !errors.Is(err, trust.ErrNoSuchMachine) {
+	if err := f.reach(m, revoked.Status().Address); err == nil || m.Head().At(revoked.slot()) != m.Head() {
 		t.Errorf("reaching the revoked machine: %v", err)
 	}
 	f.mute(m, revoked)

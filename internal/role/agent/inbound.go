@@ -49,9 +49,9 @@ func (a inbound) hangUp(link node.Link) {
 // answer makes room for a new contact by ending the oldest that others began,
 // so that idle strangers cannot keep a peer out.
 func (a inbound) answer(link node.Link, hello *wire.Hello) {
-	if len(a.contacts) >= maxContacts {
-		if i := slices.IndexFunc(a.contacts, func(c *contact) bool { return c.want == nil }); i >= 0 {
-			a.contacts[i].close(errCrowded)
+	if a.contacts.open >= maxContacts {
+		if i := slices.IndexFunc(a.contacts.all, func(c *contact) bool { return c.want == nil && !c.closed }); i >= 0 {
+			a.contacts.all[i].close(errCrowded)
 		}
 	}
 	c := a.newContact(nil)

@@ -2,11 +2,15 @@ package agent
 
 import (
 	"cmp"
+	"net/netip"
+	"slices"
 	"time"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -27,7 +31,7 @@ const (
 // askKeepers asks a slot's keepers what they hold of it.
 func (a *Agent) askKeepers(slot uint32, answer func(wire.Message)) {
 	for _, keeper := range keepers(a.older, slot) {
-		a.runErrand(keeper, func(node.Link) wire.Message { return &wire.WhereIs{Slot: slot} }, answer)
+		a.ask(keeper, &wire.WhereIs{Slot: slot}, answer)
 	}
 }
 
@@ -66,18 +70,65 @@ func (a inbound) tellWhere(link node.Link, slot uint32) {
 	a.hangUp(link)
 }
 
-// search asks a slot's keepers where its machine is, if it has one.
-func (w *want) search() {
-	a := w.agent
-	if w.searched || !a.head.Entry(w.slot).Occupied() {
+// A search asks a slot's keepers whether its machine has moved. A full line looks the same as a machine
+// that has gone, so it asks by datagram, and dials only one that says so, or one in case none answers those.
+type search struct {
+	asked             []uint32
+	askedAt, again    time.Duration
+	answered, visited bool
+}
+
+func (w *want) askKeepers() {
+	a, s, now := w.agent, &w.search, w.agent.env.Uptime()
+	switch {
+	case !a.head.Entry(w.slot).Occupied():
+	case now >= s.again:
+		*s = search{asked: keepers(a.older, w.slot), askedAt: now, again: now + max(wantLimit, now-w.began)}
+		s.again = min(s.again, now+announceInterval)
+		for _, keeper := range s.asked {
+			a.env.SendProbe(a.addressOf(keeper), codec.Encode(&wire.HintProbe{Network: wire.HintTag(a.keys.network), Slot: w.slot}))
+		}
+	case !s.answered && !s.visited && len(s.asked) > 0 && now-s.askedAt >= searchAfter:
+		s.visited = true
+		w.fetchHint(s.asked[a.env.Rand().IntN(len(s.asked))])
+	}
+}
+
+func (a *Agent) onHintProbe(from netip.AddrPort, probe *wire.HintProbe) {
+	if !probe.Answer {
+		probe.Answer, probe.Held = true, a.places.of(&a.view, probe.Slot).hint != nil
+		a.env.SendProbe(from, codec.Encode(probe))
 		return
 	}
-	w.searched = true
-	a.askKeepers(w.slot, func(m wire.Message) {
+	for _, w := range a.wants {
+		s := &w.search
+		if i := slices.IndexFunc(s.asked, func(keeper uint32) bool { return w.slot == probe.Slot && a.addressOf(keeper) == from }); i >= 0 {
+			keeper := s.asked[i]
+			if s.asked, s.answered = slices.Delete(s.asked, i, i+1), true; probe.Held {
+				w.fetchHint(keeper)
+			}
+		}
+	}
+}
+
+func (w *want) fetchHint(keeper uint32) {
+	a := w.agent
+	a.ask(keeper, &wire.WhereIs{Slot: w.slot}, func(m wire.Message) {
 		if hint, ok := m.(*wire.Whereabouts); ok && hint.Credential.Slot == w.slot && a.places.keepHint(&a.view, hint) && !w.over {
 			w.dial()
 		}
 	})
+}
+
+// ask is an errand that looks for news, which the budget for that may not allow.
+func (a *Agent) ask(slot uint32, question wire.Message, answer func(wire.Message)) {
+	if a.relay.Afford(relay.Need) {
+		a.runErrand(slot, func(node.Link) wire.Message { return question }, answer)
+	}
+}
+
+func (a *Agent) addressOf(slot uint32) netip.AddrPort {
+	return cmp.Or(a.places.of(&a.view, slot).worked, a.head.Entry(slot).Address)
 }
 
 // An errand is one message to a keeper, and its answer, which is nil if none comes.
@@ -92,8 +143,7 @@ func (a *Agent) runErrand(slot uint32, message func(node.Link) wire.Message, ans
 		return
 	}
 	e := &errand{message: message, answer: answer}
-	address := cmp.Or(a.places.of(&a.view, slot).worked, a.head.Entry(slot).Address)
-	link := a.env.Dial(address.String(), trust.PublicKey{}, e)
+	link := a.env.Dial(a.addressOf(slot).String(), trust.PublicKey{}, e)
 	e.timer = a.env.After(errandLimit, func() { e.Received(link, nil) })
 }
 

@@ -62,7 +62,7 @@ func (s *nameSearch) answered(found *trust.Credential) bool {
 	case errors.Is(s.problem, trust.ErrNotCurrent), errors.Is(s.problem, trust.ErrNoSuchMachine):
 		return false // one of the two is behind
 	case byDenial(s.problem):
-		s.agent.doubt()
+		s.try(found.Slot) // which looks for what may void the denial
 		return false
 	case errors.Is(s.problem, ErrUnknownName) && !deniedBefore:
 		return false // another replica may know better

@@ -110,14 +110,14 @@ func (s *peerSet) clear(cause error) (slots []uint32) {
 	return slots
 }
 
-// apply removes each peer that a view refuses. It returns the slots of those that a denial cut off.
-func (s *peerSet) apply(v *view) (denied []uint32) {
+// apply removes each peer that a view refuses. It returns those that a denial cut off.
+func (s *peerSet) apply(v *view) (denied []*trust.Credential) {
 	for _, p := range slices.Backward(s.live) {
 		var err error
 		if p.pass, err = v.verdict(p.Credential, p.pass); err == nil {
 			p.Listed = p.pass.ground == listed
 		} else if s.remove(p.Credential.Slot, err); byDenial(err) {
-			denied = append(denied, p.Credential.Slot)
+			denied = append(denied, p.Credential)
 		}
 	}
 	return denied

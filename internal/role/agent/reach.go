@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -12,14 +13,17 @@ import (
 )
 
 const (
-	// wantLimit is how long a want lasts. The tunnel holds packets as long, and
-	// asks again if more come.
-	wantLimit = 5 * time.Second
-	// redialDelay is the first pause before a peer is dialled again. It doubles.
-	redialDelay = 300 * time.Millisecond
-	// searchAfter is how long dials may go unanswered before the peer's keepers are asked where
-	// it is. It is well above a handshake across a WAN: asking costs six more, three in its depot.
+	// wantLimit is how long a caller waits for an answer, and the tunnel holds packets. While
+	// it has any it asks again every second, and a want lasts needFor after that.
+	wantLimit, needFor = 5 * time.Second, 2 * time.Second
+	// A peer is dialled again after a random time of up to a pause, which doubles from redialDelay to lastRedialDelay.
+	redialDelay, lastRedialDelay = 400 * time.Millisecond, 3 * time.Second
+	// After a dial that was shed, it is busyDelay at least.
+	busyDelay = 1500 * time.Millisecond
+	// searchAfter is how long dials may go unanswered before the peer's keepers are asked where it is.
 	searchAfter = 1500 * time.Millisecond
+	// lookEvery is how often a machine that may be far behind asks others.
+	lookEvery = 750 * time.Millisecond
 	// recontactRest is the least time between contacts with a live peer.
 	recontactRest = time.Second
 	maxWants      = 1024
@@ -32,24 +36,35 @@ var (
 	ErrOwnAddress = errors.New("that is this machine's own address")
 )
 
-// A want is the attempt to make the machine in one slot a peer. It dials every
-// address that the machine may be at, and ends with the first contact that works.
+// A want is the attempt to make the machine in one slot a peer. It dials every address that the machine may
+// be at, less and less often, and ends with the first contact that works, or when no traffic waits any more.
 type want struct {
-	agent    *Agent
-	slot     uint32
-	began    time.Duration
-	contacts map[netip.AddrPort]*contact
+	agent *Agent
+	slot  uint32
+	// until is when traffic stops waiting, unless more comes.
+	began, until time.Duration
+	contacts     map[netip.AddrPort]*contact
 	// missed is set once a dial has come to nothing.
-	dialled, missed, searched bool
-	// vacant says that the roster lacked the machine at the last dial, and guessed that its page had not come.
+	// busy says that the last was shed, so the machine is there.
+	missed, busy bool
+	// vacant says that the roster lacked the machine at the last dial, and guessed that its newest page had not come.
 	vacant, guessed bool
+	search          search
+	// shown is the credential that this machine last refused it, and doubt is set while a denial parts the two.
+	shown *trust.Credential
+	doubt *doubt
 
-	pause   time.Duration
-	timer   node.Timer
-	problem error
+	pause, dialAt time.Duration
+	timer         node.Timer
+	problem       error
 	// met says that it is over because the machine became a peer.
 	over, met bool
-	waiters   []func(Peer, error)
+	waiters   []waiter
+}
+
+type waiter struct {
+	done  func(Peer, error)
+	until time.Duration
 }
 
 // ErrUnreachable means that no link to a peer could be made.
@@ -63,10 +78,14 @@ func (a *Agent) Reach(address netip.Addr, done func(Peer, error)) {
 		done(Peer{}, fmt.Errorf("%s is not a mesh address", address))
 	} else if peer, live := a.PeerAt(address); live && a.denied() == nil {
 		done(peer, nil)
-	} else if w, err := a.wantSlot(slot); err != nil {
+	} else if w, err := a.wantFor(slot); err != nil {
 		done(Peer{}, err)
 	} else {
-		w.waiters = append(w.waiters, done)
+		if len(w.waiters) == 0 && !w.busy {
+			w.dialAt = 0 // it is owed a fresh answer
+		}
+		w.waiters = append(w.waiters, waiter{done, a.env.Uptime() + wantLimit})
+		w.need(wantLimit)
 	}
 }
 
@@ -82,7 +101,7 @@ func (a *Agent) PeerAt(address netip.Addr) (Peer, bool) {
 // redial soon contacts machines that were peers until now.
 func (a *Agent) redial(slots []uint32) {
 	for _, slot := range slots {
-		a.env.Post(func() { _, _ = a.wantSlot(slot) })
+		a.env.Post(func() { a.need(slot, wantLimit) })
 	}
 }
 
@@ -90,11 +109,18 @@ func (a *Agent) redial(slots []uint32) {
 // silent and may have restarted or moved.
 func (a *Agent) needed(slot uint32) {
 	if p := a.peers.at(slot); p == nil || a.env.Uptime()-p.contacted >= recontactRest {
-		_, _ = a.wantSlot(slot) // the tunnel asks again
+		a.need(slot, needFor)
 	}
 }
 
-func (a *Agent) wantSlot(slot uint32) (*want, error) {
+func (a *Agent) need(slot uint32, lasting time.Duration) {
+	if w, err := a.wantFor(slot); err == nil { // or else the tunnel asks again
+		w.need(lasting)
+	}
+}
+
+// wantFor returns a slot's want. A new one does nothing yet.
+func (a *Agent) wantFor(slot uint32) (*want, error) {
 	switch err := a.ready(); {
 	case err != nil && (a.self.credential == nil || !errors.Is(err, ErrNotReady)):
 		return nil, err
@@ -109,16 +135,77 @@ func (a *Agent) wantSlot(slot uint32) (*want, error) {
 	}
 	w := &want{agent: a, slot: slot, began: a.env.Uptime(), contacts: map[netip.AddrPort]*contact{}, pause: redialDelay}
 	a.wants = append(a.wants, w)
-	w.timer = a.env.After(w.pause, w.retry)
-	w.dial()
 	return w, nil
 }
 
-// advance dials a machine that the head has only now come to hold, or to show.
-func (w *want) advance() {
-	if (!w.dialled || w.guessed && w.agent.head.Known.Knows(w.slot)) && !w.over {
-		w.dial()
+func (w *want) need(lasting time.Duration) {
+	if w.until == 0 {
+		lasting = wantLimit
 	}
+	w.until = max(w.until, w.agent.env.Uptime()+lasting)
+	w.plan()
+}
+
+// advance follows a change of the view. It dials a machine that the view has only now come to hold, to show or to allow.
+func (w *want) advance() {
+	a := w.agent
+	switch parted := w.parted() != nil; {
+	case w.over:
+	case parted != (w.doubt != nil), w.guessed && a.head.Known.Knows(w.slot), w.vacant && a.head.Entry(w.slot).Occupied():
+		w.dialAt, w.guessed = 0, false
+		w.plan()
+	}
+}
+
+// plan does what is due, and arranges to be called when more is.
+func (w *want) plan() {
+	a, now := w.agent, w.agent.env.Uptime()
+	for len(w.waiters) > 0 && now >= w.waiters[0].until && !w.over {
+		done := w.waiters[0].done
+		w.waiters = w.waiters[1:]
+		done(Peer{}, w.cause())
+	}
+	waits, next := now < w.until, time.Second
+	switch parted := w.parted() != nil; {
+	case w.over:
+		return
+	case !waits && !w.underWay() && (w.until > 0 || !parted || now-w.began >= doubtDialsAfter):
+		w.finish(Peer{})
+		return
+	case parted:
+		if w.doubtIn() == 0 && (waits || w.doubt.step < doubtDialsAfter) {
+			w.doubtNow()
+		}
+		next = cmp.Or(w.doubtIn(), next)
+	case waits:
+		w.doubt = nil
+		next = w.pursue()
+	}
+	if len(w.waiters) > 0 {
+		next = min(next, w.waiters[0].until-now)
+	}
+	stop(&w.timer)
+	w.timer = a.env.After(min(next, time.Second), w.plan)
+}
+
+// pursue looks for the machine, and returns the time until it is to go on.
+func (w *want) pursue() time.Duration {
+	a, now := w.agent, w.agent.env.Uptime()
+	if w.dialAt > 0 && !w.answered() && !w.busy {
+		if w.missed || now-w.began >= searchAfter {
+			w.askKeepers()
+		}
+		if now >= w.dialAt && a.mayBeFarBehind() {
+			a.lookAround() // the roster may be too old to say where the machine is, and may list others that know
+		}
+	}
+	if now >= w.dialAt {
+		w.dialAt = now + node.Jitter(a.env, w.pause/2, w.pause)
+		if w.dial(); !w.vacant {
+			w.pause = min(2*w.pause, lastRedialDelay)
+		}
+	}
+	return min(w.dialAt-now, searchAfter/3)
 }
 
 func (w *want) dial() {
@@ -147,28 +234,10 @@ func (w *want) dial() {
 	for _, address := range addresses {
 		if address.IsValid() && w.contacts[address] == nil {
 			c := a.newContact(w)
-			w.dialled, w.contacts[address] = true, c
+			w.contacts[address] = c
 			c.link = a.env.Dial(address.String(), trust.PublicKey{}, c)
 		}
 	}
-}
-
-func (w *want) retry() {
-	a := w.agent
-	left := wantLimit - (a.env.Uptime() - w.began)
-	if left <= 0 {
-		w.end(w.cause())
-		return
-	}
-	w.pause = min(2*w.pause, time.Second)
-	w.timer = a.env.After(min(w.pause, left), w.retry)
-	if !w.answered() && (w.missed || a.env.Uptime()-w.began >= searchAfter) {
-		w.search()
-	}
-	if !w.answered() && a.mayBeFarBehind() {
-		a.doubt() // the roster may be too old to say where the machine is, and may list others that know
-	}
-	w.dial()
 }
 
 // mayBeFarBehind reports whether the machine has had no head since it started, and has no source or is itself newer than its roster.
@@ -179,7 +248,7 @@ func (a *Agent) mayBeFarBehind() bool {
 // answered reports whether some address has a machine at it.
 func (w *want) answered() bool {
 	for _, c := range w.contacts {
-		if c.open || c.link.Silence()+time.Millisecond < w.agent.env.Uptime()-c.began { // a slow handshake is no reason for more
+		if c.answered() {
 
 			return true
 		}
@@ -187,8 +256,18 @@ func (w *want) answered() bool {
 	return false
 }
 
+// underWay reports whether a contact that has been answered is yet to be decided.
+func (w *want) underWay() bool {
+	for _, c := range w.contacts {
+		if c.answered() && c.objection == nil && c.turnedAway == nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (w *want) cause() error {
-	if err := w.agent.ready(); err != nil {
+	if err := cmp.Or(w.agent.ready(), w.parted()); err != nil {
 		return err
 	}
 	if w.problem != nil {
@@ -206,7 +285,12 @@ func (w *want) lost(c *contact, cause error) {
 			continue
 		}
 		delete(w.contacts, address)
-		w.missed = true
+		if errors.Is(cause, node.ErrBusy) {
+			w.busy, w.pause = true, min(max(w.pause, busyDelay), lastRedialDelay)
+			w.dialAt = w.agent.env.Uptime() + node.Jitter(w.agent.env, w.pause/3, w.pause)
+		} else {
+			w.busy, w.missed = false, true
+		}
 		if c.objection == nil && c.turnedAway == nil {
 			w.problem = fmt.Errorf("%w %s: %w", ErrUnreachable, address, cause)
 		}
@@ -216,27 +300,31 @@ func (w *want) lost(c *contact, cause error) {
 // reached ends the want for a new peer, whichever side dialled.
 func (a *Agent) reached(peer Peer) {
 	if i := slices.IndexFunc(a.wants, func(w *want) bool { return w.slot == peer.Credential.Slot }); i >= 0 {
-		a.wants[i].finish(peer, nil)
+		a.wants[i].met = true
+		a.wants[i].finish(peer)
 	}
 }
 
-// end gives up. Whoever answered may have been a stranger at the machine's old
-// address, so the keepers are asked for the sake of the next want.
+// end answers those that wait, after a refusal. Whoever refused may have been a stranger
+// at the machine's old address, so the keepers are asked for the sake of the next dial.
 func (w *want) end(cause error) {
-	slow := w.answered() && w.problem == nil
-	if w.finish(Peer{}, cause); !slow {
-		w.search()
+	if w.problem = cause; !byDenial(cause) && !w.over {
+		w.askKeepers()
+	}
+	w.tell(Peer{}, cause)
+}
+
+func (w *want) tell(peer Peer, err error) {
+	waiters := w.waiters
+	w.waiters = nil
+	for _, waiter := range waiters {
+		waiter.done(peer, err)
 	}
 }
 
-func (w *want) finish(peer Peer, err error) {
-	if w.over {
-		return
-	}
-	w.over, w.met = true, err == nil
-	w.timer.Stop()
+func (w *want) finish(peer Peer) {
+	w.over = true
+	stop(&w.timer)
 	w.agent.wants = slices.DeleteFunc(w.agent.wants, func(other *want) bool { return other == w })
-	for _, done := range w.waiters {
-		done(peer, err)
-	}
+	w.tell(peer, nil)
 }

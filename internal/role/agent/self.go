@@ -91,7 +91,7 @@ func (a *Agent) show(credential *trust.Credential) {
 			tell(credential)
 		}
 	}
-	for _, c := range a.contacts {
+	for _, c := range a.contacts.list() {
 		c.startOver()
 	}
 }
@@ -202,7 +202,7 @@ func (a *Agent) lookUpSelf() {
 				a.foundSelf(found.Credential)
 			}
 		})
-		a.visitOthers(2)
+		a.relay.TryOthers(2)
 	}
 	a.feed.AskOwn()
 	later(a.env, &a.self.lookupTimer, keepersDelay, a.lookUpSelf)
