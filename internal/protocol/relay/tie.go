@@ -113,6 +113,9 @@ func (t *tie) judge() {
 	_, delivered, busy := l.feed.Activity(t.link)
 	switch {
 	case t.wanted:
+		if t.near && t.live() { // a better parent may have just jumped, and lack the blocks that this one has
+			t.trialEnd = l.now + trialTime
+		}
 		t.delivered, t.usefulAt = delivered, l.now
 		l.reached(t.deadline())
 		return

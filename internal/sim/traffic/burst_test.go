@@ -146,7 +146,7 @@ func TestNewcomersThatBecomeTheRootsHoldUpNoDepot(t *testing.T) {
 		target := b.network.Directory.Slot(uint32(vacant + depots*members + i)).Target()
 		b.After(time.Duration(i)*700*time.Millisecond, func() { b.revoke(b.issuers[i], target) })
 	}
-	if b.Run(15 * time.Second); b.pending > 0 || b.slowestRevocation > 3*time.Second {
+	if b.Run(15 * time.Second); b.pending > 0 || b.slowestRevocation > 2*time.Second {
 		t.Errorf("the slowest revocation took %v, and %d are still waiting", b.slowestRevocation, b.pending)
 	}
 }
