@@ -30,6 +30,10 @@ groups:
         expr: max(meshlock_gap_alarm) > 0
         labels: {severity: critical}
         annotations: {summary: "A server lacks sealed blocks, can find them nowhere, and has stopped. `meshlock status` names the heights."}
+      - alert: MeshlockSignerStolen
+        expr: max(meshlock_stolen_alarm) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A signer's own denials prove that its key is stolen. `meshlock status` names it."}
       - alert: MeshlockSignerOverspent
         expr: max(meshlock_overspent_alarm) > 0
         for: 1m

@@ -28,10 +28,12 @@ const (
 	DenyRemoval DenialKind = 3
 	// DenyDisable presents a disablement secret.
 	DenyDisable DenialKind = 5
-	// DenyLone is one signer's revocation of one machine, on its budget.
-	DenyLone DenialKind = 8
+	// DenyUndated is a lone denial that 0.6.0 stored. It signs no epoch, so it cannot be counted, and no other node takes it.
+	DenyUndated DenialKind = 8
 	// DenyCarried is what a node's own disk keeps of a Notice. It has no proof, so no other node takes it.
 	DenyCarried DenialKind = 9
+	// DenyLone is one signer's revocation of one machine, on its budget.
+	DenyLone DenialKind = 10
 )
 
 // A Denial is enforced before it is sealed. Its Kind says which fields it has.
@@ -47,16 +49,28 @@ type Denial struct {
 	Change    *Change // removal
 	Approvals []Vote  // approved, removal: those of its update, by rising signer
 	Secret    Secret  // disable
-	Epoch     uint32  // carried: the last in which it counts
+	Epoch     uint32  // lone: the one that it is charged to, and may outlive; carried: the last in which it counts
 	// Round, with Signer, says which pardon of 0.5.0 lifts a carried one.
 	Round uint32
 }
 
-// NewDenial signs one signer's revocation of one machine.
-func NewDenial(network Hash, signer SignerID, signingKey PrivateKey, target Target, issued uint64) *Denial {
-	d := &Denial{Kind: DenyLone, Signer: signer, Targets: []Target{target}, Issued: issued}
+// NewDenialIn signs one signer's revocation of one machine, in an epoch.
+func NewDenialIn(epoch uint32, network Hash, signer SignerID, signingKey PrivateKey, target Target, issued uint64) *Denial {
+	d := &Denial{Kind: DenyLone, Signer: signer, Targets: []Target{target}, Issued: issued, Epoch: epoch}
 	d.Signature = signingKey.Sign(d.Statement(network))
 	return d
+}
+
+// NewDenial is NewDenialIn the first epoch, which every node has reached.
+func NewDenial(network Hash, signer SignerID, signingKey PrivateKey, target Target, issued uint64) *Denial {
+	return NewDenialIn(0, network, signer, signingKey, target, issued)
+}
+
+func (d *Denial) lone() bool { return d.Kind == DenyLone || d.Kind == DenyUndated }
+
+// onlyStored reports whether d is of a kind that is read from a disk, and never from a link.
+func (d *Denial) onlyStored() bool {
+	return d.Kind == DenyUndated || d.Kind == DenyCarried || d.Pardon()
 }
 
 // Code implements codec.Value.
@@ -68,10 +82,12 @@ func (d *Denial) Code(c *codec.Coder) {
 
 func (d *Denial) codeMeaning(c *codec.Coder) {
 	switch d.Kind {
-	case DenyLone:
+	case DenyLone, DenyUndated:
 		codec.Uint(c, &d.Signer)
 		codec.List(c, &d.Targets, 1)
-		codec.Uint(c, &d.Issued)
+		if codec.Uint(c, &d.Issued); d.Kind == DenyLone {
+			codec.Uint(c, &d.Epoch)
+		}
 	case DenyApproved:
 		codec.List(c, &d.Targets, MaxItems)
 	case DenyRemoval:
@@ -98,7 +114,7 @@ func (d *Denial) codeMeaning(c *codec.Coder) {
 
 func (d *Denial) codeProof(c *codec.Coder) {
 	switch d.Kind {
-	case DenyLone:
+	case DenyLone, DenyUndated:
 		d.Signature.Code(c)
 	case DenyApproved, DenyRemoval, noticePardon, noticeLaterPardon:
 		CodeVotes(c, &d.Approvals)
@@ -131,17 +147,27 @@ func (d *Denial) Statement(network Hash) Statement {
 
 // Removes returns the hand-over by which a denial removes a signer, or nil.
 func (d *Denial) Removes(id SignerID) *HandOver {
-	if d.Change == nil || int(id) >= len(d.Change.Authority.Signers) {
+	if d.Change == nil {
 		return nil
 	}
-	return d.Change.Authority.Signers[id].HandOver
+	return d.Change.Authority.handOver(id)
 }
+
+// handOver is nil for a current signer, and for one that has yet to be added.
+func (a *Authority) handOver(id SignerID) *HandOver {
+	if int(id) >= len(a.Signers) {
+		return nil
+	}
+	return a.Signers[id].HandOver
+}
+
+func (h *HandOver) stolen() bool { return h != nil && h.Stolen }
 
 // CheckSigners says why a denial's signatures, good or not, do not count under an authority.
 // Every approver must be current, so that one set of approvals cannot be padded into many denials.
 func (d *Denial) CheckSigners(a *Authority) error {
 	switch d.Kind {
-	case DenyLone:
+	case DenyLone, DenyUndated:
 		if a.Active(d.Signer) == nil {
 			return ErrNotSigner
 		}
@@ -167,14 +193,14 @@ func (d *Denial) CheckSigners(a *Authority) error {
 }
 
 // verify checks the signatures of a denial that has passed CheckSigners.
-func (d *Denial) verify(v *Verifier, s *Sight) error {
-	switch a := s.Authority(); d.Kind {
+func (d *Denial) verify(v *Verifier, network Hash, a *Authority) error {
+	switch d.Kind {
 	case DenyDisable:
 		return nil
 	case DenyApproved, DenyRemoval:
-		return a.CheckApprovals(v, d.Statement(s.Network), d.Approvals)
+		return a.CheckApprovals(v, d.Statement(network), d.Approvals)
 	case DenyLone:
-		if v.all([]signed{bySigner(a.Signers[d.Signer].SigningKey, d.Statement(s.Network), d.Signature)}) {
+		if v.all([]signed{bySigner(a.Signers[d.Signer].SigningKey, d.Statement(network), d.Signature)}) {
 			return nil
 		}
 	}
@@ -187,7 +213,12 @@ func (d *Denial) settled(s *Sight) bool {
 	case DenyDisable:
 		return d.CheckSigners(s.Authority()) != nil
 	case DenyRemoval:
-		return !slices.ContainsFunc(s.Authority().ActiveIDs(), func(id SignerID) bool { return d.Removes(id) != nil })
+		for id := range SignerID(len(d.Change.Authority.Signers)) {
+			if d.Removes(id) != nil && s.Authority().handOver(id) == nil {
+				return false
+			}
+		}
+		return true
 	default:
 		return !slices.ContainsFunc(d.Targets, func(t Target) bool { return !s.Gone(t) })
 	}

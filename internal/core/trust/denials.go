@@ -17,37 +17,39 @@ const LapseReport = 24 * time.Hour
 // Denials is what a node knows of them, at its head. Whom it refuses depends on that
 // alone, and not on the order in which they came.
 //
-// A denial is open until the head settles it or its signatures stop counting. Open ones are
+// A denial is open until the whole head settles it or its signatures stop counting there. Open ones are
 // passed on, and all are in force but a signer's lone ones beyond its budget. One that ends with its
-// machine still in has lapsed, and is kept only to be reported.
+// machine still in has lapsed, and is kept only to be reported. A settled lone one is kept to be counted.
 //
-// Adding one, and following a block, cost the same however many are open. A jump, an authority
-// change and a removal look at each again.
+// Adding one, and following a block or evidence, cost the same however many are open. A jump, an authority
+// change, a removal and an overrun account look at each again.
 type Denials struct {
-	head        *Sight
+	head, whole *Sight
 	byID        map[Hash]*known
 	anyRemovals []*Denial
 	// pardons are left from 0.5.0, and never open.
 	pardons []*Denial
+	count
+	// spent is the number of settled ones in byID.
+	spent int
 
 	// These hold only what is open.
 	bySlot   map[uint32][]naming
-	unseen   map[uint64][]naming   // machines that are known only above the head, by that height
+	unseen   map[uint64][]naming   // machines that are known only above the whole head, by that height
 	queues   map[SignerID][]*known // each signer's earliest lone denial of each machine, the earliest first
 	removals []*known
 	secrets  int
 	others   int // all but lone ones
 	sum      [4]uint64
 
-	// spilt counts the lone denials that earlier ones have pushed out of each queue.
-	spilt     map[SignerID]int
 	forgotten []Hash
 }
 
 type known struct {
 	*Denial
-	id   Hash
-	open bool
+	id Hash
+	// One that is open or proof is passed on.
+	open, proof bool
 	// left counts its entries in bySlot.
 	left int
 }
@@ -58,170 +60,203 @@ type naming struct {
 	*Target
 }
 
-// earlier is the one fixed order. Removals come first, since they can void lone denials.
+// earlier is the one fixed order. Lone denials come last, since a removal can void them.
 func earlier(a, b *known) int {
-	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Issued, b.Issued), bytes.Compare(a.id[:], b.id[:]))
+	return cmp.Or(cmp.Compare(a.rankOfKind(), b.rankOfKind()), cmp.Compare(a.Issued, b.Issued), bytes.Compare(a.id[:], b.id[:]))
+}
+
+func (d *Denial) rankOfKind() DenialKind {
+	if d.lone() {
+		return DenyLone
+	}
+	return d.Kind
 }
 
 // NewDenials returns an empty set at a head.
 func NewDenials(head *Sight) *Denials {
-	set := &Denials{head: head}
+	set := &Denials{head: head, whole: head.Whole(), count: count{takenPast: map[SignerID]int{}}}
 	set.Restore(nil)
 	return set
 }
 
 // Restore puts back denials that this node has verified before, and looks at all again.
 func (set *Denials) Restore(denials []*Denial) {
-	all := slices.Collect(maps.Values(set.byID))
+	all := make([]*known, 0, len(set.byID)+len(denials))
+	for _, old := range set.byID {
+		all = append(all, &known{Denial: old.Denial, id: old.id})
+	}
 	for _, d := range denials {
 		all = append(all, &known{Denial: d, id: d.ID()})
 	}
 	slices.SortFunc(all, earlier)
-	*set = Denials{head: set.head, forgotten: set.forgotten,
-		byID: map[Hash]*known{}, bySlot: map[uint32][]naming{}, unseen: map[uint64][]naming{},
-		queues: map[SignerID][]*known{}, spilt: map[SignerID]int{}}
-	for _, old := range slices.CompactFunc(all, func(a, b *known) bool { return a.id == b.id }) {
-		k := &known{Denial: old.Denial, id: old.id}
-		switch set.byID[k.id] = k; {
-		case k.Pardon() && !k.settled(set.head):
+	*set = Denials{head: set.head, whole: set.whole, forgotten: set.forgotten, count: newCount(set.head, set.takenPast),
+		byID: map[Hash]*known{}, bySlot: map[uint32][]naming{}, unseen: map[uint64][]naming{}, queues: map[SignerID][]*known{}}
+	var lone []*known
+	for _, k := range slices.CompactFunc(all, func(a, b *known) bool { return a.id == b.id }) {
+		set.byID[k.id] = k
+		switch settled := set.settled(k.Denial); {
+		case k.Pardon() && !settled:
 			set.pardons = append(set.pardons, k.Denial)
-		case k.settled(set.head), set.outdone(k), slices.ContainsFunc(set.pardons, k.pardonedBy), k.CheckSigners(set.head.Authority()) != nil && !reportsLapses(set.head):
+		case settled && (!set.countsSettled(k.Denial) || set.check(k) != nil), slices.ContainsFunc(set.pardons, k.pardonedBy),
+			set.stale(k):
 			set.forget(k)
-		case set.check(k) == nil:
-			set.insert(k)
+		case set.check(k) != nil:
+		case !k.lone():
+			set.place(k)
+		default:
+			if lone = append(lone, k); k.Kind == DenyLone {
+				set.charge(k.Denial)
+			}
 		}
 		if k.Kind == DenyRemoval && set.byID[k.id] != nil {
 			set.anyRemovals = append(set.anyRemovals, k.Denial)
 		}
 	}
+	for _, k := range lone {
+		set.place(k)
+	}
+	set.weighProofs()
+}
+
+// stale reports whether a denial's signatures ended too long ago to report.
+func (set *Denials) stale(k *known) bool {
+	a := set.whole.Authority()
+	return !reportsLapses(set.whole) && a.Epoch == set.head.Authority().Epoch && k.CheckSigners(a) != nil
 }
 
 func reportsLapses(s *Sight) bool {
 	return s.Header.Time < s.Epochs[len(s.Epochs)-1].Header.Time+uint64(LapseReport.Milliseconds())
 }
 
-// Add verifies a denial and reports whether it was news. One that is known, settled
-// or too late in its signer's order is no error, and costs no signature check.
+// settled goes by the whole head, but a secret ends with the newest authority.
+func (set *Denials) settled(d *Denial) bool {
+	if d.Kind == DenyDisable {
+		return d.settled(set.head)
+	}
+	return d.settled(set.whole)
+}
+
+// Add verifies a denial and reports whether it was news. One that is known, settled and not counted,
+// of an overrun account, or of a kind that is only stored is no error, and costs no signature check.
 func (set *Denials) Add(v *Verifier, d *Denial) (news bool, err error) {
-	if d.Pardon() || d.Kind == DenyCarried {
+	if d.onlyStored() || set.silenced(d) || d.Kind != DenyDisable && set.settled(d) && !set.countsSettled(d) {
 		return false, nil
 	}
 	k := &known{Denial: d, id: d.ID()}
-	if held := set.byID[k.id]; held != nil && held.open || d.Kind != DenyDisable && d.settled(set.head) {
-		return false, nil
-	}
-	if err := set.check(k); err != nil || set.outdone(k) || d.Kind == DenyLone && set.rank(k) >= set.room() {
+	if err := set.check(k); err != nil || set.byID[k.id] != nil {
 		return false, err
 	}
-	if err := d.verify(v, set.head); err != nil {
+	signers, _ := set.signersOf(d, set.whole)
+	if err := d.verify(v, set.head.Network, signers); err != nil {
 		return false, err
 	}
-	if set.byID[k.id] = k; d.Kind == DenyRemoval {
+	if d.Kind == DenyLone && set.accountOf(d).epoch == pastEpochs {
+		set.takenPast[d.Signer]++
+	}
+	if set.byID[k.id] = k; d.Kind == DenyRemoval || d.Kind == DenyLone && set.charge(d) {
 		set.Restore(nil)
 	} else {
-		set.insert(k)
+		set.place(k)
 	}
 	return true, nil
 }
 
 // check says why a denial cannot be open.
 func (set *Denials) check(k *known) error {
-	stolen := func(r *known) bool { return r.Removes(k.Signer) != nil && r.Removes(k.Signer).Stolen }
-	if k.Kind == DenyLone && slices.ContainsFunc(set.removals, stolen) {
+	if k.lone() && slices.ContainsFunc(set.removals, func(r *known) bool { return r.Removes(k.Signer).stolen() }) {
 		return ErrSignerSuspended
 	}
-	return k.CheckSigners(set.head.Authority())
+	_, err := set.signersOf(k.Denial, set.whole)
+	return err
 }
 
-// twin returns the open lone denial of the same machine by the same signer, or nil.
-func (set *Denials) twin(k *known) *known {
-	if k.Kind == DenyLone {
-		for _, n := range set.bySlot[k.Targets[0].Slot] {
-			if n.by.Kind == DenyLone && n.by.Signer == k.Signer && *n.Target == k.Targets[0] {
-				return n.by
-			}
+// signersOf returns the newest authority under which a denial's signatures count, of those since a checkpoint.
+// A secret, and the lone denial of a signer that is removed as stolen, have only the newest of all.
+func (set *Denials) signersOf(d *Denial, since *Sight) (*Authority, error) {
+	newest := set.head.Authority()
+	err := d.CheckSigners(newest)
+	if err == nil || d.Kind == DenyDisable || d.lone() && newest.handOver(d.Signer).stolen() {
+		return newest, err
+	}
+	for epoch := newest.Epoch; epoch > since.Authority().Epoch; epoch-- {
+		if a := &set.head.Epochs[epoch-1].Summary.Authority; d.CheckSigners(a) == nil {
+			return a, nil
 		}
 	}
-	return nil
+	return newest, err
 }
 
-func (set *Denials) outdone(k *known) bool {
-	twin := set.twin(k)
-	return twin != nil && earlier(twin, k) < 0
-}
-
-// room is how many of a signer's lone denials stay open. Those beyond its budget prove that to every node.
-func (set *Denials) room() int { return 2*int(set.head.Authority().Policy.Budget) + 1 }
-
-// rank counts the open lone denials of the same signer that come before one.
-func (set *Denials) rank(k *known) int {
-	at, _ := slices.BinarySearchFunc(set.queues[k.Signer], k, earlier)
-	return at
+// place opens a denial that has passed check, unless it is silenced or settled.
+func (set *Denials) place(k *known) {
+	if k.proof = set.proves(k.Denial); k.proof && !set.countsSettled(k.Denial) {
+		set.watched[k.Targets[0].Slot] = true
+	}
+	if set.settled(k.Denial) {
+		set.spent++
+	} else if !set.silenced(k.Denial) {
+		set.insert(k)
+	}
 }
 
 func (set *Denials) insert(k *known) {
-	if twin := set.twin(k); twin != nil {
-		set.close(twin)
-		set.forget(twin)
-	}
 	k.open = true
-	set.count(k, 1)
+	switch set.weigh(k, 1); {
+	case k.Kind == DenyRemoval:
+		set.removals = append(set.removals, k)
+	case k.Kind == DenyDisable:
+		set.secrets++
+	case k.lone():
+		set.enqueue(k)
+	}
 	for i := range k.Targets {
-		if t := &k.Targets[i]; !set.head.Gone(*t) {
+		if t := &k.Targets[i]; !set.whole.Gone(*t) {
 			set.bySlot[t.Slot], k.left = append(set.bySlot[t.Slot], naming{k, t}), k.left+1
-			if t.Since() > set.head.Height() {
+			if t.Since() > set.whole.Height() {
 				set.unseen[t.Since()] = append(set.unseen[t.Since()], naming{k, t})
 			}
 		}
 	}
-	switch k.Kind {
-	case DenyRemoval:
-		set.removals = append(set.removals, k)
-	case DenyDisable:
-		set.secrets++
-	case DenyLone:
-		open := slices.Insert(set.queues[k.Signer], set.rank(k), k)
-		if set.queues[k.Signer] = open; len(open) > set.room() {
-			set.spill(open[len(open)-1])
+}
+
+// enqueue puts a lone denial in its signer's queue, unless an earlier one of the same machine is there.
+func (set *Denials) enqueue(k *known) {
+	for _, n := range set.bySlot[k.Targets[0].Slot] {
+		if twin := n.by; twin.lone() && twin.Signer == k.Signer && *n.Target == k.Targets[0] {
+			if earlier(twin, k) < 0 {
+				return
+			}
+			set.dequeue(twin)
 		}
 	}
+	at, _ := set.rank(k)
+	set.queues[k.Signer] = slices.Insert(set.queues[k.Signer], at, k)
 }
 
-// spill keeps the first few that are pushed out, as lapsed: a thief's flood may hide a real one.
-func (set *Denials) spill(k *known) {
-	set.close(k)
-	if set.spilt[k.Signer]++; set.spilt[k.Signer] > set.room() {
-		set.forget(k)
+func (set *Denials) dequeue(k *known) {
+	if at, queued := set.rank(k); queued {
+		set.queues[k.Signer] = slices.Delete(set.queues[k.Signer], at, at+1)
 	}
 }
 
-// close ends an open revocation, which is lone or has no machine left.
-func (set *Denials) close(k *known) {
-	k.open = false
-	if set.count(k, -1); k.Kind != DenyLone {
-		return
-	}
-	at, t := set.rank(k), k.Targets[0]
-	set.queues[k.Signer] = slices.Delete(set.queues[k.Signer], at, at+1)
-	removeFrom(set.bySlot, t.Slot, func(n naming) bool { return n.by == k })
-	removeFrom(set.unseen, t.Since(), func(n naming) bool { return n.by == k })
+// rank counts those that come before a lone denial in its signer's queue.
+func (set *Denials) rank(k *known) (at int, queued bool) {
+	return slices.BinarySearchFunc(set.queues[k.Signer], k, earlier)
 }
 
-func removeFrom[K comparable, V any](lists map[K][]V, key K, unwanted func(V) bool) {
-	if lists[key] = slices.DeleteFunc(lists[key], unwanted); len(lists[key]) == 0 {
-		delete(lists, key)
-	}
-}
-
-// count keeps the sum of the IDs, from which the digest comes.
-func (set *Denials) count(k *known, sign int) {
-	if k.Kind != DenyLone {
+// weigh counts a denial in or out of the open ones.
+func (set *Denials) weigh(k *known, sign int) {
+	if !k.lone() {
 		set.others += sign
 	}
-	if k.Kind != DenyCarried {
-		for i := range set.sum {
-			set.sum[i] += uint64(sign) * binary.BigEndian.Uint64(k.id[8*i:])
-		}
+	if !k.onlyStored() {
+		set.addToSum(k.id, sign)
+	}
+}
+
+// addToSum keeps the sum of the IDs, from which the digest comes.
+func (set *Denials) addToSum(id Hash, sign int) {
+	for i := range set.sum {
+		set.sum[i] += uint64(sign) * binary.BigEndian.Uint64(id[8*i:])
 	}
 }
 
@@ -237,48 +272,73 @@ func (set *Denials) Forgotten() []Hash {
 	return ids
 }
 
-// Follow moves the set to the next head. Applied is nil after a jump, or when more of a roster has come.
+// Follow moves the set to the next sight. Applied is nil after a jump, or when only evidence has come.
 func (set *Denials) Follow(next *Sight, applied []Applied) {
-	last := set.head
-	if set.head = next; len(set.byID) == 0 {
-		return
+	last, lastWhole := set.head, set.whole
+	set.head, set.whole = next, next.Whole()
+	newEpoch := set.whole.Authority().Epoch != lastWhole.Authority().Epoch
+	if newEpoch {
+		clear(set.takenPast)
 	}
-	if applied == nil || next.Authority().Epoch != last.Authority().Epoch || reportsLapses(last) && !reportsLapses(next) {
+	again := newEpoch || next.Authority().Epoch != last.Authority().Epoch || reportsLapses(lastWhole) && !reportsLapses(set.whole) ||
+		applied == nil && set.whole.Head() != lastWhole.Head() && len(set.byID) > set.spent
+	for i := 0; i < len(applied) && !again && len(set.byID) > set.spent; i++ {
+		again = set.settleBlock(&applied[i])
+	}
+	if again {
 		set.Restore(nil)
-		return
 	}
-	for i := range applied {
-		for _, e := range applied[i].Effects {
-			if e.Old != nil && e.New == nil {
-				set.settle(e.Old.Slot)
+}
+
+// settleBlock stops, and reports true, if the block may take a denial out of an overrun account.
+func (set *Denials) settleBlock(block *Applied) bool {
+	for _, e := range block.Effects {
+		if e.Old != nil && e.New == nil {
+			if set.watched[e.Old.Slot] {
+				return true
 			}
-		}
-		seen := set.unseen[applied[i].Header.Height]
-		delete(set.unseen, applied[i].Header.Height)
-		for _, n := range seen {
-			set.settle(n.Slot)
+			set.settle(e.Old.Slot)
 		}
 	}
+	seen := set.unseen[block.Header.Height]
+	delete(set.unseen, block.Header.Height)
+	for _, n := range seen {
+		set.settle(n.Slot)
+	}
+	return false
 }
 
 func (set *Denials) settle(slot uint32) {
-	var done []*known
-	removeFrom(set.bySlot, slot, func(n naming) bool {
-		if !set.head.Gone(*n.Target) {
+	set.bySlot[slot] = slices.DeleteFunc(set.bySlot[slot], func(n naming) bool {
+		if !set.whole.Gone(*n.Target) {
 			return false
 		}
 		if n.by.left--; n.by.left == 0 {
-			done = append(done, n.by)
+			set.close(n.by)
 		}
 		return true
 	})
-	for _, k := range done {
-		set.close(k)
-		set.forget(k)
+	if len(set.bySlot[slot]) == 0 {
+		delete(set.bySlot, slot)
 	}
 }
 
-// Digest is the same on two nodes at one head that have nothing to tell each other. It is zero if nothing is open.
+// close ends an open revocation that has no machine left.
+func (set *Denials) close(k *known) {
+	k.open = false
+	if set.weigh(k, -1); k.lone() {
+		set.dequeue(k)
+	}
+	if set.countsSettled(k.Denial) {
+		set.spent++
+		return
+	}
+	if set.forget(k); k.Kind == DenyLone {
+		set.accounts[set.accountOf(k.Denial)]--
+	}
+}
+
+// Digest is the same on two nodes at one head that have nothing to tell each other. It is zero if there is nothing to pass on.
 func (set *Denials) Digest() (digest [8]byte) {
 	if set.sum != [4]uint64{} {
 		hash := HashOf("denials", codec.Func(func(c *codec.Coder) {
@@ -289,4 +349,11 @@ func (set *Denials) Digest() (digest [8]byte) {
 		copy(digest[:], hash[:])
 	}
 	return digest
+}
+
+// Clone returns a set that later changes to this one leave alone.
+func (set *Denials) Clone() *Denials {
+	clone := &Denials{head: set.head, whole: set.whole, byID: set.byID, count: count{takenPast: maps.Clone(set.takenPast)}}
+	clone.Restore(nil)
+	return clone
 }

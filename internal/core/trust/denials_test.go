@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -26,6 +25,8 @@ type board struct {
 	t        testing.TB
 	machines []*trust.Credential
 	sets     []*trust.Denials
+	// kept has the keys of the last machine of a paged board.
+	kept *trusttest.Machine
 }
 
 func newBoard(t testing.TB, seed uint64, machines int) *board {
@@ -106,6 +107,13 @@ func (b *board) approved(machines []int, by ...trust.SignerID) *trust.Denial {
 	for _, id := range by {
 		d.Approvals = append(d.Approvals, trust.Vote{Signer: id, Signature: b.Signers[id].Signing.Sign(d.Statement(b.ID))})
 	}
+	return d
+}
+
+// undated is a lone denial of 0.6.0.
+func undated(n *trusttest.Network, signer trust.SignerID, target trust.Target, issued uint64) *trust.Denial {
+	d := &trust.Denial{Kind: trust.DenyUndated, Signer: signer, Targets: []trust.Target{target}, Issued: issued}
+	d.Signature = n.Signers[signer].Signing.Sign(d.Statement(n.ID))
 	return d
 }
 
@@ -225,9 +233,13 @@ func TestD3WhomANodeRefusesDependsOnlyOnItsHeadAndWhatItKnows(t *testing.T) {
 func TestD4OneSignerBlocksNoMoreThanItsBudgetHasLeftOnceNodesHaveCompared(t *testing.T) {
 	eachSeed(t, func(b *board) {
 		spent, earliest := b.IntN(denialBudget+1), map[int]uint64{}
+		floods := b.IntN(2) == 0
 		for range 4 {
-			set := b.set()
-			for range 5 + b.IntN(100) {
+			set, signed := b.set(), denialBudget // more in all would prove a theft
+			if floods {
+				signed = 5 + b.IntN(100)
+			}
+			for range signed {
 				machine, issued := 3+b.IntN(13), b.Uint64()
 				if first, named := earliest[machine]; !named || issued < first {
 					earliest[machine] = issued
@@ -242,9 +254,12 @@ func TestD4OneSignerBlocksNoMoreThanItsBudgetHasLeftOnceNodesHaveCompared(t *tes
 		}
 		b.compare()
 		want := slices.SortedFunc(maps.Keys(earliest), func(x, y int) int { return cmp.Compare(earliest[x], earliest[y]) })[:denialBudget-spent]
-		slices.Sort(want)
+		if slices.Sort(want); floods {
+			want = nil
+		}
 		for _, set := range b.sets {
-			if b.want("after comparing", set, want...); !slices.Equal(set.Trouble().Overspent, []trust.SignerID{1}) || set.Digest() != b.sets[0].Digest() {
+			trouble := set.Trouble()
+			if b.want("after comparing", set, want...); !slices.Equal(append(trouble.Overspent, trouble.Stolen...), []trust.SignerID{1}) || set.Stolen(1) != floods || set.Digest() != b.sets[0].Digest() {
 				b.t.Fatalf("its trouble is %+v, or its digest differs", set.Trouble())
 			}
 		}
@@ -337,26 +352,35 @@ func TestALapsedDenialIsReportedForADay(t *testing.T) {
 	}
 }
 
+// costedDenials is how often the work of costOfOne can be done.
+const costedDenials = 100
+
 // costOfOne returns the work of taking, digesting, judging by and settling one denial, with many others open.
 func costOfOne(t testing.TB, open int) func() {
-	b := newBoard(t, 1, 2)
+	b := newBoard(t, 1, costedDenials)
+	b.commit(b.Change(func(c *trust.Change) { c.Authority.Policy.Budget = costedDenials }))
 	set := b.set()
-	var others []*trust.Denial
+	var others, denials []*trust.Denial
 	for i := range open {
-		others = append(others, &trust.Denial{Kind: trust.DenyApproved, Targets: []trust.Target{{Slot: uint32(9 + i), Admitted: 99}}, Approvals: []trust.Vote{{Signer: 1}, {Signer: 2}, {Signer: 3}}})
+		others = append(others, &trust.Denial{Kind: trust.DenyApproved, Targets: []trust.Target{{Slot: uint32(999 + i), Admitted: 999}}, Approvals: []trust.Vote{{Signer: 1}, {Signer: 2}, {Signer: 3}}})
 	}
 	set.Restore(others)
-	d, before := b.lone(1, 0, 1), b.State
-	applied := []trust.Applied{b.Commit(b.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: d.Targets}))}
+	var blocks []trust.Applied
+	var heads []*trust.Sight
+	for _, k := range b.machines {
+		denials = append(denials, set.Issue(1, b.Signers[1].Signing, k.Target(), 1))
+		blocks = append(blocks, b.Commit(b.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{k.Target()}})))
+		heads = append(heads, &b.State.Sight)
+	}
+	i := 0
 	return func() {
-		set.Follow(&before.Sight, []trust.Applied{})
-		news, _ := set.Add(b.Verifier, d)
-		again, _ := set.Add(nil, d) // a verifier would be needed to check its signature
-		refusal, digest := set.Refuses(b.machines[0]), set.Digest()
-		if set.Follow(&b.State.Sight, applied); !news || again || refusal == nil || digest == set.Digest() || set.InForce() != open ||
-			!reflect.DeepEqual(set.Forgotten(), []trust.Hash{d.ID()}) {
+		news, _ := set.Add(b.Verifier, denials[i])
+		again, _ := set.Add(nil, denials[i]) // a verifier would be needed to check its signature
+		refusal, digest := set.Refuses(b.machines[i]), set.Digest()
+		if set.Follow(heads[i], blocks[i:i+1]); !news || again || refusal == nil || digest == set.Digest() || set.InForce() != open || set.Len() != open {
 			t.Fatal("it was not taken once, enforced and settled")
 		}
+		i++
 	}
 }
 
@@ -370,7 +394,13 @@ func TestD8OneDenialCostsTheSameHoweverManyAreOpen(t *testing.T) {
 func BenchmarkOneDenial(b *testing.B) {
 	for _, open := range []int{0, 100, 10000} {
 		b.Run(fmt.Sprint(open, " open"), func(b *testing.B) {
-			for one := costOfOne(b, open); b.Loop(); {
+			var one func()
+			for i := 0; b.Loop(); i++ {
+				if i%costedDenials == 0 {
+					b.StopTimer()
+					one = costOfOne(b, open)
+					b.StartTimer()
+				}
 				one()
 			}
 		})

@@ -10,9 +10,10 @@ func (set *Denials) Refuses(k *Credential) error {
 	if set.Blocks(k.Target()) {
 		return ErrDenied
 	}
+	at := set.head.At(k.Slot)
 	for _, r := range set.removals {
 		handOver := r.Removes(k.Voucher)
-		if handOver != nil && handOver.Stolen && k.Vouched > handOver.CutOff.Height && set.head.Authority().Active(k.Voucher) != nil &&
+		if handOver.stolen() && k.Vouched > handOver.CutOff.Height && at.Authority().handOver(k.Voucher) == nil && set.countsAt(r, at) &&
 			!slices.ContainsFunc(r.Change.Revouches, func(kept Revouch) bool { return kept.Machine == k.Target() }) {
 			return ErrSignerSuspended
 		}
@@ -22,11 +23,54 @@ func (set *Denials) Refuses(k *Credential) error {
 
 // Blocks reports whether a revocation of a machine is in force.
 func (set *Denials) Blocks(t Target) bool {
-	return slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool { return n.Names(t) && set.inForce(n.by) })
+	return slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool {
+		return n.Names(t) && set.inForce(n.by) && set.countsAt(n.by, set.head.At(t.Slot))
+	})
+}
+
+// countsAt reports whether an open denial's signatures count for the slots that are judged by a checkpoint.
+func (set *Denials) countsAt(k *known, at *Sight) bool {
+	if at == set.whole {
+		return true
+	}
+	_, err := set.signersOf(k.Denial, at)
+	return err == nil
 }
 
 func (set *Denials) inForce(k *known) bool {
-	return k != nil && k.open && (k.Kind != DenyLone || set.rank(k) < set.head.Budget(k.Signer))
+	return k != nil && k.open && (!k.lone() || set.withinBudget(k))
+}
+
+// withinBudget reports whether a lone denial is among its signer's earliest that fit. A newer summary may
+// have charged the budget for these very denials, so only pages can show that one no longer fits.
+func (set *Denials) withinBudget(k *known) bool {
+	rank, queued := set.rank(k)
+	if !queued || set.head == set.whole {
+		return queued && rank < set.head.Budget(k.Signer)
+	}
+	// Of the earlier ones, gone are settled by lastGone, and stillIn are open wherever this one is judged.
+	at, lastGone, gone, stillIn := set.head.At(k.Targets[0].Slot), set.whole, 0, 0
+	for _, before := range set.queues[k.Signer][:rank] {
+		switch proved := set.head.At(before.Targets[0].Slot); {
+		case proved.Gone(before.Targets[0]):
+			if gone++; proved.Height() > lastGone.Height() {
+				lastGone = proved
+			}
+		case proved.Height() >= at.Height():
+			stillIn++
+		}
+	}
+	fitted := rank < set.budgetSince(k.Signer, set.whole) || rank-gone < set.budgetSince(k.Signer, lastGone)
+	return fitted && stillIn < set.budgetSince(k.Signer, at)
+}
+
+// budgetSince returns the most that a signer has had left, from a checkpoint on. Only a new epoch can raise it.
+func (set *Denials) budgetSince(id SignerID, since *Sight) int {
+	most := since.Budget(id)
+	for i := int(since.Authority().Epoch) + 1; i < len(set.head.Epochs); i++ {
+		most = max(most, set.head.Epochs[i].Summary.budget(id))
+	}
+	return most
 }
 
 // Enforces reports whether a denial is in force.
@@ -40,20 +84,21 @@ func (set *Denials) Suspends(id SignerID) bool {
 // Removals returns the known denials that remove a signer, open or lapsed.
 func (set *Denials) Removals() []*Denial { return set.anyRemovals }
 
-// LockOff reports whether a secret that the head still lists was presented.
+// LockOff reports whether a secret that the newest authority lists was presented.
 func (set *Denials) LockOff() bool { return set.secrets > 0 }
 
 // InForce counts the denials that are.
 func (set *Denials) InForce() int {
 	count := set.others
-	for id, queue := range set.queues {
-		count += min(len(queue), set.head.Budget(id))
+	for id := range set.queues {
+		blocked, _ := set.Lone(id)
+		count += len(blocked)
 	}
 	return count
 }
 
 // Len counts the denials that are known, open or lapsed.
-func (set *Denials) Len() int { return len(set.byID) - len(set.pardons) }
+func (set *Denials) Len() int { return len(set.byID) - len(set.pardons) - set.spent }
 
 // Get returns a known denial, or nil.
 func (set *Denials) Get(id Hash) *Denial {
@@ -66,34 +111,33 @@ func (set *Denials) Get(id Hash) *Denial {
 // Slots lists those whose roster entries decide whether a denial is settled.
 func (set *Denials) Slots() []uint32 { return slices.Sorted(maps.Keys(set.bySlot)) }
 
-func (set *Denials) list(wanted func(*known) bool) (denials []*Denial) {
-	for _, k := range slices.SortedFunc(maps.Values(set.byID), earlier) {
+func (set *Denials) list(wanted func(*known) bool) []*Denial {
+	var found []*known
+	for _, k := range set.byID {
 		if wanted(k) {
-			denials = append(denials, k.Denial)
+			found = append(found, k)
 		}
+	}
+	slices.SortFunc(found, earlier)
+	var denials []*Denial
+	for _, k := range found {
+		denials = append(denials, k.Denial)
 	}
 	return denials
 }
 
-// All returns what is known, to store.
+// All returns what is to be stored: those that Len counts, and the settled ones that are still counted.
 func (set *Denials) All() []*Denial { return set.list(func(*known) bool { return true }) }
 
-// Open returns what is to be passed on. Any start of the list is in force as it is in the whole.
+// Open returns what is to be passed on: the open ones, the earliest first, and the proof of each overrun account.
 func (set *Denials) Open() []*Denial {
-	return set.list(func(k *known) bool { return k.open && k.Kind != DenyCarried })
-}
-
-// Clone returns a set that later changes to this one leave alone.
-func (set *Denials) Clone() *Denials {
-	clone := &Denials{head: set.head, byID: set.byID}
-	clone.Restore(nil)
-	return clone
+	return set.list(func(k *known) bool { return k.proof || k.open && !k.onlyStored() })
 }
 
 // Lone returns the machines that a signer's open lone denials block, and those that they would with more budget.
 func (set *Denials) Lone(id SignerID) (blocked, beyond []Target) {
-	for i, k := range set.queues[id] {
-		if i < set.head.Budget(id) {
+	for _, k := range set.queues[id] {
+		if set.withinBudget(k) {
 			blocked = append(blocked, k.Targets[0])
 		} else {
 			beyond = append(beyond, k.Targets[0])
@@ -108,7 +152,7 @@ func (set *Denials) Issue(id SignerID, signingKey PrivateKey, target Target, uni
 	if open := set.queues[id]; len(open) > 0 {
 		issued = max(issued, open[len(open)-1].Issued+1)
 	}
-	return NewDenial(set.head.Network, id, signingKey, target, issued)
+	return NewDenialIn(set.head.Authority().Epoch, set.head.Network, id, signingKey, target, issued)
 }
 
 // EndedBy returns the machines that would be let back in under the next authority, by slot. It adds
@@ -137,7 +181,9 @@ func (set *Denials) machines(wanted func(*known, Target) bool) []Target {
 
 // Trouble is what a node's denials need a person for.
 type Trouble struct {
-	// Overspent lists the signers that have more lone denials open than budget left.
+	// Stolen lists the signers whose lone denials prove it.
+	Stolen []SignerID
+	// Overspent lists the signers that have more lone denials open than budget left, or too many of other epochs.
 	Overspent []SignerID
 	// Lapsed lists the machines that are in, though a denial named them: it is displaced, or its signatures no longer count.
 	Lapsed []Target
@@ -149,14 +195,14 @@ type Trouble struct {
 
 // Trouble reports on the set.
 func (set *Denials) Trouble() (t Trouble) {
-	for _, id := range slices.Sorted(maps.Keys(set.queues)) {
-		if len(set.queues[id]) > set.head.Budget(id) {
-			t.Overspent = append(t.Overspent, id)
-		}
-	}
-	t.Lapsed = set.machines(func(k *known, t Target) bool { return !set.inForce(k) && !set.Blocks(t) })
+	t.Lapsed = set.machines(func(_ *known, t Target) bool { return !set.Blocks(t) })
 	t.Carried = set.machines(func(k *known, _ Target) bool { return k.open && k.Kind == DenyCarried })
 	for _, id := range set.head.Authority().ActiveIDs() {
+		if _, beyond := set.Lone(id); set.Stolen(id) {
+			t.Stolen = append(t.Stolen, id)
+		} else if set.overran(id) || slices.ContainsFunc(beyond, func(t Target) bool { return !set.head.Gone(t) }) {
+			t.Overspent = append(t.Overspent, id)
+		}
 		if !set.Suspends(id) && slices.ContainsFunc(set.anyRemovals, func(d *Denial) bool { return d.Removes(id) != nil }) {
 			t.Unremoved = append(t.Unremoved, id)
 		}
@@ -166,5 +212,5 @@ func (set *Denials) Trouble() (t Trouble) {
 
 // Any reports whether there is any trouble.
 func (t Trouble) Any() bool {
-	return len(t.Overspent)+len(t.Lapsed)+len(t.Carried)+len(t.Unremoved) > 0
+	return len(t.Stolen)+len(t.Overspent)+len(t.Lapsed)+len(t.Carried)+len(t.Unremoved) > 0
 }

@@ -50,7 +50,8 @@ func samples() map[string]codec.Value {
 		all["notice "+name] = d
 	}
 	all["notice disable"] = &trust.Denial{Kind: trust.DenyDisable, Secret: n.Secret}
-	all["denial lone"] = trust.NewDenial(n.ID, 1, n.Signers[1].Signing, targets[0], 9000)
+	all["denial lone"] = undated(n, 1, targets[0], 9000)
+	all["denial lone in an epoch"] = trust.NewDenialIn(3, n.ID, 1, n.Signers[1].Signing, targets[0], 9000)
 	all["denial carried"] = &trust.Denial{Kind: trust.DenyCarried, Targets: targets, Epoch: 3}
 	restored := n.Credential(ms[0])
 	all["update recovery"] = new(n.Recover())

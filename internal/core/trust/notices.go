@@ -95,10 +95,9 @@ func (list Notices) Denials(s *Sight) (denials []*Denial) {
 // blockedBy is the rule of 0.5.0: the earliest unpardoned notices that fit the budget, unless
 // their signer is stolen, they are a flood, or some that do not fit have no date.
 func (list Notices) blockedBy(s *Sight, id SignerID) (blocked []Target) {
-	stolen := func(h *HandOver) bool { return h != nil && h.Stolen }
 	var queue []Notice
 	for _, n := range list {
-		if stolen(n.Removes(id)) && !n.settled(s) {
+		if n.Removes(id).stolen() && !n.settled(s) {
 			return nil
 		}
 		if n.lone() && n.Signer == id && !n.settled(s) && !slices.ContainsFunc(list, n.liftedBy) {
@@ -116,7 +115,7 @@ func (list Notices) blockedBy(s *Sight, id SignerID) (blocked []Target) {
 			return nil
 		}
 	}
-	if stolen(a.Signers[id].HandOver) || len(queue) > 4*int(a.Policy.Budget) {
+	if a.handOver(id).stolen() || len(queue) > 4*int(a.Policy.Budget) {
 		return nil
 	}
 	return blocked

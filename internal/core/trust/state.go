@@ -115,11 +115,13 @@ func Begin(network Hash, genesis Checkpoint, pool *roster.Pool) (*State, error) 
 }
 
 // Budget returns how many more machines a signer may revoke alone.
-func (s *Sight) Budget(id SignerID) int {
-	if s.Authority().Active(id) == nil {
+func (s *Sight) Budget(id SignerID) int { return s.Summary.budget(id) }
+
+func (s *Summary) budget(id SignerID) int {
+	if s.Authority.Active(id) == nil {
 		return 0
 	}
-	return s.Authority().budget(s.Summary.Tallies[id])
+	return s.Authority.budget(s.Tallies[id])
 }
 
 func (a *Authority) budget(t Tally) int { return max(0, int(a.Policy.Budget)-int(t.Spent)) }

@@ -13,6 +13,10 @@ const namedInAlarm = 16
 
 // denialAlarms words the trouble with a node's denials.
 func denialAlarms(head *trust.Sight, trouble trust.Trouble) (alarms []string) {
+	for _, id := range trouble.Stolen {
+		alarms = append(alarms, fmt.Sprintf("stolen: signer %s has signed more denials than an honest signer does, so none of them blocks a machine. "+
+			"Run `meshlock signer remove %[1]s --stolen` on another signer", query.SignerName(head.Authority(), id)))
+	}
 	for _, id := range trouble.Overspent {
 		alarms = append(alarms, fmt.Sprintf("overspent: signer %s has denied more machines than its budget has left, so it is stolen or on an old disk",
 			query.SignerName(head.Authority(), id)))

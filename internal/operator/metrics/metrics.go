@@ -121,7 +121,7 @@ type emitter struct {
 }
 
 func (e emitter) alarms(s *control.Status) {
-	for _, kind := range []string{"fork", "gap", "clone", "disk", "stopped", "overspent", "lapsed"} {
+	for _, kind := range []string{"fork", "gap", "clone", "disk", "stopped", "stolen", "overspent", "lapsed"} {
 		raised := slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, kind+":") })
 		e.flag(kind+"_alarm", "Whether the "+kind+" alarm is raised.", raised)
 	}

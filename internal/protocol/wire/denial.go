@@ -18,11 +18,11 @@ func Deny(d *trust.Denial) Message {
 	return &Decree{*d}
 }
 
-// A Denial passes on a lone one.
+// A Denial passes on a lone one. Kind 30 is that of 0.6.0, whose lone denials sign no epoch, and is skipped.
 type Denial struct{ trust.Denial }
 
 // Kind implements Message.
-func (*Denial) Kind() Kind { return 30 }
+func (*Denial) Kind() Kind { return 31 }
 
 // A Decree passes on an approved denial or a secret.
 type Decree struct{ trust.Denial }

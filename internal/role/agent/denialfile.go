@@ -125,7 +125,7 @@ func (f *denialFile) KeepDenials(news *trust.Denial, forgotten []trust.Hash) err
 		f.file.add(news, f.view.denials)
 		f.copy.add(news, f.view.denials)
 		f.file.Save()
-	case len(forgotten) > 0 && !f.file.Unsaved():
+	case (len(forgotten) > 0 || f.digest != f.view.denials.Digest()) && !f.file.Unsaved():
 		f.note()
 	}
 	return nil

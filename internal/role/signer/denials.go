@@ -16,6 +16,20 @@ func (s *Signer) Disable(secret trust.Secret) error {
 	return s.feed.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: secret})
 }
 
+// dateDenials signs again those of its own that 0.6.0 left in force, since no node takes them as they are.
+// Their epoch is unknown, and every start must give the same bytes.
+func (s *Signer) dateDenials() error {
+	id, err := s.id()
+	for _, d := range s.Denials().All() {
+		if err == nil && d.Kind == trust.DenyUndated && d.Signer == id && s.Denials().Enforces(d.ID()) {
+			if err := s.feed.Deny(trust.NewDenial(s.state().Network, id, s.cfg.Signing, d.Targets[0], d.Issued)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // denied follows a new denial. Nothing here comes before its way onto the links.
 func (s *Signer) denied(d *trust.Denial) {
 	switch id, _ := s.id(); {

@@ -10,6 +10,9 @@ import (
 	"meshlock/internal/protocol/ledger"
 )
 
+// ErrProvedStolen refuses a revocation whose denial no node would enforce.
+var ErrProvedStolen = errors.New("this signer's key has signed more denials than an honest signer does; revoke on another signer, and remove this one as stolen")
+
 // Revoke revokes machines on the signer's own budget, and fails at once with
 // trust.ErrBudgetSpent if that is too small for all of them. Their denials leave before it
 // returns, and done gets the receipt, as endOf describes it. Repeating it spends
@@ -27,12 +30,19 @@ func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)
 	}
 	if s.Denials().Suspends(id) {
 		return trust.ErrSignerSuspended
+	} else if s.Denials().Stolen(id) {
+		return ErrProvedStolen
 	}
 	jobs, fresh, err := s.planRevocation(id, targets)
 	if err != nil {
 		return err
 	}
-	for _, target := range fresh {
+	denied, _ := s.Denials().Lone(id)
+	unsigned := slices.DeleteFunc(slices.Clone(fresh), func(t trust.Target) bool { return slices.Contains(denied, t) })
+	if left := s.Denials().MaySign(id); len(unsigned) > left {
+		return fmt.Errorf("%w: so many of its machines went in other ways that it may sign only %d more denials before a refill", trust.ErrBudgetSpent, left)
+	}
+	for _, target := range unsigned {
 		if err := s.feed.Deny(s.Denials().Issue(id, s.cfg.Signing, target, s.env.Now().UnixMilli())); err != nil {
 			return err
 		}
