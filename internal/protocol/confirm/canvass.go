@@ -23,8 +23,9 @@ const (
 	Patience = 4 * time.Second
 	// Limit ends the listening, whatever is still under way. It outlasts the slowest handshake.
 	Limit = 20 * time.Second
-	// A network with no machines listens for one part in youth of its age, so a new one starts at once.
-	youth = 20
+	// Machines may have joined since the head, and can only dial in. They have one part in youth of
+	// its age, up to dialIn, so a new network and a quick restart lose little time.
+	youth = 4
 )
 
 // A Canvass gathers the machines' word on whether a head is the latest, for signers
@@ -38,9 +39,9 @@ type Canvass struct {
 	// slots has each depot's machines in random order. The sample takes them from the depots in turn.
 	slots  map[roster.Depot][]uint32
 	sample []uint32
-	// since is when the listening began.
-	since  time.Duration
-	enough bool
+	// began is when the first machine was asked, and since when the listening last began.
+	began, since time.Duration
+	enough       bool
 
 	answered, refused map[uint32]bool
 	// lowest is the least height that a machine of each depot has claimed.
@@ -55,7 +56,7 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 		return false
 	}
 	if c.answered == nil {
-		c.answered, c.lowest = map[uint32]bool{}, map[roster.Depot]uint64{}
+		c.began, c.answered, c.lowest = uptime, map[uint32]bool{}, map[roster.Depot]uint64{}
 	}
 	c.listen(uptime)
 	c.head, c.slots, c.sample = head, map[roster.Depot][]uint32{}, nil
@@ -149,15 +150,17 @@ func (c *Canvass) Lacking() int {
 	return max(0, min(len(c.depots), len(c.depots)/2+1, severalDepots)-len(c.depots)+len(c.Silent()))
 }
 
-// Listening reports whether the machines may yet have their say. The wall clock only sets how long an empty roster is doubted.
+// Listening reports whether the machines may yet have their say. The wall clock only sets how long the roster is doubted.
 //
 // A dial that fails says little of a machine, which may be behind NAT. So only a refusal
 // is taken for an answer, and only while most machines have given a real one.
 func (c *Canvass) Listening(uptime time.Duration, now time.Time) bool {
 	wait, missing := shortListen, c.Unanswered()
-	switch {
+	switch age := now.Sub(time.UnixMilli(int64(c.head.Header.Time))).Abs(); {
+	case uptime-c.began < min(age/youth, dialIn):
+		return true
 	case len(c.sample) == 0:
-		wait = min(now.Sub(time.UnixMilli(int64(c.head.Epochs[0].Header.Time))).Abs()/youth, dialIn)
+		return false
 	case 2*len(missing) >= len(c.sample), slices.ContainsFunc(missing, func(slot uint32) bool { return !c.refused[slot] }), c.rumoured > c.head.Height():
 		wait = dialIn
 	}

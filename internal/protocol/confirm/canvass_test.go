@@ -61,11 +61,12 @@ func TestHowLongACanvassListens(t *testing.T) {
 		"a new network":                {nil, 0, 0},
 		"an old one with no machines":  {nil, time.Hour, dialIn},
 		"the same, by a clock far off": {nil, -time.Hour, dialIn},
-		"all answer":                   {[]int{answers, answers}, time.Hour, shortListen},
-		"one is silent":                {[]int{answers, answers, answers, silent}, time.Hour, dialIn},
-		"a few refuse":                 {[]int{answers, answers, refused}, time.Hour, shortListen},
-		"half refuse, as NATs may":     {[]int{answers, refused}, time.Hour, dialIn},
-		"a replica passes on a claim":  {[]int{answers, reportsMore}, time.Hour, dialIn},
+		"all answer":                   {[]int{answers, answers}, 0, shortListen},
+		"all of an old roster answer":  {[]int{answers, answers}, time.Hour, dialIn},
+		"one is silent":                {[]int{answers, answers, answers, silent}, 0, dialIn},
+		"a few refuse":                 {[]int{answers, answers, refused}, 0, shortListen},
+		"half refuse, as NATs may":     {[]int{answers, refused}, 0, dialIn},
+		"a replica passes on a claim":  {[]int{answers, reportsMore}, 0, dialIn},
 	} {
 		canvass := canvassOf(len(c.machines))
 		for i, does := range c.machines {
@@ -79,7 +80,7 @@ func TestHowLongACanvassListens(t *testing.T) {
 			}
 		}
 		var waited time.Duration
-		for waited < time.Minute && canvass.Listening(time.Hour+waited, time.UnixMilli(0).Add(c.age)) {
+		for waited < time.Minute && canvass.Listening(time.Hour+waited, time.UnixMilli(int64(canvass.head.Header.Time)).Add(c.age)) {
 			waited += 100 * time.Millisecond
 		}
 		if waited != c.want {

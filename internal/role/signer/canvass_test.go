@@ -67,6 +67,13 @@ func (r *rack) restore(db *kv.Memory) {
 	r.startReplicas()
 }
 
+// dateHeadNow sets the signers' clocks by the old head, which the fixture dates in 1970.
+func (r *rack) dateHeadNow() {
+	for _, s := range r.signers {
+		s.node.Skew += time.UnixMilli(int64(r.old.Header.Time)).Sub(s.env.Now())
+	}
+}
+
 func (r *rack) ready() int {
 	return len(slices.DeleteFunc(slices.Clone(r.signers), func(s *testSigner) bool { return !s.node.Up() || !s.Status().Ready }))
 }
@@ -100,6 +107,7 @@ func TestAPowerCutOfEveryServerEndsUnaidedWithOneSignerAndOneDepotGone(t *testin
 	r := newRack(t, "oslo", "rome", "bern")
 	r.run(0, r.old)
 	r.run(1, r.old)
+	r.dateHeadNow()
 	r.restore(r.snapshot)
 	r.signers[3].node.Crash()
 	r.resumesWithin(1500*time.Millisecond, 3)
@@ -176,6 +184,7 @@ func TestAStolenMachineStallsNothingWithAClaim(t *testing.T) {
 	r := newRack(t, "oslo", "rome", "rome")
 	r.run(0, r.old)
 	r.run(1, r.old)
+	r.dateHeadNow()
 	r.restore(r.snapshot)
 	stolen := r.members[2]
 	r.world.Add("stolen", stolen.Application.Address, stolen.Identity.Public(), func(env node.Env) error {

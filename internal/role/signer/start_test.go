@@ -76,6 +76,7 @@ func TestRestoredServersSealNothingWhileTheQuickestMachinesAreOld(t *testing.T) 
 							reached(r, n, random)
 						}
 					}
+					r.dateHeadNow() // a restore may set the clocks back too
 					r.restore(r.snapshot)
 					r.neverVotes(25 * time.Second)
 				})
@@ -104,6 +105,7 @@ func TestOneSlowMachineIsHeardAmongManyOldOnes(t *testing.T) {
 			r.run(i+1, r.old)
 		}
 		r.run(0, latest).Distance = roundTrip / 2
+		r.dateHeadNow()
 		r.restore(r.snapshot)
 		r.neverVotes(25 * time.Second)
 	}
@@ -120,7 +122,18 @@ func TestTheListeningBeginsWhenTheWayToTheDepotsOpens(t *testing.T) {
 	r.neverVotes(25 * time.Second)
 }
 
-// A keeper has an old whole head, and beside it a later checkpoint.
+func TestMachinesThatJoinedAfterTheSnapshotHaveTimeToDialIn(t *testing.T) {
+	r := newRack(t, "oslo")
+	latest := r.grow()
+	r.run(0, r.old)
+	r.restore(r.snapshot)
+	newcomer := feedtest.Add(r.world, netip.MustParseAddrPort("127.9.9.9:1"), trust.PublicKey{9}, latest, nil)
+	newcomer.Distance = 400 * time.Millisecond
+	r.world.After(3*time.Second, func() { r.dialIn(newcomer) })
+	r.neverVotes(10 * time.Second)
+}
+
+// A keeper has an old whole head, and beside it a later checkpoint, which it shows when the others have long answered.
 type keeper struct {
 	*feedtest.Node
 	later *trust.State
@@ -128,7 +141,9 @@ type keeper struct {
 
 func (k keeper) Received(link node.Link, message wire.Message) {
 	if m, asks := message.(*wire.AskFront); asks {
-		node.Send(link, &wire.Front{Checkpoints: feed.CheckpointsAfter(&k.later.Trail, m.After).Checkpoints})
+		k.Env().After(2*time.Second, func() {
+			node.Send(link, &wire.Front{Checkpoints: feed.CheckpointsAfter(&k.later.Trail, m.After).Checkpoints})
+		})
 	} else {
 		k.Node.Received(link, message)
 	}
@@ -141,11 +156,11 @@ func TestACheckpointBesideAnOldWholeHeadStopsTheServers(t *testing.T) {
 			k := keeper{later: r.grow()}
 			r.run(0, r.old)
 			r.run(1, r.old)
+			r.dateHeadNow()
 			r.restore(r.snapshot)
 			if k.Node = r.run(2, r.old); dialsOut {
 				to := r.old.Authority().Coordinators[0]
 				k.Node = feedtest.Add(r.world, netip.MustParseAddrPort("127.9.9.9:1"), trust.PublicKey{9}, r.old, nil)
-				k.Distance = 150 * time.Millisecond // so it is still answering when the others have been heard out
 				k.Feed.Attach(k.Env().Dial(to.Address, to.Key, k), feed.Upstream)
 			} else {
 				k.Env().Accept(k)
