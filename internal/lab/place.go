@@ -41,9 +41,12 @@ func (c *conductor) place(lane *layout.Lane) (err error) {
 	}
 	c.fleet = newFleet(s, depots)
 	placed := layout.Fleet{Depots: depots, Newcomers: countNewcomers(s), Signers: s.Fleet.Signers, Contacts: c.fleet.contacts(s.Load.Exchanges * contactSeconds)}
-	if s.Network != nil && len(s.Lag) > 0 {
-		for id := range placed.Contacts {
+	for id := range placed.Contacts {
+		if s.Network != nil && len(s.Lag) > 0 {
 			placed.Contacts[id] += congestedSockets
+		}
+		if disk := cmp.Or(c.options.Disk, s.Disk); disk == scenario.RealDisk || disk == "" && len(depots) <= mostRealDisks*len(hosts) {
+			placed.Contacts[id]++ // its journal
 		}
 	}
 	if c.layout, err = layout.New(hosts, lane, placed); err != nil {

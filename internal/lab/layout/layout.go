@@ -7,6 +7,7 @@
 package layout
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -20,6 +21,8 @@ import (
 
 const (
 	// A worker's sockets leave a quarter of a limit of 20,000 open files for what cannot be foreseen.
+	// Under a lower limit it is that much smaller.
+	usualFiles                           = 20000
 	machinesPerWorker, socketsPerMachine = 1666, 9
 	socketsPerWorker                     = machinesPerWorker * socketsPerMachine
 
@@ -57,7 +60,7 @@ type Worker struct{ Host, First, End int }
 type Fleet struct {
 	// Depots holds each machine's depot, in ascending order.
 	Depots []int
-	// Contacts, if set, holds how many more sockets the load may make each machine keep open.
+	// Contacts, if set, holds how many more sockets and files each machine may keep open.
 	Contacts []float64
 	// Newcomers is about how many more machines will start during the run.
 	Newcomers int
@@ -125,12 +128,13 @@ func (l *Layout) divide(hosts []int, fleet Fleet) {
 		cores += l.hosts[host].Cores
 		to := machines * cores / allCores
 		share, load := to-from, sockets[to]-sockets[from]
+		size := min(1, float64(cmp.Or(l.hosts[host].Files, usualFiles))/usualFiles)
 		// Newcomers count in whole workers' worth, so a few do not change the layout.
-		workers := int(math.Ceil(load/socketsPerWorker)) + fleet.Newcomers*share/machines/machinesPerWorker
+		workers := int(math.Ceil(load/(size*socketsPerWorker))) + int(float64(fleet.Newcomers*share/machines)/(size*machinesPerWorker))
 		for first < to && workers > 0 {
-			end := nextCut(fleet.Depots, sockets, first, to, workers)
+			end := nextCut(fleet.Depots, sockets, first, to, workers, size*mostSockets)
 			l.Workers = append(l.Workers, Worker{host, first, end})
-			first, workers = end, max(workers-1, int(math.Ceil((sockets[max(end, to)]-sockets[end])/mostSockets)))
+			first, workers = end, max(workers-1, int(math.Ceil((sockets[max(end, to)]-sockets[end])/(size*mostSockets))))
 		}
 	}
 }
@@ -140,12 +144,12 @@ const mostSockets = socketsPerWorker * 17 / 16
 
 // nextCut ends the first of so many workers, which share the machines from first to before to.
 // A machine that is too busy for any worker gets one to itself.
-func nextCut(depots []int, sockets []float64, first, to, workers int) int {
+func nextCut(depots []int, sockets []float64, first, to, workers int, most float64) int {
 	within := func(limit float64) int { // the furthest end, give or take the rounding
 		return max(first+1, sort.SearchFloat64s(sockets, sockets[first]+limit+0.5)-1)
 	}
 	cut := min(within((sockets[to]-sockets[first])/float64(workers)), to)
-	if edge := nearDepotEdge(depots, cut, (cut-first)/16); edge <= within(mostSockets) && (workers > 1 || edge >= cut) {
+	if edge := nearDepotEdge(depots, cut, (cut-first)/16); edge <= within(most) && (workers > 1 || edge >= cut) {
 		return edge
 	}
 	return cut

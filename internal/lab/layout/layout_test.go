@@ -124,7 +124,9 @@ func TestNoWorkerGetsMoreSocketsThanItCanHold(t *testing.T) {
 		for rank, id := range scenario.Rand(seed, "test").Perm(machines) {
 			fleet.Contacts[id] = open * (1.0/machines + zipf.Share(rank))
 		}
-		l, err := New(hostsOf(1, remote.RoleAll, 32, nil), &Lane{port: firstLanePort}, fleet)
+		hosts := hostsOf(1, remote.RoleAll, 32, nil)
+		hosts[0].Files = []int{usualFiles, 1 << 20, usualFiles / 2}[seed%3]
+		l, err := New(hosts, &Lane{port: firstLanePort}, fleet)
 		if err != nil || l.MachinesOn(0) != machines {
 			t.Fatalf("seed %d: %+v, %v", seed, l, err)
 		}
@@ -133,7 +135,7 @@ func TestNoWorkerGetsMoreSocketsThanItCanHold(t *testing.T) {
 			for _, contacts := range fleet.Contacts[w.First:w.End] {
 				sockets += socketsPerMachine + contacts
 			}
-			if sockets > mostSockets+1 {
+			if sockets > float64(mostSockets*min(hosts[0].Files, usualFiles)/usualFiles+1) {
 				t.Errorf("seed %d: worker %+v has %.0f sockets", seed, w, sockets)
 			}
 		}

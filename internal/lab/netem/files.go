@@ -10,17 +10,18 @@ import (
 // No layout can foresee where a fleet in trouble will crowd. So streams may not take the last twentieth
 // of a process's open files, which stay free for disks and the record, nor those that machines will need to boot.
 var (
-	lastStreamFile        = findLastStreamFile()
+	lastStreamFile        = int64(MostFiles() / 20 * 19)
 	unpowered, turnedAway atomic.Int64
 )
 
-// filesToBoot are a machine's listener, its socket for probes and WireGuard's.
-const filesToBoot = 3
+// filesToBoot are a machine's listener, its socket for probes, WireGuard's and its journal.
+const filesToBoot = 4
 
-func findLastStreamFile() int64 {
+// MostFiles is how many files this process may have open.
+func MostFiles() int {
 	files := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // else the guess stands
-	return int64(min(files.Cur, math.MaxInt32) / 20 * 19)
+	return int(min(files.Cur, math.MaxInt32))
 }
 
 // TurnedAway counts the streams that this process has closed for want of open files.

@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/lab/child"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/liar"
+	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/remote"
 )
 
@@ -39,7 +40,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := os.Mkdir(data, 0o700); err != nil {
 		return fmt.Errorf("%s is in use, or was left by a run that was killed: %w", config.Dir, err)
 	}
-	hello := remote.Hello{Role: config.Role, Address: config.Address, Cores: runtime.NumCPU()}
+	hello := remote.Hello{Role: config.Role, Address: config.Address, Cores: runtime.NumCPU(), Files: netem.MostFiles()}
 	if !config.Address.IsLoopback() || config.Role != remote.RoleAll { // a run on one host has a lane instead
 		hello.Taken = layout.TakenPorts(config.Address)
 	}

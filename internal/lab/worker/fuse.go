@@ -31,6 +31,8 @@ type fusedDisk struct {
 	onBlow func()
 	// calls is read-locked by each call that has reached the disk.
 	calls sync.RWMutex
+	// open holds each *fusedFile that has not been closed.
+	open sync.Map
 }
 
 func (d *fusedDisk) blow() {
@@ -103,12 +105,21 @@ func (d *fusedDisk) Sync(name string) error { return d.sync(func() error { retur
 func (d *fusedDisk) SyncDir() error         { return d.sync(d.Disk.SyncDir) }
 
 func (d *fusedDisk) Open(name string) (disk.File, error) {
-	file := fusedFile{disk: d, name: name}
+	file := &fusedFile{disk: d, name: name}
 	err := d.do(func() (err error) {
-		file.File, err = d.Disk.Open(name)
+		if file.File, err = d.Disk.Open(name); err == nil {
+			d.open.Store(file, nil)
+		}
 		return err
 	})
 	return file, err
+}
+
+// closeFiles does what the end of a process would.
+func (d *fusedDisk) closeFiles() {
+	for file := range d.open.Range {
+		_ = file.(*fusedFile).Close() // it holds nothing that a close could lose
+	}
 }
 
 type fusedFile struct {
@@ -117,8 +128,15 @@ type fusedFile struct {
 	name string
 }
 
-func (f fusedFile) Sync() error { return f.disk.sync(f.File.Sync) }
+func (f *fusedFile) Close() error {
+	if _, open := f.disk.open.LoadAndDelete(f); !open {
+		return fs.ErrClosed
+	}
+	return f.File.Close()
+}
 
-func (f fusedFile) WriteAt(offset int, pieces ...[]byte) error {
+func (f *fusedFile) Sync() error { return f.disk.sync(f.File.Sync) }
+
+func (f *fusedFile) WriteAt(offset int, pieces ...[]byte) error {
 	return f.disk.write(f.name, func() error { return f.File.WriteAt(offset, pieces...) })
 }

@@ -83,3 +83,19 @@ func TestAPowerCutWaitsForTheCallUnderWay(t *testing.T) {
 		}
 	})
 }
+
+func TestTheEndOfALifeClosesItsFiles(t *testing.T) {
+	_, d, _ := newTestDisk()
+	d.Disk = disk.Dir(t.TempDir())
+	if err := d.Write("f", []byte("x")); err != nil {
+		t.Fatal(err)
+	}
+	file, err := d.Open("f")
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.closeFiles()
+	if err := file.(*fusedFile).File.Sync(); err == nil {
+		t.Error("the file is still open")
+	}
+}

@@ -127,7 +127,7 @@ func (l *life) end() {
 	l.fuse.blow()
 	_ = l.endpoint.Close()
 	l.host.Stop()
-	l.fuse.betweenCalls(func() {})
+	l.fuse.betweenCalls(l.fuse.closeFiles)
 }
 
 // boot wires an agent as the daemon does, on the lab's sockets and clock.
