@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"meshlock/internal/core/codec"
@@ -40,7 +41,11 @@ func (n *names) remember(k *trust.Credential) {
 // Find returns the credential of the machine with a name, once it has passed
 // the gate. Only a name that this machine has not found before is asked about.
 func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
-	if err := cmp.Or(a.ready(), trust.CheckName(name)); err != nil {
+	err := a.ready()
+	if errors.Is(err, ErrNotReady) && a.self.credential != nil {
+		err = nil // a name waits for the machine to catch up, as an address does
+	}
+	if err := cmp.Or(err, trust.CheckName(name)); err != nil {
 		done(nil, err)
 		return
 	}

@@ -34,7 +34,7 @@ func (a *Agent) lookUpName(name string, done func(*trust.Credential, error)) {
 	s := &nameSearch{agent: a, name: name, done: done}
 	s.call = a.client.Lookup(0, name, s.answered)
 	s.widen = a.env.After(replicasFirst, s.askMachines)
-	s.deadline = a.env.After(wantLimit, func() { s.end(nil, cmp.Or(s.problem, s.call.Problem())) })
+	s.deadline = a.env.After(wantLimit, func() { s.end(nil, cmp.Or(a.ready(), s.problem, s.call.Problem())) })
 }
 
 func (s *nameSearch) end(found *trust.Credential, err error) {
@@ -49,6 +49,9 @@ func (s *nameSearch) end(found *trust.Credential, err error) {
 
 // answered reports whether a replica's answer is the last that is needed.
 func (s *nameSearch) answered(found *trust.Credential) bool {
+	if s.agent.ready() != nil {
+		return false
+	}
 	deniedBefore := errors.Is(s.problem, ErrUnknownName)
 	if s.problem = ErrUnknownName; found != nil && hasName(found, s.name) {
 		s.problem = s.agent.objection(found)
