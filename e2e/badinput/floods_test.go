@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -27,6 +28,16 @@ const floodLinks = 48
 // floods return frames that are cheap to send and dear to handle. Their
 // signatures are well formed, but made by the signers of another network.
 var floods = map[string]func(forger *trusttest.Network, head control.Status) wire.Message{
+	// The largest that a frame can hold. It names no signer, so no bad signature lets a node ignore the link's next.
+	"padded denials": func(forger *trusttest.Network, _ control.Status) wire.Message {
+		change := trust.Change{Authority: *forger.State.Authority(), Revouches: make([]trust.Revouch, trust.MaxItems)}
+		change.Authority.Signers = slices.Repeat([]trust.Signer{{Name: strings.Repeat("x", trust.MaxName), HandOver: &trust.HandOver{Stolen: true}}}, trust.MaxSigners)
+		denial := trust.Denial{Kind: trust.DenyRemoval, Change: &change}
+		for i := range trust.SignerID(trust.MaxActiveSigners) {
+			denial.Approvals = append(denial.Approvals, trust.Vote{Signer: 1 + i})
+		}
+		return wire.Deny(&denial)
+	},
 	"forged denials": func(forger *trusttest.Network, _ control.Status) wire.Message {
 		denial := trust.Denial{Kind: trust.DenyApproved, Targets: []trust.Target{{Admitted: 1 << 40}}}
 		denial.Approvals = forger.Approve(denial.Statement(forger.ID))
@@ -119,7 +130,7 @@ func TestRevocationsGetThroughFloodsOnEveryLink(t *testing.T) {
 
 // Each address has allowances of its own, which must not add up.
 func TestRevocationsGetThroughFloodsFromManyAddresses(t *testing.T) {
-	for name, addresses := range map[string]int{"rival blocks": 256, "forged denials": 256, "forged forks": 256, "look-ups": 256, "unread pulls": 96} {
+	for name, addresses := range map[string]int{"rival blocks": 256, "padded denials": 256, "forged denials": 256, "forged forks": 256, "look-ups": 256, "unread pulls": 96} {
 		t.Run(name, func(t *testing.T) { floodEveryNode(t, name, addresses, true) })
 	}
 }
