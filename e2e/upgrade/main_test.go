@@ -1,0 +1,130 @@
+// Package upgrade runs older releases of the binary before and beside this one.
+//
+// $OLD is the absolute path of 0.6.0, and $OLDER that of 0.5.0. A test skips if its
+// release is not given. `.ci/releases` builds both.
+package upgrade
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"meshlock/e2e/harness"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
+)
+
+// largeRoster is more slots than a machine fetches whole.
+const largeRoster = 2100
+
+func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
+
+func release(t *testing.T, variable string) string {
+	t.Helper()
+	path := os.Getenv(variable)
+	if path == "" {
+		t.Skipf("$%s names no older binary", variable)
+	}
+	return path
+}
+
+// A site is a network, and the test that runs it.
+type site struct {
+	*localnet.Network
+	t   *testing.T
+	ctx context.Context
+	id  trust.Hash
+	// absent is never started. Its address is that of the machines which are only in the log.
+	absent *localnet.Node
+}
+
+func found(t *testing.T, binary string, signers int) *site {
+	s := &site{t: t, Network: harness.Start(t, localnet.Config{Binary: binary, Replicas: 3, Signers: signers, Init: []string{"--budget", "64", "--rest", "100000"}})}
+	s.ctx, s.absent = harness.Context(t), s.NewNode(home.Agent, "absent")
+	s.id = s.status(s.Signers[0]).Network
+	return s
+}
+
+func (s *site) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *site) status(node *localnet.Node) control.Status {
+	s.t.Helper()
+	return harness.Must(node.Client().Status(s.ctx))(s.t)
+}
+
+func (s *site) run(node *localnet.Node, args ...string) string {
+	s.t.Helper()
+	return string(harness.Must(node.Run(s.ctx, "", args...))(s.t))
+}
+
+// exits runs a command that must end with a code other than 0.
+func (s *site) exits(code int, node *localnet.Node, args ...string) {
+	s.t.Helper()
+	_, err := node.Run(s.ctx, "", args...)
+	if failure, failed := errors.AsType[*localnet.Failure](err); !failed || failure.Code != code {
+		s.t.Fatalf("%s %v: want exit code %d, got %v", node.Name, args, code, err)
+	}
+}
+
+// propose returns the ID of a proposal that lacks one approval.
+func (s *site) propose(by *localnet.Node, args ...string) string {
+	s.t.Helper()
+	made, err := localnet.Ask[struct{ ID string }](s.ctx, by, append(args, "--yes")...)
+	if made.ID == "" {
+		s.t.Fatalf("%v made no proposal: %v", args, err)
+	}
+	return made.ID
+}
+
+// admit seals one block of machines that never run, and returns its height.
+func (s *site) admit(by *localnet.Node, count int) uint64 {
+	s.t.Helper()
+	applications := make([]trust.Application, count)
+	for i := range applications {
+		identity := trust.GenerateKey(rand.Reader)
+		applications[i] = trust.NewApplication(s.id, identity, "absent-"+rand.Text(), "absent", trust.NodeKey(identity.Public()), netip.MustParseAddrPort(s.absent.Listen()))
+	}
+	receipt := harness.Must(control.AdmitRoute.Call(s.ctx, by.Client(), applications))(s.t)
+	if receipt.Refusals != nil {
+		s.t.Fatal(receipt.Refusals)
+	}
+	return receipt.Height
+}
+
+func (s *site) growRoster() {
+	s.t.Helper()
+	for range 3 {
+		s.admit(s.Signers[0], largeRoster/3)
+	}
+}
+
+// refuses reports an error unless a machine's own gate keeps it from an address.
+func (s *site) refuses(node *localnet.Node, address netip.Addr) error {
+	_, err := control.PingRoute.Call(s.ctx, node.Client(), address.String())
+	if !control.Is(err, control.Refused) {
+		return fmt.Errorf("%s does not refuse %s: %v", node.Name, address, err) //nolint:errorlint // it may be nil
+	}
+	return nil
+}
+
+// approve gives a proposal its last approval, once that signer has heard of it.
+func (s *site) approve(by *localnet.Node, id string) {
+	s.t.Helper()
+	for !strings.Contains(s.run(by, "proposal", "list", "--json"), id) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	s.run(by, "approve", "--yes", id)
+}

@@ -1,0 +1,135 @@
+package upgrade
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"meshlock/e2e/harness"
+	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/localnet"
+)
+
+// The old release runs alone and is killed. Each node then starts alone, so no other can mend its store.
+func TestWhatOlderReleasesStoredOpensWhole(t *testing.T) {
+	for version, variable := range map[string]string{"0.5.0": "OLDER", "0.6.0": "OLD"} {
+		t.Run(version, func(t *testing.T) {
+			binary := release(t, variable)
+			t.Parallel()
+			s := found(t, binary, 5)
+			p := s.makePast()
+			s.Binary = harness.Binary
+			for _, node := range p.nodes {
+				for range 2 { // the first start converts what it finds
+					s.must(node.Start())
+					s.expectAsBefore(node, p)
+					node.Kill()
+				}
+			}
+			s.expectMachinesToTalkAlone(p)
+			s.expectServersToGoOn(p)
+		})
+	}
+}
+
+// A past is what an old release was left with.
+type past struct {
+	nodes                  []*localnet.Node
+	statuses               map[*localnet.Node]control.Status
+	machines               []control.Machine
+	kept, rotated, blocked *localnet.Node
+	token, proposal        string
+}
+
+func (s *site) makePast() *past {
+	p, issuer := &past{statuses: map[*localnet.Node]control.Status{}}, s.Signers[0]
+	join := func(name, depot string, voucher int) *localnet.Node {
+		return harness.Must(harness.Join(s.ctx, s.Network, s.Signers[voucher], name, depot))(s.t)
+	}
+	p.kept = join("kept", "leeds", 4)
+	s.growRoster()
+	p.rotated, p.blocked = join("rotated", "york", 0), join("blocked", "leeds", 1)
+	join("revoked", "leeds", 1).Kill()
+	s.run(p.rotated, "rotate")
+	s.run(s.Signers[1], "revoke", "--yes", "revoked")
+	s.approve(s.Signers[1], s.propose(issuer, "signer", "remove", s.Signers[4].Name))
+	s.Signers[4].Kill()
+	s.must(harness.Settle(s.ctx, s.Network))
+	s.run(p.kept, "ping", "rotated")
+	p.token, p.proposal = harness.Must(s.Token(s.ctx, "--depot", "leeds"))(s.t), s.propose(issuer, "policy", "set", "--rest", "77")
+	p.machines = harness.Must(localnet.Ask[[]control.Machine](s.ctx, issuer, "list", "--state", "any"))(s.t)
+	p.nodes = slices.Concat(s.Replicas, s.Signers[:4], []*localnet.Node{p.kept, p.rotated})
+
+	// With two of four signers down, this revocation stays unsealed.
+	for _, node := range []*localnet.Node{s.Signers[2], s.Signers[3], p.blocked} {
+		p.statuses[node] = s.status(node)
+		s.run(node, "stop")
+		node.Kill()
+	}
+	s.exits(5, issuer, "revoke", "--yes", "blocked", "--timeout", "3s")
+	for _, node := range p.nodes {
+		if _, stopped := p.statuses[node]; !stopped {
+			s.must(node.Await(s.ctx, "told of the revocation", func(status control.Status) bool { return status.Denials == 1 }))
+			p.statuses[node] = s.status(node)
+		}
+	}
+	s.Stop()
+	return p
+}
+
+func (s *site) expectAsBefore(node *localnet.Node, p *past) {
+	s.t.Helper()
+	s.must(node.AwaitUp(s.ctx))
+	was, is := p.statuses[node], s.status(node)
+	if is.Height != was.Height || is.Head != was.Head || is.Machines != was.Machines || is.Denials != was.Denials || !reflect.DeepEqual(is.Authority, was.Authority) {
+		s.t.Fatalf("%s was\n%+v\n%+v\nand is\n%+v\n%+v", node.Name, was, was.Authority, is, is.Authority)
+	}
+	if damaged, _ := filepath.Glob(node.Dir.Data() + "-damaged*"); len(damaged) > 0 || slices.ContainsFunc(is.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "disk") }) {
+		s.t.Fatalf("%s set %v aside, and has the alarms %q", node.Name, damaged, is.Alarms)
+	}
+	if node.Role == home.Agent {
+		if own := is.Agent.Machine; own.NodeKey != was.Agent.Machine.NodeKey || own.Identity != was.Agent.Machine.Identity || is.Agent.Standing != "member" {
+			s.t.Fatalf("%s was %+v, and is %+v, %s", node.Name, was.Agent.Machine, own, is.Agent.Standing)
+		}
+		return
+	}
+	listed := harness.Must(localnet.Ask[[]control.Machine](s.ctx, node, "list", "--state", "any", "--local"))(s.t)
+	if !slices.EqualFunc(listed, p.machines, func(is, was control.Machine) bool {
+		if is.Reason = was.Reason; is.Name == "blocked" {
+			is.State = was.State
+		}
+		return reflect.DeepEqual(is, was)
+	}) {
+		s.t.Fatalf("%s lists %d machines, which are not the %d that there were", node.Name, len(listed), len(p.machines))
+	}
+	log := filepath.Join(s.t.TempDir(), "log")
+	s.run(node, "export", log, "--local")
+	s.run(node, "audit", log, "--network", fmt.Sprint(s.id))
+}
+
+func (s *site) expectMachinesToTalkAlone(p *past) {
+	s.must(localnet.Each([]*localnet.Node{p.kept, p.rotated}, func(node *localnet.Node) error { return cmp.Or(node.Start(), node.AwaitUp(s.ctx)) }))
+	s.run(p.kept, "ping", "rotated")
+	s.run(p.rotated, "ping", p.statuses[p.kept].Agent.Machine.MeshIP.String())
+	s.must(cmp.Or(p.blocked.Start(), p.blocked.AwaitUp(s.ctx)))
+	s.must(s.refuses(p.kept, p.statuses[p.blocked].Agent.Machine.MeshIP))
+}
+
+// expectServersToGoOn uses the token, the proposal and the revocation that the old signer kept.
+func (s *site) expectServersToGoOn(p *past) {
+	servers := slices.Concat(s.Replicas, s.Signers[:4])
+	s.must(localnet.Each(servers, func(node *localnet.Node) error { return cmp.Or(node.Start(), node.AwaitReady(s.ctx)) }))
+	newcomer := s.NewNode(home.Agent, "newcomer")
+	harness.Must(newcomer.Join(s.ctx, p.token))(s.t)
+	s.run(newcomer, "ping", "kept")
+	s.approve(s.Signers[2], p.proposal)
+	s.must(p.kept.Await(s.ctx, "under the new policy, with no denial open", func(status control.Status) bool { return status.Authority.Rest == 77 && status.Denials == 0 }))
+	if shown := harness.Must(localnet.Ask[control.Machine](s.ctx, s.Signers[3], "show", "blocked"))(s.t); shown.State != control.StateRevoked {
+		s.t.Errorf("the blocked machine is %s", shown.State)
+	}
+}
