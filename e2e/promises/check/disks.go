@@ -39,7 +39,7 @@ func (h *history) votes(r *Result) {
 // It counts the calls that were made when too few could, which shows that the rule was put to the test.
 func (h *history) needs(r *Result, whom string, enough func(from, to record.Time, parent uint64) bool) {
 	for _, ack := range h.acknowledgements() {
-		if !ack.Old && !enough(ack.first.Add(-h.skew), ack.At.Add(h.skew), max(ack.height, 1)-1) {
+		if !enough(ack.first.Add(-h.skew), ack.At.Add(h.skew), max(ack.height, 1)-1) {
 			r.expect(false, "%s acknowledged the %s of %s at %s, though %s had synced nothing since it was asked for", ack.Node, ack.Op, ack.Subject, ack.At, whom)
 		}
 	}

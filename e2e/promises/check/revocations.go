@@ -12,7 +12,7 @@ import (
 func (h *history) denials() (denials []acknowledgement) {
 	firsts := h.firstCalls()
 	for _, e := range h.of[record.Answer] {
-		if e.Op == record.ShowOwn && e.State == "blocked" && !e.Old {
+		if e.Op == record.ShowOwn && e.State == "blocked" {
 			denials = append(denials, acknowledgement{Event: e, first: firsts[[2]string{record.Revoke, e.Subject}]})
 		}
 	}
@@ -22,7 +22,7 @@ func (h *history) denials() (denials []acknowledgement) {
 // revokeTrue is the rule that `revoke` claims only what that signer did, and otherwise says how the machine went.
 func (h *history) revokeTrue(r *Result) {
 	for _, e := range h.of[record.Answer] {
-		if e.Op != record.Revoke || e.Exit != 0 || e.Old {
+		if e.Op != record.Revoke || e.Exit != 0 {
 			continue
 		}
 		m := cmp.Or(h.machines[e.Subject], new(machine))
@@ -86,7 +86,7 @@ func (h *history) cutsAt(r *Result, counts func(*record.Event) bool) {
 		since, found := revoked[line.Node]
 		resident := h.nodes[line.Subject]
 		if resident != nil && e.Began <= resident.lastOld {
-			since, found = sealed[line.Node] // it knows no denials
+			since, found = sealed[line.Node] // it skips the lone denials of upgraded signers
 		}
 		if !found || resident == nil || e.Began < since || !counts(&line) || h.unlocked(resident.known(e.Began, e.At), e.At) {
 			continue

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"os/exec"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,14 +22,9 @@ func (d *disks) of(node *localnet.Node) *brake.Brake {
 
 func (d *disks) launch(node *localnet.Node, cmd *exec.Cmd) error { return d.of(node).Start(cmd) }
 
-// upgraded leaves out the nodes of an older release, which stand still during a sync.
-func upgraded(nodes []*client) []*client {
-	return slices.DeleteFunc(slices.Clone(nodes), func(c *client) bool { return c.old.Load() })
-}
-
 func slow(of victims) fault {
 	return func(ctx context.Context, r *rand.Rand) error {
-		for _, c := range upgraded(of(r)) {
+		for _, c := range of(r) {
 			defer c.add(record.Event{Kind: record.Slowed, Began: record.Now()})
 			defer c.disk.Slow(30*time.Millisecond + upTo(r, 470*time.Millisecond))()
 		}
@@ -48,7 +42,6 @@ func hang(of victims) fault {
 }
 
 func hangAll(nodes ...*client) (release func()) {
-	nodes = upgraded(nodes)
 	var releases []func()
 	for _, c := range nodes {
 		releases = append(releases, c.disk.Hang())

@@ -41,9 +41,6 @@ func Stranger(ctx context.Context, raw net.Conn) (net.Conn, error) {
 func pry(ctx context.Context, r *rand.Rand, nodes []*client, member string) error {
 	for ; ctx.Err() == nil; pause(ctx, lineEvery) {
 		c, began := pick(r, nodes), record.Now()
-		if c.old.Load() {
-			continue
-		}
 		if private, err := overhear(ctx, c.Listen(), member, wire.PullMode(r.IntN(3))); err == nil {
 			c.add(record.Event{Kind: record.Overheard, Began: began, Problem: private})
 		}

@@ -111,7 +111,7 @@ type Event struct {
 	Kind Kind   `json:"kind"`
 	Node string `json:"node"`
 	Role string `json:"role,omitempty"`
-	// Old marks a node that an upgrade has not reached. It is held only to its own release's promises.
+	// Old marks a node that an upgrade has not reached. It need enforce a revocation only once that is sealed.
 	Old   bool `json:"old,omitempty"`
 	Began Time `json:"began"`
 	At    Time `json:"at"`
