@@ -35,7 +35,7 @@ var Narrow = new(Tunnel).narrow
 func (t *Tunnel) Leaving() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.leaving)
+	return len(t.leavingAt)
 }
 
 func (t *Tunnel) Backlogged() bool {
@@ -58,5 +58,8 @@ func (t *Tunnel) Sockets() (all []*net.UDPConn) {
 func (t *Tunnel) HasEarlyInitiation() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.leaving[0].early != nil
+	for _, leaving := range t.leavingAt {
+		return leaving[0].early != nil
+	}
+	return false
 }

@@ -26,7 +26,7 @@ func (t *Tunnel) RemovePeer(address netip.Addr) {
 }
 
 func (t *Tunnel) removeAddress(address netip.Addr) {
-	maps.DeleteFunc(t.waiting, func(_ trust.NodeKey, peer Peer) bool { return peer.Address == address })
+	t.waiting.remove(t.waiting.byAddress[address])
 	t.mu.Lock()
 	r := t.routes[address]
 	present := r != nil && r.admitted
@@ -38,6 +38,7 @@ func (t *Tunnel) removeAddress(address netip.Addr) {
 
 func (t *Tunnel) removePeer(r *route) {
 	t.expel(r)
+	t.leaving.add(r.peer)
 	e := t.engine
 	stop := e.detachPeer(r.peer.Key)
 	if !r.passing.TryLock() {
@@ -61,40 +62,73 @@ func (t *Tunnel) endTeardown(r *route) *earlyInitiation {
 		return nil
 	}
 	t.engine.removePeer(r.peer.Key)
-	others := slices.DeleteFunc(slices.Clone(t.leaving), func(other *route) bool { return other == r })
-	if err := t.resume(others); err != nil {
+	t.leaving.remove(r.peer)
+	if err := t.resume(r.peer); err != nil {
 		t.config.Log.Warn("cannot set up WireGuard", "error", err) // the next packet asks for a new contact
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.leaving = slices.DeleteFunc(t.leaving, func(other *route) bool { return other == r })
+	at := r.peer.Endpoint
+	if t.leavingAt[at] = slices.DeleteFunc(t.leavingAt[at], func(other *route) bool { return other == r }); len(t.leavingAt[at]) == 0 {
+		delete(t.leavingAt, at)
+	}
 	if t.isUnused() {
 		t.stopEngineSoon()
 	}
 	return r.early
 }
 
-// resume gives WireGuard whatever need not wait for the peers that are leaving.
-func (t *Tunnel) resume(leaving []*route) (err error) {
+// resume gives WireGuard whatever need wait no longer, now that a peer has been added or has left.
+func (t *Tunnel) resume(changed Peer) (err error) {
+	candidates := []Peer{t.waiting.byKey[changed.Key], t.waiting.byAddress[changed.Address]}
 	if t.rekey {
-		if len(leaving) > 0 {
+		if len(t.leaving.byKey) > 0 {
 			return nil
 		}
 		if err := t.engine.setKey(t.private); err != nil {
 			return err
 		}
-		t.rekey = false
+		t.rekey, candidates = false, slices.Collect(maps.Values(t.waiting.byKey))
 	}
-	for key, peer := range t.waiting {
-		if !slices.ContainsFunc(leaving, func(r *route) bool { return r.peer.Key == key || r.address == peer.Address }) {
-			delete(t.waiting, key)
+	for _, peer := range candidates {
+		if t.waiting.clashes(peer) && !t.leaving.clashes(peer) {
+			t.waiting.remove(peer)
 			err = errors.Join(err, t.install(peer))
 		}
 	}
 	return err
 }
 
-func (t *Tunnel) isUnused() bool { return len(t.peers) == 0 && len(t.leaving) == 0 }
+func (t *Tunnel) isUnused() bool { return len(t.peers) == 0 && len(t.leaving.byKey) == 0 }
+
+// A peerSet holds at most one peer for each key, and one for each address.
+type peerSet struct {
+	byKey     map[trust.NodeKey]Peer
+	byAddress map[netip.Addr]Peer
+}
+
+// add replaces those that it clashes with.
+func (s *peerSet) add(peer Peer) {
+	if s.byKey == nil {
+		*s = peerSet{map[trust.NodeKey]Peer{}, map[netip.Addr]Peer{}}
+	}
+	s.remove(s.byKey[peer.Key])
+	s.remove(s.byAddress[peer.Address])
+	s.byKey[peer.Key], s.byAddress[peer.Address] = peer, peer
+}
+
+// remove ignores the zero Peer.
+func (s *peerSet) remove(peer Peer) {
+	if peer.Address.IsValid() {
+		delete(s.byKey, peer.Key)
+		delete(s.byAddress, peer.Address)
+	}
+}
+
+// clashes reports whether it holds a peer's key or address. It never does for the zero Peer.
+func (s *peerSet) clashes(peer Peer) bool {
+	return peer.Address.IsValid() && (s.byKey[peer.Key].Address.IsValid() || s.byAddress[peer.Address].Address.IsValid())
+}
 
 // An earlyInitiation is the start of a handshake that came during a teardown.
 type earlyInitiation struct {
@@ -107,9 +141,9 @@ type earlyInitiation struct {
 func (t *Tunnel) keepEarly(from conn.Endpoint, datagram []byte) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	i := slices.IndexFunc(t.leaving, func(r *route) bool { return r.peer.Endpoint == addressOf(from) })
-	if i >= 0 {
-		t.leaving[i].early = &earlyInitiation{slices.Clone(datagram), from}
+	leaving := t.leavingAt[addressOf(from)]
+	if len(leaving) > 0 {
+		leaving[0].early = &earlyInitiation{slices.Clone(datagram), from}
 	}
-	return i >= 0
+	return len(leaving) > 0
 }

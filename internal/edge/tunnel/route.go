@@ -211,7 +211,7 @@ func (t *Tunnel) expel(r *route) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.peers, r.peer.Key)
-	t.leaving = append(t.leaving, r)
+	t.leavingAt[r.peer.Endpoint] = append(t.leavingAt[r.peer.Endpoint], r)
 	held := r.held
 	t.forget(r)
 	if len(held) > 0 && time.Since(r.sent) < holdFor {

@@ -96,18 +96,19 @@ type Tunnel struct {
 	private     [32]byte
 	reservation io.Closer // holds the port while WireGuard is stopped
 	linger      *time.Timer
+	leaving     peerSet // removed, and still known to WireGuard
 	// These wait for a teardown: peers that were added, and a change of key.
-	waiting map[trust.NodeKey]Peer
+	waiting peerSet
 	rekey   bool
 
-	// Writing engine, address, public, closed, peers or leaving takes both locks.
-	mu      sync.Mutex
-	engine  *engine
-	address netip.Addr
-	public  trust.NodeKey
-	closed  bool
-	peers   map[trust.NodeKey]*route
-	leaving []*route // removed, and still known to WireGuard
+	// Writing engine, address, public, closed, peers or leavingAt takes both locks.
+	mu        sync.Mutex
+	engine    *engine
+	address   netip.Addr
+	public    trust.NodeKey
+	closed    bool
+	peers     map[trust.NodeKey]*route
+	leavingAt map[netip.AddrPort][]*route
 
 	events    Events
 	routes    map[netip.Addr]*route
@@ -136,11 +137,11 @@ func New(config Config) (*Tunnel, error) {
 		config.Listen = netip.AddrPortFrom(netip.Addr{}, config.Listen.Port())
 	}
 	t := &Tunnel{
-		config:  config,
-		peers:   map[trust.NodeKey]*route{},
-		waiting: map[trust.NodeKey]Peer{},
-		routes:  map[netip.Addr]*route{},
-		opening: map[netip.AddrPort]*route{},
+		config:    config,
+		peers:     map[trust.NodeKey]*route{},
+		leavingAt: map[netip.AddrPort][]*route{},
+		routes:    map[netip.Addr]*route{},
+		opening:   map[netip.AddrPort]*route{},
 	}
 	port, err := t.reservePort()
 	if err != nil {
@@ -179,7 +180,7 @@ func (t *Tunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 	if err != nil {
 		return err
 	}
-	clear(t.waiting)
+	t.waiting = peerSet{}
 	for _, r := range t.peers {
 		t.removePeer(r)
 	}
@@ -192,7 +193,7 @@ func (t *Tunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 	t.private, t.public, t.address = private, trust.NodeKey(public), address
 	t.mu.Unlock()
 	t.rekey = t.engine != nil
-	return t.resume(t.leaving)
+	return t.resume(Peer{})
 }
 
 // AddPeer lets packets pass to and from a peer, starting with those that are
@@ -212,8 +213,8 @@ func (t *Tunnel) AddPeer(peer Peer) error {
 		t.removePeer(known)
 	}
 	t.removeAddress(peer.Address)
-	t.waiting[peer.Key] = peer
-	return t.resume(t.leaving)
+	t.waiting.add(peer)
+	return t.resume(peer)
 }
 
 func (t *Tunnel) install(peer Peer) error {
@@ -266,7 +267,8 @@ func (t *Tunnel) shut() {
 		t.forget(r)
 	}
 	clear(t.peers)
-	t.leaving = nil
+	t.leaving = peerSet{}
+	clear(t.leavingAt)
 	t.mu.Unlock()
 	t.stopEngine()
 	t.freePort()
