@@ -29,7 +29,7 @@ import (
 
 var (
 	rushCalls  = flag.Int("calls", 2000, "calls a second in BenchmarkRush")
-	rushRedial = flag.Duration("redial", time.Second, "a caller's mean pause before it dials again in BenchmarkRush; 0 for never")
+	rushRedial = flag.Bool("redial", true, "whether a caller in BenchmarkRush dials again, as an agent does")
 	rushTarget = flag.String("rush-target", "", "makes the process BenchmarkRush's callers of this address")
 )
 
@@ -108,14 +108,14 @@ func (n answerOnly) ListenPacket(address netip.AddrPort) (_ sockets.PacketConn, 
 
 func (answerOnly) WriteToUDPAddrPort(p []byte, _ netip.AddrPort) (int, error) { return len(p), nil }
 
-func loopbackTunnel() *tunnel.Tunnel {
+func tunnelAt(ip netip.Addr) *tunnel.Tunnel {
 	return trusttest.Must(tunnel.New(tunnel.Config{
-		Device: tunnel.NewPort(func(netip.Addr, []byte) {}), Listen: netip.MustParseAddrPort("127.0.0.1:0"), IdleAfter: 3 * time.Second,
+		Device: tunnel.NewPort(func(netip.Addr, []byte) {}), Listen: netip.AddrPortFrom(ip, 0), IdleAfter: 3 * time.Second,
 	}))
 }
 
 func startCallee(b *testing.B, network *trusttest.Network, m *trusttest.Machine) *host.Host {
-	d, wireguard := disk.NewMemory(), loopbackTunnel()
+	d, wireguard := disk.NewMemory(), tunnelAt(netip.MustParseAddr("127.0.0.1"))
 	must(agent.ProvisionHead(d, network.State))
 	must(agent.Provision(d, agent.Machine{Identity: m.Identity, NodeSecret: m.NodeSecret, Credential: network.Credential(m), Genesis: network.Genesis}))
 	h := trusttest.Must(host.New(host.Config{Key: m.Identity, Listen: "127.0.0.1:0", Network: answerOnly{}}))
@@ -126,12 +126,8 @@ func startCallee(b *testing.B, network *trusttest.Network, m *trusttest.Machine)
 	return h
 }
 
-// rush makes the calls. Its machines share a few tunnels, which take a caller's key once it has been let in.
+// rush makes the calls.
 func rush(network *trusttest.Network, machines []*trusttest.Machine) (report rushReport) {
-	tunnels := make(chan *tunnel.Tunnel, 200)
-	for range cap(tunnels) {
-		tunnels <- loopbackTunnel()
-	}
 	must(json.NewEncoder(os.Stderr).Encode(report))
 	var mu sync.Mutex
 	var calls sync.WaitGroup
@@ -147,7 +143,7 @@ func rush(network *trusttest.Network, machines []*trusttest.Machine) (report rus
 		time.Sleep(due - time.Since(began))
 		m, due := machines[i%len(machines)], due
 		calls.Go(func() {
-			err := call(m, network.Credential(m), network.State.Height(), tunnels, func() {
+			err := call(m, network.Credential(m), network.State.Height(), func() {
 				mu.Lock()
 				defer mu.Unlock()
 				if measured() {
@@ -174,26 +170,31 @@ func rush(network *trusttest.Network, machines []*trusttest.Machine) (report rus
 	return report
 }
 
-func call(m *trusttest.Machine, k *trust.Credential, height uint64, tunnels chan *tunnel.Tunnel, dialling func()) error {
-	ctx, cancel := context.WithTimeout(context.Background(), callPatience)
+func call(m *trusttest.Machine, k *trust.Credential, height uint64, dialling func()) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*callPatience)
 	defer cancel()
 	source := netip.AddrFrom4([4]byte{127, 200, byte(k.Slot >> 8), byte(k.Slot)})
 	h := trusttest.Must(host.New(host.Config{Key: m.Identity, Source: source}))
-	defer h.Stop()
-	c := &redialler{env: h, dialling: dialling, hello: wire.Hello{Credential: *k, Height: height, TunnelPort: 1, Address: k.Address}, answer: make(chan *wire.Hello, 1)}
+	c := &redialler{env: h, pause: 1500 * time.Millisecond, dialling: dialling, hello: wire.Hello{Credential: *k, Height: height, Address: k.Address}, answer: make(chan *wire.Hello, 1)}
+	defer func() {
+		if h.Stop(); c.tunnel != nil {
+			c.tunnel.Close()
+		}
+	}()
 	h.Post(c.dial)
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
 	case theirs := <-c.answer:
-		t := <-tunnels
-		defer func() { tunnels <- t }()
+		if theirs == nil {
+			return node.ErrBusy
+		}
 		callee := tunnel.Peer{
 			Key: theirs.Credential.NodeKey, Address: trust.MeshAddress(theirs.Credential.Slot),
 			Endpoint: netip.AddrPortFrom(netip.MustParseAddrPort(*rushTarget).Addr(), theirs.TunnelPort),
 		}
-		must(errors.Join(t.SetIdentity(m.NodeSecret, trust.MeshAddress(k.Slot)), t.AddPeer(callee)))
-		_, err := t.Ping(ctx, callee.Address)
+		must(errors.Join(c.tunnel.SetIdentity(m.NodeSecret, trust.MeshAddress(k.Slot)), c.tunnel.AddPeer(callee)))
+		_, err := c.tunnel.Ping(ctx, callee.Address)
 		return err
 	}
 }
@@ -201,9 +202,11 @@ func call(m *trusttest.Machine, k *trust.Credential, height uint64, tunnels chan
 // A redialler calls until it is greeted.
 type redialler struct {
 	env      node.Env
+	pause    time.Duration
 	dialling func()
 	hello    wire.Hello
 	answer   chan *wire.Hello
+	tunnel   *tunnel.Tunnel
 }
 
 func (c *redialler) dial() {
@@ -212,6 +215,10 @@ func (c *redialler) dial() {
 }
 
 func (c *redialler) Opened(link node.Link) {
+	if c.tunnel == nil {
+		c.tunnel = tunnelAt(link.Local().Addr())
+		c.hello.TunnelPort = c.tunnel.Port()
+	}
 	node.Send(link, &wire.Introduce{Credentials: []trust.Credential{c.hello.Credential}})
 	node.Send(link, &c.hello)
 }
@@ -224,7 +231,10 @@ func (c *redialler) Received(link node.Link, message wire.Message) {
 }
 
 func (c *redialler) Closed(node.Link, error) {
-	if *rushRedial > 0 {
-		c.env.After(node.Jitter(c.env, *rushRedial/2, *rushRedial*3/2), c.dial)
+	if wait := node.Jitter(c.env, c.pause/3, c.pause); *rushRedial && c.env.Uptime()+wait < callPatience {
+		c.pause = 3 * time.Second
+		c.env.After(wait, c.dial)
+	} else {
+		c.answer <- nil
 	}
 }
