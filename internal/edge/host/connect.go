@@ -83,12 +83,7 @@ func (h *Host) admit(conn net.Conn) {
 		victim.abort(ErrCrowded)
 	}
 	if victim != l {
-		spawn(func() {
-			if err := l.handshake(conn, trust.PublicKey{}); err != nil {
-				h.Log().Debug("refused a link", "from", conn.RemoteAddr(), "error", err)
-				l.abort(err)
-			}
-		})
+		spawn(l.newTransport(conn).enterLobby)
 	}
 }
 
@@ -146,28 +141,37 @@ func (l *link) dial(ctx context.Context, address string, peer trust.PublicKey) e
 		conn.Close()
 		return err
 	}
-	return l.handshake(conn, peer)
+	under := l.newTransport(conn)
+	under.stir()
+	return under.handshake(peer)
+}
+
+func (l *link) newTransport(conn net.Conn) *transport {
+	return &transport{Conn: conn, host: l.host, link: l, latest: time.Now().Add(handshakeSteps * l.host.config.Limits.Handshake)}
 }
 
 // handshake opens the link and starts its reader.
-func (l *link) handshake(conn net.Conn, want trust.PublicKey) error {
-	config, err := l.host.identity.tlsConfig(want)
+func (t *transport) handshake(want trust.PublicKey) error {
+	l, conn := t.link, t.Conn
+	config, err := t.host.identity.tlsConfig(want)
 	if err != nil {
+		t.endTurn()
 		return err
 	}
-	under := &transport{Conn: conn, host: l.host, link: l, latest: time.Now().Add(handshakeSteps * l.host.config.Limits.Handshake)}
-	under.stir()
 	var stream *tls.Conn
 	if l.accepted {
 		config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			return nil, under.awaitTurn()
+			if !t.hasTurn {
+				return nil, errBadGreeting
+			}
+			return nil, nil
 		}
-		stream = tls.Server(under, config)
+		stream = tls.Server(t, config)
 	} else {
-		stream = tls.Client(under, config)
+		stream = tls.Client(t, config)
 	}
 	err = stream.Handshake()
-	under.endTurn()
+	t.endTurn()
 	if err != nil {
 		return err
 	}
@@ -178,8 +182,8 @@ func (l *link) handshake(conn net.Conn, want trust.PublicKey) error {
 	if !l.host.mayStay(l, peer) {
 		return ErrCrowded
 	}
-	under.reader = &reader{link: l, socket: conn, stream: byteReader{Reader: stream}, timed: true}
+	t.reader = &reader{link: l, socket: conn, stream: byteReader{Reader: stream}, timed: true}
 	l.open(stream, peer, sockets.AddrPort(conn.LocalAddr()), sockets.AddrPort(conn.RemoteAddr()))
-	go under.reader.run()
+	go t.reader.run()
 	return nil
 }

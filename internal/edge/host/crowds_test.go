@@ -17,7 +17,7 @@ import (
 // crowd opens one link from each of many addresses.
 func crowd(t *testing.T, to *testNode, size int) (streams []rawStream) {
 	for i := range size {
-		streams = append(streams, rawClientAt(t, to, fmt.Sprint("127.0.1.", i+1)))
+		streams = append(streams, rawClientAt(t, to, fmt.Sprint("127.0.", 1+i/250, ".", 1+i%250)))
 	}
 	return streams
 }

@@ -63,8 +63,8 @@ func (h *Host) run() {
 			e := &round[i]
 			if e.link == nil || !e.link.accepted {
 				h.handle(e, math.MaxInt64)
-			} else if h.waiting.has(e.link) || h.Uptime() > until || !h.handle(e, until) {
-				h.waiting.add(*e)
+			} else if now := h.Uptime(); h.waiting.has(e.link, now) || now > until || !h.handle(e, until) {
+				h.waiting.add(*e, now)
 				*e = event{}
 			}
 		}
@@ -96,6 +96,10 @@ func (h *Host) nextRound(finished []event) (round []event, more bool) {
 	defer h.mu.Unlock()
 	h.intake.release(finished)
 	round, h.queue = h.queue, nil
+	held := h.lobby.ahead >= maxAhead
+	if h.lobby.ahead = len(h.waiting.newcomers); held && !h.lobby.empty() {
+		spawn(h.usher)
+	}
 	h.running = round != nil || !h.waiting.empty()
 	return round, h.running
 }

@@ -61,8 +61,8 @@ type Host struct {
 	listener net.Listener
 	done     chan struct{}
 
-	// greeting and dialling hold a token for each handshake under way.
-	greeting, dialling chan struct{}
+	// dialling holds a token for each dial under way.
+	dialling chan struct{}
 
 	// These belong to callbacks.
 	acceptor node.Handler
@@ -84,6 +84,7 @@ type Host struct {
 	probes  sockets.PacketConn
 	timers  map[*timer]struct{}
 	links   linkTable
+	lobby   lobby
 	intake  intake
 	pace    pace
 	chores  []chore // the first is running
@@ -113,7 +114,7 @@ func New(config Config) (*Host, error) {
 		random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		identity: identity{key: config.Key},
 		done:     make(chan struct{}),
-		greeting: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		lobby:    newLobby(config.Limits, runtime.GOMAXPROCS(0)),
 		dialling: make(chan struct{}, maxDials),
 		timers:   map[*timer]struct{}{},
 	}
@@ -231,7 +232,7 @@ func (h *Host) Err() error {
 type Stats struct {
 	// Links includes those that are still opening. PeakLinks is its maximum.
 	Links, PeakLinks int
-	// Refused counts connections turned away or evicted at the limit.
+	// Refused counts connections shed, or turned away or evicted at the limit.
 	Refused uint64
 	// SentBytes and ReceivedBytes cover TLS records and probes.
 	SentBytes, ReceivedBytes uint64

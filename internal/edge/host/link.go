@@ -33,8 +33,13 @@ type link struct {
 	handler       node.Handler // nil when the node must hear nothing
 	peer          trust.PublicKey
 	local, remote netip.AddrPort
+	// Until newUntil, or while any are there, its left-over events wait in early. See waitingRooms.
+	newUntil time.Duration
+	early    []event
 
-	waiting int // this link's part of intake.waiting, under host.mu
+	// waiting is this link's part of intake.waiting, and handled is signalled when that falls. They are under host.mu.
+	waiting int
+	handled sync.Cond
 	// favoured and onTrial are set under host.mu, before the link opens. See Favour.
 	favoured, onTrial bool
 
@@ -83,15 +88,24 @@ func (l *link) open(stream *tls.Conn, peer trust.PublicKey, local, remote netip.
 	}
 	l.stream = stream
 	l.startWritingLocked()
-	l.host.Post(func() { // under l.mu, so that it comes before Closed
+	h := l.host
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if l.stranger() {
+		h.lobby.ahead++
+	}
+	h.enqueueLocked(event{call: func() { // under l.mu, so that it comes before Closed
 		l.peer, l.local, l.remote = peer, local, remote
 		if l.accepted {
-			l.handler = l.host.acceptor
+			l.handler = h.acceptor
+		}
+		if l.stranger() {
+			l.newUntil = h.Uptime() + newFor
 		}
 		if l.handler != nil {
 			l.handler.Opened(l)
 		}
-	})
+	}})
 }
 
 func (l *link) Send(frame wire.Frame)      { l.send(frame, false) }
@@ -169,6 +183,7 @@ func (l *link) abort(cause error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.links.remove(l)
+	l.handled.Signal()
 	if known {
 		h.enqueueLocked(event{link: l, call: func() {
 			if handler := l.handler; handler != nil {

@@ -140,15 +140,19 @@ func (r *reader) awaitRoom() (waited bool) {
 		if l.waiting <= linkIntake && (!full || l.waiting == 0 && r.expected <= recordSize) {
 			break
 		}
-		waited = true
-		h.intake.room.Wait()
+		if waited = true; l.waiting == 0 {
+			h.intake.room.Wait()
+		} else { // it is woken alone
+			l.handled.L = &h.mu
+			l.handled.Wait()
+		}
 	}
 	return waited
 }
 
 // intake accounts for the memory of a Host's incoming frames.
 type intake struct {
-	room     sync.Cond // signalled when waiting falls
+	room     sync.Cond // signalled when waiting falls, for the large frames of links that have no other waiting
 	waiting  int       // bytes in frames that wait for the node
 	shared   int       // the same, but no more than its share from each address
 	bySource map[netip.Addr]int
@@ -166,6 +170,7 @@ func (in *intake) release(handled []event) {
 	for i := range handled {
 		if e := &handled[i]; e.cost > 0 {
 			in.charge(e.link, -e.cost)
+			e.link.handled.Signal()
 			freed = true
 		}
 	}

@@ -8,16 +8,20 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"meshlock/internal/protocol/node"
 )
 
 // A transport lies between TLS and the socket, where it sees each moment at
 // which TLS has used up its input.
 type transport struct {
 	net.Conn
-	host    *Host
-	link    *link
-	reader  *reader // nil during the handshake
-	hasTurn bool
+	host   *Host
+	link   *link
+	reader *reader // nil during the handshake
+	// greeting is what the lobby has read and TLS has not. hasTurn is set while that is answered, and queued if others wait.
+	greeting        []byte
+	hasTurn, queued bool
 	// latest is when the handshake must be over, however much of it keeps arriving.
 	latest time.Time
 	// toGather is how many records are about to be written. They go to the socket together.
@@ -25,26 +29,14 @@ type transport struct {
 	gathered *bytes.Buffer
 }
 
-// awaitTurn lets only as many greetings be answered at once as there are
-// cores, so that in a storm the node's own work still gets to run. The turn
-// ends before the next read, so a slow client cannot hold it.
-func (t *transport) awaitTurn() error {
-	t.host.greeting <- struct{}{}
-	t.hasTurn = true
-	if t.link.Silence() > t.host.config.Limits.Handshake {
-		return errors.New("too many handshakes at once")
-	}
-	return nil
-}
-
-func (t *transport) endTurn() {
-	if t.hasTurn {
-		t.hasTurn = false
-		<-t.host.greeting
-	}
-}
-
 func (t *transport) Read(p []byte) (int, error) {
+	if t.greeting != nil {
+		n := copy(p, t.greeting)
+		if t.greeting = t.greeting[n:]; len(t.greeting) == 0 {
+			t.greeting = nil
+		}
+		return n, nil
+	}
 	t.endTurn()
 	if t.reader != nil {
 		t.reader.beforeWaiting()
@@ -52,6 +44,9 @@ func (t *transport) Read(p []byte) (int, error) {
 	n, err := t.Conn.Read(p)
 	if t.host.received.Add(uint64(n)); n > 0 {
 		t.stir()
+	}
+	if t.reader == nil && string(p[:n]) == busyAlert {
+		return 0, node.ErrBusy
 	}
 	return n, err
 }

@@ -1,0 +1,193 @@
+package host
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/netip"
+	"runtime"
+	"time"
+
+	"meshlock/internal/core/trust"
+)
+
+const (
+	// maxTurns is as many greetings as are answered at once, given the cores. More would outrun the node's one loop.
+	maxTurns = 2
+	// maxAhead is how many new links may wait for the node before no more greetings are answered.
+	// It is about a WAN round trip of work, or the node would idle while the next ones shake hands.
+	maxAhead = 256
+
+	recordHeader    = 5
+	handshakeRecord = 22
+	maxGreeting     = 4 << 10
+)
+
+// busyAlert is TLS's internal_error, with which 0.6.0 also ends a handshake that waited too long.
+const busyAlert = "\x15\x03\x01\x00\x02\x02\x50"
+
+var errBadGreeting = errors.New("the other end must start with one small TLS record")
+
+// A lobby holds the accepted connections that have sent a TLS greeting, until the node can finish their
+// handshakes. Until then one costs no goroutine and no arithmetic. Addresses take turns.
+//
+// A burst is answered in order. But a greeting that has waited for half of the patience shows a lasting
+// overload, in which order would only make every caller late. Its address is set aside, and while any are, so
+// is each that has waited a tenth as long. Those get the turns that are left over, each for its newest greeting.
+// The rest are shed when the patience ends. Holding them until then keeps their callers from trying again.
+type lobby struct {
+	waiting, aside waitingRoom[greeting]
+	patience       time.Duration
+	// room is how many more it may hold.
+	room int
+	// crowded is the address that seems to hold the most. It gives way first.
+	crowded netip.Addr
+	// turns is how many more greetings may be answered now. A turn
+	// ends before the next read, so a slow client cannot hold it.
+	turns int
+	// ahead counts the new links that wait for the node.
+	ahead int
+}
+
+func newLobby(limits Limits, cores int) lobby {
+	return lobby{patience: limits.Handshake * 2 / 5, room: max(limits.Links/4, maxAhead), turns: min(cores, maxTurns)}
+}
+
+type greeting struct {
+	*transport
+	source netip.Addr
+	since  time.Duration
+}
+
+func (b *lobby) enter(g greeting) {
+	if b.room--; b.aside.has(g.source) {
+		b.aside.add(g.source, g)
+	} else {
+		b.waiting.add(g.source, g)
+	}
+	if b.held(g.source) >= b.held(b.crowded) {
+		b.crowded = g.source
+	}
+}
+
+func (b *lobby) held(source netip.Addr) int {
+	return len(b.waiting.bySource[source]) + len(b.aside.bySource[source])
+}
+
+func (b *lobby) empty() bool { return b.waiting.empty() && b.aside.empty() }
+
+// next takes out a greeting that is to be answered, in a turn of its own, or else shed.
+func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
+	for !b.waiting.empty() && b.mustSetAside(now-b.waiting.first().since) {
+		source, queue := b.waiting.pop()
+		b.aside.add(source, queue...)
+	}
+	switch {
+	case b.room < 0 && len(b.aside.bySource[b.crowded]) > 1:
+		g = b.aside.takeOldest(b.crowded)
+	case !b.aside.empty() && (b.room < 0 || now-b.aside.first().since > b.patience):
+		g = b.aside.takeOldest(b.aside.order[0])
+	case b.empty() || b.turns == 0 || b.ahead >= maxAhead:
+		return g, false, false
+	case !b.waiting.empty():
+		source, queue := b.waiting.pop()
+		g, answer, queue[0] = queue[0], true, greeting{}
+		b.waiting.putBack(source, queue[1:])
+	default:
+		source, queue := b.aside.pop()
+		last := len(queue) - 1
+		g, answer, queue[last] = queue[last], true, greeting{}
+		b.aside.putBack(source, queue[:last])
+	}
+	if b.room++; answer {
+		b.turns--
+	}
+	return g, answer, true
+}
+
+func (b *lobby) mustSetAside(waited time.Duration) bool {
+	if b.aside.empty() {
+		return waited > b.patience/2 || b.room < 0
+	}
+	return waited > b.patience/20
+}
+
+// enterLobby waits for an accepted connection's greeting.
+func (t *transport) enterLobby() {
+	t.stir()
+	record, err := readGreeting(t)
+	if err != nil {
+		t.refuse(err)
+		return
+	}
+	h := t.host
+	t.greeting = record
+	h.mu.Lock()
+	h.lobby.enter(greeting{t, t.link.source, h.Uptime()})
+	h.mu.Unlock()
+	h.usher()
+}
+
+// readGreeting returns at least the first record.
+func readGreeting(from io.Reader) ([]byte, error) {
+	record := make([]byte, 320) // ours fits
+	n, err := io.ReadAtLeast(from, record, recordHeader)
+	if err != nil {
+		return nil, err
+	}
+	size := recordHeader + int(binary.BigEndian.Uint16(record[3:]))
+	if record[0] != handshakeRecord || size > maxGreeting {
+		return nil, errBadGreeting
+	}
+	record = append(record[:n], make([]byte, max(0, size-n))...)
+	_, err = io.ReadFull(from, record[n:])
+	return record, err
+}
+
+// usher follows whatever may let a greeting out of the lobby.
+func (h *Host) usher() {
+	for {
+		h.mu.Lock()
+		g, answer, found := h.lobby.next(h.Uptime())
+		if answer {
+			g.queued = !h.lobby.empty()
+		} else if found {
+			h.links.refused++
+		}
+		h.mu.Unlock()
+		switch {
+		case !found:
+			return
+		case answer:
+			spawn(g.answer)
+		default:
+			_, _ = g.send([]byte(busyAlert)) // the caller also notices the end
+			g.link.abort(ErrCrowded)
+		}
+	}
+}
+
+func (t *transport) answer() {
+	t.hasTurn = true
+	if t.queued {
+		runtime.Gosched() // Go would run this before the goroutines that sockets have woken, which finish earlier handshakes
+	}
+	if err := t.handshake(trust.PublicKey{}); err != nil {
+		t.refuse(err)
+	}
+}
+
+func (t *transport) endTurn() {
+	if h := t.host; t.hasTurn {
+		t.hasTurn = false
+		h.mu.Lock()
+		h.lobby.turns++
+		h.mu.Unlock()
+		h.usher()
+	}
+}
+
+func (t *transport) refuse(cause error) {
+	t.host.Log().Debug("refused a link", "from", t.RemoteAddr(), "error", cause)
+	t.link.abort(cause)
+}
