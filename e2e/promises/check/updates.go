@@ -42,7 +42,7 @@ func (h *history) acknowledgements() (acks []acknowledgement) {
 			if m != nil && int(e.Generation) < len(m.keys) {
 				ack.height = m.keys[e.Generation].height
 			}
-		case e.Op == record.Leave || e.Op == record.Revoke && (e.State != "" || e.Height != 0 || !e.Old):
+		case e.Op == record.Leave || e.Op == record.Revoke:
 			// Either command may be answered with what the other did, which was then asked for by that one.
 			if m != nil {
 				cause := cmp.Or(firsts[[2]string{m.end.Kind, e.Subject}], never)
