@@ -59,7 +59,7 @@ type Agent struct {
 	writer        *store.Writer
 	keys          *keyFile
 	chain         *store.Chain
-	denialFile    denialFile
+	denialFile    keptDenials
 	fork          storedFork
 	places        places
 	neighbours    neighbours

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -23,13 +24,14 @@ func (m *machine) onSync() (before *func()) {
 	return before
 }
 
-// hangs returns the fault in which one sync takes 70 s.
+// hangs returns the fault in which no sync returns for 70 s from the next.
 func (m *machine) hangs() func() {
-	before := m.onSync()
+	before, world := m.onSync(), m.fleet.world
 	return func() {
+		var until time.Duration
 		*before = func() {
-			*before = func() {}
-			m.node.Block(70 * time.Second)
+			until = cmp.Or(until, world.Elapsed()+70*time.Second)
+			m.node.Block(max(0, until-world.Elapsed()))
 		}
 	}
 }
@@ -169,27 +171,26 @@ func TestARevocationClosesTheTunnelBeforeAnySync(t *testing.T) {
 	}
 }
 
-// headlessAndUnreserved can write neither a head nor whom it shuts out.
-type headlessAndUnreserved struct{ headless }
-
-func (headlessAndUnreserved) Overwrite(string, ...[]byte) error { return syscall.EIO }
-
 func TestADenialStaysOnDiskUntilTheHeadThatSettlesItDoes(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	m, thief, other := f.machines[0], f.machines[1], f.machines[2]
-	m.config.Disk = headlessAndUnreserved{headless{m.disk}}
+	m.config.Disk = headless{m.disk}
 	m.node.Restart()
 	thief.node.PowerOff()
 	other.node.PowerOff()
 	m.deny(f.denialOf(0, thief))
 	f.commit(f.net.Revoke(0, thief.keys))
 	f.world.Run(5 * time.Second)
+	m.disk.FailAt(1, false) // so that the journal is begun again, without what it may leave out
 	m.deny(f.denialOf(0, other))
+	f.world.Run(5 * time.Second)
 
 	f.replica.PowerOff()
 	f.withholdDenials()
 	m.config.Disk = nil
-	m.powerCycle()
+	if m.powerCycle(); m.Status().Denials != 2 {
+		t.Fatalf("status: %+v", m.Status())
+	}
 	thief.node.Restart()
 	f.mute(m, thief)
 	f.replica.Restart()

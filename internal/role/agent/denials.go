@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"errors"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -39,13 +38,6 @@ func (a *Agent) enforceDenial(news *trust.Denial) {
 	a.feed.Seek() // a page may settle it
 }
 
-func (a *Agent) loadDenials() error {
-	a.denialFile = denialFile{view: &a.view, keys: a.keys, stored: func(held ...*trust.Denial) { a.tellDenied(true, held...) }}
-	damage, err := a.denialFile.load(a.cfg.Disk, a.writer)
-	a.damage = errors.Join(a.damage, damage)
-	return err
-}
-
 // tellDenied shows the observer those of some denials that are revocations in force.
 func (a *Agent) tellDenied(stored bool, denials ...*trust.Denial) {
 	for _, d := range denials {
@@ -61,23 +53,23 @@ func (a *Agent) tellDenied(stored bool, denials ...*trust.Denial) {
 // were any, others are asked too, and the source must be in touch with the log.
 // Whatever it left out is then put back from the disk.
 func (a *Agent) awaitDenials(since time.Duration) {
-	file := &a.denialFile
-	if file.awaited == noneAwaited {
-		file.resume(false)
+	kept := &a.denialFile
+	if !kept.awaited {
+		kept.resume()
+		a.finishUpgrade()
 		return
 	}
 	a.lookAround()
 	source := a.denialSource()
 	a.env.After(denialsCheck, func() {
-		had, steady := a.keys.denials, source != nil && a.denialSource() == source
-		same := file.awaited == headLost || had > markEmpty && had == markOf(a.denials.Digest())
-		if !a.caughtUp() || !same && (!steady || had > markEmpty && !a.inTouch(source, since)) {
-			a.awaitDenials(since)
-			return
+		owed, steady := kept.journal.Owed(), source != nil && a.denialSource() == source
+		had := owed.Digest != [8]byte{}
+		same := !owed.Denials || had && owed.Digest == a.denials.Digest()
+		if a.caughtUp() && a.head.Height() >= owed.Height && (same || steady && (!had || a.inTouch(source, since))) {
+			kept.awaited = false
+			a.feed.RestoreDenials(kept.Denials())
 		}
-		file.awaited = noneAwaited
-		a.feed.RestoreDenials(file.Denials())
-		file.resume(true)
+		a.awaitDenials(since)
 	})
 }
 

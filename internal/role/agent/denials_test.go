@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ func TestC3ACutOffMachineGetsLostDenialsBackFromAPeerThatHasThem(t *testing.T) {
 	witness.deny(denial)
 	witness.node.Crash()
 	m.node.Crash()
-	must(m.disk.Remove("denials"))
+	must(m.disk.Remove("journal"))
 
 	// Its only source is the machine that it had blocked.
 	thief.node.Restart()
@@ -42,15 +43,12 @@ func TestC3ACutOffMachineGetsLostDenialsBackFromAPeerThatHasThem(t *testing.T) {
 	f.talk(m, witness)
 }
 
-// unmarkKeys writes the file as older programs do.
-func unmarkKeys(t *testing.T, m *machine) {
+// beforeTheJournal leaves the disk as an older program would have, if that never had a denial.
+func (m *machine) beforeTheJournal() {
 	const header = 25
-	data, err := m.disk.Read("keys")
-	must(err)
-	body := codec.Func(func(c *codec.Coder) { c.Fixed(data[header:]) })
-	if err := store.Save(m.disk, "keys", body); err != nil {
-		t.Fatal(err)
-	}
+	keys := trusttest.Must(m.disk.Read("keys"))
+	must(store.Save(m.disk, "keys", codec.Func(func(c *codec.Coder) { c.Fixed(keys[header:]) })))
+	must(store.Remove(m.disk, store.JournalFile, store.NoteFile))
 }
 
 func TestOlderDisksNeedTheirDenialsOnlyIfTheyHaveSome(t *testing.T) {
@@ -58,21 +56,18 @@ func TestOlderDisksNeedTheirDenialsOnlyIfTheyHaveSome(t *testing.T) {
 	m, peer, thief := f.machines[0], f.machines[1], f.machines[2]
 	f.awaitHead(f.machines...)
 	f.replica.PowerOff()
+	m.node.Crash()
+	m.beforeTheJournal()
 	for range 2 {
-		m.powerCycle()
-		if _, err := m.disk.Read("denials"); err == nil || !m.is(agent.StandingMember) {
-			t.Fatalf("reading the denials: %v; status: %+v", err, m.Status())
+		if m.powerCycle(); m.Status().Damage != nil || !m.is(agent.StandingMember) {
+			t.Fatalf("status: %+v", m.Status())
 		}
 	}
 	f.talk(m, peer)
 
 	m.deny(f.denialOf(0, thief))
 	m.node.Crash()
-	unmarkKeys(t, m)
-	m.node.Restart()
-	f.talk(m, peer)
-	m.node.Crash()
-	must(m.disk.Remove("denials"))
+	must(m.disk.Remove("journal"))
 	if m.node.Restart(); !m.is(agent.StandingCatchingUp) {
 		t.Fatalf("status: %+v", m.Status())
 	}
@@ -88,14 +83,14 @@ func (f *fleet) withholdDenials() {
 // The blocked machine has a new head to show, and says nothing of its denial.
 func TestAMachineThatLostItsDenialsStillBlocksItsOnlySource(t *testing.T) {
 	for name, lose := range map[string]func(*machine){
-		"missing": func(m *machine) { must(m.disk.Remove("denials")) },
-		"damaged": func(m *machine) { flip(m.disk, "denials", 0.5) },
-		"after an upgrade": func(m *machine) {
-			_ = m.disk.Remove("denials-copy")
+		"missing": func(m *machine) { must(m.disk.Remove("journal")) },
+		"damaged": func(m *machine) { damageJournal(m.disk) },
+		"after its note": func(m *machine) {
+			_ = m.disk.Remove("journal-note")
 			m.node.Restart()
 			m.flush()
 			m.node.Crash()
-			must(m.disk.Remove("denials"))
+			must(m.disk.Remove("journal"))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -124,7 +119,7 @@ func TestAMachineThatLostItsDenialsStillBlocksItsOnlySource(t *testing.T) {
 }
 
 func TestALostDenialThatTheLogHasSettledLocksNobodyOut(t *testing.T) {
-	for _, files := range [][]string{{"denials"}, {"denials", "denials-copy"}} {
+	for _, files := range [][]string{{"journal"}, {"journal", "journal-note"}} {
 		f := newFleet(t, 1, 3)
 		peer, thief, m := f.machines[0], f.machines[1], f.machines[2]
 		f.awaitHead(f.machines...)
@@ -179,7 +174,7 @@ func TestARootThatLostItsDenialsNeedsNoReplica(t *testing.T) {
 		f.awaitHead(f.machines...)
 		m.deny(f.denialOf(0, thief))
 		m.node.Crash()
-		must(m.disk.Remove("denials"))
+		must(m.disk.Remove("journal"))
 		f.commit(f.net.Revoke(0, thief.keys))
 		f.awaitHead(peer)
 		f.replica.PowerOff()
@@ -205,14 +200,16 @@ func TestADenialThatComesWhileTheHeadsAreFetchedIsStored(t *testing.T) {
 }
 
 func TestACopyOfAnotherNetworksDenialsIsIgnored(t *testing.T) {
-	other, f := newFleet(t, 2, 2), newFleet(t, 1, 1)
+	other, f := newFleet(t, 1, 2), newFleet(t, 2, 1)
 	other.machines[1].deny(other.denialOf(0, other.machines[0]))
-	left, err := other.machines[1].disk.Read("denials-copy")
-	must(err)
 	m := f.machines[0]
 	m.node.Crash()
-	must(m.disk.Write("denials-copy", left))
-	if m.node.Restart(); !m.is(agent.StandingMember) || m.Status().Damage != nil {
+	m.beforeTheJournal()
+	for _, name := range []string{store.JournalFile, store.NoteFile} {
+		must(m.disk.Write(name, trusttest.Must(other.machines[1].disk.Read(name))))
+	}
+	must(m.disk.Write("denials-copy", oldFiles("store-0.6.0")["denials-copy"]))
+	if m.node.Restart(); !m.is(agent.StandingMember) || m.Status().Damage != nil || m.Denials().Len() > 0 {
 		t.Fatalf("status: %+v", m.Status())
 	}
 }
@@ -247,8 +244,8 @@ func TestADenialIsMarkedOnceItsWriteHasWorked(t *testing.T) {
 	_ = m.Deny(f.denialOf(0, thief))
 	f.world.Run(5 * time.Second)
 	m.node.Crash()
-	must(m.disk.Remove("denials"))
-	must(m.disk.Remove("denials-copy"))
+	must(m.disk.Remove("journal"))
+	must(m.disk.Remove("journal-note"))
 	if m.node.Restart(); !m.is(agent.StandingCatchingUp) {
 		t.Fatalf("it does not miss its denials: %+v", m.Status())
 	}
@@ -286,7 +283,7 @@ func TestD2OnlyTheSealedRevocationMakesAMachineEraseItsKeys(t *testing.T) {
 	f.await(5*time.Second, "its departure", func() bool { return victim.is(agent.StandingDeparted) })
 }
 
-// A meter counts the bytes written to each file.
+// A meter counts the bytes written to each file, and the calls on the journal.
 type meter struct {
 	*disk.Memory
 	written map[string]int
@@ -297,9 +294,20 @@ func (d meter) Write(name string, pieces ...[]byte) error {
 	return d.Memory.Write(name, pieces...)
 }
 
-func (d meter) Append(name string, pieces ...[]byte) error {
-	d.written[name] += len(slices.Concat(pieces...))
-	return d.Memory.Append(name, pieces...)
+func (d meter) Open(name string) (disk.File, error) {
+	file, err := d.Memory.Open(name)
+	return meteredFile{file, name, d.written}, err
+}
+
+type meteredFile struct {
+	disk.File
+	name    string
+	written map[string]int
+}
+
+func (f meteredFile) WriteAt(offset int, pieces ...[]byte) error {
+	f.written[f.name] += len(slices.Concat(pieces...))
+	return f.File.WriteAt(offset, pieces...)
 }
 
 func TestD8ADenialCostsAMachineOneAppendAndOneFrameHoweverManyAreOpen(t *testing.T) {
@@ -336,7 +344,7 @@ func TestD8ADenialCostsAMachineOneAppendAndOneFrameHoweverManyAreOpen(t *testing
 		f.commit(u)
 		f.world.Run(300 * time.Millisecond)
 	}
-	if f.world.Run(5 * time.Second); m.Status().Denials != 400 || d.written["denials"] > 100*250 || d.written["denials.new"] > 0 || d.written["denials-copy.new"] > 0 {
+	if f.world.Run(5 * time.Second); m.Status().Denials != 400 || d.written["journal"] > 100*250 || d.written["journal.new"] > 0 || d.written["keys.new"] > 0 {
 		t.Errorf("for 100 denials beside %d it wrote %v", m.Status().Denials, d.written)
 	}
 	for from, count := range frames {
@@ -356,7 +364,10 @@ func TestTheFileOfDenialsDoesNotGrowWithThoseThatAreSettled(t *testing.T) {
 		f.awaitHead(m)
 	}
 	m.powerCycle()
-	if data := trusttest.Must(m.disk.Read("denials")); len(data) > 70*150 || m.Status().Denials != 1 {
-		t.Fatalf("%d bytes hold %d denials", len(data), m.Status().Denials)
+	data := trusttest.Must(m.disk.Read("journal"))
+	for _, half := range [][]byte{data[:len(data)/2], data[len(data)/2:]} {
+		if half = bytes.TrimRight(half, "\x00"); len(half) > 70*150 || m.Status().Denials != 1 {
+			t.Fatalf("%d bytes hold %d denials", len(half), m.Status().Denials)
+		}
 	}
 }

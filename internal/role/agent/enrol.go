@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/netip"
 
 	"meshlock/internal/core/codec"
@@ -103,8 +102,7 @@ func enrolling(d disk.Disk, network trust.Hash, e Enrolment) (*keyring, error) {
 	switch {
 	case errors.Is(err, ErrNotEnrolled), err == nil && (keys.departed || keys.identity == nil):
 		keys = &keyring{network: network}
-		err = removeFiles(d, store.HeadsFile, store.HeightFile, store.FrontFile, "fill", denialsFile, denialsCopyFile, noticesFile, noticesCopyFile,
-			forkFile, addressesFile, neighboursFile, revouchesFile, namesFile, nameIndexFile, displacementsFile)
+		err = store.Remove(d, append(store.Files(), forkFile, addressesFile, neighboursFile, revouchesFile, namesFile, nameIndexFile, displacementsFile)...)
 	case err != nil:
 	case keys.network != network:
 		err = fmt.Errorf("this machine belongs to network %.16s, not to %.16s", keys.network, network)
@@ -116,15 +114,6 @@ func enrolling(d disk.Disk, network trust.Hash, e Enrolment) (*keyring, error) {
 	}
 	keys.enrolment = &e
 	return keys, nil
-}
-
-func removeFiles(d disk.Disk, names ...string) error {
-	for _, name := range names {
-		if err := d.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return d.SyncDir()
 }
 
 // Identity returns the key that the agent's Env must prove on its links. The
@@ -163,6 +152,9 @@ func Provision(d disk.Disk, m Machine) error {
 		credential: m.Credential,
 		nodeKeys:   []nodeKey{{m.NodeSecret, m.Credential.Claim}},
 	}
+	if store.HasJournal(d) {
+		keys.mark = store.Journalled
+	}
 	return keys.save(d)
 }
 
@@ -173,5 +165,5 @@ func ProvisionHead(d disk.Disk, state *trust.State) error {
 	if err := store.WriteHead(d, state); err != nil {
 		return err
 	}
-	return store.OpenReserve(d, state.Network).SetAside()
+	return store.WriteJournal(d, state.Network)
 }

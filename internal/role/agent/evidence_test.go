@@ -80,7 +80,7 @@ func (f *wideFleet) leap(updates ...trust.Update) {
 
 func (m *machine) empty() {
 	m.node.PowerOff()
-	for _, name := range []string{store.HeadsFile, store.HeightFile, store.FrontFile} {
+	for _, name := range []string{store.HeadsFile, store.HeightFile} {
 		_ = m.disk.Remove(name) // it may have none
 	}
 	must(m.disk.SyncDir())
@@ -341,7 +341,7 @@ func TestADamagedFrontLetsNoOlderHeadPassTraffic(t *testing.T) {
 	f.await(2*time.Second, "the head", m.knowsHead)
 	m.flush()
 	m.node.Crash()
-	must(m.disk.Overwrite(store.FrontFile, []byte("damage")))
+	damageJournal(m.disk)
 	f.drop = func(_, to *sim.Node, _ wire.Message) bool { return to == m.node }
 	m.node.Restart()
 	if f.world.Run(3 * time.Second); !m.is(agent.StandingCatchingUp) {

@@ -24,6 +24,7 @@ func FuzzSmallFiles(f *testing.F) {
 		fleet := newFleet(t, 1, 2)
 		m, name := fleet.machines[0], fleet.machines[1].keys.Application.Name
 		m.node.Crash()
+		m.beforeTheJournal()
 		must(store.Save(m.disk, files[int(file)%len(files)], codec.Func(func(c *codec.Coder) { c.Fixed(body) })))
 		m.node.Restart()
 		fleet.await(20*time.Second, "the start", func() bool { return m.is(agent.StandingMember) })

@@ -36,7 +36,7 @@ func (k *keyFile) copy() keyring {
 func (k *keyFile) prepare() store.Write {
 	k.floor = max(k.floor, k.reached)
 	written := k.copy()
-	return store.Write{Do: store.Replacement(keysFile, &written, written.denials), Done: func(err error) {
+	return store.Write{Do: store.Replacement(keysFile, &written, written.mark), Done: func(err error) {
 		if err == nil {
 			k.durable = written
 		}

@@ -31,9 +31,8 @@ type keyring struct {
 	genesis *trust.Checkpoint   // nil until a replica has supplied it
 	// floor is a height that this machine has had. Below it no traffic passes.
 	floor uint64
-	// denials is the mark of the denials that it last held, or 0 if it has no file of them. It
-	// tells a lost file from one that was never needed.
-	denials uint64
+	// mark tells a lost journal from one that was never made: see store.Journalled.
+	mark uint64
 
 	identity   *seed             // nil in an image that has never booted
 	enrolment  *Enrolment        // nil once joined
@@ -88,7 +87,7 @@ func (k *keyring) Code(c *codec.Coder) {
 
 func loadKeyring(d disk.Disk) (*keyring, error) {
 	var k keyring
-	switch err := store.LoadMarked(d, keysFile, &k, &k.denials); {
+	switch err := store.LoadMarked(d, keysFile, &k, &k.mark); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, ErrNotEnrolled
 	case errors.Is(err, store.ErrDamaged):
@@ -99,7 +98,7 @@ func loadKeyring(d disk.Disk) (*keyring, error) {
 	return &k, nil
 }
 
-func (k *keyring) save(d disk.Disk) error { return store.SaveMarked(d, keysFile, k, k.denials) }
+func (k *keyring) save(d disk.Disk) error { return store.SaveMarked(d, keysFile, k, k.mark) }
 
 // onPinnedPath reports whether a head is in or after the pinned epoch. Signers
 // that were removed before then could seal any other, and since a head never

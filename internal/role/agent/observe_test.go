@@ -63,12 +63,12 @@ func TestAnUnsealedRevocationIsToldAsStoredOnlyOnceItIs(t *testing.T) {
 		}
 	}})
 	f.replica.PowerOff()
-	f.fillDisks(m)
+	m.disk.SetReadOnly(true)
 	must(m.Deny(f.denialOf(0, peer)))
 	if f.world.Run(3 * time.Second); len(told) == 0 || slices.Contains(told, true) {
-		t.Fatalf("on a full disk, stored was told as %v", told)
+		t.Fatalf("on a read-only disk, stored was told as %v", told)
 	}
-	m.disk.SetCapacity(-1)
+	m.disk.SetReadOnly(false)
 	if f.world.Run(5 * time.Second); !slices.Contains(told, true) {
 		t.Fatal("it was never told as stored")
 	}

@@ -89,7 +89,8 @@ func TestCorrectedCutOffLocksNobodyOutAfterARestartOnAFullDisk(t *testing.T) {
 func TestRoomIsSetAsideOnceTheDiskHasSome(t *testing.T) {
 	f := newFleet(t, 10, 3)
 	good, m, thief := f.machines[0], f.machines[1], f.machines[2]
-	must(errors.Join(m.disk.Remove("reserve-0"), m.disk.Remove("reserve-1"))) // as an older program left it
+	m.node.Crash()
+	m.beforeTheJournal()
 	f.fillDisks(m)
 	m.node.Restart()
 	f.talk(m, good)

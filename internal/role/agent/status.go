@@ -77,7 +77,8 @@ type Status struct {
 	KeyMade time.Time
 
 	// Head is the durable head, or zero after a start on a disk that cannot sync.
-	Head     trust.Head
+	Head trust.Head
+	// Epoch is the newest that the disk proves, which may be above the head.
 	Epoch    uint32
 	Machines uint32
 	LockOff  bool
@@ -124,7 +125,7 @@ func (a *Agent) Status() Status {
 		s.Peers = append(s.Peers, p.Peer)
 	}
 	if stored := a.Stored(); stored != nil {
-		s.Head, s.Epoch, s.Machines = stored.Head(), stored.Authority().Epoch, stored.Summary.Machines
+		s.Head, s.Epoch, s.Machines = stored.Head(), a.chain.Proved().Authority().Epoch, stored.Summary.Machines
 	}
 	if a.feed != nil {
 		s.Relay, s.RotationLate = a.relay.Status(), a.rotation.late()

@@ -21,7 +21,7 @@ var errOffPin = errors.New("the head does not descend from the one that the join
 // feedStore is the feed's view of what the machine holds. It never waits for the disk.
 type feedStore struct {
 	*store.Chain
-	*denialFile
+	*keptDenials
 	keys *keyFile
 }
 
@@ -47,7 +47,6 @@ func (a *Agent) load() error {
 	if err != nil {
 		return fmt.Errorf("no traffic can pass without the stored head: %w", err)
 	}
-	a.head, a.older = heads.Front(), heads.State().Roster
 	if loss != nil && (a.keys.credential != nil || loss.Reached > 0) {
 		a.damage = loss.Cause
 		if loss.Reached > a.keys.floor {
@@ -55,10 +54,11 @@ func (a *Agent) load() error {
 			a.keys.file.Save()
 		}
 	}
-	if err := a.loadDenials(); err != nil {
-		return err
+	journal, damage, err := store.OpenJournal(a.writer, a.keys.network, a.keys.mark)
+	if err != nil {
+		return fmt.Errorf("no traffic can pass without the stored denials: %w", err)
 	}
-	if a.damage != nil {
+	if a.damage = errors.Join(a.damage, damage); a.damage != nil {
 		a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", a.damage)
 	}
 	a.places.file = store.AddValue(a.writer, addressesFile, &a.places)
@@ -70,9 +70,11 @@ func (a *Agent) load() error {
 	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)
 	a.revouches.inherit(a.places.known)
 
-	reserve := store.OpenReserve(a.cfg.Disk, a.keys.network)
-	a.excluded = reserve.Excluded()
-	a.chain = store.NewChain(a.writer, store.ChainConfig{Heads: heads, Reserve: reserve, First: a.beforeHead, Stored: a.headStored})
+	a.chain = store.NewChain(a.writer, store.ChainConfig{
+		Heads: heads, Journal: journal, Verifier: a.verifier, Slot: a.ownSlot, First: a.beforeHead, Stored: a.headStored,
+	})
+	a.head, a.older, a.excluded = a.chain.Sight(), a.chain.State().Roster, a.chain.Excluded()
+	a.loadDenials(journal)
 	return nil
 }
 
@@ -90,15 +92,25 @@ func (a *Agent) headStored(head *trust.Sight, applied []trust.Applied) {
 	if tell := a.cfg.Observer.Head; tell != nil && head.Height() >= a.keys.floor {
 		tell(head, applied)
 	}
-	a.denialFile.headStored(head)
 }
 
 // written does what has waited for the disk.
 func (a *Agent) written() {
 	a.settle()
 	if a.feed != nil {
+		a.denialFile.note()
+		a.finishUpgrade()
 		a.feed.Stored()
 		a.tellStored()
+	}
+}
+
+// finishUpgrade removes the files of older versions once they tell nothing more, and then marks the keys.
+func (a *Agent) finishUpgrade() {
+	journal := a.denialFile.journal
+	if a.keys.mark != store.Journalled && a.denialFile.resumed && journal.Saved() && a.chain.Outgrown() && journal.Legacy().Remove() {
+		a.keys.mark = store.Journalled
+		a.keys.file.Save()
 	}
 }
 
@@ -111,7 +123,7 @@ func (a *Agent) Flush(done func()) {
 	}
 	a.chain.Then(func(error) {
 		a.settle()
-		a.denialFile.flush(keys)
+		a.denialFile.journal.Flush(func() { keys(nil) })
 	})
 }
 

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -40,7 +41,7 @@ var activities = map[string]struct {
 		machines := f.net.Enrol(2, "elsewhere", 450)
 		f.commit(f.net.Leave(machines[0]))
 		f.world.Run(100 * time.Millisecond)
-		f.await(10*time.Second, "a compaction", func() bool { return m.disk.Size() < 32<<10 && m.atHead() })
+		f.await(10*time.Second, "a compaction", func() bool { return m.sizeOf("heads") < 20<<10 && m.atHead() })
 	}},
 	"being re-vouched": {start: func(f *fleet, m *machine) {
 		f.commit(f.net.Remove(0, 1, 0, true, f.net.Revouch(1, f.machines[0].keys), f.net.Revouch(1, m.keys)))
@@ -214,6 +215,15 @@ func flip(d disk.Disk, name string, at float64) {
 	must(disk.Replace(d, name, data))
 }
 
+// damageJournal flips a bit in the last record of its first half.
+func damageJournal(d *disk.Memory) {
+	data := trusttest.Must(d.Read("journal"))
+	data[len(bytes.TrimRight(data[:len(data)/2], "\x00"))-5] ^= 0x10
+	must(disk.Replace(d, "journal", data))
+}
+
+func (m *machine) sizeOf(file string) int { return len(trusttest.Must(m.disk.Clone().Read(file))) }
+
 func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
 	damages := map[string]func(*disk.Memory){
 		"no heads":        func(d *disk.Memory) { must(d.Remove("heads")) },
@@ -221,8 +231,8 @@ func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
 		"snapshot header": func(d *disk.Memory) { flip(d, "heads", 0) },
 		"snapshot":        func(d *disk.Memory) { flip(d, "heads", 0.2) },
 		"journal":         func(d *disk.Memory) { flip(d, "heads", 0.8) },
-		"no denials":      func(d *disk.Memory) { must(d.Remove("denials")) },
-		"denials":         func(d *disk.Memory) { flip(d, "denials", 0.5) },
+		"no denials":      func(d *disk.Memory) { must(d.Remove("journal")) },
+		"denials":         damageJournal,
 
 		"no heads, no height": func(d *disk.Memory) { must(errors.Join(d.Remove("heads"), d.Remove("height"))) },
 	}

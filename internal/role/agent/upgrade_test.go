@@ -9,26 +9,37 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
 )
 
+// oldFiles returns what an older version wrote.
+func oldFiles(sample string) map[string][]byte {
+	var old struct{ Files map[string][]byte }
+	must(json.Unmarshal(trusttest.Must(os.ReadFile("testdata/"+sample+".json")), &old))
+	return old.Files
+}
+
+// install stops a machine, and gives it those files.
+func (m *machine) install(sample string) {
+	m.node.Crash()
+	must(store.Remove(m.disk, store.JournalFile, store.NoteFile))
+	for name, data := range oldFiles(sample) {
+		must(disk.Replace(m.disk, name, data))
+	}
+}
+
 // upgraded gives the last of six machines the files that 0.5.0 wrote for it, but for some. Signer 1 had
 // noticed machines 0 to 2. Machine 1 was pardoned, 2 was pardoned and noticed again, and 3 had an approved notice.
 // The frames are what 0.6.0 sends of such things: each pardon, and a question about each notice.
 func upgraded(t *testing.T, lost ...string) (f *fleet, m *machine, frames []wire.Frame) {
-	var old struct{ Files map[string][]byte }
-	must(json.Unmarshal(trusttest.Must(os.ReadFile("testdata/notices-0.5.0.json")), &old))
 	f = newFleet(t, 1, 6)
 	f.awaitHead(f.machines...)
 	m = f.machines[5]
-	m.node.Crash()
-	for name, data := range old.Files {
-		must(m.disk.Write(name, data))
-		must(m.disk.Sync(name))
-	}
+	m.install("notices-0.5.0")
 	var notices trust.Notices
 	must(store.Load(m.disk, "notices", &notices))
 	for _, d := range notices.Denials(&f.net.State.Sight) {
@@ -51,7 +62,7 @@ func (f *fleet) wantBlocked(m *machine, want ...int) {
 	f.Helper()
 	var got []int
 	for i, other := range f.machines {
-		if m.Denials().Refuses(f.net.Credential(other.keys)) != nil {
+		if k := f.net.Credential(other.keys); k != nil && m.Denials().Refuses(k) != nil {
 			got = append(got, i)
 		}
 	}
@@ -81,7 +92,7 @@ func TestWhoeverANoticeBlockedStaysBlockedAndWhoeverWasPardonedStaysIn(t *testin
 }
 
 func TestAPowerCutAtAnyStepOfTheUpgradeLosesNoNotice(t *testing.T) {
-	for step := range 40 {
+	for step := range 60 {
 		f, m, _ := upgraded(t)
 		f.withholdDenials()
 		m.disk.CutPowerAt(1+step, nil)

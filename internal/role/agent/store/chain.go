@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 
 	"meshlock/internal/core/trust"
@@ -18,10 +17,14 @@ type Chain struct {
 	config ChainConfig
 
 	verified, stored *trust.State
-	// front is the head in force, and storedFront the highest on the disk. Either may be above its whole one.
-	front, storedFront *trust.Sight
-	durable            bool
-	recent             window
+	// sight is the verified head with its evidence, and proved the durable one with what is durable of that.
+	sight, proved *trust.Sight
+	durable       bool
+	// beyond is what the journal was last given.
+	beyond beyond
+	// older is the greatest height in the files of older versions.
+	older  uint64
+	recent window
 	// backlog is the last of the blocks above the stored head.
 	backlog []trust.Applied
 	weight  int
@@ -29,9 +32,12 @@ type Chain struct {
 
 // ChainConfig connects a Chain to its machine.
 type ChainConfig struct {
-	// Heads and Reserve belong to the writer from now on.
-	Heads   *Heads
-	Reserve *Reserve
+	// Heads belongs to the writer from now on.
+	Heads    *Heads
+	Journal  *Journal
+	Verifier *trust.Verifier
+	// Slot returns the machine's own, whose page is kept even when the others are too many.
+	Slot func() uint32
 	// First lists the files that must be durable before the verified head is.
 	First func() []*File
 	// Stored tells of a durable head. Applied is the blocks since the last, unless some are not known.
@@ -40,26 +46,42 @@ type ChainConfig struct {
 
 // NewChain starts at the head that was loaded, and soon mends whatever is wrong with its files.
 func NewChain(w *Writer, config ChainConfig) *Chain {
-	h, incomplete := config.Heads, config.Reserve.incomplete()
-	c := &Chain{config: config, verified: h.state, stored: h.state, front: h.Front(), storedFront: h.Front(), durable: h.Durable(), recent: h.loaded}
-	room := w.Add(func() Write { return Write{Do: func(disk.Disk) error { return config.Reserve.SetAside() }} })
-	c.File, h.loaded = w.Add(c.prepare), window{}
-	if h.noted < h.Front().Height() {
+	h, j := config.Heads, config.Journal
+	sight := j.found.evidence.over(config.Verifier, h.front)
+	c := &Chain{config: config, verified: h.state, stored: h.state, sight: sight, proved: h.front, durable: h.Durable(), recent: h.loaded}
+	c.beyond = beyond{evidence: j.found.evidence, proved: sight, inherited: append(j.found.excluded, j.legacy.excluded)}
+	if height := j.found.evidence.height(); height > max(sight.Height(), j.owed.Height) {
+		j.Owe(Owed{j.owed.Denials, j.owed.Digest, height}) // it hung from heads that are lost
+	}
+	c.File, c.older = w.Add(c.prepare), max(h.front.Height(), j.legacy.excluded.to)
+	h.loaded, h.front, j.found = window{}, nil, entry{}
+	j.resized = func() {
+		if c.sight.Height() > c.stored.Height() {
+			c.Save()
+		}
+	}
+	if c.keep(c.beyond); h.noted < h.state.Height() || c.older > h.state.Height() {
 		c.Save()
 	} else if h.NeedsCompacting() {
 		c.SaveIn(retryAfter)
 	}
-	if incomplete {
-		room.Save()
-	}
 	return c
 }
+
+// Excluded returns whom the machine shut out before it started, beyond what its sight shows.
+func (c *Chain) Excluded() Excluded { return Excluded{slices.Clone(c.beyond.inherited)} }
+
+// Outgrown reports whether the durable head has reached all that the files of older versions tell of.
+func (c *Chain) Outgrown() bool { return c.durable && c.stored.Height() >= c.older }
+
+// Sight returns the verified head with its evidence.
+func (c *Chain) Sight() *trust.Sight { return c.sight }
 
 // State returns the verified head.
 func (c *Chain) State() *trust.State { return c.verified }
 
 // Lead has evidence stored with the next head.
-func (c *Chain) Lead(sight *trust.Sight) { c.front = sight }
+func (c *Chain) Lead(sight *trust.Sight) { c.sight = sight }
 
 // StoredWhole returns the head on the disk.
 func (c *Chain) StoredWhole() *trust.State { return c.stored }
@@ -69,11 +91,11 @@ func (c *Chain) StoredWhole() *trust.State { return c.stored }
 func (c *Chain) Stored() (head *trust.Sight, durable bool) { return &c.stored.Sight, c.durable }
 
 // Proved returns the head on the disk with its evidence.
-func (c *Chain) Proved() *trust.Sight { return c.storedFront }
+func (c *Chain) Proved() *trust.Sight { return c.proved }
 
 // Proves reports whether a slot's entry at some height or above is durable.
 func (c *Chain) Proves(slot uint32, height uint64) bool {
-	return c.durable && c.storedFront.At(slot).Height() >= height
+	return c.durable && c.proved.At(slot).Height() >= height
 }
 
 // Blocks returns consecutive blocks above a height, ending in one with a seal,
@@ -96,7 +118,7 @@ func (c *Chain) Advance(next *trust.State, applied []trust.Applied) {
 	if applied == nil || c.weight > maxBacklog {
 		c.backlog, c.weight = nil, 0
 	}
-	c.front = c.front.Over(next)
+	c.sight = c.sight.Over(next)
 	c.verified, c.backlog, c.weight = next, append(c.backlog, applied...), c.weight+weightOf(applied)
 }
 
@@ -108,11 +130,11 @@ func weightOf(applied []trust.Applied) (sum int) {
 }
 
 func (c *Chain) prepare() Write {
-	heads, reserve, next, applied := c.config.Heads, c.config.Reserve, c.verified, slices.Clip(c.backlog)
+	heads, next, applied := c.config.Heads, c.verified, slices.Clip(c.backlog)
 	if len(applied) == 0 || applied[0].Header.Height != c.stored.Height()+1 {
 		applied = nil
 	}
-	front := c.front
+	kept, ahead := c.beyond, lag{verified: next, applied: applied, sight: c.sight, slot: c.config.Slot(), free: c.config.Journal.free()}
 	var first []Write
 	for _, f := range c.config.First() {
 		if f.Unsaved() {
@@ -130,14 +152,10 @@ func (c *Chain) prepare() Write {
 				err = heads.bringTo(next, applied)
 			}
 			if err == nil {
-				err = heads.keepFront(front)
+				err = heads.NoteHeight()
 			}
-			if err == nil {
-				return heads.NoteHeight()
-			}
-			if unkept := reserve.Keep(heads.state, next, applied); unkept != nil {
-				return fmt.Errorf("%w; %w", err, unkept)
-			}
+			ahead.stored, ahead.paged = heads.state, firstErr == nil
+			kept = kept.across(ahead)
 			return err
 		},
 		Done: func(error) {
@@ -145,8 +163,9 @@ func (c *Chain) prepare() Write {
 				write.Done(firstErr)
 			}
 			if heads.state == next && heads.Durable() {
-				c.took(next, heads.Front(), applied)
+				c.took(next, applied)
 			}
+			c.keep(kept)
 			if heads.NeedsCompacting() {
 				c.SaveIn(retryAfter)
 			}
@@ -154,9 +173,9 @@ func (c *Chain) prepare() Write {
 	}
 }
 
-func (c *Chain) took(head *trust.State, front *trust.Sight, applied []trust.Applied) {
+func (c *Chain) took(head *trust.State, applied []trust.Applied) {
 	news := head.Height() > c.stored.Height() || !c.durable
-	c.stored, c.storedFront, c.durable = head, front, true
+	c.stored, c.proved, c.durable = head, c.proved.Over(head), true
 	waiting := slices.IndexFunc(c.backlog, func(b trust.Applied) bool { return b.Header.Height > head.Height() })
 	if waiting < 0 {
 		c.backlog = nil
@@ -167,4 +186,20 @@ func (c *Chain) took(head *trust.State, front *trust.Sight, applied []trust.Appl
 	if news {
 		c.config.Stored(&head.Sight, applied)
 	}
+}
+
+// keep hands the journal what is beyond the stored head, and lets go what is not.
+func (c *Chain) keep(b beyond) {
+	j, height := c.config.Journal, c.stored.Height()
+	c.beyond = b
+	if all := b.excluded(exclusionsRoom(j.room)); heightOf(all) > height {
+		j.keep(&entry{kind: entryExcluded, excluded: all}, heightOf(all), func() { j.shutOut = b.unstored.to })
+	}
+	if to := b.evidence.height(); to > height {
+		j.keep(&entry{kind: entryEvidence, evidence: b.evidence}, to, func() { c.proved, j.noted.Height = b.proved.Over(c.stored), to })
+	}
+	if c.durable {
+		j.settle(height)
+	}
+	j.save()
 }

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/agent/store"
 	"meshlock/internal/sim"
@@ -18,27 +19,41 @@ type chained struct {
 	world    *sim.World
 	writer   *store.Writer
 	chain    *store.Chain
+	journal  *store.Journal
 	syncTime time.Duration
+	// These are what the start found.
+	damage   error
+	found    []*trust.Denial
+	excluded store.Excluded
 	// stored has the number of blocks that came with each durable head.
 	stored []int
 }
 
 func newChained(t *testing.T, signers int) *chained {
-	c := &chained{log: newLog(t, signers, 1), world: sim.NewWorld(1)}
-	t.Cleanup(c.world.Close)
+	l := newLog(t, signers, 1)
+	return l.start(l.disk)
+}
+
+// start runs a machine's store on a disk, until it has nothing left to write.
+func (l *log) start(on disk.Disk) *chained {
+	c := &chained{log: l, world: sim.NewWorld(1)}
+	l.Cleanup(c.world.Close)
 	var n *sim.Node
-	d := sim.SlowDisk{Disk: c.disk, Wait: func() { n.Block(c.syncTime) }}
-	n = c.world.AddStopped("machine", netip.AddrPort{}, trust.PublicKey{}, func(env node.Env) error {
+	d := sim.SlowDisk{Disk: on, Wait: func() { n.Block(c.syncTime) }}
+	n = c.world.AddStopped("machine", netip.AddrPort{}, trust.PublicKey{}, func(env node.Env) (err error) {
 		heads, _ := c.open(d)
 		c.writer = store.NewWriter(env, d, func() {})
+		c.journal, c.damage, err = store.OpenJournal(c.writer, c.net.ID, 0)
+		c.must(err)
 		c.chain = store.NewChain(c.writer, store.ChainConfig{
-			Heads: heads, Reserve: store.OpenReserve(d, c.net.ID), First: func() []*store.File { return nil },
-			Stored: func(_ *trust.Sight, applied []trust.Applied) { c.stored = append(c.stored, len(applied)) },
+			Heads: heads, Journal: c.journal, Verifier: new(trust.Verifier), First: func() []*store.File { return nil },
+			Slot: func() uint32 { return 0 }, Stored: func(_ *trust.Sight, applied []trust.Applied) { c.stored = append(c.stored, len(applied)) },
 		})
+		c.found, c.excluded = c.journal.Denials(), c.chain.Excluded()
 		return nil
 	})
 	n.Restart()
-	c.world.Run(time.Second)
+	c.world.Run(2 * time.Second)
 	return c
 }
 

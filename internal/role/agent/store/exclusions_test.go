@@ -6,7 +6,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/role/agent/store"
 )
 
 // admit commits machines that the stored head lacks.
@@ -69,8 +68,8 @@ func TestReserveDropsACutOffWhenThoseItSparesDoNotFit(t *testing.T) {
 	}
 	f.commit(f.net.Remove(0, 1, 0, true, f.net.Revouch(1, f.machines[1])))
 	f.keep(nil) // after a jump, any of those that changed may have been re-vouched
-	reserve := store.OpenReserve(f.disk, f.net.ID)
-	if gone, kept := reserve.Excluded().Denies(&f.stored.Sight, f.credentials[0]), reserve.Excluded().Denies(&f.stored.Sight, f.credentials[1]); gone == nil || kept != nil {
+	excluded := f.start(f.disk).excluded
+	if gone, kept := excluded.Denies(&f.stored.Sight, f.credentials[0]), excluded.Denies(&f.stored.Sight, f.credentials[1]); gone == nil || kept != nil {
 		t.Fatalf("the machine that left: %v; the re-vouched one: %v", gone, kept)
 	}
 }

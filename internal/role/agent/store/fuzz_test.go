@@ -26,8 +26,8 @@ func recordAt(kind byte, height uint64, body []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(header, crc32.Checksum(header, castagnoli)), body...)
 }
 
-// FuzzJournal gives a record of blocks or a jump right checksums, so that only verifying it can refuse it.
-func FuzzJournal(f *testing.F) {
+// FuzzTail gives a record of blocks or a jump right checksums, so that only verifying it can refuse it.
+func FuzzTail(f *testing.F) {
 	l := newLog(f, 4, 40)
 	snapshot := trusttest.Must(l.disk.Read(store.HeadsFile))
 	roots := map[trust.Head][32]byte{l.net.State.Head(): l.net.State.Roster.Root()}
@@ -65,9 +65,8 @@ func FuzzFront(f *testing.F) {
 	load := func(t testing.TB, front []byte) *trust.Sight {
 		l.TB = t
 		d := l.disk.Clone()
-		l.must(d.Write(store.FrontFile, recordAt(7, head.Height(), front)))
-		heads, _ := l.open(d)
-		return heads.Front()
+		l.must(d.Write("front", recordAt(7, head.Height(), front)))
+		return l.start(d).chain.Sight()
 	}
 	if loaded := load(f, front); loaded.Head() != head.Head() || !loaded.Known.Knows(0) {
 		f.Fatal("a good front does not load")
@@ -79,6 +78,26 @@ func FuzzFront(f *testing.F) {
 			if entry, known := loaded.Known.Entry(slot); !loaded.Known.Whole() && (loaded.Head() != head.Head() || known && entry != head.Roster.Entry(slot)) {
 				t.Fatal("loaded a head or an entry that was never sealed")
 			}
+		}
+	})
+}
+
+// FuzzJournal gives a base right checksums. Whatever it holds, the store starts, knows only sealed heads and takes denials.
+func FuzzJournal(f *testing.F) {
+	l := newLog(f, 4, 300)
+	c := l.start(l.disk)
+	c.deny(l.denial(0))
+	c.learn(0)
+	first := trusttest.Must(l.disk.Read(store.JournalFile))
+	f.Add(first[recordHeader : recordHeader+binary.BigEndian.Uint32(first[13:])])
+	f.Add(slices.Concat([]byte{3, 1}, l.net.ID[:], []byte{3}, codec.Encode(l.denial(1)), []byte{4, 1}, codec.Encode(c.chain.Sight().Prove(0, 0)), []byte{0, 0}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		l.TB = t
+		d := l.disk.Clone()
+		l.must(d.Overwrite(store.JournalFile, recordAt(9, 100, body)))
+		c := l.start(d)
+		if sight := c.chain.Sight(); sight.Head() != l.net.HeadAt(sight.Height()) || !c.deny(l.denial(2)) {
+			t.Fatalf("it is at height %d, and says %v", sight.Height(), c.writer.Err())
 		}
 	})
 }

@@ -1,12 +1,13 @@
 // Package store keeps a machine's state on a disk.Disk.
 //
-// Keys, heads and denials are separate files, so damage to one costs nothing of
+// Keys, heads and the journal are separate files, so damage to one costs nothing of
 // the others. Small files are replaced whole. The file of heads is a snapshot
 // followed by the blocks and short jumps since, so a new head costs one append and one sync.
-// Checksums only tell damage from an unfinished write: whatever is loaded is
+// The journal has what the machine knows beyond that head, in room that is set aside.
+// Checksums only tell damage from an unfinished write: heads and evidence are
 // verified again from the genesis.
 //
-// A running machine leaves all writing to a Writer, and keeps its head in a Chain.
+// A running machine leaves all writing to a Writer, and keeps its head in a Chain and its denials in a Journal.
 package store
 
 import (
@@ -27,21 +28,21 @@ const (
 	// HeadsFile is the name of the file of heads.
 	HeadsFile = "heads"
 
-	// minJournal keeps a small network from compacting at every other head.
-	minJournal = 32 << 10
+	// minTail keeps a small network from compacting at every other head.
+	minTail = 32 << 10
 )
 
 // Heads is the file of heads. Its writes are durable when they return.
 type Heads struct {
 	disk  disk.Disk
 	state *trust.State
-	// front is what FrontFile holds, if that was above state when it was read or written.
+	// front is the head that was loaded, with any evidence that 0.6.0 left.
 	front *trust.Sight
 	// loaded is the last of the blocks that were found at the start.
 	loaded window
 
-	snapshotSize, journalSize int
-	// share is the part of the snapshot's size that the journal may reach. It
+	snapshotSize, tailSize int
+	// share is the part of the snapshot's size that the tail, all that follows it, may reach. It
 	// is random so that a fleet does not compact at one head.
 	share float64
 	// unsound is set while the file's end is unknown, after damage or a failed
@@ -77,13 +78,11 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	if err := h.loadFront(v); err != nil {
 		return nil, nil, err
 	}
-	if damage == nil && (h.state.Height() < found.reached || h.Front().Height() < h.noted) {
+	if damage == nil && (h.state.Height() < found.reached || h.front.Height() < h.noted) {
 		damage = errors.New("a record is unreadable")
 	}
-	// What was read may be only in the cache, if the last run died before its
-	// sync. It must be durable before it is reported.
-	if damage == nil || h.front != nil {
-		h.unsynced = !missing && d.Sync(HeadsFile) != nil || d.SyncDir() != nil
+	if damage == nil && !missing {
+		h.unsynced = h.confirm(data[:found.size], found.records) != nil
 	}
 	switch reached := max(found.reached, h.noted); {
 	case missing:
@@ -93,6 +92,20 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	}
 	h.unsound = h.unsynced || found.size < len(data)
 	return h, nil, nil
+}
+
+// confirm makes the head that was read durable, for the last run may have died before its sync. If that
+// failed, a second would cover nothing, so the last record is written again unless HeightFile vouches for it.
+func (h *Heads) confirm(data []byte, records []record) error {
+	if len(records) == 1 || h.noted == h.state.Height() {
+		return errors.Join(h.disk.Sync(HeadsFile), h.disk.SyncDir())
+	}
+	file, err := h.disk.Open(HeadsFile)
+	if err != nil {
+		return err
+	}
+	at := len(data) - records[len(records)-1].size
+	return errors.Join(disk.Put(file, at, data[at:]), file.Close(), h.disk.SyncDir())
 }
 
 func (h *Heads) load(v *trust.Verifier, pool *roster.Pool, records []record) error {
@@ -107,7 +120,7 @@ func (h *Heads) load(v *trust.Verifier, pool *roster.Pool, records []record) err
 	var blocks []trust.SealedBlock
 	for _, r := range records[1:] {
 		body := slices.Clone(r.body) // so that the rest of the file can be collected
-		h.journalSize += headerSize + len(body)
+		h.tailSize += headerSize + len(body)
 		if r.kind == kindJump {
 			if err := h.replay(v, blocks); err != nil {
 				return err
@@ -167,13 +180,13 @@ func (h *Heads) Append(next *trust.State, applied []trust.Applied) error {
 	if h.unsound {
 		return h.rewrite(next)
 	}
-	return h.journal(kindBlocks, next, blockList(new(trust.SealedBlocks(applied))))
+	return h.add(kindBlocks, next, blockList(new(trust.SealedBlocks(applied))))
 }
 
 // encodings recycles the memory in which records are encoded.
 var encodings = sync.Pool{New: func() any { return new([]byte) }}
 
-func (h *Heads) journal(kind recordKind, next *trust.State, body codec.Value) error {
+func (h *Heads) add(kind recordKind, next *trust.State, body codec.Value) error {
 	encoding := encodings.Get().(*[]byte)
 	defer encodings.Put(encoding)
 	*encoding = codec.Append((*encoding)[:0], body)
@@ -186,13 +199,13 @@ func (h *Heads) journal(kind recordKind, next *trust.State, body codec.Value) er
 		h.unsound = true
 		return fmt.Errorf("storing head %d: %w", next.Height(), err)
 	}
-	h.state, h.journalSize = next, h.journalSize+size
+	h.state, h.tailSize = next, h.tailSize+size
 	return nil
 }
 
-// NeedsCompacting reports whether the journal is too long or the file unsound.
+// NeedsCompacting reports whether the tail is too long or the file unsound.
 func (h *Heads) NeedsCompacting() bool {
-	return h.unsound || float64(h.journalSize) > h.share*float64(max(h.snapshotSize, 4*minJournal))
+	return h.unsound || float64(h.tailSize) > h.share*float64(max(h.snapshotSize, 4*minTail))
 }
 
 // Compact replaces the file by a snapshot of the head.
@@ -203,7 +216,7 @@ func (h *Heads) rewrite(state *trust.State) error {
 	if h.unsound = err != nil; h.unsound {
 		return fmt.Errorf("storing head %d: %w", state.Height(), err)
 	}
-	h.state, h.snapshotSize, h.journalSize, h.unsynced = state, size, 0, false
+	h.state, h.snapshotSize, h.tailSize, h.unsynced = state, size, 0, false
 	return nil
 }
 

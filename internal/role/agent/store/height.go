@@ -15,7 +15,7 @@ const HeightFile = "height"
 
 // NoteHeight brings HeightFile up to the durable head.
 func (h *Heads) NoteHeight() error {
-	height := h.Front().Height()
+	height := h.state.Height()
 	if h.unsound || height <= h.noted {
 		return nil
 	}
@@ -31,7 +31,7 @@ func (h *Heads) NoteHeight() error {
 // must stall nobody. So it does for another network's.
 func notedHeight(d disk.Disk, network trust.Hash) uint64 {
 	data, err := d.Read(HeightFile)
-	if r, _, whole := unframe(data); err == nil && whole && r.kind == kindHeight && bytes.Equal(r.body, network[:]) {
+	if r := unframe(data); err == nil && r.kind == kindHeight && bytes.Equal(r.body, network[:]) {
 		return r.height
 	}
 	return 0

@@ -25,7 +25,7 @@ func (j *jump) Code(c *codec.Coder) {
 // Jump makes a head that was fetched without its blocks the durable one.
 func (h *Heads) Jump(next *trust.State) error {
 	if j := h.jumpTo(next); j != nil {
-		return h.journal(kindJump, next, j)
+		return h.add(kindJump, next, j)
 	}
 	return h.rewrite(next)
 }

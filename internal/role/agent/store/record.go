@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"iter"
 )
 
 // Every file is a run of records:
@@ -25,9 +26,11 @@ const (
 	kindValue // the only record of a small file
 	kindJump
 	kindHeight     // the only record of HeightFile
-	kindExclusions // at the start of a Reserve's file
-	kindFront      // the only record of FrontFile
-	kindFill
+	kindExclusions // in a reserve of 0.6.0
+	kindFront      // in its front
+	_              // in its fill
+	kindBase       // in the journal, whose records have a number in place of a height
+	kindAdded
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -36,6 +39,8 @@ type record struct {
 	kind   recordKind
 	height uint64
 	body   []byte
+	size   int
+	whole  bool
 }
 
 // frame returns a record's header, followed by the pieces of its body.
@@ -53,22 +58,35 @@ func frame(kind recordKind, height uint64, body ...[]byte) (pieces [][]byte, siz
 }
 
 // unframe reads the record at the start of data. Its size is 0 if the header
-// is unreadable. The record has no body unless it is whole.
-func unframe(data []byte) (r record, size int, whole bool) {
+// is unreadable. It has no body unless it is whole.
+func unframe(data []byte) record {
 	if len(data) < headerSize || string(data[:4]) != magic ||
 		binary.BigEndian.Uint32(data[21:]) != crc32.Checksum(data[:21], castagnoli) {
-		return record{}, 0, false
+		return record{}
 	}
-	r = record{kind: recordKind(data[4]), height: binary.BigEndian.Uint64(data[5:])}
-	size = headerSize + int(binary.BigEndian.Uint32(data[13:]))
-	if size > len(data) {
-		return r, len(data), false
+	r := record{kind: recordKind(data[4]), height: binary.BigEndian.Uint64(data[5:]), size: headerSize + int(binary.BigEndian.Uint32(data[13:]))}
+	if r.whole = r.size <= len(data) && binary.BigEndian.Uint32(data[17:]) == crc32.Checksum(data[headerSize:r.size], castagnoli); r.whole {
+		r.body = data[headerSize:r.size:r.size]
 	}
-	if binary.BigEndian.Uint32(data[17:]) != crc32.Checksum(data[headerSize:size], castagnoli) {
-		return r, size, false
+	return r
+}
+
+// recordsIn yields each record whose header is readable, with its offset.
+func recordsIn(data []byte) iter.Seq2[int, record] {
+	return func(yield func(int, record) bool) {
+		for at := 0; at < len(data); {
+			if r := unframe(data[at:]); r.size > 0 {
+				if !yield(at, r) {
+					return
+				}
+				at += r.size
+			} else if skip := bytes.Index(data[at+1:], []byte(magic)); skip >= 0 {
+				at += 1 + skip
+			} else {
+				return
+			}
+		}
 	}
-	r.body = data[headerSize:size:size]
-	return r, size, true
 }
 
 // A scan is what a file still holds.
@@ -82,20 +100,11 @@ type scan struct {
 }
 
 func scanRecords(data []byte) (s scan) {
-	for at := 0; at < len(data); {
-		r, size, whole := unframe(data[at:])
-		if size == 0 {
-			skip := bytes.Index(data[at+1:], []byte(magic))
-			if skip < 0 {
-				break
-			}
-			at += 1 + skip
-			continue
+	for at, r := range recordsIn(data) {
+		if r.whole && at == s.size {
+			s.records, s.size = append(s.records, r), at+r.size
 		}
-		if whole && at == s.size {
-			s.records, s.size = append(s.records, r), at+size
-		}
-		if at += size; whole || at < len(data) || r.kind == kindSnapshot {
+		if r.whole || at+r.size < len(data) || r.kind == kindSnapshot {
 			s.reached = max(s.reached, r.height)
 		}
 	}

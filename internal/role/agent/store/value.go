@@ -34,13 +34,17 @@ func LoadMarked(d disk.Disk, name string, v codec.Value, mark *uint64) error {
 	if err != nil {
 		return err
 	}
-	r, size, whole := unframe(data)
-	if !whole || size != len(data) || r.kind != kindValue {
-		return fmt.Errorf("%s is %w: its checksum does not match", name, ErrDamaged)
-	}
-	if err := codec.Decode(r.body, v); err != nil {
+	if err := decodeValue(data, v, mark); err != nil {
 		return fmt.Errorf("%s is %w: %w", name, ErrDamaged, err)
 	}
-	*mark = r.height
 	return nil
+}
+
+func decodeValue(data []byte, v codec.Value, mark *uint64) error {
+	r := unframe(data)
+	if !r.whole || r.size != len(data) || r.kind != kindValue {
+		return errors.New("its checksum does not match")
+	}
+	*mark = r.height
+	return codec.Decode(r.body, v)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -31,17 +32,25 @@ type Writer struct {
 	// changed follows each write, and the finding that one hangs.
 	changed func()
 
-	files []*File
-	turn  int // the file that is looked at first
+	usual, urgent lane
+	failing       bool
+}
 
-	busy, hung, failing bool
-	began               time.Duration
-	watchdog            node.Timer
+// A lane writes its files one at a time, and waits for no other.
+type lane struct {
+	*Writer
+	urgently bool
+	files    []*File
+	turn     int // the file that is looked at first
+
+	busy, hung bool
+	began      time.Duration
+	watchdog   node.Timer
 }
 
 // A File is one of the things that a Writer keeps on disk.
 type File struct {
-	writer  *Writer
+	lane    *lane
 	prepare func() Write
 
 	due, writing bool
@@ -59,13 +68,17 @@ type Write struct {
 
 // NewWriter returns a writer without files.
 func NewWriter(env node.Env, d disk.Disk, changed func()) *Writer {
-	return &Writer{env: env, disk: d, changed: changed}
+	w := &Writer{env: env, disk: d, changed: changed}
+	w.usual, w.urgent = lane{Writer: w}, lane{Writer: w, urgently: true}
+	return w
 }
 
 // Add adds a file. Prepare returns the write of what it should hold at that moment.
-func (w *Writer) Add(prepare func() Write) *File {
-	f := &File{writer: w, prepare: prepare}
-	w.files = append(w.files, f)
+func (w *Writer) Add(prepare func() Write) *File { return w.usual.add(prepare) }
+
+func (l *lane) add(prepare func() Write) *File {
+	f := &File{lane: l, prepare: prepare}
+	l.files = append(l.files, f)
 	return f
 }
 
@@ -79,12 +92,21 @@ func AddValue[T any, P codec.Pointer[T]](w *Writer, name string, value P) *File 
 	return w.Add(func() Write { return Write{Do: Replacement(name, value, 0)} })
 }
 
-// Err returns why the disk is failing, or nil. Of several files' errors it gives that of the last added.
+// Err returns why the disk is failing, or nil.
 func (w *Writer) Err() error {
-	if w.hung {
+	usual, urgent := w.usual.err(), w.urgent.err()
+	if usual != nil && urgent != nil {
+		return fmt.Errorf("%w; %w", usual, urgent)
+	}
+	return cmp.Or(usual, urgent)
+}
+
+// err is, of several files' errors, that of the last added.
+func (l *lane) err() error {
+	if l.hung {
 		return ErrHung
 	}
-	for _, f := range slices.Backward(w.files) {
+	for _, f := range slices.Backward(l.files) {
 		if f.err != nil {
 			return f.err
 		}
@@ -95,12 +117,12 @@ func (w *Writer) Err() error {
 // Save has the file written, and again after each failure. It may be prepared at once.
 func (f *File) Save() {
 	f.due = true
-	f.writer.proceed()
+	f.lane.proceed()
 }
 
 // SaveIn calls Save after about d, unless such a call is pending.
 func (f *File) SaveIn(d time.Duration) {
-	if env := f.writer.env; f.timer == nil {
+	if env := f.lane.env; f.timer == nil {
 		f.timer = env.After(node.Jitter(env, d/2, d*3/2), f.Save)
 	}
 }
@@ -113,7 +135,7 @@ func (f *File) Then(done func(error)) {
 	switch {
 	case !f.due && !f.writing:
 		done(f.err)
-	case f.writer.hung:
+	case f.lane.hung:
 		done(ErrHung)
 	case f.due:
 		f.next = append(f.next, done)
@@ -123,24 +145,28 @@ func (f *File) Then(done func(error)) {
 }
 
 // proceed starts the next write. Files take turns, so a run of heads keeps no key waiting.
-func (w *Writer) proceed() {
-	for i := 0; i < len(w.files) && !w.busy; i++ {
-		f := w.files[w.turn]
-		if w.turn = (w.turn + 1) % len(w.files); !f.due {
+func (l *lane) proceed() {
+	for i := 0; i < len(l.files) && !l.busy; i++ {
+		f := l.files[l.turn]
+		if l.turn = (l.turn + 1) % len(l.files); !f.due {
 			continue
 		}
-		w.busy, w.began = true, w.env.Uptime()
+		l.busy, l.began = true, l.env.Uptime()
 		var err error
 		write := f.begin()
-		w.env.Beside(func() { err = write.Do(w.disk) }, func() {
-			w.hung = false
+		beside := l.env.Beside
+		if l.urgently {
+			beside = l.env.Urgently
+		}
+		beside(func() { err = write.Do(l.disk) }, func() {
+			l.hung = false
 			write.Done(err)
-			w.report()
-			w.busy = false
-			w.proceed()
+			l.report()
+			l.busy = false
+			l.proceed()
 		})
-		if w.watchdog == nil {
-			w.watch()
+		if l.watchdog == nil {
+			l.watch()
 		}
 	}
 }
@@ -180,17 +206,17 @@ func tell(waiting *[]func(error), err error) {
 }
 
 // watch finds a write that hangs, with one timer for a whole run of quick ones.
-func (w *Writer) watch() {
-	w.watchdog = nil
-	if left := w.began + hungAfter - w.env.Uptime(); w.busy && left > 0 {
-		w.watchdog = w.env.After(left, w.watch)
-	} else if w.busy {
-		w.hung = true
-		for _, f := range w.files {
+func (l *lane) watch() {
+	l.watchdog = nil
+	if left := l.began + hungAfter - l.env.Uptime(); l.busy && left > 0 {
+		l.watchdog = l.env.After(left, l.watch)
+	} else if l.busy {
+		l.hung = true
+		for _, f := range l.files {
 			tell(&f.current, ErrHung)
 			tell(&f.next, ErrHung)
 		}
-		w.report()
+		l.report()
 	}
 }
 

@@ -3,6 +3,7 @@ package store_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
@@ -24,7 +25,7 @@ func newFullDisk(t *testing.T, machines int) *fullDisk {
 	for _, m := range l.machines {
 		f.credentials = append(f.credentials, l.net.Credential(m))
 	}
-	l.must(store.OpenReserve(l.disk, l.net.ID).SetAside())
+	l.must(store.WriteJournal(l.disk, l.net.ID))
 	l.disk.SetCapacity(l.disk.Size())
 	return f
 }
@@ -33,22 +34,27 @@ func (f *fullDisk) commit(updates ...trust.Update) {
 	f.applied = append(f.applied, f.net.Commit(updates...))
 }
 
-func (f *fullDisk) keep(applied []trust.Applied) {
-	f.must(store.OpenReserve(f.disk, f.net.ID).Keep(f.stored, f.net.State, applied))
+func (f *fullDisk) keep(applied []trust.Applied) { f.keepHead(f.net.State, applied) }
+
+func (f *fullDisk) keepHead(head *trust.State, applied []trust.Applied) {
+	c := f.start(f.disk)
+	c.chain.Advance(head, applied)
+	c.chain.Save()
+	c.world.Run(time.Second)
 }
 
 // denied lists the machines that a start on a disk refuses at a head.
-func (f *fullDisk) denied(d disk.Disk, head *trust.State) (machines []int) {
-	reserve := store.OpenReserve(d, head.Network)
+func (f *fullDisk) denied(d *disk.Memory, head *trust.State) (machines []int) {
+	excluded := f.start(d.Clone()).excluded
 	for i, k := range f.credentials {
-		if reserve.Excluded().Denies(&head.Sight, k) != nil {
+		if excluded.Denies(&head.Sight, k) != nil {
 			machines = append(machines, i)
 		}
 	}
 	return machines
 }
 
-func (f *fullDisk) wantDenied(d disk.Disk, head *trust.State, want ...int) {
+func (f *fullDisk) wantDenied(d *disk.Memory, head *trust.State, want ...int) {
 	f.Helper()
 	if got := f.denied(d, head); !slices.Equal(got, want) {
 		f.Fatalf("denies %v, want %v", got, want)
@@ -61,15 +67,17 @@ func TestReserveDeniesOnlyWhomAHigherHeadExcluded(t *testing.T) {
 	between := f.net.State
 	f.commit(f.net.Leave(f.machines[3]))
 	f.keep(f.applied)
-	f.must(store.OpenReserve(f.disk, f.net.ID).Keep(f.stored, between, f.applied[:1])) // an old head, after a restart
+	f.keepHead(between, f.applied[:1]) // an old head, after a restart
 	f.wantDenied(f.disk.Clone(), f.stored, 1, 3)
 	f.wantDenied(f.disk.Clone(), between, 1, 3)
 	f.wantDenied(f.disk.Clone(), f.net.State)
-	f.wantDenied(f.disk.Clone(), trusttest.New(2, 4).State)
+	other := newLog(t, 2, 4)
+	other.must(disk.Replace(other.disk, store.JournalFile, trusttest.Must(f.disk.Read(store.JournalFile))))
+	f.must(other.start(other.disk).excluded.Denies(&other.net.State.Sight, f.credentials[1]))
 
 	successor := *f.credentials[1]
 	successor.Admitted = between.Height()
-	f.must(store.OpenReserve(f.disk, f.net.ID).Excluded().Denies(&between.Sight, &successor))
+	f.must(f.start(f.disk).excluded.Denies(&between.Sight, &successor))
 }
 
 func TestReserveSparesTheRevouchedAndAfterAJumpAllWhoMayBe(t *testing.T) {
@@ -93,14 +101,9 @@ func TestTornReserveKeepsTheRecordBefore(t *testing.T) {
 		f.commit(f.net.Leave(f.machines[i]))
 		before := f.disk.Clone()
 		f.keep(f.applied)
-		for _, name := range []string{"reserve-0", "reserve-1"} {
-			written := trusttest.Must(f.disk.Read(name))
-			for cut := range 100 {
-				torn := before.Clone()
-				f.must(torn.Overwrite(name, written[:cut]))
-				if got := f.denied(torn, f.stored); len(got) < i || len(got) > i+1 {
-					t.Fatalf("after %d departures and %d bytes of %s it denies %v", i+1, cut, name, got)
-				}
+		for cut, torn := range tornWays(before, f.disk) {
+			if got := f.denied(torn, f.stored); len(got) < i || len(got) > i+1 {
+				t.Fatalf("after %d departures and a cut at %d it denies %v", i+1, cut, got)
 			}
 		}
 	}

@@ -1,0 +1,155 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+)
+
+// slack keeps a short run from being begun again often.
+const slack = 8 << 10
+
+// save has what is due written, and the file made or grown if need be.
+func (j *Journal) save() {
+	if j.room > 0 && len(j.due) > 0 {
+		j.write.Save()
+	}
+	if j.room < j.wanted() && !j.enlarge.Unsaved() {
+		j.enlarge.Save()
+	}
+}
+
+// wanted is the room that leaves a quarter free.
+func (j *Journal) wanted() int {
+	size, room := j.size, fullRoom
+	for _, it := range j.due {
+		size += len(it.data) - len(it.kept)
+	}
+	for size > room/4*3 {
+		room *= 2
+	}
+	return room
+}
+
+// limit is what a base may hold. Its last part is only for exclusions.
+func (j *Journal) limit(kind entryKind) int {
+	if kind == entryExcluded {
+		return j.room - 2*headerSize
+	}
+	return j.room - 2*headerSize - exclusionsRoom(j.room) + j.sizeOf(entryExcluded)
+}
+
+// free is the room for evidence, in place of what there is.
+func (j *Journal) free() int { return j.limit(entryEvidence) - j.size + j.sizeOf(entryEvidence) }
+
+func (j *Journal) sizeOf(kind entryKind) int {
+	if it := j.byKey[trust.Hash{byte(kind)}]; it != nil {
+		return len(it.kept)
+	}
+	return 0
+}
+
+// A version is an item as it was when a write began.
+type version struct {
+	*item
+	written []byte
+}
+
+// prepare writes those of the due items that fit. The others wait for room.
+func (j *Journal) prepare() Write {
+	var batch []version
+	var entries [][]byte
+	size, added := j.size, 0
+	for _, it := range j.due {
+		if more := len(it.data) - len(it.kept); size+more <= j.limit(entryKind(it.data[0])) && (!it.legacy || j.room >= fullRoom) {
+			batch, entries, size, added = append(batch, version{it, it.data}), append(entries, it.data), size+more, added+len(it.data)
+		}
+	}
+	if len(batch) == 0 {
+		return Write{Do: func(disk.Disk) error { return nil }}
+	}
+	kind := kindAdded
+	if !j.log.takes(added+headerSize) || j.log.end-j.log.start > 2*size+slack {
+		kind, entries = kindBase, j.base(batch)
+	}
+	return Write{Done: func(err error) { j.wrote(batch, err) }, Do: func(disk.Disk) error { return unkept(j.log.put(kind, bodyOf(entries...))) }}
+}
+
+func unkept(err error) error {
+	if err != nil {
+		return fmt.Errorf("a restart would forget whom it shuts out: %w", err)
+	}
+	return nil
+}
+
+// base lists all that the disk has, as it is after a batch.
+func (j *Journal) base(batch []version) (entries [][]byte) {
+	newer := make(map[*item][]byte, len(batch))
+	for _, v := range batch {
+		newer[v.item] = v.written
+	}
+	for _, it := range j.items {
+		if data := newer[it]; data != nil {
+			entries = append(entries, data)
+		} else if it.kept != nil && j.holds(it) {
+			entries = append(entries, it.kept)
+		}
+	}
+	return entries
+}
+
+func (j *Journal) wrote(batch []version, err error) {
+	if err != nil {
+		return
+	}
+	var told []func()
+	for _, v := range batch {
+		if j.holds(v.item) {
+			j.size, v.kept = j.size+len(v.written)-len(v.kept), v.written
+			if v.due = !bytes.Equal(v.data, v.kept); !v.due && v.stored != nil {
+				told, v.stored = append(told, v.stored), nil
+			}
+		}
+	}
+	j.due, j.last = slices.DeleteFunc(j.due, func(it *item) bool { return !it.due }), j.log.last
+	j.note.SaveIn(noteAfter)
+	for _, stored := range told {
+		stored()
+	}
+}
+
+// prepareRoom makes the file, or grows it. A new one says from the first what is owed.
+func (j *Journal) prepareRoom() Write {
+	var batch []version
+	var entries [][]byte
+	for _, it := range j.due {
+		if j.room == 0 && (it.is(entryNetwork) || it.is(entryOwed)) {
+			batch, entries = append(batch, version{it, it.data}), append(entries, it.data)
+		}
+	}
+	room, spare := j.wanted(), j.legacy.spare
+	return Write{Do: func(disk.Disk) error {
+		if j.log.room == 0 {
+			if err := j.log.create(bodyOf(entries...), spare); err != nil {
+				return unkept(err)
+			}
+		}
+		if err := j.log.grow(room); err != nil {
+			return fmt.Errorf("setting room aside for denials: %w", err)
+		}
+		return nil
+	}, Done: func(err error) {
+		if j.room = j.log.room; j.room > 0 && batch != nil {
+			j.wrote(batch, nil)
+		}
+		// Whom these name is among the exclusions, at a byte or two each.
+		if err != nil && len(j.due) > 0 {
+			j.drop(func(it *item) bool { return it.is(entryDenial) && it.until <= j.shutOut })
+		}
+		j.save()
+		j.resized()
+	}}
+}

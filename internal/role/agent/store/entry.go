@@ -1,0 +1,81 @@
+package store
+
+import (
+	"bytes"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+)
+
+// An entry is one thing in the journal, and a record's body is a list of them. Its kind says which
+// field it has. Except for denials, each replaces the last of its kind.
+type entry struct {
+	kind     entryKind
+	network  trust.Hash
+	owed     Owed
+	denial   trust.Denial
+	evidence evidence
+	excluded []exclusions
+}
+
+type entryKind uint8
+
+const (
+	entryNetwork entryKind = 1 + iota
+	entryOwed
+	entryDenial
+	entryEvidence
+	entryExcluded
+)
+
+// Owed is what a machine once had on its disk and has lost. It passes no traffic until that is made good.
+type Owed struct {
+	// Denials says that some may be lost. Digest is that of the open ones, or zero if none is known of.
+	Denials bool
+	Digest  [8]byte
+	// Height is that of lost evidence.
+	Height uint64
+}
+
+// Code implements codec.Value.
+func (e *entry) Code(c *codec.Coder) {
+	switch codec.Uint(c, &e.kind); e.kind {
+	case entryNetwork:
+		e.network.Code(c)
+	case entryOwed:
+		c.Bool(&e.owed.Denials)
+		c.Fixed(e.owed.Digest[:])
+		codec.Uint(c, &e.owed.Height)
+	case entryDenial:
+		e.denial.Code(c)
+	case entryEvidence:
+		for i := range e.evidence {
+			codec.List(c, &e.evidence[i], 1<<16)
+		}
+	case entryExcluded:
+		codec.List(c, &e.excluded, 1<<16)
+	default:
+		c.Reject("unknown kind of entry %d", e.kind)
+	}
+}
+
+func (e *entry) key() trust.Hash {
+	if e.kind == entryDenial {
+		return e.denial.ID()
+	}
+	return trust.Hash{byte(e.kind)}
+}
+
+// bodyOf lists encoded entries.
+func bodyOf(entries ...[]byte) [][]byte {
+	count := codec.Encode(codec.Func(func(c *codec.Coder) { codec.Uint(c, new(uint32(len(entries)))) }))
+	return append([][]byte{count}, entries...)
+}
+
+// entriesOf decodes a record's body, and keeps none of its memory.
+func entriesOf(body []byte) (entries []entry, err error) {
+	if err := codec.Decode(bytes.Clone(body), codec.Func(func(c *codec.Coder) { codec.List(c, &entries, 1<<20) })); err != nil {
+		return nil, err
+	}
+	return entries, nil
+}

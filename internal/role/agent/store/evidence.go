@@ -1,0 +1,115 @@
+package store
+
+import (
+	"reflect"
+	"slices"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+)
+
+// maxEvidence bounds the pages that are kept, so that no denial waits behind what amounts to a snapshot.
+const maxEvidence = 48 << 10
+
+// evidence is what the journal keeps of a sight. While all of that fits, it is the first part.
+// After that the first stays as it was, and only the other two follow.
+type evidence [3][]trust.Evidence
+
+const (
+	allPages = iota
+	ownPage
+	newestEpoch
+)
+
+// over returns a sight with as much of the evidence as verifies.
+func (e evidence) over(v *trust.Verifier, s *trust.Sight) *trust.Sight {
+	for _, one := range slices.Concat(e[:]...) {
+		if next, err := s.Learn(v, &one); err == nil {
+			s = next
+		}
+	}
+	return s
+}
+
+func (e evidence) height() (height uint64) {
+	for _, one := range slices.Concat(e[:]...) {
+		if n := len(one.Checkpoints); n > 0 {
+			height = max(height, one.Checkpoints[n-1].Header.Height)
+		}
+	}
+	return height
+}
+
+// beyond is what the journal keeps beyond the stored head. It never changes.
+type beyond struct {
+	evidence evidence
+	// proved is what a start would make of that.
+	proved *trust.Sight
+	// unstored is whom the verified head shuts out, and unpaged whom the pages that are not kept do.
+	unstored           exclusions
+	unpaged, inherited []exclusions
+}
+
+// A lag is how far a machine is ahead of its stored head.
+type lag struct {
+	stored, verified *trust.State
+	applied          []trust.Applied
+	sight            *trust.Sight
+	slot             uint32
+	// paged says that pages may be kept, and free how many bytes of them.
+	paged bool
+	free  int
+}
+
+func (b beyond) across(g lag) beyond {
+	height := g.stored.Height()
+	if b.evidence.height() <= height {
+		b.evidence = evidence{}
+	}
+	if b.unpaged = nil; g.verified.Height() <= height {
+		b.unstored = exclusions{}
+	} else if b.unstored.from != height || b.unstored.to != g.verified.Height() {
+		b.unstored = excludedBetween(g.stored, g.verified, g.applied, &b.unstored)
+	}
+	b.inherited = slices.DeleteFunc(slices.Clone(b.inherited), func(e exclusions) bool {
+		return e.to <= height || e.to <= b.unstored.to && e.from <= height
+	})
+	if g.paged && g.verified.Height() == height {
+		if all := (evidence{g.sight.EvidenceBeyond(&g.stored.Sight)}); all[allPages] == nil || len(codec.Encode(&entry{kind: entryEvidence, evidence: all})) <= min(g.free, maxEvidence) {
+			b.evidence, b.proved = all, g.sight.Over(g.stored)
+			return b
+		}
+	}
+
+	last := b.evidence
+	if at := g.sight.At(g.slot); g.paged && g.slot < roster.MaxSlots && !at.Known.Whole() {
+		b.evidence[ownPage] = []trust.Evidence{*g.sight.Prove(g.slot, height)}
+	}
+	if !g.sight.Known.Whole() || g.sight.Authority().Epoch > max(g.stored.Authority().Epoch, b.proved.Authority().Epoch) {
+		b.evidence[newestEpoch] = []trust.Evidence{{Checkpoints: trust.Above(g.sight.Proof(), height), Proof: g.sight.Known.Prove(nil)}}
+	}
+	if b.proved = b.proved.Over(g.stored); !reflect.DeepEqual(last, b.evidence) {
+		b.proved = b.evidence.over(new(trust.Verifier), &g.stored.Sight)
+	}
+	b.unpaged = excludedByPages(g.stored, g.sight)
+	return b
+}
+
+// excluded returns as much of whom it shuts out as fits in some bytes.
+func (b beyond) excluded(room int) (all []exclusions) {
+	for _, e := range slices.Concat([]exclusions{b.unstored}, b.inherited, b.unpaged) {
+		if room > 2*minExclusions && len(e.gone)+len(e.passing)+len(e.cutOffs) > 0 {
+			e.shrinkTo(min(room-minExclusions, maxExclusions))
+			all, room = append(all, e), room-len(codec.Encode(&e))
+		}
+	}
+	return all
+}
+
+func heightOf(all []exclusions) (height uint64) {
+	for i := range all {
+		height = max(height, all[i].to)
+	}
+	return height
+}

@@ -1,0 +1,153 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"math/bits"
+
+	"meshlock/internal/edge/disk"
+)
+
+const (
+	// JournalFile is the name of the journal.
+	JournalFile = "journal"
+
+	// fullRoom is the size of each half of it, until more is needed.
+	fullRoom = 128 << 10
+	// leastRoom is what a full disk can make of one reserve of 0.6.0.
+	leastRoom = 2 << 10
+)
+
+// blank is written to set room aside. A write into room that is only allocated would have to sync the file's layout too.
+var blank [2 * fullRoom]byte
+
+func blanks(size int) (pieces [][]byte) {
+	for ; size > 0; size -= len(blank) {
+		pieces = append(pieces, blank[:min(size, len(blank))])
+	}
+	return pieces
+}
+
+// halves is the journal's file. One half holds a run of records: a base, which has all that is to be
+// kept, and what was added since. The next base goes to the other half, so that a torn one costs
+// nothing. Either is one write and one sync, and needs no free space. Records are numbered as they are tried.
+type halves struct {
+	disk disk.Disk
+	file disk.File
+	// room is the size of a half, or 0 while there is no file.
+	room       int
+	start, end int // of the run
+	// reach is how far each half may hold other than zeros.
+	reach [2]int
+	// tried is the greatest number that a record has had, and last that of the run's last.
+	tried, last uint64
+	// sound says that the run may be added to.
+	sound bool
+	// unsure is the run that was read, for as long as it may be only in the cache.
+	unsure []byte
+}
+
+// read returns the newest run, and the number of a record that the file proves was once durable.
+func (h *halves) read(data []byte) (run []record, reached uint64) {
+	for at, r := range recordsIn(data) {
+		h.tried = max(h.tried, r.height)
+		switch {
+		case r.kind == kindBase && r.whole && r.height > h.last && at&(at-1) == 0:
+			run, h.start = nil, at
+		case r.kind != kindAdded:
+			continue
+		case !r.whole || at != h.end || r.height != h.last+1:
+			reached = max(reached, r.height-1) // nothing is added before the last write has worked
+			continue
+		}
+		run, h.end, h.last = append(run, r), at+r.size, r.height
+	}
+	if h.room = 1 << bits.Len(uint(len(data))) / 4; h.room < leastRoom || h.start < h.room && h.room < h.end || h.start > h.room {
+		h.room = 0 // it was cut short
+		return run, reached
+	}
+	for half := range h.reach {
+		h.reach[half] = usedOf(data[half*h.room:][:h.room])
+	}
+	h.sound, h.unsure = h.tried == h.last && h.start%h.room == 0, data[h.start:h.end]
+	return run, reached
+}
+
+func usedOf(half []byte) int {
+	const step = 512
+	for len(half) > 0 && bytes.HasSuffix(half, blank[:step]) {
+		half = half[:len(half)-step]
+	}
+	return len(half)
+}
+
+// open holds the file, and makes what was read durable. A sync alone would not: one
+// that failed in an earlier process has left its bytes readable, and given them up.
+func (h *halves) open() (err error) {
+	if h.file == nil {
+		file, err := h.disk.Open(JournalFile)
+		if err != nil {
+			return err
+		}
+		h.file = file
+	}
+	if h.unsure != nil {
+		if err = errors.Join(disk.Put(h.file, h.start, h.unsure), h.disk.SyncDir()); err == nil {
+			h.unsure = nil
+		}
+	}
+	return err
+}
+
+// takes reports whether a body of some size can be added to the run.
+func (h *halves) takes(size int) bool { return h.sound && h.end+headerSize+size <= h.start+h.room }
+
+// put durably writes a record of either kind. A base also wipes the rest of its half.
+func (h *halves) put(kind recordKind, body [][]byte) error {
+	if err := h.open(); err != nil {
+		return err
+	}
+	h.tried++
+	pieces, size := frame(kind, h.tried, body...)
+	start, at := h.start, h.end
+	if kind == kindBase {
+		start = (1 - h.start/h.room) * h.room
+		at, pieces = start, append(pieces, blanks(h.reach[start/h.room]-size)...)
+	}
+	reach := &h.reach[start/h.room]
+	*reach = max(*reach, at+size-start)
+	err := disk.Put(h.file, at, pieces...)
+	if h.sound = err == nil; h.sound {
+		h.start, h.end, h.last, *reach = start, at+size, h.tried, at+size-start
+	}
+	return err
+}
+
+// create makes the file with one base. If that fails, a spare file of twice leastRoom may become it.
+func (h *halves) create(body [][]byte, spare string) error {
+	h.tried++
+	pieces, size := frame(kindBase, h.tried, body...)
+	room := fullRoom
+	err := disk.Replace(h.disk, JournalFile, append(pieces, blanks(2*room-size)...)...)
+	if err != nil {
+		if room = leastRoom; spare == "" || h.disk.Overwrite(spare, append(pieces, blanks(2*room-size)...)...) != nil ||
+			h.disk.Sync(spare) != nil || h.disk.Rename(spare, JournalFile) != nil || h.disk.SyncDir() != nil {
+			return err
+		}
+	}
+	*h = halves{disk: h.disk, room: room, end: size, reach: [2]int{size}, tried: h.tried, last: h.tried, sound: true}
+	return nil
+}
+
+// grow lengthens the file to halves of some power of two. All that it has is then in the first.
+func (h *halves) grow(room int) error {
+	if err := h.open(); err != nil || room <= h.room {
+		return err
+	}
+	h.sound = false
+	if err := disk.Put(h.file, 2*h.room, blanks(2*room-2*h.room)...); err != nil {
+		return err
+	}
+	h.room, h.reach = room, [2]int{2 * h.room}
+	return nil
+}

@@ -1,0 +1,272 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+)
+
+const forever = math.MaxUint64
+
+// A Journal keeps what a machine knows beyond its stored head: denials, evidence, and whom a head that
+// could not be stored shuts out. Its room is set aside, and it is written in the urgent lane, so neither
+// a full disk nor another file holds it up. Its methods belong to callbacks.
+type Journal struct {
+	log                  *halves
+	write, enlarge, note *File
+	network              trust.Hash
+	// room and last are the log's, as of its last write.
+	room int
+	last uint64
+
+	byKey map[trust.Hash]*item
+	// items are in the order of their coming. Due ones are yet to be written, and ending ones have an until.
+	items, due, ending []*item
+	// size is that of all that is kept.
+	size int
+
+	// found is what the start read, of all but denials, and denials the rest. Both are let go once taken up.
+	found   entry
+	denials []*trust.Denial
+	owed    Owed
+	noted   note
+	legacy  *Legacy
+	// shutOut is the height of the unstored head whose exclusions are kept.
+	shutOut uint64
+	// resized follows each attempt to make room.
+	resized func()
+}
+
+// An item is an entry that the journal is to keep.
+type item struct {
+	key trust.Hash
+	// data is the encoded entry, and kept the version of it that the disk has.
+	data, kept []byte
+	// until is the height of the stored head that makes it needless.
+	until  uint64
+	stored func()
+	due    bool
+	// legacy says that a file of an older version has it too, so it can wait for room.
+	legacy bool
+}
+
+func (it *item) is(kind entryKind) bool { return it.data[0] == byte(kind) }
+
+// OpenJournal loads all that can be read of a journal and of what it replaces, and says what is damaged.
+// Mark is the one that is kept with the machine's keys. It fails only if a file cannot be read.
+func OpenJournal(w *Writer, network trust.Hash, mark uint64) (j *Journal, damage, err error) {
+	j = &Journal{log: &halves{disk: w.disk}, network: network, byKey: map[trust.Hash]*item{}, resized: func() {}}
+	j.enlarge, j.write, j.note = w.urgent.add(j.prepareRoom), w.urgent.add(j.prepare), w.Add(j.prepareNote)
+	data, err := w.disk.Read(JournalFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	entries, damage := j.load(data, err == nil, mark == Journalled)
+	if j.legacy, err = openLegacy(w, network, mark); err != nil {
+		return nil, nil, err
+	}
+	if j.log.room > 0 {
+		_ = j.log.open() // the first write tries again, and reports it
+	}
+	if j.room = j.log.room; j.log.unsure == nil {
+		j.last = j.log.last
+	}
+	j.keep(&entry{kind: entryNetwork, network: network}, forever, nil)
+	for i := range entries {
+		j.take(&entries[i], j.room > 0)
+	}
+	j.due = slices.DeleteFunc(j.due, func(it *item) bool {
+		it.due = it.kept == nil || j.log.unsure != nil
+		return !it.due
+	})
+
+	owed := j.found.owed
+	if damage != nil {
+		owed = Owed{true, j.noted.Digest, max(owed.Height, j.noted.Height)}
+	} else if j.log.last == 0 && j.legacy.damage != nil {
+		owed, damage = j.legacy.owed, j.legacy.damage
+	}
+	if owed.Denials {
+		for i := range j.noted.denials {
+			j.take(&j.noted.denials[i], false)
+		}
+	}
+	for _, d := range j.legacy.denials {
+		if j.byKey[d.ID()] == nil {
+			j.take(&entry{kind: entryDenial, denial: *d}, false).legacy = true
+		}
+	}
+	j.noted.denials, j.legacy.denials = nil, nil
+	j.Owe(owed)
+	return j, damage, nil
+}
+
+// load returns the entries of the file, and why it may once have had more.
+func (j *Journal) load(data []byte, exists, expected bool) (entries []entry, damage error) {
+	run, reached := j.log.read(data)
+	for _, r := range run {
+		more, err := entriesOf(r.body)
+		if err != nil {
+			reached, j.log.sound = forever, false
+			break
+		}
+		entries = append(entries, more...)
+	}
+	if len(entries) > 0 && entries[0].network != j.network {
+		*j.log, entries, reached, exists = halves{disk: j.log.disk}, nil, 0, false
+	}
+	j.noted = readNote(j.log.disk, j.network)
+	switch reached = max(reached, j.noted.record); {
+	case !exists && (expected || reached > 0):
+		damage = errors.New("the journal is missing")
+	case exists && (len(entries) == 0 || j.log.last < reached || j.log.room == 0):
+		damage = fmt.Errorf("the journal is %w: a record is unreadable", ErrDamaged)
+	case j.log.last == j.noted.record:
+		j.log.unsure = nil
+	}
+	j.log.tried, j.log.sound = max(j.log.tried, j.noted.record), j.log.sound && damage == nil
+	return entries, damage
+}
+
+// take adds an entry that was found at the start.
+func (j *Journal) take(e *entry, kept bool) *item {
+	known := j.byKey[e.key()] != nil
+	it := j.keep(e, forever, nil)
+	if kept {
+		j.size, it.kept = j.size+len(it.data)-len(it.kept), it.data
+	}
+	switch e.kind {
+	case entryDenial:
+		if !known {
+			j.denials = append(j.denials, new(e.denial))
+		}
+	case entryOwed:
+		j.found.owed = e.owed
+	case entryEvidence:
+		j.found.evidence = e.evidence
+		j.setEnd(it, e.evidence.height())
+	case entryExcluded:
+		j.found.excluded = e.excluded
+		j.setEnd(it, heightOf(e.excluded))
+	}
+	return it
+}
+
+// Denials hands over those that were found at the start, settled or not.
+func (j *Journal) Denials() (found []*trust.Denial) {
+	found, j.denials = j.denials, nil
+	return found
+}
+
+// Legacy returns what is left of older versions' files.
+func (j *Journal) Legacy() *Legacy { return j.legacy }
+
+// Owed returns what the machine has lost.
+func (j *Journal) Owed() Owed { return j.owed }
+
+// Owe has that stored, so that no restart forgets a loss. The zero value ends it.
+func (j *Journal) Owe(owed Owed) {
+	j.owed = owed
+	j.keep(&entry{kind: entryOwed, owed: owed}, forever, nil)
+	j.save()
+}
+
+// Deny has a denial kept until it is ended. It calls stored once that is durable, perhaps at once.
+func (j *Journal) Deny(d *trust.Denial, stored func()) {
+	j.keep(&entry{kind: entryDenial, denial: *d}, forever, stored)
+	j.save()
+}
+
+// End lets denials go once the stored head is at some height. That costs no write.
+func (j *Journal) End(ids []trust.Hash, height uint64) {
+	for _, id := range ids {
+		if it := j.byKey[id]; it != nil {
+			j.setEnd(it, height)
+		}
+	}
+}
+
+// HasDenials reports whether every denial is durable.
+func (j *Journal) HasDenials() bool {
+	return !slices.ContainsFunc(j.due, func(it *item) bool { return it.is(entryDenial) })
+}
+
+// Saved reports whether the file is there, with all that it is to hold.
+func (j *Journal) Saved() bool { return len(j.due) == 0 }
+
+// Flush calls done once the journal and its note are durable, or have failed or hung.
+func (j *Journal) Flush(done func()) {
+	j.enlarge.Then(func(error) { j.write.Then(func(error) { j.flushNote(done) }) })
+}
+
+func (j *Journal) keep(e *entry, until uint64, stored func()) *item {
+	key, data := e.key(), codec.Encode(e)
+	it := j.byKey[key]
+	if it == nil {
+		it = &item{key: key, until: forever}
+		j.byKey[key], j.items = it, append(j.items, it)
+	}
+	j.setEnd(it, until)
+	if it.data == nil || e.kind != entryDenial && !bytes.Equal(data, it.data) {
+		if it.data = bytes.Clone(data); !it.due {
+			it.due, j.due = true, append(j.due, it)
+		}
+	}
+	if it.due {
+		it.stored = stored
+	} else if stored != nil {
+		stored()
+	}
+	return it
+}
+
+func (j *Journal) setEnd(it *item, until uint64) {
+	if it.until == forever && until != forever {
+		j.ending = append(j.ending, it)
+	}
+	it.until = until
+}
+
+func (j *Journal) holds(it *item) bool { return j.byKey[it.key] == it }
+
+// settle forgets what a stored head makes needless. The next base leaves it out.
+func (j *Journal) settle(height uint64) { j.drop(func(it *item) bool { return it.until <= height }) }
+
+func (j *Journal) drop(needless func(*item) bool) {
+	j.ending = slices.DeleteFunc(j.ending, func(it *item) bool {
+		if j.holds(it) && needless(it) {
+			delete(j.byKey, it.key)
+			j.size -= len(it.kept)
+		}
+		return it.until == forever || !j.holds(it)
+	})
+	gone := func(it *item) bool { return !j.holds(it) }
+	if j.due = slices.DeleteFunc(j.due, gone); len(j.items) > 2*len(j.byKey) {
+		j.items = slices.DeleteFunc(j.items, gone)
+	}
+}
+
+// WriteJournal gives a disk that is not in use an empty journal, unless it has one.
+func WriteJournal(d disk.Disk, network trust.Hash) error {
+	if HasJournal(d) {
+		return nil
+	}
+	body := bodyOf(codec.Encode(&entry{kind: entryNetwork, network: network}), codec.Encode(&entry{kind: entryOwed}))
+	if err := (&halves{disk: d}).create(body, ""); err != nil {
+		return err
+	}
+	return errors.Join(writeNote(d, 1, body), d.Sync(NoteFile), d.SyncDir())
+}
+
+// HasJournal reports whether a disk that is not in use has one.
+func HasJournal(d disk.Disk) bool {
+	file, err := d.Open(JournalFile)
+	return err == nil && file.Close() == nil
+}
