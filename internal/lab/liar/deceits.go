@@ -6,6 +6,7 @@ import (
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/scenario"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -85,32 +86,32 @@ func (p *impostor) rivalOf(parent *trust.State) *trust.Block {
 
 // courtSigner asks every other signer to prepare the rival before the leader
 // has a block. Then neither has a quorum, and the leader must open a new round.
-// It also asks for commits on the prepares that it has, which are too few.
 func (p *impostor) courtSigner(c *client) {
 	head := p.store.State()
 	if *c.signer%2 == 1 || head.Height() == 0 {
 		return
 	}
 	rival := p.rivalOf(head)
-	prepared := sealing.Opening{Certificate: p.liar.votesFor(rival.Head()), Prepared: new(rival.Head().Hash)}
-	for _, request := range []sealing.Request{
-		{Height: rival.Header.Height, Step: sealing.StepPrepare, Block: rival},
-		{Height: rival.Header.Height, Step: sealing.StepCommit, Block: rival, Opening: prepared},
-	} {
-		c.link.Send(wire.Encode(&wire.SealRequest{Request: request}))
-	}
+	node.Send(c.link, &wire.SealRequest{Request: sealing.Request{Height: rival.Header.Height, Step: sealing.StepPrepare, Block: rival}})
 }
 
+// takeVote then asks for a commit on the prepares that it has, which are too few.
+// Any sooner, that would displace the prepare: a signer answers only a replica's newest request.
 func (p *impostor) takeVote(c *client, reply *sealing.Reply) {
 	if c.signer == nil || reply.Outcome != sealing.Signed || reply.Height == 0 {
 		return
 	}
 	parent := p.store.at(reply.Height - 1)
-	rival, vote := p.rivalOf(parent).Head(), trust.Vote{Signer: *c.signer, Signature: reply.Signature}
-	if parent.Authority().CheckVote(&p.verifier, trust.PrepareStatement(parent.Network, rival, 0), vote) != nil {
+	rival, vote := p.rivalOf(parent), trust.Vote{Signer: *c.signer, Signature: reply.Signature}
+	if parent.Authority().CheckVote(&p.verifier, trust.PrepareStatement(parent.Network, rival.Head(), 0), vote) != nil {
 		return
 	}
-	l := p.liar
+	p.liar.addVote(rival.Head(), vote)
+	prepared := sealing.Opening{Certificate: p.liar.votesFor(rival.Head()), Prepared: new(rival.Head().Hash)}
+	node.Send(c.link, &wire.SealRequest{Request: sealing.Request{Height: rival.Header.Height, Step: sealing.StepCommit, Block: rival, Opening: prepared}})
+}
+
+func (l *Liar) addVote(rival trust.Head, vote trust.Vote) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if rival.Height > l.rival.Height {
