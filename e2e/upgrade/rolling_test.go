@@ -111,6 +111,22 @@ func (f *fleet) expectNoAlarm() {
 	}
 }
 
+// disableAlone presents a secret to one machine with every server down.
+func (f *fleet) disableAlone(at string) {
+	f.t.Helper()
+	for _, server := range slices.Concat(f.Replicas, f.Signers) {
+		server.Kill()
+	}
+	secrets := harness.Must(filepath.Glob(filepath.Join(f.Secrets(), "*")))(f.t)
+	f.run(f.Find(at), "disable", "--yes", "--secret-file", secrets[0])
+	ctx, cancel := context.WithTimeout(f.ctx, check.Reach)
+	defer cancel()
+	f.must(localnet.Each(nodesOf(f.running()), func(node *localnet.Node) error {
+		return node.Await(ctx, "unlocked", func(s control.Status) bool { return s.LockOff })
+	}))
+	f.expectTalk()
+}
+
 func TestAnUpgradeInAnyOrderLocksNobodyOut(t *testing.T) {
 	replicas, signers, machines := (*fleet).upgradeReplicas, (*fleet).upgradeSigners, (*fleet).upgradeMachines
 	for name, steps := range map[string][]func(*fleet){
@@ -125,6 +141,7 @@ func TestAnUpgradeInAnyOrderLocksNobodyOut(t *testing.T) {
 				f.everydayChanges()
 			}
 			f.expectNoAlarm()
+			f.disableAlone("leeds2")
 		})
 	}
 }
@@ -176,6 +193,7 @@ func TestChangesReachOldAndUpgradedAgentsThroughEachOther(t *testing.T) {
 	f.everydayChanges()
 	followEachOther()
 	f.expectNoAlarm()
+	f.disableAlone("york2")
 }
 
 // Each machine that returns has only the other release to ask, and its peers have new keys.
