@@ -125,6 +125,7 @@ func (s *story) bounds(sight *trust.Sight, t trust.Target) (must, may bool) {
 func TestV6ADenialHoldsUntilItsSlotIsProvedAtTheChangeThatEndedIt(t *testing.T) {
 	for seed := range uint64(denialSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			s := newPagedBoard(t, seed).story()
 			for range 4 {
 				s.showEvidence()

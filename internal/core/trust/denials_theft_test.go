@@ -164,7 +164,9 @@ func TestW4AProofOfTheftEndsItsSignersDenialsWhereverItGoes(t *testing.T) {
 			}
 			b.offer(finder, []*trust.Denial{b.stolenDenial(1, trust.Target{Slot: 99, Admitted: 1})})
 		}
-		b.offer(other, finder.Open())
+		if b.offer(other, finder.Open()); finder.Digest() == b.set(b.lone(3, 0, 1)).Digest() {
+			b.t.Fatal("the proof is not in the digest, so no peer would be told")
+		}
 		for _, set := range []*trust.Denials{finder, other} {
 			trouble := set.Trouble()
 			if b.want("with the proof", set, 0); !slices.Equal(trouble.Stolen, []trust.SignerID{thief}) || !slices.Equal(trouble.Lapsed, b.targets(1)) {
@@ -238,6 +240,22 @@ func TestW4ASignerCanLoseItsDiskThreeTimesInAnEpochAndSpendAWholeBudgetEachTime(
 	}
 	if b.want("by its first life", node, refused...); node.Stolen(thief) || node.Len() != 4*denialBudget {
 		t.Fatalf("it holds %d, and reports %+v", node.Len(), node.Trouble())
+	}
+}
+
+func TestW4DenialsFromEarlierEpochsLeaveTheCountAsTheyAreSettled(t *testing.T) {
+	b := newBoard(t, 1, 40)
+	set := b.set()
+	for machine := range b.machines {
+		if machine%20 == 0 {
+			b.newEpoch()
+		}
+		b.offer(set, []*trust.Denial{b.lone(thief, machine, 1)})
+		b.want("in its turn", set, machine)
+		b.commit(b.Sign(0, trust.Update{Kind: trust.KindRevoke, Targets: b.targets(machine), Approvals: b.approved([]int{machine}, 2, 3, 4).Approvals}))
+	}
+	if len(set.All()) > 0 || len(set.Forgotten()) != len(b.machines) {
+		t.Fatalf("it still holds %d", len(set.All()))
 	}
 }
 
