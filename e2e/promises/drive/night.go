@@ -5,22 +5,26 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
+	"strings"
 
 	"meshlock/e2e/promises/record"
+	"meshlock/internal/core/trust"
 )
 
-// darkPrefix begins the name of each depot whose machine is switched off for good.
-const darkPrefix = "dark"
-
-var waitsForDarkDepots = regexp.MustCompile(`of these depots: (` + darkPrefix + `[^,;]*(, )?)+[^,;]*;`)
+// waitsForDarkDepots reports whether a signer waits only for depots whose machines are off for good:
+// any but the residents', whose names a recovery may have lost.
+func waitsForDarkDepots(c *client) bool {
+	_, awaited, waits := strings.Cut(c.last.Load().Problem, "of these depots: ")
+	return waits && !slices.ContainsFunc([]string{"depot0", "depot1"}, func(lit string) bool {
+		return strings.Contains(awaited, lit) || strings.Contains(awaited, trust.UnknownDepot(trust.DepotOf(lit)))
+	})
+}
 
 // endWaits follows the runbook when a signer waits for dark depots and no others. Any other wait must end by itself.
 func (w *world) endWaits(ctx context.Context) {
 	for ; ctx.Err() == nil; pause(ctx, statusEvery) {
-		i := slices.IndexFunc(w.signers, func(c *client) bool { return waitsForDarkDepots.MatchString(c.last.Load().Problem) })
-		if i >= 0 {
+		if i := slices.IndexFunc(w.signers, waitsForDarkDepots); i >= 0 {
 			w.signers[i].propose(ctx, "recover", "--timeout", "25s")
 		}
 	}
@@ -30,7 +34,7 @@ func (w *world) endWaits(ctx context.Context) {
 func (w *world) cutPowerAtNight(ctx context.Context, r *rand.Rand) error {
 	var last *machine
 	for i := range 3 {
-		name := fmt.Sprint(darkPrefix, "-at-night", i)
+		name := fmt.Sprint("night", i)
 		m, err := w.admit(ctx, name, record.Guest, pick(r, w.signers), name)
 		if err != nil {
 			return err

@@ -36,7 +36,7 @@ func (t *token) issue(ctx context.Context) (err error) {
 
 // closeDepot opens a depot of one machine, and has any signer close it in one of the manual's two ways.
 func (w *world) closeDepot(ctx context.Context, r *rand.Rand) error {
-	name := fmt.Sprint(darkPrefix, len(w.ended))
+	name := fmt.Sprint("closing", len(w.ended))
 	m, err := w.admit(ctx, name, record.Guest, pick(r, w.signers), name)
 	if err != nil {
 		return err
