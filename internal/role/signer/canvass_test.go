@@ -74,6 +74,12 @@ func (r *rack) dateHeadNow() {
 	}
 }
 
+// forHeadsOfAnyAge runs a test with a new head and an old one. Age returns how much longer the signers listen for that.
+func forHeadsOfAnyAge(t *testing.T, test func(t *testing.T, age func(*rack) time.Duration)) {
+	t.Run("a new head", func(t *testing.T) { test(t, func(r *rack) time.Duration { r.dateHeadNow(); return 0 }) })
+	t.Run("an old head", func(t *testing.T) { test(t, func(*rack) time.Duration { return 7 * time.Second }) })
+}
+
 func (r *rack) ready() int {
 	return len(slices.DeleteFunc(slices.Clone(r.signers), func(s *testSigner) bool { return !s.node.Up() || !s.Status().Ready }))
 }
@@ -104,13 +110,15 @@ func (r *rack) staysStopped(waiting string) {
 }
 
 func TestAPowerCutOfEveryServerEndsUnaidedWithOneSignerAndOneDepotGone(t *testing.T) {
-	r := newRack(t, "oslo", "rome", "bern")
-	r.run(0, r.old)
-	r.run(1, r.old)
-	r.dateHeadNow()
-	r.restore(r.snapshot)
-	r.signers[3].node.Crash()
-	r.resumesWithin(1500*time.Millisecond, 3)
+	forHeadsOfAnyAge(t, func(t *testing.T, age func(*rack) time.Duration) {
+		r := newRack(t, "oslo", "rome", "bern")
+		r.run(0, r.old)
+		r.run(1, r.old)
+		extra := age(r)
+		r.restore(r.snapshot)
+		r.signers[3].node.Crash()
+		r.resumesWithin(extra+1500*time.Millisecond, 3)
+	})
 }
 
 func TestOneSignerThatRestartsNeedsNoMachine(t *testing.T) {
@@ -181,21 +189,23 @@ type boaster struct{ witness }
 func (boaster) Opened(link node.Link) { node.Send(link, &wire.Have{Mark: wire.Mark{Height: 1 << 40}}) }
 
 func TestAStolenMachineStallsNothingWithAClaim(t *testing.T) {
-	r := newRack(t, "oslo", "rome", "rome")
-	r.run(0, r.old)
-	r.run(1, r.old)
-	r.dateHeadNow()
-	r.restore(r.snapshot)
-	stolen := r.members[2]
-	r.world.Add("stolen", stolen.Application.Address, stolen.Identity.Public(), func(env node.Env) error {
-		env.Accept(boaster{})
-		for _, to := range r.old.Authority().Coordinators {
-			env.Dial(to.Address, to.Key, boaster{})
-		}
-		return nil
+	forHeadsOfAnyAge(t, func(t *testing.T, age func(*rack) time.Duration) {
+		r := newRack(t, "oslo", "rome", "rome")
+		r.run(0, r.old)
+		r.run(1, r.old)
+		extra := age(r)
+		r.restore(r.snapshot)
+		stolen := r.members[2]
+		r.world.Add("stolen", stolen.Application.Address, stolen.Identity.Public(), func(env node.Env) error {
+			env.Accept(boaster{})
+			for _, to := range r.old.Authority().Coordinators {
+				env.Dial(to.Address, to.Key, boaster{})
+			}
+			return nil
+		})
+		r.resumesWithin(extra+5*time.Second, 4)
+		r.enrol(0, 1)
 	})
-	r.resumesWithin(5*time.Second, 4)
-	r.enrol(0, 1)
 }
 
 func TestOneMachineWithALaterHeadStopsTheServersUntilTheBlocksAreBack(t *testing.T) {
