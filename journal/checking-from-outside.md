@@ -20,7 +20,7 @@ So it passed on 0.5.0, which acknowledged updates from one replica and forked af
 - The check of signers' sequences did not know that a recovery ends unsealed admissions. It now requires the next admission to follow the recovery.
 - A run of four minutes stalled for good in four networks of four. Closed depots had been left with a machine that was off, and with two such beside two live ones,
   signers that start together wait for a third depot, as the manual says. That is a real cost of the rule for a small network: even a plain power cut then needs `recover`.
-  The run now leaves at most one such depot.
+  The run was then made to leave at most one such depot. It now leaves any number, and its operator ends the wait ([hearing-machines-out.md](hearing-machines-out.md)).
 - In an upgrade, `rotate` on an agent of 0.5.0 succeeds without a majority, though every server is upgraded. That is the old agent's own fault, so its answers are left out of that check.
 
 ## Whether the checks bite

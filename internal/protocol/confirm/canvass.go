@@ -44,6 +44,8 @@ type Canvass struct {
 	enough       bool
 
 	answered, refused map[uint32]bool
+	// dialled has when each machine was first dialled since then.
+	dialled map[uint32]time.Duration
 	// lowest is the least height that a machine of each depot has claimed.
 	lowest map[roster.Depot]uint64
 	// rumoured is the highest that was reported through a replica.
@@ -79,7 +81,9 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 }
 
 // listen begins the listening. A machine that refused a dial before may have started since.
-func (c *Canvass) listen(uptime time.Duration) { c.since, c.refused = uptime, map[uint32]bool{} }
+func (c *Canvass) listen(uptime time.Duration) {
+	c.since, c.refused, c.dialled = uptime, map[uint32]bool{}, map[uint32]time.Duration{}
+}
 
 func shuffled[T any](list []T, random *rand.Rand) []T {
 	random.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
@@ -121,13 +125,33 @@ func (c *Canvass) Changes(slot uint32, depot roster.Depot, height uint64) bool {
 // Refused notes that the host at a machine's address runs no agent.
 func (c *Canvass) Refused(slot uint32) { c.refused[slot] = true }
 
-// Unanswered returns the machines of the sample that have yet to answer.
-func (c *Canvass) Unanswered() []uint32 {
-	return slices.DeleteFunc(slices.Clone(c.sample), func(slot uint32) bool { return c.answered[slot] })
+// Dialled notes that a machine is being dialled.
+func (c *Canvass) Dialled(slot uint32, uptime time.Duration) {
+	if _, before := c.dialled[slot]; !before {
+		c.dialled[slot] = uptime
+	}
 }
 
-// AsksAll reports whether the sample is the whole fleet.
-func (c *Canvass) AsksAll() bool { return len(c.sample) == int(c.head.Summary.Machines) }
+// Unanswered returns the machines of the sample that have yet to answer. Those that have yet to be dialled come first.
+func (c *Canvass) Unanswered() []uint32 {
+	var first, rest []uint32
+	for _, slot := range c.sample {
+		switch _, dialled := c.dialled[slot]; {
+		case c.answered[slot]:
+		case dialled:
+			rest = append(rest, slot)
+		default:
+			first = append(first, slot)
+		}
+	}
+	return append(first, rest...)
+}
+
+// hasTime reports whether a machine's turn has yet to come, or came so lately that it may yet take the connection.
+func (c *Canvass) hasTime(slot uint32, uptime time.Duration) bool {
+	at, dialled := c.dialled[slot]
+	return !c.refused[slot] && (!dialled || uptime-at < Patience) && !c.Overdue(uptime)
+}
 
 // Heard reports whether a depot has answered, with any head.
 func (c *Canvass) Heard(depot roster.Depot) bool { return c.lowest[depot] != 0 }
@@ -157,7 +181,7 @@ func (c *Canvass) Lacking() int {
 func (c *Canvass) Listening(uptime time.Duration, now time.Time) bool {
 	wait, missing := shortListen, c.Unanswered()
 	switch age := now.Sub(time.UnixMilli(int64(c.head.Header.Time))).Abs(); {
-	case uptime-c.began < min(age/youth, dialIn):
+	case uptime-c.began < min(age/youth, dialIn), slices.ContainsFunc(missing, func(slot uint32) bool { return c.hasTime(slot, uptime) }):
 		return true
 	case len(c.sample) == 0:
 		return false

@@ -70,7 +70,8 @@ func TestHowLongACanvassListens(t *testing.T) {
 	} {
 		canvass := canvassOf(len(c.machines))
 		for i, does := range c.machines {
-			switch slot := canvass.sample[i]; does {
+			slot := canvass.sample[i]
+			switch canvass.Dialled(slot, time.Hour); does {
 			case refused:
 				canvass.Refused(slot)
 			case answers:

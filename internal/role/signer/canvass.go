@@ -18,6 +18,8 @@ const (
 	canvassTick, canvassRound = 50 * time.Millisecond, 250 * time.Millisecond
 	// Beyond its sample, the signer dials up to extraDials machines in each round, in depots that it still needs.
 	extraDials = 6
+	// depotDials bounds a round's dials into one depot, with those still under way. All signers share its uplink with its traffic.
+	depotDials = 2
 	// mostNamed bounds the depots that a status names.
 	mostNamed = 8
 
@@ -111,7 +113,7 @@ func (se *sealer) tickCanvass() {
 	case se.outranked():
 		se.announce(false)
 		se.followFurthest()
-		se.dialDepots(slices.DeleteFunc(c.Silent(), c.Heard))
+		se.dialPaced(se.drawFrom(slices.DeleteFunc(c.Silent(), c.Heard)))
 	case se.voting.rollCall.Answered(se.state()):
 		se.askMachines()
 	default:
@@ -122,11 +124,13 @@ func (se *sealer) tickCanvass() {
 
 func (se *sealer) askMachines() {
 	c, lacking := &se.canvass, se.depotsLacking() > 0
-	if se.dialSample(); c.announced && lacking {
-		se.dialDepots(c.Silent())
+	slots := se.sampleLeft()
+	if c.announced && lacking {
+		slots = append(slots, se.drawFrom(c.Silent())...)
 	}
-	// A poll has whole depots sign reports, so it is only for what the dials have not brought.
-	if c.announced && (lacking || c.AsksAll() && len(c.Unanswered()) > 0) {
+	se.dialPaced(slots)
+	// Whole depots answer a poll, so it waits a round, in which a quorum may end the asking.
+	if c.announced && (lacking || len(slots) > 0) {
 		se.tellReplicas(&wire.AskMachines{Nonce: trust.Hash(se.voting.rollCall.Nonce)})
 	}
 	se.announce(true)
@@ -147,19 +151,36 @@ func (b *base) tellReplicas(m wire.Message) {
 	}
 }
 
-func (se *sealer) dialSample() {
-	if c := &se.canvass; c.Listening(se.env.Uptime(), se.env.Now()) {
-		for _, slot := range c.Unanswered() {
-			se.askMachine(slot)
-		}
+// sampleLeft returns the machines of the sample that are still worth dialling.
+func (se *sealer) sampleLeft() []uint32 {
+	if !se.canvass.Listening(se.env.Uptime(), se.env.Now()) {
+		return nil
 	}
+	return se.canvass.Unanswered()
 }
 
-// dialDepots visits random machines of some depots.
-func (se *sealer) dialDepots(depots []roster.Depot) {
-	for range min(extraDials, 2*len(depots)) {
+// drawFrom returns random machines of some depots.
+func (se *sealer) drawFrom(depots []roster.Depot) (drawn []uint32) {
+	for range min(extraDials, depotDials*len(depots)) {
 		slots := se.canvass.Machines(depots[se.env.Rand().IntN(len(depots))])
-		se.askMachine(slots[se.env.Rand().IntN(len(slots))])
+		drawn = append(drawn, slots[se.env.Rand().IntN(len(slots))])
+	}
+	return drawn
+}
+
+// dialPaced dials the first machines that their depots have room for. A line that fills answers more slowly, and so gets fewer dials.
+func (se *sealer) dialPaced(slots []uint32) {
+	c, busy := &se.canvass, map[roster.Depot]int{}
+	for _, q := range c.inquiries {
+		if q.underWay() {
+			busy[q.entry.Depot]++
+		}
+	}
+	for _, slot := range slots {
+		if depot := c.Head().Roster.Entry(slot).Depot; busy[depot] < depotDials && c.inquiries[slot] == nil {
+			busy[depot]++
+			se.askMachine(slot)
+		}
 	}
 }
 

@@ -36,6 +36,7 @@ func (s *Signer) inquire(slot uint32) {
 	if c.inquiries[slot] != nil {
 		return
 	}
+	c.Dialled(slot, s.env.Uptime())
 	q := &inquiry{Signer: s, slot: slot, entry: c.Head().Roster.Entry(slot), dialled: s.env.Uptime()}
 	var identity trust.PublicKey
 	if k := s.ledger.Known(slot); k != nil && c.Head().Holds(k.Target()) {

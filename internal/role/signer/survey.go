@@ -63,7 +63,7 @@ func (v *survey) round() {
 	}
 	fetching := v.highestSealed() > v.from.Height() || v.feed.Shown() != nil && v.feed.Lost() == nil
 	if now < v.deadline && !v.sound() {
-		v.dialSample()
+		v.dialPaced(v.sampleLeft())
 		// With nothing known to be lost, this also gives the start-up wait its chance to end by itself.
 		if v.dial(c.Silent()); fetching || v.listening() || v.endsSoon() || now < v.quietAt && len(c.Silent()) > 0 {
 			v.env.After(canvassRound, v.round)
