@@ -174,9 +174,11 @@ func (l *life) startAgent() (err error) {
 		return err
 	}
 	status := l.agent.Status()
-	start.Height, start.Key = status.Head.Height, *l.key.Load()
-	if head := l.agent.Head(); head != nil && head.Height() > start.Height {
-		start.Proved = head.Height()
+	start.Key = *l.key.Load()
+	if head := l.agent.Head(); head != nil { // the status has none while the disk cannot sync
+		if start.Height = head.Whole().Height(); head.Height() > start.Height {
+			start.Proved = head.Height()
+		}
 	}
 	if status.Credential != nil {
 		l.credential.Store(status.Credential)
