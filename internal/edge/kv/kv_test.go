@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -248,5 +249,46 @@ func TestStoreOpensAfterAPowerCutAtEachWrite(t *testing.T) {
 		}
 		rows(t, disk, nil, nil)
 		must(t, disk.Close())
+	}
+}
+
+// After a failed sync Linux keeps a file's bytes readable, and no later sync of that file covers them.
+func TestWhatAnOpeningReadsAfterAFailedSyncIsDurable(t *testing.T) {
+	read := 0
+	for failAt := int64(1); ; failAt++ {
+		files := vfs.NewCrashableMem()
+		var count atomic.Int64
+		var failed atomic.Value
+		linux := errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate {
+				failed.CompareAndSwap(op.Path, "")
+			}
+			if op.Kind != errorfs.OpFileSync && op.Kind != errorfs.OpFileSyncData || !strings.ContainsAny(op.Path, "0123456789") {
+				return nil // the files have numbers, and their directories do not
+			} else if count.Add(1) == failAt {
+				failed.Store(op.Path)
+				return syscall.EIO
+			} else if failed.Load() == op.Path {
+				t.Errorf("sync %d failed, and %s is synced again", failAt, op.Path)
+			}
+			return nil
+		}))
+		confirmed, _ := fill(linux)
+		if count.Load() < failAt {
+			break
+		}
+		next, err := kv.OpenOn(linux, "data/db")
+		must(t, err)
+		seen := rows(t, next, []byte("key"), []byte("kez"))
+		cut, err := kv.OpenOn(files.CrashClone(vfs.CrashCloneCfg{}), "data/db")
+		must(t, err)
+		if kept := rows(t, cut, []byte("key"), []byte("kez")); !reflect.DeepEqual(kept, seen) {
+			t.Fatalf("sync %d failed: the next process read %v, and a power cut left %v", failAt, seen, kept)
+		}
+		read += len(seen) - confirmed
+		must(t, errors.Join(next.Close(), cut.Close()))
+	}
+	if read == 0 {
+		t.Fatal("no failed write was ever read")
 	}
 }
