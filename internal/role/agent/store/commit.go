@@ -22,13 +22,19 @@ func (j *Journal) save() {
 	}
 }
 
-// wanted is the room that leaves a quarter free.
-func (j *Journal) wanted() int {
-	size, room := j.size, fullRoom
+// needed is the size of all that is to be kept.
+func (j *Journal) needed() int {
+	size := j.size
 	for _, it := range j.due {
 		size += len(it.data) - len(it.kept)
 	}
-	for size > room/4*3 {
+	return size
+}
+
+// wanted is the room that leaves a quarter free.
+func (j *Journal) wanted() int {
+	room := fullRoom
+	for size := j.needed(); size > room/4*3; {
 		room *= 2
 	}
 	return room
@@ -60,6 +66,10 @@ type version struct {
 
 // prepare writes those of the due items that fit. The others wait for room.
 func (j *Journal) prepare() Write {
+	if j.enlarge.err != nil && j.needed() > j.limit(entryDenial) {
+		// Whom these name is among the exclusions, at a byte or two each.
+		j.drop(func(it *item) bool { return it.is(entryDenial) && it.until <= j.shutOut })
+	}
 	var batch []version
 	var entries [][]byte
 	size, added := j.size, 0
@@ -94,7 +104,7 @@ func (j *Journal) base(batch []version) (entries [][]byte) {
 	for _, it := range j.items {
 		if data := newer[it]; data != nil {
 			entries = append(entries, data)
-		} else if it.kept != nil && j.holds(it) {
+		} else if it.kept != nil {
 			entries = append(entries, it.kept)
 		}
 	}
@@ -141,13 +151,9 @@ func (j *Journal) prepareRoom() Write {
 			return fmt.Errorf("setting room aside for denials: %w", err)
 		}
 		return nil
-	}, Done: func(err error) {
+	}, Done: func(error) {
 		if j.room = j.log.room; j.room > 0 && batch != nil {
 			j.wrote(batch, nil)
-		}
-		// Whom these name is among the exclusions, at a byte or two each.
-		if err != nil && len(j.due) > 0 {
-			j.drop(func(it *item) bool { return it.is(entryDenial) && it.until <= j.shutOut })
 		}
 		j.save()
 		j.resized()

@@ -144,10 +144,9 @@ func (h *halves) grow(room int) error {
 	if err := h.open(); err != nil || room <= h.room {
 		return err
 	}
-	h.sound = false
 	if err := disk.Put(h.file, 2*h.room, blanks(2*room-2*h.room)...); err != nil {
 		return err
 	}
-	h.room, h.reach = room, [2]int{2 * h.room}
+	h.room, h.reach, h.sound = room, [2]int{2 * h.room}, false
 	return nil
 }

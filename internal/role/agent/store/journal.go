@@ -243,7 +243,7 @@ func (j *Journal) drop(needless func(*item) bool) {
 	j.ending = slices.DeleteFunc(j.ending, func(it *item) bool {
 		if j.holds(it) && needless(it) {
 			delete(j.byKey, it.key)
-			j.size -= len(it.kept)
+			j.size, it.data, it.kept = j.size-len(it.kept), nil, nil
 		}
 		return it.until == forever || !j.holds(it)
 	})

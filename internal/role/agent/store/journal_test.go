@@ -125,10 +125,8 @@ func TestJ2AFullDiskTakesDenialsForAsLongAsHeadsSettleThem(t *testing.T) {
 	c.deny(open)
 	for n, m := range f.machines {
 		d := f.denial(n)
-		if c.deny(d); !c.journal.HasDenials() {
-			if c.world.Run(2 * time.Second); !c.journal.HasDenials() {
-				t.Fatalf("denial %d: %v", n, c.writer.Err())
-			}
+		if !c.deny(d) {
+			t.Fatalf("denial %d: %v", n, c.writer.Err())
 		}
 		applied := f.net.Commit(f.net.Leave(m))
 		c.journal.End([]trust.Hash{d.ID()}, f.net.State.Height())

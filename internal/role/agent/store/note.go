@@ -63,7 +63,7 @@ func (j *Journal) prepareNote() Write {
 	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: j.network}), codec.Encode(&entry{kind: entryOwed, owed: owed})}
 	left := noteSize - 2*headerSize - len(entries[0]) - len(entries[1])
 	for _, it := range slices.Backward(j.items) {
-		if it.is(entryDenial) && it.until == forever && len(it.data) <= left {
+		if it.until == forever && it.is(entryDenial) && len(it.data) <= left {
 			entries, left = append(entries, it.data), left-len(it.data)
 		}
 	}
