@@ -12,6 +12,8 @@ import (
 // slack keeps a short run from being begun again often.
 const slack = 8 << 10
 
+var nothing = Write{Do: func(disk.Disk) error { return nil }}
+
 // save has what is due written, and the file made or grown if need be.
 func (j *Journal) save() {
 	if j.room > 0 && len(j.due) > 0 {
@@ -79,7 +81,7 @@ func (j *Journal) prepare() Write {
 		}
 	}
 	if len(batch) == 0 {
-		return Write{Do: func(disk.Disk) error { return nil }}
+		return nothing
 	}
 	kind := kindAdded
 	if !j.log.takes(added+headerSize) || j.log.end-j.log.start > 2*size+slack {
@@ -131,28 +133,33 @@ func (j *Journal) wrote(batch []version, err error) {
 	}
 }
 
-// prepareRoom makes the file, or grows it. A new one says from the first what is owed.
+// prepareRoom makes the file, or a larger one. That says from the first what is owed.
 func (j *Journal) prepareRoom() Write {
 	var batch []version
-	var entries [][]byte
 	for _, it := range j.due {
-		if j.room == 0 && (it.is(entryNetwork) || it.is(entryOwed)) {
-			batch, entries = append(batch, version{it, it.data}), append(entries, it.data)
+		if it.is(entryNetwork) || it.is(entryOwed) {
+			batch = append(batch, version{it, it.data})
 		}
 	}
-	room, spare := j.wanted(), j.legacy.spare
-	return Write{Do: func(disk.Disk) error {
-		if j.log.room == 0 {
-			if err := j.log.create(bodyOf(entries...), spare); err != nil {
-				return unkept(err)
-			}
+	room, body, first := j.wanted(), bodyOf(j.base(batch)...), j.size == 0
+	if room <= j.room {
+		return nothing
+	}
+	var made bool
+	return Write{Do: func(d disk.Disk) error {
+		err := j.log.create(room, body)
+		if made = err == nil; !made && first && j.legacy.spare != "" {
+			made = j.log.install(j.legacy.spare, d.Overwrite, leastRoom, body) == nil
 		}
-		if err := j.log.grow(room); err != nil {
+		if made {
+			_ = j.log.open() // the first write tries again, and reports it
+		}
+		if err != nil && j.log.room > 0 {
 			return fmt.Errorf("setting room aside for denials: %w", err)
 		}
-		return nil
+		return unkept(err)
 	}, Done: func(error) {
-		if j.room = j.log.room; j.room > 0 && batch != nil {
+		if j.room = j.log.room; made {
 			j.wrote(batch, nil)
 		}
 		j.save()

@@ -62,14 +62,14 @@ func (h *halves) read(data []byte) (run []record, reached uint64) {
 		}
 		run, h.end, h.last = append(run, r), at+r.size, r.height
 	}
-	if h.room = 1 << bits.Len(uint(len(data))) / 4; h.room < leastRoom || h.start < h.room && h.room < h.end || h.start > h.room {
+	if h.room = len(data) / 2; h.room < leastRoom || bits.OnesCount(uint(len(data))) != 1 || h.start%h.room != 0 || h.end > h.start+h.room {
 		h.room = 0 // it was cut short
 		return run, reached
 	}
 	for half := range h.reach {
 		h.reach[half] = usedOf(data[half*h.room:][:h.room])
 	}
-	h.sound, h.unsure = h.tried == h.last && h.start%h.room == 0, data[h.start:h.end]
+	h.sound, h.unsure = h.tried == h.last, data[h.start:h.end]
 	return run, reached
 }
 
@@ -123,30 +123,34 @@ func (h *halves) put(kind recordKind, body [][]byte) error {
 	return err
 }
 
-// create makes the file with one base. If that fails, a spare file of twice leastRoom may become it.
-func (h *halves) create(body [][]byte, spare string) error {
-	h.tried++
-	pieces, size := frame(kindBase, h.tried, body...)
-	room := fullRoom
-	err := disk.Replace(h.disk, JournalFile, append(pieces, blanks(2*room-size)...)...)
+// create replaces the file by one with halves of some size, and one base.
+func (h *halves) create(room int, body [][]byte) error {
+	const draft = JournalFile + ".new"
+	err := h.install(draft, h.disk.Write, room, body)
 	if err != nil {
-		if room = leastRoom; spare == "" || h.disk.Overwrite(spare, append(pieces, blanks(2*room-size)...)...) != nil ||
-			h.disk.Sync(spare) != nil || h.disk.Rename(spare, JournalFile) != nil || h.disk.SyncDir() != nil {
-			return err
-		}
+		_ = h.disk.Remove(draft) // only frees space
 	}
-	*h = halves{disk: h.disk, room: room, end: size, reach: [2]int{size}, tried: h.tried, last: h.tried, sound: true}
-	return nil
+	return err
 }
 
-// grow lengthens the file to halves of some power of two. All that it has is then in the first.
-func (h *halves) grow(room int) error {
-	if err := h.open(); err != nil || room <= h.room {
+// install fills a file, and makes it the journal.
+func (h *halves) install(name string, write func(string, ...[]byte) error, room int, body [][]byte) error {
+	pieces, size := frame(kindBase, h.tried+1, body...)
+	if err := write(name, append(pieces, blanks(2*room-size)...)...); err != nil {
+		return err
+	} else if err := h.disk.Sync(name); err != nil {
 		return err
 	}
-	if err := disk.Put(h.file, 2*h.room, blanks(2*room-2*h.room)...); err != nil {
+	if h.file != nil {
+		_ = h.file.Close() // all that counts was synced
+	}
+	// After a failure from here on a power cut may leave either file, so neither takes a write.
+	*h = halves{disk: h.disk, tried: h.tried + 1}
+	if err := h.disk.Rename(name, JournalFile); err != nil {
+		return err
+	} else if err := h.disk.SyncDir(); err != nil {
 		return err
 	}
-	h.room, h.reach, h.sound = room, [2]int{2 * h.room}, false
+	h.room, h.end, h.reach[0], h.last, h.sound = room, size, size, h.tried, true
 	return nil
 }

@@ -259,7 +259,7 @@ func WriteJournal(d disk.Disk, network trust.Hash) error {
 		return nil
 	}
 	body := bodyOf(codec.Encode(&entry{kind: entryNetwork, network: network}), codec.Encode(&entry{kind: entryOwed}))
-	if err := (&halves{disk: d}).create(body, ""); err != nil {
+	if err := (&halves{disk: d}).create(fullRoom, body); err != nil {
 		return err
 	}
 	return errors.Join(writeNote(d, 1, body), d.Sync(NoteFile), d.SyncDir())

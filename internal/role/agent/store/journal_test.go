@@ -140,7 +140,7 @@ func TestJ2AFullDiskTakesDenialsForAsLongAsHeadsSettleThem(t *testing.T) {
 }
 
 func TestJ2DenialsThatDoNotFitHoldUpNeitherSmallerOnesNorExclusions(t *testing.T) {
-	f := newFullDisk(t, 2)
+	f := newFullDisk(t, 500)
 	c, large := f.start(f.disk), 0
 	for c.deny(f.massDenial(large, trust.MaxItems)) {
 		large++
@@ -150,11 +150,13 @@ func TestJ2DenialsThatDoNotFitHoldUpNeitherSmallerOnesNorExclusions(t *testing.T
 	}
 	for n := 2; c.deny(f.denial(n)); n++ {
 	}
-	f.commit(f.net.Leave(f.machines[0]))
+	f.leave(f.machines)
 	c.chain.Advance(f.net.State, f.applied)
 	c.chain.Save()
 	c.world.Run(time.Second)
-	f.wantDenied(f.disk, f.stored, 0)
+	if got := f.denied(f.disk, f.stored); len(got) != len(f.machines) {
+		t.Fatalf("it shuts out %d machines: %v", len(got), c.writer.Err())
+	}
 
 	f.disk.SetCapacity(-1)
 	if c.world.Run(5 * time.Second); c.writer.Err() != nil || !f.start(f.disk.Clone()).has(f.massDenial(large, trust.MaxItems)) {
@@ -170,7 +172,7 @@ func TestJ3WhatIsCalledDurableOutlastsFailedSyncsKillsAndPowerCuts(t *testing.T)
 	for range 40 {
 		blocks, heads = append(blocks, l.net.Commit(l.net.Rotate(l.machines[0]))), append(heads, l.net.State)
 	}
-	for seed := range uint64(150) {
+	for seed := range uint64(300) {
 		random, d := rand.New(rand.NewPCG(seed, 0)), l.disk.Clone()
 		var durable []*trust.Denial
 		var height uint64

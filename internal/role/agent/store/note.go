@@ -54,7 +54,7 @@ func (j *Journal) Note(digest [8]byte) {
 func (j *Journal) prepareNote() Write {
 	// While the journal is away, the old note may be all that tells of its loss.
 	if j.room == 0 || j.write.err != nil || j.last < j.noted.record {
-		return Write{Do: func(disk.Disk) error { return nil }}
+		return nothing
 	}
 	owed := Owed{Digest: j.noted.Digest, Height: max(j.noted.Height, j.owed.Height)}
 	if j.owed.Denials {
