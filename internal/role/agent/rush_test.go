@@ -9,7 +9,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -22,6 +23,7 @@ import (
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/lab/child"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
@@ -50,6 +52,10 @@ type rushReport struct {
 // BenchmarkRush has another process call one real agent: a link, a contact, WireGuard's handshake
 // and a ping, each from another machine. Run it with -benchtime 1x -cpu 4 -calls 4000.
 func BenchmarkRush(b *testing.B) {
+	if *rushTarget != "" {
+		must(child.Spread(0))
+		debug.SetGCPercent(400)
+	}
 	network := trusttest.New(1, 12)
 	machines := network.Enrol(0, "north", rushFleet)
 	if *rushTarget != "" {
@@ -57,10 +63,16 @@ func BenchmarkRush(b *testing.B) {
 		return
 	}
 	h := startCallee(b, network, machines[0])
-	callers := exec.CommandContext(b.Context(), os.Args[0], "-test.run=^$", "-test.bench=Rush$", "-test.benchtime=1x",
-		fmt.Sprint("-calls=", *rushCalls), fmt.Sprint("-redial=", *rushRedial), "-rush-target="+h.Address().String())
-	said := json.NewDecoder(trusttest.Must(callers.StderrPipe()))
-	must(callers.Start())
+	output, input, err := os.Pipe()
+	must(err)
+	// WireGuard starts workers for each processor, which would make the callers dearer than their calls.
+	callers := trusttest.Must(child.Start(child.Spec{Path: os.Args[0], Log: fmt.Sprint("/dev/fd/", input.Fd()), OneCPU: true, Args: []string{
+		"-test.run=^$", "-test.bench=Rush$", "-test.benchtime=1x", fmt.Sprint("-test.cpu=", runtime.NumCPU()),
+		fmt.Sprint("-calls=", *rushCalls), fmt.Sprint("-redial=", *rushRedial), "-rush-target=" + h.Address().String(),
+	}}))
+	input.Close()
+	defer callers.Kill()
+	said := json.NewDecoder(output)
 	must(said.Decode(new(rushReport))) // an empty one marks the start
 	time.Sleep(rushSettles)
 	var worst time.Duration
@@ -72,7 +84,7 @@ func BenchmarkRush(b *testing.B) {
 	}
 	used += processorTime()
 	var report rushReport
-	must(errors.Join(said.Decode(&report), callers.Wait()))
+	must(said.Decode(&report))
 	seconds := (rushLasts - rushSettles).Seconds()
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(report.Served)/seconds, "served/s")
@@ -110,7 +122,7 @@ func (answerOnly) WriteToUDPAddrPort(p []byte, _ netip.AddrPort) (int, error) { 
 
 func tunnelAt(ip netip.Addr) *tunnel.Tunnel {
 	return trusttest.Must(tunnel.New(tunnel.Config{
-		Device: tunnel.NewPort(func(netip.Addr, []byte) {}), Listen: netip.AddrPortFrom(ip, 0), IdleAfter: 3 * time.Second,
+		Device: tunnel.NewPort(func(netip.Addr, []byte) {}), Listen: netip.AddrPortFrom(ip, 0), IdleAfter: 5 * time.Second,
 	}))
 }
 
