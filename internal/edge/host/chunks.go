@@ -53,7 +53,9 @@ func (r *reader) nextChunk() error {
 	case kind == chunkTaken:
 		err = r.link.noteDelivered(number)
 	case kind == chunkUrgent && number <= node.MaxUrgent:
-		err = r.readUrgent(number)
+		if err = r.readUrgent(number); err == nil {
+			err = r.paceSmall(min(number, pacedFrame))
+		}
 	default:
 		return errBadChunk
 	}

@@ -11,7 +11,7 @@ import (
 // of large ones would grow the heap by a gigabyte for each second that a collection takes.
 const (
 	pacedFrame = 2 * recordSize
-	// pacedBytes is what one address may send in such frames at once, and then each second.
+	// pacedBytes is what one address may send at once, and then each second.
 	pacedBytes = 16 << 20
 	// pacedAddresses may each send that much. More than so many share what those would get.
 	pacedAddresses = 2
@@ -35,8 +35,27 @@ func (p pace) delay(source netip.Addr, bytes int, now time.Duration) time.Durati
 
 // Reserve implements wire.Reserver. A stranger waits here for its pace, before its frame takes more memory.
 func (r *reader) Reserve(bytes int) error {
+	if r.consumed+bytes <= pacedFrame {
+		return nil
+	}
+	return r.keepPace(bytes)
+}
+
+// paceSmall counts a frame that was too small to be paced by itself. A flood of those is dearer still.
+func (r *reader) paceSmall(size int) error {
+	if size > pacedFrame {
+		return nil
+	}
+	if r.unpaced += size + frameOverhead; r.unpaced < pacedFrame {
+		return nil
+	}
+	defer func() { r.unpaced = 0 }()
+	return r.keepPace(r.unpaced)
+}
+
+func (r *reader) keepPace(bytes int) error {
 	l, h := r.link, r.link.host
-	if r.consumed+bytes <= pacedFrame || !l.stranger() {
+	if !l.stranger() {
 		return nil
 	}
 	h.mu.Lock()

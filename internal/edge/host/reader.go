@@ -23,6 +23,7 @@ type reader struct {
 
 	batch     []wire.Message
 	batchCost int
+	unpaced   int // the cost of small frames since the last was charged to the pace
 
 	urgent   int       // the size of an urgent frame that is being read
 	spoke    bool      // a frame has arrived
@@ -43,7 +44,12 @@ func (r *reader) run() {
 			r.stop(err)
 			return
 		}
+		size := r.consumed
 		r.spoke, r.waits, r.consumed, r.expected, r.began = true, 0, 0, 0, time.Time{}
+		if err := r.paceSmall(size); err != nil {
+			r.stop(err)
+			return
+		}
 	}
 }
 
