@@ -39,7 +39,7 @@ func (b watchedBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 func (b watchedBind) passes(datagram []byte, from conn.Endpoint) bool {
 	switch {
 	case len(datagram) == device.MessageInitiationSize && datagram[0] == device.MessageInitiationType:
-		return !b.tunnel.keepEarly(from, datagram) && !b.tunnel.isCopy(addressOf(from), datagram)
+		return !b.tunnel.keepEarly(from, datagram) && !b.tunnel.takeInitiation(from, datagram)
 	case len(datagram) == device.MessageResponseSize && datagram[0] == device.MessageResponseType:
 		b.tunnel.receivedResponse(addressOf(from))
 	case len(datagram) == device.MessageCookieReplySize && datagram[0] == device.MessageCookieReplyType:
@@ -72,6 +72,9 @@ func addressOf(endpoint conn.Endpoint) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
+// receiveBuffer is what WireGuard's own bind asks for. Linux's default holds only some 200 datagrams.
+const receiveBuffer = 7 << 20
+
 // A plainBind moves one datagram at a time through one socket of a Network.
 // It needs a hundredth of the memory of WireGuard's batching bind.
 type plainBind struct {
@@ -86,6 +89,9 @@ func (b *plainBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 	socket, err := b.network.ListenPacket(netip.AddrPortFrom(b.ip, port))
 	if err != nil {
 		return nil, 0, err
+	}
+	if sized, ok := socket.(interface{ SetReadBuffer(bytes int) error }); ok {
+		_ = sized.SetReadBuffer(receiveBuffer) // it fails only if closed
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -176,7 +176,7 @@ func (e *engine) dropSession(key trust.NodeKey) (initiate func()) {
 }
 
 // respond answers an initiation if it is a current peer's.
-func (e *engine) respond(to *earlyInitiation) {
+func (e *engine) respond(to *initiation) {
 	var message device.MessageInitiation
 	if _, err := binary.Decode(to.datagram, binary.LittleEndian, &message); err != nil {
 		return

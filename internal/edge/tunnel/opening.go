@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.zx2c4.com/wireguard/conn"
 	"golang.zx2c4.com/wireguard/device"
 )
 
@@ -69,21 +70,25 @@ func (t *Tunnel) sentOpening(to netip.AddrPort, datagram []byte) {
 	}
 }
 
-// isCopy reports whether WireGuard has already been given this initiation.
-// Its own check for replays lets two workers accept the same one at once, and
-// then the two ends may keep different sessions.
-func (t *Tunnel) isCopy(from netip.AddrPort, initiation []byte) bool {
+// takeInitiation reports whether WireGuard must not get an initiation: a new peer's first goes to the
+// responder, and a copy nowhere. WireGuard's own check for replays lets two workers accept the same one at
+// once, and then the two ends may keep different sessions.
+func (t *Tunnel) takeInitiation(from conn.Endpoint, datagram []byte) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	r := t.opening[from]
+	r := t.opening[addressOf(from)]
 	if r == nil || !r.ready {
 		return false
 	}
-	if bytes.Equal(r.first.theirs, initiation) {
+	last := r.first.theirs
+	if bytes.Equal(last, datagram) {
 		return true
 	}
-	r.first.theirs = slices.Clone(initiation)
-	return false
+	r.first.theirs = slices.Clone(datagram)
+	if e, first := t.engine, (&initiation{r.first.theirs, from}); last == nil {
+		t.responder.add(func() { e.respond(first) })
+	}
+	return last == nil
 }
 
 func (t *Tunnel) receivedResponse(from netip.AddrPort) {

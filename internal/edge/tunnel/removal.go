@@ -48,14 +48,14 @@ func (t *Tunnel) removePeer(r *route) {
 	}
 	go func() {
 		stop()
-		if early := t.endTeardown(r); early != nil && !t.isCopy(addressOf(early.from), early.datagram) {
+		if early := t.endTeardown(r); early != nil && !t.takeInitiation(early.from, early.datagram) {
 			e.respond(early)
 		}
 	}()
 }
 
 // endTeardown returns any initiation that came meanwhile.
-func (t *Tunnel) endTeardown(r *route) *earlyInitiation {
+func (t *Tunnel) endTeardown(r *route) *initiation {
 	t.control.Lock()
 	defer t.control.Unlock()
 	if t.closed {
@@ -130,8 +130,8 @@ func (s *peerSet) clashes(peer Peer) bool {
 	return peer.Address.IsValid() && (s.byKey[peer.Key].Address.IsValid() || s.byAddress[peer.Address].Address.IsValid())
 }
 
-// An earlyInitiation is the start of a handshake that came during a teardown.
-type earlyInitiation struct {
+// An initiation is the start of a handshake.
+type initiation struct {
 	datagram []byte
 	from     conn.Endpoint
 }
@@ -143,7 +143,7 @@ func (t *Tunnel) keepEarly(from conn.Endpoint, datagram []byte) bool {
 	defer t.mu.Unlock()
 	leaving := t.leavingAt[addressOf(from)]
 	if len(leaving) > 0 {
-		leaving[0].early = &earlyInitiation{slices.Clone(datagram), from}
+		leaving[0].early = &initiation{slices.Clone(datagram), from}
 	}
 	return len(leaving) > 0
 }

@@ -49,7 +49,7 @@ type route struct {
 	probed   time.Time
 	reported time.Time // the last event about it
 	first    firstHandshake
-	early    *earlyInitiation
+	early    *initiation // one that came during its teardown
 
 	timer *time.Timer
 	due   time.Time

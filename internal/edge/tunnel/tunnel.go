@@ -118,6 +118,7 @@ type Tunnel struct {
 	pings     map[uint64]ping
 
 	anyOpening atomic.Bool
+	responder  responder
 }
 
 // New reserves the UDP port and starts the device. No packet passes before
@@ -198,7 +199,9 @@ func (t *Tunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 
 // AddPeer lets packets pass to and from a peer, starting with those that are
 // held for it. It replaces any peer that has the same address or key.
+// It may wait a few milliseconds for the handshakes of earlier peers.
 func (t *Tunnel) AddPeer(peer Peer) error {
+	t.responder.drag()
 	t.control.Lock()
 	defer t.control.Unlock()
 	peer.Endpoint = sockets.Unmap(peer.Endpoint)
