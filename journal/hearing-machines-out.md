@@ -58,3 +58,4 @@ Other servers learn of a wait by an unsigned word. A replica that forges it only
 - The first test of the replicas' word passed without it, by a margin of milliseconds. Its machine now takes 2 s to answer.
 - The black-box run's operator knew a depot that is off by its name, which a recovery loses, and left two networks of two waiting.
 - Two older tests restart on a head that the fixture dates in 1970. They keep their limits for a new head, and have 7 s more for the old one.
+- `token create` on a network founded seconds before failed while the signer listened. It now waits for a signer that needs nothing but time.

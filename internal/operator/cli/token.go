@@ -112,7 +112,7 @@ exits with 5 and changes nothing.`,
 			if a.dryRun {
 				return a.print(request, func() { a.say("Would issue 1 token.") })
 			}
-			tokens, err := call(a, a.signer(), control.TokensRoute, []control.TokenRequest{request})
+			tokens, err := a.issueTokens(a.signer(), []control.TokenRequest{request})
 			if err != nil {
 				return err
 			}
@@ -265,4 +265,16 @@ func (a *app) findTokens(client *control.Client, names []string, tokenFile strin
 		w.IDs = append(w.IDs, id)
 	}
 	return w, nil
+}
+
+// issueTokens first waits for a signer that has just started, if it is about to be ready.
+func (a *app) issueTokens(client *control.Client, requests []control.TokenRequest) ([]control.Token, error) {
+	err := a.poll("the signer to hear the machines out", func() (bool, error) {
+		status, err := call(a, client, control.StatusRoute, control.None{})
+		return status.Signer == nil || !status.Signer.Listening, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return call(a, client, control.TokensRoute, requests)
 }

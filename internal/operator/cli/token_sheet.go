@@ -207,7 +207,7 @@ func (a *app) issueAll(missing []control.TokenRequest, out *tokenFile) (issued i
 	progress := terminal.NewProgress(a.errOut, "issuing", len(missing))
 	defer progress.Close()
 	for batch := range slices.Chunk(missing, min(max(minTokenBatch, len(missing)/20), trust.MaxItems)) {
-		tokens, err := call(a, client, control.TokensRoute, batch)
+		tokens, err := a.issueTokens(client, batch)
 		if err != nil {
 			return issued, err
 		}

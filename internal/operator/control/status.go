@@ -83,6 +83,8 @@ type SignerStatus struct {
 	Replicas  int  `json:"replicas_connected"`
 	Waiting   int  `json:"waiting_updates"`
 	Proposals int  `json:"proposals"`
+	// Listening is set while it is not ready only because machines have a few seconds more to answer.
+	Listening bool `json:"listening,omitempty"`
 	// Signers are the names of those that have lately proved to be up, and Votes the sum of those that are not Starting.
 	Signers []string `json:"signers"`
 	Votes   int      `json:"votes"`

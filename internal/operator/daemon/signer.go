@@ -105,7 +105,7 @@ func reportSigner(k signerRole, status *control.Status) {
 	k.report(status)
 	status.LockOff, status.Denials, status.Stale = own.LockOff, own.Denials, own.Stale
 	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
-		Waiting: own.Unsealed, Proposals: own.Proposals}
+		Waiting: own.Unsealed, Proposals: own.Proposals, Listening: own.Listening}
 	status.Signer.Signers, status.Starting, status.Signer.Votes = tallySigners(k.role.Ledger().State().Authority(), own.Heard, own.Starting)
 	switch {
 	case own.Name == "":

@@ -90,6 +90,11 @@ func (se *sealer) listening() bool {
 		slices.ContainsFunc(slices.Collect(maps.Values(c.awaiting)), func(at time.Duration) bool { return now-at < confirm.WordLasts }))
 }
 
+// votesSoon reports whether the signer has only to listen for a few seconds more.
+func (se *sealer) votesSoon() bool {
+	return se.canvass.announced && !se.emptied() && se.depotsLacking() == 0
+}
+
 func (se *sealer) startCanvass() {
 	if c := &se.canvass; !c.running {
 		c.running = true

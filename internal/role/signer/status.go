@@ -15,6 +15,8 @@ type Status struct {
 	// Otherwise Waiting says for what.
 	Ready   bool
 	Waiting string
+	// Listening says that the wait ends by itself within seconds.
+	Listening bool
 	// Round is the round of sealing that it is in.
 	Round uint64
 	// Replicas counts the open links, of Coordinators that it dials.
@@ -44,7 +46,7 @@ func (s *Signer) Status() Status {
 	state := s.state()
 	status := Status{
 		Head: state.Head(), Epoch: state.Authority().Epoch,
-		Ready: s.voter.Ready(), Waiting: s.waitingFor(), Round: s.voter.Standing().Opening.Round,
+		Ready: s.voter.Ready(), Waiting: s.waitingFor(), Listening: s.votesSoon(), Round: s.voter.Standing().Opening.Round,
 		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()),
 		Heard: s.heard(), Starting: s.canvass.others.List(s.env.Uptime()),
 		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),

@@ -65,17 +65,12 @@ func (v *survey) round() {
 	if now < v.deadline && !v.sound() {
 		v.dialPaced(v.sampleLeft())
 		// With nothing known to be lost, this also gives the start-up wait its chance to end by itself.
-		if v.dial(c.Silent()); fetching || v.listening() || v.endsSoon() || now < v.quietAt && len(c.Silent()) > 0 {
+		if v.dial(c.Silent()); fetching || v.listening() || v.votesSoon() || now < v.quietAt && len(c.Silent()) > 0 {
 			v.env.After(canvassRound, v.round)
 			return
 		}
 	}
 	v.done(v.result())
-}
-
-// endsSoon reports whether the signer has only to listen for it to vote.
-func (v *survey) endsSoon() bool {
-	return v.canvass.announced && !v.emptied() && v.depotsLacking() == 0
 }
 
 // dial gives each depot a turn before any has another.
