@@ -125,6 +125,9 @@ func (n *Node) resolve(address string) (to *Node, lost bool) {
 
 func (p *process) Dial(address string, peer trust.PublicKey, h node.Handler) node.Link {
 	l := newLink(p, h)
+	if p.alive() {
+		p.world.Dialled(p.node, address)
+	}
 	to, _ := p.node.resolve(address)
 	if far := p.node.distanceTo(to); far > 0 {
 		p.world.After(p.lead()+2*far, func() { l.stirred = p.world.now }) // TCP's answer
@@ -166,6 +169,8 @@ func (l *link) connect(address string, peer trust.PublicKey) {
 		w.After(time.Second, func() { l.connect(address, peer) })
 	case to == nil || to.process == nil || to.process.accept == nil:
 		l.abort(ErrRefused)
+	case l.flights == 0 && to.Sheds != nil && to.Sheds():
+		l.abort(node.ErrBusy)
 	case peer != trust.PublicKey{} && peer != to.Key:
 		l.abort(ErrWrongKey)
 	case l.flights < len(handshakeFlights) && from.Uplink != to.Uplink:

@@ -27,6 +27,8 @@ type Node struct {
 	// Err is the last error with which the program failed, or failed to start.
 	// Such a program is started again a second later, as a supervisor would.
 	Err error
+	// Sheds, if set, is asked about each caller, and turns it away as a busy host does.
+	Sheds func() bool
 	// Stopped, if set, is called whenever the program ends.
 	Stopped func()
 

@@ -45,6 +45,8 @@ type World struct {
 	Intercept func(from, to *Node, message wire.Message) bool
 	// Meter is told of all that crosses the network, with its size.
 	Meter func(from, to *Node, what Traffic, size int)
+	// Dialled is told of each dial as it is made, whatever comes of it.
+	Dialled func(from *Node, address string)
 
 	rand      *rand.Rand
 	now       time.Duration
@@ -66,9 +68,10 @@ func NewWorld(seed uint64) *World {
 		rand:      rand.New(rand.NewPCG(seed, 0)),
 		trace:     fnv.New64a(),
 		byAddress: map[netip.AddrPort]*Node{}, private: map[netip.AddrPort]bool{},
-		byName: map[string]*Node{},
-		cuts:   map[route]bool{},
-		Meter:  func(*Node, *Node, Traffic, int) {},
+		byName:  map[string]*Node{},
+		cuts:    map[route]bool{},
+		Meter:   func(*Node, *Node, Traffic, int) {},
+		Dialled: func(*Node, string) {},
 	}
 }
 

@@ -20,9 +20,7 @@ const (
 
 func (f *fleet) end() {
 	f.note("end of the storm", "")
-	for i := 0; i < len(f.repairs) && !f.failed(); i++ { // a repair can set off an armed fault
-		f.repairs[i].do()
-	}
+	f.repairAll()
 	if f.oneIn(2) {
 		f.doWithoutCoordinator()
 	}
@@ -32,6 +30,12 @@ func (f *fleet) end() {
 	f.awaitTraffic(slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool { return !f.belongs(m, f.newest()) }))
 	if f.oneIn(4) {
 		f.loseTheLastBlock()
+	}
+}
+
+func (f *fleet) repairAll() {
+	for i := 0; i < len(f.repairs) && !f.failed(); i++ { // a repair can set off an armed fault
+		f.repairs[i].do()
 	}
 }
 
@@ -51,14 +55,16 @@ func (f *fleet) loseTheLastBlock() {
 }
 
 // await runs until check has no complaint, for at most the deadline.
-func (f *fleet) await(promise string, check func() error) {
-	for end := f.Elapsed() + deadline; !f.failed(); f.run(poll) {
+func (f *fleet) await(promise string, check func() error) { f.within(deadline, promise, check) }
+
+func (f *fleet) within(limit time.Duration, promise string, check func() error) {
+	for end := f.Elapsed() + limit; !f.failed(); f.run(poll) {
 		err := check()
 		if err == nil {
 			return
 		}
 		if f.Elapsed() >= end {
-			f.fail("%s: after %v, %v", promise, deadline, err)
+			f.fail("%s: after %v, %v", promise, limit, err)
 		}
 	}
 }

@@ -202,6 +202,7 @@ func (f *fleet) failMachineDisk() {
 	m := pick(f, f.machines)
 	d, kind := m.disk, f.random.IntN(4)
 	f.note("machine disk fault", "%s, of kind %d", m.Name, kind)
+	m.faulty = m.faulty || kind < 3
 	switch kind {
 	case 0:
 		d.FailAt(1+f.random.IntN(8), f.oneIn(2))
@@ -288,6 +289,7 @@ func (f *fleet) rollBack(m *machine) {
 	f.note("old machine disk", "%s", m.Name)
 	m.PowerOff()
 	m.disk, m.reported, m.restored = m.backups.restore(pick(f, m.backups.held)), 0, true
+	m.kept = newKnowledge()
 	f.reviveLater(m.Node)
 }
 

@@ -10,9 +10,13 @@
 //     agree and talk without it (outage.go).
 //  3. Everything is repaired, and must recover unaided (ending.go).
 //
+// Wide seeds have a roster of thousands and a log that leaps, so that machines
+// hold evidence above their whole heads (wide.go).
+//
 // The judge shares no logic with the product. It overhears the votes to learn
 // which blocks can be sealed (notary.go), and works out from their updates who
-// may talk to whom (truth.go).
+// may talk to whom (truth.go). It remembers what each machine has known, and so
+// whom that must keep out (knowledge.go).
 package fleet
 
 import (
@@ -25,6 +29,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -52,12 +57,19 @@ type fleet struct {
 	machines []*machine
 	intruder *sim.Node
 
-	notary     notary
-	truths     map[trust.Hash]*truth
-	legitimate []trust.PublicKey // the identities that may be admitted
-	plots      map[trust.Hash]*plot
-	shown      []trust.Credential // every one that a machine has had
-	repairs    []*repair
+	notary         notary
+	truths         map[trust.Hash]*truth
+	legitimate     []trust.PublicKey // the identities that may be admitted
+	plots          map[trust.Hash]*plot
+	shown          []trust.Credential // every one that a machine has had
+	repairs        []*repair
+	chronicle      chronicle
+	strangers      int
+	knownOut       []*sim.Node // the strangers whose callee knew them to be out when they called
+	honestlyDenied map[denier]bool
+	libels         uint64 // how many denials the thief has signed
+	// censors may change each message, and drop it by returning true.
+	censors []*censor
 
 	// nat, in a quarter of the seeds, hides the depot in the south.
 	nat         *sim.NAT
@@ -70,11 +82,20 @@ type fleet struct {
 
 // Run simulates one seed. If log is not nil it receives the faults, the messages
 // and every node's log, which changes nothing else.
-func Run(seed uint64, log io.Writer) Result { return play(seed, log, (*fleet).storm) }
+func Run(seed uint64, log io.Writer) Result {
+	if seed >= firstWideSeed {
+		return stage(seed, log, func(f *fleet) { f.populate(pick(f, []*founding{mostlyOff(), mostlyOut()}), 4+f.random.IntN(3)) }, (*fleet).wideStorm)
+	}
+	return play(seed, log, (*fleet).storm)
+}
 
 // play is Run with a script in place of the storm.
-func play(seed uint64, log io.Writer, script func(*fleet)) (result Result) {
-	f := &fleet{World: sim.NewWorld(seed), log: log, truths: map[trust.Hash]*truth{}, plots: map[trust.Hash]*plot{}}
+func play(seed uint64, log io.Writer, script func(*fleet)) Result {
+	return stage(seed, log, func(f *fleet) { f.build(seed) }, script)
+}
+
+func stage(seed uint64, log io.Writer, build, script func(*fleet)) (result Result) {
+	f := &fleet{World: sim.NewWorld(seed), log: log, truths: map[trust.Hash]*truth{}, plots: map[trust.Hash]*plot{}, honestlyDenied: map[denier]bool{}}
 	f.random, f.LogTo, f.Intercept, f.result.Counts = f.Rand(), log, f.overhear, map[string]int{}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -85,7 +106,7 @@ func play(seed uint64, log io.Writer, script func(*fleet)) (result Result) {
 		result = f.result
 	}()
 	f.Network = calm
-	f.build(seed)
+	build(f)
 	script(f)
 	f.end()
 	return f.result
@@ -115,7 +136,15 @@ func (f *fleet) build(seed uint64) {
 	f.network.Commit(f.network.Admit(0, members...))
 	f.knowHistory(members)
 
-	db := f.firstDisk()
+	f.addServers(f.firstDisk())
+	for _, m := range members {
+		f.addMember(m, pick(f, []*trust.State{f.network.State, f.network.State, f.network.Begin()}))
+	}
+	f.addIntruder()
+}
+
+func (f *fleet) addServers(db *kv.Memory) {
+	signers, liars := f.notary.honest+f.notary.liars, f.notary.liars
 	for _, c := range f.network.State.Authority().Coordinators {
 		f.addReplica(c, db.Clone())
 	}
@@ -125,10 +154,6 @@ func (f *fleet) build(seed uint64) {
 	for id := signers - liars; id < signers; id++ {
 		f.addLiar(trust.SignerID(id))
 	}
-	for _, m := range members {
-		f.addMember(m)
-	}
-	f.addIntruder()
 }
 
 const hiddenDepot = "south"
@@ -155,7 +180,9 @@ func (f *fleet) overhear(from, to *sim.Node, message wire.Message) bool {
 			f.hearProof(m)
 		}
 	}
-	return !f.withholds(to, message)
+	f.hearDenials(from, message)
+	f.hearPages(from, to, message)
+	return !f.withholds(to, message) && !f.censored(from, to, message)
 }
 
 // fail records the first broken promise, which ends the run.

@@ -19,6 +19,7 @@ var (
 	seeds   = flag.Uint64("seeds", 200, "how many seeds to run")
 	replay  = flag.Uint64("replay", 0, "run only this seed, and print its log")
 	maxFail = flag.Int("failures", 1, "stop after so many seeds have failed")
+	cases   = flag.Uint64("cases", 1, "how many seeds each directed case runs")
 )
 
 func TestSeedsKeepEveryPromise(t *testing.T) {
@@ -55,7 +56,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	for _, kind := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%8d %s", counts[kind], kind)
 	}
-	if t.Failed() || *seeds < 200 {
+	if t.Failed() || *seeds < 200 || *first >= firstWideSeed {
 		return
 	}
 	for _, kind := range mustOccur {
@@ -76,14 +77,18 @@ var mustOccur = []string{
 
 func TestASeedReplaysExactly(t *testing.T) {
 	traces := map[uint64]bool{}
-	for seed := range uint64(20) {
+	t.Parallel()
+	for seed := range uint64(22) {
+		if seed >= 20 {
+			seed += firstWideSeed
+		}
 		quiet, logged := Run(seed, nil), Run(seed, io.Discard)
 		if fmt.Sprint(quiet) != fmt.Sprint(logged) {
 			t.Errorf("seed %d ran in two ways:\n%v\n%v", seed, quiet, logged)
 		}
 		traces[quiet.Trace] = true
 	}
-	if len(traces) < 20 {
+	if len(traces) < 22 {
 		t.Error("two seeds have the same trace")
 	}
 }
@@ -91,6 +96,37 @@ func TestASeedReplaysExactly(t *testing.T) {
 func TestMachinesComeThroughTheirRevouches(t *testing.T) { runHundred(t, firstTheftSeed) }
 
 func TestSlowDisksAmidOtherFaults(t *testing.T) { runHundred(t, firstSlowSeed) }
+
+func TestMachinesThatFallFarBehindInALargeRoster(t *testing.T) {
+	var mu sync.Mutex
+	counts := map[string]int{}
+	t.Cleanup(func() {
+		for _, kind := range mustOccurInWide {
+			if counts[kind] == 0 && !t.Failed() {
+				t.Errorf("no seed had a %q", kind)
+			}
+		}
+	})
+	for seed := uint64(firstWideSeed); seed < firstWideSeed+60; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := Run(seed, nil)
+			if result.Err != nil {
+				t.Error(result.Err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for kind, n := range result.Counts {
+				counts[kind] += n
+			}
+		})
+	}
+}
+
+var mustOccurInWide = []string{
+	"leap", "evidence", "outsider", "old proof", "fill withheld", "pages withheld", "only announced", "crash in mid-fill", "cut in mid-fill",
+	"full disk", "flood", "retirement in a leap", "theft in a leap", "talk between two that are behind",
+}
 
 func TestARestoredRackNeitherForksNorAnswersFromThePast(t *testing.T) {
 	for seed := range uint64(40) {

@@ -35,17 +35,21 @@ type machine struct {
 	moved    bool
 	doomed   bool // its revocation or departure has been asked for
 
+	// kept is what it must still know after a restart. That grows only while its disk is not faulty.
+	kept   knowledge
+	faulty bool
+
 	// Until slowUntil, each sync takes up to slowest.
 	slowUntil, slowest time.Duration
 }
 
-func (f *fleet) addMember(member *trusttest.Machine) {
+func (f *fleet) addMember(member *trusttest.Machine, head *trust.State) *machine {
 	d := disk.NewMemory()
-	trusttest.Must(d, agent.ProvisionHead(d, pick(f, []*trust.State{f.network.State, f.network.State, f.network.Begin()})))
+	trusttest.Must(d, agent.ProvisionHead(d, head))
 	trusttest.Must(d, agent.Provision(d, agent.Machine{
 		Identity: member.Identity, NodeSecret: member.NodeSecret, Credential: f.network.Credential(member), Genesis: f.network.Genesis,
 	}))
-	f.addMachine(member.Application.Name, member.Application.Depot, member.Application.Address, member.Identity.Public(), d)
+	return f.addMachine(member.Application.Name, member.Application.Depot, member.Application.Address, member.Identity.Public(), d)
 }
 
 func (f *fleet) addJoiner(token *trust.Token, issuer *server) {
@@ -59,7 +63,7 @@ func (f *fleet) addJoiner(token *trust.Token, issuer *server) {
 }
 
 func (f *fleet) addMachine(name, depot string, address netip.AddrPort, identity trust.PublicKey, d *disk.Memory) *machine {
-	m := &machine{disk: d, direct: f.oneIn(8)}
+	m := &machine{disk: d, direct: f.oneIn(8) && !f.mostlyOff(), kept: newKnowledge()}
 	m.backups.take(d)
 	m.Node = f.AddStopped(name, address, identity, func(env node.Env) error { return f.bootMachine(m, env) })
 	if m.hidden = f.nat != nil && depot == hiddenDepot; m.hidden {
@@ -77,12 +81,14 @@ func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
 		m.disk.CrashTorn(f.random)
 		m.unsynced = false
 	}
-	t := &fakeTunnel{f: f, m: m, env: env, peers: map[uint32]livePeer{}}
+	t := &fakeTunnel{f: f, m: m, env: env, peers: map[uint32]livePeer{}, known: m.kept.clone(), libels: map[trust.Hash]bool{}}
 	m.tunnel = t
 	observer := agent.Observer{
 		Head: t.head, Credential: t.credential, PeerAdded: t.passed, Lock: t.lock, Rotation: t.rotation, Alarm: t.alarm,
+		Enforced: func(e agent.Enforcement) { t.enforced(e.Head) }, Evidence: t.evidence, Denied: t.denied,
 	}
 	m.agent, err = agent.Start(env, agent.Config{Disk: sim.SlowDisk{Disk: m.disk, Wait: t.waitForDisk}, Tunnel: t, Address: m.Address(), Direct: m.direct, Observer: observer})
+	t.agent = m.agent
 	if err == nil && t.alive() && m.agent.Stored() != nil && m.height() < m.reported {
 		f.fail("P3: %s had reported height %d, and restarted at %d", m.Name, m.reported, m.height())
 	}
@@ -114,6 +120,11 @@ type fakeTunnel struct {
 	peers  map[uint32]livePeer
 	gated  livePeer // the last that the agent said had passed its gate
 	open   bool     // the lock is off
+
+	agent  *agent.Agent // nil while it starts
+	whole  uint64       // the head that this run enforces
+	known  knowledge
+	libels map[trust.Hash]bool // the thief's denials that it has passed on
 }
 
 type livePeer struct {
@@ -141,6 +152,7 @@ func (t *fakeTunnel) AddPeer(peer tunnel.Peer) error {
 	if t.alive() {
 		t.peers[slot] = livePeer{peer.Key, t.gated.since, t.gated.listed}
 		t.checkPeer(slot, t.gated.since)
+		t.checkKnown(slot)
 	}
 	return nil
 }
@@ -168,10 +180,13 @@ func (t *fakeTunnel) head(state *trust.Sight, _ []trust.Applied) {
 		return
 	}
 	truth := f.truthAt(height)
+	if !state.Known.Whole() {
+		f.fail("V1: %s reports height %d, and lacks pages of it", m.Name, height)
+	}
 	if height < m.reported {
 		f.fail("P3: the head of %s went back from %d to %d", m.Name, m.reported, height)
 	}
-	if state.Authority().Hash() != truth.authority.Hash() || int(state.Summary.Machines) != len(truth.slots) {
+	if state.Authority().Hash() != truth.authority.Hash() || int(state.Summary.Machines) != len(truth.slots)+truth.absent {
 		f.fail("P3: at height %d, %s trusts other keys than the log names", height, m.Name)
 	}
 	m.reported = height

@@ -15,6 +15,8 @@ type truth struct {
 	signers   []trust.SignerID
 	slots     map[uint32]occupant
 	updates   map[trust.Hash]uint64 // the height of each
+	// absent counts the machines that never run, which slots leaves out.
+	absent int
 }
 
 type occupant struct {
@@ -23,12 +25,13 @@ type occupant struct {
 	generation uint32
 	voucher    trust.SignerID
 	vouched    uint64
+	admitted   uint64
 }
 
 // knowHistory takes the log from before the run.
 func (f *fleet) knowHistory(members []*trusttest.Machine) {
 	genesis := &f.network.Genesis.Summary.Authority
-	f.truths[f.network.ID] = &truth{0, genesis, genesis.ActiveIDs(), map[uint32]occupant{}, map[trust.Hash]uint64{}}
+	f.truths[f.network.ID] = &truth{0, genesis, genesis.ActiveIDs(), map[uint32]occupant{}, map[trust.Hash]uint64{}, 0}
 	f.notary.sealed = []trust.Hash{f.network.ID}
 	for _, m := range members {
 		f.legitimate = append(f.legitimate, m.Identity.Public())
@@ -73,27 +76,43 @@ func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 	switch u.Kind {
 	case trust.KindAdmit:
 		a := u.Admissions[item]
+		if f.chronicle.extras[a.Identity] != nil {
+			t.absent++
+			return
+		}
 		if _, taken := t.slots[slot]; taken || !slices.Contains(f.legitimate, a.Identity) {
 			f.fail("P1: %s was admitted to slot %d, unasked or over another machine", a.Name, slot)
 		}
-		t.slots[slot] = occupant{a.Identity, a.NodeKey, 0, u.Signer, t.height}
+		t.slots[slot] = occupant{a.Identity, a.NodeKey, 0, u.Signer, t.height, t.height}
 	case trust.KindRotate:
-		o := t.slots[u.Machine.Slot]
+		o, present := t.slots[u.Machine.Slot]
+		if !present && f.chronicle.extras[u.Machine.Identity] != nil {
+			return
+		}
 		if o.identity != u.Machine.Identity || u.Claim.Generation != o.generation+1 {
 			f.fail("P2: the rotation of slot %d at height %d is out of order", u.Machine.Slot, t.height)
 		}
 		o.key, o.generation = u.Claim.NodeKey, u.Claim.Generation
 		t.slots[u.Machine.Slot] = o
 	case trust.KindRevoke:
+		if f.chronicle.extras[u.Targets[item].Identity] != nil {
+			t.absent--
+		}
 		delete(t.slots, u.Targets[item].Slot)
 	case trust.KindLeave:
 		delete(t.slots, u.Machine.Slot)
 	case trust.KindRevouch:
-		r := u.Revouches[item]
-		o := t.slots[r.Machine.Slot]
-		o.voucher, o.vouched = u.Signer, t.height
-		t.slots[r.Machine.Slot] = o
+		t.revouch(u.Revouches[item].Machine.Slot, u.Signer)
+	case trust.KindChange:
+		t.revouch(u.Change.Revouches[item].Machine.Slot, u.Change.Revouches[item].Voucher)
 	default:
+	}
+}
+
+func (t *truth) revouch(slot uint32, voucher trust.SignerID) {
+	if o, present := t.slots[slot]; present {
+		o.voucher, o.vouched = voucher, t.height
+		t.slots[slot] = o
 	}
 }
 

@@ -122,6 +122,7 @@ func (f *fleet) revoke() {
 	if s := pick(f, f.signers); running(s.Node) {
 		if m := f.doom(); m != nil {
 			f.note("revoke", "%s by %s", m.Name, s.Name)
+			f.honestlyDenied[denier{s.id, m.tunnel.own.Target()}] = true
 			s.signer.Revoke([]trust.Target{m.tunnel.own.Target()}, f.receipts(s))
 		}
 	}

@@ -1,0 +1,111 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+// The judge of every run counts what each machine passes on.
+func TestW4AFloodIsBoundedNewsAndEndsForGood(t *testing.T) {
+	direct(t, mostlyOut, func(f *fleet) {
+		victim, honest := f.machines[4], f.machines[5]
+		f.sealNothing()
+		f.deny(f.denial(1, honest.tunnel.own.Target(), 1), f.machines[0])
+		f.floodWith(f.machines, 600, 5*time.Millisecond, []*machine{victim}, 0)
+		f.run(10 * time.Second)
+		f.require(len(f.machines[0].tunnel.libels) > 0, "the script: the flood did not arrive")
+		f.reboot(some(f, f.machines)...)
+		f.run(5 * time.Second)
+		passed := 0
+		f.censor(func(from, _ *sim.Node, message wire.Message) bool {
+			if d := loneDenialIn(message); d != nil && d.Signer == thief && d.Issued < 1<<32-600 && f.machineAt(from) != nil {
+				passed++
+			}
+			return false
+		})
+		f.floodWith(f.machines, 100, 5*time.Millisecond, []*machine{victim}, 0)
+		f.run(3 * time.Second)
+		f.require(passed == 0, "W4: a proved thief still makes news, %d times", passed)
+		f.mustTalk("W4", f.machines[:5]...)
+		f.mustRefuse("D6", f.machines[1], honest)
+	})
+}
+
+// A thief that names machines which are out spends no budget, so each denial could be news for nothing.
+func TestW4DenialsThatSettleCountToo(t *testing.T) {
+	direct(t, mostlyOff, func(f *fleet) {
+		n, env := f.network, f.stranger().Env()
+		for round := range uint32(20) {
+			var targets []trust.Target
+			link := env.Dial(f.machines[0].Address().String(), f.machines[0].Key, deaf{})
+			node.Send(link, &wire.Have{})
+			for i := range uint32(14) {
+				f.libels++
+				targets = append(targets, n.Directory.Slot(round*14+i).Target())
+				node.Send(link, wire.Deny(f.denial(thief, targets[i], f.libels)))
+			}
+			f.run(500 * time.Millisecond)
+			link.Close()
+			f.extendAtRest(func() {
+				f.commit(n.Sign(0, trust.Update{Kind: trust.KindRevoke, Targets: targets, Approvals: n.Approve(trust.RevokeStatement(n.ID, targets))}))
+			})
+			f.mustKnow(f.machines[0], 0, f.newest().height)
+		}
+		f.require(len(f.machines[0].tunnel.libels) > 0, "the script: no denial arrived")
+	})
+}
+
+// An honest signer spends its budget in each of many epochs, and an outsider keeps its denials.
+func TestW4NoReplayProvesAnHonestSignerStolen(t *testing.T) {
+	open := []string{"of this epoch", "of this epoch, later", "of the last epoch", "of the last epoch, later", "on machines that are behind"}
+	variants(t, mostlyOff, open, func(f *fleet, open string) {
+		n, m, out := f.network, f.machines[0], f.machines[2]
+		var kept []*trust.Denial
+		if open == "on machines that are behind" {
+			f.island(f.machines...)
+		}
+		f.extendAtRest(func() {
+			for range 16 {
+				u := trust.Update{Kind: trust.KindRevoke}
+				for range n.State.Budget(1) {
+					u.Targets = append(u.Targets, n.Directory.Slot(uint32(len(kept))).Target())
+					kept = append(kept, f.denial(1, u.Targets[len(u.Targets)-1], uint64(len(kept))))
+				}
+				f.commit(n.Sign(1, u))
+				f.commit(n.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{1} }))
+			}
+		})
+		honest := f.denial(1, out.tunnel.own.Target(), 1<<20)
+		if open == "on machines that are behind" {
+			honest = f.denialIn(0, 1, honest.Targets[0], 0)
+		} else if f.await("progress", f.recovered); strings.HasPrefix(open, "of the last epoch") {
+			honest = f.denialIn(f.newest().authority.Epoch-1, 1, honest.Targets[0], 1<<20)
+		}
+		if f.sealNothing(); !strings.HasSuffix(open, "later") {
+			f.deny(honest, m)
+		}
+		link := f.stranger().Env().Dial(m.Address().String(), m.Key, deaf{})
+		node.Send(link, &wire.Have{})
+		for _, i := range f.random.Perm(len(kept)) {
+			node.Send(link, wire.Deny(kept[i]))
+			_ = f.machines[1].agent.Deny(kept[i]) // it may refuse one of an old epoch
+		}
+		f.run(3 * time.Second)
+		link.Close()
+		f.deny(honest, m)
+		f.within(time.Second, "W4", func() error {
+			if i := slices.IndexFunc(f.machines, func(m *machine) bool { return !m.agent.Denials().Blocks(out.tunnel.own.Target()) }); i >= 0 {
+				return fmt.Errorf("a replay ended an honest denial on %s", describe(f.machines[i]))
+			}
+			return nil
+		})
+	})
+}

@@ -1,0 +1,193 @@
+package fleet
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+)
+
+// journalTime is how long a sound disk has to record what its machine has learnt.
+const journalTime = time.Second
+
+// Knowledge is the most that a machine has shown that it knows. It only grows, and
+// whatever the machine is told later, it must keep out all whom this shuts out.
+type knowledge struct {
+	// whole is the height of its whole head, and proved has those of each slot's newer entries, rising.
+	whole  uint64
+	proved map[uint32][]uint64
+	epoch  uint32
+	// denied has the honest signer that denied the machine in a slot.
+	denied map[uint32]denier
+}
+
+type denier struct {
+	signer trust.SignerID
+	target trust.Target
+}
+
+func newKnowledge() knowledge {
+	return knowledge{proved: map[uint32][]uint64{}, denied: map[uint32]denier{}}
+}
+
+func (k knowledge) clone() knowledge {
+	k.proved, k.denied = maps.Clone(k.proved), maps.Clone(k.denied)
+	return k
+}
+
+// at is the height of the newest entry that is proved for a slot.
+func (k knowledge) at(slot uint32) uint64 { return slices.Max(k.heights(slot)) }
+
+func (k knowledge) heights(slot uint32) []uint64 { return append(slices.Clip(k.proved[slot]), k.whole) }
+
+func (k *knowledge) add(sight *trust.Sight, slots []uint32) {
+	k.epoch = max(k.epoch, sight.Authority().Epoch)
+	for _, slot := range slots {
+		if height := sight.At(slot).Height(); height > k.at(slot) {
+			k.proved[slot] = append(slices.Clip(k.proved[slot]), height)
+		}
+	}
+}
+
+func (k *knowledge) merge(other knowledge) {
+	k.whole, k.epoch = max(k.whole, other.whole), max(k.epoch, other.epoch)
+	maps.Copy(k.denied, other.denied)
+	for slot, heights := range other.proved {
+		k.proved[slot] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(k.proved[slot], heights))))
+	}
+}
+
+// enforced takes a whole head, stored or not.
+func (t *fakeTunnel) enforced(head *trust.Sight) {
+	if !t.alive() || !t.f.checkHead(t.m.Name, head.Head()) {
+		return
+	}
+	if !head.Known.Whole() {
+		t.f.fail("V1: %s goes by height %d, and lacks pages of it", t.m.Name, head.Height())
+	}
+	if head.Height() < t.whole {
+		t.f.fail("V1: the whole head of %s fell from %d to %d", t.m.Name, t.whole, head.Height())
+	}
+	t.whole, t.known.whole = head.Height(), max(t.known.whole, head.Height())
+	t.learnt(head)
+}
+
+// evidence takes a newer checkpoint or page.
+func (t *fakeTunnel) evidence(sight *trust.Sight, stored bool) {
+	if !t.alive() || !t.f.checkHead(t.m.Name, sight.Head()) {
+		return
+	}
+	if stored {
+		t.m.kept.add(sight, t.f.castSlots())
+		return
+	}
+	if sight.Authority().Hash() != t.f.truthAt(sight.Height()).authority.Hash() {
+		t.f.fail("P3: at height %d, %s trusts other keys than the log names", sight.Height(), t.m.Name)
+	}
+	t.known.add(sight, t.f.castSlots())
+	t.f.note("evidence", "%s, at height %d, of the slots %v", t.m.Name, sight.Height(), t.known.proved)
+	t.learnt(sight)
+}
+
+func (t *fakeTunnel) learnt(sight *trust.Sight) {
+	t.known.epoch = max(t.known.epoch, sight.Authority().Epoch)
+	t.env.Post(func() {
+		t.checkEpoch()
+		for _, slot := range slices.Sorted(maps.Keys(t.peers)) {
+			t.checkKnown(slot)
+		}
+	})
+	t.keepSoon()
+}
+
+// keepSoon waits in two steps, since one that is paused meanwhile has its timers fall due together.
+func (t *fakeTunnel) keepSoon() {
+	known := t.known.clone()
+	t.env.After(journalTime/2, func() {
+		t.env.After(journalTime/2, func() {
+			if !t.m.faulty && !t.f.slow {
+				t.m.kept.merge(known)
+			}
+		})
+	})
+}
+
+func (t *fakeTunnel) denied(machines []trust.Target, _ bool) {
+	if t.agent == nil || !t.alive() || !slices.ContainsFunc(machines, t.f.runs) {
+		return
+	}
+	for _, d := range t.agent.Denials().All() {
+		if d.Kind == trust.DenyLone && slices.Contains(machines, d.Targets[0]) && t.f.honestlyDenied[denier{d.Signer, d.Targets[0]}] {
+			t.known.denied[d.Targets[0].Slot] = denier{d.Signer, d.Targets[0]}
+			t.checkKnown(d.Targets[0].Slot)
+			t.keepSoon()
+		}
+	}
+}
+
+func (f *fleet) runs(target trust.Target) bool {
+	return slices.ContainsFunc(f.machines, func(m *machine) bool { return m.Key == target.Identity })
+}
+
+// checkKnown holds a live peer against all that the machine has known.
+func (t *fakeTunnel) checkKnown(slot uint32) {
+	p, live := t.peers[slot]
+	if !live || !t.alive() || p.listed && t.open {
+		return
+	}
+	f, height := t.f, max(t.known.at(slot), p.since)
+	for _, known := range t.known.heights(slot) {
+		if known >= p.since && !f.truthAt(known).trusts(slot, p.key) && !t.mayOverlook(slot, p.since, known) {
+			f.fail("V2: %s has known slot %d at height %d, and passes traffic for its key of height %d", t.m.Name, slot, known, p.since)
+		}
+	}
+	if floor := t.floor(); height < floor {
+		f.fail("V4: %s lets slot %d in by an entry at height %d, below its own admission at %d", t.m.Name, slot, height, floor)
+	}
+	if d, denied := t.known.denied[slot]; denied && f.truthAt(height).slots[slot].identity == d.target.Identity && !t.lapsed(d, height) {
+		f.fail("V6: %s passes traffic for slot %d, which it knows only at height %d and signer %d has denied", t.m.Name, slot, height, d.signer)
+	}
+}
+
+// mayOverlook reports whether a key of one height may pass, although the machine has known a later that lacks it.
+func (t *fakeTunnel) mayOverlook(slot uint32, earlier, later uint64) bool {
+	if later <= t.whole {
+		return false
+	}
+	// Of a whole head that it never stored, a machine keeps who is out, and not who has another key.
+	truth := t.f.truthAt(later)
+	now := truth.slots[slot]
+	stays := now.identity == t.f.truthAt(earlier).slots[slot].identity && truth.trusts(slot, now.key)
+	return later == t.known.whole && stays || t.f.mayBeRevouched(slot, earlier, later)
+}
+
+// mayBeRevouched reports whether a slot's machine has another credential at a later height, where its
+// vouch of an earlier one is cut off. A page cannot tell it a new vouch, so it passes until a whole head does.
+func (f *fleet) mayBeRevouched(slot uint32, earlier, later uint64) bool {
+	t := f.truthAt(later)
+	old, now := f.truthAt(earlier).slots[slot], t.slots[slot]
+	handOver := t.authority.Signers[old.voucher].HandOver
+	return now.identity == old.identity && now != old && handOver != nil && old.vouched > handOver.CutOff.Height
+}
+
+func (t *fakeTunnel) checkEpoch() {
+	if t.agent != nil && t.agent.Head().Authority().Epoch < t.known.epoch {
+		t.f.fail("V1: the authority of %s fell from epoch %d to %d", t.m.Name, t.known.epoch, t.agent.Head().Authority().Epoch)
+	}
+}
+
+func (t *fakeTunnel) floor() uint64 {
+	if t.own == nil {
+		return 0
+	}
+	return t.own.Admitted
+}
+
+// lapsed reports whether a denial has ended for a machine that knows its slot at a height.
+func (t *fakeTunnel) lapsed(d denier, height uint64) bool {
+	signer := t.f.signers[slices.IndexFunc(t.f.signers, func(s *server) bool { return s.id == d.signer })]
+	handOver := t.f.newest().authority.Signers[d.signer].HandOver
+	retired := handOver != nil && !handOver.Stolen
+	return !slices.Contains(t.f.truthAt(height).signers, d.signer) || signer.removed && !retired
+}
