@@ -140,6 +140,7 @@ func startCallee(b *testing.B, network *trusttest.Network, m *trusttest.Machine)
 
 // rush makes the calls.
 func rush(network *trusttest.Network, machines []*trusttest.Machine) (report rushReport) {
+	must(call(machines[0], network.Credential(machines[0]), network.State.Height(), func() {})) // an agent that has just started waits for a while
 	must(json.NewEncoder(os.Stderr).Encode(report))
 	var mu sync.Mutex
 	var calls sync.WaitGroup
