@@ -44,15 +44,31 @@ func (p Part) shelf(index uint32) *shelf {
 }
 
 // Beyond returns the first slot of each page that the part holds, and none of some others does.
-func (p Part) Beyond(others ...Part) (slots []uint32) {
+func (p Part) Beyond(others ...Part) []uint32 {
+	return p.without(others, func(_, theirs *shelf) pageSet { return theirs.held })
+}
+
+// Unlike is Beyond, but for the others' pages that differ from this part's.
+func (p Part) Unlike(others ...Part) []uint32 {
+	return p.without(others, func(ours, theirs *shelf) (same pageSet) {
+		for page := range uint32(fanout) {
+			if theirs.held.has(page) && ours.hashes[page] == theirs.hashes[page] {
+				same |= 1 << page
+			}
+		}
+		return same
+	})
+}
+
+func (p Part) without(others []Part, covered func(ours, theirs *shelf) pageSet) (slots []uint32) {
 	for i, b := range p.table.shelves {
 		if b.shelf == nil {
 			continue
 		}
 		only := b.held
 		for _, other := range others {
-			if s := other.shelf(uint32(i)); s != nil {
-				only &^= s.held
+			if s := other.shelf(uint32(i)); s != nil && only != 0 {
+				only &^= covered(b.shelf, s)
 			}
 		}
 		for ; only != 0; only &= only - 1 {

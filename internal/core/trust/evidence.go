@@ -99,16 +99,22 @@ func partsOf(layers []Sight) (parts []roster.Part) {
 	return parts
 }
 
+// maxSuperseded bounds the checkpoints that are held for pages of which there are newer versions.
+const maxSuperseded = 64
+
 // stack joins layers, of which one has changed. The newer ones get those of its pages that
 // still stand, and any between the newest and the whole head goes if no slot is judged by it.
 func stack(layers []Sight, changed int) *Sight {
 	for i := range changed {
 		layers[i].Known = layers[i].Known.With(nil, layers[changed].Known)
 	}
-	parts := partsOf(layers)
+	parts, needed := partsOf(layers), roster.Part.Beyond
+	if len(layers) <= maxSuperseded && slices.ContainsFunc(layers[0].Authority().Signers, func(s Signer) bool { return s.HandOver != nil }) {
+		needed = roster.Part.Unlike // Current may go back to them
+	}
 	var top *Sight
 	for i, layer := range slices.Backward(layers) {
-		if i == 0 || top == nil || len(layer.Known.Beyond(parts[:i]...)) > 0 {
+		if i == 0 || top == nil || len(needed(layer.Known, parts[:i]...)) > 0 {
 			layer.earlier, top = top, &layer
 		}
 	}
@@ -128,13 +134,13 @@ func (t *Trail) proofAfter(height uint64) []Checkpoint {
 
 // EvidenceBeyond returns what another sight must Learn, in order, to have all the evidence of this one.
 func (s *Sight) EvidenceBeyond(other *Sight) (news []Evidence) {
-	ours, theirs := s.layers(), other.layers()
-	for i, layer := range ours {
+	theirs := other.layers()
+	for _, layer := range s.layers() {
 		if layer.Known.Whole() || layer.Height() <= other.Whole().Height() {
 			break
 		}
 		newer := slices.DeleteFunc(slices.Clone(theirs), func(l Sight) bool { return l.Height() < layer.Height() })
-		covered, held := append(partsOf(newer), partsOf(ours[:i])...), partsOf(theirs)
+		covered, held := partsOf(newer), partsOf(theirs)
 		if len(newer) > 0 && len(layer.Known.Beyond(covered...)) == 0 {
 			continue
 		}

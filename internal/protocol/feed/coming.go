@@ -108,7 +108,8 @@ func (pl *puller) reportDownload() {
 	pl.comingTimer = nil
 	own, now := pl.State().Height(), pl.env.Uptime()
 	for _, p := range pl.peers {
-		expected := progresses(p.link) || p.announced > own && now-p.announcedAt < comingLife && !pl.waitsToBeAsked(p) || !p.inTree() && now-p.askedAt < comingLife
+		// Its source's word counts only at first. After that the depot is told only of bytes that this machine sees.
+		expected := progresses(p.link) || p.announced > own && now-pl.wordSince < comingEvery && !pl.waitsToBeAsked(p) || !p.inTree() && now-p.askedAt < comingEvery
 		if height := max(p.announced, p.height); height > own && expected && (p.follow != 0 || p.asked) && !pl.inDepot(p) && pl.preferred(p) {
 			pl.comingTimer = pl.env.After(comingEvery, pl.reportDownload)
 			pl.tellDepot(height, nil)
@@ -145,13 +146,19 @@ func (pl *puller) waitsToBeAsked(p *peer) bool { return p.height > pl.State().He
 
 func (pl *puller) supplies(p *peer) bool {
 	age := pl.env.Uptime() - p.announcedAt
-	return pl.downloads(p) || p.announced > pl.State().Height() && (age < comingLife && p.follow != 0 && !pl.waitsToBeAsked(p) || age < parentsWord && pl.inDepot(p))
+	return pl.downloads(p) || pl.reports(p) || p.announced > pl.State().Height() && age < comingLife && p.follow != 0 && !pl.waitsToBeAsked(p)
+}
+
+// reports reports whether a machine of the depot has lately told of a download.
+func (pl *puller) reports(p *peer) bool {
+	return p.announced > pl.State().Height() && pl.env.Uptime()-p.announcedAt < depotsWord && pl.inDepot(p)
 }
 
 // Supplied reports whether a download is making progress here, or the depot has been told for less than some time that one is elsewhere.
 func (pl *puller) Supplied(patience time.Duration) bool {
 	s := pl.supply()
-	return s.downloading || s.expected && pl.env.Uptime()-pl.wordSince < patience
+	waited := pl.env.Uptime() - pl.wordSince
+	return s.downloading || s.reported && waited < patience || s.expected && waited < passedOverFor
 }
 
 // LeaveToDepot is for a newcomer in a crowd. For a while it asks no signer or replica for what its parent will have.
@@ -162,18 +169,19 @@ func (st *station) deferred(p *peer) bool {
 }
 
 // A supply sums up a node's links for one pass over them.
-type supply struct{ expected, downloading bool }
+type supply struct{ expected, reported, downloading bool }
 
 func (pl *puller) supply() supply {
 	if !slices.ContainsFunc(pl.peers, pl.supplies) {
 		return supply{}
 	}
 	pl.suppliedAt = pl.env.Uptime()
-	return supply{true, slices.ContainsFunc(pl.peers, pl.downloads)}
+	return supply{true, slices.ContainsFunc(pl.peers, pl.reports), slices.ContainsFunc(pl.peers, pl.downloads)}
 }
 
 // held reports whether a peer that is ahead is passed over for a download. One whose bytes are arriving here holds it for
-// downloadLimit at most. Word of one does for passedOverFor, and for as much longer as the peer's own blocks need to reach the roots.
+// downloadLimit at most. Word of one does for passedOverFor. Beyond that the peer itself must call its blocks large, and
+// the depot must keep reporting bytes, for no longer than those blocks take to reach the roots.
 func (pl *puller) held(p *peer, s supply) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
 	if p.spare && !p.far && slices.Contains(pl.twins[:], p.link) {
@@ -196,9 +204,10 @@ func (pl *puller) held(p *peer, s supply) bool {
 	// Signers have links to many machines of a large depot, and one pull serves all.
 	shared := pl.inAuthority(p) && !p.chosen && slices.ContainsFunc(pl.peers, pl.inDepot)
 	waits := shared && (s.expected || now < max(p.heldSince, pl.waves.quietUntil)+p.luck/2)
-	if p.announced <= own || p.announcedBytes == 0 {
-		return waits && waited < passedOverFor-hedgeAfter
+	large := p.announced > own && p.announcedBytes > 0
+	if waited < passedOverFor-hedgeAfter {
+		return waits || large && (s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart)
 	}
 	crossing := time.Duration(float64(Roots*thinTime(p.announcedBytes)) * (1 + 2*float64(p.luck)/float64(spread)))
-	return (waits || s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart) && waited < passedOverFor+crossing
+	return large && s.reported && waited < passedOverFor+crossing
 }

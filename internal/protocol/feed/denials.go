@@ -94,12 +94,8 @@ func (b *board) RestoreDenials(denials []*trust.Denial) {
 	b.keep(nil)
 }
 
-// Greeted marks a link as a contact that the other end has dialled.
-func (b *board) Greeted(link node.Link) {
-	if p := b.peer(link); !p.caller {
-		p.contact, p.caller, b.callers = true, true, b.callers+1
-	}
-}
+// Greeted marks a link as a contact.
+func (b *board) Greeted(link node.Link) { b.peer(link).contact = true }
 
 // compareDenials tells a peer all that are open if its mark is the first to differ. It tells it again
 // once it has reached our epoch, and once for each difference that lasts.

@@ -140,9 +140,8 @@ func (f *Feed) Detach(link node.Link) {
 	if p == nil {
 		return
 	}
-	if delete(f.byLink, link); p.caller {
-		f.callers--
-	}
+	delete(f.byLink, link)
+	f.noteVisitor(p, false)
 	last := f.peers[len(f.peers)-1]
 	f.peers[p.index], last.index = last, p.index
 	f.peers = slices.Delete(f.peers, len(f.peers)-1, len(f.peers))
@@ -218,6 +217,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onReports(m)
 	case *wire.Spare:
 		f.hear(link).standBy(m.Twin)
+		f.noteVisitor(f.peer(link), false)
 	case *wire.DialBack:
 		f.dialBack(link, m.Slot)
 	case *wire.AskSources:
@@ -242,6 +242,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 		f.endTransfer(p)
 	}
 	p.marked = true
+	f.noteVisitor(p, !p.chosen && !p.standing() && !f.inAuthority(p))
 	if f.offerFront(p); f.leads(p) || f.front != nil && p.claim() > f.State().Height() {
 		f.seekSoon()
 	}

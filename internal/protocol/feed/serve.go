@@ -23,8 +23,8 @@ const (
 	maxPipelined = 3
 	// smallGap is how far behind a node is answered without a turn.
 	smallGap = 8
-	// A machine with more than maxCallersServed contacts under way gives them proofs and the last few blocks, and nothing more.
-	maxCallersServed = 32
+	// A machine with more than maxVisitorsServed visitors gives them proofs and the last few blocks, and nothing more.
+	maxVisitorsServed = 32
 	// maxTransfers bounds the large answers under way, and so their memory.
 	// Other askers wait their turn, which costs nothing.
 	maxTransfers = 64
@@ -86,7 +86,7 @@ func (sv *server) onPull(p *peer, m *wire.Pull) {
 		if m.Mode != wire.PullCheckpoints && m.After+smallGap >= sv.State().Height() && sv.sendBlocks(p, m) {
 			return
 		}
-		if sv.spares(p) {
+		if sv.tooBusyFor(p) {
 			sv.send(p, wire.Encode(&wire.Blocks{Pulled: true}))
 			return
 		}

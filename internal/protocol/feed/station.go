@@ -30,10 +30,10 @@ type station struct {
 	// depotUntil ends LeaveToDepot.
 	depotUntil time.Duration
 
-	callers int
-	peers   []*peer
-	byLink  map[node.Link]*peer
-	twins   [2]node.Link
+	visitors int
+	peers    []*peer
+	byLink   map[node.Link]*peer
+	twins    [2]node.Link
 	// introduced follows the first mark that is sent on a link.
 	introduced func(*peer)
 }
@@ -52,8 +52,9 @@ type peer struct {
 	introduced       bool
 	patient, hurried bool
 	// contact marks a link that is for traffic, and passes.
-	// caller marks one that the other end has dialled.
-	contact, caller bool
+	contact bool
+	// visitor marks one that the other end has dialled, and keeps for no place in the overlay.
+	visitor bool
 	// delivered counts the heads that came from it first, and brought holds the heights of the last two.
 	delivered int
 	brought   [2]uint64
@@ -225,5 +226,17 @@ func (st *station) Compare(link node.Link) {
 	}
 }
 
-// spares reports whether a peer is a caller, and this machine has too many of those to be their source.
-func (st *station) spares(p *peer) bool { return p.caller && st.callers > maxCallersServed }
+// noteVisitor follows a peer's word on what it wants of the link.
+func (st *station) noteVisitor(p *peer, is bool) {
+	if is && !p.visitor {
+		st.visitors++
+	} else if !is && p.visitor {
+		st.visitors--
+	}
+	p.visitor = is
+}
+
+// tooBusyFor reports whether a peer is a visitor, and this machine has too many of those to be their source.
+func (st *station) tooBusyFor(p *peer) bool {
+	return p.visitor && st.visitors > maxVisitorsServed && !st.isServer()
+}

@@ -35,8 +35,8 @@ const (
 	// An announcement holds for comingLife. It is passed down only if the blocks have not
 	// come after comingFirst, so a quick path costs no messages, and then every comingEvery.
 	comingFirst, comingEvery, comingLife = 200 * time.Millisecond, 600 * time.Millisecond, 3 * hedgeAfter
-	// Word from within the depot holds for parentsWord, since a machine cannot repeat it while it verifies the blocks.
-	parentsWord = 5 * time.Second
+	// Word from within the depot holds for depotsWord, since a machine cannot repeat it while it verifies the blocks.
+	depotsWord = passedOverFor - 2*hedgeAfter
 	// The machines of a depot that could each fetch the same from outside wait up to spread longer.
 	spread = 3 * time.Second
 	// A root waits rootFirst for its replica to announce a large denial too, before it asks elsewhere.
