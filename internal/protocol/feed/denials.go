@@ -97,11 +97,26 @@ func (b *board) RestoreDenials(denials []*trust.Denial) {
 // Greeted marks a link as a contact.
 func (b *board) Greeted(link node.Link) { b.peer(link).contact = true }
 
+// putOff reports whether a passing link's first mark is left unanswered. Marks differ anyway between two heads, and while denials keep coming.
+// Each such link would carry all that are open, and they are many just when the fleet is in trouble. It gets only what can void one.
+func (b *board) putOff(p *peer, theirs wire.Mark) bool {
+	unsettled := theirs.Height != b.State().Height() || b.env.Uptime()-b.changedAt < 2*denialsSettle
+	if p.told.done || p.standing() || b.denials.Len() <= fewDenials || !unsettled || b.isServer() && (p.chosen || b.inAuthority(p)) {
+		return false
+	}
+	if !p.toldRemovals {
+		p.toldRemovals = true
+		for _, d := range b.denials.Removals() {
+			b.pass(p, b.framesOf(d))
+		}
+	}
+	return true
+}
+
 // compareDenials tells a peer all that are open if its mark is the first to differ. It tells it again
 // once it has reached our epoch, and once for each difference that lasts.
 func (b *board) compareDenials(p *peer, theirs wire.Mark) {
-	// While denials keep coming, marks always differ. Every contact would carry all that are open, and they are many just when the fleet is slow.
-	if b.byLink[p.link] != p || p.contact && !p.told.done && b.denials.Len() > fewDenials && b.env.Uptime()-b.changedAt < 2*denialsSettle {
+	if b.byLink[p.link] != p || b.putOff(p, theirs) {
 		return
 	}
 	state, last := b.Front(), p.told

@@ -259,7 +259,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	if p.told.done || p.chosen || p.standing() {
 		f.compareDenials(p, m.Mark)
 	} else {
-		f.env.Post(func() { f.compareDenials(p, m.Mark) }) // by when a contact has greeted
+		f.env.Post(func() { f.compareDenials(p, m.Mark) }) // by when a spare has said that it is one
 	}
 	if m.Height > own.Height && p.follow != 0 && len(p.inbox) == 0 {
 		f.pull() // a source has nothing more on its way

@@ -66,9 +66,9 @@ type peer struct {
 	// blocksAt is when the first of its blocks that are yet to be replayed were read.
 	blocksAt time.Duration
 	// told and witnessed keep us from repeating ourselves.
-	told      telling
-	witnessed uint64
-	toldFork  bool
+	told                   telling
+	witnessed              uint64
+	toldFork, toldRemovals bool
 	// compared is its last head that was checked against our chain.
 	compared [8]byte
 	// doubtedUntil is when its checkpoints are next read, after some that proved nothing.

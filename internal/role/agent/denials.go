@@ -35,7 +35,6 @@ func (a *Agent) enforceDenial(news *trust.Denial) {
 	}
 	a.wake.stir()
 	a.reconsider()
-	a.feed.Seek() // a page may settle it
 }
 
 // tellDenied shows the observer those of some denials that are revocations in force.

@@ -10,7 +10,7 @@ import (
 // evidenceKeeper is the feed's view of a machine that may know more than its whole head.
 type evidenceKeeper struct{ *Agent }
 
-// Needs lists the machine itself, those that wait to be peers, the live ones, those that are denied, and those that wait to read.
+// Needs lists the machine itself, those that wait to be peers, the live ones, and those that wait to read.
 func (a evidenceKeeper) Needs() []uint32 {
 	slots := []uint32{a.ownSlot()}
 	for _, w := range a.wants {
@@ -24,7 +24,7 @@ func (a evidenceKeeper) Needs() []uint32 {
 	for _, p := range a.peers.live {
 		slots = append(slots, p.Credential.Slot)
 	}
-	return slices.Concat(slots, a.denials.Slots(), a.guard.Unproved())
+	return slices.Concat(slots, a.guard.Unproved())
 }
 
 func (a evidenceKeeper) Stored() *trust.Sight           { return a.head }
