@@ -59,7 +59,7 @@ type Agent struct {
 	writer        *store.Writer
 	keys          *keyFile
 	chain         *store.Chain
-	denialFile    keptDenials
+	kept          keptDenials
 	fork          storedFork
 	places        places
 	neighbours    neighbours
@@ -132,7 +132,7 @@ func (a *Agent) open() error {
 	if err := a.load(); err != nil {
 		return err
 	}
-	a.feed = feed.New(a.env, a.verifier, feedStore{a.chain, &a.denialFile, a.keys}, feed.Config{
+	a.feed = feed.New(a.env, a.verifier, feedStore{a.chain, &a.kept, a.keys}, feed.Config{
 		Fork:      a.fork.evidence,
 		Forked:    a.forked,
 		Verified:  a.verified,

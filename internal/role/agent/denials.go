@@ -52,7 +52,7 @@ func (a *Agent) tellDenied(stored bool, denials ...*trust.Denial) {
 // were any, others are asked too, and the source must be in touch with the log.
 // Whatever it left out is then put back from the disk.
 func (a *Agent) awaitDenials(since time.Duration) {
-	kept := &a.denialFile
+	kept := &a.kept
 	if !kept.awaited {
 		kept.resume()
 		a.finishUpgrade()

@@ -23,9 +23,9 @@ type keptDenials struct {
 }
 
 func (a *Agent) loadDenials(journal *store.Journal) {
-	a.denialFile = keptDenials{agent: a, journal: journal, found: journal.Denials()}
-	had := len(a.denialFile.found)+len(journal.Legacy().Notices) > 0
-	a.denialFile.awaited = journal.Owed() != store.Owed{} || had && a.head.Height() < a.keys.floor
+	a.kept = keptDenials{agent: a, journal: journal, found: journal.Denials()}
+	had := len(a.kept.found)+len(journal.Legacy().Notices) > 0
+	a.kept.awaited = journal.Owed() != store.Owed{} || had && a.head.Height() < a.keys.floor
 }
 
 // Denials implements feed.Store.
@@ -70,5 +70,3 @@ func (k *keptDenials) note() {
 		k.journal.Note(k.digest)
 	}
 }
-
-const noneAwaited = false

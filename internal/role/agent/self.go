@@ -62,7 +62,7 @@ func (a *Agent) ready() error {
 		return ErrCloned
 	case !a.self.keyed:
 		return fmt.Errorf("%w: it must replace a node key that it does not hold", ErrNotReady)
-	case !a.self.inRoster || !a.caughtUp() || a.denialFile.awaited != noneAwaited:
+	case !a.self.inRoster || !a.caughtUp() || a.kept.awaited:
 		return fmt.Errorf("%w: it is catching up", ErrNotReady)
 	}
 	return nil

@@ -129,7 +129,7 @@ func (a *Agent) Status() Status {
 	}
 	if a.feed != nil {
 		s.Relay, s.RotationLate = a.relay.Status(), a.rotation.late()
-		s.Denials, s.Stale, s.ClockSkew = a.denialFile.inForce, a.feed.Stale(), a.feed.Skew()
+		s.Denials, s.Stale, s.ClockSkew = a.kept.inForce, a.feed.Stale(), a.feed.Skew()
 		s.Trouble = a.denials.Trouble()
 		if s.Fork = a.feed.Fork(); s.Fork != nil {
 			s.Alarms = append(s.Alarms, AlarmFork)
@@ -163,7 +163,7 @@ func (a *Agent) report() (wire.Report, bool) {
 			conditions |= condition
 		}
 	}
-	return wire.Report{Slot: a.self.credential.Slot, Mark: a.feed.MarkOf(stored, a.denialFile.digest), Conditions: conditions}, true
+	return wire.Report{Slot: a.self.credential.Slot, Mark: a.feed.MarkOf(stored, a.kept.digest), Conditions: conditions}, true
 }
 
 func (a *Agent) standing() Standing {

@@ -98,7 +98,7 @@ func (a *Agent) headStored(head *trust.Sight, applied []trust.Applied) {
 func (a *Agent) written() {
 	a.settle()
 	if a.feed != nil {
-		a.denialFile.note()
+		a.kept.note()
 		a.finishUpgrade()
 		a.feed.Stored()
 		a.tellStored()
@@ -107,8 +107,8 @@ func (a *Agent) written() {
 
 // finishUpgrade removes the files of older versions once they tell nothing more, and then marks the keys.
 func (a *Agent) finishUpgrade() {
-	journal := a.denialFile.journal
-	if a.keys.mark != store.Journalled && a.denialFile.resumed && journal.Saved() && a.chain.Outgrown() && journal.Legacy().Remove() {
+	journal := a.kept.journal
+	if a.keys.mark != store.Journalled && a.kept.resumed && journal.Saved() && a.chain.Outgrown() && journal.Legacy().Remove() {
 		a.keys.mark = store.Journalled
 		a.keys.file.Save()
 	}
@@ -123,7 +123,7 @@ func (a *Agent) Flush(done func()) {
 	}
 	a.chain.Then(func(error) {
 		a.settle()
-		a.denialFile.journal.Flush(func() { keys(nil) })
+		a.kept.journal.Flush(func() { keys(nil) })
 	})
 }
 
