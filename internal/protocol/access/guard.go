@@ -40,6 +40,8 @@ type Config struct {
 	Revouched func() []trust.Credential
 	// Rotated reports whether a machine holds a block that rotates an admission.
 	Rotated func(trust.Target) bool
+	// Ended reports whether a head that a machine could not store, before it started, ended an admission.
+	Ended func(*trust.Credential) bool
 	// Unproved says that Guard.Unproved has grown.
 	Unproved func()
 }

@@ -167,7 +167,9 @@ func (l *link) release() {
 }
 
 func (l *link) show(credentials []trust.Credential) {
-	l.shown, l.signed = slices.DeleteFunc(credentials, func(k trust.Credential) bool { return k.Identity != l.key }), false
+	l.shown, l.signed = slices.DeleteFunc(credentials, func(k trust.Credential) bool {
+		return k.Identity != l.key || l.guard.cfg.Ended != nil && l.guard.cfg.Ended(&k)
+	}), false
 	if l.reconsider(); l.unproved() && l.guard.cfg.Unproved != nil {
 		l.guard.cfg.Unproved()
 	}

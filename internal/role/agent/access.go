@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"errors"
+
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/access"
@@ -16,10 +18,15 @@ func (a *Agent) guardLinks() node.Env {
 		Own:       a.introduction,
 		Revouched: revouchKeeper{a}.Revouched,
 		Rotated:   func(machine trust.Target) bool { return a.chain.Rotated(machine) },
+		Ended:     a.endedBeforeStart,
 		Unproved:  func() { a.feed.Seek() },
 		Shown:     a.shownOutside,
 	})
 	return a.guard
+}
+
+func (a *Agent) endedBeforeStart(k *trust.Credential) bool {
+	return a.head != nil && errors.Is(a.excluded.Denies(a.head.At(k.Slot), k), trust.ErrNoSuchMachine)
 }
 
 // introduction lists what another's roster may hold for this machine, whose rotation may have been sealed while it was away.
