@@ -158,9 +158,10 @@ func (g *Guard) Reintroduce() {
 
 // Member returns the slot of the machine at the other end of a guarded link, if that has been proved.
 func Member(guarded node.Link) (slot uint32, proved bool) {
-	l, ok := guarded.(*link)
-	if !ok || !l.standing.machine {
-		return 0, false
+	if l, ok := guarded.(*link); ok {
+		return l.Member()
 	}
-	return l.standing.slot, true
+	return 0, false
 }
+
+func (l *link) Member() (slot uint32, proved bool) { return l.standing.slot, l.standing.machine }

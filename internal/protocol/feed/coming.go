@@ -184,8 +184,8 @@ func (pl *puller) supply() supply {
 // the depot must keep reporting bytes, for no longer than those blocks take to reach the roots.
 func (pl *puller) held(p *peer, s supply) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
-	if p.spare && !p.far && slices.Contains(pl.twins[:], p.link) {
-		return false // it is in the depot, so the blocks have crossed the uplink already
+	if mate, _ := pl.mate(p); mate {
+		return false // the blocks have crossed the uplink already
 	}
 	if p.heldSince == 0 {
 		p.heldSince, p.luck = now, pl.drawLuck()

@@ -61,9 +61,15 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	frames := b.framesOf(d)
 	twin := b.twinOf(from)
 	for _, p := range b.peers {
-		if p != from && p != twin {
-			b.pass(p, frames)
+		if p == from || p == twin {
+			continue
 		}
+		if b.passing(p) {
+			if p.passed++; p.passed > fewDenials {
+				continue // it has links of its own
+			}
+		}
+		b.pass(p, frames)
 	}
 	for _, watch := range b.onNews {
 		watch(d)
@@ -97,11 +103,16 @@ func (b *board) RestoreDenials(denials []*trust.Denial) {
 // Greeted marks a link as a contact.
 func (b *board) Greeted(link node.Link) { b.peer(link).contact = true }
 
+// passing reports whether a link is no part of the overlay, nor a server's own.
+func (b *board) passing(p *peer) bool {
+	return !p.standing() && (!b.isServer() || !p.chosen && !b.inAuthority(p))
+}
+
 // putOff reports whether a passing link's first mark is left unanswered. Marks differ anyway between two heads, and while denials keep coming.
 // Each such link would carry all that are open, and they are many just when the fleet is in trouble. It gets only what can void one.
 func (b *board) putOff(p *peer, theirs wire.Mark) bool {
 	unsettled := theirs.Height != b.State().Height() || b.env.Uptime()-b.changedAt < 2*denialsSettle
-	if p.told.done || p.standing() || b.denials.Len() <= fewDenials || !unsettled || b.isServer() && (p.chosen || b.inAuthority(p)) {
+	if p.told.done || !b.passing(p) || b.denials.Len() <= fewDenials || !unsettled {
 		return false
 	}
 	if !p.toldRemovals {

@@ -230,9 +230,6 @@ func (sc *scout) worth(p *peer) (worth int) {
 	return worth
 }
 
-// inDepot reports whether a link is thought not to cross the depot's uplink.
-func (st *station) inDepot(p *peer) bool { return p.inTree() && !p.far && !st.inAuthority(p) }
-
 // askForNeeds names the pages that it has too if the peer claims more, since they may differ there.
 func (sc *scout) askForNeeds(p *peer) {
 	front, slots := sc.Front(), sc.config.Evidence.Needs()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -30,6 +31,7 @@ type station struct {
 	// depotUntil ends LeaveToDepot.
 	depotUntil time.Duration
 
+	depot    roster.Depot
 	visitors int
 	peers    []*peer
 	byLink   map[node.Link]*peer
@@ -69,6 +71,8 @@ type peer struct {
 	told                   telling
 	witnessed              uint64
 	toldFork, toldRemovals bool
+	// passed counts the new denials that it has been sent while it was no standing link.
+	passed int
 	// compared is its last head that was checked against our chain.
 	compared [8]byte
 	// doubtedUntil is when its checkpoints are next read, after some that proved nothing.
@@ -239,4 +243,28 @@ func (st *station) noteVisitor(p *peer, is bool) {
 // tooBusyFor reports whether a peer is a visitor, and this machine has too many of those to be their source.
 func (st *station) tooBusyFor(p *peer) bool {
 	return p.visitor && st.visitors > maxVisitorsServed && !st.isServer()
+}
+
+// A memberLink knows which machine is at its other end, once that is proved.
+type memberLink interface {
+	Member() (slot uint32, proved bool)
+}
+
+// SetDepot tells a machine's feed where it is.
+func (st *station) SetDepot(depot roster.Depot) { st.depot = depot }
+
+// mate reports whether a peer is proved to be of this machine's depot, or else is its twin.
+func (st *station) mate(p *peer) (is, known bool) {
+	if link, ok := p.link.(memberLink); ok && st.depot != 0 {
+		if slot, proved := link.Member(); proved {
+			return st.Front().Entry(slot).Depot == st.depot, true
+		}
+	}
+	return p.spare && !p.far && slices.Contains(st.twins[:], p.link), false
+}
+
+// inDepot reports whether a link is of the tree, and is thought not to cross the depot's uplink.
+func (st *station) inDepot(p *peer) bool {
+	mate, known := st.mate(p)
+	return p.inTree() && (mate || !known && !p.far && !st.inAuthority(p))
 }

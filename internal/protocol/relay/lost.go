@@ -90,6 +90,7 @@ func (l *lost) directed(sources *wire.Sources, on *tie) {
 		return
 	}
 	now := l.env.Uptime()
+	l.replicaDue, l.replicaRest = 0, 0 // they are back
 	l.answered, l.slowness = true, min(now-l.since, crowdedHedge/2)
 	for _, address := range sources.Addresses {
 		l.named = append(l.named, candidate{address: address.String(), beat: machineBeat})

@@ -90,6 +90,7 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, searchBegan: now, started: now}
 	r.chart, r.lost = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, lost{Relay: r, since: now}
 	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
+	f.SetDepot(r.depot)
 	r.lost.askGuide()
 	r.startGossip()
 	r.startShouts()

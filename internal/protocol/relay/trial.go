@@ -2,6 +2,7 @@ package relay
 
 import (
 	"net/netip"
+	"slices"
 
 	"meshlock/internal/core/roster"
 )
@@ -33,16 +34,16 @@ func (r *Relay) look(why Prompt, to candidate) {
 }
 
 // lookAround looks at a random machine to which there is no link yet: of one depot, unless that is 0.
-func (r *Relay) lookAround(why Prompt, depot roster.Depot) {
-	if slot, found := r.draw(depot); found {
+func (r *Relay) lookAround(why Prompt, depot roster.Depot, but ...uint32) {
+	if slot, found := r.draw(depot, but...); found {
 		r.look(why, candidate{address: r.feed.State().Roster.Entry(slot).Address.String()})
 	}
 }
 
 // TryOthers evens out heads and denials with up to n machines at random, as far as the budget allows.
-func (r *Relay) TryOthers(n int) {
+func (r *Relay) TryOthers(n int, but ...uint32) {
 	for range n {
-		r.lookAround(Need, 0)
+		r.lookAround(Need, 0, but...)
 	}
 }
 
@@ -63,7 +64,7 @@ func (l *Links) try(to candidate) {
 func (l *Links) Try(address netip.AddrPort) { l.try(candidate{address: address.String()}) }
 
 // draw returns a random machine that has not been dialled: of one depot, unless that is 0.
-func (l *Links) draw(depot roster.Depot) (slot uint32, found bool) {
+func (l *Links) draw(depot roster.Depot, but ...uint32) (slot uint32, found bool) {
 	table := l.feed.Furthest().Roster
 	// A few draws nearly always do. The walk is for one depot, or a roster that is mostly vacant.
 	const draws = 8
@@ -72,7 +73,7 @@ func (l *Links) draw(depot roster.Depot) (slot uint32, found bool) {
 			slot = l.env.Rand().Uint32N(table.Slots())
 		}
 		entry := table.Entry(slot)
-		if entry.Occupied() && (depot == 0 || entry.Depot == depot) && !l.owner.is(slot) && l.find(entry.Address.String()) == nil {
+		if entry.Occupied() && (depot == 0 || entry.Depot == depot) && !l.owner.is(slot) && !slices.Contains(but, slot) && l.find(entry.Address.String()) == nil {
 			return slot, true
 		}
 	}

@@ -183,7 +183,7 @@ func (a *Agent) lookAround() {
 	if now := a.env.Uptime(); now >= a.nextLook {
 		a.nextLook = now + lookEvery
 		a.noteWaiting()
-		a.relay.TryOthers(doubtVisits)
+		a.relay.TryOthers(3)
 	}
 }
 

@@ -329,7 +329,7 @@ func (c *contact) judge() {
 func (c *contact) swapProofs() {
 	a, slot := c.agent, c.theirs.Credential.Slot
 	ours, theirs := a.head.At(slot).Height(), c.theirs.Height
-	if c.swapped || byDenial(c.objection) || errors.Is(c.objection, ErrNotOwner) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
+	if c.swapped || byDenial(c.objection) || errors.Is(c.objection, ErrNotOwner) || errors.Is(c.objection, errSurveying) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
 		return
 	}
 	if c.swapped = true; ours < theirs {

@@ -12,10 +12,7 @@ import (
 // A denial stops traffic at once, but it may be void: its signer removed as stolen, in news that a liar
 // keeps from this machine and its peer alike. Nearly every denial is real and soon sealed, so the search
 // for such news starts late and cheaply, and thins out.
-const (
-	askLinksAfter, doubtDialsAfter, lastDoubtStep = time.Second, 2 * time.Second, 10 * time.Minute
-	doubtVisits                                   = 3
-)
+const askLinksAfter, doubtDialsAfter, lastDoubtStep = time.Second, 2 * time.Second, 10 * time.Minute
 
 func byDenial(err error) bool {
 	return errors.Is(err, trust.ErrDenied) || errors.Is(err, trust.ErrSignerSuspended)
@@ -72,5 +69,5 @@ func (w *want) doubtNow() {
 	if a.noteWaiting(); len(w.contacts) == 0 && a.relay.Afford(relay.Need) {
 		w.dial()
 	}
-	a.relay.TryOthers(doubtVisits)
+	a.relay.TryOthers(1, w.slot)
 }

@@ -71,11 +71,11 @@ func (a inbound) tellWhere(link node.Link, slot uint32) {
 }
 
 // A search asks a slot's keepers whether its machine has moved. A full line looks the same as a machine
-// that has gone, so it asks by datagram, and dials only one that says so, or one in case none answers those.
+// that has gone, so it asks by datagram, and dials only one that says so, or else one that has not answered.
 type search struct {
-	asked             []uint32
-	askedAt, again    time.Duration
-	answered, visited bool
+	asked          []uint32
+	askedAt, again time.Duration
+	visited        bool
 }
 
 func (w *want) askKeepers() {
@@ -88,7 +88,7 @@ func (w *want) askKeepers() {
 		for _, keeper := range s.asked {
 			a.env.SendProbe(a.addressOf(keeper), codec.Encode(&wire.HintProbe{Network: wire.HintTag(a.keys.network), Slot: w.slot}))
 		}
-	case !s.answered && !s.visited && len(s.asked) > 0 && now-s.askedAt >= searchAfter:
+	case !s.visited && len(s.asked) > 0 && now-s.askedAt >= searchAfter:
 		s.visited = true
 		w.fetchHint(s.asked[a.env.Rand().IntN(len(s.asked))])
 	}
@@ -104,7 +104,8 @@ func (a *Agent) onHintProbe(from netip.AddrPort, probe *wire.HintProbe) {
 		s := &w.search
 		if i := slices.IndexFunc(s.asked, func(keeper uint32) bool { return w.slot == probe.Slot && a.addressOf(keeper) == from }); i >= 0 {
 			keeper := s.asked[i]
-			if s.asked, s.answered = slices.Delete(s.asked, i, i+1), true; probe.Held {
+			if s.asked = slices.Delete(s.asked, i, i+1); probe.Held {
+				s.visited = true
 				w.fetchHint(keeper)
 			}
 		}
