@@ -176,7 +176,8 @@ func (sc *scout) seek() {
 	var best *peer
 	useful, answering := false, false
 	for _, p := range sc.peers {
-		if mayHavePages := oldest < front.Height() && p.claim() > oldest; !mayHavePages && !sc.leads(p) {
+		// Each machine of a depot that is a little late would fetch pages from its contacts, which costs more than the blocks do.
+		if mayHavePages := oldest < front.Height() && p.claim() > oldest && (!p.contact || far(sc.State().Height(), p.claim())); !mayHavePages && !sc.leads(p) {
 			continue
 		}
 		if useful = true; p.question != nil {

@@ -32,8 +32,8 @@ type lost struct {
 	// over is set once the machine has had a new head.
 	over bool
 
-	callers                                            []netip.AddrPort
-	hurryUntil, replicaDue, replicaRest, neighboursDue time.Duration
+	callers                               []netip.AddrPort
+	hurryUntil, replicaDue, neighboursDue time.Duration
 }
 
 // ask reports whether a replica has answered.
@@ -90,7 +90,6 @@ func (l *lost) directed(sources *wire.Sources, on *tie) {
 		return
 	}
 	now := l.env.Uptime()
-	l.replicaDue, l.replicaRest = 0, 0 // they are back
 	l.answered, l.slowness = true, min(now-l.since, crowdedHedge/2)
 	for _, address := range sources.Addresses {
 		l.named = append(l.named, candidate{address: address.String(), beat: machineBeat})
@@ -157,13 +156,22 @@ func (r *Relay) Hurry() {
 	r.repairIn(0)
 }
 
+func (l *lost) tryingReplica() bool {
+	return l.count(func(t *tie) bool { return t.use == trial && t.replica() && t.question == nil }) > 0
+}
+
 // hurry keeps a trial of a replica going.
 func (l *lost) hurry() {
-	trying := l.count(func(t *tie) bool { return t.use == trial && t.replica() && t.question == nil }) > 0
-	if l.now < l.hurryUntil && l.feed.State().Height() == 0 && !trying && l.reached(l.replicaDue) {
-		l.replicaRest = min(max(minRest, 2*l.replicaRest), 2*lookGap)
-		l.replicaDue = l.now + node.Jitter(l.env, l.replicaRest, 2*l.replicaRest)
-		l.look(hearsay, l.anyReplica(0))
+	if l.now < l.hurryUntil && l.feed.State().Height() == 0 && !l.tryingReplica() && l.reached(l.replicaDue) {
+		// Asking whether one listens costs it no handshake, and so needs no budget.
+		replica := l.anyReplica(0)
+		l.replicaDue = l.now + node.Jitter(l.env, minRest, 2*minRest)
+		l.reached(l.replicaDue)
+		l.env.Knock(replica.address, func(listening bool) {
+			if listening && !l.tryingReplica() && l.feed.State().Height() == 0 {
+				l.look(hearsay, replica)
+			}
+		})
 	}
 }
 

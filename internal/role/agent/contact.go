@@ -36,6 +36,7 @@ const (
 
 var (
 	errCrowded   = errors.New("too many contacts are under way")
+	errPageDue   = fmt.Errorf("%w: it is asking for the newest page", ErrNotReady)
 	errSurveying = fmt.Errorf("%w: it is asking what it has missed", ErrNotReady)
 )
 
@@ -228,13 +229,23 @@ func (c *contact) advance() {
 		c.judge()
 	}
 	if c.theirs != nil && !c.admitted || c.turnedAway != nil || a.ready() != nil {
-		a.noteWaiting()
-		a.feed.Hurry(c.link)
+		if a.noteWaiting(); c.needsHeads() {
+			a.feed.Hurry(c.link)
+		}
 		a.feed.Seek()
 	}
 	if m := c.turnedAway; m != nil && m.Fingerprint == a.self.fingerprint && c.open {
 		c.heed(m)
 	}
+}
+
+// needsHeads reports whether the contact waits for something that no proof will bring, or that blocks bring for less.
+func (c *contact) needsHeads() bool {
+	a := c.agent
+	if c.theirs == nil || c.turnedAway != nil || a.ready() != nil || byDenial(c.objection) || a.env.Uptime()-c.heardAt >= 2*contactLinger+c.dialTime {
+		return true
+	}
+	return !c.swapped && !errors.Is(c.objection, errPageDue)
 }
 
 // heed accepts their refusal, unless catching up with them may change the
@@ -329,7 +340,7 @@ func (c *contact) judge() {
 func (c *contact) swapProofs() {
 	a, slot := c.agent, c.theirs.Credential.Slot
 	ours, theirs := a.head.At(slot).Height(), c.theirs.Height
-	if c.swapped || byDenial(c.objection) || errors.Is(c.objection, ErrNotOwner) || errors.Is(c.objection, errSurveying) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
+	if c.swapped || byDenial(c.objection) || slices.Contains([]error{ErrNotOwner, errSurveying, errPageDue}, c.objection) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
 		return
 	}
 	if c.swapped = true; ours < theirs {
@@ -361,7 +372,7 @@ func (c *contact) check(credential *trust.Credential) (pass, error) {
 	}
 	given, err := a.verdict(credential, pass{})
 	if err == nil && !a.head.Known.Knows(credential.Slot) && a.env.Uptime()-c.began < contactLinger {
-		return pass{}, errUnproved
+		return pass{}, errPageDue
 	}
 	if err == nil || !a.lockOff {
 		return given, err
