@@ -36,6 +36,9 @@ type link struct {
 	// waiting holds the frames that have yet to get onto an uplink, but for the first's crossed bytes.
 	waiting []wire.Frame
 	crossed int
+	// lost holds what a full queue has stopped, for resendAfter.
+	lost        []packet
+	resendAfter time.Duration
 	// flights counts those of its handshake that have crossed an uplink.
 	flights  int
 	closed   bool // sends nothing more
@@ -108,6 +111,10 @@ func (l *link) send(frame wire.Frame, by func(wire.Frame)) {
 // transmit returns when the segment's bytes will have passed the uplinks.
 func (l *link) transmit(s segment, size int) (passed time.Duration) {
 	w := l.world
+	if l.other != nil && (len(l.lost) > 0 || w.overflows(l.process.node, l.other.process.node)) {
+		return l.lose(packet{s, size})
+	}
+	l.resendAfter = 0
 	far := l.process.node.Distance
 	if passed = w.now; l.other != nil {
 		passed, far = w.cross(l.process.node, l.other.process.node, size), l.process.node.distanceTo(l.other.process.node)
@@ -148,7 +155,7 @@ func (l *link) abort(cause error) {
 	if l.closed {
 		return
 	}
-	l.outbox, l.waiting, l.crossed = nil, nil, 0
+	l.outbox, l.waiting, l.lost, l.crossed = nil, nil, nil, 0
 	l.shut()
 	l.process.Post(func() { l.tellClosed(cause) })
 }

@@ -198,6 +198,11 @@ func (p *process) SendProbe(address netip.AddrPort, probe []byte) {
 		w.record(to, probe)
 		w.Meter(p.node, to, Probe, len(probe))
 		receiver := to.process
-		receiver.call(func() { receiver.probes(p.node.seenBy(to.nat), probe) })
+		arrive := func() { receiver.call(func() { receiver.probes(p.node.seenBy(to.nat), probe) }) }
+		if p.node.Uplink == to.Uplink {
+			arrive()
+		} else if !w.overflows(p.node, to) {
+			w.After(w.cross(p.node, to, len(probe))-w.now, arrive)
+		}
 	})
 }

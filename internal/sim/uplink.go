@@ -21,6 +21,8 @@ const (
 // in which they were sent, whatever their link.
 type Uplink struct {
 	BytesPerSecond int
+	// Queue, unless it is 0, is the longest wait. A packet that finds a longer one is lost.
+	Queue time.Duration
 	// Out and In count the bytes that have been put on it.
 	Out, In int
 	// out and in are when each direction will be free.
@@ -46,12 +48,56 @@ func (w *World) cross(from, to *Node, size int) time.Duration {
 	return passed
 }
 
+// overflows reports whether a packet between two nodes would be lost at a full queue.
+func (w *World) overflows(from, to *Node) bool {
+	out, in := from.Uplink, to.Uplink
+	return out != in && (out != nil && out.Queue > 0 && out.out-w.now > out.Queue || in != nil && in.Queue > 0 && in.in-w.now > in.Queue)
+}
+
+// Carry puts a datagram of other traffic on the uplinks between two nodes.
+func (w *World) Carry(from, to *Node, size int) {
+	if !w.overflows(from, to) {
+		w.cross(from, to, size)
+	}
+}
+
+// A packet is a segment that has yet to get onto an uplink.
+type packet struct {
+	segment
+	size int
+}
+
+// backOff returns the wait after a loss. As in TCP, it doubles until a packet gets through.
+func (l *link) backOff() time.Duration {
+	l.resendAfter = max(2*l.resendAfter, retransmission+2*l.world.latency())
+	return l.resendAfter
+}
+
+// lose holds a packet back, and all that follow it, until it is sent again.
+func (l *link) lose(p packet) (again time.Duration) {
+	if l.lost = append(l.lost, p); len(l.lost) == 1 {
+		l.world.After(l.backOff(), func() {
+			lost := l.lost
+			l.lost = nil
+			for _, p := range lost {
+				l.transmit(p.segment, p.size)
+			}
+		})
+	}
+	return l.world.now + l.resendAfter
+}
+
 // fly sends the next flight of a handshake across the uplinks. Its travel is part of the dial already.
 func (l *link) fly(answerer *Node, landed func()) {
 	w, from, to, back := l.world, l.process.node, answerer, l.flights%2 == 1
 	if back {
 		from, to = to, from
 	}
+	if w.overflows(from, to) {
+		w.After(l.backOff(), landed) // which sends it again
+		return
+	}
+	l.resendAfter = 0
 	w.After(w.cross(from, to, handshakeFlights[l.flights])-w.now, func() {
 		if l.flights++; back {
 			l.stirred = w.now
