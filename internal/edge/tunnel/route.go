@@ -14,7 +14,10 @@ const (
 	maxHeldBytes = 4 << 20 // for all addresses
 	maxWanted    = 4096    // addresses that wait for a peer
 
-	holdFor     = 5 * time.Second
+	holdFor = 5 * time.Second
+	// A packet that another follows after staleAfter has been sent again or overtaken. After
+	// a slow contact, all of those and their replies would cost the line more than the contact did.
+	staleAfter  = time.Second
 	remindEvery = time.Second
 	resetGrace  = time.Second
 	// A peer that has not answered for probeAfter gets a ping, because one-way
@@ -41,7 +44,8 @@ type route struct {
 
 	// held waits for a peer. With one, it is a copy of what has been sent and
 	// not answered, to send again if the session has to be replaced.
-	held [][]byte
+	held   [][]byte
+	heldAt []time.Time
 
 	sent     time.Time // the last packet for it
 	heard    time.Time // the last packet from it
@@ -113,13 +117,13 @@ func (t *Tunnel) expectAnswer(r *route, now time.Time) {
 // hold keeps the newest packets.
 func (t *Tunnel) hold(r *route, packets [][]byte) {
 	for _, packet := range packets[max(0, len(packets)-maxHeld):] {
-		if len(r.held) == maxHeld {
+		for len(r.held) == maxHeld || len(r.held) > 0 && r.sent.Sub(r.heldAt[0]) >= staleAfter {
 			t.heldBytes -= len(r.held[0])
-			r.held = slices.Delete(r.held, 0, 1)
+			r.held, r.heldAt = slices.Delete(r.held, 0, 1), slices.Delete(r.heldAt, 0, 1)
 		}
 		if t.heldBytes+len(packet) <= maxHeldBytes {
 			t.heldBytes += len(packet)
-			r.held = append(r.held, slices.Clone(packet))
+			r.held, r.heldAt = append(r.held, slices.Clone(packet)), append(r.heldAt, r.sent)
 		}
 	}
 }
@@ -128,7 +132,7 @@ func (t *Tunnel) dropHeld(r *route) {
 	for _, packet := range r.held {
 		t.heldBytes -= len(packet)
 	}
-	r.held = nil
+	r.held, r.heldAt = nil, nil
 }
 
 // letIn is the packet-level check on what WireGuard has decrypted, one peer's

@@ -35,6 +35,21 @@ func TestHeldPacketsFollowFirstContactInOrder(t *testing.T) {
 	}
 }
 
+func TestAfterASlowContactOnlyTheLastSecondsPacketsFollow(t *testing.T) {
+	t.Parallel()
+	a, b := pair(t)
+	a.send(b, "overtaken")
+	b.send(a, "alone")
+	edgetest.Next(t, a.need)
+	edgetest.Next(t, a.need) // a second later
+	a.send(b, "newer")
+	tunneltest.Contact(a.End, b.End)
+	if got := edgetest.Next(t, b.received); got != "newer" {
+		t.Fatalf("got %q first", got)
+	}
+	a.expect("alone")
+}
+
 func TestAnEarlyInitiationIsRepeatedNotReplaced(t *testing.T) {
 	t.Parallel()
 	a, b := pair(t)
