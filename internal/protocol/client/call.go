@@ -109,9 +109,14 @@ func (call *Call) next() {
 	if call.lapped != nil && call.lapped() {
 		call.Cancel()
 	}
-	call.pause = min(max(2*call.pause, firstPause), lastPause)
-	call.asked, call.turnOf = nil, nil
-	call.after(node.Jitter(c.env, call.pause/2, call.pause), call.next)
+	call.asked = nil
+	call.backOff()
+}
+
+// backOff goes on after a random pause, which is longer each time.
+func (call *Call) backOff() {
+	call.pause, call.turnOf = min(max(2*call.pause, firstPause), lastPause), nil
+	call.after(node.Jitter(call.client.env, call.pause/2, call.pause), call.next)
 }
 
 func (call *Call) send(r *replica) {
@@ -140,8 +145,15 @@ func (call *Call) linked(r *replica) {
 }
 
 func (call *Call) unlinked(r *replica, cause error) {
-	if slices.Contains(call.asked, r) {
-		call.problem = fmt.Errorf("replica at %s: %w", r.Address, cause)
+	at := slices.Index(call.asked, r)
+	if at < 0 {
+		return
+	}
+	call.problem = fmt.Errorf("replica at %s: %w", r.Address, cause)
+	// Replicas share their load, so after one that is busy the next gets a pause too. The end of a round has its own.
+	if last := at == len(call.asked)-1; last && errors.Is(cause, node.ErrBusy) && len(call.asked) < len(call.client.replicas) {
+		call.backOff()
+	} else {
 		call.moveOn(r)
 	}
 }

@@ -7,7 +7,7 @@ const (
 	// hedgeDelay is how long one replica has before the next is asked too. It
 	// is long enough for a seal across a continent.
 	hedgeDelay = 400 * time.Millisecond
-	// The pause after a round of all replicas doubles between these.
+	// The pause after a round of all replicas, or after one that is busy, doubles between these.
 	firstPause, lastPause = 200 * time.Millisecond, 3 * time.Second
 )
 
