@@ -117,6 +117,8 @@ type mortalPackets struct {
 	life *Life
 }
 
+func (c mortalPackets) SetReadBuffer(bytes int) error { return SetReadBuffer(c.PacketConn, bytes) }
+
 func (c mortalPackets) ReadFromUDPAddrPort(packet []byte) (int, netip.AddrPort, error) {
 	n, from, err := c.PacketConn.ReadFromUDPAddrPort(packet)
 	if !c.life.Runs() {

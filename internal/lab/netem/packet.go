@@ -39,6 +39,11 @@ func (n *network) ListenPacket(address netip.AddrPort) (sockets.PacketConn, erro
 	return c, nil
 }
 
+// SetReadBuffer is for what wraps a socket of this package, and must pass that call on.
+func SetReadBuffer(socket sockets.PacketConn, bytes int) error {
+	return socket.(interface{ SetReadBuffer(bytes int) error }).SetReadBuffer(bytes)
+}
+
 // transit returns when a datagram arrives, unless it is lost.
 func (l *lane) transit(size int) (due time.Time, arrives bool) {
 	if l.cut() != nil {

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/role/agent"
 )
@@ -176,6 +177,8 @@ type tappedSocket struct {
 	sockets.PacketConn
 	tap *tappedTunnel
 }
+
+func (s tappedSocket) SetReadBuffer(bytes int) error { return netem.SetReadBuffer(s.PacketConn, bytes) }
 
 func (s tappedSocket) ReadFromUDPAddrPort(datagram []byte) (int, netip.AddrPort, error) {
 	n, from, err := s.PacketConn.ReadFromUDPAddrPort(datagram)
