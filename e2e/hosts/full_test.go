@@ -6,7 +6,25 @@ import (
 	"testing"
 )
 
+// The agent restarts as soon as its tunnel has closed, which is mostly before the sealed head has come.
 func TestAFullDiskAndARestartLetNoRevokedMachineBackIn(t *testing.T) {
+	refusal := revokeOnAFullDisk(t, func(_ *site, web *host) {
+		web.run("meshlock status || true")
+	})
+	if !strings.Contains(refusal, "which the disk could not store") {
+		contains(t, refusal, "the machine is revoked by a denial")
+	}
+}
+
+func TestAFullDiskKeepsWhomTheSealedHeadShutsOut(t *testing.T) {
+	contains(t, revokeOnAFullDisk(t, func(s *site, web *host) {
+		height := s.hosts["bob"].run(`meshlock status --json | sed -n 's/^    "height": \([0-9]*\),/\1/p'`)
+		web.await("status=$(meshlock status || true); grep -F 'storing head %s:' <<<$status", height)
+	}), "which the disk could not store")
+}
+
+// revokeOnAFullDisk returns what the revoked machine is told after the other has restarted with no source.
+func revokeOnAFullDisk(t *testing.T, beforeRestart func(*site, *host)) string {
 	need(t, "nft", "wg")
 	s := deploy(t)
 	web, laptop := s.hosts["web1"], s.hosts["laptop1"]
@@ -25,9 +43,7 @@ func TestAFullDiskAndARestartLetNoRevokedMachineBackIn(t *testing.T) {
 	contains(t, web.run("wg show meshlock0 peers"), laptopKey)
 	s.follow("Revoke a machine")
 	web.await("peers=$(wg show meshlock0 peers); ! grep -F %s <<<$peers", laptopKey)
-	// The denial did that. Only the sealed head, which may wait for a wave, is noted on a full disk.
-	height := s.hosts["bob"].run(`meshlock status --json | sed -n 's/^    "height": \([0-9]*\),/\1/p'`)
-	web.await("status=$(meshlock status || true); grep -F 'storing head %s:' <<<$status", height)
+	beforeRestart(s, web)
 
 	for _, h := range s.hosts {
 		if h != web && h != laptop {
@@ -38,5 +54,5 @@ func TestAFullDiskAndARestartLetNoRevokedMachineBackIn(t *testing.T) {
 	laptop.run("systemctl start meshlock-agent")
 	web.meshAddress()
 	laptop.meshAddress()
-	contains(t, laptop.refuse("meshlock ping --count 1 %s", webIP), "which the disk could not store")
+	return laptop.refuse("meshlock ping --count 1 %s", webIP)
 }
