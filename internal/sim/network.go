@@ -91,6 +91,11 @@ func (w *World) Heal() {
 // Reaches reports whether packets pass from one node to another.
 func (w *World) Reaches(from, to *Node) bool { return !w.cuts[route{from, to}] }
 
+// LinkedTo reports whether the node has a link to another that it has not closed.
+func (n *Node) LinkedTo(other *Node) bool {
+	return n.process != nil && slices.ContainsFunc(n.process.links, func(l *link) bool { return l.other != nil && l.other.process.node == other })
+}
+
 // ResetLinks breaks every link of the node, and tells both ends.
 func (n *Node) ResetLinks() {
 	if n.process != nil {

@@ -44,7 +44,7 @@ func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
 		f.mustRefuse("V6", m, out)
 		f.reboot(m)
 		f.mustRefuse("V6", m, out)
-		if change == "budget spent" { // the end of a run revokes one more
+		if change == "budget spent" || change == "budget cut" { // the end of a run revokes one more
 			f.extendAtRest(func() { f.commit(n.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{signer.id} })) })
 		}
 	})
@@ -107,5 +107,21 @@ func TestV6TheMachinesThatARemovalKeepsGoOnTalking(t *testing.T) {
 			}
 			f.reboot(kept...)
 		}
+	})
+}
+
+// A page that shows a new vouch is no ground for taking back a key that an earlier page had ended.
+func TestV6ARemovalBringsNoOldKeyBack(t *testing.T) {
+	direct(t, mostlyOff, func(f *fleet) {
+		m, peer := f.machines[0], f.machines[2]
+		old := *peer.tunnel.own
+		f.island(m)
+		f.mustRotate(peer)
+		f.leapAtRest(nothing)
+		f.showPages(m, old.Slot)
+		f.leapAtRest(func() { f.commitTheft(f.signers[0], f.signers[1], f.machines...) })
+		f.showPages(m, old.Slot)
+		f.haunt(m, old, f.chronicle.states[0])
+		f.require(!f.RunUntil(talkTime, func() bool { return m.passes(old.Slot) }), "V2: %s lets an old key back in", m.Name)
 	})
 }

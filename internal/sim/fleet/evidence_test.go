@@ -163,6 +163,39 @@ func (f *fleet) passerBy() (trust.Credential, *trust.State) {
 	return credential, head
 }
 
+func TestV4AnOldProofBringsNoRevokedMachineBack(t *testing.T) {
+	knows := []string{"a whole head", "a whole head on a full disk", "a page", "a page on a full disk", "its own admission"}
+	variants(t, mostlyOff, knows, func(f *fleet, knows string) {
+		var (
+			ghost trust.Credential
+			proof *trust.State
+		)
+		m := f.machines[5]
+		if knows == "a page" || knows == "a page on a full disk" {
+			f.lieTo([]*machine{m}, f.nodes(), noWholeHead)
+		}
+		if knows == "a whole head on a full disk" || knows == "a page on a full disk" {
+			f.fill(m)
+		}
+		f.leapAtRest(func() { ghost, proof = f.passerBy() })
+		if knows == "its own admission" {
+			ghost, proof = *f.machines[2].tunnel.own, f.chronicle.states[0]
+			f.leapAtRest(func() { f.commitRevocation(0, f.machines[2]) })
+			m = f.mustJoin(func(m *machine) { f.lieTo([]*machine{m}, f.nodes(), noWholeHead) })
+		} else if f.run(5 * time.Second); m.tunnel.whole < f.newest().height {
+			f.showPages(m, ghost.Slot)
+		}
+		f.run(2 * journalTime)
+		f.island(m)
+		for range 2 {
+			f.haunt(m, ghost, proof)
+			f.require(!f.RunUntil(4*time.Second, func() bool { return m.passes(ghost.Slot) }), "V4: %s lets a revoked machine back in", describe(m))
+			f.reboot(m)
+			f.run(3 * time.Second)
+		}
+	})
+}
+
 func TestV5TwoMachinesThatRotatedAboveTheirHeadsNeedNoThird(t *testing.T) {
 	variants(t, mostlyOff, []string{"one rotated", "both rotated"}, func(f *fleet, which string) {
 		a, b := f.machines[2], f.machines[4]
@@ -232,5 +265,64 @@ func TestV5ANewcomerTalksBeforeItsRosterIsWhole(t *testing.T) {
 		f.reboot(m)
 		f.mustTalk("V5", m, stale)
 		f.require(m.tunnel.whole == 0 && stale.tunnel.whole < leapBlocks, "the script: a head is whole")
+	})
+}
+
+// Anyone can show a machine any number of true heads, and each is a record.
+func TestV2EvidenceWithoutEndLeavesAFullDiskRoomForWhoIsOut(t *testing.T) {
+	direct(t, mostlyOff, func(f *fleet) {
+		m, peer, revoked, denied := f.machines[0], f.machines[1], f.machines[2], f.machines[3]
+		f.mustTalk("P6", f.machines...)
+		f.island(m)
+		f.fill(m)
+		f.lieTo([]*machine{revoked, denied}, f.nodes(), onlyAnnounce)
+		var heads []*trust.State
+		f.leapAtRest(nothing)
+		f.extendAtRest(func() {
+			for range 60 {
+				heads = append(heads, f.commitRotations())
+			}
+			f.commitRevocation(0, revoked)
+		})
+		for _, head := range heads {
+			f.show(m, head, f.castSlots()...)
+			f.run(3 * poll)
+		}
+		f.showPages(m, revoked.slot())
+		f.deny(f.denial(1, denied.tunnel.own.Target(), 1), m)
+		f.run(2 * journalTime)
+		f.Heal()
+		f.island(m, revoked, denied)
+		f.reboot(m)
+		f.mustRefuse("V2", m, revoked)
+		f.mustRefuse("J2", m, denied)
+		f.Heal()
+		f.island(m, peer)
+		f.mustTalk("V2", m, peer)
+	})
+}
+
+// The machines' whole heads are the servers' own, so only their evidence shows that the log goes on.
+func TestV1EvidenceKeepsRestoredServersFromSealingARival(t *testing.T) {
+	variants(t, mostlyOut, []string{"pages", "no pages"}, func(f *fleet, has string) {
+		f.await("progress", f.recovered)
+		f.backUp()
+		f.lieTo(f.machines, f.nodes(), map[string]lie{"pages": noWholeHead, "no pages": noPages}[has])
+		f.leapAtRest(nothing)
+		f.run(5 * time.Second)
+		f.reboot(f.machines...)
+		keeper := f.signers[0]
+		keeper.PowerOff()
+		f.repairs = append(f.repairs, &repair{keeper.Restart})
+		for _, s := range slices.Concat(f.replicas, f.signers[1:]) {
+			s.backups = s.backups[1:]
+			f.restore(s)
+			f.After(f.upTo(time.Second), s.Restart)
+		}
+		for range 30 {
+			f.rotate()
+			f.query()
+			f.run(time.Second)
+		}
 	})
 }

@@ -100,7 +100,7 @@ func (f *fleet) commit(updates ...trust.Update) *trust.State {
 
 func (f *fleet) inscribe(p *trust.Proposal, seal trust.Certificate) {
 	f.record(p.Adopt(seal))
-	hash := p.Block.Header.Hash()
+	hash := p.Header.Hash()
 	f.notary.blocks[hash], f.notary.sealed = &p.Block, append(f.notary.sealed, hash)
 }
 

@@ -29,6 +29,7 @@ var (
 	// Too few seeds draw a chain of restores for a search to find one.
 	chainOfRestores = guard{"sim/fleet", "TestAChainOfThreeRestores", nil}
 	restoredRack    = guard{"sim/fleet", "TestARestoredRack", nil}
+	wideSeeds       = guard{"sim/fleet", "TestSeeds", []string{"-first=3000000000", "-seeds=600"}}
 
 	noLock = edit{"core/sealing/voter.go", "if !r.Lock.allows(hash, unlock) {", "if false {"}
 )
@@ -62,7 +63,20 @@ var mutants = []struct {
 	{"two restores raise the clone alarm", chainOfRestores, "false clone alarm", []edit{{"role/agent/clones.go", "cloneCount  = 3", "cloneCount  = 2"}}},
 	{"slot given up on a suspicion", chainOfRestores, "P6: .* gave up its slot", []edit{{"role/agent/clones.go", "// This is no proof, so the machine still takes its slot back.", "a.keys.yielded = true"}}},
 	{"any secret disables", simulation, "P5: ", []edit{{"core/trust/denial.go", "!slices.Contains(a.Disablements, d.Secret.Hash())", "false"}}},
+
+	{"a head without pages parts peers", wideSeeds, "V2 and V5: |P6: ", []edit{{"role/agent/view.go", "v.head.At(slot).Height() >= v.floor", "v.head.Known.Knows(slot)"}}},
+	{"an older page replaces a newer", wideSeeds, "V2: ", []edit{{"core/trust/evidence.go", "layers = slices.Insert(layers, at, *bare)", "layers, at = []Sight{*bare, layers[len(layers)-1]}, 0"}}},
+	{"live peers' pages not asked for", directed("V3TheLive"), "V3: ", []edit{{"role/agent/evidence.go", "slots = append(slots, p.Credential.Slot)", "_ = p"}}},
+	{"a contact waits for no page", directed("V3ANewContact"), "V3: .* did not wait", []edit{{"role/agent/contact.go", "err == nil && !a.head.Known.Knows(credential.Slot)", "false"}}},
+	{"entries count below the pin and the admission", directed("V4"), "V4: ", []edit{{"role/agent/view.go", "v.head.At(slot).Height() >= v.floor", "true"}}},
+	{"anyone gets pages", wideSeeds, "V5: .* gave", []edit{{"protocol/access/outside.go", "l.sendPages(m.After, slots)", "l.sendPages(m.After, append(slots, 0))"}}},
+	{"no share for random peers", directed("W1NoMessage"), "W1: ", []edit{{"protocol/relay/trial.go", "return r.budget.TokensAt", "return why == hearsay && r.budget.TokensAt"}}},
+	{"dials for news have no budget", directed("W1Every"), "W1: ", []edit{{"protocol/relay/trial.go", "return r.budget.TokensAt", "return true || r.budget.TokensAt"}}},
+	{"replayed denials count", directed("W4NoReplay"), "W4: ", []edit{{"core/trust/denials_theft.go", "(d.Epoch >= epoch ||", "(true ||"}}},
+	{"no count proves a theft", wideSeeds, "W4: ", []edit{{"core/trust/denials_theft.go", "held > stolenBudgets*c.unit, everyEpoch", "false, everyEpoch"}}},
 }
+
+func directed(name string) guard { return guard{"sim/fleet", "Test" + name, []string{"-cases=3"}} }
 
 func TestEachMutantIsCaught(t *testing.T) {
 	for _, m := range mutants {
