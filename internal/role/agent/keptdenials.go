@@ -24,7 +24,7 @@ type keptDenials struct {
 
 func (a *Agent) loadDenials(journal *store.Journal) {
 	a.kept = keptDenials{agent: a, journal: journal, found: journal.Denials()}
-	had := len(a.kept.found)+len(journal.Legacy().Notices) > 0
+	had := len(a.kept.found) > 0 || journal.Legacy().HasNotices()
 	a.kept.awaited = journal.Owed() != store.Owed{} || had && a.head.Height() < a.keys.floor
 }
 
@@ -33,7 +33,7 @@ func (k *keptDenials) Denials() []*trust.Denial {
 	if k.awaited {
 		return nil
 	}
-	return append(k.found, k.journal.Legacy().Notices.Denials(k.agent.head)...)
+	return append(k.found, k.journal.Noticed(k.agent.head)...)
 }
 
 // resume follows the view's having all that the disk had.

@@ -29,7 +29,7 @@ func migrating(t *testing.T, sample string) (*fleet, *machine) {
 
 func (f *fleet) wantWhole(m *machine, when string, denied ...int) {
 	f.Helper()
-	if s := m.Status(); s.Damage != nil || s.Head.Height != 3 || s.Standing != agent.StandingMember {
+	if s := m.Status(); s.Damage != nil || s.Head.Height != 3 || s.Denials != 2+len(denied) || s.Standing != agent.StandingMember {
 		f.Fatalf("%s: %+v", when, s)
 	}
 	for i, other := range f.machines[:5] {
@@ -108,7 +108,9 @@ func TestJ2AMachineThatIsUpgradedOnAFullDiskTakesDenialsAndLosesNone(t *testing.
 	for _, sample := range oldStores {
 		f, m := migrating(t, sample)
 		f.fillDisks(m)
-		m.node.Restart()
+		if m.node.Restart(); m.Status().Denials != 2 {
+			t.Fatalf("%s: %+v", sample, m.Status())
+		}
 		m.deny(f.denialOf(3, f.machines[3]))
 		for range 2 {
 			m.powerCycle()

@@ -82,7 +82,7 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 		damage = errors.New("a record is unreadable")
 	}
 	if damage == nil && !missing {
-		h.unsynced = h.confirm(data[:found.size], found.records) != nil
+		h.unsynced = found.confirm(d, HeadsFile, data, h.noted == h.state.Height()) != nil
 	}
 	switch reached := max(found.reached, h.noted); {
 	case missing:
@@ -92,20 +92,6 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	}
 	h.unsound = h.unsynced || found.size < len(data)
 	return h, nil, nil
-}
-
-// confirm makes the head that was read durable, for the last run may have died before its sync. If that
-// failed, a second would cover nothing, so the last record is written again unless HeightFile vouches for it.
-func (h *Heads) confirm(data []byte, records []record) error {
-	if len(records) == 1 || h.noted == h.state.Height() {
-		return errors.Join(h.disk.Sync(HeadsFile), h.disk.SyncDir())
-	}
-	file, err := h.disk.Open(HeadsFile)
-	if err != nil {
-		return err
-	}
-	at := len(data) - records[len(records)-1].size
-	return errors.Join(disk.Put(file, at, data[at:]), file.Close(), h.disk.SyncDir())
 }
 
 func (h *Heads) load(v *trust.Verifier, pool *roster.Pool, records []record) error {

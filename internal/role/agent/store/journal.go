@@ -98,11 +98,8 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64) (j *Journal, damage
 			j.take(&j.noted.denials[i], false)
 		}
 	}
-	for _, d := range j.legacy.denials {
-		if j.byKey[d.ID()] == nil {
-			j.take(&entry{kind: entryDenial, denial: *d}, false).legacy = true
-		}
-	}
+	j.inherit(j.legacy.denials)
+	j.denials = append(j.denials, j.legacy.denials...)
 	j.noted.denials, j.legacy.denials = nil, nil
 	j.Owe(owed)
 	return j, damage, nil
@@ -136,7 +133,7 @@ func (j *Journal) load(data []byte, exists, expected bool) (entries []entry, dam
 }
 
 // take adds an entry that was found at the start.
-func (j *Journal) take(e *entry, kept bool) *item {
+func (j *Journal) take(e *entry, kept bool) {
 	known := j.byKey[e.key()] != nil
 	it := j.keep(e, forever, nil)
 	if kept {
@@ -156,7 +153,6 @@ func (j *Journal) take(e *entry, kept bool) *item {
 		j.found.excluded = e.excluded
 		j.setEnd(it, heightOf(e.excluded))
 	}
-	return it
 }
 
 // Denials hands over those that were found at the start, settled or not.
@@ -195,8 +191,10 @@ func (j *Journal) End(ids []trust.Hash, height uint64) {
 
 // HasDenials reports whether every denial is durable.
 func (j *Journal) HasDenials() bool {
-	return !slices.ContainsFunc(j.due, func(it *item) bool { return it.is(entryDenial) })
+	return !slices.ContainsFunc(j.due, func(it *item) bool { return it.is(entryDenial) && !j.durable(it) })
 }
+
+func (j *Journal) durable(it *item) bool { return !it.due || it.legacy && j.legacy.durable }
 
 // Saved reports whether the file is there, with all that it is to hold.
 func (j *Journal) Saved() bool { return len(j.due) == 0 }
@@ -219,7 +217,7 @@ func (j *Journal) keep(e *entry, until uint64, stored func()) *item {
 			it.due, j.due = true, append(j.due, it)
 		}
 	}
-	if it.due {
+	if !j.durable(it) {
 		it.stored = stored
 	} else if stored != nil {
 		stored()

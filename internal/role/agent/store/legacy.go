@@ -40,15 +40,17 @@ func Remove(d disk.Disk, names ...string) error {
 	return d.SyncDir()
 }
 
-// Legacy is the files of 0.5.0 and 0.6.0 that the journal replaces. They are never changed, and are read
+// Legacy is the files of 0.5.0 and 0.6.0 that the journal replaces. Their contents never change, and they are read
 // at each start until they are removed, so neither a power cut nor a full disk can leave a store half converted.
 type Legacy struct {
-	Notices trust.Notices
+	notices trust.Notices
 	removal *File
 	begun   bool
 
 	denials  []*trust.Denial
 	excluded exclusions
+	// durable says that the files of denials and notices are.
+	durable bool
 	// spare is a reserve that holds nothing that is needed.
 	spare  string
 	owed   Owed
@@ -71,9 +73,15 @@ func openLegacy(w *Writer, network trust.Hash, mark uint64) (*Legacy, error) {
 	l.readReserves(files, network)
 	l.readDenials(files["denials-copy"], network)
 	whole := l.readDenials(files["denials"], network)
-	noticed := decodeValue(files["notices"], &l.Notices, new(uint64)) == nil
-	if of := new(uint64); !noticed && (decodeValue(files["notices-copy"], &l.Notices, of) != nil || *of != binary.BigEndian.Uint64(network[:])) {
-		l.Notices = nil
+	noticed := decodeValue(files["notices"], &l.notices, new(uint64)) == nil
+	if of := new(uint64); !noticed && (decodeValue(files["notices-copy"], &l.notices, of) != nil || *of != binary.BigEndian.Uint64(network[:])) {
+		l.notices = nil
+	}
+	l.durable = len(l.notices) == 0 || w.disk.SyncDir() == nil
+	for _, name := range legacyFiles[:2] {
+		if data := files[name]; len(data) > 0 && scanRecords(data).confirm(w.disk, name, data, false) != nil {
+			l.durable = false
+		}
 	}
 	_, logged := files["denials"]
 	_, listed := files["notices"]
@@ -81,7 +89,7 @@ func openLegacy(w *Writer, network trust.Hash, mark uint64) (*Legacy, error) {
 	case logged && whole, !logged && noticed:
 	case logged, listed:
 		l.damage = fmt.Errorf("the file of denials is %w: a checksum does not match", ErrDamaged)
-	case mark != 0 || len(l.denials)+len(l.Notices) > 0:
+	case mark != 0 || len(l.denials)+len(l.notices) > 0:
 		l.damage = errors.New("the file of denials is missing")
 	}
 	if l.owed.Denials = true; mark > markEmpty {
@@ -97,6 +105,24 @@ func (l *Legacy) Remove() bool {
 		l.removal.Save()
 	}
 	return !l.removal.Unsaved()
+}
+
+// HasNotices reports whether 0.5.0 left any.
+func (l *Legacy) HasNotices() bool { return len(l.notices) > 0 }
+
+// Noticed returns the denials that those amount to at a head, and has them kept.
+func (j *Journal) Noticed(head *trust.Sight) []*trust.Denial {
+	denials := j.legacy.notices.Denials(head)
+	j.inherit(denials)
+	return denials
+}
+
+func (j *Journal) inherit(denials []*trust.Denial) {
+	for _, d := range denials {
+		if j.byKey[d.ID()] == nil {
+			j.keep(&entry{kind: entryDenial, denial: *d}, forever, nil).legacy = true
+		}
+	}
 }
 
 // readDenials takes what it can of a file of numbered records, and reports whether that is all.

@@ -3,8 +3,11 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"iter"
+
+	"meshlock/internal/edge/disk"
 )
 
 // Every file is a run of records:
@@ -109,4 +112,18 @@ func scanRecords(data []byte) (s scan) {
 		}
 	}
 	return s
+}
+
+// confirm makes the records that were read durable, for their writer may have died before its sync. If that
+// failed, a second would cover nothing, so an appended last record is written again unless a note vouches for it.
+func (s scan) confirm(d disk.Disk, name string, data []byte, noted bool) error {
+	if len(s.records) <= 1 || noted {
+		return errors.Join(d.Sync(name), d.SyncDir())
+	}
+	file, err := d.Open(name)
+	if err != nil {
+		return err
+	}
+	at := s.size - s.records[len(s.records)-1].size
+	return errors.Join(disk.Put(file, at, data[at:s.size]), file.Close(), d.SyncDir())
 }
