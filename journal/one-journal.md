@@ -33,6 +33,7 @@ The price is that a head still costs an append and an `fsync`, and that a full d
 | No mark in the keys and no synced copy | six syncs | one, and an unsynced note | `TestJ2AFullDiskKeepsTheFirstDenial…`; `strace` counts 1,000 `pwrite64` and 1,000 `fdatasync` for 1,000 denials |
 
 The host was loaded to several times its cores, and its file system has no journal to commit, so the first row shows no gain beyond its noise. The new code was quicker in four pairs of five.
+Nor does the lab show a gain there: in four runs each of `smoke` on real disks, the median time to enforce a revocation was 34, 29, 35, 52 ms before, and 62, 43, 29, 41 ms after.
 
 ## The file
 
@@ -66,5 +67,5 @@ The servers' stores do not have the fault. Pebble writes whatever it replays fro
 
 ## Wrong guesses
 
-- That the code would shrink by about 540 lines. It grew by about 750. The estimate dropped the exclusions, the copy and the writer, and had neither evidence nor older stores.
+- That the code would shrink by about 540 lines. The store grew by about 790, and the disks and the lane by 210. The estimate dropped the exclusions, the copy and the writer, and had neither evidence nor older stores.
 - That the lab could not afford the room. In one of 3,000 machines, 40% of them far behind, the journals took 16 KiB of memory a machine, and their zeros none.
