@@ -12,6 +12,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
 )
 
 var (
@@ -147,6 +151,36 @@ func TestARestoredRackNeitherForksNorAnswersFromThePast(t *testing.T) {
 				t.Errorf("%d restores, and %v", result.Counts["old rack"], result.Err)
 			}
 		})
+	}
+}
+
+// Hijacked replicas ask it again, for a rival block. Few random seeds have a crash so soon after a vote.
+func TestASignerThatCrashesAsItsVoteArrivesKeepsItsWord(t *testing.T) {
+	t.Parallel()
+	crashes := 0
+	for seed := range uint64(10) {
+		result := play(seed, nil, func(f *fleet) {
+			f.await("progress", f.recovered)
+			s := f.signers[0]
+			s.slowUntil = f.Elapsed() + longestFault
+			f.censor(func(from, _ *sim.Node, message wire.Message) bool {
+				if reply, is := message.(*wire.SealReply); is && from == s.Node && reply.Outcome == sealing.Signed && reply.Step == sealing.StepPrepare {
+					crashes++
+					s.Restart()
+				}
+				return false
+			})
+			for range 3 {
+				f.take(f.replicas)
+				f.run(3 * time.Second)
+			}
+		})
+		if result.Err != nil {
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
+	}
+	if crashes < 10 {
+		t.Errorf("only %d votes were cast", crashes)
 	}
 }
 

@@ -48,7 +48,7 @@ var mutants = []struct {
 	{"leader ignores locks", exhaustive, "dead end", []edit{{"core/sealing/driver.go", "lock := d.standing.Lock; lock != nil", "lock := d.standing.Lock; false"}}},
 
 	{"no lock in the fleet", simulation, "P3: fork", []edit{noLock}},
-	{"vote not synced", simulation, "voted twice|P3: fork", []edit{{"role/signer/voting.go", `se.disk.Then("vote for "+r.from.Peer().String(), send)`, "send()"}}},
+	{"vote not synced", guard{"sim/fleet", "TestASignerThatCrashes", nil}, "voted twice|P3: fork", []edit{{"role/signer/voting.go", `se.disk.Then("vote for "+r.from.Peer().String(), send)`, "send()"}}},
 	{"ledger not synced", simulation, "P2: .* restarted at", []edit{{"edge/kv/writer.go", "\tif last == nil {\n\t\tf()", "\tif true {\n\t\tf()"}}},
 	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"role/agent/store/heads.go", "err = h.disk.Sync(HeadsFile)", "_ = err"}}},
 	{"machine's keys not synced", simulation, "P4: |is down|down: ", []edit{{"edge/disk/disk.go", "err = d.Sync(draft)", "_ = err"}}},
@@ -58,7 +58,7 @@ var mutants = []struct {
 	{"leader leads without a roll call", simulation, "P2 after the coordinator's loss", []edit{{"role/replica/leader.go", "g.roll.Result(g.head())", "sealing.Standing{}, true"}}},
 	{"replica rejoins its old group", guard{"role/replica/group", "TestRestartedReplicaNeverRejoins", nil}, "--- FAIL", []edit{{"role/replica/group/founding.go", "slices.Contains(members, wire.Member{Key: g.cfg.Key, Boot: g.boot})", "true"}}},
 	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"role/replica/group/raft.go", "inc.held[0].height <= height", "true"}}},
-	{"live peers not rechecked", simulation, "P1: ", []edit{{"role/agent/peers.go", "p.pass, err = v.verdict(p.Credential, p.pass); err == nil", "err == nil"}}},
+	{"live peers not rechecked", simulation, "P1: |V2: ", []edit{{"role/agent/peers.go", "p.pass, err = v.verdict(p.Credential, p.pass); err == nil", "err == nil"}}},
 	{"one restore raises the clone alarm", simulation, "false clone alarm", []edit{{"role/agent/clones.go", "cloneCount  = 3", "cloneCount  = 1"}}},
 	{"two restores raise the clone alarm", chainOfRestores, "false clone alarm", []edit{{"role/agent/clones.go", "cloneCount  = 3", "cloneCount  = 2"}}},
 	{"slot given up on a suspicion", chainOfRestores, "P6: .* gave up its slot", []edit{{"role/agent/clones.go", "// This is no proof, so the machine still takes its slot back.", "a.keys.yielded = true"}}},
