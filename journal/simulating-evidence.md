@@ -39,10 +39,20 @@ That alone would pass a machine that refuses everyone. So each wide seed ends wi
 | Replicas or roots that only announce | 10 s to over a minute without the head |
 | 23 callers of a busy machine | 885 dials in the second 15 s |
 | 79 callers that are 30 blocks behind | all served, 6.7 MB |
-| A denial behind 1,600 contacts on 1 Mbit/s | over 2 s |
+| 1,600 contacts on 1 Mbit/s | 705 to 1,011 still wait after 90 s |
 
 0.6.0 passes the cases for old proofs, for waiting for a page, for the share of random peers and for replayed denials. Mutants show that those can fail.
 It also passes the long outage, whose cost is flat in a fleet of 24, and no mutant covers that case.
+
+## What it found in the new code
+
+| Fault | Found by |
+|---|---|
+| A page after a signer's removal brought back a key that an earlier page had ended, and let a cut-off machine back in once it rotated. | reading, and 1 wide seed in 400 |
+| After a restart on a full disk, a machine that had come and gone within an unstored head was let in by its old proof, and read the roster. | a directed case |
+| Word of a large block held a machine from an honest source for 6 to 13 s, with no byte arriving. | a directed case |
+| Callers that had just started pulled before they greeted, so a busy machine served them all. | a directed case |
+| A machine that saw its re-vouch before its own earlier rotation stayed on its old key. | 1 wide seed in 4,500 |
 
 ## Wrong guesses
 
@@ -50,3 +60,5 @@ It also passes the long outage, whose cost is flat in a fleet of 24, and no muta
 - The first test of a busy machine passed on 0.6.0. Its callers had live parents to wait for, and the machine had only just got the blocks, so it announced them and served none. Callers now have no source.
 - Dials to denied machines looked like a leak in the budget. The caller had never met them, so it could not know who was in the slot.
 - A mutant that hands no proof over survived: the refused machine asks for its page anyway.
+- The case for a full uplink first had a queue without limit. No end of a link can pass 4 s of handshakes in a router, short of a fixed cap on dials, which would slow a server's rotation. It now has the lab's bounded queue, with the same limits.
+- The case for announcers first counted a signer that showed its mark and hung up at once as a source. The clock now runs only while the link is open.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/sim"
 )
 
@@ -103,4 +104,40 @@ func errorUnless(holds bool, format string, args ...any) error {
 		return nil
 	}
 	return fmt.Errorf(format, args...)
+}
+
+// Every machine of one depot wants every machine of the other, and the contacts alone need half a minute of the uplink.
+func TestW5NewsPassesTheContactsThatFillAnUplink(t *testing.T) {
+	variants(t, throng, []string{"calling out", "called"}, func(f *fleet, way string) {
+		var inside, outside []*machine
+		uplink := &sim.Uplink{BytesPerSecond: 1e6 / 8, Queue: 500 * time.Millisecond}
+		for i, m := range f.machines {
+			if i%2 == 0 {
+				m.Uplink, inside = uplink, append(inside, m)
+			} else {
+				outside = append(outside, m)
+			}
+		}
+		callers, callees := inside, outside
+		if way == "called" {
+			callers, callees = outside, inside
+		}
+		f.Network.Delay = 30 * time.Millisecond
+		f.await("progress", f.recovered)
+		f.run(5 * time.Second)
+		began, target, s := f.Elapsed(), f.extraTarget(0), f.signers[1]
+		f.during(8*time.Second, 5*poll, func() { _ = f.allSend(callers, callees) })
+		f.require(f.allSend(callers, callees) != nil, "the script: the uplink is not full")
+		s.signer.Revoke([]trust.Target{target}, f.receipts(s))
+		all := func(has func(*machine) bool) func() error {
+			return func() error {
+				_ = f.allSend(callers, callees)
+				return errorUnless(!slices.ContainsFunc(inside, func(m *machine) bool { return !has(m) }), "it has not reached the whole depot")
+			}
+		}
+		f.within(2*time.Second, "W5, a denial", all(func(m *machine) bool { return m.agent.Denials().Blocks(target) || m.agent.Head().Gone(target) }))
+		f.within(5*time.Second, "W5, a head", all(func(m *machine) bool { return m.agent.State().Gone(target) }))
+		f.within(began+90*time.Second-f.Elapsed(), "W5, the contacts", func() error { return f.allSend(callers, callees) })
+		f.Network = calm
+	})
 }
