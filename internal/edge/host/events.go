@@ -96,8 +96,8 @@ func (h *Host) nextRound(finished []event) (round []event, more bool) {
 	defer h.mu.Unlock()
 	h.intake.release(finished)
 	round, h.queue = h.queue, nil
-	held := h.lobby.ahead >= maxAhead
-	if h.lobby.ahead = len(h.waiting.newcomers); held && !h.lobby.empty() {
+	before := h.lobby.ahead
+	if h.lobby.ahead = len(h.waiting.newcomers); h.lobby.ahead < before && !h.lobby.empty() {
 		spawn(h.usher)
 	}
 	h.running = round != nil || !h.waiting.empty()

@@ -18,7 +18,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,8 +60,8 @@ type Host struct {
 	listener net.Listener
 	done     chan struct{}
 
-	// dialling holds a token for each dial under way.
-	dialling chan struct{}
+	// greeters holds a token for each greeting that is being answered, and dialling for each dial under way.
+	greeters, dialling chan struct{}
 
 	// These belong to callbacks.
 	acceptor node.Handler
@@ -114,7 +113,8 @@ func New(config Config) (*Host, error) {
 		random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		identity: identity{key: config.Key},
 		done:     make(chan struct{}),
-		lobby:    newLobby(config.Limits, runtime.GOMAXPROCS(0)),
+		lobby:    newLobby(config.Limits),
+		greeters: make(chan struct{}, maxGreeters),
 		dialling: make(chan struct{}, maxDials),
 		timers:   map[*timer]struct{}{},
 	}

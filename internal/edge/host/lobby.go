@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// maxTurns is as many greetings as are answered at once, given the cores. More would outrun the node's one loop.
-	maxTurns = 2
+	// maxTurns is as many greetings as leave the lobby at once, and maxGreeters as many as are then
+	// answered at once. More would outrun the node's one loop, which spends longer on a caller.
+	maxTurns, maxGreeters = 16, 2
 	// maxAhead is how many new links may wait for the node before no more greetings are answered.
 	// It is about a WAN round trip of work, or the node would idle while the next ones shake hands.
 	maxAhead = 256
@@ -31,9 +32,9 @@ var errBadGreeting = errors.New("the other end must start with one small TLS rec
 // A lobby holds the accepted connections that have sent a TLS greeting, until the node can finish their
 // handshakes. Until then one costs no goroutine and no arithmetic. Addresses take turns.
 //
-// A burst is answered in order. But a greeting that has waited for half of the patience shows a lasting
+// A burst is answered in order. But a greeting that has waited for most of the patience shows a lasting
 // overload, in which order would only make every caller late. Its address is set aside, and while any are, so
-// is each that has waited a tenth as long. Those get the turns that are left over, each for its newest greeting.
+// is each that has waited a moment. Those get the turns that are left over, each for its newest greeting.
 // The rest are shed when the patience ends. Holding them until then keeps their callers from trying again.
 type lobby struct {
 	waiting, aside waitingRoom[greeting]
@@ -49,8 +50,8 @@ type lobby struct {
 	ahead int
 }
 
-func newLobby(limits Limits, cores int) lobby {
-	return lobby{patience: limits.Handshake * 2 / 5, room: max(limits.Links/4, maxAhead), turns: min(cores, maxTurns)}
+func newLobby(limits Limits) lobby {
+	return lobby{patience: limits.Handshake * 4 / 5, room: max(limits.Links/4, maxAhead), turns: maxTurns}
 }
 
 type greeting struct {
@@ -83,6 +84,8 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 		b.aside.add(source, queue...)
 	}
 	switch {
+	case b.room < 0 && len(b.waiting.bySource[b.crowded]) > 1:
+		g = b.waiting.takeOldest(b.crowded)
 	case b.room < 0 && len(b.aside.bySource[b.crowded]) > 1:
 		g = b.aside.takeOldest(b.crowded)
 	case !b.aside.empty() && (b.room < 0 || now-b.aside.first().since > b.patience):
@@ -93,6 +96,8 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 		source, queue := b.waiting.pop()
 		g, answer, queue[0] = queue[0], true, greeting{}
 		b.waiting.putBack(source, queue[1:])
+	case b.ahead >= maxAhead/8 && now-b.aside.newest().since > b.patience/40:
+		return g, false, false // one that is late already must not make the next caller wait
 	default:
 		source, queue := b.aside.pop()
 		last := len(queue) - 1
@@ -107,9 +112,9 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 
 func (b *lobby) mustSetAside(waited time.Duration) bool {
 	if b.aside.empty() {
-		return waited > b.patience/2 || b.room < 0
+		return waited > b.patience*3/4 || b.room < 0
 	}
-	return waited > b.patience/20
+	return waited > b.patience/40
 }
 
 // enterLobby waits for an accepted connection's greeting.
@@ -172,6 +177,7 @@ func (t *transport) answer() {
 	if t.queued {
 		runtime.Gosched() // Go would run this before the goroutines that sockets have woken, which finish earlier handshakes
 	}
+	t.host.greeters <- struct{}{}
 	if err := t.handshake(trust.PublicKey{}); err != nil {
 		t.refuse(err)
 	}
@@ -180,6 +186,7 @@ func (t *transport) answer() {
 func (t *transport) endTurn() {
 	if h := t.host; t.hasTurn {
 		t.hasTurn = false
+		<-h.greeters
 		h.mu.Lock()
 		h.lobby.turns++
 		h.mu.Unlock()

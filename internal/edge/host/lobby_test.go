@@ -13,7 +13,7 @@ import (
 	"meshlock/internal/protocol/node"
 )
 
-// A model is a lobby in front of one loop, in a time of its own. A caller that is shed tries again a few times.
+// A model is a lobby in front of one loop, in a time of its own. A caller that is shed tries again for 10 s.
 type model struct {
 	lobby  lobby
 	random *rand.Rand
@@ -21,8 +21,10 @@ type model struct {
 	agenda agenda
 	// A greeting takes a turn for turnCost, and up to a round trip later its link takes the loop for loopCost.
 	turnCost, roundTrip, loopCost time.Duration
+	greeters                      [maxGreeters]time.Duration // when each is free
 	loopFree                      time.Duration
 	callers                       map[*transport]*modelCall
+	dials                         map[time.Duration]int // by second
 	calls                         []*modelCall
 	answered, steps               int
 }
@@ -53,10 +55,10 @@ func (a *agenda) Pop() (s any) {
 }
 
 func newModel(seed uint64) *model {
-	m := &model{random: rand.New(rand.NewPCG(seed, 0)), callers: map[*transport]*modelCall{}}
+	m := &model{random: rand.New(rand.NewPCG(seed, 0)), callers: map[*transport]*modelCall{}, dials: map[time.Duration]int{}}
 	limits := Limits{Links: 1000 << m.random.IntN(7)}
 	limits.fillDefaults()
-	m.lobby = newLobby(limits, 1+m.random.IntN(32))
+	m.lobby = newLobby(limits)
 	m.loopCost, m.roundTrip = m.between(300*time.Microsecond, 2*time.Millisecond), m.between(time.Millisecond, 150*time.Millisecond)
 	m.turnCost = m.between(m.loopCost/2, m.loopCost*2/3)
 	return m
@@ -85,6 +87,7 @@ func (m *model) offer(load float64, from, until time.Duration, source netip.Addr
 
 func (m *model) dial(c *modelCall) {
 	t := new(transport)
+	m.dials[m.now/time.Second]++
 	m.callers[t], c.dialled = c, m.now
 	m.lobby.enter(greeting{t, c.source, m.now})
 }
@@ -98,7 +101,7 @@ func (m *model) run() {
 			c := m.callers[g.transport]
 			if delete(m.callers, g.transport); answer {
 				m.answer(c)
-			} else if again := m.now + m.between(time.Second/2, 3*time.Second); again < c.began+5*time.Second {
+			} else if again := m.now + m.between(time.Second/2, 3*time.Second); again < c.began+10*time.Second {
 				m.at(again, func() { m.dial(c) })
 			}
 		}
@@ -107,12 +110,14 @@ func (m *model) run() {
 
 func (m *model) answer(c *modelCall) {
 	m.answered, c.answered = m.answered+1, m.now
-	m.at(m.now+m.turnCost, func() { m.lobby.turns++ })
-	m.at(m.now+m.turnCost+m.between(m.roundTrip/4, m.roundTrip), func() {
+	greeter := &m.greeters[m.answered%maxGreeters]
+	*greeter = max(*greeter, m.now) + m.turnCost
+	m.at(*greeter, func() { m.lobby.turns++ })
+	m.at(*greeter+m.between(m.roundTrip/4, m.roundTrip), func() {
 		m.lobby.ahead++
 		m.loopFree = max(m.loopFree, m.now) + m.loopCost
 		m.at(m.loopFree, func() {
-			if m.lobby.ahead--; m.now-c.dialled < 4*time.Second { // or its caller has gone
+			if m.lobby.ahead--; m.now-c.dialled < 5*time.Second { // or its caller has gone
 				c.served = m.now
 			}
 		})
@@ -120,15 +125,25 @@ func (m *model) answer(c *modelCall) {
 }
 
 func TestAtThreeTimesItsCapacityANodeServesNineTenthsOfItAndThenRecovers(t *testing.T) {
-	const fall = 10 * time.Second
-	for seed := range uint64(6) {
+	const fall, end = 10 * time.Second, 28 * time.Second
+	for seed := range uint64(12) {
 		m, source := newModel(seed), netip.Addr{}
 		if seed%3 == 0 {
 			source = netip.MustParseAddr("192.0.2.1") // a NAT
 		}
 		m.offer(3, 0, fall, source)
-		m.offer(0.3, fall, fall+10*time.Second, source)
+		m.offer(0.3, fall, end, source)
 		m.run()
+		// The load includes the dials of those that try again, which the node cannot tell from new callers.
+		fell := fall
+		for second, dials := range m.dials {
+			if time.Duration(dials)*m.loopCost > time.Second {
+				fell = max(fell, (second+1)*time.Second)
+			}
+		}
+		if fell > end-7*time.Second {
+			t.Fatalf("seed %d: the load lasted until %v", seed, fell)
+		}
 		served, inRush := 0, 0
 		for _, c := range m.calls {
 			if c.served > 0 {
@@ -137,9 +152,7 @@ func TestAtThreeTimesItsCapacityANodeServesNineTenthsOfItAndThenRecovers(t *test
 			if c.served > 0 && c.served < fall {
 				inRush++
 			}
-			// Callers of the rush go on dialling for 5 s, and are then held for 2 s more.
-			if c.began > fall+5*time.Second && (c.served == 0 || c.dialled != c.began) ||
-				c.began > fall+8*time.Second && c.served-c.began > m.roundTrip+100*time.Millisecond {
+			if c.began > fell+5*time.Second && (c.served == 0 || c.served-c.began > m.roundTrip+100*time.Millisecond) {
 				t.Fatalf("seed %d: a call at %v was served at %v", seed, c.began, c.served)
 			}
 		}
@@ -153,7 +166,7 @@ func TestABurstIsAnsweredInOrderAndNoneIsShed(t *testing.T) {
 	for seed := range uint64(8) {
 		m := newModel(seed)
 		m.lobby.room = maxLinks
-		m.offer(1.2, 0, 3*time.Second, netip.Addr{})
+		m.offer(1.5, 0, 4*time.Second, netip.Addr{})
 		m.run()
 		for i, c := range m.calls {
 			if c.served == 0 || c.dialled != c.began || i > 0 && c.answered < m.calls[i-1].answered {
@@ -180,7 +193,7 @@ func TestOneAddressCannotCrowdOthersOutOfTheLobby(t *testing.T) {
 func (n *testNode) inLobby() int {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return newLobby(n.config.Limits, 1).room - n.lobby.room
+	return newLobby(n.config.Limits).room - n.lobby.room
 }
 
 func (n *testNode) setPatience(patience time.Duration) {
