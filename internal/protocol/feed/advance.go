@@ -49,7 +49,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	if !f.leadsToFront(next) {
 		return errOffTrail
 	}
-	before := f.State().Height()
+	before := f.State().Head()
 	if err := f.take(next, applied); err != nil {
 		f.storeFailed(err)
 		return err
@@ -59,7 +59,7 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		from.delivered++
 		from.brought, from.failures = [2]uint64{from.brought[1], next.Height()}, 0
 	}
-	if applied == nil && next.Height() > before+waveBlocks {
+	if applied == nil && next.Height() > before.Height+waveBlocks {
 		f.blocklessUntil = f.env.Uptime() + treeFirst
 	}
 	f.guess = next.Roster
@@ -74,7 +74,11 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		f.config.Verified(next, applied)
 	}
 	f.offerFrontToAll()
-	f.announce(from, applied, haste, f.noteBulk(applied))
+	large := f.noteBulk(applied)
+	if large {
+		f.leaveToTree(before)
+	}
+	f.announce(from, applied, haste, large)
 	f.pushToHosts(applied)
 	if f.config.Advanced != nil {
 		f.config.Advanced(next, applied)

@@ -17,6 +17,9 @@ import (
 type bulk struct {
 	wire.Coming
 	until, sizeUntil time.Duration
+	// A server shows the head before them outside the tree, until hiddenUntil.
+	before      trust.Head
+	hiddenUntil time.Duration
 }
 
 // coming is what a link has announced, and has been told.
@@ -63,9 +66,26 @@ func (st *station) noteBulk(applied []trust.Applied) bool {
 	return true
 }
 
+// leaveToTree has a server keep huge blocks from all but its followers, for as long as those may need and a random
+// time more. Dozens of a depot's machines can hear from servers, and on a thin line none of their downloads would end.
+func (ps *pusher) leaveToTree(before trust.Head) {
+	b, now := &ps.bulk, ps.env.Uptime()
+	if !ps.isServer() || b.Bytes < hugeBytes || now < b.hiddenUntil {
+		return
+	}
+	each, servers := thinTime(b.Bytes), time.Duration(len(ps.State().Authority().ActiveIDs()))
+	wait := min(Roots*each, downloadLimit/2) + node.Jitter(ps.env, 0, min(servers*each, downloadLimit))
+	b.before, b.hiddenUntil, b.until = before, now+wait, max(b.until, now+wait+comingLife)
+	ps.env.After(wait, func() { ps.push(func(p *peer) bool { return !p.inTree() }) })
+}
+
+func (st *station) hidesBulkFrom(p *peer) bool {
+	return st.env.Uptime() < st.bulk.hiddenUntil && !p.inTree() && !st.inAuthority(p) && p.height < st.bulk.Height
+}
+
 // announceBulk goes before whatever tells a peer of the head.
 func (st *station) announceBulk(p *peer) {
-	if b := &st.bulk; !p.lazy && max(p.height, p.toldBulk) < b.Height && st.env.Uptime() < b.until {
+	if b := &st.bulk; !p.lazy && !st.hidesBulkFrom(p) && max(p.height, p.toldBulk) < b.Height && st.env.Uptime() < b.until {
 		p.toldBulk, p.toldBulkAt = b.Height, st.env.Uptime()
 		st.send(p, wire.Encode(&b.Coming))
 	}

@@ -60,9 +60,21 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	b.enforce(d)
 	frames := b.framesOf(d)
 	twin := b.twinOf(from)
-	for _, p := range b.peers {
+	// Every signer has links into a large depot, so it sends another's denial down only one of its own.
+	spares := len(b.peers)
+	if from != nil && b.isServer() {
+		spares = 1
+	}
+	first := b.env.Rand().IntN(max(1, len(b.peers)))
+	for i := range b.peers {
+		p := b.peers[(first+i)%len(b.peers)]
 		if p == from || p == twin {
 			continue
+		}
+		if p.spare {
+			if spares--; spares < 0 {
+				continue
+			}
 		}
 		if b.passing(p) {
 			if p.passed++; p.passed > fewDenials {

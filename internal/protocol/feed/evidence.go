@@ -252,7 +252,7 @@ func (sc *scout) askFor(p *peer, slots []uint32) {
 
 // AskProof asks the other end of a contact for one slot's page.
 func (sc *scout) AskProof(link node.Link, slot uint32) {
-	if p := sc.byLink[link]; p != nil {
+	if p := sc.byLink[link]; p != nil && p.question == nil {
 		sc.askFor(p, []uint32{slot})
 	}
 }

@@ -50,8 +50,6 @@ type Config struct {
 	Forked func(trust.Fork)
 	// Outrun reports that a server has been shown a sealed head above its own: see Shown.
 	Outrun func()
-	// Claimed reports each height that the other end of a link says it has.
-	Claimed func(link node.Link, height uint64)
 	// Revouches is for a machine. Other nodes serve them from their store's Directory.
 	Revouches RevouchKeeper
 	// Evidence is for a machine too. Without it nothing counts but whole heads.
@@ -232,9 +230,6 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	own := f.Mark()
 	f.noteLead(p, m.Height)
 	p.height, p.denials = max(p.height, m.Height), &m.Denials
-	if f.config.Claimed != nil {
-		f.config.Claimed(p.link, m.Height)
-	}
 	if m.Follow != 0 {
 		f.adoptFollower(p, m.Follow)
 	}

@@ -47,21 +47,15 @@ func (st *station) twinOf(p *peer) *peer {
 	return nil
 }
 
-// markWaits reports whether it is too soon for a spare's next mark, which is then owed.
+// markWaits reports whether a spare has had a mark too lately for another, which is then owed.
 func (ps *pusher) markWaits(p *peer) bool {
 	now := ps.env.Uptime()
-	switch b := &ps.bulk; {
-	case p.inTree() || !p.spare:
+	if !p.lazy || p.inTree() || now < p.eagerUntil {
 		return false
-	case !ps.isServer() && (!p.lazy || now < p.eagerUntil):
-		return false
-	case ps.isServer() && !p.owesMark && max(p.height, p.toldBulk) < b.Height && now < b.sizeUntil:
-		// A signer has links to many machines of a large depot, so it leaves large blocks to the tree for as long as they may need.
-		p.nextMark = now + node.Jitter(ps.env, Roots*thinTime(b.Bytes), 2*Roots*thinTime(b.Bytes))
 	}
-	if p.owesMark = now < p.nextMark; !p.owesMark && !ps.isServer() {
+	if p.owesMark = now < p.nextMark; !p.owesMark {
 		p.nextMark = now + markEvery
-	} else if p.owesMark && ps.owedMarks == nil {
+	} else if ps.owedMarks == nil {
 		ps.owedMarks = ps.env.After(p.nextMark-now, func() {
 			ps.owedMarks = nil
 			ps.push(func(p *peer) bool { return p.owesMark })

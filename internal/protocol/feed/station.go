@@ -160,7 +160,11 @@ func (st *station) send(p *peer, frame wire.Frame) {
 
 func (st *station) sendHave(p *peer) {
 	st.announceBulk(p)
-	st.send(p, wire.Encode(&wire.Have{Mark: st.Mark(), Follow: p.follow}))
+	mark := st.Mark()
+	if before := &st.bulk.before; st.hidesBulkFrom(p) {
+		mark.Height, mark.Head = before.Height, [8]byte(before.Hash[:])
+	}
+	st.send(p, wire.Encode(&wire.Have{Mark: mark, Follow: p.follow}))
 	if !p.introduced {
 		p.introduced = true
 		st.introduced(p)

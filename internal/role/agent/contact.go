@@ -57,7 +57,7 @@ type contact struct {
 	theirs                          *wire.Hello
 	hellos                          int
 	// swapped says that the two have compared proofs since the last tick.
-	swapped bool
+	swapped, handedOver bool
 	// switchedAt is the height at which this machine's credential last changed during the contact.
 	switchedAt uint64
 	// objection is this side's latest reason to refuse, and told says that it
@@ -345,7 +345,8 @@ func (c *contact) swapProofs() {
 	}
 	if c.swapped = true; ours < theirs {
 		a.feed.AskProof(c.link, slot)
-	} else if ours > theirs && a.head.Current(&c.theirs.Credential) != nil {
+	} else if ours > theirs && !c.handedOver && a.head.Current(&c.theirs.Credential) != nil {
+		c.handedOver = true
 		access.HandOver(c.link, a.feed.Height(c.link))
 	}
 }
