@@ -200,7 +200,7 @@ func (pl *puller) supply() supply {
 }
 
 // held reports whether a peer that is ahead is passed over for a download. One whose bytes are arriving here holds it for
-// downloadLimit at most. Word of one does for passedOverFor. Beyond that the peer itself must call its blocks large, and
+// downloadLimit at most. Word of one does for passedOverFor. Beyond that the peer's own blocks must be large, and
 // the depot must keep reporting bytes, for no longer than those blocks take to reach the roots.
 func (pl *puller) held(p *peer, s supply) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
@@ -217,17 +217,22 @@ func (pl *puller) held(p *peer, s supply) bool {
 		return true
 	}
 	// The top of a depot's tree has nobody to wait for, even if it has only just come there.
-	top := p.follow != 0 && !slices.ContainsFunc(pl.peers, func(parent *peer) bool { return parent.follow != 0 && pl.inDepot(parent) })
-	if top || p.follow != 0 && (pl.inDepot(p) || p.delivered > 0) || pl.isServer() || far(own, p.height) {
+	hasParent := slices.ContainsFunc(pl.peers, func(parent *peer) bool { return parent.follow != 0 && pl.inDepot(parent) })
+	if p.follow != 0 && !hasParent || p.follow != 0 && (pl.inDepot(p) || p.delivered > 0) || pl.isServer() || far(own, p.height) {
 		return false
 	}
 	// Signers have links to many machines of a large depot, and one pull serves all.
 	shared := pl.inAuthority(p) && !p.chosen && slices.ContainsFunc(pl.peers, pl.inDepot)
 	waits := shared && (s.expected || now < max(p.heldSince, pl.waves.quietUntil)+p.luck/2)
-	large := p.announced > own && p.announcedBytes > 0
-	if waited < passedOverFor-hedgeAfter {
-		return waits || large && (s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart)
+	// Many small blocks are as large as a few big ones, and nobody announces them.
+	size, many := uint32(p.height-own)*smallBlockBytes, hasParent && p.height > own+waveBlocks/2
+	announced := p.announced > own && p.announcedBytes > 0
+	if announced {
+		size = max(size, p.announcedBytes)
 	}
-	crossing := time.Duration(float64(Roots*thinTime(p.announcedBytes)) * (1 + 2*float64(p.luck)/float64(spread)))
-	return large && s.reported && waited < passedOverFor+crossing
+	if waited < passedOverFor-hedgeAfter {
+		return waits || many || announced && (s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart)
+	}
+	crossing := time.Duration(float64(Roots*thinTime(size)) * (1 + 2*float64(p.luck)/float64(spread)))
+	return (announced || many) && s.reported && waited < passedOverFor+crossing
 }

@@ -26,6 +26,8 @@ const (
 const (
 	// Blocks or a denial of more than bulkBytes cost an uplink more than a link's handshake does.
 	bulkBytes = 2 << 10
+	// A block with one update has about smallBlockBytes.
+	smallBlockBytes = 512
 	// Blocks of hugeBytes take the thinnest uplink half a second.
 	hugeBytes = 64 << 10
 	// The thinnest uplink that is planned for has 1 Mbit/s.
