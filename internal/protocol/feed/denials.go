@@ -68,7 +68,7 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	first := b.env.Rand().IntN(max(1, len(b.peers)))
 	for i := range b.peers {
 		p := b.peers[(first+i)%len(b.peers)]
-		if p == from || p == twin {
+		if p == from || p == twin || p.patient && d.Kind != trust.DenyRemoval {
 			continue
 		}
 		if p.spare {
@@ -112,8 +112,14 @@ func (b *board) RestoreDenials(denials []*trust.Denial) {
 	b.keep(nil)
 }
 
-// Greeted marks a link as a contact.
-func (b *board) Greeted(link node.Link) { b.peer(link).contact = true }
+// Greeted marks a link as a contact, which is Patient at both ends.
+func (b *board) Greeted(link node.Link) {
+	p := b.peer(link)
+	p.contact, p.patient = true, true
+}
+
+// Admitted notes that a contact has let the other end in. That holds until Hurry.
+func (b *board) Admitted(link node.Link) { b.peer(link).admitted = true }
 
 // passing reports whether a link is no part of the overlay, nor a server's own.
 func (b *board) passing(p *peer) bool {

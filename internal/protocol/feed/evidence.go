@@ -259,7 +259,7 @@ func (sc *scout) AskProof(link node.Link, slot uint32) {
 
 // Replays reports whether two ends of a link go by whole heads that are so close that the blocks between are less than a page.
 func (st *station) Replays(link node.Link, ours, theirs uint64) bool {
-	return ours <= st.State().Height() && theirs <= st.Height(link) && max(ours, theirs)-min(ours, theirs) <= waveBlocks && min(ours, theirs) > 0
+	return ours <= st.State().Height() && (theirs <= st.Height(link) || !st.peer(link).marked) && max(ours, theirs)-min(ours, theirs) <= waveBlocks && min(ours, theirs) > 0
 }
 
 // onFront takes an answer, or the proof that a contact hands over unasked.

@@ -66,7 +66,8 @@ const (
 	Upstream Role = 1 << iota
 	// Downstream also pushes new blocks without being asked.
 	Downstream
-	// Patient leaves a few blocks to the tree while its waves keep coming, until Hurry is called.
+	// Patient is for a contact, until Hurry is called. A full line keeps many of those open, so it leaves new
+	// revocations to the standing links, and blocks too unless the node has no source or is stale.
 	Patient
 )
 

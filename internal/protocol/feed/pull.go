@@ -79,9 +79,9 @@ func (pl *puller) AwaitWave(height uint64) time.Duration {
 	return max(0, pl.waves.quietUntil+waveOverdue-pl.env.Uptime())
 }
 
-// leftToTree reports whether a patient link's head can wait: for the next wave,
-// or for a source that has a whole roster to give. A busy peer would otherwise
-// serve one to each of its callers.
+// leftToTree reports whether a patient link's head can wait: for the standing links,
+// or for a source that has a whole roster to give. Each contact of a depot that is late
+// would otherwise fetch the same, and a busy peer would serve it to each of its callers.
 func (pl *puller) leftToTree(p *peer) bool {
 	if pl.spareWaits(p) || pl.fillWaits(p) {
 		return true
@@ -90,14 +90,22 @@ func (pl *puller) leftToTree(p *peer) bool {
 		return false
 	}
 	far := pl.State().Height() + maxReplay
-	return p.patient && pl.AwaitWave(p.height) > 0 || p.height > far && slices.ContainsFunc(pl.peers, func(source *peer) bool {
+	return p.patient && pl.AwaitWave(p.height) > 0 || slices.ContainsFunc(pl.peers, func(source *peer) bool {
+		if p.height <= far {
+			return p.patient && source.follow != 0 && source.marked && !pl.freshness.Stale()
+		}
 		return source.follow != 0 && source.failures == 0 && (source.height > far || pl.env.Uptime()-source.since < passedOverFor)
 	})
 }
 
 // Hurry pulls what a link has at once, even if it was attached as Patient.
 func (pl *puller) Hurry(link node.Link) {
-	if p := pl.byLink[link]; p != nil && p.patient {
+	p := pl.byLink[link]
+	if p != nil && p.admitted {
+		p.admitted = false
+		pl.sendHave(p)
+	}
+	if p != nil && p.patient {
 		p.patient, p.hurried = false, true
 		pl.pullSoon()
 	}

@@ -115,7 +115,7 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 	height := ps.State().Height()
 	frames := map[uint64]wire.Frame{}
 	for _, p := range ps.peers {
-		if p.height >= height || ps.tooBusyFor(p) || ps.hidesBulkFrom(p) || !chosen(p) || ps.markWaits(p) {
+		if p.height >= height || p.admitted || ps.tooBusyFor(p) || ps.hidesBulkFrom(p) || !chosen(p) || ps.markWaits(p) {
 			continue
 		}
 		var frame wire.Frame

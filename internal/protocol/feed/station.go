@@ -55,6 +55,8 @@ type peer struct {
 	patient, hurried bool
 	// contact marks a link that is for traffic, and passes.
 	contact bool
+	// admitted marks one that has let the other end in, and so owes it no more marks.
+	admitted bool
 	// visitor marks one that the other end has dialled, and keeps for no place in the overlay.
 	visitor bool
 	// delivered counts the heads that came from it first, and brought holds the heights of the last two.

@@ -138,6 +138,9 @@ func (c *contact) Opened(link node.Link) {
 		c.close(nil) // another link was quicker, and a second greeting would reset its session
 		return
 	}
+	if c.ready() == nil {
+		c.greet() // before the mark, which alone would be answered as a visitor's
+	}
 	c.agent.feed.Attach(link, feed.Patient)
 	c.advance()
 }
@@ -160,6 +163,10 @@ func (c *contact) Received(link node.Link, message wire.Message) {
 	case *wire.TurnedAway:
 		c.turnedAway = m
 		c.advance()
+	case *wire.Have:
+		if c.agent.feed.Handle(link, m); c.objection != nil {
+			c.advance()
+		}
 	default:
 		c.agent.feed.Handle(link, message)
 	}
@@ -317,6 +324,7 @@ func (c *contact) judge() {
 		return
 	}
 	c.admitted = true
+	a.feed.Admitted(c.link)
 	if c.want == nil {
 		c.keepUntil = a.env.Uptime() + contactPatience // the dialler hangs up when it is done
 		c.greet()

@@ -35,7 +35,7 @@ func newBurst(depots, members, absent, bytesPerSecond int) *burst {
 
 // newBurstBelow also leaves the lowest slots vacant, for the newcomers.
 func newBurstBelow(vacant, depots, members, absent, bytesPerSecond int) *burst {
-	b := &burst{site: emptySite()}
+	b := &burst{site: emptySite(1)}
 	b.network = trusttest.New(1, 12, func(a *trust.Authority) { a.Policy.Rest = 0 })
 	gone := b.network.Enrol(0, "gone", vacant)
 	b.Network.Delay = 30 * time.Millisecond

@@ -36,19 +36,19 @@ func larger(sizes []int, than int) int {
 }
 
 // revokeMany has slots revoked with approvals.
-func (b *burst) revokeMany(slots []uint32) {
+func (s *site) revokeMany(slots []uint32) {
 	var draft signer.Draft
 	for _, slot := range slots {
-		draft.Revoke = append(draft.Revoke, b.network.Directory.Slot(slot).Target())
+		draft.Revoke = append(draft.Revoke, s.network.Directory.Slot(slot).Target())
 	}
-	p := trusttest.Must(b.issuer.Draft(draft))
-	for _, s := range b.issuers {
+	p := trusttest.Must(s.issuer.Draft(draft))
+	for _, approver := range s.issuers {
 		if p.Missing() > 0 {
 			clone := new(proposal.Proposal)
-			p = trusttest.Must(s.Approve(trusttest.Must(clone, codec.Decode(codec.Encode(p), clone)))).Proposal
+			p = trusttest.Must(approver.Approve(trusttest.Must(clone, codec.Decode(codec.Encode(p), clone)))).Proposal
 		}
 	}
-	b.issuer.Submit(p, func(r ledger.Receipt, err error) { trusttest.Must(r, err) })
+	s.issuer.Submit(p, func(r ledger.Receipt, err error) { trusttest.Must(r, err) })
 }
 
 func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *testing.T) {

@@ -1,5 +1,5 @@
 // Package traffic measures the control plane's bytes, in a day and in a burst. It runs
-// the production roles in the simulated world, and holds only a benchmark and a test.
+// the production roles in the simulated world, and holds only a benchmark and tests.
 package traffic
 
 import (
@@ -140,15 +140,16 @@ type site struct {
 
 type machine struct {
 	*sim.Node
-	agent *agent.Agent
+	agent  *agent.Agent
+	tunnel *emptyTunnel
 }
 
-func emptySite() *site {
-	return &site{World: sim.NewWorld(1), network: trusttest.New(1, 12), signers: map[*sim.Node]bool{}, idle: map[*sim.Node]bool{}}
+func emptySite(seed uint64) *site {
+	return &site{World: sim.NewWorld(seed), network: trusttest.New(1, 12), signers: map[*sim.Node]bool{}, idle: map[*sim.Node]bool{}}
 }
 
 func newSite() *site {
-	s := emptySite()
+	s := emptySite(1)
 	s.Network.Delay = 10 * time.Millisecond
 	idle, active := s.network.Enrol(0, "idle", depotSize), s.network.Enrol(0, "active", others)
 	s.startServers()
@@ -192,7 +193,8 @@ func (s *site) startMember(member *trusttest.Machine) *machine {
 func (s *site) start(name string, address netip.AddrPort, d *disk.Memory) *machine {
 	m := new(machine)
 	m.Node = s.Add(name, address, trusttest.Must(agent.Identity(d, s.network.Entropy)).Public(), func(env node.Env) (err error) {
-		m.agent, err = agent.Start(env, agent.Config{Disk: d, Tunnel: idleTunnel{}, Address: address})
+		m.tunnel = new(emptyTunnel)
+		m.agent, err = agent.Start(env, agent.Config{Disk: d, Tunnel: m.tunnel, Address: address})
 		return err
 	})
 	return m
@@ -226,11 +228,11 @@ func (s *site) rotate() {
 	s.active[s.Rand().IntN(len(s.active))].agent.Rotate(func(agent.Rotation, error) {})
 }
 
-// idleTunnel is never offered a packet.
-type idleTunnel struct{}
+// An emptyTunnel carries no packet. A test may raise its events.
+type emptyTunnel struct{ tunnel.Events }
 
-func (idleTunnel) Port() uint16                           { return 7412 }
-func (idleTunnel) SetEvents(tunnel.Events)                {}
-func (idleTunnel) SetIdentity([32]byte, netip.Addr) error { return nil }
-func (idleTunnel) AddPeer(tunnel.Peer) error              { return nil }
-func (idleTunnel) RemovePeer(netip.Addr)                  {}
+func (*emptyTunnel) Port() uint16                           { return 7412 }
+func (t *emptyTunnel) SetEvents(events tunnel.Events)       { t.Events = events }
+func (*emptyTunnel) SetIdentity([32]byte, netip.Addr) error { return nil }
+func (*emptyTunnel) AddPeer(tunnel.Peer) error              { return nil }
+func (*emptyTunnel) RemovePeer(netip.Addr)                  {}
