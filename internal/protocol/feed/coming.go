@@ -33,7 +33,8 @@ type coming struct {
 	// toldBulkAt is when it was told of toldBulk, and crossedAfter the last pull that crossed such word.
 	toldBulkAt   time.Duration
 	crossedAfter uint64
-	// heldSince is when it was found to be ahead, or zero.
+	// heldSince is when it was found to be at heldFor, which this node has yet to reach, or zero.
+	heldFor         uint64
 	heldSince, luck time.Duration
 	// rumours counts those in which it has a part.
 	rumours int
@@ -207,8 +208,8 @@ func (pl *puller) held(p *peer, s supply) bool {
 	if mate, _ := pl.mate(p); mate {
 		return false // the blocks have crossed the uplink already
 	}
-	if p.heldSince == 0 {
-		p.heldSince, p.luck = now, pl.drawLuck()
+	if p.heldSince == 0 || p.heldFor <= own {
+		p.heldSince, p.heldFor, p.luck = now, p.height, pl.drawLuck()
 	}
 	waited := now - p.heldSince
 	if p.hurried && waited >= passedOverFor-hedgeAfter || waited >= downloadLimit-hedgeAfter {
@@ -231,7 +232,7 @@ func (pl *puller) held(p *peer, s supply) bool {
 		size = max(size, p.announcedBytes)
 	}
 	if waited < passedOverFor-hedgeAfter {
-		return waits || many || announced && (s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart)
+		return waits || many && !shared || announced && (s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart)
 	}
 	crossing := time.Duration(float64(Roots*thinTime(size)) * (1 + 2*float64(p.luck)/float64(spread)))
 	return (announced || many) && s.reported && waited < passedOverFor+crossing

@@ -67,7 +67,7 @@ const (
 	// Downstream also pushes new blocks without being asked.
 	Downstream
 	// Patient is for a contact, until Hurry is called. A full line keeps many of those open, so it leaves new
-	// revocations to the standing links, and blocks too unless the node has no source or is stale.
+	// revocations to the standing links, and more than a few blocks too, unless the node has no source or is stale.
 	Patient
 )
 
