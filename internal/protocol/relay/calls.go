@@ -74,7 +74,7 @@ func (r *Relay) called(slot uint32, address string) {
 	}
 	if f, failed := r.failures[address]; failed && f.luck > 0 && r.env.Uptime()-f.at >= hedge {
 		if delete(r.failures, address); r.count((*tie).live) >= 2 { // it is in no hurry, and a whole depot may be starting
-			r.failures[address] = failure{r.env.Uptime() + node.Jitter(r.env, 0, 4*r.chart.life()), 1, 0}
+			r.failures[address] = failure{at: r.env.Uptime() + node.Jitter(r.env, 0, 4*r.chart.life()), count: 1}
 		}
 	}
 	if r.chart.height > 0 || !slices.ContainsFunc(r.lost.named, func(c candidate) bool { return c.address == address }) {

@@ -34,6 +34,8 @@ type failure struct {
 	count int
 	// luck, from a half to one, scales the rest that follows.
 	luck float64
+	// busy says that the dial was shed. Even a depot without a replica then rests for up to orphanRest.
+	busy bool
 }
 
 // Links are the links that a node has dialled for its feed. One loop repairs them: it asks which
@@ -203,6 +205,9 @@ func (l *Links) count(match func(*tie) bool) (n int) {
 
 func (l *Links) rested(address string, maxRest time.Duration) bool {
 	f, failed := l.failures[address]
+	if f.busy {
+		maxRest = max(maxRest, orphanRest)
+	}
 	return !failed || l.reached(f.at+time.Duration(f.luck*float64(min(minRest<<min(f.count-1, 10), maxRest))))
 }
 

@@ -148,7 +148,7 @@ func (t *tie) fail() {
 	if t.untouched() && now-t.since >= hedge { // it is off, and will call when it is back
 		count += offFailures
 	}
-	l.failures[t.address] = failure{now, count + 1, (1 + l.env.Rand().Float64()) / 2}
+	l.failures[t.address] = failure{at: now, count: count + 1, luck: (1 + l.env.Rand().Float64()) / 2}
 }
 
 // Opened implements node.Handler.
@@ -175,7 +175,7 @@ func (t *tie) Received(link node.Link, message wire.Message) {
 func (t *tie) Closed(_ node.Link, cause error) {
 	if t.fail(); errors.Is(cause, node.ErrBusy) {
 		f := t.links.failures[t.address]
-		f.count = max(f.count, busyFailures)
+		f.count, f.busy = max(f.count, busyFailures), true
 		t.links.failures[t.address] = f
 	}
 	t.links.repairIn(0)
