@@ -205,6 +205,8 @@ func TestAFullUplinkSlowsADepotOnlyWhileItIsOverloaded(t *testing.T) {
 		{10, 0, 8 * time.Second, 8 * time.Second, 5 * time.Second},
 		{60, 0, 8 * time.Second, 8 * time.Second, 5 * time.Second},
 		{200, 60, 8 * time.Second, 8 * time.Second, 5 * time.Second},
+		// The calls and the blocks that have piled up take longer to clear, but not as long as they took to gather.
+		{60, 0, 30 * time.Second, 30 * time.Second, 30 * time.Second},
 	} {
 		t.Run(fmt.Sprintf("%d machines, %d rebooted, for %v", c.size, c.rebooted, c.overload), func(t *testing.T) {
 			t.Parallel()
