@@ -2,6 +2,7 @@ package feed
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -68,7 +69,7 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	first := b.env.Rand().IntN(max(1, len(b.peers)))
 	for i := range b.peers {
 		p := b.peers[(first+i)%len(b.peers)]
-		if p == from || p == twin || p.patient && d.Kind != trust.DenyRemoval {
+		if p == from || p == twin || p.patient && !b.voids(d) {
 			continue
 		}
 		if p.spare {
@@ -126,6 +127,13 @@ func (b *board) passing(p *peer) bool {
 	return !p.standing() && (!b.isServer() || !p.chosen && !b.inAuthority(p))
 }
 
+// voids reports whether a denial removes a signer as stolen, which ends that signer's own.
+func (b *board) voids(d *trust.Denial) bool {
+	return d.Kind == trust.DenyRemoval && slices.ContainsFunc(b.State().Authority().ActiveIDs(), func(id trust.SignerID) bool {
+		return d.Removes(id) != nil && d.Removes(id).Stolen
+	})
+}
+
 // putOff reports whether a passing link's first mark is left unanswered. Marks differ anyway between two heads, and while denials keep coming.
 // Each such link would carry all that are open, and they are many just when the fleet is in trouble. It gets only what can void one.
 func (b *board) putOff(p *peer, theirs wire.Mark) bool {
@@ -136,7 +144,9 @@ func (b *board) putOff(p *peer, theirs wire.Mark) bool {
 	if !p.toldRemovals {
 		p.toldRemovals = true
 		for _, d := range b.denials.Removals() {
-			b.pass(p, b.framesOf(d))
+			if b.voids(d) {
+				b.pass(p, b.framesOf(d))
+			}
 		}
 	}
 	return true

@@ -127,7 +127,7 @@ func (pl *puller) pull() {
 	pl.fillFromDepot()
 	now, height := pl.env.Uptime(), pl.State().Height()
 	var best *peer
-	behind, answering, supply := false, false, pl.supply()
+	behind, answering, turned, supply := false, false, false, pl.supply()
 	for _, p := range pl.peers {
 		if p.asked && now-p.askedAt > pullTimeout && !progresses(p.link) {
 			pl.rest(p)
@@ -140,7 +140,9 @@ func (pl *puller) pull() {
 			p.turnAt = p.heldSince + passedOverFor - hedgeAfter
 			continue
 		}
-		pl.giveTurn(p, now)
+		if !turned {
+			turned = pl.giveTurn(p, now)
+		}
 		switch {
 		case p.asked:
 			answering = answering || now-p.askedAt < hedgeAfter || p.jump != nil && now-p.askedAt < hedgePagesAfter
@@ -161,14 +163,16 @@ func (pl *puller) pull() {
 }
 
 // giveTurn asks a peer that has been passed over for too long, whoever else is answering.
-func (pl *puller) giveTurn(p *peer, now time.Duration) {
+func (pl *puller) giveTurn(p *peer, now time.Duration) (asked bool) {
 	switch {
 	case p.asked, pl.leftToTree(p):
 	case p.turnAt == 0:
 		p.turnAt = now + passedOverFor
 	case now >= max(p.turnAt, p.restUntil) && pl.preferred(p):
 		pl.askForMore(p)
+		return true
 	}
+	return false
 }
 
 // preferred reports whether a peer is more than someone who dialled this node.

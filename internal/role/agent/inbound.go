@@ -29,10 +29,18 @@ func (a inbound) Received(link node.Link, message wire.Message) {
 	case *wire.Whereabouts:
 		a.keepWhereabouts(link, m)
 	default:
-		if !a.feed.Handle(link, message) {
+		if a.self.gone && wantsSource(message) || !a.feed.Handle(link, message) {
 			a.hangUp(link)
 		}
 	}
+}
+
+// wantsSource reports whether a message asks for a standing link. A machine that is out hears no more,
+// and those whose rosters still list it would take its signs of life for a quiet network.
+func wantsSource(message wire.Message) bool {
+	have, marks := message.(*wire.Have)
+	_, spare := message.(*wire.Spare)
+	return marks && have.Follow != 0 || spare
 }
 
 func (a inbound) Closed(link node.Link, _ error) {
