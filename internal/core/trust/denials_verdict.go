@@ -28,6 +28,11 @@ func (set *Denials) Blocks(t Target) bool {
 	})
 }
 
+// BlocksSlot reports whether one is in force for the machine that a slot seems to hold. It is for choosing links, and no verdict.
+func (set *Denials) BlocksSlot(slot uint32) bool {
+	return slices.ContainsFunc(set.bySlot[slot], func(n naming) bool { return set.inForce(n.by) && n.occupies(set.head.Entry(slot)) })
+}
+
 // countsAt reports whether an open denial's signatures count for the slots that are judged by a checkpoint.
 func (set *Denials) countsAt(k *known, at *Sight) bool {
 	if at == set.whole {
@@ -107,9 +112,6 @@ func (set *Denials) Get(id Hash) *Denial {
 	}
 	return nil
 }
-
-// Slots lists those whose roster entries decide whether a denial is settled.
-func (set *Denials) Slots() []uint32 { return slices.Sorted(maps.Keys(set.bySlot)) }
 
 func (set *Denials) list(wanted func(*known) bool) []*Denial {
 	var found []*known

@@ -127,15 +127,22 @@ func (pl *puller) onComing(p *peer, m *wire.Coming) {
 // reportDownload keeps the depot waiting for as long as this machine's download lasts.
 func (pl *puller) reportDownload() {
 	pl.comingTimer = nil
-	own, now := pl.State().Height(), pl.env.Uptime()
+	own, now, due := pl.State().Height(), pl.env.Uptime(), false
 	for _, p := range pl.peers {
-		// Its source's word counts only at first. After that the depot is told only of bytes that this machine sees.
-		expected := progresses(p.link) || p.announced > own && now-pl.wordSince < comingEvery && !pl.waitsToBeAsked(p) || !p.inTree() && now-p.askedAt < comingEvery
-		if height := max(p.announced, p.height); height > own && expected && (p.follow != 0 || p.asked) && !pl.inDepot(p) && pl.preferred(p) {
+		height := max(p.announced, p.height)
+		if height <= own || p.follow == 0 && !p.asked || pl.inDepot(p) || !pl.preferred(p) {
+			continue
+		}
+		// The depot is told only of bytes that this machine sees, and never of its source's word.
+		if progresses(p.link) {
 			pl.comingTimer = pl.env.After(comingEvery, pl.reportDownload)
 			pl.tellDepot(height, nil)
 			return
 		}
+		due = due || now-max(p.announcedAt, p.askedAt) < passedOverFor
+	}
+	if due {
+		pl.comingTimer = pl.env.After(comingFirst, pl.reportDownload)
 	}
 }
 

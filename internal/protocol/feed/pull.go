@@ -181,11 +181,7 @@ func (pl *puller) preferred(p *peer) bool { return p.chosen || pl.inAuthority(p)
 func (pl *puller) askForMore(p *peer) {
 	p.askedAfter, p.turnAt, p.heldSince = pl.State().Height(), 0, 0
 	pl.ask(p, &wire.Pull{After: p.askedAfter, Mode: pl.pullMode(p)})
-	switch {
-	case pl.comingTimer != nil || far(p.askedAfter, p.height):
-	case pl.inAuthority(p) && !p.chosen:
-		pl.reportDownload()
-	case p.standing() && p.height > p.askedAfter+waveBlocks/2:
+	if pl.comingTimer == nil && !far(p.askedAfter, p.height) && (pl.inAuthority(p) || p.standing() && p.height > p.askedAfter+waveBlocks/2) {
 		pl.comingTimer = pl.env.After(comingFirst, pl.reportDownload)
 	}
 }

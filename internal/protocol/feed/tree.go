@@ -34,14 +34,16 @@ type Place struct {
 // Root reports whether the machine follows the replicas.
 func (p Place) Root() bool { return p.Rank < Roots }
 
-// PlaceOf finds a slot's place in a depot.
-func PlaceOf(table roster.Roster, slot uint32, depot roster.Depot) Place {
+// PlaceOf finds a slot's place in a depot, among the machines that are not to be passed over.
+func PlaceOf(table roster.Roster, slot uint32, depot roster.Depot, passOver func(slot uint32) bool) Place {
 	var lower []uint32
 	for member := range table.Members(depot) {
 		if member >= slot {
 			break
 		}
-		lower = append(lower, member)
+		if !passOver(member) {
+			lower = append(lower, member)
+		}
 	}
 	return placeAbove(lower, slot)
 }

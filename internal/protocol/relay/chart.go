@@ -72,14 +72,27 @@ func (c *chart) life() time.Duration {
 	return time.Duration(c.feed.State().Roster.Slots()+1) * chartLifePerSlot
 }
 
+// denied reports whether a machine is no use as a parent. It will hear nothing from the block that ends it on,
+// so a depot that waited for that block to replace its roots would have to get it without them.
+func (c *chart) denied(slot uint32) bool { return c.feed.Denials().BlocksSlot(slot) }
+
+// noteDenial has the place found again if a denial has taken a parent, and reports that.
+func (c *chart) noteDenial() bool {
+	if !slices.ContainsFunc(c.parents[:min(len(c.parents), 2)], func(p candidate) bool { return c.denied(p.slot) }) {
+		return false
+	}
+	c.placeIn(shoutAfter) // out of the denial's way
+	return true
+}
+
 func (c *chart) place() {
 	state := c.feed.State()
-	place := feed.PlaceOf(state.Roster, c.slot, c.depot)
+	place := feed.PlaceOf(state.Roster, c.slot, c.depot, c.denied)
 	c.height, c.placedAt, c.placeDue, c.rank, c.parents = state.Height(), c.membership(), 0, place.Rank, nil
 	for _, slot := range slices.Concat(place.Parents, c.callers) {
 		entry := state.Roster.Entry(slot)
 		parent := candidate{address: entry.Address.String(), beat: machineBeat, near: true, slot: slot}
-		if entry.Depot == c.depot && !slices.Contains(c.parents, parent) {
+		if entry.Depot == c.depot && !c.denied(slot) && !slices.Contains(c.parents, parent) {
 			c.parents = append(c.parents, parent)
 		}
 	}

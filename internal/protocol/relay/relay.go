@@ -95,6 +95,11 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r.startGossip()
 	r.startShouts()
 	f.Watch(r.advanced)
+	f.WatchDenials(func(*trust.Denial) {
+		if !r.stopped && r.chart.noteDenial() {
+			r.repairIn(0)
+		}
+	})
 	r.repair()
 	return r
 }
