@@ -30,8 +30,9 @@ const (
 	// for the first exchange. If a key changes during that, no new dial is needed.
 	slowDial = 700 * time.Millisecond
 
-	maxContacts = 4096
-	maxHellos   = 8 // on one link
+	maxContacts  = 4096
+	judgedAtOnce = 32
+	maxHellos    = 8 // on one link
 )
 
 var (
@@ -79,6 +80,9 @@ type contact struct {
 type contactSet struct {
 	all  []*contact
 	open int
+	// due are yet to be reconsidered, and again says that all are, once more, after those.
+	due   []*contact
+	again bool
 }
 
 func isClosed(c *contact) bool { return c.closed }
@@ -103,11 +107,32 @@ func (a *Agent) newContact(w *want) *contact {
 
 // reconsider follows whatever may have changed a gate's answer.
 func (a *Agent) reconsider() {
-	for _, c := range a.contacts.list() {
-		c.advance()
+	if s := &a.contacts; len(s.due) > 0 {
+		s.again = true
+	} else {
+		s.due = s.list()
+		a.advanceContacts()
 	}
 	for _, w := range slices.Clone(a.wants) {
 		w.advance()
+	}
+}
+
+// advanceContacts lets other work go between, since thousands may have waited for a busy machine to be ready.
+func (a *Agent) advanceContacts() {
+	s := &a.contacts
+	for judged := 0; len(s.due) > 0 && judged < judgedAtOnce; {
+		c := s.due[0]
+		if s.due = s.due[1:]; c.theirs != nil && !c.admitted {
+			judged++
+		}
+		c.advance()
+	}
+	if len(s.due) > 0 {
+		a.env.Post(a.advanceContacts)
+	} else if s.due = nil; s.again {
+		s.again = false
+		a.reconsider()
 	}
 }
 
