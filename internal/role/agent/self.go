@@ -115,11 +115,11 @@ func (a *Agent) locate(applied []trust.Applied) {
 		return
 	}
 	for _, candidate := range a.successors(applied) {
-		if a.succeed(candidate) {
+		if a.succeed(candidate) && a.located() {
 			return
 		}
 	}
-	if a.self.inRoster = a.head.Current(own) == nil; !a.self.inRoster {
+	if a.self.inRoster = a.head.Current(a.self.credential) == nil; !a.self.inRoster {
 		a.peers.clear(errOwnKeyChanged)
 	}
 	later(a.env, &a.self.lookupTimer, lookupDelay, a.lookUpSelf)
@@ -158,7 +158,7 @@ func (a *Agent) successors(applied []trust.Applied) (candidates []*trust.Credent
 // the machine's own past.
 func (a *Agent) succeed(next *trust.Credential) bool {
 	own := a.self.credential
-	if next.Slot != own.Slot || !a.head.Shows(next) {
+	if next.Slot != own.Slot || !a.head.Shows(next) && (next.Generation <= own.Generation || a.head.Current(next) != nil) {
 		return false
 	}
 	if next.Target() != own.Target() {
