@@ -219,7 +219,7 @@ func (pl *puller) held(p *peer, s supply) bool {
 		p.heldSince, p.heldFor, p.luck = now, p.height, pl.drawLuck()
 	}
 	waited := now - p.heldSince
-	if p.hurried && waited >= passedOverFor-hedgeAfter || waited >= downloadLimit-hedgeAfter {
+	if p.hurried && waited >= wordLimit || waited >= downloadLimit-hedgeAfter {
 		return false
 	} else if s.downloading || pl.deferred(p) {
 		return true
@@ -238,7 +238,7 @@ func (pl *puller) held(p *peer, s supply) bool {
 	if announced {
 		size = max(size, p.announcedBytes)
 	}
-	if waited < passedOverFor-hedgeAfter {
+	if waited < wordLimit {
 		return waits || many && !shared || announced && (s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart)
 	}
 	crossing := time.Duration(float64(Roots*thinTime(size)) * (1 + 2*float64(p.luck)/float64(spread)))

@@ -67,8 +67,10 @@ const (
 	// Downstream also pushes new blocks without being asked.
 	Downstream
 	// Patient is for a contact, until Hurry is called. A full line keeps many of those open, so it leaves new
-	// revocations to the standing links, and more than a few blocks too, unless the node has no source or is stale.
+	// revocations to the standing links, and blocks too unless the node has no source or is stale.
 	Patient
+	// Quick marks such a link that shows no sign of a full line. It is asked for a few blocks that the tree is late with.
+	Quick
 )
 
 // A Feed is one node's end of the protocol, on any number of links. It moves the
@@ -116,7 +118,7 @@ func (f *Feed) Watch(changed func()) { f.watchers = append(f.watchers, changed) 
 func (f *Feed) Attach(link node.Link, role Role) {
 	p := f.peer(link)
 	p.patient, p.contact = role&Patient != 0, role&Patient != 0
-	p.chosen = true
+	p.chosen, p.quick = true, role&Quick != 0
 	if role&Upstream != 0 {
 		p.follow = 1
 	}

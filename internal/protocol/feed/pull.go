@@ -92,7 +92,7 @@ func (pl *puller) leftToTree(p *peer) bool {
 	far := pl.State().Height() + maxReplay
 	return p.patient && pl.AwaitWave(p.height) > 0 || slices.ContainsFunc(pl.peers, func(source *peer) bool {
 		if p.height <= far {
-			return p.patient && p.height > pl.State().Height()+smallGap && source.follow != 0 && source.marked && !pl.freshness.Stale()
+			return p.patient && (!p.quick || p.height > pl.State().Height()+smallGap) && source.follow != 0 && source.marked && !pl.freshness.Stale()
 		}
 		return source.follow != 0 && source.failures == 0 && (source.height > far || pl.env.Uptime()-source.since < passedOverFor)
 	})
@@ -137,7 +137,7 @@ func (pl *puller) pull() {
 			continue
 		}
 		if behind = true; !p.asked && pl.held(p, supply) {
-			p.turnAt = p.heldSince + passedOverFor - hedgeAfter
+			p.turnAt = p.heldSince + wordLimit
 			continue
 		}
 		if !turned {

@@ -126,8 +126,8 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 				frames[p.height] = frame
 			}
 		}
-		// One that has missed a wave may have it coming by another way.
-		if frame == nil || p.height < ps.lastWave && len(frame) > 4*bulkBytes && !ps.inAuthority(p) {
+		// One that has missed a wave may have it coming by another way, and one that these blocks end has been replaced.
+		if frame == nil || len(frame) > 4*bulkBytes && !ps.inAuthority(p) && (p.height < ps.lastWave || ps.isOut(p)) {
 			ps.sendHave(p)
 			continue
 		}
@@ -137,6 +137,12 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 		p.height = height
 		ps.send(p, frame)
 	}
+}
+
+// isOut reports whether a server knows that a peer is no machine of its head.
+func (st *station) isOut(p *peer) bool {
+	directory := st.directory()
+	return directory != nil && directory.ByIdentity(p.link.Peer()) == nil
 }
 
 // pushFrame returns all the blocks after a height, or nil if they are too many.

@@ -26,8 +26,8 @@ type revouchCache struct {
 	credentials []trust.Credential
 }
 
-func (sv *server) directory() *trust.Directory {
-	if store, ok := sv.store.(interface{ Directory() *trust.Directory }); ok {
+func (st *station) directory() *trust.Directory {
+	if store, ok := st.store.(interface{ Directory() *trust.Directory }); ok {
 		return store.Directory()
 	}
 	return nil

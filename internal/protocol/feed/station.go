@@ -50,9 +50,9 @@ type peer struct {
 	height             uint64
 	since, heard, sent time.Duration
 	// denials is the digest in its latest mark, or nil before the first.
-	denials          *[8]byte
-	introduced       bool
-	patient, hurried bool
+	denials                 *[8]byte
+	introduced              bool
+	patient, quick, hurried bool
 	// contact marks a link that is for traffic, and passes.
 	contact bool
 	// admitted marks one that has let the other end in, and so owes it no more marks.

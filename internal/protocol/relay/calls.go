@@ -17,7 +17,7 @@ func (r *Relay) call() {
 	if r.config.Direct || !r.head && (r.chart.height == 0 || r.chart.rank >= firstRanks) && len(r.feed.Dependants()) == 0 || !r.reached(r.callsDue) {
 		return
 	}
-	if r.chart.denied(r.config.Slot) {
+	if r.feed.Denials().BlocksSlot(r.config.Slot) {
 		return
 	}
 	mates := r.chart.members()

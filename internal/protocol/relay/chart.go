@@ -74,7 +74,10 @@ func (c *chart) life() time.Duration {
 
 // denied reports whether a machine is no use as a parent. It will hear nothing from the block that ends it on,
 // so a depot that waited for that block to replace its roots would have to get it without them.
-func (c *chart) denied(slot uint32) bool { return c.feed.Denials().BlocksSlot(slot) }
+// Those that are denied keep to their own places meanwhile.
+func (c *chart) denied(slot uint32) bool {
+	return c.feed.Denials().BlocksSlot(slot) && !c.feed.Denials().BlocksSlot(c.slot)
+}
 
 // noteDenial has the place found again if a denial has taken a parent, and reports that.
 func (c *chart) noteDenial() bool {

@@ -166,7 +166,11 @@ func (c *contact) Opened(link node.Link) {
 	if c.ready() == nil {
 		c.greet() // before the mark, which alone would be answered as a visitor's
 	}
-	c.agent.feed.Attach(link, feed.Patient)
+	if c.dialTime < slowDial {
+		c.agent.feed.Attach(link, feed.Patient|feed.Quick)
+	} else {
+		c.agent.feed.Attach(link, feed.Patient)
+	}
 	c.advance()
 }
 
