@@ -127,6 +127,7 @@ func (pl *puller) pull() {
 	pl.fillFromDepot()
 	now, height := pl.env.Uptime(), pl.State().Height()
 	var best *peer
+	next := hedgeAfter
 	behind, answering, turned, supply := false, false, false, pl.supply()
 	for _, p := range pl.peers {
 		if p.asked && now-p.askedAt > pullTimeout && !progresses(p.link) {
@@ -137,7 +138,9 @@ func (pl *puller) pull() {
 			continue
 		}
 		if behind = true; !p.asked && pl.held(p, supply) {
-			p.turnAt = p.heldSince + wordLimit
+			if p.turnAt = p.heldSince + wordLimit; p.turnAt > now {
+				next = min(next, p.turnAt-now)
+			}
 			continue
 		}
 		if !turned {
@@ -155,7 +158,7 @@ func (pl *puller) pull() {
 		pl.askForMore(best)
 	}
 	if behind && pl.pullTimer == nil {
-		pl.pullTimer = pl.env.After(hedgeAfter, func() {
+		pl.pullTimer = pl.env.After(next, func() {
 			pl.pullTimer = nil
 			pl.pull()
 		})

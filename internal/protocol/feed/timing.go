@@ -15,8 +15,8 @@ const (
 	// go unasked while it has more. Others that drip answers, or crowd in with
 	// claims, delay a node only that much.
 	passedOverFor = 2 * time.Second
-	// wordLimit is as long as word can hold a source, given that the puller looks once in hedgeAfter, and may have to ask twice.
-	wordLimit = passedOverFor - hedgeAfter - 200*time.Millisecond
+	// wordLimit is as long as word can hold a source, which leaves time to ask it twice.
+	wordLimit = passedOverFor - hedgeAfter
 	// pullTimeout ends the wait for an answer that has stopped arriving.
 	pullTimeout = 20 * time.Second
 	// A source that failed is left alone for a time that doubles between these.
