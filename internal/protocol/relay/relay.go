@@ -136,6 +136,9 @@ func (r *Relay) Status() Status {
 	return status
 }
 
+// Placed reports whether it was started for that slot and depot.
+func (r *Relay) Placed(slot uint32, depot string) bool { return r.is(slot) && r.config.Depot == depot }
+
 func (r *Relay) is(slot uint32) bool { return slot == r.config.Slot }
 
 // advanced runs the loop only if the head may have moved the machine, which few do.

@@ -150,3 +150,28 @@ func TestNewcomersThatBecomeTheRootsHoldUpNoDepot(t *testing.T) {
 		t.Errorf("the slowest revocation took %v, and %d are still waiting", b.slowestRevocation, b.pending)
 	}
 }
+
+// A newcomer to a large fleet is admitted by one page, before it has the roster. If it then left its
+// parent and asked for its place again, the roster would come over the uplink wherever that asking is slow.
+func TestNewcomersKeepTheirPlacesAndTakeTheRosterFromTheDepot(t *testing.T) {
+	const joins = 60
+	b := newBurst(1, 20, 2100, 10e6/8)
+	b.Run(20 * time.Second) // the signers wait for the machines that are off
+	b.Network.Delay = time.Millisecond
+	for _, replica := range b.replicas {
+		replica.Distance = 50 * time.Millisecond
+	}
+	crossed, askedAgain := b.crossings(), 0
+	b.Meter = func(_, to *sim.Node, what sim.Traffic, _ int) {
+		if what == sim.Probe && slices.Contains(b.replicas, to) {
+			askedAgain++
+		}
+	}
+	b.join(joins)
+	b.Run(callLimit)
+	rosters := len(crossed["*wire.Run"])
+	t.Logf("the slowest join took %v; %d asked again, and %d rosters crossed", b.slowestJoin, askedAgain, rosters)
+	if b.pending > 0 || askedAgain > 0 || rosters > joins/10 {
+		t.Errorf("that is too many, and %d are still waiting", b.pending)
+	}
+}

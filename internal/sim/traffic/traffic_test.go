@@ -129,13 +129,14 @@ func (m *meter) report(b *testing.B, role string, n *sim.Node) {
 
 type site struct {
 	*sim.World
-	network *trusttest.Network
-	signers map[*sim.Node]bool
-	issuers []*signer.Signer
-	issuer  *signer.Signer // the last
-	idle    map[*sim.Node]bool
-	active  []*machine // of the other depot
-	joined  int
+	network  *trusttest.Network
+	replicas []*sim.Node
+	signers  map[*sim.Node]bool
+	issuers  []*signer.Signer
+	issuer   *signer.Signer // the last
+	idle     map[*sim.Node]bool
+	active   []*machine // of the other depot
+	joined   int
 }
 
 type machine struct {
@@ -168,10 +169,10 @@ func (s *site) startServers() {
 	next, applied, err := log.State().Replay(n.Verifier, n.Blocks)
 	trusttest.Must(log, errors.Join(err, log.Append(next, applied)))
 	for _, c := range n.State.Authority().Coordinators {
-		s.Add(c.Address, netip.MustParseAddrPort(c.Address), c.Key, func(env node.Env) error {
+		s.replicas = append(s.replicas, s.Add(c.Address, netip.MustParseAddrPort(c.Address), c.Key, func(env node.Env) error {
 			_, err := replica.Start(env, replica.Config{Key: c.Key, DB: db.Clone(), Genesis: n.Genesis})
 			return err
-		})
+		}))
 	}
 	for i, keys := range n.Signers {
 		s.signers[s.Add(fmt.Sprint("signer-", i), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) (err error) {
