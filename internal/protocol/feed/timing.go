@@ -15,8 +15,8 @@ const (
 	// go unasked while it has more. Others that drip answers, or crowd in with
 	// claims, delay a node only that much.
 	passedOverFor = 2 * time.Second
-	// wordLimit is as long as word can hold a source, which leaves time to ask it twice.
-	wordLimit = passedOverFor - hedgeAfter
+	// wordLimit is as long as word can hold a source, which leaves a round trip to ask it.
+	wordLimit = passedOverFor - hedgeAfter/2
 	// pullTimeout ends the wait for an answer that has stopped arriving.
 	pullTimeout = 20 * time.Second
 	// A source that failed is left alone for a time that doubles between these.
