@@ -54,6 +54,34 @@ func TestW3CallersOfABusyMachineBackOffAtRandomAndReturn(t *testing.T) {
 	})
 }
 
+func TestW3CallersOfBusyReplicasBackOffAndReturn(t *testing.T) {
+	direct(t, crowd, func(f *fleet) {
+		const span = 30 * time.Second
+		f.await("progress", f.recovered)
+		for _, r := range f.replicas {
+			r.Sheds = func() bool { return true }
+		}
+		for _, m := range f.machines {
+			m.ResetLinks()
+			f.rotateOn(m)
+		}
+		f.run(span / 2)
+		spent := f.meter()
+		f.run(span / 2)
+		calls := spent.count(func(d dial) bool { return f.isReplica(d.address) })
+		f.require(calls <= len(f.machines)*int(span.Seconds())/2, "W3: %d machines still make %d dials in %v", len(f.machines), calls, span/2)
+		for _, r := range f.replicas {
+			r.Sheds = nil
+		}
+		f.within(5*time.Second+time.Second, "W3, and a second to seal", func() error {
+			if i := slices.IndexFunc(f.machines, func(m *machine) bool { return m.tunnel.own.Generation == 0 }); i >= 0 {
+				return fmt.Errorf("%s has not rotated", describe(f.machines[i]))
+			}
+			return nil
+		})
+	})
+}
+
 func TestW3ABusyMachineIsNoSourceAndDoesLittleForEachCaller(t *testing.T) {
 	variants(t, throng, []string{"far behind", "a little behind"}, func(f *fleet, behind string) {
 		const framesEach, bytesEach = 12, 16 << 10
