@@ -125,3 +125,22 @@ func TestV6ARemovalBringsNoOldKeyBack(t *testing.T) {
 		f.require(!f.RunUntil(talkTime, func() bool { return m.passes(old.Slot) }), "V2: %s lets an old key back in", m.Name)
 	})
 }
+
+// Its newest page has a vouch that it cannot know, so only an earlier entry shows which key is its own.
+func TestV6AKeptMachineStillTakesUpARotationFromBeforeTheRemoval(t *testing.T) {
+	direct(t, mostlyOff, func(f *fleet) {
+		peer, unaware := f.machines[0], f.machines[4]
+		deaf, before := f.lieTo([]*machine{unaware}, f.nodes(), onlyAnnounce), f.newest().height
+		f.rotateOn(unaware)
+		f.require(f.RunUntil(deadline, func() bool { return peer.tunnel.whole > before }), "the script: no rotation")
+		f.island(unaware)
+		f.island(peer)
+		f.leapAtRest(func() { f.commitTheft(f.signers[0], f.signers[1], f.machines...) })
+		f.showPages(unaware, unaware.slot())
+		f.require(unaware.tunnel.own.Generation == 0, "the script: %s knows of its rotation", unaware.Name)
+		deaf()
+		f.Heal()
+		f.island(peer, unaware)
+		f.mustTalk("V6", peer, unaware)
+	})
+}
