@@ -154,6 +154,11 @@ func (e *engine) addPeer(peer Peer) error {
 	return e.wireguard.IpcSet(fmt.Sprintf("public_key=%s\nendpoint=%s\nallowed_ip=%s/32\n", peer.Key, endpoint, peer.Address))
 }
 
+// preparePeer makes a record that has no address and does not run, so that addPeer is quick.
+func (e *engine) preparePeer(key trust.NodeKey) {
+	_, _ = e.wireguard.NewPeer(device.NoisePublicKey(key)) // addPeer tries again, and reports it
+}
+
 // detachPeer leaves a peer nowhere to send to. Stop waits for its goroutines,
 // and unlike WireGuard's RemovePeer holds no lock that other peers need.
 func (e *engine) detachPeer(key trust.NodeKey) (stop func()) {

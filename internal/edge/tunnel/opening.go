@@ -70,8 +70,8 @@ func (t *Tunnel) sentOpening(to netip.AddrPort, datagram []byte) {
 	}
 }
 
-// takeInitiation reports whether WireGuard must not get an initiation: a new peer's first goes to the
-// responder, and a copy nowhere. WireGuard's own check for replays lets two workers accept the same one at
+// takeInitiation reports whether WireGuard must not get an initiation: a new peer's first goes to a
+// backlog, and a copy nowhere. WireGuard's own check for replays lets two workers accept the same one at
 // once, and then the two ends may keep different sessions.
 func (t *Tunnel) takeInitiation(from conn.Endpoint, datagram []byte) bool {
 	t.mu.Lock()
@@ -86,7 +86,7 @@ func (t *Tunnel) takeInitiation(from conn.Endpoint, datagram []byte) bool {
 	}
 	r.first.theirs = slices.Clone(datagram)
 	if e, first := t.engine, (&initiation{r.first.theirs, from}); last == nil {
-		t.responder.add(func() { e.respond(first) })
+		t.responses.add(func() { e.respond(first) })
 	}
 	return last == nil
 }

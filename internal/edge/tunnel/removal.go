@@ -48,20 +48,45 @@ func (t *Tunnel) removePeer(r *route) {
 	}
 	go func() {
 		stop()
-		if early := t.endTeardown(r); early != nil && !t.takeInitiation(early.from, early.datagram) {
-			e.respond(early)
-		}
+		t.endWait(e, r, false)
 	}()
 }
 
-// endTeardown returns any initiation that came meanwhile.
-func (t *Tunnel) endTeardown(r *route) *initiation {
+func (t *Tunnel) inRush() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.engine != nil && len(t.opening)+len(t.leavingAt) >= rushAt
+}
+
+// prepare makes WireGuard's record of a waiting peer in the background. The peer waits for that as for a teardown.
+func (t *Tunnel) prepare(peer Peer) {
+	e, r := t.engine, &route{peer: peer}
+	t.leaving.add(peer)
+	t.mu.Lock()
+	t.leavingAt[peer.Endpoint] = append(t.leavingAt[peer.Endpoint], r)
+	t.mu.Unlock()
+	t.records.add(func() {
+		e.preparePeer(peer.Key)
+		t.endWait(e, r, true)
+	})
+}
+
+// endWait follows a teardown or a preparation, and answers any initiation that came meanwhile.
+func (t *Tunnel) endWait(e *engine, r *route, prepared bool) {
+	if early := t.settle(r, prepared); early != nil && !t.takeInitiation(early.from, early.datagram) {
+		t.responses.add(func() { e.respond(early) })
+	}
+}
+
+func (t *Tunnel) settle(r *route, prepared bool) (early *initiation) {
 	t.control.Lock()
 	defer t.control.Unlock()
 	if t.closed {
 		return nil
 	}
-	t.engine.removePeer(r.peer.Key)
+	if !prepared || t.rekey || t.waiting.byKey[r.peer.Key] != r.peer {
+		t.engine.removePeer(r.peer.Key)
+	}
 	t.leaving.remove(r.peer)
 	if err := t.resume(r.peer); err != nil {
 		t.config.Log.Warn("cannot set up WireGuard", "error", err) // the next packet asks for a new contact

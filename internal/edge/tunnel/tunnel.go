@@ -18,6 +18,7 @@ import (
 	"io"
 	"log/slog"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -96,7 +97,7 @@ type Tunnel struct {
 	private     [32]byte
 	reservation io.Closer // holds the port while WireGuard is stopped
 	linger      *time.Timer
-	leaving     peerSet // removed, and still known to WireGuard
+	leaving     peerSet // known to WireGuard and passing nothing: removed, or being prepared
 	// These wait for a teardown: peers that were added, and a change of key.
 	waiting peerSet
 	rekey   bool
@@ -117,8 +118,8 @@ type Tunnel struct {
 	splits    uint16 // numbers the packets that are sent in pieces
 	pings     map[uint64]ping
 
-	anyOpening atomic.Bool
-	responder  responder
+	anyOpening         atomic.Bool
+	responses, records backlog
 }
 
 // New reserves the UDP port and starts the device. No packet passes before
@@ -144,6 +145,7 @@ func New(config Config) (*Tunnel, error) {
 		routes:    map[netip.Addr]*route{},
 		opening:   map[netip.AddrPort]*route{},
 	}
+	t.responses.maxWorkers, t.records.maxWorkers = runtime.GOMAXPROCS(0), 1 // WireGuard makes records under one lock
 	port, err := t.reservePort()
 	if err != nil {
 		return nil, fmt.Errorf("cannot open UDP port %d for WireGuard: %w", config.Listen.Port(), err)
@@ -201,7 +203,8 @@ func (t *Tunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 // held for it. It replaces any peer that has the same address or key.
 // It may wait a few milliseconds for the handshakes of earlier peers.
 func (t *Tunnel) AddPeer(peer Peer) error {
-	t.responder.drag()
+	t.responses.drag()
+	t.records.drag()
 	t.control.Lock()
 	defer t.control.Unlock()
 	peer.Endpoint = sockets.Unmap(peer.Endpoint)
@@ -217,6 +220,9 @@ func (t *Tunnel) AddPeer(peer Peer) error {
 	}
 	t.removeAddress(peer.Address)
 	t.waiting.add(peer)
+	if t.inRush() && !t.rekey && !t.leaving.clashes(peer) {
+		t.prepare(peer)
+	}
 	return t.resume(peer)
 }
 
