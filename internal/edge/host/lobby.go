@@ -34,11 +34,13 @@ var errBadGreeting = errors.New("the other end must start with one small TLS rec
 //
 // A burst is answered in order. But a greeting that has waited for most of the patience shows a lasting
 // overload, in which order would only make every caller late. Its address is set aside, and while any are, so
-// is each that has waited a moment. Those get the turns that are left over, each for its newest greeting.
+// is each that has waited a little. Those get the turns that are left over, each for its newest greeting.
 // The rest are shed when the patience ends. Holding them until then keeps their callers from trying again.
 type lobby struct {
 	waiting, aside waitingRoom[greeting]
 	patience       time.Duration
+	// shed are set aside when they try again, so that they cannot prolong an overload for new callers.
+	shed recent
 	// room is how many more it may hold.
 	room int
 	// crowded is the address that seems to hold the most. It gives way first.
@@ -61,7 +63,7 @@ type greeting struct {
 }
 
 func (b *lobby) enter(g greeting) {
-	if b.room--; b.aside.has(g.source) {
+	if b.room--; b.aside.has(g.source) || b.shed.has(g.source, g.since, b.patience) {
 		b.aside.add(g.source, g)
 	} else {
 		b.waiting.add(g.source, g)
@@ -96,7 +98,7 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 		source, queue := b.waiting.pop()
 		g, answer, queue[0] = queue[0], true, greeting{}
 		b.waiting.putBack(source, queue[1:])
-	case b.ahead >= maxAhead/8 && now-b.aside.newest().since > b.patience/40:
+	case b.ahead >= maxAhead/8 && !b.mayBeNew(now):
 		return g, false, false // one that is late already must not make the next caller wait
 	default:
 		source, queue := b.aside.pop()
@@ -106,15 +108,23 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 	}
 	if b.room++; answer {
 		b.turns--
+	} else {
+		b.shed.add(g.source, now, b.patience)
 	}
 	return g, answer, true
+}
+
+// mayBeNew reports whether the next greeting of those set aside may be a new caller's, behind an address that many share.
+func (b *lobby) mayBeNew(now time.Duration) bool {
+	queue := b.aside.bySource[b.aside.order[0]]
+	return len(queue) > 1 && now-queue[len(queue)-1].since <= b.patience/40
 }
 
 func (b *lobby) mustSetAside(waited time.Duration) bool {
 	if b.aside.empty() {
 		return waited > b.patience*3/4 || b.room < 0
 	}
-	return waited > b.patience/40
+	return waited > b.patience/8
 }
 
 // enterLobby waits for an accepted connection's greeting.

@@ -134,7 +134,7 @@ func TestAtThreeTimesItsCapacityANodeServesNineTenthsOfItAndThenRecovers(t *test
 		m.offer(3, 0, fall, source)
 		m.offer(0.3, fall, end, source)
 		m.run()
-		// The load includes the dials of those that try again, which the node cannot tell from new callers.
+		// Those that try again keep the node full until fell. Behind one address, it cannot tell them from new callers.
 		fell := fall
 		for second, dials := range m.dials {
 			if time.Duration(dials)*m.loopCost > time.Second {
@@ -152,7 +152,8 @@ func TestAtThreeTimesItsCapacityANodeServesNineTenthsOfItAndThenRecovers(t *test
 			if c.served > 0 && c.served < fall {
 				inRush++
 			}
-			if c.began > fell+5*time.Second && (c.served == 0 || c.served-c.began > m.roundTrip+100*time.Millisecond) {
+			if c.began > fall+5*time.Second && !source.IsValid() && (c.served == 0 || c.served-c.began > 500*time.Millisecond) ||
+				c.began > fell+5*time.Second && (c.served == 0 || c.served-c.began > m.roundTrip+100*time.Millisecond) {
 				t.Fatalf("seed %d: a call at %v was served at %v", seed, c.began, c.served)
 			}
 		}

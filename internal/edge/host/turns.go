@@ -88,12 +88,6 @@ func (w *waitingRoom[T]) empty() bool { return len(w.order) == 0 }
 // first is the oldest of the address whose turn it is.
 func (w *waitingRoom[T]) first() T { return w.bySource[w.order[0]][0] }
 
-// newest is that address's last.
-func (w *waitingRoom[T]) newest() T {
-	queue := w.bySource[w.order[0]]
-	return queue[len(queue)-1]
-}
-
 // takeOldest changes no turn. Only the address whose turn it is may lose its last.
 func (w *waitingRoom[T]) takeOldest(source netip.Addr) (oldest T) {
 	queue := w.bySource[source]

@@ -154,7 +154,7 @@ func rush(network *trusttest.Network, machines []*trusttest.Machine) (report rus
 			due += time.Second / trickleCalls
 		}
 		time.Sleep(due - time.Since(began))
-		m, due := machines[i%len(machines)], due
+		m := machines[i%len(machines)]
 		calls.Go(func() {
 			err := call(m, network.Credential(m), network.State.Height(), func() {
 				mu.Lock()
