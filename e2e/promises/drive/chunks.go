@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/binary"
+	"slices"
 )
 
 // The kinds of chunk, and the unit in which ordinary bytes are reported read: see docs/uplinks.md.
@@ -21,14 +22,15 @@ type chunked struct {
 	unreported int
 }
 
-func (c *chunked) Write(p []byte) (int, error) {
-	if len(p) == 0 {
-		return 0, nil
+// Write copies a piece at a time, since a flood has megabytes waiting on each of a thousand links.
+func (c *chunked) Write(p []byte) (n int, err error) {
+	for part := range slices.Chunk(p, piece) {
+		if _, err := c.Conn.Write(append(binary.AppendUvarint(nil, uint64(len(part))<<2|chunkOrdinary), part...)); err != nil {
+			return n, err
+		}
+		n += len(part)
 	}
-	if _, err := c.Conn.Write(append(binary.AppendUvarint(nil, uint64(len(p))<<2|chunkOrdinary), p...)); err != nil {
-		return 0, err
-	}
-	return len(p), nil
+	return n, nil
 }
 
 func (c *chunked) Read(p []byte) (int, error) {
