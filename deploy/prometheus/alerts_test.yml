@@ -66,6 +66,16 @@ tests:
             exp_annotations: {summary: "A server lacks sealed blocks, can find them nowhere, and has stopped. `meshlock status` names the heights."}
   - interval: 1m
     input_series:
+      - {series: 'meshlock_stolen_alarm{role="replica"}', values: '0 1'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: MeshlockSignerStolen, exp_alerts: []}
+      - eval_time: 1m
+        alertname: MeshlockSignerStolen
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A signer's own denials prove that its key is stolen. `meshlock status` names it."}
+  - interval: 1m
+    input_series:
       - {series: 'meshlock_overspent_alarm{role="replica"}', values: '0 1 1'}
       - {series: 'meshlock_lapsed_alarm{role="signer"}', values: '0 1 1'}
     alert_rule_test:
