@@ -171,7 +171,7 @@ func (pl *puller) giveTurn(p *peer, now time.Duration) (asked bool) {
 	case p.asked, pl.leftToTree(p):
 	case p.turnAt == 0:
 		p.turnAt = now + passedOverFor
-	case now >= max(p.turnAt, p.restUntil) && pl.preferred(p):
+	case now >= max(p.turnAt, p.restUntil) && (pl.preferred(p) || p.spare):
 		pl.askForMore(p)
 		return true
 	}
