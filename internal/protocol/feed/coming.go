@@ -95,7 +95,7 @@ func (st *station) announceBulk(p *peer) {
 // crossed reports whether a pull from outside the tree left before its sender could know that the answer
 // is large. It gets nothing, unless it is made again.
 func (st *station) crossed(p *peer, m *wire.Pull) bool {
-	if p.follower != 0 || m.Mode != wire.PullEither || m.After >= p.toldBulk || m.After == p.crossedAfter || st.env.Uptime()-p.toldBulkAt > comingLife {
+	if mate, _ := st.mate(p); mate || p.follower != 0 || m.Mode != wire.PullEither || m.After >= p.toldBulk || m.After == p.crossedAfter || st.env.Uptime()-p.toldBulkAt > comingLife {
 		return false
 	}
 	p.crossedAfter = m.After
