@@ -8,7 +8,7 @@ import (
 
 // logAlarms are those of a signer or a replica whose log is not the fleet's, or whose denials need a person.
 func logAlarms(f *feed.Feed) []string {
-	alarms := denialAlarms(f.Front(), f.Denials().Trouble())
+	alarms := denialAlarms(f.Sight(), f.Denials().Trouble())
 	if f.Fork() != nil {
 		alarms = append(alarms, forkAlarm)
 	}

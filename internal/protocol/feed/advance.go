@@ -46,7 +46,7 @@ func (f *Feed) replay(from *peer, blocks []trust.SealedBlock) error {
 
 // advance is the one way in which the head moves.
 func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) error {
-	if !f.leadsToFront(next) {
+	if !f.keepsToTrail(next) {
 		return errOffTrail
 	}
 	before := f.State().Head()
@@ -63,11 +63,11 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		f.blocklessUntil = f.env.Uptime() + treeFirst
 	}
 	f.guess = next.Roster
-	hadFront, haste := f.front != nil, f.hasteOf(applied)
-	if f.caughtUp(next); hadFront {
-		f.denials.Follow(f.Front(), nil)
+	hadEvidence, haste := f.evidence != nil, f.hasteOf(applied)
+	if f.caughtUp(next); hadEvidence {
+		f.denials.Follow(f.Sight(), nil)
 	} else {
-		f.denials.Follow(f.Front(), applied)
+		f.denials.Follow(f.Sight(), applied)
 	}
 	f.gainOnShown()
 	if f.config.Verified != nil {
@@ -90,13 +90,13 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	return nil
 }
 
-// frontMoved follows new evidence.
-func (f *Feed) frontMoved(last *trust.Sight) {
-	f.denials.Follow(f.front, nil)
-	f.config.Evidence.Proved(f.front)
+// learned follows new evidence.
+func (f *Feed) learned(last *trust.Sight) {
+	f.denials.Follow(f.evidence, nil)
+	f.config.Evidence.Proved(f.evidence)
 	f.keep(nil)
 	f.offerFrontToAll()
-	if f.Front().Authority().Epoch == last.Authority().Epoch {
+	if f.Sight().Authority().Epoch == last.Authority().Epoch {
 		return
 	}
 	for _, p := range f.peers { // they tell again the denials of signers that this node did not know

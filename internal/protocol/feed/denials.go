@@ -158,7 +158,7 @@ func (b *board) compareDenials(p *peer, theirs wire.Mark) {
 	if b.byLink[p.link] != p || b.putOff(p, theirs) {
 		return
 	}
-	state, last := b.Front(), p.told
+	state, last := b.Sight(), p.told
 	now := telling{true, max(theirs.Height, p.ahead) < state.Epochs[len(state.Epochs)-1].Header.Height, b.denials.Digest(), theirs.Denials}
 	lasting := now != last && theirs.Height == state.Height() && b.env.Uptime()-b.changedAt >= denialsSettle
 	switch {

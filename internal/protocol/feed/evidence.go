@@ -77,17 +77,17 @@ type question struct {
 // claim is the highest head of which the peer says that it has any page.
 func (p *peer) claim() uint64 { return max(p.height, p.ahead) }
 
-// Front returns the State with the evidence above it.
-func (st *station) Front() *trust.Sight {
-	if st.front != nil {
-		return st.front
+// Sight returns the State with the evidence above it.
+func (st *station) Sight() *trust.Sight {
+	if st.evidence != nil {
+		return st.evidence
 	}
 	return &st.State().Sight
 }
 
 // Starved reports whether a newer head has been without its roster for so long that the node's sources may be withholding it.
 func (st *station) Starved() bool {
-	return st.front != nil && st.env.Uptime()-st.frontSince > StaleAfter
+	return st.evidence != nil && st.env.Uptime()-st.evidenceSince > StaleAfter
 }
 
 // far reports whether a node at one height would jump to another, and not replay.
@@ -95,14 +95,14 @@ func far(from, to uint64) bool { return to > from+maxReplay || from == 0 && to >
 
 // offerFront tells a peer that is far behind where it can get pages at once. Marks tell it of later heads that are whole.
 func (st *station) offerFront(p *peer) {
-	front := st.Front()
-	if far(p.height, front.Height()) && front.Summary.Slots > smallRoster && (p.toldAhead == 0 || st.front != nil && p.toldAhead < front.Height()) {
+	sight := st.Sight()
+	if far(p.height, sight.Height()) && sight.Summary.Slots > smallRoster && (p.toldAhead == 0 || st.evidence != nil && p.toldAhead < sight.Height()) {
 		st.sendAhead(p)
 	}
 }
 
 func (st *station) sendAhead(p *peer) {
-	p.toldAhead = st.Front().Height()
+	p.toldAhead = st.Sight().Height()
 	st.send(p, wire.Encode(&wire.Ahead{Height: p.toldAhead}))
 }
 
@@ -135,12 +135,12 @@ func FrontOf(sight *trust.Sight, ask *wire.AskFront) *wire.Front {
 // onAskFront takes no turn, since its answer is small and traffic waits for it.
 func (sc *scout) onAskFront(p *peer, m *wire.AskFront) {
 	if p.link.Backlog() <= maxUnread {
-		sc.send(p, wire.Encode(FrontOf(sc.Front(), m)))
+		sc.send(p, wire.Encode(FrontOf(sc.Sight(), m)))
 	}
 }
 
 func (sc *scout) onAhead(p *peer, m *wire.Ahead) {
-	if p.ahead = m.Height; sc.front == nil {
+	if p.ahead = m.Height; sc.evidence == nil {
 		sc.seek() // before the mark that follows starts a jump
 	} else {
 		sc.Seek()
@@ -149,7 +149,7 @@ func (sc *scout) onAhead(p *peer, m *wire.Ahead) {
 
 // Seek fetches the pages that the EvidenceKeeper has come to need.
 func (sc *scout) Seek() {
-	if sc.front != nil {
+	if sc.evidence != nil {
 		sc.seekSoon()
 	}
 }
@@ -171,13 +171,13 @@ func (sc *scout) seek() {
 	if sc.config.Evidence == nil {
 		return
 	}
-	now, front := sc.env.Uptime(), sc.Front()
-	oldest := sc.review(front)
+	now, sight := sc.env.Uptime(), sc.Sight()
+	oldest := sc.review(sight)
 	var best *peer
 	useful, answering := false, false
 	for _, p := range sc.peers {
 		// Each machine of a depot that is a little late would fetch pages from its contacts, which costs more than the blocks do.
-		if mayHavePages := oldest < front.Height() && p.claim() > oldest && (!p.contact || far(sc.State().Height(), p.claim())); !mayHavePages && !sc.leads(p) {
+		if mayHavePages := oldest < sight.Height() && p.claim() > oldest && (!p.contact || far(sc.State().Height(), p.claim())); !mayHavePages && !sc.leads(p) {
 			continue
 		}
 		if useful = true; p.question != nil {
@@ -198,14 +198,14 @@ func (sc *scout) seek() {
 }
 
 // review notes which pages are missing, and returns the oldest height at which a needed slot is judged.
-func (sc *scout) review(front *trust.Sight) (oldest uint64) {
-	if oldest = front.Height(); sc.front == nil {
+func (sc *scout) review(sight *trust.Sight) (oldest uint64) {
+	if oldest = sight.Height(); sc.evidence == nil {
 		sc.missing = nil
 		return oldest
 	}
 	needs, missing, news := sc.config.Evidence.Needs(), map[uint32]bool{}, false
 	for _, slot := range needs {
-		if at, page := front.At(slot), slot/roster.PageSlots; at != front {
+		if at, page := sight.At(slot), slot/roster.PageSlots; at != sight {
 			oldest, missing[page], news = min(oldest, at.Height()), true, news || !sc.missing[page]
 		}
 	}
@@ -218,12 +218,12 @@ func (sc *scout) review(front *trust.Sight) (oldest uint64) {
 
 // leads reports whether a peer has a newer checkpoint that this node would not soon reach by replay.
 func (sc *scout) leads(p *peer) bool {
-	return (p.ahead > 0 || sc.overrun) && p.claim() > sc.Front().Height() && sc.leaps(p.claim())
+	return (p.ahead > 0 || sc.overrun) && p.claim() > sc.Sight().Height() && sc.leaps(p.claim())
 }
 
 // worth puts strangers, who can claim anything, behind the rest. Of those it prefers one that has every page, and then the nearest.
 func (sc *scout) worth(p *peer) (worth int) {
-	for _, merit := range []bool{p.chosen || sc.inAuthority(p), p.ahead > 0, p.height >= sc.Front().Height(), p.misses == 0, sc.inDepot(p)} {
+	for _, merit := range []bool{p.chosen || sc.inAuthority(p), p.ahead > 0, p.height >= sc.Sight().Height(), p.misses == 0, sc.inDepot(p)} {
 		if worth *= 2; merit {
 			worth++
 		}
@@ -233,9 +233,9 @@ func (sc *scout) worth(p *peer) (worth int) {
 
 // askForNeeds names the pages that it has too if the peer claims more, since they may differ there.
 func (sc *scout) askForNeeds(p *peer) {
-	front, slots := sc.Front(), sc.config.Evidence.Needs()
-	wanted := slices.DeleteFunc(slices.Clone(slots), front.Known.Knows)
-	if p.claim() > front.Height() {
+	sight, slots := sc.Sight(), sc.config.Evidence.Needs()
+	wanted := slices.DeleteFunc(slices.Clone(slots), sight.Known.Knows)
+	if p.claim() > sight.Height() {
 		wanted = append(wanted, slots...)
 	}
 	if sc.fillAt == 0 && p.ahead > 0 && sc.leaps(p.claim()) {
@@ -245,9 +245,9 @@ func (sc *scout) askForNeeds(p *peer) {
 }
 
 func (sc *scout) askFor(p *peer, slots []uint32) {
-	front := sc.Front()
+	sight := sc.Sight()
 	p.question = &question{sc.env.Uptime(), sc.round, p.claim(), slots}
-	sc.send(p, wire.Encode(&wire.AskFront{After: front.Height(), Wants: roster.Wants(slots, front.Parts()...)}))
+	sc.send(p, wire.Encode(&wire.AskFront{After: sight.Height(), Wants: roster.Wants(slots, sight.Parts()...)}))
 }
 
 // AskProof asks the other end of a contact for one slot's page.
@@ -264,25 +264,25 @@ func (st *station) Replays(link node.Link, ours, theirs uint64) bool {
 
 // onFront takes an answer, or the proof that a contact hands over unasked.
 func (sc *scout) onFront(p *peer, m *wire.Front) {
-	asked, now, before := p.question, sc.env.Uptime(), sc.Front()
+	asked, now, before := p.question, sc.env.Uptime(), sc.Sight()
 	if sc.config.Evidence == nil || asked == nil && !p.contact {
 		return
 	}
-	front, err := before.Learn(sc.verifier, &trust.Evidence{Checkpoints: m.Checkpoints, Proof: m.Proof})
-	if p.question = nil; err == nil && front != before && sc.config.Evidence.Accepts(&front.Trail) {
-		if sc.front == nil {
-			sc.frontSince = now
+	sight, err := before.Learn(sc.verifier, &trust.Evidence{Checkpoints: m.Checkpoints, Proof: m.Proof})
+	if p.question = nil; err == nil && sight != before && sc.config.Evidence.Accepts(&sight.Trail) {
+		if sc.evidence == nil {
+			sc.evidenceSince = now
 		}
-		sc.front = front
+		sc.evidence = sight
 		sc.moved(before)
 	}
 	if asked == nil {
 		return
 	}
 	// A full answer may have had no room for all.
-	front = sc.Front()
-	lacking := slices.ContainsFunc(asked.slots, func(slot uint32) bool { return !front.Known.Knows(slot) })
-	if full := len(m.Pages) == roster.MaxProofPages && front != before; front.Height() < asked.height || lacking && !full {
+	sight = sc.Sight()
+	lacking := slices.ContainsFunc(asked.slots, func(slot uint32) bool { return !sight.Known.Knows(slot) })
+	if full := len(m.Pages) == roster.MaxProofPages && sight != before; sight.Height() < asked.height || lacking && !full {
 		p.missed, p.nextAskAt = *asked, now+min(minRest<<min(p.misses, 8), passedOverFor)
 		p.misses++
 	} else {
@@ -295,24 +295,24 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 	sc.seekSoon()
 }
 
-// leadsToFront reports whether a whole head is of the proved epochs. Signers that the
+// keepsToTrail reports whether a whole head is of the proved epochs. Signers that the
 // evidence shows removed could otherwise lead the old State past it, down a history of their own.
-func (sc *scout) leadsToFront(next *trust.State) bool {
-	if sc.front == nil {
+func (sc *scout) keepsToTrail(next *trust.State) bool {
+	if sc.evidence == nil {
 		return true
 	}
-	passed := sc.front.Back(next.Height())
+	passed := sc.evidence.Back(next.Height())
 	return next.Reaches(passed.Pin())
 }
 
 // caughtUp follows each new State, which takes the place of the evidence that it has reached.
 func (sc *scout) caughtUp(next *trust.State) {
-	if sc.overrun = false; sc.front != nil {
-		if sc.front = sc.front.Over(next); sc.front.Known.Whole() {
-			sc.front = nil
+	if sc.overrun = false; sc.evidence != nil {
+		if sc.evidence = sc.evidence.Over(next); sc.evidence.Known.Whole() {
+			sc.evidence = nil
 		}
 	}
-	if sc.front == nil && sc.env.Uptime() >= sc.fillAt {
+	if sc.evidence == nil && sc.env.Uptime() >= sc.fillAt {
 		sc.fillAt = 0
 	}
 }

@@ -97,15 +97,15 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	f.pusher = pusher{station: st, released: store.State().Head()}
 	f.freshness = freshness{station: st, freshAt: env.Uptime()}
 	f.puller = puller{station: st, head: f, waves: &f.pusher, freshness: &f.freshness, witness: &f.witness, scout: &f.scout}
-	f.scout = scout{station: st, moved: f.frontMoved, fill: f.pullSoon}
+	f.scout = scout{station: st, moved: f.learned, fill: f.pullSoon}
 	if f.guess = store.State().Roster; config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
-		st.front, st.frontSince = config.Evidence.Stored(), env.Uptime()
+		st.evidence, st.evidenceSince = config.Evidence.Stored(), env.Uptime()
 	}
 	f.board = board{station: st, rumours: map[trust.Hash]*rumour{}, announced: map[trust.Hash]announced{}, hurry: f.Hurry}
 	if st.introduced = f.passShown; f.isServer() {
 		env.AcceptProbes(f.onSourcesProbe)
 	}
-	st.denials = trust.NewDenials(st.Front())
+	st.denials = trust.NewDenials(st.Sight())
 	st.denials.Restore(store.Denials())
 	f.keep(nil)
 	return f
@@ -188,8 +188,6 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onAskFront(f.hear(link), m)
 	case *wire.Front:
 		f.onFront(f.hear(link), m)
-	case *wire.Offer:
-		f.hear(link)
 	case *wire.PullPages:
 		f.servePages(f.hear(link), &pageRequest{m.First, m})
 	case *wire.PullRun:
@@ -241,7 +239,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	}
 	p.marked = true
 	f.noteVisitor(p, !p.chosen && !p.standing() && !f.inAuthority(p))
-	if f.offerFront(p); f.leads(p) || f.front != nil && p.claim() > f.State().Height() {
+	if f.offerFront(p); f.leads(p) || f.evidence != nil && p.claim() > f.State().Height() {
 		f.seekSoon()
 	}
 	if !p.introduced {

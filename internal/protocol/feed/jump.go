@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// maxFillRest bounds the pause between two requests of a jump behind a front, so that it keeps its turn at the source.
+// maxFillRest bounds the pause between two requests of a jump behind evidence, so that it keeps its turn at the source.
 // Inside a depot a slow answer shows a busy source and no full uplink, and maxDepotRest applies.
 const maxFillRest, maxDepotRest = time.Second, 100 * time.Millisecond
 
@@ -30,18 +30,18 @@ func (pl *puller) Jumping() bool {
 	return pl.env.Uptime() < pl.fillAt || slices.ContainsFunc(pl.peers, func(p *peer) bool { return p.jump != nil && p.jump.blocks > 0 })
 }
 
-// fillWaits reports whether a peer is not to be asked for a whole roster now. Behind a front
+// fillWaits reports whether a peer is not to be asked for a whole roster now. Behind evidence
 // nothing waits for that, so traffic goes first, and one source that keeps sending is enough.
 func (pl *puller) fillWaits(p *peer) bool {
 	now := pl.env.Uptime()
-	return far(pl.State().Height(), p.height) && (now < pl.fillAt || pl.front != nil && slices.ContainsFunc(pl.peers, func(source *peer) bool {
+	return far(pl.State().Height(), p.height) && (now < pl.fillAt || pl.evidence != nil && slices.ContainsFunc(pl.peers, func(source *peer) bool {
 		return source.jump != nil && pl.preferred(source) && now-source.askedAt < hedgePagesAfter
 	}))
 }
 
-// fillFromDepot asks one machine of the depot for the roster behind a front, even if that has begun to come over the uplink.
+// fillFromDepot asks one machine of the depot for the roster behind evidence, even if that has begun to come over the uplink.
 func (pl *puller) fillFromDepot() {
-	if pl.front == nil || pl.env.Uptime() < pl.fillAt {
+	if pl.evidence == nil || pl.env.Uptime() < pl.fillAt {
 		return
 	}
 	var best *peer
@@ -95,8 +95,8 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 		pl.pulled(p)
 		return
 	}
-	// The seals on the way to the front have been checked.
-	if checked := pl.Front().Back(checkpoints[len(checkpoints)-1].Header.Height); checked.Height() > j.trail.Height() {
+	// The seals on the way to the evidence have been checked.
+	if checked := pl.Sight().Back(checkpoints[len(checkpoints)-1].Header.Height); checked.Height() > j.trail.Height() {
 		j.trail = checked
 	}
 	trail, err := j.trail.Follow(pl.verifier, trust.Above(checkpoints, j.trail.Height()))
@@ -145,7 +145,7 @@ func (pl *puller) onRoster(p *peer, answer wire.Message) {
 		return
 	}
 	var rest time.Duration
-	if pl.front != nil && j.unfinished() {
+	if pl.evidence != nil && j.unfinished() {
 		// It leaves the link idle for as long as it has used it.
 		if rest = min(pl.env.Uptime()-p.askedAt, maxFillRest); pl.inDepot(p) {
 			rest = min(rest, maxDepotRest)

@@ -184,7 +184,6 @@ func (sv *server) sendCheckpoints(p *peer, after uint64) {
 	}
 	p.pinned, p.leadsTo = sv.State(), sv.State().Height()
 	answer := CheckpointsAfter(&p.pinned.Trail, after)
-	sv.send(p, wire.Encode(&wire.Offer{}))
 	if !answer.More {
 		sv.sendRevouched(p)
 	}

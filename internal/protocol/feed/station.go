@@ -20,9 +20,9 @@ type station struct {
 
 	denials *trust.Denials
 	fork    *trust.Fork
-	// front is nil unless there is evidence above the State. No roster is asked for before fillAt.
-	front              *trust.Sight
-	fillAt, frontSince time.Duration
+	// evidence is the Sight, or nil if that is only the State. No roster is asked for before fillAt.
+	evidence              *trust.Sight
+	fillAt, evidenceSince time.Duration
 	// overrun is set from when replay cannot keep up until the next whole head.
 	overrun    bool
 	replayTook time.Duration
@@ -136,7 +136,7 @@ func (st *station) storeFailed(err error) {
 }
 
 // inAuthority reports whether a peer is a current signer or replica.
-func (st *station) inAuthority(p *peer) bool { return st.Front().Authority().Lists(p.link.Peer()) }
+func (st *station) inAuthority(p *peer) bool { return st.Sight().Authority().Lists(p.link.Peer()) }
 
 func (p *peer) inTree() bool { return p.follow != 0 || p.follower != 0 }
 
@@ -184,7 +184,7 @@ func (st *station) Height(link node.Link) uint64 {
 // Level reports whether the other end of a link has said what it has, and this node has all of that.
 func (st *station) Level(link node.Link) bool {
 	p, own := st.byLink[link], st.Mark()
-	return p != nil && p.denials != nil && p.height > 0 && max(p.height, p.ahead) <= st.Front().Height() && (*p.denials == own.Denials || *p.denials == [8]byte{})
+	return p != nil && p.denials != nil && p.height > 0 && max(p.height, p.ahead) <= st.Sight().Height() && (*p.denials == own.Denials || *p.denials == [8]byte{})
 }
 
 // Oldest returns the longest-standing link whose other end has a head, or nil.
@@ -263,7 +263,7 @@ func (st *station) SetDepot(depot roster.Depot) { st.depot = depot }
 func (st *station) mate(p *peer) (is, known bool) {
 	if link, ok := p.link.(memberLink); ok && st.depot != 0 {
 		if slot, proved := link.Member(); proved {
-			return st.Front().Entry(slot).Depot == st.depot, true
+			return st.Sight().Entry(slot).Depot == st.depot, true
 		}
 	}
 	return p.spare && !p.far && slices.Contains(st.twins[:], p.link), false

@@ -5,24 +5,14 @@ import (
 	"meshlock/internal/core/roster"
 )
 
-// These are cheaper ways to fetch a roster than PullPages, which every source answers.
+// These are cheaper ways to fetch a roster than PullPages. Kind 13 announced them to 0.5.0.
 
 func init() {
-	define[Offer](0)
 	define[PullRun](8)
 	define[Run](1 << 20)
 	define[PullChanges](PagesPerPull*roster.PageTagBytes + 16)
 	define[Changes](1 << 20)
 }
-
-// Offer comes before Checkpoints from a source that answers PullRun and PullChanges.
-type Offer struct{}
-
-// Kind implements Message.
-func (*Offer) Kind() Kind { return 13 }
-
-// Code implements codec.Value.
-func (*Offer) Code(*codec.Coder) {}
 
 // PullRun asks for all of PagesPerPull pages, starting at First.
 type PullRun struct{ First uint32 }

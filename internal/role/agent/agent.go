@@ -213,7 +213,7 @@ func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 // enforceHead takes up the feed's head and its evidence. Applied is the blocks just replayed, if any.
 func (a *Agent) enforceHead(applied []trust.Applied) {
 	last := a.head
-	a.head = a.feed.Front()
+	a.head = a.feed.Sight()
 	a.enforce()
 	a.tellEnforced(last, applied)
 	a.locate(applied)
