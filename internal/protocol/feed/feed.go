@@ -64,8 +64,6 @@ const (
 	Visit Role = 0
 	// Upstream also asks the other end to push new blocks.
 	Upstream Role = 1 << iota
-	// Downstream also pushes new blocks without being asked.
-	Downstream
 	// Patient is for a contact, until Hurry is called. A full line keeps many of those open, so it leaves new
 	// revocations to the standing links, and blocks too unless the node has no source or is stale.
 	Patient
@@ -121,9 +119,6 @@ func (f *Feed) Attach(link node.Link, role Role) {
 	p.chosen, p.quick = true, role&Quick != 0
 	if role&Upstream != 0 {
 		p.follow = 1
-	}
-	if role&Downstream != 0 {
-		f.adoptFollower(p, 1)
 	}
 	f.sendHave(p)
 }

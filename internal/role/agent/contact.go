@@ -343,7 +343,9 @@ func (c *contact) judge() {
 	}
 	if c.objection != nil {
 		if c.want != nil {
-			c.want.problem, c.want.shown = c.objection, credential
+			if c.want.problem = c.objection; byDenial(c.objection) && a.head.Showing(credential) != nil {
+				c.want.shown = credential
+			}
 		}
 		if c.swapProofs(); c.hopeless() {
 			c.refuse()

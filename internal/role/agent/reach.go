@@ -50,7 +50,7 @@ type want struct {
 	// vacant says that the roster lacked the machine at the last dial, and guessed that its newest page had not come.
 	vacant, guessed bool
 	search          search
-	// shown is the credential that this machine last refused it, and doubt is set while a denial parts the two.
+	// shown is its credential, once a denial has refused that, and doubt is set while a denial parts the two.
 	shown *trust.Credential
 	doubt *doubt
 
@@ -249,7 +249,6 @@ func (a *Agent) mayBeFarBehind() bool {
 func (w *want) answered() bool {
 	for _, c := range w.contacts {
 		if c.answered() {
-
 			return true
 		}
 	}
