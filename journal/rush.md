@@ -1,0 +1,70 @@
+# A rush of callers waits in a lobby
+
+## The problem
+
+In `rush-small.json` one machine gets 1,460 calls a second, and 0.6.0 broke P6 50,134 times. A node answered every TLS greeting, however far behind its loop was, so
+each caller had gone by the time that it was served. Each failed call also dialled six keepers. From the profiles, 72,000 exchanges made roughly 700,000 handshakes.
+
+`BenchmarkRush` calls one real agent from another process. All figures are from 32-core EPYC VMs whose speed varied by half within the hour, so compare only within a table.
+
+## What one call costs the callee
+
+| Part | X25519 | Ed25519 | Measured, both threads of a core busy |
+|---|---|---|---|
+| TLS | 2 | A signature and a check | 0.45 ms |
+| The gate | | 2 checks | 0.11 ms |
+| WireGuard's record of the peer | 2, of which 1 is needed | | 0.27 ms |
+| WireGuard's response | 7, of which 4 are needed | | 0.47 ms |
+| All, with sockets and collections | | | 1.6 ms |
+
+At 85 µs for an X25519, the seven that are needed and the signatures come to 0.8 ms. The other four are in `x/crypto/curve25519`, which works out the public key for
+each shared secret. Only a fork of it or of wireguard-go removes them, and we kept upstream. Go's TLS has no way to supply a faster key share. Shedding a dial costs about 0.06 ms.
+
+## What was built
+
+| Step | How we knew | Gain |
+|---|---|---|
+| A lobby before TLS, which opens only while the loop keeps up, and a queue apart for new links | The profile | Not enough: one core still served under 100 of 1,800 calls a second |
+| The tunnel answers first initiations itself, and slows `AddPeer` while it is behind | 1,200 peers a second were added and under 200 responses sent. WireGuard demanded cookies, and its socket overflowed. | Every contact is followed by a response. The benchmark's callers were made cheaper in the same step, so there is no clean figure. |
+| A greeting yields to Go's scheduler | Goroutines that sockets wake go to the global queue, behind new greetings | At 2,700 single dials a second: p50 from 3.9 to 0.18 s, and the longest wait of the node's own work from 560 to 46 ms |
+| In a rush, WireGuard's record is made off the loop | It was 55% of the loop | Four cores at 2,000 a second: p50 from 1.4 to 1.1 s. One core at 1,800: from 422 to 475 served. Both ranges overlap. |
+| Waiting contacts are judged 32 at a time | A callee that had just started judged 3,000 in one callback | That stall was 2.1 to 2.6 s. Not measured afterwards. |
+| A reader that waits for the loop is woken alone, and the tunnel finds leaving peers by maps | Reading | Not measured alone |
+| A stranger's small frames are paced | 192 links of small forged denials cost four nodes 10.6 cores | Not measured |
+
+One core, alternately, as medians of three (two where the callers' process failed):
+
+| Calls a second | 0.6.0: served, p50, longest own wait | Now |
+|---|---|---|
+| 700 | 318, 2.6 s, 499 ms | 497, 1.7 s, 68 ms |
+| 1,800, one dial each | 275, 4.9 s, 517 ms | 425, 0.75 s, 150 ms |
+| 1,800, dialling again | 238, 6.0 s, 565 ms | 399, 0.79 s, 125 ms |
+
+A quieter host gave 590, 570 and 475 served, before shed callers were set aside.
+
+## Whom to serve
+
+These were tried in the model in `lobby_test.go`.
+
+| Option | Result |
+|---|---|
+| In order, shed after 1 s | Everyone who is served has waited 1 s, and still did 5 s after the rush. |
+| Newest first | Reasoned: it fails callers in a short burst that order would serve. |
+| **In order for 3 s, then new callers first; shed at 4 s** | Chosen. Holding a caller is the cheapest way to stop it dialling again. |
+| Four greetings at once, or a limit of 128 waiting links | A round trip's greetings overshoot and stall the lobby, or the loop idles: 88% served. Two and 256 give 99%. |
+| Treating a second dial like a first | Callers that try for 10 s kept the node slow for 12 to 15 s. With shed addresses set aside, a new caller waits under 0.5 s from 5 s on. |
+| Leaving the excess in the kernel's backlog | Reasoned: free, but its wait is hidden, and one address can fill it. |
+| A window on handshakes in flight | Reasoned: silent clients would hold it. |
+
+## Wrong guesses
+
+- That TLS and the loop were the whole pipeline. WireGuard was the stage that collapsed.
+- That two greetings for each pass of the scheduler were enough. A crowded process then took on 250 a second. Sixteen now leave the lobby together.
+- The first benchmark measured its own callers, each of which started 96 of WireGuard's workers.
+
+## What is still missed
+
+- `rush-small.json` broke P6 4,001 to 4,342 times in three runs, nearly all for calls to the busiest machine in the first 8 s. 3,720 machines catch up on the same
+  cores then. In a trace on a busier host the callee's process got 0.8 of a core, spent nearly half of it on collections, and would need 2.5.
+- At three times its capacity one core serves 80% when callers dial again, and is quick again after 6.5 s. Shedding is the difference.
+- Four cores serve only one to two and a half times what one does. Two runs in which they served under 760 are unexplained; the callers' process may be the cause.
