@@ -156,8 +156,17 @@ func (r *Relay) Hurry() {
 	r.repairIn(0)
 }
 
-func (l *lost) tryingReplica() bool {
-	return l.count(func(t *tie) bool { return t.use == trial && t.replica() && t.question == nil }) > 0
+func (t *tie) triesReplica() bool { return t.use == trial && t.replica() && t.question == nil }
+
+func (l *lost) tryingReplica() bool { return l.count((*tie).triesReplica) > 0 }
+
+// endHurry follows the first roster. A replica is first with most heads, so its trial would last, and each would cross the uplink.
+func (l *lost) endHurry() {
+	for _, t := range slices.Clone(l.ties) {
+		if t.triesReplica() && l.source() != nil {
+			t.close()
+		}
+	}
 }
 
 // hurry keeps a trial of a replica going.

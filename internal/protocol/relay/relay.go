@@ -148,6 +148,7 @@ func (r *Relay) advanced() {
 	if r.chart.outdate() || r.count(vacated) > 0 || first || state.Authority().Epoch != r.epoch {
 		if r.epoch = state.Authority().Epoch; first {
 			r.callsDue, r.lost.over = 0, true // its children may be as empty as it was
+			r.lost.endHurry()
 		}
 		r.repairIn(0)
 	}
