@@ -221,3 +221,17 @@ func TestV6TheLockIsOffOnlyForASecretOfTheNewestAuthority(t *testing.T) {
 		t.Fatal("the new secret waits for a whole head")
 	}
 }
+
+func TestV6AMachineThatARemovalShutsOutGainsNothingByHavingRotated(t *testing.T) {
+	b := newPagedBoard(t, 1)
+	whole, intruder := &b.State.Sight, b.machines[len(b.machines)-1]
+	b.Commit(b.Rotate(b.kept))
+	removal := b.Remove(5, 0, b.machines[0].Vouched, true)
+	b.Commit(removal)
+	set, sight := trust.NewDenials(whole), b.learn(whole, b.State, intruder.Slot)
+	b.offer(set, []*trust.Denial{removalOf(removal)})
+	expect(t, "before its page", set.Refuses(intruder), trust.ErrSignerSuspended)
+	if set.Follow(sight, nil); sight.Gate(b.Verifier, intruder) == nil && set.Refuses(intruder) == nil {
+		t.Error("its own page lets it back in, on the key from before its rotation")
+	}
+}

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -10,10 +11,13 @@ func (set *Denials) Refuses(k *Credential) error {
 	if set.Blocks(k.Target()) {
 		return ErrDenied
 	}
-	at := set.head.At(k.Slot)
 	for _, r := range set.removals {
-		handOver := r.Removes(k.Voucher)
-		if handOver.stolen() && k.Vouched > handOver.CutOff.Height && at.Authority().handOver(k.Voucher) == nil && set.countsAt(r, at) &&
+		if handOver := r.Removes(k.Voucher); !handOver.stolen() || k.Vouched <= handOver.CutOff.Height {
+			continue
+		}
+		// The gate may go by an entry from before the cut-off, since a page cannot tell a rotation from a re-vouch. The removal can.
+		at := cmp.Or(set.head.Showing(k), set.head.At(k.Slot))
+		if at.Authority().handOver(k.Voucher) == nil && set.countsAt(r, at) &&
 			!slices.ContainsFunc(r.Change.Revouches, func(kept Revouch) bool { return kept.Machine == k.Target() }) {
 			return ErrSignerSuspended
 		}
