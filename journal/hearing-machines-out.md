@@ -17,6 +17,7 @@ The sample is drawn before anyone answers. Each row is one rule taken out again,
 | Asking for a checkpoint in the first flight | 12 of the 27, and every machine whose later head is not whole. A mark and a pull need more round trips. |
 | Doubting refusals while they are not a minority | 6 of the 27. A NAT's router may refuse at once, and its machines dial in later. |
 | Waiting for an answer under way | one current machine at a round trip of 3.5 s, among 89 old ones |
+| Waiting for a machine that sheds dials | the only current machine is in a rush for 10 s or more |
 | The replicas' word that an answer is owed | a slow machine that only dials in |
 | Time by the age of the head | machines that joined after the snapshot, when all of the old roster is restored too |
 

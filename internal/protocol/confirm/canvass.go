@@ -43,7 +43,7 @@ type Canvass struct {
 	began, since time.Duration
 	enough       bool
 
-	answered, refused map[uint32]bool
+	answered, refused, shed map[uint32]bool
 	// dialled has when each machine was first dialled since then.
 	dialled map[uint32]time.Duration
 	// lowest is the least height that a machine of each depot has claimed.
@@ -82,7 +82,7 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 
 // listen begins the listening. A machine that refused a dial before may have started since.
 func (c *Canvass) listen(uptime time.Duration) {
-	c.since, c.refused, c.dialled = uptime, map[uint32]bool{}, map[uint32]time.Duration{}
+	c.since, c.refused, c.shed, c.dialled = uptime, map[uint32]bool{}, map[uint32]bool{}, map[uint32]time.Duration{}
 }
 
 func shuffled[T any](list []T, random *rand.Rand) []T {
@@ -125,6 +125,9 @@ func (c *Canvass) Changes(slot uint32, depot roster.Depot, height uint64) bool {
 // Refused notes that the host at a machine's address runs no agent.
 func (c *Canvass) Refused(slot uint32) { c.refused[slot] = true }
 
+// Shed notes that a machine runs, and had too many callers to answer.
+func (c *Canvass) Shed(slot uint32) { c.shed[slot] = true }
+
 // Dialled notes that a machine is being dialled.
 func (c *Canvass) Dialled(slot uint32, uptime time.Duration) {
 	if _, before := c.dialled[slot]; !before {
@@ -147,10 +150,10 @@ func (c *Canvass) Unanswered() []uint32 {
 	return append(first, rest...)
 }
 
-// hasTime reports whether a machine's turn has yet to come, or came so lately that it may yet take the connection.
+// hasTime reports whether a machine's turn has yet to come, here or among its own callers, or came so lately that it may yet take the connection.
 func (c *Canvass) hasTime(slot uint32, uptime time.Duration) bool {
 	at, dialled := c.dialled[slot]
-	return !c.refused[slot] && (!dialled || uptime-at < Patience) && !c.Overdue(uptime)
+	return (c.shed[slot] || !c.refused[slot] && (!dialled || uptime-at < Patience)) && !c.Overdue(uptime)
 }
 
 // Heard reports whether a depot has answered, with any head.

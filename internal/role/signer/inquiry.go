@@ -81,6 +81,8 @@ func (q *inquiry) Opened(node.Link) { q.opened = true }
 func (q *inquiry) Closed(_ node.Link, cause error) {
 	if q.end(); errors.Is(cause, syscall.ECONNREFUSED) {
 		q.canvass.Refused(q.slot)
+	} else if errors.Is(cause, node.ErrBusy) {
+		q.canvass.Shed(q.slot)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/node"
@@ -283,4 +284,26 @@ func TestAResumptionIsNoWayPastBlocksThatAreKnownToBeLost(t *testing.T) {
 	if !r.propose(0, resumption).must().Recovers() {
 		t.Error("tokens are to be kept, though their withdrawals may be lost")
 	}
+}
+
+func TestAMachineThatShedsDialsIsNotTakenForOff(t *testing.T) {
+	for _, rush := range []time.Duration{3 * time.Second, 10 * time.Second, 18 * time.Second} {
+		r := newRack(t, "oslo", "rome", "bern")
+		latest := r.grow()
+		r.run(0, r.old)
+		r.run(1, r.old)
+		over := r.world.Elapsed() + rush
+		r.run(2, latest).Sheds = func() bool { return r.world.Elapsed() < over }
+		r.restore(r.snapshot)
+		r.neverVotes(25 * time.Second)
+	}
+}
+
+func TestAMachineThatShedsEveryDialStallsNothingBeyondTheLimit(t *testing.T) {
+	r := newRack(t, "oslo", "rome", "bern")
+	r.run(0, r.old)
+	r.run(1, r.old)
+	r.run(2, r.old).Sheds = func() bool { return true }
+	r.restore(r.snapshot)
+	r.resumesWithin(confirm.Limit+1500*time.Millisecond, 4)
 }
