@@ -23,14 +23,14 @@ import (
 // A Tunnel sees these by watching the types of the datagrams, and only until it
 // first hears from the peer.
 type firstHandshake struct {
-	initiation []byte
-	resendAt   time.Time
-	pause      time.Duration
-	theirs     []byte    // the peer's last initiation
-	responded  bool      // to the peer's initiation
-	cookie     bool      // was demanded, by either end
-	answered   bool      // this end's initiation got a response
-	restartAt  time.Time // set when the handshakes have crossed, or for the cookie
+	initiation  []byte
+	resendAt    time.Time
+	pause       time.Duration
+	theirs      []byte    // the peer's last initiation
+	respondedAt time.Time // to the peer's initiation
+	cookie      bool      // was demanded, by either end
+	answered    bool      // this end's initiation got a response
+	restartAt   time.Time // set when the handshakes have crossed, or for the cookie
 }
 
 const (
@@ -56,11 +56,11 @@ func (t *Tunnel) sentOpening(to netip.AddrPort, datagram []byte) {
 	}
 	switch first := &r.first; datagram[0] {
 	case device.MessageInitiationType:
-		first.initiation, first.pause, first.answered = slices.Clone(datagram), firstResend, false
+		first.initiation, first.pause, first.answered = slices.Clone(datagram), min(max(firstResend, r.roundTrip*5/4), silentAfter), false
 		first.resendAt = time.Now().Add(first.pause)
 		t.wake(r, first.resendAt)
 	case device.MessageResponseType:
-		first.responded = true
+		first.respondedAt = time.Now()
 	case device.MessageCookieReplyType:
 		if first.answered && !first.cookie {
 			t.restartWithCookie(r)
@@ -129,7 +129,7 @@ func (t *Tunnel) reviewOpening(r *route, now time.Time) func() {
 	switch {
 	case !first.restartAt.IsZero() && now.Before(first.restartAt):
 		t.wake(r, first.restartAt)
-	case !first.restartAt.IsZero() && (first.responded || first.cookie):
+	case !first.restartAt.IsZero() && (!first.respondedAt.IsZero() || first.cookie):
 		*first = firstHandshake{theirs: first.theirs}
 		return func() { t.restartHandshake(r) }
 	case first.initiation == nil || first.pause > silentAfter:

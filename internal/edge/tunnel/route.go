@@ -24,6 +24,8 @@ const (
 	// traffic alone looks like silence.
 	probeAfter  = 500 * time.Millisecond
 	silentAfter = 1500 * time.Millisecond
+	// A path that was slow when a session began gets longer for both, until the session is youngFor old.
+	youngFor, longestSilence = 20 * time.Second, holdFor - probeAfter
 	// Packets to a peer that was heard this recently are not worth copying.
 	livelyFor = 20 * time.Millisecond
 )
@@ -53,7 +55,10 @@ type route struct {
 	probed   time.Time
 	reported time.Time // the last event about it
 	first    firstHandshake
-	early    *initiation // one that came during its teardown
+	// roundTrip is the path's, as the contact or the first handshake showed it at measured.
+	roundTrip time.Duration
+	measured  time.Time
+	early     *initiation // one that came during its teardown
 
 	timer *time.Timer
 	due   time.Time
@@ -174,6 +179,9 @@ func (t *Tunnel) pass(address netip.Addr) *route {
 
 func (t *Tunnel) heardFrom(r *route, now time.Time) {
 	if r.heard.IsZero() {
+		if began := r.first.respondedAt; !began.IsZero() {
+			r.roundTrip, r.measured = max(r.roundTrip, now.Sub(began)), now
+		}
 		t.endOpening(r)
 	}
 	r.heard, r.asked = now, time.Time{}
@@ -191,6 +199,7 @@ func (t *Tunnel) admit(peer Peer) *route {
 		r = t.newRoute(peer.Address)
 	}
 	r.peer, r.added, r.admitted, r.reported = peer, time.Now(), true, time.Time{}
+	r.roundTrip, r.measured = peer.RoundTrip, r.added
 	t.peers[peer.Key], t.opening[peer.Endpoint] = r, r
 	t.anyOpening.Store(true)
 	return r
@@ -294,15 +303,25 @@ func (t *Tunnel) reviewUnanswered(r *route, now time.Time) func(netip.Addr) {
 	}
 	// After a pause of this process, a ping still gets its time to be answered.
 	probedSince := r.probed.After(r.asked)
-	if now.Sub(r.probed) >= probeAfter || !probedSince {
+	probeEvery, silence := r.patience(now)
+	if now.Sub(r.probed) >= probeEvery || !probedSince {
 		r.probed = now
 		t.engine.outbox.push([][]byte{echoRequest(t.address, r.address, 0)})
 	}
-	t.wake(r, r.probed.Add(probeAfter))
-	if !probedSince || now.Sub(r.asked) < silentAfter {
+	t.wake(r, r.probed.Add(probeEvery))
+	if !probedSince || now.Sub(r.asked) < silence {
 		return nil
 	}
 	return t.remind(r, now, t.events.Silent)
+}
+
+// patience goes by the path's own round trips. On a full line both ends would otherwise
+// take every session for a dead one, and begin again.
+func (r *route) patience(now time.Time) (probeEvery, silence time.Duration) {
+	if now.Sub(r.measured) > youngFor {
+		return probeAfter, silentAfter
+	}
+	return min(max(probeAfter, r.roundTrip), silentAfter), min(max(silentAfter, probeAfter+3*r.roundTrip), longestSilence)
 }
 
 func (t *Tunnel) reviewQuiet(r *route, now time.Time) func(netip.Addr) {

@@ -84,6 +84,8 @@ type Peer struct {
 	// timestamp. It spares a peer that was added within the last second, so
 	// that two contacts which cross do not undo each other.
 	Reset bool
+	// RoundTrip is how long the path took during the contact, if that is known.
+	RoundTrip time.Duration
 }
 
 // A Tunnel is one machine's end of the mesh. It is safe for concurrent use.

@@ -21,6 +21,8 @@ const (
 	fillYieldLimit = 2 * time.Second
 	// A look at what is needed passes over every peer, so they are seekGap apart, and more where there are many.
 	seekGap, seekGapPerSlot = 5 * time.Millisecond, 10 * time.Microsecond
+	// pageBlocks small blocks are about as many bytes as a page with its checkpoint.
+	pageBlocks = 12
 	// smallRoster is the most slots that are as quickly fetched whole.
 	smallRoster = 16 * roster.PageSlots
 )
@@ -257,9 +259,15 @@ func (sc *scout) AskProof(link node.Link, slot uint32) {
 	}
 }
 
+// Asking reports whether the other end of a link owes an answer to that.
+func (st *station) Asking(link node.Link) bool {
+	p := st.byLink[link]
+	return p != nil && p.question != nil
+}
+
 // Replays reports whether two ends of a link go by whole heads that are so close that the blocks between are less than a page.
 func (st *station) Replays(link node.Link, ours, theirs uint64) bool {
-	return ours <= st.State().Height() && (theirs <= st.Height(link) || !st.peer(link).marked) && max(ours, theirs)-min(ours, theirs) <= waveBlocks && min(ours, theirs) > 0
+	return ours <= st.State().Height() && (theirs <= st.Height(link) || !st.peer(link).marked) && max(ours, theirs)-min(ours, theirs) <= pageBlocks && min(ours, theirs) > 0
 }
 
 // onFront takes an answer, or the proof that a contact hands over unasked.

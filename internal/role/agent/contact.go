@@ -278,10 +278,13 @@ func (c *contact) advance() {
 // needsHeads reports whether the contact waits for something that no proof will bring, or that blocks bring for less.
 func (c *contact) needsHeads() bool {
 	a := c.agent
-	if c.theirs == nil || c.turnedAway != nil || a.ready() != nil || byDenial(c.objection) || a.env.Uptime()-c.heardAt >= 2*contactLinger+c.dialTime {
+	if c.theirs == nil || c.turnedAway != nil || a.ready() != nil || byDenial(c.objection) {
 		return true
 	}
-	return !c.swapped && !errors.Is(c.objection, errPageDue)
+	if errors.Is(c.objection, errPageDue) || a.feed.Asking(c.link) {
+		return false
+	}
+	return !c.swapped || a.env.Uptime()-c.heardAt >= 2*contactLinger+c.dialTime
 }
 
 // heed accepts their refusal, unless catching up with them may change the
@@ -337,7 +340,7 @@ func (c *contact) judge() {
 		c.close(fmt.Errorf("another machine answers at %s", c.link.Remote()))
 		return
 	}
-	peer := &livePeer{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, contacted: a.env.Uptime()}
+	peer := &livePeer{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, contacted: a.env.Uptime(), roundTrip: c.dialTime / 2}
 	if peer.pass, c.objection = c.check(credential); c.objection == nil {
 		c.objection = a.peers.add(peer, a.head)
 	}

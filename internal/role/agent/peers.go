@@ -40,8 +40,8 @@ type peerSet struct {
 
 type livePeer struct {
 	Peer
-	pass      pass
-	contacted time.Duration
+	pass                 pass
+	contacted, roundTrip time.Duration
 }
 
 func (s *peerSet) search(slot uint32) (int, bool) {
@@ -79,7 +79,7 @@ func (s *peerSet) add(p *livePeer, head *trust.Sight) error {
 	if tell := s.observer.PeerAdded; tell != nil {
 		tell(p.Peer, cmp.Or(head.Showing(p.Credential), head.At(slot)))
 	}
-	err := s.tunnel.AddPeer(tunnel.Peer{Key: p.Credential.NodeKey, Address: p.Address(), Endpoint: p.Endpoint, Reset: true})
+	err := s.tunnel.AddPeer(tunnel.Peer{Key: p.Credential.NodeKey, Address: p.Address(), Endpoint: p.Endpoint, Reset: true, RoundTrip: p.roundTrip})
 	if err != nil {
 		s.remove(slot, err)
 	}
