@@ -165,8 +165,9 @@ func (f *wideFleet) cutOff() {
 }
 
 // show gives a machine the newest checkpoint and the pages of some slots, as anyone can.
-func (f *wideFleet) show(m *machine, slots ...uint32) {
-	state := f.net.State
+func (f *wideFleet) show(m *machine, slots ...uint32) { f.showAt(f.net.State, m, slots...) }
+
+func (f *wideFleet) showAt(state *trust.State, m *machine, slots ...uint32) {
 	f.world.Add("outsider", f.spareAddress(), trust.PublicKey{1}, func(env node.Env) error {
 		link := env.Dial(m.node.Address().String(), trust.PublicKey{}, &shower{front: wire.Front{Checkpoints: state.Proof(), Proof: state.Known.Prove(roster.Wants(slots))}})
 		node.Send(link, &wire.Ahead{Height: state.Height()})
@@ -174,7 +175,7 @@ func (f *wideFleet) show(m *machine, slots ...uint32) {
 		env.After(500*time.Millisecond, link.Close)
 		return nil
 	})
-	f.await(time.Second, "the checkpoint", m.knowsHead)
+	f.await(time.Second, "the checkpoint", func() bool { return m.Head().Head() == state.Head() })
 	f.world.Run(time.Second)
 }
 
@@ -321,6 +322,31 @@ func TestAnOldProofBringsNoRevokedMachineBack(t *testing.T) {
 	f.show(m, m.slot())
 	revoked.node.Restart()
 	f.mute(m, revoked)
+}
+
+func TestAnOldProofBringsNoCutOffMachineBack(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	m, cutOff := f.machines[2], f.net.State.Height()
+	intruder := f.net.Enrol(stolen, "elsewhere", 1)[0]
+	old, before := *f.net.Credential(intruder), f.net.State
+	f.net.Commit(f.net.Rotate(intruder))
+	f.leap(f.net.Remove(stolen, 1, cutOff, true))
+	f.awaitHead(m)
+	f.rotate(m) // which notes that head beside its keys
+	f.cutOff()
+	for _, off := range f.machines {
+		off.node.PowerOff()
+	}
+	m.empty()
+	f.showAt(before, m, old.Slot)
+	f.leap()
+	f.show(m, m.slot(), old.Slot)
+	if !m.Head().Known.Knows(old.Slot) || m.Head().Showing(&old) == nil {
+		t.Fatal("it lacks one of the two pages")
+	}
+	if f.call(m, old.Identity, &old, before.Height()).welcomed {
+		t.Error("an entry from below a head that it once held lets the intruder in")
+	}
 }
 
 func TestAMachineThatAFrontShowsGoneErasesItsKeys(t *testing.T) {

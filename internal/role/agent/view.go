@@ -67,10 +67,13 @@ func (v *view) verdict(k *trust.Credential, last pass) (pass, error) {
 		} else if err != nil {
 			return pass{}, err
 		}
-		if !v.head.Shows(k) {
+		at := v.head.Showing(k)
+		if at.Height() < v.floor {
+			return pass{}, errUnproved
+		} else if !v.head.Shows(k) {
 			next.entry = [16]byte{} // an earlier entry lets it in, and only for now
 		}
-		if err := v.excluded.Denies(v.head.At(k.Slot), k); err != nil {
+		if err := v.excluded.Denies(at, k); err != nil {
 			return pass{}, err
 		}
 	}
