@@ -46,6 +46,20 @@ func learnAll(t *testing.T, v *trust.Verifier, s *trust.Sight, news []trust.Evid
 	return s
 }
 
+func someSlots(random *rand.Rand, of *trust.State) (slots []uint32) {
+	for range []int{0, 1, 3, 64}[random.IntN(4)] {
+		slots = append(slots, random.Uint32N(of.Roster.Slots()))
+	}
+	return slots
+}
+
+// raise brings the heights of some slots' pages up to one.
+func raise(heights []uint64, slots []uint32, to uint64) {
+	for _, slot := range slots {
+		heights[slot/roster.PageSlots] = max(heights[slot/roster.PageSlots], to)
+	}
+}
+
 func TestEachSlotIsJudgedByItsNewestProvedEntryAndACopyKeepsUp(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	n, states := history(random)
@@ -60,17 +74,12 @@ func TestEachSlotIsJudgedByItsNewestProvedEntryAndACopyKeepsUp(t *testing.T) {
 		proved := make([]uint64, roster.PagesFor(slots)) // the least height of each page
 		for range 25 {
 			from := states[1+random.IntN(len(states)-1)]
-			var asked []uint32
-			for range []int{0, 1, 3, 64}[random.IntN(4)] {
-				asked = append(asked, random.Uint32N(from.Roster.Slots()))
-			}
+			asked := someSlots(random, from)
 			if random.IntN(12) == 0 && from.Height() > sight.Whole().Height() {
 				sight, copied = sight.Over(from), copied.Over(from)
 			} else {
 				sight = learnAll(t, n.Verifier, sight, []trust.Evidence{{Checkpoints: from.Proof(), Proof: from.Known.Prove(roster.Wants(asked))}})
-				for _, slot := range asked {
-					proved[slot/roster.PageSlots] = max(proved[slot/roster.PageSlots], from.Height())
-				}
+				raise(proved, asked, from.Height())
 			}
 			if top = max(top, from.Height()); sight.Height() != top {
 				t.Fatalf("the newest checkpoint is %d, not %d", sight.Height(), top)
