@@ -78,8 +78,9 @@ type contact struct {
 
 // A contactSet holds them oldest first. Closed ones are swept out together, so that no caller costs a walk over the others.
 type contactSet struct {
-	all  []*contact
-	open int
+	all []*contact
+	// open counts those that are not closed, and dialled this machine's own among them.
+	open, dialled int
 	// due are yet to be reconsidered, and again says that all are, once more, after those.
 	due   []*contact
 	again bool

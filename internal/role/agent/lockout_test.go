@@ -262,3 +262,22 @@ func TestARootWhoseDiskFailsHoldsNobodyBehind(t *testing.T) {
 		f.await(time.Minute, "the head", f.machines[2].atHead)
 	}
 }
+
+func TestTrafficForManyMachinesThatAreOffKeepsNoOtherFromBeingDialled(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	m, peer, verifier := f.machines[0], f.machines[1], f.net.Verifier
+	f.net.Verifier = nil
+	off := f.net.Enrol(0, "elsewhere", 1100)
+	f.net.Verifier = verifier
+	f.publish()
+	f.awaitHead(m, peer)
+	poll := func() {
+		for _, k := range off {
+			m.tunnel.events.Need(trust.MeshAddress(f.net.Credential(k).Slot))
+		}
+	}
+	poll()
+	node.Every(m.node.Env(), time.Second, time.Second+time.Millisecond, poll)
+	f.world.Run(12 * time.Second)
+	f.talk(m, peer)
+}

@@ -26,7 +26,9 @@ const (
 	lookEvery = 750 * time.Millisecond
 	// recontactRest is the least time between contacts with a live peer.
 	recontactRest = time.Second
-	maxWants      = 1024
+	// At most maxFresh wants are younger than wantLimit. Older ones last for as long as their
+	// traffic does, so they take no place from those, and dial only while fewer dials are open.
+	maxFresh, maxWants = 1024, 8192
 )
 
 var (
@@ -130,13 +132,15 @@ func (a *Agent) wantFor(slot uint32) (*want, error) {
 	if i := slices.IndexFunc(a.wants, func(w *want) bool { return w.slot == slot }); i >= 0 {
 		return a.wants[i], nil
 	}
-	if len(a.wants) >= maxWants {
+	if n := len(a.wants); n >= maxWants || n >= maxFresh && a.wants[n-maxFresh].fresh() {
 		return nil, errCrowded
 	}
 	w := &want{agent: a, slot: slot, began: a.env.Uptime(), contacts: map[netip.AddrPort]*contact{}, pause: redialDelay}
 	a.wants = append(a.wants, w)
 	return w, nil
 }
+
+func (w *want) fresh() bool { return w.agent.env.Uptime()-w.began < wantLimit }
 
 func (w *want) need(lasting time.Duration) {
 	if w.until == 0 {
@@ -210,6 +214,9 @@ func (w *want) pursue() time.Duration {
 
 func (w *want) dial() {
 	a := w.agent
+	if a.contacts.dialled >= maxFresh && !w.fresh() && len(w.waiters) == 0 {
+		return
+	}
 	entry, proved := a.head.Entry(w.slot), a.head.Known.Knows(w.slot)
 	if !entry.Occupied() {
 		if w.problem = trust.ErrNoSuchMachine; !proved {
@@ -235,6 +242,7 @@ func (w *want) dial() {
 		if address.IsValid() && w.contacts[address] == nil {
 			c := a.newContact(w)
 			w.contacts[address] = c
+			a.contacts.dialled++
 			c.link = a.env.Dial(address.String(), trust.PublicKey{}, c)
 		}
 	}
@@ -279,6 +287,7 @@ func (w *want) cause() error {
 func (w *want) soleContact(c *contact) bool { return len(w.contacts) == 1 && c.open }
 
 func (w *want) lost(c *contact, cause error) {
+	w.agent.contacts.dialled--
 	for address, other := range w.contacts {
 		if other != c {
 			continue
