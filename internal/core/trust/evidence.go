@@ -22,6 +22,14 @@ func (e *Evidence) Code(c *codec.Coder) {
 	e.Proof.Code(c)
 }
 
+// HeightFor returns the height that a reader takes its pages to be of.
+func (e *Evidence) HeightFor(reader *Sight) uint64 {
+	if n := len(e.Checkpoints); n > 0 {
+		return e.Checkpoints[n-1].Header.Height
+	}
+	return reader.Height()
+}
+
 // Above returns those of some rising checkpoints that are above a height.
 func Above(checkpoints []Checkpoint, height uint64) []Checkpoint {
 	for len(checkpoints) > 0 && checkpoints[0].Header.Height <= height {
@@ -33,10 +41,7 @@ func Above(checkpoints []Checkpoint, height uint64) []Checkpoint {
 // Learn verifies evidence and adds it. That may be of any height above the whole head, also of
 // one below the newest checkpoint. It returns s itself if there was no news.
 func (s *Sight) Learn(v *Verifier, e *Evidence) (*Sight, error) {
-	height := s.Height()
-	if n := len(e.Checkpoints); n > 0 {
-		height = e.Checkpoints[n-1].Header.Height
-	}
+	height := e.HeightFor(s)
 	if height <= s.Whole().Height() {
 		return s, nil
 	}

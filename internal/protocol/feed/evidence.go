@@ -35,8 +35,8 @@ type EvidenceKeeper interface {
 	Needs() []uint32
 	// Stored returns what it had proved before the start.
 	Stored() *trust.Sight
-	// Accepts reports whether the machine may take a head.
-	Accepts(head *trust.Trail) bool
+	// Accepts reports whether the machine may take the pages of a height, and the newest checkpoint that it would then have.
+	Accepts(height uint64, newest *trust.Trail) bool
 	// Proved enforces and stores new evidence.
 	Proved(*trust.Sight)
 }
@@ -276,8 +276,9 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 	if sc.config.Evidence == nil || asked == nil && !p.contact {
 		return
 	}
-	sight, err := before.Learn(sc.verifier, &trust.Evidence{Checkpoints: m.Checkpoints, Proof: m.Proof})
-	if p.question = nil; err == nil && sight != before && sc.config.Evidence.Accepts(&sight.Trail) {
+	evidence := &trust.Evidence{Checkpoints: m.Checkpoints, Proof: m.Proof}
+	sight, err := before.Learn(sc.verifier, evidence)
+	if p.question = nil; err == nil && sight != before && sc.config.Evidence.Accepts(evidence.HeightFor(before), &sight.Trail) {
 		if sc.evidence == nil {
 			sc.evidenceSince = now
 		}

@@ -27,8 +27,12 @@ func (a evidenceKeeper) Needs() []uint32 {
 	return slices.Concat(slots, a.guard.Unproved())
 }
 
-func (a evidenceKeeper) Stored() *trust.Sight           { return a.head }
-func (a evidenceKeeper) Accepts(head *trust.Trail) bool { return a.keys.onPinnedPath(head) }
+func (a evidenceKeeper) Stored() *trust.Sight { return a.head }
+
+// Accepts takes no page from below the floor. It would let nobody talk, but a former machine could read by it.
+func (a evidenceKeeper) Accepts(height uint64, newest *trust.Trail) bool {
+	return height >= a.floor && a.keys.onPinnedPath(newest)
+}
 
 func (a evidenceKeeper) Proved(sight *trust.Sight) {
 	a.chain.Lead(sight)

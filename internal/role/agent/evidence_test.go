@@ -165,9 +165,8 @@ func (f *wideFleet) cutOff() {
 }
 
 // show gives a machine the newest checkpoint and the pages of some slots, as anyone can.
-func (f *wideFleet) show(m *machine, slots ...uint32) { f.showAt(f.net.State, m, slots...) }
-
-func (f *wideFleet) showAt(state *trust.State, m *machine, slots ...uint32) {
+func (f *wideFleet) show(m *machine, slots ...uint32) {
+	state := f.net.State
 	f.world.Add("outsider", f.spareAddress(), trust.PublicKey{1}, func(env node.Env) error {
 		link := env.Dial(m.node.Address().String(), trust.PublicKey{}, &shower{front: wire.Front{Checkpoints: state.Proof(), Proof: state.Known.Prove(roster.Wants(slots))}})
 		node.Send(link, &wire.Ahead{Height: state.Height()})
@@ -175,7 +174,7 @@ func (f *wideFleet) showAt(state *trust.State, m *machine, slots ...uint32) {
 		env.After(500*time.Millisecond, link.Close)
 		return nil
 	})
-	f.await(time.Second, "the checkpoint", func() bool { return m.Head().Head() == state.Head() })
+	f.await(time.Second, "the checkpoint", m.knowsHead)
 	f.world.Run(time.Second)
 }
 
@@ -324,7 +323,7 @@ func TestAnOldProofBringsNoRevokedMachineBack(t *testing.T) {
 	f.mute(m, revoked)
 }
 
-func TestAnOldProofBringsNoCutOffMachineBack(t *testing.T) {
+func TestAnOldHeadBringsNoCutOffMachineBack(t *testing.T) {
 	f := newWideFleet(t, 1, 4, 5)
 	m, cutOff := f.machines[2], f.net.State.Height()
 	intruder := f.net.Enrol(stolen, "elsewhere", 1)[0]
@@ -337,8 +336,10 @@ func TestAnOldProofBringsNoCutOffMachineBack(t *testing.T) {
 	for _, off := range f.machines {
 		off.node.PowerOff()
 	}
-	m.empty()
-	f.showAt(before, m, old.Slot)
+	must(m.disk.Remove(store.HeightFile))
+	must(store.WriteHead(m.disk, before))
+	m.reported = 0
+	m.node.Restart()
 	f.leap()
 	f.show(m, m.slot(), old.Slot)
 	if !m.Head().Known.Knows(old.Slot) || m.Head().Showing(&old) == nil {

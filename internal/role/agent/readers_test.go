@@ -256,3 +256,31 @@ func TestANewcomerDoesNotWaitForTheNextWave(t *testing.T) {
 		t.Errorf("it joined in %v by %+v, and another depot is at %d of %d", took, m.Status().Relay, far.Status().Head.Height, f.net.State.Height())
 	}
 }
+
+func TestAnOldProofMakesNoFormerMachineAReader(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	m, former := f.machines[2], f.net.Enrol(1, "elsewhere", 1)[0]
+	ended, before := *f.net.Credential(former), f.net.State
+	f.leap(f.net.Revoke(1, former))
+	f.awaitHead(m)
+	f.rotate(m) // which notes that head beside its keys
+	f.cutOff()
+	for _, off := range f.machines {
+		off.node.PowerOff()
+	}
+	m.empty()
+	other, s := f.net.Credential(f.machines[0].keys), new(accesstest.Snoop)
+	f.show(m, m.slot(), other.Slot)
+	f.world.Add("former", f.spareAddress(), ended.Identity, func(env node.Env) error {
+		link := env.Dial(m.node.Address().String(), trust.PublicKey{}, &quiet{})
+		node.Send(link, &wire.Hello{Credential: ended, TunnelPort: 1})
+		node.Send(link, &wire.Front{Checkpoints: before.Proof(), Proof: before.Prove(ended.Slot, 0).Proof})
+		env.After(time.Second, func() {
+			s.Ask(env, m.node.Address().String(), introduction(ended), accesstest.Questions(other, before.Height()))
+		})
+		return nil
+	})
+	if f.world.Run(3 * time.Second); !m.Head().Shows(other) || len(s.Places(other)) > 0 {
+		t.Errorf("the machine lacks the other's page, or sends it in %v", s.Places(other))
+	}
+}
