@@ -35,6 +35,8 @@ The design's rules were read for holes before they were built, and then run as p
 | Two machines that had both rotated above each other's heads each waited to prove the other. | Reading | One whose credential is newer than its whole head shows its page to a validly signed asker. |
 | Showing that page to every validly signed asker let a former member collect the roster. | An existing test | Only in that state, which passes. |
 | A source that had missed once was not asked for a newly needed page within the contact's second. | A directed test | A new page starts a new round. |
+| A cut-off machine that had rotated brought its own page, and the re-vouch rule then lifted a removal that was still a denial. | A second reader | The removal stays in force against it. |
+| The re-vouch rule took an entry from below the floor, and an old page made a former machine a reader. | The same | The floor holds for both: no page from below it is taken. |
 
 The re-vouch rule is a real trade. It lets a cut-off machine that also rotated in the gap pass on its earlier key, at a machine that is behind. Withholding the page gives an attacker the same, and the other choice locks members out.
 

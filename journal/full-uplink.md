@@ -75,7 +75,8 @@ The long case first had limits of 15 s for a head and 5 s to clear. It missed bo
 Seed 1 puts the busiest peer in that depot, and failed on a calm host too. Once the line is full there, twice as many contacts are made as exchanges, since both ends take a
 slow session for a silent one. Resting 5 s after a contact gave 813 late against 1,014, in runs of 50 s, and did not clear the line. It would also delay finding
 a peer that has restarted, so it was not kept. It was not tried again after contacts stopped asking twice for one proof, which took their pages from 140 kB/s to under 30.
-A silence that is measured in the path's own round trips is the next thing to try.
+Silence is now measured in the path's own round trips, as the contact and the first handshake showed them. By itself that halved the contacts, and seed 1 was still late 1,404 times and stayed full.
+So the second contacts were a symptom, and what keeps that line full is not known. In the same runs seed 36 was late 47 to 80 times, seed 2 once, and seed 3 on a calm host 369 times.
 
 ## Not done
 

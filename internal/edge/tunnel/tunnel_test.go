@@ -200,6 +200,21 @@ func TestARestartedPeerIsReportedAndGetsWhatItMissed(t *testing.T) {
 	b.expect("missed")
 }
 
+func TestAPeerOnASlowPathIsNotCalledSilentBeforeItCouldAnswer(t *testing.T) {
+	t.Parallel()
+	a, b := pair(t)
+	b.Peer.RoundTrip = time.Second
+	tunneltest.Contact(a.End, b.End)
+	exchange(a, b)
+	b.Close()
+	time.Sleep(50 * time.Millisecond)
+	began := time.Now()
+	a.send(b, "unanswered")
+	if edgetest.Next(t, a.silent); time.Since(began) < 3*b.Peer.RoundTrip {
+		t.Errorf("it is silent after %v", time.Since(began))
+	}
+}
+
 // WireGuard refuses a handshake whose timestamp is not newer than the last.
 // That is all that a peer sees of a clock that has gone back.
 func TestC11ResetAcceptsAnOlderTimestamp(t *testing.T) {
