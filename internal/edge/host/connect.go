@@ -143,7 +143,10 @@ func (l *link) dial(ctx context.Context, address string, peer trust.PublicKey) e
 	}
 	under := l.newTransport(conn)
 	under.stir()
-	return under.handshake(peer)
+	if err = under.handshake(peer); errors.Is(err, node.ErrBusy) {
+		h.noteShed(sockets.AddrPort(conn.RemoteAddr()))
+	}
+	return err
 }
 
 func (l *link) newTransport(conn net.Conn) *transport {
@@ -168,6 +171,9 @@ func (t *transport) handshake(want trust.PublicKey) error {
 		}
 		stream = tls.Server(t, config)
 	} else {
+		if c := t.host.claimTo(sockets.AddrPort(conn.RemoteAddr())); c != claimNothing {
+			config.NextProtos = []string{protocol, string(c)}
+		}
 		stream = tls.Client(t, config)
 	}
 	err = stream.Handshake()

@@ -40,6 +40,8 @@ type Config struct {
 	// Source is the address that links are dialled from. The default is the
 	// listener's address, if that is a specific one.
 	Source netip.Addr
+	// Server says that the node is a signer or a replica, whose dials go first in a replica's lobby.
+	Server bool
 	// Network defaults to the operating system's.
 	Network sockets.Network
 	// Clock is the wall clock, by default time.Now. No timeout reads it.
@@ -84,6 +86,7 @@ type Host struct {
 	timers  map[*timer]struct{}
 	links   linkTable
 	lobby   lobby
+	shedBy  recent
 	intake  intake
 	pace    pace
 	chores  []chore // the first is running

@@ -19,6 +19,9 @@ const (
 	// It is about a WAN round trip of work, or the node would idle while the next ones shake hands.
 	maxAhead = 256
 
+	// A server's greeting goes first. Anyone can claim that, so one may for each jumpEvery, and maxJumps at once.
+	jumpEvery, maxJumps = 20 * time.Millisecond, 64
+
 	recordHeader    = 5
 	handshakeRecord = 22
 	maxGreeting     = 4 << 10
@@ -33,14 +36,16 @@ var errBadGreeting = errors.New("the other end must start with one small TLS rec
 // handshakes. Until then one costs no goroutine and no arithmetic. Addresses take turns.
 //
 // A burst is answered in order. But a greeting that has waited for most of the patience shows a lasting
-// overload, in which order would only make every caller late. Its address is set aside, and while any are, so
-// is each that has waited a little. Those get the turns that are left over, each for its newest greeting.
+// overload, in which order would only make every caller late. Its address's greetings are set aside, and while any
+// are, so is each that has waited a little. A caller that was shed says so, and is set aside at once, so that it cannot
+// prolong an overload for new callers, even at its own address. Those set aside get the turns that are left over, one at a time.
 // The rest are shed when the patience ends. Holding them until then keeps their callers from trying again.
 type lobby struct {
 	waiting, aside waitingRoom[greeting]
 	patience       time.Duration
-	// shed are set aside when they try again, so that they cannot prolong an overload for new callers.
-	shed recent
+	// servers go first, however far behind the node is. By the uptime jumpsEarned, all that did will have been earned.
+	servers     []greeting
+	jumpsEarned time.Duration
 	// room is how many more it may hold.
 	room int
 	// crowded is the address that seems to hold the most. It gives way first.
@@ -62,10 +67,14 @@ type greeting struct {
 	since  time.Duration
 }
 
-func (b *lobby) enter(g greeting) {
-	if b.room--; b.aside.has(g.source) || b.shed.has(g.source, g.since, b.patience) {
+func (b *lobby) enter(g greeting, c claim) {
+	switch b.room--; {
+	case c == claimAgain:
 		b.aside.add(g.source, g)
-	} else {
+	case c == claimServer && !b.waiting.has(g.source) && b.jumpsEarned < g.since+maxJumps*jumpEvery:
+		b.jumpsEarned = max(b.jumpsEarned, g.since) + jumpEvery
+		b.servers = append(b.servers, g)
+	default:
 		b.waiting.add(g.source, g)
 	}
 	if b.held(g.source) >= b.held(b.crowded) {
@@ -77,7 +86,7 @@ func (b *lobby) held(source netip.Addr) int {
 	return len(b.waiting.bySource[source]) + len(b.aside.bySource[source])
 }
 
-func (b *lobby) empty() bool { return b.waiting.empty() && b.aside.empty() }
+func (b *lobby) empty() bool { return len(b.servers) == 0 && b.waiting.empty() && b.aside.empty() }
 
 // next takes out a greeting that is to be answered, in a turn of its own, or else shed.
 func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
@@ -86,6 +95,9 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 		b.aside.add(source, queue...)
 	}
 	switch {
+	case len(b.servers) > 0 && b.turns > 0:
+		g, answer, b.servers[0] = b.servers[0], true, greeting{}
+		b.servers = b.servers[1:]
 	case b.room < 0 && len(b.waiting.bySource[b.crowded]) > 1:
 		g = b.waiting.takeOldest(b.crowded)
 	case b.room < 0 && len(b.aside.bySource[b.crowded]) > 1:
@@ -98,7 +110,7 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 		source, queue := b.waiting.pop()
 		g, answer, queue[0] = queue[0], true, greeting{}
 		b.waiting.putBack(source, queue[1:])
-	case b.ahead >= maxAhead/8 && !b.mayBeNew(now):
+	case b.ahead >= maxAhead/16 || b.turns < maxTurns:
 		return g, false, false // one that is late already must not make the next caller wait
 	default:
 		source, queue := b.aside.pop()
@@ -108,16 +120,8 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 	}
 	if b.room++; answer {
 		b.turns--
-	} else {
-		b.shed.add(g.source, now, b.patience)
 	}
 	return g, answer, true
-}
-
-// mayBeNew reports whether the next greeting of those set aside may be a new caller's, behind an address that many share.
-func (b *lobby) mayBeNew(now time.Duration) bool {
-	queue := b.aside.bySource[b.aside.order[0]]
-	return len(queue) > 1 && now-queue[len(queue)-1].since <= b.patience/40
 }
 
 func (b *lobby) mustSetAside(waited time.Duration) bool {
@@ -135,17 +139,20 @@ func (t *transport) enterLobby() {
 		t.refuse(err)
 		return
 	}
-	h := t.host
+	h, c := t.host, claimIn(record)
 	t.greeting = record
 	h.mu.Lock()
-	h.lobby.enter(greeting{t, t.link.source, h.Uptime()})
+	if c == claimServer && h.links.favourite == nil {
+		c = claimNothing
+	}
+	h.lobby.enter(greeting{t, t.link.source, h.Uptime()}, c)
 	h.mu.Unlock()
 	h.usher()
 }
 
 // readGreeting returns at least the first record.
 func readGreeting(from io.Reader) ([]byte, error) {
-	record := make([]byte, 320) // ours fits
+	record := make([]byte, 352) // ours fits
 	n, err := io.ReadAtLeast(from, record, recordHeader)
 	if err != nil {
 		return nil, err

@@ -24,13 +24,13 @@ type model struct {
 	greeters                      [maxGreeters]time.Duration // when each is free
 	loopFree                      time.Duration
 	callers                       map[*transport]*modelCall
-	dials                         map[time.Duration]int // by second
 	calls                         []*modelCall
 	answered, steps               int
 }
 
 type modelCall struct {
 	source                           netip.Addr
+	claim                            claim
 	began, dialled, answered, served time.Duration
 }
 
@@ -55,7 +55,7 @@ func (a *agenda) Pop() (s any) {
 }
 
 func newModel(seed uint64) *model {
-	m := &model{random: rand.New(rand.NewPCG(seed, 0)), callers: map[*transport]*modelCall{}, dials: map[time.Duration]int{}}
+	m := &model{random: rand.New(rand.NewPCG(seed, 0)), callers: map[*transport]*modelCall{}}
 	limits := Limits{Links: 1000 << m.random.IntN(7)}
 	limits.fillDefaults()
 	m.lobby = newLobby(limits)
@@ -87,9 +87,8 @@ func (m *model) offer(load float64, from, until time.Duration, source netip.Addr
 
 func (m *model) dial(c *modelCall) {
 	t := new(transport)
-	m.dials[m.now/time.Second]++
 	m.callers[t], c.dialled = c, m.now
-	m.lobby.enter(greeting{t, c.source, m.now})
+	m.lobby.enter(greeting{t, c.source, m.now}, c.claim)
 }
 
 func (m *model) run() {
@@ -102,6 +101,7 @@ func (m *model) run() {
 			if delete(m.callers, g.transport); answer {
 				m.answer(c)
 			} else if again := m.now + m.between(time.Second/2, 3*time.Second); again < c.began+10*time.Second {
+				c.claim = cmp.Or(c.claim, claimAgain)
 				m.at(again, func() { m.dial(c) })
 			}
 		}
@@ -134,16 +134,6 @@ func TestAtThreeTimesItsCapacityANodeServesNineTenthsOfItAndThenRecovers(t *test
 		m.offer(3, 0, fall, source)
 		m.offer(0.3, fall, end, source)
 		m.run()
-		// Those that try again keep the node full until fell. Behind one address, it cannot tell them from new callers.
-		fell := fall
-		for second, dials := range m.dials {
-			if time.Duration(dials)*m.loopCost > time.Second {
-				fell = max(fell, (second+1)*time.Second)
-			}
-		}
-		if fell > end-7*time.Second {
-			t.Fatalf("seed %d: the load lasted until %v", seed, fell)
-		}
 		served, inRush := 0, 0
 		for _, c := range m.calls {
 			if c.served > 0 {
@@ -152,8 +142,7 @@ func TestAtThreeTimesItsCapacityANodeServesNineTenthsOfItAndThenRecovers(t *test
 			if c.served > 0 && c.served < fall {
 				inRush++
 			}
-			if c.began > fall+5*time.Second && !source.IsValid() && (c.served == 0 || c.served-c.began > 500*time.Millisecond) ||
-				c.began > fell+5*time.Second && (c.served == 0 || c.served-c.began > m.roundTrip+100*time.Millisecond) {
+			if c.began > fall+5*time.Second && (c.served == 0 || c.served-c.began > m.roundTrip+100*time.Millisecond) {
 				t.Fatalf("seed %d: a call at %v was served at %v", seed, c.began, c.served)
 			}
 		}
@@ -186,6 +175,49 @@ func TestOneAddressCannotCrowdOthersOutOfTheLobby(t *testing.T) {
 		for _, c := range m.calls {
 			if c.source != flooder && (c.served == 0 || c.dialled != c.began) {
 				t.Fatalf("seed %d: a call at %v was shed", seed, c.began)
+			}
+		}
+	}
+}
+
+func TestAServerGetsInAtOnceDuringARush(t *testing.T) {
+	for seed := range uint64(6) {
+		m := newModel(seed)
+		m.offer(3, 0, 12*time.Second, netip.Addr{})
+		var servers []*modelCall
+		for i := range byte(12) {
+			c := &modelCall{source: netip.AddrFrom4([4]byte{192, 0, 2, i}), claim: claimServer, began: time.Duration(1+2*seed) * time.Second}
+			servers = append(servers, c)
+			m.at(c.began, func() { m.dial(c) })
+		}
+		m.run()
+		for _, c := range servers {
+			if c.served == 0 || c.served-c.began > 2*time.Second {
+				t.Fatalf("seed %d: a call at %v was served at %v", seed, c.began, c.served)
+			}
+		}
+	}
+}
+
+func TestFalseClaimsToBeAServerCrowdNobodyOut(t *testing.T) {
+	for seed := range uint64(4) {
+		m := newModel(seed)
+		m.offer(3, 0, 4*time.Second, netip.Addr{})
+		for _, c := range m.calls {
+			c.claim = claimServer
+		}
+		liars := len(m.calls)
+		m.offer(0.1, 0, time.Second/4, netip.Addr{})
+		m.run()
+		for _, honest := range m.calls[liars:] {
+			first := 0
+			for _, c := range m.calls[:liars] {
+				if c.began > honest.began && c.answered > 0 && c.answered < honest.answered {
+					first++
+				}
+			}
+			if honest.served == 0 || first > maxJumps+int(honest.answered/jumpEvery) {
+				t.Fatalf("seed %d: a call at %v was served at %v, after %d later ones", seed, honest.began, honest.served, first)
 			}
 		}
 	}
@@ -231,6 +263,11 @@ func TestANodeThatIsBehindAnswersNoGreetingAndShedsThemAsBusy(t *testing.T) {
 		server.setPatience(edgetest.Patience)
 		client.dial(server, []byte("kept"))
 		edgetest.Eventually(t, "another waits", func() bool { return server.inLobby() == 1 })
+		server.mu.Lock()
+		defer server.mu.Unlock()
+		if server.lobby.aside.empty() {
+			t.Error("a caller that was shed did not say so")
+		}
 	})
 	if got := edgetest.Next(t, server.received); string(got) != "kept" {
 		t.Errorf("got %q", got)

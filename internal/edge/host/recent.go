@@ -7,7 +7,7 @@ import (
 
 // A recent set keeps an address for at least a span, and forgets it within three.
 type recent struct {
-	newer, older map[netip.Addr]bool
+	newer, older map[netip.AddrPort]bool
 	since        time.Duration // when newer began
 }
 
@@ -19,14 +19,14 @@ func (r *recent) age(now, span time.Duration) {
 	}
 }
 
-func (r *recent) add(source netip.Addr, now, span time.Duration) {
+func (r *recent) add(address netip.AddrPort, now, span time.Duration) {
 	if r.age(now, span); r.newer == nil {
-		r.newer = map[netip.Addr]bool{}
+		r.newer = map[netip.AddrPort]bool{}
 	}
-	r.newer[source] = true
+	r.newer[address] = true
 }
 
-func (r *recent) has(source netip.Addr, now, span time.Duration) bool {
+func (r *recent) has(address netip.AddrPort, now, span time.Duration) bool {
 	r.age(now, span)
-	return r.newer[source] || r.older[source]
+	return r.newer[address] || r.older[address]
 }

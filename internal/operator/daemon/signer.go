@@ -23,7 +23,7 @@ type signerRole = *keeper[*signer.Signer]
 func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	s := &supervisor[signerRole]{Options: o, report: reportSigner}
 	s.start = s.mending(func() (*life[signerRole], error) {
-		return keep(&o, host.Config{Key: keys.Sealing}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
+		return keep(&o, host.Config{Key: keys.Sealing, Server: true}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
 			r, err := signer.Start(h, signer.Config{
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: genesis,
 				Refilling: o.Dir.HeldLog(), Coordinators: o.coordinators(),
