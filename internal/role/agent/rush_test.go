@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/parallel"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
@@ -55,6 +57,7 @@ func BenchmarkRush(b *testing.B) {
 	if *rushTarget != "" {
 		must(child.Spread(0))
 		debug.SetGCPercent(400)
+		defer runtime.KeepAlive(warmHeap())
 	}
 	network := trusttest.New(1, 12)
 	machines := network.Enrol(0, "north", rushFleet)
@@ -95,6 +98,18 @@ func BenchmarkRush(b *testing.B) {
 	b.ReportMetric(report.Median.Seconds()*1000, "p50-ms")
 	b.ReportMetric(worst.Seconds()*1000, "worst-own-wait-ms")
 	b.ReportMetric(report.Recovery.Seconds(), "recovery-s")
+}
+
+// warmHeap touches the memory that the callers will use, and returns a ballast that keeps it. Each
+// starts a WireGuard device, whose first touch of its buffers would otherwise take seconds on a VM.
+func warmHeap() (ballast []byte) {
+	const pieces, piece = 32, 128 << 20
+	ballast = make([]byte, pieces*piece/4)
+	runtime.GC()
+	touched := make([][]byte, pieces)
+	parallel.For(pieces, func(i int) { touched[i] = bytes.Repeat([]byte{1}, piece) })
+	runtime.GC()
+	return ballast
 }
 
 func processorTime() time.Duration {
