@@ -58,7 +58,7 @@ type lobby struct {
 }
 
 func newLobby(limits Limits) lobby {
-	return lobby{patience: limits.Handshake * 4 / 5, room: max(limits.Links/4, maxAhead), turns: maxTurns}
+	return lobby{patience: limits.Handshake * 4 / 5, room: max(limits.Links/2, maxAhead), turns: maxTurns}
 }
 
 type greeting struct {
