@@ -30,7 +30,7 @@ each shared secret. Only a fork of it or of wireguard-go removes them, and we ke
 | In a rush, WireGuard's record is made off the loop | It was 55% of the loop | Four cores at 2,000 a second: p50 from 1.4 to 1.1 s. One core at 1,800: from 422 to 475 served. Both ranges overlap. |
 | Waiting contacts are judged 32 at a time | A callee that had just started judged 3,000 in one callback | That stall was 2.1 to 2.6 s. Not measured afterwards. |
 | A reader that waits for the loop is woken alone, and the tunnel finds leaving peers by maps | Reading | Not measured alone |
-| A stranger's small frames are paced | 192 links of small forged denials cost four nodes 10.6 cores | Not measured |
+| A stranger's small frames are paced | 192 links of small forged denials cost four nodes 10.6 cores | From 15 to 20 cores on four nodes to 0.6 to 1.0, and from 106 to 228 MiB/s read by each to 4.8 (three runs each) |
 
 One core, alternately, as medians of three (two where the callers' process failed):
 
@@ -62,9 +62,30 @@ These were tried in the model in `lobby_test.go`.
 - That two greetings for each pass of the scheduler were enough. A crowded process then took on 250 a second. Sixteen now leave the lobby together.
 - The first benchmark measured its own callers, each of which started 96 of WireGuard's workers.
 
+## A second pass
+
+Three alternating runs of each, on an otherwise idle VM. The first run on a fresh VM is the slowest whichever build it is.
+
+**Four cores served only 430 to 1,360 of 2,000 calls a second.** We suspected the lobby, wrongly. Dials opened in 1 to 64 ms and almost none was repeated, while pings
+took up to 7 s. The callers' process used 110 to 260 s of processor time, up to half of it in the routine that first touches WireGuard's buffers, and that fell from run to run as the VM's memory
+was touched. With the callers' heap warmed, four cores serve 1,710 to 1,870, and 1,190 to 1,260 in a VM's first run. The callee then uses 3.6 cores, at 2 ms a call.
+
+| Change | Gain |
+|---|---|
+| The caller's greeting says that it was shed, in place of the callee's list of addresses. Those set aside are answered one at a time. | In the model, recovery behind one address falls from 12 to 15 s to under 5, and the test now counts from the fall of the load. With one address each, no gain beyond the noise: 0.5 s against 0.4 to 4.5, and 519 served against 543. |
+| A server's greeting goes first at a replica, at a bounded rate | In the model, 45 of 72 signers had got in only after the rush. Now all do on their first dial, within 2 s. |
+| The lobby holds half of the links, not a quarter | At 1,950 calls a second on one core: from 3,500 dials a second to 2,440, and from 555 (472-576) served to 681 (604-691). That is 90 to 107% of what is served of 650. |
+| 16 greeters, 128 turns, no yield and a backlog of 512 | None, so not kept. The first 8 s of `rush-small.json` broke P6 1,742 to 2,512 times, against 0 to 4,671. |
+
+Putting a server at the head of the ordinary queue failed its test, so servers have a queue of their own. A fixed share of turns for those set aside was only
+reasoned: a signer would be one of thousands there. The earlier 6.5 s of recovery was measured with cold callers, and we did not see it again.
+
 ## What is still missed
 
-- `rush-small.json` broke P6 4,001 to 4,342 times in three runs, nearly all for calls to the busiest machine in the first 8 s. 3,720 machines catch up on the same
-  cores then. In a trace on a busier host the callee's process got 0.8 of a core, spent nearly half of it on collections, and would need 2.5.
-- At three times its capacity one core serves 80% when callers dial again, and is quick again after 6.5 s. Shedding is the difference.
-- Four cores serve only one to two and a half times what one does. Two runs in which they served under 760 are unexplained; the callers' process may be the cause.
+- `rush-small.json` still breaks P6 on one host. In its first 8 s and the drain, the workers use about 310 s of processor time: 56 for signatures, mostly in the laggards' replay,
+  39 for TLS, 27 in the scheduler and 21 for WireGuard's X25519. The callee's process uses 29 s, of which 11 are collections, 8 WireGuard's handshakes, 5 TLS and 2 the loops.
+  None of these was removed. The collections are the next to look at.
+- 12 s of `rush-hour.json` on 100 four-core hosts had 9,929 late exchanges of 24,282 with every limit opened, as many as without, and 0.6.0 had 14,107. The callee's VM is
+  full: it runs 400 machines, with 40% of its time in the kernel and 12% stolen. The callee's process gets 1.1 cores and serves 280 calls a second, of 980.
+- Nine tenths needs a lobby that holds 4 s of the excess, and was measured only up to the 10th second of a rush.
+- A flood of false claims to be a server uses up their allowance, and real servers then queue as new callers do.

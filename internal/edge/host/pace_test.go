@@ -36,3 +36,17 @@ func TestOnlyAStrangersLargeFramesArePaced(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrangersSmallFramesCountTowardsItsPace(t *testing.T) {
+	server := newServer(t, Limits{})
+	stream := rawClient(t, server)
+	for range pacedFrame/frameOverhead + 2 {
+		write(t, stream, frameOf([]byte{1}))
+		edgetest.Next(t, server.received)
+	}
+	server.mu.Lock()
+	defer server.mu.Unlock()
+	if len(server.pace) == 0 {
+		t.Error("it was not charged")
+	}
+}
