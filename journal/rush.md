@@ -77,6 +77,9 @@ was touched. With the callers' heap warmed, four cores serve 1,710 to 1,870, and
 | The lobby holds half of the links, not a quarter | At 1,950 calls a second on one core: from 3,500 dials a second to 2,440, and from 555 (472-576) served to 681 (604-691). That is 90 to 107% of what is served of 650. |
 | 16 greeters, 128 turns, no yield and a backlog of 512 | None, so not kept. The first 8 s of `rush-small.json` broke P6 1,742 to 2,512 times, against 0 to 4,671. |
 
+Without the list, one flooding address always had new greetings, and starved those set aside. The test of a flood caught that once the lobby was larger.
+Such an address now gives every second turn to them. The benchmark was not run again, since each of its callers has an address of its own.
+
 Putting a server at the head of the ordinary queue failed its test, so servers have a queue of their own. A fixed share of turns for those set aside was only
 reasoned: a signer would be one of thousands there. The earlier 6.5 s of recovery was measured with cold callers, and we did not see it again.
 

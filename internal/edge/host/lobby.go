@@ -46,6 +46,9 @@ type lobby struct {
 	// servers go first, however far behind the node is. By the uptime jumpsEarned, all that did will have been earned.
 	servers     []greeting
 	jumpsEarned time.Duration
+	// owesTurn follows a turn of an address that also has greetings set aside. The next goes
+	// to those set aside, or one address that always has new greetings would starve them.
+	owesTurn bool
 	// room is how many more it may hold.
 	room int
 	// crowded is the address that seems to hold the most. It gives way first.
@@ -106,22 +109,30 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 		g = b.aside.takeOldest(b.aside.order[0])
 	case b.empty() || b.turns == 0 || b.ahead >= maxAhead:
 		return g, false, false
+	case !b.waiting.empty() && b.owesTurn && len(b.aside.order) > 1:
+		g, answer, b.owesTurn = b.takeAside(), true, false
 	case !b.waiting.empty():
 		source, queue := b.waiting.pop()
-		g, answer, queue[0] = queue[0], true, greeting{}
+		g, answer, queue[0], b.owesTurn = queue[0], true, greeting{}, b.aside.has(source)
 		b.waiting.putBack(source, queue[1:])
 	case b.ahead >= maxAhead/16 || b.turns < maxTurns:
 		return g, false, false // one that is late already must not make the next caller wait
 	default:
-		source, queue := b.aside.pop()
-		last := len(queue) - 1
-		g, answer, queue[last] = queue[last], true, greeting{}
-		b.aside.putBack(source, queue[:last])
+		g, answer = b.takeAside(), true
 	}
 	if b.room++; answer {
 		b.turns--
 	}
 	return g, answer, true
+}
+
+// takeAside takes the newest greeting of the address whose turn it is.
+func (b *lobby) takeAside() (g greeting) {
+	source, queue := b.aside.pop()
+	last := len(queue) - 1
+	g, queue[last] = queue[last], greeting{}
+	b.aside.putBack(source, queue[:last])
+	return g
 }
 
 func (b *lobby) mustSetAside(waited time.Duration) bool {
