@@ -635,3 +635,25 @@ func TestLeapsCrashesAndALyingSourceCostOnlyTime(t *testing.T) {
 		})
 	}
 }
+
+func TestADenialThatWasLostIsToldAgainAmongMachinesThatKnowOfANewerHead(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	f.cutOff()
+	f.leap()
+	for _, m := range f.machines {
+		f.show(m)
+	}
+	f.world.Run(30 * time.Second)
+	holder := f.machines[0]
+	f.world.Network = sim.Network{Loss: 1} // of datagrams
+	f.drop = func(from, _ *sim.Node, m wire.Message) bool {
+		return from == holder.node && m.Kind() == new(wire.Denial).Kind()
+	}
+	f.tell(holder, &wire.Denial{Denial: *f.denialOf(1, f.machines[3])})
+	f.wantBlocked(holder, 3)
+	f.wantBlocked(f.machines[1])
+	f.drop = nil
+	f.world.Run(30 * time.Second)
+	f.wantBlocked(f.machines[1], 3)
+	f.wantBlocked(f.machines[2], 3)
+}
