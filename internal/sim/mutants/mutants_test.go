@@ -68,7 +68,10 @@ var mutants = []struct {
 	{"an older page replaces a newer", wideSeeds, "V2: |V5: .* knew to be out", []edit{{"core/trust/evidence.go", "layers = slices.Insert(layers, at, *bare)", "layers, at = []Sight{*bare, layers[len(layers)-1]}, 0"}}},
 	{"live peers' pages not asked for", directed("V3TheLive"), "V3: ", []edit{{"role/agent/evidence.go", "slots = append(slots, p.Credential.Slot)", "_ = p"}}},
 	{"a contact waits for no page", directed("V3ANewContact"), "V3: .* did not wait", []edit{{"role/agent/contact.go", "err == nil && !a.head.Known.Knows(credential.Slot)", "false"}}},
-	{"entries count below the pin and the admission", directed("V4"), "V4: ", []edit{{"role/agent/view.go", "v.head.At(slot).Height() >= v.floor", "true"}}},
+	{"entries count below the pin and the admission", directed("V4"), "V4: ", []edit{
+		{"role/agent/agent.go", "a.floor = max(a.keys.floor, a.keys.pin.Height)", ""},
+		{"role/agent/self.go", "max(a.floor, credential.Admitted)", "0"},
+	}},
 	{"anyone gets pages", wideSeeds, "V5: .* gave", []edit{{"protocol/access/outside.go", "l.sendPages(m.After, slots)", "l.sendPages(m.After, append(slots, 0))"}}},
 	{"no share for random peers", directed("W1NoMessage"), "W1: ", []edit{{"protocol/relay/trial.go", "return r.budget.TokensAt", "return why == hearsay && r.budget.TokensAt"}}},
 	{"dials for news have no budget", directed("W1Every"), "W1: ", []edit{{"protocol/relay/trial.go", "return r.budget.TokensAt", "return true || r.budget.TokensAt"}}},
