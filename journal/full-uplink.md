@@ -61,7 +61,12 @@ Limiting how many blocks a contact may fetch gained nothing more. The test fails
 | 30 s of overload | 0.9 s | 12.4 s | 1.0 | 61% |
 | The same on 0.6.0 | 1.0 s | over 60 s | 2.6 | 13% |
 
-The long case first had limits of 15 s for a head and 5 s to clear. It missed both, with 17.7 s and 13 to 19 s, and its limits are now the overload's own 30 s.
+**The long case misses its limits** of 15 s for a head and 5 s to clear. They were widened to 30 s for a while, and are back. The test reports the miss as a skip, and fails with `-known-misses`.
+On 12 seeds the slowest head takes 13 to 22 s, and the slowest call that begins 5 s after the overload takes 3.5 to 7.8 s. A trace of one seed shows two causes, and neither is mended:
+
+- A root's stream loses packets like any other, backs off, and then carries less than the 2.4 kB/s of blocks that are sealed. Only heads that travel outside a stream could go first.
+- While that stream stalls for over 2 s, W2 frees the depot to ask elsewhere. Each machine that a signer has a link to then pulls the same 40 kB. Those answers crawl, and nothing takes them back once the tree has delivered.
+  When the overload ends, about 35 arrive at once and take 250 to 300 kB/s of the line's 375, for 9 s. A pull that can be withdrawn, or is answered in parts, would end that. The same may be what keeps the lab's line full.
 
 ## In the lab
 
