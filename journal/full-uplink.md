@@ -83,6 +83,9 @@ a peer that has restarted, so it was not kept. It was not tried again after cont
 Silence is now measured in the path's own round trips, as the contact and the first handshake showed them. By itself that halved the contacts, and seed 1 was still late 1,404 times and stayed full.
 So the second contacts were a symptom, and what keeps that line full is not known. In the same runs seed 36 was late 47 to 80 times, seed 2 once, and seed 3 on a calm host 369 times.
 
+On ten hosts, seeds 211 to 213 were late 114, 1,006 and 159 times, and 0.6.0 was late 1,911 and 2,429 times on the first two.
+`thin-link.json` fails there on both versions, since each host gets a tenth of the line. The root's block then outlasts the 20 s hold. We take it to be the same fault as in the long case, without having traced it: pulls that cannot be withdrawn.
+
 ## Not done
 
 - **A cap on a machine's dials.** The first burst leaves before any is known to be slow, so the cap would be fixed, at about eight. A server with 300 peers would then need 15 s after a rotation.
