@@ -80,6 +80,10 @@ was touched. With the callers' heap warmed, four cores serve 1,710 to 1,870, and
 Without the list, one flooding address always had new greetings, and starved those set aside. The test of a flood caught that once the lobby was larger.
 Such an address now gives every second turn to them. The benchmark was not run again, since each of its callers has an address of its own.
 
+That left a hole, which a second reader found in the model. An address that keeps 20 greetings waiting is never set aside, and 300 of 300 callers that had been shed were then never served.
+Now any address that holds more greetings gives way every second turn, and those set aside always get one turn in 17. All 300 are served. Such an address still takes half of the turns:
+after a rush, 4,164 of 10,121 calls fail beside it, against 5,955 before and 587 without it. The benchmark and the lab were not run again.
+
 Putting a server at the head of the ordinary queue failed its test, so servers have a queue of their own. A fixed share of turns for those set aside was only
 reasoned: a signer would be one of thousands there. The earlier 6.5 s of recovery was measured with cold callers, and we did not see it again.
 

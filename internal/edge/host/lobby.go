@@ -18,6 +18,8 @@ const (
 	// maxAhead is how many new links may wait for the node before no more greetings are answered.
 	// It is about a WAN round trip of work, or the node would idle while the next ones shake hands.
 	maxAhead = 256
+	// asideShare is how many new greetings at most are answered before one that is set aside.
+	asideShare = 16
 
 	// A server's greeting goes first. Anyone can claim that, so one may for each jumpEvery, and maxJumps at once.
 	jumpEvery, maxJumps = 20 * time.Millisecond, 64
@@ -46,9 +48,9 @@ type lobby struct {
 	// servers go first, however far behind the node is. By the uptime jumpsEarned, all that did will have been earned.
 	servers     []greeting
 	jumpsEarned time.Duration
-	// owesTurn follows a turn of an address that also has greetings set aside. The next goes
-	// to those set aside, or one address that always has new greetings would starve them.
-	owesTurn bool
+	// owed counts towards a turn for those set aside, whom new greetings would otherwise starve.
+	// They get one for each asideShare, and one after each of an address that holds more greetings.
+	owed int
 	// room is how many more it may hold.
 	room int
 	// crowded is the address that seems to hold the most. It gives way first.
@@ -109,12 +111,16 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 		g = b.aside.takeOldest(b.aside.order[0])
 	case b.empty() || b.turns == 0 || b.ahead >= maxAhead:
 		return g, false, false
-	case !b.waiting.empty() && b.owesTurn && len(b.aside.order) > 1:
-		g, answer, b.owesTurn = b.takeAside(), true, false
+	case !b.waiting.empty() && !b.aside.empty() && b.owed >= asideShare:
+		g, answer, b.owed = b.takeAside(), true, 0
 	case !b.waiting.empty():
 		source, queue := b.waiting.pop()
-		g, answer, queue[0], b.owesTurn = queue[0], true, greeting{}, b.aside.has(source)
+		g, answer, queue[0] = queue[0], true, greeting{}
 		b.waiting.putBack(source, queue[1:])
+		b.owed = min(b.owed+1, asideShare)
+		if others := len(b.aside.order) > 1 || !b.aside.has(source); others && b.held(source) > 0 {
+			b.owed = asideShare
+		}
 	case b.ahead >= maxAhead/16 || b.turns < maxTurns:
 		return g, false, false // one that is late already must not make the next caller wait
 	default:

@@ -180,6 +180,32 @@ func TestOneAddressCannotCrowdOthersOutOfTheLobby(t *testing.T) {
 	}
 }
 
+func TestACallerThatWasShedGetsInThoughNewGreetingsNeverEnd(t *testing.T) {
+	for seed := range uint64(12) {
+		m, shed := newModel(seed), make([]*modelCall, 1+seed/2*10)
+		for at := time.Duration(0); at < 30*time.Second; at += time.Millisecond {
+			m.at(at, func() { // too few to be set aside, from one address or from many
+				for n := uint64(0); n < 20; n++ {
+					if source := netip.AddrFrom4([4]byte{192, 0, 2, byte(n * (seed % 2))}); m.lobby.held(source) < 20 {
+						m.dial(&modelCall{source: source, began: -time.Hour})
+					}
+				}
+			})
+		}
+		for i := range shed {
+			c := &modelCall{source: netip.AddrFrom4([4]byte{198, 51, 100, byte(i)}), claim: claimAgain, began: time.Second + time.Duration(i)*300*time.Millisecond}
+			shed[i] = c
+			m.at(c.began, func() { m.dial(c) })
+		}
+		m.run()
+		for _, c := range shed {
+			if c.served == 0 || c.dialled != c.began {
+				t.Fatalf("seed %d: a call at %v was shed again", seed, c.began)
+			}
+		}
+	}
+}
+
 func TestAServerGetsInAtOnceDuringARush(t *testing.T) {
 	for seed := range uint64(6) {
 		m := newModel(seed)
