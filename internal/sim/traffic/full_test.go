@@ -234,6 +234,9 @@ func TestAFullUplinkSlowsADepotOnlyWhileItIsOverloaded(t *testing.T) {
 			if dials > 1.2 || worked < 0.5 {
 				t.Error("delay made more dials, or stopped the depot")
 			}
+			if b.Run(c.overload - c.recovery); b.longest(b.calls, ended+c.overload) > callLimit || b.longest(b.heads, 0) >= c.overload {
+				t.Error("the line takes longer to clear than it took to fill")
+			}
 			report := t.Error
 			if c.overload > c.head && !*knownMisses {
 				report = t.Skip
