@@ -3,6 +3,7 @@ package upgrade
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,8 +13,11 @@ import (
 
 	"meshlock/e2e/harness"
 	"meshlock/e2e/promises/check"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
+	"meshlock/internal/role/agent/store"
 )
 
 // The first two of a depot are its roots. Those of leeds are upgraded and those of york are not, and
@@ -203,9 +207,16 @@ func TestOldAndUpgradedAgentsCatchUpFromEachOther(t *testing.T) {
 	guests := f.invite(f.Signers[1])
 	f.freeze(guests)
 	old := f.named("leeds2")[0]
-	heads := func() int64 { return harness.Must(os.Stat(filepath.Join(old.Dir.Data(), "heads")))(t).Size() }
+	genesis := new(trust.State)
+	genesis.Network = f.status(old.Node).Network
+	stored := func() uint64 { // the height of the whole roster in its file
+		copied := disk.NewMemory()
+		f.must(copied.Write(store.HeadsFile, harness.Must(os.ReadFile(filepath.Join(old.Dir.Data(), store.HeadsFile)))(t)))
+		heads, _, err := store.OpenHeads(copied, new(trust.Verifier), genesis, nil, rand.New(rand.NewPCG(1, 1)))
+		f.must(err)
+		return heads.State().Height()
+	}
 	f.stop(f.named("leeds2", "leeds3", "york2", "york3")...)
-	before := heads()
 	for _, m := range f.running() {
 		f.run(m.Node, "rotate")
 	}
@@ -227,11 +238,14 @@ func TestOldAndUpgradedAgentsCatchUpFromEachOther(t *testing.T) {
 	}
 
 	f.stop(f.named("york0", "york1")...)
+	if before := stored(); before+blocks > top {
+		t.Fatalf("%s is at height %d of %d already", old.Name, before, top)
+	}
 	returns("leeds2")
-	// 0.6.0 reports a head before it has the roster, and stores the roster in this file.
-	for giveUp := time.Now().Add(check.Reach); heads() < before+largeRoster*16; time.Sleep(100 * time.Millisecond) {
+	// 0.6.0 reports a head before it has the roster.
+	for giveUp := time.Now().Add(check.Reach); stored() < top; time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(giveUp) {
-			t.Fatalf("%s has not stored its new roster", old.Name)
+			t.Fatalf("%s has not stored its new roster: it is at height %d of %d", old.Name, stored(), top)
 		}
 	}
 	f.stop(f.named("leeds0", "leeds1")...)
