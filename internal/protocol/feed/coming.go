@@ -230,7 +230,7 @@ func (pl *puller) held(p *peer, s supply) bool {
 func (pl *puller) heldByWord(p *peer, s supply, waited time.Duration) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
 	// The top of a depot's tree has nobody to wait for, even if it has only just come there.
-	hasParent := slices.ContainsFunc(pl.peers, func(parent *peer) bool { return parent.follow != 0 && pl.inDepot(parent) })
+	hasParent := pl.hasParent()
 	if p.follow != 0 && (!hasParent || pl.inDepot(p) || p.delivered > 0) || pl.isServer() || far(own, p.height) {
 		return false
 	}

@@ -141,7 +141,7 @@ func (b *board) chase(r *rumour) {
 
 // patience is how long after the first word of a rumour a holder may be asked.
 func (b *board) patience(r *rumour, holder *peer) time.Duration {
-	hasParent := slices.ContainsFunc(b.peers, func(p *peer) bool { return p.follow != 0 && b.inDepot(p) })
+	hasParent := b.hasParent()
 	switch {
 	case b.isServer(), b.inDepot(holder), holder.follow != 0 && !hasParent:
 		return 0

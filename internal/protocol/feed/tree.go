@@ -124,3 +124,8 @@ func (g *guide) sourcesFor(asker uint32, depot roster.Depot) wire.Sources {
 	}
 	return answer
 }
+
+// hasParent reports whether this node follows a machine of its own depot.
+func (st *station) hasParent() bool {
+	return slices.ContainsFunc(st.peers, func(p *peer) bool { return p.follow != 0 && st.inDepot(p) })
+}
