@@ -153,3 +153,8 @@ func (t *Trail) CheckJoin(v *Verifier, j *JoinRequest) error {
 	}
 	return j.Application.Check(v, t.Network)
 }
+
+// SignedBy reports whether a key is that of the grant's issuer. It needs no head.
+func (g *Grant) SignedBy(v *Verifier, network Hash, key PublicKey) bool {
+	return !key.Weak() && v.Verify(key, g.statement(network), g.Signature)
+}
