@@ -45,6 +45,10 @@ func (c config) keepStanding(routes []route, own netip.Addr) error {
 	return errors.Join(c.keepUnreachable(routes), keepTable(new(nftables.Conn), standingTable, c.chains(own)))
 }
 
+// beforeJoining is ahead of connection tracking, which joins fragments whatever
+// interfaces they came by, and gives the whole packet that of the last.
+var beforeJoining = nftables.ChainPriorityRef(*nftables.ChainPriorityConntrackDefrag - 50)
+
 // A chain is rules at one hook.
 type chain struct {
 	nftables.Chain
@@ -66,11 +70,11 @@ func (c config) chains(own netip.Addr) []chain {
 		in = append(in, inRange(source, excluded, expr.VerdictAccept))
 		out = append(out, inRange(destination, excluded, expr.VerdictAccept))
 	}
+	in = append(in, inRange(source, trust.MeshPrefix, expr.VerdictDrop))
 	return []chain{
-		{
-			nftables.Chain{Name: "fence", Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw},
-			append(in, inRange(source, trust.MeshPrefix, expr.VerdictDrop)),
-		},
+		{nftables.Chain{Name: "fence-first", Hooknum: nftables.ChainHookPrerouting, Priority: beforeJoining}, in},
+		// Saved rulesets name this one at this priority, and would be refused whole if it had another.
+		{nftables.Chain{Name: "fence", Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw}, in},
 		{ // Sent and forwarded packets both pass here, after every rerouting and DNAT.
 			nftables.Chain{Name: "fence-out", Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityFilter},
 			append(out, inRange(destination, trust.MeshPrefix, expr.VerdictDrop)),
@@ -98,13 +102,30 @@ func inRange(offset uint32, addresses netip.Prefix, verdict expr.VerdictKind) []
 	}
 }
 
-// keepTable rewrites a table in one transaction, unless it has these rules.
-func keepTable(writer *nftables.Conn, table *nftables.Table, chains []chain) error {
-	differs := func(c chain) bool {
-		found, _ := new(nftables.Conn).GetRules(table, &c.Chain) // what cannot be read is rewritten
-		return !slices.EqualFunc(found, c.rules, func(a *nftables.Rule, b []expr.Any) bool { return reflect.DeepEqual(a.Exprs, b) })
+// isWhole reports whether a table is in force with just these chains. What cannot be read is not.
+func isWhole(table *nftables.Table, chains []chain) bool {
+	reader := new(nftables.Conn)
+	if found, err := reader.ListTableOfFamily(table.Name, table.Family); err != nil || table != ownedTable && found.Flags != 0 { // such as dormant
+		return false
 	}
-	if !slices.ContainsFunc(chains, differs) {
+	found, _ := reader.ListChainsOfTableFamily(table.Family)
+	found = slices.DeleteFunc(found, func(c *nftables.Chain) bool { return c.Table.Name != table.Name })
+	return slices.EqualFunc(found, chains, func(got *nftables.Chain, wanted chain) bool {
+		rules, _ := reader.GetRules(table, got)
+		got.Table = table
+		return reflect.DeepEqual(got, wanted.in(table)) &&
+			slices.EqualFunc(rules, wanted.rules, func(a *nftables.Rule, b []expr.Any) bool { return reflect.DeepEqual(a.Exprs, b) })
+	})
+}
+
+func (c chain) in(table *nftables.Table) *nftables.Chain {
+	c.Table, c.Type, c.Policy = table, nftables.ChainTypeFilter, new(nftables.ChainPolicyAccept)
+	return &c.Chain
+}
+
+// keepTable rewrites a table in one transaction, unless it is whole.
+func keepTable(writer *nftables.Conn, table *nftables.Table, chains []chain) error {
+	if isWhole(table, chains) {
 		return nil
 	}
 	if table != ownedTable {
@@ -113,8 +134,7 @@ func keepTable(writer *nftables.Conn, table *nftables.Table, chains []chain) err
 	}
 	writer.FlushTable(table)
 	for _, c := range chains {
-		c.Table, c.Type = table, nftables.ChainTypeFilter
-		added := writer.AddChain(&c.Chain)
+		added := writer.AddChain(c.in(table))
 		for _, rule := range c.rules {
 			writer.AddRule(&nftables.Rule{Table: table, Chain: added, Exprs: rule})
 		}
