@@ -13,7 +13,9 @@ func (p *Proposal) Describe() []string {
 	for i := range p.Machines {
 		k := &p.Machines[i]
 		machine := fmt.Sprintf("the machine at %s, known only by its roster entry %.16s", trust.MeshAddress(k.Slot), k.Identity)
-		if !k.StandsIn() {
+		if !k.StandsIn() && k.Name == "" {
+			machine = fmt.Sprintf("the machine at %s, known only by its identity %.16s", trust.MeshAddress(k.Slot), k.Identity)
+		} else if !k.StandsIn() {
 			machine = fmt.Sprintf("machine %q of depot %q (%s, identity %.16s, named by %q)",
 				k.Name, k.Depot, trust.MeshAddress(k.Slot), k.Identity, p.Authority().Signers[k.Voucher].Name)
 		}

@@ -238,13 +238,18 @@ func (p *Proposal) checkContent() error {
 	return nil
 }
 
+// Unnamed stands for a machine whose credential the proposer lacks. It is all that an approver signs of it.
+func Unnamed(t trust.Target) *trust.Credential {
+	return &trust.Credential{Subject: trust.Subject{Identity: t.Identity}, Slot: t.Slot, Admitted: t.Admitted}
+}
+
 // checkNames makes sure that a signer gave each machine the name that is shown.
 // That signer may be a stolen one, so Describe says who it was.
 func (p *Proposal) checkNames(v *trust.Verifier) error {
 	signers, network := p.Authority().Signers, p.Network()
 	for i := range p.Machines {
 		k := &p.Machines[i]
-		if k.StandsIn() && i >= p.kept() {
+		if k.StandsIn() && i >= p.kept() || i < p.kept() && *k == *Unnamed(k.Target()) {
 			continue // Describe shows only what is signed of it
 		}
 		if int(k.Voucher) >= len(signers) || !v.Verify(signers[k.Voucher].SigningKey, k.VouchStatement(network), k.Vouch) {

@@ -32,6 +32,9 @@ func NewBuilder(parent *State, directory *Directory, v *Verifier) *Builder {
 // Len returns the number of updates added.
 func (b *Builder) Len() int { return len(b.entries) }
 
+// Meant is the Roll after the updates so far.
+func (b *Builder) Meant(t Target) *Credential { return b.directory.Meant(t) }
+
 // Add puts an update in the block and returns the outcome of each item. An
 // update of a signer's sequence goes in even if all its items are refused,
 // because that uses up its number.

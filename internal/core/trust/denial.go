@@ -213,12 +213,7 @@ func (d *Denial) settled(s *Sight) bool {
 	case DenyDisable:
 		return d.CheckSigners(s.Authority()) != nil
 	case DenyRemoval:
-		for id := range SignerID(len(d.Change.Authority.Signers)) {
-			if d.Removes(id) != nil && s.Authority().handOver(id) == nil {
-				return false
-			}
-		}
-		return true
+		return !d.asksFor(s, anyHandOver)
 	default:
 		return !slices.ContainsFunc(d.Targets, func(t Target) bool { return !s.Gone(t) })
 	}

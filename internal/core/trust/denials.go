@@ -43,6 +43,8 @@ type Denials struct {
 	sum      [4]uint64
 
 	forgotten []Hash
+	owed      map[SignerID][]Target
+	ended     []*Denial
 }
 
 type known struct {
@@ -74,7 +76,7 @@ func (d *Denial) rankOfKind() DenialKind {
 
 // NewDenials returns an empty set at a head.
 func NewDenials(head *Sight) *Denials {
-	set := &Denials{head: head, whole: head.Whole(), count: count{takenPast: map[SignerID]int{}}}
+	set := &Denials{head: head, whole: head.Whole(), owed: map[SignerID][]Target{}, count: count{takenPast: map[SignerID]int{}}}
 	set.Restore(nil)
 	return set
 }
@@ -89,7 +91,7 @@ func (set *Denials) Restore(denials []*Denial) {
 		all = append(all, &known{Denial: d, id: d.ID()})
 	}
 	slices.SortFunc(all, earlier)
-	*set = Denials{head: set.head, whole: set.whole, forgotten: set.forgotten, count: newCount(set.head, set.takenPast),
+	*set = Denials{head: set.head, whole: set.whole, forgotten: set.forgotten, owed: set.owed, ended: set.ended, count: newCount(set.head, set.takenPast),
 		byID: map[Hash]*known{}, bySlot: map[uint32][]naming{}, unseen: map[uint64][]naming{}, queues: map[SignerID][]*known{}}
 	var lone []*known
 	for _, k := range slices.CompactFunc(all, func(a, b *known) bool { return a.id == b.id }) {
@@ -116,12 +118,15 @@ func (set *Denials) Restore(denials []*Denial) {
 		set.place(k)
 	}
 	set.weighProofs()
+	for id := range set.queues {
+		set.noteOwed(id)
+	}
 }
 
 // stale reports whether a denial's signatures ended too long ago to report.
 func (set *Denials) stale(k *known) bool {
 	a := set.whole.Authority()
-	return !reportsLapses(set.whole) && a.Epoch == set.head.Authority().Epoch && k.CheckSigners(a) != nil
+	return !reportsLapses(set.whole) && a.Epoch == set.head.Authority().Epoch && set.checkSigners(k.Denial, a) != nil
 }
 
 func reportsLapses(s *Sight) bool {
@@ -158,6 +163,9 @@ func (set *Denials) Add(v *Verifier, d *Denial) (news bool, err error) {
 	} else {
 		set.place(k)
 	}
+	if d.lone() {
+		set.noteOwed(d.Signer)
+	}
 	return true, nil
 }
 
@@ -174,16 +182,28 @@ func (set *Denials) check(k *known) error {
 // A secret, and the lone denial of a signer that is removed as stolen, have only the newest of all.
 func (set *Denials) signersOf(d *Denial, since *Sight) (*Authority, error) {
 	newest := set.head.Authority()
-	err := d.CheckSigners(newest)
+	err := set.checkSigners(d, newest)
 	if err == nil || d.Kind == DenyDisable || d.lone() && newest.handOver(d.Signer).stolen() {
 		return newest, err
 	}
 	for epoch := newest.Epoch; epoch > since.Authority().Epoch; epoch-- {
-		if a := &set.head.Epochs[epoch-1].Summary.Authority; d.CheckSigners(a) == nil {
+		if a := &set.head.Epochs[epoch-1].Summary.Authority; set.checkSigners(d, a) == nil {
 			return a, nil
 		}
 	}
 	return newest, err
+}
+
+// checkSigners is CheckSigners, but lets a carried notice outlast recoveries, which cannot revoke its machines first.
+func (set *Denials) checkSigners(d *Denial, a *Authority) error {
+	for d.Kind == DenyCarried && a.Epoch > d.Epoch {
+		opening := &set.head.Epochs[a.Epoch]
+		if opening.Summary.Recovered() != opening.Header.Height {
+			break
+		}
+		a = &set.head.Epochs[a.Epoch-1].Summary.Authority
+	}
+	return d.CheckSigners(a)
 }
 
 // place opens a denial that has passed check, unless it is silenced or settled.
@@ -275,11 +295,12 @@ func (set *Denials) Forgotten() []Hash {
 // Follow moves the set to the next sight. Applied is nil after a jump, or when only evidence has come.
 func (set *Denials) Follow(next *Sight, applied []Applied) {
 	last, lastWhole := set.head, set.whole
-	set.head, set.whole = next, next.Whole()
-	newEpoch := set.whole.Authority().Epoch != lastWhole.Authority().Epoch
-	if newEpoch {
+	newEpoch := next.Whole().Authority().Epoch != lastWhole.Authority().Epoch
+	if set.ended = nil; newEpoch {
 		clear(set.takenPast)
+		defer set.noteEnded(set.list(set.inForce), last)
 	}
+	set.head, set.whole = next, next.Whole()
 	again := newEpoch || next.Authority().Epoch != last.Authority().Epoch || reportsLapses(lastWhole) && !reportsLapses(set.whole) ||
 		applied == nil && set.whole.Head() != lastWhole.Head() && len(set.byID) > set.spent
 	for i := 0; i < len(applied) && !again && len(set.byID) > set.spent; i++ {
@@ -353,7 +374,7 @@ func (set *Denials) Digest() (digest [8]byte) {
 
 // Clone returns a set that later changes to this one leave alone.
 func (set *Denials) Clone() *Denials {
-	clone := &Denials{head: set.head, whole: set.whole, byID: set.byID, count: count{takenPast: maps.Clone(set.takenPast)}}
+	clone := &Denials{head: set.head, whole: set.whole, byID: set.byID, owed: maps.Clone(set.owed), count: count{takenPast: maps.Clone(set.takenPast)}}
 	clone.Restore(nil)
 	return clone
 }

@@ -328,7 +328,7 @@ func TestD7NoDenialEndsUnreportedWhileItsMachineIsIn(t *testing.T) {
 func TestD7AChangeLetsBackInExactlyWhomItIsSaidTo(t *testing.T) {
 	eachSeed(t, func(b *board) {
 		set, retirement := b.set(b.randomDenials()...), b.Remove(1, 0, 0, false)
-		before, said := b.refused(set), set.EndedBy(&retirement.Change.Authority, false)
+		before, said := b.refused(set), set.EndedBy(retirement.Change, false)
 		b.commit(retirement)
 		back := slices.DeleteFunc(before, func(m int) bool { return slices.Contains(b.refused(set), m) })
 		if !slices.Equal(b.targets(back...), said) {

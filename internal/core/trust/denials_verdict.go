@@ -17,8 +17,7 @@ func (set *Denials) Refuses(k *Credential) error {
 		}
 		// The gate may go by an entry from before the cut-off, since a page cannot tell a rotation from a re-vouch. The removal can.
 		at := cmp.Or(set.head.Showing(k), set.head.At(k.Slot))
-		if at.Authority().handOver(k.Voucher) == nil && set.countsAt(r, at) &&
-			!slices.ContainsFunc(r.Change.Revouches, func(kept Revouch) bool { return kept.Machine == k.Target() }) {
+		if r.shutsOut(k, at) && set.countsAt(r, at) {
 			return ErrSignerSuspended
 		}
 	}
@@ -28,7 +27,7 @@ func (set *Denials) Refuses(k *Credential) error {
 // Blocks reports whether a revocation of a machine is in force.
 func (set *Denials) Blocks(t Target) bool {
 	return slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool {
-		return n.Names(t) && set.inForce(n.by) && set.countsAt(n.by, set.head.At(t.Slot))
+		return n.MayName(t) && set.inForce(n.by) && set.countsAt(n.by, set.head.At(t.Slot))
 	})
 }
 
@@ -84,14 +83,6 @@ func (set *Denials) budgetSince(id SignerID, since *Sight) int {
 
 // Enforces reports whether a denial is in force.
 func (set *Denials) Enforces(id Hash) bool { return set.inForce(set.byID[id]) }
-
-// Suspends reports whether a denial removes a signer that the log still trusts.
-func (set *Denials) Suspends(id SignerID) bool {
-	return set.head.Authority().Active(id) != nil && slices.ContainsFunc(set.removals, func(r *known) bool { return r.Removes(id) != nil })
-}
-
-// Removals returns the known denials that remove a signer, open or lapsed.
-func (set *Denials) Removals() []*Denial { return set.anyRemovals }
 
 // LockOff reports whether a secret that the newest authority lists was presented.
 func (set *Denials) LockOff() bool { return set.secrets > 0 }
@@ -161,14 +152,18 @@ func (set *Denials) Issue(id SignerID, signingKey PrivateKey, target Target, uni
 	return NewDenialIn(set.head.Authority().Epoch, set.head.Network, id, signingKey, target, issued)
 }
 
-// EndedBy returns the machines that would be let back in under the next authority, by slot. It adds
+// EndedBy returns, by slot, the machines that a change would let back in if it did not wait for those AtStake. It adds
 // those of lone denials that are not in force, if asked, since a thief may have displaced them.
-func (set *Denials) EndedBy(next *Authority, displaced bool) []Target {
-	current := set.head.Authority()
-	survives := func(n naming) bool { return set.inForce(n.by) && n.by.CheckSigners(next) == nil }
+func (set *Denials) EndedBy(change *Change, displaced bool) []Target {
+	ends := func(k *known) bool {
+		if rank, _ := set.rank(k); k.lone() && set.inForce(k) && rank >= set.budgetAfter(change, k.Signer) {
+			return true
+		}
+		return set.checkSigners(k.Denial, set.head.Authority()) == nil && k.CheckSigners(&change.Authority) != nil
+	}
 	return set.machines(func(k *known, t Target) bool {
-		return (set.inForce(k) || displaced) && k.CheckSigners(current) == nil && k.CheckSigners(next) != nil &&
-			!slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool { return n.Names(t) && survives(n) })
+		return (set.inForce(k) || displaced) && ends(k) &&
+			!slices.ContainsFunc(set.bySlot[t.Slot], func(n naming) bool { return n.Names(t) && set.inForce(n.by) && !ends(n.by) })
 	})
 }
 
@@ -195,7 +190,7 @@ type Trouble struct {
 	Lapsed []Target
 	// Carried lists the machines that only this node's stored notices block.
 	Carried []Target
-	// Unremoved lists the signers that are trusted again, since their approved removal no longer counts.
+	// Unremoved lists the signers whose approved removal no longer counts.
 	Unremoved []SignerID
 }
 
@@ -209,7 +204,9 @@ func (set *Denials) Trouble() (t Trouble) {
 		} else if set.overran(id) || slices.ContainsFunc(beyond, func(t Target) bool { return !set.head.Gone(t) }) {
 			t.Overspent = append(t.Overspent, id)
 		}
-		if !set.Suspends(id) && slices.ContainsFunc(set.anyRemovals, func(d *Denial) bool { return d.Removes(id) != nil }) {
+	}
+	for id := range SignerID(len(set.head.Authority().Signers)) {
+		if set.unremoved(id) {
 			t.Unremoved = append(t.Unremoved, id)
 		}
 	}

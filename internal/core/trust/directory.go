@@ -186,6 +186,14 @@ func (d *Directory) Holder(t Target) *Credential {
 	return nil
 }
 
+// Meant returns the current credential that a target MayName, or nil. It is a Roll.
+func (d *Directory) Meant(t Target) *Credential {
+	if k := d.Slot(t.Slot); k != nil && t.MayName(k.Target()) {
+		return k
+	}
+	return nil
+}
+
 // ByIdentity returns the credential of a current machine, or nil.
 func (d *Directory) ByIdentity(identity PublicKey) *Credential {
 	return d.find(func(l *Directory) uint32 { return l.identities[identity] }, func(k *Credential) bool { return k.Identity == identity })

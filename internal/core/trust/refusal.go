@@ -49,6 +49,7 @@ const (
 	ErrNotAFork
 	ErrCredentialKnown
 	ErrCredentialUnknown
+	ErrEndsDenial
 )
 
 var reasons = [...]string{
@@ -93,6 +94,7 @@ var reasons = [...]string{
 	ErrNotAFork:           "the two heads do not conflict",
 	ErrCredentialKnown:    "the log already has the credential of that slot",
 	ErrCredentialUnknown:  "the log has lacked this machine's credential since a recovery; an agent from 0.6.0 on gives it",
+	ErrEndsDenial:         "the change would end a denial that machines enforce",
 }
 
 func (r Refusal) Error() string {

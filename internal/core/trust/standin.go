@@ -56,6 +56,12 @@ func (t Target) Names(holder Target) bool {
 	return holder.Admitted <= t.Since() && holder.occupant() == t.occupant()
 }
 
+// MayName is Names, and is also true of a stand-in whose entry has the target's occupant. Nothing else tells
+// whose it is. That is wrong for 1 in 65,536 machines that took over the slot in the lost blocks.
+func (t Target) MayName(holder Target) bool {
+	return t.Names(holder) || holder.StandsIn() && t.Slot == holder.Slot && t.occupant() == holder.occupant()
+}
+
 // StandsIn reports whether k is a StandIn.
 func (k *Credential) StandsIn() bool { return k.Admitted == 0 }
 

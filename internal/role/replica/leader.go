@@ -114,6 +114,7 @@ func (g *reign) tick() {
 	g.call(g.driver.Tick())
 	if err := g.driver.Rejected(); err != nil && g.ticks%ticksPerSecond == 0 {
 		g.env.Log().Warn("building the block again", "error", err)
+		g.giveUpChange(err)
 		g.startHeight()
 	}
 	g.tickBeacon()
@@ -121,8 +122,17 @@ func (g *reign) tick() {
 
 // suspended withdraws a proposal that signers will no longer vote for.
 func (g *reign) suspended() {
-	if g.proposal != nil && slices.ContainsFunc(g.proposal.Entries, func(e trust.Entry) bool { return isSuspended(g.feed.Denials(), &e.Update) }) {
+	if g.proposal != nil && g.feed.Denials().CheckBlock(g.proposal, g.ledger.Directory()) != nil {
 		g.startHeight()
+	}
+}
+
+// giveUpChange keeps a change that signers refuse, for a denial that this replica lacks, from holding up all else.
+func (g *reign) giveUpChange(cause error) {
+	for _, e := range g.proposal.Entries {
+		if s := g.pool.byHash[e.Update.Hash()]; s != nil && e.Update.Change != nil {
+			g.refuse([]refusal{{s, cause}})
+		}
 	}
 }
 
@@ -177,7 +187,7 @@ func (g *reign) inherited() *trust.Proposal {
 		return nil
 	}
 	proposal, err := trust.CheckProposal(g.head(), g.ledger.Directory(), g.verifier, block)
-	if err != nil {
+	if err != nil || g.feed.Denials().CheckBlock(proposal, g.ledger.Directory()) != nil {
 		return nil
 	}
 	return proposal

@@ -83,10 +83,10 @@ func (k *packing) takeInTurn(queues [][]*submission) {
 }
 
 func (k *packing) add(u *trust.Update) error {
-	if isSuspended(k.denials, u) {
-		return trust.ErrSignerSuspended
-	}
 	if err := u.CheckNewKeys(k.head.Authority()); err != nil {
+		return err
+	}
+	if err := k.denials.CheckUpdate(u, k.builder.Meant); err != nil {
 		return err
 	}
 	outcomes, err := k.builder.AddChecked(u)
@@ -96,13 +96,6 @@ func (k *packing) add(u *trust.Update) error {
 		}
 	}
 	return err
-}
-
-// isSuspended reports an update that signers would not vote for, because a
-// denial has removed its author.
-func isSuspended(denials *trust.Denials, u *trust.Update) bool {
-	_, sequenced := u.Kind.Sequence()
-	return sequenced && denials.Suspends(u.Signer)
 }
 
 // sortRivals puts authority changes in the order of the fork choice.

@@ -37,7 +37,9 @@ func (s *Signer) denied(d *trust.Denial) {
 		s.sealOwnSoon()
 	case d.Kind == trust.DenyApproved:
 		s.standByToSeal(d)
-	case d.Kind == trust.DenyRemoval:
+	}
+	// It may hold back a change, or end what did.
+	if len(s.Denials().Removals()) > 0 || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.started && h.Change != nil }) {
 		s.env.Post(s.settleProposals)
 	}
 }
@@ -119,7 +121,7 @@ func (o *outbox) retarget(j *job) {
 func (s *Signer) approveAgain(d *trust.Denial) {
 	unsealable := slices.DeleteFunc(slices.Clone(d.Targets), func(t trust.Target) bool { return s.sealable(t) == t })
 	if len(unsealable) > 0 && s.sound() {
-		s.approveDenied(d, retargeted(unsealable, s.sealable))
+		s.approveDenied(d, unsealable)
 	}
 }
 
@@ -157,9 +159,7 @@ func (o *outbox) sealApproved(d *trust.Denial) (err error) {
 
 // approveDenied gives this signer's word for machines that a denial blocks, and whose proof the log cannot take.
 func (s *Signer) approveDenied(d *trust.Denial, targets []trust.Target) {
-	if p, err := s.Draft(Draft{Revoke: targets}); err == nil && s.Denials().Enforces(d.ID()) {
-		if err := s.approveUnasked(p); err != nil {
-			s.env.Log().Warn("cannot propose the revocation behind a denial", "error", err)
-		}
+	if s.Denials().Enforces(d.ID()) {
+		s.approveRevocation(targets)
 	}
 }

@@ -180,7 +180,7 @@ func TestRetiringAStolenKeyCutsOffNoMoreThanItsBudget(t *testing.T) {
 }
 
 func TestD7ADenialThatMissedTheRetirementIsReportedAndNothingInheritsIt(t *testing.T) {
-	c := newCluster(t, 5)
+	c := newCluster(t, 7) // a quorum does without its holder
 	targets := c.enrol(2, 1)
 	c.signers[0].node.Crash()
 	c.withholdDenials()
@@ -189,7 +189,7 @@ func TestD7ADenialThatMissedTheRetirementIsReportedAndNothingInheritsIt(t *testi
 	if ended := trusttest.Must(c.signers[4].Review(p)).DenialsEnded; len(ended) != 1 {
 		t.Fatalf("its holder lists %v", ended)
 	}
-	c.submit(2, c.approve(p, 2)).must()
+	c.submit(3, c.approve(p, 2, 3)).must()
 	c.world.Intercept = nil
 	c.world.Run(time.Minute)
 	c.signers[4].node.Restart()

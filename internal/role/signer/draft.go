@@ -46,11 +46,11 @@ func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
 	return p, nil
 }
 
-// revokeFirst adds to a change the revocation of the machines whose denials it would end.
-// A stolen signer's may be the thief's, so those are only listed.
+// revokeFirst adds to a change the revocation of the machines whose denials it would end. It would
+// have to wait for them otherwise. The removal of a stolen signer stays the same whatever is denied.
 func (s *Signer) revokeFirst(p *proposal.Proposal) {
 	if !s.removesStolen(p.Change) {
-		for _, k := range s.deniedUntil(p.Change) {
+		for _, k := range s.logged(s.Denials().AtStake(p.Change)) {
 			p.Machines = append(p.Machines, *k)
 		}
 	}
@@ -67,7 +67,7 @@ func (s *Signer) credentials(targets []trust.Target) ([]trust.Credential, error)
 			return nil, err
 		}
 		if m.Credential == nil && target.StandsIn() && s.stillIn(target) {
-			m.Credential = &trust.Credential{Subject: trust.Subject{Identity: target.Identity}, Slot: target.Slot} // all that an approver signs
+			m.Credential = proposal.Unnamed(target)
 		}
 		if m.Credential == nil || m.Target() != target {
 			return nil, s.unknown(target)

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,8 +18,8 @@ const standByStep = time.Second
 // An enactment is a signer's effort to put an approved proposal into force.
 type enactment struct {
 	started bool
-	// denied says that its denials are out.
-	denied  bool
+	// denials are those that it has sent out.
+	denials []trust.Hash
 	change  *submission
 	timer   node.Timer // of the stand-by
 	waiters []func(ledger.Receipt, error)
@@ -78,7 +79,7 @@ func (s *Signer) enact(h *held) error {
 		if err := s.feed.Deny(d); err != nil {
 			return err
 		}
-		h.denied = h.denied || s.Denials().Enforces(d.ID())
+		h.denials = append(h.denials, d.ID())
 	}
 	for _, d := range revocations {
 		if err := s.sealApproved(d); err != nil {
@@ -91,11 +92,36 @@ func (s *Signer) enact(h *held) error {
 	return nil
 }
 
-// submitChange waits for the revocations that come first, whose approvals the change may end.
+// submitChange puts a change to the replicas for as long as nothing has to come before it.
 func (s *Signer) submitChange(h *held) {
-	if h.Kind == proposal.KindChange && !h.Recovers() && h.change == nil && s.revokedAll(h) {
+	switch {
+	case h.Kind != proposal.KindChange || h.Recovers():
+	case !s.revokedAll(h) || s.heldBack(h) != nil:
+		h.change.cancel()
+		h.change = nil
+	case h.change == nil:
 		h.change = s.submit(*orderOf(h))
 	}
+}
+
+// heldBack says what a change waits for, besides its own revocations.
+func (dk *docket) heldBack(h *held) error {
+	directory := dk.ledger.Directory()
+	for _, r := range h.Change.Revouches {
+		if k := directory.Meant(r.Machine); k != nil && k.StandsIn() {
+			return fmt.Errorf("it keeps the machine at %s, whose credential the log lacks: switch that on, or propose the removal without it", trust.MeshAddress(k.Slot))
+		}
+	}
+	own := map[uint32]bool{}
+	for _, k := range h.Revoked() {
+		own[k.Slot] = true
+	}
+	return dk.Denials().CheckChange(h.Change, func(t trust.Target) *trust.Credential {
+		if own[t.Slot] {
+			return nil
+		}
+		return directory.Meant(t)
+	})
 }
 
 func (dk *docket) revokedAll(h *held) bool {
@@ -137,12 +163,17 @@ func (s *Signer) conclude(h *held) {
 	s.drop(h, receipt, err)
 }
 
-// rebaseHeld follows a change of signers, which may have taken approvals away.
+// rebaseHeld follows a change of signers, which may have taken approvals away. What was sent may rest on those.
 func (s *Signer) rebaseHeld(h *held) {
 	switch h.rebase(s.state()); {
 	case h.abandoned():
 		s.drop(h, ledger.Receipt{}, trust.ErrTooFewApprovals)
 	case h.Missing() > 0:
 		h.end(ledger.Receipt{}, trust.ErrTooFewApprovals)
+	case h.started && h.Kind == proposal.KindRevoke:
+		h.started = false
+		if err := s.enact(h); err != nil {
+			s.env.Log().Warn("cannot submit an approved proposal again", "proposal", h.ID(), "error", err)
+		}
 	}
 }

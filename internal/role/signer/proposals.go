@@ -34,6 +34,9 @@ type docket struct {
 	concluded []*held
 	// retractions holds each signer's latest list.
 	retractions map[trust.SignerID]*wire.Retractions
+	// arrivals holds the order in which proposals came to each other signer, as it last said.
+	arrivals map[trust.SignerID][]wire.Holding
+	renewals renewals
 }
 
 // A held proposal is verified, and has at least one approval unless it is discarded.
@@ -128,6 +131,7 @@ func (dk *docket) dropPardons() error {
 }
 
 func (s *Signer) loadProposals() (err error) {
+	s.arrivals = map[trust.SignerID][]wire.Holding{}
 	if s.proposals, err = loadRows[held](s.disk, proposalPrefix); err != nil {
 		return err
 	}
@@ -384,6 +388,9 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 		s.saveProposal(h)
 		s.standBy(h)
 		s.followRecovery()
+		if known == nil && h.Change != nil {
+			s.env.Post(s.renewRemovals)
+		}
 	}
 	// The promise to stop vouching must outlast a crash, so it waits for the disk.
 	if merged.Kind == proposal.KindChange && errors.Is(s.mayVouch(), ErrStopped) {
@@ -404,6 +411,8 @@ func (s *Signer) holdings() *wire.Holdings {
 
 // sendMissing sends another signer the proposals of which it lacks an approval.
 func (dk *docket) sendMissing(via node.Link, to trust.PublicKey, m *wire.Holdings) {
+	sender, _ := dk.state().Authority().Find(to)
+	dk.arrivals[sender] = m.Held
 	theirs := map[trust.Hash][]trust.SignerID{}
 	for _, holding := range m.Held {
 		theirs[holding.ID] = holding.Approvers

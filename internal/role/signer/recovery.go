@@ -43,7 +43,7 @@ func (b *base) EndedByRecovery(issued uint64) bool { return issued < b.state().S
 // asLogged returns what the directory calls a target's machine, whether either is a stand-in or not.
 func (b *base) asLogged(target trust.Target) trust.Target {
 	directory, k := b.ledger.Directory(), b.ledger.Known(target.Slot)
-	if target.Since() <= b.state().Height() && (directory.Holder(target) != nil || k != nil && target.Names(k.Target())) {
+	if target.Since() <= b.state().Height() && (directory.Holder(target) != nil || directory.Meant(target) != nil && (k == nil || target.Names(k.Target()))) {
 		return directory.Slot(target.Slot).Target()
 	}
 	return target
@@ -88,7 +88,9 @@ func (s *Signer) draftRecovery(keepTokens bool) (*proposal.Proposal, error) {
 	case s.sound():
 		return nil, ErrNothingLost
 	case keepTokens && !s.lacksBlocks():
-		return &proposal.Proposal{Kind: proposal.KindChange, Proof: from.Epochs, Change: &trust.Change{Authority: from.Authority().Next()}}, nil
+		p := &proposal.Proposal{Kind: proposal.KindChange, Proof: from.Epochs, Change: &trust.Change{Authority: from.Authority().Next()}}
+		s.revokeFirst(p)
+		return p, nil
 	case shown != nil && s.feed.Lost() == nil:
 		return nil, fmt.Errorf("%w: it may yet get the blocks up to height %d", ErrBehind, shown.Height())
 	case shown != nil && shown.Height() > from.Height():
@@ -96,9 +98,7 @@ func (s *Signer) draftRecovery(keepTokens bool) (*proposal.Proposal, error) {
 	}
 	p := &proposal.Proposal{Kind: proposal.KindChange, Proof: from.Proof(), Change: trust.NewRecovery(&from.Trail)}
 	if order := s.recovering.bridge.Order(); order != nil && order.Change.Recovery.From == from.Height() {
-		for _, vote := range order.Approvals { // it has crossed on this one, and no longer holds the proposal
-			p.Approvals = append(p.Approvals, proposal.Approval{Signer: vote.Signer, Signatures: []trust.Signature{vote.Signature}})
-		}
+		p.Approvals = approvalsOf(order.Approvals) // it has crossed on this one, and no longer holds the proposal
 	}
 	return p, nil
 }

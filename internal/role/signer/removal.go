@@ -89,7 +89,7 @@ func (s *Signer) mayVouch() error {
 		return err
 	}
 	stops := func(h *held) bool {
-		return h.removes(id) && (len(h.Approvals) > 1 || !s.removesOthers(h.Approvals[0].Signer, id))
+		return h.removes(id) && (len(h.Approvals) > 1 || s.stopsAlone(h.Approvals[0].Signer, id))
 	}
 	if s.Denials().Suspends(id) || slices.ContainsFunc(s.proposals, stops) {
 		return ErrStopped
@@ -97,14 +97,32 @@ func (s *Signer) mayVouch() error {
 	return nil
 }
 
-// removesOthers reports whether a signer, all alone, also proposes to remove
-// someone other than id. One signer's word stops only one other, so that a
-// stolen key cannot halt enrolment.
-func (s *Signer) removesOthers(proposer, id trust.SignerID) bool {
-	others := slices.DeleteFunc(s.state().Authority().ActiveIDs(), func(other trust.SignerID) bool { return other == id })
-	return slices.ContainsFunc(s.proposals, func(h *held) bool {
-		return len(h.Approvals) == 1 && h.Approvals[0].Signer == proposer && slices.ContainsFunc(others, h.removes)
-	})
+// stopsAlone reports whether one signer's word stops this one. It stops only the first that it named, so
+// that a stolen key cannot halt enrolment. If it named each of several first, the lowest stays stopped.
+func (dk *docket) stopsAlone(proposer, id trust.SignerID) bool {
+	for other := range id {
+		var theirs []*held
+		for _, holding := range dk.arrivals[other] {
+			if h := dk.findHeld(holding.ID); h != nil {
+				theirs = append(theirs, h)
+			}
+		}
+		if dk.namesFirst(theirs, proposer, other) {
+			return false
+		}
+	}
+	return dk.namesFirst(dk.proposals, proposer, id)
+}
+
+// namesFirst reports whether id is the first whom a proposer, all alone, would remove in some proposals.
+func (dk *docket) namesFirst(proposals []*held, proposer, id trust.SignerID) bool {
+	current := dk.state().Authority().ActiveIDs()
+	for _, h := range proposals {
+		if at := slices.IndexFunc(current, h.removes); at >= 0 && len(h.Approvals) == 1 && h.Approvals[0].Signer == proposer {
+			return current[at] == id
+		}
+	}
+	return false
 }
 
 // retiredBy returns the sealing keys of the signers that a proposal retires.

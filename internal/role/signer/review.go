@@ -81,11 +81,14 @@ func (s *Signer) review(h *held) Review {
 		return r
 	}
 	known := s.findHeld(h.digest)
-	r.Denied, r.Retracted = known != nil && known.denied, s.retractors(h)
+	r.Denied, r.Retracted = known != nil && slices.ContainsFunc(known.denials, s.Denials().Enforces), s.retractors(h)
 	own, err := s.id()
 	r.OwnRetracted = err == nil && slices.Contains(r.Retracted, own)
 	if r.Problem = s.problem(h); h.Kind != proposal.KindChange || h.Recovers() {
 		return r
+	}
+	if r.Problem == nil && h.Missing() == 0 {
+		r.Problem = s.heldBack(h)
 	}
 	revoked := map[trust.Target]bool{}
 	for _, k := range h.Revoked() {
@@ -114,13 +117,18 @@ func (s *Signer) review(h *held) Review {
 
 // deniedUntil returns the machines whose denials a change ends. After a theft that includes
 // those that are not in force, which the thief may have displaced.
-func (dk *docket) deniedUntil(change *trust.Change) (machines []*trust.Credential) {
-	for _, target := range dk.Denials().EndedBy(&change.Authority, dk.removesStolen(change)) {
-		if k := dk.ledger.Directory().Target(dk.asLogged(target)); k != nil && !slices.Contains(machines[max(0, len(machines)-1):], k) {
+func (dk *docket) deniedUntil(change *trust.Change) []*trust.Credential {
+	return dk.logged(dk.Denials().EndedBy(change, dk.removesStolen(change)))
+}
+
+// logged returns, once each, the directory's credentials for targets that are sorted by slot.
+func (b *base) logged(targets []trust.Target) (machines []*trust.Credential) {
+	for _, target := range targets {
+		if k := b.ledger.Directory().Target(b.asLogged(target)); k != nil {
 			machines = append(machines, k)
 		}
 	}
-	return machines
+	return slices.Compact(machines)
 }
 
 func (dk *docket) removesStolen(change *trust.Change) bool {

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -77,59 +78,16 @@ func (dk *docket) EarlierCutOff(signer string) (height uint64, ok bool) {
 	return height, err == nil && height != noCutOff
 }
 
-// strictestRemoval returns the denial that removes a signer with the lowest cut-off, theft before retirement.
-func (dk *docket) strictestRemoval(id trust.SignerID) (strictest *trust.Denial) {
-	if dk.state().Authority().Active(id) == nil {
+// strictestRemoval returns the denial that asks the most for a signer: theft before retirement, then
+// the lowest cut-off, the fewest machines kept, and the latest epoch.
+func (dk *docket) strictestRemoval(id trust.SignerID) *trust.Denial {
+	unmet := slices.DeleteFunc(slices.Clone(dk.Denials().Removals()), func(d *trust.Denial) bool { return d.Unmet(id, &dk.state().Sight) == nil })
+	if len(unmet) == 0 {
 		return nil
 	}
-	var best *trust.HandOver
-	for _, d := range dk.Denials().Removals() {
-		h := d.Removes(id)
-		if h != nil && (best == nil || h.Stolen && !best.Stolen || h.Stolen == best.Stolen && h.CutOff.Height < best.CutOff.Height) {
-			best, strictest = h, d
-		}
-	}
-	return strictest
-}
-
-// renewRemovals approves again the removals that this signer approved, and that
-// were voided after their denials had suspended the key. Only a sealed removal
-// ends that suspension. Every approver writes the same proposal, because a
-// hand-over and its re-vouches name no epoch.
-func (s *Signer) renewRemovals() {
-	if len(s.Denials().Removals()) == 0 || !s.voter.Ready() {
-		return
-	}
-	own, err := s.id()
-	if err != nil {
-		return
-	}
-	for _, id := range s.state().Authority().ActiveIDs() {
-		d := s.strictestRemoval(id)
-		if d == nil || d.Change.Authority.Epoch > s.state().Authority().Epoch || !s.approvedDenial(own, d) {
-			continue
-		}
-		if err := s.renewRemoval(id, d.Change); err != nil {
-			s.env.Log().Debug("cannot renew a voided removal", "signer", id, "error", err)
-		}
-	}
-}
-
-func (dk *docket) approvedDenial(own trust.SignerID, d *trust.Denial) bool {
-	i := slices.IndexFunc(d.Approvals, func(v trust.Vote) bool { return v.Signer == own })
-	return i >= 0 && dk.verifier.Verify(dk.cfg.Signing.Public(), d.Statement(dk.state().Network), d.Approvals[i].Signature)
-}
-
-func (s *Signer) renewRemoval(id trust.SignerID, voided *trust.Change) (err error) {
-	change := &trust.Change{Authority: s.state().Authority().Next(), Revouches: voided.Revouches}
-	change.Authority.Signers[id].HandOver = voided.Authority.Signers[id].HandOver
-	p := &proposal.Proposal{Proof: s.state().Epochs, Kind: proposal.KindChange, Change: change}
-	kept := make([]trust.Target, len(change.Revouches))
-	for i, r := range change.Revouches {
-		kept[i] = r.Machine
-	}
-	if p.Machines, err = s.credentials(kept); err != nil {
-		return err
-	}
-	return s.approveUnasked(p)
+	limit := func(d *trust.Denial) uint64 { return sealedCutOff(d.Change.Authority.Signers[id]) }
+	return slices.MinFunc(unmet, func(a, b *trust.Denial) int {
+		return cmp.Or(cmp.Compare(limit(a), limit(b)), cmp.Compare(len(a.Change.Revouches), len(b.Change.Revouches)),
+			cmp.Compare(b.Change.Authority.Epoch, a.Change.Authority.Epoch), cmp.Compare(b.Removes(id).CutOff.Height, a.Removes(id).CutOff.Height))
+	})
 }

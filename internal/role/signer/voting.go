@@ -176,11 +176,8 @@ func (se *sealer) checkBlock(block *trust.Block) error {
 	if err != nil {
 		return err
 	}
-	for i := range proposed.Entries {
-		u := &proposed.Entries[i].Update
-		if _, signed := u.Kind.Sequence(); signed && se.Denials().Suspends(u.Signer) {
-			return fmt.Errorf("update %d of block %d: %w", i, block.Header.Height, trust.ErrSignerSuspended)
-		}
+	if err := se.Denials().CheckBlock(proposed, se.ledger.Directory()); err != nil {
+		return err
 	}
 	se.voting.checked = proposed
 	return nil

@@ -1,0 +1,146 @@
+package trust
+
+import (
+	"fmt"
+	"slices"
+)
+
+// What machines enforce stays enforced until its sealed form takes over. A denial cannot outlive the authority
+// that signed it, or a retired key could date one back. So a change that would end it has to wait.
+
+// A Roll returns the machine that a revocation of a target would be of, or nil if it has gone.
+type Roll func(Target) *Credential
+
+// CheckBlock says why a valid block may not follow the head yet. No replica proposes it, and no signer votes for it.
+func (set *Denials) CheckBlock(p *Proposal, parent *Directory) error {
+	roll := func(t Target) *Credential {
+		if p.next.Gone(t) {
+			return nil
+		}
+		return parent.Meant(t)
+	}
+	for i := range p.Entries {
+		if err := set.CheckUpdate(&p.Entries[i].Update, roll); err != nil {
+			return fmt.Errorf("update %d of block %d: %w", i, p.Header.Height, err)
+		}
+	}
+	return nil
+}
+
+// CheckUpdate is CheckBlock for one update.
+func (set *Denials) CheckUpdate(u *Update, roll Roll) error {
+	if _, signed := u.Kind.Sequence(); signed && set.Suspends(u.Signer) {
+		return ErrSignerSuspended
+	} else if u.Change != nil {
+		return set.CheckChange(u.Change, roll)
+	}
+	return nil
+}
+
+// CheckChange says which denial a change has to wait for.
+// A thief can hold back only its own retirement or a cut in the budget, and never its removal as stolen.
+func (set *Denials) CheckChange(change *Change, roll Roll) error {
+	for _, t := range set.machines(func(k *known, _ Target) bool { return set.holdsBack(k, change) }) {
+		if t.Since() <= set.whole.Height() && roll(t) != nil {
+			return ErrEndsDenial.with("the revocation of the machine at %s must be sealed first", MeshAddress(t.Slot))
+		}
+	}
+	for _, r := range set.removals {
+		if set.undoes(change, r, roll) && !set.waitsFor(r, change, roll, map[*known]bool{}) {
+			return ErrEndsDenial.with("the approved removal of a signer must be sealed first")
+		}
+	}
+	return nil
+}
+
+// holdsBack leaves out what other nodes cannot know, and what a retiring signer has signed beyond what it is owed.
+func (set *Denials) holdsBack(k *known, change *Change) bool {
+	return !k.onlyStored() && set.atStake(k, change) && (!k.lone() || !set.Suspends(k.Signer) || slices.Contains(set.owed[k.Signer], k.Targets[0]))
+}
+
+// atStake reports whether a change may end a revocation that is in force. A stolen signer's are meant to end.
+// All of a signer's are at stake if not all would fit its budget, since any of them may be sealed first.
+func (set *Denials) atStake(k *known, change *Change) bool {
+	switch next := &change.Authority; {
+	case !set.inForce(k), k.lone() && next.handOver(k.Signer).stolen():
+		return false
+	case k.Kind == DenyCarried:
+		return change.Recovery == nil
+	case k.CheckSigners(next) != nil:
+		return true
+	}
+	return k.lone() && set.budgetAfter(change, k.Signer) < min(len(set.queues[k.Signer]), set.head.Budget(k.Signer))
+}
+
+func (set *Denials) budgetAfter(change *Change, id SignerID) int {
+	if slices.Contains(change.Refill, id) {
+		return change.Authority.budget(Tally{})
+	}
+	return change.Authority.budget(set.head.Summary.Tallies[id])
+}
+
+// AtStake returns, by slot, the machines that a change has to revoke first.
+func (set *Denials) AtStake(change *Change) []Target {
+	return set.machines(func(k *known, _ Target) bool { return set.atStake(k, change) })
+}
+
+// undoes reports whether a change lets in what an open removal shuts out: it keeps such a machine, or ends
+// the approvals and is not as strict. A theft never waits for a retirement, which shuts out nobody.
+func (set *Denials) undoes(change *Change, r *known, roll Roll) bool {
+	theft := func(_ SignerID, h *HandOver) bool { return h.Stolen }
+	if (&Denial{Change: change}).asksFor(set.head, theft) && !r.asksFor(set.head, theft) {
+		return false
+	}
+	return !set.fulfils(change, r) && r.CheckSigners(&change.Authority) != nil || slices.ContainsFunc(change.Revouches, func(kept Revouch) bool {
+		k := roll(kept.Machine)
+		return k != nil && r.shutsOut(k, set.head)
+	})
+}
+
+func (set *Denials) fulfils(change *Change, r *known) bool {
+	return !r.asksFor(set.head, func(id SignerID, h *HandOver) bool { return !change.Authority.handOver(id).Covers(h) })
+}
+
+// waitsFor reports whether a removal is itself held back, through any others, by one that a change would seal.
+// One of such a ring has to go first, and the signers then approve the rest again.
+func (set *Denials) waitsFor(r *known, change *Change, roll Roll, seen map[*known]bool) bool {
+	seen[r] = true
+	return slices.ContainsFunc(set.removals, func(next *known) bool {
+		return !seen[next] && set.undoes(r.Change, next, roll) &&
+			(set.fulfils(change, next) && !set.undoes(change, next, roll) || set.waitsFor(next, change, roll, seen))
+	})
+}
+
+// Owed returns the machines that a signer's lone denials have blocked while its retirement has been out as a
+// denial, up to the budget that it has left. It can no longer revoke them, so others must, and for a thief no more.
+func (set *Denials) Owed(id SignerID) []Target { return set.owed[id] }
+
+func (set *Denials) noteOwed(id SignerID) {
+	if !set.Suspends(id) {
+		return
+	}
+	blocked, _ := set.Lone(id)
+	for _, t := range blocked {
+		if len(set.owed[id]) < set.head.Budget(id) && !slices.Contains(set.owed[id], t) {
+			set.owed[id] = append(slices.Clip(set.owed[id]), t)
+		}
+	}
+}
+
+// Ended returns the denials that were in force until the last step of the head, and that a change in it has ended unsettled.
+// That takes a change on which signers had voted before the denial came. Lone ones are listed only if the budget was cut under them.
+func (set *Denials) Ended() []*Denial { return set.ended }
+
+func (set *Denials) noteEnded(inForce []*Denial, last *Sight) {
+	for _, d := range inForce {
+		if id := d.ID(); set.Enforces(id) || d.onlyStored() || set.settled(d) || set.byID[id] == nil {
+			continue
+		}
+		spentNothing := func(id SignerID) bool {
+			return set.head.Summary.Tallies[id].Sequences[SequenceControl] == last.Summary.Tallies[id].Sequences[SequenceControl]
+		}
+		if !d.lone() || set.head.Authority().Active(d.Signer) != nil && spentNothing(d.Signer) {
+			set.ended = append(set.ended, d)
+		}
+	}
+}

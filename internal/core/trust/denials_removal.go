@@ -1,0 +1,62 @@
+package trust
+
+import "slices"
+
+// Covers reports whether a hand-over, which may be nil, is at least as strict as another.
+func (h *HandOver) Covers(other *HandOver) bool {
+	return h != nil && (!other.Stolen || h.Stolen && h.CutOff.Height <= other.CutOff.Height)
+}
+
+// Unmet returns the hand-over that a removal asks for a signer, or nil if the log has had one as strict since
+// the removal was approved. So a weaker one does not settle it, and a later correction does not bring it back.
+func (d *Denial) Unmet(id SignerID, s *Sight) *HandOver {
+	asked := d.Removes(id)
+	if asked == nil {
+		return nil
+	}
+	for i := min(max(int(d.Change.Authority.Epoch), 1), len(s.Epochs)) - 1; i < len(s.Epochs); i++ {
+		if s.Epochs[i].Summary.Authority.handOver(id).Covers(asked) {
+			return nil
+		}
+	}
+	return asked
+}
+
+// asksFor reports whether a removal has an unmet hand-over of some kind.
+func (d *Denial) asksFor(s *Sight, wanted func(SignerID, *HandOver) bool) bool {
+	for id := range SignerID(len(d.Change.Authority.Signers)) {
+		if h := d.Unmet(id, s); h != nil && wanted(id, h) {
+			return true
+		}
+	}
+	return false
+}
+
+func anyHandOver(SignerID, *HandOver) bool { return true }
+
+// shutsOut reports whether a removal refuses a credential that a checkpoint's authority may still honour.
+func (d *Denial) shutsOut(k *Credential, at *Sight) bool {
+	h := d.Unmet(k.Voucher, at)
+	return h.stolen() && k.Vouched > h.CutOff.Height && !d.Change.Keeps(k.Target())
+}
+
+// Keeps reports whether a change vouches again for a machine.
+func (k *Change) Keeps(t Target) bool {
+	return slices.ContainsFunc(k.Revouches, func(kept Revouch) bool { return kept.Machine == t })
+}
+
+// Suspends reports whether a denial removes a signer that the log still trusts.
+func (set *Denials) Suspends(id SignerID) bool {
+	return set.head.Authority().Active(id) != nil && slices.ContainsFunc(set.removals, func(r *known) bool { return r.Removes(id) != nil })
+}
+
+// Removals returns the known denials that remove a signer, open or lapsed.
+func (set *Denials) Removals() []*Denial { return set.anyRemovals }
+
+// unremoved reports whether a lapsed removal asks more for a signer than the log and the open ones give.
+func (set *Denials) unremoved(id SignerID) bool {
+	return slices.ContainsFunc(set.anyRemovals, func(d *Denial) bool {
+		asked := d.Unmet(id, set.head)
+		return asked != nil && !slices.ContainsFunc(set.removals, func(r *known) bool { return r.Removes(id).Covers(asked) })
+	})
+}

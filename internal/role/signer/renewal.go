@@ -1,0 +1,210 @@
+package signer
+
+import (
+	"slices"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+)
+
+// What machines enforce must come to be sealed, also when the log cannot take the signatures that it has.
+// Signers then approve it again unasked. They write the same proposal, so their approvals add up.
+
+// renewals is what a signer remembers for that.
+type renewals struct {
+	// votedIn is one above the last epoch in which it was seen to vote.
+	votedIn uint32
+	// witnessed are removals that were in force here until a change ended their approvals.
+	witnessed []*trust.Denial
+}
+
+// renewRemovals follows each head, and each denial or proposal that bears on a removal.
+func (s *Signer) renewRemovals() {
+	own, err := s.id()
+	if err != nil || !s.sound() {
+		return
+	}
+	epoch := s.state().Authority().Epoch
+	witness := s.renewals.votedIn == epoch && epoch > 0
+	if s.renewals.votedIn = epoch + 1; witness {
+		s.renewEnded(own)
+	}
+	if len(s.Denials().Removals()) == 0 {
+		s.renewals.witnessed = nil
+		return
+	}
+	for id := range trust.SignerID(len(s.state().Authority().Signers)) {
+		if d := s.strictestRemoval(id); d != nil {
+			if err := s.renewRemoval(own, id, d); err != nil {
+				s.env.Log().Debug("cannot renew a removal", "signer", id, "error", err)
+			}
+		}
+	}
+}
+
+// renewEnded makes good what was denied only after the signers had voted on the change that ends it. A lone
+// denial is left to that change's approvers, or a thief who shows each signer others would exceed its budget.
+func (s *Signer) renewEnded(own trust.SignerID) {
+	approved := slices.ContainsFunc(s.concluded, func(h *held) bool {
+		return h.Change != nil && h.Change.Authority.Hash() == s.state().Authority().Hash() && h.approvedBy(own)
+	})
+	for _, d := range s.Denials().Ended() {
+		if d.Kind == trust.DenyRemoval {
+			s.renewals.witnessed = append(s.renewals.witnessed, d)
+		} else if d.Kind == trust.DenyApproved || approved {
+			s.approveRevocation(d.Targets)
+		}
+	}
+}
+
+func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
+	state, asked := s.state(), d.Removes(id)
+	backed := s.backs(own, id, d)
+	if backed {
+		s.revokeOwed(id)
+	}
+	switch next := state.Authority().Epoch + 1; {
+	case d.Change.Authority.Epoch > next:
+		return nil
+	case state.Authority().Active(asked.Heir) == nil || !asked.Stolen && state.Summary.Tallies[id].LastVouch > asked.CutOff.Height:
+		if backed {
+			return s.handOverAgain(own, id, d)
+		}
+	case d.Change.Authority.Epoch == next:
+		return s.adoptRemoval(d)
+	case backed:
+		// A hand-over and its re-vouches name no epoch.
+		change := &trust.Change{Authority: state.Authority().Next(), Revouches: d.Change.Revouches}
+		change.Authority.Signers[id].HandOver = asked
+		p, err := s.proposalOf(change)
+		if err != nil {
+			return err
+		}
+		return s.approveUnasked(p)
+	}
+	return nil
+}
+
+// backs reports whether this signer stands for a removal: it approved one as strict, or saw it in force when an approver could not stay.
+func (s *Signer) backs(own, id trust.SignerID, d *trust.Denial) bool {
+	asStrict := func(other *trust.Denial) bool {
+		return other.Unmet(id, &s.state().Sight).Covers(d.Removes(id)) && s.approvedDenial(own, other)
+	}
+	leaves := func(v trust.Vote) bool { return v.Signer != id && s.Denials().Suspends(v.Signer) }
+	return slices.ContainsFunc(s.Denials().Removals(), asStrict) || !s.Denials().Suspends(own) &&
+		(slices.Contains(s.renewals.witnessed, d) || s.Denials().Enforces(d.ID()) && slices.ContainsFunc(d.Approvals, leaves))
+}
+
+func (dk *docket) approvedDenial(own trust.SignerID, d *trust.Denial) bool {
+	i := slices.IndexFunc(d.Approvals, func(v trust.Vote) bool { return v.Signer == own })
+	return i >= 0 && dk.verifier.Verify(dk.cfg.Signing.Public(), d.Statement(dk.state().Network), d.Approvals[i].Signature)
+}
+
+// revokeOwed stands in for a retiring signer, which may no longer seal its own denials.
+func (s *Signer) revokeOwed(id trust.SignerID) {
+	for _, target := range s.Denials().Owed(id) {
+		target = s.asLogged(target)
+		approved := func(d *trust.Denial) bool { return d.Kind == trust.DenyApproved && slices.Contains(d.Targets, target) }
+		if s.stillIn(target) && s.Denials().Blocks(target) && !slices.ContainsFunc(s.Denials().Open(), approved) {
+			s.approveRevocation([]trust.Target{target})
+		}
+	}
+}
+
+// approveRevocation gives this signer's word for those of some denied machines that are still in.
+func (s *Signer) approveRevocation(targets []trust.Target) {
+	targets = slices.DeleteFunc(retargeted(targets, s.asLogged), func(t trust.Target) bool { return s.ledger.Directory().Holder(t) == nil })
+	if len(targets) == 0 {
+		return
+	}
+	p, err := s.Draft(Draft{Revoke: targets})
+	if err == nil {
+		err = s.approveUnasked(p)
+	}
+	if err != nil {
+		s.env.Log().Warn("cannot propose the revocation behind a denial", "error", err)
+	}
+}
+
+// adoptRemoval takes up an approved removal whose proposal went with the disks that held it.
+func (s *Signer) adoptRemoval(d *trust.Denial) error {
+	statement := d.Statement(s.state().Network)
+	holds := func(h *held) bool {
+		return slices.Equal(h.Statements()[0], statement) && (h.discarded || h.Missing() == 0)
+	}
+	if !s.Denials().Enforces(d.ID()) || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.Change != nil && holds(h) }) {
+		return nil
+	}
+	p, err := s.proposalOf(d.Change)
+	if err == nil {
+		p.Approvals = approvalsOf(d.Approvals)
+		s.receiveProposal(p)
+	}
+	return err
+}
+
+func approvalsOf(votes []trust.Vote) (approvals []proposal.Approval) {
+	for _, vote := range votes {
+		approvals = append(approvals, proposal.Approval{Signer: vote.Signer, Signatures: []trust.Signature{vote.Signature}})
+	}
+	return approvals
+}
+
+// proposalOf shows a kept machine without a name if a recovery has lost that.
+func (s *Signer) proposalOf(change *trust.Change) (*proposal.Proposal, error) {
+	p := &proposal.Proposal{Proof: s.state().Epochs, Kind: proposal.KindChange, Change: change}
+	for _, r := range change.Revouches {
+		m, err := s.ledger.Machine(r.Machine.Identity)
+		if s.fatal(err) != nil {
+			return nil, err
+		}
+		if m.Credential == nil || m.Target() != r.Machine {
+			m.Credential = proposal.Unnamed(r.Machine)
+		}
+		p.Machines = append(p.Machines, *m.Credential)
+	}
+	return p, nil
+}
+
+// handOverAgain replaces a hand-over that the log cannot take: its heir has gone, or a vouch has overtaken
+// a retirement. The heir, or else the first approver, writes a new one, and the others approve that.
+func (s *Signer) handOverAgain(own, id trust.SignerID, d *trust.Denial) error {
+	authority, asked := s.state().Authority(), d.Removes(id)
+	heir := asked.Heir
+	for _, vote := range d.Approvals {
+		if authority.Active(heir) == nil && vote.Signer != id {
+			heir = vote.Signer
+		}
+	}
+	var keep []trust.Target
+	for _, r := range d.Change.Revouches {
+		if s.ledger.Directory().Meant(r.Machine) != nil {
+			keep = append(keep, r.Machine)
+		}
+	}
+	if own == heir {
+		removal := proposal.Removal{Signer: authority.Signers[id].SigningKey.String(), Stolen: asked.Stolen, Keep: keep}
+		if asked.Stolen {
+			removal.CutOff = &asked.CutOff.Height
+		}
+		p := &proposal.Proposal{Proof: s.state().Epochs, Kind: proposal.KindChange}
+		if err := s.draftChange(p, &proposal.Edit{Remove: []proposal.Removal{removal}}); err != nil {
+			return err
+		}
+		return s.approveUnasked(p)
+	}
+	for _, h := range s.proposals {
+		if now := handOverIn(&h.Proposal, id); now != nil && now.Heir == heir && now.Covers(asked) && asked.Covers(now) && h.onlyRemoves(id, keep) && s.problem(h) == nil {
+			return s.approveUnasked(h.copy())
+		}
+	}
+	return nil
+}
+
+// onlyRemoves reports whether a change does nothing but hand over one signer's vouches, and keep just some machines.
+func (h *held) onlyRemoves(id trust.SignerID, keep []trust.Target) bool {
+	want := h.Authority().Next()
+	want.Signers[id].HandOver = handOverIn(&h.Proposal, id)
+	return want.Hash() == h.Change.Authority.Hash() && len(h.Change.Refill)+len(h.Revoked()) == 0 &&
+		slices.EqualFunc(h.Change.Revouches, keep, func(r trust.Revouch, t trust.Target) bool { return r.Machine == t })
+}
