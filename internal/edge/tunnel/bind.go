@@ -13,18 +13,35 @@ import (
 	"meshlock/internal/edge/sockets"
 )
 
-// A watchedBind shows a Tunnel the handshakes that pass through a conn.Bind,
-// and lets packets out only to its peers.
+// readPause follows a failure to read. Only closing ends a reader, or the machine would be deaf for good.
+const readPause = 10 * time.Millisecond
+
+// A transport is the part of a conn.Bind that has the socket.
+type transport interface {
+	Open(port uint16) ([]conn.ReceiveFunc, uint16, error)
+	Send(datagrams [][]byte, to conn.Endpoint) error
+	Close() error
+	BatchSize() int
+	// opened returns the socket, between Open and Close.
+	opened() sockets.PacketConn
+}
+
+// A watchedBind is a conn.Bind that shows a Tunnel the handshakes that pass
+// through it, and lets packets out only to its peers.
 type watchedBind struct {
-	conn.Bind
+	transport
 	tunnel *Tunnel
 }
 
 func (b watchedBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
-	receivers, port, err := b.Bind.Open(port)
+	receivers, port, err := b.transport.Open(port)
 	for i, receive := range receivers {
 		receivers[i] = func(datagrams [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
 			n, err := receive(datagrams, sizes, from)
+			if err != nil && !errors.Is(err, net.ErrClosed) {
+				time.Sleep(readPause)
+				return 0, nil
+			}
 			for j := range n {
 				if sizes[j] > 0 && !b.passes(datagrams[j][:sizes[j]], from[j]) {
 					sizes[j] = 0
@@ -62,21 +79,21 @@ func (b watchedBind) Send(datagrams [][]byte, to conn.Endpoint) error {
 	if b.tunnel.anyOpening.Load() {
 		b.tunnel.sentOpening(addressOf(to), datagrams[0])
 	}
-	return b.Bind.Send(datagrams, to)
+	return b.transport.Send(datagrams, to)
 }
 
-func addressOf(endpoint conn.Endpoint) netip.AddrPort {
-	if standard, ok := endpoint.(*conn.StdNetEndpoint); ok {
-		return sockets.Unmap(standard.AddrPort)
-	}
-	return netip.AddrPort{}
+func (watchedBind) ParseEndpoint(text string) (conn.Endpoint, error) {
+	address, err := netip.ParseAddrPort(text)
+	return &endpoint{to: address}, err
 }
+
+func (watchedBind) SetMark(uint32) error { return nil }
 
 // receiveBuffer is what WireGuard's own bind asks for. Linux's default holds only some 200 datagrams.
 const receiveBuffer = 7 << 20
 
 // A plainBind moves one datagram at a time through one socket of a Network.
-// It needs a hundredth of the memory of WireGuard's batching bind.
+// It needs a hundredth of the memory that batches take.
 type plainBind struct {
 	network sockets.Network
 	ip      netip.Addr
@@ -98,23 +115,17 @@ func (b *plainBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 	b.socket = socket
 	receive := func(datagrams [][]byte, sizes []int, from []conn.Endpoint) (int, error) {
 		n, sender, err := socket.ReadFromUDPAddrPort(datagrams[0])
-		for err != nil { // WireGuard would stop reading for good at any error
-			if errors.Is(err, net.ErrClosed) {
-				return 0, err
-			}
-			time.Sleep(10 * time.Millisecond)
-			n, sender, err = socket.ReadFromUDPAddrPort(datagrams[0])
+		if err != nil {
+			return 0, err
 		}
-		sizes[0], from[0] = n, &conn.StdNetEndpoint{AddrPort: sockets.Unmap(sender)}
+		sizes[0], from[0] = n, &endpoint{to: sockets.Unmap(sender)}
 		return 1, nil
 	}
 	return []conn.ReceiveFunc{receive}, port, nil
 }
 
 func (b *plainBind) Send(datagrams [][]byte, to conn.Endpoint) error {
-	b.mu.Lock()
-	socket := b.socket
-	b.mu.Unlock()
+	socket := b.opened()
 	if socket == nil {
 		return net.ErrClosed
 	}
@@ -137,10 +148,10 @@ func (b *plainBind) Close() error {
 	return socket.Close()
 }
 
-func (b *plainBind) ParseEndpoint(text string) (conn.Endpoint, error) {
-	address, err := netip.ParseAddrPort(text)
-	return &conn.StdNetEndpoint{AddrPort: address}, err
+func (b *plainBind) opened() sockets.PacketConn {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.socket
 }
 
-func (b *plainBind) SetMark(uint32) error { return nil }
-func (b *plainBind) BatchSize() int       { return 1 }
+func (b *plainBind) BatchSize() int { return 1 }

@@ -1,10 +1,14 @@
 package tunnel
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"slices"
 	"sync"
+	"time"
 
 	"golang.zx2c4.com/wireguard/tun"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -38,7 +42,7 @@ func (d tunDevice) read(send func(packets [][]byte)) {
 	for i := range buffers {
 		buffers[i] = memory[i*(room+offset):][:room+offset]
 	}
-	for {
+	for failed := false; ; {
 		n, err := d.Read(buffers, sizes, offset)
 		for i := range n {
 			packets[i] = buffers[i][offset:][:sizes[i]]
@@ -46,10 +50,22 @@ func (d tunDevice) read(send func(packets [][]byte)) {
 		if n > 0 {
 			send(packets[:n])
 		}
-		if err != nil && !errors.Is(err, tun.ErrTooManySegments) {
+		if errors.Is(err, os.ErrClosed) {
 			return
+		} else if err != nil && n == 0 && failed { // one bad packet costs no pause
+			time.Sleep(readPause)
 		}
+		failed = err != nil
 	}
+}
+
+// Write keeps to the length of train that every kernel takes from a TUN device.
+func (d tunDevice) Write(buffers [][]byte, offset int) (written int, err error) {
+	for train := range slices.Chunk(buffers, trainLength) {
+		n, failed := d.Device.Write(train, offset)
+		written, err = written+n, cmp.Or(err, failed)
+	}
+	return written, err
 }
 
 // A Port is the smallest Device: a single UDP port, with no IP stack and no

@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.zx2c4.com/wireguard/conn"
 	"golang.zx2c4.com/wireguard/device"
 	"golang.zx2c4.com/wireguard/tun"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -27,8 +26,8 @@ const lingerFor = 2 * time.Second
 type engine struct {
 	tunnel    *Tunnel
 	wireguard *device.Device
-	bind      conn.Bind
-	sockets   []sendControl
+	bind      transport
+	socket    sendControl // nil if the Network's sockets have none
 	outbox    outbox
 	events    chan tun.Event
 }
@@ -62,7 +61,7 @@ func (t *Tunnel) startEngine() error {
 	if t.config.Network != nil {
 		e.bind = &plainBind{network: t.config.Network, ip: t.config.Listen.Addr()}
 	} else {
-		e.bind = conn.NewDefaultBind()
+		e.bind = &systemBind{source: t.source}
 	}
 	e.wireguard = device.NewDevice(e, watchedBind{e.bind, t}, &device.Logger{
 		Verbosef: device.DiscardLogf,
@@ -75,9 +74,8 @@ func (t *Tunnel) startEngine() error {
 		e.wireguard.Close()
 		return fmt.Errorf("cannot start WireGuard on UDP port %d: %w", t.Port(), err)
 	}
-	e.sockets = socketsOf(e.bind)
-	for _, socket := range e.sockets {
-		_ = socket.SetWriteBuffer(sendBuffer) // it fails only if closed
+	if e.socket, _ = e.bind.opened().(sendControl); e.socket != nil {
+		_ = e.socket.SetWriteBuffer(sendBuffer) // it fails only if closed
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -193,7 +191,7 @@ func (e *engine) respond(to *initiation) {
 }
 
 func (e *engine) resend(datagram []byte, to netip.AddrPort) {
-	_ = e.bind.Send([][]byte{datagram}, &conn.StdNetEndpoint{AddrPort: to}) // as if it were lost
+	_ = e.bind.Send([][]byte{datagram}, &endpoint{to: to}) // as if it were lost
 }
 
 func (e *engine) Read(buffers [][]byte, sizes []int, offset int) (int, error) {

@@ -48,12 +48,7 @@ func (t *Tunnel) SendKeepalive(to Peer) {
 	t.engine.wireguard.LookupPeer(device.NoisePublicKey(to.Key)).SendKeepalive()
 }
 
-func (t *Tunnel) Sockets() (all []*net.UDPConn) {
-	for _, socket := range t.engine.sockets {
-		all = append(all, socket.(*net.UDPConn))
-	}
-	return all
-}
+func (t *Tunnel) Sockets() []*net.UDPConn { return []*net.UDPConn{t.engine.socket.(*net.UDPConn)} }
 
 func (t *Tunnel) HasEarlyInitiation() bool {
 	t.mu.Lock()

@@ -52,7 +52,8 @@ type Config struct {
 	// Device is closed with the Tunnel.
 	Device Device
 	// Listen is WireGuard's UDP address. Port 0 picks a free one. With the
-	// system's network, any address but a loopback one means all addresses.
+	// system's network, any address but a loopback one means all addresses,
+	// and is the one to send from.
 	Listen netip.AddrPort
 	// Network replaces the system's sockets, and their batching.
 	Network sockets.Network
@@ -91,6 +92,7 @@ type Peer struct {
 // A Tunnel is one machine's end of the mesh. It is safe for concurrent use.
 type Tunnel struct {
 	config  Config
+	source  netip.Addr
 	closing sync.Once
 
 	// control orders changes to WireGuard. It is taken before mu, and never
@@ -137,11 +139,16 @@ func New(config Config) (*Tunnel, error) {
 	if config.Network == nil && config.Listen.Addr().IsLoopback() {
 		config.Network = sockets.OS{}
 	}
+	var source netip.Addr
 	if config.Network == nil {
+		if ip := config.Listen.Addr().Unmap(); !ip.IsUnspecified() {
+			source = ip
+		}
 		config.Listen = netip.AddrPortFrom(netip.Addr{}, config.Listen.Port())
 	}
 	t := &Tunnel{
 		config:    config,
+		source:    source,
 		peers:     map[trust.NodeKey]*route{},
 		leavingAt: map[netip.AddrPort][]*route{},
 		routes:    map[netip.Addr]*route{},

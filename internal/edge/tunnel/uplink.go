@@ -3,10 +3,8 @@ package tunnel
 import (
 	"net"
 	"net/netip"
-	"reflect"
 	"time"
 
-	"golang.zx2c4.com/wireguard/conn"
 	"golang.zx2c4.com/wireguard/device"
 
 	"meshlock/internal/edge/sockets"
@@ -16,22 +14,6 @@ import (
 // take back and all other traffic waits behind. Linux doubles it, to a second's
 // worth at 2 Mbit/s. WireGuard would ask for 7 MiB.
 const sendBuffer = 128 << 10
-
-// socketsOf returns an open bind's sockets. WireGuard's own has no accessor for them.
-func socketsOf(bind conn.Bind) (found []sendControl) {
-	if plain, ok := bind.(*plainBind); ok {
-		if socket, ok := plain.socket.(sendControl); ok {
-			found = append(found, socket)
-		}
-		return found
-	}
-	for _, field := range reflect.ValueOf(bind).Elem().Fields() {
-		if field.Type() == reflect.TypeFor[*net.UDPConn]() && !field.IsNil() {
-			found = append(found, (*net.UDPConn)(field.UnsafePointer()))
-		}
-	}
-	return found
-}
 
 // sendControl is the part of a *net.UDPConn that limits how long a send waits.
 type sendControl interface {
@@ -45,8 +27,8 @@ func (e *engine) interrupt(on bool) {
 	if on {
 		deadline = time.Unix(1, 0)
 	}
-	for _, socket := range e.sockets {
-		_ = socket.SetWriteDeadline(deadline) // it fails only if closed
+	if e.socket != nil {
+		_ = e.socket.SetWriteDeadline(deadline) // it fails only if closed
 	}
 	e.outbox.hurry(on)
 }

@@ -1,0 +1,209 @@
+package tunnel
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
+	"golang.org/x/sys/unix"
+	"golang.zx2c4.com/wireguard/conn"
+
+	"meshlock/internal/edge/sockets"
+)
+
+const (
+	// A train is datagrams of one size, the last perhaps shorter, that cross into or out of the kernel as one.
+	trainLength, trainBytes = 64, 1<<16 - 1 - 20 - 8
+	// trainsAtOnce is the most that one system call reads.
+	trainsAtOnce = 8
+)
+
+// A systemBind moves trains through one socket of the system's, on all its addresses of both IP versions.
+// WireGuard's own bind stops reading after long trains, forgets at which address a
+// train arrived, and mixes up the destinations of the two IP versions.
+type systemBind struct {
+	// source, if set, is the address to send from until a peer has called another.
+	source netip.Addr
+	socket atomic.Pointer[net.UDPConn]
+
+	// turn lets peers send a train each while the socket is full.
+	turn  sync.Mutex
+	train []byte
+}
+
+func (b *systemBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return raw.Control(tuneSocket) }}
+	// For "udp", package net would go by the addresses that the host had when the process first looked.
+	opened, err := config.ListenPacket(context.Background(), "udp6", ":"+strconv.Itoa(int(port)))
+	if errors.Is(err, unix.EAFNOSUPPORT) {
+		opened, err = config.ListenPacket(context.Background(), "udp4", ":"+strconv.Itoa(int(port)))
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	socket := opened.(*net.UDPConn)
+	b.socket.Store(socket)
+	return []conn.ReceiveFunc{newTrainReader(socket).receive}, sockets.AddrPort(socket.LocalAddr()).Port(), nil
+}
+
+// tuneSocket ignores failures: the socket may have one IP version only, and the agent no privilege.
+func tuneSocket(fd uintptr) {
+	for _, option := range [][3]int{
+		{unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0},
+		{unix.IPPROTO_IP, unix.IP_PKTINFO, 1},
+		{unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1},
+		{unix.IPPROTO_UDP, unix.UDP_GRO, 1},
+		{unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBuffer},
+		{unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, receiveBuffer},
+	} {
+		_ = unix.SetsockoptInt(int(fd), option[0], option[1], option[2])
+	}
+}
+
+// A trainReader keeps what one call has no room for until the next.
+type trainReader struct {
+	socket *ipv4.PacketConn // its batches suit either IP version
+	room   []ipv4.Message
+	unread []ipv4.Message
+
+	// These are of the train in hand.
+	rest []byte
+	size int
+	from *endpoint
+}
+
+func newTrainReader(socket *net.UDPConn) *trainReader {
+	r := &trainReader{socket: ipv4.NewPacketConn(socket), room: make([]ipv4.Message, trainsAtOnce)}
+	for i := range r.room {
+		r.room[i] = ipv4.Message{Buffers: [][]byte{make([]byte, 1<<16)}, OOB: make([]byte, 128)}
+	}
+	return r
+}
+
+func (r *trainReader) receive(datagrams [][]byte, sizes []int, from []conn.Endpoint) (n int, err error) {
+	for n < len(datagrams) {
+		switch {
+		case len(r.rest) > 0:
+			size := min(r.size, len(r.rest))
+			sizes[n], from[n] = copy(datagrams[n], r.rest[:size]), r.from
+			r.rest, n = r.rest[size:], n+1
+		case len(r.unread) > 0:
+			r.take(&r.unread[0])
+			r.unread = r.unread[1:]
+		case n > 0:
+			return n, nil
+		default:
+			count, err := r.socket.ReadBatch(r.room, 0)
+			if err != nil {
+				return 0, err
+			}
+			r.unread = r.room[:count]
+		}
+	}
+	return n, nil
+}
+
+func (r *trainReader) take(train *ipv4.Message) {
+	r.rest, r.size, r.from = train.Buffers[0][:train.N], train.N, &endpoint{to: sockets.AddrPort(train.Addr)}
+	for control := train.OOB[:train.NN]; len(control) >= unix.SizeofCmsghdr; {
+		head, data, rest, err := unix.ParseOneSocketControlMessage(control)
+		if err != nil {
+			return
+		}
+		switch control = rest; {
+		case head.Level == unix.IPPROTO_UDP && head.Type == unix.UDP_GRO && len(data) >= 4:
+			r.size = max(1, int(binary.NativeEndian.Uint32(data)))
+		case head.Level == unix.IPPROTO_IP && head.Type == unix.IP_PKTINFO && len(data) >= unix.SizeofInet4Pktinfo:
+			r.from.source = netip.AddrFrom4([4]byte(data[4:])) // after the interface's index
+		case head.Level == unix.IPPROTO_IPV6 && head.Type == unix.IPV6_PKTINFO && len(data) >= unix.SizeofInet6Pktinfo && r.from.to.Addr().Is6():
+			r.from.source = netip.AddrFrom16([16]byte(data))
+		}
+	}
+}
+
+func (b *systemBind) Send(datagrams [][]byte, to conn.Endpoint) error {
+	peer := to.(*endpoint)
+	source := peer.SrcIP()
+	if !source.IsValid() && b.source.Is4() == peer.to.Addr().Is4() {
+		source = b.source
+	}
+	for limit := trainLength; len(datagrams) > 0; {
+		n := nextTrain(datagrams, limit)
+		switch err := b.sendTrain(datagrams[:n], source, peer.to); {
+		case err == nil:
+			datagrams = datagrams[n:]
+		case errors.Is(err, net.ErrClosed), errors.Is(err, os.ErrDeadlineExceeded):
+			return err
+		case n > 1: // not every card takes trains
+			limit = 1
+		case source.IsValid(): // the host may have lost that address
+			source = netip.Addr{}
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// nextTrain returns how many of the datagrams can go as one.
+func nextTrain(datagrams [][]byte, limit int) int {
+	size, n := len(datagrams[0]), 1
+	for n < min(len(datagrams), limit, trainBytes/size) && len(datagrams[n-1]) == size && len(datagrams[n]) <= size {
+		n++
+	}
+	return n
+}
+
+func (b *systemBind) sendTrain(datagrams [][]byte, source netip.Addr, to netip.AddrPort) error {
+	socket := b.socket.Load()
+	if socket == nil {
+		return net.ErrClosed
+	}
+	var control []byte
+	if source.Is4() {
+		control = (&ipv4.ControlMessage{Src: source.AsSlice()}).Marshal()
+	} else if source.Is6() {
+		control = (&ipv6.ControlMessage{Src: source.AsSlice()}).Marshal()
+	}
+	if len(datagrams) > 1 {
+		control = append(control, segmentSize(len(datagrams[0]))...)
+	}
+	b.turn.Lock()
+	defer b.turn.Unlock()
+	b.train = b.train[:0]
+	for _, datagram := range datagrams {
+		b.train = append(b.train, datagram...)
+	}
+	_, _, err := socket.WriteMsgUDPAddrPort(b.train, control, to)
+	return err
+}
+
+// segmentSize is the control message that has the kernel cut a train up.
+func segmentSize(size int) []byte {
+	control := make([]byte, unix.CmsgSpace(2))
+	head := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
+	head.Level, head.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
+	head.SetLen(unix.CmsgLen(2))
+	binary.NativeEndian.PutUint16(control[unix.CmsgLen(0):], uint16(size))
+	return control
+}
+
+func (b *systemBind) Close() error {
+	if socket := b.socket.Swap(nil); socket != nil {
+		return socket.Close()
+	}
+	return nil
+}
+
+func (b *systemBind) opened() sockets.PacketConn { return b.socket.Load() }
+func (b *systemBind) BatchSize() int             { return conn.IdealBatchSize }
