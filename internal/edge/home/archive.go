@@ -137,6 +137,13 @@ func (d Dir) HasPermits() bool { return exists(d.Permits()) }
 // A directory without keys also takes the backup's keys and settings. The old
 // store, if there is one, is moved into aside.
 func (d Dir) Adopt(backup Dir, aside string, withPermits bool) error {
+	if card, _ := backup.Card(); card.Role == Signer {
+		past := d.Past()
+		past.Height, past.Restored = max(past.Height, 1), true
+		if err := d.SavePast(past); err != nil {
+			return err
+		}
+	}
 	if exists(d.Data()) {
 		if err := os.Rename(d.Data(), d.Path(aside)); err != nil {
 			return err

@@ -1,17 +1,30 @@
 package home
 
-import "meshlock/internal/edge/disk"
+import "meshlock/internal/core/trust"
 
 const heldFile = "held-a-log"
 
-// HeldLog reports whether a store in this directory may ever have held a block. If so,
-// an empty store is a lost one, and not that of a new network.
-func (d Dir) HeldLog() bool { return exists(d.Path(heldFile)) || len(d.Damaged()) > 0 }
-
-// NoteHeldLog makes HeldLog true for good.
-func (d Dir) NoteHeldLog() error {
-	if exists(d.Path(heldFile)) {
-		return nil
-	}
-	return disk.Replace(disk.Dir(d), heldFile, []byte("This signer has held blocks, so it will not take an empty store for a new network's.\n"))
+// A Past is what a signer's directory says of its log, whatever has become of the store.
+type Past struct {
+	// Height has been stored here, and Replicas are those of that head's Epoch.
+	Height   uint64              `json:"height"`
+	Epoch    uint32              `json:"epoch"`
+	Replicas []trust.Coordinator `json:"replicas,omitempty"`
+	// Restored is set from a restore until the signer votes.
+	Restored bool `json:"restored,omitempty"`
 }
+
+// Past returns what was last saved. A file that cannot be read, like a store
+// that was set aside, still shows that the network is not new.
+func (d Dir) Past() Past {
+	var past Past
+	if d.readJSON(heldFile, &past) == nil {
+		return past
+	} else if exists(d.Path(heldFile)) || len(d.Damaged()) > 0 {
+		return Past{Height: 1}
+	}
+	return Past{}
+}
+
+// SavePast replaces it.
+func (d Dir) SavePast(past Past) error { return d.writeJSON(heldFile, past) }

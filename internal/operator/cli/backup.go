@@ -72,7 +72,7 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool) (backupResult, er
 	if err != nil {
 		return result, err
 	}
-	if result.Height, err = verifyStore(home.Dir(dir.Path(folder)), genesis); err != nil {
+	if result.Height, err = verifyStore(home.Dir(dir.Path(folder)), genesis, false); err != nil {
 		return result, fmt.Errorf("the store is not fit to back up: %w", err)
 	}
 	result.Network = genesis.Header.Hash()
@@ -107,13 +107,16 @@ func (a *app) stillStore(dir home.Dir) (folder string, release func(), err error
 }
 
 // verifyStore checks a store's head and directory from the genesis on, and returns its height.
-func verifyStore(dir home.Dir, genesis trust.Checkpoint) (uint64, error) {
+func verifyStore(dir home.Dir, genesis trust.Checkpoint, restoring bool) (uint64, error) {
 	db, err := kv.Open(dir.Data())
 	if err != nil {
 		return 0, err
 	}
 	defer db.Close()
 	l, err := ledger.Open(db, genesis, new(trust.Verifier))
+	if err == nil && restoring {
+		err = l.SetKept(false)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -179,7 +182,7 @@ func (a *app) restore(dir home.Dir, path string, withPermits bool) (backupResult
 		err = checkFits(dir, backup, genesis)
 	}
 	if err == nil {
-		result.Height, err = verifyStore(backup, genesis)
+		result.Height, err = verifyStore(backup, genesis, true)
 	}
 	if err != nil {
 		return result, invalid("%s cannot be restored here: %v", path, err)

@@ -92,4 +92,7 @@ func describeSurvey(line func(string, ...any), s control.Survey) {
 	for _, depot := range s.Unheard {
 		line("  %s (%s, one at %s)", depot.Depot, terminal.Count(depot.Machines, "machine"), depot.Address)
 	}
+	if s.Answered < int(s.Machines) {
+		line("Of the machines, %d have answered. What only the others hold would be lost.", s.Answered)
+	}
 }

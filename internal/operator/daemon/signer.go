@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
@@ -12,7 +11,6 @@ import (
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
-	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer"
 )
@@ -22,16 +20,16 @@ type signerRole = *keeper[*signer.Signer]
 // RunSigner runs a signer until ctx ends.
 func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	s := &supervisor[signerRole]{Options: o, report: reportSigner}
+	past := &memory{Options: &o}
 	s.start = s.mending(func() (*life[signerRole], error) {
-		return keep(&o, host.Config{Key: keys.Sealing, Server: true}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
+		l, err := keep(&o, host.Config{Key: keys.Sealing, Server: true}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
 			r, err := signer.Start(h, signer.Config{
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: genesis,
-				Refilling: o.Dir.HeldLog(), Coordinators: o.coordinators(),
+				Past: past.recall(), Remember: past.remember, Coordinators: o.coordinators(),
 			})
 			if err != nil {
 				return nil, err
 			}
-			o.noteFirstBlock(h, r.Feed())
 			view := func() query.View {
 				v := query.NewView(r.Ledger(), r.Denials())
 				v.Proposer, v.Furthest = r.Proposer, r.Feed().Furthest()
@@ -39,6 +37,10 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			}
 			return &keeper[*signer.Signer]{r, db, view, r.Feed, r.Storage}, nil
 		})
+		if err == nil {
+			l.release = past.keepUntil(l.release)
+		}
+		return l, err
 	})
 	desk, stop, err := openPermitDesk(s, keys.Sealing)
 	if err != nil {
@@ -67,20 +69,6 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			return control.None{}, k.role.Disable(secret)
 		})
 	})
-}
-
-// noteFirstBlock records outside the store, which may be lost, that the network is no longer new.
-func (o *Options) noteFirstBlock(h *host.Host, f *feed.Feed) {
-	note := sync.OnceFunc(func() {
-		h.Beside(func() {
-			if err := o.Dir.NoteHeldLog(); err != nil {
-				o.Log.Warn("cannot note that the store holds blocks", "error", err)
-			}
-		}, func() {})
-	})
-	if f.Watch(note); f.State().Height() > 0 {
-		note()
-	}
 }
 
 func reportSigner(k signerRole, status *control.Status) {

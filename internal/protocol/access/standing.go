@@ -52,7 +52,7 @@ func (g *Guard) standingOf(head *trust.Sight, key trust.PublicKey, shown []trust
 	if slot, found := g.slotOf(machines, key, shown); found {
 		return standing{reader: true, machine: true, slot: slot, occupant: machines.Entry(slot).Occupant}
 	}
-	return standing{reader: head.Authority().Lists(key) || g.named(key) || g.sponsored(head, key)}
+	return standing{reader: head.Authority().Lists(key) || machines.Authority().Lists(key) || g.named(key) || g.sponsored(head, key)}
 }
 
 func (g *Guard) slotOf(head *trust.Sight, key trust.PublicKey, shown []trust.Credential) (slot uint32, found bool) {

@@ -34,6 +34,9 @@ const (
 // Whom it asks is drawn before anyone answers, so being quick gives a machine no more say. One
 // that the head's roster lacks cannot vouch, but can still disprove the head, by showing a seal.
 type Canvass struct {
+	// Everyone makes the sample the whole roster, and each of its machines must vouch. It is for a head that is known to be from a backup.
+	Everyone bool
+
 	head   *trust.State
 	depots []roster.Depot
 	// slots has each depot's machines in random order. The sample takes them from the depots in turn.
@@ -43,7 +46,9 @@ type Canvass struct {
 	began, since time.Duration
 	enough       bool
 
-	answered, refused, shed map[uint32]bool
+	// answered has the least height that each machine has claimed, or 0 if it holds no head.
+	answered      map[uint32]uint64
+	refused, shed map[uint32]bool
 	// dialled has when each machine was first dialled since then.
 	dialled map[uint32]time.Duration
 	// lowest is the least height that a machine of each depot has claimed.
@@ -58,7 +63,7 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 		return false
 	}
 	if c.answered == nil {
-		c.began, c.answered, c.lowest = uptime, map[uint32]bool{}, map[roster.Depot]uint64{}
+		c.began, c.answered, c.lowest = uptime, map[uint32]uint64{}, map[roster.Depot]uint64{}
 	}
 	c.listen(uptime)
 	c.head, c.slots, c.sample = head, map[roster.Depot][]uint32{}, nil
@@ -70,9 +75,12 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 	for _, depot := range c.depots {
 		machines += len(shuffled(c.slots[depot], random))
 	}
-	for turn := 0; len(c.sample) < min(machines, sampleSize); turn++ {
+	if !c.Everyone {
+		machines = min(machines, sampleSize)
+	}
+	for turn := 0; len(c.sample) < machines; turn++ {
 		for _, depot := range c.depots {
-			if turn < len(c.slots[depot]) && len(c.sample) < sampleSize {
+			if turn < len(c.slots[depot]) && len(c.sample) < machines {
 				c.sample = append(c.sample, c.slots[depot][turn])
 			}
 		}
@@ -102,7 +110,9 @@ func (c *Canvass) Machines(depot roster.Depot) []uint32 { return c.slots[depot] 
 // Add takes a fresh answer that is known to come from a machine of the roster. Its
 // depot vouches once the head is as high. A machine that holds no head knows nothing.
 func (c *Canvass) Add(slot uint32, depot roster.Depot, height uint64) {
-	c.answered[slot] = true
+	if before := c.answered[slot]; before == 0 || height != 0 && height < before {
+		c.answered[slot] = height
+	}
 	if height != 0 && (!c.Heard(depot) || height < c.lowest[depot]) {
 		c.lowest[depot] = height
 	}
@@ -119,7 +129,7 @@ func (c *Canvass) Changes(slot uint32, depot roster.Depot, height uint64) bool {
 	if head := c.head.Height(); height > head {
 		return c.rumoured <= head
 	}
-	return !c.vouches(depot) || !c.answered[slot] && slices.Contains(c.sample, slot)
+	return !c.vouches(depot) || !c.machineVouches(slot) && (c.Everyone || slices.Contains(c.sample, slot))
 }
 
 // Refused notes that the host at a machine's address runs no agent.
@@ -139,8 +149,9 @@ func (c *Canvass) Dialled(slot uint32, uptime time.Duration) {
 func (c *Canvass) Unanswered() []uint32 {
 	var first, rest []uint32
 	for _, slot := range c.sample {
+		_, answered := c.answered[slot]
 		switch _, dialled := c.dialled[slot]; {
-		case c.answered[slot]:
+		case answered:
 		case dialled:
 			rest = append(rest, slot)
 		default:
@@ -148,6 +159,30 @@ func (c *Canvass) Unanswered() []uint32 {
 		}
 	}
 	return append(first, rest...)
+}
+
+// Undialled returns those of them that have yet to be dialled.
+func (c *Canvass) Undialled() []uint32 {
+	return slices.DeleteFunc(c.Unanswered(), func(slot uint32) bool { _, dialled := c.dialled[slot]; return dialled })
+}
+
+// Missing returns the machines of the sample that have not vouched for the head.
+func (c *Canvass) Missing() []uint32 {
+	return slices.DeleteFunc(slices.Clone(c.sample), c.machineVouches)
+}
+
+func (c *Canvass) machineVouches(slot uint32) bool {
+	return c.answered[slot] != 0 && c.answered[slot] <= c.head.Height()
+}
+
+// Answered counts the machines of the roster that have vouched for the head, whether or not they are of the sample.
+func (c *Canvass) Answered() (machines int) {
+	for slot := range c.answered {
+		if c.machineVouches(slot) && c.head.Roster.Entry(slot).Occupied() {
+			machines++
+		}
+	}
+	return machines
 }
 
 // hasTime reports whether a machine's turn has yet to come, here or among its own callers, or came so lately that it may yet take the connection.
@@ -173,7 +208,14 @@ func (c *Canvass) Silent() []roster.Depot {
 
 // Lacking returns how many more of the roster's depots must vouch for the head. Most of
 // them must, up to several, so one depot can neither pass an old head nor stall a third.
+//
+// With Everyone it counts machines, and an empty roster lacks one, since nobody can vouch for it.
 func (c *Canvass) Lacking() int {
+	if c.Everyone && len(c.sample) == 0 {
+		return 1
+	} else if c.Everyone {
+		return len(c.Missing())
+	}
 	return max(0, min(len(c.depots), len(c.depots)/2+1, severalDepots)-len(c.depots)+len(c.Silent()))
 }
 

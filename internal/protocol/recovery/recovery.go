@@ -1,4 +1,4 @@
-// Package recovery takes a signer or replica across blocks that nobody has.
+// Package recovery finds out that a signer or replica is behind, and takes it across blocks that nobody has.
 //
 // A server whose feed has lost the way to a sealed head fetches that head's roster, from
 // a machine or another server, and holds it in memory. That changes nothing. Only an order,
@@ -36,13 +36,15 @@ type Bridge struct {
 	// landings are those of the ledger's gaps that others have asked for, by height.
 	landings map[uint64]*trust.State
 
+	questions map[node.Link]*question
+
 	sources []source
 	fetch   *fetch
 }
 
 // New starts a Bridge. Its role must show Handle the messages of its links, before the feed.
 func New(env node.Env, cfg Config) *Bridge {
-	b := &Bridge{env: env, cfg: cfg, landings: map[uint64]*trust.State{}}
+	b := &Bridge{env: env, cfg: cfg, landings: map[uint64]*trust.State{}, questions: map[node.Link]*question{}}
 	env.After(tickInterval, b.tick)
 	return b
 }
@@ -89,6 +91,7 @@ func (b *Bridge) cross(to *trust.State, order *trust.Update) bool {
 
 func (b *Bridge) tick() {
 	b.env.After(tickInterval, b.tick)
+	b.expireQuestions()
 	if m := b.landing(); m.Height > 0 || m.Order != nil {
 		b.Announce()
 	}
@@ -144,12 +147,13 @@ func (b *Bridge) Handle(link node.Link, message wire.Message) bool {
 		b.onPages(link, m)
 		return true
 	case *wire.Ahead: // a checkpoint proves that the server is behind, whether or not the sender has its roster
-		if m.Height > b.Furthest().Height() {
-			send(link, &wire.AskFront{After: b.Furthest().Height()})
-		}
+		b.onClaim(link, m.Height)
 		return true
 	case *wire.Front:
-		return b.cfg.Feed.Handle(link, &wire.Checkpoints{Checkpoints: m.Checkpoints})
+		b.onFront(link, m)
+		return true
+	case *wire.Have:
+		b.onClaim(link, m.Height)
 	case *wire.Checkpoints:
 		b.onCheckpoints(link, m)
 	case *wire.Pull:

@@ -9,6 +9,7 @@ func init() {
 	define[AskMachines](len(trust.Hash{}))
 	define[Starting](1)
 	define[Awaiting](1)
+	define[Kept](0)
 	define[MachineAnswers](MaxReports*160 + trust.MaxActiveSigners*len(trust.Hash{}) + 16)
 }
 
@@ -29,6 +30,15 @@ func (*Awaiting) Kind() Kind { return 128 }
 
 // Code implements codec.Value.
 func (m *Awaiting) Code(c *codec.Coder) { c.Bool(&m.Answers) }
+
+// Kept tells such a signer that a replica's store is neither from a backup nor newly filled.
+type Kept struct{}
+
+// Kind implements Message.
+func (*Kept) Kind() Kind { return 129 }
+
+// Code implements codec.Value.
+func (*Kept) Code(*codec.Coder) {}
 
 // AskMachines is from a signer that has just started. It asks a replica to poll
 // some of the machines that have dialled in.

@@ -27,6 +27,9 @@ type canvass struct {
 	// owing holds the machines that were asked for a higher head, and have yet to answer.
 	owing map[*conn]time.Duration
 
+	// kept is nil until the store has been asked.
+	kept *bool
+
 	// asking holds the nonces that signers sent lately.
 	asking map[trust.SignerID]askedAt
 	pace   *rate.Limiter
@@ -62,7 +65,25 @@ func (r *Replica) signerStarting(from *conn, m *wire.Starting) {
 	maps.DeleteFunc(c.owing, func(to *conn, asked time.Duration) bool {
 		return m.Over && len(c.starters) == 0 || to.closed || now-asked >= confirm.Patience && !to.link.Arriving()
 	})
-	from.send(&wire.Awaiting{Answers: len(c.owing) > 0})
+	from.send(&wire.Awaiting{Answers: len(c.owing) > 0 || r.bridge.AwaitsProof()})
+	if r.isKept() {
+		from.send(&wire.Kept{})
+	}
+}
+
+// isKept reads the store's mark, and sets it once the replica is abreast of a leader that the signers have confirmed.
+func (r *Replica) isKept() bool {
+	c := &r.canvass
+	if c.kept == nil {
+		kept, err := r.ledger.Kept()
+		r.ledger.Failed(err)
+		c.kept = &kept
+	}
+	if !*c.kept && (r.proposed != nil || r.reign != nil && r.reign.current()) && !r.group.Behind() && r.feed.Shown() == nil {
+		*c.kept = true
+		r.ledger.Failed(r.ledger.SetKept(true))
+	}
+	return *c.kept
 }
 
 func (r *Replica) askForHead(to *conn) {
@@ -89,9 +110,10 @@ func (r *Replica) noteForCanvass(from *conn, message wire.Message) {
 	}
 }
 
-// tickCanvass opens a poll if a signer waits that no open one serves.
+// tickCanvass keeps the mark of the store up to date, and opens a poll if a signer waits that no open one serves.
 func (r *Replica) tickCanvass() {
 	c, now := &r.canvass, r.env.Uptime()
+	r.isKept()
 	maps.DeleteFunc(c.asking, func(_ trust.SignerID, a askedAt) bool { return r.ticks > a.tick+ticksPerSecond })
 	var askers wire.Askers
 	for _, id := range slices.Sorted(maps.Keys(c.asking)) {

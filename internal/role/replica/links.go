@@ -67,6 +67,8 @@ type links struct {
 	named   []*conn // those of signers and replicas, oldest first
 	targets []*target
 	serial  uint64
+	// epoch is the furthest by which the links were named.
+	epoch uint32
 }
 
 func newLinks(r *Replica) *links { return &links{r: r, conns: map[node.Link]*conn{}} }
@@ -76,7 +78,7 @@ func (l *links) follow(others []trust.Coordinator) {
 	for _, t := range l.targets {
 		t.stopDialling()
 	}
-	l.targets, l.named = nil, nil
+	l.targets, l.named, l.epoch = nil, nil, l.r.feed.Furthest().Authority().Epoch
 	for _, other := range others {
 		if other.Key != l.r.cfg.Key {
 			l.targets = append(l.targets, &target{Coordinator: other, dialled: -redialTicks})
@@ -94,18 +96,25 @@ func (l *links) inOrder() []*conn {
 }
 
 func (l *links) name(c *conn) {
-	authority := l.r.head().Authority()
-	id, found := authority.Find(c.key)
+	id, isSigner := signerOf(l.r.head().Authority(), c.key)
+	if !isSigner { // while blocks are lost, it takes those that they added to approve a recovery
+		id, isSigner = signerOf(l.r.feed.Furthest().Authority(), c.key)
+	}
 	switch {
 	case slices.ContainsFunc(l.targets, func(t *target) bool { return t.Key == c.key }):
 		c.role = roleReplica
-	case found && authority.Active(id) != nil && authority.Signers[id].SealingKey == c.key:
+	case isSigner:
 		c.role, c.signer = roleSigner, id
 	default:
 		c.role = roleStranger
 		return
 	}
 	l.named = append(l.named, c)
+}
+
+func signerOf(authority *trust.Authority, key trust.PublicKey) (trust.SignerID, bool) {
+	id, found := authority.Find(key)
+	return id, found && authority.Active(id) != nil && authority.Signers[id].SealingKey == key
 }
 
 func (l *links) dial() {
@@ -136,6 +145,9 @@ func (l *links) dialEnded(link node.Link) {
 }
 
 func (l *links) tick() {
+	if l.r.feed.Furthest().Authority().Epoch != l.epoch {
+		l.r.followAuthority()
+	}
 	for _, c := range slices.Clone(l.named) {
 		if l.r.ticks > c.heard+silentTicks {
 			l.close(c)

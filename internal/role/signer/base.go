@@ -28,6 +28,7 @@ type base struct {
 	machines *relay.Links
 	voter    *sealing.Voter
 	postage  map[route]*rate.Limiter
+	past     Past
 	// dismissed says that a later head than its own has removed the signer.
 	dismissed bool
 }
@@ -59,13 +60,6 @@ func (b *base) id() (trust.SignerID, error) {
 		return 0, fmt.Errorf("%w, and its head does not list it as a signer", ErrBehind)
 	}
 	return 0, trust.ErrNotSigner
-}
-
-func (b *base) coordinators() []trust.Coordinator {
-	if len(b.cfg.Coordinators) > 0 {
-		return b.cfg.Coordinators
-	}
-	return b.state().Authority().Coordinators
 }
 
 // fatal ends the signer if err is a failure of its storage, and returns err.

@@ -20,6 +20,8 @@ const (
 	extraDials = 6
 	// depotDials bounds a round's dials into one depot, with those still under way. All signers share its uplink with its traffic.
 	depotDials = 2
+	// roundDials bounds them into all depots.
+	roundDials = 128
 	// mostNamed bounds the depots that a status names.
 	mostNamed = 8
 
@@ -31,19 +33,30 @@ const (
 type canvass struct {
 	confirm.Canvass
 	running, waived bool
+	// held is a height that the signer has had, until it votes. From then on votesFrom is the height at which it began to.
+	held, votesFrom uint64
+	awaitsProof     func() bool
 	// announced is set while the other servers have been told that this one waits.
 	announced bool
 	roundDue  time.Duration
 	inquiries map[uint32]*inquiry
 	// awaiting has when each replica last said that a machine owes it an answer.
 	awaiting map[trust.PublicKey]time.Duration
+	// kept has the replicas that have said that their stores were not restored.
+	kept map[trust.PublicKey]bool
 	// others are the other signers that wait.
 	others confirm.Starters
 }
 
-func newCanvass() canvass {
-	return canvass{inquiries: map[uint32]*inquiry{}, awaiting: map[trust.PublicKey]time.Duration{}, others: confirm.Starters{}}
+func newCanvass(past Past) canvass {
+	return canvass{
+		Canvass: confirm.Canvass{Everyone: past.Restored}, held: past.Height,
+		inquiries: map[uint32]*inquiry{}, awaiting: map[trust.PublicKey]time.Duration{}, kept: map[trust.PublicKey]bool{}, others: confirm.Starters{},
+	}
 }
+
+// end follows the first vote. What the signer knew against its store no longer counts.
+func (c *canvass) end(height uint64) { c.Everyone, c.held, c.votesFrom = false, 0, height }
 
 // EndWait lets the signer go on without the machines' answers, until it next starts.
 // It still needs a quorum of signers, and still yields to a sealed head above its own.
@@ -52,8 +65,8 @@ func (se *sealer) EndWait() {
 	se.catchUp()
 }
 
-// emptied reports that the log is empty although the network is known not to be new.
-func (se *sealer) emptied() bool { return se.cfg.Refilling && se.state().Height() == 0 }
+// setBack reports that the store is older than one that the signer has had, or empty although the network is not new.
+func (se *sealer) setBack() bool { return se.state().Height() < se.canvass.held }
 
 // highestSealed is above the signer's own height if it has been shown that it is behind.
 func (se *sealer) highestSealed() uint64 {
@@ -80,19 +93,20 @@ func (se *sealer) depotsLacking() int {
 
 func (se *sealer) machinesAgree() bool {
 	c := &se.canvass
-	return c.waived || c.announced && !se.emptied() && !se.outranked() && c.Enough(se.depotsLacking() == 0, se.env.Uptime()) && !se.listening()
+	return c.waived || c.announced && !se.setBack() && !se.outranked() && c.Enough(se.depotsLacking() == 0, se.env.Uptime()) && !se.listening()
 }
 
 // listening reports whether a machine may yet answer, or is answering this signer or a replica.
 func (se *sealer) listening() bool {
 	c, now := &se.canvass, se.env.Uptime()
-	return c.Listening(now, se.env.Now()) || !c.Overdue(now) && (slices.ContainsFunc(slices.Collect(maps.Values(c.inquiries)), (*inquiry).underWay) ||
+	return c.Listening(now, se.env.Now()) || !c.Overdue(now) && (c.awaitsProof() ||
+		slices.ContainsFunc(slices.Collect(maps.Values(c.inquiries)), (*inquiry).underWay) ||
 		slices.ContainsFunc(slices.Collect(maps.Values(c.awaiting)), func(at time.Duration) bool { return now-at < confirm.WordLasts }))
 }
 
 // votesSoon reports whether the signer has only to listen for a few seconds more.
 func (se *sealer) votesSoon() bool {
-	return se.canvass.announced && !se.emptied() && se.depotsLacking() == 0
+	return se.canvass.announced && !se.setBack() && se.depotsLacking() == 0
 }
 
 func (se *sealer) startCanvass() {
@@ -116,9 +130,10 @@ func (se *sealer) tickCanvass() {
 	// A signer that has yet to hear a quorum has no head to ask about. One that is behind only looks for blocks.
 	switch {
 	case se.outranked():
-		se.announce(false)
-		se.followFurthest()
-		se.dialPaced(se.drawFrom(slices.DeleteFunc(c.Silent(), c.Heard)))
+		if se.announce(false); se.feed.Lost() != nil || !slices.ContainsFunc(se.client.Links(), se.offersBlocks) {
+			se.followFurthest()
+			se.dialPaced(se.drawFrom(slices.DeleteFunc(c.Silent(), c.Heard)))
+		}
 	case se.voting.rollCall.Answered(se.state()):
 		se.askMachines()
 	default:
@@ -127,11 +142,13 @@ func (se *sealer) tickCanvass() {
 	c.roundDue = se.env.Uptime() + canvassRound
 }
 
+func (b *base) offersBlocks(link node.Link) bool { return b.feed.Height(link) > b.state().Height() }
+
 func (se *sealer) askMachines() {
 	c, lacking := &se.canvass, se.depotsLacking() > 0
 	slots := se.sampleLeft()
 	if c.announced && lacking {
-		slots = append(slots, se.drawFrom(c.Silent())...)
+		slots = append(slots, se.drawLacking()...)
 	}
 	se.dialPaced(slots)
 	// Whole depots answer a poll, so it waits a round, in which a quorum may end the asking.
@@ -159,9 +176,22 @@ func (b *base) tellReplicas(m wire.Message) {
 // sampleLeft returns the machines of the sample that are still worth dialling.
 func (se *sealer) sampleLeft() []uint32 {
 	if !se.canvass.Listening(se.env.Uptime(), se.env.Now()) {
-		return nil
+		return se.canvass.Undialled()
 	}
 	return se.canvass.Unanswered()
+}
+
+// drawLacking returns random machines of those whose word is needed.
+func (se *sealer) drawLacking() (drawn []uint32) {
+	c := &se.canvass
+	if !c.Everyone {
+		return se.drawFrom(c.Silent())
+	}
+	missing := c.Missing()
+	for range min(extraDials, len(missing)) {
+		drawn = append(drawn, missing[se.env.Rand().IntN(len(missing))])
+	}
+	return drawn
 }
 
 // drawFrom returns random machines of some depots.
@@ -175,7 +205,7 @@ func (se *sealer) drawFrom(depots []roster.Depot) (drawn []uint32) {
 
 // dialPaced dials the first machines that their depots have room for. A line that fills answers more slowly, and so gets fewer dials.
 func (se *sealer) dialPaced(slots []uint32) {
-	c, busy := &se.canvass, map[roster.Depot]int{}
+	c, busy, room := &se.canvass, map[roster.Depot]int{}, roundDials
 	for _, q := range c.inquiries {
 		if q.underWay() {
 			busy[q.entry.Depot]++
@@ -185,6 +215,9 @@ func (se *sealer) dialPaced(slots []uint32) {
 		if depot := c.Head().Roster.Entry(slot).Depot; busy[depot] < depotDials && c.inquiries[slot] == nil {
 			busy[depot]++
 			se.askMachine(slot)
+			if room--; room == 0 {
+				return
+			}
 		}
 	}
 }
@@ -195,16 +228,32 @@ func (se *sealer) receiveAwaiting(from node.Link, m *wire.Awaiting) {
 	}
 }
 
-func (se *sealer) receiveAnswers(m *wire.MachineAnswers) {
-	c := &se.canvass
-	if !c.announced || !slices.Contains(m.Askers, trust.Hash(se.voting.rollCall.Nonce)) {
-		return
+// receiveKept lets a restored signer ask only a sample, as any other does, since most replicas hold all that was
+// acknowledged. Their word proves nothing, but replicas that lie gain no more than that.
+func (se *sealer) receiveKept(from node.Link) {
+	c, replicas := &se.canvass, se.state().Authority().Coordinators
+	c.kept[from.Peer()] = true
+	others := slices.DeleteFunc(slices.Clone(replicas), func(replica trust.Coordinator) bool { return c.kept[replica.Key] })
+	if c.Everyone && 2*len(others) < len(replicas) {
+		c.Everyone = false
+		c.Rest()
+		se.followFurthest()
 	}
-	nonce := m.Askers.Nonce()
-	for i := range m.Reports {
-		report := &m.Reports[i]
+}
+
+func (se *sealer) receiveAnswers(m *wire.MachineAnswers) {
+	if se.canvass.announced && slices.Contains(m.Askers, trust.Hash(se.voting.rollCall.Nonce)) {
+		se.countReports(m.Askers.Nonce(), m.Reports)
+	}
+}
+
+// countReports takes the answers to a fresh poll.
+func (se *sealer) countReports(nonce [16]byte, reports []wire.Report) {
+	c := &se.canvass
+	for i := range reports {
+		report := &reports[i]
 		k := se.ledger.Known(report.Slot)
-		if k == nil {
+		if k == nil || c.Head() == nil || !c.Head().Holds(k.Target()) {
 			continue
 		}
 		depot := trust.DepotOf(k.Depot)
@@ -226,20 +275,38 @@ func (se *sealer) waitingFor() string {
 		return fmt.Sprintf("height %d is sealed, and it is looking for the blocks above its own, %d", se.highestSealed(), head.Height())
 	case !call.Answered(head):
 		return "it has yet to hear from a quorum of signers, and catch up with them; it waits for " + strings.Join(call.Awaited(head), ", ")
-	case se.emptied():
+	case se.setBack() && head.Height() == 0:
 		return "its log is empty, but the network is not new: it waits for a server that has the log, or a machine that holds a head" + overrideHint
+	case se.setBack():
+		return fmt.Sprintf("its log ends at height %d, but it has held height %d: it waits for a server or a machine that has more", head.Height(), se.canvass.held) + overrideHint
 	}
 	lacking := se.depotsLacking()
 	if lacking == 0 {
 		return "the signers have just started, and it waits a few seconds for any machine with a later head"
 	}
-	var names []string
-	for _, depot := range se.canvass.Silent() {
-		names = append(names, se.ledger.InSlot(se.canvass.Machines(depot)[0]).Depot)
+	var slots []uint32
+	if se.canvass.Everyone {
+		if slots = se.canvass.Missing(); len(slots) == 0 {
+			return "it was restored from a backup that has no machine to ask: it waits for a server or a machine that has more" + overrideHint
+		}
+		return fmt.Sprintf("it was restored from a backup, so it waits for every machine, and %d have not answered, in these depots: %s",
+			len(slots), se.depotsOf(slots)) + overrideHint
 	}
-	if slices.Sort(names); len(names) > mostNamed {
-		names = append(names[:mostNamed], fmt.Sprintf("and %d others", len(names)-mostNamed))
+	for _, depot := range se.canvass.Silent() {
+		slots = append(slots, se.canvass.Machines(depot)[0])
 	}
 	return fmt.Sprintf("the signers have just started, and their disks may be old: it waits for a machine in %d of these depots: %s",
-		lacking, strings.Join(names, ", ")) + overrideHint
+		lacking, se.depotsOf(slots)) + overrideHint
+}
+
+func (se *sealer) depotsOf(slots []uint32) string {
+	depots := map[string]bool{}
+	for _, slot := range slots {
+		depots[se.ledger.InSlot(slot).Depot] = true
+	}
+	names := slices.Sorted(maps.Keys(depots))
+	if len(names) > mostNamed {
+		names = append(names[:mostNamed], fmt.Sprintf("and %d others", len(names)-mostNamed))
+	}
+	return strings.Join(names, ", ")
 }

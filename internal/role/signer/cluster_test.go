@@ -43,8 +43,10 @@ type testSigner struct {
 	db    *kv.Memory
 	world *sim.World
 	// override is the next start's Config.Coordinators.
-	override  []trust.Coordinator
-	refilling bool
+	override []trust.Coordinator
+	// past is the next start's too. It follows the signer only if remember is set.
+	past     Past
+	remember func(Past)
 }
 
 type testReplica struct {
@@ -96,7 +98,7 @@ func (c *cluster) addSigner(id trust.SignerID, db *kv.Memory) *testSigner {
 	s, keys := &testSigner{db: db, world: c.world}, c.net.Signers[id]
 	s.node = c.world.Add(fmt.Sprint("signer-", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
 		s.db.Crash()
-		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Refilling: s.refilling})
+		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.remember})
 		if err == nil {
 			s.Signer = started
 			if !c.canvassing {

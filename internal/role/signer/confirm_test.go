@@ -25,8 +25,9 @@ func TestAHeadIsNotConfirmedWhileALaterOneIsWithheld(t *testing.T) {
 			c.confirm(3).must()
 			c.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
 				_, blocks := m.(*wire.Blocks)
+				_, proof := m.(*wire.Front)
 				for i, s := range c.signers {
-					if blocks && to == s.node && misses(i) {
+					if (blocks || proof) && to == s.node && misses(i) {
 						return false
 					}
 				}

@@ -24,8 +24,10 @@ func TestDamageToEveryStoreAtOnceStartsNoRivalLog(t *testing.T) {
 		}
 		for _, s := range c.signers {
 			fresh := kv.NewMemory()
-			if s.refilling = !salvaged; salvaged { // each guard must do alone
+			if salvaged { // each guard must do alone
 				c.check(Salvage(s.db, fresh))
+			} else {
+				s.past.Height = 1
 			}
 			s.restartWith(fresh)
 		}

@@ -13,7 +13,7 @@ import (
 // guardLinks makes every link of the signer serve only those who may read the log.
 func (b *base) guardLinks() *access.Guard {
 	guard := access.New(b.env, b.verifier, access.Config{
-		Head: b.ledger.Sight, Shown: b.shownOutside, Named: func() []trust.Coordinator { return b.cfg.Coordinators }, Register: b.ledger.Ledger,
+		Head: b.ledger.Sight, Shown: b.shownOutside, Named: b.coordinators, Register: b.ledger.Ledger,
 		Furthest: func() *trust.State { return b.feed.Furthest() },
 	})
 	b.env = guard

@@ -43,10 +43,13 @@ func (b *base) broadcast(message wire.Message) {
 	}
 }
 
-// accept returns the sender of mail that is a current signer's and within its rate.
+// accept returns the sender of mail that is within its rate, and a current signer's at the head or at the furthest one.
 func (b *base) accept(via node.Link, mail *wire.Mail) (sender trust.SignerID, ok bool) {
-	authority := b.state().Authority()
-	if sender, ok = authority.Find(mail.From); !ok || authority.Active(sender) == nil {
+	current := func(authority *trust.Authority) bool {
+		sender, ok = authority.Find(mail.From)
+		return ok && authority.Active(sender) != nil
+	}
+	if !current(b.state().Authority()) && !current(b.feed.Furthest().Authority()) {
 		return 0, false
 	}
 	from := route{via.Peer(), sender}
@@ -65,6 +68,9 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 	if err != nil {
 		s.env.Log().Debug("unreadable mail", "error", err)
 		return
+	}
+	if _, proposes := message.(*wire.Proposed); !proposes && s.state().Authority().Active(sender) == nil {
+		return // one that lost blocks have added can only help to recover
 	}
 	switch m := message.(type) {
 	case *wire.RollCall:

@@ -43,7 +43,7 @@ func (s *Signer) resumesBy(order *trust.Update) bool {
 
 // lacksBlocks reports whether a block is known to have been sealed that the signer does not hold.
 func (s *Signer) lacksBlocks() bool {
-	return s.outranked() || s.emptied() || s.ledger.Directory().AwaitsRecovery()
+	return s.outranked() || s.setBack() || s.ledger.Directory().AwaitsRecovery()
 }
 
 // urge answers another signer's roll call. Each that has obeyed passes the word on until

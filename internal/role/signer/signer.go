@@ -45,9 +45,10 @@ type Config struct {
 	// DB holds the ledger and the signer's own rows. It may be old or empty.
 	DB      kv.Store
 	Genesis trust.Checkpoint
-	// Refilling says that an earlier store may have held blocks. The signer then does not take
-	// an empty log for a new network's, so the loss of every store cannot start a rival one.
-	Refilling bool
+	// Past is the last that was given to Remember, which keeps it outside DB and must not block.
+	// It tells an old or empty store from a current one, so the loss of every store starts no rival log.
+	Past     Past
+	Remember func(Past)
 	// Coordinators, if set, are dialled in place of the authority's.
 	Coordinators []trust.Coordinator
 }
@@ -72,7 +73,7 @@ type Signer struct {
 
 // Start opens the signer's store and dials the replicas.
 func Start(env node.Env, cfg Config) (*Signer, error) {
-	b := &base{env: env, cfg: cfg, verifier: new(trust.Verifier), postage: map[route]*rate.Limiter{}}
+	b := &base{env: env, cfg: cfg, past: cfg.Past, verifier: new(trust.Verifier), postage: map[route]*rate.Limiter{}}
 	var err error
 	if b.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return ledger.Open(db, cfg.Genesis, b.verifier) }); err != nil {
 		return nil, err
@@ -80,7 +81,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	guard := b.guardLinks()
 	env, b.disk = guard, b.ledger.Disk
 	s := &Signer{base: b, docket: &docket{base: b}, timekeeper: &timekeeper{base: b}}
-	s.sealer = &sealer{base: b, canvass: newCanvass(), onReady: s.caughtUp, askMachine: s.inquire}
+	s.sealer = &sealer{base: b, canvass: newCanvass(cfg.Past), onReady: s.caughtUp, askMachine: s.inquire}
 	s.outbox = &outbox{sealer: s.sealer, receipts: receipts{awaited: map[uint64]*awaitedReceipt{}}}
 	s.tokenBook = &tokenBook{outbox: s.outbox}
 	s.presence = &presence{base: b, answered: map[trust.SignerID]time.Duration{}}
@@ -88,7 +89,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.renewNonce()
 	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
-		Advanced: s.advanced, Denied: s.denied, StoreFailed: s.ledger.Failed, Outrun: s.outrun,
+		Advanced: s.advanced, Denied: s.denied, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy,
 		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
 	})
 	s.feed.Watch(guard.Review)
@@ -100,6 +101,8 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 			return nil, err
 		}
 	}
+	s.canvass.awaitsProof = s.recovering.bridge.AwaitsProof
+	s.storeHead()
 	node.Every(env, holdingsInterval*3/4, holdingsInterval*5/4, func() {
 		s.renewNonce()
 		s.broadcast(s.holdings())
@@ -111,8 +114,8 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 // advanced follows a new verified head.
 func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.noteArrival(applied)
-	s.ledger.StoreHead(nil)
 	s.advanceVoter(next)
+	s.storeHead()
 	s.client.SetCoordinators(s.coordinators())
 	s.afterBlocks(applied)
 	s.settleSequences(applied)
@@ -125,9 +128,17 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.roll.Advanced()
 }
 
+// outrunBy follows the proof of a higher head, which may name other replicas.
+func (s *Signer) outrunBy() {
+	s.outrun()
+	s.env.Post(func() { s.client.SetCoordinators(s.coordinators()) })
+}
+
 // caughtUp starts the work that must not be done from an old head.
 func (s *Signer) caughtUp() {
 	s.env.Log().Info("caught up and voting", "height", s.state().Height())
+	s.canvass.end(s.state().Height())
+	s.storeHead()
 	s.sealDenials()
 	s.resumeWithdrawals()
 	s.renewRemovals()
@@ -166,6 +177,8 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.receiveAnswers(m)
 	case *wire.Awaiting:
 		s.receiveAwaiting(link, m)
+	case *wire.Kept:
+		s.receiveKept(link)
 	case *wire.BeaconRequest:
 		s.signBeacon(link, m)
 	case *wire.Join:

@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/confirm"
+	"meshlock/internal/protocol/wire"
 )
 
 const (
@@ -23,6 +24,8 @@ type Survey struct {
 	// Held is the last height that the signer has, and From the highest of which it has the roster.
 	Held, From uint64
 	Machines   uint32
+	// Answered counts those of its machines that have shown that they hold nothing later.
+	Answered int
 	// Heard counts the depots of that roster in which a machine has answered with its own key.
 	Heard   int
 	Unheard []SilentDepot
@@ -46,6 +49,8 @@ type survey struct {
 	tried map[roster.Depot]int
 	// quietAt is when the last of them will have had its time to take the connection.
 	quietAt time.Duration
+	// polled is set once the machines that can only dial out have been asked about from.
+	polled bool
 }
 
 // Survey asks machines in every depot for their heads. It changes nothing.
@@ -59,18 +64,31 @@ func (v *survey) round() {
 	v.recovering.bridge.Announce()
 	// A higher claim counts once it is proved, and its roster is asked in turn.
 	if v.followFurthest(); v.from != c.Head() {
-		v.from, v.tried = c.Head(), map[roster.Depot]int{}
+		v.from, v.tried, v.polled = c.Head(), map[roster.Depot]int{}, false
 	}
 	fetching := v.highestSealed() > v.from.Height() || v.feed.Shown() != nil && v.feed.Lost() == nil
 	if now < v.deadline && !v.sound() {
 		v.dialPaced(v.sampleLeft())
+		v.poll()
 		// With nothing known to be lost, this also gives the start-up wait its chance to end by itself.
-		if v.dial(c.Silent()); fetching || v.listening() || v.votesSoon() || now < v.quietAt && len(c.Silent()) > 0 {
+		if v.dial(c.Silent()); fetching || v.listening() || v.votesSoon() || len(c.Undialled()) > 0 || now < v.quietAt && len(c.Silent()) > 0 {
 			v.env.After(canvassRound, v.round)
 			return
 		}
 	}
 	v.done(v.result())
+}
+
+// poll asks the whole fleet through the replicas.
+func (v *survey) poll() {
+	if v.polled || len(v.client.Links()) == 0 {
+		return
+	}
+	seed := trust.GenerateKey(v.env.Entropy()).Seed()
+	nonce := [16]byte(seed[:])
+	if v.polled = v.feed.Poll(wire.Poll{Nonce: nonce}, func(reports []wire.Report) { v.countReports(nonce, reports) }); v.polled {
+		v.quietAt = v.env.Uptime() + confirm.Patience
+	}
 }
 
 // dial gives each depot a turn before any has another.
@@ -89,7 +107,7 @@ func (v *survey) dial(depots []roster.Depot) {
 
 func (v *survey) result() Survey {
 	silent := v.canvass.Silent()
-	result := Survey{Held: v.state().Height(), From: v.from.Height(), Machines: v.from.Summary.Machines, Heard: v.canvass.Depots() - len(silent)}
+	result := Survey{Held: v.state().Height(), From: v.from.Height(), Machines: v.from.Summary.Machines, Answered: v.canvass.Answered(), Heard: v.canvass.Depots() - len(silent)}
 	names := map[roster.Depot]string{}
 	for k := range v.ledger.Credentials() {
 		names[trust.DepotOf(k.Depot)] = k.Depot

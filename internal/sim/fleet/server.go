@@ -118,7 +118,7 @@ func (f *fleet) addSigner(id trust.SignerID, db *kv.Memory) {
 	s.id = id
 	s.Node = f.AddStopped(fmt.Sprintf("signer-%d", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) (err error) {
 		s.db.Crash()
-		config := signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: f.network.Genesis, Refilling: s.everHeld > 0}
+		config := signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: f.network.Genesis, Past: signer.Past{Height: min(s.everHeld, 1)}}
 		if s.signer, err = signer.Start(env, config); err == nil {
 			f.opened(s, s.signer.Storage())
 		}

@@ -1,0 +1,65 @@
+package daemon
+
+import (
+	"reflect"
+	"sync"
+	"time"
+
+	"meshlock/internal/edge/home"
+	"meshlock/internal/role/signer"
+)
+
+// rememberPause spaces the writes of a signer's past, which so lags its store by about that much.
+const rememberPause = time.Second
+
+// A memory keeps a signer's past in its directory, off the role's goroutine.
+type memory struct {
+	*Options
+	// news holds the latest past that has yet to be written.
+	news chan signer.Past
+}
+
+// recall begins a life of the signer.
+func (m *memory) recall() signer.Past {
+	m.news = make(chan signer.Past, 1)
+	return signer.Past(m.Dir.Past())
+}
+
+func (m *memory) remember(past signer.Past) {
+	select {
+	case <-m.news:
+	default:
+	}
+	m.news <- past
+}
+
+// keepUntil writes what is remembered, and returns release with the last write before it.
+func (m *memory) keepUntil(release func()) func() {
+	news, stop := m.news, make(chan struct{})
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		written, failed := m.Dir.Past(), false
+		for past := range news {
+			if reflect.DeepEqual(home.Past(past), written) {
+				continue
+			}
+			err := m.Dir.SavePast(home.Past(past))
+			if err == nil {
+				written = home.Past(past)
+			} else if !failed {
+				m.Log.Warn("cannot note how far the log has come", "error", err)
+			}
+			select {
+			case <-stop:
+			case <-time.After(rememberPause):
+			}
+			failed = err != nil
+		}
+	})
+	return func() {
+		close(stop)
+		close(news)
+		writing.Wait()
+		release()
+	}
+}

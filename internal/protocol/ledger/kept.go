@@ -1,0 +1,19 @@
+package ledger
+
+// keptRow is a replica's. It is missing unless the store is Kept.
+const keptRow table = 'K'
+
+// Kept reports whether this very store has taken part in sealing, and so has all that its
+// replica has acknowledged. One that began empty or came from a backup may not.
+func (l *Ledger) Kept() (bool, error) { return l.get(keptRow.key(), number(new(uint64))) }
+
+// SetKept says whether it has.
+func (l *Ledger) SetKept(kept bool) error {
+	var w writer
+	if kept {
+		w.put(keptRow.key(), number(new(l.State().Height())))
+	} else {
+		w.batch.Delete(keptRow.key())
+	}
+	return l.db.Write(&w.batch)
+}

@@ -1,0 +1,61 @@
+package signer
+
+import (
+	"slices"
+
+	"meshlock/internal/core/trust"
+)
+
+// A Past is what a signer knows of its log apart from its store, which may be lost or
+// replaced by an older one. The zero Past is that of a new network.
+type Past struct {
+	// Height has been on the signer's disk, and Replicas are those of that head's Epoch.
+	Height   uint64
+	Epoch    uint32
+	Replicas []trust.Coordinator
+	// Restored says that the store came from a backup, and that the signer has not voted since.
+	Restored bool
+}
+
+// storeHead follows each new head, and the start of voting. The past must not be ahead of the
+// disk: after a power cut the signers would wait for a block that only their votes can seal again.
+func (se *sealer) storeHead() {
+	se.ledger.StoreHead(nil)
+	head, c := se.state(), &se.canvass
+	// The head is the log's once the signer votes, or if it took approvers' word for that, once a block follows.
+	confirmed := se.voter.Ready() && (!c.waived || head.Height() > c.votesFrom)
+	se.disk.Then("past", func() {
+		if confirmed || head.Height() >= se.past.Height {
+			se.past = Past{head.Height(), head.Authority().Epoch, head.Authority().Coordinators, se.past.Restored && !confirmed}
+		}
+		if se.cfg.Remember != nil && max(se.past.Height, se.cfg.Past.Height) > 0 {
+			se.cfg.Remember(se.past)
+		}
+	})
+}
+
+// newest is the authority of the highest head that is known to be sealed.
+func (b *base) newest() *trust.Authority {
+	if shown := b.feed.Shown(); shown != nil && shown.Height() > b.feed.Furthest().Height() {
+		return shown.Authority()
+	}
+	return b.feed.Furthest().Authority()
+}
+
+// coordinators are the replicas to dial. A signer that is behind adds those of later epochs, as nobody dials it.
+func (b *base) coordinators() []trust.Coordinator {
+	if len(b.cfg.Coordinators) > 0 {
+		return b.cfg.Coordinators
+	}
+	replicas, newest := slices.Clip(b.state().Authority().Coordinators), b.newest()
+	later := newest.Coordinators
+	if b.past.Epoch > newest.Epoch {
+		later = b.past.Replicas
+	}
+	for _, replica := range later {
+		if !slices.Contains(replicas, replica) {
+			replicas = append(replicas, replica)
+		}
+	}
+	return replicas
+}
