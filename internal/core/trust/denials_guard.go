@@ -46,7 +46,8 @@ func (set *Denials) CheckChange(change *Change, roll Roll) error {
 		}
 	}
 	for _, r := range set.removals {
-		if set.undoes(change, r, roll) && !set.waitsFor(r, change, roll, map[*known]bool{}) {
+		letsIn := func(kept Revouch) bool { return roll(kept.Machine) != nil && r.shutsOut(roll(kept.Machine), set.head) }
+		if slices.ContainsFunc(change.Revouches, letsIn) || set.undoes(change, r) && !set.waitsFor(r, change, map[*known]bool{}) {
 			return ErrEndsDenial.with("the approved removal of a signer must be sealed first")
 		}
 	}
@@ -84,30 +85,26 @@ func (set *Denials) AtStake(change *Change) []Target {
 	return set.machines(func(k *known, _ Target) bool { return set.atStake(k, change) })
 }
 
-// undoes reports whether a change lets in what an open removal shuts out: it keeps such a machine, or ends
-// the approvals and is not as strict. A theft never waits for a retirement, which shuts out nobody.
-func (set *Denials) undoes(change *Change, r *known, roll Roll) bool {
+// undoes reports whether a change ends the approvals of an open removal, and is not as strict.
+// A theft never waits for a retirement, which shuts out nobody.
+func (set *Denials) undoes(change *Change, r *known) bool {
 	theft := func(_ SignerID, h *HandOver) bool { return h.Stolen }
 	if (&Denial{Change: change}).asksFor(set.head, theft) && !r.asksFor(set.head, theft) {
 		return false
 	}
-	return !set.fulfils(change, r) && r.CheckSigners(&change.Authority) != nil || slices.ContainsFunc(change.Revouches, func(kept Revouch) bool {
-		k := roll(kept.Machine)
-		return k != nil && r.shutsOut(k, set.head)
-	})
+	return !set.fulfils(change, r) && r.CheckSigners(&change.Authority) != nil
 }
 
 func (set *Denials) fulfils(change *Change, r *known) bool {
 	return !r.asksFor(set.head, func(id SignerID, h *HandOver) bool { return !change.Authority.handOver(id).Covers(h) })
 }
 
-// waitsFor reports whether a removal is itself held back, through any others, by one that a change would seal.
-// One of such a ring has to go first, and the signers then approve the rest again.
-func (set *Denials) waitsFor(r *known, change *Change, roll Roll, seen map[*known]bool) bool {
+// waitsFor reports whether a removal is itself held back, through any others, by one that a change would seal, as when
+// two stolen signers have approved each other's removal. One has to go first, and the signers then approve the rest again.
+func (set *Denials) waitsFor(r *known, change *Change, seen map[*known]bool) bool {
 	seen[r] = true
 	return slices.ContainsFunc(set.removals, func(next *known) bool {
-		return !seen[next] && set.undoes(r.Change, next, roll) &&
-			(set.fulfils(change, next) && !set.undoes(change, next, roll) || set.waitsFor(next, change, roll, seen))
+		return !seen[next] && set.undoes(r.Change, next) && (set.fulfils(change, next) || set.waitsFor(next, change, seen))
 	})
 }
 

@@ -60,3 +60,17 @@ func (set *Denials) unremoved(id SignerID) bool {
 		return asked != nil && !slices.ContainsFunc(set.removals, func(r *known) bool { return r.Removes(id).Covers(asked) })
 	})
 }
+
+// StillKept returns those of a removal's re-vouches for a signer's machines that let in nothing which another
+// removal has shut out, sealed since or not. Of a machine that has a stand-in, it takes any other for that.
+func (set *Denials) StillKept(d *Denial, id SignerID, roll Roll) []Revouch {
+	before := set.head.Epochs[min(max(int(d.Change.Authority.Epoch), 1), len(set.head.Epochs))-1].Summary.Authority.handOver(id)
+	now := set.head.Authority().handOver(id)
+	return slices.DeleteFunc(slices.Clone(d.Change.Revouches), func(kept Revouch) bool {
+		k := roll(kept.Machine)
+		cuts := func(h *HandOver) bool { return k != nil && h.stolen() && (k.StandsIn() || k.Voucher == id && k.Vouched > h.CutOff.Height) }
+		return cuts(now) && !before.Covers(now) || slices.ContainsFunc(set.anyRemovals, func(other *Denial) bool {
+			return cuts(other.Unmet(id, set.head)) && !other.Change.Keeps(kept.Machine)
+		})
+	})
+}

@@ -81,6 +81,9 @@ func (g *reign) fromSigner(id trust.SignerID, message wire.Message) bool {
 			g.catchUp()
 		}
 	case *wire.SealReply:
+		if m.Step == sealing.StepPrepare {
+			g.suspended() // the vote may be older than a denial
+		}
 		g.call(g.driver.Receive(id, &m.Reply))
 		if sealed := g.driver.Sealed(); sealed != nil {
 			g.store(sealed)

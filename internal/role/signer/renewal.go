@@ -59,7 +59,7 @@ func (s *Signer) renewEnded(own trust.SignerID) {
 
 func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
 	state, asked := s.state(), d.Removes(id)
-	backed := s.backs(own, id, d)
+	backed, kept := s.backs(own, id, d), s.Denials().StillKept(d, id, s.ledger.Directory().Meant)
 	if backed {
 		s.revokeOwed(id)
 	}
@@ -68,13 +68,13 @@ func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
 		return nil
 	case state.Authority().Active(asked.Heir) == nil || !asked.Stolen && state.Summary.Tallies[id].LastVouch > asked.CutOff.Height:
 		if backed {
-			return s.handOverAgain(own, id, d)
+			return s.handOverAgain(own, id, d, kept)
 		}
-	case d.Change.Authority.Epoch == next:
+	case d.Change.Authority.Epoch == next && len(kept) == len(d.Change.Revouches):
 		return s.adoptRemoval(d)
 	case backed:
 		// A hand-over and its re-vouches name no epoch.
-		change := &trust.Change{Authority: state.Authority().Next(), Revouches: d.Change.Revouches}
+		change := &trust.Change{Authority: state.Authority().Next(), Revouches: kept}
 		change.Authority.Signers[id].HandOver = asked
 		p, err := s.proposalOf(change)
 		if err != nil {
@@ -168,7 +168,7 @@ func (s *Signer) proposalOf(change *trust.Change) (*proposal.Proposal, error) {
 
 // handOverAgain replaces a hand-over that the log cannot take: its heir has gone, or a vouch has overtaken
 // a retirement. The heir, or else the first approver, writes a new one, and the others approve that.
-func (s *Signer) handOverAgain(own, id trust.SignerID, d *trust.Denial) error {
+func (s *Signer) handOverAgain(own, id trust.SignerID, d *trust.Denial, kept []trust.Revouch) error {
 	authority, asked := s.state().Authority(), d.Removes(id)
 	heir := asked.Heir
 	for _, vote := range d.Approvals {
@@ -177,7 +177,7 @@ func (s *Signer) handOverAgain(own, id trust.SignerID, d *trust.Denial) error {
 		}
 	}
 	var keep []trust.Target
-	for _, r := range d.Change.Revouches {
+	for _, r := range kept {
 		if s.ledger.Directory().Meant(r.Machine) != nil {
 			keep = append(keep, r.Machine)
 		}
