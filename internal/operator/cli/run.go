@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,8 +61,9 @@ func (a *app) options(f *runFlags, dir home.Dir, config home.Config) (daemon.Opt
 			config.Coordinators = append(config.Coordinators, home.Coordinator(replica))
 		}
 	}
-	log := slog.New(slog.NewJSONHandler(a.errOut, &slog.HandlerOptions{Level: level})).With("role", config.Role)
-	return daemon.Options{Dir: dir, Config: config, Log: log}, nil
+	signal.Ignore(syscall.SIGPIPE) // a role outlives the reader of its log
+	log, drain := daemon.NewLog(a.errOut, level)
+	return daemon.Options{Dir: dir, Config: config, Log: log.With("role", config.Role), Drain: drain}, nil
 }
 
 func (a *app) parseCoordinators(text string) ([]trust.Coordinator, error) {

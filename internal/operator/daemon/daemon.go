@@ -36,7 +36,9 @@ const (
 type Options struct {
 	Dir    home.Dir
 	Config home.Config
-	Log    *slog.Logger
+	// Log and Drain come from NewLog.
+	Log   *slog.Logger
+	Drain func()
 }
 
 // A life is one run of a role, from start to failure.
@@ -70,6 +72,9 @@ type supervisor[T any] struct {
 // is an error, since the cause is probably in how it was set up, unless it is
 // a fault of the disk, which may pass.
 func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server)) error {
+	if s.Drain != nil {
+		defer s.Drain()
+	}
 	unlock, err := s.Dir.AwaitLock()
 	if err != nil {
 		return err
