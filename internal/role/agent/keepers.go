@@ -35,17 +35,17 @@ func (a *Agent) askKeepers(slot uint32, answer func(wire.Message)) {
 	}
 }
 
-// keepers returns the slots of the next few machines after a slot, and of the
-// next few in its depot. Heads that differ a little name nearly the same.
+// keepers returns the slots of the next few machines after a slot in its depot, and of the
+// next few outside it. Heads that differ a little name nearly the same.
 func keepers(table roster.Roster, slot uint32) (slots []uint32) {
 	depot, near, anywhere := table.Entry(slot).Depot, 0, 0
-	for step := uint32(1); step < table.Slots() && near < keepersEach; step++ {
+	for step := uint32(1); step < table.Slots() && len(slots) < 2*keepersEach; step++ {
 		other := (slot + step) % table.Slots()
 		switch entry := table.Entry(other); {
 		case !entry.Occupied():
-		case entry.Depot == depot:
+		case entry.Depot == depot && near < keepersEach:
 			near, slots = near+1, append(slots, other)
-		case anywhere < keepersEach:
+		case entry.Depot != depot && anywhere < keepersEach:
 			anywhere, slots = anywhere+1, append(slots, other)
 		}
 	}
