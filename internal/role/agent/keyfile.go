@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"slices"
 
 	"meshlock/internal/role/agent/store"
@@ -47,6 +48,14 @@ func (k *keyFile) prepare() store.Write {
 func (k *keyFile) save(then func(error)) {
 	k.file.Save()
 	k.file.Then(then)
+}
+
+// unerased is the outcome of a change that is sealed, given that of the write which was to erase a node key.
+func unerased(change string, write error) error {
+	if write == nil {
+		return nil
+	}
+	return fmt.Errorf("%s, but its old node key stays on the disk until a write works: %w", change, write)
 }
 
 // isDurable reports whether a node key would survive a power cut.

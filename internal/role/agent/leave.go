@@ -21,7 +21,7 @@ func (a *Agent) Leave(done func(error)) {
 	l := &a.leaving
 	switch {
 	case a.keys.departed && l.saved:
-		a.keys.file.Then(func(error) { done(nil) })
+		a.keys.file.Then(func(err error) { done(unerased("this machine has left", err)) })
 		return
 	case a.keys.credential == nil:
 		done(a.ready())
@@ -58,8 +58,10 @@ func (l *leaving) tell(err error) {
 	}
 }
 
-// succeed answers once the keys are erased. If the disk fails at that, the durable head already says so.
-func (l *leaving) succeed() { l.agent.keys.file.Then(func(error) { l.tell(nil) }) }
+// succeed answers once the keys are erased, or the disk has failed at that.
+func (l *leaving) succeed() {
+	l.agent.keys.file.Then(func(err error) { l.tell(unerased("this machine has left", err)) })
+}
 
 // complete erases the node keys of a machine that left or was revoked.
 func (l *leaving) complete() {

@@ -218,9 +218,11 @@ func (r *rotation) record() {
 	result, receipted := Rotation{own, update.Hash(), a.chain.Proved().At(own.Slot).Head()}, r.receipted == own.NodeKey
 	r.waiters = nil
 	succeed := func() {
-		for _, done := range waiters {
-			done(result, nil)
-		}
+		a.keys.file.Then(func(err error) {
+			for _, done := range waiters {
+				done(result, unerased("this machine has rotated", err))
+			}
+		})
 	}
 	a.keys.save(func(err error) {
 		// The durable head and the durable key together decide, so the rotation is
