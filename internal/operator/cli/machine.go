@@ -71,14 +71,21 @@ func (a *app) leaveCommand() *cobra.Command {
 		Short: "Retire this machine from the mesh",
 		Args:  cobra.NoArgs,
 		RunE: a.run(func([]string) error {
-			err := a.confirm("Retire this machine? Coming back takes a new token.")
-			if err == nil {
-				_, err = call(a, a.agent(), control.LeaveRoute, control.None{})
+			if err := a.confirm("Retire this machine? Coming back takes a new token."); err != nil {
+				return err
 			}
+			left, err := call(a, a.agent(), control.LeaveRoute, control.None{})
 			if err != nil {
 				return err
 			}
-			return a.print(control.None{}, func() { a.say("This machine has left the mesh.") })
+			return a.print(left, func() {
+				if left.Abandoned {
+					a.say("This machine had not finished joining. Its keys and its token are erased.")
+					a.say("If `meshlock show` on a signer lists it all the same, revoke it there to free its name.")
+				} else {
+					a.say("This machine has left the mesh.")
+				}
+			})
 		}),
 	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -103,6 +104,13 @@ func roleRows(table terminal.Table, s *control.Status) {
 			links += "; it can only dial out"
 		}
 		table.Row("links", links)
+		for _, refusal := range slices.Compact(r.Refusals) {
+			if refusal.Claims == "" {
+				table.Row("refused by", fmt.Sprintf("%s: %s", refusal.Address, refusal.Reason))
+			} else {
+				table.Row("refused", fmt.Sprintf("%s, which claims to be %s: %s", refusal.Address, refusal.Claims, refusal.Reason))
+			}
+		}
 	}
 }
 

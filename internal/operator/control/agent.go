@@ -12,7 +12,7 @@ var (
 	JoinRoute   = Route[JoinRequest, Machine]{Path: "/v1/join"}
 	ApplyRoute  = Route[ApplyRequest, trust.Application]{Path: "/v1/apply"}
 	RotateRoute = Route[None, Machine]{Path: "/v1/rotate"}
-	LeaveRoute  = Route[None, None]{Path: "/v1/leave"}
+	LeaveRoute  = Route[None, Left]{Path: "/v1/leave"}
 	// PingRoute takes a peer's name or mesh address.
 	PingRoute = Route[string, Pong]{Path: "/v1/ping"}
 )
@@ -36,6 +36,12 @@ type ApplyRequest struct {
 	Enrolment
 	// Genesis is the text of the genesis file.
 	Genesis string `json:"genesis"`
+}
+
+// Left is how a machine left.
+type Left struct {
+	// Abandoned says that its join had not finished, so the log was told nothing.
+	Abandoned bool `json:"abandoned,omitempty"`
 }
 
 // Pong is a peer's answer through the tunnel.

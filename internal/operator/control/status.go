@@ -102,6 +102,8 @@ type AgentStatus struct {
 	// Refused counts the peers turned away, and KeyMade is when the node key came into use.
 	Refused uint64    `json:"peers_refused"`
 	KeyMade time.Time `json:"key_made,omitzero"`
+	// Refusals are the latest contacts that either end refused, oldest first.
+	Refusals []Refusal `json:"refusals,omitempty"`
 	// Source is the address that it follows, and Spares counts its other standing links.
 	Source string `json:"source,omitempty"`
 	Spares int    `json:"spares"`
@@ -109,6 +111,14 @@ type AgentStatus struct {
 	Reach relay.Reach `json:"reach,omitempty"`
 	// Troubles are what is wrong with the host's network.
 	Troubles []Trouble `json:"troubles,omitempty"`
+}
+
+// A Refusal is a contact that failed at the gate.
+type Refusal struct {
+	// Address is where the other end was. Claims is the name that it gave, if it was this machine that refused.
+	Address string `json:"address"`
+	Claims  string `json:"claims,omitempty"`
+	Reason  string `json:"reason"`
 }
 
 // A Trouble is a finding for `doctor`, with what to do next.

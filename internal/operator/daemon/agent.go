@@ -54,9 +54,7 @@ func RunAgent(ctx context.Context, o Options) error {
 		handleEnrolled(server, d, control.RotateRoute, func(a *agent.Agent, _ control.None, done func(control.Machine, error)) {
 			a.Rotate(func(_ agent.Rotation, err error) { done(describeOwn(a, err)) })
 		})
-		handleEnrolled(server, d, control.LeaveRoute, func(a *agent.Agent, _ control.None, done func(control.None, error)) {
-			a.Leave(func(err error) { done(control.None{}, err) })
-		})
+		control.Handle(server, control.LeaveRoute, d.leave)
 		handleEnrolled(server, d, control.ForkRoute, func(a *agent.Agent, _ control.None, done func([]byte, error)) {
 			done(exportFork(a.State(), a.Status().Fork))
 		})
@@ -133,6 +131,13 @@ func reportAgent(m *machine, status *control.Status) {
 	status.Agent.Standing, status.Agent.Member, status.Agent.Peers = string(own.Standing), status.Ready, len(own.Peers)
 	status.Agent.Source, status.Agent.Spares, status.Agent.Reach = own.Relay.Source, own.Relay.Spares, own.Relay.Reach
 	status.Agent.Refused, status.Agent.KeyMade = own.Refused, own.KeyMade
+	for _, refusal := range own.Refusals {
+		told := control.Refusal{Address: refusal.From.Addr().String(), Reason: refusal.Cause.Error()}
+		if refusal.Credential != nil {
+			told.Claims = refusal.Credential.Name
+		}
+		status.Agent.Refusals = append(status.Agent.Refusals, told)
+	}
 	if machine, err := describeOwn(m.agent, nil); err == nil {
 		status.Agent.Machine = &machine
 	}

@@ -73,6 +73,8 @@ var classes = []struct {
 	{trust.ErrBudgetSpent, control.NeedsApprovals, ""},
 	{trust.ErrTooFewApprovals, control.NeedsApprovals, "`meshlock proposal list` shows who has approved"},
 	{trust.ErrNameTaken, control.Refused, "pass another --name, or revoke the machine that has it"},
+	{trust.ErrIdentityUsed, control.Refused, "on the machine, run `meshlock leave`, and then join or apply again"},
+	{agent.ErrUnconfirmed, control.Unavailable, "its traffic does not wait for that; repeat the command when the replicas can be reached"},
 	{trust.ErrTokenExpired, control.Refused, newToken},
 	{trust.ErrTokenUsedUp, control.Refused, newToken},
 	{trust.ErrTokenWithdrawn, control.Refused, newToken},

@@ -19,14 +19,62 @@ func (d *agentDaemon) join(ctx context.Context, request control.JoinRequest) (co
 	if err != nil {
 		return control.Machine{}, control.Errorf(control.Invalid, "%v", err)
 	}
-	err = d.enrol(ctx, token.Network, token.Coordinators, request.Config, func(store disk.Disk, _ meshPlan) error {
-		return agent.Enrol(store, agent.Enrolment{Token: token, Name: request.Name, Depot: request.Depot})
-	})
-	if err != nil && !errors.Is(err, agent.ErrJoined) {
-		return control.Machine{}, classify(err)
+	joined, ended, err := d.joinOnce(ctx, token, request.Enrolment)
+	if ended {
+		joined, _, err = d.joinOnce(ctx, token, request.Enrolment)
 	}
-	return awaitEnrolled(ctx, d, func(m *machine, done func(control.Machine, error)) {
-		m.agent.Joined(func(_ agent.Admission, err error) { done(describeOwn(m.agent, err)) })
+	return joined, err
+}
+
+// joinOnce succeeds only if the machine then passes the gate. Ended says that it has found its identity gone, so that the next enrolment makes another.
+func (d *agentDaemon) joinOnce(ctx context.Context, token *trust.Token, who control.Enrolment) (joined control.Machine, ended bool, err error) {
+	err = d.enrol(ctx, token.Network, token.Coordinators, who.Config, func(store disk.Disk, _ meshPlan) error {
+		return agent.Enrol(store, agent.Enrolment{Token: token, Name: who.Name, Depot: who.Depot})
+	})
+	before := errors.Is(err, agent.ErrJoined)
+	if err != nil && !before {
+		return joined, false, classify(err)
+	}
+	type outcome struct {
+		machine control.Machine
+		err     error
+	}
+	o, err := awaitEnrolled(ctx, d, func(m *machine, done func(outcome, error)) {
+		answer := func(err error) {
+			machine, err := describeOwn(m.agent, err)
+			done(outcome{machine, err}, nil)
+		}
+		m.agent.Joined(func(_ agent.Admission, err error) {
+			if err == nil && before {
+				m.agent.Confirm(answer)
+			} else {
+				answer(err)
+			}
+		})
+	})
+	if errors.Is(o.err, trust.ErrVouchCutOff) || errors.Is(o.err, trust.ErrSignerSuspended) {
+		o.err = control.Errorf(control.Refused, "%v", o.err).
+			WithHint("`meshlock sign --again` on a signer lets it back in; `meshlock leave` and then `join` make it a new machine")
+	}
+	return o.machine, errors.Is(o.err, agent.ErrDeparted), cmp.Or(err, classify(o.err))
+}
+
+// leave also ends a join that has not finished.
+func (d *agentDaemon) leave(ctx context.Context, _ control.None) (control.Left, error) {
+	if status, _ := d.status(ctx, control.None{}); status.Agent != nil && status.Agent.Machine == nil && status.Agent.Standing != "" {
+		err := d.pauseFor(ctx, func() error {
+			store, err := disk.MakeDir(d.Dir.Data())
+			if err != nil {
+				return err
+			}
+			return agent.Abandon(store)
+		})
+		if !errors.Is(err, agent.ErrJoined) {
+			return control.Left{Abandoned: true}, classify(err)
+		}
+	}
+	return awaitEnrolled(ctx, d, func(m *machine, done func(control.Left, error)) {
+		m.agent.Leave(func(err error) { done(control.Left{}, err) })
 	})
 }
 

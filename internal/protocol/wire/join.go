@@ -11,12 +11,14 @@ const (
 	kindJoin Kind = 90 + iota
 	kindJoinReply
 	kindCrowd
+	kindEnded
 )
 
 func init() {
 	define[Join](1 << 10)
 	define[JoinReply](1 << 10)
 	define[Crowd](8)
+	define[Ended](128)
 }
 
 // Join asks for a machine's admission. It is safe to repeat.
@@ -73,3 +75,26 @@ func (*Crowd) Kind() Kind { return kindCrowd }
 
 // Code implements codec.Value.
 func (m *Crowd) Code(c *codec.Coder) { codec.Uint(c, &m.Size) }
+
+// Ended comes before a JoinReply that refuses an identity as used. It is the issuer's signed word that
+// the identity was admitted and has gone, on which a machine with no credential gives that identity up.
+type Ended struct {
+	Tag       uint64
+	Issuer    trust.PublicKey
+	Signature trust.Signature
+}
+
+// EndedStatement is what the issuer signs.
+func EndedStatement(network trust.Hash, identity trust.PublicKey) trust.Statement {
+	return trust.NewStatement("ended identity", network, &identity)
+}
+
+// Kind implements Message.
+func (*Ended) Kind() Kind { return kindEnded }
+
+// Code implements codec.Value.
+func (m *Ended) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Tag)
+	m.Issuer.Code(c)
+	m.Signature.Code(c)
+}

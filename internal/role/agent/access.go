@@ -55,7 +55,11 @@ func (a *Agent) introduction() (shown []trust.Credential) {
 
 // stayOut keeps a machine out that was shown its end, although its own head still lists it.
 func (a *Agent) stayOut() {
-	if a.keys.departed && a.keys.credential != nil && !a.head.Gone(a.keys.credential.Target()) {
+	switch {
+	case !a.keys.departed:
+	case a.keys.credential == nil:
+		a.withdraw()
+	case !a.head.Gone(a.keys.credential.Target()):
 		a.depart()
 	}
 }

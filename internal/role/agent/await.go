@@ -88,6 +88,8 @@ func (a replicaLinks) Received(link node.Link, message wire.Message) {
 		if a.relay.Direct(sources); len(sources.Addresses) > 0 && a.client.Crowded() {
 			a.feed.LeaveToDepot()
 		}
+	} else if ended, is := message.(*wire.Ended); is {
+		a.joining.ended(ended)
 	} else if a.feed != nil {
 		a.feed.Handle(link, message)
 	}

@@ -32,6 +32,8 @@ type coordinator struct {
 	minority bool
 	// falseRefusals is how many joins or look-ups it is yet to refuse without cause.
 	falseRefusals int
+	// ended, if set, makes the word that goes before each refusal of a join.
+	ended func(*trust.JoinRequest) *wire.Ended
 	// tamper, if set, replaces each credential that it hands out.
 	tamper func(*trust.Credential) *trust.Credential
 	sealed map[trust.Hash]uint64
@@ -103,8 +105,11 @@ func (c *coordinator) Received(link node.Link, message wire.Message) {
 		reply := &wire.JoinReply{Tag: m.Tag}
 		if c.falseRefusals > 0 {
 			c.falseRefusals, reply.Refusal = c.falseRefusals-1, trust.ErrTokenExpired
-		} else if !errors.As(c.admit(&m.Request), &reply.Refusal) {
+		} else if m.Request.Grant.Issuer == trust.MaxSigners || !errors.As(c.admit(&m.Request), &reply.Refusal) {
 			reply.Credential = c.handOut(c.net.Directory.ByIdentity(m.Request.Application.Identity))
+		}
+		if c.ended != nil && reply.Refusal != 0 {
+			node.Send(link, c.ended(&m.Request))
 		}
 		node.Send(link, reply)
 	default:

@@ -54,7 +54,7 @@ func (e *Enrolment) nameFor(identity trust.PublicKey) string {
 // Enrol records a token, with which the next Start joins. It makes no key, so
 // each copy of the disk becomes a machine of its own. Enrolling again, even
 // with another token, keeps the identity that an interrupted join has made; a
-// machine that left or was revoked gets a new one.
+// machine that left or was revoked gets a new one, as does one that has only tried another network.
 func Enrol(d disk.Disk, e Enrolment) error {
 	if e.Token == nil {
 		return errors.New("joining needs a token")
@@ -100,9 +100,8 @@ func enrolling(d disk.Disk, network trust.Hash, e Enrolment) (*keyring, error) {
 	}
 	keys, err := loadKeyring(d)
 	switch {
-	case errors.Is(err, ErrNotEnrolled), err == nil && (keys.departed || keys.identity == nil):
-		keys = &keyring{network: network}
-		err = store.Remove(d, append(store.Files(), forkFile, addressesFile, neighboursFile, revouchesFile, namesFile, nameIndexFile, displacementsFile)...)
+	case errors.Is(err, ErrNotEnrolled), err == nil && (keys.departed || keys.identity == nil || keys.credential == nil && keys.network != network):
+		keys, err = &keyring{network: network}, forgetNetwork(d)
 	case err != nil:
 	case keys.network != network:
 		err = fmt.Errorf("this machine belongs to network %.16s, not to %.16s", keys.network, network)
@@ -114,6 +113,24 @@ func enrolling(d disk.Disk, network trust.Hash, e Enrolment) (*keyring, error) {
 	}
 	keys.enrolment = &e
 	return keys, nil
+}
+
+func forgetNetwork(d disk.Disk) error {
+	return store.Remove(d, append(store.Files(), forkFile, addressesFile, neighboursFile, revouchesFile, namesFile, nameIndexFile, displacementsFile)...)
+}
+
+// Abandon erases a join that has not finished, with its keys and its token. It fails with ErrJoined if that has.
+func Abandon(d disk.Disk) error {
+	keys, err := loadKeyring(d)
+	if err != nil {
+		return err
+	} else if keys.credential != nil {
+		return ErrJoined
+	}
+	if err := store.Remove(d, keysFile); err != nil {
+		return err
+	}
+	return forgetNetwork(d)
 }
 
 // Identity returns the key that the agent's Env must prove on its links. The

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -76,7 +77,7 @@ func (j *joining) start() {
 
 // pursue asks for admission, once the node key is durable.
 func (j *joining) pursue() {
-	if j == nil || j.call != nil || j.timer != nil || j.agent.keys.durable.genesis == nil || j.agent.self.credential != nil {
+	if j == nil || j.call != nil || j.timer != nil || j.agent.keys.durable.genesis == nil || j.agent.self.credential != nil || j.agent.keys.departed {
 		return
 	}
 	a := j.agent
@@ -91,9 +92,14 @@ func (j *joining) pursue() {
 	}
 	application := a.keys.application()
 	if a.keys.enrolment.Token == nil {
-		j.call = a.client.Lookup(0, application.Name, func(found *trust.Credential) bool {
-			return found != nil && j.answered(&wire.JoinReply{Credential: found})
-		})
+		// A replica answers a request that has no issuer by its identity. That finds the machine under any name that it has applied with.
+		request := trust.JoinRequest{Grant: trust.Grant{Issuer: trust.MaxSigners}, Application: application}
+		j.call = a.client.Ask(
+			func(tag uint64) wire.Message { return &wire.Join{Tag: tag, Request: request} },
+			func(m wire.Message) bool {
+				reply, ok := m.(*wire.JoinReply)
+				return ok && reply.Credential != nil && j.answered(reply)
+			})
 		return
 	}
 	request := a.keys.enrolment.Token.Request(application)
@@ -144,13 +150,36 @@ func (j *joining) answered(reply *wire.JoinReply) bool {
 	return true
 }
 
+// ended gives up an identity that was admitted and has gone, if the token's issuer says so. A replica's word
+// is not enough, or a liar could make each repeat of a join cost another identity and another use.
+func (j *joining) ended(word *wire.Ended) {
+	if j == nil || j.agent.self.credential != nil || j.agent.keys.enrolment.Token == nil {
+		return
+	}
+	a := j.agent
+	if a.keys.enrolment.Token.Grant.SignedBy(a.verifier, a.keys.network, word.Issuer) &&
+		a.verifier.Verify(word.Issuer, wire.EndedStatement(a.keys.network, a.identity.Public()), word.Signature) {
+		j.call.Cancel()
+		a.keys.enrolment = &Enrolment{Name: a.keys.enrolment.Name, Depot: a.keys.enrolment.Depot}
+		a.withdraw()
+		a.leaving.complete()
+	}
+}
+
 // admitted takes the offered credential once the head bears it out.
 func (j *joining) admitted() bool {
 	if j == nil || j.offer.Credential == nil || !j.agent.caughtUp() {
 		return false
 	}
 	a, offered := j.agent, j.offer.Credential
-	if !a.proves(offered.Slot) || a.head.Gate(a.verifier, offered) != nil {
+	if !a.proves(offered.Slot) {
+		return false
+	}
+	if err := a.head.Gate(a.verifier, offered); err != nil {
+		if errors.Is(err, trust.ErrVouchCutOff) {
+			j.refusal = fmt.Errorf("this machine was admitted, but is shut out: %w", err)
+			j.tell(Admission{}, j.refusal)
+		}
 		return false
 	}
 	a.show(offered)
@@ -179,5 +208,5 @@ func (j *joining) announce() {
 	j.call.Cancel()
 	own := a.self.credential
 	a.env.Log().Info("joined", "name", own.Name, "depot", own.Depot, "address", trust.MeshAddress(own.Slot))
-	j.tell(j.offer, nil)
+	j.tell(j.offer, a.denied())
 }

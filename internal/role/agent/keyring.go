@@ -80,7 +80,7 @@ func (k *keyring) Code(c *codec.Coder) {
 	c.Bool(&k.yielded)
 	c.Bool(&k.departed)
 	if (k.enrolment == nil) == (k.credential == nil) || k.credential != nil && (k.genesis == nil || k.identity == nil) ||
-		k.enrolment != nil && k.genesis != nil && (k.identity == nil || len(k.nodeKeys) == 0) {
+		k.enrolment != nil && k.genesis != nil && (k.identity == nil || len(k.nodeKeys) == 0 && !k.departed) {
 		c.Reject("neither joining nor joined")
 	}
 }

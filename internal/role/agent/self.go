@@ -234,9 +234,14 @@ func (s *self) stopLookup() {
 func (a *Agent) depart() {
 	a.self.gone, a.self.inRoster, a.self.since = true, false, a.head.At(a.self.credential.Slot).Height()
 	a.self.stopLookup()
-	a.await.stop()
-	a.env.Post(func() { a.relay.Leave() }) // nobody serves it now, and it would dial for ever
+	a.withdraw()
 	a.peers.clear(ErrDeparted)
+}
+
+// withdraw stops following the log. Nobody serves a machine that is out, and it would dial for ever.
+func (a *Agent) withdraw() {
+	a.await.stop()
+	a.env.Post(func() { a.relay.Leave() })
 }
 
 // settle brings the keyring up to the machine's place in the roster, and does what that calls for.

@@ -33,6 +33,7 @@ const (
 
 // A Refusal is a machine that was turned away. Its credential is only a claim.
 type Refusal struct {
+	// Credential is nil if it was the other machine that refused this one.
 	Credential *trust.Credential
 	From       netip.AddrPort
 	Height     uint64
@@ -46,7 +47,8 @@ type refusals struct {
 }
 
 func (r *refusals) add(env node.Env, tell func(Refusal), refusal Refusal) {
-	r.count, r.latest = r.count+1, append(r.latest[max(0, len(r.latest)+1-keptRefusals):], refusal)
+	r.count++
+	r.keep(refusal)
 	if now := env.Uptime(); now >= r.quietUntil {
 		r.quietUntil = now + refusalQuiet
 		env.Log().Warn("refused a peer", "claims", refusal.Credential.Name, "from", refusal.From, "reason", refusal.Cause.Error())
@@ -54,6 +56,10 @@ func (r *refusals) add(env node.Env, tell func(Refusal), refusal Refusal) {
 	if tell != nil {
 		tell(refusal)
 	}
+}
+
+func (r *refusals) keep(refusal Refusal) {
+	r.latest = append(r.latest[max(0, len(r.latest)+1-keptRefusals):], refusal)
 }
 
 // Status is a machine's view of itself.
@@ -99,7 +105,7 @@ type Status struct {
 	DiskError, Damage error
 
 	Peers []Peer
-	// Refused counts the peers turned away, and Refusals holds the latest.
+	// Refused counts the peers turned away, and Refusals holds the latest, with those in which this machine was.
 	Refused  uint64
 	Refusals []Refusal
 }
@@ -186,6 +192,7 @@ func (a *Agent) standing() Standing {
 
 func (a *Agent) problem() error {
 	switch j, r := a.joining, &a.rotation; {
+	case a.keys.departed:
 	case j != nil && j.refusal != nil:
 		return j.refusal
 	case j != nil && a.keys.enrolment != nil && a.keys.enrolment.Token == nil:

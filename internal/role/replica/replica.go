@@ -278,7 +278,10 @@ func (r *Replica) fromSigner(from *conn, message wire.Message) bool {
 		r.passMail(from, m)
 		return true
 	case *wire.JoinReply:
-		r.passJoinReply(from, m)
+		r.passBack(from, &m.Tag, m)
+		return true
+	case *wire.Ended:
+		r.passBack(from, &m.Tag, m)
 		return true
 	case *wire.Starting:
 		r.signerStarting(from, m)

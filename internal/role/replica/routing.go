@@ -84,11 +84,14 @@ func (r *Replica) repeatAdmission(w waiter, k *trust.Credential) {
 	w.conn.send(&wire.JoinReply{Tag: w.tag, Credential: k, Update: receipt.Update, Head: receipt.Head})
 }
 
-func (r *Replica) passJoinReply(from *conn, reply *wire.JoinReply) {
-	if route, found := r.joins.byTag[reply.Tag]; found && route.issuer == from {
-		delete(r.joins.byTag, reply.Tag)
-		reply.Tag = route.machine.tag
-		route.machine.conn.send(reply)
+// passBack gives an issuer's message, whose tag it rewrites, to the machine that asked to join. A reply is the last.
+func (r *Replica) passBack(from *conn, tag *uint64, message wire.Message) {
+	if route, found := r.joins.byTag[*tag]; found && route.issuer == from {
+		if _, last := message.(wire.Reply); last {
+			delete(r.joins.byTag, *tag)
+		}
+		*tag = route.machine.tag
+		route.machine.conn.send(message)
 	}
 }
 
