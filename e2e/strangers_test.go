@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"meshlock/e2e/harness"
 	"meshlock/internal/operator/localnet"
@@ -66,6 +67,16 @@ func postAsNobody(t *testing.T, node *localnet.Node, path string) string {
 	return string(harness.Must(io.ReadAll(response.Body))(t))
 }
 
+// logs reports whether a text comes to stand in a node's log, which is written beside its work.
+func logs(t *testing.T, node *localnet.Node, text string) bool {
+	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		if strings.Contains(string(harness.Must(os.ReadFile(node.LogPath()))(t)), text) {
+			return true
+		}
+	}
+	return false
+}
+
 func TestC6OtherUser(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("acting as another user needs root")
@@ -86,7 +97,7 @@ func TestC6OtherUser(t *testing.T) {
 				continue
 			}
 			logged := fmt.Sprintf(`"command":%q,"uid":%d`, path, nobody)
-			if refused++; !strings.Contains(reply, `"forbidden"`) || !strings.Contains(string(harness.Must(os.ReadFile(node.LogPath()))(t)), logged) {
+			if refused++; !strings.Contains(reply, `"forbidden"`) || !logs(t, node, logged) {
 				t.Errorf("%s on %s was not refused and logged: %s", path, node.Name, reply)
 			}
 		}
