@@ -1,0 +1,1 @@
+# The bugs of 0.7.0
