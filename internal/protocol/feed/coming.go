@@ -189,6 +189,9 @@ func (pl *puller) Supplied(patience time.Duration) bool {
 	return s.downloading || s.reported && waited < patience || s.expected && waited < passedOverFor
 }
 
+// Downloading reports whether this machine, or by its word another of the depot, is fetching a newer head.
+func (pl *puller) Downloading() bool { return pl.supply() != supply{} }
+
 // LeaveToDepot is for a newcomer in a crowd. For a while it asks no signer or replica for what its parent will have.
 func (st *station) LeaveToDepot() { st.depotUntil = st.env.Uptime() + downloadLimit }
 

@@ -120,7 +120,11 @@ func (b *board) Greeted(link node.Link) {
 }
 
 // Admitted notes that a contact has let the other end in. That holds until Hurry.
-func (b *board) Admitted(link node.Link) { b.peer(link).admitted = true }
+func (b *board) Admitted(link node.Link) {
+	p := b.peer(link)
+	p.admitted = true
+	b.noteMet(p)
+}
 
 // passing reports whether a link is no part of the overlay, nor a server's own.
 func (b *board) passing(p *peer) bool {

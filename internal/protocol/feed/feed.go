@@ -11,6 +11,8 @@ package feed
 import (
 	"slices"
 
+	"golang.org/x/time/rate"
+
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -86,6 +88,8 @@ type Feed struct {
 	scout
 	watchers []func()
 	furthest *trust.State
+	// pingAnswers is a server's.
+	pingAnswers *rate.Limiter
 }
 
 // New returns a feed on a store's head.
@@ -101,7 +105,8 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	}
 	f.board = board{station: st, rumours: map[trust.Hash]*rumour{}, announced: map[trust.Hash]announced{}, hurry: f.Hurry}
 	if st.introduced = f.passShown; f.isServer() {
-		env.AcceptProbes(f.onSourcesProbe)
+		f.pingAnswers = rate.NewLimiter(pingsPerSecond, pingsPerSecond)
+		env.AcceptProbes(f.onProbe)
 	}
 	st.denials = trust.NewDenials(st.Sight())
 	st.denials.Restore(store.Denials())

@@ -32,6 +32,7 @@ type station struct {
 	depotUntil time.Duration
 
 	depot    roster.Depot
+	met      []uint32
 	visitors int
 	peers    []*peer
 	byLink   map[node.Link]*peer

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -86,7 +85,7 @@ type guide struct {
 	knocks int
 }
 
-func (g *guide) onSourcesProbe(_ netip.AddrPort, datagram []byte) {
+func (g *guide) onSourcesProbe(datagram []byte) {
 	var m wire.SourcesProbe
 	if codec.Decode(datagram, &m) != nil || m.Answer || m.Network != wire.SourcesTag(g.State().Network) {
 		return

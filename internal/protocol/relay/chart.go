@@ -121,7 +121,11 @@ func (c *chart) outdate() bool {
 		entry := table.Entry(p.slot)
 		return entry.Depot != c.depot || entry.Address.String() != p.address
 	}
-	if c.height == 0 || (c.rank >= 2*feed.Roots || c.placedAt == c.membership()) && !slices.ContainsFunc(c.parents[:min(len(c.parents), 2)], gone) {
+	if c.height == 0 { // it has only the addresses that a replica named, which may pass to any machine
+		c.moved(c.life())
+		return true
+	}
+	if (c.rank >= 2*feed.Roots || c.placedAt == c.membership()) && !slices.ContainsFunc(c.parents[:min(len(c.parents), 2)], gone) {
 		return false
 	}
 	c.moved(c.life() / 64) // out of the wave's way

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -20,6 +22,8 @@ const (
 	stalePings = 6
 	// staleAskers is about how many of a stale fleet's other machines try a replica each time.
 	staleAskers = 16
+	// doubters is how many ranks of a depot always look past its word of a download.
+	doubters = 2
 )
 
 // gossip finds out when the standing links have all failed a machine. It pings a random other,
@@ -28,13 +32,23 @@ type gossip struct {
 	*Relay
 	answers *rate.Limiter
 	// partners were pinged at the last tick, and sought in the last round of a search.
-	partners  []netip.AddrPort
+	partners []partner
+	sought   []uint32
+	// heardBack says that a machine which was drawn from the whole fleet has answered since then.
 	heardBack bool
-	sought    []uint32
+	// replicaHeardAt is when a replica last did, and replicaTurn says which is pinged next.
+	replicaHeardAt time.Duration
+	replicaTurn    int
 	// stranger last claimed a higher head unasked. It may have joined or moved since, like every other that has more.
 	stranger              netip.AddrPort
 	claimed               uint64
 	trialDue, strangerDue time.Duration
+}
+
+type partner struct {
+	candidate
+	// drawn marks one that stands for the whole fleet, and mate one of this depot.
+	drawn, mate bool
 }
 
 func (r *Relay) startGossip() {
@@ -57,17 +71,7 @@ func (g *gossip) tick() {
 		g.lookAround(routine, 0)
 		g.lookAround(routine, 0)
 	}
-	pings := 1
-	if g.feed.Stale() && !g.heardBack {
-		pings = stalePings
-	}
-	g.partners, g.heardBack, g.claimed = g.partners[:0], false, 0
-	for range pings {
-		if slot, found := g.draw(0); found {
-			g.partners = append(g.partners, g.feed.State().Roster.Entry(slot).Address)
-			g.ping(g.partners[len(g.partners)-1])
-		}
-	}
+	g.pingPartners()
 	g.lost.pingNeighbours()
 	if now := g.env.Uptime(); now >= g.trialDue && (g.feed.Stale() || g.feed.Starved() || g.lost.stuck()) {
 		g.trialDue = now + staleTrial
@@ -75,15 +79,76 @@ func (g *gossip) tick() {
 	}
 }
 
-// lookElsewhere is for a stale machine. Heads try another replica. So do a few
-// more, which is all of a fleet so small that every other machine may be stuck.
+// pingPartners starts a round. A random machine may be off or behind NAT, as most of the fleet may. So one that has
+// had no answer, or whose next head or beacon is overdue, also asks those that it has reason to think it can reach.
+func (g *gossip) pingPartners() {
+	lonely, overdue, pings := !g.heardBack, g.feed.Age() > feed.StaleAfter/2, 1
+	if g.feed.Stale() && lonely {
+		pings = stalePings
+	}
+	g.partners, g.heardBack, g.claimed = g.partners[:0], false, 0
+	for range pings {
+		if slot, found := g.draw(0); found {
+			g.pingMachine(slot, true)
+		}
+	}
+	if g.feed.State().Height() == 0 {
+		return
+	}
+	if lonely || overdue && !g.feed.Downloading() {
+		replicas := g.replicas(int(g.config.Slot), replicaBeat)
+		g.replicaTurn++
+		g.pingPartner(partner{candidate: replicas[g.replicaTurn%len(replicas)]})
+	}
+	if !overdue {
+		return
+	}
+	if met := g.feed.Met(); !g.feed.Downloading() && len(met) > 0 {
+		g.pingMachine(met[g.env.Rand().IntN(len(met))], false)
+	} else if g.feed.Downloading() { // by its parent's word, which others of the depot may not bear out
+		if slot, found := g.draw(g.depot); found {
+			g.pingMachine(slot, false)
+		}
+	}
+}
+
+func (g *gossip) pingMachine(slot uint32, drawn bool) {
+	if entry := g.feed.State().Roster.Entry(slot); entry.Occupied() {
+		g.pingPartner(partner{candidate{address: entry.Address.String(), beat: machineBeat}, drawn, entry.Depot == g.depot})
+	}
+}
+
+// pingPartner passes over a replica that goes by a name.
+func (g *gossip) pingPartner(p partner) {
+	if address, err := netip.ParseAddrPort(p.address); err == nil && !slices.ContainsFunc(g.partners, func(other partner) bool { return other.address == p.address }) {
+		g.partners = append(g.partners, p)
+		g.ping(address)
+	}
+}
+
+// among reports whether the machine goes outside its depot this time. Heads and the first n ranks do,
+// and later ranks the more seldom the later they are, so that a depot of any size sends few.
+func (g *gossip) among(n int) bool { return g.head || g.env.Rand().IntN(g.chart.rank+1) < n }
+
+// mayLeave reports whether a late machine may dial out. While its depot says that it is downloading, that only slows the line, unless it is a lie.
+func (g *gossip) mayLeave() bool {
+	return !g.feed.Downloading() || !g.feed.Supplied(wordFirst) && g.among(doubters)
+}
+
+// lookElsewhere is for a stale machine, where datagrams may be blocked. Heads try another replica. So do a few more of each depot
+// if the replicas answer no ping, and a few of the fleet, which is all of one so small that every other machine may be stuck.
 func (g *gossip) lookElsewhere() {
 	g.tryStranger()
-	if g.lookAround(routine, 0); g.head {
+	leaves := g.mayLeave() && g.among(firstRanks)
+	if leaves {
+		g.lookAround(routine, 0)
+	}
+	if g.head || !leaves {
 		g.lookAround(routine, g.depot) // which may be all that it can reach
 	}
 	machines := int(g.feed.State().Summary.Machines)
-	if g.feed.Starved() || machines == 0 && g.lost.answered || machines > 0 && (g.head && g.chart.abroad().own >= smallDepot || g.env.Rand().IntN(machines) < staleAskers) {
+	unheard := !g.head && g.env.Uptime()-g.replicaHeardAt > feed.StaleAfter && g.among(smallDepot)
+	if leaves && (g.feed.Starved() || machines == 0 && g.lost.answered || machines > 0 && (unheard || g.head && g.chart.abroad().own >= smallDepot || g.env.Rand().IntN(machines) < staleAskers)) {
 		g.look(routine, g.anyReplica(replicaBeat))
 	}
 }
@@ -166,16 +231,21 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 	if !probe.Answer && (probe.Height < own.Height || probe.Height == 0) && g.answers.AllowN(g.clock(), 1) {
 		g.send(from, own, true)
 	}
-	partner := slices.IndexFunc(g.partners, func(asked netip.AddrPort) bool { return asked == from || asked == sender.Address })
+	asked := slices.IndexFunc(g.partners, func(p partner) bool {
+		return p.address == from.String() || p.address == sender.Address.String() || p.replica() && probe.Slot == roster.MaxSlots
+	})
 	switch i := slices.Index(g.sought, probe.Slot); {
 	case probe.Answer && i >= 0:
 		if g.sought = slices.Delete(g.sought, i, i+1); g.head && g.wantsFar() {
 			g.dialFar(probe.Slot)
 			g.repairIn(0)
 		}
-	case probe.Answer && partner >= 0 && probe.Head != [8]byte{}:
-		g.compare(g.partners[partner], probe.Mark)
-		g.partners, g.heardBack = slices.Delete(g.partners, partner, partner+1), true
+	case probe.Answer && asked >= 0 && probe.Head != [8]byte{}:
+		p := g.partners[asked]
+		if g.compare(p, probe.Mark); p.replica() {
+			g.replicaHeardAt = g.env.Uptime()
+		}
+		g.partners, g.heardBack = slices.Delete(g.partners, asked, asked+1), g.heardBack || p.drawn
 	case own.Height == 0 && probe.Height > 0:
 		g.lost.called(from)
 	case probe.Answer && sender.Depot == g.depot && probe.Slot < g.config.Slot && probe.Head == [8]byte{} && probe.Height > 0:
@@ -188,24 +258,27 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 
 // compare tries a partner if the tree does not bring what it has. One that is far behind is told
 // so, since its roster may list nobody who is running.
-func (g *gossip) compare(partner netip.AddrPort, theirs wire.Mark) {
+func (g *gossip) compare(p partner, theirs wire.Mark) {
+	before := g.feed.Mark()
 	hasMore := func() bool {
 		own := g.feed.Mark()
-		return theirs.Height > own.Height || theirs.Height == own.Height && theirs.Head != own.Head || theirs.Forked && !own.Forked
+		// While the log moves, other denials are only on their way, or will soon be sealed.
+		denies := theirs.Denials != [8]byte{} && theirs.Denials != own.Denials && own == before && g.feed.Age() > feed.StaleAfter/2
+		return theirs.Height > own.Height || theirs.Height == own.Height && (theirs.Head != own.Head || denies) || theirs.Forked && !own.Forked
 	}
-	if own := g.feed.Released(); theirs.Height < own.Height {
-		g.send(partner, own, true)
+	if own := g.feed.Released(); theirs.Height < own.Height && !p.replica() {
+		g.send(netip.MustParseAddrPort(p.address), own, true)
 	}
 	if !hasMore() {
 		return
 	}
-	wait, word := max(node.Jitter(g.env, grace, 2*grace), g.feed.AwaitWave(theirs.Height)), wordFirst
+	wait := max(node.Jitter(g.env, grace, 2*grace), g.feed.AwaitWave(theirs.Height))
 	for rank := g.chart.rank; rank >= firstRanks; rank /= 8 {
-		wait, word = wait+rankStep, wordLimit
+		wait += rankStep
 	}
 	g.env.After(wait, func() {
-		if hasMore() && !g.feed.Supplied(word) && g.count(func(t *tie) bool { return t.use == trial && t.beat != 0 }) < maxTrials {
-			g.look(routine, candidate{address: partner.String(), beat: machineBeat})
+		if hasMore() && (p.mate || g.mayLeave()) && g.count(func(t *tie) bool { return t.use == trial && t.beat != 0 }) < maxTrials {
+			g.look(routine, p.candidate)
 			g.doubt()
 		}
 	})

@@ -92,7 +92,7 @@ func (l *lost) directed(sources *wire.Sources, on *tie) {
 	now := l.env.Uptime()
 	l.answered, l.slowness = true, min(now-l.since, crowdedHedge/2)
 	for _, address := range sources.Addresses {
-		l.named = append(l.named, candidate{address: address.String(), beat: machineBeat})
+		l.named = append(l.named, candidate{address: address.String(), beat: machineBeat, below: l.config.Slot})
 	}
 	if on != nil {
 		on.question = nil // a root follows it

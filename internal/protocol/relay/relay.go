@@ -174,16 +174,17 @@ func (r *Relay) choose() {
 // listed reports whether the machine's roster has it in it.
 func (r *Relay) listed() bool { return r.feed.State().Roster.Entry(r.config.Slot).Occupied() }
 
-// parents lists the machines to link to in the depot, best first. Those that a replica
-// has named do for as long as they work, which spares a fleet that starts empty reading its rosters.
+// parents lists the machines to link to in the depot, best first. Those that a replica has named
+// do until the machine has read its roster, which a fleet that starts empty does not do all at once.
 func (r *Relay) parents() (list []candidate, known bool) {
 	if r.config.Direct {
 		return nil, true
 	}
-	if r.chart.height == 0 && len(r.lost.named) > 0 && (!r.head || r.feed.State().Height() == 0) && r.chart.placeDue == 0 {
+	due := r.chart.placeDue != 0 && r.reached(r.chart.placeDue)
+	if r.chart.height == 0 && len(r.lost.named) > 0 && (!r.head || r.feed.State().Height() == 0) && !due {
 		return r.lost.named, r.reached(r.lost.turn)
 	}
-	if r.chart.placeDue == 0 && r.chart.height == 0 || r.chart.placeDue != 0 && r.reached(r.chart.placeDue) {
+	if due || r.chart.placeDue == 0 && r.chart.height == 0 {
 		r.chart.place()
 	}
 	if r.chart.rank == 0 && r.feed.State().Roster.Slots() <= r.config.Slot { // the roster may be older than the depot

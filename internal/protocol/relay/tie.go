@@ -159,7 +159,7 @@ func (t *tie) Received(link node.Link, message wire.Message) {
 	l, wasLive := t.links, t.live()
 	if _, marks := message.(*wire.Have); marks && !t.answered {
 		// An address is a guess: it may have passed to another machine, or mean one in each depot.
-		if slot, known := access.Member(link); known && (l.owner.is(slot) || (t.near || t.far) && slot != t.slot) {
+		if slot, known := access.Member(link); known && (l.owner.is(slot) || (t.near || t.far) && slot != t.slot || t.below > 0 && slot > t.below) {
 			t.Closed(link, nil)
 			return
 		}

@@ -60,8 +60,8 @@ const (
 	// The tree gets one or two graces to bring what an answer told of. Ranks from firstRanks up wait rankStep
 	// longer for each eightfold, or a large depot that is late would fill its uplink with trials.
 	grace, firstRanks, rankStep = 600 * time.Millisecond, 16, time.Second
-	// Word that the depot is downloading puts a trial off for wordFirst, and from firstRanks up for wordLimit.
-	wordFirst, wordLimit = 2 * time.Second, 20 * time.Second
+	// Word that the depot is downloading puts every trial outside it off for wordFirst, and most of them for as long as it lasts.
+	wordFirst = 2 * time.Second
 	// A stale machine tries others this often, which is three times within what is left of P2's minute.
 	staleTrial = 7 * time.Second
 	// callEvery keeps the wait of a machine that knows no address within P6's five seconds.
