@@ -26,6 +26,18 @@ func (f *freshness) Age() time.Duration { return f.env.Uptime() - f.freshAt }
 // Stale reports whether the node may be missing newer heads.
 func (f *freshness) Stale() bool { return f.Age() > StaleAfter }
 
+// Overdue reports whether a head or a beacon should have come by now.
+func (f *freshness) Overdue() bool { return f.Age() > StaleAfter/2 }
+
+// Dated reports whether the last of those is far from the present by this node's clock, as it is if a source drips old heads.
+func (f *freshness) Dated() bool {
+	made := f.State().Header.Time
+	if f.beacon != nil {
+		made = f.beacon.Time
+	}
+	return f.env.Now().Sub(time.UnixMilli(int64(made))).Abs() > StaleAfter/2
+}
+
 // Skew returns how far this node's clock was ahead of the network's when it
 // last got a new block or beacon as it was made. It is only for reports.
 func (f *freshness) Skew() time.Duration { return f.skew }

@@ -79,10 +79,10 @@ func (g *gossip) tick() {
 	}
 }
 
-// pingPartners starts a round. A random machine may be off or behind NAT, as most of the fleet may. So one that has
-// had no answer, or whose next head or beacon is overdue, also asks those that it has reason to think it can reach.
+// pingPartners starts a round. A random machine may be off or behind NAT, as most of the fleet may. So one
+// that seems to be behind also asks those that it has reason to think it can reach.
 func (g *gossip) pingPartners() {
-	lonely, overdue, pings := !g.heardBack, g.feed.Age() > feed.StaleAfter/2, 1
+	lonely, overdue, pings := !g.heardBack, g.feed.Overdue(), 1
 	if g.feed.Stale() && lonely {
 		pings = stalePings
 	}
@@ -95,7 +95,7 @@ func (g *gossip) pingPartners() {
 	if g.feed.State().Height() == 0 {
 		return
 	}
-	if lonely || overdue && !g.feed.Downloading() {
+	if lonely && g.feed.Dated() || overdue && !g.feed.Downloading() {
 		replicas := g.replicas(int(g.config.Slot), replicaBeat)
 		g.replicaTurn++
 		g.pingPartner(partner{candidate: replicas[g.replicaTurn%len(replicas)]})
@@ -263,7 +263,7 @@ func (g *gossip) compare(p partner, theirs wire.Mark) {
 	hasMore := func() bool {
 		own := g.feed.Mark()
 		// While the log moves, other denials are only on their way, or will soon be sealed.
-		denies := theirs.Denials != [8]byte{} && theirs.Denials != own.Denials && own == before && g.feed.Age() > feed.StaleAfter/2
+		denies := theirs.Denials != [8]byte{} && theirs.Denials != own.Denials && own == before && g.feed.Overdue()
 		return theirs.Height > own.Height || theirs.Height == own.Height && (theirs.Head != own.Head || denies) || theirs.Forked && !own.Forked
 	}
 	if own := g.feed.Released(); theirs.Height < own.Height && !p.replica() {

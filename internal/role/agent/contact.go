@@ -208,8 +208,8 @@ func (c *contact) Closed(link node.Link, cause error) {
 	if c.closed {
 		return
 	}
-	if c.want == nil && byDenial(c.objection) {
-		c.refuse() // for the record: the dialler's patience ends first
+	if byDenial(c.objection) {
+		c.refuse() // for the record, if the other's patience has ended first
 	}
 	c.open, c.closed = false, true
 	c.timer.Stop()
