@@ -41,7 +41,7 @@ type visit struct {
 
 // Confirm calls done with nil if the machine passes the gate now, and otherwise with the reason.
 func (a *Agent) Confirm(done func(error)) {
-	if a.keys.credential == nil {
+	if a.self.credential == nil {
 		done(a.ready())
 		return
 	}

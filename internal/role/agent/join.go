@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -16,6 +17,8 @@ const (
 	// verified head bears it out: later if it is one of a crowd, and now and then after a refusal.
 	rejoinDelay, crowdedDelay, refusedDelay = 3 * time.Second, 12 * time.Second, 30 * time.Second
 )
+
+var errWriting = errors.New("the write is under way")
 
 // An Admission is how a machine got in.
 type Admission struct {
@@ -188,6 +191,11 @@ func (j *joining) admitted() bool {
 		a.env.Post(func() { a.follow(offered.Slot, offered.Depot, nil) })
 	}
 	return true
+}
+
+// unstored is what holds up the join of a machine that is admitted.
+func (a *Agent) unstored() error {
+	return fmt.Errorf("this machine is admitted, but has not stored that: %w", cmp.Or(a.writer.Err(), errWriting))
 }
 
 // record swaps the token for the credential.

@@ -23,7 +23,7 @@ func (a *Agent) Leave(done func(error)) {
 	case a.keys.departed && l.saved:
 		a.keys.file.Then(func(err error) { done(unerased("this machine has left", err)) })
 		return
-	case a.keys.credential == nil:
+	case a.self.credential == nil:
 		done(a.ready())
 		return
 	case len(l.waiters) >= maxWaiters:
@@ -33,7 +33,7 @@ func (a *Agent) Leave(done func(error)) {
 	if l.waiters = append(l.waiters, done); l.call != nil {
 		return
 	}
-	update := trust.NewLeave(a.keys.network, a.identity, a.keys.credential.Target())
+	update := trust.NewLeave(a.keys.network, a.identity, a.self.credential.Target())
 	l.call = a.client.Submit(&update, func(receipt client.Receipt, err error) {
 		l.call = nil
 		l.saved = l.saved || err == nil || (a.self.gone || a.keys.departed) && errors.Is(err, trust.ErrNoSuchMachine)

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"errors"
 	"net/netip"
+	"syscall"
 	"testing"
 	"time"
 
@@ -146,4 +147,20 @@ func TestAMachineConfirmsItsPlaceOnlyIfItPassesTheGateNow(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNoCommandPretendsWhileAnAdmissionIsNotStored(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	m := f.newcomer(f.token(1), "till")
+	m.config.Disk = headless{m.disk}
+	m.node.Restart()
+	f.await(10*time.Second, "the admission", func() bool { return m.Status().Credential != nil })
+	f.world.Run(time.Second)
+	var rotated error
+	if m.Rotate(func(_ agent.Rotation, err error) { rotated = err }); !errors.Is(rotated, syscall.EIO) || !errors.Is(m.Status().Problem, syscall.EIO) {
+		t.Fatalf("rotating gave %v, and status %v", rotated, m.Status().Problem)
+	}
+	m.Leave(func(err error) { t.Errorf("leaving was answered %v, with the keys on the disk", err) })
+	f.await(5*time.Second, "the departure", func() bool { return f.net.Directory.ByName("till") == nil })
+	f.mute(m, f.machines[0])
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -107,7 +108,7 @@ func (a *Agent) Rotate(done func(Rotation, error)) {
 	case a.self.gone || a.keys.departed:
 		done(Rotation{}, ErrDeparted)
 	case a.keys.credential == nil:
-		done(Rotation{}, a.ready())
+		done(Rotation{}, cmp.Or(a.ready(), a.unstored()))
 	case a.writer.Err() != nil:
 		done(Rotation{}, a.writer.Err())
 	case len(r.queued) >= maxWaiters:

@@ -193,6 +193,8 @@ func (a *Agent) standing() Standing {
 func (a *Agent) problem() error {
 	switch j, r := a.joining, &a.rotation; {
 	case a.keys.departed:
+	case j != nil && a.self.credential != nil:
+		return a.unstored()
 	case j != nil && j.refusal != nil:
 		return j.refusal
 	case j != nil && a.keys.enrolment != nil && a.keys.enrolment.Token == nil:
