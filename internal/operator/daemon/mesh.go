@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/edge/tunnel/kernel"
+	"meshlock/internal/role/agent"
 )
 
 const (
@@ -114,6 +115,8 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 	m.relays, _ = device.(*relays)
 	return m, nil
 }
+
+func (m *mesh) observer() agent.Observer { return m.relays.observer() }
 
 func (m *mesh) close() {
 	if m.wgStatus != nil {

@@ -68,6 +68,9 @@ type Observer struct {
 	PeerAdded   func(peer Peer, head *trust.Sight)
 	PeerRemoved func(peer Peer, cause error)
 	PeerRefused func(Refusal)
+	// Parted tells that connections with some mesh addresses must end: a machine that has been a peer, however
+	// long ago, is now shut out, or this one is. It comes before another machine is let in at such an address.
+	Parted func(netip.Prefix)
 	// Waiting tells that traffic may be held up for want of a newer head.
 	Waiting func()
 

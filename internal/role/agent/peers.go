@@ -15,8 +15,9 @@ var (
 	// ErrNotOwner reports a credential shown by someone without its identity key.
 	ErrNotOwner = errors.New("the credential belongs to another identity than the link's")
 
-	errIdle     = errors.New("idle")
-	errReplaced = errors.New("replaced by a newer contact")
+	errIdle      = errors.New("idle")
+	errReplaced  = errors.New("replaced by a newer contact")
+	errRevouched = errors.New("it goes on under a new vouch")
 )
 
 // A Peer is a machine for which the tunnel passes packets.
@@ -36,6 +37,9 @@ type peerSet struct {
 	tunnel   Tunnel
 	observer *Observer
 	live     []*livePeer // by slot
+	// former and shutOut serve Observer.Parted.
+	former  map[uint32]*formerPeer
+	shutOut bool
 }
 
 type livePeer struct {
@@ -64,12 +68,18 @@ func (s *peerSet) find(matches func(*trust.Credential) bool) *livePeer {
 	return nil
 }
 
-// add lets in a peer to which the view at a head has given a pass.
+// add lets in a peer to which the view at a head has given a pass, and begins a new session with it.
 func (s *peerSet) add(p *livePeer, head *trust.Sight) error {
 	slot := p.Credential.Slot
 	if old := s.at(slot); old != nil && *old.Credential != *p.Credential {
 		s.remove(slot, errReplaced)
 	}
+	s.returned(p.Credential)
+	return s.put(p, head, true)
+}
+
+func (s *peerSet) put(p *livePeer, head *trust.Sight, reset bool) error {
+	slot := p.Credential.Slot
 	p.Listed = p.pass.ground == listed
 	if i, live := s.search(slot); live {
 		s.live[i] = p
@@ -79,7 +89,7 @@ func (s *peerSet) add(p *livePeer, head *trust.Sight) error {
 	if tell := s.observer.PeerAdded; tell != nil {
 		tell(p.Peer, cmp.Or(head.Showing(p.Credential), head.At(slot)))
 	}
-	err := s.tunnel.AddPeer(tunnel.Peer{Key: p.Credential.NodeKey, Address: p.Address(), Endpoint: p.Endpoint, Reset: true, RoundTrip: p.roundTrip})
+	err := s.tunnel.AddPeer(tunnel.Peer{Key: p.Credential.NodeKey, Address: p.Address(), Endpoint: p.Endpoint, Reset: reset, RoundTrip: p.roundTrip})
 	if err != nil {
 		s.remove(slot, err)
 	}
@@ -97,6 +107,7 @@ func (s *peerSet) remove(slot uint32, cause error) {
 	if tell := s.observer.PeerRemoved; tell != nil {
 		tell(peer, cause)
 	}
+	s.remember(peer.Credential)
 }
 
 func (s *peerSet) idle(slot uint32) { s.remove(slot, errIdle) }
@@ -107,7 +118,34 @@ func (s *peerSet) clear(cause error) (slots []uint32) {
 		slots = append(slots, p.Credential.Slot)
 		s.remove(p.Credential.Slot, cause)
 	}
+	if errors.Is(cause, ErrDeparted) {
+		s.partFromAll()
+	}
 	return slots
+}
+
+// carryOver keeps the sessions of the peers that a new head has re-vouched, before it is enforced. Applied is its blocks, if known.
+func (a *Agent) carryOver(applied []trust.Applied) {
+	for _, k := range slices.Concat(revouchedIn(applied), a.revouches.held) {
+		old := a.peers.at(k.Slot)
+		if old == nil || old.Credential.Vouched >= k.Vouched || old.Credential.NodeKey != k.NodeKey || old.Credential.Target() != k.Target() {
+			continue
+		}
+		if given, err := a.verdict(&k, pass{}); err == nil {
+			next := *old
+			next.Credential, next.pass = new(k), given
+			if tell := a.cfg.Observer.PeerRemoved; tell != nil {
+				tell(old.Peer, errRevouched)
+			}
+			_ = a.peers.put(&next, a.head, false) // a failure removes the peer
+		}
+	}
+}
+
+// reviewPeers brings the peers, live and former, into line with a changed view.
+func (a *Agent) reviewPeers() {
+	a.part(a.peers.apply(&a.view))
+	a.peers.reviewFormer(&a.view, a.self.credential)
 }
 
 // apply removes each peer that a view refuses. It returns those that a denial cut off.

@@ -1,0 +1,85 @@
+package agent
+
+import (
+	"errors"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"meshlock/internal/core/trust"
+)
+
+// A formerPeer is a machine that has been a peer since the start, and is none now. Programs' connections
+// outlast a rotation, a sleep or a pause, so they end with the machine and not with its session.
+type formerPeer struct {
+	credential *trust.Credential
+	// judged is what the head held for its slot at the last review, and current says that this was its credential.
+	judged  pass
+	current bool
+}
+
+func (s *peerSet) remember(k *trust.Credential) {
+	if s.observer.Parted == nil {
+		return
+	}
+	if s.former == nil {
+		s.former = map[uint32]*formerPeer{}
+	}
+	s.former[k.Slot] = &formerPeer{credential: k}
+}
+
+// returned comes before a machine is let in, which may be another in a former peer's slot.
+func (s *peerSet) returned(k *trust.Credential) {
+	if old := s.former[k.Slot]; old != nil && old.credential.Target() != k.Target() {
+		s.partFrom(k.Slot)
+	}
+	delete(s.former, k.Slot)
+}
+
+func (s *peerSet) partFrom(slot uint32) {
+	delete(s.former, slot)
+	s.observer.Parted(netip.PrefixFrom(trust.MeshAddress(slot), 32))
+}
+
+func (s *peerSet) partFromAll() {
+	if tell := s.observer.Parted; tell != nil {
+		s.former = nil
+		tell(trust.MeshPrefix)
+	}
+}
+
+// reviewFormer parts from each former peer that a view shuts out, and from all if it shuts out this machine.
+func (s *peerSet) reviewFormer(v *view, own *trust.Credential) {
+	if s.observer.Parted == nil || own == nil {
+		return
+	}
+	was := s.shutOut
+	if s.shutOut = v.shutsOut(&formerPeer{credential: own}); s.shutOut && !was {
+		s.partFromAll()
+	}
+	out := map[uint32]bool{}
+	for slot, p := range s.former {
+		if v.shutsOut(p) {
+			out[slot] = true
+		}
+	}
+	for _, slot := range slices.Sorted(maps.Keys(out)) {
+		s.partFrom(slot)
+	}
+}
+
+// shutsOut judges a machine by a credential that it may have replaced since. While the head holds
+// the same for its slot, that costs no hashing.
+func (v *view) shutsOut(p *formerPeer) bool {
+	k := p.credential
+	if now := v.passOn(signed, k); now != p.judged || v.lockOff {
+		err := v.head.Current(k)
+		if v.head.Gone(k.Target()) || errors.Is(err, trust.ErrVouchCutOff) && !v.lockOff {
+			return true
+		}
+		if p.judged, p.current = now, err == nil; v.lockOff {
+			p.judged = pass{}
+		}
+	}
+	return v.denials.Blocks(k.Target()) || p.current && v.denials.Refuses(k) != nil
+}
