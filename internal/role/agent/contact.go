@@ -192,6 +192,7 @@ func (c *contact) Received(link node.Link, message wire.Message) {
 		c.advance()
 	case *wire.TurnedAway:
 		c.turnedAway = m
+		c.agent.refusals.keep(Refusal{From: link.Remote(), Height: m.Height, Cause: &TurnedAwayError{m.Refusal, m.NotReady, m.Reason, m.Height}})
 		c.advance()
 	case *wire.Have:
 		if c.agent.feed.Handle(link, m); c.objection != nil {
@@ -251,7 +252,11 @@ func (c *contact) tick() {
 		c.close(errors.New("no answer"))
 		return
 	}
-	c.timer = c.agent.env.After(contactLinger, c.tick)
+	next := contactLinger
+	if left := c.heardAt + contactPatience - now; !decided && left > 0 {
+		next = min(next, left) // a whole tick later, the want may have ended with no refusal made
+	}
+	c.timer = c.agent.env.After(next, c.tick)
 }
 
 func (c *contact) advance() {
