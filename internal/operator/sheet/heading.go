@@ -20,7 +20,10 @@ type layout struct {
 
 	separator rune
 	line      int
-	heading   []string
+	// heading has the names of the columns, and headingCells the cells that give them.
+	heading, headingCells []string
+	// damaged says that some of the file is not UTF-8.
+	damaged bool
 }
 
 // findHeading takes the row, under any separator, that names the most columns.
@@ -31,8 +34,8 @@ func (l *layout) findHeading(text string) {
 		for range maxTitleRows {
 			record, err := reader.Read()
 			cells := columnNames(record)
-			if score := countKnown(cells, l.columns); err == nil && score > best && countKnown(cells, l.names) > 0 {
-				best, l.separator, l.heading = score, separator, cells
+			if score := countKnown(cells, l.columns); err == nil && score > best && countKnown(cells, l.names) > 0 && !slices.ContainsFunc(record, hasKey.MatchString) {
+				best, l.separator, l.heading, l.headingCells = score, separator, cells, record
 				l.line, _ = reader.FieldPos(0)
 			}
 		}
@@ -60,7 +63,7 @@ func (l *layout) isAnotherHeading(record []string) bool {
 		return false
 	}
 	cells := looseCells(line)
-	return countKnown(cells, l.names) > 0 && countKnown(cells, l.columns) >= min(2, len(cells))
+	return !hasKey.MatchString(line) && countKnown(cells, l.names) > 0 && countKnown(cells, l.columns) >= min(2, len(cells))
 }
 
 // looseCells splits a line at every separator, since another table may have its own.

@@ -15,18 +15,16 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-	"golang.org/x/text/unicode/norm"
 )
 
 const (
 	maxBytes = 64 << 20
 	// codeFence ends a table that was pasted from a chat or a wiki.
 	codeFence = "```"
-	// formulaStarts are the characters that make a spreadsheet run a cell.
-	formulaStarts = "=+-@\t\r"
 )
 
 // A Table is what a file holds.
@@ -34,7 +32,9 @@ type Table struct {
 	// HeadingLine is where the heading is. Titles are the rows above it, and Rows those below.
 	HeadingLine  int
 	Titles, Rows []Row
-	heading      []string
+	// Others are the headings, as they stand, of the columns that were not asked for.
+	Others  []string
+	heading []string
 }
 
 // Has returns those of the columns that the table has, in the order given.
@@ -47,11 +47,16 @@ type Row struct {
 	Line int
 	// Problem says why the row cannot be read, if it cannot.
 	Problem string
-	cells   map[string]string
+	// Others are its cells, as they stand, in the table's Others.
+	Others        []string
+	cells, untidy map[string]string
 }
 
 // Get returns a column's cell, without surrounding space.
 func (r Row) Get(column string) string { return r.cells[column] }
+
+// Untidy returns a column's cell with the invisible characters and spelling that Get tidies away, or "" if it has none.
+func (r Row) Untidy(column string) string { return r.untidy[column] }
 
 // wholeNumber allows the zero decimals of a formatted cell, but not three of
 // them: 1.000 is a thousand in much of the world.
@@ -70,7 +75,7 @@ func WholeNumber(cell string) (uint32, error) {
 // Read finds the table whose heading has one of the columns in names, and perhaps
 // some of the others. All are in lower case. It leaves out empty rows and repeated headings.
 func Read(r io.Reader, names []string, others ...string) (*Table, error) {
-	decoder := textunicode.BOMOverride(textunicode.UTF8.NewDecoder())
+	decoder := textunicode.BOMOverride(transform.Nop)
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, decoder), maxBytes+1))
 	if err != nil {
 		return nil, err
@@ -78,11 +83,11 @@ func Read(r io.Reader, names []string, others ...string) (*Table, error) {
 	if len(data) > maxBytes {
 		return nil, fmt.Errorf("the file is larger than %d MiB", maxBytes>>20)
 	}
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(norm.NFC.String(string(data)))
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.ToValidUTF8(string(data), string(unicode.ReplacementChar)))
 	if strings.ContainsRune(text, 0) {
 		return nil, errors.New(`this is not CSV text; save it as "CSV UTF-8"`)
 	}
-	l := layout{names: names, columns: slices.Concat(names, others)}
+	l := layout{names: names, columns: slices.Concat(names, others), damaged: !utf8.Valid(data)}
 	if l.findHeading(text); l.heading == nil {
 		return nil, fmt.Errorf("no heading row: want one with a column called %s", strings.Join(names, ", "))
 	}
@@ -98,7 +103,7 @@ func Read(r io.Reader, names []string, others ...string) (*Table, error) {
 }
 
 func (l *layout) read(text string) (*Table, error) {
-	table := &Table{HeadingLine: l.line, heading: l.heading}
+	table := &Table{HeadingLine: l.line, heading: l.heading, Others: l.others(l.headingCells)}
 	for reader := newReader(text, l.separator); ; {
 		var row Row
 		record, err := reader.Read()
@@ -122,15 +127,47 @@ func (l *layout) read(text string) (*Table, error) {
 	}
 }
 
+// others picks the cells of the columns that were not asked for.
+func (l *layout) others(record []string) (cells []string) {
+	for i, column := range l.heading {
+		if slices.Contains(l.columns, column) {
+			continue
+		}
+		if cells = append(cells, ""); i < len(record) {
+			cells[len(cells)-1] = record[i]
+		}
+	}
+	return cells
+}
+
+// mayBeText reports whether the apostrophe before a text may belong to it, since nothing calls for a mark.
+func (l *layout) mayBeText(text string) bool {
+	return text != "" && staysText(text) && !plainNumber.MatchString(text) && !isAddress(text) && !hasKey.MatchString(text) && countKnown(looseCells(text), l.columns) == 0
+}
+
 func (l *layout) row(record []string) Row {
-	row := Row{cells: map[string]string{}}
+	row := Row{cells: map[string]string{}, Others: l.others(record)}
 	for i, cell := range record {
-		if cell = clean(cell); i >= len(l.heading) && cell != "" {
+		text := clean(cell)
+		if i >= len(l.heading) && text != "" {
 			row.Problem = fmt.Sprintf("it has %d cells, and the heading has %d", len(record), len(l.heading))
-		} else if i < len(l.heading) && slices.Contains(l.columns, l.heading[i]) {
-			if row.cells[l.heading[i]] = cell; strings.ContainsRune(cell, unicode.ReplacementChar) {
-				row.Problem = fmt.Sprintf(`its %s is not UTF-8; save the file as "CSV UTF-8"`, l.heading[i])
+		}
+		if i >= len(l.heading) || !slices.Contains(l.columns, l.heading[i]) {
+			continue
+		}
+		column := l.heading[i]
+		row.cells[column] = text
+		_, marked := unmark(cell)
+		switch untidy := strings.Trim(cell, " \t\n"); {
+		case marked && l.mayBeText(text):
+			row.Problem = fmt.Sprintf("its %s, %q, begins with an apostrophe; write two if that is part of it, or else none", column, mark+text)
+		case strings.ContainsRune(text, unicode.ReplacementChar) && (!marked || l.damaged):
+			row.Problem = fmt.Sprintf(`its %s is not UTF-8; save the file as "CSV UTF-8"`, column)
+		case !marked && tidy(untidy) != untidy && text != "":
+			if row.untidy == nil {
+				row.untidy = map[string]string{}
 			}
+			row.untidy[column] = untidy
 		}
 	}
 	if totals.MatchString(clean(record[0])) && !strings.HasPrefix(record[0], "'") {
@@ -151,45 +188,7 @@ func isEscaped(record []string) bool {
 	return slices.ContainsFunc(record, func(cell string) bool { return strings.HasPrefix(cell, "'") })
 }
 
+// hasKey finds a whole key, which no heading has.
+var hasKey = regexp.MustCompile(`[0-9a-f]{64}`)
+
 var totals = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum):?$`)
-
-// clean drops invisible padding, and the marks that keep a cell text.
-func clean(cell string) string {
-	cell = strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) })
-	if inner, ok := strings.CutPrefix(cell, `="`); ok {
-		return strings.TrimSuffix(inner, `"`)
-	}
-	return strings.TrimPrefix(cell, "'")
-}
-
-// Write writes rows. A cell that a spreadsheet would run as a formula, or turn
-// into a number or a date, gets a leading apostrophe, which Read takes off again.
-func Write(w io.Writer, rows [][]string) error {
-	writer := csv.NewWriter(w)
-	for _, row := range rows {
-		cells := make([]string, len(row))
-		for i, cell := range row {
-			if cells[i] = cell; !staysText(cell) {
-				cells[i] = "'" + cell
-			}
-		}
-		if err := writer.Write(cells); err != nil {
-			return err
-		}
-	}
-	writer.Flush()
-	return writer.Error()
-}
-
-func staysText(cell string) bool {
-	if cell == "" || strings.ContainsAny(cell[:1], formulaStarts+"' ") {
-		return cell == ""
-	}
-	// Neither pattern has a dot, and trying them on every address is slow.
-	return strings.Contains(cell, ".") || !convertible.MatchString(cell) && !totals.MatchString(cell)
-}
-
-// convertible matches what a spreadsheet would rewrite: leading zeros, long or
-// scientific numbers, and dates such as 1-2 or mar-1.
-var convertible = regexp.MustCompile(`(?i)^(0\d+|\d{12,}|\d+e-?\d+|\d+(-\d+){1,2}|true|false|` +
-	`(\d+-?)?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}-?\d+|\d+-(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec))$`)

@@ -14,7 +14,7 @@ import (
 )
 
 // Escape spells out every character that is not visible text: control codes,
-// line breaks, direction overrides and bytes that are not UTF-8.
+// line breaks, unusual spaces, direction overrides and bytes that are not UTF-8.
 func Escape(text string) string { return escape(text, "") }
 
 func escape(text, keep string) string {
@@ -25,7 +25,7 @@ func escape(text, keep string) string {
 	for len(text) > 0 {
 		r, size := utf8.DecodeRuneInString(text)
 		broken := r == utf8.RuneError && size == 1
-		if !broken && (unicode.IsGraphic(r) || strings.ContainsRune(keep, r)) {
+		if !broken && (unicode.IsPrint(r) || strings.ContainsRune(keep, r)) {
 			out.WriteString(text[:size])
 		} else {
 			out.WriteString(strings.Trim(strconv.QuoteToASCII(text[:size]), `"`))
