@@ -12,6 +12,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"runtime"
 	"slices"
 	"time"
@@ -47,6 +48,10 @@ type Result struct {
 	At          trust.Header
 	Authority   *trust.Authority
 	Credentials []*trust.Credential
+	// Earlier has, by slot, the last credential that the file gives for each of those that is a stand-in, if any.
+	Earlier map[uint32]*trust.Credential
+	// Gone gives the height by which the last machine of each folded name had gone, up to that head.
+	Gone map[string]uint64
 }
 
 type pass struct {
@@ -59,6 +64,8 @@ type pass struct {
 	inGap  *GapError
 	stamps stamps
 	passed bool
+	// earlier is Earlier for the head that the pass has reached.
+	earlier map[uint32]*trust.Credential
 }
 
 // Verify checks every seal, signature, hash and rule of an exported log.
@@ -78,7 +85,7 @@ func Verify(ctx context.Context, in io.Reader, network trust.Hash, point Point) 
 		return nil, fmt.Errorf("the genesis: %w", err)
 	}
 	p := &pass{point: point, directory: trust.NewDirectory(state, nil), hashes: []trust.Hash{network}}
-	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority()}
+	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority(), Gone: map[string]uint64{}}
 
 	p.stamps.before(state.Header)
 
@@ -138,7 +145,7 @@ func (p *pass) run(ctx context.Context, r reader, replays *errgroup.Group) error
 // pass takes the answer, the first time that it is called.
 func (p *pass) pass() {
 	if !p.passed {
-		p.passed, p.Credentials = true, slices.Collect(p.directory.Credentials())
+		p.passed, p.Credentials, p.Earlier = true, slices.Collect(p.directory.Credentials()), maps.Clone(p.earlier)
 	}
 }
 
@@ -164,12 +171,14 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 			if err := p.checkItem(u, item); err != nil {
 				return err
 			}
+			p.noteEnd(effects[0], block.Header.Height)
 			p.directory.Record(effects[:1])
 			effects = effects[1:]
 		}
 	}
 	if block.Recovery != nil {
-		p.Recoveries, p.directory = append(p.Recoveries, block.Header.Height), trust.RecoveredDirectory(block.Recovery, nil)
+		p.Recoveries = append(p.Recoveries, block.Header.Height)
+		p.beginAgain(block.Recovery)
 		p.hashes = nil // from here on, a lower cut-off is taken by its height alone
 	}
 	p.reach(&block.Header, authority)

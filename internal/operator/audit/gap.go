@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -93,7 +94,34 @@ func (p *pass) cross(x *crossing) error {
 		}
 		p.pass()
 	}
-	p.Gaps, p.Head, p.directory = append(p.Gaps, gap), landing, trust.RecoveredDirectory(landing, nil)
+	p.Gaps, p.Head = append(p.Gaps, gap), landing
+	p.beginAgain(landing)
 	p.reach(&landing.Header, landing.Authority())
 	return nil
+}
+
+// beginAgain starts a directory of stand-ins, and remembers who they are as far as the file has said.
+func (p *pass) beginAgain(at *trust.State) {
+	earlier := map[uint32]*trust.Credential{}
+	for k := range p.directory.Credentials() {
+		switch k = cmp.Or(p.earlier[k.Slot], k); {
+		case k.StandsIn():
+		case at.Holds(k.Target()) && at.Roster.Entry(k.Slot).Depot == trust.DepotOf(k.Depot):
+			earlier[k.Slot] = k
+		case !p.passed:
+			p.Gone[trust.FoldName(k.Name)] = at.Height()
+		}
+	}
+	p.earlier, p.directory = earlier, trust.RecoveredDirectory(at, nil)
+}
+
+// noteEnd follows an effect that may end a machine, or its stand-in.
+func (p *pass) noteEnd(e trust.Effect, height uint64) {
+	if e.Old == nil {
+		return
+	}
+	if e.New == nil && !p.passed {
+		p.Gone[trust.FoldName(cmp.Or(p.earlier[e.Old.Slot], e.Old).Name)] = height
+	}
+	delete(p.earlier, e.Old.Slot)
 }

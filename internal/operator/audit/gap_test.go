@@ -86,3 +86,11 @@ func FuzzVerifyAcrossAGap(f *testing.F) {
 		}
 	})
 }
+
+func TestAuditKnowsWhoAStandInIsAndWhoHasGone(t *testing.T) {
+	n, file := lostLog(func(*trust.Update) {})
+	result := trusttest.Must(audit.Verify(t.Context(), bytes.NewReader(file), n.ID, theEnd))
+	if k := result.Earlier[2]; len(result.Earlier) != 1 || k == nil || k.Name != "machine-2" || len(result.Gone) != 1 || result.Gone["machine-0"] != 5 {
+		t.Errorf("it knows %v, and that %v have gone", result.Earlier, result.Gone)
+	}
+}

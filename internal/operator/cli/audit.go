@@ -152,9 +152,10 @@ block exists: compare its head with ` + "`meshlock status`" + `.`,
 			if err != nil {
 				return err
 			}
+			machine = composed(machine)
 			report := reportAudit(result, list, machine)
 			if machine != "" && len(report.At.Machines) == 0 {
-				return control.Errorf(control.NotFound, "the log verifies, and had no machine %q at height %d", machine, report.At.Height)
+				return absent(result, machine)
 			}
 			if _, err := time.Parse(time.RFC3339, at); err == nil {
 				a.note("By the coordinator's stamps, which nobody verifies, that time is height %d. Only the height is proof.", report.At.Height)
@@ -209,6 +210,17 @@ func (a *app) audit(path, networkText, at string) (*audit.Result, error) {
 	return result, nil
 }
 
+// absent explains why no machine of a name was found.
+func absent(r *audit.Result, name string) error {
+	if nameless := len(slices.DeleteFunc(slices.Clone(r.Credentials), func(k *trust.Credential) bool { return !k.StandsIn() })) - len(r.Earlier); nameless > 0 {
+		return control.Errorf(control.Refused, "the log verifies, but cannot tell: at height %d the roster held %s whose name is unknown since a recovery, and %q may be one",
+			r.At.Height, terminal.Count(nameless, "machine"), name).WithHint("--list shows them")
+	} else if height, gone := r.Gone[trust.FoldName(name)]; gone {
+		return control.Errorf(control.NotFound, "the log verifies, and at height %d %q was not in: it was revoked, or left, by height %d", r.At.Height, name, height)
+	}
+	return control.Errorf(control.NotFound, "the log verifies, and had no machine %q at height %d", name, r.At.Height)
+}
+
 func reportAudit(r *audit.Result, list bool, name string) auditReport {
 	report := auditReport{Height: r.Head.Height(), Head: r.Head.Head().Hash, Seals: r.Seals, Updates: map[string]int{}}
 	for kind, count := range r.Updates {
@@ -228,6 +240,10 @@ func reportAudit(r *audit.Result, list bool, name string) auditReport {
 			report.At.Trusted++
 		} else if k.StandsIn() {
 			report.At.Unknown++
+		}
+		if earlier := r.Earlier[k.Slot]; earlier != nil {
+			k = new(*k)
+			k.Name, k.Depot = earlier.Name, earlier.Depot
 		}
 		if list && name == "" || trust.FoldName(k.Name) == trust.FoldName(name) {
 			described := query.Credential(r.Authority, k)

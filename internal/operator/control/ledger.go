@@ -13,11 +13,17 @@ import (
 // The routes of the nodes that hold the whole log: signers and replicas.
 var (
 	MachinesRoute = Route[Query, Machines]{Path: "/v1/machines"}
+	// UnsureRoute lists those that MachinesRoute leaves out although they may match, because blocks were lost.
+	UnsureRoute = Route[Query, Machines]{Path: "/v1/machines/unsure"}
+	// LostAdmissionsRoute takes a height.
+	LostAdmissionsRoute = Route[uint64, LostAdmissions]{Path: "/v1/machines/lost"}
 	// ResolveRoute finds the one machine that each text names, or none.
 	ResolveRoute = Route[[]string, []Resolution]{Path: "/v1/resolve"}
 	LogRoute     = Route[LogRequest, []LogEntry]{Path: "/v1/log"}
 	// DoubtsRoute says why each choice may be a thief's machine, or gives "".
 	DoubtsRoute = Route[Choices, []string]{Path: "/v1/doubts"}
+	// SuccessorsRoute says of each choice whose place its machine has taken since a time, or gives "".
+	SuccessorsRoute = Route[Successors, []string]{Path: "/v1/successors"}
 	// ConfirmRoute waits, for at most the time given, until a quorum has shown that the node's head is the latest.
 	ConfirmRoute = Route[time.Duration, None]{Path: "/v1/confirm"}
 	// BlocksRoute returns some of the blocks after a height.
@@ -38,6 +44,15 @@ type Query struct {
 	State  string `json:"state,omitempty"`
 	// Tokens are IDs, of which one must have admitted the machine.
 	Tokens []trust.PublicKey `json:"tokens,omitempty"`
+	// Issued is a height at or below which none of them had admitted any.
+	Issued uint64 `json:"issued,omitempty"`
+}
+
+// LostAdmissions are those above some height that lie in lost blocks.
+type LostAdmissions struct {
+	Machines []Machine `json:"machines"`
+	// Forgotten counts those of machines that went in lost blocks too.
+	Forgotten int `json:"forgotten"`
 }
 
 // The states of a Machine.
@@ -131,6 +146,8 @@ func (m *Machine) Gone() bool { return m.State == StateRevoked || m.State == Sta
 type Resolution struct {
 	Machine *Machine `json:"machine,omitempty"`
 	Problem string   `json:"problem,omitempty"`
+	// Doubt says why the text may mean a machine that is in, though it led to none or to one that has gone.
+	Doubt string `json:"doubt,omitempty"`
 }
 
 // Choices are machines that are to be vouched for again.
@@ -139,6 +156,12 @@ type Choices struct {
 	// Stolen and CutOff are those of a removal that is not sealed yet, if there is one.
 	Stolen string `json:"stolen,omitempty"`
 	CutOff uint64 `json:"cut_off,omitempty"`
+}
+
+// Successors are machines that were written down at some time.
+type Successors struct {
+	Machines []Choice  `json:"machines"`
+	Since    time.Time `json:"since"`
 }
 
 // Choice is a text other than an identity, and the machine that it led to.

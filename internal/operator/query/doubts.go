@@ -63,8 +63,13 @@ func (v View) Doubts(q control.Choices) (Answer[[]string], error) {
 		})
 	}
 	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(contested(m)) > 0 }})
+	findLoss := v.loss()
 	return func() ([]string, error) {
 		found, err := find()
+		if err != nil {
+			return nil, err
+		}
+		lost, err := findLoss()
 		if err != nil {
 			return nil, err
 		}
@@ -76,7 +81,7 @@ func (v View) Doubts(q control.Choices) (Answer[[]string], error) {
 		doubts := make([]string, len(claims))
 		for i, c := range claims {
 			if c != nil {
-				doubts[i] = v.doubt(c)
+				doubts[i] = v.doubt(c, v.hiddenRival(lost, c, cutOffs))
 			}
 		}
 		return doubts, nil
@@ -101,14 +106,14 @@ func (v View) cutOffs(q control.Choices) (map[trust.SignerID]uint64, error) {
 	return cutOffs, nil
 }
 
-func (v View) doubt(c *claim) string {
+func (v View) doubt(c *claim, hidden string) string {
 	if _, isAddress := slotIn(c.text); !isAddress && trust.FoldName(c.text) != trust.FoldName(c.machine.Name) {
 		if key, whole := parseKey(c.text); whole && key == c.machine.Identity {
 			return ""
 		}
 		return fmt.Sprintf("%q is a node key, which can be copied; it leads to %s (identity %s)", c.text, c.machine.Name, c.machine.Identity)
 	}
-	if len(c.rivals) == 0 {
+	if len(c.rivals) == 0 && hidden == "" {
 		return ""
 	}
 	var earlier []string
@@ -117,6 +122,9 @@ func (v View) doubt(c *claim) string {
 	}
 	if more := len(c.rivals) - maxRivals; more > 0 {
 		earlier = append(earlier, fmt.Sprintf("%d more", more))
+	}
+	if hidden != "" {
+		earlier = append(earlier, hidden)
 	}
 	return fmt.Sprintf("%q is now %s (identity %s; %s vouched for it at height %d), but could mean %s", c.text, c.machine.Name,
 		c.machine.Identity, SignerName(v.head.Authority(), c.machine.Voucher), c.machine.Vouched, strings.Join(earlier, " or "))

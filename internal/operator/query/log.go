@@ -99,7 +99,7 @@ func describeItem(u *trust.Update, item int, old *trust.Credential) string {
 	case u.Kind == trust.KindWithdraw && u.Tokens[item] == trust.LostTokens(u.Signer):
 		return "any token of its own that it has no record of"
 	case u.Kind == trust.KindWithdraw:
-		return fmt.Sprintf("token %.16s", u.Tokens[item])
+		return fmt.Sprintf("token %.16s, or the permit, label or depot with that key", u.Tokens[item])
 	case old == nil && u.Kind == trust.KindRevoke:
 		return fmt.Sprintf("identity %.16s", u.Targets[item].Identity)
 	case old == nil:

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"path"
+	"slices"
 	"strings"
 
 	"meshlock/internal/core/proposal"
@@ -21,31 +22,97 @@ const (
 // Machines lists the machines that match. Those that have gone are included
 // only for a state that asks for them, or for a whole name or a key.
 func (v View) Machines(q control.Query) (Answer[control.Machines], error) {
+	find, err := v.matching(q)
+	if err != nil {
+		return nil, err
+	}
+	earlier := v.Ledger.Earlier()
+	return func() (control.Machines, error) {
+		found, err := find()
+		if err == nil && len(q.Tokens) > 0 {
+			found, err = v.Ledger.AdmittedBy(q.Tokens, found, earlier)
+		}
+		return v.describeAll(found, q.State), err
+	}, nil
+}
+
+func (v View) matching(q control.Query) (func() ([]ledger.Machine, error), error) {
 	filter, err := v.plan(q)
 	if err != nil {
 		return nil, err
 	}
-	search := v.Ledger.Search(filter)
+	return v.Ledger.Search(filter), nil
+}
+
+func (v View) describeAll(found []ledger.Machine, state string) control.Machines {
+	machines := make(control.Machines, 0, len(found))
+	for _, m := range found {
+		if described := v.Describe(m); state == "" || state == control.StateAny || state == described.State {
+			machines = append(machines, described)
+		}
+	}
+	return machines
+}
+
+// Unsure lists the machines that Machines leaves out although they may match, because blocks were lost.
+func (v View) Unsure(q control.Query) (Answer[control.Machines], error) {
+	gaps, earlier := v.Ledger.Gaps(), v.Ledger.Earlier()
+	if len(gaps) == 0 && len(earlier) == 0 {
+		return func() (control.Machines, error) { return nil, nil }, nil
+	}
+	filter, err := v.plan(q)
+	if err != nil {
+		return nil, err
+	}
+	// Uses are counted from the last recovery, which ended every earlier token.
+	if !slices.ContainsFunc(q.Tokens, func(token trust.PublicKey) bool { return v.Ledger.Directory().Token(token).Uses == 0 }) {
+		q.Issued = v.head.Height()
+	}
+	findSure, _ := v.Machines(q) // it has the same plan
+	findAll := v.Ledger.Search(ledger.Filter{Depot: q.Depot, Former: filter.Former})
+	signer, _ := proposal.FindSigner(v.head.Authority(), q.Signer)
 	return func() (control.Machines, error) {
-		found, err := search()
-		if err == nil && len(q.Tokens) > 0 {
-			found, err = v.Ledger.AdmittedBy(q.Tokens, found)
+		sure, err := findSure()
+		oneHolder := q.Key != "" || q.Name != "" && !isPattern(q.Name)
+		if err != nil || oneHolder && slices.ContainsFunc(sure, func(m control.Machine) bool { return q.Key != "" || !m.Gone() }) {
+			return nil, err
 		}
-		machines := make(control.Machines, 0, len(found))
-		for _, m := range found {
-			if described := v.Describe(m); q.State == "" || q.State == control.StateAny || q.State == described.State {
-				machines = append(machines, described)
-			}
+		listed := make(map[trust.PublicKey]bool, len(sure))
+		for i := range sure {
+			listed[sure[i].Identity] = true
 		}
-		return machines, err
+		all, err := findAll()
+		return v.describeAll(slices.DeleteFunc(all, func(m ledger.Machine) bool {
+			k := earlierOf(earlier, m)
+			voucher, known := v.voucherOf(m, k)
+			mayMatch := (q.Name == "" || m.Nameless() || matchName(namePattern(q.Name), m.Name)) &&
+				(q.Key == "" || m.StandsIn()) &&
+				(q.Signer == "" || !known || voucher == signer) &&
+				(len(q.Tokens) == 0 || admittedInGap(gaps, m, k, q.Issued) || m.StandsIn() && k == nil && q.Issued < v.head.Summary.Recovered())
+			return listed[m.Identity] || !mayMatch
+		}), q.State), err
 	}, nil
+}
+
+// voucherOf goes by a stand-in's earlier credential, unless that was cut off: only then can it have a new voucher.
+func (v View) voucherOf(m ledger.Machine, earlier *trust.Credential) (_ trust.SignerID, known bool) {
+	if earlier != nil && v.head.Authority().Honours(earlier) == nil {
+		return earlier.Voucher, true
+	}
+	return m.Voucher, !m.StandsIn()
+}
+
+func isPattern(name string) bool { return strings.ContainsAny(name, "*?") }
+
+func namePattern(name string) string {
+	return strings.NewReplacer(`\`, `\\`, "[", `\[`, "/", "\x00").Replace(trust.FoldName(name))
 }
 
 func (v View) plan(q control.Query) (ledger.Filter, error) {
 	filter := ledger.Filter{Depot: q.Depot}
 	pattern, prefix := "", ""
-	if strings.ContainsAny(q.Name, "*?") {
-		pattern = strings.NewReplacer(`\`, `\\`, "[", `\[`, "/", "\x00").Replace(trust.FoldName(q.Name))
+	if isPattern(q.Name) {
+		pattern = namePattern(q.Name)
 	} else {
 		filter.Name = q.Name
 	}
@@ -54,12 +121,13 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 	} else if prefix = strings.ToLower(q.Key); q.Key != "" && !isKeyPrefix(prefix) {
 		return filter, control.Errorf(control.Invalid, "a key is %d to 64 hexadecimal digits, or WireGuard's base64", minKeyDigits)
 	}
+	var signer *trust.SignerID
 	if q.Signer != "" {
 		id, err := proposal.FindSigner(v.head.Authority(), q.Signer)
 		if err != nil {
 			return filter, err
 		}
-		filter.Voucher = &id
+		signer = &id
 	}
 	switch q.State {
 	case "":
@@ -71,8 +139,15 @@ func (v View) plan(q control.Query) (ledger.Filter, error) {
 		return filter, control.Errorf(control.Invalid, "no machine has the state %q", q.State).
 			WithHint("the states are trusted, cut-off, blocked, unknown, revoked, left and any")
 	}
+	earlier := v.Ledger.Earlier()
 	filter.Also = func(m ledger.Machine) bool {
-		return (pattern == "" || matchName(pattern, m.Name)) && (prefix == "" || hasKeyPrefix(m, prefix))
+		k := earlierOf(earlier, m)
+		if signer != nil {
+			if voucher, known := v.voucherOf(m, k); !known || voucher != *signer {
+				return false
+			}
+		}
+		return (pattern == "" || matchName(pattern, m.Name)) && (prefix == "" || hasKeyPrefix(m, k, prefix))
 	}
 	return filter, nil
 }
@@ -98,8 +173,8 @@ func isKeyPrefix(text string) bool {
 	return len(text) >= minKeyDigits && len(text) <= 64 && strings.Trim(strings.ToLower(text), hexDigits) == ""
 }
 
-// hasKeyPrefix takes lower-case digits.
-func hasKeyPrefix(m ledger.Machine, prefix string) bool {
+// hasKeyPrefix takes lower-case digits, and the earlier credential of a stand-in, or nil.
+func hasKeyPrefix(m ledger.Machine, earlier *trust.Credential, prefix string) bool {
 	starts := func(key *[32]byte) bool {
 		for i := range len(prefix) {
 			if prefix[i] != hexDigits[key[i/2]>>(4-i%2*4)&15] {
@@ -108,5 +183,6 @@ func hasKeyPrefix(m ledger.Machine, prefix string) bool {
 		}
 		return true
 	}
-	return starts((*[32]byte)(&m.Identity)) || starts((*[32]byte)(&m.NodeKey))
+	return starts((*[32]byte)(&m.Identity)) || starts((*[32]byte)(&m.NodeKey)) ||
+		earlier != nil && hasKeyPrefix(ledger.Machine{Credential: earlier}, nil, prefix)
 }

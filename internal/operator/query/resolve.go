@@ -3,7 +3,6 @@ package query
 import (
 	"encoding/hex"
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 
@@ -16,8 +15,10 @@ import (
 type search struct {
 	text  string
 	found []ledger.Machine
-	// named is set once a machine of that name has been found.
-	named bool
+	// named is set once a machine of that name has been found, and byLastName if that one has gone.
+	named, byLastName bool
+	// vacated is the slot of a mesh address that no machine has now, until its last holder is found.
+	vacated *uint32
 }
 
 func (s *search) add(m ledger.Machine) {
@@ -27,7 +28,7 @@ func (s *search) add(m ledger.Machine) {
 }
 
 // Resolve finds the machine that each text names: by name, mesh address, or
-// identity or node key. A name that has passed from one machine to another
+// identity or node key. A name or address that has passed from one machine to another
 // stands for the latest. A text that could mean two machines means neither.
 func (v View) Resolve(texts []string) (Answer[[]control.Resolution], error) {
 	searches := make([]search, len(texts))
@@ -40,16 +41,21 @@ func (v View) Resolve(texts []string) (Answer[[]control.Resolution], error) {
 			open = append(open, &searches[i])
 		}
 	}
-	finish := v.scan(open)
+	finish, findNameless := v.scan(open), func() ([]ledger.Machine, error) { return nil, nil }
+	if slices.ContainsFunc(searches, func(s search) bool { return len(s.found) == 0 }) {
+		findNameless = v.nameless()
+	}
+	lastLost := v.lastLost()
 	return func() ([]control.Resolution, error) {
 		if err := finish(); err != nil {
 			return nil, err
 		}
-		return v.resolutions(searches), nil
+		nameless, err := findNameless()
+		return v.resolutions(searches, nameless, lastLost), err
 	}, nil
 }
 
-func (v View) resolutions(searches []search) []control.Resolution {
+func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost uint64) []control.Resolution {
 	describe := v.Describe
 	if len(searches) <= control.MaxExplained {
 		describe = v.explain
@@ -62,8 +68,15 @@ func (v View) resolutions(searches []search) []control.Resolution {
 			if v.Furthest != v.head {
 				resolutions[i].Problem += "; one that joined in the lost blocks is known only by its mesh address"
 			}
+			if _, isAddress := slotIn(s.text); len(nameless) > 0 && !isAddress {
+				resolutions[i].Doubt = fmt.Sprintf("%q may be one of %s", s.text, namelessText(nameless))
+				resolutions[i].Problem = "this log lacks the name or key, and " + resolutions[i].Doubt
+			}
 		case 1:
 			resolutions[i].Machine = new(describe(v.acrossGap(s.found[0])))
+			if m := s.found[0]; s.byLastName && len(nameless) > 0 && m.End.Height <= lastLost {
+				resolutions[i].Doubt = fmt.Sprintf("the last known %q has gone, but its name may have passed to one of %s", s.text, namelessText(nameless))
+			}
 		default:
 			others := ""
 			if more := len(s.found) - 2; more > 0 {
@@ -96,9 +109,11 @@ func (v View) lookUp(s *search) (settled bool, err error) {
 		s.add(m)
 		s.named = true
 	}
-	if address, err := netip.ParseAddr(s.text); err == nil {
-		if slot, ok := trust.SlotOf(address); ok {
-			s.add(v.inSlot(slot))
+	if slot, ok := slotIn(s.text); ok {
+		if m := v.inSlot(slot); m.Credential != nil {
+			s.add(m)
+		} else if !s.named {
+			s.vacated = &slot
 		}
 	}
 	return len(s.found) > 0 && !whole && !isKeyPrefix(s.text), nil
@@ -121,24 +136,30 @@ func (v View) acrossGap(m ledger.Machine) ledger.Machine {
 	return m
 }
 
-// scan returns a pass over every machine, for the starts of keys and the names of those that have gone.
+// scan returns a pass over every machine, for the starts of keys, and the names and addresses of those that have gone.
 func (v View) scan(searches []*search) (finish func() error) {
 	if len(searches) == 0 {
 		return func() error { return nil }
 	}
-	w := newWanted(searches)
-	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(w.keyed(m))+len(w.named(m)) > 0 }})
+	w := newWanted(searches, v.Ledger.Earlier())
+	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(w.keyed(m))+len(w.named(m))+len(w.bySlot[m.Slot]) > 0 }})
 	return func() error {
 		found, err := find()
 		for _, m := range found {
 			for _, s := range w.keyed(m) {
-				if hasKeyPrefix(m, strings.ToLower(s.text)) {
+				if hasKeyPrefix(m, earlierOf(w.earlier, m), strings.ToLower(s.text)) {
 					s.add(m)
 				}
 			}
 			for _, s := range w.named(m) {
 				if !s.named { // the latest to go comes first
-					s.named = true
+					s.named, s.byLastName = true, true
+					s.add(m)
+				}
+			}
+			for _, s := range w.bySlot[m.Slot] {
+				if s.vacated != nil {
+					s.vacated = nil
 					s.add(m)
 				}
 			}
@@ -153,13 +174,18 @@ type keyStart = [minKeyDigits / 2]byte
 type wanted struct {
 	byName  map[string][]*search
 	byStart map[keyStart][]*search
+	bySlot  map[uint32][]*search
+	earlier map[uint32]*trust.Credential
 }
 
-func newWanted(searches []*search) wanted {
-	w := wanted{map[string][]*search{}, map[keyStart][]*search{}}
+func newWanted(searches []*search, earlier map[uint32]*trust.Credential) wanted {
+	w := wanted{map[string][]*search{}, map[keyStart][]*search{}, map[uint32][]*search{}, earlier}
 	for _, s := range searches {
 		name := trust.FoldName(s.text)
 		w.byName[name] = append(w.byName[name], s)
+		if s.vacated != nil {
+			w.bySlot[*s.vacated] = append(w.bySlot[*s.vacated], s)
+		}
 		if isKeyPrefix(s.text) {
 			digits, _ := hex.DecodeString(s.text[:minKeyDigits]) // they were just checked
 			w.byStart[keyStart(digits)] = append(w.byStart[keyStart(digits)], s)
@@ -169,7 +195,11 @@ func newWanted(searches []*search) wanted {
 }
 
 func (w wanted) keyed(m ledger.Machine) []*search {
-	return slices.Concat(w.byStart[keyStart(m.Identity[:])], w.byStart[keyStart(m.NodeKey[:])])
+	found := slices.Concat(w.byStart[keyStart(m.Identity[:])], w.byStart[keyStart(m.NodeKey[:])])
+	if k := earlierOf(w.earlier, m); k != nil {
+		found = slices.Concat(found, w.byStart[keyStart(k.Identity[:])], w.byStart[keyStart(k.NodeKey[:])])
+	}
+	return found
 }
 
 func (w wanted) named(m ledger.Machine) []*search {

@@ -9,15 +9,21 @@ import (
 )
 
 // AdmittedBy keeps those of some machines that one of the tokens admitted. It reads
-// only the blocks that admitted them, so any goroutine may call it.
-func (l *Ledger) AdmittedBy(tokens []trust.PublicKey, machines []Machine) ([]Machine, error) {
+// only the blocks that admitted them, so any goroutine may call it. A stand-in goes by its Earlier credential.
+func (l *Ledger) AdmittedBy(tokens []trust.PublicKey, machines []Machine, earlier map[uint32]*trust.Credential) ([]Machine, error) {
+	admission := func(m Machine) trust.Target {
+		if k := earlier[m.Slot]; k != nil && m.End == nil {
+			return k.Target()
+		}
+		return m.Target()
+	}
 	wanted := make(map[trust.PublicKey]bool, len(tokens))
 	for _, token := range tokens {
 		wanted[token] = token != trust.PublicKey{} // which stands for an admission by hand
 	}
 	heights := make([]uint64, len(machines))
 	for i, m := range machines {
-		heights[i] = m.Admitted
+		heights[i] = admission(m).Admitted
 	}
 	slices.Sort(heights)
 	heights = slices.Compact(heights)
@@ -33,7 +39,7 @@ func (l *Ledger) AdmittedBy(tokens []trust.PublicKey, machines []Machine) ([]Mac
 	for _, identity := range slices.Concat(found...) {
 		admitted[identity] = true
 	}
-	return slices.DeleteFunc(machines, func(m Machine) bool { return !admitted[m.Identity] }), nil
+	return slices.DeleteFunc(machines, func(m Machine) bool { return !admitted[admission(m).Identity] }), nil
 }
 
 func (l *Ledger) admittedAt(height uint64, tokens map[trust.PublicKey]bool) (identities []trust.PublicKey, _ error) {

@@ -16,16 +16,17 @@ type earlier struct {
 	bySlot     map[uint32]*trust.Credential
 	byName     map[string]uint32
 	byIdentity map[trust.PublicKey]uint32
+	byNodeKey  map[trust.NodeKey]uint32
 	// depots gives the name of each that is known, by what a stand-in calls it. It is nil before any recovery.
 	depots map[string]string
 }
 
 func (d *Loaded) loadEarlier(r reader) error {
-	e := earlier{map[uint32]*trust.Credential{}, map[string]uint32{}, map[trust.PublicKey]uint32{}, map[string]string{}}
+	e := earlier{map[uint32]*trust.Credential{}, map[string]uint32{}, map[trust.PublicKey]uint32{}, map[trust.NodeKey]uint32{}, map[string]string{}}
 	err := r.scan(earlierRows.key(), func(key, row []byte) error {
 		k := new(trust.Credential)
 		err := decode(key, row, k)
-		e.bySlot[k.Slot], e.byName[trust.FoldName(k.Name)], e.byIdentity[k.Identity] = k, k.Slot, k.Slot
+		e.bySlot[k.Slot], e.byName[trust.FoldName(k.Name)], e.byIdentity[k.Identity], e.byNodeKey[k.NodeKey] = k, k.Slot, k.Slot, k.Slot
 		return err
 	})
 	seen := map[string]bool{}
@@ -54,6 +55,7 @@ func (e earlier) follow(effects []trust.Effect) {
 		if k := e.bySlot[effect.Old.Slot]; k != nil {
 			delete(e.bySlot, k.Slot)
 			delete(e.byIdentity, k.Identity)
+			delete(e.byNodeKey, k.NodeKey)
 			delete(e.byName, trust.FoldName(k.Name))
 		}
 	}

@@ -51,8 +51,7 @@ func (e *End) Code(c *codec.Coder) {
 type Filter struct {
 	Name, Depot string
 	// Key is an identity key, or any node key that the machine has had.
-	Key     [32]byte
-	Voucher *trust.SignerID
+	Key [32]byte
 	// Former includes machines that were revoked or left.
 	Former bool
 	// Also is a further test, which several goroutines may call at once.
@@ -64,7 +63,7 @@ func (f *Filter) matcher() func(Machine) bool {
 	name, depot := trust.FoldName(f.Name), trust.FoldName(f.Depot)
 	unknownDepot := trust.UnknownDepot(trust.DepotOf(depot))
 	return func(m Machine) bool {
-		return (f.Former || m.End == nil) && (f.Voucher == nil || m.Voucher == *f.Voucher) &&
+		return (f.Former || m.End == nil) &&
 			(name == "" || len(name) == len(m.Name) && name == trust.FoldName(m.Name)) &&
 			(depot == "" || len(depot) == len(m.Depot) && depot == trust.FoldName(m.Depot) || m.StandsIn() && m.Depot == unknownDepot) &&
 			(f.Also == nil || f.Also(m))
@@ -182,41 +181,47 @@ func (l *Ledger) Machines(targets []trust.Target) (found []Machine, err error) {
 // ByKey returns the machine with an identity key, or else all that have had it as a node key.
 // An identity comes first and there may be several, since a machine can give any bytes as its node key.
 func (l *Ledger) ByKey(key [32]byte) ([]Machine, error) {
-	if l.directory.EverAdmitted(key) {
-		m, err := l.Machine(key)
-		if err != nil {
-			return nil, err
-		}
+	if m, err := l.Identified(key); err != nil {
+		return nil, err
+	} else if m.Credential != nil {
 		return []Machine{m}, nil
 	}
 	holders, err := l.ByOldKey(hex.EncodeToString(key[:]))
 	if k := l.directory.ByNodeKey(key); k != nil && !slices.ContainsFunc(holders, func(m Machine) bool { return m.Identity == k.Identity }) {
-		holders = append(holders, Machine{Credential: k})
+		holders = append(holders, l.InSlot(k.Slot))
+	}
+	if slot, known := l.earlier.byNodeKey[key]; known && !slices.ContainsFunc(holders, func(m Machine) bool { return m.End == nil && m.Slot == slot }) {
+		holders = append(holders, l.InSlot(slot))
 	}
 	return holders, err
 }
 
-// ByOldKey returns the machines that have given up a node key which starts with some lower-case hexadecimal digits.
+// ByOldKey returns the machines that have given up a node key which starts with some lower-case hexadecimal digits,
+// and those with such an identity that went as stand-ins.
 func (l *Ledger) ByOldKey(digits string) (holders []Machine, _ error) {
 	start, err := hex.DecodeString(digits[:len(digits)/2*2])
 	if err != nil {
 		return nil, err
 	}
 	var identities []trust.PublicKey
-	from := oldKeyRows.key(start...)
-	err = l.scanTo(from, kv.PrefixEnd(from), func(key, row []byte) error {
+	visit := func(key, row []byte) error {
 		var identity trust.PublicKey
 		err := decode(key, row, &identity)
 		if strings.HasPrefix(hex.EncodeToString(key[len(oldKeyRows.key()):]), digits) && !slices.Contains(identities, identity) {
 			identities = append(identities, identity)
 		}
 		return err
-	})
+	}
+	for _, t := range []table{oldKeyRows, stoodInRows} {
+		if from := t.key(start...); err == nil && (t == oldKeyRows || l.earlier.depots != nil) {
+			err = l.scanTo(from, kv.PrefixEnd(from), visit)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	for _, identity := range identities {
-		m, err := l.Machine(identity)
+		m, err := l.Identified(identity)
 		if err != nil {
 			return nil, err
 		} else if m.Credential != nil {

@@ -34,6 +34,12 @@ func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, sto
 		if found, err := stored.get(key, before); found && err == nil { // or it only goes without a name
 			e.Old = new(*e.Old)
 			e.Old.Name, e.Old.Depot = before.Name, before.Depot
+			if e.New == nil || e.New.NodeKey != before.NodeKey {
+				w.put(oldKeyRow(before), &before.Identity)
+			}
+			if e.New == nil {
+				w.put(stoodInRows.key(before.Identity[:]...), &e.Old.Identity)
+			}
 		}
 		w.batch.Delete(key)
 	} else {

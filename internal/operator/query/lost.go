@@ -1,0 +1,122 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+	"meshlock/internal/protocol/ledger"
+)
+
+// A loss is what a ledger cannot know, for want of blocks. An answer that
+// rests on finding no machine must first rule these out.
+type loss struct {
+	gaps []ledger.Gap
+	// all is every machine, current or former, that has a record, and nameless those that have no name in it.
+	all, nameless []ledger.Machine
+	// forgotten counts, for each gap, the machines that went in it and have none.
+	forgotten []int
+}
+
+func (v View) loss() Answer[loss] {
+	gaps := v.Ledger.Gaps()
+	if len(gaps) == 0 {
+		return func() (loss, error) { return loss{}, nil }
+	}
+	find := v.Ledger.Search(ledger.Filter{Former: true})
+	return func() (loss, error) {
+		all, err := find()
+		nameless := slices.DeleteFunc(slices.Clone(all), func(m ledger.Machine) bool { return !m.Nameless() })
+		return loss{gaps, all, nameless, ledger.Forgotten(gaps, all)}, err
+	}
+}
+
+// lastLost returns the height of the latest lost block, or 0.
+func (v View) lastLost() uint64 {
+	if gaps := v.Ledger.Gaps(); len(gaps) > 0 {
+		return gaps[len(gaps)-1].End()
+	}
+	return 0
+}
+
+// nameless finds the current machines that may have any name.
+func (v View) nameless() func() ([]ledger.Machine, error) {
+	if v.lastLost() == 0 {
+		return func() ([]ledger.Machine, error) { return nil, nil }
+	}
+	return v.Ledger.Search(ledger.Filter{Also: ledger.Machine.Nameless})
+}
+
+func namelessText(machines []ledger.Machine) string {
+	const shown = 5
+	var places []string
+	for _, m := range machines[:min(len(machines), shown)] {
+		places = append(places, fmt.Sprintf("%s in %s", trust.MeshAddress(m.Slot), m.Depot))
+	}
+	if len(machines) > shown {
+		places = append(places, "...")
+	}
+	return fmt.Sprintf("%s whose name is unknown since blocks were lost (%s)", terminal.Count(len(machines), "machine"), strings.Join(places, ", "))
+}
+
+// admittedInGap reports whether the block that admitted a machine is lost, and may lie above a height.
+func admittedInGap(gaps []ledger.Gap, m ledger.Machine, earlier *trust.Credential, after uint64) bool {
+	admitted := m.Admitted
+	if earlier != nil {
+		admitted = earlier.Admitted
+	}
+	return slices.ContainsFunc(gaps, func(g ledger.Gap) bool {
+		return g.End() > after && (m.Nameless() || admitted > max(g.After, after) && admitted <= g.End())
+	})
+}
+
+// LostAdmissions describes the admissions above a height that are in lost blocks, so that nothing says on which tokens they were made.
+func (v View) LostAdmissions(after uint64) (Answer[control.LostAdmissions], error) {
+	find, earlier := v.loss(), v.Ledger.Earlier()
+	return func() (lost control.LostAdmissions, _ error) {
+		l, err := find()
+		for _, m := range l.all {
+			if admittedInGap(l.gaps, m, earlierOf(earlier, m), after) {
+				lost.Machines = append(lost.Machines, Credential(v.head.Authority(), m.Credential))
+			}
+		}
+		for i := range l.gaps {
+			if l.gaps[i].End() > after {
+				lost.Forgotten += l.forgotten[i]
+			}
+		}
+		return lost, err
+	}, nil
+}
+
+func earlierOf(earlier map[uint32]*trust.Credential, m ledger.Machine) *trust.Credential {
+	if m.End != nil {
+		return nil
+	}
+	return earlier[m.Slot]
+}
+
+// hiddenRival says why a machine of which the ledger has no name may have had a claim's, or returns "".
+func (v View) hiddenRival(l loss, c *claim, cutOffs map[trust.SignerID]uint64) string {
+	for i, g := range l.gaps {
+		// A thief with two keys may revoke with one before the other's cut-off.
+		contested, before := g.End() > c.cutOff, v.head.Back(g.After)
+		for id, cutOff := range cutOffs {
+			removed := int(id) < len(before.Authority().Signers) && before.Authority().Active(id) == nil
+			contested = contested || g.End() > cutOff && !removed
+		}
+		if contested && l.forgotten[i] > 0 {
+			return fmt.Sprintf("one of %s that joined and went in the lost blocks %d to %d", terminal.Count(l.forgotten[i], "machine"), g.After+1, g.End())
+		}
+	}
+	if len(l.gaps) == 0 || c.machine.Admitted <= l.gaps[0].End() {
+		return "" // it was in beside those that have stand-ins, while the log kept names apart
+	}
+	if rivals := slices.DeleteFunc(slices.Clone(l.nameless), func(m ledger.Machine) bool { return m.End != nil && m.End.Height <= c.cutOff }); len(rivals) > 0 {
+		return "one of " + namelessText(rivals)
+	}
+	return ""
+}

@@ -1,0 +1,155 @@
+package query
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/operator/control"
+)
+
+// unseen admits a machine in a block that the ledger never gets.
+func (f *fleet) unseen(name string) *trusttest.Machine {
+	m := f.NewMachine("leeds")
+	m.Application = trust.NewApplication(f.ID, m.Identity, name, "leeds", m.Application.NodeKey, m.Application.Address)
+	f.Commit(f.Admit(0, m))
+	return m
+}
+
+// recoverWith takes the ledger across the blocks that it lacks. Only some machines then give their credentials.
+func (f *fleet) recoverWith(t *testing.T, on ...*trusttest.Machine) {
+	var credentials []*trust.Credential
+	for _, m := range on {
+		credentials = append(credentials, f.Credential(m))
+	}
+	order := f.Recover()
+	if err := f.Ledger.Cross(f.State, &order); err != nil {
+		t.Fatal(err)
+	}
+	f.commit(t, order)
+	for _, k := range credentials {
+		f.commit(t, trust.NewRestoration(f.State.Summary.Recovered(), k))
+	}
+}
+
+func (f *fleet) resolve(text string) control.Resolution {
+	return trusttest.Must(f.Resolve([]string{text}))[0]
+}
+
+func TestANameThatHasGoneIsInDoubtWhileAMachineHasNone(t *testing.T) {
+	f := newFleet()
+	f.commit(t, f.Revoke(1, f.admit(t, "tablet")))
+	old, stays := f.admit(t, "laptop"), f.admit(t, "stays")
+	f.Commit(f.Revoke(1, old))
+	rebuilt := f.Credential(f.unseen("laptop"))
+	f.recoverWith(t, stays)
+	f.commit(t, f.Revoke(1, stays))
+	for text, doubted := range map[string]bool{"laptop": true, "tablet": true, "never": true, "stays": false, identityOf(old): false, "100.64.0.1": false} {
+		if got := f.resolve(text); doubted != strings.Contains(got.Doubt, trust.MeshAddress(rebuilt.Slot).String()) {
+			t.Errorf("%s gave %+v", text, got)
+		}
+	}
+	f.commit(t, trust.NewRestoration(f.State.Summary.Recovered(), rebuilt))
+	if laptop, tablet := f.resolve("laptop"), f.resolve("tablet"); laptop.Machine.Identity != rebuilt.Identity || laptop.Doubt+tablet.Doubt != "" {
+		t.Errorf("once it has been on: %+v and %+v", laptop, tablet)
+	}
+}
+
+func TestANameIsNotKeptIfARivalMayBeInLostBlocks(t *testing.T) {
+	for _, rival := range []string{"none", "revoked", "off"} {
+		f := newFleet()
+		f.admit(t, "web1")
+		kept := f.unseen("till")
+		if rival == "revoked" {
+			f.Commit(f.Revoke(0, kept))
+			kept = f.unseen("till")
+		}
+		if rival == "off" {
+			f.recoverWith(t)
+			kept = f.admit(t, "till")
+		} else {
+			f.recoverWith(t, kept)
+		}
+		if got := f.doubt("till", 1); (got == "") != (rival == "none") || f.doubt(identityOf(kept), 1) != "" {
+			t.Errorf("with a rival that is %s: %q", rival, got)
+		}
+	}
+}
+
+func TestAnUnknownMachineKeepsItsKeys(t *testing.T) {
+	f := newFleet()
+	m := f.admit(t, "laptop")
+	texts := []string{identityOf(m), identityOf(m)[:12], m.Application.NodeKey.String(), "100.64.0.1"}
+	f.Commit(f.Rotate(m))
+	f.recoverWith(t)
+	for _, state := range []string{control.StateUnknown, control.StateRevoked} {
+		for _, text := range texts {
+			if got := f.resolve(text).Machine; got == nil || got.Name != "laptop" || got.State != state {
+				t.Errorf("%s gave %+v, want it %s", text, got, state)
+			}
+		}
+		if standIn := f.Directory.Slot(0); standIn != nil {
+			f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{standIn.Target()}}))
+		}
+	}
+}
+
+func TestAListHasOrNamesEveryMachineThatMatches(t *testing.T) {
+	f, token := newFleet(), trust.PublicKey{7}
+	byToken := func(name string) (*trusttest.Machine, trust.Update) {
+		m := f.NewMachine("leeds")
+		m.Application = trust.NewApplication(f.ID, m.Identity, name, "leeds", m.Application.NodeKey, m.Application.Address)
+		u := f.Admit(2, m)
+		u.Admissions[0].Token, u.Admissions[0].TokenUses = token, 9
+		u.Sign(f.ID, 2, u.After, f.Signers[2].Signing)
+		return m, u
+	}
+	other := f.admit(t, "other")
+	rotated, u := byToken("till-rotated")
+	f.commit(t, u)
+	f.Commit(f.Rotate(rotated))
+	on, u := byToken("till-on")
+	f.Commit(u)
+	_, u = byToken("till-off")
+	f.Commit(u)
+	f.recoverWith(t, other, on)
+	names := func(machines control.Machines) (names []string) {
+		for _, m := range machines {
+			names = append(names, m.Name)
+		}
+		return names
+	}
+	const off = "unknown-100.64.0.4"
+	for _, c := range []struct {
+		q            control.Query
+		sure, unsure []string
+	}{
+		{control.Query{Tokens: []trust.PublicKey{token}}, []string{"till-rotated"}, []string{"till-on", off}},
+		{control.Query{Tokens: []trust.PublicKey{{8}}, Issued: f.State.Height()}, nil, nil},
+		{control.Query{Signer: f.State.Authority().Signers[2].Name}, []string{"till-rotated", "till-on"}, []string{off}},
+		{control.Query{Name: "till-*"}, []string{"till-rotated", "till-on"}, []string{off}},
+		{control.Query{Name: "till-off"}, nil, []string{off}},
+		{control.Query{Name: "till-on"}, []string{"till-on"}, nil},
+		{control.Query{Name: "till-*", Depot: "york"}, nil, nil},
+		{control.Query{Key: identityOf(rotated)[:12]}, []string{"till-rotated"}, nil},
+	} {
+		sure, unsure := names(trusttest.Must(f.Machines(c.q))), names(trusttest.Must(trusttest.Must(f.view().Unsure(c.q))()))
+		if !slices.Equal(sure, c.sure) || !slices.Equal(unsure, c.unsure) {
+			t.Errorf("%+v lists %q, and is unsure of %q", c.q, sure, unsure)
+		}
+	}
+}
+
+func TestAVacantAddressMeansItsLastHolder(t *testing.T) {
+	f := newFleet()
+	m := f.admit(t, "till")
+	f.commit(t, f.Revoke(1, m))
+	if got := f.resolve("100.64.0.1").Machine; got == nil || got.Identity != m.Identity.Public() || !got.Gone() {
+		t.Errorf("got %+v", got)
+	}
+	if got := f.resolve("100.64.0.2"); got.Machine != nil {
+		t.Errorf("one that nobody has had gave %+v", got.Machine)
+	}
+}

@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"maps"
+
+	"meshlock/internal/core/trust"
+)
+
+// Nameless reports whether the machine has a stand-in, and the ledger never had its credential.
+// It may have any name, identity and voucher.
+func (m Machine) Nameless() bool {
+	return m.StandsIn() && m.Name == "unknown-"+trust.MeshAddress(m.Slot).String()
+}
+
+// Identified is Machine, and also finds one that has or went with a stand-in, by the
+// identity of its earlier credential. Other ledgers may know less, so it decides nothing in a block.
+func (l *Ledger) Identified(identity trust.PublicKey) (Machine, error) {
+	if m, err := l.Machine(identity); err != nil || m.Credential != nil || l.earlier.depots == nil {
+		return m, err
+	}
+	if slot, known := l.earlier.byIdentity[identity]; known {
+		return l.InSlot(slot), nil
+	}
+	var standIn trust.PublicKey
+	if found, err := l.get(stoodInRows.key(identity[:]...), &standIn); err != nil || !found {
+		return Machine{}, err
+	}
+	return l.Machine(standIn)
+}
+
+// Earlier returns, by slot, the credentials that the ledger last had for machines that now have stand-ins.
+func (l *Ledger) Earlier() map[uint32]*trust.Credential { return maps.Clone(l.earlier.bySlot) }
+
+// Forgotten counts, for each of some gaps, the machines that went in it without leaving a record:
+// they were admitted in lost blocks too. Former is every machine that has gone.
+func Forgotten(gaps []Gap, former []Machine) []int {
+	counts, before := make([]int, len(gaps)), 0
+	for i := range gaps {
+		summary := &gaps[i].Landing.Summary
+		missing := int(summary.Admissions) - int(summary.Machines)
+		for _, m := range former {
+			if m.End != nil && m.End.Height <= gaps[i].End() {
+				missing--
+			}
+		}
+		counts[i], before = missing-before, missing
+	}
+	return counts
+}
+
+// walkBytes is about how much of the log one call of Walk reads.
+const walkBytes = 256 << 10
+
+// Walk visits the entries of some blocks after a height below the head, and returns the height that it has reached.
+// It steps over a gap. Any goroutine may call it.
+func (l *Ledger) Walk(after uint64, visit func(height uint64, e *trust.Entry)) (reached uint64, err error) {
+	if g := l.GapAt(after + 1); g != nil {
+		return g.End(), nil
+	}
+	blocks, err := l.Blocks(after, walkBytes)
+	for i := range blocks {
+		entries, err := blocks[i].Entries()
+		if err != nil {
+			return 0, damaged("%v", err)
+		}
+		for e := range entries {
+			visit(blocks[i].Header.Height, &entries[e])
+		}
+	}
+	return after + uint64(len(blocks)), err
+}
