@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"meshlock/internal/core/codec"
@@ -38,8 +39,36 @@ func (g *Grant) Code(c *codec.Coder) {
 	g.Signature.Code(c)
 }
 
-func (g *Grant) statement(network Hash) Statement {
-	return NewStatement("grant", network, codec.Func(g.codeSigned))
+// statement names the epoch that the latest recovery opened, so that an issuer that has lost its records can tell the tokens that this ended.
+func (g *Grant) statement(network Hash, recovered uint32) Statement {
+	if recovered == 0 {
+		return NewStatement("grant", network, codec.Func(g.codeSigned))
+	}
+	return NewStatement("grant after recovery", network, codec.Func(func(c *codec.Coder) {
+		codec.Uint(c, &recovered)
+		g.codeSigned(c)
+	}))
+}
+
+// beginnings returns the epochs that recoveries opened, the latest first, and then the genesis's.
+func (t *Trail) beginnings() (epochs []uint32) {
+	for epoch := t.Authority().Epoch; epoch > 0; epoch-- {
+		if k := &t.Epochs[epoch]; k.Summary.Recovered() == k.Header.Height {
+			epochs = append(epochs, epoch)
+		}
+	}
+	return append(epochs, 0)
+}
+
+// GrantedAfter returns the height of the recovery that a current signer's grant names, or 0 if it names none.
+func (t *Trail) GrantedAfter(v *Verifier, g *Grant) (recovered uint64, genuine bool) {
+	issuer := t.Authority().Active(g.Issuer)
+	for _, epoch := range t.beginnings() {
+		if issuer != nil && v.all([]signed{bySigner(issuer.SigningKey, g.statement(t.Network, epoch), g.Signature)}) {
+			return t.Epochs[epoch].Header.Height, true
+		}
+	}
+	return 0, false
 }
 
 // LostTokens is no token's key. Once the log has it withdrawn, the issuer refuses
@@ -61,7 +90,7 @@ type Token struct {
 // gives the issuer and the limits.
 func (t *Trail) NewToken(signingKey PrivateKey, seed [32]byte, grant Grant) *Token {
 	grant.Key = NewKey(seed).Public()
-	grant.Signature = signingKey.Sign(grant.statement(t.Network))
+	grant.Signature = signingKey.Sign(grant.statement(t.Network, t.beginnings()[0]))
 	return &Token{t.Network, t.Pin(), t.Authority().Coordinators, grant, &seed}
 }
 
@@ -138,14 +167,11 @@ func (t *Token) Request(a Application) JoinRequest {
 // CheckJoin verifies a request's signatures, form and depot. Its expiry is for
 // the issuer to check, and its use count for the Directory.
 func (t *Trail) CheckJoin(v *Verifier, j *JoinRequest) error {
-	issuer := t.Authority().Active(j.Grant.Issuer)
-	if issuer == nil {
+	if t.Authority().Active(j.Grant.Issuer) == nil {
 		return ErrNotSigner
 	}
-	if j.Grant.Key.Weak() || !v.all([]signed{
-		bySigner(issuer.SigningKey, j.Grant.statement(t.Network), j.Grant.Signature),
-		{key: j.Grant.Key, statement: NewStatement("join", t.Network, &j.Application), signature: j.Signature},
-	}) {
+	if _, genuine := t.GrantedAfter(v, &j.Grant); !genuine || j.Grant.Key.Weak() ||
+		!v.Verify(j.Grant.Key, NewStatement("join", t.Network, &j.Application), j.Signature) {
 		return ErrTokenForged
 	}
 	if j.Grant.Depot != "" && FoldName(j.Grant.Depot) != FoldName(j.Application.Depot) {
@@ -154,7 +180,17 @@ func (t *Trail) CheckJoin(v *Verifier, j *JoinRequest) error {
 	return j.Application.Check(v, t.Network)
 }
 
-// SignedBy reports whether a key is that of the grant's issuer. It needs no head.
+// IssuedBy reports whether a key is that of the token's issuer. It needs no head, so it tries each epoch that the grant may name.
+func (t *Token) IssuedBy(v *Verifier, key PublicKey) bool {
+	for epoch := uint32(0); !key.Weak() && epoch <= min(t.Pin.Epoch, math.MaxUint16); epoch++ {
+		if v.Verify(key, t.Grant.statement(t.Network, epoch), t.Grant.Signature) {
+			return true
+		}
+	}
+	return false
+}
+
+// SignedBy is IssuedBy for a network that has had no recovery.
 func (g *Grant) SignedBy(v *Verifier, network Hash, key PublicKey) bool {
-	return !key.Weak() && v.Verify(key, g.statement(network), g.Signature)
+	return !key.Weak() && v.Verify(key, g.statement(network, 0), g.Signature)
 }

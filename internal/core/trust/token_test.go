@@ -46,3 +46,21 @@ func TestTheCarrierOfAJoinRequestCannotReuseIt(t *testing.T) {
 		expect(t, what, n.State.CheckJoin(n.Verifier, &changed), trust.ErrTokenForged)
 	}
 }
+
+func TestAGrantNamesTheLatestRecovery(t *testing.T) {
+	n, v := trusttest.New(1, 4), new(trust.Verifier)
+	issued := map[uint64]*trust.Token{}
+	for range 3 {
+		n.Commit(n.Change(func(*trust.Change) {}))
+		issued[n.State.Summary.Recovered()] = n.State.NewToken(n.Signers[1].Signing, [32]byte{1}, trust.Grant{Issuer: 1, Uses: 1})
+		n.Commit(n.Recover())
+	}
+	for want, token := range issued {
+		if got, genuine := n.State.GrantedAfter(v, &token.Grant); got != want || !genuine {
+			t.Errorf("a grant from after height %d gave %d, %v", want, got, genuine)
+		}
+		if !token.IssuedBy(v, n.Signers[1].Signing.Public()) || token.IssuedBy(v, n.Signers[2].Signing.Public()) {
+			t.Errorf("the issuer of the token from after height %d is not told", want)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,14 +16,17 @@ func (a *app) withdrawDepots(depots []string) error {
 	for i := range depots {
 		if depots[i] = composed(depots[i]); depots[i] == "" {
 			return invalid("--depot needs a depot's name")
-		} else if err := checkTokenRequest(control.TokenRequest{Uses: 1, Depot: depots[i]}); err != nil {
+		} else if err := checkTokenRequest(control.TokenRequest{Uses: 1, Depot: depots[i], Lifetime: time.Hour}); err != nil {
 			return invalid("%v", err)
 		}
 	}
 	if err := a.confirm("Withdraw every signer's tokens for %s?", depotNames(depots)); err != nil {
 		return err
 	}
-	receipt, err := call(a, a.signer(), control.WithdrawDepotsRoute, control.Closure{Depots: depots})
+	receipt, err := call(a, a.signer(), control.WithdrawDepotsRoute, control.Closure{Depots: depots, Patience: a.timeout * 3 / 4})
+	if control.Is(err, control.Unavailable) {
+		return control.AsError(err).WithHint("the tokens may still work; repeat the command, on any signer")
+	}
 	if err != nil {
 		return err
 	}
@@ -44,39 +48,31 @@ func depotNames(depots []string) string {
 	return terminal.Count(len(depots), "depot") + " (" + strings.Join(names, ", ") + ")"
 }
 
-// closeDepots withdraws the tokens of the depots that a revocation empties, while revoke runs.
-// That does not wait for approvals, or a machine could join meanwhile and stay.
-func (a *app) closeDepots(client *control.Client, r *revocation, revoke func() error) error {
-	if len(r.Depots) == 0 {
-		return revoke()
-	}
-	var closed control.Closed
-	closure, withdrawn := control.Closure{Depots: r.Depots, Going: targetsOf(r.Machines)}, make(chan error, 1)
-	go func() {
-		var err error
-		closed, err = call(a, client, control.WithdrawDepotsRoute, closure)
-		withdrawn <- err
-	}()
-	if err := revoke(); err != nil {
-		return err
-	}
-	var impatient <-chan time.Time
+// expectRevocation has the signer close the depots that revoking some machines empties, whenever that is sealed.
+func (a *app) expectRevocation(client *control.Client, machines []control.Machine, keepTokens bool) error {
+	_, err := call(a, client, control.ExpectRoute, control.Expected{Machines: targetsOf(machines), KeepTokens: keepTokens})
+	return err
+}
+
+// closeEmptied waits for the closures that are owed once some machines have been revoked, or proposed for that.
+func (a *app) closeEmptied(client *control.Client, r *revocation, machines []control.Machine) error {
+	patience := a.timeout
 	if pending(r.Proposals...) != nil { // proposals are of use without a quorum
-		impatient = time.After(briefly)
+		patience = min(patience, briefly)
 	}
-	select {
-	case <-impatient:
-		a.note("The tokens for %s are not withdrawn yet. The signer keeps trying.", depotNames(r.Depots))
-		return nil
-	case err := <-withdrawn:
-		if err != nil {
-			return control.Errorf(control.Unavailable, "the revocation went ahead, but the tokens for %s may still work: %v", depotNames(r.Depots), err).
-				WithHint("run `meshlock token withdraw --depot`")
-		}
+	ctx, cancel := context.WithTimeout(a.ctx, patience)
+	defer cancel()
+	closed, err := control.CloseEmptiedRoute.Call(ctx, client, targetsOf(machines))
+	switch {
+	case err != nil && pending(r.Proposals...) != nil:
+		a.note("The tokens of the depots that this empties are not withdrawn yet. The signer keeps trying.")
+	case err != nil:
+		return control.Errorf(control.Unavailable, "the revocation went ahead, but the tokens of a depot that it emptied may still work: %v", err).
+			WithHint("repeat the command")
+	case len(closed.Depots) > 0 && r.TokensWithdrawn:
+		r.Depots = slices.Compact(slices.Sorted(slices.Values(append(r.Depots, closed.Depots...))))
+	case len(closed.Depots) > 0:
+		r.Depots, r.TokensWithdrawn = closed.Depots, true
 	}
-	if spared := slices.DeleteFunc(slices.Clone(r.Depots), func(depot string) bool { return slices.Contains(closed.Depots, depot) }); len(spared) > 0 {
-		a.note("Other machines have joined %s, so the tokens for it stay.", depotNames(spared))
-	}
-	r.Depots, r.TokensWithdrawn = closed.Depots, len(closed.Depots) > 0
 	return nil
 }

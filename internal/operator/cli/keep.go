@@ -47,12 +47,7 @@ func (a *app) refuseImpostors(s *selection, targets []trust.Target, q control.Ch
 	if err != nil {
 		return err
 	}
-	var bad problems
-	for i, doubt := range doubts {
-		if doubt != "" {
-			bad.add(picks[i].line, "%s", doubt)
-		}
-	}
+	bad := problemsOf(picks, doubts)
 	if len(bad) == 0 {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
 	"strings"
 
@@ -36,8 +37,13 @@ func (a *app) listCommand() *cobra.Command {
 				return err
 			}
 			// An empty one is an error, or a script's unset variable would list the whole fleet for revoking.
+			for _, flag := range []string{"name", "depot", "key", "signer", "state"} {
+				if cmd.Flags().Changed(flag) && cmd.Flag(flag).Value.String() == "" {
+					return invalid("--%s is empty", flag)
+				}
+			}
 			if cmd.Flags().Changed("token") || cmd.Flags().Changed("token-file") {
-				if q.Tokens, err = a.tokensMeant(token, tokenFile); err != nil {
+				if q.Tokens, q.Issued, err = a.tokensMeant(token, tokenFile); err != nil {
 					return err
 				}
 			}
@@ -45,16 +51,20 @@ func (a *app) listCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			incomplete := a.checkComplete(q)
+			if incomplete != nil && !control.Is(incomplete, control.Refused) {
+				return incomplete
+			}
 			if asCSV && !a.json {
-				return printMachinesCSV(a.out, machines)
+				return cmp.Or(printMachinesCSV(a.out, machines), incomplete)
 			}
 			if machines == nil {
 				machines = control.Machines{}
 			}
-			if len(machines) == 0 && !a.json {
+			if len(machines) == 0 && !a.json && incomplete == nil {
 				a.note("No machine matches.")
 			}
-			return a.print(machines, func() { a.printMachines(machines) })
+			return cmp.Or(a.print(machines, func() { a.printMachines(machines) }), incomplete)
 		}),
 	}
 	flags := cmd.Flags()
@@ -70,33 +80,60 @@ func (a *app) listCommand() *cobra.Command {
 	return a.withLocal(cmd)
 }
 
-// tokensMeant returns at least one ID. Its errors do not quote name, which may be a token given by mistake.
-func (a *app) tokensMeant(name, file string) ([]trust.PublicKey, error) {
+// checkComplete refuses to pass a list for whole, if machines that it lacks may match.
+func (a *app) checkComplete(q control.Query) error {
+	if q.Name+q.Key+q.Signer == "" && len(q.Tokens) == 0 {
+		return nil
+	}
+	unsure, err := call(a, a.ledger(), control.UnsureRoute, q)
+	if err != nil || len(unsure) == 0 {
+		return err
+	}
+	listSome(a.note, unsure)
+	return control.Errorf(control.Refused, "the list may be incomplete: blocks were lost, and the log cannot tell whether the %s above should be in it",
+		terminal.Count(len(unsure), "machine")).WithHint("judge those by your own records; `meshlock list --state unknown` lists all that have not been on since")
+}
+
+// tokensMeant returns at least one ID, and a height at which none had been issued. Its errors do not quote name, which may be a token given by mistake.
+func (a *app) tokensMeant(name, file string) (_ []trust.PublicKey, issued uint64, _ error) {
 	var id trust.PublicKey
 	switch {
 	case file != "":
-		token, err := a.readToken(file)
+		token, err := a.readOwnToken(a.ledger(), file)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		return []trust.PublicKey{token.Grant.Key}, nil
+		return []trust.PublicKey{token.Grant.Key}, token.Pin.Height, nil
 	case name == "":
-		return nil, invalid("give a token's ID or label to --token, or a file to --token-file")
+		return nil, 0, invalid("give a token's ID or label to --token, or a file to --token-file")
 	case id.UnmarshalText([]byte(name)) == nil:
-		return []trust.PublicKey{id}, nil
+		return []trust.PublicKey{id}, a.firstIssued(id), nil
 	}
 	const elsewhere = "only a token's issuer knows its label; any signer or replica takes its whole ID, or --token-file"
 	ids, err := call(a, a.ledger(), control.TokenFindRoute, name)
 	switch {
 	case control.Is(err, control.Invalid):
-		return nil, invalid("--token is not a whole ID, and this is not a signer").WithHint(elsewhere)
+		return nil, 0, invalid("--token is not a whole ID, and this is not a signer").WithHint(elsewhere)
 	case err != nil:
-		return nil, err
+		return nil, 0, err
 	case len(ids) == 0:
-		return nil, control.Errorf(control.NotFound, "--token is not the ID or label of a token that this signer has a record of").WithHint(elsewhere)
+		return nil, 0, control.Errorf(control.NotFound, "--token is not the ID or label of a token that this signer has a record of").WithHint(elsewhere)
 	}
 	a.note("That is %s in this signer's records. Any whose record it has lost are left out.", terminal.Count(len(ids), "token"))
-	return ids, nil
+	return ids, a.firstIssued(ids...), nil
+}
+
+// firstIssued returns the lowest height at which any of some tokens was issued, or 0 unless the node lists them all.
+func (a *app) firstIssued(ids ...trust.PublicKey) uint64 {
+	listed, _ := call(a, a.ledger(), control.TokenListRoute, control.None{}) // a replica lists none
+	heights, first := map[trust.PublicKey]uint64{}, uint64(math.MaxUint64)
+	for _, t := range listed {
+		heights[t.ID] = t.Issued
+	}
+	for _, id := range ids {
+		first = min(first, heights[id])
+	}
+	return first
 }
 
 func (a *app) printMachines(machines []control.Machine) {
@@ -138,11 +175,18 @@ func (a *app) showCommand() *cobra.Command {
 			if err := a.requireCurrent(a.ledger()); err != nil {
 				return err
 			}
-			machines, err := a.selectMachines(a.ledger(), args, "")
+			chosen, err := a.readSelection(args, "")
+			if err != nil {
+				return err
+			}
+			machines, err := a.find(a.ledger(), chosen)
 			if err != nil {
 				return err
 			}
 			m := machines[0]
+			if doubt := chosen.meant[chosen.arguments[0]].Doubt; doubt != "" {
+				a.note("Note that %s.", doubt)
+			}
 			return a.print(m, func() {
 				table := a.table()
 				table.Row("name", m.Name)
@@ -181,7 +225,9 @@ func (a *app) printChain(m *control.Machine) {
 
 // verdict is the result of `why`.
 type verdict struct {
-	CanTalk bool                 `json:"can_talk"`
+	CanTalk bool `json:"can_talk"`
+	// Unknown says that the log cannot tell, for want of a credential.
+	Unknown bool                 `json:"unknown,omitempty"`
 	Height  uint64               `json:"height"`
 	LockOff bool                 `json:"lock_off"`
 	Ends    []control.Resolution `json:"machines"`
@@ -193,7 +239,8 @@ func (a *app) whyCommand() *cobra.Command {
 		Short: "Say whether two machines may talk, with the signatures or the reason",
 		Long: `Say whether two machines may talk, with each one's chain of signatures or the
 reason for its refusal. Run it on a signer or replica. It exits with code 3 if
-they may not, and with 5 if no quorum confirms that this node's head is current.
+they may not, and with 5 if no quorum confirms that this node's head is current,
+or if the log has lacked a machine's credential since a recovery.
 
 If they may and still cannot, run ` + "`meshlock ping`" + ` on one of them: that tries the
 network, and shows what those two machines enforce at their own heads.`,
@@ -216,7 +263,11 @@ network, and shows what those two machines enforce at their own heads.`,
 				return err
 			}
 			trusted := func(r control.Resolution) bool { return r.Machine != nil && r.Machine.State == control.StateTrusted }
-			v := verdict{trusted(ends[0]) && trusted(ends[1]), status.Height, status.LockOff, ends}
+			mayPass := func(r control.Resolution) bool {
+				return trusted(r) || r.Doubt != "" || r.Machine != nil && r.Machine.State == control.StateUnknown
+			}
+			v := verdict{CanTalk: trusted(ends[0]) && trusted(ends[1]), Height: status.Height, LockOff: status.LockOff, Ends: ends}
+			v.Unknown = !v.CanTalk && mayPass(ends[0]) && mayPass(ends[1])
 			return cmp.Or(a.print(v, func() { a.printVerdict(v, args) }), v.refusal(args))
 		}),
 	})
@@ -225,6 +276,9 @@ network, and shows what those two machines enforce at their own heads.`,
 func (v verdict) refusal(names []string) error {
 	if v.CanTalk {
 		return nil
+	} else if v.Unknown {
+		return control.Errorf(control.Unavailable, "the log cannot tell whether %s and %s may talk", names[0], names[1]).
+			WithHint("a machine gives its credential again as soon as it is on; `meshlock ping` on one of them tries it")
 	}
 	return control.Errorf(control.Refused, "%s and %s may not talk", names[0], names[1])
 }
@@ -232,6 +286,8 @@ func (v verdict) refusal(names []string) error {
 func (a *app) printVerdict(v verdict, names []string) {
 	if v.CanTalk {
 		a.say("Yes: at height %d, %s and %s accept each other.", v.Height, names[0], names[1])
+	} else if v.Unknown {
+		a.say("It cannot be told at height %d.", v.Height)
 	} else {
 		a.say("No, not at height %d.", v.Height)
 	}
@@ -240,6 +296,9 @@ func (a *app) printVerdict(v verdict, names []string) {
 			a.say("\nUnknown: %s.", end.Problem)
 		} else {
 			a.printChain(end.Machine)
+		}
+		if end.Machine != nil && end.Doubt != "" {
+			a.say("Note that %s.", end.Doubt)
 		}
 	}
 	if v.CanTalk {

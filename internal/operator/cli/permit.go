@@ -46,11 +46,16 @@ func (a *app) permitCreate() *cobra.Command {
 		Short: "Make a permit and print it; it is a secret",
 		Args:  cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
+			terms.Depot = composed(terms.Depot)
+			if args[0] == "" || terms.PerDay == 0 {
+				return invalid("a permit needs a label, and must allow at least one machine a day")
+			} else if err := checkTokenRequest(control.TokenRequest{Uses: 1, Depot: terms.Depot, Lifetime: terms.TokenLifetime, Label: args[0]}); err != nil {
+				return invalid("%v", err)
+			}
 			port, err := a.permitPort(address)
 			if err != nil {
 				return err
 			}
-			terms.Depot = composed(terms.Depot)
 			made := permit.Permit{Signer: port, Key: trust.GenerateKey(rand.Reader)}
 			terms.Key, terms.Label, terms.Expires = made.Key.Public(), args[0], time.Now().Add(time.Duration(lifetime)).UTC().Truncate(time.Second)
 			if _, err := call(a, a.signer(), control.PermitAddRoute, terms); err != nil {
@@ -159,7 +164,7 @@ func (a *app) tokenFetch() *cobra.Command {
 		Short: "Get a token from a signer over the network, with a permit",
 		Args:  noSecretArgument,
 		RunE: a.run(func([]string) error {
-			if err := checkTokenRequest(control.TokenRequest{Uses: wanted.Uses, Depot: wanted.Depot}); err != nil {
+			if err := checkTokenRequest(control.TokenRequest{Uses: wanted.Uses, Depot: wanted.Depot, Lifetime: cmp.Or(time.Duration(lifetime), time.Hour)}); err != nil {
 				return invalid("%v", err)
 			}
 			text, err := a.readFile(permitFile)

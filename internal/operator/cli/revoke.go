@@ -50,8 +50,8 @@ One signer may revoke a few machines alone, and that works even with the
 coordinator and the other signers down. Beyond its budget the command makes
 proposals for other signers to approve, and exits with code 7.
 
-If that leaves a depot without machines, every signer's tokens for the depot are
-withdrawn at once, unless --keep-tokens is given.
+If that leaves a depot without machines, alone or with other revocations, every
+signer's tokens for the depot are withdrawn, unless --keep-tokens is given.
 
 ` + machinesCSVHelp + ` Machines that have
 already gone are passed over, so an interrupted run is safe to repeat.`,
@@ -99,21 +99,61 @@ func (a *app) revoke(names []string, csvFile string, keepTokens bool) (revocatio
 		}
 		result, err = a.planRevocation(client, chosen)
 	}
+	if err == nil {
+		err = a.refuseDoubtful(client, chosen)
+	}
 	if err == nil && len(result.Machines) > 0 && !keepTokens {
 		result.Depots, err = call(a, client, control.EmptiedRoute, targetsOf(result.Machines))
 	}
 	if err != nil || a.dryRun {
 		return result, err
 	}
+	gone := slices.Clone(result.AlreadyGone)
 	if len(result.Machines) > 0 {
-		if err = a.carryOut(client, &result); err == nil {
+		if err = a.carryOut(client, &result, keepTokens); err == nil {
 			err = a.checkNoneMissed(client, chosen, &result)
 		}
 	}
 	if err == nil && len(result.AlreadyGone) > 0 && pending(result.Proposals...) == nil {
 		err = a.awaitSaved()
 	}
+	if err == nil && len(gone) > 0 {
+		err = a.finishEarlierRun(client, &result, gone, keepTokens)
+	}
 	return result, err
+}
+
+// finishEarlierRun gives a repeat what the first run may have missed: the closure of the depots that it emptied, and its receipt.
+func (a *app) finishEarlierRun(client *control.Client, r *revocation, gone []control.Machine, keepTokens bool) error {
+	revoked := slices.DeleteFunc(gone, func(m control.Machine) bool { return m.State != control.StateRevoked })
+	if len(revoked) == 0 {
+		return nil
+	}
+	if r.Receipt == nil && len(r.Proposals) == 0 {
+		// It changes nothing, since they have gone. A signer that refuses has no receipt to give.
+		if receipt, err := call(a, client, control.RevokeRoute, targetsOf(revoked)); err == nil {
+			r.Receipt = receipt.Sealed()
+		} else if control.Is(err, control.Unavailable) {
+			return err
+		}
+	}
+	if keepTokens {
+		return nil
+	}
+	if !a.yes && len(r.Machines) == 0 { // nothing has been asked yet
+		depots, err := call(a, client, control.EmptiedRoute, targetsOf(revoked))
+		if err != nil || len(depots) == 0 {
+			return err
+		}
+		if agreed := a.confirm("They have gone, which left %s empty. Withdraw every token for it, unless that was done?", depotNames(depots)) == nil; !agreed {
+			a.note("Any tokens for %s are left as they are.", depotNames(depots))
+			return nil
+		}
+	}
+	if err := a.expectRevocation(client, revoked, false); err != nil {
+		return err
+	}
+	return a.closeEmptied(client, r, revoked)
 }
 
 func (a *app) planRevocation(client *control.Client, chosen *selection) (revocation, error) {
@@ -145,18 +185,18 @@ func (a *app) checkNoneMissed(client *control.Client, chosen *selection, done *r
 		return control.Errorf(control.Unavailable, "the revocation went ahead, but could not be checked on the latest head: %v", err)
 	}
 	covered := map[trust.PublicKey]bool{}
-	for _, m := range done.Machines {
+	for _, m := range slices.Concat(done.Machines, done.AlreadyGone) {
 		covered[m.Identity] = true
 	}
 	if missed := slices.DeleteFunc(now, func(m control.Machine) bool { return m.Gone() || covered[m.Identity] }); len(missed) > 0 {
 		listSome(a.note, missed)
 		return control.Errorf(control.Unavailable, "this signer was behind, and missed %s that took over a name or address", terminal.Count(len(missed), "machine")).
-			WithHint("it has caught up, so repeat the command")
+			WithHint("it has caught up: repeat the command if you meant the machines listed, and not if they replace those that you meant")
 	}
 	return nil
 }
 
-func (a *app) carryOut(client *control.Client, result *revocation) error {
+func (a *app) carryOut(client *control.Client, result *revocation, keepTokens bool) error {
 	if !a.yes {
 		listSome(a.note, result.Machines)
 	}
@@ -167,8 +207,17 @@ func (a *app) carryOut(client *control.Client, result *revocation) error {
 	if err := a.confirm("Revoke %s for good%s?", terminal.Count(len(result.Machines), "machine"), also); err != nil {
 		return err
 	}
-	if err := a.closeDepots(client, result, func() error { return a.revokeMachines(client, result) }); err != nil {
+	result.Depots = nil // from here on, those that are closed
+	if err := a.expectRevocation(client, result.Machines, keepTokens); err != nil {
 		return err
+	}
+	if err := a.revokeMachines(client, result); err != nil {
+		return err
+	}
+	if !keepTokens {
+		if err := a.closeEmptied(client, result, result.Machines); err != nil {
+			return err
+		}
 	}
 	return a.setAsideOvertaken(client, result)
 }

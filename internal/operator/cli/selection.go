@@ -3,13 +3,16 @@ package cli
 import (
 	"cmp"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/sheet"
+	"meshlock/internal/operator/terminal"
 )
 
 const machinesCSVHelp = `A CSV file needs a heading row with a column called name, machine, hostname,
@@ -23,6 +26,8 @@ type selection struct {
 	arguments []string
 	file      string
 	table     *sheet.Table
+	// saved is when the file was last written, if it is a regular one.
+	saved time.Time
 	// keys and names are the table's columns of each kind.
 	keys, names []string
 	// meant is what the texts meant when they were last looked up.
@@ -37,15 +42,8 @@ type pick struct {
 	line    int
 	text    string
 	machine *control.Machine
-}
-
-// selectMachines reads a selection and finds its machines.
-func (a *app) selectMachines(client *control.Client, names []string, csvFile string) ([]control.Machine, error) {
-	s, err := a.readSelection(names, csvFile)
-	if err != nil {
-		return nil, err
-	}
-	return a.find(client, s)
+	// keyed says that the text is from a column of keys.
+	keyed bool
 }
 
 func (a *app) readSelection(names []string, csvFile string) (_ *selection, err error) {
@@ -61,6 +59,9 @@ func (a *app) readSelection(names []string, csvFile string) (_ *selection, err e
 			return nil, err
 		}
 		s.keys, s.names = s.table.Has(keyColumns...), s.table.Has(nameColumns...)
+		if info, err := os.Stat(csvFile); err == nil && csvFile != "-" && info.Mode().IsRegular() {
+			s.saved = info.ModTime()
+		}
 	}
 	return s, nil
 }
@@ -74,6 +75,49 @@ func (a *app) find(client *control.Client, s *selection) (_ []control.Machine, e
 		return nil, err
 	}
 	return s.machines()
+}
+
+// refuseDoubtful fails if a text may have been meant for another machine than the one that it led to.
+func (a *app) refuseDoubtful(client *control.Client, s *selection) error {
+	var bad problems
+	for _, p := range s.picks {
+		if doubt := s.meant[p.text].Doubt; doubt != "" {
+			bad.add(p.line, "%s", doubt)
+		}
+	}
+	if len(bad) > 0 {
+		return control.Errorf(control.Refused, "nothing was revoked: %s", bad).
+			WithHint("give a mesh address from `meshlock list --state unknown`, or the identity of the one that has gone")
+	}
+	return a.refuseSuccessors(client, s)
+}
+
+// refuseSuccessors keeps a file that is used again from revoking the machines that have replaced those in it.
+func (a *app) refuseSuccessors(client *control.Client, s *selection) error {
+	picks := slices.DeleteFunc(slices.Clone(s.picks), func(p pick) bool { return p.machine.Gone() || p.keyed })
+	if s.saved.IsZero() || len(picks) == 0 {
+		return nil
+	}
+	q := control.Successors{Since: s.saved}
+	for _, p := range picks {
+		q.Machines = append(q.Machines, control.Choice{Text: p.text, Identity: p.machine.Identity})
+	}
+	doubts, err := call(a, client, control.SuccessorsRoute, q)
+	if bad := problemsOf(picks, doubts); len(bad) > 0 {
+		return control.Errorf(control.Refused, "%s may be older than %s; nothing was revoked:\n  %s", s.file, terminal.Count(len(bad), "machine"), bad).
+			WithHint("take those rows out; or, if you do mean the new machines, save the file again or give their identities")
+	}
+	return err
+}
+
+// problemsOf pairs each pick with its doubt, if it has one.
+func problemsOf(picks []pick, doubts []string) (bad problems) {
+	for i, doubt := range doubts {
+		if doubt != "" {
+			bad.add(picks[i].line, "%s", doubt)
+		}
+	}
+	return bad
 }
 
 // findAgain is find after a revocation. An address or old key that means nothing now keeps its meaning.
@@ -111,7 +155,7 @@ func (s *selection) machines() ([]control.Machine, error) {
 		if r := s.meant[text]; r.Machine == nil {
 			bad.add(0, "%s", r.Problem)
 		} else {
-			machines, s.picks = append(machines, *r.Machine), append(s.picks, pick{0, text, r.Machine})
+			machines, s.picks = append(machines, *r.Machine), append(s.picks, pick{0, text, r.Machine, false})
 		}
 	}
 	if len(bad) > 0 && s.table != nil {
@@ -139,6 +183,9 @@ func (s *selection) texts() []string {
 		}
 		for _, column := range columns {
 			text := row.Get(column)
+			if untidy := row.Untidy(column); untidy != "" {
+				texts = append(texts, untidy)
+			}
 			if texts = append(texts, text); len(s.names) > 1 && withoutDomain(text) != text {
 				texts = append(texts, withoutDomain(text))
 			}
@@ -169,9 +216,9 @@ func (s *selection) inTable(meant meanings, bad *problems) (machines []control.M
 			}
 		}
 	}
-	// A second column of names is just another column, unless it does name machines.
+	// A second column of names may be the one that is meant. Only a host can be something else, if it names no machine.
 	names := slices.DeleteFunc(slices.Clone(s.names), func(column string) bool {
-		return column != s.names[0] && !slices.ContainsFunc(s.table.Rows, func(row sheet.Row) bool {
+		return column != s.names[0] && column == "host" && !slices.ContainsFunc(s.table.Rows, func(row sheet.Row) bool {
 			return meant[row.Get(column)].Machine != nil || meant[withoutDomain(row.Get(column))].Machine != nil
 		})
 	})
@@ -204,23 +251,30 @@ func (s *selection) inRow(row sheet.Row, names []string, meant meanings, bad *pr
 		bad.add(row.Line, "its %s is blank, and its %s does not stand in for that", names[0], columns[0])
 		return nil
 	}
-	text := row.Get(columns[0])
+	first, text := columns[0], row.Get(columns[0])
+	if untidy := row.Untidy(columns[0]); untidy != "" && meant[untidy].Machine != nil {
+		if meant[text].Machine != nil && !meant.agree(text, untidy) {
+			bad.add(row.Line, "it could be %q or %q, which differ only invisibly; give the identity", untidy, text)
+			return nil
+		}
+		columns, text = columns[1:], untidy
+	}
 	m := meant[text].Machine
 	rival := slices.IndexFunc(columns, func(column string) bool { return !meant.agree(text, row.Get(column)) })
 	switch {
 	case rival >= 0:
 		bad.add(row.Line, "its %s is %q, but its %s is %q; rename the column that does not mean the machine",
-			columns[0], text, columns[rival], row.Get(columns[rival]))
+			first, text, columns[rival], row.Get(columns[rival]))
 	case m == nil:
 		bad.add(row.Line, "%s", meant[text].Problem)
 	case keyed && sameName(text, m.Name) && !proposal.NamesKey(text, m.Identity):
-		bad.add(row.Line, "its %s, %q, is not a key", columns[0], text)
-	case keyed && name != "" && !sameName(name, m.Name):
+		bad.add(row.Line, "its %s, %q, is not a key", first, text)
+	case keyed && name != "" && !cellNames(row, names[0], m.Name):
 		bad.add(row.Line, "that key belongs to %q, not %q", m.Name, name)
-	case row.Get("depot") != "" && !sameName(row.Get("depot"), m.Depot):
+	case row.Get("depot") != "" && !cellNames(row, "depot", m.Depot) && !unknownDepot(row.Get("depot"), m):
 		bad.add(row.Line, "%s is in depot %q, not %q", m.Name, m.Depot, row.Get("depot"))
 	default:
-		s.picks = append(s.picks, pick{row.Line, text, m})
+		s.picks = append(s.picks, pick{row.Line, text, m, keyed})
 		return m
 	}
 	return nil
@@ -234,8 +288,17 @@ func (meant meanings) agree(text, other string) bool {
 	return strings.HasPrefix(trust.FoldName(other)+".", trust.FoldName(text)+".")
 }
 
+func cellNames(row sheet.Row, column, name string) bool {
+	return sameName(row.Get(column), name) || sameName(row.Untidy(column), name)
+}
+
+// unknownDepot reports whether the log has only the short form of a depot's name for a machine, and that fits.
+func unknownDepot(depot string, m *control.Machine) bool {
+	return m.Target().StandsIn() && m.Depot == trust.UnknownDepot(trust.DepotOf(depot))
+}
+
 func sameName(given, actual string) bool {
-	return trust.FoldName(given) == trust.FoldName(composed(actual))
+	return trust.FoldName(composed(given)) == trust.FoldName(composed(actual))
 }
 
 func targetsOf(machines []control.Machine) []trust.Target {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -71,6 +72,9 @@ func tokenFlags(cmd *cobra.Command, request *control.TokenRequest) {
 func checkTokenRequest(request control.TokenRequest) error {
 	if request.Uses == 0 || request.Uses > math.MaxInt32 {
 		return errors.New("uses must be a whole number, at least 1")
+	}
+	if request.Lifetime < time.Second || request.Lifetime > signer.MaxLifetime {
+		return errors.New("a token must last between a second and five years")
 	}
 	for _, text := range []string{request.Depot, request.Label} {
 		if err := trust.CheckName(text); text != "" && err != nil {
@@ -144,6 +148,9 @@ func (a *app) tokenList() *cobra.Command {
 				return err
 			}
 			issued, err := call(a, a.signer(), control.TokenListRoute, control.None{})
+			if err == nil && all {
+				err = a.countEarlierUses(issued)
+			}
 			if err != nil {
 				return err
 			}
@@ -167,6 +174,36 @@ func (a *app) tokenList() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "also those that are used up, expired or withdrawn")
 	return a.withLocal(cmd)
+}
+
+// countEarlierUses adds those from before a recovery, which only the blocks have.
+func (a *app) countEarlierUses(tokens []control.Token) error {
+	var grants []control.Grant
+	for _, t := range tokens {
+		if t.State == control.TokenWithdrawn && t.Used == 0 {
+			grants = append(grants, control.Grant{ID: t.ID, Uses: t.Uses, Depot: t.Depot, Issued: t.Issued})
+		}
+	}
+	fates, err := a.judgeTokens(grants)
+	for i := range tokens {
+		tokens[i].Used = max(tokens[i].Used, fates[tokens[i].ID].Used)
+	}
+	return err
+}
+
+func (a *app) judgeTokens(grants []control.Grant) (map[trust.PublicKey]control.Token, error) {
+	const mostAtOnce = 50_000 // as many as fit in a request, since each call reads the log
+	fates := make(map[trust.PublicKey]control.Token, len(grants))
+	for batch := range slices.Chunk(grants, mostAtOnce) {
+		tokens, err := call(a, a.signer(), control.TokenJudgeRoute, batch)
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range tokens {
+			fates[t.ID] = t
+		}
+	}
+	return fates, nil
 }
 
 func (a *app) tokenWithdraw() *cobra.Command {
@@ -232,9 +269,30 @@ func (a *app) readToken(path string) (*trust.Token, error) {
 	return token, nil
 }
 
+// readOwnToken refuses a token of another network than the node's.
+func (a *app) readOwnToken(client *control.Client, path string) (*trust.Token, error) {
+	token, err := a.readToken(path)
+	if err != nil {
+		return nil, err
+	}
+	network, err := a.networkOf(client)
+	if err == nil && token.Network != network {
+		err = invalid("the token is another network's: %.16s, and this is %.16s", token.Network, network).WithHint("run the command on a node of that network")
+	}
+	return token, err
+}
+
+func (a *app) networkOf(client *control.Client) (trust.Hash, error) {
+	status, err := call(a, client, control.StatusRoute, control.None{})
+	if err == nil && status.Authority == nil {
+		err = noHead(&status)
+	}
+	return status.Network, err
+}
+
 func (a *app) findTokens(client *control.Client, names []string, tokenFile string) (w control.Withdrawal, err error) {
 	if tokenFile != "" {
-		token, err := a.readToken(tokenFile)
+		token, err := a.readOwnToken(client, tokenFile)
 		if err != nil {
 			return w, err
 		}
@@ -273,6 +331,11 @@ func (a *app) issueTokens(client *control.Client, requests []control.TokenReques
 		status, err := call(a, client, control.StatusRoute, control.None{})
 		return status.Signer == nil || !status.Signer.Listening, err
 	})
+	if err == nil && slices.ContainsFunc(requests, func(r control.TokenRequest) bool { return r.Depot != "" }) {
+		if err = a.catchUp(); err != nil {
+			err = fmt.Errorf("a depot's token would be dead if this signer had missed the depot's closure, and %w", err)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
@@ -33,6 +37,15 @@ func (a *app) issueFromSheet(csvFile, outFile string, defaults control.TokenRequ
 	}
 	wanted, err := a.tokenRequests(csvFile, defaults)
 	if err != nil {
+		return err
+	}
+	if !a.dryRun {
+		unlock, err := a.lockTokenFile(outFile)
+		if err != nil {
+			return err
+		}
+		defer unlock()
+	} else if _, err := os.Stat(filepath.Dir(outFile)); err != nil {
 		return err
 	}
 	out, err := a.readTokenFile(outFile)
@@ -115,7 +128,12 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 	if err != nil {
 		return nil, 0, err
 	}
+	unsure, err := a.countLostUses(out, fates)
+	if err != nil {
+		return nil, 0, err
+	}
 	var usedUp, unlisted int
+	var doubtful []string
 	for _, request := range wanted {
 		earlier := out.find(request.Label)
 		if earlier == nil {
@@ -125,10 +143,12 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 		switch t := fates[earlier.ID]; {
 		case t.Used >= t.Uses:
 			usedUp++
+		case unsure[earlier]:
+			doubtful = append(doubtful, strconv.Quote(request.Label))
 		case t.State != control.TokenValid:
 			missing, replaced = append(missing, request), replaced+1
 			continue
-		case t.unlisted:
+		case t.Unlisted:
 			unlisted++
 		}
 		if !earlier.fits(request) {
@@ -136,8 +156,12 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 				WithHint("withdraw that token and delete its row, or choose another --out")
 		}
 	}
+	if len(doubtful) > 0 {
+		return nil, 0, control.Errorf(control.Refused, "machines joined in blocks that are lost, and may have used up the tokens for %s; nothing was changed", strings.Join(doubtful, ", ")).
+			WithHint("for each whose machine has yet to join, delete its row of %s; take the others out of the input", out.path)
+	}
 	if replaced > 0 {
-		a.note("Replacing %s that had expired, been withdrawn or ended with a removed signer.", terminal.Count(replaced, "token"))
+		a.note("Replacing %s that had expired, been withdrawn or ended with a removed signer or a recovery.", terminal.Count(replaced, "token"))
 	}
 	if usedUp > 0 {
 		a.note("Keeping %s that machines have used up; delete a row of %s to get another.", terminal.Count(usedUp, "token"), out.path)
@@ -148,56 +172,33 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 	return missing, replaced, nil
 }
 
-// A fate is what became of a token.
-type fate struct {
-	control.Token
-	unlisted bool
-}
-
-// earlierTokens says what became of the tokens that wanted names already have. An old
-// head lacks uses and withdrawals, even of the signer's own tokens, so a quorum confirms
-// it first. If no name has a token, nothing is asked.
-func (a *app) earlierTokens(wanted []control.TokenRequest, out *tokenFile) (map[trust.PublicKey]fate, error) {
-	var rows []*tokenRow
-	for _, request := range wanted {
-		if row := out.find(request.Label); row != nil {
-			rows = append(rows, row)
-		}
-	}
-	if len(rows) == 0 {
+// earlierTokens says what became of the tokens in the output, if wanted names have any. An old
+// head lacks uses and withdrawals, even of the signer's own tokens, so a quorum confirms it first.
+func (a *app) earlierTokens(wanted []control.TokenRequest, out *tokenFile) (map[trust.PublicKey]control.Token, error) {
+	if !slices.ContainsFunc(wanted, func(request control.TokenRequest) bool { return out.find(request.Label) != nil }) {
 		return nil, nil
 	}
 	if err := a.catchUp(); err != nil {
 		return nil, fmt.Errorf("cannot tell what became of the tokens in %s: %w", out.path, err)
 	}
-	tokens, err := call(a, a.signer(), control.TokenListRoute, control.None{})
-	if err != nil {
-		return nil, err
-	}
-	fates := make(map[trust.PublicKey]fate, len(tokens))
-	for _, t := range tokens {
-		fates[t.ID] = fate{Token: t}
-	}
-	rows = slices.DeleteFunc(rows, func(row *tokenRow) bool { _, listed := fates[row.ID]; return listed })
-	return fates, a.addUnlisted(fates, rows)
-}
-
-// addUnlisted asks about the tokens that this signer does not list.
-func (a *app) addUnlisted(fates map[trust.PublicKey]fate, rows []*tokenRow) error {
-	grants := make([]control.Grant, len(rows))
-	for i, row := range rows {
+	grants := make([]control.Grant, len(out.rows))
+	for i, row := range out.rows {
 		grants[i] = row.Grant
 	}
-	for batch := range slices.Chunk(grants, trust.MaxItems) {
-		tokens, err := call(a, a.signer(), control.TokenJudgeRoute, batch)
-		if err != nil {
-			return err
-		}
-		for _, t := range tokens {
-			fates[t.ID] = fate{t, true}
-		}
+	return a.judgeTokens(grants)
+}
+
+// withdrawUnsaved ends tokens that nobody will hold, so that they are not listed as valid.
+func (a *app) withdrawUnsaved(tokens []control.Token, cause error) error {
+	var w control.Withdrawal
+	for _, t := range tokens {
+		w.IDs = append(w.IDs, t.ID)
 	}
-	return nil
+	fate := "were withdrawn again"
+	if _, err := call(a, a.signer(), control.WithdrawRoute, w); err != nil {
+		fate = "may stay listed"
+	}
+	return fmt.Errorf("%s could not be saved, and %s: %s", terminal.Count(len(tokens), "token"), fate, cause.Error())
 }
 
 // issueAll replaces the output after each batch. A crash in between loses that
@@ -215,7 +216,7 @@ func (a *app) issueAll(missing []control.TokenRequest, out *tokenFile) (issued i
 			out.put(t)
 		}
 		if err := out.save(); err != nil {
-			return issued, err
+			return issued, a.withdrawUnsaved(tokens, err)
 		}
 		issued += len(batch)
 		progress.Set(issued)

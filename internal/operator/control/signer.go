@@ -17,8 +17,12 @@ var (
 	TokenJudgeRoute = Route[[]Grant, []Token]{Path: "/v1/tokens/judge"}
 	WithdrawRoute   = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}
 	// WithdrawDepotsRoute ends every signer's tokens for some depots.
-	WithdrawDepotsRoute = Route[Closure, Closed]{Path: "/v1/tokens/withdraw-depots"}
-	// EmptiedRoute names the depots that have no machine but some of these.
+	WithdrawDepotsRoute = Route[Closure, Receipt]{Path: "/v1/tokens/withdraw-depots"}
+	// ExpectRoute comes before a revocation, so that the signer closes the depots that it empties.
+	ExpectRoute = Route[Expected, None]{Path: "/v1/depots/expect"}
+	// CloseEmptiedRoute comes after it, with the same machines, and waits for the closures that are owed so far.
+	CloseEmptiedRoute = Route[[]trust.Target, Closed]{Path: "/v1/depots/close"}
+	// EmptiedRoute names the depots that have no machine but some of these, and others whose revocation is under way.
 	EmptiedRoute = Route[[]trust.Target, []string]{Path: "/v1/depots/emptied"}
 	AdmitRoute   = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
 	RevouchRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
@@ -98,6 +102,10 @@ type Token struct {
 	Used    uint32    `json:"used"`
 	Expires time.Time `json:"expires"`
 	State   string    `json:"state"`
+	// Issued is the height at which it was, unless its record was lost.
+	Issued uint64 `json:"issued_at_height,omitempty"`
+	// Unlisted says that the signer judged it without a record.
+	Unlisted bool `json:"unlisted,omitempty"`
 }
 
 // Grant is as much of a token as it takes to judge it. It is no secret.
@@ -108,6 +116,9 @@ type Grant struct {
 	Depot  string          `json:"depot,omitempty"`
 	// Expires is in Unix seconds.
 	Expires uint64 `json:"expires"`
+	// Issued is the height that the token pins.
+	Issued    uint64 `json:"issued"`
+	Signature []byte `json:"signature,omitempty"`
 }
 
 // Withdrawal names tokens to stop.
@@ -121,8 +132,14 @@ type Withdrawal struct {
 // Closure names depots whose tokens are to stop.
 type Closure struct {
 	Depots []string `json:"depots"`
-	// Going, unless it is empty, spares a depot that has a machine besides these.
-	Going []trust.Target `json:"going,omitempty"`
+	// Patience is how long a quorum may take to confirm the signer's head.
+	Patience time.Duration `json:"patience"`
+}
+
+// Expected names the machines of one revocation.
+type Expected struct {
+	Machines   []trust.Target `json:"machines"`
+	KeepTokens bool           `json:"keep_tokens,omitempty"`
 }
 
 // Closed names the depots whose tokens were withdrawn.

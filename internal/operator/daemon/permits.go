@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -49,7 +50,7 @@ func (d *permitDesk) routes(server *control.Server) {
 		return control.Permits{Listen: d.signer.Config.Listen, Permits: d.book.List()}, err
 	})
 	control.Handle(server, control.PermitAddRoute, func(ctx context.Context, terms permit.Terms) (_ control.None, err error) {
-		if terms.Height, err = ask(ctx, d.signer, func(k signerRole) (uint64, error) { return k.role.Ledger().State().Height(), nil }); err == nil {
+		if terms.Height, err = ask(ctx, d.signer, func(k signerRole) (uint64, error) { return k.role.Ledger().State().Height(), k.role.MayIssue() }); err == nil {
 			err = classify(d.book.Add(terms))
 		}
 		return control.None{}, err
@@ -129,9 +130,10 @@ func (d *permitDesk) issue(holder trust.PublicKey, wanted wire.TokenWanted) (con
 // spend writes the book between two callbacks, so that the signer does not wait for that.
 func (d *permitDesk) spend(ctx context.Context, holder trust.PublicKey, wanted wire.TokenWanted) (control.Token, error) {
 	held := d.book.List()
+	forDepot := wanted.Depot != "" || slices.ContainsFunc(held, func(t permit.Terms) bool { return t.Key == holder && t.Depot != "" })
 	ended, err := await(ctx, d.signer, func(k signerRole, done func(bool, error)) {
-		k.role.PermitWithdrawn(holder, confirmPatience, func(withdrawn bool, err error) {
-			done(withdrawn || slices.ContainsFunc(held, func(t permit.Terms) bool { return t.Key == holder && k.role.EndedByRecovery(t.Height) }), err)
+		k.role.PermitWithdrawn(holder, forDepot, confirmPatience, func(withdrawn bool, err error) {
+			done(withdrawn || slices.ContainsFunc(held, func(t permit.Terms) bool { return t.Key == holder && k.role.EndedByRecovery(t.Height) }), cmp.Or(err, k.role.MayIssue()))
 		})
 	})
 	if ended {

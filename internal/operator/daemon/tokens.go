@@ -1,10 +1,11 @@
 package daemon
 
 import (
+	"context"
+
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
-	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer"
 )
 
@@ -15,7 +16,9 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handle(server, s, control.TokenFindRoute, func(k signerRole, name string) ([]trust.PublicKey, error) {
 		return k.role.FindTokens(name), nil
 	})
-	handle(server, s, control.TokenJudgeRoute, judgeTokens)
+	control.Handle(server, control.TokenJudgeRoute, func(ctx context.Context, asked []control.Grant) ([]control.Token, error) {
+		return judgeTokens(ctx, s, asked)
+	})
 	handleLater(server, s, control.AdmitRoute, admit)
 	handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {
 		if len(w.Labels) > 0 {
@@ -24,15 +27,22 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 			k.role.WithdrawTokens(w.IDs, receipting(k, done))
 		}
 	})
-	handleLater(server, s, control.WithdrawDepotsRoute, closeDepots)
+	handleLater(server, s, control.WithdrawDepotsRoute, func(k signerRole, c control.Closure, done func(control.Receipt, error)) {
+		k.role.WithdrawDepots(c.Depots, c.Patience, receipting(k, done))
+	})
+	handle(server, s, control.ExpectRoute, func(k signerRole, e control.Expected) (control.None, error) {
+		k.role.ExpectRevocation(e.Machines, e.KeepTokens)
+		return control.None{}, nil
+	})
+	handleLater(server, s, control.CloseEmptiedRoute, closeEmptied)
 	handle(server, s, control.EmptiedRoute, func(k signerRole, targets []trust.Target) ([]string, error) {
 		return k.role.DepotsEmptiedBy(targets), nil
 	})
 }
 
-func closeDepots(k signerRole, c control.Closure, done func(control.Closed, error)) {
-	k.role.WithdrawDepots(c.Depots, c.Going, func(closed []string, sealed ledger.Receipt, err error) {
-		receipting(k, func(r control.Receipt, err error) { done(control.Closed{Receipt: r, Depots: closed}, err) })(sealed, err)
+func closeEmptied(k signerRole, targets []trust.Target, done func(control.Closed, error)) {
+	k.role.CloseEmptied(targets, func(closed signer.Closed, err error) {
+		receipting(k, func(r control.Receipt, err error) { done(control.Closed{Receipt: r, Depots: closed.Depots}, err) })(closed.Receipt, err)
 	})
 }
 
@@ -81,12 +91,18 @@ var tokenStates = map[trust.Refusal]string{
 	trust.ErrTokenWithdrawn: control.TokenWithdrawn,
 }
 
-func judgeTokens(k signerRole, asked []control.Grant) ([]control.Token, error) {
-	grants := make([]trust.Grant, len(asked))
+func judgeTokens(ctx context.Context, s *supervisor[signerRole], asked []control.Grant) ([]control.Token, error) {
+	tokens := make([]signer.Issued, len(asked))
 	for i, g := range asked {
-		grants[i] = trust.Grant{Key: g.ID, Issuer: g.Issuer, Uses: g.Uses, Depot: g.Depot, Expires: g.Expires}
+		tokens[i] = signer.Issued{Grant: trust.Grant{Key: g.ID, Issuer: g.Issuer, Uses: g.Uses, Depot: g.Depot, Expires: g.Expires}, Height: g.Issued}
+		copy(tokens[i].Signature[:], g.Signature)
 	}
-	return describeTokens(k.role.JudgeTokens(grants)), nil
+	judge, err := ask(ctx, s, func(k signerRole) (func() ([]signer.TokenInfo, error), error) { return k.role.JudgeTokens(tokens), nil })
+	if err != nil {
+		return nil, err
+	}
+	list, err := judge()
+	return describeTokens(list), classify(err)
 }
 
 func listTokens(k signerRole, _ control.None) ([]control.Token, error) {
@@ -100,7 +116,7 @@ func describeTokens(list []signer.TokenInfo) []control.Token {
 		if !known {
 			state = control.TokenWithdrawn // with its signer
 		}
-		tokens = append(tokens, control.Token{ID: t.Key, Label: t.Label, Depot: t.Depot, Uses: t.Uses, Used: t.Used, Expires: t.Expires.UTC(), State: state})
+		tokens = append(tokens, control.Token{ID: t.Key, Label: t.Label, Depot: t.Depot, Uses: t.Uses, Used: t.Used, Expires: t.Expires.UTC(), State: state, Issued: t.Issued, Unlisted: t.Unlisted})
 	}
 	return tokens
 }

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"meshlock/internal/core/trust"
@@ -47,21 +48,41 @@ type applicant struct {
 	waiters []func(Admitted, error)
 }
 
-// Admit vouches for a machine by hand. Repeating it gives the same answer.
+// Admit vouches for a machine by hand. It succeeds only if that machine then passes the gate under the application's name.
 func (s *Signer) Admit(application trust.Application, done func(Admitted, error)) {
 	s.later(done, func() {
 		if err := application.Check(s.verifier, s.state().Network); err != nil {
 			done(Admitted{}, err)
 			return
 		}
-		s.apply(&applicant{Admission: trust.Admission{Application: application}}, nil, done)
+		s.apply(&applicant{Admission: trust.Admission{Application: application}}, nil, func(admitted Admitted, err error) {
+			if err == nil {
+				err = s.bearsOut(admitted.Credential, &application)
+			}
+			done(admitted, err)
+		})
 	})
+}
+
+// bearsOut says why a credential, which may be from an earlier admission of its identity, is not what an application asks for.
+func (s *Signer) bearsOut(k *trust.Credential, application *trust.Application) error {
+	if k.Subject != application.Subject {
+		return fmt.Errorf("%w, as %q in %q; to rename a machine, revoke it and have it apply again", trust.ErrIdentityUsed, k.Name, k.Depot)
+	}
+	if err := s.state().Authority().Honours(k); err != nil {
+		return fmt.Errorf("%w; `meshlock sign --again %s` lets it back in", err, k.Identity)
+	}
+	return s.Denials().Refuses(k)
 }
 
 func (s *Signer) receiveJoin(link node.Link, m *wire.Join) {
 	refuse := func(err error) {
 		reply := &wire.JoinReply{Tag: m.Tag}
 		errors.As(err, &reply.Refusal) // any other error asks for a retry
+		if reply.Refusal == trust.ErrIdentityUsed && s.hasGone(m.Request.Application.Identity) {
+			ended := wire.EndedStatement(s.state().Network, m.Request.Application.Identity)
+			node.Send(link, &wire.Ended{Tag: m.Tag, Issuer: s.cfg.Signing.Public(), Signature: s.cfg.Signing.Sign(ended)})
+		}
 		node.Send(link, reply)
 	}
 	done := func(admitted Admitted, err error) {
@@ -83,6 +104,12 @@ func (s *Signer) receiveJoin(link node.Link, m *wire.Join) {
 		return
 	}
 	s.later(done, func() { s.join(&m.Request, done) })
+}
+
+// hasGone is false of a machine that is in the roster as a stand-in.
+func (s *Signer) hasGone(identity trust.PublicKey) bool {
+	m, err := s.ledger.Identified(identity)
+	return s.fatal(err) == nil && m.End != nil
 }
 
 // later queues the checks of one request, so that a burst of them does not hold
@@ -123,6 +150,9 @@ func (s *Signer) join(request *trust.JoinRequest, done func(Admitted, error)) {
 	}
 	if err == nil {
 		err = s.state().CheckJoin(s.verifier, request)
+	}
+	if errors.Is(err, trust.ErrTokenForged) && !s.voter.Ready() {
+		err = ErrBehind // it may name a recovery that is yet to come
 	}
 	if err != nil {
 		done(Admitted{}, err)
@@ -226,7 +256,7 @@ func (s *Signer) answerAtOnce(a *applicant, stopped error) bool {
 		s.answer(a, admitted, err)
 		return true
 	}
-	err := directory.CheckAdmission(&a.Admission)
+	err := s.checkNewcomer(a)
 	if a.grant != nil && s.tokenWithdrawn(a.grant) {
 		err = trust.ErrTokenWithdrawn
 	}

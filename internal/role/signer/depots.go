@@ -2,17 +2,18 @@ package signer
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/ledger"
 )
+
+// The log counts how often each depot was closed, as numbered marks among the withdrawn
+// keys. An issuer notes that count with each token, and refuses the token once it has grown.
 
 const (
 	// depotPatience is how long applicants wait for a confirmed head, before they are told to ask again.
@@ -22,72 +23,45 @@ const (
 )
 
 // WithdrawDepots ends every token that any signer has issued for some depots. Tokens that are
-// issued afterwards work. If going is not empty, it passes over depots that have other machines.
+// issued afterwards work. It first has the head confirmed, since an old one would give a number that is taken.
 //
-// The log counts how often each depot was closed, as numbered marks among the withdrawn
-// keys. An issuer notes that count with each token, and refuses the token once it has grown.
-func (book *tokenBook) WithdrawDepots(depots []string, going []trust.Target, done func(closed []string, _ ledger.Receipt, _ error)) {
+// If that takes longer than patience it fails, and what goes on is only the closure that is next by the present head.
+// So it has no effect if the depot is closed meanwhile, as by a repeat on another signer.
+func (book *tokenBook) WithdrawDepots(depots []string, patience time.Duration, done func(ledger.Receipt, error)) {
 	if len(depots) == 0 || slices.ContainsFunc(depots, func(depot string) bool { return trust.CheckName(depot) != nil }) {
-		done(nil, ledger.Receipt{}, fmt.Errorf("the depots: %w", trust.ErrBadName))
+		done(ledger.Receipt{}, fmt.Errorf("the depots: %w", trust.ErrBadName))
 		return
 	}
-	c := &closing{depots, going}
 	var batch kv.Batch
-	batch.Set(c.rowKey(), codec.Encode(c))
+	book.nextDepotMarks(&batch, depots)
 	book.disk.Put(&batch)
-	book.close(c, done)
-}
-
-// A closing is a call of WithdrawDepots, kept until its marks are, so that it outlasts a crash.
-type closing struct {
-	depots []string
-	going  []trust.Target
-}
-
-// Code implements codec.Value.
-func (c *closing) Code(coder *codec.Coder) {
-	names := strings.Join(c.depots, "\n") // no name holds a line break
-	coder.String(&names, (trust.MaxName+1)*roster.MaxSlots)
-	c.depots = strings.Split(names, "\n")
-	codec.List(coder, &c.going, roster.MaxSlots)
-}
-
-func (c *closing) rowKey() []byte { return rowKey(closingPrefix, trust.HashOf("closing", c)) }
-
-func (book *tokenBook) resumeClosings() error {
-	closings, err := loadRows[closing](book.disk, closingPrefix)
-	for _, c := range closings {
-		book.env.Post(func() { book.close(c, func([]string, ledger.Receipt, error) {}) })
-	}
-	return err
-}
-
-// close first has the head confirmed. An old one would give a number that is taken, or miss a depot's newer machines.
-func (book *tokenBook) close(c *closing, done func(closed []string, _ ledger.Receipt, _ error)) {
-	book.ConfirmHead(closingPatience, func(err error) {
+	book.ConfirmHead(patience, func(err error) {
 		if err != nil {
-			done(nil, ledger.Receipt{}, err)
+			book.resumeOnceConfirmed()
+			done(ledger.Receipt{}, err)
 			return
 		}
 		var batch kv.Batch
-		batch.Delete(c.rowKey())
-		depots := c.depots
-		if len(c.going) > 0 {
-			emptied := book.DepotsEmptiedBy(c.going)
-			depots = slices.DeleteFunc(slices.Clone(depots), func(depot string) bool { return !slices.Contains(emptied, depot) })
-		}
-		if len(depots) == 0 {
-			book.disk.Put(&batch)
-			done(nil, ledger.Receipt{}, nil)
-			return
-		}
-		marks := make([]trust.PublicKey, len(depots))
-		for i, depot := range depots {
-			marks[i] = depotMark(depot, book.closures(depot))
-			book.putToken(&batch, book.addMark(marks[i]))
-		}
-		book.logWithdrawal(&batch, marks, func(receipt ledger.Receipt, err error) { done(depots, receipt, err) })
+		book.logWithdrawal(&batch, book.nextDepotMarks(&batch, depots), done)
 	})
+}
+
+func (book *tokenBook) resumeOnceConfirmed() {
+	book.ConfirmHead(closingPatience, func(err error) {
+		if err == nil {
+			book.resumeWithdrawals()
+		}
+	})
+}
+
+// nextDepotMarks records the marks that close some depots at this head, so that they outlast a crash.
+func (book *tokenBook) nextDepotMarks(batch *kv.Batch, depots []string) []trust.PublicKey {
+	marks := make([]trust.PublicKey, len(depots))
+	for i, depot := range depots {
+		marks[i] = depotMark(depot, book.marksOf(depot))
+		book.putToken(batch, book.addMark(marks[i]))
+	}
+	return marks
 }
 
 func depotMark(depot string, number uint64) trust.PublicKey {
@@ -98,32 +72,50 @@ func depotMark(depot string, number uint64) trust.PublicKey {
 	})))
 }
 
-// closures counts a depot's marks in the log.
-func (book *tokenBook) closures(depot string) (count uint64) {
-	for depot != "" && book.ledger.Directory().Token(depotMark(depot, count)).Withdrawn {
+// shortName is all that a signer may know of a depot's name after a recovery.
+func shortName(depot string) string { return trust.UnknownDepot(trust.DepotOf(depot)) }
+
+func sameDepot(a, b string) bool {
+	isShortFor := func(short, depot string) bool {
+		return strings.HasPrefix(short, "unknown-") && short == shortName(depot)
+	}
+	return trust.FoldName(a) == trust.FoldName(b) || isShortFor(a, b) || isShortFor(b, a)
+}
+
+// namesOf returns those under which a depot may have been closed.
+func (book *tokenBook) namesOf(depot string) []string {
+	switch {
+	case depot == "":
+		return nil
+	case book.state().Summary.Recovered() == 0:
+		return []string{depot}
+	}
+	return []string{depot, shortName(depot)}
+}
+
+func (book *tokenBook) marksOf(name string) (count uint64) {
+	for book.ledger.Directory().Token(depotMark(name, count)).Withdrawn {
 		count++
 	}
 	return count
 }
 
-// DepotsEmptiedBy returns the depots that have no machine but some of the targets.
-func (book *tokenBook) DepotsEmptiedBy(targets []trust.Target) []string {
-	depots, going := map[string]string{}, map[uint32]bool{}
-	for _, target := range targets {
-		if m, err := book.ledger.Machine(target.Identity); book.fatal(err) == nil && m.Credential != nil && !m.DepotUnknown() {
-			depots[trust.FoldName(m.Depot)] = m.Depot
-			going[m.Slot] = going[m.Slot] || m.End == nil
+// closures counts a depot's marks in the log.
+func (book *tokenBook) closures(depot string) (count uint64) {
+	for _, name := range book.namesOf(depot) {
+		count += book.marksOf(name)
+	}
+	return count
+}
+
+// lastMarks returns a depot's latest mark under each name that has one.
+func (book *tokenBook) lastMarks(depot string) (marks []trust.PublicKey) {
+	for _, name := range book.namesOf(depot) {
+		if count := book.marksOf(name); count > 0 {
+			marks = append(marks, depotMark(name, count-1))
 		}
 	}
-	for k := range book.ledger.Credentials() {
-		if !going[k.Slot] {
-			delete(depots, trust.FoldName(k.Depot))
-		}
-		if len(depots) == 0 {
-			break
-		}
-	}
-	return slices.Sorted(maps.Values(depots))
+	return marks
 }
 
 // confirmDepots lets applicants with a depot's token go on, once the head holds all that was
@@ -137,10 +129,14 @@ func (s *Signer) confirmDepots() {
 	j.confirming, j.unconfirmed = true, nil
 	s.ConfirmHead(depotPatience, func(err error) {
 		j.confirming = false
+		emptying := s.emptying()
 		for _, a := range asked {
-			if err != nil {
+			switch {
+			case err != nil:
 				s.answer(a, Admitted{}, err)
-			} else {
+			case emptying(a.grant):
+				s.answer(a, Admitted{}, ErrBusy)
+			default:
 				j.waiting = append(j.waiting, a)
 			}
 		}

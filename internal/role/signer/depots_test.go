@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
@@ -17,8 +18,12 @@ func (c *cluster) depotToken(signer int, depot string) *trust.Token {
 
 func (c *cluster) closeDepot(signer int, depot string) *result[ledger.Receipt] {
 	r := expect[ledger.Receipt](c)
-	c.signers[signer].WithdrawDepots([]string{depot}, nil, func(_ []string, receipt ledger.Receipt, err error) { r.done(receipt, err) })
+	c.signers[signer].WithdrawDepots([]string{depot}, patience, r.done)
 	return r
+}
+
+func (c *cluster) judge(signer int, token *trust.Token) TokenInfo {
+	return trusttest.Must(c.signers[signer].JudgeTokens([]Issued{{token.Grant, token.Pin.Height}})())[0]
 }
 
 func TestClosingADepotEndsEveryIssuersEarlierTokensOnAnyDisk(t *testing.T) {
@@ -36,7 +41,7 @@ func TestClosingADepotEndsEveryIssuersEarlierTokensOnAnyDisk(t *testing.T) {
 				c.settle()
 				for _, token := range old {
 					c.want(c.joinNew(token, "york").wait(), trust.ErrTokenWithdrawn)
-					c.want(c.signers[3].JudgeTokens([]trust.Grant{token.Grant})[0].Refusal, trust.ErrTokenWithdrawn)
+					c.want(c.judge(3, token).Refusal, trust.ErrTokenWithdrawn)
 				}
 				c.joinNew(other, "leeds").must()
 				later := c.depotToken(1, "york")
@@ -69,9 +74,7 @@ func TestASignerThatIsBehindLeavesADepotThatHasGrown(t *testing.T) {
 	behind.node.Crash()
 	c.joinNew(token, "york").must()
 	behind.node.Restart()
-	closed := expect[[]string](c)
-	behind.WithdrawDepots(behind.DepotsEmptiedBy(going), going, func(depots []string, _ ledger.Receipt, err error) { closed.done(depots, err) })
-	if depots := closed.must(); len(depots) > 0 {
+	if depots := c.revokeCommand(2, going...).must().Depots; len(depots) > 0 {
 		t.Fatalf("it closed %q", depots)
 	}
 	c.joinNew(token, "york").must()

@@ -19,14 +19,14 @@ func (book *tokenBook) WithdrawPermit(key trust.PublicKey, done func(ledger.Rece
 // PermitWithdrawn finds out whether a permit was withdrawn, on this disk or on one
 // that it replaced. Being ready is not enough for a no, because a quorum may know the
 // last block only as a lock. So the head is confirmed, but only once after each start:
-// later withdrawals are this signer's own.
-func (book *tokenBook) PermitWithdrawn(key trust.PublicKey, patience time.Duration, done func(bool, error)) {
+// later withdrawals are this signer's own. A token for a depot needs it each time, as IssueTokens says.
+func (book *tokenBook) PermitWithdrawn(key trust.PublicKey, forDepot bool, patience time.Duration, done func(bool, error)) {
 	switch {
 	case book.withdrawnByKey(key):
 		done(true, nil)
 	case !book.voter.Ready():
 		done(false, ErrBehind)
-	case book.confirmed:
+	case book.confirmed && !forDepot:
 		done(false, nil)
 	default:
 		book.ConfirmHead(patience, func(err error) {

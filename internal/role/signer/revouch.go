@@ -8,13 +8,17 @@ import (
 	"meshlock/internal/protocol/ledger"
 )
 
+// ErrCredentialUnknown refuses to vouch for a machine that has a stand-in.
+var ErrCredentialUnknown = errors.New("its credential has not turned up since blocks were lost, so nobody can vouch for it: " +
+	"switch it on first, or leave it out and use `meshlock sign --again` once it has been on")
+
 func cutsOff(h *trust.HandOver, k *trust.Credential) bool {
 	return h != nil && k.Vouched > h.CutOff.Height
 }
 
 func (b *base) isCutOff(target trust.Target) bool {
 	k := b.ledger.Directory().Target(target)
-	return k != nil && cutsOff(b.state().Authority().Signers[k.Voucher].HandOver, k)
+	return k != nil && !k.StandsIn() && cutsOff(b.state().Authority().Signers[k.Voucher].HandOver, k)
 }
 
 // Revouch vouches again for machines that are cut off. It passes over those
@@ -54,6 +58,8 @@ func (s *Signer) revouches(targets []trust.Target, authority *trust.Authority) (
 		k := s.ledger.Directory().Target(target)
 		if k == nil {
 			return nil, s.unknown(target)
+		} else if k.StandsIn() {
+			return nil, fmt.Errorf("%s: %w", s.ledger.InSlot(k.Slot).Name, ErrCredentialUnknown)
 		}
 		if !seen[target] && cutsOff(authority.Signers[k.Voucher].HandOver, k) {
 			items = append(items, trust.Revouch{Machine: target, Voucher: id, Vouch: s.cfg.Signing.Sign(k.VouchStatement(s.state().Network))})

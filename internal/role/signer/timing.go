@@ -155,23 +155,24 @@ func (tk *timekeeper) concludeTiming() bool {
 }
 
 // agreedTime needs a quorum's answers. It returns the earliest time that is no earlier than
-// those of more other signers than may lie. So that one fast clock cannot give it, a second
+// those of more other signers than may lie, and of two at least. So that one fast clock cannot give it, a second
 // must be within the margin.
 func agreedTime(authority *trust.Authority, own trust.SignerID, answers map[trust.SignerID]uint64, margin time.Duration) (uint64, bool) {
 	ids, votes := slices.Collect(maps.Keys(answers)), 0
 	for _, id := range ids {
 		votes += authority.Weight(id)
 	}
-	if votes < authority.Quorum() {
+	wanted := min(2, len(authority.ActiveIDs())-1) // any one of the others may be the key that is to be removed
+	if votes < authority.Quorum() || len(ids) <= wanted {
 		return 0, false
 	}
 	slices.SortFunc(ids, func(a, b trust.SignerID) int { return cmp.Or(cmp.Compare(answers[a], answers[b]), cmp.Compare(a, b)) })
-	last, others := len(ids)-1, 0
+	last, others, witnesses := len(ids)-1, 0, 0
 	for i, id := range ids[:last] {
 		if id != own {
-			others += authority.Weight(id)
+			others, witnesses = others+authority.Weight(id), witnesses+1
 		}
-		if others > authority.Tolerance() {
+		if others > authority.Tolerance() && witnesses >= wanted {
 			return answers[ids[i]], true
 		}
 	}

@@ -32,6 +32,9 @@ const (
 type tokenBook struct {
 	*outbox
 	tokens map[trust.PublicKey]*tokenRecord
+	// closings are the revocations that may empty a depot, the oldest first.
+	closings   []*closing
+	departures departures
 	// confirmed is set once a quorum has confirmed the head for a permit.
 	confirmed bool
 }
@@ -148,19 +151,25 @@ func (book *tokenBook) loadTokens() error {
 
 func expiry(grant *trust.Grant) time.Time { return time.Unix(int64(grant.Expires), 0) }
 
+// MayIssue says why a token or permit that the signer made now would not work, if so.
+func (s *Signer) MayIssue() error {
+	if err := s.mayVouch(); err != nil || s.sound() {
+		return err
+	}
+	return fmt.Errorf("%w: %s", ErrBehind, cmp.Or(s.waitingFor(), "a recovery is yet to be sealed")) // which would end it at once
+}
+
 // IssueTokens makes all of the tokens or none. It fails with ErrBehind until
-// the signer has caught up, because a token pins the signer's head.
+// the signer has caught up, because a token pins the signer's head. For a depot's token the caller
+// first has the head confirmed: one that is issued below a closure is dead from the start.
 func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 	for i := range specs {
-		if err := specs[i].check(); err != nil {
+		if err := cmp.Or(specs[i].check(), s.checkDepot(specs[i].Depot)); err != nil {
 			return nil, err
 		}
 	}
-	if err := s.mayVouch(); err != nil {
+	if err := s.MayIssue(); err != nil {
 		return nil, err
-	}
-	if !s.sound() { // a recovery would end them at once
-		return nil, fmt.Errorf("%w: %s", ErrBehind, cmp.Or(s.waitingFor(), "a recovery is yet to be sealed"))
 	}
 	var batch kv.Batch
 	defer s.disk.Put(&batch)
@@ -214,6 +223,10 @@ type TokenInfo struct {
 	Label, Depot string
 	Uses, Used   uint32
 	Expires      time.Time
+	// Issued is the height at which it was, or 0 if its record was lost.
+	Issued uint64
+	// Unlisted says that the signer has no record of it.
+	Unlisted bool
 	// Refusal is why the token admits no more machines, or zero.
 	Refusal trust.Refusal
 }
@@ -226,7 +239,7 @@ func (book *tokenBook) Tokens() []TokenInfo {
 	for _, t := range book.tokens {
 		if !t.isMark() && now.Sub(expiry(&t.grant)) <= listedFor {
 			info := book.describe(&t.grant, book.withdrawnAmid(swept, &t.grant), now)
-			info.Label = t.label
+			info.Label, info.Issued = t.label, t.issuance().height
 			list = append(list, info)
 		}
 	}
@@ -245,25 +258,9 @@ func (book *tokenBook) FindTokens(name string) (keys []trust.PublicKey) {
 	return keys
 }
 
-// JudgeTokens says what became of tokens of this network, listed or not, whoever issued
-// them. Of another signer's it knows only what the log says, and takes one for a depot that was ever closed for withdrawn.
-func (book *tokenBook) JudgeTokens(grants []trust.Grant) []TokenInfo {
-	list := make([]TokenInfo, len(grants))
-	now, swept, authority := book.env.Now(), book.sweeps(), book.state().Authority()
-	own, isSigner := authority.Find(book.cfg.Signing.Public())
-	for i := range grants {
-		grant := &grants[i]
-		withdrawn := book.withdrawnByKey(grant.Key) || isSigner && grant.Issuer == own && book.withdrawnAmid(swept, grant)
-		withdrawn = withdrawn || book.tokens[grant.Key] == nil && (book.closures(grant.Depot) > 0 || book.EndedByRecovery(0))
-		if list[i] = book.describe(grant, withdrawn, now); list[i].Refusal == 0 && authority.Active(grant.Issuer) == nil {
-			list[i].Refusal = trust.ErrNotSigner
-		}
-	}
-	return list
-}
-
 func (book *tokenBook) describe(grant *trust.Grant, withdrawn bool, now time.Time) TokenInfo {
-	info := TokenInfo{Key: grant.Key, Depot: grant.Depot, Uses: grant.Uses, Used: book.ledger.Directory().Token(grant.Key).Uses, Expires: expiry(grant)}
+	info := TokenInfo{Key: grant.Key, Depot: grant.Depot, Uses: grant.Uses, Used: book.ledger.Directory().Token(grant.Key).Uses, Expires: expiry(grant),
+		Unlisted: book.tokens[grant.Key] == nil}
 	switch {
 	case withdrawn:
 		info.Refusal = trust.ErrTokenWithdrawn

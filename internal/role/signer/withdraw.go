@@ -135,13 +135,22 @@ func (book *tokenBook) sweeps() sweeps {
 
 func (book *tokenBook) withdrawnAmid(swept sweeps, grant *trust.Grant) bool {
 	switch t := book.tokens[grant.Key]; {
-	case book.withdrawnByKey(grant.Key), book.closures(grant.Depot) > t.issuance().closures, book.EndedByRecovery(t.issuance().height):
+	case book.withdrawnByKey(grant.Key), book.closures(grant.Depot) > t.issuance().closures, book.EndedByRecovery(book.issuedFrom(grant)):
 		return true
 	case !swept.lost: // no label was ever withdrawn
 		return false
 	default:
 		return t == nil || t.found || swept.anyLabel || book.withdrawnElsewhere(t.label)
 	}
+}
+
+// issuedFrom returns a height that the log had reached when a token was issued. Without a record, its grant tells.
+func (book *tokenBook) issuedFrom(grant *trust.Grant) uint64 {
+	if t := book.tokens[grant.Key]; t != nil && t.issued != nil || book.state().Summary.Recovered() == 0 {
+		return t.issuance().height
+	}
+	recovered, _ := book.state().GrantedAfter(book.verifier, grant)
+	return recovered
 }
 
 func (book *tokenBook) withdrawnByKey(key trust.PublicKey) bool {
@@ -156,7 +165,8 @@ func withdrawal(keys []trust.PublicKey) trust.Update {
 // resumeWithdrawals logs those that a crash interrupted.
 func (book *tokenBook) resumeWithdrawals() {
 	unlogged := slices.DeleteFunc(slices.Collect(maps.Keys(book.tokens)), func(key trust.PublicKey) bool {
-		return !book.tokens[key].withdrawn || book.EndedByRecovery(book.tokens[key].issuance().height) || book.ledger.Directory().Token(key).Withdrawn
+		t := book.tokens[key]
+		return !t.withdrawn || book.EndedByRecovery(book.issuedFrom(&t.grant)) || book.ledger.Directory().Token(key).Withdrawn
 	})
 	slices.SortFunc(unlogged, compareKeys)
 	enqueueAll(book.outbox, unlogged, withdrawal, func(ledger.Receipt, error) {})

@@ -1,0 +1,346 @@
+package signer
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
+)
+
+// closingIdle is how long a closing is kept once no revocation of its machines is under way.
+const closingIdle = time.Minute
+
+// A closing follows one command's revocation, and closes each depot that it empties. The log does not
+// say whether a revocation was to keep tokens, so only the signer that took the command can.
+//
+// A depot is owed a closure if the block that revoked the last of these machines left it none of those that it had, and no closure has
+// been sealed since. Whoever asks, and however often, that is true once. While a revocation waits for approvals the depot is also closed
+// early, or a machine could join meanwhile and stay.
+type closing struct {
+	// early are the depots that may yet be closed early, and going the machines of the depots that are undecided.
+	early []string
+	going []trust.Target
+
+	row []byte
+	// command names the machines that it began with. Repeated says that all had gone by then.
+	command  trust.Hash
+	repeated bool
+	// left is how many of going were in at the last look, and since the uptime at which any was last under way.
+	left  int
+	since time.Duration
+	// busy is set during a look, and again asks for another.
+	busy, again bool
+	result      Closed
+	waiters     []func(Closed, error)
+}
+
+// Closed names the depots that a revocation has closed, with the receipt of the last.
+type Closed struct {
+	Depots  []string
+	Receipt ledger.Receipt
+}
+
+// Code implements codec.Value.
+func (c *closing) Code(coder *codec.Coder) {
+	names := strings.Join(c.early, "\n") // no name holds a line break
+	coder.String(&names, (trust.MaxName+1)*roster.MaxSlots)
+	c.early = strings.FieldsFunc(names, func(r rune) bool { return r == '\n' })
+	codec.List(coder, &c.going, roster.MaxSlots)
+}
+
+func (c *closing) rowKey() []byte { return rowKey(closingPrefix, trust.HashOf("closing", c)) }
+
+func commandOf(targets []trust.Target) trust.Hash {
+	return trust.HashOf("closing", &closing{going: targets})
+}
+
+func (s *Signer) resumeClosings() error {
+	closings, err := loadRows[closing](s.disk, closingPrefix)
+	if err != nil {
+		return err
+	}
+	s.departures.follow(s.state(), s.env.Uptime())
+	s.feed.Watch(s.followClosings)
+	for _, c := range closings {
+		c.row, c.command = c.rowKey(), commandOf(c.going)
+		s.env.Post(func() {
+			if len(c.going) == 0 { // how 0.7.0 stored a call of WithdrawDepots
+				s.WithdrawDepots(c.early, 0, func(ledger.Receipt, error) {})
+				s.storeClosing(c)
+				return
+			}
+			s.beginClosing(c)
+			s.look(c)
+		})
+	}
+	return nil
+}
+
+// ExpectRevocation comes before a command revokes some machines, or finds that they have gone. Unless it
+// is to keep tokens, the depots that it empties will be closed, whenever that is and though the signer restarts.
+func (s *Signer) ExpectRevocation(targets []trust.Target, keepTokens bool) {
+	if keepTokens {
+		kept := map[trust.Target]bool{}
+		for _, t := range targets {
+			kept[t] = true
+		}
+		for _, c := range s.closings {
+			c.going = slices.DeleteFunc(slices.Clone(c.going), func(t trust.Target) bool { return kept[t] })
+			s.storeClosing(c)
+		}
+		return
+	}
+	if len(targets) == 0 {
+		return
+	}
+	if c := s.findClosing(targets); c != nil && len(c.going) > 0 {
+		c.since = s.env.Uptime()
+		return
+	}
+	c := &closing{early: depotsOf(s.machinesOf(targets)), going: slices.Clone(targets), command: commandOf(targets)}
+	s.beginClosing(c)
+	c.repeated = c.left == 0
+	s.storeClosing(c)
+}
+
+// CloseEmptied follows the revocation that ExpectRevocation announced, or its proposal. It
+// calls done once the closures that are owed so far are sealed.
+func (s *Signer) CloseEmptied(targets []trust.Target, done func(Closed, error)) {
+	c := s.findClosing(targets)
+	if c == nil {
+		done(Closed{}, nil)
+		return
+	}
+	c.waiters = addWaiter(c.waiters, done)
+	s.look(c)
+}
+
+func (s *Signer) findClosing(targets []trust.Target) *closing {
+	command := commandOf(targets)
+	for _, c := range slices.Backward(s.closings) {
+		if c.command == command {
+			return c
+		}
+	}
+	return nil
+}
+
+func (s *Signer) beginClosing(c *closing) {
+	c.left, c.since = s.countIn(c.going), s.env.Uptime()
+	s.closings = append(s.closings, c)
+	var sweep func()
+	sweep = func() {
+		doomed := s.doomed()
+		underWay := func(t trust.Target) bool {
+			k := s.ledger.Directory().Holder(s.asLogged(t))
+			return k != nil && doomed(k) || t.Since() > s.state().Height()
+		}
+		if c.busy || !s.voter.Ready() || slices.ContainsFunc(c.going, underWay) {
+			c.since = s.env.Uptime()
+		}
+		if s.env.Uptime()-c.since < closingIdle {
+			s.env.After(closingIdle/4, sweep)
+			return
+		}
+		c.going = nil
+		s.storeClosing(c)
+		s.closings = slices.DeleteFunc(s.closings, func(other *closing) bool { return other == c })
+	}
+	s.env.After(closingIdle/4, sweep)
+}
+
+// storeClosing gives a closing a row for as long as it has machines. One that is only a repeat needs none, since it is repeated until it succeeds.
+func (s *Signer) storeClosing(c *closing) {
+	var row []byte
+	if len(c.going) > 0 && !c.repeated {
+		row = c.rowKey()
+	}
+	if slices.Equal(row, c.row) {
+		return
+	}
+	var batch kv.Batch
+	if c.row != nil {
+		batch.Delete(c.row)
+	}
+	if c.row = row; row != nil {
+		batch.Set(row, codec.Encode(c))
+	}
+	s.disk.Put(&batch)
+}
+
+func (s *Signer) countIn(targets []trust.Target) (count int) {
+	for _, t := range targets {
+		if s.stillIn(s.asLogged(t)) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Signer) followClosings() {
+	s.departures.follow(s.state(), s.env.Uptime())
+	for _, c := range s.closings {
+		if left := s.countIn(c.going); left < c.left {
+			c.left = left
+			s.env.Post(func() { s.look(c) })
+		}
+	}
+}
+
+// look closes the depots that are owed it. Only a confirmed head can show that one is.
+func (s *Signer) look(c *closing) {
+	if c.busy {
+		c.again = true
+		return
+	}
+	c.busy, c.again = true, false
+	end := func(err error) {
+		if c.busy = false; c.again && err == nil {
+			s.look(c)
+			return
+		}
+		waiters := c.waiters
+		c.waiters = nil
+		tell(waiters, c.result, err)
+	}
+	if v := s.judgeClosing(c); len(v.emptied)+len(v.early) == 0 {
+		s.carryOut(c, v, end)
+		return
+	}
+	s.ConfirmHead(closingPatience, func(err error) {
+		if err != nil {
+			end(err)
+			return
+		}
+		v := s.judgeClosing(c)
+		s.strikeClosed(v.emptied, func() { s.carryOut(c, v, end) })
+	})
+}
+
+// A closingVerdict is what a head makes of a closing.
+type closingVerdict struct {
+	// emptied gives the height at which each depot lost its last machine, as far as the current ones show.
+	emptied map[string]uint64
+	early   []string
+	// decided are the machines of the depots that need no further look.
+	decided map[trust.Target]bool
+}
+
+func (s *Signer) judgeClosing(c *closing) closingVerdict {
+	v := closingVerdict{emptied: map[string]uint64{}, decided: map[trust.Target]bool{}}
+	machines, doomed := s.machinesOf(c.going), s.doomed()
+	id, _ := s.id()
+	own, _ := s.Denials().Lone(id)
+	own = retargeted(own, s.asLogged)
+	// A depot is open while one of these machines is in. It waits if that is not about to be sealed.
+	open, waits, last := map[string]bool{}, map[string]bool{}, map[string]uint64{}
+	for _, m := range machines {
+		if m.Credential == nil {
+			continue
+		}
+		switch depot := trust.FoldName(m.Depot); {
+		case m.End == nil:
+			open[depot] = true
+			waits[depot] = waits[depot] || !slices.Contains(own, m.Target())
+		case m.End.Kind == trust.KindRevoke && m.End.Height > s.state().Summary.Recovered(): // a recovery ends every token
+			last[depot] = max(last[depot], m.End.Height)
+		}
+	}
+	for i, m := range machines {
+		if m.Credential != nil && !open[trust.FoldName(m.Depot)] {
+			v.decided[c.going[i]] = true
+		}
+	}
+	candidates := slices.DeleteFunc(depotsOf(machines), func(depot string) bool {
+		if folded := trust.FoldName(depot); !open[folded] {
+			return last[folded] == 0
+		}
+		return !waits[trust.FoldName(depot)] || !slices.ContainsFunc(c.early, func(early string) bool { return sameDepot(early, depot) })
+	})
+	// A machine that has joined since does not keep a depot open, unless the command came after it too.
+	for _, depot := range s.withoutStayers(candidates, func(k *trust.Credential, depot string) bool {
+		folded := trust.FoldName(depot)
+		return !doomed(k) && (open[folded] || c.repeated || k.Admitted < last[folded])
+	}) {
+		if folded := trust.FoldName(depot); open[folded] {
+			v.early = append(v.early, depot)
+		} else {
+			v.emptied[depot] = last[folded]
+		}
+	}
+	return v
+}
+
+// strikeClosed reads the log from where depots seem to have been emptied, a little at a time. It
+// takes out those that have been closed since, and those that had a machine which went later.
+func (s *Signer) strikeClosed(emptied map[string]uint64, done func()) {
+	if len(emptied) == 0 {
+		done()
+		return
+	}
+	var read func(after uint64)
+	read = func(after uint64) {
+		head := s.state().Height()
+		if len(emptied) == 0 {
+			done()
+			return
+		}
+		marks := map[trust.PublicKey]string{}
+		for depot := range emptied {
+			for _, mark := range s.lastMarks(depot) {
+				marks[mark] = depot
+			}
+		}
+		reached, err := s.ledger.Walk(after, func(height uint64, e *trust.Entry) {
+			for _, key := range e.Update.Tokens {
+				if depot, isMark := marks[key]; isMark && height >= emptied[depot] {
+					delete(emptied, depot)
+				}
+			}
+			for _, o := range e.Outcomes {
+				if kind := e.Update.Kind; o.Refusal == 0 && (kind == trust.KindRevoke || kind == trust.KindLeave) {
+					maps.DeleteFunc(emptied, func(depot string, at uint64) bool {
+						return height > at && o.Old.Admitted < at && sameDepot(depot, o.Old.Depot)
+					})
+				}
+			}
+		})
+		if s.fatal(err) != nil {
+			return
+		} else if reached >= head {
+			done()
+			return
+		}
+		s.env.Post(func() { read(reached) })
+	}
+	read(slices.Min(slices.Collect(maps.Values(emptied))) - 1)
+}
+
+// carryOut swaps what a verdict decides for marks, which outlast a crash by themselves.
+func (s *Signer) carryOut(c *closing, v closingVerdict, done func(error)) {
+	depots := slices.Concat(slices.Sorted(maps.Keys(v.emptied)), v.early)
+	var batch kv.Batch
+	marks := s.nextDepotMarks(&batch, depots)
+	if len(marks) > 0 {
+		s.disk.Put(&batch)
+	}
+	c.going = slices.DeleteFunc(slices.Clone(c.going), func(t trust.Target) bool { return v.decided[t] })
+	c.early = slices.DeleteFunc(slices.Clone(c.early), func(depot string) bool { return slices.Contains(depots, depot) })
+	c.left = s.countIn(c.going)
+	if s.storeClosing(c); len(marks) == 0 {
+		done(nil)
+		return
+	}
+	enqueueAll(s.outbox, marks, withdrawal, func(receipt ledger.Receipt, err error) {
+		if err == nil {
+			c.result = Closed{slices.Compact(slices.Sorted(slices.Values(append(depots, c.result.Depots...)))), receipt}
+		}
+		done(err)
+	})
+}

@@ -1,0 +1,100 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
+)
+
+// recoverLog seals a recovery that loses no block.
+func (c *cluster) recoverLog() {
+	order := trust.Update{Kind: trust.KindChange, Change: trust.NewRecovery(&c.head().Trail)}
+	order.Approvals = c.net.Approve(order.Change.Statement(c.net.ID))
+	c.send(order).must()
+	c.rest()
+}
+
+// recoveredWithout returns a cluster whose servers lack the blocks in which one machine rotated and another joined. Both are off.
+func recoveredWithout(t *testing.T) (c *cluster, rotated, joined *trusttest.Machine) {
+	r := newRack(t, "oslo", "rome")
+	rotated, joined = r.members[1], r.net.NewMachine("bath")
+	r.send(r.net.Rotate(rotated)).must()
+	r.admit(0, joined).must()
+	r.settle()
+	latest := r.head()
+	r.restore(r.snapshot)
+	r.run(0, latest)
+	r.survey(0)
+	r.approveRecovery()
+	r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
+	r.rest()
+	return r.cluster, rotated, joined
+}
+
+func TestNobodyVouchesForAMachineThatHasAStandIn(t *testing.T) {
+	c, _, _ := recoveredWithout(t)
+	s, standIn := c.signers[1], []trust.Target{c.signers[1].ledger.Directory().Slot(1).Target()}
+	_, err := s.Draft(Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: s.state().Authority().Signers[0].Name, Stolen: true, CutOff: new(uint64), Keep: standIn}}}})
+	c.want(err, ErrCredentialUnknown)
+	again := expect[ledger.Receipt](c)
+	s.Revouch(standIn, again.done)
+	if c.want(again.wait(), ErrCredentialUnknown); s.isCutOff(standIn[0]) {
+		t.Error("it is called cut off")
+	}
+}
+
+func TestAnUnknownMachineKeepsItsNameAndIdentity(t *testing.T) {
+	c, rotated, _ := recoveredWithout(t)
+	namesake := c.net.NewMachine("rome")
+	namesake.Application = trust.NewApplication(c.net.ID, namesake.Identity, rotated.Application.Name, "rome", namesake.Application.NodeKey, namesake.Application.Address)
+	c.want(c.admit(1, namesake).wait(), trust.ErrNameTaken)
+	c.want(c.admit(1, rotated).wait(), trust.ErrIdentityUsed)
+	c.revoke(1, c.signers[1].ledger.Directory().Slot(1).Target()).must()
+	c.settle()
+	c.want(c.admit(2, rotated).wait(), trust.ErrIdentityUsed)
+	c.admit(2, namesake).must()
+}
+
+func TestADepotWhoseNameIsLostIsClosedAllTheSame(t *testing.T) {
+	c, _, _ := recoveredWithout(t)
+	token := c.depotToken(3, "bath")
+	c.revokeCommand(1, c.signers[1].ledger.Directory().Slot(2).Target()).must()
+	c.want(c.joinNew(token, "bath").wait(), trust.ErrTokenWithdrawn)
+	c.joinNew(c.depotToken(3, "bath"), "bath").must()
+}
+
+func TestOnlyTokensFromSinceTheLastRecoveryOutliveTheirRecords(t *testing.T) {
+	c := newCluster(t, 4)
+	var tokens []*trust.Token
+	for range 2 {
+		tokens = append(tokens, c.depotToken(1, "york"))
+		c.recoverLog()
+	}
+	latest := c.depotToken(1, "york")
+	c.signers[1].restartWith(kv.NewMemory())
+	c.settle()
+	for range 2 { // the second time by the record that the first made
+		c.joinNew(latest, "york").must()
+		for _, token := range tokens {
+			c.want(c.joinNew(token, "york").wait(), trust.ErrTokenWithdrawn)
+		}
+	}
+}
+
+func TestUsesFromBeforeARecoveryStillCount(t *testing.T) {
+	c := newCluster(t, 4)
+	used, unused := c.token(1, TokenSpec{Uses: 1, Lifetime: time.Hour}), c.token(1, TokenSpec{Uses: 1, Lifetime: time.Hour})
+	c.joinNew(used, "york").must()
+	c.settle()
+	c.recoverLog()
+	for signer := range c.signers {
+		if a, b := c.judge(signer, used), c.judge(signer, unused); a.Used != 1 || b.Used != 0 || b.Refusal != trust.ErrTokenWithdrawn {
+			t.Errorf("signer %d says %+v and %+v", signer, a, b)
+		}
+	}
+}
