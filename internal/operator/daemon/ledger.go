@@ -55,7 +55,7 @@ func (k *keeper[T]) report(status *control.Status) {
 }
 
 // keep opens the store, and starts a role on it.
-func keep[T any](o *Options, config host.Config, start func(*host.Host, *kv.Disk, trust.Checkpoint) (*keeper[T], error)) (*life[*keeper[T]], error) {
+func keep[T any](o *Options, config host.Config, open func(dir string) (*kv.Disk, error), start func(*host.Host, *kv.Disk, trust.Checkpoint) (*keeper[T], error)) (*life[*keeper[T]], error) {
 	genesis, err := o.Dir.Genesis()
 	if err != nil {
 		return nil, err
@@ -63,7 +63,7 @@ func keep[T any](o *Options, config host.Config, start func(*host.Host, *kv.Disk
 	if err := os.MkdirAll(o.Dir.Data(), 0o700); err != nil {
 		return nil, err
 	}
-	db, err := kv.Open(o.Dir.Data())
+	db, err := open(o.Dir.Data())
 	if err != nil {
 		return nil, err
 	}

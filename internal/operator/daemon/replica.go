@@ -21,7 +21,7 @@ func RunReplica(ctx context.Context, o Options) error {
 	}
 	s := &supervisor[replicaRole]{Options: o, report: reportReplica}
 	s.start = s.mending(func() (*life[replicaRole], error) {
-		l, err := keep(&o, host.Config{Key: key, Listen: o.Config.Listen, Server: true}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
+		l, err := keep(&o, host.Config{Key: key, Listen: o.Config.Listen, Server: true}, kv.Open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
 			r, err := replica.Start(h, replica.Config{Key: key.Public(), DB: db, Genesis: genesis, Peers: o.coordinators(), Early: true})
 			if err == nil {
 				h.Favour(func(peer trust.PublicKey) bool { return r.Ledger().State().Authority().Lists(peer) })

@@ -22,7 +22,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	s := &supervisor[signerRole]{Options: o, report: reportSigner}
 	past := &memory{Options: &o}
 	s.start = s.mending(func() (*life[signerRole], error) {
-		l, err := keep(&o, host.Config{Key: keys.Sealing, Server: true}, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
+		l, err := keep(&o, host.Config{Key: keys.Sealing, Server: true}, kv.Open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
 			r, err := signer.Start(h, signer.Config{
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: genesis,
 				Past: past.recall(), Remember: past.remember, Coordinators: o.coordinators(),
