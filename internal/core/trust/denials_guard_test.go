@@ -143,3 +143,14 @@ func TestACarriedNoticeOutlastsARecovery(t *testing.T) {
 	b.commit(b.Change(func(*trust.Change) {}))
 	b.want("after a change that could have revoked it", set)
 }
+
+func TestANodeThatHasMissedARefillAccusesNobody(t *testing.T) {
+	b := newBoard(t, 1, denialBudget+1)
+	b.seal(1, 0, 1, 2)
+	behind := b.set(trust.NewDenialIn(1, b.ID, 1, b.Signers[1].Signing, b.machines[3].Target(), 1))
+	if b.want("beyond the budget that it knows", behind); behind.Trouble().Any() {
+		t.Errorf("it reports %+v", behind.Trouble())
+	}
+	b.commit(b.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{1} }))
+	b.want("after the refill", behind, 3)
+}

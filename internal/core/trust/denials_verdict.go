@@ -196,12 +196,13 @@ type Trouble struct {
 
 // Trouble reports on the set.
 func (set *Denials) Trouble() (t Trouble) {
-	t.Lapsed = set.machines(func(_ *known, t Target) bool { return !set.Blocks(t) })
+	t.Lapsed = set.machines(func(k *known, t Target) bool { return !set.Blocks(t) && !set.early(k) })
 	t.Carried = set.machines(func(k *known, _ Target) bool { return k.open && k.Kind == DenyCarried })
 	for _, id := range set.head.Authority().ActiveIDs() {
-		if _, beyond := set.Lone(id); set.Stolen(id) {
+		beyond := func(k *known) bool { return !set.withinBudget(k) && !set.head.Gone(k.Targets[0]) && !set.early(k) }
+		if set.Stolen(id) {
 			t.Stolen = append(t.Stolen, id)
-		} else if set.overran(id) || slices.ContainsFunc(beyond, func(t Target) bool { return !set.head.Gone(t) }) {
+		} else if set.overran(id) || slices.ContainsFunc(set.queues[id], beyond) {
 			t.Overspent = append(t.Overspent, id)
 		}
 	}
@@ -211,6 +212,11 @@ func (set *Denials) Trouble() (t Trouble) {
 		}
 	}
 	return t
+}
+
+// early reports whether an open denial is of an epoch that the node has yet to reach. Its signer's budget may have been refilled for it.
+func (set *Denials) early(k *known) bool {
+	return k.open && k.Kind == DenyLone && k.Epoch > set.head.Authority().Epoch
 }
 
 // Any reports whether there is any trouble.

@@ -198,7 +198,7 @@ func (l *link) fromOutsider(message wire.Message) wire.Message {
 			return nil
 		}
 	case *wire.Submit:
-		l.foreign = l.foreign || m.Update.Machine.Identity != l.key
+		l.foreign = l.foreign || m.Update.Machine.Identity != l.key && !l.isRemovedBy(&m.Update)
 	}
 	if isRequest(message) {
 		l.hold(message)
@@ -281,4 +281,14 @@ func (l *link) sponsor(guests []trust.PublicKey) {
 		g.sponsors = append(g.sponsors, l)
 	}
 	g.Review()
+}
+
+// isRemovedBy reports whether an update is a change for the very epoch in which the other end stopped being a signer.
+func (l *link) isRemovedBy(u *trust.Update) bool {
+	head := l.guard.cfg.Head()
+	if u.Change == nil || head == nil {
+		return false
+	}
+	epoch := int(u.Change.Authority.Epoch)
+	return epoch > 0 && epoch < len(head.Epochs) && head.Epochs[epoch-1].Summary.Authority.Lists(l.key) && !head.Epochs[epoch].Summary.Authority.Lists(l.key)
 }

@@ -1,10 +1,15 @@
 package signer
 
 import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/ledger"
 )
 
@@ -19,6 +24,7 @@ func (s *Signer) Disable(secret trust.Secret) error {
 // dateDenials signs again those of its own that 0.6.0 left in force, since no node takes them as they are.
 // Their epoch is unknown, and every start must give the same bytes.
 func (s *Signer) dateDenials() error {
+	s.dateNotices()
 	id, err := s.id()
 	for _, d := range s.Denials().All() {
 		if err == nil && d.Kind == trust.DenyUndated && d.Signer == id && s.Denials().Enforces(d.ID()) {
@@ -52,8 +58,30 @@ func (s *Signer) sealDenials() {
 		case trust.DenyApproved:
 			s.standByToSeal(d)
 		case trust.DenyCarried:
-			s.approveDenied(d, d.Targets) // not alone, even for a notice of its own: it may have missed the pardon
+			if s.noticesAreCurrent() {
+				s.approveDenied(d, d.Targets) // not alone, even for a notice of its own: it may have missed the pardon
+			}
 		}
+	}
+}
+
+// noticesAreCurrent reports whether the log still stands where the notices of 0.5.0 were stored. A store that is
+// behind, or from a backup, may be older than their pardon, and so may those of enough others to revoke.
+func (s *Signer) noticesAreCurrent() bool {
+	row, err := s.disk.Get([]byte(noticesKey))
+	return err == nil && bytes.Equal(row, binary.AppendUvarint(nil, s.state().Height()))
+}
+
+func (s *Signer) dateNotices() {
+	carried := slices.ContainsFunc(s.Denials().All(), func(d *trust.Denial) bool { return d.Kind == trust.DenyCarried })
+	if _, err := s.disk.Get([]byte(noticesKey)); carried && (errors.Is(err, kv.ErrNotFound) || s.cfg.Past.Restored) {
+		height := s.state().Height()
+		if s.cfg.Past.Restored {
+			height = math.MaxUint64
+		}
+		var batch kv.Batch
+		batch.Set([]byte(noticesKey), binary.AppendUvarint(nil, height))
+		s.disk.Put(&batch)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 )
 
@@ -38,7 +39,9 @@ func (o *outbox) AwaitSaved(height uint64, done func(error)) {
 			o.AwaitSaved(height-1, done)
 			return
 		}
-		call := o.client.AwaitReceipt(&sealed.Entries[0].Update, func() { r.note(height) })
+		// A signer that the block removes is given a receipt only for that change.
+		at := max(0, slices.IndexFunc(sealed.Entries, func(e trust.Entry) bool { return e.Update.Change != nil }))
+		call := o.client.AwaitReceipt(&sealed.Entries[at].Update, func() { r.note(height) })
 		r.awaited[height] = &awaitedReceipt{call, []func(error){done}}
 	case len(block.waiters) >= maxApplicants:
 		done(ErrBusy)

@@ -25,6 +25,7 @@ const (
 	arrivalPrefix  = "Sa" // by height: when the signer came to hold a vouch
 	timedPrefix    = "Sq" // by the other signers' time, then height: vouches from that height had come
 	timedKey       = "Sh" // the height up to which vouches have those rows
+	noticesKey     = "Sn" // the height at which it first held notices of 0.5.0
 	// "Si" is taken by rows that nothing reads.
 
 	retractionPrefix = "Sr" // by signer: the approvals that it has taken back

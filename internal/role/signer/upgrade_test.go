@@ -14,28 +14,29 @@ import (
 // upgraded starts the first signers and a replica on stores that 0.5.0 wrote. Signer 0 had noticed
 // machines 0 and 1, and machine 1 was pardoned. Signer 1 had proposed to pardon machine 0, and to revoke machine 2.
 func upgraded(t *testing.T, signers int) (c *cluster, targets []trust.Target) {
-	var stores [3][][2][]byte
 	net := trusttest.New(1, 4)
 	for _, m := range net.Enrol(0, "depot", 3) {
 		targets = append(targets, net.Credential(m).Target())
 	}
 	c = startCluster(t, net, 1)
-	c.check(json.Unmarshal(trusttest.Must(os.ReadFile("testdata/notices-0.5.0.json")), &stores))
-	store := func(i int) *kv.Memory {
-		db, batch := kv.NewMemory(), new(kv.Batch)
-		for _, row := range stores[i] {
-			batch.Set(row[0], row[1])
-		}
-		c.check(db.Write(batch))
-		return db
-	}
 	c.stopReplicas()
-	c.replicas[0].db = store(2)
+	c.replicas[0].db = storeOf050(c, 2)
 	for i := range signers {
-		c.signers[i].restartWith(store(i))
+		c.signers[i].restartWith(storeOf050(c, i))
 	}
 	c.startReplicas()
 	return c, targets
+}
+
+func storeOf050(c *cluster, i int) *kv.Memory {
+	var stores [3][][2][]byte
+	c.check(json.Unmarshal(trusttest.Must(os.ReadFile("testdata/notices-0.5.0.json")), &stores))
+	db, batch := kv.NewMemory(), new(kv.Batch)
+	for _, row := range stores[i] {
+		batch.Set(row[0], row[1])
+	}
+	c.check(db.Write(batch))
+	return db
 }
 
 func TestStoredNoticesAreSealedByTheSignersThatHoldThem(t *testing.T) {
