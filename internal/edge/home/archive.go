@@ -9,7 +9,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"meshlock/internal/edge/disk"
 )
@@ -18,22 +22,16 @@ import (
 // of gzip catches one that is cut short or damaged. It is not compressed, which would
 // save 2% of a store and take most of the time.
 
-// Archive writes a backup to a new file. The store comes from the folder named,
-// which is a snapshot or, while nothing runs here, the directory itself.
-func (d Dir) Archive(path, folder string, withKeys bool) error {
-	names := []string{configFile, cardFile, genesisFile}
-	if d.HasPermits() {
-		names = append(names, permitsFile)
-	}
+// Archive writes a backup to a new file, which gets its name only once it is whole. The files
+// of the store are those of store, which is a snapshot or, while nothing runs here, the directory itself.
+func (d Dir) Archive(path string, store Dir, files []string, withKeys bool) error {
+	names := []string{configFile, cardFile}
+	optional := []string{genesisFile, permitsFile}
 	if withKeys {
-		names = append(names, filepath.Base(d.KeysPath()))
+		names, optional = append(names, filepath.Base(d.KeysPath())), append(optional, keySumFile)
 	}
-	store := Dir(d.Path(folder))
-	entries, err := os.ReadDir(store.Data())
-	if err != nil {
-		return err
-	}
-	return create(path, 0o600, func(file io.Writer) error {
+	names = append(names, slices.DeleteFunc(optional, func(name string) bool { return !exists(d.Path(name)) })...)
+	return publish(path, func(file io.Writer) error {
 		packed, _ := gzip.NewWriterLevel(file, gzip.NoCompression) // fails only for a bad level
 		w := tar.NewWriter(packed)
 		for _, name := range names {
@@ -41,13 +39,37 @@ func (d Dir) Archive(path, folder string, withKeys bool) error {
 				return err
 			}
 		}
-		for _, entry := range entries {
-			if err := store.pack(w, dataFolder+"/"+entry.Name()); err != nil {
+		for _, name := range files {
+			if err := store.pack(w, dataFolder+"/"+name); err != nil {
 				return err
 			}
 		}
 		return errors.Join(w.Close(), packed.Close())
 	})
+}
+
+// publish is create for a file that takes long to fill. What a killed process leaves is hidden, and the next try removes it.
+func publish(path string, fill func(io.Writer) error) error {
+	folder, prefix := filepath.Dir(path), "."+filepath.Base(path)+".partial-"
+	taken := &fs.PathError{Op: "open", Path: path, Err: syscall.EEXIST}
+	if sweep(folder, prefix); exists(path) {
+		return taken
+	}
+	file, err := os.CreateTemp(folder, prefix)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer release(file)
+	_ = unix.Flock(int(file.Fd()), unix.LOCK_EX) // without it, another try could only make this one fail
+	if err := errors.Join(fill(file), file.Sync()); err != nil {
+		return err
+	} else if exists(path) {
+		return taken
+	} else if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return disk.Dir(folder).SyncDir()
 }
 
 func (d Dir) pack(w *tar.Writer, name string) error {
@@ -57,7 +79,7 @@ func (d Dir) pack(w *tar.Writer, name string) error {
 	}
 	defer file.Close()
 	info, err := file.Stat()
-	if err != nil || info.IsDir() {
+	if err != nil {
 		return err
 	}
 	if err := w.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: info.Size(), ModTime: info.ModTime()}); err != nil {
@@ -67,24 +89,54 @@ func (d Dir) pack(w *tar.Writer, name string) error {
 	return err
 }
 
+// CardOfBackup returns the card of the node that a backup was made of.
+func CardOfBackup(path string) (card Card, err error) {
+	err = eachInBackup(path, func(name string, content io.Reader) (bool, error) {
+		if name != cardFile {
+			return true, nil
+		}
+		data, err := ReadAll(content, cardFile)
+		if err != nil {
+			return false, err
+		}
+		cards, err := ParseCards(data)
+		if err == nil {
+			card = cards[0]
+		}
+		return false, err
+	})
+	if err == nil && card.Role == "" {
+		err = fmt.Errorf("%s is not a whole meshlock backup: it holds no card", path)
+	}
+	return card, err
+}
+
 // Unpack fills an empty directory from a backup.
 func (d Dir) Unpack(path string) error {
+	return eachInBackup(path, func(name string, content io.Reader) (bool, error) {
+		if err := os.MkdirAll(filepath.Dir(d.Path(name)), 0o700); err != nil {
+			return false, err
+		}
+		return true, create(d.Path(name), 0o600, copying(content))
+	})
+}
+
+// eachInBackup visits a backup's files, until visit returns false or an error.
+func eachInBackup(path string, visit func(name string, content io.Reader) (bool, error)) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := os.Mkdir(d.Data(), 0o700); err != nil {
-		return err
-	}
 	info, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	if err := d.unpack(file, info.Size()); err != nil {
+	err = unpack(file, info.Size(), visit)
+	if _, system := errors.AsType[syscall.Errno](err); err != nil && !system {
 		return fmt.Errorf("%s is not a whole meshlock backup: %w", path, err)
 	}
-	return nil
+	return err
 }
 
 // A store is mostly keys and signatures, which do not shrink. These keep a small file from filling the disk.
@@ -95,7 +147,7 @@ const (
 	minFile    = 64 << 10
 )
 
-func (d Dir) unpack(file io.Reader, size int64) error {
+func unpack(file io.Reader, size int64, visit func(string, io.Reader) (bool, error)) error {
 	room := maxExpansion*size + maxPadding
 	packed, err := gzip.NewReader(file)
 	if err != nil {
@@ -111,17 +163,13 @@ func (d Dir) unpack(file io.Reader, size int64) error {
 			return err
 		}
 		base := strings.TrimPrefix(header.Name, dataFolder+"/")
-		if header.Typeflag != tar.TypeReg || !fs.ValidPath(base) || strings.Contains(base, "/") {
+		if header.Typeflag != tar.TypeReg || !fs.ValidPath(base) || strings.Contains(base, "/") || header.Name == dataFolder {
 			return fmt.Errorf("it holds %q", header.Name)
 		}
 		if room -= max(header.Size, minFile); room < 0 {
 			return errors.New("it unpacks to far more than its size")
 		}
-		err = create(d.Path(header.Name), 0o600, func(w io.Writer) error {
-			_, err := io.Copy(w, r)
-			return err
-		})
-		if err != nil {
+		if more, err := visit(header.Name, r); err != nil || !more {
 			return err
 		}
 	}
@@ -132,34 +180,3 @@ func (d Dir) HasKeys() bool { return exists(d.KeysPath()) }
 
 // HasPermits reports whether the directory holds a file of permits.
 func (d Dir) HasPermits() bool { return exists(d.Permits()) }
-
-// Adopt takes the store of an unpacked backup that lies inside the directory.
-// A directory without keys also takes the backup's keys and settings. The old
-// store, if there is one, is moved into aside.
-func (d Dir) Adopt(backup Dir, aside string, withPermits bool) error {
-	if card, _ := backup.Card(); card.Role == Signer {
-		past := d.Past()
-		past.Height, past.Restored = max(past.Height, 1), true
-		if err := d.SavePast(past); err != nil {
-			return err
-		}
-	}
-	if exists(d.Data()) {
-		if err := os.Rename(d.Data(), d.Path(aside)); err != nil {
-			return err
-		}
-	}
-	names := []string{genesisFile, dataFolder}
-	if withPermits {
-		names = append(names, permitsFile)
-	}
-	if !d.HasKeys() {
-		names = append(names, configFile, cardFile, filepath.Base(backup.KeysPath()))
-	}
-	for _, name := range names {
-		if err := os.Rename(backup.Path(name), d.Path(name)); err != nil {
-			return err
-		}
-	}
-	return disk.Dir(d).SyncDir()
-}

@@ -3,8 +3,6 @@ package home
 import (
 	"os"
 	"slices"
-
-	"meshlock/internal/edge/disk"
 )
 
 // Two damaged stores are kept: the first, which may hold what no later one
@@ -23,13 +21,7 @@ func (d Dir) ReplaceDamaged(fresh string) (aside string, err error) {
 	if err := os.RemoveAll(aside); err != nil {
 		return "", err
 	}
-	if err := os.Rename(d.Data(), aside); err != nil {
-		return "", err
-	}
-	if err := os.Rename(fresh, d.Data()); err != nil {
-		return "", err
-	}
-	return aside, disk.Dir(d).SyncDir()
+	return aside, d.replaceStore(fresh, aside)
 }
 
 // Damaged lists the stores that were set aside and that nobody has deleted.

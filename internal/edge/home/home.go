@@ -2,11 +2,12 @@
 //
 //	config.json   the role and its settings
 //	keys.json     private keys; keys.age instead when they are encrypted
+//	keys.sum      a checksum of keys.age, from when it was last opened
 //	card.json     the public keys, to hand to whoever names this node in the log
 //	genesis       the network that this node belongs to
 //	data/         the store
 //	data-damaged* stores that were found damaged, and set aside
-//	held-a-log    says that a signer's store has held blocks
+//	held-a-log    how far a signer's store has come, and whether it was restored
 //	permits.json  a signer's permits
 //	lock          held by the one process that runs here
 //	control.sock  see package control

@@ -78,10 +78,16 @@ func (d Dir) EncryptSignerKeys(keys SignerKeys, passphrase string) error {
 
 func (k SignerKeys) seeds() seeds { return seeds{Signing: k.Signing.Seed(), Sealing: k.Sealing.Seed()} }
 
+func (s seeds) text() []byte {
+	text, _ := json.Marshal(s) // hashes always encode
+	return text
+}
+
 func (d Dir) readSeeds(passphrase string) (seeds, error) {
-	data, err := ReadFile(d.KeysPath())
+	stored, err := ReadFile(d.KeysPath())
+	data := stored
 	if err == nil && d.Encrypted() {
-		data, err = decrypt(data, passphrase)
+		data, err = decrypt(stored, passphrase)
 		debug.FreeOSMemory() // scrypt's 256 MiB, which an idle process would keep
 	}
 	if err != nil {
@@ -91,6 +97,9 @@ func (d Dir) readSeeds(passphrase string) (seeds, error) {
 	if json.Unmarshal(data, &s) != nil { // its error could quote a secret
 		return seeds{}, fmt.Errorf("%s is damaged", d.KeysPath())
 	}
+	if d.Encrypted() {
+		d.noteKeySum(stored, s)
+	}
 	return s, nil
 }
 
@@ -98,16 +107,14 @@ func (d Dir) writeSeeds(s seeds, passphrase string) error {
 	if passphrase == "" {
 		return d.writeJSON(plainKeysFile, s)
 	}
-	data, err := json.Marshal(s)
+	sealed, err := encrypt(s.text(), passphrase)
 	if err == nil {
-		data, err = encrypt(data, passphrase)
-	}
-	if err == nil {
-		err = disk.Replace(disk.Dir(d), encryptedKeysFile, data)
+		err = disk.Replace(disk.Dir(d), encryptedKeysFile, sealed)
 	}
 	if err != nil {
 		return err
 	}
+	d.noteKeySum(sealed, s)
 	if err := os.Remove(d.Path(plainKeysFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -27,11 +27,14 @@ func (d Dir) Lock() (unlock func(), err error) {
 		return nil, fmt.Errorf("locking %s: %w", d, err)
 	}
 	d.clearScratch()
-	return func() {
-		// Closing alone would leave the lock with any child that is between fork and exec.
-		_ = unix.Flock(int(file.Fd()), unix.LOCK_UN)
-		file.Close()
-	}, nil
+	return func() { release(file) }, nil
+}
+
+// RemoveIfEmpty removes a directory that holds nothing but its lock, which the caller holds.
+func (d Dir) RemoveIfEmpty() {
+	if entries, err := os.ReadDir(string(d)); err == nil && len(entries) == 1 && os.Remove(d.Path(lockFile)) == nil {
+		os.Remove(string(d))
+	}
 }
 
 // lockPatience covers a process that was just killed: the kernel may remove its

@@ -50,9 +50,18 @@ func Open(dir string) (*Disk, error) { return OpenOn(vfs.Default, dir) }
 
 // OpenOn is Open on any file system.
 func OpenOn(fs vfs.FS, dir string) (*Disk, error) {
+	if err := renameStrays(fs, dir); err != nil {
+		return nil, fmt.Errorf("open %s: %w", dir, err)
+	}
+	d, _, err := open(fs, dir, false)
+	return d, err
+}
+
+func open(fs vfs.FS, dir string, readOnly bool) (*Disk, *pebble.Options, error) {
 	f := &fuse{FS: fs}
 	options := &pebble.Options{
 		FS:                 f,
+		ReadOnly:           readOnly,
 		Logger:             fuseLogger{f},
 		CacheSize:          cacheBytes,
 		MemTableSize:       memtableBytes,
@@ -63,21 +72,31 @@ func OpenOn(fs vfs.FS, dir string) (*Disk, error) {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
-	if err := renameStrays(fs, dir); err != nil {
-		return nil, fmt.Errorf("open %s: %w", dir, err)
-	}
+	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
 	if err == nil && f.failure() != nil {
 		_ = db.Close() // the failure says more
 	}
 	if err := f.check(err); err != nil {
-		// Pebble does not mark all damage as such: a table that is missing or cut short, for one.
-		if errno, system := errors.AsType[syscall.Errno](err); !system || errno == syscall.ENOENT {
-			err = fmt.Errorf("%w: %w", errUnreadable, err)
-		}
-		return nil, fmt.Errorf("open %s: %w", dir, err)
+		return nil, nil, fmt.Errorf("open %s: %w", dir, blame(err))
 	}
-	return &Disk{fuse: f, db: db}, nil
+	return &Disk{fuse: f, db: db}, options, nil
+}
+
+// blame marks what is no fault of the system as damage. Pebble does not mark all of that: a table that is missing or cut short, for one.
+func blame(err error) error {
+	if errno, system := errors.AsType[syscall.Errno](err); !system || errno == syscall.ENOENT {
+		return fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	return err
+}
+
+// OnFailure has failed called, from any goroutine, when the store fails. So a failure
+// that a reader or a compaction meets need not wait for the owner's next write.
+func (d *Disk) OnFailure(failed func(error)) {
+	if d.fuse.failed.Store(&failed); d.fuse.failure() != nil {
+		failed(d.fuse.failure())
+	}
 }
 
 // use runs one call into pebble. Any error but a missing key fails the store.

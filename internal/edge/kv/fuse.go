@@ -19,13 +19,16 @@ import (
 type fuse struct {
 	vfs.FS
 	blown  atomic.Pointer[error]
+	failed atomic.Pointer[func(error)]
 	copies sync.Map // directories of checkpoints under way, whose errors pebble handles
 }
 
 func (f *fuse) blow(err error) {
 	if err != nil {
 		err = fmt.Errorf("storage failed: %w", err)
-		f.blown.CompareAndSwap(nil, &err)
+		if f.blown.CompareAndSwap(nil, &err) && f.failed.Load() != nil {
+			(*f.failed.Load())(err)
+		}
 	}
 }
 

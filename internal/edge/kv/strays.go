@@ -38,17 +38,26 @@ var (
 // renameStrays renames the files that pebble would take for its own, and then find
 // damaged: a dated log, an editor's copy. None of them can hold a row.
 func renameStrays(files vfs.FS, dir string) error {
-	names, err := files.List(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	_, strays, err := listStrays(files, dir)
+	for _, name := range strays {
+		if err == nil {
+			err = files.Rename(files.PathJoin(dir, name), files.PathJoin(dir, strayPrefix+name))
+		}
+	}
+	return err
+}
+
+func listStrays(files vfs.FS, dir string) (names, strays []string, err error) {
+	if names, err = files.List(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, nil
 	} else if err != nil {
-		return err
+		return nil, nil, err
 	}
 	has := func(prefix string) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) && own.MatchString(name) })
 	}
 	if has("MANIFEST-") && !has("marker.manifest.") {
-		return nil // a lookalike may be the marker itself, without which pebble would start afresh
+		return names, nil, nil // a lookalike may be the marker itself, without which pebble would start afresh
 	}
 	used := numbering{others: []uint64{0}}
 	for _, name := range names {
@@ -60,17 +69,17 @@ func renameStrays(files vfs.FS, dir string) error {
 			used.others = append(used.others, numberIn(name))
 		}
 	}
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !lookalike.MatchString(name) }) {
-		path := files.PathJoin(dir, name)
-		stray, err := isStray(files, path, used)
-		if err == nil && stray {
-			err = files.Rename(path, files.PathJoin(dir, strayPrefix+name))
+	for _, name := range names {
+		if !lookalike.MatchString(name) {
+			continue
 		}
-		if err != nil {
-			return err
+		if stray, err := isStray(files, files.PathJoin(dir, name), used); err != nil {
+			return nil, nil, err
+		} else if stray {
+			strays = append(strays, name)
 		}
 	}
-	return nil
+	return names, strays, nil
 }
 
 // A numbering is that of a store's files. Pebble counts from 1, and gives no number twice.

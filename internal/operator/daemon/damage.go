@@ -3,14 +3,28 @@ package daemon
 import (
 	"errors"
 	"fmt"
-	"os"
 
+	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer"
 )
 
 func isDamage(err error) bool { return errors.Is(err, ledger.ErrDamaged) || kv.IsCorrupt(err) }
+
+// met returns the error of a command that has read the store beside the role. Damage ends the role, as if it had met that itself.
+func (s *supervisor[T]) met(err error) error {
+	if l, down := s.living(); down == nil {
+		endIfDamaged(l.host, err)
+	}
+	return err
+}
+
+func endIfDamaged(h *host.Host, err error) {
+	if isDamage(err) {
+		h.Post(func() { h.Fail(err) })
+	}
+}
 
 // mending wraps the start of a role that can fill an empty store from the others.
 // If the start finds damage, or the last run ended on some, it replaces the store.
@@ -33,20 +47,19 @@ func (s *supervisor[T]) mending(start func() (*life[T], error)) func() (*life[T]
 }
 
 func (o *Options) replaceStore() (aside string, err error) {
-	folder, err := o.Dir.NewScratch()
+	scratch, err := o.Dir.NewScratch()
 	if err != nil {
 		return "", err
 	}
-	path := o.Dir.Path(folder)
-	defer os.RemoveAll(path)
-	fresh, err := kv.Open(path)
+	defer scratch.Remove()
+	fresh, err := kv.Open(scratch.Data())
 	if err != nil {
 		return "", err
 	}
 	if err := errors.Join(salvage(o.Dir.Data(), fresh), fresh.Close()); err != nil {
 		return "", err
 	}
-	return o.Dir.ReplaceDamaged(path)
+	return o.Dir.ReplaceDamaged(scratch.Data())
 }
 
 // salvage keeps a signer's own rows. A replica's store has none.

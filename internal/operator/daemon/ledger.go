@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"time"
 
 	"meshlock/internal/core/codec"
@@ -69,7 +68,10 @@ func keep[T any](o *Options, config host.Config, open func(dir string) (*kv.Disk
 	}
 	config.Log = o.Log
 	release := func() { db.Close() }
-	return begin(config, release, func(h *host.Host) (*keeper[T], error) { return start(h, db, genesis) })
+	return begin(config, release, func(h *host.Host) (*keeper[T], error) {
+		db.OnFailure(func(err error) { endIfDamaged(h, err) })
+		return start(h, db, genesis)
+	})
 }
 
 func (o *Options) coordinators() (replicas []trust.Coordinator) {
@@ -86,7 +88,7 @@ func handleQuery[T, Q, R any](server *control.Server, s *supervisor[*keeper[T]],
 		if err == nil {
 			reply, err = answer()
 		}
-		return reply, classify(err)
+		return reply, classify(s.met(err))
 	})
 }
 
@@ -116,7 +118,8 @@ func ledgerRoutes[T confirmer](server *control.Server, s *supervisor[*keeper[T]]
 		if err != nil {
 			return nil, err
 		}
-		return k.Log(request) // reads only blocks, so it need not hold up the role
+		entries, err := k.Log(request) // reads only blocks, so it need not hold up the role
+		return entries, s.met(err)
 	})
 	control.Handle(server, control.BlocksRoute, func(ctx context.Context, after uint64) (control.Blocks, error) {
 		k, err := ask(ctx, s, func(k *keeper[T]) (query.View, error) { return k.view(), nil })
@@ -128,21 +131,21 @@ func ledgerRoutes[T confirmer](server *control.Server, s *supervisor[*keeper[T]]
 		for i := range blocks {
 			encoded[i] = codec.Encode(&blocks[i])
 		}
-		return encoded, err
+		return encoded, s.met(err)
 	})
 	control.Handle(server, control.SnapshotRoute, func(ctx context.Context, _ control.None) (string, error) {
 		db, err := await(ctx, s, func(k *keeper[T], done func(*kv.Disk, error)) { stored(k, done)(k.db, nil) })
 		if err != nil {
 			return "", err
 		}
-		folder, err := s.Dir.NewScratch()
+		scratch, err := s.Dir.NewScratch()
 		if err != nil {
 			return "", err
 		}
-		if err := db.Checkpoint(s.Dir.Path(filepath.Join(folder, "data"))); err != nil {
-			os.RemoveAll(s.Dir.Path(folder))
-			return "", err
+		if err := db.Checkpoint(scratch.Data()); err != nil {
+			scratch.Remove()
+			return "", s.met(err)
 		}
-		return folder, nil
+		return scratch.Release(), nil
 	})
 }

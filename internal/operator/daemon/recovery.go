@@ -28,7 +28,7 @@ func gapRoute[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 		gap := log.GapAt(after + 1)
 		landing, err := log.Landing(gap)
 		if err != nil {
-			return control.Gap{}, err
+			return control.Gap{}, s.met(err)
 		}
 		return control.Gap{Last: gap.End(), Records: audit.GapRecords(&gap.Order, landing)}, nil
 	})
