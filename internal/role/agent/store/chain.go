@@ -15,6 +15,8 @@ const maxBacklog = 512 << 10
 type Chain struct {
 	*File
 	config ChainConfig
+	// witness syncs HeightFile, soon after a head that may have shut a machine out.
+	witness *File
 
 	verified, stored *trust.State
 	// sight is the verified head with its evidence, and proved the durable one with what is durable of that.
@@ -54,6 +56,7 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 		j.Owe(Owed{j.owed.Denials, j.owed.Digest, height}) // it hung from heads that are lost
 	}
 	c.File, c.older = w.Add(c.prepare), max(h.front.Height(), j.legacy.excluded.to)
+	c.witness = w.Add(func() Write { return Write{Do: syncHeight} })
 	h.loaded, h.front, j.found = window{}, nil, entry{}
 	j.resized = func() {
 		if c.sight.Height() > c.stored.Height() {
@@ -158,7 +161,10 @@ func (c *Chain) prepare() Write {
 			kept = kept.across(ahead)
 			return err
 		},
-		Done: func(error) {
+		Done: func(err error) {
+			if err == nil && next.Height() > c.stored.Height() && shutsOut(c.stored, next, applied) {
+				c.witness.SaveIn(noteAfter)
+			}
 			for _, write := range first {
 				write.Done(firstErr)
 			}
@@ -171,6 +177,13 @@ func (c *Chain) prepare() Write {
 			}
 		},
 	}
+}
+
+// shutsOut reports whether a head may refuse a machine that the last one passed.
+func shutsOut(last, next *trust.State, applied []trust.Applied) bool {
+	return applied == nil || next.Authority().Epoch != last.Authority().Epoch || slices.ContainsFunc(applied, func(b trust.Applied) bool {
+		return slices.ContainsFunc(b.Effects, func(e trust.Effect) bool { return e.New == nil })
+	})
 }
 
 func (c *Chain) took(head *trust.State, applied []trust.Applied) {

@@ -63,12 +63,11 @@ type Loss struct {
 }
 
 // OpenHeads loads the newest head that can be verified from a genesis state. At
-// worst that is the genesis, and the loss says why. It fails only if the file
-// cannot be read, which may pass and so must not cost the head.
+// worst that is the genesis, and the loss says why. It fails only if readOrLose does.
 func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roster.Pool, random *rand.Rand) (*Heads, *Loss, error) {
 	h := &Heads{disk: d, state: genesis, share: 0.25 + random.Float64()/2, unsound: true}
 	h.noted = notedHeight(d, genesis.Network)
-	data, err := d.Read(HeadsFile)
+	data, err := readOrLose(d, HeadsFile, HeightFile)
 	missing := errors.Is(err, fs.ErrNotExist)
 	if err != nil && !missing {
 		return nil, nil, err

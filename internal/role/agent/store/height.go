@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"meshlock/internal/core/trust"
@@ -10,7 +11,7 @@ import (
 
 // HeightFile names a height that the file of heads has held durably. That tells
 // a damaged or shortened end from an unfinished write. It is written only after
-// that head's sync, so it needs none itself: whenever it reaches the disk it is true.
+// that head's sync, so whenever it reaches the disk it is true, and nothing waits for its own.
 const HeightFile = "height"
 
 // NoteHeight brings HeightFile up to the durable head.
@@ -26,6 +27,9 @@ func (h *Heads) NoteHeight() error {
 	h.noted = height
 	return nil
 }
+
+// syncHeight makes HeightFile durable. The power cut that would lose it may also ruin the end of the heads.
+func syncHeight(d disk.Disk) error { return errors.Join(d.Sync(HeightFile), d.SyncDir()) }
 
 // notedHeight returns 0 for a note that is missing, unreadable or torn, which
 // must stall nobody. So it does for another network's.

@@ -60,11 +60,11 @@ type item struct {
 func (it *item) is(kind entryKind) bool { return it.data[0] == byte(kind) }
 
 // OpenJournal loads all that can be read of a journal and of what it replaces, and says what is damaged.
-// Mark is the one that is kept with the machine's keys. It fails only if a file cannot be read.
+// Mark is the one that is kept with the machine's keys. It fails only if the disk cannot be read.
 func OpenJournal(w *Writer, network trust.Hash, mark uint64) (j *Journal, damage, err error) {
 	j = &Journal{log: &halves{disk: w.disk}, network: network, byKey: map[trust.Hash]*item{}, resized: func() {}}
 	j.enlarge, j.write, j.note = w.urgent.add(j.prepareRoom), w.urgent.add(j.prepare), w.Add(j.prepareNote)
-	data, err := w.disk.Read(JournalFile)
+	data, err := readOrLose(w.disk, JournalFile, NoteFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}
