@@ -107,7 +107,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, m.mesh.close, func(h *host.Host) (*machine, error) {
 		m.agent, err = agent.Start(h, agent.Config{
 			Disk: store, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.conditions,
-			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.relays.observer(),
+			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(),
 		})
 		return m, err
 	})

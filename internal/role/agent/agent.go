@@ -214,6 +214,7 @@ func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 func (a *Agent) enforceHead(applied []trust.Applied) {
 	last := a.head
 	a.head = a.feed.Sight()
+	a.carryOver(applied)
 	a.enforce()
 	a.tellEnforced(last, applied)
 	a.locate(applied)
@@ -249,7 +250,7 @@ func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 func (a *Agent) enforce() {
 	wasOff := a.lockOff
 	a.lockOff = a.denials.LockOff()
-	a.part(a.peers.apply(&a.view))
+	a.reviewPeers()
 	if a.lockOff != wasOff {
 		a.env.Log().Warn("the lock was switched", "on", !a.lockOff)
 		if tell := a.cfg.Observer.Lock; tell != nil {
