@@ -160,7 +160,7 @@ func (j *joining) ended(word *wire.Ended) {
 		return
 	}
 	a := j.agent
-	if a.keys.enrolment.Token.Grant.SignedBy(a.verifier, a.keys.network, word.Issuer) &&
+	if a.keys.enrolment.Token.IssuedBy(a.verifier, word.Issuer) &&
 		a.verifier.Verify(word.Issuer, wire.EndedStatement(a.keys.network, a.identity.Public()), word.Signature) {
 		j.call.Cancel()
 		a.keys.enrolment = &Enrolment{Name: a.keys.enrolment.Name, Depot: a.keys.enrolment.Depot}
