@@ -135,7 +135,7 @@ func (a *app) logCommand() *cobra.Command {
 			return a.print(log, func() { a.printLog(log) })
 		}),
 	}
-	cmd.Flags().IntVarP(&limit, "limit", "n", 50, "the most updates to list")
+	cmd.Flags().IntVarP(&limit, "limit", "n", 50, "how many updates to list; the last block is always listed whole")
 	cmd.Flags().Uint64Var(&before, "before", 0, "list only updates below this `height`")
 	return a.withLocal(cmd)
 }
@@ -150,9 +150,19 @@ func (a *app) readLog(before uint64, limit int) ([]control.LogEntry, error) {
 		}
 		log, before = append(log, page...), page[len(page)-1].Height
 		if len(log) >= limit || before == 0 {
-			return log[:min(limit, len(log))], nil
+			return wholeBlocks(log, limit), nil
 		}
 	}
+}
+
+// wholeBlocks cuts a log after the block that reaches the limit, so that going on with --before skips nothing.
+func wholeBlocks(log []control.LogEntry, limit int) []control.LogEntry {
+	for n := limit; n < len(log); n++ {
+		if log[n].Height != log[n-1].Height {
+			return log[:n]
+		}
+	}
+	return log
 }
 
 func (a *app) printLog(log []control.LogEntry) {
