@@ -44,13 +44,16 @@ func (w *Writer) Close() error {
 
 var errCutShort = errors.New("the file is cut short")
 
+// ErrNotALog reports a file of another kind.
+var ErrNotALog = errors.New("not an exported meshlock log")
+
 type reader struct{ in *bufio.Reader }
 
 func newReader(in io.Reader) (reader, error) {
 	r := reader{bufio.NewReaderSize(in, 1<<20)}
 	line := make([]byte, len(magic))
 	if _, err := io.ReadFull(r.in, line); err != nil || string(line) != magic {
-		return r, errors.New("not an exported meshlock log")
+		return r, ErrNotALog
 	}
 	return r, nil
 }

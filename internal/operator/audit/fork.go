@@ -2,6 +2,7 @@ package audit
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"meshlock/internal/core/armor"
@@ -50,11 +51,14 @@ type ForkReport struct {
 	SameRound bool `json:"same_round"`
 }
 
+// ErrUnreadable reports a file that is not the evidence of a fork, or is damaged.
+var ErrUnreadable = errors.New("it cannot be read")
+
 // VerifyFork checks an exported fork from the genesis on.
 func VerifyFork(text []byte, network trust.Hash) (*ForkReport, error) {
 	var file forkFile
 	if err := armor.Decode(text, forkLabel, &file); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	} else if len(file.epochs) == 0 {
 		return nil, errors.New("it lacks the genesis")
 	}

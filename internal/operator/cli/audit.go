@@ -202,6 +202,8 @@ func (a *app) audit(path, networkText, at string) (*audit.Result, error) {
 		return nil, control.Errorf(control.Refused, "the log verifies, but %v", gap).WithHint("give --at %d, or %d or above", gap.Before.Height, gap.Last.Height)
 	}
 	switch {
+	case errors.Is(err, audit.ErrNotALog):
+		return nil, invalid("%s is %v", path, err)
 	case err != nil:
 		return nil, control.Errorf(control.Refused, "%s does not verify: %v", path, err)
 	case point.Height != math.MaxUint64 && point.Height > result.Head.Height():

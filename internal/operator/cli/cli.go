@@ -7,7 +7,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,6 +66,10 @@ func register(group string, builders ...func(*app) *cobra.Command) {
 func Main(ctx context.Context, args []string, in io.Reader, out, errOut io.Writer) int {
 	a := &app{ctx: ctx, in: in, out: &terminal.Sticky{W: out}, errOut: errOut}
 	root := a.root()
+	root.InitDefaultCompletionCmd()
+	if completion, _, err := root.Find([]string{"completion"}); err == nil {
+		a.family(completion)
+	}
 	root.SetArgs(args)
 	cmd, err := root.ExecuteC()
 	if err == nil {
@@ -73,9 +79,17 @@ func Main(ctx context.Context, args []string, in io.Reader, out, errOut io.Write
 		return 0
 	}
 	if !a.parsed {
+		a.json = a.json || asksForJSON(args) // parsing stops at the first fault
 		err = control.Errorf(control.Invalid, "%s", strings.TrimSpace(err.Error())).WithHint("see `%s --help`", cmd.CommandPath())
 	}
 	return a.report(err)
+}
+
+func asksForJSON(args []string) bool {
+	if end := slices.Index(args, "--"); end >= 0 {
+		args = args[:end]
+	}
+	return slices.Contains(args, "--json") || slices.Contains(args, "--json=true")
 }
 
 // Root returns the command tree, for generating manual pages and completions.
@@ -97,6 +111,13 @@ To set it up:     meshlock init --help`,
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		DisableAutoGenTag: true,
+		PersistentPreRunE: func(*cobra.Command, []string) error {
+			if a.timeout <= 0 {
+				return errors.New("--timeout must be above zero")
+			}
+			return nil
+		},
+		RunE: a.listMembers,
 	}
 	root.SetIn(a.in)
 	root.SetOut(a.out)
@@ -132,11 +153,19 @@ func (a *app) run(body func(args []string) error) func(*cobra.Command, []string)
 // not a page of help and success.
 func (a *app) family(cmd *cobra.Command, members ...func(*app) *cobra.Command) *cobra.Command {
 	cmd.Args = cobra.NoArgs
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	cmd.RunE = a.listMembers
 	for _, build := range members {
 		cmd.AddCommand(build(a))
 	}
 	return cmd
+}
+
+// listMembers prints a family's help, which is no result.
+func (a *app) listMembers(cmd *cobra.Command, _ []string) error {
+	if a.json {
+		return errors.New("a command is missing")
+	}
+	return cmd.Help()
 }
 
 // call makes one control call within --timeout.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -42,6 +41,9 @@ the others to be up. The secret spreads from there, so it is spent.
 		Args: noSecretArgument,
 		RunE: a.run(func([]string) error {
 			secret, err := a.readDisablement(secretFile)
+			if err == nil && wait {
+				err = a.checkCanPoll()
+			}
 			if err == nil {
 				err = a.checkSpendable(secret)
 			}
@@ -60,6 +62,15 @@ the others to be up. The secret spreads from there, so it is spent.
 	secretFileFlag(cmd, &secretFile)
 	waitFlag(cmd, &wait)
 	return cmd
+}
+
+func (a *app) checkCanPoll() error {
+	status, err := call(a, a.client(anyRole...), control.StatusRoute, control.None{})
+	if err == nil && status.Role == string(home.Agent) {
+		return invalid("only a signer or replica can ask the others, so --wait does not work on a machine; nothing was changed").
+			WithHint("leave --wait out, and run `meshlock fleet` on a signer or replica")
+	}
+	return err
 }
 
 // checkSpendable needs no quorum to accept a secret. It asks one before it calls a
@@ -86,7 +97,7 @@ func (a *app) reportDisabled(secret trust.Secret, wait bool) (err error) {
 		if result.Enforcement, err = a.awaitEnforcement(a.ledger(), true); control.IsFleetBusy(err) {
 			return err
 		} else if err != nil {
-			return fmt.Errorf("the lock is off on this node, but only a signer or replica can ask the others: %w", err)
+			return control.Errorf(control.Unavailable, "the lock is off on this node, but the others could not be asked: %v", err)
 		}
 	}
 	err = a.print(result, func() {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -49,7 +50,9 @@ func (a *app) forkCheck() *cobra.Command {
 				return err
 			}
 			report, err := audit.VerifyFork(text, network)
-			if err != nil {
+			if errors.Is(err, audit.ErrUnreadable) {
+				return invalid("%s proves no fork: %v", args[0], err)
+			} else if err != nil {
 				return control.Errorf(control.Refused, "%s proves no fork: %v", args[0], err)
 			}
 			return a.print(report, func() { a.printFork(report) })

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
@@ -100,7 +101,7 @@ func classifyLocal(err error, failure *control.Error) {
 		failure.Code = control.Refused
 	case errors.Is(err, fs.ErrPermission):
 		failure.Code = control.Forbidden
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EISDIR), errors.Is(err, syscall.ENOTDIR), errors.Is(err, fs.ErrInvalid):
 		failure.Code = control.Invalid
 	case errors.Is(err, fs.ErrExist):
 		failure.Code, failure.Hint = control.Invalid, "meshlock does not overwrite it; choose another path"

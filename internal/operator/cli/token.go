@@ -316,7 +316,7 @@ func (a *app) findTokens(client *control.Client, names []string, tokenFile strin
 			continue
 		}
 		var id trust.PublicKey
-		if id.UnmarshalText([]byte(name)) != nil { // name may be a token given by mistake, so it is not quoted
+		if id.UnmarshalText([]byte(name)) != nil || id == (trust.PublicKey{}) { // name may be a token given by mistake, so it is not quoted
 			return w, control.Errorf(control.NotFound, "argument %d is not the ID or label of a token that this signer lists", i+1).
 				WithHint("`meshlock token list --all` shows them; if the signer has lost data since it issued this one, use --lost")
 		}

@@ -186,6 +186,8 @@ type Review struct {
 	CutOffKept bool      `json:"cut_off_kept,omitempty"`
 	Adopted    int       `json:"machines_adopted,omitempty"`
 	ShutOut    []Machine `json:"machines_shut_out,omitempty"`
+	// Unknown counts the machines that it may shut out too, whose voucher is unknown since a recovery.
+	Unknown int `json:"machines_unknown,omitempty"`
 	// DenialsEnded are the machines whose unsealed revocations the change ends.
 	DenialsEnded []Machine `json:"notices_ended,omitempty"`
 }

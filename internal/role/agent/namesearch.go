@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
+
+// ErrNameUnanswered means that no replica, and no machine that was asked, has said who has a name.
+var ErrNameUnanswered = errors.New("nobody who knows that name has answered")
 
 // replicasFirst is how long the replicas have to name a machine before others are asked.
 const replicasFirst = time.Second
@@ -34,7 +38,9 @@ func (a *Agent) lookUpName(name string, done func(*trust.Credential, error)) {
 	s := &nameSearch{agent: a, name: name, done: done}
 	s.call = a.client.Lookup(0, name, s.answered)
 	s.widen = a.env.After(replicasFirst, s.askMachines)
-	s.deadline = a.env.After(wantLimit, func() { s.end(nil, cmp.Or(a.ready(), s.problem, s.call.Problem())) })
+	s.deadline = a.env.After(wantLimit, func() {
+		s.end(nil, cmp.Or(a.ready(), s.problem, fmt.Errorf("%w: %w", ErrNameUnanswered, s.call.Problem())))
+	})
 }
 
 func (s *nameSearch) end(found *trust.Credential, err error) {
