@@ -45,6 +45,7 @@ type Denials struct {
 	forgotten []Hash
 	owed      map[SignerID][]Target
 	ended     []*Denial
+	sealed    map[uint32]*Denial
 }
 
 type known struct {
@@ -76,7 +77,7 @@ func (d *Denial) rankOfKind() DenialKind {
 
 // NewDenials returns an empty set at a head.
 func NewDenials(head *Sight) *Denials {
-	set := &Denials{head: head, whole: head.Whole(), owed: map[SignerID][]Target{}, count: count{takenPast: map[SignerID]int{}}}
+	set := &Denials{head: head, whole: head.Whole(), owed: map[SignerID][]Target{}, sealed: map[uint32]*Denial{}, count: count{takenPast: map[SignerID]int{}}}
 	set.Restore(nil)
 	return set
 }
@@ -91,8 +92,9 @@ func (set *Denials) Restore(denials []*Denial) {
 		all = append(all, &known{Denial: d, id: d.ID()})
 	}
 	slices.SortFunc(all, earlier)
-	*set = Denials{head: set.head, whole: set.whole, forgotten: set.forgotten, owed: set.owed, ended: set.ended, count: newCount(set.head, set.takenPast),
-		byID: map[Hash]*known{}, bySlot: map[uint32][]naming{}, unseen: map[uint64][]naming{}, queues: map[SignerID][]*known{}}
+	*set = Denials{head: set.head, whole: set.whole, forgotten: set.forgotten, owed: set.owed, ended: set.ended, sealed: set.sealed,
+		count: newCount(set.head, set.takenPast),
+		byID:  map[Hash]*known{}, bySlot: map[uint32][]naming{}, unseen: map[uint64][]naming{}, queues: map[SignerID][]*known{}}
 	var lone []*known
 	for _, k := range slices.CompactFunc(all, func(a, b *known) bool { return a.id == b.id }) {
 		set.byID[k.id] = k
@@ -301,6 +303,12 @@ func (set *Denials) Follow(next *Sight, applied []Applied) {
 		defer set.noteEnded(set.list(set.inForce), last)
 	}
 	set.head, set.whole = next, next.Whole()
+	for i := 0; i < len(applied) && newEpoch; i++ {
+		set.NoteSealed(RemovalIn(applied[i].Entries))
+	}
+	for i := 0; i < len(set.removals) && newEpoch; i++ {
+		set.NoteSealed(set.removals[i].Denial)
+	}
 	again := newEpoch || next.Authority().Epoch != last.Authority().Epoch || reportsLapses(lastWhole) && !reportsLapses(set.whole) ||
 		applied == nil && set.whole.Head() != lastWhole.Head() && len(set.byID) > set.spent
 	for i := 0; i < len(applied) && !again && len(set.byID) > set.spent; i++ {
@@ -374,7 +382,8 @@ func (set *Denials) Digest() (digest [8]byte) {
 
 // Clone returns a set that later changes to this one leave alone.
 func (set *Denials) Clone() *Denials {
-	clone := &Denials{head: set.head, whole: set.whole, byID: set.byID, owed: maps.Clone(set.owed), count: count{takenPast: maps.Clone(set.takenPast)}}
+	clone := &Denials{head: set.head, whole: set.whole, byID: set.byID, owed: maps.Clone(set.owed), sealed: maps.Clone(set.sealed),
+		count: count{takenPast: maps.Clone(set.takenPast)}}
 	clone.Restore(nil)
 	return clone
 }

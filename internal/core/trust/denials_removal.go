@@ -68,7 +68,9 @@ func (set *Denials) StillKept(d *Denial, id SignerID, roll Roll) []Revouch {
 	now := set.head.Authority().handOver(id)
 	return slices.DeleteFunc(slices.Clone(d.Change.Revouches), func(kept Revouch) bool {
 		k := roll(kept.Machine)
-		cuts := func(h *HandOver) bool { return k != nil && h.stolen() && (k.StandsIn() || k.Voucher == id && k.Vouched > h.CutOff.Height) }
+		cuts := func(h *HandOver) bool {
+			return k != nil && h.stolen() && (k.StandsIn() || k.Voucher == id && k.Vouched > h.CutOff.Height)
+		}
 		return cuts(now) && !before.Covers(now) || slices.ContainsFunc(set.anyRemovals, func(other *Denial) bool {
 			return cuts(other.Unmet(id, set.head)) && !other.Change.Keeps(kept.Machine)
 		})

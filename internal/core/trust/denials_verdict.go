@@ -17,7 +17,7 @@ func (set *Denials) Refuses(k *Credential) error {
 		}
 		// The gate may go by an entry from before the cut-off, since a page cannot tell a rotation from a re-vouch. The removal can.
 		at := cmp.Or(set.head.Showing(k), set.head.At(k.Slot))
-		if r.shutsOut(k, at) && set.countsAt(r, at) {
+		if r.shutsOut(k, at) && !set.repeats(r, k.Voucher) && set.countsAt(r, at) {
 			return ErrSignerSuspended
 		}
 	}

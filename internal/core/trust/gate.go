@@ -23,8 +23,8 @@ func (s *Sight) Current(k *Credential) error {
 		return at.Authority().honours(k).Err()
 	case !k.Target().occupies(entry):
 		return ErrNoSuchMachine
-	case at.earlier != nil && at.Authority().honours(k) == ErrVouchCutOff:
-		// It may have been re-vouched. A page does not tell a machine its new vouch, so the old one stands until a whole head does.
+	case at.earlier != nil && at.Authority().honours(k) == ErrVouchCutOff && at.mayHaveKept(k):
+		// A page does not tell a kept machine its new vouch, so the old one stands until a whole head does. The removal's denial refuses the others.
 		return at.earlier.Current(k)
 	default:
 		return ErrNotCurrent

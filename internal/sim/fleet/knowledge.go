@@ -159,16 +159,31 @@ func (t *fakeTunnel) mayOverlook(slot uint32, earlier, later uint64) bool {
 	truth := t.f.truthAt(later)
 	now := truth.slots[slot]
 	stays := now.identity == t.f.truthAt(earlier).slots[slot].identity && truth.trusts(slot, now.key)
-	return later == t.known.whole && stays || t.f.mayBeRevouched(slot, earlier, later)
+	return later == t.known.whole && stays || t.mayBeKept(slot, earlier, later)
 }
 
-// mayBeRevouched reports whether a slot's machine has another credential at a later height, where its
-// vouch of an earlier one is cut off. A page cannot tell it a new vouch, so it passes until a whole head does.
-func (f *fleet) mayBeRevouched(slot uint32, earlier, later uint64) bool {
-	t := f.truthAt(later)
-	old, now := f.truthAt(earlier).slots[slot], t.slots[slot]
-	handOver := t.authority.Signers[old.voucher].HandOver
-	return now.identity == old.identity && now != old && handOver != nil && old.vouched > handOver.CutOff.Height
+// mayBeKept reports whether the removal that has cut off a slot's vouch of an earlier height kept its machine. A page does not
+// tell that its new vouch, so the old one stands. Only a removal that kept others, and that nobody has shown, leaves it open.
+func (t *fakeTunnel) mayBeKept(slot uint32, earlier, later uint64) bool {
+	f := t.f
+	old, now := f.truthAt(earlier).slots[slot], f.truthAt(later).slots[slot]
+	cutOff := func(height uint64) bool {
+		handOver := f.truthAt(height).authority.Signers[old.voucher].HandOver
+		return handOver != nil && old.vouched > handOver.CutOff.Height
+	}
+	if now.identity != old.identity || now == old || !cutOff(later) {
+		return false
+	}
+	removal := later
+	for removal > earlier && cutOff(removal-1) {
+		removal--
+	}
+	if f.truthAt(removal).slots[slot].vouched == removal {
+		return true
+	}
+	keptOthers := slices.ContainsFunc(slices.Collect(maps.Values(f.truthAt(removal).slots)), func(o occupant) bool { return o.vouched == removal })
+	shown := t.agent != nil && slices.ContainsFunc(t.agent.Denials().Removals(), func(d *trust.Denial) bool { return d.Removes(old.voucher) != nil })
+	return keptOthers && !shown
 }
 
 func (t *fakeTunnel) checkEpoch() {
