@@ -67,13 +67,14 @@ func (m *moving) addressOn(link node.Link) netip.AddrPort {
 // check notices that the machine has moved.
 func (m *moving) check() {
 	a := m.agent
-	if a.ready() != nil || a.joining != nil || a.keys.credential != a.self.credential || m.address() == a.self.credential.Address {
+	if a.ready() != nil || m.address() == a.self.credential.Address {
 		return
 	}
 	if m.announcing == nil {
 		m.announce()
 	}
 	switch {
+	case a.joining != nil || a.keys.credential != a.self.credential: // the next key waits for the disk, which a hint does not
 	case m.address().IsValid():
 		if a.keys.submitted() == nil {
 			a.rotation.wanted = true
