@@ -59,6 +59,11 @@ func RunAgent(ctx context.Context, o Options) error {
 			done(exportFork(a.State(), a.Status().Fork))
 		})
 		handleEnrolled(server, d, control.DisableRoute, func(a *agent.Agent, secret trust.Secret, done func(control.None, error)) {
+			if a.Status().Standing == agent.StandingDeparted {
+				done(control.None{}, control.Errorf(control.Refused, "%v, so it has no link to spread the secret on", agent.ErrDeparted).
+					WithHint("the secret is not spent; give it on a member, a signer or a replica"))
+				return
+			}
 			err := a.Disable(secret)
 			a.Flush(func() { done(control.None{}, err) })
 		})
