@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
 	"meshlock/internal/core/trust"
 )
 
@@ -55,6 +57,8 @@ type route struct {
 	probed   time.Time
 	reported time.Time // the last event about it
 	first    firstHandshake
+	// unprompted counts the packets from it, other than TCP's, since the last for it.
+	unprompted int
 	// roundTrip is the path's, as the contact or the first handshake showed it at measured.
 	roundTrip time.Duration
 	measured  time.Time
@@ -88,6 +92,9 @@ func (t *Tunnel) route(packets [][]byte) *engine {
 }
 
 func (t *Tunnel) routeTo(to netip.Addr, packets [][]byte, now time.Time) {
+	if t.isParting(to) {
+		return
+	}
 	r := t.routes[to]
 	if r == nil {
 		if t.closed || !trust.MeshPrefix.Contains(to) || to == t.address || len(t.routes)-len(t.peers) >= maxWanted {
@@ -96,7 +103,7 @@ func (t *Tunnel) routeTo(to netip.Addr, packets [][]byte, now time.Time) {
 		r = t.newRoute(to)
 		t.wake(r, now)
 	}
-	r.sent, packets = now, t.narrow(packets)
+	r.sent, r.unprompted, packets = now, 0, t.narrow(packets)
 	if !r.ready || now.Sub(r.heard) > livelyFor {
 		t.hold(r, packets)
 	}
@@ -160,7 +167,9 @@ func (t *Tunnel) letIn(buffers [][]byte, offset int) (passed [][]byte, r *route)
 			t.heardFrom(r, now)
 		}
 		if source(packet) == r.address && !t.takeEcho(r, packet) {
-			clampSegments(packet)
+			if clampSegments(packet); header.IPv4(packet).TransportProtocol() != header.TCPProtocolNumber {
+				t.noteStream(r, now)
+			}
 			passed = append(passed, buffer)
 		}
 	}
@@ -170,7 +179,7 @@ func (t *Tunnel) letIn(buffers [][]byte, offset int) (passed [][]byte, r *route)
 // pass returns nil unless there is a peer at an address.
 func (t *Tunnel) pass(address netip.Addr) *route {
 	r := t.routes[address]
-	if r == nil || !r.admitted {
+	if r == nil || !r.admitted || t.isParting(address) {
 		return nil
 	}
 	r.passing.RLock()
@@ -227,6 +236,7 @@ func (t *Tunnel) expel(r *route) {
 	t.leavingAt[r.peer.Endpoint] = append(t.leavingAt[r.peer.Endpoint], r)
 	held := r.held
 	t.forget(r)
+	t.noteRemoval(r.address)
 	if len(held) > 0 && time.Since(r.sent) < holdFor {
 		next := t.newRoute(r.address)
 		next.sent = r.sent

@@ -122,6 +122,13 @@ type Tunnel struct {
 	splits    uint16 // numbers the packets that are sent in pieces
 	pings     map[uint64]ping
 
+	// connections is nil unless the device knows them.
+	connections           Connections
+	kept                  map[netip.Addr]kept
+	streams               map[netip.Addr]time.Time
+	parting               []netip.Prefix
+	removed, closedDevice chan struct{}
+
 	anyOpening         atomic.Bool
 	responses, records backlog
 }
@@ -153,6 +160,10 @@ func New(config Config) (*Tunnel, error) {
 		leavingAt: map[netip.AddrPort][]*route{},
 		routes:    map[netip.Addr]*route{},
 		opening:   map[netip.AddrPort]*route{},
+
+		streams:      map[netip.Addr]time.Time{},
+		removed:      make(chan struct{}, 1),
+		closedDevice: make(chan struct{}),
 	}
 	t.responses.maxWorkers, t.records.maxWorkers = runtime.GOMAXPROCS(0), 1 // WireGuard makes records under one lock
 	port, err := t.reservePort()
@@ -160,6 +171,9 @@ func New(config Config) (*Tunnel, error) {
 		return nil, fmt.Errorf("cannot open UDP port %d for WireGuard: %w", config.Listen.Port(), err)
 	}
 	t.config.Listen = netip.AddrPortFrom(config.Listen.Addr(), port)
+	if t.connections, _ = config.Device.(Connections); t.connections != nil {
+		go t.keep()
+	}
 	config.Device.Start(t.send)
 	return t, nil
 }
@@ -270,6 +284,7 @@ func (t *Tunnel) Close() (err error) {
 	t.closing.Do(func() {
 		began := time.Now()
 		err = t.config.Device.Close()
+		close(t.closedDevice)
 		t.flush(began)
 		t.shut()
 	})

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -26,22 +27,28 @@ type binding struct {
 	// Occupant is the roster's short mark of the machine, or nobody. It stands in
 	// for the identity of one that was given by address and has not answered yet.
 	Occupant string `json:"occupant,omitempty"`
+	// Height is one at which it held its slot. Marks repeat, but whoever follows it is admitted later.
+	Height uint64 `json:"height,omitempty"`
 }
 
 const (
 	nobody = "nobody"
 	// lastLook is the longest pause between looks for a machine that is not there yet.
 	lastLook = time.Minute
+	// newsPatience is how long a binding waits for a sign that the head is the newest.
+	newsPatience = 2 * time.Second
 )
 
 func (b binding) isSet() bool   { return b != binding{} }
 func (b binding) isExact() bool { return b.Identity != trust.PublicKey{} }
 
+func (b binding) isNamed(name string) bool { return trust.FoldName(b.Name) == trust.FoldName(name) }
+
 func (b binding) allows(found binding) bool {
 	if b.isExact() {
 		return b.Identity == found.Identity
 	}
-	return !b.isSet() || b.Occupant == found.Occupant
+	return !b.isSet() || b.Occupant == found.Occupant && (b.Height == 0 || found.Height <= b.Height)
 }
 
 func bindingPath(dir home.Dir, host string) string {
@@ -65,10 +72,11 @@ type target struct {
 	met    chan struct{} // closed if a connection is the first to learn the identity
 	stored binding       // what the disk holds
 
-	mu      sync.Mutex
-	bound   binding
-	alarm   string
-	problem string // the last one in the log
+	mu       sync.Mutex
+	bound    binding
+	alarm    string
+	problem  string // the last one in the log
+	unstored string // an alarm
 }
 
 func (d *agentDaemon) loadTarget(host string) *target {
@@ -85,7 +93,15 @@ func (d *agentDaemon) loadTarget(host string) *target {
 func (t *target) state() (bound binding, alarm string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.bound, t.alarm
+	return t.bound, cmp.Or(t.alarm, t.unstored)
+}
+
+func (t *target) noteStored(err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.unstored = ""; err != nil && !t.stored.isSet() {
+		t.unstored = fmt.Sprintf("forward: which machine %q leads to cannot be stored, so after a restart it would take whichever is there: %v", t.host, err)
+	}
 }
 
 func (t *target) refuse(reason string) string {
@@ -131,8 +147,9 @@ func (t *target) locate(ctx context.Context) (netip.Addr, error) {
 	}
 }
 
-func (t *target) meet(ctx context.Context, address netip.Addr) error {
-	found, err := awaitEnrolled(ctx, t.daemon, func(m *machine, done func(binding, error)) {
+// meet returns the machine at an address, once it has passed the gate.
+func (d *agentDaemon) meet(ctx context.Context, address netip.Addr) (binding, error) {
+	return awaitEnrolled(ctx, d, func(m *machine, done func(binding, error)) {
 		m.agent.Reach(address, func(peer agent.Peer, err error) {
 			if errors.Is(err, agent.ErrOwnAddress) {
 				peer.Credential, err = m.agent.Status().Credential, nil
@@ -140,6 +157,10 @@ func (t *target) meet(ctx context.Context, address netip.Addr) error {
 			done(identify(m.agent, peer.Credential), err)
 		})
 	})
+}
+
+func (t *target) meet(ctx context.Context, address netip.Addr) error {
+	found, err := t.daemon.meet(ctx, address)
 	if err != nil {
 		return err
 	}
@@ -150,7 +171,7 @@ func identify(a *agent.Agent, k *trust.Credential) binding {
 	if k == nil {
 		return binding{}
 	}
-	return binding{k.Name, k.Identity, occupantOf(a.Head(), k.Slot)}
+	return binding{k.Name, k.Identity, occupantOf(a.Head(), k.Slot), k.Admitted}
 }
 
 // occupantOf is empty for a slot that no machine is known to have had.
@@ -176,16 +197,17 @@ func (t *target) complain(err error) {
 // settle binds the target without waiting for a connection, which may come
 // only after the machine has gone, and stores the binding.
 func (t *target) settle(ctx context.Context) {
-	met := t.met
+	met, began := t.met, time.Now()
 	for pause := firstPause; ; pause = min(2*pause, lastLook) {
 		bound, _ := t.state()
 		if !bound.isSet() {
-			t.bind(ctx)
+			t.bind(ctx, time.Since(began) < newsPatience)
 			bound, _ = t.state()
 		}
 		if bound != t.stored {
 			data, _ := json.Marshal(bound) // it holds only text
-			if err := home.Replace(bindingPath(t.daemon.Dir, t.host), data); err == nil {
+			err := home.Replace(bindingPath(t.daemon.Dir, t.host), data)
+			if t.noteStored(err); err == nil {
 				t.stored = bound
 			} else if pause < lastLook {
 				t.daemon.Log.Warn("cannot yet store which machine a forward leads to", "to", t.host, "error", err)
@@ -205,16 +227,22 @@ func (t *target) settle(ctx context.Context) {
 }
 
 // bind needs no answer from the machine itself, which may be switched off.
-func (t *target) bind(ctx context.Context) {
+func (t *target) bind(ctx context.Context, patient bool) {
 	address, _ := netip.ParseAddr(t.host)
 	slot, byAddress := trust.SlotOf(address)
 	found, err := awaitEnrolled(ctx, t.daemon, func(m *machine, done func(binding, error)) {
-		if !byAddress {
+		own, head := m.agent.Status(), m.agent.Head()
+		switch remembered := m.agent.Remembered(t.host); {
+		case !byAddress && remembered == nil:
 			m.agent.Find(t.host, func(k *trust.Credential, err error) { done(identify(m.agent, k), err) })
-		} else if own := m.agent.Status(); own.NoTraffic != nil || own.Stale {
+		case own.NoTraffic != nil || own.Stale && patient:
 			done(binding{}, agent.ErrNotReady)
-		} else {
-			done(binding{Occupant: occupantOf(m.agent.Head(), slot)}, nil)
+		case !byAddress:
+			done(identify(m.agent, remembered), nil)
+		case occupantOf(head, slot) == "" || own.Stale && occupantOf(head, slot) == nobody:
+			done(binding{}, trust.ErrNoSuchMachine)
+		default:
+			done(binding{Occupant: occupantOf(head, slot), Height: head.At(slot).Height()}, nil)
 		}
 	})
 	t.mu.Lock()

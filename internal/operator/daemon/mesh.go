@@ -116,7 +116,13 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 	return m, nil
 }
 
-func (m *mesh) observer() agent.Observer { return m.relays.observer() }
+// observer ends programs' connections with the machines that the agent shuts out.
+func (m *mesh) observer() agent.Observer {
+	if m.device == nil {
+		return agent.Observer{Parted: m.Part}
+	}
+	return (&inherited{connected: m.device.Connected, part: m.Part}).observer()
+}
 
 func (m *mesh) close() {
 	if m.wgStatus != nil {

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -104,7 +103,7 @@ func (r *relays) listen(d *agentDaemon, plan relayPlan) error {
 		if err != nil {
 			return fmt.Errorf("socks: %w", err)
 		}
-		r.ServeSOCKS(listener, d.resolve)
+		r.ServeSOCKS(listener, d.meetByName)
 	}
 	for _, f := range plan.forwards {
 		listener, err := net.Listen("tcp", f.local)
@@ -121,6 +120,20 @@ func (r *relays) listen(d *agentDaemon, plan relayPlan) error {
 	return nil
 }
 
+// meetByName returns the address at which a machine has passed the gate under a name.
+// A replica's word for a name may be as old as this machine's head, and the address another's by now.
+func (d *agentDaemon) meetByName(ctx context.Context, name string) (netip.Addr, error) {
+	address, err := d.resolve(ctx, name)
+	if err != nil {
+		return address, err
+	}
+	found, err := d.meet(ctx, address)
+	if err == nil && !found.isNamed(name) {
+		err = agent.ErrUnknownName
+	}
+	return address, err
+}
+
 func (r *relays) targetOf(d *agentDaemon, host string) *target {
 	for _, t := range r.targets {
 		if trust.FoldName(t.host) == trust.FoldName(host) {
@@ -135,24 +148,6 @@ func (r *relays) targetOf(d *agentDaemon, host string) *target {
 func (r *relays) Close() error {
 	r.stop()
 	return r.Stack.Close()
-}
-
-// peerRemoved resets the connections with a machine that the gate now refuses.
-// Those with one that was idle, or has a new key, go on.
-func (r *relays) peerRemoved(peer agent.Peer, cause error) {
-	switch _, refused := errors.AsType[trust.Refusal](cause); {
-	case errors.Is(cause, agent.ErrDeparted):
-		r.Cut(trust.MeshPrefix)
-	case refused && !errors.Is(cause, trust.ErrNotCurrent):
-		r.Cut(netip.PrefixFrom(peer.Address(), peer.Address().BitLen()))
-	}
-}
-
-func (r *relays) observer() agent.Observer {
-	if r == nil {
-		return agent.Observer{}
-	}
-	return agent.Observer{PeerRemoved: r.peerRemoved}
 }
 
 func (r *relays) alarms() (alarms []string) {

@@ -140,6 +140,7 @@ func (m *machine) boot(env node.Env) error {
 		Enforced:    m.checkEnforced,
 		Evidence:    m.checkEvidence,
 		Denied:      m.config.Observer.Denied,
+		Parted:      m.config.Observer.Parted,
 		Rotation:    m.checkRotation,
 		Alarm:       func(alarm agent.Alarm) { m.alarms = append(m.alarms, alarm) },
 		PeerRefused: func(refusal agent.Refusal) { m.refusals = append(m.refusals, refusal) },

@@ -38,6 +38,14 @@ func (n *names) remember(k *trust.Credential) {
 	n.file.SaveIn(cacheDelay)
 }
 
+// Remembered returns the machine that Find has found under a name, unless the head shows it gone. Its key may have changed.
+func (a *Agent) Remembered(name string) *trust.Credential {
+	if i := slices.IndexFunc(a.names.known, func(k trust.Credential) bool { return hasName(&k, name) && !a.head.Gone(k.Target()) }); i >= 0 {
+		return new(a.names.known[i])
+	}
+	return nil
+}
+
 // Find returns the credential of the machine with a name, once it has passed
 // the gate. Only a name that this machine has not found before is asked about.
 func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
@@ -63,12 +71,12 @@ func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
 		found(p.Credential, nil)
 		return
 	}
-	i := slices.IndexFunc(a.names.known, func(k trust.Credential) bool { return hasName(&k, name) && !a.head.Gone(k.Target()) })
-	if i < 0 {
+	remembered := a.Remembered(name)
+	if remembered == nil {
 		a.lookUpName(name, found)
 		return
 	}
-	a.Reach(trust.MeshAddress(a.names.known[i].Slot), func(peer Peer, err error) {
+	a.Reach(trust.MeshAddress(remembered.Slot), func(peer Peer, err error) {
 		if err == nil && !hasName(peer.Credential, name) {
 			a.lookUpName(name, found)
 		} else {

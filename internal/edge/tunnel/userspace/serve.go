@@ -8,6 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+
 	"meshlock/internal/edge/sockets"
 )
 
@@ -96,15 +99,44 @@ func (s *Stack) dismiss(v *service, c *session) {
 	v.sessions = slices.DeleteFunc(v.sessions, func(other *session) bool { return other == c })
 }
 
-// Cut resets the relayed connections to and from the mesh addresses in a range. It does not block.
-func (s *Stack) Cut(gone netip.Prefix) {
+// eachSession visits the sessions that have a machine at their far end, under the lock.
+func (s *Stack) eachSession(visit func(c *session, peer netip.Addr)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, v := range s.services {
 		_, exposed := v.listener.(*meshListener)
 		for _, c := range v.sessions {
-			if gone.Contains(c.target) || exposed && gone.Contains(c.caller) {
-				c.cut()
+			if exposed {
+				visit(c, c.caller)
+			} else if c.target.IsValid() {
+				visit(c, c.target)
+			}
+		}
+	}
+}
+
+// Connected implements tunnel.Connections.
+func (s *Stack) Connected() (peers []netip.Addr) {
+	s.eachSession(func(_ *session, peer netip.Addr) { peers = append(peers, peer) })
+	return peers
+}
+
+// Cut implements tunnel.Connections.
+func (s *Stack) Cut(gone ...netip.Prefix) {
+	isGone := func(peer netip.Addr) bool {
+		return slices.ContainsFunc(gone, func(p netip.Prefix) bool { return p.Contains(peer) })
+	}
+	s.eachSession(func(c *session, peer netip.Addr) {
+		if isGone(peer) {
+			c.cut()
+		}
+	})
+	// A session's reset comes later, and a connection that has ended cleanly may still have bytes to send.
+	for _, registered := range s.ip.RegisteredEndpoints() {
+		if endpoint, ok := registered.(*tcp.Endpoint); ok {
+			remote := endpoint.Info().(*stack.TransportEndpointInfo).ID.RemoteAddress
+			if peer, _ := netip.AddrFromSlice(remote.AsSlice()); isGone(peer) {
+				endpoint.Abort()
 			}
 		}
 	}

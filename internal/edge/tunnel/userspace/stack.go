@@ -44,7 +44,10 @@ type Stack struct {
 	services []*service
 }
 
-var _ tunnel.Device = (*Stack)(nil)
+var (
+	_ tunnel.Device      = (*Stack)(nil)
+	_ tunnel.Connections = (*Stack)(nil)
+)
 
 // New returns a Stack that has no address yet.
 func New() (*Stack, error) {

@@ -1,0 +1,149 @@
+package tunnel
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// Connections is a Device that knows its programs' connections. Neither method is called on a packet's path.
+type Connections interface {
+	// Connected returns the mesh addresses with which a connection is open.
+	Connected() []netip.Addr
+	// Cut resets the connections with some ranges of mesh addresses. They send nothing after it has returned.
+	Cut(gone ...netip.Prefix)
+}
+
+// A program that waits for bytes sends nothing, and the other end may be unable to dial. So a machine pings
+// each address with which it has a connection, whenever that has been quiet. The ping is traffic like any
+// other: it keeps the peer and a NAT's mapping, finds out a restart, and asks for a peer that was removed.
+const (
+	keepEvery, quietFor = time.Second, 2500 * time.Millisecond
+	// An address that does not answer is pinged after a tenth of the time for which it has not.
+	longestKeepPause = time.Minute
+	// The device is asked every askEvery, and for at most a twentieth of the time.
+	askEvery, askShare = 3 * time.Second, 20
+	// streamAt is how many packets in a row, other than TCP's, count as a connection for IdleAfter.
+	streamAt = 16
+)
+
+// A kept address has an open connection.
+type kept struct{ heard, pinged time.Time }
+
+// keep runs until the Tunnel is closed.
+func (t *Tunnel) keep() {
+	ticks := time.NewTicker(keepEvery)
+	defer ticks.Stop()
+	var open []netip.Addr
+	var due time.Time
+	for {
+		var removal bool
+		select {
+		case <-t.closedDevice:
+			return
+		case <-t.removed:
+			removal = true
+		case <-ticks.C:
+		}
+		if began := time.Now(); removal || !began.Before(due) {
+			open = t.connections.Connected()
+			due = began.Add(askEvery)
+			t.pingQuiet(open, removal)
+			time.Sleep(min(time.Since(began)*askShare, askEvery))
+		} else {
+			t.pingQuiet(open, false)
+		}
+	}
+}
+
+// pingQuiet pings those that are due. After a removal, those are only the ones without a peer.
+func (t *Tunnel) pingQuiet(open []netip.Addr, removal bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, last := time.Now(), t.kept
+	maps.DeleteFunc(t.streams, func(_ netip.Addr, seen time.Time) bool { return now.Sub(seen) >= t.config.IdleAfter })
+	t.kept = map[netip.Addr]kept{}
+	for _, address := range slices.AppendSeq(slices.Clip(open), maps.Keys(t.streams)) {
+		if _, done := t.kept[address]; done || !t.address.IsValid() {
+			continue
+		}
+		k, known := last[address]
+		if !known {
+			k.heard = now.Add(-quietFor)
+		}
+		r := t.routes[address]
+		if r != nil && !r.heard.IsZero() {
+			k.heard = r.heard
+		}
+		quiet, busy := now.Sub(k.heard), r != nil && (removal || len(r.held) > 0)
+		if !busy && quiet >= quietFor && now.Sub(k.pinged) >= min(quiet/10, longestKeepPause) {
+			k.pinged = now
+			t.routeTo(address, [][]byte{echoRequest(t.address, address, 0)}, now)
+		}
+		t.kept[address] = k
+	}
+}
+
+// noteRemoval has a removed peer asked for at once, if a connection needs it.
+func (t *Tunnel) noteRemoval(address netip.Addr) {
+	delete(t.kept, address)
+	select {
+	case t.removed <- struct{}{}:
+	default:
+	}
+}
+
+// noteStream counts a packet from a peer that no connection accounts for.
+func (t *Tunnel) noteStream(r *route, now time.Time) {
+	if r.unprompted++; r.unprompted%streamAt == 0 && t.connections != nil {
+		t.streams[r.address] = now
+	}
+}
+
+// Part ends what programs have with the machines at some mesh addresses, so that none of it reaches the next
+// holder of one: held packets are dropped, and connections reset. No packet passes meanwhile. It does not block.
+func (t *Tunnel) Part(gone netip.Prefix) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	addresses := []netip.Addr{gone.Addr()}
+	if !gone.IsSingleIP() {
+		addresses = slices.AppendSeq(slices.Collect(maps.Keys(t.routes)), maps.Keys(t.streams))
+	}
+	for _, address := range addresses {
+		if !gone.Contains(address) {
+			continue
+		}
+		delete(t.streams, address)
+		if r := t.routes[address]; r != nil && r.admitted {
+			t.dropHeld(r)
+		} else if r != nil {
+			t.forget(r)
+		}
+	}
+	if t.connections == nil {
+		return
+	}
+	if t.parting = append(t.parting, gone); len(t.parting) == 1 {
+		go t.cut()
+	}
+}
+
+func (t *Tunnel) cut() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for len(t.parting) > 0 {
+		gone := slices.Clone(t.parting)
+		t.mu.Unlock()
+		t.connections.Cut(gone...)
+		t.mu.Lock()
+		t.parting = t.parting[len(gone):]
+		for _, prefix := range gone {
+			t.noteRemoval(prefix.Addr())
+		}
+	}
+}
+
+func (t *Tunnel) isParting(address netip.Addr) bool {
+	return slices.ContainsFunc(t.parting, func(gone netip.Prefix) bool { return gone.Contains(address) })
+}

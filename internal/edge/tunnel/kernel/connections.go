@@ -1,0 +1,143 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	nl "github.com/mdlayher/netlink"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/tunnel"
+)
+
+var _ tunnel.Connections = (*Device)(nil)
+
+// Sets of TCP's states.
+const (
+	receiving = 1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_FIN_WAIT1 | 1<<unix.BPF_TCP_FIN_WAIT2
+	unended   = receiving | 1<<unix.BPF_TCP_SYN_SENT | 1<<unix.BPF_TCP_SYN_RECV | 1<<unix.BPF_TCP_CLOSE_WAIT | 1<<unix.BPF_TCP_LAST_ACK | 1<<unix.BPF_TCP_CLOSING
+)
+
+// A socketID is the kernel's inet_diag_sockid.
+type socketID struct {
+	Ports         [4]byte
+	Local, Remote [16]byte
+	Rest          [12]byte
+}
+
+// A socketRequest is its inet_diag_req_v2. Package netlink can neither filter sockets nor name one exactly.
+type socketRequest struct {
+	Family, Protocol uint8
+	_                [2]byte
+	States           uint32
+	ID               socketID
+}
+
+func (r socketRequest) remote() netip.Addr {
+	if r.Family == unix.AF_INET {
+		return ipOf(r.ID.Remote[:4])
+	}
+	return ipOf(r.ID.Remote[:])
+}
+
+func (r socketRequest) send(diag *nl.Conn, kind nl.HeaderType, flags nl.HeaderFlags, attributes []byte) []nl.Message {
+	data, _ := binary.Append(nil, binary.NativeEndian, r) // it has a fixed size
+	// A kernel without this interface lists no socket, and one that is gone cannot be reset.
+	answers, _ := diag.Execute(nl.Message{Header: nl.Header{Type: kind, Flags: nl.Request | flags}, Data: append(data, attributes...)})
+	return answers
+}
+
+// fromAddress is a filter, in the kernel's bytecode, for the sockets of either IP version that have a local address.
+func fromAddress(own netip.Addr) []byte {
+	const bytecode, sourceIs, size = 1, 7, 16
+	filter, _ := binary.Append(nil, binary.NativeEndian, struct { // it has a fixed size
+		AttributeSize, Attribute uint16
+		Code, Yes                uint8
+		No                       uint16
+		Family, Bits             uint8
+		_                        [2]byte
+		Port                     int32
+		Address                  [4]byte
+	}{AttributeSize: 4 + size, Attribute: bytecode, Code: sourceIs, Yes: size, No: size + 4, Family: unix.AF_INET, Bits: 32, Port: -1, Address: own.As4()})
+	return filter
+}
+
+// eachSocket visits the TCP sockets between a mesh address and others.
+func eachSocket(own netip.Addr, states uint32, visit func(*nl.Conn, socketRequest)) {
+	if !own.IsValid() {
+		return
+	}
+	diag, err := nl.Dial(unix.NETLINK_SOCK_DIAG, nil)
+	if err != nil {
+		return
+	}
+	defer diag.Close()
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		socket := socketRequest{Family: family, Protocol: unix.IPPROTO_TCP, States: states}
+		for _, found := range socket.send(diag, unix.SOCK_DIAG_BY_FAMILY, nl.Dump, fromAddress(own)) {
+			_, err := binary.Decode(found.Data[min(4, len(found.Data)):], binary.NativeEndian, &socket.ID) // after its family and state
+			if peer := socket.remote(); err == nil && peer != own && trust.MeshPrefix.Contains(peer) {
+				visit(diag, socket)
+			}
+		}
+	}
+}
+
+func (d *Device) ownAddress() netip.Addr {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.address
+}
+
+// Connected implements tunnel.Connections. It asks the kernel, whose connections outlast the agent.
+func (d *Device) Connected() []netip.Addr {
+	own := d.ownAddress()
+	peers := forwarded(own)
+	eachSocket(own, receiving, func(_ *nl.Conn, socket socketRequest) { peers = append(peers, socket.remote()) })
+	return peers
+}
+
+// Cut implements tunnel.Connections.
+func (d *Device) Cut(gone ...netip.Prefix) {
+	eachSocket(d.ownAddress(), unended, func(diag *nl.Conn, socket socketRequest) {
+		if peer := socket.remote(); slices.ContainsFunc(gone, func(p netip.Prefix) bool { return p.Contains(peer) }) {
+			socket.send(diag, unix.SOCK_DESTROY, nl.Acknowledge, nil)
+		}
+	})
+}
+
+// mostTracked is the largest table of tracked connections that is worth reading whole.
+const mostTracked = 1 << 16
+
+// forwarded returns the peers with which the host's guests, such as containers, have connections under its address.
+func forwarded(own netip.Addr) (peers []netip.Addr) {
+	const established = 3 // TCP_CONNTRACK_ESTABLISHED
+	if tracked := setting("netfilter/nf_conntrack_count"); tracked == 0 || tracked > mostTracked || setting("ipv4/ip_forward") == 0 {
+		return nil
+	}
+	flows, _ := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET) // a part is better than none
+	for _, flow := range flows {
+		if state, _ := flow.ProtoInfo.(*netlink.ProtoInfoTCP); state == nil || state.State != established {
+			continue
+		}
+		for _, way := range [][2]netlink.IPTuple{{flow.Forward, flow.Reverse}, {flow.Reverse, flow.Forward}} {
+			if peer := ipOf(way[0].SrcIP); ipOf(way[0].DstIP) == own && ipOf(way[1].SrcIP) != own && trust.MeshPrefix.Contains(peer) {
+				peers = append(peers, peer)
+			}
+		}
+	}
+	return peers
+}
+
+// setting is zero for one that the kernel lacks.
+func setting(name string) int {
+	text, _ := os.ReadFile("/proc/sys/net/" + name)
+	value, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	return value
+}
