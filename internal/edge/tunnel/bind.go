@@ -70,11 +70,14 @@ func (b watchedBind) Send(datagrams [][]byte, to conn.Endpoint) error {
 		return nil
 	}
 	if carriesPacket(datagrams[0]) { // a batch is for one peer
-		r := b.tunnel.letOut(datagrams[0])
+		r, silent := b.tunnel.letOut(datagrams[len(datagrams)-1])
 		if r == nil {
 			return nil
 		}
 		defer r.passing.RUnlock()
+		if silent && b.queuedInSocket() > 0 {
+			return b.sendToSilent(datagrams, to)
+		}
 	}
 	if b.tunnel.anyOpening.Load() {
 		b.tunnel.sentOpening(addressOf(to), datagrams[0])

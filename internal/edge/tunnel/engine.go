@@ -12,7 +12,6 @@ import (
 
 	"golang.zx2c4.com/wireguard/device"
 	"golang.zx2c4.com/wireguard/tun"
-	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/sockets"
@@ -195,11 +194,7 @@ func (e *engine) resend(datagram []byte, to netip.AddrPort) {
 }
 
 func (e *engine) Read(buffers [][]byte, sizes []int, offset int) (int, error) {
-	n, err := e.outbox.pop(buffers, sizes, offset)
-	for _, buffer := range buffers[:n] {
-		copy(label(buffer), header.IPv4(buffer[offset:]).DestinationAddressSlice())
-	}
-	return n, err
+	return e.outbox.pop(buffers, sizes, offset)
 }
 
 func (e *engine) Write(buffers [][]byte, offset int) (int, error) {

@@ -3,6 +3,7 @@ package tunnel
 import (
 	"net"
 	"net/netip"
+	"time"
 
 	"golang.zx2c4.com/wireguard/device"
 )
@@ -38,11 +39,28 @@ func (t *Tunnel) Leaving() int {
 	return len(t.leavingAt)
 }
 
+// Backlogged reports whether some peer has its whole share of WireGuard's queues.
 func (t *Tunnel) Backlogged() bool {
-	t.engine.outbox.mu.Lock()
-	defer t.engine.outbox.mu.Unlock()
-	return len(t.engine.outbox.filling) > outboxRoom
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, r := range t.peers {
+		if r.share.queued() >= maxQueued {
+			return true
+		}
+	}
+	return false
 }
+
+// Suspend makes it seem that the machine has been suspended.
+func (t *Tunnel) Suspend(d time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.beganByWall = t.beganByWall.Add(-d)
+}
+
+type Joiner struct{ joiner }
+
+func (j *Joiner) Add(piece []byte) []byte { return j.add(piece, 0, time.Time{}) }
 
 func (t *Tunnel) SendKeepalive(to Peer) {
 	t.engine.wireguard.LookupPeer(device.NoisePublicKey(to.Key)).SendKeepalive()

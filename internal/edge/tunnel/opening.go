@@ -152,6 +152,7 @@ func (t *Tunnel) restartHandshake(r *route) {
 	t.control.Lock()
 	if t.peers[r.peer.Key] == r {
 		initiate = t.engine.dropSession(r.peer.Key)
+		t.emptyShare(r)
 		t.release(r)
 	}
 	t.control.Unlock()

@@ -12,7 +12,7 @@ const (
 )
 
 // An outbox queues packets for WireGuard's one reader. Each is stored after
-// its length in one of two buffers, which the writers and the reader swap.
+// its length and number in one of two buffers, which the writers and the reader swap.
 type outbox struct {
 	mu              sync.Mutex
 	filled, popped  sync.Cond
@@ -24,11 +24,13 @@ type outbox struct {
 
 func (o *outbox) init() { o.filled.L, o.popped.L = &o.mu, &o.mu }
 
-func (o *outbox) push(packets [][]byte) {
+// push numbers the packets from after last.
+func (o *outbox) push(packets [][]byte, last uint32) {
 	o.mu.Lock()
 	for _, packet := range packets {
-		if len(o.filling) < outboxLimit {
-			o.filling = append(binary.LittleEndian.AppendUint16(o.filling, uint16(len(packet))), packet...)
+		if last++; len(o.filling) < outboxLimit {
+			o.filling = binary.LittleEndian.AppendUint16(o.filling, uint16(len(packet)))
+			o.filling = append(binary.LittleEndian.AppendUint32(o.filling, last), packet...)
 		}
 	}
 	o.mu.Unlock()
@@ -57,9 +59,11 @@ func (o *outbox) pop(buffers [][]byte, sizes []int, offset int) (int, error) {
 	}
 	n := 0
 	for ; n < len(buffers) && len(o.rest) > 0; n++ {
-		end := 2 + int(binary.LittleEndian.Uint16(o.rest))
-		sizes[n] = copy(buffers[n][offset:], o.rest[2:end])
-		o.rest = o.rest[end:]
+		const head = 2 + 4
+		packet := o.rest[head:][:binary.LittleEndian.Uint16(o.rest)]
+		sizes[n] = copy(buffers[n][offset:], packet)
+		label{destination(packet), binary.LittleEndian.Uint32(o.rest[2:])}.putIn(buffers[n])
+		o.rest = o.rest[head+len(packet):]
 	}
 	return n, nil
 }

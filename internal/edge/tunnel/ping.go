@@ -109,7 +109,9 @@ func (t *Tunnel) takeEcho(r *route, packet []byte) bool {
 	}
 	number := binary.BigEndian.Uint64(icmp[echoSize-8:])
 	if icmp.Type() == header.ICMPv4Echo {
-		t.engine.outbox.push([][]byte{echo(t.address, r.address, header.ICMPv4EchoReply, icmp)})
+		if r.share.queued() < maxQueued+minQueued { // a flood for the peer leaves room for this
+			t.enqueue(r, echo(t.address, r.address, header.ICMPv4EchoReply, icmp))
+		}
 	} else if p := t.pings[number]; icmp.Type() == header.ICMPv4EchoReply && p.to == r.address {
 		delete(t.pings, number)
 		close(p.answered)

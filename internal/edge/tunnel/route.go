@@ -1,25 +1,16 @@
 package tunnel
 
 import (
+	"container/list"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
-
-	"meshlock/internal/core/trust"
 )
 
 const (
-	maxHeld      = 16      // packets for one address
-	maxHeldBytes = 4 << 20 // for all addresses
-	maxWanted    = 4096    // addresses that wait for a peer
-
-	holdFor = 5 * time.Second
-	// A packet that another follows after staleAfter has been sent again or overtaken. After
-	// a slow contact, all of those and their replies would cost the line more than the contact did.
-	staleAfter  = time.Second
 	remindEvery = time.Second
 	resetGrace  = time.Second
 	// A peer that has not answered for probeAfter gets a ping, because one-way
@@ -50,6 +41,15 @@ type route struct {
 	// not answered, to send again if the session has to be replaced.
 	held   [][]byte
 	heldAt []time.Time
+	// These are its places in the Tunnel's queues.
+	inWanted, inHolding *list.Element
+
+	share  share
+	joiner joiner
+	// silent lasts from the first report of that until it is heard.
+	silent bool
+	// slept is the Tunnel's when the peer was added.
+	slept time.Duration
 
 	sent     time.Time // the last packet for it
 	heard    time.Time // the last packet from it
@@ -97,18 +97,20 @@ func (t *Tunnel) routeTo(to netip.Addr, packets [][]byte, now time.Time) {
 	}
 	r := t.routes[to]
 	if r == nil {
-		if t.closed || !trust.MeshPrefix.Contains(to) || to == t.address || len(t.routes)-len(t.peers) >= maxWanted {
+		if r = t.want(to); r == nil {
 			return
 		}
-		r = t.newRoute(to)
 		t.wake(r, now)
 	}
-	r.sent, r.unprompted, packets = now, 0, t.narrow(packets)
-	if !r.ready || now.Sub(r.heard) > livelyFor {
+	r.sent, r.unprompted = now, 0
+	passes := r.ready && !t.sleptSince(r, now)
+	if !passes || now.Sub(r.heard) > livelyFor {
 		t.hold(r, packets)
 	}
+	if passes {
+		t.push(r, packets)
+	}
 	if r.ready {
-		t.engine.outbox.push(packets)
 		t.expectAnswer(r, now)
 	}
 }
@@ -126,27 +128,6 @@ func (t *Tunnel) expectAnswer(r *route, now time.Time) {
 	}
 }
 
-// hold keeps the newest packets.
-func (t *Tunnel) hold(r *route, packets [][]byte) {
-	for _, packet := range packets[max(0, len(packets)-maxHeld):] {
-		for len(r.held) == maxHeld || len(r.held) > 0 && r.sent.Sub(r.heldAt[0]) >= staleAfter {
-			t.heldBytes -= len(r.held[0])
-			r.held, r.heldAt = slices.Delete(r.held, 0, 1), slices.Delete(r.heldAt, 0, 1)
-		}
-		if t.heldBytes+len(packet) <= maxHeldBytes {
-			t.heldBytes += len(packet)
-			r.held, r.heldAt = append(r.held, slices.Clone(packet)), append(r.heldAt, r.sent)
-		}
-	}
-}
-
-func (t *Tunnel) dropHeld(r *route) {
-	for _, packet := range r.held {
-		t.heldBytes -= len(packet)
-	}
-	r.held, r.heldAt = nil, nil
-}
-
 // letIn is the packet-level check on what WireGuard has decrypted, one peer's
 // packets at a time: they must come from a current peer and be for this machine.
 // It returns what the device should get, and any route whose passing the caller must release.
@@ -161,12 +142,24 @@ func (t *Tunnel) letIn(buffers [][]byte, offset int) (passed [][]byte, r *route)
 			continue
 		}
 		if r == nil {
+			if from := t.routes[source(packet)]; from == nil || t.sleptSince(from, now) {
+				continue
+			}
 			if r = t.pass(source(packet)); r == nil {
 				continue
 			}
 			t.heardFrom(r, now)
 		}
-		if source(packet) == r.address && !t.takeEcho(r, packet) {
+		if source(packet) != r.address {
+			continue
+		}
+		if isFragment(packet) {
+			if buffer = r.joiner.add(packet, offset, now); buffer == nil {
+				continue
+			}
+			packet = buffer[offset:]
+		}
+		if !t.takeEcho(r, packet) {
 			if clampSegments(packet); header.IPv4(packet).TransportProtocol() != header.TCPProtocolNumber {
 				t.noteStream(r, now)
 			}
@@ -174,6 +167,20 @@ func (t *Tunnel) letIn(buffers [][]byte, offset int) (passed [][]byte, r *route)
 		}
 	}
 	return passed, r
+}
+
+// shortestSleep is how far the wall clock must gain on the uptime to show that the machine was suspended.
+const shortestSleep = 5 * time.Second
+
+// slept is how far it has gained since the start.
+func (t *Tunnel) slept(now time.Time) time.Duration {
+	return now.Round(0).Sub(t.beganByWall) - now.Sub(t.began)
+}
+
+// sleptSince reports whether a peer passed the gate before a suspension, in which it may have been revoked.
+// The agent notices only at its next look, and then makes a new contact.
+func (t *Tunnel) sleptSince(r *route, now time.Time) bool {
+	return t.slept(now)-r.slept >= shortestSleep
 }
 
 // pass returns nil unless there is a peer at an address.
@@ -193,7 +200,7 @@ func (t *Tunnel) heardFrom(r *route, now time.Time) {
 		}
 		t.endOpening(r)
 	}
-	r.heard, r.asked = now, time.Time{}
+	r.heard, r.asked, r.silent = now, time.Time{}, false
 	if r.ready {
 		t.dropHeld(r)
 	}
@@ -208,7 +215,8 @@ func (t *Tunnel) admit(peer Peer) *route {
 		r = t.newRoute(peer.Address)
 	}
 	r.peer, r.added, r.admitted, r.reported = peer, time.Now(), true, time.Time{}
-	r.roundTrip, r.measured = peer.RoundTrip, r.added
+	r.roundTrip, r.measured, r.slept = peer.RoundTrip, r.added, t.slept(r.added)
+	leave(&t.wanted, &r.inWanted)
 	t.peers[peer.Key], t.opening[peer.Endpoint] = r, r
 	t.anyOpening.Store(true)
 	return r
@@ -221,7 +229,7 @@ func (t *Tunnel) release(r *route) {
 	defer t.mu.Unlock()
 	r.ready = true
 	if len(r.held) > 0 {
-		t.engine.outbox.push(r.held)
+		t.push(r, r.held)
 		t.expectAnswer(r, now)
 	}
 	t.wake(r, now.Add(t.config.IdleAfter))
@@ -237,8 +245,10 @@ func (t *Tunnel) expel(r *route) {
 	held := r.held
 	t.forget(r)
 	t.noteRemoval(r.address)
-	if len(held) > 0 && time.Since(r.sent) < holdFor {
-		next := t.newRoute(r.address)
+	if len(held) == 0 || time.Since(r.sent) >= holdFor {
+		return
+	}
+	if next := t.want(r.address); next != nil {
 		next.sent = r.sent
 		t.hold(next, held)
 		t.wake(next, time.Now().Add(livelyFor))
@@ -249,6 +259,8 @@ func (t *Tunnel) forget(r *route) {
 	delete(t.routes, r.address)
 	t.endOpening(r)
 	t.dropHeld(r)
+	t.setShare(r, share{})
+	leave(&t.wanted, &r.inWanted)
 	if r.timer != nil {
 		r.timer.Stop()
 	}
@@ -315,13 +327,13 @@ func (t *Tunnel) reviewUnanswered(r *route, now time.Time) func(netip.Addr) {
 	probedSince := r.probed.After(r.asked)
 	probeEvery, silence := r.patience(now)
 	if now.Sub(r.probed) >= probeEvery || !probedSince {
-		r.probed = now
-		t.engine.outbox.push([][]byte{echoRequest(t.address, r.address, 0)})
+		t.probe(r)
 	}
 	t.wake(r, r.probed.Add(probeEvery))
 	if !probedSince || now.Sub(r.asked) < silence {
 		return nil
 	}
+	r.silent = true
 	return t.remind(r, now, t.events.Silent)
 }
 

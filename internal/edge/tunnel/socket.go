@@ -205,5 +205,11 @@ func (b *systemBind) Close() error {
 	return nil
 }
 
-func (b *systemBind) opened() sockets.PacketConn { return b.socket.Load() }
-func (b *systemBind) BatchSize() int             { return conn.IdealBatchSize }
+func (b *systemBind) opened() sockets.PacketConn {
+	if socket := b.socket.Load(); socket != nil {
+		return socket
+	}
+	return nil
+}
+
+func (b *systemBind) BatchSize() int { return conn.IdealBatchSize }

@@ -13,6 +13,7 @@ package tunnel
 
 import (
 	"cmp"
+	"container/list"
 	"errors"
 	"fmt"
 	"io"
@@ -94,6 +95,8 @@ type Tunnel struct {
 	config  Config
 	source  netip.Addr
 	closing sync.Once
+	// beganByWall has no reading of the uptime.
+	began, beganByWall time.Time
 
 	// control orders changes to WireGuard. It is taken before mu, and never
 	// on a packet's path.
@@ -115,12 +118,15 @@ type Tunnel struct {
 	peers     map[trust.NodeKey]*route
 	leavingAt map[netip.AddrPort][]*route
 
-	events    Events
-	routes    map[netip.Addr]*route
-	opening   map[netip.AddrPort]*route // peers not yet heard from
-	heldBytes int
-	splits    uint16 // numbers the packets that are sent in pieces
-	pings     map[uint64]ping
+	events  Events
+	routes  map[netip.Addr]*route
+	opening map[netip.AddrPort]*route // peers not yet heard from
+	// wanted lists the routes without a peer, and holding those with held packets, oldest first.
+	wanted, holding list.List
+	heldBytes       int
+	excess          int    // of all shares
+	splits          uint16 // numbers the packets that are sent in pieces
+	pings           map[uint64]ping
 
 	// connections is nil unless the device knows them.
 	connections           Connections
@@ -165,6 +171,8 @@ func New(config Config) (*Tunnel, error) {
 		removed:      make(chan struct{}, 1),
 		closedDevice: make(chan struct{}),
 	}
+	t.began = time.Now()
+	t.beganByWall = t.began.Round(0)
 	t.responses.maxWorkers, t.records.maxWorkers = runtime.GOMAXPROCS(0), 1 // WireGuard makes records under one lock
 	port, err := t.reservePort()
 	if err != nil {

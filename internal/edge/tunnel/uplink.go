@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"encoding/binary"
 	"net"
 	"net/netip"
 	"time"
@@ -35,18 +36,34 @@ func (e *engine) interrupt(on bool) {
 
 // A datagram does not show whom it is for, since peers roam. But WireGuard
 // encrypts in place, so a label can lie in the packet's buffer, past the longest datagram.
-func label(buffer []byte) []byte {
-	return buffer[sockets.MaxDatagram : sockets.MaxDatagram+net.IPv4len]
+type label struct {
+	to     netip.Addr
+	number uint32 // in that peer's share
+}
+
+func (l label) putIn(buffer []byte) {
+	copy(buffer[sockets.MaxDatagram:], l.to.AsSlice())
+	binary.LittleEndian.PutUint32(buffer[sockets.MaxDatagram+net.IPv4len:], l.number)
+}
+
+func labelOf(datagram []byte) label {
+	tail := datagram[sockets.MaxDatagram:cap(datagram)]
+	return label{netip.AddrFrom4([4]byte(tail)), binary.LittleEndian.Uint32(tail[net.IPv4len:])}
 }
 
 func carriesPacket(datagram []byte) bool {
 	return datagram[0] == device.MessageTransportType && len(datagram) > device.MessageKeepaliveSize
 }
 
-// letOut is the packet-level check on what WireGuard has encrypted. It returns
-// the route of a current peer, whose passing the caller must release, or nil.
-func (t *Tunnel) letOut(datagram []byte) *route {
+// letOut is the packet-level check on what WireGuard has encrypted for one peer, given the last of it.
+// It returns the route of a current peer, whose passing the caller must release, or nil.
+func (t *Tunnel) letOut(last []byte) (r *route, silent bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.pass(netip.AddrFrom4([4]byte(label(datagram))))
+	l := labelOf(last)
+	if r = t.routes[l.to]; r != nil {
+		t.cameOut(r, l.number)
+		silent = r.silent
+	}
+	return t.pass(l.to), silent
 }

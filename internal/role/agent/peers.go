@@ -40,6 +40,8 @@ type peerSet struct {
 	// former and shutOut serve Observer.Parted.
 	former  map[uint32]*formerPeer
 	shutOut bool
+	// room is for those that are to become peers.
+	room wantRoom
 }
 
 type livePeer struct {

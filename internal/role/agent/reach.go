@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -26,9 +25,6 @@ const (
 	lookEvery = 750 * time.Millisecond
 	// recontactRest is the least time between contacts with a live peer.
 	recontactRest = time.Second
-	// At most maxFresh wants are younger than wantLimit. Older ones last for as long as their
-	// traffic does, so they take no place from those, and dial only while fewer dials are open.
-	maxFresh, maxWants = 1024, 8192
 )
 
 var (
@@ -51,6 +47,7 @@ type want struct {
 	missed, busy bool
 	// vacant says that the roster lacked the machine at the last dial, and guessed that its newest page had not come.
 	vacant, guessed bool
+	beganVacant     bool
 	search          search
 	// shown is its credential, once a denial has refused that, and doubt is set while a denial parts the two.
 	shown *trust.Credential
@@ -110,6 +107,9 @@ func (a *Agent) redial(slots []uint32) {
 // needed contacts a machine that the tunnel lacks, or a live peer that has gone
 // silent and may have restarted or moved.
 func (a *Agent) needed(slot uint32) {
+	if a.peers.room.bySlot[slot] == nil && !a.worthWanting(slot) {
+		return
+	}
 	if p := a.peers.at(slot); p == nil || a.env.Uptime()-p.contacted >= recontactRest {
 		a.need(slot, needFor)
 	}
@@ -129,18 +129,12 @@ func (a *Agent) wantFor(slot uint32) (*want, error) {
 	case slot == a.self.credential.Slot:
 		return nil, ErrOwnAddress
 	}
-	if i := slices.IndexFunc(a.wants, func(w *want) bool { return w.slot == slot }); i >= 0 {
-		return a.wants[i], nil
-	}
-	if n := len(a.wants); n >= maxWants || n >= maxFresh && a.wants[n-maxFresh].fresh() {
-		return nil, errCrowded
+	if w := a.peers.room.bySlot[slot]; w != nil {
+		return w, nil
 	}
 	w := &want{agent: a, slot: slot, began: a.env.Uptime(), contacts: map[netip.AddrPort]*contact{}, pause: redialDelay}
-	a.wants = append(a.wants, w)
-	return w, nil
+	return w, a.addWant(w)
 }
-
-func (w *want) fresh() bool { return w.agent.env.Uptime()-w.began < wantLimit }
 
 func (w *want) need(lasting time.Duration) {
 	if w.until == 0 {
@@ -205,18 +199,16 @@ func (w *want) pursue() time.Duration {
 	}
 	if now >= w.dialAt {
 		w.dialAt = now + node.Jitter(a.env, w.pause/2, w.pause)
-		if w.dial(); !w.vacant {
+		if w.dial() && !w.vacant {
 			w.pause = min(2*w.pause, lastRedialDelay)
 		}
 	}
 	return min(w.dialAt-now, searchAfter/3)
 }
 
-func (w *want) dial() {
+// dial reports whether there was room for it.
+func (w *want) dial() bool {
 	a := w.agent
-	if a.contacts.dialled >= maxFresh && !w.fresh() && len(w.waiters) == 0 {
-		return
-	}
 	entry, proved := a.head.Entry(w.slot), a.head.Known.Knows(w.slot)
 	if !entry.Occupied() {
 		if w.problem = trust.ErrNoSuchMachine; !proved {
@@ -240,12 +232,16 @@ func (w *want) dial() {
 	}
 	for _, address := range addresses {
 		if address.IsValid() && w.contacts[address] == nil {
+			if !w.mayDial() {
+				return false
+			}
 			c := a.newContact(w)
 			w.contacts[address] = c
 			a.contacts.dialled++
 			c.link = a.env.Dial(address.String(), trust.PublicKey{}, c)
 		}
 	}
+	return true
 }
 
 // mayBeFarBehind reports whether the machine has had no head since it started, and has no source or is itself newer than its roster.
@@ -283,6 +279,13 @@ func (w *want) cause() error {
 	return fmt.Errorf("%w %s: no answer", ErrUnreachable, w.agent.head.Entry(w.slot).Address)
 }
 
+// astray reports whether a dial has reached a live peer other than the machine that is wanted, as where
+// two depots have the same addresses. A greeting would have that peer begin its session again.
+func (w *want) astray(link node.Link) bool {
+	p := w.agent.peers.find(func(k *trust.Credential) bool { return k.Identity == link.Peer() })
+	return p != nil && p.Credential.Slot != w.slot
+}
+
 // soleContact reports whether c's outcome decides the want.
 func (w *want) soleContact(c *contact) bool { return len(w.contacts) == 1 && c.open }
 
@@ -298,6 +301,9 @@ func (w *want) lost(c *contact, cause error) {
 			w.dialAt = w.agent.env.Uptime() + node.Jitter(w.agent.env, w.pause/3, w.pause)
 		} else {
 			w.busy, w.missed = false, true
+			if c.theirs == nil && !w.met {
+				w.agent.peers.room.noteFailure(w.slot, w.agent.env.Uptime())
+			}
 		}
 		if c.objection == nil && c.turnedAway == nil {
 			w.problem = fmt.Errorf("%w %s: %w", ErrUnreachable, address, cause)
@@ -307,9 +313,10 @@ func (w *want) lost(c *contact, cause error) {
 
 // reached ends the want for a new peer, whichever side dialled.
 func (a *Agent) reached(peer Peer) {
-	if i := slices.IndexFunc(a.wants, func(w *want) bool { return w.slot == peer.Credential.Slot }); i >= 0 {
-		a.wants[i].met = true
-		a.wants[i].finish(peer)
+	delete(a.peers.room.failed, peer.Credential.Slot)
+	if w := a.peers.room.bySlot[peer.Credential.Slot]; w != nil {
+		w.met = true
+		w.finish(peer)
 	}
 }
 
@@ -333,6 +340,6 @@ func (w *want) tell(peer Peer, err error) {
 func (w *want) finish(peer Peer) {
 	w.over = true
 	stop(&w.timer)
-	w.agent.wants = slices.DeleteFunc(w.agent.wants, func(other *want) bool { return other == w })
+	w.agent.dropWant(w)
 	w.tell(peer, nil)
 }

@@ -1,0 +1,94 @@
+package tunnel
+
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.zx2c4.com/wireguard/conn"
+	"golang.zx2c4.com/wireguard/device"
+)
+
+// All peers share WireGuard's one reader and one socket. These limits keep a peer that is flooded, or dead, from filling either.
+const (
+	// The reader waits, with everyone's packets, when one peer has device.QueueOutboundSize batches queued.
+	maxQueued = device.QueueOutboundSize - 64
+	// Any peer may have minQueued packets in WireGuard, and all together maxExcess more. Each takes a buffer of 64 KiB.
+	minQueued, maxExcess = 32, 2 * maxQueued
+	// Linux charges the socket for datagrams that wait for a dead neighbour's hardware address. So those for
+	// a silent peer are sent only while it is nearly empty, and the smallest, such as pings, a little longer.
+	silentRoom, silentPingRoom, pingSize = sendBuffer / 4, sendBuffer * 3 / 4, 96
+)
+
+// A share counts a peer's packets through WireGuard. That drops some without a word, so
+// each carries its number, and one that comes out accounts for all before it.
+type share struct{ entered, left uint32 }
+
+func (s share) queued() int { return int(s.entered - s.left) }
+func (s share) excess() int { return max(0, s.queued()-minQueued) }
+
+func (t *Tunnel) setShare(r *route, s share) {
+	t.excess += s.excess() - r.share.excess()
+	r.share = s
+}
+
+// push gives WireGuard as many of a peer's packets as its share allows.
+func (t *Tunnel) push(r *route, packets [][]byte) {
+	limit := minQueued
+	if !r.silent {
+		limit = min(maxQueued, minQueued+r.share.excess()+max(0, maxExcess-t.excess))
+	}
+	packets = t.narrow(packets)
+	if room := limit - r.share.queued(); room > 0 {
+		t.enqueue(r, packets[:min(len(packets), room)]...)
+	} else if time.Since(r.probed) >= probeAfter {
+		t.probe(r)
+	}
+}
+
+// emptyShare follows the dropping of all that WireGuard had for a peer.
+func (t *Tunnel) emptyShare(r *route) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.cameOut(r, r.share.entered)
+}
+
+// probe pings a peer whatever its share, since that alone can show that the packets before it are gone.
+func (t *Tunnel) probe(r *route) {
+	r.probed = time.Now()
+	t.enqueue(r, echoRequest(t.address, r.address, 0))
+}
+
+func (t *Tunnel) enqueue(r *route, packets ...[]byte) {
+	t.engine.outbox.push(packets, r.share.entered)
+	t.setShare(r, share{r.share.entered + uint32(len(packets)), r.share.left})
+}
+
+// cameOut ignores a number that was given for an earlier peer at the address.
+func (t *Tunnel) cameOut(r *route, number uint32) {
+	if int(number-r.share.left) <= r.share.queued() {
+		t.setShare(r, share{r.share.entered, number})
+	}
+}
+
+// sendToSilent drops what there is no room for.
+func (b watchedBind) sendToSilent(datagrams [][]byte, to conn.Endpoint) error {
+	for i, datagram := range datagrams {
+		if queued := b.queuedInSocket(); queued < silentRoom || len(datagram) <= pingSize && queued < silentPingRoom {
+			if err := b.transport.Send(datagrams[i:i+1], to); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// queuedInSocket is zero if it cannot be known.
+func (b watchedBind) queuedInSocket() (bytes int) {
+	if socket, ok := b.opened().(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+		}
+	}
+	return bytes
+}

@@ -1,0 +1,113 @@
+package agent
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A machine may have traffic for thousands of addresses at which nobody answers. No limit
+// on wants or dials lets those keep out a machine that is there: what has failed gives way.
+const (
+	maxWants = 8192
+	// At most maxVacant wants are begun for slots that the roster proves empty. The tunnel asks again for the rest.
+	maxVacant = 256
+	// At maxDials, a dial that has had no answer for dialGrace makes room for another.
+	maxDials, dialGrace = 2048, 1500 * time.Millisecond
+	// From crowdedDials on, the machines that have failed share failedDialRate dials a second.
+	crowdedDials, failedDialRate = 512, 200
+	// A failure counts for failureLife, and for up to twice that.
+	failureLife = 5 * time.Minute
+)
+
+var errGaveWay = errors.New("no answer before other machines' turn")
+
+// A wantRoom says who gets a want or a dial when there are too many.
+type wantRoom struct {
+	bySlot map[uint32]*want
+	vacant int
+	// failed holds when a dial to each slot last came to nothing.
+	failed   map[uint32]time.Duration
+	prunedAt time.Duration
+}
+
+func (r *wantRoom) noteFailure(slot uint32, now time.Duration) {
+	if r.failed == nil {
+		r.failed = map[uint32]time.Duration{}
+	}
+	if r.failed[slot] = now; now-r.prunedAt >= failureLife {
+		r.prunedAt = now
+		maps.DeleteFunc(r.failed, func(_ uint32, at time.Duration) bool { return now-at >= failureLife })
+	}
+}
+
+// provedVacant reports whether the newest checkpoint shows no machine in a slot.
+func (a *Agent) provedVacant(slot uint32) bool {
+	return a.head != nil && a.head.Known.Knows(slot) && !a.head.Entry(slot).Occupied()
+}
+
+// worthWanting reports whether traffic alone is reason enough for a new want.
+func (a *Agent) worthWanting(slot uint32) bool {
+	if a.provedVacant(slot) {
+		return a.peers.room.vacant < maxVacant
+	}
+	return a.hasTurn(slot)
+}
+
+// hasTurn is false for a machine that has failed too lately, given how many have.
+func (a *Agent) hasTurn(slot uint32) bool {
+	r := &a.peers.room
+	at, failed := r.failed[slot]
+	return !failed || a.contacts.dialled < crowdedDials || a.env.Uptime()-at >= time.Duration(len(r.failed))*time.Second/failedDialRate
+}
+
+// addWant fails only if callers wait for all the others.
+func (a *Agent) addWant(w *want) error {
+	r := &a.peers.room
+	if len(a.wants) >= maxWants {
+		i := slices.IndexFunc(a.wants, func(old *want) bool { return len(old.waiters) == 0 && !old.answered() })
+		if i < 0 {
+			return errCrowded
+		}
+		a.wants[i].finish(Peer{})
+	}
+	if r.bySlot == nil {
+		r.bySlot = map[uint32]*want{}
+	}
+	if w.beganVacant = a.provedVacant(w.slot); w.beganVacant {
+		r.vacant++
+	}
+	a.wants, r.bySlot[w.slot] = append(a.wants, w), w
+	return nil
+}
+
+func (a *Agent) dropWant(w *want) {
+	r := &a.peers.room
+	if r.bySlot[w.slot] != w {
+		return
+	}
+	if delete(r.bySlot, w.slot); w.beganVacant {
+		r.vacant--
+	}
+	i := slices.Index(a.wants, w)
+	a.wants = slices.Delete(a.wants, i, i+1)
+}
+
+// mayDial makes room for a want's dial, if it is its turn.
+func (w *want) mayDial() bool {
+	a := w.agent
+	if len(w.waiters) == 0 && !a.hasTurn(w.slot) {
+		return false
+	}
+	for _, c := range a.contacts.all {
+		if a.contacts.dialled < maxDials || a.env.Uptime()-c.began < dialGrace {
+			break
+		}
+		if c.want != nil && !c.closed && !c.answered() {
+			c.close(errGaveWay)
+			return true
+		}
+	}
+	return a.contacts.dialled < maxDials || len(w.waiters) > 0
+}
