@@ -2,10 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 )
 
@@ -26,6 +28,9 @@ this machine and the peer enforce at their own heads, and needs no signer or rep
 		RunE: a.run(func(args []string) error {
 			if count < 1 {
 				return invalid("--count must be at least 1")
+			}
+			if ip, err := netip.ParseAddr(args[0]); err == nil && !trust.MeshPrefix.Contains(ip) {
+				return invalid("%s is not a mesh address", ip)
 			}
 			var pongs []control.Pong
 			for len(pongs) < count {

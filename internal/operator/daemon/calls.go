@@ -90,6 +90,8 @@ var classes = []struct {
 	{ledger.ErrDamaged, control.Failed, "ask another node; to have this one fetch the log again, stop it, move its data folder aside and start it"},
 	{ledger.ErrNotFound, control.NotFound, ""},
 	{agent.ErrUnknownName, control.NotFound, "on a signer, `meshlock show NAME` says what became of it"},
+	{agent.ErrNameUnanswered, control.Unavailable, "give its mesh address, which needs no replica"},
+	{agent.ErrOwnAddress, control.Invalid, ""},
 	{agent.ErrUnreachable, control.Unavailable, "its agent is down, or TCP to that address is blocked; `meshlock fleet` on a signer tells which"},
 	{agent.ErrJoined, control.Refused, "run `meshlock leave` first"},
 	{agent.ErrNotEnrolled, control.Refused, "run `meshlock join`"},
