@@ -25,6 +25,7 @@ type board struct {
 	rumours   map[trust.Hash]*rumour
 	announced map[trust.Hash]announced
 	onNews    []func(*trust.Denial)
+	sharing   sharing
 }
 
 // A telling is the occasion on which a peer was last sent every open denial. It gets
@@ -84,6 +85,7 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 		}
 		b.pass(p, frames)
 	}
+	b.noteShared(from)
 	for _, watch := range b.onNews {
 		watch(d)
 	}

@@ -238,6 +238,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 		f.endTransfer(p)
 	}
 	p.marked = true
+	f.compareShared()
 	f.noteVisitor(p, !p.chosen && !p.standing() && !f.inAuthority(p))
 	if f.offerFront(p); f.leads(p) || f.evidence != nil && p.claim() > f.State().Height() {
 		f.seekSoon()
