@@ -249,6 +249,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 			f.sendBeacon(p)
 		}
 	}
+	f.tellKept(p, m.Height)
 	f.compareMark(p, m.Mark)
 	if own.Forked && !m.Forked {
 		f.sendFork(p)

@@ -45,10 +45,17 @@ type announced struct {
 	expiry node.Timer
 }
 
-// framesOf keeps a large denial for a while, since its block may settle it here before it is asked for.
 func (b *board) framesOf(d *trust.Denial) denialFrames {
+	if d.Kind == trust.DenyApproved {
+		return b.rumourOf(d)
+	}
+	return denialFrames{whole: wire.Encode(wire.Deny(d))}
+}
+
+// rumourOf keeps a large denial for a while, since its block may settle it here before it is asked for.
+func (b *board) rumourOf(d *trust.Denial) denialFrames {
 	frames := denialFrames{whole: wire.Encode(wire.Deny(d))}
-	if len(frames.whole) > bulkBytes && d.Kind == trust.DenyApproved {
+	if len(frames.whole) > bulkBytes {
 		id := d.ID()
 		frames.announcement = wire.Encode(&wire.Rumour{Denial: id, Stage: wire.RumourHeld})
 		if earlier, found := b.announced[id]; found {
@@ -182,7 +189,7 @@ func (b *board) tellToWait(r *rumour, from *peer) {
 
 // arrived ends the rumour of a denial, also of one that was no news.
 func (b *board) arrived(d *trust.Denial) {
-	if len(b.rumours) > 0 && d.Kind == trust.DenyApproved {
+	if len(b.rumours) > 0 && d.Kind != trust.DenyLone {
 		if r := b.rumours[d.ID()]; r != nil {
 			r.end()
 		}
