@@ -16,6 +16,11 @@ import (
 // maxFile bounds every key, card, genesis, token and proposal that is read whole.
 const maxFile = 16 << 20
 
+// A badFile is an error that is an [io/fs.ErrInvalid]: the file cannot be what it was given as.
+type badFile struct{ error }
+
+func (b badFile) Unwrap() []error { return []error{b.error, os.ErrInvalid} }
+
 // ReadFile reads a file that should be small.
 func ReadFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
@@ -30,7 +35,7 @@ func ReadFile(path string) ([]byte, error) {
 func ReadAll(r io.Reader, name string) ([]byte, error) {
 	data, err := io.ReadAll(io.LimitReader(r, maxFile+1))
 	if err == nil && len(data) > maxFile {
-		return nil, fmt.Errorf("%s is larger than %d MiB", name, maxFile>>20)
+		return nil, badFile{fmt.Errorf("%s is larger than %d MiB", name, maxFile>>20)}
 	}
 	return data, err
 }

@@ -25,7 +25,7 @@ func ReadGenesis(path string) (trust.Checkpoint, error) {
 	}
 	genesis, err := ParseGenesis(Text(data))
 	if err != nil {
-		return genesis, fmt.Errorf("%s: %w", path, err)
+		return genesis, badFile{fmt.Errorf("%s: %w", path, err)}
 	}
 	return genesis, nil
 }
