@@ -75,11 +75,21 @@ func listStrays(files vfs.FS, dir string) (names, strays []string, err error) {
 		}
 		if stray, err := isStray(files, files.PathJoin(dir, name), used); err != nil {
 			return nil, nil, err
-		} else if stray {
+		} else if stray || marksNothing(name, names) {
 			strays = append(strays, name)
 		}
 	}
 	return names, strays, nil
+}
+
+// marksNothing reports whether a marker names no manifest, while another marker does. Pebble writes a manifest before
+// its marker, and then removes the old marker, so two of its own both name one.
+func marksNothing(name string, names []string) bool {
+	isMarker := func(name string) bool { return strings.HasPrefix(name, "marker.manifest.") && own.MatchString(name) }
+	marks := func(name string) bool {
+		return isMarker(name) && slices.Contains(names, name[strings.LastIndex(name, ".")+1:])
+	}
+	return isMarker(name) && !marks(name) && slices.ContainsFunc(names, marks)
 }
 
 // A numbering is that of a store's files. Pebble counts from 1, and gives no number twice.

@@ -55,7 +55,7 @@ func TestAStrayFileCostsNoRow(t *testing.T) {
 	}
 	for _, name := range []string{
 		"notes.txt", "20270105.log", "2027-01.log", "000099.log", "000000.log", "000001.log", "000003.log",
-		strings.TrimLeft(log, "0"), "marker.txt", marker + "~", "marker.format-version.000099.bak",
+		strings.TrimLeft(log, "0"), "marker.txt", marker + "~", "marker.format-version.000099.bak", "marker.manifest.000099.MANIFEST-000098",
 		"OPTIONS-999999", "MANIFEST-999999", "999999.sst", "18446744073709551615.sst", "CURRENT", "temporary.000099.dbtmp",
 	} {
 		for kind, create := range makers {
