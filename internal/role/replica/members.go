@@ -17,6 +17,10 @@ func (r *Replica) followAuthority() {
 		others = r.members
 	case !slices.Contains(keysOf(r.members), r.cfg.Key):
 		others = slices.Concat(r.members, r.cfg.Peers)
+	default: // a member may have moved, and the log cannot say so until they have found each other
+		others = slices.Concat(r.members, slices.DeleteFunc(slices.Clone(r.cfg.Peers), func(peer trust.Coordinator) bool {
+			return slices.Contains(r.members, peer) || !slices.Contains(keysOf(r.members), peer.Key)
+		}))
 	}
 	r.links.follow(others)
 	r.group.SetMembers(keysOf(r.members))
@@ -33,12 +37,13 @@ func (r *Replica) named() []trust.Coordinator {
 // replacing reports whether this replica belongs to a replacement coordinator
 // that the log has yet to name. When the old replicas are lost or hijacked,
 // someone must get that change sealed, and only the signers need to agree. Once
-// it is in the log the setting lapses, so later changes are followed.
+// it is in the log the setting lapses, so later changes are followed, unless they leave this replica out.
 func (r *Replica) replacing() bool {
 	peers := keysOf(byKey(r.cfg.Peers))
-	return slices.Contains(peers, r.cfg.Key) && !slices.ContainsFunc(r.head().Epochs, func(epoch trust.Checkpoint) bool {
+	named := func(epoch trust.Checkpoint) bool {
 		return slices.Equal(keysOf(byKey(epoch.Summary.Authority.Coordinators)), peers)
-	})
+	}
+	return slices.Contains(peers, r.cfg.Key) && (!r.head().Authority().Lists(r.cfg.Key) || !slices.ContainsFunc(r.head().Epochs, named))
 }
 
 func byKey(replicas []trust.Coordinator) []trust.Coordinator {

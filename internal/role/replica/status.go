@@ -74,6 +74,8 @@ func (r *Replica) Status() Status {
 		s.Waiting = "signers have just started, and wait for machines before they vote"
 	case r.reign != nil && !r.reign.caughtUp:
 		s.Waiting = "catching up with the signers, or waiting for them to catch up"
+	case !r.isKept() && r.bridge.AwaitsProof():
+		s.Waiting = "another node may have more of the log"
 	case r.group.Behind():
 		s.Waiting = "catching up with the leader"
 	default:
