@@ -17,6 +17,8 @@ import (
 
 const (
 	systemState = "/var/lib/meshlock"
+	// systemCredentials is where systemd finds a service's credentials.
+	systemCredentials = "/etc/credstore"
 	// passphraseCredential is the name under which systemd hands a signer its passphrase.
 	passphraseCredential = "meshlock-passphrase"
 )
@@ -138,6 +140,16 @@ func (a *app) newPassphrase(path string) (string, error) {
 		err = errors.New("the two passphrases differ; nothing was changed")
 	}
 	return passphrase, err
+}
+
+// serviceKeys is signerKeys for a signer that may be run by hand in place of its service, whose passphrase it tries first.
+func (a *app) serviceKeys(dir home.Dir, passphraseFile, credentials string) (home.SignerKeys, error) {
+	if passphraseFile == "" && os.Getenv("CREDENTIALS_DIRECTORY") == "" {
+		if keys, err := a.signerKeys(dir, filepath.Join(credentials, passphraseCredential)); err == nil {
+			return keys, nil
+		}
+	}
+	return a.signerKeys(dir, passphraseFile)
 }
 
 // signerKeys opens a signer's keys, asking for the passphrase if they have one.

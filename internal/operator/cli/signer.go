@@ -113,7 +113,7 @@ func (a *app) signerRun() *cobra.Command {
 		Long: `Run a signer until it is stopped. It dials the replicas and needs no open port.
 
 The passphrase comes from --passphrase-file, else from the systemd credential
-` + passphraseCredential + `, else from the terminal.`,
+` + passphraseCredential + `, else from the file of that name in ` + systemCredentials + `, else from the terminal.`,
 		Args: cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			options, err := a.ledgerOptions(&flags, home.Signer)
@@ -121,7 +121,7 @@ The passphrase comes from --passphrase-file, else from the systemd credential
 				return err
 			}
 			options.Config.Listen = cmp.Or(provision, options.Config.Listen)
-			keys, err := a.signerKeys(options.Dir, passphraseFile)
+			keys, err := a.serviceKeys(options.Dir, passphraseFile, systemCredentials)
 			if err != nil {
 				return err
 			}
