@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -49,6 +50,10 @@ func (a *app) recover(endTokens bool) error {
 	survey, err := call(a, client, control.SurveyRoute, control.None{})
 	if err != nil {
 		return err
+	}
+	if len(survey.Unmoved) > 0 && !endTokens {
+		return control.Errorf(control.Refused, "ending the wait would not let %s vote, and a seal needs them: they do not say that they wait for machines", strings.Join(survey.Unmoved, ", ")).
+			WithHint("upgrade them if they run 0.6.0, or recover in full with --end-tokens; otherwise `meshlock status` there says what they wait for")
 	}
 	review, err := call(a, client, control.PreviewRoute, draft)
 	if err != nil {

@@ -20,6 +20,8 @@ type Survey struct {
 	// Heard counts the depots in which a machine has answered.
 	Heard   int           `json:"depots_heard"`
 	Unheard []SilentDepot `json:"depots_unheard"`
+	// Unmoved names the signers that only a recovery in full would bring to vote, if a seal needs them.
+	Unmoved []string `json:"signers_unmoved,omitempty"`
 }
 
 // SilentDepot is one in which no machine has answered.

@@ -50,6 +50,10 @@ func (k *keeper[T]) report(status *control.Status) {
 	if err := k.storage().Hung(); err != nil {
 		status.Alarms = append(status.Alarms, "disk: "+err.Error())
 	}
+	if k.storage().RecoveryVoided() {
+		status.Alarms = append(status.Alarms, "gap: this server went on without lost blocks, and later ones have voided that recovery, so it has stopped. "+
+			"Unless the same signers approve it again, run `meshlock recover` on a signer that has this alarm")
+	}
 	status.Alarms = append(status.Alarms, logAlarms(k.feed())...)
 }
 

@@ -52,6 +52,13 @@ func (l *Ledger) GapAt(height uint64) *Gap {
 	return nil
 }
 
+// RecoveryVoided reports that the ledger has crossed a gap, and that later blocks have ended the
+// epoch of the recovery that was to follow. It can judge no new block until another is sealed.
+func (l *Ledger) RecoveryVoided() bool {
+	gaps := l.Gaps()
+	return !l.Loading() && l.directory.AwaitsRecovery() && gaps[len(gaps)-1].Order.Change.Authority.Epoch <= l.State().Authority().Epoch
+}
+
 // Landing reads the state at the end of a gap, which others need to cross it.
 func (l *Ledger) Landing(g *Gap) (*trust.State, error) {
 	var snapshot []byte

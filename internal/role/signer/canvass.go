@@ -24,14 +24,13 @@ const (
 	roundDials = 128
 	// mostNamed bounds the depots that a status names.
 	mostNamed = 8
-
-	overrideHint = "; if none can be switched on or reached, `meshlock recover` ends the wait"
 )
 
 // canvass asks machines for their heads while the signer does not vote. It dials
 // some, whose links prove their keys, and the replicas ask those that dial in.
 type canvass struct {
 	confirm.Canvass
+	words
 	running, waived bool
 	// held is a height that the signer has had, until it votes. From then on votesFrom is the height at which it began to.
 	held, votesFrom uint64
@@ -276,9 +275,9 @@ func (se *sealer) waitingFor() string {
 	case !call.Answered(head):
 		return "it has yet to hear from a quorum of signers, and catch up with them; it waits for " + strings.Join(call.Awaited(head), ", ")
 	case se.setBack() && head.Height() == 0:
-		return "its log is empty, but the network is not new: it waits for a server that has the log, or a machine that holds a head" + overrideHint
+		return "its log is empty, but the network is not new: it waits for a server that has the log, or a machine that holds a head" + se.overrideHint()
 	case se.setBack():
-		return fmt.Sprintf("its log ends at height %d, but it has held height %d: it waits for a server or a machine that has more", head.Height(), se.canvass.held) + overrideHint
+		return fmt.Sprintf("its log ends at height %d, but it has held height %d: it waits for a server or a machine that has more", head.Height(), se.canvass.held) + se.overrideHint()
 	}
 	lacking := se.depotsLacking()
 	if lacking == 0 {
@@ -287,16 +286,16 @@ func (se *sealer) waitingFor() string {
 	var slots []uint32
 	if se.canvass.Everyone {
 		if slots = se.canvass.Missing(); len(slots) == 0 {
-			return "it was restored from a backup that has no machine to ask: it waits for a server or a machine that has more" + overrideHint
+			return "it was restored from a backup that has no machine to ask: it waits for a server or a machine that has more" + se.overrideHint()
 		}
 		return fmt.Sprintf("it was restored from a backup, so it waits for every machine, and %d have not answered, in these depots: %s",
-			len(slots), se.depotsOf(slots)) + overrideHint
+			len(slots), se.depotsOf(slots)) + se.overrideHint()
 	}
 	for _, depot := range se.canvass.Silent() {
 		slots = append(slots, se.canvass.Machines(depot)[0])
 	}
 	return fmt.Sprintf("the signers have just started, and their disks may be old: it waits for a machine in %d of these depots: %s",
-		lacking, se.depotsOf(slots)) + overrideHint
+		lacking, se.depotsOf(slots)) + se.overrideHint()
 }
 
 func (se *sealer) depotsOf(slots []uint32) string {

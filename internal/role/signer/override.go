@@ -2,9 +2,15 @@ package signer
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"strings"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -12,6 +18,9 @@ import (
 // Approvers end the wait for machines by an order: a recovery, or where no block is known to be lost
 // a resumption, which is a change that changes nothing. An approved order proves itself for ever,
 // so it counts only with a fresh word that goes back to an operator.
+
+// obeyedKey is the row of the last order that the signer has obeyed.
+const obeyedKey = "Sw"
 
 // backedOrder returns the order that has this run's operator behind it, once it has all its approvals.
 func (s *Signer) backedOrder() *trust.Update {
@@ -21,14 +30,24 @@ func (s *Signer) backedOrder() *trust.Update {
 	return nil
 }
 
-// obey ends the wait for machines, once the head is one that the order may follow.
+// mayObey reports whether the signer waits, at a head that an approved order may follow.
+func (s *Signer) mayObey(order *trust.Update) bool {
+	return !s.voter.Ready() && (s.resumesBy(order) || s.state().CheckOrder(s.verifier, order) == nil)
+}
+
+// obey ends the wait for machines.
 func (s *Signer) obey(order *trust.Update) {
-	if s.voter.Ready() || !s.resumesBy(order) && s.state().CheckOrder(s.verifier, order) != nil {
+	if !s.mayObey(order) {
 		return
 	}
 	if order.Recovers() && s.recovering.bridge.Order() == nil {
 		s.recovering.bridge.Enact(order)
 		s.env.Post(s.followRecovery)
+	}
+	if s.recovering.obeyed == nil || s.nameOf(s.recovering.obeyed) != s.nameOf(order) {
+		var batch kv.Batch
+		batch.Set([]byte(obeyedKey), codec.Encode(new(s.nameOf(order))))
+		s.disk.Put(&batch)
 	}
 	s.recovering.obeyed = order
 	s.EndWait()
@@ -57,9 +76,77 @@ func (s *Signer) urge(via node.Link, sender trust.SignerID, call *wire.RollCall)
 	}
 }
 
+// words are the other signers' for orders, during this run.
+type words struct {
+	// obeyedBefore is the last order that the signer obeyed in an earlier run.
+	obeyedBefore trust.Hash
+	// given has the order that each signer last gave its word for.
+	given map[trust.SignerID]trust.Hash
+}
+
+func (s *Signer) nameOf(order *trust.Update) trust.Hash {
+	return sha256.Sum256(order.Change.Statement(s.state().Network))
+}
+
+func (s *Signer) loadWords() error {
+	s.canvass.given = map[trust.SignerID]trust.Hash{}
+	rows, err := loadRows[trust.Hash](s.disk, obeyedKey)
+	if len(rows) > 0 {
+		s.canvass.obeyedBefore = *rows[0]
+	}
+	return err
+}
+
+// receiveGoAhead takes one word for an order that the signer has obeyed before. Any other may have been sealed after
+// its disk was copied, so it takes the word of more signers than may lie, or of as many as approved it and can give one.
 func (s *Signer) receiveGoAhead(sender trust.SignerID, m *wire.GoAhead) {
+	c, authority := &s.canvass, s.state().Authority()
 	statement := m.Statement(s.state().Network, s.voting.rollCall.Nonce)
-	if !s.canvass.waived && s.state().Authority().CheckVote(s.verifier, statement, trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
+	if c.waived || !s.mayObey(&m.Order) || authority.CheckVote(s.verifier, statement, trust.Vote{Signer: sender, Signature: m.Signature}) != nil {
+		return
+	}
+	order, given, approving := s.nameOf(&m.Order), 0, 0
+	c.given[sender] = order
+	for id, named := range c.given {
+		if named == order {
+			given += authority.Weight(id)
+		}
+	}
+	for _, approval := range m.Order.Approvals {
+		approving += authority.Weight(approval.Signer)
+	}
+	if order == c.obeyedBefore || given >= min(authority.Tolerance()+1, approving) {
 		s.obey(&m.Order)
+	}
+}
+
+// overrideHint says how an operator ends the wait.
+func (se *sealer) overrideHint() string {
+	var names []string
+	for _, id := range slices.Sorted(maps.Keys(se.canvass.given)) {
+		names = append(names, se.state().Authority().Signers[id].Name)
+	}
+	if len(names) > 0 {
+		return "; only " + strings.Join(names, ", ") + " passed on an approved end of the wait: if that is meant, run `meshlock recover` here too"
+	}
+	return "; if none can be switched on or reached, `meshlock recover` ends the wait"
+}
+
+// renewRecovery approves again a recovery that this signer approved and has crossed on, if later blocks have voided it.
+// The new one loses no more blocks, and nothing can be sealed without it.
+func (s *Signer) renewRecovery() {
+	own, err := s.id()
+	if err != nil || !s.voter.Ready() || !s.ledger.RecoveryVoided() {
+		return
+	}
+	gaps := s.ledger.Gaps()
+	if slices.ContainsFunc(gaps[len(gaps)-1].Order.Approvals, func(approval trust.Vote) bool { return approval.Signer == own }) {
+		p, err := s.draftRecovery(false)
+		if err == nil {
+			err = s.approveUnasked(p)
+		}
+		if err != nil {
+			s.env.Log().Warn("cannot approve a voided recovery again", "error", err)
+		}
 	}
 }

@@ -96,7 +96,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.loadRetractions, s.dropPardons, s.loadProposals, s.startVoting, s.startTiming, s.resumeClosings, s.dateDenials} {
+	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startTiming, s.resumeClosings, s.dateDenials} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -126,6 +126,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.flushSoon()
 	s.checkDrains()
 	s.roll.Advanced()
+	s.env.Post(s.renewRecovery)
 }
 
 // outrunBy follows the proof of a higher head, which may name other replicas.
@@ -142,6 +143,7 @@ func (s *Signer) caughtUp() {
 	s.sealDenials()
 	s.resumeWithdrawals()
 	s.renewRemovals()
+	s.env.Post(s.renewRecovery)
 	s.broadcast(s.holdings())
 	s.flushSoon()
 }

@@ -29,6 +29,8 @@ type Survey struct {
 	// Heard counts the depots of that roster in which a machine has answered with its own key.
 	Heard   int
 	Unheard []SilentDepot
+	// Unmoved names the signers that only a recovery in full would bring to vote, if a seal needs them.
+	Unmoved []string
 }
 
 // A SilentDepot is one in which no machine has answered.
@@ -105,9 +107,25 @@ func (v *survey) dial(depots []roster.Depot) {
 	}
 }
 
+// unmoved goes by their word: one that has yet to vote, and does not say that it waits for machines, obeys no end of that wait.
+func (v *survey) unmoved() (names []string) {
+	authority, waiting := v.state().Authority(), v.canvass.others.List(v.env.Uptime())
+	votes := authority.TotalVotes()
+	for _, id := range v.voting.rollCall.Starters(v.state()) {
+		if signer := &authority.Signers[id]; !slices.Contains(waiting, id) && signer.SealingKey != v.cfg.Sealing.Public() {
+			names, votes = append(names, signer.Name), votes-authority.Weight(id)
+		}
+	}
+	if !v.canvass.announced || v.lacksBlocks() || votes >= authority.Quorum() {
+		return nil
+	}
+	return names
+}
+
 func (v *survey) result() Survey {
 	silent := v.canvass.Silent()
 	result := Survey{Held: v.state().Height(), From: v.from.Height(), Machines: v.from.Summary.Machines, Answered: v.canvass.Answered(), Heard: v.canvass.Depots() - len(silent)}
+	result.Unmoved = v.unmoved()
 	names := map[roster.Depot]string{}
 	for k := range v.ledger.Credentials() {
 		names[trust.DepotOf(k.Depot)] = k.Depot

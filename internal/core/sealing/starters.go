@@ -1,0 +1,17 @@
+package sealing
+
+import (
+	"slices"
+
+	"meshlock/internal/core/trust"
+)
+
+// Starters returns the signers that have reported no higher head, and only as having yet to catch up.
+func (c *RollCall) Starters(head *trust.State) []trust.SignerID {
+	b := ballotAfter(head, c.verifier)
+	answered, caughtUp := c.counted(&b, false), c.counted(&b, true)
+	return slices.DeleteFunc(b.ActiveIDs(), func(id trust.SignerID) bool {
+		key := b.Signers[id].SealingKey
+		return !slices.Contains(answered, key) || slices.Contains(caughtUp, key)
+	})
+}

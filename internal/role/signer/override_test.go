@@ -1,0 +1,82 @@
+package signer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+func TestOneStolenSignerCannotEndAWaitWithAnOldOrder(t *testing.T) {
+	for _, draft := range []Draft{resumption, {Recover: true}} {
+		r := newRack(t, "oslo")
+		r.restore(r.snapshot)
+		r.world.Run(time.Second)
+		old := r.approve(r.propose(0, draft).must(), 1)
+		r.await("the order", func() bool { return r.head().Authority().Epoch == 1 })
+
+		r.restore(r.snapshot)
+		r.world.Run(time.Second)
+		for _, s := range r.signers { // the thief mails the approvals too, so that the next start finds them on the disk
+			s.receiveProposal(old)
+		}
+		r.world.Run(time.Second)
+		r.restore(r.signers[0].db)
+		r.world.Run(time.Second)
+		for _, s := range r.signers {
+			m := &wire.GoAhead{Order: *orderOf(&held{Proposal: *old})}
+			m.Signature = r.net.Signers[3].Sealing.Sign(m.Statement(r.net.ID, s.voting.rollCall.Nonce))
+			s.receiveGoAhead(3, m)
+			s.receiveGoAhead(3, m)
+		}
+		r.staysStopped("only signer-3")
+	}
+}
+
+func TestARecoveryThatALaterEpochVoidsIsApprovedAgain(t *testing.T) {
+	r := newRack(t, "oslo")
+	lower := r.grow()
+	r.enact(Draft{Edit: proposal.Edit{Refill: []string{"signer-0"}}}, 0, 1)
+	latest, whole := r.grow(), r.replicas[2].db
+	r.run(0, lower)
+	r.restore(r.snapshot)
+	away := []*sim.Node{r.replicas[2].node, r.signers[2].node, r.signers[3].node}
+	for _, n := range away {
+		n.Crash()
+	}
+	r.survey(0)
+	if r.approveRecovery(); r.signers[0].state().Head() != lower.Head() {
+		t.Fatal("the signer has not crossed")
+	}
+	r.replicas[2].db = whole
+	r.replicas[2].node.Restart()
+	r.await("the later blocks", func() bool { return r.signers[0].state().Height() == latest.Height() })
+	if !r.signers[0].ledger.RecoveryVoided() {
+		t.Error("nothing says that the recovery is void")
+	}
+	r.signers[2].node.Restart()
+	r.signers[3].node.Restart()
+	r.await("a recovery", func() bool { return r.head().Summary.Recovered() == latest.Height()+1 })
+	r.settle()
+	if r.enrol(0, 1); r.signers[0].ledger.RecoveryVoided() {
+		t.Error("the alarm outlives the recovery")
+	}
+}
+
+func TestASurveyNamesTheSignersThatWouldNotEndTheirWait(t *testing.T) {
+	for mute, want := range [][]string{nil, nil, {"signer-2", "signer-3"}} {
+		r := newRack(t, "oslo")
+		r.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+			mail, is := m.(*wire.Mail)
+			return !is || wire.Kind(mail.Body[0]) != new(wire.Starting).Kind() ||
+				!slices.ContainsFunc(r.signers[4-mute:], func(s *testSigner) bool { return s.node == from })
+		}
+		r.restore(r.snapshot)
+		if found := r.survey(0); !slices.Equal(found.Unmoved, want) {
+			t.Errorf("%d signers do not say that they wait, and the survey names %v", mute, found.Unmoved)
+		}
+	}
+}
