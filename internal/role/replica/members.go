@@ -10,7 +10,7 @@ import (
 // followAuthority adopts the head's signers and replicas.
 func (r *Replica) followAuthority() {
 	r.epoch, r.members = r.head().Authority().Epoch, r.head().Authority().Coordinators
-	others := r.members
+	var others []trust.Coordinator
 	switch {
 	case r.replacing():
 		r.members = byKey(r.cfg.Peers) // each was given the list, perhaps in another order
