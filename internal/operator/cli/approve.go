@@ -183,6 +183,9 @@ func describeReview(line func(string, ...any), review control.Review) {
 	if review.CutOff != nil {
 		line("It hands over %s, and shuts out %d.", terminal.Count(review.Adopted, "machine"), len(review.ShutOut))
 		listSome(line, review.ShutOut)
+		if review.Unknown > 0 {
+			line("Any of %s may be its too: their vouchers are unknown since a recovery, and `meshlock list --state unknown` has them.", terminal.Count(review.Unknown, "more machine"))
+		}
 	}
 	listEnded(line, review.DenialsEnded)
 	if review.Problem != "" {

@@ -99,7 +99,7 @@ func reviewDraft(k signerRole, p *proposal.Proposal, err error) (control.Review,
 
 func describeReview(k signerRole, r signer.Review) control.Review {
 	review := query.Summarize(r.Proposal)
-	review.Done, review.Adopted = r.Done, r.Adopted
+	review.Done, review.Adopted, review.Unknown = r.Done, r.Adopted, r.Unknown
 	review.Denied = r.Denied
 	for _, id := range r.Retracted {
 		review.Retracted = append(review.Retracted, r.Proposal.Authority().Signers[id].Name)

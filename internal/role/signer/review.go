@@ -31,6 +31,8 @@ type Review struct {
 	// those that it cuts off.
 	Adopted int
 	ShutOut []*trust.Credential
+	// Unknown counts those that may be either or neither, since the signer has never had their credentials.
+	Unknown int
 	// DenialsEnded lists the machines whose denials a change ends without revoking them.
 	DenialsEnded []*trust.Credential
 }
@@ -103,9 +105,14 @@ func (s *Signer) review(h *held) Review {
 	for _, item := range h.Change.Revouches {
 		kept[item.Machine] = true
 	}
-	for k := range s.ledger.Directory().Credentials() {
-		switch {
+	for held := range s.ledger.Credentials() {
+		switch k := s.ledger.Known(held.Slot); {
+		case k == nil:
+			r.Unknown++
 		case !slices.Contains(removed, k.Voucher):
+			if slices.Contains(removed, s.heirOf(k)) {
+				r.Adopted++
+			}
 		case !cutsOff(handOverIn(&h.Proposal, k.Voucher), k):
 			r.Adopted++
 		case !kept[k.Target()]:
@@ -192,4 +199,13 @@ func (s *Signer) problem(h *held) error {
 		}
 	}
 	return nil
+}
+
+// heirOf returns the current signer that has adopted a machine, or else its voucher.
+func (b *base) heirOf(k *trust.Credential) trust.SignerID {
+	authority, id := b.state().Authority(), k.Voucher
+	for authority.Honours(k) == nil && authority.Signers[id].HandOver != nil {
+		id = authority.Signers[id].HandOver.Heir
+	}
+	return id
 }
