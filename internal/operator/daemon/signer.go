@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
@@ -19,12 +20,18 @@ type signerRole = *keeper[*signer.Signer]
 
 // RunSigner runs a signer until ctx ends.
 func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
-	s := &supervisor[signerRole]{Options: o, report: reportSigner}
+	var opened atomic.Pointer[opening]
+	s := &supervisor[signerRole]{Options: o, report: func(k signerRole, status *control.Status) {
+		reportSigner(k, status)
+		opened.Load().report(status)
+	}}
 	past := &memory{Options: &o}
 	s.start = s.mending(func() (*life[signerRole], error) {
-		l, err := keep(&o, host.Config{Key: keys.Sealing, Server: true}, kv.Open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
+		disk := &opening{last: s.failure}
+		l, err := keep(&o, host.Config{Key: keys.Sealing, Server: true}, disk.open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
+			opened.Store(disk)
 			r, err := signer.Start(h, signer.Config{
-				Signing: keys.Signing, Sealing: keys.Sealing, DB: db, Genesis: genesis,
+				Signing: keys.Signing, Sealing: keys.Sealing, DB: disk.store(h, db), Genesis: genesis,
 				Past: past.recall(), Remember: past.remember, Coordinators: o.coordinators(),
 			})
 			if err != nil {

@@ -33,6 +33,9 @@ func (p *presence) presentStatement(nonce trust.Hash) trust.Statement {
 // answerPresent also asks back if the sender has only just appeared.
 func (s *Signer) answerPresent(via node.Link, sender trust.SignerID, nonce trust.Hash) {
 	to := s.state().Authority().Signers[sender].SealingKey
+	if s.ledger.Hung() != nil {
+		return // it cannot vote
+	}
 	s.mail(via, to, &wire.Present{Signature: s.cfg.Sealing.Sign(s.presentStatement(nonce))})
 	if !s.hears(sender) {
 		s.mail(via, to, s.holdings())
