@@ -90,7 +90,7 @@ func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 	}
 	review, err := call(a, client, control.ProposeRoute, draft)
 	if err != nil {
-		return err
+		return mayHaveLeft(err)
 	}
 	result, err := a.settle(client, review)
 	if err != nil {
@@ -121,13 +121,6 @@ func (a *app) settle(client *control.Client, review control.Review) (outcome, er
 	if err == nil && result.AlreadyGone > 0 {
 		err = a.awaitSaved()
 	}
-	return result, err
-}
-
-// settleEarlier is settle for a proposal that was done before this command acted.
-func (a *app) settleEarlier(client *control.Client, review control.Review) (outcome, error) {
-	result, err := a.settle(client, review)
-	result.Receipt = nil
 	return result, err
 }
 
@@ -247,11 +240,14 @@ A cold signer approves by file, with no network and no running process:
 			if len(args) == 0 {
 				return invalid("say which proposal").WithHint("`meshlock proposal list` shows those that wait")
 			}
-			approve := a.approveOnline
 			if offline {
-				approve = func(path string) (outcome, error) { return a.approveOffline(path, genesisFile, passphraseFile) }
+				return a.eachProposal(nil, args, func(path string) (taken, error) {
+					result, err := a.approveOffline(path, genesisFile, passphraseFile)
+					return taken{Review: result.Review}, err
+				})
 			}
-			return a.eachProposal(args, approve)
+			client := a.signer()
+			return a.eachProposal(client, args, func(arg string) (taken, error) { return a.approveOnline(client, arg) })
 		}),
 	}
 	cmd.Flags().BoolVar(&offline, "offline", false, "sign the file in place, with the keys in --dir")
@@ -260,14 +256,39 @@ A cold signer approves by file, with no network and no running process:
 	return cmd
 }
 
-// eachProposal reports what was done even if a later proposal fails.
-func (a *app) eachProposal(args []string, act func(arg string) (outcome, error)) error {
-	var outcomes []outcome
+// taken is a proposal that a command has acted on. If it was done earlier, the command claims no receipt.
+type taken struct {
+	control.Review
+	earlier bool
+}
+
+// eachProposal acts on all before it waits for any, so that each denial goes out although nothing can be sealed.
+// It reports what was done even if a later proposal fails. Without a client nothing is waited for.
+func (a *app) eachProposal(client *control.Client, args []string, act func(arg string) (taken, error)) error {
+	var reviews []taken
 	var failure error
 	for _, arg := range args {
-		var result outcome
-		if result, failure = act(arg); failure != nil {
+		var review taken
+		if review, failure = act(arg); failure != nil {
 			break
+		}
+		reviews = append(reviews, review)
+	}
+	var outcomes []outcome
+	for i, review := range reviews {
+		result, err := outcome{Review: review.Review}, error(nil)
+		if client != nil {
+			result, err = a.settle(client, review.Review)
+		}
+		if err != nil {
+			if left := len(reviews) - i - 1; left > 0 {
+				a.note("This signer has also taken the %s after %s.", terminal.Count(left, "proposal"), review.ID)
+			}
+			failure = cmp.Or(failure, err)
+			break
+		}
+		if review.earlier {
+			result.Receipt = nil
 		}
 		outcomes = append(outcomes, result)
 	}
@@ -281,22 +302,26 @@ func (a *app) eachProposal(args []string, act func(arg string) (outcome, error))
 	}))
 }
 
-func (a *app) approveOnline(arg string) (outcome, error) {
-	client := a.signer()
+func (a *app) approveOnline(client *control.Client, arg string) (taken, error) {
 	review, err := a.review(client, control.ReviewRoute, arg)
-	if err != nil {
-		return outcome{}, err
-	} else if review.Done {
-		return a.settleEarlier(client, review)
+	if err != nil || review.Done {
+		return taken{review, true}, err
 	}
 	describeReview(a.note, review)
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
-		return outcome{}, err
+		return taken{}, err
 	}
-	if review, err = call(a, client, control.ApproveRoute, review.Proposal); err != nil {
-		return outcome{}, err
+	review, err = call(a, client, control.ApproveRoute, review.Proposal)
+	return taken{Review: review}, mayHaveLeft(err)
+}
+
+// mayHaveLeft words the failure of a call that approves. An approval leaves at once, and the answer waits for the disk.
+func mayHaveLeft(err error) error {
+	if !control.Is(err, control.Unavailable) {
+		return err
 	}
-	return a.settle(client, review)
+	return control.Errorf(control.Unavailable, "%v; the approval may have left this signer, and then it counts", err).
+		WithHint("`meshlock proposal list` on another signer shows that; repeat the command, or take it back with `meshlock proposal discard`")
 }
 
 func (a *app) review(client *control.Client, route control.Route[string, control.Review], arg string) (control.Review, error) {

@@ -84,12 +84,9 @@ func (a *app) proposalImport() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 		RunE: a.run(func(args []string) error {
 			client := a.signer()
-			return a.eachProposal(args, func(arg string) (outcome, error) {
+			return a.eachProposal(client, args, func(arg string) (taken, error) {
 				review, err := a.review(client, control.ImportRoute, arg)
-				if err != nil {
-					return outcome{}, err
-				}
-				return a.settle(client, review)
+				return taken{Review: review}, err
 			})
 		}),
 	}
@@ -102,7 +99,7 @@ func (a *app) proposalWait() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 		RunE: a.run(func(args []string) error {
 			client := a.signer()
-			return a.eachProposal(args, func(arg string) (outcome, error) {
+			return a.eachProposal(client, args, func(arg string) (taken, error) {
 				review, err := a.review(client, control.ReviewRoute, arg)
 				if err == nil {
 					err = a.poll("approvals", func() (_ bool, err error) {
@@ -110,15 +107,10 @@ func (a *app) proposalWait() *cobra.Command {
 						return review.Missing == 0 || review.Done || review.Problem != "", err
 					})
 				}
-				if err != nil {
-					return outcome{}, err
+				if err == nil && !review.Done && review.Missing > 0 {
+					err = control.Errorf(control.Refused, "%s", review.Problem)
 				}
-				if review.Done {
-					return a.settleEarlier(client, review)
-				} else if review.Missing > 0 {
-					return outcome{}, control.Errorf(control.Refused, "%s", review.Problem)
-				}
-				return a.settle(client, review)
+				return taken{review, review.Done}, err
 			})
 		}),
 	}
