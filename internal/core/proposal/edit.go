@@ -16,6 +16,9 @@ const minKeyPrefix = 8
 // ErrUnknown means that an edit names a signer or replica that the authority does not have.
 var ErrUnknown = errors.New("no such")
 
+// ErrAmbiguous means that several signers have had a name.
+var ErrAmbiguous = errors.New("could be more than one signer")
+
 // An Edit is an operator's wish for the authority. It states results rather than
 // steps, so applying one that has already taken effect changes nothing.
 type Edit struct {
@@ -135,24 +138,35 @@ func ChangesNothing(current *trust.Authority, change *trust.Change) bool {
 	return same.Hash() == change.Authority.Hash() && len(change.Refill) == 0 && len(change.Revouches) == 0 && change.Recovery == nil
 }
 
-// FindSigner finds a signer by name or by the start of a key. A current signer
-// comes before a removed one of the same name.
+// FindSigner finds a signer, current or removed, by name or by the start of a key. A removed
+// signer's name may have been taken again, and then means neither.
 func FindSigner(a *trust.Authority, name string) (trust.SignerID, error) {
-	found := -1
+	var found trust.SignerID
+	var meanings []string
 	for id, s := range a.Signers {
 		if NamesSigner(name, s) {
-			if found < 0 || a.Active(trust.SignerID(found)) == nil {
-				found = id
+			state := "current"
+			if s.HandOver != nil {
+				state = "removed"
 			}
+			found, meanings = trust.SignerID(id), append(meanings, fmt.Sprintf("%.16s (%s)", s.SigningKey, state))
 		}
 	}
-	if found < 0 {
+	switch len(meanings) {
+	case 0:
 		return 0, fmt.Errorf("%w signer: %q", ErrUnknown, name)
+	case 1:
+		return found, nil
 	}
-	return trust.SignerID(found), nil
+	return 0, fmt.Errorf("%q %w: %s; give its key", name, ErrAmbiguous, strings.Join(meanings, " or "))
 }
 
 func findCurrent(a *trust.Authority, name string) (trust.SignerID, error) {
+	for _, id := range a.ActiveIDs() {
+		if trust.FoldName(a.Signers[id].Name) == trust.FoldName(name) {
+			return id, nil
+		}
+	}
 	id, err := FindSigner(a, name)
 	if err == nil && a.Active(id) == nil {
 		err = fmt.Errorf("%q: %w", name, trust.ErrNotSigner)

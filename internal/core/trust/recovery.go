@@ -2,6 +2,7 @@ package trust
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"meshlock/internal/core/codec"
 )
@@ -127,4 +128,11 @@ func (r *run) restore(k *Credential) Refusal {
 	}
 	r.effects = append(r.effects, Effect{Kind: KindRestore, Old: StandIn(k.Slot, entry, r.summary.Recovered()), New: new(*k)})
 	return 0
+}
+
+// Fulfils reports whether the checkpoint that opens an epoch has all that a change asks for. It is for when its block is lost.
+func (k *Checkpoint) Fulfils(change *Change) bool {
+	return k.Summary.Authority.Hash() == change.Authority.Hash() && (change.Recovery == nil || k.Summary.Recovered() == k.Header.Height) &&
+		(len(change.Revouches) == 0 || k.keptAny()) &&
+		!slices.ContainsFunc(change.Refill, func(id SignerID) bool { return k.Summary.Tallies[id].Spent > 0 })
 }

@@ -402,8 +402,8 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 }
 
 func (s *Signer) holdings() *wire.Holdings {
-	m := wire.Holdings{Nonce: s.nonce}
-	for _, h := range s.proposals[:min(len(s.proposals), wire.MaxHoldings)] {
+	m := wire.Holdings{Nonce: s.nonce, Held: s.heldRetractions()}
+	for _, h := range s.proposals[:min(len(s.proposals), wire.MaxHoldings-len(m.Held))] {
 		m.Held = append(m.Held, wire.Holding{ID: h.digest, Approvers: h.approvers()})
 	}
 	return &m

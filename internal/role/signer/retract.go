@@ -123,17 +123,21 @@ func (dk *docket) sendAllRetractions(via node.Link, to trust.PublicKey) {
 	}
 }
 
-// sendRetractions sends another signer the lists that explain why its approvals differ from those held here.
-func (dk *docket) sendRetractions(via node.Link, to trust.PublicKey, theirs map[trust.Hash][]trust.SignerID) {
+// heldRetractions names each list among the holdings, so that signers compare those as they do proposals.
+func (dk *docket) heldRetractions() (held []wire.Holding) {
 	for _, id := range dk.state().Authority().ActiveIDs() {
-		list := dk.retractions[id]
-		if list == nil {
-			continue
+		if list := dk.retractions[id]; list != nil {
+			held = append(held, wire.Holding{ID: trust.HashOf("retractions", list), Approvers: []trust.SignerID{id}})
 		}
-		counts := func(digest trust.Hash) bool { return slices.Contains(theirs[digest], id) }
-		lacks := func(h *held) bool { return !h.discarded && slices.Contains(h.approvers(), id) && !counts(h.digest) }
-		if slices.ContainsFunc(list.Proposals, counts) || slices.ContainsFunc(dk.proposals, lacks) {
-			dk.mail(via, to, list)
+	}
+	return held
+}
+
+// sendRetractions sends another signer the lists that it does not hold.
+func (dk *docket) sendRetractions(via node.Link, to trust.PublicKey, theirs map[trust.Hash][]trust.SignerID) {
+	for _, held := range dk.heldRetractions() {
+		if theirs[held.ID] == nil {
+			dk.mail(via, to, dk.retractions[held.Approvers[0]])
 		}
 	}
 }

@@ -159,10 +159,13 @@ func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
 			return len(u.Approvals) > 0 && slices.ContainsFunc(batches, func(batch []trust.Target) bool { return slices.Equal(batch, u.Targets) })
 		})
 	}
-	receipt, err := s.ledger.Find(s.state().Epochs[h.Change.Authority.Epoch].Header.Height, func(e *trust.Entry) bool {
+	opening := &s.state().Epochs[h.Change.Authority.Epoch]
+	receipt, err := s.ledger.Find(opening.Header.Height, func(e *trust.Entry) bool {
 		return e.Update.Change != nil && slices.Equal(e.Update.Change.Statement(s.state().Network), h.Statements()[0])
 	})
-	if errors.Is(err, ledger.ErrNotFound) {
+	if errors.Is(err, ledger.ErrLost) && opening.Fulfils(h.Change) {
+		return ledger.Receipt{Head: s.state().Head()}, nil
+	} else if errors.Is(err, ledger.ErrNotFound) {
 		return receipt, fmt.Errorf("%w: another change came first, so propose this one again", trust.ErrWrongEpoch)
 	}
 	receipt.Outcomes = nil

@@ -1,0 +1,65 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv"
+)
+
+func (c *cluster) recruit(name string) *testSigner {
+	card := c.net.NewSigner()
+	card.Name = name
+	s := c.addSigner(trust.SignerID(len(c.signers)), kv.NewMemory())
+	c.world.Run(time.Second)
+	c.enact(Draft{Edit: proposal.Edit{AddSigners: []trust.Signer{card}}}, 1, 2)
+	return s
+}
+
+func TestASignerThatIsAddedLaterCountsNoDiscardedApproval(t *testing.T) {
+	c := newCluster(t, 4)
+	p := c.propose(0, Draft{Revoke: c.enrol(0, 1)}).must()
+	c.check(c.signers[0].Discard(p))
+	added := c.recruit("recruit")
+	c.world.Run(2 * holdingsInterval)
+	if review := trusttest.Must(added.Approve(p)); len(review.Proposal.Approvals) != 1 {
+		t.Fatalf("it counts %d approvals", len(review.Proposal.Approvals))
+	}
+}
+
+func TestANameThatASuccessorHasTakenRemovesNeither(t *testing.T) {
+	c := newCluster(t, 5)
+	c.enrol(0, 1)
+	c.enact(stolen("signer-0", 1), 1, 2)
+	c.recruit("signer-0")
+	for _, d := range []Draft{stolen("signer-0", 0), retire("signer-0")} {
+		_, err := c.signers[1].Draft(d)
+		c.want(err, proposal.ErrAmbiguous)
+	}
+	c.enact(refill("signer-0"), 1, 2)
+	c.enact(stolen(c.net.Signers[0].Signing.Public().String(), 0), 1, 2)
+	if a := c.head().Authority(); a.Signers[0].HandOver.CutOff.Height != 0 || a.Active(5) == nil {
+		t.Fatalf("the signers are %+v", a.Signers)
+	}
+}
+
+func TestAChangeThatWasSealedInLostBlocksIsDoneAndItsRivalIsNot(t *testing.T) {
+	r := newRack(t, "oslo")
+	sealed, rival := r.propose(0, setBudget(5)).must(), r.propose(0, setBudget(6)).must()
+	r.submit(1, r.approve(sealed, 1)).must()
+	r.settle()
+	r.enrol(0, 1)
+	latest := r.head()
+	r.restore(r.snapshot)
+	r.run(0, latest)
+	r.survey(0)
+	r.approveRecovery()
+	r.await("the recovery", func() bool { return r.signers[0].state().Summary.Recovered() > 0 })
+	if review := trusttest.Must(r.signers[0].Review(sealed)); !review.Done {
+		t.Errorf("it says %v", review.Problem)
+	}
+	r.want(trusttest.Must(r.signers[0].Review(rival)).Problem, trust.ErrWrongEpoch)
+}
