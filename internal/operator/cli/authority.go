@@ -50,7 +50,7 @@ they hold the log by the time their votes are needed.`,
 			}
 			edit.AddSigners = append(edit.AddSigners, signer)
 		}
-		return a.propose(control.Draft{Edit: edit})
+		return a.proposeServers(edit)
 	})
 	return a.withDryRun(cmd)
 }

@@ -120,7 +120,7 @@ func (a *app) setReplicas(edit control.Edit, cardFiles []string) (err error) {
 	if edit.SetReplicas, err = a.readReplicas(cardFiles); err != nil {
 		return err
 	}
-	return a.propose(control.Draft{Edit: edit})
+	return a.proposeServers(edit)
 }
 
 func (a *app) replicaSet() *cobra.Command {

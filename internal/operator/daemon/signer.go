@@ -85,13 +85,16 @@ func reportSigner(k signerRole, status *control.Status) {
 	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
 		Waiting: own.Unsealed, Proposals: own.Proposals, Listening: own.Listening}
 	status.Signer.Signers, status.Starting, status.Signer.Votes = tallySigners(k.role.Ledger().State().Authority(), own.Heard, own.Starting)
+	unreached := fmt.Sprintf("none of the %d replicas can be reached", own.Coordinators)
 	switch {
+	case own.Replicas == 0 && !own.Ready && (own.Current || own.Name == ""):
+		status.Problem = unreached + "; if all that it knows of have been replaced, run it with --coordinator"
 	case own.Name == "":
 		status.Problem = "the log does not name this signer's key yet"
 	case !own.Current:
 		status.Problem = "this signer has been removed"
 	case own.Replicas == 0:
-		status.Problem = fmt.Sprintf("none of the %d replicas can be reached", own.Coordinators)
+		status.Problem = unreached
 	case !own.Ready:
 		status.Problem = own.Waiting
 	default:
