@@ -110,8 +110,7 @@ func (a *app) settle(client *control.Client, review control.Review) (outcome, er
 	receipt, err := call(a, client, control.SubmitRoute, review.Proposal)
 	if control.Is(err, control.Unavailable) {
 		if now, _ := call(a, client, control.ReviewRoute, review.Proposal); now.Denied {
-			err = control.Errorf(control.Unavailable, "proposal %s is approved and spreading as a denial, which machines enforce, but is not sealed yet", review.ID).
-				WithHint("the signer keeps trying until it is sealed; `meshlock doctor` says what is holding it up")
+			err = a.unsealed(client, "proposal "+review.ID+" is approved and spreading as a denial, which machines enforce, but is not sealed yet")
 		} else if now.Done {
 			err = unsaved("proposal " + review.ID)
 		}
@@ -122,6 +121,34 @@ func (a *app) settle(client *control.Client, review control.Review) (outcome, er
 		err = a.awaitSaved()
 	}
 	return result, err
+}
+
+// unheard is said of a denial that may not have left its signer.
+const unheard = "no other node has confirmed that it has the denial, so machines may not be enforcing it"
+
+// shared reports whether another node is known to hold the signer's denials.
+func (a *app) shared(client *control.Client) bool {
+	shared, err := call(a, client, control.SharedRoute, control.None{})
+	return shared && err == nil
+}
+
+// unsealed is the error for what is out as a denial. It says that this is spreading only if it is.
+func (a *app) unsealed(client *control.Client, spreading string) error {
+	if !a.shared(client) {
+		return control.Errorf(control.Unavailable, "it is not sealed, and %s", unheard).
+			WithHint("this signer may be cut off, so run the command on another signer too; this one keeps trying")
+	}
+	return control.Errorf(control.Unavailable, "%s", spreading).
+		WithHint("the signer keeps trying until it is sealed; `meshlock doctor` says what is holding it up")
+}
+
+// noteUnsealed tells an operator who waits for a revocation what happens meanwhile.
+func (a *app) noteUnsealed(client *control.Client) {
+	if a.shared(client) {
+		a.note("Not sealed yet. Its denial has left this signer, and machines enforce that as soon as they hear it.")
+	} else {
+		a.note("Not sealed yet, and %s.", unheard)
+	}
 }
 
 func unsaved(what string) error {

@@ -25,6 +25,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleLater(server, s, control.ProposeRoute, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
 		k.role.Propose(signer.Draft(draft), func(p *proposal.Proposal, err error) { stored(k, done)(reviewDraft(k, p, err)) })
 	})
+	handle(server, s, control.SharedRoute, func(k signerRole, _ control.None) (bool, error) { return k.role.Feed().Shared(), nil })
 	handleLater(server, s, control.SurveyRoute, survey)
 	handle(server, s, control.ReviewRoute, reviewing((*signer.Signer).Review))
 	handleStored(server, s, control.ApproveRoute, reviewing((*signer.Signer).Approve))
