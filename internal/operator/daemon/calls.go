@@ -85,6 +85,7 @@ var classes = []struct {
 	{signer.ErrStopped, control.Refused, "use another signer, or `meshlock proposal discard` if the removal is abandoned"},
 	{signer.ErrNothingLost, control.Refused, ""},
 	{signer.ErrNoProposal, control.NotFound, "`meshlock proposal list` shows those that wait; one that was sealed is in `meshlock log`"},
+	{proposal.ErrAmbiguous, control.Invalid, "`meshlock signer list` shows their keys"},
 	{proposal.ErrUnknown, control.NotFound, "`meshlock signer list` and `meshlock replica list` show them"},
 	{permit.ErrUnknown, control.NotFound, "`meshlock permit list` shows them"},
 	{ledger.ErrDamaged, control.Failed, "ask another node; to have this one fetch the log again, stop it, move its data folder aside and start it"},
