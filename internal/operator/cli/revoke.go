@@ -289,20 +289,26 @@ func (a *app) revokeTogether(client *control.Client, result *revocation) error {
 	slices.SortFunc(targets, func(x, y trust.Target) int { return cmp.Compare(x.Slot, y.Slot) })
 	progress, done := terminal.NewProgress(a.errOut, "proposing", len(targets)), 0
 	defer progress.Close()
-	for batch := range slices.Chunk(targets, trust.MaxItems) {
+	// All are approved before any is waited for, or an outage would keep the later ones from going out as denials.
+	batches, reviews := slices.Collect(slices.Chunk(targets, trust.MaxItems)), []control.Review{}
+	for _, batch := range batches {
 		review, err := call(a, client, control.ProposeRoute, control.Draft{Revoke: batch})
 		if err != nil {
 			return fmt.Errorf("after %d of %d machines: %w", done, len(targets), err)
 		}
+		reviews, done = append(reviews, review), done+len(batch)
+		progress.Set(done)
+	}
+	for i, review := range reviews {
 		proposed, err := a.settle(client, review)
-		if err != nil {
-			return fmt.Errorf("after %d of %d machines: %w", done, len(targets), err)
+		if err != nil && len(reviews) > 1 {
+			return fmt.Errorf("this signer has approved all %d proposals, and %w", len(reviews), err)
+		} else if err != nil {
+			return err
 		}
 		proposed.Does = nil // the result already lists the machines
 		result.Proposals = append(result.Proposals, proposed)
-		result.take(proposed.answer, batch)
-		done += len(batch)
-		progress.Set(done)
+		result.take(proposed.answer, batches[i])
 	}
 	if pending(result.Proposals...) != nil {
 		result.Receipt = nil
