@@ -66,7 +66,12 @@ func lateKey(t time.Time) []byte {
 
 // noteArrival records when blocks came. A cut-off bears only on vouches, so other blocks need no row.
 func (tk *timekeeper) noteArrival(applied []trust.Applied) {
-	if len(applied) == 0 {
+	if gap := tk.ledger.GapAt(tk.state().Height()); len(applied) == 0 && gap != nil {
+		// Lost blocks come when the signer crosses them, and all have the date of the last.
+		applied = make([]trust.Applied, 2)
+		applied[0].Header, applied[1].Header = gap.Landing.Header, gap.Landing.Header
+		applied[0].Header.Height = gap.After + 1
+	} else if len(applied) == 0 {
 		return
 	}
 	last := &applied[len(applied)-1].Header

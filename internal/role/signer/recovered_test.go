@@ -21,12 +21,17 @@ func (c *cluster) recoverLog() {
 
 // recoveredWithout returns a cluster whose servers lack the blocks in which one machine rotated and another joined. Both are off.
 func recoveredWithout(t *testing.T) (c *cluster, rotated, joined *trusttest.Machine) {
+	return recoveredAfter(t, 0)
+}
+
+func recoveredAfter(t *testing.T, outage time.Duration) (c *cluster, rotated, joined *trusttest.Machine) {
 	r := newRack(t, "oslo", "rome")
 	rotated, joined = r.members[1], r.net.NewMachine("bath")
 	r.send(r.net.Rotate(rotated)).must()
 	r.admit(0, joined).must()
 	r.settle()
 	latest := r.head()
+	r.world.Run(outage)
 	r.restore(r.snapshot)
 	r.run(0, latest)
 	r.survey(0)
@@ -96,5 +101,17 @@ func TestUsesFromBeforeARecoveryStillCount(t *testing.T) {
 		if a, b := c.judge(signer, used), c.judge(signer, unused); a.Used != 1 || b.Used != 0 || b.Refusal != trust.ErrTokenWithdrawn {
 			t.Errorf("signer %d says %+v and %+v", signer, a, b)
 		}
+	}
+}
+
+func TestACutOffTimeDoesNotRestOnTheDateOfLostBlocks(t *testing.T) {
+	c, _, _ := recoveredAfter(t, 2*lateAfter)
+	s := c.signers[1]
+	gap := s.ledger.Gaps()[0]
+	_, err := s.heldAt(time.UnixMilli(int64(gap.Landing.Header.Time)).Add(lateAfter + time.Minute))
+	c.want(err, ErrLateBlocks)
+	c.world.Run(2 * time.Minute)
+	if height, err := s.heldAt(s.env.Now()); err != nil || height < gap.End() {
+		t.Errorf("a time after the crossing gave %d, %v", height, err)
 	}
 }

@@ -198,6 +198,9 @@ func (tk *timekeeper) timedBefore(height uint64, t time.Time) (uint64, error) {
 		return 0, err
 	}
 	if first <= height {
+		if tk.ledger.GapAt(first) != nil {
+			return 0, lateFrom(first)
+		}
 		block, err := tk.ledger.Block(first)
 		if err := tk.fatal(err); err != nil {
 			return 0, err
