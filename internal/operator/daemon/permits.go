@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -36,12 +39,24 @@ func openPermitDesk(s *supervisor[signerRole], key trust.PrivateKey) (_ *permitD
 	if d.book, err = permit.OpenBook(s.Dir.Permits()); err != nil || s.Config.Listen == "" {
 		return d, func() {}, err
 	}
-	h, err := host.New(host.Config{Key: key, Listen: s.Config.Listen, Log: s.Log, Limits: host.Limits{Links: maxPermitLinks, Intake: 16 << 20}})
+	h, err := host.New(host.Config{Key: key, Listen: permitListener(s.Config.Listen, net.LookupIP), Log: s.Log, Limits: host.Limits{Links: maxPermitLinks, Intake: 16 << 20}})
 	if err != nil {
 		return nil, nil, err
 	}
 	h.Post(func() { h.Accept(d) })
 	return d, h.Stop, nil
+}
+
+// permitListener listens on every interface for a name that only this host takes for loopback, as Debian's /etc/hosts does the host's own.
+func permitListener(address string, lookUp func(string) ([]net.IP, error)) string {
+	name, port, err := net.SplitHostPort(address)
+	if err != nil || name == "" || net.ParseIP(name) != nil || strings.Contains(strings.ToLower(name), "localhost") {
+		return address
+	}
+	if ips, _ := lookUp(name); slices.ContainsFunc(ips, net.IP.IsLoopback) {
+		return ":" + port
+	}
+	return address
 }
 
 func (d *permitDesk) routes(server *control.Server) {
@@ -142,13 +157,23 @@ func (d *permitDesk) spend(ctx context.Context, holder trust.PublicKey, wanted w
 	if err != nil {
 		return control.Token{}, err
 	}
-	allowed, err := d.book.Spend(holder, wanted, time.Now())
+	now := time.Now()
+	allowed, err := d.book.Spend(holder, wanted, now)
 	if err != nil {
 		return control.Token{}, classify(err)
 	}
+	if wanted.Seconds == 0 {
+		allowed.Lifetime = min(allowed.Lifetime, signer.MaxLifetime) // older programs made permits for longer
+	}
+	var refused atomic.Bool
 	tokens, err := await(ctx, d.signer, func(k signerRole, done func([]control.Token, error)) {
-		stored(k, done)(issueTokens(k, []control.TokenRequest{control.TokenRequest(allowed)}))
+		tokens, err := issueTokens(k, []control.TokenRequest{control.TokenRequest(allowed)})
+		refused.Store(err != nil)
+		stored(k, done)(tokens, err)
 	})
+	if refused.Load() {
+		err = errors.Join(err, d.book.Refund(holder, allowed, now))
+	}
 	if err != nil {
 		return control.Token{}, err
 	}

@@ -148,7 +148,7 @@ type Allowance struct {
 }
 
 // Spend checks a request against the holder's permit, and counts it durably.
-// A token that then fails to be issued stays counted, so a crash never gives more.
+// It stays counted unless it is refunded, so a crash never gives more.
 func (b *Book) Spend(holder trust.PublicKey, wanted wire.TokenWanted, now time.Time) (allowed Allowance, err error) {
 	err = b.edit(func(all []Terms) ([]Terms, error) {
 		at := slices.IndexFunc(all, func(t Terms) bool { return t.heldBy(holder) })
@@ -159,6 +159,16 @@ func (b *Book) Spend(holder trust.PublicKey, wanted wire.TokenWanted, now time.T
 		return all, err
 	})
 	return allowed, err
+}
+
+// Refund takes back what Spend counted at a time, for a token that is sure not to have been issued.
+func (b *Book) Refund(holder trust.PublicKey, allowed Allowance, spent time.Time) error {
+	return b.edit(func(all []Terms) ([]Terms, error) {
+		if at := slices.IndexFunc(all, func(t Terms) bool { return t.heldBy(holder) && !t.Day.After(spent) }); at >= 0 {
+			all[at].Spent -= min(all[at].Spent, allowed.Uses)
+		}
+		return all, nil
+	})
 }
 
 // SpentOn returns how much of the day's allowance is used. A clock that goes back earns no new day.
