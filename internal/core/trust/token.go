@@ -189,8 +189,3 @@ func (t *Token) IssuedBy(v *Verifier, key PublicKey) bool {
 	}
 	return false
 }
-
-// SignedBy is IssuedBy for a network that has had no recovery.
-func (g *Grant) SignedBy(v *Verifier, network Hash, key PublicKey) bool {
-	return !key.Weak() && v.Verify(key, g.statement(network, 0), g.Signature)
-}
