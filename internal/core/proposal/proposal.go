@@ -5,8 +5,8 @@
 // A proposal proves its own context. It carries the checkpoints from the
 // genesis to the authority that must approve it, and the signed names of the
 // machines it concerns. So a signer with no network and no log can verify it and
-// read what it would do. The description is always computed from the signed
-// bytes; a proposal has no text of its author's.
+// read what it would do, though it takes names only from the proof in Names.
+// The description is always computed from the signed bytes; a proposal has no text of its author's.
 package proposal
 
 import (

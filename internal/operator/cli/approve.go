@@ -387,7 +387,8 @@ func (a *app) approveOffline(path, genesisFile, passphraseFile string) (outcome,
 	if err != nil {
 		return outcome{}, invalid("%s: %v", path, err)
 	}
-	review := query.Summarize(&p)
+	names := proposal.ReadNames(text)
+	review := query.Summarize(p.AsProved(new(trust.Verifier), names))
 	describeReview(a.note, review)
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
 		return outcome{}, err
@@ -399,7 +400,8 @@ func (a *app) approveOffline(path, genesisFile, passphraseFile string) (outcome,
 	if err := p.Approve(keys.Signing); err != nil {
 		return outcome{}, control.Errorf(control.Refused, "%v", err)
 	}
-	review = query.Summarize(&p)
+	review = query.Summarize(p.AsProved(new(trust.Verifier), names))
+	review.Proposal = p.File(names)
 	a.note("Carry %s to a running signer, and run `meshlock proposal import` on it.", path)
 	return outcome{Review: review}, home.Replace(path, []byte(review.Proposal))
 }

@@ -49,13 +49,13 @@ func headline(r control.Review) string {
 }
 
 // proposalReader makes a command that prints something of one proposal.
-func (a *app) proposalReader(use, help string, text func(control.Review)) *cobra.Command {
+func (a *app) proposalReader(use, help string, route control.Route[string, control.Review], text func(control.Review)) *cobra.Command {
 	return &cobra.Command{
 		Use:   use,
 		Short: help,
 		Args:  cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
-			review, err := a.review(a.signer(), control.ReviewRoute, args[0])
+			review, err := a.review(a.signer(), route, args[0])
 			if err != nil {
 				return err
 			}
@@ -65,14 +65,14 @@ func (a *app) proposalReader(use, help string, text func(control.Review)) *cobra
 }
 
 func (a *app) proposalShow() *cobra.Command {
-	return a.proposalReader("show ID|FILE", "Say in plain words what a proposal would do", func(review control.Review) {
+	return a.proposalReader("show ID|FILE", "Say in plain words what a proposal would do", control.ReviewRoute, func(review control.Review) {
 		describeReview(a.say, review)
 		a.printOutcome(outcome{Review: review})
 	})
 }
 
 func (a *app) proposalExport() *cobra.Command {
-	return a.proposalReader("export ID", "Print a proposal as a file, for a cold signer", func(review control.Review) {
+	return a.proposalReader("export ID", "Print a proposal as a file, for a cold signer", control.ExportRoute, func(review control.Review) {
 		a.say("%s", strings.TrimSpace(review.Proposal))
 	})
 }

@@ -28,6 +28,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handle(server, s, control.SharedRoute, func(k signerRole, _ control.None) (bool, error) { return k.role.Feed().Shared(), nil })
 	handleLater(server, s, control.SurveyRoute, survey)
 	handle(server, s, control.ReviewRoute, reviewing((*signer.Signer).Review))
+	handle(server, s, control.ExportRoute, export)
 	handleStored(server, s, control.ApproveRoute, reviewing((*signer.Signer).Approve))
 	handleStored(server, s, control.ImportRoute, reviewing((*signer.Signer).Import))
 	handleLater(server, s, control.SubmitRoute, func(k signerRole, text string, done func(control.Receipt, error)) {
@@ -81,6 +82,20 @@ func reviewing(act func(*signer.Signer, *proposal.Proposal) (signer.Review, erro
 		}
 		return describeReview(k, review), nil
 	}
+}
+
+func export(k signerRole, text string) (control.Review, error) {
+	p, err := findProposal(k, text)
+	if err != nil {
+		return control.Review{}, err
+	}
+	r, err := k.role.Review(p)
+	if err != nil {
+		return control.Review{}, err
+	}
+	review, log := describeReview(k, r), k.role.Ledger()
+	review.Proposal = r.Proposal.File(r.Proposal.ProveNames(log.State(), log.Directory()))
+	return review, nil
 }
 
 func reviewDraft(k signerRole, p *proposal.Proposal, err error) (control.Review, error) {

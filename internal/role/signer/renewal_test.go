@@ -160,12 +160,25 @@ func (r *rack) loseLaterBlocks(d *trust.Denial) {
 }
 
 func TestARetirementAfterARecoveryRevokesAMachineThatJoinedInTheLostBlocks(t *testing.T) {
-	r := newRack(t, "oslo")
-	laptop := r.enrol(0, 1)[0]
-	r.enrol(0, 1)
-	r.loseLaterBlocks(trust.NewDenial(r.net.ID, 3, r.net.Signers[3].Signing, laptop, 1))
-	if r.enact(retire("signer-3"), 0, 1); r.head().Holds(laptop) {
-		t.Fatal("it is back in")
+	for _, how := range []string{"alone", "with approvals", "by its address, before it rotated"} {
+		t.Run(how, func(t *testing.T) {
+			r := newRack(t, "oslo")
+			m := r.net.NewMachine("oslo")
+			k := r.admit(0, m).must().Credential
+			d := trust.NewDenial(r.net.ID, 3, r.net.Signers[3].Signing, k.Target(), 1)
+			if how == "with approvals" {
+				d = &trust.Denial{Kind: trust.DenyApproved, Targets: d.Targets}
+				d.Approvals = r.net.Approve(d.Statement(r.net.ID))
+			} else if how != "alone" {
+				d = trust.NewDenial(r.net.ID, 3, r.net.Signers[3].Signing, trust.StandIn(k.Slot, r.head().Roster.Entry(k.Slot), r.head().Height()).Target(), 1)
+			}
+			r.send(trust.NewRotation(r.net.ID, m.Identity, k.Target(), 1, r.net.NewMachine("oslo").Application.NodeKey, k.Address)).must()
+			r.settle()
+			r.loseLaterBlocks(d)
+			if r.enact(retire("signer-3"), 0, 1); r.head().Holds(k.Target()) {
+				t.Fatal("it is back in")
+			}
+		})
 	}
 }
 

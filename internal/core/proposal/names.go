@@ -1,0 +1,91 @@
+package proposal
+
+import (
+	"slices"
+
+	"meshlock/internal/core/armor"
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
+)
+
+// Names proves what the log calls a proposal's machines, to a signer that has no log. A vouch
+// does not: a stolen signer can sign any name for any machine. It travels as the annex of a file.
+type Names struct {
+	proof []trust.Checkpoint
+	pages []roster.Proof
+	// machines are the credentials that the pages hold.
+	machines []trust.Credential
+}
+
+// Code implements codec.Value.
+func (n *Names) Code(c *codec.Coder) {
+	codec.List(c, &n.proof, maxEpochs)
+	codec.List(c, &n.pages, roster.MaxPages)
+	codec.List(c, &n.machines, maxMachines)
+}
+
+// ProveNames proves those of the machines that are in at a head.
+func (p *Proposal) ProveNames(head *trust.State, directory *trust.Directory) *Names {
+	n := &Names{proof: head.Proof()}
+	var slots []uint32
+	for i := range p.Machines {
+		if k := directory.Target(p.Machines[i].Target()); k != nil && !k.StandsIn() {
+			n.machines, slots = append(n.machines, *k), append(slots, k.Slot)
+		}
+	}
+	for wants := range slices.Chunk(roster.Wants(slots), roster.MaxProofPages) {
+		n.pages = append(n.pages, head.Known.Prove(wants))
+	}
+	return n
+}
+
+// ReadNames returns the annex of a proposal's file. It proves nothing if there is none, or a damaged one.
+func ReadNames(text []byte) *Names {
+	n := new(Names)
+	if armor.DecodeAnnex(text, n) != nil {
+		return new(Names)
+	}
+	return n
+}
+
+// File returns Text with the proof of its names.
+func (p *Proposal) File(n *Names) string {
+	if len(n.machines) == 0 {
+		return p.Text()
+	}
+	return string(armor.WithAnnex([]byte(p.Text()), n))
+}
+
+// AsProved returns a copy of a verified proposal, to describe, in which only the proved machines have names.
+func (p *Proposal) AsProved(v *trust.Verifier, n *Names) *Proposal {
+	logged, shown := n.verified(v, p), *p
+	shown.Machines = slices.Clone(p.Machines)
+	for i := range shown.Machines {
+		if k := &shown.Machines[i]; logged[k.Target()] != nil {
+			*k = *logged[k.Target()]
+		} else {
+			*k = *Unnamed(k.Target())
+		}
+	}
+	return &shown
+}
+
+func (n *Names) verified(v *trust.Verifier, p *Proposal) map[trust.Target]*trust.Credential {
+	logged := map[trust.Target]*trust.Credential{}
+	genesis, err := trust.Begin(p.Network(), p.Proof[0], nil)
+	if err != nil || len(n.proof) == 0 {
+		return logged
+	}
+	trail, err := genesis.Follow(v, n.proof[1:])
+	for i := 0; err == nil && i < len(n.pages); i++ {
+		var sight *trust.Sight
+		sight, err = trail.Sighted(&n.pages[i])
+		for j := 0; err == nil && j < len(n.machines); j++ {
+			if k := &n.machines[j]; sight.Shows(k) && int(k.Voucher) < len(p.Authority().Signers) {
+				logged[k.Target()] = k
+			}
+		}
+	}
+	return logged
+}
