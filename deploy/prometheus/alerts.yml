@@ -61,6 +61,10 @@ groups:
         expr: meshlock_disk_alarm > 0
         labels: {severity: warning}
         annotations: {summary: "This {{ $labels.role }} cannot write to its disk, or found damage there. Run meshlock doctor there."}
+      - alert: MeshlockForward
+        expr: meshlock_forward_alarm > 0
+        labels: {severity: warning}
+        annotations: {summary: "A forward has lost its target, or cannot store it. `meshlock status` there names it."}
       - alert: MeshlockStoppedAdmitting
         expr: meshlock_stopped_alarm > 0
         for: 1h

@@ -132,6 +132,16 @@ tests:
             exp_annotations: {summary: "This replica cannot write to its disk, or found damage there. Run meshlock doctor there."}
   - interval: 1m
     input_series:
+      - {series: 'meshlock_forward_alarm{role="agent"}', values: '0 1'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: MeshlockForward, exp_alerts: []}
+      - eval_time: 1m
+        alertname: MeshlockForward
+        exp_alerts:
+          - exp_labels: {severity: warning, role: agent}
+            exp_annotations: {summary: "A forward has lost its target, or cannot store it. `meshlock status` there names it."}
+  - interval: 1m
+    input_series:
       - {series: 'meshlock_stopped_alarm{role="signer"}', values: '1x70'}
     alert_rule_test:
       - {eval_time: 59m, alertname: MeshlockStoppedAdmitting, exp_alerts: []}

@@ -27,6 +27,9 @@ type Census struct {
 	mu      sync.Mutex
 	waiting int
 	latest  map[trust.PublicKey]answer
+	// stamp is that of the newest poll, and sent is the newest that could reach the fleet.
+	stamp time.Time
+	sent  Poll
 }
 
 type answer struct {
@@ -44,7 +47,28 @@ func New() *Census {
 type Poll struct {
 	Network trust.Hash
 	Nonce   [16]byte
-	Asked   time.Time
+	// Asked comes from Stamp.
+	Asked time.Time
+	// Height is that of the roster whose machines were asked.
+	Height uint64
+}
+
+// Stamp dates a poll after all earlier ones. Only the wall clock crosses the control socket, and that may go back.
+func (c *Census) Stamp(now time.Time) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now = now.Round(0); !now.After(c.stamp) {
+		now = c.stamp.Add(time.Nanosecond)
+	}
+	c.stamp = now
+	return now
+}
+
+// Sent notes a poll that could reach the fleet. Only a machine that such a poll has asked can be silent.
+func (c *Census) Sent(poll Poll) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sent = poll
 }
 
 // Take looks up who should have signed each report, and verifies them in the
@@ -92,7 +116,7 @@ var conditionNames = []struct {
 	{wire.CloneAlarm, "clone alarm"}, {wire.ForkAlarm, "fork alarm"}, {wire.LockOff, "lock off"}, {wire.Stale, "stale"},
 	{wire.DiskFailing, "disk failing"}, {wire.NoTraffic, "passes no traffic"}, {wire.ClockSkewed, "clock skewed"}, {wire.RotationLate, "rotation late"},
 	{wire.BadAddress, "address unusable"}, {wire.RangeClash, "network in the mesh's range"}, {wire.InterfaceDamaged, "interface damaged"},
-	{wire.DenialAlarm, "denial alarm"},
+	{wire.DenialAlarm, "denial alarm"}, {wire.LockUnstored, "lock off is not stored"}, {wire.ForwardAlarm, "forward alarm"},
 }
 
 // A chain is a server's log, as far as reports have named its heights.
@@ -120,23 +144,44 @@ func (c chain) doubt(mark wire.Mark) string {
 	return ""
 }
 
-// Sum answers a query about the machines of a head. HeadAt reads the log that leads there.
-func (c *Census) Sum(q control.FleetQuery, head trust.Head, headAt func(uint64) (trust.Head, error), machines []*trust.Credential) control.Fleet {
-	log := chain{headAt, map[uint64]*trust.Hash{}}
+// A Server is what the node that polls knows by itself.
+type Server struct {
+	Head trust.Head
+	// HeadAt reads the log that leads to Head.
+	HeadAt   func(uint64) (trust.Head, error)
+	Machines []*trust.Credential
+	// Refused gives the Refused of a machine's report.
+	Refused func(*trust.Credential) string
+	// Denials is the digest of the open ones.
+	Denials [8]byte
+	// ReachesFleet says that answers can come back.
+	ReachesFleet bool
+}
+
+// Sum answers a query about the machines of a server's head.
+func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
+	log := chain{s.HeadAt, map[uint64]*trust.Hash{}}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.forgetDeparted(machines)
-	fleet := control.Fleet{Height: head.Height, Conditions: map[string]int{}, Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
+	c.forgetDeparted(s.Machines)
+	fleet := control.Fleet{Height: s.Head.Height, Conditions: map[string]int{}, Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
+	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
 	depots := map[string]int{}
-	for _, k := range machines {
+	for _, k := range s.Machines {
 		depot := trust.FoldName(k.Depot)
 		if q.Depot != "" && depot != trust.FoldName(q.Depot) {
+			continue
+		}
+		report := c.describe(k, q, &s, log)
+		if report.Answer == control.Silent && (!fleet.Polled || k.Admitted > c.sent.Height) {
+			report.Answer = control.Unasked
+		}
+		if q.Denials && report.Refused == control.StateBlocked {
 			continue
 		}
 		if _, known := depots[depot]; !known {
 			depots[depot], fleet.Depots = len(fleet.Depots), append(fleet.Depots, control.DepotTally{Depot: k.Depot})
 		}
-		report := c.describe(k, q, log)
 		count(&fleet.Tally, &report)
 		count(&fleet.Depots[depots[depot]].Tally, &report)
 		for _, name := range report.Conditions {
@@ -167,8 +212,8 @@ func (c *Census) forgetDeparted(machines []*trust.Credential) {
 	c.latest = kept
 }
 
-func (c *Census) describe(k *trust.Credential, q control.FleetQuery, log chain) control.MachineReport {
-	report := control.MachineReport{Name: k.Name, Depot: k.Depot, Identity: k.Identity, Answer: control.Silent}
+func (c *Census) describe(k *trust.Credential, q control.FleetQuery, s *Server, log chain) control.MachineReport {
+	report := control.MachineReport{Name: k.Name, Depot: k.Depot, Identity: k.Identity, Answer: control.Silent, Refused: s.Refused(k)}
 	latest, known := c.latest[k.Identity]
 	if !known || latest.asked.Before(q.Since) {
 		return report
@@ -183,8 +228,12 @@ func (c *Census) describe(k *trust.Credential, q control.FleetQuery, log chain) 
 	if doubt != "" {
 		report.Conditions = append(report.Conditions, doubt)
 	}
-	if doubt != "" || latest.Height < q.Height || q.LockOff && latest.conditions&wire.LockOff == 0 {
+	lockOff := latest.conditions&(wire.LockOff|wire.LockUnstored) == wire.LockOff
+	switch {
+	case doubt != "", latest.Height < q.Height, q.LockOff && !lockOff, q.Denials && latest.Denials != s.Denials:
 		report.Answer = control.Behind
+	case report.Refused != "":
+		report.Answer = control.ShutOut
 	}
 	return report
 }
@@ -196,6 +245,10 @@ func count(t *control.Tally, report *control.MachineReport) {
 		t.Confirmed++
 	case control.Behind:
 		t.Behind++
+	case control.ShutOut:
+		t.ShutOut++
+	case control.Unasked:
+		t.Unasked++
 	default:
 		t.Silent++
 	}

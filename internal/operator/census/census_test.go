@@ -14,11 +14,24 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
+const yes, no, none = control.Confirmed, control.Behind, control.Silent
+
+func serverOf(n *trusttest.Network) census.Server {
+	headAt := func(height uint64) (trust.Head, error) {
+		if height > n.State.Height() {
+			return trust.Head{}, ledger.ErrNotFound
+		}
+		return n.HeadAt(height), nil
+	}
+	return census.Server{Head: n.State.Head(), HeadAt: headAt, Machines: slices.Collect(n.Directory.Credentials()),
+		Refused: func(*trust.Credential) string { return "" }, ReachesFleet: true}
+}
+
 func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := trusttest.New(1, 1)
 		ms := append(n.Enrol(0, "oslo", 4), n.Enrol(0, "rome", 3)...)
-		head, poll := n.State.Head(), census.Poll{Network: n.ID, Nonce: [16]byte{1}, Asked: time.Now()}
+		head, poll := n.State.Head(), census.Poll{Network: n.ID, Nonce: [16]byte{1}, Asked: time.Now(), Height: n.State.Height()}
 		current := wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:])}
 		sign := func(slot, by int, nonce byte, mark wire.Mark, conditions wire.Condition) wire.Report {
 			r := wire.Report{Slot: uint32(slot), Mark: mark, Conditions: conditions}
@@ -26,6 +39,7 @@ func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
 			return r
 		}
 		c := census.New()
+		c.Sent(poll)
 		c.Take(poll, []wire.Report{
 			sign(0, 0, 1, current, 0), sign(0, 0, 1, wire.Mark{Height: 1}, 0), // overtaken on the way
 			sign(1, 1, 1, wire.Mark{Height: 1}, wire.Stale),
@@ -37,20 +51,14 @@ func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
 		}, n.Directory)
 		synctest.Wait()
 
-		headAt := func(height uint64) (trust.Head, error) {
-			if height > head.Height {
-				return trust.Head{}, ledger.ErrNotFound
-			}
-			return n.HeadAt(height), nil
-		}
 		answers := func(q control.FleetQuery) (answers []string) {
 			q.Height, q.All, q.Limit = head.Height, true, 10
-			for _, m := range c.Sum(q, head, headAt, slices.Collect(n.Directory.Credentials())).Listed {
+			for _, m := range c.Sum(q, serverOf(n)).Listed {
 				answers = append(answers, m.Answer)
 			}
 			return answers
 		}
-		const yes, no, none = control.Confirmed, control.Behind, control.Silent
+		c.Sent(census.Poll{Asked: poll.Asked.Add(1), Height: head.Height}) // which nobody answers
 		for _, c := range []struct {
 			query control.FleetQuery
 			want  []string
@@ -73,7 +81,7 @@ func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
 			sign(2, 2, 1, wire.Mark{Height: head.Height + 400}, 0),
 		}, n.Directory)
 		synctest.Wait()
-		fleet := c.Sum(control.FleetQuery{Height: 1, Since: poll.Asked}, head, headAt, slices.Collect(n.Directory.Credentials()))
+		fleet := c.Sum(control.FleetQuery{Height: 1, Since: poll.Asked}, serverOf(n))
 		if fleet.Confirmed != 1 || fleet.Conditions["rival head"] != 1 || fleet.Conditions["unknown head"] != 1 {
 			t.Errorf("%d confirmed, with conditions %v", fleet.Confirmed, fleet.Conditions)
 		}

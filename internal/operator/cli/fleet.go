@@ -33,7 +33,7 @@ func (a *app) fleetCommand() *cobra.Command {
 		Use:   "fleet",
 		Short: "Ask every machine for its head, lock state and alarms (on a signer or replica)",
 		Long: `Ask every machine for its head, lock state and alarms, and list those that are
-behind, silent or in trouble. Run it on a signer or a replica.
+behind, silent, shut out or in trouble. Run it on a signer or a replica.
 
 Who belongs to the fleet is verified from this node's log. How a machine is
 doing is only reported: each answer is signed by that machine, so nobody else can
@@ -102,10 +102,10 @@ func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patie
 		if progress == nil {
 			progress = new(terminal.NewProgress(a.errOut, "confirmed", fleet.Machines))
 		}
-		if progress.Set(fleet.Confirmed); fleet.Confirmed > confirmed {
-			moved, confirmed = time.Now(), fleet.Confirmed
+		if progress.Set(fleet.Enforcing()); fleet.Enforcing() > confirmed {
+			moved, confirmed = time.Now(), fleet.Enforcing()
 		}
-		if fleet.Confirmed == fleet.Machines || time.Since(moved) > patience || time.Since(started) > a.timeout {
+		if fleet.Enforcing() == fleet.Machines || time.Since(moved) > patience || time.Since(started) > a.timeout {
 			progress.Close()
 			break
 		}
@@ -139,6 +139,14 @@ func (a *app) sumFleet(client *control.Client, query control.FleetQuery) (contro
 func (a *app) printFleet(fleet *control.Fleet) {
 	a.say("Verified here:  %s in %s at height %d", terminal.Count(fleet.Machines, "machine"), terminal.Count(len(fleet.Depots), "depot"), fleet.Height)
 	a.say("Reported:       %d current, %d behind, %d silent", fleet.Confirmed, fleet.Behind, fleet.Silent)
+	if fleet.ShutOut > 0 {
+		a.say("                %d shut out: up to date, but the others refuse them", fleet.ShutOut)
+	}
+	if fleet.Unasked > 0 && fleet.Polled {
+		a.say("                %d unasked: they joined after the poll", fleet.Unasked)
+	} else if fleet.Unasked > 0 {
+		a.say("                %d unasked: no poll from this node has got through to the replicas", fleet.Unasked)
+	}
 	for _, name := range slices.Sorted(maps.Keys(fleet.Conditions)) {
 		a.say("                %d %s", fleet.Conditions[name], name)
 	}
@@ -152,10 +160,14 @@ func (a *app) printAnswers(machines []control.MachineReport, unlisted int) {
 	a.say("")
 	table := a.table("MACHINE", "DEPOT", "ANSWER", "HEIGHT", "REPORTS")
 	for _, m := range machines {
-		if m.Answer == control.Silent {
-			table.Row(m.Name, m.Depot, m.Answer, "-", "")
+		answer := m.Answer
+		if m.Refused != "" {
+			answer += " (" + m.Refused + ")"
+		}
+		if m.Answer == control.Silent || m.Answer == control.Unasked {
+			table.Row(m.Name, m.Depot, answer, "-", "")
 		} else {
-			table.Row(m.Name, m.Depot, m.Answer, m.Height, strings.Join(m.Conditions, ", "))
+			table.Row(m.Name, m.Depot, answer, m.Height, strings.Join(m.Conditions, ", "))
 		}
 	}
 	table.Flush()
@@ -190,8 +202,10 @@ func (a *app) awaitEnforcement(client *control.Client, lockOff bool) (*enforceme
 	} else if err != nil {
 		return nil, err
 	}
-	unconfirmed := slices.DeleteFunc(fleet.Listed, func(m control.MachineReport) bool { return m.Answer == control.Confirmed })
-	return &enforcement{fleet.Machines, fleet.Confirmed, unconfirmed, time.Since(started).Seconds()}, nil
+	unconfirmed := slices.DeleteFunc(fleet.Listed, func(m control.MachineReport) bool {
+		return m.Answer == control.Confirmed || m.Answer == control.ShutOut
+	})
+	return &enforcement{fleet.Machines, fleet.Enforcing(), unconfirmed, time.Since(started).Seconds()}, nil
 }
 
 func (a *app) printEnforcement(e *enforcement) {

@@ -9,8 +9,8 @@ import (
 
 var (
 	// PollRoute asks the machines to report, and to do so again on reaching a
-	// height. It returns the time for a FleetQuery's Since, once a poll has begun
-	// that is newer than the call. It gives FleetBusy if none can begin soon.
+	// height. It returns the stamp for a FleetQuery's Since, once a poll has begun
+	// that is newer than the call. Stamps rise, whatever the clock does. It gives FleetBusy if none can begin soon.
 	PollRoute = Route[uint64, time.Time]{Path: "/v1/fleet/poll"}
 	// FleetRoute sums up the reports that have come so far.
 	FleetRoute = Route[FleetQuery, Fleet]{Path: "/v1/fleet"}
@@ -38,6 +38,8 @@ type FleetQuery struct {
 	// A machine is confirmed at Height or above, with its lock off if LockOff is set.
 	Height  uint64 `json:"height"`
 	LockOff bool   `json:"lock_off,omitempty"`
+	// Denials also asks for the open denials of this node, and leaves out the machines that those block.
+	Denials bool   `json:"denials,omitempty"`
 	Depot   string `json:"depot,omitempty"`
 	// Limit is the most machines to list. Unless All is set, they are those
 	// that are not confirmed or have something to report.
@@ -50,6 +52,8 @@ type FleetQuery struct {
 type Fleet struct {
 	// Busy says that the silent machines may only have been polled too often.
 	Busy bool `json:"busy,omitempty"`
+	// Polled says that a poll has gone out since the query's stamp, and that its answers can come back.
+	Polled bool `json:"polled"`
 
 	Height uint64 `json:"verified_height"`
 	Tally
@@ -67,9 +71,14 @@ type Tally struct {
 	Confirmed int `json:"confirmed"`
 	Behind    int `json:"behind"`
 	Silent    int `json:"silent"`
+	ShutOut   int `json:"shut_out"`
+	Unasked   int `json:"unasked"`
 	// Troubled machines report a condition, whether confirmed or behind.
 	Troubled int `json:"troubled"`
 }
+
+// Enforcing counts the machines that have all that the query asks for.
+func (t Tally) Enforcing() int { return t.Confirmed + t.ShutOut }
 
 // DepotTally is the Tally of one depot.
 type DepotTally struct {
@@ -82,14 +91,20 @@ const (
 	Confirmed = "confirmed"
 	Behind    = "behind"
 	Silent    = "silent"
+	// ShutOut is a machine that would be confirmed, but that the others refuse.
+	ShutOut = "shut-out"
+	// Unasked is a machine of which nothing is known, since no poll can have reached it.
+	Unasked = "unasked"
 )
 
 // MachineReport is one machine's answer.
 type MachineReport struct {
-	Name       string          `json:"name"`
-	Depot      string          `json:"depot"`
-	Identity   trust.PublicKey `json:"identity"`
-	Answer     string          `json:"answer"`
-	Height     uint64          `json:"reported_height,omitempty"`
-	Conditions []string        `json:"reported_conditions,omitempty"`
+	Name     string          `json:"name"`
+	Depot    string          `json:"depot"`
+	Identity trust.PublicKey `json:"identity"`
+	Answer   string          `json:"answer"`
+	// Refused is StateCutOff or StateBlocked, if that is this node's own verdict.
+	Refused    string   `json:"refused,omitempty"`
+	Height     uint64   `json:"reported_height,omitempty"`
+	Conditions []string `json:"reported_conditions,omitempty"`
 }

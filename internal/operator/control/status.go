@@ -55,6 +55,11 @@ type Status struct {
 	Agent     *AgentStatus   `json:"agent,omitempty"`
 }
 
+// ReachesFleet reports whether a server's polls can get to every depot, which takes the replicas.
+func (s *Status) ReachesFleet() bool {
+	return s.Signer != nil && s.Signer.Replicas > 0 || s.Replica != nil && s.Replica.LeaderAddress != ""
+}
+
 // Links counts a node's links and traffic since its role last started.
 type Links struct {
 	Listen        netip.AddrPort `json:"listen,omitzero"`
@@ -112,6 +117,9 @@ type AgentStatus struct {
 	// Troubles are what is wrong with the host's network.
 	Troubles []Trouble `json:"troubles,omitempty"`
 }
+
+// StandingDeparted is the Standing of a machine that left or was revoked.
+const StandingDeparted = "departed"
 
 // A Refusal is a contact that failed at the gate.
 type Refusal struct {

@@ -16,6 +16,7 @@ import (
 	"meshlock/internal/edge/underlay"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 )
 
@@ -111,11 +112,19 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	}
 	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, m.mesh.close, func(h *host.Host) (*machine, error) {
 		m.agent, err = agent.Start(h, agent.Config{
-			Disk: store, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.conditions,
+			Disk: store, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.allConditions,
 			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(),
 		})
 		return m, err
 	})
+}
+
+// allConditions is what a poll is to hear that the role does not know.
+func (m *machine) allConditions() wire.Condition {
+	if len(m.mesh.relays.alarms()) > 0 {
+		return m.conditions() | wire.ForwardAlarm
+	}
+	return m.conditions()
 }
 
 func reportAgent(m *machine, status *control.Status) {

@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/census"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 )
@@ -30,24 +31,41 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 	reports := census.New()
 	control.Handle(server, control.PollRoute, (&poller[T]{s: s, reports: reports}).poll)
 	control.Handle(server, control.FleetRoute, func(ctx context.Context, q control.FleetQuery) (control.Fleet, error) {
-		var head trust.Head
-		var log *ledger.Ledger
+		var own census.Server
 		var crowded bool
 		machines, err := ask(ctx, s, func(k *keeper[T]) (iter.Seq[*trust.Credential], error) {
-			log = k.view().Ledger
-			head, crowded = log.State().Head(), k.feed().PollsCrowded()
-			return log.Credentials(), nil
+			view, denials := k.view(), k.feed().Denials()
+			own = census.Server{Head: view.Ledger.State().Head(), HeadAt: view.Ledger.HeadAt, Refused: refusedIn(view, denials.LockOff()),
+				Denials: denials.Digest(), ReachesFleet: reachesFleet(s, k)}
+			crowded = k.feed().PollsCrowded()
+			return view.Ledger.Credentials(), nil
 		})
 		if err != nil {
 			return control.Fleet{}, err
 		}
-		fleet := reports.Sum(q, head, log.HeadAt, slices.Collect(machines))
+		own.Machines = slices.Collect(machines)
+		fleet := reports.Sum(q, own)
 		fleet.Busy = crowded && fleet.Silent > 0
 		return fleet, nil
 	})
 	handle(server, s, control.GenesisRoute, func(k *keeper[T], _ control.None) ([]byte, error) {
 		return codec.Encode(&k.view().Ledger.State().Epochs[0]), nil
 	})
+}
+
+func refusedIn(view query.View, lockOff bool) func(*trust.Credential) string {
+	return func(k *trust.Credential) string {
+		if state := view.Describe(ledger.Machine{Credential: k}).State; state == control.StateBlocked || state == control.StateCutOff && !lockOff {
+			return state
+		}
+		return ""
+	}
+}
+
+func reachesFleet[T any](s *supervisor[T], role T) bool {
+	var status control.Status
+	s.report(role, &status)
+	return status.ReachesFleet()
 }
 
 // A poller lets the requests that wait for a turn share one poll.
@@ -58,8 +76,8 @@ type poller[T any] struct {
 }
 
 type sentPoll struct {
-	asked  time.Time
-	height uint64
+	at, stamp time.Time
+	height    uint64
 }
 
 func (p *poller[T]) poll(ctx context.Context, height uint64) (time.Time, error) {
@@ -75,16 +93,19 @@ func (p *poller[T]) poll(ctx context.Context, height uint64) (time.Time, error) 
 
 // try never settles for a poll that is older than the request.
 func (p *poller[T]) try(k *keeper[T], wanted time.Time, height uint64) (time.Time, error) {
-	if last := p.last.Load(); last != nil && last.asked.After(wanted) && last.height >= height {
-		return last.asked, nil
+	if last := p.last.Load(); last != nil && last.at.After(wanted) && last.height >= height {
+		return last.stamp, nil
 	}
-	log := k.view().Ledger
-	poll := census.Poll{Network: log.State().Network, Asked: time.Now()}
+	log, now := k.view().Ledger, time.Now()
+	poll := census.Poll{Network: log.State().Network, Asked: p.reports.Stamp(now), Height: log.State().Height()}
 	_, _ = rand.Read(poll.Nonce[:]) // it never fails
 	take := func(answers []wire.Report) { p.reports.Take(poll, answers, log.Directory()) }
 	if !k.feed().Poll(wire.Poll{Nonce: poll.Nonce, Height: height}, take) {
 		return time.Time{}, control.FleetBusy()
 	}
-	p.last.Store(&sentPoll{poll.Asked, height})
+	if reachesFleet(p.s, k) {
+		p.reports.Sent(poll)
+	}
+	p.last.Store(&sentPoll{now, poll.Asked, height})
 	return poll.Asked, nil
 }

@@ -91,8 +91,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	e.flag("ready", "Whether the role can do its job.", err == nil && s.Ready)
 	e.counter("restarts_total", "Times that the role was started again after a failure.", float64(s.Restarts))
-	e.alarms(&s) // a failing disk may leave the node with no head to report
-	if err != nil || s.Authority == nil {
+	// A machine that has departed hears nothing more, so what it last knew would hold alerts up for ever.
+	departed := s.Agent != nil && s.Agent.Standing == control.StandingDeparted
+	e.alarms(&s, departed) // a failing disk may leave the node with no head to report
+	if err != nil || s.Authority == nil || departed {
 		return
 	}
 	e.node(&s)
@@ -120,10 +122,10 @@ type emitter struct {
 	labels prometheus.Labels
 }
 
-func (e emitter) alarms(s *control.Status) {
-	for _, kind := range []string{"fork", "gap", "clone", "disk", "stopped", "stolen", "overspent", "lapsed"} {
+func (e emitter) alarms(s *control.Status, departed bool) {
+	for _, kind := range []string{"fork", "gap", "clone", "disk", "stopped", "stolen", "overspent", "lapsed", "forward"} {
 		raised := slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, kind+":") })
-		e.flag(kind+"_alarm", "Whether the "+kind+" alarm is raised.", raised)
+		e.flag(kind+"_alarm", "Whether the "+kind+" alarm is raised.", raised && (!departed || kind == "disk"))
 	}
 }
 

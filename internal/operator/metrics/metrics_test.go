@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"meshlock/internal/operator/control"
 )
@@ -28,5 +29,23 @@ func TestAlarmsAreServedWithoutAHead(t *testing.T) {
 	server.Handler.ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
 	if !strings.Contains(reply.Body.String(), `meshlock_disk_alarm{role="agent"} 1`) {
 		t.Error("the alarm is missing")
+	}
+}
+
+func scrape(t *testing.T, status control.Status) string {
+	server, reply := NewServer(func(context.Context) (control.Status, error) { return status, nil }), httptest.NewRecorder()
+	server.Handler.ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
+	return reply.Body.String()
+}
+
+func TestOnlyAMachineThatBelongsHoldsAlertsUp(t *testing.T) {
+	for standing, want := range map[string]bool{"member": true, control.StandingDeparted: false} {
+		text := scrape(t, control.Status{Role: "agent", Authority: &control.Authority{}, Stale: true, LockOff: true,
+			Alarms: []string{"clone: x", "forward: y"}, Agent: &control.AgentStatus{Standing: standing, KeyMade: time.Unix(1, 0)}})
+		for _, name := range []string{"stale", "lock_off", "node_key_created_timestamp_seconds", "clone_alarm", "forward_alarm"} {
+			if strings.Contains(text, "meshlock_"+name+`{role="agent"} 1`) != want {
+				t.Errorf("%s of a machine that stands as %s: raised is not %v", name, standing, want)
+			}
+		}
 	}
 }

@@ -46,6 +46,9 @@ const (
 	RangeClash
 	InterfaceDamaged
 	DenialAlarm
+	// LockUnstored goes with LockOff while a restart would switch the lock on again.
+	LockUnstored
+	ForwardAlarm
 )
 
 // A Report is a machine's own word on its state, signed by its identity key.

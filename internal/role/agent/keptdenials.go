@@ -17,9 +17,10 @@ type keptDenials struct {
 	// resumed says that the view and the journal have been made to agree.
 	resumed bool
 
-	// digest and inForce describe the view's set as it last was with nothing to be written.
+	// These describe the view's set as it last was with nothing to be written.
 	digest  [8]byte
 	inForce int
+	lockOff bool
 }
 
 func (a *Agent) loadDenials(journal *store.Journal) {
@@ -66,7 +67,7 @@ func (k *keptDenials) add(d *trust.Denial) {
 // note takes the set for what is durable, if it is.
 func (k *keptDenials) note() {
 	if set := k.agent.denials; k.resumed && k.journal.HasDenials() {
-		k.digest, k.inForce = set.Digest(), set.InForce()
+		k.digest, k.inForce, k.lockOff = set.Digest(), set.InForce(), set.LockOff()
 		k.journal.Note(k.digest)
 	}
 }

@@ -156,6 +156,7 @@ func (a *Agent) report() (wire.Report, bool) {
 	}
 	for condition, holds := range map[wire.Condition]bool{
 		wire.LockOff:      a.lockOff,
+		wire.LockUnstored: a.lockOff && !a.kept.lockOff,
 		wire.Stale:        a.feed.Stale(),
 		wire.CloneAlarm:   a.keys.cloned,
 		wire.ForkAlarm:    a.feed.Fork() != nil,
