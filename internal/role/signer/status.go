@@ -25,7 +25,7 @@ type Status struct {
 	Heard []trust.SignerID
 	// Starting lists those that wait for machines before they vote.
 	Starting []trust.SignerID
-	// Budget is the machines that it may still revoke alone.
+	// Budget is the machines that it may still revoke alone, by the log and by the denials that it has signed.
 	Budget int
 	// Stopped is set while it vouches for nobody because its removal is proposed.
 	Stopped bool
@@ -57,7 +57,7 @@ func (s *Signer) Status() Status {
 		if s.canvass.announced {
 			status.Starting = append(status.Starting, id)
 		}
-		status.Budget, status.Stopped = s.budget(id), status.Current && s.mayVouch() != nil
+		status.Budget, status.Stopped = min(s.budget(id), s.Denials().MaySign(id)), status.Current && s.mayVouch() != nil
 	}
 	for _, q := range s.sequences {
 		if status.Unsealed += len(q.jobs); len(q.jobs) > 0 {
