@@ -30,6 +30,14 @@ func (a *Authority) Check() error {
 	return nil
 }
 
+// FitPolicy lowers a fixed tolerance or number of approvals to the most that the signers allow.
+func (a *Authority) FitPolicy() {
+	if a.Policy.FixedTolerance {
+		a.Policy.Tolerance = min(a.Policy.Tolerance, uint32(max(0, a.TotalVotes()-1)/3))
+	}
+	a.Policy.Approvals = min(a.Policy.Approvals, uint16(len(a.ActiveIDs())))
+}
+
 func (a *Authority) checkSigners() error {
 	if len(a.Signers) > MaxSigners {
 		return ErrBadAuthority.with("over the cap of %d signers, removed ones included", MaxSigners)

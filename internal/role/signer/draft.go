@@ -103,6 +103,9 @@ func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err err
 		}
 		keep = append(keep, edit.Remove[i].Keep...)
 	}
+	if s.removesStolen(p.Change) {
+		p.Change.Authority.FitPolicy() // it cannot wait for a change of policy to be sealed
+	}
 	if proposal.ChangesNothing(current, p.Change) {
 		if slices.ContainsFunc(keep, s.isCutOff) {
 			return errors.New("the removal is sealed already, and has cut off a machine that was to be kept: let it back with `meshlock sign --again`")

@@ -125,7 +125,9 @@ func (dk *docket) heldBack(h *held) error {
 }
 
 func (dk *docket) revokedAll(h *held) bool {
-	return !slices.ContainsFunc(h.Revoked(), func(k trust.Credential) bool { return dk.stillIn(k.Target()) })
+	return !slices.ContainsFunc(h.Revoked(), func(k trust.Credential) bool {
+		return dk.stillIn(dk.asLogged(k.Target()))
+	})
 }
 
 // settleProposals brings the held proposals up to the head and the denials.

@@ -63,3 +63,44 @@ func TestAChangeThatWasSealedInLostBlocksIsDoneAndItsRivalIsNot(t *testing.T) {
 	}
 	r.want(trusttest.Must(r.signers[0].Review(rival)).Problem, trust.ErrWrongEpoch)
 }
+
+func TestAStolenSignersRemovalLowersAFixedPolicyThatTheRestCannotMeet(t *testing.T) {
+	c := newCluster(t, 4, func(a *trust.Authority) { a.Policy.FixedTolerance, a.Policy.Tolerance, a.Policy.Approvals = true, 1, 4 })
+	c.enact(stolen("signer-0", 0), 1, 0, 2, 3)
+	if p := c.head().Authority().Policy; p.Tolerance != 0 || p.Approvals != 3 {
+		t.Errorf("the policy is %+v", p)
+	}
+}
+
+func TestAnOpenRevocationOutlastsARecoveryThatLosesItsMachinesCredential(t *testing.T) {
+	r := newRack(t, "oslo", "rome")
+	target := r.signers[0].ledger.Directory().Slot(1).Target()
+	p := r.propose(0, Draft{Revoke: []trust.Target{target}}).must()
+	r.world.Run(time.Second)
+	snapshot := r.signers[0].db.Clone()
+	r.send(r.net.Rotate(r.members[1])).must()
+	r.settle()
+	latest := r.head()
+	r.restore(snapshot)
+	r.run(0, latest)
+	r.survey(0)
+	r.approveRecovery()
+	r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
+	if r.settle(); len(r.signers[1].Proposals()) != 1 {
+		t.Fatal("it is no longer listed")
+	}
+	if r.submit(1, r.approve(p, 1)).must(); r.head().Holds(target) {
+		t.Error("the machine is still in")
+	}
+}
+
+func TestASignerDiscardsAnApprovalThatItGaveOnlyInAFile(t *testing.T) {
+	c := newCluster(t, 4)
+	p := trusttest.Must(c.signers[0].Draft(Draft{Revoke: c.enrol(0, 1)}))
+	c.check(p.Approve(c.net.Signers[0].Signing))
+	c.check(c.signers[0].Discard(p))
+	c.world.Run(time.Second)
+	if review := trusttest.Must(c.signers[1].Approve(p)); len(review.Proposal.Approvals) != 1 {
+		t.Fatalf("it counts %d approvals", len(review.Proposal.Approvals))
+	}
+}

@@ -345,15 +345,23 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 // Discard takes a proposal off this signer's list and stops it acting on it. Unless
 // the proposal has all its approvals, the others are told not to count this signer's.
 func (s *Signer) Discard(p *proposal.Proposal) error {
-	_, h, err := s.verify(p)
-	if err != nil || h == nil {
-		return cmp.Or(err, ErrNoProposal)
+	merged, h, err := s.verify(p)
+	if err != nil {
+		return err
 	}
-	h.discarded = true
-	h.end(ledger.Receipt{}, errors.New("the proposal was discarded"))
-	s.saveProposal(h)
-	if id, err := s.id(); err == nil && h.Missing() > 0 && slices.Contains(h.approvers(), id) {
-		s.setRetracted(h.digest, true)
+	// Its approval may be only in the file, as when that was signed while it was stopped.
+	id, err := s.id()
+	retracts := err == nil && merged.approvedBy(id) && !s.settled(merged) && (h == nil || h.Missing() > 0)
+	if h == nil && !retracts {
+		return ErrNoProposal
+	}
+	if h != nil {
+		h.discarded = true
+		h.end(ledger.Receipt{}, errors.New("the proposal was discarded"))
+		s.saveProposal(h)
+	}
+	if retracts {
+		s.setRetracted(merged.digest, true)
 	}
 	return nil
 }

@@ -76,6 +76,7 @@ func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
 		// A hand-over and its re-vouches name no epoch.
 		change := &trust.Change{Authority: state.Authority().Next(), Revouches: kept}
 		change.Authority.Signers[id].HandOver = asked
+		change.Authority.FitPolicy()
 		p, err := s.proposalOf(change)
 		if err != nil {
 			return err
@@ -205,6 +206,7 @@ func (s *Signer) handOverAgain(own, id trust.SignerID, d *trust.Denial, kept []t
 func (h *held) onlyRemoves(id trust.SignerID, keep []trust.Target) bool {
 	want := h.Authority().Next()
 	want.Signers[id].HandOver = handOverIn(&h.Proposal, id)
+	want.FitPolicy()
 	return want.Hash() == h.Change.Authority.Hash() && len(h.Change.Refill)+len(h.Revoked()) == 0 &&
 		slices.EqualFunc(h.Change.Revouches, keep, func(r trust.Revouch, t trust.Target) bool { return r.Machine == t })
 }
