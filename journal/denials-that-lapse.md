@@ -1,0 +1,15 @@
+# The ways in which a denial still ends unsealed
+
+[The guard](bug-1.2-change-ends-approved-denial.md) closed those that a change opens. Each of the rest is two runs that look the same to a node and need different answers. They were argued, and not run again.
+
+| | One run | The other |
+|---|---|---|
+| Its signer is removed as stolen (KS6) | The operator signed it, and the machine must stay out. | The thief signed the same bytes, and the machine must be let in. So the plan lists it for a person to decide. |
+| An earlier date displaces it (KS6) | The first to arrive is genuine, and the thief dated the second back. | The first is the thief's, and the genuine one was slow. Going by arrival breaks D3, and enforcing both breaks S4. |
+| It is hidden behind a thief's proof (KW2) | The one more denial that a node is offered is genuine. | It is the next of an endless flood. A node that takes it has no bound (S5). Those that held it before do list it. |
+| A restored signer looks stolen (KL21) | Cut off, it signs a budget after each of five restores, and cannot know of the earlier ones. | A thief signs the same 80 denials. |
+
+Two more could be mended only by code for old programs, and were left. A lone denial passes between 0.6.0 and later programs only once it is sealed (KS7): a running 0.6.0 skips the new kind, and its own cannot be counted.
+A node that missed a pardon of 0.5.0 blocks that machine until the next change (KL31): it would take passing and verifying pardons again.
+
+An approval leaves before it is on disk, since a revocation waits for none. So `approve` can fail and still count (KW4). It exits with 5, which may always have taken effect, and now says so.
