@@ -7,7 +7,7 @@
 **Cause.** A name means its latest holder, and a second column of names counted only if it named some machine.
 
 **Fix.** A row is refused if its machine joined after the file was last saved, in place of a revoked one. That goes by dates, so it guards against slips and not against a thief. Only a second column called `host` may mean something else.
-Signers admit no new name that reads as a flag. The hint after a race no longer says to repeat blindly. Cost: an old inventory with a rebuilt machine must be saved again.
+Signers admit no new name that reads as a flag, or as a mesh address, which `ping` would take for another machine. The hint after a race no longer says to repeat blindly. Cost: an old inventory with a rebuilt machine must be saved again.
 
 **Tests.** `TestScripts/revoke_repeated`, `TestNewNamesAreNotPaddedAndStoredOnesStayValid`.
 

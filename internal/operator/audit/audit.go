@@ -9,6 +9,7 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 )
 
@@ -81,6 +83,9 @@ func Verify(ctx context.Context, in io.Reader, network trust.Hash, point Point) 
 		return nil, fmt.Errorf("the genesis: %w", err)
 	}
 	state, err := trust.Begin(network, genesis, nil)
+	if err == nil && !bytes.Equal(codec.Encode(&genesis), codec.Encode(&state.Checkpoint)) {
+		err = trust.ErrWrongState // Begin rebuilds the fields that follow from the others
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the genesis: %w", err)
 	}

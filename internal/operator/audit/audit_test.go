@@ -116,3 +116,15 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func TestNoByteOfTheGenesisChangesUnnoticed(t *testing.T) {
+	n := trusttest.New(1, 1)
+	file := export(n)
+	for i := range file {
+		changed := bytes.Clone(file)
+		changed[i] ^= 1
+		if _, err := audit.Verify(t.Context(), bytes.NewReader(changed), n.ID, theEnd); err == nil {
+			t.Fatalf("byte %d of %d", i, len(file))
+		}
+	}
+}

@@ -3,6 +3,8 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -35,5 +37,26 @@ func TestEveryCommandReportsABadFlagAsJSON(t *testing.T) {
 	visit(Root())
 	for _, args := range [][]string{{"frob"}, {"signer"}, {"completion", "tcsh"}} {
 		wantInvalid(t, args...)
+	}
+}
+
+func TestABadFileExitsWith2(t *testing.T) {
+	folder, network := t.TempDir(), strings.Repeat("ab", 32)
+	garbled, huge := filepath.Join(folder, "garbled"), filepath.Join(folder, "huge")
+	for _, path := range []string{garbled, huge} {
+		if err := os.WriteFile(path, []byte("not what is wanted\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := os.Truncate(huge, 32<<20); err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range []string{folder, garbled, huge, filepath.Join(garbled, "below")} {
+		for _, args := range [][]string{
+			{"sign"}, {"revoke", "--csv"}, {"apply", "--genesis"}, {"join", "--token-file"}, {"token", "fetch", "--permit"},
+			{"disablement", "hash", "--secret-file"}, {"audit", "--network", network}, {"fork", "check", "--network", network},
+		} {
+			wantInvalid(t, append(args, file)...)
+		}
 	}
 }
