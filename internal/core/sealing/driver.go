@@ -62,6 +62,9 @@ func NewDriver(head *trust.State, verifier *trust.Verifier) *Driver {
 // Sealed returns the result, or nil if there is none yet.
 func (d *Driver) Sealed() *trust.SealedBlock { return d.sealed }
 
+// Busy reports whether it awaits answers.
+func (d *Driver) Busy() bool { return d.phase != nil }
+
 // Round is the highest round known.
 func (d *Driver) Round() uint64 { return d.standing.Opening.Round }
 

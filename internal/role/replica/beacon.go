@@ -25,7 +25,7 @@ func (g *reign) tickBeacon() {
 	if !g.current() || now < max(g.beacon.due, g.lastBlock+beaconInterval) {
 		return
 	}
-	beacon := &trust.Beacon{Head: g.head().Head(), Time: unixMilli(g.env.Now())}
+	beacon := &trust.Beacon{Head: g.head().Head(), Time: g.date()}
 	g.beacon = beaconRound{beacon, now + beaconRetry}
 	g.links.sendToSigners(&wire.BeaconRequest{Head: beacon.Head, Time: beacon.Time}, everySigner)
 }

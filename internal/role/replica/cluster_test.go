@@ -30,6 +30,7 @@ type cluster struct {
 	early    bool                // likewise, to replicas
 	replicas []*testReplica
 	signers  []*sim.Node
+	voters   []*testSigner // their programs
 	client   *client.Client
 	requests []*request
 	// positions are where the test's own updates leave each signer's sequences.
@@ -40,6 +41,11 @@ type testReplica struct {
 	*replica.Replica
 	*sim.Node
 	disk kv.Store
+}
+
+type testSigner struct {
+	*signer.Signer
+	disk *kv.Memory
 }
 
 type request struct {
@@ -94,9 +100,11 @@ func newCluster(t *testing.T, s shape) *cluster {
 	}
 	for i, keys := range c.network.Signers {
 		disk := seeded.Clone()
+		c.voters = append(c.voters, &testSigner{disk: disk})
 		c.signers = append(c.signers, c.Add(fmt.Sprint("signer-", i), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
 			s, err := signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: disk, Genesis: c.network.Genesis, Coordinators: c.peers})
 			if err == nil {
+				c.voters[i].Signer = s
 				s.EndWait() // no machine runs here
 			}
 			return err

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/sealing"
@@ -28,7 +27,9 @@ type reign struct {
 	hurried  bool            // the last block left routine updates out
 	pacer    node.Timer
 	posted   bool
-	beacon   beaconRound
+	// ignored counts the ticks for which signers that say they can vote have left a request unanswered, with nothing on their lines.
+	ignored int
+	beacon  beaconRound
 }
 
 func newReign(r *Replica) *reign {
@@ -84,7 +85,10 @@ func (g *reign) fromSigner(id trust.SignerID, message wire.Message) bool {
 		if m.Step == sealing.StepPrepare {
 			g.suspended() // the vote may be older than a denial
 		}
-		g.call(g.driver.Receive(id, &m.Reply))
+		if next := g.driver.Receive(id, &m.Reply); next != nil {
+			g.ignored = 0
+			g.call(next)
+		}
 		if sealed := g.driver.Sealed(); sealed != nil {
 			g.store(sealed)
 		}
@@ -113,6 +117,9 @@ func (g *reign) tick() {
 	}
 	if g.ticks%ticksPerSecond == 0 && g.group.Durable() < g.ledger.Stored() {
 		g.group.Propose(nil) // Raft drops proposals while it hands over, or is far ahead of its followers
+	}
+	if g.ignored++; g.caughtUp && !g.driver.Busy() || !g.hasQuorum() || g.feed.Shown() != nil || g.links.carrying() {
+		g.ignored = 0
 	}
 	g.call(g.driver.Tick())
 	if err := g.driver.Rejected(); err != nil && g.ticks%ticksPerSecond == 0 {
@@ -144,6 +151,7 @@ func (g *reign) advanced() {
 	if g.proposal != nil && g.proposal.Head() == g.head().Head() {
 		g.refuse(g.refused)
 	}
+	g.ignored = 0
 	g.startHeight()
 }
 
@@ -206,7 +214,7 @@ func (g *reign) build() {
 	g.hurried = k.pack(g.pool, !g.hurried)
 	if k.builder.Len() > 0 {
 		g.refused = k.refused
-		g.propose(k.builder.Finish(unixMilli(g.env.Now())))
+		g.propose(k.builder.Finish(g.date()))
 	} else if len(k.refused) > 0 {
 		g.refuse(k.refused)
 		g.considerSoon()
@@ -255,5 +263,3 @@ func (g *reign) store(sealed *trust.SealedBlock) {
 		g.env.Fail(err)
 	}
 }
-
-func unixMilli(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
@@ -12,8 +13,7 @@ import (
 )
 
 const (
-	// A signer counts as reachable for reachTicks after its last message. Its
-	// link, or a replica's, is closed after silentTicks.
+	// A server counts as reachable for reachTicks after its last bytes. Its link is closed after silentTicks.
 	reachTicks  = 2 * ticksPerSecond
 	silentTicks = 5 * ticksPerSecond
 	redialTicks = 2
@@ -39,10 +39,14 @@ type conn struct {
 	serial uint64
 	role   role
 	signer trust.SignerID
-	heard  int    // the tick of its last message
+	heard  int    // the last tick in which bytes came
 	proved uint64 // the height of the last proof sent on it
 	marked bool   // it has said what head it has
 	closed bool
+	// health is its last word on itself, which came at healthAt. One that gives none is taken to be well.
+	health   wire.Health
+	healthAt time.Duration
+	told     wire.Frame // the last of this replica's own
 }
 
 func (c *conn) send(message wire.Message) {
@@ -149,6 +153,9 @@ func (l *links) tick() {
 		l.r.followAuthority()
 	}
 	for _, c := range slices.Clone(l.named) {
+		if c.link.Arriving() && c.link.Silence() < time.Second {
+			c.heard = l.r.ticks // a link is alive while bytes arrive, however long a frame takes
+		}
 		if l.r.ticks > c.heard+silentTicks {
 			l.close(c)
 		} else if c.role == roleReplica && l.r.ticks == c.heard+ticksPerSecond {
@@ -169,6 +176,7 @@ func (l *links) Opened(link node.Link) {
 		return
 	}
 	l.closeSurplus(c)
+	l.r.tellHealth(c)
 	if c.role == roleReplica {
 		l.r.feed.Attach(link, feed.Upstream)
 		l.r.group.Linked(c.key)
@@ -263,22 +271,12 @@ func (l *links) servers() (open []node.Link) {
 
 func everySigner(*conn) bool { return true }
 
-// reachableSigners lists the signers that were heard lately, in order.
-func (l *links) reachableSigners() (ids []trust.SignerID) {
-	for _, c := range l.named {
-		if c.role == roleSigner && l.r.ticks <= c.heard+reachTicks {
-			ids = append(ids, c.signer)
-		}
-	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
-}
+// hears reports whether the other end was heard lately.
+func (l *links) hears(c *conn) bool { return l.r.ticks <= c.heard+reachTicks }
 
-func (l *links) signerVotes() int { return l.r.votesOf(l.reachableSigners()) }
-
-func (r *Replica) votesOf(ids []trust.SignerID) (votes int) {
-	for _, id := range ids {
-		votes += r.head().Authority().Weight(id)
-	}
-	return votes
+// carrying reports whether something large is on its way to or from a signer.
+func (l *links) carrying() bool {
+	return slices.ContainsFunc(l.named, func(c *conn) bool {
+		return c.role == roleSigner && l.hears(c) && (node.Busy(c.link) || c.link.Arriving())
+	})
 }

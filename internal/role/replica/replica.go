@@ -77,6 +77,7 @@ type Replica struct {
 	joins    joins
 	roll     *confirm.Roll
 	canvass  canvass
+	health   health
 	bridge   *recovery.Bridge
 
 	members   []trust.Coordinator
@@ -155,6 +156,7 @@ func (r *Replica) head() *trust.State { return r.ledger.State() }
 // advanced follows each new head. The next block need not wait for the disk.
 func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
 	r.lastBlock = r.env.Uptime()
+	r.health.unsealed, r.health.resting = 0, 0
 	r.noteSealed(applied)
 	r.group.SetVerified(head.Height())
 	if r.reign != nil {
@@ -216,7 +218,7 @@ func (r *Replica) tick() {
 	if r.ticks%rollCallTicks == 0 {
 		r.tickCanvass()
 	}
-	r.group.SetCanSeal(r.links.signerVotes() >= r.head().Authority().Quorum())
+	r.tickHealth()
 	if r.reign != nil {
 		r.reign.tick()
 	}
@@ -250,6 +252,8 @@ func (r *Replica) received(from *conn, message wire.Message) {
 		if w := (waiter{from, m.Tag}); r.affordable(w, 0) {
 			from.send(&wire.Genesis{Tag: m.Tag, Checkpoint: r.head().Epochs[0]})
 		}
+	case *wire.Health:
+		r.heardHealth(from, m)
 	case *wire.Ping:
 		from.send(m)
 	}

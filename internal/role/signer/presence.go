@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -54,8 +53,4 @@ func (p *presence) receivePresent(sender trust.SignerID, m *wire.Present) {
 func (p *presence) hears(id trust.SignerID) bool {
 	at, ever := p.answered[id]
 	return ever && p.env.Uptime()-at <= heardFor || p.state().Authority().Signers[id].SealingKey == p.cfg.Sealing.Public()
-}
-
-func (p *presence) heard() []trust.SignerID {
-	return slices.DeleteFunc(p.state().Authority().ActiveIDs(), func(id trust.SignerID) bool { return !p.hears(id) })
 }

@@ -66,6 +66,8 @@ type Signer struct {
 	joins      joins
 	recovering recovering
 	drains     []*drain
+	// replicasSay has the last word on each link. It can only make the signer's report worse.
+	replicasSay map[node.Link]*wire.Health
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
 	owesDrained bool
 	sealingOwn  bool // sealOwn is posted
@@ -96,7 +98,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startTiming, s.resumeClosings, s.dateDenials} {
+	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startTiming, s.resumeClosings, s.dateDenials} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -139,6 +141,7 @@ func (s *Signer) outrunBy() {
 func (s *Signer) caughtUp() {
 	s.env.Log().Info("caught up and voting", "height", s.state().Height())
 	s.canvass.end(s.state().Height())
+	s.tellHealth()
 	s.storeHead()
 	s.sealDenials()
 	s.resumeWithdrawals()
@@ -153,6 +156,7 @@ type replicaLinks Signer
 
 func (h *replicaLinks) Opened(link node.Link) {
 	s := (*Signer)(h)
+	link.Send(s.ownHealth())
 	s.feed.Attach(link, feed.Upstream)
 	s.exchangeRetractions(link)
 	s.nameGuests(link)
@@ -163,7 +167,10 @@ func (h *replicaLinks) Opened(link node.Link) {
 	}
 }
 
-func (h *replicaLinks) Closed(link node.Link, _ error) { h.feed.Detach(link) }
+func (h *replicaLinks) Closed(link node.Link, _ error) {
+	delete(h.replicasSay, link)
+	h.feed.Detach(link)
+}
 
 func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 	s := (*Signer)(h)
@@ -175,6 +182,8 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.receiveRequest(link, m)
 	case *wire.RollCall:
 		node.Send(link, s.report(m))
+	case *wire.Health:
+		s.replicasSay[link] = m
 	case *wire.MachineAnswers:
 		s.receiveAnswers(m)
 	case *wire.Awaiting:

@@ -15,14 +15,17 @@ type Status struct {
 	// Otherwise Waiting says for what.
 	Ready   bool
 	Waiting string
+	// Unsealable says why a change made here cannot be sealed and acknowledged now. The signer is healthy if it is empty.
+	Unsealable string
 	// Listening says that the wait ends by itself within seconds.
 	Listening bool
 	// Round is the round of sealing that it is in.
 	Round uint64
 	// Replicas counts the open links, of Coordinators that it dials.
 	Replicas, Coordinators int
-	// Heard lists the current signers that lately proved to be running, this one included.
-	Heard []trust.SignerID
+	// Heard lists the current signers that lately proved to be running and can vote, this one included.
+	// Unable lists those that run and cannot.
+	Heard, Unable []trust.SignerID
 	// Starting lists those that wait for machines before they vote.
 	Starting []trust.SignerID
 	// Budget is the machines that it may still revoke alone, by the log and by the denials that it has signed.
@@ -48,10 +51,11 @@ func (s *Signer) Status() Status {
 		Head: state.Head(), Epoch: state.Authority().Epoch,
 		Ready: s.voter.Ready(), Waiting: s.waitingFor(), Listening: s.votesSoon(), Round: s.voter.Standing().Opening.Round,
 		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()),
-		Heard: s.heard(), Starting: s.canvass.others.List(s.env.Uptime()),
+		Unsealable: s.unsealable(), Starting: s.canvass.others.List(s.env.Uptime()),
 		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
+	status.Heard, status.Unable = s.voters()
 	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
 		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil && !s.dismissed
 		if s.canvass.announced {

@@ -21,6 +21,7 @@ func slowCluster(t *testing.T, by time.Duration) *cluster {
 	}
 	c.signers[0].node.Skew, c.signers[3].node.Skew = -by, -by
 	c.signers[0].node.Restart()
+	c.signers[3].node.Restart() // or the leader would go by the time that it last told
 	c.settle()
 	return c
 }

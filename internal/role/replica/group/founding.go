@@ -34,7 +34,7 @@ func (g *Group) heard(p *peer, presence *wire.Presence) {
 	p.Presence, p.alive = *presence, silenceTicks
 	switch {
 	case presence.Incarnation.Compare(g.highest) > 0 && g.mayJoin(presence.Members):
-		g.join(presence.Incarnation, presence.Members)
+		g.join(presence.Incarnation, presence.Members, presence.Height)
 		g.expectLeader() // its founder is standing for election
 	case g.Leading() && g.outgrown():
 		g.found()
@@ -74,7 +74,7 @@ func (g *Group) found() {
 	for i, key := range g.keys {
 		members[i] = wire.Member{Key: key, Boot: g.bootOf(key)}
 	}
-	g.join(id, members)
+	g.join(id, members, g.height)
 	g.campaign()
 }
 
@@ -98,8 +98,8 @@ func (g *Group) bootOf(key trust.PublicKey) uint64 {
 	return p.Boot
 }
 
-func (g *Group) join(id wire.IncarnationID, members []wire.Member) {
-	g.highest = id
+func (g *Group) join(id wire.IncarnationID, members []wire.Member, height uint64) {
+	g.highest, g.joinedAt = id, height
 	g.current = newIncarnation(id, members, g.raftID(g.cfg.Key))
 	g.reportLeader()
 	g.announce()

@@ -56,6 +56,7 @@ type Group struct {
 	reported leadership
 	flushing bool // a flush is posted
 	durable  uint64
+	joinedAt uint64 // the height of the replica that let it into the incarnation
 }
 
 // A peer is another replica, as it last described itself.
@@ -110,8 +111,8 @@ func (g *Group) SetHeight(height uint64) {
 // SetVerified says that this replica has the log up to height, and is storing it.
 func (g *Group) SetVerified(height uint64) { g.verified[0] = height }
 
-// SetCanSeal says whether this replica reaches a quorum of signers. One that
-// does not leaves the lead to one that does.
+// SetCanSeal says whether this replica could get a block sealed and stored. One
+// that cannot leaves the lead to one that can.
 func (g *Group) SetCanSeal(can bool) { g.canSeal = can }
 
 // IsMember reports whether key is one of the replicas.
@@ -132,8 +133,8 @@ func (g *Group) Term() (incarnation, term uint64) {
 // to have stored the sealed log.
 func (g *Group) Durable() uint64 { return min(g.durable, g.height) }
 
-// Behind reports whether this replica's ledger lacks blocks that are committed.
-func (g *Group) Behind() bool { return g.height < g.durable }
+// Behind reports whether this replica's ledger lacks blocks that are committed, or that the group had when it joined.
+func (g *Group) Behind() bool { return g.height < max(g.durable, g.joinedAt) }
 
 // LogLength is the number of Raft entries held.
 func (g *Group) LogLength() int {

@@ -1,0 +1,179 @@
+package replica_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+const hang = 40 * time.Second
+
+func slowDown(n *sim.Node, db *kv.Memory, sync time.Duration) { db.SetWait(func() { n.Block(sync) }) }
+
+// dropFrom loses the messages of one kind that some nodes send.
+func dropFrom[M wire.Message](c *cluster, nodes ...*sim.Node) {
+	c.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		_, is := m.(M)
+		return !is || !slices.Contains(nodes, from)
+	}
+}
+
+// healthy names the running servers that say a change can be sealed.
+func (c *cluster) healthy() (names []string) {
+	for _, r := range c.replicas {
+		if r.running() && r.Status().Ready {
+			names = append(names, r.Name)
+		}
+	}
+	for i, n := range c.signers {
+		if n.Up() && !n.Paused() && c.voters[i].Status().Unsealable == "" {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+func (c *cluster) allHealthy() bool { return len(c.healthy()) == len(c.replicas)+len(c.signers) }
+
+func TestNoServerIsHealthyWhileNothingCanBeSealed(t *testing.T) {
+	onSigners := func(fault func(c *cluster, i int)) func(*cluster) {
+		return func(c *cluster) {
+			for _, i := range c.Rand().Perm(len(c.signers))[:2] {
+				fault(c, i)
+			}
+		}
+	}
+	onReplicas := func(fault func(c *cluster, r *testReplica)) func(*cluster) {
+		return func(c *cluster) {
+			for _, i := range c.Rand().Perm(len(c.replicas))[:2] {
+				fault(c, c.replicas[i])
+			}
+		}
+	}
+	for name, strike := range map[string]func(*cluster){
+		"signers are killed":   onSigners(func(c *cluster, i int) { c.signers[i].Crash() }),
+		"signers freeze":       onSigners(func(c *cluster, i int) { c.signers[i].Pause() }),
+		"signers are cut off":  onSigners(func(c *cluster, i int) { c.Isolate(c.signers[i]) }),
+		"signers' disks hang":  onSigners(func(c *cluster, i int) { slowDown(c.signers[i], c.voters[i].disk, hang) }),
+		"replicas are killed":  onReplicas(func(_ *cluster, r *testReplica) { r.Crash() }),
+		"replicas freeze":      onReplicas(func(_ *cluster, r *testReplica) { r.Pause() }),
+		"replicas' disks hang": onReplicas(func(_ *cluster, r *testReplica) { slowDown(r.Node, r.memory(), hang) }),
+		"replicas are parted": func(c *cluster) {
+			c.Partition([]*sim.Node{c.replicas[0].Node}, []*sim.Node{c.replicas[1].Node}, []*sim.Node{c.replicas[2].Node})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(6) {
+				c := newCluster(t, shape{seed: seed, replicas: 3, machines: 1})
+				c.await(3*time.Second, "all are healthy", c.allHealthy)
+				c.Run(time.Duration(c.Rand().IntN(5000)) * time.Millisecond)
+				if strike(c); seed%2 == 0 { // otherwise the log is quiet, and nothing else finds the fault
+					c.submit(c.revocation(0))
+				}
+				c.Run(12 * time.Second)
+				if c.RunUntil(20*time.Second, func() bool { return c.healthy() != nil }) {
+					t.Fatalf("seed %d: %v report health", seed, c.healthy())
+				}
+				c.mend()
+				c.await(hang, "all are healthy again", c.allHealthy)
+				c.settle(5 * time.Second)
+			}
+		})
+	}
+}
+
+func (c *cluster) mend() {
+	c.Heal()
+	nodes := slices.Clone(c.signers)
+	for _, r := range c.replicas {
+		r.memory().SetWait(nil)
+		nodes = append(nodes, r.Node)
+	}
+	for _, s := range c.voters {
+		s.disk.SetWait(nil)
+	}
+	for _, n := range nodes {
+		if n.Resume(); !n.Up() {
+			n.Restart()
+		}
+	}
+}
+
+func TestFaultsThatLeaveAQuorumLeaveTheOthersHealthy(t *testing.T) {
+	for seed := range uint64(6) {
+		c := newCluster(t, shape{seed: seed, replicas: 3, machines: 1})
+		hung := c.replicas[seed%3]
+		slowDown(hung.Node, hung.memory(), hang)
+		slowDown(c.signers[3], c.voters[3].disk, hang)
+		c.Run(12 * time.Second)
+		if c.RunUntil(20*time.Second, func() bool { return len(c.healthy()) != 5 }) {
+			t.Fatalf("seed %d: healthy are %v", seed, c.healthy())
+		}
+		if s, r := c.voters[0].Status(), c.leader().Status(); len(s.Heard) != 3 || len(s.Unable) != 1 || r.Votes != 3 || len(r.Unable) != 1 || r.Storing != 2 {
+			t.Fatalf("a signer says %+v, and the leader %+v", s, r)
+		}
+		c.save(time.Second, c.revocation(0))
+	}
+}
+
+func TestABlockThatStandsStillIsReportedWhateverTheServersSay(t *testing.T) {
+	c := newCluster(t, shape{replicas: 1, machines: 1})
+	dropFrom[*wire.SealReply](c, c.signers[:2]...)
+	c.submit(c.revocation(0))
+	if c.Run(12 * time.Second); c.healthy() != nil || !strings.Contains(c.leader().Status().Waiting, "for its seal") {
+		t.Fatalf("%v report health, and the leader says %q", c.healthy(), c.leader().Status().Waiting)
+	}
+}
+
+func TestALeaderHandsOverIfItsQuorumHoldsASignerThatDoesNotVote(t *testing.T) {
+	for name, fault := range map[string]struct {
+		strike func(c *cluster)
+		limit  time.Duration
+	}{
+		"its disk hangs":      {func(c *cluster) { slowDown(c.signers[1], c.voters[1].disk, hang) }, 9 * time.Second},
+		"it says that it can": {func(c *cluster) { dropFrom[*wire.SealReply](c, c.signers[1]) }, 16 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(5) {
+				c := newCluster(t, shape{seed: seed, replicas: 3, machines: 1})
+				c.Partition([]*sim.Node{c.leader().Node}, c.signers[:1])
+				fault.strike(c)
+				c.save(fault.limit, c.revocation(2))
+			}
+		})
+	}
+}
+
+func TestAnEmptyReplicaIsNotReadyBeforeItHasTheLog(t *testing.T) {
+	for seed := range uint64(10) {
+		c := newCluster(t, shape{seed: seed, replicas: 3, machines: 11})
+		c.load(time.Second)
+		c.settle(time.Second)
+		emptied, height := c.replicas[seed%3], c.head().Height()
+		emptied.Uplink = &sim.Uplink{BytesPerSecond: 20_000}
+		emptied.restartOn(kv.NewMemory())
+		c.await(30*time.Second, "it is ready", func() bool { return emptied.Status().Ready })
+		if emptied.height() < height {
+			t.Fatalf("seed %d: ready at height %d of %d", seed, emptied.height(), height)
+		}
+	}
+}
+
+func TestALeaderWithAWrongClockDatesBlocksAndBeaconsByTheSigners(t *testing.T) {
+	for _, skew := range []time.Duration{90 * time.Second, -90 * time.Second, 240 * time.Hour} {
+		c := newCluster(t, shape{replicas: 3, machines: 1})
+		c.leader().Skew, c.signers[0].Skew = skew, skew
+		if c.RunUntil(time.Minute, c.followers()[0].Feed().Stale) {
+			t.Fatalf("no beacons from a leader that is off by %v", skew)
+		}
+		c.save(time.Second, c.revocation(1))
+		if off := c.signers[1].Env().Now().Sub(time.UnixMilli(int64(c.head().Header.Time))).Abs(); off > time.Second {
+			t.Fatalf("a leader that is off by %v dated a block %v wrong", skew, off)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package signer
+
+import (
+	"fmt"
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+func (s *Signer) startHealth() error {
+	s.replicasSay = map[node.Link]*wire.Health{}
+	node.Every(s.env, wire.HealthInterval*3/4, wire.HealthInterval*5/4, s.tellHealth)
+	node.Every(s.env, ledger.ProbeInterval*3/4, ledger.ProbeInterval, s.ledger.Probe)
+	return nil
+}
+
+// canVote reports whether a vote that was asked for now would leave.
+func (b *base) canVote() bool { return b.voter.Ready() && b.ledger.Hung() == nil }
+
+func (b *base) ownHealth() wire.Frame {
+	return wire.Encode(&wire.Health{Unable: !b.canVote(), Time: uint64(max(b.env.Now().UnixMilli(), 0))})
+}
+
+func (b *base) tellHealth() {
+	frame := b.ownHealth()
+	for _, link := range b.client.Links() {
+		link.SendFirst(frame)
+	}
+}
+
+// voters returns the signers that have proved to be running and, by some replica's word, can vote.
+// The idlers are those that run and cannot.
+func (s *Signer) voters() (voters, idlers []trust.SignerID) {
+	own, err := s.id()
+	for _, id := range s.state().Authority().ActiveIDs() {
+		votes, idles := false, false
+		for _, link := range s.client.Links() {
+			said := s.replicasSay[link]
+			votes = votes || said == nil || slices.Contains(said.Voters, id)
+			idles = idles || said != nil && slices.Contains(said.Idlers, id)
+		}
+		if id == own && err == nil {
+			votes, idles = s.canVote(), true
+		}
+		if votes && s.hears(id) {
+			voters = append(voters, id)
+		} else if idles && !votes {
+			idlers = append(idlers, id)
+		}
+	}
+	return voters, idlers
+}
+
+// unsealable says why a change made here cannot be sealed and acknowledged now, if so.
+func (s *Signer) unsealable() string {
+	links, authority := s.client.Links(), s.state().Authority()
+	voters, _ := s.voters()
+	votes := 0
+	for _, id := range voters {
+		votes += authority.Weight(id)
+	}
+	switch _, err := s.id(); {
+	case len(links) == 0:
+		return fmt.Sprintf("none of the %d replicas can be reached", len(s.coordinators()))
+	case !s.voter.Ready():
+		return s.waitingFor()
+	case err != nil:
+		return err.Error()
+	case s.ledger.Hung() != nil:
+		return "its disk takes no writes: " + s.ledger.Hung().Error()
+	case votes < authority.Quorum():
+		return fmt.Sprintf("signers with %d votes can vote, and a seal needs %d", votes, authority.Quorum())
+	case !slices.ContainsFunc(links, func(l node.Link) bool { said := s.replicasSay[l]; return said == nil || said.Trouble == "" }):
+		return fmt.Sprintf("no replica that it reaches is ready; the one at %s says %q", links[0].Remote(), s.replicasSay[links[0]].Trouble)
+	case s.feed.Stale():
+		return "no block or beacon has come for 30 s"
+	}
+	return ""
+}
