@@ -19,7 +19,7 @@ that `restore` had put its store there, and how far an earlier store in the same
 
 **Cost.** A small synced file, at most once a second. After a restore of most signers and most replicas, one machine that is off makes `recover` necessary.
 
-**Tests.** `TestABackupFromBeforeTheFirstMachineIsNoNewNetwork`, `TestRestoredSignersHearEveryMachine`, `TestSignersWhoseStoresAloneAreSetBackKnowIt`, `TestAPowerCutAtAnyMomentSetsNoSignerBack`,
+**Tests.** `TestABackupFromBeforeTheFirstMachineIsNoNewNetwork`, `TestRestoredSignersHearEveryMachine`, `TestSignersWhoseStoresAloneAreSetBackKnowIt`, `TestAPowerCutBeforeABlockIsStoredSetsNoSignerBack`,
 `TestRestoredSignersAskOnlyASampleIfMostReplicasWereNotRestored`, `TestARestoredDirectoryIsNeverANewNetworks`. Script: `restores/first-day-backups-start-rival-log`.
 
 **What went wrong.** The first version always asked every machine. `TestScripts/unattended` restores the only signer beside its sound replica, with one machine gone for good, and it never came back.

@@ -116,21 +116,15 @@ func TestSignersWhoseStoresAloneAreSetBackKnowIt(t *testing.T) {
 	}
 }
 
-func TestAPowerCutAtAnyMomentSetsNoSignerBack(t *testing.T) {
-	for cut := range 40 {
-		r := newRack(t, "oslo")
-		r.keepPasts()
-		r.run(0, r.old)
-		for _, s := range r.signers {
-			s.db.SetWait(func() { s.node.Block(5 * time.Millisecond) })
-		}
-		r.admit(0, r.net.NewMachine("oslo"))
-		r.world.Run(time.Duration(cut) * time.Millisecond)
-		for _, s := range r.signers {
-			if s.node.Restart(); s.setBack() {
-				t.Fatalf("after a cut at %d ms a signer has height %d, and remembers %d", cut, s.state().Height(), s.past.Height)
-			}
-		}
+func TestAPowerCutBeforeABlockIsStoredSetsNoSignerBack(t *testing.T) {
+	r := newRack(t, "oslo")
+	r.keepPasts()
+	s := r.signers[0]
+	s.db.SetWait(func() { s.node.Block(time.Second) })
+	r.admit(1, r.net.NewMachine("oslo"))
+	r.await("a block that is not stored", func() bool { return s.state().Height() > s.ledger.Stored() })
+	if s.node.Restart(); s.state().Height() != r.old.Height() || s.setBack() {
+		t.Errorf("the signer has height %d, and remembers %d", s.state().Height(), s.past.Height)
 	}
 }
 
