@@ -218,7 +218,7 @@ func absent(r *audit.Result, name string) error {
 		return control.Errorf(control.Refused, "the log verifies, but cannot tell: at height %d the roster held %s whose name is unknown since a recovery, and %q may be one",
 			r.At.Height, terminal.Count(nameless, "machine"), name).WithHint("--list shows them")
 	} else if height, gone := r.Gone[trust.FoldName(name)]; gone {
-		return control.Errorf(control.NotFound, "the log verifies, and at height %d %q was not in: it was revoked, or left, by height %d", r.At.Height, name, height)
+		return control.Errorf(control.NotFound, "the log verifies: %q was revoked, or left, by height %d, and no machine had that name at height %d", name, height, r.At.Height)
 	}
 	return control.Errorf(control.NotFound, "the log verifies, and had no machine %q at height %d", name, r.At.Height)
 }
