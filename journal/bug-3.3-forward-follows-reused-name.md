@@ -7,7 +7,7 @@
 **Cause.** Binding asked `Find`, which demands a contact for a remembered name. A forward that was given by address kept only the roster's two-byte mark
 of the machine until its first connection, so one successor in 65,536 passed for it (KS20).
 
-**Fix.** A remembered name binds without a contact. The binding waits up to 2 s for a sign that the head is the newest, and then goes by the head that it has:
+**Fix.** A remembered name binds without a contact. The binding waits for [a sign that the head is the newest](bug-3.6-forward-binds-at-an-old-head.md), and failing that goes by the head that it has:
 if that is old, the forward refuses the new machine and raises its alarm, which is the safe mistake. A binding by address also notes the height at which the
 machine held its slot. Every successor is admitted above that, so the test is exact. A binding that cannot be stored raises an alarm.
 

@@ -35,9 +35,12 @@ const (
 	nobody = "nobody"
 	// lastLook is the longest pause between looks for a machine that is not there yet.
 	lastLook = time.Minute
-	// newsPatience is how long a binding waits for a sign that the head is the newest.
-	newsPatience = 2 * time.Second
+	// newsPatience is how long a binding waits for a sign that the head is the newest, looking every newsLook.
+	// After that an old head is the lesser risk: it can make a forward refuse the right machine, but not take a wrong one.
+	newsPatience, newsLook = time.Minute, 500 * time.Millisecond
 )
+
+var errNoNews = errors.New("nothing has shown yet that the head is the newest")
 
 func (b binding) isSet() bool   { return b != binding{} }
 func (b binding) isExact() bool { return b.Identity != trust.PublicKey{} }
@@ -76,6 +79,7 @@ type target struct {
 	bound    binding
 	alarm    string
 	problem  string // the last one in the log
+	began    time.Time
 	unstored string // an alarm
 }
 
@@ -197,11 +201,13 @@ func (t *target) complain(err error) {
 // settle binds the target without waiting for a connection, which may come
 // only after the machine has gone, and stores the binding.
 func (t *target) settle(ctx context.Context) {
-	met, began := t.met, time.Now()
+	met := t.met
 	for pause := firstPause; ; pause = min(2*pause, lastLook) {
 		bound, _ := t.state()
 		if !bound.isSet() {
-			t.bind(ctx, time.Since(began) < newsPatience)
+			if t.bind(ctx) {
+				pause = min(pause, newsLook)
+			}
 			bound, _ = t.state()
 		}
 		if bound != t.stored {
@@ -226,20 +232,23 @@ func (t *target) settle(ctx context.Context) {
 	}
 }
 
-// bind needs no answer from the machine itself, which may be switched off.
-func (t *target) bind(ctx context.Context, patient bool) {
+// bind needs no answer from the machine itself, which may be switched off. It reports whether it waits for news.
+func (t *target) bind(ctx context.Context) (waits bool) {
 	address, _ := netip.ParseAddr(t.host)
 	slot, byAddress := trust.SlotOf(address)
 	found, err := awaitEnrolled(ctx, t.daemon, func(m *machine, done func(binding, error)) {
-		own, head := m.agent.Status(), m.agent.Head()
+		waited, head := t.waited(), m.agent.Head()
+		current := m.agent.InTouchWithin(waited)
 		switch remembered := m.agent.Remembered(t.host); {
 		case !byAddress && remembered == nil:
 			m.agent.Find(t.host, func(k *trust.Credential, err error) { done(identify(m.agent, k), err) })
-		case own.NoTraffic != nil || own.Stale && patient:
+		case m.agent.Status().NoTraffic != nil:
 			done(binding{}, agent.ErrNotReady)
+		case !current && waited < newsPatience:
+			done(binding{}, errNoNews)
 		case !byAddress:
 			done(identify(m.agent, remembered), nil)
-		case occupantOf(head, slot) == "" || own.Stale && occupantOf(head, slot) == nobody:
+		case occupantOf(head, slot) == "" || !current && occupantOf(head, slot) == nobody:
 			done(binding{}, trust.ErrNoSuchMachine)
 		default:
 			done(binding{Occupant: occupantOf(head, slot), Height: head.At(slot).Height()}, nil)
@@ -250,4 +259,15 @@ func (t *target) bind(ctx context.Context, patient bool) {
 	if err == nil && !t.bound.isSet() {
 		t.bound = found
 	}
+	return errors.Is(err, errNoNews)
+}
+
+// waited returns the time since the running agent first tried to bind.
+func (t *target) waited() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.began.IsZero() {
+		t.began = time.Now()
+	}
+	return time.Since(t.began)
 }

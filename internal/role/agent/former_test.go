@@ -74,3 +74,20 @@ func TestARevouchEndsNoSessionAndACutOffEndsConnections(t *testing.T) {
 		t.Errorf("parted from the kept machine: %t; from the other: %t", parted(kept.tunnel.address), parted(lost.tunnel.address))
 	}
 }
+
+func TestAStoredHeadDoesNotCountAsBeingInTouch(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	m := f.machines[0]
+	m.node.PowerOff()
+	f.churn(3)
+	f.world.Isolate(m.node)
+	m.node.Restart()
+	began := f.world.Elapsed()
+	if f.world.Run(3 * time.Second); m.InTouchWithin(3 * time.Second) {
+		t.Fatal("it is in touch before it has reached anyone")
+	}
+	f.world.Heal()
+	if f.await(30*time.Second, "being in touch", func() bool { return m.InTouchWithin(f.world.Elapsed() - began) }); m.Head().Height() != f.net.State.Height() {
+		t.Error("it is in touch at an old head")
+	}
+}

@@ -73,22 +73,29 @@ func (a inbound) tellWhere(link node.Link, slot uint32) {
 // A search asks a slot's keepers whether its machine has moved. A full line looks the same as a machine
 // that has gone, so it asks by datagram, and dials only one that says so, or else one that has not answered.
 type search struct {
-	asked          []uint32
-	askedAt, again time.Duration
-	visited        bool
+	// holding said that they have a hint, and are yet to be dialled.
+	asked, holding   []uint32
+	askedAt, again   time.Duration
+	visited, fetched bool
 }
+
+// guess is the prompt for dialling a keeper that has not answered. It leaves more of the budget than any other,
+// so that searches for machines that are off, whose keepers are off too, cannot spend what a live one needs.
+const guess = relay.Need + 4
 
 func (w *want) askKeepers() {
 	a, s, now := w.agent, &w.search, w.agent.env.Uptime()
 	switch {
 	case !a.head.Entry(w.slot).Occupied():
+	case len(s.holding) > 0:
+		w.visitHolder()
 	case now >= s.again:
 		*s = search{asked: keepers(a.older, w.slot), askedAt: now, again: now + max(wantLimit, now-w.began)}
 		s.again = min(s.again, now+announceInterval)
 		for _, keeper := range s.asked {
 			a.env.SendProbe(a.addressOf(keeper), codec.Encode(&wire.HintProbe{Network: wire.HintTag(a.keys.network), Slot: w.slot}))
 		}
-	case !s.visited && len(s.asked) > 0 && now-s.askedAt >= searchAfter:
+	case !s.visited && len(s.asked) > 0 && now-s.askedAt >= searchAfter && a.relay.Afford(guess):
 		s.visited = true
 		w.fetchHint(s.asked[a.env.Rand().IntN(len(s.asked))])
 	}
@@ -105,16 +112,26 @@ func (a *Agent) onHintProbe(from netip.AddrPort, probe *wire.HintProbe) {
 		if i := slices.IndexFunc(s.asked, func(keeper uint32) bool { return w.slot == probe.Slot && a.addressOf(keeper) == from }); i >= 0 {
 			keeper := s.asked[i]
 			if s.asked = slices.Delete(s.asked, i, i+1); probe.Held {
-				s.visited = true
-				w.fetchHint(keeper)
+				s.visited, s.holding = true, append(s.holding, keeper)
+				if len(s.holding) == 1 && !s.fetched {
+					w.visitHolder()
+				}
 			}
 		}
 	}
 }
 
+// visitHolder dials one at a time, since the first usually serves.
+func (w *want) visitHolder() {
+	if s := &w.search; w.agent.relay.Afford(relay.Need) {
+		w.fetchHint(s.holding[0])
+		s.holding, s.fetched = s.holding[1:], true
+	}
+}
+
 func (w *want) fetchHint(keeper uint32) {
 	a := w.agent
-	a.ask(keeper, &wire.WhereIs{Slot: w.slot}, func(m wire.Message) {
+	a.runErrand(keeper, func(node.Link) wire.Message { return &wire.WhereIs{Slot: w.slot} }, func(m wire.Message) {
 		if hint, ok := m.(*wire.Whereabouts); ok && hint.Credential.Slot == w.slot && a.places.keepHint(&a.view, hint) && !w.over {
 			w.dial()
 		}

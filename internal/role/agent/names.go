@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
@@ -83,4 +84,14 @@ func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
 			found(peer.Credential, err)
 		}
 	})
+}
+
+// InTouchWithin reports whether the machine has all the heads of its source, and that is
+// a replica or the signers have been heard from within some time. A stored head shows neither.
+func (a *Agent) InTouchWithin(d time.Duration) bool {
+	if a.relay == nil {
+		return false
+	}
+	source := a.relay.Source()
+	return source != nil && a.feed.Level(source) && a.inTouch(source, a.env.Uptime()-d)
 }

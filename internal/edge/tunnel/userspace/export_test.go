@@ -15,3 +15,5 @@ func (s *Stack) Sessions() (n int) {
 	}
 	return n
 }
+
+func (s *Stack) UsePorts(first, last uint16) { _ = s.ip.SetPortRange(first, last) }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"meshlock/internal/edge/sockets"
 )
 
 // checkEvery is how often a relay with one direction left asks whether anybody is still there.
@@ -33,7 +35,19 @@ type side struct {
 func newSide(conn net.Conn) *side {
 	s := &side{stream: conn.(stream)}
 	_ = s.stream.SetLinger(0) // it fails only if already closed
+	if local, ok := conn.(*net.TCPConn); ok && sockets.AddrPort(conn.RemoteAddr()).Addr().IsLoopback() {
+		retryOften(local)
+	}
 	return s
+}
+
+// retryOften bounds the pause between retransmissions. Linux too drops small segments for a program that
+// does not read, and they would not be sent again for up to two minutes after it does.
+func retryOften(conn *net.TCPConn) {
+	const longestPause, milliseconds = 44, 2000 // TCP_RTO_MAX_MS, since Linux 6.15
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, longestPause, milliseconds) })
+	}
 }
 
 func (s *side) reset() { s.stream.Close() }
@@ -96,7 +110,7 @@ func (c *session) join(server net.Conn) {
 	ended := make(chan flow, 2)
 	for _, f := range []flow{{from: a, to: b}, {from: b, to: a}} {
 		go func() {
-			if _, f.err = io.Copy(f.to, f.from); f.err == nil {
+			if _, f.err = io.CopyBuffer(f.to, f.from, make([]byte, busyBytes)); f.err == nil {
 				if f.err = c.ctx.Err(); f.err == nil {
 					f.err = f.to.stream.CloseWrite()
 				}

@@ -31,6 +31,7 @@ const nic = 1
 type Stack struct {
 	ip   *stack.Stack
 	link *link
+	pool pool
 
 	maxConnections int
 	probeEvery     time.Duration
@@ -63,9 +64,14 @@ func New() (*Stack, error) {
 		probeEvery:     probeEvery,
 	}
 	s.link.SupportedGSOKind = stack.GVisorGSOSupported // TCP works on large segments, and cuts them up last
-	sack := tcpip.TCPSACKEnabled(true)
-	if err := s.ip.SetTransportProtocolOption(tcp.ProtocolNumber, &sack); err != nil {
-		return nil, fmt.Errorf("cannot set up TCP: %s", err)
+	for _, option := range []tcpip.SettableTransportProtocolOption{
+		new(tcpip.TCPSACKEnabled(true)),
+		&tcpip.TCPSendBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
+		&tcpip.TCPReceiveBufferSizeRangeOption{Min: tcp.MinBufferSize, Default: smallBuffer, Max: largeBuffer},
+	} {
+		if err := s.ip.SetTransportProtocolOption(tcp.ProtocolNumber, option); err != nil {
+			return nil, fmt.Errorf("cannot set up TCP: %s", err)
+		}
 	}
 	if err := s.ip.CreateNIC(nic, s.link); err != nil {
 		return nil, fmt.Errorf("cannot set up the userspace interface: %s", err)
@@ -111,6 +117,7 @@ func (s *Stack) SetAddress(address netip.Addr) error {
 // Write implements tunnel.Device.
 func (s *Stack) Write(buffers [][]byte, offset int) (int, error) {
 	for _, b := range buffers {
+		s.makeWayFor(b[offset:])
 		packet := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(b[offset:])})
 		s.link.InjectInbound(ipv4.ProtocolNumber, packet)
 		packet.DecRef()

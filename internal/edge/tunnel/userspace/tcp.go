@@ -10,7 +10,9 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/waiter"
 
@@ -28,6 +30,7 @@ const (
 type meshConn struct {
 	*gonet.TCPConn
 	endpoint tcpip.Endpoint
+	buffers
 }
 
 func (s *Stack) newConn(endpoint tcpip.Endpoint, queue *waiter.Queue) *meshConn {
@@ -36,7 +39,9 @@ func (s *Stack) newConn(endpoint tcpip.Endpoint, queue *waiter.Queue) *meshConn 
 	_ = endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(s.probeEvery)))
 	_ = endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, maxProbes)
 	endpoint.SocketOptions().SetKeepAlive(true)
-	return &meshConn{gonet.NewTCPConn(queue, endpoint), endpoint}
+	c := &meshConn{TCPConn: gonet.NewTCPConn(queue, endpoint), endpoint: endpoint, buffers: buffers{pool: &s.pool}}
+	s.pool.add(c)
+	return c
 }
 
 // SetLinger is as for a net.TCPConn.
@@ -79,6 +84,24 @@ func (s *Stack) Dial(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
 		return nil, fmt.Errorf("cannot connect to %s: %s", to, problem)
 	}
 	return s.newConn(endpoint, queue), nil
+}
+
+// makeWayFor ends the wait that follows a closed connection, if a packet opens one with the same ports. The
+// stack would ignore it for a minute unless its number is higher, and a caller that has restarted draws those afresh.
+func (s *Stack) makeWayFor(ip header.IPv4) {
+	if !ip.IsValid(len(ip)) || ip.TransportProtocol() != tcp.ProtocolNumber || ip.FragmentOffset() != 0 {
+		return
+	}
+	segment := header.TCP(ip.Payload())
+	if len(segment) < header.TCPMinimumSize || segment.Flags()&(header.TCPFlagSyn|header.TCPFlagAck|header.TCPFlagRst) != header.TCPFlagSyn {
+		return
+	}
+	id := stack.TransportEndpointID{
+		LocalAddress: ip.DestinationAddress(), LocalPort: segment.DestinationPort(), RemoteAddress: ip.SourceAddress(), RemotePort: segment.SourcePort(),
+	}
+	if old, ok := s.ip.FindTransportEndpoint(ipv4.ProtocolNumber, tcp.ProtocolNumber, id, nic).(*tcp.Endpoint); ok && old.EndpointState() == tcp.StateTimeWait {
+		old.Abort()
+	}
 }
 
 type meshListener struct {
