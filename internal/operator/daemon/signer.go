@@ -81,7 +81,10 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 func reportSigner(k signerRole, status *control.Status) {
 	own := k.role.Status()
 	k.report(status)
-	status.LockOff, status.Denials, status.Stale = own.LockOff, own.Denials, own.Stale
+	status.LockOff, status.Denials, status.Stale, status.ClockSkew = own.LockOff, own.Denials, own.Stale, k.feed().Skew()
+	for i, s := range status.Authority.Signers {
+		status.Authority.Signers[i].Budget = min(s.Budget, k.role.Denials().MaySign(s.ID))
+	}
 	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
 		Waiting: own.Unsealed, Proposals: own.Proposals, Listening: own.Listening}
 	status.Signer.Signers, status.Starting, status.Signer.Votes = tallySigners(k.role.Ledger().State().Authority(), own.Heard, own.Starting)

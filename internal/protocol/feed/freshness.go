@@ -11,6 +11,9 @@ import (
 // calls itself stale. One or the other is due about every 10 s.
 const StaleAfter = 30 * time.Second
 
+// dateLeeway is how far a block's date may be from the signers' time and still be believed.
+const dateLeeway = time.Minute
+
 // freshness knows when the signers were last heard from.
 type freshness struct {
 	*station
@@ -18,6 +21,8 @@ type freshness struct {
 	freshAt time.Duration
 	beacon  *trust.Beacon
 	skew    time.Duration
+	// attestedStart is the time at an uptime of zero, going by the latest beacon.
+	attestedStart time.Time
 }
 
 // Age returns the time since the last new head or beacon, or since the start.
@@ -42,8 +47,20 @@ func (f *freshness) Dated() bool {
 // last got a new block or beacon as it was made. It is only for reports.
 func (f *freshness) Skew() time.Duration { return f.skew }
 
+// Attested returns a time that a quorum's clocks have reached: the latest beacon's, plus the
+// uptime since. It is zero until a beacon has come. A block's date is only one replica's word.
+func (f *freshness) Attested() time.Time {
+	if f.attestedStart.IsZero() {
+		return time.Time{}
+	}
+	return f.attestedStart.Add(f.env.Uptime())
+}
+
 func (f *freshness) noteClock(unixMilli uint64) {
-	f.skew = f.env.Now().Sub(time.UnixMilli(int64(unixMilli)))
+	date := time.UnixMilli(int64(unixMilli))
+	if attested := f.Attested(); attested.IsZero() || date.Sub(attested).Abs() <= dateLeeway {
+		f.skew = f.env.Now().Sub(date)
+	}
 }
 
 // OfferBeacon verifies a beacon and passes it on. One for another head, or no
@@ -59,6 +76,7 @@ func (f *freshness) takeBeacon(from *peer, b *trust.Beacon) error {
 		return err
 	}
 	f.beacon, f.freshAt = b, f.env.Uptime()
+	f.attestedStart = time.UnixMilli(int64(b.Time)).Add(-f.env.Uptime())
 	f.noteClock(b.Time)
 	frame := wire.Encode(&wire.Fresh{Beacon: *b})
 	for _, p := range f.peers {

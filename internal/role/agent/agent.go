@@ -313,7 +313,7 @@ func stop(timer *node.Timer) {
 }
 
 func (a *Agent) startTimers() {
-	node.Every(a.env, scheduleInterval/2, scheduleInterval*3/2, a.rotation.startIfDue)
+	a.rotation.startTimers()
 	if a.cfg.Usable != nil {
 		node.Every(a.env, addressInterval/2, addressInterval*3/2, a.moving.check)
 	}

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -12,12 +11,6 @@ import (
 )
 
 const (
-	week = 7 * 24 * time.Hour
-	// scheduleInterval is how often the weekly schedule is looked at.
-	scheduleInterval = 10 * time.Minute
-	// scheduleRest is the least time between a rotation and a scheduled one,
-	// whatever the clocks do.
-	scheduleRest = 24 * time.Hour
 	// resubmitDelay follows a refusal, or a receipt that no head has followed.
 	resubmitDelay = 2 * time.Second
 	maxWaiters    = 1024
@@ -56,48 +49,6 @@ type rotation struct {
 	lastMade time.Duration
 
 	rest keyRest
-}
-
-// rotationTime is when the key was made, by two clocks that can each be wrong.
-type rotationTime struct {
-	week    uint64 // of the wall clock, counted from this machine's own hour
-	logTime uint64 // of the head
-}
-
-func (r *rotation) now() rotationTime {
-	a := r.agent
-	identity, seconds := a.identity.Public(), uint64(week/time.Second)
-	phase := binary.BigEndian.Uint64(identity[:]) % seconds
-	return rotationTime{1 + (uint64(max(0, a.env.Now().Unix()))+phase)/seconds, a.head.Header.Time}
-}
-
-// startIfDue rotates when the wall clock enters another week, forward or back.
-// The log's clock and the uptime each cover for a wall clock that stands still.
-func (r *rotation) startIfDue() {
-	a := r.agent
-	if a.ready() != nil || a.joining != nil || a.keys.submitted() != nil {
-		return
-	}
-	now, last, age := r.now(), a.keys.rotated, a.env.Uptime()-r.lastMade
-	if last.week == 0 {
-		a.keys.rotated = now // provisioned with a key of unknown age
-		a.keys.file.Save()
-		return
-	}
-	due := now.week != last.week || r.keyOlderThan(week+scheduleRest)
-	if due && (r.made == trust.NodeKey{} || age > scheduleRest) {
-		r.wanted = true
-		a.settle()
-	}
-}
-
-func (r *rotation) late() bool { return r.keyOlderThan(week + 2*scheduleRest) }
-
-// keyOlderThan asks the uptime and the log's clock, not the wall clock.
-func (r *rotation) keyOlderThan(age time.Duration) bool {
-	a := r.agent
-	made := a.keys.rotated.logTime
-	return a.env.Uptime()-r.lastMade > age || made != 0 && a.head.Header.Time > made+uint64(age.Milliseconds())
 }
 
 // Rotate replaces the node key by one made after this call. It succeeds only on a

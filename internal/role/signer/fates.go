@@ -15,7 +15,7 @@ type Issued struct {
 //
 // It counts the uses from before a recovery too, as far as the ledger has their blocks.
 func (book *tokenBook) JudgeTokens(tokens []Issued) func() ([]TokenInfo, error) {
-	head, log, now, swept := book.state(), book.ledger.Ledger, book.env.Now(), book.sweeps()
+	head, log, now, swept := book.state(), book.ledger.Ledger, book.tokenTime(), book.sweeps()
 	f := fates{recovered: head.Summary.Recovered(), ended: map[trust.PublicKey][]int{}, closedBy: map[trust.PublicKey][]int{}}
 	own, isSigner := head.Authority().Find(book.cfg.Signing.Public())
 	from, upTo := head.Height(), f.recovered // the blocks that have to be read

@@ -184,7 +184,7 @@ func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 	s.settleLabel(&batch, AnyLabel)
 	for i, spec := range specs {
 		s.settleLabel(&batch, spec.Label)
-		grant := trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: uint64(max(0, s.env.Now().Add(spec.Lifetime).Unix()))}
+		grant := trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: uint64(max(0, s.tokenTime().Add(spec.Lifetime).Unix()))}
 		tokens[i] = s.state().NewToken(s.cfg.Signing, trust.GenerateKey(s.env.Entropy()).Seed(), grant)
 		tokens[i].Coordinators = s.coordinators()
 		s.putToken(&batch, &tokenRecord{grant: tokens[i].Grant, label: spec.Label, issued: &issuance{s.state().Height(), s.closures(spec.Depot)}})
@@ -194,7 +194,7 @@ func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 
 func (book *tokenBook) forgetExpired(batch *kv.Batch) {
 	for key, t := range book.tokens {
-		if !t.isMark() && book.env.Now().After(expiry(&t.grant)) {
+		if !t.isMark() && book.tokenTime().After(expiry(&t.grant)) {
 			delete(book.tokens, key)
 			batch.Delete(t.rowKey())
 		}
@@ -207,7 +207,7 @@ func (book *tokenBook) checkGrant(grant *trust.Grant) error {
 	switch t := book.tokens[grant.Key]; {
 	case book.tokenWithdrawn(grant):
 		return trust.ErrTokenWithdrawn
-	case book.env.Now().After(expiry(grant)):
+	case book.tokenTime().After(expiry(grant)):
 		return trust.ErrTokenExpired
 	case t == nil && len(book.tokens) < maxTokens:
 		var batch kv.Batch
@@ -235,7 +235,7 @@ type TokenInfo struct {
 // expired over 30 days ago are left out.
 func (book *tokenBook) Tokens() []TokenInfo {
 	var list []TokenInfo
-	now, swept := book.env.Now(), book.sweeps()
+	now, swept := book.tokenTime(), book.sweeps()
 	for _, t := range book.tokens {
 		if !t.isMark() && now.Sub(expiry(&t.grant)) <= listedFor {
 			info := book.describe(&t.grant, book.withdrawnAmid(swept, &t.grant), now)
