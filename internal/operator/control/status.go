@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"time"
@@ -30,10 +31,14 @@ type Status struct {
 	// Ready is false while Problem keeps the node from doing its job.
 	Ready   bool   `json:"ready"`
 	Problem string `json:"problem,omitempty"`
+	// Unsealable is why no change can be sealed now, on a signer that may itself be ready.
+	Unsealable string `json:"unsealable,omitempty"`
 	// Alarms are what needs a person, whether or not the node is ready.
 	Alarms []string `json:"alarms,omitempty"`
 	// Starting names the signers that have just started, and wait for machines before they vote.
 	Starting []string `json:"signers_starting,omitempty"`
+	// Unable names the other signers that run and cannot vote.
+	Unable []string `json:"signers_unable,omitempty"`
 
 	Network  trust.Hash `json:"network,omitzero"`
 	Height   uint64     `json:"height"`
@@ -55,6 +60,15 @@ type Status struct {
 	Agent     *AgentStatus   `json:"agent,omitempty"`
 }
 
+// Unhealthy says why the node is, or gives "". A server is healthy only if a change can be sealed now.
+// Every check, metric and page goes by this.
+func (s *Status) Unhealthy() string {
+	if !s.Ready {
+		return cmp.Or(s.Problem, "it is not ready")
+	}
+	return s.Unsealable
+}
+
 // ReachesFleet reports whether a server's polls can get to every depot, which takes the replicas.
 func (s *Status) ReachesFleet() bool {
 	return s.Signer != nil && s.Signer.Replicas > 0 || s.Replica != nil && s.Replica.LeaderAddress != ""
@@ -73,7 +87,9 @@ type Links struct {
 type ReplicaStatus struct {
 	Leader        bool   `json:"leader"`
 	LeaderAddress string `json:"leader_address,omitempty"`
-	// Signers are the names of those connected, and Votes the sum of those that are not Starting.
+	// Storing counts the replicas that it hears and that can store, itself included.
+	Storing int `json:"replicas_storing,omitempty"`
+	// Signers are the names of those that can vote or are Starting, and Votes the sum of the former.
 	Signers []string `json:"signers"`
 	Votes   int      `json:"votes"`
 	Waiting int      `json:"waiting_updates"`
@@ -90,7 +106,7 @@ type SignerStatus struct {
 	Proposals int  `json:"proposals"`
 	// Listening is set while it is not ready only because machines have a few seconds more to answer.
 	Listening bool `json:"listening,omitempty"`
-	// Signers are the names of those that have lately proved to be up, and Votes the sum of those that are not Starting.
+	// Signers are the names of those that have lately proved to be up and can vote, or are Starting. Votes is the sum of the former.
 	Signers []string `json:"signers"`
 	Votes   int      `json:"votes"`
 }

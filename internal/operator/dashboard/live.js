@@ -1,8 +1,18 @@
 // Reloads the overview every second, and swaps in the sections that changed.
 // The server has escaped every name, and keyboard focus stays on its link.
+const patience = 5000;
+let watchdog;
+
+// A page that is not renewed in time says so, whether its request has failed or still hangs.
+function setLost(lost) {
+  document.getElementById("lost").hidden = !lost;
+  clearTimeout(watchdog);
+  if (!lost) watchdog = setTimeout(setLost, patience, true);
+}
+
 async function refresh() {
   try {
-    const response = await fetch("./");
+    const response = await fetch("./", { signal: AbortSignal.timeout(3 * patience) });
     if (!response.ok) throw new Error(response.statusText);
     const fresh = new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main");
     const main = document.querySelector("main");
@@ -16,9 +26,9 @@ async function refresh() {
     if (focused && document.activeElement === document.body) {
       document.querySelector(`#${section} a[href="${CSS.escape(focused)}"]`)?.focus({ preventScroll: true });
     }
-    document.getElementById("lost").hidden = true;
+    setLost(false);
   } catch {
-    document.getElementById("lost").hidden = false;
+    setLost(true);
   }
 }
 
@@ -26,4 +36,5 @@ async function loop() {
   if (!document.hidden) await refresh();
   setTimeout(loop, 1000);
 }
+setLost(false);
 setTimeout(loop, 500);

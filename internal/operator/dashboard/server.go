@@ -18,6 +18,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -37,6 +38,8 @@ var pages = template.Must(template.New("").Funcs(template.FuncMap{
 	"contains":  slices.Contains[[]string],
 	"shortKeys": func(text string) string { return longKey.ReplaceAllString(text, "$1") },
 	"joinItems": joinItems,
+	"shorten":   shorten,
+	"add":       func(a, b int) int { return a + b },
 	"sub":       func(a, b int) int { return a - b },
 }).ParseFS(assets, "page.html"))
 
@@ -90,7 +93,7 @@ func (s *Server) Serve(ctx context.Context) error {
 // local reports whether a Host header names this machine. Any other name could
 // be a web page's own, rebound to loopback.
 func local(host string) bool {
-	name, _, _ := net.SplitHostPort(host)
+	name := (&url.URL{Host: host}).Hostname()
 	ip, err := netip.ParseAddr(name)
 	return name == "localhost" || err == nil && ip.IsLoopback()
 }
@@ -112,16 +115,15 @@ func (s *Server) handle(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
 	defer cancel()
-	query := strings.TrimSpace(r.URL.Query().Get("q"))
-	switch {
-	case len(query) > maxSearch:
+	switch q := questionIn(r.URL); {
+	case max(len(q.text), len(q.depot), len(q.signer)) > maxSearch:
 		http.Error(w, fmt.Sprintf("a search is at most %d bytes", maxSearch), http.StatusBadRequest)
 	case page == "style.css" || page == "live.js":
 		http.ServeFileFS(w, r, assets, page)
-	case page == "" || page == "search" && query == "":
-		render(w, view{Overview: s.source.overview(ctx)})
+	case page == "":
+		render(w, s.view(ctx, question{}))
 	case page == "search":
-		render(w, view{Query: query, Search: s.source.search(ctx, query)})
+		render(w, s.view(ctx, q))
 	default:
 		http.NotFound(w, r)
 	}
@@ -129,9 +131,26 @@ func (s *Server) handle(w http.ResponseWriter, r *http.Request) {
 
 // A view is one page: the overview or a search.
 type view struct {
-	Query    string
+	Query string
+	// Live pages keep themselves up to date.
+	Live     bool
+	Err      error
+	Status   *control.Status
 	Overview *overview
 	Search   *search
+}
+
+func (s *Server) view(ctx context.Context, q question) view {
+	status, err := s.source.status(ctx)
+	v := view{Query: q.text, Live: q == question{}, Err: err, Status: &status}
+	switch {
+	case err != nil:
+	case v.Live:
+		v.Overview, v.Err = s.source.overview(ctx, status)
+	default:
+		v.Search, v.Err = s.source.search(ctx, q)
+	}
+	return v
 }
 
 func render(w http.ResponseWriter, v view) {
