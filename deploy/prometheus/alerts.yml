@@ -7,7 +7,7 @@ groups:
           and max(meshlock_votes_reachable) < max(meshlock_votes)
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "Signers are down, and losing one more vote stops all updates, if they have not stopped already."}
+        annotations: {summary: "Signers are down or cannot vote, and losing one more vote stops all updates, if they have not stopped already."}
       - alert: MeshlockDepotStale
         expr: avg by (depot) (meshlock_stale{role="agent"}) > 0.5
         for: 5m
@@ -85,4 +85,4 @@ groups:
         expr: absent(meshlock_ready{role="signer"} == 1)
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "No signer is ready, or none answers. Nothing can be sealed."}
+        annotations: {summary: "No signer can get a change sealed, or none answers. Run meshlock doctor on one."}

@@ -12,7 +12,7 @@ tests:
         alertname: MeshlockQuorumAtRisk
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Signers are down, and losing one more vote stops all updates, if they have not stopped already."}
+            exp_annotations: {summary: "Signers are down or cannot vote, and losing one more vote stops all updates, if they have not stopped already."}
   - interval: 1m
     input_series:
       - {series: 'meshlock_stale{role="agent",depot="oslo",instance="a"}', values: '1x19'}
@@ -180,4 +180,4 @@ tests:
         alertname: MeshlockNoSigner
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No signer is ready, or none answers. Nothing can be sealed."}
+            exp_annotations: {summary: "No signer can get a change sealed, or none answers. Run meshlock doctor on one."}

@@ -12,15 +12,22 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+
+	"meshlock/internal/operator/localnet"
 )
 
-func (n *network) dashboard() (url string) {
-	cmd := exec.CommandContext(n.ctx, n.Binary, "dashboard", "--dir", string(n.signer.Dir))
+func (n *network) dashboard() string {
+	url, _ := n.dashboardOf(n.signer)
+	return url
+}
+
+func (n *network) dashboardOf(node *localnet.Node) (url string, _ *os.Process) {
+	cmd := exec.CommandContext(n.ctx, n.Binary, "dashboard", "--dir", string(node.Dir))
 	out := must(cmd.StdoutPipe())(n.t)
 	must(0, cmd.Start())(n.t)
 	n.t.Cleanup(func() { _ = cmd.Wait() }) // the end of the test's context kills it
 	must(fmt.Fscanln(out, &url))(n.t)
-	return url
+	return url, cmd.Process
 }
 
 func TestTheDashboardIsOnlyForWhoeverStartedIt(t *testing.T) {
@@ -33,6 +40,9 @@ func TestTheDashboardIsOnlyForWhoeverStartedIt(t *testing.T) {
 	}{
 		{http.MethodGet, url, "", http.StatusOK},
 		{http.MethodGet, url + "search?q=%5B", "localhost:8080", http.StatusOK},
+		{http.MethodGet, url, "127.0.0.1", http.StatusOK}, // as on port 80
+		{http.MethodGet, url, "[::1]", http.StatusOK},
+		{http.MethodGet, url, "rebound.example", http.StatusForbidden},
 		{http.MethodGet, root, "", http.StatusForbidden},
 		{http.MethodGet, root + "guess/", "", http.StatusForbidden},
 		{http.MethodGet, url, "rebound.example:80", http.StatusForbidden},
@@ -49,39 +59,55 @@ func TestTheDashboardIsOnlyForWhoeverStartedIt(t *testing.T) {
 	}
 }
 
-func browser(ctx context.Context, t *testing.T, path string) context.Context {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
+// A tab is a page in a real browser.
+type tab struct {
+	*network
+	browser context.Context
+}
+
+func (n *network) open(url string) tab {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(tool(n.t, "chromium")), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	ctx, closeBrowser := chromedp.NewExecAllocator(ctx, options...)
-	t.Cleanup(closeBrowser)
+	ctx, closeBrowser := chromedp.NewExecAllocator(n.ctx, options...)
+	n.t.Cleanup(closeBrowser)
 	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
-	return ctx
+	n.t.Cleanup(closeTab)
+	page := tab{n, ctx}
+	page.do(chromedp.EmulateViewport(1200, 800), chromedp.Navigate(url))
+	return page
+}
+
+func (p tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	p.t.Helper()
+	must(0, chromedp.Do(p.browser, steps...))(p.t)
+}
+
+func (p tab) holds(script string) {
+	p.t.Helper()
+	p.eventually(script, func() bool {
+		yes, err := chromedp.Run(p.browser, chromedp.Evaluate[bool](script))
+		return err == nil && yes
+	})
+}
+
+func (p tab) shows(text string) {
+	p.t.Helper()
+	p.holds(fmt.Sprintf("document.body.innerText.includes(%q)", text))
 }
 
 // With MESHLOCK_SCREENSHOTS set to a directory, the test leaves pictures there.
 func TestTheDashboardInABrowser(t *testing.T) {
-	chromium := tool(t, "chromium")
 	n := start(t, "till", "laptop", markupName, "server")
-	tab := browser(n.ctx, t, chromium)
-	do := func(steps ...chromedp.Action[chromedp.Void]) { t.Helper(); must(0, chromedp.Do(tab, steps...))(t) }
-	holds := func(script string) {
-		t.Helper()
-		n.eventually(script, func() bool {
-			yes, err := chromedp.Run(tab, chromedp.Evaluate[bool](script))
-			return err == nil && yes
-		})
-	}
-	shows := func(text string) { t.Helper(); holds(fmt.Sprintf("document.body.innerText.includes(%q)", text)) }
+	page := n.open(n.dashboard())
+	do, holds, shows := page.do, page.holds, page.shows
 	picture := func(name string) {
-		png := must(chromedp.Run(tab, chromedp.FullScreenshot(100)))(t)
+		png := must(chromedp.Run(page.browser, chromedp.FullScreenshot(100)))(t)
 		if dir := os.Getenv("MESHLOCK_SCREENSHOTS"); dir != "" {
 			must(0, os.WriteFile(filepath.Join(dir, name+".png"), png, 0o644))(t)
 		}
 	}
 
-	do(chromedp.EmulateViewport(1200, 800), chromedp.Navigate(n.dashboard()))
 	shows("2/2 current")
 	shows(markupName)
 	holds(`document.title == "meshlock" && !document.querySelector("img")`)

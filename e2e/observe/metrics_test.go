@@ -40,11 +40,6 @@ func TestEveryAlertRuleIsTested(t *testing.T) {
 func TestEveryRoleServesWhatTheAlertsRead(t *testing.T) {
 	n := start(t, "till")
 	nodes := []*localnet.Node{n.Replicas[0], n.signer, n.machines[0]}
-	for _, node := range nodes[:2] {
-		node.Kill()
-		must(0, node.Start("--metrics", node.At(9100)))(t)
-		must(0, node.AwaitReady(n.ctx))(t)
-	}
 	get := func(node *localnet.Node, path string) (int, string) {
 		return n.fetch(http.MethodGet, "http://"+node.At(9100)+path, "")
 	}

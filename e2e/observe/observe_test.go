@@ -9,15 +9,18 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"meshlock/e2e/harness"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/lab/brake"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
 )
@@ -30,6 +33,12 @@ type network struct {
 	ctx      context.Context
 	signer   *localnet.Node
 	machines []*localnet.Node
+	disks    sync.Map
+}
+
+func (n *network) disk(node *localnet.Node) *brake.Brake {
+	b, _ := n.disks.LoadOrStore(node, new(brake.Brake))
+	return b.(*brake.Brake)
 }
 
 func must[T any](value T, err error) func(*testing.T) T {
@@ -48,13 +57,17 @@ func start(t *testing.T, names ...string) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	n := &network{t: t, ctx: ctx}
-	n.Network = must(localnet.Start(ctx, localnet.Config{Binary: harness.Binary, Dir: t.TempDir(), Replicas: 3, Signers: 4}))(t)
+	launch := func(node *localnet.Node, cmd *exec.Cmd) error {
+		cmd.Args = append(cmd.Args, "--metrics", node.At(9100))
+		return n.disk(node).Start(cmd)
+	}
+	n.Network = must(localnet.Start(ctx, localnet.Config{Binary: harness.Binary, Dir: t.TempDir(), Replicas: 3, Signers: 4, Launch: launch}))(t)
 	t.Cleanup(n.Stop)
 	n.signer = n.Signers[0]
 	for i, name := range names {
 		machine := n.NewNode(home.Agent, name)
 		token := must(n.Token(ctx, "--depot", []string{"oslo", "rome"}[i%2]))(t)
-		must(machine.Join(ctx, token, "--metrics", machine.At(9100)))(t)
+		must(machine.Join(ctx, token))(t)
 		n.machines = append(n.machines, machine)
 	}
 	return n
@@ -146,7 +159,7 @@ func TestAuditNeedsOnlyTheFileAndTheHash(t *testing.T) {
 		{nil, 0, "4 signers and 1 machine were trusted"},
 		{[]string{"--at", "2", "--machine", "LAPTOP"}, 0, "signed by signer1"},
 		{[]string{"--at", "2001-01-01T00:00:00Z"}, 0, "0 machines were trusted"},
-		{[]string{"--machine", "laptop"}, 4, "no machine"},
+		{[]string{"--machine", "laptop"}, 4, "was not in: it was revoked"},
 		{[]string{"--at", "99"}, 4, "ends at height 3"},
 		{[]string{"--at", "yesterday"}, 2, "neither a height nor a time"},
 		{[]string{"--network", strings.Repeat("0", 64)}, 3, "another network"},

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 
@@ -22,9 +21,7 @@ and the quorum's margin, and say what to do about each problem. It changes nothi
 It exits with code 1 if a check fails; warnings do not count.`,
 		Args: cobra.NoArgs,
 		RunE: a.run(func([]string) error {
-			ctx, cancel := context.WithTimeout(a.ctx, a.timeout)
-			defer cancel()
-			findings, err := doctor.Examine(ctx, a.dir(anyRole...))
+			findings, err := doctor.Examine(a.ctx, a.dir(anyRole...), a.timeout)
 			if err != nil {
 				return err
 			}

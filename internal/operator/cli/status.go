@@ -45,6 +45,8 @@ func (a *app) printStatus(s *control.Status) {
 	health := "ready"
 	if !s.Ready {
 		health = "not ready: " + s.Problem
+	} else if s.Unsealable != "" {
+		health = "running, but no change can be sealed through it: " + s.Unsealable
 	}
 	table.Row(s.Role, fmt.Sprintf("%s (process %d)", health, s.PID))
 	for _, alarm := range s.Alarms {
@@ -52,6 +54,9 @@ func (a *app) printStatus(s *control.Status) {
 	}
 	if len(s.Starting) > 0 {
 		table.Row("starting", strings.Join(s.Starting, ", ")+": no vote until machines have answered; `meshlock status` there names the depots that it waits for")
+	}
+	if len(s.Unable) > 0 {
+		table.Row("cannot vote", strings.Join(s.Unable, ", "))
 	}
 	roleRows(table, s)
 	if s.Authority == nil {

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/edge/home"
 )
 
 // Client calls the daemon of one directory. It is safe for concurrent use, and
@@ -81,8 +82,11 @@ func binaryReply[R any](reply *R) (codec.Value, bool) {
 }
 
 func (c *Client) explain(err error) *Error {
-	switch {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ECONNREFUSED):
+	switch noSocket := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED); {
+	case noSocket && home.Dir(c.dir).InUse():
+		return Errorf(Unavailable, "a meshlock process holds %s, but takes no commands", c.dir).
+			WithHint("it is starting, or its disk has no room for its socket or is read-only; its log says which")
+	case noSocket:
 		return Errorf(Unavailable, "no meshlock process is running in %s", c.dir).
 			WithHint("start it, or name another directory with --dir")
 	case errors.Is(err, fs.ErrPermission):

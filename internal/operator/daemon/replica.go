@@ -57,10 +57,10 @@ func loadDirectory(l *life[replicaRole]) (*life[replicaRole], error) {
 }
 
 func reportReplica(k replicaRole, status *control.Status) {
-	own, state, feed := k.role.Status(), k.role.Ledger().State(), k.role.Feed()
+	own, feed := k.role.Status(), k.role.Feed()
 	k.report(status)
 	status.Ready, status.Problem = own.Ready, own.Waiting
 	status.LockOff, status.Denials, status.Stale, status.ClockSkew = feed.Denials().LockOff(), feed.Denials().InForce(), feed.Stale(), feed.Skew()
-	status.Replica = &control.ReplicaStatus{Leader: own.Leader, LeaderAddress: own.LeaderName, Waiting: own.Pending}
-	status.Replica.Signers, status.Starting, status.Replica.Votes = tallySigners(state.Authority(), own.Signers, own.Starting)
+	status.Replica = &control.ReplicaStatus{Leader: own.Leader, LeaderAddress: own.LeaderName, Storing: own.Storing, Waiting: own.Pending}
+	status.Replica.Signers, status.Replica.Votes = tallySigners(status, own.Signers, own.Starting, own.Unable)
 }

@@ -87,7 +87,7 @@ func reportSigner(k signerRole, status *control.Status) {
 	}
 	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
 		Waiting: own.Unsealed, Proposals: own.Proposals, Listening: own.Listening}
-	status.Signer.Signers, status.Starting, status.Signer.Votes = tallySigners(k.role.Ledger().State().Authority(), own.Heard, own.Starting)
+	status.Signer.Signers, status.Signer.Votes = tallySigners(status, own.Heard, own.Starting, own.Unable)
 	unreached := fmt.Sprintf("none of the %d replicas can be reached", own.Coordinators)
 	switch {
 	case own.Replicas == 0 && !own.Ready && (own.Current || own.Name == ""):
@@ -101,25 +101,28 @@ func reportSigner(k signerRole, status *control.Status) {
 	case !own.Ready:
 		status.Problem = own.Waiting
 	default:
-		status.Ready, status.Problem = true, own.Problem
+		status.Ready, status.Problem, status.Unsealable = true, own.Problem, own.Unsealable
 	}
 	if own.Stopped {
 		status.Alarms = append(status.Alarms, "stopped: "+signer.ErrStopped.Error())
 	}
 }
 
-// tallySigners names the signers that are up and those that are starting, and adds up the votes that can be had.
-func tallySigners(authority *trust.Authority, up, starting []trust.SignerID) (upNames, startingNames []string, votes int) {
-	upNames = []string{}
-	for _, id := range authority.ActiveIDs() {
-		switch name := query.SignerName(authority, id); {
-		case slices.Contains(starting, id):
-			upNames, startingNames = append(upNames, name), append(startingNames, name)
-		case slices.Contains(up, id):
-			upNames, votes = append(upNames, name), votes+authority.Weight(id)
+// tallySigners names the signers that are up, and adds up the votes that can be had. It puts those that cannot vote in the status.
+func tallySigners(status *control.Status, voters, starting, unable []trust.SignerID) (up []string, votes int) {
+	up = []string{}
+	for _, s := range status.Authority.Signers {
+		switch {
+		case s.State != control.SignerCurrent:
+		case slices.Contains(starting, s.ID):
+			up, status.Starting = append(up, s.Name), append(status.Starting, s.Name)
+		case slices.Contains(voters, s.ID):
+			up, votes = append(up, s.Name), votes+int(s.Votes)
+		case slices.Contains(unable, s.ID):
+			status.Unable = append(status.Unable, s.Name)
 		}
 	}
-	return upNames, startingNames, votes
+	return up, votes
 }
 
 // receipting passes on the result of a change, once a majority of replicas has stored it.

@@ -6,6 +6,7 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
@@ -33,6 +34,8 @@ type exam struct {
 	dir      home.Dir
 	config   home.Config
 	findings []Finding
+	// authority is nil unless the process has told it.
+	authority *control.Authority
 }
 
 func (e *exam) ok(check, format string, args ...any) { e.found(OK, check, "", format, args...) }
@@ -41,8 +44,9 @@ func (e *exam) found(level Level, check, next, format string, args ...any) {
 	e.findings = append(e.findings, Finding{check, level, fmt.Sprintf(format, args...), next})
 }
 
-// Examine checks the node in a directory, whether or not it is running.
-func Examine(ctx context.Context, dir home.Dir) ([]Finding, error) {
+// Examine checks the node in a directory, whether or not it is running. The disk, the process and the
+// replicas each get a share of the time, so that one which hangs is not blamed on the next.
+func Examine(ctx context.Context, dir home.Dir, timeout time.Duration) ([]Finding, error) {
 	config, err := dir.Config()
 	if err != nil {
 		return nil, err
@@ -50,14 +54,25 @@ func Examine(ctx context.Context, dir home.Dir) ([]Finding, error) {
 	e := &exam{dir: dir, config: config}
 	e.checkPermissions()
 	e.checkKeys()
-	e.checkDisk()
-	status, err := control.Dial(string(dir)).Status(ctx)
-	if err != nil {
-		e.found(Failure, "process", fmt.Sprintf("start it: meshlock %s run --dir %s", config.Role, dir), "%v", err)
-	} else {
-		e.checkStatus(&status)
+	for _, check := range []func(context.Context){e.checkDisk, e.checkProcess, e.checkReplicas} {
+		ctx, cancel := context.WithTimeout(ctx, timeout/3)
+		check(ctx)
+		cancel()
 	}
-	e.checkWeakKeys(status.Authority)
-	e.checkReplicas(ctx, status.Authority)
 	return e.findings, nil
+}
+
+func (e *exam) checkProcess(ctx context.Context) {
+	switch status, err := control.Dial(string(e.dir)).Status(ctx); {
+	case err == nil:
+		e.authority = status.Authority
+		e.checkStatus(&status)
+	case ctx.Err() != nil:
+		e.found(Failure, "process", "read its log, check its host, and restart it", "it runs, but has not answered in time")
+	case e.dir.InUse():
+		e.found(Failure, "process", control.AsError(err).Hint, "%v", err)
+	default:
+		e.found(Failure, "process", fmt.Sprintf("start it: meshlock %s run --dir %s", e.config.Role, e.dir), "%v", err)
+	}
+	e.checkWeakKeys(e.authority)
 }

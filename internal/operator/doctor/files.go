@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"context"
 	"errors"
 	"os"
 	"time"
@@ -51,9 +52,17 @@ func (e *exam) checkKeys() {
 	}
 }
 
-func (e *exam) checkDisk() {
+func (e *exam) checkDisk(ctx context.Context) {
 	var space unix.Statfs_t
-	took, err := timeSync(e.dir)
+	began, synced := time.Now(), make(chan error, 1)
+	go func() { synced <- trySync(e.dir) }()
+	var err error
+	select {
+	case err = <-synced:
+	case <-ctx.Done():
+		err = errors.New("it has not returned in time")
+	}
+	took := time.Since(began)
 	if err == nil {
 		err = unix.Statfs(string(e.dir), &space)
 	}
@@ -75,14 +84,12 @@ func (e *exam) checkDisk() {
 	}
 }
 
-func timeSync(dir home.Dir) (time.Duration, error) {
+func trySync(dir home.Dir) error {
 	file, err := os.CreateTemp(string(dir), "doctor-")
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer os.Remove(file.Name())
-	began := time.Now()
 	_, err = file.Write(make([]byte, 4096))
-	err = errors.Join(err, file.Sync(), file.Close())
-	return time.Since(began), err
+	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -3,18 +3,18 @@ package doctor
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"sync"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/host"
-	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
 // checkReplicas opens a link to each replica, which must prove its key.
-func (e *exam) checkReplicas(ctx context.Context, authority *control.Authority) {
-	replicas := e.replicas(authority)
+func (e *exam) checkReplicas(ctx context.Context) {
+	replicas, known := e.replicas()
 	if len(replicas) == 0 {
 		return
 	}
@@ -24,6 +24,10 @@ func (e *exam) checkReplicas(ctx context.Context, authority *control.Authority) 
 		group.Go(func() { errs[i] = reach(ctx, replica) })
 	}
 	group.Wait()
+	if !known && slices.ContainsFunc(errs, func(err error) bool { return err != nil }) {
+		e.found(Warning, "replicas", "run this again once the process answers", "not all of the first ones can be reached, and only the process knows which are current")
+		return
+	}
 	up := 0
 	for i, err := range errs {
 		if err != nil {
@@ -40,21 +44,21 @@ func (e *exam) checkReplicas(ctx context.Context, authority *control.Authority) 
 }
 
 // replicas are those that the node was told to use, or else those at the newest head known.
-func (e *exam) replicas(authority *control.Authority) (replicas []trust.Coordinator) {
+func (e *exam) replicas() (replicas []trust.Coordinator, current bool) {
 	for _, replica := range e.config.Coordinators {
 		replicas = append(replicas, trust.Coordinator(replica))
 	}
 	if len(replicas) > 0 {
-		return replicas
+		return replicas, true
 	}
-	if authority == nil {
+	if e.authority == nil {
 		genesis, _ := e.dir.Genesis() // without one there is nothing to try
-		return genesis.Summary.Authority.Coordinators
+		return genesis.Summary.Authority.Coordinators, false
 	}
-	for _, replica := range authority.Replicas {
+	for _, replica := range e.authority.Replicas {
 		replicas = append(replicas, trust.Coordinator(replica))
 	}
-	return replicas
+	return replicas, true
 }
 
 func reach(ctx context.Context, replica trust.Coordinator) error {

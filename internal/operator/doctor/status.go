@@ -16,6 +16,8 @@ func (e *exam) checkStatus(s *control.Status) {
 	switch {
 	case !s.Ready:
 		e.found(Failure, "process", adviceFor(s), "running, but not ready: %s", s.Problem)
+	case s.Unhealthy() != "":
+		e.found(Failure, "process", "see the checks below, and run this on the replicas", "running, but no change can be sealed through it: %s", s.Unhealthy())
 	case s.Problem != "":
 		e.found(Warning, "process", "see the checks below, and the node's log", "%s", s.Problem)
 	case s.Restarts > 0:
@@ -47,6 +49,9 @@ func (e *exam) checkStatus(s *control.Status) {
 	}
 	e.checkClock(s)
 	if r := s.Replica; r != nil {
+		if all := len(s.Authority.Replicas); r.Storing > 0 && r.Storing < all {
+			e.found(Warning, "storage", "run this on the others", "this replica hears %d of %d that can store a block", r.Storing, all)
+		}
 		e.checkQuorum(s, r.Signers, r.Votes)
 	}
 	if r := s.Signer; r != nil && r.Trusted {
@@ -62,7 +67,7 @@ func (e *exam) checkStatus(s *control.Status) {
 
 func adviceFor(s *control.Status) string {
 	switch {
-	case s.Agent != nil && (s.Agent.Standing == "" || s.Agent.Standing == "departed"):
+	case s.Agent != nil && (s.Agent.Standing == "" || s.Agent.Standing == control.StandingDeparted):
 		return "meshlock join, with a new token"
 	case s.Agent != nil && s.Agent.Member:
 		return "see the checks below"
@@ -75,26 +80,34 @@ func adviceFor(s *control.Status) string {
 }
 
 func (e *exam) checkClock(s *control.Status) {
+	if s.Stale {
+		e.found(Warning, "freshness", "check the replicas, the quorum and the servers' clocks; traffic goes on meanwhile", "nothing has lately shown height %d to be the newest", s.Height)
+	}
 	switch skew := s.ClockSkew.Round(time.Second); {
-	case s.Stale:
-		e.found(Warning, "freshness", "check the replicas and the quorum; traffic goes on meanwhile", "nothing has lately shown height %d to be the newest", s.Height)
 	case skew.Abs() > maxSkew:
-		e.found(Warning, "clock", "set the clock; only tokens' expiry and the dates in the log depend on it", "this clock differs from the network's by %v", skew)
-	default:
+		e.found(Warning, "clock", "set the clock; beacons, tokens' expiry and the dates in the log depend on the servers' clocks", "this clock differs from the network's by %v", skew)
+	case !s.Stale:
 		e.ok("clock", "within %v of the network's", maxSkew)
 	}
 }
 
 func (e *exam) checkQuorum(s *control.Status, heard []string, votes int) {
+	if s.Signer != nil && !s.ReachesFleet() {
+		e.found(Warning, "quorum", "bring back the replicas first", "which signers are up is not known, since they hear each other through the replicas")
+		return
+	}
 	a := s.Authority
 	var missing, steps []string
 	for _, signer := range a.Signers {
-		if signer.Votes > 0 && !slices.Contains(heard, signer.Name) {
+		if signer.Votes > 0 && !slices.Contains(heard, signer.Name) && !slices.Contains(s.Unable, signer.Name) {
 			missing = append(missing, signer.Name)
 		}
 	}
 	if len(missing) > 0 {
 		steps = append(steps, "start or reconnect "+strings.Join(missing, ", "))
+	}
+	if len(s.Unable) > 0 {
+		steps = append(steps, "these run but cannot vote, and `meshlock doctor` there says why: "+strings.Join(s.Unable, ", "))
 	}
 	if len(s.Starting) > 0 {
 		steps = append(steps, "signers that have just started wait for machines before they vote: "+strings.Join(s.Starting, ", ")+

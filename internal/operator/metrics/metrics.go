@@ -42,8 +42,8 @@ func NewServer(source Source) *http.Server {
 	mux := http.NewServeMux()
 	// A compressor takes 800 kB, of which the pool may keep one for each core, to save a few kB.
 	mux.Handle("GET /metrics", promhttp.HandlerFor(limitGathers(registry), promhttp.HandlerOpts{DisableCompression: true}))
-	mux.HandleFunc("GET /healthz", check(source, func(*control.Status) bool { return true }))
-	mux.HandleFunc("GET /readyz", check(source, func(s *control.Status) bool { return s.Ready }))
+	mux.HandleFunc("GET /healthz", check(source, func(*control.Status) string { return "" }))
+	mux.HandleFunc("GET /readyz", check(source, (*control.Status).Unhealthy))
 	return &http.Server{
 		Handler: mux, ConnState: new(callers).track,
 		ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 8 << 10,
@@ -65,13 +65,13 @@ func limitGathers(registry *prometheus.Registry) prometheus.GathererFunc {
 	}
 }
 
-func check(source Source, passes func(*control.Status) bool) http.HandlerFunc {
+func check(source Source, fault func(*control.Status) string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		switch status, err := source.read(r.Context()); {
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		case !passes(&status):
-			http.Error(w, status.Problem, http.StatusServiceUnavailable)
+		case fault(&status) != "":
+			http.Error(w, fault(&status), http.StatusServiceUnavailable)
 		default:
 			fmt.Fprintln(w, "ok")
 		}
@@ -89,7 +89,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if s.Agent != nil && s.Agent.Machine != nil {
 		e.labels["depot"] = s.Agent.Machine.Depot
 	}
-	e.flag("ready", "Whether the role can do its job.", err == nil && s.Ready)
+	e.flag("ready", "Whether the role can do its job: on a server, whether a change can be sealed now.", err == nil && s.Unhealthy() == "")
 	e.counter("restarts_total", "Times that the role was started again after a failure.", float64(s.Restarts))
 	// A machine that has departed hears nothing more, so what it last knew would hold alerts up for ever.
 	departed := s.Agent != nil && s.Agent.Standing == control.StandingDeparted
@@ -100,13 +100,13 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	e.node(&s)
 	if r := s.Replica; r != nil {
 		e.flag("leader", "Whether this replica leads.", r.Leader)
-		e.quorum(s.Authority, r.Votes, r.Waiting)
+		e.quorum(&s, r.Votes, r.Waiting)
 	}
 	if signer := s.Signer; signer != nil && signer.Trusted {
 		e.gauge("revocation_budget", "Machines that this signer may still revoke alone.", float64(signer.Budget))
 		e.gauge("replicas_connected", "Replicas that this signer reaches.", float64(signer.Replicas))
 		e.gauge("proposals_waiting", "Proposals that wait for approvals.", float64(signer.Proposals))
-		e.quorum(s.Authority, signer.Votes, signer.Waiting)
+		e.quorum(&s, signer.Votes, signer.Waiting)
 	}
 	if agent := s.Agent; agent != nil {
 		e.gauge("peers", "Peers that this machine has a tunnel to.", float64(agent.Peers))
@@ -142,10 +142,12 @@ func (e emitter) node(s *control.Status) {
 	e.counter("received_bytes_total", "Bytes received on links.", float64(s.Links.ReceivedBytes))
 }
 
-func (e emitter) quorum(authority *control.Authority, votes, waiting int) {
-	e.gauge("votes_reachable", "Votes of the signers that this node hears.", float64(votes))
-	e.gauge("votes_needed", "Votes that a seal needs.", float64(authority.Quorum))
-	e.gauge("votes", "Votes of all current signers.", float64(authority.Votes))
+func (e emitter) quorum(s *control.Status, votes, waiting int) {
+	if s.Signer == nil || s.ReachesFleet() { // a signer hears the others only through a replica
+		e.gauge("votes_reachable", "Votes of the signers that this node hears, and that can vote.", float64(votes))
+	}
+	e.gauge("votes_needed", "Votes that a seal needs.", float64(s.Authority.Quorum))
+	e.gauge("votes", "Votes of all current signers.", float64(s.Authority.Votes))
 	e.gauge("updates_waiting", "Updates that are not sealed yet.", float64(waiting))
 }
 
