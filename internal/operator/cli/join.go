@@ -83,9 +83,9 @@ func (a *app) join(flags *enrolFlags, tokenFile string) error {
 	if err != nil {
 		return err
 	}
-	if flags.name != "" && composed(flags.name) != machine.Name || flags.depot != "" && composed(flags.depot) != machine.Depot {
-		return control.Errorf(control.Refused, "this machine has already joined, as %q in depot %q", machine.Name, machine.Depot).
-			WithHint("to rename or move it, `meshlock leave` and join with a new token")
+	if flags.name != "" && composed(flags.name) != machine.Name {
+		return control.Errorf(control.Refused, "this machine has already joined, as %q", machine.Name).
+			WithHint("to rename it, `meshlock leave` and join with a new token")
 	}
 	if status, err := call(a, a.agent(), control.StatusRoute, control.None{}); err == nil && status.Agent != nil {
 		for _, trouble := range status.Agent.Troubles {
