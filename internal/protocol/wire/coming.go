@@ -41,6 +41,8 @@ const (
 	RumourHeld RumourStage = iota
 	RumourWanted
 	RumourFetching
+	// RumourTaken tells a signer that a denial of any size has come from it.
+	RumourTaken
 )
 
 // Kind implements Message.
