@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"meshlock"
 )
 
 // release is set by the linker when a package is built.
@@ -21,13 +24,10 @@ type versionInfo struct {
 func init() { register(groupUpkeep, (*app).versionCommand) }
 
 func version() versionInfo {
-	v := versionInfo{Version: release, Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	v := versionInfo{Version: cmp.Or(release, meshlock.Release()), Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	build, ok := debug.ReadBuildInfo()
 	if !ok {
 		return v
-	}
-	if v.Version == "" {
-		v.Version = build.Main.Version
 	}
 	for _, setting := range build.Settings {
 		switch setting.Key {

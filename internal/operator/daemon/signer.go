@@ -114,10 +114,10 @@ func tallySigners(status *control.Status, voters, starting, unable []trust.Signe
 	for _, s := range status.Authority.Signers {
 		switch {
 		case s.State != control.SignerCurrent:
-		case slices.Contains(starting, s.ID):
-			up, status.Starting = append(up, s.Name), append(status.Starting, s.Name)
 		case slices.Contains(voters, s.ID):
 			up, votes = append(up, s.Name), votes+int(s.Votes)
+		case slices.Contains(starting, s.ID):
+			up, status.Starting = append(up, s.Name), append(status.Starting, s.Name)
 		case slices.Contains(unable, s.ID):
 			status.Unable = append(status.Unable, s.Name)
 		}
