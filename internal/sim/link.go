@@ -227,8 +227,10 @@ func (l *link) receive(frame wire.Frame) {
 		case err != nil:
 			l.process.log.Error("bad frame", "from", l.other.process.node.Name, "error", err)
 			l.tellClosed(err)
-		case w.Intercept == nil || w.Intercept(l.other.process.node, l.process.node, message):
-			l.handler.Received(l, message)
+		default:
+			for _, m := range l.intercept(message) {
+				l.handler.Received(l, m)
+			}
 		}
 	}
 }

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 )
 
 // A process is one run of a node's program, and that run's Env.
 type process struct {
+	answers map[answer]*wire.Assembly
 	node    *Node
 	world   *World
 	started time.Duration

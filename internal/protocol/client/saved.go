@@ -13,14 +13,14 @@ func (c *Client) AwaitReceipt(sealed *trust.Update, done func()) *Call {
 	hash := sealed.Hash()
 	call := c.newSubmission(sealed)
 	call.accept = func(r *replica, reply wire.Reply) bool {
-		if _, isReceipt := reply.(*wire.Receipt); !isReceipt {
-			return false
+		_, saved := reply.(*wire.Saved) // a proof would show only the seal
+		if _, isReceipt := reply.(*wire.Receipt); isReceipt {
+			_, saved = c.receipt(r.proof, hash)
 		}
-		_, proved := c.receipt(r.proof, hash)
-		if proved {
+		if saved {
 			done()
 		}
-		return proved
+		return saved
 	}
 	call.next()
 	return call

@@ -54,6 +54,8 @@ func (c *Client) Submit(update *trust.Update, done func(Receipt, error)) *Call {
 				done(receipt, nil)
 			}
 			return ok
+		case *wire.Saved:
+			c.awaitBlock(call, update, r, m)
 		case *wire.Refusal:
 			if refusal == nil {
 				refusedAt = c.env.Uptime()
@@ -74,7 +76,29 @@ func (c *Client) Submit(update *trust.Update, done func(Receipt, error)) *Call {
 func (c *Client) newSubmission(update *trust.Update) *Call {
 	call := c.newCall(func(tag uint64) wire.Message { return &wire.Submit{Tag: tag, Update: *update} })
 	call.urgent = update.Kind == trust.KindRevoke || update.Kind == trust.KindChange
+	if update.Kind == trust.KindRotate && c.cfg.Handler != nil {
+		call.retag(call.tag|wire.Brief, update)
+	}
 	return call
+}
+
+func (call *Call) retag(tag uint64, update *trust.Update) {
+	delete(call.client.calls, call.tag)
+	call.client.calls[tag] = call
+	call.tag, call.frame = tag, wire.Encode(&wire.Submit{Tag: tag, Update: *update})
+}
+
+// awaitBlock follows word that a rotation is in a large block. After an outage that holds many of one depot's, and each machine
+// would fetch it from each replica. The owner ends the call once its head shows the new key. If it has
+// that block and still asks, the rotation has failed, and only the proof says why.
+func (c *Client) awaitBlock(call *Call, update *trust.Update, from *replica, saved *wire.Saved) {
+	if call.tag&wire.Brief == 0 {
+		return
+	} else if c.cfg.State().Height() >= saved.Height {
+		call.retag(call.tag&^wire.Brief, update)
+	} else {
+		c.cfg.Handler.Received(from.link, saved)
+	}
 }
 
 // A proof is checked once, however many receipts refer to it.

@@ -74,11 +74,8 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 		f.config.Verified(next, applied)
 	}
 	f.offerFrontToAll()
-	large := f.noteBulk(applied)
-	if large {
-		f.leaveToTree(before)
-	}
-	f.announce(from, applied, haste, large)
+	f.announce(from, applied, haste, f.noteBulk(applied))
+	f.evenOutAll()
 	f.pushToHosts(applied)
 	if f.config.Advanced != nil {
 		f.config.Advanced(next, applied)

@@ -17,9 +17,6 @@ import (
 type bulk struct {
 	wire.Coming
 	until, sizeUntil time.Duration
-	// A server shows the head before them outside the tree, until hiddenUntil.
-	before      trust.Head
-	hiddenUntil time.Duration
 }
 
 // coming is what a link has announced, and has been told.
@@ -36,13 +33,10 @@ type coming struct {
 	// heldSince is when it was found to be at heldFor, which this node has yet to reach, or zero.
 	heldFor         uint64
 	heldSince, luck time.Duration
+	// share is drawn evenly from 0 to 1 at that time.
+	share float64
 	// rumours counts those in which it has a part.
 	rumours int
-}
-
-// thinTime is how long some bytes take on the thinnest uplink.
-func thinTime(bytes uint32) time.Duration {
-	return time.Duration(bytes) * time.Second / thinBytesPerSecond
 }
 
 // drawLuck returns a wait of up to spread that is seldom short. Of many machines that
@@ -61,32 +55,17 @@ func (st *station) noteBulk(applied []trust.Applied) bool {
 		return false
 	}
 	if size > b.Bytes || now >= b.sizeUntil {
-		b.Bytes, b.sizeUntil = size, now+2*Roots*thinTime(size)
+		if b.Bytes, b.sizeUntil = size, now; size >= hugeBytes {
+			b.sizeUntil += downloadLimit
+		}
 	}
 	b.Height, b.until = st.State().Height(), b.sizeUntil+comingLife
 	return true
 }
 
-// leaveToTree has a server keep huge blocks from all but its followers, for as long as those may need and a random
-// time more. Dozens of a depot's machines can hear from servers, and on a thin line none of their downloads would end.
-func (ps *pusher) leaveToTree(before trust.Head) {
-	b, now := &ps.bulk, ps.env.Uptime()
-	if !ps.isServer() || b.Bytes < hugeBytes || now < b.hiddenUntil {
-		return
-	}
-	each, servers := thinTime(b.Bytes), time.Duration(len(ps.State().Authority().ActiveIDs()))
-	wait := min(Roots*each, downloadLimit/2) + node.Jitter(ps.env, 0, min(servers*each, downloadLimit))
-	b.before, b.hiddenUntil, b.until = before, now+wait, max(b.until, now+wait+comingLife)
-	ps.env.After(wait, func() { ps.push(func(p *peer) bool { return !p.inTree() }) })
-}
-
-func (st *station) hidesBulkFrom(p *peer) bool {
-	return st.env.Uptime() < st.bulk.hiddenUntil && !p.inTree() && !st.inAuthority(p) && p.height < st.bulk.Height
-}
-
 // announceBulk goes before whatever tells a peer of the head.
 func (st *station) announceBulk(p *peer) {
-	if b := &st.bulk; !p.lazy && !st.hidesBulkFrom(p) && max(p.height, p.toldBulk) < b.Height && st.env.Uptime() < b.until {
+	if b := &st.bulk; !p.lazy && max(p.height, p.toldBulk) < b.Height && st.env.Uptime() < b.until {
 		p.toldBulk, p.toldBulkAt = b.Height, st.env.Uptime()
 		st.send(p, wire.Encode(&b.Coming))
 	}
@@ -118,8 +97,15 @@ func (pl *puller) onComing(p *peer, m *wire.Coming) {
 		pl.wordSince, pl.wordOver = pl.env.Uptime(), own
 	}
 	if m.Bytes == 0 && pl.inDepot(p) {
+		pl.toldOf, pl.toldAt = m.Height, pl.env.Uptime()
 		pl.tellDepot(m.Height, p)
-	} else if p.follow != 0 && pl.comingTimer == nil {
+	} else if p.follow != 0 {
+		pl.reportSoon()
+	}
+}
+
+func (pl *puller) reportSoon() {
+	if pl.comingTimer == nil {
 		pl.comingTimer = pl.env.After(comingFirst, pl.reportDownload)
 	}
 }
@@ -130,26 +116,26 @@ func (pl *puller) reportDownload() {
 	own, now, due := pl.State().Height(), pl.env.Uptime(), false
 	for _, p := range pl.peers {
 		height := max(p.announced, p.height)
-		if height <= own || p.follow == 0 && !p.asked || pl.inDepot(p) || !pl.preferred(p) {
+		if _, member := pl.mate(p); height <= own || p.asked && !p.turn || !p.asked && p.follow == 0 || !pl.crosses(p) || !pl.preferred(p) && !member {
 			continue
 		}
-		// The depot is told only of bytes that this machine sees, and never of its source's word.
-		if progresses(p.link) {
+		// The depot is told only of what this machine sees and does, and never of its source's word.
+		if pl.flows(p) || p.asked && p.eager && now-p.partAskedAt < depotsWord {
 			pl.comingTimer = pl.env.After(comingEvery, pl.reportDownload)
 			pl.tellDepot(height, nil)
 			return
 		}
-		due = due || now-max(p.announcedAt, p.askedAt) < passedOverFor
+		due = due || now-max(p.announcedAt, p.partAskedAt) < passedOverFor
 	}
 	if due {
 		pl.comingTimer = pl.env.After(comingFirst, pl.reportDownload)
 	}
 }
 
-// tellDepot passes word of a download up and down the tree. One that is far behind will have no blocks to give, so it says nothing.
+// tellDepot passes word of a download up and down the tree. A newcomer's first roster is nothing for the others to wait for.
 func (pl *puller) tellDepot(height uint64, from *peer) {
 	now := pl.env.Uptime()
-	if now < pl.tellAt || pl.isServer() || far(pl.State().Height(), height) {
+	if now < pl.tellAt || pl.isServer() || pl.State().Height() == 0 {
 		return
 	}
 	pl.tellAt = now + comingEvery/2
@@ -166,7 +152,7 @@ func progresses(link node.Link) bool { return link.Arriving() && link.Silence() 
 
 // downloads reports whether a source that this node chose is in the middle of sending it something.
 func (pl *puller) downloads(p *peer) bool {
-	return (p.follow != 0 || p.asked && pl.preferred(p)) && progresses(p.link)
+	return (p.follow != 0 || p.asked && pl.preferred(p)) && pl.flows(p)
 }
 
 // waitsToBeAsked reports whether a source has sent its mark in place of the blocks. Whatever it announces, nothing is on its way.
@@ -190,7 +176,7 @@ func (pl *puller) Supplied(patience time.Duration) bool {
 }
 
 // Downloading reports whether this machine, or by its word another of the depot, is fetching a newer head.
-func (pl *puller) Downloading() bool { return pl.supply() != supply{} }
+func (pl *puller) Downloading() bool { return pl.supply() != supply{} || pl.toldLately() }
 
 // LeaveToDepot is for a newcomer in a crowd. For a while it asks no signer or replica for what its parent will have.
 func (st *station) LeaveToDepot() { st.depotUntil = st.env.Uptime() + downloadLimit }
@@ -211,20 +197,19 @@ func (pl *puller) supply() supply {
 }
 
 // held reports whether a peer that is ahead is passed over for a download. One whose bytes are arriving here holds it for
-// downloadLimit at most. Word of one does for passedOverFor. Beyond that the peer's own blocks must be large, and
-// the depot must keep reporting bytes, for no longer than those blocks take to reach the roots.
+// downloadLimit at most. Word of one does for passedOverFor, or if it is one of many for a doubtSpread more. It is then asked for a first part.
 func (pl *puller) held(p *peer, s supply) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
 	if mate, _ := pl.mate(p); mate {
 		return false // the blocks have crossed the uplink already
 	}
 	if p.heldSince == 0 || p.heldFor <= own {
-		p.heldSince, p.heldFor, p.luck = now, p.height, pl.drawLuck()
+		p.heldSince, p.heldFor, p.luck, p.share = now, p.height, pl.drawLuck(), pl.env.Rand().Float64()
 	}
 	waited := now - p.heldSince
-	if p.hurried && waited >= wordLimit || waited >= downloadLimit-hedgeAfter {
+	if p.hurried && p.question == nil && waited >= wordLimit { // traffic waits, and no proof is on its way
 		return false
-	} else if s.downloading || pl.deferred(p) {
+	} else if waited < downloadLimit-hedgeAfter && (s.downloading || pl.deferred(p)) {
 		return true
 	}
 	return pl.heldByWord(p, s, waited)
@@ -234,21 +219,43 @@ func (pl *puller) heldByWord(p *peer, s supply, waited time.Duration) bool {
 	now, own := pl.env.Uptime(), pl.State().Height()
 	// The top of a depot's tree has nobody to wait for, even if it has only just come there.
 	hasParent := pl.hasParent()
-	if p.follow != 0 && (!hasParent || pl.inDepot(p) || p.delivered > 0) || pl.isServer() || far(own, p.height) {
+	if p.follow != 0 && (!hasParent || pl.inDepot(p) || p.delivered > 0) || pl.isServer() || far(own, p.height) && !s.reported {
 		return false
 	}
 	// Signers have links to many machines of a large depot, and one pull serves all.
 	shared := pl.inAuthority(p) && !p.chosen && slices.ContainsFunc(pl.peers, pl.inDepot)
 	waits := shared && (s.expected || now < max(p.heldSince, pl.waves.quietUntil)+p.luck/2)
 	// Many small blocks are as large as a few big ones, and nobody announces them.
-	size, many := uint32(p.height-own)*smallBlockBytes, hasParent && p.height > own+waveBlocks/2
-	announced := p.announced > own && p.announcedBytes > 0
-	if announced {
-		size = max(size, p.announcedBytes)
-	}
+	many, announced := hasParent && p.height > own+waveBlocks/2, p.announced > own && p.announcedBytes > 0
 	if waited < wordLimit {
-		return waits || many && !shared || announced && (s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart)
+		return waits || many && !shared || announced && (s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart) || p.patient && pl.toldLately()
 	}
-	crossing := time.Duration(float64(Roots*thinTime(size)) * (1 + 2*float64(p.luck)/float64(spread)))
-	return (announced || many) && s.reported && waited < passedOverFor+crossing
+	return pl.isOneOfMany(p) && pl.toldLately() && waited < wordLimit+pl.doubtSpread(p.share)
+}
+
+// toldLately reports whether the depot has said that it is fetching a head which this machine still lacks. Fresh word
+// may be missing because the stream has lost packets, or because the blocks are here and the relays are verifying them.
+func (pl *puller) toldLately() bool {
+	return pl.toldOf > pl.State().Height() && pl.env.Uptime()-pl.toldAt < downloadLimit
+}
+
+// isOneOfMany reports whether much of the depot may have such a source too. Any machine may have contacts and visitors,
+// and dozens have links from signers. On a thin line even their first parts would crowd the download out.
+func (pl *puller) isOneOfMany(p *peer) bool {
+	own := pl.State().Height()
+	huge := p.announced > own && p.announcedBytes >= hugeBytes || far(own, p.height)
+	return p.contact || p.patient || !p.chosen && (huge || !p.standing() && !pl.inAuthority(p))
+}
+
+// doubtSpread is how much longer word holds such a source: the longer, the later the machine's rank.
+func (st *station) doubtSpread(share float64) time.Duration {
+	return time.Duration(share * float64(st.rank) * float64(doubtPerRank))
+}
+
+// RankWait is how much longer than the first of its depot this machine gives the tree, so that the word of one who fetches reaches the rest in time.
+func (st *station) RankWait() (wait time.Duration) {
+	for rank := st.rank; rank >= FirstRanks; rank /= 8 {
+		wait += rankStep
+	}
+	return wait
 }

@@ -26,6 +26,8 @@ type board struct {
 	announced map[trust.Hash]announced
 	onNews    []func(*trust.Denial)
 	sharing   sharing
+	named     inventory
+	spent     []wire.DenialName
 }
 
 // A telling is the occasion on which a peer was last sent every open denial. It gets
@@ -57,6 +59,10 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 		b.arrived(d)
 	}
 	if !news {
+		if err == nil && from != nil && len(from.lacks) > 0 {
+			b.spend(d.ID())
+			b.evenOut(from)
+		}
 		return err
 	}
 	b.enforce(d)
@@ -90,7 +96,10 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 		watch(d)
 	}
 	if b.keep(d); from != nil {
-		b.hurry(from.link) // a head that it has may void the denial
+		if from.contact {
+			b.hurry(from.link) // a head that it has may void the denial
+		}
+		b.evenOut(from)
 	}
 	return nil
 }
@@ -103,7 +112,11 @@ func (b *board) enforce(news *trust.Denial) {
 
 // keep stores the news, if any, and has the store forget what the set has.
 func (b *board) keep(news *trust.Denial) {
-	if err := b.store.KeepDenials(news, b.denials.Forgotten()); err != nil {
+	forgotten := b.denials.Forgotten()
+	for _, id := range forgotten {
+		b.spend(id)
+	}
+	if err := b.store.KeepDenials(news, forgotten); err != nil {
 		b.storeFailed(err)
 	}
 }
@@ -119,12 +132,13 @@ func (b *board) RestoreDenials(denials []*trust.Denial) {
 func (b *board) Greeted(link node.Link) {
 	p := b.peer(link)
 	p.contact, p.patient = true, true
+	b.evenOut(p)
 }
 
 // Admitted notes that a contact has let the other end in. That holds until Hurry.
 func (b *board) Admitted(link node.Link) {
 	p := b.peer(link)
-	p.admitted = true
+	p.admitted, p.patient, p.hurried = true, p.contact, false
 	b.noteMet(p)
 }
 
@@ -140,11 +154,13 @@ func (b *board) voids(d *trust.Denial) bool {
 	})
 }
 
-// putOff reports whether a passing link's first mark is left unanswered. Marks differ anyway between two heads, and while denials keep coming.
-// Each such link would carry all that are open, and they are many just when the fleet is in trouble. It gets only what can void one.
+// putOff reports whether a link is only offered the names of many denials. Marks differ anyway between two heads, and while denials keep
+// coming. Each passing link would carry all that are open, and they are many just when the fleet is in trouble. It gets only what can void one.
+// A node that is behind holds those that the other's head has settled.
 func (b *board) putOff(p *peer, theirs wire.Mark) bool {
-	unsettled := theirs.Height != b.State().Height() || b.env.Uptime()-b.changedAt < 2*denialsSettle
-	if p.told.done || !b.passing(p) || b.denials.Len() <= fewDenials || !unsettled {
+	own := b.State().Height()
+	unsettled := theirs.Height != own || b.env.Uptime()-b.changedAt < 2*denialsSettle
+	if p.told.done || b.denials.Len() <= fewDenials || theirs.Height <= own && !p.contact && (!b.passing(p) || !unsettled) {
 		return false
 	}
 	if !p.toldRemovals {
@@ -154,6 +170,9 @@ func (b *board) putOff(p *peer, theirs wire.Mark) bool {
 				b.pass(p, b.framesOf(d))
 			}
 		}
+	}
+	if !p.offered && theirs.Denials != b.denials.Digest() {
+		b.offer(p)
 	}
 	return true
 }

@@ -179,7 +179,7 @@ func (sc *scout) seek() {
 	useful, answering := false, false
 	for _, p := range sc.peers {
 		// Each machine of a depot that is a little late would fetch pages from its contacts, which costs more than the blocks do.
-		if mayHavePages := oldest < sight.Height() && p.claim() > oldest && (!p.contact || far(sc.State().Height(), p.claim())); !mayHavePages && !sc.leads(p) {
+		if mayHavePages := oldest < sight.Height() && p.claim() > oldest && (!p.contact && !p.patient || far(sc.State().Height(), p.claim())); !mayHavePages && !sc.leads(p) {
 			continue
 		}
 		if useful = true; p.question != nil {
@@ -220,7 +220,8 @@ func (sc *scout) review(sight *trust.Sight) (oldest uint64) {
 
 // leads reports whether a peer has a newer checkpoint that this node would not soon reach by replay.
 func (sc *scout) leads(p *peer) bool {
-	return (p.ahead > 0 || sc.overrun) && p.claim() > sc.Sight().Height() && sc.leaps(p.claim())
+	// One that is only short of processor time takes it from its depot, which has paid for the blocks already.
+	return (p.ahead > 0 || sc.overrun && (!sc.crosses(p) || !sc.hasParent())) && p.claim() > sc.Sight().Height() && sc.leaps(p.claim())
 }
 
 // worth puts strangers, who can claim anything, behind the rest. Of those it prefers one that has every page, and then the nearest.

@@ -66,8 +66,8 @@ const (
 	Visit Role = 0
 	// Upstream also asks the other end to push new blocks.
 	Upstream Role = 1 << iota
-	// Patient is for a contact, until Hurry is called. A full line keeps many of those open, so it leaves new
-	// revocations to the standing links, and blocks too unless the node has no source or is stale.
+	// Patient is for a contact, until Hurry is called. A full line keeps many of those open, so it leaves later
+	// revocations to the standing links, and gives those a while to bring its blocks too.
 	Patient
 	// Quick marks such a link that shows no sign of a full line. It is asked for a few blocks that the tree is late with.
 	Quick
@@ -147,6 +147,8 @@ func (f *Feed) Detach(link node.Link) {
 	f.peers[p.index], last.index = last, p.index
 	f.peers = slices.Delete(f.peers, len(f.peers)-1, len(f.peers))
 	f.endTransfer(p)
+	f.dropUpload(p)
+	p.dismiss()
 	if p.asked {
 		f.pullSoon()
 	}
@@ -164,6 +166,16 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Pull:
 		f.hear(link).eagerUntil = f.env.Uptime() + eagerFor
 		f.onPull(f.hear(link), m)
+	case *wire.Allow:
+		f.onAllow(link, m)
+	case *wire.Part:
+		f.takePart(f.hear(link), m, true)
+	case *wire.Inventory:
+		f.onInventory(f.hear(link), m)
+	case *wire.Saved:
+		f.onSaved(link)
+	case *wire.Even:
+		f.hear(link).isEven = true
 	case *wire.Rumoured:
 		f.onDenial(f.hear(link), &m.Denial)
 	case *wire.Rumour:
@@ -227,6 +239,15 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	return true
 }
 
+// onSaved makes one replica a source for the block that it has named, in case the tree does not bring that.
+func (f *Feed) onSaved(link node.Link) {
+	if !slices.ContainsFunc(f.peers, func(p *peer) bool { return p.link == link || p.patient && !p.contact }) {
+		p := f.hear(link)
+		p.patient = true
+		f.sendHave(p)
+	}
+}
+
 func (f *Feed) onHave(p *peer, m *wire.Have) {
 	own := f.Mark()
 	f.noteLead(p, m.Height)
@@ -237,7 +258,9 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	if (p.serving || p.pinned != nil) && m.Height >= p.leadsTo {
 		f.endTransfer(p)
 	}
-	p.marked = true
+	if !p.marked {
+		p.marked, p.first = true, m.Mark
+	}
 	f.compareShared()
 	f.noteVisitor(p, !p.chosen && !p.standing() && !f.inAuthority(p))
 	if f.offerFront(p); f.leads(p) || f.evidence != nil && p.claim() > f.State().Height() {
@@ -259,7 +282,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	} else {
 		f.env.Post(func() { f.compareDenials(p, m.Mark) }) // by when a spare has said that it is one
 	}
-	if m.Height > own.Height && p.follow != 0 && len(p.inbox) == 0 {
+	if f.evenOut(p); m.Height > own.Height && p.follow != 0 && len(p.inbox) == 0 {
 		f.pull() // a source has nothing more on its way
 	} else if m.Height > own.Height {
 		f.pullSoon()

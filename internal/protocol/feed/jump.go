@@ -35,7 +35,7 @@ func (pl *puller) Jumping() bool {
 func (pl *puller) fillWaits(p *peer) bool {
 	now := pl.env.Uptime()
 	return far(pl.State().Height(), p.height) && (now < pl.fillAt || pl.evidence != nil && slices.ContainsFunc(pl.peers, func(source *peer) bool {
-		return source.jump != nil && pl.preferred(source) && now-source.askedAt < hedgePagesAfter
+		return source.jump != nil && pl.preferred(source) && now-max(source.askedAt, source.partAt) < hedgePagesAfter
 	}))
 }
 

@@ -15,6 +15,7 @@ import (
 type mover interface {
 	replayOrStep(from *peer, blocks []trust.SealedBlock) error
 	advance(from *peer, next *trust.State, applied []trust.Applied) error
+	help(*peer)
 }
 
 // A puller catches up with whoever has more.
@@ -36,6 +37,11 @@ type puller struct {
 	// wordSince is when it was first told of one with its head at wordOver.
 	wordSince time.Duration
 	wordOver  uint64
+	// answers counts those that have been asked for in parts.
+	answers uint32
+	// toldAt is when the depot last told of a download, and toldOf its height.
+	toldAt time.Duration
+	toldOf uint64
 	// tellAt is the earliest time to tell the depot of one again.
 	tellAt time.Duration
 	// skimUntil is set while blocks have lately had to wait for the processor.
@@ -90,9 +96,10 @@ func (pl *puller) leftToTree(p *peer) bool {
 		return false
 	}
 	far := pl.State().Height() + maxReplay
+	treeMayBringIt := p.patient && (!p.quick || p.height > pl.State().Height()+smallGap) && pl.env.Uptime() < p.heldSince+treeFirst+p.luck/2+pl.RankWait()
 	return p.patient && pl.AwaitWave(p.height) > 0 || slices.ContainsFunc(pl.peers, func(source *peer) bool {
 		if p.height <= far {
-			return p.patient && (!p.quick || p.height > pl.State().Height()+smallGap) && source.follow != 0 && source.marked && !pl.freshness.Stale()
+			return treeMayBringIt && source.follow != 0 && source.marked
 		}
 		return source.follow != 0 && source.failures == 0 && (source.height > far || pl.env.Uptime()-source.since < passedOverFor)
 	})
@@ -130,8 +137,12 @@ func (pl *puller) pull() {
 	next := hedgeAfter
 	behind, answering, turned, supply := false, false, false, pl.supply()
 	for _, p := range pl.peers {
-		if p.asked && now-p.askedAt > pullTimeout && !progresses(p.link) {
+		if p.asked && p.paused {
+			pl.proceed(p)
+		} else if p.asked && now-max(p.askedAt, p.partAskedAt, p.partAt) > pullTimeout && !progresses(p.link) {
 			pl.rest(p)
+		} else if p.asked && p.height > height {
+			pl.head.help(p)
 		}
 		if p.height <= height {
 			p.turnAt, p.heldSince = 0, 0
@@ -182,11 +193,9 @@ func (pl *puller) giveTurn(p *peer, now time.Duration) (asked bool) {
 func (pl *puller) preferred(p *peer) bool { return p.chosen || pl.inAuthority(p) }
 
 func (pl *puller) askForMore(p *peer) {
+	pl.startDownload(p, p.heldSince > 0 && pl.env.Uptime()-p.heldSince >= waveEvery)
 	p.askedAfter, p.turnAt, p.heldSince = pl.State().Height(), 0, 0
 	pl.ask(p, &wire.Pull{After: p.askedAfter, Mode: pl.pullMode(p)})
-	if pl.comingTimer == nil && !far(p.askedAfter, p.height) && (pl.inAuthority(p) || p.standing() && p.height > p.askedAfter+waveBlocks/2) {
-		pl.comingTimer = pl.env.After(comingFirst, pl.reportDownload)
-	}
 }
 
 func (p *peer) betterSourceThan(other *peer) bool {
@@ -208,12 +217,14 @@ func (pl *puller) pullMode(p *peer) wire.PullMode {
 }
 
 func (pl *puller) ask(p *peer, m wire.Message) {
-	p.asked, p.askedAt = true, pl.env.Uptime()
-	pl.send(p, wire.Encode(m))
+	p.discard()
+	p.asked, p.askedAt, p.request = true, pl.env.Uptime(), m
+	pl.proceed(p)
 }
 
 // rest gives up what was asked of a peer, and asks it nothing for a while.
 func (pl *puller) rest(p *peer) {
+	pl.endAnswer(p)
 	p.asked, p.jump = false, nil
 	p.restUntil = pl.env.Uptime() + min(minRest<<min(p.failures, 8), maxRest)
 	p.failures++
@@ -276,6 +287,9 @@ func (pl *puller) replayFrom(p *peer, blocks []trust.SealedBlock) bool {
 	if now := pl.env.Uptime(); now-p.blocksAt >= overrunAfter && !pl.isServer() {
 		pl.skimUntil = now + 2*(now-p.blocksAt)
 	}
+	if pl.crosses(p) && bytesAbove(blocks, pl.State().Height()) >= largeBytes { // every level of the tree will take a while over them
+		pl.tellDepot(blocks[len(blocks)-1].Header.Height, nil)
+	}
 	err := pl.head.replayOrStep(p, blocks)
 	if err != nil {
 		p.unreadable = errors.Is(err, trust.ErrUnknownRule) || errors.Is(err, trust.ErrMalformed)
@@ -303,7 +317,7 @@ func (pl *puller) onPulledBlocks(p *peer, blocks []trust.SealedBlock) {
 
 // pulled tells a source where its answer left us, and looks for more.
 func (pl *puller) pulled(p *peer) {
-	if pl.byLink[p.link] == p {
+	if pl.endAnswer(p); pl.byLink[p.link] == p {
 		pl.sendHave(p)
 	}
 	pl.pullSoon()

@@ -115,11 +115,11 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 	height := ps.State().Height()
 	frames := map[uint64]wire.Frame{}
 	for _, p := range ps.peers {
-		if p.height >= height || p.admitted || ps.tooBusyFor(p) || ps.hidesBulkFrom(p) || !chosen(p) || ps.markWaits(p) {
+		if p.height >= height || p.admitted || ps.tooBusyFor(p) || !chosen(p) || ps.markWaits(p) {
 			continue
 		}
 		var frame wire.Frame
-		if p.follower != 0 && p.height+maxReplay >= height && p.link.Backlog() < maxPushBacklog {
+		if p.follower != 0 && p.outgoing == nil && p.height+maxReplay >= height && p.link.Backlog() < maxPushBacklog {
 			var built bool
 			if frame, built = frames[p.height]; !built && len(frames) < smallGap {
 				frame = ps.pushFrame(p.height)
@@ -127,7 +127,8 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 			}
 		}
 		// One that has missed a wave may have it coming by another way, and one that these blocks end has been replaced.
-		if frame == nil || len(frame) > 4*bulkBytes && !ps.inAuthority(p) && (p.height < ps.lastWave || ps.isOut(p)) {
+		leftToPull := len(frame) >= largeBytes && (ps.isServer() || ps.crosses(p))
+		if frame == nil || len(frame) > 4*bulkBytes && !ps.inAuthority(p) && (leftToPull || p.height < ps.lastWave || ps.isOut(p)) {
 			ps.sendHave(p)
 			continue
 		}
@@ -182,7 +183,7 @@ func (ps *pusher) Bring(link node.Link) {
 	if p == nil || p.height >= height || p.height+smallGap < height {
 		return
 	}
-	if frame := ps.pushFrame(p.height); frame != nil {
+	if frame := ps.pushFrame(p.height); frame != nil && (len(frame) < largeBytes/2 || !ps.crosses(p)) {
 		p.height = height
 		ps.send(p, frame)
 	}

@@ -71,11 +71,11 @@ func (sv *server) credentialOf(p *peer) *trust.Credential {
 	return nil
 }
 
-// sendRevouched puts the peer's own first and then its depot's, in case there are too many.
-func (sv *server) sendRevouched(p *peer) {
+// revouchedFor puts the peer's own first and then its depot's, in case there are too many.
+func (sv *server) revouchedFor(p *peer) wire.Frame {
 	held := sv.heldRevouched()
 	if len(held) == 0 {
-		return
+		return nil
 	}
 	own := sv.credentialOf(p)
 	rank := func(k *trust.Credential) int {
@@ -95,7 +95,7 @@ func (sv *server) sendRevouched(p *peer) {
 			}
 		}
 	}
-	sv.send(p, wire.Encode(&m))
+	return wire.Encode(&m)
 }
 
 func (sv *server) onAskOwn(p *peer) {

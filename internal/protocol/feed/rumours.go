@@ -19,10 +19,11 @@ type rumour struct {
 	// involved are the links that have spoken of it, and holders those that have it and have not been asked.
 	involved, holders []*peer
 	asked             *peer
+	asks              int
 	since, askedAt    time.Duration
-	// fetched is set once the depot has been told that a machine is downloading it.
-	fetched   bool
-	fetchedAt time.Duration
+	// fetched is set once the depot has been told that a machine is downloading it, first at fetchedAt and last at toldAt.
+	fetched           bool
+	fetchedAt, toldAt time.Duration
 	// luck spreads the depot's machines out in time.
 	luck  time.Duration
 	timer node.Timer
@@ -128,14 +129,17 @@ func (b *board) chase(r *rumour) {
 		return
 	}
 	now, next := b.env.Uptime(), comingEvery
-	if p := r.asked; p != nil && now-r.askedAt >= comingLife && (!progresses(p.link) || now-r.askedAt > rumourLimit) {
+	if p := r.asked; p != nil && now-r.askedAt >= comingLife && (!progresses(p.link) || now-r.askedAt > rumourLimit<<min(r.asks-1, 3)) {
 		r.asked = nil
+	} else if p != nil && p.chosen && b.crosses(p) && progresses(p.link) {
+		b.tellToWait(r, nil)
 	}
 	if r.asked == nil && len(r.holders) > 0 {
 		best := slices.MaxFunc(r.holders, func(p, q *peer) int { return b.nearness(p) - b.nearness(q) })
 		if wait := r.since + b.patience(r, best) - now; wait > 0 {
 			next = wait
 		} else {
+			r.asks++
 			r.asked, r.askedAt, r.holders = best, now, slices.DeleteFunc(r.holders, func(p *peer) bool { return p == best })
 			best.link.SendFirst(wire.Encode(&wire.Rumour{Denial: r.id, Stage: wire.RumourWanted}))
 			if !b.inDepot(best) && (best.chosen || b.inAuthority(best)) {
@@ -154,14 +158,25 @@ func (b *board) patience(r *rumour, holder *peer) time.Duration {
 		return 0
 	case !r.fetched && !hasParent:
 		return rootFirst
+	case holder.contact || b.passing(holder) && !b.inAuthority(holder) && !holder.chosen: // as much of the depot may have
+		if r.fetched {
+			return r.toldAt - r.since + passedOverFor + b.doubtSpread(float64(r.luck)/float64(spread))
+		}
+		return comingLife + r.luck + b.RankWait()
 	case !r.fetched && holder.follow != 0:
 		return comingLife
 	case !r.fetched:
 		return comingLife + r.luck
-	case holder.follow != 0:
-		return passedOverFor
 	}
-	return max(comingLife+r.luck, r.fetchedAt-r.since+passedOverFor)
+	usual := max(comingLife+r.luck, r.fetchedAt-r.since+passedOverFor)
+	if holder.follow != 0 {
+		usual = passedOverFor
+	}
+	if !hasParent || r.toldAt == r.fetchedAt {
+		return usual
+	}
+	// Bytes are still arriving. If that is a lie, the denial's block gets round it sooner.
+	return max(usual, min(r.toldAt-r.since+passedOverFor+r.luck, downloadLimit/2+b.doubtSpread(float64(r.luck)/float64(spread))))
 }
 
 // nearness puts the depot first, and links that this node chose before those of strangers, who can claim anything.
@@ -175,10 +190,13 @@ func (b *board) nearness(p *peer) (nearness int) {
 }
 
 func (b *board) tellToWait(r *rumour, from *peer) {
-	if r.fetched || b.isServer() {
+	now := b.env.Uptime()
+	if r.fetched && now < r.toldAt+comingEvery/2 || b.isServer() {
 		return
 	}
-	r.fetched, r.fetchedAt = true, b.env.Uptime()
+	if r.toldAt = now; !r.fetched {
+		r.fetched, r.fetchedAt = true, now
+	}
 	frame := wire.Encode(&wire.Rumour{Denial: r.id, Stage: wire.RumourFetching})
 	for _, p := range b.peers {
 		if p != from && b.inDepot(p) {

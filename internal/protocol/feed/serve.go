@@ -42,6 +42,8 @@ type server struct {
 
 	transfers, queue []*peer
 	transferTimer    node.Timer
+	// parted is the size of the answers that are being sent in parts.
+	parted int
 	// blocklessUntil is when the tree has had time to bring others what this node last jumped to.
 	blocklessUntil time.Duration
 	// runs holds the answers to empty machines while transfers last, so
@@ -161,7 +163,7 @@ func (sv *server) sendBlocks(p *peer, m *wire.Pull) bool {
 		p.height = blocks[len(blocks)-1].Header.Height
 		p.leadsTo = p.height
 	}
-	sv.send(p, wire.Encode(&wire.Blocks{Blocks: blocks, Pulled: true}))
+	sv.answer(p, wire.Encode(&wire.Blocks{Blocks: blocks, Pulled: true}))
 	return true
 }
 
@@ -184,10 +186,11 @@ func (sv *server) sendCheckpoints(p *peer, after uint64) {
 	}
 	p.pinned, p.leadsTo = sv.State(), sv.State().Height()
 	answer := CheckpointsAfter(&p.pinned.Trail, after)
+	var frames wire.Frame
 	if !answer.More {
-		sv.sendRevouched(p)
+		frames = sv.revouchedFor(p)
 	}
-	sv.send(p, wire.Encode(answer))
+	sv.answer(p, append(frames, wire.Encode(answer)...))
 }
 
 // CheckpointsAfter returns as many of a trail's checkpoints above a height as one message holds.
@@ -228,11 +231,11 @@ func (sv *server) servePages(p *peer, r *pageRequest) {
 	p.activeAt = sv.env.Uptime()
 	switch table := p.pinned.Roster; m := r.message.(type) {
 	case *wire.PullRun:
-		sv.send(p, sv.wholeRun(p.pinned, m.First))
+		sv.answer(p, sv.wholeRun(p.pinned, m.First))
 	case *wire.PullChanges:
-		sv.send(p, wire.Encode(&wire.Changes{Changes: table.Unlike(m.First, wire.PagesPerPull, m.Tags)}))
+		sv.answer(p, wire.Encode(&wire.Changes{Changes: table.Unlike(m.First, wire.PagesPerPull, m.Tags)}))
 	case *wire.PullPages:
-		sv.send(p, wire.Encode(differingPages(table, m)))
+		sv.answer(p, wire.Encode(differingPages(table, m)))
 	}
 }
 

@@ -32,6 +32,7 @@ type station struct {
 	depotUntil time.Duration
 
 	depot    roster.Depot
+	rank     int
 	met      []uint32
 	visitors int
 	peers    []*peer
@@ -87,6 +88,10 @@ type peer struct {
 	// owesReceipt is set while it is to get a mark for the denials that it has sent.
 	owesReceipt bool
 
+	evening
+	upload
+	download
+	crew
 	standby
 	coming
 	pull
@@ -168,12 +173,9 @@ func (st *station) send(p *peer, frame wire.Frame) {
 func (st *station) sendHave(p *peer) {
 	st.announceBulk(p)
 	mark := st.Mark()
-	if before := &st.bulk.before; st.hidesBulkFrom(p) {
-		mark.Height, mark.Head = before.Height, [8]byte(before.Hash[:])
-	}
 	st.send(p, wire.Encode(&wire.Have{Mark: mark, Follow: p.follow}))
 	if !p.introduced {
-		p.introduced = true
+		p.introduced, p.shown = true, mark
 		st.introduced(p)
 	}
 }
@@ -213,7 +215,7 @@ func (st *station) Activity(link node.Link) (silence time.Duration, delivered in
 	if p == nil {
 		return 0, 0, false
 	}
-	return link.Silence(), p.delivered, p.asked || p.serving || p.waiting != nil || p.ahead > 0 && st.env.Uptime() < st.fillAt
+	return link.Silence(), p.delivered, p.asked || p.serving || p.outgoing != nil || p.waiting != nil || p.ahead > 0 && st.env.Uptime() < st.fillAt
 }
 
 // KeepsUp reports whether a source has pushed the heads that another link brought first. The last of
@@ -252,14 +254,18 @@ func (st *station) noteVisitor(p *peer, is bool) {
 }
 
 // tooBusyFor reports whether a peer is a visitor, and this machine has too many of those to be their source.
+// One that has waited for long has no other.
 func (st *station) tooBusyFor(p *peer) bool {
-	return p.visitor && st.visitors > maxVisitorsServed && !st.isServer()
+	return p.visitor && st.visitors > maxVisitorsServed && !st.isServer() && st.env.Uptime()-p.since < maxRest
 }
 
 // A memberLink knows which machine is at its other end, once that is proved.
 type memberLink interface {
 	Member() (slot uint32, proved bool)
 }
+
+// SetRank tells a machine's feed how many of its depot come before it in looking outside.
+func (st *station) SetRank(rank int) { st.rank = rank }
 
 // SetDepot tells a machine's feed where it is.
 func (st *station) SetDepot(depot roster.Depot) { st.depot = depot }

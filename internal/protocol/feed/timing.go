@@ -28,15 +28,26 @@ const (
 const (
 	// Blocks or a denial of more than bulkBytes cost an uplink more than a link's handshake does.
 	bulkBytes = 2 << 10
-	// A block with one update has about smallBlockBytes.
-	smallBlockBytes = 512
-	// Blocks of hugeBytes take the thinnest uplink half a second.
+	// Blocks of largeBytes are not pushed across an uplink, where they could be neither taken back nor helped.
+	largeBytes = 32 << 10
+	// Blocks of hugeBytes take an uplink of 1 Mbit/s half a second.
 	hugeBytes = 64 << 10
-	// The thinnest uplink that is planned for has 1 Mbit/s.
-	thinBytesPerSecond = 125_000
+	// A line has room for a second download if a packet's round trip is under longPath, and a larger part takes
+	// no more than roomySlack longer, beside the roomySliceTime that each slice takes at 1 Mbit/s.
+	longPath, roomySlack, roomySliceTime = 650 * time.Millisecond, 50 * time.Millisecond, 10 * time.Millisecond
+	// A download that is taken back has wasted partTime of the line, or a few times that.
+	partTime = 500 * time.Millisecond
+	// See helpers.go. A helper's handshake takes a full line about as long as crawl.
+	helpEvery, crawl, helpersLinger = 750 * time.Millisecond, 3 * time.Second, 5 * time.Second
+	// Downloads that have waited go on within resumeSpread of the line's falling free. The first tells the rest.
+	resumeSpread = 1500 * time.Millisecond
+	// Ranks from FirstRanks up wait rankStep longer for each eightfold, or a large depot that is late would fill its uplink.
+	FirstRanks, rankStep = 16, time.Second
+	// With doubtPerRank, a depot of thousands tests its word of a download a few times a second at most.
+	doubtPerRank = 500 * time.Millisecond
 	// A download has stalled after stalledAfter without a byte, which allows for a packet that is lost twice.
 	stalledAfter = passedOverFor
-	// downloadLimit is time for the largest batch to reach both roots at 0.5 Mbit/s, and a third of P2's minute.
+	// downloadLimit is the longest that one download keeps a machine from trying another: a third of P2's minute.
 	downloadLimit = 20 * time.Second
 	// An announcement holds for comingLife. It is passed down only if the blocks have not
 	// come after comingFirst, so a quick path costs no messages, and then every comingEvery.
@@ -46,6 +57,6 @@ const (
 	// The machines of a depot that could each fetch the same from outside wait up to spread longer.
 	spread = 3 * time.Second
 	// A root waits rootFirst for its replica to announce a large denial too, before it asks elsewhere.
-	// One whose bytes keep arriving is waited for until rumourLimit.
+	// One whose bytes keep arriving is waited for until rumourLimit, and each next one for twice as long.
 	rootFirst, rumourLimit = 250 * time.Millisecond, 4 * time.Second
 )

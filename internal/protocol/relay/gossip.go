@@ -273,10 +273,7 @@ func (g *gossip) compare(p partner, theirs wire.Mark) {
 		return
 	}
 	wait := max(node.Jitter(g.env, grace, 2*grace), g.feed.AwaitWave(theirs.Height))
-	for rank := g.chart.rank; rank >= firstRanks; rank /= 8 {
-		wait += rankStep
-	}
-	g.env.After(wait, func() {
+	g.env.After(wait+g.feed.RankWait(), func() {
 		if hasMore() && (p.mate || g.mayLeave()) && g.count(func(t *tie) bool { return t.use == trial && t.beat != 0 }) < maxTrials {
 			g.look(routine, p.candidate)
 			g.doubt()

@@ -186,6 +186,9 @@ func (l *lost) hurry() {
 
 // TryElsewhere is for a machine that waits for a block of its own. It tries the other replicas, and two machines.
 func (r *Relay) TryElsewhere() {
+	if !r.gossip.mayLeave() {
+		return
+	}
 	for _, replica := range r.replicas(0, 0) {
 		if r.find(replica.address) == nil {
 			r.look(Need, replica)

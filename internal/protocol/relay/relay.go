@@ -162,7 +162,8 @@ func (r *Relay) choose() {
 		return
 	}
 	up := r.keepParents(parents)
-	if r.head {
+	if r.feed.SetRank(r.chart.rank); r.head {
+		r.feed.SetRank(0)
 		r.keepOutside(up)
 	}
 	if r.listed() {

@@ -20,7 +20,8 @@ const maxWelcomes = 4
 // ForSigner keeps links to a few machines, so that what a signer knows reaches the fleet without the coordinator.
 func ForSigner(env node.Env, f *feed.Feed) *Links {
 	l := &Links{env: env, feed: f, failures: map[string]failure{}, searchBegan: env.Uptime()}
-	l.owner = signer{l}
+	s := signer{l}
+	l.owner = s
 	l.repairIn(0)
 	f.Watch(func() { // with news and nobody to tell, it searches as it does at first
 		if len(l.far(true)) == 0 {
@@ -29,7 +30,7 @@ func ForSigner(env node.Env, f *feed.Feed) *Links {
 		}
 	})
 	node.Every(env, signerTrial*3/4, signerTrial*5/4, func() {
-		if slot, found := l.draw(0); found {
+		if slot, found := l.draw(0); found && s.linksInto(s.depotOf(slot)) < depotLinks {
 			l.Try(f.Furthest().Roster.Entry(slot).Address)
 		}
 	})

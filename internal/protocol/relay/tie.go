@@ -79,7 +79,7 @@ func (t *tie) watch() {
 	if t.use == spare && l.reached(t.heard()+spareQuiet) {
 		t.ping()
 	}
-	if deadline := t.deadline(); l.reached(deadline) && l.reached(deadline+answerTime) {
+	if deadline := t.deadline(); l.reached(deadline) && l.reached(deadline+answerTime) && !l.feed.Flowing(t.link) {
 		t.fail()
 	}
 }
@@ -113,7 +113,7 @@ func (t *tie) judge() {
 	_, delivered, busy := l.feed.Activity(t.link)
 	switch {
 	case t.wanted:
-		if t.near && t.live() { // a better parent may have just jumped, and lack the blocks that this one has
+		if t.live() && (t.near || t.replica() && l.now-t.since > answerTime) { // a better parent may have just jumped, and lack the blocks that this one has
 			t.trialEnd = l.now + trialTime
 		}
 		t.delivered, t.usefulAt = delivered, l.now
@@ -123,7 +123,7 @@ func (t *tie) judge() {
 		return
 	case delivered > t.delivered && !l.feed.KeepsUp(l.Source(), t.link):
 		t.delivered, t.usefulAt = delivered, l.now
-	case !busy || l.now-t.usefulAt > longRest:
+	case !busy || l.now-t.usefulAt > longRest && !l.feed.Flowing(t.link):
 		t.close()
 		return
 	}

@@ -1,6 +1,10 @@
 package relay
 
-import "time"
+import (
+	"time"
+
+	"meshlock/internal/protocol/feed"
+)
 
 // Signs of life. A followed link is dead once it has missed two beats, which are in seconds.
 const (
@@ -57,9 +61,8 @@ const (
 	pingEvery = 5 * time.Second
 	// Answers are limited to a burst and then one in answerGap, so that a machine is no use as a reflector.
 	answerBurst, answerGap = 64, 20 * time.Millisecond
-	// The tree gets one or two graces to bring what an answer told of. Ranks from firstRanks up wait rankStep
-	// longer for each eightfold, or a large depot that is late would fill its uplink with trials.
-	grace, firstRanks, rankStep = 600 * time.Millisecond, 16, time.Second
+	// The tree gets one or two graces to bring what an answer told of. Ranks from firstRanks up wait longer.
+	grace, firstRanks = 600 * time.Millisecond, feed.FirstRanks
 	// Word that the depot is downloading puts every trial outside it off for wordFirst, and most of them for as long as it lasts.
 	wordFirst = 2 * time.Second
 	// A stale machine tries others this often, which is three times within what is left of P2's minute.

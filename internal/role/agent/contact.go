@@ -49,6 +49,7 @@ var (
 // That is one round trip after TLS. Either may send TurnedAway instead. A gate
 // that fails at an older head than the other's is run again at each new head.
 // One that fails by a denial is run again for as long as the contact's patience lasts.
+// Once they are peers, the link stays until each has the revocations that the other knew of.
 type contact struct {
 	agent *Agent
 	link  node.Link
@@ -57,6 +58,8 @@ type contact struct {
 	open, closed, greeted, admitted bool
 	theirs                          *wire.Hello
 	hellos                          int
+	// brief says that the dialler needs the link no longer than it takes to compare denials.
+	brief bool
 	// swapped says that the two have compared proofs since the last tick.
 	swapped, handedOver bool
 	// switchedAt is the height at which this machine's credential last changed during the contact.
@@ -201,6 +204,7 @@ func (c *contact) Received(link node.Link, message wire.Message) {
 	default:
 		c.agent.feed.Handle(link, message)
 	}
+	c.hangUpIfDone()
 }
 
 // Closed implements node.Handler.
@@ -248,7 +252,8 @@ func (c *contact) tick() {
 	if !decided && byDenial(c.objection) {
 		c.agent.relay.AskLinks()
 	}
-	if _, _, busy := c.agent.feed.Activity(c.link); decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit {
+	_, _, busy := c.agent.feed.Activity(c.link)
+	if busy = busy || c.admitted && !c.agent.feed.Even(c.link); decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit && !c.agent.feed.Flowing(c.link) {
 		c.close(errors.New("no answer"))
 		return
 	}
@@ -366,7 +371,7 @@ func (c *contact) judge() {
 	c.admitted = true
 	a.feed.Admitted(c.link)
 	if c.want == nil {
-		c.keepUntil = a.env.Uptime() + contactPatience // the dialler hangs up when it is done
+		c.keepUntil = a.env.Uptime() + contactPatience + contactLinger // the dialler hangs up when it is done, or says why not
 		c.greet()
 	}
 	a.rotation.rest.used(a.env.Uptime())
@@ -379,7 +384,14 @@ func (c *contact) judge() {
 		c.keepUntil = max(c.keepUntil, a.env.Uptime()+c.dialTime)
 		a.env.Post(func() { a.feed.Bring(c.link) })
 	}
-	if c.keepForExchange(); c.want != nil && c.open && c.theirs.Height == a.head.At(a.ownSlot()).Height() && c.dialTime < slowDial {
+	c.keepForExchange()
+	c.brief = c.want != nil && c.theirs.Height == a.head.At(a.ownSlot()).Height() && c.dialTime < slowDial
+	c.hangUpIfDone()
+}
+
+// hangUpIfDone spares a quick contact between equals its tick.
+func (c *contact) hangUpIfDone() {
+	if c.brief && c.admitted && c.open && c.agent.feed.Even(c.link) {
 		c.close(nil)
 	}
 }

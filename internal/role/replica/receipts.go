@@ -38,10 +38,15 @@ func (r *Replica) giveReceipts() {
 // repeatReceipt answers a retry from the log. A stranger pays for the proof,
 // which may be much larger than the request.
 func (r *Replica) repeatReceipt(w waiter, height uint64) {
-	if w.conn.proved == height || r.affordable(w, len(r.proof(height))) {
+	if size := len(r.proof(height)); w.conn.proved == height || w.spared(size) || r.affordable(w, size) {
 		r.sendReceipt(w, height)
 	}
 }
+
+// briefFrom is the size from which a proof is left out for one that follows the log. It is a few handshakes.
+const briefFrom = 8 << 10
+
+func (w waiter) spared(proofSize int) bool { return w.tag&wire.Brief != 0 && proofSize >= briefFrom }
 
 // sendReceipt passes over another replica, which answers from its own ledger.
 func (r *Replica) sendReceipt(w waiter, height uint64) {
@@ -51,6 +56,11 @@ func (r *Replica) sendReceipt(w waiter, height uint64) {
 	if w.conn.proved != height {
 		proof := r.proof(height)
 		if proof == nil || w.conn.congested() {
+			return
+		}
+		if w.spared(len(proof)) {
+			r.counts.Receipts++
+			w.conn.send(&wire.Saved{Tag: w.tag, Height: height})
 			return
 		}
 		w.conn.link.Send(proof)

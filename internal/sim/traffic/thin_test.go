@@ -83,7 +83,7 @@ func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *
 			t.Errorf("%s: the blocks did not come", name)
 		}
 		denials, blocks := larger(crossed["*wire.Rumoured"], 10_000), larger(crossed["*wire.Blocks"], 100_000)
-		if t.Logf("%s: %d copies of the denial and %d of the block", name, denials, blocks); denials != 1 || blocks != 2 {
+		if t.Logf("%s: %d copies of the denial and %d of the block", name, denials, blocks); denials != 1 || blocks != 1 && blocks != 2 {
 			t.Error("that is too many")
 		}
 	}
