@@ -167,6 +167,10 @@ func (c *contact) Opened(link node.Link) {
 		c.close(nil) // another link was quicker, and a second greeting would reset its session
 		return
 	}
+	if c.want.astray(link) {
+		c.close(fmt.Errorf("another machine answers at %s", link.Remote()))
+		return
+	}
 	if c.ready() == nil {
 		c.greet() // before the mark, which alone would be answered as a visitor's
 	}
