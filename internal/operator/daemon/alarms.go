@@ -11,6 +11,8 @@ func logAlarms(f *feed.Feed) []string {
 	alarms := denialAlarms(f.Sight(), f.Denials().Trouble())
 	if f.Fork() != nil {
 		alarms = append(alarms, forkAlarm)
+	} else if height := f.Rival(); height > 0 {
+		alarms = append(alarms, fmt.Sprintf("fork: another block than this server's is sealed at height %d. A server that holds the seal of its own has the evidence", height))
 	}
 	lost := f.Lost()
 	if lost == nil {

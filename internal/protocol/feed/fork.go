@@ -14,7 +14,12 @@ type witness struct {
 	shown *Shown
 	// stuckSince is when the server fell behind, or last got a block.
 	stuckSince time.Duration
+	rival      uint64
 }
+
+// Rival returns the height of a sealed block that is not the one in this server's log, or 0.
+// It shows a fork even where the server lacks the seal that would prove it to others.
+func (w *witness) Rival() uint64 { return w.rival }
 
 // compare looks for a fork between our head and a block that a peer sent.
 func (w *witness) compare(b *trust.SealedBlock) {
@@ -40,6 +45,9 @@ func (w *witness) compareMark(p *peer, theirs wire.Mark) {
 	p.compared = theirs.Head
 	if hash, sealed := w.chainAt(theirs.Height); sealed != nil && [8]byte(hash[:]) != theirs.Head {
 		w.send(p, wire.Encode(&wire.Witness{SealedHeader: *sealed}))
+		if w.isServer() && sealed.Header.Height > theirs.Height+1 { // too far off to conflict with theirs
+			w.send(p, wire.Encode(&wire.Pull{After: theirs.Height - 1, Mode: wire.PullCheckpoints}))
+		}
 	}
 }
 
@@ -66,9 +74,14 @@ func (w *witness) onWitness(rival *trust.SealedHeader) {
 	if w.fork != nil || height == 0 {
 		return
 	}
-	if _, ours := w.chainAt(height); ours != nil {
-		w.takeFork(trust.Fork{Ours: *ours, Rival: *rival})
+	hash, ours := w.chainAt(height)
+	if ours == nil {
+		return
 	}
+	if w.isServer() && w.rival == 0 && height == rival.Header.Height && hash != rival.Header.Hash() && w.State().CheckSeal(w.verifier, rival) == nil {
+		w.rival = height
+	}
+	w.takeFork(trust.Fork{Ours: *ours, Rival: *rival})
 }
 
 func (w *witness) takeFork(fork trust.Fork) {

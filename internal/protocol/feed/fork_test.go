@@ -1,6 +1,7 @@
 package feed_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -76,5 +77,25 @@ func TestAServerBelievesNoHeadWithoutAQuorumsSeal(t *testing.T) {
 	machine.Link(server, feed.Upstream)
 	if w.Run(time.Minute); server.Feed.Shown() != nil {
 		t.Error("it believes it is behind")
+	}
+}
+
+func TestAServerThatCaughtUpInOneBatchStillFindsALowerRival(t *testing.T) {
+	w, server, machine := rivals(t, 0, 3)
+	w.rotate(20)
+	batch := slices.Clone(w.Blocks[1:])
+	for i := range batch[1:] {
+		batch[i].Seal = trust.Certificate{}
+	}
+	if err := server.Feed.Offer(batch); err != nil {
+		t.Fatal(err)
+	}
+	w.add(w.Begin()).Link(server, feed.Upstream)
+	if w.Run(time.Second); server.Feed.Rival() != 0 {
+		t.Fatal("a machine that is only behind is taken for a rival")
+	}
+	machine.Link(server, feed.Upstream)
+	if w.Run(time.Second); server.Feed.Rival() != 4 {
+		t.Errorf("the server knows of a rival at height %d, want 4", server.Feed.Rival())
 	}
 }

@@ -56,6 +56,7 @@ func (w *witness) onProof(p *peer, m *wire.Checkpoints) {
 	base := w.furthest()
 	first := slices.IndexFunc(m.Checkpoints, func(k trust.Checkpoint) bool { return k.Header.Height > base.Height() })
 	if first < 0 {
+		w.onWitness(&m.Checkpoints[len(m.Checkpoints)-1].SealedHeader)
 		return
 	}
 	trail, err := base.Follow(w.verifier, m.Checkpoints[first:])
