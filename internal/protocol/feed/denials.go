@@ -25,9 +25,10 @@ type board struct {
 	rumours   map[trust.Hash]*rumour
 	announced map[trust.Hash]announced
 	onNews    []func(*trust.Denial)
-	sharing   sharing
 	named     inventory
 	spent     []wire.DenialName
+	// unconfirmed are the denials that no other node is known to hold.
+	unconfirmed map[trust.Hash]bool
 }
 
 // A telling is the occasion on which a peer was last sent every open denial. It gets
@@ -57,6 +58,7 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	news, err := b.denials.Add(b.verifier, d)
 	if err == nil {
 		b.arrived(d)
+		b.noteShared(from, d, news)
 	}
 	if !news {
 		if err == nil && from != nil && len(from.lacks) > 0 {
@@ -91,7 +93,6 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 		}
 		b.pass(p, frames)
 	}
-	b.noteShared(from)
 	for _, watch := range b.onNews {
 		watch(d)
 	}

@@ -103,13 +103,16 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	if f.guess = store.State().Roster; config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
 		st.evidence, st.evidenceSince = config.Evidence.Stored(), env.Uptime()
 	}
-	f.board = board{station: st, rumours: map[trust.Hash]*rumour{}, announced: map[trust.Hash]announced{}, hurry: f.Hurry}
+	f.board = board{station: st, rumours: map[trust.Hash]*rumour{}, announced: map[trust.Hash]announced{}, unconfirmed: map[trust.Hash]bool{}, hurry: f.Hurry}
 	if st.introduced = f.passShown; f.isServer() {
 		f.pingAnswers = rate.NewLimiter(pingsPerSecond, pingsPerSecond)
 		env.AcceptProbes(f.onProbe)
 	}
 	st.denials = trust.NewDenials(st.Sight())
 	st.denials.Restore(store.Denials())
+	for _, d := range st.denials.Open() {
+		f.unconfirmed[d.ID()] = true
+	}
 	f.keep(nil)
 	return f
 }
@@ -261,7 +264,6 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	if !p.marked {
 		p.marked, p.first = true, m.Mark
 	}
-	f.compareShared()
 	f.noteVisitor(p, !p.chosen && !p.standing() && !f.inAuthority(p))
 	if f.offerFront(p); f.leads(p) || f.evidence != nil && p.claim() > f.State().Height() {
 		f.seekSoon()

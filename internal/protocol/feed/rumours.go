@@ -68,6 +68,9 @@ func (b *board) rumourOf(d *trust.Denial) denialFrames {
 }
 
 func (b *board) onRumour(p *peer, m *wire.Rumour) {
+	if m.Stage == wire.RumourTaken {
+		delete(b.unconfirmed, m.Denial)
+	}
 	if d := b.announced[m.Denial].denial; d != nil || b.denials.Get(m.Denial) != nil {
 		if m.Stage == wire.RumourWanted && d != nil && p.link.Backlog() <= maxUnread {
 			p.link.SendFirst(wire.Encode(&wire.Rumoured{Decree: wire.Decree{Denial: *d}}))

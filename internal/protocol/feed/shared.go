@@ -1,42 +1,37 @@
 package feed
 
-import "slices"
+import (
+	"maps"
+	"slices"
 
-// sharing finds out whether the last denial of this node's own role has reached any other node. An open
-// link does not show that, but a mark does whose digest is one that this node has had since.
-type sharing struct {
-	// digests is nil once that is known.
-	digests map[[8]byte]bool
-}
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
 
-// Shared reports whether another node is known to hold the denials that this node's role has made in this run.
+// An open link does not show that a denial has arrived. So whoever takes one from a signer says so.
+
+// Shared reports whether another node is known to hold each denial in force that this node's role has made, or started with.
 func (b *board) Shared() bool {
-	b.compareShared()
-	return b.sharing.digests == nil
+	own := b.denials.Digest()
+	if slices.ContainsFunc(b.peers, func(p *peer) bool { return p.denials != nil && *p.denials == own }) {
+		clear(b.unconfirmed)
+	}
+	b.forgetEnded()
+	return len(b.unconfirmed) == 0
 }
 
-func (b *board) compareShared() {
-	if s := &b.sharing; s.digests != nil {
-		s.digests[b.denials.Digest()] = true
-		if slices.ContainsFunc(b.peers, func(p *peer) bool { return p.denials != nil && s.digests[*p.denials] }) {
-			s.digests = nil
+func (b *board) forgetEnded() {
+	maps.DeleteFunc(b.unconfirmed, func(id trust.Hash, _ bool) bool { return !b.denials.Enforces(id) })
+}
+
+// noteShared follows each denial that has been taken, or was known.
+func (b *board) noteShared(from *peer, d *trust.Denial, news bool) {
+	if from == nil && news {
+		b.forgetEnded()
+		b.unconfirmed[d.ID()] = true
+	} else if from != nil && b.denials.Get(d.ID()) != nil {
+		if _, signer := b.Sight().Authority().Find(from.link.Peer()); signer {
+			b.send(from, wire.Encode(&wire.Rumour{Denial: d.ID(), Stage: wire.RumourTaken}))
 		}
-	}
-}
-
-// noteShared follows each new denial. A signer that has sent some gets a mark for them.
-func (b *board) noteShared(from *peer) {
-	if from == nil {
-		b.sharing.digests = map[[8]byte]bool{}
-	} else if _, signer := b.Sight().Authority().Find(from.link.Peer()); signer && !from.owesReceipt {
-		from.owesReceipt = true
-		b.env.After(denialsSettle/4, func() {
-			if from.owesReceipt = false; b.byLink[from.link] == from {
-				b.sendHave(from)
-			}
-		})
-	}
-	if b.sharing.digests != nil {
-		b.sharing.digests[b.denials.Digest()] = true
 	}
 }

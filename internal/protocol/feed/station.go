@@ -85,8 +85,6 @@ type peer struct {
 	doubtedUntil time.Duration
 	// forger is set once it has sent a denial with a bad signature, which is bad at every head.
 	forger bool
-	// owesReceipt is set while it is to get a mark for the denials that it has sent.
-	owesReceipt bool
 
 	evening
 	upload
