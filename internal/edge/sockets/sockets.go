@@ -65,6 +65,20 @@ func (OS) ListenPacket(address netip.AddrPort) (PacketConn, error) {
 // Dial implements Network. It ignores a source that cannot reach the address:
 // one of the other IP version, or a loopback source for another host.
 func (OS) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
+	host, port, err := net.SplitHostPort(address)
+	if _, notIP := netip.ParseAddr(host); err != nil || host == "" || notIP == nil {
+		return dial(ctx, source, address)
+	}
+	addresses, err := Resolve(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	return dialAny(ctx, addresses, func(ctx context.Context, ip netip.Addr) (net.Conn, error) {
+		return dial(ctx, source, net.JoinHostPort(ip.Unmap().String(), port))
+	})
+}
+
+func dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: fitNarrowPaths}
 	if reaches(source, address) {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
@@ -89,11 +103,8 @@ func reaches(source netip.Addr, address string) bool {
 		return false
 	}
 	target, err := netip.ParseAddrPort(address)
-	if err != nil { // a name
-		return !source.IsLoopback()
-	}
 	ip := target.Addr().Unmap()
-	return ip.Is4() == source.Is4() && ip.IsLoopback() == source.IsLoopback()
+	return err == nil && ip.Is4() == source.Is4() && ip.IsLoopback() == source.IsLoopback()
 }
 
 // AddrPort converts a socket's address. IPv4 is never left mapped into IPv6.
