@@ -123,7 +123,7 @@ func (call *Call) send(r *replica) {
 	r.dial()
 	call.asked, call.askedAt = append(call.asked, r), call.client.env.Uptime()
 	if call.counting = false; !call.paced {
-		r.link.Send(call.frame)
+		call.client.repeater.Send(r.link, call.frame)
 	} else if call.turnOf = r; r.open {
 		call.awaitTurn(r)
 		return

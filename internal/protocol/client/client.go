@@ -44,6 +44,7 @@ type Client struct {
 	preferred int // the replica that last gave a good answer
 	calls     map[uint64]*Call
 	lastTag   uint64
+	repeater  *node.Repeater
 	upkeeping bool
 	crowded   bool
 }
@@ -65,7 +66,7 @@ type replica struct {
 
 // New returns a client. One that is not standing costs nothing until it is used.
 func New(env node.Env, cfg Config) *Client {
-	c := &Client{env: env, cfg: cfg, calls: map[uint64]*Call{}}
+	c := &Client{env: env, cfg: cfg, calls: map[uint64]*Call{}, repeater: node.NewRepeater(env)}
 	c.SetCoordinators(cfg.Coordinators)
 	return c
 }
