@@ -71,7 +71,7 @@ func (d *Driver) Round() uint64 { return d.standing.Opening.Round }
 // Rejected returns an error once the block on offer has been called invalid by
 // more signers than may lie. The leader should propose another.
 func (d *Driver) Rejected() error {
-	if d.phase == nil || d.phase.block != d.proposal || d.weigh(Invalid) <= d.ballot.Tolerance() {
+	if d.phase == nil || d.proposal == nil || d.phase.block != d.proposal || d.weigh(Invalid) <= d.ballot.Tolerance() {
 		return nil
 	}
 	return fmt.Errorf("signers refuse block %d: %q", d.ballot.height, d.phase.reason)

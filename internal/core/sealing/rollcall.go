@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"cmp"
 	"io"
 	"slices"
 
@@ -68,7 +69,8 @@ func (r *Report) statement(network trust.Hash, nonce Nonce, caughtUp bool) trust
 type RollCall struct {
 	Nonce    Nonce
 	verifier *trust.Verifier
-	answers  []answer // for each signer, one from before it caught up and one from after
+	answers  []answer      // for each signer, one from before it caught up and one from after
+	blocks   []trust.Block // for the locks that brief reports name
 }
 
 type answer struct {
@@ -92,6 +94,7 @@ func (c *RollCall) add(b *ballot, report *Report) {
 	if b.weightOfKey(report.Key) == 0 {
 		return
 	}
+	c.supply(b, report.Standing.Lock)
 	for _, caughtUp := range []bool{true, false} {
 		// Any answer to the nonce will do. The lowest is the soonest to count.
 		i := slices.IndexFunc(c.answers, func(a answer) bool { return a.Key == report.Key && a.caughtUp == caughtUp })
@@ -118,6 +121,18 @@ func (c *RollCall) Result(head *trust.State) (Standing, bool) {
 		return Standing{}, false
 	}
 	return standing, true
+}
+
+// Confirms reports whether head holds every block that was sealed before the call: a quorum of signers that have caught up
+// has reported no higher head, and no lock after it. Any seal would have locked one of them, so the others' locks do not matter.
+func (c *RollCall) Confirms(head *trust.State) bool {
+	b, votes := ballotAfter(head, c.verifier), 0
+	for _, a := range c.answers {
+		if a.caughtUp && (a.Height < b.height || a.Height == b.height && a.Standing.Lock == nil) {
+			votes += b.weightOfKey(a.Key)
+		}
+	}
+	return votes >= b.Quorum()
 }
 
 // Answered reports whether a quorum of any signers has reported no higher head.
@@ -148,8 +163,11 @@ func (c *RollCall) Awaited(head *trust.State) (names []string) {
 func (c *RollCall) merge(b *ballot, standing Standing) Standing {
 	c.answers = slices.DeleteFunc(c.answers, func(a answer) bool {
 		var err error
-		if a.Height == b.height {
-			standing, _, err = b.merge(standing, &a.Standing)
+		if claim := a.Standing; a.Height == b.height && !c.lacks(b, a) {
+			if claim.Lock != nil {
+				claim.Lock = cmp.Or(c.whole(claim.Lock), claim.Lock)
+			}
+			standing, _, err = b.merge(standing, &claim)
 		}
 		return err != nil // a relay may have spoiled the proof: make room for a good copy
 	})
@@ -158,7 +176,7 @@ func (c *RollCall) merge(b *ballot, standing Standing) Standing {
 
 func (c *RollCall) counted(b *ballot, onlyCaughtUp bool) (keys []trust.PublicKey) {
 	for _, a := range c.answers {
-		if a.Height <= b.height && (a.caughtUp || !onlyCaughtUp) && !slices.Contains(keys, a.Key) {
+		if a.Height <= b.height && (a.caughtUp || !onlyCaughtUp) && !c.lacks(b, a) && !slices.Contains(keys, a.Key) {
 			keys = append(keys, a.Key)
 		}
 	}

@@ -230,6 +230,9 @@ func (v *Voter) save(next record) error {
 func (v *Voter) Report(nonce Nonce) Report {
 	report := Report{Key: v.config.Key.Public(), Height: v.record.Height, Standing: v.record.Standing}
 	report.Signature = v.config.Key.Sign(report.statement(v.ballot.network, nonce, v.Ready()))
+	if nonce.brief() {
+		report.Standing = report.Standing.withoutBody()
+	}
 	return report
 }
 
@@ -241,8 +244,10 @@ func (v *Voter) CatchUp(call *RollCall, machinesAgree func() bool) error {
 	if v.ready || v.failed != nil || v.record.Height != v.ballot.height || v.ballot.height <= v.sealed {
 		return v.failed
 	}
+	call.supply(&v.ballot, v.record.Lock)
 	if !slices.Contains(call.counted(&v.ballot, false), v.config.Key.Public()) {
 		own := v.Report(call.Nonce)
+		own.Standing = v.record.Standing
 		call.answers = append(call.answers, answer{Report: &own})
 	}
 	standing := call.merge(&v.ballot, v.record.Standing)

@@ -28,6 +28,7 @@ func (g *reign) tickBeacon() {
 	beacon := &trust.Beacon{Head: g.head().Head(), Time: g.date()}
 	g.beacon = beaconRound{beacon, now + beaconRetry}
 	g.links.sendToSigners(&wire.BeaconRequest{Head: beacon.Head, Time: beacon.Time}, everySigner)
+	g.callRoll(everySigner) // another leader may have left a lock
 }
 
 func (g *reign) countBeaconVote(vote trust.Vote) {

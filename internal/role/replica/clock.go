@@ -18,7 +18,7 @@ func (r *Replica) date() uint64 {
 	var clocks []clock
 	authority, now, heard := r.head().Authority(), r.env.Now(), 0
 	for _, c := range r.links.named {
-		if c.role == roleSigner && c.health.Time != 0 && r.links.hears(c) && c == r.links.newest(c.key) {
+		if c.role == roleSigner && c.health.Time != 0 && r.links.hears(c) && c == r.links.linkTo(c.key) {
 			lead := time.UnixMilli(int64(c.health.Time)).Add(r.env.Uptime() - c.healthAt).Sub(now)
 			clocks, heard = append(clocks, clock{lead, authority.Weight(c.signer)}), heard+authority.Weight(c.signer)
 		}

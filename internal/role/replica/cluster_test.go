@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"os"
@@ -60,6 +61,7 @@ func (r *request) answered() bool { return r.done != 0 }
 type shape struct {
 	seed               uint64
 	replicas, machines int
+	signers            int // 4 if zero
 	limits             replica.Limits
 }
 
@@ -68,7 +70,7 @@ func coordinator(i int) trust.Coordinator {
 }
 
 func newNetwork(s shape) (*trusttest.Network, []*trusttest.Machine) {
-	network := trusttest.New(s.seed, 4, func(a *trust.Authority) {
+	network := trusttest.New(s.seed, cmp.Or(s.signers, 4), func(a *trust.Authority) {
 		a.Coordinators = nil
 		for i := range s.replicas {
 			a.Coordinators = append(a.Coordinators, coordinator(i))

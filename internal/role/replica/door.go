@@ -216,8 +216,8 @@ func clipped(reason string) string {
 // forward passes a submission to the leader. It stays in the pool, and is passed
 // again to each new leader and at each retry of its client.
 func (r *Replica) forward(s *submission) {
-	if leader := r.links.newest(r.group.Leader()); leader != nil && (s.lane.class.urgent() || !leader.congested()) {
-		leader.send(&wire.Submit{Tag: s.tag, Update: *s.update})
+	if leader := r.links.linkTo(r.group.Leader()); leader != nil && (s.lane.class.urgent() || !leader.congested()) {
+		r.links.repeater.Send(leader.link, wire.Encode(&wire.Submit{Tag: s.tag, Update: *s.update}))
 	}
 }
 

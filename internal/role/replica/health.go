@@ -80,7 +80,7 @@ func (r *Replica) heardSigners() (voters, idlers []trust.SignerID) {
 	starting := r.starters()
 	for _, c := range r.links.named {
 		switch {
-		case c.role != roleSigner || !r.links.hears(c) || c != r.links.newest(c.key):
+		case c.role != roleSigner || !r.links.hears(c) || c != r.links.linkTo(c.key):
 		case c.health.Unable || slices.Contains(starting, c.signer):
 			idlers = append(idlers, c.signer)
 		default:
@@ -107,7 +107,7 @@ func (r *Replica) votesOf(ids []trust.SignerID) (votes int) {
 // storers counts the replicas that were heard lately and can store, this one included.
 func (r *Replica) storers() (count int) {
 	for _, member := range r.members {
-		c := r.links.newest(member.Key)
+		c := r.links.linkTo(member.Key)
 		if member.Key == r.cfg.Key && r.ledger.Hung() == nil || c != nil && r.links.hears(c) && !c.health.Unable {
 			count++
 		}
@@ -117,7 +117,7 @@ func (r *Replica) storers() (count int) {
 
 // trouble says why an update submitted here cannot be sealed and acknowledged now, if so.
 func (r *Replica) trouble() string {
-	height, leader := r.head().Height(), r.links.newest(r.group.Leader())
+	height, leader := r.head().Height(), r.links.linkTo(r.group.Leader())
 	switch {
 	case !r.group.IsMember(r.cfg.Key):
 		return fmt.Sprintf("the authority at height %d does not list this replica's key", height)

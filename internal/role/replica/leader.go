@@ -20,6 +20,9 @@ type reign struct {
 	// caughtUp is set once a quorum of signers has shown, since the reign began,
 	// that nothing can have been sealed beyond this replica's head.
 	caughtUp bool
+	// answered is set while only the seal of a locked block keeps it from that.
+	answered bool
+	repeater *node.Repeater
 
 	driver   *sealing.Driver // for the block after the head
 	proposal *trust.Proposal // nil until there is one for that height
@@ -34,9 +37,10 @@ type reign struct {
 
 func newReign(r *Replica) *reign {
 	return &reign{
-		Replica: r,
-		roll:    sealing.NewRollCall(r.env.Entropy(), r.verifier),
-		driver:  sealing.NewDriver(r.head(), r.verifier),
+		Replica:  r,
+		roll:     sealing.NewRollCall(r.env.Entropy(), r.verifier),
+		repeater: node.NewRepeater(r.env),
+		driver:   sealing.NewDriver(r.head(), r.verifier),
 	}
 }
 
@@ -54,9 +58,10 @@ func (g *reign) end() {
 	}
 }
 
+// callRoll asks where sealing stands, unless a block is under way, whose votes will show that.
 func (g *reign) callRoll(chosen func(*conn) bool) {
-	if !g.caughtUp {
-		g.links.sendToSigners(&wire.RollCall{Nonce: g.roll.Nonce}, chosen)
+	if !g.answered && !g.caughtUp || !g.driver.Busy() {
+		g.links.sendToSigners(&wire.RollCall{Nonce: g.roll.Nonce}, func(c *conn) bool { return chosen(c) && !c.health.Unable })
 	}
 }
 
@@ -64,7 +69,7 @@ func (g *reign) callRoll(chosen func(*conn) bool) {
 // seen its seal, so a block that they are locked on is sealed first.
 func (g *reign) catchUp() {
 	standing, answered := g.roll.Result(g.head())
-	if !answered {
+	if g.answered = answered; !answered {
 		return
 	}
 	g.call(g.driver.Resume(standing))
@@ -80,6 +85,8 @@ func (g *reign) fromSigner(id trust.SignerID, message wire.Message) bool {
 		if !g.caughtUp {
 			g.roll.Add(g.head(), &m.Report)
 			g.catchUp()
+		} else if !g.driver.Busy() && m.Height == g.head().Height()+1 {
+			g.call(g.driver.Resume(m.Standing)) // a lock proves itself, however late it turns up
 		}
 	case *wire.SealReply:
 		if m.Step == sealing.StepPrepare {
@@ -107,12 +114,13 @@ func (g *reign) signerLinked(id trust.SignerID) {
 
 func (g *reign) call(call *sealing.Call) {
 	if call != nil && g.feed.Shown() == nil {
-		g.links.sendToSigners(&wire.SealRequest{Request: call.Request}, func(c *conn) bool { return slices.Contains(call.To, c.signer) })
+		frame := wire.Encode(&wire.SealRequest{Request: call.Request})
+		g.links.toSigners(func(c *conn) bool { return slices.Contains(call.To, c.signer) }, func(link node.Link) { g.repeater.Send(link, frame) })
 	}
 }
 
 func (g *reign) tick() {
-	if g.ticks%rollCallTicks == 0 {
+	if !g.caughtUp && g.ticks%rollCallTicks == 0 {
 		g.callRoll(everySigner)
 	}
 	if g.ticks%ticksPerSecond == 0 && g.group.Durable() < g.ledger.Stored() {

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/replica/group"
 )
 
 const (
@@ -43,6 +44,9 @@ type conn struct {
 	proved uint64 // the height of the last proof sent on it
 	marked bool   // it has said what head it has
 	closed bool
+	// boot is a replica's boot number, once it has given that. dialled is set if this end opened the link.
+	boot    uint64
+	dialled *target
 	// health is its last word on itself, which came at healthAt. One that gives none is taken to be well.
 	health   wire.Health
 	healthAt time.Duration
@@ -57,25 +61,29 @@ func (c *conn) send(message wire.Message) {
 
 func (c *conn) congested() bool { return c.link.Backlog() > maxBacklog }
 
-// A target is another replica, which this one dials while it has no link to it.
+// A target is another replica, which this one dials while it has no link to it, or links to two runs of it.
 type target struct {
 	trust.Coordinator
 	dialling node.Link
-	dialled  int // the tick
+	dialled  int    // the tick
+	boot     uint64 // of the last run that answered there
 }
 
 // links handles the events of all of a replica's links.
 type links struct {
-	r       *Replica
-	conns   map[node.Link]*conn
-	named   []*conn // those of signers and replicas, oldest first
-	targets []*target
-	serial  uint64
+	r        *Replica
+	conns    map[node.Link]*conn
+	named    []*conn // those of signers and replicas, oldest first
+	targets  []*target
+	serial   uint64
+	repeater *node.Repeater
 	// epoch is the furthest by which the links were named.
 	epoch uint32
 }
 
-func newLinks(r *Replica) *links { return &links{r: r, conns: map[node.Link]*conn{}} }
+func newLinks(r *Replica) *links {
+	return &links{r: r, conns: map[node.Link]*conn{}, repeater: node.NewRepeater(r.env)}
+}
 
 // follow sets the replicas to link to, and gives every link its role anew.
 func (l *links) follow(others []trust.Coordinator) {
@@ -123,10 +131,10 @@ func signerOf(authority *trust.Authority, key trust.PublicKey) (trust.SignerID, 
 
 func (l *links) dial() {
 	for _, t := range l.targets {
-		if l.newest(t.Key) != nil || l.r.ticks < t.dialled+redialTicks {
+		if l.linkTo(t.Key) != nil && !l.inDoubt(t.Key) || l.r.ticks < t.dialled+redialTicks {
 			continue
 		}
-		if t.dialling == nil || l.r.ticks > t.dialled+reachTicks {
+		if t.dialling == nil || t.dialling.Silence() > time.Duration(reachTicks)*tickInterval {
 			t.stopDialling()
 			t.dialling, t.dialled = l.r.env.Dial(t.Address, t.Key, l), l.r.ticks
 		}
@@ -140,12 +148,14 @@ func (t *target) stopDialling() {
 	}
 }
 
-func (l *links) dialEnded(link node.Link) {
+func (l *links) dialEnded(link node.Link) *target {
 	for _, t := range l.targets {
 		if t.dialling == link {
 			t.dialling = nil
+			return t
 		}
 	}
+	return nil
 }
 
 func (l *links) tick() {
@@ -167,33 +177,32 @@ func (l *links) tick() {
 
 // Opened implements node.Handler.
 func (l *links) Opened(link node.Link) {
-	l.dialEnded(link)
 	l.serial++
-	c := &conn{link: link, key: link.Peer(), serial: l.serial, heard: l.r.ticks}
+	c := &conn{link: link, key: link.Peer(), serial: l.serial, heard: l.r.ticks, dialled: l.dialEnded(link)}
 	l.conns[link] = c
 	if l.name(c); c.role == roleStranger {
 		l.r.pollMachine(c)
 		return
 	}
 	l.closeSurplus(c)
-	l.r.tellHealth(c)
 	if c.role == roleReplica {
+		c.send(l.r.group.Presence())
 		l.r.feed.Attach(link, feed.Upstream)
-		l.r.group.Linked(c.key)
 		l.r.replicaLinked(c.key)
 	} else if l.r.reign != nil {
 		l.r.reign.signerLinked(c.signer)
 	}
+	l.r.tellHealth(c)
 }
 
-// closeSurplus closes the oldest links of a key. When two replicas have dialled
+// closeSurplus closes the oldest links of one run of a key. When two replicas have dialled
 // each other, only the one with the lower key chooses, so both keep the same link.
-func (l *links) closeSurplus(newest *conn) {
+func (l *links) closeSurplus(like *conn) {
 	keep := maxLinksOfKey
-	if newest.role == roleReplica && slices.Compare(l.r.cfg.Key[:], newest.key[:]) < 0 {
+	if like.boot != 0 && slices.Compare(l.r.cfg.Key[:], like.key[:]) < 0 {
 		keep = 1
 	}
-	same := slices.DeleteFunc(slices.Clone(l.named), func(c *conn) bool { return c.key != newest.key })
+	same := slices.DeleteFunc(slices.Clone(l.named), func(c *conn) bool { return c.key != like.key || c.boot != like.boot })
 	for _, c := range same[:max(len(same)-keep, 0)] {
 		l.close(c)
 	}
@@ -203,7 +212,12 @@ func (l *links) closeSurplus(newest *conn) {
 func (l *links) Received(link node.Link, message wire.Message) {
 	if c := l.conns[link]; c != nil {
 		c.heard = l.r.ticks
-		l.r.received(c, message)
+		if presence, is := message.(*wire.Presence); is && c.role == roleReplica {
+			l.noteBoot(c, presence.Boot)
+		}
+		if !c.closed {
+			l.r.received(c, message)
+		}
 	}
 }
 
@@ -223,7 +237,7 @@ func (l *links) Closed(link node.Link, _ error) {
 	if c.role != roleReplica {
 		return
 	}
-	if l.newest(c.key) == nil {
+	if l.linkTo(c.key) == nil {
 		l.r.group.Unlinked(c.key)
 	} else {
 		l.r.replicaLinked(c.key) // what was sent on the closed link may be lost
@@ -235,28 +249,27 @@ func (l *links) close(c *conn) {
 	l.Closed(c.link, nil)
 }
 
-// newest returns the latest link of a signer or a replica, or nil.
-func (l *links) newest(key trust.PublicKey) *conn {
-	for _, c := range slices.Backward(l.named) {
-		if c.key == key {
-			return c
-		}
-	}
-	return nil
-}
-
+// sendToReplica lets the signs of life pass a block on a thin line.
 func (l *links) sendToReplica(key trust.PublicKey, message wire.Message) {
-	if c := l.newest(key); c != nil && c.role == roleReplica {
-		c.send(message)
+	switch c := l.linkTo(key); {
+	case c == nil || c.role != roleReplica:
+	case group.MayOvertake(message):
+		c.link.SendFirst(wire.Encode(message))
+	default:
+		l.repeater.Send(c.link, wire.Encode(message))
 	}
 }
 
 // sendToSigners skips a congested link. All that it sends is asked for again.
 func (l *links) sendToSigners(message wire.Message, chosen func(*conn) bool) {
 	frame := wire.Encode(message)
+	l.toSigners(chosen, func(link node.Link) { link.Send(frame) })
+}
+
+func (l *links) toSigners(chosen func(*conn) bool, send func(node.Link)) {
 	for _, c := range l.named {
 		if c.role == roleSigner && chosen(c) && !c.congested() {
-			c.link.Send(frame)
+			send(c.link)
 		}
 	}
 }

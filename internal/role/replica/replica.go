@@ -270,8 +270,12 @@ func (r *Replica) fromReplica(from *conn, message wire.Message) bool {
 		if s := r.forwarded(from, m.Tag); s != nil {
 			r.answer(s, func(tag uint64) wire.Message { return &wire.Pushback{Tag: tag, Reason: m.Reason} })
 		}
+	case *wire.Presence, *wire.Raft:
+		if !r.links.isTwin(from) {
+			r.group.Handle(from.key, message)
+		}
 	default:
-		return r.group.Handle(from.key, message)
+		return false
 	}
 	return true
 }

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -41,7 +42,7 @@ func (r *Replica) join(w waiter, request *trust.JoinRequest) {
 	authority, id := r.head().Authority(), request.Grant.Issuer
 	var issuer *conn
 	if authority.Active(id) != nil {
-		issuer = r.links.newest(authority.Signers[id].SealingKey)
+		issuer = r.links.linkTo(authority.Signers[id].SealingKey)
 	}
 	var admitted *trust.Credential
 	if issuer == nil {
@@ -100,7 +101,7 @@ func (r *Replica) passMail(from *conn, mail *wire.Mail) {
 	if mail.From != from.key {
 		return
 	}
-	r.links.sendToSigners(mail, func(to *conn) bool {
-		return to.key == mail.To || mail.To == trust.PublicKey{} && to.key != from.key
-	})
+	frame := wire.Encode(mail)
+	addressed := func(to *conn) bool { return to.key == mail.To || mail.To == trust.PublicKey{} && to.key != from.key }
+	r.links.toSigners(addressed, func(link node.Link) { r.links.repeater.SendWrapped(link, frame, mail.Body) })
 }

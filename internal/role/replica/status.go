@@ -34,6 +34,8 @@ type Status struct {
 
 	// Storing counts the Replicas that it hears and that can store, itself included.
 	Storing, Replicas int
+	// Twins are the addresses of hosts that run the key of a replica that is running elsewhere. They are not heard.
+	Twins []string
 
 	// Signers are those that it hears and that can vote, Votes is their weight, and Quorum
 	// is the weight that a seal needs.
@@ -56,7 +58,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Leader: r.group.Leading(), LeaderName: r.leaderAddress(), RaftEntries: r.group.LogLength(),
 		Height: head.Height(), Head: head.Head().Hash, Epoch: r.epoch, Durable: r.group.Durable(),
-		Waiting: r.trouble(), Storing: r.storers(), Replicas: len(r.members), Quorum: head.Authority().Quorum(),
+		Waiting: r.trouble(), Storing: r.storers(), Replicas: len(r.members), Twins: r.links.twins(), Quorum: head.Authority().Quorum(),
 		Links: len(r.links.conns), Pending: len(r.pool.byHash), Counts: r.counts, Starting: r.starters(),
 	}
 	s.Incarnation, s.Term = r.group.Term()

@@ -29,6 +29,7 @@ type base struct {
 	voter    *sealing.Voter
 	postage  map[route]*rate.Limiter
 	past     Past
+	repeater *node.Repeater
 	// dismissed says that a later head than its own has removed the signer.
 	dismissed bool
 }

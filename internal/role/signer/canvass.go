@@ -95,10 +95,10 @@ func (se *sealer) machinesAgree() bool {
 	return c.waived || c.announced && !se.setBack() && !se.outranked() && c.Enough(se.depotsLacking() == 0, se.env.Uptime()) && !se.listening()
 }
 
-// listening reports whether a machine may yet answer, or is answering this signer or a replica.
+// listening reports whether a machine may yet answer, or is answering this signer or a replica, or a locked block is on its way.
 func (se *sealer) listening() bool {
 	c, now := &se.canvass, se.env.Uptime()
-	return c.Listening(now, se.env.Now()) || !c.Overdue(now) && (c.awaitsProof() ||
+	return c.Listening(now, se.env.Now()) || !c.Overdue(now) && (c.awaitsProof() || len(se.voting.rollCall.Holders(se.state())) > 0 ||
 		slices.ContainsFunc(slices.Collect(maps.Values(c.inquiries)), (*inquiry).underWay) ||
 		slices.ContainsFunc(slices.Collect(maps.Values(c.awaiting)), func(at time.Duration) bool { return now-at < confirm.WordLasts }))
 }

@@ -39,7 +39,16 @@ func newRack(t *testing.T, depots ...string) *rack {
 func (r *rack) grow() *trust.State {
 	r.enrol(0, 1)
 	r.enrol(0, 1)
+	r.settle()
 	return r.head()
+}
+
+// settle also waits for the replicas' disks, since a test may keep any one of them.
+func (r *rack) settle() {
+	r.cluster.settle()
+	r.await("the replicas' disks", func() bool {
+		return !slices.ContainsFunc(r.replicas, func(p *testReplica) bool { return p.node.Up() && p.Storage().Stored() < r.head().Height() })
+	})
 }
 
 // run starts a machine that holds a head and no blocks.

@@ -11,7 +11,7 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// Mail may be dropped, since all that matters is repeated. Votes must not wait behind it.
+// Mail may be dropped, since all that matters is repeated.
 const (
 	// mailBacklog is the queue, in bytes, above which a link gets no more mail.
 	mailBacklog = 2 << 20
@@ -32,7 +32,8 @@ type route struct {
 // mail writes through one replica to a sealing key, or to all if that is zero.
 func (b *base) mail(via node.Link, to trust.PublicKey, message wire.Message) {
 	if via.Backlog() < mailBacklog {
-		node.Send(via, &wire.Mail{From: b.cfg.Sealing.Public(), To: to, Body: wire.Encode(message)})
+		body := wire.Encode(message)
+		b.repeater.SendWrapped(via, wire.Encode(&wire.Mail{From: b.cfg.Sealing.Public(), To: to, Body: body}), body)
 	}
 }
 

@@ -75,7 +75,7 @@ type Signer struct {
 
 // Start opens the signer's store and dials the replicas.
 func Start(env node.Env, cfg Config) (*Signer, error) {
-	b := &base{env: env, cfg: cfg, past: cfg.Past, verifier: new(trust.Verifier), postage: map[route]*rate.Limiter{}}
+	b := &base{env: env, cfg: cfg, past: cfg.Past, verifier: new(trust.Verifier), repeater: node.NewRepeater(env), postage: map[route]*rate.Limiter{}}
 	var err error
 	if b.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return ledger.Open(db, cfg.Genesis, b.verifier) }); err != nil {
 		return nil, err
@@ -181,7 +181,7 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 	case *wire.SealRequest:
 		s.receiveRequest(link, m)
 	case *wire.RollCall:
-		node.Send(link, s.report(m))
+		s.repeater.Send(link, wire.Encode(s.report(m)))
 	case *wire.Health:
 		s.replicasSay[link] = m
 	case *wire.MachineAnswers:

@@ -15,11 +15,8 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-const (
-	rollCallInterval = 250 * time.Millisecond
-	// beaconSkew is how far a beacon's time may be from the signer's clock.
-	beaconSkew = time.Minute
-)
+// beaconSkew is how far a beacon's time may be from the signer's clock.
+const beaconSkew = time.Minute
 
 // A sealer finds out whether the signer's head is the latest, and then votes on the next block.
 type sealer struct {
@@ -34,6 +31,7 @@ type sealer struct {
 
 type voting struct {
 	rollCall *sealing.RollCall
+	lender   lender
 	// checked is the last block that was found valid, with its result.
 	checked *trust.Proposal
 	// requests holds each replica's latest. One that came too soon is answered when
@@ -59,7 +57,7 @@ func (s *Signer) startVoting() error {
 	if s.voter, err = sealing.NewVoter(config, s.state(), saved); err != nil {
 		return fmt.Errorf("%w: %w", ledger.ErrDamaged, err)
 	}
-	s.voting.rollCall = sealing.NewRollCall(s.env.Entropy(), s.verifier)
+	s.voting.rollCall = sealing.NewBriefRollCall(s.env.Entropy(), s.verifier)
 	s.sealOwn()
 	s.env.Post(s.callRoll)
 	s.startCanvass()
@@ -70,25 +68,6 @@ func (se *sealer) saveVote(record []byte) error {
 	var batch kv.Batch
 	batch.Set([]byte(voteKey), record)
 	return se.disk.Write(&batch)
-}
-
-func (se *sealer) callRoll() {
-	if se.catchUp(); !se.voter.Ready() {
-		se.broadcast(&wire.RollCall{Nonce: se.voting.rollCall.Nonce})
-		se.env.After(rollCallInterval, se.callRoll)
-	}
-}
-
-func (se *sealer) report(call *wire.RollCall) *wire.RollReport {
-	return &wire.RollReport{Report: se.voter.Report(call.Nonce)}
-}
-
-func (se *sealer) receiveReport(m *wire.RollReport) {
-	se.roll.Heard(&m.Report)
-	if !se.voter.Ready() {
-		se.voting.rollCall.Add(se.state(), &m.Report)
-		se.catchUp()
-	}
 }
 
 func (se *sealer) catchUp() {
@@ -154,7 +133,13 @@ func (se *sealer) vote(r request) {
 	if se.fatal(err) != nil {
 		return
 	}
-	send := func() { node.Send(r.from, &wire.SealReply{Reply: reply}) }
+	send := func() {
+		if frame := wire.Encode(&wire.SealReply{Reply: reply}); reply.Standing == nil {
+			r.from.SendFirst(frame) // a vote passes the mail
+		} else {
+			se.repeater.Send(r.from, frame)
+		}
+	}
 	switch reply.Outcome {
 	case sealing.NotYet:
 		if !r.putOff {

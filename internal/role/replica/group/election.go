@@ -13,6 +13,7 @@ const (
 	diskTicks     = 5  // after which a disk that lacks a block is slow
 	slowTicks     = 3  // for which a leader with a slow disk must know a quicker one
 	quorumTicks   = 20 // after which a leader that hears no majority steps down
+	maxBallots    = 6  // after which a vote is given no more time than the last, 3 to 10 s
 )
 
 // election is the timer that Raft would keep itself. The library draws its
@@ -20,10 +21,12 @@ const (
 // a leader is ever ticked.
 type election struct {
 	ticks    int
-	wait     int  // ticks until the next step towards an election
-	attempts int  // campaigns since the leader last changed
-	deferred bool // has given way once
-	outdone  int  // ticks for which this leader has known a fitter replica
+	wait     int    // ticks until the next step towards an election
+	attempts int    // campaigns since the leader last changed
+	ballots  int    // those of them that got as far as a vote
+	stood    uint64 // the term of the last
+	deferred bool   // has given way once
+	outdone  int    // ticks for which this leader has known a fitter replica
 }
 
 func (g *Group) tick() {
@@ -120,11 +123,19 @@ func (g *Group) forgetLeader() {
 	}
 }
 
-// campaign stands for election. Each attempt allows more time than the last,
-// for replicas that are far apart.
+// campaign stands for election. It begins with a pre-vote, whose answers still count in a later attempt.
 func (g *Group) campaign() {
 	g.current.campaign()
 	g.election.attempts = min(g.election.attempts+1, silenceTicks)
 	g.election.wait = 1 + g.election.attempts + g.env.Rand().IntN(4)
 	g.flushSoon()
+}
+
+// awaitVotes follows a pre-vote that is won. The next campaign would abandon the vote,
+// so each vote is given twice the time of the last, for replicas that are far apart. Most of it is random, to part two that split the vote.
+func (g *Group) awaitVotes() {
+	if e := &g.election; g.current != nil && g.current.candidacy() > e.stood {
+		e.stood, e.ballots = g.current.candidacy(), min(e.ballots+1, maxBallots)
+		e.wait = max(e.wait, 1<<e.ballots+g.env.Rand().IntN(2<<e.ballots))
+	}
 }

@@ -15,7 +15,8 @@ func nonce(env node.Env) uint64 {
 	return binary.BigEndian.Uint64(bytes[:]) | 1
 }
 
-func (g *Group) presence() *wire.Presence {
+// Presence is to be sent first on each new link to another replica.
+func (g *Group) Presence() *wire.Presence {
 	p := &wire.Presence{Boot: g.boot, Leading: g.Leading(), Height: g.height, CanSeal: g.canSeal}
 	if g.current != nil {
 		p.Incarnation, p.Members = g.current.id, g.current.members
@@ -24,7 +25,7 @@ func (g *Group) presence() *wire.Presence {
 }
 
 func (g *Group) announce() {
-	presence := g.presence()
+	presence := g.Presence()
 	for _, p := range g.peers {
 		g.cfg.Send(p.key, presence)
 	}
@@ -99,7 +100,7 @@ func (g *Group) bootOf(key trust.PublicKey) uint64 {
 }
 
 func (g *Group) join(id wire.IncarnationID, members []wire.Member, height uint64) {
-	g.highest, g.joinedAt = id, height
+	g.highest, g.joinedAt, g.election.stood = id, height, 0
 	g.current = newIncarnation(id, members, g.raftID(g.cfg.Key))
 	g.reportLeader()
 	g.announce()

@@ -153,9 +153,8 @@ func (g *Group) Propose(proposal []byte) {
 	}
 }
 
-// Handle takes a message from another replica, and reports whether it was one
-// of this package's.
-func (g *Group) Handle(from trust.PublicKey, message wire.Message) bool {
+// Handle takes a Presence or a Raft message from another replica.
+func (g *Group) Handle(from trust.PublicKey, message wire.Message) {
 	sender := g.peer(from)
 	switch m := message.(type) {
 	case *wire.Presence:
@@ -166,14 +165,8 @@ func (g *Group) Handle(from trust.PublicKey, message wire.Message) bool {
 		if sender != nil && g.current != nil && m.Incarnation == g.current.id {
 			g.step(sender, m.Message)
 		}
-	default:
-		return false
 	}
-	return true
 }
-
-// Linked says that a link to another replica has opened.
-func (g *Group) Linked(key trust.PublicKey) { g.cfg.Send(key, g.presence()) }
 
 // Unlinked says that the last link to another replica has closed. If that was
 // the leader, an election follows at once.
@@ -229,6 +222,7 @@ func (g *Group) flush() {
 			g.found()
 		}
 	}
+	g.awaitVotes()
 	g.reportLeader()
 	for _, entry := range committed {
 		g.durable = max(g.durable, entry.Height)
@@ -245,7 +239,7 @@ func (g *Group) reportLeader() {
 	}
 	if now != g.reported {
 		g.reported = now
-		g.election.attempts = 0
+		g.election.attempts, g.election.ballots = 0, 0
 		g.cfg.LeaderChanged()
 	}
 }

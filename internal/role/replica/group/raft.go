@@ -137,6 +137,14 @@ func (inc *incarnation) leading() bool {
 	return leader == inc.self
 }
 
+// candidacy is the term in which this member asks for votes, or zero.
+func (inc *incarnation) candidacy() uint64 {
+	if status := inc.node.BasicStatus(); inc.broken == nil && status.RaftState == raft.StateCandidate {
+		return status.GetTerm()
+	}
+	return 0
+}
+
 func (inc *incarnation) length() int {
 	first, _ := inc.log.FirstIndex() // a log in memory gives no errors here
 	last, _ := inc.log.LastIndex()
@@ -255,4 +263,13 @@ func (inc *incarnation) transmit(messages []*raftpb.Message, send func(to uint64
 		}
 	}
 	return nil
+}
+
+// MayOvertake reports whether a message of this package's may pass those that were sent before it. Only entries may not.
+func MayOvertake(message wire.Message) bool {
+	const longestOther = 64
+	m, carries := message.(*wire.Raft)
+	var inner raftpb.Message
+	return !carries || len(m.Message) <= longestOther && proto.Unmarshal(m.Message, &inner) == nil &&
+		inner.GetType() != raftpb.MsgApp && inner.GetType() != raftpb.MsgSnap
 }
