@@ -126,11 +126,16 @@ func (f *fleet) crashAmidRecovery() {
 	}
 }
 
-// cutEveryServersPower waits for a ledger to cross, if none has.
+// cutEveryServersPower waits for a ledger to cross, if none has, but not beyond the end of the storm.
 func (f *fleet) cutEveryServersPower() {
 	servers, until := slices.Concat(f.replicas, f.signers), f.Elapsed()+5*time.Second
+	over := false
+	f.repairs = append(f.repairs, &repair{func() { over = true }})
 	var try func()
 	try = func() {
+		if over {
+			return
+		}
 		if !slices.ContainsFunc(servers, func(s *server) bool { return s.Up() && !s.ledger.Loading() && s.ledger.Directory().AwaitsRecovery() }) {
 			if f.Elapsed() < until {
 				f.After(f.upTo(20*time.Millisecond), try)
