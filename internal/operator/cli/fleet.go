@@ -40,6 +40,7 @@ doing is only reported: each answer is signed by that machine, so nobody else ca
 make it look well, but a relay or the coordinator can make it look silent.`,
 		Args: cobra.NoArgs,
 		RunE: a.run(func([]string) error {
+			query.Depot = composed(query.Depot)
 			fleet, err := a.askFleet(query, cached)
 			if err != nil {
 				return err

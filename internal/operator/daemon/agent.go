@@ -129,12 +129,20 @@ func (m *machine) allConditions() wire.Condition {
 
 func reportAgent(m *machine, status *control.Status) {
 	status.Agent = new(control.AgentStatus)
-	defer m.reportHost(status)
 	if m.agent == nil {
 		status.Problem = agent.ErrNotEnrolled.Error()
+		m.reportHost(status)
 		return
 	}
 	own := m.agent.Status()
+	reportRole(m, &own, status)
+	if m.reportHost(status); own.RotationLate && own.Standing != agent.StandingDeparted {
+		status.Agent.Troubles = append(status.Agent.Troubles, control.Trouble{Check: "rotation",
+			Detail: "the weekly rotation is late: the node key is over nine days old", Next: "meshlock rotate, which says what holds it up"})
+	}
+}
+
+func reportRole(m *machine, own *agent.Status, status *control.Status) {
 	status.Network, status.LockOff, status.Denials, status.Stale, status.ClockSkew = own.Network, own.LockOff, own.Denials, own.Stale, own.ClockSkew
 	if state := m.agent.Stored(); state != nil {
 		reportHead(status, state)

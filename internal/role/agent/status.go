@@ -161,7 +161,7 @@ func (a *Agent) report() (wire.Report, bool) {
 		wire.CloneAlarm:   a.keys.cloned,
 		wire.ForkAlarm:    a.feed.Fork() != nil,
 		wire.DenialAlarm:  a.denials.Trouble().Any(),
-		wire.DiskFailing:  a.writer.Err() != nil,
+		wire.DiskFailing:  a.writer.Err() != nil || a.damageReport() != nil,
 		wire.NoTraffic:    a.ready() != nil,
 		wire.ClockSkewed:  a.feed.Skew().Abs() > notableSkew,
 		wire.RotationLate: a.rotation.late(),
