@@ -159,7 +159,7 @@ func TestAuditNeedsOnlyTheFileAndTheHash(t *testing.T) {
 		{nil, 0, "4 signers and 1 machine were trusted"},
 		{[]string{"--at", "2", "--machine", "LAPTOP"}, 0, "signed by signer1"},
 		{[]string{"--at", "2001-01-01T00:00:00Z"}, 0, "0 machines were trusted"},
-		{[]string{"--machine", "laptop"}, 4, "was not in: it was revoked"},
+		{[]string{"--machine", "laptop"}, 4, "no machine"},
 		{[]string{"--at", "99"}, 4, "ends at height 3"},
 		{[]string{"--at", "yesterday"}, 2, "neither a height nor a time"},
 		{[]string{"--network", strings.Repeat("0", 64)}, 3, "another network"},
