@@ -11,6 +11,8 @@ when one peer has 1,024 batches queued.
 packet from it, ends that. Each peer may have 960 packets inside WireGuard, all together 1,920 beyond 32 each, and the rest are dropped. WireGuard drops some without a word,
 so packets are numbered, and one that comes out accounts for all before it. Peers take turns at a full socket.
 
+The socket for probes and shouts stalled in the same way, and now asks for 4 MiB.
+
 A second socket for silent peers was the other way, but it needs `SO_REUSEPORT`, which lets another process share the port.
 
 **Cost.** A sender that outruns the uplink now loses packets, as at any router, where it used to be slowed with everyone else. Neighbours that are already unresolved when a

@@ -33,6 +33,7 @@ func (h *Host) listen() error {
 			return err
 		}
 	}
+	sockets.MakeRoomForNeighbours(h.probes)
 	if !h.config.Source.IsValid() && !h.address.Addr().IsUnspecified() {
 		h.config.Source = h.address.Addr()
 	}

@@ -5,3 +5,6 @@ package sockets
 func choosePortLate(uintptr) {}
 
 func limitSegments(uintptr) {}
+
+// MakeRoomForNeighbours does nothing here.
+func MakeRoomForNeighbours(PacketConn) {}

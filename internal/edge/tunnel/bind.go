@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +32,7 @@ type transport interface {
 type watchedBind struct {
 	transport
 	tunnel *Tunnel
+	outbox *outbox
 }
 
 func (b watchedBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
@@ -81,6 +83,12 @@ func (b watchedBind) Send(datagrams [][]byte, to conn.Endpoint) error {
 	}
 	if b.tunnel.anyOpening.Load() {
 		b.tunnel.sentOpening(addressOf(to), datagrams[0])
+		// If the session began while WireGuard was still taking the held packets, two of its goroutines would send them, in any order.
+		if datagrams[0][0] == device.MessageInitiationType {
+			initiation := slices.Clone(datagrams[0])
+			b.outbox.afterPopped(func() { _ = b.transport.Send([][]byte{initiation}, to) }) // as if it were lost
+			return nil
+		}
 	}
 	return b.transport.Send(datagrams, to)
 }

@@ -62,7 +62,7 @@ func (t *Tunnel) startEngine() error {
 	} else {
 		e.bind = &systemBind{source: t.source}
 	}
-	e.wireguard = device.NewDevice(e, watchedBind{e.bind, t}, &device.Logger{
+	e.wireguard = device.NewDevice(e, watchedBind{e.bind, t, &e.outbox}, &device.Logger{
 		Verbosef: device.DiscardLogf,
 		Errorf: func(format string, args ...any) {
 			t.config.Log.Debug("WireGuard error", "error", fmt.Sprintf(format, args...))

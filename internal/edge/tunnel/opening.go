@@ -39,6 +39,25 @@ const (
 	restartAfter = device.HandshakeInitationRate + 5*time.Millisecond
 )
 
+// noteUnheard is for a peer that has made a second contact. It reports whether not one datagram followed the first.
+func (t *Tunnel) noteUnheard(r *route) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !r.heard.IsZero() || !r.sent.IsZero() || r.first.theirs != nil {
+		return false
+	}
+	t.unheard, t.unheardAt = t.unheard+1, time.Now()
+	return true
+}
+
+// Unreached reports whether callers have lately passed the gate and then got no datagram through to the port.
+func (t *Tunnel) Unreached() bool {
+	const enough, lately = 2, time.Hour
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.unheard >= enough && time.Since(t.unheardAt) < lately
+}
+
 func (t *Tunnel) endOpening(r *route) {
 	if t.opening[r.peer.Endpoint] == r {
 		delete(t.opening, r.peer.Endpoint)
@@ -76,6 +95,7 @@ func (t *Tunnel) sentOpening(to netip.AddrPort, datagram []byte) {
 func (t *Tunnel) takeInitiation(from conn.Endpoint, datagram []byte) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.unheard = 0
 	r := t.opening[addressOf(from)]
 	if r == nil || !r.ready {
 		return false

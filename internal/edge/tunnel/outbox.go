@@ -18,6 +18,9 @@ type outbox struct {
 	filled, popped  sync.Cond
 	filling         []byte
 	closed, hurried bool
+	// next is what to do once the reader has come to the end of its buffer.
+	next    []func()
+	reading bool
 
 	draining, rest []byte // the reader's
 }
@@ -68,14 +71,35 @@ func (o *outbox) pop(buffers [][]byte, sizes []int, offset int) (int, error) {
 	return n, nil
 }
 
+// afterPopped calls f once WireGuard has all the packets that were pushed with the one that it has now.
+func (o *outbox) afterPopped(f func()) {
+	o.mu.Lock()
+	reading := o.reading
+	if reading {
+		o.next = append(o.next, f)
+	}
+	o.mu.Unlock()
+	if !reading {
+		f()
+	}
+}
+
 func (o *outbox) swap() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	next := o.next
+	if o.next, o.reading = nil, false; len(next) > 0 {
+		o.mu.Unlock()
+		for _, f := range next {
+			f()
+		}
+		o.mu.Lock()
+	}
 	for len(o.filling) == 0 && !o.closed {
 		o.filled.Wait()
 	}
 	o.draining, o.filling = o.filling, o.draining[:0]
-	o.rest = o.draining
+	o.rest, o.reading = o.draining, true
 	o.popped.Broadcast()
 	return !o.closed
 }

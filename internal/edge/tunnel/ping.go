@@ -17,7 +17,8 @@ import (
 )
 
 // A Tunnel's pings are ICMP echoes whose data is this mark and a number.
-// Tunnels answer them themselves, whatever their Device is.
+// Tunnels answer them themselves, whatever their Device is. Ping's numbers are
+// odd, and a probe's is the time at which it left.
 const (
 	echoMark = "meshlock"
 	echoSize = header.ICMPv4MinimumSize + len(echoMark) + 8
@@ -115,6 +116,9 @@ func (t *Tunnel) takeEcho(r *route, packet []byte) bool {
 	} else if p := t.pings[number]; icmp.Type() == header.ICMPv4EchoReply && p.to == r.address {
 		delete(t.pings, number)
 		close(p.answered)
+	} else if sent := time.Duration(number); icmp.Type() == header.ICMPv4EchoReply && number%2 == 0 && sent > r.added.Sub(t.began) {
+		r.measured = time.Now()
+		r.roundTrip = max(0, r.measured.Sub(t.began)-sent)
 	}
 	return true
 }

@@ -17,7 +17,7 @@ const (
 	// traffic alone looks like silence.
 	probeAfter  = 500 * time.Millisecond
 	silentAfter = 1500 * time.Millisecond
-	// A path that was slow when a session began gets longer for both, until the session is youngFor old.
+	// A path that was slow when it was last measured gets longer for both, until that is youngFor old.
 	youngFor, longestSilence = 20 * time.Second, holdFor - probeAfter
 	// Packets to a peer that was heard this recently are not worth copying.
 	livelyFor = 20 * time.Millisecond
@@ -59,7 +59,7 @@ type route struct {
 	first    firstHandshake
 	// unprompted counts the packets from it, other than TCP's, since the last for it.
 	unprompted int
-	// roundTrip is the path's, as the contact or the first handshake showed it at measured.
+	// roundTrip is the path's, as the contact, the first handshake or a probe showed it at measured.
 	roundTrip time.Duration
 	measured  time.Time
 	early     *initiation // one that came during its teardown

@@ -56,7 +56,7 @@ func (t *Tunnel) emptyShare(r *route) {
 // probe pings a peer whatever its share, since that alone can show that the packets before it are gone.
 func (t *Tunnel) probe(r *route) {
 	r.probed = time.Now()
-	t.enqueue(r, echoRequest(t.address, r.address, 0))
+	t.enqueue(r, echoRequest(t.address, r.address, uint64(r.probed.Sub(t.began))&^1))
 }
 
 func (t *Tunnel) enqueue(r *route, packets ...[]byte) {

@@ -127,6 +127,9 @@ type Tunnel struct {
 	excess          int    // of all shares
 	splits          uint16 // numbers the packets that are sent in pieces
 	pings           map[uint64]ping
+	// unheard counts the contacts that were made again because nothing came of them, since any initiation arrived.
+	unheard   int
+	unheardAt time.Time
 
 	// connections is nil unless the device knows them.
 	connections           Connections
@@ -247,7 +250,10 @@ func (t *Tunnel) AddPeer(peer Peer) error {
 		if same && (!peer.Reset || time.Since(known.added) < resetGrace) {
 			return nil
 		}
-		t.removePeer(known)
+		unheard := t.noteUnheard(known)
+		if t.removePeer(known); unheard { // this end may get through where the other cannot
+			t.route([][]byte{echoRequest(t.address, peer.Address, 0)})
+		}
 	}
 	t.removeAddress(peer.Address)
 	t.waiting.add(peer)

@@ -14,7 +14,8 @@ import (
 
 // Usable returns ip if the host has it on an interface that is up, and else no
 // address. For one that does not reach past the host or its link, it returns a
-// better one if there is any.
+// better one if there is any. For an unspecified one it returns the address
+// of that IP version from which the host would reach a replica.
 func Usable(ip netip.Addr, replicas []trust.Coordinator) netip.Addr {
 	if ip.IsLoopback() && OnOneHost(replicas) {
 		return ip
@@ -23,13 +24,42 @@ func Usable(ip netip.Addr, replicas []trust.Coordinator) netip.Addr {
 	if !known { // in doubt, the machine stays where it is
 		return ip
 	}
+	if ip.IsUnspecified() {
+		return host.toward(replicas, ip.Is4())
+	}
 	if ip.IsLoopback() || ip.Is6() && ip.IsLinkLocalUnicast() {
 		return cmp.Or(host.outward(), ip)
 	}
-	if _, up := host.Find(ip); up {
+	if _, up := host.Find(ip); up && !host.superseded(ip) {
 		return ip
 	}
 	return netip.Addr{}
+}
+
+// toward goes by the default route if the replicas have names.
+func (h Host) toward(replicas []trust.Coordinator, four bool) netip.Addr {
+	to := nowhere6
+	if four {
+		to = nowhere4
+	}
+	for _, replica := range replicas {
+		if at, err := netip.ParseAddrPort(replica.Address); err == nil && at.Addr().Is4() == four {
+			to = at.Addr()
+			break
+		}
+	}
+	if ip := sourceFor(to); h.isOutward(ip) {
+		return ip
+	}
+	return netip.Addr{}
+}
+
+// No network has these two addresses, so the default routes lead to them.
+var nowhere4, nowhere6 = netip.MustParseAddr("198.51.100.1"), netip.MustParseAddr("3fff::1")
+
+func (h Host) isOutward(ip netip.Addr) bool {
+	_, up := h.Find(ip)
+	return up && ip.IsGlobalUnicast() && !trust.MeshPrefix.Contains(ip)
 }
 
 // OnOneHost reports whether the replicas have only loopback addresses, as in the demo.
@@ -43,13 +73,12 @@ func OnOneHost(replicas []trust.Coordinator) bool {
 
 // outward returns the address of a default route, or else the host's first.
 func (h Host) outward() netip.Addr {
-	// No network has these two addresses, so the default routes lead to them.
-	candidates := []netip.Addr{sourceFor(netip.MustParseAddr("198.51.100.1")), sourceFor(netip.MustParseAddr("3fff::1"))}
+	candidates := []netip.Addr{sourceFor(nowhere4), sourceFor(nowhere6)}
 	for _, a := range h {
 		candidates = append(candidates, a.ip)
 	}
 	for _, ip := range candidates {
-		if _, up := h.Find(ip); up && ip.IsGlobalUnicast() && !trust.MeshPrefix.Contains(ip) {
+		if h.isOutward(ip) {
 			return ip
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 )
 
 // A Host is the addresses that this host had at one moment, IPv4 first.
@@ -18,6 +19,8 @@ type address struct {
 	device string
 	// up is false if the interface is set down or has no carrier.
 	up bool
+	// deprecated is set for an IPv6 address whose prefix the network has withdrawn.
+	deprecated bool
 }
 
 // Survey returns the host's addresses, if they can be known. Only the first call
@@ -56,7 +59,8 @@ func listAddresses() (host Host, _ error) {
 	for _, a := range assigned {
 		if i := slices.IndexFunc(devices, func(d net.Interface) bool { return d.Index == a.LinkIndex }); i >= 0 {
 			ip, _ := netip.AddrFromSlice(a.IP)
-			host = append(host, address{ip.Unmap(), devices[i].Name, devices[i].Flags&net.FlagRunning != 0})
+			deprecated := a.Flags&(unix.IFA_F_DEPRECATED|unix.IFA_F_TEMPORARY) == unix.IFA_F_DEPRECATED // a temporary one only ages
+			host = append(host, address{ip.Unmap(), devices[i].Name, devices[i].Flags&net.FlagRunning != 0, deprecated})
 		}
 	}
 	return host, err
@@ -70,6 +74,14 @@ func (h Host) Find(ip netip.Addr) (device string, up bool) {
 		}
 	}
 	return device, up
+}
+
+// superseded reports whether an IPv6 address is deprecated, and its interface has one that is not, as after a renumbering.
+func (h Host) superseded(ip netip.Addr) bool {
+	old := slices.IndexFunc(h, func(a address) bool { return a.ip == ip })
+	return old >= 0 && ip.Is6() && h[old].deprecated && slices.ContainsFunc(h, func(a address) bool {
+		return a.device == h[old].device && a.ip.Is6() && a.ip.IsGlobalUnicast() && a.ip.IsPrivate() == ip.IsPrivate() && !a.deprecated
+	})
 }
 
 // Versions says in which IP versions the host can call others, its mesh address aside.

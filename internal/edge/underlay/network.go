@@ -11,8 +11,9 @@ import (
 	"meshlock/internal/edge/sockets"
 )
 
-// ipv4Patience is how long the preferred version has before both are tried.
-const ipv4Patience = time.Second
+// ipv4Patience is how long the preferred version has before both are tried. It outlasts one lost SYN
+// or ARP request, which would otherwise decide the machine's address for good.
+const ipv4Patience = 2500 * time.Millisecond
 
 // Network is the operating system's, for an agent. A machine advertises the
 // address from which it reaches a replica, so it dials a name of both IP

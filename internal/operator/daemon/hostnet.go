@@ -18,6 +18,7 @@ const (
 	checkAddress   = "address"
 	checkRange     = "range"
 	checkPeers     = "peers"
+	checkFirewall  = "firewall"
 )
 
 var conditionOf = map[string]wire.Condition{checkInterface: wire.InterfaceDamaged, checkAddress: wire.BadAddress, checkRange: wire.RangeClash}
@@ -58,11 +59,22 @@ func (m *machine) ownTroubles() []control.Trouble {
 		troubles = append(troubles, control.Trouble{Check: checkInterface, Serious: true,
 			Detail: health.Damage.Error(), Next: "remove what is in the way; the agent keeps trying to repair it"})
 	}
+	if health.Firewalled {
+		troubles = append(troubles, control.Trouble{Check: checkFirewall,
+			Detail: fmt.Sprintf("this host's firewall drops even the answers that its programs get over %s", m.plan.tun),
+			Next:   fmt.Sprintf("let in what comes from %s on that interface; another VPN may have added a rule against it", trust.MeshPrefix)})
+	}
+	if m.mesh.Unreached() {
+		troubles = append(troubles, control.Trouble{Check: checkFirewall,
+			Detail: fmt.Sprintf("callers pass the gate, and then get no datagram through to WireGuard's UDP port %d", m.mesh.Port()),
+			Next:   "open that port, or publish it under the same number; --wireguard-port changes it"})
+	}
 	own, state := m.agent.Status().Credential, m.agent.Head()
 	if own == nil || state == nil {
 		return troubles
 	}
 	troubles = append(troubles, m.plan.replicaClashes(state.Authority().Coordinators)...)
+	troubles = append(troubles, m.plan.resolverClashes(m.mesh.resolvers.list(), state.Summary.Slots)...)
 	if flaw := m.plan.flawOf(own.Address.Addr(), state.Authority().Coordinators); flaw != "" {
 		troubles = append(troubles, control.Trouble{Check: checkAddress, Serious: true,
 			Detail: fmt.Sprintf("other machines cannot call this one at %s, which %s", own.Address, flaw),
@@ -107,7 +119,7 @@ func (p *meshPlan) clashesAhead() []control.Trouble {
 		return nil
 	}
 	clashes, _ := kernel.Clashes(p.tun, p.exclude...) // if routes cannot be read, opening the device says so
-	return describeClashes(clashes)
+	return append(describeClashes(clashes), p.resolverClashes(hostResolvers(), likelySlots)...)
 }
 
 // replicaClashes lists the replicas whose addresses a TUN device takes for mesh addresses.

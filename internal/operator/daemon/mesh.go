@@ -87,7 +87,8 @@ type mesh struct {
 	device   *kernel.Device
 	wgStatus io.Closer
 	// relays is nil with a TUN device.
-	relays *relays
+	relays    *relays
+	resolvers resolvers
 }
 
 func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
@@ -102,6 +103,7 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 		return nil, fmt.Errorf("WireGuard: %w", err)
 	}
 	m := &mesh{Tunnel: t}
+	m.resolvers.list()
 	if m.device, _ = device.(*kernel.Device); m.device != nil {
 		if err := m.device.Keep(log); err != nil {
 			t.Close()

@@ -19,6 +19,7 @@ type Config struct {
 	Address netip.AddrPort
 	// Usable judges an IP address that it took in that way. It returns that one, a
 	// better one, or none if the host has lost it. Without it, every address stands.
+	// For an unspecified one it returns that from which the host would reach a replica.
 	Usable func(ip netip.Addr, replicas []trust.Coordinator) netip.Addr
 	// Conditions, if set, adds what is wrong with the host to the answer to a poll.
 	Conditions func() wire.Condition

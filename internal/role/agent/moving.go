@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -20,9 +21,11 @@ const (
 type moving struct {
 	agent *Agent
 	// seenAs is its IP address on its latest link to a replica.
-	seenAs     netip.Addr
-	probe      *client.Call
-	announcing node.Timer
+	seenAs netip.Addr
+	// lost is the last address in the roster that the host lost, and better is one to take although the present one is there.
+	lost, better netip.Addr
+	probe        *client.Call
+	announcing   node.Timer
 }
 
 // address is where the machine is now, as far as it knows.
@@ -36,7 +39,7 @@ func (m *moving) address() netip.AddrPort {
 	if own == nil {
 		return netip.AddrPortFrom(cmp.Or(m.usable(m.seenAs), m.seenAs), port)
 	}
-	for _, known := range []netip.Addr{own.Address.Addr(), m.seenAs} {
+	for _, known := range []netip.Addr{m.better, own.Address.Addr(), m.seenAs} {
 		if ip := m.usable(known); ip.IsValid() {
 			return netip.AddrPortFrom(ip, port)
 		}
@@ -67,7 +70,10 @@ func (m *moving) addressOn(link node.Link) netip.AddrPort {
 // check notices that the machine has moved.
 func (m *moving) check() {
 	a := m.agent
-	if a.ready() != nil || m.address() == a.self.credential.Address {
+	if a.ready() != nil {
+		return
+	}
+	if m.lookForBetter(); m.address() == a.self.credential.Address {
 		return
 	}
 	if m.announcing == nil {
@@ -86,6 +92,28 @@ func (m *moving) check() {
 			m.probe = nil
 			return true
 		})
+	}
+}
+
+// lookForBetter brings a machine back from a standby link. It takes the address from which it now reaches
+// a replica only if it has lost that one before or cannot be dialled, since a new uplink may be behind NAT.
+func (m *moving) lookForBetter() {
+	a, listed := m.agent, m.agent.self.credential.Address.Addr()
+	if m.better = (netip.Addr{}); a.cfg.Usable == nil {
+		return
+	}
+	if !m.usable(listed).IsValid() {
+		m.lost = listed
+		return
+	}
+	if hidden := a.relay.Status().Reach == relay.DialsOutOnly; hidden || m.lost.IsValid() {
+		version := netip.IPv6Unspecified()
+		if listed.Is4() {
+			version = netip.IPv4Unspecified()
+		}
+		if preferred := m.usable(version); hidden || preferred == m.lost {
+			m.better = preferred
+		}
 	}
 }
 

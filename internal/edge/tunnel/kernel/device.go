@@ -7,6 +7,7 @@ package kernel
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -40,6 +41,8 @@ type Health struct {
 	// Damage is what could not be repaired.
 	Damage  error
 	Clashes []Clash
+	// Firewalled says that the host's firewall drops even the answers to what its programs send over the mesh.
+	Firewalled bool
 }
 
 // A Device is a tunnel.Device that is a network interface.
@@ -49,6 +52,9 @@ type Device struct {
 	// tun is replaced if the interface is deleted.
 	tun    atomic.Pointer[tunnel.Device]
 	health atomic.Pointer[Health]
+	// mirrored counts the answers to test datagrams.
+	mirrored   atomic.Uint64
+	firewalled atomic.Bool
 	// stopKeeping undoes Keep.
 	stopKeeping func()
 
@@ -84,8 +90,8 @@ func (d *Device) current() tunnel.Device { return *d.tun.Load() }
 func (d *Device) Start(send func(packets [][]byte)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.send = send
-	d.current().Start(send)
+	d.send = d.mirroring(send)
+	d.current().Start(d.send)
 }
 
 // Write implements tunnel.Device.
@@ -104,7 +110,11 @@ func (d *Device) SetAddress(address netip.Addr) error {
 }
 
 // Health never waits.
-func (d *Device) Health() Health { return *d.health.Load() }
+func (d *Device) Health() Health {
+	health := *d.health.Load()
+	health.Firewalled = d.firewalled.Load()
+	return health
+}
 
 // Keep repairs the interface, its routes and the fence after every change to
 // the host's network, until Close.
@@ -125,9 +135,12 @@ func (d *Device) Keep(log *slog.Logger) error {
 	if err != nil {
 		return fmt.Errorf("cannot watch the host's network: %w", err)
 	}
+	testing, stopTesting := context.WithCancel(context.Background())
+	go d.testUntil(testing)
 	d.stopKeeping = func() {
+		stopTesting()
 		stop()
-		_ = netlink.RuleDel(meshRule()) // it does no harm if it stays
+		_, _ = keepRules() // they do no harm if they stay
 	}
 	return nil
 }
@@ -142,16 +155,17 @@ func (d *Device) Close() error {
 func (d *Device) reconcile() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	err := keepTable(d.owner, ownedTable, d.config.chains(d.address))
+	fence := d.config.chains(d.address, guestBridges()...)
+	err := keepTable(d.owner, ownedTable, fence)
 	if err == nil { // the interface gets no address without the fence
 		err = d.keepInterface()
 	}
 	routes, unread := meshRoutes()
 	if err = cmp.Or(err, unread); err == nil && d.address.IsValid() {
-		err = d.config.keepRouted(routes, d.index)
+		err = d.config.keepRouted(routes, d.index, d.address)
 	}
-	err = cmp.Or(err, d.config.keepStanding(routes, d.address)) // both run, whichever fails
-	d.health.Store(&Health{err, d.config.clashes(routes)})
+	err = cmp.Or(err, d.config.keepStanding(routes, fence)) // both run, whichever fails
+	d.health.Store(&Health{Damage: err, Clashes: d.config.clashes(routes)})
 	return err
 }
 

@@ -38,11 +38,12 @@ func Fence(name string, exclude ...netip.Prefix) error {
 	if err != nil {
 		return err
 	}
-	return config{name, exclude}.keepStanding(routes, netip.Addr{})
+	c := config{name, exclude}
+	return c.keepStanding(routes, c.chains(netip.Addr{}))
 }
 
-func (c config) keepStanding(routes []route, own netip.Addr) error {
-	return errors.Join(c.keepUnreachable(routes), keepTable(new(nftables.Conn), standingTable, c.chains(own)))
+func (c config) keepStanding(routes []route, fence []chain) error {
+	return errors.Join(c.keepUnreachable(routes), keepTable(new(nftables.Conn), standingTable, fence))
 }
 
 // beforeJoining is ahead of connection tracking, which joins fragments whatever
@@ -57,13 +58,17 @@ type chain struct {
 
 // chains names interfaces and never numbers them, so that a saved ruleset loads
 // before the interface exists. own is unset until the machine has an address.
-func (c config) chains(own netip.Addr) []chain {
+// Containers on the guest bridges may use that address as the host's programs do, but not send from the mesh's range.
+func (c config) chains(own netip.Addr, guests ...string) []chain {
 	const source, destination = 12, 16 // offsets in an IPv4 header
 	passing := func(interfaceKey expr.MetaKey) [][]expr.Any {
 		return [][]expr.Any{onInterface(interfaceKey, c.name), onInterface(interfaceKey, "lo")}
 	}
 	in, out := passing(expr.MetaKeyIIFNAME), passing(expr.MetaKeyOIFNAME)
 	if own.IsValid() {
+		for _, bridge := range guests {
+			in = append(in, slices.Concat(isInterface(expr.MetaKeyIIFNAME, bridge), compare(source, expr.CmpOpNeq, trust.MeshPrefix), decide(expr.VerdictAccept)))
+		}
 		in = append(in, inRange(destination, netip.PrefixFrom(own, 32), expr.VerdictDrop))
 	}
 	for _, excluded := range c.exclude {
@@ -83,24 +88,29 @@ func (c config) chains(own netip.Addr) []chain {
 }
 
 func onInterface(key expr.MetaKey, name string) []expr.Any {
-	padded := make([]byte, unix.IFNAMSIZ)
-	copy(padded, name)
-	return []expr.Any{
-		&expr.Meta{Key: key, Register: 1},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: padded},
-		&expr.Verdict{Kind: expr.VerdictAccept},
-	}
+	return append(isInterface(key, name), decide(expr.VerdictAccept)...)
 }
 
 func inRange(offset uint32, addresses netip.Prefix, verdict expr.VerdictKind) []expr.Any {
+	return append(compare(offset, expr.CmpOpEq, addresses), decide(verdict)...)
+}
+
+func isInterface(key expr.MetaKey, name string) []expr.Any {
+	padded := make([]byte, unix.IFNAMSIZ)
+	copy(padded, name)
+	return []expr.Any{&expr.Meta{Key: key, Register: 1}, &expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: padded}}
+}
+
+func compare(offset uint32, op expr.CmpOp, addresses netip.Prefix) []expr.Any {
 	network := ipNet(addresses)
 	return []expr.Any{
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
 		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: network.Mask, Xor: make([]byte, 4)},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: network.IP},
-		&expr.Verdict{Kind: verdict},
+		&expr.Cmp{Op: op, Register: 1, Data: network.IP},
 	}
 }
+
+func decide(verdict expr.VerdictKind) []expr.Any { return []expr.Any{&expr.Verdict{Kind: verdict}} }
 
 // isWhole reports whether a table is in force with just these chains. What cannot be read is not.
 func isWhole(table *nftables.Table, chains []chain) bool {

@@ -23,6 +23,8 @@ const (
 	// A rule puts meshTable before the main one, so that no closer route takes a peer's packets.
 	meshTable    = 7411
 	rulePriority = 741
+	// gatewayPriority is for the exceptions to that.
+	gatewayPriority = rulePriority - 1
 )
 
 // A route is what tells one of the kernel's IPv4 routes from another.
@@ -58,8 +60,7 @@ func InMesh(p netip.Prefix) bool {
 // meshRoutes lists the routes of every table that lead into the mesh's range, or by a gateway in it.
 func meshRoutes() (routes []route, err error) {
 	err = netlink.RouteListFilteredIter(netlink.FAMILY_V4, new(netlink.Route), netlink.RT_FILTER_TABLE, func(r netlink.Route) bool {
-		bits, _ := r.Dst.Mask.Size()
-		found := route{netip.PrefixFrom(ipOf(r.Dst.IP), bits), ipOf(r.Gw), r.Table, r.Type, r.LinkIndex, r.Priority, r.Protocol}
+		found := route{prefixOf(r.Dst), ipOf(r.Gw), r.Table, r.Type, r.LinkIndex, r.Priority, r.Protocol}
 		if InMesh(found.to) || trust.MeshPrefix.Contains(found.via) {
 			routes = append(routes, found)
 		}
@@ -84,7 +85,7 @@ func without(whole netip.Prefix, excluded []netip.Prefix) []netip.Prefix {
 	return append(without(netip.PrefixFrom(whole.Addr(), bits+1), excluded), without(netip.PrefixFrom(netip.AddrFrom4(upper), bits+1), excluded)...)
 }
 
-// keepRoutes makes the routes with one metric be those that are wanted.
+// keepRoutes makes the routes with one metric be those that are wanted. Those of the interface are alone in meshTable.
 func keepRoutes(found []route, metric int, wanted []route) (err error) {
 	for _, r := range wanted {
 		if !slices.Contains(found, r) {
@@ -92,8 +93,10 @@ func keepRoutes(found []route, metric int, wanted []route) (err error) {
 		}
 	}
 	for _, r := range found {
-		if r.metric == metric && !slices.Contains(wanted, r) {
-			_ = netlink.RouteDel(r.netlink()) // it may just have been replaced
+		if (r.metric == metric || metric == interfaceMetric && r.table == meshTable) && !slices.Contains(wanted, r) {
+			unwanted := r.netlink()
+			unwanted.Scope = unix.RT_SCOPE_NOWHERE // any
+			_ = netlink.RouteDel(unwanted)         // it may just have been replaced
 		}
 	}
 	if err != nil {
@@ -112,7 +115,7 @@ func (c config) keepUnreachable(found []route) error {
 }
 
 // keepRouted leads the mesh to an interface, and checks that nothing overrules that.
-func (c config) keepRouted(found []route, link int) error {
+func (c config) keepRouted(found []route, link int, own netip.Addr) error {
 	var wanted []route
 	parts := without(trust.MeshPrefix, c.exclude)
 	for _, part := range parts {
@@ -120,35 +123,21 @@ func (c config) keepRouted(found []route, link int) error {
 			wanted = append(wanted, ownRoute(part, table, unix.RTN_UNICAST, link, interfaceMetric))
 		}
 	}
-	for _, r := range found {
-		// A strict rp_filter would ignore the ARP requests of a gateway that is routed to the tunnel.
-		if trust.MeshPrefix.Contains(r.via) {
-			gateway := netip.PrefixFrom(r.via, 32)
-			wanted = slices.DeleteFunc(wanted, func(w route) bool { return w.to == gateway && w.table == meshTable })
-			wanted = append(wanted, ownRoute(gateway, meshTable, unix.RTN_THROW, 0, interfaceMetric))
-		}
-	}
 	if err := keepRoutes(found, interfaceMetric, wanted); err != nil || len(parts) == 0 {
 		return err
 	}
-	if err := netlink.RuleAdd(meshRule()); err != nil && !errors.Is(err, unix.EEXIST) {
-		return fmt.Errorf("cannot add a routing rule: %w", err)
-	}
-	// Of four addresses in a row, one is neither the host's nor a gateway's.
-	probe := parts[0].Addr()
-	for range 4 {
-		if taken, err := netlink.RouteGet(probe.AsSlice()); err == nil && len(taken) > 0 && taken[0].LinkIndex == link {
-			return nil
+	if local := ownRoute(netip.PrefixFrom(own, 32), unix.RT_TABLE_LOCAL, unix.RTN_LOCAL, link, 0); !slices.Contains(found, local) {
+		lost := local.netlink()
+		lost.Scope, lost.Src = unix.RT_SCOPE_HOST, own.AsSlice()
+		if err := netlink.RouteReplace(lost); err != nil {
+			return fmt.Errorf("cannot set the local route for %s: %w", own, err)
 		}
-		probe = probe.Next()
 	}
-	return fmt.Errorf("a routing rule before number %d leads %s elsewhere", rulePriority, trust.MeshPrefix)
-}
-
-func meshRule() *netlink.Rule {
-	rule := netlink.NewRule()
-	rule.Dst, rule.Table, rule.Priority, rule.Protocol = ipNet(trust.MeshPrefix), meshTable, rulePriority, unix.RTPROT_KERNEL
-	return rule
+	earlier, err := keepRules(append(gatewayRules(found), meshRule)...)
+	if err != nil {
+		return err
+	}
+	return c.checkRouted(parts[0], earlier, found, link)
 }
 
 // A Clash is a network of the host's that lies in the mesh's range, and that the fence cuts off.

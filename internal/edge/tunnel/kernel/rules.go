@@ -1,0 +1,119 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"meshlock/internal/core/trust"
+)
+
+// A rule is what tells one of the package's routing rules from another.
+type rule struct {
+	priority, table int
+	from, to        netip.Prefix
+}
+
+var meshRule = rule{priority: rulePriority, table: meshTable, to: trust.MeshPrefix}
+
+func (r rule) netlink() *netlink.Rule {
+	made := netlink.NewRule()
+	made.Dst, made.Table, made.Priority, made.Protocol = ipNet(r.to), r.table, r.priority, unix.RTPROT_KERNEL
+	if r.from.IsValid() {
+		made.Src = ipNet(r.from)
+	}
+	return made
+}
+
+// prefixOf is unset for nil.
+func prefixOf(network *net.IPNet) netip.Prefix {
+	if network == nil {
+		return netip.Prefix{}
+	}
+	bits, _ := network.Mask.Size()
+	return netip.PrefixFrom(ipOf(network.IP), bits)
+}
+
+// gatewayRules keep a gateway in the mesh's range out of the tunnel, but only as seen from the host's addresses on its
+// link. A strict rp_filter would otherwise ignore its ARP requests. Programs still reach the peer that has its address.
+func gatewayRules(routes []route) (rules []rule) {
+	for _, r := range routes {
+		if !trust.MeshPrefix.Contains(r.via) {
+			continue
+		}
+		held, _ := netlink.AddrList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: r.link}}, netlink.FAMILY_V4) // a change prompts another look
+		for _, address := range held {
+			wanted := rule{gatewayPriority, unix.RT_TABLE_MAIN, netip.PrefixFrom(ipOf(address.IP), 32), netip.PrefixFrom(r.via, 32)}
+			if address.Flags&unix.IFA_F_NOPREFIXROUTE != 0 && prefixOf(address.IPNet).Masked() == trust.MeshPrefix {
+				continue // the mesh's own interface
+			}
+			if !slices.Contains(rules, wanted) {
+				rules = append(rules, wanted)
+			}
+		}
+	}
+	return rules
+}
+
+// keepRules makes the package's rules be those that are wanted, and returns other programs' that come first.
+func keepRules(wanted ...rule) (earlier []rule, _ error) {
+	found, err := netlink.RuleList(netlink.FAMILY_V4)
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return nil, fmt.Errorf("cannot read the routing rules: %w", err)
+	}
+	for _, f := range found {
+		r := rule{f.Priority, f.Table, prefixOf(f.Src), prefixOf(f.Dst)}
+		switch own := r == meshRule || r.priority == gatewayPriority && f.Protocol == unix.RTPROT_KERNEL && InMesh(r.to); {
+		case own && !slices.Contains(wanted, r):
+			_ = netlink.RuleDel(r.netlink()) // it does no harm if it stays
+		case !own && r.priority <= rulePriority && r.table != unix.RT_TABLE_LOCAL:
+			earlier = append(earlier, r)
+		}
+	}
+	for _, r := range wanted {
+		if err := netlink.RuleAdd(r.netlink()); err != nil && !errors.Is(err, unix.EEXIST) {
+			return nil, fmt.Errorf("cannot add a routing rule: %w", err)
+		}
+	}
+	return earlier, nil
+}
+
+// checkRouted asks the kernel about the mesh's first addresses, and about each part of it that an earlier rule may lead elsewhere.
+func (c config) checkRouted(first netip.Prefix, earlier []rule, routes []route, link int) error {
+	const enough = 64 // another VPN may have a route for each of thousands of peers
+	parts := []netip.Prefix{first}
+	for _, e := range earlier {
+		parts = append(parts, e.to)
+		for _, r := range routes {
+			if r.table == e.table && len(parts) < enough {
+				parts = append(parts, r.to)
+			}
+		}
+	}
+	for _, part := range parts {
+		if !InMesh(part) {
+			continue
+		}
+		// The host's own addresses and its networks' broadcast addresses are nobody's on the mesh.
+		for probe, n := part.Addr(), 0; n < 4 && part.Contains(probe); probe, n = probe.Next(), n+1 {
+			taken, err := netlink.RouteGet(probe.AsSlice())
+			routed := err == nil && len(taken) > 0 && (taken[0].LinkIndex == link || taken[0].Type == unix.RTN_LOCAL || taken[0].Type == unix.RTN_BROADCAST)
+			if !routed && !c.excludes(probe) {
+				if part == first {
+					part = trust.MeshPrefix
+				}
+				return fmt.Errorf("a routing rule before number %d leads %s elsewhere", rulePriority, part)
+			}
+		}
+	}
+	return nil
+}
+
+func (c config) excludes(ip netip.Addr) bool {
+	return slices.ContainsFunc(c.exclude, func(e netip.Prefix) bool { return e.Contains(ip) })
+}

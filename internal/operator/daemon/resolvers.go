@@ -1,0 +1,69 @@
+package daemon
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+)
+
+// The second file has the resolvers behind systemd's stub.
+var resolverFiles = []string{"/etc/resolv.conf", "/run/systemd/resolve/resolv.conf"}
+
+// likelySlots stands in for the size of a roster that the machine has not seen yet.
+const likelySlots = 1 << 18
+
+// hostResolvers returns the host's resolvers that lie in the mesh's range.
+func hostResolvers() (found []netip.Addr) {
+	for _, path := range resolverFiles {
+		text, _ := os.ReadFile(path) // either may be absent
+		found = append(found, resolversIn(string(text))...)
+	}
+	slices.SortFunc(found, netip.Addr.Compare)
+	return slices.Compact(found)
+}
+
+// resolvers serves the agent's loop, which must not wait for a disk.
+type resolvers struct {
+	latest  atomic.Pointer[[]netip.Addr]
+	reading atomic.Bool
+}
+
+// list returns what was last read, and has the files read again.
+func (r *resolvers) list() []netip.Addr {
+	if r.reading.CompareAndSwap(false, true) {
+		go func() {
+			defer r.reading.Store(false)
+			r.latest.Store(new(hostResolvers()))
+		}()
+	}
+	return *cmp.Or(r.latest.Load(), new([]netip.Addr))
+}
+
+func resolversIn(text string) (found []netip.Addr) {
+	for line := range strings.Lines(text) {
+		if words := strings.Fields(line); len(words) > 1 && words[0] == "nameserver" {
+			if ip, _ := netip.ParseAddr(words[1]); trust.MeshPrefix.Contains(ip) {
+				found = append(found, ip)
+			}
+		}
+	}
+	return found
+}
+
+// resolverClashes lists the resolvers that a TUN device cuts off. One among the first slots may be a machine, and meant to be.
+func (p *meshPlan) resolverClashes(resolvers []netip.Addr, slots uint32) (troubles []control.Trouble) {
+	for _, ip := range resolvers {
+		if slot, _ := trust.SlotOf(ip); p.tun != "" && p.takes(ip) && slot >= slots {
+			troubles = append(troubles, control.Trouble{Check: checkRange, Next: fmt.Sprintf("pass --exclude %s/32", ip), Detail: fmt.Sprintf(
+				"the resolver at %s lies in the mesh's range, %s, so the mesh cuts this host off from it", ip, trust.MeshPrefix)})
+		}
+	}
+	return troubles
+}
