@@ -61,7 +61,7 @@ func TestASlowPathStaysKnownAsSlowWhileItCarriesTraffic(t *testing.T) {
 	b.Peer.RoundTrip = roundTrip
 	tunneltest.Contact(a.End, b.End)
 	exchange(a, b)
-	for began := time.Now(); time.Since(began) < 27*time.Second; time.Sleep(250 * time.Millisecond) {
+	for began := time.Now(); time.Since(began) < 27*time.Second; time.Sleep(2500 * time.Millisecond) {
 		if a.send(b, "one way"); time.Since(began) < 15*time.Second {
 			for len(a.silent) > 0 { // the handshake's
 				<-a.silent

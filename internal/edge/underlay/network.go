@@ -23,7 +23,7 @@ type Network struct{ sockets.OS }
 // Dial implements sockets.Network.
 func (n Network) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
 	name, port, _ := net.SplitHostPort(address)
-	found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", name)
+	found, err := sockets.Resolve(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -86,7 +86,7 @@ func keepRules(wanted ...rule) (earlier []rule, _ error) {
 // checkRouted asks the kernel about the mesh's first addresses, and about each part of it that an earlier rule may lead elsewhere.
 func (c config) checkRouted(first netip.Prefix, earlier []rule, routes []route, link int) error {
 	const enough = 64 // another VPN may have a route for each of thousands of peers
-	parts := []netip.Prefix{first}
+	var parts []netip.Prefix
 	for _, e := range earlier {
 		parts = append(parts, e.to)
 		for _, r := range routes {
@@ -95,7 +95,7 @@ func (c config) checkRouted(first netip.Prefix, earlier []rule, routes []route, 
 			}
 		}
 	}
-	for _, part := range parts {
+	for _, part := range append(parts, first) {
 		if !InMesh(part) {
 			continue
 		}
