@@ -30,6 +30,8 @@ type reign struct {
 	hurried  bool            // the last block left routine updates out
 	pacer    node.Timer
 	posted   bool
+	dispute  dispute
+	setbacks map[string]setback // by change
 	// ignored counts the ticks for which signers that say they can vote have left a request unanswered, with nothing on their lines.
 	ignored int
 	beacon  beaconRound
@@ -40,6 +42,7 @@ func newReign(r *Replica) *reign {
 		Replica:  r,
 		roll:     sealing.NewRollCall(r.env.Entropy(), r.verifier),
 		repeater: node.NewRepeater(r.env),
+		setbacks: map[string]setback{},
 		driver:   sealing.NewDriver(r.head(), r.verifier),
 	}
 }
@@ -92,6 +95,7 @@ func (g *reign) fromSigner(id trust.SignerID, message wire.Message) bool {
 		if m.Step == sealing.StepPrepare {
 			g.suspended() // the vote may be older than a denial
 		}
+		g.noteDispute(id, &m.Reply)
 		if next := g.driver.Receive(id, &m.Reply); next != nil {
 			g.ignored = 0
 			g.call(next)
@@ -132,9 +136,10 @@ func (g *reign) tick() {
 	g.call(g.driver.Tick())
 	if err := g.driver.Rejected(); err != nil && g.ticks%ticksPerSecond == 0 {
 		g.env.Log().Warn("building the block again", "error", err)
-		g.giveUpChange(err)
+		g.setChangeAside()
 		g.startHeight()
 	}
+	g.reviewDispute()
 	g.tickBeacon()
 }
 
@@ -142,15 +147,6 @@ func (g *reign) tick() {
 func (g *reign) suspended() {
 	if g.proposal != nil && g.feed.Denials().CheckBlock(g.proposal, g.ledger.Directory()) != nil {
 		g.startHeight()
-	}
-}
-
-// giveUpChange keeps a change that signers refuse, for a denial that this replica lacks, from holding up all else.
-func (g *reign) giveUpChange(cause error) {
-	for _, e := range g.proposal.Entries {
-		if s := g.pool.byHash[e.Update.Hash()]; s != nil && e.Update.Change != nil {
-			g.refuse([]refusal{{s, cause}})
-		}
 	}
 }
 
@@ -218,7 +214,8 @@ func (g *reign) build() {
 		g.env.Fail(err)
 		return
 	}
-	k := packing{head: g.head(), denials: g.feed.Denials(), revoked: map[trust.Target]bool{}, builder: trust.NewBuilder(g.head(), directory, g.verifier)}
+	k := packing{head: g.head(), denials: g.feed.Denials(), setAside: g.setAside,
+		revoked: map[trust.Target]bool{}, builder: trust.NewBuilder(g.head(), directory, g.verifier)}
 	g.hurried = k.pack(g.pool, !g.hurried)
 	if k.builder.Len() > 0 {
 		g.refused = k.refused
@@ -245,7 +242,7 @@ func (g *reign) directory() (*trust.Directory, error) {
 // propose asks the signers at once. Raft carries the block to the followers
 // meanwhile, for a successor to propose again.
 func (g *reign) propose(proposal *trust.Proposal) {
-	g.proposal = proposal
+	g.proposal, g.dispute = proposal, dispute{}
 	g.call(g.driver.Propose(&proposal.Block))
 	g.group.Propose(codec.Encode(&proposal.Block))
 }

@@ -11,10 +11,11 @@ import (
 
 // A packing fills one block from the pool.
 type packing struct {
-	head    *trust.State
-	denials *trust.Denials
-	builder *trust.Builder
-	revoked map[trust.Target]bool // in this block
+	head     *trust.State
+	denials  *trust.Denials
+	setAside func(*trust.Update) error
+	builder  *trust.Builder
+	revoked  map[trust.Target]bool // in this block
 	// refused holds what cannot follow the updates before it in this block. That
 	// becomes true of the log only if the block is sealed.
 	refused []refusal
@@ -86,7 +87,7 @@ func (k *packing) add(u *trust.Update) error {
 	if err := u.CheckNewKeys(k.head.Authority()); err != nil {
 		return err
 	}
-	if err := k.denials.CheckUpdate(u, k.builder.Meant); err != nil {
+	if err := cmp.Or(k.denials.CheckUpdate(u, k.builder.Meant), k.setAside(u)); err != nil {
 		return err
 	}
 	outcomes, err := k.builder.AddChecked(u)
