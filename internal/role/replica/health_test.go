@@ -6,7 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/sealing"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -135,8 +139,9 @@ func TestALeaderHandsOverIfItsQuorumHoldsASignerThatDoesNotVote(t *testing.T) {
 		strike func(c *cluster)
 		limit  time.Duration
 	}{
-		"its disk hangs":      {func(c *cluster) { slowDown(c.signers[1], c.voters[1].disk, hang) }, 9 * time.Second},
-		"it says that it can": {func(c *cluster) { dropFrom[*wire.SealReply](c, c.signers[1]) }, 16 * time.Second},
+		"its disk hangs":         {func(c *cluster) { slowDown(c.signers[1], c.voters[1].disk, hang) }, 9 * time.Second},
+		"it says that it can":    {func(c *cluster) { dropFrom[*wire.SealReply](c, c.signers[1]) }, 16 * time.Second},
+		"it refuses every block": {func(c *cluster) { c.refuseAt(c.signers[1], func(*trust.Block) bool { return true }) }, 18 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(5) {
@@ -175,5 +180,36 @@ func TestALeaderWithAWrongClockDatesBlocksAndBeaconsByTheSigners(t *testing.T) {
 		if off := c.signers[1].Env().Now().Sub(time.UnixMilli(int64(c.head().Header.Time))).Abs(); off > time.Second {
 			t.Fatalf("a leader that is off by %v dated a block %v wrong", skew, off)
 		}
+	}
+}
+
+// refuseAt makes a signer find some blocks invalid.
+func (c *cluster) refuseAt(signer *sim.Node, refuses func(*trust.Block) bool) {
+	c.Intercept = func(_, to *sim.Node, message wire.Message) bool {
+		if m, is := message.(*wire.SealRequest); is && to == signer && m.Step == sealing.StepPrepare && refuses(m.Block) {
+			m.Block.Body = nil
+		}
+		return true
+	}
+}
+
+func TestAChangeThatOneNeededSignerRefusesHoldsUpNothingElse(t *testing.T) {
+	for name, lose := range map[string]func(*sim.Node){"another is down": (*sim.Node).Crash, "another is frozen": (*sim.Node).Pause} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, shape{replicas: 3, machines: 2})
+			lose(c.signers[0])
+			c.refuseAt(c.signers[1], func(b *trust.Block) bool {
+				return slices.ContainsFunc(trusttest.Must(b.Entries()), func(e trust.Entry) bool { return e.Update.Change != nil })
+			})
+			change := c.network.Change(func(change *trust.Change) { change.Authority.Coordinators[0].Address = "127.0.9.9:7400" })
+			var insist func()
+			insist = func() { // as its approvers do
+				c.client.Submit(&change, func(client.Receipt, error) { c.After(250*time.Millisecond, insist) })
+			}
+			insist()
+			c.Run(time.Second)
+			c.save(5*time.Second, c.revocation(2))
+			c.save(5*time.Second, c.rotation())
+		})
 	}
 }
