@@ -55,7 +55,10 @@ var mutants = []struct {
 	{"signer votes without a roll call", simulation, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "if !ok {", "if _ = ok; false {"}}},
 	{"restored signers vouch for each other", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "nonce, v.Ready())", "nonce, true)"}}},
 	{"no machine is asked", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", " && machinesAgree()", ""}}},
-	{"leader leads without a roll call", simulation, "P2 after the coordinator's loss", []edit{{"role/replica/leader.go", "g.roll.Result(g.head())", "sealing.Standing{}, true"}}},
+	{"leader leads without a roll call", simulation, "P2 after the coordinator's loss", []edit{
+		{"role/replica/leader.go", "g.roll.Result(g.head())", "sealing.Standing{}, true"},
+		{"core/sealing/driver.go", "!d.learn(&standing)", "true"}, // nor does it heed the reports that come later
+	}},
 	{"replica rejoins its old group", guard{"role/replica/group", "TestRestartedReplicaNeverRejoins", nil}, "--- FAIL", []edit{{"role/replica/group/founding.go", "slices.Contains(members, wire.Member{Key: g.cfg.Key, Boot: g.boot})", "true"}}},
 	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"role/replica/group/raft.go", "inc.held[0].height <= height", "true"}}},
 	{"live peers not rechecked", simulation, "P1: |V2: ", []edit{{"role/agent/peers.go", "p.pass, err = v.verdict(p.Credential, p.pass); err == nil", "err == nil"}}},
@@ -65,7 +68,7 @@ var mutants = []struct {
 	{"any secret disables", simulation, "P5: ", []edit{{"core/trust/denial.go", "!slices.Contains(a.Disablements, d.Secret.Hash())", "false"}}},
 
 	{"a head without pages parts peers", wideSeeds, "V2 and V5: |P6: ", []edit{{"role/agent/view.go", "v.head.At(slot).Height() >= v.floor", "v.head.Known.Knows(slot)"}}},
-	{"an older page replaces a newer", wideSeeds, "V2: |V5: .* knew to be out", []edit{{"core/trust/evidence.go", "layers = slices.Insert(layers, at, *bare)", "layers, at = []Sight{*bare, layers[len(layers)-1]}, 0"}}},
+	{"an older page replaces a newer", directed("V[245]"), "V2: |V5: .* knew to be out", []edit{{"core/trust/evidence.go", "layers = slices.Insert(layers, at, *bare)", "layers, at = []Sight{*bare, layers[len(layers)-1]}, 0"}}},
 	{"live peers' pages not asked for", directed("V3TheLive"), "V3: ", []edit{{"role/agent/evidence.go", "slots = append(slots, p.Credential.Slot)", "_ = p"}}},
 	{"a contact waits for no page", directed("V3ANewContact"), "V3: .* did not wait", []edit{{"role/agent/contact.go", "err == nil && !a.head.Known.Knows(credential.Slot)", "false"}}},
 	{"entries count below the pin and the admission", directed("V4"), "V4: ", []edit{
