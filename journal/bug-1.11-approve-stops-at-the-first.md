@@ -6,6 +6,6 @@
 
 **Cause.** Each proposal was approved and awaited before the next was read.
 
-**Fix.** `approve`, `proposal import` and `proposal wait` act on all, and then wait. It costs nothing.
+**Fix.** `revoke`, `approve`, `proposal import` and `proposal wait` act on all, and then wait. It costs nothing.
 
-**Tests.** `TestScripts/approve_several_without_replicas`. From outside: `approve-stops-at-first-unsealed`.
+**Tests.** `TestScripts/approve_several_without_replicas`, `TestEveryBatchIsApprovedThoughTheFirstCannotBeSealed`. From outside: `approve-stops-at-first-unsealed`.

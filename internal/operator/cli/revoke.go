@@ -262,9 +262,7 @@ func (a *app) setAsideOvertaken(client *control.Client, r *revocation) error {
 }
 
 func (a *app) revokeAlone(client *control.Client, machines []control.Machine) (control.Receipt, error) {
-	slow := time.AfterFunc(slowSeal, func() {
-		a.note("Not sealed yet. Its denial has left this signer, and machines enforce that as soon as they hear it.")
-	})
+	slow := time.AfterFunc(slowSeal, func() { a.noteUnsealed(client) })
 	defer slow.Stop()
 	receipt, err := call(a, client, control.RevokeRoute, targetsOf(machines))
 	if control.Is(err, control.Unavailable) {
@@ -273,8 +271,7 @@ func (a *app) revokeAlone(client *control.Client, machines []control.Machine) (c
 			now, _ = call(a, client, control.ResolveRoute, []string{machines[0].MeshIP.String()})
 		}
 		if len(now) == 1 && now[0].Machine != nil && now[0].Machine.State == control.StateBlocked {
-			err = control.Errorf(control.Unavailable, "the revocation is spreading as a denial, but is not sealed yet").
-				WithHint("the signer keeps trying; `meshlock doctor` says what is holding it up")
+			err = a.unsealed(client, "the revocation is spreading as a denial, but is not sealed yet")
 		} else if len(now) == 1 && now[0].Machine != nil && now[0].Machine.State == control.StateRevoked {
 			err = unsaved("the revocation")
 		}

@@ -104,3 +104,19 @@ func TestASignerDiscardsAnApprovalThatItGaveOnlyInAFile(t *testing.T) {
 		t.Fatalf("it counts %d approvals", len(review.Proposal.Approvals))
 	}
 }
+
+func TestASignerKnowsWhetherItsDenialHasReachedAnyone(t *testing.T) {
+	c := newCluster(t, 4)
+	s, targets := c.signers[0], c.enrol(0, 1)
+	c.dropRevocations()
+	c.world.Isolate(s.node) // its links still look alive
+	c.revoke(0, targets...)
+	for _, when := range []string{"once it is cut off", "after a restart"} {
+		if c.world.Run(time.Second); s.Feed().Shared() {
+			t.Fatalf("%s, it says that others have the denial", when)
+		}
+		s.node.Restart()
+	}
+	c.world.Heal()
+	c.await("the word of another", s.Feed().Shared)
+}
