@@ -8,58 +8,37 @@ package main
 
 import (
 	"fmt"
-	"log"
 	"os"
 	"strconv"
-	"strings"
 	"time"
 
+	"meshlock/e2e/outside/trust/stolen"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/home"
-	"meshlock/internal/edge/host"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		log.Fatal(err)
-	}
-	return value
-}
-
-type handler struct{ closed bool }
-
-func (*handler) Opened(node.Link)                 {}
-func (*handler) Received(node.Link, wire.Message) {}
-func (h *handler) Closed(node.Link, error)        { h.closed = true }
-
 func main() {
-	dir, address, rate := home.Dir(os.Args[1]), os.Args[2], must(strconv.ParseFloat(os.Args[3], 64))
-	keys, genesis := must(dir.SignerKeys("")), must(dir.Genesis())
-	id, _ := genesis.Summary.Authority.Find(keys.Signing.Public())
+	key, address, rate := stolen.KeyIn(os.Args[1]), os.Args[2], stolen.Must(strconv.ParseFloat(os.Args[3], 64))
 	var targets []trust.Target
 	for _, text := range os.Args[4:] {
-		parts := strings.Split(text, "/")
-		t := trust.Target{Slot: uint32(must(strconv.Atoi(parts[1]))), Admitted: uint64(must(strconv.Atoi(parts[2])))}
-		must(0, t.Identity.UnmarshalText([]byte(parts[0])))
-		targets = append(targets, t)
+		targets = append(targets, stolen.Target(text))
 	}
 	if targets == nil {
 		targets = []trust.Target{{Identity: trust.PublicKey{1}, Slot: 999, Admitted: 1 << 40}}
 	}
-	h := must(host.New(host.Config{Key: trust.NewKey([32]byte{7})}))
+	h := stolen.Host()
 	var link node.Link
-	events, began, sent := &handler{closed: true}, time.Now(), 0
+	events, began, sent := &stolen.Handler{Ended: true}, time.Now(), 0
 	for tick := 1; ; tick++ {
 		time.Sleep(2 * time.Millisecond)
-		must(0, h.Do(func() {
-			if events.closed {
-				events = new(handler)
+		stolen.Must(0, h.Do(func() {
+			if events.Ended {
+				events = new(stolen.Handler)
 				link = h.Dial(address, trust.PublicKey{}, events)
 			}
 			for ; float64(sent) < rate*time.Since(began).Seconds() && link.Backlog() < 1<<20; sent++ {
-				node.Send(link, wire.Deny(trust.NewDenial(genesis.Header.Hash(), id, keys.Signing, targets[sent%len(targets)], 1<<40-uint64(sent))))
+				node.Send(link, wire.Deny(key.Deny(0, targets[sent%len(targets)], 1<<40-uint64(sent))))
 			}
 		}))
 		if tick%5000 == 0 {
