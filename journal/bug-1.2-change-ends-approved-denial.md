@@ -10,14 +10,14 @@
 The leader asks it before it packs a change and before it counts a prepare, and each signer before it votes. It is no validity rule, so sealed logs stay readable.
 
 A thief gains nothing by it. Its lone denials hold back only its own retirement and a cut in the budget, never its removal as stolen, and other updates pass a change that waits.
-A retiring key cannot seal its own denials, so the retirement's approvers do that unasked. Each node counts those up to the key's budget, and the rest hold nothing back.
+A retiring key cannot seal its own denials, so its heir and the others do that unasked. Each node counts those up to the key's budget, and the rest hold nothing back.
 
 No guard sees a denial that comes after a quorum has prepared the change. Signers that had it in force while they voted approve it again once it has lapsed.
 Two cases have no fix, since they look the same as an attack. A lone denial that first arrives after its signer's retirement is what a retired key would sign with an old date.
 And four approvals that arrive after the policy asks for five are what four stolen keys would sign. Both raise `lapsed`.
 
-Cost: a change waits a block or two for open denials. A cut in the budget waits for an issuer that is down, until the command is repeated. A leader of 0.7.0 proposes such
-a change again and again while upgraded signers refuse it; they stop submitting it, so upgrade the replicas first.
+Cost: a change waits a block or two for open denials. A cut in the budget waits for an issuer that is down, until the command is repeated.
+The first version brought five bugs of its own, 1.15 to 1.19.
 
 **Tests.** `TestD6NoChangeUndoesWhatMachinesEnforce` races denials against changes and recoveries in the simulation: 0.7.0 fails 9 of its 40 seeds.
 `TestD6AChangeThatTheGuardAllowsLetsNobodyBackIn`, `TestS4AThiefHoldsBackNeitherItsRemovalNorItsRetirementBeyondItsBudget`, `TestSignersVoteForNoChangeThatEndsADenialWhichTheCoordinatorIgnores`,

@@ -255,6 +255,9 @@ func (p *Proposal) checkNames(v *trust.Verifier) error {
 		if int(k.Voucher) >= len(signers) || !v.Verify(signers[k.Voucher].SigningKey, k.VouchStatement(network), k.Vouch) {
 			return fmt.Errorf("the name of machine %s: %w", k.Identity, trust.ErrBadSignature)
 		}
+		if i < p.kept() && !p.Change.Revouches[i].Verifies(v, network, &p.Change.Authority, k) {
+			return fmt.Errorf("the new vouch for machine %s: %w", k.Identity, trust.ErrBadSignature)
+		}
 	}
 	return nil
 }

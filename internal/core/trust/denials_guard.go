@@ -55,8 +55,13 @@ func (set *Denials) CheckChange(change *Change, roll Roll) error {
 }
 
 // holdsBack leaves out what other nodes cannot know, and what a retiring signer has signed beyond what it is owed.
+// If that signer has overspent, nodes may differ in what it is owed, so none of its denials counts.
 func (set *Denials) holdsBack(k *known, change *Change) bool {
-	return !k.onlyStored() && set.atStake(k, change) && (!k.lone() || !set.Suspends(k.Signer) || slices.Contains(set.owed[k.Signer], k.Targets[0]))
+	if k.onlyStored() || !set.atStake(k, change) {
+		return false
+	}
+	return !k.lone() || !set.Suspends(k.Signer) ||
+		len(set.queues[k.Signer]) <= set.head.Budget(k.Signer) && slices.Contains(set.owed[k.Signer], k.Targets[0])
 }
 
 // atStake reports whether a change may end a revocation that is in force. A stolen signer's are meant to end.
@@ -85,14 +90,24 @@ func (set *Denials) AtStake(change *Change) []Target {
 	return set.machines(func(k *known, _ Target) bool { return set.atStake(k, change) })
 }
 
-// undoes reports whether a change ends the approvals of an open removal, and is not as strict.
+// undoes reports whether a change ends the approvals of an open removal and of each as strict, and is not so itself.
 // A theft never waits for a retirement, which shuts out nobody.
 func (set *Denials) undoes(change *Change, r *known) bool {
 	theft := func(_ SignerID, h *HandOver) bool { return h.Stolen }
 	if (&Denial{Change: change}).asksFor(set.head, theft) && !r.asksFor(set.head, theft) {
 		return false
 	}
-	return !set.fulfils(change, r) && r.CheckSigners(&change.Authority) != nil
+	survives := func(twin *known) bool {
+		return twin.CheckSigners(&change.Authority) == nil && (twin == r || set.fulfils(twin.Change, r) &&
+			!slices.ContainsFunc(twin.Change.Revouches, func(kept Revouch) bool { return !r.Change.Keeps(kept.Machine) }))
+	}
+	return !set.fulfils(change, r) && !slices.ContainsFunc(set.removals, survives)
+}
+
+// Undoes reports whether a change has to wait for a removal, or for approvals of it that will still count.
+func (set *Denials) Undoes(change *Change, removal *Denial) bool {
+	r := set.byID[removal.ID()]
+	return set.inForce(r) && set.undoes(change, r)
 }
 
 func (set *Denials) fulfils(change *Change, r *known) bool {
@@ -129,15 +144,23 @@ func (set *Denials) noteOwed(id SignerID) {
 func (set *Denials) Ended() []*Denial { return set.ended }
 
 func (set *Denials) noteEnded(inForce []*Denial, last *Sight) {
+	ranks := map[SignerID]int{}
 	for _, d := range inForce {
+		rank := ranks[d.Signer]
+		if d.lone() {
+			ranks[d.Signer]++
+		}
 		if id := d.ID(); set.Enforces(id) || d.onlyStored() || set.settled(d) || set.byID[id] == nil {
 			continue
 		}
-		spentNothing := func(id SignerID) bool {
-			return set.head.Summary.Tallies[id].Sequences[SequenceControl] == last.Summary.Tallies[id].Sequences[SequenceControl]
-		}
-		if !d.lone() || set.head.Authority().Active(d.Signer) != nil && spentNothing(d.Signer) {
+		if !d.lone() || set.cutOut(d.Signer, rank, last) {
 			set.ended = append(set.ended, d)
 		}
 	}
+}
+
+// cutOut reports whether a cut in the budget has left no room for the denial that had a rank, by no doing of its signer's.
+func (set *Denials) cutOut(id SignerID, rank int, last *Sight) bool {
+	return set.head.Authority().Active(id) != nil && rank >= set.head.Budget(id) &&
+		set.head.Summary.Tallies[id].Sequences[SequenceControl] == last.Summary.Tallies[id].Sequences[SequenceControl]
 }

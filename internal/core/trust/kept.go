@@ -67,3 +67,9 @@ func (set *Denials) repeats(r *known, id SignerID) bool {
 		return other.Change.Authority.Epoch < r.Change.Authority.Epoch && other.Removes(id) != nil && *other.Removes(id) == *r.Removes(id)
 	})
 }
+
+// Verifies reports whether a re-vouch is a current signer's, for a credential.
+func (r *Revouch) Verifies(v *Verifier, network Hash, a *Authority, k *Credential) bool {
+	voucher := a.Active(r.Voucher)
+	return voucher != nil && v.Verify(voucher.SigningKey, k.VouchStatement(network), r.Vouch)
+}

@@ -21,6 +21,15 @@ func (s *Signer) Disable(secret trust.Secret) error {
 	return s.feed.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: secret})
 }
 
+// Inherit takes the denials of the process's last signer, which may be nil. Its disk may have taken none of them.
+func (s *Signer) Inherit(last *Signer) {
+	if last != nil {
+		for _, d := range last.Denials().Open() {
+			_ = s.feed.Deny(d) // one that a lower head cannot judge is on other nodes too
+		}
+	}
+}
+
 // dateDenials signs again those of its own that 0.6.0 left in force, since no node takes them as they are.
 // Their epoch is unknown, and every start must give the same bytes.
 func (s *Signer) dateDenials() error {
@@ -76,7 +85,7 @@ func (s *Signer) dateNotices() {
 	carried := slices.ContainsFunc(s.Denials().All(), func(d *trust.Denial) bool { return d.Kind == trust.DenyCarried })
 	if _, err := s.disk.Get([]byte(noticesKey)); carried && (errors.Is(err, kv.ErrNotFound) || s.cfg.Past.Restored) {
 		height := s.state().Height()
-		if s.cfg.Past.Restored {
+		if s.cfg.Past.Restored || len(s.cfg.Past.Replicas) > 0 { // its directory has seen a later store
 			height = math.MaxUint64
 		}
 		var batch kv.Batch

@@ -37,6 +37,7 @@ type docket struct {
 	// arrivals holds the order in which proposals came to each other signer, as it last said.
 	arrivals map[trust.SignerID][]wire.Holding
 	renewals renewals
+	stubborn stubborn
 }
 
 // A held proposal is verified, and has at least one approval unless it is discarded.
@@ -131,7 +132,7 @@ func (dk *docket) dropPardons() error {
 }
 
 func (s *Signer) loadProposals() (err error) {
-	s.arrivals = map[trust.SignerID][]wire.Holding{}
+	s.arrivals, s.renewals.verified = map[trust.SignerID][]wire.Holding{}, map[trust.Revouch]bool{}
 	if s.proposals, err = loadRows[held](s.disk, proposalPrefix); err != nil {
 		return err
 	}
@@ -142,6 +143,7 @@ func (s *Signer) loadProposals() (err error) {
 	}
 	s.proposals = slices.DeleteFunc(s.proposals, (*held).abandoned)
 	s.env.Post(s.settleProposals)
+	s.env.After(stubbornCheck, s.watchStubborn)
 	s.discountHeld()
 	return nil
 }
@@ -282,6 +284,9 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 		s.recovering.backed = h.digest
 	}
 	s.env.Post(s.followRecovery)
+	if h.Change != nil && h.Missing() == 0 && len(s.Denials().Removals()) > 0 {
+		s.env.Post(s.renewRemovals) // it may be waiting for one
+	}
 	enactErr := s.enact(h)
 	if changed && slices.Contains(s.proposals, h) {
 		s.saveProposal(h)
@@ -396,7 +401,7 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 		s.saveProposal(h)
 		s.standBy(h)
 		s.followRecovery()
-		if known == nil && h.Change != nil {
+		if len(s.Denials().Removals()) > 0 {
 			s.env.Post(s.renewRemovals)
 		}
 	}

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"slices"
 
 	"meshlock/internal/core/proposal"
@@ -16,6 +17,7 @@ type renewals struct {
 	votedIn uint32
 	// witnessed are removals that were in force here until a change ended their approvals.
 	witnessed []*trust.Denial
+	verified  map[trust.Revouch]bool
 }
 
 // renewRemovals follows each head, and each denial or proposal that bears on a removal.
@@ -31,6 +33,7 @@ func (s *Signer) renewRemovals() {
 	}
 	if len(s.Denials().Removals()) == 0 {
 		s.renewals.witnessed = nil
+		clear(s.renewals.verified)
 		return
 	}
 	for id := range trust.SignerID(len(s.state().Authority().Signers)) {
@@ -59,10 +62,8 @@ func (s *Signer) renewEnded(own trust.SignerID) {
 
 func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
 	state, asked := s.state(), d.Removes(id)
-	backed, kept := s.backs(own, id, d), s.Denials().StillKept(d, id, s.ledger.Directory().Meant)
-	if backed {
-		s.revokeOwed(id)
-	}
+	backed, kept := s.backs(own, id, d), s.stillKept(id, d)
+	s.revokeOwed(own, id, asked.Heir)
 	switch next := state.Authority().Epoch + 1; {
 	case d.Change.Authority.Epoch > next:
 		return nil
@@ -71,7 +72,7 @@ func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
 			return s.handOverAgain(own, id, d, kept)
 		}
 	case d.Change.Authority.Epoch == next && len(kept) == len(d.Change.Revouches):
-		return s.adoptRemoval(d)
+		return s.pursueRemoval(own, d)
 	case backed:
 		// A hand-over and its re-vouches name no epoch.
 		change := &trust.Change{Authority: state.Authority().Next(), Revouches: kept}
@@ -86,14 +87,37 @@ func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
 	return nil
 }
 
-// backs reports whether this signer stands for a removal: it approved one as strict, or saw it in force when an approver could not stay.
+// stillKept also leaves out a machine whose new vouch is forged, for the log would never take that.
+func (s *Signer) stillKept(id trust.SignerID, d *trust.Denial) []trust.Revouch {
+	directory := s.ledger.Directory()
+	return slices.DeleteFunc(s.Denials().StillKept(d, id, directory.Meant), func(r trust.Revouch) bool {
+		k := directory.Target(r.Machine)
+		if k != nil && !s.renewals.verified[r] && r.Verifies(s.verifier, s.state().Network, &d.Change.Authority, k) {
+			s.renewals.verified[r] = true
+		}
+		return k != nil && !s.renewals.verified[r]
+	})
+}
+
+// backs reports whether this signer stands for a removal: it approved one as strict, or has had it in force
+// when a change was to end it, or an approver to go.
 func (s *Signer) backs(own, id trust.SignerID, d *trust.Denial) bool {
 	asStrict := func(other *trust.Denial) bool {
 		return other.Unmet(id, &s.state().Sight).Covers(d.Removes(id)) && s.approvedDenial(own, other)
 	}
-	leaves := func(v trust.Vote) bool { return v.Signer != id && s.Denials().Suspends(v.Signer) }
-	return slices.ContainsFunc(s.Denials().Removals(), asStrict) || !s.Denials().Suspends(own) &&
-		(slices.Contains(s.renewals.witnessed, d) || s.Denials().Enforces(d.ID()) && slices.ContainsFunc(d.Approvals, leaves))
+	return slices.ContainsFunc(s.Denials().Removals(), asStrict) ||
+		!s.Denials().Suspends(own) && (slices.Contains(s.renewals.witnessed, d) || len(s.heldBackBy(d)) > 0 ||
+			s.Denials().Enforces(d.ID()) && slices.ContainsFunc(d.Approvals, func(v trust.Vote) bool { return s.Denials().Suspends(v.Signer) }))
+}
+
+// heldBackBy returns the authorities of the approved changes that a removal holds back.
+func (dk *docket) heldBackBy(d *trust.Denial) (next []*trust.Authority) {
+	for _, h := range dk.proposals {
+		if h.Change != nil && h.Missing() == 0 && !h.discarded && dk.Denials().Undoes(h.Change, d) {
+			next = append(next, &h.Change.Authority)
+		}
+	}
+	return next
 }
 
 func (dk *docket) approvedDenial(own trust.SignerID, d *trust.Denial) bool {
@@ -101,12 +125,17 @@ func (dk *docket) approvedDenial(own trust.SignerID, d *trust.Denial) bool {
 	return i >= 0 && dk.verifier.Verify(dk.cfg.Signing.Public(), d.Statement(dk.state().Network), d.Approvals[i].Signature)
 }
 
-// revokeOwed stands in for a retiring signer, which may no longer seal its own denials.
-func (s *Signer) revokeOwed(id trust.SignerID) {
+// revokeOwed stands in for a retiring signer, which may no longer seal its own denials. The heir
+// chooses and the others follow, or a thief who shows each signer other denials would exceed its budget.
+func (s *Signer) revokeOwed(own, id, heir trust.SignerID) {
 	for _, target := range s.Denials().Owed(id) {
 		target = s.asLogged(target)
 		approved := func(d *trust.Denial) bool { return d.Kind == trust.DenyApproved && slices.Contains(d.Targets, target) }
-		if s.stillIn(target) && s.Denials().Blocks(target) && !slices.ContainsFunc(s.Denials().Open(), approved) {
+		chosen := func(h *held) bool {
+			return h.Kind == proposal.KindRevoke && len(h.Machines) == 1 && h.Machines[0].Target() == target && h.approvedBy(heir)
+		}
+		if s.stillIn(target) && s.Denials().Blocks(target) && (own == heir || slices.ContainsFunc(s.proposals, chosen)) &&
+			!slices.ContainsFunc(s.Denials().Open(), approved) {
 			s.approveRevocation([]trust.Target{target})
 		}
 	}
@@ -127,19 +156,38 @@ func (s *Signer) approveRevocation(targets []trust.Target) {
 	}
 }
 
-// adoptRemoval takes up an approved removal whose proposal went with the disks that held it.
-func (s *Signer) adoptRemoval(d *trust.Denial) error {
-	statement := d.Statement(s.state().Network)
-	holds := func(h *held) bool {
-		return slices.Equal(h.Statements()[0], statement) && (h.discarded || h.Missing() == 0)
-	}
-	if !s.Denials().Enforces(d.ID()) || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.Change != nil && holds(h) }) {
+// pursueRemoval takes up an approved removal whose proposal went with the disks that held it. One that cannot be sealed
+// yet must hold no other change back, so it goes out again with approvals that will still count after that.
+func (s *Signer) pursueRemoval(own trust.SignerID, d *trust.Denial) error {
+	if !s.Denials().Enforces(d.ID()) {
 		return nil
 	}
-	p, err := s.proposalOf(d.Change)
-	if err == nil {
-		p.Approvals = approvalsOf(d.Approvals)
-		s.receiveProposal(p)
+	statement := d.Statement(s.state().Network)
+	at := slices.IndexFunc(s.proposals, func(h *held) bool {
+		return h.Change != nil && (h.discarded || h.Missing() == 0) && slices.Equal(h.Statements()[0], statement)
+	})
+	if at < 0 {
+		p, err := s.proposalOf(d.Change)
+		if err == nil {
+			p.Approvals = approvalsOf(d.Approvals)
+			s.receiveProposal(p)
+		}
+		return err
+	}
+	h := s.proposals[at]
+	if h.discarded || len(s.heldBackBy(d)) == 0 || s.heldBack(h) == nil {
+		return nil
+	}
+	var err error
+	if !s.Denials().Suspends(own) {
+		err = s.approveUnasked(h.copy())
+	}
+	for _, next := range s.heldBackBy(d) {
+		twin := &trust.Denial{Kind: trust.DenyRemoval, Change: d.Change}
+		twin.Approvals = slices.DeleteFunc(h.Votes(0), func(v trust.Vote) bool { return next.Active(v.Signer) == nil })
+		if twin.CheckSigners(next) == nil && twin.CheckSigners(s.state().Authority()) == nil {
+			err = errors.Join(err, s.feed.Deny(twin))
+		}
 	}
 	return err
 }

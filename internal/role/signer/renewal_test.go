@@ -264,3 +264,14 @@ func TestARetiredSignerGetsTheReceiptOfItsRetirement(t *testing.T) {
 	c.signers[0].AwaitSaved(receipt.Head.Height, func(err error) { saved.done(struct{}{}, err) })
 	saved.must()
 }
+
+func TestARetirementDoesNotWaitForAnApproverThatHasGoneDown(t *testing.T) {
+	c := newCluster(t, 7)
+	targets := c.enrol(2, 1)
+	p := c.approve(c.propose(1, retire("signer-0")).must(), 2)
+	c.denyAndDie(targets...)
+	c.signers[2].node.Crash()
+	if c.submit(3, c.approve(p, 3)).must(); c.head().Holds(targets[0]) {
+		t.Fatal("the machine is back in")
+	}
+}

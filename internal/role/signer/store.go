@@ -26,6 +26,7 @@ const (
 	timedPrefix    = "Sq" // by the other signers' time, then height: vouches from that height had come
 	timedKey       = "Sh" // the height up to which vouches have those rows
 	noticesKey     = "Sn" // the height at which it first held notices of 0.5.0
+	newerPrefix    = "Sy" // by key: a replica that gives a refused change up
 	// "Si" is taken by rows that nothing reads.
 
 	retractionPrefix = "Sr" // by signer: the approvals that it has taken back
