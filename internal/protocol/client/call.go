@@ -159,6 +159,7 @@ func (call *Call) unlinked(r *replica, cause error) {
 }
 
 func (call *Call) answered(r *replica, reply wire.Reply) {
+	call.client.repeater.Answered(r.link, call.frame)
 	if pushback, ok := reply.(*wire.Pushback); ok {
 		// Replicas share their load, so the next is asked in its turn and no sooner.
 		call.problem = fmt.Errorf("replica at %s asks to wait: %q", r.Address, pushback.Reason)

@@ -58,6 +58,13 @@ func (r *Repeater) SendWrapped(link Link, frame wire.Frame, body []byte) {
 	}
 }
 
+// Answered says that a frame has arrived, so the next copy need not wait.
+func (r *Repeater) Answered(link Link, frame wire.Frame) {
+	if len(frame) > smallFrame {
+		delete(r.copies, content{link, maphash.Bytes(r.seed, frame)})
+	}
+}
+
 func (r *Repeater) due(link Link, frame wire.Frame, body []byte) bool {
 	now, key, hash := r.env.Uptime(), content{link, maphash.Bytes(r.seed, body)}, maphash.Bytes(r.seed, frame)
 	if now-r.swept > lastRest {

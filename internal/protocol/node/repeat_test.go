@@ -39,6 +39,13 @@ func TestARepeatWaitsForTheLastCopyAndThenComes(t *testing.T) {
 			}
 			repeatUntil(1)
 			repeatUntil(2)
+			for range 2 {
+				repeater.Answered(link, frame)
+				repeater.Send(link, frame)
+			}
+			if w.Run(time.Minute); got.frames != 4 {
+				t.Fatalf("%d bytes at %d a second: a copy waited for one that was answered", size, bytesPerSecond)
+			}
 		}
 	}
 }

@@ -172,6 +172,9 @@ func (l *links) tick() {
 			c.send(&wire.Ping{}) // to one that does not know this replica, and sends it no heartbeats
 		}
 	}
+	if l.r.ticks%twinWarningTicks == 0 && l.twins() != nil {
+		l.r.env.Log().Warn("a second host runs a replica's key, and is not heard: stop it", "hosts", l.twins())
+	}
 	l.dial()
 }
 

@@ -9,8 +9,11 @@ import (
 // Two hosts may run one replica's key, as when the old host of a moved replica boots again. They are told apart
 // by their boot numbers. Only one is heard: the one at the replica's address or, until a dial has shown which that is, the first.
 
-// twinTicks is the silence after which a run gives way to another of its key.
-const twinTicks = 6
+const (
+	// twinTicks is the silence after which a run gives way to another of its key.
+	twinTicks        = 6
+	twinWarningTicks = 60 * ticksPerSecond
+)
 
 // linkTo returns the latest link of a signer, or of the run of a replica that is heard, or nil.
 func (l *links) linkTo(key trust.PublicKey) *conn {
