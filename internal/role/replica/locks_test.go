@@ -73,9 +73,13 @@ func TestALockThatNoRollCallShowedIsFoundWhileTheLogIsQuiet(t *testing.T) {
 	height := c.head().Height()
 	c.lock(c.rotation(), c.signers[0])
 	c.restartReplicas()
-	dropFrom[*wire.RollReport](c, c.signers[0])
+	c.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		_, report := m.(*wire.RollReport)
+		return !report || from != c.signers[0] || c.leader() != nil && to != c.leader().Node
+	}
+	c.signers[1].Distance = 10 * time.Millisecond // so the lock is heard before a quorum
 	c.Run(3 * time.Second)
-	if _, err := c.confirm(c.leader()); err != nil || c.head().Height() != height {
+	if _, err := c.confirm(c.followers()[0]); err != nil || c.head().Height() != height {
 		t.Fatalf("at height %d after %d: %v", c.head().Height(), height, err)
 	}
 	c.Intercept = nil

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -117,4 +119,23 @@ func TestReplicasOnThinLinesKeepTheirLeaderThroughALargeBlock(t *testing.T) {
 	if c.Run(20 * time.Second); leader.Status().Elections != elections || copies > 2 {
 		t.Fatalf("%d elections, and Raft sent %d copies", leader.Status().Elections-elections, copies)
 	}
+}
+
+func TestASignersLinkLivesWhileOneFrameTakesLong(t *testing.T) {
+	c := newCluster(t, shape{replicas: 1, machines: 1})
+	c.signers[0].Crash()
+	slow := &probe{}
+	c.Add("slow", netip.AddrPort{}, c.signers[0].Key, func(env node.Env) error {
+		slow.Link = env.Dial(c.replicas[0].Address().String(), c.replicas[0].Key, slow)
+		return nil
+	}).Uplink = &sim.Uplink{BytesPerSecond: megabit / 5}
+	c.Run(time.Second)
+	node.Send(slow, &wire.Mail{Body: make([]byte, 3*megabit)})
+	node.Send(slow, &wire.Ping{})
+	c.await(20*time.Second, "the echo", func() bool {
+		if slow.Silence() > 2*time.Second || c.replicas[0].Status().Votes < 4 {
+			t.Fatalf("after %v the replica is silent, or does not count the signer", c.Elapsed())
+		}
+		return len(received[*wire.Ping](slow)) > 0
+	})
 }

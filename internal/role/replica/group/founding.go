@@ -35,7 +35,7 @@ func (g *Group) heard(p *peer, presence *wire.Presence) {
 	p.Presence, p.alive = *presence, silenceTicks
 	switch {
 	case presence.Incarnation.Compare(g.highest) > 0 && g.mayJoin(presence.Members):
-		g.join(presence.Incarnation, presence.Members, presence.Height)
+		g.join(presence.Incarnation, presence.Members)
 		g.expectLeader() // its founder is standing for election
 	case g.Leading() && g.outgrown():
 		g.found()
@@ -75,7 +75,7 @@ func (g *Group) found() {
 	for i, key := range g.keys {
 		members[i] = wire.Member{Key: key, Boot: g.bootOf(key)}
 	}
-	g.join(id, members, g.height)
+	g.join(id, members)
 	g.campaign()
 }
 
@@ -99,8 +99,8 @@ func (g *Group) bootOf(key trust.PublicKey) uint64 {
 	return p.Boot
 }
 
-func (g *Group) join(id wire.IncarnationID, members []wire.Member, height uint64) {
-	g.highest, g.joinedAt, g.election.stood = id, height, 0
+func (g *Group) join(id wire.IncarnationID, members []wire.Member) {
+	g.highest, g.election.stood = id, 0
 	g.current = newIncarnation(id, members, g.raftID(g.cfg.Key))
 	g.reportLeader()
 	g.announce()

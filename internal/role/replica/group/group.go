@@ -56,7 +56,6 @@ type Group struct {
 	reported leadership
 	flushing bool // a flush is posted
 	durable  uint64
-	joinedAt uint64 // the height of the replica that let it into the incarnation
 }
 
 // A peer is another replica, as it last described itself.
@@ -133,8 +132,8 @@ func (g *Group) Term() (incarnation, term uint64) {
 // to have stored the sealed log.
 func (g *Group) Durable() uint64 { return min(g.durable, g.height) }
 
-// Behind reports whether this replica's ledger lacks blocks that are committed, or that the group had when it joined.
-func (g *Group) Behind() bool { return g.height < max(g.durable, g.joinedAt) }
+// Behind reports whether this replica's ledger lacks blocks that are committed.
+func (g *Group) Behind() bool { return g.height < g.durable }
 
 // LogLength is the number of Raft entries held.
 func (g *Group) LogLength() int {
