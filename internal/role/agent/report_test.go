@@ -1,10 +1,12 @@
 package agent_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
 )
 
 func TestAReportSaysWhetherTheLockWouldStayOff(t *testing.T) {
@@ -24,5 +26,15 @@ func TestAReportSaysWhetherTheLockWouldStayOff(t *testing.T) {
 	f.replica.PowerOff()
 	if m.powerCycle(); !m.Status().LockOff {
 		t.Error("the lock is on after a restart")
+	}
+}
+
+func TestAReplicaThatWaitsForASealIsNotSaidToBeAway(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	f.holding = true
+	f.machines[0].Rotate(func(agent.Rotation, error) {})
+	f.world.Run(5 * time.Second)
+	if problem := f.machines[0].Status().Problem; problem == nil || !strings.Contains(problem.Error(), "has not had the request sealed") {
+		t.Errorf("the problem is: %v", problem)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
@@ -191,6 +192,16 @@ func (a *Agent) standing() Standing {
 	return StandingMember
 }
 
+var errUnsealed = errors.New("a replica is linked, but has not had the request sealed; `meshlock doctor` on a signer says what is missing")
+
+// delayOf says why a request has not ended. A replica answers only once it is sealed, so its silence is no fault of its own.
+func (a *Agent) delayOf(call *client.Call) error {
+	if errors.Is(call.Problem(), client.ErrUnanswered) && len(a.client.Links()) > 0 {
+		return errUnsealed
+	}
+	return call.Problem()
+}
+
 func (a *Agent) problem() error {
 	switch j, r := a.joining, &a.rotation; {
 	case a.keys.departed:
@@ -201,11 +212,11 @@ func (a *Agent) problem() error {
 	case j != nil && a.keys.enrolment != nil && a.keys.enrolment.Token == nil:
 		return errors.New("waiting for a signer to admit this machine's application")
 	case j != nil && j.call != nil:
-		return j.call.Problem()
+		return a.delayOf(j.call)
 	case r.problem != nil:
 		return r.problem
 	case r.call != nil:
-		return r.call.Problem()
+		return a.delayOf(r.call)
 	case a.ready() == nil:
 		return a.objection(a.self.credential)
 	}
