@@ -86,6 +86,8 @@ func (e *exam) checkClock(s *control.Status) {
 	switch skew := s.ClockSkew.Round(time.Second); {
 	case skew.Abs() > maxSkew:
 		e.found(Warning, "clock", "set the clock; beacons, tokens' expiry and the dates in the log depend on the servers' clocks", "this clock differs from the network's by %v", skew)
+	case s.ClockSkew == 0 && !s.Stale:
+		e.ok("clock", "not compared yet: that takes a new block or beacon")
 	case !s.Stale:
 		e.ok("clock", "within %v of the network's", maxSkew)
 	}

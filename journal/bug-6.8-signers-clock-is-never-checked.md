@@ -1,0 +1,13 @@
+# 6.8: a signer's clock was never checked, and a slow one admitted expired tokens
+
+**Found by** independent testing of the daily tools, by a model.
+
+**Showed as** a skew of 0 and "ok clock" on a signer three days slow, which admitted a machine on an expired token.
+
+**Cause.** The daemon never copied a signer's skew into its status, and tokens went by the issuer's clock alone.
+
+**Fix.** The skew is reported. Tokens are issued and expire by the later of the signer's clock and the latest beacon's time plus the uptime since. A leader that is up to a minute fast can end a token that much early.
+
+Left: from its start until its first beacon a signer has only its own clock, and a log that is never quiet for 10 s has no beacon. Blocks' dates would cover that, but then one replica could end every token.
+
+**Tests.** `TestASlowSignerKeepsTokensToTheNetworksTime`; `daily/signer-clock-never-checked`.

@@ -1,0 +1,12 @@
+# KW3, KW9 and KW11: looked at, and not fixed
+
+**Found by** reading the project's own records, by a model.
+
+**KW3: `audit --at TIME` answers from false stamps that stay in order.** An exported log holds no other time, so nothing in it can show that they are false. The answer already says that only its height is proof.
+Signers could refuse a block whose date is far from their own clocks. That would help no log that exists, and sealing would then need clocks.
+
+**KW9: the clone alarm is false after three chained restores, or a rollback with memory.** Each leaves the disk and the log exactly as two copies would, so no rule can tell them apart.
+[The earlier entry](clones-and-weekly-rotation.md) has the rules that were tried.
+
+**KW11: honest sources were blamed for a state that does not match its header.** It did not show in the logs of 1,199 seeds of the fleet's simulation.
+My guess was a tag that matches by chance. But tags have 32 bits, which is far too rare, and leaving the warning out for a jump by tags would only have hidden real faults.
