@@ -59,7 +59,10 @@ func (v *view) verdict(k *trust.Credential, last pass) (pass, error) {
 	case !v.proves(k.Slot):
 		return pass{}, cmp.Or(v.denials.Refuses(k), errUnproved)
 	case same && last.ground == listed && v.lockOff:
-		next.ground = listed
+		// A replica may be behind, and nothing undoes a revocation.
+		if next.ground = listed; v.head.Gone(k.Target()) || errors.Is(v.excluded.Denies(v.head.At(k.Slot), k), trust.ErrNoSuchMachine) {
+			return pass{}, trust.ErrNoSuchMachine
+		}
 	case same && last.ground == signed && (next.epoch == last.epoch || v.head.Authority().Active(k.Voucher) != nil):
 	default:
 		if err := v.head.Gate(v.verifier, k); errors.Is(err, trust.ErrUnproved) {
