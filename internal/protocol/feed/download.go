@@ -47,12 +47,20 @@ type download struct {
 
 func (d *download) begun() bool { return d.Bytes != nil }
 
-func (d *download) discard() { d.Assembly, d.wantedAt, d.owed, d.number = wire.Assembly{}, nil, 0, 0 }
+func (d *download) discard() {
+	d.Assembly, d.wantedAt, d.owed, d.number, d.paused = wire.Assembly{}, nil, 0, 0, false
+}
+
+// promising reports whether a download is young, or at its pace will soon be over. A source that drips is then passed over.
+func (st *station) promising(p *peer) bool {
+	took := st.env.Uptime() - p.pace.since
+	return took < downloadLimit-hedgeAfter || p.begun() && took*time.Duration(p.Missing) < 2*downloadLimit*time.Duration(p.gained)
+}
 
 // Flowing reports whether an answer in parts has lately been moving on a link, either way. Closing that would waste what has crossed.
 func (st *station) Flowing(link node.Link) bool {
 	p := st.byLink[link]
-	return p != nil && (p.outgoing != nil || p.asked && p.begun()) && st.env.Uptime()-p.partAt < downloadLimit
+	return p != nil && (p.outgoing != nil || p.asked && p.begun() && st.env.Uptime()-p.askedAt < longestDownload) && st.env.Uptime()-p.partAt < downloadLimit
 }
 
 // crosses reports whether what a peer sends is thought to come over this machine's uplink.
@@ -72,10 +80,10 @@ func (pl *puller) contested(p *peer) bool {
 	if !pl.crosses(p) {
 		return false
 	}
-	now, heeds, patient := pl.env.Uptime(), p.follow == 0 || pl.hasParent(), pl.isOneOfMany(p)
+	now, heeds, patient := pl.env.Uptime(), !p.chosen || !p.standing() || pl.hasParent(), pl.isOneOfMany(p)
 	return heeds && patient && pl.toldLately() && now-pl.toldAt < downloadLimit/2 || slices.ContainsFunc(pl.peers, func(other *peer) bool {
 		moves := pl.downloads(other) || patient && other.asked && other.begun() && pl.preferred(other) && now-other.partAt < downloadLimit/2
-		return other != p && (heeds && pl.reports(other) || moves && pl.crosses(other) && (other.turn || !other.asked))
+		return other != p && (heeds && pl.reports(other) || moves && pl.crosses(other) && (other.asked && other.turn && pl.promising(other) || !other.asked && patient))
 	})
 }
 
@@ -195,7 +203,7 @@ func (pl *puller) onPart(p *peer, m *wire.Part, own bool) []wire.Message {
 
 func (pl *puller) unpack(p *peer) (answer []wire.Message) {
 	r := bytes.NewReader(p.Bytes)
-	for p.Assembly, p.wantedAt = (wire.Assembly{}), nil; r.Len() > 0; {
+	for p.Assembly, p.wantedAt, p.paused = (wire.Assembly{}), nil, false; r.Len() > 0; {
 		message, err := wire.Read(r)
 		if err != nil || !isAnswer(message) || len(answer) == maxAnswerFrames {
 			pl.failed(p, errBadParts)

@@ -36,9 +36,9 @@ type helper struct {
 	peer *peer
 	link node.Link
 	open bool
-	// owed counts the slices that it has been asked for, of the answer with that number.
-	number uint32
-	owed   int
+	// owed counts the slices that it has been asked for, from first on, of the answer with that number.
+	number, first uint32
+	owed          int
 }
 
 // help follows each look at a download that has the turn.
@@ -52,7 +52,7 @@ func (f *Feed) help(p *peer) {
 	if far(own, p.height) {
 		patience = crawl
 	}
-	crawls := own > 0 && took >= patience && (!p.begun() || took*time.Duration(p.Missing) > crawl*time.Duration(p.gained))
+	crawls := own > 0 && f.promising(p) && took >= patience && (!p.begun() || took*time.Duration(p.Missing) > crawl*time.Duration(p.gained))
 	if p.idleAt = now + helpersLinger; crawls && now >= p.helpAt && len(p.helpers) < maxHelpers {
 		if p.helpAt = now + took; len(p.helpers) == 0 {
 			f.dismissLater(p)
@@ -99,7 +99,7 @@ func (h *helper) ask() {
 			return
 		}
 	}
-	h.number, h.owed = p.number, count
+	h.number, h.first, h.owed = p.number, uint32(first), count
 	node.Send(h.link, &wire.Allow{Answer: p.number, First: uint32(first), Count: uint32(count)})
 }
 
@@ -124,14 +124,18 @@ func (h *helper) Opened(node.Link) {
 }
 
 // Received implements node.Handler.
-func (h *helper) Received(_ node.Link, message wire.Message) {
-	if m, is := message.(*wire.Part); is {
-		if m.Answer == h.number {
-			h.owed -= wire.SlicesIn(len(m.Bytes))
-		}
-		h.feed.takePart(h.peer, m, false)
-		h.ask()
+func (h *helper) Received(link node.Link, message wire.Message) {
+	m, is := message.(*wire.Part)
+	if !is || m.Answer != h.number {
+		return
 	}
+	if h.owed -= wire.SlicesIn(len(m.Bytes)); h.owed < 0 || m.First != h.first && h.peer.begun() && m.First+1 != uint32(len(h.peer.Has)) {
+		link.Close() // a source must not use these links to fill the line
+		h.Closed(link, nil)
+		return
+	}
+	h.feed.takePart(h.peer, m, false)
+	h.ask()
 }
 
 // Closed implements node.Handler.

@@ -42,8 +42,9 @@ type server struct {
 
 	transfers, queue []*peer
 	transferTimer    node.Timer
-	// parted is the size of the answers that are being sent in parts.
-	parted int
+	// uploads are the answers that are being sent in parts, and parted is their size.
+	uploads map[uploadName]*peer
+	parted  int
 	// blocklessUntil is when the tree has had time to bring others what this node last jumped to.
 	blocklessUntil time.Duration
 	// runs holds the answers to empty machines while transfers last, so

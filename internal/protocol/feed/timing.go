@@ -49,6 +49,8 @@ const (
 	stalledAfter = passedOverFor
 	// downloadLimit is the longest that one download keeps a machine from trying another: a third of P2's minute.
 	downloadLimit = 20 * time.Second
+	// longestDownload is as long as one can keep a link open that is not wanted otherwise.
+	longestDownload = 5 * time.Minute
 	// An announcement holds for comingLife. It is passed down only if the blocks have not
 	// come after comingFirst, so a quick path costs no messages, and then every comingEvery.
 	comingFirst, comingEvery, comingLife = 200 * time.Millisecond, 600 * time.Millisecond, 3 * hedgeAfter

@@ -1,8 +1,7 @@
 package feed
 
 import (
-	"slices"
-
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -17,6 +16,13 @@ type upload struct {
 	outgoing []byte
 }
 
+type uploadName struct {
+	asker  trust.PublicKey
+	answer uint32
+}
+
+func (p *peer) uploadName() uploadName { return uploadName{p.link.Peer(), p.allowed.Answer} }
+
 // answer sends the frames that a request has asked for, or their first part.
 func (sv *server) answer(p *peer, frames wire.Frame) {
 	sv.dropUpload(p)
@@ -24,7 +30,10 @@ func (sv *server) answer(p *peer, frames wire.Frame) {
 		sv.send(p, frames)
 		return
 	}
-	p.outgoing, sv.parted = frames, sv.parted+len(frames)
+	if sv.uploads == nil {
+		sv.uploads = map[uploadName]*peer{}
+	}
+	p.outgoing, sv.parted, sv.uploads[p.uploadName()] = frames, sv.parted+len(frames), p
 	sv.sendSlices(p, p.link, 0, 1) // which shows the answer's size at once
 	sv.sendSlices(p, p.link, 1, int(p.allowed.Count)-1)
 }
@@ -37,11 +46,8 @@ func (sv *server) onAllow(link node.Link, m *wire.Allow) {
 		p.allowed = *m
 		return
 	}
-	i := slices.IndexFunc(sv.peers, func(p *peer) bool {
-		return p.outgoing != nil && p.allowed.Answer == m.Answer && p.link.Peer() == link.Peer()
-	})
-	if i >= 0 && link.Backlog() <= maxUnread {
-		sv.sendSlices(sv.peers[i], link, int(m.First), int(m.Count))
+	if p := sv.uploads[uploadName{link.Peer(), m.Answer}]; p != nil && link.Backlog() <= maxUnread {
+		sv.sendSlices(p, link, int(m.First), int(m.Count))
 	}
 }
 
@@ -56,5 +62,8 @@ func (sv *server) sendSlices(p *peer, on node.Link, first, count int) {
 }
 
 func (sv *server) dropUpload(p *peer) {
+	if p.outgoing != nil && sv.uploads[p.uploadName()] == p {
+		delete(sv.uploads, p.uploadName())
+	}
 	sv.parted, p.outgoing = sv.parted-len(p.outgoing), nil
 }
