@@ -177,6 +177,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onInventory(f.hear(link), m)
 	case *wire.Saved:
 		f.onSaved(link)
+	case *wire.Unsure:
+		f.hear(link).isUnsure = m.Still
 	case *wire.Even:
 		f.hear(link).isEven = true
 	case *wire.Rumoured:

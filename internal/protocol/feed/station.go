@@ -33,6 +33,7 @@ type station struct {
 
 	depot    roster.Depot
 	rank     int
+	unsure   bool
 	met      []uint32
 	visitors int
 	peers    []*peer
@@ -83,6 +84,8 @@ type peer struct {
 	compared [8]byte
 	// doubtedUntil is when its checkpoints are next read, after some that proved nothing.
 	doubtedUntil time.Duration
+	// toldUnsure and isUnsure are the last wire.Unsure that was sent and received.
+	toldUnsure, isUnsure bool
 	// forger is set once it has sent a denial with a bad signature, which is bad at every head.
 	forger bool
 
@@ -170,6 +173,7 @@ func (st *station) send(p *peer, frame wire.Frame) {
 
 func (st *station) sendHave(p *peer) {
 	st.announceBulk(p)
+	st.tellUnsure(p)
 	mark := st.Mark()
 	st.send(p, wire.Encode(&wire.Have{Mark: mark, Follow: p.follow}))
 	if !p.introduced {

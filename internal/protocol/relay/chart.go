@@ -94,8 +94,8 @@ func (c *chart) place() {
 	c.height, c.placedAt, c.placeDue, c.rank, c.parents = state.Height(), c.membership(), 0, place.Rank, nil
 	for _, slot := range slices.Concat(place.Parents, c.callers) {
 		entry := state.Roster.Entry(slot)
-		parent := candidate{address: entry.Address.String(), beat: machineBeat, near: true, slot: slot}
-		if entry.Depot == c.depot && !c.denied(slot) && !slices.Contains(c.parents, parent) {
+		parent := candidate{address: entry.Address.String(), beat: machineBeat, near: true, slot: slot, below: c.slot}
+		if entry.Depot == c.depot && !c.denied(slot) && !slices.ContainsFunc(c.parents, func(p candidate) bool { return p.address == parent.address }) {
 			c.parents = append(c.parents, parent)
 		}
 	}

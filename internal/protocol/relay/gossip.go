@@ -118,9 +118,13 @@ func (g *gossip) pingMachine(slot uint32, drawn bool) {
 	}
 }
 
-// pingPartner passes over a replica that goes by a name.
+// pingPartner passes over a replica that goes by a name, until that has been dialled once.
 func (g *gossip) pingPartner(p partner) {
-	if address, err := netip.ParseAddrPort(p.address); err == nil && !slices.ContainsFunc(g.partners, func(other partner) bool { return other.address == p.address }) {
+	address, err := netip.ParseAddrPort(p.address)
+	if err != nil {
+		address = g.resolved[p.address]
+	}
+	if address.IsValid() && !slices.ContainsFunc(g.partners, func(other partner) bool { return other.address == p.address }) {
 		g.partners = append(g.partners, p)
 		g.ping(address)
 	}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -49,11 +50,15 @@ type Links struct {
 
 	ties     []*tie
 	failures map[string]failure
+	// resolved is where each replica's address has last led, for pinging one that goes by a name.
+	resolved map[string]netip.AddrPort
 	// slowness is how long the replicas took to name the parents of a machine without a roster.
 	slowness time.Duration
 	// searchBegan and roundAt pace the search for far machines.
 	searchBegan, roundAt time.Duration
 	farAlive             int
+	// urgent, if set, reports whether that search is not to thin out.
+	urgent func() bool
 
 	// slack is added to every wait for another node while this one's own timers are late.
 	slack, slackUntil time.Duration
@@ -127,7 +132,7 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 				t = l.dial(c)
 			}
 		}
-		if t == nil {
+		if t == nil || slices.Contains(live, t) { // two sites of a depot may use the same addresses
 			continue
 		}
 		if t.wanted = true; len(live) == 0 {
@@ -164,6 +169,9 @@ func (l *Links) roam(n int, first use, search func()) (live []*tie) {
 func (l *Links) nextRound() time.Duration {
 	if l.roundAt == 0 {
 		return 0
+	}
+	if l.urgent != nil && l.urgent() {
+		return l.roundAt + searchRound + l.slack
 	}
 	return l.roundAt + min(max(searchRound, (l.roundAt-l.searchBegan)/4), longRest) + l.slack
 }

@@ -87,10 +87,11 @@ const (
 func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r, now := &Relay{config: config, depot: trust.DepotOf(config.Depot)}, env.Uptime()
 	r.budget = rate.NewLimiter(rate.Every(lookGap), lookBurst)
-	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, searchBegan: now, started: now}
+	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, resolved: map[string]netip.AddrPort{}, searchBegan: now, started: now}
 	r.chart, r.lost = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, lost{Relay: r, since: now}
 	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
 	f.SetDepot(r.depot)
+	f.SetUnsure(false) // an earlier relay may have been stopped in its survey
 	r.lost.askGuide()
 	r.startGossip()
 	r.startShouts()

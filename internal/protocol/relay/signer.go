@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -14,6 +15,9 @@ import (
 // At most depotLinks go to one depot, since each sends its own marks and denials across that uplink.
 const signerLinks, signerDials, depotLinks = 6, 12, 3
 
+// One that nobody hears dials urgentDials at a time, which finds one machine in a thousand within seconds.
+const urgentDials = 64
+
 // maxWelcomes is low, because in a burst each may send a roster over a full uplink.
 const maxWelcomes = 4
 
@@ -21,14 +25,16 @@ const maxWelcomes = 4
 func ForSigner(env node.Env, f *feed.Feed) *Links {
 	l := &Links{env: env, feed: f, failures: map[string]failure{}, searchBegan: env.Uptime()}
 	s := signer{l}
-	l.owner = s
+	l.owner, l.urgent = s, s.unheard
 	l.repairIn(0)
-	f.Watch(func() { // with news and nobody to tell, it searches as it does at first
+	restart := func() { // with news and nobody to tell, it searches as it does at first
 		if len(l.far(true)) == 0 {
 			l.searchBegan = env.Uptime()
 			l.repairIn(0)
 		}
-	})
+	}
+	f.Watch(restart)
+	f.WatchDenials(func(*trust.Denial) { restart() })
 	node.Every(env, signerTrial*3/4, signerTrial*5/4, func() {
 		if slot, found := l.draw(0); found && s.linksInto(s.depotOf(slot)) < depotLinks {
 			l.Try(f.Furthest().Roster.Entry(slot).Address)
@@ -41,12 +47,22 @@ type signer struct{ *Links }
 
 func (s signer) choose() {
 	s.roam(min(signerLinks, int(s.feed.Furthest().Summary.Machines)), spare, func() {
-		for range signerDials {
+		dials := signerDials
+		if s.unheard() && s.now-s.searchBegan > answerTime {
+			dials = urgentDials
+		}
+		for range dials {
 			if slot, found := s.draw(0); found && s.linksInto(s.depotOf(slot)) < depotLinks {
 				s.dialFar(slot)
 			}
 		}
 	})
+}
+
+// unheard reports whether the signer has a link to no machine, while the replicas may not be telling them of its denials or its head.
+// That ends some time after its last news, since a fleet may have none that can be dialled.
+func (s signer) unheard() bool {
+	return (s.feed.Denials().InForce() > 0 || s.feed.Overdue()) && len(s.far(true)) == 0 && s.now-s.searchBegan < urgentFor
 }
 
 func (s signer) depotOf(slot uint32) roster.Depot { return s.feed.Furthest().Roster.Entry(slot).Depot }

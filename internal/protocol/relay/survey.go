@@ -23,6 +23,7 @@ type survey struct {
 // Survey starts to count answers. It calls retry whenever Surveyed may have changed.
 func (r *Relay) Survey(retry func()) {
 	s := &survey{retry: retry, since: r.env.Uptime()}
+	r.feed.SetUnsure(true)
 	if r.survey = s; r.count(func(t *tie) bool { return t.answered }) > 0 {
 		r.startAfresh(func(*tie) bool { return true }) // what arrives on those may be as old as the machine's own view
 	}
@@ -57,6 +58,7 @@ func (r *Relay) startSurvey() {
 	r.env.After(surveyLimit, func() {
 		if r.survey == s {
 			r.survey = nil
+			r.feed.SetUnsure(false)
 			s.retry()
 		}
 	})
@@ -106,8 +108,9 @@ func (s *survey) enoughFor(peer trust.PublicKey, fleet int) bool {
 func (r *Relay) collect() (news bool) {
 	for _, t := range r.ties {
 		same := func(other *tie) bool { return other.link.Peer() == t.link.Peer() }
-		if s := r.survey; s != nil && r.feed.Level(t.link) && !slices.ContainsFunc(s.answered, same) {
+		if s := r.survey; s != nil && r.feed.Vouches(t.link) && !slices.ContainsFunc(s.answered, same) {
 			s.answered, news = append(s.answered, t), true
+			r.feed.SetUnsure(false)
 		}
 	}
 	return news

@@ -152,14 +152,18 @@ func (t *tie) fail() {
 }
 
 // Opened implements node.Handler.
-func (t *tie) Opened(node.Link) { t.opened = true }
+func (t *tie) Opened(link node.Link) {
+	if t.opened = true; t.replica() {
+		t.links.resolved[t.address] = link.Remote()
+	}
+}
 
 // Received implements node.Handler.
 func (t *tie) Received(link node.Link, message wire.Message) {
 	l, wasLive := t.links, t.live()
 	if _, marks := message.(*wire.Have); marks && !t.answered {
 		// An address is a guess: it may have passed to another machine, or mean one in each depot.
-		if slot, known := access.Member(link); known && (l.owner.is(slot) || (t.near || t.far) && slot != t.slot || t.below > 0 && slot > t.below) {
+		if slot, known := access.Member(link); known && !t.accepts(slot) {
 			t.Closed(link, nil)
 			return
 		}
@@ -169,6 +173,15 @@ func (t *tie) Received(link node.Link, message wire.Message) {
 		l.repairIn(0)
 	}
 	l.owner.received(t, message)
+}
+
+// accepts takes a parent's namesake too: a lower machine of the same depot that has the same address, at another of its sites.
+func (t *tie) accepts(slot uint32) bool {
+	if t.links.owner.is(slot) || t.below > 0 && slot > t.below {
+		return false
+	}
+	meant, met := t.links.feed.Sight().Entry(t.slot), t.links.feed.Sight().Entry(slot)
+	return slot == t.slot || !t.near && !t.far || t.near && met.Depot == meant.Depot && met.Address == meant.Address
 }
 
 // Closed implements node.Handler.

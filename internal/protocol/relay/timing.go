@@ -102,6 +102,8 @@ const (
 const (
 	// A signer tries a random machine this often, in case its standing links all end in one cut-off place.
 	signerTrial = 2 * time.Second
+	// urgentFor is P2's minute.
+	urgentFor = time.Minute
 	// welcomeAfter lets a newcomer get its roster from its own depot first.
 	welcomeAfter = time.Second
 )

@@ -73,7 +73,7 @@ func (fd *founding) revoke(all []*trusttest.Machine) {
 	}
 }
 
-// mostlyOff reports whether a signer, or a machine that does not relay, would never find one that runs: they draw slots at random.
+// mostlyOff reports whether a machine that does not relay would never find one that runs: it draws slots at random.
 func (f *fleet) mostlyOff() bool { return f.newest().absent > 1000 }
 
 // populate builds the fleet from a founding, with the first few of its cast running at its head.

@@ -14,9 +14,6 @@ import (
 // The newest head that is left must reach every machine, and they must talk.
 func (f *fleet) doWithoutCoordinator() {
 	gone := slices.Concat(f.replicas, some(f, f.signers))
-	if f.mostlyOff() {
-		gone = slices.Concat(f.replicas, f.signers)
-	}
 	f.note("no coordinator", "%d servers are off", len(gone))
 	for _, s := range gone {
 		s.PowerOff()

@@ -1,0 +1,33 @@
+package feed
+
+import (
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// A depot whose machines all start at once is full of answers that are as old as the asker's own.
+// So a machine says whether it has heard from anyone since its start, and only then vouches to its depot.
+
+// SetUnsure says whether this machine has yet to hear what it missed.
+func (st *station) SetUnsure(unsure bool) {
+	if unsure != st.unsure {
+		st.unsure = unsure
+		for _, p := range st.peers {
+			if p.introduced {
+				st.tellUnsure(p)
+			}
+		}
+	}
+}
+
+func (st *station) tellUnsure(p *peer) {
+	if p.toldUnsure != st.unsure && !p.chosen { // only a dialler counts answers
+		p.toldUnsure = st.unsure
+		st.send(p, wire.Encode(&wire.Unsure{Still: st.unsure}))
+	}
+}
+
+// Vouches reports whether a link's other end is Level, and not a machine of this depot that has just started too.
+func (st *station) Vouches(link node.Link) bool {
+	return st.Level(link) && (!st.byLink[link].isUnsure || st.crosses(st.byLink[link]))
+}
