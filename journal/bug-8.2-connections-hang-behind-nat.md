@@ -13,6 +13,10 @@ connections are open. Following TCP's flags in the tunnel was the other way, but
 
 A head that re-vouches a live peer now swaps its credential and leaves the session alone (`carryOver`).
 
+A tester's lead was the reverse: a program behind a TUN device waited for ever on a connection that a killed userspace agent had lost. At each new session the device now gives
+the kernel's sockets for that peer an acknowledgement from outside their window. They answer it, and a peer that has lost one resets it
+(`TestAConnectionToAUserspaceMachineThatWasKilledIsResetOnceItIsBack`). A firewall's `ct state invalid drop` defeats that.
+
 **Cost.** About 80 bytes a second for each machine with an idle connection, and a list of the kernel's sockets every 3 s, for at most a twentieth of the time.
 A dead machine with which a connection stays open is dialled for some seconds each minute.
 

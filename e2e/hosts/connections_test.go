@@ -27,3 +27,16 @@ func TestADownloadFromBehindNATOutlivesRotationsAndRestartsAndEndsWithItsServer(
 	s.hosts["core"].run("meshlock revoke --yes server")
 	client.await("test -e reset")
 }
+
+// The program sends no keep-alives, and only waits.
+func TestAConnectionToAUserspaceMachineThatWasKilledIsResetOnceItIsBack(t *testing.T) {
+	p := newPair(t)
+	server := p.b.meshAddress()
+	p.b.run("meshlock agent configure --expose 80=127.0.0.1:80; systemctl restart meshlock-agent")
+	p.a.await("curl -sS --max-time 2 http://%s/", server)
+	p.a.run("(exec 3<>/dev/tcp/%s/80; touch open; cat <&3 || touch reset) >/dev/null 2>&1 &", server)
+	p.a.await("test -e open")
+	p.b.await("ss -tnH state established dport = :80 | grep .")
+	p.b.run("pid=$(cat /run/meshlock-agent.pid); kill -KILL $pid; while [ -d /proc/$pid ]; do sleep 0.05; done; systemctl start meshlock-agent")
+	p.a.await("test -e reset")
+}

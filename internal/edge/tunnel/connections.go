@@ -15,6 +15,12 @@ type Connections interface {
 	Cut(gone ...netip.Prefix)
 }
 
+// A prodder is a Device whose connections may send no keep-alives of their own.
+type prodder interface {
+	// Prod has each connection with some addresses send a segment, which a peer that has lost it answers with a reset.
+	Prod(addresses []netip.Addr)
+}
+
 // A program that waits for bytes sends nothing, and the other end may be unable to dial. So a machine pings
 // each address with which it has a connection, whenever that has been quiet. The ping is traffic like any
 // other: it keeps the peer and a NAT's mapping, finds out a restart, and asks for a peer that was removed.
@@ -29,7 +35,11 @@ const (
 )
 
 // A kept address has an open connection.
-type kept struct{ heard, pinged time.Time }
+type kept struct {
+	heard, pinged time.Time
+	// session is when the peer was added, as of the last look at which it had been heard.
+	session time.Time
+}
 
 // keep runs until the Tunnel is closed.
 func (t *Tunnel) keep() {
@@ -49,16 +59,23 @@ func (t *Tunnel) keep() {
 		if began := time.Now(); removal || !began.Before(due) {
 			open = t.connections.Connected()
 			due = began.Add(askEvery)
-			t.pingQuiet(open, removal)
+			t.prod(t.pingQuiet(open, removal))
 			time.Sleep(min(time.Since(began)*askShare, askEvery))
 		} else {
-			t.pingQuiet(open, false)
+			t.prod(t.pingQuiet(open, false))
 		}
 	}
 }
 
+func (t *Tunnel) prod(addresses []netip.Addr) {
+	if device, ok := t.connections.(prodder); ok && len(addresses) > 0 {
+		device.Prod(addresses)
+	}
+}
+
 // pingQuiet pings those that are due. After a removal, those are only the ones without a peer.
-func (t *Tunnel) pingQuiet(open []netip.Addr, removal bool) {
+// It returns the addresses that have a new session, and so may have restarted.
+func (t *Tunnel) pingQuiet(open []netip.Addr, removal bool) (renewed []netip.Addr) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now, last := time.Now(), t.kept
@@ -74,7 +91,9 @@ func (t *Tunnel) pingQuiet(open []netip.Addr, removal bool) {
 		}
 		r := t.routes[address]
 		if r != nil && !r.heard.IsZero() {
-			k.heard = r.heard
+			if k.heard = r.heard; k.session != r.added {
+				k.session, renewed = r.added, append(renewed, address)
+			}
 		}
 		quiet, busy := now.Sub(k.heard), r != nil && (removal || len(r.held) > 0)
 		if !busy && quiet >= quietFor && now.Sub(k.pinged) >= min(quiet/10, longestKeepPause) {
@@ -83,6 +102,7 @@ func (t *Tunnel) pingQuiet(open []netip.Addr, removal bool) {
 		}
 		t.kept[address] = k
 	}
+	return renewed
 }
 
 // noteRemoval has a removed peer asked for at once, if a connection needs it.

@@ -2,6 +2,8 @@ package kernel
 
 import (
 	"encoding/binary"
+	"math"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"slices"
@@ -11,6 +13,8 @@ import (
 	nl "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
@@ -110,6 +114,34 @@ func (d *Device) Cut(gone ...netip.Prefix) {
 			socket.send(diag, unix.SOCK_DESTROY, nl.Acknowledge, nil)
 		}
 	})
+}
+
+// Prod gives each socket an acknowledgement from outside its window, which TCP answers with one of its own.
+func (d *Device) Prod(addresses []netip.Addr) {
+	own := d.ownAddress()
+	slices.SortFunc(addresses, netip.Addr.Compare)
+	eachSocket(own, receiving, func(_ *nl.Conn, socket socketRequest) {
+		if _, found := slices.BinarySearchFunc(addresses, socket.remote(), netip.Addr.Compare); found {
+			ports := socket.ID.Ports[:]
+			d.deliver(strayAck(netip.AddrPortFrom(socket.remote(), binary.BigEndian.Uint16(ports[2:])), netip.AddrPortFrom(own, binary.BigEndian.Uint16(ports))))
+		}
+	})
+}
+
+// strayAck has random numbers. TCP would take it only if both fell into their windows.
+func strayAck(from, to netip.AddrPort) []byte {
+	const size = header.IPv4MinimumSize + header.TCPMinimumSize
+	source, destination := tcpip.AddrFrom4(from.Addr().As4()), tcpip.AddrFrom4(to.Addr().As4())
+	ip := make(header.IPv4, size)
+	ip.Encode(&header.IPv4Fields{TotalLength: size, TTL: 1, Protocol: unix.IPPROTO_TCP, SrcAddr: source, DstAddr: destination})
+	ip.SetChecksum(^ip.CalculateChecksum())
+	tcp := header.TCP(ip.Payload())
+	tcp.Encode(&header.TCPFields{
+		SrcPort: from.Port(), DstPort: to.Port(), SeqNum: rand.Uint32(), AckNum: rand.Uint32(),
+		DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagAck, WindowSize: math.MaxUint16,
+	})
+	tcp.SetChecksum(^tcp.CalculateChecksum(header.PseudoHeaderChecksum(header.TCPProtocolNumber, source, destination, header.TCPMinimumSize)))
+	return ip
 }
 
 // mostTracked is the largest table of tracked connections that is worth reading whole.

@@ -99,6 +99,13 @@ func (d *Device) Write(buffers [][]byte, offset int) (int, error) {
 	return d.current().Write(buffers, offset)
 }
 
+// deliver writes a packet of the package's own, and reports whether it could.
+func (d *Device) deliver(packet []byte) bool {
+	const offset = 16 // the device puts its header there
+	_, err := d.Write([][]byte{append(make([]byte, offset), packet...)}, offset)
+	return err == nil
+}
+
 // SetAddress also routes the mesh to the interface. It leaves any failure to
 // Health, so that the agent stays up to report it.
 func (d *Device) SetAddress(address netip.Addr) error {

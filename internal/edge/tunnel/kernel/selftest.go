@@ -32,8 +32,7 @@ func (d *Device) mirroring(send func(packets [][]byte)) func(packets [][]byte) {
 		ip.SetDestinationAddress(from)
 		udp.SetSourcePort(udp.DestinationPort())
 		udp.SetDestinationPort(port)
-		const offset = 16
-		if _, err := d.Write([][]byte{append(make([]byte, offset), ip...)}, offset); err == nil {
+		if d.deliver(ip) {
 			d.mirrored.Add(1)
 		}
 	}

@@ -72,6 +72,18 @@ func (p *pool) add(c *meshConn) {
 	p.conns[c] = true
 }
 
+// inUse reports whether an endpoint's connection has yet to be closed, and so may not have been read to its end.
+func (p *pool) inUse(endpoint tcpip.Endpoint) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for c := range p.conns {
+		if c.endpoint == endpoint {
+			return !c.closed.Load()
+		}
+	}
+	return false
+}
+
 // tend runs while there are connections. One that is closed counts until it has sent everything.
 func (p *pool) tend() {
 	for {

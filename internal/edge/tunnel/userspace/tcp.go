@@ -99,7 +99,7 @@ func (s *Stack) makeWayFor(ip header.IPv4) {
 	id := stack.TransportEndpointID{
 		LocalAddress: ip.DestinationAddress(), LocalPort: segment.DestinationPort(), RemoteAddress: ip.SourceAddress(), RemotePort: segment.SourcePort(),
 	}
-	if old, ok := s.ip.FindTransportEndpoint(ipv4.ProtocolNumber, tcp.ProtocolNumber, id, nic).(*tcp.Endpoint); ok && old.EndpointState() == tcp.StateTimeWait {
+	if old, ok := s.ip.FindTransportEndpoint(ipv4.ProtocolNumber, tcp.ProtocolNumber, id, nic).(*tcp.Endpoint); ok && old.EndpointState() == tcp.StateTimeWait && !s.pool.inUse(old) {
 		old.Abort()
 	}
 }
