@@ -18,4 +18,5 @@ A hung disk is noticed only at a write, and a quiet log has none. So each server
 `TestABlockThatStandsStillIsReportedWhateverTheServersSay`; `e2e/outside/servers/leader-counts-a-signer-that-cannot-vote`.
 
 **Wrong turns.** The replica first remembered one word as told to all. A link that opened between ticks was told another, and kept it for a second. It is now remembered for each link.
+Health also flickered under load, since word of a block often comes just before it; a server that was well now has 2 s (`TestHealthHoldsStillUnderLoad`).
 I also had the group track the height at which a replica joined, so that an empty one would not be ready. Its test passed without that, since the wait for a claimed head covers it, and it was taken out.

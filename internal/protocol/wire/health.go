@@ -7,8 +7,12 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// HealthInterval is how often a server repeats its Health to those that it is linked to.
-const HealthInterval = time.Second
+const (
+	// HealthInterval is how often a server repeats its Health to those that it is linked to.
+	HealthInterval = time.Second
+	// HealthyLag is how long a server that was well may lack a sealed block. Word of a block often comes just before it.
+	HealthyLag = 2 * time.Second
+)
 
 func init() { define[Health](2 << 10) }
 

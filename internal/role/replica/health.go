@@ -19,6 +19,7 @@ const (
 	// restTicks is how long a replica that failed to get a block sealed leaves that to the others.
 	restTicks = 3 * stallTicks
 
+	lagTicks    = int(wire.HealthyLag / tickInterval)
 	healthTicks = int(wire.HealthInterval / tickInterval)
 	probeTicks  = int(ledger.ProbeInterval / tickInterval)
 )
@@ -32,6 +33,10 @@ type health struct {
 	// unsaved counts the ticks for which a majority has not been known to hold the height owed.
 	unsaved int
 	owed    uint64
+	// lagging counts the ticks for which its disk has lacked the height chased, which it knows to be sealed.
+	lagging int
+	chased  uint64
+	well    bool // at the last tick
 }
 
 func (r *Replica) tickHealth() {
@@ -41,6 +46,11 @@ func (r *Replica) tickHealth() {
 	}
 	if h.unsaved++; r.group.Durable() >= h.owed {
 		h.unsaved, h.owed = 0, r.head().Height()
+	}
+	if h.lagging++; r.ledger.Stored() >= h.chased {
+		if h.lagging, h.chased = 0, r.group.Committed(); r.feed.Shown() != nil {
+			h.chased = max(h.chased, r.feed.Shown().Height())
+		}
 	}
 	switch g := r.reign; {
 	case g != nil && g.driver.Busy():
@@ -52,6 +62,7 @@ func (r *Replica) tickHealth() {
 		h.resting = restTicks
 	}
 	r.group.SetCanSeal(r.hasQuorum() && r.ledger.Hung() == nil && h.resting == 0)
+	h.well = r.trouble() == ""
 	r.tellHealth(r.links.named...)
 }
 
@@ -118,6 +129,7 @@ func (r *Replica) storers() (count int) {
 // trouble says why an update submitted here cannot be sealed and acknowledged now, if so.
 func (r *Replica) trouble() string {
 	height, leader := r.head().Height(), r.links.linkTo(r.group.Leader())
+	keepsUp := r.health.well && r.health.lagging < lagTicks
 	switch {
 	case !r.group.IsMember(r.cfg.Key):
 		return fmt.Sprintf("the authority at height %d does not list this replica's key", height)
@@ -125,7 +137,7 @@ func (r *Replica) trouble() string {
 		return "loading the directory"
 	case r.ledger.Hung() != nil:
 		return "its disk hangs: " + r.ledger.Hung().Error()
-	case r.feed.Shown() != nil:
+	case r.feed.Shown() != nil && !keepsUp:
 		return fmt.Sprintf("height %d is sealed, and it is looking for the blocks above its own, %d", r.feed.Shown().Height(), height)
 	case r.leaderAddress() == "":
 		return "no leader: that needs a majority of the replicas"
@@ -139,7 +151,7 @@ func (r *Replica) trouble() string {
 		return "another node may have more of the log"
 	case leader != nil && leader.health.Trouble != "":
 		return "at the leader: " + leader.health.Trouble
-	case r.group.Behind():
+	case r.group.Behind() && !keepsUp:
 		return "catching up with the leader"
 	case r.health.unsealed >= stallTicks:
 		return fmt.Sprintf("block %d has waited over %v for its seal", height+1, time.Duration(stallTicks)*tickInterval)

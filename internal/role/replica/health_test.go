@@ -213,3 +213,37 @@ func TestAChangeThatOneNeededSignerRefusesHoldsUpNothingElse(t *testing.T) {
 		})
 	}
 }
+
+func TestHealthHoldsStillUnderLoad(t *testing.T) {
+	for seed := range uint64(3) {
+		c := newCluster(t, shape{seed: seed, replicas: 3, machines: 200})
+		c.Network.Jitter = 20 * time.Millisecond
+		for i, r := range c.followers() {
+			slowDown(r.Node, r.memory(), time.Duration(1+100*i)*time.Millisecond)
+		}
+		c.await(3*time.Second, "all are healthy", c.allHealthy)
+		c.Run(time.Second)
+		for len(c.machines) > 0 {
+			c.submit(c.rotation())
+			if c.RunUntil(20*time.Millisecond, func() bool { return !c.allHealthy() }) {
+				t.Fatalf("seed %d: at height %d only %v are healthy", seed, c.head().Height(), c.healthy())
+			}
+		}
+	}
+}
+
+func TestAServerThatIsKeptFromTheBlocksIsNotHealthy(t *testing.T) {
+	c := newCluster(t, shape{replicas: 3, machines: 1})
+	c.await(3*time.Second, "all are healthy", c.allHealthy)
+	kept := []*sim.Node{c.followers()[0].Node, c.signers[3]}
+	c.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+		_, blocks := m.(*wire.Blocks)
+		_, request := m.(*wire.SealRequest) // a signer would join its locked block with the seal
+		return !blocks && !request || !slices.Contains(kept, to)
+	}
+	c.save(time.Second, c.revocation(0))
+	c.Run(8 * time.Second)
+	if healthy := c.healthy(); len(healthy) != 5 || slices.Contains(healthy, kept[0].Name) || slices.Contains(healthy, kept[1].Name) {
+		t.Fatalf("healthy are %v, with no blocks for %v", healthy, kept)
+	}
+}

@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -30,6 +31,8 @@ type base struct {
 	postage  map[route]*rate.Limiter
 	past     Past
 	repeater *node.Repeater
+	// abreastUntil is when a block that it has just been shown should have come.
+	abreastUntil time.Duration
 	// dismissed says that a later head than its own has removed the signer.
 	dismissed bool
 }

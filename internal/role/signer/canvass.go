@@ -266,7 +266,7 @@ func (se *sealer) countReports(nonce [16]byte, reports []wire.Report) {
 func (se *sealer) waitingFor() string {
 	head, call := se.state(), se.voting.rollCall
 	switch {
-	case se.voter.Ready():
+	case se.abreast():
 		return ""
 	case se.dismissed:
 		return "it was removed while it was away, and may no longer read the log"

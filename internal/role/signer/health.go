@@ -17,8 +17,11 @@ func (s *Signer) startHealth() error {
 	return nil
 }
 
+// abreast reports whether the signer has caught up, or has only just fallen behind. It is for reports.
+func (b *base) abreast() bool { return b.voter.Ready() || b.env.Uptime() < b.abreastUntil }
+
 // canVote reports whether a vote that was asked for now would leave.
-func (b *base) canVote() bool { return b.voter.Ready() && b.ledger.Hung() == nil }
+func (b *base) canVote() bool { return b.abreast() && b.ledger.Hung() == nil }
 
 func (b *base) ownHealth() wire.Frame {
 	return wire.Encode(&wire.Health{Unable: !b.canVote(), Time: uint64(max(b.env.Now().UnixMilli(), 0))})
@@ -65,7 +68,7 @@ func (s *Signer) unsealable() string {
 	switch _, err := s.id(); {
 	case len(links) == 0:
 		return fmt.Sprintf("none of the %d replicas can be reached", len(s.coordinators()))
-	case !s.voter.Ready():
+	case !s.abreast():
 		return s.waitingFor()
 	case err != nil:
 		return err.Error()

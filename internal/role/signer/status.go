@@ -49,7 +49,7 @@ func (s *Signer) Status() Status {
 	state := s.state()
 	status := Status{
 		Head: state.Head(), Epoch: state.Authority().Epoch,
-		Ready: s.voter.Ready(), Waiting: s.waitingFor(), Listening: s.votesSoon(), Round: s.voter.Standing().Opening.Round,
+		Ready: s.abreast(), Waiting: s.waitingFor(), Listening: s.votesSoon(), Round: s.voter.Standing().Opening.Round,
 		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()),
 		Unsealable: s.unsealable(), Starting: s.canvass.others.List(s.env.Uptime()),
 		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),

@@ -91,6 +91,9 @@ func (se *sealer) advanceVoter(next *trust.State) {
 
 // outrun stops the voting, because a sealed head above the signer's own has been shown.
 func (se *sealer) outrun() {
+	if se.voter.Ready() {
+		se.abreastUntil = se.env.Uptime() + wire.HealthyLag
+	}
 	se.voter.Outrun(se.feed.Shown().Height())
 	se.startCanvass()
 	se.env.Post(se.sealLock)

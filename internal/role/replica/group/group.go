@@ -132,6 +132,9 @@ func (g *Group) Term() (incarnation, term uint64) {
 // to have stored the sealed log.
 func (g *Group) Durable() uint64 { return min(g.durable, g.height) }
 
+// Committed is a height up to which a majority has stored the sealed log, with or without this replica.
+func (g *Group) Committed() uint64 { return g.durable }
+
 // Behind reports whether this replica's ledger lacks blocks that are committed.
 func (g *Group) Behind() bool { return g.height < g.durable }
 
