@@ -29,6 +29,11 @@ func Dial(dir string) *Client {
 			conn, err = new(net.Dialer).DialContext(ctx, "unix", path)
 			return err
 		})
+		if lacksSocket(err) {
+			if spare, failed := dialSpare(ctx, dir); failed == nil {
+				return spare, nil
+			}
+		}
 		return conn, err
 	}
 	return &Client{dir, &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}}
@@ -81,12 +86,16 @@ func binaryReply[R any](reply *R) (codec.Value, bool) {
 	return nil, false
 }
 
+func lacksSocket(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED)
+}
+
 func (c *Client) explain(err error) *Error {
-	switch noSocket := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED); {
-	case noSocket && home.Dir(c.dir).InUse():
+	switch {
+	case lacksSocket(err) && home.Dir(c.dir).Holder() != 0:
 		return Errorf(Unavailable, "a meshlock process holds %s, but takes no commands", c.dir).
-			WithHint("it is starting, or its disk has no room for its socket or is read-only; its log says which")
-	case noSocket:
+			WithHint("it may be starting; if its disk is full or read-only, commands reach it only from its own network namespace")
+	case lacksSocket(err):
 		return Errorf(Unavailable, "no meshlock process is running in %s", c.dir).
 			WithHint("start it, or name another directory with --dir")
 	case errors.Is(err, fs.ErrPermission):

@@ -15,6 +15,7 @@ type callerListener struct {
 	*net.UnixListener
 	isOperator func(uid uint32) bool
 	strangers  chan struct{}
+	spare      bool
 }
 
 func isRootOrSelf(uid uint32) bool { return uid == 0 || int(uid) == os.Geteuid() }
@@ -47,6 +48,9 @@ func (l callerListener) label(conn *net.UnixConn) *callerConn {
 		return nil
 	}
 	labelled := &callerConn{Conn: conn, uid: caller.Uid, pid: caller.Pid, release: func() {}}
+	if l.spare {
+		labelled.Conn = &spareConn{UnixConn: conn}
+	}
 	if labelled.operator = l.isOperator(caller.Uid); labelled.operator {
 		return labelled
 	}

@@ -20,12 +20,13 @@ import (
 
 // Server answers calls on one directory's socket.
 type Server struct {
-	log     *slog.Logger
-	role    string
-	mux     *http.ServeMux
-	http    *http.Server
-	socket  string
-	refusal *rate.Limiter
+	log      *slog.Logger
+	role     string
+	mux      *http.ServeMux
+	http     *http.Server
+	socket   string
+	hasSpare bool
+	refusal  *rate.Limiter
 	// isOperator is replaced only by tests.
 	isOperator func(uid uint32) bool
 }
@@ -103,8 +104,21 @@ func fail(w http.ResponseWriter, err error) {
 }
 
 // Listen starts serving on dir's socket. The caller must hold the directory's
-// lock, because a socket left there by a crash is replaced.
+// lock, because a socket left there by a crash is replaced. After an error
+// it serves the spare socket, if it can, and may be called again.
 func (s *Server) Listen(dir string) error {
+	err := s.listenOnDisk(dir)
+	if err != nil && !s.hasSpare {
+		spare, failed := listenSpare(dir)
+		if s.hasSpare = failed == nil; !s.hasSpare {
+			return errors.Join(err, fmt.Errorf("spare socket: %w", failed))
+		}
+		s.serve(spare, true)
+	}
+	return err
+}
+
+func (s *Server) listenOnDisk(dir string) error {
 	s.socket = filepath.Join(dir, socketName)
 	if err := os.Remove(s.socket); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("control socket: %w", err)
@@ -122,13 +136,17 @@ func (s *Server) Listen(dir string) error {
 		listener.Close()
 		return fmt.Errorf("control socket: %w", err)
 	}
+	s.serve(listener, false)
+	return nil
+}
+
+func (s *Server) serve(listener *net.UnixListener, spare bool) {
 	go func() {
-		err := s.http.Serve(callerListener{listener, s.isOperator, make(chan struct{}, maxStrangers)})
+		err := s.http.Serve(callerListener{listener, s.isOperator, make(chan struct{}, maxStrangers), spare})
 		if !errors.Is(err, http.ErrServerClosed) {
 			s.log.Error("the control socket failed", "error", err)
 		}
 	}()
-	return nil
 }
 
 // Close ends every call and removes the socket.

@@ -111,15 +111,16 @@ func isDiskFault(err error) bool {
 		func(fault error) bool { return errors.Is(err, fault) })
 }
 
-// listen keeps trying to open the control socket. The role runs without one, so
-// that a machine whose disk has gone read-only still passes traffic.
+// listen keeps trying to open the control socket. The role runs without one, and commands
+// use the spare, so that on a read-only disk a machine still passes traffic and a signer revokes.
 func (s *supervisor[T]) listen(ctx context.Context, server *control.Server) {
+	defer server.Close()
 	err := server.Listen(string(s.Dir))
 	s.Log.Info("running", "dir", s.Dir, "listen", s.Config.Listen)
 	notifyReady(s.Log)
 	for pause := firstPause; err != nil; pause = min(2*pause, lastPause) {
 		if pause < lastPause {
-			s.Log.Error("commands cannot reach this process yet", "error", err)
+			s.Log.Error("cannot make the control socket yet", "error", err)
 		}
 		select {
 		case <-ctx.Done():
@@ -129,7 +130,6 @@ func (s *supervisor[T]) listen(ctx context.Context, server *control.Server) {
 		}
 	}
 	<-ctx.Done()
-	server.Close()
 }
 
 func (s *supervisor[T]) supervise(ctx context.Context, current *life[T]) {

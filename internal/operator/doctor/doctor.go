@@ -69,7 +69,7 @@ func (e *exam) checkProcess(ctx context.Context) {
 		e.checkStatus(&status)
 	case ctx.Err() != nil:
 		e.found(Failure, "process", "read its log, check its host, and restart it", "it runs, but has not answered in time")
-	case e.dir.InUse():
+	case e.dir.Holder() != 0:
 		e.found(Failure, "process", control.AsError(err).Hint, "%v", err)
 	default:
 		e.found(Failure, "process", fmt.Sprintf("start it: meshlock %s run --dir %s", e.config.Role, e.dir), "%v", err)
