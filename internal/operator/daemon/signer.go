@@ -26,6 +26,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 		opened.Load().report(status)
 	}}
 	past := &memory{Options: &o}
+	var last *signer.Signer
 	s.start = s.mending(func() (*life[signerRole], error) {
 		disk := &opening{last: s.failure}
 		l, err := keep(&o, host.Config{Key: keys.Sealing, Server: true}, disk.open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
@@ -37,6 +38,8 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			if err != nil {
 				return nil, err
 			}
+			r.Inherit(last)
+			last = r
 			view := func() query.View {
 				v := query.NewView(r.Ledger(), r.Denials())
 				v.Proposer, v.Furthest = r.Proposer, r.Feed().Furthest()
