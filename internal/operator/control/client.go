@@ -94,7 +94,7 @@ func (c *Client) explain(err error) *Error {
 	switch {
 	case lacksSocket(err) && home.Dir(c.dir).Holder() != 0:
 		return Errorf(Unavailable, "a meshlock process holds %s, but takes no commands", c.dir).
-			WithHint("it may be starting; if its disk is full or read-only, commands reach it only from its own network namespace")
+			WithHint("it may be starting; if its disk is full or read-only, commands reach it only through /dev/shm")
 	case lacksSocket(err):
 		return Errorf(Unavailable, "no meshlock process is running in %s", c.dir).
 			WithHint("start it, or name another directory with --dir")

@@ -20,13 +20,13 @@ import (
 
 // Server answers calls on one directory's socket.
 type Server struct {
-	log      *slog.Logger
-	role     string
-	mux      *http.ServeMux
-	http     *http.Server
-	socket   string
-	hasSpare bool
-	refusal  *rate.Limiter
+	log     *slog.Logger
+	role    string
+	mux     *http.ServeMux
+	http    *http.Server
+	socket  string
+	spare   *net.UnixListener
+	refusal *rate.Limiter
 	// isOperator is replaced only by tests.
 	isOperator func(uid uint32) bool
 }
@@ -107,37 +107,41 @@ func fail(w http.ResponseWriter, err error) {
 // lock, because a socket left there by a crash is replaced. After an error
 // it serves the spare socket, if it can, and may be called again.
 func (s *Server) Listen(dir string) error {
-	err := s.listenOnDisk(dir)
-	if err != nil && !s.hasSpare {
-		spare, failed := listenSpare(dir)
-		if s.hasSpare = failed == nil; !s.hasSpare {
-			return errors.Join(err, fmt.Errorf("spare socket: %w", failed))
-		}
-		s.serve(spare, true)
-	}
-	return err
-}
-
-func (s *Server) listenOnDisk(dir string) error {
 	s.socket = filepath.Join(dir, socketName)
-	if err := os.Remove(s.socket); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("control socket: %w", err)
-	}
-	var listener *net.UnixListener
-	err := withSocketPath(dir, func(path string) (err error) {
-		listener, err = net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
+	err := withSocketPath(dir, func(path string) error {
+		listener, err := listenAt(path)
+		if err == nil {
+			listener.SetUnlinkOnClose(false) // its name may have been a temporary one
+			s.serve(listener, false)
+		}
 		return err
 	})
+	if err == nil {
+		return nil
+	}
+	if s.spare == nil {
+		var failed error
+		if s.spare, failed = listenSpare(dir); failed == nil {
+			s.serve(s.spare, true)
+		}
+		err = errors.Join(err, failed)
+	}
+	return fmt.Errorf("control socket: %w", err)
+}
+
+func listenAt(path string) (*net.UnixListener, error) {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
 	if err != nil {
-		return fmt.Errorf("control socket: %w", err)
+		return nil, err
 	}
-	listener.SetUnlinkOnClose(false) // its name may have been a temporary one
-	if err := os.Chmod(s.socket, 0o666); err != nil {
+	if err := os.Chmod(path, 0o666); err != nil {
 		listener.Close()
-		return fmt.Errorf("control socket: %w", err)
+		return nil, err
 	}
-	s.serve(listener, false)
-	return nil
+	return listener, nil
 }
 
 func (s *Server) serve(listener *net.UnixListener, spare bool) {
@@ -153,4 +157,7 @@ func (s *Server) serve(listener *net.UnixListener, spare bool) {
 func (s *Server) Close() {
 	s.http.Close()
 	os.Remove(s.socket)
+	if s.spare != nil {
+		s.spare.Close() // which removes it, though it was never served
+	}
 }

@@ -12,18 +12,20 @@ import (
 	"meshlock/internal/edge/home"
 )
 
-// The spare socket serves a directory whose disk cannot hold a socket. It is abstract, so no
-// path guards it, and each end shows what the path would have: the server is the process
+// The spare socket serves a directory whose disk cannot hold a socket. It is in shared memory, where the
+// directory does not guard it, so each end shows what that would have: the server is the process
 // that holds the directory's lock, and the caller hands over a handle on the lock's file.
 
-func spareName(lock *unix.Stat_t) string { return fmt.Sprintf("@meshlock/%x:%x", lock.Dev, lock.Ino) }
+func spareName(lock *unix.Stat_t) string {
+	return fmt.Sprintf("/dev/shm/meshlock-%x-%x.sock", lock.Dev, lock.Ino)
+}
 
 func listenSpare(dir string) (*net.UnixListener, error) {
 	var lock unix.Stat_t
 	if err := unix.Stat(home.Dir(dir).LockPath(), &lock); err != nil {
 		return nil, err
 	}
-	return net.ListenUnix("unix", &net.UnixAddr{Name: spareName(&lock), Net: "unix"})
+	return listenAt(spareName(&lock))
 }
 
 func dialSpare(ctx context.Context, dir string) (net.Conn, error) {
