@@ -8,4 +8,4 @@
 
 **Fix.** Only one counts whose place in its signer's queue the new budget no longer covers. Those and the rest then add up to the old budget.
 
-**Tests.** `TestS4AChangeRevokesNothingForDenialsThatTheirOwnSignerDisplaces`, and a seeded thief in `TestS4AThiefsDenialsStallNothingAndCostNoMoreThanItsBudgetAcrossChanges`. From outside: `thief-doubles-budget-at-a-change`.
+**Tests.** `TestS4AChangeRevokesNothingForDenialsThatTheirOwnSignerDisplaces`. A seeded thief in `TestS4AThiefsDenialsStallNothingAndCostNoMoreThanItsBudgetAcrossChanges` checks the rule at random, and did not find this case. From outside: `thief-doubles-budget-at-a-change`.

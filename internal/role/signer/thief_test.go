@@ -176,10 +176,10 @@ func TestASignerThatStartsAgainInItsProcessKeepsTheDenialsThatItsDiskLost(t *tes
 	c := newCluster(t, 4)
 	s, targets := c.signers[0], c.enrol(0, 1)
 	last, disk := s.Signer, s.db.Clone()
-	c.world.Isolate(s.node)
+	c.stopReplicas()
 	c.revoke(0, targets...)
 	s.restartWith(disk)
 	s.Inherit(last)
-	c.world.Heal()
+	c.startReplicas()
 	c.awaitGone(targets...)
 }
