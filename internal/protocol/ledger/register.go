@@ -26,7 +26,7 @@ func (l *Ledger) Former(identity trust.PublicKey) (trust.Target, bool) {
 	if l.Loading() {
 		return trust.Target{}, false
 	}
-	m, err := l.Machine(identity)
+	m, err := l.Identified(identity)
 	if err != nil || m.End == nil {
 		return trust.Target{}, false
 	}
