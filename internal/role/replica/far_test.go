@@ -12,19 +12,20 @@ import (
 )
 
 func TestFarReplicasElectALeaderAfterAnyOutage(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(40) {
 		c := newCluster(t, shape{seed: seed, replicas: 3 + 2*int(seed%2), machines: 2})
-		roundTrip := 300*time.Millisecond + time.Duration(seed)*20*time.Millisecond
-		c.Network.Delay = roundTrip / 2
+		roundTrip := 300*time.Millisecond + time.Duration(seed)*40*time.Millisecond
+		limit := max(30*time.Second, 60*roundTrip)
 		for _, r := range c.replicas {
+			r.Distance = roundTrip / 4
 			c.Isolate(r.Node)
 		}
 		c.Run(8 * time.Second)
 		c.Heal()
-		c.save(30*time.Second, c.revocation(0))
+		c.save(limit, c.revocation(0))
 		c.await(5*time.Second, "a leader", func() bool { return c.leader() != nil })
 		c.leader().Crash()
-		c.save(30*time.Second, c.revocation(0))
+		c.save(limit, c.revocation(0))
 	}
 }
 

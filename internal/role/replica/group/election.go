@@ -25,6 +25,8 @@ type election struct {
 	attempts int    // campaigns since the leader last changed
 	ballots  int    // those of them that got as far as a vote
 	stood    uint64 // the term of the last
+	voting   int    // ticks for which that vote has gone on
+	led      int    // Raft's ticks since
 	deferred bool   // has given way once
 	outdone  int    // ticks for which this leader has known a fitter replica
 }
@@ -40,13 +42,30 @@ func (g *Group) tick() {
 	}
 	if g.current != nil && g.current.leading() {
 		g.tickLeader()
-	} else if g.election.wait--; g.election.wait <= 0 {
+		return
+	}
+	if g.current != nil && g.current.candidacy() != 0 {
+		g.election.voting++
+	}
+	if g.election.wait--; g.election.wait <= 0 {
 		g.timeOut()
 	}
 }
 
+// leaderPace is the ticks to each of Raft's. A leader steps down unless a majority answers within quorumTicks
+// of those, and the first answers take as long as the votes did. Heartbeats must still beat silenceTicks.
+func (e *election) leaderPace() int {
+	if e.led >= quorumTicks {
+		return 1
+	}
+	return min(1+2*e.voting/quorumTicks, silenceTicks/presenceTicks-1)
+}
+
 func (g *Group) tickLeader() {
-	g.current.tick()
+	if g.election.ticks%g.election.leaderPace() == 0 {
+		g.current.tick()
+		g.election.led++
+	}
 	g.expectLeader()
 	g.flushSoon()
 	fitter, patience := g.fitterPeer(), deferTicks
@@ -136,6 +155,7 @@ func (g *Group) campaign() {
 func (g *Group) awaitVotes() {
 	if e := &g.election; g.current != nil && g.current.candidacy() > e.stood {
 		e.stood, e.ballots = g.current.candidacy(), min(e.ballots+1, maxBallots)
+		e.voting, e.led = 0, 0
 		e.wait = max(e.wait, 1<<e.ballots+g.env.Rand().IntN(2<<e.ballots))
 	}
 }
