@@ -31,7 +31,7 @@ const (
 	// A transfer ends after this long without a request, or sooner if others wait.
 	transferTimeout        = 20 * time.Second
 	crowdedTransferTimeout = 3 * time.Second
-	// loadingPause is how often a jump that waits for the directory looks again.
+	// loadingPause is how often jumps that wait for the directory look again.
 	loadingPause = 50 * time.Millisecond
 )
 
@@ -45,6 +45,9 @@ type server struct {
 	// uploads are the answers that are being sent in parts, and parted is their size.
 	uploads map[uploadName]*peer
 	parted  int
+	// jumps wait for the directory, without a turn.
+	jumps     []*peer
+	jumpTimer node.Timer
 	// blocklessUntil is when the tree has had time to bring others what this node last jumped to.
 	blocklessUntil time.Duration
 	// runs holds the answers to empty machines while transfers last, so
@@ -85,6 +88,9 @@ func (sv *server) onPull(p *peer, m *wire.Pull) {
 	if p.serving || p.pinned != nil {
 		sv.endTransfer(p)
 	}
+	if at := slices.Index(sv.jumps, p); at >= 0 {
+		sv.jumps, p.waiting = slices.Delete(sv.jumps, at, at+1), nil
+	}
 	if p.waiting == nil {
 		if m.Mode != wire.PullCheckpoints && m.After+smallGap >= sv.State().Height() && sv.sendBlocks(p, m) {
 			return
@@ -117,7 +123,11 @@ func (sv *server) serveQueue() {
 		p.transfer = transfer{serving: true, activeAt: sv.env.Uptime()}
 		sv.transfers = append(sv.transfers, p)
 		near := m.Mode == wire.PullBlocks || m.Mode == wire.PullEither && m.After > 0 && m.After+maxReplay >= sv.State().Height()
-		if !near || !sv.sendBlocks(p, m) {
+		switch {
+		case near && sv.sendBlocks(p, m):
+		case sv.revouchesLoading():
+			sv.putOff(p, m)
+		default:
 			sv.sendCheckpoints(p, m.After)
 		}
 	}
@@ -174,17 +184,24 @@ func (sv *server) othersHaveBlocks(after uint64) bool {
 	return after > 0 && after+waveBlocks >= sv.State().Height() && sv.env.Uptime() < sv.blocklessUntil
 }
 
-func (sv *server) sendCheckpoints(p *peer, after uint64) {
+// putOff takes back the turn that a jump has just been given, until the directory has loaded.
+func (sv *server) putOff(p *peer, m *wire.Pull) {
+	p.transfer, sv.transfers = transfer{waiting: m}, sv.transfers[:len(sv.transfers)-1]
+	if sv.jumps = append(sv.jumps, p); sv.jumpTimer == nil {
+		sv.jumpTimer = sv.env.After(loadingPause, sv.resumeJumps)
+	}
+}
+
+func (sv *server) resumeJumps() {
 	if sv.revouchesLoading() {
-		p.activeAt, p.leadsTo = sv.env.Uptime(), sv.State().Height()
-		began := p.activeAt
-		sv.env.After(loadingPause, func() {
-			if p.serving && p.pinned == nil && p.activeAt == began {
-				sv.sendCheckpoints(p, after)
-			}
-		})
+		sv.jumpTimer = sv.env.After(loadingPause, sv.resumeJumps)
 		return
 	}
+	sv.queue, sv.jumps, sv.jumpTimer = append(sv.jumps, sv.queue...), nil, nil
+	sv.serveQueue()
+}
+
+func (sv *server) sendCheckpoints(p *peer, after uint64) {
 	p.pinned, p.leadsTo = sv.State(), sv.State().Height()
 	answer := CheckpointsAfter(&p.pinned.Trail, after)
 	var frames wire.Frame
