@@ -120,7 +120,7 @@ func (pl *puller) reportDownload() {
 			continue
 		}
 		// The depot is told only of what this machine sees and does, and never of its source's word.
-		if pl.flows(p) || p.asked && p.eager && now-p.partAskedAt < depotsWord {
+		if pl.flows(p) || p.asked && pl.lives(p) || p.asked && p.eager && now-p.partAskedAt < depotsWord {
 			pl.comingTimer = pl.env.After(comingEvery, pl.reportDownload)
 			pl.tellDepot(height, nil)
 			return

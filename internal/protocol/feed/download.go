@@ -16,7 +16,7 @@ import (
 const (
 	// A download that may be one of many starts with probeSlices, and one that has the turn with turnSlices.
 	// Each part is partGrowth times the last, up to mostSlices, while they come promptly.
-	probeSlices, turnSlices, mostSlices, partGrowth = 1, 8, 512, 4
+	probeSlices, turnSlices, mostSlices, partGrowth = 1, 4, 512, 4
 	// maxAnswerFrames is the checkpoints, and the re-vouches that they come with.
 	maxAnswerFrames = 2
 )
@@ -60,6 +60,9 @@ func (st *station) promising(p *peer) bool {
 // Flowing reports whether an answer in parts has lately been moving on a link, either way. Closing that would waste what has crossed.
 func (st *station) Flowing(link node.Link) bool {
 	p := st.byLink[link]
+	if p != nil && p.asked && st.lives(p) && st.env.Uptime()-p.askedAt < longestDownload {
+		return true
+	}
 	return p != nil && (p.outgoing != nil || p.asked && p.begun() && st.env.Uptime()-p.askedAt < longestDownload) && st.env.Uptime()-p.partAt < downloadLimit
 }
 
@@ -74,22 +77,27 @@ func (st *station) flows(p *peer) bool {
 	return progresses(p.link) || p.asked && !p.paused && p.begun() && st.env.Uptime()-p.partAt < stalledAfter
 }
 
+// lives reports whether something is half here from a peer, and has not been given up. On a very slow line any stream stalls for seconds.
+func (st *station) lives(p *peer) bool {
+	return p.link.Arriving() && p.link.Silence() < downloadLimit/2 || p.asked && !p.paused && p.begun() && st.env.Uptime()-p.partAt < downloadLimit/2
+}
+
 // contested reports whether another download has the line. The top of a depot's tree takes nobody's word for that.
-// On a very slow line any stream stalls for seconds, so one of many sources gives the other longer to move again.
+// One of many sources gives the other longer to move again.
 func (pl *puller) contested(p *peer) bool {
 	if !pl.crosses(p) {
 		return false
 	}
 	now, heeds, patient := pl.env.Uptime(), !p.chosen || !p.standing() || pl.hasParent(), pl.isOneOfMany(p)
 	return heeds && patient && pl.toldLately() && now-pl.toldAt < downloadLimit/2 || slices.ContainsFunc(pl.peers, func(other *peer) bool {
-		moves := pl.downloads(other) || patient && other.asked && other.begun() && pl.preferred(other) && now-other.partAt < downloadLimit/2
+		moves := pl.downloads(other) || patient && pl.preferred(other) && pl.lives(other)
 		return other != p && (heeds && pl.reports(other) || moves && pl.crosses(other) && (other.asked && other.turn && pl.promising(other) || !other.asked && patient))
 	})
 }
 
 // startDownload comes before a pull. One that has had to wait is likely to be one of many.
 func (pl *puller) startDownload(p *peer, waited bool) {
-	p.download = download{partSlices: turnSlices, roomy: true, eager: waited && !p.standing() || p.follow != 0 && pl.hasParent() && !pl.inAuthority(p)}
+	p.download = download{partSlices: 2 * turnSlices, roomy: true, eager: waited && !p.standing() || p.follow != 0 && pl.hasParent() && !pl.inAuthority(p)}
 	if waited || pl.contested(p) {
 		p.partSlices = probeSlices
 	} else if p.follow != 0 {
@@ -247,6 +255,8 @@ func (pl *puller) measure(p *peer) {
 	p.roomy = p.quickest < longPath && took < p.quickest+roomySlack+time.Duration(p.partSlices)*roomySliceTime
 	if p.doubtAt = now + node.Jitter(pl.env, downloadLimit/2, downloadLimit); took < min(p.quickest, longPath)+partTime {
 		p.partSlices = min(p.partSlices*partGrowth, mostSlices)
+	} else if took > p.quickest+stalledAfter || took > 2*stalledAfter { // packets were lost
+		p.partSlices = max(p.partSlices/partGrowth, probeSlices)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // contacts. Those cost more while the heads are late, and keep it full. So a download that has the turn and crawls opens more streams.
 
 const (
-	// It opens helpersAtOnce more after helpEvery, and more at doubling intervals up to maxHelpers, while it would take over crawl to finish.
+	// It opens up to helpersAtOnce at a time, and maxHelpers in all.
 	helpersAtOnce, maxHelpers = 16, 32
 	// A helper asks for helperSlices at a time, working back from the answer's end.
 	helperSlices = 2
@@ -39,31 +39,47 @@ type helper struct {
 	// owed counts the slices that it has been asked for, from first on, of the answer with that number.
 	number, first uint32
 	owed          int
+	// took is how long its last slices took, from askedAt.
+	askedAt, took time.Duration
 }
 
 // help follows each look at a download that has the turn.
 func (f *Feed) help(p *peer) {
-	now, large := f.env.Uptime(), p.follow != 0 && p.announced > f.State().Height() && p.announcedBytes >= largeBytes
-	if !p.chosen || !p.turn || p.number == 0 || p.request != nil || !p.begun() && !progresses(p.link) && !large {
+	now, own := f.env.Uptime(), f.State().Height()
+	large := p.follow != 0 && p.announced > own && p.announcedBytes >= largeBytes
+	if !p.chosen || !p.turn || p.number == 0 || p.request != nil || own == 0 || !p.begun() && !progresses(p.link) && !large {
 		return
 	}
-	// A first roster is slow when a whole fleet starts, and a far one has evidence to go before it.
-	took, own, patience := now-p.pace.since, f.State().Height(), helpEvery
+	p.idleAt = now + helpersLinger
+	// A first roster is slow when a whole fleet starts, and a far one has evidence to go before it. A denial goes before all.
+	took, patience := now-p.pace.since, helpEvery
 	if far(own, p.height) {
 		patience = crawl
 	}
-	crawls := own > 0 && f.promising(p) && took >= patience && (!p.begun() || took*time.Duration(p.Missing) > crawl*time.Duration(p.gained))
-	if p.idleAt = now + helpersLinger; crawls && now >= p.helpAt && len(p.helpers) < maxHelpers {
-		if p.helpAt = now + took; len(p.helpers) == 0 {
-			f.dismissLater(p)
-		}
-		for range min(helpersAtOnce, maxHelpers-len(p.helpers)) {
-			h := &helper{feed: f, peer: p}
-			h.link, p.helpers = f.env.Dial(p.link.Remote().String(), p.link.Peer(), h), append(p.helpers, h)
-		}
+	if took >= patience && now >= p.helpAt && f.promising(p) && !f.fetchesDenial() {
+		f.hire(p, took)
 	}
 	for _, h := range p.helpers {
 		h.ask()
+	}
+}
+
+// hire opens as many links as would end the download within crawl, if each carried what one has so far.
+func (f *Feed) hire(p *peer, took time.Duration) {
+	streams, count := len(p.helpers)+1, helpersAtOnce
+	if p.begun() {
+		count = int(time.Duration(streams*p.Missing)*took/(crawl*time.Duration(max(p.gained, 1)))) - streams + 1
+	}
+	if count = min(count, helpersAtOnce, maxHelpers-len(p.helpers)); count <= 0 {
+		return
+	}
+	if len(p.helpers) == 0 {
+		f.dismissLater(p)
+	}
+	p.helpAt = f.env.Uptime() + took
+	for range count {
+		h := &helper{feed: f, peer: p}
+		h.link, p.helpers = f.env.Dial(p.link.Remote().String(), p.link.Peer(), h), append(p.helpers, h)
 	}
 }
 
@@ -93,13 +109,13 @@ func (h *helper) ask() {
 	first, count := p.partSlices+slices.Index(p.helpers, h), 1 // any shows the answer's size
 	if p.begun() {
 		if first, count = p.claimLast(helperSlices, 0, now); count == 0 {
-			first, count = p.claimLast(helperSlices, now-2*helpEvery, now)
+			first, count = p.claimLast(helperSlices, now-max(2*helpEvery, 2*h.took), now)
 		}
 		if count == 0 {
 			return
 		}
 	}
-	h.number, h.first, h.owed = p.number, uint32(first), count
+	h.number, h.first, h.owed, h.askedAt = p.number, uint32(first), count, now
 	node.Send(h.link, &wire.Allow{Answer: p.number, First: uint32(first), Count: uint32(count)})
 }
 
@@ -134,6 +150,7 @@ func (h *helper) Received(link node.Link, message wire.Message) {
 		h.Closed(link, nil)
 		return
 	}
+	h.took = h.feed.env.Uptime() - h.askedAt
 	h.feed.takePart(h.peer, m, false)
 	h.ask()
 }

@@ -208,6 +208,16 @@ func (b *board) tellToWait(r *rumour, from *peer) {
 	}
 }
 
+// fetchesDenial reports whether a large one is arriving.
+func (b *board) fetchesDenial() bool {
+	for _, r := range b.rumours {
+		if !r.done && r.asked != nil && progresses(r.asked.link) {
+			return true
+		}
+	}
+	return false
+}
+
 // arrived ends the rumour of a denial, also of one that was no news.
 func (b *board) arrived(d *trust.Denial) {
 	if len(b.rumours) > 0 && d.Kind != trust.DenyLone {

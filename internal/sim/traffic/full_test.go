@@ -237,12 +237,15 @@ func TestAFullUplinkSlowsADepotOnlyWhileItIsOverloaded(t *testing.T) {
 			if b.Run(c.overload - c.recovery); b.longest(b.calls, ended+c.overload) > callLimit || b.longest(b.heads, 0) >= c.overload {
 				t.Error("the line takes longer to clear than it took to fill")
 			}
-			report := t.Error
+			report := t.Errorf
 			if c.overload > c.head && !*knownMisses {
-				report = t.Skip
+				report = func(format string, args ...any) { t.Logf("expected failure: "+format, args...) }
 			}
-			if head >= c.head || call > callLimit {
-				report("a head came late, or the line has stayed full: see journal/full-uplink.md")
+			if head >= c.head {
+				report("a head took %v, and the limit is %v: see journal/bug-9.1-late-depot-never-catches-up.md", head, c.head)
+			}
+			if call > callLimit {
+				report("the line has stayed full: a call took %v", call)
 			}
 		})
 	}
