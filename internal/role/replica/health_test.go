@@ -11,6 +11,8 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/client"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -139,8 +141,19 @@ func TestALeaderHandsOverIfItsQuorumHoldsASignerThatDoesNotVote(t *testing.T) {
 		strike func(c *cluster)
 		limit  time.Duration
 	}{
-		"its disk hangs":         {func(c *cluster) { slowDown(c.signers[1], c.voters[1].disk, hang) }, 9 * time.Second},
-		"it says that it can":    {func(c *cluster) { dropFrom[*wire.SealReply](c, c.signers[1]) }, 16 * time.Second},
+		"its disk hangs":      {func(c *cluster) { slowDown(c.signers[1], c.voters[1].disk, hang) }, 9 * time.Second},
+		"it says that it can": {func(c *cluster) { dropFrom[*wire.SealReply](c, c.signers[1]) }, 16 * time.Second},
+		"another's line is busy at times": {func(c *cluster) {
+			dropFrom[*wire.SealReply](c, c.signers[1])
+			c.signers[2].Uplink = &sim.Uplink{BytesPerSecond: 2 * megabit}
+			node.Every(c.signers[2].Env(), 3*time.Second, 4*time.Second, func() {
+				keys := make([]trust.PublicKey, trust.MaxItems)
+				for i := range keys {
+					keys[i] = trust.GenerateKey(c.network.Entropy).Public()
+				}
+				c.voters[2].WithdrawTokens(keys, func(ledger.Receipt, error) {})
+			})
+		}, 40 * time.Second},
 		"it refuses every block": {func(c *cluster) { c.refuseAt(c.signers[1], func(*trust.Block) bool { return true }) }, 18 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -148,7 +161,7 @@ func TestALeaderHandsOverIfItsQuorumHoldsASignerThatDoesNotVote(t *testing.T) {
 				c := newCluster(t, shape{seed: seed, replicas: 3, machines: 1})
 				c.Partition([]*sim.Node{c.leader().Node}, c.signers[:1])
 				fault.strike(c)
-				c.save(fault.limit, c.revocation(2))
+				c.save(fault.limit, c.revocation(3))
 			}
 		})
 	}

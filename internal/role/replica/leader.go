@@ -130,8 +130,10 @@ func (g *reign) tick() {
 	if g.ticks%ticksPerSecond == 0 && g.group.Durable() < g.ledger.Stored() {
 		g.group.Propose(nil) // Raft drops proposals while it hands over, or is far ahead of its followers
 	}
-	if g.ignored++; g.caughtUp && !g.driver.Busy() || !g.hasQuorum() || g.feed.Shown() != nil || g.links.carrying() {
+	if g.caughtUp && !g.driver.Busy() || !g.hasQuorum() || g.feed.Shown() != nil {
 		g.ignored = 0
+	} else if !g.links.carrying() {
+		g.ignored++
 	}
 	g.call(g.driver.Tick())
 	if err := g.driver.Rejected(); err != nil && g.ticks%ticksPerSecond == 0 {
