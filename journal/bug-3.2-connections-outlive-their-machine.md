@@ -14,15 +14,15 @@ unsealed denial. `Tunnel.Part` then drops the held packets, and passes nothing f
 The same mistake was in four more places:
 
 - With a TUN device nothing was ever reset, so the kernel sent its unacknowledged bytes to the address's next holder. Its sockets are now destroyed.
-- Those sockets outlast the agent. The ones that a start finds end with the machine that the first head shows in their slot (`daemon/inherited.go`).
+- Those sockets outlast the agent. [Its next start knows whom they are with.](bug-3.7-connections-across-a-restart.md)
 - A relay that had ended cleanly could still have bytes to send, and no session to be found by. The stack's endpoints are now aborted themselves.
 - The SOCKS5 proxy took a replica's word for a name, and dialled the address. It now waits until that machine has passed the gate under the name.
 
 **Cost.** A credential in memory for each machine that has been a peer since the start, and one look at the roster for each at every head or denial.
 With a TUN device, a connection no longer outlasts a denial that later proves void.
 
-**Left.** Connections of containers behind the host's address, and UDP sockets, cannot be reset from here. They mean an address, as the manual says.
+**Left.** UDP sockets mean an address, as the manual says.
 
 **Tests.** `TestConnectionsEndWithAMachineWhetherOrNotItIsAPeerThen`, `TestNothingForAMachineThatHasGoneReachesTheNextAtItsAddress`,
-`TestConnectionsFromBeforeTheStartEndWithTheirMachine`, and as root `TestADownloadFromBehindNATOutlivesRotationsAndRestartsAndEndsWithItsServer`.
+and as root `TestADownloadFromBehindNATOutlivesRotationsAndRestartsAndEndsWithItsServer`.
 From outside: `connectors/revoked-during-sleep-no-reset` and `connectors/forward-sends-to-successor`.

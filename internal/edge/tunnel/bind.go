@@ -77,20 +77,42 @@ func (b watchedBind) Send(datagrams [][]byte, to conn.Endpoint) error {
 			return nil
 		}
 		defer r.passing.RUnlock()
-		if silent && b.queuedInSocket() > 0 {
+		if silent && fullness(b.opened()) > 0 {
 			return b.sendToSilent(datagrams, to)
 		}
 	}
 	if b.tunnel.anyOpening.Load() {
-		b.tunnel.sentOpening(addressOf(to), datagrams[0])
 		// If the session began while WireGuard was still taking the held packets, two of its goroutines would send them, in any order.
-		if datagrams[0][0] == device.MessageInitiationType {
+		if b.tunnel.sentOpening(addressOf(to), datagrams[0]) && datagrams[0][0] == device.MessageInitiationType {
 			initiation := slices.Clone(datagrams[0])
-			b.outbox.afterPopped(func() { _ = b.transport.Send([][]byte{initiation}, to) }) // as if it were lost
+			b.outbox.afterPopped(func() { b.sendFirst(initiation, to) })
 			return nil
 		}
 	}
+	if datagrams[0][0] != device.MessageTransportType {
+		return b.sendHandshake(datagrams[0], to)
+	}
 	return b.transport.Send(datagrams, to)
+}
+
+// sendFirst sends a first initiation, however much later, only if the peer is still there.
+func (b watchedBind) sendFirst(initiation []byte, to conn.Endpoint) {
+	if r, _ := b.tunnel.passAt(addressOf(to)); r != nil {
+		defer r.passing.RUnlock()
+		_ = b.transport.Send([][]byte{initiation}, to) // as if it were lost
+	}
+}
+
+// sendHandshake sends nothing to a peer that has been removed since WireGuard began on the datagram.
+func (b watchedBind) sendHandshake(datagram []byte, to conn.Endpoint) error {
+	r, removed := b.tunnel.passAt(addressOf(to))
+	if removed {
+		return nil
+	}
+	if r != nil {
+		defer r.passing.RUnlock()
+	}
+	return b.transport.Send([][]byte{datagram}, to)
 }
 
 func (watchedBind) ParseEndpoint(text string) (conn.Endpoint, error) {

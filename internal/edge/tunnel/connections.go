@@ -30,7 +30,7 @@ const (
 	longestKeepPause = time.Minute
 	// The device is asked every askEvery, and for at most a twentieth of the time.
 	askEvery, askShare = 3 * time.Second, 20
-	// streamAt is how many packets in a row, other than TCP's, count as a connection for IdleAfter.
+	// streamAt is how many packets in a row, other than TCP's, count as a connection, until none has come for IdleAfter.
 	streamAt = 16
 )
 
@@ -116,7 +116,8 @@ func (t *Tunnel) noteRemoval(address netip.Addr) {
 
 // noteStream counts a packet from a peer that no connection accounts for.
 func (t *Tunnel) noteStream(r *route, now time.Time) {
-	if r.unprompted++; r.unprompted%streamAt == 0 && t.connections != nil {
+	_, known := t.streams[r.address]
+	if r.unprompted++; t.connections != nil && (known || r.unprompted >= streamAt) {
 		t.streams[r.address] = now
 	}
 }

@@ -99,3 +99,19 @@ func TestNothingForAMachineThatHasGoneReachesTheNextAtItsAddress(t *testing.T) {
 		t.Errorf("the heir got %q", first)
 	}
 }
+
+func TestAStreamThatHasSlowedStillCountsAsAConnection(t *testing.T) {
+	t.Parallel()
+	const idleAfter = 6 * time.Second
+	a, b, _ := newWaiting(t, idleAfter, false)
+	tunneltest.Contact(a.End, b.End)
+	for i := range 23 {
+		if i >= 20 {
+			time.Sleep(idleAfter / 2)
+		}
+		b.send(a, "frame")
+		a.expect("frame")
+	}
+	b.Close()
+	edgetest.Next(t, a.silent)
+}

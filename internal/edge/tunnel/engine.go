@@ -60,7 +60,7 @@ func (t *Tunnel) startEngine() error {
 	if t.config.Network != nil {
 		e.bind = &plainBind{network: t.config.Network, ip: t.config.Listen.Addr()}
 	} else {
-		e.bind = &systemBind{source: t.source}
+		e.bind = &systemBind{source: t.source, pace: pace{buffer: sendBuffer}}
 	}
 	e.wireguard = device.NewDevice(e, watchedBind{e.bind, t, &e.outbox}, &device.Logger{
 		Verbosef: device.DiscardLogf,
@@ -190,7 +190,7 @@ func (e *engine) respond(to *initiation) {
 }
 
 func (e *engine) resend(datagram []byte, to netip.AddrPort) {
-	_ = e.bind.Send([][]byte{datagram}, &endpoint{to: to}) // as if it were lost
+	watchedBind{e.bind, e.tunnel, &e.outbox}.sendFirst(datagram, &endpoint{to: to})
 }
 
 func (e *engine) Read(buffers [][]byte, sizes []int, offset int) (int, error) {

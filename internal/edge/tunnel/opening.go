@@ -66,12 +66,13 @@ func (t *Tunnel) endOpening(r *route) {
 	r.first = firstHandshake{}
 }
 
-func (t *Tunnel) sentOpening(to netip.AddrPort, datagram []byte) {
+// sentOpening reports whether the datagram is of a first handshake.
+func (t *Tunnel) sentOpening(to netip.AddrPort, datagram []byte) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := t.opening[to]
 	if r == nil {
-		return
+		return false
 	}
 	switch first := &r.first; datagram[0] {
 	case device.MessageInitiationType:
@@ -87,6 +88,7 @@ func (t *Tunnel) sentOpening(to netip.AddrPort, datagram []byte) {
 	case device.MessageTransportType: // there is a session
 		t.endOpening(r)
 	}
+	return true
 }
 
 // takeInitiation reports whether WireGuard must not get an initiation: a new peer's first goes to a

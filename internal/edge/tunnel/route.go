@@ -217,7 +217,7 @@ func (t *Tunnel) admit(peer Peer) *route {
 	r.peer, r.added, r.admitted, r.reported = peer, time.Now(), true, time.Time{}
 	r.roundTrip, r.measured, r.slept = peer.RoundTrip, r.added, t.slept(r.added)
 	leave(&t.wanted, &r.inWanted)
-	t.peers[peer.Key], t.opening[peer.Endpoint] = r, r
+	t.peers[peer.Key], t.opening[peer.Endpoint], t.addedAt[peer.Endpoint] = r, r, r
 	t.anyOpening.Store(true)
 	return r
 }
@@ -257,6 +257,9 @@ func (t *Tunnel) expel(r *route) {
 
 func (t *Tunnel) forget(r *route) {
 	delete(t.routes, r.address)
+	if t.addedAt[r.peer.Endpoint] == r {
+		delete(t.addedAt, r.peer.Endpoint)
+	}
 	t.endOpening(r)
 	t.dropHeld(r)
 	t.setShare(r, share{})
@@ -330,7 +333,7 @@ func (t *Tunnel) reviewUnanswered(r *route, now time.Time) func(netip.Addr) {
 		t.probe(r)
 	}
 	t.wake(r, r.probed.Add(probeEvery))
-	if !probedSince || now.Sub(r.asked) < silence {
+	if !probedSince || now.Sub(r.asked) < silence || !r.silent && now.Sub(r.asked) < longestSilence && fullness(t.engine.bind.opened()) > backedUp {
 		return nil
 	}
 	r.silent = true

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/net/ipv4"
@@ -39,6 +40,9 @@ type systemBind struct {
 	// turn lets peers send a train each while the socket is full.
 	turn  sync.Mutex
 	train []byte
+	pace  pace
+	// shrunk is the send buffer, if the pace has changed it.
+	shrunk atomic.Int64
 }
 
 func (b *systemBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
@@ -137,7 +141,11 @@ func (b *systemBind) Send(datagrams [][]byte, to conn.Endpoint) error {
 	if !source.IsValid() && b.source.Is4() == peer.to.Addr().Is4() {
 		source = b.source
 	}
-	for limit := trainLength; len(datagrams) > 0; {
+	limit := trainLength
+	if buffer := int(b.shrunk.Load()); buffer > 0 {
+		limit = min(limit, buffer/2/sockets.MaxDatagram)
+	}
+	for len(datagrams) > 0 {
 		n := nextTrain(datagrams, limit)
 		switch err := b.sendTrain(datagrams[:n], source, peer.to); {
 		case err == nil:
@@ -184,7 +192,17 @@ func (b *systemBind) sendTrain(datagrams [][]byte, source netip.Addr, to netip.A
 	for _, datagram := range datagrams {
 		b.train = append(b.train, datagram...)
 	}
+	began := time.Now()
 	_, _, err := socket.WriteMsgUDPAddrPort(b.train, control, to)
+	now := time.Now()
+	waited := now.Sub(began)
+	if waited > longestWait && fullness(socket) < silentRoom { // it waited for a processor
+		waited = 0
+	}
+	if b.pace.sent(waited, now) {
+		b.shrunk.Store(int64(b.pace.buffer))
+		_ = socket.SetWriteBuffer(b.pace.buffer) // it fails only if closed
+	}
 	return err
 }
 

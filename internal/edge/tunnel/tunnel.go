@@ -121,6 +121,7 @@ type Tunnel struct {
 	events  Events
 	routes  map[netip.Addr]*route
 	opening map[netip.AddrPort]*route // peers not yet heard from
+	addedAt map[netip.AddrPort]*route
 	// wanted lists the routes without a peer, and holding those with held packets, oldest first.
 	wanted, holding list.List
 	heldBytes       int
@@ -169,6 +170,7 @@ func New(config Config) (*Tunnel, error) {
 		leavingAt: map[netip.AddrPort][]*route{},
 		routes:    map[netip.Addr]*route{},
 		opening:   map[netip.AddrPort]*route{},
+		addedAt:   map[netip.AddrPort]*route{},
 
 		streams:      map[netip.Addr]time.Time{},
 		removed:      make(chan struct{}, 1),

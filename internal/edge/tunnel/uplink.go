@@ -67,3 +67,14 @@ func (t *Tunnel) letOut(last []byte) (r *route, silent bool) {
 	}
 	return t.pass(l.to), silent
 }
+
+// passAt returns the route of any peer that was added at an endpoint, whose passing the caller must release,
+// or else whether one is being removed there. A peer behind NAT is at neither.
+func (t *Tunnel) passAt(at netip.AddrPort) (r *route, removed bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if r = t.addedAt[at]; r != nil {
+		r.passing.RLock()
+	}
+	return r, r == nil && len(t.leavingAt[at]) > 0
+}

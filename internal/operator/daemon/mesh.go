@@ -89,6 +89,7 @@ type mesh struct {
 	// relays is nil with a TUN device.
 	relays    *relays
 	resolvers resolvers
+	met       metFile
 }
 
 func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
@@ -102,7 +103,7 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 		device.Close()
 		return nil, fmt.Errorf("WireGuard: %w", err)
 	}
-	m := &mesh{Tunnel: t}
+	m := &mesh{Tunnel: t, met: metFile{path: metPath(d.Dir)}}
 	m.resolvers.list()
 	if m.device, _ = device.(*kernel.Device); m.device != nil {
 		if err := m.device.Keep(log); err != nil {
@@ -123,7 +124,7 @@ func (m *mesh) observer() agent.Observer {
 	if m.device == nil {
 		return agent.Observer{Parted: m.Part}
 	}
-	return (&inherited{connected: m.device.Connected, part: m.Part}).observer()
+	return agent.Observer{Parted: m.Part, Met: m.met.read(), PeerAdded: func(peer agent.Peer, _ *trust.Sight) { m.met.note(peer.Credential) }}
 }
 
 func (m *mesh) close() {

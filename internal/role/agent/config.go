@@ -72,6 +72,8 @@ type Observer struct {
 	// Parted tells that connections with some mesh addresses must end: a machine that has been a peer, however
 	// long ago, is now shut out, or this one is. It comes before another machine is let in at such an address.
 	Parted func(netip.Prefix)
+	// Met is the machines that were peers before the start, and may still have connections. Parted covers them too.
+	Met []*trust.Credential
 	// Waiting tells that traffic may be held up for want of a newer head.
 	Waiting func()
 

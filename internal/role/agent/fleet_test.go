@@ -141,6 +141,7 @@ func (m *machine) boot(env node.Env) error {
 		Evidence:    m.checkEvidence,
 		Denied:      m.config.Observer.Denied,
 		Parted:      m.config.Observer.Parted,
+		Met:         m.config.Observer.Met,
 		Rotation:    m.checkRotation,
 		Alarm:       func(alarm agent.Alarm) { m.alarms = append(m.alarms, alarm) },
 		PeerRefused: func(refusal agent.Refusal) { m.refusals = append(m.refusals, refusal) },

@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// A formerPeer is a machine that has been a peer since the start, and is none now. Programs' connections
+// A formerPeer is a machine that has been a peer, and is none now. Programs' connections
 // outlast a rotation, a sleep or a pause, so they end with the machine and not with its session.
 type formerPeer struct {
 	credential *trust.Credential
@@ -53,6 +53,10 @@ func (s *peerSet) reviewFormer(v *view, own *trust.Credential) {
 	if s.observer.Parted == nil || own == nil {
 		return
 	}
+	for _, k := range s.observer.Met {
+		s.remember(k)
+	}
+	s.observer.Met = nil
 	was := s.shutOut
 	if s.shutOut = v.shutsOut(&formerPeer{credential: own}); s.shutOut && !was {
 		s.partFromAll()

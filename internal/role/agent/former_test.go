@@ -26,7 +26,12 @@ func TestConnectionsEndWithAMachineWhetherOrNotItIsAPeerThen(t *testing.T) {
 		"idle":        func(_ *fleet, m, peer *machine) { m.tunnel.events.Idle(peer.tunnel.address) },
 		"it rotated":  func(f *fleet, _, peer *machine) { f.rotate(peer) },
 		"own new key": func(f *fleet, m, peer *machine) { peer.node.Pause(); f.rotate(m) },
-		"asleep":      func(_ *fleet, m, peer *machine) { peer.node.Pause(); m.node.Skew += time.Hour },
+		"restarted": func(_ *fleet, m, peer *machine) {
+			peer.node.Pause()
+			m.config.Observer.Met = []*trust.Credential{peer.Status().Credential}
+			m.powerCycle()
+		},
+		"asleep": func(_ *fleet, m, peer *machine) { peer.node.Pause(); m.node.Skew += time.Hour },
 	}
 	ends := map[string]func(f *fleet, m, peer *machine){
 		"revoked":        func(f *fleet, _, peer *machine) { f.commit(f.net.Revoke(0, peer.keys)) },

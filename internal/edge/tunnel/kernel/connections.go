@@ -50,6 +50,10 @@ func (r socketRequest) remote() netip.Addr {
 	return ipOf(r.ID.Remote[:])
 }
 
+func (r socketRequest) flow() flow {
+	return flow{binary.BigEndian.Uint16(r.ID.Ports[:]), netip.AddrPortFrom(r.remote(), binary.BigEndian.Uint16(r.ID.Ports[2:]))}
+}
+
 func (r socketRequest) send(diag *nl.Conn, kind nl.HeaderType, flags nl.HeaderFlags, attributes []byte) []nl.Message {
 	data, _ := binary.Append(nil, binary.NativeEndian, r) // it has a fixed size
 	// A kernel without this interface lists no socket, and one that is gone cannot be reset.
@@ -100,45 +104,59 @@ func (d *Device) ownAddress() netip.Addr {
 }
 
 // Connected implements tunnel.Connections. It asks the kernel, whose connections outlast the agent.
-func (d *Device) Connected() []netip.Addr {
+func (d *Device) Connected() (peers []netip.Addr) {
 	own := d.ownAddress()
-	peers := forwarded(own)
+	eachForwarded(own, func(f flow, established bool) {
+		if established {
+			peers = append(peers, f.peer.Addr())
+		}
+	})
 	eachSocket(own, receiving, func(_ *nl.Conn, socket socketRequest) { peers = append(peers, socket.remote()) })
 	return peers
 }
 
 // Cut implements tunnel.Connections.
 func (d *Device) Cut(gone ...netip.Prefix) {
-	eachSocket(d.ownAddress(), unended, func(diag *nl.Conn, socket socketRequest) {
-		if peer := socket.remote(); slices.ContainsFunc(gone, func(p netip.Prefix) bool { return p.Contains(peer) }) {
-			socket.send(diag, unix.SOCK_DESTROY, nl.Acknowledge, nil)
+	own := d.ownAddress()
+	isGone := func(f flow) bool {
+		return slices.ContainsFunc(gone, func(p netip.Prefix) bool { return p.Contains(f.peer.Addr()) })
+	}
+	eachSocket(own, unended, func(diag *nl.Conn, socket socketRequest) {
+		if isGone(socket.flow()) && len(socket.send(diag, unix.SOCK_DESTROY, nl.Acknowledge, nil)) == 0 { // not every kernel can
+			d.ended.add(socket.flow())
+		}
+	})
+	eachForwarded(own, func(f flow, _ bool) {
+		if isGone(f) {
+			d.ended.add(f)
 		}
 	})
 }
 
 // Prod gives each socket an acknowledgement from outside its window, which TCP answers with one of its own.
+// Its numbers are random, and would be taken only if both fell into their windows.
 func (d *Device) Prod(addresses []netip.Addr) {
 	own := d.ownAddress()
 	slices.SortFunc(addresses, netip.Addr.Compare)
 	eachSocket(own, receiving, func(_ *nl.Conn, socket socketRequest) {
 		if _, found := slices.BinarySearchFunc(addresses, socket.remote(), netip.Addr.Compare); found {
-			ports := socket.ID.Ports[:]
-			d.deliver(strayAck(netip.AddrPortFrom(socket.remote(), binary.BigEndian.Uint16(ports[2:])), netip.AddrPortFrom(own, binary.BigEndian.Uint16(ports))))
+			f := socket.flow()
+			d.deliver(segment(f.peer, netip.AddrPortFrom(own, f.port), header.TCPFlagAck, rand.Uint32(), rand.Uint32()))
 		}
 	})
 }
 
-// strayAck has random numbers. TCP would take it only if both fell into their windows.
-func strayAck(from, to netip.AddrPort) []byte {
+// segment returns a TCP packet without data.
+func segment(from, to netip.AddrPort, flags header.TCPFlags, number, acknowledged uint32) []byte {
 	const size = header.IPv4MinimumSize + header.TCPMinimumSize
 	source, destination := tcpip.AddrFrom4(from.Addr().As4()), tcpip.AddrFrom4(to.Addr().As4())
 	ip := make(header.IPv4, size)
-	ip.Encode(&header.IPv4Fields{TotalLength: size, TTL: 1, Protocol: unix.IPPROTO_TCP, SrcAddr: source, DstAddr: destination})
+	ip.Encode(&header.IPv4Fields{TotalLength: size, TTL: 64, Protocol: unix.IPPROTO_TCP, SrcAddr: source, DstAddr: destination})
 	ip.SetChecksum(^ip.CalculateChecksum())
 	tcp := header.TCP(ip.Payload())
 	tcp.Encode(&header.TCPFields{
-		SrcPort: from.Port(), DstPort: to.Port(), SeqNum: rand.Uint32(), AckNum: rand.Uint32(),
-		DataOffset: header.TCPMinimumSize, Flags: header.TCPFlagAck, WindowSize: math.MaxUint16,
+		SrcPort: from.Port(), DstPort: to.Port(), SeqNum: number, AckNum: acknowledged,
+		DataOffset: header.TCPMinimumSize, Flags: flags, WindowSize: math.MaxUint16,
 	})
 	tcp.SetChecksum(^tcp.CalculateChecksum(header.PseudoHeaderChecksum(header.TCPProtocolNumber, source, destination, header.TCPMinimumSize)))
 	return ip
@@ -147,24 +165,21 @@ func strayAck(from, to netip.AddrPort) []byte {
 // mostTracked is the largest table of tracked connections that is worth reading whole.
 const mostTracked = 1 << 16
 
-// forwarded returns the peers with which the host's guests, such as containers, have connections under its address.
-func forwarded(own netip.Addr) (peers []netip.Addr) {
+// eachForwarded visits the connections that the host's guests, such as containers, have with peers under its address.
+func eachForwarded(own netip.Addr, visit func(f flow, established bool)) {
 	const established = 3 // TCP_CONNTRACK_ESTABLISHED
 	if tracked := setting("netfilter/nf_conntrack_count"); tracked == 0 || tracked > mostTracked || setting("ipv4/ip_forward") == 0 {
-		return nil
+		return
 	}
-	flows, _ := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET) // a part is better than none
-	for _, flow := range flows {
-		if state, _ := flow.ProtoInfo.(*netlink.ProtoInfoTCP); state == nil || state.State != established {
-			continue
-		}
-		for _, way := range [][2]netlink.IPTuple{{flow.Forward, flow.Reverse}, {flow.Reverse, flow.Forward}} {
-			if peer := ipOf(way[0].SrcIP); ipOf(way[0].DstIP) == own && ipOf(way[1].SrcIP) != own && trust.MeshPrefix.Contains(peer) {
-				peers = append(peers, peer)
+	tracked, _ := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET) // a part is better than none
+	for _, entry := range tracked {
+		state, _ := entry.ProtoInfo.(*netlink.ProtoInfoTCP)
+		for _, way := range [][2]netlink.IPTuple{{entry.Forward, entry.Reverse}, {entry.Reverse, entry.Forward}} {
+			if peer := ipOf(way[0].SrcIP); state != nil && ipOf(way[0].DstIP) == own && ipOf(way[1].SrcIP) != own && trust.MeshPrefix.Contains(peer) {
+				visit(flow{way[0].DstPort, netip.AddrPortFrom(peer, way[0].SrcPort)}, state.State == established)
 			}
 		}
 	}
-	return peers
 }
 
 // setting is zero for one that the kernel lacks.

@@ -55,6 +55,7 @@ type Device struct {
 	// mirrored counts the answers to test datagrams.
 	mirrored   atomic.Uint64
 	firewalled atomic.Bool
+	ended      ended
 	// stopKeeping undoes Keep.
 	stopKeeping func()
 
@@ -90,7 +91,7 @@ func (d *Device) current() tunnel.Device { return *d.tun.Load() }
 func (d *Device) Start(send func(packets [][]byte)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.send = d.mirroring(send)
+	d.send = d.resetting(d.mirroring(send))
 	d.current().Start(d.send)
 }
 
