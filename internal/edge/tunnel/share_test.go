@@ -17,7 +17,6 @@ import (
 )
 
 func TestAFloodForOnePeerHoldsUpNoOther(t *testing.T) {
-	t.Parallel()
 	a, b, c, _ := newHub(t, nil)
 	returns(t, func() {
 		for range 10_000 {
@@ -28,7 +27,6 @@ func TestAFloodForOnePeerHoldsUpNoOther(t *testing.T) {
 }
 
 func TestAPeerWhoseFloodWasDroppedGetsPacketsAgain(t *testing.T) {
-	t.Parallel()
 	a, b, _, j := newHub(t, nil)
 	for range 5000 {
 		a.send(b, "flood")
@@ -46,7 +44,6 @@ func TestAPeerWhoseFloodWasDroppedGetsPacketsAgain(t *testing.T) {
 }
 
 func TestAddressesThatDoNotAnswerGiveWayToANewOne(t *testing.T) {
-	t.Parallel()
 	for _, size := range []int{1, tunnel.MaxPayload} { // which fill the list of addresses, and the room for packets
 		a, b := pair(t)
 		for to, i := netip.MustParseAddr("100.65.0.0"), 0; i < 5000; to, i = to.Next(), i+1 {

@@ -28,7 +28,6 @@ func newDeployed(t *testing.T, n byte) *machine {
 }
 
 func TestNoTrainOfNoiseEndsTheReader(t *testing.T) {
-	t.Parallel()
 	a, b := newDeployed(t, 1), newDeployed(t, 2)
 	tunneltest.Contact(a.End, b.End)
 	exchange(a, b)
@@ -44,7 +43,6 @@ func TestNoTrainOfNoiseEndsTheReader(t *testing.T) {
 }
 
 func TestDatagramsOfEverySizeKeepTheirBoundsInTrains(t *testing.T) {
-	t.Parallel()
 	a, b := newDeployed(t, 1), newDeployed(t, 2)
 	tunneltest.Contact(a.End, b.End)
 	exchange(a, b)
@@ -84,7 +82,6 @@ func (c natConn) ReadFromUDPAddrPort(datagram []byte) (int, netip.AddrPort, erro
 }
 
 func TestAnswersComeFromTheAddressThatWasCalled(t *testing.T) {
-	t.Parallel()
 	second := netip.MustParseAddr("127.0.0.50")
 	caller, server := newMachine(t, 1, tunnel.Config{Network: nat{called: second}}), newDeployed(t, 2)
 	server.Peer.Endpoint = netip.AddrPortFrom(second, server.Port())
@@ -129,7 +126,6 @@ func (d *faultyTUN) Read(buffers [][]byte, sizes []int, offset int) (int, error)
 }
 
 func TestNoErrorButClosingEndsTheDevicesReader(t *testing.T) {
-	t.Parallel()
 	device := tuntest.NewChannelTUN()
 	a, to := newMachine(t, 1, tunnel.Config{Device: tunnel.FromTUN(&faultyTUN{Device: device.TUN()})}), netip.MustParseAddr("100.64.0.2")
 	select {
