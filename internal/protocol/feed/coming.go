@@ -244,7 +244,10 @@ func (pl *puller) toldLately() bool {
 func (pl *puller) isOneOfMany(p *peer) bool {
 	own := pl.State().Height()
 	huge := p.announced > own && p.announcedBytes >= hugeBytes || far(own, p.height)
-	return p.contact || p.patient || !p.chosen && (huge || !p.standing() && !pl.inAuthority(p))
+	if p.chosen { // a rotation's link to a replica also ends when that call does
+		return p.contact || huge && !p.standing() && pl.inAuthority(p) && pl.hasParent()
+	}
+	return p.contact || p.patient || huge || !p.standing() && !pl.inAuthority(p)
 }
 
 // doubtSpread is how much longer word holds such a source: the longer, the later the machine's rank.

@@ -100,7 +100,7 @@ func (pl *puller) startDownload(p *peer, waited bool) {
 	p.download = download{partSlices: 2 * turnSlices, roomy: true, eager: waited && !p.standing() || p.follow != 0 && pl.hasParent() && !pl.inAuthority(p)}
 	if waited || pl.contested(p) {
 		p.partSlices = probeSlices
-	} else if p.follow != 0 {
+	} else if p.follow != 0 && p.announcedBytes < hugeBytes { // or helpers may come, and leave this link too little to finish its part
 		p.partSlices = wire.SlicesIn(largeBytes) // as much as it might push
 	}
 }

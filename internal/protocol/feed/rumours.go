@@ -78,7 +78,7 @@ func (b *board) onRumour(p *peer, m *wire.Rumour) {
 		return
 	}
 	waits := m.Stage == wire.RumourFetching && b.inDepot(p)
-	if m.Stage != wire.RumourHeld && !waits || p.forger {
+	if m.Stage != wire.RumourHeld && !waits || p.forger || b.sawSealed(m.Denial) {
 		return
 	}
 	r := b.involve(p, m.Denial)
@@ -92,6 +92,9 @@ func (b *board) onRumour(p *peer, m *wire.Rumour) {
 	}
 	b.chase(r)
 }
+
+// sawSealed reports whether a head has lately settled an approved denial here. Late depots go on offering it.
+func (b *board) sawSealed(id trust.Hash) bool { return slices.Contains(b.spent, nameOf(id)) }
 
 // involve returns a rumour, unless a link has had its share of them.
 func (b *board) involve(p *peer, id trust.Hash) *rumour {

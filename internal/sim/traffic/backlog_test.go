@@ -110,3 +110,34 @@ func TestABusyDepotGetsItsHeadsAfterABacklogAndABurst(t *testing.T) {
 		})
 	}
 }
+
+// A depot that is late offers the signers a denial that their heads have settled.
+func TestNobodyFetchesALargeDenialThatItHasSeenSealed(t *testing.T) {
+	const members, absent = 70, 300
+	b := newBurst(1, members, absent, thin)
+	b.Run(20 * time.Second)
+	sentBack := 0
+	b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Rumoured:
+			if from.Uplink != nil && to.Uplink == nil {
+				sentBack++
+			}
+		case *wire.Blocks:
+			return to.Uplink == nil
+		}
+		return true
+	}
+	var slots []uint32
+	for slot := range uint32(absent) {
+		slots = append(slots, members+slot)
+	}
+	b.revokeMany(slots)
+	b.Run(25 * time.Second)
+	for _, m := range b.members {
+		m.ResetLinks()
+	}
+	if b.Run(15 * time.Second); sentBack > 0 || b.members[0].agent.Denials().Len() == 0 {
+		t.Errorf("it went back out %d times, and the depot has %d denials", sentBack, b.members[0].agent.Denials().Len())
+	}
+}
