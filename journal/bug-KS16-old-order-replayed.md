@@ -11,7 +11,7 @@ so after a restart of all one `recover` is still enough.
 
 **Cost.** If an approver restarts before the last approval, `recover` must be repeated on one more signer. Its status says so. It needs no new approvals.
 
-**Left.** A disk that was copied between obeying and sealing, and an order whose only approver with a vote is the stolen one.
+**Left.** A disk that was copied between obeying and sealing. The lower bar for cold approvers was bug 2.11.
 
 **Tests.** `TestOneStolenSignerCannotEndAWaitWithAnOldOrder`.
 

@@ -98,24 +98,21 @@ func (s *Signer) loadWords() error {
 }
 
 // receiveGoAhead takes one word for an order that the signer has obeyed before. Any other may have been sealed after
-// its disk was copied, so it takes the word of more signers than may lie, or of as many as approved it and can give one.
+// its disk was copied, so it takes the word of more signers than may lie, whoever approved it.
 func (s *Signer) receiveGoAhead(sender trust.SignerID, m *wire.GoAhead) {
 	c, authority := &s.canvass, s.state().Authority()
 	statement := m.Statement(s.state().Network, s.voting.rollCall.Nonce)
 	if c.waived || !s.mayObey(&m.Order) || authority.CheckVote(s.verifier, statement, trust.Vote{Signer: sender, Signature: m.Signature}) != nil {
 		return
 	}
-	order, given, approving := s.nameOf(&m.Order), 0, 0
+	order, given := s.nameOf(&m.Order), 0
 	c.given[sender] = order
 	for id, named := range c.given {
 		if named == order {
 			given += authority.Weight(id)
 		}
 	}
-	for _, approval := range m.Order.Approvals {
-		approving += authority.Weight(approval.Signer)
-	}
-	if order == c.obeyedBefore || given >= min(authority.Tolerance()+1, approving) {
+	if order == c.obeyedBefore || given > authority.Tolerance() {
 		s.obey(&m.Order)
 	}
 }

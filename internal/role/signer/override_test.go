@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -77,6 +78,34 @@ func TestASurveyNamesTheSignersThatWouldNotEndTheirWait(t *testing.T) {
 		r.restore(r.snapshot)
 		if found := r.survey(0); !slices.Equal(found.Unmoved, want) {
 			t.Errorf("%d signers do not say that they wait, and the survey names %v", mute, found.Unmoved)
+		}
+	}
+}
+
+// However little its approvers weigh, a signer that may lie is no proof that an order is still meant.
+func TestAColdApproverLetsNoOneSignerEndAWait(t *testing.T) {
+	for _, thief := range []trust.SignerID{3, 0} { // the other approver, and one that never approved
+		r := newSite(t, 1, 5, 1)
+		r.net.State = r.head()
+		r.send(r.net.Change(func(c *trust.Change) {
+			c.Authority.Signers = slices.Clone(c.Authority.Signers)
+			c.Authority.Signers[4].Votes = 0
+		})).must()
+		r.world.Run(time.Second)
+		r.net.State = r.head()
+		old := r.net.Change(func(*trust.Change) {}) // approved by the last two
+		r.restore(r.signers[0].db)
+		r.world.Run(time.Second)
+		s := r.signers[2]
+		word := func(sender trust.SignerID) {
+			m := &wire.GoAhead{Order: old}
+			m.Signature = r.net.Signers[sender].Sealing.Sign(m.Statement(r.net.ID, s.voting.rollCall.Nonce))
+			s.receiveGoAhead(sender, m)
+		}
+		if word(thief); s.canvass.waived {
+			t.Errorf("signer %d alone ended the wait", thief)
+		} else if word(1); !s.canvass.waived {
+			t.Error("two signers cannot end the wait")
 		}
 	}
 }
