@@ -12,6 +12,8 @@ type Past struct {
 	Replicas []trust.Coordinator `json:"replicas,omitempty"`
 	// Restored is set from a restore until the signer votes.
 	Restored bool `json:"restored,omitempty"`
+	// Recoveries are the hashes of the sealed recoveries that have been stored here.
+	Recoveries []trust.Hash `json:"recoveries,omitempty"`
 }
 
 // Past returns what was last saved. A file that cannot be read, like a store

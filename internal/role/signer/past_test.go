@@ -1,0 +1,42 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+)
+
+func TestARecoveryEndsWhatASignerHeldBeforeItAndNothingAfterIt(t *testing.T) {
+	for _, lostEpochs := range []int{0, 2} {
+		r := newRack(t, "oslo")
+		r.keepPasts()
+		for range lostEpochs {
+			r.enact(Draft{Edit: proposal.Edit{Refill: []string{"signer-0"}}}, 0, 1, 2)
+		}
+		r.growLarge()
+		r.world.Run(time.Second)
+		r.restore(r.snapshot)
+		late := r.signers[3]
+		late.node.Crash()
+		r.world.Run(time.Second)
+		r.approveRecovery()
+		r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
+		r.world.Run(5 * time.Second)
+		recovered := r.signers[0].db.Clone()
+		r.run(0, r.head())
+		r.signers[2].node.Crash()
+		late.node.Restart()
+		r.resumesWithin(20*time.Second, 3)
+
+		r.signers[2].node.Restart()
+		latest := r.growLarge()
+		r.world.Run(time.Second)
+		r.restore(recovered)
+		for _, s := range r.signers {
+			if r.world.Run(time.Second); !s.setBack() {
+				t.Errorf("a signer has forgotten height %d", latest.Height())
+			}
+		}
+	}
+}
