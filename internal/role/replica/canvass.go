@@ -79,11 +79,17 @@ func (r *Replica) isKept() bool {
 		r.ledger.Failed(err)
 		c.kept = &kept
 	}
-	if !*c.kept && (r.proposed != nil || r.reign != nil && r.reign.current()) && !r.group.Behind() && r.feed.Shown() == nil {
+	if !*c.kept && (r.proposed != nil || r.reign != nil && r.reign.current() || r.followsHealthyLeader()) && !r.group.Behind() && r.feed.Shown() == nil {
 		*c.kept = true
 		r.ledger.Failed(r.ledger.SetKept(true))
 	}
 	return *c.kept
+}
+
+// followsHealthyLeader reports whether the leader has said that it can seal, and has no more blocks than this replica.
+func (r *Replica) followsHealthyLeader() bool {
+	leader := r.links.linkTo(r.group.Leader())
+	return leader != nil && leader.healthAt > 0 && leader.health.Trouble == "" && leader.marked && r.feed.Height(leader.link) <= r.head().Height()
 }
 
 func (r *Replica) askForHead(to *conn) {
