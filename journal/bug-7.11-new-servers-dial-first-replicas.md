@@ -9,4 +9,4 @@
 **Fix.** The signer cannot find out by itself: it listens nowhere, and every address that it has been given is dead. So the plan of the change prints the `--coordinator` flags, the manual says to use them,
 and the signer's status names the flag.
 
-**Tests.** `TestANewServerIsToldOfTheReplicasOnceNoFirstOneIsLeft`. Script: `restores/new-servers-dial-first-replicas`, which now takes the flags from the plan, as the manual says.
+**Tests.** `TestANewServerIsToldOfTheReplicasOnceTheLogCanRunWithoutAFirstOne`. Script: `restores/new-servers-dial-first-replicas`, which now takes the flags from the plan, as the manual says.

@@ -18,16 +18,18 @@ func (a *app) proposeServers(edit control.Edit) error {
 			return err
 		}
 		if flags := newcomerFlags(&p); flags != "" {
-			a.note("No replica of the genesis is left, so a new server finds the log only if it is first run with:\n  %s", flags)
+			a.note("Most replicas are not those of the genesis, so a new server is sure to find the log only if it is first run with:\n  %s", flags)
 		}
 		return nil
 	}})
 }
 
-// newcomerFlags names the current replicas, if a server that knows only the genesis would find none. Nobody dials such a server.
+// newcomerFlags names the current replicas, if a majority of them could run without any that the genesis names.
+// A new server knows only those, and nobody dials it.
 func newcomerFlags(p *proposal.Proposal) string {
 	first, current := p.Proof[0].Summary.Authority.Coordinators, p.Authority().Coordinators
-	if slices.ContainsFunc(current, func(replica trust.Coordinator) bool { return slices.Contains(first, replica) }) {
+	later := slices.DeleteFunc(slices.Clone(current), func(replica trust.Coordinator) bool { return slices.Contains(first, replica) })
+	if 2*len(later) <= len(current) {
 		return ""
 	}
 	var flags []string

@@ -10,11 +10,11 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 )
 
-func TestANewServerIsToldOfTheReplicasOnceNoFirstOneIsLeft(t *testing.T) {
+func TestANewServerIsToldOfTheReplicasOnceTheLogCanRunWithoutAFirstOne(t *testing.T) {
 	n := trusttest.New(1, 4)
 	for i := range n.State.Authority().Coordinators {
-		if flags := newcomerFlags(&proposal.Proposal{Proof: n.State.Epochs}); flags != "" {
-			t.Fatalf("with a first replica left: %s", flags)
+		if flags := newcomerFlags(&proposal.Proposal{Proof: n.State.Epochs}); (flags != "") != (i >= 2) {
+			t.Fatalf("with %d of three replaced, the flags are %q", i, flags)
 		}
 		n.Commit(n.Change(func(c *trust.Change) {
 			c.Authority.Coordinators = slices.Clone(c.Authority.Coordinators)
