@@ -41,7 +41,7 @@ func (d Dir) PlanAdoption(backup Dir, passphrase string) (*Adoption, error) {
 		return nil, fmt.Errorf("it is a backup of the role %q, and the directory is of the role %q", theirs.Role, config.Role)
 	}
 	ours, cardErr := d.Card()
-	if d.HasKeys() && cardErr == nil && !ours.SameKeys(theirs) && d.CheckKeys(theirs, passphrase) != nil {
+	if cardErr == nil && !ours.SameKeys(theirs) && d.CheckKeys(theirs, passphrase) != nil {
 		return a, d.checkStranger(ours, theirs, configErr)
 	}
 	if a.Keys, err = d.needsKeys(backup, theirs, cardErr == nil, passphrase); err != nil {
@@ -81,6 +81,8 @@ func (d Dir) needsKeys(backup Dir, theirs Card, hasCard bool, passphrase string)
 	switch err := d.CheckKeys(theirs, passphrase); {
 	case err == nil, errors.Is(err, ErrUnchecked) && (hasCard || sameFile(d.KeysPath(), backup.KeysPath())):
 		return false, nil
+	case errors.Is(err, ErrWrongPassphrase) && d.keysLookSound(theirs):
+		return false, fmt.Errorf("%s shows no damage, and so is kept: %w", d.KeysPath(), err)
 	case errors.Is(err, ErrUnchecked), errors.Is(err, ErrOtherKeys) && !hasCard:
 		return false, fmt.Errorf("the directory has no card to show whose it is, and %w", err)
 	case backup.HasKeys():
@@ -89,6 +91,12 @@ func (d Dir) needsKeys(backup Dir, theirs Card, hasCard bool, passphrase string)
 		return false, fmt.Errorf("it holds no keys, and %w", err)
 	}
 	return false, errors.New("neither it nor the directory holds keys")
+}
+
+// keysLookSound goes by the file alone: a passphrase that fails may just be the wrong one.
+func (d Dir) keysLookSound(card Card) bool {
+	err := d.CheckKeys(card, "")
+	return err == nil || errors.Is(err, ErrUnchecked)
 }
 
 func sameFile(a, b string) bool {

@@ -4,13 +4,11 @@ import (
 	"archive/tar"
 	"compress/gzip"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -87,92 +85,6 @@ func (d Dir) pack(w *tar.Writer, name string) error {
 	}
 	_, err = io.CopyN(w, file, info.Size())
 	return err
-}
-
-// CardOfBackup returns the card of the node that a backup was made of.
-func CardOfBackup(path string) (card Card, err error) {
-	err = eachInBackup(path, func(name string, content io.Reader) (bool, error) {
-		if name != cardFile {
-			return true, nil
-		}
-		data, err := ReadAll(content, cardFile)
-		if err != nil {
-			return false, err
-		}
-		cards, err := ParseCards(data)
-		if err == nil {
-			card = cards[0]
-		}
-		return false, err
-	})
-	if err == nil && card.Role == "" {
-		err = fmt.Errorf("%s is not a whole meshlock backup: it holds no card", path)
-	}
-	return card, err
-}
-
-// Unpack fills an empty directory from a backup.
-func (d Dir) Unpack(path string) error {
-	return eachInBackup(path, func(name string, content io.Reader) (bool, error) {
-		if err := os.MkdirAll(filepath.Dir(d.Path(name)), 0o700); err != nil {
-			return false, err
-		}
-		return true, create(d.Path(name), 0o600, copying(content))
-	})
-}
-
-// eachInBackup visits a backup's files, until visit returns false or an error.
-func eachInBackup(path string, visit func(name string, content io.Reader) (bool, error)) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	err = unpack(file, info.Size(), visit)
-	if _, system := errors.AsType[syscall.Errno](err); err != nil && !system {
-		return fmt.Errorf("%s is not a whole meshlock backup: %w", path, err)
-	}
-	return err
-}
-
-// A store is mostly keys and signatures, which do not shrink. These keep a small file from filling the disk.
-const (
-	maxExpansion = 50
-	// maxPadding is for the store's preallocated files, and each file counts as at least minFile.
-	maxPadding = 512 << 20
-	minFile    = 64 << 10
-)
-
-func unpack(file io.Reader, size int64, visit func(string, io.Reader) (bool, error)) error {
-	room := maxExpansion*size + maxPadding
-	packed, err := gzip.NewReader(file)
-	if err != nil {
-		return err
-	}
-	r := tar.NewReader(packed)
-	for {
-		header, err := r.Next()
-		if errors.Is(err, io.EOF) {
-			_, err = io.Copy(io.Discard, packed) // reaches the checksum
-			return err
-		} else if err != nil {
-			return err
-		}
-		base := strings.TrimPrefix(header.Name, dataFolder+"/")
-		if header.Typeflag != tar.TypeReg || !fs.ValidPath(base) || strings.Contains(base, "/") || header.Name == dataFolder {
-			return fmt.Errorf("it holds %q", header.Name)
-		}
-		if room -= max(header.Size, minFile); room < 0 {
-			return errors.New("it unpacks to far more than its size")
-		}
-		if more, err := visit(header.Name, r); err != nil || !more {
-			return err
-		}
-	}
 }
 
 // HasKeys reports whether the directory holds private keys.

@@ -19,7 +19,7 @@ func (d Dir) replaceStore(fresh, aside string) error {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
-	case info.Mode()&fs.ModeSymlink != 0:
+	case info.Mode()&fs.ModeSymlink != 0 && !dangles(d.Data()):
 		return d.refillStore(fresh, aside)
 	default:
 		if err := os.Rename(d.Data(), aside); errors.Is(err, syscall.EBUSY) {
@@ -32,6 +32,12 @@ func (d Dir) replaceStore(fresh, aside string) error {
 		return err
 	}
 	return disk.Dir(d).SyncDir()
+}
+
+// dangles reports whether a link leads nowhere, as when its volume is lost.
+func dangles(link string) bool {
+	_, err := os.Stat(link)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // refillStore is for a store that is a mount point or a link, and so must stay where it is.
@@ -62,14 +68,23 @@ func eachFile(folder string, do func(path string) error) error {
 	return err
 }
 
+// copyFiles gives root's copies to the folder's owner, since the service's chown follows no link.
 func copyFiles(from, to string) error {
+	var folder syscall.Stat_t
+	if err := syscall.Stat(to, &folder); err != nil {
+		return &fs.PathError{Op: "stat", Path: to, Err: err}
+	}
 	return eachFile(from, func(path string) error {
 		file, err := os.Open(path)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		return create(filepath.Join(to, filepath.Base(path)), 0o600, copying(file))
+		copied := filepath.Join(to, filepath.Base(path))
+		if err := create(copied, 0o600, copying(file)); err != nil || os.Geteuid() != 0 {
+			return err
+		}
+		return os.Lchown(copied, int(folder.Uid), int(folder.Gid))
 	})
 }
 

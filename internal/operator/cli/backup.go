@@ -96,6 +96,13 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 	}
 	defer store.release()
 	result, files, err := verifyNode(dir, store.Dir, withKeys, passphrase)
+	if err == nil && store.stopped && !result.NoLog {
+		// A snapshot's write-ahead log is copied while it grows, so a hole in that is no damage.
+		err = kv.CheckWriteAheadLog(dir.Data())
+		if past := dir.Past(); !past.Restored {
+			store.height = past.Height
+		}
+	}
 	switch {
 	case err != nil:
 		return result, fmt.Errorf("%s is not fit to back up: %w", dir, err)
@@ -112,6 +119,7 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 type stillStore struct {
 	home.Dir
 	height  uint64
+	stopped bool
 	release func()
 }
 
@@ -123,7 +131,7 @@ func (a *app) stillStore(dir home.Dir) (store stillStore, err error) {
 		silence = nil
 		unlock, err := dir.Lock()
 		if !errors.Is(err, home.ErrInUse) {
-			store = stillStore{Dir: dir, release: unlock}
+			store = stillStore{Dir: dir, stopped: true, release: unlock}
 			return true, err
 		}
 		if store, err = a.snapshot(dir); control.Is(err, control.Unavailable) || errors.Is(err, home.ErrSwept) {

@@ -59,8 +59,17 @@ func (s *shelf) backUp() error {
 }
 
 func (s *shelf) restore(into home.Dir) error {
-	_, err := s.app.restore(into, s.file, false, "")
+	_, err := s.restoreWith(into, "")
 	return err
+}
+
+func (s *shelf) restoreWith(into home.Dir, passphrase string) (backupResult, error) {
+	file, err := home.OpenBackup(s.file)
+	if err != nil {
+		return backupResult{}, blameBackup(err, "")
+	}
+	defer file.Close()
+	return s.app.restore(into, file, false, passphrase)
 }
 
 func (s *shelf) snapshot() map[string]string {
@@ -174,8 +183,7 @@ func TestRestoreTakesNoOtherSignersKeysForDamaged(t *testing.T) {
 
 func TestARestoredDirectoryIsNeverANewNetworks(t *testing.T) {
 	s := newShelf(t, "")
-	s.check(s.dir.SavePast(home.Past{Height: 77}))
-	s.check(errors.Join(s.backUp(), s.restore(s.dir)))
+	s.check(errors.Join(s.backUp(), s.dir.SavePast(home.Past{Height: 77}), s.restore(s.dir)))
 	if past := s.dir.Past(); past.Height != 77 || !past.Restored {
 		t.Errorf("over a later store: %+v", past)
 	}
@@ -190,7 +198,7 @@ func TestARestoredDirectoryIsNeverANewNetworks(t *testing.T) {
 func TestAStoreThatIsALinkIsRestoredWhereItLies(t *testing.T) {
 	s, elsewhere := newShelf(t, ""), filepath.Join(t.TempDir(), "disk")
 	s.check(errors.Join(s.backUp(), os.Rename(s.dir.Data(), elsewhere), os.Symlink(elsewhere, s.dir.Data())))
-	result, err := s.app.restore(s.dir, s.file, false, "")
+	result, err := s.restoreWith(s.dir, "")
 	s.check(errors.Join(err, os.Remove(s.file), s.backUp()))
 	if target, _ := os.Readlink(s.dir.Data()); target != elsewhere || len(trusttest.Must(kv.Files(result.Aside))) == 0 {
 		t.Errorf("the store is now at %q, and the old one in %s", target, result.Aside)
@@ -229,11 +237,14 @@ func TestABackupNamesItsRoleAndIsNotBlamedForTheDisk(t *testing.T) {
 	s := newShelf(t, "")
 	s.dir = home.Dir(t.TempDir())
 	trusttest.Must(s.dir.NewReplica(trust.GenerateKey(rand.Reader), "127.0.0.1:1", home.Config{}))
-	if s.check(s.backUp()); trusttest.Must(home.CardOfBackup(s.file)).Role != home.Replica {
+	s.check(s.backUp())
+	file := trusttest.Must(home.OpenBackup(s.file))
+	defer file.Close()
+	if file.Card.Role != home.Replica {
 		t.Error("a replica's backup is taken for a signer's")
 	}
 	s.dir = home.Dir(s.file) // no folder can be made there
-	if err := blameBackup(s.dir.Unpack(s.file), ""); control.Is(err, control.Invalid) || strings.Contains(fmt.Sprint(err), "not a whole") {
+	if err := blameBackup(s.dir.Unpack(file), ""); control.Is(err, control.Invalid) || strings.Contains(fmt.Sprint(err), "not a whole") {
 		t.Errorf("a fault of the disk gives %v", err)
 	}
 }

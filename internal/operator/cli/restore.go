@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -43,11 +44,13 @@ restored signer beside the original.`,
 			if err != nil {
 				return err
 			}
-			card, err := home.CardOfBackup(args[0])
+			file, err := home.OpenBackup(args[0])
 			if err != nil {
 				return blameBackup(err, "")
 			}
-			result, err := a.restore(a.dir(card.Role), args[0], withPermits, passphrase)
+			defer file.Close()
+			defer context.AfterFunc(a.ctx, file.Close)()
+			result, err := a.restore(a.dir(file.Card.Role), file, withPermits, passphrase)
 			if err != nil {
 				return err
 			}
@@ -85,7 +88,7 @@ func blameBackup(err error, prefix string) error {
 	return invalid("%s%v", prefix, err)
 }
 
-func (a *app) restore(dir home.Dir, path string, withPermits bool, passphrase string) (result backupResult, err error) {
+func (a *app) restore(dir home.Dir, file *home.Backup, withPermits bool, passphrase string) (result backupResult, err error) {
 	_, absent := os.Stat(string(dir))
 	if err := dir.Make(); err != nil {
 		return result, err
@@ -103,20 +106,25 @@ func (a *app) restore(dir home.Dir, path string, withPermits bool, passphrase st
 		return result, err
 	}
 	defer backup.Remove()
-	if err := backup.Unpack(path); err != nil {
+	if err := backup.Unpack(file); a.ctx.Err() != nil {
+		return result, a.ctx.Err()
+	} else if err != nil {
 		return result, blameBackup(err, "")
 	}
 	adoption, err := dir.PlanAdoption(backup.Dir, passphrase)
 	if err == nil {
+		if !adoption.Keys {
+			passphrase = "" // it is that of the keys which stay, and the backup's may have another
+		}
 		result, _, err = verifyNode(backup.Dir, backup.Dir, backup.HasKeys(), passphrase)
 	}
 	if err == nil && adoption.Store {
 		err = markRestored(backup.Dir)
 	}
 	if err != nil {
-		return result, blameBackup(err, path+" cannot be restored here: ")
+		return result, blameBackup(err, file.Path()+" cannot be restored here: ")
 	}
-	result.File, result.Keys = path, adoption.Keys
+	result.File, result.Keys = file.Path(), adoption.Keys
 	if _, damage := permit.OpenBook(dir.Permits()); damage != nil || !dir.HasPermits() {
 		if result.PermitsLeft = backup.HasPermits() && !withPermits; result.PermitsLeft {
 			os.Remove(backup.Permits())

@@ -1,0 +1,96 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// A log is a series of chunks. The header of each has a checksum, a length, a kind and the log's number, and
+// for the later kinds an offset. The first two kinds of each four begin a record.
+const (
+	firstHeaderKind, firstLongHeaderKind = 5, 9
+	shortHeaderBytes, longHeaderBytes    = 11, 19
+	// checksumDelta is what pebble adds to a rotated CRC-32C.
+	checksumDelta = 0xa282ead8
+)
+
+// CheckWriteAheadLog fails if the last log of the closed store in dir goes on after a damaged record. Pebble takes
+// that record for a write that was cut short, and drops all that follows. It checks the earlier logs itself.
+func CheckWriteAheadLog(dir string) error {
+	names, err := Files(dir)
+	var last string
+	for _, name := range names {
+		if strings.HasSuffix(name, ".log") && numberIn(name) > numberIn(last) {
+			last = name
+		}
+	}
+	if err != nil || last == "" {
+		return err
+	}
+	path := filepath.Join(dir, last)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	log := writeAheadLog{data, uint32(numberIn(last))}
+	if end := log.soundBytes(); log.goesOnAfter(end) {
+		return fmt.Errorf("%s: %w: the record at byte %d cannot be read, and is not the last", path, errUnreadable, end)
+	}
+	return nil
+}
+
+type writeAheadLog struct {
+	data   []byte
+	number uint32
+}
+
+// chunk returns the size and kind of the sound chunk at an offset, or zeros.
+func (l writeAheadLog) chunk(at int) (size int, kind byte) {
+	rest := l.data[at:]
+	if len(rest) < shortHeaderBytes || binary.LittleEndian.Uint32(rest[logNumberAt:]) != l.number {
+		return 0, 0
+	}
+	size, kind = shortHeaderBytes+int(binary.LittleEndian.Uint16(rest[4:])), rest[logNumberAt-1]
+	if kind >= firstLongHeaderKind {
+		size += longHeaderBytes - shortHeaderBytes
+	}
+	if kind < firstHeaderKind || kind > lastHeaderKind || size > len(rest) {
+		return 0, 0
+	}
+	sum := crc32.Checksum(rest[logNumberAt-1:size], crc32.MakeTable(crc32.Castagnoli))
+	if bits.RotateLeft32(sum, -15)+checksumDelta != binary.LittleEndian.Uint32(rest) {
+		return 0, 0
+	}
+	return size, kind
+}
+
+// soundBytes returns where the first chunk that is not sound begins. Zeros fill a block that has no room for a header.
+func (l writeAheadLog) soundBytes() (at int) {
+	for at < len(l.data) {
+		size, _ := l.chunk(at)
+		if left := logBlockBytes - at%logBlockBytes; size == 0 && left < longHeaderBytes && bytes.HasPrefix(l.data[at:], make([]byte, left)) {
+			size = left
+		} else if size == 0 {
+			break
+		}
+		at += size
+	}
+	return at
+}
+
+// goesOnAfter reports whether a record begins after an offset, or the mark that pebble writes on closing a log.
+func (l writeAheadLog) goesOnAfter(end int) bool {
+	closed := binary.LittleEndian.AppendUint32([]byte{logNumberAt - 1: firstHeaderKind}, l.number+1)
+	for at := end + 1; at < len(l.data); at++ {
+		if size, kind := l.chunk(at); size > 0 && (kind-firstHeaderKind)%4 < 2 || bytes.HasPrefix(l.data[at:], closed) {
+			return true
+		}
+	}
+	return false
+}
