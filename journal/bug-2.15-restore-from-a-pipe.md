@@ -6,6 +6,6 @@
 
 **Cause.** The file was opened twice, first for its card.
 
-**Fix.** It is opened once, and what was read of a pipe is replayed. A signal closes it. The limit on unpacking went by the file's size, and so would have refused a pipe of over 512 MiB; it now goes by the bytes read.
+**Fix.** It is opened once, and what was read of a pipe is replayed. A signal ends any wait for it. The limit on unpacking went by the file's size, and so would have refused a pipe of over 512 MiB; it now goes by the bytes read.
 
-**Tests.** `TestABackupIsRestoredFromAPipe`. Script: `restores/restore-from-a-pipe`.
+**Tests.** `TestABackupIsRestoredFromAPipe`, `TestASignalEndsTheWaitForASilentPipe`. Script: `restores/restore-from-a-pipe`.

@@ -64,9 +64,9 @@ func (s *shelf) restore(into home.Dir) error {
 }
 
 func (s *shelf) restoreWith(into home.Dir, passphrase string) (backupResult, error) {
-	file, err := home.OpenBackup(s.file)
+	file, err := s.app.openBackup(s.file)
 	if err != nil {
-		return backupResult{}, blameBackup(err, "")
+		return backupResult{}, err
 	}
 	defer file.Close()
 	return s.app.restore(into, file, false, passphrase)

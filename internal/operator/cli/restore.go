@@ -44,9 +44,9 @@ restored signer beside the original.`,
 			if err != nil {
 				return err
 			}
-			file, err := home.OpenBackup(args[0])
+			file, err := a.openBackup(args[0])
 			if err != nil {
-				return blameBackup(err, "")
+				return err
 			}
 			defer file.Close()
 			defer context.AfterFunc(a.ctx, file.Close)()
@@ -60,6 +60,26 @@ restored signer beside the original.`,
 	cmd.Flags().BoolVar(&withPermits, "with-permits", false, "also restore a signer's permits, as they were at the backup")
 	bindPassphraseCheck(cmd, &passphraseFile)
 	return cmd
+}
+
+// openBackup gives up at a signal, since a pipe may never be written to.
+func (a *app) openBackup(path string) (*home.Backup, error) {
+	var file *home.Backup
+	opened := make(chan error, 1)
+	go func() {
+		var err error
+		file, err = home.OpenBackup(path)
+		opened <- err
+	}()
+	select {
+	case <-a.ctx.Done():
+		return nil, a.ctx.Err()
+	case err := <-opened:
+		if err != nil {
+			return nil, blameBackup(err, "")
+		}
+		return file, nil
+	}
 }
 
 func (a *app) sayRestored(result backupResult) {

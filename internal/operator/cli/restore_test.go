@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"os"
@@ -77,6 +78,22 @@ func TestABackupIsRestoredFromAPipe(t *testing.T) {
 		if result, err := s.restoreWith(home.Dir(t.TempDir()), ""); (err == nil && result.Height == s.net.State.Height()) != (size == len(whole)) {
 			t.Errorf("%d bytes of %d: height %d, %v", size, len(whole), result.Height, err)
 		}
+	}
+}
+
+func TestASignalEndsTheWaitForASilentPipe(t *testing.T) {
+	ctx, signal := context.WithCancel(t.Context())
+	pipe, done := filepath.Join(t.TempDir(), "pipe"), make(chan error)
+	if err := syscall.Mkfifo(pipe, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		_, err := (&app{ctx: ctx}).openBackup(pipe)
+		done <- err
+	}()
+	defer trusttest.Must(os.OpenFile(pipe, os.O_WRONLY, 0)).Close()
+	if signal(); !errors.Is(<-done, context.Canceled) {
+		t.Error("it ended for another reason")
 	}
 }
 
