@@ -32,6 +32,8 @@ type revocation struct {
 	Enforcement *enforcement     `json:"enforcement,omitempty"`
 	// overtaken are the identities of those that turned out to have left, or to have been revoked by others.
 	overtaken []string
+	// owed are the Depots that machines which have already gone left empty, and that nobody has closed.
+	owed []string
 }
 
 func (a *app) revokeCommand() *cobra.Command {
@@ -102,15 +104,16 @@ func (a *app) revoke(names []string, csvFile string, keepTokens bool) (revocatio
 	if err == nil {
 		err = a.refuseDoubtful(client, chosen)
 	}
-	if err == nil && len(result.Machines) > 0 && !keepTokens {
-		result.Depots, err = call(a, client, control.EmptiedRoute, targetsOf(result.Machines))
+	if err == nil && !keepTokens {
+		err = a.planClosures(client, &result)
 	}
 	if err != nil || a.dryRun {
 		return result, err
 	}
-	gone := slices.Clone(result.AlreadyGone)
+	gone, planned := slices.Clone(result.AlreadyGone), result.Depots
+	result.Depots = nil // from here on, those that are closed
 	if len(result.Machines) > 0 {
-		if err = a.carryOut(client, &result, keepTokens); err == nil {
+		if err = a.carryOut(client, &result, planned, keepTokens); err == nil {
 			err = a.checkNoneMissed(client, chosen, &result)
 		}
 	}
@@ -118,13 +121,25 @@ func (a *app) revoke(names []string, csvFile string, keepTokens bool) (revocatio
 		err = a.awaitSaved()
 	}
 	if err == nil && len(gone) > 0 {
-		err = a.finishEarlierRun(client, &result, gone, keepTokens)
+		err = a.finishEarlierRun(client, &result, gone, len(result.Machines)+len(result.overtaken) > 0)
 	}
 	return result, err
 }
 
+// planClosures finds the depots whose tokens the command would withdraw.
+func (a *app) planClosures(client *control.Client, r *revocation) (err error) {
+	if len(r.Machines) > 0 {
+		r.Depots, err = call(a, client, control.EmptiedRoute, targetsOf(r.Machines))
+	}
+	if err == nil && len(r.AlreadyGone) > 0 {
+		r.owed, err = call(a, client, control.OwedRoute, targetsOf(r.AlreadyGone))
+	}
+	r.Depots = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Depots, r.owed))))
+	return err
+}
+
 // finishEarlierRun gives a repeat what the first run may have missed: the closure of the depots that it emptied, and its receipt.
-func (a *app) finishEarlierRun(client *control.Client, r *revocation, gone []control.Machine, keepTokens bool) error {
+func (a *app) finishEarlierRun(client *control.Client, r *revocation, gone []control.Machine, asked bool) error {
 	revoked := slices.DeleteFunc(gone, func(m control.Machine) bool { return m.State != control.StateRevoked })
 	if len(revoked) == 0 {
 		return nil
@@ -137,18 +152,15 @@ func (a *app) finishEarlierRun(client *control.Client, r *revocation, gone []con
 			return err
 		}
 	}
-	if keepTokens {
+	revoked = slices.DeleteFunc(revoked, func(m control.Machine) bool {
+		return !slices.ContainsFunc(r.owed, func(depot string) bool { return trust.FoldName(depot) == trust.FoldName(m.Depot) })
+	})
+	if len(revoked) == 0 {
 		return nil
 	}
-	if !a.yes && len(r.Machines) == 0 { // nothing has been asked yet
-		depots, err := call(a, client, control.EmptiedRoute, targetsOf(revoked))
-		if err != nil || len(depots) == 0 {
-			return err
-		}
-		if agreed := a.confirm("They have gone, which left %s empty. Withdraw every token for it, unless that was done?", depotNames(depots)) == nil; !agreed {
-			a.note("Any tokens for %s are left as they are.", depotNames(depots))
-			return nil
-		}
+	if !asked && a.confirm("They have gone, which left %s empty. Withdraw every token for it?", depotNames(r.owed)) != nil {
+		a.note("Any tokens for %s are left as they are.", depotNames(r.owed))
+		return nil
 	}
 	if err := a.expectRevocation(client, revoked, false); err != nil {
 		return err
@@ -196,18 +208,17 @@ func (a *app) checkNoneMissed(client *control.Client, chosen *selection, done *r
 	return nil
 }
 
-func (a *app) carryOut(client *control.Client, result *revocation, keepTokens bool) error {
+func (a *app) carryOut(client *control.Client, result *revocation, depots []string, keepTokens bool) error {
 	if !a.yes {
 		listSome(a.note, result.Machines)
 	}
 	also := ""
-	if len(result.Depots) > 0 {
-		also = ", and withdraw every token for " + depotNames(result.Depots)
+	if len(depots) > 0 {
+		also = ", and withdraw every token for " + depotNames(depots)
 	}
 	if err := a.confirm("Revoke %s for good%s?", terminal.Count(len(result.Machines), "machine"), also); err != nil {
 		return err
 	}
-	result.Depots = nil // from here on, those that are closed
 	if err := a.expectRevocation(client, result.Machines, keepTokens); err != nil {
 		return err
 	}

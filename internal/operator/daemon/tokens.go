@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"slices"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
@@ -11,7 +12,7 @@ import (
 
 // tokenRoutes serves a signer's tokens, depots and admissions.
 func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
-	handleStored(server, s, control.TokensRoute, issueTokens)
+	handleLater(server, s, control.TokensRoute, issueAfterClosures)
 	handle(server, s, control.TokenListRoute, listTokens)
 	handle(server, s, control.TokenFindRoute, func(k signerRole, name string) ([]trust.PublicKey, error) {
 		return k.role.FindTokens(name), nil
@@ -37,6 +38,9 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleLater(server, s, control.CloseEmptiedRoute, closeEmptied)
 	handle(server, s, control.EmptiedRoute, func(k signerRole, targets []trust.Target) ([]string, error) {
 		return k.role.DepotsEmptiedBy(targets), nil
+	})
+	handleLater(server, s, control.OwedRoute, func(k signerRole, targets []trust.Target, done func([]string, error)) {
+		k.role.DepotsOwed(targets, func(depots []string) { done(depots, nil) })
 	})
 }
 
@@ -68,6 +72,21 @@ func admit(k signerRole, applications []trust.Application, done func(control.Rec
 				k.role.AwaitSaved(receipt.Height, func(err error) { done(receipt, err) })
 			}
 		})
+	}
+}
+
+func issueAfterClosures(k signerRole, requests []control.TokenRequest, done func([]control.Token, error)) {
+	issue := func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		stored(k, done)(issueTokens(k, requests))
+	}
+	if slices.ContainsFunc(requests, func(r control.TokenRequest) bool { return r.Depot != "" }) {
+		k.role.AwaitClosures(issue)
+	} else {
+		issue(nil)
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 // closingIdle is how long a closing is kept once no revocation of its machines is under way.
 const closingIdle = time.Minute
 
-// A closing follows one command's revocation, and closes each depot that it empties. The log does not
-// say whether a revocation was to keep tokens, so only the signer that took the command can.
+// A closing follows one command's revocation, and closes each depot that it empties. It is on the signer that took
+// the command, and on every signer once a proposal that has a closesMark is sealed.
 //
 // A depot is owed a closure if the block that revoked the last of these machines left it none of those that it had, and no closure has
 // been sealed since. Whoever asks, and however often, that is true once. While a revocation waits for approvals the depot is also closed
@@ -31,19 +31,25 @@ type closing struct {
 	// command names the machines that it began with. Repeated says that all had gone by then.
 	command  trust.Hash
 	repeated bool
+	// adopted says that it came from the log, where it is found again after a restart.
+	adopted bool
 	// left is how many of going were in at the last look, and since the uptime at which any was last under way.
 	left  int
 	since time.Duration
-	// busy is set during a look, and again asks for another.
-	busy, again bool
-	result      Closed
-	waiters     []func(Closed, error)
+	// busy is set during a look, again asks for another, and looked says that one has succeeded.
+	busy, again, looked bool
+	result              Closed
+	waiters             []func(Closed, error)
 }
 
 // Closed names the depots that a revocation has closed, with the receipt of the last.
 type Closed struct {
 	Depots  []string
 	Receipt ledger.Receipt
+}
+
+func (c *Closed) add(depots []string) {
+	c.Depots = slices.Compact(slices.Sorted(slices.Values(slices.Concat(depots, c.Depots))))
 }
 
 // Code implements codec.Value.
@@ -79,6 +85,7 @@ func (s *Signer) resumeClosings() error {
 			s.look(c)
 		})
 	}
+	s.env.Post(s.adoptClosings)
 	return nil
 }
 
@@ -94,6 +101,7 @@ func (s *Signer) ExpectRevocation(targets []trust.Target, keepTokens bool) {
 			c.going = slices.DeleteFunc(slices.Clone(c.going), func(t trust.Target) bool { return kept[t] })
 			s.storeClosing(c)
 		}
+		s.declareKept(targets)
 		return
 	}
 	if len(targets) == 0 {
@@ -158,7 +166,7 @@ func (s *Signer) beginClosing(c *closing) {
 // storeClosing gives a closing a row for as long as it has machines. One that is only a repeat needs none, since it is repeated until it succeeds.
 func (s *Signer) storeClosing(c *closing) {
 	var row []byte
-	if len(c.going) > 0 && !c.repeated {
+	if len(c.going) > 0 && !c.repeated && !c.adopted {
 		row = c.rowKey()
 	}
 	if slices.Equal(row, c.row) {
@@ -185,6 +193,7 @@ func (s *Signer) countIn(targets []trust.Target) (count int) {
 
 func (s *Signer) followClosings() {
 	s.departures.follow(s.state(), s.env.Uptime())
+	s.adoptClosings()
 	for _, c := range s.closings {
 		if left := s.countIn(c.going); left < c.left {
 			c.left = left
@@ -206,7 +215,7 @@ func (s *Signer) look(c *closing) {
 			return
 		}
 		waiters := c.waiters
-		c.waiters = nil
+		c.waiters, c.looked = nil, err == nil
 		tell(waiters, c.result, err)
 	}
 	if v := s.judgeClosing(c); len(v.emptied)+len(v.early) == 0 {
@@ -219,7 +228,12 @@ func (s *Signer) look(c *closing) {
 			return
 		}
 		v := s.judgeClosing(c)
-		s.strikeClosed(v.emptied, func() { s.carryOut(c, v, end) })
+		s.strikeClosed(v.emptied, func(closed []string) {
+			if !c.repeated { // another signer was quicker
+				c.result.add(closed)
+			}
+			s.carryOut(c, v, end)
+		})
 	})
 }
 
@@ -248,6 +262,7 @@ func (s *Signer) judgeClosing(c *closing) closingVerdict {
 		case m.End == nil:
 			open[depot] = true
 			waits[depot] = waits[depot] || !slices.Contains(own, m.Target())
+		case (c.repeated || c.adopted) && s.marked(s.keepsMark(m.Credential)):
 		case m.End.Kind == trust.KindRevoke && m.End.Height > s.state().Summary.Recovered(): // a recovery ends every token
 			last[depot] = max(last[depot], m.End.Height)
 		}
@@ -278,17 +293,18 @@ func (s *Signer) judgeClosing(c *closing) closingVerdict {
 }
 
 // strikeClosed reads the log from where depots seem to have been emptied, a little at a time. It
-// takes out those that have been closed since, and those that had a machine which went later.
-func (s *Signer) strikeClosed(emptied map[string]uint64, done func()) {
+// takes out those that had a machine which went later, and those that have been closed since, which it names.
+func (s *Signer) strikeClosed(emptied map[string]uint64, done func(closed []string)) {
 	if len(emptied) == 0 {
-		done()
+		done(nil)
 		return
 	}
+	var closed []string
 	var read func(after uint64)
 	read = func(after uint64) {
 		head := s.state().Height()
 		if len(emptied) == 0 {
-			done()
+			done(closed)
 			return
 		}
 		marks := map[trust.PublicKey]string{}
@@ -299,7 +315,8 @@ func (s *Signer) strikeClosed(emptied map[string]uint64, done func()) {
 		}
 		reached, err := s.ledger.Walk(after, func(height uint64, e *trust.Entry) {
 			for _, key := range e.Update.Tokens {
-				if depot, isMark := marks[key]; isMark && height >= emptied[depot] {
+				if depot, isMark := marks[key]; isMark && emptied[depot] > 0 && height >= emptied[depot] {
+					closed = append(closed, depot)
 					delete(emptied, depot)
 				}
 			}
@@ -314,7 +331,7 @@ func (s *Signer) strikeClosed(emptied map[string]uint64, done func()) {
 		if s.fatal(err) != nil {
 			return
 		} else if reached >= head {
-			done()
+			done(closed)
 			return
 		}
 		s.env.Post(func() { read(reached) })
@@ -330,6 +347,9 @@ func (s *Signer) carryOut(c *closing, v closingVerdict, done func(error)) {
 	if len(marks) > 0 {
 		s.disk.Put(&batch)
 	}
+	if !c.repeated && !c.adopted {
+		marks = append(marks, s.undeclared(c.going)...)
+	}
 	c.going = slices.DeleteFunc(slices.Clone(c.going), func(t trust.Target) bool { return v.decided[t] })
 	c.early = slices.DeleteFunc(slices.Clone(c.early), func(depot string) bool { return slices.Contains(depots, depot) })
 	c.left = s.countIn(c.going)
@@ -339,7 +359,8 @@ func (s *Signer) carryOut(c *closing, v closingVerdict, done func(error)) {
 	}
 	enqueueAll(s.outbox, marks, withdrawal, func(receipt ledger.Receipt, err error) {
 		if err == nil {
-			c.result = Closed{slices.Compact(slices.Sorted(slices.Values(append(depots, c.result.Depots...)))), receipt}
+			c.result.add(depots)
+			c.result.Receipt = receipt
 		}
 		done(err)
 	})

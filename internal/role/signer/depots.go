@@ -94,7 +94,7 @@ func (book *tokenBook) namesOf(depot string) []string {
 }
 
 func (book *tokenBook) marksOf(name string) (count uint64) {
-	for book.ledger.Directory().Token(depotMark(name, count)).Withdrawn {
+	for book.marked(depotMark(name, count)) {
 		count++
 	}
 	return count
@@ -127,7 +127,7 @@ func (s *Signer) confirmDepots() {
 	}
 	asked := j.unconfirmed
 	j.confirming, j.unconfirmed = true, nil
-	s.ConfirmHead(depotPatience, func(err error) {
+	s.confirmClosures(depotPatience, func(err error) {
 		j.confirming = false
 		emptying := s.emptying()
 		for _, a := range asked {

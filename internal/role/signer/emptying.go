@@ -26,12 +26,15 @@ type departure struct {
 type departures struct {
 	seen   *trust.State
 	recent []departure
+	// adopted is the head at which adoptClosings last looked.
+	adopted *trust.State
 }
 
+func goneBy(s *trust.State) uint64 { return s.Summary.Admissions - uint64(s.Summary.Machines) }
+
 func (d *departures) follow(head *trust.State, now time.Duration) {
-	gone := func(s *trust.State) uint64 { return s.Summary.Admissions - uint64(s.Summary.Machines) }
 	d.recent = slices.DeleteFunc(d.recent, func(x departure) bool { return now-x.at > closingGrace })
-	if d.seen != nil && gone(head) > gone(d.seen) {
+	if d.seen != nil && goneBy(head) > goneBy(d.seen) {
 		d.recent = append(d.recent, departure{d.seen.Height(), now})
 	}
 	d.seen = head
@@ -148,13 +151,16 @@ func (s *Signer) emptiedAt(depot string) (at uint64) {
 	} else if at > 0 || len(s.departures.recent) == 0 {
 		return at
 	}
-	var err error
-	for after := max(s.departures.recent[0].after, head-min(head, graceBlocks)); after < head && s.fatal(err) == nil; {
-		after, err = s.ledger.Walk(after, func(height uint64, e *trust.Entry) {
-			if e.Update.Kind == trust.KindRevoke && slices.ContainsFunc(e.Outcomes, func(o trust.Outcome) bool { return o.Refusal == 0 && sameDepot(o.Old.Depot, depot) }) {
-				at = height
-			}
-		})
-	}
+	s.walkToHead(max(s.departures.recent[0].after, head-min(head, graceBlocks)), func(height uint64, e *trust.Entry) {
+		if e.Update.Kind == trust.KindRevoke && slices.ContainsFunc(e.Outcomes, func(o trust.Outcome) bool { return o.Refusal == 0 && sameDepot(o.Old.Depot, depot) }) {
+			at = height
+		}
+	})
 	return at
+}
+
+func (s *Signer) walkToHead(after uint64, visit func(height uint64, e *trust.Entry)) {
+	for err := error(nil); s.fatal(err) == nil && after < s.state().Height(); {
+		after, err = s.ledger.Walk(after, visit)
+	}
 }

@@ -20,18 +20,18 @@ func (book *tokenBook) WithdrawPermit(key trust.PublicKey, done func(ledger.Rece
 // that it replaced. Being ready is not enough for a no, because a quorum may know the
 // last block only as a lock. So the head is confirmed, but only once after each start:
 // later withdrawals are this signer's own. A token for a depot needs it each time, as IssueTokens says.
-func (book *tokenBook) PermitWithdrawn(key trust.PublicKey, forDepot bool, patience time.Duration, done func(bool, error)) {
+func (s *Signer) PermitWithdrawn(key trust.PublicKey, forDepot bool, patience time.Duration, done func(bool, error)) {
 	switch {
-	case book.withdrawnByKey(key):
+	case s.withdrawnByKey(key):
 		done(true, nil)
-	case !book.voter.Ready():
+	case !s.voter.Ready():
 		done(false, ErrBehind)
-	case book.confirmed && !forDepot:
+	case s.confirmed && !forDepot:
 		done(false, nil)
 	default:
-		book.ConfirmHead(patience, func(err error) {
-			book.confirmed = book.confirmed || err == nil
-			done(book.withdrawnByKey(key), err)
+		s.confirmClosures(patience, func(err error) {
+			s.confirmed = s.confirmed || err == nil
+			done(s.withdrawnByKey(key), err)
 		})
 	}
 }
