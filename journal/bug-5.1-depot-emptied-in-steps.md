@@ -18,7 +18,7 @@ or for as long as the last machine's denial is unsealed.
 
 **Tests.** `TestADepotsTokensEndOnceHoweverRevocationsEmptyIt` (random orders, outages and restarts), the others in `closing_test.go`, and `TestADepotWhoseNameIsLostIsClosedAllTheSame`. From outside: `daily/depot-emptied-in-steps` and `authority/depot-emptied-in-steps-keeps-tokens`.
 
-**Not chosen.** Having issuers derive the closure from the log needs a mark for `--keep-tokens`, which a signer of 0.7.0 does not write, so its kept tokens would die in an upgrade.
+**Not chosen.** Having issuers derive the closure from the revocation alone needs a mark for `--keep-tokens`, which a signer of 0.7.0 does not write, so its kept tokens would die in an upgrade.
 
 **What is left (KS12).** If the signer loses its disk before the closure is sealed, the log is the same as if `--keep-tokens` had been given. The command has then not succeeded, and its repeat closes the depot on any signer.
 An admission that was signed before the closure can still be sealed after it; the two are concurrent.

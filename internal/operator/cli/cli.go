@@ -175,6 +175,18 @@ func call[Q, R any](a *app, client *control.Client, route control.Route[Q, R], r
 	return route.Call(ctx, client, request)
 }
 
+// refuseEmpty is for flags that narrow a command, which a script's unset variable would otherwise widen to everything.
+func refuseEmpty(cmd *cobra.Command, flags ...string) error {
+	for _, flag := range flags {
+		if cmd.Flags().Changed(flag) && cmd.Flag(flag).Value.String() == "" {
+			return invalid("--%s is empty", flag)
+		}
+	}
+	return nil
+}
+
+func refuseEmptyDepot(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "depot") }
+
 // withDryRun gives --dry-run to a command that honours it.
 func (a *app) withDryRun(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().BoolVar(&a.dryRun, "dry-run", false, "say what would be done, and do nothing")

@@ -52,11 +52,16 @@ func (a *app) client(roles ...home.Role) *control.Client {
 	return control.Dial(string(a.dir(roles...)))
 }
 
-func (a *app) signer() *control.Client { return a.client(home.Signer) }
+// servedBy is client for calls that each of the roles serves.
+func (a *app) servedBy(roles ...home.Role) *control.Client {
+	return control.Dial(string(a.dir(roles...)), roles...)
+}
+
+func (a *app) signer() *control.Client { return a.servedBy(home.Signer) }
 func (a *app) agent() *control.Client  { return a.client(home.Agent) }
 
 // ledger is a node that holds the whole log.
-func (a *app) ledger() *control.Client { return a.client(home.Signer, home.Replica) }
+func (a *app) ledger() *control.Client { return a.servedBy(home.Signer, home.Replica) }
 
 // composed gives a name one spelling, since systems type accents in two ways.
 func composed(name string) string { return norm.NFC.String(name) }

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/role/agent"
 )
 
 const defaultDepot = "default"
@@ -76,8 +77,7 @@ func (a *app) join(flags *enrolFlags, tokenFile string) error {
 	})
 	if control.Is(err, control.Unavailable) {
 		if status, statusErr := call(a, a.agent(), control.StatusRoute, control.None{}); statusErr == nil && !status.Ready {
-			return control.Errorf(control.Unavailable, "not joined yet: %s", status.Problem).
-				WithHint("the agent keeps trying; the signer that issued the token must be running, and a replica reachable")
+			return unfinishedJoin(&status)
 		}
 	}
 	if err != nil {
@@ -93,6 +93,15 @@ func (a *app) join(flags *enrolFlags, tokenFile string) error {
 		}
 	}
 	return a.print(machine, func() { a.say("This machine is %s in depot %s, at %s.", machine.Name, machine.Depot, machine.MeshIP) })
+}
+
+func unfinishedJoin(status *control.Status) error {
+	if status.Problem == agent.ErrNotEnrolled.Error() {
+		return control.Errorf(control.Unavailable, "not joined: the agent has no join under way, as when `meshlock leave` has abandoned it").
+			WithHint("repeat the command if this machine is still to join")
+	}
+	return control.Errorf(control.Unavailable, "not joined yet: %s", status.Problem).
+		WithHint("the agent keeps trying; the signer that issued the token must be running, and a replica reachable")
 }
 
 // enrol makes a request of the agent, which it starts if none is running. After

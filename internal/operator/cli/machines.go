@@ -36,11 +36,8 @@ func (a *app) listCommand() *cobra.Command {
 			if err := a.requireCurrent(a.ledger()); err != nil {
 				return err
 			}
-			// An empty one is an error, or a script's unset variable would list the whole fleet for revoking.
-			for _, flag := range []string{"name", "depot", "key", "signer", "state"} {
-				if cmd.Flags().Changed(flag) && cmd.Flag(flag).Value.String() == "" {
-					return invalid("--%s is empty", flag)
-				}
+			if err := refuseEmpty(cmd, "name", "depot", "key", "signer", "state"); err != nil {
+				return err
 			}
 			if cmd.Flags().Changed("token") || cmd.Flags().Changed("token-file") {
 				if q.Tokens, q.Issued, err = a.tokensMeant(token, tokenFile); err != nil {
@@ -110,7 +107,7 @@ func (a *app) tokensMeant(name, file string) (_ []trust.PublicKey, issued uint64
 		return []trust.PublicKey{id}, a.firstIssued(id), nil
 	}
 	const elsewhere = "only a token's issuer knows its label; any signer or replica takes its whole ID, or --token-file"
-	ids, err := call(a, a.ledger(), control.TokenFindRoute, name)
+	ids, err := call(a, a.client(home.Signer, home.Replica), control.TokenFindRoute, name)
 	switch {
 	case control.Is(err, control.Invalid):
 		return nil, 0, invalid("--token is not a whole ID, and this is not a signer").WithHint(elsewhere)

@@ -42,9 +42,10 @@ func (a *app) permitCreate() *cobra.Command {
 	var address string
 	terms, lifetime := permit.Terms{TokenLifetime: 24 * time.Hour}, duration(90*24*time.Hour)
 	cmd := &cobra.Command{
-		Use:   "create LABEL",
-		Short: "Make a permit and print it; it is a secret",
-		Args:  cobra.ExactArgs(1),
+		Use:     "create LABEL",
+		Short:   "Make a permit and print it; it is a secret",
+		Args:    cobra.ExactArgs(1),
+		PreRunE: refuseEmptyDepot,
 		RunE: a.run(func(args []string) error {
 			terms.Depot = composed(terms.Depot)
 			if args[0] == "" || terms.PerDay == 0 {
@@ -58,7 +59,7 @@ func (a *app) permitCreate() *cobra.Command {
 			}
 			made := permit.Permit{Signer: port, Key: trust.GenerateKey(rand.Reader)}
 			terms.Key, terms.Label, terms.Expires = made.Key.Public(), args[0], time.Now().Add(time.Duration(lifetime)).UTC().Truncate(time.Second)
-			if _, err := call(a, a.signer(), control.PermitAddRoute, terms); err != nil {
+			if _, err := callOnceCaughtUp(a, a.signer(), control.PermitAddRoute, terms); err != nil {
 				return err
 			}
 			return a.print(createdPermit{terms, made.Reveal()}, func() { a.say("%s", made.Reveal()) })
@@ -160,9 +161,10 @@ func (a *app) tokenFetch() *cobra.Command {
 	var wanted wire.TokenWanted
 	var lifetime duration
 	cmd := &cobra.Command{
-		Use:   "fetch --permit FILE",
-		Short: "Get a token from a signer over the network, with a permit",
-		Args:  noSecretArgument,
+		Use:     "fetch --permit FILE",
+		Short:   "Get a token from a signer over the network, with a permit",
+		Args:    noSecretArgument,
+		PreRunE: refuseEmptyDepot,
 		RunE: a.run(func([]string) error {
 			if err := checkTokenRequest(control.TokenRequest{Uses: wanted.Uses, Depot: wanted.Depot, Lifetime: cmp.Or(time.Duration(lifetime), time.Hour)}); err != nil {
 				return invalid("%v", err)

@@ -103,6 +103,7 @@ since removed. Telling which is which needs a quorum of signers; without one it
 exits with 5 and changes nothing.`,
 		Example: "  meshlock token create --depot leeds --uses 200 --expires 7d > leeds.token\n  meshlock token create --csv tills.csv --out tills-tokens.csv",
 		Args:    noSecretArgument,
+		PreRunE: refuseEmptyDepot,
 		RunE: a.run(func([]string) error {
 			request.Depot = composed(request.Depot)
 			if err := checkTokenRequest(request); err != nil {
@@ -325,19 +326,20 @@ func (a *app) findTokens(client *control.Client, names []string, tokenFile strin
 	return w, nil
 }
 
-// issueTokens first waits for a signer that has just started, if it is about to be ready.
 func (a *app) issueTokens(client *control.Client, requests []control.TokenRequest) ([]control.Token, error) {
-	err := a.poll("the signer to hear the machines out", func() (bool, error) {
-		status, err := call(a, client, control.StatusRoute, control.None{})
-		return status.Signer == nil || !status.Signer.Listening, err
-	})
-	if err == nil && slices.ContainsFunc(requests, func(r control.TokenRequest) bool { return r.Depot != "" }) {
-		if err = a.catchUp(); err != nil {
-			err = fmt.Errorf("a depot's token would be dead if this signer had missed the depot's closure, and %w", err)
+	if slices.ContainsFunc(requests, func(r control.TokenRequest) bool { return r.Depot != "" }) {
+		if err := a.catchUp(); err != nil {
+			return nil, fmt.Errorf("a depot's token would be dead if this signer had missed the depot's closure, and %w", err)
 		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return call(a, client, control.TokensRoute, requests)
+	return callOnceCaughtUp(a, client, control.TokensRoute, requests)
+}
+
+// callOnceCaughtUp asks again, within --timeout, while the signer refuses because it is behind. Such a refusal has issued nothing.
+func callOnceCaughtUp[Q, R any](a *app, client *control.Client, route control.Route[Q, R], request Q) (reply R, err error) {
+	_ = a.poll("the signer to catch up", func() (bool, error) { // its last refusal says more
+		reply, err = call(a, client, route, request)
+		return !control.Is(err, control.Unavailable) || !strings.HasPrefix(err.Error(), signer.ErrBehind.Error()), nil
+	})
+	return reply, err
 }

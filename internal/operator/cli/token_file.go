@@ -79,6 +79,8 @@ func (a *app) readTokenFile(path string) (*tokenFile, error) {
 		return f, nil
 	} else if err != nil || len(table.Titles) > 0 { // saving it again would drop those
 		return nil, foreign
+	} else if table.Damaged {
+		return nil, invalid("%s is not UTF-8, so saving it again would damage its text", path).WithHint(`save it as "CSV UTF-8"`)
 	}
 	f.added = table.Others
 	for _, row := range table.Rows {

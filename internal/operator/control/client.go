@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net"
 	"net/http"
+	"strings"
 	"syscall"
 
 	"meshlock/internal/core/codec"
@@ -20,10 +22,13 @@ import (
 type Client struct {
 	dir  string
 	http *http.Client
+	// serving are roles that serve every call that this client makes.
+	serving []home.Role
 }
 
 // Dial returns a client for the daemon that runs in dir. It connects at each call.
-func Dial(dir string) *Client {
+// A daemon of one of the serving roles that lacks a route is taken for another release.
+func Dial(dir string, serving ...home.Role) *Client {
 	dial := func(ctx context.Context, _, _ string) (conn net.Conn, err error) {
 		err = withSocketPath(dir, func(path string) error {
 			conn, err = new(net.Dialer).DialContext(ctx, "unix", path)
@@ -36,7 +41,7 @@ func Dial(dir string) *Client {
 		}
 		return conn, err
 	}
-	return &Client{dir, &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}}
+	return &Client{dir, &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}, serving}
 }
 
 // Call makes the call. A failure is always an *Error. After one of class
@@ -62,7 +67,7 @@ func (route Route[Q, R]) Call(ctx context.Context, c *Client, request Q) (R, err
 	if binary, ok := binaryReply(&reply); response.StatusCode != http.StatusOK {
 		failure := new(Error)
 		if err = json.Unmarshal(body, failure); err == nil {
-			return reply, failure
+			return reply, c.blameRelease(failure)
 		}
 	} else if ok {
 		err = codec.Decode(body, binary)
@@ -73,6 +78,16 @@ func (route Route[Q, R]) Call(ctx context.Context, c *Client, request Q) (R, err
 		return reply, c.explain(err)
 	}
 	return reply, nil
+}
+
+// blameRelease tells a daemon that has outlived its program from a bad argument.
+func (c *Client) blameRelease(failure *Error) *Error {
+	for _, role := range c.serving {
+		if failure.Message == fmt.Sprintf(noSuchCommand, role) || strings.HasPrefix(failure.Message, "bad request: json: unknown field") {
+			return Errorf(Unavailable, "the process in %s runs another release of meshlock, which does not know this request: restart it with this program", c.dir)
+		}
+	}
+	return failure
 }
 
 // binaryReply picks out the kinds of reply that are too long for JSON.

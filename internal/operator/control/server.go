@@ -31,13 +31,16 @@ type Server struct {
 	isOperator func(uid uint32) bool
 }
 
+// noSuchCommand is how every release refuses a route that it lacks.
+const noSuchCommand = "this directory belongs to a running %s, which has no such command"
+
 type callerKey struct{}
 
 // NewServer makes a server for the named role. It has no routes yet.
 func NewServer(role string, log *slog.Logger) *Server {
 	s := &Server{log: log, role: role, mux: http.NewServeMux(), refusal: rate.NewLimiter(10, 100), isOperator: isRootOrSelf}
 	s.mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		fail(w, Errorf(Invalid, "this directory belongs to a running %s, which has no such command", role).
+		fail(w, Errorf(Invalid, noSuchCommand, role).
 			WithHint("pass --dir with the directory of the role that the command's --help names"))
 	})
 	s.http = &http.Server{

@@ -25,9 +25,9 @@ var (
 	// EmptiedRoute names the depots that have no machine but some of these, and others whose revocation is under way.
 	EmptiedRoute = Route[[]trust.Target, []string]{Path: "/v1/depots/emptied"}
 	// OwedRoute names the depots that repeating the revocation of these machines, which have gone, would close.
-	OwedRoute = Route[[]trust.Target, []string]{Path: "/v1/depots/owed"}
-	AdmitRoute           = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
-	RevouchRoute         = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
+	OwedRoute    = Route[[]trust.Target, []string]{Path: "/v1/depots/owed"}
+	AdmitRoute   = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
+	RevouchRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
 	// RevokeRoute spends the signer's budget, and fails with NeedsApprovals if that is too small.
 	RevokeRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revoke"}
 	// SavedRoute waits until a majority of replicas has stored all of the signer's log.

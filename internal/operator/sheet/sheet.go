@@ -33,7 +33,9 @@ type Table struct {
 	HeadingLine  int
 	Titles, Rows []Row
 	// Others are the headings, as they stand, of the columns that were not asked for.
-	Others  []string
+	Others []string
+	// Damaged says that the file is not UTF-8, so cells that were not asked for may have lost letters.
+	Damaged bool
 	heading []string
 }
 
@@ -103,7 +105,7 @@ func Read(r io.Reader, names []string, others ...string) (*Table, error) {
 }
 
 func (l *layout) read(text string) (*Table, error) {
-	table := &Table{HeadingLine: l.line, heading: l.heading, Others: l.others(l.headingCells)}
+	table := &Table{HeadingLine: l.line, heading: l.heading, Others: l.others(l.headingCells), Damaged: l.damaged}
 	for reader := newReader(text, l.separator); ; {
 		var row Row
 		record, err := reader.Read()
