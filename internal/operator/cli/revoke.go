@@ -158,7 +158,7 @@ func (a *app) finishEarlierRun(client *control.Client, r *revocation, gone []con
 	if len(revoked) == 0 {
 		return nil
 	}
-	if !asked && a.confirm("They have gone, which left %s empty. Withdraw every token for it?", depotNames(r.owed)) != nil {
+	if agreed := asked || a.confirm("They have gone, which left %s empty. Withdraw every token for it?", depotNames(r.owed)) == nil; !agreed {
 		a.note("Any tokens for %s are left as they are.", depotNames(r.owed))
 		return nil
 	}
