@@ -51,10 +51,10 @@ func (d *download) discard() {
 	d.Assembly, d.wantedAt, d.owed, d.number, d.paused = wire.Assembly{}, nil, 0, 0, false
 }
 
-// promising reports whether a download is young, or at its pace will soon be over. A source that drips is then passed over.
+// promising reports whether a download is young, or at its pace will be over within minutes. A source that drips is then passed over.
 func (st *station) promising(p *peer) bool {
 	took := st.env.Uptime() - p.pace.since
-	return took < downloadLimit-hedgeAfter || p.begun() && took*time.Duration(p.Missing) < 2*downloadLimit*time.Duration(p.gained)
+	return took < downloadLimit-hedgeAfter || p.begun() && took*time.Duration(p.Missing) < longestDownload/2*time.Duration(p.gained)
 }
 
 // Flowing reports whether an answer in parts has lately been moving on a link, either way. Closing that would waste what has crossed.
@@ -90,7 +90,10 @@ func (pl *puller) contested(p *peer) bool {
 	}
 	now, heeds, patient := pl.env.Uptime(), !p.chosen || !p.standing() || pl.hasParent(), pl.isOneOfMany(p)
 	return heeds && patient && pl.toldLately() && now-pl.toldAt < downloadLimit/2 || slices.ContainsFunc(pl.peers, func(other *peer) bool {
-		moves := pl.downloads(other) || patient && pl.preferred(other) && pl.lives(other)
+		moves := pl.downloads(other) || (patient || other.begun()) && pl.preferred(other) && pl.lives(other)
+		if p.begun() && pl.promising(p) && (!other.begun() || other.Missing > p.Missing) {
+			moves = false // what is nearer its end goes first
+		}
 		return other != p && (heeds && pl.reports(other) || moves && pl.crosses(other) && (other.asked && other.turn && pl.promising(other) || !other.asked && patient))
 	})
 }
@@ -136,7 +139,7 @@ func (pl *puller) proceed(p *peer) {
 		p.partSlices = max(p.partSlices, turnSlices)
 	}
 	first, count := p.claimFirst(p.partSlices, now)
-	p.owed = count
+	p.owed, p.partSlices = count, min(p.partSlices, max(count, turnSlices))
 	pl.send(p, wire.Encode(&wire.Allow{Answer: p.number, First: uint32(first), Count: uint32(count)}))
 	pl.reportSoon()
 }
@@ -193,6 +196,9 @@ func (pl *puller) onPart(p *peer, m *wire.Part, own bool) []wire.Message {
 	}
 	if p.Missing < missing {
 		p.partAt, p.gained = pl.env.Uptime(), p.gained+missing-p.Missing
+		if p.trial.since != 0 {
+			p.trial.gained += missing - p.Missing
+		}
 	}
 	over := own && p.owed > 0 && p.owed <= wire.SlicesIn(len(m.Bytes))
 	if own {
@@ -253,14 +259,17 @@ func (pl *puller) measure(p *peer) {
 		p.quickest = took
 	}
 	p.roomy = p.quickest < longPath && took < p.quickest+roomySlack+time.Duration(p.partSlices)*roomySliceTime
-	if p.doubtAt = now + node.Jitter(pl.env, downloadLimit/2, downloadLimit); took < min(p.quickest, longPath)+partTime {
+	if p.doubtAt = now + node.Jitter(pl.env, downloadLimit/2, downloadLimit); pl.isOneOfMany(p) {
+		p.doubtAt += 3 * downloadLimit // or their tries alone would fill a thin line
+	}
+	if took < min(p.quickest, longPath)+partTime {
 		p.partSlices = min(p.partSlices*partGrowth, mostSlices)
 	} else if took > p.quickest+stalledAfter || took > 2*stalledAfter { // packets were lost
 		p.partSlices = max(p.partSlices/partGrowth, probeSlices)
 	}
 }
 
-// claimFirst notes up to n consecutive slices as asked for: the first that nobody has been, or else one that is missing.
+// claimFirst notes up to n consecutive slices as asked for: the first that nobody has been, or else the first that are missing.
 func (d *download) claimFirst(n int, now time.Duration) (first, count int) {
 	unclaimed := func(i int) bool { return !d.Has[i] && d.wantedAt[i] == 0 }
 	for first < len(d.Has) && !unclaimed(first) {
@@ -269,19 +278,13 @@ func (d *download) claimFirst(n int, now time.Duration) (first, count int) {
 	for ; count < n && first+count < len(d.Has) && unclaimed(first+count); count++ {
 		d.wantedAt[first+count] = now + 1
 	}
-	if count == 0 {
-		return d.claimAgain(now), 1
+	if count > 0 {
+		return first, count
+	}
+	// The rest are with helpers, which may have gone.
+	first = slices.Index(d.Has, false)
+	for ; count < n && first+count < len(d.Has) && !d.Has[first+count]; count++ {
+		d.wantedAt[first+count] = now + 1
 	}
 	return first, count
-}
-
-// claimAgain returns the missing slice that has been awaited for longest.
-func (d *download) claimAgain(now time.Duration) (oldest int) {
-	for i, has := range d.Has {
-		if !has && (d.Has[oldest] || d.wantedAt[i] < d.wantedAt[oldest]) {
-			oldest = i
-		}
-	}
-	d.wantedAt[oldest] = now + 1
-	return oldest
 }

@@ -12,8 +12,10 @@ import (
 // contacts. Those cost more while the heads are late, and keep it full. So a download that has the turn and crawls opens more streams.
 
 const (
-	// It opens up to helpersAtOnce at a time, and maxHelpers in all.
-	helpersAtOnce, maxHelpers = 16, 32
+	// It opens firstHelpers, and then has helperGrowth times as many after each step that has paid, up to maxHelpers.
+	firstHelpers, helperGrowth, maxHelpers = 16, 2, 32
+	// starvedSlices a second are 40 kbit/s.
+	starvedSlices = 4
 	// A helper asks for helperSlices at a time, working back from the answer's end.
 	helperSlices = 2
 )
@@ -28,6 +30,10 @@ type pace struct {
 type crew struct {
 	helpers        []*helper
 	helpAt, idleAt time.Duration
+	// The last hired are on trial, against the slices a second from before.
+	hired  int
+	trial  pace
+	before float64
 }
 
 // A helper is one more link to a source, which carries nothing but parts.
@@ -51,12 +57,13 @@ func (f *Feed) help(p *peer) {
 		return
 	}
 	p.idleAt = now + helpersLinger
+	f.weighHelp(p)
 	// A first roster is slow when a whole fleet starts, and a far one has evidence to go before it. A denial goes before all.
 	took, patience := now-p.pace.since, helpEvery
 	if far(own, p.height) {
 		patience = crawl
 	}
-	if took >= patience && now >= p.helpAt && f.promising(p) && !f.fetchesDenial() {
+	if took >= patience && now >= p.helpAt && p.hired == 0 && f.promising(p) && !f.fetchesDenial() {
 		f.hire(p, took)
 	}
 	for _, h := range p.helpers {
@@ -64,22 +71,47 @@ func (f *Feed) help(p *peer) {
 	}
 }
 
-// hire opens as many links as would end the download within crawl, if each carried what one has so far.
+// hire opens more links if the download would otherwise take over crawl, and notes the pace that they must beat.
 func (f *Feed) hire(p *peer, took time.Duration) {
-	streams, count := len(p.helpers)+1, helpersAtOnce
-	if p.begun() {
-		count = int(time.Duration(streams*p.Missing)*took/(crawl*time.Duration(max(p.gained, 1)))) - streams + 1
-	}
-	if count = min(count, helpersAtOnce, maxHelpers-len(p.helpers)); count <= 0 {
+	count := min(max(firstHelpers, len(p.helpers)*(helperGrowth-1)), maxHelpers-len(p.helpers))
+	if count <= 0 || p.begun() && took*time.Duration(p.Missing) <= crawl*time.Duration(p.gained) {
 		return
 	}
 	if len(p.helpers) == 0 {
+		// On a line that is only thin they do harm. A full one has contacts, and gives a stream less than the thinnest would.
+		if p.before = float64(p.gained) / took.Seconds(); p.before > starvedSlices || f.metAt == 0 || f.env.Uptime()-f.metAt > busyFor {
+			return
+		}
 		f.dismissLater(p)
 	}
-	p.helpAt = f.env.Uptime() + took
+	p.hired, p.trial = count, pace{}
 	for range count {
 		h := &helper{feed: f, peer: p}
 		h.link, p.helpers = f.env.Dial(p.link.Remote().String(), p.link.Peer(), h), append(p.helpers, h)
+	}
+}
+
+// weighHelp dismisses the helpers unless the last to be hired have raised the pace by half. The line is
+// then thin and not shared, and more streams only lose each other's packets and starve the denials' link.
+func (f *Feed) weighHelp(p *peer) {
+	now := f.env.Uptime()
+	open := len(slices.DeleteFunc(slices.Clone(p.helpers), func(h *helper) bool { return !h.open }))
+	switch {
+	case p.hired == 0:
+	case len(p.helpers) == 0: // they were shed
+		p.hired, p.helpAt = 0, now+crawl
+	case p.trial.since == 0:
+		if len(p.helpers)-open <= p.hired/2 {
+			p.trial.since = now
+		}
+	case now-p.trial.since >= helpersTrial:
+		rate := float64(p.trial.gained) / (now - p.trial.since).Seconds()
+		if rate < p.before*3/2 {
+			p.helpAt = now + downloadLimit
+			p.dismiss()
+			clear(p.wantedAt)
+		}
+		p.hired, p.before = 0, rate
 	}
 }
 
@@ -97,7 +129,7 @@ func (c *crew) dismiss() {
 	for _, h := range c.helpers {
 		h.link.Close()
 	}
-	c.helpers = nil
+	c.helpers, c.hired = nil, 0
 }
 
 // ask gives an idle helper the last slices that nobody has been asked for, or else some that are overdue.

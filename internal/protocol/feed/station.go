@@ -35,6 +35,7 @@ type station struct {
 	rank     int
 	unsure   bool
 	met      []uint32
+	metAt    time.Duration
 	visitors int
 	peers    []*peer
 	byLink   map[node.Link]*peer

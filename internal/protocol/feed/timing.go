@@ -38,7 +38,9 @@ const (
 	// A download that is taken back has wasted partTime of the line, or a few times that.
 	partTime = 500 * time.Millisecond
 	// See helpers.go. A helper's handshake takes a full line about as long as crawl.
-	helpEvery, crawl, helpersLinger = 750 * time.Millisecond, 3 * time.Second, 5 * time.Second
+	helpEvery, crawl, helpersTrial, helpersLinger = 750 * time.Millisecond, 3 * time.Second, 1500 * time.Millisecond, 5 * time.Second
+	// A line counts as shared with contacts for busyFor after this machine has had one across it.
+	busyFor = 2 * time.Minute
 	// Downloads that have waited go on within resumeSpread of the line's falling free. The first tells the rest.
 	resumeSpread = 1500 * time.Millisecond
 	// Ranks from FirstRanks up wait rankStep longer for each eightfold, or a large depot that is late would fill its uplink.

@@ -37,8 +37,8 @@ type gossip struct {
 	// heardBack says that a machine which was drawn from the whole fleet has answered since then.
 	heardBack bool
 	// replicaHeardAt is when a replica last did, and replicaTurn says which is pinged next.
-	replicaHeardAt time.Duration
-	replicaTurn    int
+	replicaHeardAt, lastResortDue time.Duration
+	replicaTurn                   int
 	// stranger last claimed a higher head unasked. It may have joined or moved since, like every other that has more.
 	stranger              netip.AddrPort
 	claimed               uint64
@@ -151,8 +151,14 @@ func (g *gossip) lookElsewhere() {
 		g.lookAround(routine, g.depot) // which may be all that it can reach
 	}
 	machines := int(g.feed.State().Summary.Machines)
-	unheard := !g.head && g.env.Uptime()-g.replicaHeardAt > feed.StaleAfter && g.among(smallDepot)
-	if leaves && (g.feed.Starved() || machines == 0 && g.lost.answered || machines > 0 && (unheard || g.head && g.chart.abroad().own >= smallDepot || g.env.Rand().IntN(machines) < staleAskers)) {
+	// Without datagrams the first ranks try a replica each time. So does any that nobody answers, once in a while.
+	now := g.env.Uptime()
+	unheard := !g.head && machines > 0 && now-g.replicaHeardAt > feed.StaleAfter && !g.feed.Downloading() &&
+		(g.among(smallDepot) || now >= g.lastResortDue && !g.heardBack)
+	if unheard {
+		g.lastResortDue = now + longRest
+	}
+	if unheard || leaves && (g.feed.Starved() || machines == 0 && g.lost.answered || machines > 0 && (g.head && g.chart.abroad().own >= smallDepot || g.env.Rand().IntN(machines) < staleAskers)) {
 		g.look(routine, g.anyReplica(replicaBeat))
 	}
 }

@@ -72,6 +72,7 @@ func TestADepotGetsEachHeadWithinAMinuteThroughAnyMachineThatReachesAReplica(t *
 		"both roots are cut off":               {size: 4, cut: 2},
 		"all but the last of 100 are":          {size: 100, cut: 99},
 		"both roots are, and datagrams vanish": {size: 30, cut: 2, tcpOnly: true},
+		"99 are, and datagrams vanish":         {size: 100, cut: 99, tcpOnly: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			loneDepot(t, c.size, false, func(f *fleet) {

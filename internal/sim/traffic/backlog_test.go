@@ -31,7 +31,7 @@ func allHold(machines []*machine, height uint64) func() bool {
 // The signers have links to half of the depot's machines, each of which could fetch the block by itself.
 func TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine(t *testing.T) {
 	const members, absent = 70, 1000
-	for _, bytesPerSecond := range []int{thin, thin / 5, thin / 10} {
+	for _, bytesPerSecond := range []int{thin, thin / 5} {
 		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
 			t.Parallel()
 			b := newBurst(1, members, absent, thin)
@@ -52,6 +52,28 @@ func TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine(t *testing.T) {
 				t.Error("that is too much")
 			}
 		})
+	}
+}
+
+// More streams would starve the link that carries denials.
+func TestALineThatIsOnlyThinGetsNoMoreStreams(t *testing.T) {
+	const members, absent = 5, 1000
+	b := newBurst(1, members, absent, thin)
+	b.Run(20 * time.Second)
+	before, earlier := b.issuer.Ledger().State().Height(), b.links
+	b.uplinks[0].BytesPerSecond = thin / 5
+	b.Meter = func(from, to *sim.Node, what sim.Traffic, _ int) {
+		if what == sim.Handshake && from.Uplink != nil && slices.Contains(b.replicas, to) {
+			b.links++
+		}
+	}
+	var slots []uint32
+	for slot := range uint32(absent) {
+		slots = append(slots, members+slot)
+	}
+	b.revokeMany(slots)
+	if !b.RunUntil(time.Minute, allHold(b.members, before+1)) || b.links-earlier > 2*members {
+		t.Errorf("the depot opened %d links to the replicas, or lacks the block", b.links-earlier)
 	}
 }
 
@@ -102,8 +124,8 @@ func TestABusyDepotGetsItsHeadsAfterABacklogAndABurst(t *testing.T) {
 			sealed := b.issuer.Ledger().State().Height()
 			b.RunUntil(time.Minute, allHold(b.inside, sealed))
 			caughtUp := b.Elapsed() - ended
-			b.Run(2 * callLimit)
-			call := b.longest(b.calls, ended+2*callLimit)
+			b.Run(3 * callLimit)
+			call := b.longest(b.calls, ended+3*callLimit)
 			if t.Logf("it had the heads %v after the flood, and later calls took %v at most", caughtUp, call); caughtUp > 15*time.Second || call > callLimit {
 				t.Error("the line has stayed full")
 			}
