@@ -13,6 +13,7 @@ const (
 	diskTicks     = 5  // after which a disk that lacks a block is slow
 	slowTicks     = 3  // for which a leader with a slow disk must know a quicker one
 	quorumTicks   = 20 // after which a leader that hears no majority steps down
+	stuckTicks    = 60 // for which a leader that cannot seal is left to hand over by itself; more than any round trip
 	maxBallots    = 6  // after which a vote is given no more time than the last, 3 to 10 s
 )
 
@@ -29,6 +30,7 @@ type election struct {
 	led      int    // Raft's ticks since
 	deferred bool   // has given way once
 	outdone  int    // ticks for which this leader has known a fitter replica
+	stuck    int    // ticks for which the leader that this one follows has said that it cannot seal
 }
 
 func (g *Group) tick() {
@@ -43,6 +45,11 @@ func (g *Group) tick() {
 	if g.current != nil && g.current.leading() {
 		g.tickLeader()
 		return
+	}
+	if leader := g.peer(g.Leader()); leader != nil && !leader.CanSeal {
+		g.election.stuck++
+	} else {
+		g.election.stuck = 0
 	}
 	if g.current != nil && g.current.candidacy() != 0 {
 		g.election.voting++
@@ -93,6 +100,14 @@ func (g *Group) fitterPeer() *peer {
 		}
 	}
 	return nil
+}
+
+// relayLead takes the lead from a replica that cannot seal, to hand it to one that can and does not hear that leader.
+// A vote would not do: cut off from the leader, the other lacks Raft's entries. A new incarnation has none.
+func (g *Group) relayLead(to *peer) {
+	if g.election.stuck >= stuckTicks && to.CanSeal && to.Height >= g.height {
+		g.found()
+	}
 }
 
 func (g *Group) peerLeads() bool {

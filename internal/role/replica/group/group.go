@@ -194,8 +194,11 @@ func (g *Group) peer(key trust.PublicKey) *peer {
 func (g *Group) raftID(key trust.PublicKey) uint64 { return uint64(slices.Index(g.keys, key) + 1) }
 
 func (g *Group) step(sender *peer, encoded []byte) {
-	if g.current.step(g.raftID(sender.key), encoded) {
+	switch fromLeader, leaderless := g.current.step(g.raftID(sender.key), encoded); {
+	case fromLeader:
 		g.expectLeader()
+	case leaderless:
+		g.relayLead(sender)
 	}
 	g.flushSoon()
 }
@@ -241,7 +244,7 @@ func (g *Group) reportLeader() {
 	}
 	if now != g.reported {
 		g.reported = now
-		g.election.attempts, g.election.ballots = 0, 0
+		g.election.attempts, g.election.ballots, g.election.stuck = 0, 0, 0
 		g.cfg.LeaderChanged()
 	}
 }

@@ -28,6 +28,7 @@ type cluster struct {
 	t       *testing.T
 	keys    []trust.PublicKey
 	members []*member
+	apart   []*member // two whose link is broken
 }
 
 func newCluster(t *testing.T, seed uint64, size int) *cluster {
@@ -54,7 +55,7 @@ func newCluster(t *testing.T, seed uint64, size int) *cluster {
 
 func (c *cluster) send(from, to *member, message wire.Message) {
 	c.After(time.Millisecond, func() {
-		if to.running() && !from.cut {
+		if to.running() && !from.cut && c.linked(from, to) {
 			to.Handle(from.node.Key, message)
 		}
 	})

@@ -152,11 +152,11 @@ func (inc *incarnation) length() int {
 }
 
 // step hands Raft a member's message. It reports whether that shows its sender
-// at work as the leader, or as a candidate that has this member's vote.
-func (inc *incarnation) step(from uint64, encoded []byte) (fromLeader bool) {
+// at work as the leader, or as a candidate that has this member's vote, and whether it shows it without a leader.
+func (inc *incarnation) step(from uint64, encoded []byte) (fromLeader, leaderless bool) {
 	m := &raftpb.Message{}
 	if proto.Unmarshal(encoded, m) != nil || m.GetFrom() != from || m.GetTo() != inc.self {
-		return false
+		return false, false
 	}
 	inc.try(func() error {
 		if leader, term := inc.leader(); m.GetType() == raftpb.MsgPreVote && leader == from && m.GetTerm() > term {
@@ -171,7 +171,7 @@ func (inc *incarnation) step(from uint64, encoded []byte) (fromLeader bool) {
 		}
 		return err
 	})
-	return fromLeader
+	return fromLeader, m.GetType() == raftpb.MsgPreVote
 }
 
 // advance does all that Raft has ready, given the height that the ledger has on
