@@ -43,7 +43,7 @@ type Denials struct {
 	sum      [4]uint64
 
 	forgotten []Hash
-	owed      map[SignerID][]Target
+	owed      map[SignerID]debt
 	ended     []*Denial
 	sealed    map[uint32]*Denial
 }
@@ -77,7 +77,7 @@ func (d *Denial) rankOfKind() DenialKind {
 
 // NewDenials returns an empty set at a head.
 func NewDenials(head *Sight) *Denials {
-	set := &Denials{head: head, whole: head.Whole(), owed: map[SignerID][]Target{}, sealed: map[uint32]*Denial{}, count: count{takenPast: map[SignerID]int{}}}
+	set := &Denials{head: head, whole: head.Whole(), owed: map[SignerID]debt{}, sealed: map[uint32]*Denial{}, count: count{takenPast: map[SignerID]int{}}}
 	set.Restore(nil)
 	return set
 }

@@ -55,13 +55,14 @@ func (set *Denials) CheckChange(change *Change, roll Roll) error {
 }
 
 // holdsBack leaves out what other nodes cannot know, and what a retiring signer has signed beyond what it is owed.
-// If that signer has overspent, nodes may differ in what it is owed, so none of its denials counts.
+// If that signer has overspent, nodes may differ in what it is owed, so none of its denials counts, even once some are sealed.
 func (set *Denials) holdsBack(k *known, change *Change) bool {
 	if k.onlyStored() || !set.atStake(k, change) {
 		return false
 	}
+	owed, budget := set.owed[k.Signer], set.head.Budget(k.Signer)
 	return !k.lone() || !set.Suspends(k.Signer) ||
-		len(set.queues[k.Signer]) <= set.head.Budget(k.Signer) && slices.Contains(set.owed[k.Signer], k.Targets[0])
+		max(len(set.queues[k.Signer]), owed.overspent) <= budget && slices.Contains(owed.machines, k.Targets[0])
 }
 
 // atStake reports whether a change may end a revocation that is in force. A stolen signer's are meant to end.
@@ -123,20 +124,32 @@ func (set *Denials) waitsFor(r *known, change *Change, seen map[*known]bool) boo
 	})
 }
 
+// A debt is what a node has seen of a signer's lone denials while its retirement has been out.
+type debt struct {
+	machines []Target
+	// overspent is the most that were open at once while they did not fit its budget, or 0.
+	overspent int
+}
+
 // Owed returns the machines that a signer's lone denials have blocked while its retirement has been out as a
 // denial, up to the budget that it has left. It can no longer revoke them, so others must, and for a thief no more.
-func (set *Denials) Owed(id SignerID) []Target { return set.owed[id] }
+func (set *Denials) Owed(id SignerID) []Target { return set.owed[id].machines }
 
 func (set *Denials) noteOwed(id SignerID) {
 	if !set.Suspends(id) {
 		return
 	}
 	blocked, _ := set.Lone(id)
+	owed, budget := set.owed[id], set.head.Budget(id)
 	for _, t := range blocked {
-		if len(set.owed[id]) < set.head.Budget(id) && !slices.Contains(set.owed[id], t) {
-			set.owed[id] = append(slices.Clip(set.owed[id]), t)
+		if len(owed.machines) < budget && !slices.Contains(owed.machines, t) {
+			owed.machines = append(slices.Clip(owed.machines), t)
 		}
 	}
+	if open := len(set.queues[id]); open > budget {
+		owed.overspent = max(owed.overspent, open)
+	}
+	set.owed[id] = owed
 }
 
 // Ended returns the denials that were in force until the last step of the head, and that a change in it has ended unsettled.

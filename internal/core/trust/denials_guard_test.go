@@ -154,3 +154,19 @@ func TestANodeThatHasMissedARefillAccusesNobody(t *testing.T) {
 	b.commit(b.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{1} }))
 	b.want("after the refill", behind, 3)
 }
+
+func TestNodesThatSawARetiringSignerOverspendAgreeInWhateverOrderItsDenialsCame(t *testing.T) {
+	for first := range denialBudget + 1 {
+		b := newBoard(t, 1, denialBudget+1)
+		retirement := b.Remove(1, 0, 0, false)
+		heirs, late := b.set(removalOf(retirement)), b.set(removalOf(retirement))
+		for i := range denialBudget + 1 {
+			other := (first + i) % (denialBudget + 1)
+			b.offer(heirs, []*trust.Denial{b.lone(1, i, uint64(i))})
+			b.offer(late, []*trust.Denial{b.lone(1, other, uint64(other))})
+		}
+		b.commit(b.Sign(0, trust.Update{Kind: trust.KindRevoke, Targets: heirs.Owed(1)}))
+		expect(t, "at the heir", b.allows(heirs, retirement), nil)
+		expect(t, "at the other", b.allows(late, retirement), nil)
+	}
+}
