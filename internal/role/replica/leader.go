@@ -31,7 +31,7 @@ type reign struct {
 	pacer    node.Timer
 	posted   bool
 	dispute  dispute
-	setbacks map[string]setback // by change
+	setbacks setbacks
 	// ignored counts the ticks for which signers that say they can vote have left a request unanswered, with nothing on their lines.
 	ignored int
 	beacon  beaconRound
@@ -42,7 +42,7 @@ func newReign(r *Replica) *reign {
 		Replica:  r,
 		roll:     sealing.NewRollCall(r.env.Entropy(), r.verifier),
 		repeater: node.NewRepeater(r.env),
-		setbacks: map[string]setback{},
+		setbacks: setbacks{byChange: map[string]setback{}},
 		driver:   sealing.NewDriver(r.head(), r.verifier),
 	}
 }
@@ -216,9 +216,9 @@ func (g *reign) build() {
 		g.env.Fail(err)
 		return
 	}
-	k := packing{head: g.head(), denials: g.feed.Denials(), setAside: g.setAside,
+	k := packing{head: g.head(), denials: g.feed.Denials(), setAside: g.setAside, inTurn: g.inTurn,
 		revoked: map[trust.Target]bool{}, builder: trust.NewBuilder(g.head(), directory, g.verifier)}
-	g.hurried = k.pack(g.pool, !g.hurried)
+	g.hurried = k.pack(g.pool, !g.hurried && !g.setbacks.fresh)
 	if k.builder.Len() > 0 {
 		g.refused = k.refused
 		g.propose(k.builder.Finish(g.date()))

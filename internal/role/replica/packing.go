@@ -14,6 +14,7 @@ type packing struct {
 	head     *trust.State
 	denials  *trust.Denials
 	setAside func(*trust.Update) error
+	inTurn   func(changes []*submission) []*submission
 	builder  *trust.Builder
 	revoked  map[trust.Target]bool // in this block
 	// refused holds what cannot follow the updates before it in this block. That
@@ -45,6 +46,7 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 		}
 	}
 	k.sortRivals(changes)
+	changes = k.inTurn(changes)
 	recovers := func(s *submission) bool { return s.update.Recovers() }
 	k.takeInTurn([][]*submission{slices.DeleteFunc(slices.Clone(changes), func(s *submission) bool { return !recovers(s) })})
 	k.takeInTurn(control)
