@@ -97,14 +97,17 @@ func (f *fleet) withholdFromSome() {
 
 // interruptFill waits for the answer that would make a machine's head whole, and strikes in its place.
 func (f *fleet) interruptFill() {
-	m := pick(f, f.machines)
+	f.interruptFillOf(pick(f, f.machines), func() bool { return f.oneIn(2) })
+}
+
+func (f *fleet) interruptFillOf(m *machine, crashes func() bool) {
 	var end func()
 	end = f.censor(func(_, to *sim.Node, message wire.Message) bool {
 		if to != m.Node || !isFill(message) {
 			return false
 		}
 		end()
-		if f.oneIn(2) {
+		if crashes() {
 			f.note("crash in mid-fill", "%s", m.Name)
 			m.cutPower()
 			f.reviveAfter(m.Node, f.upTo(time.Second))

@@ -84,7 +84,7 @@ type fleet struct {
 // and every node's log, which changes nothing else.
 func Run(seed uint64, log io.Writer) Result {
 	if seed >= firstWideSeed {
-		return stage(seed, log, func(f *fleet) { f.populate(pick(f, []*founding{mostlyOff(), mostlyOut()}), 4+f.random.IntN(3)) }, (*fleet).wideStorm)
+		return stage(seed, log, (*fleet).populateWide, (*fleet).wideStorm)
 	}
 	return play(seed, log, (*fleet).storm)
 }

@@ -111,10 +111,10 @@ func TestMachinesThatFallFarBehindInALargeRoster(t *testing.T) {
 			}
 		}
 	})
-	for seed := uint64(firstWideSeed); seed < firstWideSeed+60; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	try := func(name string, run func() Result) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := Run(seed, nil)
+			result := run()
 			if result.Err != nil {
 				t.Error(result.Err)
 			}
@@ -125,6 +125,25 @@ func TestMachinesThatFallFarBehindInALargeRoster(t *testing.T) {
 			}
 		})
 	}
+	for seed := uint64(firstWideSeed); seed < firstWideSeed+60; seed++ {
+		try(fmt.Sprint(seed), func() Result { return Run(seed, nil) })
+	}
+	// Few storms have these by chance, so some begin with one.
+	for seed := uint64(firstWideSeed); seed < firstWideSeed+4; seed++ {
+		for _, kind := range []string{"crash in mid-fill", "cut in mid-fill"} {
+			try(fmt.Sprint(seed, " after a ", kind), func() Result { return stormAfter(seed, kind) })
+		}
+	}
+}
+
+func stormAfter(seed uint64, strike string) Result {
+	return stage(seed, nil, (*fleet).populateWide, func(f *fleet) {
+		f.await("progress", f.recovered)
+		f.interruptFillOf(f.machines[0], func() bool { return strike == "crash in mid-fill" })
+		f.leapAtRest(func() {})
+		f.require(f.RunUntil(deadline, func() bool { return f.result.Counts[strike] > 0 }), "the script: no %s", strike)
+		f.wideStorm()
+	})
 }
 
 var mustOccurInWide = []string{

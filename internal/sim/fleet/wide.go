@@ -45,6 +45,10 @@ var wideFaults = []action{
 	{1, (*fleet).hijack},
 }
 
+func (f *fleet) populateWide() {
+	f.populate(pick(f, []*founding{mostlyOff(), mostlyOut()}), 4+f.random.IntN(3))
+}
+
 // wideStorm has the log leap once or twice amid work and faults, and then leaves machines to themselves.
 func (f *fleet) wideStorm() {
 	f.run(time.Second)
