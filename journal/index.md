@@ -1,1 +1,206 @@
-# The bugs of 0.7.0
+# The bugs that 0.8.0 worked on
+
+Each entry says who found the bug, how it showed, its cause, the fix and its test. Some were made by an earlier fix in this list.
+The [README](../README.md#known-issues) lists those that are open, and [`cases`](../e2e/outside/cases) has each one's script.
+[Denials that lapse](denials-that-lapse.md) and [restores that cannot be told](restores-that-cannot-be-told.md) argue why some have no fix.
+
+## 1. A change of authority undid a revocation
+
+| | |
+|---|---|
+| 1.1 | [A weaker removal ended a stolen signer's](bug-1.1-weaker-removal-ends-a-stricter.md) |
+| 1.2 | [An earlier change ended an approved denial](bug-1.2-change-ends-approved-denial.md) |
+| 1.3 | [A corrected cut-off sent no denial](bug-1.3-correction-sends-no-denial.md) |
+| 1.4 | [A lower budget let a revoked machine in](bug-1.4-lower-budget-ends-a-revocation.md) |
+| 1.5 | [Two retirements ended a revocation that both signers had made](bug-1.5-two-retirements-end-a-revocation.md) |
+| 1.6 | [A revocation with all its approvals was never submitted](bug-1.6-spare-approval-never-submitted.md) |
+| 1.7 | [After a recovery, a retirement let in a machine that its signer had revoked](bug-1.7-retirement-after-recovery.md) |
+| 1.8 | [Ending a wait let in a machine that a notice of 0.5.0 blocked](bug-1.8-ending-a-wait-frees-a-notice.md) |
+| 1.9 | [A recovery stranded an approved removal](bug-1.9-removal-is-stranded.md) |
+| 1.10 | [A second proposed removal let both signers vouch](bug-1.10-second-removal-lets-both-vouch.md) |
+| 1.11 | [In an outage, `approve A B` never came to B](bug-1.11-approve-stops-at-the-first.md) |
+| 1.12 | [A signer that was added later counted a discarded approval](bug-1.12-added-signer-counts-a-discarded-approval.md) |
+| 1.13 | [Correcting a cut-off removed the honest successor](bug-1.13-correction-removes-the-successor.md) |
+| 1.14 | [A fixed tolerance barred a stolen signer's removal](bug-1.14-fixed-tolerance-bars-a-removal.md) |
+| 1.15 | [Any change had honest signers revoke a thief's victims](bug-1.15-thief-doubles-its-budget.md) |
+| 1.16 | [A change that a few signers refused stopped all sealing](bug-1.16-a-disputed-change-stalls-the-log.md) |
+| 1.17 | [A thief held up its removal behind one that could never be sealed](bug-1.17-thief-holds-up-its-removal.md) |
+| 1.18 | [Under a leader of 0.7.0, a change that was held back stopped all sealing](bug-1.18-old-leader-stalls-on-a-held-change.md) |
+| 1.19 | [A retirement waited for one absent approver](bug-1.19-retirement-waits-for-an-approver.md) |
+
+## 2. A restore forked the log, or a backup did not restore
+
+| | |
+|---|---|
+| 2.1 | [Restored servers sealed over blocks that a survivor was still sending](bug-2.1-slow-survivor.md) |
+| 2.2 | [Signers restored from the first day's backups started a rival log](bug-2.2-first-day-backups.md) |
+| 2.3 | [`backup` and `restore` passed a damaged block](bug-2.3-damaged-block-in-backup.md) |
+| 2.4 | [`backup` and `restore` passed a ruined key file](bug-2.4-ruined-keys-in-backup.md) |
+| 2.5 | [A restart took a backup's snapshot away](bug-2.5-restart-during-backup.md) |
+| 2.6 | [`restore` left damaged keys and settings](bug-2.6-restore-leaves-damaged-files.md) |
+| 2.7 | [A replica's backup went into the signer's directory](bug-2.7-replica-restored-as-signer.md) |
+| 2.8 | [A killed `backup` left a cut file, and a full disk was blamed on the backup](bug-2.8-half-backups.md) |
+| 2.9 | [`recover` was impossible once the first signers had all been replaced](bug-2.9-no-recovery-after-new-signers.md) |
+| 2.10 | [Damage that a command met raised no alarm](bug-2.10-damage-met-by-a-command.md) |
+| 2.11 | [One signer replayed the end of a wait that a cold signer had approved](bug-2.11-one-signer-replays-an-end-of-wait.md) |
+| 2.12 | [`backup` passed a damaged write-ahead log](bug-2.12-backup-passes-damaged-write-ahead-log.md) |
+| 2.13 | [`restore --passphrase-file` replaced sound keys](bug-2.13-restore-brings-back-old-passphrase.md) |
+| 2.14 | [`restore` failed where `data` is a link](bug-2.14-restore-where-data-is-a-link.md) |
+| 2.15 | [`restore` called a backup from a pipe broken](bug-2.15-restore-from-a-pipe.md) |
+| 2.16 | [A signer without its key file took another's backup](bug-2.16-keyless-signer-takes-anothers-backup.md) |
+
+## 3. A packet came from, or went to, the wrong machine
+
+| | |
+|---|---|
+| 3.1 | [A stranger's fragment passed the fence](bug-3.1-fragment-passes-fence.md) |
+| 3.2 | [A revocation reset no connection unless the peer was live](bug-3.2-connections-outlive-their-machine.md) |
+| 3.3 | [A forward could follow a reused name or address](bug-3.3-forward-follows-reused-name.md) |
+| 3.4 | [A burst of noise made a machine deaf for good](bug-3.4-noise-ends-the-reader.md) |
+| 3.5 | [Beside IPv4 traffic, datagrams for IPv6 peers went to wrong addresses](bug-3.5-ipv6-datagrams-go-astray.md) |
+| 3.6 | [A forward bound itself to a machine that had already gone](bug-3.6-forward-binds-at-an-old-head.md) |
+| 3.7 | [The fix of 3.2 guessed whom old connections were with, and missed containers](bug-3.7-connections-across-a-restart.md) |
+
+## 4. A machine went on talking to a revoked peer
+
+| | |
+|---|---|
+| 4.1 | [A hung disk froze the agent in its own logging](bug-4.1-hung-log-freezes-agent.md) |
+| 4.2 | [A contact brought no denial](bug-4.2-contact-brings-no-denial.md) |
+| 4.3 | [A contact left a sealed revocation to a parent that was as far behind](bug-4.3-contact-brings-no-blocks.md) |
+| 4.4 | [Joining again left a depot's tree a ring](bug-4.4-tree-without-a-root.md) |
+| 4.5 | [Two roots without an uplink cut their depot off (and KL14)](bug-4.5-roots-without-uplink.md) |
+| 4.6 | [A signer that restarted on a full disk could not revoke](bug-4.6-signer-on-a-full-disk-cannot-revoke.md) |
+| 4.7 | [Making room on a full disk dropped an unsent revocation](bug-4.7-freed-disk-drops-a-denial.md) |
+| 4.8 | [A signer that restarted on a read-only disk could not revoke](bug-4.8-read-only-signer-cannot-revoke.md) |
+|  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
+
+## 5. A token or a selection let in, or revoked, the wrong machine
+
+| | |
+|---|---|
+| 5.1 | [A depot that was emptied in steps kept its tokens](bug-5.1-depot-emptied-in-steps.md) |
+| 5.2 | [After a recovery, `revoke NAME` passed over the rebuilt machine](bug-5.2-revoke-by-name-after-a-recovery.md) |
+| 5.3 | [After a recovery, `--keep NAME` kept the thief's machine](bug-5.3-keep-after-a-recovery.md) |
+| 5.4 | [`--keep` of an `unknown` machine crashed the signer](bug-5.4-keep-unknown-machine-kills-signer.md) |
+| 5.5 | [After a recovery, used-up tokens were issued again](bug-5.5-used-tokens-issued-again.md) |
+| 5.6 | [`why`, `audit` and its own identity denied an `unknown` machine](bug-5.6-unknown-machine-is-denied.md) |
+| 5.7 | [A name with a no-break space revoked its namesake](bug-5.7-name-with-a-no-break-space.md) |
+| 5.8 | [Tokens for `'s-Hertogenbosch` were issued for another depot](bug-5.8-depot-with-an-apostrophe.md) |
+| 5.9 | [Withdrawing another network's token succeeded](bug-5.9-another-networks-token.md) |
+| 5.10 | [A token run on another signer overwrote working tokens](bug-5.10-token-run-on-another-signer.md) |
+| 5.11 | [Token runs lost data](bug-5.11-token-runs-lose-data.md) |
+| 5.12 | [A depot's withdrawal took effect twice](bug-5.12-depot-withdrawn-twice.md) |
+| 5.13 | [Two backups of 0.5.0 revoked a pardoned machine](bug-5.13-old-backups-revoke-a-pardoned-machine.md) |
+| 5.14 | [Paging with `log --before` skipped updates](bug-5.14-log-before-skips-updates.md) |
+| 5.15 | [Refused fetches used up a permit's day](bug-5.15-refused-fetches-spend-the-permit.md) |
+| 5.16 | [`revoke` closed a depot that its plan did not mention](bug-5.16-revoke-closes-a-depot-unannounced.md) |
+| 5.17 | [A depot's closure waited for the proposer, and then ended the replacements' tokens](bug-5.17-closure-waits-for-the-proposer.md) |
+| 5.18 | [A repeated token run damaged added cells](bug-5.18-added-column-loses-its-accents.md) |
+
+## 6. A command or a monitor said what was not so
+
+| | |
+|---|---|
+| 6.1 | [`join` exited with 0 on a machine that was out](bug-6.1-join-succeeds-on-a-machine-that-is-out.md) |
+| 6.2 | [`sign` said "Admitted" of a machine that stayed out](bug-6.2-sign-admits-a-machine-that-stays-out.md) |
+| 6.3 | [A signer with no link said that its denial was spreading](bug-6.3-isolated-signer-says-spreading.md) |
+| 6.4 | [`disable --wait` counted a machine that had stored nothing](bug-6.4-lock-off-is-counted-unstored.md) |
+| 6.5 | [`rotate` and `leave` exited with 0 with the old key still on the disk](bug-6.5-old-key-stays-after-success.md) |
+| 6.6 | [A signer that was behind issued a dead token](bug-6.6-token-born-dead.md) |
+| 6.7 | [`doctor`, `/readyz` and the metrics passed while nothing could be sealed](bug-6.7-monitors-pass-while-nothing-seals.md) |
+| 6.8 | [A signer's clock was never checked, and a slow one admitted expired tokens](bug-6.8-signers-clock-is-never-checked.md) |
+| 6.9 | [A machine that nobody could reach said `ready`](bug-6.9-unreachable-machine-says-ready.md) |
+| 6.10 | [`fleet` called a dead machine current after a clock stepped back](bug-6.10-old-answer-counts-after-a-clock-step.md) |
+| 6.11 | [`fleet` and the dashboard called machines silent that nobody had asked](bug-6.11-unasked-machines-are-called-silent.md) |
+| 6.11 | [`recover` called running depots behind NAT silent](bug-6.11-recover-calls-nat-silent.md) |
+| 6.12 | [A spent budget showed as full, and the `forward` alarm had no metric](bug-6.12-spent-budget-and-forward-alarm-unseen.md) |
+| 6.13 | [A machine that had missed a refill accused an honest signer](bug-6.13-machine-accuses-an-honest-signer.md) |
+| 6.13 | [A retiring signer blamed the replicas for its missing receipt](bug-6.13-retiring-approver-gets-no-receipt.md) |
+| 6.13 | [`doctor` blamed healthy replicas, and commands denied that an agent ran](bug-6.13-doctor-blames-the-wrong-party.md) |
+| 6.14 | [A repeated or raced `revoke` failed, or gave no receipt](bug-6.14-repeated-revoke.md) |
+| 6.15 | [Wrong exit codes, and `--json` that printed nothing](bug-6.15-exit-codes-and-json.md) |
+| 6.16 | [`status` never named the reason for a refusal](bug-6.16-status-names-no-refusal.md) |
+| 6.17 | [The dashboard refused its own address on port 80](bug-6.17-dashboard-on-port-80.md) |
+| 6.17 | [Written cells became dates or formulas](bug-6.17-cells-that-become-dates.md) |
+| 6.18 | [`leave` and `rotate` exited with 0 and did nothing while an admission was not stored](bug-6.18-leave-in-mid-join-leaves-nothing.md) |
+| 6.19 | [A change that was sealed in lost blocks was called void](bug-6.19-sealed-change-called-void.md) |
+| 6.20 | [`disable` on a revoked machine exited with 0, and the lock stayed on](bug-6.20-disable-on-a-machine-that-is-out.md) |
+| 6.21 | [The permit port listened on loopback](bug-6.21-permit-port-on-loopback.md) |
+| 6.22 | [One block's date made every rotation late](bug-6.22-one-blocks-date-rotates-the-fleet.md) |
+| 6.23 | [A machine that mostly slept, or ran only briefly, did not rotate weekly](bug-6.23-sleeper-misses-weekly-rotation.md) |
+
+## 7. Sealing stopped although a quorum was there
+
+| | |
+|---|---|
+| 7.1 | [The leader kept the lead on the strength of a signer that could not vote](bug-7.1-leader-counts-a-signer-that-cannot-vote.md) |
+| 7.2 | [One signer's leftover lock blocked joins and queries](bug-7.2-late-lock-blocks-queries.md) |
+| 7.3 | [A failover or power cut during a large block stopped sealing for minutes](bug-7.3-large-lock-floods-thin-lines.md) |
+| 7.4 | [Empty replicas never got the log over thin lines](bug-7.4-link-closed-in-mid-frame.md) |
+| 7.5 | [200 queries at once took a signer out for half a minute](bug-7.5-queries-swamp-a-signer.md) |
+| 7.6 | [A voided recovery stopped sealing, and nothing said so](bug-7.6-voided-recovery.md) |
+| 7.7 | [A signer that lost its store dialled the first replicas for good](bug-7.7-emptied-signer-dials-first-replicas.md) |
+| 7.8 | [`--coordinator` was ignored for replicas that kept their keys](bug-7.8-moved-replicas-with-old-keys.md) |
+| 7.9 | [The hijack runbook left every signer down](bug-7.9-runbook-without-passphrase.md) |
+| 7.10 | [In mid-upgrade, `recover` could not end the signers' wait](bug-7.10-wait-in-mid-upgrade.md) |
+| 7.11 | [Once the first replicas were replaced, an added signer never got the log](bug-7.11-new-servers-dial-first-replicas.md) |
+| 7.12 | [One dead name server stopped rotations, and after a restart all sealing](bug-7.12-dead-name-server-stops-dials.md) |
+| 7.13 | [A moved replica's old host booted again, and all sealing stopped](bug-7.13-old-host-of-a-moved-replica.md) |
+| 7.14 | [Replicas half a second apart elected no leader after an outage](bug-7.14-far-replicas-elect-nobody.md) |
+| 7.15 | [A large proposal never left a signer on a thin line](bug-7.15-proposal-never-leaves-thin-line.md) |
+| 7.16 | [One replica's clock, 90 s off, made every node stale](bug-7.16-leaders-clock-stops-beacons.md) |
+| 7.17 | [A signer that was off during a recovery waited for the lost blocks](bug-7.17-late-signer-needs-second-recovery.md) |
+| 7.18 | [Upgraded replicas passed for restored until the next block](bug-7.18-upgraded-replicas-pass-for-restored.md) |
+| 7.19 | [A new replica found nobody when the last of the first was dead](bug-7.19-last-first-replica-is-dead.md) |
+
+## 8. A legitimate machine was locked out
+
+| | |
+|---|---|
+| 8.1 | [A machine whose join had not finished could never start again](bug-8.1-unfinished-join-is-a-trap.md) |
+| 8.2 | [From behind NAT, connections hung for good](bug-8.2-connections-hang-behind-nat.md) |
+| 8.3 | [A server with two addresses answered from the wrong one](bug-8.3-answers-from-wrong-address.md) |
+| 8.4 | [A dead or flooded peer held up the others](bug-8.4-dead-neighbours-fill-the-socket.md) |
+| 8.5 | [Traffic for dead addresses kept a machine from healthy ones](bug-8.5-dead-addresses-crowd-out-calls.md) |
+| 8.6 | [A machine had no keepers outside its depot](bug-8.6-no-keepers-outside-the-depot.md) |
+| 8.7 | [An unreadable sector kept the agent down](bug-8.7-bad-sector-keeps-agent-down.md) |
+| 8.8 | [A dial for another depot reset a neighbour's tunnel](bug-8.8-stray-dial-resets-neighbour.md) |
+| 8.9 | [Large UDP was lost out of all proportion](bug-8.9-large-udp.md) |
+| 8.10 | [Userspace connections hung, and slow readers filled the memory](bug-8.10-userspace-tcp.md) |
+| 8.11 | [The host lost its resolver, its containers, a peer or its callers](bug-8.11-host-loses-its-own-network.md) |
+| 8.12 | [After a recovery, new tokens died with their signer's data](bug-8.12-tokens-die-with-data-after-a-recovery.md) |
+| 8.13 | [On a nearly full disk, a machine that had rotated was not found after a move](bug-8.13-nearly-full-disk-hides-a-move.md) |
+| 8.14 | [A slow UDP stream lapsed behind NAT](bug-8.14-slow-stream-lapses.md) |
+| 8.15 | [An upload on a thin line cut a machine off from its other peers](bug-8.15-upload-cuts-off-other-peers.md) |
+| 8.16 | [A machine that was revoked while `unknown` never learnt it](bug-8.16-unknown-machine-never-learns-its-end.md) |
+
+## 9. A thin line or a crowd broke the time limits
+
+| | |
+|---|---|
+| 9.1 | [A depot that fell behind did not catch up (and KL1, KL3, KL4, KL24, KT1)](bug-9.1-late-depot-never-catches-up.md) |
+
+## Limits that earlier releases had recorded, and others
+
+| | |
+|---|---|
+|  | [Four wrong answers of the token commands](bug-tokens-four-wrong-answers.md) |
+|  | [`audit` passed a genesis record with changed bytes](bug-audit-passes-a-changed-genesis.md) |
+| KS1 | [A thief's machine passed on the key before its rotation](bug-KS1-thiefs-machine-passes-on-its-old-key.md) |
+| KS10 | [A fork could go without an alarm](bug-KS10-fork-without-alarm.md) |
+| KS11 | [After a recovery, selections missed `unknown` machines](bug-KS11-selections-miss-unknown-machines.md) |
+| KS14 | [A cut-off time could rest on the thief's clock, or the coordinator's](bug-KS14-cut-off-times.md) |
+| KS16 | [One stolen signer could end a wait with an old order](bug-KS16-old-order-replayed.md) |
+| KS18 | [Packets passed for half a second after a suspension](bug-KS18-packets-after-a-suspension.md) |
+| KS19 | [A cold signer could be shown a false name](bug-KS19-cold-signer-shown-a-false-name.md) |
+| KL11 | [A void denial could part two machines for 20 minutes after its cure was in reach](bug-KL11-void-denial-outlasts-its-cure.md) |
+| KL15 | [A signer found no machine when nearly all were off (and KT6)](bug-KL15-signer-finds-no-machine.md) |
+| KL26 | [Jumps that waited for a replica's directory held up its other large answers](bug-KL26-waiting-jumps-hold-every-turn.md) |
+| KL27 | [A marker that named no manifest cost the whole store](bug-KL27-marker-without-manifest.md) |
+| KW3 | [Looked at, and not fixed](bug-KW3-KW9-KW11-not-fixed.md) |
+| KE2 | [`revoke --csv` could revoke a machine that was not meant](bug-KE2-repeat-revokes-the-replacement.md) |
+| KE4 | [The dashboard showed a healthy network, or an enforced revocation, when it was neither](bug-KE4-dashboard-looks-well.md) |
+| KE5 | [No build knew its version](bug-KE5-no-build-knows-its-version.md) |
+| KE5 | [The fence's unit could make a cycle, and was not renewed](bug-KE5-fence-at-boot-and-upgrade.md) |
+| KE7 | [Two tests failed now and then](bug-KE7-held-packets-out-of-order.md) |
