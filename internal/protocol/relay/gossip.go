@@ -36,9 +36,11 @@ type gossip struct {
 	sought   []uint32
 	// heardBack says that a machine which was drawn from the whole fleet has answered since then.
 	heardBack bool
-	// replicaHeardAt is when a replica last did, and replicaTurn says which is pinged next.
+	// replicaHeardAt is when a replica last did, and the turns say which replica and which former peer are pinged next.
 	replicaHeardAt, lastResortDue time.Duration
-	replicaTurn                   int
+	replicaTurn, metTurn          int
+	// laggard is a former peer that has answered with less than this machine has. It is dialled if it calls.
+	laggard netip.AddrPort
 	// stranger last claimed a higher head unasked. It may have joined or moved since, like every other that has more.
 	stranger              netip.AddrPort
 	claimed               uint64
@@ -100,12 +102,11 @@ func (g *gossip) pingPartners() {
 		g.replicaTurn++
 		g.pingPartner(partner{candidate: replicas[g.replicaTurn%len(replicas)]})
 	}
-	if !overdue {
-		return
-	}
+	// A live tunnel makes no new contact, and either of its ends may be all that the other can reach.
 	if met := g.feed.Met(); !g.feed.Downloading() && len(met) > 0 {
-		g.pingMachine(met[g.env.Rand().IntN(len(met))], false)
-	} else if g.feed.Downloading() { // by its parent's word, which others of the depot may not bear out
+		g.metTurn++
+		g.pingMachine(met[g.metTurn%len(met)], false)
+	} else if overdue && g.feed.Downloading() { // by its parent's word, which others of the depot may not bear out
 		if slot, found := g.draw(g.depot); found {
 			g.pingMachine(slot, false)
 		}
@@ -128,6 +129,11 @@ func (g *gossip) pingPartner(p partner) {
 		g.partners = append(g.partners, p)
 		g.ping(address)
 	}
+}
+
+// stranded reports whether the machine's heads are overdue, and it knows of no way in which they might come.
+func (g *gossip) stranded() bool {
+	return g.feed.State().Height() > 0 && g.feed.Overdue() && !g.feed.Downloading() && g.env.Uptime()-g.replicaHeardAt > 2*pingEvery && !g.heardBack
 }
 
 // among reports whether the machine goes outside its depot this time. Heads and the first n ranks do,
@@ -239,7 +245,9 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 	sender, own := g.feed.State().Roster.Entry(probe.Slot), g.feed.Released()
 	// An answer goes to the datagram's source, which may be a NAT. It is no longer than the ping, but for the height.
 	if !probe.Answer && (probe.Height < own.Height || probe.Height == 0) && g.answers.AllowN(g.clock(), 1) {
-		g.send(from, own, true)
+		if g.send(from, own, true); sender.Depot != g.depot && g.stranded() && g.answers.AllowN(g.clock(), 1) {
+			g.send(from, wire.Mark{Height: 1}, true) // a call, since it may not be able to dial back
+		}
 	}
 	asked := slices.IndexFunc(g.partners, func(p partner) bool {
 		return p.address == from.String() || p.address == sender.Address.String() || p.replica() && probe.Slot == roster.MaxSlots
@@ -254,8 +262,13 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 		p := g.partners[asked]
 		if g.compare(p, probe.Mark); p.replica() {
 			g.replicaHeardAt = g.env.Uptime()
+		} else if !p.drawn && !p.mate && (probe.Height < own.Height || probe.Denials != own.Denials) {
+			g.laggard = from
 		}
 		g.partners, g.heardBack = slices.Delete(g.partners, asked, asked+1), g.heardBack || p.drawn
+	case probe.Answer && probe.Height == 1 && probe.Head == [8]byte{} && from == g.laggard:
+		g.laggard = netip.AddrPort{}
+		g.look(hearsay, candidate{address: from.String()})
 	case own.Height == 0 && probe.Height > 0:
 		g.lost.called(from)
 	case probe.Answer && sender.Depot == g.depot && probe.Slot < g.config.Slot && probe.Head == [8]byte{} && probe.Height > 0:

@@ -64,6 +64,7 @@ type Agent struct {
 	places        places
 	neighbours    neighbours
 	revouches     revouches
+	removals      removals
 	names         names
 	nameIndex     nameIndex
 	displacements displacements
@@ -143,6 +144,7 @@ func (a *Agent) open() error {
 	})
 	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, tryOthers: func() { a.relay.TryElsewhere() }}
 	a.floor = max(a.keys.floor, a.keys.pin.Height)
+	a.removals.restore(a.denials)
 	a.feed.Watch(a.guard.Review)
 	a.feed.AnswerPolls(a.identity, a.report)
 	if a.keys.credential != nil {
@@ -207,6 +209,9 @@ func (a *Agent) extraCoordinators() []trust.Coordinator {
 func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 	a.older = next.Roster
 	a.keepRevouches(next, revouchedIn(applied))
+	if next.Authority().Epoch != a.head.Whole().Authority().Epoch {
+		a.removals.review(next, a.denials)
+	}
 	a.enforceHead(applied)
 }
 

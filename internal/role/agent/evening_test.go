@@ -80,6 +80,17 @@ func TestAMachineThatIsCutOffKeepsHearingFromAPeer(t *testing.T) {
 	}
 }
 
+func TestAMachineThatIsCutOffAndCannotDialItsPeerIsVisitedByIt(t *testing.T) {
+	for seed, c := range []struct{ denials, blocks int }{{1, 0}, {0, 1}} {
+		f, till, stolen, office, absent := cutOffDepot(t, uint64(seed))
+		f.talk(office, till)
+		office.node.Sheds = func() bool { return true }
+		f.world.Run(10 * time.Second)
+		f.know(office, stolen, absent, c.denials, c.blocks)
+		f.await(time.Minute, "the till's cutting the revoked machine off", func() bool { return !f.send(stolen, till) })
+	}
+}
+
 func TestAContactCarriesOnlyTheDenialsThatOneEndLacks(t *testing.T) {
 	f, till, stolen, office, absent := cutOffDepot(t, 1)
 	f.know(office, stolen, absent, 30, 0)

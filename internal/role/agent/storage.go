@@ -64,6 +64,7 @@ func (a *Agent) load() error {
 	a.places.file = store.AddValue(a.writer, addressesFile, &a.places)
 	a.neighbours.file = store.AddValue(a.writer, neighboursFile, &a.neighbours)
 	a.revouches.file = store.AddValue(a.writer, revouchesFile, &a.revouches)
+	a.removals.file = store.AddValue(a.writer, removalsFile, &a.removals)
 	a.names.file = store.AddValue(a.writer, namesFile, &a.names)
 	a.nameIndex.file = store.AddValue(a.writer, nameIndexFile, &a.nameIndex)
 	a.displacements.file = store.AddValue(a.writer, displacementsFile, &a.displacements)
