@@ -7,7 +7,7 @@
 **Cause.** At equal heights the dialler hung up on the greeting, before the mark behind it was read. Over four denials were withheld from a contact anyway. Both were savings for full uplinks.
 
 **Fix.** A contact lasts until each end has what the other first showed (`feed/even.go`). Denials are offered by name, and only those that are lacking cross. A machine whose heads are overdue also pings its recent peers, since a live tunnel makes no new contact.
-Cost: 8 bytes each way for each open denial when the marks differ, and a link that stays open for a second or two more. See [9.1](bug-9.1-late-depot-never-catches-up.md) for the line's figures. An agent of 0.7.0 still hangs up early.
+Cost: 8 bytes each way for each open denial when the marks differ, and a link that stays open for a second or two more. See [9.1](bug-9.1-late-depot-never-catches-up.md) for the line's figures. An agent of 0.7.0 still hangs up early, and ignores names, so a contact brings it nothing once five denials are open.
 
 **Tests.** `TestAContactBringsEveryRevocationThatTheOtherKnowsOf`, `TestAContactCarriesOnlyTheDenialsThatOneEndLacks`, `TestAMachineThatIsCutOffKeepsHearingFromAPeer`. From outside: `machines/contact-brings-no-denial`.
 

@@ -12,6 +12,7 @@ Throwaway builds counted each frame on the largest depot's line, and logged each
 2. **Each receipt held the whole block,** from each of three replicas. After an outage that block has dozens of one depot's rotations. This is the likely cause of 9.3.
 3. **Each machine of a late depot dialled out** every 10 s, and sent all its open denials on each link: up to 420 kB/s.
 4. **A late depot's contacts need proofs,** 7 kB each, 100 to 130 kB/s here. That fills a line that was half full, and the root's one stream then gets 1 to 3 kB/s.
+5. **Signers fetched a large denial that they had settled,** from each machine of a late depot that offered it.
 
 ## The fix
 
@@ -20,24 +21,25 @@ Throwaway builds counted each frame on the largest depot's line, and logged each
 | 1 | Answers come in parts. One download has the turn, and others measure the line with one packet. `thinTime`, the hold by a block's size and the servers' hiding of large blocks are gone. |
 | 2 | A rotating machine is told only the height of a block of over 8 KiB. |
 | 3 | Few machines of a depot dial out, and one that is behind offers its denials by name. |
-| 4 | The download that has the turn opens up to 32 more streams. |
+| 4 | The download that has the turn opens up to 32 more streams, if [contacts starve it](bug-9.7-extra-streams-choke-a-thin-line.md). |
+| 5 | A node remembers the last 512 denials that have ended, by name. |
 
-Cost: six new kinds of frame, which older programs skip. Blocks of over 32 KiB take one to three more round trips to a root, and a crawling download up to 32 handshakes at its source.
+Cost: five new kinds of frame, which older programs skip. Blocks of over 32 KiB take one to three more round trips to a root, and a crawling download up to 32 handshakes at its source.
 Machines of 0.7.0 still pull whole answers, and new servers no longer hide large blocks from them.
 
 | In the simulation | 0.7.0 | Now |
 |---|---|---|
 | 1,000 revoked, on 1 Mbit/s | 5.1 s, 2.4 times the block's bytes | 2.9 s, 1.3 times |
-| The same on 0.2 Mbit/s | not in 10 minutes | 24 s, 2.3 times |
-| On 0.1 Mbit/s | not run | 48 s, 2.3 times |
-| On 0.05 Mbit/s | not in 10 minutes | about 9 minutes: **not mended** |
+| The same on 0.2 Mbit/s | not in 10 minutes | 27 s, 2.6 times |
+| On 0.1 Mbit/s | not run | 84 to 127 s: **not mended** |
+| On 0.05 Mbit/s | not in 10 minutes | minutes: **not mended** |
 | 80 rotations in one block | 1 receipt in 20 s | all, within 1 s of the seal |
-| A backlog, a burst and a flood: time to the heads after it | 18 to 20 s, and later calls fail | 9 to 11 s on 8 seeds |
-| 30 s of overload: the slowest head (KL4) | 13 to 22 s | 22 to 23 s on the test's seed: **not mended** |
+| A backlog, a burst and a flood: time to the heads after it | 18 to 20 s, and later calls fail | 8 to 12 s on 8 seeds |
+| 30 s of overload: the slowest head (KL4) | 13 to 22 s | 22 to 24 s on the test's seed: **not mended** |
 
 The last is KT1. It now runs as an expected failure that logs what it saw, and fails with `-known-misses`. Small blocks are still pushed on one stream, which under that loss carries about what the log grows by.
 
-**Tests.** `TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine`, `TestMachinesWhoseRotationsShareALargeBlockDoNotEachFetchIt`, `TestABusyDepotGetsItsHeadsAfterABacklogAndABurst`, `TestASourceThatCheatsWithPartsCostsLessThanAMinute`.
+**Tests.** `TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine`, `TestMachinesWhoseRotationsShareALargeBlockDoNotEachFetchIt`, `TestABusyDepotGetsItsHeadsAfterABacklogAndABurst`, `TestNobodyFetchesALargeDenialThatItHasSeenSealed`, `TestASourceThatCheatsWithPartsCostsLessThanAMinute`.
 `TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial` wanted exactly two copies of the block, and now takes one too.
 
 ## In the lab
@@ -50,12 +52,14 @@ The host had a load of 60 to 190 on 32 cores throughout, and machines' timers we
 | `full-uplink` | P2 held. The line was full for two samples of 5 s, and then clear. 429 of 7,591 were late, with a median exchange of 2.9 s. |
 | `revocations-in-outage` | P2 held, and the line was never over 70% full. 106 of 940 were late, from the first second on. |
 | `backlog-then-burst` | Every machine reached the head. P2 broke 488 times, by up to 22 s, on an earlier build. |
-| `thinner-link` | The block came after 135 s, on an earlier build. The lab gave the roots half of the line. |
+| `thinner-link` | **Still breaks P2.** The block came after 88 s, with P6 kept, and later than that in two other runs. All three were before 9.7's fix. The lab gave the roots half of the line. |
+
+None was repeated on the last build, on other seeds or beside 0.7.0, and whether 9.4's load fits its line was not worked out again.
 
 ## What failed
 
 - Parts and the turn alone: the depot still stood at one height, for causes 2 and 4.
-- Dismissing helpers that did not raise the rate, to spare a thin line. In the simulation 0.1 Mbit/s then took 140 s, and 190 s with no helpers at all. Why they help there was not established.
+- Helpers for every slow download, which the simulation rewarded and real TCP did not: see 9.7.
 - Telling the depot of every 16 kB before replaying it: a newcomer that had become a root held its depot for blocks that it could not give.
 - The first slices of an answer were counted twice, so its last eight came one to a round trip. A test of a burst of joins caught that.
 - A source that dripped slices kept the turn, and filled the line through the helpers' links. A review by a model asked for the test that showed it.
