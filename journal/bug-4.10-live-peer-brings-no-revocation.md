@@ -11,4 +11,4 @@ Cost: up to 2.5 MB a day for a machine that has had such a peer.
 
 **What is left.** It takes 15 s without a head, and then up to a tick of 5 to 10 s for each of those four peers. Traffic that resumes is not a contact, and brings nothing by itself. A peer that has since met four others is not asked.
 
-**Tests.** `TestAMachineThatIsCutOffAndCannotDialItsPeerIsVisitedByIt`. From outside: `live-peer-brings-no-revocation`.
+**Tests.** `TestAMachineThatIsCutOffAndCannotDialItsPeerIsVisitedByIt`. From outside, `live-peer-brings-no-revocation` **still fails**: the head now comes after 15 s, within P2, and the script allows 10 s.
