@@ -66,6 +66,26 @@ func TestOnlyTheHostsOwnContainersReachItsMeshAddress(t *testing.T) {
 	}
 }
 
+func TestALANBehindTwoBridgesIsNotTakenForContainers(t *testing.T) {
+	p := newPair(t)
+	neighbour, own := p.boot("neighbour"), p.b.meshAddress()
+	p.b.cable("card", neighbour, "eth0")
+	p.b.run(`for bridge in lan inner; do ip link add $bridge up type bridge; done; ip link set card master lan up
+		ip link add near master inner up type veth peer name far; ip link set far master lan up
+		ip address add 192.168.7.1/24 dev inner`)
+	neighbour.run("ip address add 192.168.7.2/24 dev eth0; ip link set eth0 up; ip route add default via 192.168.7.1")
+	neighbour.await("curl -sS --max-time 2 http://192.168.7.1/")
+
+	// Once the fence names a later bridge, the agent has seen these.
+	p.b.cable("port0", p.boot("container"), "eth0")
+	p.b.run("ip link add guests up type bridge; ip link set port0 master guests up")
+	p.b.await("rules=$(nft list table meshlock); grep guests <<<$rules")
+	neighbour.run("echo lan-mesh >/dev/udp/%s/9; echo lan-last >/dev/udp/192.168.7.1/9", own)
+	if strings.Contains(p.b.await("grep -q lan-last server.log; cat server.log"), "lan-mesh") {
+		t.Error("the LAN reached the mesh address")
+	}
+}
+
 func TestAnUpgradeRenewsAFenceThatHasRun(t *testing.T) {
 	need(t, "nft")
 	h := withGateway(t)

@@ -4,10 +4,11 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 )
 
 // guestBridges names the bridges that lead only to the host's own containers: every port is
-// a virtual cable, and no route has a gateway there. In doubt a bridge is not one.
+// a virtual cable into another network namespace, and no route has a gateway there. In doubt a bridge is not one.
 func guestBridges() (names []string) {
 	links, err := netlink.LinkList()
 	if err != nil {
@@ -15,9 +16,13 @@ func guestBridges() (names []string) {
 	}
 	cablesOnly := map[int]bool{}
 	for _, port := range links {
+		cable, away := port.Type() == "veth", port.Attrs().NetNsID >= 0
+		if cable && !away && port.Attrs().RawFlags&unix.IFF_LOWER_UP == 0 {
+			continue // a new container's is plugged in before its other end is moved and brought up
+		}
 		if bridge := port.Attrs().MasterIndex; bridge != 0 {
 			sofar, seen := cablesOnly[bridge]
-			cablesOnly[bridge] = (sofar || !seen) && port.Type() == "veth"
+			cablesOnly[bridge] = (sofar || !seen) && cable && away
 		}
 	}
 	links = slices.DeleteFunc(links, func(link netlink.Link) bool { return link.Type() != "bridge" || !cablesOnly[link.Attrs().Index] })
