@@ -56,12 +56,19 @@ func (c slowConn) WriteToUDPAddrPort(datagram []byte, to netip.AddrPort) (int, e
 
 func TestASlowPathStaysKnownAsSlowWhileItCarriesTraffic(t *testing.T) {
 	t.Parallel()
+	for _, every := range []time.Duration{250 * time.Millisecond, 2500 * time.Millisecond} { // within a round trip, and beyond it
+		t.Run(every.String(), func(t *testing.T) { staysKnownAsSlow(t, every) })
+	}
+}
+
+func staysKnownAsSlow(t *testing.T, sendEvery time.Duration) {
+	t.Parallel()
 	const roundTrip = 1500 * time.Millisecond
 	a, b := newMachine(t, 1, tunnel.Config{Network: slowPath{delay: roundTrip}}), newMachine(t, 2, tunnel.Config{})
 	b.Peer.RoundTrip = roundTrip
 	tunneltest.Contact(a.End, b.End)
 	exchange(a, b)
-	for began := time.Now(); time.Since(began) < 27*time.Second; time.Sleep(2500 * time.Millisecond) {
+	for began := time.Now(); time.Since(began) < 27*time.Second; time.Sleep(sendEvery) {
 		if a.send(b, "one way"); time.Since(began) < 15*time.Second {
 			for len(a.silent) > 0 { // the handshake's
 				<-a.silent
