@@ -11,12 +11,12 @@
 
 **Fix.** The guess is gone. The agent notes the credential of each peer under `/run`, which lasts as long as the kernel's sockets do and does not fill with its disk (`daemon/met.go`).
 The next start takes those for former peers, so one mechanism judges them all. A connection that cannot be destroyed, being a container's or on a kernel that lacks the call, is remembered by its ports,
-and whatever it sends is answered with a reset (`kernel/ended.go`).
+and whatever it sends is answered with a reset. [3.11](bug-3.11-older-connections-reach-the-next-holder.md) replaced that list, and took up what is left below.
 
 **Cost.** 1 KiB under `/run` for each machine that has been a peer since the boot.
 
 **Left.** Connections that were opened under 0.7.0, with a machine that the new agent never meets, are not known. Nor is a container's connection if the host tracks over 65,536, or if it stays quiet
 until the next holder has been met and the agent has restarted.
 
-**Tests.** `TestTheNextStartLearnsTheLastMachineInEachSlot`, the case `restarted` of `TestConnectionsEndWithAMachineWhetherOrNotItIsAPeerThen`, and `TestAnEndedConnectionIsResetUntilANewOneHasItsPorts`. From outside, in `machines/`:
+**Tests.** `TestTheNextStartLearnsTheLastMachineInEachSlot`, the case `restarted` of `TestConnectionsEndWithAMachineWhetherOrNotItIsAPeerThen`, and the tests of 3.11. From outside, in `machines/`:
 `half-closed-connection-reaches-successor`, `restart-on-full-disk-resets-connection`, `denial-spares-inherited-connection` and `container-connection-reaches-successor`.

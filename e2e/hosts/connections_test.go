@@ -40,3 +40,28 @@ func TestAConnectionToAUserspaceMachineThatWasKilledIsResetOnceItIsBack(t *testi
 	p.b.run("pid=$(cat /run/meshlock-agent.pid); kill -KILL $pid; while [ -d /proc/$pid ]; do sleep 0.05; done; systemctl start meshlock-agent")
 	p.a.await("test -e reset")
 }
+
+func TestNothingOpenedToARevokedMachineOutlivesIt(t *testing.T) {
+	p := newPair(t)
+	container, server := p.boot("container"), p.b.meshAddress()
+	p.a.cable("port0", container, "eth0")
+	p.a.run(`ip address add 172.17.0.1/24 dev port0; ip link set port0 up; echo 1 >/proc/sys/net/ipv4/ip_forward
+		nft 'table ip n { chain p { type nat hook postrouting priority srcnat; ip saddr 172.17.0.0/24 masquerade; }; }'`)
+	container.run("ip address add 172.17.0.2/24 dev eth0; ip link set eth0 up; ip route add default via 172.17.0.1")
+	container.await("curl -sS --max-time 2 http://%s/", server)
+	const idleThenWrite = `(exec 3<>/dev/%s/%s/%d; touch open; until [ -e go ]; do sleep 0.1; done; trap '' PIPE
+		while echo secret >&3; do sleep 0.1; done; touch ended) >/dev/null 2>&1 &`
+	container.run(idleThenWrite, "tcp", server, 80)
+	p.a.run(idleThenWrite, "udp", server, 9)
+	container.await("test -e open")
+	p.a.await("test -e open")
+
+	p.a.run("systemctl restart meshlock-agent")
+	p.talk()
+	p.core.run("meshlock revoke --yes b")
+	p.a.await("meshlock ping --count 1 b && exit 1; exit 0")
+	for _, h := range []*host{p.a, container} {
+		h.run("touch go")
+		h.await("test -e ended")
+	}
+}

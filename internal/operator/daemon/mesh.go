@@ -103,7 +103,7 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 		device.Close()
 		return nil, fmt.Errorf("WireGuard: %w", err)
 	}
-	m := &mesh{Tunnel: t, met: metFile{path: metPath(d.Dir)}}
+	m := &mesh{Tunnel: t, met: metFile{path: runPath(d.Dir, "met")}}
 	m.resolvers.list()
 	if m.device, _ = device.(*kernel.Device); m.device != nil {
 		if err := m.device.Keep(log); err != nil {
@@ -124,7 +124,7 @@ func (m *mesh) observer() agent.Observer {
 	if m.device == nil {
 		return agent.Observer{Parted: m.Part}
 	}
-	return agent.Observer{Parted: m.Part, Met: m.met.read(), PeerAdded: func(peer agent.Peer, _ *trust.Sight) { m.met.note(peer.Credential) }}
+	return m.met.observer(m.device.Inherited(), m.Part)
 }
 
 func (m *mesh) close() {
@@ -140,6 +140,7 @@ func (p *meshPlan) device(d *agentDaemon) (tunnel.Device, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w; --userspace needs no device", err)
 		}
+		device.Recall(runPath(d.Dir, "flows"))
 		return device, nil
 	}
 	return d.openRelays(p.relayPlan)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -13,56 +14,101 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/role/agent"
 )
 
 // metDir lasts until the host restarts, as the kernel's connections do, and does not fill with the agent's disk.
 const metDir = "/run/wireguard"
 
 // A metFile tells the agent's next start whom the kernel's connections are with. It has a record for
-// each slot, with the last credential that was let in there after its length.
+// each slot, with the last credential that was let in there after its length, or a zero length and a height for one of the strangers.
 type metFile struct {
 	path string
+	// strangers has the slots with which a connection was open before any record was kept, as in an upgrade. Nothing is known
+	// of such a machine, but that it was admitted below some height. Only the agent's callbacks use it after the start.
+	strangers map[uint32]uint64
 
 	mu      sync.Mutex
-	pending map[uint32]*trust.Credential // nil unless a writer runs
+	pending map[uint32][]byte // nil unless a writer runs
 }
 
 const metRecord = 1024
 
-func metPath(dir home.Dir) string {
+// runPath names an agent's file of some kind in metDir.
+func runPath(dir home.Dir, kind string) string {
 	absolute, _ := filepath.Abs(dir.Data()) // it fails only without a working directory
-	return filepath.Join(metDir, fmt.Sprintf("meshlock-%.8x.met", sha256.Sum256([]byte(absolute))))
+	return filepath.Join(metDir, fmt.Sprintf("meshlock-%.8x.%s", sha256.Sum256([]byte(absolute)), kind))
 }
 
 // read passes over what it cannot make out.
 func (f *metFile) read() (met []*trust.Credential) {
+	f.strangers = map[uint32]uint64{}
 	file, err := os.Open(f.path)
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
-	for record := make([]byte, metRecord); ; {
+	for slot, record := uint32(0), make([]byte, metRecord); ; slot++ {
 		if _, err := io.ReadFull(file, record); err != nil {
 			return met
 		}
 		if size, k := int(binary.BigEndian.Uint16(record)), new(trust.Credential); size > 0 && size <= metRecord-2 && codec.Decode(record[2:][:size], k) == nil {
 			met = append(met, k)
+		} else if below := binary.BigEndian.Uint64(record[2:]); size == 0 && below != 0 {
+			f.strangers[slot] = below
 		}
 	}
 }
 
-// note does not wait for the write.
+// observer tells part of each address whose connections must end. Open is those with which the kernel has any at the start.
+func (f *metFile) observer(open []netip.Addr, part func(netip.Prefix)) agent.Observer {
+	met, unrecorded := f.read(), map[uint32]bool{}
+	for _, address := range open {
+		if slot, ok := trust.SlotOf(address); ok && f.strangers[slot] == 0 {
+			unrecorded[slot] = true
+		}
+	}
+	for _, k := range met {
+		delete(unrecorded, k.Slot)
+	}
+	return agent.Observer{
+		Parted: part,
+		Met:    met,
+		Enforced: func(first agent.Enforcement) {
+			for slot := range unrecorded {
+				f.strangers[slot] = first.Head.Height() + 1
+				f.put(slot, binary.BigEndian.AppendUint64(make([]byte, 2), f.strangers[slot]))
+			}
+			unrecorded = nil
+		},
+		PeerAdded: func(peer agent.Peer, _ *trust.Sight) {
+			k := peer.Credential
+			if below, stranger := f.strangers[k.Slot]; stranger && k.Admitted >= below {
+				part(netip.PrefixFrom(peer.Address(), 32))
+			}
+			delete(f.strangers, k.Slot)
+			f.note(k)
+		},
+	}
+}
+
 func (f *metFile) note(k *trust.Credential) {
+	encoded := codec.Encode(k)
+	f.put(k.Slot, append(binary.BigEndian.AppendUint16(nil, uint16(len(encoded))), encoded...))
+}
+
+// put does not wait for the write.
+func (f *metFile) put(slot uint32, record []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.pending == nil {
-		f.pending = map[uint32]*trust.Credential{}
+		f.pending = map[uint32][]byte{}
 		go f.write()
 	}
-	f.pending[k.Slot] = k
+	f.pending[slot] = record
 }
 
-// write ignores failures. The next start then leaves those connections to the network, as it does a stranger's.
+// write ignores failures. The next start then takes those machines for strangers.
 func (f *metFile) write() {
 	file, _ := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600) // a nil file refuses every call
 	defer file.Close()
@@ -75,10 +121,9 @@ func (f *metFile) write() {
 			return
 		}
 		f.mu.Unlock()
-		for slot, k := range batch {
-			record, encoded := make([]byte, metRecord), codec.Encode(k)
-			binary.BigEndian.PutUint16(record, uint16(len(encoded)))
-			copy(record[2:], encoded)
+		for slot, content := range batch {
+			record := make([]byte, metRecord)
+			copy(record, content)
 			_, _ = file.WriteAt(record, int64(slot)*metRecord)
 		}
 	}

@@ -1,12 +1,16 @@
 package daemon
 
 import (
+	"net/netip"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/edgetest"
+	"meshlock/internal/role/agent"
 )
 
 func TestTheNextStartLearnsTheLastMachineInEachSlot(t *testing.T) {
@@ -23,4 +27,38 @@ func TestTheNextStartLearnsTheLastMachineInEachSlot(t *testing.T) {
 		met := (&metFile{path: path}).read()
 		return len(met) == 2 && *met[0] == heir && *met[1] == *other
 	})
+}
+
+func TestAConnectionWithNoRecordEndsOnlyForAMachineThatWasAdmittedSince(t *testing.T) {
+	net := trusttest.New(1, 4)
+	machines := net.Enrol(0, "north", 3)
+	stored := net.State.Sight
+	stays, heir, recorded := net.Credential(machines[0]), *net.Credential(machines[1]), *net.Credential(machines[2])
+	heir.Admitted, recorded.Admitted = stored.Height()+1, stored.Height()+1
+	open := []netip.Addr{trust.MeshAddress(stays.Slot), trust.MeshAddress(heir.Slot), trust.MeshAddress(recorded.Slot)}
+	path := filepath.Join(t.TempDir(), "met")
+	await := func(met, strangers int) {
+		edgetest.Eventually(t, "the records are written", func() bool {
+			f := &metFile{path: path}
+			return len(f.read()) == met && len(f.strangers) == strangers
+		})
+	}
+	var parted []netip.Addr
+	start := func(head *trust.Sight) agent.Observer {
+		observer := (&metFile{path: path}).observer(open, func(gone netip.Prefix) { parted = append(parted, gone.Addr()) })
+		observer.Enforced(agent.Enforcement{Head: head})
+		return observer
+	}
+	(&metFile{path: path}).note(&recorded)
+	await(1, 0)
+	start(&stored)
+	await(1, 2)
+	net.Enrol(0, "south", 1)
+	again := start(&net.State.Sight)
+	for _, k := range []*trust.Credential{stays, &heir, &recorded, &heir} {
+		again.PeerAdded(agent.Peer{Credential: k}, nil)
+	}
+	if await(3, 0); !slices.Equal(parted, open[1:2]) {
+		t.Errorf("parted from %v, of %v", parted, open)
+	}
 }

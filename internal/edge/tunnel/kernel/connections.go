@@ -22,7 +22,7 @@ import (
 
 var _ tunnel.Connections = (*Device)(nil)
 
-// Sets of TCP's states.
+// Sets of TCP's states. A connected UDP socket counts as established.
 const (
 	receiving = 1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_FIN_WAIT1 | 1<<unix.BPF_TCP_FIN_WAIT2
 	unended   = receiving | 1<<unix.BPF_TCP_SYN_SENT | 1<<unix.BPF_TCP_SYN_RECV | 1<<unix.BPF_TCP_CLOSE_WAIT | 1<<unix.BPF_TCP_LAST_ACK | 1<<unix.BPF_TCP_CLOSING
@@ -43,12 +43,14 @@ type socketRequest struct {
 	ID               socketID
 }
 
-func (r socketRequest) remote() netip.Addr {
+func (r socketRequest) address(raw [16]byte) netip.Addr {
 	if r.Family == unix.AF_INET {
-		return ipOf(r.ID.Remote[:4])
+		return ipOf(raw[:4])
 	}
-	return ipOf(r.ID.Remote[:])
+	return ipOf(raw[:])
 }
+
+func (r socketRequest) remote() netip.Addr { return r.address(r.ID.Remote) }
 
 func (r socketRequest) flow() flow {
 	return flow{binary.BigEndian.Uint16(r.ID.Ports[:]), netip.AddrPortFrom(r.remote(), binary.BigEndian.Uint16(r.ID.Ports[2:]))}
@@ -61,8 +63,8 @@ func (r socketRequest) send(diag *nl.Conn, kind nl.HeaderType, flags nl.HeaderFl
 	return answers
 }
 
-// fromAddress is a filter, in the kernel's bytecode, for the sockets of either IP version that have a local address.
-func fromAddress(own netip.Addr) []byte {
+// fromAddress is a filter, in the kernel's bytecode, for the sockets of either IP version whose local address is in a range.
+func fromAddress(own netip.Prefix) []byte {
 	const bytecode, sourceIs, size = 1, 7, 16
 	filter, _ := binary.Append(nil, binary.NativeEndian, struct { // it has a fixed size
 		AttributeSize, Attribute uint16
@@ -72,12 +74,12 @@ func fromAddress(own netip.Addr) []byte {
 		_                        [2]byte
 		Port                     int32
 		Address                  [4]byte
-	}{AttributeSize: 4 + size, Attribute: bytecode, Code: sourceIs, Yes: size, No: size + 4, Family: unix.AF_INET, Bits: 32, Port: -1, Address: own.As4()})
+	}{AttributeSize: 4 + size, Attribute: bytecode, Code: sourceIs, Yes: size, No: size + 4, Family: unix.AF_INET, Bits: uint8(own.Bits()), Port: -1, Address: own.Addr().As4()})
 	return filter
 }
 
-// eachSocket visits the TCP sockets between a mesh address and others.
-func eachSocket(own netip.Addr, states uint32, visit func(*nl.Conn, socketRequest)) {
+// eachSocket visits the sockets between some mesh addresses and others.
+func eachSocket(own netip.Prefix, protocol uint8, states uint32, visit func(*nl.Conn, socketRequest)) {
 	if !own.IsValid() {
 		return
 	}
@@ -87,10 +89,10 @@ func eachSocket(own netip.Addr, states uint32, visit func(*nl.Conn, socketReques
 	}
 	defer diag.Close()
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
-		socket := socketRequest{Family: family, Protocol: unix.IPPROTO_TCP, States: states}
+		socket := socketRequest{Family: family, Protocol: protocol, States: states}
 		for _, found := range socket.send(diag, unix.SOCK_DIAG_BY_FAMILY, nl.Dump, fromAddress(own)) {
 			_, err := binary.Decode(found.Data[min(4, len(found.Data)):], binary.NativeEndian, &socket.ID) // after its family and state
-			if peer := socket.remote(); err == nil && peer != own && trust.MeshPrefix.Contains(peer) {
+			if peer := socket.remote(); err == nil && peer != socket.address(socket.ID.Local) && trust.MeshPrefix.Contains(peer) {
 				visit(diag, socket)
 			}
 		}
@@ -106,31 +108,29 @@ func (d *Device) ownAddress() netip.Addr {
 // Connected implements tunnel.Connections. It asks the kernel, whose connections outlast the agent.
 func (d *Device) Connected() (peers []netip.Addr) {
 	own := d.ownAddress()
-	eachForwarded(own, func(f flow, established bool) {
-		if established {
-			peers = append(peers, f.peer.Addr())
-		}
-	})
-	eachSocket(own, receiving, func(_ *nl.Conn, socket socketRequest) { peers = append(peers, socket.remote()) })
+	peers = forwarded(own)
+	eachSocket(netip.PrefixFrom(own, 32), unix.IPPROTO_TCP, receiving, func(_ *nl.Conn, socket socketRequest) { peers = append(peers, socket.remote()) })
 	return peers
 }
 
-// Cut implements tunnel.Connections.
+// Cut implements tunnel.Connections. It also disconnects the host's connected UDP sockets.
 func (d *Device) Cut(gone ...netip.Prefix) {
-	own := d.ownAddress()
-	isGone := func(f flow) bool {
-		return slices.ContainsFunc(gone, func(p netip.Prefix) bool { return p.Contains(f.peer.Addr()) })
+	d.handovers.cut(gone...)
+	for _, protocol := range []uint8{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {
+		eachSocket(netip.PrefixFrom(d.ownAddress(), 32), protocol, unended, func(diag *nl.Conn, socket socketRequest) {
+			if slices.ContainsFunc(gone, func(p netip.Prefix) bool { return p.Contains(socket.remote()) }) {
+				socket.send(diag, unix.SOCK_DESTROY, nl.Acknowledge, nil) // not every kernel can
+			}
+		})
 	}
-	eachSocket(own, unended, func(diag *nl.Conn, socket socketRequest) {
-		if isGone(socket.flow()) && len(socket.send(diag, unix.SOCK_DESTROY, nl.Acknowledge, nil)) == 0 { // not every kernel can
-			d.ended.add(socket.flow())
-		}
+}
+
+// Inherited returns the mesh addresses to which the host's TCP connections may yet send. It works before SetAddress.
+func (d *Device) Inherited() (peers []netip.Addr) {
+	eachSocket(trust.MeshPrefix, unix.IPPROTO_TCP, unended&^(1<<unix.BPF_TCP_SYN_SENT), func(_ *nl.Conn, socket socketRequest) {
+		peers = append(peers, socket.remote())
 	})
-	eachForwarded(own, func(f flow, _ bool) {
-		if isGone(f) {
-			d.ended.add(f)
-		}
-	})
+	return slices.DeleteFunc(peers, d.config.excludes)
 }
 
 // Prod gives each socket an acknowledgement from outside its window, which TCP answers with one of its own.
@@ -138,7 +138,7 @@ func (d *Device) Cut(gone ...netip.Prefix) {
 func (d *Device) Prod(addresses []netip.Addr) {
 	own := d.ownAddress()
 	slices.SortFunc(addresses, netip.Addr.Compare)
-	eachSocket(own, receiving, func(_ *nl.Conn, socket socketRequest) {
+	eachSocket(netip.PrefixFrom(own, 32), unix.IPPROTO_TCP, receiving, func(_ *nl.Conn, socket socketRequest) {
 		if _, found := slices.BinarySearchFunc(addresses, socket.remote(), netip.Addr.Compare); found {
 			f := socket.flow()
 			d.deliver(segment(f.peer, netip.AddrPortFrom(own, f.port), header.TCPFlagAck, rand.Uint32(), rand.Uint32()))
@@ -165,21 +165,22 @@ func segment(from, to netip.AddrPort, flags header.TCPFlags, number, acknowledge
 // mostTracked is the largest table of tracked connections that is worth reading whole.
 const mostTracked = 1 << 16
 
-// eachForwarded visits the connections that the host's guests, such as containers, have with peers under its address.
-func eachForwarded(own netip.Addr, visit func(f flow, established bool)) {
+// forwarded returns the peers with which the host's guests, such as containers, have connections under its address.
+func forwarded(own netip.Addr) (peers []netip.Addr) {
 	const established = 3 // TCP_CONNTRACK_ESTABLISHED
 	if tracked := setting("netfilter/nf_conntrack_count"); tracked == 0 || tracked > mostTracked || setting("ipv4/ip_forward") == 0 {
-		return
+		return nil
 	}
 	tracked, _ := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET) // a part is better than none
 	for _, entry := range tracked {
 		state, _ := entry.ProtoInfo.(*netlink.ProtoInfoTCP)
 		for _, way := range [][2]netlink.IPTuple{{entry.Forward, entry.Reverse}, {entry.Reverse, entry.Forward}} {
-			if peer := ipOf(way[0].SrcIP); state != nil && ipOf(way[0].DstIP) == own && ipOf(way[1].SrcIP) != own && trust.MeshPrefix.Contains(peer) {
-				visit(flow{way[0].DstPort, netip.AddrPortFrom(peer, way[0].SrcPort)}, state.State == established)
+			if peer := ipOf(way[0].SrcIP); state != nil && state.State == established && ipOf(way[0].DstIP) == own && ipOf(way[1].SrcIP) != own && trust.MeshPrefix.Contains(peer) {
+				peers = append(peers, peer)
 			}
 		}
 	}
+	return peers
 }
 
 // setting is zero for one that the kernel lacks.

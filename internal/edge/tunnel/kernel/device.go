@@ -55,7 +55,7 @@ type Device struct {
 	// mirrored counts the answers to test datagrams.
 	mirrored   atomic.Uint64
 	firewalled atomic.Bool
-	ended      ended
+	handovers  handovers
 	// stopKeeping undoes Keep.
 	stopKeeping func()
 
@@ -70,6 +70,7 @@ type Device struct {
 // the mesh's range are left to the host's own routes.
 func Open(name string, exclude ...netip.Prefix) (*Device, error) {
 	d := &Device{config: config{name, exclude}, stopKeeping: func() {}}
+	d.Recall("")
 	err := d.create()
 	if err != nil {
 		return nil, err
@@ -97,6 +98,7 @@ func (d *Device) Start(send func(packets [][]byte)) {
 
 // Write implements tunnel.Device.
 func (d *Device) Write(buffers [][]byte, offset int) (int, error) {
+	d.handovers.watch(buffers, offset)
 	return d.current().Write(buffers, offset)
 }
 
@@ -156,6 +158,7 @@ func (d *Device) Keep(log *slog.Logger) error {
 // Close implements tunnel.Device.
 func (d *Device) Close() error {
 	d.stopKeeping()
+	defer d.handovers.close()
 	return errors.Join(d.current().Close(), d.owner.CloseLasting())
 }
 
