@@ -10,7 +10,7 @@
 The command checks that the server is the process that holds the lock. The server wants a handle on the lock's file, so root in a container that shares only that folder gets nothing.
 Users' rights are then as on the usual socket.
 
-Left: a local user who takes the name first can block it, though not receive a command.
+It had two faults: [4.13](bug-4.13-leftover-file-bars-spare-socket.md) and [4.14](bug-4.14-spare-socket-unused-on-btrfs.md).
 I tried an abstract socket first, and commands in another network namespace could not reach it. A role that is run by hand may have no folder under `/run`.
 
 **Tests.** `TestCommandsReachAProcessThatCannotMakeItsSocket`, `TestNoCommandGoesToASpareSocketWhoseProcessLacksTheLock`, `TestTheSpareSocketAnswersOnlyACallerThatCanEnterTheDirectory`; `trust/read-only-signer-cannot-revoke`, `hosts/read-only-disk`.

@@ -2,10 +2,13 @@ package control
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -16,8 +19,14 @@ import (
 // directory does not guard it, so each end shows what that would have: the server is the process
 // that holds the directory's lock, and the caller hands over a handle on the lock's file.
 
-func spareName(lock *unix.Stat_t) string {
-	return fmt.Sprintf("/dev/shm/meshlock-%x-%x.sock", lock.Dev, lock.Ino)
+// sparePrefix starts the names of a lock's sockets. Each ends at random, so nothing that anyone has left there is in the way.
+func sparePrefix(lock *unix.Stat_t) string {
+	return fmt.Sprintf("/dev/shm/meshlock-%x-%x-", lock.Dev, lock.Ino)
+}
+
+func spareNames(lock *unix.Stat_t) []string {
+	names, _ := filepath.Glob(sparePrefix(lock) + "*.sock") // the pattern is well formed
+	return names
 }
 
 func listenSpare(dir string) (*net.UnixListener, error) {
@@ -25,7 +34,10 @@ func listenSpare(dir string) (*net.UnixListener, error) {
 	if err := unix.Stat(home.Dir(dir).LockPath(), &lock); err != nil {
 		return nil, err
 	}
-	return listenAt(spareName(&lock))
+	for _, leftover := range spareNames(&lock) {
+		os.Remove(leftover) // another user's stays
+	}
+	return listenAt(sparePrefix(&lock) + rand.Text() + ".sock")
 }
 
 func dialSpare(ctx context.Context, dir string) (net.Conn, error) {
@@ -38,12 +50,21 @@ func dialSpare(ctx context.Context, dir string) (net.Conn, error) {
 	if err := unix.Fstat(handle, &lock); err != nil {
 		return nil, err
 	}
-	conn, err := new(net.Dialer).DialUnix(ctx, "unix", nil, &net.UnixAddr{Name: spareName(&lock), Net: "unix"})
+	for _, name := range spareNames(&lock) {
+		if conn, err := dialHolder(ctx, home.Dir(dir), name, handle); err == nil {
+			return conn, nil
+		}
+	}
+	return nil, os.ErrNotExist
+}
+
+func dialHolder(ctx context.Context, dir home.Dir, name string, handle int) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialUnix(ctx, "unix", nil, &net.UnixAddr{Name: name, Net: "unix"})
 	if err != nil {
 		return nil, err
 	}
 	server, err := callerOf(conn)
-	if err == nil && (server.Pid == 0 || int(server.Pid) != home.Dir(dir).Holder()) {
+	if err == nil && !dir.HeldBy(int(server.Pid)) {
 		err = errors.New("the spare socket is another process's")
 	}
 	if err == nil {
@@ -82,7 +103,7 @@ func (c *spareConn) takeHandle() (isLock bool) {
 	handles, _ := unix.ParseUnixRights(&messages[0]) // any other message holds none
 	for _, handle := range handles {
 		var file unix.Stat_t
-		isLock = unix.Fstat(handle, &file) == nil && spareName(&file) == c.LocalAddr().String()
+		isLock = unix.Fstat(handle, &file) == nil && strings.HasPrefix(c.LocalAddr().String(), sparePrefix(&file))
 		unix.Close(handle)
 	}
 	return isLock

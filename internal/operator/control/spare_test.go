@@ -47,16 +47,15 @@ func TestNoCommandGoesToASpareSocketWhoseProcessLacksTheLock(t *testing.T) {
 }
 
 func TestTheSpareSocketAnswersOnlyACallerThatCanEnterTheDirectory(t *testing.T) {
-	dir, _, unlock := withoutSocket(t)
+	_, s, unlock := withoutSocket(t)
 	defer unlock()
-	var lock unix.Stat_t
 	other, err := os.Open(t.TempDir())
-	if err != nil || unix.Stat(home.Dir(dir).LockPath(), &lock) != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
 	defer other.Close()
 	for _, rights := range [][]byte{nil, unix.UnixRights(int(other.Fd()))} {
-		conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: spareName(&lock), Net: "unix"})
+		conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: s.spare.Addr().String(), Net: "unix"})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -68,5 +67,30 @@ func TestTheSpareSocketAnswersOnlyACallerThatCanEnterTheDirectory(t *testing.T) 
 			t.Errorf("it was told %q", reply)
 		}
 		conn.Close()
+	}
+}
+
+func TestNothingThatLiesInSharedMemoryBarsTheSpareSocket(t *testing.T) {
+	dir, first, unlock := withoutSocket(t)
+	defer unlock()
+	used := first.spare.Addr().String()
+	first.Close()
+	var lock unix.Stat_t
+	if err := unix.Stat(home.Dir(dir).LockPath(), &lock); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{used, sparePrefix(&lock) + "0.sock"} { // no user can unlink these
+		if err := os.MkdirAll(filepath.Join(name, "in the way"), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		defer os.RemoveAll(name)
+	}
+	second := serve(slog.New(slog.DiscardHandler))
+	defer second.Close()
+	if second.Listen(dir) == nil {
+		t.Fatal("the socket was not blocked")
+	}
+	if got, err := echo.Call(t.Context(), Dial(dir), "x"); got != "x" || err != nil {
+		t.Errorf("got %q, %v", got, err)
 	}
 }
