@@ -24,6 +24,10 @@ type Health struct {
 	Time uint64
 	// Trouble is why no change can be sealed through a replica now. It is empty if one can.
 	Trouble string
+	// Leaderless is set while a replica knows of no leader, and so may be cut off from the fleet.
+	Leaderless bool
+	// Unsealed is for how many seconds a replica knows the next block to have waited, up to 30.
+	Unsealed uint8
 	// Of the signers that a replica hears, Voters can vote, and Idlers cannot.
 	Voters, Idlers []trust.SignerID
 }
@@ -36,6 +40,8 @@ func (m *Health) Code(c *codec.Coder) {
 	c.Bool(&m.Unable)
 	codec.Uint(c, &m.Time)
 	c.String(&m.Trouble, MaxReason)
+	c.Bool(&m.Leaderless)
+	codec.Uint(c, &m.Unsealed)
 	codec.ListOf(c, &m.Voters, 2*trust.MaxActiveSigners, codec.Uint)
 	codec.ListOf(c, &m.Idlers, 2*trust.MaxActiveSigners, codec.Uint)
 }

@@ -26,7 +26,7 @@ const (
 
 // health is what the replica has seen of the work's progress.
 type health struct {
-	// unsealed counts the ticks for which it has led, and had the next block under way.
+	// unsealed counts the ticks for which the next block has been under way. A follower takes its leader's count, so the next leader goes on from it.
 	unsealed int
 	// resting counts down after a reign that the signers would not follow.
 	resting int
@@ -52,11 +52,13 @@ func (r *Replica) tickHealth() {
 			h.chased = max(h.chased, r.feed.Shown().Height())
 		}
 	}
-	switch g := r.reign; {
+	switch g, leader := r.reign, r.links.linkTo(r.group.Leader()); {
 	case g != nil && g.driver.Busy():
 		h.unsealed++
-	case g != nil && g.caughtUp, g == nil && r.leaderAddress() != "":
+	case g != nil && g.caughtUp && !g.posted:
 		h.unsealed = 0
+	case g == nil && leader != nil:
+		h.unsealed = int(leader.health.Unsealed) * ticksPerSecond
 	}
 	if h.resting = max(h.resting-1, 0); r.reign != nil && r.reign.ignored >= stallTicks {
 		h.resting = restTicks
@@ -69,7 +71,8 @@ func (r *Replica) tickHealth() {
 // tellHealth tells each server that has not had this word, and now and then all.
 func (r *Replica) tellHealth(to ...*conn) {
 	voters, idlers := r.heardSigners()
-	frame := wire.Encode(&wire.Health{Unable: r.ledger.Hung() != nil, Trouble: clipped(r.trouble()), Voters: voters, Idlers: idlers})
+	frame := wire.Encode(&wire.Health{Unable: r.ledger.Hung() != nil, Trouble: clipped(r.trouble()), Leaderless: r.leaderAddress() == "",
+		Unsealed: uint8(min(r.health.unsealed, restTicks) / ticksPerSecond), Voters: voters, Idlers: idlers})
 	for _, c := range to {
 		if r.ticks%healthTicks == 0 || !bytes.Equal(c.told, frame) {
 			c.told = frame

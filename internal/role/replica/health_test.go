@@ -260,3 +260,21 @@ func TestAServerThatIsKeptFromTheBlocksIsNotHealthy(t *testing.T) {
 		t.Fatalf("healthy are %v, with no blocks for %v", healthy, kept)
 	}
 }
+
+func TestABlockStandsStillThroughEachChangeOfLeader(t *testing.T) {
+	for seed := range uint64(4) {
+		c := newCluster(t, shape{seed: seed, replicas: 3, machines: 1})
+		first, changed := c.leader(), false
+		dropFrom[*wire.SealReply](c, c.signers[:2]...)
+		c.submit(c.revocation(0))
+		c.Run(12 * time.Second)
+		if c.RunUntil(70*time.Second, func() bool {
+			changed = changed || c.leader() != first
+			return c.healthy() != nil
+		}) || !changed {
+			t.Fatalf("seed %d: %v report health; the leader has changed: %v", seed, c.healthy(), changed)
+		}
+		c.Intercept = nil
+		c.await(10*time.Second, "all are healthy again", c.allHealthy)
+	}
+}
