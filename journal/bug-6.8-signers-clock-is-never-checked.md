@@ -8,6 +8,6 @@
 
 **Fix.** The skew is reported. Tokens are issued and expire by the later of the signer's clock and the latest beacon's time plus the uptime since. A leader that is up to a minute fast can end a token that much early.
 
-Left: from its start until its first beacon a signer has only its own clock, and a log that is never quiet for 10 s has no beacon. Blocks' dates would cover that, but then one replica could end every token.
+That left a signer only its own clock until its first beacon: see [5.19](bug-5.19-slow-signer-on-a-busy-log.md).
 
 **Tests.** `TestASlowSignerKeepsTokensToTheNetworksTime`; `daily/signer-clock-never-checked`.

@@ -69,9 +69,9 @@ func (s *Status) Unhealthy() string {
 	return s.Unsealable
 }
 
-// ReachesFleet reports whether a server's polls can get to every depot, which takes the replicas.
+// ReachesFleet reports whether a server's polls can get to every depot, which takes a replica that has a leader.
 func (s *Status) ReachesFleet() bool {
-	return s.Signer != nil && s.Signer.Replicas > 0 || s.Replica != nil && s.Replica.LeaderAddress != ""
+	return s.Signer != nil && s.Signer.Replicas > 0 && !s.Signer.Leaderless || s.Replica != nil && s.Replica.LeaderAddress != ""
 }
 
 // Links counts a node's links and traffic since its role last started.
@@ -104,6 +104,8 @@ type SignerStatus struct {
 	Replicas  int  `json:"replicas_connected"`
 	Waiting   int  `json:"waiting_updates"`
 	Proposals int  `json:"proposals"`
+	// Leaderless is set while it reaches no replica that has a leader.
+	Leaderless bool `json:"leaderless,omitempty"`
 	// Listening is set while it is not ready only because machines have a few seconds more to answer.
 	Listening bool `json:"listening,omitempty"`
 	// Signers are the names of those that have lately proved to be up and can vote, or are Starting. Votes is the sum of the former.

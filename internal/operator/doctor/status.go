@@ -86,7 +86,7 @@ func (e *exam) checkClock(s *control.Status) {
 	switch skew := s.ClockSkew.Round(time.Second); {
 	case skew.Abs() > maxSkew:
 		e.found(Warning, "clock", "set the clock; beacons, tokens' expiry and the dates in the log depend on the servers' clocks", "this clock differs from the network's by %v", skew)
-	case s.ClockSkew == 0 && !s.Stale:
+	case s.ClockSkew == 0 && !s.Stale && (s.Signer == nil || !s.Ready): // a signer's clock may be the median
 		e.ok("clock", "not compared yet: that takes a new block or beacon")
 	case !s.Stale:
 		e.ok("clock", "within %v of the network's", maxSkew)
@@ -94,7 +94,7 @@ func (e *exam) checkClock(s *control.Status) {
 }
 
 func (e *exam) checkQuorum(s *control.Status, heard []string, votes int) {
-	if s.Signer != nil && !s.ReachesFleet() {
+	if s.Signer != nil && s.Signer.Replicas == 0 {
 		e.found(Warning, "quorum", "bring back the replicas first", "which signers are up is not known, since they hear each other through the replicas")
 		return
 	}

@@ -143,7 +143,7 @@ func (e emitter) node(s *control.Status) {
 }
 
 func (e emitter) quorum(s *control.Status, votes, waiting int) {
-	if s.Signer == nil || s.ReachesFleet() { // a signer hears the others only through a replica
+	if s.Signer == nil || s.Signer.Replicas > 0 { // a signer hears the others only through a replica
 		e.gauge("votes_reachable", "Votes of the signers that this node hears, and that can vote.", float64(votes))
 	}
 	e.gauge("votes_needed", "Votes that a seal needs.", float64(s.Authority.Quorum))

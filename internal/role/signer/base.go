@@ -31,6 +31,9 @@ type base struct {
 	postage  map[route]*rate.Limiter
 	past     Past
 	repeater *node.Repeater
+	clocks   clocks
+	// ledAt is when a leader last asked for a beacon at the signer's head.
+	ledAt time.Duration
 	// abreastUntil is when a block that it has just been shown should have come.
 	abreastUntil time.Duration
 	// dismissed says that a later head than its own has removed the signer.

@@ -1,13 +1,124 @@
 package signer
 
-import "time"
+import (
+	"slices"
+	"time"
 
-// tokenTime is the clock by which tokens are issued and expire: the signer's own,
-// unless a quorum has attested a later time. So a slow one revives no token.
-func (b *base) tokenTime() time.Time {
-	now := b.env.Now()
-	if attested := b.feed.Attested(); attested.After(now) {
-		return attested
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// clocks is what the signer knows of others' clocks. Each is kept as its time at an uptime of zero, so it runs
+// on without news, whatever is done to the signer's own. None of it needs a beacon, which a busy log or a wrong clock holds up.
+type clocks struct {
+	nonce   trust.Hash
+	signers map[trust.SignerID]toldClock
+	// leader is unproved, and only settles a tie in reports.
+	leader time.Time
+}
+
+type toldClock struct {
+	start time.Time
+	nonce trust.Hash
+}
+
+func (b *base) startClocks() error {
+	b.clocks.signers = map[trust.SignerID]toldClock{}
+	b.pollClocks()
+	return nil
+}
+
+// pollClocks keeps its first nonce until a quorum has answered, however slow the lines are.
+func (b *base) pollClocks() {
+	pause := holdingsInterval
+	if !b.knowsTime() {
+		pause = askEvery
 	}
-	return now
+	if b.knowsTime() || b.clocks.nonce == (trust.Hash{}) {
+		b.clocks.nonce = trust.GenerateKey(b.env.Entropy()).Seed()
+	}
+	b.askClocks(b.client.Links()...)
+	b.env.After(pause, b.pollClocks)
+}
+
+func (b *base) askClocks(via ...node.Link) {
+	for _, link := range via {
+		b.mail(link, trust.PublicKey{}, &wire.AskTime{Nonce: b.clocks.nonce})
+	}
+}
+
+// noteClock takes each signer's first answer to the nonce. A coordinator that holds one up can only make that clock seem slow.
+func (b *base) noteClock(sender trust.SignerID, m *wire.ToldTime) {
+	c, state := &b.clocks, b.state()
+	if m.Nonce == c.nonce && c.signers[sender].nonce != c.nonce &&
+		state.Authority().CheckVote(b.verifier, m.Statement(state.Network), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
+		c.signers[sender] = toldClock{b.startOf(m.Time), c.nonce}
+	}
+}
+
+func (b *base) startOf(unixMilli uint64) time.Time {
+	return time.UnixMilli(int64(unixMilli)).Add(-b.env.Uptime())
+}
+
+// medianTime gives the latest time that most of the known clocks have reached, by votes, and the earliest that most have
+// not passed. They differ only if the votes split evenly. It takes a quorum's clocks, so signers that may lie cannot choose either.
+func (b *base) medianTime() (low, high time.Time, known bool) {
+	type clock struct {
+		now   time.Time
+		votes int
+	}
+	var heard []clock
+	authority, total := b.state().Authority(), 0
+	for _, id := range authority.ActiveIDs() {
+		told, has := b.clocks.signers[id]
+		c := clock{told.start.Add(b.env.Uptime()), authority.Weight(id)}
+		if authority.Signers[id].SealingKey == b.cfg.Sealing.Public() {
+			c.now, has = b.env.Now(), true
+		}
+		if has {
+			heard, total = append(heard, c), total+c.votes
+		}
+	}
+	if total < authority.Quorum() {
+		return low, high, false
+	}
+	slices.SortFunc(heard, func(x, y clock) int { return x.now.Compare(y.now) })
+	earlier := 0
+	for _, c := range heard {
+		if 2*earlier < total {
+			low = c.now
+		}
+		if 2*earlier <= total {
+			high = c.now
+		}
+		earlier += c.votes
+	}
+	return low, high, true
+}
+
+func (b *base) knowsTime() bool {
+	_, _, known := b.medianTime()
+	return known
+}
+
+// tokenTime is the clock by which tokens are issued and expire: the signer's own, unless most
+// signers' clocks or a beacon have reached a later time. So a slow one revives no token.
+func (b *base) tokenTime() time.Time {
+	reached, _, _ := b.medianTime()
+	return slices.MaxFunc([]time.Time{b.env.Now(), reached, b.feed.Attested()}, time.Time.Compare)
+}
+
+// skew is how far the signer's clock is ahead of the network's. It is only for reports.
+func (b *base) skew() time.Duration {
+	low, high, known := b.medianTime()
+	if !known {
+		return b.feed.Skew()
+	}
+	now := b.env.Now()
+	tiebreak := now
+	if !b.clocks.leader.IsZero() {
+		tiebreak = b.clocks.leader.Add(b.env.Uptime())
+	}
+	return min(max(now.Sub(tiebreak), now.Sub(high)), now.Sub(low))
 }

@@ -35,3 +35,78 @@ func TestTheBudgetShownIsWhatASignerCanRevokeAlone(t *testing.T) {
 	}
 	c.want(c.revoke(0, targets[3]).wait(), trust.ErrBudgetSpent)
 }
+
+func TestASignerThatStartsWithASlowClockAdmitsOnNoExpiredToken(t *testing.T) {
+	for _, busy := range []time.Duration{0, 100 * time.Millisecond, 40 * time.Second} {
+		c := newCluster(t, 4)
+		s, expired := c.signers[1], c.token(1, TokenSpec{Uses: 1, Lifetime: time.Second})
+		s.node.Crash()
+		c.world.Run(3 * time.Second)
+		s.node.Skew = -72 * time.Hour
+		s.node.Restart()
+		for left := busy; left > 0; left -= 4 * time.Second {
+			c.enrol(0, 1)
+			c.world.Run(min(left, 4*time.Second))
+		}
+		c.want(c.joinNew(expired, "north").wait(), trust.ErrTokenExpired)
+		c.joinNew(c.token(1, TokenSpec{Uses: 1, Lifetime: time.Minute}), "north").must()
+	}
+}
+
+func TestASignerAdmitsOnNoTokenBeforeItKnowsAQuorumsClocks(t *testing.T) {
+	c := newCluster(t, 4)
+	s, expired := c.signers[1], c.token(1, TokenSpec{Uses: 1, Lifetime: time.Second})
+	for _, off := range c.signers[1:] {
+		off.node.Crash()
+	}
+	c.world.Run(3 * time.Second)
+	s.node.Skew = -72 * time.Hour
+	s.node.Restart()
+	joining := c.joinNew(expired, "north")
+	c.world.Run(10 * time.Second)
+	c.signers[2].node.Restart()
+	c.signers[3].node.Restart()
+	c.want(joining.wait(), trust.ErrTokenExpired)
+}
+
+func TestOneFastClockEndsNoOtherSignersToken(t *testing.T) {
+	c := newCluster(t, 4)
+	token := c.token(1, TokenSpec{Uses: 1, Lifetime: time.Hour})
+	c.signers[2].node.Crash()
+	c.signers[1].node.Crash()
+	c.signers[3].node.Skew = 72 * time.Hour
+	c.signers[1].node.Restart()
+	c.world.Run(30 * time.Second)
+	c.joinNew(token, "north").must()
+}
+
+func TestClocksThatHoldUpBeaconsAreNamedAndPassForNoOutage(t *testing.T) {
+	const wrong = 5 * time.Minute
+	for _, skews := range [][]time.Duration{{0, 0, wrong}, {0, 0, -wrong}, {0, 0, wrong, wrong}, {0, 0, wrong, -wrong}} {
+		c := newCluster(t, 4)
+		if len(skews) < len(c.signers) {
+			c.signers[3].node.Crash()
+		}
+		for i, skew := range skews {
+			c.signers[i].node.Skew = skew
+		}
+		c.world.Run(time.Minute)
+		for i, skew := range skews {
+			if got := c.signers[i].Status(); !got.Stale || got.Unsealable != "" || (got.ClockSkew-skew).Abs() > time.Second {
+				t.Errorf("with clocks off by %v, signer %d says %+v", skews, i, got)
+			}
+		}
+		c.enrol(0, 1)
+	}
+}
+
+func TestASignerKnowsWhenItsReplicasHaveNoLeader(t *testing.T) {
+	c := newCluster(t, 4)
+	for up := len(c.replicas); up > 0; up-- {
+		c.world.Run(10 * time.Second)
+		if got := c.signers[0].Status(); got.Leaderless != (2*up <= len(c.replicas)) {
+			t.Errorf("with %d of %d replicas it says %+v", up, len(c.replicas), got)
+		}
+		c.replicas[up-1].node.Crash()
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -78,8 +79,13 @@ func (s *Signer) unsealable() string {
 		return fmt.Sprintf("signers with %d votes can vote, and a seal needs %d", votes, authority.Quorum())
 	case !slices.ContainsFunc(links, func(l node.Link) bool { said := s.replicasSay[l]; return said == nil || said.Trouble == "" }):
 		return fmt.Sprintf("no replica that it reaches is ready; the one at %s says %q", links[0].Remote(), s.replicasSay[links[0]].Trouble)
-	case s.feed.Stale():
-		return "no block or beacon has come for 30 s"
+	case s.feed.Stale() && s.env.Uptime()-s.ledAt > feed.StaleAfter: // wrong clocks hold up a beacon, but no seal
+		return "no block has come for 30 s, and no leader has asked for a beacon"
 	}
 	return ""
+}
+
+// leaderless reports whether each replica that the signer reaches says that it has no leader.
+func (s *Signer) leaderless() bool {
+	return !slices.ContainsFunc(s.client.Links(), func(l node.Link) bool { said := s.replicasSay[l]; return said == nil || !said.Leaderless })
 }

@@ -100,5 +100,6 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 		s.mail(via, mail.From, s.tellTime(m.Nonce))
 	case *wire.ToldTime:
 		s.receiveTime(sender, m)
+		s.noteClock(sender, m)
 	}
 }

@@ -98,7 +98,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startTiming, s.resumeClosings, s.dateDenials} {
+	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startTiming, s.startClocks, s.resumeClosings, s.dateDenials} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -142,6 +142,9 @@ func (s *Signer) caughtUp() {
 	s.env.Log().Info("caught up and voting", "height", s.state().Height())
 	s.canvass.end(s.state().Height())
 	s.tellHealth()
+	if !s.knowsTime() {
+		s.askClocks(s.client.Links()...)
+	}
 	s.storeHead()
 	s.sealDenials()
 	s.resumeWithdrawals()
@@ -160,6 +163,7 @@ func (h *replicaLinks) Opened(link node.Link) {
 	s.feed.Attach(link, feed.Upstream)
 	s.exchangeRetractions(link)
 	s.nameGuests(link)
+	s.askClocks(link)
 	if s.voter.Ready() {
 		s.mail(link, trust.PublicKey{}, s.holdings())
 	} else {

@@ -1,6 +1,10 @@
 package signer
 
-import "meshlock/internal/core/trust"
+import (
+	"time"
+
+	"meshlock/internal/core/trust"
+)
 
 // Status is a signer's account of itself.
 type Status struct {
@@ -23,6 +27,10 @@ type Status struct {
 	Round uint64
 	// Replicas counts the open links, of Coordinators that it dials.
 	Replicas, Coordinators int
+	// Leaderless says that it reaches no replica that has a leader.
+	Leaderless bool
+	// ClockSkew is how far its clock is ahead of the network's.
+	ClockSkew time.Duration
 	// Heard lists the current signers that lately proved to be running and can vote, this one included.
 	// Unable lists those that run and cannot.
 	Heard, Unable []trust.SignerID
@@ -50,7 +58,7 @@ func (s *Signer) Status() Status {
 	status := Status{
 		Head: state.Head(), Epoch: state.Authority().Epoch,
 		Ready: s.abreast(), Waiting: s.waitingFor(), Listening: s.votesSoon(), Round: s.voter.Standing().Opening.Round,
-		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()),
+		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()), Leaderless: s.leaderless(), ClockSkew: s.skew(),
 		Unsealable: s.unsealable(), Starting: s.canvass.others.List(s.env.Uptime()),
 		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),

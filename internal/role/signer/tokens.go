@@ -209,6 +209,8 @@ func (book *tokenBook) checkGrant(grant *trust.Grant) error {
 		return trust.ErrTokenWithdrawn
 	case book.tokenTime().After(expiry(grant)):
 		return trust.ErrTokenExpired
+	case !book.knowsTime():
+		return ErrBehind
 	case t == nil && len(book.tokens) < maxTokens:
 		var batch kv.Batch
 		book.putToken(&batch, &tokenRecord{grant: *grant, found: true})

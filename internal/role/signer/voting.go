@@ -186,6 +186,9 @@ func (se *sealer) adoptChecked(blocks []trust.SealedBlock) {
 
 func (s *Signer) signBeacon(link node.Link, m *wire.BeaconRequest) {
 	s.heardTime(m.Time)
+	if s.clocks.leader = s.startOf(m.Time); m.Head == s.state().Head() {
+		s.ledAt = s.env.Uptime()
+	}
 	skew := s.env.Now().Sub(time.UnixMilli(int64(m.Time))).Abs()
 	if s.voter.Ready() && m.Head == s.state().Head() && skew <= beaconSkew {
 		beacon := trust.Beacon{Head: m.Head, Time: m.Time}
