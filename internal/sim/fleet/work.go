@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -21,25 +22,28 @@ type action struct {
 	do     func(*fleet)
 }
 
-var work = []action{
-	{8, (*fleet).rotate},
-	{8, (*fleet).talk},
-	{2, (*fleet).join},
-	{2, (*fleet).revoke},
-	{1, (*fleet).leave},
-	{1, (*fleet).replaceSecret},
-	{2, (*fleet).removeSigner},
-	{1, (*fleet).recruitSigner},
-	{1, (*fleet).replaceReplica},
-	{1, (*fleet).disable},
-	{3, (*fleet).backUp},
-	{2, (*fleet).query},
+func workUntil(end time.Duration) []action {
+	return []action{
+		{8, (*fleet).rotate},
+		{8, (*fleet).talk},
+		{2, func(f *fleet) { f.joinBy(pick(f, f.signers), end) }},
+		{2, (*fleet).revoke},
+		{1, (*fleet).leave},
+		{1, (*fleet).replaceSecret},
+		{2, (*fleet).removeSigner},
+		{1, (*fleet).recruitSigner},
+		{1, (*fleet).replaceReplica},
+		{1, (*fleet).disable},
+		{3, (*fleet).backUp},
+		{2, (*fleet).query},
+	}
 }
 
 // storm draws work and faults for some seconds. Each seed has only some of the
 // kinds, so that the rare ones get runs of their own.
 func (f *fleet) storm() {
 	end := 2*time.Second + time.Duration(f.random.Int64N(int64(8*time.Second)))
+	work := workUntil(f.Elapsed() + end)
 	f.repeat(end, 300*time.Millisecond, append(some(f, work), work[0], action{2, (*fleet).revouch}))
 	f.repeat(end, pick(f, []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, time.Second}), some(f, faults))
 	if f.thefts > 0 {
@@ -84,14 +88,19 @@ func (f *fleet) talk() {
 	}
 }
 
-func (f *fleet) join() {
-	s := pick(f, f.signers)
+func (f *fleet) join() { f.joinBy(pick(f, f.signers), 0) }
+
+// joinBy waits for a signer that has just started, as in most of a storm all have.
+func (f *fleet) joinBy(s *server, until time.Duration) {
+	const pause = 100 * time.Millisecond
 	if !running(s.Node) || len(f.machines) >= maxMachines {
 		return
 	}
 	if tokens, err := s.signer.IssueTokens([]signer.TokenSpec{{Uses: 1, Lifetime: year}}); err == nil {
 		f.note("join", "with a token of %s", s.Name)
 		f.addJoiner(tokens[0], s)
+	} else if errors.Is(err, signer.ErrBehind) && f.Elapsed()+pause < until {
+		f.After(pause, func() { f.joinBy(s, until) })
 	}
 }
 
