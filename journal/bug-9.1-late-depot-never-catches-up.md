@@ -44,17 +44,17 @@ The last is KT1. It now runs as an expected failure that logs what it saw, and f
 
 ## In the lab
 
-The host had a load of 60 to 190 on 32 cores throughout, and machines' timers were up to 10 s late. So these runs show bytes and collapse, and say little about the 5 s.
+The host had a load of 45 to 190 on 32 cores throughout, and machines' timers were at times 10 s late. So these runs show bytes and collapse, and say little about the 5 s.
 
-| Scenario | Result |
-|---|---|
-| `signers-return` | P2 held, and 12 of 2,183 exchanges were late, against 177. |
-| `full-uplink` | P2 held. The line was full for two samples of 5 s, and then clear. 429 of 7,591 were late, with a median exchange of 2.9 s. |
-| `revocations-in-outage` | P2 held, and the line was never over 70% full. 106 of 940 were late, from the first second on. |
-| `backlog-then-burst` | Every machine reached the head. P2 broke 488 times, by up to 22 s, on an earlier build. |
-| `thinner-link` | **Still breaks P2.** The block came after 88 s, with P6 kept, and later than that in two other runs. All three were before 9.7's fix. The lab gave the roots half of the line. |
+| Scenario | Build | Result |
+|---|---|---|
+| `backlog-then-burst` | last | P2 held, and the slowest sealed revocation took 36 s. **P6 still breaks:** 2,758 of 12,740 were late, against 2,667. |
+| `thinner-link` | last | Every promise held, with no margin: the block took 59.6 s. The lab gives the roots half of the line. Three runs before 9.7's fix took 88 s or more. |
+| `revocations-in-outage` | last | 1 of 940 was late, and the median sealed revocation took 5.3 s. Straight afterwards, 0.7.0 had none late and 3.1 s. |
+| `signers-return` | earlier | P2 held, and 12 of 2,183 were late, against 177. |
+| `full-uplink` | earlier | P2 held. The line was full for two samples of 5 s, and then clear. 429 of 7,591 were late, against 524 of 7,663. |
 
-None was repeated on the last build, on other seeds or beside 0.7.0, and whether 9.4's load fits its line was not worked out again.
+Each is one run on the scenario's own seed. Whether the load of 9.1 and 9.4 fits the line was not worked out.
 
 ## What failed
 
