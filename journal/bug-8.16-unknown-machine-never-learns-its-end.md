@@ -6,9 +6,10 @@
 
 **Cause.** A server sends the proof that a machine is out only if it has a record under that identity. The record was under its stand-in's, or there was none.
 
-**Fix.** The server also looks under the identity that the stand-in had before. With no record at all, it takes a signed credential from before the recovery at its word, and sends that slot's page.
-A vouch covers no slot, so a former machine could have read the roster page by page. Each identity is therefore held to the first slot that it names, and a stolen signer's vouch does not count.
+**Fix, for half.** The server also looks under the identity that the stand-in had before. That mends a machine that rotated in lost blocks. **One that joined in them is still stuck,** until its data is removed.
 
-**Cost.** Such a machine can read one page of its choice, with no names in it, for each start of a server. One that a stolen signer admitted in lost blocks must still have its data removed.
+**Tried and taken back.** With no record, the server took a signed credential at its word, and sent that slot's page, once for each identity and run. A vouch covers no slot,
+and independent testing showed a revoked machine reading a different page from each replica, and again after each restart. That breaks S12, which is worse than the lock-out of a machine that was revoked.
+What is left to try is a signer's signed word that the credential has ended, as in [8.1](bug-8.1-unfinished-join-is-a-trap.md), which needs no page.
 
-**Tests.** `e2e/testdata/unknown_machine_learns_its_end.txtar`; `e2e/outside/restores/revoked-unknown-machine-never-joins`.
+**Tests.** `e2e/testdata/unknown_machine_learns_its_end.txtar`. `revoked-unknown-machine-never-joins` and `machine-of-stolen-signer-never-joins` in `e2e/outside/restores` are expected failures.

@@ -66,13 +66,11 @@ type Guard struct {
 	links []*link
 	// waiting holds the open links whose other end is no reader, and sponsors those that have named guests.
 	waiting, sponsors []*link
-	// unrecorded holds the slots that machines from lost blocks have claimed to have had.
-	unrecorded map[trust.PublicKey]uint32
 }
 
 // New guards an Env. The role must call Review after each new head.
 func New(env node.Env, verifier *trust.Verifier, cfg Config) *Guard {
-	return &Guard{Env: env, cfg: cfg, verifier: verifier, unrecorded: map[trust.PublicKey]uint32{}}
+	return &Guard{Env: env, cfg: cfg, verifier: verifier}
 }
 
 // Dial implements node.Env.

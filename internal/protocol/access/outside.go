@@ -10,9 +10,6 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// maxUnrecorded bounds the machines that a server takes at their word in one run.
-const maxUnrecorded = 1 << 16
-
 // outside is what a link's ends have told each other while one may not read.
 type outside struct {
 	// toldEpochs is how many epochs the other end has been sent, and toldOut says that it has the proof that it is out.
@@ -33,8 +30,10 @@ func (l *link) tellOutside(after uint64, callee bool) {
 		return
 	}
 	var page *roster.Proof
-	if slot, was := l.formerSlot(head); was {
-		page, l.toldOut = new(head.Known.Prove(roster.Wants([]uint32{slot}))), true
+	if g.cfg.Register != nil {
+		if target, was := g.cfg.Register.Former(l.key); was {
+			page, l.toldOut = new(head.Known.Prove(roster.Wants([]uint32{target.Slot}))), true
+		}
 	}
 	_, wasSigner := head.Authority().Find(l.key)
 	lacksEpoch := after < head.Epochs[len(head.Epochs)-1].Header.Height
@@ -49,30 +48,6 @@ func (l *link) tellOutside(after uint64, callee bool) {
 		}
 		node.Send(l.Link, &m)
 	}
-}
-
-// formerSlot returns the slot that the other end had, if a server knows that it has gone. Lost blocks leave no record of the machines
-// that they admitted, so one of those is taken at its word. A vouch covers no slot, so it is held to the first that it names.
-func (l *link) formerSlot(head *trust.Sight) (slot uint32, was bool) {
-	g := l.guard
-	if g.cfg.Register == nil {
-		return 0, false
-	}
-	if target, was := g.cfg.Register.Former(l.key); was {
-		return target.Slot, true
-	}
-	if slot, was = g.unrecorded[l.key]; was || !l.gone() || l.shown[0].Admitted > head.Summary.Recovered() {
-		return slot, was
-	}
-	k := &l.shown[0]
-	if head.CheckSignatures(g.verifier, k) != nil || head.Authority().Honours(k) != nil || len(g.unrecorded) >= maxUnrecorded {
-		return 0, false
-	}
-	if removal := head.Authority().Signers[k.Voucher].HandOver; removal != nil && removal.Stolen {
-		return 0, false // its thief can vouch for any number of identities
-	}
-	g.unrecorded[l.key] = k.Slot
-	return k.Slot, true
 }
 
 func (l *link) takeOutside(m *wire.Outside) {
