@@ -279,9 +279,10 @@ func (s *Signer) judgeClosing(c *closing) closingVerdict {
 		return !waits[trust.FoldName(depot)] || !slices.ContainsFunc(c.early, func(early string) bool { return sameDepot(early, depot) })
 	})
 	// A machine that has joined since does not keep a depot open, unless the command came after it too.
+	// An adopted closing may be old, so it leaves what is only about to go to the command that revokes that.
 	for _, depot := range s.withoutStayers(candidates, func(k *trust.Credential, depot string) bool {
 		folded := trust.FoldName(depot)
-		return !doomed(k) && (open[folded] || c.repeated || k.Admitted < last[folded])
+		return (c.adopted || !doomed(k)) && (open[folded] || c.repeated || k.Admitted < last[folded])
 	}) {
 		if folded := trust.FoldName(depot); open[folded] {
 			v.early = append(v.early, depot)
