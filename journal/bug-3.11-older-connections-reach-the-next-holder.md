@@ -10,7 +10,7 @@
 | 3.15 | A connection's from before an upgrade | No record said whom it was with. |
 | 3.17 | A connected UDP socket's | Only TCP sockets were destroyed. |
 
-**Fix.** The first three came from listing what must not pass, which needs every connection to be found. The tester proposed the reverse, and that is now the rule (`kernel/handover.go`):
+**Fix.** The first three came from listing what must not pass, which needs every connection to be found. independent testing proposed the reverse, and that is now the rule (`kernel/handover.go`):
 once an address is cut, only a flow whose SYN this end has sent since may send to it. The addresses and those flows are kept under `/run` (`kernel/flows.go`), or a restart would reset the new holder's connections.
 The list of ended flows is gone, and a cut no longer reads the connection tracker.
 

@@ -1,6 +1,6 @@
 # 5.1 A depot that was emptied in steps kept its tokens
 
-**Found by** three independent testers, all models: of the daily tools, of the authority, and of the clients' record.
+**Found by** independent testing, by models, of the daily tools, of the authority, and of the clients' record.
 
 **How it showed.** Two commands emptied a depot: at once, or in an outage, or one by approval. Its token then let a revoked host join again.
 

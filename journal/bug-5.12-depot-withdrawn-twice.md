@@ -1,6 +1,6 @@
 # 5.12 A depot's withdrawal took effect twice
 
-**Found by** two independent testers, both models: of the servers, and of the clients' record.
+**Found by** independent testing, by models, of the servers, and of the clients' record.
 
 **How it showed.** It exited with 5 on a signer that was cut off, and was repeated on another. When the first returned it closed the depot again, and ended newer tokens.
 

@@ -13,7 +13,7 @@ connections are open. Following TCP's flags in the tunnel was the other way, but
 
 A head that re-vouches a live peer now swaps its credential and leaves the session alone (`carryOver`).
 
-A tester's lead was the reverse: a program behind a TUN device waited for ever on a connection that a killed userspace agent had lost. At each new session the device now gives
+A lead from independent testing was the reverse: a program behind a TUN device waited for ever on a connection that a killed userspace agent had lost. At each new session the device now gives
 the kernel's sockets for that peer an acknowledgement from outside their window. They answer it, and a peer that has lost one resets it
 (`TestAConnectionToAUserspaceMachineThatWasKilledIsResetOnceItIsBack`). A firewall's `ct state invalid drop` defeats that.
 

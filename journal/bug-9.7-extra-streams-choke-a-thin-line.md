@@ -13,3 +13,6 @@ Cost: a full line clears about a second later in the simulation, and there 0.1 M
 **Tests.** `TestALineThatIsOnlyThinGetsNoMoreStreams`. From outside: `extra-streams-choke-a-thin-line`, which passed five times of five in 35 to 54 s. The slower runs moved about 200 kB more, which was not traced.
 
 **What failed.** Weighing the helpers' gain alone: on a thin line the noise passed for a gain, and the script still failed with 50 streams. A thin line that also has contacts can still draw helpers for a few seconds.
+
+**Still open.** Independent testing of this fix, by a model, found that it holds only for a depot with no outside contact in the last two minutes. With one, over 60 streams choke 96 kbit/s again, and hold up
+the denial too, where 0.7.0 takes 40 to 45 s. The extra streams stay for now, since 9.1 needs them on an ordinary line. `contact-brings-back-the-streams` is an expected failure, and so is the first script, which has little margin.

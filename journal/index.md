@@ -27,6 +27,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 1.17 | [A thief held up its removal behind one that could never be sealed](bug-1.17-thief-holds-up-its-removal.md) |
 | 1.18 | [Under a leader of 0.7.0, a change that was held back stopped all sealing](bug-1.18-old-leader-stalls-on-a-held-change.md) |
 | 1.19 | [A retirement waited for one absent approver](bug-1.19-retirement-waits-for-an-approver.md) |
+| 1.20 | [Three disputed changes took turns, and nothing was sealed](bug-1.20-disputed-changes-take-turns.md) |
 
 ## 2. A restore forked the log, or a backup did not restore
 
@@ -48,6 +49,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 2.14 | [`restore` failed where `data` is a link](bug-2.14-restore-where-data-is-a-link.md) |
 | 2.15 | [`restore` called a backup from a pipe broken](bug-2.15-restore-from-a-pipe.md) |
 | 2.16 | [A signer without its key file took another's backup](bug-2.16-keyless-signer-takes-anothers-backup.md) |
+| 2.17 | [`backup` exits with 0 on a signer whose store is missing](bug-2.17-backup-passes-a-missing-store.md) |
 
 ## 3. A packet came from, or went to, the wrong machine
 
@@ -60,6 +62,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 3.5 | [Beside IPv4 traffic, datagrams for IPv6 peers went to wrong addresses](bug-3.5-ipv6-datagrams-go-astray.md) |
 | 3.6 | [A forward bound itself to a machine that had already gone](bug-3.6-forward-binds-at-an-old-head.md) |
 | 3.7 | [The fix of 3.2 guessed whom old connections were with, and missed containers](bug-3.7-connections-across-a-restart.md) |
+| 3.11 | [Connections that the agent did not find reached the address's next holder](bug-3.11-older-connections-reach-the-next-holder.md) |
+| 3.12 | [A restart of the agent breaks a container's idle connection](bug-3.12-restart-breaks-a-containers-connection.md) |
+| 3.16 | [A forward's binding that a full disk could not store is lost at a restart](bug-3.16-full-disk-loses-a-binding.md) |
 
 ## 4. A machine went on talking to a revoked peer
 
@@ -73,6 +78,12 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 4.6 | [A signer that restarted on a full disk could not revoke](bug-4.6-signer-on-a-full-disk-cannot-revoke.md) |
 | 4.7 | [Making room on a full disk dropped an unsent revocation](bug-4.7-freed-disk-drops-a-denial.md) |
 | 4.8 | [A signer that restarted on a read-only disk could not revoke](bug-4.8-read-only-signer-cannot-revoke.md) |
+| 4.9 | [A machine in a late slot never tried a replica that it could not ping](bug-4.9-late-ranks-never-try-a-replica.md) |
+| 4.10 | [A machine that only a live peer could dial got no revocation from it](bug-4.10-live-peer-brings-no-revocation.md) |
+| 4.11 | [A thief's machine passed on its old key if the source had restarted](bug-4.11-thief-passes-if-source-restarted.md) |
+| 4.12 | [An agent of 0.7.0 gets no denial from a contact once five are open](bug-4.12-old-agent-gets-only-names.md) |
+| 4.13 | [Another user's file in /dev/shm kept a read-only signer from revoking](bug-4.13-leftover-file-bars-spare-socket.md) |
+| 4.14 | [On btrfs a read-only signer could not revoke, and was said not to run](bug-4.14-spare-socket-unused-on-btrfs.md) |
 |  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
 
 ## 5. A token or a selection let in, or revoked, the wrong machine
@@ -97,6 +108,8 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.16 | [`revoke` closed a depot that its plan did not mention](bug-5.16-revoke-closes-a-depot-unannounced.md) |
 | 5.17 | [A depot's closure waited for the proposer, and then ended the replacements' tokens](bug-5.17-closure-waits-for-the-proposer.md) |
 | 5.18 | [A repeated token run damaged added cells](bug-5.18-added-column-loses-its-accents.md) |
+| 5.19 | [A restarted signer with a slow clock admitted expired tokens](bug-5.19-slow-signer-on-a-busy-log.md) |
+| 5.20 | [A signer's restart withdrew tokens that no command was to withdraw](bug-5.20-restart-closes-a-kept-depot.md) |
 
 ## 6. A command or a monitor said what was not so
 
@@ -129,6 +142,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.21 | [The permit port listened on loopback](bug-6.21-permit-port-on-loopback.md) |
 | 6.22 | [One block's date made every rotation late](bug-6.22-one-blocks-date-rotates-the-fleet.md) |
 | 6.23 | [A machine that mostly slept, or ran only briefly, did not rotate weekly](bug-6.23-sleeper-misses-weekly-rotation.md) |
+| 6.24 | [One signer off and one wrong clock passed for an outage](bug-6.24-wrong-clock-passes-for-an-outage.md) |
+| 6.25 | [A signer that was cut off with one replica called the fleet silent](bug-6.25-islanded-signer-calls-fleet-silent.md) |
+| 6.26 | [Each change of leader made a stalled block look healthy](bug-6.26-handover-hides-a-stalled-block.md) |
 
 ## 7. Sealing stopped although a quorum was there
 
@@ -153,6 +169,8 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 7.17 | [A signer that was off during a recovery waited for the lost blocks](bug-7.17-late-signer-needs-second-recovery.md) |
 | 7.18 | [Upgraded replicas passed for restored until the next block](bug-7.18-upgraded-replicas-pass-for-restored.md) |
 | 7.19 | [A new replica found nobody when the last of the first was dead](bug-7.19-last-first-replica-is-dead.md) |
+| 7.20 | [A leader without a quorum kept the lead if the fit replica was linked only to the other follower](bug-7.20-fit-replica-beyond-the-leader.md) |
+| 7.21 | [A late signer does not vote after a `recover` that only ended a wait](bug-7.21-late-signer-after-an-ended-wait.md) |
 
 ## 8. A legitimate machine was locked out
 
@@ -168,18 +186,21 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 8.8 | [A dial for another depot reset a neighbour's tunnel](bug-8.8-stray-dial-resets-neighbour.md) |
 | 8.9 | [Large UDP was lost out of all proportion](bug-8.9-large-udp.md) |
 | 8.10 | [Userspace connections hung, and slow readers filled the memory](bug-8.10-userspace-tcp.md) |
+| 8.11 | [A LAN behind two bridges passed the fence](bug-8.11-lan-behind-two-bridges.md) |
 | 8.11 | [The host lost its resolver, its containers, a peer or its callers](bug-8.11-host-loses-its-own-network.md) |
 | 8.12 | [After a recovery, new tokens died with their signer's data](bug-8.12-tokens-die-with-data-after-a-recovery.md) |
 | 8.13 | [On a nearly full disk, a machine that had rotated was not found after a move](bug-8.13-nearly-full-disk-hides-a-move.md) |
 | 8.14 | [A slow UDP stream lapsed behind NAT](bug-8.14-slow-stream-lapses.md) |
 | 8.15 | [An upload on a thin line cut a machine off from its other peers](bug-8.15-upload-cuts-off-other-peers.md) |
 | 8.16 | [A machine that was revoked while `unknown` never learnt it](bug-8.16-unknown-machine-never-learns-its-end.md) |
+| 8.17 | [A join that `leave` has abandoned can be admitted later](bug-8.17-abandoned-join-is-admitted-later.md) |
 
 ## 9. A thin line or a crowd broke the time limits
 
 | | |
 |---|---|
 | 9.1 | [A depot that fell behind did not catch up (and KL1, KL3, KL4, KL24, KT1)](bug-9.1-late-depot-never-catches-up.md) |
+| 9.7 | [A download's extra streams choked a thin line](bug-9.7-extra-streams-choke-a-thin-line.md) |
 
 ## Limits that earlier releases had recorded, and others
 

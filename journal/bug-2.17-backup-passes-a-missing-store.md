@@ -1,0 +1,11 @@
+# 2.17: `backup` exits with 0 on a signer whose store is missing
+
+**Found by** independent testing of the fixes to restores, by a model.
+
+**Showed as** a backup with keys and no log, from a signer whose volume was not mounted. The output says so, and the exit code does not.
+
+**Cause.** `backup` compares the height with `held-a-log` only if there is a store.
+
+**Not fixed.** There was no time.
+
+**Test.** `e2e/outside/restores/backup-passes-a-missing-store` is an expected failure.
