@@ -28,6 +28,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 1.18 | [Under a leader of 0.7.0, a change that was held back stopped all sealing](bug-1.18-old-leader-stalls-on-a-held-change.md) |
 | 1.19 | [A retirement waited for one absent approver](bug-1.19-retirement-waits-for-an-approver.md) |
 | 1.20 | [Three disputed changes took turns, and nothing was sealed](bug-1.20-disputed-changes-take-turns.md) |
+| 1.21 | [A change could overtake the revocation behind a notice of 0.5.0](bug-1.21-change-overtakes-a-notices-revocation.md) |
 
 ## 2. A restore forked the log, or a backup did not restore
 

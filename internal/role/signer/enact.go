@@ -45,7 +45,11 @@ func (s *Signer) standBy(h *held) {
 	if _, err := s.id(); err != nil || h.Missing() > 0 || h.discarded || h.started || h.timer != nil {
 		return
 	}
-	h.timer = s.env.After(s.turn(h.approvers()), func() {
+	wait := s.turn(h.approvers())
+	if h.Kind == proposal.KindRevoke && len(s.Denials().Trouble().Carried) > 0 {
+		wait = 0 // a stored notice holds no change back, so its revocation must be out before the next one
+	}
+	h.timer = s.env.After(wait, func() {
 		h.timer = nil
 		if err := s.enact(h); err != nil {
 			s.env.Log().Warn("cannot submit an approved proposal", "proposal", h.ID(), "error", err)

@@ -3,12 +3,15 @@ package signer
 import (
 	"encoding/json"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
 )
 
 // upgraded starts the first signers and a replica on stores that 0.5.0 wrote. Signer 0 had noticed
@@ -65,4 +68,29 @@ func TestOneSignersStoredNoticeBlocksButRevokesNothingUntilAChangeWouldEndIt(t *
 	c.enact(refill("signer-1"), 0, 2)
 	c.want(c.gate(targets[0]), trust.ErrNoSuchMachine)
 	c.check(c.gate(targets[1]))
+}
+
+// Their approvals cross, so neither gives the last. A change that came meanwhile would end the notice.
+func TestTheRevocationBehindANoticeWaitsForNobodysTurn(t *testing.T) {
+	c, targets := upgraded(t, 0)
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		mail, is := m.(*wire.Mail)
+		return !is || wire.Kind(mail.Body[0]) != new(wire.Proposed).Kind()
+	}
+	for signer, s := range c.signers[:2] {
+		s.restartWith(storeOf050(c, signer))
+	}
+	c.world.Run(30 * time.Second)
+	if c.world.Intercept = nil; !c.head().Holds(targets[0]) {
+		t.Fatal("the approvals did not cross")
+	}
+	approved := func(r Review) bool { return r.Proposal.Missing() == 0 }
+	if !c.world.RunUntil(time.Minute, func() bool {
+		return !c.head().Holds(targets[0]) || slices.ContainsFunc(c.signers[0].Proposals(), approved) || slices.ContainsFunc(c.signers[1].Proposals(), approved)
+	}) {
+		t.Fatal("the approvals never met")
+	}
+	if c.world.Run(standByStep / 2); c.head().Holds(targets[0]) {
+		t.Fatal("the revocation is not sealed")
+	}
 }
