@@ -11,3 +11,5 @@
 **Left.** A new host with a backup from before the replacements has no such file. Unless a machine of its roster shows it a later head it needs `--coordinator`, and its status says so.
 
 **Tests.** `TestASignerWithAnOldOrEmptyStoreFindsTodaysReplicas`. Scripts: `restores/emptied-signer-dials-first-replicas`, `servers/empty-signer-after-new-replicas`, `record/emptied-signer-after-replicas-replaced`.
+
+**Later.** `emptied-signer-after-replicas-replaced` failed once in CI. The likely cause, from reading: the signer wrote what it remembers at most once a second, and the script can replace all three replicas within that. A new epoch is now written at once.

@@ -17,11 +17,14 @@ type memory struct {
 	*Options
 	// news holds the latest past that has yet to be written.
 	news chan signer.Past
+	// hurry ends a pause, when the epoch has changed: the replicas of the last may all be gone.
+	hurry chan struct{}
+	epoch uint32
 }
 
 // recall begins a life of the signer.
 func (m *memory) recall() signer.Past {
-	m.news = make(chan signer.Past, 1)
+	m.news, m.hurry = make(chan signer.Past, 1), make(chan struct{}, 1)
 	return signer.Past(m.Dir.Past())
 }
 
@@ -30,12 +33,18 @@ func (m *memory) remember(past signer.Past) {
 	case <-m.news:
 	default:
 	}
-	m.news <- past
+	if m.news <- past; past.Epoch != m.epoch {
+		m.epoch = past.Epoch
+		select {
+		case m.hurry <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // keepUntil writes what is remembered, and returns release with the last write before it.
 func (m *memory) keepUntil(release func()) func() {
-	news, stop := m.news, make(chan struct{})
+	news, hurry, stop := m.news, m.hurry, make(chan struct{})
 	var writing sync.WaitGroup
 	writing.Go(func() {
 		written, failed := m.Dir.Past(), false
@@ -51,6 +60,7 @@ func (m *memory) keepUntil(release func()) func() {
 			}
 			select {
 			case <-stop:
+			case <-hurry:
 			case <-time.After(rememberPause):
 			}
 			failed = err != nil
