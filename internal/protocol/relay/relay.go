@@ -50,6 +50,8 @@ type Config struct {
 	Guide node.Link
 	// Hint, if set, gets the datagrams that ask or tell whether a machine has moved.
 	Hint func(from netip.AddrPort, probe *wire.HintProbe)
+	// Heard, if set, follows each message on a link that the relay has dialled.
+	Heard func(node.Link)
 }
 
 // A Relay keeps one machine's feed supplied.
@@ -309,6 +311,9 @@ func (r *Relay) received(from *tie, message wire.Message) {
 			from.close()
 		}
 		r.repairIn(0)
+	}
+	if r.config.Heard != nil {
+		r.config.Heard(from.link)
 	}
 	if r.startSurvey(); r.survey != nil && r.collect() {
 		r.survey.retry()
