@@ -39,6 +39,8 @@ type link struct {
 	// lost holds what a full queue has stopped, for resendAfter.
 	lost        []packet
 	resendAfter time.Duration
+	// madeAt is when it was dialled or accepted, and roundTrip half of what the dial took.
+	madeAt, roundTrip time.Duration
 	// flights counts those of its handshake that have crossed an uplink.
 	flights  int
 	closed   bool // sends nothing more
@@ -55,7 +57,7 @@ type segment struct {
 }
 
 func newLink(p *process, h node.Handler) *link {
-	l := &link{world: p.world, process: p, handler: h, stirred: p.world.now, closed: !p.alive()}
+	l := &link{world: p.world, process: p, handler: h, madeAt: p.world.now, stirred: p.world.now, closed: !p.alive()}
 	p.links = append(p.links, l)
 	return l
 }
@@ -68,6 +70,8 @@ func (l *link) Local() netip.AddrPort { return l.process.node.address }
 func (l *link) Arriving() bool         { return l.arriving }
 func (l *link) Silence() time.Duration { return l.world.now - l.stirred }
 
+func (l *link) RoundTrip() time.Duration { return l.roundTrip }
+
 func (l *link) Remote() netip.AddrPort {
 	if l.other == nil {
 		return netip.AddrPort{}
@@ -77,6 +81,7 @@ func (l *link) Remote() netip.AddrPort {
 
 func (l *link) open(other *link) {
 	l.other, l.peer, l.stirred = other, other.process.node.Key, l.world.now
+	l.roundTrip = (l.world.now - min(l.madeAt, other.madeAt)) / 2
 	l.process.Post(func() {
 		if !l.silenced {
 			l.handler.Opened(l)
