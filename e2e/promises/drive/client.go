@@ -166,25 +166,30 @@ func askOwnHead[R any](ctx context.Context, c *client, args ...string) (R, error
 	return localnet.Ask[R](ctx, c.Node, append(args, "--local")...)
 }
 
-// export records the node's whole log, once `meshlock audit` has passed it.
+// export records the node's whole log.
 func (c *client) export(ctx context.Context, kind record.Kind, path string) error {
+	log, err := c.auditedLog(ctx, path)
+	if err == nil {
+		c.add(record.Event{Kind: kind, Log: log})
+	}
+	return err
+}
+
+// auditedLog returns the node's whole log, once `meshlock audit` has passed it.
+func (c *client) auditedLog(ctx context.Context, path string) ([]record.Block, error) {
 	defer os.Remove(path)
 	result, err := askOwnHead[struct{ Network string }](ctx, c, "export", path)
 	if err == nil {
 		_, err = c.Run(ctx, "", "audit", path, "--network", result.Network)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	file, err := os.ReadFile(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	log, err := record.ParseLog(file)
-	if err == nil {
-		c.add(record.Event{Kind: kind, Log: log})
-	}
-	return err
+	return record.ParseLog(file)
 }
 
 func pause(ctx context.Context, d time.Duration) {

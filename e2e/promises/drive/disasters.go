@@ -32,7 +32,7 @@ func (w *world) playDisasters(ctx context.Context, r *rand.Rand) error {
 	if err := w.restoreAll(ctx, r, oldOrEmpty(r)); err != nil {
 		return err
 	}
-	if err := w.restoreAll(ctx, r, os.RemoveAll); err != nil {
+	if err := errors.Join(w.outrunMachines(ctx, r), w.restoreAll(ctx, r, os.RemoveAll)); err != nil {
 		return err
 	}
 	// The recovered log must serve as any other.
@@ -131,6 +131,18 @@ func (w *world) restoreAllButOne(ctx context.Context, r *rand.Rand) error {
 	return errors.Join(err, reviveSpared(), w.awaitBlock(ctx, top), w.gatecrash(ctx))
 }
 
+// machinesHold is the most blocks that a machine keeps, and margin is for those that no status has shown yet.
+const machinesHold, margin = 256, 16
+
+// outrunMachines has so many blocks sealed that no machine holds the first of them. Until then the fleet could give empty servers the whole log.
+func (w *world) outrunMachines(ctx context.Context, r *rand.Rand) error {
+	signer := pick(r, w.signers)
+	for goal, n := w.top()+machinesHold+margin, 0; w.top() <= goal && ctx.Err() == nil; n++ {
+		_ = signer.withdraw(ctx, fmt.Sprint("unused", n)) // recorded
+	}
+	return ctx.Err()
+}
+
 // restoreAll spares no server, and follows the runbook if the gap alarm is raised. The operators approve.
 func (w *world) restoreAll(ctx context.Context, r *rand.Rand, damage func(data string) error) error {
 	earlier := w.newToken(pick(r, w.signers), "earlier-"+record.Now().String(), "depot0")
@@ -141,16 +153,20 @@ func (w *world) restoreAll(ctx context.Context, r *rand.Rand, damage func(data s
 	if err = errors.Join(err, restore()); err != nil {
 		return err
 	}
-	proposer, recovered := pick(r, w.signers), false
+	proposer := pick(r, w.signers)
 	resumed := func(s *status) bool { return s.Height > top }
 	alarmed := func(s *status) bool { return strings.Contains(strings.Join(s.Alarms, " "), "gap:") }
 	if proposer.await(ctx, check.Reach, func(s *status) bool { return resumed(s) || alarmed(s) }) && alarmed(proposer.last.Load()) {
 		limited, cancel := context.WithTimeout(ctx, check.Reach)
 		defer cancel()
 		proposer.insist(limited, resumed, func(int) []string { return []string{"recover"} })
-		recovered = true
 	}
-	if err := w.awaitBlock(ctx, top); err != nil || !recovered {
+	if err := w.awaitBlock(ctx, top); err != nil {
+		return errors.Join(err, w.gatecrash(ctx))
+	}
+	// The blocks may turn up after the alarm, so only the log says whether tokens have ended.
+	log, err := proposer.auditedLog(ctx, string(proposer.Dir)+".export")
+	if err != nil || !slices.ContainsFunc(log[top+1:], record.Block.Recovers) {
 		return errors.Join(err, w.gatecrash(ctx))
 	}
 	w.ended = append(w.ended, earlier)

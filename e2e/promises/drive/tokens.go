@@ -44,16 +44,18 @@ func (w *world) closeDepot(ctx context.Context, r *rand.Rand) error {
 	defer m.Kill()
 	closer := pick(r, w.signers)
 	if r.IntN(2) == 0 || closer.revoke(ctx, name) != nil {
-		await(ctx, check.Reach, func() bool {
-			return command(ctx, closer, record.Withdraw, name, func(receipt receiptJSON) record.Event {
-				e := receipt.event()
-				e.Depot = name
-				return e
-			}, "token", "withdraw", "--depot", name) == nil
-		})
+		await(ctx, check.Reach, func() bool { return closer.withdraw(ctx, name) == nil })
 	}
 	w.ended = append(w.ended, m.token)
 	return w.gatecrash(ctx)
+}
+
+func (c *client) withdraw(ctx context.Context, depot string) error {
+	return command(ctx, c, record.Withdraw, depot, func(receipt receiptJSON) record.Event {
+		e := receipt.event()
+		e.Depot = depot
+		return e
+	}, "token", "withdraw", "--depot", depot)
 }
 
 // gatecrash tries each token that has ended.

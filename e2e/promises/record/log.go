@@ -24,6 +24,11 @@ type Block struct {
 	Authority *Authority `json:"authority,omitempty"`
 }
 
+// Recovers reports whether the block seals a recovery.
+func (b Block) Recovers() bool {
+	return slices.ContainsFunc(b.Updates, func(u Update) bool { return u.Recovers })
+}
+
 // An Update has an Effect for each item that was not refused.
 type Update struct {
 	Hash string `json:"hash"`
