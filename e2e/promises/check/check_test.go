@@ -330,3 +330,14 @@ func TestAStalledClientIsReportedAndExcusesNothing(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOnlyABlockThatIsSealedDuringTheExportsMayBeInNone(t *testing.T) {
+	for at, passes := range map[float64]bool{100.9: false, 102.5: true} {
+		s := newStory()
+		s.events["export"].Began = second(102.7)
+		s.add("", at, at, Event{Kind: Status, Node: "r", Height: 11, Head: "h11"})
+		if err := s.check(t).Err(); (err == nil) != passes {
+			t.Errorf("a height that no export has was shown at %v s: %v", at, err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -20,7 +21,8 @@ func (h *history) forward(r *Result) {
 
 // agree is P3: one height has one head and one set of trusted keys, everywhere and for good.
 func (h *history) agree(r *Result) {
-	lastExport := h.of[record.Exported][len(h.of[record.Exported])-1]
+	// Sealing may go on. But some server held each block before the first export began, and has exported it since.
+	firstExport := slices.MinFunc(h.of[record.Exported], func(a, b *record.Event) int { return cmp.Compare(a.Began, b.Began) })
 	hadHead, joined := map[string]bool{}, map[string]record.Time{}
 	for _, e := range slices.Backward(h.of[record.Answer]) {
 		if e.Op == record.Join && e.Exit == 0 {
@@ -37,7 +39,7 @@ func (h *history) agree(r *Result) {
 		}
 		hadHead[e.Node] = true
 		if e.Height >= uint64(len(h.log)) {
-			r.expect(e.At.Add(h.skew) > lastExport.Began, "%s showed height %d at %s, which no final log has", e.Node, e.Height, e.At)
+			r.expect(e.At.Add(h.skew) > firstExport.Began, "%s showed height %d at %s, which no final log has", e.Node, e.Height, e.At)
 			continue
 		}
 		r.expect(e.Head == h.log[e.Height].Head && e.Trusted == h.authority[e.Height].Trusted && !strings.Contains(e.Alarms, "fork"),

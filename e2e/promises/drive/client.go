@@ -168,9 +168,10 @@ func askOwnHead[R any](ctx context.Context, c *client, args ...string) (R, error
 
 // export records the node's whole log.
 func (c *client) export(ctx context.Context, kind record.Kind, path string) error {
+	began := record.Now()
 	log, err := c.auditedLog(ctx, path)
 	if err == nil {
-		c.add(record.Event{Kind: kind, Log: log})
+		c.add(record.Event{Kind: kind, Began: began, Log: log})
 	}
 	return err
 }
