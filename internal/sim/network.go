@@ -183,9 +183,10 @@ func (l *link) connect(address string, peer trust.PublicKey) {
 	default:
 		w.Meter(from, to, Handshake, 0)
 		accepted := newLink(to.process, to.process.accept)
-		l.lastDue = max(l.lastDue, w.cross(from, to, lastFlight+l.unread))
+		l.lastDue = max(l.lastDue, w.cross(from, to, lastFlight+l.early()))
 		accepted.open(l)
 		l.open(accepted)
+		l.sendPiece()
 	}
 }
 

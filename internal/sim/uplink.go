@@ -119,13 +119,21 @@ func (l *link) overtake(frame wire.Frame) {
 	l.transmit(segment{frame: frame, urgent: len(l.waiting) > 0}, size)
 }
 
-// queue sends an ordinary frame, behind those that wait for an uplink.
+// queue sends an ordinary frame, behind those that wait for an uplink. No more than a piece goes with a handshake.
 func (l *link) queue(frame wire.Frame) {
-	if len(l.waiting) == 0 && !l.crosses() {
+	if len(l.waiting) == 0 && !l.crosses() && (l.other != nil || l.unread <= piece) {
 		l.transmit(segment{frame: frame}, len(frame))
-	} else if l.waiting = append(l.waiting, frame); len(l.waiting) == 1 {
+	} else if l.waiting = append(l.waiting, frame); len(l.waiting) == 1 && l.other != nil {
 		l.sendPiece()
 	}
+}
+
+// early is how many bytes go with the last flight of the handshake.
+func (l *link) early() (size int) {
+	for _, s := range l.outbox {
+		size += len(s.frame)
+	}
+	return size
 }
 
 // sendPiece puts the next piece of the waiting frames on the uplinks, and the one after when that has passed.

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/netip"
@@ -140,5 +141,23 @@ func TestABlockedCallbackHoldsUpWhatFollowsIt(t *testing.T) {
 	}
 	if p.Run(200 * time.Millisecond); !slices.Equal(p.far.heard, []byte{1, 2}) || next != 3*time.Second {
 		t.Errorf("heard %v, and the next callback ran at %v", p.far.heard, next)
+	}
+}
+
+func TestALargeFrameThatIsSentWithTheDialTakesItsTimeAndSharesTheLine(t *testing.T) {
+	const line = 100_000
+	p, small := newPair(1), new(ear)
+	p.server.Uplink = &sim.Uplink{BytesPerSecond: line}
+	p.link.Send(bytes.Repeat(wire.Encode(&wire.RollCall{}), line/32))
+	p.Run(100 * time.Millisecond)
+	p.Add("other", netip.AddrPort{}, trust.PublicKey{3}, func(env node.Env) error {
+		node.Send(env.Dial("server:1", trust.PublicKey{1}, small), &wire.RollCall{Nonce: [32]byte{7}})
+		return nil
+	})
+	if p.Run(900 * time.Millisecond); !slices.Equal(p.far.heard, []byte{7}) {
+		t.Fatalf("%d messages came in the first second", len(p.far.heard))
+	}
+	if p.Run(time.Second); len(p.far.heard) != 1+line/32 {
+		t.Fatalf("%d messages came in all", len(p.far.heard))
 	}
 }

@@ -104,7 +104,7 @@ func TestEmptyReplicasGetTheLogOverThinLines(t *testing.T) {
 func TestReplicasOnThinLinesKeepTheirLeaderThroughALargeBlock(t *testing.T) {
 	c := newCluster(t, shape{replicas: 3, machines: 1})
 	for _, r := range c.followers() {
-		r.Uplink = &sim.Uplink{BytesPerSecond: 2 * megabit}
+		r.Uplink = &sim.Uplink{BytesPerSecond: megabit}
 	}
 	leader, copies := c.leader(), 0
 	elections := leader.Status().Elections
