@@ -85,3 +85,24 @@ func TestALockThatNoRollCallShowedIsFoundWhileTheLogIsQuiet(t *testing.T) {
 	c.Intercept = nil
 	c.await(11*time.Second, "the locked block is sealed", func() bool { return c.head().Height() == height+1 })
 }
+
+func TestALeaderProposesNothingUntilAQuorumHasAnsweredItsRollCall(t *testing.T) {
+	c := newCluster(t, shape{replicas: 3, machines: 1})
+	c.restartReplicas()
+	c.Intercept = func(from, _ *sim.Node, message wire.Message) bool {
+		switch message.(type) {
+		case *wire.SealRequest:
+			t.Fatal("it asked for votes before a quorum had answered")
+		case *wire.RollReport:
+			return slices.Contains(c.signers[:2], from)
+		}
+		return true
+	}
+	c.submit(c.rotation())
+	c.await(3*time.Second, "a leader", func() bool { return c.leader() != nil })
+	if c.RunUntil(5*time.Second, func() bool { return c.leader() != nil && c.leader().Status().Ready }) {
+		t.Fatal("it was ready before a quorum had answered")
+	}
+	c.Intercept = nil
+	c.settle(10 * time.Second)
+}

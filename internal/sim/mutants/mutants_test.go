@@ -31,7 +31,9 @@ var (
 	restoredRack    = guard{"sim/fleet", "TestARestoredRack", nil}
 	wideSeeds       = guard{"sim/fleet", "TestSeeds", []string{"-first=3000000000", "-seeds=600"}}
 
-	noLock = edit{"core/sealing/voter.go", "if !r.Lock.allows(hash, unlock) {", "if false {"}
+	noLock       = edit{"core/sealing/voter.go", "if !r.Lock.allows(hash, unlock) {", "if false {"}
+	noRollCall   = edit{"role/replica/leader.go", "g.roll.Result(g.head())", "sealing.Standing{}, true"}
+	noResumption = edit{"core/sealing/driver.go", "!d.learn(&standing)", "true"}
 )
 
 var mutants = []struct {
@@ -55,10 +57,12 @@ var mutants = []struct {
 	{"signer votes without a roll call", simulation, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "if !ok {", "if _ = ok; false {"}}},
 	{"restored signers vouch for each other", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "nonce, v.Ready())", "nonce, true)"}}},
 	{"no machine is asked", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", " && machinesAgree()", ""}}},
-	{"leader leads without a roll call", simulation, "P2 after the coordinator's loss", []edit{
-		{"role/replica/leader.go", "g.roll.Result(g.head())", "sealing.Standing{}, true"},
-		{"core/sealing/driver.go", "!d.learn(&standing)", "true"}, // nor does it heed the reports that come later
+	{"leader leads without a roll call", guard{"role/replica", "TestALeaderProposesNothingUntil", nil}, "before a quorum had answered", []edit{noRollCall}},
+	{"leader ignores a late lock", guard{"role/replica", "TestALockThatNoRollCallShowed", nil}, "the locked block is sealed", []edit{
+		{"role/replica/leader.go", "g.call(g.driver.Resume(m.Standing))", ""},
 	}},
+	{"leader resumes no lock", guard{"role/replica", "TestC25BlockThatSurvivesOnlyAsLocks", nil}, "not within", []edit{noResumption}},
+	{"leader hears of no lock in the fleet", simulation, "P2 after the coordinator's loss", []edit{noRollCall, noResumption}},
 	{"replica rejoins its old group", guard{"role/replica/group", "TestRestartedReplicaNeverRejoins", nil}, "--- FAIL", []edit{{"role/replica/group/founding.go", "slices.Contains(members, wire.Member{Key: g.cfg.Key, Boot: g.boot})", "true"}}},
 	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"role/replica/group/raft.go", "inc.held[0].height <= height", "true"}}},
 	{"live peers not rechecked", simulation, "P1: |V2: ", []edit{{"role/agent/peers.go", "p.pass, err = v.verdict(p.Credential, p.pass); err == nil", "err == nil"}}},
