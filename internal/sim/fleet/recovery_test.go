@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,14 +22,24 @@ import (
 
 var recoveries = flag.Uint64("recoveries", 60, "how many seeds lose every server's disk")
 
-// recoveryFaults is how long faults go on after the servers are restored.
-const recoveryFaults = 20 * time.Second
+const (
+	// recoveryFaults is how long faults go on after the servers are restored.
+	recoveryFaults = 20 * time.Second
+	// crossingWait is how long a power cut waits for a ledger to cross the gap.
+	crossingWait = 5 * time.Second
+)
 
 func TestTheFleetIsTheBackup(t *testing.T) {
 	seeds, log := [2]uint64{*first, *first + *recoveries}, io.Writer(nil)
 	if *replay != 0 {
 		seeds, log = [2]uint64{*replay, *replay + 1}, os.Stdout
 	}
+	var cuts atomic.Int64
+	t.Cleanup(func() {
+		if seeds[1]-seeds[0] >= 60 && cuts.Load() == 0 {
+			t.Error("no seed had a power cut of every server")
+		}
+	})
 	for seed := seeds[0]; seed < seeds[1]; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -37,7 +48,9 @@ func TestTheFleetIsTheBackup(t *testing.T) {
 				for again := true; again && !f.failed(); again = f.oneIn(4) {
 					f.loseEveryServer()
 				}
+				f.run(crossingWait) // the ending has no faults but its own
 			})
+			cuts.Add(int64(result.Counts["power cut of every server"]))
 			if result.Err != nil || result.Counts["recovery"] == 0 {
 				t.Errorf("-replay %d: %d recoveries, and %v", seed, result.Counts["recovery"], result.Err)
 			}
@@ -126,22 +139,18 @@ func (f *fleet) crashAmidRecovery() {
 	}
 }
 
-// cutEveryServersPower waits for a ledger to cross, if none has, but not beyond the end of the storm.
+// cutEveryServersPower waits for a ledger to cross, if none has.
 func (f *fleet) cutEveryServersPower() {
-	servers, until := slices.Concat(f.replicas, f.signers), f.Elapsed()+5*time.Second
-	over := false
-	f.repairs = append(f.repairs, &repair{func() { over = true }})
+	servers, until := slices.Concat(f.replicas, f.signers), f.Elapsed()+crossingWait
 	var try func()
 	try = func() {
-		if over {
-			return
-		}
 		if !slices.ContainsFunc(servers, func(s *server) bool { return s.Up() && !s.ledger.Loading() && s.ledger.Directory().AwaitsRecovery() }) {
 			if f.Elapsed() < until {
 				f.After(f.upTo(20*time.Millisecond), try)
 			}
 			return
 		}
+		f.note("power cut of every server", "")
 		for _, s := range servers {
 			if s.Up() {
 				s.PowerOff()
