@@ -15,14 +15,20 @@ func stolenAt(theft time.Time) Draft {
 
 // slowCluster has an heir, signer 0, that has only heard coordinators as slow as itself.
 func slowCluster(t *testing.T, by time.Duration) *cluster {
+	c := setBack(t, by)
+	c.signers[3].node.Restart() // or the leader would go by the time that it last told
+	c.settle()
+	return c
+}
+
+// setBack steps back the clocks of the replicas, the heir and the signer that is to be stolen.
+func setBack(t *testing.T, by time.Duration) *cluster {
 	c := newCluster(t, 4)
 	for _, r := range c.replicas {
 		r.node.Skew = -by
 	}
 	c.signers[0].node.Skew, c.signers[3].node.Skew = -by, -by
 	c.signers[0].node.Restart()
-	c.signers[3].node.Restart() // or the leader would go by the time that it last told
-	c.settle()
 	return c
 }
 
@@ -85,6 +91,29 @@ func TestAnHeirThatIsKeptFromTheOthersClocksKeepsNoLaterVouch(t *testing.T) {
 	c.world.Run(time.Minute)
 	_, err = heir.Draft(stolenAt(theft))
 	c.want(err, ErrLateBlocks)
+}
+
+// The leader then dates some blocks by what signer 3 told it before the step, and the later ones by its own clock.
+func TestAnHeirKeepsNoLaterVouchHoweverSoonAfterTheClocksStepBack(t *testing.T) {
+	for after := time.Duration(0); after <= 2*wire.HealthInterval; after += wire.HealthInterval / 2 {
+		c := setBack(t, 3*time.Minute)
+		c.settle()
+		c.world.Run(after)
+		c.enrol(3, 1)
+		theft, good := c.theft(), c.head().Height()
+		c.dropMail()
+		c.enrol(3, 1)
+		for range 2 {
+			p, err := c.signers[0].Draft(stolenAt(theft))
+			if err != nil {
+				c.want(err, ErrUntimed)
+			} else if cutOff := handOverIn(p, 3).CutOff.Height; cutOff != good {
+				t.Errorf("%v after the step, the cut-off is %d, want %d", after, cutOff, good)
+			}
+			c.stored(c.signers[0])
+			c.signers[0].node.Restart()
+		}
+	}
 }
 
 func TestOneWrongClockAmongTheOthersMovesNoCutOff(t *testing.T) {
