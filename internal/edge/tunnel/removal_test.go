@@ -27,6 +27,7 @@ type jam struct {
 	changed     *sync.Cond
 	to          netip.AddrPort
 	interrupted bool
+	lossy       bool // all but keep-alives are lost there, and do not wait
 	waiting     int
 	packets     int // that have gone to the address
 }
@@ -61,6 +62,9 @@ func (c jammedConn) WriteToUDPAddrPort(datagram []byte, to netip.AddrPort) (int,
 	defer c.mu.Unlock()
 	jammed, packet := to == c.to, datagram[0] == device.MessageTransportType && len(datagram) > device.MessageKeepaliveSize
 	for to == c.to {
+		if c.lossy && len(datagram) != device.MessageKeepaliveSize {
+			return len(datagram), nil
+		}
 		if packet && c.interrupted {
 			return 0, os.ErrDeadlineExceeded
 		}
@@ -110,15 +114,15 @@ func returns(t *testing.T, call func()) {
 	edgetest.Next(t, done)
 }
 
-// flood returns once it has filled every queue, and goes on until the test ends.
-func flood(t *testing.T, from, to *machine) {
-	var sent atomic.Int64
+// flood goes on until the test ends.
+func flood(from, to *machine) (sent *atomic.Int64) {
+	sent = new(atomic.Int64)
 	go func() {
 		for payload := make([]byte, 1000); from.port.Send(to.Peer.Address, payload) == nil; {
 			sent.Add(1)
 		}
 	}()
-	edgetest.Eventually(t, "the queues are full", func() bool { return sent.Load() > device.QueueOutboundSize && from.Backlogged() })
+	return sent
 }
 
 func (m *machine) awaitTeardowns(left int) {
@@ -129,7 +133,8 @@ func (m *machine) awaitTeardowns(left int) {
 func TestRemovalDoesNotWaitForAFloodedUplink(t *testing.T) {
 	t.Parallel()
 	a, b, c, j := newHub(t, nil)
-	flood(t, a, b)
+	sent := flood(a, b)
+	edgetest.Eventually(t, "the queues are full", func() bool { return sent.Load() > device.QueueOutboundSize && a.Backlogged() })
 	returns(t, func() { a.RemovePeer(b.Peer.Address) })
 	exchange(a, c)
 	j.end()
@@ -154,7 +159,9 @@ func TestRemovalDoesNotWaitForAnotherPeersFlood(t *testing.T) {
 		answered.Store(true)
 	})
 	a, b, c, _ := newHub(t, port)
-	flood(t, a, b)
+	t.Cleanup(a.StallReader())
+	flood(a, b)
+	edgetest.Eventually(t, "the device has no room", a.OutboxIsStuck)
 	c.send(a, "question")
 	edgetest.Next(t, answering)
 	returns(t, func() { a.RemovePeer(c.Peer.Address) })
@@ -166,6 +173,8 @@ func TestRemovalDoesNotWaitForAnotherPeersFlood(t *testing.T) {
 // stallTeardown removes a peer that WireGuard cannot let go of until the jam ends.
 func stallTeardown(t *testing.T) (hub, removed, other *machine, j *jam) {
 	hub, removed, other, j = newHub(t, nil)
+	// On a slow host a probe is due by now. The removal would end its wait, and drop the keep-alive behind it.
+	j.change(func() { j.lossy = true })
 	removed.send(hub, "heard") // so that the hub holds nothing to start a handshake for
 	hub.expect("heard")
 	hub.SendKeepalive(removed.Peer)

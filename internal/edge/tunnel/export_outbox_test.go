@@ -1,0 +1,18 @@
+package tunnel
+
+// StallReader stops WireGuard's reader at the end of its next buffer, until it is released.
+func (t *Tunnel) StallReader() (release func()) {
+	o, released := &t.engine.outbox, make(chan struct{})
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.next = append(o.next, func() { <-released })
+	return func() { close(released) }
+}
+
+// OutboxIsStuck reports whether the reader has stalled, and a device must wait for room.
+func (t *Tunnel) OutboxIsStuck() bool {
+	o := &t.engine.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.next) == 0 && len(o.filling) > outboxRoom
+}
