@@ -66,7 +66,9 @@ func TestAVoidDenialRefusesNobody(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", the victim dials: ", victimDials), func(t *testing.T) {
 				f := apartFleet(t, 5)
 				misled, victim := f.machines[0], f.machines[1]
+				f.world.Isolate(misled.node) // or one of its routine looks might find the removal first
 				void(f, misled, victim)
+				f.world.Heal()
 				must(misled.Deny(f.denialOf(stolen, victim)))
 				from, to := misled, victim
 				if victimDials {
@@ -99,6 +101,13 @@ func TestARealDenialPassesNothingWhileItIsDoubted(t *testing.T) {
 	m, thief := f.machines[0], f.machines[1]
 	must(m.Deny(f.denialOf(2, thief)))
 	f.removeStolen(thief) // another signer
+	contacts := 0         // a want dials again if it has time left
+	f.world.Intercept = func(_, to *sim.Node, message wire.Message) bool {
+		if _, is := message.(*wire.Hello); is && to == m.node {
+			contacts++
+		}
+		return true
+	}
 	for _, pair := range [][2]*machine{{thief, m}, {m, thief}} {
 		var outcome error
 		pair[0].Reach(pair[1].Status().Address, func(_ agent.Peer, err error) { outcome = err })
@@ -107,8 +116,8 @@ func TestARealDenialPassesNothingWhileItIsDoubted(t *testing.T) {
 			t.Fatalf("%s got %v, and the tunnel has %v", pair[0].node.Name, outcome, m.tunnel.peers)
 		}
 	}
-	if len(m.refusals) != 2 {
-		t.Fatalf("status lists the refusals %v", m.refusals)
+	if f.world.Run(10 * time.Second); contacts < 2 || len(m.refusals) != contacts {
+		t.Fatalf("after %d contacts, status lists the refusals %v", contacts, m.refusals)
 	}
 }
 
