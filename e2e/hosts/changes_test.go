@@ -77,7 +77,9 @@ func TestALANBehindTwoBridgesIsNotTakenForContainers(t *testing.T) {
 	neighbour.await("curl -sS --max-time 2 http://192.168.7.1/")
 
 	// Once the fence names a later bridge, the agent has seen these.
-	p.b.cable("port0", p.boot("container"), "eth0")
+	container := p.boot("container")
+	p.b.cable("port0", container, "eth0")
+	container.run("ip address add 172.17.0.2/24 dev eth0")
 	p.b.run("ip link add guests up type bridge; ip link set port0 master guests up")
 	p.b.await("rules=$(nft list table meshlock); grep guests <<<$rules")
 	neighbour.run("echo lan-mesh >/dev/udp/%s/9; echo lan-last >/dev/udp/192.168.7.1/9", own)

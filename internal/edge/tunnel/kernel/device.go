@@ -63,6 +63,9 @@ type Device struct {
 	index   int
 	address netip.Addr
 	send    func(packets [][]byte)
+	// guests is what findGuests last told the fence.
+	guests       []guestRange
+	lookedInside bool
 }
 
 // Open creates a network interface. It vanishes on Close or when the process
@@ -147,8 +150,11 @@ func (d *Device) Keep(log *slog.Logger) error {
 	}
 	testing, stopTesting := context.WithCancel(context.Background())
 	go d.testUntil(testing)
+	var watching sync.WaitGroup
+	watching.Go(func() { d.watchGuests(testing) })
 	d.stopKeeping = func() {
 		stopTesting()
+		watching.Wait()
 		stop()
 		_, _ = keepRules() // they do no harm if they stay
 	}
@@ -166,7 +172,8 @@ func (d *Device) Close() error {
 func (d *Device) reconcile() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	fence := d.config.chains(d.address, guestBridges()...)
+	d.guests, d.lookedInside = findGuests()
+	fence := d.config.chains(d.address, d.guests...)
 	err := keepTable(d.owner, ownedTable, fence)
 	if err == nil { // the interface gets no address without the fence
 		err = d.keepInterface()

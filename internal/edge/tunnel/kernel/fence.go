@@ -43,7 +43,14 @@ func Fence(name string, exclude ...netip.Prefix) error {
 }
 
 func (c config) keepStanding(routes []route, fence []chain) error {
-	return errors.Join(c.keepUnreachable(routes), keepTable(new(nftables.Conn), standingTable, fence))
+	writer, _ := nftables.New(nftables.WithSockOptions(makeRoom)) // only a lasting one can fail
+	return errors.Join(c.keepUnreachable(routes), keepTable(writer, standingTable, fence))
+}
+
+// makeRoom is for a whole table, and for the kernel's answers to each of its rules.
+func makeRoom(socket *nl.Conn) error {
+	const room = 2 << 20
+	return errors.Join(socket.SetWriteBuffer(room), socket.SetReadBuffer(room))
 }
 
 // beforeJoining is ahead of connection tracking, which joins fragments whatever
@@ -58,16 +65,16 @@ type chain struct {
 
 // chains names interfaces and never numbers them, so that a saved ruleset loads
 // before the interface exists. own is unset until the machine has an address.
-// Containers on the guest bridges may use that address as the host's programs do, but not send from the mesh's range.
-func (c config) chains(own netip.Addr, guests ...string) []chain {
+// Guests may use that address as the host's programs do.
+func (c config) chains(own netip.Addr, guests ...guestRange) []chain {
 	const source, destination = 12, 16 // offsets in an IPv4 header
 	passing := func(interfaceKey expr.MetaKey) [][]expr.Any {
 		return [][]expr.Any{onInterface(interfaceKey, c.name), onInterface(interfaceKey, "lo")}
 	}
 	in, out := passing(expr.MetaKeyIIFNAME), passing(expr.MetaKeyOIFNAME)
 	if own.IsValid() {
-		for _, bridge := range guests {
-			in = append(in, slices.Concat(isInterface(expr.MetaKeyIIFNAME, bridge), compare(source, expr.CmpOpNeq, trust.MeshPrefix), decide(expr.VerdictAccept)))
+		for _, guest := range guests {
+			in = append(in, slices.Concat(isInterface(expr.MetaKeyIIFNAME, guest.bridge), between(source, guest.first, guest.last), decide(expr.VerdictAccept)))
 		}
 		in = append(in, inRange(destination, netip.PrefixFrom(own, 32), expr.VerdictDrop))
 	}
@@ -92,7 +99,7 @@ func onInterface(key expr.MetaKey, name string) []expr.Any {
 }
 
 func inRange(offset uint32, addresses netip.Prefix, verdict expr.VerdictKind) []expr.Any {
-	return append(compare(offset, expr.CmpOpEq, addresses), decide(verdict)...)
+	return append(within(offset, addresses), decide(verdict)...)
 }
 
 func isInterface(key expr.MetaKey, name string) []expr.Any {
@@ -101,12 +108,22 @@ func isInterface(key expr.MetaKey, name string) []expr.Any {
 	return []expr.Any{&expr.Meta{Key: key, Register: 1}, &expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: padded}}
 }
 
-func compare(offset uint32, op expr.CmpOp, addresses netip.Prefix) []expr.Any {
+func between(offset uint32, first, last netip.Addr) []expr.Any {
+	if first == last { // some versions of nft would not read such a range back
+		return within(offset, netip.PrefixFrom(first, 32))
+	}
+	return []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
+		&expr.Range{Op: expr.CmpOpEq, Register: 1, FromData: first.AsSlice(), ToData: last.AsSlice()},
+	}
+}
+
+func within(offset uint32, addresses netip.Prefix) []expr.Any {
 	network := ipNet(addresses)
 	return []expr.Any{
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
 		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: network.Mask, Xor: make([]byte, 4)},
-		&expr.Cmp{Op: op, Register: 1, Data: network.IP},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: network.IP},
 	}
 }
 
@@ -158,7 +175,7 @@ func keepTable(writer *nftables.Conn, table *nftables.Table, chains []chain) err
 // ownTable makes ownedTable, and returns the only connection that can change it.
 func ownTable() (*nftables.Conn, error) {
 	owner, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *nl.Conn) error {
-		err := addOwnedTable(socket)
+		err := errors.Join(makeRoom(socket), addOwnedTable(socket))
 		if err != nil {
 			socket.Close()
 		}
