@@ -28,8 +28,17 @@ func (s *peerSet) remember(k *trust.Credential) {
 	s.former[k.Slot] = &formerPeer{credential: k}
 }
 
+// recall takes up the peers of an earlier run, once, and before anyone is let in or judged.
+func (s *peerSet) recall() {
+	for _, k := range s.observer.Met {
+		s.remember(k)
+	}
+	s.observer.Met = nil
+}
+
 // returned comes before a machine is let in, which may be another in a former peer's slot.
 func (s *peerSet) returned(k *trust.Credential) {
+	s.recall()
 	if old := s.former[k.Slot]; old != nil && old.credential.Target() != k.Target() {
 		s.partFrom(k.Slot)
 	}
@@ -48,18 +57,16 @@ func (s *peerSet) partFromAll() {
 	}
 }
 
-// reviewFormer parts from each former peer that a view shuts out, and from all if it shuts out this machine.
+// reviewFormer parts from each former peer that a view shuts out, and from all if it shuts out this machine. Own is nil until it has joined.
 func (s *peerSet) reviewFormer(v *view, own *trust.Credential) {
-	if s.observer.Parted == nil || own == nil {
+	if s.observer.Parted == nil || v.head == nil {
 		return
 	}
-	for _, k := range s.observer.Met {
-		s.remember(k)
-	}
-	s.observer.Met = nil
-	was := s.shutOut
-	if s.shutOut = v.shutsOut(&formerPeer{credential: own}); s.shutOut && !was {
-		s.partFromAll()
+	s.recall()
+	if was := s.shutOut; own != nil {
+		if s.shutOut = v.shutsOut(&formerPeer{credential: own}); s.shutOut && !was {
+			s.partFromAll()
+		}
 	}
 	out := map[uint32]bool{}
 	for slot, p := range s.former {
