@@ -20,9 +20,12 @@ const (
 	maxAhead = 256
 	// asideShare is how many new greetings at most are answered before one that is set aside.
 	asideShare = 16
+	// roundShare is how many new greetings of one address are answered in a round.
+	roundShare = 4
 
 	// A server's greeting goes first. Anyone can claim that, so one may for each jumpEvery, and maxJumps at once.
 	jumpEvery, maxJumps = 20 * time.Millisecond, 64
+	claimedFor          = 10 * time.Minute
 
 	recordHeader    = 5
 	handshakeRecord = 22
@@ -49,8 +52,13 @@ type lobby struct {
 	servers     []greeting
 	jumpsEarned time.Duration
 	// owed counts towards a turn for those set aside, whom new greetings would otherwise starve.
-	// They get one for each asideShare, and one after each of an address that holds more greetings.
+	// They get one for each asideShare.
 	owed int
+	// A round gives each address that is set aside one turn. This one has so many left, and had counts its turns for new greetings.
+	round int
+	had   map[netip.Addr]int
+	// claimed has the addresses that have lately said that they are servers', and not proved it.
+	claimed recent
 	// room is how many more it may hold.
 	room int
 	// crowded is the address that seems to hold the most. It gives way first.
@@ -76,8 +84,7 @@ func (b *lobby) enter(g greeting, c claim) {
 	switch b.room--; {
 	case c == claimAgain:
 		b.aside.add(g.source, g)
-	case c == claimServer && !b.waiting.has(g.source) && b.jumpsEarned < g.since+maxJumps*jumpEvery:
-		b.jumpsEarned = max(b.jumpsEarned, g.since) + jumpEvery
+	case c == claimServer && b.mayJump(g):
 		b.servers = append(b.servers, g)
 	default:
 		b.waiting.add(g.source, g)
@@ -85,6 +92,20 @@ func (b *lobby) enter(g greeting, c claim) {
 	if b.held(g.source) >= b.held(b.crowded) {
 		b.crowded = g.source
 	}
+}
+
+// mayJump spends the allowance of servers. Half of it is kept from addresses whose last claim is not proved.
+func (b *lobby) mayJump(g greeting) bool {
+	source, allowance := netip.AddrPortFrom(g.source, 0), maxJumps*jumpEvery
+	if b.claimed.has(source, g.since, claimedFor) {
+		allowance /= 2
+	}
+	if b.waiting.has(g.source) || b.jumpsEarned >= g.since+allowance {
+		return false
+	}
+	b.claimed.add(source, g.since, claimedFor)
+	b.jumpsEarned = max(b.jumpsEarned, g.since) + jumpEvery
+	return true
 }
 
 func (b *lobby) held(source netip.Addr) int {
@@ -114,13 +135,7 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 	case !b.waiting.empty() && !b.aside.empty() && b.owed >= asideShare:
 		g, answer, b.owed = b.takeAside(), true, 0
 	case !b.waiting.empty():
-		source, queue := b.waiting.pop()
-		g, answer, queue[0] = queue[0], true, greeting{}
-		b.waiting.putBack(source, queue[1:])
-		b.owed = min(b.owed+1, asideShare)
-		if others := len(b.aside.order) > 1 || !b.aside.has(source); others && b.held(source) > 0 {
-			b.owed = asideShare
-		}
+		g, answer = b.takeWaiting(), true
 	case b.ahead >= maxAhead/16 || b.turns < maxTurns:
 		return g, false, false // one that is late already must not make the next caller wait
 	default:
@@ -132,8 +147,30 @@ func (b *lobby) next(now time.Duration) (g greeting, answer, found bool) {
 	return g, answer, true
 }
 
+// takeWaiting takes the oldest greeting of the address whose turn it is. If that has had its share of the round, it takes one that is set aside.
+func (b *lobby) takeWaiting() (g greeting) {
+	source, queue := b.waiting.pop()
+	others := len(b.aside.order)
+	if b.aside.has(source) {
+		others--
+	}
+	if b.round = min(b.round, others); b.round == 0 {
+		b.round, b.had = others, map[netip.Addr]int{}
+	}
+	if b.had[source] == roundShare {
+		b.waiting.putBack(source, queue)
+		return b.takeAside()
+	}
+	b.had[source]++
+	g, queue[0] = queue[0], greeting{}
+	b.waiting.putBack(source, queue[1:])
+	b.owed = min(b.owed+1, asideShare)
+	return g
+}
+
 // takeAside takes the newest greeting of the address whose turn it is.
 func (b *lobby) takeAside() (g greeting) {
+	b.round = max(0, b.round-1)
 	source, queue := b.aside.pop()
 	last := len(queue) - 1
 	g, queue[last] = queue[last], greeting{}

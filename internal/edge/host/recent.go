@@ -30,3 +30,8 @@ func (r *recent) has(address netip.AddrPort, now, span time.Duration) bool {
 	r.age(now, span)
 	return r.newer[address] || r.older[address]
 }
+
+func (r *recent) remove(address netip.AddrPort) {
+	delete(r.newer, address)
+	delete(r.older, address)
+}

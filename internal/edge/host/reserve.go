@@ -1,6 +1,10 @@
 package host
 
-import "meshlock/internal/core/trust"
+import (
+	"net/netip"
+
+	"meshlock/internal/core/trust"
+)
 
 // A link's key is known only after its handshake. So a full Host that has
 // favourites lets a few more links that far, and keeps only theirs.
@@ -42,6 +46,7 @@ func (h *Host) mayStay(l *link, peer trust.PublicKey) bool {
 	defer h.mu.Unlock()
 	if l.favoured = h.links.favourite != nil && h.links.favourite(peer); l.favoured {
 		h.links.endTrial(l)
+		h.lobby.claimed.remove(netip.AddrPortFrom(l.source, 0))
 	}
 	return !l.onTrial
 }
