@@ -43,12 +43,7 @@ func TestAConnectionToAUserspaceMachineThatWasKilledIsResetOnceItIsBack(t *testi
 
 func TestNothingOpenedToARevokedMachineOutlivesIt(t *testing.T) {
 	p := newPair(t)
-	container, server := p.boot("container"), p.b.meshAddress()
-	p.a.cable("port0", container, "eth0")
-	p.a.run(`ip address add 172.17.0.1/24 dev port0; ip link set port0 up; echo 1 >/proc/sys/net/ipv4/ip_forward
-		nft 'table ip n { chain p { type nat hook postrouting priority srcnat; ip saddr 172.17.0.0/24 masquerade; }; }'`)
-	container.run("ip address add 172.17.0.2/24 dev eth0; ip link set eth0 up; ip route add default via 172.17.0.1")
-	container.await("curl -sS --max-time 2 http://%s/", server)
+	container, server := p.masqueraded(), p.b.meshAddress()
 	const idleThenWrite = `(exec 3<>/dev/%s/%s/%d; touch open; until [ -e go ]; do sleep 0.1; done; trap '' PIPE
 		while echo secret >&3; do sleep 0.1; done; touch ended) >/dev/null 2>&1 &`
 	container.run(idleThenWrite, "tcp", server, 80)
@@ -64,4 +59,46 @@ func TestNothingOpenedToARevokedMachineOutlivesIt(t *testing.T) {
 		h.run("touch go")
 		h.await("test -e ended")
 	}
+}
+
+func TestAKilledUserspaceMachineResetsAContainersConnectionThroughAStrictFirewall(t *testing.T) {
+	p := newPair(t)
+	container, server := p.masqueraded(), p.b.meshAddress()
+	p.a.run(`nft 'table ip strict { chain c { type filter hook prerouting priority 0; ct state invalid drop; }; }'`)
+	p.b.run("meshlock agent configure --expose 80=127.0.0.1:80; systemctl restart meshlock-agent")
+	for _, h := range []*host{p.a, container} {
+		h.await("curl -sS --max-time 2 http://%s/", server)
+		h.run("(exec 3<>/dev/tcp/%s/80; touch open; cat <&3 || touch reset) >/dev/null 2>&1 &", server)
+		h.await("test -e open")
+	}
+	p.b.await("test $(ss -tnH state established dport = :80 | wc -l) = 2")
+	p.b.run("pid=$(cat /run/meshlock-agent.pid); kill -KILL $pid; while [ -d /proc/$pid ]; do sleep 0.05; done; systemctl start meshlock-agent")
+	p.a.await("test -e reset")
+	container.await("test -e reset")
+}
+
+// In a download the server is the first to send afterwards.
+func TestAContainersConnectionOutlivesAKilledAgentAndADeletedInterface(t *testing.T) {
+	p := newPair(t)
+	container := p.masqueraded()
+	container.run("curl -sSN http://%s/endless >download 2>/dev/null &", p.b.meshAddress())
+	for _, event := range []string{
+		"pid=$(cat /run/meshlock-agent.pid); kill -KILL $pid; while [ -d /proc/$pid ]; do sleep 0.05; done; systemctl start meshlock-agent",
+		"ip link delete meshlock0",
+	} {
+		container.grows("download")
+		p.a.run("%s", event)
+	}
+	container.grows("download")
+}
+
+// masqueraded gives a a container.
+func (p *pair) masqueraded() *host {
+	container := p.boot("container")
+	p.a.cable("port0", container, "eth0")
+	p.a.run(`ip address add 172.17.0.1/24 dev port0; ip link set port0 up; echo 1 >/proc/sys/net/ipv4/ip_forward
+		nft 'table ip n { chain p { type nat hook postrouting priority srcnat; ip saddr 172.17.0.0/24 masquerade; }; }'`)
+	container.run("ip address add 172.17.0.2/24 dev eth0; ip link set eth0 up; ip route add default via 172.17.0.1")
+	container.await("curl -sS --max-time 2 http://%s/", p.b.meshAddress())
+	return container
 }

@@ -21,6 +21,26 @@ type prodder interface {
 	Prod(addresses []netip.Addr)
 }
 
+// A reviewer is a Device that may learn from a new peer that a packet which was held for its address is not meant for it.
+type reviewer interface {
+	// Stale is called with the Tunnel locked.
+	Stale(packet []byte) bool
+}
+
+// dropStale drops the held packets that the device no longer stands by.
+func (t *Tunnel) dropStale(r *route) {
+	device, ok := t.connections.(reviewer)
+	for i := len(r.held) - 1; ok && i >= 0; i-- {
+		if device.Stale(r.held[i]) {
+			t.heldBytes -= len(r.held[i])
+			r.held, r.heldAt = slices.Delete(r.held, i, i+1), slices.Delete(r.heldAt, i, i+1)
+		}
+	}
+	if len(r.held) == 0 {
+		t.dropHeld(r)
+	}
+}
+
 // A program that waits for bytes sends nothing, and the other end may be unable to dial. So a machine pings
 // each address with which it has a connection, whenever that has been quiet. The ping is traffic like any
 // other: it keeps the peer and a NAT's mapping, finds out a restart, and asks for a peer that was removed.
@@ -32,6 +52,8 @@ const (
 	askEvery, askShare = 3 * time.Second, 20
 	// streamAt is how many packets in a row, other than TCP's, count as a connection, until none has come for IdleAfter.
 	streamAt = 16
+	// A prod or its answer may be lost, so a new session brings this many, with pauses that double.
+	mostProds, firstProdPause = 10, keepEvery / 8
 )
 
 // A kept address has an open connection.
@@ -39,6 +61,18 @@ type kept struct {
 	heard, pinged time.Time
 	// session is when the peer was added, as of the last look at which it had been heard.
 	session time.Time
+	// prodded is when its connections last were, and prods how often since that session began.
+	prodded time.Time
+	prods   int
+}
+
+// isProdDue counts the prod if it is.
+func (k *kept) isProdDue(now time.Time) bool {
+	if k.prods == mostProds || now.Sub(k.prodded) < firstProdPause<<k.prods {
+		return false
+	}
+	k.prodded, k.prods = now, k.prods+1
+	return true
 }
 
 // keep runs until the Tunnel is closed.
@@ -74,7 +108,7 @@ func (t *Tunnel) prod(addresses []netip.Addr) {
 }
 
 // pingQuiet pings those that are due. After a removal, those are only the ones without a peer.
-// It returns the addresses that have a new session, and so may have restarted.
+// It returns the addresses to prod, which have a new session and so may have restarted.
 func (t *Tunnel) pingQuiet(open []netip.Addr, removal bool) (renewed []netip.Addr) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -92,7 +126,10 @@ func (t *Tunnel) pingQuiet(open []netip.Addr, removal bool) (renewed []netip.Add
 		r := t.routes[address]
 		if r != nil && !r.heard.IsZero() {
 			if k.heard = r.heard; k.session != r.added {
-				k.session, renewed = r.added, append(renewed, address)
+				k.session, k.prodded, k.prods = r.added, time.Time{}, 0
+			}
+			if k.isProdDue(now) {
+				renewed = append(renewed, address)
 			}
 		}
 		quiet, busy := now.Sub(k.heard), r != nil && (removal || len(r.held) > 0)

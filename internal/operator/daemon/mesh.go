@@ -90,6 +90,7 @@ type mesh struct {
 	relays    *relays
 	resolvers resolvers
 	met       metFile
+	sincePath string
 }
 
 func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
@@ -103,7 +104,7 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 		device.Close()
 		return nil, fmt.Errorf("WireGuard: %w", err)
 	}
-	m := &mesh{Tunnel: t, met: metFile{path: runPath(d.Dir, "met")}}
+	m := &mesh{Tunnel: t, met: metFile{path: runPath(d.Dir, "met")}, sincePath: runPath(d.Dir, "since")}
 	m.resolvers.list()
 	if m.device, _ = device.(*kernel.Device); m.device != nil {
 		if err := m.device.Keep(log); err != nil {
@@ -124,7 +125,7 @@ func (m *mesh) observer() agent.Observer {
 	if m.device == nil {
 		return agent.Observer{Parted: m.Part}
 	}
-	return m.met.observer(m.device.Inherited(), m.Part)
+	return doubting(m.met.observer(m.device.Inherited(), m.Part), m.sincePath, m.device.Doubt)
 }
 
 func (m *mesh) close() {

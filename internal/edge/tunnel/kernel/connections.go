@@ -125,19 +125,27 @@ func (d *Device) Cut(gone ...netip.Prefix) {
 	}
 }
 
-// Inherited returns the mesh addresses to which the host's TCP connections may yet send. It works before SetAddress.
+// Inherited returns the mesh addresses to which the host's TCP connections and connected UDP sockets may yet send. It works before SetAddress.
 func (d *Device) Inherited() (peers []netip.Addr) {
-	eachSocket(trust.MeshPrefix, unix.IPPROTO_TCP, unended&^(1<<unix.BPF_TCP_SYN_SENT), func(_ *nl.Conn, socket socketRequest) {
-		peers = append(peers, socket.remote())
-	})
+	for _, protocol := range []uint8{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {
+		eachSocket(trust.MeshPrefix, protocol, unended&^(1<<unix.BPF_TCP_SYN_SENT), func(_ *nl.Conn, socket socketRequest) {
+			peers = append(peers, socket.remote())
+		})
+	}
 	return slices.DeleteFunc(peers, d.config.excludes)
 }
 
-// Prod gives each socket an acknowledgement from outside its window, which TCP answers with one of its own.
+// Prod sends a keep-alive for each connection, a guest's included. For those that have sent nothing since the agent started it has no numbers.
+// So it also gives each socket an acknowledgement from outside its window, which TCP answers with one of its own if the firewall lets it in.
 // Its numbers are random, and would be taken only if both fell into their windows.
 func (d *Device) Prod(addresses []netip.Addr) {
-	own := d.ownAddress()
+	d.mu.Lock()
+	own, send := d.address, d.sendUnseen
+	d.mu.Unlock()
 	slices.SortFunc(addresses, netip.Addr.Compare)
+	if segments := d.handovers.keepAlives(own, addresses); len(segments) > 0 {
+		send(segments)
+	}
 	eachSocket(netip.PrefixFrom(own, 32), unix.IPPROTO_TCP, receiving, func(_ *nl.Conn, socket socketRequest) {
 		if _, found := slices.BinarySearchFunc(addresses, socket.remote(), netip.Addr.Compare); found {
 			f := socket.flow()
@@ -146,13 +154,21 @@ func (d *Device) Prod(addresses []netip.Addr) {
 	})
 }
 
+// ownHops is the time to live with which Linux sends.
+const ownHops = 64
+
+// newPacket leaves a body of some size to fill in.
+func newPacket(from, to tcpip.Address, protocol tcpip.TransportProtocolNumber, size int) header.IPv4 {
+	ip := make(header.IPv4, header.IPv4MinimumSize+size)
+	ip.Encode(&header.IPv4Fields{TotalLength: uint16(len(ip)), TTL: ownHops, Protocol: uint8(protocol), SrcAddr: from, DstAddr: to})
+	ip.SetChecksum(^ip.CalculateChecksum())
+	return ip
+}
+
 // segment returns a TCP packet without data.
 func segment(from, to netip.AddrPort, flags header.TCPFlags, number, acknowledged uint32) []byte {
-	const size = header.IPv4MinimumSize + header.TCPMinimumSize
 	source, destination := tcpip.AddrFrom4(from.Addr().As4()), tcpip.AddrFrom4(to.Addr().As4())
-	ip := make(header.IPv4, size)
-	ip.Encode(&header.IPv4Fields{TotalLength: size, TTL: 64, Protocol: unix.IPPROTO_TCP, SrcAddr: source, DstAddr: destination})
-	ip.SetChecksum(^ip.CalculateChecksum())
+	ip := newPacket(source, destination, header.TCPProtocolNumber, header.TCPMinimumSize)
 	tcp := header.TCP(ip.Payload())
 	tcp.Encode(&header.TCPFields{
 		SrcPort: from.Port(), DstPort: to.Port(), SeqNum: number, AckNum: acknowledged,
@@ -167,7 +183,6 @@ const mostTracked = 1 << 16
 
 // forwarded returns the peers with which the host's guests, such as containers, have connections under its address.
 func forwarded(own netip.Addr) (peers []netip.Addr) {
-	const established = 3 // TCP_CONNTRACK_ESTABLISHED
 	if tracked := setting("netfilter/nf_conntrack_count"); tracked == 0 || tracked > mostTracked || setting("ipv4/ip_forward") == 0 {
 		return nil
 	}
@@ -175,7 +190,7 @@ func forwarded(own netip.Addr) (peers []netip.Addr) {
 	for _, entry := range tracked {
 		state, _ := entry.ProtoInfo.(*netlink.ProtoInfoTCP)
 		for _, way := range [][2]netlink.IPTuple{{entry.Forward, entry.Reverse}, {entry.Reverse, entry.Forward}} {
-			if peer := ipOf(way[0].SrcIP); state != nil && state.State == established && ipOf(way[0].DstIP) == own && ipOf(way[1].SrcIP) != own && trust.MeshPrefix.Contains(peer) {
+			if peer := ipOf(way[0].SrcIP); state != nil && state.State == ctEstablished && ipOf(way[0].DstIP) == own && ipOf(way[1].SrcIP) != own && trust.MeshPrefix.Contains(peer) {
 				peers = append(peers, peer)
 			}
 		}

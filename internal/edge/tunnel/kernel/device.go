@@ -18,7 +18,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/google/nftables"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 	"golang.zx2c4.com/wireguard/tun"
@@ -43,26 +42,29 @@ type Health struct {
 	Clashes []Clash
 	// Firewalled says that the host's firewall drops even the answers to what its programs send over the mesh.
 	Firewalled bool
+	// Deaf says that it drops TCP's answers too, and that no peer's connection has got through since.
+	Deaf bool
 }
 
 // A Device is a tunnel.Device that is a network interface.
 type Device struct {
 	config config
-	owner  *nftables.Conn
+	owner  *owner
 	// tun is replaced if the interface is deleted.
 	tun    atomic.Pointer[tunnel.Device]
 	health atomic.Pointer[Health]
 	// mirrored counts the answers to test datagrams.
-	mirrored   atomic.Uint64
-	firewalled atomic.Bool
-	handovers  handovers
+	mirrored         atomic.Uint64
+	firewalled, deaf atomic.Bool
+	handovers        handovers
 	// stopKeeping undoes Keep.
 	stopKeeping func()
 
 	mu      sync.Mutex // held by reconcile
 	index   int
 	address netip.Addr
-	send    func(packets [][]byte)
+	// send takes the host's packets, and sendUnseen the package's own.
+	send, sendUnseen func(packets [][]byte)
 	// guests is what findGuests last told the fence.
 	guests       []guestRange
 	lookedInside bool
@@ -95,14 +97,13 @@ func (d *Device) current() tunnel.Device { return *d.tun.Load() }
 func (d *Device) Start(send func(packets [][]byte)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.send = d.resetting(d.mirroring(send))
+	d.send, d.sendUnseen = d.resetting(d.mirroring(send)), send
 	d.current().Start(d.send)
 }
 
 // Write implements tunnel.Device.
 func (d *Device) Write(buffers [][]byte, offset int) (int, error) {
-	d.handovers.watch(buffers, offset)
-	return d.current().Write(buffers, offset)
+	return d.current().Write(d.handovers.watch(buffers, offset), offset)
 }
 
 // deliver writes a packet of the package's own, and reports whether it could.
@@ -125,7 +126,7 @@ func (d *Device) SetAddress(address netip.Addr) error {
 // Health never waits.
 func (d *Device) Health() Health {
 	health := *d.health.Load()
-	health.Firewalled = d.firewalled.Load()
+	health.Firewalled, health.Deaf = d.firewalled.Load(), d.deaf.Load()
 	return health
 }
 
@@ -174,7 +175,7 @@ func (d *Device) reconcile() error {
 	defer d.mu.Unlock()
 	d.guests, d.lookedInside = findGuests()
 	fence := d.config.chains(d.address, d.guests...)
-	err := keepTable(d.owner, ownedTable, fence)
+	err := d.owner.keep(fence)
 	if err == nil { // the interface gets no address without the fence
 		err = d.keepInterface()
 	}
@@ -246,5 +247,6 @@ func (d *Device) keepAddress(link netlink.Link) error {
 	if slices.ContainsFunc(held, wanted.Equal) {
 		return nil
 	}
+	d.handovers.masqueradeAgain(d.address)
 	return netlink.AddrReplace(link, &wanted)
 }

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/binaryutil"
@@ -172,9 +173,31 @@ func keepTable(writer *nftables.Conn, table *nftables.Table, chains []chain) err
 	return nil
 }
 
-// ownTable makes ownedTable, and returns the only connection that can change it.
-func ownTable() (*nftables.Conn, error) {
-	owner, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *nl.Conn) error {
+// An owner is the only connection that can change ownedTable.
+type owner struct {
+	*nftables.Conn
+	socket *nl.Conn
+}
+
+// keep never waits for long, and leaves no answers behind a failure, which the next write would take for its own.
+func (o *owner) keep(chains []chain) error {
+	const patience, quiet = 5 * time.Second, 50 * time.Millisecond
+	_ = o.socket.SetDeadline(time.Now().Add(patience)) // it fails only if closed
+	err := keepTable(o.Conn, ownedTable, chains)
+	for unread := err != nil; unread; {
+		_ = o.socket.SetDeadline(time.Now().Add(quiet))
+		_, failed := o.socket.Receive()
+		_, fromKernel := errors.AsType[unix.Errno](failed)
+		unread = failed == nil || fromKernel && !errors.Is(failed, unix.EBADF)
+	}
+	return err
+}
+
+// ownTable makes ownedTable.
+func ownTable() (o *owner, err error) {
+	o = new(owner)
+	o.Conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *nl.Conn) error {
+		o.socket = socket
 		err := errors.Join(makeRoom(socket), addOwnedTable(socket))
 		if err != nil {
 			socket.Close()
@@ -186,7 +209,7 @@ func ownTable() (*nftables.Conn, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("a TUN device takes Linux 5.12 with nftables: %w", err)
 	}
-	return owner, nil
+	return o, nil
 }
 
 // addOwnedTable is needed because package nftables cannot set a table's flags.

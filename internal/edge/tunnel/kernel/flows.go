@@ -3,6 +3,7 @@ package kernel
 import (
 	"container/list"
 	"encoding/binary"
+	"iter"
 	"net/netip"
 	"os"
 	"slices"
@@ -26,15 +27,18 @@ const (
 	open
 	sentFIN
 	gotFIN
+	wasOpen
+	// ended marks a UDP flow that began before a cut.
+	ended
 )
 
 // Beyond these numbers the flow that has been quiet for longest is forgotten. So open ones give way only to each other.
 const mostOpen, mostBrief = 1 << 18, 1 << 16
 
-// A flowTable holds the addresses that were cut, and the flows that have begun with them since. Its file has a record for each.
+// A flowTable holds the addresses that were cut, and the flows that have begun with any address since its last cut. Its file has a record for each.
 // Failures to write are ignored: at the next start a lost flow is reset, and a lost address is open to every flow.
 type flowTable struct {
-	wasCut map[netip.Prefix]bool
+	wasCut cutSet
 	places map[flow]*list.Element
 	// opened and brief hold *entry, the quietest first.
 	opened, brief list.List
@@ -49,7 +53,18 @@ type entry struct {
 	flow
 	stage  stage
 	record int64
+	origin origin
+	// last is of the last segment that a TCP flow sent. It is stored only with a change of stage, and is fresh once this run has seen one.
+	last  position
+	fresh bool
+	// count is a UDP flow's.
+	count count
 }
+
+// A position is the numbers of a TCP segment.
+type position struct{ Number, Acknowledged uint32 }
+
+func positionOf(tcp header.TCP) position { return position{tcp.SequenceNumber(), tcp.AckNumber()} }
 
 // A record is a flow if it has a Stage, a range that was cut if it has Bits, and else free.
 type record struct {
@@ -57,13 +72,15 @@ type record struct {
 	Port, PeerPort uint16
 	Stage          stage
 	Bits           uint8
-	_              [6]byte
+	Origin         origin
+	Last           position
+	_              [2]byte
 }
 
-const recordSize = 16
+const recordSize = 32
 
 func (t *flowTable) load(path string) {
-	*t = flowTable{path: path, wasCut: map[netip.Prefix]bool{}, places: map[flow]*list.Element{}}
+	*t = flowTable{path: path, wasCut: cutSet{}, places: map[flow]*list.Element{}}
 	data, _ := os.ReadFile(path) // there is none before the first cut
 	for encoded := range slices.Chunk(data, recordSize) {
 		var r record
@@ -73,7 +90,7 @@ func (t *flowTable) load(path string) {
 		case r.Bits != 0:
 			t.wasCut[netip.PrefixFrom(address, int(r.Bits))] = true
 		case r.Stage != 0 && t.places[f] == nil:
-			t.places[f] = t.queue(r.Stage).PushBack(&entry{f, r.Stage, t.records})
+			t.places[f] = t.queue(r.Stage).PushBack(&entry{flow: f, stage: r.Stage, record: t.records, origin: r.Origin, last: r.Last})
 		default:
 			t.free = append(t.free, t.records)
 		}
@@ -103,21 +120,31 @@ func (t *flowTable) freeRecord() (at int64) {
 	return t.records - 1
 }
 
-// cut takes single addresses, and any wider range for the whole mesh.
-func (t *flowTable) cut(gone []netip.Prefix) {
-	now := map[netip.Prefix]bool{}
-	for _, p := range gone {
-		if !p.IsSingleIP() {
-			p = trust.MeshPrefix
-		}
-		if now[p] = true; !t.wasCut[p] {
-			t.wasCut[p] = true
-			t.write(t.freeRecord(), record{Address: p.Addr().As4(), Bits: uint8(p.Bits())})
-		}
+// A cutSet holds single addresses, or the whole mesh.
+type cutSet map[netip.Prefix]bool
+
+func (s cutSet) has(address netip.Addr) bool {
+	return s[netip.PrefixFrom(address, 32)] || s[trust.MeshPrefix]
+}
+
+func (t *flowTable) markCut(p netip.Prefix) {
+	if !t.wasCut[p] {
+		t.wasCut[p] = true
+		t.write(t.freeRecord(), record{Address: p.Addr().As4(), Bits: uint8(p.Bits())})
 	}
-	for f, place := range t.places {
-		if now[trust.MeshPrefix] || now[netip.PrefixFrom(f.peer.Addr(), 32)] {
-			t.forget(place)
+}
+
+func (t *flowTable) entry(f flow) *entry {
+	if place := t.places[f]; place != nil {
+		return place.Value.(*entry)
+	}
+	return nil
+}
+
+func (t *flowTable) open() iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for place := t.opened.Front(); place != nil && yield(place.Value.(*entry)); {
+			place = place.Next()
 		}
 	}
 }
@@ -138,41 +165,65 @@ func (t *flowTable) forget(place *list.Element) {
 }
 
 // put places a flow at a stage.
-func (t *flowTable) put(f flow, s stage) {
-	e := &entry{flow: f, stage: s}
-	if place := t.places[f]; place == nil {
-		e.record = t.freeRecord()
-	} else if old := place.Value.(*entry); old.stage == s {
-		t.queue(s).MoveToBack(place)
-		return
-	} else {
-		e.record = old.record
-		t.queue(old.stage).Remove(place)
+func (t *flowTable) put(f flow, s stage) *entry {
+	place := t.places[f]
+	if place == nil {
+		return t.add(&entry{flow: f, stage: s, record: t.freeRecord()})
 	}
-	t.places[f] = t.queue(s).PushBack(e)
-	t.write(e.record, record{Address: f.peer.Addr().As4(), Port: f.port, PeerPort: f.peer.Port(), Stage: s})
+	e := place.Value.(*entry)
+	if e.stage == s {
+		t.queue(s).MoveToBack(place)
+		return e
+	}
+	t.queue(e.stage).Remove(place)
+	e.stage = s
+	return t.add(e)
+}
+
+func (t *flowTable) add(e *entry) *entry {
+	t.places[e.flow] = t.queue(e.stage).PushBack(e)
+	t.write(e.record, record{Address: e.peer.Addr().As4(), Port: e.port, PeerPort: e.peer.Port(), Stage: e.stage, Origin: e.origin, Last: e.last})
 	if t.opened.Len() > mostOpen {
 		t.forget(t.opened.Front())
 	} else if t.brief.Len() > mostBrief {
 		t.forget(t.brief.Front())
 	}
+	return e
 }
 
-func (t *flowTable) begin(f flow) { t.put(f, known) }
-
-// follow takes a segment other than a SYN, whose FIN would mean fin. It reports whether the flow is known.
-func (t *flowTable) follow(f flow, flags header.TCPFlags, fin stage) bool {
-	place := t.places[f]
-	if place == nil {
-		return false
+func (t *flowTable) begin(f flow, from origin, syn header.TCP) {
+	if place := t.places[f]; place != nil {
+		t.forget(place)
 	}
-	s := place.Value.(*entry).stage | open
+	t.add(&entry{flow: f, stage: known, record: t.freeRecord(), origin: from, last: positionOf(syn), fresh: true})
+}
+
+// find returns the entry of a segment's connection, or nil. Its numbers are as this end would send them. An older connection may have
+// the same ports as one that is over or was never answered, so for those the numbers must fit too.
+func (t *flowTable) find(f flow, at position) *entry {
+	const firstFlight, anyFlight = 1 << 16, 1 << 25
+	near := func(a, b uint32) bool { return a-b+anyFlight < 2*anyFlight }
+	switch e := t.entry(f); {
+	case e == nil || e.stage&open != 0:
+		return e
+	case e.stage&wasOpen == 0 && at.Number-e.last.Number < firstFlight:
+		return e
+	case e.stage&wasOpen != 0 && near(at.Number, e.last.Number) && near(at.Acknowledged, e.last.Acknowledged):
+		return e
+	}
+	return nil
+}
+
+// follow takes a segment other than a SYN, whose FIN would mean fin.
+func (t *flowTable) follow(e *entry, flags header.TCPFlags, fin stage) {
+	s := e.stage | open | wasOpen
 	if flags.Contains(header.TCPFlagFin) {
 		s |= fin
 	}
-	if flags.Contains(header.TCPFlagRst) || s&sentFIN != 0 && s&gotFIN != 0 {
+	if flags.Contains(header.TCPFlagRst) {
+		s = e.stage &^ open
+	} else if s&sentFIN != 0 && s&gotFIN != 0 {
 		s &^= open
 	}
-	t.put(f, s)
-	return true
+	t.put(e.flow, s)
 }

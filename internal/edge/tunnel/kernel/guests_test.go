@@ -10,6 +10,19 @@ import (
 	"github.com/vishvananda/netlink"
 )
 
+func reachedFrom(namespaces []int, cables map[cableEnd]string) []int {
+	for i := 0; i < len(namespaces); i++ {
+		for near, bridge := range cables {
+			for far, same := range cables {
+				if near.namespace == namespaces[i] && same == bridge && !slices.Contains(namespaces, far.namespace) {
+					namespaces = append(namespaces, far.namespace)
+				}
+			}
+		}
+	}
+	return namespaces
+}
+
 // Namespaces are cabled to bridges at random, and some have a card or cannot be read. A walk from those finds what the outside can reach.
 func TestTheFenceLetsInJustTheAddressesOfContainersToWhichNoOutsiderHasAWay(t *testing.T) {
 	for seed := range uint64(300) {
@@ -33,15 +46,7 @@ func TestTheFenceLetsInJustTheAddressesOfContainersToWhichNoOutsiderHasAWay(t *t
 				inside[id] = n
 			}
 		}
-		for i := 0; i < len(outside); i++ {
-			for near, bridge := range cables {
-				for far, same := range cables {
-					if near.namespace == outside[i] && same == bridge && !slices.Contains(outside, far.namespace) {
-						outside = append(outside, far.namespace)
-					}
-				}
-			}
-		}
+		outside = reachedFrom(outside, cables)
 		wanted, got := map[guestRange]bool{}, 0
 		for end, bridge := range cables {
 			if address := addressOf(end.namespace); !slices.Contains(outside, end.namespace) {

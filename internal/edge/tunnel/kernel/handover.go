@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -13,8 +14,14 @@ import (
 // handovers enforces one rule: once an address is cut, only the TCP connections that began since may send to it.
 // Older ones need not be found, as a container's cannot always be. What they send is answered with a reset.
 type handovers struct {
-	mu    sync.Mutex
-	flows flowTable
+	mu sync.Mutex
+	// flows is TCP's, and datagrams the guests' UDP.
+	flows, datagrams flowTable
+	// refused is the last datagram that was, for the sake of its fragments.
+	refused datagramID
+	tracker tracker
+	// calls counts the peers' connections that programs have answered.
+	calls uint64
 }
 
 // Recall keeps the record of cut addresses in a file, and takes up what an earlier run left there.
@@ -22,19 +29,42 @@ type handovers struct {
 func (d *Device) Recall(path string) {
 	d.handovers.mu.Lock()
 	defer d.handovers.mu.Unlock()
-	d.handovers.flows.load(path)
+	if d.handovers.flows.load(path); path != "" {
+		path += "-udp"
+	}
+	d.handovers.datagrams.load(path)
 }
 
+// cut takes single addresses, and any wider range for the whole mesh.
 func (h *handovers) cut(gone ...netip.Prefix) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.flows.cut(gone)
+	now := cutSet{}
+	for _, p := range gone {
+		if !p.IsSingleIP() {
+			p = trust.MeshPrefix
+		}
+		now[p] = true
+		h.flows.markCut(p)
+	}
+	for f, place := range h.flows.places {
+		if now.has(f.peer.Addr()) {
+			h.flows.forget(place)
+		}
+	}
+	for f := range h.datagrams.places {
+		if now.has(f.peer.Addr()) {
+			h.datagrams.put(f, known|open|ended)
+		}
+	}
 }
 
 func (h *handovers) close() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.flows.close()
+	h.datagrams.close()
+	h.tracker.close()
 }
 
 // tcpOf returns nil unless a packet has a TCP header.
@@ -47,43 +77,103 @@ func tcpOf(packet []byte) (tcp header.TCP, from, to netip.AddrPort) {
 	return tcp, netip.AddrPortFrom(ipOf(ip.SourceAddressSlice()), tcp.SourcePort()), netip.AddrPortFrom(ipOf(ip.DestinationAddressSlice()), tcp.DestinationPort())
 }
 
+// isForwarded reports whether the host has routed a packet for a guest, which costs it a hop.
+func isForwarded(ip header.IPv4) bool { return ip.IsValid(len(ip)) && ip.TTL() != ownHops }
+
 // sift returns the packets that may leave, and the resets for the others.
 func (h *handovers) sift(packets [][]byte) (passed, resets [][]byte) {
+	now := time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.flows.wasCut) == 0 {
-		return packets, nil
-	}
-	return slices.DeleteFunc(packets, func(packet []byte) bool {
-		tcp, own, peer := tcpOf(packet)
-		if tcp == nil || !h.flows.wasCut[netip.PrefixFrom(peer.Addr(), 32)] && !h.flows.wasCut[trust.MeshPrefix] {
-			return false
+	return slices.DeleteFunc(packets, func(packet []byte) (refused bool) {
+		var reset []byte
+		if tcp, own, peer := tcpOf(packet); tcp != nil {
+			refused, reset = h.siftSegment(tcp, own, peer, isForwarded(packet))
+		} else if isForwarded(packet) {
+			refused, reset = h.siftDatagram(packet, now)
 		}
-		f := flow{own.Port(), peer}
-		if tcp.Flags().Contains(header.TCPFlagSyn) { // only this end's, since the peer's would prove nothing
-			h.flows.begin(f)
-			return false
+		if reset != nil {
+			resets = append(resets, reset)
 		}
-		if h.flows.follow(f, tcp.Flags(), sentFIN) || tcp.Flags().Contains(header.TCPFlagRst) {
-			return false
-		}
-		resets = append(resets, segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0))
-		return true
+		return refused
 	}), resets
 }
 
-// watch learns from what arrives which connections are open.
-func (h *handovers) watch(buffers [][]byte, offset int) {
+func (h *handovers) siftSegment(tcp header.TCP, own, peer netip.AddrPort, forwarded bool) (refused bool, reset []byte) {
+	f, flags := flow{own.Port(), peer}, tcp.Flags()
+	if flags.Contains(header.TCPFlagSyn) { // only this end's, since the peer's would prove nothing
+		var from origin
+		if flags.Contains(header.TCPFlagAck) {
+			h.calls++
+		} else if forwarded {
+			from = h.tracker.origin(originOf(own, peer))
+		}
+		h.flows.begin(f, from, tcp)
+	} else if e := h.flows.find(f, positionOf(tcp)); e != nil {
+		if flags.Contains(header.TCPFlagAck) {
+			e.last, e.fresh = positionOf(tcp), true
+		}
+		h.flows.follow(e, flags, sentFIN)
+	} else if h.isStale(f, tcp) {
+		return true, segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0)
+	}
+	return false, nil
+}
+
+func (h *handovers) isStale(f flow, tcp header.TCP) bool {
+	return h.flows.wasCut.has(f.peer.Addr()) && !tcp.Flags().Intersects(header.TCPFlagSyn|header.TCPFlagRst) && h.flows.find(f, positionOf(tcp)) == nil
+}
+
+func (h *handovers) callsAnswered() uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.flows.places) == 0 {
-		return
-	}
+	return h.calls
+}
+
+// Doubt tells that an address may have had another holder before the record began. Only the connections that are on record may send to it.
+func (d *Device) Doubt(address netip.Addr) {
+	d.handovers.mu.Lock()
+	defer d.handovers.mu.Unlock()
+	d.handovers.flows.markCut(netip.PrefixFrom(address, 32))
+}
+
+// Stale reports whether a packet that passed earlier may no longer leave. It does not wait for the Tunnel.
+func (d *Device) Stale(packet []byte) bool {
+	d.handovers.mu.Lock()
+	defer d.handovers.mu.Unlock()
+	tcp, own, peer := tcpOf(packet)
+	return tcp != nil && d.handovers.isStale(flow{own.Port(), peer}, tcp)
+}
+
+// watch learns from what arrives which connections are open. It returns what may be delivered, and leaves buffers as it is.
+func (h *handovers) watch(buffers [][]byte, offset int) [][]byte {
+	now := time.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	for _, buffer := range buffers {
 		if tcp, peer, own := tcpOf(buffer[offset:]); tcp != nil && !tcp.Flags().Contains(header.TCPFlagSyn) {
-			h.flows.follow(flow{own.Port(), peer}, tcp.Flags(), gotFIN)
+			if e := h.flows.find(flow{own.Port(), peer}, position{tcp.AckNumber(), tcp.SequenceNumber()}); e != nil {
+				h.flows.follow(e, tcp.Flags(), gotFIN)
+			}
 		}
 	}
+	refused := func(buffer []byte) bool { return h.isForEnded(buffer[offset:], now) }
+	if len(h.datagrams.places) > 0 && slices.ContainsFunc(buffers, refused) {
+		return slices.DeleteFunc(slices.Clone(buffers), refused)
+	}
+	return buffers
+}
+
+// keepAlives returns one for each connection that may still receive from some sorted addresses, and whose numbers are known.
+func (h *handovers) keepAlives(own netip.Addr, addresses []netip.Addr) (segments [][]byte) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for e := range h.flows.open() {
+		if _, found := slices.BinarySearchFunc(addresses, e.peer.Addr(), netip.Addr.Compare); found && e.fresh && e.stage&gotFIN == 0 {
+			segments = append(segments, segment(netip.AddrPortFrom(own, e.port), e.peer, header.TCPFlagAck, e.last.Number-1, e.last.Acknowledged))
+		}
+	}
+	return segments
 }
 
 // resetting passes on all but what older connections send to an address that was cut.

@@ -24,6 +24,9 @@ func readNamespaces(cables map[cableEnd]string) map[int]namespace {
 	defer socket.Close()
 	inside := map[int]namespace{}
 	for end := range cables {
+		if _, done := inside[end.namespace]; done {
+			continue
+		}
 		if n, err := readNamespace(socket, end.namespace); err == nil {
 			inside[end.namespace] = n
 		}

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"time"
@@ -17,9 +18,15 @@ const testEvery, testPatience, testTries = 10 * time.Second, time.Second, 3
 
 var mirror = netip.AddrPortFrom(trust.MeshPrefix.Addr(), 7)
 
-// mirroring answers the datagrams for mirror, and passes on the rest.
+// mirroring answers the datagrams for mirror, refuses its connections, and passes on the rest.
 func (d *Device) mirroring(send func(packets [][]byte)) func(packets [][]byte) {
 	return func(packets [][]byte) {
+		if tcp, own, peer := tcpOf(packets[0]); len(packets) == 1 && peer == mirror {
+			if tcp.Flags().Contains(header.TCPFlagSyn) && d.deliver(segment(peer, own, header.TCPFlagRst|header.TCPFlagAck, 0, tcp.SequenceNumber()+1)) {
+				d.mirrored.Add(1)
+			}
+			return
+		}
 		ip := header.IPv4(packets[0])
 		if len(packets) > 1 || !ip.IsValid(len(ip)) || ipOf(ip.DestinationAddressSlice()) != mirror.Addr() ||
 			ip.TransportProtocol() != header.UDPProtocolNumber || len(ip.Payload()) < header.UDPMinimumSize {
@@ -58,13 +65,31 @@ func (d *Device) answersDropped() bool {
 	return d.mirrored.Load()-before >= testTries
 }
 
+// refusalsDropped is the same for TCP, whose answers a firewall can let in without tracking connections.
+func (d *Device) refusalsDropped() bool {
+	before := d.mirrored.Load()
+	conn, err := net.DialTimeout("tcp4", mirror.String(), testTries*testPatience)
+	if err == nil {
+		conn.Close()
+	}
+	failure, _ := errors.AsType[net.Error](err)
+	return failure != nil && failure.Timeout() && d.mirrored.Load() > before
+}
+
 func (d *Device) testUntil(ctx context.Context) {
+	var calls uint64 // as of the first of the tests that have failed in a row
 	for !d.config.excludes(mirror.Addr()) {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(testEvery):
-			d.firewalled.Store(d.ownAddress().IsValid() && d.answersDropped())
+			dropped := d.ownAddress().IsValid() && d.answersDropped()
+			deaf := dropped && d.refusalsDropped()
+			if !d.firewalled.Load() {
+				calls = d.handovers.callsAnswered()
+			}
+			d.deaf.Store(deaf && calls == d.handovers.callsAnswered())
+			d.firewalled.Store(dropped)
 		}
 	}
 }

@@ -1,0 +1,39 @@
+package kernel
+
+import (
+	"net/netip"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAFenceForAnyNumberOfContainersIsWrittenAndAFailedWriteSpoilsNoLaterOne(t *testing.T) {
+	runtime.LockOSThread() // for good, so the thread ends with the test
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		t.Skip("network namespaces need root")
+	}
+	o, err := ownTable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = o.CloseLasting() })
+	var crowd namespace
+	for n := range 1000 {
+		crowd.addresses = append(crowd.addresses, netip.AddrFrom4([4]byte{172, 17, byte(n / 100), byte(n % 100 * 2)}))
+	}
+	guests := guestsBehind(map[cableEnd]string{{}: "guests"}, map[int]namespace{0: crowd})
+	for round := range byte(6) {
+		// The least room is what a host's default limit leaves without privilege.
+		room := []int{212992, 1 << 10}[round%2]
+		if err := o.socket.SetReadBuffer(room); err != nil {
+			t.Fatal(err)
+		}
+		fence := config{name: "mesh0"}.chains(netip.AddrFrom4([4]byte{100, 64, 0, 1 + round}), guests...)
+		if err := o.keep(fence); round%2 == 0 && (err != nil || !isWhole(ownedTable, fence)) {
+			t.Fatalf("round %d: the fence is not whole: %v", round, err)
+		} else if round%2 == 1 && err == nil {
+			t.Fatalf("round %d: the answers did not overflow", round)
+		}
+	}
+}
