@@ -107,6 +107,9 @@ func TestAStreamThatHasSlowedStillCountsAsAConnection(t *testing.T) {
 	a, b, _ := newWaiting(t, idleAfter, false)
 	tunneltest.Contact(a.End, b.End)
 	for i := range 23 {
+		if i == 20 { // which ends the row, as the agent's own ping would
+			a.send(b, "answer")
+		}
 		if i >= 20 {
 			time.Sleep(idleAfter / 2)
 		}

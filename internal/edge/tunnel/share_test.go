@@ -109,6 +109,31 @@ func TestAPacketArrivesWholeIfAllItsPiecesDoWhateverWasLostBefore(t *testing.T) 
 	}
 }
 
+func TestPiecesLeftOfAnEarlierPacketWithTheSameNumberSpoilNoLaterOne(t *testing.T) {
+	from, to := netip.MustParseAddr("100.64.0.1"), netip.MustParseAddr("100.64.0.2")
+	split := func(fill byte, number uint16) [][]byte {
+		ip := udpPacket(from, to, bytes.Repeat([]byte{fill}, 2000))
+		ip.SetFlagsFragmentOffset(0, 0)
+		ip.SetID(number)
+		return tunnel.Narrow([][]byte{ip})
+	}
+	// The piece that is left either overlaps the first to come, or is long past.
+	for left, between := range []int{0, 200} {
+		var joiner tunnel.Joiner
+		joiner.Add(split('a', 7)[left])
+		for n := range uint16(between) {
+			for _, piece := range split('b', 100+n) {
+				joiner.Add(piece)
+			}
+		}
+		later := split('c', 7)
+		early, whole := joiner.Add(later[0]), joiner.Add(later[1])
+		if early != nil || len(whole) < 2000 || bytes.Count(whole[28:], []byte{'c'}) != 2000 {
+			t.Errorf("with piece %d left, the packets have %d and %d bytes", left, len(early), len(whole))
+		}
+	}
+}
+
 func TestNoPacketPassesOnAContactFromBeforeASuspension(t *testing.T) {
 	t.Parallel()
 	a, b := connected(t)
