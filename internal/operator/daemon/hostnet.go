@@ -80,7 +80,8 @@ func (m *machine) ownTroubles() []control.Trouble {
 		return troubles
 	}
 	troubles = append(troubles, m.plan.replicaClashes(state.Authority().Coordinators)...)
-	troubles = append(troubles, m.plan.resolverClashes(m.mesh.resolvers.list(), state.Summary.Slots)...)
+	troubles = append(troubles, m.plan.resolverClashes(m.mesh.resolvers.list(hostResolvers), state.Summary.Slots)...)
+	troubles = append(troubles, m.plan.dhcpClashes(append([]netip.Addr{health.DHCPServer}, m.mesh.dhcpServers.list(hostDHCPServers)...))...)
 	if flaw := m.plan.flawOf(own.Address.Addr(), state.Authority().Coordinators); flaw != "" {
 		troubles = append(troubles, control.Trouble{Check: checkAddress, Serious: true,
 			Detail: fmt.Sprintf("other machines cannot call this one at %s, which %s", own.Address, flaw),
@@ -125,7 +126,7 @@ func (p *meshPlan) clashesAhead() []control.Trouble {
 		return nil
 	}
 	clashes, _ := kernel.Clashes(p.tun, p.exclude...) // if routes cannot be read, opening the device says so
-	return append(describeClashes(clashes), p.resolverClashes(hostResolvers(), likelySlots)...)
+	return slices.Concat(describeClashes(clashes), p.resolverClashes(hostResolvers(), likelySlots), p.dhcpClashes(hostDHCPServers()))
 }
 
 // replicaClashes lists the replicas whose addresses a TUN device takes for mesh addresses.

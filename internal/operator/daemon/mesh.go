@@ -87,10 +87,10 @@ type mesh struct {
 	device   *kernel.Device
 	wgStatus io.Closer
 	// relays is nil with a TUN device.
-	relays    *relays
-	resolvers resolvers
-	met       metFile
-	sincePath string
+	relays                 *relays
+	resolvers, dhcpServers addressCache
+	met                    metFile
+	sincePath              string
 }
 
 func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
@@ -105,7 +105,8 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 		return nil, fmt.Errorf("WireGuard: %w", err)
 	}
 	m := &mesh{Tunnel: t, met: metFile{path: runPath(d.Dir, "met")}, sincePath: runPath(d.Dir, "since")}
-	m.resolvers.list()
+	m.resolvers.list(hostResolvers)
+	m.dhcpServers.list(hostDHCPServers)
 	if m.device, _ = device.(*kernel.Device); m.device != nil {
 		if err := m.device.Keep(log); err != nil {
 			t.Close()

@@ -29,18 +29,18 @@ func hostResolvers() (found []netip.Addr) {
 	return slices.Compact(found)
 }
 
-// resolvers serves the agent's loop, which must not wait for a disk.
-type resolvers struct {
+// An addressCache serves the agent's loop, which must not wait for a disk.
+type addressCache struct {
 	latest  atomic.Pointer[[]netip.Addr]
 	reading atomic.Bool
 }
 
 // list returns what was last read, and has the files read again.
-func (r *resolvers) list() []netip.Addr {
+func (r *addressCache) list(read func() []netip.Addr) []netip.Addr {
 	if r.reading.CompareAndSwap(false, true) {
 		go func() {
 			defer r.reading.Store(false)
-			r.latest.Store(new(hostResolvers()))
+			r.latest.Store(new(read()))
 		}()
 	}
 	return *cmp.Or(r.latest.Load(), new([]netip.Addr))

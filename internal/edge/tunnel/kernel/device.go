@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -44,6 +45,8 @@ type Health struct {
 	Firewalled bool
 	// Deaf says that it drops TCP's answers too, and that no peer's connection has got through since.
 	Deaf bool
+	// DHCPServer is set if the host has lately tried to renew a lease at a mesh address.
+	DHCPServer netip.Addr
 }
 
 // A Device is a tunnel.Device that is a network interface.
@@ -57,6 +60,7 @@ type Device struct {
 	mirrored         atomic.Uint64
 	firewalled, deaf atomic.Bool
 	handovers        handovers
+	renewal          atomic.Pointer[renewal]
 	// stopKeeping undoes Keep.
 	stopKeeping func()
 
@@ -127,6 +131,9 @@ func (d *Device) SetAddress(address netip.Addr) error {
 func (d *Device) Health() Health {
 	health := *d.health.Load()
 	health.Firewalled, health.Deaf = d.firewalled.Load(), d.deaf.Load()
+	if last := d.renewal.Load(); last != nil && time.Since(last.at) < renewalMatters {
+		health.DHCPServer = last.server
+	}
 	return health
 }
 

@@ -179,6 +179,9 @@ func (h *handovers) keepAlives(own netip.Addr, addresses []netip.Addr) (segments
 // resetting passes on all but what older connections send to an address that was cut.
 func (d *Device) resetting(send func(packets [][]byte)) func(packets [][]byte) {
 	return func(packets [][]byte) {
+		if asked := renewalIn(packets[0]); asked != nil {
+			d.renewal.Store(asked)
+		}
 		packets, resets := d.handovers.sift(packets)
 		for _, reset := range resets {
 			d.deliver(reset)

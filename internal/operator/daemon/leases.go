@@ -1,0 +1,49 @@
+package daemon
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+)
+
+// These hold the current leases of systemd-networkd and of NetworkManager. Other clients show by their renewals.
+var leaseFiles = []string{"/run/systemd/netif/leases/*", "/run/NetworkManager/devices/*"}
+
+// hostDHCPServers returns those that lie in the mesh's range.
+func hostDHCPServers() (found []netip.Addr) {
+	for _, pattern := range leaseFiles {
+		paths, _ := filepath.Glob(pattern) // the patterns are well formed
+		for _, path := range paths {
+			text, _ := os.ReadFile(path) // it may just have gone
+			found = append(found, dhcpServersIn(string(text))...)
+		}
+	}
+	return found
+}
+
+func dhcpServersIn(text string) (found []netip.Addr) {
+	for line := range strings.Lines(text) {
+		key, value, _ := strings.Cut(strings.TrimSpace(line), "=")
+		if ip, _ := netip.ParseAddr(value); trust.MeshPrefix.Contains(ip) && (key == "SERVER_ADDRESS" || strings.HasSuffix(key, "dhcp_server_identifier")) {
+			found = append(found, ip)
+		}
+	}
+	return found
+}
+
+// dhcpClashes lists the DHCP servers that a TUN device cuts off.
+func (p *meshPlan) dhcpClashes(servers []netip.Addr) (troubles []control.Trouble) {
+	for _, ip := range slices.Compact(slices.SortedFunc(slices.Values(servers), netip.Addr.Compare)) {
+		if p.tun != "" && p.takes(ip) {
+			troubles = append(troubles, control.Trouble{Check: checkRange, Next: fmt.Sprintf("pass --exclude %s/32", ip), Detail: fmt.Sprintf(
+				"the DHCP server at %s lies in the mesh's range, %s, so this host cannot renew its lease there", ip, trust.MeshPrefix)})
+		}
+	}
+	return troubles
+}
