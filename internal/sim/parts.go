@@ -7,7 +7,7 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// An answer is one that a node is being sent in parts, on any number of links.
+// An answer is one that a node is being sent in parts.
 type answer struct {
 	from   *Node
 	number uint32
@@ -28,9 +28,16 @@ func (l *link) intercept(message wire.Message) []wire.Message {
 	key := answer{from, part.Answer}
 	if l.process.answers[key] == nil {
 		l.process.answers[key] = new(wire.Assembly)
+		l.process.partial = slices.Insert(l.process.partial, 0, l.process.answers[key])
 	}
 	gathered := l.process.answers[key]
-	if !gathered.Add(part) || gathered.Missing > 0 {
+	added := gathered.Add(part, nil)
+	for _, other := range l.process.partial {
+		if start := int(part.First) * wire.SliceBytes; !added && len(other.Bytes) >= start { // it goes on where another source stopped
+			added = gathered.Add(part, other.Bytes[:start])
+		}
+	}
+	if !added || gathered.Missing() > 0 {
 		return []wire.Message{message}
 	}
 	var passed []wire.Message
@@ -47,5 +54,6 @@ func (l *link) intercept(message wire.Message) []wire.Message {
 		return passed
 	}
 	delete(l.process.answers, key)
+	l.process.partial = slices.DeleteFunc(l.process.partial, func(other *wire.Assembly) bool { return other == gathered })
 	return []wire.Message{message}
 }

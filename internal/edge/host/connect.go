@@ -190,7 +190,7 @@ func (t *transport) handshake(want trust.PublicKey) error {
 		return ErrCrowded
 	}
 	t.reader = &reader{link: l, socket: conn, stream: byteReader{Reader: stream}, timed: true}
-	l.open(stream, peer, sockets.AddrPort(conn.LocalAddr()), sockets.AddrPort(conn.RemoteAddr()))
+	l.open(stream, peer, sockets.AddrPort(conn.LocalAddr()), sockets.AddrPort(conn.RemoteAddr()), time.Since(t.spokeAt))
 	go t.reader.run()
 	return nil
 }

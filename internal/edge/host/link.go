@@ -33,6 +33,7 @@ type link struct {
 	handler       node.Handler // nil when the node must hear nothing
 	peer          trust.PublicKey
 	local, remote netip.AddrPort
+	roundTrip     time.Duration
 	// Until newUntil, or while any are there, its left-over events wait in early. See waitingRooms.
 	newUntil time.Duration
 	early    []event
@@ -60,9 +61,10 @@ func (l *link) Peer() trust.PublicKey  { return l.peer }
 func (l *link) Local() netip.AddrPort  { return l.local }
 func (l *link) Remote() netip.AddrPort { return l.remote }
 
-func (l *link) Arriving() bool         { return l.arriving.Load() }
-func (l *link) Silence() time.Duration { return l.host.Uptime() - time.Duration(l.stirred.Load()) }
-func (l *link) stir()                  { l.stirred.Store(int64(l.host.Uptime())) }
+func (l *link) RoundTrip() time.Duration { return l.roundTrip }
+func (l *link) Arriving() bool           { return l.arriving.Load() }
+func (l *link) Silence() time.Duration   { return l.host.Uptime() - time.Duration(l.stirred.Load()) }
+func (l *link) stir()                    { l.stirred.Store(int64(l.host.Uptime())) }
 
 // stranger reports whether a link is neither dialled nor a favourite's.
 func (l *link) stranger() bool { return l.accepted && !l.favoured }
@@ -80,7 +82,7 @@ func (l *link) Backlog() int {
 }
 
 // open tells the node of a finished handshake, and sends what it has queued.
-func (l *link) open(stream *tls.Conn, peer trust.PublicKey, local, remote netip.AddrPort) {
+func (l *link) open(stream *tls.Conn, peer trust.PublicKey, local, remote netip.AddrPort, roundTrip time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.cause != nil {
@@ -95,7 +97,7 @@ func (l *link) open(stream *tls.Conn, peer trust.PublicKey, local, remote netip.
 		h.lobby.ahead++
 	}
 	h.enqueueLocked(event{call: func() { // under l.mu, so that it comes before Closed
-		l.peer, l.local, l.remote = peer, local, remote
+		l.peer, l.local, l.remote, l.roundTrip = peer, local, remote, roundTrip
 		if l.accepted {
 			l.handler = h.acceptor
 		}

@@ -24,6 +24,8 @@ type transport struct {
 	hasTurn, queued bool
 	// latest is when the handshake must be over, however much of it keeps arriving.
 	latest time.Time
+	// spokeAt is when its first flight was sent, a round trip before the handshake ends.
+	spokeAt time.Time
 	// toGather is how many records are about to be written. They go to the socket together.
 	toGather atomic.Int32
 	gathered *bytes.Buffer
@@ -88,6 +90,9 @@ func (t *transport) Write(record []byte) (int, error) {
 }
 
 func (t *transport) send(p []byte) (int, error) {
+	if t.spokeAt.IsZero() {
+		t.spokeAt = time.Now()
+	}
 	n, err := t.Conn.Write(p)
 	t.host.sent.Add(uint64(n))
 	return n, err

@@ -35,6 +35,8 @@ type coming struct {
 	heldSince, luck time.Duration
 	// share is drawn evenly from 0 to 1 at that time.
 	share float64
+	// precedence is that of the download which it last told of. An older program's never gives way, and has 0.
+	precedence uint32
 	// rumours counts those in which it has a part.
 	rumours int
 }
@@ -82,6 +84,9 @@ func (st *station) crossed(p *peer, m *wire.Pull) bool {
 }
 
 func (pl *puller) onComing(p *peer, m *wire.Coming) {
+	if m.Height > pl.State().Height() && !pl.heedsWord() {
+		return
+	}
 	// Outside the tree the wait starts afresh only if the tree has brought something since.
 	if own := pl.State().Height(); p.inTree() || own > p.announcedOver || p.announced == 0 {
 		p.announcedAt, p.announcedOver = pl.env.Uptime(), own
@@ -93,12 +98,8 @@ func (pl *puller) onComing(p *peer, m *wire.Coming) {
 	if p.announced, p.announcedBytes = m.Height, m.Bytes; m.Height <= pl.State().Height() {
 		return
 	}
-	if own := pl.State().Height(); pl.wordSince == 0 || pl.wordOver != own {
-		pl.wordSince, pl.wordOver = pl.env.Uptime(), own
-	}
 	if m.Bytes == 0 && pl.inDepot(p) {
-		pl.toldOf, pl.toldAt = m.Height, pl.env.Uptime()
-		pl.tellDepot(m.Height, p)
+		pl.noteWord(p, m.Height)
 	} else if p.follow != 0 {
 		pl.reportSoon()
 	}
@@ -132,21 +133,6 @@ func (pl *puller) reportDownload() {
 	}
 }
 
-// tellDepot passes word of a download up and down the tree. A newcomer's first roster is nothing for the others to wait for.
-func (pl *puller) tellDepot(height uint64, from *peer) {
-	now := pl.env.Uptime()
-	if now < pl.tellAt || pl.isServer() || pl.State().Height() == 0 {
-		return
-	}
-	pl.tellAt = now + comingEvery/2
-	frame := wire.Encode(&wire.Coming{Height: height})
-	for _, p := range pl.peers {
-		if p != from && pl.inDepot(p) {
-			pl.send(p, frame)
-		}
-	}
-}
-
 // progresses reports whether a frame is half here, and its bytes are still arriving.
 func progresses(link node.Link) bool { return link.Arriving() && link.Silence() < stalledAfter }
 
@@ -176,7 +162,7 @@ func (pl *puller) Supplied(patience time.Duration) bool {
 }
 
 // Downloading reports whether this machine, or by its word another of the depot, is fetching a newer head.
-func (pl *puller) Downloading() bool { return pl.supply() != supply{} || pl.toldLately() }
+func (pl *puller) Downloading() bool { return pl.supply() != supply{} || pl.toldWithin(downloadLimit) }
 
 // LeaveToDepot is for a newcomer in a crowd. For a while it asks no signer or replica for what its parent will have.
 func (st *station) LeaveToDepot() { st.depotUntil = st.env.Uptime() + downloadLimit }
@@ -186,14 +172,14 @@ func (st *station) deferred(p *peer) bool {
 }
 
 // A supply sums up a node's links for one pass over them.
-type supply struct{ expected, reported, downloading bool }
+type supply struct{ expected, reported, downloading, yielding bool }
 
 func (pl *puller) supply() supply {
 	if !slices.ContainsFunc(pl.peers, pl.supplies) {
-		return supply{}
+		return supply{yielding: pl.Yielding()}
 	}
 	pl.suppliedAt = pl.env.Uptime()
-	return supply{true, slices.ContainsFunc(pl.peers, pl.reports), slices.ContainsFunc(pl.peers, pl.downloads)}
+	return supply{true, slices.ContainsFunc(pl.peers, pl.reports), slices.ContainsFunc(pl.peers, pl.downloads), pl.Yielding()}
 }
 
 // held reports whether a peer that is ahead is passed over for a download. One whose bytes are arriving here holds it for
@@ -207,7 +193,9 @@ func (pl *puller) held(p *peer, s supply) bool {
 		p.heldSince, p.heldFor, p.luck, p.share = now, p.height, pl.drawLuck(), pl.env.Rand().Float64()
 	}
 	waited := now - p.heldSince
-	if p.hurried && p.question == nil && waited >= wordLimit { // traffic waits, and no proof is on its way
+	if s.yielding && pl.crosses(p) && !pl.isTop(p) {
+		return true
+	} else if p.hurried && p.question == nil && waited >= wordLimit { // traffic waits, and no proof is on its way
 		return false
 	} else if waited < downloadLimit-hedgeAfter && (s.downloading || pl.deferred(p)) {
 		return true
@@ -228,15 +216,9 @@ func (pl *puller) heldByWord(p *peer, s supply, waited time.Duration) bool {
 	// Many small blocks are as large as a few big ones, and nobody announces them.
 	many, announced := hasParent && p.height > own+waveBlocks/2, p.announced > own && p.announcedBytes > 0
 	if waited < wordLimit {
-		return waits || many && !shared || announced && (s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart) || p.patient && pl.toldLately()
+		return waits || many && !shared || announced && (s.expected || now < max(p.announcedAt, pl.suppliedAt)+p.headStart) || p.patient && pl.toldWithin(downloadLimit)
 	}
-	return pl.isOneOfMany(p) && pl.toldLately() && waited < wordLimit+pl.doubtSpread(p.share)
-}
-
-// toldLately reports whether the depot has said that it is fetching a head which this machine still lacks. Fresh word
-// may be missing because the stream has lost packets, or because the blocks are here and the relays are verifying them.
-func (pl *puller) toldLately() bool {
-	return pl.toldOf > pl.State().Height() && pl.env.Uptime()-pl.toldAt < downloadLimit
+	return pl.isOneOfMany(p) && pl.toldWithin(downloadLimit) && waited < wordLimit+pl.doubtSpread(p.share)
 }
 
 // isOneOfMany reports whether much of the depot may have such a source too. Any machine may have contacts and visitors,

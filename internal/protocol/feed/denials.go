@@ -21,6 +21,7 @@ type board struct {
 	*station
 	// hurry pulls what a link has.
 	hurry     func(node.Link)
+	yields    func(*peer) bool
 	changedAt time.Duration
 	rumours   map[trust.Hash]*rumour
 	announced map[trust.Hash]announced
@@ -172,7 +173,7 @@ func (b *board) putOff(p *peer, theirs wire.Mark) bool {
 			}
 		}
 	}
-	if !p.offered && theirs.Denials != b.denials.Digest() {
+	if !p.offered && theirs.Denials != b.denials.Digest() && (theirs.Height <= own || !b.yields(p)) {
 		b.offer(p)
 	}
 	return true

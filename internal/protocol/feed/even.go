@@ -113,7 +113,7 @@ func (b *board) evenOut(p *peer) {
 	if !p.contact || !p.marked || !p.introduced {
 		return
 	}
-	if !p.offered && deniesMore(p.shown, p.first) {
+	if !p.offered && deniesMore(p.shown, p.first) && (p.height <= b.State().Height() || !b.yields(p)) {
 		b.offer(p)
 	}
 	if !p.toldEven && showsMore(p.first, p.shown) && b.hasAllOf(p) {

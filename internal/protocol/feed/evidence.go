@@ -45,8 +45,9 @@ type EvidenceKeeper interface {
 type scout struct {
 	*station
 	// moved follows new evidence, and fill has the State catch up.
-	moved func(last *trust.Sight)
-	fill  func()
+	moved  func(last *trust.Sight)
+	fill   func()
+	yields func(*peer) bool
 
 	again, soon node.Timer
 	nextSeekAt  time.Duration
@@ -255,7 +256,7 @@ func (sc *scout) askFor(p *peer, slots []uint32) {
 
 // AskProof asks the other end of a contact for one slot's page.
 func (sc *scout) AskProof(link node.Link, slot uint32) {
-	if p := sc.byLink[link]; p != nil && p.question == nil {
+	if p := sc.byLink[link]; p != nil && p.question == nil && !sc.yields(p) {
 		sc.askFor(p, []uint32{slot})
 	}
 }

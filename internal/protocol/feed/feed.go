@@ -99,11 +99,11 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	f.pusher = pusher{station: st, released: store.State().Head()}
 	f.freshness = freshness{station: st, freshAt: env.Uptime()}
 	f.puller = puller{station: st, head: f, waves: &f.pusher, freshness: &f.freshness, witness: &f.witness, scout: &f.scout}
-	f.scout = scout{station: st, moved: f.learned, fill: f.pullSoon}
+	f.scout = scout{station: st, moved: f.learned, fill: f.pullSoon, yields: f.puller.yields}
 	if f.guess = store.State().Roster; config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
 		st.evidence, st.evidenceSince = config.Evidence.Stored(), env.Uptime()
 	}
-	f.board = board{station: st, rumours: map[trust.Hash]*rumour{}, announced: map[trust.Hash]announced{}, unconfirmed: map[trust.Hash]bool{}, hurry: f.Hurry}
+	f.board = board{station: st, rumours: map[trust.Hash]*rumour{}, announced: map[trust.Hash]announced{}, unconfirmed: map[trust.Hash]bool{}, hurry: f.Hurry, yields: f.puller.yields}
 	if st.introduced = f.passShown; f.isServer() {
 		f.pingAnswers = rate.NewLimiter(pingsPerSecond, pingsPerSecond)
 		env.AcceptProbes(f.onProbe)
@@ -151,7 +151,6 @@ func (f *Feed) Detach(link node.Link) {
 	f.peers = slices.Delete(f.peers, len(f.peers)-1, len(f.peers))
 	f.endTransfer(p)
 	f.dropUpload(p)
-	p.dismiss()
 	if p.asked {
 		f.pullSoon()
 	}
@@ -170,9 +169,11 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.hear(link).eagerUntil = f.env.Uptime() + eagerFor
 		f.onPull(f.hear(link), m)
 	case *wire.Allow:
-		f.onAllow(link, m)
+		f.onAllow(f.hear(link), m)
 	case *wire.Part:
-		f.takePart(f.hear(link), m, true)
+		for _, answer := range f.onPart(f.hear(link), m) {
+			f.Handle(link, answer)
+		}
 	case *wire.Inventory:
 		f.onInventory(f.hear(link), m)
 	case *wire.Saved:
@@ -185,6 +186,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onDenial(f.hear(link), &m.Denial)
 	case *wire.Rumour:
 		f.onRumour(f.hear(link), m)
+	case *wire.Fetcher:
+		f.hear(link).precedence = m.Precedence
 	case *wire.Coming:
 		f.onComing(f.hear(link), m)
 	case *wire.Blocks:
@@ -265,6 +268,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	}
 	if !p.marked {
 		p.marked, p.first = true, m.Mark
+		f.gauge(p)
 	}
 	f.noteVisitor(p, !p.chosen && !p.standing() && !f.inAuthority(p))
 	if f.offerFront(p); f.leads(p) || f.evidence != nil && p.claim() > f.State().Height() {

@@ -35,6 +35,6 @@ func (st *station) noteMet(p *peer) {
 	if mate, known := st.mate(p); known && !mate {
 		slot, _ := p.link.(memberLink).Member()
 		st.met = append(slices.DeleteFunc(st.met, func(other uint32) bool { return other == slot }), slot)
-		st.met, st.metAt = st.met[max(0, len(st.met)-maxMet):], st.env.Uptime()
+		st.met = st.met[max(0, len(st.met)-maxMet):]
 	}
 }

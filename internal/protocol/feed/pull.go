@@ -15,7 +15,6 @@ import (
 type mover interface {
 	replayOrStep(from *peer, blocks []trust.SealedBlock) error
 	advance(from *peer, next *trust.State, applied []trust.Applied) error
-	help(*peer)
 }
 
 // A puller catches up with whoever has more.
@@ -34,16 +33,14 @@ type puller struct {
 	pullTimer, comingTimer node.Timer
 	// suppliedAt is when a download was last seen to make progress.
 	suppliedAt time.Duration
-	// wordSince is when it was first told of one with its head at wordOver.
-	wordSince time.Duration
-	wordOver  uint64
+	// It has been told of one from wordSince to wordAt, with its head at wordOver.
+	wordSince, wordAt time.Duration
+	wordOver          uint64
 	// answers counts those that have been asked for in parts.
 	answers uint32
-	// toldAt is when the depot last told of a download, and toldOf its height.
-	toldAt time.Duration
-	toldOf uint64
-	// tellAt is the earliest time to tell the depot of one again.
-	tellAt time.Duration
+	// kept is the longest start of an answer to a pull after keptAfter. It outlasts its link.
+	kept      []byte
+	keptAfter uint64
 	// skimUntil is set while blocks have lately had to wait for the processor.
 	skimUntil time.Duration
 	// warnAt keeps a flood of bad answers out of the log.
@@ -141,8 +138,6 @@ func (pl *puller) pull() {
 			pl.proceed(p)
 		} else if p.asked && now-max(p.askedAt, p.partAskedAt, p.partAt) > pullTimeout && !progresses(p.link) {
 			pl.rest(p)
-		} else if p.asked && p.height > height {
-			pl.head.help(p)
 		}
 		if p.height <= height {
 			p.turnAt, p.heldSince = 0, 0

@@ -18,8 +18,7 @@ type rumour struct {
 	id trust.Hash
 	// involved are the links that have spoken of it, and holders those that have it and have not been asked.
 	involved, holders []*peer
-	asked             *peer
-	asks              int
+	asked             []*peer
 	since, askedAt    time.Duration
 	// fetched is set once the depot has been told that a machine is downloading it, first at fetchedAt and last at toldAt.
 	fetched           bool
@@ -108,13 +107,22 @@ func (b *board) involve(p *peer, id trust.Hash) *rumour {
 	} else if r == nil {
 		r = &rumour{id: id, since: now, luck: b.drawLuck()}
 		b.rumours[id] = r
-		b.env.After(downloadLimit, func() {
-			delete(b.rumours, id)
-			r.end()
-		})
+		b.expire(r)
 	}
 	p.rumours, r.involved = p.rumours+1, append(r.involved, p)
 	return r
+}
+
+// expire forgets a rumour, unless its denial is still crossing a slow line.
+func (b *board) expire(r *rumour) {
+	b.env.After(downloadLimit, func() {
+		if now := b.env.Uptime(); !r.done && b.full() && now-r.toldAt < longestStall && now-r.since < longestDownload/2 {
+			b.expire(r)
+			return
+		}
+		delete(b.rumours, r.id)
+		r.end()
+	})
 }
 
 // end gives the links their places back.
@@ -131,22 +139,23 @@ func (b *board) chase(r *rumour) {
 		r.timer.Stop()
 	}
 	r.holders = slices.DeleteFunc(r.holders, func(p *peer) bool { return b.byLink[p.link] != p })
-	if r.done || len(r.holders) == 0 && r.asked == nil {
+	if r.done || len(r.holders)+len(r.asked) == 0 {
 		return
 	}
 	now, next := b.env.Uptime(), comingEvery
-	if p := r.asked; p != nil && now-r.askedAt >= comingLife && (!progresses(p.link) || now-r.askedAt > rumourLimit<<min(r.asks-1, 3)) {
-		r.asked = nil
-	} else if p != nil && p.chosen && b.crosses(p) && progresses(p.link) {
+	// A denial cannot be taken back, so the depot is told of each copy that is still arriving.
+	arriving := slices.ContainsFunc(r.asked, func(p *peer) bool {
+		return (p.chosen || b.inAuthority(p)) && b.crosses(p) && b.byLink[p.link] == p && arrives(p.link)
+	})
+	if arriving {
 		b.tellToWait(r, nil)
 	}
-	if r.asked == nil && len(r.holders) > 0 {
+	if len(r.holders) > 0 && !b.answers(r) && (!arriving || !b.full()) {
 		best := slices.MaxFunc(r.holders, func(p, q *peer) int { return b.nearness(p) - b.nearness(q) })
 		if wait := r.since + b.patience(r, best) - now; wait > 0 {
 			next = wait
 		} else {
-			r.asks++
-			r.asked, r.askedAt, r.holders = best, now, slices.DeleteFunc(r.holders, func(p *peer) bool { return p == best })
+			r.asked, r.askedAt, r.holders = append(r.asked, best), now, slices.DeleteFunc(r.holders, func(p *peer) bool { return p == best })
 			best.link.SendFirst(wire.Encode(&wire.Rumour{Denial: r.id, Stage: wire.RumourWanted}))
 			if !b.inDepot(best) && (best.chosen || b.inAuthority(best)) {
 				b.tellToWait(r, nil)
@@ -156,12 +165,20 @@ func (b *board) chase(r *rumour) {
 	r.timer = b.env.After(next, func() { b.chase(r) })
 }
 
+// answers reports whether the last holder to be asked is still waited for.
+func (b *board) answers(r *rumour) bool {
+	last, waited := len(r.asked)-1, b.env.Uptime()-r.askedAt
+	return last >= 0 && (waited < comingLife || progresses(r.asked[last].link) && waited <= rumourLimit<<min(last, 3))
+}
+
 // patience is how long after the first word of a rumour a holder may be asked.
 func (b *board) patience(r *rumour, holder *peer) time.Duration {
 	hasParent := b.hasParent()
 	switch {
 	case b.isServer(), b.inDepot(holder), holder.follow != 0 && !hasParent:
 		return 0
+	case r.fetched && b.full() && b.env.Uptime()-r.toldAt < longestStall:
+		return b.env.Uptime() - r.since + comingEvery
 	case !r.fetched && !hasParent:
 		return rootFirst
 	case holder.contact || b.passing(holder) && !b.inAuthority(holder) && !holder.chosen: // as much of the depot may have
@@ -200,7 +217,7 @@ func (b *board) tellToWait(r *rumour, from *peer) {
 	if r.fetched && now < r.toldAt+comingEvery/2 || b.isServer() {
 		return
 	}
-	if r.toldAt = now; !r.fetched {
+	if r.toldAt, b.denialUntil = now, now+depotsWord; !r.fetched {
 		r.fetched, r.fetchedAt = true, now
 	}
 	frame := wire.Encode(&wire.Rumour{Denial: r.id, Stage: wire.RumourFetching})
@@ -209,16 +226,6 @@ func (b *board) tellToWait(r *rumour, from *peer) {
 			p.link.SendFirst(frame)
 		}
 	}
-}
-
-// fetchesDenial reports whether a large one is arriving.
-func (b *board) fetchesDenial() bool {
-	for _, r := range b.rumours {
-		if !r.done && r.asked != nil && progresses(r.asked.link) {
-			return true
-		}
-	}
-	return false
 }
 
 // arrived ends the rumour of a denial, also of one that was no news.

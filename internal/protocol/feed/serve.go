@@ -42,9 +42,8 @@ type server struct {
 
 	transfers, queue []*peer
 	transferTimer    node.Timer
-	// uploads are the answers that are being sent in parts, and parted is their size.
-	uploads map[uploadName]*peer
-	parted  int
+	// parted is the size of the answers that are being sent in parts.
+	parted int
 	// jumps wait for the directory, without a turn.
 	jumps     []*peer
 	jumpTimer node.Timer

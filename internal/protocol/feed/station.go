@@ -28,18 +28,18 @@ type station struct {
 	replayTook time.Duration
 
 	bulk bulk
+	line
 	// depotUntil ends LeaveToDepot.
 	depotUntil time.Duration
 
-	depot    roster.Depot
-	rank     int
-	unsure   bool
-	met      []uint32
-	metAt    time.Duration
-	visitors int
-	peers    []*peer
-	byLink   map[node.Link]*peer
-	twins    [2]node.Link
+	depot       roster.Depot
+	rank        int
+	top, unsure bool
+	met         []uint32
+	visitors    int
+	peers       []*peer
+	byLink      map[node.Link]*peer
+	twins       [2]node.Link
 	// introduced follows the first mark that is sent on a link.
 	introduced func(*peer)
 }
@@ -50,6 +50,8 @@ type peer struct {
 	index int
 	// follow is what we ask of it, and follower what it asks of us, as in wire.Have.
 	follow, follower uint8
+	// depot is where it was last proved to be. It is still there when a block ends it.
+	depot roster.Depot
 	// height is the most that it has claimed or been sent.
 	height             uint64
 	since, heard, sent time.Duration
@@ -93,7 +95,6 @@ type peer struct {
 	evening
 	upload
 	download
-	crew
 	standby
 	coming
 	pull
@@ -277,7 +278,10 @@ func (st *station) SetDepot(depot roster.Depot) { st.depot = depot }
 func (st *station) mate(p *peer) (is, known bool) {
 	if link, ok := p.link.(memberLink); ok && st.depot != 0 {
 		if slot, proved := link.Member(); proved {
-			return st.Sight().Entry(slot).Depot == st.depot, true
+			if entry := st.Sight().Entry(slot); entry.Occupied() {
+				p.depot = entry.Depot
+			}
+			return p.depot == st.depot, true
 		}
 	}
 	return p.spare && !p.far && slices.Contains(st.twins[:], p.link), false

@@ -28,19 +28,17 @@ const (
 const (
 	// Blocks or a denial of more than bulkBytes cost an uplink more than a link's handshake does.
 	bulkBytes = 2 << 10
-	// Blocks of largeBytes are not pushed across an uplink, where they could be neither taken back nor helped.
+	// Blocks of largeBytes are not pushed across an uplink, where they could be neither paused nor taken back.
 	largeBytes = 32 << 10
 	// Blocks of hugeBytes take an uplink of 1 Mbit/s half a second.
 	hugeBytes = 64 << 10
-	// A line has room for a second download if a packet's round trip is under longPath, and a larger part takes
+	// A round trip has stood in a queue if it takes longPath, and longQueue more than is usual, or if it takes longestPath.
+	longPath, longQueue, longestPath = 350 * time.Millisecond, 250 * time.Millisecond, 650 * time.Millisecond
+	// A line has room for a second download if a packet's round trip has not, and a larger part takes
 	// no more than roomySlack longer, beside the roomySliceTime that each slice takes at 1 Mbit/s.
-	longPath, roomySlack, roomySliceTime = 650 * time.Millisecond, 50 * time.Millisecond, 10 * time.Millisecond
+	roomySlack, roomySliceTime = 50 * time.Millisecond, 2500 * time.Microsecond
 	// A download that is taken back has wasted partTime of the line, or a few times that.
 	partTime = 500 * time.Millisecond
-	// See helpers.go. A helper's handshake takes a full line about as long as crawl.
-	helpEvery, crawl, helpersTrial, helpersLinger = 750 * time.Millisecond, 3 * time.Second, 1500 * time.Millisecond, 5 * time.Second
-	// A line counts as shared with contacts for busyFor after this machine has had one across it.
-	busyFor = 2 * time.Minute
 	// Downloads that have waited go on within resumeSpread of the line's falling free. The first tells the rest.
 	resumeSpread = 1500 * time.Millisecond
 	// Ranks from FirstRanks up wait rankStep longer for each eightfold, or a large depot that is late would fill its uplink.
@@ -49,6 +47,8 @@ const (
 	doubtPerRank = 500 * time.Millisecond
 	// A download has stalled after stalledAfter without a byte, which allows for a packet that is lost twice.
 	stalledAfter = passedOverFor
+	// It keeps the turn for longestStall, since on a very slow line any stream stalls for seconds.
+	longestStall = downloadLimit / 2
 	// downloadLimit is the longest that one download keeps a machine from trying another: a third of P2's minute.
 	downloadLimit = 20 * time.Second
 	// longestDownload is as long as one can keep a link open that is not wanted otherwise.

@@ -124,7 +124,10 @@ func (g *guide) sourcesFor(asker uint32, depot roster.Depot) wire.Sources {
 	return answer
 }
 
+// SetTop says whether a machine has no live link up into its depot. It may still follow a lower one, on trial.
+func (st *station) SetTop(top bool) { st.top = top }
+
 // hasParent reports whether this node follows a machine of its own depot.
 func (st *station) hasParent() bool {
-	return slices.ContainsFunc(st.peers, func(p *peer) bool { return p.follow != 0 && st.inDepot(p) })
+	return !st.top && slices.ContainsFunc(st.peers, func(p *peer) bool { return p.follow != 0 && st.inDepot(p) })
 }

@@ -91,6 +91,8 @@ type Link interface {
 	// Silence is the time since any bytes arrived, or else since the dial. A
 	// link is alive while they do, however long a handshake or a frame takes.
 	Silence() time.Duration
+	// RoundTrip is the time that one took in the handshake. It is known from Opened on.
+	RoundTrip() time.Duration
 	// Arriving reports whether part of a frame is here, and the rest is not.
 	Arriving() bool
 	// Backlog is the number of bytes queued.

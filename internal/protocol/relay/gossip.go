@@ -142,7 +142,7 @@ func (g *gossip) among(n int) bool { return g.head || g.env.Rand().IntN(g.chart.
 
 // mayLeave reports whether a late machine may dial out. While its depot says that it is downloading, that only slows the line, unless it is a lie.
 func (g *gossip) mayLeave() bool {
-	return !g.feed.Downloading() || !g.feed.Supplied(wordFirst) && g.among(doubters)
+	return !g.feed.Downloading() || !g.feed.Supplied(wordFirst) && !g.feed.Yielding() && g.among(doubters)
 }
 
 // lookElsewhere is for a stale machine, where datagrams may be blocked. Heads try another replica. So do a few more of each depot

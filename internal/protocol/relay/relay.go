@@ -165,6 +165,7 @@ func (r *Relay) choose() {
 		return
 	}
 	up := r.keepParents(parents)
+	r.feed.SetTop(r.head && up == 0)
 	if r.feed.SetRank(r.chart.rank); r.head {
 		r.feed.SetRank(0)
 		r.keepOutside(up)
@@ -280,6 +281,9 @@ func (r *Relay) knockIn(least time.Duration) time.Duration {
 
 // askToBeDialled finds out the machine's Reach. A head also asks each far machine that it links to.
 func (r *Relay) askToBeDialled() {
+	if r.reached(r.knockDue) && r.feed.Downloading() { // the line may be thin
+		r.knockDue = r.knockIn(knockAfter)
+	}
 	if r.reached(r.knockDue) {
 		r.knockDue = r.knockIn(4 * longRest) // unless it is answered
 		question := r.anyReplica(0)

@@ -7,6 +7,7 @@ import (
 
 func init() {
 	define[Coming](16)
+	define[Fetcher](8)
 	define[Rumour](40)
 	define[Rumoured](2 << 20)
 }
@@ -26,6 +27,15 @@ func (m *Coming) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Height)
 	codec.Uint(c, &m.Bytes)
 }
+
+// Fetcher goes before the Coming that tells a depot of a download. Of two downloads, that with the lower Precedence goes on.
+type Fetcher struct{ Precedence uint32 }
+
+// Kind implements Message.
+func (*Fetcher) Kind() Kind { return 204 }
+
+// Code implements codec.Value.
+func (m *Fetcher) Code(c *codec.Coder) { codec.Uint(c, &m.Precedence) }
 
 // A Rumour names a large denial, which is sent only to those that ask for it.
 type Rumour struct {

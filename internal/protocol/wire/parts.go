@@ -1,22 +1,28 @@
 package wire
 
-import "meshlock/internal/core/codec"
+import (
+	"crypto/sha256"
+	"slices"
 
-// An answer is cut into slices of SliceBytes, which fit a packet. A Part has MaxSlices at most.
-const SliceBytes, MaxSlices = 1200, 8
+	"meshlock/internal/core/codec"
+)
+
+// An answer is cut into slices of SliceBytes, so that even the thinnest line can spare one. A Part has MaxSlices at most.
+const SliceBytes, MaxSlices = 300, 32
 
 func init() {
-	define[Allow](24)
+	define[Allow](48)
 	define[Part](MaxSlices*SliceBytes + 24)
 }
 
-// Allow asks for Count slices of an answer, from the First, or for its last if it has none there.
-// It may come on any link that has the asker's key. A node that never sends it gets its answers whole.
+// Allow asks for Count slices of an answer, from the First. A node that never sends it gets its answers whole.
 type Allow struct {
 	// Opens takes back the last answer on this link, and gives the next its number. If that is of
 	// more than Count slices, and Count is not 0, only those are sent.
 	Opens                bool
 	Answer, First, Count uint32
+	// Kept is what the asker has from another source. If this answer starts alike, the slices follow that.
+	Kept Prefix
 }
 
 // Kind implements Message.
@@ -28,6 +34,21 @@ func (m *Allow) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Answer)
 	codec.Uint(c, &m.First)
 	codec.Uint(c, &m.Count)
+	if codec.Uint(c, &m.Kept.Slices); m.Kept.Slices > 0 {
+		c.Fixed(m.Kept.Digest[:])
+	}
+}
+
+// A Prefix names the start of an answer.
+type Prefix struct {
+	Slices uint32
+	Digest [16]byte
+}
+
+// PrefixOf takes one or more whole slices. It leaves the first out of the digest, since that says how much follows, and the log grows.
+func PrefixOf(start []byte) Prefix {
+	digest := sha256.Sum256(start[SliceBytes:])
+	return Prefix{uint32(len(start) / SliceBytes), [16]byte(digest[:])}
 }
 
 // A Part is consecutive slices of the frames that answer a Pull or a request for pages. Those have Total bytes.
@@ -50,29 +71,29 @@ func (m *Part) Code(c *codec.Coder) {
 // SlicesIn returns how many slices some bytes make.
 func SlicesIn(bytes int) int { return (bytes + SliceBytes - 1) / SliceBytes }
 
-// An Assembly gathers the Parts of one answer, in any order.
+// An Assembly gathers the Parts of one answer.
 type Assembly struct {
+	// Bytes have come, of Total.
 	Bytes []byte
-	// Has says which slices have come, and Missing counts the rest.
-	Has     []bool
-	Missing int
+	Total int
 }
 
-// Add reports whether a part is of whole slices within its answer. One of another size starts afresh.
-func (a *Assembly) Add(m *Part) bool {
+// Missing counts the slices that have yet to come.
+func (a *Assembly) Missing() int { return SlicesIn(a.Total - len(a.Bytes)) }
+
+// Add reports whether a part is the next whole slices of the answer, or those that follow kept: the start of one that was alike.
+func (a *Assembly) Add(m *Part, kept []byte) bool {
 	start := int(m.First) * SliceBytes
 	end := start + len(m.Bytes)
-	if m.Total > MaxBody || len(m.Bytes) == 0 || end > int(m.Total) || end < int(m.Total) && end%SliceBytes != 0 {
+	if m.Total > MaxBody || a.Bytes != nil && int(m.Total) != a.Total || len(m.Bytes) == 0 || end > int(m.Total) || end < int(m.Total) && end%SliceBytes != 0 {
 		return false
 	}
-	if count := SlicesIn(int(m.Total)); len(a.Bytes) != int(m.Total) {
-		*a = Assembly{make([]byte, m.Total), make([]bool, count), count}
+	if a.Bytes != nil && start == len(kept) && start > len(a.Bytes) {
+		a.Bytes = slices.Concat(a.Bytes, kept[len(a.Bytes):])
 	}
-	copy(a.Bytes[start:], m.Bytes)
-	for i := int(m.First); i < SlicesIn(end); i++ {
-		if !a.Has[i] {
-			a.Has[i], a.Missing = true, a.Missing-1
-		}
+	if start != len(a.Bytes) {
+		return false
 	}
+	a.Bytes, a.Total = append(a.Bytes, m.Bytes...), int(m.Total)
 	return true
 }

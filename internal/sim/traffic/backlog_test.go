@@ -31,7 +31,7 @@ func allHold(machines []*machine, height uint64) func() bool {
 // The signers have links to half of the depot's machines, each of which could fetch the block by itself.
 func TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine(t *testing.T) {
 	const members, absent = 70, 1000
-	for _, bytesPerSecond := range []int{thin, thin / 5} {
+	for _, bytesPerSecond := range []int{thin, thin / 5, thin / 10, thin / 20} {
 		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
 			t.Parallel()
 			b := newBurst(1, members, absent, thin)
@@ -124,8 +124,8 @@ func TestABusyDepotGetsItsHeadsAfterABacklogAndABurst(t *testing.T) {
 			sealed := b.issuer.Ledger().State().Height()
 			b.RunUntil(time.Minute, allHold(b.inside, sealed))
 			caughtUp := b.Elapsed() - ended
-			b.Run(3 * callLimit)
-			call := b.longest(b.calls, ended+3*callLimit)
+			b.Run(2 * callLimit)
+			call := b.longest(b.calls, ended+callLimit)
 			if t.Logf("it had the heads %v after the flood, and later calls took %v at most", caughtUp, call); caughtUp > 15*time.Second || call > callLimit {
 				t.Error("the line has stayed full")
 			}

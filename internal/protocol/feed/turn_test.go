@@ -1,0 +1,66 @@
+package feed_test
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+func TestADownloadOutlastsItsLinks(t *testing.T) {
+	for seed := range uint64(5) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newWorld(t, 3)
+			w.World = sim.NewWorld(seed)
+			n := w.add(w.State)
+			n.Uplink = &sim.Uplink{BytesPerSecond: 10_000}
+			w.Enrol(0, "oslo", 800)
+			size, wanted := len(w.Blocks[len(w.Blocks)-1].Body), w.State.Height()
+			// No link lasts for half of the block, and each source has one more behind it.
+			for links := 0; n.Height() < wanted && links < 8; links++ {
+				source := w.source()
+				w.Run(2 * time.Second)
+				n.Link(source, feed.Visit)
+				w.Run(6*time.Second + time.Duration(w.Rand().Int64N(int64(2*time.Second))))
+				n.ResetLinks()
+				w.rotate(1)
+			}
+			if n.Height() < wanted || n.Uplink.In > size*5/4 {
+				t.Errorf("it is at height %d of %d, after %d bytes for a block of %d", n.Height(), wanted, n.Uplink.In, size)
+			}
+		})
+	}
+}
+
+// A promiser says for ever that it is fetching a newer head.
+type promiser struct {
+	cheat
+	mark wire.Mark
+}
+
+func (p *promiser) Opened(link node.Link) {
+	node.Send(link, &wire.Have{Mark: p.mark})
+	node.Every(p.env, 200*time.Millisecond, 400*time.Millisecond, func() { node.Send(link, &wire.Coming{Height: p.mark.Height + 1}) })
+}
+
+func TestFalseWordOfADownloadDoesNotHoldAMachineForEverOnASlowLine(t *testing.T) {
+	w := newWorld(t, 3)
+	n, address := w.add(w.State), netip.MustParseAddrPort("127.8.0.1:1")
+	parent := &promiser{mark: n.Feed.Mark()}
+	n.Uplink = &sim.Uplink{BytesPerSecond: 20_000}
+	w.Add("parent", address, trust.PublicKey{2}, func(env node.Env) error {
+		parent.env = env
+		env.Accept(parent)
+		return nil
+	}).Uplink = n.Uplink
+	n.Feed.Attach(n.Env().Dial(address.String(), trust.PublicKey{}, n), feed.Upstream)
+	w.Enrol(0, "oslo", 800)
+	n.Link(w.source(), feed.Visit)
+	w.awaitHead(n, 3*time.Minute)
+}
