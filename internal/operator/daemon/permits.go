@@ -157,7 +157,10 @@ func (d *permitDesk) spend(ctx context.Context, holder trust.PublicKey, wanted w
 	if err != nil {
 		return control.Token{}, err
 	}
-	now := time.Now()
+	now, err := ask(ctx, d.signer, func(k signerRole) (time.Time, error) { return k.role.JudgingTime() })
+	if err != nil {
+		return control.Token{}, err
+	}
 	allowed, err := d.book.Spend(holder, wanted, now)
 	if err != nil {
 		return control.Token{}, classify(err)

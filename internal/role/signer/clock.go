@@ -103,10 +103,18 @@ func (b *base) knowsTime() bool {
 }
 
 // tokenTime is the clock by which tokens are issued and expire: the signer's own, unless most
-// signers' clocks or a beacon have reached a later time. So a slow one revives no token.
+// signers' clocks have reached a later time. So a slow one revives no token.
 func (b *base) tokenTime() time.Time {
 	reached, _, _ := b.medianTime()
-	return slices.MaxFunc([]time.Time{b.env.Now(), reached, b.feed.Attested()}, time.Time.Compare)
+	return slices.MaxFunc([]time.Time{b.env.Now(), reached}, time.Time.Compare)
+}
+
+// JudgingTime is the time by which a token or a permit may be taken to be still valid. One clock alone does not give it.
+func (b *base) JudgingTime() (time.Time, error) {
+	if !b.knowsTime() {
+		return b.tokenTime(), ErrBehind
+	}
+	return b.tokenTime(), nil
 }
 
 // skew is how far the signer's clock is ahead of the network's. It is only for reports.

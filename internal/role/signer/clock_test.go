@@ -110,3 +110,21 @@ func TestASignerKnowsWhenItsReplicasHaveNoLeader(t *testing.T) {
 		c.replicas[up-1].node.Crash()
 	}
 }
+
+func TestTokensKeepToClocksThatRanAheadAndWerePutRight(t *testing.T) {
+	c := newCluster(t, 4)
+	token := c.token(1, TokenSpec{Uses: 1, Lifetime: time.Hour})
+	for _, skew := range []time.Duration{72 * time.Hour, 0} {
+		for _, m := range c.signers {
+			m.node.Skew = skew
+		}
+		for _, m := range c.replicas {
+			m.node.Skew = skew
+		}
+		c.world.Run(30 * time.Second)
+	}
+	if brief := c.token(1, TokenSpec{Uses: 1, Lifetime: time.Minute}); expiry(&brief.Grant).After(expiry(&token.Grant)) {
+		t.Errorf("a token for a minute expires at %v", expiry(&brief.Grant))
+	}
+	c.joinNew(token, "north").must()
+}

@@ -23,7 +23,7 @@ const closingIdle = time.Minute
 // been sealed since. Whoever asks, and however often, that is true once. While a revocation waits for approvals the depot is also closed
 // early, or a machine could join meanwhile and stay.
 type closing struct {
-	// early are the depots that may yet be closed early, and going the machines of the depots that are undecided.
+	// early are the depots that its plan named and that are not closed yet, and going the machines of the depots that are undecided.
 	early []string
 	going []trust.Target
 
@@ -75,18 +75,40 @@ func (s *Signer) resumeClosings() error {
 	s.feed.Watch(s.followClosings)
 	for _, c := range closings {
 		c.row, c.command = c.rowKey(), commandOf(c.going)
-		s.env.Post(func() {
-			if len(c.going) == 0 { // how 0.7.0 stored a call of WithdrawDepots
-				s.WithdrawDepots(c.early, 0, func(ledger.Receipt, error) {})
-				s.storeClosing(c)
-				return
-			}
-			s.beginClosing(c)
-			s.look(c)
+		if len(c.going) > 0 {
+			s.resumeClosing(c)
+			continue
+		}
+		s.env.Post(func() { // how 0.7.0 stored a call of WithdrawDepots
+			s.WithdrawDepots(c.early, 0, func(ledger.Receipt, error) {})
+			s.storeClosing(c)
 		})
 	}
 	s.env.Post(s.adoptClosings)
 	return nil
+}
+
+// inheritEndings takes on the closings and the withdrawals that the process's last signer held, which its disk may have missed.
+func (s *Signer) inheritEndings(last *Signer) {
+	var batch kv.Batch
+	for key, t := range last.tokens {
+		if t.withdrawn && !s.withdrawnByKey(key) {
+			s.putToken(&batch, t)
+		}
+	}
+	s.disk.Put(&batch)
+	for _, c := range last.closings {
+		if c.row != nil && s.findClosing(c.going) == nil {
+			c := &closing{early: c.early, going: c.going, command: commandOf(c.going)}
+			s.storeClosing(c)
+			s.resumeClosing(c)
+		}
+	}
+}
+
+func (s *Signer) resumeClosing(c *closing) {
+	s.beginClosing(c)
+	s.env.Post(func() { s.look(c) })
 }
 
 // ExpectRevocation comes before a command revokes some machines, or finds that they have gone. Unless it
@@ -111,7 +133,7 @@ func (s *Signer) ExpectRevocation(targets []trust.Target, keepTokens bool) {
 		c.since = s.env.Uptime()
 		return
 	}
-	c := &closing{early: depotsOf(s.machinesOf(targets)), going: slices.Clone(targets), command: commandOf(targets)}
+	c := &closing{early: s.DepotsEmptiedBy(targets), going: slices.Clone(targets), command: commandOf(targets)}
 	s.beginClosing(c)
 	c.repeated = c.left == 0
 	s.storeClosing(c)
@@ -272,17 +294,19 @@ func (s *Signer) judgeClosing(c *closing) closingVerdict {
 			v.decided[c.going[i]] = true
 		}
 	}
+	planned := map[string]bool{}
 	candidates := slices.DeleteFunc(depotsOf(machines), func(depot string) bool {
+		planned[depot] = slices.ContainsFunc(c.early, func(early string) bool { return sameDepot(early, depot) })
 		if folded := trust.FoldName(depot); !open[folded] {
 			return last[folded] == 0
 		}
-		return !waits[trust.FoldName(depot)] || !slices.ContainsFunc(c.early, func(early string) bool { return sameDepot(early, depot) })
+		return !waits[trust.FoldName(depot)] || !planned[depot]
 	})
 	// A machine that has joined since does not keep a depot open, unless the command came after it too.
-	// An adopted closing may be old, so it leaves what is only about to go to the command that revokes that.
+	// One that is only about to go is left to the command that revokes it, unless this one's plan has counted it out.
 	for _, depot := range s.withoutStayers(candidates, func(k *trust.Credential, depot string) bool {
 		folded := trust.FoldName(depot)
-		return (c.adopted || !doomed(k)) && (open[folded] || c.repeated || k.Admitted < last[folded])
+		return (!doomed(k) || !planned[depot]) && (open[folded] || c.repeated || k.Admitted < last[folded])
 	}) {
 		if folded := trust.FoldName(depot); open[folded] {
 			v.early = append(v.early, depot)

@@ -205,3 +205,73 @@ func TestAnySignerJudgesATokenByWhenItWasIssued(t *testing.T) {
 		}
 	}
 }
+
+func TestADepotWithMachinesInItIsClosedOnlyIfAPlanSaidSo(t *testing.T) {
+	for seed := range uint64(16) {
+		c := startCluster(t, trusttest.New(1, 4), seed)
+		token, targets := c.york(4)
+		first := c.proposeCommand(1, targets[:2]...)
+		c.rest()
+		c.signers[2].ExpectRevocation(targets[2:], true)
+		second := c.propose(2, Draft{Revoke: targets[2:]}).must()
+		c.rest()
+		if seed&1 != 0 {
+			c.approve(first, 3)
+			c.rest()
+		}
+		if seed&2 != 0 {
+			c.approve(second, 3)
+			c.rest()
+		}
+		for _, s := range c.signers[seed>>2:] {
+			c.stored(s)
+			s.restartWith(s.db)
+			c.rest()
+		}
+		c.joinNew(token, "york").must()
+	}
+}
+
+func TestASignerThatStartsAgainInItsProcessEndsTheTokensThatItsDiskMissed(t *testing.T) {
+	for name, end := range map[string]func(*cluster, *trust.Token, []trust.Target){
+		"revocation": func(c *cluster, _ *trust.Token, targets []trust.Target) { c.revokeCommand(3, targets...) },
+		"depot": func(c *cluster, _ *trust.Token, _ []trust.Target) {
+			c.signers[3].WithdrawDepots([]string{"york"}, time.Second, func(ledger.Receipt, error) {})
+		},
+		"token": func(c *cluster, token *trust.Token, _ []trust.Target) {
+			c.signers[3].WithdrawTokens([]trust.PublicKey{token.Grant.Key}, func(ledger.Receipt, error) {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4)
+			token, targets := c.york(1)
+			s := c.signers[3]
+			c.stored(s)
+			last, disk := s.Signer, s.db.Clone()
+			c.stopReplicas()
+			end(c, token, targets)
+			c.world.Run(2 * time.Second)
+			s.restartWith(disk)
+			s.Inherit(last)
+			c.startReplicas()
+			c.rest()
+			c.want(c.joinNew(token, "york").wait(), trust.ErrTokenWithdrawn)
+		})
+	}
+}
+
+func TestADepotsMarksAreCountedOnce(t *testing.T) {
+	c := newCluster(t, 4)
+	var marks []trust.PublicKey
+	for number := range uint64(1000) {
+		marks = append(marks, depotMark("york", number))
+	}
+	logged := expect[ledger.Receipt](c)
+	c.signers[0].WithdrawTokens(marks, logged.done)
+	logged.must()
+	c.settle()
+	s := c.signers[1]
+	if allocations := testing.AllocsPerRun(3, func() { s.closures("York") }); allocations > 100 || s.closures("york") != 1000 {
+		t.Fatalf("counting %d closures again takes %v allocations", s.closures("york"), allocations)
+	}
+}

@@ -21,12 +21,14 @@ func (s *Signer) Disable(secret trust.Secret) error {
 	return s.feed.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: secret})
 }
 
-// Inherit takes the denials of the process's last signer, which may be nil. Its disk may have taken none of them.
+// Inherit takes the denials of the process's last signer, which may be nil, and what ends tokens with them. Its disk may have taken none of it.
 func (s *Signer) Inherit(last *Signer) {
-	if last != nil {
-		for _, d := range last.Denials().Open() {
-			_ = s.feed.Deny(d) // one that a lower head cannot judge is on other nodes too
-		}
+	if last == nil {
+		return
+	}
+	s.inheritEndings(last)
+	for _, d := range last.Denials().Open() {
+		_ = s.feed.Deny(d) // one that a lower head cannot judge is on other nodes too
 	}
 }
 

@@ -93,9 +93,25 @@ func (book *tokenBook) namesOf(depot string) []string {
 	return []string{depot, shortName(depot)}
 }
 
-func (book *tokenBook) marksOf(name string) (count uint64) {
+// markCounts has how far each depot's marks have been counted, since any signer can log any number of them.
+type markCounts struct {
+	// recovered is the height of the recovery that the counts follow.
+	recovered uint64
+	of        map[string]uint64
+}
+
+func (book *tokenBook) marksOf(name string) uint64 {
+	if recovered := book.state().Summary.Recovered(); book.counted.of == nil || book.counted.recovered != recovered {
+		book.counted = markCounts{recovered, map[string]uint64{}}
+	}
+	name = trust.FoldName(name)
+	count := book.counted.of[name]
+	if count > 0 && !book.marked(depotMark(name, count-1)) { // the ledger has crossed a gap
+		count = 0
+	}
 	for book.marked(depotMark(name, count)) {
 		count++
+		book.counted.of[name] = count
 	}
 	return count
 }

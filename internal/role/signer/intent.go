@@ -81,12 +81,16 @@ func (s *Signer) adoptClosings() {
 	c := &closing{adopted: true}
 	s.walkToHead(after, func(_ uint64, e *trust.Entry) {
 		if u := &e.Update; u.Kind == trust.KindRevoke && len(u.Approvals) > 0 && s.marked(closesMark(u.Targets)) {
-			c.going = append(c.going, u.Targets...)
+			// The log also holds what it has refused, and one signer can send any amount of that.
+			for i, o := range e.Outcomes {
+				if o.Refusal == 0 {
+					c.going = append(c.going, u.Targets[i])
+				}
+			}
 		}
 	})
 	if len(c.going) > 0 {
-		s.beginClosing(c)
-		s.env.Post(func() { s.look(c) })
+		s.resumeClosing(c)
 	}
 }
 
@@ -127,6 +131,6 @@ func (s *Signer) awaitClosings(closings []*closing, done func(error)) {
 
 // DepotsOwed names the depots that would be closed if the revocation of some machines, which have gone, were repeated.
 func (s *Signer) DepotsOwed(targets []trust.Target, done func([]string)) {
-	owed := s.judgeClosing(&closing{going: targets, repeated: true}).emptied
+	owed := s.judgeClosing(&closing{early: s.DepotsEmptiedBy(targets), going: targets, repeated: true}).emptied
 	s.strikeClosed(owed, func([]string) { done(slices.Sorted(maps.Keys(owed))) })
 }

@@ -9,6 +9,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/ledger"
 )
 
 // confirmedToken does what `meshlock token create --depot` does.
@@ -104,6 +105,32 @@ func TestARepeatClosesWhatItsPlanNamesAndNeverWhatWasKept(t *testing.T) {
 		}
 		if again := c.owed(1, targets...); len(again) > 0 {
 			t.Errorf("it would close %q again", again)
+		}
+	}
+}
+
+func TestS4NoSignerTakesOnWhatTheLogHasRefused(t *testing.T) {
+	c := startCluster(t, trusttest.New(1, 4, budgetOf(1)), 1)
+	_, targets := c.york(3)
+	thief, marked, sealed := c.signers[0], expect[ledger.Receipt](c), expect[ledger.Receipt](c)
+	thief.WithdrawTokens([]trust.PublicKey{closesMark(targets)}, marked.done)
+	marked.must()
+	enqueueAll(thief.outbox, targets, func(targets []trust.Target) trust.Update {
+		approval := trust.Vote{Signer: 0, Signature: c.net.Signers[0].Signing.Sign(trust.RevokeStatement(c.net.ID, targets))}
+		return trust.Update{Kind: trust.KindRevoke, Targets: targets, Approvals: []trust.Vote{approval}}
+	}, sealed.done)
+	before := c.head().Height()
+	_ = sealed.wait() // the log may refuse all of it
+	c.settle()
+	s := c.signers[1]
+	s.node.Restart()
+	c.world.Run(time.Second)
+	if c.head().Height() == before {
+		t.Fatal("the revocation is not in the log")
+	}
+	for _, closing := range s.closings {
+		if s.countIn(closing.going) > 0 {
+			t.Errorf("it follows %d machines that are in", s.countIn(closing.going))
 		}
 	}
 }

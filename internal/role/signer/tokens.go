@@ -35,6 +35,7 @@ type tokenBook struct {
 	// closings are the revocations that may empty a depot, the oldest first.
 	closings   []*closing
 	departures departures
+	counted    markCounts
 	// confirmed is set once a quorum has confirmed the head for a permit.
 	confirmed bool
 }
@@ -204,13 +205,14 @@ func (book *tokenBook) forgetExpired(batch *kv.Batch) {
 // checkGrant applies the limits that the log cannot, to a verified grant. A
 // token whose record was lost comes back into the list.
 func (book *tokenBook) checkGrant(grant *trust.Grant) error {
+	now, unsure := book.JudgingTime()
 	switch t := book.tokens[grant.Key]; {
 	case book.tokenWithdrawn(grant):
 		return trust.ErrTokenWithdrawn
-	case book.tokenTime().After(expiry(grant)):
+	case now.After(expiry(grant)):
 		return trust.ErrTokenExpired
-	case !book.knowsTime():
-		return ErrBehind
+	case unsure != nil:
+		return unsure
 	case t == nil && len(book.tokens) < maxTokens:
 		var batch kv.Batch
 		book.putToken(&batch, &tokenRecord{grant: *grant, found: true})
