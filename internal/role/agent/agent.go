@@ -70,6 +70,8 @@ type Agent struct {
 	displacements displacements
 	// damage is what the start found wrong with the files.
 	damage error
+	// voucher is the first machine that it has been level with, while its journal is unsure.
+	voucher trust.PublicKey
 
 	// enforcing is set once the head found at the start, at firstHeight, has taken force.
 	enforcing   bool
@@ -176,7 +178,7 @@ func (a *Agent) follow(slot uint32, depot string, replica node.Link) {
 	}
 	a.relay = relay.Start(a.env, a.feed, relay.Config{
 		Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses, Guide: replica,
-		Hint: a.onHintProbe,
+		Hint: a.onHintProbe, Heard: a.heard,
 	})
 }
 
@@ -208,7 +210,7 @@ func (a *Agent) extraCoordinators() []trust.Coordinator {
 // verified follows each whole head, before it is passed on.
 func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 	a.older = next.Roster
-	a.keepRevouches(next, revouchedIn(applied))
+	a.keepRevouches(next, store.RevouchedIn(applied))
 	if next.Authority().Epoch != a.head.Whole().Authority().Epoch {
 		a.removals.review(next, a.denials)
 	}

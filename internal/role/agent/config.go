@@ -12,8 +12,10 @@ import (
 
 // Config describes an agent. Disk, Tunnel and the port of Address are required.
 type Config struct {
-	Disk   disk.Disk
-	Tunnel Tunnel
+	Disk disk.Disk
+	// Volatile, if set, does not fail with Disk, and keeps its files for as long as the host runs.
+	Volatile disk.Disk
+	Tunnel   Tunnel
 	// Address is where others can dial the Env. If its IP address is unset or
 	// unspecified, the machine takes the one from which it reaches a replica.
 	Address netip.AddrPort

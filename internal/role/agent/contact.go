@@ -404,7 +404,7 @@ func (c *contact) hangUpIfDone() {
 func (c *contact) swapProofs() {
 	a, slot := c.agent, c.theirs.Credential.Slot
 	ours, theirs := a.head.At(slot).Height(), c.theirs.Height
-	if c.swapped || byDenial(c.objection) || slices.Contains([]error{ErrNotOwner, errSurveying, errPageDue}, c.objection) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
+	if c.swapped || byDenial(c.objection) || slices.Contains([]error{ErrNotOwner, errSurveying, errUnsure, errPageDue}, c.objection) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
 		return
 	}
 	if c.swapped = true; ours < theirs {
@@ -424,6 +424,9 @@ func (c *contact) ready() error {
 	if a.wake.look(); !a.relay.Surveyed(c.link.Peer()) {
 		return errSurveying
 	}
+	if !a.vouchedFor(c.link) {
+		return errUnsure
+	}
 	return nil
 }
 
@@ -436,6 +439,9 @@ func (c *contact) check(credential *trust.Credential) (pass, error) {
 		return pass{}, err
 	}
 	given, err := a.verdict(credential, pass{})
+	if errors.Is(err, trust.ErrUnproved) {
+		err = errUnproved
+	}
 	if err == nil && !a.head.Known.Knows(credential.Slot) && a.env.Uptime()-c.began < contactLinger {
 		return pass{}, errPageDue
 	}

@@ -9,6 +9,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/role/agent/store"
 )
 
 var (
@@ -128,7 +129,7 @@ func (s *peerSet) clear(cause error) (slots []uint32) {
 
 // carryOver keeps the sessions of the peers that a new head has re-vouched, before it is enforced. Applied is its blocks, if known.
 func (a *Agent) carryOver(applied []trust.Applied) {
-	for _, k := range slices.Concat(revouchedIn(applied), a.revouches.held) {
+	for _, k := range slices.Concat(store.RevouchedIn(applied), a.revouches.held) {
 		old := a.peers.at(k.Slot)
 		if old == nil || old.Credential.Vouched >= k.Vouched || old.Credential.NodeKey != k.NodeKey || old.Credential.Target() != k.Target() {
 			continue

@@ -44,18 +44,6 @@ func (r *revouches) inherit(known []place) {
 	}
 }
 
-// revouchedIn returns the re-vouches of new blocks, and those machines' rotations.
-func revouchedIn(applied []trust.Applied) (changed []trust.Credential) {
-	for i := range applied {
-		for _, effect := range applied[i].Effects {
-			if k := effect.New; k != nil && k.Vouched > k.Admitted {
-				changed = append(changed, *k)
-			}
-		}
-	}
-	return changed
-}
-
 func (a *Agent) keepRevouches(head *trust.State, offered []trust.Credential) {
 	if len(offered) > 0 && a.revouches.keep(head, a.chain.StoredWhole(), a.self.credential, offered) {
 		a.revouches.file.Save()

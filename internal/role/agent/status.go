@@ -217,6 +217,8 @@ func (a *Agent) problem() error {
 		return r.problem
 	case r.call != nil:
 		return a.delayOf(r.call)
+	case a.ready() == nil && a.kept.journal.Unsure() && a.voucher == trust.PublicKey{}:
+		return errUnsure
 	case a.ready() == nil:
 		return a.objection(a.self.credential)
 	}

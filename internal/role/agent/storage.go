@@ -54,7 +54,13 @@ func (a *Agent) load() error {
 			a.keys.file.Save()
 		}
 	}
-	journal, damage, err := store.OpenJournal(a.writer, a.keys.network, a.keys.mark)
+	shadow := store.OpenShadow(a.env, a.cfg.Volatile, trust.HashOf("shadow", new(a.identity.Public())))
+	if shadow.Reached() > max(heads.State().Height(), a.keys.floor) {
+		a.env.Log().Warn("the disk is older than at the last run: no traffic passes until the machine has caught up", "height", shadow.Reached())
+		a.keys.floor = shadow.Reached()
+		a.keys.file.Save()
+	}
+	journal, damage, err := store.OpenJournal(a.writer, a.keys.network, a.keys.mark, shadow)
 	if err != nil {
 		return fmt.Errorf("no traffic can pass without the stored denials: %w", err)
 	}
@@ -73,6 +79,7 @@ func (a *Agent) load() error {
 
 	a.chain = store.NewChain(a.writer, store.ChainConfig{
 		Heads: heads, Journal: journal, Verifier: a.verifier, Slot: a.ownSlot, First: a.beforeHead, Stored: a.headStored,
+		Revouched: revouchKeeper{a}.Revouched,
 	})
 	a.head, a.older, a.excluded = a.chain.Sight(), a.chain.State().Roster, a.chain.Excluded()
 	a.loadDenials(journal)
@@ -122,7 +129,7 @@ func (a *Agent) Flush(done func()) {
 		keys(nil)
 		return
 	}
-	a.chain.Then(func(error) {
+	a.chain.Flush(func() {
 		a.settle()
 		a.kept.journal.Flush(func() { keys(nil) })
 	})

@@ -106,7 +106,7 @@ func (t *fakeTunnel) keepSoon() {
 	known := t.known.clone()
 	t.env.After(journalTime/2, func() {
 		t.env.After(journalTime/2, func() {
-			if !t.m.faulty && !t.f.slow {
+			if t.m.recalled.merge(known); !t.m.faulty && !t.f.slow {
 				t.m.kept.merge(known)
 			}
 		})
@@ -152,14 +152,7 @@ func (t *fakeTunnel) checkKnown(slot uint32) {
 
 // mayOverlook reports whether a key of one height may pass, although the machine has known a later that lacks it.
 func (t *fakeTunnel) mayOverlook(slot uint32, earlier, later uint64) bool {
-	if later <= t.whole {
-		return false
-	}
-	// Of a whole head that it never stored, a machine keeps who is out, and not who has another key.
-	truth := t.f.truthAt(later)
-	now := truth.slots[slot]
-	stays := now.identity == t.f.truthAt(earlier).slots[slot].identity && truth.trusts(slot, now.key)
-	return later == t.known.whole && stays || t.mayBeKept(slot, earlier, later)
+	return later > t.whole && t.mayBeKept(slot, earlier, later)
 }
 
 // mayBeKept reports whether the removal that has cut off a slot's vouch of an earlier height kept its machine. A page does not

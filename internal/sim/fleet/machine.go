@@ -38,6 +38,10 @@ type machine struct {
 	// kept is what it must still know after a restart. That grows only while its disk is not faulty.
 	kept   knowledge
 	faulty bool
+	// recalled is what it must know, whatever its disk does, for as long as its host runs and so has volatile.
+	recalled knowledge
+	volatile *disk.Memory
+	booted   *disk.Memory // the disk of its last start
 
 	// Until slowUntil, each sync takes up to slowest.
 	slowUntil, slowest time.Duration
@@ -77,17 +81,21 @@ func (f *fleet) addMachine(name, depot string, address netip.AddrPort, identity 
 }
 
 func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
-	if m.unsynced {
+	if m.booted == nil || m.unsynced || m.disk != m.booted && f.oneIn(2) {
+		m.recalled, m.volatile = newKnowledge(), disk.NewMemory()
+	}
+	if m.booted = m.disk; m.unsynced {
 		m.disk.CrashTorn(f.random)
 		m.unsynced = false
 	}
 	t := &fakeTunnel{f: f, m: m, env: env, peers: map[uint32]livePeer{}, known: m.kept.clone(), libels: map[trust.Hash]bool{}}
-	m.tunnel = t
+	m.tunnel, m.recalled.epoch = t, 0 // of a newer authority, the host keeps only whom it cuts off
+	t.known.merge(m.recalled)
 	observer := agent.Observer{
 		Head: t.head, Credential: t.credential, PeerAdded: t.passed, Lock: t.lock, Rotation: t.rotation, Alarm: t.alarm,
 		Enforced: func(e agent.Enforcement) { t.enforced(e.Head) }, Evidence: t.evidence, Denied: t.denied,
 	}
-	m.agent, err = agent.Start(env, agent.Config{Disk: sim.SlowDisk{Disk: m.disk, Wait: t.waitForDisk}, Tunnel: t, Address: m.Address(), Direct: m.direct, Observer: observer})
+	m.agent, err = agent.Start(env, agent.Config{Disk: sim.SlowDisk{Disk: m.disk, Wait: t.waitForDisk}, Volatile: m.volatile, Tunnel: t, Address: m.Address(), Direct: m.direct, Observer: observer})
 	t.agent = m.agent
 	if err == nil && t.alive() && m.agent.Stored() != nil && m.height() < m.reported {
 		f.fail("P3: %s had reported height %d, and restarted at %d", m.Name, m.reported, m.height())

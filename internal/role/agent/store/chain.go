@@ -40,6 +40,8 @@ type ChainConfig struct {
 	Verifier *trust.Verifier
 	// Slot returns the machine's own, whose page is kept even when the others are too many.
 	Slot func() uint32
+	// Revouched returns the re-vouched credentials that the machine holds. It may be nil.
+	Revouched func() []trust.Credential
 	// First lists the files that must be durable before the verified head is.
 	First func() []*File
 	// Stored tells of a durable head. Applied is the blocks since the last, unless some are not known.
@@ -49,12 +51,22 @@ type ChainConfig struct {
 // NewChain starts at the head that was loaded, and soon mends whatever is wrong with its files.
 func NewChain(w *Writer, config ChainConfig) *Chain {
 	h, j := config.Heads, config.Journal
+	c := &Chain{config: config, verified: h.state, stored: h.state, proved: h.front, durable: h.Durable(), recent: h.loaded}
 	sight := j.found.evidence.over(config.Verifier, h.front)
-	c := &Chain{config: config, verified: h.state, stored: h.state, sight: sight, proved: h.front, durable: h.Durable(), recent: h.loaded}
 	c.beyond = beyond{evidence: j.found.evidence, proved: sight, inherited: append(j.found.excluded, j.legacy.excluded)}
+	if j.found.jump.height() > h.state.Height() {
+		if next, err := j.found.jump.from(config.Verifier, h.state); err == nil {
+			c.verified, c.recent, c.beyond.jump, sight = next, window{}, j.found.jump, sight.Over(next)
+		}
+	}
+	c.sight = sight
 	if height := j.found.evidence.height(); height > max(sight.Height(), j.owed.Height) {
 		j.Owe(Owed{j.owed.Denials, j.owed.Digest, height}) // it hung from heads that are lost
 	}
+	if j.owed.Height > h.state.Height() && !j.recalled {
+		c.beyond.inherited = append(c.beyond.inherited, lostUpTo(j.owed.Height))
+	}
+	c.beyond.inherited = distinct(c.beyond.inherited)
 	c.File, c.older = w.Add(c.prepare), max(h.front.Height(), j.legacy.excluded.to)
 	c.witness = w.Add(func() Write { return Write{Do: syncHeight} })
 	h.loaded, h.front, j.found = window{}, nil, entry{}
@@ -63,11 +75,12 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 			c.Save()
 		}
 	}
-	if c.keep(c.beyond); h.noted < h.state.Height() || c.older > h.state.Height() {
+	if c.keep(c.beyond); h.noted < h.state.Height() || max(c.older, c.verified.Height()) > h.state.Height() {
 		c.Save()
 	} else if h.NeedsCompacting() {
 		c.SaveIn(retryAfter)
 	}
+	j.shadow.follow(c)
 	return c
 }
 
@@ -84,7 +97,15 @@ func (c *Chain) Sight() *trust.Sight { return c.sight }
 func (c *Chain) State() *trust.State { return c.verified }
 
 // Lead has evidence stored with the next head.
-func (c *Chain) Lead(sight *trust.Sight) { c.sight = sight }
+func (c *Chain) Lead(sight *trust.Sight) {
+	c.sight = sight
+	c.config.Journal.shadow.save()
+}
+
+// Flush calls done once the shadow and the disk have the verified head, or have failed or hung on it.
+func (c *Chain) Flush(done func()) {
+	c.config.Journal.shadow.flush(func() { c.Then(func(error) { done() }) })
+}
 
 // StoredWhole returns the head on the disk.
 func (c *Chain) StoredWhole() *trust.State { return c.stored }
@@ -123,6 +144,31 @@ func (c *Chain) Advance(next *trust.State, applied []trust.Applied) {
 	}
 	c.sight = c.sight.Over(next)
 	c.verified, c.backlog, c.weight = next, append(c.backlog, applied...), c.weight+weightOf(applied)
+	c.config.Journal.shadow.save()
+}
+
+// lag returns how far the machine is ahead of its stored head.
+func (c *Chain) lag() lag {
+	g := lag{stored: c.stored, verified: c.verified, sight: c.sight, slot: c.config.Slot(), free: c.config.Journal.free()}
+	if c.verified.Authority().Epoch == c.stored.Authority().Epoch {
+		return g
+	}
+	if g.revouched = RevouchedIn(c.backlog); c.config.Revouched != nil {
+		g.revouched = append(g.revouched, c.config.Revouched()...)
+	}
+	return g
+}
+
+// RevouchedIn returns the re-vouches of some blocks, and those machines' rotations.
+func RevouchedIn(applied []trust.Applied) (changed []trust.Credential) {
+	for i := range applied {
+		for _, effect := range applied[i].Effects {
+			if k := effect.New; k != nil && k.Vouched > k.Admitted {
+				changed = append(changed, *k)
+			}
+		}
+	}
+	return changed
 }
 
 func weightOf(applied []trust.Applied) (sum int) {
@@ -137,7 +183,7 @@ func (c *Chain) prepare() Write {
 	if len(applied) == 0 || applied[0].Header.Height != c.stored.Height()+1 {
 		applied = nil
 	}
-	kept, ahead := c.beyond, lag{verified: next, applied: applied, sight: c.sight, slot: c.config.Slot(), free: c.config.Journal.free()}
+	kept, ahead := c.beyond, c.lag()
 	var first []Write
 	for _, f := range c.config.First() {
 		if f.Unsaved() {
@@ -206,10 +252,13 @@ func (c *Chain) keep(b beyond) {
 	j, height := c.config.Journal, c.stored.Height()
 	c.beyond = b
 	if all := b.excluded(exclusionsRoom(j.room)); heightOf(all) > height {
-		j.keep(&entry{kind: entryExcluded, excluded: all}, heightOf(all), func() { j.shutOut = b.unstored.to })
+		j.keep(&entry{kind: entryExcluded, excluded: all}, heightOf(all), func() { j.shutOut, j.noted.Height = b.unstored.to, max(j.noted.Height, heightOf(all)) })
 	}
 	if to := b.evidence.height(); to > height {
-		j.keep(&entry{kind: entryEvidence, evidence: b.evidence}, to, func() { c.proved, j.noted.Height = b.proved.Over(c.stored), to })
+		j.keep(&entry{kind: entryEvidence, evidence: b.evidence}, to, func() { c.proved, j.noted.Height = b.proved.Over(c.stored), max(j.noted.Height, to) })
+	}
+	if to := b.jump.height(); to > height {
+		j.keepIfRoom(&entry{kind: entryJump, jump: b.jump}, to)
 	}
 	if c.durable {
 		j.settle(height)

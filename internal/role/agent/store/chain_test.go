@@ -43,11 +43,12 @@ func (l *log) start(on disk.Disk) *chained {
 	n = c.world.AddStopped("machine", netip.AddrPort{}, trust.PublicKey{}, func(env node.Env) (err error) {
 		heads, _ := c.open(d)
 		c.writer = store.NewWriter(env, d, func() {})
-		c.journal, c.damage, err = store.OpenJournal(c.writer, c.net.ID, 0)
+		c.journal, c.damage, err = store.OpenJournal(c.writer, c.net.ID, 0, nil)
 		c.must(err)
 		c.chain = store.NewChain(c.writer, store.ChainConfig{
 			Heads: heads, Journal: c.journal, Verifier: new(trust.Verifier), First: func() []*store.File { return nil },
-			Slot: func() uint32 { return 0 }, Stored: func(_ *trust.Sight, applied []trust.Applied) { c.stored = append(c.stored, len(applied)) },
+			Revouched: func() []trust.Credential { return l.revouched },
+			Slot:      func() uint32 { return 0 }, Stored: func(_ *trust.Sight, applied []trust.Applied) { c.stored = append(c.stored, len(applied)) },
 		})
 		c.found, c.excluded = c.journal.Denials(), c.chain.Excluded()
 		return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 )
@@ -16,7 +17,7 @@ var nothing = Write{Do: func(disk.Disk) error { return nil }}
 
 // save has what is due written, and the file made or grown if need be.
 func (j *Journal) save() {
-	if j.room > 0 && len(j.due) > 0 {
+	if j.shadow.save(); j.room > 0 && (len(j.due) > 0 || j.overflowing) {
 		j.write.Save()
 	}
 	if j.room < j.wanted() && !j.enlarge.Unsaved() {
@@ -42,9 +43,9 @@ func (j *Journal) wanted() int {
 	return room
 }
 
-// limit is what a base may hold. Its last part is only for exclusions.
+// limit is what a base may hold. Its last part is only for exclusions, and for saying that the rest overflows.
 func (j *Journal) limit(kind entryKind) int {
-	if kind == entryExcluded {
+	if kind == entryExcluded || kind == entryUnsure {
 		return j.room - 2*headerSize
 	}
 	return j.room - 2*headerSize - exclusionsRoom(j.room) + j.sizeOf(entryExcluded)
@@ -52,6 +53,13 @@ func (j *Journal) limit(kind entryKind) int {
 
 // free is the room for evidence, in place of what there is.
 func (j *Journal) free() int { return j.limit(entryEvidence) - j.size + j.sizeOf(entryEvidence) }
+
+// keepIfRoom is for a jump, which only spares the machine a catching up, and so makes way for any denial.
+func (j *Journal) keepIfRoom(e *entry, until uint64) {
+	if j.needed()-j.sizeOf(e.kind)+len(codec.Encode(e)) <= j.room/2 {
+		j.keep(e, until, nil)
+	}
+}
 
 func (j *Journal) sizeOf(kind entryKind) int {
 	if it := j.byKey[trust.Hash{byte(kind)}]; it != nil {
@@ -69,25 +77,40 @@ type version struct {
 // prepare writes those of the due items that fit. The others wait for room.
 func (j *Journal) prepare() Write {
 	if j.enlarge.err != nil && j.needed() > j.limit(entryDenial) {
-		// Whom these name is among the exclusions, at a byte or two each.
-		j.drop(func(it *item) bool { return it.is(entryDenial) && it.until <= j.shutOut })
+		// Whom these name is among the exclusions, at a few bytes each.
+		j.drop(func(it *item) bool { return it.is(entryJump) || it.is(entryDenial) && it.until <= j.shutOut })
 	}
-	var batch []version
-	var entries [][]byte
-	size, added := j.size, 0
-	for _, it := range j.due {
-		if more := len(it.data) - len(it.kept); size+more <= j.limit(entryKind(it.data[0])) && (!it.legacy || j.room >= fullRoom) {
-			batch, entries, size, added = append(batch, version{it, it.data}), append(entries, it.data), size+more, added+len(it.data)
-		}
+	batch, size, overflowing := j.fitting()
+	if overflowing != j.overflowing {
+		j.overflowing = overflowing
+		j.markUnsure()
+		batch, size, _ = j.fitting()
 	}
 	if len(batch) == 0 {
 		return nothing
+	}
+	entries, added := make([][]byte, len(batch)), 0
+	for i, v := range batch {
+		entries[i], added = v.written, added+len(v.written)
 	}
 	kind := kindAdded
 	if !j.log.takes(added+headerSize) || j.log.end-j.log.start > 2*size+slack {
 		kind, entries = kindBase, j.base(batch)
 	}
 	return Write{Done: func(err error) { j.wrote(batch, err) }, Do: func(disk.Disk) error { return unkept(j.log.put(kind, bodyOf(entries...))) }}
+}
+
+// fitting returns the due items that fit, the size of all that is then kept, and whether a denial is left out.
+func (j *Journal) fitting() (batch []version, size int, overflowing bool) {
+	size = j.size
+	for _, it := range j.due {
+		if more := len(it.data) - len(it.kept); size+more <= j.limit(entryKind(it.data[0])) && (!it.legacy || j.room >= fullRoom) {
+			batch, size = append(batch, version{it, it.data}), size+more
+		} else if it.is(entryDenial) && !j.durable(it) {
+			overflowing = true
+		}
+	}
+	return batch, size, overflowing
 }
 
 func unkept(err error) error {
@@ -137,7 +160,7 @@ func (j *Journal) wrote(batch []version, err error) {
 func (j *Journal) prepareRoom() Write {
 	var batch []version
 	for _, it := range j.due {
-		if it.is(entryNetwork) || it.is(entryOwed) {
+		if it.is(entryNetwork) || it.is(entryOwed) || it.is(entryUnsure) {
 			batch = append(batch, version{it, it.data})
 		}
 	}
@@ -162,6 +185,8 @@ func (j *Journal) prepareRoom() Write {
 		if j.room = j.log.room; made {
 			j.wrote(batch, nil)
 		}
+		j.unsure, j.untried = j.unsure || j.untried && !made, false
+		j.markUnsure()
 		j.save()
 		j.resized()
 	}}

@@ -16,6 +16,8 @@ type entry struct {
 	denial   trust.Denial
 	evidence evidence
 	excluded []exclusions
+	unsure   bool
+	jump     *jump
 }
 
 type entryKind uint8
@@ -25,7 +27,10 @@ const (
 	entryOwed
 	entryDenial
 	entryEvidence
+	entryUntagged // is read as entryExcluded
 	entryExcluded
+	entryUnsure
+	entryJump
 )
 
 // Owed is what a machine once had on its disk and has lost. It passes no traffic until that is made good.
@@ -54,6 +59,17 @@ func (e *entry) Code(c *codec.Coder) {
 		}
 	case entryExcluded:
 		codec.List(c, &e.excluded, 1<<16)
+	case entryUntagged:
+		var found []untagged
+		codec.List(c, &found, 1<<16)
+		for _, one := range found {
+			e.excluded = append(e.excluded, exclusions(one))
+		}
+		e.kind = entryExcluded
+	case entryJump:
+		codec.Optional(c, &e.jump)
+	case entryUnsure:
+		c.Bool(&e.unsure)
 	default:
 		c.Reject("unknown kind of entry %d", e.kind)
 	}

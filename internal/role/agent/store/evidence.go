@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 
@@ -11,6 +12,9 @@ import (
 
 // maxEvidence bounds the pages that are kept, so that no denial waits behind what amounts to a snapshot.
 const maxEvidence = 48 << 10
+
+// maxJump bounds the changes of a jump that is kept, which then takes about 32 KiB.
+const maxJump = 1024
 
 // evidence is what the journal keeps of a sight. While all of that fits, it is the first part.
 // After that the first stays as it was, and only the other two follow.
@@ -46,6 +50,8 @@ type beyond struct {
 	evidence evidence
 	// proved is what a start would make of that.
 	proved *trust.Sight
+	// jump leads to the newest head that was worth it, and near enough.
+	jump *jump
 	// unstored is whom the verified head shuts out, and unpaged whom the pages that are not kept do.
 	unstored           exclusions
 	unpaged, inherited []exclusions
@@ -54,7 +60,7 @@ type beyond struct {
 // A lag is how far a machine is ahead of its stored head.
 type lag struct {
 	stored, verified *trust.State
-	applied          []trust.Applied
+	revouched        []trust.Credential
 	sight            *trust.Sight
 	slot             uint32
 	// paged says that pages may be kept, and free how many bytes of them.
@@ -62,19 +68,38 @@ type lag struct {
 	free  int
 }
 
-func (b beyond) across(g lag) beyond {
+// byHeads brings up to date what is kept of whole heads.
+func (b beyond) byHeads(g lag) beyond {
 	height := g.stored.Height()
-	if b.evidence.height() <= height {
-		b.evidence = evidence{}
-	}
 	if b.unpaged = nil; g.verified.Height() <= height {
 		b.unstored = exclusions{}
 	} else if b.unstored.from != height || b.unstored.to != g.verified.Height() {
-		b.unstored = excludedBetween(g.stored, g.verified, g.applied, &b.unstored)
+		b.unstored = excludedBetween(g.stored, g.verified, g.revouched)
 	}
 	b.inherited = slices.DeleteFunc(slices.Clone(b.inherited), func(e exclusions) bool {
 		return e.to <= height || e.to <= b.unstored.to && e.from <= height
 	})
+	if b.jump.height() <= height {
+		b.jump = nil
+	}
+	if g.verified.Height() > b.jump.height() && g.worthAJump(&b.unstored) {
+		b.jump = cmp.Or(jumpBetween(g.stored, g.verified, maxJump), b.jump)
+	}
+	return b
+}
+
+// worthAJump reports whether a peer has rotated. It may have missed that, and only the head itself can show it.
+// But a start could work out no re-vouch from a jump, and may lack the key that a later entry of its own names.
+func (g lag) worthAJump(e *exclusions) bool {
+	return g.verified.Authority().Epoch == g.stored.Authority().Epoch && !e.changed.has(g.slot) && !e.vacant.has(g.slot) &&
+		slices.ContainsFunc(e.changed, func(slot uint32) bool { return g.stored.Roster.Entry(slot).Occupied() && !e.gone.has(slot) })
+}
+
+func (b beyond) across(g lag) beyond {
+	height := g.stored.Height()
+	if b = b.byHeads(g); b.evidence.height() <= height {
+		b.evidence = evidence{}
+	}
 	if g.paged && g.verified.Height() == height {
 		if all := (evidence{g.sight.EvidenceBeyond(&g.stored.Sight)}); all[allPages] == nil || len(codec.Encode(&entry{kind: entryEvidence, evidence: all})) <= min(g.free, maxEvidence) {
 			b.evidence, b.proved = all, g.sight.Over(g.stored)
@@ -96,15 +121,27 @@ func (b beyond) across(g lag) beyond {
 	return b
 }
 
-// excluded returns as much of whom it shuts out as fits in some bytes.
+// excluded returns whom it shuts out, in as much detail as fits in some bytes.
 func (b beyond) excluded(room int) (all []exclusions) {
-	for _, e := range slices.Concat([]exclusions{b.unstored}, b.inherited, b.unpaged) {
-		if room > 2*minExclusions && len(e.gone)+len(e.passing)+len(e.cutOffs) > 0 {
-			e.shrinkTo(min(room-minExclusions, maxExclusions))
-			all, room = append(all, e), room-len(codec.Encode(&e))
+	whole := distinct(slices.Concat([]exclusions{b.unstored}, b.inherited, b.unpaged))
+	for i, e := range whole {
+		if room < 2*minExclusions {
+			return append(all, lostUpTo(heightOf(whole[i:])))
 		}
+		e.shrinkTo(room - minExclusions)
+		all, room = append(all, e), room-len(codec.Encode(&e))
 	}
 	return all
+}
+
+// distinct leaves out those that tell nothing, or what an earlier one does.
+func distinct(all []exclusions) (left []exclusions) {
+	for _, e := range all {
+		if !e.empty() && !slices.ContainsFunc(left, e.same) {
+			left = append(left, e)
+		}
+	}
+	return left
 }
 
 func heightOf(all []exclusions) (height uint64) {

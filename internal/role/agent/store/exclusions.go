@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,30 +10,38 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-const (
-	// maxExclusions bounds the encoding of one head's, and minExclusions is more than that of none.
-	maxExclusions = 4 << 10
-	minExclusions = 64
-)
+// minExclusions is more than the encoding of those that tell of no slot.
+const minExclusions = 64
 
 // exclusionsRoom is the part of a journal's half that nothing else may take.
 func exclusionsRoom(room int) int { return max(room/8, leastRoom/4) }
 
-// exclusions names machines that the stored head, or one after it, lets in and a later,
-// verified head shuts out. It may leave some out, but never names another.
+// exclusions tell which of the credentials that the stored head, or one after it, lets in are shut out by
+// a later, verified head. What they have no room to tell of a slot, its machine must prove by a page as new.
 type exclusions struct {
 	// from and to are the heights of the two heads.
 	from, to uint64
-	// gone lost the machine that the stored head has, and passing one that was admitted since.
-	gone, passing slots
-	cutOffs       []cutOff
-	// spared may have been re-vouched. On a full disk they restart with the old vouch.
+	// gone have another machine than the stored head has, and vacant have none.
+	gone, vacant slots
+	// changed have another credential. The first of them have a tag each.
+	changed slots
+	tags    []tag
+	cutOffs []cutOff
+	// spared may have been re-vouched, so the old vouch stands there, as it does by a page.
 	spared slots
-	// pages, unless it is empty, lists the only ones to which the cut-offs apply.
+	// pages, unless it is empty, lists the only ones that these tell of.
 	pages slots
-	// table is the later head's roster. It is not stored.
-	table roster.Roster
+	// short says that they tell of no slot from untold on.
+	short  bool
+	untold uint32
 }
+
+// A tag is the start of a credential's fingerprint. For one that was re-vouched it is the start
+// of the node key, since its machine may not have the head that tells it the new vouch.
+type tag [4]byte
+
+// Code implements codec.Value.
+func (t *tag) Code(c *codec.Coder) { c.Fixed(t[:]) }
 
 // A cutOff ends a signer's vouches above a height, and up to another.
 type cutOff struct {
@@ -64,6 +73,16 @@ func (s *slots) Code(c *codec.Coder) {
 	}
 }
 
+func (s slots) has(slot uint32) bool {
+	_, found := slices.BinarySearch(s, slot)
+	return found
+}
+
+func (s slots) below(slot uint32) slots {
+	end, _ := slices.BinarySearch(s, slot)
+	return s[:end]
+}
+
 type gap uint32
 
 // Code implements codec.Value.
@@ -71,35 +90,56 @@ func (g *gap) Code(c *codec.Coder) { codec.Uint(c, g) }
 
 // Code implements codec.Value.
 func (e *exclusions) Code(c *codec.Coder) {
-	e.codeWhole(c)
+	(*untagged)(e).Code(c)
+	e.changed.Code(c)
+	codec.List(c, &e.tags, roster.MaxSlots)
+	c.Bool(&e.short)
+	codec.Uint(c, &e.untold)
+}
+
+// untagged is exclusions as 0.7.0 stored them.
+type untagged exclusions
+
+// Code implements codec.Value.
+func (e *untagged) Code(c *codec.Coder) {
+	(*exclusions)(e).codeWhole(c)
 	e.pages.Code(c)
 }
 
-// codeWhole is enough for a whole head's.
+// codeWhole is all that 0.6.0 stored.
 func (e *exclusions) codeWhole(c *codec.Coder) {
 	codec.Uint(c, &e.from)
 	codec.Uint(c, &e.to)
 	e.gone.Code(c)
-	e.passing.Code(c)
-	codec.List(c, &e.cutOffs, maxExclusions)
+	e.vacant.Code(c)
+	codec.List(c, &e.cutOffs, 4<<10)
 	e.spared.Code(c)
 }
 
-// excludedBetween compares two heads. Applied is the blocks between, or nil after a jump.
-func excludedBetween(stored, next *trust.State, applied []trust.Applied, earlier *exclusions) exclusions {
-	e := exclusions{from: stored.Height(), to: next.Height(), cutOffs: newCutOffs(stored, &next.Sight), table: next.Roster}
-	var changed slots
+// lostUpTo stands for exclusions of which only the height is known.
+func lostUpTo(height uint64) exclusions { return exclusions{to: height, short: true} }
+
+func (e *exclusions) empty() bool {
+	return !e.short && len(e.gone)+len(e.vacant)+len(e.changed)+len(e.cutOffs) == 0
+}
+
+// same reports whether two are of the same heads and pages, though one may have been shrunk.
+func (e *exclusions) same(other exclusions) bool {
+	return e.from == other.from && e.to == other.to && slices.Equal(e.pages, other.pages)
+}
+
+// excludedBetween compares two heads. Revouched has the credentials, of any height, that are known to have been.
+func excludedBetween(stored, next *trust.State, revouched []trust.Credential) exclusions {
+	e := exclusions{from: stored.Height(), to: next.Height(), cutOffs: newCutOffs(stored, &next.Sight)}
 	for page := range next.Roster.Pages() {
 		if page >= stored.Roster.Pages() || stored.Roster.PageHash(page) != next.Roster.PageHash(page) {
-			changed = append(changed, e.compare(stored, &next.Sight, page)...)
+			e.compare(stored, &next.Sight, page)
 		}
 	}
-	switch {
-	case len(e.cutOffs) == 0:
-	case len(applied) == 0:
-		e.afterJump(changed, earlier)
-	default:
-		e.spared = revouched(applied)
+	for _, k := range revouched {
+		if i, changed := slices.BinarySearch(e.changed, k.Slot); changed && next.Current(&k) == nil {
+			e.tags[i] = tag(k.NodeKey[:])
+		}
 	}
 	return e
 }
@@ -116,52 +156,27 @@ func excludedByPages(stored *trust.State, sight *trust.Sight) (all []exclusions)
 			i, all = len(all), append(all, exclusions{from: stored.Height(), to: at.Height(), cutOffs: newCutOffs(stored, at)})
 		}
 		e := &all[i]
-		if changed := e.compare(stored, at, page); len(e.cutOffs) > 0 {
-			e.pages = append(e.pages, page)
-			e.afterJump(append(e.spared, changed...), new(exclusions))
+		e.compare(stored, at, page)
+		if e.pages = append(e.pages, page); len(e.cutOffs) > 0 {
+			e.spared = e.changed
 		}
 	}
 	return all
 }
 
-// compare adds those who have gone from a page, and returns those who have stayed with another credential.
-func (e *exclusions) compare(stored *trust.State, next *trust.Sight, page uint32) (changed slots) {
+// compare adds the slots of a page that differ.
+func (e *exclusions) compare(stored *trust.State, next *trust.Sight, page uint32) {
 	for slot := page * roster.PageSlots; slot < (page+1)*roster.PageSlots; slot++ {
 		switch was, is := stored.Roster.Entry(slot), next.Entry(slot); {
-		case !was.Occupied():
-			if !is.Occupied() && is != was {
-				e.passing = append(e.passing, slot)
-			}
-		case !is.Occupied() || is.Occupant != was.Occupant:
-			e.gone = append(e.gone, slot)
-		case is.Fingerprint != was.Fingerprint:
-			changed = append(changed, slot)
-		}
-	}
-	return changed
-}
-
-// afterJump limits the cut-offs, since nothing tells which newcomers were re-vouched.
-// What an earlier record knew still stands for those that have not changed since its roster.
-func (e *exclusions) afterJump(changed slots, earlier *exclusions) {
-	e.spared = changed
-	var since slots
-	for slot := range earlier.table.Slots() {
-		if was, is := earlier.table.Entry(slot), e.table.Entry(slot); is.Occupied() && is != was {
-			since = append(since, slot)
-		}
-	}
-	for i := range e.cutOffs {
-		o := &e.cutOffs[i]
-		o.upTo = e.from
-		for _, known := range earlier.cutOffs {
-			if known.signer == o.signer && known.upTo > e.from && earlier.table.Slots() > 0 {
-				o.upTo, e.spared = known.upTo, slices.Concat(changed, since, earlier.spared)
+		case is == was:
+		case !is.Occupied():
+			e.vacant = append(e.vacant, slot)
+		default:
+			if e.changed, e.tags = append(e.changed, slot), append(e.tags, tag(is.Fingerprint[:])); was.Occupied() && is.Occupant != was.Occupant {
+				e.gone = append(e.gone, slot)
 			}
 		}
 	}
-	slices.Sort(e.spared)
-	e.spared = slices.Compact(e.spared)
 }
 
 func newCutOffs(stored *trust.State, next *trust.Sight) (cutOffs []cutOff) {
@@ -175,45 +190,43 @@ func newCutOffs(stored *trust.State, next *trust.Sight) (cutOffs []cutOff) {
 	return cutOffs
 }
 
-func revouched(applied []trust.Applied) (renewed slots) {
-	for i := range applied {
-		for _, effect := range applied[i].Effects {
-			if k := effect.New; k != nil && k.Vouched == applied[i].Header.Height && k.Vouched > k.Admitted {
-				renewed = append(renewed, k.Slot)
-			}
-		}
-	}
-	slices.Sort(renewed)
-	return slices.Compact(renewed)
-}
-
-// shrinkTo forgets exclusions until the encoding fits. A cut-off cannot be kept
-// without all whom it spares.
+// shrinkTo gives up tags, and then the highest slots, until the encoding fits in minExclusions or more.
 func (e *exclusions) shrinkTo(size int) {
-	rest := *e
-	if rest.gone, rest.passing = nil, nil; len(codec.Encode(e)) > size && len(codec.Encode(&rest)) > size/2 {
-		e.cutOffs, e.spared, e.pages = nil, nil, nil
+	over := func() int { return len(codec.Encode(new(*e))) - size }
+	if bytes := over(); bytes > 0 {
+		e.tags = e.tags[:max(0, len(e.tags)-bytes/len(tag{})-1)]
 	}
-	for len(codec.Encode(e)) > size {
-		longer := &e.gone
-		if len(e.passing) > len(e.gone) {
-			longer = &e.passing
+	for told := slices.Sorted(slices.Values(slices.Concat(e.gone, e.vacant, e.changed))); over() > 0; {
+		if len(told) == 0 {
+			*e = lostUpTo(e.to)
+			return
 		}
-		*longer = (*longer)[:min(size, len(*longer)*63/64)]
+		keep := min(size, len(told)*63/64)
+		e.short, e.untold, told = true, told[keep], told[:keep]
+		e.gone, e.vacant, e.changed, e.spared = e.gone.below(e.untold), e.vacant.below(e.untold), e.changed.below(e.untold), e.spared.below(e.untold)
 	}
 }
 
 func (e *exclusions) denies(k *trust.Credential) error {
-	if k.Admitted <= e.from && slices.Contains(e.gone, k.Slot) || k.Admitted <= e.to && slices.Contains(e.passing, k.Slot) {
+	if k.Admitted <= e.from && e.gone.has(k.Slot) || k.Admitted <= e.to && e.vacant.has(k.Slot) {
 		return trust.ErrNoSuchMachine
 	}
-	if len(e.pages) > 0 && !slices.Contains(e.pages, k.Slot/roster.PageSlots) {
+	if len(e.pages) > 0 && !e.pages.has(k.Slot/roster.PageSlots) {
 		return nil
 	}
-	for _, o := range e.cutOffs {
-		if k.Voucher == o.signer && o.height < k.Vouched && k.Vouched <= o.upTo && !slices.Contains(e.spared, k.Slot) {
-			return trust.ErrVouchCutOff
-		}
+	i, changed := slices.BinarySearch(e.changed, k.Slot)
+	if changed && i >= len(e.tags) || e.short && k.Slot >= e.untold {
+		return trust.ErrUnproved
+	}
+	fingerprint := k.Fingerprint()
+	current := changed && e.tags[i] == tag(fingerprint[:])
+	cut := slices.ContainsFunc(e.cutOffs, func(o cutOff) bool { return k.Voucher == o.signer && o.height < k.Vouched && k.Vouched <= o.upTo })
+	switch {
+	case changed && e.tags[i] == tag(k.NodeKey[:]), cut && !current && e.spared.has(k.Slot):
+	case cut:
+		return trust.ErrVouchCutOff
+	case changed && !current:
+		return trust.ErrNotCurrent
 	}
 	return nil
 }
@@ -221,14 +234,16 @@ func (e *exclusions) denies(k *trust.Credential) error {
 // Excluded is whom heads or pages that were verified before a restart, and not stored, shut out. It never changes.
 type Excluded struct{ records []exclusions }
 
-// Denies returns why one of those shut a machine out, if it is above the head at which its slot is judged.
-func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) error {
+// Denies returns why one of those shut a machine out, or may have, if it is above the head at which its slot is judged.
+func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) (err error) {
 	for i := range x.records {
 		if e := &x.records[i]; head.Height() < e.to {
-			if err := e.denies(k); err != nil {
-				return fmt.Errorf("%w, as of head %d, which the disk could not store", err, e.to)
+			if why := e.denies(k); why != nil {
+				if err = fmt.Errorf("%w, as of head %d, which the disk could not store", why, e.to); errors.Is(why, trust.ErrNoSuchMachine) {
+					break
+				}
 			}
 		}
 	}
-	return nil
+	return err
 }

@@ -55,7 +55,7 @@ func TestReserveCutsOffASignerThatWasAddedAfterTheStoredHead(t *testing.T) {
 	f.wantDenied(f.disk, f.stored, 2)
 }
 
-func TestReserveDropsACutOffWhenThoseItSparesDoNotFit(t *testing.T) {
+func TestReserveKeepsACutOffAndWhomItSparesAmongThousandsOfRotations(t *testing.T) {
 	const machines = 4200
 	f := newFullDisk(t, machines)
 	f.commit(f.net.Leave(f.machines[0]))
@@ -66,10 +66,13 @@ func TestReserveDropsACutOffWhenThoseItSparesDoNotFit(t *testing.T) {
 		}
 		f.commit(rotations...)
 	}
+	unkept := f.net.Credential(f.machines[2])
+	f.credentials[1] = f.net.Credential(f.machines[1])
 	f.commit(f.net.Remove(0, 1, 0, true, f.net.Revouch(1, f.machines[1])))
-	f.keep(nil) // after a jump, any of those that changed may have been re-vouched
+	f.revouched = []trust.Credential{*f.net.Credential(f.machines[1])}
+	f.keep(nil)
 	excluded := f.start(f.disk).excluded
-	if gone, kept := excluded.Denies(&f.stored.Sight, f.credentials[0]), excluded.Denies(&f.stored.Sight, f.credentials[1]); gone == nil || kept != nil {
+	if gone, kept := excluded.Denies(&f.stored.Sight, f.credentials[0]), excluded.Denies(&f.stored.Sight, f.credentials[1]); gone == nil || kept != nil || excluded.Denies(&f.stored.Sight, unkept) == nil {
 		t.Fatalf("the machine that left: %v; the re-vouched one: %v", gone, kept)
 	}
 }

@@ -63,35 +63,34 @@ func (f *fullDisk) wantDenied(d *disk.Memory, head *trust.State, want ...int) {
 
 func TestReserveDeniesOnlyWhomAHigherHeadExcluded(t *testing.T) {
 	f := newFullDisk(t, 4)
-	f.commit(f.net.Revoke(0, f.machines[1]), f.net.Rotate(f.machines[2]))
+	f.commit(f.net.Revoke(0, f.machines[1]), f.net.Rotate(f.machines[0])) // its own slot, so it restarts at the stored head
 	between := f.net.State
 	f.commit(f.net.Leave(f.machines[3]))
 	f.keep(f.applied)
 	f.keepHead(between, f.applied[:1]) // an old head, after a restart
-	f.wantDenied(f.disk.Clone(), f.stored, 1, 3)
-	f.wantDenied(f.disk.Clone(), between, 1, 3)
+	f.wantDenied(f.disk.Clone(), f.stored, 0, 1, 3)
+	f.wantDenied(f.disk.Clone(), between, 0, 1, 3)
 	f.wantDenied(f.disk.Clone(), f.net.State)
 	other := newLog(t, 2, 4)
 	other.must(disk.Replace(other.disk, store.JournalFile, trusttest.Must(f.disk.Read(store.JournalFile))))
 	f.must(other.start(other.disk).excluded.Denies(&other.net.State.Sight, f.credentials[1]))
 
 	successor := *f.credentials[1]
-	successor.Admitted = between.Height()
+	successor.Admitted = f.net.State.Height() + 1
 	f.must(f.start(f.disk).excluded.Denies(&between.Sight, &successor))
 }
 
-func TestReserveSparesTheRevouchedAndAfterAJumpAllWhoMayBe(t *testing.T) {
+func TestReserveSparesOnlyThoseThatAreKnownToBeRevouched(t *testing.T) {
 	for _, jump := range []bool{false, true} {
 		f := newFullDisk(t, 3)
 		f.commit(f.net.Rotate(f.machines[1]))
 		f.commit(f.net.Remove(0, 1, 0, true, f.net.Revouch(1, f.machines[2])))
 		if jump {
-			f.keep(nil)
-			f.wantDenied(f.disk, f.stored, 0)
-		} else {
-			f.keep(f.applied)
-			f.wantDenied(f.disk, f.stored, 0, 1)
+			f.revouched = store.RevouchedIn(f.applied) // a jump carries them
+			f.applied = nil
 		}
+		f.keep(f.applied)
+		f.wantDenied(f.disk, f.stored, 0, 1)
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 
 // A log is a network whose every head goes into one store.
 type log struct {
+	// revouched is what its machine holds.
+	revouched []trust.Credential
 	testing.TB
 	net      *trusttest.Network
 	machines []*trusttest.Machine

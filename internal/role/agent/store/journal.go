@@ -42,6 +42,13 @@ type Journal struct {
 	shutOut uint64
 	// resized follows each attempt to make room.
 	resized func()
+
+	shadow *Shadow
+	// recalled says that the start found one.
+	recalled bool
+	// unsure and untried make up Unsure: the second lasts until there has been an attempt to make a file that is missing.
+	// Overflowing says that a denial has no room.
+	unsure, untried, overflowing bool
 }
 
 // An item is an entry that the journal is to keep.
@@ -61,8 +68,8 @@ func (it *item) is(kind entryKind) bool { return it.data[0] == byte(kind) }
 
 // OpenJournal loads all that can be read of a journal and of what it replaces, and says what is damaged.
 // Mark is the one that is kept with the machine's keys. It fails only if the disk cannot be read.
-func OpenJournal(w *Writer, network trust.Hash, mark uint64) (j *Journal, damage, err error) {
-	j = &Journal{log: &halves{disk: w.disk}, network: network, byKey: map[trust.Hash]*item{}, resized: func() {}}
+func OpenJournal(w *Writer, network trust.Hash, mark uint64, shadow *Shadow) (j *Journal, damage, err error) {
+	j = &Journal{log: &halves{disk: w.disk}, network: network, byKey: map[trust.Hash]*item{}, resized: func() {}, shadow: shadow}
 	j.enlarge, j.write, j.note = w.urgent.add(j.prepareRoom), w.urgent.add(j.prepare), w.Add(j.prepareNote)
 	data, err := readOrLose(w.disk, JournalFile, NoteFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -72,9 +79,7 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64) (j *Journal, damage
 	if j.legacy, err = openLegacy(w, network, mark); err != nil {
 		return nil, nil, err
 	}
-	if j.log.room > 0 {
-		_ = j.log.open() // the first write tries again, and reports it
-	}
+	unwritable := j.log.room > 0 && !j.log.takesWrites(data) // the first write tries again, and reports it
 	if j.room = j.log.room; j.log.unsure == nil {
 		j.last = j.log.last
 	}
@@ -88,11 +93,15 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64) (j *Journal, damage
 	})
 
 	owed := j.found.owed
-	if damage != nil {
+	if j.unsure = j.unsure || unwritable; damage != nil {
+		j.unsure = j.unsure || j.noted.record == 0 || j.noted.record < j.log.tried || j.noted.Denials
 		owed = Owed{true, j.noted.Digest, max(owed.Height, j.noted.Height)}
 	} else if j.log.last == 0 && j.legacy.damage != nil {
 		owed, damage = j.legacy.owed, j.legacy.damage
 	}
+	j.recalled = shadow.recall(j)
+	j.untried = j.room == 0 && !j.recalled
+	j.markUnsure()
 	if owed.Denials {
 		for i := range j.noted.denials {
 			j.take(&j.noted.denials[i], false)
@@ -146,6 +155,11 @@ func (j *Journal) take(e *entry, kept bool) {
 		}
 	case entryOwed:
 		j.found.owed = e.owed
+	case entryJump:
+		j.found.jump = e.jump
+		j.setEnd(it, e.jump.height())
+	case entryUnsure:
+		j.unsure = e.unsure
 	case entryEvidence:
 		j.found.evidence = e.evidence
 		j.setEnd(it, e.evidence.height())

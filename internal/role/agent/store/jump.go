@@ -32,16 +32,44 @@ func (h *Heads) Jump(next *trust.State) error {
 
 // jumpTo returns nil if it takes a snapshot to store next.
 func (h *Heads) jumpTo(next *trust.State) *jump {
-	if h.unsound || next.Height() <= h.state.Height() || !next.Reaches(h.state.Pin()) {
+	if h.unsound {
 		return nil
 	}
-	checkpoints := slices.DeleteFunc(next.Proof(), func(k trust.Checkpoint) bool { return k.Header.Height <= h.state.Height() })
-	changes, few := next.Roster.Since(h.state.Roster, int(h.state.Roster.Slots()/jumpShare))
+	return jumpBetween(h.state, next, int(h.state.Roster.Slots()/jumpShare))
+}
+
+// jumpBetween returns nil if there is none with so few changes.
+func jumpBetween(last, next *trust.State, most int) *jump {
+	if next.Height() <= last.Height() || !next.Reaches(last.Pin()) {
+		return nil
+	}
+	checkpoints := slices.DeleteFunc(next.Proof(), func(k trust.Checkpoint) bool { return k.Header.Height <= last.Height() })
+	changes, few := next.Roster.Since(last.Roster, most)
 	// Rival seals can put next on another branch than the stored head.
-	if first := &checkpoints[0].Header; !few || first.Epoch != h.state.Authority().Epoch || trust.Conflict(&h.state.Header, first) {
+	if first := &checkpoints[0].Header; !few || first.Epoch != last.Authority().Epoch || trust.Conflict(&last.Header, first) {
 		return nil
 	}
 	return &jump{checkpoints, changes}
+}
+
+func (j *jump) height() uint64 {
+	if j == nil || len(j.checkpoints) == 0 {
+		return 0
+	}
+	return j.checkpoints[len(j.checkpoints)-1].Header.Height
+}
+
+// from verifies the head that it leads to.
+func (j *jump) from(v *trust.Verifier, last *trust.State) (*trust.State, error) {
+	trail, err := last.Follow(v, j.checkpoints)
+	if err != nil {
+		return nil, err
+	}
+	draft := last.Roster.Edit()
+	if err := draft.Apply(j.changes, trail.Summary.Slots); err != nil {
+		return nil, err
+	}
+	return trail.Complete(draft)
 }
 
 func (h *Heads) loadJump(v *trust.Verifier, body []byte) error {
@@ -49,15 +77,7 @@ func (h *Heads) loadJump(v *trust.Verifier, body []byte) error {
 	if err := codec.Decode(body, &j); err != nil {
 		return err
 	}
-	trail, err := h.state.Follow(v, j.checkpoints)
-	if err != nil {
-		return err
-	}
-	draft := h.state.Roster.Edit()
-	if err := draft.Apply(j.changes, trail.Summary.Slots); err != nil {
-		return err
-	}
-	state, err := trail.Complete(draft)
+	state, err := j.from(v, h.state)
 	if err == nil {
 		h.state, h.loaded = state, window{}
 	}

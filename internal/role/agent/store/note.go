@@ -22,6 +22,7 @@ const (
 
 type note struct {
 	record uint64
+	// Owed.Denials says that its copies are not all.
 	Owed
 	denials []entry
 	// unsynced says that it has changed since the last Flush, and sync that one waits for it.
@@ -60,13 +61,19 @@ func (j *Journal) prepareNote() Write {
 	if j.owed.Denials {
 		owed.Digest = j.owed.Digest
 	}
+	owed.Denials = j.unsure || j.overflowing
 	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: j.network}), codec.Encode(&entry{kind: entryOwed, owed: owed})}
 	left := noteSize - 2*headerSize - len(entries[0]) - len(entries[1])
 	for _, it := range slices.Backward(j.items) {
-		if it.until == forever && it.is(entryDenial) && len(it.data) <= left {
+		switch {
+		case it.until != forever || !it.is(entryDenial):
+		case len(it.data) <= left:
 			entries, left = append(entries, it.data), left-len(it.data)
+		default:
+			owed.Denials = true
 		}
 	}
+	entries[1] = codec.Encode(&entry{kind: entryOwed, owed: owed})
 	record, sync := j.last, j.noted.sync
 	j.noted.record, j.noted.unsynced, j.noted.sync = record, !sync, false
 	return Write{Do: func(d disk.Disk) error {

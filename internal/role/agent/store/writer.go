@@ -34,6 +34,8 @@ type Writer struct {
 
 	usual, urgent lane
 	failing       bool
+	// quiet says that a failure is not logged.
+	quiet bool
 }
 
 // A lane writes its files one at a time, and waits for no other.
@@ -221,6 +223,9 @@ func (l *lane) watch() {
 }
 
 func (w *Writer) report() {
+	if w.quiet {
+		return
+	}
 	err := w.Err()
 	if err != nil && !w.failing {
 		w.env.Log().Error("the disk fails; traffic and enforcement go on", "error", err)

@@ -1,0 +1,36 @@
+package disk_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"meshlock/internal/edge/disk"
+)
+
+// frozen holds up each Write until it thaws.
+type frozen struct {
+	disk.Disk
+	thaw chan struct{}
+}
+
+func (d frozen) Write(name string, pieces ...[]byte) error {
+	<-d.thaw
+	return d.Disk.Write(name, pieces...)
+}
+
+func TestAStartGivesUpOnAHungWriteAndNothingOvertakesIt(t *testing.T) {
+	thaw := make(chan struct{})
+	d := &disk.Impatient{Disk: frozen{disk.NewMemory(), thaw}, Patience: time.Millisecond}
+	for _, err := range []error{d.Write("file", []byte("old")), d.SyncDir(), d.Overwrite("file", []byte("not"))} {
+		if !errors.Is(err, disk.ErrHung) {
+			t.Fatalf("a call on the hung disk gave %v", err)
+		}
+	}
+	d.Relax()
+	time.AfterFunc(20*time.Millisecond, func() { close(thaw) })
+	err := d.Overwrite("file", []byte("new"))
+	if data, _ := d.Read("file"); err != nil || string(data) != "new" {
+		t.Fatalf("the file holds %q: %v", data, err)
+	}
+}
