@@ -4,8 +4,12 @@
 
 **Showed as** a forward that followed its name to another machine.
 
-**Cause.** The binding is a file that needs free space. It now raises an alarm, and is still only in memory.
+**Cause.** The binding is a new file, which needs free space.
 
-**Not fixed.** There was no time.
+**Fix.** Each agent sets 32 KiB aside in `forwards-reserve`. A binding that gets no file is written there in place, one to a sector, and `--rebind` clears it.
+Until it has its file it is also beside the machine's shadow in memory, which covers a read-only or hung disk for as long as the host runs.
+Refusing connections until the binding is stored would have broken P6.
 
-**Test.** `e2e/outside/machines/full-disk-loses-forwards-binding` is an expected failure.
+**Left.** A binding is lost at a reboot if the disk took no write at all, or was full at this release's first start, or 64 others wait. The alarm says so beforehand. That start looks the same as the forward's first.
+
+**Tests.** `TestABindingThatGetsNoFileOutlastsARestartUntilItIsRebound`, and `e2e/outside/machines/full-disk-loses-forwards-binding`, also with `reboot`.

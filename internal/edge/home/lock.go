@@ -15,7 +15,10 @@ var ErrInUse = errors.New("in use by another meshlock process")
 // Lock takes the directory for this process, until unlock or its death. Two
 // signers on one directory would vote twice with one key.
 func (d Dir) Lock() (unlock func(), err error) {
-	file, err := os.OpenFile(d.Path(lockFile), os.O_RDONLY|os.O_CREATE, 0o600)
+	file, err := os.Open(d.Path(lockFile)) // a disk that hangs holds up any call that may create
+	if err != nil {
+		file, err = os.OpenFile(d.Path(lockFile), os.O_RDONLY|os.O_CREATE, 0o600)
+	}
 	if err != nil {
 		return nil, err
 	}

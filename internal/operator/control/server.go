@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,6 +27,7 @@ type Server struct {
 	http    *http.Server
 	socket  string
 	spare   *net.UnixListener
+	sparing sync.Mutex
 	refusal *rate.Limiter
 	// isOperator is replaced only by tests.
 	isOperator func(uid uint32) bool
@@ -107,10 +109,12 @@ func fail(w http.ResponseWriter, err error) {
 }
 
 // Listen starts serving on dir's socket. The caller must hold the directory's
-// lock, because a socket left there by a crash is replaced. After an error
-// it serves the spare socket, if it can, and may be called again.
+// lock, because a socket left there by a crash is replaced. After an error,
+// or while the disk hangs, it serves the spare socket, if it can, and may be called again.
 func (s *Server) Listen(dir string) error {
 	s.socket = filepath.Join(dir, socketName)
+	hung := time.AfterFunc(time.Second, func() { _ = s.serveSpare(dir) })
+	defer hung.Stop()
 	err := withSocketPath(dir, func(path string) error {
 		listener, err := listenAt(path)
 		if err == nil {
@@ -122,14 +126,18 @@ func (s *Server) Listen(dir string) error {
 	if err == nil {
 		return nil
 	}
+	return fmt.Errorf("control socket: %w", errors.Join(err, s.serveSpare(dir)))
+}
+
+func (s *Server) serveSpare(dir string) (err error) {
+	s.sparing.Lock()
+	defer s.sparing.Unlock()
 	if s.spare == nil {
-		var failed error
-		if s.spare, failed = listenSpare(dir); failed == nil {
+		if s.spare, err = listenSpare(dir); err == nil {
 			s.serve(s.spare, true)
 		}
-		err = errors.Join(err, failed)
 	}
-	return fmt.Errorf("control socket: %w", err)
+	return err
 }
 
 func listenAt(path string) (*net.UnixListener, error) {
@@ -160,6 +168,8 @@ func (s *Server) serve(listener *net.UnixListener, spare bool) {
 func (s *Server) Close() {
 	s.http.Close()
 	os.Remove(s.socket)
+	s.sparing.Lock()
+	defer s.sparing.Unlock()
 	if s.spare != nil {
 		s.spare.Close() // which removes it, though it was never served
 	}

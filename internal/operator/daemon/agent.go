@@ -20,7 +20,11 @@ import (
 	"meshlock/internal/role/agent"
 )
 
-const pingLimit = 5 * time.Second
+const (
+	pingLimit = 5 * time.Second
+	// startPatience is how long a start waits for a write, before it goes on as on a disk that takes none.
+	startPatience = 2 * time.Second
+)
 
 // machine is a running agent with its tunnel. Before it is enrolled it has neither.
 type machine struct {
@@ -42,11 +46,12 @@ type agentDaemon struct {
 	*supervisor[*machine]
 	// settings is read and written only while the role is stopped.
 	settings home.Config
+	bindings *bindings
 }
 
 // RunAgent runs an agent until ctx ends. One that has no keys waits for a join.
 func RunAgent(ctx context.Context, o Options) error {
-	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine}, o.Config}
+	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine}, o.Config, &bindings{dir: o.Dir, volatile: makeVolatile(o.Dir)}}
 	d.start = d.startMachine
 	return d.serve(ctx, func(server *control.Server) {
 		control.Handle(server, control.JoinRoute, d.join)
@@ -92,29 +97,35 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	if err != nil {
 		return nil, err
 	}
-	store, err := disk.MakeDir(d.Dir.Data())
+	data, err := disk.MakeDir(d.Dir.Data())
 	if err != nil {
 		return nil, err
 	}
-	key, err := agent.Identity(store, rand.Reader)
+	key, err := agent.Identity(data, rand.Reader)
 	if errors.Is(err, agent.ErrNotEnrolled) {
 		d.Log.Warn("waiting for meshlock join", "reason", err)
 		return begin(host.Config{Key: trust.GenerateKey(rand.Reader)}, func() {}, func(*host.Host) (*machine, error) { return &machine{plan: plan}, nil })
 	} else if err != nil {
 		return nil, err
 	}
-	if err := plan.noteMode(d.Dir); err != nil {
+	store := &disk.Impatient{Disk: data, Patience: startPatience}
+	if err := store.Do(func() error { d.bindings.setAside(); return plan.noteMode(d.Dir) }); err != nil {
 		d.Log.Warn("cannot note the kind of networking for the next boot", "error", err)
 	}
 	m := &machine{plan: plan}
 	if m.mesh, err = plan.open(d); err != nil {
 		return nil, err
 	}
+	var volatile disk.Disk
+	if d.bindings.volatile != "" {
+		volatile = disk.Dir(d.bindings.volatile)
+	}
 	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, m.mesh.close, func(h *host.Host) (*machine, error) {
 		m.agent, err = agent.Start(h, agent.Config{
-			Disk: store, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.allConditions,
+			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.allConditions,
 			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(),
 		})
+		store.Relax()
 		return m, err
 	})
 }

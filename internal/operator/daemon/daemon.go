@@ -115,9 +115,13 @@ func isDiskFault(err error) bool {
 // use the spare, so that on a read-only disk a machine still passes traffic and a signer revokes.
 func (s *supervisor[T]) listen(ctx context.Context, server *control.Server) {
 	defer server.Close()
+	ready := sync.OnceFunc(func() {
+		s.Log.Info("running", "dir", s.Dir, "listen", s.Config.Listen)
+		notifyReady(s.Log)
+	})
+	defer time.AfterFunc(startPatience, ready).Stop() // or a disk that hangs would have the service killed
 	err := server.Listen(string(s.Dir))
-	s.Log.Info("running", "dir", s.Dir, "listen", s.Config.Listen)
-	notifyReady(s.Log)
+	ready()
 	for pause := firstPause; err != nil; pause = min(2*pause, lastPause) {
 		if pause < lastPause {
 			s.Log.Error("cannot make the control socket yet", "error", err)

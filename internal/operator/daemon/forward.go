@@ -4,18 +4,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/netip"
-	"net/url"
-	"os"
 	"sync"
 	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/role/agent"
 )
@@ -54,19 +49,6 @@ func (b binding) allows(found binding) bool {
 	return !b.isSet() || b.Occupant == found.Occupant && (b.Height == 0 || found.Height <= b.Height)
 }
 
-func bindingPath(dir home.Dir, host string) string {
-	return dir.Path("forward-" + url.PathEscape(trust.FoldName(host)) + ".json")
-}
-
-// Rebind has the forwards to a name or address take whichever machine has it at the agent's next start.
-func Rebind(dir home.Dir, host string) error {
-	err := os.Remove(bindingPath(dir, host))
-	if errors.Is(err, fs.ErrNotExist) {
-		return control.Errorf(control.Invalid, "no forward is bound to %q", host).WithHint("give the name or address as it is in --forward")
-	}
-	return err
-}
-
 // A target is where forwards lead. Names and addresses pass to other machines,
 // so it keeps to the one that it found first, also across restarts.
 type target struct {
@@ -85,12 +67,11 @@ type target struct {
 
 func (d *agentDaemon) loadTarget(host string) *target {
 	t := &target{daemon: d, host: host, met: make(chan struct{})}
-	data, err := home.ReadFile(bindingPath(d.Dir, host))
-	if !errors.Is(err, fs.ErrNotExist) && (json.Unmarshal(data, &t.bound) != nil || !t.bound.isSet()) {
-		t.bound = binding{Occupant: nobody}
+	var damaged bool
+	if t.bound, t.stored, damaged = d.bindings.load(host); damaged {
+		t.bound, t.stored = binding{Occupant: nobody}, binding{Occupant: nobody}
 		t.refuse("the record of its machine is damaged")
 	}
-	t.stored = t.bound
 	return t
 }
 
@@ -100,11 +81,11 @@ func (t *target) state() (bound binding, alarm string) {
 	return t.bound, cmp.Or(t.alarm, t.unstored)
 }
 
-func (t *target) noteStored(err error) {
+func (t *target) noteStored(durable bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.unstored = ""; err != nil && !t.stored.isSet() {
-		t.unstored = fmt.Sprintf("forward: which machine %q leads to cannot be stored, so after a restart it would take whichever is there: %v", t.host, err)
+	if t.unstored = ""; !durable && !t.stored.isSet() {
+		t.unstored = fmt.Sprintf("forward: which machine %q leads to cannot be stored, so after a restart of the host it would take whichever is there: %v", t.host, err)
 	}
 }
 
@@ -211,9 +192,8 @@ func (t *target) settle(ctx context.Context) {
 			bound, _ = t.state()
 		}
 		if bound != t.stored {
-			data, _ := json.Marshal(bound) // it holds only text
-			err := home.Replace(bindingPath(t.daemon.Dir, t.host), data)
-			if t.noteStored(err); err == nil {
+			durable, err := t.daemon.bindings.store(t.host, bound)
+			if t.noteStored(durable, err); err == nil {
 				t.stored = bound
 			} else if pause < lastLook {
 				t.daemon.Log.Warn("cannot yet store which machine a forward leads to", "to", t.host, "error", err)
