@@ -10,6 +10,6 @@
 
 **Cost.** A stopped signer whose store was set back must be started before it is backed up. So must a node whose last writes a power cut stored out of order.
 
-**Left.** The last record of a killed replica cannot be told from a torn write. A node that starts on such a log still drops the rest and fetches the blocks, without an alarm, and `restore` takes what can be read. Pebble copies a running node's log while it grows, so a sound snapshot may have the same kind of hole.
+**Left.** The last record, and a node that starts on such a log, are [KS9](bug-KS9-damaged-log-drops-votes.md). `restore` takes what can be read. Pebble copies a running node's log while it grows, so a sound snapshot may have the same kind of hole.
 
 **Tests.** `TestDamageToAWriteAheadLogIsToldFromAWriteThatWasCutShort`, `TestBackupPassesNoStoreThatHasLostItsLastWrites`. Script: `restores/backup-passes-damaged-write-ahead-log`.

@@ -6,6 +6,7 @@
 
 **Cause.** It remembers the height that it held, and only a full recovery ends that wait. Its status names the way out, which ends every token.
 
-**Not fixed.** There was no time. The wait is on the safe side, since blocks were lost.
+**Fix.** The signer remembers the first block of every epoch that it has stored, and not only recoveries. A head that is lower than it has held, in an epoch that it never stored,
+shows that approvers have gone on without those blocks. It then stops waiting for them, and still needs a quorum and the machines' word.
 
-**Test.** `e2e/outside/restores/late-signer-after-an-ended-wait` is an expected failure.
+**Tests.** `TestALateSignerVotesAfterTheOthersHaveEndedTheirWait`. Script: `restores/late-signer-after-an-ended-wait`.

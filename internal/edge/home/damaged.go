@@ -28,3 +28,18 @@ func (d Dir) ReplaceDamaged(fresh string) (aside string, err error) {
 func (d Dir) Damaged() []string {
 	return slices.DeleteFunc([]string{d.Path(firstDamaged), d.Path(latestDamaged)}, func(path string) bool { return !exists(path) })
 }
+
+const lostWritesFile = "lost-writes"
+
+// NoteLostWrites records that the store was found to lack writes that it had confirmed.
+func (d Dir) NoteLostWrites(finding error) error {
+	return Replace(d.Path(lostWritesFile), []byte(finding.Error()+"\n"))
+}
+
+// LostWrites returns the path of that record, or nothing if there is none.
+func (d Dir) LostWrites() string {
+	if path := d.Path(lostWritesFile); exists(path) {
+		return path
+	}
+	return ""
+}

@@ -1,6 +1,11 @@
 package home
 
-import "meshlock/internal/core/trust"
+import (
+	"encoding/json"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
+)
 
 const heldFile = "held-a-log"
 
@@ -10,18 +15,25 @@ type Past struct {
 	Height   uint64              `json:"height"`
 	Epoch    uint32              `json:"epoch"`
 	Replicas []trust.Coordinator `json:"replicas,omitempty"`
-	// Restored is set from a restore until the signer votes.
+	// Restored is set from a restore, or from when the directory was copied, until the signer votes.
 	Restored bool `json:"restored,omitempty"`
-	// Recoveries are the hashes of the sealed recoveries that have been stored here.
-	Recoveries []trust.Hash `json:"recoveries,omitempty"`
+	// Openings are the hashes of the blocks that have begun an epoch here.
+	Openings []trust.Hash `json:"openings,omitempty"`
+}
+
+// A savedPast has the birth of its file, which a copy of that does not share.
+type savedPast struct {
+	Past
+	Birth int64 `json:"birth,omitempty"`
 }
 
 // Past returns what was last saved. A file that cannot be read, like a store
 // that was set aside, still shows that the network is not new.
 func (d Dir) Past() Past {
-	var past Past
-	if d.readJSON(heldFile, &past) == nil {
-		return past
+	var saved savedPast
+	if d.readJSON(heldFile, &saved) == nil {
+		saved.Restored = saved.Restored || disk.IsCopy(d.Path(heldFile), saved.Birth)
+		return saved.Past
 	} else if exists(d.Path(heldFile)) || len(d.Damaged()) > 0 {
 		return Past{Height: 1}
 	}
@@ -29,4 +41,12 @@ func (d Dir) Past() Past {
 }
 
 // SavePast replaces it.
-func (d Dir) SavePast(past Past) error { return d.writeJSON(heldFile, past) }
+func (d Dir) SavePast(past Past) error {
+	return disk.ReplaceBorn(disk.Dir(d), heldFile, func(birth int64) []byte {
+		data, _ := json.MarshalIndent(savedPast{past, birth}, "", "  ") // these types always encode
+		return append(data, '\n')
+	})
+}
+
+// LastVote returns the path of the copy of a signer's last vote.
+func (d Dir) LastVote() string { return d.Path("last-vote") }

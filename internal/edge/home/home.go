@@ -7,6 +7,8 @@
 //	genesis       the network that this node belongs to
 //	data/         the store
 //	data-damaged* stores that were found damaged, and set aside
+//	lost-writes   says that the store was found to lack writes that it had confirmed
+//	last-vote     a copy of a signer's last vote
 //	held-a-log    how far a signer's store has come, and whether it was restored
 //	permits.json  a signer's permits
 //	lock          held by the one process that runs here

@@ -58,7 +58,7 @@ func OpenOn(fs vfs.FS, dir string) (*Disk, error) {
 }
 
 func open(fs vfs.FS, dir string, readOnly bool) (*Disk, *pebble.Options, error) {
-	f := &fuse{FS: fs}
+	f := &fuse{FS: noting{fs, dir}}
 	options := &pebble.Options{
 		FS:                 f,
 		ReadOnly:           readOnly,

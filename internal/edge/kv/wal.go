@@ -20,8 +20,8 @@ const (
 	checksumDelta = 0xa282ead8
 )
 
-// CheckWriteAheadLog fails if the last log of the closed store in dir goes on after a damaged record. Pebble takes
-// that record for a write that was cut short, and drops all that follows. It checks the earlier logs itself.
+// CheckWriteAheadLog fails if the last log of the closed store in dir has lost a write that was synced. Pebble takes
+// a damaged record for a write that was cut short, and drops all that follows. It checks the earlier logs itself.
 func CheckWriteAheadLog(dir string) error {
 	names, err := Files(dir)
 	var last string
@@ -30,7 +30,10 @@ func CheckWriteAheadLog(dir string) error {
 			last = name
 		}
 	}
-	if err != nil || last == "" {
+	synced := progressIn(dir)
+	if err == nil && synced.Bytes > 0 && synced.Log > numberIn(last) {
+		return fmt.Errorf("%s: %w: write-ahead log %d is missing", dir, errUnreadable, synced.Log)
+	} else if err != nil || last == "" {
 		return err
 	}
 	path := filepath.Join(dir, last)
@@ -41,6 +44,8 @@ func CheckWriteAheadLog(dir string) error {
 	log := writeAheadLog{data, uint32(numberIn(last))}
 	if end := log.soundBytes(); log.goesOnAfter(end) {
 		return fmt.Errorf("%s: %w: the record at byte %d cannot be read, and is not the last", path, errUnreadable, end)
+	} else if synced.Log == numberIn(last) && synced.Bytes > uint64(end+shortHeaderBytes) { // the mark of a clean close is no chunk
+		return fmt.Errorf("%s: %w: %d bytes were synced, and %d can be read", path, errUnreadable, synced.Bytes, end)
 	}
 	return nil
 }

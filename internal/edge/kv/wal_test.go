@@ -29,6 +29,7 @@ func TestDamageToAWriteAheadLogIsToldFromAWriteThatWasCutShort(t *testing.T) {
 		last.Set([]byte("last"), []byte("row"))
 		must(db.Write(&last))
 		must(db.Close())
+		must(os.Remove(filepath.Join(dir, syncedFile))) // the log alone must tell, as in a store of 0.7.0
 		logs, err := filepath.Glob(filepath.Join(dir, "*.log"))
 		must(err)
 		path := slices.Max(logs)

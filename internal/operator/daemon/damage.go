@@ -73,3 +73,14 @@ func salvage(path string, fresh kv.Store) error {
 	defer damaged.Close()
 	return signer.Salvage(damaged, fresh)
 }
+
+// lostWrites reports whether the closed store lacks writes that it has confirmed. What it
+// still has is kept, since every server may have lost the same, and the rest is fetched again.
+func (o *Options) lostWrites() bool {
+	finding := kv.CheckWriteAheadLog(o.Dir.Data())
+	if !kv.IsCorrupt(finding) {
+		return false // opening meets any other fault itself
+	}
+	o.Log.Error("the store has lost its last writes, and will fetch them again", "error", errors.Join(finding, o.Dir.NoteLostWrites(finding)))
+	return true
+}

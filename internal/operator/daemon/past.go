@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/edge/home"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/role/signer"
 )
 
@@ -26,6 +27,14 @@ type memory struct {
 func (m *memory) recall() signer.Past {
 	m.news, m.hurry = make(chan signer.Past, 1), make(chan struct{}, 1)
 	return signer.Past(m.Dir.Past())
+}
+
+// withLastVote keeps the copy of the signer's last vote beside its store.
+func (m *memory) withLastVote(db kv.Store) kv.Store {
+	var warned sync.Once
+	return &kv.Apart{Store: db, Key: []byte(signer.LastVoteKey), Path: m.Dir.LastVote(), Failed: func(err error) {
+		warned.Do(func() { m.Log.Warn("cannot keep a second copy of a vote", "error", err) })
+	}}
 }
 
 func (m *memory) remember(past signer.Past) {

@@ -2,12 +2,14 @@ package daemon
 
 import (
 	"context"
+	"errors"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/replica"
 )
 
@@ -21,7 +23,7 @@ func RunReplica(ctx context.Context, o Options) error {
 	}
 	s := &supervisor[replicaRole]{Options: o, report: reportReplica}
 	s.start = s.mending(func() (*life[replicaRole], error) {
-		l, err := keep(&o, host.Config{Key: key, Listen: o.Config.Listen, Server: true}, kv.Open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
+		l, err := keep(&o, host.Config{Key: key, Listen: o.Config.Listen, Server: true}, o.openReplicasStore, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
 			r, err := replica.Start(h, replica.Config{Key: key.Public(), DB: db, Genesis: genesis, Peers: o.coordinators(), Early: true})
 			if err == nil {
 				h.Favour(func(peer trust.PublicKey) bool { return r.Ledger().State().Authority().Lists(peer) })
@@ -39,6 +41,18 @@ func RunReplica(ctx context.Context, o Options) error {
 			return control.None{}, k.role.Feed().Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: secret})
 		})
 	})
+}
+
+// openReplicasStore takes the mark of being kept from a store that may lack what its replica has acknowledged.
+func (o *Options) openReplicasStore(dir string) (*kv.Disk, error) {
+	doubted := o.lostWrites() || kv.IsCopy(dir)
+	db, err := kv.Open(dir)
+	if err == nil && doubted {
+		if err = ledger.Disown(db); err != nil {
+			return nil, errors.Join(err, db.Close())
+		}
+	}
+	return db, err
 }
 
 // loadDirectory does the slow part of a start, while the replica already seals revocations.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"meshlock/internal/core/trust"
@@ -29,10 +30,11 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	var last *signer.Signer
 	s.start = s.mending(func() (*life[signerRole], error) {
 		disk := &opening{last: s.failure}
+		o.lostWrites()
 		l, err := keep(&o, host.Config{Key: keys.Sealing, Server: true}, disk.open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
 			opened.Store(disk)
 			r, err := signer.Start(h, signer.Config{
-				Signing: keys.Signing, Sealing: keys.Sealing, DB: disk.store(h, db), Genesis: genesis,
+				Signing: keys.Signing, Sealing: keys.Sealing, DB: past.withLastVote(disk.store(h, db)), Genesis: genesis,
 				Past: past.recall(), Remember: past.remember, Coordinators: o.coordinators(),
 			})
 			if err != nil {
@@ -99,6 +101,8 @@ func reportSigner(k signerRole, status *control.Status) {
 		status.Problem = "the log does not name this signer's key yet"
 	case !own.Current:
 		status.Problem = "this signer has been removed"
+		// It may no longer read the log, so no block that it lacks is lost.
+		status.Alarms = slices.DeleteFunc(status.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, "gap: ") })
 	case own.Replicas == 0:
 		status.Problem = unreached
 	case !own.Ready:

@@ -24,6 +24,9 @@ func (s *supervisor[T]) status(ctx context.Context, _ control.None) (control.Sta
 	for _, path := range s.Dir.Damaged() {
 		status.Alarms = append(status.Alarms, "disk: a damaged store was set aside; once this node is ready, check its disk and delete "+path)
 	}
+	if path := s.Dir.LostWrites(); path != "" {
+		status.Alarms = append(status.Alarms, "disk: the store had lost its last writes; once this node is ready, check its disk and delete "+path)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if isDiskFault(s.failure) {

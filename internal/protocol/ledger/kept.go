@@ -1,5 +1,7 @@
 package ledger
 
+import "meshlock/internal/edge/kv"
+
 // keptRow is a replica's. It is missing unless the store is Kept.
 const keptRow table = 'K'
 
@@ -9,11 +11,17 @@ func (l *Ledger) Kept() (bool, error) { return l.get(keptRow.key(), number(new(u
 
 // SetKept says whether it has.
 func (l *Ledger) SetKept(kept bool) error {
-	var w writer
-	if kept {
-		w.put(keptRow.key(), number(new(l.State().Height())))
-	} else {
-		w.batch.Delete(keptRow.key())
+	if !kept {
+		return Disown(l.db)
 	}
+	var w writer
+	w.put(keptRow.key(), number(new(l.State().Height())))
 	return l.db.Write(&w.batch)
+}
+
+// Disown says that a store is not Kept.
+func Disown(db kv.Map) error {
+	var batch kv.Batch
+	batch.Delete(keptRow.key())
+	return db.Write(&batch)
 }

@@ -15,18 +15,19 @@ type Past struct {
 	Replicas []trust.Coordinator
 	// Restored says that the store came from a backup, and that the signer has not voted since.
 	Restored bool
-	// Recoveries names every sealed recovery that it has stored, on any chain.
-	Recoveries []trust.Hash
+	// Openings names the first block of every epoch that it has stored, on any chain.
+	Openings []trust.Hash
 }
 
-// newRecoveries returns those in a head's history that are not in the past. Such a
-// recovery came after all that the signer held, and gave up whatever of that it did not keep.
-func (p *Past) newRecoveries(head *trust.State) (found []trust.Hash) {
-	for i := range head.Epochs {
-		opening := &head.Epochs[i]
-		if height := opening.Header.Height; height > 0 && height == opening.Summary.Recovered() && !slices.Contains(p.Recoveries, opening.Header.Hash()) {
-			found = append(found, opening.Header.Hash())
+// newOpenings returns those in a head's history that are not in the past. If the head is lower than the
+// signer has held, approvers have opened such an epoch since, and have gone on without the blocks that it lacks.
+func (p *Past) newOpenings(head *trust.State) (found []trust.Hash) {
+	for i := len(head.Epochs) - 1; i > 0; i-- {
+		opening := head.Epochs[i].Header.Hash()
+		if slices.Contains(p.Openings, opening) {
+			break
 		}
+		found = append(found, opening)
 	}
 	return found
 }
@@ -38,12 +39,15 @@ func (se *sealer) storeHead() {
 	head, c := se.state(), &se.canvass
 	// The head is the log's once the signer votes, or if it took approvers' word for that, once a block follows.
 	confirmed := se.voter.Ready() && (!c.waived || head.Height() > c.votesFrom)
-	if c.held > head.Height() && len(se.cfg.Past.newRecoveries(head)) > 0 {
+	if c.held > head.Height() && len(se.cfg.Past.newOpenings(head)) > 0 {
 		c.held = 0
 	}
+	if confirmed || c.held == 0 && !c.waived {
+		se.outdateLastVote()
+	}
 	se.disk.Then("past", func() {
-		if found := se.past.newRecoveries(head); confirmed || head.Height() >= se.past.Height || len(found) > 0 {
-			se.past = Past{head.Height(), head.Authority().Epoch, head.Authority().Coordinators, se.past.Restored && !confirmed, slices.Concat(se.past.Recoveries, found)}
+		if found := se.past.newOpenings(head); confirmed || head.Height() >= se.past.Height || len(found) > 0 {
+			se.past = Past{head.Height(), head.Authority().Epoch, head.Authority().Coordinators, se.past.Restored && !confirmed, slices.Concat(se.past.Openings, found)}
 		}
 		if se.cfg.Remember != nil && max(se.past.Height, se.cfg.Past.Height) > 0 {
 			se.cfg.Remember(se.past)

@@ -32,6 +32,8 @@ type sealer struct {
 type voting struct {
 	rollCall *sealing.RollCall
 	lender   lender
+	// last is a vote from before this run, on a head that the store has lost.
+	last *lastVote
 	// checked is the last block that was found valid, with its result.
 	checked *trust.Proposal
 	// requests holds each replica's latest. One that came too soon is answered when
@@ -57,17 +59,14 @@ func (s *Signer) startVoting() error {
 	if s.voter, err = sealing.NewVoter(config, s.state(), saved); err != nil {
 		return fmt.Errorf("%w: %w", ledger.ErrDamaged, err)
 	}
+	if err := s.loadLastVote(saved); err != nil {
+		return err
+	}
 	s.voting.rollCall = sealing.NewBriefRollCall(s.env.Entropy(), s.verifier)
 	s.sealOwn()
 	s.env.Post(s.callRoll)
 	s.startCanvass()
 	return nil
-}
-
-func (se *sealer) saveVote(record []byte) error {
-	var batch kv.Batch
-	batch.Set([]byte(voteKey), record)
-	return se.disk.Write(&batch)
 }
 
 func (se *sealer) catchUp() {
@@ -81,6 +80,9 @@ func (se *sealer) catchUp() {
 
 func (se *sealer) advanceVoter(next *trust.State) {
 	se.voter.Advance(next)
+	if se.fatal(se.recallVote()) != nil {
+		return
+	}
 	se.voting.checked = nil
 	se.catchUp()
 	se.answerSoon()

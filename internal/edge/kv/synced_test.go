@@ -1,0 +1,137 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"meshlock/internal/edge/disk"
+)
+
+// killed returns a copy of an open store's files.
+func killed(t *testing.T, dir string) string {
+	copied := filepath.Join(t.TempDir(), "data")
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	return copied
+}
+
+func TestEveryLossOfASyncedWriteIsNoticed(t *testing.T) {
+	dir, random := t.TempDir(), rand.New(rand.NewPCG(3, 4))
+	harms := map[string]func(log []byte, at int) []byte{
+		"a changed bit": func(log []byte, at int) []byte { log[at] ^= 1; return log },
+		"a cut":         func(log []byte, at int) []byte { return log[:at] },
+		"zeros":         func(log []byte, at int) []byte { clear(log[at:]); return log },
+		"no log":        func([]byte, int) []byte { return nil },
+	}
+	for range 2 { // a new store's first log has shorter headers
+		db, err := Open(dir)
+		must(t, err)
+		for i := range 40 {
+			must(t, db.Write(setting(string(rune('A'+i)), string(bytes.Repeat([]byte{1}, 1+random.IntN(1<<random.IntN(16)))))))
+			must(t, CheckWriteAheadLog(dir))
+		}
+		synced := progressIn(dir)
+		must(t, db.Close())
+		must(t, CheckWriteAheadLog(dir))
+		copied := killed(t, dir)
+		logs, err := filepath.Glob(filepath.Join(copied, "*.log"))
+		must(t, err)
+		path := slices.Max(logs)
+		sound, err := os.ReadFile(path)
+		must(t, err)
+		for name, harm := range harms {
+			for scale := range 17 {
+				at := int(synced.Bytes) - 1 - random.IntN(1<<scale)%int(synced.Bytes)
+				if log := harm(slices.Clone(sound[:synced.Bytes]), at); log == nil {
+					must(t, os.RemoveAll(path))
+				} else {
+					must(t, os.WriteFile(path, log, 0o600))
+				}
+				if !IsCorrupt(CheckWriteAheadLog(copied)) {
+					t.Fatalf("%s at byte %d of %d passes", name, at, synced.Bytes)
+				}
+			}
+		}
+	}
+}
+
+func TestNoLogThatIsWholeIsTakenForDamaged(t *testing.T) {
+	dir := t.TempDir()
+	for size := logBlockBytes - 70; size < logBlockBytes-20; size++ { // ends it at each place near the end of a block
+		db, err := Open(dir)
+		must(t, err)
+		must(t, errors.Join(db.Write(setting("k", string(make([]byte, size)))), CheckWriteAheadLog(dir), db.Close(), CheckWriteAheadLog(dir)))
+	}
+	db, err := Open(dir)
+	must(t, err)
+	for range 6 { // the later logs are written over earlier ones
+		must(t, errors.Join(db.Write(setting("k", string(make([]byte, 100_000)))), db.db.Flush(), db.Write(setting("k", "v")), CheckWriteAheadLog(dir)))
+	}
+	must(t, errors.Join(db.Close(), CheckWriteAheadLog(dir)))
+}
+
+func TestAStoreIsToldFromItsCopy(t *testing.T) {
+	dir := t.TempDir()
+	db, err := Open(dir)
+	must(t, err)
+	must(t, errors.Join(db.Write(setting("k", "v")), db.Close(), os.Rename(dir, dir+"-moved")))
+	dir += "-moved"
+	copied := killed(t, dir)
+	differs := disk.Birth(filepath.Join(dir, syncedFile)) != disk.Birth(filepath.Join(copied, syncedFile))
+	if IsCopy(dir) || IsCopy(copied) != differs {
+		t.Errorf("the store: %t, its copy: %t", IsCopy(dir), IsCopy(copied))
+	}
+	db, err = Open(copied)
+	must(t, err)
+	if must(t, db.Close()); IsCopy(copied) {
+		t.Error("it is still a copy once it has been opened")
+	}
+}
+
+func TestARowApartOutlastsTheStoreAndIsNeverAheadOfIt(t *testing.T) {
+	store := NewMemory()
+	a := &Apart{Store: store, Key: []byte("apart"), Path: filepath.Join(t.TempDir(), "row"), Failed: func(err error) { t.Error(err) }}
+	for _, value := range []string{"a long value", "short"} {
+		batch := setting("apart", value)
+		batch.Set([]byte("other"), []byte(value))
+		must(t, a.Write(batch))
+	}
+	if value, err := store.Get([]byte("other")); string(value) != "short" {
+		t.Errorf("the store holds %q, %v", value, err)
+	}
+	store.SetFault(func(Op) error { return errClosed })
+	if a.Write(setting("apart", "unconfirmed")) == nil {
+		t.Error("a failed write was confirmed")
+	}
+	a.Store = NewMemory()
+	if value, err := a.Get(a.Key); string(value) != "short" {
+		t.Errorf("got %q, %v", value, err)
+	}
+	sound, err := os.ReadFile(a.Path)
+	must(t, err)
+	for at := range lengthBytes + len("short") + 4 {
+		damaged := slices.Clone(sound)
+		damaged[at] ^= 0x80
+		must(t, os.WriteFile(a.Path, damaged, 0o600))
+		if value, err := a.Get(a.Key); !errors.Is(err, ErrNotFound) {
+			t.Errorf("damage at byte %d gives %q, %v", at, value, err)
+		}
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func setting(key, value string) *Batch {
+	var batch Batch
+	batch.Set([]byte(key), []byte(value))
+	return &batch
+}
