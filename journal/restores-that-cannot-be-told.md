@@ -8,15 +8,27 @@ Each section has two runs in which a node reads the same bytes and gets the same
 - **B.** Their whole disks are copied at height 10. M alone gets block 11, and is switched off. The copies start a day later.
 
 In A they should seal, and in B that is a fork. Only waiting for every machine at every start is safe in both, and a fleet of 40,000 always has one that is off. So each power cut would need approvers.
-The rule lies between: a few depots must vouch, and 100 machines are asked. That is why B can still fork, and why A waits for `recover` when too few depots are on. Moving either limit worsens the other.
+The rule lies between: a few depots must vouch, and every machine is asked. That is why B can still fork, and why A waits for `recover` when too few depots are on. Moving either limit worsens the other.
 
 Waiting for every machine is not enough either. Block 11 may be held by no machine, or by one that it admitted.
 
 | Can be told | By |
 |---|---|
 | `restore` was used | its mark, after which every machine must vouch |
+| the directory was copied file by file | [the birth of `held-a-log`](bug-KS2-machine-with-the-head-is-never-asked.md) |
 | only `data` was set back or lost | the height in `held-a-log` |
 | any server or machine that is in reach has more | its proof, which comes before its blocks |
+
+Other evidence for A was looked for, to end KL17's wait. B has each piece too:
+
+| Evidence | In B |
+|---|---|
+| A mark of a clean stop, or of having been alive a moment ago | The image has it. The time since looks like the outage. |
+| The signers noted which depots were off before the cut | Those come on after the image, get block 11, and go off. |
+| The one depot that is on was linked until the servers stopped | It was imaged with them, or cut off then. A rack with its own machines is just that, and [once lost a revocation](hearing-machines-out.md). |
+| The kernel has not restarted, and the files are the same | A file system was rolled back. Nor does this help after a real power cut. |
+
+A counter that no snapshot takes back, as in a TPM, would tell them apart. Virtual ones are copied with the machine.
 
 `recover` refuses if the one holder of the highest head shows its seal and withholds its roster. Going on from a lower head is a fork that the signers know of, so the refusal stays.
 
@@ -28,8 +40,7 @@ Waiting for every machine is not enough either. Block 11 may be held by no machi
 Its clock, links and state are alike, so nothing in it can know of the vote. Asking the others helps only if they were not restored too, and then it is already done: the first node that tells it of
 a later head is asked for the proof, and it stops. A vote on a block that nobody has sealed is left, and counts against the tolerance.
 
-Damage to the end of pebble's log is the same. **A:** the power fails in the middle of a write, which nobody was told of. **B:** the write was synced, and its bytes then decayed. The files are equal.
-If blocks went with it, `held-a-log` shows that. A second synced copy of each vote would show the rest, but double the disk's share of every seal and still fail with the disk.
+Damage to pebble's log was listed here too. It [can be told](bug-KS9-damaged-log-drops-votes.md).
 
 ## A machine that was away while its signers were stolen (KS15)
 

@@ -13,7 +13,7 @@ import (
 const (
 	// severalDepots is the most depots that must answer.
 	severalDepots = 3
-	// sampleSize is how many machines are asked, if there are as many.
+	// sampleSize is how many machines are asked if not all are.
 	sampleSize = 100
 	// dialIn is the time that a silent machine has to be reached, or to find a replica: enough for
 	// a pause between dials, and for a handshake at a round trip of 2 s. If none is silent, those
@@ -21,7 +21,7 @@ const (
 	dialIn, shortListen = 8 * time.Second, time.Second
 	// Patience is how long a machine whose answer is under way may send nothing.
 	Patience = 4 * time.Second
-	// Limit ends the listening, whatever is still under way. It outlasts the slowest handshake.
+	// Limit ends the listening so long after the last machine's turn, whatever is still under way. It outlasts the slowest handshake.
 	Limit = 20 * time.Second
 	// Machines may have joined since the head, and can only dial in. They have one part in youth of
 	// its age, up to dialIn, so a new network and a quick restart lose little time.
@@ -39,18 +39,23 @@ type Canvass struct {
 
 	head   *trust.State
 	depots []roster.Depot
-	// slots has each depot's machines in random order. The sample takes them from the depots in turn.
-	slots  map[roster.Depot][]uint32
+	// slots has each depot's machines in random order. The order takes them from the depots in turn.
+	slots map[roster.Depot][]uint32
+	order []uint32
+	// sample is the order, or its start unless wide is set.
 	sample []uint32
-	// began is when the first machine was asked, and since when the listening last began.
-	began, since time.Duration
-	enough       bool
+	wide   bool
+	// began is when the first machine was asked, since when the listening last began, and turned when a machine last had its turn.
+	began, since, turned time.Duration
+	enough               bool
 
 	// answered has the least height that each machine has claimed, or 0 if it holds no head.
 	answered      map[uint32]uint64
 	refused, shed map[uint32]bool
 	// dialled has when each machine was first dialled since then.
 	dialled map[uint32]time.Duration
+	// tried counts each depot's dials since then, and reached those that found an agent.
+	tried, reached map[roster.Depot]int
 	// lowest is the least height that a machine of each depot has claimed.
 	lowest map[roster.Depot]uint64
 	// rumoured is the highest that was reported through a replica.
@@ -66,7 +71,7 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 		c.began, c.answered, c.lowest = uptime, map[uint32]uint64{}, map[roster.Depot]uint64{}
 	}
 	c.listen(uptime)
-	c.head, c.slots, c.sample = head, map[roster.Depot][]uint32{}, nil
+	c.head, c.slots, c.order = head, map[roster.Depot][]uint32{}, nil
 	for slot, depot := range head.Roster.Depots() {
 		c.slots[depot] = append(c.slots[depot], slot)
 	}
@@ -75,22 +80,28 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 	for _, depot := range c.depots {
 		machines += len(shuffled(c.slots[depot], random))
 	}
-	if !c.Everyone {
-		machines = min(machines, sampleSize)
-	}
-	for turn := 0; len(c.sample) < machines; turn++ {
+	for turn := 0; len(c.order) < machines; turn++ {
 		for _, depot := range c.depots {
-			if turn < len(c.slots[depot]) && len(c.sample) < machines {
-				c.sample = append(c.sample, c.slots[depot][turn])
+			if turn < len(c.slots[depot]) {
+				c.order = append(c.order, c.slots[depot][turn])
 			}
 		}
 	}
+	c.Widen(c.wide)
 	return true
+}
+
+// Widen says whether every machine is to be asked. Any one may be all that is left of a later head.
+func (c *Canvass) Widen(wide bool) {
+	if c.wide, c.sample = wide, c.order; !wide && !c.Everyone {
+		c.sample = c.order[:min(len(c.order), sampleSize)]
+	}
 }
 
 // listen begins the listening. A machine that refused a dial before may have started since.
 func (c *Canvass) listen(uptime time.Duration) {
 	c.since, c.refused, c.shed, c.dialled = uptime, map[uint32]bool{}, map[uint32]bool{}, map[uint32]time.Duration{}
+	c.turned, c.tried, c.reached = uptime, map[roster.Depot]int{}, map[roster.Depot]int{}
 }
 
 func shuffled[T any](list []T, random *rand.Rand) []T {
@@ -99,7 +110,10 @@ func shuffled[T any](list []T, random *rand.Rand) []T {
 }
 
 // Rest lets go of the head, until the next Follow.
-func (c *Canvass) Rest() { c.head, c.depots, c.slots, c.sample = nil, nil, nil, nil }
+func (c *Canvass) Rest() { c.head, c.depots, c.slots, c.order, c.sample = nil, nil, nil, nil, nil }
+
+// Asks counts the machines of the sample.
+func (c *Canvass) Asks() int { return len(c.sample) }
 
 // Head returns the head that it asks about.
 func (c *Canvass) Head() *trust.State { return c.head }
@@ -113,6 +127,11 @@ func (c *Canvass) Add(slot uint32, depot roster.Depot, height uint64) {
 	if before := c.answered[slot]; before == 0 || height != 0 && height < before {
 		c.answered[slot] = height
 	}
+	c.AddPartial(depot, height)
+}
+
+// AddPartial takes the answer of a machine that knows of a later head than it gave. It must still be dialled.
+func (c *Canvass) AddPartial(depot roster.Depot, height uint64) {
 	if height != 0 && (!c.Heard(depot) || height < c.lowest[depot]) {
 		c.lowest[depot] = height
 	}
@@ -129,7 +148,7 @@ func (c *Canvass) Changes(slot uint32, depot roster.Depot, height uint64) bool {
 	if head := c.head.Height(); height > head {
 		return c.rumoured <= head
 	}
-	return !c.vouches(depot) || !c.machineVouches(slot) && (c.Everyone || slices.Contains(c.sample, slot))
+	return !c.vouches(depot) || !c.machineVouches(slot) && (len(c.sample) == len(c.order) || slices.Contains(c.sample, slot))
 }
 
 // Refused notes that the host at a machine's address runs no agent.
@@ -141,8 +160,20 @@ func (c *Canvass) Shed(slot uint32) { c.shed[slot] = true }
 // Dialled notes that a machine is being dialled.
 func (c *Canvass) Dialled(slot uint32, uptime time.Duration) {
 	if _, before := c.dialled[slot]; !before {
-		c.dialled[slot] = uptime
+		c.dialled[slot], c.turned = uptime, uptime
 	}
+}
+
+// Tried notes whether a dial into a depot has found an agent in its time.
+func (c *Canvass) Tried(depot roster.Depot, reached bool) {
+	if c.tried[depot]++; reached {
+		c.reached[depot]++
+	}
+}
+
+// Load is the handshakes that a dial is likely to cost a depot's line. A machine that is off costs none.
+func (c *Canvass) Load(depot roster.Depot) float64 {
+	return float64(c.reached[depot]+1) / float64(c.tried[depot]+1)
 }
 
 // Unanswered returns the machines of the sample that have yet to answer. Those that have yet to be dialled come first.
@@ -247,4 +278,4 @@ func (c *Canvass) Enough(enough bool, uptime time.Duration) bool {
 }
 
 // Overdue reports whether answers that are still under way have had all their time.
-func (c *Canvass) Overdue(uptime time.Duration) bool { return uptime-c.since >= Limit }
+func (c *Canvass) Overdue(uptime time.Duration) bool { return uptime-c.turned >= Limit }

@@ -49,6 +49,8 @@ const (
 	// LockUnstored goes with LockOff while a restart would switch the lock on again.
 	LockUnstored
 	ForwardAlarm
+	// KnowsMore says that the machine has verified a later head than the one that it reports.
+	KnowsMore
 )
 
 // A Report is a machine's own word on its state, signed by its identity key.

@@ -18,7 +18,7 @@ const (
 	canvassTick, canvassRound = 50 * time.Millisecond, 250 * time.Millisecond
 	// Beyond its sample, the signer dials up to extraDials machines in each round, in depots that it still needs.
 	extraDials = 6
-	// depotDials bounds a round's dials into one depot, with those still under way. All signers share its uplink with its traffic.
+	// depotDials bounds the handshakes that a round is likely to start in one depot, with those still under way. All signers share its uplink with its traffic.
 	depotDials = 2
 	// roundDials bounds them into all depots.
 	roundDials = 128
@@ -77,8 +77,9 @@ func (se *sealer) highestSealed() uint64 {
 
 func (se *sealer) outranked() bool { return se.highestSealed() > se.state().Height() }
 
-// followFurthest has the canvass ask about the highest roster at hand.
+// followFurthest has the canvass ask about the highest roster at hand. A sample will do if most signers have kept running.
 func (se *sealer) followFurthest() {
+	se.canvass.Widen(!se.voting.rollCall.MostCaughtUp(se.state()))
 	se.canvass.Follow(se.feed.Furthest(), se.env.Rand(), se.env.Uptime())
 }
 
@@ -204,7 +205,7 @@ func (se *sealer) drawFrom(depots []roster.Depot) (drawn []uint32) {
 
 // dialPaced dials the first machines that their depots have room for. A line that fills answers more slowly, and so gets fewer dials.
 func (se *sealer) dialPaced(slots []uint32) {
-	c, busy, room := &se.canvass, map[roster.Depot]int{}, roundDials
+	c, busy, room := &se.canvass, map[roster.Depot]float64{}, roundDials
 	for _, q := range c.inquiries {
 		if q.underWay() {
 			busy[q.entry.Depot]++
@@ -212,7 +213,7 @@ func (se *sealer) dialPaced(slots []uint32) {
 	}
 	for _, slot := range slots {
 		if depot := c.Head().Roster.Entry(slot).Depot; busy[depot] < depotDials && c.inquiries[slot] == nil {
-			busy[depot]++
+			busy[depot] += c.Load(depot)
 			se.askMachine(slot)
 			if room--; room == 0 {
 				return
@@ -227,7 +228,7 @@ func (se *sealer) receiveAwaiting(from node.Link, m *wire.Awaiting) {
 	}
 }
 
-// receiveKept lets a restored signer ask only a sample, as any other does, since most replicas hold all that was
+// receiveKept lets a restored signer go on without every machine's word, as any other does, since most replicas hold all that was
 // acknowledged. Their word proves nothing, but replicas that lie gain no more than that.
 func (se *sealer) receiveKept(from node.Link) {
 	c, replicas := &se.canvass, se.state().Authority().Coordinators
@@ -257,7 +258,11 @@ func (se *sealer) countReports(nonce [16]byte, reports []wire.Report) {
 		}
 		depot := trust.DepotOf(k.Depot)
 		if c.Changes(report.Slot, depot, report.Height) && se.verifier.Verify(k.Identity, report.Statement(se.state().Network, nonce), report.Signature) {
-			c.AddRelayed(report.Slot, depot, report.Height)
+			if report.Conditions&wire.KnowsMore != 0 {
+				c.AddPartial(depot, report.Height)
+			} else {
+				c.AddRelayed(report.Slot, depot, report.Height)
+			}
 		}
 	}
 }
@@ -281,14 +286,14 @@ func (se *sealer) waitingFor() string {
 	}
 	lacking := se.depotsLacking()
 	if lacking == 0 {
-		return "the signers have just started, and it waits a few seconds for any machine with a later head"
+		return fmt.Sprintf("the signers have just started, and it waits a few seconds for any machine with a later head, of %d that it asks", se.canvass.Asks())
 	}
 	var slots []uint32
 	if se.canvass.Everyone {
 		if slots = se.canvass.Missing(); len(slots) == 0 {
 			return "it was restored from a backup that has no machine to ask: it waits for a server or a machine that has more" + se.overrideHint()
 		}
-		return fmt.Sprintf("it was restored from a backup, so it waits for every machine, and %d have not answered, in these depots: %s",
+		return fmt.Sprintf("it was restored from a backup or a copy, so it waits for every machine, and %d have not answered, in these depots: %s",
 			len(slots), se.depotsOf(slots)) + se.overrideHint()
 	}
 	for _, depot := range se.canvass.Silent() {

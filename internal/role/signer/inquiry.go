@@ -25,7 +25,7 @@ type inquiry struct {
 	link    node.Link
 	dialled time.Duration
 	// proved is set once the link's key is known to be that of the slot.
-	opened, proved, ended bool
+	opened, proved, shed, ended bool
 	// mark and front are the heights of its whole head and of its newest checkpoint.
 	mark, front *uint64
 }
@@ -47,6 +47,7 @@ func (s *Signer) inquire(slot uint32) {
 	if node.Send(q.link, &wire.AskFront{After: c.Head().Height()}); !q.proved {
 		node.Send(q.link, &wire.AskCredential{})
 	}
+	s.env.After(confirm.Patience, func() { c.Tried(q.entry.Depot, q.opened || q.shed || q.underWay()) })
 	s.env.After(confirm.Limit, q.review)
 }
 
@@ -81,7 +82,7 @@ func (q *inquiry) Opened(node.Link) { q.opened = true }
 func (q *inquiry) Closed(_ node.Link, cause error) {
 	if q.end(); errors.Is(cause, syscall.ECONNREFUSED) {
 		q.canvass.Refused(q.slot)
-	} else if errors.Is(cause, node.ErrBusy) {
+	} else if q.shed = errors.Is(cause, node.ErrBusy); q.shed {
 		q.canvass.Shed(q.slot)
 	}
 }
