@@ -6,6 +6,6 @@
 
 **Cause.** `backup` compares the height with `held-a-log` only if there is a store.
 
-**Not fixed.** There was no time.
+**Fix.** `backup` refuses a directory with no store if its node has run: a signer by `held-a-log`, a replica by its pinned genesis. A cold signer's keys are backed up as before.
 
-**Test.** `e2e/outside/restores/backup-passes-a-missing-store` is an expected failure.
+**Tests.** `TestBackupPassesNoNodeWhoseStoreIsMissing`. Script: `restores/backup-passes-a-missing-store`.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Dir is the path of a real directory. Only Open keeps a file open beyond its call.
@@ -48,9 +49,9 @@ func (d Dir) Read(name string) ([]byte, error) {
 	return data, err
 }
 
-// Write implements Disk.
+// Write implements Disk. It follows no link, since root may write in another user's directory.
 func (d Dir) Write(name string, pieces ...[]byte) error {
-	return d.write(name, os.O_CREATE|os.O_TRUNC, pieces)
+	return d.write(name, os.O_CREATE|os.O_TRUNC|syscall.O_NOFOLLOW, pieces)
 }
 
 // Append implements Disk.

@@ -28,6 +28,13 @@ func (d Dir) PlanAdoption(backup Dir, passphrase string) (*Adoption, error) {
 		return nil, err
 	}
 	a := &Adoption{into: d, from: backup, role: theirs.Role, Store: exists(backup.Data())}
+	if a.Store && isLink(d.Data()) && !dangles(d.Data()) {
+		store, err := d.openStore(os.Geteuid())
+		if err != nil {
+			return nil, err
+		}
+		store.Close()
+	}
 	if genesis, err := backup.Genesis(); err == nil {
 		pinned, err := d.Genesis()
 		if err != nil {
@@ -78,11 +85,17 @@ func (c Card) describe() string {
 
 // needsKeys reports whether the directory's keys are lost or damaged. Without a card, others' are not taken for damaged.
 func (d Dir) needsKeys(backup Dir, theirs Card, hasCard bool, passphrase string) (bool, error) {
-	switch err := d.CheckKeys(theirs, passphrase); {
-	case err == nil, errors.Is(err, ErrUnchecked) && (hasCard || sameFile(d.KeysPath(), backup.KeysPath())):
+	err, same := d.CheckKeys(theirs, passphrase), sameFile(d.KeysPath(), backup.KeysPath())
+	unsure := errors.Is(err, ErrUnchecked) || errors.Is(err, errOtherSum)
+	switch {
+	case err == nil, unsure && same:
 		return false, nil
-	case errors.Is(err, ErrWrongPassphrase) && d.keysLookSound(theirs):
-		return false, fmt.Errorf("%s shows no damage, and so is kept: %w", d.KeysPath(), err)
+	case !same && sameEncryption(d, backup) && (passphrase != "" || backup.CheckKeys(theirs, "") == nil):
+		return true, nil // they are a damaged copy of the backup's
+	case errors.Is(err, ErrUnchecked) && hasCard:
+		return false, nil
+	case errors.Is(err, ErrWrongPassphrase) && d.keysLookSound(theirs), errors.Is(err, errOtherSum):
+		return false, fmt.Errorf("%s may be sound, and so is kept (move it away to take the backup's): %w", d.KeysPath(), err)
 	case errors.Is(err, ErrUnchecked), errors.Is(err, ErrOtherKeys) && !hasCard:
 		return false, fmt.Errorf("the directory has no card to show whose it is, and %w", err)
 	case backup.HasKeys():
@@ -96,7 +109,7 @@ func (d Dir) needsKeys(backup Dir, theirs Card, hasCard bool, passphrase string)
 // keysLookSound goes by the file alone: a passphrase that fails may just be the wrong one.
 func (d Dir) keysLookSound(card Card) bool {
 	err := d.CheckKeys(card, "")
-	return err == nil || errors.Is(err, ErrUnchecked)
+	return err == nil || errors.Is(err, ErrUnchecked) || errors.Is(err, errOtherSum)
 }
 
 func sameFile(a, b string) bool {

@@ -24,6 +24,8 @@ var (
 	ErrOtherKeys = errors.New("does not hold the keys of the card")
 	// ErrUnchecked means that encrypted keys look whole, and that only their passphrase could show more.
 	ErrUnchecked = errors.New("cannot be checked without its passphrase")
+	// errOtherSum means that they look whole, and that either they or their sum has changed.
+	errOtherSum = errors.New("or its card or keys.sum has changed since the keys were last opened; --passphrase-file checks the keys themselves")
 )
 
 // SameKeys reports whether two cards are of one node.
@@ -71,7 +73,16 @@ func (d Dir) CheckKeys(card Card, passphrase string) error {
 	case err != nil:
 		return fmt.Errorf("%s %w", d.KeysPath(), ErrUnchecked)
 	case !bytes.Equal(noted, keySum(sealed, card)):
-		return fmt.Errorf("%s or the card has changed since the keys were last opened", d.KeysPath())
+		return fmt.Errorf("%s %w", d.KeysPath(), errOtherSum)
 	}
 	return nil
+}
+
+// sameEncryption reports whether two directories' encrypted keys began as one file. Each
+// encryption draws its own salt, which ends the header's second line, and ends in its own tag.
+func sameEncryption(d, other Dir) bool {
+	const saltEnd, tagBytes = 54, 16
+	a, errA := ReadFile(d.Path(encryptedKeysFile))
+	b, errB := ReadFile(other.Path(encryptedKeysFile))
+	return errA == nil && errB == nil && min(len(a), len(b)) >= saltEnd && (bytes.HasPrefix(a, b[:saltEnd]) || bytes.HasSuffix(a, b[len(b)-tagBytes:]))
 }

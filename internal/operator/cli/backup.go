@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/permit"
+	"meshlock/internal/operator/terminal"
 	"meshlock/internal/protocol/ledger"
 )
 
@@ -53,7 +55,13 @@ Every block and every file is verified first, and the file appears only once it 
 			if err != nil {
 				return err
 			}
-			result, err := a.backup(a.dir(home.Signer, home.Replica), args[0], withKeys, passphrase)
+			dir := a.dir(home.Signer, home.Replica)
+			if withKeys && passphrase == "" {
+				if err := a.sumKeys(dir, systemCredentials); err != nil {
+					return err
+				}
+			}
+			result, err := a.backup(dir, args[0], withKeys, passphrase)
 			if err != nil {
 				return err
 			}
@@ -83,6 +91,20 @@ func (a *app) givenPassphrase(path string) (string, error) {
 	return a.passphrase(path, "")
 }
 
+// sumKeys opens encrypted keys that have no sum, which writes one, if the service or a person can give their passphrase.
+func (a *app) sumKeys(dir home.Dir, credentials string) error {
+	if card, err := dir.Card(); err != nil || !errors.Is(dir.CheckKeys(card, ""), home.ErrUnchecked) {
+		return nil //nolint:nilerr // the backup reports it
+	}
+	_, err := a.serviceKeys(dir, "", credentials)
+	if _, absent := os.Stat(filepath.Join(credentials, passphraseCredential)); absent != nil && !terminal.IsTerminal(a.in) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%s has no sum, and could not be opened to check it: %w", dir.KeysPath(), err)
+	}
+	return nil
+}
+
 func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string) (backupResult, error) {
 	config, err := dir.Config()
 	if err != nil {
@@ -108,11 +130,23 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 		return result, fmt.Errorf("%s is not fit to back up: %w", dir, err)
 	case result.Height < store.height:
 		return result, fmt.Errorf("%s is not fit to back up: its node has stored height %d, and its files end at %d", dir, store.height, result.Height)
+	case result.NoLog && hasHeldLog(dir):
+		return result, fmt.Errorf("%s is not fit to back up: it has held a log, and %s has none; is its volume mounted?", dir, dir.Data())
 	case result.NoLog && !withKeys:
 		return result, invalid("%s holds no log yet", dir).WithHint("--with-keys backs up its keys")
 	}
 	result.File, result.Keys = path, withKeys
 	return result, dir.Archive(path, store.Dir, files, withKeys)
+}
+
+// hasHeldLog reports whether a node has run in a directory. A restore of keys alone leaves a past with no replicas.
+func hasHeldLog(dir home.Dir) bool {
+	if config, _ := dir.Config(); config.Role == home.Replica {
+		_, err := dir.Genesis() // which its first run pins
+		return err == nil
+	}
+	past := dir.Past()
+	return len(past.Replicas) > 0 || past.Height > 0 && !past.Restored
 }
 
 // A stillStore is a folder whose store stays as it is until release, and should reach a height.
