@@ -22,6 +22,9 @@ func logAlarms(f *feed.Feed) []string {
 	if lost.Rival && f.Fork() == nil {
 		alarms = append(alarms, fmt.Sprintf("fork: sealed block %d is dated before this server's block %d, so they seem to be on rival chains", lost.Height(), own))
 	}
+	if f.Fetching() {
+		return append(alarms, fmt.Sprintf("gap: blocks %d to %d are sealed, and a node is slowly sending them. This server goes on once they have come", own+1, lost.Height()))
+	}
 	return append(alarms, fmt.Sprintf("gap: blocks %d to %d are sealed, but no node that this server can reach has them, so it has stopped. "+
-		"Start a server whose disk has them, or run `meshlock recover` on a signer", own+1, lost.Height()))
+		"Start a server whose disk has them. If none has, and no server's height rises, run `meshlock recover` on a signer", own+1, lost.Height()))
 }
