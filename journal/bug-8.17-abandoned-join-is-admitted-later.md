@@ -6,6 +6,13 @@
 
 **Cause.** The application may be waiting at its issuer when the identity is erased.
 
-**Not fixed.** The command says that this can happen. Keeping the identity until it can leave was thought of, and not tried.
+**Fix.** `leave` abandons a join only if nothing can come of it: the machine has made no request yet, or its last was refused. Otherwise it waits 3 s for an answer. A machine that is
+admitted then leaves in the usual way, and with no answer the command exits with 5 and keeps the keys.
 
-**Test.** `e2e/outside/restores/abandoned-join-is-admitted-later` is an expected failure.
+**Cost.** A join whose issuer is down cannot be abandoned, as in 0.7.0. Another token still replaces it.
+
+**Left.** Another network's token ends the identity whatever is under way, and an application by hand is the operator's to withhold.
+
+**Rejected.** Leaving later in the background would exit with 0 on a machine that may be wiped the next minute.
+
+**Tests.** `TestAJoinIsAbandonedOnlyIfNothingCanComeOfIt`. Script: `restores/abandoned-join-is-admitted-later`.

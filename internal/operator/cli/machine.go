@@ -86,7 +86,7 @@ func (a *app) leaveCommand() *cobra.Command {
 			return a.print(left, func() {
 				if left.Abandoned {
 					a.say("This machine had not finished joining. Its keys and its token are erased.")
-					a.say("An application that was already sent may still be admitted. If `meshlock show` on a signer comes to list it, revoke it there to free its name.")
+					a.say("If it made an application for `meshlock sign`, do not sign that. If `meshlock show` on a signer lists it, revoke it there to free its name.")
 				} else {
 					a.say("This machine has left the mesh.")
 				}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
@@ -62,19 +63,43 @@ func (d *agentDaemon) joinOnce(ctx context.Context, token *trust.Token, who cont
 // leave also ends a join that has not finished.
 func (d *agentDaemon) leave(ctx context.Context, _ control.None) (control.Left, error) {
 	if status, _ := d.status(ctx, control.None{}); status.Agent != nil && status.Agent.Machine == nil && status.Agent.Standing != "" {
-		err := d.pauseFor(ctx, func() error {
-			store, err := disk.MakeDir(d.Dir.Data())
-			if err != nil {
-				return err
-			}
-			return agent.Abandon(store)
-		})
-		if !errors.Is(err, agent.ErrJoined) {
+		if err := d.abandon(ctx); !errors.Is(err, agent.ErrJoined) {
 			return control.Left{Abandoned: true}, classify(err)
 		}
 	}
 	return awaitEnrolled(ctx, d, func(m *machine, done func(control.Left, error)) {
 		m.agent.Leave(func(err error) { done(control.Left{}, err) })
+	})
+}
+
+// abandonPatience is how long a join has to end, one way or the other, before leave gives up.
+const abandonPatience = 3 * time.Second
+
+// abandon erases a join once nothing can come of it. It fails with ErrJoined if the machine is admitted first.
+func (d *agentDaemon) abandon(ctx context.Context) error {
+	for deadline := time.Now().Add(abandonPatience); ; time.Sleep(50 * time.Millisecond) {
+		joined := false
+		stopped, err := awaitEnrolled(ctx, d, func(m *machine, done func(bool, error)) {
+			joined = m.agent.Status().Credential != nil
+			done(m.agent.StopJoining(), nil)
+		})
+		if err != nil {
+			return err
+		} else if joined {
+			return agent.ErrJoined
+		} else if stopped {
+			break
+		} else if time.Now().After(deadline) {
+			return control.Errorf(control.Unavailable, "this machine has asked to join, and may yet be admitted, so it keeps its keys").
+				WithHint("repeat this once the signers answer; if that network is gone, stop the agent and delete %s", d.Dir.Data())
+		}
+	}
+	return d.pauseFor(context.WithoutCancel(ctx), func() error {
+		store, err := disk.MakeDir(d.Dir.Data())
+		if err != nil {
+			return err
+		}
+		return agent.Abandon(store)
 	})
 }
 

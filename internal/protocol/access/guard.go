@@ -21,7 +21,7 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// Config is what a Guard knows of its node. A machine sets all but Furthest and Register, and a server those up to that.
+// Config is what a Guard knows of its node. A machine sets all but Furthest, Register and Unrecorded, and a server those up to that.
 type Config struct {
 	// Head returns the head with its evidence, or nil before the genesis is known.
 	Head func() *trust.Sight
@@ -33,6 +33,8 @@ type Config struct {
 	Furthest func() *trust.State
 	// Register is a server's.
 	Register Register
+	// Unrecorded is a replica's. It gets a link whose other end has shown an admission that has ended, and that Register lacks.
+	Unrecorded func(node.Link, trust.Target)
 
 	// Own returns what a machine shows of itself: see wire.Introduce.
 	Own func() []trust.Credential
@@ -42,6 +44,8 @@ type Config struct {
 	Rotated func(trust.Target) bool
 	// Ended reports whether a head that a machine could not store, before it started, ended an admission.
 	Ended func(*trust.Credential) bool
+	// VotedOut says that a quorum of a head's signers has given its word that the machine's admission has ended.
+	VotedOut func(*trust.Trail)
 	// Unproved says that Guard.Unproved has grown.
 	Unproved func()
 }

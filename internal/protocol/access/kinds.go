@@ -27,7 +27,7 @@ var audiences = func() (table [256]audience) {
 			// Only a reader is told the name by which this is asked for.
 			&wire.Rumoured{},
 			// Answers about the asker itself. An answerer sends Hello only to one that has passed its gate.
-			&wire.JoinReply{}, &wire.Ended{}, &wire.Receipt{}, &wire.Saved{}, &wire.Refusal{}, &wire.Pushback{}, &wire.Hello{}, &wire.TurnedAway{}, &wire.Ping{}, &wire.Crowd{},
+			&wire.JoinReply{}, &wire.Ended{}, &wire.EndVote{}, &wire.Receipt{}, &wire.Saved{}, &wire.Refusal{}, &wire.Pushback{}, &wire.Hello{}, &wire.TurnedAway{}, &wire.Ping{}, &wire.Crowd{},
 		},
 	} {
 		for _, m := range kinds {

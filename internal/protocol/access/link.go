@@ -243,6 +243,11 @@ func (e *events) Received(_ node.Link, message wire.Message) {
 	case *wire.Outside:
 		l.takeOutside(m)
 		return
+	case *wire.EndVote:
+		if l.guard.cfg.VotedOut != nil {
+			l.takeEndVote(m.Vote)
+			return
+		}
 	case *wire.Guests:
 		l.sponsor(m.Keys)
 		return

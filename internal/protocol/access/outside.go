@@ -20,6 +20,8 @@ type outside struct {
 	signed, checked bool
 	// asker is its slot, if it asked for pages while it was a reader. A jump may end that before it has had its own.
 	asker []uint32
+	// endVotes are those that it has passed on for the end of this machine.
+	endVotes []trust.Vote
 }
 
 // tellOutside sends the checkpoints above a height to one that has been a member or a server. A callee
@@ -47,6 +49,24 @@ func (l *link) tellOutside(after uint64, callee bool) {
 			m.Page = page
 		}
 		node.Send(l.Link, &m)
+	}
+	if page == nil && l.gone() && g.cfg.Unrecorded != nil {
+		g.cfg.Unrecorded(l, l.shown[0].Target()) // its slot is only its own word, so it gets no page
+	}
+}
+
+func (l *link) takeEndVote(vote trust.Vote) {
+	g, head := l.guard, l.guard.cfg.Head()
+	own := g.cfg.Own()
+	if head == nil || len(own) == 0 || slices.ContainsFunc(l.endVotes, func(other trust.Vote) bool { return other.Signer == vote.Signer }) {
+		return
+	}
+	trail, statement := l.furthest(head), wire.EndStatement(head.Network, own[0].Target())
+	if trail.Authority().Weight(vote.Signer) == 0 || trail.Authority().CheckVote(g.verifier, statement, vote) != nil {
+		return
+	}
+	if l.endVotes = append(l.endVotes, vote); trail.Authority().CheckQuorum(g.verifier, statement, l.endVotes) == nil {
+		g.cfg.VotedOut(trail)
 	}
 }
 

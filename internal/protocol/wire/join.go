@@ -12,6 +12,8 @@ const (
 	kindJoinReply
 	kindCrowd
 	kindEnded
+	kindAskEnd
+	kindEndVote
 )
 
 func init() {
@@ -19,6 +21,8 @@ func init() {
 	define[JoinReply](1 << 10)
 	define[Crowd](8)
 	define[Ended](128)
+	define[AskEnd](64)
+	define[EndVote](128)
 }
 
 // Join asks for a machine's admission. It is safe to repeat.
@@ -97,4 +101,40 @@ func (m *Ended) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Tag)
 	m.Issuer.Code(c)
 	m.Signature.Code(c)
+}
+
+// AskEnd asks a signer about an admission that has ended, and that the log has no record of.
+type AskEnd struct {
+	Tag    uint64
+	Target trust.Target
+}
+
+// Kind implements Message.
+func (*AskEnd) Kind() Kind { return kindAskEnd }
+
+// Code implements codec.Value.
+func (m *AskEnd) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Tag)
+	m.Target.Code(c)
+}
+
+// EndVote is the signer's word that it has ended, which the replica passes on. A quorum
+// of them is worth a sealed page of the roster, and says nothing of other machines.
+type EndVote struct {
+	Tag  uint64
+	Vote trust.Vote
+}
+
+// EndStatement is what the signer signs, with its sealing key.
+func EndStatement(network trust.Hash, target trust.Target) trust.Statement {
+	return trust.NewStatement("ended admission", network, &target)
+}
+
+// Kind implements Message.
+func (*EndVote) Kind() Kind { return kindEndVote }
+
+// Code implements codec.Value.
+func (m *EndVote) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Tag)
+	m.Vote.Code(c)
 }

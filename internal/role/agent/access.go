@@ -21,6 +21,7 @@ func (a *Agent) guardLinks() node.Env {
 		Ended:     a.endedBeforeStart,
 		Unproved:  func() { a.feed.Seek() },
 		Shown:     a.shownOutside,
+		VotedOut:  a.provedOut,
 	})
 	return a.guard
 }
@@ -66,10 +67,16 @@ func (a *Agent) stayOut() {
 
 // shownOutside takes the proof that the machine is out, in place of the blocks that it may no longer read.
 func (a *Agent) shownOutside(head *trust.Trail, page *roster.Proof) {
-	if page == nil || a.self.credential == nil || a.self.gone || !head.Reaches(a.keys.pin) {
+	if page == nil || a.self.credential == nil {
 		return
 	}
 	if sight, err := head.Sighted(page); err == nil && sight.Gone(a.self.credential.Target()) {
+		a.provedOut(head)
+	}
+}
+
+func (a *Agent) provedOut(head *trust.Trail) {
+	if a.self.credential != nil && !a.self.gone && head.Reaches(a.keys.pin) {
 		a.depart()
 		a.reconsider()
 		a.settle()

@@ -39,6 +39,7 @@ type joining struct {
 	timer   node.Timer
 	offer   Admission // not yet verified
 	refusal error
+	stopped bool
 	waiters []func(Admission, error)
 }
 
@@ -55,6 +56,20 @@ func (a *Agent) Joined(done func(Admission, error)) {
 	default:
 		a.joining.waiters = append(a.joining.waiters, done)
 	}
+}
+
+// StopJoining reports whether the machine may be abandoned, and if so asks no more. It may not while a request
+// can still admit it, since nothing could then make it leave. An application by hand is its operator's to withhold.
+func (a *Agent) StopJoining() bool {
+	j := a.joining
+	if j == nil || a.self.credential != nil {
+		return false
+	}
+	refused := j.refusal != nil && (j.call == nil || j.offer.Credential != nil)
+	if j.stopped = refused || a.keys.genesis == nil || a.keys.enrolment.Token == nil; j.stopped {
+		j.call.Cancel()
+	}
+	return j.stopped
 }
 
 func (j *joining) tell(admission Admission, err error) {
@@ -80,7 +95,7 @@ func (j *joining) start() {
 
 // pursue asks for admission, once the node key is durable.
 func (j *joining) pursue() {
-	if j == nil || j.call != nil || j.timer != nil || j.agent.keys.durable.genesis == nil || j.agent.self.credential != nil || j.agent.keys.departed {
+	if j == nil || j.stopped || j.call != nil || j.timer != nil || j.agent.keys.durable.genesis == nil || j.agent.self.credential != nil || j.agent.keys.departed {
 		return
 	}
 	a := j.agent

@@ -106,6 +106,7 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 	}
 	r.guard = access.New(env, r.verifier, access.Config{
 		Head: r.ledger.Sight, Named: r.named, Register: r.ledger.Ledger, Furthest: func() *trust.State { return r.feed.Furthest() },
+		Unrecorded: r.askEnd,
 	})
 	env, r.env = r.guard, r.guard
 	r.links, r.roll = newLinks(r), r.newRoll()
@@ -289,6 +290,9 @@ func (r *Replica) fromSigner(from *conn, message wire.Message) bool {
 		r.passBack(from, &m.Tag, m)
 		return true
 	case *wire.Ended:
+		r.passBack(from, &m.Tag, m)
+		return true
+	case *wire.EndVote:
 		r.passBack(from, &m.Tag, m)
 		return true
 	case *wire.Starting:

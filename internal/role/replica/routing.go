@@ -30,6 +30,13 @@ type joinRoute struct {
 	asked   time.Duration
 }
 
+// route returns the tag under which a signer is asked for a machine.
+func (j *joins) route(machine waiter, signer *conn, now time.Duration) uint64 {
+	j.lastTag++
+	j.byTag[j.lastTag] = joinRoute{machine, signer, now}
+	return j.lastTag
+}
+
 func (j *joins) expire(since time.Duration) {
 	maps.DeleteFunc(j.byTag, func(_ uint64, route joinRoute) bool { return route.asked < since })
 }
@@ -61,9 +68,20 @@ func (r *Replica) join(w waiter, request *trust.JoinRequest) {
 	case issuer.congested() || len(r.joins.byTag) >= maxJoins:
 		r.pushBack(w, "the signer that issued the token is busy")
 	default:
-		r.joins.lastTag++
-		r.joins.byTag[r.joins.lastTag] = joinRoute{w, issuer, r.env.Uptime()}
-		issuer.send(&wire.Join{Tag: r.joins.lastTag, Request: *request})
+		issuer.send(&wire.Join{Tag: r.joins.route(w, issuer, r.env.Uptime()), Request: *request})
+	}
+}
+
+// askEnd has the signers tell a machine that it is out, if it came and went where blocks were lost.
+func (r *Replica) askEnd(link node.Link, target trust.Target) {
+	machine := r.links.conns[link]
+	if machine == nil || target.Since() > r.head().Summary.Recovered() || !r.affordable(waiter{conn: machine}, 0) {
+		return
+	}
+	for _, c := range r.links.named {
+		if c.role == roleSigner && !c.congested() && len(r.joins.byTag) < maxJoins {
+			c.send(&wire.AskEnd{Tag: r.joins.route(waiter{conn: machine}, c, r.env.Uptime()), Target: target})
+		}
 	}
 }
 
@@ -85,10 +103,10 @@ func (r *Replica) repeatAdmission(w waiter, k *trust.Credential) {
 	w.conn.send(&wire.JoinReply{Tag: w.tag, Credential: k, Update: receipt.Update, Head: receipt.Head})
 }
 
-// passBack gives an issuer's message, whose tag it rewrites, to the machine that asked to join. A reply is the last.
+// passBack gives an issuer's message, whose tag it rewrites, to the machine that it was asked for.
 func (r *Replica) passBack(from *conn, tag *uint64, message wire.Message) {
 	if route, found := r.joins.byTag[*tag]; found && route.issuer == from {
-		if _, last := message.(wire.Reply); last {
+		if _, more := message.(*wire.Ended); !more {
 			delete(r.joins.byTag, *tag)
 		}
 		*tag = route.machine.tag

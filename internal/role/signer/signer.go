@@ -198,6 +198,8 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.signBeacon(link, m)
 	case *wire.Join:
 		s.receiveJoin(link, m)
+	case *wire.AskEnd:
+		s.voteOnEnd(link, m)
 	case *wire.Mail:
 		s.receiveMail(link, m)
 	case *wire.Blocks:
