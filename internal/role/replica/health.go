@@ -18,6 +18,8 @@ const (
 	stallTicks = 10 * ticksPerSecond
 	// restTicks is how long a replica that failed to get a block sealed leaves that to the others.
 	restTicks = 3 * stallTicks
+	// carryTicks is how long frames on the signers' lines excuse their silence, since a liar can drip one for ever.
+	carryTicks, mostDoublings = 6 * stallTicks, 6
 
 	lagTicks    = int(wire.HealthyLag / tickInterval)
 	healthTicks = int(wire.HealthInterval / tickInterval)
@@ -30,6 +32,8 @@ type health struct {
 	unsealed int
 	// resting counts down after a reign that the signers would not follow.
 	resting int
+	// gaveUp counts such reigns at this height. Each doubles carryTicks, so any honest transfer comes to fit.
+	gaveUp int
 	// unsaved counts the ticks for which a majority has not been known to hold the height owed.
 	unsaved int
 	owed    uint64
@@ -61,6 +65,9 @@ func (r *Replica) tickHealth() {
 		h.unsealed = int(leader.health.Unsealed) * ticksPerSecond
 	}
 	if h.resting = max(h.resting-1, 0); r.reign != nil && r.reign.ignored >= stallTicks {
+		if h.resting == 0 {
+			h.gaveUp = min(h.gaveUp+1, mostDoublings)
+		}
 		h.resting = restTicks
 	}
 	r.group.SetCanSeal(r.hasQuorum() && r.ledger.Hung() == nil && h.resting == 0)

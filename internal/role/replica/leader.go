@@ -33,8 +33,9 @@ type reign struct {
 	dispute  dispute
 	setbacks setbacks
 	// ignored counts the ticks for which signers that say they can vote have left a request unanswered, with nothing on their lines.
-	ignored int
-	beacon  beaconRound
+	// carried counts those in which something was.
+	ignored, carried int
+	beacon           beaconRound
 }
 
 func newReign(r *Replica) *reign {
@@ -97,7 +98,7 @@ func (g *reign) fromSigner(id trust.SignerID, message wire.Message) bool {
 		}
 		g.noteDispute(id, &m.Reply)
 		if next := g.driver.Receive(id, &m.Reply); next != nil {
-			g.ignored = 0
+			g.ignored, g.carried = 0, 0
 			g.call(next)
 		}
 		if sealed := g.driver.Sealed(); sealed != nil {
@@ -131,8 +132,10 @@ func (g *reign) tick() {
 		g.group.Propose(nil) // Raft drops proposals while it hands over, or is far ahead of its followers
 	}
 	if g.caughtUp && !g.driver.Busy() || !g.hasQuorum() || g.feed.Shown() != nil {
-		g.ignored = 0
-	} else if !g.links.carrying() {
+		g.ignored, g.carried = 0, 0
+	} else if g.links.carrying() && g.carried < carryTicks<<g.health.gaveUp {
+		g.carried++
+	} else {
 		g.ignored++
 	}
 	g.call(g.driver.Tick())
@@ -157,7 +160,7 @@ func (g *reign) advanced() {
 	if g.proposal != nil && g.proposal.Head() == g.head().Head() {
 		g.refuse(g.refused)
 	}
-	g.ignored = 0
+	g.ignored, g.carried = 0, 0
 	g.startHeight()
 }
 

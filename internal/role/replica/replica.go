@@ -157,7 +157,7 @@ func (r *Replica) head() *trust.State { return r.ledger.State() }
 // advanced follows each new head. The next block need not wait for the disk.
 func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
 	r.lastBlock = r.env.Uptime()
-	r.health.unsealed, r.health.resting = 0, 0
+	r.health.unsealed, r.health.resting, r.health.gaveUp = 0, 0, 0
 	r.noteSealed(applied)
 	r.group.SetVerified(head.Height())
 	if r.reign != nil {
