@@ -18,8 +18,8 @@ func denialAlarms(head *trust.Sight, trouble trust.Trouble) (alarms []string) {
 			"Run `meshlock signer remove %[1]s --stolen` on another signer", query.SignerName(head.Authority(), id)))
 	}
 	for _, id := range trouble.Overspent {
-		alarms = append(alarms, fmt.Sprintf("overspent: signer %s has denied more machines than its budget has left, so it is stolen or on an old disk",
-			query.SignerName(head.Authority(), id)))
+		alarms = append(alarms, fmt.Sprintf("overspent: signer %s has denied more machines than its budget has left at height %d. "+
+			"Unless this node is behind the log, that signer is stolen or on an old disk", query.SignerName(head.Authority(), id), head.Height()))
 	}
 	if len(trouble.Lapsed) > 0 {
 		alarms = append(alarms, "lapsed: these machines are in, though a denial that no longer counts named them: "+meshAddresses(trouble.Lapsed))
