@@ -401,7 +401,7 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 		s.saveProposal(h)
 		s.standBy(h)
 		s.followRecovery()
-		if len(s.Denials().Removals()) > 0 {
+		if len(s.Denials().Removals()) > 0 || len(s.sightings) > 0 {
 			s.env.Post(s.renewRemovals)
 		}
 	}

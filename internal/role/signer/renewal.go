@@ -31,7 +31,7 @@ func (s *Signer) renewRemovals() {
 	if s.renewals.votedIn = epoch + 1; witness {
 		s.renewEnded(own)
 	}
-	if len(s.Denials().Removals()) == 0 {
+	if s.revokeSighted(own); len(s.Denials().Removals()) == 0 {
 		s.renewals.witnessed = nil
 		clear(s.renewals.verified)
 		return
@@ -131,9 +131,7 @@ func (s *Signer) revokeOwed(own, id, heir trust.SignerID) {
 	for _, target := range s.Denials().Owed(id) {
 		target = s.asLogged(target)
 		approved := func(d *trust.Denial) bool { return d.Kind == trust.DenyApproved && slices.Contains(d.Targets, target) }
-		chosen := func(h *held) bool {
-			return h.Kind == proposal.KindRevoke && len(h.Machines) == 1 && h.Machines[0].Target() == target && h.approvedBy(heir)
-		}
+		chosen := func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(heir) }
 		if s.stillIn(target) && s.Denials().Blocks(target) && (own == heir || slices.ContainsFunc(s.proposals, chosen)) &&
 			!slices.ContainsFunc(s.Denials().Open(), approved) {
 			s.approveRevocation([]trust.Target{target})

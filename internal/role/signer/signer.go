@@ -66,6 +66,7 @@ type Signer struct {
 	joins      joins
 	recovering recovering
 	drains     []*drain
+	sightings  []*sighting
 	// replicasSay has the last word on each link. It can only make the signer's report worse.
 	replicasSay map[node.Link]*wire.Health
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
@@ -91,14 +92,14 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.renewNonce()
 	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
-		Advanced: s.advanced, Denied: s.denied, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy,
+		Advanced: s.advanced, Denied: func(d *trust.Denial) { s.sight(d); s.denied(d) }, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy,
 		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
 	})
 	s.feed.Watch(guard.Review)
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startTiming, s.startClocks, s.resumeClosings, s.dateDenials} {
+	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.loadSightings, s.startVoting, s.startHealth, s.startTiming, s.startClocks, s.resumeClosings, s.dateDenials} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -121,6 +122,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.client.SetCoordinators(s.coordinators())
 	s.afterBlocks(applied)
 	s.settleSequences(applied)
+	s.settleSightings()
 	s.settleProposals()
 	if s.Denials().Len() > 0 {
 		s.sealOwnSoon() // a refill or a departure makes room in the budget

@@ -1,0 +1,94 @@
+package signer
+
+import (
+	"slices"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+)
+
+// A stolen signer's removal ends its lone denials, since a thief can give one any date. But its cut-off is a
+// block from before the theft, so a denial that others held before that block is its owner's. They seal it in its place.
+
+// A sighting is another signer's lone denial, with this signer's height when that came into force here.
+type sighting struct {
+	signer trust.SignerID
+	target trust.Target
+	height uint64
+}
+
+func (v *sighting) Code(c *codec.Coder) {
+	codec.Uint(c, &v.signer)
+	v.target.Code(c)
+	codec.Uint(c, &v.height)
+}
+
+func (v *sighting) rowKey() []byte {
+	return append([]byte(sightingPrefix), codec.Encode(&sighting{signer: v.signer, target: v.target})...)
+}
+
+func (s *Signer) loadSightings() (err error) {
+	s.sightings, err = loadRows[sighting](s.disk, sightingPrefix)
+	return err
+}
+
+// sight keeps no more of one signer's than its budget has room for.
+func (s *Signer) sight(d *trust.Denial) {
+	own, err := s.id()
+	if err != nil || d.Kind != trust.DenyLone || d.Signer == own || !s.voter.Ready() || !s.Denials().Enforces(d.ID()) {
+		return
+	}
+	theirs := slices.DeleteFunc(slices.Clone(s.sightings), func(v *sighting) bool { return v.signer != d.Signer })
+	if len(theirs) < s.state().Budget(d.Signer) && !slices.ContainsFunc(theirs, func(v *sighting) bool { return v.target == d.Targets[0] }) {
+		v := &sighting{d.Signer, d.Targets[0], s.state().Height()}
+		s.sightings = append(s.sightings, v)
+	}
+}
+
+// settleSightings follows each head. Only a sighting that has outlasted a block can matter, so only that is stored.
+func (s *Signer) settleSightings() {
+	var batch kv.Batch
+	s.sightings = slices.DeleteFunc(s.sightings, func(v *sighting) bool {
+		_, absent := s.disk.Get(v.rowKey())
+		gone := s.state().Gone(v.target)
+		if gone && absent == nil {
+			batch.Delete(v.rowKey())
+		} else if !gone && absent != nil {
+			batch.Set(v.rowKey(), codec.Encode(v))
+		}
+		return gone
+	})
+	s.disk.Put(&batch)
+}
+
+// revokeSighted stands in for a stolen signer. The heir chooses and the others follow, as in revokeOwed.
+func (s *Signer) revokeSighted(own trust.SignerID) {
+	for _, v := range slices.Clone(s.sightings) {
+		theft := s.theftOf(v.signer)
+		if theft == nil || v.height >= theft.CutOff.Height {
+			continue
+		}
+		target := s.asLogged(v.target)
+		if own == theft.Heir || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(theft.Heir) }) {
+			s.approveRevocation([]trust.Target{target})
+		}
+	}
+}
+
+// theftOf returns a signer's removal as stolen, whether it is sealed or only out as a denial.
+func (s *Signer) theftOf(id trust.SignerID) *trust.HandOver {
+	handOver := s.state().Authority().Signers[id].HandOver
+	if d := s.strictestRemoval(id); d != nil && s.Denials().Enforces(d.ID()) {
+		handOver = d.Removes(id)
+	}
+	if handOver == nil || !handOver.Stolen {
+		return nil
+	}
+	return handOver
+}
+
+func (h *held) revokesOnly(target trust.Target) bool {
+	return h.Kind == proposal.KindRevoke && len(h.Machines) == 1 && h.Machines[0].Target() == target
+}

@@ -1,0 +1,31 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+)
+
+func TestAStolenSignersDenialFromBeforeItsCutOffIsSealedByTheOthers(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		c := newCluster(t, 5)
+		targets := c.enrol(2, 2)
+		c.denyAndDie(targets[0])
+		c.enrol(2, 1)
+		cutOff := c.head().Height()
+		c.check(c.signers[1].feed.Deny(c.denialOfZero(targets[1])))
+		c.enrol(2, 1)
+		if c.world.Run(time.Second); restart {
+			for _, s := range c.signers[1:] {
+				s.node.Restart()
+			}
+			c.settle()
+		}
+		c.enact(Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: "signer-0", Stolen: true, CutOff: &cutOff}}}}, 1, 2)
+		c.world.Run(10 * time.Second)
+		if c.head().Holds(targets[0]) || c.gate(targets[1]) != nil {
+			t.Errorf("the machine that its owner denied: %v; the one that the thief may have: %v", c.gate(targets[0]), c.gate(targets[1]))
+		}
+	}
+}

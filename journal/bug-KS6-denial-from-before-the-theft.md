@@ -1,0 +1,14 @@
+# KS6: a stolen signer's removal ended denials that were known to be genuine
+
+**Found by** a review of [the argument](denials-that-lapse.md) that no node can tell, by a model.
+
+**Showed as** a revoked machine that was let in. Its signer had gone off before it could seal the denial, and was later removed as stolen.
+
+**Cause.** A denial's own date proves nothing. But the other signers know when it reached them, and the removal's cut-off is a block from before the theft.
+
+**Fix.** A signer notes its height when another's lone denial comes into force, and stores that once a block has passed. If that is below the cut-off of a removal as stolen, the heir approves the revocation unasked, and so do the others that noted it.
+That also holds for a denial which the thief has since displaced or hidden. Each notes no more than the issuer's budget, and the heir chooses, so a thief who shows signers different denials gains nothing.
+
+**Left.** The machine is let in from the removal's denial until those approvals have met, which needs a replica. A denial with no block between it and the cut-off may be the thief's, and so still lapses; so does one that the heir never held.
+
+**Tests.** `TestAStolenSignersDenialFromBeforeItsCutOffIsSealedByTheOthers`. `machines/stolen-signers-revocation-ends` has no such block, and is an expected failure.
