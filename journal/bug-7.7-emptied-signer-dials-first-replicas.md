@@ -12,4 +12,5 @@
 
 **Tests.** `TestASignerWithAnOldOrEmptyStoreFindsTodaysReplicas`. Scripts: `restores/emptied-signer-dials-first-replicas`, `servers/empty-signer-after-new-replicas`, `record/emptied-signer-after-replicas-replaced`.
 
-**Later.** `emptied-signer-after-replicas-replaced` failed once in CI. The likely cause, from reading: the signer wrote what it remembers at most once a second, and the script can replace all three replicas within that. A new epoch is now written at once.
+**Later.** `emptied-signer-after-replicas-replaced` failed once in CI. The signer wrote what it remembers at most once a second, and the script had replaced all three replicas within that: its whole set-up took 3 s,
+and the signer then knew of just the first three. With that pause stretched to 10 s, the old code fails with the same words and the new passes. A new epoch is now written at once, which `TestEachNewEpochIsRememberedAtOnce` checks.
