@@ -26,10 +26,17 @@ type transport struct {
 	latest time.Time
 	// spokeAt is when its first flight was sent, a round trip before the handshake ends.
 	spokeAt time.Time
+	// shaken is the bytes that the handshake has read from the socket.
+	shaken int
 	// toGather is how many records are about to be written. They go to the socket together.
 	toGather atomic.Int32
 	gathered *bytes.Buffer
 }
+
+// maxHandshake is several times what ours takes. TLS itself would hold 256 KiB for each link.
+const maxHandshake = 8 << 10
+
+var errLongHandshake = errors.New("the other end's handshake is too long")
 
 func (t *transport) Read(p []byte) (int, error) {
 	if t.greeting != nil {
@@ -42,13 +49,17 @@ func (t *transport) Read(p []byte) (int, error) {
 	t.endTurn()
 	if t.reader != nil {
 		t.reader.beforeWaiting()
+	} else if p = p[:min(len(p), maxHandshake-t.shaken)]; len(p) == 0 {
+		return 0, errLongHandshake
 	}
 	n, err := t.Conn.Read(p)
 	if t.host.received.Add(uint64(n)); n > 0 {
 		t.stir()
 	}
-	if t.reader == nil && string(p[:n]) == busyAlert {
-		return 0, node.ErrBusy
+	if t.reader == nil {
+		if t.shaken += n; string(p[:n]) == busyAlert {
+			return 0, node.ErrBusy
+		}
 	}
 	return n, err
 }
