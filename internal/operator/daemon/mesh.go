@@ -126,7 +126,7 @@ func (m *mesh) observer() agent.Observer {
 	if m.device == nil {
 		return agent.Observer{Parted: m.Part}
 	}
-	return doubting(m.met.observer(m.device.Inherited(), m.Part), m.sincePath, m.device.Doubt)
+	return doubting(m.met.observer(m.device.Inherited, m.Part), m.sincePath, m.device.Doubt)
 }
 
 func (m *mesh) close() {

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"meshlock/internal/core/codec"
@@ -60,10 +61,10 @@ func (f *metFile) read() (met []*trust.Credential) {
 	}
 }
 
-// observer tells part of each address whose connections must end. Open is those with which the kernel has any at the start.
-func (f *metFile) observer(open []netip.Addr, part func(netip.Prefix)) agent.Observer {
+// observer tells part of each address whose connections must end. Open lists those with which the kernel has any.
+func (f *metFile) observer(open func() []netip.Addr, part func(netip.Prefix)) agent.Observer {
 	met, unrecorded := f.read(), map[uint32]bool{}
-	for _, address := range open {
+	for _, address := range open() {
 		if slot, ok := trust.SlotOf(address); ok && f.strangers[slot] == 0 {
 			unrecorded[slot] = true
 		}
@@ -83,7 +84,7 @@ func (f *metFile) observer(open []netip.Addr, part func(netip.Prefix)) agent.Obs
 		},
 		PeerAdded: func(peer agent.Peer, _ *trust.Sight) {
 			k := peer.Credential
-			if below, stranger := f.strangers[k.Slot]; stranger && k.Admitted >= below {
+			if below, stranger := f.strangers[k.Slot]; stranger && k.Admitted >= below && slices.Contains(open(), peer.Address()) {
 				part(netip.PrefixFrom(peer.Address(), 32))
 			}
 			delete(f.strangers, k.Slot)

@@ -45,7 +45,7 @@ func TestAConnectionWithNoRecordEndsOnlyForAMachineThatWasAdmittedSince(t *testi
 	}
 	var parted []netip.Addr
 	start := func(head *trust.Sight) agent.Observer {
-		observer := (&metFile{path: path}).observer(open, func(gone netip.Prefix) { parted = append(parted, gone.Addr()) })
+		observer := (&metFile{path: path}).observer(func() []netip.Addr { return open }, func(gone netip.Prefix) { parted = append(parted, gone.Addr()) })
 		observer.Enforced(agent.Enforcement{Head: head})
 		return observer
 	}
@@ -61,4 +61,15 @@ func TestAConnectionWithNoRecordEndsOnlyForAMachineThatWasAdmittedSince(t *testi
 	if await(3, 0); !slices.Equal(parted, open[1:2]) {
 		t.Errorf("parted from %v, of %v", parted, open)
 	}
+}
+
+func TestAConnectionWithNoRecordThatHasClosedCostsTheHeirNothing(t *testing.T) {
+	net := trusttest.New(1, 4)
+	heir := *net.Credential(net.Enrol(0, "north", 1)[0])
+	heir.Admitted = net.State.Height() + 1
+	open := []netip.Addr{trust.MeshAddress(heir.Slot)}
+	observer := new(metFile).observer(func() []netip.Addr { return open }, func(gone netip.Prefix) { t.Errorf("parted from %s", gone) })
+	observer.Enforced(agent.Enforcement{Head: &net.State.Sight})
+	open = nil
+	observer.PeerAdded(agent.Peer{Credential: &heir}, nil)
 }

@@ -40,6 +40,8 @@ const mostOpen, mostBrief = 1 << 18, 1 << 16
 type flowTable struct {
 	wasCut cutSet
 	places map[flow]*list.Element
+	// latest is the place that was last looked up. Packets come in trains.
+	latest *list.Element
 	// opened and brief hold *entry, the quietest first.
 	opened, brief list.List
 
@@ -134,8 +136,15 @@ func (t *flowTable) markCut(p netip.Prefix) {
 	}
 }
 
+func (t *flowTable) place(f flow) *list.Element {
+	if t.latest == nil || t.latest.Value.(*entry).flow != f {
+		t.latest = t.places[f]
+	}
+	return t.latest
+}
+
 func (t *flowTable) entry(f flow) *entry {
-	if place := t.places[f]; place != nil {
+	if place := t.place(f); place != nil {
 		return place.Value.(*entry)
 	}
 	return nil
@@ -160,13 +169,14 @@ func (t *flowTable) forget(place *list.Element) {
 	e := place.Value.(*entry)
 	t.queue(e.stage).Remove(place)
 	delete(t.places, e.flow)
+	t.latest = nil
 	t.write(e.record, record{})
 	t.free = append(t.free, e.record)
 }
 
 // put places a flow at a stage.
 func (t *flowTable) put(f flow, s stage) *entry {
-	place := t.places[f]
+	place := t.place(f)
 	if place == nil {
 		return t.add(&entry{flow: f, stage: s, record: t.freeRecord()})
 	}
@@ -181,7 +191,7 @@ func (t *flowTable) put(f flow, s stage) *entry {
 }
 
 func (t *flowTable) add(e *entry) *entry {
-	t.places[e.flow] = t.queue(e.stage).PushBack(e)
+	t.places[e.flow], t.latest = t.queue(e.stage).PushBack(e), nil
 	t.write(e.record, record{Address: e.peer.Addr().As4(), Port: e.port, PeerPort: e.peer.Port(), Stage: e.stage, Origin: e.origin, Last: e.last})
 	if t.opened.Len() > mostOpen {
 		t.forget(t.opened.Front())
