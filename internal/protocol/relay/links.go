@@ -132,7 +132,7 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 				t = l.dial(c)
 			}
 		}
-		if t == nil || slices.Contains(live, t) { // two sites of a depot may use the same addresses
+		if t == nil || slices.Contains(live, t) || !t.becomes(c) { // two sites of a depot may use the same addresses
 			continue
 		}
 		if t.wanted = true; len(live) == 0 {
@@ -152,6 +152,9 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 // roam is keep for machines that are drawn at random, of which most may be off or behind NAT.
 // While too few are alive it calls search now and then, which is to dial more.
 func (l *Links) roam(n int, first use, search func()) (live []*tie) {
+	for _, t := range l.ties { // a link to one that has gone may last as a trial, but takes no other's place
+		t.far = t.far && l.feed.Furthest().Roster.Entry(t.slot).Occupied()
+	}
 	had := l.farAlive
 	if l.farAlive = len(l.far(true)); l.farAlive >= n || l.farAlive < had {
 		l.searchBegan = l.now

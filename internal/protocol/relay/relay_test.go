@@ -317,6 +317,7 @@ func (f *fleet) blackOut() {
 	for _, n := range slices.Concat(f.replicas, f.machines) {
 		n.Crash()
 	}
+	f.Run(10 * time.Millisecond) // or a call that was on its way would lead its depot to the root
 	for _, n := range f.machines {
 		n.Store = feedtest.Store{Head: f.network.Begin()}
 		n.Restart()

@@ -90,18 +90,29 @@ func TestCallsEndOnceTheTreeHasFollowedTheRanks(t *testing.T) {
 			f.machines[gone].Crash()
 		}
 		f.Run(80 * time.Second)
-		received := map[*sim.Node]int{}
-		f.Meter = func(_, to *sim.Node, kind sim.Traffic, _ int) {
+		received := map[[2]*sim.Node]int{}
+		f.Meter = func(from, to *sim.Node, kind sim.Traffic, _ int) {
 			if kind == sim.Probe {
-				received[to]++
+				received[[2]*sim.Node{from, to}]++
 			}
 		}
-		// Gossip alone brings a leaf about 60 probes in this time, and calls would add 170.
+		// Gossip brings a stale leaf about 120 probes in this time, from all over. Calls would add 170 from one machine.
 		f.Run(5 * time.Minute)
+		leaves, probes := 0, 0
 		for i, n := range f.machines {
-			if leaf := f.relays[i].Status().Followers == 0 && !f.relays[i].Status().FromReplica; leaf && i > 4 && received[n.Node] > 150 {
-				f.t.Errorf("machine %d got %d probes", i, received[n.Node])
+			if status := f.relays[i].Status(); status.Followers > 0 || status.FromReplica || i <= 4 {
+				continue
 			}
+			leaves++
+			for _, from := range slices.Concat(f.replicas, f.machines) {
+				count := received[[2]*sim.Node{from.Node, n.Node}]
+				if probes += count; count > 30 {
+					f.t.Errorf("machine %d got %d probes from %s", i, count, from.Name)
+				}
+			}
+		}
+		if probes > 130*leaves {
+			f.t.Errorf("%d leaves got %d probes", leaves, probes)
 		}
 		f.seal(f.replicas) // stale machines visit replicas
 		f.Run(7 * time.Second)

@@ -180,5 +180,10 @@ func TestAHomeLeavesAMachineThatIsRevokedAtOnce(t *testing.T) {
 		f.Run(time.Second)
 		f.seal(f.replicas)
 		f.expectHead("by way of others", f.machines, 20*time.Millisecond)
+		for i, r := range f.relays {
+			if status := r.Status(); f.nats[i] != nil && status.Spares == 0 {
+				f.t.Fatalf("home %d has no spare: %+v", i, status)
+			}
+		}
 	})
 }

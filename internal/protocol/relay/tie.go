@@ -44,7 +44,7 @@ func (t *tie) put(u use, twin bool) {
 	if t.use == u || t.question != nil {
 		return
 	}
-	if t.far {
+	if t.far || t.replica() {
 		l.feed.Far(t.link)
 	}
 	if u == spare {
@@ -163,7 +163,7 @@ func (t *tie) Received(link node.Link, message wire.Message) {
 	l, wasLive := t.links, t.live()
 	if _, marks := message.(*wire.Have); marks && !t.answered {
 		// An address is a guess: it may have passed to another machine, or mean one in each depot.
-		if slot, known := access.Member(link); known && !t.accepts(slot) {
+		if !t.leadsTo(t.candidate) {
 			t.Closed(link, nil)
 			return
 		}
@@ -175,13 +175,26 @@ func (t *tie) Received(link node.Link, message wire.Message) {
 	l.owner.received(t, message)
 }
 
-// accepts takes a parent's namesake too: a lower machine of the same depot that has the same address, at another of its sites.
-func (t *tie) accepts(slot uint32) bool {
-	if t.links.owner.is(slot) || t.below > 0 && slot > t.below {
+// leadsTo takes a parent's namesake too: a lower machine of the same depot that has the same address, at another of its sites.
+func (t *tie) leadsTo(c candidate) bool {
+	slot, known := access.Member(t.link)
+	if !known || t.links.owner.is(slot) || c.below > 0 && slot > c.below {
+		return !known
+	}
+	meant, met := t.links.feed.Sight().Entry(c.slot), t.links.feed.Sight().Entry(slot)
+	return slot == c.slot || !c.near && !c.far || c.near && met.Depot == meant.Depot && met.Address == meant.Address
+}
+
+// becomes gives a trial the part of a parent at its address, unless another machine has answered there.
+func (t *tie) becomes(c candidate) bool {
+	if t.use != trial || c.below == 0 {
+		return true
+	}
+	if t.answered && !t.leadsTo(c) {
 		return false
 	}
-	meant, met := t.links.feed.Sight().Entry(t.slot), t.links.feed.Sight().Entry(slot)
-	return slot == t.slot || !t.near && !t.far || t.near && met.Depot == meant.Depot && met.Address == meant.Address
+	t.candidate = c
+	return true
 }
 
 // Closed implements node.Handler.

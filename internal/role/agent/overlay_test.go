@@ -15,8 +15,8 @@ func TestAMachineDoesNotFollowAnotherThatHasTakenItsParentsAddress(t *testing.T)
 	parent.node.Move(f.spareAddress())
 	successor.node.Move(address)
 	successor.node.Restart()
-	f.world.Run(time.Minute)
-	if source := m.Status().Relay.Source; source != f.machines[1].node.Address().String() {
-		t.Fatalf("it follows %q, and its parent was at %s", source, address)
+	f.world.Run(time.Second)
+	if f.world.RunUntil(3*time.Minute, func() bool { return m.Status().Relay.Source != f.machines[1].node.Address().String() }) {
+		t.Fatalf("after %v it follows %q, and its parent was at %s", f.world.Elapsed(), m.Status().Relay.Source, address)
 	}
 }
