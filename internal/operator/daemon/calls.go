@@ -17,6 +17,12 @@ import (
 // await runs call as a callback of the role, and waits until it calls done.
 // Only its first call of done counts.
 func await[T, R any](ctx context.Context, s *supervisor[T], call func(role T, done func(R, error))) (R, error) {
+	s.revive(ctx)
+	return awaitLiving(ctx, s, call)
+}
+
+// awaitLiving is await for a look that starts no role.
+func awaitLiving[T, R any](ctx context.Context, s *supervisor[T], call func(role T, done func(R, error))) (R, error) {
 	type outcome struct {
 		reply R
 		err   error

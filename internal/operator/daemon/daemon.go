@@ -61,6 +61,8 @@ type supervisor[T any] struct {
 	// interludes carries work that needs the role stopped.
 	interludes  chan interlude
 	inInterlude atomic.Bool
+	// wanted carries the calls that have found no life. Each is closed once there has been a try at one.
+	wanted chan chan struct{}
 
 	mu       sync.Mutex
 	current  *life[T] // nil between lives
@@ -80,7 +82,7 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 		return err
 	}
 	defer unlock()
-	s.started, s.interludes = time.Now(), make(chan interlude)
+	s.started, s.interludes, s.wanted = time.Now(), make(chan interlude), make(chan chan struct{})
 	stopMetrics, err := s.serveMetrics()
 	if err != nil {
 		return err
@@ -137,9 +139,8 @@ func (s *supervisor[T]) listen(ctx context.Context, server *control.Server) {
 }
 
 func (s *supervisor[T]) supervise(ctx context.Context, current *life[T]) {
-	pause := firstPause
+	pause, born := firstPause, time.Now()
 	for {
-		born := time.Now()
 		var ended <-chan struct{}
 		var retry <-chan time.Time
 		if current != nil {
@@ -160,6 +161,13 @@ func (s *supervisor[T]) supervise(ctx context.Context, current *life[T]) {
 			}
 		case <-retry:
 			current, _ = s.restart(1)
+			born = time.Now()
+		case tried := <-s.wanted:
+			if current == nil {
+				current, _ = s.restart(1)
+				born = time.Now()
+			}
+			close(tried)
 		case i := <-s.interludes:
 			s.inInterlude.Store(true)
 			s.end(current)
@@ -220,6 +228,22 @@ func (s *supervisor[T]) living() (*life[T], error) {
 		return nil, s.down(s.failure)
 	}
 	return s.current, nil
+}
+
+// revive cuts short the pause between two lives for a command, which may be a revocation.
+func (s *supervisor[T]) revive(ctx context.Context) {
+	if _, err := s.living(); err == nil || s.inInterlude.Load() {
+		return
+	}
+	tried := make(chan struct{})
+	select {
+	case s.wanted <- tried:
+	case <-ctx.Done():
+	}
+	select {
+	case <-tried:
+	case <-ctx.Done():
+	}
 }
 
 func (s *supervisor[T]) down(cause error) error {

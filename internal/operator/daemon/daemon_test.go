@@ -116,3 +116,29 @@ func TestRoleThatIsStoppedForWorkOnItsFilesIsNotCalledDown(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACommandDoesNotWaitOutThePauseBetweenTwoLives(t *testing.T) {
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	s := &supervisor[*host.Host]{Options: Options{Dir: home.Dir(t.TempDir()), Config: home.Config{Role: home.Signer}, Log: slog.New(slog.DiscardHandler)}}
+	s.start = func() (*life[*host.Host], error) {
+		return begin(host.Config{Key: trust.GenerateKey(rand.Reader)}, func() {}, func(h *host.Host) (*host.Host, error) { return h, nil })
+	}
+	served, running := make(chan error), make(chan struct{})
+	go func() { served <- s.serve(ctx, func(*control.Server) { close(running) }) }()
+	<-running
+	for range 10 {
+		h, err := ask(ctx, s, func(h *host.Host) (*host.Host, error) { return h, nil })
+		if err != nil {
+			t.Fatal(err)
+		}
+		h.Post(func() { h.Fail(syscall.ENOSPC) })
+		for l, _ := s.living(); l != nil && l.host == h; l, _ = s.living() {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	stop()
+	if err := <-served; err != nil {
+		t.Fatal(err)
+	}
+}

@@ -14,9 +14,10 @@ const forkAlarm = "fork: two rival blocks were sealed, so more signers lied than
 
 // status answers even while the role is down.
 func (s *supervisor[T]) status(ctx context.Context, _ control.None) (control.Status, error) {
-	status, err := ask(ctx, s, func(role T) (status control.Status, _ error) {
+	status, err := awaitLiving(ctx, s, func(role T, done func(control.Status, error)) {
+		var status control.Status
 		s.report(role, &status)
-		return status, nil
+		done(status, nil)
 	})
 	if err != nil {
 		status.Problem = err.Error()
