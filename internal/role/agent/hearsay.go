@@ -11,15 +11,18 @@ import (
 
 var errUnsure = fmt.Errorf("%w: its disk may have lost a revocation, so it needs word from a replica or a third machine", ErrNotReady)
 
-// A machine that may have forgotten whom it shut out takes nobody's word for himself. It lets a peer in once
+// A machine that may have forgotten whom it shut out takes no peer's word for that peer. It lets one in once
 // it has all that another knows. So the first machine to vouch lets in all others, and the second ends the doubt.
+
+// Unsure reports whether the machine is still in that doubt.
+func (a *Agent) Unsure() bool { return a.feed != nil && a.kept.journal.Unsure() }
 
 // heard follows anything that may have made a link vouch.
 func (a *Agent) heard(link node.Link) {
-	peer := link.Peer()
-	if !a.kept.journal.Unsure() || peer == a.voucher || !a.feed.Vouches(link) {
+	if !a.Unsure() || !a.feed.Vouches(link) || link.Peer() == a.voucher {
 		return
 	}
+	peer := link.Peer()
 	_, member := access.Member(link)
 	switch replica := a.head.Authority().Lists(peer) || slices.ContainsFunc(a.extraCoordinators(), func(c trust.Coordinator) bool { return c.Key == peer }); {
 	case !replica && (!member || a.isDenied(peer)):
@@ -40,7 +43,7 @@ func (a *Agent) isDenied(identity trust.PublicKey) bool {
 
 // vouchedFor reports whether the other end of a link need wait no longer. If it must, more machines are asked.
 func (a *Agent) vouchedFor(link node.Link) bool {
-	if a.heard(link); !a.kept.journal.Unsure() || a.voucher != (trust.PublicKey{}) && a.voucher != link.Peer() {
+	if a.heard(link); !a.Unsure() || a.voucher != (trust.PublicKey{}) && a.voucher != link.Peer() {
 		return true
 	}
 	a.lookAround()
