@@ -6,10 +6,9 @@ import (
 	"crypto/sha256"
 	"io"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,48 +76,6 @@ var floods = map[string]func(forger *trusttest.Network, head control.Status) wir
 // rosterRequests are answered only after a pull of checkpoints.
 const rosterRequests = "requests for every entry"
 
-// flood keeps writing on many connections, and opens again those that are closed.
-// It returns once each has been written to, with the function that ends it.
-func flood(t *testing.T, links int, open func(context.Context, int) (net.Conn, error), read bool, payload []byte) (stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	var writes atomic.Int64
-	for i := range links {
-		running.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-				conn, err := open(ctx, i)
-				if err != nil {
-					continue
-				}
-				release := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
-				if read {
-					running.Go(func() { _, _ = io.Copy(io.Discard, conn) })
-				}
-				for ; err == nil; writes.Add(1) {
-					_, err = conn.Write(payload)
-				}
-				release()
-				_ = conn.SetDeadline(time.Now()) // or TLS would wait to say goodbye
-				if secured, ok := conn.(interface{ NetConn() net.Conn }); ok {
-					secured.NetConn().Close()
-				} else {
-					conn.Close()
-				}
-			}
-		})
-	}
-	for deadline := time.Now().Add(5 * time.Second); writes.Load() < int64(links) && time.Now().Before(deadline); {
-		time.Sleep(10 * time.Millisecond)
-	}
-	return func() {
-		cancel()
-		running.Wait()
-		if writes.Load() == 0 {
-			t.Error("the flood never began")
-		}
-	}
-}
-
 // Floods take every core that they can get, so they run one at a time.
 func TestRevocationsGetThroughFloodsOnEveryLink(t *testing.T) {
 	for name := range floods {
@@ -144,13 +101,12 @@ func floodEveryNode(t *testing.T, name string, links int, spread bool) {
 	if name == rosterRequests {
 		payload = slices.Concat(wire.Encode(&wire.Pull{Mode: wire.PullCheckpoints}), payload)
 	}
-	addresses := []string{w.Replicas[0].Listen(), w.Replicas[1].Listen(), w.Replicas[2].Listen(), w.machine.Listen()}
-	defer flood(t, links*len(addresses), func(ctx context.Context, i int) (net.Conn, error) {
-		if spread {
-			return w.from(i/len(addresses)).link(ctx, addresses[i%len(addresses)])
-		}
-		return w.link(ctx, addresses[i%len(addresses)])
-	}, name != "unread pulls", payload)()
+	from := slices.Repeat([]netip.Addr{w.stranger}, links)
+	for i := 0; spread && i < links; i++ {
+		from[i] = netip.AddrFrom4([4]byte{127, 255, byte(i / 250), byte(1 + i%250)})
+	}
+	to := []string{w.Replicas[0].Listen(), w.Replicas[1].Listen(), w.Replicas[2].Listen(), w.machine.Listen()}
+	flooder{From: from, To: to, Read: name != "unread pulls", Payload: payload}.start(t)
 	if spread {
 		time.Sleep(3 * time.Second) // for so many links to open and fill
 	}
@@ -165,7 +121,8 @@ func TestRevocationsGetThroughFloodsOfConnectionsAndDatagrams(t *testing.T) {
 	w := newTarget(t)
 	junk := harness.Must(io.ReadAll(io.LimitReader(noise(2), 1400)))(t)
 	for _, l := range w.listeners(t) {
-		defer flood(t, 4, func(ctx context.Context, _ int) (net.Conn, error) { return l.open(ctx) }, true, junk)()
+		stop := flood(t.Context(), 4, func(ctx context.Context, _ int) (net.Conn, error) { return l.open(ctx) }, true, junk)
+		t.Cleanup(func() { must(t, stop()) })
 	}
 	network := harness.Must(w.signer.Client().Status(t.Context()))(t).Network
 	probe := codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: 1, Mark: wire.Mark{Height: 1 << 50}})
@@ -174,7 +131,8 @@ func TestRevocationsGetThroughFloodsOfConnectionsAndDatagrams(t *testing.T) {
 		to      string
 		payload []byte
 	}{{w.machine.Listen(), junk}, {w.machine.Listen(), probe}, {w.machine.Listen(), probe[:9]}, {w.machine.At(wireGuardPort), initiation}} {
-		defer flood(t, 1, func(ctx context.Context, _ int) (net.Conn, error) { return w.dial(ctx, "udp", datagrams.to) }, false, datagrams.payload)()
+		stop := flood(t.Context(), 1, func(ctx context.Context, _ int) (net.Conn, error) { return w.dial(ctx, "udp", datagrams.to) }, false, datagrams.payload)
+		t.Cleanup(func() { must(t, stop()) })
 	}
 	w.stillWorks(t)
 	w.unharmed(t)

@@ -33,6 +33,12 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	if os.Getenv(flooderVariable) != "" {
+		if err := runFlooder(); err != nil {
+			panic(err)
+		}
+		return
+	}
 	if err := harness.TakeHost(); err != nil {
 		panic(err)
 	}
@@ -131,11 +137,6 @@ func (w *target) dial(ctx context.Context, network, address string) (net.Conn, e
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(w.stranger, 0))
 	}
 	return dialer.DialContext(ctx, network, address)
-}
-
-// from returns the same target, as seen from one of many loopback addresses.
-func (w *target) from(stranger int) *target {
-	return &target{stranger: netip.AddrFrom4([4]byte{127, 255, byte(stranger / 250), byte(1 + stranger%250)})}
 }
 
 // link opens a TLS link with a new key, as anyone may.
