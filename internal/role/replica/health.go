@@ -70,7 +70,7 @@ func (r *Replica) tickHealth() {
 		}
 		h.resting = restTicks
 	}
-	r.group.SetCanSeal(r.hasQuorum() && r.ledger.Hung() == nil && h.resting == 0)
+	r.group.SetCanSeal(r.hasQuorum() && r.ledger.Hung() == nil && h.resting == 0 && !r.lacksStorers())
 	h.well = r.trouble() == ""
 	r.tellHealth(r.links.named...)
 }
@@ -134,6 +134,13 @@ func (r *Replica) storers() (count int) {
 		}
 	}
 	return count
+}
+
+// lacksStorers reports whether a replica that says that it cannot store is needed for a majority. Such a one still
+// answers a leader's heartbeats, so Raft would never depose that.
+func (r *Replica) lacksStorers() bool {
+	unable := func(c *conn) bool { return c.role == roleReplica && c.health.Unable }
+	return 2*r.storers() <= len(r.members) && slices.ContainsFunc(r.links.named, unable)
 }
 
 // trouble says why an update submitted here cannot be sealed and acknowledged now, if so.
