@@ -166,6 +166,7 @@ func (a *Agent) report() (wire.Report, bool) {
 		wire.NoTraffic:    a.ready() != nil,
 		wire.ClockSkewed:  a.feed.Skew().Abs() > notableSkew,
 		wire.RotationLate: a.rotation.late(),
+		wire.KnowsMore:    a.feed.Sight().Height() > stored.Height(),
 	} {
 		if holds {
 			conditions |= condition
