@@ -15,3 +15,8 @@ func (c *RollCall) Starters(head *trust.State) []trust.SignerID {
 		return !slices.Contains(answered, key) || slices.Contains(caughtUp, key)
 	})
 }
+
+// Locked reports whether a signer has reported a lock on the block after head.
+func (c *RollCall) Locked(head *trust.State) bool {
+	return slices.ContainsFunc(c.answers, func(a answer) bool { return a.Height == head.Height()+1 && a.Standing.Lock != nil })
+}

@@ -86,6 +86,10 @@ func describeSurvey(line func(string, ...any), s control.Survey) {
 	if s.Held < s.From {
 		line("Blocks %d to %d are lost.", s.Held+1, s.From)
 	}
+	if s.Sealed > s.From {
+		line("A signer has held height %d, which no machine has shown. Blocks %d to %[1]d are lost.", s.Sealed, s.From+1)
+		line("ALL THAT THEY DID IS UNDONE, REVOCATIONS TOO. A store that `restore` set aside (data-before-TIME) may still have them.")
+	}
 	switch {
 	case s.Heard == 0 && len(s.Unheard) == 0:
 		line("NO MACHINE is known or has answered. Any that this network has would be left on another chain.")

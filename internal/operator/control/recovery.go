@@ -15,6 +15,8 @@ type Survey struct {
 	Held     uint64 `json:"held"`
 	From     uint64 `json:"from"`
 	Machines uint32 `json:"machines"`
+	// Sealed is the most that a signer says that it has held, if that is above From.
+	Sealed uint64 `json:"once_held,omitempty"`
 	// Answered counts those machines that have shown that they hold nothing later.
 	Answered int `json:"machines_heard"`
 	// Heard counts the depots in which a machine has answered.

@@ -11,7 +11,7 @@ import (
 
 func survey(k signerRole, _ control.None, done func(control.Survey, error)) {
 	k.role.Survey(func(found signer.Survey) {
-		result := control.Survey{Held: found.Held, From: found.From, Machines: found.Machines, Answered: found.Answered, Heard: found.Heard, Unmoved: found.Unmoved, Unheard: []control.SilentDepot{}}
+		result := control.Survey{Held: found.Held, From: found.From, Sealed: found.Sealed, Machines: found.Machines, Answered: found.Answered, Heard: found.Heard, Unmoved: found.Unmoved, Unheard: []control.SilentDepot{}}
 		for _, depot := range found.Unheard {
 			result.Unheard = append(result.Unheard, control.SilentDepot(depot))
 		}

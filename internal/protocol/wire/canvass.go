@@ -10,6 +10,7 @@ func init() {
 	define[Starting](1)
 	define[Awaiting](1)
 	define[Kept](0)
+	define[HasHeld](128)
 	define[MachineAnswers](MaxReports*160 + trust.MaxActiveSigners*len(trust.Hash{}) + 16)
 }
 
@@ -75,4 +76,29 @@ func (*MachineAnswers) Kind() Kind { return 123 }
 func (m *MachineAnswers) Code(c *codec.Coder) {
 	m.Askers.Code(c)
 	codec.List(c, &m.Reports, MaxReports)
+}
+
+// HasHeld answers the roll call of a signer, from one whose store is lower than it has been.
+type HasHeld struct {
+	Has, Held uint64
+	Signature trust.Signature
+}
+
+// Kind implements Message.
+func (*HasHeld) Kind() Kind { return 135 }
+
+// Code implements codec.Value.
+func (m *HasHeld) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Has)
+	codec.Uint(c, &m.Held)
+	m.Signature.Code(c)
+}
+
+// Statement is what the sealing key signs.
+func (m *HasHeld) Statement(network trust.Hash, nonce [32]byte) trust.Statement {
+	return trust.NewStatement("has held", network, codec.Func(func(c *codec.Coder) {
+		c.Fixed(nonce[:])
+		codec.Uint(c, &m.Has)
+		codec.Uint(c, &m.Held)
+	}))
 }

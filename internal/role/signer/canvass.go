@@ -44,18 +44,23 @@ type canvass struct {
 	// kept has the replicas that have said that their stores were not restored.
 	kept map[trust.PublicKey]bool
 	// others are the other signers that wait.
-	others confirm.Starters
+	others   confirm.Starters
+	memories map[trust.SignerID]memory
 }
 
 func newCanvass(past Past) canvass {
 	return canvass{
 		Canvass: confirm.Canvass{Everyone: past.Restored}, held: past.Height,
 		inquiries: map[uint32]*inquiry{}, awaiting: map[trust.PublicKey]time.Duration{}, kept: map[trust.PublicKey]bool{}, others: confirm.Starters{},
+		memories: map[trust.SignerID]memory{},
 	}
 }
 
 // end follows the first vote. What the signer knew against its store no longer counts.
-func (c *canvass) end(height uint64) { c.Everyone, c.held, c.votesFrom = false, 0, height }
+func (c *canvass) end(height uint64) {
+	c.Everyone, c.held, c.votesFrom = false, 0, height
+	clear(c.memories)
+}
 
 // EndWait lets the signer go on without the machines' answers, until it next starts.
 // It still needs a quorum of signers, and still yields to a sealed head above its own.
@@ -64,8 +69,8 @@ func (se *sealer) EndWait() {
 	se.catchUp()
 }
 
-// setBack reports that the store is older than one that the signer has had, or empty although the network is not new.
-func (se *sealer) setBack() bool { return se.state().Height() < se.canvass.held }
+// setBack reports that the store is older than one that a signer has had, or empty although the network is not new.
+func (se *sealer) setBack() bool { return se.state().Height() < se.mostHeld() }
 
 // highestSealed is above the signer's own height if it has been shown that it is behind.
 func (se *sealer) highestSealed() uint64 {
@@ -282,7 +287,7 @@ func (se *sealer) waitingFor() string {
 	case se.setBack() && head.Height() == 0:
 		return "its log is empty, but the network is not new: it waits for a server that has the log, or a machine that holds a head" + se.overrideHint()
 	case se.setBack():
-		return fmt.Sprintf("its log ends at height %d, but it has held height %d: it waits for a server or a machine that has more", head.Height(), se.canvass.held) + se.overrideHint()
+		return fmt.Sprintf("its log ends at height %d, but %s has held height %d: it waits for a server or a machine that has more", head.Height(), se.whoHeld(), se.mostHeld()) + se.overrideHint()
 	}
 	lacking := se.depotsLacking()
 	if lacking == 0 {

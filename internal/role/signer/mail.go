@@ -75,10 +75,13 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 	}
 	switch m := message.(type) {
 	case *wire.RollCall:
+		s.tellHeld(via, mail.From, m)
 		s.mail(via, mail.From, s.report(m))
 		s.urge(via, sender, m)
 	case *wire.Starting:
 		s.canvass.others.Note(sender, m, s.env.Uptime())
+	case *wire.HasHeld:
+		s.receiveHeld(sender, m)
 	case *wire.GoAhead:
 		s.receiveGoAhead(sender, m)
 	case *wire.RollReport:

@@ -126,6 +126,9 @@ func (se *sealer) overrideHint() string {
 	if len(names) > 0 {
 		return "; only " + strings.Join(names, ", ") + " passed on an approved end of the wait: if that is meant, run `meshlock recover` here too"
 	}
+	if se.setBack() {
+		return "; if none can be switched on or reached, `meshlock recover` goes on without those blocks, and ends every token"
+	}
 	return "; if none can be switched on or reached, `meshlock recover` ends the wait"
 }
 

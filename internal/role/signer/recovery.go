@@ -13,7 +13,7 @@ import (
 // ErrNothingLost means that a recovery is not called for.
 var ErrNothingLost = errors.New("this signer is voting and knows of no lost block, so there is nothing to recover here; a signer whose status says that it waits can propose it")
 
-var errBlocksLost = errors.New("this signer knows of sealed blocks that it lacks, so ending the wait is not enough; run `meshlock recover` again")
+var errBlocksLost = errors.New("this signer knows of sealed blocks that it lacks, so ending the wait is not enough; run `meshlock recover` on this signer")
 
 // recovering is the signer's part in a recovery, and in what follows one.
 type recovering struct {

@@ -23,7 +23,9 @@ const (
 type Survey struct {
 	// Held is the last height that the signer has, and From the highest of which it has the roster.
 	Held, From uint64
-	Machines   uint32
+	// Sealed is the most that a signer says that it has held, if that is above From.
+	Sealed   uint64
+	Machines uint32
 	// Answered counts those of its machines that have shown that they hold nothing later.
 	Answered int
 	// Heard counts the depots of that roster in which a machine has answered with its own key.
@@ -125,7 +127,9 @@ func (v *survey) unmoved() (names []string) {
 func (v *survey) result() Survey {
 	silent := v.canvass.Silent()
 	result := Survey{Held: v.state().Height(), From: v.from.Height(), Machines: v.from.Summary.Machines, Answered: v.canvass.Answered(), Heard: v.canvass.Depots() - len(silent)}
-	result.Unmoved = v.unmoved()
+	if result.Unmoved = v.unmoved(); v.mostHeld() > result.From {
+		result.Sealed = v.mostHeld()
+	}
 	names := map[roster.Depot]string{}
 	for k := range v.ledger.Credentials() {
 		names[trust.DepotOf(k.Depot)] = k.Depot

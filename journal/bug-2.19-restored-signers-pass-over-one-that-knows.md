@@ -1,0 +1,16 @@
+# 2.19: restored signers did not hear one that knew of lost blocks
+
+**Found by** independent testing of an operator's work, by a model.
+
+**Showed as** a withdrawn token that admitted a machine. One signer was restored in place and knew of a later height; the others went on, or only ended their wait.
+
+**Cause.** What a signer had held never left it.
+
+**Fix.** It answers each roll call of a starting signer with that height, signed for the call. The other then waits as if it had held that itself, and `recover` there recovers in full.
+The word counts for nothing if most signers have kept running, or for one block that a signer is still locked on.
+
+**Cost.** The word has no proof, so one stolen signer can make a start of most signers wait for `recover`, which ends every token. A seal as proof would be a gap that no roster closes, and `recover` refuses those. One kind of mail, which 0.7.0 skips.
+
+**Left.** A signer that is off until the others have gone on [follows them](bug-7.21-late-signer-after-an-ended-wait.md).
+
+**Tests.** `TestRestoredSignersHearOneThatHasHeldMore`, `TestWordOfAHigherHeadHoldsSignersUpOnlyIfItIsSignedForThisStart`. Script: `restores/recover-passes-over-signers-that-know`, also with `two` and `all-on`.
