@@ -56,8 +56,12 @@ func TestOnlyTheFirstMachinesOfALateDepotVisitAtOnce(t *testing.T) {
 			if have, is := m.(*wire.Have); is && have.Follow != 0 && rank(from) >= 2 && rank(to) < 0 {
 				visitors[rank(from)] = true
 			}
-			_, blocks := m.(*wire.Blocks)
-			return !blocks || rank(to) < 0 // as if its downlink were full
+			// As if its downlink were full. A pull is answered with nothing, since no link that lasts loses an answer.
+			if blocks, is := m.(*wire.Blocks); is && rank(to) >= 0 {
+				blocks.Blocks = nil
+				return blocks.Pulled
+			}
+			return true
 		}
 		f.seal(f.replicas)
 		f.Run(1600 * time.Millisecond)
