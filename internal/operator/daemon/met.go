@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -22,15 +23,27 @@ import (
 const metDir = "/run/wireguard"
 
 // A metFile tells the agent's next start whom the kernel's connections are with. It has a record for
-// each slot, with the last credential that was let in there after its length, or a zero length and a height for one of the strangers.
+// each slot, with the last credential that was let in there after its length, or a zero length, a height and a mark for one of the strangers.
 type metFile struct {
 	path string
-	// strangers has the slots with which a connection was open before any record was kept, as in an upgrade. Nothing is known
-	// of such a machine, but that it was admitted below some height. Only the agent's callbacks use it after the start.
-	strangers map[uint32]uint64
+	// strangers has the slots with which a connection was open before any record was kept, as in an upgrade.
+	// Only the agent's callbacks use it after the start.
+	strangers map[uint32]stranger
 
 	mu      sync.Mutex
 	pending map[uint32][]byte // nil unless a writer runs
+}
+
+// Nothing is known of a stranger, but that it was admitted below some height, and the roster's mark for its slot then, if any.
+type stranger struct {
+	below    uint64
+	occupant string
+}
+
+// isGone reports whether a head shows the slot empty, or with another mark.
+func (s stranger) isGone(head *trust.Sight, slot uint32) bool {
+	is := occupantOf(head, slot)
+	return head.Height()+1 >= s.below && (is == nobody || is != "" && s.occupant != "" && is != s.occupant)
 }
 
 const metRecord = 1024
@@ -43,7 +56,7 @@ func runPath(dir home.Dir, kind string) string {
 
 // read passes over what it cannot make out.
 func (f *metFile) read() (met []*trust.Credential) {
-	f.strangers = map[uint32]uint64{}
+	f.strangers = map[uint32]stranger{}
 	file, err := os.Open(f.path)
 	if err != nil {
 		return nil
@@ -56,7 +69,7 @@ func (f *metFile) read() (met []*trust.Credential) {
 		if size, k := int(binary.BigEndian.Uint16(record)), new(trust.Credential); size > 0 && size <= metRecord-2 && codec.Decode(record[2:][:size], k) == nil {
 			met = append(met, k)
 		} else if below := binary.BigEndian.Uint64(record[2:]); size == 0 && below != 0 {
-			f.strangers[slot] = below
+			f.strangers[slot] = stranger{below, string(bytes.TrimRight(record[10:], "\x00"))}
 		}
 	}
 }
@@ -65,7 +78,7 @@ func (f *metFile) read() (met []*trust.Credential) {
 func (f *metFile) observer(open func() []netip.Addr, part func(netip.Prefix)) agent.Observer {
 	met, unrecorded := f.read(), map[uint32]bool{}
 	for _, address := range open() {
-		if slot, ok := trust.SlotOf(address); ok && f.strangers[slot] == 0 {
+		if slot, ok := trust.SlotOf(address); ok && f.strangers[slot].below == 0 {
 			unrecorded[slot] = true
 		}
 	}
@@ -75,16 +88,24 @@ func (f *metFile) observer(open func() []netip.Addr, part func(netip.Prefix)) ag
 	return agent.Observer{
 		Parted: part,
 		Met:    met,
-		Enforced: func(first agent.Enforcement) {
+		Enforced: func(e agent.Enforcement) {
 			for slot := range unrecorded {
-				f.strangers[slot] = first.Head.Height() + 1
-				f.put(slot, binary.BigEndian.AppendUint64(make([]byte, 2), f.strangers[slot]))
+				s := stranger{e.Head.Height() + 1, occupantOf(e.Head, slot)}
+				f.strangers[slot] = s
+				f.put(slot, append(binary.BigEndian.AppendUint64(make([]byte, 2), s.below), s.occupant...))
 			}
 			unrecorded = nil
+			for slot, s := range f.strangers {
+				if s.isGone(e.Head, slot) {
+					part(netip.PrefixFrom(trust.MeshAddress(slot), 32))
+					delete(f.strangers, slot)
+					f.put(slot, nil)
+				}
+			}
 		},
 		PeerAdded: func(peer agent.Peer, _ *trust.Sight) {
 			k := peer.Credential
-			if below, stranger := f.strangers[k.Slot]; stranger && k.Admitted >= below && slices.Contains(open(), peer.Address()) {
+			if s, found := f.strangers[k.Slot]; found && k.Admitted >= s.below && slices.Contains(open(), peer.Address()) {
 				part(netip.PrefixFrom(peer.Address(), 32))
 			}
 			delete(f.strangers, k.Slot)

@@ -73,3 +73,20 @@ func TestAConnectionWithNoRecordThatHasClosedCostsTheHeirNothing(t *testing.T) {
 	open = nil
 	observer.PeerAdded(agent.Peer{Credential: &heir}, nil)
 }
+
+func TestConnectionsFromBeforeTheStartEndWithTheirMachine(t *testing.T) {
+	net := trusttest.New(1, 4)
+	machines := net.Enrol(0, "north", 3)
+	stays, revoked, replaced := net.Credential(machines[0]), net.Credential(machines[1]), net.Credential(machines[2])
+	addresses := []netip.Addr{trust.MeshAddress(stays.Slot), trust.MeshAddress(revoked.Slot), trust.MeshAddress(replaced.Slot)}
+	var parted []netip.Addr
+	observer := new(metFile).observer(func() []netip.Addr { return addresses }, func(p netip.Prefix) { parted = append(parted, p.Addr()) })
+	observer.Enforced(agent.Enforcement{Head: &net.State.Sight})
+	net.Commit(net.Rotate(machines[0]), net.Revoke(0, machines[1]))
+	observer.Enforced(agent.Enforcement{Head: &net.State.Sight})
+	observer.PeerAdded(agent.Peer{Credential: net.Credential(machines[0])}, nil)
+	observer.PeerAdded(agent.Peer{Credential: &trust.Credential{Slot: replaced.Slot, Admitted: net.State.Height() + 1}}, nil)
+	if !slices.Equal(parted, addresses[1:]) {
+		t.Errorf("parted from %v, of %v", parted, addresses)
+	}
+}

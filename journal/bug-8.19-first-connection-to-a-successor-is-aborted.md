@@ -1,4 +1,4 @@
-# After an upgrade, the first connection to an address's next holder was aborted
+# 8.19 After an upgrade, the first connection to an address's next holder was aborted
 
 **Found by** independent testing of hosts, by a model. The fix of 3.15 brought it.
 
@@ -11,3 +11,5 @@
 **Left.** If the old connection is still open at that contact, or the new one is a connected UDP socket, the new one is ended too, once.
 
 **Tests.** `TestAConnectionWithNoRecordThatHasClosedCostsTheHeirNothing`. From outside, `machines/upgrade-aborts-first-connection-to-successor`.
+
+**Also.** A connection with no record had come to end only when the heir was met. It again ends at the head that removes its machine, and `TestConnectionsFromBeforeTheStartEndWithTheirMachine`, which had been deleted, is back.
