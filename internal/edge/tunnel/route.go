@@ -48,6 +48,8 @@ type route struct {
 	joiner joiner
 	// silent lasts from the first report of that until it is heard.
 	silent bool
+	// overdue is the same, but begins without waiting for a full socket, which its own datagrams may be filling.
+	overdue bool
 	// slept is the Tunnel's when the peer was added.
 	slept time.Duration
 
@@ -200,7 +202,7 @@ func (t *Tunnel) heardFrom(r *route, now time.Time) {
 		}
 		t.endOpening(r)
 	}
-	r.heard, r.asked, r.silent = now, time.Time{}, false
+	r.heard, r.asked, r.silent, r.overdue = now, time.Time{}, false, false
 	if r.ready {
 		t.dropHeld(r)
 	}
@@ -333,7 +335,10 @@ func (t *Tunnel) reviewUnanswered(r *route, now time.Time) func(netip.Addr) {
 		t.probe(r)
 	}
 	t.wake(r, r.probed.Add(probeEvery))
-	if !probedSince || now.Sub(r.asked) < silence || !r.silent && now.Sub(r.asked) < longestSilence && fullness(t.engine.bind.opened()) > backedUp {
+	if !probedSince || now.Sub(r.asked) < silence {
+		return nil
+	}
+	if r.overdue = true; !r.silent && now.Sub(r.asked) < longestSilence && fullness(t.engine.bind.opened()) > backedUp {
 		return nil
 	}
 	r.silent = true

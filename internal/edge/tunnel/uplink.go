@@ -63,7 +63,7 @@ func (t *Tunnel) letOut(last []byte) (r *route, silent bool) {
 	l := labelOf(last)
 	if r = t.routes[l.to]; r != nil {
 		t.cameOut(r, l.number)
-		silent = r.silent
+		silent = r.overdue
 	}
 	return t.pass(l.to), silent
 }
