@@ -27,7 +27,7 @@ func (a *Apart) Get(key []byte) ([]byte, error) {
 	if !bytes.Equal(key, a.Key) {
 		return a.Store.Get(key)
 	}
-	if data, _ := os.ReadFile(a.Path); len(data) >= lengthBytes {
+	if data, _ := readStart(a.Path, maxApartBytes); len(data) >= lengthBytes {
 		if data, sound := verified(data, lengthBytes+int(binary.LittleEndian.Uint32(data))); sound {
 			return data[lengthBytes:], nil
 		}
@@ -35,7 +35,8 @@ func (a *Apart) Get(key []byte) ([]byte, error) {
 	return nil, ErrNotFound
 }
 
-const lengthBytes = 4
+// The file starts with the row's length. A row that would make it longer than maxApartBytes reads as missing.
+const lengthBytes, maxApartBytes = 4, 16 << 20
 
 // Write implements Store. The batch may set the row once, and may not delete it.
 func (a *Apart) Write(batch *Batch) error {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/bits"
-	"os"
 	"path/filepath"
 	"strings"
 )
@@ -37,7 +36,7 @@ func CheckWriteAheadLog(dir string) error {
 		return err
 	}
 	path := filepath.Join(dir, last)
-	data, err := os.ReadFile(path)
+	data, err := readStart(path, max(2*memtableBytes, int64(synced.Bytes)+logBlockBytes))
 	if err != nil {
 		return err
 	}
