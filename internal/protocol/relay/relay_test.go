@@ -417,3 +417,28 @@ func TestAnEmptyMachineWithTrafficVisitsTheFirstMachineThatProbesIt(t *testing.T
 	sender.Env().SendProbe(head.Roster.Entry(159).Address, codec.Encode(&probe))
 	f.expectHead("after one probe", f.machines[159:160], 100*time.Millisecond)
 }
+
+// A replica is first with most heads, so the trial would last, and each head would cross the uplink once more.
+func TestANewcomersTrialOfAReplicaEndsWithItsFirstRoster(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		newcomer := f.machines[149]
+		newcomer.Store = feedtest.Store{Head: f.network.Begin()}
+		triesReplica := func() bool {
+			return slices.ContainsFunc(f.replicas, func(r *feedtest.Node) bool { return newcomer.LinkedTo(r.Node) })
+		}
+		f.Intercept = func(from, to *sim.Node, m wire.Message) bool { // its parent is slow to answer
+			_, pull := m.(*wire.Pull)
+			return !pull || from != newcomer.Node || slices.ContainsFunc(f.replicas, func(r *feedtest.Node) bool { return r.Node == to })
+		}
+		newcomer.Restart()
+		f.Run(100 * time.Millisecond)
+		f.relays[149].Hurry()
+		if !f.RunUntil(time.Second, triesReplica) || newcomer.Height() > 0 || f.relays[149].Status().Source == "" {
+			f.t.Fatalf("it has no parent, or tries no replica for its roster: %+v", f.relays[149].Status())
+		}
+		f.expectHead("with traffic waiting", f.machines[149:150], time.Second)
+		if f.Run(100 * time.Millisecond); triesReplica() {
+			f.t.Fatalf("it keeps the replica, with %+v", f.relays[149].Status())
+		}
+	})
+}

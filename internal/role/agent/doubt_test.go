@@ -84,16 +84,26 @@ func TestAVoidDenialRefusesNobody(t *testing.T) {
 }
 
 func TestAVoidDenialInterruptsALivePeerOnlyBriefly(t *testing.T) {
-	f := apartFleet(t, 2)
-	misled, victim := f.machines[0], f.machines[1]
-	f.talk(misled, victim)
-	f.world.Run(5 * time.Second)
-	f.removeStolen(victim)
-	must(misled.Deny(f.denialOf(stolen, victim)))
-	if len(misled.tunnel.peers) > 0 {
-		t.Fatal("the denial did not cut the peer off at once")
+	// A denial sets off no dial without traffic, so the time counts from the first packet, whenever and whoever's that is.
+	for _, quiet := range []time.Duration{0, time.Second, 2 * time.Second, time.Minute} {
+		for sender, limit := range []time.Duration{3 * time.Second, 2 * time.Second} { // one that holds the denial first dials after 2 s
+			t.Run(fmt.Sprint("after ", quiet, " from ", sender), func(t *testing.T) {
+				f := apartFleet(t, 2)
+				misled, victim := f.machines[0], f.machines[1]
+				f.talk(misled, victim)
+				f.world.Run(5 * time.Second)
+				f.world.Isolate(misled.node) // or one of its routine looks might find the removal first
+				f.removeStolen(victim)
+				f.world.Heal()
+				must(misled.Deny(f.denialOf(stolen, victim)))
+				if len(misled.tunnel.peers) > 0 {
+					t.Fatal("the denial did not cut the peer off at once")
+				}
+				f.world.Run(quiet)
+				f.await(limit, "finding each other again", func() bool { return f.send(f.machines[sender], f.machines[1-sender]) })
+			})
+		}
 	}
-	f.await(2*time.Second, "finding each other again", func() bool { return f.send(victim, misled) })
 }
 
 func TestARealDenialPassesNothingWhileItIsDoubted(t *testing.T) {

@@ -134,11 +134,25 @@ func errorUnless(holds bool, format string, args ...any) error {
 	return fmt.Errorf(format, args...)
 }
 
-// Every machine of one depot wants every machine of the other, and the contacts alone need half a minute of the uplink.
 func TestW5NewsPassesTheContactsThatFillAnUplink(t *testing.T) {
+	fillUplink(t, 500*time.Millisecond, (*fleet).within)
+}
+
+// An expected failure. A router that drops nothing holds seconds of handshakes, and no packet can pass those.
+func TestW5NewsWaitsBehindAnUnboundedQueue(t *testing.T) {
+	fillUplink(t, 0, func(f *fleet, limit time.Duration, promise string, check func() error) {
+		began := f.Elapsed()
+		if f.await(promise, check); f.Elapsed()-began > limit {
+			t.Logf("expected failure: %s took %v, and the limit is %v", promise, f.Elapsed()-began, limit)
+		}
+	})
+}
+
+// fillUplink has every machine of one depot want every machine of the other. The contacts alone need half a minute of the line.
+func fillUplink(t *testing.T, queue time.Duration, newsWithin func(*fleet, time.Duration, string, func() error)) {
 	variants(t, throng, []string{"calling out", "called"}, func(f *fleet, way string) {
 		var inside, outside []*machine
-		uplink := &sim.Uplink{BytesPerSecond: 1e6 / 8, Queue: 500 * time.Millisecond}
+		uplink := &sim.Uplink{BytesPerSecond: 1e6 / 8, Queue: queue}
 		for i, m := range f.machines {
 			if i%2 == 0 {
 				m.Uplink, inside = uplink, append(inside, m)
@@ -163,8 +177,8 @@ func TestW5NewsPassesTheContactsThatFillAnUplink(t *testing.T) {
 				return errorUnless(!slices.ContainsFunc(inside, func(m *machine) bool { return !has(m) }), "it has not reached the whole depot")
 			}
 		}
-		f.within(2*time.Second, "W5, a denial", all(func(m *machine) bool { return m.agent.Denials().Blocks(target) || m.agent.Head().Gone(target) }))
-		f.within(5*time.Second, "W5, a head", all(func(m *machine) bool { return m.agent.State().Gone(target) }))
+		newsWithin(f, 2*time.Second, "W5, a denial", all(func(m *machine) bool { return m.agent.Denials().Blocks(target) || m.agent.Head().Gone(target) }))
+		newsWithin(f, 5*time.Second, "W5, a head", all(func(m *machine) bool { return m.agent.State().Gone(target) }))
 		f.within(began+90*time.Second-f.Elapsed(), "W5, the contacts", func() error { return f.allSend(callers, callees) })
 		f.Network = calm
 	})

@@ -72,7 +72,7 @@ var mutants = []struct {
 	{"any secret disables", simulation, "P5: ", []edit{{"core/trust/denial.go", "!slices.Contains(a.Disablements, d.Secret.Hash())", "false"}}},
 
 	{"a head without pages parts peers", wideSeeds, "V2 and V5: |P6: ", []edit{{"role/agent/view.go", "v.head.At(slot).Height() >= v.floor", "v.head.Known.Knows(slot)"}}},
-	{"an older page replaces a newer", directed("V[245]"), "V2: |V5: .* knew to be out", []edit{{"core/trust/evidence.go", "layers = slices.Insert(layers, at, *bare)", "layers, at = []Sight{*bare, layers[len(layers)-1]}, 0"}}},
+	{"an older page replaces a newer", directed("V[245]"), "V2: ", []edit{{"core/trust/evidence.go", "layers = slices.Insert(layers, at, *bare)", "layers, at = []Sight{*bare, layers[len(layers)-1]}, 0"}}},
 	{"live peers' pages not asked for", directed("V3TheLive"), "V3: ", []edit{{"role/agent/evidence.go", "slots = append(slots, p.Credential.Slot)", "_ = p"}}},
 	{"a contact waits for no page", directed("V3ANewContact"), "V3: .* did not wait", []edit{{"role/agent/contact.go", "err == nil && !a.head.Known.Knows(credential.Slot)", "false"}}},
 	{"entries count below the pin and the admission", directed("V4"), "V4: ", []edit{
@@ -82,6 +82,7 @@ var mutants = []struct {
 	{"anyone gets pages", wideSeeds, "V5: .* gave", []edit{{"protocol/access/outside.go", "l.sendPages(m.After, slots)", "l.sendPages(m.After, append(slots, 0))"}}},
 	{"no share for random peers", directed("W1NoMessage"), "W1: ", []edit{{"protocol/relay/trial.go", "return r.budget.TokensAt", "return why == hearsay && r.budget.TokensAt"}}},
 	{"dials for news have no budget", directed("W1Every"), "W1: ", []edit{{"protocol/relay/trial.go", "return r.budget.TokensAt", "return true || r.budget.TokensAt"}}},
+	{"a denied peer is sought for ever", directed("W1ALongOutage"), "W1: .* in the last", []edit{{"role/agent/reach.go", "now < w.until, time.Second", "true, time.Second"}}},
 	{"replayed denials count", directed("W4NoReplay"), "W4: ", []edit{{"core/trust/denials_theft.go", "(d.Epoch >= epoch ||", "(true ||"}}},
 	{"no count proves a theft", wideSeeds, "W4: ", []edit{{"core/trust/denials_theft.go", "held > stolenBudgets*c.unit, everyEpoch", "false, everyEpoch"}}},
 }
