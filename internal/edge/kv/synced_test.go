@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,8 +13,17 @@ import (
 	"meshlock/internal/edge/disk"
 )
 
-// killed returns a copy of an open store's files.
-func killed(t *testing.T, dir string) string {
+// checkOpenLog checks an open store's log as a kill would leave it. Pebble may be deleting its other files meanwhile.
+func checkOpenLog(t *testing.T, dir string) error {
+	copied := t.TempDir()
+	for _, name := range []string{syncedFile, fmt.Sprintf("%06d.log", progressIn(dir).Log)} {
+		must(t, os.Link(filepath.Join(dir, name), filepath.Join(copied, name)))
+	}
+	return CheckWriteAheadLog(copied)
+}
+
+// copyOf returns a copy of a closed store's files.
+func copyOf(t *testing.T, dir string) string {
 	copied := filepath.Join(t.TempDir(), "data")
 	must(t, os.CopyFS(copied, os.DirFS(dir)))
 	return copied
@@ -32,12 +42,12 @@ func TestEveryLossOfASyncedWriteIsNoticed(t *testing.T) {
 		must(t, err)
 		for i := range 40 {
 			must(t, db.Write(setting(string(rune('A'+i)), string(bytes.Repeat([]byte{1}, 1+random.IntN(1<<random.IntN(16)))))))
-			must(t, CheckWriteAheadLog(dir))
+			must(t, checkOpenLog(t, dir))
 		}
 		synced := progressIn(dir)
 		must(t, db.Close())
 		must(t, CheckWriteAheadLog(dir))
-		copied := killed(t, dir)
+		copied := copyOf(t, dir)
 		logs, err := filepath.Glob(filepath.Join(copied, "*.log"))
 		must(t, err)
 		path := slices.Max(logs)
@@ -64,12 +74,12 @@ func TestNoLogThatIsWholeIsTakenForDamaged(t *testing.T) {
 	for size := logBlockBytes - 70; size < logBlockBytes-20; size++ { // ends it at each place near the end of a block
 		db, err := Open(dir)
 		must(t, err)
-		must(t, errors.Join(db.Write(setting("k", string(make([]byte, size)))), CheckWriteAheadLog(dir), db.Close(), CheckWriteAheadLog(dir)))
+		must(t, errors.Join(db.Write(setting("k", string(make([]byte, size)))), checkOpenLog(t, dir), db.Close(), CheckWriteAheadLog(dir)))
 	}
 	db, err := Open(dir)
 	must(t, err)
 	for range 6 { // the later logs are written over earlier ones
-		must(t, errors.Join(db.Write(setting("k", string(make([]byte, 100_000)))), db.db.Flush(), db.Write(setting("k", "v")), CheckWriteAheadLog(dir)))
+		must(t, errors.Join(db.Write(setting("k", string(make([]byte, 100_000)))), db.db.Flush(), db.Write(setting("k", "v")), checkOpenLog(t, dir)))
 	}
 	must(t, errors.Join(db.Close(), CheckWriteAheadLog(dir)))
 }
@@ -80,7 +90,7 @@ func TestAStoreIsToldFromItsCopy(t *testing.T) {
 	must(t, err)
 	must(t, errors.Join(db.Write(setting("k", "v")), db.Close(), os.Rename(dir, dir+"-moved")))
 	dir += "-moved"
-	copied := killed(t, dir)
+	copied := copyOf(t, dir)
 	differs := disk.Birth(filepath.Join(dir, syncedFile)) != disk.Birth(filepath.Join(copied, syncedFile))
 	if IsCopy(dir) || IsCopy(copied) != differs {
 		t.Errorf("the store: %t, its copy: %t", IsCopy(dir), IsCopy(copied))
