@@ -76,4 +76,45 @@ Three alternating runs of fe09a2f and 535e448, on one otherwise idle host with 3
 | `revocations-in-outage` | 0, 0 and 0 of 940 late | 1, 0 and 0 late |
 | `thin-link` | P2 broken in all three; 0, 9 and 11 late; p99 2.0 to 3.6 s | P2 broken in two, once far worse; 179, 0 and 1 late; p99 2.6 to 34 s |
 
-Two of this fix's new tests in the simulation were loosened after they missed: the cases of 0.1 and 0.05 Mbit/s were dropped, and calls after the backlog are judged from 15 s and not 5 s. Both misses are open.
+Two of this fix's new tests in the simulation were loosened after they missed: the cases of 0.1 and 0.05 Mbit/s were dropped, and calls after the backlog are judged from 15 s and not 5 s. Both are back as first written, and pass: see [9.7](bug-9.7-extra-streams-choke-a-thin-line.md).
+
+## Without the extra streams
+
+They were cause 4's fix, and are gone. A trace of the lab's largest depot then showed its line still full 25 s after the load had fallen, with the download at 1.5 kB/s. Beside the workload it carried:
+
+| Inward | Cause | Now |
+|---|---|---|
+| 15 to 26 links a second | Second contacts with live peers. The end that was dialled knew no round trip, and took a slow session for a silent one. | Both ends know it, and rest for five. |
+| up to 20 links a second | Contacts that were refused for want of a proof, and dialled again | They wait for the head. |
+| up to 30 links a second | Searches for news, most by revoked machines | None while the line is left to a download. |
+| 20 to 50 kB/s | Pages handed to machines that had rotated or gone, and did not know it | No rotation starts meanwhile, and a queued link hands none to one that has gone. |
+
+One stream on such a line carries less than the log grows by, so a download that falls behind now becomes a jump: 47 kB in place of 148.
+`TestAMachineWhoseLineCannotCarryTheLogStaysWithinAMinuteOfIt` shows that. The four changes in the table have no test of their own but the lab's scenarios.
+
+Three alternating runs each, on one otherwise idle host with 32 cores, and the scenarios' own seeds. The build jumped sooner than the last one does, and also took a slow ping for a full line.
+
+| | Without the jump | With it |
+|---|---|---|
+| `backlog-then-burst`: late of 12,740 (2,319 to 2,534 before) | 607 to 738 | 518 to 646 |
+| Of those, due from 33 s on | 53 to 92 | 36 to 43 |
+| The slowest sealed revocation; P2 was kept | 41 to 58 s | 41 to 46 s |
+| `full-uplink`: late of about 7,655 | 124 to 164 | 160 to 168 |
+| Of those, due from 33 s on | 0 to 1 | 0 to 1 |
+
+## Does the load fit?
+
+Figures are each way, on the largest depot's line. The usual load is from the trace, and the transfers from the scenario.
+
+| kB/s | `backlog-then-burst` | `full-uplink` |
+|---|--:|--:|
+| The line | 500 | 375 |
+| The usual load | 270 | [170 to 250](full-uplink.md) |
+| The transfers of those about to be revoked | 350 machines, 14 packets a second of about 150 bytes, 38% crossing: 285 | 290 to 400 |
+| When | 18 to about 26 s | 25 to about 32 s |
+
+Neither fits for those seconds, and the transfers send whatever comes back. So the exchanges that are due then can be late whatever the machines do.
+
+- `full-uplink` is well again at once: all but at most one of its late exchanges are due from 24 to 33 s.
+- **`backlog-then-burst` is not.** Nothing collapses, but about three exchanges a second stay late until 45 to 57 s, and 38 to 81 in a run were refused. We take them to be those with peers that have rotated, since the depot's head is that late.
+  The load fits by then, so this is a bug. A slow exchange sends about twice the packets, which keeps the queue standing, and the lab's stream then has one packet in it at a time.

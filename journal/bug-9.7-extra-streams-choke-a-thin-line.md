@@ -4,15 +4,26 @@
 
 **How it showed.** Five machines behind 96 kbit/s lacked a head after 60 s, with 70 to 150 connections open, and often the denial too. 0.7.0 needed 35 to 48 s.
 
-**Cause.** Any slow download opened 32 more streams, whether or not anything shared the line. They lost each other's packets, and starved the link that carries denials. The simulation had rewarded that: its streams send in bursts and stall, and the helpers hid the stalls.
+**Cause.** A slow download opened 32 more streams. They hid what filled a late depot's line. With them off, a trace of the simulation by kind of frame showed 240 of its 375 kB/s in parts of the same blocks:
 
-**Fix.** Helpers need a stream that gets under 40 kbit/s, and a contact across the line in the last two minutes. They are dismissed unless they raise the pace by half.
-What they had hidden is mended apart: a download keeps the turn through a stall of 10 s, yields to none that has more left to fetch, and a failed try by one of many sources is not repeated for over a minute.
-Cost: a full line clears about a second later in the simulation, and there 0.1 Mbit/s takes 84 to 127 s for 1,000 revocations, against 48 s with helpers. That case left the test, which keeps 1 and 0.2 Mbit/s.
+1. A queue of 0.5 s passed for a free line, so each contact's download went on.
+2. Each link had its own wait, so a machine with many contacts never waited.
+3. Downloads that had taken the turn at once all paused for each other, and others began. On 0.1 Mbit/s, 11 copies' bytes came in.
+4. A root that was dialling a replica, or trying a neighbour, took that for a parent.
+5. A large denial was fetched again whenever its stream stalled for 2 s.
 
-**Tests.** `TestALineThatIsOnlyThinGetsNoMoreStreams`. From outside: `extra-streams-choke-a-thin-line`, which passed five times of five in 35 to 54 s. The slower runs moved about 200 kB more, which was not traced.
+**Fix.** The extra streams are gone. The lowest slot keeps the turn. A handshake's round trip shows a full line at no cost, and that finding holds for all of a machine's links. A probe is 300 bytes.
+What has come outlasts its link. Cost: one new frame, and on a full line a contact that needs a proof waits for the head.
 
-**What failed.** Weighing the helpers' gain alone: on a thin line the noise passed for a gain, and the script still failed with 50 streams. A thin line that also has contacts can still draw helpers for a few seconds.
+| 1,000 revoked, in the simulation | Before | Now |
+|---|---|---|
+| 0.2 Mbit/s | 27 to 30 s | 15 to 18 s |
+| 0.1 Mbit/s | 84 to 127 s | 33 to 36 s |
+| 0.05 Mbit/s | minutes | 70 to 121 s, of which one copy needs 42 |
 
-**Still open.** Independent testing of this fix, by a model, found that it holds only for a depot with no outside contact in the last two minutes. With one, over 60 streams choke 96 kbit/s again, and hold up
-the denial too, where 0.7.0 takes 40 to 45 s. The extra streams stay for now, since 9.1 needs them on an ordinary line. `contact-brings-back-the-streams` is an expected failure, and so is the first script, which has little margin.
+**Tests.** `TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine`, with the two cases that had been dropped. `TestADownloadOutlastsItsLinks`, `TestFalseWordOfADownloadDoesNotHoldAMachineForEverOnASlowLine`.
+From outside: `extra-streams-choke-a-thin-line` and `contact-brings-back-the-streams`.
+
+**What failed.** Two rounds of tuning when to open the streams. Letting the download that is nearest its end go first, which only one machine can know.
+
+**What is left.** False word on a line that is really slow holds the machines below the liar for 150 s or more.

@@ -173,7 +173,7 @@ func (b *board) putOff(p *peer, theirs wire.Mark) bool {
 			}
 		}
 	}
-	if !p.offered && theirs.Denials != b.denials.Digest() && (theirs.Height <= own || !b.yields(p)) {
+	if !p.offered && theirs.Denials != b.denials.Digest() && !b.listWaits(p) {
 		b.offer(p)
 	}
 	return true

@@ -89,9 +89,9 @@ func (st *station) lives(p *peer) bool {
 // startDownload comes before a pull. One that has had to wait is likely to be one of many.
 func (pl *puller) startDownload(p *peer, waited bool) {
 	p.download = download{partSlices: 2 * turnSlices, roomy: true, eager: waited && !p.standing() || p.follow != 0 && pl.hasParent() && !pl.inAuthority(p)}
-	if pl.contested(p) {
+	if pl.contested(p) || len(pl.kept) > 0 && pl.keptAfter == pl.State().Height() {
 		p.partSlices = probeSlices
-	} else if waited || len(pl.kept) > 0 && pl.keptAfter == pl.State().Height() {
+	} else if waited {
 		p.partSlices = packetSlices
 	} else if p.follow != 0 && p.announcedBytes < hugeBytes {
 		p.partSlices = wire.SlicesIn(largeBytes) // as much as it might push
@@ -231,17 +231,17 @@ func (pl *puller) hasRoomFor(p *peer, m *wire.Part) bool {
 	return held <= wire.MaxBody
 }
 
-// measure judges the line by a part. It has room if a larger part took hardly longer than the quickest.
+// measure judges the line by a part. It has room if a larger part took hardly longer than the quickest, and one more round trip for TCP to speed up.
 func (pl *puller) measure(p *peer) {
 	now := pl.env.Uptime()
 	took := now - p.partAskedAt
 	if p.quickest == 0 || took < p.quickest {
 		p.quickest = took
 	}
-	p.roomy = !pl.queued(p.quickest) && took < p.quickest+roomySlack+time.Duration(p.partSlices)*roomySliceTime
+	p.roomy = !pl.queued(p.quickest) && took < 2*p.quickest+roomySlack+time.Duration(p.partSlices)*roomySliceTime
 	if p.doubtAt = now + node.Jitter(pl.env, downloadLimit/2, downloadLimit); !p.roomy && !pl.isTop(p) {
-		pl.foundFull() // or the depot's tries alone would fill a thin line
-		p.doubtAt = pl.doubtAt
+		p.doubtAt = pl.nextTry() // or the depot's tries alone would fill a thin line
+		pl.slowUntil = p.doubtAt
 	}
 	if onLine := took - min(p.quickest, p.link.RoundTrip(), longestPath); onLine < partTime {
 		p.partSlices = min(int(time.Duration(p.partSlices)*partTime/max(onLine, partTime/partGrowth)), mostSlices)

@@ -65,6 +65,11 @@ func (b *board) knows(name wire.DenialName) bool {
 	return b.inventory().held[name] || slices.Contains(b.spent, name)
 }
 
+// listWaits reports whether a contact's list is put off for a head that the peer has. That is likely to settle most of it.
+func (b *board) listWaits(p *peer) bool {
+	return p.height > b.State().Height() && b.env.Uptime()-p.since < downloadLimit && b.yields(p)
+}
+
 func (b *board) offer(p *peer) {
 	p.offered = true
 	b.send(p, wire.Encode(&wire.Inventory{Names: b.inventory().names}))
@@ -113,7 +118,7 @@ func (b *board) evenOut(p *peer) {
 	if !p.contact || !p.marked || !p.introduced {
 		return
 	}
-	if !p.offered && deniesMore(p.shown, p.first) && (p.height <= b.State().Height() || !b.yields(p)) {
+	if !p.offered && deniesMore(p.shown, p.first) && !b.listWaits(p) {
 		b.offer(p)
 	}
 	if !p.toldEven && showsMore(p.first, p.shown) && b.hasAllOf(p) {

@@ -45,9 +45,10 @@ type EvidenceKeeper interface {
 type scout struct {
 	*station
 	// moved follows new evidence, and fill has the State catch up.
-	moved  func(last *trust.Sight)
-	fill   func()
-	yields func(*peer) bool
+	moved    func(last *trust.Sight)
+	fill     func()
+	yielding func() bool
+	yields   func(*peer) bool
 
 	again, soon node.Timer
 	nextSeekAt  time.Duration
@@ -64,6 +65,8 @@ type lookout struct {
 	marked bool
 	// question is unset unless it owes a wire.Front.
 	question *question
+	// putOff says that a proof was last wanted while the line was taken.
+	putOff bool
 	// missed is the last that it could not answer. It is not asked the same before nextAskAt.
 	missed    question
 	misses    int
@@ -185,7 +188,7 @@ func (sc *scout) seek() {
 		}
 		if useful = true; p.question != nil {
 			answering = answering || now-p.question.at < hedgeAfter
-		} else if (now >= p.nextAskAt || p.missed.round != sc.round || p.missed.height < p.claim() && p.misses == 1) && !sc.deferred(p) && (best == nil || sc.worth(p) > sc.worth(best)) {
+		} else if (now >= p.nextAskAt || p.missed.round != sc.round || p.missed.height < p.claim() && p.misses == 1) && !sc.deferred(p) && !sc.leavesLine(p) && (best == nil || sc.worth(p) > sc.worth(best)) {
 			best = p
 		}
 	}
@@ -198,6 +201,11 @@ func (sc *scout) seek() {
 			sc.seek()
 		})
 	}
+}
+
+// leavesLine reports whether a page waits for the depot's download, which will bring it too.
+func (sc *scout) leavesLine(p *peer) bool {
+	return sc.crosses(p) && !far(sc.State().Height(), p.claim()) && sc.yielding()
 }
 
 // review notes which pages are missing, and returns the oldest height at which a needed slot is judged.
@@ -256,9 +264,19 @@ func (sc *scout) askFor(p *peer, slots []uint32) {
 
 // AskProof asks the other end of a contact for one slot's page.
 func (sc *scout) AskProof(link node.Link, slot uint32) {
-	if p := sc.byLink[link]; p != nil && p.question == nil && !sc.yields(p) {
+	if p := sc.byLink[link]; p == nil || p.question != nil {
+		return
+	} else if p.putOff = sc.yields(p); !p.putOff {
 		sc.askFor(p, []uint32{slot})
+	} else if sc.env.Uptime()-p.sent >= stalledAfter {
+		sc.sendHave(p) // or the other end would hang up, and dial again
 	}
+}
+
+// PutsOff reports whether that question waits for the depot's download.
+func (sc *scout) PutsOff(link node.Link) bool {
+	p := sc.byLink[link]
+	return p != nil && p.putOff && sc.yields(p)
 }
 
 // Asking reports whether the other end of a link owes an answer to that.

@@ -116,15 +116,15 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 	pl.continueJump(p, 0)
 }
 
-// cheapestRequest takes each block to have changed one entry. Tags pay once they are fewer bytes than the
+// cheapestRequest takes each block to have changed one entry, unless they are known to be large. Tags pay once they are fewer bytes than the
 // pages that differ, and until most of them differ. But they can match by chance, and only pages are exact.
-func (j *jump) cheapestRequest(exact bool) wire.Message {
+func (j *jump) cheapestRequest(exact, large bool) wire.Message {
 	held := j.table
 	switch {
 	case exact:
 	case held.Pages() <= j.next:
 		return &wire.PullRun{First: j.next}
-	case j.blocks > uint64(held.Pages())/16 && j.blocks < uint64(held.Slots())/8:
+	case large || j.blocks > uint64(held.Pages())/16 && j.blocks < uint64(held.Slots())/8:
 		return &wire.PullChanges{First: j.next, Tags: held.Tags(j.next, wire.PagesPerPull)}
 	}
 	request := &wire.PullPages{First: j.next}
@@ -197,7 +197,7 @@ func (pl *puller) continueJump(p *peer, rest time.Duration) {
 			}
 		})
 	default:
-		j.request = j.cheapestRequest(p.misled)
+		j.request = j.cheapestRequest(p.misled, p.unreadable && pl.crosses(p))
 		pl.ask(p, j.request)
 	}
 }

@@ -49,9 +49,10 @@ type puller struct {
 
 // pull is what we have asked of one peer.
 type pull struct {
-	asked      bool
-	askedAt    time.Duration
-	askedAfter uint64
+	asked   bool
+	askedAt time.Duration
+	// askedAfter is the height of the pull, and askedUpTo what the peer then claimed.
+	askedAfter, askedUpTo uint64
 	// chosen marks a link that this node attached. turnAt is when a peer that is
 	// ahead will have been passed over for too long.
 	chosen bool
@@ -138,6 +139,8 @@ func (pl *puller) pull() {
 			pl.proceed(p)
 		} else if p.asked && now-max(p.askedAt, p.partAskedAt, p.partAt) > pullTimeout && !progresses(p.link) {
 			pl.rest(p)
+		} else if pl.outrun(p) {
+			pl.step(p)
 		}
 		if p.height <= height {
 			p.turnAt, p.heldSince = 0, 0
@@ -189,7 +192,7 @@ func (pl *puller) preferred(p *peer) bool { return p.chosen || pl.inAuthority(p)
 
 func (pl *puller) askForMore(p *peer) {
 	pl.startDownload(p, p.heldSince > 0 && pl.env.Uptime()-p.heldSince >= waveEvery)
-	p.askedAfter, p.turnAt, p.heldSince = pl.State().Height(), 0, 0
+	p.askedAfter, p.askedUpTo, p.turnAt, p.heldSince = pl.State().Height(), p.height, 0, 0
 	pl.ask(p, &wire.Pull{After: p.askedAfter, Mode: pl.pullMode(p)})
 }
 

@@ -24,8 +24,9 @@ const (
 	leadsPerWave = 2
 	// maxPushBacklog is how far a follower's link may fall behind before it is
 	// only told of new heads, and left to pull them.
-	maxPushBacklog = 256 << 10
-	keepAliveTick  = 500 * time.Millisecond
+	// Across an uplink it is maxFarBacklog, since what has been pushed cannot be taken back.
+	maxPushBacklog, maxFarBacklog = 256 << 10, 4 * bulkBytes
+	keepAliveTick                 = 500 * time.Millisecond
 )
 
 // A pusher passes heads down the tree.
@@ -119,7 +120,7 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 			continue
 		}
 		var frame wire.Frame
-		if p.follower != 0 && p.outgoing == nil && p.height+maxReplay >= height && p.link.Backlog() < maxPushBacklog {
+		if p.follower != 0 && p.outgoing == nil && p.height+maxReplay >= height && p.link.Backlog() < ps.pushBacklog(p) {
 			var built bool
 			if frame, built = frames[p.height]; !built && len(frames) < smallGap {
 				frame = ps.pushFrame(p.height)
@@ -138,6 +139,13 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 		p.height = height
 		ps.send(p, frame)
 	}
+}
+
+func (ps *pusher) pushBacklog(p *peer) int {
+	if !ps.inAuthority(p) && (ps.isServer() || ps.crosses(p)) {
+		return maxFarBacklog
+	}
+	return maxPushBacklog
 }
 
 // isOut reports whether a server knows that a peer is no machine of its head.

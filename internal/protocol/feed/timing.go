@@ -32,7 +32,7 @@ const (
 	largeBytes = 32 << 10
 	// Blocks of hugeBytes take an uplink of 1 Mbit/s half a second.
 	hugeBytes = 64 << 10
-	// A round trip has stood in a queue if it takes longPath, and longQueue more than is usual, or if it takes longestPath.
+	// A round trip has stood in a queue if it takes longPath, and longQueue more than is usual. No free path takes much over longestPath.
 	longPath, longQueue, longestPath = 350 * time.Millisecond, 250 * time.Millisecond, 650 * time.Millisecond
 	// A line has room for a second download if a packet's round trip has not, and a larger part takes
 	// no more than roomySlack longer, beside the roomySliceTime that each slice takes at 1 Mbit/s.

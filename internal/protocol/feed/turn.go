@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -12,10 +13,10 @@ import (
 
 // A line is what a machine knows of its uplink, and of the download that has it.
 type line struct {
-	// usual is the quickest round trip across it while the machine was not behind, or 0.
+	// usual is the quickest round trip across it while no download had it, or 0.
 	usual time.Duration
-	// doubtAt is when the machine next tries whether a line that it has found full has room after all.
-	doubtAt time.Duration
+	// It counts as full until queuedUntil if the last round trip has stood in a queue, and until slowUntil after a slow part.
+	queuedUntil, slowUntil time.Duration
 	// toldAt is when the depot last told of a download, and toldOf its height.
 	toldAt time.Duration
 	toldOf uint64
@@ -113,33 +114,42 @@ func (pl *puller) contested(p *peer) bool {
 
 // queued reports whether a round trip across the line has stood in a queue.
 func (l *line) queued(roundTrip time.Duration) bool {
-	return roundTrip >= min(max(longPath, l.usual+longQueue), longestPath)
+	return roundTrip >= max(longPath, l.usual+longQueue)
+}
+
+// Queued reports whether a link's handshake has, at either end of the path.
+func (st *station) Queued(link node.Link) bool { return st.queued(link.RoundTrip()) }
+
+// NoteRoundTrip takes one across the line, such as a ping's. If it is quick, the line is not full.
+func (pl *puller) NoteRoundTrip(roundTrip time.Duration) {
+	if !pl.lineTaken() && (pl.usual == 0 || roundTrip < pl.usual) {
+		pl.usual = roundTrip
+	}
+	if !pl.queued(roundTrip) {
+		pl.queuedUntil = 0
+	}
 }
 
 // gauge judges the line by a new link's handshake, which costs nothing.
 func (pl *puller) gauge(p *peer) {
-	took := p.link.RoundTrip()
-	if !pl.crosses(p) || took == 0 {
+	if !pl.crosses(p) {
 		return
 	}
-	if !pl.lineTaken() && p.height <= pl.State().Height() && (pl.usual == 0 || took < pl.usual) {
-		pl.usual = took
-	}
-	if pl.queued(took) {
-		pl.foundFull()
+	if pl.NoteRoundTrip(p.link.RoundTrip()); pl.Queued(p.link) {
+		pl.queuedUntil = pl.nextTry()
 	}
 }
 
-// foundFull leaves the line to the download that has it: the longer, the longer that has lasted, and the more machines come before this one.
-func (pl *puller) foundFull() {
+// nextTry returns until when a line that is full is left to its download: the longer, the longer that has lasted, and the more machines come before this one.
+func (pl *puller) nextTry() time.Duration {
 	now, share, rest := pl.env.Uptime(), pl.env.Rand().Float64(), downloadLimit/2
 	if now-pl.wordAt < downloadLimit && pl.wordOver == pl.State().Height() {
 		rest = max(rest, 2*(now-pl.wordSince))
 	}
-	pl.doubtAt = now + rest + time.Duration(share*float64(rest)) + pl.doubtSpread(share)
+	return now + rest + time.Duration(share*float64(rest)) + pl.doubtSpread(share)
 }
 
-func (st *station) full() bool { return st.env.Uptime() < st.doubtAt }
+func (st *station) full() bool { return st.env.Uptime() < max(st.queuedUntil, st.slowUntil) }
 
 // lineTaken reports whether a download has the turn, here or by the depot's word.
 func (pl *puller) lineTaken() bool {
@@ -153,7 +163,7 @@ func (pl *puller) Yielding() bool { return pl.full() && pl.lineTaken() }
 
 // yields reports whether a contact puts off its proof and its list of denials. The head that is on its way makes most of both needless.
 func (pl *puller) yields(p *peer) bool {
-	return p.contact && pl.crosses(p) && pl.queued(p.link.RoundTrip()) && pl.lineTaken()
+	return p.contact && pl.crosses(p) && pl.Queued(p.link) && pl.lineTaken()
 }
 
 // isTop reports whether a source is one of those that the top of a depot's tree has chosen.

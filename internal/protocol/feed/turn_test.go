@@ -64,3 +64,29 @@ func TestFalseWordOfADownloadDoesNotHoldAMachineForEverOnASlowLine(t *testing.T)
 	n.Link(w.source(), feed.Visit)
 	w.awaitHead(n, 3*time.Minute)
 }
+
+// The line carries less than the log grows by, as one stream does on a line that is full.
+func TestAMachineWhoseLineCannotCarryTheLogStaysWithinAMinuteOfIt(t *testing.T) {
+	for seed := range uint64(3) {
+		w := newWorld(t, 3)
+		w.World = sim.NewWorld(seed)
+		source, n := w.source(), w.add(w.State)
+		source.WholeLog = true
+		source.Restart()
+		n.Uplink = &sim.Uplink{BytesPerSecond: 1500}
+		w.Enrol(0, "oslo", 400)
+		w.offer(source)
+		link := n.Env().Dial(source.Address().String(), trust.PublicKey{}, n)
+		n.Feed.Far(link)
+		n.Feed.Attach(link, feed.Upstream)
+		wanted := w.State.Height()
+		for range 110 {
+			w.rotate(1)
+			w.offer(source)
+			w.Run(500 * time.Millisecond)
+		}
+		if n.Height() < wanted {
+			t.Errorf("seed %d: it is at height %d, and %d is nearly a minute old", seed, n.Height(), wanted)
+		}
+	}
+}

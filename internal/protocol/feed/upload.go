@@ -7,11 +7,16 @@ import (
 // maxParted bounds the answers that a source keeps for their next parts. Beyond it they go whole, and their links hold them.
 const maxParted = 32 << 20
 
+// twoPackets hold this many slices.
+const twoPackets = 9
+
 // An upload is the answer that a peer is being sent in parts.
 type upload struct {
 	// allowed is what it last said of its next answer.
 	allowed  wire.Allow
 	outgoing []byte
+	// hashed says that it has been compared with what the peer has, which is done once.
+	hashed bool
 }
 
 // answer sends the frames that a request has asked for, or their first part.
@@ -32,8 +37,10 @@ func (sv *server) onAllow(p *peer, m *wire.Allow) {
 		p.allowed = *m
 	} else if p.outgoing != nil && m.Answer == p.allowed.Answer && p.link.Backlog() <= maxUnread {
 		first := m.First
-		if kept := int(m.Kept.Slices) * wire.SliceBytes; kept > 0 && kept < len(p.outgoing) && wire.PrefixOf(p.outgoing[:kept]) == m.Kept {
-			first = m.Kept.Slices
+		if kept := int(m.Kept.Slices) * wire.SliceBytes; kept > 0 && kept < len(p.outgoing) && !p.hashed {
+			if p.hashed = true; wire.PrefixOf(p.outgoing[:kept]) == m.Kept {
+				first = m.Kept.Slices
+			}
 		}
 		sv.sendSlices(p, int(first), int(m.Count))
 	}
@@ -41,13 +48,17 @@ func (sv *server) onAllow(p *peer, m *wire.Allow) {
 
 func (sv *server) sendSlices(p *peer, first, count int) {
 	total := wire.SlicesIn(len(p.outgoing))
-	for end := min(first+count, total); first < end; first += wire.MaxSlices {
-		bytes := p.outgoing[first*wire.SliceBytes : min(min(first+wire.MaxSlices, end)*wire.SliceBytes, len(p.outgoing))]
+	each := wire.MaxSlices
+	if count <= wire.MaxSlices { // the line may be slow, and a link that ends loses its half-read frame
+		each = twoPackets
+	}
+	for end := min(first+count, total); first < end; first += each {
+		bytes := p.outgoing[first*wire.SliceBytes : min(min(first+each, end)*wire.SliceBytes, len(p.outgoing))]
 		sv.send(p, wire.Encode(&wire.Part{Answer: p.allowed.Answer, Total: uint32(len(p.outgoing)), First: uint32(first), Bytes: bytes}))
 	}
 	p.activeAt, p.partAt = sv.env.Uptime(), sv.env.Uptime()
 }
 
 func (sv *server) dropUpload(p *peer) {
-	sv.parted, p.outgoing = sv.parted-len(p.outgoing), nil
+	sv.parted, p.outgoing, p.hashed = sv.parted-len(p.outgoing), nil, false
 }

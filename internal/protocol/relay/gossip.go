@@ -34,6 +34,7 @@ type gossip struct {
 	// partners were pinged at the last tick, and sought in the last round of a search.
 	partners []partner
 	sought   []uint32
+	pingedAt time.Duration
 	// heardBack says that a machine which was drawn from the whole fleet has answered since then.
 	heardBack bool
 	// replicaHeardAt is when a replica last did, and the turns say which replica and which former peer are pinged next.
@@ -88,7 +89,7 @@ func (g *gossip) pingPartners() {
 	if g.feed.Stale() && lonely {
 		pings = stalePings
 	}
-	g.partners, g.heardBack, g.claimed = g.partners[:0], false, 0
+	g.partners, g.heardBack, g.claimed, g.pingedAt = g.partners[:0], false, 0, g.env.Uptime()
 	for range pings {
 		if slot, found := g.draw(0); found {
 			g.pingMachine(slot, true)
@@ -171,7 +172,7 @@ func (g *gossip) lookElsewhere() {
 
 // tryStranger is for a machine that is stale, or has traffic waiting.
 func (g *gossip) tryStranger() {
-	if now := g.env.Uptime(); g.stranger.IsValid() && now >= g.strangerDue && (now < g.lost.hurryUntil || g.feed.Stale()) {
+	if now := g.env.Uptime(); g.stranger.IsValid() && now >= g.strangerDue && (now < g.lost.hurryUntil || g.feed.Stale() && g.mayLeave()) {
 		g.strangerDue = now + hurryFor
 		g.look(hearsay, candidate{address: g.stranger.String(), beat: machineBeat})
 		g.stranger = netip.AddrPort{}
@@ -260,6 +261,9 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 		}
 	case probe.Answer && asked >= 0 && probe.Head != [8]byte{}:
 		p := g.partners[asked]
+		if !p.mate {
+			g.feed.NoteRoundTrip(g.env.Uptime() - g.pingedAt)
+		}
 		if g.compare(p, probe.Mark); p.replica() {
 			g.replicaHeardAt = g.env.Uptime()
 		} else if !p.drawn && !p.mate && (probe.Height < own.Height || probe.Denials != own.Denials) {

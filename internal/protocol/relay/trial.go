@@ -35,7 +35,7 @@ func (r *Relay) look(why Prompt, to candidate) {
 
 // lookAround looks at a random machine to which there is no link yet: of one depot, unless that is 0.
 func (r *Relay) lookAround(why Prompt, depot roster.Depot, but ...uint32) {
-	if slot, found := r.draw(depot, but...); found {
+	if slot, found := r.draw(depot, but...); found && (depot == r.depot || !r.feed.Yielding()) {
 		r.look(why, candidate{address: r.feed.State().Roster.Entry(slot).Address.String()})
 	}
 }

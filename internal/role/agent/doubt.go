@@ -66,7 +66,7 @@ func (w *want) doubtNow() {
 		return
 	}
 	d.step += node.Jitter(a.env, min(d.step, lastDoubtStep), 2*min(d.step, lastDoubtStep))
-	if a.noteWaiting(); len(w.contacts) == 0 && a.relay.Afford(relay.Need) {
+	if a.noteWaiting(); len(w.contacts) == 0 && !a.feed.Yielding() && a.relay.Afford(relay.Need) {
 		w.dial()
 	}
 	a.relay.TryOthers(1, w.slot)

@@ -23,8 +23,8 @@ const (
 	searchAfter = 1500 * time.Millisecond
 	// lookEvery is how often a machine that may be far behind asks others.
 	lookEvery = 750 * time.Millisecond
-	// recontactRest is the least time between contacts with a live peer.
-	recontactRest = time.Second
+	// Contacts with a live peer are recontactRest apart, and on a slow path recontactTrips: its first exchange may still be under way.
+	recontactRest, recontactTrips = time.Second, 5
 )
 
 var (
@@ -110,7 +110,7 @@ func (a *Agent) needed(slot uint32) {
 	if a.peers.room.bySlot[slot] == nil && !a.worthWanting(slot) {
 		return
 	}
-	if p := a.peers.at(slot); p == nil || a.env.Uptime()-p.contacted >= recontactRest {
+	if p := a.peers.at(slot); p == nil || a.env.Uptime()-p.contacted >= max(recontactRest, recontactTrips*p.roundTrip) {
 		a.need(slot, needFor)
 	}
 }

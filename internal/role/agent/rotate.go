@@ -75,6 +75,8 @@ func (r *rotation) pursue() {
 	a := r.agent
 	switch {
 	case a.keys.submitted() != nil:
+	case r.wanted && a.self.keyed && a.feed.Yielding(): // its peers would have the new key long before it saw the block
+		later(a.env, &r.rest.timer, resubmitDelay, a.settle)
 	case r.wanted && a.self.keyed && r.rest.goesOn(a.env.Uptime(), len(a.wants) > 0):
 		later(a.env, &r.rest.timer, restStep, a.settle)
 	case r.wanted || !a.self.keyed && !a.keys.yielded:
