@@ -49,7 +49,7 @@ var mutants = []struct {
 	{"nothing unlocks", exhaustive, "dead end", []edit{{"core/sealing/voter.go", " || unlock != nil && unlock.Round > l.Prepares.Round", ""}}},
 	{"leader ignores locks", exhaustive, "dead end", []edit{{"core/sealing/driver.go", "lock := d.standing.Lock; lock != nil", "lock := d.standing.Lock; false"}}},
 
-	{"no lock in the fleet", simulation, "P3: fork", []edit{noLock}},
+	{"no lock in the fleet", guard{"sim/fleet", "TestReplicasThatStayHijacked", nil}, "P3: fork", []edit{noLock}},
 	{"vote not synced", guard{"sim/fleet", "TestASignerThatCrashes", nil}, "voted twice|P3: fork", []edit{{"role/signer/voting.go", `se.disk.Then("vote for "+r.from.Peer().String(), send)`, "send()"}}},
 	{"ledger not synced", simulation, "P2: .* restarted at", []edit{{"edge/kv/writer.go", "\tif last == nil {\n\t\tf()", "\tif true {\n\t\tf()"}}},
 	{"machine's head not synced", simulation, "P3: .* (restarted at|went back)", []edit{{"role/agent/store/heads.go", "err = h.disk.Sync(HeadsFile)", "_ = err"}}},
