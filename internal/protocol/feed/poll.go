@@ -90,7 +90,10 @@ func (c *census) onPoll(from *peer, m *wire.Poll) {
 				node.Send(from.link, &wire.Reports{Nonce: m.Nonce, Reports: batch})
 			}
 		}
-	}, func(p *peer) bool { return p != from && p.follower != 0 })
+	}, func(p *peer) bool {
+		// A server passes it to its sources too: a replica that the asker cannot reach may still have machines.
+		return p != from && (p.follower != 0 || c.isServer() && p.inTree())
+	})
 }
 
 func (c *census) findPoll(nonce [16]byte) *poll {
