@@ -1,10 +1,13 @@
 package home
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"meshlock/internal/edge/disk"
@@ -47,6 +50,7 @@ func (d Dir) PlanAdoption(backup Dir, passphrase string) (*Adoption, error) {
 	if configErr == nil && config.Role != theirs.Role {
 		return nil, fmt.Errorf("it is a backup of the role %q, and the directory is of the role %q", theirs.Role, config.Role)
 	}
+	configErr = cmp.Or(configErr, checkBinding(config.Listen), checkBinding(config.Metrics))
 	ours, cardErr := d.Card()
 	if cardErr == nil && !ours.SameKeys(theirs) && d.CheckKeys(theirs, passphrase) != nil {
 		return a, d.checkStranger(ours, theirs, configErr)
@@ -64,6 +68,20 @@ func (d Dir) PlanAdoption(backup Dir, passphrase string) (*Adoption, error) {
 		a.names = append(a.names, keySumFile, encryptedKeysFile, plainKeysFile)
 	}
 	return a, nil
+}
+
+var hostForm = regexp.MustCompile(`^[\w.:%-]*$`)
+
+// checkBinding fails for a setting that no host could listen on.
+func checkBinding(address string) error {
+	if address == "" {
+		return nil
+	}
+	host, port, err := net.SplitHostPort(address)
+	if _, portErr := net.LookupPort("tcp", port); err != nil || portErr != nil || !hostForm.MatchString(host) {
+		return fmt.Errorf("%s has %q for a host:port", configFile, address)
+	}
+	return nil
 }
 
 // checkStranger lets a sound replica take another's store, which holds no votes.

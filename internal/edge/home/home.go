@@ -28,6 +28,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
@@ -133,6 +134,8 @@ func (d Dir) Config() (Config, error) {
 	err := d.readJSON(configFile, &config)
 	if errors.Is(err, fs.ErrNotExist) {
 		return config, fmt.Errorf("%s is %w", d, ErrNotSetUp)
+	} else if err == nil && !slices.Contains([]Role{Replica, Signer, Agent}, config.Role) {
+		return Config{}, fmt.Errorf("%s: there is no role %q", d.Path(configFile), config.Role)
 	}
 	return config, err
 }

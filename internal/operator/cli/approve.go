@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"os"
 	"strings"
@@ -338,8 +339,23 @@ func (a *app) approveOnline(client *control.Client, arg string) (taken, error) {
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
 		return taken{}, err
 	}
-	review, err = call(a, client, control.ApproveRoute, review.Proposal)
-	return taken{Review: review}, mayHaveLeft(err)
+	approved, err := call(a, client, control.ApproveRoute, review.Proposal)
+	if control.Is(err, control.Unavailable) && a.tookEffect(client, review.Proposal) {
+		approved, err = call(a, client, control.ReviewRoute, review.Proposal)
+	}
+	return taken{Review: approved}, mayHaveLeft(err)
+}
+
+// tookEffect reports whether a proposal is sealed or enforced, and so needs nothing of the signer's disk. The signer may be starting again.
+func (a *app) tookEffect(client *control.Client, text string) bool {
+	ctx, cancel := context.WithTimeout(a.ctx, mailDelay)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(mailDelay / 40) {
+		if review, err := control.ReviewRoute.Call(ctx, client, text); err == nil && (review.Done || review.Denied) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayHaveLeft words the failure of a call that approves. An approval leaves at once, and the answer waits for the disk.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -175,8 +176,11 @@ func (a *app) stillStore(dir home.Dir) (store stillStore, err error) {
 		return true, err
 	})
 	if silence != nil {
-		err = control.Errorf(control.Unavailable, "%s is in use, and gave no snapshot: %v", dir, silence).
-			WithHint("another backup or a restore may be running; --timeout waits longer")
+		hint := "another backup or a restore may be running; --timeout waits longer"
+		if status, err := call(a, control.Dial(string(dir)), control.StatusRoute, control.None{}); err == nil {
+			hint = fmt.Sprintf("the %s says: %s; %s", status.Role, cmp.Or(status.Unhealthy(), "it is ready"), control.BackUpStopped)
+		}
+		err = control.Errorf(control.Unavailable, "%s is in use, and gave no snapshot: %v", dir, silence).WithHint("%s", hint)
 	}
 	return store, err
 }

@@ -200,3 +200,6 @@ func (e LogEntry) Authors() string {
 	}
 	return strings.Join(names, ", ")
 }
+
+// BackUpStopped is the hint for a node that gives no snapshot.
+const BackUpStopped = "stop it and repeat the backup, which then writes nothing to its disk"
