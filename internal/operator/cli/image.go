@@ -28,8 +28,8 @@ func (a *app) prepareImageCommand() *cobra.Command {
 token. Each copy makes its own keys when its agent first starts, and joins under
 --name with ten digits added.
 
-Run it last, with the agent stopped. Give the token as many uses as there will
-be copies; it is a secret that every copy of the image holds until it joins.`,
+Run it last, with the agent's service stopped but enabled. Give the token as many
+uses as there will be copies; it is a secret that every copy holds until it joins.`,
 		Example: "  meshlock prepare-image --name till --token-file leeds.token",
 		Args:    noSecretArgument,
 		RunE:    a.run(func([]string) error { return a.prepareImage(&flags, tokenFile) }),
@@ -67,6 +67,7 @@ func (a *app) prepareImage(flags *enrolFlags, tokenFile string) error {
 	described.Secret = ""
 	return a.print(described, func() {
 		a.say("Ready to clone: the token admits %s in all. Do not start the agent on this disk.", terminal.Count(token.Grant.Uses, "machine"))
+		a.note("A copy joins only if its agent starts at boot: with the package, run `systemctl enable meshlock-agent`.")
 	})
 }
 
