@@ -157,13 +157,17 @@ func (a *app) tokenList() *cobra.Command {
 			}
 			tokens := []control.Token{}
 			for _, token := range issued {
-				if all || token.State == control.TokenValid {
+				if all || token.State == control.TokenValid || token.State == control.TokenUnknown {
 					tokens = append(tokens, token)
 				}
 			}
 			return a.print(tokens, func() {
 				table := a.table("ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "LABEL")
 				for _, t := range tokens {
+					if t.State == control.TokenUnknown {
+						table.Row("?", t.State, "?", "?", "?", "?", "(this signer has lost data, and so may have tokens that it cannot list; `meshlock token withdraw --lost` ends them)")
+						continue
+					}
 					table.Row(short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), t.Label)
 				}
 				table.Flush()

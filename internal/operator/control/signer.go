@@ -156,6 +156,8 @@ const (
 	TokenUsedUp    = "used-up"
 	TokenExpired   = "expired"
 	TokenWithdrawn = "withdrawn"
+	// TokenUnknown is of a row that stands for any tokens whose records the signer has lost.
+	TokenUnknown = "unknown"
 )
 
 // Draft asks for a proposal: to revoke, or else to change the authority.

@@ -53,6 +53,9 @@ type Status struct {
 	// ClockSkew is how far this node's clock is ahead of the signers'.
 	ClockSkew time.Duration `json:"clock_skew_ns"`
 
+	// Coordinators are the replicas that it uses in place of the log's. It is nil if the node does not say.
+	Coordinators []Replica `json:"coordinators,omitzero"`
+
 	Authority *Authority     `json:"authority,omitempty"`
 	Links     Links          `json:"links"`
 	Replica   *ReplicaStatus `json:"replica,omitempty"`

@@ -158,6 +158,7 @@ func reportRole(m *machine, own *agent.Status, status *control.Status) {
 	if state := m.agent.Stored(); state != nil {
 		reportHead(status, state)
 	}
+	reportOverride(status, m.agent.Override())
 	member := own.Standing == agent.StandingMember
 	_, refused := errors.AsType[trust.Refusal](own.Problem)
 	status.Ready = member && !refused

@@ -85,6 +85,13 @@ func (o *Options) coordinators() (replicas []trust.Coordinator) {
 	return replicas
 }
 
+func reportOverride(status *control.Status, replicas []trust.Coordinator) {
+	status.Coordinators = []control.Replica{}
+	for _, replica := range replicas {
+		status.Coordinators = append(status.Coordinators, control.Replica(replica))
+	}
+}
+
 // handleQuery asks a question on the role's goroutine, and works out its answer on the caller's.
 func handleQuery[T, Q, R any](server *control.Server, s *supervisor[*keeper[T]], route control.Route[Q, R], pose func(query.View, Q) (query.Answer[R], error)) {
 	control.Handle(server, route, func(ctx context.Context, request Q) (reply R, err error) {
@@ -138,12 +145,13 @@ func ledgerRoutes[T confirmer](server *control.Server, s *supervisor[*keeper[T]]
 		return encoded, s.met(err)
 	})
 	control.Handle(server, control.SnapshotRoute, func(ctx context.Context, _ control.None) (string, error) {
+		scratch, err := s.Dir.NewScratch() // first, since the role would wait for a disk that refuses this
+		if err != nil {
+			return "", control.Errorf(control.Failed, "the %s cannot make a snapshot: %v", s.Config.Role, err).WithHint(control.BackUpStopped)
+		}
 		db, err := await(ctx, s, func(k *keeper[T], done func(*kv.Disk, error)) { stored(k, done)(k.db, nil) })
 		if err != nil {
-			return "", err
-		}
-		scratch, err := s.Dir.NewScratch()
-		if err != nil {
+			scratch.Remove()
 			return "", err
 		}
 		if err := db.Checkpoint(scratch.Data()); err != nil {

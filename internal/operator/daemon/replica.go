@@ -73,6 +73,7 @@ func loadDirectory(l *life[replicaRole]) (*life[replicaRole], error) {
 func reportReplica(k replicaRole, status *control.Status) {
 	own, feed := k.role.Status(), k.role.Feed()
 	k.report(status)
+	reportOverride(status, own.Override)
 	status.Ready, status.Problem = own.Ready, own.Waiting
 	status.LockOff, status.Denials, status.Stale, status.ClockSkew = feed.Denials().LockOff(), feed.Denials().InForce(), feed.Stale(), feed.Skew()
 	status.Replica = &control.ReplicaStatus{Leader: own.Leader, LeaderAddress: own.LeaderName, Storing: own.Storing, Waiting: own.Pending}

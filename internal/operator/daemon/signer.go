@@ -86,6 +86,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 func reportSigner(k signerRole, status *control.Status) {
 	own := k.role.Status()
 	k.report(status)
+	reportOverride(status, own.Override)
 	status.LockOff, status.Denials, status.Stale, status.ClockSkew = own.LockOff, own.Denials, own.Stale, own.ClockSkew
 	for i, s := range status.Authority.Signers {
 		status.Authority.Signers[i].Budget = min(s.Budget, k.role.Denials().MaySign(s.ID))
@@ -95,6 +96,8 @@ func reportSigner(k signerRole, status *control.Status) {
 	status.Signer.Signers, status.Signer.Votes = tallySigners(status, own.Heard, own.Starting, own.Unable)
 	unreached := fmt.Sprintf("none of the %d replicas can be reached", own.Coordinators)
 	switch {
+	case own.Replicas == 0 && len(own.Override) > 0 && (own.Current || own.Name == ""):
+		status.Problem = unreached + "; it was told to use those, so if they have been replaced, run it without --coordinator"
 	case own.Replicas == 0 && !own.Ready && (own.Current || own.Name == ""):
 		status.Problem = unreached + "; if all that it knows of have been replaced, run it with --coordinator"
 	case own.Name == "":

@@ -125,7 +125,11 @@ func judgeTokens(ctx context.Context, s *supervisor[signerRole], asked []control
 }
 
 func listTokens(k signerRole, _ control.None) ([]control.Token, error) {
-	return describeTokens(k.role.Tokens()), nil
+	tokens := describeTokens(k.role.Tokens())
+	if key, some := k.role.UnlistedTokens(); some {
+		tokens = append(tokens, control.Token{ID: key, State: control.TokenUnknown, Unlisted: true})
+	}
+	return tokens, nil
 }
 
 func describeTokens(list []signer.TokenInfo) []control.Token {

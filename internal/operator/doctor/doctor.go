@@ -36,6 +36,8 @@ type exam struct {
 	findings []Finding
 	// authority is nil unless the process has told it.
 	authority *control.Authority
+	// override is likewise the replicas that it uses in place of the authority's.
+	override []control.Replica
 }
 
 func (e *exam) ok(check, format string, args ...any) { e.found(OK, check, "", format, args...) }
@@ -65,7 +67,7 @@ func Examine(ctx context.Context, dir home.Dir, timeout time.Duration) ([]Findin
 func (e *exam) checkProcess(ctx context.Context) {
 	switch status, err := control.Dial(string(e.dir)).Status(ctx); {
 	case err == nil:
-		e.authority = status.Authority
+		e.authority, e.override = status.Authority, status.Coordinators
 		e.checkStatus(&status)
 	case ctx.Err() != nil:
 		e.found(Failure, "process", "read its log, check its host, and restart it", "it runs, but has not answered in time")

@@ -42,9 +42,16 @@ func (e *exam) checkKeys() {
 	if _, err := e.dir.Genesis(); err != nil {
 		e.found(Failure, "genesis", "start it with --genesis and the file that init wrote", "%v", err)
 	}
+	const mend = "restore a backup that was made --with-keys, or replace this node by a new one"
+	card, err := e.dir.Card()
+	if err == nil {
+		err = e.dir.CheckKeys(card, "")
+	}
 	switch {
 	case !e.dir.HasKeys():
-		e.found(Failure, "keys", "restore a backup that was made --with-keys, or replace this node by a new one", "%s holds no keys", e.dir)
+		e.found(Failure, "keys", mend, "%s holds no keys", e.dir)
+	case err != nil && !errors.Is(err, home.ErrUnchecked):
+		e.found(Failure, "keys", mend, "%v", err)
 	case e.dir.Encrypted():
 		e.ok("keys", "encrypted at rest")
 	case e.config.Role == home.Signer:

@@ -44,9 +44,15 @@ func (e *exam) checkReplicas(ctx context.Context) {
 }
 
 // replicas are those that the node was told to use, or else those at the newest head known.
+// The settings count only if the process does not say, since a flag may replace them and they may have lapsed.
 func (e *exam) replicas() (replicas []trust.Coordinator, current bool) {
-	for _, replica := range e.config.Coordinators {
+	for _, replica := range e.override {
 		replicas = append(replicas, trust.Coordinator(replica))
+	}
+	if e.override == nil {
+		for _, replica := range e.config.Coordinators {
+			replicas = append(replicas, trust.Coordinator(replica))
+		}
 	}
 	if len(replicas) > 0 {
 		return replicas, true

@@ -35,6 +35,7 @@ type Agent struct {
 	cfg      Config
 	identity trust.PrivateKey
 	client   *client.Client
+	override client.Override
 	guard    *access.Guard
 
 	// The view's head, feed, relay and chain are unset until the genesis is known.
@@ -95,6 +96,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 		return nil, errors.New("the machine has no identity yet")
 	}
 	a := &Agent{env: env, cfg: cfg, identity: trust.NewKey(*keys.identity), view: view{verifier: new(trust.Verifier)}}
+	a.override.Replicas = cfg.Coordinators
 	env = a.guardLinks()
 	a.env = env
 	a.peers = peerSet{tunnel: cfg.Tunnel, observer: &a.cfg.Observer}
@@ -199,10 +201,13 @@ func (a *Agent) coordinators() []trust.Coordinator {
 	return a.head.Authority().Coordinators
 }
 
+// Override returns the replicas that the machine was told to use in place of the log's, until that lapses.
+func (a *Agent) Override() []trust.Coordinator { return a.override.Replicas }
+
 // extraCoordinators returns those that know better than the head, if any.
 func (a *Agent) extraCoordinators() []trust.Coordinator {
-	if len(a.cfg.Coordinators) > 0 || a.head != nil && a.head.Reaches(a.keys.pin) {
-		return a.cfg.Coordinators
+	if len(a.override.Replicas) > 0 || a.head != nil && a.head.Reaches(a.keys.pin) {
+		return a.override.Replicas
 	}
 	return a.keys.pinned
 }
@@ -221,6 +226,7 @@ func (a *Agent) verified(next *trust.State, applied []trust.Applied) {
 func (a *Agent) enforceHead(applied []trust.Applied) {
 	last := a.head
 	a.head = a.feed.Sight()
+	a.override.Follow(a.head.Authority().Coordinators)
 	a.carryOver(applied)
 	a.enforce()
 	a.tellEnforced(last, applied)

@@ -34,6 +34,8 @@ type Status struct {
 
 	// Storing counts the Replicas that it hears and that can store, itself included.
 	Storing, Replicas int
+	// Override is the replicas that it works with in place of the log's.
+	Override []trust.Coordinator
 	// Twins are the addresses of hosts that run the key of a replica that is running elsewhere. They are not heard.
 	Twins []string
 
@@ -64,5 +66,8 @@ func (r *Replica) Status() Status {
 	s.Incarnation, s.Term = r.group.Term()
 	s.Signers, s.Unable = r.heardSigners()
 	s.Votes, s.Ready = r.votesOf(s.Signers), s.Waiting == ""
+	if r.replacing() {
+		s.Override = r.members
+	}
 	return s
 }

@@ -30,6 +30,7 @@ type base struct {
 	voter    *sealing.Voter
 	postage  map[route]*rate.Limiter
 	past     Past
+	override client.Override
 	repeater *node.Repeater
 	clocks   clocks
 	// ledAt is when a leader last asked for a beacon at the signer's head.

@@ -63,10 +63,18 @@ func (b *base) newest() *trust.Authority {
 	return b.feed.Furthest().Authority()
 }
 
+// followReplicas dials those of a new head. A head that the signer only passes as it catches up ends no override.
+func (b *base) followReplicas() {
+	if b.voter.Ready() {
+		b.override.Follow(b.state().Authority().Coordinators)
+	}
+	b.client.SetCoordinators(b.coordinators())
+}
+
 // coordinators are the replicas to dial. A signer that is behind adds those of later epochs, as nobody dials it.
 func (b *base) coordinators() []trust.Coordinator {
-	if len(b.cfg.Coordinators) > 0 {
-		return b.cfg.Coordinators
+	if len(b.override.Replicas) > 0 {
+		return b.override.Replicas
 	}
 	replicas, newest := slices.Clip(b.state().Authority().Coordinators), b.newest()
 	later := newest.Coordinators

@@ -49,7 +49,7 @@ type Config struct {
 	// It tells an old or empty store from a current one, so the loss of every store starts no rival log.
 	Past     Past
 	Remember func(Past)
-	// Coordinators, if set, are dialled in place of the authority's.
+	// Coordinators, if set, are dialled in place of the authority's, as a client.Override.
 	Coordinators []trust.Coordinator
 }
 
@@ -77,6 +77,7 @@ type Signer struct {
 // Start opens the signer's store and dials the replicas.
 func Start(env node.Env, cfg Config) (*Signer, error) {
 	b := &base{env: env, cfg: cfg, past: cfg.Past, verifier: new(trust.Verifier), repeater: node.NewRepeater(env), postage: map[route]*rate.Limiter{}}
+	b.override.Replicas = cfg.Coordinators
 	var err error
 	if b.ledger, err = ledger.Start(env, cfg.DB, func(db kv.Map) (*ledger.Ledger, error) { return ledger.Open(db, cfg.Genesis, b.verifier) }); err != nil {
 		return nil, err
@@ -99,7 +100,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.loadSightings, s.startVoting, s.startHealth, s.startTiming, s.startClocks, s.resumeClosings, s.dateDenials} {
+	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.noteLostRecords, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.loadSightings, s.startVoting, s.startHealth, s.startTiming, s.startClocks, s.resumeClosings, s.dateDenials} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -119,7 +120,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.noteArrival(applied)
 	s.advanceVoter(next)
 	s.storeHead()
-	s.client.SetCoordinators(s.coordinators())
+	s.followReplicas()
 	s.afterBlocks(applied)
 	s.settleSequences(applied)
 	s.settleSightings()
@@ -136,7 +137,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 // outrunBy follows the proof of a higher head, which may name other replicas.
 func (s *Signer) outrunBy() {
 	s.outrun()
-	s.env.Post(func() { s.client.SetCoordinators(s.coordinators()) })
+	s.env.Post(s.followReplicas)
 }
 
 // caughtUp starts the work that must not be done from an old head.
@@ -148,6 +149,7 @@ func (s *Signer) caughtUp() {
 		s.askClocks(s.client.Links()...)
 	}
 	s.storeHead()
+	s.followReplicas()
 	s.sealDenials()
 	s.resumeWithdrawals()
 	s.renewRemovals()

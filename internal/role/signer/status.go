@@ -27,6 +27,8 @@ type Status struct {
 	Round uint64
 	// Replicas counts the open links, of Coordinators that it dials.
 	Replicas, Coordinators int
+	// Override is the replicas that it uses in place of the log's.
+	Override []trust.Coordinator
 	// Leaderless says that it reaches no replica that has a leader.
 	Leaderless bool
 	// ClockSkew is how far its clock is ahead of the network's.
@@ -58,7 +60,7 @@ func (s *Signer) Status() Status {
 	status := Status{
 		Head: state.Head(), Epoch: state.Authority().Epoch,
 		Ready: s.abreast(), Waiting: s.waitingFor(), Listening: s.votesSoon(), Round: s.voter.Standing().Opening.Round,
-		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()), Leaderless: s.leaderless(), ClockSkew: s.skew(),
+		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()), Override: s.override.Replicas, Leaderless: s.leaderless(), ClockSkew: s.skew(),
 		Unsealable: s.unsealable(), Starting: s.canvass.others.List(s.env.Uptime()),
 		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),

@@ -38,6 +38,8 @@ type tokenBook struct {
 	counted    markCounts
 	// confirmed is set once a quorum has confirmed the head for a permit.
 	confirmed bool
+	// lostRecords says that the store may lack tokens that the signer has issued.
+	lostRecords bool
 }
 
 // A TokenSpec gives the limits of a new token.

@@ -1,0 +1,30 @@
+package signer
+
+import (
+	"errors"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+)
+
+// noteLostRecords marks a store that is not the last that the signer wrote. Nothing shows that once it has caught up.
+func (book *tokenBook) noteLostRecords() error {
+	_, err := book.disk.Get([]byte(lostRecordsKey))
+	if !errors.Is(err, kv.ErrNotFound) {
+		book.lostRecords = true
+		return err
+	}
+	if past := book.cfg.Past; past.Restored || past.Height > book.state().Height() {
+		var batch kv.Batch
+		batch.Set([]byte(lostRecordsKey), []byte{1})
+		book.disk.Put(&batch)
+		book.lostRecords = true
+	}
+	return nil
+}
+
+// UnlistedTokens reports whether tokens that Tokens lacks may work, and returns the key that stands for them in the log.
+func (book *tokenBook) UnlistedTokens() (trust.PublicKey, bool) {
+	key := book.lostTokens()
+	return key, book.lostRecords && !book.withdrawnByKey(key)
+}

@@ -1,0 +1,43 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
+)
+
+func TestASignerThatHasLostRecordsSaysSoUntilTheirTokensEnd(t *testing.T) {
+	for _, disk := range []string{"kept", "empty", "old", "restored"} {
+		c := newCluster(t, 4)
+		s := c.signers[1]
+		s.remember = func(past Past) { s.past = past }
+		s.restartWith(s.db)
+		c.enrol(0, 1)
+		c.settle()
+		old := s.db.Clone()
+		c.token(1, TokenSpec{Uses: 1, Lifetime: time.Hour})
+		if disk != "restored" {
+			c.enrol(0, 1)
+		}
+		c.world.Run(time.Second)
+		s.past.Restored = disk == "restored"
+		s.restartWith(map[string]*kv.Memory{"kept": s.db, "empty": kv.NewMemory(), "old": old, "restored": old}[disk])
+		for range 2 {
+			c.settle()
+			c.world.Run(time.Second)
+			if _, some := s.UnlistedTokens(); some != (disk != "kept") {
+				t.Fatalf("%s disk: it lists %d tokens, and some are missing: %t", disk, len(s.Tokens()), some)
+			}
+			s.restartWith(s.db)
+		}
+		c.settle()
+		withdrawn := expect[ledger.Receipt](c)
+		s.WithdrawLabels(nil, []string{AnyLabel}, withdrawn.done)
+		withdrawn.must()
+		if _, some := s.UnlistedTokens(); some {
+			t.Errorf("%s disk: the list is in doubt after the lost tokens have ended", disk)
+		}
+	}
+}

@@ -1,0 +1,14 @@
+# KW5: `token list` passed for whole on a signer that had lost its records
+
+**Found by** reading, by a model. It had been judged to have no fix, which holds for the tokens themselves and not for the loss.
+
+**Showed as** an empty list, and then a join on one of that signer's tokens.
+
+**Cause.** A signer knows at its start that its store is not its last, and forgot that once it had caught up.
+
+**Fix.** It stores that. The list then has a row with the state `unknown`, also in JSON, until a withdrawal ends the tokens that have no record.
+An exit code would have broken every script that lists tokens after a restore.
+
+**Left.** A signer cannot tell if it loses its store before the first block, if an old store has the same height, or if its whole disk is rolled back. The row also stays after a recovery, which has ended those tokens.
+
+**Tests.** `TestASignerThatHasLostRecordsSaysSoUntilTheirTokensEnd`; `restores/token-list-passes-for-whole`. `restores/working-token-is-not-listed` shows what is left.
