@@ -91,6 +91,7 @@ func (r *reader) run(node *localnet.Node, line string) {
 	switch words := strings.Fields(line); {
 	case words[0] == "systemctl" && words[1] == "stop":
 		node.Kill()
+	case words[0] == "systemctl" && words[1] == "enable" && words[2] != "--now": // it starts at the next boot
 	case words[0] == "systemctl":
 		r.check(node.Start())
 		r.check(node.AwaitUp(r.ctx))
