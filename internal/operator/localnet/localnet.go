@@ -2,8 +2,8 @@
 // processes of the meshlock binary, by the same commands that an operator would
 // type. The demo and the end-to-end tests use it.
 //
-// Each node gets a loopback address of its own, from a range drawn at random,
-// so nodes use their usual ports and several networks can run side by side.
+// Each node gets a loopback address of its own, from a range that the network
+// reserves, so nodes use their usual ports and several networks can run side by side.
 package localnet
 
 import (
@@ -13,12 +13,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
@@ -48,11 +50,20 @@ type Network struct {
 	mu      sync.Mutex
 	nodes   []*Node
 	address netip.Addr
+	// reservation keeps other networks out of the range until this one is collected.
+	reservation net.Listener
 }
 
 // New returns a network that has no nodes yet.
 func New(config Config) *Network {
-	return &Network{Config: config, address: netip.AddrFrom4([4]byte{127, byte(200 + rand.N(50)), byte(rand.N(256)), byte(64 * rand.N(4))})}
+	for {
+		address := netip.AddrFrom4([4]byte{127, byte(200 + rand.N(50)), byte(rand.N(256)), 0})
+		// An abstract socket's name is unique wherever loopback is shared, and goes with its process.
+		reservation, err := net.Listen("unix", "@meshlock-localnet-"+address.String())
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			return &Network{Config: config, address: address, reservation: reservation}
+		}
+	}
 }
 
 // Start founds a network and waits until it can seal. After an error nothing is left running.
