@@ -51,6 +51,10 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 2.15 | [`restore` called a backup from a pipe broken](bug-2.15-restore-from-a-pipe.md) |
 | 2.16 | [A signer without its key file took another's backup](bug-2.16-keyless-signer-takes-anothers-backup.md) |
 | 2.17 | [`backup` exits with 0 on a signer whose store is missing](bug-2.17-backup-passes-a-missing-store.md) |
+| 2.18 | [`recover` did not name blocks that the signer knew it had held](bug-2.18-recover-hides-blocks-it-held.md) |
+| 2.19 | [Restored signers did not hear one that knew of lost blocks](bug-2.19-restored-signers-pass-over-one-that-knows.md) |
+| 2.20 | [`restore` did not mend settings with a flipped bit](bug-2.20-restore-refuses-garbled-settings.md) |
+| 2.21 | [`restore` replaced sound keys, and followed a link as root](bug-2.21-restore-goes-by-a-bad-sum-or-link.md) |
 
 ## 3. A packet came from, or went to, the wrong machine
 
@@ -62,10 +66,17 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 3.4 | [A burst of noise made a machine deaf for good](bug-3.4-noise-ends-the-reader.md) |
 | 3.5 | [Beside IPv4 traffic, datagrams for IPv6 peers went to wrong addresses](bug-3.5-ipv6-datagrams-go-astray.md) |
 | 3.6 | [A forward bound itself to a machine that had already gone](bug-3.6-forward-binds-at-an-old-head.md) |
-| 3.7 | [The fix of 3.2 guessed whom old connections were with, and missed containers](bug-3.7-connections-across-a-restart.md) |
-| 3.11 | [Connections that the agent did not find reached the address's next holder](bug-3.11-older-connections-reach-the-next-holder.md) |
-| 3.12 | [A restart of the agent breaks a container's idle connection](bug-3.12-restart-breaks-a-containers-connection.md) |
+| 3.7 | [To 3.10: the fix of 3.2 guessed whom old connections were with, and missed containers](bug-3.7-connections-across-a-restart.md) |
+| 3.11 | [To 3.15, 3.17: connections that the agent did not find reached the address's next holder](bug-3.11-older-connections-reach-the-next-holder.md) |
+| 3.12 | [A restart of the agent broke a container's idle connection](bug-3.12-restart-breaks-container-connection.md) |
 | 3.16 | [A forward's binding that a full disk could not store is lost at a restart](bug-3.16-full-disk-loses-a-binding.md) |
+| 3.18 | [With about 75 container bridges the agent's repair hung for good](bug-3.18-many-bridges-hang-the-repair.md) |
+| 3.19 | [Failed attempts to connect let an old connection through to the next holder](bug-3.19-retries-open-the-way-for-an-old-connection.md) |
+| 3.20 | [What was connected before the upgrade reached the address's next holder](bug-3.20-connections-from-before-the-upgrade.md) |
+| 3.21 | [After a new join, the peers of an earlier run were judged late](bug-3.21-former-peers-are-recalled-late.md) |
+| 3.23 | [A container's connected UDP socket reached the address's next holder](bug-3.23-container-udp-reaches-the-next-holder.md) |
+| 3.24 | [A LAN behind another namespace passed the fence](bug-3.24-lan-behind-a-container.md) |
+| 3.25 | [The agent's service could not use what an agent of root's had left in /run/wireguard](bug-3.25-service-cannot-use-roots-run-files.md) |
 
 ## 4. A machine went on talking to a revoked peer
 
@@ -83,8 +94,11 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 4.10 | [A machine that only a live peer could dial got no revocation from it](bug-4.10-live-peer-brings-no-revocation.md) |
 | 4.11 | [A thief's machine passed on its old key if the source had restarted](bug-4.11-thief-passes-if-source-restarted.md) |
 | 4.12 | [An agent of 0.7.0 gets no denial from a contact once five are open](bug-4.12-old-agent-gets-only-names.md) |
-| 4.13 | [Another user's file in /dev/shm kept a read-only signer from revoking](bug-4.13-leftover-file-bars-spare-socket.md) |
+| 4.13 | [User's file in /dev/shm kept a read-only signer from revoking](bug-4.13-leftover-file-bars-spare-socket.md) |
 | 4.14 | [On btrfs a read-only signer could not revoke, and was said not to run](bug-4.14-spare-socket-unused-on-btrfs.md) |
+| 4.15 | [A stolen signer's marks froze the honest ones](bug-4.15-a-thiefs-marks-froze-signers.md) |
+| 4.16 | [The package's units needed a writable /tmp](bug-4.16-packaged-units-needed-a-writable-tmp.md) |
+| 4.18 | [A disk that kept filling made `revoke` fail with no denial](bug-4.18-revoke-failed-between-two-lives.md) |
 |  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
 
 ## 5. A token or a selection let in, or revoked, the wrong machine
@@ -111,6 +125,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.18 | [A repeated token run damaged added cells](bug-5.18-added-column-loses-its-accents.md) |
 | 5.19 | [A restarted signer with a slow clock admitted expired tokens](bug-5.19-slow-signer-on-a-busy-log.md) |
 | 5.20 | [A signer's restart withdrew tokens that no command was to withdraw](bug-5.20-restart-closes-a-kept-depot.md) |
+| 5.21 | [A revocation on a full disk lost its depot's closure](bug-5.21-a-full-disk-forgot-a-closure.md) |
+| 5.22 | [A proposer closed a depot that no plan had named](bug-5.22-a-proposer-closed-a-kept-depot.md) |
+| 5.23 | [Tokens kept a time that was corrected, and permits went by one clock](bug-5.23-corrected-clocks-left-tokens-in-the-future.md) |
 
 ## 6. A command or a monitor said what was not so
 
@@ -124,19 +141,20 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.6 | [A signer that was behind issued a dead token](bug-6.6-token-born-dead.md) |
 | 6.7 | [`doctor`, `/readyz` and the metrics passed while nothing could be sealed](bug-6.7-monitors-pass-while-nothing-seals.md) |
 | 6.8 | [A signer's clock was never checked, and a slow one admitted expired tokens](bug-6.8-signers-clock-is-never-checked.md) |
+| 6.9 | [A machine whose firewall dropped the whole mesh said `ready`](bug-6.9-firewalled-machine-says-ready.md) |
 | 6.9 | [A machine that nobody could reach said `ready`](bug-6.9-unreachable-machine-says-ready.md) |
 | 6.10 | [`fleet` called a dead machine current after a clock stepped back](bug-6.10-old-answer-counts-after-a-clock-step.md) |
-| 6.11 | [`fleet` and the dashboard called machines silent that nobody had asked](bug-6.11-unasked-machines-are-called-silent.md) |
 | 6.11 | [`recover` called running depots behind NAT silent](bug-6.11-recover-calls-nat-silent.md) |
+| 6.11 | [`fleet` and the dashboard called machines silent that nobody had asked](bug-6.11-unasked-machines-are-called-silent.md) |
 | 6.12 | [A spent budget showed as full, and the `forward` alarm had no metric](bug-6.12-spent-budget-and-forward-alarm-unseen.md) |
+| 6.13 | [`doctor` blamed healthy replicas, and commands denied that an agent ran](bug-6.13-doctor-blames-the-wrong-party.md) |
 | 6.13 | [A machine that had missed a refill accused an honest signer](bug-6.13-machine-accuses-an-honest-signer.md) |
 | 6.13 | [A retiring signer blamed the replicas for its missing receipt](bug-6.13-retiring-approver-gets-no-receipt.md) |
-| 6.13 | [`doctor` blamed healthy replicas, and commands denied that an agent ran](bug-6.13-doctor-blames-the-wrong-party.md) |
 | 6.14 | [A repeated or raced `revoke` failed, or gave no receipt](bug-6.14-repeated-revoke.md) |
 | 6.15 | [Wrong exit codes, and `--json` that printed nothing](bug-6.15-exit-codes-and-json.md) |
 | 6.16 | [`status` never named the reason for a refusal](bug-6.16-status-names-no-refusal.md) |
-| 6.17 | [The dashboard refused its own address on port 80](bug-6.17-dashboard-on-port-80.md) |
 | 6.17 | [Written cells became dates or formulas](bug-6.17-cells-that-become-dates.md) |
+| 6.17 | [The dashboard refused its own address on port 80](bug-6.17-dashboard-on-port-80.md) |
 | 6.18 | [`leave` and `rotate` exited with 0 and did nothing while an admission was not stored](bug-6.18-leave-in-mid-join-leaves-nothing.md) |
 | 6.19 | [A change that was sealed in lost blocks was called void](bug-6.19-sealed-change-called-void.md) |
 | 6.20 | [`disable` on a revoked machine exited with 0, and the lock stayed on](bug-6.20-disable-on-a-machine-that-is-out.md) |
@@ -146,6 +164,12 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.24 | [One signer off and one wrong clock passed for an outage](bug-6.24-wrong-clock-passes-for-an-outage.md) |
 | 6.25 | [A signer that was cut off with one replica called the fleet silent](bug-6.25-islanded-signer-calls-fleet-silent.md) |
 | 6.26 | [Each change of leader made a stalled block look healthy](bug-6.26-handover-hides-a-stalled-block.md) |
+| 6.27 | [A machine that is behind called an honest signer stolen](bug-6.27-overtaken-denial-accuses-an-honest-signer.md) |
+| 6.28 | [`doctor` checked replicas that the node did not use](bug-6.28-doctor-checks-the-wrong-replicas.md) |
+| 6.29 | [`fleet` called silent the machines of a replica that was cut off from the others](bug-6.29-replica-apart-hides-its-machines.md) |
+| 6.30 | [`backup` of a node on a read-only disk timed out, and blamed another backup](bug-6.30-backup-blames-another-backup.md) |
+| 6.31 | [`doctor` found no fault in a ruined key file or card](bug-6.31-doctor-passes-ruined-keys.md) |
+| 6.32 | [The gap alarm advised `recover` when no block was lost](bug-6.32-gap-alarm-advises-a-needless-recovery.md) |
 
 ## 7. Sealing stopped although a quorum was there
 
@@ -172,6 +196,10 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 7.19 | [A new replica found nobody when the last of the first was dead](bug-7.19-last-first-replica-is-dead.md) |
 | 7.20 | [A leader without a quorum kept the lead if the fit replica was linked only to the other follower](bug-7.20-fit-replica-beyond-the-leader.md) |
 | 7.21 | [A late signer does not vote after a `recover` that only ended a wait](bug-7.21-late-signer-after-an-ended-wait.md) |
+| 7.22 | [A leader of 0.7.0 stalls on a held change while few signers are upgraded](bug-7.22-old-leader-stalls-with-few-upgraded.md) |
+| 7.23 | [A leader kept the lead on the strength of a replica whose disk hung](bug-7.23-leader-counts-a-replica-that-cannot-store.md) |
+| 7.24 | [A signer that dripped frames kept a leader that could not seal](bug-7.24-dripping-signer-keeps-a-useless-leader.md) |
+| 7.25 | [A signer or machine that ran with `--coordinator` was lost when those replicas were replaced](bug-7.25-told-node-misses-later-replicas.md) |
 
 ## 8. A legitimate machine was locked out
 
@@ -187,29 +215,45 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 8.8 | [A dial for another depot reset a neighbour's tunnel](bug-8.8-stray-dial-resets-neighbour.md) |
 | 8.9 | [Large UDP was lost out of all proportion](bug-8.9-large-udp.md) |
 | 8.10 | [Userspace connections hung, and slow readers filled the memory](bug-8.10-userspace-tcp.md) |
-| 8.11 | [A LAN behind two bridges passed the fence](bug-8.11-lan-behind-two-bridges.md) |
 | 8.11 | [The host lost its resolver, its containers, a peer or its callers](bug-8.11-host-loses-its-own-network.md) |
+| 8.11 | [A LAN behind two bridges passed the fence](bug-8.11-lan-behind-two-bridges.md) |
 | 8.12 | [After a recovery, new tokens died with their signer's data](bug-8.12-tokens-die-with-data-after-a-recovery.md) |
 | 8.13 | [On a nearly full disk, a machine that had rotated was not found after a move](bug-8.13-nearly-full-disk-hides-a-move.md) |
 | 8.14 | [A slow UDP stream lapsed behind NAT](bug-8.14-slow-stream-lapses.md) |
 | 8.15 | [An upload on a thin line cut a machine off from its other peers](bug-8.15-upload-cuts-off-other-peers.md) |
 | 8.16 | [A machine that was revoked while `unknown` never learnt it](bug-8.16-unknown-machine-never-learns-its-end.md) |
 | 8.17 | [A join that `leave` has abandoned can be admitted later](bug-8.17-abandoned-join-is-admitted-later.md) |
+| 8.18 | [A connection waited for ever on a userspace server that had been killed](bug-8.18-connection-waits-for-a-killed-server.md) |
+| 8.19 | [After an upgrade, the first connection to an address's next holder was aborted](bug-8.19-first-connection-to-a-successor-is-aborted.md) |
+| 8.20 | [Neighbours that died as their ARP entries went cut a machine off for 6 s](bug-8.20-freshly-dead-neighbours-fill-the-socket.md) |
+| 8.25 | [A copy of an image that was made by the manual did not join](bug-8.25-image-does-not-join-at-boot.md) |
 
 ## 9. A thin line or a crowd broke the time limits
 
 | | |
 |---|---|
-| 9.1 | [A depot that fell behind did not catch up (and KL1, KL3, KL4, KL24, KT1)](bug-9.1-late-depot-never-catches-up.md) |
+| 9.1 | [To 9.4 A depot that fell behind did not catch up (and KL1, KL3, KL4, KL24, KT1)](bug-9.1-late-depot-never-catches-up.md) |
+| 9.5 | [A rush of new callers leaves exchanges late (open)](bug-9.5-rush-of-new-callers.md) |
 | 9.7 | [A download's extra streams choked a thin line](bug-9.7-extra-streams-choke-a-thin-line.md) |
+
+## 10. Tests hid a failure, or passed by luck
+
+| | |
+|---|---|
+| 10.1 | [Two test networks could draw the same addresses](bug-10.1-test-networks-shared-addresses.md) |
+|  | [Two overlay links kept a part that was no longer theirs](bug-10-overlay-links-kept-an-old-part.md) |
+|  | [Tests that failed now and then, or passed by their seed](bug-10-tests-that-failed-now-and-then.md) |
 
 ## Limits that earlier releases had recorded, and others
 
 | | |
 |---|---|
-|  | [Four wrong answers of the token commands](bug-tokens-four-wrong-answers.md) |
-|  | [`audit` passed a genesis record with changed bytes](bug-audit-passes-a-changed-genesis.md) |
 | KS1 | [A thief's machine passed on the key before its rotation](bug-KS1-thiefs-machine-passes-on-its-old-key.md) |
+| KS2 | [Servers from snapshots forked the log where they could have known better](bug-KS2-machine-with-the-head-is-never-asked.md) |
+| KS3 | [A restart on a failed disk forgets whom the machine had shut out](bug-KS3-KS5-KS8-a-restart-forgets-whom-it-shut-out.md) |
+| KS4 | [A full disk and a restart forget part of what was enforced](bug-KS4-full-disk-forgets-part.md) |
+| KS6 | [A stolen signer's removal ended denials that were known to be genuine](bug-KS6-denial-from-before-the-theft.md) |
+| KS9 | [Damage to the write-ahead log dropped synced votes and blocks](bug-KS9-damaged-log-drops-votes.md) |
 | KS10 | [A fork could go without an alarm](bug-KS10-fork-without-alarm.md) |
 | KS11 | [After a recovery, selections missed `unknown` machines](bug-KS11-selections-miss-unknown-machines.md) |
 | KS14 | [A cut-off time could rest on the thief's clock, or the coordinator's](bug-KS14-cut-off-times.md) |
@@ -217,12 +261,21 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | KS18 | [Packets passed for half a second after a suspension](bug-KS18-packets-after-a-suspension.md) |
 | KS19 | [A cold signer could be shown a false name](bug-KS19-cold-signer-shown-a-false-name.md) |
 | KL11 | [A void denial could part two machines for 20 minutes after its cure was in reach](bug-KL11-void-denial-outlasts-its-cure.md) |
+| KL13 | [A flooding address kept half of a busy node's turns, and false claims spent the servers' allowance](bug-KL13-flood-keeps-half-of-the-turns.md) |
 | KL15 | [A signer found no machine when nearly all were off (and KT6)](bug-KL15-signer-finds-no-machine.md) |
+| KL16 | [A start on a hung disk passes no traffic](bug-KL16-start-on-a-hung-disk.md) |
 | KL26 | [Jumps that waited for a replica's directory held up its other large answers](bug-KL26-waiting-jumps-hold-every-turn.md) |
 | KL27 | [A marker that named no manifest cost the whole store](bug-KL27-marker-without-manifest.md) |
+| KL28 | [Each handshake could make a node hold 256 KiB](bug-KL28-handshakes-hold-memory.md) |
+| KL29 | [A host lost its DHCP server to the mesh, and nothing said so](bug-KL29-dhcp-server-in-the-range.md) |
 | KW3 | [Looked at, and not fixed](bug-KW3-KW9-KW11-not-fixed.md) |
+| KW4 | [`approve` failed although its approval had taken effect](bug-KW4-approve-fails-though-it-counts.md) |
+| KW5 | [`token list` passed for whole on a signer that had lost its records](bug-KW5-token-list-passes-for-whole.md) |
 | KE2 | [`revoke --csv` could revoke a machine that was not meant](bug-KE2-repeat-revokes-the-replacement.md) |
 | KE4 | [The dashboard showed a healthy network, or an enforced revocation, when it was neither](bug-KE4-dashboard-looks-well.md) |
-| KE5 | [No build knew its version](bug-KE5-no-build-knows-its-version.md) |
 | KE5 | [The fence's unit could make a cycle, and was not renewed](bug-KE5-fence-at-boot-and-upgrade.md) |
+| KE5 | [No build knew its version](bug-KE5-no-build-knows-its-version.md) |
 | KE7 | [Two tests failed now and then](bug-KE7-held-packets-out-of-order.md) |
+| KT4 | [The record's checks misread two runs in which the product was right](bug-KT4-checks-that-misread-a-right-run.md) |
+|  | [`audit` passed a genesis record with changed bytes](bug-audit-passes-a-changed-genesis.md) |
+|  | [Four wrong answers of the token commands](bug-tokens-four-wrong-answers.md) |

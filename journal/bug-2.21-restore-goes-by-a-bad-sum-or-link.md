@@ -1,4 +1,4 @@
-# `restore` replaced sound keys, and followed a link as root
+# 2.21: `restore` replaced sound keys, and followed a link as root
 
 **Found by** reading the fixes to restores, by a model.
 

@@ -1,4 +1,4 @@
-# A container's connected UDP socket reached the address's next holder
+# 3.23: A container's connected UDP socket reached the address's next holder
 
 **Found by** a reading of the fix of 3.17, by a model. 0.7.0 has it too.
 

@@ -1,4 +1,4 @@
-# `backup` of a node on a read-only disk timed out, and blamed another backup
+# 6.30: `backup` of a node on a read-only disk timed out, and blamed another backup
 
 **Found by** independent testing of the operator's tools, by a model.
 

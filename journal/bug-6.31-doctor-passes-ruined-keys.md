@@ -1,4 +1,4 @@
-# `doctor` found no fault in a ruined key file or card
+# 6.31: `doctor` found no fault in a ruined key file or card
 
 **Found by** independent testing of the operator's tools, by a model.
 

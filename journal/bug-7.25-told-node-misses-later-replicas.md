@@ -1,4 +1,4 @@
-# A signer or machine that ran with `--coordinator` was lost when those replicas were replaced
+# 7.25: A signer or machine that ran with `--coordinator` was lost when those replicas were replaced
 
 **Found by** reading, in independent testing of the operator's tools, by a model, and then shown on real processes.
 

@@ -1,4 +1,4 @@
-# A copy of an image that was made by the manual did not join
+# 8.25: A copy of an image that was made by the manual did not join
 
 **Found by** reading, in independent testing of the operator's tools, by a model, and then shown under systemd.
 

@@ -1,4 +1,4 @@
-# The agent's service could not use what an agent of root's had left in /run/wireguard
+# 3.25: The agent's service could not use what an agent of root's had left in /run/wireguard
 
 **Found by** reading, in independent testing of the operator's tools, by a model, and then shown under systemd.
 

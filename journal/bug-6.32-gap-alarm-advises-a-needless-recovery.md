@@ -1,4 +1,4 @@
-# The gap alarm advised `recover` when no block was lost
+# 6.32: The gap alarm advised `recover` when no block was lost
 
 **Found by** reading the fix for 2.1, and by the test of the promises, each by a model.
 

@@ -1,4 +1,4 @@
-# A LAN behind another namespace passed the fence
+# 3.24: A LAN behind another namespace passed the fence
 
 **Found by** a reading of the fix of 8.11, by a model. That fix brought it; 0.7.0 does not have it.
 

@@ -1,4 +1,4 @@
-# A signer that dripped frames kept a leader that could not seal
+# 7.24: A signer that dripped frames kept a leader that could not seal
 
 **Found by** reading the fix for 7.1, by a model.
 
