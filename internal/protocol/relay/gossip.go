@@ -255,7 +255,7 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 	})
 	switch i := slices.Index(g.sought, probe.Slot); {
 	case probe.Answer && i >= 0:
-		if g.sought = slices.Delete(g.sought, i, i+1); g.head && g.wantsFar() {
+		if g.sought = slices.Delete(g.sought, i, i+1); g.head && probe.Height > 0 && g.wantsFar() { // an empty one would take its roster out of turn
 			g.dialFar(probe.Slot)
 			g.repairIn(0)
 		}

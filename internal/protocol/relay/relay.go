@@ -189,7 +189,7 @@ func (r *Relay) parents() (list []candidate, known bool) {
 	if r.chart.height == 0 && len(r.lost.named) > 0 && (!r.head || r.feed.State().Height() == 0) && !due {
 		return r.lost.named, r.reached(r.lost.turn)
 	}
-	if due || r.chart.placeDue == 0 && r.chart.height == 0 {
+	if due || r.chart.height == 0 {
 		r.chart.place()
 	}
 	if r.chart.rank == 0 && r.feed.State().Roster.Slots() <= r.config.Slot { // the roster may be older than the depot

@@ -341,6 +341,43 @@ func TestReplicasThatComeBackServeAMachineWithTrafficFirst(t *testing.T) {
 	})
 }
 
+func TestARootThatGetsItsRosterDialsNoEmptyMachineAbroad(t *testing.T) {
+	eachSeed(t, true, func(f *fleet) {
+		f.blackOut()
+		f.Run(3 * time.Second)
+		f.Dialled = func(from *sim.Node, address string) {
+			caller := slices.IndexFunc(f.machines, func(n *feedtest.Node) bool { return n.Node == from })
+			callee := slices.IndexFunc(f.machines, func(n *feedtest.Node) bool { return n.Address().String() == address })
+			if callee >= 0 && f.machines[callee].Height() == 0 && f.keys[caller].Application.Depot != f.keys[callee].Application.Depot {
+				f.t.Fatalf("machine %d dials machine %d, which then takes its roster out of turn", caller, callee)
+			}
+		}
+		for _, replica := range f.replicas {
+			replica.Restart()
+		}
+		f.expectHead("after the outage", f.machines, 3*time.Second)
+	})
+}
+
+func TestAMachineThatIsGivenARosterBeforeItsParentsIsNoRoot(t *testing.T) {
+	eachSeed(t, true, func(f *fleet) {
+		f.blackOut()
+		f.Run(3 * time.Second)
+		m, pinged := f.machines[100], 0
+		f.Meter = func(from, to *sim.Node, what sim.Traffic, _ int) {
+			if what == sim.Probe && from == m.Node && slices.ContainsFunc(f.machines[150:], func(n *feedtest.Node) bool { return n.Node == to }) {
+				pinged++
+			}
+		}
+		if err := m.Feed.Offer(f.network.Blocks); err != nil {
+			f.t.Fatal(err)
+		}
+		if f.Run(100 * time.Millisecond); pinged > 2 {
+			f.t.Fatalf("it searches other depots, with %d pings", pinged)
+		}
+	})
+}
+
 func TestNoEmptyMachineAsksOnALinkWheneverTheReplicasComeBack(t *testing.T) {
 	f := newFleet(t, 1, true)
 	f.Intercept = func(from, _ *sim.Node, m wire.Message) bool {

@@ -52,7 +52,9 @@ func (s *shouts) onNews(d *trust.Denial) {
 	if len(home) > node.MaxProbe || !s.sent.AllowN(s.clock(), 1) {
 		return
 	}
-	if !s.head || s.chart.rank > 0 {
+	if s.hearing != nil { // the links have had their time already
+		wait = node.Jitter(s.env, 0, echoAfter)
+	} else if s.chart.rank > 0 {
 		wait = node.Jitter(s.env, echoAfter, 2*echoAfter)
 	}
 	if s.pending == nil {

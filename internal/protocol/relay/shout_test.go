@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
 
@@ -81,6 +83,20 @@ func TestADepotAtWorkIsShoutedToOnce(t *testing.T) {
 		f.expectDenial(f.replicas[0], 9, 20*time.Millisecond)
 		if f.Run(2 * time.Second); len(shouts) != 1 || shouts[f.machines[0].Node] != 1 {
 			f.t.Fatalf("a machine on the third level got %v", shouts)
+		}
+	})
+}
+
+// Each depot on a shout's way adds its wait, so a longer one keeps the last survivors waiting for seconds.
+func TestAShoutFromAbroadIsPassedOnWithoutWaitingForTheLinksAgain(t *testing.T) {
+	eachSeed(t, false, func(f *fleet) {
+		f.machines[0].PowerOff()
+		f.machines[1].PowerOff()
+		denial := trust.NewDenial(f.network.ID, 0, f.network.Signers[0].Signing, f.network.Credential(f.keys[9]).Target(), f.network.State.Height())
+		shout := &wire.Shout{Network: wire.ShoutTag(f.network.ID), Abroad: true, Denial: *denial}
+		f.machines[160].Env().SendProbe(f.machines[20].Address(), codec.Encode(shout))
+		if f.Run(410 * time.Millisecond); f.machines[21].Feed.Denials().Len() == 0 {
+			f.t.Fatal("the depot has not heard")
 		}
 	})
 }

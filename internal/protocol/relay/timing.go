@@ -73,6 +73,7 @@ const (
 	hurryFor = 2 * time.Second
 	// A head shouts a denial after shoutAfter, when the links have had the processors and the uplink.
 	// Others wait longer, and at random, so that the first to shout in a depot is nearly always the only one.
+	// One that was shouted to waits only for the random part.
 	shoutAfter, echoAfter = 250 * time.Millisecond, 400 * time.Millisecond
 	// A machine whose timer is later than shoutLate is short of processor time, and so are those that seem not to have heard.
 	shoutLate = 30 * time.Millisecond
