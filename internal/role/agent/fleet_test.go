@@ -34,6 +34,7 @@ type fleet struct {
 	world    *sim.World
 	replica  *sim.Node
 	machines []*machine
+	spares   int // the addresses given out
 }
 
 type machine struct {
@@ -101,8 +102,8 @@ func (f *fleet) add(d *disk.Memory, address netip.AddrPort) *machine {
 }
 
 func (f *fleet) spareAddress() netip.AddrPort {
-	random := f.world.Rand()
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 9, byte(random.IntN(256)), byte(random.IntN(256))}), 7400)
+	f.spares++
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 9, byte(f.spares >> 8), byte(f.spares)}), 7400)
 }
 
 func (f *fleet) token(uses uint32) *trust.Token {
