@@ -26,4 +26,4 @@ From outside: `extra-streams-choke-a-thin-line` and `contact-brings-back-the-str
 
 **What failed.** Two rounds of tuning when to open the streams. Letting the download that is nearest its end go first, which only one machine can know.
 
-**What is left.** False word on a line that is really slow holds the machines below the liar for 150 s or more.
+**What it broke.** [9.8](bug-9.8-slow-replica-holds-a-depot.md), [9.9](bug-9.9-claimed-denials-hold-a-depot.md) and [9.10](bug-9.10-long-line-crawls.md).

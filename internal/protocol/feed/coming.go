@@ -175,7 +175,11 @@ func (st *station) deferred(p *peer) bool {
 type supply struct{ expected, reported, downloading, yielding bool }
 
 func (pl *puller) supply() supply {
-	if !slices.ContainsFunc(pl.peers, pl.supplies) {
+	supplied := slices.ContainsFunc(pl.peers, pl.supplies)
+	if supplied || pl.lineTaken() {
+		pl.noteSupply()
+	}
+	if !supplied {
 		return supply{yielding: pl.Yielding()}
 	}
 	pl.suppliedAt = pl.env.Uptime()

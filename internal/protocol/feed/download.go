@@ -40,6 +40,8 @@ type download struct {
 	// roomy says that the last part found the line free. If not, it is paused beside another until doubtAt.
 	roomy, paused                               bool
 	partAskedAt, quickest, doubtAt, contestedAt time.Duration
+	// path is the least time from asking for a part to its first slices.
+	path time.Duration
 	// partAt is when a part last came or went.
 	partAt time.Duration
 	// gained counts the slices since gainedSince: the request, or when it got the turn.
@@ -101,11 +103,13 @@ func (pl *puller) startDownload(p *peer, waited bool) {
 // proceed sends a download's request or asks for its next part, unless it is to wait or is no longer needed.
 func (pl *puller) proceed(p *peer) {
 	now, own, contested := pl.env.Uptime(), pl.State().Height(), pl.contested(p)
-	if p.yielded = p.yielded || contested; (p.begun() || p.paused && p.jump == nil) && own > p.askedAfter && (p.yielded || p.height <= own) {
+	relieves := p == pl.relief.from
+	if p.yielded = !relieves && (p.yielded || contested); (p.begun() || p.paused && p.jump == nil) && own > p.askedAfter && (p.yielded || p.height <= own) {
 		pl.withdraw(p)
 		return
 	}
 	switch {
+	case relieves:
 	case !contested && p.paused && now < pl.resumeAt(p):
 		return
 	case !contested || p.roomy:
@@ -123,7 +127,7 @@ func (pl *puller) proceed(p *peer) {
 		pl.sendRequest(p)
 		return
 	}
-	if p.turn || p.roomy {
+	if p.turn || p.roomy || relieves {
 		p.partSlices = max(p.partSlices, turnSlices)
 	}
 	next := &wire.Allow{Answer: p.number, First: uint32(wire.SlicesIn(len(p.Bytes))), Count: uint32(p.partSlices)}
@@ -182,6 +186,10 @@ func (pl *puller) onPart(p *peer, m *wire.Part) []wire.Message {
 		pl.kept, pl.keptAfter = p.Bytes, p.askedAfter
 	}
 	got := wire.SlicesIn(len(m.Bytes))
+	pl.relief.count(p, got)
+	if took := pl.env.Uptime() - p.partAskedAt; p.path == 0 || took < p.path {
+		p.path = took
+	}
 	over := p.owed > 0 && p.owed <= got
 	if p.partAt, p.gained, p.owed = pl.env.Uptime(), p.gained+got, max(0, p.owed-got); over {
 		pl.measure(p)
@@ -243,9 +251,11 @@ func (pl *puller) measure(p *peer) {
 		p.doubtAt = pl.nextTry() // or the depot's tries alone would fill a thin line
 		pl.slowUntil = p.doubtAt
 	}
-	if onLine := took - min(p.quickest, p.link.RoundTrip(), longestPath); onLine < partTime {
-		p.partSlices = min(int(time.Duration(p.partSlices)*partTime/max(onLine, partTime/partGrowth)), mostSlices)
-	} else if took > p.quickest+stalledAfter || took > 2*stalledAfter { // packets were lost
+	// Each part leaves the line idle for a round trip, and one that is larger than the last takes TCP a few more.
+	aim := max(partTime, partTrips*(p.path-longestPath))
+	if onLine := took - p.path; onLine < aim {
+		p.partSlices = min(int(time.Duration(p.partSlices)*aim/max(onLine, aim/partGrowth)), mostSlices)
+	} else if onLine > partGrowth*aim { // packets were lost
 		p.partSlices = max(p.partSlices/partGrowth, probeSlices)
 	}
 }

@@ -67,7 +67,7 @@ func (b *board) knows(name wire.DenialName) bool {
 
 // listWaits reports whether a contact's list is put off for a head that the peer has. That is likely to settle most of it.
 func (b *board) listWaits(p *peer) bool {
-	return p.height > b.State().Height() && b.env.Uptime()-p.since < downloadLimit && b.yields(p)
+	return p.height > b.State().Height() && b.yields(p)
 }
 
 func (b *board) offer(p *peer) {

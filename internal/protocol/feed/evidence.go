@@ -65,7 +65,7 @@ type lookout struct {
 	marked bool
 	// question is unset unless it owes a wire.Front.
 	question *question
-	// putOff says that a proof was last wanted while the line was taken.
+	// putOff says that a proof has been wanted while the line was taken.
 	putOff bool
 	// missed is the last that it could not answer. It is not asked the same before nextAskAt.
 	missed    question
@@ -266,17 +266,17 @@ func (sc *scout) askFor(p *peer, slots []uint32) {
 func (sc *scout) AskProof(link node.Link, slot uint32) {
 	if p := sc.byLink[link]; p == nil || p.question != nil {
 		return
-	} else if p.putOff = sc.yields(p); !p.putOff {
+	} else if !sc.yields(p) {
 		sc.askFor(p, []uint32{slot})
-	} else if sc.env.Uptime()-p.sent >= stalledAfter {
+	} else if p.putOff = true; sc.env.Uptime()-p.sent >= stalledAfter {
 		sc.sendHave(p) // or the other end would hang up, and dial again
 	}
 }
 
-// PutsOff reports whether that question waits for the depot's download.
+// PutsOff reports whether that question has waited for the depot's download, and is yet to be answered.
 func (sc *scout) PutsOff(link node.Link) bool {
 	p := sc.byLink[link]
-	return p != nil && p.putOff && sc.yields(p)
+	return p != nil && p.putOff && (sc.yields(p) || p.question != nil)
 }
 
 // Asking reports whether the other end of a link owes an answer to that.

@@ -33,6 +33,9 @@ type puller struct {
 	pullTimer, comingTimer node.Timer
 	// suppliedAt is when a download was last seen to make progress.
 	suppliedAt time.Duration
+	// Downloads, or word of them, have had the line from busySince to busyAt.
+	busySince, busyAt time.Duration
+	relief            relief
 	// It has been told of one from wordSince to wordAt, with its head at wordOver.
 	wordSince, wordAt time.Duration
 	wordOver          uint64
@@ -57,6 +60,8 @@ type pull struct {
 	// ahead will have been passed over for too long.
 	chosen bool
 	turnAt time.Duration
+	// relievedAt is when it last began a relief.
+	relievedAt time.Duration
 	// inbox gathers the blocks of one burst, so that one seal covers them all.
 	inbox []trust.SealedBlock
 	jump  *jump
@@ -130,6 +135,7 @@ func (pl *puller) pullSoon() {
 func (pl *puller) pull() {
 	pl.scout.seek()
 	pl.fillFromDepot()
+	pl.relieve()
 	now, height := pl.env.Uptime(), pl.State().Height()
 	var best *peer
 	next := hedgeAfter

@@ -150,7 +150,7 @@ func (b *board) chase(r *rumour) {
 	if arriving {
 		b.tellToWait(r, nil)
 	}
-	if len(r.holders) > 0 && !b.answers(r) && (!arriving || !b.full()) {
+	if len(r.holders) > 0 && !b.answers(r) && (!arriving || !b.leavesLineTo(r)) {
 		best := slices.MaxFunc(r.holders, func(p, q *peer) int { return b.nearness(p) - b.nearness(q) })
 		if wait := r.since + b.patience(r, best) - now; wait > 0 {
 			next = wait
@@ -165,6 +165,11 @@ func (b *board) chase(r *rumour) {
 	r.timer = b.env.After(next, func() { b.chase(r) })
 }
 
+// leavesLineTo reports whether a full line carries only the copy that is on its way. As with blocks, a head gives that downloadLimit.
+func (b *board) leavesLineTo(r *rumour) bool {
+	return b.full() && (b.rank > 0 || b.env.Uptime()-r.since < downloadLimit)
+}
+
 // answers reports whether the last holder to be asked is still waited for.
 func (b *board) answers(r *rumour) bool {
 	last, waited := len(r.asked)-1, b.env.Uptime()-r.askedAt
@@ -177,7 +182,7 @@ func (b *board) patience(r *rumour, holder *peer) time.Duration {
 	switch {
 	case b.isServer(), b.inDepot(holder), holder.follow != 0 && !hasParent:
 		return 0
-	case r.fetched && b.full() && b.env.Uptime()-r.toldAt < longestStall:
+	case r.fetched && b.leavesLineTo(r) && b.env.Uptime()-r.toldAt < longestStall:
 		return b.env.Uptime() - r.since + comingEvery
 	case !r.fetched && !hasParent:
 		return rootFirst
@@ -217,7 +222,8 @@ func (b *board) tellToWait(r *rumour, from *peer) {
 	if r.fetched && now < r.toldAt+comingEvery/2 || b.isServer() {
 		return
 	}
-	if r.toldAt, b.denialUntil = now, now+depotsWord; !r.fetched {
+	b.noteDenialWord()
+	if r.toldAt = now; !r.fetched {
 		r.fetched, r.fetchedAt = true, now
 	}
 	frame := wire.Encode(&wire.Rumour{Denial: r.id, Stage: wire.RumourFetching})

@@ -39,6 +39,8 @@ const (
 	roomySlack, roomySliceTime = 50 * time.Millisecond, 2500 * time.Microsecond
 	// A download that is taken back has wasted partTime of the line, or a few times that.
 	partTime = 500 * time.Millisecond
+	// On a path of over longestPath, a part may take partTrips times the excess.
+	partTrips = 6
 	// Downloads that have waited go on within resumeSpread of the line's falling free. The first tells the rest.
 	resumeSpread = 1500 * time.Millisecond
 	// Ranks from FirstRanks up wait rankStep longer for each eightfold, or a large depot that is late would fill its uplink.

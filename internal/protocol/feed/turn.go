@@ -20,8 +20,8 @@ type line struct {
 	// toldAt is when the depot last told of a download, and toldOf its height.
 	toldAt time.Duration
 	toldOf uint64
-	// denialUntil is how long its word of a large denial holds.
-	denialUntil time.Duration
+	// It has told of large denials from denialSince to denialAt.
+	denialSince, denialAt time.Duration
 	// outrankedAt is when it last told of one that goes before this machine's.
 	outrankedAt time.Duration
 	// passed is the precedence in the word that was last passed on, at passedAt.
@@ -85,7 +85,19 @@ func (st *station) toldWithin(d time.Duration) bool {
 	return st.toldOf > st.State().Height() && st.env.Uptime()-st.toldAt < d
 }
 
-func (st *station) awaitsDenial() bool { return st.env.Uptime() < st.denialUntil }
+func (st *station) noteDenialWord() {
+	now := st.env.Uptime()
+	if st.denialAt == 0 || now-st.denialAt > downloadLimit {
+		st.denialSince = now
+	}
+	st.denialAt = now
+}
+
+// awaitsDenial reports whether the line is left to a large denial. Anyone in the depot can name one after another, so they share one downloadLimit.
+func (st *station) awaitsDenial() bool {
+	now := st.env.Uptime()
+	return st.denialAt > 0 && now-st.denialAt < depotsWord && now-st.denialSince < downloadLimit
+}
 
 // contested reports whether another download has the line. The top of a depot's tree takes nobody's word for that.
 // One of many sources gives the other longer to move again.
@@ -163,7 +175,7 @@ func (pl *puller) Yielding() bool { return pl.full() && pl.lineTaken() }
 
 // yields reports whether a contact puts off its proof and its list of denials. The head that is on its way makes most of both needless.
 func (pl *puller) yields(p *peer) bool {
-	return p.contact && pl.crosses(p) && pl.Queued(p.link) && pl.lineTaken()
+	return p.contact && pl.env.Uptime()-p.since < downloadLimit && pl.crosses(p) && pl.Queued(p.link) && pl.lineTaken()
 }
 
 // isTop reports whether a source is one of those that the top of a depot's tree has chosen.

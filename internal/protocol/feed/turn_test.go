@@ -8,6 +8,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
@@ -88,5 +89,57 @@ func TestAMachineWhoseLineCannotCarryTheLogStaysWithinAMinuteOfIt(t *testing.T) 
 		if n.Height() < wanted {
 			t.Errorf("seed %d: it is at height %d, and %d is nearly a minute old", seed, n.Height(), wanted)
 		}
+	}
+}
+
+// A claimer says for ever that it is fetching one more denial.
+type claimer struct {
+	cheat
+	mark wire.Mark
+}
+
+func (c *claimer) Opened(link node.Link) {
+	node.Send(link, &wire.Have{Mark: c.mark})
+	node.Every(c.env, 200*time.Millisecond, 400*time.Millisecond, func() {
+		c.sent++
+		node.Send(link, &wire.Rumour{Stage: wire.RumourFetching, Denial: trust.Hash{byte(c.sent), byte(c.sent >> 8)}})
+	})
+}
+
+// belowALiar returns a machine that is no head of its depot, and follows a liar behind the same line.
+func (w *world) belowALiar(bytesPerSecond int, liar func(node.Env, wire.Mark) node.Handler) *feedtest.Node {
+	n, address := w.add(w.State), netip.MustParseAddrPort("127.8.0.1:1")
+	n.Uplink = &sim.Uplink{BytesPerSecond: bytesPerSecond}
+	n.Feed.SetRank(3)
+	w.Add("parent", address, trust.PublicKey{2}, func(env node.Env) error {
+		env.Accept(liar(env, n.Feed.Mark()))
+		return nil
+	}).Uplink = n.Uplink
+	n.Feed.Attach(n.Env().Dial(address.String(), trust.PublicKey{}, n), feed.Upstream)
+	return n
+}
+
+func TestAllWordOfDenialsSharesOneWait(t *testing.T) {
+	w := newWorld(t, 3)
+	n := w.belowALiar(20_000, func(env node.Env, mark wire.Mark) node.Handler { return &claimer{cheat{env: env}, mark} })
+	w.Enrol(0, "oslo", 800)
+	n.Link(w.source(), feed.Visit)
+	w.awaitHead(n, time.Minute)
+}
+
+func TestAContactsProofWaitsForADownloadOnlySoLong(t *testing.T) {
+	w := newWorld(t, 3)
+	w.World.Network.Delay = time.Second
+	n := w.belowALiar(1_000_000, func(env node.Env, mark wire.Mark) node.Handler { return &promiser{cheat{env: env}, mark} })
+	w.Run(10 * time.Second)
+	link := n.Env().Dial(w.source().Address().String(), trust.PublicKey{}, n)
+	n.Feed.Attach(link, feed.Patient)
+	w.Run(8 * time.Second)
+	if n.Feed.AskProof(link, 0); n.Feed.Asking(link) || !n.Feed.PutsOff(link) {
+		t.Fatal("the proof has not waited")
+	}
+	w.Run(13 * time.Second)
+	if n.Feed.AskProof(link, 0); !n.Feed.Asking(link) || !n.Feed.PutsOff(link) {
+		t.Error("the proof has not been asked for, or the contact does not wait for it")
 	}
 }

@@ -15,8 +15,8 @@ type upload struct {
 	// allowed is what it last said of its next answer.
 	allowed  wire.Allow
 	outgoing []byte
-	// hashed says that it has been compared with what the peer has, which is done once.
-	hashed bool
+	// prefixes compares it with what the peer has from other sources.
+	prefixes wire.Prefixes
 }
 
 // answer sends the frames that a request has asked for, or their first part.
@@ -37,10 +37,8 @@ func (sv *server) onAllow(p *peer, m *wire.Allow) {
 		p.allowed = *m
 	} else if p.outgoing != nil && m.Answer == p.allowed.Answer && p.link.Backlog() <= maxUnread {
 		first := m.First
-		if kept := int(m.Kept.Slices) * wire.SliceBytes; kept > 0 && kept < len(p.outgoing) && !p.hashed {
-			if p.hashed = true; wire.PrefixOf(p.outgoing[:kept]) == m.Kept {
-				first = m.Kept.Slices
-			}
+		if kept := int(m.Kept.Slices) * wire.SliceBytes; kept > 0 && kept < len(p.outgoing) && p.prefixes.Of(p.outgoing[:kept]) == m.Kept {
+			first = m.Kept.Slices
 		}
 		sv.sendSlices(p, int(first), int(m.Count))
 	}
@@ -60,5 +58,5 @@ func (sv *server) sendSlices(p *peer, first, count int) {
 }
 
 func (sv *server) dropUpload(p *peer) {
-	sv.parted, p.outgoing, p.hashed = sv.parted-len(p.outgoing), nil, false
+	sv.parted, p.outgoing, p.prefixes = sv.parted-len(p.outgoing), nil, wire.Prefixes{}
 }

@@ -40,6 +40,8 @@ type gossip struct {
 	// replicaHeardAt is when a replica last did, and the turns say which replica and which former peer are pinged next.
 	replicaHeardAt, lastResortDue time.Duration
 	replicaTurn, metTurn          int
+	// reliefTurn says which replica is next tried beside a download that drags on.
+	reliefTurn int
 	// laggard is a former peer that has answered with less than this machine has. It is dialled if it calls.
 	laggard netip.AddrPort
 	// stranger last claimed a higher head unasked. It may have joined or moved since, like every other that has more.
@@ -76,6 +78,9 @@ func (g *gossip) tick() {
 	}
 	g.pingPartners()
 	g.lost.pingNeighbours()
+	if g.head && g.feed.WantsRelief() {
+		g.lookForRelief()
+	}
 	if now := g.env.Uptime(); now >= g.trialDue && (g.feed.Stale() || g.feed.Starved() || g.lost.stuck()) {
 		g.trialDue = now + staleTrial
 		g.lookElsewhere()
@@ -167,6 +172,14 @@ func (g *gossip) lookElsewhere() {
 	}
 	if unheard || leaves && (g.feed.Starved() || machines == 0 && g.lost.answered || machines > 0 && (g.head && g.chart.abroad().own >= smallDepot || g.env.Rand().IntN(machines) < staleAskers)) {
 		g.look(routine, g.anyReplica(replicaBeat))
+	}
+}
+
+// lookForRelief is for a head whose download drags on, with no other source that has more. It tries the next replica.
+func (g *gossip) lookForRelief() {
+	if others := slices.DeleteFunc(g.replicas(int(g.depot), 0), func(c candidate) bool { return g.find(c.address) != nil }); len(others) > 0 {
+		g.look(routine, others[g.reliefTurn%len(others)])
+		g.reliefTurn++
 	}
 }
 

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"crypto/sha256"
+	"hash"
 	"slices"
 
 	"meshlock/internal/core/codec"
@@ -46,9 +47,25 @@ type Prefix struct {
 }
 
 // PrefixOf takes one or more whole slices. It leaves the first out of the digest, since that says how much follows, and the log grows.
-func PrefixOf(start []byte) Prefix {
-	digest := sha256.Sum256(start[SliceBytes:])
-	return Prefix{uint32(len(start) / SliceBytes), [16]byte(digest[:])}
+func PrefixOf(start []byte) Prefix { return new(Prefixes).Of(start) }
+
+// Prefixes names ever longer starts of one answer, and reads each byte once.
+type Prefixes struct {
+	digest hash.Hash
+	read   int
+}
+
+// Of is PrefixOf. It returns the zero Prefix for a start that is shorter than the last.
+func (p *Prefixes) Of(start []byte) Prefix {
+	if p.digest == nil {
+		p.digest, p.read = sha256.New(), SliceBytes
+	}
+	if len(start) < p.read {
+		return Prefix{}
+	}
+	p.digest.Write(start[p.read:])
+	p.read = len(start)
+	return Prefix{uint32(len(start) / SliceBytes), [16]byte(p.digest.Sum(nil))}
 }
 
 // A Part is consecutive slices of the frames that answer a Pull or a request for pages. Those have Total bytes.

@@ -246,7 +246,7 @@ func (c *contact) tick() {
 	decided := c.admitted || c.want != nil && (c.want.over || c.told || c.heeded)
 	// A slow line is no reason to start again: that would only be slower.
 	slow := c.theirs == nil && c.turnedAway == nil && (!c.open || c.greeted && c.link.Silence() < contactPatience+c.dialTime)
-	if !decided && !slow && now-c.heardAt >= contactPatience && !c.agent.feed.Jumping() {
+	if !decided && !slow && now-c.heardAt >= contactPatience && !c.agent.feed.Jumping() && !c.agent.feed.PutsOff(c.link) {
 		if decided = true; c.objection != nil {
 			c.refuse()
 		} else if err := c.agent.denied(); err != nil && c.want != nil && c.want.soleContact(c) {
@@ -355,7 +355,7 @@ func (c *contact) judge() {
 		c.close(fmt.Errorf("another machine answers at %s", c.link.Remote()))
 		return
 	}
-	peer := &livePeer{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, contacted: a.env.Uptime(), roundTrip: c.dialTime / 2}
+	peer := &livePeer{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, contacted: a.env.Uptime(), roundTrip: max(c.dialTime/2, c.link.RoundTrip())}
 	if peer.pass, c.objection = c.check(credential); c.objection == nil {
 		c.objection = a.peers.add(peer, a.head)
 	}
@@ -409,10 +409,15 @@ func (c *contact) swapProofs() {
 	}
 	if c.swapped = true; ours < theirs {
 		a.feed.AskProof(c.link, slot)
-	} else if ours > theirs && !c.handedOver && a.head.Current(&c.theirs.Credential) != nil {
+	} else if ours > theirs && !c.handedOver && a.head.Current(&c.theirs.Credential) != nil && !c.spareProof() {
 		c.handedOver = true
 		access.HandOver(c.link, min(theirs, a.feed.Height(c.link))) // it may not have taken all that it was sent
 	}
+}
+
+// spareProof reports whether a page would only tell a machine that it has gone, over a line that is full. Its own depot will bring it the head.
+func (c *contact) spareProof() bool {
+	return c.agent.head.Gone(c.theirs.Credential.Target()) && c.agent.feed.Queued(c.link)
 }
 
 // ready returns why this machine is not yet in a state to judge the other, or nil.
