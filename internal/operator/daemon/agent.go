@@ -160,7 +160,7 @@ func reportRole(m *machine, own *agent.Status, status *control.Status) {
 	}
 	reportOverride(status, m.agent.Override())
 	member := own.Standing == agent.StandingMember
-	_, refused := errors.AsType[trust.Refusal](own.Problem)
+	_, refused := errors.AsType[trust.Refusal](own.Objection)
 	status.Ready = member && !refused
 	status.Agent.Standing, status.Agent.Member, status.Agent.Peers = string(own.Standing), status.Ready, len(own.Peers)
 	status.Agent.Source, status.Agent.Spares, status.Agent.Reach = own.Relay.Source, own.Relay.Spares, own.Relay.Reach

@@ -71,6 +71,8 @@ type Status struct {
 	// Problem is what holds up a join or a rotation, or why peers refuse this
 	// machine.
 	Problem error
+	// Objection is why its own credential fails the gate at its own head. No replica's word sets it.
+	Objection error
 
 	Network  trust.Hash
 	Identity trust.PublicKey
@@ -118,6 +120,9 @@ func (a *Agent) Status() Status {
 		Network: a.keys.network, Identity: a.identity.Public(), Credential: a.self.credential,
 		LockOff: a.lockOff, Stale: true, DiskError: a.writer.Err(), Damage: a.damageReport(),
 		Refused: a.refusals.count, Refusals: slices.Clone(a.refusals.latest),
+	}
+	if s.NoTraffic == nil {
+		s.Objection = a.objection(a.self.credential)
 	}
 	if a.keys.credential != nil {
 		s.Address, s.Rotating = trust.MeshAddress(a.keys.credential.Slot), a.rotation.wanted || a.keys.submitted() != nil

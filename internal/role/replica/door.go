@@ -245,10 +245,14 @@ func (r *Replica) answer(s *submission, reply func(tag uint64) wire.Message) {
 	}
 }
 
-// refuse ends the submissions that a block had no place for.
+// refuse ends the submissions that a block had no place for. A recovery may have passed since the door
+// let one in, so only the door's own test calls a machine gone. One that passes it again stays for the next block.
 func (r *Replica) refuse(refused []refusal) {
 	for _, each := range refused {
-		if each.submission.queued() {
+		if u := each.submission.update; errors.Is(each.cause, trust.ErrNoSuchMachine) && laneOf(u).class == classMachine && !r.loading() {
+			each.cause = r.machineProblem(u)
+		}
+		if each.cause != nil && each.submission.queued() {
 			r.counts.Refusals++
 			r.answer(each.submission, func(tag uint64) wire.Message { return refusalOf(each.cause, tag) })
 		}

@@ -115,3 +115,25 @@ func TestACutOffTimeDoesNotRestOnTheDateOfLostBlocks(t *testing.T) {
 		t.Errorf("a time after the crossing gave %d, %v", height, err)
 	}
 }
+
+func TestAnUpdateThatWaitsAcrossARecoveryIsNotToldThatItsMachineHasGone(t *testing.T) {
+	for name, update := range map[string]func(*trusttest.Network, *trusttest.Machine) trust.Update{
+		"leave": (*trusttest.Network).Leave, "rotate": (*trusttest.Network).Rotate,
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRack(t, "oslo", "rome")
+			r.admit(0, r.net.NewMachine("bath")).must()
+			r.settle()
+			latest := r.head()
+			r.restore(r.snapshot)
+			r.run(0, latest)
+			waiting := r.send(update(r.net, r.members[1]))
+			r.survey(0)
+			r.approveRecovery()
+			r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
+			if err := waiting.wait(); err != nil {
+				r.want(err, trust.ErrCredentialUnknown)
+			}
+		})
+	}
+}
