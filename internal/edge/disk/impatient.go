@@ -11,14 +11,17 @@ import (
 var ErrHung = fmt.Errorf("the disk does not answer: %w", syscall.EIO)
 
 // Impatient is a Disk for a start, which must not wait for a disk that hangs. Until Relax, a call
-// that may write is given up after some time, and those that follow it fail at once. After Relax
+// that may write is given up once all such calls have taken some time, and those that follow it fail at once. After Relax
 // they wait for it, so that nothing overtakes it.
 type Impatient struct {
 	Disk
 	Patience time.Duration
+	// Barred fails every such call at once, even after Relax.
+	Barred bool
 
 	mu      sync.Mutex
 	relaxed bool
+	waited  time.Duration
 	// last is closed once the last call before Relax has returned.
 	last chan struct{}
 }
@@ -32,6 +35,9 @@ func (d *Impatient) Relax() {
 
 // Do makes any call that may write to the same disk.
 func (d *Impatient) Do(call func() error) error {
+	if d.Barred {
+		return ErrHung
+	}
 	d.mu.Lock()
 	if last := d.last; d.relaxed {
 		if d.mu.Unlock(); last != nil {
@@ -40,13 +46,10 @@ func (d *Impatient) Do(call func() error) error {
 		return call()
 	}
 	defer d.mu.Unlock()
-	if d.last != nil {
-		select {
-		case <-d.last:
-		default:
-			return ErrHung
-		}
+	if d.waited >= d.Patience {
+		return ErrHung
 	}
+	defer func(began time.Time) { d.waited += time.Since(began) }(time.Now())
 	var err error
 	done := make(chan struct{})
 	d.last = done
@@ -57,7 +60,7 @@ func (d *Impatient) Do(call func() error) error {
 	select {
 	case <-done:
 		return err
-	case <-time.After(d.Patience):
+	case <-time.After(d.Patience - d.waited):
 		return ErrHung
 	}
 }

@@ -34,3 +34,21 @@ func TestAStartGivesUpOnAHungWriteAndNothingOvertakesIt(t *testing.T) {
 		t.Fatalf("the file holds %q: %v", data, err)
 	}
 }
+
+func TestAStartsPatienceIsForAllItsWrites(t *testing.T) {
+	d := &disk.Impatient{Disk: disk.NewMemory(), Patience: 50 * time.Millisecond}
+	var err error
+	for range 3 {
+		err = d.Do(func() error { time.Sleep(20 * time.Millisecond); return nil })
+	}
+	if !errors.Is(err, disk.ErrHung) {
+		t.Fatalf("the third slow write gave %v", err)
+	}
+}
+
+func TestABarredDiskTakesNoWriteAfterTheStartEither(t *testing.T) {
+	d := &disk.Impatient{Disk: disk.NewMemory(), Patience: time.Minute, Barred: true}
+	if d.Relax(); !errors.Is(d.Write("file"), disk.ErrHung) {
+		t.Fatal("it took one")
+	}
+}

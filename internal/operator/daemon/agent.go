@@ -22,7 +22,7 @@ import (
 
 const (
 	pingLimit = 5 * time.Second
-	// startPatience is how long a start waits for a write, before it goes on as on a disk that takes none.
+	// startPatience is how long a start waits for its writes, before it goes on as on a disk that takes none.
 	startPatience = 2 * time.Second
 )
 
@@ -47,11 +47,14 @@ type agentDaemon struct {
 	// settings is read and written only while the role is stopped.
 	settings home.Config
 	bindings *bindings
+	writing  *writeLock
 }
 
 // RunAgent runs an agent until ctx ends. One that has no keys waits for a join.
 func RunAgent(ctx context.Context, o Options) error {
-	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine}, o.Config, &bindings{dir: o.Dir, volatile: makeVolatile(o.Dir)}}
+	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine, makesWay: true}, o.Config,
+		&bindings{dir: o.Dir, volatile: makeVolatile(o.Dir)}, &writeLock{dir: o.Dir}}
+	defer d.writing.release()
 	d.start = d.startMachine
 	return d.serve(ctx, func(server *control.Server) {
 		control.Handle(server, control.JoinRoute, d.join)
@@ -97,6 +100,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	if err != nil {
 		return nil, err
 	}
+	barred := !d.writing.take()
 	data, err := disk.MakeDir(d.Dir.Data())
 	if err != nil {
 		return nil, err
@@ -108,7 +112,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	} else if err != nil {
 		return nil, err
 	}
-	store := &disk.Impatient{Disk: data, Patience: startPatience}
+	store := &disk.Impatient{Disk: data, Patience: startPatience, Barred: barred}
 	if err := store.Do(func() error { d.bindings.setAside(); return plan.noteMode(d.Dir) }); err != nil {
 		d.Log.Warn("cannot note the kind of networking for the next boot", "error", err)
 	}
@@ -120,7 +124,11 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	if d.bindings.volatile != "" {
 		volatile = disk.Dir(d.bindings.volatile)
 	}
-	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, m.mesh.close, func(h *host.Host) (*machine, error) {
+	living, end := context.WithCancel(context.Background())
+	if barred {
+		go d.awaitPredecessor(living)
+	}
+	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, func() { end(); m.mesh.close() }, func(h *host.Host) (*machine, error) {
 		m.agent, err = agent.Start(h, agent.Config{
 			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.allConditions,
 			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(),

@@ -56,8 +56,10 @@ type supervisor[T any] struct {
 	// report fills in the role's part of a status.
 	report func(role T, status *control.Status)
 	// close, if set, is how the role ends itself when it is to stop.
-	close   func(*life[T])
-	started time.Time
+	close func(*life[T])
+	// makesWay says that the role's next process may start while a write of this one hangs.
+	makesWay bool
+	started  time.Time
 	// interludes carries work that needs the role stopped.
 	interludes  chan interlude
 	inInterlude atomic.Bool
@@ -81,12 +83,14 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	if err != nil {
 		return err
 	}
+	unlock = sync.OnceFunc(unlock)
 	defer unlock()
 	s.started, s.interludes, s.wanted = time.Now(), make(chan interlude), make(chan chan struct{})
 	stopMetrics, err := s.serveMetrics()
 	if err != nil {
 		return err
 	}
+	stopMetrics = sync.OnceFunc(stopMetrics)
 	defer stopMetrics()
 	first, err := s.restart(0)
 	if err != nil && !isDiskFault(err) {
@@ -94,6 +98,11 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	finished := make(chan struct{})
+	defer close(finished)
+	if s.makesWay {
+		go s.makeWay(ctx, finished, func() { stopMetrics(); unlock() })
+	}
 	server := control.NewServer(string(s.Config.Role), s.Log)
 	routes(server)
 	control.Handle(server, control.StatusRoute, s.status)
@@ -261,7 +270,7 @@ func begin[T any](config host.Config, release func(), start func(*host.Host) (T,
 		release()
 		return nil, err
 	}
-	l := &life[T]{host: h, release: release}
+	l := &life[T]{host: h, release: sync.OnceFunc(release)}
 	if stopped := h.Do(func() { l.role, err = start(h) }); stopped != nil {
 		err = stopped
 	}
