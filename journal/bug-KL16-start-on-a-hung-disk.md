@@ -8,7 +8,7 @@
 The lock is opened without creating it, commands use the spare socket meanwhile, and systemd is told that the agent runs.
 Moving those syncs to the writer would have left every start without a stored head for a moment.
 
-**Cost.** After a reboot, a sync of over 2 s makes the machine [unsure](bug-KS3-KS5-KS8-a-restart-forgets-whom-it-shut-out.md).
+**Cost.** After a reboot, a sync of over 2 s made the machine unsure. That was [8.21](bug-8.21-slow-boot-parts-a-pair.md).
 
 **Left.** A disk that hangs on reads gives the agent no keys, and nor does a damaged `keys`. A second copy would mend the latter, and would have to be erased at each rotation as surely as the first. That was not tried.
 A rolled-back disk that lacks its key needs the coordinator, since P1 lets no peer accept a key that is in no head.

@@ -1,5 +1,7 @@
 # KS3, KS5, KS8: a restart on a failed disk forgets whom the machine had shut out
 
+Parts of this fix locked machines out, and were replaced: see [8.21](bug-8.21-slow-boot-parts-a-pair.md), [8.22](bug-8.22-restored-fleet-waits-for-a-lost-height.md) and [4.21](bug-4.21-restart-forgets-a-newer-authority.md).
+
 **Found by** reading the project's own records, and shown on real processes, by a model.
 
 **Showed as** a machine that answered a revoked peer after a restart where only that peer could reach it: on a read-only disk (KS3),

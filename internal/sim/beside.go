@@ -22,6 +22,7 @@ type abandoned struct{}
 
 func (p *process) Beside(work, done func())   { p.addChore(&p.chores, work, done) }
 func (p *process) Urgently(work, done func()) { p.addChore(&p.urgent, work, done) }
+func (p *process) Apart(work, done func())    { p.addChore(&p.apart, work, done) }
 
 func (p *process) addChore(lane *[]*chore, work, done func()) {
 	if *lane = append(*lane, &chore{process: p, lane: lane, work: work, done: done}); len(*lane) == 1 {
@@ -66,7 +67,7 @@ func (c *chore) wait(d time.Duration) {
 
 // abandonChores ends work that is waiting. Work that has itself caused the crash ends at its next wait.
 func (p *process) abandonChores() {
-	for _, lane := range [][]*chore{p.chores, p.urgent} {
+	for _, lane := range [][]*chore{p.chores, p.urgent, p.apart} {
 		if len(lane) > 0 && lane[0].stop != nil && lane[0] != p.world.working {
 			lane[0].stop()
 		}

@@ -35,6 +35,7 @@ type process struct {
 
 	chores []*chore // the first is under way
 	urgent []*chore // likewise
+	apart  []*chore // likewise
 }
 
 func newProcess(n *Node) *process {

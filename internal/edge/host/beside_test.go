@@ -58,3 +58,14 @@ func TestUrgentWorkWaitsForNoOtherAndStopWaitsForIt(t *testing.T) {
 		t.Fatal("Stop returned while work was running")
 	}
 }
+
+func TestWorkApartWaitsForNeitherOtherLane(t *testing.T) {
+	n, release, done := newClient(t), make(chan struct{}), make(chan struct{}, 1)
+	defer close(release)
+	n.do(func() {
+		n.Beside(func() { <-release }, func() {})
+		n.Urgently(func() { <-release }, func() {})
+		n.Apart(func() {}, func() { done <- struct{}{} })
+	})
+	edgetest.Next(t, done)
+}

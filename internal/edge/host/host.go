@@ -91,6 +91,7 @@ type Host struct {
 	pace    pace
 	chores  []chore // the first is running
 	urgent  []chore // likewise
+	apart   []chore // likewise
 }
 
 var _ node.Env = (*Host)(nil)
@@ -209,7 +210,7 @@ func (h *Host) Fail(err error) {
 
 // finishLocked closes Done after the last callback, once the ports are free and no work is running.
 func (h *Host) finishLocked() {
-	if h.closed && len(h.chores)+len(h.urgent) == 0 {
+	if h.closed && len(h.chores)+len(h.urgent)+len(h.apart) == 0 {
 		h.enqueueLocked(event{call: func() { close(h.done) }, last: true})
 	}
 }

@@ -44,6 +44,8 @@ type Env interface {
 	Beside(work, done func())
 	// Urgently is Beside in a lane of its own, which never waits for that one.
 	Urgently(work, done func())
+	// Apart is a third lane, for work that must go on while the disk holds up both of those.
+	Apart(work, done func())
 
 	// Dial opens a link to a host:port. Unless peer is zero, the other end
 	// must prove that key. The link accepts frames at once; h then gets

@@ -71,8 +71,9 @@ type Agent struct {
 	displacements displacements
 	// damage is what the start found wrong with the files.
 	damage error
-	// voucher is the first machine that it has been level with, while its journal is unsure.
+	// voucher is the first machine that it has been level with, while its journal is unsure. Had is the greatest height that it may have had before.
 	voucher trust.PublicKey
+	had     uint64
 
 	// enforcing is set once the head found at the start, at firstHeight, has taken force.
 	enforcing   bool
@@ -262,7 +263,7 @@ func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 // enforce brings the lock and the tunnel into line with a changed view.
 func (a *Agent) enforce() {
 	wasOff := a.lockOff
-	a.lockOff = a.denials.LockOff()
+	a.lockOff = a.denials.LockOff() && !a.excluded.Locks(a.head)
 	a.reviewPeers()
 	if a.lockOff != wasOff {
 		a.env.Log().Warn("the lock was switched", "on", !a.lockOff)

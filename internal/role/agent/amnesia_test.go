@@ -20,6 +20,29 @@ var shutOuts = map[string]func(f *fleet, m, out *machine){
 	"revoked": func(f *fleet, _, out *machine) { f.commit(f.net.Revoke(0, out.keys)) },
 	"cut off": func(f *fleet, _, _ *machine) { f.commit(f.net.Remove(1, 0, 1, true)) },
 	"rotated": func(f *fleet, _, out *machine) { f.commit(f.net.Rotate(out.keys)) },
+	"denied by a new signer": func(f *fleet, m, out *machine) {
+		added := trust.SignerID(len(f.net.Signers))
+		f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, f.net.NewSigner()) }))
+		f.world.Run(time.Second)
+		must(m.Deny(f.denialOf(added, out)))
+	},
+	"denied after a refill": func(f *fleet, m, out *machine) {
+		f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Policy.Budget = 2 }))
+		for _, other := range f.net.Enrol(2, "elsewhere", 2) {
+			f.publish()
+			f.world.Run(time.Second)
+			must(m.Deny(m.Denials().Issue(0, f.net.Signers[0].Signing, f.net.Credential(other).Target(), 0)))
+			f.commit(f.net.Revoke(0, other))
+		}
+		f.commit(f.net.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{0} }))
+		f.world.Run(time.Second)
+		must(m.Deny(m.Denials().Issue(0, f.net.Signers[0].Signing, out.Status().Credential.Target(), 1)))
+	},
+	"denied after a head": func(f *fleet, m, out *machine) {
+		f.churn(1)
+		f.world.Run(time.Second)
+		must(m.Deny(f.denialOf(0, out)))
+	},
 	"denied before a flood": func(f *fleet, m, out *machine) {
 		must(m.Deny(f.denialOf(0, out)))
 		f.flood(m, 60)
@@ -46,7 +69,14 @@ type diskFault struct {
 	begin func(m *machine) (between func())
 	// traceless says that the disk is left just as if the machine had been off.
 	traceless bool
+	// last, if set, is done just before the agent ends.
+	last func(m *machine)
 }
+
+type unsyncable struct{ disk.Disk }
+
+func (unsyncable) Sync(string) error              { return syscall.EIO }
+func (unsyncable) Open(string) (disk.File, error) { return nil, syscall.EIO }
 
 func losing(files ...string) diskFault {
 	return diskFault{begin: func(m *machine) func() { return func() { must(store.Remove(m.disk, files...)) } }}
@@ -54,14 +84,33 @@ func losing(files ...string) diskFault {
 
 var diskFaults = map[string]diskFault{
 	"full":      {begin: func(m *machine) func() { m.fleet.fillDisks(m); return func() {} }},
-	"read-only": {begin: func(m *machine) func() { m.disk.SetReadOnly(true); return func() {} }},
-	"read-only until after a start": {begin: func(m *machine) func() {
+	"read-only": {traceless: true, begin: func(m *machine) func() { m.disk.SetReadOnly(true); return func() {} }},
+	"read-only until after a start": {traceless: true, begin: func(m *machine) func() {
 		m.disk.SetReadOnly(true)
 		return func() {
 			m.node.Restart()
 			m.disk.SetReadOnly(false)
 			m.fleet.world.Run(5 * time.Second)
 			m.node.Crash()
+		}
+	}},
+	"read-only until just before a stop": {begin: func(m *machine) func() {
+		m.disk.SetReadOnly(true)
+		return func() {}
+	}, last: func(m *machine) {
+		m.disk.SetReadOnly(false)
+		m.flush()
+	}},
+	"syncs fail, and the cache is lost after a start": {traceless: true, begin: func(m *machine) func() {
+		m.config.Disk = unsyncable{m.disk}
+		m.node.Restart()
+		m.fleet.world.Run(time.Second)
+		return func() {
+			m.node.Restart()
+			m.fleet.world.Run(time.Second)
+			m.node.Crash()
+			m.disk.Crash()
+			m.config.Disk = nil
 		}
 	}},
 	"full, and the journal lost": {begin: func(m *machine) func() {
@@ -119,6 +168,9 @@ func staysOut(t *testing.T, seed uint64, shutOut func(f *fleet, m, out *machine)
 
 	f.replica.PowerOff()
 	f.world.Isolate(m.node, out.node)
+	if fault.last != nil {
+		fault.last(m)
+	}
 	m.node.Crash()
 	if reboot {
 		m.config.Volatile = disk.NewMemory()
@@ -135,20 +187,81 @@ func staysOut(t *testing.T, seed uint64, shutOut func(f *fleet, m, out *machine)
 	f.talk(m, depot[1])
 }
 
-func TestARestartOnAReadOnlyDiskNeedsAThirdOnlyIfTheHostRemembersNothing(t *testing.T) {
+func TestALockThatIsOnAgainStaysOnWhateverTheDiskDoes(t *testing.T) {
+	for _, name := range slices.Sorted(maps.Keys(diskFaults)) {
+		f := newFleet(t, 1, 2)
+		m, fault := f.machines[0], diskFaults[name]
+		m.config.Volatile = disk.NewMemory()
+		must(m.Disable(f.net.Secret))
+		m.flush()
+		m.node.Restart()
+		between := fault.begin(m)
+		f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Disablements = []trust.Hash{trust.Secret{2}.Hash()} }))
+		f.world.Run(3 * time.Second)
+		f.world.Isolate(m.node)
+		m.node.Crash()
+		between()
+		for range 2 {
+			m.node.Restart()
+			if f.world.Run(3 * time.Second); m.Status().LockOff {
+				t.Errorf("%s: the lock is off again", name)
+			}
+		}
+	}
+}
+
+func TestAMachineThatCouldNotStoreItsRevouchStillTalksAfterARestart(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	m, peer := f.machines[0], f.machines[1]
+	m.config.Volatile = disk.NewMemory()
+	m.node.Restart()
+	m.disk.SetReadOnly(true)
+	peer.node.PowerOff()
+	f.commit(f.net.Remove(0, 1, 0, true, f.net.Revouch(1, m.keys), f.net.Revouch(1, peer.keys)))
+	f.world.Run(3 * time.Second)
+	f.replica.PowerOff()
+	m.node.Restart()
+	peer.node.Restart()
+	f.talk(m, peer)
+}
+
+// Whatever a disk does at a start, it is no evidence of a loss.
+func TestAPairThatHasLostNothingNeedsNoThird(t *testing.T) {
+	for name, fault := range map[string]func(*machine){
+		"read-only":  func(m *machine) { m.disk.SetReadOnly(true) },
+		"syncs fail": func(m *machine) { m.config.Disk = unsyncable{m.disk} },
+		"read-only, and from before the journal": func(m *machine) {
+			m.beforeTheJournal()
+			m.disk.SetReadOnly(true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 1, 3)
+			f.replica.PowerOff()
+			for _, m := range f.machines {
+				m.node.PowerOff()
+				fault(m)
+			}
+			f.machines[0].node.Restart()
+			f.machines[1].node.Restart()
+			f.talk(f.machines[0], f.machines[1])
+		})
+	}
+}
+
+// loseJournal restarts a machine that cannot tell which denials it had.
+func (m *machine) loseJournal() {
+	m.node.Crash()
+	must(store.Remove(m.disk, store.JournalFile, store.NoteFile))
+	m.node.Restart()
+}
+
+func TestAMachineThatHasLostItsDenialsNeedsAThirdOnlyOnce(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	m, peer, third := f.machines[0], f.machines[1], f.machines[2]
-	m.config.Volatile = disk.NewMemory()
-	m.node.Restart()
-	f.world.Run(time.Second)
 	f.replica.PowerOff()
 	third.node.PowerOff()
-	m.disk.SetReadOnly(true)
-	m.node.Restart()
-	f.talk(m, peer)
-
-	m.config.Volatile = disk.NewMemory()
-	m.node.Restart()
+	m.loseJournal()
 	f.mute(m, peer)
 	third.node.Restart()
 	f.talk(m, peer)
@@ -163,12 +276,41 @@ func TestAMachineThatIsDeniedVouchesForNobody(t *testing.T) {
 	m, known, forgotten := f.machines[0], f.machines[1], f.machines[2]
 	f.replica.PowerOff()
 	f.withholdDenials()
-	m.deny(f.denialOf(0, known))
-	m.disk.SetReadOnly(true)
 	m.deny(f.denialOf(0, forgotten))
-	m.node.Restart()
+	m.loseJournal()
+	m.deny(f.denialOf(0, known))
 	if f.mute(m, forgotten); !m.is(agent.StandingMember) {
 		t.Fatalf("status: %+v", m.Status())
+	}
+}
+
+func TestRestoredMachinesWaitForNoHeadThatIsLost(t *testing.T) {
+	f := newFleet(t, 1, 4)
+	a, b, revoked, rotated := f.machines[0], f.machines[1], f.machines[2], f.machines[3]
+	var backups []*disk.Memory
+	for _, m := range f.machines {
+		m.config.Volatile = disk.NewMemory()
+		m.node.Restart()
+		backups = append(backups, m.disk.Clone())
+	}
+	revoked.node.PowerOff()
+	f.commit(f.net.Revoke(0, revoked.keys))
+	f.rotate(rotated)
+	f.awaitHead(a, b, rotated)
+	f.world.Run(time.Second)
+	f.replica.PowerOff()
+	for i, m := range f.machines {
+		m.restore(backups[i])
+	}
+	for range 2 {
+		f.talk(a, b)
+		f.mute(a, revoked)
+		f.mute(a, rotated)
+		a.config.Volatile = disk.NewMemory()
+		a.powerCycle()
+	}
+	if !rotated.Status().Rotating {
+		t.Fatal("a machine keeps the key that its peers know to be replaced")
 	}
 }
 

@@ -120,7 +120,7 @@ func TestAMachineThatLostItsDenialsStillBlocksItsOnlySource(t *testing.T) {
 
 func TestALostDenialThatTheLogHasSettledLocksNobodyOut(t *testing.T) {
 	for _, files := range [][]string{{"journal"}, {"journal", "journal-note"}} {
-		f := newFleet(t, 1, 2+len(files)) // without the note, no peer's word counts for itself
+		f := newFleet(t, 1, 3)
 		peer, thief, m := f.machines[0], f.machines[1], f.machines[2]
 		f.awaitHead(f.machines...)
 		m.deny(f.denialOf(0, thief))

@@ -50,6 +50,14 @@ func (a *Agent) keepRevouches(head *trust.State, offered []trust.Credential) {
 	}
 }
 
+// allRevouched adds the machine's own, if it has had to look that up.
+func (a *Agent) allRevouched() []trust.Credential {
+	if own := a.keys.revouched; own != nil && !slices.Contains(a.revouches.held, *own) {
+		return append([]trust.Credential{*own}, a.revouches.held...)
+	}
+	return a.revouches.held
+}
+
 // keep takes those that a head proves.
 func (r *revouches) keep(head, stored *trust.State, own *trust.Credential, offered []trust.Credential) (changed bool) {
 	r.prune(stored)

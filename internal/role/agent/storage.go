@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"meshlock/internal/core/codec"
@@ -54,12 +55,7 @@ func (a *Agent) load() error {
 			a.keys.file.Save()
 		}
 	}
-	shadow := store.OpenShadow(a.env, a.cfg.Volatile, trust.HashOf("shadow", new(a.identity.Public())))
-	if shadow.Reached() > max(heads.State().Height(), a.keys.floor) {
-		a.env.Log().Warn("the disk is older than at the last run: no traffic passes until the machine has caught up", "height", shadow.Reached())
-		a.keys.floor = shadow.Reached()
-		a.keys.file.Save()
-	}
+	shadow := store.OpenShadow(a.env, a.cfg.Volatile, trust.HashOf("shadow", new(a.identity.Public())), a.verifier, genesis, a.cfg.Pool)
 	journal, damage, err := store.OpenJournal(a.writer, a.keys.network, a.keys.mark, shadow)
 	if err != nil {
 		return fmt.Errorf("no traffic can pass without the stored denials: %w", err)
@@ -76,12 +72,26 @@ func (a *Agent) load() error {
 	a.displacements.file = store.AddValue(a.writer, displacementsFile, &a.displacements)
 	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)
 	a.revouches.inherit(a.places.known)
+	if held := shadow.Revouched(); len(held) > 0 {
+		a.revouches.held = held[:min(len(held), maxRevouches)]
+		a.revouches.file.Save()
+	}
 
 	a.chain = store.NewChain(a.writer, store.ChainConfig{
 		Heads: heads, Journal: journal, Verifier: a.verifier, Slot: a.ownSlot, First: a.beforeHead, Stored: a.headStored,
-		Revouched: revouchKeeper{a}.Revouched,
+		Floor: a.keys.floor, Revouched: a.allRevouched,
 	})
 	a.head, a.older, a.excluded = a.chain.Sight(), a.chain.State().Roster, a.chain.Excluded()
+	if shadow.RolledBack() {
+		a.env.Log().Warn("the disk is older than at the last run: whom the machine has shut out since stays out")
+		// Its peers may remember that this key was replaced, in a head that nobody has any more.
+		if own := a.keys.credential; own != nil && errors.Is(a.excluded.Denies(a.head.At(own.Slot), own), trust.ErrNotCurrent) {
+			a.rotation.wanted = true
+		}
+	}
+	if a.had = max(a.head.Height(), a.excluded.Height(), journal.Owed().Height); loss != nil {
+		a.had = math.MaxUint64
+	}
 	a.loadDenials(journal)
 	return nil
 }
@@ -124,14 +134,14 @@ func (a *Agent) finishUpgrade() {
 
 // Flush calls done once the disk has the head, denials and keys as they now stand, or has failed or hung on them.
 func (a *Agent) Flush(done func()) {
-	keys := func(error) { a.keys.file.Then(func(error) { done() }) }
+	keys := func() { a.keys.file.Flush(done) }
 	if a.feed == nil {
-		keys(nil)
+		keys()
 		return
 	}
 	a.chain.Flush(func() {
 		a.settle()
-		a.kept.journal.Flush(func() { keys(nil) })
+		a.kept.journal.Flush(keys)
 	})
 }
 

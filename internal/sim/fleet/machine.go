@@ -110,9 +110,6 @@ func (m *machine) height() uint64 {
 	return m.agent.Stored().Height()
 }
 
-// needsThird reports whether a disk that took no writes has left a machine unable to tell a peer from one that it has shut out.
-func (m *machine) needsThird() bool { return m.faulty && m.agent.Unsure() }
-
 func (m *machine) cutPower() {
 	m.unsynced = true
 	m.PowerOff()

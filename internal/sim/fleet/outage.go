@@ -33,7 +33,7 @@ func (f *fleet) doWithoutCoordinator() {
 	if cutOff {
 		members = f.cutOffSome(members)
 	}
-	if len(members) > 2 || len(members) == 2 && !slices.ContainsFunc(members, (*machine).needsThird) {
+	if len(members) >= 2 {
 		height := f.awaitHighestHead(members, cutOff)
 		members = slices.DeleteFunc(members, func(m *machine) bool { return height == 0 || !f.belongs(m, f.truthAt(height)) })
 		f.awaitTraffic(members)

@@ -168,6 +168,6 @@ func (f *fleet) needNoThird(a, b *machine) bool {
 	t, whole := f.newest(), max(a.tunnel.whole, b.tunnel.whole)
 	return !slices.ContainsFunc([]*machine{a, b}, func(m *machine) bool {
 		slot, _ := t.find(m.Key)
-		return !f.belongs(m, t) || !m.Up() || m.restored && m.agent.Status().NoTraffic != nil || m.needsThird() || m.agent.Status().Standing == agent.StandingJoining || t.slots[slot].admitted > whole
+		return !f.belongs(m, t) || !m.Up() || m.restored && m.agent.Status().NoTraffic != nil || m.agent.Status().Standing == agent.StandingJoining || t.slots[slot].admitted > whole
 	})
 }

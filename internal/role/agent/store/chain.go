@@ -40,6 +40,8 @@ type ChainConfig struct {
 	Verifier *trust.Verifier
 	// Slot returns the machine's own, whose page is kept even when the others are too many.
 	Slot func() uint32
+	// Floor is a height that the machine will regain before it passes traffic.
+	Floor uint64
 	// Revouched returns the re-vouched credentials that the machine holds. It may be nil.
 	Revouched func() []trust.Credential
 	// First lists the files that must be durable before the verified head is.
@@ -66,7 +68,10 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 	if j.owed.Height > h.state.Height() && !j.recalled {
 		c.beyond.inherited = append(c.beyond.inherited, lostUpTo(j.owed.Height))
 	}
-	c.beyond.inherited = distinct(c.beyond.inherited)
+	j.shadow.resume(c, j.denials)
+	if c.beyond.inherited = distinct(c.beyond.inherited); c.sight.Authority().Epoch > c.verified.Authority().Epoch {
+		j.passOver(c.beyond.inherited)
+	}
 	c.File, c.older = w.Add(c.prepare), max(h.front.Height(), j.legacy.excluded.to)
 	c.witness = w.Add(func() Write { return Write{Do: syncHeight} })
 	h.loaded, h.front, j.found = window{}, nil, entry{}
@@ -75,7 +80,7 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 			c.Save()
 		}
 	}
-	if c.keep(c.beyond); h.noted < h.state.Height() || max(c.older, c.verified.Height()) > h.state.Height() {
+	if c.keep(c.beyond); h.noted < h.state.Height() || max(c.older, c.verified.Height()) > h.state.Height() || c.sight != sight {
 		c.Save()
 	} else if h.NeedsCompacting() {
 		c.SaveIn(retryAfter)
@@ -104,7 +109,7 @@ func (c *Chain) Lead(sight *trust.Sight) {
 
 // Flush calls done once the shadow and the disk have the verified head, or have failed or hung on it.
 func (c *Chain) Flush(done func()) {
-	c.config.Journal.shadow.flush(func() { c.Then(func(error) { done() }) })
+	c.config.Journal.shadow.flush(func() { c.File.Flush(done) })
 }
 
 // StoredWhole returns the head on the disk.
@@ -144,7 +149,7 @@ func (c *Chain) Advance(next *trust.State, applied []trust.Applied) {
 	}
 	c.sight = c.sight.Over(next)
 	c.verified, c.backlog, c.weight = next, append(c.backlog, applied...), c.weight+weightOf(applied)
-	c.config.Journal.shadow.save()
+	c.config.Journal.shadow.advanced(applied)
 }
 
 // lag returns how far the machine is ahead of its stored head.

@@ -185,8 +185,6 @@ func (j *Journal) prepareRoom() Write {
 		if j.room = j.log.room; made {
 			j.wrote(batch, nil)
 		}
-		j.unsure, j.untried = j.unsure || j.untried && !made, false
-		j.markUnsure()
 		j.save()
 		j.resized()
 	}}

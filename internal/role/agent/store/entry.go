@@ -18,6 +18,9 @@ type entry struct {
 	excluded []exclusions
 	unsure   bool
 	jump     *jump
+	// These are a shadow's own.
+	date      uint64
+	revouched []trust.Credential
 }
 
 type entryKind uint8
@@ -31,6 +34,7 @@ const (
 	entryExcluded
 	entryUnsure
 	entryJump
+	entryShadow
 )
 
 // Owed is what a machine once had on its disk and has lost. It passes no traffic until that is made good.
@@ -68,6 +72,9 @@ func (e *entry) Code(c *codec.Coder) {
 		e.kind = entryExcluded
 	case entryJump:
 		codec.Optional(c, &e.jump)
+	case entryShadow:
+		codec.Uint(c, &e.date)
+		codec.List(c, &e.revouched, 1<<16)
 	case entryUnsure:
 		c.Bool(&e.unsure)
 	default:

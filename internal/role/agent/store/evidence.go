@@ -112,13 +112,18 @@ func (b beyond) across(g lag) beyond {
 		b.evidence[ownPage] = []trust.Evidence{*g.sight.Prove(g.slot, height)}
 	}
 	if !g.sight.Known.Whole() || g.sight.Authority().Epoch > max(g.stored.Authority().Epoch, b.proved.Authority().Epoch) {
-		b.evidence[newestEpoch] = []trust.Evidence{{Checkpoints: trust.Above(g.sight.Proof(), height), Proof: g.sight.Known.Prove(nil)}}
+		b.evidence[newestEpoch] = checkpointsAbove(g.sight, height)
 	}
 	if b.proved = b.proved.Over(g.stored); !reflect.DeepEqual(last, b.evidence) {
 		b.proved = b.evidence.over(new(trust.Verifier), &g.stored.Sight)
 	}
 	b.unpaged = excludedByPages(g.stored, g.sight)
 	return b
+}
+
+// checkpointsAbove proves a sight's newest checkpoint from a height, without any page.
+func checkpointsAbove(sight *trust.Sight, height uint64) []trust.Evidence {
+	return []trust.Evidence{{Checkpoints: trust.Above(sight.Proof(), height), Proof: sight.Known.Prove(nil)}}
 }
 
 // excluded returns whom it shuts out, in as much detail as fits in some bytes.

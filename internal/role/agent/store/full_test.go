@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -121,5 +122,40 @@ func TestReserveKeepsAsManyAsFit(t *testing.T) {
 	f.keep(f.applied)
 	if got := f.denied(f.disk, f.stored); len(got) < 3900 || slices.Contains(got, leavers) {
 		t.Fatalf("denies %d", len(got))
+	}
+}
+
+// remounted fails every file that was opened before its last mount.
+type remounted struct {
+	disk.Disk
+	mounts int
+}
+
+type mountedFile struct {
+	disk.File
+	on    *remounted
+	mount int
+}
+
+func (d *remounted) Open(name string) (disk.File, error) {
+	file, err := d.Disk.Open(name)
+	return mountedFile{file, d, d.mounts}, err
+}
+
+func (f mountedFile) WriteAt(offset int, pieces ...[]byte) error {
+	if f.mount != f.on.mounts {
+		return syscall.EIO
+	}
+	return f.File.WriteAt(offset, pieces...)
+}
+
+func TestAJournalTakesUpADiskThatIsMountedAgain(t *testing.T) {
+	l := newLog(t, 4, 1)
+	d := &remounted{Disk: l.disk}
+	c := l.start(d)
+	d.mounts++
+	c.journal.Deny(trust.NewDenial(l.net.ID, 0, l.net.Signers[0].Signing, l.net.Credential(l.machines[0]).Target(), 1), nil)
+	if c.world.Run(3 * time.Second); len(l.start(l.disk.Clone()).found) != 1 {
+		t.Fatalf("the denial is not stored: %v", c.writer.Err())
 	}
 }

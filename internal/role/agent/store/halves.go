@@ -92,9 +92,19 @@ func (h *halves) open() (err error) {
 		h.file = file
 	}
 	if h.unsure != nil {
-		if err = errors.Join(disk.Put(h.file, h.start, h.unsure), h.disk.SyncDir()); err == nil {
+		if err = errors.Join(h.write(h.start, h.unsure), h.disk.SyncDir()); err == nil {
 			h.unsure = nil
 		}
+	}
+	return err
+}
+
+// write lets go of a file that fails. Held open, it would keep the disk from being unmounted for repair, and not see the mended one.
+func (h *halves) write(at int, pieces ...[]byte) error {
+	err := disk.Put(h.file, at, pieces...)
+	if err != nil {
+		_ = h.file.Close() // all that counts was synced
+		h.file = nil
 	}
 	return err
 }
@@ -116,7 +126,7 @@ func (h *halves) put(kind recordKind, body [][]byte) error {
 	}
 	reach := &h.reach[start/h.room]
 	*reach = max(*reach, at+size-start)
-	err := disk.Put(h.file, at, pieces...)
+	err := h.write(at, pieces...)
 	if h.sound = err == nil; h.sound {
 		h.start, h.end, h.last, *reach = start, at+size, h.tried, at+size-start
 	}

@@ -46,9 +46,8 @@ type Journal struct {
 	shadow *Shadow
 	// recalled says that the start found one.
 	recalled bool
-	// unsure and untried make up Unsure: the second lasts until there has been an attempt to make a file that is missing.
-	// Overflowing says that a denial has no room.
-	unsure, untried, overflowing bool
+	// overflowing says that a denial has no room.
+	unsure, overflowing bool
 }
 
 // An item is an entry that the journal is to keep.
@@ -79,7 +78,9 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64, shadow *Shadow) (j 
 	if j.legacy, err = openLegacy(w, network, mark); err != nil {
 		return nil, nil, err
 	}
-	unwritable := j.log.room > 0 && !j.log.takesWrites(data) // the first write tries again, and reports it
+	if j.log.room > 0 {
+		_ = j.log.open() // the first write tries again, and reports it
+	}
 	if j.room = j.log.room; j.log.unsure == nil {
 		j.last = j.log.last
 	}
@@ -93,14 +94,13 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64, shadow *Shadow) (j 
 	})
 
 	owed := j.found.owed
-	if j.unsure = j.unsure || unwritable; damage != nil {
+	if damage != nil {
 		j.unsure = j.unsure || j.noted.record == 0 || j.noted.record < j.log.tried || j.noted.Denials
 		owed = Owed{true, j.noted.Digest, max(owed.Height, j.noted.Height)}
 	} else if j.log.last == 0 && j.legacy.damage != nil {
 		owed, damage = j.legacy.owed, j.legacy.damage
 	}
 	j.recalled = shadow.recall(j)
-	j.untried = j.room == 0 && !j.recalled
 	j.markUnsure()
 	if owed.Denials {
 		for i := range j.noted.denials {
@@ -175,6 +175,18 @@ func (j *Journal) Denials() (found []*trust.Denial) {
 	return found
 }
 
+// passOver leaves out of those each lone one that an unstored head has settled, and whose machine that head's exclusions keep out.
+// Opened again, those from before a refill would take the budget from the ones after.
+func (j *Journal) passOver(excluded []exclusions) {
+	j.denials = slices.DeleteFunc(j.denials, func(d *trust.Denial) bool {
+		i := slices.IndexFunc(excluded, func(e exclusions) bool { return d.Kind == trust.DenyLone && e.settles(d.Targets[0]) })
+		if i >= 0 {
+			j.End([]trust.Hash{d.ID()}, excluded[i].to)
+		}
+		return i >= 0
+	})
+}
+
 // Legacy returns what is left of older versions' files.
 func (j *Journal) Legacy() *Legacy { return j.legacy }
 
@@ -215,7 +227,7 @@ func (j *Journal) Saved() bool { return len(j.due) == 0 }
 
 // Flush calls done once the journal and its note are durable, or have failed or hung.
 func (j *Journal) Flush(done func()) {
-	j.enlarge.Then(func(error) { j.write.Then(func(error) { j.flushNote(done) }) })
+	j.enlarge.Flush(func() { j.write.Flush(func() { j.flushNote(done) }) })
 }
 
 func (j *Journal) keep(e *entry, until uint64, stored func()) *item {

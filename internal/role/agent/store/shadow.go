@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/protocol/node"
@@ -18,41 +19,55 @@ const (
 	shadowAfter = 20 * time.Millisecond
 )
 
-// A Shadow keeps what a machine enforces in a second place, which outlasts the program but not the host's running, and
-// does not fail with the disk: the height that the disk has had, the way from there to the verified head, whom that and later pages shut out, and the denials.
-// So a start that finds one knows exactly what the disk has lost. The methods of a nil Shadow do nothing.
+// A Shadow keeps what a machine enforces in a second place, which outlasts the program but not the host's running, and does
+// not fail with the disk: the verified head, the newest checkpoint, whom later pages shut out, and the denials.
+// A start that finds one goes on from there, and waits for nobody. The methods of a nil Shadow do nothing.
 type Shadow struct {
 	file  *File
 	owner trust.Hash
 	chain *Chain
-	// found is what the start read, or nil.
-	found []entry
-	// reached is the greatest height that the disk is known to have held.
-	reached uint64
+	// heads has the verified head. After the start it belongs to the writer.
+	heads *Heads
+	// found is what the start read besides, or nil. Stored is the height that the disk then had.
+	found  []entry
+	stored uint64
+	// last has those of its entries that the journal does not take.
+	last entry
+	// date is a time by which every head that the machine has had was made.
+	date       uint64
+	rolledBack bool
 }
 
 // OpenShadow passes over one that is damaged or another machine's. Without a place it returns nil.
-func OpenShadow(env node.Env, place disk.Disk, owner trust.Hash) *Shadow {
+func OpenShadow(env node.Env, place disk.Disk, owner trust.Hash, v *trust.Verifier, genesis *trust.State, pool *roster.Pool) *Shadow {
 	if place == nil {
 		return nil
 	}
-	s := &Shadow{owner: owner}
+	heads, _, err := OpenHeads(place, v, genesis, pool, env.Rand())
+	if err != nil {
+		return nil
+	}
+	s := &Shadow{owner: owner, heads: heads}
+	heads.loaded, heads.front = window{}, nil
 	w := NewWriter(env, place, func() {})
-	w.quiet, s.file = true, w.Add(s.prepare)
+	w.quiet, w.usual.beside, s.file = true, env.Apart, w.Add(s.prepare)
 	data, _ := place.Read(shadowFile)
 	r := unframe(data)
 	if entries, _ := entriesOf(r.body); r.kind == kindBase && len(entries) > 0 && entries[0].network == owner {
-		s.found, s.reached = entries[1:], r.height
+		s.found, s.stored = entries[1:], r.height
 	}
 	return s
 }
 
-// Reached returns the greatest height that the disk is known to have held.
-func (s *Shadow) Reached() uint64 {
+// RolledBack reports whether the start has found the disk older than it was in the last run.
+func (s *Shadow) RolledBack() bool { return s != nil && s.rolledBack }
+
+// Revouched returns the re-vouched credentials that the last run held, if the disk may lack some.
+func (s *Shadow) Revouched() []trust.Credential {
 	if s == nil {
-		return 0
+		return nil
 	}
-	return s.reached
+	return s.last.revouched
 }
 
 // recall adds to a journal what the shadow has of the last run, and reports whether there was one.
@@ -66,16 +81,45 @@ func (s *Shadow) recall(j *Journal) bool {
 			j.take(e, false)
 		case entryExcluded:
 			j.found.excluded = append(e.excluded, j.found.excluded...)
-		case entryJump:
-			if e.jump.height() > j.found.jump.height() {
-				j.found.jump = e.jump
-			}
 		case entryUnsure:
 			j.unsure = e.unsure
+		case entryEvidence:
+			s.last.evidence = e.evidence
+		case entryShadow:
+			s.date, s.last.revouched = e.date, e.revouched
 		}
 	}
 	s.found = nil
 	return true
+}
+
+// resume brings a chain that has read its disk up to the last run.
+//
+// A disk that has gone back may have been restored with the servers'. Their log then goes on from an older head, and the last
+// run's would strand the machine on a dead branch. So it keeps only whom that head shuts out.
+func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
+	if s == nil || !c.config.Journal.recalled {
+		return
+	}
+	last := s.heads.state
+	if s.stored <= c.stored.Height() {
+		if last.Height() > c.verified.Height() {
+			c.verified, c.recent, c.sight = last, window{}, c.sight.Over(last)
+		}
+		c.sight = s.last.evidence.over(c.config.Verifier, c.sight)
+	} else if s.rolledBack = last.Height() > max(c.verified.Height(), c.config.Floor); s.rolledBack {
+		c.beyond.inherited = append(c.beyond.inherited, excludedByLost(c.stored, last, denials, s.date)...)
+	}
+	s.last = entry{}
+}
+
+func (s *Shadow) advanced(applied []trust.Applied) {
+	if s != nil {
+		for i := range applied {
+			s.date = max(s.date, applied[i].Header.Time)
+		}
+		s.save()
+	}
 }
 
 func (s *Shadow) follow(c *Chain) {
@@ -102,22 +146,29 @@ func (s *Shadow) flush(done func()) {
 
 func (s *Shadow) prepare() Write {
 	c, j := s.chain, s.chain.config.Journal
-	if c.durable {
-		s.reached = max(s.reached, c.stored.Height())
+	s.date = max(s.date, c.verified.Header.Time, uint64(max(0, s.file.lane.env.Now().UnixMilli())))
+	stored, verified, sight, kept := c.stored, c.verified, c.sight, beyond{inherited: c.beyond.inherited}
+	own := entry{kind: entryShadow, date: s.date}
+	if verified.Authority().Epoch != stored.Authority().Epoch && c.config.Revouched != nil {
+		own.revouched = c.config.Revouched()
 	}
-	reached, kept, ahead := s.reached, c.beyond, c.lag()
-	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: s.owner}), codec.Encode(&entry{kind: entryUnsure, unsure: j.Unsure()})}
+	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: s.owner}), codec.Encode(&entry{kind: entryUnsure, unsure: j.Unsure()}), codec.Encode(&own)}
 	for _, it := range j.items {
 		if j.holds(it) && it.is(entryDenial) {
 			entries = append(entries, it.data)
 		}
 	}
 	return Write{Do: func(d disk.Disk) error {
-		kept = kept.byHeads(ahead)
-		kept.unpaged = excludedByPages(ahead.stored, ahead.sight)
-		entries = append(entries, codec.Encode(&entry{kind: entryJump, jump: kept.jump}), codec.Encode(&entry{kind: entryExcluded, excluded: kept.excluded(shadowRoom)}))
-		pieces, _ := frame(kindBase, reached, bodyOf(entries...)...)
-		if err := disk.Replace(d, shadowFile, pieces...); err != nil {
+		if kept.unpaged = excludedByPages(verified, sight); !sight.Known.Whole() {
+			kept.evidence[newestEpoch] = checkpointsAbove(sight, verified.Height())
+		}
+		entries = append(entries, codec.Encode(&entry{kind: entryEvidence, evidence: kept.evidence}), codec.Encode(&entry{kind: entryExcluded, excluded: kept.excluded(shadowRoom)}))
+		pieces, _ := frame(kindBase, stored.Height(), bodyOf(entries...)...)
+		err := disk.Replace(d, shadowFile, pieces...)
+		if err == nil {
+			err = s.heads.bringTo(verified, nil)
+		}
+		if err != nil {
 			return errors.Join(err, d.Remove(shadowFile)) // an old one would pass for all there is
 		}
 		return nil

@@ -41,9 +41,9 @@ type Writer struct {
 // A lane writes its files one at a time, and waits for no other.
 type lane struct {
 	*Writer
-	urgently bool
-	files    []*File
-	turn     int // the file that is looked at first
+	beside func(work, done func())
+	files  []*File
+	turn   int // the file that is looked at first
 
 	busy, hung bool
 	began      time.Duration
@@ -71,7 +71,7 @@ type Write struct {
 // NewWriter returns a writer without files.
 func NewWriter(env node.Env, d disk.Disk, changed func()) *Writer {
 	w := &Writer{env: env, disk: d, changed: changed}
-	w.usual, w.urgent = lane{Writer: w}, lane{Writer: w, urgently: true}
+	w.usual, w.urgent = lane{Writer: w, beside: env.Beside}, lane{Writer: w, beside: env.Urgently}
 	return w
 }
 
@@ -146,6 +146,14 @@ func (f *File) Then(done func(error)) {
 	}
 }
 
+// Flush is Then, but first gives a write that has failed one more try. The disk may have been mended since.
+func (f *File) Flush(done func()) {
+	if f.err != nil {
+		f.Save()
+	}
+	f.Then(func(error) { done() })
+}
+
 // proceed starts the next write. Files take turns, so a run of heads keeps no key waiting.
 func (l *lane) proceed() {
 	for i := 0; i < len(l.files) && !l.busy; i++ {
@@ -156,11 +164,7 @@ func (l *lane) proceed() {
 		l.busy, l.began = true, l.env.Uptime()
 		var err error
 		write := f.begin()
-		beside := l.env.Beside
-		if l.urgently {
-			beside = l.env.Urgently
-		}
-		beside(func() { err = write.Do(l.disk) }, func() {
+		l.beside(func() { err = write.Do(l.disk) }, func() {
 			l.hung = false
 			write.Done(err)
 			l.report()
