@@ -5,16 +5,12 @@ import (
 	"fmt"
 
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/trust"
 )
-
-// Head is the one that the voter votes on top of.
-func (v *Voter) Head() trust.Head { return v.head }
 
 // Record returns the voter's record, in the form that it is saved in.
 func (v *Voter) Record() []byte { return codec.Encode(&v.record) }
 
-// Recall takes a record that the voter once saved on its present Head, if that is later than its own.
+// Recall takes a record that the voter once saved on its present head, if that is later than its own.
 // It must come before any request on that head.
 func (v *Voter) Recall(saved []byte) error {
 	var r record

@@ -49,7 +49,6 @@ func (r *record) enter(o Opening) {
 // A Voter is one signer's side of sealing.
 type Voter struct {
 	config VoterConfig
-	head   trust.Head
 	ballot ballot
 	record record       // as it was last saved
 	seen   *trust.Block // the last block offered, so that a commit need not carry it
@@ -78,7 +77,7 @@ func CheckRecord(saved []byte) error { return codec.Decode(saved, new(record)) }
 
 // Advance moves the voter to the height after a new head.
 func (v *Voter) Advance(head *trust.State) {
-	v.head, v.ballot = head.Head(), ballotAfter(head, v.config.Verifier)
+	v.ballot = ballotAfter(head, v.config.Verifier)
 	if v.record.Height < v.ballot.height {
 		v.record, v.seen = record{Height: v.ballot.height}, nil
 	}

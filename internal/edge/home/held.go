@@ -19,6 +19,8 @@ type Past struct {
 	Restored bool `json:"restored,omitempty"`
 	// Openings are the hashes of the blocks that have begun an epoch here.
 	Openings []trust.Hash `json:"openings,omitempty"`
+	// Seals prove the height to other signers.
+	Seals []byte `json:"seals,omitempty"`
 }
 
 // A savedPast has the birth of its file, which a copy of that does not share.

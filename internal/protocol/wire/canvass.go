@@ -10,7 +10,7 @@ func init() {
 	define[Starting](1)
 	define[Awaiting](1)
 	define[Kept](0)
-	define[HasHeld](128)
+	define[HasHeld](16 << 10)
 	define[MachineAnswers](MaxReports*160 + trust.MaxActiveSigners*len(trust.Hash{}) + 16)
 }
 
@@ -80,7 +80,9 @@ func (m *MachineAnswers) Code(c *codec.Coder) {
 
 // HasHeld answers the roll call of a signer, from one whose store is lower than it has been.
 type HasHeld struct {
-	Has, Held uint64
+	Has uint64
+	// Seals are those of Seals.Above.
+	Seals     trust.Seals
 	Signature trust.Signature
 }
 
@@ -90,7 +92,7 @@ func (*HasHeld) Kind() Kind { return 135 }
 // Code implements codec.Value.
 func (m *HasHeld) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Has)
-	codec.Uint(c, &m.Held)
+	codec.List(c, (*[]trust.SealedHeader)(&m.Seals), 2)
 	m.Signature.Code(c)
 }
 
@@ -99,6 +101,6 @@ func (m *HasHeld) Statement(network trust.Hash, nonce [32]byte) trust.Statement 
 	return trust.NewStatement("has held", network, codec.Func(func(c *codec.Coder) {
 		c.Fixed(nonce[:])
 		codec.Uint(c, &m.Has)
-		codec.Uint(c, &m.Held)
+		m.Seals.Code(c)
 	}))
 }

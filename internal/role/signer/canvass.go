@@ -45,14 +45,14 @@ type canvass struct {
 	kept map[trust.PublicKey]bool
 	// others are the other signers that wait.
 	others   confirm.Starters
-	memories map[trust.SignerID]memory
+	memories map[trust.SignerID]*memory
 }
 
 func newCanvass(past Past) canvass {
 	return canvass{
 		Canvass: confirm.Canvass{Everyone: past.Restored}, held: past.Height,
 		inquiries: map[uint32]*inquiry{}, awaiting: map[trust.PublicKey]time.Duration{}, kept: map[trust.PublicKey]bool{}, others: confirm.Starters{},
-		memories: map[trust.SignerID]memory{},
+		memories: map[trust.SignerID]*memory{},
 	}
 }
 

@@ -6,34 +6,53 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
-// A signer whose store was set back may be the only one to know that blocks are lost, so it tells the others that start.
-// Its word proves nothing. A liar gains that signers which mostly start together wait for approvers.
+// A signer whose store was set back may be the only one to know that blocks are lost, so it shows their seals to the others that
+// start. Those only make them wait. Taken for a sealed head, they would be a gap that no roster closes, which `recover` refuses.
+
+// memoryLasts outlasts the longest pause between the copies of a large mail.
+const memoryLasts = 10 * time.Second
 
 // A memory is another signer's word that it has held more than it has.
 type memory struct {
-	has, held uint64
-	at        time.Duration
+	*wire.HasHeld
+	at time.Duration
+	// held is what its seals prove to the signers of an epoch.
+	held  uint64
+	epoch uint32
 }
 
-// tellHeld answers a roll call. A restore on a new host leaves only a guess that there was a first block.
+// heldSeals returns those that the signer has kept apart from its store.
+func (se *sealer) heldSeals() (seals trust.Seals) {
+	if codec.Decode(se.cfg.Past.Seals, &seals) != nil {
+		seals = nil
+	}
+	if last := se.voting.last; last != nil && last.head.Header.Height > se.cfg.Past.Height {
+		seals = append(seals, last.head)
+	}
+	return seals
+}
+
+// tellHeld answers a roll call.
 func (se *sealer) tellHeld(via node.Link, to trust.PublicKey, call *wire.RollCall) {
-	if held := se.canvass.held; held > se.state().Height() && (held > 1 || len(se.cfg.Past.Replicas) > 0) {
-		m := &wire.HasHeld{Has: se.state().Height(), Held: held}
-		m.Signature = se.cfg.Sealing.Sign(m.Statement(se.state().Network, call.Nonce))
-		se.mail(via, to, m)
+	if has := se.state().Height(); se.canvass.held > has {
+		if m := (&wire.HasHeld{Has: has, Seals: se.heldSeals().Above(has)}); len(m.Seals) > 0 {
+			m.Signature = se.cfg.Sealing.Sign(m.Statement(se.state().Network, call.Nonce))
+			se.mail(via, to, m)
+		}
 	}
 }
 
 func (se *sealer) receiveHeld(sender trust.SignerID, m *wire.HasHeld) {
-	statement := m.Statement(se.state().Network, se.voting.rollCall.Nonce)
-	if !se.voter.Ready() && se.state().Authority().CheckVote(se.verifier, statement, trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
-		se.canvass.memories[sender] = memory{m.Has, m.Held, se.env.Uptime()}
+	head := se.state()
+	statement := m.Statement(head.Network, se.voting.rollCall.Nonce)
+	if !se.voter.Ready() && head.Authority().CheckVote(se.verifier, statement, trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
+		se.canvass.memories[sender] = &memory{m, se.env.Uptime(), head.Reached(se.verifier, m.Seals), head.Authority().Epoch}
 	}
 }
 
@@ -49,7 +68,11 @@ func (se *sealer) heldByOthers() (who trust.SignerID, height uint64) {
 		safe++ // that block is sealed again
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.memories)) {
-		if m := c.memories[id]; m.held > cmp.Or(height, safe) && (m.has == head.Height() || se.env.Uptime()-m.at < confirm.WordLasts) {
+		m := c.memories[id]
+		if epoch := head.Authority().Epoch; m.epoch != epoch {
+			m.held, m.epoch = head.Reached(se.verifier, m.Seals), epoch
+		}
+		if m.held > cmp.Or(height, safe) && (m.Has == head.Height() || se.env.Uptime()-m.at < memoryLasts) {
 			who, height = id, m.held
 		}
 	}

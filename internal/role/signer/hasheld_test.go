@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -42,10 +45,11 @@ func TestRestoredSignersHearOneThatHasHeldMore(t *testing.T) {
 func TestWordOfAHigherHeadHoldsSignersUpOnlyIfItIsSignedForThisStart(t *testing.T) {
 	for _, fresh := range []bool{false, true} {
 		r := newRack(t, "oslo")
+		latest := r.grow()
 		r.run(0, r.old)
 		r.restore(r.snapshot)
 		r.world.Run(100 * time.Millisecond)
-		s, m, nonce := r.signers[0], &wire.HasHeld{Has: r.old.Height(), Held: 99}, trust.Hash{1}
+		s, m, nonce := r.signers[0], &wire.HasHeld{Has: r.old.Height(), Seals: latest.Seals()}, trust.Hash{1}
 		if fresh {
 			nonce = trust.Hash(s.voting.rollCall.Nonce)
 		}
@@ -55,4 +59,61 @@ func TestWordOfAHigherHeadHoldsSignersUpOnlyIfItIsSignedForThisStart(t *testing.
 		}
 		r.resumesWithin(20*time.Second, 4) // once most others vote
 	}
+}
+
+func TestAStolenSignersClaimOfLostBlocksHoldsUpNoStart(t *testing.T) {
+	for name, forge := range map[string]func(r *rack, h *trust.SealedHeader){
+		"another block's seal": func(_ *rack, h *trust.SealedHeader) { h.Header.Height = 99 },
+		"its own vote alone": func(r *rack, h *trust.SealedHeader) {
+			h.Header.Height = 99
+			h.Seal.Votes = []trust.Vote{{Signer: 3, Signature: r.net.Signers[3].Sealing.Sign(trust.CommitStatement(r.net.ID, h.Header.Head(), h.Seal.Round))}}
+		},
+		"no seal": func(_ *rack, h *trust.SealedHeader) { *h = trust.SealedHeader{Header: trust.Header{Height: 99}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRack(t, "oslo")
+			claim := r.old.SealedHeader
+			forge(r, &claim)
+			r.signers[3].past = Past{Height: 99, Replicas: r.old.Authority().Coordinators, Seals: codec.Encode(&trust.Seals{claim})}
+			r.run(0, r.old)
+			r.restore(r.snapshot)
+			r.resumesWithin(9*time.Second, 4)
+			r.enrol(0, 1)
+		})
+	}
+}
+
+func TestLostBlocksAreProvedThoughTheyChangedTheSigners(t *testing.T) {
+	r := newRack(t, "oslo")
+	r.keepPasts()
+	r.grow()
+	r.enact(Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: "signer-1"}}}}, 0, 2, 3)
+	r.signers[1].node.Crash()
+	r.grow()
+	r.world.Run(time.Second)
+	r.run(0, r.old)
+	for _, s := range r.signers[:3] {
+		s.past = Past{Height: 1, Restored: true}
+	}
+	r.restore(r.snapshot)
+	r.staysStopped("signer signer-3 has held height")
+}
+
+func TestALastVoteProvesLostBlocksThatThePastHadYetToNote(t *testing.T) {
+	r := newRack(t, "oslo")
+	r.grow()
+	row, err := r.signers[3].db.Get([]byte(LastVoteKey))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var batch kv.Batch
+	batch.Set([]byte(LastVoteKey), row)
+	kept := r.snapshot.Clone()
+	if err := kept.Write(&batch); err != nil {
+		t.Fatal(err)
+	}
+	r.run(0, r.old)
+	r.restore(r.snapshot)
+	r.signers[3].restartWith(kept)
+	r.staysStopped("signer signer-3 has held height")
 }

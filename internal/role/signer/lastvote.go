@@ -16,7 +16,7 @@ const LastVoteKey = "SV"
 
 // A lastVote is a record of the voter, and the head that it was made on.
 type lastVote struct {
-	head   trust.Head
+	head   trust.SealedHeader
 	record []byte
 	// outdated is set once the log has gone on from a lower head.
 	outdated bool
@@ -30,7 +30,7 @@ func (v *lastVote) Code(c *codec.Coder) {
 func (se *sealer) saveVote(record []byte) error {
 	var batch kv.Batch
 	batch.Set([]byte(voteKey), record)
-	batch.Set([]byte(LastVoteKey), codec.Encode(&lastVote{head: se.voter.Head(), record: record}))
+	batch.Set([]byte(LastVoteKey), codec.Encode(&lastVote{head: se.state().SealedHeader, record: record}))
 	return se.disk.Write(&batch)
 }
 
@@ -44,10 +44,10 @@ func (se *sealer) loadLastVote(saved []byte) error {
 	if codec.Decode(row, last) != nil {
 		last = new(lastVote)
 	}
-	if bytes.Equal(last.record, saved) && last.head.Height <= se.state().Height() {
+	if bytes.Equal(last.record, saved) && last.head.Header.Height <= se.state().Height() {
 		return nil
 	}
-	se.voting.last, se.canvass.held = last, max(se.canvass.held, last.head.Height)
+	se.voting.last, se.canvass.held = last, max(se.canvass.held, last.head.Header.Height)
 	if err := se.recallVote(); err != nil || se.voting.last != nil {
 		return err
 	}
@@ -57,10 +57,10 @@ func (se *sealer) loadLastVote(saved []byte) error {
 // recallVote gives the voter the copy, once it is back at that head. A recovery gives up votes with the blocks.
 func (se *sealer) recallVote() error {
 	last := se.voting.last
-	if last == nil || last.head.Height > se.state().Height() {
+	if last == nil || last.head.Header.Height > se.state().Height() {
 		return nil
 	}
-	if se.voting.last = nil; last.head != se.state().Head() || se.ledger.Directory().AwaitsRecovery() {
+	if se.voting.last = nil; last.head.Header.Head() != se.state().Head() || se.ledger.Directory().AwaitsRecovery() {
 		return nil
 	}
 	return se.voter.Recall(last.record)

@@ -3,6 +3,7 @@ package signer
 import (
 	"slices"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 )
 
@@ -17,6 +18,8 @@ type Past struct {
 	Restored bool
 	// Openings names the first block of every epoch that it has stored, on any chain.
 	Openings []trust.Hash
+	// Seals are the encoded trust.Seals of that head.
+	Seals []byte
 }
 
 // newOpenings returns those in a head's history that are not in the past. If the head is lower than the
@@ -47,7 +50,8 @@ func (se *sealer) storeHead() {
 	}
 	se.disk.Then("past", func() {
 		if found := se.past.newOpenings(head); confirmed || head.Height() >= se.past.Height || len(found) > 0 {
-			se.past = Past{head.Height(), head.Authority().Epoch, head.Authority().Coordinators, se.past.Restored && !confirmed, slices.Concat(se.past.Openings, found)}
+			se.past = Past{head.Height(), head.Authority().Epoch, head.Authority().Coordinators, se.past.Restored && !confirmed,
+				slices.Concat(se.past.Openings, found), codec.Encode(new(head.Seals()))}
 		}
 		if se.cfg.Remember != nil && max(se.past.Height, se.cfg.Past.Height) > 0 {
 			se.cfg.Remember(se.past)
