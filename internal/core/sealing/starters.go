@@ -16,7 +16,7 @@ func (c *RollCall) Starters(head *trust.State) []trust.SignerID {
 	})
 }
 
-// Locked reports whether a signer has reported a lock on the block after head.
-func (c *RollCall) Locked(head *trust.State) bool {
-	return slices.ContainsFunc(c.answers, func(a answer) bool { return a.Height == head.Height()+1 && a.Standing.Lock != nil })
+// Locked reports whether a signer has reported a lock on a block.
+func (c *RollCall) Locked(on *trust.Header) bool {
+	return slices.ContainsFunc(c.answers, func(a answer) bool { return a.Standing.Lock != nil && a.Standing.Lock.Block.Header == *on })
 }

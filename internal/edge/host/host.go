@@ -119,7 +119,7 @@ func New(config Config) (*Host, error) {
 		done:     make(chan struct{}),
 		lobby:    newLobby(config.Limits),
 		greeters: make(chan struct{}, maxGreeters),
-		dialling: make(chan struct{}, maxDials),
+		dialling: make(chan struct{}, config.Limits.Dials),
 		timers:   map[*timer]struct{}{},
 	}
 	h.intake.room.L, h.pace = &h.mu, pace{}

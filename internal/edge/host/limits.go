@@ -15,6 +15,8 @@ type Limits struct {
 	// Links caps accepted links. The default is nine tenths of the files that
 	// the process may open, which leaves room for storage and for dialling.
 	Links int
+	// Dials caps the dials under way. Others spend their time waiting for a turn. The default is 1,024.
+	Dials int
 	// Backlog caps the bytes queued on one link. The default is 32 MiB. Unsent
 	// answers to one address, on all its links, may come to twice that, and
 	// all that is unsent to strangers to four times that.
@@ -32,7 +34,6 @@ type Limits struct {
 }
 
 const (
-	maxDials      = 1024      // outgoing handshakes at once
 	maxLinks      = 100_000   // whatever the limit on open files
 	maxProbes     = 1024      // waiting to be handled, and to be sent
 	linkIntake    = 256 << 10 // one link's bytes that may wait for the node
@@ -60,11 +61,15 @@ var (
 
 func (l *Limits) fillDefaults() {
 	l.Links = cmp.Or(l.Links, defaultLinks())
+	l.Dials = cmp.Or(l.Dials, 1024)
 	l.Backlog = cmp.Or(l.Backlog, 4*wire.MaxBody)
 	l.Intake = cmp.Or(l.Intake, 4*wire.MaxBody)
 	l.Handshake = cmp.Or(l.Handshake, 5*time.Second)
 	l.Stall = cmp.Or(l.Stall, 20*time.Second)
 }
+
+// RoomForDials is how many a process that accepts few links can have under way.
+func RoomForDials() int { return defaultLinks() / 2 }
 
 var defaultLinks = sync.OnceValue(func() int {
 	var files syscall.Rlimit

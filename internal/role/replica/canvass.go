@@ -137,11 +137,22 @@ func (r *Replica) tickCanvass() {
 	}
 }
 
+// pollMachine goes beyond the poll's room once for each machine, if the signers have to hear them all. An answer spares them a dial.
 func (r *Replica) pollMachine(to *conn) {
-	if c := &r.canvass; c.room > 0 && r.env.Uptime() < c.until && r.ledger.Directory().ByIdentity(to.key) != nil {
-		c.room--
+	c := &r.canvass
+	if r.env.Uptime() < c.until && (c.room > 0 || to.polled != c.poll.Nonce && r.startTogether()) && r.ledger.Directory().ByIdentity(to.key) != nil {
+		c.room, to.polled = c.room-1, c.poll.Nonce
 		to.send(&c.poll)
 	}
+}
+
+// startTogether reports whether signers with half the votes wait for machines.
+func (r *Replica) startTogether() bool {
+	authority, votes := r.head().Authority(), 0
+	for _, id := range r.starters() {
+		votes += authority.Weight(id)
+	}
+	return 2*votes >= authority.TotalVotes()
 }
 
 // passAnswers sends on the reports of the open poll. Only the signers verify them.

@@ -44,6 +44,7 @@ type conn struct {
 	proved uint64 // the height of the last proof sent on it
 	marked bool   // it has said what head it has
 	closed bool
+	polled [16]byte // the nonce of the last poll for signers that it was sent
 	// boot is a replica's boot number, once it has given that. dialled is set if this end opened the link.
 	boot    uint64
 	dialled *target

@@ -218,7 +218,7 @@ func (s *Signer) flushSoon() {
 // are refused here, so the holder of a token cannot fill the log with refusals.
 func (s *Signer) flush() {
 	stopped := s.mayVouch()
-	if len(s.joins.waiting) == 0 || !s.voter.Ready() || s.recovering.bridge.Order() != nil || stopped == nil && !s.roomToVouch() {
+	if len(s.joins.waiting) == 0 || !s.voter.Ready() || s.recovering.bridge.Order() != nil || s.owesRecovery() || stopped == nil && !s.roomToVouch() {
 		return
 	}
 	taken := takenBy(&s.sequences[trust.SequenceVouch])

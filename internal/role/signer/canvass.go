@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,8 +21,10 @@ const (
 	extraDials = 6
 	// depotDials bounds the handshakes that a round is likely to start in one depot, with those still under way. All signers share its uplink with its traffic.
 	depotDials = 2
-	// roundDials bounds them into all depots.
-	roundDials = 128
+	// roundDials bounds them into all depots. A dial to a machine that is off costs a few packets, and roundTries bounds those too.
+	roundDials, roundTries = 128, 1024
+	// MostDials are under way at once, which is enough for roundTries that go unanswered.
+	MostDials = 20 * roundTries
 	// mostNamed bounds the depots that a status names.
 	mostNamed = 8
 )
@@ -34,7 +37,11 @@ type canvass struct {
 	running, waived bool
 	// held is a height that the signer has had, until it votes. From then on votesFrom is the height at which it began to.
 	held, votesFrom uint64
-	awaitsProof     func() bool
+	// seals prove held.
+	seals trust.Seals
+	// recovery is the last that it has obeyed.
+	recovery    *trust.Update
+	awaitsProof func() bool
 	// announced is set while the other servers have been told that this one waits.
 	announced bool
 	roundDue  time.Duration
@@ -50,7 +57,7 @@ type canvass struct {
 
 func newCanvass(past Past) canvass {
 	return canvass{
-		Canvass: confirm.Canvass{Everyone: past.Restored}, held: past.Height,
+		Canvass: confirm.Canvass{Everyone: past.Restored}, held: past.Height, seals: past.seals(),
 		inquiries: map[uint32]*inquiry{}, awaiting: map[trust.PublicKey]time.Duration{}, kept: map[trust.PublicKey]bool{}, others: confirm.Starters{},
 		memories: map[trust.SignerID]*memory{},
 	}
@@ -210,19 +217,23 @@ func (se *sealer) drawFrom(depots []roster.Depot) (drawn []uint32) {
 
 // dialPaced dials the first machines that their depots have room for. A line that fills answers more slowly, and so gets fewer dials.
 func (se *sealer) dialPaced(slots []uint32) {
-	c, busy, room := &se.canvass, map[roster.Depot]float64{}, roundDials
+	c, busy, load, free := &se.canvass, map[roster.Depot]float64{}, 0.0, cmp.Or(se.cfg.Dials, MostDials)
 	for _, q := range c.inquiries {
 		if q.underWay() {
 			busy[q.entry.Depot]++
 		}
+		if !q.opened && !q.ended {
+			free--
+		}
 	}
+	free = min(free, roundTries)
 	for _, slot := range slots {
+		if free <= 0 || load >= roundDials {
+			return
+		}
 		if depot := c.Head().Roster.Entry(slot).Depot; busy[depot] < depotDials && c.inquiries[slot] == nil {
-			busy[depot] += c.Load(depot)
+			busy[depot], load, free = busy[depot]+c.Load(depot), load+c.Load(depot), free-1
 			se.askMachine(slot)
-			if room--; room == 0 {
-				return
-			}
 		}
 	}
 }

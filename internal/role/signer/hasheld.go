@@ -1,12 +1,10 @@
 package signer
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
-	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -27,21 +25,10 @@ type memory struct {
 	epoch uint32
 }
 
-// heldSeals returns those that the signer has kept apart from its store.
-func (se *sealer) heldSeals() (seals trust.Seals) {
-	if codec.Decode(se.cfg.Past.Seals, &seals) != nil {
-		seals = nil
-	}
-	if last := se.voting.last; last != nil && last.head.Header.Height > se.cfg.Past.Height {
-		seals = append(seals, last.head)
-	}
-	return seals
-}
-
 // tellHeld answers a roll call.
 func (se *sealer) tellHeld(via node.Link, to trust.PublicKey, call *wire.RollCall) {
 	if has := se.state().Height(); se.canvass.held > has {
-		if m := (&wire.HasHeld{Has: has, Seals: se.heldSeals().Above(has)}); len(m.Seals) > 0 {
+		if m := (&wire.HasHeld{Has: has, Seals: se.canvass.seals.Above(has)}); len(m.Seals) > 0 {
 			m.Signature = se.cfg.Sealing.Sign(m.Statement(se.state().Network, call.Nonce))
 			se.mail(via, to, m)
 		}
@@ -63,31 +50,43 @@ func (se *sealer) heldByOthers() (who trust.SignerID, height uint64) {
 	if len(c.memories) == 0 || se.voter.Ready() || call.MostCaughtUp(head) {
 		return 0, 0
 	}
-	safe := head.Height()
-	if se.voter.Standing().Lock != nil || call.Locked(head) {
-		safe++ // that block is sealed again
-	}
 	for _, id := range slices.Sorted(maps.Keys(c.memories)) {
 		m := c.memories[id]
 		if epoch := head.Authority().Epoch; m.epoch != epoch {
 			m.held, m.epoch = head.Reached(se.verifier, m.Seals), epoch
 		}
-		if m.held > cmp.Or(height, safe) && (m.Has == head.Height() || se.env.Uptime()-m.at < memoryLasts) {
+		if m.held > max(height, head.Height()) && !se.sealsAgain(m.held, m.Seals) && (m.Has == head.Height() || se.env.Uptime()-m.at < memoryLasts) {
 			who, height = id, m.held
 		}
 	}
 	return who, height
 }
 
-// mostHeld is the highest that this signer or another is known to have held, until it votes.
+// sealsAgain reports whether all that was held above the head is one block, on which a signer is still locked.
+func (se *sealer) sealsAgain(held uint64, seals trust.Seals) bool {
+	lock := se.voter.Standing().Lock
+	return held == se.state().Height()+1 && slices.ContainsFunc(seals, func(h trust.SealedHeader) bool {
+		return h.Header.Height == held && (lock != nil && lock.Block.Header == h.Header || se.voting.rollCall.Locked(&h.Header))
+	})
+}
+
+// ownHeld is the highest that this signer has held and may have lost, until it votes.
+func (se *sealer) ownHeld() uint64 {
+	if c := &se.canvass; !se.sealsAgain(c.held, c.seals) {
+		return c.held
+	}
+	return se.state().Height()
+}
+
+// mostHeld is the same for any signer.
 func (se *sealer) mostHeld() uint64 {
 	_, height := se.heldByOthers()
-	return max(height, se.canvass.held)
+	return max(height, se.ownHeld())
 }
 
 // whoHeld names that signer, for a status.
 func (se *sealer) whoHeld() string {
-	if who, height := se.heldByOthers(); height > se.canvass.held {
+	if who, height := se.heldByOthers(); height > se.ownHeld() {
 		return "signer " + se.state().Authority().Signers[who].Name
 	}
 	return "it"

@@ -2,12 +2,14 @@ package signer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/wire"
 )
@@ -99,19 +101,76 @@ func TestLostBlocksAreProvedThoughTheyChangedTheSigners(t *testing.T) {
 	r.staysStopped("signer signer-3 has held height")
 }
 
+// withLastVote returns an older store, as a signer finds it after a restore in place.
+func (r *rack) withLastVote(signer int, old *kv.Memory) *kv.Memory {
+	var batch kv.Batch
+	batch.Set([]byte(LastVoteKey), trusttest.Must(r.signers[signer].db.Get([]byte(LastVoteKey))))
+	db := old.Clone()
+	r.want(db.Write(&batch), nil)
+	return db
+}
+
+// restoreInPlace restores some signers where they ran, and the rest on new hosts.
+func (r *rack) restoreInPlace(signers ...int) {
+	stores := map[int]*kv.Memory{}
+	for i, s := range r.signers {
+		if slices.Contains(signers, i) {
+			stores[i], s.past.Restored = r.withLastVote(i, r.snapshot), true
+		} else {
+			s.past = Past{Height: 1, Restored: true}
+		}
+	}
+	r.restore(r.snapshot)
+	for _, i := range signers {
+		r.signers[i].restartWith(stores[i])
+	}
+}
+
+func TestOneLostBlockThatASignerIsLockedOnIsLostToNone(t *testing.T) {
+	for _, inPlace := range [][]int{{3}, {2, 3}, {0, 1, 2, 3}} {
+		r := newRack(t, "oslo")
+		r.keepPasts()
+		r.enrol(0, 1)
+		r.settle()
+		latest := r.head()
+		r.world.Run(time.Second)
+		r.restoreInPlace(inPlace...)
+		r.world.Run(2 * time.Second)
+		p := r.propose(0, resumption).must()
+		if r.approve(p, 1); p.Recovers() {
+			t.Errorf("%v in place: every token is to end, though nothing is lost", inPlace)
+		}
+		r.await("the end of the wait", func() bool { return r.head().Authority().Epoch == 1 })
+		if r.head().Header.Parent != latest.Head().Hash {
+			t.Errorf("%v in place: the block was not sealed again", inPlace)
+		}
+	}
+}
+
+func TestARecoveryThatALockedChangeVoidsIsStillSealed(t *testing.T) {
+	r := newRack(t, "oslo")
+	r.keepPasts()
+	leaked := r.token(0, TokenSpec{Depot: "oslo", Uses: 1, Lifetime: time.Hour})
+	r.enact(Draft{Edit: proposal.Edit{Refill: []string{"signer-0"}}}, 0, 1)
+	r.settle()
+	r.world.Run(time.Second)
+	r.signers[2].node.Crash()
+	r.enrol(0, 1)
+	r.enrol(0, 1)
+	r.world.Run(time.Second)
+	r.restoreInPlace(0, 1, 2, 3)
+	r.world.Run(2 * time.Second)
+	r.approve(r.propose(0, resumption).must(), 1)
+	r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
+	if r.want(r.joinNew(leaked, "oslo").wait(), trust.ErrTokenWithdrawn); r.head().Authority().Epoch != 2 {
+		t.Error("the locked change did not come first")
+	}
+}
+
 func TestALastVoteProvesLostBlocksThatThePastHadYetToNote(t *testing.T) {
 	r := newRack(t, "oslo")
 	r.grow()
-	row, err := r.signers[3].db.Get([]byte(LastVoteKey))
-	if err != nil {
-		t.Fatal(err)
-	}
-	var batch kv.Batch
-	batch.Set([]byte(LastVoteKey), row)
-	kept := r.snapshot.Clone()
-	if err := kept.Write(&batch); err != nil {
-		t.Fatal(err)
-	}
+	kept := r.withLastVote(3, r.snapshot)
 	r.run(0, r.old)
 	r.restore(r.snapshot)
 	r.signers[3].restartWith(kept)

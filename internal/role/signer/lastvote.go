@@ -47,7 +47,10 @@ func (se *sealer) loadLastVote(saved []byte) error {
 	if bytes.Equal(last.record, saved) && last.head.Header.Height <= se.state().Height() {
 		return nil
 	}
-	se.voting.last, se.canvass.held = last, max(se.canvass.held, last.head.Header.Height)
+	se.voting.last = last
+	if c := &se.canvass; last.head.Header.Height > c.held {
+		c.held, c.seals = last.head.Header.Height, append(c.seals, last.head)
+	}
 	if err := se.recallVote(); err != nil || se.voting.last != nil {
 		return err
 	}

@@ -49,8 +49,17 @@ func (s *Signer) obey(order *trust.Update) {
 		batch.Set([]byte(obeyedKey), codec.Encode(new(s.nameOf(order))))
 		s.disk.Put(&batch)
 	}
-	s.recovering.obeyed = order
+	if s.recovering.obeyed = order; order.Recovers() {
+		s.canvass.recovery = order
+	}
 	s.EndWait()
+}
+
+// owesRecovery reports whether the signer went on by an approved recovery, and none has been sealed since.
+// The block that it is locked on may come first, and void that one. What the lost blocks withdrew is no less lost.
+func (se *sealer) owesRecovery() bool {
+	order := se.canvass.recovery
+	return order != nil && se.state().Summary.Recovered() <= order.Change.Recovery.From
 }
 
 // resumesBy reports whether an order is an approved resumption, and nothing is known to be lost.
@@ -62,7 +71,7 @@ func (s *Signer) resumesBy(order *trust.Update) bool {
 
 // lacksBlocks reports whether a block is known to have been sealed that the signer does not hold.
 func (s *Signer) lacksBlocks() bool {
-	return s.outranked() || s.setBack() || s.ledger.Directory().AwaitsRecovery()
+	return s.outranked() || s.setBack() || s.ledger.Directory().AwaitsRecovery() || s.owesRecovery()
 }
 
 // urge answers another signer's roll call. Each that has obeyed passes the word on until
@@ -132,15 +141,24 @@ func (se *sealer) overrideHint() string {
 	return "; if none can be switched on or reached, `meshlock recover` ends the wait"
 }
 
-// renewRecovery approves again a recovery that this signer approved and has crossed on, if later blocks have voided it.
-// The new one loses no more blocks, and nothing can be sealed without it.
+// voidedRecovery returns the one that the signer has crossed or gone on by, if later blocks have ended its epoch.
+func (s *Signer) voidedRecovery() *trust.Update {
+	if gaps := s.ledger.Gaps(); s.ledger.RecoveryVoided() {
+		return &gaps[len(gaps)-1].Order
+	} else if order := s.canvass.recovery; s.owesRecovery() && order.Change.Authority.Epoch <= s.state().Authority().Epoch {
+		return order
+	}
+	return nil
+}
+
+// renewRecovery approves that again, if this signer had approved it. The new one loses no more blocks.
 func (s *Signer) renewRecovery() {
 	own, err := s.id()
-	if err != nil || !s.voter.Ready() || !s.ledger.RecoveryVoided() {
+	voided := s.voidedRecovery()
+	if err != nil || !s.voter.Ready() || voided == nil {
 		return
 	}
-	gaps := s.ledger.Gaps()
-	if slices.ContainsFunc(gaps[len(gaps)-1].Order.Approvals, func(approval trust.Vote) bool { return approval.Signer == own }) {
+	if slices.ContainsFunc(voided.Approvals, func(approval trust.Vote) bool { return approval.Signer == own }) {
 		p, err := s.draftRecovery(false)
 		if err == nil {
 			err = s.approveUnasked(p)

@@ -22,6 +22,13 @@ type Past struct {
 	Seals []byte
 }
 
+func (p *Past) seals() (seals trust.Seals) {
+	if codec.Decode(p.Seals, &seals) != nil {
+		return nil
+	}
+	return seals
+}
+
 // newOpenings returns those in a head's history that are not in the past. If the head is lower than the
 // signer has held, approvers have opened such an epoch since, and have gone on without the blocks that it lacks.
 func (p *Past) newOpenings(head *trust.State) (found []trust.Hash) {
@@ -40,8 +47,8 @@ func (p *Past) newOpenings(head *trust.State) (found []trust.Hash) {
 func (se *sealer) storeHead() {
 	se.ledger.StoreHead(nil)
 	head, c := se.state(), &se.canvass
-	// The head is the log's once the signer votes, or if it took approvers' word for that, once a block follows.
-	confirmed := se.voter.Ready() && (!c.waived || head.Height() > c.votesFrom)
+	// The head is the log's once the signer votes, or if it took approvers' word for that, once a block follows, and any recovery.
+	confirmed := se.voter.Ready() && (!c.waived || head.Height() > c.votesFrom && !se.owesRecovery())
 	if c.held > head.Height() && len(se.cfg.Past.newOpenings(head)) > 0 {
 		c.held = 0
 	}

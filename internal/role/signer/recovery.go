@@ -72,7 +72,7 @@ func (s *Signer) unlisted(target trust.Target) error {
 
 // sound reports whether the log runs without a recovery, as far as this signer knows.
 func (s *Signer) sound() bool {
-	return s.voter.Ready() && !s.ledger.Directory().AwaitsRecovery()
+	return s.voter.Ready() && !s.ledger.Directory().AwaitsRecovery() && !s.owesRecovery()
 }
 
 // draftRecovery returns the open recovery that would do for the highest known head, or else a new one.

@@ -165,6 +165,8 @@ func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
 	})
 	if errors.Is(err, ledger.ErrLost) && opening.Fulfils(h.Change) {
 		return ledger.Receipt{Head: s.state().Head()}, nil
+	} else if errors.Is(err, ledger.ErrNotFound) && h.Recovers() {
+		return receipt, fmt.Errorf("%w: another change came first; the signers that approved this recovery do so again, and `meshlock recover` says whether one is still needed", trust.ErrWrongEpoch)
 	} else if errors.Is(err, ledger.ErrNotFound) {
 		return receipt, fmt.Errorf("%w: another change came first, so propose this one again", trust.ErrWrongEpoch)
 	}

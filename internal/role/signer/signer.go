@@ -51,6 +51,8 @@ type Config struct {
 	Remember func(Past)
 	// Coordinators, if set, are dialled in place of the authority's, as a client.Override.
 	Coordinators []trust.Coordinator
+	// Dials, if set, is how many machines it may be dialling at once, in place of MostDials.
+	Dials int
 }
 
 // A Signer is one running signer. It joins its parts, none of which can reach back to it.

@@ -78,6 +78,9 @@ func (s *Signer) Status() Status {
 			status.Problem = q.jobs[0].sending.problem().Error()
 		}
 	}
+	if s.voidedRecovery() != nil {
+		status.Problem = "another change has voided the approved recovery, so it admits nobody until that is approved again: run `meshlock recover`"
+	}
 	for _, h := range s.proposals {
 		if !h.discarded {
 			status.Proposals++

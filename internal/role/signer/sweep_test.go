@@ -1,9 +1,15 @@
 package signer
 
 import (
+	"flag"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"meshlock/internal/protocol/confirm"
+	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -61,5 +67,60 @@ func TestAMachineThatReportsLessThanItKnowsIsStillDialled(t *testing.T) {
 	}
 	if left := s.canvass.Unanswered(); len(left) != 1 || left[0] != 0 {
 		t.Errorf("it has yet to hear the slots %v", left)
+	}
+}
+
+var fullFleet = flag.Bool("full-fleet", false, "start the signers together in a fleet of 40,200 machines")
+
+// startLargeFleet runs the first machines of each depot, which follow a root that finds a replica, and restarts every server.
+func startLargeFleet(t *testing.T, depots, size, running int) *rack {
+	r := newSite(t, 1, 4, slices.Repeat([]int{size}, depots)...)
+	r.restore(r.snapshot)
+	for depot := range depots {
+		root := r.run(depot*size, r.old)
+		root.Distance = 50 * time.Millisecond
+		dialsIn(r, root, rand.New(rand.NewPCG(uint64(depot), 0)))
+		for i := 1; i < size; i++ {
+			if n := r.run(depot*size+i, r.old); i < running {
+				n.Distance = root.Distance
+				n.Link(root, feed.Upstream)
+			} else {
+				n.Pause() // so that it refuses no dial
+			}
+		}
+	}
+	return r
+}
+
+func TestAJointStartHearsALargeFleetInSeconds(t *testing.T) {
+	for name, c := range map[string]struct {
+		depots, size, running int
+		limit                 time.Duration
+	}{"all on": {150, 40, 40, 9 * time.Second}, "nearly all off": {100, 100, 1, confirm.Limit}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if *fullFleet {
+				c.depots, c.size, c.running = 300, 134, max(1, c.running/c.size*134)
+			}
+			r := startLargeFleet(t, c.depots, c.size, c.running)
+			began := r.world.Elapsed()
+			for r.ready() < 4 && r.world.Elapsed()-began < c.limit {
+				r.world.Run(500 * time.Millisecond)
+			}
+			if t.Log("sealing after", r.world.Elapsed()-began); r.ready() < 4 {
+				t.Error(r.signers[0].Status().Waiting)
+			}
+		})
+	}
+}
+
+func TestASignerKeepsToTheDialsThatItsHostHasRoomFor(t *testing.T) {
+	r := startLargeFleet(t, 20, 30, 1)
+	s := r.signers[0]
+	for s.cfg.Dials = 50; !s.voter.Ready() && r.world.Elapsed() < time.Minute; r.world.Run(250 * time.Millisecond) {
+		open := slices.DeleteFunc(slices.Collect(maps.Values(s.canvass.inquiries)), func(q *inquiry) bool { return q.opened || q.ended })
+		if len(open) > s.cfg.Dials {
+			t.Fatalf("%d dials are under way", len(open))
+		}
 	}
 }
