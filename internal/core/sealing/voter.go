@@ -89,6 +89,12 @@ func (v *Voter) Ready() bool { return v.ready && v.ballot.height > v.sealed }
 // Outrun tells the voter that a height is sealed. It is not ready until its head is that high.
 func (v *Voter) Outrun(height uint64) { v.sealed = max(v.sealed, height) }
 
+// Doubt makes a voter that had caught up do so again, with a new roll call. It reports whether it had.
+func (v *Voter) Doubt() (had bool) {
+	had, v.ready = v.ready, false
+	return had
+}
+
 // Standing is the voter's round and lock.
 func (v *Voter) Standing() Standing { return v.record.Standing }
 

@@ -35,6 +35,8 @@ type canvass struct {
 	confirm.Canvass
 	words
 	running, waived bool
+	// woken is set if it asks after a leap of its clocks.
+	woken bool
 	// held is a height that the signer has had, until it votes. From then on votesFrom is the height at which it began to.
 	held, votesFrom uint64
 	// seals prove held.
@@ -95,9 +97,9 @@ func (se *sealer) followFurthest() {
 	se.canvass.Follow(se.feed.Furthest(), se.env.Rand(), se.env.Uptime())
 }
 
-// depotsLacking is none if most signers have kept running, for then this is no restore of them all.
+// depotsLacking is none if most signers have kept running, for then this is no restore of them all, and none after a pause.
 func (se *sealer) depotsLacking() int {
-	if se.followFurthest(); se.voting.rollCall.MostCaughtUp(se.state()) {
+	if se.followFurthest(); se.canvass.woken || se.voting.rollCall.MostCaughtUp(se.state()) {
 		return 0
 	}
 	return se.canvass.Lacking()
@@ -302,7 +304,7 @@ func (se *sealer) waitingFor() string {
 	}
 	lacking := se.depotsLacking()
 	if lacking == 0 {
-		return fmt.Sprintf("the signers have just started, and it waits a few seconds for any machine with a later head, of %d that it asks", se.canvass.Asks())
+		return fmt.Sprintf("the signers have just started or woken, and it waits a few seconds for any machine with a later head, of %d that it asks", se.canvass.Asks())
 	}
 	var slots []uint32
 	if se.canvass.Everyone {

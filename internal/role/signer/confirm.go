@@ -33,5 +33,6 @@ func (se *sealer) ConfirmHead(patience time.Duration, done func(error)) {
 		done(err) // the others would not answer
 		return
 	}
+	se.checkAwake()
 	se.roll.Call(patience, done)
 }

@@ -13,7 +13,10 @@ import (
 
 func (s *Signer) startHealth() error {
 	s.replicasSay = map[node.Link]*wire.Health{}
-	node.Every(s.env, wire.HealthInterval*3/4, wire.HealthInterval*5/4, s.tellHealth)
+	node.Every(s.env, wire.HealthInterval*3/4, wire.HealthInterval*5/4, func() {
+		s.checkAwake()
+		s.tellHealth()
+	})
 	node.Every(s.env, ledger.ProbeInterval*3/4, ledger.ProbeInterval, s.ledger.Probe)
 	return nil
 }

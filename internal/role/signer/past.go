@@ -48,11 +48,11 @@ func (se *sealer) storeHead() {
 	se.ledger.StoreHead(nil)
 	head, c := se.state(), &se.canvass
 	// The head is the log's once the signer votes, or if it took approvers' word for that, once a block follows, and any recovery.
-	confirmed := se.voter.Ready() && (!c.waived || head.Height() > c.votesFrom && !se.owesRecovery())
+	confirmed := se.voter.Ready() && (!c.waived || head.Height() > c.votesFrom) && !se.owesRecovery()
 	if c.held > head.Height() && len(se.cfg.Past.newOpenings(head)) > 0 {
 		c.held = 0
 	}
-	if confirmed || c.held == 0 && !c.waived {
+	if confirmed || c.held == 0 && !c.waived && !se.owesRecovery() {
 		se.outdateLastVote()
 	}
 	se.disk.Then("past", func() {

@@ -184,7 +184,7 @@ func (h *replicaLinks) Closed(link node.Link, _ error) {
 
 func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 	s := (*Signer)(h)
-	if s.recovering.bridge.Handle(link, message) {
+	if s.checkAwake(); s.recovering.bridge.Handle(link, message) {
 		return
 	}
 	switch m := message.(type) {

@@ -32,6 +32,7 @@ type sealer struct {
 type voting struct {
 	rollCall *sealing.RollCall
 	lender   lender
+	awake    awake
 	// last is a vote from before this run, on a head that the store has lost.
 	last *lastVote
 	// checked is the last block that was found valid, with its result.
@@ -134,6 +135,7 @@ func (se *sealer) answerSoon() {
 
 // vote answers a request once all that the answer relies on is on disk.
 func (se *sealer) vote(r request) {
+	se.checkAwake()
 	reply, err := se.voter.Handle(&r.Request)
 	if se.fatal(err) != nil {
 		return
