@@ -113,6 +113,7 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 	} else if config.Role == home.Agent {
 		return backupResult{}, invalid("an agent needs no backup").WithHint("a machine that loses its disk joins again")
 	}
+	past := dir.Past() // before the snapshot, which it is then not ahead of
 	store, err := a.stillStore(dir)
 	if err != nil {
 		return backupResult{}, err
@@ -122,9 +123,9 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 	if err == nil && store.stopped && !result.NoLog {
 		// A snapshot's write-ahead log is copied while it grows, so a hole in that is no damage.
 		err = kv.CheckWriteAheadLog(dir.Data())
-		if past := dir.Past(); !past.Restored {
-			store.height = past.Height
-		}
+	}
+	if !past.Restored && !result.NoLog {
+		store.height = max(store.height, past.Height)
 	}
 	switch {
 	case err != nil:

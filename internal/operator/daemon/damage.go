@@ -79,7 +79,7 @@ func salvage(path string, fresh kv.Store) error {
 func (o *Options) lostWrites() bool {
 	finding := kv.CheckWriteAheadLog(o.Dir.Data())
 	if !kv.IsCorrupt(finding) {
-		return false // opening meets any other fault itself
+		return o.Dir.LostWrites() != "" // an earlier start may have ended before it acted. Opening meets any other fault itself.
 	}
 	o.Log.Error("the store has lost its last writes, and will fetch them again", "error", errors.Join(finding, o.Dir.NoteLostWrites(finding)))
 	return true

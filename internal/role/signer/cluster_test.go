@@ -39,9 +39,10 @@ type cluster struct {
 
 type testSigner struct {
 	*Signer
-	node  *sim.Node
-	db    *kv.Memory
-	world *sim.World
+	node       *sim.Node
+	db         *kv.Memory
+	lostWrites bool
+	world      *sim.World
 	// override is the next start's Config.Coordinators.
 	override []trust.Coordinator
 	// past is the next start's too. It follows the signer only if remember is set.
@@ -98,7 +99,7 @@ func (c *cluster) addSigner(id trust.SignerID, db *kv.Memory) *testSigner {
 	s, keys := &testSigner{db: db, world: c.world}, c.net.Signers[id]
 	s.node = c.world.Add(fmt.Sprint("signer-", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
 		s.db.Crash()
-		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.remember})
+		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.remember, LostWrites: s.lostWrites})
 		if err == nil {
 			s.Signer = started
 			if !c.canvassing {

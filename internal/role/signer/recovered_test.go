@@ -137,3 +137,18 @@ func TestAnUpdateThatWaitsAcrossARecoveryIsNotToldThatItsMachineHasGone(t *testi
 		})
 	}
 }
+
+func TestARevocationThatWaitsAcrossARecoveryGetsItsReceipt(t *testing.T) {
+	r := newRack(t, "oslo", "rome")
+	thief := r.net.Credential(r.members[1]).Target()
+	r.send(r.net.Rotate(r.members[1])).must() // so that no signer has its credential
+	latest := r.grow()
+	r.restore(r.snapshot)
+	r.run(0, latest)
+	r.survey(0)
+	revoked := r.revoke(2, thief)
+	r.approveRecovery()
+	if receipt := revoked.must(); receipt.Head.Height == 0 || receipt.Outcomes[0].Refusal != 0 {
+		t.Errorf("the receipt is %+v", receipt)
+	}
+}

@@ -156,7 +156,13 @@ func (s *Signer) endOf(targets []trust.Target, own func(*trust.Update) bool) (re
 	}
 	targets = slices.Clone(targets)
 	for i, target := range targets {
-		switch m := machines[i]; {
+		m := machines[i]
+		if m.Credential == nil { // it may have gone with a stand-in
+			if m, err = s.ledger.Identified(target.Identity); s.fatal(err) != nil {
+				return receipt, err
+			}
+		}
+		switch {
 		case m.End == nil && s.unlisted(target) != nil:
 			return receipt, s.unlisted(target)
 		case m.End == nil:

@@ -49,6 +49,8 @@ type Config struct {
 	// It tells an old or empty store from a current one, so the loss of every store starts no rival log.
 	Past     Past
 	Remember func(Past)
+	// LostWrites says that DB lacks writes that it had confirmed.
+	LostWrites bool
 	// Coordinators, if set, are dialled in place of the authority's, as a client.Override.
 	Coordinators []trust.Coordinator
 	// Dials, if set, is how many machines it may be dialling at once, in place of MostDials.

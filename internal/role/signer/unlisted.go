@@ -14,7 +14,7 @@ func (book *tokenBook) noteLostRecords() error {
 		book.lostRecords = true
 		return err
 	}
-	if past := book.cfg.Past; past.Restored || past.Height > book.state().Height() {
+	if past := book.cfg.Past; past.Restored || book.cfg.LostWrites || past.Height > book.state().Height() {
 		var batch kv.Batch
 		batch.Set([]byte(lostRecordsKey), []byte{1})
 		book.disk.Put(&batch)

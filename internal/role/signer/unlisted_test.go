@@ -9,7 +9,7 @@ import (
 )
 
 func TestASignerThatHasLostRecordsSaysSoUntilTheirTokensEnd(t *testing.T) {
-	for _, disk := range []string{"kept", "empty", "old", "restored"} {
+	for _, disk := range []string{"kept", "empty", "old", "restored", "cut"} {
 		c := newCluster(t, 4)
 		s := c.signers[1]
 		s.remember = func(past Past) { s.past = past }
@@ -18,12 +18,12 @@ func TestASignerThatHasLostRecordsSaysSoUntilTheirTokensEnd(t *testing.T) {
 		c.settle()
 		old := s.db.Clone()
 		c.token(1, TokenSpec{Uses: 1, Lifetime: time.Hour})
-		if disk != "restored" {
+		if disk != "restored" && disk != "cut" {
 			c.enrol(0, 1)
 		}
 		c.world.Run(time.Second)
-		s.past.Restored = disk == "restored"
-		s.restartWith(map[string]*kv.Memory{"kept": s.db, "empty": kv.NewMemory(), "old": old, "restored": old}[disk])
+		s.past.Restored, s.lostWrites = disk == "restored", disk == "cut"
+		s.restartWith(map[string]*kv.Memory{"kept": s.db, "empty": kv.NewMemory(), "old": old, "restored": old, "cut": old}[disk])
 		for range 2 {
 			c.settle()
 			c.world.Run(time.Second)
