@@ -2,6 +2,7 @@ package signer
 
 import (
 	"slices"
+	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
@@ -10,13 +11,16 @@ import (
 )
 
 // A stolen signer's removal ends its lone denials, since a thief can give one any date. But its cut-off is a
-// block from before the theft, so a denial that others held before that block is its owner's. They seal it in its place.
+// block from before the theft, so a denial that the heir held before that block, or before the time that it was given as, is its owner's.
+// The others follow the heir.
 
 // A sighting is another signer's lone denial, with this signer's height when that came into force here.
 type sighting struct {
 	signer trust.SignerID
 	target trust.Target
 	height uint64
+	// at is when, if it knew the time. It is not stored.
+	at time.Time
 }
 
 func (v *sighting) Code(c *codec.Coder) {
@@ -30,6 +34,7 @@ func (v *sighting) rowKey() []byte {
 }
 
 func (s *Signer) loadSightings() (err error) {
+	s.theftTimes = map[trust.SignerID]theftTime{}
 	s.sightings, err = loadRows[sighting](s.disk, sightingPrefix)
 	return err
 }
@@ -42,7 +47,10 @@ func (s *Signer) sight(d *trust.Denial) {
 	}
 	theirs := slices.DeleteFunc(slices.Clone(s.sightings), func(v *sighting) bool { return v.signer != d.Signer })
 	if len(theirs) < s.state().Budget(d.Signer) && !slices.ContainsFunc(theirs, func(v *sighting) bool { return v.target == d.Targets[0] }) {
-		v := &sighting{d.Signer, d.Targets[0], s.state().Height()}
+		v := &sighting{signer: d.Signer, target: d.Targets[0], height: s.state().Height()}
+		if now, err := s.JudgingTime(); err == nil {
+			v.at = now
+		}
 		s.sightings = append(s.sightings, v)
 	}
 }
@@ -67,14 +75,32 @@ func (s *Signer) settleSightings() {
 func (s *Signer) revokeSighted(own trust.SignerID) {
 	for _, v := range slices.Clone(s.sightings) {
 		theft := s.theftOf(v.signer)
-		if theft == nil || v.height >= theft.CutOff.Height {
+		if theft == nil {
 			continue
 		}
 		target := s.asLogged(v.target)
-		if own == theft.Heir || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(theft.Heir) }) {
+		if own == theft.Heir && s.precedes(v, theft) || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(theft.Heir) }) {
 			s.approveRevocation([]trust.Target{target})
 		}
 	}
+}
+
+// A theftTime is the earliest time that this run's operator has given for a key's cut-off, and the height that it meant.
+type theftTime struct {
+	before time.Time
+	height uint64
+}
+
+// noteTheftTime follows each draft of a cut-off. Only the first counts, or an earlier one, since "36h ago" is later each time.
+func (s *Signer) noteTheftTime(id trust.SignerID, before time.Time, height uint64, first bool) {
+	if last, noted := s.theftTimes[id]; noted && before.Before(last.before) || !noted && first {
+		s.theftTimes[id] = theftTime{before, height}
+	}
+}
+
+func (s *Signer) precedes(v *sighting, theft *trust.HandOver) bool {
+	given := s.theftTimes[v.signer]
+	return v.height < theft.CutOff.Height || !v.at.IsZero() && v.at.Before(given.before) && given.height <= theft.CutOff.Height
 }
 
 // theftOf returns a signer's removal as stolen, whether it is sealed or only out as a denial.
