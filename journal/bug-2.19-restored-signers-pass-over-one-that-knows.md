@@ -9,7 +9,7 @@
 **Fix.** It answers each roll call of a starting signer with that height, signed for the call. The other then waits as if it had held that itself, and `recover` there recovers in full.
 The word counts for nothing if most signers have kept running, or for one block that a signer is still locked on.
 
-**Cost.** The word has no proof, so one stolen signer can make a start of most signers wait for `recover`, which ends every token. A seal as proof would be a gap that no roster closes, and `recover` refuses those. One kind of mail, which 0.7.0 skips.
+**Cost.** At first the word had no proof, which [a thief could use](bug-7.26-bare-claim-stalls-a-joint-start.md). One kind of mail, which 0.7.0 skips.
 
 **Left.** A signer that is off until the others have gone on [follows them](bug-7.21-late-signer-after-an-ended-wait.md).
 

@@ -13,4 +13,10 @@
 
 Silence while it is stale would break R12 in every outage of over 30 s. Charging a signer for overtaken denials would break R9. A denial that carried the sealed page of the machine that it overtook would tell them apart, but is a new format, too large for a shout.
 
+**Tried, and undone.** The machine also holds the other signer's denial of the overtaken machine. So an overspent signer's queue was made to leave out machines that approvals, or a signer within its budget, have denied.
+B can hold that denial too, and there R12 wants only the earliest in force, with the alarm. The model in `TestV6ADenialHoldsUntilItsSlotIsProvedAtTheChangeThatEndedIt` refused the rule on many seeds.
+One signer's denials then also decide whether another's is in force, so a thief who overspends can end an honest one.
+
+**Not built.** The signer could charge such a denial to the next epoch, where it waits with no alarm. A thief could then displace it with no `lapsed`.
+
 **Test.** `record/overtaken-denial-accuses-honest-signer` is an expected failure.

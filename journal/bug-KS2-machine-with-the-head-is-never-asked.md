@@ -12,7 +12,7 @@
 | It answers a poll with its stored head, though it has verified a later one | Its answer says so, and it is dialled all the same. |
 | The snapshot is a copy of files, as by `cp`, `rsync` or `tar` | `held-a-log` and `data/synced` hold their own time of birth, which no program can set. A copy counts as a restore, so every machine must vouch. |
 
-**Cost.** After most signers start together, sealing waits about a second more for each 512 machines that answer no poll: up to 80 s for 40,000, by the pace. Denials do not wait.
+**Cost.** After most signers start together, sealing waits for every machine's turn. That took up to 80 s for 40,000, [and now 20 s](bug-7.27-joint-start-takes-over-a-minute.md). Denials do not wait.
 Signers that are all moved by copying their files wait for every machine, or for `recover`.
 
 Two dials at a time into a depot would have taken two minutes for 1,000 machines that are off. A dial now counts against its depot's line by the share of earlier ones that found an agent.

@@ -9,6 +9,9 @@
 **Fix.** A signer notes its height when another's lone denial comes into force, and stores that once a block has passed. If that is below the cut-off of a removal as stolen, the heir approves the revocation unasked, and so do the others that noted it.
 That also holds for a denial which the thief has since displaced or hidden. Each notes no more than the issuer's budget, and the heir chooses, so a thief who shows signers different denials gains nothing.
 
-**Left.** The machine is let in from the removal's denial until those approvals have met, which needs a replica. A denial with no block between it and the cut-off may be the thief's, and so still lapses; so does one that the heir never held.
+In an outage no block follows the denial. So if the cut-off is given as a time, the heir also goes by when the denial reached it, on a clock no slower than most signers'. The others follow it for any denial that they have had in force.
+A first attempt noted the time with the proposal, but the command proposes the height that its plan showed.
 
-**Tests.** `TestAStolenSignersDenialFromBeforeItsCutOffIsSealedByTheOthers`. `machines/stolen-signers-revocation-ends` has no such block, and is an expected failure.
+**Left.** The machine is let in from the removal's denial until those approvals have met, which needs a replica. A denial with no block between it and a cut-off that is given as a height may be the thief's, and so still lapses; so does one that the heir never held. The heir forgets the times when it restarts.
+
+**Tests.** `TestAStolenSignersDenialFromBeforeItsCutOffIsSealedByTheOthers`. `TestADenialFromBeforeTheTimeOfTheTheftIsSealedThoughNoBlockFollowedIt`. `machines/stolen-signers-revocation-ends` passes with `timed`, and with a height is an expected failure.

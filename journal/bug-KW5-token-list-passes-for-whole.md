@@ -9,6 +9,8 @@
 **Fix.** It stores that. The list then has a row with the state `unknown`, also in JSON, until a withdrawal ends the tokens that have no record.
 An exit code would have broken every script that lists tokens after a restore.
 
+Independent testing of restores, by a model, then found a signer that raised the alarm for lost writes and had no such row. That finding now counts too, also at a later start (`restores/lost-writes-leave-token-list-whole`).
+
 **Left.** A signer cannot tell if it loses its store before the first block, if an old store has the same height, or if its whole disk is rolled back. The row also stays after a recovery, which has ended those tokens.
 
 **Tests.** `TestASignerThatHasLostRecordsSaysSoUntilTheirTokensEnd`; `restores/token-list-passes-for-whole`. `restores/working-token-is-not-listed` shows what is left.

@@ -1,6 +1,6 @@
 # The ways in which a denial still ends unsealed
 
-[The guard](bug-1.2-change-ends-approved-denial.md) closed those that a change opens. Each of the rest is two runs that look the same to a node and need different answers. They were argued, and not run again.
+[The guard](bug-1.2-change-ends-approved-denial.md) closed those that a change opens. Each of the rest is two runs that look the same to a node and need different answers. [The change that is being sealed](bug-1.22-denial-made-during-a-retirement.md), and [KL18, KL21 and KL31](bug-KL18-KL21-KL31-shown-and-open.md), have since been run.
 
 | | One run | The other |
 |---|---|---|

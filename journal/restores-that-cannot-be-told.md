@@ -37,8 +37,8 @@ A counter that no snapshot takes back, as in a TPM, would tell them apart. Virtu
 - **A.** A signer is paused for a minute, and its links time out.
 - **B.** Its memory and disk are copied. It votes at height 11, and is then replaced by the copy.
 
-Its clock, links and state are alike, so nothing in it can know of the vote. Asking the others helps only if they were not restored too, and then it is already done: the first node that tells it of
-a later head is asked for the proof, and it stops. A vote on a block that nobody has sealed is left, and counts against the tolerance.
+Its clock, links and state are alike, so nothing in it can know of the vote. In both it [asks the others and the machines again](bug-KS9-restored-with-its-memory.md). If all were restored and the holder of block 11 is off,
+A should seal and B must not, as above. If its clocks show no leap, B looks like no pause at all. A vote on a block that nobody has sealed is left, and counts against the tolerance.
 
 Damage to pebble's log was listed here too. It [can be told](bug-KS9-damaged-log-drops-votes.md).
 

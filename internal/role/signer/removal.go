@@ -65,12 +65,10 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 			return trust.Head{}, err
 		}
 		height = min(height, earlier)
-		s.noteTheftTime(id, r.Before, height, earlier == noCutOff)
 	case *r.CutOff > s.state().Height():
 		return trust.Head{}, fmt.Errorf("%w: %d is above the head, %d", trust.ErrUnknownCutOff, *r.CutOff, s.state().Height())
 	default:
 		height = *r.CutOff
-		delete(s.theftTimes, id)
 	}
 	return s.cutOffAt(height)
 }

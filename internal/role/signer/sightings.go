@@ -91,11 +91,22 @@ type theftTime struct {
 	height uint64
 }
 
-// noteTheftTime follows each draft of a cut-off. Only the first counts, or an earlier one, since "36h ago" is later each time.
-func (s *Signer) noteTheftTime(id trust.SignerID, before time.Time, height uint64, first bool) {
-	if last, noted := s.theftTimes[id]; noted && before.Before(last.before) || !noted && first {
-		s.theftTimes[id] = theftTime{before, height}
+// Preview is Draft for an operator's plan, which is then proposed with the height that it showed. So it notes a time
+// of theft: the first, or an earlier one, since "36h ago" is later each time. A plan with a height takes that back.
+func (s *Signer) Preview(d Draft) (*proposal.Proposal, error) {
+	p, err := s.Draft(d)
+	for _, r := range d.Edit.Remove {
+		id, unknown := proposal.FindSigner(s.state().Authority(), r.Signer)
+		last, noted := s.theftTimes[id]
+		switch _, proposed := s.EarlierCutOff(r.Signer); {
+		case unknown != nil:
+		case r.Before.IsZero():
+			delete(s.theftTimes, id)
+		case err == nil && handOverIn(p, id) != nil && (noted && r.Before.Before(last.before) || !noted && !proposed):
+			s.theftTimes[id] = theftTime{r.Before, handOverIn(p, id).CutOff.Height}
+		}
 	}
+	return p, err
 }
 
 func (s *Signer) precedes(v *sighting, theft *trust.HandOver) bool {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust/trusttest"
 )
 
 func TestAStolenSignersDenialFromBeforeItsCutOffIsSealedByTheOthers(t *testing.T) {
@@ -31,19 +32,27 @@ func TestAStolenSignersDenialFromBeforeItsCutOffIsSealedByTheOthers(t *testing.T
 }
 
 func TestADenialFromBeforeTheTimeOfTheTheftIsSealedThoughNoBlockFollowedIt(t *testing.T) {
-	c := newCluster(t, 5)
-	targets := c.enrol(2, 2)
-	c.world.Run(2 * time.Second)
-	c.denyAndDie(targets[0])
-	theft := c.signers[1].env.Now()
-	c.world.Run(time.Second)
-	c.check(c.signers[1].feed.Deny(c.denialOfZero(targets[1])))
-	c.world.Run(time.Second)
-	at := func(t time.Time) Draft { return remove(proposal.Removal{Signer: "signer-0", Stolen: true, Before: t}) }
-	c.propose(1, at(theft)).must()
-	c.enact(at(c.signers[1].env.Now()), 1, 2) // as when "2s ago" is said again
-	c.world.Run(10 * time.Second)
-	if c.head().Holds(targets[0]) || c.gate(targets[1]) != nil {
-		t.Errorf("the machine that its owner denied: %v; the one that the thief did: %v", c.gate(targets[0]), c.gate(targets[1]))
+	for _, lastGiven := range []string{"a time", "a height"} {
+		c := newCluster(t, 5)
+		targets := c.enrol(2, 2)
+		c.world.Run(2 * time.Second)
+		c.denyAndDie(targets[0])
+		heir := c.signers[1]
+		theft := heir.env.Now()
+		c.world.Run(time.Second)
+		c.check(heir.feed.Deny(c.denialOfZero(targets[1])))
+		c.world.Run(time.Second)
+		for _, at := range []time.Time{theft, heir.env.Now()} { // as when "2s ago" is said again
+			trusttest.Must(heir.Preview(remove(proposal.Removal{Signer: "signer-0", Stolen: true, Before: at})))
+		}
+		shown := remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())})
+		if lastGiven == "a height" {
+			trusttest.Must(heir.Preview(shown))
+		}
+		c.enact(shown, 1, 2)
+		c.world.Run(10 * time.Second)
+		if c.head().Holds(targets[0]) == (lastGiven == "a time") || c.gate(targets[1]) != nil {
+			t.Errorf("given %s, the machine that its owner denied: %v; the one that the thief did: %v", lastGiven, c.gate(targets[0]), c.gate(targets[1]))
+		}
 	}
 }

@@ -95,6 +95,7 @@ func TestAnHeirThatIsKeptFromTheOthersClocksKeepsNoLaterVouch(t *testing.T) {
 
 // The leader then dates some blocks by what signer 3 told it before the step, and the later ones by its own clock.
 func TestAnHeirKeepsNoLaterVouchHoweverSoonAfterTheClocksStepBack(t *testing.T) {
+	drafted := 0
 	for after := time.Duration(0); after <= 2*wire.HealthInterval; after += wire.HealthInterval / 2 {
 		c := setBack(t, 3*time.Minute)
 		c.settle()
@@ -107,12 +108,15 @@ func TestAnHeirKeepsNoLaterVouchHoweverSoonAfterTheClocksStepBack(t *testing.T) 
 			p, err := c.signers[0].Draft(stolenAt(theft))
 			if err != nil {
 				c.want(err, ErrUntimed)
-			} else if cutOff := handOverIn(p, 3).CutOff.Height; cutOff != good {
-				t.Errorf("%v after the step, the cut-off is %d, want %d", after, cutOff, good)
+			} else if drafted++; handOverIn(p, 3).CutOff.Height != good {
+				t.Errorf("%v after the step, the cut-off is %d, want %d", after, handOverIn(p, 3).CutOff.Height, good)
 			}
 			c.stored(c.signers[0])
 			c.signers[0].node.Restart()
 		}
+	}
+	if drafted == 0 {
+		t.Error("every time was refused")
 	}
 }
 

@@ -1,0 +1,16 @@
+# KS9: signers that were restored with their memory asked no machine
+
+**Found by** a review of [the argument](restores-that-cannot-be-told.md) that no signer can tell, by a model.
+
+**Showed as** a rival block and a lost revocation, although the machine with the later head ran and was in reach 3 s later. The servers were frozen, copies of them sealed the revocation, and the frozen ones went on.
+
+**Cause.** A pause and such a restore do look the same. But they need not get different answers: asking again is right in both, and costs a pause only time.
+
+**Fix.** A signer whose uptime or date leaps forward by 10 s stops voting, and calls the roll with a new nonce. Without a quorum that kept running, it asks every machine and listens as at a start.
+It needs no depot to vouch, or a frozen host or a stepped clock at night would take approvers.
+
+**Cost.** A round trip after one signer's pause. After five of twelve pause together, or have their clocks set forward, 1 to 20 s without seals.
+
+**Left.** The holder of the later head is off, or the clocks are set right only after the first vote.
+
+**Tests.** `TestSignersThatAreRestoredWithTheirMemoryAskTheMachinesBeforeTheyVote`, `TestAPauseOfSignersCostsSecondsThoughEveryDepotIsOff`. Script: `machines/paused-servers-lose-revocation`, which with `off` is an expected failure.
