@@ -7,7 +7,7 @@
 **Cause.** Its word of a greater height had no proof. A seal had been thought to be a gap that `recover` refuses, but it need not be taken for a head.
 
 **Fix.** `held-a-log` and `last-vote` keep their head's seal, and the former also the last seal of each earlier set of voters. The word carries two of them, and counts for the height that the hearer's own voters
-have sealed, in its epoch or a later one. So a seal that a recovery has given up counts no more.
+have sealed, in its epoch or a later one. So a seal that a recovery has given up counts no more, unless the lost blocks had themselves begun an epoch.
 
 **Cost.** About 1 KB more in each vote's second copy. A signer whose two files have no seal holds up only itself.
 

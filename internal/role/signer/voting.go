@@ -64,6 +64,7 @@ func (s *Signer) startVoting() error {
 		return err
 	}
 	s.voting.rollCall = sealing.NewBriefRollCall(s.env.Entropy(), s.verifier)
+	s.checkAwake()
 	s.sealOwn()
 	s.env.Post(s.callRoll)
 	s.startCanvass()
