@@ -27,19 +27,19 @@ var shutOuts = map[string]func(f *fleet, m, out *machine){
 		must(m.Deny(f.denialOf(added, out)))
 	},
 	"denied after a refill": func(f *fleet, m, out *machine) {
-		f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Policy.Budget = 2 }))
-		for _, other := range f.net.Enrol(2, "elsewhere", 2) {
-			f.publish()
-			f.world.Run(time.Second)
+		others := f.net.Enrol(2, "elsewhere", trust.MaxBudget)
+		f.publish()
+		f.world.Run(time.Second)
+		for _, other := range others {
 			must(m.Deny(m.Denials().Issue(0, f.net.Signers[0].Signing, f.net.Credential(other).Target(), 0)))
-			f.commit(f.net.Revoke(0, other))
 		}
+		f.commit(f.net.Revoke(0, others...))
 		f.commit(f.net.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{0} }))
 		f.world.Run(time.Second)
-		must(m.Deny(m.Denials().Issue(0, f.net.Signers[0].Signing, out.Status().Credential.Target(), 1)))
+		must(m.Deny(m.Denials().Issue(0, f.net.Signers[0].Signing, out.Status().Credential.Target(), 1e6)))
 	},
-	"denied after a head": func(f *fleet, m, out *machine) {
-		f.churn(1)
+	"denied after a head and another": func(f *fleet, m, out *machine) {
+		f.flood(m, 1)
 		f.world.Run(time.Second)
 		must(m.Deny(f.denialOf(0, out)))
 	},
@@ -73,10 +73,30 @@ type diskFault struct {
 	last func(m *machine)
 }
 
-type unsyncable struct{ disk.Disk }
+type unsyncable struct {
+	disk.Disk
+	sound bool
+}
 
-func (unsyncable) Sync(string) error              { return syscall.EIO }
-func (unsyncable) Open(string) (disk.File, error) { return nil, syscall.EIO }
+func (d *unsyncable) Sync(name string) error {
+	if d.sound {
+		return d.Disk.Sync(name)
+	}
+	return syscall.EIO
+}
+
+func (d *unsyncable) Open(name string) (disk.File, error) {
+	file, err := d.Disk.Open(name)
+	return unsyncableFile{file, d, name}, err
+}
+
+type unsyncableFile struct {
+	disk.File
+	disk *unsyncable
+	name string
+}
+
+func (f unsyncableFile) Sync() error { return f.disk.Sync(f.name) }
 
 func losing(files ...string) diskFault {
 	return diskFault{begin: func(m *machine) func() { return func() { must(store.Remove(m.disk, files...)) } }}
@@ -102,9 +122,11 @@ var diskFaults = map[string]diskFault{
 		m.flush()
 	}},
 	"syncs fail, and the cache is lost after a start": {traceless: true, begin: func(m *machine) func() {
-		m.config.Disk = unsyncable{m.disk}
+		d := &unsyncable{Disk: m.disk, sound: true}
+		m.config.Disk = d
 		m.node.Restart()
 		m.fleet.world.Run(time.Second)
+		d.sound = false
 		return func() {
 			m.node.Restart()
 			m.fleet.world.Run(time.Second)
@@ -229,7 +251,7 @@ func TestAMachineThatCouldNotStoreItsRevouchStillTalksAfterARestart(t *testing.T
 func TestAPairThatHasLostNothingNeedsNoThird(t *testing.T) {
 	for name, fault := range map[string]func(*machine){
 		"read-only":  func(m *machine) { m.disk.SetReadOnly(true) },
-		"syncs fail": func(m *machine) { m.config.Disk = unsyncable{m.disk} },
+		"syncs fail": func(m *machine) { m.config.Disk = &unsyncable{Disk: m.disk} },
 		"read-only, and from before the journal": func(m *machine) {
 			m.beforeTheJournal()
 			m.disk.SetReadOnly(true)
