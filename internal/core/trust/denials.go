@@ -125,10 +125,12 @@ func (set *Denials) Restore(denials []*Denial) {
 	}
 }
 
-// stale reports whether a denial's signatures ended too long ago to report.
+// stale reports whether a denial's signatures ended too long ago to report. Those of a signer that the head has yet to add have not begun.
 func (set *Denials) stale(k *known) bool {
 	a := set.whole.Authority()
-	return !reportsLapses(set.whole) && a.Epoch == set.head.Authority().Epoch && set.checkSigners(k.Denial, a) != nil
+	unknown := func(v Vote) bool { return int(v.Signer) >= len(a.Signers) }
+	return !reportsLapses(set.whole) && a.Epoch == set.head.Authority().Epoch && set.checkSigners(k.Denial, a) != nil &&
+		!unknown(Vote{Signer: k.Signer}) && !slices.ContainsFunc(k.Approvals, unknown)
 }
 
 func reportsLapses(s *Sight) bool {

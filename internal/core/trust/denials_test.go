@@ -352,6 +352,18 @@ func TestALapsedDenialIsReportedForADay(t *testing.T) {
 	}
 }
 
+func TestADenialThatIsPutBackBeforeItsSignerIsKnownWaitsForThatHead(t *testing.T) {
+	b := newBoard(t, 1, 2)
+	old, added := b.State.Sight, trust.SignerID(len(b.Signers))
+	old.Header.Time += 2 * uint64(trust.LapseReport.Milliseconds())
+	b.commit(b.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, b.NewSigner()) }))
+	set := trust.NewDenials(&old)
+	set.Restore([]*trust.Denial{b.lone(added, 0, 1)})
+	if set.Follow(&b.State.Sight, nil); set.Refuses(b.machines[0]) == nil {
+		t.Fatal("it was forgotten")
+	}
+}
+
 // costedDenials is how often the work of costOfOne can be done.
 const costedDenials = 100
 
