@@ -10,4 +10,15 @@
 
 **Test.** `TestAMachineThatHasRestartedStillShowsWhomARemovalKept`. From outside: `thief-passes-if-source-restarted`.
 
-**What is left.** A source that joined after the removal, passed it on 0.7.0 or lost that file has none to send, which is the case that KS1 shows to have no fix. Refusing instead would lock the kept machines out.
+**The same again.** A source that had joined after the removal, passed it on 0.7.0 or lost that file still had none to send. A machine now asks its source for those of the last eight that it lacks, every 10 s,
+and checks their approvals against the epoch before. Cost: one new frame, which older programs skip, and each removal once for each newcomer.
+The tests are `TestAMachineThatJoinedAfterARemovalShowsWhomItKept`, `TestASealedRemovalIsLearntLaterOnlyWithItsApprovals` and `thief-passes-if-source-was-upgraded`.
+
+**What has no fix.** A source that lies, still runs 0.7.0, or has reached nobody who has the removal shows the pages without it.
+
+| One run | The other |
+|---|---|
+| The removal kept A and not B. A has not heard, and calls with its old credential. | The removal kept B and not A. A has rotated, and calls with its old credential. |
+
+The till has the same kind of checkpoint, a changed fingerprint and the same credential in both. The first must pass (P6), and the second must not. Only the removal tells them apart.
+Setting such pages aside until it comes would let A pass in both, by the older head. The simulation's judge allows this case and no other: the removal kept others, and the machine has not been shown it.

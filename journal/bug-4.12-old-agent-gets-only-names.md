@@ -6,6 +6,9 @@
 
 **Cause.** It is offered the denials by name, in a frame that it skips. Among agents of 0.7.0 a contact brings none either.
 
-**Not fixed.** It ends with the upgrade.
+**Fix.** A contact now always answers a list of names. One that stays silent for 2 s is sent the denials themselves, if they are 64 at most and its handshake stood in no queue.
+Cost: 3 bytes on a contact that lacks none, and up to 64 denials on one with an old agent.
 
-**Test.** `e2e/outside/machines/old-agent-gets-only-names-of-denials` is an expected failure.
+**What is left.** An old agent still gets none if more are open, if its line is full, or if it has dialled and hangs up sooner. Sending hundreds on each contact is what filled a late depot's line in [9.1](bug-9.1-late-depot-never-catches-up.md).
+
+**Tests.** `TestAContactThatSkipsTheListIsSentTheDenials`. From outside: `old-agent-gets-only-names-of-denials`.

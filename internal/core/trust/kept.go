@@ -49,13 +49,30 @@ func (set *Denials) SealedRemoval(epoch uint32) *Denial { return set.sealed[epoc
 
 // NoteSealed remembers such a removal, for the nodes that are behind it. It may be nil, or another.
 func (set *Denials) NoteSealed(d *Denial) {
-	if d == nil {
-		return
+	if d != nil && set.lacksSealed(d) {
+		set.sealed[d.Change.Authority.Epoch] = d
 	}
-	if epoch := d.Change.Authority.Epoch; int(epoch) < len(set.head.Epochs) && set.sealed[epoch] == nil && set.head.Epochs[epoch].keptAny() &&
-		set.head.Epochs[epoch].Summary.Authority.Hash() == d.Change.Authority.Hash() {
-		set.sealed[epoch] = d
+}
+
+// AddSealed is NoteSealed for a denial that has not been verified. It reports whether that was news.
+func (set *Denials) AddSealed(v *Verifier, d *Denial) (news bool, err error) {
+	if d.Kind != DenyRemoval || !set.lacksSealed(d) || !set.settled(d) {
+		return false, nil
 	}
+	approvers := &set.head.Epochs[d.Change.Authority.Epoch-1].Summary.Authority
+	if err = d.CheckSigners(approvers); err == nil {
+		err = d.verify(v, set.head.Network, approvers)
+	}
+	if err == nil {
+		set.NoteSealed(d)
+	}
+	return err == nil, err
+}
+
+func (set *Denials) lacksSealed(d *Denial) bool {
+	epoch := d.Change.Authority.Epoch
+	return epoch > 0 && int(epoch) < len(set.head.Epochs) && set.sealed[epoch] == nil && set.head.Epochs[epoch].keptAny() &&
+		set.head.Epochs[epoch].Summary.Authority.Hash() == d.Change.Authority.Hash()
 }
 
 // repeats reports whether a removal's hand-over is only a copy of an earlier removal's, which alone says whom that kept.

@@ -75,6 +75,8 @@ type Events struct {
 	Silent func(address netip.Addr)
 	// Idle says that a peer is unused, and can be removed.
 	Idle func(address netip.Addr)
+	// Hailed says that a peer is cut off from news of the log: see SetHailing.
+	Hailed func(address netip.Addr)
 }
 
 // A Peer is a machine that has passed the gate.
@@ -119,6 +121,7 @@ type Tunnel struct {
 	leavingAt map[netip.AddrPort][]*route
 
 	events  Events
+	hailing bool
 	routes  map[netip.Addr]*route
 	opening map[netip.AddrPort]*route // peers not yet heard from
 	addedAt map[netip.AddrPort]*route

@@ -52,7 +52,7 @@ func (b *board) onDenial(from *peer, d *trust.Denial) {
 		return
 	}
 	// Any other refusal may be down to the heads, and the marks will differ until it is made good.
-	from.forger = errors.Is(b.takeDenial(from, d), trust.ErrBadSignature)
+	from.forger = errors.Is(errors.Join(b.takeDenial(from, d), b.takeSealed(d)), trust.ErrBadSignature)
 }
 
 func (b *board) takeDenial(from *peer, d *trust.Denial) error {

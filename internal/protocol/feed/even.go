@@ -17,12 +17,17 @@ const maxSpent = 512
 // maxLacks bounds the names that are heeded of one inventory. Twelve signers have that many open only if all are stolen.
 const maxLacks = 4096
 
+// maxPressed denials cost a link about as much as a proof does.
+const maxPressed = 64
+
 // evening is how far the two ends of a link have got.
 type evening struct {
 	// shown and first are the first marks that were sent and received.
 	shown, first wire.Mark
 	// offered says that it has been sent an inventory, and listed that it has sent one.
 	offered, listed bool
+	// unanswered is set from then until it has said which it lacks.
+	unanswered bool
 	// lacks are the names in its inventory that have yet to come. They were last asked for in the epoch before askedEpoch.
 	lacks      []wire.DenialName
 	askedEpoch uint32
@@ -71,18 +76,20 @@ func (b *board) listWaits(p *peer) bool {
 }
 
 func (b *board) offer(p *peer) {
-	p.offered = true
+	p.offered, p.unanswered = true, !p.offered
 	b.send(p, wire.Encode(&wire.Inventory{Names: b.inventory().names}))
 }
 
 func (b *board) onInventory(p *peer, m *wire.Inventory) {
 	if !m.Wanted {
 		p.lacks, p.listed, p.askedEpoch = slices.Clone(m.Names[:min(len(m.Names), maxLacks)]), true, 0
-		b.askForLacking(p)
+		if b.askForLacking(p); len(p.lacks) == 0 && p.contact {
+			b.send(p, wire.Encode(&wire.Inventory{Wanted: true}))
+		}
 		b.evenOut(p)
 		return
 	}
-	if p.link.Backlog() > maxUnread {
+	if p.unanswered = false; p.link.Backlog() > maxUnread {
 		return
 	}
 	open, sent := b.inventory().open, 0
@@ -140,6 +147,17 @@ func (b *board) hasAllOf(p *peer) bool {
 	return p.height <= b.State().Height() && (!deniesMore(p.first, p.shown) || p.listed && len(p.lacks) == 0)
 }
 
+// pressOffer sends the denials themselves to a contact that has passed over their names in silence, on a line that is not full.
+func (b *board) pressOffer(p *peer) {
+	if !p.unanswered || p.listed || p.link.Silence() < stalledAfter || b.Queued(p.link) || b.denials.Len() > maxPressed || *p.denials == b.denials.Digest() {
+		return
+	}
+	p.unanswered = false
+	for _, d := range b.denials.Open() {
+		b.pass(p, b.framesOf(d))
+	}
+}
+
 // Even reports whether neither end of a contact has any more to get from the other.
 // One that shows no mark is given up once it falls silent: it may not take this machine for a member.
 func (b *board) Even(link node.Link) bool {
@@ -148,5 +166,6 @@ func (b *board) Even(link node.Link) bool {
 		return link.Silence() >= 2*stalledAfter
 	}
 	b.evenOut(p)
+	b.pressOffer(p)
 	return (p.toldEven || !showsMore(p.first, p.shown)) && (p.isEven || !showsMore(p.shown, p.first))
 }

@@ -52,6 +52,8 @@ type Config struct {
 	Forked func(trust.Fork)
 	// Outrun reports that a server has been shown a sealed head above its own: see Shown.
 	Outrun func()
+	// Learnt reports that the denials have gained a SealedRemoval between two heads.
+	Learnt func()
 	// Revouches is for a machine. Other nodes serve them from their store's Directory.
 	Revouches RevouchKeeper
 	// Evidence is for a machine too. Without it nothing counts but whole heads.
@@ -218,6 +220,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.takeAnswer(f.hear(link), func(p *peer) { f.onRoster(p, m) })
 	case *wire.Revouched:
 		f.onRevouched(f.hear(link), m)
+	case *wire.AskRemoval:
+		f.onAskRemoval(f.hear(link), m)
 	case *wire.AskOwn:
 		f.onAskOwn(f.hear(link))
 	case *wire.Denial:
@@ -281,6 +285,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 		}
 	}
 	f.tellKept(p, m.Height)
+	f.askKept(p)
 	f.compareMark(p, m.Mark)
 	if own.Forked && !m.Forked {
 		f.sendFork(p)

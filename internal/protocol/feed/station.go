@@ -81,8 +81,6 @@ type peer struct {
 	toldFork, toldRemovals bool
 	// passed counts the new denials that it has been sent while it was no standing link.
 	passed int
-	// toldKept is the height up to which it has been sent the removals that kept machines.
-	toldKept uint64
 	// compared is its last head that was checked against our chain.
 	compared [8]byte
 	// doubtedUntil is when its checkpoints are next read, after some that proved nothing.
@@ -92,6 +90,7 @@ type peer struct {
 	// forger is set once it has sent a denial with a bad signature, which is bad at every head.
 	forger bool
 
+	keeping
 	evening
 	upload
 	download

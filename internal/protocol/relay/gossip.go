@@ -54,6 +54,8 @@ type partner struct {
 	candidate
 	// drawn marks one that stands for the whole fleet, and mate one of this depot.
 	drawn, mate bool
+	// hailed marks one that has said that it is cut off.
+	hailed bool
 }
 
 func (r *Relay) startGossip() {
@@ -76,6 +78,7 @@ func (g *gossip) tick() {
 		g.lookAround(routine, 0)
 		g.lookAround(routine, 0)
 	}
+	g.tellIfCutOff()
 	g.pingPartners()
 	g.lost.pingNeighbours()
 	if g.head && g.feed.WantsRelief() {
@@ -121,7 +124,7 @@ func (g *gossip) pingPartners() {
 
 func (g *gossip) pingMachine(slot uint32, drawn bool) {
 	if entry := g.feed.State().Roster.Entry(slot); entry.Occupied() {
-		g.pingPartner(partner{candidate{address: entry.Address.String(), beat: machineBeat}, drawn, entry.Depot == g.depot})
+		g.pingPartner(partner{candidate: candidate{address: entry.Address.String(), beat: machineBeat}, drawn: drawn, mate: entry.Depot == g.depot})
 	}
 }
 
@@ -138,8 +141,30 @@ func (g *gossip) pingPartner(p partner) {
 }
 
 // stranded reports whether the machine's heads are overdue, and it knows of no way in which they might come.
-func (g *gossip) stranded() bool {
-	return g.feed.State().Height() > 0 && g.feed.Overdue() && !g.feed.Downloading() && g.env.Uptime()-g.replicaHeardAt > 2*pingEvery && !g.heardBack
+func (g *gossip) stranded() bool { return g.cutOff() && !g.heardBack }
+
+// cutOff is stranded, though other machines may answer. They may be of its own depot, and as late.
+func (g *gossip) cutOff() bool {
+	return g.feed.State().Height() > 0 && g.feed.Overdue() && !g.feed.Downloading() && g.env.Uptime()-g.replicaHeardAt > 2*pingEvery
+}
+
+// tellIfCutOff looks again at the moment when heads would be overdue. A depot's all are at once, so later ranks do so later.
+func (g *gossip) tellIfCutOff() {
+	if tell := g.config.CutOff; tell != nil {
+		tell(g.cutOff())
+		if left := feed.StaleAfter/2 - g.feed.Age(); left >= 0 && left < 2*pingEvery {
+			g.env.After(left+time.Duration(g.chart.rank+1)*hailPerRank, func() { tell(!g.stopped && g.cutOff()) })
+		}
+	}
+}
+
+// Hailed pings a peer that has said through the tunnel that it is cut off. It is visited if it is behind.
+func (r *Relay) Hailed(slot uint32) {
+	if g, entry := &r.gossip, r.feed.State().Roster.Entry(slot); !r.stopped && entry.Occupied() && entry.Depot != r.depot {
+		address := entry.Address.String()
+		g.partners = slices.DeleteFunc(g.partners, func(p partner) bool { return p.address == address }) // that ping may have been lost
+		g.pingPartner(partner{candidate: candidate{address: address, beat: machineBeat}, hailed: true})
+	}
 }
 
 // among reports whether the machine goes outside its depot this time. Heads and the first n ranks do,
@@ -280,12 +305,13 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 		if g.compare(p, probe.Mark); p.replica() {
 			g.replicaHeardAt = g.env.Uptime()
 		} else if !p.drawn && !p.mate && (probe.Height < own.Height || probe.Denials != own.Denials) {
-			g.laggard = from
+			if g.laggard = from; p.hailed {
+				g.visitLaggard()
+			}
 		}
 		g.partners, g.heardBack = slices.Delete(g.partners, asked, asked+1), g.heardBack || p.drawn
 	case probe.Answer && probe.Height == 1 && probe.Head == [8]byte{} && from == g.laggard:
-		g.laggard = netip.AddrPort{}
-		g.look(hearsay, candidate{address: from.String()})
+		g.visitLaggard()
 	case own.Height == 0 && probe.Height > 0:
 		g.lost.called(from)
 	case probe.Answer && sender.Depot == g.depot && probe.Slot < g.config.Slot && probe.Head == [8]byte{} && probe.Height > 0:
@@ -294,6 +320,11 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 		g.stranger, g.claimed = from, probe.Height
 		g.tryStranger()
 	}
+}
+
+func (g *gossip) visitLaggard() {
+	g.look(hearsay, candidate{address: g.laggard.String()})
+	g.laggard = netip.AddrPort{}
 }
 
 // compare tries a partner if the tree does not bring what it has. One that is far behind is told

@@ -67,6 +67,8 @@ const (
 	wordFirst = 2 * time.Second
 	// A stale machine tries others this often, which is three times within what is left of P2's minute.
 	staleTrial = 7 * time.Second
+	// A depot that is cut off starts to hail its peers one machine in hailPerRank.
+	hailPerRank = 10 * time.Millisecond
 	// callEvery keeps the wait of a machine that knows no address within P6's five seconds.
 	callEvery = 1500 * time.Millisecond
 	// hurryFor is how long a machine with traffic waiting goes on asking everywhere for a roster.

@@ -111,7 +111,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 		Handler:      replicaLinks{a},
 	})
 	env.Accept(inbound{a})
-	cfg.Tunnel.SetEvents(tunnel.Events{Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.peers.idle)})
+	cfg.Tunnel.SetEvents(tunnel.Events{Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.peers.idle), Hailed: a.posted(a.hailed)})
 	if keys.genesis != nil {
 		if err := a.open(); err != nil {
 			return nil, err
@@ -144,6 +144,7 @@ func (a *Agent) open() error {
 		Verified:  a.verified,
 		Advanced:  a.advanced,
 		Denied:    a.enforceDenial,
+		Learnt:    func() { a.removals.review(a.feed.State(), a.denials) },
 		Revouches: revouchKeeper{a},
 		Evidence:  evidenceKeeper{a},
 	})
@@ -181,7 +182,7 @@ func (a *Agent) follow(slot uint32, depot string, replica node.Link) {
 	}
 	a.relay = relay.Start(a.env, a.feed, relay.Config{
 		Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses, Guide: replica,
-		Hint: a.onHintProbe, Heard: a.heard,
+		Hint: a.onHintProbe, Heard: a.heard, CutOff: a.setHailing,
 	})
 }
 

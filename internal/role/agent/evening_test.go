@@ -109,3 +109,15 @@ func TestAContactCarriesOnlyTheDenialsThatOneEndLacks(t *testing.T) {
 		t.Errorf("%d denials crossed, and the till has %d; the link is open: %v", carried, till.Denials().Len(), till.node.LinkedTo(office.node))
 	}
 }
+
+func TestAContactThatSkipsTheListIsSentTheDenials(t *testing.T) {
+	f, till, stolen, office, absent := cutOffDepot(t, 1)
+	f.know(office, stolen, absent, 30, 0)
+	f.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		_, names := m.(*wire.Inventory)
+		_, even := m.(*wire.Even)
+		return !names && !even || from != till.node && to != till.node
+	}
+	f.talk(office, till)
+	f.await(4*time.Second, "the till's cutting the revoked machine off", func() bool { return !f.send(stolen, till) })
+}

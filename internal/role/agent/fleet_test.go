@@ -304,6 +304,7 @@ type fakeTunnel struct {
 	address netip.Addr
 	peers   map[netip.Addr]fakePeer
 	adding  fakePeer
+	hailing bool
 }
 
 type fakePeer struct {
@@ -314,6 +315,7 @@ type fakePeer struct {
 
 func (*fakeTunnel) Port() uint16                     { return 51820 }
 func (t *fakeTunnel) SetEvents(events tunnel.Events) { t.events = events }
+func (t *fakeTunnel) SetHailing(on bool)             { t.hailing = on }
 func (t *fakeTunnel) RemovePeer(address netip.Addr)  { delete(t.peers, address) }
 
 func (t *fakeTunnel) SetIdentity(private [32]byte, address netip.Addr) error {

@@ -3,13 +3,11 @@ package agent
 import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
 	"meshlock/internal/role/agent/store"
 )
 
-const (
-	removalsFile = "removals"
-	maxRemovals  = 8
-)
+const removalsFile = "removals"
 
 // removals holds the newest sealed removals that kept machines. A peer that is behind one
 // needs it to tell those machines from the thief's, and this machine may be all that it can reach.
@@ -18,7 +16,7 @@ type removals struct {
 	file *store.File
 }
 
-func (r *removals) Code(c *codec.Coder) { codec.List(c, &r.held, maxRemovals) }
+func (r *removals) Code(c *codec.Coder) { codec.List(c, &r.held, feed.MaxRemovals) }
 
 // restore follows a start.
 func (r *removals) restore(denials *trust.Denials) {
@@ -29,7 +27,7 @@ func (r *removals) restore(denials *trust.Denials) {
 	}
 }
 
-// review follows each whole head of a new epoch.
+// review follows each whole head of a new epoch, and each removal that is learnt later.
 func (r *removals) review(head *trust.State, denials *trust.Denials) {
 	var known []trust.Denial
 	for _, opening := range head.KeepingRemovals(0) {
@@ -38,7 +36,7 @@ func (r *removals) review(head *trust.State, denials *trust.Denials) {
 		}
 	}
 	if len(known)+len(r.held) > 0 {
-		r.held = known[max(0, len(known)-maxRemovals):]
+		r.held = known[max(0, len(known)-feed.MaxRemovals):]
 		r.file.Save()
 	}
 }

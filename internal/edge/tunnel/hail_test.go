@@ -1,0 +1,27 @@
+package tunnel_test
+
+import (
+	"net/netip"
+	"testing"
+
+	"meshlock/internal/edge/edgetest"
+	"meshlock/internal/edge/tunnel"
+)
+
+func TestAPeerThatSendsTrafficIsHailedOnce(t *testing.T) {
+	t.Parallel()
+	till, office := connected(t)
+	hailed := make(chan netip.Addr, 10)
+	office.SetEvents(tunnel.Events{Hailed: func(a netip.Addr) { hailed <- a }})
+	exchange(office, till)
+	if len(hailed) > 0 {
+		t.Fatal("it was hailed for no reason")
+	}
+	till.SetHailing(true)
+	for range 3 {
+		exchange(office, till)
+	}
+	if got := edgetest.Next(t, hailed); got != till.Peer.Address || len(hailed) > 0 {
+		t.Errorf("it was hailed by %s, and %d times more", got, len(hailed))
+	}
+}
