@@ -18,10 +18,12 @@ A head dials another replica for that. A source now compares an answer's start w
 | The simulation, 0.05 Mbit/s, 6 and 12 starting times | 76 to 125 s | 71 to 109 s; the median rose from 80 to 95 |
 | 9.7's two scripts, 96 kbit/s, one run each on a busy host | 30 and 31 s | 40 and 37 s |
 
-**Tests.** `TestASlowReplicaKeepsNoDepotFromItsHeads` and `TestFalseWordKeepsNoDepotFromItsHeads`, over sizes of depot and of line. From outside: `slow-replica-holds-a-depot`, which now takes 21 s.
+**Tests.** `TestASlowReplicaKeepsNoDepotFromItsHeads`, `…FromAJump`, `…FromALogThatRunsOn` and `TestFalseWordKeepsNoDepotFromItsHeads`, over sizes of depot and of line. From outside: `slow-replica-holds-a-depot`, which now takes 21 s.
 
 **What failed.** Letting the second root go on for 40 s whatever its pace: 0.1 Mbit/s took 44 to 56 s, and 0.05 up to 166 s. It now goes on only if it would need less than the depot has waited.
 Beside a true download it has half of the line, so that is seldom so. Telling the two apart by a queue was not built, since a router that queues each flow apart shows none.
+
+Giving the second source up at its first empty answer failed too. A replica that has just announced a large block turns one pull away, so on a busy log none ever counted.
 
 **What is left.** Two faults at once, such as a liar and a head without an uplink, can still cost 150 s on a slow line. A source that fills a third of a thin line with rubbish looks like the line itself.
 A call to a machine that the roster lacks still waits for the download on a full line.

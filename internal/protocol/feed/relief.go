@@ -21,6 +21,8 @@ type relief struct {
 	upTo uint64
 	// began is when it did, and due the earliest time for the next.
 	began, due time.Duration
+	// failures is how many it then had. It may have one more, since a source turns away a pull that has crossed its word.
+	failures int
 	// Since then it has sent own slices, and the rest have sent others across the line.
 	own, others int
 }
@@ -38,25 +40,25 @@ func (pl *puller) noteSupply() {
 // Only the heads of a depot doubt its word so soon, or a slow line would carry a copy for each machine.
 func (pl *puller) WantsRelief() bool {
 	now := pl.env.Uptime()
-	return (pl.supply().downloading || pl.rank == 0 && pl.busyAt > 0 && now-pl.busyAt < longestStall) &&
-		pl.relief.from == nil && now >= pl.relief.due && !pl.isServer()
+	return !pl.isServer() && (pl.supply().downloading || pl.rank == 0 && pl.busyAt > 0 && now-pl.busyAt < longestStall) &&
+		pl.relief.from == nil && now >= pl.relief.due
 }
 
 // relieve ends a relief that has done its work or is of no use, and begins one that is due.
 func (pl *puller) relieve() {
 	r, now, own := &pl.relief, pl.env.Uptime(), pl.State().Height()
 	if p := r.from; p != nil {
-		if own >= min(r.upTo, p.height) || pl.byLink[p.link] != p || now < p.restUntil || now-r.began >= reliefLimit {
+		if own >= min(r.upTo, p.height) || pl.byLink[p.link] != p || p.failures > r.failures+1 || now-r.began >= reliefLimit {
 			*r = relief{due: now + downloadLimit}
 		} else if until := pl.futileUntil(); until > now {
 			*r = relief{due: until}
 		}
 	} else if pl.WantsRelief() {
 		if p := pl.nextRelief(); p != nil {
-			*r, p.relievedAt = relief{from: p, upTo: p.height, began: now}, now
+			*r, p.relievedAt = relief{from: p, upTo: p.height, began: now, failures: p.failures}, now
 		}
 	}
-	if p := r.from; p != nil && !p.asked {
+	if p := r.from; p != nil && !p.asked && now >= p.restUntil {
 		pl.askForMore(p)
 	}
 }

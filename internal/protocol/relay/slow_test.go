@@ -127,3 +127,31 @@ func TestALongRoundTripAloneStopsNoDownload(t *testing.T) {
 		}
 	}
 }
+
+// The next replica has just announced a large block, and so turns the first pull away as one that has crossed that word.
+func TestASlowReplicaKeepsNoDepotFromALogThatRunsOn(t *testing.T) {
+	behindALine(t, []int{1}, func(f *fleet) {
+		f.replicaOf(0).Uplink = &sim.Uplink{BytesPerSecond: 1500}
+		f.admitElsewhere(400)
+		wanted := f.network.State.Height()
+		for range 3 {
+			f.Run(15 * time.Second)
+			f.admitElsewhere(400)
+		}
+		if f.Run(14 * time.Second); f.machines[0].Height() < wanted {
+			f.t.Errorf("it is at height %d, and %d is a minute old", f.machines[0].Height(), wanted)
+		}
+	})
+}
+
+func TestASlowReplicaKeepsNoDepotFromAJump(t *testing.T) {
+	behindALine(t, []int{1, 3}, func(f *fleet) {
+		f.replicaOf(0).Uplink = &sim.Uplink{BytesPerSecond: 700}
+		f.network.Enrol(0, "elsewhere", 2500)
+		for range 270 {
+			f.seal(nil)
+		}
+		f.seal(f.replicas)
+		f.expectHead("far behind", f.machines, time.Minute)
+	})
+}
