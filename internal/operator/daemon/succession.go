@@ -13,7 +13,7 @@ import (
 )
 
 // A process cannot end while one of its writes hangs, and its lock and ports would keep the next agent from passing traffic.
-// So an agent that has stopped gives those up. It keeps a second lock, on the directory itself, which goes with its last thread.
+// So an agent that has stopped gives those up. It keeps a second lock, on its folder of data, which goes with its last thread.
 // Until the next agent has that one too it writes nothing, and then it reads its files again.
 
 // lingerCheck is how often either looks at the other's progress.
@@ -30,7 +30,7 @@ func (l *writeLock) take() bool {
 	if l.file.Load() != nil {
 		return true
 	}
-	file, _ := os.Open(string(l.dir)) // a nil file takes no lock, and so bars nobody
+	file, _ := os.Open(l.dir.Data()) // no other user can; and a nil file takes no lock, so it bars nobody
 	if errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
 		file.Close()
 		return false

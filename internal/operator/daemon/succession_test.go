@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,6 +18,9 @@ import (
 func TestARoleWhoseWriteHangsMakesWayButKeepsTheNextFromWriting(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	dir := home.Dir(t.TempDir())
+	if err := os.Mkdir(dir.Data(), 0o700); err != nil {
+		t.Fatal(err)
+	}
 	old, next := &writeLock{dir: dir}, &writeLock{dir: dir}
 	defer next.release()
 	hanging, thaw, served := make(chan struct{}), make(chan struct{}), make(chan error)
