@@ -154,21 +154,12 @@ func (d *Device) Prod(addresses []netip.Addr) {
 	})
 }
 
-// ownHops is the time to live with which Linux sends.
-const ownHops = 64
-
-// newPacket leaves a body of some size to fill in.
-func newPacket(from, to tcpip.Address, protocol tcpip.TransportProtocolNumber, size int) header.IPv4 {
-	ip := make(header.IPv4, header.IPv4MinimumSize+size)
-	ip.Encode(&header.IPv4Fields{TotalLength: uint16(len(ip)), TTL: ownHops, Protocol: uint8(protocol), SrcAddr: from, DstAddr: to})
-	ip.SetChecksum(^ip.CalculateChecksum())
-	return ip
-}
-
 // segment returns a TCP packet without data.
 func segment(from, to netip.AddrPort, flags header.TCPFlags, number, acknowledged uint32) []byte {
 	source, destination := tcpip.AddrFrom4(from.Addr().As4()), tcpip.AddrFrom4(to.Addr().As4())
-	ip := newPacket(source, destination, header.TCPProtocolNumber, header.TCPMinimumSize)
+	ip := make(header.IPv4, header.IPv4MinimumSize+header.TCPMinimumSize)
+	ip.Encode(&header.IPv4Fields{TotalLength: uint16(len(ip)), TTL: 64, Protocol: uint8(header.TCPProtocolNumber), SrcAddr: source, DstAddr: destination})
+	ip.SetChecksum(^ip.CalculateChecksum())
 	tcp := header.TCP(ip.Payload())
 	tcp.Encode(&header.TCPFields{
 		SrcPort: from.Port(), DstPort: to.Port(), SeqNum: number, AckNum: acknowledged,

@@ -107,7 +107,8 @@ func (d *Device) Start(send func(packets [][]byte)) {
 
 // Write implements tunnel.Device.
 func (d *Device) Write(buffers [][]byte, offset int) (int, error) {
-	return d.current().Write(d.handovers.watch(buffers, offset), offset)
+	d.handovers.watch(buffers, offset)
+	return d.current().Write(buffers, offset)
 }
 
 // deliver writes a packet of the package's own, and reports whether it could.

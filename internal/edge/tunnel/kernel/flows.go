@@ -13,7 +13,7 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// A flow is a connection from this machine's mesh address.
+// A flow is a TCP connection from this machine's mesh address.
 type flow struct {
 	port uint16
 	peer netip.AddrPort
@@ -28,8 +28,6 @@ const (
 	sentFIN
 	gotFIN
 	wasOpen
-	// ended marks a UDP flow that began before a cut.
-	ended
 )
 
 // Beyond these numbers the flow that has been quiet for longest is forgotten. So open ones give way only to each other.
@@ -56,11 +54,9 @@ type entry struct {
 	stage  stage
 	record int64
 	origin origin
-	// last is of the last segment that a TCP flow sent. It is stored only with a change of stage, and is fresh once this run has seen one.
+	// last is of the last segment that it sent. It is stored only with a change of stage, and is fresh once this run has seen one.
 	last  position
 	fresh bool
-	// count is a UDP flow's.
-	count count
 }
 
 // A position is the numbers of a TCP segment.

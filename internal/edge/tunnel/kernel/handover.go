@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -14,11 +13,8 @@ import (
 // handovers enforces one rule: once an address is cut, only the TCP connections that began since may send to it.
 // Older ones need not be found, as a container's cannot always be. What they send is answered with a reset.
 type handovers struct {
-	mu sync.Mutex
-	// flows is TCP's, and datagrams the guests' UDP.
-	flows, datagrams flowTable
-	// refused is the last datagram that was, for the sake of its fragments.
-	refused datagramID
+	mu      sync.Mutex
+	flows   flowTable
 	tracker tracker
 	// calls counts the peers' connections that programs have answered.
 	calls uint64
@@ -29,10 +25,7 @@ type handovers struct {
 func (d *Device) Recall(path string) {
 	d.handovers.mu.Lock()
 	defer d.handovers.mu.Unlock()
-	if d.handovers.flows.load(path); path != "" {
-		path += "-udp"
-	}
-	d.handovers.datagrams.load(path)
+	d.handovers.flows.load(path)
 }
 
 // cut takes single addresses, and any wider range for the whole mesh.
@@ -52,18 +45,12 @@ func (h *handovers) cut(gone ...netip.Prefix) {
 			h.flows.forget(place)
 		}
 	}
-	for f := range h.datagrams.places {
-		if now.has(f.peer.Addr()) {
-			h.datagrams.put(f, known|open|ended)
-		}
-	}
 }
 
 func (h *handovers) close() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.flows.close()
-	h.datagrams.close()
 	h.tracker.close()
 }
 
@@ -77,20 +64,14 @@ func tcpOf(packet []byte) (tcp header.TCP, from, to netip.AddrPort) {
 	return tcp, netip.AddrPortFrom(ipOf(ip.SourceAddressSlice()), tcp.SourcePort()), netip.AddrPortFrom(ipOf(ip.DestinationAddressSlice()), tcp.DestinationPort())
 }
 
-// isForwarded reports whether the host has routed a packet for a guest, which costs it a hop.
-func isForwarded(ip header.IPv4) bool { return ip.IsValid(len(ip)) && ip.TTL() != ownHops }
-
 // sift returns the packets that may leave, and the resets for the others.
 func (h *handovers) sift(packets [][]byte) (passed, resets [][]byte) {
-	now := time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return slices.DeleteFunc(packets, func(packet []byte) (refused bool) {
 		var reset []byte
 		if tcp, own, peer := tcpOf(packet); tcp != nil {
-			refused, reset = h.siftSegment(tcp, own, peer, isForwarded(packet))
-		} else if isForwarded(packet) {
-			refused, reset = h.siftDatagram(packet, now)
+			refused, reset = h.siftSegment(tcp, own, peer)
 		}
 		if reset != nil {
 			resets = append(resets, reset)
@@ -99,13 +80,13 @@ func (h *handovers) sift(packets [][]byte) (passed, resets [][]byte) {
 	}), resets
 }
 
-func (h *handovers) siftSegment(tcp header.TCP, own, peer netip.AddrPort, forwarded bool) (refused bool, reset []byte) {
+func (h *handovers) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refused bool, reset []byte) {
 	f, flags := flow{own.Port(), peer}, tcp.Flags()
 	if flags.Contains(header.TCPFlagSyn) { // only this end's, since the peer's would prove nothing
 		var from origin
 		if flags.Contains(header.TCPFlagAck) {
 			h.calls++
-		} else if forwarded {
+		} else {
 			from = h.tracker.origin(originOf(own, peer))
 		}
 		h.flows.begin(f, from, tcp)
@@ -145,9 +126,8 @@ func (d *Device) Stale(packet []byte) bool {
 	return tcp != nil && d.handovers.isStale(flow{own.Port(), peer}, tcp)
 }
 
-// watch learns from what arrives which connections are open. It returns what may be delivered, and leaves buffers as it is.
-func (h *handovers) watch(buffers [][]byte, offset int) [][]byte {
-	now := time.Now()
+// watch learns from what arrives which connections are open.
+func (h *handovers) watch(buffers [][]byte, offset int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, buffer := range buffers {
@@ -157,11 +137,6 @@ func (h *handovers) watch(buffers [][]byte, offset int) [][]byte {
 			}
 		}
 	}
-	refused := func(buffer []byte) bool { return h.isForEnded(buffer[offset:], now) }
-	if len(h.datagrams.places) > 0 && slices.ContainsFunc(buffers, refused) {
-		return slices.DeleteFunc(slices.Clone(buffers), refused)
-	}
-	return buffers
 }
 
 // keepAlives returns one for each connection that may still receive from some sorted addresses, and whose numbers are known.

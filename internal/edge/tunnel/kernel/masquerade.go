@@ -82,7 +82,7 @@ func (t *tracker) close() {
 
 // origin is zero unless the host has translated the connection that leaves it with these ends.
 func (t *tracker) origin(leaving origin) (o origin) {
-	if t.absent {
+	if t.absent || setting("netfilter/nf_conntrack_count") == 0 { // asking would load the module
 		return o
 	}
 	answers, err := t.execute(ctGet, 0, func(e *nl.AttributeEncoder) { e.Nested(ct.CTA_TUPLE_REPLY, leaving.reversed().encode) })

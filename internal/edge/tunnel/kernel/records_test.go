@@ -5,12 +5,12 @@ import (
 	"net/netip"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/tunnel"
 )
 
 var heirs = flow{4000, netip.AddrPortFrom(trust.MeshAddress(1), 80)}
@@ -87,51 +87,55 @@ func TestAKeepAliveHasTheNumbersThatItsResetNeeds(t *testing.T) {
 	}
 }
 
-func guestsDatagram(from, to netip.AddrPort, number uint16) header.IPv4 {
-	ip := newPacket(tcpip.AddrFrom4(from.Addr().As4()), tcpip.AddrFrom4(to.Addr().As4()), header.UDPProtocolNumber, header.UDPMinimumSize)
-	ip.SetTTL(ownHops - 1)
-	ip.SetID(number)
-	header.UDP(ip.Payload()).Encode(&header.UDPFields{SrcPort: from.Port(), DstPort: to.Port(), Length: header.UDPMinimumSize})
+func datagram(from, to netip.AddrPort, hops uint8, number uint16, payload []byte) header.IPv4 {
+	ip := append(make(header.IPv4, header.IPv4MinimumSize+header.UDPMinimumSize), payload...)
+	ip.Encode(&header.IPv4Fields{
+		TotalLength: uint16(len(ip)), ID: number, TTL: hops, Protocol: uint8(header.UDPProtocolNumber),
+		SrcAddr: tcpip.AddrFrom4(from.Addr().As4()), DstAddr: tcpip.AddrFrom4(to.Addr().As4()),
+	})
+	header.UDP(ip.Payload()).Encode(&header.UDPFields{SrcPort: from.Port(), DstPort: to.Port(), Length: uint16(len(ip.Payload()))})
 	return ip
 }
 
-func TestAGuestsConnectedSocketIsRefusedForGoodAndOthersAreNot(t *testing.T) {
+// A recorder is an interface that counts what it is given.
+type recorder struct {
+	tunnel.Device
+	written int
+}
+
+func (r *recorder) Write(buffers [][]byte, _ int) (int, error) {
+	r.written += len(buffers)
+	return len(buffers), nil
+}
+
+// Nothing in a datagram shows which socket sent it, so any refusal may lock a member out.
+func TestNoDatagramIsRefusedWhateverCutsAndRestarts(t *testing.T) {
 	for seed := range uint64(40) {
-		random, path, now := rand.New(rand.NewPCG(seed, 0)), filepath.Join(t.TempDir(), "flows"), time.Now()
-		d, number, loose := restarted(t, path), uint16(random.Uint32()), flow{4001, heirs.peer}
-		refused := func(f flow, step int, pause time.Duration) bool {
-			number, now = number+uint16(step), now.Add(pause)
-			refused, _ := d.handovers.siftDatagram(guestsDatagram(f.own(), f.peer, number), now)
-			return refused
-		}
-		if refused(loose, 0, 0) || refused(heirs, 0, 0) {
-			t.Fatalf("seed %d: a datagram is refused before the cut", seed)
-		}
-		d.handovers.cut(netip.PrefixFrom(heirs.peer.Addr(), 32))
-		for step := range 100 {
-			lost := 0
-			if step%10 == 3 {
-				lost = random.IntN(1000)
-			} else if step%25 == 0 {
-				d, lost = restarted(t, path), random.IntN(1<<16)
+		random, path := rand.New(rand.NewPCG(seed, 0)), filepath.Join(t.TempDir(), "flows")
+		d, hops := restarted(t, path), []uint8{63, 64, 128}[seed%3]
+		for step := range uint16(100) {
+			switch random.IntN(10) {
+			case 0:
+				d.handovers.cut(netip.PrefixFrom(heirs.peer.Addr(), 32))
+			case 1:
+				d = restarted(t, path)
 			}
-			if !refused(heirs, 1+lost, time.Second<<random.IntN(16)) {
-				t.Fatalf("seed %d: the connected socket passed at step %d", seed, step)
+			host := new(recorder)
+			d.tun.Store(new(tunnel.Device(host)))
+			if d.deliver(datagram(heirs.peer, heirs.own(), 64, step, nil)); host.written != 1 || !d.passes(datagram(heirs.own(), heirs.peer, hops, step, nil)) {
+				t.Fatalf("seed %d: a datagram is refused at step %d", seed, step)
 			}
 		}
-		fragment := guestsDatagram(heirs.own(), heirs.peer, number)
-		if fragment.SetFlagsFragmentOffset(0, 1200); d.passes(fragment) || !d.handovers.isForEnded(guestsDatagram(heirs.peer, heirs.own(), 0), now) {
-			t.Errorf("seed %d: a later fragment or the heir's datagram passes", seed)
-		}
-		if refused(heirs, longestLoss+1+random.IntN(1<<15), time.Second) || refused(heirs, 1, 0) {
-			t.Errorf("seed %d: a new socket with the same port is refused", seed)
-		}
-		for range leapsOfLoose + 1 { // in bursts
-			refused(loose, 2+random.IntN(200), time.Second)
-			refused(loose, 1, 0)
-		}
-		if refused(loose, 1, 0) {
-			t.Errorf("seed %d: an unconnected socket is still refused", seed)
+	}
+}
+
+func TestARenewalIsTheHostsByItsLeaseWhateverItsHops(t *testing.T) {
+	client, server := netip.AddrPortFrom(trust.MeshAddress(0), 68), netip.AddrPortFrom(trust.MeshAddress(1), 67)
+	for leased, own := range map[[4]byte]bool{{127, 0, 0, 1}: true, {192, 0, 2, 77}: false, {}: false} {
+		for _, hops := range []uint8{63, 64, 128} {
+			if got := renewalIn(datagram(client, server, hops, 0, append(make([]byte, 12), leased[:]...))); (got != nil) != own {
+				t.Errorf("a renewal of %v with %d hops gives %v", leased, hops, got)
+			}
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
@@ -19,12 +21,20 @@ const renewalMatters = 36 * time.Hour
 // renewalIn returns nil for any other packet.
 func renewalIn(ip header.IPv4) *renewal {
 	const clientPort, serverPort, leased = 68, 67, header.UDPMinimumSize + 12
-	from, to, ok := udpOf(ip)
-	if !ok || from.Port() != clientPort || to.Port() != serverPort || len(ip.Payload()) < leased+4 {
+	if !ip.IsValid(len(ip)) || ip.TransportProtocol() != header.UDPProtocolNumber || ip.FragmentOffset() != 0 || len(ip.Payload()) < leased+4 {
 		return nil
 	}
-	if address := ipOf(ip.Payload()[leased:][:4]); address.IsUnspecified() || address == from.Addr() || isForwarded(ip) {
+	if udp := header.UDP(ip.Payload()); udp.SourcePort() != clientPort || udp.DestinationPort() != serverPort {
 		return nil
 	}
-	return &renewal{to.Addr(), time.Now()}
+	if address := ipOf(ip.Payload()[leased:][:4]); address.IsUnspecified() || address == ipOf(ip.SourceAddressSlice()) || !isHeld(address) {
+		return nil
+	}
+	return &renewal{ipOf(ip.DestinationAddressSlice()), time.Now()}
+}
+
+// isHeld reports whether an address is the host's, and not a guest's.
+func isHeld(address netip.Addr) bool {
+	routes, _ := netlink.RouteGet(address.AsSlice()) // none if it is unreachable
+	return len(routes) > 0 && routes[0].Type == unix.RTN_LOCAL
 }
