@@ -20,7 +20,7 @@ const readPause = 10 * time.Millisecond
 // A transport is the part of a conn.Bind that has the socket.
 type transport interface {
 	Open(port uint16) ([]conn.ReceiveFunc, uint16, error)
-	Send(datagrams [][]byte, to conn.Endpoint) error
+	send(datagrams [][]byte, to conn.Endpoint, within *ration) error
 	Close() error
 	BatchSize() int
 	// opened returns the socket, between Open and Close.
@@ -71,15 +71,14 @@ func (b watchedBind) Send(datagrams [][]byte, to conn.Endpoint) error {
 	if len(datagrams) == 0 {
 		return nil
 	}
+	var within *ration
 	if carriesPacket(datagrams[0]) { // a batch is for one peer
-		r, silent := b.tunnel.letOut(datagrams[len(datagrams)-1])
+		r := b.tunnel.letOut(datagrams[len(datagrams)-1])
 		if r == nil {
 			return nil
 		}
 		defer r.passing.RUnlock()
-		if silent && fullness(b.opened()) > 0 {
-			return b.sendToSilent(datagrams, to)
-		}
+		within = &r.ration
 	}
 	if b.tunnel.anyOpening.Load() {
 		// If the session began while WireGuard was still taking the held packets, two of its goroutines would send them, in any order.
@@ -92,14 +91,14 @@ func (b watchedBind) Send(datagrams [][]byte, to conn.Endpoint) error {
 	if datagrams[0][0] != device.MessageTransportType {
 		return b.sendHandshake(datagrams[0], to)
 	}
-	return b.transport.Send(datagrams, to)
+	return b.send(datagrams, to, within)
 }
 
 // sendFirst sends a first initiation, however much later, only if the peer is still there.
 func (b watchedBind) sendFirst(initiation []byte, to conn.Endpoint) {
 	if r, _ := b.tunnel.passAt(addressOf(to)); r != nil {
 		defer r.passing.RUnlock()
-		_ = b.transport.Send([][]byte{initiation}, to) // as if it were lost
+		_ = b.send([][]byte{initiation}, to, nil) // as if it were lost
 	}
 }
 
@@ -112,7 +111,7 @@ func (b watchedBind) sendHandshake(datagram []byte, to conn.Endpoint) error {
 	if r != nil {
 		defer r.passing.RUnlock()
 	}
-	return b.transport.Send([][]byte{datagram}, to)
+	return b.send([][]byte{datagram}, to, nil)
 }
 
 func (watchedBind) ParseEndpoint(text string) (conn.Endpoint, error) {
@@ -157,12 +156,15 @@ func (b *plainBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 	return []conn.ReceiveFunc{receive}, port, nil
 }
 
-func (b *plainBind) Send(datagrams [][]byte, to conn.Endpoint) error {
+func (b *plainBind) send(datagrams [][]byte, to conn.Endpoint, within *ration) error {
 	socket := b.opened()
 	if socket == nil {
 		return net.ErrClosed
 	}
-	for _, datagram := range datagrams {
+	for i, datagram := range datagrams {
+		if within.take(datagrams[i:i+1], socket) == nil {
+			continue
+		}
 		if _, err := socket.WriteToUDPAddrPort(datagram, addressOf(to)); err != nil {
 			return err
 		}

@@ -45,11 +45,10 @@ type route struct {
 	inWanted, inHolding *list.Element
 
 	share  share
+	ration ration
 	joiner joiner
 	// silent lasts from the first report of that until it is heard.
 	silent bool
-	// overdue is the same, but begins without waiting for a full socket, which its own datagrams may be filling.
-	overdue bool
 	// slept is the Tunnel's when the peer was added.
 	slept time.Duration
 
@@ -205,7 +204,8 @@ func (t *Tunnel) heardFrom(r *route, now time.Time) {
 		}
 		t.endOpening(r)
 	}
-	r.heard, r.asked, r.silent, r.overdue = now, time.Time{}, false, false
+	r.heard, r.asked, r.silent = now, time.Time{}, false
+	r.ration.heard()
 	if r.ready {
 		t.dropHeld(r)
 	}
@@ -341,7 +341,7 @@ func (t *Tunnel) reviewUnanswered(r *route, now time.Time) func(netip.Addr) {
 	if !probedSince || now.Sub(r.asked) < silence {
 		return nil
 	}
-	if r.overdue = true; !r.silent && now.Sub(r.asked) < longestSilence && fullness(t.engine.bind.opened()) > backedUp {
+	if r.ration.overdue.Store(true); !r.silent && now.Sub(r.asked) < longestSilence && fullness(t.engine.bind.opened()) > backedUp {
 		return nil
 	}
 	r.silent = true

@@ -1,14 +1,9 @@
 package tunnel
 
 import (
-	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-	"golang.zx2c4.com/wireguard/conn"
 	"golang.zx2c4.com/wireguard/device"
-
-	"meshlock/internal/edge/sockets"
 )
 
 // All peers share WireGuard's one reader and one socket. These limits keep a peer that is flooded, or dead, from filling either.
@@ -17,9 +12,6 @@ const (
 	maxQueued = device.QueueOutboundSize - 64
 	// Any peer may have minQueued packets in WireGuard, and all together maxExcess more. Each takes a buffer of 64 KiB.
 	minQueued, maxExcess = 32, 2 * maxQueued
-	// Linux charges the socket for datagrams that wait for a dead neighbour's hardware address. So those for
-	// a silent peer are sent only while it is nearly empty, and the smallest, such as pings, a little longer.
-	silentRoom, silentPingRoom, pingSize = 1.0 / 8, 3.0 / 8, 96
 	// A socket that is fuller than backedUp may be why a peer has not answered.
 	backedUp = 7.0 / 16
 )
@@ -73,30 +65,4 @@ func (t *Tunnel) cameOut(r *route, number uint32) {
 	if int(number-r.share.left) <= r.share.queued() {
 		t.setShare(r, share{r.share.entered, number})
 	}
-}
-
-// sendToSilent drops what there is no room for.
-func (b watchedBind) sendToSilent(datagrams [][]byte, to conn.Endpoint) error {
-	for i, datagram := range datagrams {
-		if full := fullness(b.opened()); full < silentRoom || len(datagram) <= pingSize && full < silentPingRoom {
-			if err := b.transport.Send(datagrams[i:i+1], to); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// fullness is the share of a socket's send buffer that is taken, or zero if that cannot be known.
-func fullness(socket sockets.PacketConn) (share float64) {
-	if conn, ok := socket.(syscall.Conn); ok {
-		if raw, err := conn.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) {
-				queued, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
-				size, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF)
-				share = float64(queued) / float64(max(size, 1))
-			})
-		}
-	}
-	return share
 }

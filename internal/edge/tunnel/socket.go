@@ -135,7 +135,7 @@ func (r *trainReader) take(train *ipv4.Message) {
 	}
 }
 
-func (b *systemBind) Send(datagrams [][]byte, to conn.Endpoint) error {
+func (b *systemBind) send(datagrams [][]byte, to conn.Endpoint, within *ration) error {
 	peer := to.(*endpoint)
 	source := peer.SrcIP()
 	if !source.IsValid() && b.source.Is4() == peer.to.Addr().Is4() {
@@ -147,9 +147,9 @@ func (b *systemBind) Send(datagrams [][]byte, to conn.Endpoint) error {
 	}
 	for len(datagrams) > 0 {
 		n := nextTrain(datagrams, limit)
-		switch err := b.sendTrain(datagrams[:n], source, peer.to); {
+		switch done, err := b.sendTrain(datagrams[:n], source, peer.to, within); {
 		case err == nil:
-			datagrams = datagrams[n:]
+			datagrams = datagrams[done:]
 		case errors.Is(err, net.ErrClosed), errors.Is(err, os.ErrDeadlineExceeded):
 			return err
 		case n > 1: // not every card takes trains
@@ -172,10 +172,24 @@ func nextTrain(datagrams [][]byte, limit int) int {
 	return n
 }
 
-func (b *systemBind) sendTrain(datagrams [][]byte, source netip.Addr, to netip.AddrPort) error {
+// sendTrain returns how many of the datagrams it has sent or dropped.
+func (b *systemBind) sendTrain(datagrams [][]byte, source netip.Addr, to netip.AddrPort, within *ration) (done int, err error) {
 	socket := b.socket.Load()
 	if socket == nil {
-		return net.ErrClosed
+		return 0, net.ErrClosed
+	} else if within.refuses(datagrams[0], socket) { // and so holds up nobody
+		return 1, nil
+	}
+	b.turn.Lock()
+	defer b.turn.Unlock()
+	defer b.keepPace(socket, time.Now())
+	if fullness(socket) >= 1 {
+		if err := awaitRoom(socket); err != nil {
+			return 0, err
+		}
+	}
+	if datagrams = within.take(datagrams, socket); datagrams == nil {
+		return 1, nil
 	}
 	var control []byte
 	if source.Is4() {
@@ -186,14 +200,15 @@ func (b *systemBind) sendTrain(datagrams [][]byte, source netip.Addr, to netip.A
 	if len(datagrams) > 1 {
 		control = append(control, segmentSize(len(datagrams[0]))...)
 	}
-	b.turn.Lock()
-	defer b.turn.Unlock()
 	b.train = b.train[:0]
 	for _, datagram := range datagrams {
 		b.train = append(b.train, datagram...)
 	}
-	began := time.Now()
-	_, _, err := socket.WriteMsgUDPAddrPort(b.train, control, to)
+	_, _, err = socket.WriteMsgUDPAddrPort(b.train, control, to)
+	return len(datagrams), err
+}
+
+func (b *systemBind) keepPace(socket *net.UDPConn, began time.Time) {
 	now := time.Now()
 	waited := now.Sub(began)
 	if waited > longestWait && fullness(socket) < silentRoom { // it waited for a processor
@@ -203,7 +218,6 @@ func (b *systemBind) sendTrain(datagrams [][]byte, source netip.Addr, to netip.A
 		b.shrunk.Store(int64(b.pace.buffer))
 		_ = socket.SetWriteBuffer(b.pace.buffer) // it fails only if closed
 	}
-	return err
 }
 
 // segmentSize is the control message that has the kernel cut a train up.

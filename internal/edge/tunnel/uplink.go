@@ -57,15 +57,14 @@ func carriesPacket(datagram []byte) bool {
 
 // letOut is the packet-level check on what WireGuard has encrypted for one peer, given the last of it.
 // It returns the route of a current peer, whose passing the caller must release, or nil.
-func (t *Tunnel) letOut(last []byte) (r *route, silent bool) {
+func (t *Tunnel) letOut(last []byte) *route {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l := labelOf(last)
-	if r = t.routes[l.to]; r != nil {
+	if r := t.routes[l.to]; r != nil {
 		t.cameOut(r, l.number)
-		silent = r.overdue
 	}
-	return t.pass(l.to), silent
+	return t.pass(l.to)
 }
 
 // passAt returns the route of any peer that was added at an endpoint, whose passing the caller must release,
