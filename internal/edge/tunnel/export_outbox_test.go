@@ -1,5 +1,21 @@
 package tunnel
 
+import (
+	"net/netip"
+	"slices"
+
+	"golang.zx2c4.com/wireguard/device"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+// Overfill ignores a peer's share, and gives WireGuard twice what its queue for that peer holds.
+func (t *Tunnel) Overfill(address netip.Addr) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	packet, _ := newPacket(t.address, address, header.UDPProtocolNumber, 1000)
+	t.enqueue(t.routes[address], slices.Repeat([][]byte{packet}, 2*device.QueueOutboundSize)...)
+}
+
 // StallReader stops WireGuard's reader at the end of its next buffer, until it is released.
 func (t *Tunnel) StallReader() (release func()) {
 	o, released := &t.engine.outbox, make(chan struct{})

@@ -65,7 +65,7 @@ func (c jammedConn) WriteToUDPAddrPort(datagram []byte, to netip.AddrPort) (int,
 		if c.lossy && len(datagram) != device.MessageKeepaliveSize {
 			return len(datagram), nil
 		}
-		if packet && c.interrupted {
+		if c.interrupted && len(datagram) != device.MessageKeepaliveSize {
 			return 0, os.ErrDeadlineExceeded
 		}
 		c.waiting++
@@ -149,6 +149,20 @@ func TestRemovalDoesNotWaitForAFloodedUplink(t *testing.T) {
 // The peer's own packet is then in the device, waiting for room to answer.
 func TestRemovalDoesNotWaitForAnotherPeersFlood(t *testing.T) {
 	t.Parallel()
+	t.Run("WireGuard's queue is full", func(t *testing.T) {
+		removeDuringFlood(t, func(hub, jammed *machine, j *jam) {
+			hub.Overfill(jammed.Peer.Address)
+			j.awaitSender(t)
+			edgetest.Eventually(t, "the reader has taken it all", func() bool { return !hub.OutboxIsStuck() })
+			hub.Overfill(jammed.Peer.Address)
+		})
+	})
+	t.Run("the reader has stalled", func(t *testing.T) {
+		removeDuringFlood(t, func(hub, _ *machine, _ *jam) { t.Cleanup(hub.StallReader()) })
+	})
+}
+
+func removeDuringFlood(t *testing.T, block func(hub, jammed *machine, j *jam)) {
 	var port *tunnel.Port
 	var answered atomic.Bool
 	answering := make(chan bool, 100)
@@ -158,8 +172,8 @@ func TestRemovalDoesNotWaitForAnotherPeersFlood(t *testing.T) {
 		_ = port.Send(from, payload)
 		answered.Store(true)
 	})
-	a, b, c, _ := newHub(t, port)
-	t.Cleanup(a.StallReader())
+	a, b, c, j := newHub(t, port)
+	block(a, b, j)
 	flood(a, b)
 	edgetest.Eventually(t, "the device has no room", a.OutboxIsStuck)
 	c.send(a, "question")
@@ -179,6 +193,7 @@ func stallTeardown(t *testing.T) (hub, removed, other *machine, j *jam) {
 	hub.expect("heard")
 	hub.SendKeepalive(removed.Peer)
 	j.awaitSender(t)
+	j.change(func() { j.lossy = false })
 	returns(t, func() { hub.RemovePeer(removed.Peer.Address) })
 	return hub, removed, other, j
 }
