@@ -7,6 +7,6 @@
 **Fix.** The agent then tries TCP too, and counts the peers' connections that programs answer. If neither answer gets in and no connection has, `status` says not ready, `doctor` fails and `fleet` lists the machine (`kernel/selftest.go`).
 The agent does not overrule the firewall, which is the administrator's.
 
-**Cost.** It takes about 16 s to show. A host that lets in only some ports, and no answers at all, is not ready until a peer first connects.
+**Cost.** It takes about 16 s to show. It also called working hosts not ready, until [6.33](bug-6.33-allow-list-is-called-damaged.md).
 
 **Tests.** `TestAFirewallThatDropsTheWholeMeshIsNamedAndAnOrdinaryOneIsNot` in `e2e/hosts`, which now asks for both states. From outside, `hosts/own-firewall-drops-mesh`.

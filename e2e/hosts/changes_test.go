@@ -29,7 +29,7 @@ func TestAFirewallThatDropsTheWholeMeshIsNamedAndAnOrdinaryOneIsNot(t *testing.T
 	p := newPair(t)
 	p.a.run("nft 'table ip other { chain input { type filter hook input priority 0; ip saddr 100.64.0.0/10 drop; }; }'")
 	p.a.await("meshlock status | grep 'firewall drops even the answers'")
-	p.a.await("meshlock status | grep 'not ready'")
+	p.a.await("curl -sS --max-time 2 http://%s/ && exit 1; meshlock status | grep 'not ready'", p.b.meshAddress())
 	p.a.run("nft insert rule ip other input tcp dport 80 accept")
 	p.a.startServer()
 	p.b.await("curl -sS --max-time 2 http://%s/", p.a.meshAddress())

@@ -84,12 +84,23 @@ func TestAContainersConnectionOutlivesAKilledAgentAndADeletedInterface(t *testin
 	container.run("curl -sSN http://%s/endless >download 2>/dev/null &", p.b.meshAddress())
 	for _, event := range []string{
 		"pid=$(cat /run/meshlock-agent.pid); kill -KILL $pid; while [ -d /proc/$pid ]; do sleep 0.05; done; systemctl start meshlock-agent",
+		"ip link set meshlock0 down",
 		"ip link delete meshlock0",
 	} {
 		container.grows("download")
 		p.a.run("%s", event)
 	}
 	container.grows("download")
+}
+
+func TestADepartedAgentResetsAContainersConnectionAfterARestart(t *testing.T) {
+	p := newPair(t)
+	container := p.masqueraded()
+	container.run(`(exec 3<>/dev/tcp/%s/80; touch open; until [ -e go ]; do sleep 0.1; done; echo secret >&3; cat <&3 || touch reset) >/dev/null 2>&1 &`, p.b.meshAddress())
+	container.await("test -e open")
+	p.a.run("meshlock leave --yes; systemctl restart meshlock-agent")
+	container.run("touch go")
+	container.await("test -e reset")
 }
 
 // masqueraded gives a a container.

@@ -183,11 +183,23 @@ func (t *Tunnel) Part(gone netip.Prefix) {
 		return
 	}
 	if t.parting = append(t.parting, gone); len(t.parting) == 1 {
-		go t.cut()
+		t.parted = make(chan struct{})
+		go t.cut(t.parted)
 	}
 }
 
-func (t *Tunnel) cut() {
+// AwaitParts returns once the connections of every earlier Part have been reset.
+func (t *Tunnel) AwaitParts() {
+	t.mu.Lock()
+	parted := t.parted
+	t.mu.Unlock()
+	if parted != nil {
+		<-parted
+	}
+}
+
+func (t *Tunnel) cut(done chan<- struct{}) {
+	defer close(done)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for len(t.parting) > 0 {

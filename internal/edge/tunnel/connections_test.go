@@ -101,6 +101,21 @@ func TestNothingForAMachineThatHasGoneReachesTheNextAtItsAddress(t *testing.T) {
 	}
 }
 
+func TestCloseAndAwaitPartsWaitForTheResets(t *testing.T) {
+	t.Parallel()
+	a, b, port := newWaiting(t, 0, false)
+	for name, wait := range map[string]func(){"AwaitParts": a.AwaitParts, "Close": func() { a.Close() }} {
+		a.Part(netip.PrefixFrom(b.Peer.Address, 32))
+		done := make(chan bool, 1)
+		go func() { wait(); done <- true }()
+		if time.Sleep(100 * time.Millisecond); len(done) > 0 {
+			t.Errorf("%s returned before the cut", name)
+		}
+		edgetest.Next(t, port.cuts)
+		edgetest.Next(t, done)
+	}
+}
+
 func TestAStreamThatHasSlowedStillCountsAsAConnection(t *testing.T) {
 	t.Parallel()
 	const idleAfter = 6 * time.Second

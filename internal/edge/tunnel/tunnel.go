@@ -140,6 +140,7 @@ type Tunnel struct {
 	kept                  map[netip.Addr]kept
 	streams               map[netip.Addr]time.Time
 	parting               []netip.Prefix
+	parted                chan struct{} // closed once parting is empty
 	removed, closedDevice chan struct{}
 
 	anyOpening         atomic.Bool
@@ -301,6 +302,7 @@ func (t *Tunnel) checkPeer(peer Peer) error {
 // first, so that peers learn of the connections that it resets.
 func (t *Tunnel) Close() (err error) {
 	t.closing.Do(func() {
+		t.AwaitParts()
 		began := time.Now()
 		err = t.config.Device.Close()
 		close(t.closedDevice)

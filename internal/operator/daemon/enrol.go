@@ -67,9 +67,13 @@ func (d *agentDaemon) leave(ctx context.Context, _ control.None) (control.Left, 
 			return control.Left{Abandoned: true}, classify(err)
 		}
 	}
-	return awaitEnrolled(ctx, d, func(m *machine, done func(control.Left, error)) {
-		m.agent.Leave(func(err error) { done(control.Left{}, err) })
+	left, err := awaitEnrolled(ctx, d, func(m *machine, done func(*mesh, error)) {
+		m.agent.Leave(func(err error) { done(m.mesh, err) })
 	})
+	if err == nil {
+		left.AwaitParts()
+	}
+	return control.Left{}, err
 }
 
 // abandonPatience is how long a join has to end, one way or the other, before leave gives up.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"os"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -127,6 +128,13 @@ func (m *mesh) observer() agent.Observer {
 		return agent.Observer{Parted: m.Part}
 	}
 	return doubting(m.met.observer(m.device.Inherited, m.Part), m.sincePath, m.device.Doubt)
+}
+
+// resume leaves a departed machine's interface as it was before the restart. A container's connection is reset only by sending into it.
+func (m *mesh) resume(own agent.Status) {
+	if _, err := os.Stat(m.met.path); err == nil && m.device != nil && own.Standing == agent.StandingDeparted && own.Credential != nil {
+		_ = m.device.SetAddress(trust.MeshAddress(own.Credential.Slot)) // it leaves a failure to Health
+	}
 }
 
 func (m *mesh) close() {

@@ -26,6 +26,7 @@ var _ tunnel.Connections = (*Device)(nil)
 const (
 	receiving = 1<<unix.BPF_TCP_ESTABLISHED | 1<<unix.BPF_TCP_FIN_WAIT1 | 1<<unix.BPF_TCP_FIN_WAIT2
 	unended   = receiving | 1<<unix.BPF_TCP_SYN_SENT | 1<<unix.BPF_TCP_SYN_RECV | 1<<unix.BPF_TCP_CLOSE_WAIT | 1<<unix.BPF_TCP_LAST_ACK | 1<<unix.BPF_TCP_CLOSING
+	begun     = unended &^ (1 << unix.BPF_TCP_SYN_SENT)
 )
 
 // A socketID is the kernel's inet_diag_sockid.
@@ -113,26 +114,31 @@ func (d *Device) Connected() (peers []netip.Addr) {
 	return peers
 }
 
-// Cut implements tunnel.Connections. It also disconnects the host's connected UDP sockets.
-func (d *Device) Cut(gone ...netip.Prefix) {
-	d.handovers.cut(gone...)
+// eachOnMesh visits the host's TCP connections and connected UDP sockets over the mesh, under any address that the machine has had.
+func (d *Device) eachOnMesh(states uint32, visit func(*nl.Conn, socketRequest)) {
 	for _, protocol := range []uint8{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {
-		eachSocket(netip.PrefixFrom(d.ownAddress(), 32), protocol, unended, func(diag *nl.Conn, socket socketRequest) {
-			if slices.ContainsFunc(gone, func(p netip.Prefix) bool { return p.Contains(socket.remote()) }) {
-				socket.send(diag, unix.SOCK_DESTROY, nl.Acknowledge, nil) // not every kernel can
+		eachSocket(trust.MeshPrefix, protocol, states, func(diag *nl.Conn, socket socketRequest) {
+			if !d.config.excludes(socket.remote()) {
+				visit(diag, socket)
 			}
 		})
 	}
 }
 
+// Cut implements tunnel.Connections. It also disconnects the host's connected UDP sockets. It works before SetAddress.
+func (d *Device) Cut(gone ...netip.Prefix) {
+	d.handovers.cut(gone...)
+	d.eachOnMesh(unended, func(diag *nl.Conn, socket socketRequest) {
+		if slices.ContainsFunc(gone, func(p netip.Prefix) bool { return p.Contains(socket.remote()) }) {
+			socket.send(diag, unix.SOCK_DESTROY, nl.Acknowledge, nil) // not every kernel can
+		}
+	})
+}
+
 // Inherited returns the mesh addresses to which the host's TCP connections and connected UDP sockets may yet send. It works before SetAddress.
 func (d *Device) Inherited() (peers []netip.Addr) {
-	for _, protocol := range []uint8{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {
-		eachSocket(trust.MeshPrefix, protocol, unended&^(1<<unix.BPF_TCP_SYN_SENT), func(_ *nl.Conn, socket socketRequest) {
-			peers = append(peers, socket.remote())
-		})
-	}
-	return slices.DeleteFunc(peers, d.config.excludes)
+	d.eachOnMesh(begun, func(_ *nl.Conn, socket socketRequest) { peers = append(peers, socket.remote()) })
+	return peers
 }
 
 // Prod sends a keep-alive for each connection, a guest's included. For those that have sent nothing since the agent started it has no numbers.

@@ -43,7 +43,7 @@ type Health struct {
 	Clashes []Clash
 	// Firewalled says that the host's firewall drops even the answers to what its programs send over the mesh.
 	Firewalled bool
-	// Deaf says that it drops TCP's answers too, and that no peer's connection has got through since.
+	// Deaf says that it drops TCP's answers too, and all the TCP that peers have sent since.
 	Deaf bool
 	// DHCPServer is set if the host has lately tried to renew a lease at a mesh address.
 	DHCPServer netip.Addr
@@ -204,6 +204,9 @@ func (d *Device) keepInterface() error {
 		}
 		link, err = netlink.LinkByIndex(d.index)
 	}
+	if err == nil && d.address.IsValid() && !d.isInService(link) {
+		d.handovers.masqueradeAgain(d.address)
+	}
 	if err == nil && link.Attrs().Flags&net.FlagUp == 0 {
 		err = netlink.LinkSetUp(link)
 	}
@@ -214,6 +217,14 @@ func (d *Device) keepInterface() error {
 		return fmt.Errorf("cannot bring up the interface %q: %w", d.config.name, err)
 	}
 	return nil
+}
+
+// isInService is false from when the interface goes down or loses the address, until the repair is done. The routes show it
+// even if another program has since put the rest back, for Linux deletes them.
+func (d *Device) isInService(link netlink.Link) bool {
+	held, _ := netlink.AddrList(link, netlink.FAMILY_V4) // a failure costs a needless look at the connections
+	routes, _ := netlink.RouteList(link, netlink.FAMILY_V4)
+	return len(routes) > 0 && slices.ContainsFunc(held, func(a netlink.Addr) bool { return ipOf(a.IP) == d.address })
 }
 
 // create makes the interface, in place of any that was deleted, renamed or moved away.
@@ -255,6 +266,5 @@ func (d *Device) keepAddress(link netlink.Link) error {
 	if slices.ContainsFunc(held, wanted.Equal) {
 		return nil
 	}
-	d.handovers.masqueradeAgain(d.address)
 	return netlink.AddrReplace(link, &wanted)
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	nl "github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
@@ -16,8 +18,9 @@ type handovers struct {
 	mu      sync.Mutex
 	flows   flowTable
 	tracker tracker
-	// calls counts the peers' connections that programs have answered.
-	calls uint64
+	// doubted is not kept for the next start, which is told again before it lets any of them in.
+	doubted cutSet
+	tally   tally
 }
 
 // Recall keeps the record of cut addresses in a file, and takes up what an earlier run left there.
@@ -26,6 +29,16 @@ func (d *Device) Recall(path string) {
 	d.handovers.mu.Lock()
 	defer d.handovers.mu.Unlock()
 	d.handovers.flows.load(path)
+	d.handovers.doubted = cutSet{}
+	if path == "" {
+		return
+	}
+	// An agent that keeps no record may have run since. The host's own connections need no Doubt: they can be found, and cut.
+	d.eachOnMesh(begun, func(_ *nl.Conn, socket socketRequest) {
+		if socket.Protocol == unix.IPPROTO_TCP {
+			d.handovers.flows.adopt(socket.flow())
+		}
+	})
 }
 
 // cut takes single addresses, and any wider range for the whole mesh.
@@ -82,16 +95,22 @@ func (h *handovers) sift(packets [][]byte) (passed, resets [][]byte) {
 
 func (h *handovers) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refused bool, reset []byte) {
 	f, flags := flow{own.Port(), peer}, tcp.Flags()
+	if flags.Contains(header.TCPFlagRst|header.TCPFlagAck) && tcp.SequenceNumber() == 0 { // a closed port's answer
+		h.tally.heard++
+	}
 	if flags.Contains(header.TCPFlagSyn) { // only this end's, since the peer's would prove nothing
 		var from origin
 		if flags.Contains(header.TCPFlagAck) {
-			h.calls++
+			h.tally.heard++
 		} else {
 			from = h.tracker.origin(originOf(own, peer))
 		}
 		h.flows.begin(f, from, tcp)
 	} else if e := h.flows.find(f, positionOf(tcp)); e != nil {
 		if flags.Contains(header.TCPFlagAck) {
+			if e.fresh && e.last.Acknowledged != tcp.AckNumber() {
+				h.tally.heard++
+			}
 			e.last, e.fresh = positionOf(tcp), true
 		}
 		h.flows.follow(e, flags, sentFIN)
@@ -102,20 +121,21 @@ func (h *handovers) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refus
 }
 
 func (h *handovers) isStale(f flow, tcp header.TCP) bool {
-	return h.flows.wasCut.has(f.peer.Addr()) && !tcp.Flags().Intersects(header.TCPFlagSyn|header.TCPFlagRst) && h.flows.find(f, positionOf(tcp)) == nil
+	return (h.flows.wasCut.has(f.peer.Addr()) || h.doubted.has(f.peer.Addr())) &&
+		!tcp.Flags().Intersects(header.TCPFlagSyn|header.TCPFlagRst) && h.flows.find(f, positionOf(tcp)) == nil
 }
 
-func (h *handovers) callsAnswered() uint64 {
+func (h *handovers) count() tally {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.calls
+	return h.tally
 }
 
 // Doubt tells that an address may have had another holder before the record began. Only the connections that are on record may send to it.
 func (d *Device) Doubt(address netip.Addr) {
 	d.handovers.mu.Lock()
 	defer d.handovers.mu.Unlock()
-	d.handovers.flows.markCut(netip.PrefixFrom(address, 32))
+	d.handovers.doubted[netip.PrefixFrom(address, 32)] = true
 }
 
 // Stale reports whether a packet that passed earlier may no longer leave. It does not wait for the Tunnel.
@@ -131,7 +151,9 @@ func (h *handovers) watch(buffers [][]byte, offset int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, buffer := range buffers {
-		if tcp, peer, own := tcpOf(buffer[offset:]); tcp != nil && !tcp.Flags().Contains(header.TCPFlagSyn) {
+		if tcp, peer, own := tcpOf(buffer[offset:]); tcp != nil && tcp.Flags().Contains(header.TCPFlagSyn) {
+			h.tally.knocks++
+		} else if tcp != nil {
 			if e := h.flows.find(flow{own.Port(), peer}, position{tcp.AckNumber(), tcp.SequenceNumber()}); e != nil {
 				h.flows.follow(e, tcp.Flags(), gotFIN)
 			}

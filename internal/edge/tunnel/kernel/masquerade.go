@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"time"
 
 	nl "github.com/mdlayher/netlink"
 	ct "github.com/vishvananda/netlink/nl"
@@ -102,10 +103,10 @@ func (t *tracker) origin(leaving origin) (o origin) {
 	return o
 }
 
-// restore has the kernel translate a connection again, for some seconds of silence. It leaves alone one that the kernel still has.
-func (t *tracker) restore(o, leaving origin, seconds int) {
+// restore has the kernel translate a connection again, for some seconds of silence. It leaves alone one that the kernel still has, and reports that.
+func (t *tracker) restore(o, leaving origin, seconds int) (had bool) {
 	// If this fails, the connection goes on only if its guest sends first.
-	_, _ = t.execute(ctNew, nl.Create|nl.Excl, func(e *nl.AttributeEncoder) {
+	_, err := t.execute(ctNew, nl.Create|nl.Excl, func(e *nl.AttributeEncoder) {
 		translate := func(end uint16, address [4]byte, port uint16) {
 			e.Nested(end, func(e *nl.AttributeEncoder) error {
 				e.Bytes(ctNATAddress, address[:])
@@ -131,16 +132,27 @@ func (t *tracker) restore(o, leaving origin, seconds int) {
 			return nil
 		})
 	})
+	return errors.Is(err, unix.EEXIST)
 }
 
-// masqueradeAgain restores the guests' open connections. It must come before the host has the address, and would reset them.
+// masqueradeAgain restores the guests' open connections. It must come before the interface is in service, when the host would reset them.
+// Linux forgets them in the background, and tells nobody when it has done. So one that it still has gets a second look.
 func (h *handovers) masqueradeAgain(own netip.Addr) {
+	const forgetting = 200 * time.Millisecond
+	if h.restoreAll(own) {
+		time.Sleep(forgetting)
+		h.restoreAll(own)
+	}
+}
+
+func (h *handovers) restoreAll(own netip.Addr) (hadAny bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	seconds := setting("netfilter/nf_conntrack_tcp_timeout_established")
 	for e := range h.flows.open() {
-		if e.origin != (origin{}) {
-			h.tracker.restore(e.origin, originOf(netip.AddrPortFrom(own, e.port), e.peer), seconds)
+		if e.origin != (origin{}) && h.tracker.restore(e.origin, originOf(netip.AddrPortFrom(own, e.port), e.peer), seconds) {
+			hadAny = true
 		}
 	}
+	return hadAny
 }

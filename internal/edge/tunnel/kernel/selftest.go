@@ -76,19 +76,28 @@ func (d *Device) refusalsDropped() bool {
 	return failure != nil && failure.Timeout() && d.mirrored.Load() > before
 }
 
+// A tally counts the peers' tries to open a connection or to answer one, and the segments that show that TCP has taken something of theirs.
+type tally struct{ knocks, heard uint64 }
+
+// nothingGetsIn judges a firewall that drops the test's answers. It may be a list of the peers to let in, which never names the
+// mirror, so only their own traffic can tell. The tallies are from before the first that failed, and from before and after the latest.
+func nothingGetsIn(first, before, after tally) bool {
+	return before.knocks > first.knocks && after.heard == first.heard
+}
+
 func (d *Device) testUntil(ctx context.Context) {
-	var calls uint64 // as of the first of the tests that have failed in a row
+	var first tally // as of the first of the tests that have failed in a row
 	for !d.config.excludes(mirror.Addr()) {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(testEvery):
-			dropped := d.ownAddress().IsValid() && d.answersDropped()
-			deaf := dropped && d.refusalsDropped()
+			before := d.handovers.count()
 			if !d.firewalled.Load() {
-				calls = d.handovers.callsAnswered()
+				first = before
 			}
-			d.deaf.Store(deaf && calls == d.handovers.callsAnswered())
+			dropped := d.ownAddress().IsValid() && d.answersDropped()
+			d.deaf.Store(dropped && d.refusalsDropped() && nothingGetsIn(first, before, d.handovers.count()))
 			d.firewalled.Store(dropped)
 		}
 	}
