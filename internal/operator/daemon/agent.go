@@ -133,7 +133,9 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.allConditions,
 			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(),
 		})
-		store.Relax()
+		if store.Relax(); err == nil {
+			m.mesh.resume(m.agent.Status())
+		}
 		return m, err
 	})
 }
