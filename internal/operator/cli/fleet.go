@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -75,8 +76,8 @@ func (a *app) askFleet(query control.FleetQuery, cached bool) (control.Fleet, er
 	return a.watchFleet(client, query, quietFleet)
 }
 
-// watchFleet polls until every machine has confirmed, none has for the given
-// time, or --timeout is over.
+// watchFleet polls until every machine has confirmed, none has for the given time, or --timeout is
+// over. A machine is not left silent after one poll, which a replica that has just hung may have swallowed.
 func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patience time.Duration) (control.Fleet, error) {
 	var err error
 	if query.Since, err = a.firstPoll(client, query.Height); err != nil {
@@ -85,10 +86,12 @@ func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patie
 	var progress *terminal.Progress
 	started := time.Now() // the wait for a turn is no silence of the machines
 	polled, moved, confirmed := started, started, 0
+	var askedAgain time.Time
 	for pause := 5 * time.Millisecond; a.ctx.Err() == nil; pause = min(2*pause, 100*time.Millisecond) {
 		if time.Since(polled) > pollAgain && time.Since(moved) > time.Second {
 			if _, err := call(a, client, control.PollRoute, query.Height); err == nil {
 				polled = time.Now()
+				askedAgain = cmp.Or(askedAgain, polled)
 			} else if !control.IsFleetBusy(err) {
 				return control.Fleet{}, err
 			}
@@ -106,7 +109,8 @@ func (a *app) watchFleet(client *control.Client, query control.FleetQuery, patie
 		if progress.Set(fleet.Enforcing()); fleet.Enforcing() > confirmed {
 			moved, confirmed = time.Now(), fleet.Enforcing()
 		}
-		if fleet.Enforcing() == fleet.Machines || time.Since(moved) > patience || time.Since(started) > a.timeout {
+		settled := fleet.Silent == 0 || !askedAgain.IsZero() && time.Since(askedAgain) > quietFleet
+		if fleet.Enforcing() == fleet.Machines || settled && time.Since(moved) > patience || time.Since(started) > a.timeout {
 			progress.Close()
 			break
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,5 +47,28 @@ func TestAFleetThatIsPolledTooOftenIsBusyAndNotSilent(t *testing.T) {
 				t.Errorf("exit code %d, output %q, diagnostics %q", code, &out, &errOut)
 			}
 		})
+	}
+}
+
+func TestAMachineThatMissedOnePollIsNotCalledSilent(t *testing.T) {
+	t.Parallel()
+	var polls atomic.Int32
+	run := standIn(t, home.Replica, func(server *control.Server) {
+		control.Handle(server, control.StatusRoute, func(context.Context, control.None) (control.Status, error) {
+			return control.Status{Role: string(home.Replica), Ready: true, Authority: &control.Authority{}}, nil
+		})
+		control.Handle(server, control.PollRoute, func(context.Context, uint64) (time.Time, error) {
+			polls.Add(1)
+			return time.Now(), nil
+		})
+		control.Handle(server, control.FleetRoute, func(context.Context, control.FleetQuery) (control.Fleet, error) {
+			if polls.Load() < 2 {
+				return control.Fleet{Tally: control.Tally{Machines: 1, Silent: 1}}, nil
+			}
+			return control.Fleet{Tally: control.Tally{Machines: 1, Confirmed: 1}}, nil
+		})
+	})
+	if code, said := run("fleet", "--local"); code != 0 || !strings.Contains(said, "1 current, 0 behind, 0 silent") {
+		t.Errorf("exit code %d: %s", code, said)
 	}
 }

@@ -79,9 +79,9 @@ func (c *census) Poll(question wire.Poll, deliver func([]wire.Report)) bool {
 // limit, so that silence says nothing about them.
 func (c *census) PollsCrowded() bool { return c.env.Uptime() < c.crowdedUntil }
 
-// onPoll takes polls only from a source, a signer or a replica.
+// onPoll takes polls only from a source, its twin, a signer or a replica.
 func (c *census) onPoll(from *peer, m *wire.Poll) {
-	if from.follow == 0 && !c.inAuthority(from) || len(c.open) >= maxPolls || c.findPoll(m.Nonce) != nil {
+	if from.follow == 0 && c.twinOf(from) == nil && !c.inAuthority(from) || len(c.open) >= maxPolls || c.findPoll(m.Nonce) != nil {
 		return
 	}
 	c.openPoll(*m, func(reports []wire.Report) {
@@ -122,6 +122,14 @@ func (c *census) openPoll(question wire.Poll, deliver func([]wire.Report), asks 
 	if c.describe == nil {
 		return
 	}
+	// A parent that hangs is not given up for some seconds. Its machines then answer its twin.
+	c.env.After(spareWait, func() {
+		for _, p := range c.peers {
+			if p.lazy && !p.inTree() {
+				c.send(p, frame)
+			}
+		}
+	})
 	if c.report(opened, c.State().Height() < question.Height); !opened.reported {
 		c.env.After(storePatience, func() { c.report(opened, !opened.reported) })
 	}

@@ -1,11 +1,14 @@
 package feed_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/feed/feedtest"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -59,6 +62,39 @@ func TestNodesKnowWhenCrossingPollsUsedUpTheAllowance(t *testing.T) {
 			if crowded := n.Feed.PollsCrowded(); crowded != (after == time.Second) {
 				t.Errorf("node %d after %v: crowded %t", i, after, crowded)
 			}
+		}
+	}
+}
+
+func TestAMachineWhoseParentHangsAnswersOnceByItsTwin(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		w := newWorld(t, 3)
+		asker := w.add(w.State)
+		var machines []*feedtest.Node
+		for i := range 3 {
+			m := w.add(w.State)
+			m.Feed.AnswerPolls(w.machines[i].Identity, func() (wire.Report, bool) { return wire.Report{Mark: m.Feed.Mark(), Slot: uint32(i)}, true })
+			machines = append(machines, m)
+		}
+		parent, twin, child := machines[0], machines[1], machines[2]
+		parent.Link(asker, feed.Upstream)
+		twin.Link(asker, feed.Upstream)
+		var links [2]node.Link
+		for i, to := range machines[:2] {
+			links[i] = child.Env().Dial(to.Address().String(), trust.PublicKey{}, child)
+		}
+		child.Feed.Attach(links[0], feed.Upstream)
+		child.Feed.Spare(links[1], true)
+		child.Feed.Twin(links)
+		if w.Run(time.Second); hangs {
+			parent.Pause()
+		}
+		answers := 0
+		asker.Feed.Poll(wire.Poll{Nonce: [16]byte{1}}, func(reports []wire.Report) {
+			answers += len(slices.DeleteFunc(reports, func(r wire.Report) bool { return r.Slot != 2 }))
+		})
+		if w.Run(time.Second); answers != 1 {
+			t.Errorf("with a parent that hangs (%t), it answered %d times", hangs, answers)
 		}
 	}
 }
