@@ -89,7 +89,7 @@ func (a *app) revoke(names []string, csvFile string, keepTokens bool) (revocatio
 	if err != nil {
 		return revocation{}, err
 	}
-	result, err := a.planRevocation(client, chosen)
+	result, err := a.planOnceKnown(client, chosen)
 	if control.Is(err, control.NotFound) || control.Is(err, control.Invalid) {
 		if behind := a.catchUpWithin(briefly); behind != nil {
 			return result, fmt.Errorf("%s\nbut %w", err.Error(), behind)
@@ -166,6 +166,15 @@ func (a *app) finishEarlierRun(client *control.Client, r *revocation, gone []con
 		return err
 	}
 	return a.closeEmptied(client, r, revoked)
+}
+
+// planOnceKnown waits for the roster of a later head, if an address that leads to no current machine may be in that.
+func (a *app) planOnceKnown(client *control.Client, chosen *selection) (result revocation, err error) {
+	late := a.poll("the roster of a later sealed head, which says who has that mesh address; nothing was revoked", func() (bool, error) {
+		result, err = a.planRevocation(client, chosen)
+		return err == nil && len(result.Machines) > 0 || !chosen.meant.early(), nil
+	})
+	return result, cmp.Or(late, err)
 }
 
 func (a *app) planRevocation(client *control.Client, chosen *selection) (revocation, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,5 +32,23 @@ func TestEveryBatchIsApprovedThoughTheFirstCannotBeSealed(t *testing.T) {
 	err := a.revokeTogether(a.signer(), &revocation{Machines: make([]control.Machine, 2*trust.MaxItems+1)})
 	if !control.Is(err, control.Unavailable) || proposed.Load() != 3 {
 		t.Errorf("it approved %d of 3 proposals, and ended with %v", proposed.Load(), err)
+	}
+}
+
+func TestRevokingAnAddressWaitsForTheRosterThatHasIt(t *testing.T) {
+	for comesAt, want := range map[int32]int{3: 0, math.MaxInt32: 5} {
+		var asked atomic.Int32
+		run := standIn(t, home.Signer, func(server *control.Server) {
+			control.Handle(server, control.ResolveRoute, func(context.Context, []string) ([]control.Resolution, error) {
+				if asked.Add(1) < comesAt {
+					return []control.Resolution{{Early: true}}, nil
+				}
+				return []control.Resolution{{Machine: &control.Machine{State: control.StateTrusted}}}, nil
+			})
+		})
+		timeout := map[int]string{0: "1m", 5: "200ms"}[want]
+		if code, said := run("revoke", "--dry-run", "--keep-tokens", "--timeout", timeout, "100.64.0.2"); code != want {
+			t.Errorf("exit code %d, want %d: %s", code, want, said)
+		}
 	}
 }

@@ -69,6 +69,16 @@ func (a *app) readSelection(names []string, csvFile string) (_ *selection, err e
 // meanings are what the log makes of each text in a selection.
 type meanings map[string]control.Resolution
 
+// early reports whether a mesh address may yet turn out to be a current machine's.
+func (meant meanings) early() bool {
+	for _, r := range meant {
+		if r.Early && (r.Machine == nil || r.Machine.Gone()) {
+			return true
+		}
+	}
+	return false
+}
+
 // find returns a selection's machines, once each. If any is in doubt it returns none.
 func (a *app) find(client *control.Client, s *selection) (_ []control.Machine, err error) {
 	if s.meant, err = a.lookUp(client, s); err != nil {

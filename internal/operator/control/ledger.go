@@ -148,6 +148,8 @@ type Resolution struct {
 	Problem string   `json:"problem,omitempty"`
 	// Doubt says why the text may mean a machine that is in, though it led to none or to one that has gone.
 	Doubt string `json:"doubt,omitempty"`
+	// Early says that the text is a mesh address, and that the node lacks the roster of a head that it knows to be sealed.
+	Early bool `json:"early,omitempty"`
 }
 
 // Choices are machines that are to be vouched for again.

@@ -95,7 +95,13 @@ func reportOverride(status *control.Status, replicas []trust.Coordinator) {
 // handleQuery asks a question on the role's goroutine, and works out its answer on the caller's.
 func handleQuery[T, Q, R any](server *control.Server, s *supervisor[*keeper[T]], route control.Route[Q, R], pose func(query.View, Q) (query.Answer[R], error)) {
 	control.Handle(server, route, func(ctx context.Context, request Q) (reply R, err error) {
-		answer, err := ask(ctx, s, func(k *keeper[T]) (query.Answer[R], error) { return pose(k.view(), request) })
+		answer, err := ask(ctx, s, func(k *keeper[T]) (query.Answer[R], error) {
+			view := k.view()
+			if shown := k.feed().Shown(); shown != nil {
+				view.Shown = shown.Height()
+			}
+			return pose(view, request)
+		})
 		if err == nil {
 			reply, err = answer()
 		}

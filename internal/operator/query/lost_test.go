@@ -153,3 +153,19 @@ func TestAVacantAddressMeansItsLastHolder(t *testing.T) {
 		t.Errorf("one that nobody has had gave %+v", got.Machine)
 	}
 }
+
+func TestAnAddressIsNotCalledFreeWhileALaterRosterIsMissing(t *testing.T) {
+	f := newFleet()
+	f.admit(t, "stays")
+	address := trust.MeshAddress(f.Credential(f.unseen("laptop")).Slot).String()
+	view := f.view()
+	view.Shown = f.State.Height()
+	resolve := func() control.Resolution { return trusttest.Must(trusttest.Must(view.Resolve([]string{address}))())[0] }
+	if got := resolve(); !got.Early || strings.Contains(got.Problem, "no machine") {
+		t.Errorf("before the roster has come: %+v", got)
+	}
+	view.Furthest = f.State
+	if got := resolve(); got.Early || got.Machine == nil {
+		t.Errorf("once it has: %+v", got)
+	}
+}

@@ -22,8 +22,10 @@ type View struct {
 	Proposer func(*trust.Update) (id trust.SignerID, known bool)
 	// Furthest is the highest sealed head whose roster is known. Resolve goes by it, though blocks below it are lost.
 	Furthest *trust.State
-	head     *trust.State
-	denials  *trust.Denials
+	// Shown is the height of a head that is proved sealed, if the ledger lacks it.
+	Shown   uint64
+	head    *trust.State
+	denials *trust.Denials
 }
 
 // NewView returns the view of a ledger as it stands.

@@ -85,6 +85,11 @@ func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost
 			resolutions[i].Problem = fmt.Sprintf("%q could be %s (identity %s) or %s (identity %s)%s; give the whole identity",
 				s.text, s.found[0].Name, s.found[0].Identity, s.found[1].Name, s.found[1].Identity, others)
 		}
+		if _, isAddress := slotIn(s.text); isAddress && v.Shown > v.Furthest.Height() {
+			if resolutions[i].Early = true; len(s.found) == 0 {
+				resolutions[i].Problem = fmt.Sprintf("this server cannot tell yet who has %s: height %d is sealed, and no node has given its roster", s.text, v.Shown)
+			}
+		}
 	}
 	return resolutions
 }
