@@ -58,8 +58,8 @@ func (a *app) permitCreate() *cobra.Command {
 				return err
 			}
 			made := permit.Permit{Signer: port, Key: trust.GenerateKey(rand.Reader)}
-			terms.Key, terms.Label, terms.Expires = made.Key.Public(), args[0], time.Now().Add(time.Duration(lifetime)).UTC().Truncate(time.Second)
-			if _, err := callOnceCaughtUp(a, a.signer(), control.PermitAddRoute, terms); err != nil {
+			terms.Key, terms.Label = made.Key.Public(), args[0]
+			if terms, err = callOnceCaughtUp(a, a.signer(), control.PermitAddRoute, control.NewPermit{Terms: terms, Lifetime: time.Duration(lifetime)}); err != nil {
 				return err
 			}
 			return a.print(createdPermit{terms, made.Reveal()}, func() { a.say("%s", made.Reveal()) })

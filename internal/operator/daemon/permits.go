@@ -64,12 +64,7 @@ func (d *permitDesk) routes(server *control.Server) {
 		err := d.forgetLogged(ctx)
 		return control.Permits{Listen: d.signer.Config.Listen, Permits: d.book.List()}, err
 	})
-	control.Handle(server, control.PermitAddRoute, func(ctx context.Context, terms permit.Terms) (_ control.None, err error) {
-		if terms.Height, err = ask(ctx, d.signer, func(k signerRole) (uint64, error) { return k.role.Ledger().State().Height(), k.role.MayIssue() }); err == nil {
-			err = classify(d.book.Add(terms))
-		}
-		return control.None{}, err
-	})
+	control.Handle(server, control.PermitAddRoute, d.add)
 	control.Handle(server, control.PermitEndRoute, func(_ context.Context, label string) (control.None, error) {
 		_, err := d.book.Withdraw(label)
 		return control.None{}, classify(err)
@@ -77,6 +72,19 @@ func (d *permitDesk) routes(server *control.Server) {
 	control.Handle(server, control.PermitWithdrawRoute, func(ctx context.Context, label string) (control.None, error) {
 		return control.None{}, classify(d.withdraw(ctx, label))
 	})
+}
+
+func (d *permitDesk) add(ctx context.Context, wanted control.NewPermit) (permit.Terms, error) {
+	terms, err := ask(ctx, d.signer, func(k signerRole) (permit.Terms, error) {
+		terms := wanted.Terms
+		now, unsure := k.role.JudgingTime()
+		terms.Height, terms.Expires = k.role.Ledger().State().Height(), now.Add(wanted.Lifetime).UTC().Truncate(time.Second)
+		return terms, cmp.Or(k.role.MayIssue(), unsure)
+	})
+	if err != nil {
+		return terms, err
+	}
+	return terms, classify(d.book.Add(terms))
 }
 
 func (d *permitDesk) withdraw(ctx context.Context, label string) error {

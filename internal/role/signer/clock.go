@@ -14,7 +14,7 @@ import (
 type clocks struct {
 	nonce   trust.Hash
 	signers map[trust.SignerID]toldClock
-	// leader is unproved, and only settles a tie in reports.
+	// leader is unproved, and only settles a tie between the signers' clocks.
 	leader time.Time
 }
 
@@ -102,10 +102,31 @@ func (b *base) knowsTime() bool {
 	return known
 }
 
-// tokenTime is the clock by which tokens are issued and expire: the signer's own, unless most
-// signers' clocks have reached a later time. So a slow one revives no token.
+// noteDate takes the date of a block, as a busy leader asks for no beacon. An old block says nothing of the time.
+func (b *base) noteDate(unixMilli uint64) {
+	if start := b.startOf(unixMilli); start.After(b.clocks.leader) {
+		b.clocks.leader = start
+	}
+}
+
+// networkTime is the time of most signers' clocks. If they split evenly, the leader's clock chooses within the split.
+func (b *base) networkTime() (now time.Time, known bool) {
+	low, high, known := b.medianTime()
+	if now = b.env.Now(); !b.clocks.leader.IsZero() {
+		now = b.clocks.leader.Add(b.env.Uptime())
+	}
+	if now.Before(low) {
+		return low, known
+	} else if now.After(high) {
+		return high, known
+	}
+	return now, known
+}
+
+// tokenTime is the clock by which tokens are issued and expire: the signer's own, unless
+// the network's has reached a later time. So a slow one revives no token.
 func (b *base) tokenTime() time.Time {
-	reached, _, _ := b.medianTime()
+	reached, _ := b.networkTime()
 	return slices.MaxFunc([]time.Time{b.env.Now(), reached}, time.Time.Compare)
 }
 
@@ -119,14 +140,9 @@ func (b *base) JudgingTime() (time.Time, error) {
 
 // skew is how far the signer's clock is ahead of the network's. It is only for reports.
 func (b *base) skew() time.Duration {
-	low, high, known := b.medianTime()
+	now, known := b.networkTime()
 	if !known {
 		return b.feed.Skew()
 	}
-	now := b.env.Now()
-	tiebreak := now
-	if !b.clocks.leader.IsZero() {
-		tiebreak = b.clocks.leader.Add(b.env.Uptime())
-	}
-	return min(max(now.Sub(tiebreak), now.Sub(high)), now.Sub(low))
+	return b.env.Now().Sub(now)
 }

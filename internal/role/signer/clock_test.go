@@ -128,3 +128,27 @@ func TestTokensKeepToClocksThatRanAheadAndWerePutRight(t *testing.T) {
 	}
 	c.joinNew(token, "north").must()
 }
+
+func TestTheLeadersClockSettlesAnEvenSplitOverATokensExpiry(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		for _, skew := range []time.Duration{-72 * time.Hour, 72 * time.Hour} {
+			c := newCluster(t, 4)
+			expired, good := c.token(1, TokenSpec{Uses: 1, Lifetime: time.Second}), c.token(1, TokenSpec{Uses: 1, Lifetime: time.Hour})
+			wrong := c.signers[:2] // the issuer's own clock counts if it is fast
+			if skew > 0 {
+				wrong = c.signers[2:]
+			}
+			for _, s := range wrong {
+				s.node.Skew = skew
+			}
+			c.signers[1].node.Restart()
+			for range 15 {
+				if c.world.Run(2 * time.Second); busy {
+					c.enrol(0, 1)
+				}
+			}
+			c.want(c.joinNew(expired, "north").wait(), trust.ErrTokenExpired)
+			c.joinNew(good, "north").must()
+		}
+	}
+}

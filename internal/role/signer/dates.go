@@ -76,6 +76,7 @@ func (tk *timekeeper) noteArrival(applied []trust.Applied) {
 	}
 	last := &applied[len(applied)-1].Header
 	now := tk.heardTime(last.Time)
+	tk.noteDate(last.Time)
 	tk.noteLate(applied, now)
 	if first := applied[0].Header.Height; tk.vouchedSince(first) {
 		tk.timeVouches(first)

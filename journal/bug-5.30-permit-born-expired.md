@@ -1,0 +1,13 @@
+# 5.30: a permit that was made on a slow host was born expired
+
+**Found by** a reading of the fix for 5.24, by a model. That fix made it.
+
+**Showed as** "the permit has expired", for a new permit of one day, on a signer whose host was three days slow.
+
+**Cause.** The command dated the permit by its host's clock, and the signer judged it by the network's.
+
+**Fix.** The command gives a lifetime, and the signer dates it by the clock that will judge it.
+
+**Cost.** `permit create` waits until the signer has heard a quorum's clocks, and needs the signer to have been restarted after an upgrade.
+
+**Test.** `daily/slow-host-makes-a-dead-permit`. It has no Go test, since the command and the daemon share one clock there.
