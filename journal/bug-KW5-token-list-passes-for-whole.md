@@ -11,6 +11,8 @@ An exit code would have broken every script that lists tokens after a restore.
 
 Independent testing of restores, by a model, then found a signer that raised the alarm for lost writes and had no such row. That finding now counts too, also at a later start (`restores/lost-writes-leave-token-list-whole`).
 
-**Left.** A signer cannot tell if it loses its store before the first block, if an old store has the same height, or if its whole disk is rolled back. The row also stays after a recovery, which has ended those tokens.
+At first it went by heights, and so missed a store that was lost before the first block, or an old one of the same height. The ID of the last token is now kept in `last-token`, beside the store. That costs a sync for each run of tokens.
 
-**Tests.** `TestASignerThatHasLostRecordsSaysSoUntilTheirTokensEnd`; `restores/token-list-passes-for-whole`. `restores/working-token-is-not-listed` shows what is left.
+**Left.** A whole disk that is rolled back is the same as one on which the token was never issued: no other node hears of a token before it is used. The row also stays after a recovery, which has ended those tokens.
+
+**Tests.** `TestASignerThatHasLostRecordsSaysSoUntilTheirTokensEnd`, `TestASignerKnowsThatItLostATokensRecordThoughNoBlockHasCome`; `restores/token-list-passes-for-whole`, `restores/working-token-is-not-listed`, which shows what is left if it is given `whole`.

@@ -9,6 +9,7 @@
 //	data-damaged* stores that were found damaged, and set aside
 //	lost-writes   says that the store was found to lack writes that it had confirmed
 //	last-vote     a copy of a signer's last vote
+//	last-token    the ID of the last token that a signer issued
 //	held-a-log    how far a signer's store has come, and whether it was restored
 //	permits.json  a signer's permits
 //	lock          held by the one process that runs here
@@ -172,3 +173,6 @@ func (d Dir) writeJSON(name string, value any) error {
 	}
 	return disk.Replace(disk.Dir(d), name, data, []byte("\n"))
 }
+
+// LastToken returns the path of the file that names the last token that a signer issued.
+func (d Dir) LastToken() string { return d.Path("last-token") }

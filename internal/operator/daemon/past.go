@@ -29,12 +29,16 @@ func (m *memory) recall() signer.Past {
 	return signer.Past(m.Dir.Past())
 }
 
-// withLastVote keeps the copy of the signer's last vote beside its store.
+// withLastVote keeps the signer's last vote beside its store, and with it the ID of its last token.
 func (m *memory) withLastVote(db kv.Store) kv.Store {
-	var warned sync.Once
-	return &kv.Apart{Store: db, Key: []byte(signer.LastVoteKey), Path: m.Dir.LastVote(), Failed: func(err error) {
-		warned.Do(func() { m.Log.Warn("cannot keep a second copy of a vote", "error", err) })
-	}}
+	apart := func(db kv.Store, key, path, warning string) kv.Store {
+		var warned sync.Once
+		return &kv.Apart{Store: db, Key: []byte(key), Path: path, Failed: func(err error) {
+			warned.Do(func() { m.Log.Warn(warning, "error", err) })
+		}}
+	}
+	db = apart(db, signer.LastTokenKey, m.Dir.LastToken(), "cannot note which token was issued last")
+	return apart(db, signer.LastVoteKey, m.Dir.LastVote(), "cannot keep a second copy of a vote")
 }
 
 func (m *memory) remember(past signer.Past) {

@@ -192,6 +192,9 @@ func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 		tokens[i].Coordinators = s.coordinators()
 		s.putToken(&batch, &tokenRecord{grant: tokens[i].Grant, label: spec.Label, issued: &issuance{s.state().Height(), s.closures(spec.Depot)}})
 	}
+	if len(tokens) > 0 {
+		batch.Set([]byte(LastTokenKey), tokens[len(tokens)-1].Grant.Key[:])
+	}
 	return tokens, nil
 }
 

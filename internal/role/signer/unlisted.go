@@ -7,6 +7,16 @@ import (
 	"meshlock/internal/edge/kv"
 )
 
+// LastTokenKey is the row that names the last token to be issued. Kept apart from the rest of
+// Config.DB, it shows that a store is old though no block has come since.
+const LastTokenKey = "ST"
+
+// lacksLastToken reports whether that token has no record.
+func (book *tokenBook) lacksLastToken() bool {
+	key, err := book.disk.Get([]byte(LastTokenKey))
+	return err == nil && len(key) == len(trust.PublicKey{}) && book.tokens[trust.PublicKey(key)] == nil
+}
+
 // noteLostRecords marks a store that is not the last that the signer wrote. Nothing shows that once it has caught up.
 func (book *tokenBook) noteLostRecords() error {
 	_, err := book.disk.Get([]byte(lostRecordsKey))
@@ -14,7 +24,7 @@ func (book *tokenBook) noteLostRecords() error {
 		book.lostRecords = true
 		return err
 	}
-	if past := book.cfg.Past; past.Restored || book.cfg.LostWrites || past.Height > book.state().Height() {
+	if past := book.cfg.Past; past.Restored || book.cfg.LostWrites || past.Height > book.state().Height() || book.lacksLastToken() {
 		var batch kv.Batch
 		batch.Set([]byte(lostRecordsKey), []byte{1})
 		book.disk.Put(&batch)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/ledger"
 )
@@ -38,6 +39,24 @@ func TestASignerThatHasLostRecordsSaysSoUntilTheirTokensEnd(t *testing.T) {
 		withdrawn.must()
 		if _, some := s.UnlistedTokens(); some {
 			t.Errorf("%s disk: the list is in doubt after the lost tokens have ended", disk)
+		}
+	}
+}
+
+func TestASignerKnowsThatItLostATokensRecordThoughNoBlockHasCome(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		c := newCluster(t, 4)
+		s := c.signers[1]
+		old := s.db.Clone()
+		c.token(1, TokenSpec{Uses: 1, Lifetime: time.Hour})
+		c.stored(s)
+		var apart kv.Batch
+		apart.Set([]byte(LastTokenKey), trusttest.Must(s.db.Get([]byte(LastTokenKey))))
+		c.check(old.Write(&apart))
+		s.restartWith(map[bool]*kv.Memory{false: s.db, true: old}[lost])
+		c.settle()
+		if _, some := s.UnlistedTokens(); some != lost {
+			t.Errorf("with a lost record (%t), it says that some are missing: %t", lost, some)
 		}
 	}
 }
