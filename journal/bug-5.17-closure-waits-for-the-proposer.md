@@ -15,5 +15,5 @@ Cost: a `revoke` that needs approvals always logs one withdrawal, and each runni
 
 **Not chosen.** Mailing the closing beside the proposal misses one that travels as a file. A closure that names a height cannot be looked up by key, and issuers of 0.7.0 would ignore the height.
 
-**What is left.** If the proposer had no quorum and stops before its mark is sealed, the closure still waits for it or for a repeat, and then ends every token so far. The command has said that the tokens are not withdrawn yet.
+**What is left.** A proposer that stopped before its mark was sealed is [5.26](bug-5.25-repeated-revoke-leaves-tokens.md).
 An issuer of 0.7.0 does not wait for the closure, and a proposer of 0.7.0 logs no mark.

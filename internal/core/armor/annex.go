@@ -1,7 +1,6 @@
 package armor
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/pem"
 	"fmt"
@@ -31,7 +30,7 @@ func WithAnnex(text []byte, annex codec.Value) []byte {
 // DecodeAnnex fills v from the annex of the first block in text.
 func DecodeAnnex(text []byte, v codec.Value) error {
 	var encoded strings.Builder
-	block, _ := pem.Decode(bytes.TrimPrefix(text, []byte("\ufeff")))
+	block := firstBlock(text)
 	for line := 0; block != nil && block.Headers[annexHeader(line)] != ""; line++ {
 		encoded.WriteString(block.Headers[annexHeader(line)])
 	}
@@ -40,4 +39,17 @@ func DecodeAnnex(text []byte, v codec.Value) error {
 		return err
 	}
 	return codec.Decode(data, v)
+}
+
+// WithFlag returns the text of a block with a header that says yes. Other readers ignore that too.
+func WithFlag(text []byte, name string) []byte {
+	block := firstBlock(text)
+	block.Headers[name] = "yes"
+	return pem.EncodeToMemory(block)
+}
+
+// HasFlag reports whether the first block in text has such a header.
+func HasFlag(text []byte, name string) bool {
+	block := firstBlock(text)
+	return block != nil && block.Headers[name] == "yes"
 }

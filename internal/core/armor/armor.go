@@ -27,7 +27,7 @@ func Encode(label string, v codec.Value) []byte {
 // Decode fills v from the first block in text. Errors never quote the text.
 func Decode(text []byte, label string, v codec.Value) error {
 	what := strings.ToLower(label)
-	block, _ := pem.Decode(bytes.TrimPrefix(text, []byte("\ufeff")))
+	block := firstBlock(text)
 	switch {
 	case block == nil && bytes.Contains(text, []byte("BEGIN "+labelPrefix+label)):
 		return fmt.Errorf("the %s is cut short or damaged", what)
@@ -40,6 +40,11 @@ func Decode(text []byte, label string, v codec.Value) error {
 		return fmt.Errorf("%s: %w", what, err)
 	}
 	return nil
+}
+
+func firstBlock(text []byte) *pem.Block {
+	block, _ := pem.Decode(bytes.TrimPrefix(text, []byte("\ufeff")))
+	return block
 }
 
 func checksum(data []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(data)) }

@@ -21,6 +21,7 @@ import (
 
 const (
 	label       = "PROPOSAL"
+	closesFlag  = "Closes-Depots"
 	maxMachines = 50 * trust.MaxItems
 	maxEpochs   = 1 << 16
 )
@@ -43,6 +44,9 @@ type Proposal struct {
 	// Machines are those that a change vouches for again, and then those that are revoked.
 	Machines  []trust.Credential
 	Approvals []Approval
+	// Closes asks for the tokens of the depots that it empties to be withdrawn. Any one signer may
+	// do that, so approvers do not sign it, and it travels beside the coded bytes.
+	Closes bool
 }
 
 // An Approval is one signer's signature of each of a proposal's Statements.
@@ -84,13 +88,22 @@ func (p *Proposal) kept() int {
 func (p *Proposal) Revoked() []trust.Credential { return p.Machines[min(p.kept(), len(p.Machines)):] }
 
 // Text returns the proposal as it is kept in a file.
-func (p *Proposal) Text() string { return string(armor.Encode(label, p)) }
+func (p *Proposal) Text() string {
+	text := armor.Encode(label, p)
+	if p.Closes {
+		text = armor.WithFlag(text, closesFlag)
+	}
+	return string(text)
+}
 
 // MarshalText returns Text.
 func (p *Proposal) MarshalText() ([]byte, error) { return []byte(p.Text()), nil }
 
 // UnmarshalText reads a proposal's file. It verifies nothing.
-func (p *Proposal) UnmarshalText(text []byte) error { return armor.Decode(text, label, p) }
+func (p *Proposal) UnmarshalText(text []byte) error {
+	p.Closes = armor.HasFlag(text, closesFlag)
+	return armor.Decode(text, label, p)
+}
 
 // Network returns the network that the proposal claims to be for.
 func (p *Proposal) Network() trust.Hash { return p.Proof[0].Header.Hash() }

@@ -208,6 +208,9 @@ func describeReview(line func(string, ...any), review control.Review) {
 			line("Any of %s may be its too: their vouchers are unknown since a recovery, and `meshlock list --state unknown` has them.", terminal.Count(review.Unknown, "more machine"))
 		}
 	}
+	if len(review.Depots) > 0 {
+		line("It withdraws every token for %s, which it leaves empty.", depotNames(review.Depots))
+	}
 	listEnded(line, review.DenialsEnded)
 	if review.Problem != "" {
 		line("It cannot take effect: %s.", review.Problem)

@@ -192,6 +192,8 @@ type Review struct {
 	ShutOut    []Machine `json:"machines_shut_out,omitempty"`
 	// Unknown counts the machines that it may shut out too, whose voucher is unknown since a recovery.
 	Unknown int `json:"machines_unknown,omitempty"`
+	// Depots are those that it leaves empty, and whose tokens are then withdrawn.
+	Depots []string `json:"depots_emptied,omitempty"`
 	// DenialsEnded are the machines whose unsealed revocations the change ends.
 	DenialsEnded []Machine `json:"notices_ended,omitempty"`
 }

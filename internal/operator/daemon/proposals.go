@@ -80,7 +80,7 @@ func reviewing(act func(*signer.Signer, *proposal.Proposal) (signer.Review, erro
 		if err != nil {
 			return control.Review{}, err
 		}
-		return describeReview(k, review), nil
+		return describeOne(k, review), nil
 	}
 }
 
@@ -110,7 +110,16 @@ func reviewDraft(k signerRole, p *proposal.Proposal, err error) (control.Review,
 	if err != nil {
 		return control.Review{}, err
 	}
-	return describeReview(k, review), nil
+	return describeOne(k, review), nil
+}
+
+// describeOne adds what takes a search of the fleet, which a list of a thief's proposals must not repeat.
+func describeOne(k signerRole, r signer.Review) control.Review {
+	review := describeReview(k, r)
+	if !r.Done {
+		review.Depots = k.role.DepotsClosedBy(r.Proposal)
+	}
+	return review
 }
 
 func describeReview(k signerRole, r signer.Review) control.Review {

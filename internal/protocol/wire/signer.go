@@ -19,6 +19,7 @@ const (
 	kindToldTime
 	kindRetractions
 	kindAskRetractions
+	kindCloses
 )
 
 const (
@@ -42,6 +43,7 @@ func init() {
 	define[ToldTime](128)
 	define[Retractions](MaxRetractions*len(trust.Hash{}) + 128)
 	define[AskRetractions](0)
+	define[Closes](128)
 }
 
 // Mail is a message from one signer to others. A replica forwards it unchanged,
@@ -151,6 +153,26 @@ func (*Present) Kind() Kind { return kindPresent }
 
 // Code implements codec.Value.
 func (m *Present) Code(c *codec.Coder) { m.Signature.Code(c) }
+
+// Closes follows a Proposed whose proposal has Closes set. The sender's sealing key signs it.
+type Closes struct {
+	ID        trust.Hash
+	Signature trust.Signature
+}
+
+// Kind implements Message.
+func (*Closes) Kind() Kind { return kindCloses }
+
+// Code implements codec.Value.
+func (m *Closes) Code(c *codec.Coder) {
+	m.ID.Code(c)
+	m.Signature.Code(c)
+}
+
+// Statement is what the sender signs.
+func (m *Closes) Statement(network trust.Hash) trust.Statement {
+	return trust.NewStatement("closes depots", network, &m.ID)
+}
 
 // AskTime asks every signer for a ToldTime.
 type AskTime struct{ Nonce trust.Hash }

@@ -16,8 +16,9 @@ import (
 // closingIdle is how long a closing is kept once no revocation of its machines is under way.
 const closingIdle = time.Minute
 
-// A closing follows one command's revocation, and closes each depot that it empties. It is on the signer that took
-// the command, and on every signer once a proposal that has a closesMark is sealed.
+// A closing follows one command's revocation, and keeps the rule for a depot's tokens: they end with each command whose
+// plan names the depot, and with each seal that empties it, unless that was to keep them. It is on the signer that took
+// the command, and on every signer once a revocation that has a closesMark is sealed.
 //
 // A depot is owed a closure if the block that revoked the last of these machines left it none of those that it had, and no closure has
 // been sealed since. Whoever asks, and however often, that is true once. While a revocation waits for approvals the depot is also closed
@@ -60,6 +61,9 @@ func (c *closing) Code(coder *codec.Coder) {
 	codec.List(coder, &c.going, roster.MaxSlots)
 }
 
+// leads reports whether it is for a command that has machines to revoke.
+func (c *closing) leads() bool { return len(c.going) > 0 && !c.repeated && !c.adopted }
+
 func (c *closing) rowKey() []byte { return rowKey(closingPrefix, trust.HashOf("closing", c)) }
 
 func commandOf(targets []trust.Target) trust.Hash {
@@ -88,7 +92,7 @@ func (s *Signer) resumeClosings() error {
 	return nil
 }
 
-// inheritEndings takes on the closings and the withdrawals that the process's last signer held, which its disk may have missed.
+// inheritEndings takes on the withdrawals that the process's last signer held, and its closings in place of those on the disk, which may have missed any write.
 func (s *Signer) inheritEndings(last *Signer) {
 	var batch kv.Batch
 	for key, t := range last.tokens {
@@ -97,11 +101,23 @@ func (s *Signer) inheritEndings(last *Signer) {
 		}
 	}
 	s.disk.Put(&batch)
+	for _, c := range s.closings {
+		if c.leads() {
+			c.going = nil
+			s.storeClosing(c)
+		}
+	}
 	for _, c := range last.closings {
-		if c.row != nil && s.findClosing(c.going) == nil {
-			c := &closing{early: c.early, going: c.going, command: commandOf(c.going)}
+		if c.leads() {
+			c := &closing{early: c.early, going: c.going, command: c.command}
 			s.storeClosing(c)
 			s.resumeClosing(c)
+		}
+	}
+	for _, h := range last.proposals {
+		if now := s.findHeld(h.digest); now != nil && now.Closes != h.Closes {
+			now.Closes = h.Closes
+			s.saveProposal(now)
 		}
 	}
 }
@@ -129,13 +145,14 @@ func (s *Signer) ExpectRevocation(targets []trust.Target, keepTokens bool) {
 	if len(targets) == 0 {
 		return
 	}
-	if c := s.findClosing(targets); c != nil && len(c.going) > 0 {
-		c.since = s.env.Uptime()
-		return
+	// A repeat has a plan and a result of its own. It shares only the look, so that the two do not close a depot twice.
+	c := s.findClosing(targets)
+	if c == nil || len(c.going) == 0 {
+		c = &closing{command: commandOf(targets), repeated: s.countIn(targets) == 0}
+		s.beginClosing(c)
 	}
-	c := &closing{early: s.DepotsEmptiedBy(targets), going: slices.Clone(targets), command: commandOf(targets)}
-	s.beginClosing(c)
-	c.repeated = c.left == 0
+	c.early, c.going, c.result = s.DepotsEmptiedBy(targets), slices.Clone(targets), Closed{}
+	c.left, c.since = s.countIn(targets), s.env.Uptime()
 	s.storeClosing(c)
 }
 
@@ -188,7 +205,7 @@ func (s *Signer) beginClosing(c *closing) {
 // storeClosing gives a closing a row for as long as it has machines. One that is only a repeat needs none, since it is repeated until it succeeds.
 func (s *Signer) storeClosing(c *closing) {
 	var row []byte
-	if len(c.going) > 0 && !c.repeated && !c.adopted {
+	if c.leads() {
 		row = c.rowKey()
 	}
 	if slices.Equal(row, c.row) {
@@ -372,7 +389,7 @@ func (s *Signer) carryOut(c *closing, v closingVerdict, done func(error)) {
 	if len(marks) > 0 {
 		s.disk.Put(&batch)
 	}
-	if !c.repeated && !c.adopted {
+	if c.leads() {
 		marks = append(marks, s.undeclared(c.going)...)
 	}
 	c.going = slices.DeleteFunc(slices.Clone(c.going), func(t trust.Target) bool { return v.decided[t] })

@@ -114,7 +114,7 @@ func (s *Signer) sealOwn() {
 	blocked, _ := s.Denials().Lone(id)
 	for _, target := range blocked {
 		if target = s.asLogged(target); pending[target] == nil && s.ledger.Directory().Target(target) != nil {
-			_, _ = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{target}}, nil) // or after the next block
+			_, _ = s.sealLone([]trust.Target{target}) // or after the next block
 		}
 	}
 	s.number(trust.SequenceControl, id)
@@ -189,9 +189,15 @@ func (b *base) turn(approvers []trust.SignerID) time.Duration {
 	return time.Duration(1+turn) * standByStep
 }
 
-func (o *outbox) sealApproved(d *trust.Denial) (err error) {
-	if slices.ContainsFunc(d.Targets, o.stillIn) {
-		_, err = o.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: d.Targets, Approvals: d.Approvals}, nil)
+func (s *Signer) sealLone(targets []trust.Target) (*job, error) {
+	s.declareLone(targets)
+	return s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: targets}, nil)
+}
+
+func (s *Signer) sealApproved(d *trust.Denial) (err error) {
+	if slices.ContainsFunc(d.Targets, s.stillIn) {
+		s.declareApproved(d.Targets)
+		_, err = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: d.Targets, Approvals: d.Approvals}, nil)
 	}
 	return err
 }

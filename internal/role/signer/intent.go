@@ -8,13 +8,13 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/edge/kv"
 )
 
-// A revocation does not say whether it keeps tokens. Where another signer will need to know,
-// the one that took the command says so in the log, by marks among the withdrawn keys.
+// A revocation does not say whether it keeps tokens. So whoever submits
+// one says so just before it, by marks among the withdrawn keys.
 
-// closesMark says that a proposed revocation closes the depots that it empties.
+// closesMark says that a revocation closes the depots that it empties.
 func closesMark(batch []trust.Target) trust.PublicKey {
 	return trust.PublicKey(trust.HashOf("revocation closes depots", codec.Func(func(c *codec.Coder) { codec.List(c, &batch, trust.MaxItems) })))
 }
@@ -32,34 +32,88 @@ func (book *tokenBook) marked(mark trust.PublicKey) bool {
 	return book.ledger.Directory().Token(mark).Withdrawn
 }
 
-// declareKept goes before a revocation that keeps tokens, so the log never has that without this.
-func (s *Signer) declareKept(targets []trust.Target) {
-	emptied := map[string]bool{}
-	for _, depot := range s.DepotsEmptiedBy(targets) {
-		emptied[trust.FoldName(depot)] = true
+// inDepots returns the credentials of those targets that are in one of some depots.
+func (s *Signer) inDepots(targets []trust.Target, depots []string) (found []*trust.Credential) {
+	wanted := map[string]bool{}
+	for _, depot := range depots {
+		wanted[trust.FoldName(depot)] = true
 	}
-	var marks []trust.PublicKey
 	for _, m := range s.machinesOf(targets) {
-		if m.Credential != nil && emptied[trust.FoldName(m.Depot)] {
-			marks = append(marks, s.keepsMark(m.Credential))
+		if m.Credential != nil && wanted[trust.FoldName(m.Depot)] {
+			found = append(found, m.Credential)
 		}
 	}
-	enqueueAll(s.outbox, slices.DeleteFunc(marks, s.marked), withdrawal, func(ledger.Receipt, error) {})
+	return found
 }
 
-// undeclared returns the marks that the log lacks for the open proposals to revoke some machines.
-func (s *Signer) undeclared(targets []trust.Target) (marks []trust.PublicKey) {
+// covers reports whether all of a batch's machines that are still in are among some targets.
+func (s *Signer) covers(targets, batch []trust.Target) bool {
 	meant := map[trust.Target]bool{}
 	for _, t := range targets {
 		meant[s.asLogged(t)] = true
 	}
-	isOther := func(t trust.Target) bool { return !meant[s.asLogged(t)] && s.stillIn(t) }
+	return !slices.ContainsFunc(batch, func(t trust.Target) bool { return !meant[s.asLogged(t)] && s.stillIn(t) })
+}
+
+// declare queues the marks that the log lacks, ahead of whatever this signer submits next.
+func (s *Signer) declare(marks ...trust.PublicKey) {
+	for chunk := range slices.Chunk(slices.DeleteFunc(marks, s.marked), trust.MaxItems) {
+		if j, err := s.enqueue(withdrawal(chunk), nil); err == nil { // otherwise the revocation fails too
+			j.prefaces = true
+		}
+	}
+}
+
+// declareKept goes before a revocation that keeps tokens. Its marks outlast a crash, as what an earlier command said does.
+func (s *Signer) declareKept(targets []trust.Target) {
+	for _, h := range s.proposals {
+		if h.Closes && s.covers(targets, slices.Concat(h.Targets()...)) {
+			h.Closes = false
+			s.saveProposal(h)
+		}
+	}
+	var batch kv.Batch
+	var marks []trust.PublicKey
+	for _, k := range s.inDepots(targets, s.DepotsEmptiedBy(targets)) {
+		marks = append(marks, s.keepsMark(k))
+		s.putToken(&batch, s.addMark(s.keepsMark(k)))
+	}
+	s.disk.Put(&batch)
+	s.declare(marks...)
+}
+
+// declareLone marks each machine by itself, since a restart seals them one by one. Only a depot that a plan has named is worth the update.
+func (s *Signer) declareLone(targets []trust.Target) {
+	var marks []trust.PublicKey
+	for _, c := range s.closings {
+		if !c.leads() || len(c.early) == 0 {
+			continue
+		}
+		for _, k := range s.inDepots(targets, c.early) {
+			if one := []trust.Target{k.Target()}; s.covers(c.going, one) {
+				marks = append(marks, closesMark(one))
+			}
+		}
+	}
+	s.declare(marks...)
+}
+
+// declareApproved stands in for a proposer that stopped before its mark was sealed.
+func (s *Signer) declareApproved(batch []trust.Target) {
+	isBatch := func(other []trust.Target) bool { return slices.Equal(other, batch) }
+	if slices.ContainsFunc(s.proposals, func(h *held) bool { return h.Closes && slices.ContainsFunc(h.Targets(), isBatch) }) {
+		s.declare(closesMark(batch))
+	}
+}
+
+// undeclared returns the marks that the log lacks for the open proposals to revoke some machines. Signers of 0.7.0 do not pass Closes on.
+func (s *Signer) undeclared(targets []trust.Target) (marks []trust.PublicKey) {
 	for _, h := range s.proposals {
 		if h.discarded || h.Kind == proposal.KindChange {
 			continue
 		}
 		for _, batch := range h.Targets() {
-			if mark := closesMark(batch); !slices.ContainsFunc(batch, isOther) && !s.marked(mark) {
+			if mark := closesMark(batch); !s.marked(mark) && s.covers(targets, batch) {
 				marks = append(marks, mark)
 			}
 		}
@@ -67,8 +121,8 @@ func (s *Signer) undeclared(targets []trust.Target) (marks []trust.PublicKey) {
 	return marks
 }
 
-// adoptClosings takes on the declared revocations that have been sealed since it last looked, since their proposer
-// may be away. Every signer does, and all reach for the same numbered mark, so a depot is closed once.
+// adoptClosings takes on the declared revocations that have been sealed since it last looked, since the signer that took
+// the command may be away. Every signer does, and all reach for the same numbered mark, so a depot is closed once.
 func (s *Signer) adoptClosings() {
 	head, seen := s.state(), s.departures.adopted
 	if s.departures.adopted = head; seen != nil && goneBy(head) <= goneBy(seen) {
@@ -78,19 +132,25 @@ func (s *Signer) adoptClosings() {
 	if seen != nil {
 		after = max(after, seen.Height())
 	}
-	c := &closing{adopted: true}
+	c, approved := &closing{adopted: true}, false
 	s.walkToHead(after, func(_ uint64, e *trust.Entry) {
-		if u := &e.Update; u.Kind == trust.KindRevoke && len(u.Approvals) > 0 && s.marked(closesMark(u.Targets)) {
+		u := &e.Update
+		if u.Kind != trust.KindRevoke {
+			return
+		}
+		whole := len(u.Approvals) > 0 && s.marked(closesMark(u.Targets))
+		for i, o := range e.Outcomes {
 			// The log also holds what it has refused, and one signer can send any amount of that.
-			for i, o := range e.Outcomes {
-				if o.Refusal == 0 {
-					c.going = append(c.going, u.Targets[i])
-				}
+			if o.Refusal == 0 && (whole || s.marked(closesMark([]trust.Target{o.Old.Target()}))) {
+				c.going, approved = append(c.going, u.Targets[i]), approved || whole
 			}
 		}
 	})
-	if len(c.going) > 0 {
+	if approved {
 		s.resumeClosing(c)
+	} else if len(c.going) > 0 { // its signer was running a moment ago, so as a rule no other has to
+		s.beginClosing(c)
+		s.env.After(s.turn(nil), func() { s.look(c) })
 	}
 }
 

@@ -51,6 +51,8 @@ type held struct {
 	proposed bool
 	// discarded keeps a proposal from coming back by mail.
 	discarded bool
+	// signedCloses is made once, since any signer can ask for it again and again.
+	signedCloses *wire.Closes
 
 	enactment
 }
@@ -140,6 +142,9 @@ func (s *Signer) loadProposals() (err error) {
 	for _, h := range s.proposals {
 		h.rebase(s.state())
 		h.digest = digestOf(&h.Proposal)
+		if err := s.loadCloses(h); err != nil {
+			return err
+		}
 	}
 	s.proposals = slices.DeleteFunc(s.proposals, (*held).abandoned)
 	s.env.Post(s.settleProposals)
@@ -176,6 +181,7 @@ func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
 	}
 	offered, statements := merged.Approvals, known.Statements()
 	merged.Proposal = *known.copy()
+	merged.Closes = known.Closes || p.Closes
 	for _, a := range offered {
 		if slices.Contains(merged.approvers(), a.Signer) {
 			continue
@@ -278,7 +284,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	if approve {
 		s.setRetracted(merged.digest, false)
 	}
-	changed := known == nil || known.discarded || len(merged.Approvals) > len(known.Approvals)
+	changed := known == nil || known.discarded || len(merged.Approvals) > len(known.Approvals) || merged.Closes != known.Closes
 	h := s.hold(merged, known)
 	if h.discarded = false; h.EndsWait() {
 		s.recovering.backed = h.digest
@@ -291,8 +297,10 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	if changed && slices.Contains(s.proposals, h) {
 		s.saveProposal(h)
 	}
-	if m := mailable(h); m != nil && (changed || h.Kind == proposal.KindChange) {
-		s.broadcast(m)
+	if changed || h.Kind == proposal.KindChange {
+		for _, m := range s.mailOf(h) {
+			s.broadcast(m)
+		}
 	}
 	return h, enactErr
 }
@@ -300,7 +308,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 // hold adds a verified proposal to those held, or its approvals to the known copy.
 func (s *Signer) hold(merged, known *held) *held {
 	if known != nil {
-		known.Approvals = merged.Approvals
+		known.Approvals, known.Closes = merged.Approvals, merged.Closes
 		return known
 	}
 	merged.charged, merged.proposed = merged.Approvals[0].Signer, len(merged.Approvals) == 1 && len(s.retractors(merged)) == 0
@@ -330,6 +338,7 @@ func (dk *docket) saveProposal(h *held) {
 	var batch kv.Batch
 	batch.Set(rowKey(proposalPrefix, h.digest), codec.Encode(h.brief()))
 	h.putProposer(&batch)
+	h.putCloses(&batch)
 	dk.disk.Put(&batch)
 	dk.nameGuests(dk.client.Links()...)
 }
@@ -340,6 +349,7 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 	s.nameGuests(s.client.Links()...)
 	var batch kv.Batch
 	batch.Delete(rowKey(proposalPrefix, h.digest))
+	batch.Delete(rowKey(closesPrefix, h.digest))
 	if !s.settled(h) {
 		h.deleteProposer(&batch)
 	}
@@ -436,8 +446,8 @@ func (dk *docket) sendMissing(via node.Link, to trust.PublicKey, m *wire.Holding
 		if !lacking || h.discarded || via.Backlog() >= mailBacklog {
 			continue
 		}
-		if proposed := mailable(h); proposed != nil {
-			dk.mail(via, to, proposed)
+		for _, m := range dk.mailOf(h) {
+			dk.mail(via, to, m)
 		}
 	}
 }

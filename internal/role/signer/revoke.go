@@ -48,7 +48,7 @@ func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)
 		}
 	}
 	if len(fresh) > 0 {
-		j, err := s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: fresh}, nil)
+		j, err := s.sealLone(fresh)
 		if err != nil {
 			return err
 		}

@@ -39,6 +39,18 @@ type job struct {
 	next    trust.Position // where it leaves the sequence; zero until it is numbered
 	sending *submission
 	waiters []func(ledger.Receipt, error)
+	// prefaces marks one that only says something of the revocation after it.
+	prefaces bool
+}
+
+// waiting counts the jobs as an operator would, to whom a revocation and its preface are one.
+func (q *sequence) waiting() (count int) {
+	for i, j := range q.jobs {
+		if !j.prefaces || i == len(q.jobs)-1 {
+			count++
+		}
+	}
+	return count
 }
 
 func contentOf(u trust.Update) trust.Hash {

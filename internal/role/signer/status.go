@@ -74,7 +74,7 @@ func (s *Signer) Status() Status {
 		status.Budget, status.Stopped = min(s.budget(id), s.Denials().MaySign(id)), status.Current && s.mayVouch() != nil
 	}
 	for _, q := range s.sequences {
-		if status.Unsealed += len(q.jobs); len(q.jobs) > 0 {
+		if status.Unsealed += q.waiting(); len(q.jobs) > 0 {
 			status.Problem = q.jobs[0].sending.problem().Error()
 		}
 	}

@@ -19,6 +19,7 @@ const (
 	foundPrefix    = "Sf" // likewise, for a token whose first record was lost
 	proposalPrefix = "Sp" // by digest: a held proposal
 	proposerPrefix = "So" // by batch of machines: the signer that proposed to revoke it
+	closesPrefix   = "Sk" // by digest: set if a held proposal closes the depots that it empties
 	closingPrefix  = "Sx" // by its hash: a closing of depots that is not in the log yet
 	latePrefix     = "Sl" // by minute: the first block that came long after its date
 	cutOffPrefix   = "Sc" // by signer: the cut-off of a removal that was voided

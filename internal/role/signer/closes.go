@@ -1,0 +1,69 @@
+package signer
+
+import (
+	"errors"
+	"slices"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/wire"
+)
+
+// A proposal's coded bytes have no room for Closes, so it has a row and a message of its own.
+
+func (h *held) putCloses(batch *kv.Batch) {
+	if row := rowKey(closesPrefix, h.digest); h.Closes {
+		batch.Set(row, []byte{1})
+	} else {
+		batch.Delete(row)
+	}
+}
+
+func (dk *docket) loadCloses(h *held) error {
+	_, err := dk.disk.Get(rowKey(closesPrefix, h.digest))
+	if h.Closes = err == nil; errors.Is(err, kv.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// mailOf returns the messages that carry a proposal, in order.
+func (dk *docket) mailOf(h *held) []wire.Message {
+	proposed := mailable(h)
+	switch {
+	case proposed == nil:
+		return nil
+	case !h.Closes:
+		return []wire.Message{proposed}
+	}
+	if h.signedCloses == nil {
+		h.signedCloses = &wire.Closes{ID: h.digest}
+		h.signedCloses.Signature = dk.cfg.Sealing.Sign(h.signedCloses.Statement(dk.state().Network))
+	}
+	return []wire.Message{proposed, h.signedCloses}
+}
+
+func (dk *docket) receiveCloses(sender trust.SignerID, m *wire.Closes) {
+	h, state := dk.findHeld(m.ID), dk.state()
+	if h != nil && !h.Closes && state.Authority().CheckVote(dk.verifier, m.Statement(state.Network), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
+		h.Closes = true
+		dk.saveProposal(h)
+	}
+}
+
+// DepotsClosedBy names the depots whose tokens would be withdrawn if a proposal were sealed now.
+func (s *Signer) DepotsClosedBy(p *proposal.Proposal) []string {
+	if !p.Closes {
+		return nil
+	}
+	targets := slices.Concat(p.Targets()...)
+	var machines []ledger.Machine
+	for _, k := range s.inDepots(targets, s.DepotsEmptiedBy(targets)) {
+		if !s.marked(s.keepsMark(k)) {
+			machines = append(machines, ledger.Machine{Credential: k})
+		}
+	}
+	return depotsOf(machines)
+}
