@@ -14,14 +14,14 @@ A head dials another replica for that. A source now compares an answer's start w
 
 | 1,000 revoked | Before | Now |
 |---|---|---|
-| The simulation, 0.1 Mbit/s, 6 starting times | 33 to 37 s | 36 to 40 s, before the last two changes |
-| The simulation, 0.05 Mbit/s, 6 and 12 starting times | 76 to 125 s | 71 to 109 s; the median rose from 80 to 95 |
+| The simulation, 0.1 Mbit/s, 6 starting times | 33 to 37 s | 36 to 40 s, in an earlier form of the fix |
+| The simulation, 0.05 Mbit/s, 6 and 24 starting times | 76 to 125 s | 72 to 102 s |
 | 9.7's two scripts, 96 kbit/s, one run each on a busy host | 30 and 31 s | 40 and 37 s |
 
 **Tests.** `TestASlowReplicaKeepsNoDepotFromItsHeads`, `…FromAJump`, `…FromALogThatRunsOn` and `TestFalseWordKeepsNoDepotFromItsHeads`, over sizes of depot and of line. From outside: `slow-replica-holds-a-depot`, which now takes 21 s.
 
 **What failed.** Letting the second root go on for 40 s whatever its pace: 0.1 Mbit/s took 44 to 56 s, and 0.05 up to 166 s. It now goes on only if it would need less than the depot has waited.
-Beside a true download it has half of the line, so that is seldom so. Telling the two apart by a queue was not built, since a router that queues each flow apart shows none.
+Beside a true download it has half of the line, so that is seldom so. A queue only puts off further trials, since a router that queues each flow apart shows none. Without that, 0.05 Mbit/s took 95 s at the median and once 131 s.
 
 Giving the second source up at its first empty answer failed too. A replica that has just announced a large block turns one pull away, so on a busy log none ever counted.
 

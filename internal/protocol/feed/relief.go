@@ -23,6 +23,9 @@ type relief struct {
 	began, due time.Duration
 	// failures is how many it then had. It may have one more, since a source turns away a pull that has crossed its word.
 	failures int
+	// full says that the last was futile and stood in a queue, when the head was at over. Another would only slow the line.
+	full bool
+	over uint64
 	// Since then it has sent own slices, and the rest have sent others across the line.
 	own, others int
 }
@@ -31,7 +34,7 @@ type relief struct {
 func (pl *puller) noteSupply() {
 	now := pl.env.Uptime()
 	if pl.busyAt == 0 || now-pl.busyAt > longestStall {
-		pl.busySince, pl.relief.due = now, now+downloadLimit
+		pl.busySince, pl.relief.due, pl.relief.full = now, now+downloadLimit, false
 	}
 	pl.busyAt = now
 }
@@ -41,7 +44,7 @@ func (pl *puller) noteSupply() {
 func (pl *puller) WantsRelief() bool {
 	now := pl.env.Uptime()
 	return !pl.isServer() && (pl.supply().downloading || pl.rank == 0 && pl.busyAt > 0 && now-pl.busyAt < longestStall) &&
-		pl.relief.from == nil && now >= pl.relief.due
+		pl.relief.from == nil && now >= pl.relief.dueAt(pl.State().Height())
 }
 
 // relieve ends a relief that has done its work or is of no use, and begins one that is due.
@@ -51,7 +54,7 @@ func (pl *puller) relieve() {
 		if own >= min(r.upTo, p.height) || pl.byLink[p.link] != p || p.failures > r.failures+1 || now-r.began >= reliefLimit {
 			*r = relief{due: now + downloadLimit}
 		} else if until := pl.futileUntil(); until > now {
-			*r = relief{due: until}
+			*r = relief{due: until, full: pl.usual > 0 && pl.queued(p.path), over: own}
 		}
 	} else if pl.WantsRelief() {
 		if p := pl.nextRelief(); p != nil {
@@ -89,6 +92,13 @@ func (pl *puller) nextRelief() (next *peer) {
 		}
 	}
 	return next
+}
+
+func (r *relief) dueAt(height uint64) time.Duration {
+	if r.full && r.over == height {
+		return r.due + longestDownload/2
+	}
+	return r.due
 }
 
 func (r *relief) count(from *peer, slices int) {
