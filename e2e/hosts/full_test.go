@@ -50,7 +50,7 @@ func revokeOnAFullDisk(t *testing.T, beforeRestart func(*site, *host)) string {
 			h.run("ip link set eth0 down")
 		}
 	}
-	web.run("systemctl restart meshlock-agent")
+	web.run("systemctl stop meshlock-agent; rm /run/wireguard/meshlock-*.state/*; systemctl start meshlock-agent") // as after a reboot, only the disk tells
 	laptop.run("systemctl start meshlock-agent")
 	web.meshAddress()
 	laptop.meshAddress()

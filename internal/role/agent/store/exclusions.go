@@ -268,7 +268,7 @@ func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) (err error) {
 	for i := range x.records {
 		if e := &x.records[i]; e.above(head) {
 			if why := e.denies(k); why != nil {
-				if err = fmt.Errorf("%w, as of head %d, which the disk lacks", why, e.to); errors.Is(why, trust.ErrNoSuchMachine) {
+				if err = fmt.Errorf("%w, as of head %d, which the disk could not store or has lost", why, e.to); errors.Is(why, trust.ErrNoSuchMachine) {
 					break
 				}
 			}
