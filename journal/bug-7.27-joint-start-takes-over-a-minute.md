@@ -14,6 +14,9 @@ A signer may have 20,480 dials under way, or fewer if it may open few files, and
 
 **Cost.** Each waiting signer verifies a report of every running machine. A fleet that is off still takes more than the 8 s of 0.7.0.
 
-**Not built.** A limit of 20 s would bring the fork back. Sharing the roster among the signers saves only half: any seven must cover it, since the rest then ask less.
+**A thin line.** The lab's `thinner-link`, with 2,000 machines behind 0.2 Mbit/s, then still sealed nothing for minutes: the dials filled the line, and the poll's answers came too late to be passed on.
+They are now passed on at any time, and the listening ends after a minute. So such a fleet still waits longer than 0.7.0's 20 s, and a lone holder of a later head in that depot may go unasked.
 
-**Tests.** `TestAJointStartHearsALargeFleetInSeconds`, at full size with `-full-fleet`; `TestASignerKeepsToTheDialsThatItsHostHasRoomFor`.
+**Not built.** A limit of 20 s would bring the fork back on good lines. Sharing the roster among the signers saves only half: any seven must cover it, since the rest then ask less.
+
+**Tests.** `TestAJointStartHearsALargeFleetInSeconds`, at full size with `-full-fleet`; `TestASignerKeepsToTheDialsThatItsHostHasRoomFor`; `TestADepotWhoseTurnsTakeHoursHoldsTheSignersUpForAMinute`.

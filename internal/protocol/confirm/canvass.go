@@ -23,6 +23,8 @@ const (
 	Patience = 4 * time.Second
 	// Limit ends the listening so long after the last machine's turn, whatever is still under way. It outlasts the slowest handshake.
 	Limit = 20 * time.Second
+	// Longest ends it though some have had no turn. On a thin line those of one large depot would take hours.
+	Longest = time.Minute
 	// Machines may have joined since the head, and can only dial in. They have one part in youth of
 	// its age, up to dialIn, so a new network and a quick restart lose little time.
 	youth = 4
@@ -278,4 +280,6 @@ func (c *Canvass) Enough(enough bool, uptime time.Duration) bool {
 }
 
 // Overdue reports whether answers that are still under way have had all their time.
-func (c *Canvass) Overdue(uptime time.Duration) bool { return uptime-c.turned >= Limit }
+func (c *Canvass) Overdue(uptime time.Duration) bool {
+	return uptime-c.turned >= Limit || uptime-c.since >= Longest
+}

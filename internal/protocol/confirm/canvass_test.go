@@ -89,3 +89,15 @@ func TestHowLongACanvassListens(t *testing.T) {
 		}
 	}
 }
+
+func TestADepotWhoseTurnsTakeHoursHoldsTheSignersUpForAMinute(t *testing.T) {
+	c := canvassOf(300)
+	c.Widen(true)
+	var waited time.Duration
+	for ; c.Listening(time.Hour+waited, time.UnixMilli(int64(c.head.Header.Time))) && len(c.Undialled()) > 0; waited += 5 * time.Second {
+		c.Dialled(c.Undialled()[0], time.Hour+waited)
+	}
+	if waited != time.Minute {
+		t.Errorf("it listened for %v", waited)
+	}
+}

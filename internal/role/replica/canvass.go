@@ -155,10 +155,10 @@ func (r *Replica) startTogether() bool {
 	return 2*votes >= authority.TotalVotes()
 }
 
-// passAnswers sends on the reports of the open poll. Only the signers verify them.
+// passAnswers sends on the reports of the last poll, however long their line took. Only the signers verify them.
 func (r *Replica) passAnswers(from *conn, m *wire.Reports) {
 	c := &r.canvass
-	if m.Nonce != c.poll.Nonce || r.env.Uptime() >= c.until || r.ledger.Directory().ByIdentity(from.key) == nil {
+	if m.Nonce != c.poll.Nonce || len(c.askers) == 0 || r.ledger.Directory().ByIdentity(from.key) == nil {
 		return
 	}
 	r.links.sendToSigners(&wire.MachineAnswers{Askers: c.askers, Reports: m.Reports}, func(to *conn) bool {
