@@ -170,6 +170,15 @@ func (b *board) leavesLineTo(r *rumour) bool {
 	return b.full() && (b.rank > 0 || b.env.Uptime()-r.since < downloadLimit)
 }
 
+// givenUpAt is when a full line is free again, if no more word comes. A fetcher goes on telling while its copy stalls.
+// The second root's replica is asked last, since replicas may withhold together.
+func (r *rumour) givenUpAt(holder *peer) time.Duration {
+	if holder.follow != 0 {
+		return r.toldAt + passedOverFor + spread
+	}
+	return r.toldAt + passedOverFor + r.luck
+}
+
 // answers reports whether the last holder to be asked is still waited for.
 func (b *board) answers(r *rumour) bool {
 	last, waited := len(r.asked)-1, b.env.Uptime()-r.askedAt
@@ -182,8 +191,8 @@ func (b *board) patience(r *rumour, holder *peer) time.Duration {
 	switch {
 	case b.isServer(), b.inDepot(holder), holder.follow != 0 && !hasParent:
 		return 0
-	case r.fetched && b.leavesLineTo(r) && b.env.Uptime()-r.toldAt < longestStall:
-		return b.env.Uptime() - r.since + comingEvery
+	case r.fetched && b.leavesLineTo(r) && b.env.Uptime() < r.givenUpAt(holder):
+		return r.givenUpAt(holder) - r.since
 	case !r.fetched && !hasParent:
 		return rootFirst
 	case holder.contact || b.passing(holder) && !b.inAuthority(holder) && !holder.chosen: // as much of the depot may have
