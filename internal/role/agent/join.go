@@ -203,7 +203,7 @@ func (j *joining) admitted() bool {
 	a.show(offered)
 	// A page is enough to be admitted by, so its roster may yet have to come from the parent that it has.
 	if !a.relay.Placed(offered.Slot, offered.Depot) {
-		a.env.Post(func() { a.follow(offered.Slot, offered.Depot, nil) })
+		a.env.Post(func() { a.follow(offered.Slot, offered.Depot, a.client.Answerer()) })
 	}
 	return true
 }
