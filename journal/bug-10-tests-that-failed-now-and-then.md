@@ -19,14 +19,29 @@ Two of the failures were the product's, and have [their own entry](bug-10-overla
 **Wrong guesses.** The floods' failure was first put down to the control socket's idle timeout, but its client keeps no connection. A sleep of 1 ms in the test was never over 25 ms late,
 which seemed to clear the scheduler. Timing a call to the idle signer showed it.
 
+## A second sweep
+
+A model ran the simulated tests with other second words again, through `go test -overlay`. A run is a whole test, with all the seeds that it has.
+
+| Test | Failed | Cause | Now |
+|---|---|---|---|
+| `TestTheSurvivorsHearADenialWhenMostMachinesDieAtOnce` | 6 of 60 runs | [The product's](bug-10-shouts-and-searches.md). The guess that all who were shouted to were off was wrong. | 0 of 150 |
+| `TestReplicasThatComeBackServeAMachineWithTrafficFirst` | 3 of 60 | [The product's](bug-10-shouts-and-searches.md) | 0 of 200 |
+| `TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt` | 8 of 12 | [The product's](bug-4.23-withheld-denial-holds-a-full-line.md) | 1 of 80 |
+| `TestForgedCallsCannotCrowdOutTheNeighbours` | 1 of 8 | Two of its forgers drew one address. | Addresses are counted out. |
+| `TestNewcomersKeepTheirPlacesAndTakeTheRosterFromTheDepot` | 3 of 36 | A newcomer that had a checkpoint before its join's reply took its place without the link that it had open, and asked by datagram. It now uses the link. | 2 of 48, otherwise |
+
+These did not fail: `TestV5AMachineThatMissed…` in 40 runs, `TestW2NoWord…` in 20, the full uplink with 200 machines in 38, the thin lines between servers in 16 to 30,
+and the fleet's other directed cases in 12.
+
 ## Still failing on some seeds
 
-Each gives the same result on every run of one commit.
+Each gives the same result on every run of one commit. No limit was changed.
 
 | Test | Rate | Cause |
 |---|---|---|
-| `TestW5NewsPassesTheContactsThatFillAnUplink` | 1 seed of 30, each way | Both roots' streams lose packets at the full queue and back off, and the roots ask elsewhere only after 4 s. It is KL4. |
-| `TestLargeBlocksAndFaultsOnThinLinesBetweenServers` | 1 of about 200 storms | A signer gets each block four or five times, by design, so at 0.5 Mbit/s one takes 3.7 s. The storm that drew 16 was not done in a minute. |
-| `TestTheSurvivorsHearADenialWhenMostMachinesDieAtOnce` | 1 of about 30 | Not traced. By design, all that are shouted to in a depot can be off. |
-| `TestReplicasThatComeBackServeAMachineWithTrafficFirst` | 1 of 41 | Read, not proved: an empty machine answers a head's search, is dialled, and takes its roster out of turn. |
-| `TestW2NoWordKeepsAMachineFromASource`, a full block and a large denial | 1 of 14, by 57 ms | Not traced. |
+| `TestW5NewsPassesTheContactsThatFillAnUplink`, called | 5 of 84 | The full queue drops the packets of every standing link, and each backs off. Contacts tell of the head within a second, but wait for the tree. One then pulls, the depot waits for it, and its answer is lost too. It is KL4. No wait can rule out a run of losses, and shorter ones bring back the crowd of downloads, so nothing was tried. |
+| `TestNewcomersKeepTheirPlacesAndTakeTheRosterFromTheDepot` | 2 of 48 | One join took 5.1 s, and once 7 rosters crossed where 6 may. Neither was traced. |
+| `TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt` | 1 of 80 | The second root asked its replica, which withheld too, and its word began the wait again: 7.7 s. |
+| `TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine`, at 0.05 Mbit/s | 1 of 16 | Over three copies crossed, or it took as long. Not traced. |
+| `TestLargeBlocksAndFaultsOnThinLinesBetweenServers` | 1 of about 680 storms | A signer gets each block four or five times, by design, so at 0.5 Mbit/s one takes 3.7 s. The storm that drew 16 was not done in a minute. |
