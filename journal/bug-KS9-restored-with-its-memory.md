@@ -9,6 +9,8 @@
 **Fix.** A signer whose uptime or date leaps forward by 10 s stops voting, and calls the roll with a new nonce. Without a quorum that kept running, it asks every machine and listens as at a start.
 It needs no depot to vouch, or a frozen host or a stepped clock at night would take approvers.
 
+The first version dropped its whole record of answers while dials were under way, so a leap within 4 s of one killed the signer. Independent testing of this fix, by a model, found that (`TestALeapWhileMachinesAreBeingAskedHarmsNoSigner`, `machines/leap-after-start-kills-signer`).
+
 **Cost.** A round trip after one signer's pause. After five of twelve pause together, or have their clocks set forward, 1 to 20 s without seals.
 
 **Left.** The holder of the later head is off, or the clocks are set right only after the first vote.

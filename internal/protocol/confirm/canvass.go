@@ -70,7 +70,7 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 		return false
 	}
 	if c.answered == nil {
-		c.began, c.answered, c.lowest = uptime, map[uint32]uint64{}, map[roster.Depot]uint64{}
+		c.Restart(uptime)
 	}
 	c.listen(uptime)
 	c.head, c.slots, c.order = head, map[roster.Depot][]uint32{}, nil
@@ -91,6 +91,12 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 	}
 	c.Widen(c.wide)
 	return true
+}
+
+// Restart forgets every answer. Word of earlier dials may still come.
+func (c *Canvass) Restart(uptime time.Duration) {
+	c.began, c.answered, c.lowest, c.rumoured, c.enough = uptime, map[uint32]uint64{}, map[roster.Depot]uint64{}, 0, false
+	c.listen(uptime)
 }
 
 // Widen says whether every machine is to be asked. Any one may be all that is left of a later head.

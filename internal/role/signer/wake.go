@@ -1,10 +1,11 @@
 package signer
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/sealing"
-	"meshlock/internal/protocol/confirm"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -30,7 +31,11 @@ func (se *sealer) checkAwake() {
 	se.abreastUntil = now.uptime + wire.HealthyLag
 	se.voting.rollCall = sealing.NewBriefRollCall(se.env.Entropy(), se.verifier)
 	c := &se.canvass
-	c.Canvass, c.waived, c.woken = confirm.Canvass{}, false, true
+	c.waived, c.woken = false, true
+	for _, slot := range slices.Sorted(maps.Keys(c.inquiries)) {
+		c.inquiries[slot].end() // its answer may be from before
+	}
+	c.Restart(now.uptime)
 	se.env.Post(se.callRoll)
 	se.startCanvass()
 }

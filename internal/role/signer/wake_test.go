@@ -54,3 +54,21 @@ func TestAPauseOfSignersCostsSecondsThoughEveryDepotIsOff(t *testing.T) {
 		}
 	}
 }
+
+func TestALeapWhileMachinesAreBeingAskedHarmsNoSigner(t *testing.T) {
+	for _, leap := range leaps {
+		for _, signers := range []int{1, 4} {
+			for after := 500 * time.Millisecond; after < 6*time.Second; after += time.Second {
+				r := newRack(t, "oslo", "rome", "bern")
+				r.run(0, r.old)
+				r.run(1, r.old)
+				r.dateHeadNow()
+				r.restore(r.snapshot)
+				r.world.Run(after)
+				leap(r, r.signers[:signers])
+				r.world.Run(25 * time.Second)
+				r.resumesWithin(time.Second, 4)
+			}
+		}
+	}
+}
