@@ -10,7 +10,8 @@
 That also holds for a denial which the thief has since displaced or hidden. Each notes no more than the issuer's budget, and the heir chooses, so a thief who shows signers different denials gains nothing.
 
 In an outage no block follows the denial. So if the cut-off is given as a time, the heir also goes by when the denial reached it, on a clock no slower than most signers'. The others follow it for any denial that they have had in force.
-A first attempt noted the time with the proposal, but the command proposes the height that its plan showed.
+A first attempt noted the time with the proposal, but the command proposes the height that its plan showed. A second let a dry run's time stand, which independent testing by a model found (`machines/dry-run-fixes-time-of-theft`).
+The plan still lists such a machine among those whose revocation ends.
 
 **Left.** The machine is let in from the removal's denial until those approvals have met, which needs a replica. A denial with no block between it and a cut-off that is given as a height may be the thief's, and so still lapses; so does one that the heir never held. The heir forgets the times when it restarts.
 

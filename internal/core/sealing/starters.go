@@ -1,6 +1,7 @@
 package sealing
 
 import (
+	"cmp"
 	"slices"
 
 	"meshlock/internal/core/trust"
@@ -16,7 +17,12 @@ func (c *RollCall) Starters(head *trust.State) []trust.SignerID {
 	})
 }
 
-// Locked reports whether a signer has reported a lock on a block.
-func (c *RollCall) Locked(on *trust.Header) bool {
-	return slices.ContainsFunc(c.answers, func(a answer) bool { return a.Standing.Lock != nil && a.Standing.Lock.Block.Header == *on })
+// Locked returns a reported lock on a block, or nil. Its block lacks a body until that has been borrowed.
+func (c *RollCall) Locked(on *trust.Header) *Lock {
+	for _, a := range c.answers {
+		if lock := a.Standing.Lock; lock != nil && lock.Block.Header == *on {
+			return cmp.Or(c.whole(lock), lock)
+		}
+	}
+	return nil
 }

@@ -41,7 +41,7 @@ type canvass struct {
 	held, votesFrom uint64
 	// seals prove held.
 	seals trust.Seals
-	// recovery is the last that it has obeyed.
+	// recovery is the last that it has obeyed, or that others have gone on by.
 	recovery    *trust.Update
 	awaitsProof func() bool
 	// announced is set while the other servers have been told that this one waits.

@@ -160,6 +160,7 @@ func (s *Signer) propose(d Draft) (*proposal.Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.adoptTheftTimes(d)
 	review, err := s.Approve(p)
 	return review.Proposal, err
 }

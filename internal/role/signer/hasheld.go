@@ -64,10 +64,21 @@ func (se *sealer) heldByOthers() (who trust.SignerID, height uint64) {
 
 // sealsAgain reports whether all that was held above the head is one block, on which a signer is still locked.
 func (se *sealer) sealsAgain(held uint64, seals trust.Seals) bool {
+	at := slices.IndexFunc(seals, func(h trust.SealedHeader) bool { return h.Header.Height == held })
+	if at < 0 || held != se.state().Height()+1 {
+		return false
+	}
 	lock := se.voter.Standing().Lock
-	return held == se.state().Height()+1 && slices.ContainsFunc(seals, func(h trust.SealedHeader) bool {
-		return h.Header.Height == held && (lock != nil && lock.Block.Header == h.Header || se.voting.rollCall.Locked(&h.Header))
-	})
+	if lock == nil || lock.Block.Header != seals[at].Header {
+		lock = se.voting.rollCall.Locked(&seals[at].Header)
+	}
+	// A higher seal that proves nothing is false, unless the locked block names other voters.
+	return lock != nil && (!slices.ContainsFunc(seals, func(h trust.SealedHeader) bool { return h.Header.Height > held }) || keepsAuthority(&lock.Block))
+}
+
+func keepsAuthority(block *trust.Block) bool {
+	entries, err := block.Entries()
+	return err == nil && !slices.ContainsFunc(entries, func(e trust.Entry) bool { return e.Update.Change != nil })
 }
 
 // ownHeld is the highest that this signer has held and may have lost, until it votes.

@@ -167,6 +167,43 @@ func TestARecoveryThatALockedChangeVoidsIsStillSealed(t *testing.T) {
 	}
 }
 
+func TestALockOnAChangeOfVotersHidesNoLaterBlock(t *testing.T) {
+	r := newRack(t, "oslo")
+	r.keepPasts()
+	r.enact(Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: "signer-2"}}}}, 0, 1, 3)
+	r.world.Run(time.Second)
+	r.signers[2].node.Crash()
+	r.signers[1].node.Crash() // so that later seals have two votes
+	r.enrol(0, 1)
+	r.enrol(0, 1)
+	r.world.Run(time.Second)
+	r.run(0, r.old)
+	r.restoreInPlace(2, 3)
+	r.staysStopped("signer signer-3 has held height")
+}
+
+func TestASignerThatStartsWhileARecoveryIsOwedOwesItToo(t *testing.T) {
+	r := newSite(t, 1, 5, 1)
+	r.keepPasts()
+	leaked := r.token(0, TokenSpec{Depot: "depot0", Uses: 1, Lifetime: time.Hour})
+	r.enact(Draft{Edit: proposal.Edit{Refill: []string{"signer-0"}}}, 0, 1)
+	r.world.Run(time.Second)
+	r.signers[2].node.Crash()
+	r.enrol(0, 1)
+	r.enrol(0, 1)
+	r.world.Run(time.Second)
+	r.restoreInPlace(0, 1, 2, 3, 4)
+	r.world.Run(2 * time.Second)
+	p := r.propose(0, resumption).must()
+	r.world.Run(time.Second)
+	r.signers[0].node.Crash()
+	trusttest.Must(r.signers[3].Import(r.approve(p, 1)))
+	r.await("the locked change", func() bool { return r.head().Authority().Epoch == 1 })
+	r.world.Run(5 * time.Second)
+	r.signers[0].node.Restart()
+	r.want(r.joinNew(leaked, "depot0").wait(), trust.ErrTokenWithdrawn)
+}
+
 func TestALastVoteProvesLostBlocksThatThePastHadYetToNote(t *testing.T) {
 	r := newRack(t, "oslo")
 	r.grow()

@@ -76,8 +76,8 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 	switch m := message.(type) {
 	case *wire.RollCall:
 		s.tellHeld(via, mail.From, m)
-		s.mail(via, mail.From, s.report(m))
 		s.urge(via, sender, m)
+		s.mail(via, mail.From, s.report(m)) // last, since it may let the other vote
 	case *wire.Starting:
 		s.canvass.others.Note(sender, m, s.env.Uptime())
 	case *wire.HasHeld:

@@ -78,7 +78,14 @@ func (s *Signer) lacksBlocks() bool {
 // the order is sealed, so it outlasts restarts unless they all come at once.
 func (s *Signer) urge(via node.Link, sender trust.SignerID, call *wire.RollCall) {
 	authority := s.state().Authority()
-	if order := cmp.Or(s.backedOrder(), s.recovering.obeyed); order != nil && order.Change.Authority.Epoch > authority.Epoch {
+	order := cmp.Or(s.backedOrder(), s.recovering.obeyed)
+	if order != nil && order.Change.Authority.Epoch <= authority.Epoch {
+		order = nil
+	}
+	if order == nil && s.owesRecovery() {
+		order = s.canvass.recovery
+	}
+	if order != nil {
 		m := &wire.GoAhead{Order: *order}
 		m.Signature = s.cfg.Sealing.Sign(m.Statement(s.state().Network, call.Nonce))
 		s.mail(via, authority.Signers[sender].SealingKey, m)
@@ -111,7 +118,7 @@ func (s *Signer) loadWords() error {
 func (s *Signer) receiveGoAhead(sender trust.SignerID, m *wire.GoAhead) {
 	c, authority := &s.canvass, s.state().Authority()
 	statement := m.Statement(s.state().Network, s.voting.rollCall.Nonce)
-	if c.waived || !s.mayObey(&m.Order) || authority.CheckVote(s.verifier, statement, trust.Vote{Signer: sender, Signature: m.Signature}) != nil {
+	if c.waived || !s.mayObey(&m.Order) && !s.isOwed(&m.Order) || authority.CheckVote(s.verifier, statement, trust.Vote{Signer: sender, Signature: m.Signature}) != nil {
 		return
 	}
 	order, given := s.nameOf(&m.Order), 0
@@ -122,8 +129,23 @@ func (s *Signer) receiveGoAhead(sender trust.SignerID, m *wire.GoAhead) {
 		}
 	}
 	if order == c.obeyedBefore || given > authority.Tolerance() {
+		if s.isOwed(&m.Order) {
+			c.recovery = &m.Order
+			s.env.Post(s.renewRecovery)
+		}
 		s.obey(&m.Order)
 	}
+}
+
+// isOwed reports whether an order is a recovery that was approved at or below the head, and none has been sealed since.
+func (s *Signer) isOwed(order *trust.Update) bool {
+	head := s.state()
+	if !order.Recovers() || order.Change.Recovery.From > head.Height() || order.Change.Recovery.From < head.Summary.Recovered() {
+		return false
+	}
+	epoch := int(order.Change.Authority.Epoch) - 1
+	return epoch >= 0 && epoch < len(head.Epochs) &&
+		head.Epochs[epoch].Summary.Authority.CheckApprovals(s.verifier, order.Change.Statement(head.Network), order.Approvals) == nil
 }
 
 // overrideHint says how an operator ends the wait.

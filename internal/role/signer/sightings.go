@@ -34,7 +34,7 @@ func (v *sighting) rowKey() []byte {
 }
 
 func (s *Signer) loadSightings() (err error) {
-	s.theftTimes = map[trust.SignerID]theftTime{}
+	s.plannedTimes, s.theftTimes = map[trust.SignerID]theftTime{}, map[trust.SignerID]theftTime{}
 	s.sightings, err = loadRows[sighting](s.disk, sightingPrefix)
 	return err
 }
@@ -85,28 +85,38 @@ func (s *Signer) revokeSighted(own trust.SignerID) {
 	}
 }
 
-// A theftTime is the earliest time that this run's operator has given for a key's cut-off, and the height that it meant.
+// A theftTime is one that this run's operator has given for a key's cut-off, and the height that it meant.
 type theftTime struct {
 	before time.Time
 	height uint64
 }
 
-// Preview is Draft for an operator's plan, which is then proposed with the height that it showed. So it notes a time
-// of theft: the first, or an earlier one, since "36h ago" is later each time. A plan with a height takes that back.
+// Preview is Draft for an operator's plan. That is proposed with the height that it showed, so its time is noted here.
 func (s *Signer) Preview(d Draft) (*proposal.Proposal, error) {
 	p, err := s.Draft(d)
+	clear(s.plannedTimes)
 	for _, r := range d.Edit.Remove {
-		id, unknown := proposal.FindSigner(s.state().Authority(), r.Signer)
-		last, noted := s.theftTimes[id]
-		switch _, proposed := s.EarlierCutOff(r.Signer); {
-		case unknown != nil:
-		case r.Before.IsZero():
-			delete(s.theftTimes, id)
-		case err == nil && handOverIn(p, id) != nil && (noted && r.Before.Before(last.before) || !noted && !proposed):
-			s.theftTimes[id] = theftTime{r.Before, handOverIn(p, id).CutOff.Height}
+		if id, unknown := proposal.FindSigner(s.state().Authority(), r.Signer); err == nil && unknown == nil && !r.Before.IsZero() && handOverIn(p, id) != nil {
+			s.plannedTimes[id] = theftTime{r.Before, handOverIn(p, id).CutOff.Height}
 		}
 	}
 	return p, err
+}
+
+// adoptTheftTimes comes before a draft is proposed. It keeps the first time or an earlier one, since "36h ago" is later each time. A height takes that back.
+func (s *Signer) adoptTheftTimes(d Draft) {
+	for _, r := range d.Edit.Remove {
+		id, unknown := proposal.FindSigner(s.state().Authority(), r.Signer)
+		planned, timed := s.plannedTimes[id]
+		last, noted := s.theftTimes[id]
+		switch _, proposed := s.EarlierCutOff(r.Signer); {
+		case unknown != nil:
+		case !timed || r.CutOff == nil || *r.CutOff != planned.height:
+			delete(s.theftTimes, id)
+		case !proposed || noted && planned.before.Before(last.before):
+			s.theftTimes[id] = planned
+		}
+	}
 }
 
 func (s *Signer) precedes(v *sighting, theft *trust.HandOver) bool {

@@ -42,10 +42,14 @@ func TestADenialFromBeforeTheTimeOfTheTheftIsSealedThoughNoBlockFollowedIt(t *te
 		c.world.Run(time.Second)
 		c.check(heir.feed.Deny(c.denialOfZero(targets[1])))
 		c.world.Run(time.Second)
-		for _, at := range []time.Time{theft, heir.env.Now()} { // as when "2s ago" is said again
+		plan := func(at time.Time) {
 			trusttest.Must(heir.Preview(remove(proposal.Removal{Signer: "signer-0", Stolen: true, Before: at})))
 		}
 		shown := remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())})
+		plan(theft.Add(-2 * time.Second)) // a dry run
+		plan(theft)
+		c.propose(1, shown).must()
+		plan(heir.env.Now()) // as when "2s ago" is said again
 		if lastGiven == "a height" {
 			trusttest.Must(heir.Preview(shown))
 		}

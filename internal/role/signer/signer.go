@@ -71,7 +71,8 @@ type Signer struct {
 	recovering recovering
 	drains     []*drain
 	sightings  []*sighting
-	theftTimes map[trust.SignerID]theftTime
+	// plannedTimes are those of the last plan, and theftTimes those of what was proposed.
+	plannedTimes, theftTimes map[trust.SignerID]theftTime
 	// replicasSay has the last word on each link. It can only make the signer's report worse.
 	replicasSay map[node.Link]*wire.Health
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
