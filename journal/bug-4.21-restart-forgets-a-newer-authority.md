@@ -11,11 +11,11 @@ On a full disk, denials that were long sealed took the budget from an open one (
 
 **Fix.**
 - With a shadow, a start goes on at the last run's own head, with its newest checkpoint and its re-vouched credentials. The shadow needs no jump and no list of whom that head shuts out any more.
-- On a disk that has gone back it [must not take that head](bug-8.22-restored-fleet-waits-for-a-lost-height.md). It works out whom the denials block there, and whether the secrets were replaced, and keeps that with its other refusals.
+- On a disk that has gone back it [must not take that head](bug-8.22-restored-fleet-waits-for-a-lost-height.md). It works out whom the denials block there, and refuses those too.
 - After a reboot on a full disk, across a change of authority, it leaves out each lone denial whose machine an unstored head shows gone.
 - A denial of a signer that the head does not know yet is kept until it does. It used to be deleted as lapsed if that head's authority was over a day old.
 
 **Cost.** In the last case the machine no longer passes those denials on, just as it had stopped doing before the restart.
 
-**Tests.** `TestWhomAMachineHasShutOutStaysOutWhateverItsDiskDoes` crosses a new signer and a refill with each fault. Also `TestADenialThatIsPutBackBeforeItsSignerIsKnownWaitsForThatHead`, `TestALockThatIsOnAgainStaysOnWhateverTheDiskDoes` and `TestAMachineThatCouldNotStoreItsRevouchStillTalksAfterARestart`.
+**Tests.** `TestWhomAMachineHasShutOutStaysOutWhateverItsDiskDoes` crosses a new signer and a refill with each fault. Also `TestADenialThatIsPutBackBeforeItsSignerIsKnownWaitsForThatHead`, `TestALockThatIsOnAgainStaysOnUnlessTheDiskGoesBack` and `TestAMachineThatCouldNotStoreItsRevouchStillTalksAfterARestart`.
 In `e2e/outside/machines`: `read-only-restart-forgets-later-signers-denial`, `read-only-restart-switches-lock-off` and `full-disk-restart-displaces-denial-after-refill`.

@@ -23,3 +23,4 @@ A mark of a clean stop would not tell the first two apart, since a power cut is 
 
 **Tests.** `TestAPairThatHasLostNothingNeedsNoThird`, `TestALostDenialThatTheLogHasSettledLocksNobodyOut` and `TestAStartsPatienceIsForAllItsWrites`.
 In `e2e/outside/machines`: `slow-boot-parts-a-pair` and `upgrade-on-read-only-disk-parts-a-pair`. `read-only-restart-forgets-revocation reboot` is an expected failure.
+So is `upgrade-on-read-only-disk-forgets-revocation`: 0.7.0 leaves no shadow, so that start looks like a boot.

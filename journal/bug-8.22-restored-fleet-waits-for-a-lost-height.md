@@ -8,16 +8,27 @@
 
 **The rule.** A start waits for nothing that others may have lost. What it must enforce, it keeps itself.
 
-**Fix.** The shadow has the verified head itself, in a second file of heads. A start on an older disk compares the two rosters, refuses exactly whom the lost heads shut out, and talks to all others (`store/lost.go`).
-The servers' log may go on from the older head and give the same slots to others, so those refusals end at a block that is dated after every head that the machine had, and after its own clock at the time.
-A machine whose own key was replaced in the lost heads rotates, which makes such a block.
+**Fix.** The shadow has the verified head itself, in a second file of heads. A start on an older disk keeps only what is true on any branch of the log: the denials,
+and the end of each machine of the disk's head that the lost head shows gone (`store/lost.go`). That list stays in the shadow, so nothing waits for its height.
+
+**Tried, and undone.** The first fix refused all that the lost heads shut out, replaced keys and cut-offs too, until a block was dated after them. It also kept the lock on, and had a machine with a replaced key rotate.
+Independent testing of that change, by a model, found four new faults in a restored fleet: a rotated machine and those that a lost removal had kept stayed out, a lost journal owed the lost height, and `disable` did nothing.
+One fast clock also ended the refusals early. Dates prove nothing about branches.
 
 **Not chosen.** Taking up the shadow's head would leave the machine on a dead branch once the restored servers had sealed another.
-Asking a third machine, as for lost denials, would let a revoked peer in on the word of any that is behind.
-Hashes of the lost blocks would prove a new branch without any date, but a machine that jumps does not have them all.
 
-**Cost.** A copy of `heads` in memory, 1 to 1.5 MB for 40,000 machines, with one append for each head. With no server in reach, a restored machine whose key was replaced in the lost heads stays out: it looks the same as a stolen copy.
-A hijacked coordinator can date a block ahead. If a machine jumps over that block and its disk is then rolled back, a peer that shows it that block ends the refusals early.
-An unsealed removal that only the lost authority approves is not enforced until the machine has that authority again.
+**Open again**, as in 0.7.0: on a rolled-back disk a machine forgets replaced keys and secrets, sealed removals of signers, unsealed ones that only a later authority approves, and the end of machines that came after the backup.
 
-**Tests.** `TestRestoredMachinesWaitForNoHeadThatIsLost`, `TestLostHeadsShutOutNobodyOnceTheLogHasGoneOnWithoutThem`, and `e2e/outside/machines/restored-fleet-waits-for-a-lost-height`.
+| It must talk | It must not |
+|---|---|
+| B rotates. All are restored, and B calls A on its old key. | B rotates. Only A is restored, and a stolen copy of B calls it on the old key. |
+| N joins and is revoked. All are restored, another joins in that slot, and calls A with that head. | N joins and is revoked. Only A is restored, and N calls it with the head of its admission. |
+
+In the first row A has the same files and messages. In the second only the lost blocks' hashes differ, and a machine that jumps does not have them.
+A removal could be told apart, if the shadow had whom it kept. That was not built: a restored fleet could not review a removal that its log lacks, so its legitimate machines would stay out.
+The fleet's judge no longer holds a rolled-back machine to what it knew before. The directed tests still do, for departures and denials.
+
+**Cost.** A copy of `heads` in memory, 1 to 1.5 MB for 40,000 machines, with one append for each head.
+
+**Tests.** `TestRestoredMachinesWaitForNoHeadThatIsLost`. In `e2e/outside/machines`: the four `restored-fleet-*`, `restored-machine-owes-a-lost-height` and `fast-block-undoes-lost-revocation`.
+`restored-disk-forgets-later-removal` is an expected failure.

@@ -113,7 +113,7 @@ func fail(w http.ResponseWriter, err error) {
 // or while the disk hangs, it serves the spare socket, if it can, and may be called again.
 func (s *Server) Listen(dir string) error {
 	s.socket = filepath.Join(dir, socketName)
-	hung := time.AfterFunc(time.Second, func() { _ = s.serveSpare(dir) })
+	hung := time.AfterFunc(time.Second, func() { _ = s.ListenSpare(dir) })
 	defer hung.Stop()
 	err := withSocketPath(dir, func(path string) error {
 		listener, err := listenAt(path)
@@ -126,10 +126,11 @@ func (s *Server) Listen(dir string) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("control socket: %w", errors.Join(err, s.serveSpare(dir)))
+	return fmt.Errorf("control socket: %w", errors.Join(err, s.ListenSpare(dir)))
 }
 
-func (s *Server) serveSpare(dir string) (err error) {
+// ListenSpare serves the spare socket, unless it does already.
+func (s *Server) ListenSpare(dir string) (err error) {
 	s.sparing.Lock()
 	defer s.sparing.Unlock()
 	if s.spare == nil {

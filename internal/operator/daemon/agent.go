@@ -48,12 +48,15 @@ type agentDaemon struct {
 	settings home.Config
 	bindings *bindings
 	writing  *writeLock
+	// memory stands in for a volatile directory, from one life to the next.
+	memory disk.Memory
 }
 
 // RunAgent runs an agent until ctx ends. One that has no keys waits for a join.
 func RunAgent(ctx context.Context, o Options) error {
-	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine, makesWay: true}, o.Config,
-		&bindings{dir: o.Dir, volatile: makeVolatile(o.Dir)}, &writeLock{dir: o.Dir}}
+	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine}, o.Config,
+		&bindings{dir: o.Dir, volatile: makeVolatile(o.Dir)}, &writeLock{dir: o.Dir}, disk.Memory{}}
+	d.mayWrite = d.writing.take
 	defer d.writing.release()
 	d.start = d.startMachine
 	return d.serve(ctx, func(server *control.Server) {
@@ -120,7 +123,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	if m.mesh, err = plan.open(d); err != nil {
 		return nil, err
 	}
-	var volatile disk.Disk
+	var volatile disk.Disk = &d.memory
 	if d.bindings.volatile != "" {
 		volatile = disk.Dir(d.bindings.volatile)
 	}

@@ -57,8 +57,8 @@ type supervisor[T any] struct {
 	report func(role T, status *control.Status)
 	// close, if set, is how the role ends itself when it is to stop.
 	close func(*life[T])
-	// makesWay says that the role's next process may start while a write of this one hangs.
-	makesWay bool
+	// mayWrite is set for a role whose process may start while a write of the last hangs. It reports whether that one has gone.
+	mayWrite func() bool
 	started  time.Time
 	// interludes carries work that needs the role stopped.
 	interludes  chan interlude
@@ -100,7 +100,7 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	defer stop()
 	finished := make(chan struct{})
 	defer close(finished)
-	if s.makesWay {
+	if s.mayWrite != nil {
 		go s.makeWay(ctx, finished, func() { stopMetrics(); unlock() })
 	}
 	server := control.NewServer(string(s.Config.Role), s.Log)
@@ -131,6 +131,15 @@ func (s *supervisor[T]) listen(ctx context.Context, server *control.Server) {
 		notifyReady(s.Log)
 	})
 	defer time.AfterFunc(startPatience, ready).Stop() // or a disk that hangs would have the service killed
+	for s.mayWrite != nil && !s.mayWrite() {          // or the last process may yet remove the socket
+		_ = server.ListenSpare(string(s.Dir)) // it is tried again
+		ready()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(lingerCheck):
+		}
+	}
 	err := server.Listen(string(s.Dir))
 	ready()
 	for pause := firstPause; err != nil; pause = min(2*pause, lastPause) {

@@ -25,7 +25,7 @@ func TestARoleWhoseWriteHangsMakesWayButKeepsTheNextFromWriting(t *testing.T) {
 	defer next.release()
 	hanging, thaw, served := make(chan struct{}), make(chan struct{}), make(chan error)
 	var released atomic.Bool
-	s := &supervisor[*host.Host]{Options: Options{Dir: dir, Config: home.Config{Role: home.Agent}, Log: slog.New(slog.DiscardHandler)}, makesWay: true}
+	s := &supervisor[*host.Host]{Options: Options{Dir: dir, Config: home.Config{Role: home.Agent}, Log: slog.New(slog.DiscardHandler)}, mayWrite: old.take}
 	s.start = func() (*life[*host.Host], error) {
 		old.take()
 		return begin(host.Config{Key: trust.GenerateKey(rand.Reader)}, func() { released.Store(true) }, func(h *host.Host) (*host.Host, error) {

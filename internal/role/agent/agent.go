@@ -264,7 +264,7 @@ func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 // enforce brings the lock and the tunnel into line with a changed view.
 func (a *Agent) enforce() {
 	wasOff := a.lockOff
-	a.lockOff = a.denials.LockOff() && !a.excluded.Locks(a.head)
+	a.lockOff = a.denials.LockOff()
 	a.reviewPeers()
 	if a.lockOff != wasOff {
 		a.env.Log().Warn("the lock was switched", "on", !a.lockOff)

@@ -79,16 +79,9 @@ func (a *Agent) load() error {
 
 	a.chain = store.NewChain(a.writer, store.ChainConfig{
 		Heads: heads, Journal: journal, Verifier: a.verifier, Slot: a.ownSlot, First: a.beforeHead, Stored: a.headStored,
-		Floor: a.keys.floor, Revouched: a.allRevouched,
+		Revouched: a.allRevouched,
 	})
 	a.head, a.older, a.excluded = a.chain.Sight(), a.chain.State().Roster, a.chain.Excluded()
-	if shadow.RolledBack() {
-		a.env.Log().Warn("the disk is older than at the last run: whom the machine has shut out since stays out")
-		// Its peers may remember that this key was replaced, in a head that nobody has any more.
-		if own := a.keys.credential; own != nil && errors.Is(a.excluded.Denies(a.head.At(own.Slot), own), trust.ErrNotCurrent) {
-			a.rotation.wanted = true
-		}
-	}
 	if a.had = max(a.head.Height(), a.excluded.Height(), journal.Owed().Height); loss != nil {
 		a.had = math.MaxUint64
 	}

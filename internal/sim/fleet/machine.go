@@ -38,7 +38,7 @@ type machine struct {
 	// kept is what it must still know after a restart. That grows only while its disk is not faulty.
 	kept   knowledge
 	faulty bool
-	// recalled is what it must know, whatever its disk does, for as long as its host runs and so has volatile.
+	// recalled is what it must know, however its disk fails, for as long as its host runs and so has volatile.
 	recalled knowledge
 	volatile *disk.Memory
 	booted   *disk.Memory // the disk of its last start
@@ -83,6 +83,8 @@ func (f *fleet) addMachine(name, depot string, address netip.AddrPort, identity 
 func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
 	if m.booted == nil || m.unsynced || m.disk != m.booted && f.oneIn(2) {
 		m.recalled, m.volatile = newKnowledge(), disk.NewMemory()
+	} else if m.disk != m.booted {
+		m.recalled = newKnowledge() // it goes by the restored head, as the whole fleet may have to
 	}
 	if m.booted = m.disk; m.unsynced {
 		m.disk.CrashTorn(f.random)

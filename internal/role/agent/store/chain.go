@@ -40,8 +40,6 @@ type ChainConfig struct {
 	Verifier *trust.Verifier
 	// Slot returns the machine's own, whose page is kept even when the others are too many.
 	Slot func() uint32
-	// Floor is a height that the machine will regain before it passes traffic.
-	Floor uint64
 	// Revouched returns the re-vouched credentials that the machine holds. It may be nil.
 	Revouched func() []trust.Credential
 	// First lists the files that must be durable before the verified head is.
@@ -90,7 +88,9 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 }
 
 // Excluded returns whom the machine shut out before it started, beyond what its sight shows.
-func (c *Chain) Excluded() Excluded { return Excluded{slices.Clone(c.beyond.inherited)} }
+func (c *Chain) Excluded() Excluded {
+	return Excluded{slices.Concat(c.beyond.inherited, c.config.Journal.shadow.excluded())}
+}
 
 // Outgrown reports whether the durable head has reached all that the files of older versions tell of.
 func (c *Chain) Outgrown() bool { return c.durable && c.stored.Height() >= c.older }
@@ -149,7 +149,7 @@ func (c *Chain) Advance(next *trust.State, applied []trust.Applied) {
 	}
 	c.sight = c.sight.Over(next)
 	c.verified, c.backlog, c.weight = next, append(c.backlog, applied...), c.weight+weightOf(applied)
-	c.config.Journal.shadow.advanced(applied)
+	c.config.Journal.shadow.save()
 }
 
 // lag returns how far the machine is ahead of its stored head.

@@ -19,7 +19,7 @@ type entry struct {
 	unsure   bool
 	jump     *jump
 	// These are a shadow's own.
-	date      uint64
+	ended     []exclusions
 	revouched []trust.Credential
 }
 
@@ -73,7 +73,7 @@ func (e *entry) Code(c *codec.Coder) {
 	case entryJump:
 		codec.Optional(c, &e.jump)
 	case entryShadow:
-		codec.Uint(c, &e.date)
+		codec.List(c, &e.ended, 1<<16)
 		codec.List(c, &e.revouched, 1<<16)
 	case entryUnsure:
 		c.Bool(&e.unsure)

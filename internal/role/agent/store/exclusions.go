@@ -34,11 +34,6 @@ type exclusions struct {
 	// short says that they tell of no slot from untold on.
 	short  bool
 	untold uint32
-	// lostAt is set for heads that a disk has had and lost, as the servers' may have too. It is a time by which they were all made.
-	// So a lower head with a later date shows that the log has gone on without them.
-	lostAt uint64
-	// relocked says that those heads have replaced the secrets that switch the lock off.
-	relocked bool
 }
 
 // A tag is the start of a credential's fingerprint. For one that was re-vouched it is the start
@@ -100,8 +95,6 @@ func (e *exclusions) Code(c *codec.Coder) {
 	codec.List(c, &e.tags, roster.MaxSlots)
 	c.Bool(&e.short)
 	codec.Uint(c, &e.untold)
-	codec.Uint(c, &e.lostAt)
-	c.Bool(&e.relocked)
 }
 
 // untagged is exclusions as 0.7.0 stored them.
@@ -127,7 +120,7 @@ func (e *exclusions) codeWhole(c *codec.Coder) {
 func lostUpTo(height uint64) exclusions { return exclusions{to: height, short: true} }
 
 func (e *exclusions) empty() bool {
-	return !e.short && !e.relocked && len(e.gone)+len(e.vacant)+len(e.changed)+len(e.cutOffs) == 0
+	return !e.short && len(e.gone)+len(e.vacant)+len(e.changed)+len(e.cutOffs) == 0
 }
 
 // same reports whether two are of the same heads and pages, though one may have been shrunk.
@@ -205,7 +198,7 @@ func (e *exclusions) shrinkTo(size int) {
 	}
 	for told := slices.Sorted(slices.Values(slices.Concat(e.gone, e.vacant, e.changed))); over() > 0; {
 		if len(told) == 0 {
-			*e = exclusions{to: e.to, short: true, lostAt: e.lostAt, relocked: e.relocked}
+			*e = lostUpTo(e.to)
 			return
 		}
 		keep := min(size, len(told)*63/64)
@@ -218,14 +211,9 @@ func (e *exclusions) ended(t trust.Target) bool {
 	return t.Since() <= e.from && e.gone.has(t.Slot) || t.Since() <= e.to && e.vacant.has(t.Slot)
 }
 
-// settles reports whether these show a machine gone from a whole head that the log still has.
+// settles reports whether these show a machine gone from a whole head.
 func (e *exclusions) settles(t trust.Target) bool {
-	return e.lostAt == 0 && len(e.pages) == 0 && e.ended(t)
-}
-
-// above reports whether these tell of more than a head does.
-func (e *exclusions) above(head *trust.Sight) bool {
-	return head.Height() < e.to && (e.lostAt == 0 || head.Header.Time <= e.lostAt)
+	return len(e.pages) == 0 && e.ended(t)
 }
 
 func (e *exclusions) denies(k *trust.Credential) error {
@@ -258,15 +246,10 @@ type Excluded struct{ records []exclusions }
 // Height returns that of the highest.
 func (x Excluded) Height() uint64 { return heightOf(x.records) }
 
-// Locks reports whether one of those above a head has ended that head's secrets.
-func (x Excluded) Locks(head *trust.Sight) bool {
-	return slices.ContainsFunc(x.records, func(e exclusions) bool { return e.relocked && e.above(head) })
-}
-
 // Denies returns why one of those shut a machine out, or may have, if it is above the head at which its slot is judged.
 func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) (err error) {
 	for i := range x.records {
-		if e := &x.records[i]; e.above(head) {
+		if e := &x.records[i]; head.Height() < e.to {
 			if why := e.denies(k); why != nil {
 				if err = fmt.Errorf("%w, as of head %d, which the disk could not store or has lost", why, e.to); errors.Is(why, trust.ErrNoSuchMachine) {
 					break

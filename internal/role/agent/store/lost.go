@@ -6,24 +6,22 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// excludedByLost returns all that a head and the denials at it have shut out, since the one that a disk has gone back to. That was before some time.
-func excludedByLost(stored, lost *trust.State, denials []*trust.Denial, before uint64) []exclusions {
-	sealed := excludedBetween(stored, lost, nil)
-	sealed.lostAt, sealed.relocked = before, !slices.Equal(stored.Authority().Disablements, lost.Authority().Disablements)
-	denied := exclusions{from: lost.Height(), to: lost.Height(), lostAt: before}
-	if lost.Authority().Epoch == stored.Authority().Epoch {
-		return []exclusions{sealed}
-	}
-	// The older authority may lack their signers, or the budget for them.
-	set := trust.NewDenials(&lost.Sight)
-	set.Restore(denials)
-	for _, d := range denials {
-		for _, t := range d.Targets {
-			if set.Blocks(t) {
-				denied.vacant = append(denied.vacant, t.Slot)
+// endedSince returns those machines of the head that a disk has gone back to which a later head, or a denial there, has ended.
+// That is final on any branch of the log. A replaced key is not: its machine may have been restored too.
+func endedSince(stored, lost *trust.State, denials []*trust.Denial) exclusions {
+	between := excludedBetween(stored, lost, nil)
+	e := exclusions{from: stored.Height(), to: lost.Height(), gone: slices.Concat(between.gone, between.vacant)}
+	if lost.Authority().Epoch > stored.Authority().Epoch { // the older one may lack their signers, or the budget for them
+		set := trust.NewDenials(&lost.Sight)
+		set.Restore(denials)
+		for _, d := range denials {
+			for _, t := range d.Targets {
+				if set.Blocks(t) && t.Since() <= e.from {
+					e.gone = append(e.gone, t.Slot)
+				}
 			}
 		}
 	}
-	slices.Sort(denied.vacant)
-	return []exclusions{sealed, denied}
+	slices.Sort(e.gone)
+	return e
 }

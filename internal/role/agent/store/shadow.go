@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/codec"
@@ -28,14 +29,13 @@ type Shadow struct {
 	chain *Chain
 	// heads has the verified head. After the start it belongs to the writer.
 	heads *Heads
-	// found is what the start read besides, or nil. Stored is the height that the disk then had.
+	// found is what the start read besides, or nil. Stored is the height of the disk's durable head.
 	found  []entry
 	stored uint64
 	// last has those of its entries that the journal does not take.
 	last entry
-	// date is a time by which every head that the machine has had was made.
-	date       uint64
-	rolledBack bool
+	// ended is whom heads that the disk has lost have revoked. The journal never has it, so nothing waits for their height.
+	ended []exclusions
 }
 
 // OpenShadow passes over one that is damaged or another machine's. Without a place it returns nil.
@@ -59,9 +59,6 @@ func OpenShadow(env node.Env, place disk.Disk, owner trust.Hash, v *trust.Verifi
 	return s
 }
 
-// RolledBack reports whether the start has found the disk older than it was in the last run.
-func (s *Shadow) RolledBack() bool { return s != nil && s.rolledBack }
-
 // Revouched returns the re-vouched credentials that the last run held, if the disk may lack some.
 func (s *Shadow) Revouched() []trust.Credential {
 	if s == nil {
@@ -80,13 +77,13 @@ func (s *Shadow) recall(j *Journal) bool {
 		case entryDenial:
 			j.take(e, false)
 		case entryExcluded:
-			j.found.excluded = append(e.excluded, j.found.excluded...)
+			s.last.excluded = e.excluded
 		case entryUnsure:
 			j.unsure = e.unsure
 		case entryEvidence:
 			s.last.evidence = e.evidence
 		case entryShadow:
-			s.date, s.last.revouched = e.date, e.revouched
+			s.ended, s.last.revouched = e.ended, e.revouched
 		}
 	}
 	s.found = nil
@@ -96,30 +93,27 @@ func (s *Shadow) recall(j *Journal) bool {
 // resume brings a chain that has read its disk up to the last run.
 //
 // A disk that has gone back may have been restored with the servers'. Their log then goes on from an older head, and the last
-// run's would strand the machine on a dead branch. So it keeps only whom that head shuts out.
+// run's would strand the machine on a dead branch. So it keeps only the denials, and whom that head has ended.
 func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
 	if s == nil || !c.config.Journal.recalled {
 		return
 	}
-	last := s.heads.state
-	if s.stored <= c.stored.Height() {
+	if last := s.heads.state; s.stored > c.stored.Height() {
+		s.ended = distinct(append(s.ended, endedSince(c.stored, last, denials)))
+	} else {
 		if last.Height() > c.verified.Height() {
 			c.verified, c.recent, c.sight = last, window{}, c.sight.Over(last)
 		}
-		c.sight = s.last.evidence.over(c.config.Verifier, c.sight)
-	} else if s.rolledBack = last.Height() > max(c.verified.Height(), c.config.Floor); s.rolledBack {
-		c.beyond.inherited = append(c.beyond.inherited, excludedByLost(c.stored, last, denials, s.date)...)
+		c.sight, c.beyond.inherited = s.last.evidence.over(c.config.Verifier, c.sight), append(s.last.excluded, c.beyond.inherited...)
 	}
 	s.last = entry{}
 }
 
-func (s *Shadow) advanced(applied []trust.Applied) {
-	if s != nil {
-		for i := range applied {
-			s.date = max(s.date, applied[i].Header.Time)
-		}
-		s.save()
+func (s *Shadow) excluded() []exclusions {
+	if s == nil {
+		return nil
 	}
+	return s.ended
 }
 
 func (s *Shadow) follow(c *Chain) {
@@ -146,10 +140,13 @@ func (s *Shadow) flush(done func()) {
 
 func (s *Shadow) prepare() Write {
 	c, j := s.chain, s.chain.config.Journal
-	s.date = max(s.date, c.verified.Header.Time, uint64(max(0, s.file.lane.env.Now().UnixMilli())))
-	stored, verified, sight, kept := c.stored, c.verified, c.sight, beyond{inherited: c.beyond.inherited}
-	own := entry{kind: entryShadow, date: s.date}
-	if verified.Authority().Epoch != stored.Authority().Epoch && c.config.Revouched != nil {
+	if c.durable || c.stored.Height() < s.stored {
+		s.stored = c.stored.Height()
+	}
+	s.ended = slices.DeleteFunc(s.ended, func(e exclusions) bool { return e.to <= s.stored })
+	stored, verified, sight, kept := s.stored, c.verified, c.sight, beyond{inherited: c.beyond.inherited}
+	own := entry{kind: entryShadow, ended: s.ended}
+	if verified.Authority().Epoch != c.stored.Authority().Epoch && c.config.Revouched != nil {
 		own.revouched = c.config.Revouched()
 	}
 	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: s.owner}), codec.Encode(&entry{kind: entryUnsure, unsure: j.Unsure()}), codec.Encode(&own)}
@@ -163,7 +160,7 @@ func (s *Shadow) prepare() Write {
 			kept.evidence[newestEpoch] = checkpointsAbove(sight, verified.Height())
 		}
 		entries = append(entries, codec.Encode(&entry{kind: entryEvidence, evidence: kept.evidence}), codec.Encode(&entry{kind: entryExcluded, excluded: kept.excluded(shadowRoom)}))
-		pieces, _ := frame(kindBase, stored.Height(), bodyOf(entries...)...)
+		pieces, _ := frame(kindBase, stored, bodyOf(entries...)...)
 		err := disk.Replace(d, shadowFile, pieces...)
 		if err == nil {
 			err = s.heads.bringTo(verified, nil)
