@@ -29,6 +29,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 1.19 | [A retirement waited for one absent approver](bug-1.19-retirement-waits-for-an-approver.md) |
 | 1.20 | [Three disputed changes took turns, and nothing was sealed](bug-1.20-disputed-changes-take-turns.md) |
 | 1.21 | [A change could overtake the revocation behind a notice of 0.5.0](bug-1.21-change-overtakes-a-notices-revocation.md) |
+| 1.22 | [A denial that is made while its signer is being retired lapses](bug-1.22-denial-made-during-a-retirement.md) |
 
 ## 2. A restore forked the log, or a backup did not restore
 
@@ -55,6 +56,8 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 2.19 | [Restored signers did not hear one that knew of lost blocks](bug-2.19-restored-signers-pass-over-one-that-knows.md) |
 | 2.20 | [`restore` did not mend settings with a flipped bit](bug-2.20-restore-refuses-garbled-settings.md) |
 | 2.21 | [`restore` replaced sound keys, and followed a link as root](bug-2.21-restore-goes-by-a-bad-sum-or-link.md) |
+| 2.22 | [`backup` passed a running signer that had lost its log](bug-2.22-backup-passes-a-running-signer.md) |
+| 2.23 | [Directories that 0.7.0 last ran in are not known for copies](bug-2.23-copies-by-0.7.0-pass-for-a-power-cut.md) |
 
 ## 3. A packet came from, or went to, the wrong machine
 
@@ -74,9 +77,10 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 3.19 | [Failed attempts to connect let an old connection through to the next holder](bug-3.19-retries-open-the-way-for-an-old-connection.md) |
 | 3.20 | [What was connected before the upgrade reached the address's next holder](bug-3.20-connections-from-before-the-upgrade.md) |
 | 3.21 | [After a new join, the peers of an earlier run were judged late](bug-3.21-former-peers-are-recalled-late.md) |
-| 3.23 | [A container's connected UDP socket reached the address's next holder](bug-3.23-container-udp-reaches-the-next-holder.md) |
+| 3.23 | [A container's connected UDP socket reaches the address's next holder (open)](bug-3.23-container-udp-reaches-the-next-holder.md) |
 | 3.24 | [A LAN behind another namespace passed the fence](bug-3.24-lan-behind-a-container.md) |
 | 3.25 | [The agent's service could not use what an agent of root's had left in /run/wireguard](bug-3.25-service-cannot-use-roots-run-files.md) |
+| 3.27 | [A departed agent that was restarted left connections open](bug-3.27-leave-then-stop-resets-nothing.md) |
 
 ## 4. A machine went on talking to a revoked peer
 
@@ -99,6 +103,10 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 4.15 | [A stolen signer's marks froze the honest ones](bug-4.15-a-thiefs-marks-froze-signers.md) |
 | 4.16 | [The package's units needed a writable /tmp](bug-4.16-packaged-units-needed-a-writable-tmp.md) |
 | 4.18 | [A disk that kept filling made `revoke` fail with no denial](bug-4.18-revoke-failed-between-two-lives.md) |
+| 4.19 | [Two revoked machines vouch for each other](bug-4.19-two-revoked-vouch-for-each-other.md) |
+| 4.20 | [A machine whose disk was mended forgets a revocation](bug-4.20-mended-disk-forgets-revocation.md) |
+| 4.21 | [A restart judges denials by an older authority than the last run did](bug-4.21-restart-forgets-a-newer-authority.md) |
+| 4.23 | [A withheld denial held a depot for 11 s](bug-4.23-withheld-denial-holds-a-full-line.md) |
 |  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
 
 ## 5. A token or a selection let in, or revoked, the wrong machine
@@ -128,6 +136,10 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.21 | [A revocation on a full disk lost its depot's closure](bug-5.21-a-full-disk-forgot-a-closure.md) |
 | 5.22 | [A proposer closed a depot that no plan had named](bug-5.22-a-proposer-closed-a-kept-depot.md) |
 | 5.23 | [Tokens kept a time that was corrected, and permits went by one clock](bug-5.23-corrected-clocks-left-tokens-in-the-future.md) |
+| 5.25 | [To 5.29: a depot's closure went by the first command, and by the signer that took it](bug-5.25-repeated-revoke-leaves-tokens.md) |
+| 5.30 | [A permit that was made on a slow host was born expired](bug-5.30-permit-born-expired.md) |
+| 5.31 | [Half the signers' clocks revived an expired token](bug-5.31-half-the-clocks-revive-a-token.md) |
+| 5.32 | [A recovery that a locked change voided left every token alive](bug-5.32-voided-recovery-leaves-tokens.md) |
 
 ## 6. A command or a monitor said what was not so
 
@@ -170,6 +182,11 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.30 | [`backup` of a node on a read-only disk timed out, and blamed another backup](bug-6.30-backup-blames-another-backup.md) |
 | 6.31 | [`doctor` found no fault in a ruined key file or card](bug-6.31-doctor-passes-ruined-keys.md) |
 | 6.32 | [The gap alarm advised `recover` when no block was lost](bug-6.32-gap-alarm-advises-a-needless-recovery.md) |
+| 6.33 | [A host whose firewall lets in only some peers was called not ready](bug-6.33-allow-list-is-called-damaged.md) |
+| 6.34 | [Just after a gap alarm, `revoke` said that no machine had an address](bug-6.34-address-called-free-after-a-gap-alarm.md) |
+| 6.35 | [`fleet` called machines silent whose parent or replica had just hung](bug-6.35-hung-parent-hides-its-machines.md) |
+| 6.37 | [A `revoke` that waited across a recovery gave no receipt](bug-6.37-revoke-across-a-recovery.md) |
+| 6.38 | [A `leave` that waited across a recovery was told that the machine had gone](bug-6.38-leave-across-a-recovery.md) |
 
 ## 7. Sealing stopped although a quorum was there
 
@@ -200,6 +217,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 7.23 | [A leader kept the lead on the strength of a replica whose disk hung](bug-7.23-leader-counts-a-replica-that-cannot-store.md) |
 | 7.24 | [A signer that dripped frames kept a leader that could not seal](bug-7.24-dripping-signer-keeps-a-useless-leader.md) |
 | 7.25 | [A signer or machine that ran with `--coordinator` was lost when those replicas were replaced](bug-7.25-told-node-misses-later-replicas.md) |
+| 7.26 | [A thief's bare claim of lost blocks stalled a joint start](bug-7.26-bare-claim-stalls-a-joint-start.md) |
+| 7.27 | [A joint start in a large fleet took over a minute](bug-7.27-joint-start-takes-over-a-minute.md) |
+| 7.28 | [With one block lost, `recover` proposed what could not be sealed](bug-7.28-one-lost-block-hides-signers.md) |
 
 ## 8. A legitimate machine was locked out
 
@@ -226,7 +246,14 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 8.18 | [A connection waited for ever on a userspace server that had been killed](bug-8.18-connection-waits-for-a-killed-server.md) |
 | 8.19 | [After an upgrade, the first connection to an address's next holder was aborted](bug-8.19-first-connection-to-a-successor-is-aborted.md) |
 | 8.20 | [Neighbours that died as their ARP entries went cut a machine off for 6 s](bug-8.20-freshly-dead-neighbours-fill-the-socket.md) |
+| 8.21 | [A slow boot parts a pair of legitimate machines](bug-8.21-slow-boot-parts-a-pair.md) |
+| 8.22 | [A restored fleet waits for a height that was lost](bug-8.22-restored-fleet-waits-for-a-lost-height.md) |
+| 8.23 | [The packaged agent does not start on a hung disk](bug-8.23-packaged-agent-on-a-hung-disk.md) |
+| 8.24 | [A restart on a hung disk passes no traffic](bug-8.24-restart-on-hung-disk-passes-nothing.md) |
 | 8.25 | [A copy of an image that was made by the manual did not join](bug-8.25-image-does-not-join-at-boot.md) |
+| 8.26 | [To 8.28: Guessing who had sent a datagram locked members out](bug-8.26-guessing-at-datagrams-locked-members-out.md) |
+| 8.29 | [Repairing an interface that was set down lost the containers' connections](bug-8.29-interface-down-loses-container-connections.md) |
+| 8.30 | [Going back to 0.7.0 and upgrading again reset a sound connection (open for containers)](bug-8.30-second-upgrade-resets-a-connection.md) |
 
 ## 9. A thin line or a crowd broke the time limits
 
@@ -235,13 +262,18 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 9.1 | [To 9.4 A depot that fell behind did not catch up (and KL1, KL3, KL4, KL24, KT1)](bug-9.1-late-depot-never-catches-up.md) |
 | 9.5 | [A rush of new callers leaves exchanges late (open)](bug-9.5-rush-of-new-callers.md) |
 | 9.7 | [A download's extra streams choked a thin line](bug-9.7-extra-streams-choke-a-thin-line.md) |
+| 9.8 | [One slow replica kept a depot from its heads](bug-9.8-slow-replica-holds-a-depot.md) |
+| 9.9 | [A member that only claimed to fetch denials held up its depot](bug-9.9-claimed-denials-hold-a-depot.md) |
+| 9.10 | [On a long line a download crawled](bug-9.10-long-line-crawls.md) |
 
 ## 10. Tests hid a failure, or passed by luck
 
 | | |
 |---|---|
 | 10.1 | [Two test networks could draw the same addresses](bug-10.1-test-networks-shared-addresses.md) |
+|  | [Checkers that excused too much, and one that asked too much](bug-10-checkers-that-excused-too-much.md) |
 |  | [Two overlay links kept a part that was no longer theirs](bug-10-overlay-links-kept-an-old-part.md) |
+|  | [Shouts waited twice, and a root's search handed out rosters](bug-10-shouts-and-searches.md) |
 |  | [Tests that failed now and then, or passed by their seed](bug-10-tests-that-failed-now-and-then.md) |
 
 ## Limits that earlier releases had recorded, and others
@@ -253,7 +285,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | KS3 | [A restart on a failed disk forgets whom the machine had shut out](bug-KS3-KS5-KS8-a-restart-forgets-whom-it-shut-out.md) |
 | KS4 | [A full disk and a restart forget part of what was enforced](bug-KS4-full-disk-forgets-part.md) |
 | KS6 | [A stolen signer's removal ended denials that were known to be genuine](bug-KS6-denial-from-before-the-theft.md) |
+| KS7 | [A lone revocation reaches an agent of 0.6.0 only once it is sealed](bug-KS7-denial-does-not-reach-0.6.0.md) |
 | KS9 | [Damage to the write-ahead log dropped synced votes and blocks](bug-KS9-damaged-log-drops-votes.md) |
+| KS9 | [Signers that were restored with their memory asked no machine](bug-KS9-restored-with-its-memory.md) |
 | KS10 | [A fork could go without an alarm](bug-KS10-fork-without-alarm.md) |
 | KS11 | [After a recovery, selections missed `unknown` machines](bug-KS11-selections-miss-unknown-machines.md) |
 | KS14 | [A cut-off time could rest on the thief's clock, or the coordinator's](bug-KS14-cut-off-times.md) |
@@ -261,9 +295,11 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | KS18 | [Packets passed for half a second after a suspension](bug-KS18-packets-after-a-suspension.md) |
 | KS19 | [A cold signer could be shown a false name](bug-KS19-cold-signer-shown-a-false-name.md) |
 | KL11 | [A void denial could part two machines for 20 minutes after its cure was in reach](bug-KL11-void-denial-outlasts-its-cure.md) |
+| KL12 | [Looked at](bug-KL12-KL19-KL20-KL30-looked-at.md) |
 | KL13 | [A flooding address kept half of a busy node's turns, and false claims spent the servers' allowance](bug-KL13-flood-keeps-half-of-the-turns.md) |
 | KL15 | [A signer found no machine when nearly all were off (and KT6)](bug-KL15-signer-finds-no-machine.md) |
 | KL16 | [A start on a hung disk passes no traffic](bug-KL16-start-on-a-hung-disk.md) |
+| KL18 | [Show on real processes, and are open](bug-KL18-KL21-KL31-shown-and-open.md) |
 | KL26 | [Jumps that waited for a replica's directory held up its other large answers](bug-KL26-waiting-jumps-hold-every-turn.md) |
 | KL27 | [A marker that named no manifest cost the whole store](bug-KL27-marker-without-manifest.md) |
 | KL28 | [Each handshake could make a node hold 256 KiB](bug-KL28-handshakes-hold-memory.md) |
