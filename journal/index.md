@@ -107,6 +107,8 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 4.20 | [A machine whose disk was mended forgets a revocation](bug-4.20-mended-disk-forgets-revocation.md) |
 | 4.21 | [A restart judges denials by an older authority than the last run did](bug-4.21-restart-forgets-a-newer-authority.md) |
 | 4.23 | [A withheld denial held a depot for 11 s](bug-4.23-withheld-denial-holds-a-full-line.md) |
+| 4.24 | [A cut-off machine's hail does not always bring it a revocation (open)](bug-4.24-hails-that-bring-nothing.md) |
+| 4.25 | [An agent of 0.7.0 gets no denial from a peer that it calls (open)](bug-4.25-old-agent-that-calls.md) |
 |  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
 
 ## 5. A token or a selection let in, or revoked, the wrong machine
