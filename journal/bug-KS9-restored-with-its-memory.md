@@ -13,6 +13,6 @@ The first version dropped its whole record of answers while dials were under way
 
 **Cost.** A round trip after one signer's pause. After five of twelve pause together, or have their clocks set forward, 1 to 20 s without seals.
 
-**Left.** The holder of the later head is off, or the clocks are set right only after the first vote.
+**Left.** The holder of the later head is off, or the clocks are set right only after the first vote. A signer that was still starting when it was copied keeps the answers that it had (read, not run).
 
 **Tests.** `TestSignersThatAreRestoredWithTheirMemoryAskTheMachinesBeforeTheyVote`, `TestAPauseOfSignersCostsSecondsThoughEveryDepotIsOff`. Script: `machines/paused-servers-lose-revocation`, which with `off` is an expected failure.

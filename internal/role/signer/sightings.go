@@ -55,6 +55,15 @@ func (s *Signer) sight(d *trust.Denial) {
 	}
 }
 
+// sightOpen takes those that came while the signer was behind, and so knew no height to note.
+func (s *Signer) sightOpen() {
+	if s.Denials().Len() > 0 {
+		for _, d := range s.Denials().Open() {
+			s.sight(d)
+		}
+	}
+}
+
 // settleSightings follows each head. Only a sighting that has outlasted a block can matter, so only that is stored.
 func (s *Signer) settleSightings() {
 	var batch kv.Batch
@@ -69,6 +78,7 @@ func (s *Signer) settleSightings() {
 		return gone
 	})
 	s.disk.Put(&batch)
+	s.sightOpen()
 }
 
 // revokeSighted stands in for a stolen signer. The heir chooses and the others follow, as in revokeOwed.

@@ -60,3 +60,28 @@ func TestADenialFromBeforeTheTimeOfTheTheftIsSealedThoughNoBlockFollowedIt(t *te
 		}
 	}
 }
+
+func TestSignersThatGetADenialAsTheyStartFollowTheHeir(t *testing.T) {
+	c := newCluster(t, 5)
+	target := c.enrol(2, 1)[0]
+	c.settle()
+	for _, s := range c.signers[2:] {
+		s.node.Crash()
+	}
+	c.denyAndDie(target)
+	c.stopReplicas()
+	for _, s := range c.signers[2:] {
+		s.node.Restart()
+		c.check(s.feed.Deny(c.signers[1].Denials().Open()[0]))
+	}
+	c.startReplicas()
+	c.settle()
+	c.enrol(2, 1)
+	if !c.head().Holds(target) {
+		t.Fatal("the revocation was sealed")
+	}
+	c.enact(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())}), 1, 2)
+	if c.world.Run(10 * time.Second); c.head().Holds(target) {
+		t.Error("the machine is back in")
+	}
+}

@@ -156,6 +156,8 @@ func (s *Signer) caughtUp() {
 	}
 	s.storeHead()
 	s.followReplicas()
+	s.confirmed = false // after a pause, as after a start
+	s.sightOpen()
 	s.sealDenials()
 	s.resumeWithdrawals()
 	s.renewRemovals()
