@@ -7,11 +7,11 @@
 **Cause.** The test's answers come from an address that no such list has, and only a peer's call cleared the verdict. The host's own calls did not, and an idle host had no way to.
 
 **Fix.** The failed test is only a warning. "Not ready" now takes evidence: since the test began to fail, a peer's call or answer has arrived, and TCP has shown no sign of anything getting in (`kernel/selftest.go`).
-Any acknowledgement of new bytes is such a sign, and so is a closed port's refusal.
+Any acknowledgement of new bytes is such a sign. A closed port's refusal was one too, until [6.39](bug-6.39-rejecting-firewall-looks-ready.md).
 
 **Cost.** A host that drops the whole mesh has only the warning until somebody tries TCP. Until then it looks the same as one with a list, since nothing shows whether a datagram was delivered.
 
-**Left.** A host with a list is called not ready if the only TCP since is from peers that are not on it.
+**Left.** A host with a list is called not ready if the only TCP since is from peers that are not on it ([6.40](bug-6.40-one-refused-caller-makes-an-allow-list-damaged.md)).
 
 **Tests.** `TestAHostIsDeafOnlyIfPeersHaveKnockedAndNothingOfTheirsGotIn`. `TestAFirewallThatDropsTheWholeMeshIsNamedAndAnOrdinaryOneIsNot` now tries a connection before it expects "not ready".
 From outside, `machines/allow-list-is-called-damaged`, also with `udp` and `idle`, which failed before. `hosts/own-firewall-drops-mesh` only pings, and passes by the warning.

@@ -1,4 +1,4 @@
-# 8.30 Going back to 0.7.0 and upgrading again reset a sound connection (open for containers)
+# 8.30 Going back to 0.7.0 and upgrading again reset a sound connection (open)
 
 **Found by** a reading of the fix of 3.20, by a model. That fix brought it.
 
@@ -6,15 +6,15 @@
 
 **Cause.** Such a machine gets only connections that are on record, and 0.7.0 records none.
 
-**Fix.** That rule is there for the connections that cannot be found. The host's own can, and are ended with their machine as at a first upgrade. So each start puts them on record, except at an address that was cut.
+**Tried.** Each start put the host's own connections on record. One whose machine had been replaced under 0.7.0 then reached the newcomer ([3.29](bug-3.29-second-upgrade-lets-a-connection-reach-the-successor.md)), so that was undone.
 
-**Left.** A container's connection is still reset, and so is any at an address that was cut before going back. New connections work. In both of these runs a segment with no record is for a machine that was admitted after the records began:
+**Why it is open.** New connections work. In both of these runs a segment with no record is for a machine that was admitted after the records began:
 
 | Run | The connection began | It must |
 |---|---|---|
-| A | Before the first upgrade, with the address's last holder, and has been idle | Be reset (3.20) |
+| A | Under 0.7.0, with the address's last holder, and has been idle | Be reset (3.20, 3.29) |
 | B | Under 0.7.0 in between, with this machine | Go on |
 
 Only the peer could tell them apart, and it is the one from whom A's bytes must be kept. The agent resets it.
 
-**Tests.** `TestTheHostsConnectionThatBeganUnseenOutlivesADoubtButNotACut`. From outside, `machines/second-upgrade-resets-a-sound-connection`, which failed before. With `container` it is an expected failure.
+**Tests.** From outside, `machines/second-upgrade-resets-a-sound-connection` is an expected failure, also with `container`.

@@ -204,13 +204,6 @@ func (t *flowTable) begin(f flow, from origin, syn header.TCP) {
 	t.add(&entry{flow: f, stage: known, record: t.freeRecord(), origin: from, last: positionOf(syn), fresh: true})
 }
 
-// adopt records an open connection whose beginning was not seen, unless it may be from before a cut.
-func (t *flowTable) adopt(f flow) {
-	if t.entry(f) == nil && !t.wasCut.has(f.peer.Addr()) {
-		t.put(f, known|open|wasOpen)
-	}
-}
-
 // find returns the entry of a segment's connection, or nil. Its numbers are as this end would send them. An older connection may have
 // the same ports as one that is over or was never answered, so for those the numbers must fit too.
 func (t *flowTable) find(f flow, at position) *entry {

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	nl "github.com/mdlayher/netlink"
-	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
@@ -18,8 +16,6 @@ type handovers struct {
 	mu      sync.Mutex
 	flows   flowTable
 	tracker tracker
-	// doubted is not kept for the next start, which is told again before it lets any of them in.
-	doubted cutSet
 	tally   tally
 }
 
@@ -29,16 +25,6 @@ func (d *Device) Recall(path string) {
 	d.handovers.mu.Lock()
 	defer d.handovers.mu.Unlock()
 	d.handovers.flows.load(path)
-	d.handovers.doubted = cutSet{}
-	if path == "" {
-		return
-	}
-	// An agent that keeps no record may have run since. The host's own connections need no Doubt: they can be found, and cut.
-	d.eachOnMesh(begun, func(_ *nl.Conn, socket socketRequest) {
-		if socket.Protocol == unix.IPPROTO_TCP {
-			d.handovers.flows.adopt(socket.flow())
-		}
-	})
 }
 
 // cut takes single addresses, and any wider range for the whole mesh.
@@ -95,8 +81,8 @@ func (h *handovers) sift(packets [][]byte) (passed, resets [][]byte) {
 
 func (h *handovers) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refused bool, reset []byte) {
 	f, flags := flow{own.Port(), peer}, tcp.Flags()
-	if flags.Contains(header.TCPFlagRst|header.TCPFlagAck) && tcp.SequenceNumber() == 0 { // a closed port's answer
-		h.tally.heard++
+	if flags.Contains(header.TCPFlagRst|header.TCPFlagAck) && tcp.SequenceNumber() == 0 { // the answer to a call
+		h.tally.refused++
 	}
 	if flags.Contains(header.TCPFlagSyn) { // only this end's, since the peer's would prove nothing
 		var from origin
@@ -121,8 +107,7 @@ func (h *handovers) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refus
 }
 
 func (h *handovers) isStale(f flow, tcp header.TCP) bool {
-	return (h.flows.wasCut.has(f.peer.Addr()) || h.doubted.has(f.peer.Addr())) &&
-		!tcp.Flags().Intersects(header.TCPFlagSyn|header.TCPFlagRst) && h.flows.find(f, positionOf(tcp)) == nil
+	return h.flows.wasCut.has(f.peer.Addr()) && !tcp.Flags().Intersects(header.TCPFlagSyn|header.TCPFlagRst) && h.flows.find(f, positionOf(tcp)) == nil
 }
 
 func (h *handovers) count() tally {
@@ -135,7 +120,7 @@ func (h *handovers) count() tally {
 func (d *Device) Doubt(address netip.Addr) {
 	d.handovers.mu.Lock()
 	defer d.handovers.mu.Unlock()
-	d.handovers.doubted[netip.PrefixFrom(address, 32)] = true
+	d.handovers.flows.markCut(netip.PrefixFrom(address, 32))
 }
 
 // Stale reports whether a packet that passed earlier may no longer leave. It does not wait for the Tunnel.

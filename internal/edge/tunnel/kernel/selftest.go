@@ -77,12 +77,13 @@ func (d *Device) refusalsDropped() bool {
 }
 
 // A tally counts the peers' tries to open a connection or to answer one, and the segments that show that TCP has taken something of theirs.
-type tally struct{ knocks, heard uint64 }
+// A call that is refused with a reset shows nothing either way, since a closed port and a firewall send the same one.
+type tally struct{ knocks, refused, heard uint64 }
 
 // nothingGetsIn judges a firewall that drops the test's answers. It may be a list of the peers to let in, which never names the
 // mirror, so only their own traffic can tell. The tallies are from before the first that failed, and from before and after the latest.
 func nothingGetsIn(first, before, after tally) bool {
-	return before.knocks > first.knocks && after.heard == first.heard
+	return before.knocks-first.knocks > before.refused-first.refused && after.heard == first.heard
 }
 
 func (d *Device) testUntil(ctx context.Context) {

@@ -36,3 +36,18 @@ func TestAHostIsDeafOnlyIfPeersHaveKnockedAndNothingOfTheirsGotIn(t *testing.T) 
 		}
 	}
 }
+
+func TestAFirewallsResetsDoNotHideThatAnswersAreKeptOut(t *testing.T) {
+	h, called, calling := &restarted(t, "").handovers, heirs, flow{4001, heirs.peer}
+	first := h.count()
+	for range 3 {
+		h.gets(called, header.TCPFlagSyn)
+		h.sift([][]byte{segment(called.own(), called.peer, header.TCPFlagRst|header.TCPFlagAck, 0, 9)})
+	}
+	h.sift([][]byte{segment(calling.own(), calling.peer, header.TCPFlagSyn, 5, 0)})
+	h.gets(calling, header.TCPFlagSyn|header.TCPFlagAck)
+	h.sift([][]byte{segment(calling.own(), calling.peer, header.TCPFlagRst, 6, 0)})
+	if !nothingGetsIn(first, h.count(), h.count()) {
+		t.Error("a reset was taken for a sign that something got in")
+	}
+}

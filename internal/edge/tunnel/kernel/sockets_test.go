@@ -54,17 +54,19 @@ func TestACutNeedsNoAddressAndSparesWhatIsExcluded(t *testing.T) {
 	}
 }
 
-func TestTheHostsConnectionThatBeganUnseenOutlivesADoubtButNotACut(t *testing.T) {
+// An agent that keeps no record may have run between two starts, and the address may have changed hands under it.
+func TestAConnectionThatBeganUnseenCannotSendToADoubtedAddress(t *testing.T) {
 	connect, path := connectAlone(t), filepath.Join(t.TempDir(), "flows")
-	doubted, cut := trust.MeshAddress(1), trust.MeshAddress(2)
+	doubted, cut, kept := trust.MeshAddress(1), trust.MeshAddress(2), trust.MeshAddress(3)
+	restarted(t, path).handovers.cut(netip.PrefixFrom(cut, 32))
+	flows := map[flow]bool{}
+	for _, peer := range []netip.Addr{doubted, cut, kept} {
+		_, f := connect(trust.MeshAddress(0), peer)
+		flows[f] = peer == kept
+	}
 	d := restarted(t, path)
 	d.Doubt(doubted)
-	d.handovers.cut(netip.PrefixFrom(cut, 32))
-	_, sound := connect(trust.MeshAddress(0), doubted)
-	_, stale := connect(trust.MeshAddress(0), cut)
-	d = restarted(t, path)
-	d.Doubt(doubted)
-	for f, wanted := range map[flow]bool{sound: true, stale: false, {1, sound.peer}: false} {
+	for f, wanted := range flows {
 		if d.handovers.sends(f, header.TCPFlagAck) != wanted {
 			t.Errorf("%v should pass: %t", f, wanted)
 		}
