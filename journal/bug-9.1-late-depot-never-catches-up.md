@@ -118,3 +118,19 @@ Neither fits for those seconds, and the transfers send whatever comes back. So t
 - `full-uplink` is well again at once: all but at most one of its late exchanges are due from 24 to 33 s.
 - **`backlog-then-burst` is not.** Nothing collapses, but about three exchanges a second stay late until 45 to 57 s, and 38 to 81 in a run were refused. We take them to be those with peers that have rotated, since the depot's head is that late.
   The load fits by then, so this is a bug. A slow exchange sends about twice the packets, which keeps the queue standing, and the lab's stream then has one packet in it at a time.
+
+## Three lines that were lost
+
+The figures under "Without the extra streams" were measured with a change to `agent/contact.go` that was not committed. It was made again from the table there, with [9.8](bug-9.8-slow-replica-holds-a-depot.md)'s fix:
+the end that is dialled takes the round trip from its link, a contact waits for a proof that is put off, and a queued link hands no page to a machine that has gone.
+
+One run each of the build without them (865e12d) and of the one with them and 9.8 to 9.10 (c841de5), on 8 cores each. The host had a load of about 140, and other work shared three of the second build's cores.
+
+| Scenario | 865e12d | c841de5 |
+|---|---|---|
+| `full-uplink` | P2 kept; 139 of 7,638 late | P2 kept; 187 of 7,636 late |
+| `backlog-then-burst` | P2 kept; 3,334 of 12,740 late | P2 broken; 9,124 late. Denials took 6 s at the median over the whole fleet, which points to the processors. |
+| `thin-link` | Stopped at 170 s, with no machine at the newest head | The same |
+| `thinner-link` | Not started in 230 s: the signers were still asking its 2,000 machines | The same |
+
+So the figures above have not been repeated.
