@@ -78,8 +78,8 @@ func (g *gossip) tick() {
 		g.lookAround(routine, 0)
 		g.lookAround(routine, 0)
 	}
-	g.tellIfCutOff()
 	g.pingPartners()
+	g.watchForCutOff()
 	g.lost.pingNeighbours()
 	if g.head && g.feed.WantsRelief() {
 		g.lookForRelief()
@@ -107,9 +107,7 @@ func (g *gossip) pingPartners() {
 		return
 	}
 	if lonely && g.feed.Dated() || overdue && !g.feed.Downloading() {
-		replicas := g.replicas(int(g.config.Slot), replicaBeat)
-		g.replicaTurn++
-		g.pingPartner(partner{candidate: replicas[g.replicaTurn%len(replicas)]})
+		g.pingReplica()
 	}
 	// A live tunnel makes no new contact, and either of its ends may be all that the other can reach.
 	if met := g.feed.Met(); !g.feed.Downloading() && len(met) > 0 {
@@ -148,14 +146,33 @@ func (g *gossip) cutOff() bool {
 	return g.feed.State().Height() > 0 && g.feed.Overdue() && !g.feed.Downloading() && g.env.Uptime()-g.replicaHeardAt > 2*pingEvery
 }
 
-// tellIfCutOff looks again at the moment when heads would be overdue. A depot's all are at once, so later ranks do so later.
-func (g *gossip) tellIfCutOff() {
-	if tell := g.config.CutOff; tell != nil {
-		tell(g.cutOff())
-		if left := feed.StaleAfter/2 - g.feed.Age(); left >= 0 && left < 2*pingEvery {
-			g.env.After(left+time.Duration(g.chart.rank+1)*hailPerRank, func() { tell(!g.stopped && g.cutOff()) })
-		}
+// watchForCutOff looks now, and again at the moment when heads would be overdue. A depot's all are at once, so later ranks do so later.
+func (g *gossip) watchForCutOff() {
+	if g.config.CutOff == nil {
+		return
 	}
+	g.testCutOff()
+	if left := feed.StaleAfter/2 - g.feed.Age(); left >= 0 && left < 2*pingEvery {
+		g.env.After(left+time.Duration(g.chart.rank+1)*hailPerRank, g.testCutOff)
+	}
+}
+
+// testCutOff gives a replica time to answer first. While too few signers run, the whole fleet is overdue and nobody is cut off.
+func (g *gossip) testCutOff() {
+	if g.stopped || !g.cutOff() {
+		g.config.CutOff(false)
+		return
+	}
+	if !slices.ContainsFunc(g.partners, partner.replica) {
+		g.pingReplica()
+	}
+	g.env.After(pingTime, func() { g.config.CutOff(!g.stopped && g.cutOff()) })
+}
+
+func (g *gossip) pingReplica() {
+	replicas := g.replicas(int(g.config.Slot), replicaBeat)
+	g.replicaTurn++
+	g.pingPartner(partner{candidate: replicas[g.replicaTurn%len(replicas)]})
 }
 
 // Hailed pings a peer that has said through the tunnel that it is cut off. It is visited if it is behind.

@@ -148,6 +148,9 @@ func (r *Relay) is(slot uint32) bool { return slot == r.config.Slot }
 
 // advanced runs the loop only if the head may have moved the machine, which few do.
 func (r *Relay) advanced() {
+	if r.config.CutOff != nil {
+		r.config.CutOff(false)
+	}
 	state, first := r.feed.State(), r.chart.height == 0 && !r.lost.over
 	vacated := func(t *tie) bool { return t.far && !state.Roster.Entry(t.slot).Occupied() }
 	if r.chart.outdate() || r.count(vacated) > 0 || first || state.Authority().Epoch != r.epoch {

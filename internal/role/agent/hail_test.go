@@ -27,3 +27,16 @@ func TestTrafficThatResumesBringsACutOffMachineItsPeersRevocation(t *testing.T) 
 		f.await(3*time.Second, "the till's cutting the revoked machine off", func() bool { return !f.send(stolen, till) })
 	}
 }
+
+// Each hail may cost a visit, just when a fleet has a backlog to catch up with.
+func TestNobodyHailsWhileAReplicaAnswers(t *testing.T) {
+	f := newFleet(t, 1, 8)
+	for range 200 { // no head and no beacon comes
+		f.world.Run(250 * time.Millisecond)
+		for _, m := range f.machines {
+			if m.tunnel.hailing {
+				t.Fatalf("%s hails after %v", m.node.Name, f.world.Elapsed())
+			}
+		}
+	}
+}
