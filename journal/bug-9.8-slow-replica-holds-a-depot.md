@@ -10,6 +10,8 @@ False word of a head did the same, which 9.7 had left open. So did a source that
 **Fix.** The rule is that no one source keeps a machine from what another would give within P2's minute. `feed/relief.go` enforces it above all the waits: once the line has been held for 20 s, by anything, one more source is asked and never waits.
 A head dials another replica for that. A source now compares an answer's start with the asker's as often as that grows, so two downloads of one machine add up.
 
+[9.12](bug-9.12-second-source-of-old-release-fills-the-line.md) and [9.13](bug-9.13-slow-second-source-hides-a-quick-one.md) have changed that since the figures below.
+
 **Cost.** On a line that really is slow, the second source is a short trial that wastes bytes.
 
 | 1,000 revoked | Before | Now |

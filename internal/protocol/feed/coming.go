@@ -193,6 +193,9 @@ func (pl *puller) held(p *peer, s supply) bool {
 	if mate, _ := pl.mate(p); mate {
 		return false // the blocks have crossed the uplink already
 	}
+	if p.untried && now-pl.busyAt < longestStall {
+		return true // for its relief
+	}
 	if p.heldSince == 0 || p.heldFor <= own {
 		p.heldSince, p.heldFor, p.luck, p.share = now, p.height, pl.drawLuck(), pl.env.Rand().Float64()
 	}

@@ -101,7 +101,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	f.pusher = pusher{station: st, released: store.State().Head()}
 	f.freshness = freshness{station: st, freshAt: env.Uptime()}
 	f.puller = puller{station: st, head: f, waves: &f.pusher, freshness: &f.freshness, witness: &f.witness, scout: &f.scout}
-	f.scout = scout{station: st, moved: f.learned, fill: f.pullSoon, yielding: f.Yielding, yields: f.puller.yields}
+	f.scout = scout{station: st, moved: f.learned, fill: f.pullSoon, yielding: f.Yielding, yields: f.proofYields}
 	if f.guess = store.State().Roster; config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
 		st.evidence, st.evidenceSince = config.Evidence.Stored(), env.Uptime()
 	}

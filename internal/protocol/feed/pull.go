@@ -62,6 +62,8 @@ type pull struct {
 	turnAt time.Duration
 	// relievedAt is when it last began a relief.
 	relievedAt time.Duration
+	// untried marks a link that has been dialled for one, and has yet to have it.
+	untried bool
 	// inbox gathers the blocks of one burst, so that one seal covers them all.
 	inbox []trust.SealedBlock
 	jump  *jump
@@ -149,7 +151,7 @@ func (pl *puller) pull() {
 			pl.step(p)
 		}
 		if p.height <= height {
-			p.turnAt, p.heldSince = 0, 0
+			p.turnAt, p.heldSince, p.untried = 0, 0, p.untried && !p.marked
 			continue
 		}
 		if behind = true; !p.asked && pl.held(p, supply) {

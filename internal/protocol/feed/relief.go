@@ -1,6 +1,11 @@
 package feed
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/protocol/node"
+)
 
 // A source that is slow looks like a line that is, and word of a download may be false. Only a second source can tell. So whatever
 // has held the line for downloadLimit, one more source is then asked beside it, and nothing makes that one wait.
@@ -26,7 +31,9 @@ type relief struct {
 	// full says that the last was futile and stood in a queue, when the head was at over. Another would only slow the line.
 	full bool
 	over uint64
-	// Since then it has sent own slices, and the rest have sent others across the line.
+	// skips says that it jumps over blocks, which is a fraction of their bytes. A head that still moves has no need to.
+	skips bool
+	// Since then it has sent own slices, and the rest others.
 	own, others int
 }
 
@@ -39,26 +46,36 @@ func (pl *puller) noteSupply() {
 	pl.busyAt = now
 }
 
-// WantsRelief reports whether the line has been held for long enough to try another source.
+// WantsRelief reports whether the line has been held for long enough to try other sources.
 // Only the heads of a depot doubt its word so soon, or a slow line would carry a copy for each machine.
 func (pl *puller) WantsRelief() bool {
 	now := pl.env.Uptime()
 	return !pl.isServer() && (pl.supply().downloading || pl.rank == 0 && pl.busyAt > 0 && now-pl.busyAt < longestStall) &&
-		pl.relief.from == nil && now >= pl.relief.dueAt(pl.State().Height())
+		now-pl.busySince >= downloadLimit
 }
+
+// ForRelief marks a link that has been dialled for that. If the line has room it is tried next, however the last has gone.
+func (st *station) ForRelief(link node.Link) { st.peer(link).untried = true }
 
 // relieve ends a relief that has done its work or is of no use, and begins one that is due.
 func (pl *puller) relieve() {
 	r, now, own := &pl.relief, pl.env.Uptime(), pl.State().Height()
 	if p := r.from; p != nil {
+		left, known := pl.reliefLeft()
 		if own >= min(r.upTo, p.height) || pl.byLink[p.link] != p || p.failures > r.failures+1 || now-r.began >= reliefLimit {
 			*r = relief{due: now + downloadLimit}
-		} else if until := pl.futileUntil(); until > now {
+		} else if until := pl.futileUntil(left); known && until > now {
 			*r = relief{due: until, full: pl.usual > 0 && pl.queued(p.path), over: own}
+		} else if next := pl.nextRelief(); known && left > downloadLimit && next != nil && pl.promises(next) {
+			*r = relief{}
 		}
-	} else if pl.WantsRelief() {
-		if p := pl.nextRelief(); p != nil {
-			*r, p.relievedAt = relief{from: p, upTo: p.height, began: now, failures: p.failures}, now
+	}
+	if r.from == nil && pl.WantsRelief() {
+		if p := pl.nextRelief(); p != nil && (pl.promises(p) || now >= r.dueAt(own)) {
+			*r, p.relievedAt, p.untried = relief{from: p, upTo: p.height, began: now, failures: p.failures, skips: !far(own, p.height) && pl.freshness.Age() >= longestStall}, now, false
+			if p.unreadable = p.unreadable || r.skips; r.skips && p.asked && p.jump == nil {
+				pl.step(p)
+			}
 		}
 	}
 	if p := r.from; p != nil && !p.asked && now >= p.restUntil {
@@ -66,14 +83,20 @@ func (pl *puller) relieve() {
 	}
 }
 
+// reliefLeft returns how long the relief's answer will take at its pace, once it has shown that.
+func (pl *puller) reliefLeft() (left time.Duration, known bool) {
+	r := &pl.relief
+	took := pl.env.Uptime() - r.began
+	return took * time.Duration(r.from.Missing()) / time.Duration(max(r.own, 1)), r.own > 0 && took >= reliefTrial+reliefTrips*r.from.path
+}
+
 // futileUntil returns when to try again, if the line seems to be what is slow. The second source is then no quicker than the first.
 // Or, beside a download of which this machine has only word, it would need longer than that has had so far. On an idle line that is soon untrue.
-func (pl *puller) futileUntil() time.Duration {
-	r, p, now := &pl.relief, pl.relief.from, pl.env.Uptime()
-	switch took := now - r.began; {
-	case r.own == 0 || took < reliefTrial+reliefTrips*p.path:
+func (pl *puller) futileUntil(left time.Duration) time.Duration {
+	switch r, now := &pl.relief, pl.env.Uptime(); {
+	case r.skips && left < reliefLimit:
 	case r.others == 0:
-		return pl.busySince + min(took*time.Duration(p.Missing())/time.Duration(r.own), now-pl.busySince+reliefLimit)
+		return pl.busySince + min(left, now-pl.busySince+reliefLimit)
 	case r.own < reliefGain*r.others:
 		return now + min(now-pl.busySince, reliefLimit)
 	}
@@ -82,16 +105,38 @@ func (pl *puller) futileUntil() time.Duration {
 
 // nextRelief takes the sources that have more, and are not sending, in turn. Those that have dialled this node come last.
 func (pl *puller) nextRelief() (next *peer) {
+	wholeJump := slices.ContainsFunc(pl.peers, func(p *peer) bool { return p.jump != nil && pl.sendsWhole(p) })
 	for _, p := range pl.peers {
 		_, member := pl.mate(p)
 		switch {
 		case p.height <= pl.State().Height() || !pl.crosses(p) || p.asked && !p.paused || pl.env.Uptime() < p.restUntil:
 		case !pl.preferred(p) && !member:
-		case next == nil, pl.preferred(p) && !pl.preferred(next), pl.preferred(p) == pl.preferred(next) && p.relievedAt < next.relievedAt:
+		case wholeJump && !pl.promises(p):
+		case next == nil || pl.relievesBefore(p, next):
 			next = p
 		}
 	}
 	return next
+}
+
+// promises reports whether a link has been dialled for a relief, and its handshake has shown that the line has room.
+func (st *station) promises(p *peer) bool {
+	return p.untried && p.link.RoundTrip() < st.usual+longQueue/2
+}
+
+// sendsWhole reports whether something is crossing the line that can be neither measured nor paused.
+func (st *station) sendsWhole(p *peer) bool {
+	return (p.follow != 0 || p.asked) && st.crosses(p) && !p.begun() && arrives(p.link)
+}
+
+func (pl *puller) relievesBefore(p, other *peer) bool {
+	switch {
+	case pl.promises(p) != pl.promises(other):
+		return pl.promises(p)
+	case pl.preferred(p) != pl.preferred(other):
+		return pl.preferred(p)
+	}
+	return p.relievedAt < other.relievedAt
 }
 
 func (r *relief) dueAt(height uint64) time.Duration {
@@ -101,10 +146,10 @@ func (r *relief) dueAt(height uint64) time.Duration {
 	return r.due
 }
 
-func (r *relief) count(from *peer, slices int) {
+func (r *relief) count(from *peer, got int) {
 	if from == r.from {
-		r.own += slices
-	} else {
-		r.others += slices
+		r.own += got
+	} else if from.turn || from.relievedAt == 0 { // an earlier relief is only ending its part
+		r.others += got
 	}
 }

@@ -218,7 +218,7 @@ func (st *station) Activity(link node.Link) (silence time.Duration, delivered in
 	if p == nil {
 		return 0, 0, false
 	}
-	return link.Silence(), p.delivered, p.asked || p.serving || p.outgoing != nil || p.waiting != nil || p.ahead > 0 && st.env.Uptime() < st.fillAt
+	return link.Silence(), p.delivered, p.untried && (!p.marked || p.height > st.State().Height()) || p.asked || p.serving || p.outgoing != nil || p.waiting != nil || p.ahead > 0 && st.env.Uptime() < st.fillAt
 }
 
 // KeepsUp reports whether a source has pushed the heads that another link brought first. The last of

@@ -47,6 +47,8 @@ const (
 	FirstRanks, rankStep = 16, time.Second
 	// With doubtPerRank, a depot of thousands tests its word of a download a few times a second at most.
 	doubtPerRank = 500 * time.Millisecond
+	// A proof waits for a download for proofWaitPerRank, so that a depot's first hundred machines keep P6's five seconds.
+	proofWaitPerRank = 20 * time.Millisecond
 	// A download has stalled after stalledAfter without a byte, which allows for a packet that is lost twice.
 	stalledAfter = passedOverFor
 	// It keeps the turn for longestStall, since on a very slow line any stream stalls for seconds.

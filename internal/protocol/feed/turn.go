@@ -178,5 +178,10 @@ func (pl *puller) yields(p *peer) bool {
 	return p.contact && pl.env.Uptime()-p.since < downloadLimit && pl.crosses(p) && pl.Queued(p.link) && pl.lineTaken()
 }
 
+// proofYields is yields for a proof, which traffic waits for. Only a large depot needs so many that they would fill its line.
+func (pl *puller) proofYields(p *peer) bool {
+	return pl.yields(p) && pl.env.Uptime()-p.since < time.Duration(pl.rank)*proofWaitPerRank
+}
+
 // isTop reports whether a source is one of those that the top of a depot's tree has chosen.
 func (st *station) isTop(p *peer) bool { return p.chosen && p.standing() && !st.hasParent() }

@@ -40,8 +40,8 @@ type gossip struct {
 	// replicaHeardAt is when a replica last did, and the turns say which replica and which former peer are pinged next.
 	replicaHeardAt, lastResortDue time.Duration
 	replicaTurn, metTurn          int
-	// reliefTurn says which replica is next tried beside a download that drags on.
-	reliefTurn int
+	// reliefDue is when the other replicas may next be dialled beside a download that drags on.
+	reliefDue time.Duration
 	// laggard is a former peer that has answered with less than this machine has. It is dialled if it calls.
 	laggard netip.AddrPort
 	// stranger last claimed a higher head unasked. It may have joined or moved since, like every other that has more.
@@ -81,7 +81,7 @@ func (g *gossip) tick() {
 	g.pingPartners()
 	g.watchForCutOff()
 	g.lost.pingNeighbours()
-	if g.head && g.feed.WantsRelief() {
+	if g.head && g.feed.WantsRelief() && g.env.Uptime() >= g.reliefDue {
 		g.lookForRelief()
 	}
 	if now := g.env.Uptime(); now >= g.trialDue && (g.feed.Stale() || g.feed.Starved() || g.lost.stuck()) {
@@ -217,11 +217,19 @@ func (g *gossip) lookElsewhere() {
 	}
 }
 
-// lookForRelief is for a head whose download drags on, with no other source that has more. It tries the next replica.
+// lookForRelief is for a head whose download drags on. It dials the other replicas, since the sources that it has may all be slow.
 func (g *gossip) lookForRelief() {
-	if others := slices.DeleteFunc(g.replicas(int(g.depot), 0), func(c candidate) bool { return g.find(c.address) != nil }); len(others) > 0 {
-		g.look(routine, others[g.reliefTurn%len(others)])
-		g.reliefTurn++
+	if g.count(func(t *tie) bool { return t.near && t.live() }) > 0 && !g.feed.Supplied(0) {
+		return // the download is its parent's, which does this
+	}
+	g.reliefDue = g.env.Uptime() + longRest
+	for _, replica := range g.replicas(int(g.depot), 0) {
+		if g.find(replica.address) == nil {
+			g.look(routine, replica)
+			if t := g.find(replica.address); t != nil {
+				g.feed.ForRelief(t.link)
+			}
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package relay_test
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,4 +155,18 @@ func TestASlowReplicaKeepsNoDepotFromAJump(t *testing.T) {
 		f.seal(f.replicas)
 		f.expectHead("far behind", f.machines, time.Minute)
 	})
+}
+
+func TestASlowSecondSourceHidesNoQuickOne(t *testing.T) {
+	for quick := range 2 {
+		t.Run(fmt.Sprint(quick), func(t *testing.T) {
+			behindALine(t, []int{1}, func(f *fleet) {
+				first := slices.Index(f.replicas, f.replicaOf(0))
+				f.replicas[first].Uplink = &sim.Uplink{BytesPerSecond: 1500}
+				f.replicas[(first+2-quick)%3].Uplink = &sim.Uplink{BytesPerSecond: 1500}
+				f.admitElsewhere(800)
+				f.expectHead("beside two slow replicas", f.machines, time.Minute)
+			})
+		})
+	}
 }

@@ -355,7 +355,7 @@ func (c *contact) judge() {
 		c.close(fmt.Errorf("another machine answers at %s", c.link.Remote()))
 		return
 	}
-	peer := &livePeer{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, contacted: a.env.Uptime(), roundTrip: max(c.dialTime/2, c.link.RoundTrip())}
+	peer := &livePeer{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, contacted: a.env.Uptime(), roundTrip: max(c.dialTime/2, min(c.link.RoundTrip(), longestRecontactRest/recontactTrips))}
 	if peer.pass, c.objection = c.check(credential); c.objection == nil {
 		c.objection = a.peers.add(peer, a.head)
 	}

@@ -25,6 +25,8 @@ const (
 	lookEvery = 750 * time.Millisecond
 	// Contacts with a live peer are recontactRest apart, and on a slow path recontactTrips: its first exchange may still be under way.
 	recontactRest, recontactTrips = time.Second, 5
+	// longestRecontactRest leaves a new contact time within P6's five seconds. A handshake may have been slow only for a lost packet.
+	longestRecontactRest = 3 * time.Second
 )
 
 var (
@@ -110,7 +112,7 @@ func (a *Agent) needed(slot uint32) {
 	if a.peers.room.bySlot[slot] == nil && !a.worthWanting(slot) {
 		return
 	}
-	if p := a.peers.at(slot); p == nil || a.env.Uptime()-p.contacted >= max(recontactRest, recontactTrips*p.roundTrip) {
+	if p := a.peers.at(slot); p == nil || a.env.Uptime()-p.contacted >= min(max(recontactRest, recontactTrips*p.roundTrip), longestRecontactRest) {
 		a.need(slot, needFor)
 	}
 }
