@@ -145,7 +145,7 @@ func TestNobodyFetchesALargeDenialThatItHasSeenSealed(t *testing.T) {
 			if from.Uplink != nil && to.Uplink == nil {
 				sentBack++
 			}
-		case *wire.Blocks:
+		case *wire.Blocks, *wire.Checkpoints: // so that it can neither replay nor jump
 			return to.Uplink == nil
 		}
 		return true
