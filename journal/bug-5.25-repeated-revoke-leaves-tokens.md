@@ -27,5 +27,5 @@ Closing whenever a proposal's mark is missing fails too: after an outage it race
 **What is left.** In each case the command has not succeeded, and its repeat on any signer closes the depot.
 
 - A proposal that a signer of 0.7.0 completes, while the proposer's mark is unsealed and the proposer is off.
-- A denial that signers approve unasked, because the retirement's proposer lacked it. No plan could name its depot.
+- A denial that signers approve unasked, because the retirement's proposer lacked it. That became 5.35, and is fixed.
 - A lone revocation's signer that loses its disk before the mark is sealed. Two lone revocations that empty a depot together, when neither signer had heard of the other's, have no mark.

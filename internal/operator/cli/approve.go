@@ -409,6 +409,9 @@ func (a *app) approveOffline(path, genesisFile, passphraseFile string) (outcome,
 	names := proposal.ReadNames(text)
 	review := query.Summarize(p.AsProved(new(trust.Verifier), names))
 	describeReview(a.note, review)
+	if p.Closes {
+		a.note("It asks to withdraw every token for each depot that it leaves empty. `meshlock proposal show` on a running signer names those.")
+	}
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
 		return outcome{}, err
 	}

@@ -75,6 +75,10 @@ func (d *permitDesk) routes(server *control.Server) {
 }
 
 func (d *permitDesk) add(ctx context.Context, wanted control.NewPermit) (permit.Terms, error) {
+	if wanted.Lifetime < time.Second { // 0.7.0 sends none
+		return permit.Terms{}, control.Errorf(control.Invalid, "the request gives the permit no lifetime of a second or more").
+			WithHint("run `permit create` with the same version of meshlock as the signer")
+	}
 	terms, err := ask(ctx, d.signer, func(k signerRole) (permit.Terms, error) {
 		terms := wanted.Terms
 		now, unsure := k.role.JudgingTime()

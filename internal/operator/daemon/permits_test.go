@@ -3,7 +3,15 @@ package daemon
 import (
 	"net"
 	"testing"
+
+	"meshlock/internal/operator/control"
 )
+
+func TestAPermitWithNoLifetimeIsRefused(t *testing.T) {
+	if _, err := new(permitDesk).add(t.Context(), control.NewPermit{}); !control.Is(err, control.Invalid) {
+		t.Errorf("it gives %v", err)
+	}
+}
 
 func TestThePermitPortIsNotOnLoopbackUnlessThatWasAskedFor(t *testing.T) {
 	hosts := map[string]string{"bob": "127.0.1.1", "localhost": "127.0.0.1", "carol": "192.0.2.7"}

@@ -2,7 +2,6 @@ package signer
 
 import (
 	"errors"
-	"slices"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -53,17 +52,24 @@ func (dk *docket) receiveCloses(sender trust.SignerID, m *wire.Closes) {
 	}
 }
 
-// DepotsClosedBy names the depots whose tokens would be withdrawn if a proposal were sealed now.
+// DepotsClosedBy names the depots whose tokens would be withdrawn if a proposal were sealed now. It goes by
+// the marks, as the seal will. A machine that is only proposed keeps its depot open, since it may never go.
 func (s *Signer) DepotsClosedBy(p *proposal.Proposal) []string {
-	if !p.Closes {
-		return nil
-	}
-	targets := slices.Concat(p.Targets()...)
+	going := map[trust.Target]bool{}
 	var machines []ledger.Machine
-	for _, k := range s.inDepots(targets, s.DepotsEmptiedBy(targets)) {
-		if !s.marked(s.keepsMark(k)) {
-			machines = append(machines, ledger.Machine{Credential: k})
+	for _, batch := range p.Targets() {
+		closes := p.Closes || s.marked(closesMark(batch))
+		for _, m := range s.machinesOf(batch) {
+			if m.Credential == nil || m.End != nil {
+				continue
+			}
+			going[m.Target()] = true
+			if (closes || s.marked(closesMark([]trust.Target{m.Target()}))) && !s.marked(s.keepsMark(m.Credential)) {
+				machines = append(machines, m)
+			}
 		}
 	}
-	return depotsOf(machines)
+	return s.withoutStayers(depotsOf(machines), func(k *trust.Credential, _ string) bool {
+		return !going[k.Target()] && (!s.denies(k) || s.marked(s.keepsMark(k)))
+	})
 }

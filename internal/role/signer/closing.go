@@ -131,14 +131,7 @@ func (s *Signer) resumeClosing(c *closing) {
 // is to keep tokens, the depots that it empties will be closed, whenever that is and though the signer restarts.
 func (s *Signer) ExpectRevocation(targets []trust.Target, keepTokens bool) {
 	if keepTokens {
-		kept := map[trust.Target]bool{}
-		for _, t := range targets {
-			kept[t] = true
-		}
-		for _, c := range s.closings {
-			c.going = slices.DeleteFunc(slices.Clone(c.going), func(t trust.Target) bool { return kept[t] })
-			s.storeClosing(c)
-		}
+		s.unexpect(targets)
 		s.declareKept(targets)
 		return
 	}
@@ -154,6 +147,18 @@ func (s *Signer) ExpectRevocation(targets []trust.Target, keepTokens bool) {
 	c.early, c.going, c.result = s.DepotsEmptiedBy(targets), slices.Clone(targets), Closed{}
 	c.left, c.since = s.countIn(targets), s.env.Uptime()
 	s.storeClosing(c)
+}
+
+// unexpect takes some machines out of this signer's closings.
+func (s *Signer) unexpect(targets []trust.Target) {
+	spared := map[trust.Target]bool{}
+	for _, t := range targets {
+		spared[t] = true
+	}
+	for _, c := range s.closings {
+		c.going = slices.DeleteFunc(slices.Clone(c.going), func(t trust.Target) bool { return spared[t] })
+		s.storeClosing(c)
+	}
 }
 
 // CloseEmptied follows the revocation that ExpectRevocation announced, or its proposal. It

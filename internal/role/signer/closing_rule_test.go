@@ -163,12 +163,15 @@ func (r *depotRun) check(allUp bool) {
 	}
 }
 
-func TestADepotsTokensEndWithAPlanThatNamesItOrASealThatEmptiesItAndWithNothingElse(t *testing.T) {
-	seeds := uint64(60)
+func depotSeeds(usual uint64) uint64 {
 	if n, err := strconv.ParseUint(os.Getenv("DEPOT_SEEDS"), 10, 64); err == nil {
-		seeds = n
+		return n
 	}
-	for seed := range seeds {
+	return usual
+}
+
+func TestADepotsTokensEndWithAPlanThatNamesItOrASealThatEmptiesItAndWithNothingElse(t *testing.T) {
+	for seed := range depotSeeds(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := &depotRun{cluster: startCluster(t, trusttest.New(1, 4), seed), random: rand.New(rand.NewPCG(seed, 1)), full: map[int]*kv.Memory{}, gone: -1, repeat: func() {}}

@@ -205,6 +205,6 @@ func (s *Signer) sealApproved(d *trust.Denial) (err error) {
 // approveDenied gives this signer's word for machines that a denial blocks, and whose proof the log cannot take.
 func (s *Signer) approveDenied(d *trust.Denial, targets []trust.Target) {
 	if s.Denials().Enforces(d.ID()) {
-		s.approveRevocation(targets)
+		s.approveRevocation(targets, false)
 	}
 }

@@ -65,6 +65,7 @@ func (s *Signer) declare(marks ...trust.PublicKey) {
 }
 
 // declareKept goes before a revocation that keeps tokens. Its marks outlast a crash, as what an earlier command said does.
+// Every machine of a depot has one, since any may turn out to be the last to go.
 func (s *Signer) declareKept(targets []trust.Target) {
 	for _, h := range s.proposals {
 		if h.Closes && s.covers(targets, slices.Concat(h.Targets()...)) {
@@ -74,7 +75,7 @@ func (s *Signer) declareKept(targets []trust.Target) {
 	}
 	var batch kv.Batch
 	var marks []trust.PublicKey
-	for _, k := range s.inDepots(targets, s.DepotsEmptiedBy(targets)) {
+	for _, k := range s.inDepots(targets, depotsOf(s.machinesOf(targets))) {
 		marks = append(marks, s.keepsMark(k))
 		s.putToken(&batch, s.addMark(s.keepsMark(k)))
 	}
@@ -103,6 +104,15 @@ func (s *Signer) declareApproved(batch []trust.Target) {
 	isBatch := func(other []trust.Target) bool { return slices.Equal(other, batch) }
 	if slices.ContainsFunc(s.proposals, func(h *held) bool { return h.Closes && slices.ContainsFunc(h.Targets(), isBatch) }) {
 		s.declare(closesMark(batch))
+	}
+}
+
+// declareChange does not wait for a change's last approval, which a signer of 0.7.0 may give.
+func (s *Signer) declareChange(h *held) {
+	if h.Kind == proposal.KindChange && h.Closes && h.Missing() > 0 {
+		for _, batch := range h.Targets() {
+			s.declare(closesMark(batch))
+		}
 	}
 }
 

@@ -296,6 +296,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	enactErr := s.enact(h)
 	if changed && slices.Contains(s.proposals, h) {
 		s.saveProposal(h)
+		s.declareChange(h)
 	}
 	if changed || h.Kind == proposal.KindChange {
 		for _, m := range s.mailOf(h) {
@@ -374,6 +375,11 @@ func (s *Signer) Discard(p *proposal.Proposal) error {
 		h.discarded = true
 		h.end(ledger.Receipt{}, errors.New("the proposal was discarded"))
 		s.saveProposal(h)
+		doomed := s.doomed()
+		s.unexpect(slices.DeleteFunc(slices.Concat(h.Targets()...), func(t trust.Target) bool {
+			k := s.ledger.Directory().Holder(s.asLogged(t))
+			return k == nil || doomed(k)
+		}))
 	}
 	if retracts {
 		s.setRetracted(merged.digest, true)

@@ -55,7 +55,7 @@ func (s *Signer) renewEnded(own trust.SignerID) {
 		if d.Kind == trust.DenyRemoval {
 			s.renewals.witnessed = append(s.renewals.witnessed, d)
 		} else if d.Kind == trust.DenyApproved || approved {
-			s.approveRevocation(d.Targets)
+			s.approveRevocation(d.Targets, d.Kind != trust.DenyApproved)
 		}
 	}
 }
@@ -134,19 +134,21 @@ func (s *Signer) revokeOwed(own, id, heir trust.SignerID) {
 		chosen := func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(heir) }
 		if s.stillIn(target) && s.Denials().Blocks(target) && (own == heir || slices.ContainsFunc(s.proposals, chosen)) &&
 			!slices.ContainsFunc(s.Denials().Open(), approved) {
-			s.approveRevocation([]trust.Target{target})
+			s.approveRevocation([]trust.Target{target}, true)
 		}
 	}
 }
 
-// approveRevocation gives this signer's word for those of some denied machines that are still in.
-func (s *Signer) approveRevocation(targets []trust.Target) {
+// approveRevocation gives this signer's word for those of some denied machines that are still in. If it stands in for a
+// lone signer, which may never close the depots that they empty, it closes them as revokeFirst does.
+func (s *Signer) approveRevocation(targets []trust.Target, standsIn bool) {
 	targets = slices.DeleteFunc(retargeted(targets, s.asLogged), func(t trust.Target) bool { return s.ledger.Directory().Holder(t) == nil })
 	if len(targets) == 0 {
 		return
 	}
 	p, err := s.Draft(Draft{Revoke: targets})
 	if err == nil {
+		p.Closes = p.Closes || standsIn
 		err = s.approveUnasked(p)
 	}
 	if err != nil {

@@ -90,7 +90,7 @@ func (s *Signer) revokeSighted(own trust.SignerID) {
 		}
 		target := s.asLogged(v.target)
 		if own == theft.Heir && s.precedes(v, theft) || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(theft.Heir) }) {
-			s.approveRevocation([]trust.Target{target})
+			s.approveRevocation([]trust.Target{target}, true)
 		}
 	}
 }
