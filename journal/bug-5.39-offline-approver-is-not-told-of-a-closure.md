@@ -6,4 +6,4 @@
 
 **Fix.** It says that the file asks for a closure, and which command names the depots. The manual says so too.
 
-**Test.** `TestAnOfflineApproverIsToldOfAClosure`.
+**Test.** `e2e/testdata/offline_closure.txtar`.
