@@ -133,4 +133,5 @@ One run each of the build without them (865e12d) and of the one with them and 9.
 | `thin-link` | Stopped at 170 s, with no machine at the newest head | The same |
 | `thinner-link` | Not started in 230 s: the signers were still asking its 2,000 machines | The same |
 
-So the figures above have not been repeated.
+One more run of `backlog-then-burst`, with 9.11 to 9.13 too, on 12 shared cores at a load of about 110, broke P2 and had 12,129 late. Its exchanges failed from 0.2 s on, before any fault or download.
+Whether the host or a change since 865e12d caused that is not known. So the figures above have not been repeated.
