@@ -31,7 +31,7 @@ type relief struct {
 	// full says that the last was futile and stood in a queue, when the head was at over. Another would only slow the line.
 	full bool
 	over uint64
-	// skips says that it jumps over blocks, which is a fraction of their bytes. A head that still moves has no need to.
+	// skips says that it jumps over blocks, which is a fraction of their bytes. It does if the head has stood still, or blocks are coming whole.
 	skips bool
 	// Since then it has sent own slices, and the rest others.
 	own, others int
@@ -72,7 +72,8 @@ func (pl *puller) relieve() {
 	}
 	if r.from == nil && pl.WantsRelief() {
 		if p := pl.nextRelief(); p != nil && (pl.promises(p) || now >= r.dueAt(own)) {
-			*r, p.relievedAt, p.untried = relief{from: p, upTo: p.height, began: now, failures: p.failures, skips: !far(own, p.height) && pl.freshness.Age() >= longestStall}, now, false
+			skips := !far(own, p.height) && (pl.freshness.Age() >= longestStall || slices.ContainsFunc(pl.peers, pl.sendsWhole))
+			*r, p.relievedAt, p.untried = relief{from: p, upTo: p.height, began: now, failures: p.failures, skips: skips}, now, false
 			if p.unreadable = p.unreadable || r.skips; r.skips && p.asked && p.jump == nil {
 				pl.step(p)
 			}
