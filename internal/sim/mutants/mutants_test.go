@@ -85,7 +85,7 @@ var mutants = []struct {
 	{"dials for news have no budget", directed("W1Every"), "W1: ", []edit{{"protocol/relay/trial.go", "return r.budget.TokensAt", "return true || r.budget.TokensAt"}}},
 	{"a denied peer is sought for ever", directed("W1ALongOutage"), "W1: .* in the last", []edit{{"role/agent/reach.go", "now < w.until, time.Second", "true, time.Second"}}},
 	{"replayed denials count", directed("W4NoReplay"), "W4: ", []edit{{"core/trust/denials_theft.go", "(d.Epoch >= epoch ||", "(true ||"}}},
-	{"no count proves a theft", wideSeeds, "W4: ", []edit{{"core/trust/denials_theft.go", "held > stolenBudgets*c.unit, everyEpoch", "false, everyEpoch"}}},
+	{"no count proves a theft", directed("W4AFlood"), "W4: .* has passed on", []edit{{"core/trust/denials_theft.go", "held > stolenBudgets*c.unit, everyEpoch", "false, everyEpoch"}}},
 }
 
 func directed(name string) guard { return guard{"sim/fleet", "Test" + name, []string{"-cases=3"}} }
