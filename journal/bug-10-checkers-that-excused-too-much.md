@@ -14,3 +14,6 @@ That stops its traffic, but [readers go by a node's own head](../docs/security.m
 **Left as they are.** `e2e/promises` holds a resident of 0.6.0 only to sealed revocations, since that program cannot read the newer denials (KS7). It stops sealing before it restores every server (KS2),
 and excuses a machine that was rolled back past a rotation, or has lost its heads, until it is a member again. It also forgets what such a machine knew, which the record's judge does not.
 Behind a queue that drops nothing, no denial can pass the handshakes, and that test stays an expected failure (KT8).
+
+**Two more, found by running the suites after other fixes.** The mutant "no count proves a theft" was sought among 600 wide seeds, few of which draw a large enough flood, and that search ran out of its four minutes.
+`TestW4AFloodIsBoundedNewsAndEndsForGood` shows the same finding on its first seed, and now guards it. And `hosts/old-disk-late-network` had come to pass by what an agent keeps in memory, so it now clears that.

@@ -135,3 +135,5 @@ One run each of the build without them (865e12d) and of the one with them and 9.
 
 One more run of `backlog-then-burst`, with 9.11 to 9.13 too, on 12 shared cores at a load of about 110, broke P2 and had 12,129 late. Its exchanges failed from 0.2 s on, before any fault or download.
 Whether the host or a change since 865e12d caused that is not known. So the figures above have not been repeated.
+
+On the idle host, with all 32 cores, that build kept P2: the slowest update took 55 s, and 1,157 of 12,740 exchanges were late. So the collapse was not repeated, but the scenario is still open.

@@ -81,6 +81,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 3.24 | [A LAN behind another namespace passed the fence](bug-3.24-lan-behind-a-container.md) |
 | 3.25 | [The agent's service could not use what an agent of root's had left in /run/wireguard](bug-3.25-service-cannot-use-roots-run-files.md) |
 | 3.27 | [A departed agent that was restarted left connections open](bug-3.27-leave-then-stop-resets-nothing.md) |
+| 3.29 | [After a second upgrade, a connection reached the next holder of an address](bug-3.29-second-upgrade-lets-a-connection-reach-the-successor.md) |
 
 ## 4. A machine went on talking to a revoked peer
 
@@ -142,6 +143,13 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.30 | [A permit that was made on a slow host was born expired](bug-5.30-permit-born-expired.md) |
 | 5.31 | [Half the signers' clocks revived an expired token](bug-5.31-half-the-clocks-revive-a-token.md) |
 | 5.32 | [A recovery that a locked change voided left every token alive](bug-5.32-voided-recovery-leaves-tokens.md) |
+| 5.33 | [A discarded revocation closed a depot that was to be kept](bug-5.33-discarded-revoke-closes-a-kept-depot.md) |
+| 5.34 | [An approver was told of a closure that never came](bug-5.34-approver-is-told-of-a-closure-that-never-comes.md) |
+| 5.35 | [A revocation that signers approved unasked left its depot open](bug-5.35-unasked-revocation-leaves-depot-open.md) |
+| 5.36 | [A repeat without `--keep-tokens` needs its proposer (open)](bug-5.36-repeat-without-keep-needs-its-proposer.md) |
+| 5.37 | [An approver of 0.7.0 left a retirement's depot open](bug-5.37-old-approver-leaves-retirements-depot-open.md) |
+| 5.38 | [The program of 0.7.0 made an expired permit](bug-5.38-old-program-makes-an-expired-permit.md) |
+| 5.39 | [`approve --offline` said nothing of a closure](bug-5.39-offline-approver-is-not-told-of-a-closure.md) |
 
 ## 6. A command or a monitor said what was not so
 
@@ -189,6 +197,8 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.35 | [`fleet` called machines silent whose parent or replica had just hung](bug-6.35-hung-parent-hides-its-machines.md) |
 | 6.37 | [A `revoke` that waited across a recovery gave no receipt](bug-6.37-revoke-across-a-recovery.md) |
 | 6.38 | [A `leave` that waited across a recovery was told that the machine had gone](bug-6.38-leave-across-a-recovery.md) |
+| 6.39 | [A host whose firewall rejects the whole mesh said ready (open if it makes no calls)](bug-6.39-rejecting-firewall-looks-ready.md) |
+| 6.40 | [One dropped call makes a host with a list of peers say not ready (open)](bug-6.40-one-refused-caller-makes-an-allow-list-damaged.md) |
 
 ## 7. Sealing stopped although a quorum was there
 
@@ -255,7 +265,8 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 8.25 | [A copy of an image that was made by the manual did not join](bug-8.25-image-does-not-join-at-boot.md) |
 | 8.26 | [To 8.28: Guessing who had sent a datagram locked members out](bug-8.26-guessing-at-datagrams-locked-members-out.md) |
 | 8.29 | [Repairing an interface that was set down lost the containers' connections](bug-8.29-interface-down-loses-container-connections.md) |
-| 8.30 | [Going back to 0.7.0 and upgrading again reset a sound connection (open for containers)](bug-8.30-second-upgrade-resets-a-connection.md) |
+| 8.30 | [Going back to 0.7.0 and upgrading again reset a sound connection (open)](bug-8.30-second-upgrade-resets-a-connection.md) |
+| 8.31 | [One stalled handshake kept a pair apart for 16 s after a restart](bug-8.31-stalled-handshake-delays-recontact.md) |
 
 ## 9. A thin line or a crowd broke the time limits
 
@@ -267,6 +278,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 9.8 | [One slow replica kept a depot from its heads](bug-9.8-slow-replica-holds-a-depot.md) |
 | 9.9 | [A member that only claimed to fetch denials held up its depot](bug-9.9-claimed-denials-hold-a-depot.md) |
 | 9.10 | [On a long line a download crawled](bug-9.10-long-line-crawls.md) |
+| 9.11 | [A far caller waited up to 20 s while the other's depot downloaded](bug-9.11-far-caller-waits-for-a-download.md) |
+| 9.12 | [Beside replicas of 0.7.0, second sources filled a thin line](bug-9.12-second-source-of-old-release-fills-the-line.md) |
+| 9.13 | [A slow second source kept a head from trying a quick replica](bug-9.13-slow-second-source-hides-a-quick-one.md) |
 
 ## 10. Tests hid a failure, or passed by luck
 
