@@ -17,3 +17,6 @@ Behind a queue that drops nothing, no denial can pass the handshakes, and that t
 
 **Two more, found by running the suites after other fixes.** The mutant "no count proves a theft" was sought among 600 wide seeds, few of which draw a large enough flood, and that search ran out of its four minutes.
 `TestW4AFloodIsBoundedNewsAndEndsForGood` shows the same finding on its first seed, and now guards it. And `hosts/old-disk-late-network` had come to pass by what an agent keeps in memory, so it now clears that.
+
+**A second reading, by a model,** found the fleet's judge looser than the manual for rolled-back machines. Its excuse for their readers is gone, and it holds them to their denials again. Departures have only directed tests.
+The agent's tests count out their spare addresses, since random ones clashed and panicked in one run of eight. That takes two draws from each test's generator, and so changes what its seed does.

@@ -168,7 +168,7 @@ func TestWhomAMachineHasShutOutStaysOutWhateverItsDiskDoes(t *testing.T) {
 				if seed++; how == "denied after a flood" && name != "full" {
 					continue
 				}
-				// These are open, as KS3 and KS5: the machine must talk, for a legitimate peer would look just the same.
+				// These are open, as KS3 and KS5. A legitimate peer would look just the same, except after a removal, which could be told apart.
 				forgets := reboot && diskFaults[name].traceless || name == "rolled back" && (how == "rotated" || how == "cut off")
 				t.Run(fmt.Sprintf("%s/%s/reboot=%t", how, name, reboot), func(t *testing.T) { staysOut(t, seed, shutOuts[how], diskFaults[name], reboot, forgets) })
 			}
@@ -338,6 +338,9 @@ func TestRestoredMachinesWaitForNoHeadThatIsLost(t *testing.T) {
 		f.talk(a, rotated)
 		a.powerCycle()
 	}
+	a.config.Volatile = disk.NewMemory()
+	a.powerCycle()
+	f.talk(a, b)
 }
 
 func TestAPeerThatMissedItsRotationIsShownItAfterARestartOnAFullDisk(t *testing.T) {

@@ -81,10 +81,11 @@ func (f *fleet) addMachine(name, depot string, address netip.AddrPort, identity 
 }
 
 func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
+	var denied map[uint32]denier
 	if m.booted == nil || m.unsynced || m.disk != m.booted && f.oneIn(2) {
 		m.recalled, m.volatile = newKnowledge(), disk.NewMemory()
 	} else if m.disk != m.booted {
-		m.recalled = newKnowledge() // it goes by the restored head, as the whole fleet may have to
+		denied, m.recalled = m.recalled.denied, newKnowledge() // it goes by the restored head, as the whole fleet may have to
 	}
 	if m.booted = m.disk; m.unsynced {
 		m.disk.CrashTorn(f.random)
@@ -99,6 +100,11 @@ func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
 	}
 	m.agent, err = agent.Start(env, agent.Config{Disk: sim.SlowDisk{Disk: m.disk, Wait: t.waitForDisk}, Volatile: m.volatile, Tunnel: t, Address: m.Address(), Direct: m.direct, Observer: observer})
 	t.agent = m.agent
+	for slot, d := range denied { // those still hold, if that head has their machine
+		if err == nil && m.height() > 0 && f.truthAt(m.height()).slots[slot].identity == d.target.Identity {
+			t.known.denied[slot] = d
+		}
+	}
 	if err == nil && t.alive() && m.agent.Stored() != nil && m.height() < m.reported {
 		f.fail("P3: %s had reported height %d, and restarted at %d", m.Name, m.reported, m.height())
 	}

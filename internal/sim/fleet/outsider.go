@@ -41,10 +41,7 @@ func (f *fleet) haunt(m *machine, credential trust.Credential, head *trust.State
 	f.note("old proof", "to %s, of %s at height %d", m.Name, credential.Name, head.Height())
 	n := f.stranger()
 	n.Key = credential.Identity
-	// Of what a disk that was rolled back has lost, the host keeps only the height. That stops traffic, but readers go by the head.
-	height := m.kept.at(credential.Slot)
-	lost := m.restored && m.tunnel.whole < height && height == m.kept.whole
-	if !lost && height >= credential.Admitted && f.truthAt(height).slots[credential.Slot].identity != n.Key {
+	if height := m.kept.at(credential.Slot); height >= credential.Admitted && f.truthAt(height).slots[credential.Slot].identity != n.Key {
 		f.knownOut = append(f.knownOut, n)
 	}
 	(&outsider{head, []uint32{credential.Slot}}).call(n.Env(), m, 3*time.Second,
