@@ -16,3 +16,6 @@ The first version dropped its whole record of answers while dials were under way
 **Left.** The holder of the later head is off, or the clocks are set right only after the first vote. A signer that was still starting when it was copied keeps the answers that it had (read, not run).
 
 **Tests.** `TestSignersThatAreRestoredWithTheirMemoryAskTheMachinesBeforeTheyVote`, `TestAPauseOfSignersCostsSecondsThoughEveryDepotIsOff`. Script: `machines/paused-servers-lose-revocation`, which with `off` is an expected failure.
+
+**It made a test run out of time.** `machines/sleeper-misses-weekly-rotation` lets 21 days pass by leaps of every clock, and each leap now costs the signers' 8 s of listening. The script was killed at 175 s, where it had taken 70.
+That wait is for machines that no roster of theirs lists, so it cannot end early. The script's watchdog now allows 8 s for each leap. Its steps and its verdict are the same.
