@@ -68,7 +68,7 @@ func NewDenial(network Hash, signer SignerID, signingKey PrivateKey, target Targ
 
 func (d *Denial) lone() bool { return d.Kind == DenyLone || d.Kind == DenyUndated }
 
-// onlyStored reports whether d is of a kind that is read from a disk, and never from a link.
+// onlyStored reports whether d is of a kind that is read from a disk, and does not spread.
 func (d *Denial) onlyStored() bool {
 	return d.Kind == DenyUndated || d.Kind == DenyCarried || d.Pardon()
 }
@@ -140,6 +140,11 @@ func (d *Denial) Statement(network Hash) Statement {
 		return RevokeStatement(network, d.Targets)
 	case DenyRemoval:
 		return d.Change.Statement(network)
+	case noticePardon, noticeLaterPardon:
+		return NewStatement("notice", network, codec.Func(func(c *codec.Coder) {
+			codec.Uint(c, &d.Kind)
+			d.codeMeaning(c)
+		}))
 	default:
 		return NewStatement("denial", network, codec.Func(d.codeMeaning))
 	}
@@ -197,7 +202,7 @@ func (d *Denial) verify(v *Verifier, network Hash, a *Authority) error {
 	switch d.Kind {
 	case DenyDisable:
 		return nil
-	case DenyApproved, DenyRemoval:
+	case DenyApproved, DenyRemoval, noticePardon, noticeLaterPardon:
 		return a.CheckApprovals(v, d.Statement(network), d.Approvals)
 	case DenyLone:
 		if v.all([]signed{bySigner(a.Signers[d.Signer].SigningKey, d.Statement(network), d.Signature)}) {

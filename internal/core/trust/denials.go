@@ -148,7 +148,9 @@ func (set *Denials) settled(d *Denial) bool {
 // Add verifies a denial and reports whether it was news. One that is known, settled and not counted,
 // of an overrun account, or of a kind that is only stored is no error, and costs no signature check.
 func (set *Denials) Add(v *Verifier, d *Denial) (news bool, err error) {
-	if d.onlyStored() || set.silenced(d) || d.Kind != DenyDisable && set.settled(d) && !set.countsSettled(d) {
+	if d.Pardon() {
+		return set.addPardon(v, d)
+	} else if d.onlyStored() || set.silenced(d) || d.Kind != DenyDisable && set.settled(d) && !set.countsSettled(d) {
 		return false, nil
 	}
 	k := &known{Denial: d, id: d.ID()}

@@ -10,7 +10,7 @@ import (
 
 // A Notice is what 0.5.0 stored in place of a denial. Its approved kinds and its secrets are
 // denials, byte for byte. Its lone revocations could be pardoned, and a node cannot know that it
-// has every pardon, so neither is ever taken from another node.
+// has every pardon, so none is ever taken from another node. A pardon is, by a node whose own notice it lifts.
 type Notice struct {
 	Denial
 	dating Signature
@@ -61,6 +61,36 @@ func (d *Denial) lifts(notice *Denial) bool {
 }
 
 func (d *Denial) pardonedBy(pardon *Denial) bool { return d.Kind == DenyCarried && pardon.lifts(d) }
+
+// Carried returns the open denials that a pardon could lift. A node shows them to others, which answer with PardonOf.
+func (set *Denials) Carried() []*Denial {
+	if set.others == 0 {
+		return nil
+	}
+	return set.list(func(k *known) bool { return k.open && k.Kind == DenyCarried && k.Round != lastRound })
+}
+
+// PardonOf returns a known pardon that lifts a denial, or nil.
+func (set *Denials) PardonOf(d *Denial) *Denial {
+	if i := slices.IndexFunc(set.pardons, d.pardonedBy); i >= 0 {
+		return set.pardons[i]
+	}
+	return nil
+}
+
+// addPardon takes one that the node has missed, on the approvals of current signers, as 0.5.0 would have.
+func (set *Denials) addPardon(v *Verifier, d *Denial) (news bool, err error) {
+	if !slices.ContainsFunc(set.bySlot[d.Targets[0].Slot], func(n naming) bool { return n.by.pardonedBy(d) }) {
+		return false, nil
+	}
+	if err = d.CheckSigners(set.head.Authority()); err == nil {
+		err = d.verify(v, set.head.Network, set.head.Authority())
+	}
+	if err == nil {
+		set.Restore([]*Denial{d})
+	}
+	return err == nil, err
+}
 
 // Denials returns what blocks the same machines as the notices did at a head. What has no proof
 // that still counts is carried, on this node alone, until the next authority change.
