@@ -1,9 +1,16 @@
-# 4.25: an agent of 0.7.0 gets no denial from a peer that it calls (open)
+# 4.25: an agent of 0.7.0 got no denial from a peer that it called
 
 **Found by** independent testing of the fix for [4.12](bug-4.12-old-agent-gets-only-names.md), by a model. Two agents of 0.7.0 fail too, which is 4.2.
 
 **Showed as** no denial on the caller after 40 s, with three or seven open.
 
-**Cause.** Not traced. It probably hangs up before the 2 s of silence after which the denials are sent unasked.
+**Cause.** At equal heights 0.7.0 hangs up as it reads the greeting, so it sees nothing that is sent behind that.
 
-**Not fixed.** Nothing has been tried. `machines/old-agent-that-calls-gets-no-denials` is an expected failure.
+**Fix.** A caller that goes before the two are even, while denials are open, is treated as if it had [hailed](bug-4.24-hails-that-bring-nothing.md). It is pinged, and visited if it lacks them. On a link that it has not dialled, 0.7.0 takes them all.
+
+**Cost.** While denials are open, a ping for each contact that an old agent makes, and a handshake if its mark differs. A contact whose handshake stood in a queue brings neither.
+
+**What is left.** An old agent that cannot be dialled still gets none from a peer that it calls. The denials would have to go ahead of the greeting, when nothing yet tells an old caller from a new one.
+Sending them to every caller is what filled a late depot's line in [9.1](bug-9.1-late-depot-never-catches-up.md). New callers could announce themselves in a new frame, on every contact for the sake of one old program. That was not built.
+
+**Tests.** `TestACallerThatHangsUpOnTheGreetingIsVisited`. From outside: `machines/old-agent-that-calls-gets-no-denials`.

@@ -6,7 +6,7 @@ import "time"
 // to that peer. A hail is a ping with hailNumber, so a Tunnel that does not know it only replies.
 const hailNumber = 0
 
-// A peer is hailed once in hailEvery at most, and its hails are reported at most twice as often.
+// A peer is hailed once in hailEvery at most, and hails to and from it are reported at most twice as often.
 const hailEvery = 30 * time.Second
 
 // SetHailing says whether the peers that send this machine traffic are hailed.
@@ -16,17 +16,18 @@ func (t *Tunnel) SetHailing(on bool) {
 	t.hailing = on
 }
 
-// hail follows a packet from a peer.
+// hail follows a packet from a peer. Where traffic goes one way, that is its reply to a probe.
 func (t *Tunnel) hail(r *route, now time.Time) {
 	if t.hailing && now.Sub(r.hailed) >= hailEvery {
 		r.hailed = now
 		t.enqueue(r, echoRequest(t.address, r.address, hailNumber))
+		t.reportHail(r)
 	}
 }
 
-func (t *Tunnel) takeHail(r *route) {
-	if now := time.Now(); t.events.Hailed != nil && now.Sub(r.hailedUs) >= hailEvery/2 {
-		r.hailedUs = now
+func (t *Tunnel) reportHail(r *route) {
+	if now := time.Now(); t.events.Hailed != nil && now.Sub(r.hailReported) >= hailEvery/2 {
+		r.hailReported = now
 		go t.events.Hailed(r.address)
 	}
 }

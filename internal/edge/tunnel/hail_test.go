@@ -25,3 +25,19 @@ func TestAPeerThatSendsTrafficIsHailedOnce(t *testing.T) {
 		t.Errorf("it was hailed by %s, and %d times more", got, len(hailed))
 	}
 }
+
+func TestAHailIsReportedAtBothEndsThoughOnlyEchoesComeBack(t *testing.T) {
+	t.Parallel()
+	till, office := connected(t)
+	hailed := make(chan netip.Addr, 10)
+	for _, m := range []*machine{till, office} {
+		m.SetEvents(tunnel.Events{Hailed: func(a netip.Addr) { hailed <- a }})
+	}
+	till.SetHailing(true)
+	if _, err := till.Ping(t.Context(), office.Peer.Address); err != nil {
+		t.Fatal(err)
+	}
+	if first, second := edgetest.Next(t, hailed), edgetest.Next(t, hailed); first == second {
+		t.Errorf("both reports were of %s", first)
+	}
+}

@@ -111,7 +111,7 @@ func (t *Tunnel) takeEcho(r *route, packet []byte) bool {
 	number := binary.BigEndian.Uint64(icmp[echoSize-8:])
 	if icmp.Type() == header.ICMPv4Echo {
 		if number == hailNumber {
-			t.takeHail(r)
+			t.reportHail(r)
 		}
 		if r.share.queued() < maxQueued+minQueued { // a flood for the peer leaves room for this
 			t.enqueue(r, echo(t.address, r.address, header.ICMPv4EchoReply, icmp))

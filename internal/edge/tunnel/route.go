@@ -58,8 +58,8 @@ type route struct {
 	probed   time.Time
 	reported time.Time // the last event about it
 	first    firstHandshake
-	// hailed is when it was last hailed, and hailedUs when a hail of its own was last reported.
-	hailed, hailedUs time.Time
+	// hailed is when it was last hailed, and hailReported when a hail either way was last reported.
+	hailed, hailReported time.Time
 	// unprompted counts the packets from it, other than TCP's, since the last for it.
 	unprompted int
 	// roundTrip is the path's, as the contact, the first handshake or a probe showed it at measured.
@@ -162,11 +162,10 @@ func (t *Tunnel) letIn(buffers [][]byte, offset int) (passed [][]byte, r *route)
 			}
 			packet = buffer[offset:]
 		}
-		if !t.takeEcho(r, packet) {
+		if t.hail(r, now); !t.takeEcho(r, packet) {
 			if clampSegments(packet); header.IPv4(packet).TransportProtocol() != header.TCPProtocolNumber {
 				t.noteStream(r, now)
 			}
-			t.hail(r, now)
 			passed = append(passed, buffer)
 		}
 	}

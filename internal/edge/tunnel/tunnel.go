@@ -75,7 +75,7 @@ type Events struct {
 	Silent func(address netip.Addr)
 	// Idle says that a peer is unused, and can be removed.
 	Idle func(address netip.Addr)
-	// Hailed says that a peer is cut off from news of the log: see SetHailing.
+	// Hailed says that a peer has hailed this machine, or has been hailed by it: see SetHailing.
 	Hailed func(address netip.Addr)
 }
 

@@ -54,8 +54,6 @@ type partner struct {
 	candidate
 	// drawn marks one that stands for the whole fleet, and mate one of this depot.
 	drawn, mate bool
-	// hailed marks one that has said that it is cut off.
-	hailed bool
 }
 
 func (r *Relay) startGossip() {
@@ -173,15 +171,6 @@ func (g *gossip) pingReplica() {
 	replicas := g.replicas(int(g.config.Slot), replicaBeat)
 	g.replicaTurn++
 	g.pingPartner(partner{candidate: replicas[g.replicaTurn%len(replicas)]})
-}
-
-// Hailed pings a peer that has said through the tunnel that it is cut off. It is visited if it is behind.
-func (r *Relay) Hailed(slot uint32) {
-	if g, entry := &r.gossip, r.feed.State().Roster.Entry(slot); !r.stopped && entry.Occupied() && entry.Depot != r.depot {
-		address := entry.Address.String()
-		g.partners = slices.DeleteFunc(g.partners, func(p partner) bool { return p.address == address }) // that ping may have been lost
-		g.pingPartner(partner{candidate: candidate{address: address, beat: machineBeat}, hailed: true})
-	}
 }
 
 // among reports whether the machine goes outside its depot this time. Heads and the first n ranks do,
@@ -313,6 +302,9 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 			g.send(from, wire.Mark{Height: 1}, true) // a call, since it may not be able to dial back
 		}
 	}
+	if probe.Answer && probe.Head != [8]byte{} {
+		g.hails.answered(probe.Slot, probe.Mark)
+	}
 	asked := slices.IndexFunc(g.partners, func(p partner) bool {
 		return p.address == from.String() || p.address == sender.Address.String() || p.replica() && probe.Slot == roster.MaxSlots
 	})
@@ -330,13 +322,12 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 		if g.compare(p, probe.Mark); p.replica() {
 			g.replicaHeardAt = g.env.Uptime()
 		} else if !p.drawn && !p.mate && (probe.Height < own.Height || probe.Denials != own.Denials) {
-			if g.laggard = from; p.hailed {
-				g.visitLaggard()
-			}
+			g.laggard = from
 		}
 		g.partners, g.heardBack = slices.Delete(g.partners, asked, asked+1), g.heardBack || p.drawn
 	case probe.Answer && probe.Height == 1 && probe.Head == [8]byte{} && from == g.laggard:
-		g.visitLaggard()
+		g.look(hearsay, candidate{address: from.String()})
+		g.laggard = netip.AddrPort{}
 	case own.Height == 0 && probe.Height > 0:
 		g.lost.called(from)
 	case probe.Answer && sender.Depot == g.depot && probe.Slot < g.config.Slot && probe.Head == [8]byte{} && probe.Height > 0:
@@ -345,11 +336,6 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 		g.stranger, g.claimed = from, probe.Height
 		g.tryStranger()
 	}
-}
-
-func (g *gossip) visitLaggard() {
-	g.look(hearsay, candidate{address: g.laggard.String()})
-	g.laggard = netip.AddrPort{}
 }
 
 // compare tries a partner if the tree does not bring what it has. One that is far behind is told

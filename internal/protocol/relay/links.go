@@ -26,6 +26,8 @@ type candidate struct {
 	below uint32
 	// newcomer marks a machine that a signer welcomes.
 	newcomer bool
+	// hail is set for a peer that is visited because of one.
+	hail *hail
 	// question, if set, is sent in place of starting the feed.
 	question wire.Message
 }

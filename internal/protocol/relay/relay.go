@@ -9,6 +9,7 @@
 //	trial.go                    dials that look for news, and their budget
 //	relay.go, chart.go          which links a machine wants
 //	gossip.go, calls.go         datagrams, which find whom to dial when those fail
+//	hails.go                    peers of which one is cut off
 //	shout.go                    datagrams that carry a denial past the dead
 //	lost.go, survey.go          a machine without a roster, and one that has just started
 //	timing.go                   every interval, and why
@@ -63,6 +64,7 @@ type Relay struct {
 	depot  roster.Depot
 	chart  chart
 	gossip gossip
+	hails  hails
 	lost   lost
 	shouts shouts
 	budget *rate.Limiter
@@ -93,6 +95,7 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	r.budget = rate.NewLimiter(rate.Every(lookGap), lookBurst)
 	r.Links = Links{env: env, feed: f, owner: r, failures: map[string]failure{}, resolved: map[string]netip.AddrPort{}, searchBegan: now, started: now}
 	r.chart, r.lost = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, lost{Relay: r, since: now}
+	r.hails = hails{Relay: r, peers: map[uint32]*hail{}}
 	r.knockDue, r.callsDue = r.knockIn(knockAfter), now+node.Jitter(env, callEvery/2, callEvery)
 	f.SetDepot(r.depot)
 	f.SetUnsure(false) // an earlier relay may have been stopped in its survey

@@ -69,6 +69,8 @@ const (
 	staleTrial = 7 * time.Second
 	// A depot that is cut off starts to hail its peers one machine in hailPerRank.
 	hailPerRank = 10 * time.Millisecond
+	// A visit that a hail has prompted waits for its turn until the next hail is overdue. A peer that is no longer cut off sends none.
+	hailLife = 35 * time.Second
 	// callEvery keeps the wait of a machine that knows no address within P6's five seconds.
 	callEvery = 1500 * time.Millisecond
 	// hurryFor is how long a machine with traffic waiting goes on asking everywhere for a roster.

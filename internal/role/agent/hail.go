@@ -11,6 +11,6 @@ func (a *Agent) setHailing(on bool) {
 
 func (a *Agent) hailed(slot uint32) {
 	if a.relay != nil {
-		a.relay.Hailed(slot)
+		a.relay.Hailed(slot, a.addressOf(slot))
 	}
 }

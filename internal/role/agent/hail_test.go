@@ -1,6 +1,9 @@
 package agent_test
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,5 +41,63 @@ func TestNobodyHailsWhileAReplicaAnswers(t *testing.T) {
 				t.Fatalf("%s hails after %v", m.node.Name, f.world.Elapsed())
 			}
 		}
+	}
+}
+
+// hail raises the events that the real tunnels would.
+func hail(a, b *machine) {
+	a.tunnel.events.Hailed(b.tunnel.address)
+	b.tunnel.events.Hailed(a.tunnel.address)
+}
+
+// Each till reaches the office alone, and only one of the two can dial the other.
+func TestAHailEvensOutTwoPeersWhicheverCanDial(t *testing.T) {
+	for seed, c := range []struct {
+		tills, denials int
+		depot          string
+		tillsDial      bool
+	}{{1, 0, "far", true}, {1, 1, "far", true}, {1, 0, "hq", false}, {1, 1, "hq", false}, {30, 0, "", false}, {12, 1, "shops", false}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, uint64(seed), 0)
+			f.net.Enrol(0, "absent", 1500)
+			hq, tills := f.enrol(0, "hq", 4), []*machine(nil)
+			office, stolen := hq[2], hq[3]
+			for i := range c.tills {
+				tills = append(tills, f.enrol(0, cmp.Or(c.depot, fmt.Sprint("shop", i)), 1)...)
+			}
+			f.awaitHead(f.machines...)
+			for _, till := range tills {
+				others := []*sim.Node{f.replica}
+				for _, m := range f.machines {
+					if m != till && m != office {
+						others = append(others, m.node)
+					}
+				}
+				f.world.Partition([]*sim.Node{till.node}, others)
+			}
+			office.node.Sheds = func() bool { return true }
+			hailed := false
+			for _, till := range tills {
+				till.node.Sheds = func() bool { return c.tillsDial || !hailed }
+				till.powerCycle() // which ends its links
+			}
+			f.world.Run(3 * time.Second)
+			target := f.net.Credential(stolen.keys).Target()
+			f.know(office, stolen, nil, c.denials, 1)
+			f.world.Run(2 * time.Second)
+			knows := func(m *machine) bool { return m.State().Gone(target) || m.Denials().Blocks(target) }
+			if slices.ContainsFunc(tills, knows) {
+				t.Fatal("a till has heard before its hail")
+			}
+			f.world.Run(15 * time.Second)
+			hailed, office.node.Sheds = true, func() bool { return !c.tillsDial }
+			for _, till := range tills {
+				hail(till, office)
+			}
+			f.await(2*time.Second+time.Duration(c.tills)*time.Second, "every till's knowing", func() bool {
+				return !slices.ContainsFunc(tills, func(m *machine) bool { return !knows(m) })
+			})
+		})
 	}
 }
