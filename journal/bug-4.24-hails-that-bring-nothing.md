@@ -18,8 +18,10 @@ By reading, the same mistake had three more forms, which went with it: a round o
 **Cost.** While heads are overdue and no replica answers, six datagrams in 30 s for each peer with traffic, where it was four, and now inside a depot too. A hub makes up to 16 visits at once outside its budget for dials.
 One depot gets three at once from it, where it could get seven, and a hub that is leaving its own line to a download makes none.
 
+**What failed.** At first a peer with a fresh head and no denials left the dial to the hailer, which may hold one and be unable to dial.
+
 **Not done.** Dialling a peer that does not answer the ping. That would serve where UDP is blocked, but with the replicas down the whole fleet hails, and a hub whose answers are rationed would be dialled by all its peers.
 
 **What is left.** A lost hail or ping costs 30 s. A hub that alone can dial serves about five depots a second, or one site a second of a single depot.
 
-**Tests.** `TestAHailEvensOutTwoPeersWhicheverCanDial`, `TestAHailIsReportedAtBothEndsThoughOnlyEchoesComeBack`, and the three scripts. The first script also passed once without the fix, so it does not prove much alone.
+**Tests.** `TestAHailEvensOutTwoPeersWhicheverCanDial`, `TestAHailBringsADenialOutToAPeerWhoseHeadIsFresh`, `TestAHailIsReportedAtBothEndsThoughOnlyEchoesComeBack`, and the three scripts. The first script also passed once without the fix, so it does not prove much alone.

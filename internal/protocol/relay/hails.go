@@ -19,7 +19,7 @@ const maxVisits, maxVisitsToDepot = 16, 3
 type hails struct {
 	*Relay
 	peers map[uint32]*hail
-	// waiting have answered with less than this machine has, oldest first.
+	// waiting are yet to be visited, oldest first.
 	waiting []*hail
 	timer   node.Timer
 }
@@ -55,18 +55,19 @@ func (r *Relay) Hailed(slot uint32, address netip.AddrPort) {
 	})
 }
 
-// answered takes a peer's mark. One that has more is tried as any that answers a ping is.
+// answered takes a peer's mark. One that has more is tried as any that answers a ping is, which spares a late depot's line.
 func (s *hails) answered(slot uint32, theirs wire.Mark) {
 	h, own := s.peers[slot], s.feed.Released()
 	if h == nil || s.env.Uptime()-h.at > answerTime {
 		return
 	}
-	level := theirs.Height == own.Height
-	if !h.ahead && (theirs.Height > own.Height || level && own.Denials == [8]byte{} && theirs.Denials != own.Denials) {
+	// A digest does not say who lacks a denial, and a visit carries them both ways.
+	onlyLate := own.Denials == [8]byte{} && s.feed.Overdue()
+	switch behind := theirs.Height < own.Height || theirs.Height == own.Height && theirs.Denials != own.Denials && !onlyLate; {
+	case !behind && !h.ahead && theirs != own:
 		h.ahead = true
 		s.gossip.compare(partner{candidate: candidate{address: h.address.String(), beat: machineBeat}, mate: h.depot == s.depot}, theirs)
-	}
-	if !h.behind && (theirs.Height < own.Height || level && own.Denials != [8]byte{} && theirs.Denials != own.Denials) {
+	case behind && !h.behind:
 		if h.behind, h.visitAt = true, s.env.Uptime()+s.feed.RankWait(); !slices.Contains(s.waiting, h) {
 			s.waiting = append(s.waiting, h)
 		}

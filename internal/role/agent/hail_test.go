@@ -101,3 +101,14 @@ func TestAHailEvensOutTwoPeersWhicheverCanDial(t *testing.T) {
 		})
 	}
 }
+
+// A depot that is cut off may have a signer of its own.
+func TestAHailBringsADenialOutToAPeerWhoseHeadIsFresh(t *testing.T) {
+	f, till, stolen, office, absent := cutOffDepot(t, 1)
+	f.talk(office, till)
+	office.node.Sheds = func() bool { return true }
+	f.world.Run(2 * time.Second)
+	f.know(till, stolen, absent, 1, 0)
+	hail(till, office)
+	f.await(2*time.Second, "the office's knowing", func() bool { return office.Denials().Len() > 0 })
+}
