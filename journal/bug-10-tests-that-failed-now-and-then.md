@@ -41,7 +41,7 @@ Each gives the same result on every run of one commit. No limit was changed.
 | Test | Rate | Cause |
 |---|---|---|
 | `TestW5NewsPassesTheContactsThatFillAnUplink`, called | 5 of 84 | The full queue drops the packets of every standing link, and each backs off. Contacts tell of the head within a second, but wait for the tree. One then pulls, the depot waits for it, and its answer is lost too. It is KL4. No wait can rule out a run of losses, and shorter ones bring back the crowd of downloads, so nothing was tried. |
-| `TestNewcomersKeepTheirPlacesAndTakeTheRosterFromTheDepot` | 2 of 48 | One join took 5.1 s, and once 7 rosters crossed where 6 may. Neither was traced. |
+| `TestNewcomersKeepTheirPlacesAndTakeTheRosterFromTheDepot` | 2 of 48 | One join took 5.1 s, and once 7 rosters crossed where 6 may. Two more of 15 were traced. In one, signers that had dialled newcomers gave them rosters before their parents did, as they must if the replicas withhold. The line queued for over 0.4 s, so two later newcomers took themselves for a crowd and waited their turn, which may be 35 s. In the other, the datagram that counted as asking again had the size of a routine ping to a replica, which the test's meter cannot tell apart. |
 | `TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt` | 1 of 80 | The second root asked its replica, which withheld too, and its word began the wait again: 7.7 s. |
-| `TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine`, at 0.05 Mbit/s | 1 of 16 | Over three copies crossed, or it took as long. Not traced. |
+| `TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine`, at 0.05 Mbit/s | 1 of 16 | Over three copies' worth crossed. In the one run traced, the block crossed once and its denial four times: the root's copy took 16 s, and other machines asked signers after 12 s. That fits the 10 s that word holds one which has not found the line full. There were also about 130 handshakes across the line. A longer wait would give a liar as much, so nothing was tried. |
 | `TestLargeBlocksAndFaultsOnThinLinesBetweenServers` | 1 of about 680 storms | A signer gets each block four or five times, by design, so at 0.5 Mbit/s one takes 3.7 s. The storm that drew 16 was not done in a minute. |
