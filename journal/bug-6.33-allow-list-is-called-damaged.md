@@ -11,7 +11,7 @@ Any acknowledgement of new bytes is such a sign. A closed port's refusal was one
 
 **Cost.** A host that drops the whole mesh has only the warning until somebody tries TCP. Until then it looks the same as one with a list, since nothing shows whether a datagram was delivered.
 
-**Left.** A host with a list is called not ready if the only TCP since is from peers that are not on it ([6.40](bug-6.40-one-refused-caller-makes-an-allow-list-damaged.md)).
+**Later.** A host with a list was still called not ready if the only TCP since was from peers that are not on it. The fix of [6.40](bug-6.40-one-refused-caller-makes-an-allow-list-damaged.md) replaced these signs with the kernel's own count.
 
-**Tests.** `TestAHostIsDeafOnlyIfPeersHaveKnockedAndNothingOfTheirsGotIn`. `TestAFirewallThatDropsTheWholeMeshIsNamedAndAnOrdinaryOneIsNot` now tries a connection before it expects "not ready".
+**Tests.** `TestAHostIsDeafOnlyIfTheKernelLetsInNothing`. `TestAFirewallThatDropsTheWholeMeshIsNamedAndAnOrdinaryOneIsNot` now tries a connection before it expects "not ready".
 From outside, `machines/allow-list-is-called-damaged`, also with `udp` and `idle`, which failed before. `hosts/own-firewall-drops-mesh` only pings, and passes by the warning.

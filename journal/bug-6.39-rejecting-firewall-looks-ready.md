@@ -1,4 +1,4 @@
-# 6.39 A host whose firewall rejects the whole mesh said ready (open if it makes no calls)
+# 6.39 A host whose firewall rejects the whole mesh said ready
 
 **Found by** independent testing of hosts, by a model. The fix of [6.33](bug-6.33-allow-list-is-called-damaged.md) brought it back, and 0.7.0 has it too.
 
@@ -6,11 +6,8 @@
 
 **Cause.** A closed port's reset counted as a sign that something had got in. A firewall sends the same reset.
 
-**Fix.** A call that is refused with a reset counts neither way (`kernel/selftest.go`). So the host is not ready once the answer to one of its own calls has been kept out.
+**Fix.** The kernel counts what the firewall lets by, so a reset is no longer read at all ([6.40](bug-6.40-one-refused-caller-makes-an-allow-list-damaged.md), which has the cost).
 
-**Cost.** On a host with a list of peers, a listed peer's call to a closed port no longer clears the false alarm of [6.40](bug-6.40-one-refused-caller-makes-an-allow-list-damaged.md).
+**Wrong guess.** The first fix had a refused call count neither way. A host that made no calls then still said ready, since its segments are those of a host with a list, whose listed peer calls a closed port.
 
-**Left.** If the host makes no calls, it has only the warning. Its segments are those of a host with a list, whose listed peer calls a closed port.
-Counting a refused call against the host would call that one not ready. A test call from `100.64.0.0` to the host might tell the two apart, and has not been tried.
-
-**Tests.** `TestAFirewallsResetsDoNotHideThatAnswersAreKeptOut`. From outside, `machines/rejecting-firewall-looks-ready`. Both failed before. With `inbound` the script is an expected failure.
+**Tests.** `TestAHostIsDeafOnlyIfTheKernelLetsInNothing`. From outside, `machines/rejecting-firewall-looks-ready`, also with `inbound`. Both failed before.

@@ -1,19 +1,22 @@
-# 6.40 One dropped call makes a host with a list of peers say not ready (open)
+# 6.40 One dropped call made a host with a list of peers say not ready
 
 **Found by** independent testing of hosts, by a model. It is what the fix of [6.33](bug-6.33-allow-list-is-called-damaged.md) left. 0.7.0 does not have it.
 
-**How it shows.** A host lets in only db, and talks with it by UDP. Another member tries to connect once, and is dropped. `status` then says not ready and `doctor` fails, until some TCP gets in. The host's traffic goes on.
+**How it showed.** A host let in only db, and talked with it by UDP. Another member tried to connect once, and was dropped. `status` then said not ready and `doctor` failed, until some TCP got in.
 
-**Cause.** The dropped call counts against the firewall, and datagrams count for nothing (`kernel/selftest.go`).
+**Cause.** The agent guessed from the host's TCP segments whether anything got in. Segments say nothing of datagrams, and a firewall's reset looks like a closed port's ([6.39](bug-6.39-rejecting-firewall-looks-ready.md)).
 
-**Why it is open.** No fix was tried. In both of these runs the agent sees a call that gets no answer, and datagrams in both directions:
+**Fix.** The kernel is asked. While the test fails, an nftables table counts the packets from the mesh that reach the end of the input hook, or of postrouting on their way to a container (`kernel/passes.go`).
+The host is not ready only while that count is zero and peers have called, or answered a call, in each of the last two rounds of the test. The guesses from acknowledgements and resets are gone.
+The table is apart from the fence, so a healthy host pays nothing, and a kernel with no counters has only the warning.
 
-| Run | The firewall | The host is |
-|---|---|---|
-| A | Lets in db, and the two answer each other | Ready |
-| B | Drops everything, and each sends to the other on a timer | Not ready (6.9) |
+**Cost.** "Not ready" takes about 30 s, where it took 16, and goes back to the warning when the calls stop. So does it once anything gets in, a ping included.
 
-Letting the call expire would pass the script. But a caller that tries again would still raise the alarm, and B would say ready between calls.
-A fix needs to learn from the kernel whether a datagram was delivered.
+**Left.** A host with a list is called not ready while a peer that is not on it keeps calling, if no listed one has sent a packet since the list was loaded or the agent started.
+The kernel has then done just what it does for a firewall that drops everything, and only the rules' meaning differs.
+Packets that IPVS takes are meant to count in postrouting; that was not run.
 
-**Tests.** From outside, `machines/one-refused-caller-makes-allow-list-damaged` is an expected failure.
+**Rejected.** A test packet in the name of each machine would tell a list from a wall, and fill the firewall's log with calls that nobody made.
+
+**Tests.** `TestAHostIsDeafOnlyIfTheKernelLetsInNothing` has nine real firewalls, and `TestAHostIsDeafOnlyWhilePeersKeepCalling` the rounds. They replace the two tests of the guesses.
+`TestAFirewallThatIsSavedWhilePassesAreCountedLoads`. From outside, `machines/one-refused-caller-makes-allow-list-damaged`, which failed before.

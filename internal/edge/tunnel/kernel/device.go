@@ -43,7 +43,7 @@ type Health struct {
 	Clashes []Clash
 	// Firewalled says that the host's firewall drops even the answers to what its programs send over the mesh.
 	Firewalled bool
-	// Deaf says that it drops TCP's answers too, and all the TCP that peers have sent since.
+	// Deaf says that it drops TCP's answers too, that peers keep calling, and that the kernel has let in nothing of theirs since.
 	Deaf bool
 	// DHCPServer is set if the host has lately tried to renew a lease at a mesh address.
 	DHCPServer netip.Addr
@@ -84,7 +84,7 @@ func Open(name string, exclude ...netip.Prefix) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.owner, err = ownTable(); err != nil {
+	if d.owner, err = ownTable(ownedTable); err != nil {
 		d.current().Close()
 		return nil, err
 	}

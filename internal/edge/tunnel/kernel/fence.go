@@ -139,11 +139,15 @@ func isWhole(table *nftables.Table, chains []chain) bool {
 	found, _ := reader.ListChainsOfTableFamily(table.Family)
 	found = slices.DeleteFunc(found, func(c *nftables.Chain) bool { return c.Table.Name != table.Name })
 	return slices.EqualFunc(found, chains, func(got *nftables.Chain, wanted chain) bool {
-		rules, _ := reader.GetRules(table, got)
 		got.Table = table
-		return reflect.DeepEqual(got, wanted.in(table)) &&
-			slices.EqualFunc(rules, wanted.rules, func(a *nftables.Rule, b []expr.Any) bool { return reflect.DeepEqual(a.Exprs, b) })
+		return reflect.DeepEqual(got, wanted.in(table)) && holds(table, wanted)
 	})
+}
+
+// holds reports whether the kernel has just these rules in a chain, with their counters as they are here.
+func holds(table *nftables.Table, wanted chain) bool {
+	rules, _ := new(nftables.Conn).GetRules(table, &wanted.Chain)
+	return slices.EqualFunc(rules, wanted.rules, func(a *nftables.Rule, b []expr.Any) bool { return reflect.DeepEqual(a.Exprs, b) })
 }
 
 func (c chain) in(table *nftables.Table) *nftables.Chain {
@@ -160,6 +164,11 @@ func keepTable(writer *nftables.Conn, table *nftables.Table, chains []chain) err
 		writer.DelTable(writer.AddTable(table))
 		writer.AddTable(table)
 	}
+	return writeChains(writer, table, chains)
+}
+
+// writeChains ends a transaction.
+func writeChains(writer *nftables.Conn, table *nftables.Table, chains []chain) error {
 	writer.FlushTable(table)
 	for _, c := range chains {
 		added := writer.AddChain(c.in(table))
@@ -173,17 +182,21 @@ func keepTable(writer *nftables.Conn, table *nftables.Table, chains []chain) err
 	return nil
 }
 
-// An owner is the only connection that can change ownedTable.
+// An owner is the only connection that can change its table.
 type owner struct {
 	*nftables.Conn
 	socket *nl.Conn
 }
 
-// keep never waits for long, and leaves no answers behind a failure, which the next write would take for its own.
 func (o *owner) keep(chains []chain) error {
+	return o.write(func() error { return keepTable(o.Conn, ownedTable, chains) })
+}
+
+// write never waits for long, and leaves no answers behind a failure, which the next write would take for its own.
+func (o *owner) write(transaction func() error) error {
 	const patience, quiet = 5 * time.Second, 50 * time.Millisecond
 	_ = o.socket.SetDeadline(time.Now().Add(patience)) // it fails only if closed
-	err := keepTable(o.Conn, ownedTable, chains)
+	err := transaction()
 	for unread := err != nil; unread; {
 		_ = o.socket.SetDeadline(time.Now().Add(quiet))
 		_, failed := o.socket.Receive()
@@ -193,12 +206,12 @@ func (o *owner) keep(chains []chain) error {
 	return err
 }
 
-// ownTable makes ownedTable.
-func ownTable() (o *owner, err error) {
+// ownTable makes a table that only the connection can change, and that goes when it closes.
+func ownTable(table *nftables.Table) (o *owner, err error) {
 	o = new(owner)
 	o.Conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *nl.Conn) error {
 		o.socket = socket
-		err := errors.Join(makeRoom(socket), addOwnedTable(socket))
+		err := errors.Join(makeRoom(socket), addOwnedTable(socket, table))
 		if err != nil {
 			socket.Close()
 		}
@@ -213,10 +226,10 @@ func ownTable() (o *owner, err error) {
 }
 
 // addOwnedTable is needed because package nftables cannot set a table's flags.
-func addOwnedTable(socket *nl.Conn) error {
+func addOwnedTable(socket *nl.Conn, table *nftables.Table) error {
 	const flagOwner = 2 // NFT_TABLE_F_OWNER
 	attributes, err := nl.MarshalAttributes([]nl.Attribute{
-		{Type: unix.NFTA_TABLE_NAME, Data: append([]byte(ownedTable.Name), 0)},
+		{Type: unix.NFTA_TABLE_NAME, Data: append([]byte(table.Name), 0)},
 		{Type: unix.NFTA_TABLE_FLAGS, Data: binaryutil.BigEndian.PutUint32(flagOwner)},
 	})
 	if err != nil {
@@ -227,7 +240,7 @@ func addOwnedTable(socket *nl.Conn) error {
 		{Header: nl.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: nl.Request}, Data: batch},
 		{
 			Header: nl.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWTABLE, Flags: nl.Request | nl.Acknowledge | nl.Create},
-			Data:   append([]byte{byte(ownedTable.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
+			Data:   append([]byte{byte(table.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
 		},
 		{Header: nl.Header{Type: unix.NFNL_MSG_BATCH_END, Flags: nl.Request}, Data: batch},
 	})

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -16,7 +17,8 @@ type handovers struct {
 	mu      sync.Mutex
 	flows   flowTable
 	tracker tracker
-	tally   tally
+	// knocks counts the peers' tries to open a connection or to answer one.
+	knocks atomic.Uint64
 }
 
 // Recall keeps the record of cut addresses in a file, and takes up what an earlier run left there.
@@ -81,22 +83,14 @@ func (h *handovers) sift(packets [][]byte) (passed, resets [][]byte) {
 
 func (h *handovers) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refused bool, reset []byte) {
 	f, flags := flow{own.Port(), peer}, tcp.Flags()
-	if flags.Contains(header.TCPFlagRst|header.TCPFlagAck) && tcp.SequenceNumber() == 0 { // the answer to a call
-		h.tally.refused++
-	}
 	if flags.Contains(header.TCPFlagSyn) { // only this end's, since the peer's would prove nothing
 		var from origin
-		if flags.Contains(header.TCPFlagAck) {
-			h.tally.heard++
-		} else {
+		if !flags.Contains(header.TCPFlagAck) {
 			from = h.tracker.origin(originOf(own, peer))
 		}
 		h.flows.begin(f, from, tcp)
 	} else if e := h.flows.find(f, positionOf(tcp)); e != nil {
 		if flags.Contains(header.TCPFlagAck) {
-			if e.fresh && e.last.Acknowledged != tcp.AckNumber() {
-				h.tally.heard++
-			}
 			e.last, e.fresh = positionOf(tcp), true
 		}
 		h.flows.follow(e, flags, sentFIN)
@@ -108,12 +102,6 @@ func (h *handovers) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refus
 
 func (h *handovers) isStale(f flow, tcp header.TCP) bool {
 	return h.flows.wasCut.has(f.peer.Addr()) && !tcp.Flags().Intersects(header.TCPFlagSyn|header.TCPFlagRst) && h.flows.find(f, positionOf(tcp)) == nil
-}
-
-func (h *handovers) count() tally {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.tally
 }
 
 // Doubt tells that an address may have had another holder before the record began. Only the connections that are on record may send to it.
@@ -137,7 +125,7 @@ func (h *handovers) watch(buffers [][]byte, offset int) {
 	defer h.mu.Unlock()
 	for _, buffer := range buffers {
 		if tcp, peer, own := tcpOf(buffer[offset:]); tcp != nil && tcp.Flags().Contains(header.TCPFlagSyn) {
-			h.tally.knocks++
+			h.knocks.Add(1)
 		} else if tcp != nil {
 			if e := h.flows.find(flow{own.Port(), peer}, position{tcp.AckNumber(), tcp.SequenceNumber()}); e != nil {
 				h.flows.follow(e, tcp.Flags(), gotFIN)

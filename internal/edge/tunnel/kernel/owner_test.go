@@ -13,7 +13,7 @@ func TestAFenceForAnyNumberOfContainersIsWrittenAndAFailedWriteSpoilsNoLaterOne(
 	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 		t.Skip("network namespaces need root")
 	}
-	o, err := ownTable()
+	o, err := ownTable(ownedTable)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -76,30 +76,41 @@ func (d *Device) refusalsDropped() bool {
 	return failure != nil && failure.Timeout() && d.mirrored.Load() > before
 }
 
-// A tally counts the peers' tries to open a connection or to answer one, and the segments that show that TCP has taken something of theirs.
-// A call that is refused with a reset shows nothing either way, since a closed port and a firewall send the same one.
-type tally struct{ knocks, refused, heard uint64 }
+// A suspicion lasts while the test fails. The firewall may be a list of the peers to let in, which never names the mirror,
+// so the kernel is asked what it does with their own packets.
+type suspicion struct {
+	passes *passCounter
+	// knocks is the count as of the last test, and rounds is the tests in a row by which it had grown.
+	knocks uint64
+	rounds int
+}
 
-// nothingGetsIn judges a firewall that drops the test's answers. It may be a list of the peers to let in, which never names the
-// mirror, so only their own traffic can tell. The tallies are from before the first that failed, and from before and after the latest.
-func nothingGetsIn(first, before, after tally) bool {
-	return before.knocks-first.knocks > before.refused-first.refused && after.heard == first.heard
+// nothingGetsIn takes the count of knocks after a test. Any host may turn a caller away, so one call proves nothing, and neither do old ones.
+func (s *suspicion) nothingGetsIn(knocks uint64) bool {
+	if s.rounds++; knocks == s.knocks {
+		s.rounds = 0
+	}
+	s.knocks = knocks
+	return s.rounds >= 2 && s.passes.isZero()
 }
 
 func (d *Device) testUntil(ctx context.Context) {
-	var first tally // as of the first of the tests that have failed in a row
+	var s suspicion
+	defer func() { s.passes.close() }()
 	for !d.config.excludes(mirror.Addr()) {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(testEvery):
-			before := d.handovers.count()
-			if !d.firewalled.Load() {
-				first = before
-			}
-			dropped := d.ownAddress().IsValid() && d.answersDropped()
-			d.deaf.Store(dropped && d.refusalsDropped() && nothingGetsIn(first, before, d.handovers.count()))
-			d.firewalled.Store(dropped)
 		}
+		dropped := d.ownAddress().IsValid() && d.answersDropped()
+		if !dropped {
+			s.passes.close()
+			s = suspicion{}
+		} else if s.passes == nil {
+			s = suspicion{passes: countPasses(d.config.name), knocks: d.handovers.knocks.Load()}
+		}
+		d.deaf.Store(dropped && d.refusalsDropped() && s.nothingGetsIn(d.handovers.knocks.Load()))
+		d.firewalled.Store(dropped)
 	}
 }

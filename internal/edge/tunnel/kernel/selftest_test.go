@@ -1,53 +1,111 @@
 package kernel
 
 import (
+	"net/netip"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
-func TestAHostIsDeafOnlyIfPeersHaveKnockedAndNothingOfTheirsGotIn(t *testing.T) {
-	const syn, ack, rst = header.TCPFlagSyn, header.TCPFlagAck, header.TCPFlagRst
-	open, fresh := heirs, flow{4001, heirs.peer}
-	send := func(f flow, flags header.TCPFlags, number, acknowledged uint32) []byte {
-		return segment(f.own(), f.peer, flags, number, acknowledged)
+// behind moves the test to a network of its own, with a mesh interface, a guest and a firewall. It returns what hands the host a peer's packet.
+func behind(t *testing.T, firewall string) func(packet []byte) {
+	runtime.LockOSThread() // for good, so the thread ends with the test
+	if _, err := exec.LookPath("nft"); err != nil || unix.Unshare(unix.CLONE_NEWNET) != nil {
+		t.Skip("this needs nft and root")
 	}
-	for name, c := range map[string]struct {
-		knock header.TCPFlags
-		sent  [][]byte
-		deaf  bool
-	}{
-		"idle":                         {},
-		"its call finds nobody":        {0, [][]byte{send(fresh, syn, 5, 0)}, false},
-		"a call is dropped":            {syn, nil, true},
-		"an answer is dropped":         {syn | ack, [][]byte{send(fresh, syn, 5, 0), send(fresh, syn, 5, 0)}, true},
-		"it sends again, and gives up": {syn, [][]byte{send(open, ack, 6, 9), send(open, rst|ack, 7, 9)}, true},
-		"it answers a call":            {syn, [][]byte{send(fresh, syn|ack, 5, 9)}, false},
-		"it refuses a call":            {syn, [][]byte{send(fresh, rst|ack, 0, 9)}, false},
-		"its call gets through":        {syn | ack, [][]byte{send(fresh, syn, 5, 0), send(fresh, ack, 6, 9)}, false},
-		"an open connection receives":  {syn, [][]byte{send(open, ack, 6, 10)}, false},
-	} {
-		h := &restarted(t, "").handovers
-		h.sift([][]byte{send(open, syn, 5, 0), send(open, ack, 6, 9)})
-		first := h.count()
-		h.gets(fresh, c.knock)
-		if h.sift(c.sent); nothingGetsIn(first, h.count(), h.count()) != c.deaf {
-			t.Errorf("%s: it should be deaf: %t", name, c.deaf)
+	check := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
 		}
+	}
+	device, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	check(err)
+	t.Cleanup(func() { unix.Close(device) })
+	request, _ := unix.NewIfreq("mesh0")
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	check(unix.IoctlIfreq(device, unix.TUNSETIFF, request))
+	check(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+	setUp := exec.Command("sh", "-ec", `ip link set lo up; ip link set mesh0 up; ip address add 100.64.0.1/10 dev mesh0
+		ip tuntap add guest0 mode tun; ip link set guest0 up; ip address add 172.17.0.1/24 dev guest0; nft -f -`)
+	setUp.Stdin = strings.NewReader("table ip other { chain firewall { type filter hook " + firewall + "; }; }")
+	if said, err := setUp.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	return func(packet []byte) {
+		_, err := unix.Write(device, packet) // which returns once the kernel has dealt with it
+		check(err)
 	}
 }
 
-func TestAFirewallsResetsDoNotHideThatAnswersAreKeptOut(t *testing.T) {
-	h, called, calling := &restarted(t, "").handovers, heirs, flow{4001, heirs.peer}
-	first := h.count()
-	for range 3 {
-		h.gets(called, header.TCPFlagSyn)
-		h.sift([][]byte{segment(called.own(), called.peer, header.TCPFlagRst|header.TCPFlagAck, 0, 9)})
+func callTo(address string) []byte {
+	return segment(netip.MustParseAddrPort("100.64.0.2:4000"), netip.AddrPortFrom(netip.MustParseAddr(address), 80), header.TCPFlagSyn, 5, 0)
+}
+
+func TestAHostIsDeafOnlyIfTheKernelLetsInNothing(t *testing.T) {
+	call, datagram := callTo("100.64.0.1"), header.IPv4(callTo("100.64.0.1"))
+	datagram[9] = uint8(header.UDPProtocolNumber)
+	header.UDP(datagram.Payload()).Encode(&header.UDPFields{SrcPort: 4000, DstPort: 53, Length: datagram.PayloadLength()})
+	datagram.SetChecksum(0)
+	datagram.SetChecksum(^datagram.CalculateChecksum())
+	for name, c := range map[string]struct {
+		firewall string
+		packets  [][]byte
+		deaf     bool
+	}{
+		"all is dropped":              {"input priority 0; drop", [][]byte{call, datagram}, true},
+		"all is dropped early":        {"prerouting priority -300; drop", [][]byte{call}, true},
+		"all is dropped late":         {"input priority 1000; drop", [][]byte{call}, true},
+		"the firewall sends a reset":  {"input priority 0; reject with tcp reset", [][]byte{call}, true},
+		"the firewall sends an error": {"input priority 0; reject", [][]byte{call}, true},
+		"a guest's call is dropped":   {"forward priority 0; drop", [][]byte{callTo("172.17.0.2")}, true},
+		"a closed port sends a reset": {"input priority 0; ip saddr != 100.64.0.2 drop", [][]byte{call}, false},
+		"only a datagram gets in":     {"input priority 0; meta l4proto tcp drop", [][]byte{datagram, call}, false},
+		"only a guest is called":      {"input priority 0; drop", [][]byte{callTo("172.17.0.2"), call}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			deliver := behind(t, c.firewall)
+			s := suspicion{passes: countPasses("mesh0")}
+			defer s.passes.close()
+			for _, packet := range c.packets {
+				deliver(packet)
+			}
+			if s.nothingGetsIn(1); s.nothingGetsIn(2) != c.deaf {
+				t.Errorf("it should be deaf: %t", c.deaf)
+			}
+		})
 	}
-	h.sift([][]byte{segment(calling.own(), calling.peer, header.TCPFlagSyn, 5, 0)})
-	h.gets(calling, header.TCPFlagSyn|header.TCPFlagAck)
-	h.sift([][]byte{segment(calling.own(), calling.peer, header.TCPFlagRst, 6, 0)})
-	if !nothingGetsIn(first, h.count(), h.count()) {
-		t.Error("a reset was taken for a sign that something got in")
+}
+
+func TestAHostIsDeafOnlyWhilePeersKeepCalling(t *testing.T) {
+	behind(t, "input priority 0; drop")
+	s, blind := suspicion{passes: countPasses("mesh0")}, suspicion{}
+	defer s.passes.close()
+	var h handovers
+	var deaf []int
+	for round, flags := range []header.TCPFlags{0, header.TCPFlagSyn, 0, header.TCPFlagSyn, header.TCPFlagSyn | header.TCPFlagAck, header.TCPFlagSyn, header.TCPFlagAck} {
+		if h.gets(heirs, flags); s.nothingGetsIn(h.knocks.Load()) {
+			deaf = append(deaf, round)
+		}
+		if blind.nothingGetsIn(h.knocks.Load()) {
+			t.Error("it is called deaf though the kernel cannot count")
+		}
+	}
+	if !slices.Equal(deaf, []int{4, 5}) {
+		t.Errorf("it was deaf in rounds %v", deaf)
+	}
+}
+
+func TestAFirewallThatIsSavedWhilePassesAreCountedLoads(t *testing.T) {
+	behind(t, "input priority 0; drop")
+	passes := countPasses("mesh0")
+	defer passes.close()
+	if said, err := exec.Command("sh", "-c", "{ echo flush ruleset; nft list ruleset; } | nft -f -").CombinedOutput(); err != nil || !passes.isZero() {
+		t.Errorf("the ruleset did not load, or the count has gone: %v: %s", err, said)
 	}
 }
