@@ -6,6 +6,11 @@
 
 **Fix.** That rest is 3 s at most, and the end that is dialled believes no more than 0.6 s. Cost: more second contacts on a line whose queue is longer.
 
-**Test.** `stalled-handshake-delays-recontact`, which now takes 2.5 s. It has no test in Go.
+**The caller's end.** If the callee restarted instead, the script took 5.0 s, as it does on 0.7.0. The caller took half its dial for the round trip, and so its tunnel gave the peer the longest time to answer.
+A lower limit would break a path that is really that slow. But a new session's first packet takes a round trip at least, so the tunnel now lowers its figure to the time that this took (`heardFrom` in `tunnel/route.go`).
+Cost: if a line's queue drains for that handshake and fills again, the peer gets 1.5 s until a probe has measured it.
 
-**What is left.** With `callee` the script takes 5.0 s and fails, as it does on 0.7.0. The caller's tunnel waits 4.5 s before it calls a slow path silent. A lower figure was not tried, since a path that really takes 2 s needs that long for its first exchange.
+**Tests.** `TestASlowHandshakeDoesNotPutOffTheContactAfterARestart`, `TestAQuickHandshakeCorrectsASlowContact`, and `stalled-handshake-delays-recontact`, also with `callee`.
+`TestAPeerOnASlowPathIsNotCalledSilentBeforeItCouldAnswer` claimed a slow path on a quick one, which is this bug. Its path now has that delay, and its limit is the same.
+
+**Left.** If WireGuard's first handshake stalls as well as the contact, the path passes for slow for up to 20 s, and a restart in that time costs 5 s (read, not run).

@@ -198,6 +198,8 @@ func (t *Tunnel) pass(address netip.Addr) *route {
 
 func (t *Tunnel) heardFrom(r *route, now time.Time) {
 	if r.heard.IsZero() {
+		// The session's handshake took a round trip at least. A contact that was slower has only lost a packet, or met a queue that is gone.
+		r.roundTrip = min(r.roundTrip, now.Sub(r.added))
 		if began := r.first.respondedAt; !began.IsZero() {
 			r.roundTrip, r.measured = max(r.roundTrip, now.Sub(began)), now
 		}

@@ -202,15 +202,15 @@ func TestARestartedPeerIsReportedAndGetsWhatItMissed(t *testing.T) {
 
 func TestAPeerOnASlowPathIsNotCalledSilentBeforeItCouldAnswer(t *testing.T) {
 	t.Parallel()
-	a, b := pair(t)
+	a, b := newMachine(t, 1, tunnel.Config{Network: slowPath{delay: time.Second}}), newMachine(t, 2, tunnel.Config{})
 	b.Peer.RoundTrip = time.Second
 	tunneltest.Contact(a.End, b.End)
 	exchange(a, b)
 	b.Close()
 	time.Sleep(50 * time.Millisecond)
 	began := time.Now()
-	a.send(b, "unanswered")
-	if edgetest.Next(t, a.silent); time.Since(began) < 3*b.Peer.RoundTrip {
+	edgetest.Eventually(t, "it is called silent", func() bool { a.send(b, "unanswered"); return len(a.silent) > 0 })
+	if time.Since(began) < 3*b.Peer.RoundTrip {
 		t.Errorf("it is silent after %v", time.Since(began))
 	}
 }
