@@ -8,4 +8,4 @@
 
 **Fix.** Every signer's is. The file is read before the snapshot, so it is never ahead of a sound one.
 
-**Test.** `restores/backup-passes-a-running-signer-that-lost-its-log`.
+**Tests.** `TestARunningSignerThatHasLostItsLogIsNotBackedUp`, and `restores/backup-passes-a-running-signer-that-lost-its-log`.

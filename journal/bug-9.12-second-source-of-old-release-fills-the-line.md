@@ -9,6 +9,6 @@
 **Fix.** If the head has stood for 10 s, or blocks are coming whole, a second source is asked for a jump and not for the blocks. Beside a jump that comes whole, it is asked only after a quick handshake.
 Cost: the depot does not replay those blocks. On a line that really is slow the jump often ends first: 1,000 revocations on 0.1 Mbit/s take 27 to 32 s in the simulation, against 33 to 37 before 9.8's fix.
 
-**Test.** `second-source-of-old-release-fills-the-line`, which now takes 29 to 36 s in six runs. It has no test in Go.
+**Tests.** `second-source-of-old-release-fills-the-line`, which now takes 29 to 36 s in six runs. `TestSecondSourcesThatSendWholeDoNotFillAThinLine` simulates it: 49 to 56 s on six seeds, and 86 to 103 s without the fix.
 
 **What failed.** Asking only after a quick handshake, and still for the blocks: three runs of four were late, and the other took 60 s.

@@ -1,0 +1,52 @@
+package daemon
+
+import (
+	"net/netip"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/host"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/permit"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/replica"
+	"meshlock/internal/role/signer"
+	"meshlock/internal/sim"
+)
+
+func TestAPermitFromASlowHostLastsItsLifetimeByTheNetworksClock(t *testing.T) {
+	const day = 24 * time.Hour
+	network, world := trusttest.New(1, 4), sim.NewWorld(1)
+	for _, at := range network.State.Authority().Coordinators {
+		world.Add(at.Address, netip.MustParseAddrPort(at.Address), at.Key, func(env node.Env) error {
+			_, err := replica.Start(env, replica.Config{Key: at.Key, DB: kv.NewMemory(), Genesis: network.Genesis})
+			return err
+		})
+	}
+	var nodes []*sim.Node
+	var roles []*signer.Signer
+	for _, keys := range network.Signers {
+		nodes = append(nodes, world.Add("signer", netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
+			role, err := signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: kv.NewMemory(), Genesis: network.Genesis})
+			roles = append(roles, role)
+			return err
+		}))
+	}
+	nodes[0].Skew = -3 * day
+	world.Run(time.Minute)
+
+	// The world stands still, and this host only carries the desk's call to the slow signer.
+	h := trusttest.Must(host.New(host.Config{Key: network.Signers[0].Sealing}))
+	defer h.Stop()
+	desk := &permitDesk{
+		signer: &supervisor[signerRole]{current: &life[signerRole]{host: h, role: &keeper[*signer.Signer]{role: roles[0]}}},
+		book:   trusttest.Must(permit.OpenBook(filepath.Join(t.TempDir(), "permits"))),
+	}
+	terms, err := desk.add(t.Context(), control.NewPermit{Terms: permit.Terms{Label: "imaging", PerDay: 1, TokenLifetime: time.Hour}, Lifetime: day})
+	if left := terms.Expires.Sub(nodes[1].Env().Now()); err != nil || (left-day).Abs() > 2*time.Second {
+		t.Errorf("a permit for a day has %v left: %v", left, err)
+	}
+}
