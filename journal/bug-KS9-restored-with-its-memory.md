@@ -18,4 +18,5 @@ The first version dropped its whole record of answers while dials were under way
 **Tests.** `TestSignersThatAreRestoredWithTheirMemoryAskTheMachinesBeforeTheyVote`, `TestAPauseOfSignersCostsSecondsThoughEveryDepotIsOff`. Script: `machines/paused-servers-lose-revocation`, which with `off` is an expected failure.
 
 **It made a test run out of time.** `machines/sleeper-misses-weekly-rotation` lets 21 days pass by leaps of every clock, and each leap now costs the signers' 8 s of listening. The script was killed at 175 s, where it had taken 70.
-That wait is for machines that no roster of theirs lists, so it cannot end early. The script's watchdog now allows 8 s for each leap. Its steps and its verdict are the same.
+That wait is for machines that no roster of theirs lists, so it cannot end early. After it timed out in CI, the script's watchdog went from 175 to 343 s, which allows 8 s for each leap. Its steps and its verdict are the same.
+The same commit took the outside run's `-j` from 10 to 12 on CI's 32 cores. An independent reading by a model accepted the watchdog as no weaker.
