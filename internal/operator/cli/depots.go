@@ -30,7 +30,8 @@ func (a *app) withdrawDepots(depots []string) error {
 	if err != nil {
 		return err
 	}
-	return a.print(receipt, func() { a.say("Withdrew every token for %s at height %d.", depotNames(depots), receipt.Height) })
+	closed := control.Closed{Receipt: receipt, Depots: depots}
+	return a.print(closed, func() { a.say("Withdrew every token for %s at height %d.", depotNames(depots), receipt.Height) })
 }
 
 func depotNames(depots []string) string {

@@ -43,6 +43,18 @@ func TestAnEmptyDepotIsNotAnyDepot(t *testing.T) {
 	}
 }
 
+func TestAWithdrawalsResultNamesItsDepots(t *testing.T) {
+	run := standIn(t, home.Signer, func(server *control.Server) {
+		control.Handle(server, control.WithdrawDepotsRoute, func(context.Context, control.Closure) (control.Receipt, error) {
+			return control.Receipt{Height: 7}, nil
+		})
+	})
+	code, said := run("token", "withdraw", "-y", "--json", "--depot", "york")
+	if said = strings.Join(strings.Fields(said), ""); code != 0 || !strings.Contains(said, `"height":7`) || !strings.Contains(said, `"depots":["york"]`) {
+		t.Errorf("exit code %d: %s", code, said)
+	}
+}
+
 func TestASignerOfAnotherReleaseIsToBeRestartedAndAnotherRoleIsAMistake(t *testing.T) {
 	olderRequest := func(server *control.Server) {
 		control.Handle(server, control.Route[control.None, control.None]{Path: control.WithdrawDepotsRoute.Path},
