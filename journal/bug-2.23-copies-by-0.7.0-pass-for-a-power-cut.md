@@ -1,17 +1,18 @@
-# 2.23: directories that 0.7.0 last ran in are not known for copies
+# 2.23: directories that 0.7.0 last ran in were not known for copies
 
 **Found by** independent testing of restores, by a model.
 
 **Showed as** a revoked machine that was trusted again, after every server was put back from a copy made before the upgrade. The one machine with the later head was off.
 
-**Cause.** A copy is told by a time of birth that 0.7.0 does not record.
+**Cause.** A copy is told by a time of birth that releases up to 0.7.0 do not record.
 
-**Not fixed.** After a plain `cp`, these runs have the same files:
+**Fix.** A copy that keeps its dates (`cp -a`, `rsync -a`, `tar`) has files that were born after their last change. A signer whose store has noted no birth looks for that in the newest file of options, which each opening writes anew.
+It then counts as restored: it waits for every machine, `status` says so, and `recover` ends the wait. It notes that in `held-a-log` before it opens the store.
 
-- **A.** The servers of 0.7.0 stop, and are upgraded. They should seal once a few depots have answered.
-- **B.** Their files are copied, they seal more, and the copies are put back. They must wait for every machine.
+`held-a-log` itself would not do. 0.7.0 writes it once, so a directory that was moved long ago would pass for a copy at an upgrade in place.
 
-A copy that keeps its dates could be told, since its files are born after their last change. That was not built: every upgrade that moves the servers to new hosts would then need all machines on, or `recover`.
-Use `backup` and `restore` before an upgrade.
+**Cost.** Servers that are moved to new hosts and upgraded in one step, all at once, need every machine on or `recover`. Upgrading in place, or one at a time, costs nothing.
 
-**Test.** `restores/copies-from-0.7.0-pass-for-a-power-cut` is an expected failure.
+**Left.** A copy that takes new dates (`cp -r`) has files like those of a store that was written in place.
+
+**Tests.** `TestAnOlderReleasesStoreCountsAsRestoredIfItWasCopiedSinceItLastRan`. Script: `restores/copies-from-0.7.0-pass-for-a-power-cut`. The scripts that unpack a network of 0.5.0 stand for an upgrade in place, and now drop its dates.

@@ -23,10 +23,17 @@ type memory struct {
 	epoch uint32
 }
 
-// recall begins a life of the signer.
+// recall begins a life of the signer. It comes before the store is opened, which erases the sign of an older release's copy.
 func (m *memory) recall() signer.Past {
 	m.news, m.hurry = make(chan signer.Past, 1), make(chan struct{}, 1)
-	return signer.Past(m.Dir.Past())
+	past := m.Dir.Past()
+	if !past.Restored && kv.IsOlderCopy(m.Dir.Data()) {
+		past.Height, past.Restored = max(past.Height, 1), true
+		if err := m.Dir.SavePast(past); err != nil { // it still revokes on a disk that takes no writes
+			m.Log.Warn("cannot note that the store is a copy", "error", err)
+		}
+	}
+	return signer.Past(past)
 }
 
 // withLastVote keeps the signer's last vote beside its store, and with it the ID of its last token.

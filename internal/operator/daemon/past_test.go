@@ -1,11 +1,18 @@
 package daemon
 
 import (
+	"errors"
 	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/role/signer"
 )
 
@@ -23,4 +30,37 @@ func TestEachNewEpochIsRememberedAtOnce(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAnOlderReleasesStoreCountsAsRestoredIfItWasCopiedSinceItLastRan(t *testing.T) {
+	runOlder := func(dir home.Dir) {
+		db, err := kv.Open(dir.Data())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(db.Close(), os.Remove(filepath.Join(dir.Data(), "synced"))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	restored := func(dir home.Dir) bool {
+		return (&memory{Options: &Options{Dir: dir, Log: slog.New(slog.DiscardHandler)}}).recall().Restored
+	}
+	inPlace, copied, movedEarlier := home.Dir(t.TempDir()), home.Dir(t.TempDir()), home.Dir(t.TempDir())
+	runOlder(inPlace)
+	time.Sleep(20 * time.Millisecond) // files are dated by a coarse clock
+	for _, to := range []home.Dir{copied, movedEarlier} {
+		if out, err := exec.CommandContext(t.Context(), "cp", "-a", inPlace.Data(), to.Data()).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	if runOlder(movedEarlier); restored(inPlace) || restored(movedEarlier) {
+		t.Error("an upgrade in place counts as a restore")
+	}
+	dated := disk.Birth(copied.Data()) != 0
+	if restored(copied) != dated {
+		t.Error("a copy does not count as restored")
+	}
+	if runOlder(copied); restored(copied) != dated {
+		t.Error("a start that ended before any vote has forgotten the copy")
+	}
 }

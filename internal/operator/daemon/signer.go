@@ -31,12 +31,12 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	dials := min(signer.MostDials, host.RoomForDials()) // for asking machines, which must leave its other dials a turn
 	s.start = s.mending(func() (*life[signerRole], error) {
 		disk := &opening{last: s.failure}
-		lostWrites := o.lostWrites()
+		lostWrites, recalled := o.lostWrites(), past.recall()
 		l, err := keep(&o, host.Config{Key: keys.Sealing, Server: true, Limits: host.Limits{Dials: dials + dials/4}}, disk.open, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (signerRole, error) {
 			opened.Store(disk)
 			r, err := signer.Start(h, signer.Config{
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: past.withLastVote(disk.store(h, db)), Genesis: genesis,
-				Past: past.recall(), Remember: past.remember, Coordinators: o.coordinators(), Dials: dials, LostWrites: lostWrites,
+				Past: recalled, Remember: past.remember, Coordinators: o.coordinators(), Dials: dials, LostWrites: lostWrites,
 			})
 			if err != nil {
 				return nil, err
