@@ -211,7 +211,7 @@ func describeReview(line func(string, ...any), review control.Review) {
 	if len(review.Depots) > 0 {
 		line("It withdraws every token for %s, which it leaves empty.", depotNames(review.Depots))
 	}
-	listEnded(line, review.DenialsEnded)
+	listDenied(line, review)
 	if review.Problem != "" {
 		line("It cannot take effect: %s.", review.Problem)
 	}
@@ -223,15 +223,25 @@ func describeReview(line func(string, ...any), review control.Review) {
 	}
 }
 
-// listEnded leaves none out, since the alarm that follows names only a few.
-func listEnded(line func(string, ...any), machines []control.Machine) {
-	if len(machines) == 0 {
-		return
+// listDenied leaves none out, since the alarm that follows names only a few.
+func listDenied(line func(string, ...any), review control.Review) {
+	commands := func(machines []control.Machine) {
+		for _, m := range machines {
+			line("  meshlock revoke %s  # %s in %s (%s)", m.Identity, m.Name, m.Depot, m.MeshIP)
+		}
 	}
-	line("It ENDS the unsealed revocations of %s. Revoke again any that must stay out:", terminal.Count(len(machines), "machine"))
-	for _, m := range machines {
-		line("  meshlock revoke %s  # %s in %s (%s)", m.Identity, m.Name, m.Depot, m.MeshIP)
+	if sealed := review.DenialsSealed; len(sealed) > 0 {
+		line("The signers will SEAL the unsealed revocations of %s, for good, and withdraw the tokens of a depot that is left empty.", terminal.Count(len(sealed), "machine"))
+		line("That takes enough signers that hold them, and a restart of this one can prevent it. To be sure:")
+		commands(sealed)
 	}
+	if ended := terminal.Count(len(review.DenialsEnded), "machine"); review.DenialsHeir != "" {
+		line("It ENDS the unsealed revocations of %s, except those that %s held before the cut-off, which are sealed for good.", ended, review.DenialsHeir)
+		line("`meshlock proposal show` on %s says which. Revoke again any that must stay out:", review.DenialsHeir)
+	} else if len(review.DenialsEnded) > 0 {
+		line("It ENDS the unsealed revocations of %s. Revoke again any that must stay out:", ended)
+	}
+	commands(review.DenialsEnded)
 }
 
 func listSome(line func(string, ...any), machines []control.Machine) {

@@ -196,6 +196,10 @@ type Review struct {
 	Depots []string `json:"depots_emptied,omitempty"`
 	// DenialsEnded are the machines whose unsealed revocations the change ends.
 	DenialsEnded []Machine `json:"notices_ended,omitempty"`
+	// DenialsSealed are those that the signers revoke unasked instead.
+	DenialsSealed []Machine `json:"notices_sealed,omitempty"`
+	// DenialsHeir names the signer that decides whether some of DenialsEnded are revoked too, if that is another.
+	DenialsHeir string `json:"notices_decided_by,omitempty"`
 }
 
 // Discarded says what discarding a proposal did beyond this signer's own list.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/ledger"
@@ -14,7 +15,7 @@ import (
 func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handle(server, s, control.PreviewRoute, func(k signerRole, draft control.Draft) (control.Review, error) {
 		p, err := k.role.Preview(signer.Draft(draft))
-		review, err := reviewDraft(k, p, err)
+		review, err := reviewDraft(k, p, err, func(p *proposal.Proposal) (signer.Review, error) { return k.role.ReviewPlan(signer.Draft(draft), p) })
 		if removals := draft.Edit.Remove; len(removals) == 1 && !removals[0].Before.IsZero() {
 			if earlier, ok := k.role.EarlierCutOff(removals[0].Signer); ok && (review.Done || review.CutOff != nil && *review.CutOff == earlier) {
 				review.CutOff, review.CutOffKept = &earlier, true
@@ -23,7 +24,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 		return review, err
 	})
 	handleLater(server, s, control.ProposeRoute, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
-		k.role.Propose(signer.Draft(draft), func(p *proposal.Proposal, err error) { stored(k, done)(reviewDraft(k, p, err)) })
+		k.role.Propose(signer.Draft(draft), func(p *proposal.Proposal, err error) { stored(k, done)(reviewDraft(k, p, err, k.role.Review)) })
 	})
 	handle(server, s, control.SharedRoute, func(k signerRole, _ control.None) (bool, error) { return k.role.Feed().Shared(), nil })
 	handleLater(server, s, control.SurveyRoute, survey)
@@ -98,7 +99,7 @@ func export(k signerRole, text string) (control.Review, error) {
 	return review, nil
 }
 
-func reviewDraft(k signerRole, p *proposal.Proposal, err error) (control.Review, error) {
+func reviewDraft(k signerRole, p *proposal.Proposal, err error, look func(*proposal.Proposal) (signer.Review, error)) (control.Review, error) {
 	if errors.Is(err, signer.ErrNothingToDo) {
 		return control.Review{Done: true}, nil
 	} else if err = classify(err); control.Is(err, control.Failed) {
@@ -106,7 +107,7 @@ func reviewDraft(k signerRole, p *proposal.Proposal, err error) (control.Review,
 	} else if err != nil {
 		return control.Review{}, err
 	}
-	review, err := k.role.Review(p)
+	review, err := look(p)
 	if err != nil {
 		return control.Review{}, err
 	}
@@ -133,11 +134,13 @@ func describeReview(k signerRole, r signer.Review) control.Review {
 		review.Problem = r.Problem.Error()
 	}
 	view := k.view()
-	for _, credential := range r.ShutOut {
-		review.ShutOut = append(review.ShutOut, view.Describe(ledger.Machine{Credential: credential}))
+	describe := func(credentials []*trust.Credential) (machines []control.Machine) {
+		for _, credential := range credentials {
+			machines = append(machines, view.Describe(ledger.Machine{Credential: credential}))
+		}
+		return machines
 	}
-	for _, credential := range r.DenialsEnded {
-		review.DenialsEnded = append(review.DenialsEnded, view.Describe(ledger.Machine{Credential: credential}))
-	}
+	review.ShutOut, review.DenialsEnded, review.DenialsSealed = describe(r.ShutOut), describe(r.DenialsEnded), describe(r.DenialsSealed)
+	review.DenialsHeir = r.Heir
 	return review
 }

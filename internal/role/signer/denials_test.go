@@ -186,8 +186,8 @@ func TestD7ADenialThatMissedTheRetirementIsReportedAndNothingInheritsIt(t *testi
 	c.withholdDenials()
 	c.check(c.signers[4].feed.Deny(c.denialOfZero(targets[0])))
 	p := c.propose(1, retire("signer-0")).must()
-	if ended := trusttest.Must(c.signers[4].Review(p)).DenialsEnded; len(ended) != 1 {
-		t.Fatalf("its holder lists %v", ended)
+	if listed := trusttest.Must(c.signers[4].Review(p)).DenialsSealed; len(listed) != 1 {
+		t.Fatalf("its holder lists %v", listed)
 	}
 	c.submit(3, c.approve(p, 2, 3)).must()
 	c.world.Intercept = nil

@@ -216,7 +216,7 @@ func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
 	if err != nil {
 		return Review{}, err
 	}
-	return s.review(h), nil
+	return s.review(h, s.theftTimes), nil
 }
 
 // approveUnasked approves a proposal, unless this signer has done so or has discarded it.
@@ -237,7 +237,7 @@ func (s *Signer) Import(p *proposal.Proposal) (Review, error) {
 	if err != nil {
 		return Review{}, err
 	}
-	return s.review(h), nil
+	return s.review(h, s.theftTimes), nil
 }
 
 // Submit imports a proposal that has enough approvals, and waits until it is in

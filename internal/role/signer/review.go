@@ -33,17 +33,26 @@ type Review struct {
 	ShutOut []*trust.Credential
 	// Unknown counts those that may be either or neither, since the signer has never had their credentials.
 	Unknown int
-	// DenialsEnded lists the machines whose denials a change ends without revoking them.
-	DenialsEnded []*trust.Credential
+	// DenialsEnded lists the machines whose denials a change ends, and DenialsSealed those that the signers revoke unasked instead.
+	DenialsEnded, DenialsSealed []*trust.Credential
+	// Heir names another signer, if that may have some of DenialsEnded revoked too. Only it knows when it got their denials.
+	Heir string
 }
 
 // Review verifies a proposal and does nothing with it.
-func (s *Signer) Review(p *proposal.Proposal) (Review, error) {
+func (s *Signer) Review(p *proposal.Proposal) (Review, error) { return s.reviewBy(p, s.theftTimes) }
+
+// ReviewPlan is Review for what Preview has just made of a draft, as it will be once that is proposed.
+func (s *Signer) ReviewPlan(d Draft, p *proposal.Proposal) (Review, error) {
+	return s.reviewBy(p, s.theftTimesAfter(d, func(r proposal.Removal, _ theftTime) bool { return !r.Before.IsZero() }))
+}
+
+func (s *Signer) reviewBy(p *proposal.Proposal, times map[trust.SignerID]theftTime) (Review, error) {
 	h, _, err := s.verifyCounted(p)
 	if err != nil {
 		return Review{}, err
 	}
-	return s.review(h), nil
+	return s.review(h, times), nil
 }
 
 // Proposals lists those that the log has yet to settle, the oldest first.
@@ -51,7 +60,7 @@ func (s *Signer) Proposals() []Review {
 	var reviews []Review
 	for _, h := range s.proposals {
 		if !h.discarded {
-			reviews = append(reviews, s.review(h))
+			reviews = append(reviews, s.review(h, s.theftTimes))
 		}
 	}
 	return reviews
@@ -75,7 +84,7 @@ func (dk *docket) FindProposal(prefix string) (*proposal.Proposal, error) {
 	return found, nil
 }
 
-func (s *Signer) review(h *held) Review {
+func (s *Signer) review(h *held, times map[trust.SignerID]theftTime) Review {
 	r := Review{Proposal: h.copy()}
 	if s.settled(h) {
 		_, r.Problem = s.outcome(h)
@@ -92,11 +101,7 @@ func (s *Signer) review(h *held) Review {
 	if r.Problem == nil && h.Missing() == 0 {
 		r.Problem = s.heldBack(h)
 	}
-	revoked := map[trust.Target]bool{}
-	for _, k := range h.Revoked() {
-		revoked[k.Target()] = true
-	}
-	r.DenialsEnded = slices.DeleteFunc(s.deniedUntil(h.Change), func(k *trust.Credential) bool { return revoked[k.Target()] })
+	s.foretellDenials(&r, h, times)
 	removed := s.state().Authority().NewHandOvers(&h.Change.Authority)
 	if len(removed) == 0 {
 		return r
@@ -120,6 +125,54 @@ func (s *Signer) review(h *held) Review {
 		}
 	}
 	return r
+}
+
+// foretellDenials says what becomes of the denials that cannot outlast a change, and whose machines it does not revoke itself.
+func (s *Signer) foretellDenials(r *Review, h *held, times map[trust.SignerID]theftTime) {
+	revoked, sealed := map[trust.Target]bool{}, map[trust.Target]bool{}
+	for _, k := range h.Revoked() {
+		revoked[k.Target()] = true
+	}
+	denied := slices.DeleteFunc(s.deniedUntil(h.Change), func(k *trust.Credential) bool { return revoked[k.Target()] })
+	if len(denied) == 0 {
+		return
+	}
+	for _, target := range s.awaitedBy(h.Change) {
+		sealed[s.asLogged(target)] = true
+	}
+	for _, id := range s.state().Authority().NewHandOvers(&h.Change.Authority) {
+		theft := handOverIn(&h.Proposal, id)
+		if own, err := s.id(); theft.Stolen && (err != nil || own != theft.Heir) {
+			r.Heir = h.Change.Authority.Signers[theft.Heir].Name
+		} else if theft.Stolen {
+			for _, v := range s.sightings {
+				if v.signer == id && v.precedes(theft, times[id]) {
+					sealed[s.asLogged(v.target)] = true
+				}
+			}
+		}
+	}
+	for _, k := range denied {
+		if sealed[k.Target()] {
+			r.DenialsSealed = append(r.DenialsSealed, k)
+		} else {
+			r.DenialsEnded = append(r.DenialsEnded, k)
+		}
+	}
+	if len(r.DenialsEnded) == 0 {
+		r.Heir = ""
+	}
+}
+
+// awaitedBy returns the machines whose revocations a change would wait for: the check asks after each, if it is told that all have gone.
+func (dk *docket) awaitedBy(change *trust.Change) (targets []trust.Target) {
+	bare := *change
+	bare.Revouches = nil // it asks after those too
+	_ = dk.Denials().CheckChange(&bare, func(t trust.Target) *trust.Credential {
+		targets = append(targets, t)
+		return nil
+	})
+	return targets
 }
 
 // deniedUntil returns the machines whose denials a change ends. After a theft that includes

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -89,7 +90,7 @@ func (s *Signer) revokeSighted(own trust.SignerID) {
 			continue
 		}
 		target := s.asLogged(v.target)
-		if own == theft.Heir && s.precedes(v, theft) || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(theft.Heir) }) {
+		if own == theft.Heir && v.precedes(theft, s.theftTimes[v.signer]) || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(theft.Heir) }) {
 			s.approveRevocation([]trust.Target{target}, true)
 		}
 	}
@@ -113,24 +114,30 @@ func (s *Signer) Preview(d Draft) (*proposal.Proposal, error) {
 	return p, err
 }
 
-// adoptTheftTimes comes before a draft is proposed. It keeps the first time or an earlier one, since "36h ago" is later each time. A height takes that back.
+// adoptTheftTimes comes before a draft is proposed.
 func (s *Signer) adoptTheftTimes(d Draft) {
+	s.theftTimes = s.theftTimesAfter(d, func(r proposal.Removal, planned theftTime) bool { return r.CutOff != nil && *r.CutOff == planned.height })
+}
+
+// theftTimesAfter keeps the first time or an earlier one, since "36h ago" is later each time. A height takes that back.
+func (s *Signer) theftTimesAfter(d Draft, asPlanned func(proposal.Removal, theftTime) bool) map[trust.SignerID]theftTime {
+	times := maps.Clone(s.theftTimes)
 	for _, r := range d.Edit.Remove {
 		id, unknown := proposal.FindSigner(s.state().Authority(), r.Signer)
 		planned, timed := s.plannedTimes[id]
 		last, noted := s.theftTimes[id]
 		switch _, proposed := s.EarlierCutOff(r.Signer); {
 		case unknown != nil:
-		case !timed || r.CutOff == nil || *r.CutOff != planned.height:
-			delete(s.theftTimes, id)
+		case !timed || !asPlanned(r, planned):
+			delete(times, id)
 		case !proposed || noted && planned.before.Before(last.before):
-			s.theftTimes[id] = planned
+			times[id] = planned
 		}
 	}
+	return times
 }
 
-func (s *Signer) precedes(v *sighting, theft *trust.HandOver) bool {
-	given := s.theftTimes[v.signer]
+func (v *sighting) precedes(theft *trust.HandOver, given theftTime) bool {
 	return v.height < theft.CutOff.Height || !v.at.IsZero() && v.at.Before(given.before) && given.height <= theft.CutOff.Height
 }
 

@@ -1,10 +1,12 @@
 package signer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 )
 
@@ -83,5 +85,46 @@ func TestSignersThatGetADenialAsTheyStartFollowTheHeir(t *testing.T) {
 	c.enact(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())}), 1, 2)
 	if c.world.Run(10 * time.Second); c.head().Holds(target) {
 		t.Error("the machine is back in")
+	}
+}
+
+func TestARemovalsPlanSaysWhatBecomesOfEachDenial(t *testing.T) {
+	for _, given := range []string{"a height", "a time", "a retirement"} {
+		c := newCluster(t, 5)
+		targets := c.enrol(2, 2)
+		heir := c.signers[1]
+		c.world.Run(2 * time.Second)
+		retirement := trusttest.Must(heir.Draft(retire("signer-0")))
+		c.denyAndDie(targets[0])
+		removal := proposal.Removal{Signer: "signer-0", Stolen: true, Before: heir.env.Now()}
+		if given == "a height" {
+			c.enrol(2, 1)
+			removal.CutOff, removal.Before = new(c.head().Height()), time.Time{}
+		}
+		c.world.Run(time.Second)
+		c.check(heir.feed.Deny(c.denialOfZero(targets[1])))
+		c.world.Run(time.Second)
+
+		var plan Review
+		if given == "a retirement" { // which was drafted before the denials came
+			plan = trusttest.Must(heir.Approve(retirement))
+			c.approve(plan.Proposal, 2)
+		} else {
+			p := trusttest.Must(heir.Preview(remove(removal)))
+			plan = trusttest.Must(heir.ReviewPlan(remove(removal), p))
+			if other := trusttest.Must(c.signers[2].Review(p)); other.Heir != "signer-1" || plan.Heir != "" {
+				t.Errorf("given %s, another signer leaves it to %q, and the heir to %q", given, other.Heir, plan.Heir)
+			}
+			removal.CutOff, removal.Before = &handOverIn(p, 0).CutOff.Height, time.Time{}
+			c.enact(remove(removal), 1, 2)
+		}
+		c.world.Run(20 * time.Second)
+		for i, target := range targets {
+			is := func(k *trust.Credential) bool { return k.Target() == target }
+			ended, sealed := slices.ContainsFunc(plan.DenialsEnded, is), slices.ContainsFunc(plan.DenialsSealed, is)
+			if in := c.head().Holds(target); ended != in || sealed == in {
+				t.Errorf("given %s, machine %d is in: %t; the plan ended its denial: %t, and sealed it: %t", given, i, in, ended, sealed)
+			}
+		}
 	}
 }
