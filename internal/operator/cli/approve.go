@@ -211,6 +211,7 @@ func describeReview(line func(string, ...any), review control.Review) {
 	if len(review.Depots) > 0 {
 		line("It withdraws every token for %s, which it leaves empty.", depotNames(review.Depots))
 	}
+	describeKept(line, review.DepotsKept)
 	listDenied(line, review)
 	if review.Problem != "" {
 		line("It cannot take effect: %s.", review.Problem)

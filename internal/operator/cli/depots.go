@@ -55,6 +55,34 @@ func (a *app) expectRevocation(client *control.Client, machines []control.Machin
 	return err
 }
 
+func describeKept(line func(string, ...any), depots []string) {
+	if len(depots) > 0 {
+		line("It does NOT withdraw the tokens for %s, which it leaves empty: the log has a --keep-tokens, which outranks it.", depotNames(depots))
+		line("`meshlock token withdraw --depot` ends them, on any signer.")
+	}
+}
+
+// checkClosures looks again at a proposal that would not do with tokens as its command has asked. Approvers go by
+// the log, and the command's wish was not in that yet. It says so if that still holds after a short wait.
+func (a *app) checkClosures(client *control.Client, review *control.Review, keepTokens bool) {
+	ctx, cancel := context.WithTimeout(a.ctx, min(a.timeout, briefly))
+	defer cancel()
+	unkept := func() bool { return keepTokens && len(review.Depots) > 0 }
+	for unkept() || len(review.DepotsKept) > 0 {
+		now, err := control.ReviewRoute.Call(ctx, client, review.Proposal)
+		if err != nil {
+			break
+		}
+		if review.Depots, review.DepotsKept = now.Depots, now.DepotsKept; !unkept() {
+			break // a closure has had its wait
+		}
+		time.Sleep(briefly / 40)
+	}
+	if describeKept(a.note, review.DepotsKept); unkept() {
+		a.note("--keep-tokens is NOT sealed yet. Until it is, approving proposal %s can withdraw every token for %s.", review.ID, depotNames(review.Depots))
+	}
+}
+
 // closeEmptied waits for the closures that are owed once some machines have been revoked, or proposed for that.
 func (a *app) closeEmptied(client *control.Client, r *revocation, machines []control.Machine) error {
 	patience := a.timeout

@@ -239,6 +239,9 @@ func (a *app) carryOut(client *control.Client, result *revocation, depots []stri
 			return err
 		}
 	}
+	for i := range result.Proposals {
+		a.checkClosures(client, &result.Proposals[i].Review, keepTokens)
+	}
 	return a.setAsideOvertaken(client, result)
 }
 

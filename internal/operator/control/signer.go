@@ -194,6 +194,8 @@ type Review struct {
 	Unknown int `json:"machines_unknown,omitempty"`
 	// Depots are those that it leaves empty, and whose tokens are then withdrawn.
 	Depots []string `json:"depots_emptied,omitempty"`
+	// DepotsKept are those whose tokens it asks to withdraw, but which a --keep-tokens in the log keeps.
+	DepotsKept []string `json:"depots_kept,omitempty"`
 	// DenialsEnded are the machines whose unsealed revocations the change ends.
 	DenialsEnded []Machine `json:"notices_ended,omitempty"`
 	// DenialsSealed are those that the signers revoke unasked instead.

@@ -118,7 +118,7 @@ func reviewDraft(k signerRole, p *proposal.Proposal, err error, look func(*propo
 func describeOne(k signerRole, r signer.Review) control.Review {
 	review := describeReview(k, r)
 	if !r.Done {
-		review.Depots = k.role.DepotsClosedBy(r.Proposal)
+		review.Depots, review.DepotsKept = k.role.DepotsClosedBy(r.Proposal), k.role.DepotsKeptFrom(r.Proposal)
 	}
 	return review
 }

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"errors"
+	"slices"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -55,6 +56,19 @@ func (dk *docket) receiveCloses(sender trust.SignerID, m *wire.Closes) {
 // DepotsClosedBy names the depots whose tokens would be withdrawn if a proposal were sealed now. It goes by
 // the marks, as the seal will. A machine that is only proposed keeps its depot open, since it may never go.
 func (s *Signer) DepotsClosedBy(p *proposal.Proposal) []string {
+	return s.depotsClosedBy(p, func(k *trust.Credential) bool { return s.marked(s.keepsMark(k)) })
+}
+
+// DepotsKeptFrom names those that a proposal asks to close, and that the log's marks would keep open.
+func (s *Signer) DepotsKeptFrom(p *proposal.Proposal) []string {
+	if !p.Closes {
+		return nil
+	}
+	closed := s.DepotsClosedBy(p)
+	return slices.DeleteFunc(s.depotsClosedBy(p, func(*trust.Credential) bool { return false }), func(depot string) bool { return slices.Contains(closed, depot) })
+}
+
+func (s *Signer) depotsClosedBy(p *proposal.Proposal, keeps func(*trust.Credential) bool) []string {
 	going := map[trust.Target]bool{}
 	var machines []ledger.Machine
 	for _, batch := range p.Targets() {
@@ -64,12 +78,12 @@ func (s *Signer) DepotsClosedBy(p *proposal.Proposal) []string {
 				continue
 			}
 			going[m.Target()] = true
-			if (closes || s.marked(closesMark([]trust.Target{m.Target()}))) && !s.marked(s.keepsMark(m.Credential)) {
+			if (closes || s.marked(closesMark([]trust.Target{m.Target()}))) && !keeps(m.Credential) {
 				machines = append(machines, m)
 			}
 		}
 	}
 	return s.withoutStayers(depotsOf(machines), func(k *trust.Credential, _ string) bool {
-		return !going[k.Target()] && (!s.denies(k) || s.marked(s.keepsMark(k)))
+		return !going[k.Target()] && (!s.denies(k) || keeps(k))
 	})
 }
