@@ -15,10 +15,14 @@ import (
 )
 
 // await runs call as a callback of the role, and waits until it calls done.
-// Only its first call of done counts.
+// Only its first call of done counts. A call that has waited for a disk to be mended is made again in the next life.
 func await[T, R any](ctx context.Context, s *supervisor[T], call func(role T, done func(R, error))) (R, error) {
-	s.revive(ctx)
-	return awaitLiving(ctx, s, call)
+	for {
+		s.revive(ctx)
+		if reply, err := awaitLiving(ctx, s, call); !errors.Is(err, errMended) || ctx.Err() != nil {
+			return reply, err
+		}
+	}
 }
 
 // awaitLiving is await for a look that starts no role.

@@ -250,7 +250,7 @@ func (s *supervisor[T]) living() (*life[T], error) {
 
 // revive cuts short the pause between two lives for a command, which may be a revocation.
 func (s *supervisor[T]) revive(ctx context.Context) {
-	if _, err := s.living(); err == nil || s.inInterlude.Load() {
+	if l, err := s.living(); err == nil && l.host.Err() == nil || s.inInterlude.Load() {
 		return
 	}
 	tried := make(chan struct{})
@@ -265,7 +265,9 @@ func (s *supervisor[T]) revive(ctx context.Context) {
 }
 
 func (s *supervisor[T]) down(cause error) error {
-	if s.inInterlude.Load() {
+	if _, is := errors.AsType[mended](cause); is {
+		return errMended
+	} else if s.inInterlude.Load() {
 		return control.Errorf(control.Unavailable, "the %s is starting again, and waits for its disk", s.Config.Role).WithHint("try again shortly")
 	}
 	return control.Errorf(control.Unavailable, "the %s is down, and keeps trying to start: %v", s.Config.Role, cause).

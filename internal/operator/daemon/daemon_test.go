@@ -142,3 +142,26 @@ func TestACommandDoesNotWaitOutThePauseBetweenTwoLives(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestACommandThatWaitsForADiskOutlastsItsMending(t *testing.T) {
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	s := &supervisor[*host.Host]{Options: Options{Dir: home.Dir(t.TempDir()), Config: home.Config{Role: home.Signer}, Log: slog.New(slog.DiscardHandler)}}
+	s.start = func() (*life[*host.Host], error) {
+		return begin(host.Config{Key: trust.GenerateKey(rand.Reader)}, func() {}, func(h *host.Host) (*host.Host, error) { return h, nil })
+	}
+	serving, served := make(chan struct{}), make(chan error)
+	go func() { served <- s.serve(ctx, func(*control.Server) { close(serving) }) }()
+	<-serving
+	unwritable, calls := &opening{fault: syscall.EROFS, dir: t.TempDir()}, 0
+	_, err := await(ctx, s, func(h *host.Host, done func(control.None, error)) {
+		if calls++; calls == 1 {
+			h.Fail(unwritable.store(h, nil).Write(nil))
+		} else {
+			done(control.None{}, nil)
+		}
+	})
+	if stop(); err != nil || <-served != nil {
+		t.Error(err)
+	}
+}

@@ -36,12 +36,19 @@ func (o *opening) open(dir string) (db *kv.Disk, err error) {
 	return db, nil
 }
 
+// mended ends a life that could not write, once its disk takes writes again. That life has stored nothing.
+type mended struct{ error }
+
+func (m mended) Unwrap() error { return m.error }
+
+var errMended = control.Errorf(control.Unavailable, "the signer's disk takes writes again, so it is starting again").WithHint("try again shortly")
+
 func (o *opening) store(h *host.Host, db *kv.Disk) kv.Store {
 	if o.fault == nil {
 		return db
 	}
 	h.Log().Error("cannot write, so it only spreads denials", "error", o.fault)
-	return &kv.Patient{Disk: db, Files: vfs.Default, Dir: o.dir, Fault: o.fault, Ended: func() bool { return h.Err() != nil }}
+	return &kv.Patient{Disk: db, Files: vfs.Default, Dir: o.dir, Fault: mended{o.fault}, Ended: func() bool { return h.Err() != nil }}
 }
 
 func (o *opening) report(status *control.Status) {
