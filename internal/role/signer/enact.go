@@ -72,8 +72,11 @@ func (s *Signer) enact(h *held) error {
 	denials := revocations
 	if h.Kind == proposal.KindChange {
 		// The replicas' refusal would prove nothing, so the signer builds a block itself.
-		if _, err := trust.NewBuilder(s.state(), s.ledger.Directory(), s.verifier).Add(orderOf(h)); err != nil {
-			return err
+		// One that follows lost blocks has room only for their recovery, and a removal must not wait for that.
+		if directory := s.ledger.Directory(); !directory.AwaitsRecovery() {
+			if _, err := trust.NewBuilder(s.state(), directory, s.verifier).Add(orderOf(h)); err != nil {
+				return err
+			}
 		}
 		if len(s.state().Authority().NewHandOvers(&h.Change.Authority)) > 0 {
 			denials = append(denials, &trust.Denial{Kind: trust.DenyRemoval, Change: h.Change, Approvals: h.Votes(0)})
@@ -100,7 +103,7 @@ func (s *Signer) enact(h *held) error {
 func (s *Signer) submitChange(h *held) {
 	switch {
 	case h.Kind != proposal.KindChange || h.Recovers():
-	case !s.revokedAll(h) || s.heldBack(h) != nil:
+	case s.ledger.Directory().AwaitsRecovery() || !s.revokedAll(h) || s.heldBack(h) != nil:
 		h.change.cancel()
 		h.change = nil
 	case h.change == nil:

@@ -242,3 +242,23 @@ func TestAHijackedReplicasOffersDoNotHoldUpARecovery(t *testing.T) {
 	r.approveRecovery()
 	r.await("the recovery", func() bool { return r.head().Summary.Recovered() > latest.Height() })
 }
+
+func TestARemovalThatIsApprovedWhileARecoveryWaitsIsEnforcedAndThenSealed(t *testing.T) {
+	r := newRack(t, "oslo")
+	latest := r.growLarge()
+	r.restore(r.snapshot)
+	r.run(0, latest)
+	r.await("the gap", func() bool {
+		_, err := r.signers[0].Draft(Draft{Recover: true})
+		return err == nil && r.signers[0].feed.Furthest().Height() == latest.Height()
+	})
+	r.signers[2].node.Crash()
+	r.signers[3].node.Crash()
+	r.approveRecovery()
+	r.await("the crossing", func() bool { return r.signers[1].ledger.Directory().AwaitsRecovery() })
+
+	r.approve(r.propose(0, remove(proposal.Removal{Signer: "signer-3", Stolen: true, CutOff: new(r.old.Height())})).must(), 1)
+	r.await("the removal's denial", func() bool { return r.signers[0].Denials().Suspends(3) })
+	r.signers[2].node.Restart()
+	r.await("the removal", func() bool { return r.signers[0].state().Authority().Active(3) == nil })
+}
