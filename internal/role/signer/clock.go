@@ -16,6 +16,8 @@ type clocks struct {
 	signers map[trust.SignerID]toldClock
 	// leader is unproved, and only settles a tie between the signers' clocks.
 	leader time.Time
+	// busyUntil is the uptime until which a block counts as following closely on the last.
+	busyUntil time.Duration
 }
 
 type toldClock struct {
@@ -102,10 +104,18 @@ func (b *base) knowsTime() bool {
 	return known
 }
 
-// noteDate takes the date of a block, as a busy leader asks for no beacon. An old block says nothing of the time.
-func (b *base) noteDate(unixMilli uint64) {
-	if start := b.startOf(unixMilli); start.After(b.clocks.leader) {
-		b.clocks.leader = start
+// busyWithin is the longest pause between blocks in which a leader asks for no beacon.
+const busyWithin = 10 * time.Second
+
+// noteDate takes the date of a block, as a busy leader asks for no beacon. An old block says nothing of the
+// time, so a date counts backwards only if the signer has kept up with this block and with a recent parent.
+func (b *base) noteDate(unixMilli uint64, keptUp bool) {
+	c, now := &b.clocks, b.env.Uptime()
+	if start := b.startOf(unixMilli); start.After(c.leader) || keptUp && now < c.busyUntil {
+		c.leader = start
+	}
+	if c.busyUntil = 0; keptUp {
+		c.busyUntil = now + busyWithin
 	}
 }
 

@@ -152,3 +152,20 @@ func TestTheLeadersClockSettlesAnEvenSplitOverATokensExpiry(t *testing.T) {
 		}
 	}
 }
+
+func TestALeadersClockThatIsSetRightCountsOnABusyLog(t *testing.T) {
+	c := newCluster(t, 4)
+	good := c.token(1, TokenSpec{Uses: 1, Lifetime: time.Hour})
+	for _, s := range c.signers[2:] {
+		s.node.Skew = 72 * time.Hour
+	}
+	c.world.Run(30 * time.Second)
+	for _, skew := range []time.Duration{72 * time.Hour, 0, 0} {
+		for _, r := range c.replicas {
+			r.node.Skew = skew
+		}
+		c.enrol(0, 1)
+		c.world.Run(time.Second)
+	}
+	c.joinNew(good, "north").must()
+}

@@ -76,7 +76,7 @@ func (tk *timekeeper) noteArrival(applied []trust.Applied) {
 	}
 	last := &applied[len(applied)-1].Header
 	now := tk.heardTime(last.Time)
-	tk.noteDate(last.Time)
+	tk.noteDate(last.Time, len(applied) == 1 && tk.voter.Ready())
 	tk.noteLate(applied, now)
 	if first := applied[0].Header.Height; tk.vouchedSince(first) {
 		tk.timeVouches(first)
