@@ -116,7 +116,9 @@ func (s *Signer) Preview(d Draft) (*proposal.Proposal, error) {
 
 // adoptTheftTimes comes before a draft is proposed.
 func (s *Signer) adoptTheftTimes(d Draft) {
-	s.theftTimes = s.theftTimesAfter(d, func(r proposal.Removal, planned theftTime) bool { return r.CutOff != nil && *r.CutOff == planned.height })
+	s.theftTimes = s.theftTimesAfter(d, func(r proposal.Removal, planned theftTime) bool {
+		return r.CutOff != nil && *r.CutOff == planned.height
+	})
 }
 
 // theftTimesAfter keeps the first time or an earlier one, since "36h ago" is later each time. A height takes that back.
