@@ -6,13 +6,20 @@
 
 **Cause.** A copy is told by a time of birth that releases up to 0.7.0 do not record.
 
-**Fix.** A copy that keeps its dates (`cp -a`, `rsync -a`, `tar`) has files that were born after their last change. A signer whose store has noted no birth looks for that in the newest file of options, which each opening writes anew.
-It then counts as restored: it waits for every machine, `status` says so, and `recover` ends the wait. It notes that in `held-a-log` before it opens the store.
+**Fix.** A signer whose store has noted no birth looks for two signs before it opens that store:
 
-`held-a-log` itself would not do. 0.7.0 writes it once, so a directory that was moved long ago would pass for a copy at an upgrade in place.
+| Sign | Shows |
+|---|---|
+| The newest file of options, which each opening writes anew, was born after its last change. | a copy that keeps its dates (`cp -a`, `rsync -a`, `tar`), also into a store that is still there |
+| The store's lock file was born after the last arrival of a vouch that the store has noted. | any copy into a new folder, `cp -r` too |
 
-**Cost.** Servers that are moved to new hosts and upgraded in one step, all at once, need every machine on or `recover`. Upgrading in place, or one at a time, costs nothing.
+It then counts as restored, and notes that in `held-a-log`: it waits for every machine, `status` says so, and `recover` ends the wait.
 
-**Left.** A copy that takes new dates (`cp -r`) has files like those of a store that was written in place.
+**Wrong guesses.** A plain copy was first held to have the same files as a store that is upgraded in place. That overlooked the times in its rows.
+The dates of `held-a-log` would not do: 0.7.0 writes it once, so a directory that was moved long ago would pass for a copy.
 
-**Tests.** `TestAnOlderReleasesStoreCountsAsRestoredIfItWasCopiedSinceItLastRan`. Script: `restores/copies-from-0.7.0-pass-for-a-power-cut`. The scripts that unpack a network of 0.5.0 stand for an upgrade in place, and now drop its dates.
+**Cost.** Servers that are upgraded all at once need every machine on, or `recover`, if they were moved to new hosts and no machine has joined since. Any other upgrade only opens the store once more, to read.
+
+**Left.** A copy with new dates that is written over the store's files, or that has never noted a vouch, shows neither sign.
+
+**Tests.** `TestAnOlderReleasesStoreCountsAsRestoredIfItWasCopiedSinceItLastRan`. Script: `restores/copies-from-0.7.0-pass-for-a-power-cut`. The scripts that unpack a network of 0.5.0 stand for an upgrade in place, and now leave both signs out.

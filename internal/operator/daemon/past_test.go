@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"os"
@@ -38,7 +39,9 @@ func TestAnOlderReleasesStoreCountsAsRestoredIfItWasCopiedSinceItLastRan(t *test
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := errors.Join(db.Close(), os.Remove(filepath.Join(dir.Data(), "synced"))); err != nil {
+		var arrival kv.Batch // of a vouch, as 0.7.0 noted it
+		arrival.Set([]byte("Sa\x00\x00\x00\x00\x00\x00\x00\x01"), binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli())))
+		if err := errors.Join(db.Write(&arrival), db.Close(), os.Remove(filepath.Join(dir.Data(), "synced"))); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -46,19 +49,25 @@ func TestAnOlderReleasesStoreCountsAsRestoredIfItWasCopiedSinceItLastRan(t *test
 		return (&memory{Options: &Options{Dir: dir, Log: slog.New(slog.DiscardHandler)}}).recall().Restored
 	}
 	inPlace, copied, movedEarlier := home.Dir(t.TempDir()), home.Dir(t.TempDir()), home.Dir(t.TempDir())
+	runOlder(copied) // its lock file stays
 	runOlder(inPlace)
 	time.Sleep(20 * time.Millisecond) // files are dated by a coarse clock
 	for _, to := range []home.Dir{copied, movedEarlier} {
-		if out, err := exec.CommandContext(t.Context(), "cp", "-a", inPlace.Data(), to.Data()).CombinedOutput(); err != nil {
+		const putBack = `mkdir -p "$2" && find "$2" -type f ! -name LOCK -delete && cp -aT "$1" "$2"`
+		if out, err := exec.CommandContext(t.Context(), "sh", "-c", putBack, "sh", inPlace.Data(), to.Data()).CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)
 		}
+	}
+	plain := home.Dir(t.TempDir())
+	if err := os.CopyFS(plain.Data(), os.DirFS(inPlace.Data())); err != nil {
+		t.Fatal(err)
 	}
 	if runOlder(movedEarlier); restored(inPlace) || restored(movedEarlier) {
 		t.Error("an upgrade in place counts as a restore")
 	}
 	dated := disk.Birth(copied.Data()) != 0
-	if restored(copied) != dated {
-		t.Error("a copy does not count as restored")
+	if restored(copied) != dated || restored(plain) != dated {
+		t.Errorf("a copy with its dates counts as restored: %t; one without: %t", restored(copied), restored(plain))
 	}
 	if runOlder(copied); restored(copied) != dated {
 		t.Error("a start that ended before any vote has forgotten the copy")

@@ -60,6 +60,17 @@ func arrivalKey(height uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(arrivalPrefix), height)
 }
 
+// LastArrival returns the latest time at which a signer's store has noted a vouch, or zero. Its own clock was no later then.
+func LastArrival(db kv.Reader) (last time.Time) {
+	_ = db.Scan([]byte(arrivalPrefix), kv.PrefixEnd([]byte(arrivalPrefix)), func(_, row []byte) bool { // a start meets the fault itself
+		if len(row) == 8 && int64(binary.BigEndian.Uint64(row)) > last.UnixMilli() {
+			last = time.UnixMilli(int64(binary.BigEndian.Uint64(row)))
+		}
+		return true
+	})
+	return last
+}
+
 func lateKey(t time.Time) []byte {
 	return binary.BigEndian.AppendUint64([]byte(latePrefix), uint64(max(t.Unix(), 0)/60))
 }
