@@ -51,6 +51,9 @@ func (b *board) onDenial(from *peer, d *trust.Denial) {
 	if from.forger {
 		return
 	}
+	if pardon := b.denials.PardonOf(d); pardon != nil {
+		b.pass(from, b.framesOf(pardon))
+	}
 	// Any other refusal may be down to the heads, and the marks will differ until it is made good.
 	from.forger = errors.Is(errors.Join(b.takeDenial(from, d), b.takeSealed(d)), trust.ErrBadSignature)
 }
@@ -179,10 +182,23 @@ func (b *board) putOff(p *peer, theirs wire.Mark) bool {
 	return true
 }
 
+// askPardons shows a peer the notices of 0.5.0 that still block here. It takes none, but may hold a pardon that this node missed.
+func (b *board) askPardons(p *peer) {
+	if !p.askedPardons {
+		p.askedPardons = true
+		for _, d := range b.denials.Carried() {
+			b.pass(p, b.framesOf(d))
+		}
+	}
+}
+
 // compareDenials tells a peer all that are open if its mark is the first to differ. It tells it again
 // once it has reached our epoch, and once for each difference that lasts.
 func (b *board) compareDenials(p *peer, theirs wire.Mark) {
-	if b.byLink[p.link] != p || b.putOff(p, theirs) {
+	if b.byLink[p.link] != p {
+		return
+	}
+	if b.askPardons(p); b.putOff(p, theirs) {
 		return
 	}
 	state, last := b.Sight(), p.told

@@ -76,9 +76,9 @@ type peer struct {
 	// blocksAt is when the first of its blocks that are yet to be replayed were read.
 	blocksAt time.Duration
 	// told and witnessed keep us from repeating ourselves.
-	told                   telling
-	witnessed              uint64
-	toldFork, toldRemovals bool
+	told                                 telling
+	witnessed                            uint64
+	toldFork, toldRemovals, askedPardons bool
 	// passed counts the new denials that it has been sent while it was no standing link.
 	passed int
 	// compared is its last head that was checked against our chain.
