@@ -31,4 +31,4 @@ The fleet's judge no longer holds a rolled-back machine to what it knew before. 
 **Cost.** A copy of `heads` in memory, 1 to 1.5 MB for 40,000 machines, with one append for each head.
 
 **Tests.** `TestRestoredMachinesWaitForNoHeadThatIsLost`. In `e2e/outside/machines`: the four `restored-fleet-*`, `restored-machine-owes-a-lost-height` and `fast-block-undoes-lost-revocation`.
-`restored-disk-forgets-later-removal` is an expected failure.
+Removals were [kept later](bug-KS5-restored-disk-forgets-a-removal.md).

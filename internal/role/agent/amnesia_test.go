@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -25,6 +26,14 @@ var shutOuts = map[string]func(f *fleet, m, out *machine){
 		f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, f.net.NewSigner()) }))
 		f.world.Run(time.Second)
 		must(m.Deny(f.denialOf(added, out)))
+	},
+	"cut off with a new signer's approval": func(f *fleet, m, _ *machine) {
+		added := trust.SignerID(len(f.net.Signers))
+		f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, f.net.NewSigner()) }))
+		f.world.Run(time.Second)
+		removal := trust.RemovalIn([]trust.Entry{{Update: f.net.Remove(1, 0, 1, true)}})
+		removal.Approvals[len(removal.Approvals)-1] = trust.Vote{Signer: added, Signature: f.net.Signers[added].Signing.Sign(removal.Statement(f.net.ID))}
+		must(m.Deny(removal))
 	},
 	"denied after a refill": func(f *fleet, m, out *machine) {
 		others := f.net.Enrol(2, "elsewhere", trust.MaxBudget)
@@ -168,8 +177,8 @@ func TestWhomAMachineHasShutOutStaysOutWhateverItsDiskDoes(t *testing.T) {
 				if seed++; how == "denied after a flood" && name != "full" {
 					continue
 				}
-				// These are open, as KS3 and KS5. A legitimate peer would look just the same, except after a removal, which could be told apart.
-				forgets := reboot && diskFaults[name].traceless || name == "rolled back" && (how == "rotated" || how == "cut off")
+				// These are open, as KS3 and KS5. A legitimate peer would look just the same.
+				forgets := reboot && diskFaults[name].traceless || name == "rolled back" && how == "rotated"
 				t.Run(fmt.Sprintf("%s/%s/reboot=%t", how, name, reboot), func(t *testing.T) { staysOut(t, seed, shutOuts[how], diskFaults[name], reboot, forgets) })
 			}
 		}
@@ -209,6 +218,9 @@ func staysOut(t *testing.T, seed uint64, shutOut func(f *fleet, m, out *machine)
 			f.talk(m, out)
 		} else {
 			f.mute(m, out)
+			if trouble := m.Status().Trouble; slices.Contains(trouble.Lapsed, out.Status().Credential.Target()) || len(trouble.Unremoved) > 0 {
+				t.Fatalf("the peer is refused, and it reports %+v", trouble)
+			}
 		}
 	}
 	out.node.PowerOff()
@@ -341,6 +353,64 @@ func TestRestoredMachinesWaitForNoHeadThatIsLost(t *testing.T) {
 	a.config.Volatile = disk.NewMemory()
 	a.powerCycle()
 	f.talk(a, b)
+}
+
+func TestALostRemovalShutsOutWhomItDidAndNobodyThatItKept(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	m, vouched := f.machines[0], f.enrol(1, "north", 2)
+	kept, out := vouched[0], vouched[1]
+	m.config.Volatile = disk.NewMemory()
+	m.node.Restart()
+	f.awaitHead(f.machines...)
+	kept.node.PowerOff()
+	out.node.PowerOff()
+	f.world.Run(2 * time.Second)
+	backup := m.disk.Clone()
+	f.commit(f.net.Remove(1, 0, 1, true, f.net.Revouch(0, kept.keys)))
+	f.churn(5)
+	f.awaitHead(m)
+	f.world.Run(time.Second)
+	f.replica.PowerOff()
+	m.restore(backup)
+	kept.node.Restart()
+	out.node.Restart()
+	for range 2 {
+		f.talk(m, kept)
+		f.mute(m, out)
+		m.powerCycle()
+	}
+}
+
+func TestAMachineThatCannotGetItsOwnCredentialSaysSo(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	m := f.machines[0]
+	backup := m.disk.Clone()
+	f.rotate(m)
+	m.node.PowerOff()
+	f.churn(300)
+	f.noDirectory, f.tamper = true, func(*trust.Credential) *trust.Credential { return nil }
+	m.restore(backup)
+	if f.world.Run(10 * time.Second); m.Status().NoTraffic == nil || !strings.Contains(fmt.Sprint(m.Status().Problem), "join again") {
+		t.Fatalf("status: %+v", m.Status())
+	}
+	f.tamper = nil
+	m.node.Restart()
+	f.await(30*time.Second, "a new key", func() bool { return m.is(agent.StandingMember) && m.Status().Problem == nil })
+}
+
+func TestAShadowThatCannotBeKeptIsReported(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	m, memory := f.machines[0], disk.NewMemory()
+	m.config.Volatile = memory
+	m.node.Restart()
+	for _, capacity := range []int{0, -1} {
+		memory.SetCapacity(capacity)
+		f.churn(1)
+		if f.world.Run(3 * time.Second); (m.Status().ShadowError != nil) != (capacity == 0) {
+			t.Fatalf("with room for %d: %v", capacity, m.Status().ShadowError)
+		}
+		f.talk(m, f.machines[1])
+	}
 }
 
 func TestAPeerThatMissedItsRotationIsShownItAfterARestartOnAFullDisk(t *testing.T) {

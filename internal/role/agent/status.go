@@ -106,6 +106,8 @@ type Status struct {
 	// DiskError is set while writes fail or hang. Damage is what the start found wrong
 	// with the stored state, and what was done about it.
 	DiskError, Damage error
+	// ShadowError is set while the view cannot be kept in memory for the next start.
+	ShadowError error
 
 	Peers []Peer
 	// Refused counts the peers turned away, and Refusals holds the latest, with those in which this machine was.
@@ -142,7 +144,7 @@ func (a *Agent) Status() Status {
 	if a.feed != nil {
 		s.Relay, s.RotationLate = a.relay.Status(), a.rotation.late()
 		s.Denials, s.Stale, s.ClockSkew = a.kept.inForce, a.feed.Stale(), a.feed.Skew()
-		s.Trouble = a.denials.Trouble()
+		s.Trouble, s.ShadowError = a.trouble(), a.chain.ShadowErr()
 		if s.Fork = a.feed.Fork(); s.Fork != nil {
 			s.Alarms = append(s.Alarms, AlarmFork)
 		}
@@ -166,8 +168,8 @@ func (a *Agent) report() (wire.Report, bool) {
 		wire.Stale:        a.feed.Stale(),
 		wire.CloneAlarm:   a.keys.cloned,
 		wire.ForkAlarm:    a.feed.Fork() != nil,
-		wire.DenialAlarm:  a.denials.Trouble().Any(),
-		wire.DiskFailing:  a.writer.Err() != nil || a.damageReport() != nil,
+		wire.DenialAlarm:  a.trouble().Any(),
+		wire.DiskFailing:  a.writer.Err() != nil || a.damageReport() != nil || a.chain.ShadowErr() != nil,
 		wire.NoTraffic:    a.ready() != nil,
 		wire.ClockSkewed:  a.feed.Skew().Abs() > notableSkew,
 		wire.RotationLate: a.rotation.late(),
@@ -179,6 +181,8 @@ func (a *Agent) report() (wire.Report, bool) {
 	}
 	return wire.Report{Slot: a.self.credential.Slot, Mark: a.feed.MarkOf(stored, a.kept.digest), Conditions: conditions}, true
 }
+
+func (a *Agent) trouble() trust.Trouble { return a.excluded.Allay(a.head, a.denials.Trouble()) }
 
 func (a *Agent) standing() Standing {
 	switch err := a.ready(); {
@@ -199,6 +203,9 @@ func (a *Agent) standing() Standing {
 }
 
 var errUnsealed = errors.New("a replica is linked, but has not had the request sealed; `meshlock doctor` on a signer says what is missing")
+
+var errOwnUnknown = errors.New("its slot holds a credential that its disk lacks, and nobody has supplied that; " +
+	"if the servers lost it too, as in a recovery, the machine must be revoked and join again")
 
 // delayOf says why a request has not ended. A replica answers only once it is sealed, so its silence is no fault of its own.
 func (a *Agent) delayOf(call *client.Call) error {
@@ -223,6 +230,8 @@ func (a *Agent) problem() error {
 		return r.problem
 	case r.call != nil:
 		return a.delayOf(r.call)
+	case a.self.lookup != nil && !a.self.inRoster:
+		return errOwnUnknown
 	case a.ready() == nil && a.kept.journal.Unsure() && a.voucher == trust.PublicKey{}:
 		return errUnsure
 	case a.ready() == nil:

@@ -89,8 +89,13 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 
 // Excluded returns whom the machine shut out before it started, beyond what its sight shows.
 func (c *Chain) Excluded() Excluded {
-	return Excluded{slices.Concat(c.beyond.inherited, c.config.Journal.shadow.excluded())}
+	x := c.config.Journal.shadow.excluded()
+	x.records = slices.Concat(c.beyond.inherited, x.records)
+	return x
 }
+
+// ShadowErr returns why the shadow is not being kept, or nil.
+func (c *Chain) ShadowErr() error { return c.config.Journal.shadow.Err() }
 
 // Outgrown reports whether the durable head has reached all that the files of older versions tell of.
 func (c *Chain) Outgrown() bool { return c.durable && c.stored.Height() >= c.older }

@@ -241,13 +241,19 @@ func (e *exclusions) denies(k *trust.Credential) error {
 }
 
 // Excluded is whom heads or pages that were verified before a restart, and not stored, shut out. It never changes.
-type Excluded struct{ records []exclusions }
+type Excluded struct {
+	records []exclusions
+	lost    *lostHead
+}
 
 // Height returns that of the highest.
 func (x Excluded) Height() uint64 { return heightOf(x.records) }
 
 // Denies returns why one of those shut a machine out, or may have, if it is above the head at which its slot is judged.
 func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) (err error) {
+	if why := x.lost.refuses(head, k); why != nil {
+		err = fmt.Errorf("%w, as of head %d, which the disk has lost", why, x.lost.Height())
+	}
 	for i := range x.records {
 		if e := &x.records[i]; head.Height() < e.to {
 			if why := e.denies(k); why != nil {
@@ -258,4 +264,15 @@ func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) (err error) {
 		}
 	}
 	return err
+}
+
+// Allay takes out of the trouble at a head each lapse that is none, since a higher head still shuts those machines out.
+func (x Excluded) Allay(head *trust.Sight, t trust.Trouble) trust.Trouble {
+	ahead := x.lost.ahead(head)
+	t.Lapsed = slices.DeleteFunc(t.Lapsed, func(machine trust.Target) bool {
+		return ahead && x.lost.denials.Blocks(machine) ||
+			slices.ContainsFunc(x.records, func(e exclusions) bool { return head.At(machine.Slot).Height() < e.to && e.ended(machine) })
+	})
+	t.Unremoved = slices.DeleteFunc(t.Unremoved, func(id trust.SignerID) bool { return ahead && x.lost.denials.Suspends(id) })
+	return t
 }

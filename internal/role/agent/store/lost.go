@@ -1,22 +1,26 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
 )
+
+// lostFile is the shadow's snapshot of a lost head.
+const lostFile = "lost"
 
 // endedSince returns those machines of the head that a disk has gone back to which a later head, or a denial there, has ended.
 // That is final on any branch of the log. A replaced key is not: its machine may have been restored too.
-func endedSince(stored, lost *trust.State, denials []*trust.Denial) exclusions {
-	between := excludedBetween(stored, lost, nil)
+func endedSince(stored *trust.State, lost *lostHead) exclusions {
+	between := excludedBetween(stored, lost.State, nil)
 	e := exclusions{from: stored.Height(), to: lost.Height(), gone: slices.Concat(between.gone, between.vacant)}
 	if lost.Authority().Epoch > stored.Authority().Epoch { // the older one may lack their signers, or the budget for them
-		set := trust.NewDenials(&lost.Sight)
-		set.Restore(denials)
-		for _, d := range denials {
+		for _, d := range lost.denials.All() {
 			for _, t := range d.Targets {
-				if set.Blocks(t) && t.Since() <= e.from {
+				if lost.denials.Blocks(t) && t.Since() <= e.from {
 					e.gone = append(e.gone, t.Slot)
 				}
 			}
@@ -24,4 +28,53 @@ func endedSince(stored, lost *trust.State, denials []*trust.Denial) exclusions {
 	}
 	slices.Sort(e.gone)
 	return e
+}
+
+// A lostHead is one that the machine had enforced before its disk went back, with the denials as they count there. It never changes.
+//
+// The servers may have gone back too, so it judges only the very credentials that it holds. None of those is a kept
+// machine's old one, or one that another branch of the log has made. The methods of a nil lostHead find nothing.
+type lostHead struct {
+	*trust.State
+	denials *trust.Denials
+}
+
+func newLostHead(head *trust.State, denials []*trust.Denial) *lostHead {
+	l := &lostHead{head, trust.NewDenials(&head.Sight)}
+	l.denials.Restore(denials)
+	return l
+}
+
+// readLost returns nil if there is none.
+func readLost(d disk.Disk, v *trust.Verifier, network trust.Hash, pool *roster.Pool) *trust.State {
+	data, _ := d.Read(lostFile)
+	if r := unframe(data); r.kind == kindSnapshot {
+		if head, err := trust.Restore(v, network, r.body, pool); err == nil {
+			return head
+		}
+	}
+	return nil
+}
+
+func writeLost(d disk.Disk, l *lostHead) error {
+	if l == nil {
+		return Remove(d, lostFile)
+	}
+	pieces, _ := frame(kindSnapshot, l.Height(), l.SnapshotPieces()...)
+	return disk.Replace(d, lostFile, pieces...)
+}
+
+// ahead reports whether it has a change of authority that may yet follow from a head. Otherwise
+// that head knows as much of signers, or is on another branch, where the change is not to come.
+func (l *lostHead) ahead(head *trust.Sight) bool {
+	epoch := head.Authority().Epoch
+	return l != nil && epoch < l.Authority().Epoch && l.Epochs[epoch].Header == head.Epochs[epoch].Header && head.Height() < l.Epochs[epoch+1].Header.Height
+}
+
+// refuses returns why it shuts out a credential that a head lets in, or nil.
+func (l *lostHead) refuses(head *trust.Sight, k *trust.Credential) error {
+	if !l.ahead(head) || !l.Shows(k) {
+		return nil
+	}
+	return cmp.Or(l.Authority().Honours(k), l.denials.Refuses(k))
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -36,6 +37,10 @@ type Shadow struct {
 	last entry
 	// ended is whom heads that the disk has lost have revoked. The journal never has it, so nothing waits for their height.
 	ended []exclusions
+	// lost is the highest of those heads, foundLost what the start read of it, and lostKept says that lostFile agrees.
+	lost      *lostHead
+	foundLost *trust.State
+	lostKept  bool
 }
 
 // OpenShadow passes over one that is damaged or another machine's. Without a place it returns nil.
@@ -54,7 +59,7 @@ func OpenShadow(env node.Env, place disk.Disk, owner trust.Hash, v *trust.Verifi
 	data, _ := place.Read(shadowFile)
 	r := unframe(data)
 	if entries, _ := entriesOf(r.body); r.kind == kindBase && len(entries) > 0 && entries[0].network == owner {
-		s.found, s.stored = entries[1:], r.height
+		s.found, s.stored, s.foundLost = entries[1:], r.height, readLost(place, v, genesis.Network, pool)
 	}
 	return s
 }
@@ -93,13 +98,19 @@ func (s *Shadow) recall(j *Journal) bool {
 // resume brings a chain that has read its disk up to the last run.
 //
 // A disk that has gone back may have been restored with the servers'. Their log then goes on from an older head, and the last
-// run's would strand the machine on a dead branch. So it keeps only the denials, and whom that head has ended.
+// run's would strand the machine on a dead branch. So it keeps only the denials, whom that head has ended, and that head for whom it holds and refuses.
 func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
 	if s == nil || !c.config.Journal.recalled {
 		return
 	}
+	if s.foundLost != nil {
+		s.lost, s.foundLost, s.lostKept = newLostHead(s.foundLost, denials), nil, true
+	}
 	if last := s.heads.state; s.stored > c.stored.Height() {
-		s.ended = distinct(append(s.ended, endedSince(c.stored, last, denials)))
+		lost := newLostHead(last, denials)
+		if s.ended = distinct(append(s.ended, endedSince(c.stored, lost))); !s.lost.ahead(&last.Sight) {
+			s.lost, s.lostKept = lost, false
+		}
 	} else {
 		if last.Height() > c.verified.Height() {
 			c.verified, c.recent, c.sight = last, window{}, c.sight.Over(last)
@@ -109,11 +120,19 @@ func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
 	s.last = entry{}
 }
 
-func (s *Shadow) excluded() []exclusions {
+func (s *Shadow) excluded() Excluded {
 	if s == nil {
+		return Excluded{}
+	}
+	return Excluded{s.ended, s.lost}
+}
+
+// Err returns why the shadow is not being kept, or nil.
+func (s *Shadow) Err() error {
+	if s == nil || s.file.lane.err() == nil {
 		return nil
 	}
-	return s.ended
+	return fmt.Errorf("the copy of the view in memory cannot be kept, so a restart would go by the disk alone: %w", s.file.lane.err())
 }
 
 func (s *Shadow) follow(c *Chain) {
@@ -144,6 +163,10 @@ func (s *Shadow) prepare() Write {
 		s.stored = c.stored.Height()
 	}
 	s.ended = slices.DeleteFunc(s.ended, func(e exclusions) bool { return e.to <= s.stored })
+	if s.lost != nil && !s.lost.ahead(&c.stored.Sight) {
+		s.lost, s.lostKept = nil, false
+	}
+	lost, lostKept := s.lost, s.lostKept
 	stored, verified, sight, kept := s.stored, c.verified, c.sight, beyond{inherited: c.beyond.inherited}
 	own := entry{kind: entryShadow, ended: s.ended}
 	if verified.Authority().Epoch != c.stored.Authority().Epoch && c.config.Revouched != nil {
@@ -155,7 +178,12 @@ func (s *Shadow) prepare() Write {
 			entries = append(entries, it.data)
 		}
 	}
-	return Write{Do: func(d disk.Disk) error {
+	return Write{Done: func(error) { s.lostKept = lostKept }, Do: func(d disk.Disk) error {
+		var lostErr error
+		if !lostKept {
+			lostErr = writeLost(d, lost) // before the heads go back
+			lostKept = lostErr == nil
+		}
 		if kept.unpaged = excludedByPages(verified, sight); !sight.Known.Whole() {
 			kept.evidence[newestEpoch] = checkpointsAbove(sight, verified.Height())
 		}
@@ -166,8 +194,8 @@ func (s *Shadow) prepare() Write {
 			err = s.heads.bringTo(verified, nil)
 		}
 		if err != nil {
-			return errors.Join(err, d.Remove(shadowFile)) // an old one would pass for all there is
+			return errors.Join(err, Remove(d, shadowFile)) // an old one would pass for all there is
 		}
-		return nil
+		return lostErr
 	}}
 }
