@@ -20,10 +20,10 @@ func init() {
 // authority asks the local node who is trusted at its head.
 func (a *app) authority() (*control.Authority, error) {
 	status, err := call(a, a.client(anyRole...), control.StatusRoute, control.None{})
-	if err == nil && status.Authority == nil {
+	if err == nil && status.Enforced().Authority == nil {
 		err = noHead(&status)
 	}
-	return status.Authority, err
+	return status.Enforced().Authority, err
 }
 
 func (a *app) signerAdd() *cobra.Command {

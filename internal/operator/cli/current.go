@@ -30,11 +30,11 @@ func (a *app) requireCurrent(client *control.Client) error {
 	switch {
 	case err != nil:
 		return err
-	case status.Authority == nil:
+	case status.Enforced().Authority == nil:
 		return noHead(&status)
 	case status.Role == string(home.Agent):
 		a.local = true
-		a.note("This machine knows only what it enforces, at height %d. A signer or replica answers for the network.", status.Height)
+		a.note("This machine knows only what it enforces, at height %d. A signer or replica answers for the network.", status.Enforced().Height)
 	case a.local:
 		a.note("This is the %s's own head, at height %d. No quorum was asked, so it may be old.", status.Role, status.Height)
 	case control.Is(unconfirmed, control.Refused):

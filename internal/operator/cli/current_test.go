@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 )
@@ -54,5 +55,28 @@ func TestAReplicaThatCannotConfirmItsHeadAnswersOnlyWithLocal(t *testing.T) {
 	code, stdout, stderr := run("list", "--local")
 	if code != 0 || !strings.Contains(stdout, "laptop") || !strings.Contains(stderr, "own head, at height 7") {
 		t.Errorf("list --local: exit code %d, output %q, diagnostics %q", code, stdout, stderr)
+	}
+}
+
+func TestAMachineJudgesASecretByWhatItEnforcesAndNotByItsDisk(t *testing.T) {
+	listing := func(secret trust.Secret) *control.Authority {
+		return &control.Authority{Disablements: []trust.Hash{secret.Hash()}}
+	}
+	server, dir := control.NewServer(string(home.Agent), slog.New(slog.DiscardHandler)), t.TempDir()
+	control.Handle(server, control.StatusRoute, func(context.Context, control.None) (control.Status, error) {
+		return control.Status{Role: string(home.Agent), Height: 7, Authority: listing(trust.Secret{}),
+			Agent: &control.AgentStatus{Unstored: &control.Enforced{Height: 9, Authority: listing(trust.Secret{0x10})}}}, nil
+	})
+	if err := server.Listen(dir); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(server.Close)
+	for digit, want := range map[string]int{"0": 3, "1": 0} {
+		var out bytes.Buffer
+		secret := strings.NewReader("meshlock-secret-1-" + digit + strings.Repeat("0", 63))
+		code := Main(t.Context(), []string{"disablement", "check", "--secret-file", "-", "--dir", dir}, secret, &out, &out)
+		if code != want || !strings.Contains(out.String(), "at height 9") {
+			t.Errorf("secret %s: exit %d: %s", digit, code, &out)
+		}
 	}
 }

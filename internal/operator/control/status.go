@@ -137,6 +137,22 @@ type AgentStatus struct {
 	Reach relay.Reach `json:"reach,omitempty"`
 	// Troubles are what is wrong with the host's network.
 	Troubles []Trouble `json:"troubles,omitempty"`
+	// Unstored is set while it enforces an authority that its stored head lacks.
+	Unstored *Enforced `json:"unstored,omitempty"`
+}
+
+// Enforced is the authority that a node goes by, and a height at which that holds.
+type Enforced struct {
+	Height    uint64     `json:"height"`
+	Authority *Authority `json:"authority"`
+}
+
+// Enforced returns the node's. Its Authority is nil if the node has no head.
+func (s *Status) Enforced() Enforced {
+	if s.Agent != nil && s.Agent.Unstored != nil {
+		return *s.Agent.Unstored
+	}
+	return Enforced{s.Height, s.Authority}
 }
 
 // StandingDeparted is the Standing of a machine that left or was revoked.

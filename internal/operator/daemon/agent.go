@@ -171,6 +171,9 @@ func reportRole(m *machine, own *agent.Status, status *control.Status) {
 	if state := m.agent.Stored(); state != nil {
 		reportHead(status, state)
 	}
+	if head := m.agent.Head(); head != nil && (status.Authority == nil || status.Authority.Epoch < head.Authority().Epoch) {
+		status.Agent.Unstored = &control.Enforced{Height: head.Height(), Authority: query.Authority(head)}
+	}
 	reportOverride(status, m.agent.Override())
 	member := own.Standing == agent.StandingMember
 	_, refused := errors.AsType[trust.Refusal](own.Objection)
@@ -199,7 +202,7 @@ func reportRole(m *machine, own *agent.Status, status *control.Status) {
 			agent.AlarmFork: forkAlarm, agent.AlarmClone: "clone: another machine uses this one's identity, or its disk was restored repeatedly"}[alarm])
 	}
 	status.Alarms = append(status.Alarms, denialAlarms(m.agent.Head(), own.Trouble)...)
-	for _, trouble := range []error{own.DiskError, own.Damage} {
+	for _, trouble := range []error{own.DiskError, own.Damage, own.ShadowError} {
 		if trouble != nil {
 			status.Alarms = append(status.Alarms, "disk: "+trouble.Error())
 		}
