@@ -2,6 +2,7 @@ package home
 
 import (
 	"encoding/json"
+	"hash/crc32"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
@@ -27,13 +28,24 @@ type Past struct {
 type savedPast struct {
 	Past
 	Birth int64 `json:"birth,omitempty"`
+	// Checksum covers the rest. Older files have none.
+	Checksum uint32 `json:"checksum,omitempty"`
 }
 
-// Past returns what was last saved. A file that cannot be read, like a store
+func (s savedPast) sum() uint32 {
+	s.Checksum = 0
+	data, _ := json.Marshal(s) // these types always encode
+	return crc32.ChecksumIEEE(data)
+}
+
+// Past returns what was last saved. A file that is damaged, like a store
 // that was set aside, still shows that the network is not new.
 func (d Dir) Past() Past {
 	var saved savedPast
 	if d.readJSON(heldFile, &saved) == nil {
+		if saved.Checksum != 0 && saved.Checksum != saved.sum() {
+			saved.Past = Past{Height: 1, Restored: saved.Restored}
+		}
 		saved.Restored = saved.Restored || disk.IsCopy(d.Path(heldFile), saved.Birth)
 		return saved.Past
 	} else if exists(d.Path(heldFile)) || len(d.Damaged()) > 0 {
@@ -45,7 +57,9 @@ func (d Dir) Past() Past {
 // SavePast replaces it.
 func (d Dir) SavePast(past Past) error {
 	return disk.ReplaceBorn(disk.Dir(d), heldFile, func(birth int64) []byte {
-		data, _ := json.MarshalIndent(savedPast{past, birth}, "", "  ") // these types always encode
+		saved := savedPast{Past: past, Birth: birth}
+		saved.Checksum = saved.sum()
+		data, _ := json.MarshalIndent(saved, "", "  ")
 		return append(data, '\n')
 	})
 }
