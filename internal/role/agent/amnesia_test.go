@@ -229,6 +229,23 @@ func staysOut(t *testing.T, seed uint64, shutOut func(f *fleet, m, out *machine)
 	f.talk(m, depot[1])
 }
 
+func TestDamagedHeadsAreNotTakenForADiskThatHasGoneBack(t *testing.T) {
+	lost := losing(store.HeadsFile, store.HeightFile)
+	lost.last = func(m *machine) { m.reported = 0 }
+	damaged := diskFault{last: lost.last, begin: func(m *machine) func() {
+		m.disk.SetReadOnly(true)
+		return func() {
+			m.disk.SetReadOnly(false)
+			flip(m.disk, store.HeadsFile, 0.1)
+		}
+	}}
+	for _, fault := range []diskFault{lost, damaged} {
+		for _, how := range []string{"revoked", "rotated"} {
+			staysOut(t, 1, shutOuts[how], fault, false, false)
+		}
+	}
+}
+
 func TestALockThatIsOnAgainStaysOnUnlessTheDiskGoesBack(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(diskFaults)) {
 		f := newFleet(t, 1, 2)

@@ -51,6 +51,8 @@ type Heads struct {
 	unsound bool
 	// unsynced is set while the head that was loaded may be only in the cache.
 	unsynced bool
+	// damaged says that the start found a Loss.
+	damaged bool
 	// noted is the height in HeightFile.
 	noted uint64
 }
@@ -83,6 +85,7 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	if damage == nil && !missing {
 		h.unsynced = found.confirm(d, HeadsFile, data, h.noted == h.state.Height()) != nil
 	}
+	h.damaged = missing || damage != nil
 	switch reached := max(found.reached, h.noted); {
 	case missing:
 		return h, &Loss{errors.New("the file of heads is missing"), reached}, nil

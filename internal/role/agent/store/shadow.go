@@ -99,6 +99,7 @@ func (s *Shadow) recall(j *Journal) bool {
 //
 // A disk that has gone back may have been restored with the servers'. Their log then goes on from an older head, and the last
 // run's would strand the machine on a dead branch. So it keeps only the denials, whom that head has ended, and that head for whom it holds and refuses.
+// Damage is no going back: what it leaves of the heads is no head that anybody chose.
 func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
 	if s == nil || !c.config.Journal.recalled {
 		return
@@ -106,7 +107,7 @@ func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
 	if s.foundLost != nil {
 		s.lost, s.foundLost, s.lostKept = newLostHead(s.foundLost, denials), nil, true
 	}
-	if last := s.heads.state; s.stored > c.stored.Height() {
+	if last := s.heads.state; s.stored > c.stored.Height() && !c.config.Heads.damaged {
 		lost := newLostHead(last, denials)
 		if s.ended = distinct(append(s.ended, endedSince(c.stored, lost))); !s.lost.ahead(&last.Sight) {
 			s.lost, s.lostKept = lost, false
