@@ -26,4 +26,4 @@ Script: `machines/restored-signer-looks-stolen`, and with `linked` the case that
 
 It was off from the notice until after the upgrade. It raises `lapsed`, which names the peer, and any change of authority, such as a refill, ends the block.
 Its peer still stores the pardon, so this could be mended. That needs the passing and verifying of pardons, which no program since 0.5.0 makes, and was not built.
-Dropping the notice would let in machines that no pardon freed. Script: `restores/missed-pardon-blocks-a-machine`.
+Dropping the notice would let in machines that no pardon freed. Script: `restores/missed-pardon-blocks-a-machine`. It was [mended later](bug-KL31-missed-pardon-blocks-a-machine.md).
