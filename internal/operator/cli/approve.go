@@ -87,6 +87,7 @@ func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 		}
 	}
 	if len(draft.Edit.Remove) > 0 && preview.CutOff != nil && draft.Edit.Remove[0].Stolen {
+		draft.TheftTime = draft.Edit.Remove[0].Before
 		draft.Edit.Remove[0].CutOff, draft.Edit.Remove[0].Before = preview.CutOff, time.Time{} // exactly the one that was shown
 	}
 	review, err := call(a, client, control.ProposeRoute, draft)
@@ -419,7 +420,11 @@ func (a *app) approveOffline(path, genesisFile, passphraseFile string) (outcome,
 	}
 	names := proposal.ReadNames(text)
 	review := query.Summarize(p.AsProved(new(trust.Verifier), names))
-	describeReview(a.note, review)
+	shown := review
+	shown.CutOff = nil // the counts take a log
+	if describeReview(a.note, shown); review.CutOff != nil {
+		a.note("This signer has no log, so it cannot say which machines are handed over or shut out, or which unsealed revocations end. `meshlock proposal show` on a running signer lists them.")
+	}
 	if p.Closes {
 		a.note("It asks to withdraw every token for each depot that it leaves empty. `meshlock proposal show` on a running signer names those.")
 	}

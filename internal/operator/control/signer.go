@@ -167,6 +167,8 @@ type Draft struct {
 	Recover bool           `json:"recover,omitempty"`
 	// KeepTokens has a recovery only end the wait for machines, if no block is known to be lost.
 	KeepTokens bool `json:"keep_tokens,omitempty"`
+	// TheftTime is the time from which a plan has found the height that a removal now gives as its cut-off.
+	TheftTime time.Time `json:"theft_time,omitzero"`
 }
 
 // Review is a verified proposal, and what this signer's log adds to it.

@@ -14,7 +14,7 @@ import (
 
 func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handle(server, s, control.PreviewRoute, func(k signerRole, draft control.Draft) (control.Review, error) {
-		p, err := k.role.Preview(signer.Draft(draft))
+		p, err := k.role.Draft(signer.Draft(draft))
 		review, err := reviewDraft(k, p, err, func(p *proposal.Proposal) (signer.Review, error) { return k.role.ReviewPlan(signer.Draft(draft), p) })
 		if removals := draft.Edit.Remove; len(removals) == 1 && !removals[0].Before.IsZero() {
 			if earlier, ok := k.role.EarlierCutOff(removals[0].Signer); ok && (review.Done || review.CutOff != nil && *review.CutOff == earlier) {

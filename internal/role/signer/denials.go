@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/ledger"
@@ -71,7 +72,19 @@ func (s *Signer) sealDenials() {
 		case trust.DenyCarried:
 			if s.noticesAreCurrent() {
 				s.approveDenied(d, d.Targets) // not alone, even for a notice of its own: it may have missed the pardon
+			} else {
+				s.discardWhatEndsNotices()
 			}
+		}
+	}
+}
+
+// discardWhatEndsNotices takes back the approvals that endsNotice would refuse, and that the signer gave before the upgrade.
+func (s *Signer) discardWhatEndsNotices() {
+	own, err := s.id()
+	for _, h := range slices.Clone(s.proposals) {
+		if err == nil && h.Kind == proposal.KindChange && !h.discarded && h.approvedBy(own) && !h.EndsWait() && s.endsNotice(h) != nil {
+			s.env.Log().Warn("discarded a proposal that would end a notice from before the upgrade; propose it again", "proposal", h.ID(), "error", s.Discard(h.copy()))
 		}
 	}
 }

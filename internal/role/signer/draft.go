@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -21,6 +22,8 @@ type Draft struct {
 	Recover bool
 	// KeepTokens has it only end the wait for machines, if no block is known to be lost.
 	KeepTokens bool
+	// TheftTime is the time from which a plan has found the height that a removal now gives as its cut-off.
+	TheftTime time.Time
 }
 
 // Draft writes a proposal and does nothing with it, so it serves as a preview.
@@ -160,7 +163,7 @@ func (s *Signer) propose(d Draft) (*proposal.Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.adoptTheftTimes(d)
+	s.theftTimes = s.theftTimesAfter(d, p)
 	review, err := s.Approve(p)
 	return review.Proposal, err
 }

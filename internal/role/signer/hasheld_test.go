@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -182,10 +183,11 @@ func TestALockOnAChangeOfVotersHidesNoLaterBlock(t *testing.T) {
 	r.staysStopped("signer signer-3 has held height")
 }
 
-func TestASignerThatStartsWhileARecoveryIsOwedOwesItToo(t *testing.T) {
-	r := newSite(t, 1, 5, 1)
+// oweRecovery has a recovery voided while signer 0, one of its approvers, is down. It returns a token that the recovery was to end.
+func oweRecovery(t *testing.T) (r *rack, leaked *trust.Token) {
+	r = newSite(t, 1, 5, 1)
 	r.keepPasts()
-	leaked := r.token(0, TokenSpec{Depot: "depot0", Uses: 1, Lifetime: time.Hour})
+	leaked = r.token(0, TokenSpec{Depot: "depot0", Uses: 1, Lifetime: time.Hour})
 	r.enact(Draft{Edit: proposal.Edit{Refill: []string{"signer-0"}}}, 0, 1)
 	r.world.Run(time.Second)
 	r.signers[2].node.Crash()
@@ -200,6 +202,28 @@ func TestASignerThatStartsWhileARecoveryIsOwedOwesItToo(t *testing.T) {
 	trusttest.Must(r.signers[3].Import(r.approve(p, 1)))
 	r.await("the locked change", func() bool { return r.head().Authority().Epoch == 1 })
 	r.world.Run(5 * time.Second)
+	return r, leaked
+}
+
+func TestASignerThatStartsWhileARecoveryIsOwedOwesItToo(t *testing.T) {
+	r, leaked := oweRecovery(t)
+	r.signers[0].node.Restart()
+	r.want(r.joinNew(leaked, "depot0").wait(), trust.ErrTokenWithdrawn)
+}
+
+func TestARecoveryIsStillOwedAfterAllSignersRestart(t *testing.T) {
+	r, leaked := oweRecovery(t)
+	for range 3 { // which takes the log beyond the lost blocks
+		sealed := expect[ledger.Receipt](r.cluster)
+		r.signers[1].WithdrawTokens([]trust.PublicKey{trust.GenerateKey(r.net.Entropy).Public()}, sealed.done)
+		sealed.must()
+	}
+	r.world.Run(time.Second)
+	r.run(0, r.head())
+	for _, s := range r.signers[1:] {
+		s.node.Restart()
+	}
+	r.await("their votes", func() bool { return r.signers[1].voter.Ready() && r.signers[4].voter.Ready() })
 	r.signers[0].node.Restart()
 	r.want(r.joinNew(leaked, "depot0").wait(), trust.ErrTokenWithdrawn)
 }

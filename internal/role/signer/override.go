@@ -19,8 +19,12 @@ import (
 // a resumption, which is a change that changes nothing. An approved order proves itself for ever,
 // so it counts only with a fresh word that goes back to an operator.
 
-// obeyedKey is the row of the last order that the signer has obeyed.
-const obeyedKey = "Sw"
+const (
+	// obeyedKey is the row of the last order that the signer has obeyed.
+	obeyedKey = "Sw"
+	// owedKey is that of the last recovery that it has come to owe.
+	owedKey = "Sz"
+)
 
 // backedOrder returns the order that has this run's operator behind it, once it has all its approvals.
 func (s *Signer) backedOrder() *trust.Update {
@@ -50,9 +54,34 @@ func (s *Signer) obey(order *trust.Update) {
 		s.disk.Put(&batch)
 	}
 	if s.recovering.obeyed = order; order.Recovers() {
-		s.canvass.recovery = order
+		s.owe(order)
 	}
 	s.EndWait()
+}
+
+// owe notes a recovery that has to be sealed, or with nil that none has.
+func (se *sealer) owe(order *trust.Update) {
+	c := &se.canvass
+	if c.recalled = false; c.recovery == order {
+		return
+	}
+	var batch kv.Batch
+	if c.recovery = order; order == nil {
+		batch.Delete([]byte(owedKey))
+	} else {
+		batch.Set([]byte(owedKey), codec.Encode(order))
+	}
+	se.disk.Put(&batch)
+}
+
+// judgeRecalled comes with the first vote. If most signers have kept running and none of them owes a recovery,
+// they would approve none. So a debt that only this disk knows of stands only after a joint start.
+func (se *sealer) judgeRecalled() {
+	if c := &se.canvass; c.recalled && !c.seconded && se.voting.rollCall.MostCaughtUp(se.state()) {
+		se.owe(nil)
+	} else {
+		c.recalled = false
+	}
 }
 
 // owesRecovery reports whether the signer went on by an approved recovery, and none has been sealed since.
@@ -82,7 +111,7 @@ func (s *Signer) urge(via node.Link, sender trust.SignerID, call *wire.RollCall)
 	if order != nil && order.Change.Authority.Epoch <= authority.Epoch {
 		order = nil
 	}
-	if order == nil && s.owesRecovery() {
+	if order == nil && s.owesRecovery() && !s.canvass.recalled {
 		order = s.canvass.recovery
 	}
 	if order != nil {
@@ -98,6 +127,9 @@ type words struct {
 	obeyedBefore trust.Hash
 	// given has the order that each signer last gave its word for.
 	given map[trust.SignerID]trust.Hash
+	// recalled says that the recovery which the signer owes is from its disk, which may be old, and that it has not
+	// voted since. It gives no word for that. Seconded says that another signer has given its word for an owed one.
+	recalled, seconded bool
 }
 
 func (s *Signer) nameOf(order *trust.Update) trust.Hash {
@@ -110,7 +142,11 @@ func (s *Signer) loadWords() error {
 	if len(rows) > 0 {
 		s.canvass.obeyedBefore = *rows[0]
 	}
-	return err
+	owed, owedErr := loadRows[trust.Update](s.disk, owedKey)
+	if len(owed) > 0 && owed[0].Recovers() {
+		s.canvass.recovery, s.canvass.recalled = owed[0], true
+	}
+	return cmp.Or(err, owedErr)
 }
 
 // receiveGoAhead takes one word for an order that the signer has obeyed before. Any other may have been sealed after
@@ -128,9 +164,10 @@ func (s *Signer) receiveGoAhead(sender trust.SignerID, m *wire.GoAhead) {
 			given += authority.Weight(id)
 		}
 	}
+	c.seconded = c.seconded || s.isOwed(&m.Order)
 	if order == c.obeyedBefore || given > authority.Tolerance() {
 		if s.isOwed(&m.Order) {
-			c.recovery = &m.Order
+			s.owe(&m.Order)
 			s.env.Post(s.renewRecovery)
 		}
 		s.obey(&m.Order)

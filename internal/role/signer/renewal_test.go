@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -222,6 +223,37 @@ func TestOldBackupsRevokeNothingForANoticeThatMayHaveBeenPardoned(t *testing.T) 
 	}
 	if c.world.Run(time.Minute); !c.head().Holds(targets[0]) {
 		t.Fatal("it is revoked, and nobody has approved that")
+	}
+}
+
+func TestASignerApprovesNoChangeThatEndsANoticeWhichItEnforces(t *testing.T) {
+	c, targets := upgraded(t, 0)
+	c.enrol(2, 1)
+	refill := Draft{Edit: proposal.Edit{Refill: []string{"signer-2"}}}
+	open := c.propose(2, refill).must()
+	c.signers[1].restartWith(storeOf050(c, 1))
+	c.world.Run(20 * time.Second)
+	_, err := c.signers[1].Approve(open)
+	c.want(err, trust.ErrEndsDenial)
+	if c.enact(refill, 1, 2); c.head().Holds(targets[0]) {
+		t.Error("the change that it proposes itself has not revoked the machine")
+	}
+}
+
+func TestASignerTakesBackAnEarlierApprovalThatWouldEndItsNotice(t *testing.T) {
+	c, targets := upgraded(t, 0)
+	c.enrol(2, 1)
+	open := c.propose(1, Draft{Edit: proposal.Edit{Refill: []string{"signer-2"}}}).must()
+	c.world.Run(time.Second)
+	old, row := storeOf050(c, 1), rowKey(proposalPrefix, digestOf(open))
+	var batch kv.Batch
+	batch.Set(row, trusttest.Must(c.signers[1].db.Get(row)))
+	c.check(old.Write(&batch))
+	c.signers[1].restartWith(old)
+	c.world.Run(30 * time.Second)
+	c.approve(open, 2) // which holds no notice
+	if c.world.Run(10 * time.Second); !c.signers[1].Denials().Blocks(targets[0]) {
+		t.Error("the notice has ended by its holder's own approval")
 	}
 }
 

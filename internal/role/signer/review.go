@@ -42,9 +42,9 @@ type Review struct {
 // Review verifies a proposal and does nothing with it.
 func (s *Signer) Review(p *proposal.Proposal) (Review, error) { return s.reviewBy(p, s.theftTimes) }
 
-// ReviewPlan is Review for what Preview has just made of a draft, as it will be once that is proposed.
+// ReviewPlan is Review for what Draft has made of a draft, as it will be once that is proposed.
 func (s *Signer) ReviewPlan(d Draft, p *proposal.Proposal) (Review, error) {
-	return s.reviewBy(p, s.theftTimesAfter(d, func(r proposal.Removal, _ theftTime) bool { return !r.Before.IsZero() }))
+	return s.reviewBy(p, s.theftTimesAfter(d, p))
 }
 
 func (s *Signer) reviewBy(p *proposal.Proposal, times map[trust.SignerID]theftTime) (Review, error) {
@@ -254,6 +254,20 @@ func (s *Signer) problem(h *held) error {
 		}
 		if !handOver.Stolen && state.Summary.Tallies[id].LastVouch > handOver.CutOff.Height {
 			return fmt.Errorf("%w, so propose its retirement again", trust.ErrVouchedAfterCutOff)
+		}
+	}
+	return s.endsNotice(h)
+}
+
+// endsNotice keeps a signer from helping to end a notice of 0.5.0 that it enforces, since no other node can hold a change back for
+// that. As in revokeFirst, a theft does not wait. Nor does what has its approvals already, or the renewal of a removal that is enforced.
+func (s *Signer) endsNotice(h *held) error {
+	if known := s.findHeld(h.digest); h.Recovers() || s.removesStolen(h.Change) || known != nil && known.Missing() == 0 || len(s.Denials().Removals()) > 0 {
+		return nil
+	}
+	for _, k := range s.logged(s.Denials().Trouble().Carried) {
+		if !slices.ContainsFunc(h.Revoked(), func(revoked trust.Credential) bool { return revoked.Target() == k.Target() }) {
+			return fmt.Errorf("%w: a notice from before the upgrade blocks %q on this signer; revoke that machine first, or propose the change again here, which does", trust.ErrEndsDenial, k.Name)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -35,7 +36,7 @@ func (v *sighting) rowKey() []byte {
 }
 
 func (s *Signer) loadSightings() (err error) {
-	s.plannedTimes, s.theftTimes = map[trust.SignerID]theftTime{}, map[trust.SignerID]theftTime{}
+	s.theftTimes = map[trust.SignerID]theftTime{}
 	s.sightings, err = loadRows[sighting](s.disk, sightingPrefix)
 	return err
 }
@@ -102,38 +103,20 @@ type theftTime struct {
 	height uint64
 }
 
-// Preview is Draft for an operator's plan. That is proposed with the height that it showed, so its time is noted here.
-func (s *Signer) Preview(d Draft) (*proposal.Proposal, error) {
-	p, err := s.Draft(d)
-	clear(s.plannedTimes)
-	for _, r := range d.Edit.Remove {
-		if id, unknown := proposal.FindSigner(s.state().Authority(), r.Signer); err == nil && unknown == nil && !r.Before.IsZero() && handOverIn(p, id) != nil {
-			s.plannedTimes[id] = theftTime{r.Before, handOverIn(p, id).CutOff.Height}
-		}
-	}
-	return p, err
-}
-
-// adoptTheftTimes comes before a draft is proposed.
-func (s *Signer) adoptTheftTimes(d Draft) {
-	s.theftTimes = s.theftTimesAfter(d, func(r proposal.Removal, planned theftTime) bool {
-		return r.CutOff != nil && *r.CutOff == planned.height
-	})
-}
-
-// theftTimesAfter keeps the first time or an earlier one, since "36h ago" is later each time. A height takes that back.
-func (s *Signer) theftTimesAfter(d Draft, asPlanned func(proposal.Removal, theftTime) bool) map[trust.SignerID]theftTime {
+// theftTimesAfter returns the times as they are once a draft has been proposed as p. It keeps the
+// first time or an earlier one, since "36h ago" is later each time. A height takes that back.
+func (s *Signer) theftTimesAfter(d Draft, p *proposal.Proposal) map[trust.SignerID]theftTime {
 	times := maps.Clone(s.theftTimes)
 	for _, r := range d.Edit.Remove {
 		id, unknown := proposal.FindSigner(s.state().Authority(), r.Signer)
-		planned, timed := s.plannedTimes[id]
-		last, noted := s.theftTimes[id]
+		given := cmp.Or(r.Before, d.TheftTime)
+		last, noted := times[id]
 		switch _, proposed := s.EarlierCutOff(r.Signer); {
 		case unknown != nil:
-		case !timed || !asPlanned(r, planned):
+		case given.IsZero() || handOverIn(p, id) == nil:
 			delete(times, id)
-		case !proposed || noted && planned.before.Before(last.before):
-			times[id] = planned
+		case !proposed || noted && given.Before(last.before):
+			times[id] = theftTime{given, handOverIn(p, id).CutOff.Height}
 		}
 	}
 	return times

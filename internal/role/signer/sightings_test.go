@@ -44,17 +44,18 @@ func TestADenialFromBeforeTheTimeOfTheTheftIsSealedThoughNoBlockFollowedIt(t *te
 		c.world.Run(time.Second)
 		c.check(heir.feed.Deny(c.denialOfZero(targets[1])))
 		c.world.Run(time.Second)
-		plan := func(at time.Time) {
-			trusttest.Must(heir.Preview(remove(proposal.Removal{Signer: "signer-0", Stolen: true, Before: at})))
+		plan := func(at time.Time) { // a dry run
+			d := remove(proposal.Removal{Signer: "signer-0", Stolen: true, Before: at})
+			trusttest.Must(heir.ReviewPlan(d, trusttest.Must(heir.Draft(d))))
 		}
 		shown := remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())})
-		plan(theft.Add(-2 * time.Second)) // a dry run
-		plan(theft)
+		shown.TheftTime = theft
+		plan(theft.Add(-2 * time.Second))
 		c.propose(1, shown).must()
-		plan(heir.env.Now()) // as when "2s ago" is said again
-		if lastGiven == "a height" {
-			trusttest.Must(heir.Preview(shown))
+		if shown.TheftTime = heir.env.Now(); lastGiven == "a height" { // "2s ago" is said again, or not
+			shown.TheftTime = time.Time{}
 		}
+		plan(theft)
 		c.enact(shown, 1, 2)
 		c.world.Run(10 * time.Second)
 		if c.head().Holds(targets[0]) == (lastGiven == "a time") || c.gate(targets[1]) != nil {
@@ -110,13 +111,14 @@ func TestARemovalsPlanSaysWhatBecomesOfEachDenial(t *testing.T) {
 			plan = trusttest.Must(heir.Approve(retirement))
 			c.approve(plan.Proposal, 2)
 		} else {
-			p := trusttest.Must(heir.Preview(remove(removal)))
+			p := trusttest.Must(heir.Draft(remove(removal)))
 			plan = trusttest.Must(heir.ReviewPlan(remove(removal), p))
 			if other := trusttest.Must(c.signers[2].Review(p)); other.Heir != "signer-1" || plan.Heir != "" {
 				t.Errorf("given %s, another signer leaves it to %q, and the heir to %q", given, other.Heir, plan.Heir)
 			}
-			removal.CutOff, removal.Before = &handOverIn(p, 0).CutOff.Height, time.Time{}
-			c.enact(remove(removal), 1, 2)
+			shown := remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: &handOverIn(p, 0).CutOff.Height})
+			shown.TheftTime = removal.Before
+			c.enact(shown, 1, 2)
 		}
 		c.world.Run(20 * time.Second)
 		for i, target := range targets {

@@ -71,8 +71,8 @@ type Signer struct {
 	recovering recovering
 	drains     []*drain
 	sightings  []*sighting
-	// plannedTimes are those of the last plan, and theftTimes those of what was proposed.
-	plannedTimes, theftTimes map[trust.SignerID]theftTime
+	// theftTimes are those of what was proposed.
+	theftTimes map[trust.SignerID]theftTime
 	// replicasSay has the last word on each link. It can only make the signer's report worse.
 	replicasSay map[node.Link]*wire.Health
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
@@ -150,6 +150,7 @@ func (s *Signer) outrunBy() {
 func (s *Signer) caughtUp() {
 	s.env.Log().Info("caught up and voting", "height", s.state().Height())
 	s.canvass.end(s.state().Height())
+	s.judgeRecalled()
 	s.tellHealth()
 	if !s.knowsTime() {
 		s.askClocks(s.client.Links()...)
