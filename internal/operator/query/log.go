@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/ledger"
@@ -81,6 +82,12 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 		entry.Items = proposal.DescribeChange(authority, u.Change)
 	}
 	for i, outcome := range e.Outcomes {
+		if u.Kind == trust.KindAdmit && proviso.Is(&u.Admissions[i]) {
+			continue
+		} else if u.Kind == trust.KindRevouch && u.Revouches[i].Vouch == (trust.Signature{}) && outcome.Refusal != 0 {
+			entry.Items = append(entry.Items, "nobody, to end its admissions that were waiting")
+			continue
+		}
 		item := describeItem(u, i, outcome.Old)
 		if outcome.Refusal != 0 {
 			item += " (refused: " + outcome.Refusal.Error() + ")"

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
@@ -207,7 +208,7 @@ func (g *reign) inherited() *trust.Proposal {
 		return nil
 	}
 	proposal, err := trust.CheckProposal(g.head(), g.ledger.Directory(), g.verifier, block)
-	if err != nil || g.feed.Denials().CheckBlock(proposal, g.ledger.Directory()) != nil {
+	if err != nil || g.feed.Denials().CheckBlock(proposal, g.ledger.Directory()) != nil || proviso.CheckBlock(proposal, g.ledger.Directory()) != nil {
 		return nil
 	}
 	return proposal
@@ -220,6 +221,7 @@ func (g *reign) build() {
 		return
 	}
 	k := packing{head: g.head(), denials: g.feed.Denials(), setAside: g.setAside, inTurn: g.inTurn,
+		directory: directory, withdrawn: map[trust.PublicKey]bool{},
 		revoked: map[trust.Target]bool{}, builder: trust.NewBuilder(g.head(), directory, g.verifier)}
 	g.hurried = k.pack(g.pool, !g.hurried && !g.setbacks.fresh)
 	if k.builder.Len() > 0 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
@@ -278,7 +279,12 @@ func (s *Signer) admitBatch(batch []*applicant) {
 		a.Vouch = s.cfg.Signing.Sign(a.VouchStatement(s.state().Network))
 		update.Admissions[i] = a.Admission
 	}
+	update.Admissions = append(update.Admissions, s.provisos(batch)...)
 	sealed := func(receipt ledger.Receipt, err error) {
+		if errors.Is(err, proviso.ErrLapsed) { // each is judged again
+			s.joins.waiting = slices.Concat(batch, s.joins.waiting)
+			return
+		}
 		for i, a := range batch {
 			switch k := s.ledger.Directory().ByIdentity(a.Identity); {
 			case k != nil && err == nil && receipt.Outcomes[i].Refusal == 0:

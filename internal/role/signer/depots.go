@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/protocol/ledger"
@@ -14,6 +15,7 @@ import (
 
 // The log counts how often each depot was closed, as numbered marks among the withdrawn
 // keys. An issuer notes that count with each token, and refuses the token once it has grown.
+// What it has signed by then lapses, by a proviso.
 
 const (
 	// depotPatience is how long applicants wait for a confirmed head, before they are told to ask again.
@@ -122,6 +124,38 @@ func (book *tokenBook) closures(depot string) (count uint64) {
 		count += book.marksOf(name)
 	}
 	return count
+}
+
+// nextMarks returns the mark that would next close a depot, under each of its names.
+func (book *tokenBook) nextMarks(depot string) (marks []trust.PublicKey) {
+	for _, name := range book.namesOf(depot) {
+		marks = append(marks, depotMark(name, book.marksOf(name)))
+	}
+	return marks
+}
+
+// closingNow reports whether this signer has a closure of a depot on its way to the log.
+func (book *tokenBook) closingNow(depot string) bool {
+	return slices.ContainsFunc(book.nextMarks(depot), func(mark trust.PublicKey) bool {
+		t := book.tokens[mark]
+		return t != nil && !book.EndedByRecovery(t.issuance().height)
+	})
+}
+
+// provisos keep some vouched applicants out of the log, if a depot whose token one of them has is closed first.
+func (book *tokenBook) provisos(batch []*applicant) (provisos []trust.Admission) {
+	named := map[trust.PublicKey]bool{}
+	for _, a := range batch {
+		if a.grant == nil {
+			continue
+		}
+		for _, mark := range book.nextMarks(a.grant.Depot) {
+			if !named[mark] {
+				named[mark], provisos = true, append(provisos, proviso.Unless(mark, a.Admission))
+			}
+		}
+	}
+	return provisos
 }
 
 // lastMarks returns a depot's latest mark under each name that has one.

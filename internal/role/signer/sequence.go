@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/ledger"
@@ -138,7 +139,7 @@ func (s *Signer) settleSequences(applied []trust.Applied) {
 		return
 	}
 	// Waiters may add jobs, so they are told once the sequences are in order.
-	outcomes := s.takeSealed(applied)
+	outcomes := append(s.takeSealed(applied), s.takeLapsed()...)
 	id, err := s.id()
 	if err == nil {
 		s.dropNeedless(id)
@@ -173,6 +174,18 @@ func (o *outbox) takeSealed(applied []trust.Applied) (outcomes []func()) {
 				receipt := ledger.Receipt{Update: entry.Update.Hash(), Head: trust.Head{Height: block.Header.Height, Hash: block.Hash}, Outcomes: entry.Outcomes}
 				outcomes = append(outcomes, func() { tell(j.waiters, receipt, nil) })
 			}
+		}
+	}
+	return outcomes
+}
+
+// takeLapsed ends the admissions that no signer will vote for, so that the next update takes their number.
+func (s *Signer) takeLapsed() (outcomes []func()) {
+	q := &s.sequences[trust.SequenceVouch]
+	for _, j := range slices.Clone(q.jobs) {
+		if err := proviso.Check(&j.update, s.marked); err != nil {
+			q.remove(j)
+			outcomes = append(outcomes, func() { tell(j.waiters, ledger.Receipt{}, err) })
 		}
 	}
 	return outcomes

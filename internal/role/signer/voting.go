@@ -1,11 +1,13 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
@@ -169,7 +171,7 @@ func (se *sealer) checkBlock(block *trust.Block) error {
 	if err != nil {
 		return err
 	}
-	if err := se.Denials().CheckBlock(proposed, se.ledger.Directory()); err != nil {
+	if err := cmp.Or(se.Denials().CheckBlock(proposed, se.ledger.Directory()), proviso.CheckBlock(proposed, se.ledger.Directory())); err != nil {
 		return err
 	}
 	se.voting.checked = proposed

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -51,7 +52,8 @@ func (book *tokenBook) WithdrawLabels(keys []trust.PublicKey, labels []string, d
 		done(ledger.Receipt{}, err)
 		return
 	}
-	book.WithdrawTokens(append(slices.Clone(keys), book.addMark(book.lostTokens()).grant.Key), func(_ ledger.Receipt, err error) {
+	lost := book.addMark(book.lostTokens()).grant.Key
+	book.withdrawAndDrain(slices.Concat(keys, book.endedInFlight(), []trust.PublicKey{lost}), func(_ ledger.Receipt, err error) {
 		if err != nil {
 			done(ledger.Receipt{}, err)
 			return
@@ -67,6 +69,35 @@ func (book *tokenBook) WithdrawLabels(keys []trust.PublicKey, labels []string, d
 		}
 		book.logWithdrawal(&batch, marks, done)
 	})
+}
+
+// endedInFlight returns the tokens of unsealed admissions that only this signer knows to be withdrawn.
+func (book *tokenBook) endedInFlight() (keys []trust.PublicKey) {
+	for _, j := range book.sequences[trust.SequenceVouch].jobs {
+		for _, a := range j.update.Admissions {
+			if t := book.tokens[a.Token]; t != nil && !t.isMark() && !t.withdrawn && book.tokenWithdrawn(&t.grant) && !slices.Contains(keys, a.Token) {
+				keys = append(keys, a.Token)
+			}
+		}
+	}
+	return keys
+}
+
+// withdrawAndDrain also waits until no admission that the signer's key has signed so far can still be sealed, though it was
+// from a disk that is lost. A re-vouch of nobody does that: the sequence then goes on only from an update of this run.
+func (book *tokenBook) withdrawAndDrain(keys []trust.PublicKey, done func(ledger.Receipt, error)) {
+	id, _ := book.id()
+	nobody := trust.Revouch{Machine: trust.Target{Identity: trust.GenerateKey(book.env.Entropy()).Public()}, Voucher: id}
+	left, failure := 2, error(nil)
+	sealed := func(receipt ledger.Receipt, err error) {
+		if failure, left = cmp.Or(failure, err), left-1; left == 0 {
+			done(receipt, failure)
+		}
+	}
+	book.WithdrawTokens(keys, sealed)
+	if _, err := book.enqueue(trust.Update{Kind: trust.KindRevouch, Revouches: []trust.Revouch{nobody}}, sealed); err != nil {
+		sealed(ledger.Receipt{}, err)
+	}
 }
 
 // addMark makes a record for a key that is no token's, so that it is stored and resumed like the rest.
@@ -135,7 +166,9 @@ func (book *tokenBook) sweeps() sweeps {
 
 func (book *tokenBook) withdrawnAmid(swept sweeps, grant *trust.Grant) bool {
 	switch t := book.tokens[grant.Key]; {
-	case book.withdrawnByKey(grant.Key), book.closures(grant.Depot) > t.issuance().closures, book.EndedByRecovery(book.issuedFrom(grant)):
+	case book.withdrawnByKey(grant.Key), book.EndedByRecovery(book.issuedFrom(grant)):
+		return true
+	case book.closures(grant.Depot) > t.issuance().closures, book.closingNow(grant.Depot):
 		return true
 	case !swept.lost: // no label was ever withdrawn
 		return false
