@@ -330,6 +330,22 @@ func TestAMachineThatHasLostItsDenialsNeedsAThirdOnlyOnce(t *testing.T) {
 	f.talk(m, peer)
 }
 
+func TestAMachineThatHasItsLostDenialsAgainTalksThoughMoreHaveCome(t *testing.T) {
+	f := newFleet(t, 1, 4)
+	m, peer, before, since := f.machines[0], f.machines[1], f.machines[2], f.machines[3]
+	f.awaitHead(f.machines...)
+	f.replica.PowerOff()
+	m.deny(f.denialOf(0, before))
+	f.world.Run(3 * time.Second)
+	m.node.Crash()
+	must(store.Remove(m.disk, store.JournalFile))
+	peer.deny(f.denialOf(0, since))
+	m.node.Restart()
+	f.await(10*time.Second, "traffic", func() bool { return m.is(agent.StandingMember) })
+	f.talk(m, peer)
+	f.wantBlocked(m, 2, 3)
+}
+
 func TestAMachineThatIsDeniedVouchesForNobody(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	m, known, forgotten := f.machines[0], f.machines[1], f.machines[2]

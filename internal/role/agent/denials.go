@@ -47,7 +47,7 @@ func (a *Agent) tellDenied(stored bool, denials ...*trust.Denial) {
 }
 
 // awaitDenials holds traffic after denials were lost, until the machine has the
-// same again, or has had a source for a while. A source sends its denials as soon
+// same again, perhaps among more, or has had a source for a while. A source sends its denials as soon
 // as the two differ. But it may be the very machine that they blocked, so if there
 // were any, others are asked too, and the source must be in touch with the log.
 // Whatever it left out is then put back from the disk.
@@ -63,7 +63,7 @@ func (a *Agent) awaitDenials(since time.Duration) {
 	a.env.After(denialsCheck, func() {
 		owed, steady := kept.journal.Owed(), source != nil && a.denialSource() == source
 		had := owed.Digest != [8]byte{}
-		same := !owed.Denials || had && owed.Digest == a.denials.Digest()
+		same := !owed.Denials || had && kept.regained(owed.Digest)
 		if a.caughtUp() && a.head.Height() >= owed.Height && (same || steady && (!had || a.inTouch(source, since))) {
 			kept.awaited = false
 			a.feed.RestoreDenials(kept.Denials())

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"slices"
+
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/agent/store"
 )
@@ -35,6 +37,14 @@ func (k *keptDenials) Denials() []*trust.Denial {
 		return nil
 	}
 	return append(k.found, k.journal.Noticed(k.agent.head)...)
+}
+
+// regained reports whether the view has been given all the denials that have a digest. It can tell them from later ones only by the copies that the start found.
+func (k *keptDenials) regained(digest [8]byte) bool {
+	set, former := k.agent.denials, trust.NewDenials(k.agent.head)
+	former.Restore(k.found)
+	return set.Digest() == digest ||
+		former.Digest() == digest && !slices.ContainsFunc(former.Open(), func(d *trust.Denial) bool { return set.Get(d.ID()) == nil })
 }
 
 // resume follows the view's having all that the disk had.
