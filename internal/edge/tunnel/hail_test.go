@@ -3,9 +3,11 @@ package tunnel_test
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/edge/tunnel/tunneltest"
 )
 
 func TestAPeerThatSendsTrafficIsHailedOnce(t *testing.T) {
@@ -39,5 +41,21 @@ func TestAHailIsReportedAtBothEndsThoughOnlyEchoesComeBack(t *testing.T) {
 	}
 	if first, second := edgetest.Next(t, hailed), edgetest.Next(t, hailed); first == second {
 		t.Errorf("both reports were of %s", first)
+	}
+}
+
+func TestTheKeepAliveOfAnOpenConnectionIsNoHail(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newWaiting(t, 0, true)
+	tunneltest.Contact(a.End, b.End)
+	exchange(a, b)
+	hailed := make(chan netip.Addr, 10)
+	b.SetEvents(tunnel.Events{Hailed: func(a netip.Addr) { hailed <- a }})
+	since := time.Now()
+	edgetest.Eventually(t, "a keep-alive", func() bool {
+		return time.Since(since) > time.Second && b.HeardWithin(a.Peer.Address, time.Since(since)-time.Second)
+	})
+	if exchange(a, b); len(hailed) > 0 {
+		t.Error("it was taken for a hail")
 	}
 }
