@@ -14,7 +14,7 @@ each peer that sends it traffic. A hail is one of the tunnel's own pings, which 
 Cost: while heads are overdue, four datagrams in 30 s for each peer that sends.
 
 **What failed.** Leaving the visit to the call that follows the ping's answer. The test failed, probably because the call can pass the answer.
-Hailing as soon as heads were overdue: 15 s without signers then had the whole fleet hail. A machine now pings a replica first (`TestNobodyHailsWhileAReplicaAnswers`).
+Hailing as soon as heads were overdue: 15 s without signers then had the whole fleet hail. A machine now pings a replica first (`TestAReplicaThatAnswersPutsHailsOffUntilTheHeadIsStale`).
 
 **What is left.** A machine takes 17 s to find that it is cut off. If its peer learns of the revocation just after a hail, the next is 30 s later. A peer of 0.7.0 does not heed one.
 

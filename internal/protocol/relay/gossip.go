@@ -140,8 +140,9 @@ func (g *gossip) pingPartner(p partner) {
 func (g *gossip) stranded() bool { return g.cutOff() && !g.heardBack }
 
 // cutOff is stranded, though other machines may answer. They may be of its own depot, and as late.
+// A replica's answer counts only until the head is stale: that replica may be cut off too, or take no links, or lie.
 func (g *gossip) cutOff() bool {
-	return g.feed.State().Height() > 0 && g.feed.Overdue() && !g.feed.Downloading() && g.env.Uptime()-g.replicaHeardAt > 2*pingEvery
+	return g.feed.State().Height() > 0 && g.feed.Overdue() && !g.feed.Downloading() && (g.feed.Stale() || g.env.Uptime()-g.replicaHeardAt > 2*pingEvery)
 }
 
 // watchForCutOff looks now, and again at the moment when heads would be overdue. A depot's all are at once, so later ranks do so later.

@@ -53,7 +53,7 @@ type Config struct {
 	Hint func(from netip.AddrPort, probe *wire.HintProbe)
 	// Heard, if set, follows each message on a link that the relay has dialled.
 	Heard func(node.Link)
-	// CutOff, if set, is told from time to time whether the machine's heads are overdue and no replica answers.
+	// CutOff, if set, is told from time to time whether the machine's heads are stale, or overdue while no replica answers.
 	CutOff func(bool)
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/protocol/feed"
 	"meshlock/internal/sim"
 )
 
@@ -31,17 +32,20 @@ func TestTrafficThatResumesBringsACutOffMachineItsPeersRevocation(t *testing.T) 
 	}
 }
 
-// Each hail may cost a visit, just when a fleet has a backlog to catch up with.
-func TestNobodyHailsWhileAReplicaAnswers(t *testing.T) {
+// Each hail may cost a visit, just when a fleet has a backlog to catch up with. But a replica that answers may be of no use.
+func TestAReplicaThatAnswersPutsHailsOffUntilTheHeadIsStale(t *testing.T) {
 	f := newFleet(t, 1, 8)
-	for range 200 { // no head and no beacon comes
-		f.world.Run(250 * time.Millisecond)
+	for f.world.Elapsed() < feed.StaleAfter { // no head and no beacon comes
 		for _, m := range f.machines {
 			if m.tunnel.hailing {
 				t.Fatalf("%s hails after %v", m.node.Name, f.world.Elapsed())
 			}
 		}
+		f.world.Run(250 * time.Millisecond)
 	}
+	f.await(13*time.Second, "every machine's hailing", func() bool {
+		return !slices.ContainsFunc(f.machines, func(m *machine) bool { return !m.tunnel.hailing })
+	})
 }
 
 // hail raises the events that the real tunnels would.
