@@ -163,8 +163,8 @@ func (c *contact) Opened(link node.Link) {
 	c.open, c.dialTime = true, now-c.began
 	c.heardAt = now
 	c.agent.rotation.rest.dialled(now, c.dialTime)
-	if c.want.met && c.agent.peers.at(c.want.slot) != nil {
-		c.close(nil) // another link was quicker, and a second greeting would reset its session
+	if c.want.endIfHeard(); c.want.met && c.agent.peers.at(c.want.slot) != nil {
+		c.close(nil) // another link was quicker or none is needed, and a second greeting would reset its session
 		return
 	}
 	if c.want.astray(link) {

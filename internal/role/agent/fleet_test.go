@@ -305,6 +305,8 @@ type fakeTunnel struct {
 	peers   map[netip.Addr]fakePeer
 	adding  fakePeer
 	hailing bool
+	// heard says that every peer has just been heard.
+	heard bool
 }
 
 type fakePeer struct {
@@ -317,6 +319,8 @@ func (*fakeTunnel) Port() uint16                     { return 51820 }
 func (t *fakeTunnel) SetEvents(events tunnel.Events) { t.events = events }
 func (t *fakeTunnel) SetHailing(on bool)             { t.hailing = on }
 func (t *fakeTunnel) RemovePeer(address netip.Addr)  { delete(t.peers, address) }
+
+func (t *fakeTunnel) HeardWithin(netip.Addr, time.Duration) bool { return t.heard }
 
 func (t *fakeTunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 	if key := agent.PublicNodeKey(private); key != t.key {

@@ -43,7 +43,9 @@ type want struct {
 	slot  uint32
 	// until is when traffic stops waiting, unless more comes.
 	began, until time.Duration
-	contacts     map[netip.AddrPort]*contact
+	// silentAt is when the tunnel last said that the machine, a live peer, does not answer.
+	silentAt time.Duration
+	contacts map[netip.AddrPort]*contact
 	// missed is set once a dial has come to nothing.
 	// busy says that the last was shed, so the machine is there.
 	missed, busy bool
@@ -114,6 +116,22 @@ func (a *Agent) needed(slot uint32) {
 	}
 	if p := a.peers.at(slot); p == nil || a.env.Uptime()-p.contacted >= min(max(recontactRest, recontactTrips*p.roundTrip), longestRecontactRest) {
 		a.need(slot, needFor)
+	}
+	if w := a.peers.room.bySlot[slot]; w != nil && a.peers.at(slot) != nil {
+		w.silentAt = a.env.Uptime()
+	}
+}
+
+// A hearer is a Tunnel that knows when a peer's last packet came.
+type hearer interface {
+	HeardWithin(address netip.Addr, d time.Duration) bool
+}
+
+// endIfHeard ends a want that a peer's silence began, if its session has turned out to work. On a slow path a dial outlasts the silence.
+func (w *want) endIfHeard() {
+	a, p := w.agent, w.agent.peers.at(w.slot)
+	if tunnel, can := a.cfg.Tunnel.(hearer); can && p != nil && w.silentAt > 0 && !w.over && a.denied() == nil && tunnel.HeardWithin(p.Address(), a.env.Uptime()-w.silentAt) {
+		a.reached(p.Peer)
 	}
 }
 
