@@ -45,3 +45,9 @@ Each gives the same result on every run of one commit. No limit was changed.
 | `TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt` | 1 of 80 | The second root asked its replica, which withheld too, and its word began the wait again: 7.7 s. |
 | `TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine`, at 0.05 Mbit/s | 1 of 16 | Over three copies' worth crossed. In the one run traced, the block crossed once and its denial four times: the root's copy took 16 s, and other machines asked signers after 12 s. That fits the 10 s that word holds one which has not found the line full. There were also about 130 handshakes across the line. A longer wait would give a liar as much, so nothing was tried. |
 | `TestLargeBlocksAndFaultsOnThinLinesBetweenServers` | 1 of about 680 storms | A signer gets each block four or five times, by design, so at 0.5 Mbit/s one takes 3.7 s. The storm that drew 16 was not done in a minute. |
+
+## A new seed that fails
+
+On d2baaf9, seed 3063122623 of the fleet's storms (1 of 12,000 new ones) fails V2 and V5. One machine's rotation is sealed in block 267, which it never gets. The other sees that block with a full disk, restarts at 266,
+and remembers that 267 ended the first one's credential. The two are then marooned together, so neither can get the block, and the second refuses the only credential that the first can show.
+It was left. That memory is what keeps out a thief who holds the key that a rotation has replaced, and without the block the two look alike. Why the first machine also stayed at height 3 was not traced: 266 would not have helped it.

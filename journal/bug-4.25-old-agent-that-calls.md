@@ -10,7 +10,7 @@
 
 **Cost.** While denials are open, a ping for each contact that an old agent makes, and a handshake if its mark differs. A contact whose handshake stood in a queue brings neither.
 
-**What is left.** An old agent that cannot be dialled still gets none from a peer that it calls. The denials would have to go ahead of the greeting, when nothing yet tells an old caller from a new one.
+**What is left.** An old agent that cannot be dialled still gets none from a peer that it calls. The script shows that with `hidden`. The denials would have to go ahead of the greeting, when nothing yet tells an old caller from a new one.
 Sending them to every caller is what filled a late depot's line in [9.1](bug-9.1-late-depot-never-catches-up.md). New callers could announce themselves in a new frame, on every contact for the sake of one old program. That was not built.
 
 **Tests.** `TestACallerThatHangsUpOnTheGreetingIsVisited`. From outside: `machines/old-agent-that-calls-gets-no-denials`.
