@@ -6,6 +6,6 @@
 
 **Cause.** Both were pings with the number 0.
 
-**Fix.** A hail has the number 2. The keep-alives keep theirs, since 0.7.0 sends those too. It has no cost.
+**Fix.** A hail has the number 2. It has no cost.
 
 **Test.** `TestTheKeepAliveOfAnOpenConnectionIsNoHail`.

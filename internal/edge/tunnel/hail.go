@@ -4,7 +4,7 @@ import "time"
 
 // A machine that is cut off may have a peer that it cannot dial, and which has no reason to dial it again. The tunnel is then the only way
 // to that peer. A hail is a ping with hailNumber, so a Tunnel that does not know it only replies.
-// Keep-alives have 0, in 0.7.0 too, and no probe leaves this soon after the start.
+// Keep-alives have 0, and no probe leaves this soon after the start.
 const hailNumber = 2
 
 // A peer is hailed once in hailEvery at most, and hails to and from it are reported at most twice as often.
