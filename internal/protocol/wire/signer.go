@@ -20,6 +20,7 @@ const (
 	kindRetractions
 	kindAskRetractions
 	kindCloses
+	kindDiscards
 )
 
 const (
@@ -44,6 +45,7 @@ func init() {
 	define[Retractions](MaxRetractions*len(trust.Hash{}) + 128)
 	define[AskRetractions](0)
 	define[Closes](128)
+	define[Discards](MaxRetractions*128 + 16)
 }
 
 // Mail is a message from one signer to others. A replica forwards it unchanged,
@@ -126,7 +128,49 @@ func (m *Retractions) Statement(network trust.Hash) trust.Statement {
 	return trust.NewStatement("retractions", network, codec.Func(m.codeSigned))
 }
 
-// AskRetractions asks every signer for all the Retractions that it holds.
+// A Discard is one act of taking an approval back, signed by the signer's sealing key. Only the same with Undone replaces it.
+type Discard struct {
+	Proposal trust.Hash
+	// Serial tells it from other discards of that proposal.
+	Serial uint64
+	// Undone says that the approval has been given again since.
+	Undone    bool
+	Signature trust.Signature
+}
+
+// Code implements codec.Value.
+func (d *Discard) Code(c *codec.Coder) {
+	d.codeSigned(c)
+	d.Signature.Code(c)
+}
+
+func (d *Discard) codeSigned(c *codec.Coder) {
+	d.Proposal.Code(c)
+	codec.Uint(c, &d.Serial)
+	c.Bool(&d.Undone)
+}
+
+// Statement is what the signer signs.
+func (d *Discard) Statement(network trust.Hash) trust.Statement {
+	return trust.NewStatement("discard", network, codec.Func(d.codeSigned))
+}
+
+// Discards are some of one signer's, which the receiver adds to those that it has.
+type Discards struct {
+	Signer   trust.SignerID
+	Discards []Discard
+}
+
+// Kind implements Message.
+func (*Discards) Kind() Kind { return kindDiscards }
+
+// Code implements codec.Value.
+func (m *Discards) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Signer)
+	codec.List(c, &m.Discards, MaxRetractions)
+}
+
+// AskRetractions asks every signer for all the Retractions and Discards that it holds.
 type AskRetractions struct{}
 
 // Kind implements Message.

@@ -92,6 +92,8 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 		s.receiveCloses(sender, m)
 	case *wire.Retractions:
 		s.receiveRetractions(m)
+	case *wire.Discards:
+		s.receiveDiscards(m)
 	case *wire.AskRetractions:
 		s.sendAllRetractions(via, mail.From)
 	case *wire.Holdings:

@@ -34,6 +34,8 @@ type docket struct {
 	concluded []*held
 	// retractions holds each signer's latest list.
 	retractions map[trust.SignerID]*wire.Retractions
+	// discards holds each signer's latest, the oldest first.
+	discards map[trust.SignerID][]wire.Discard
 	// arrivals holds the order in which proposals came to each other signer, as it last said.
 	arrivals map[trust.SignerID][]wire.Holding
 	renewals renewals
@@ -222,7 +224,7 @@ func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
 // approveUnasked approves a proposal, unless this signer has done so or has discarded it.
 func (s *Signer) approveUnasked(p *proposal.Proposal) error {
 	id, err := s.id()
-	if h := s.findHeld(digestOf(p)); err == nil && (h == nil || !h.discarded && !slices.Contains(h.approvers(), id)) {
+	if h := s.findHeld(digestOf(p)); err == nil && !s.retracted(id, digestOf(p)) && (h == nil || !h.discarded && !slices.Contains(h.approvers(), id)) {
 		if _, err = s.take(p, true); err == nil {
 			s.env.Log().Warn("approved a proposal for what is already enforced", "proposal", p.ID())
 		}
@@ -366,8 +368,9 @@ func (s *Signer) Discard(p *proposal.Proposal) error {
 		return err
 	}
 	// Its approval may be only in the file, as when that was signed while it was stopped.
+	// One that an old disk has as taken back may have been given again.
 	id, err := s.id()
-	retracts := err == nil && merged.approvedBy(id) && !s.settled(merged) && (h == nil || h.Missing() > 0)
+	retracts := err == nil && (merged.approvedBy(id) || h != nil && s.retracted(id, h.digest)) && !s.settled(merged) && (h == nil || h.Missing() > 0)
 	if h == nil && !retracts {
 		return ErrNoProposal
 	}

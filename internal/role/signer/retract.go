@@ -2,6 +2,7 @@ package signer
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"meshlock/internal/core/codec"
@@ -16,6 +17,7 @@ import (
 // An approval is a signature, and the log accepts it for ever. So a signer that
 // takes one back asks the others not to count it, in a signed list of which they
 // keep the latest. Approving again takes the proposal off that list.
+// A list from an old disk lacks entries, so each also stands alone, as a discard.
 //
 // A proposal that has had all its approvals keeps them. It may be out as a
 // denial, which only its seal ends.
@@ -26,10 +28,14 @@ func (dk *docket) loadRetractions() error {
 	for _, list := range lists {
 		dk.retractions[list.Signer] = list
 	}
-	return err
+	return errors.Join(err, dk.loadDiscards())
 }
 
 func (dk *docket) retracted(id trust.SignerID, digest trust.Hash) bool {
+	return dk.listed(id, digest) || slices.ContainsFunc(dk.discards[id], func(d wire.Discard) bool { return d.Proposal == digest && !d.Undone })
+}
+
+func (dk *docket) listed(id trust.SignerID, digest trust.Hash) bool {
 	list := dk.retractions[id]
 	return list != nil && slices.Contains(list.Proposals, digest)
 }
@@ -56,10 +62,20 @@ func (dk *docket) retractors(h *held) []trust.SignerID {
 	})
 }
 
-// setRetracted puts a proposal on this signer's own list, or takes it off.
+// setRetracted takes this signer's approval back, or lets it count again.
 func (s *Signer) setRetracted(digest trust.Hash, retract bool) {
 	id, _ := s.state().Authority().Find(s.cfg.Signing.Public())
-	if s.retracted(id, digest) == retract {
+	if retract {
+		s.addDiscard(id, digest)
+	} else {
+		s.undoDiscards(id, digest)
+	}
+	s.setListed(id, digest, retract)
+}
+
+// setListed puts a proposal on this signer's own list, or takes it off.
+func (s *Signer) setListed(id trust.SignerID, digest trust.Hash, retract bool) {
+	if s.listed(id, digest) == retract {
 		return
 	}
 	// The clock puts the list above those that a lost disk has forgotten.
@@ -83,6 +99,7 @@ func (s *Signer) receiveRetractions(list *wire.Retractions) {
 	author := s.state().Authority().Active(list.Signer)
 	if author != nil && s.verifier.Verify(author.SealingKey, list.Statement(s.state().Network), list.Signature) {
 		s.keepRetractions(list)
+		s.mendList(list.Signer)
 	}
 }
 
@@ -116,28 +133,32 @@ func (dk *docket) exchangeRetractions(via node.Link) {
 }
 
 func (dk *docket) sendAllRetractions(via node.Link, to trust.PublicKey) {
+	dk.sendRetractions(via, to, nil)
+}
+
+// eachRetraction visits each signer's discards and its list, with their names among the holdings.
+func (dk *docket) eachRetraction(visit func(wire.Holding, wire.Message)) {
 	for _, id := range dk.state().Authority().ActiveIDs() {
 		if list := dk.retractions[id]; list != nil {
-			dk.mail(via, to, list)
+			visit(wire.Holding{ID: trust.HashOf("retractions", list), Approvers: []trust.SignerID{id}}, list)
+		}
+		if m := (&wire.Discards{Signer: id, Discards: dk.discards[id]}); len(m.Discards) > 0 {
+			visit(wire.Holding{ID: trust.HashOf("discards", m), Approvers: []trust.SignerID{id}}, m)
 		}
 	}
 }
 
-// heldRetractions names each list among the holdings, so that signers compare those as they do proposals.
+// heldRetractions lets signers compare those as they do proposals.
 func (dk *docket) heldRetractions() (held []wire.Holding) {
-	for _, id := range dk.state().Authority().ActiveIDs() {
-		if list := dk.retractions[id]; list != nil {
-			held = append(held, wire.Holding{ID: trust.HashOf("retractions", list), Approvers: []trust.SignerID{id}})
-		}
-	}
+	dk.eachRetraction(func(name wire.Holding, _ wire.Message) { held = append(held, name) })
 	return held
 }
 
-// sendRetractions sends another signer the lists that it does not hold.
+// sendRetractions sends another signer those that it does not hold.
 func (dk *docket) sendRetractions(via node.Link, to trust.PublicKey, theirs map[trust.Hash][]trust.SignerID) {
-	for _, held := range dk.heldRetractions() {
-		if theirs[held.ID] == nil {
-			dk.mail(via, to, dk.retractions[held.Approvers[0]])
+	dk.eachRetraction(func(name wire.Holding, m wire.Message) {
+		if theirs[name.ID] == nil {
+			dk.mail(via, to, m)
 		}
-	}
+	})
 }

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -170,5 +171,96 @@ func TestAFloodOfRetractionsCostsFewSyncs(t *testing.T) {
 	s.node.Restart()
 	if !s.retracted(3, digestOf(p)) || s.retractions[3].Version != 400 {
 		t.Error("a restart forgot the last retraction")
+	}
+}
+
+// Whatever a restored signer has forgotten, and whatever its clock says, only its last word on a proposal counts.
+func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
+	for name, test := range map[string]struct {
+		// before and after the backup, and once restored: d discards the first proposal, and a approves it. D and A are for the second.
+		before, after, restored string
+		skew                    time.Duration
+	}{
+		"another discard":          {"", "d", "D", 0},
+		"another approval":         {"D", "d", "A", 0},
+		"an older second approval": {"da", "d", "D", 0},
+		"the same discard":         {"d", "a", "d", 0},
+		"a slow clock":             {"", "da", "d", -time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 7, threeApprove)
+			s, targets := c.signers[1], c.enrol(0, 4)
+			first := c.approve(c.propose(0, Draft{Revoke: targets[:2]}).must(), 1)
+			second := c.approve(c.propose(0, Draft{Revoke: targets[2:]}).must(), 1)
+			do := func(steps string) {
+				for _, step := range steps {
+					if p := map[rune]*proposal.Proposal{'d': first, 'D': second}[step]; p != nil {
+						c.check(s.Discard(p))
+					} else {
+						c.approve(map[rune]*proposal.Proposal{'a': first, 'A': second}[step], 1)
+					}
+					c.world.Run(time.Second)
+				}
+			}
+			counted := func(want bool) {
+				t.Helper()
+				c.world.Run(3 * holdingsInterval)
+				for i, other := range c.signers {
+					if h := other.findHeld(digestOf(first)); h.approvedBy(1) != want {
+						t.Fatalf("signer %d counts the approvals of %v", i, h.approvers())
+					}
+				}
+			}
+			do(test.before)
+			c.stored(s)
+			backup := s.db.Clone()
+			do(test.after)
+			c.stopReplicas()
+			s.node.Skew = test.skew
+			s.restartWith(backup)
+			do(test.restored)
+			c.startReplicas()
+			counted(false)
+			if !slices.Contains(s.retractions[1].Proposals, digestOf(first)) {
+				t.Error("the list, which is all that 0.7.0 reads, lacks the proposal")
+			}
+			c.stored(c.signers[2])
+			c.signers[2].node.Restart()
+			counted(false)
+			s.node.Skew = 0
+			do("a")
+			counted(true)
+		})
+	}
+}
+
+func TestOnlyItsSignerMakesOrUndoesADiscard(t *testing.T) {
+	c := newCluster(t, 5, threeApprove)
+	s, p := c.signers[1], c.propose(0, setRest(7)).must()
+	send := func(key int, discards ...wire.Discard) {
+		for i := range discards {
+			discards[i].Signature = c.net.Signers[key].Sealing.Sign(discards[i].Statement(c.net.ID))
+		}
+		s.ask(c.mailFrom(3, &wire.Discards{Discards: discards}))
+	}
+	made, undone := wire.Discard{Proposal: digestOf(p), Serial: 1}, wire.Discard{Proposal: digestOf(p), Serial: 1, Undone: true}
+	for i, step := range []struct {
+		key       int
+		discard   wire.Discard
+		retracted bool
+	}{{3, made, false}, {0, made, true}, {3, undone, true}, {0, undone, false}, {0, made, false}} {
+		if send(step.key, step.discard); s.retracted(0, digestOf(p)) != step.retracted {
+			t.Fatalf("after step %d the approval should be taken back: %t", i, step.retracted)
+		}
+	}
+	many := make([]wire.Discard, wire.MaxRetractions)
+	for i := range many {
+		many[i].Serial = uint64(i + 2)
+	}
+	for range 4 {
+		send(0, many...)
+	}
+	if !slices.Equal(s.discards[0], many) {
+		t.Errorf("it has %d discards, which are not the latest", len(s.discards[0]))
 	}
 }

@@ -33,6 +33,7 @@ const (
 	// "Si" is taken by rows that nothing reads.
 
 	retractionPrefix = "Sr" // by signer: the approvals that it has taken back
+	discardPrefix    = "Sb" // by signer: each act of taking one back
 )
 
 func rowKey(prefix string, id [32]byte) []byte { return append([]byte(prefix), id[:]...) }
