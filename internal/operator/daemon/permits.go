@@ -79,11 +79,13 @@ func (d *permitDesk) add(ctx context.Context, wanted control.NewPermit) (permit.
 		return permit.Terms{}, control.Errorf(control.Invalid, "the request gives the permit no lifetime of a second or more").
 			WithHint("run `permit create` with the same version of meshlock as the signer")
 	}
-	terms, err := ask(ctx, d.signer, func(k signerRole) (permit.Terms, error) {
-		terms := wanted.Terms
-		now, unsure := k.role.JudgingTime()
-		terms.Height, terms.Expires = k.role.Ledger().State().Height(), now.Add(wanted.Lifetime).UTC().Truncate(time.Second)
-		return terms, cmp.Or(k.role.MayIssue(), unsure)
+	terms, err := await(ctx, d.signer, func(k signerRole, done func(permit.Terms, error)) {
+		whenClocksAreKnown(k, done, func() {
+			terms := wanted.Terms
+			now, tooFast := k.role.IssuingTime(wanted.Lifetime)
+			terms.Height, terms.Expires = k.role.Ledger().State().Height(), now.Add(wanted.Lifetime).UTC().Truncate(time.Second)
+			done(terms, cmp.Or(k.role.MayIssue(), tooFast))
+		})
 	})
 	if err != nil {
 		return terms, err
@@ -169,7 +171,13 @@ func (d *permitDesk) spend(ctx context.Context, holder trust.PublicKey, wanted w
 	if err != nil {
 		return control.Token{}, err
 	}
-	now, err := ask(ctx, d.signer, func(k signerRole) (time.Time, error) { return k.role.JudgingTime() })
+	now, err := await(ctx, d.signer, func(k signerRole, done func(permit.Now, error)) {
+		k.role.AwaitTime(confirmPatience, func(err error) {
+			judging, unsure := k.role.JudgingTime()
+			issuing, tooFast := k.role.IssuingTime(signer.MaxLifetime) // the token's own lifetime is checked when it is issued
+			done(permit.Now{Judging: judging, Issuing: issuing}, cmp.Or(err, unsure, tooFast))
+		})
+	})
 	if err != nil {
 		return control.Token{}, err
 	}
@@ -187,7 +195,7 @@ func (d *permitDesk) spend(ctx context.Context, holder trust.PublicKey, wanted w
 		stored(k, done)(tokens, err)
 	})
 	if refused.Load() {
-		err = errors.Join(err, d.book.Refund(holder, allowed, now))
+		err = errors.Join(err, d.book.Refund(holder, allowed, now.Issuing))
 	}
 	if err != nil {
 		return control.Token{}, err

@@ -12,7 +12,9 @@ import (
 
 // tokenRoutes serves a signer's tokens, depots and admissions.
 func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
-	handleLater(server, s, control.TokensRoute, issueAfterClosures)
+	handleLater(server, s, control.TokensRoute, func(k signerRole, requests []control.TokenRequest, done func([]control.Token, error)) {
+		whenClocksAreKnown(k, done, func() { issueAfterClosures(k, requests, done) })
+	})
 	handle(server, s, control.TokenListRoute, listTokens)
 	handle(server, s, control.TokenFindRoute, func(k signerRole, name string) ([]trust.PublicKey, error) {
 		return k.role.FindTokens(name), nil
@@ -73,6 +75,21 @@ func admit(k signerRole, applications []trust.Application, done func(control.Rec
 			}
 		})
 	}
+}
+
+// whenClocksAreKnown comes before a token or a permit is dated. A signer that may not issue says why at once.
+func whenClocksAreKnown[T any](k signerRole, done func(T, error), issue func()) {
+	if k.role.MayIssue() != nil {
+		issue()
+		return
+	}
+	k.role.AwaitClocks(confirmPatience, func(err error) {
+		if err != nil {
+			done(*new(T), err)
+			return
+		}
+		issue()
+	})
 }
 
 func issueAfterClosures(k signerRole, requests []control.TokenRequest, done func([]control.Token, error)) {

@@ -147,9 +147,12 @@ type Allowance struct {
 	Label    string
 }
 
+// Now is the time by which a permit expires, and the one that says which day it is. They differ on a fast clock.
+type Now struct{ Judging, Issuing time.Time }
+
 // Spend checks a request against the holder's permit, and counts it durably.
 // It stays counted unless it is refunded, so a crash never gives more.
-func (b *Book) Spend(holder trust.PublicKey, wanted wire.TokenWanted, now time.Time) (allowed Allowance, err error) {
+func (b *Book) Spend(holder trust.PublicKey, wanted wire.TokenWanted, now Now) (allowed Allowance, err error) {
 	err = b.edit(func(all []Terms) ([]Terms, error) {
 		at := slices.IndexFunc(all, func(t Terms) bool { return t.heldBy(holder) })
 		if at < 0 {
@@ -179,13 +182,13 @@ func (t *Terms) SpentOn(now time.Time) uint32 {
 	return t.Spent
 }
 
-func (t *Terms) spend(wanted wire.TokenWanted, now time.Time) (Allowance, error) {
-	if t.Spent = t.SpentOn(now); t.Spent == 0 {
-		t.Day = now.UTC().Truncate(24 * time.Hour)
+func (t *Terms) spend(wanted wire.TokenWanted, now Now) (Allowance, error) {
+	if t.Spent = t.SpentOn(now.Issuing); t.Spent == 0 {
+		t.Day = now.Issuing.UTC().Truncate(24 * time.Hour)
 	}
 	lifetime := cmp.Or(time.Duration(wanted.Seconds)*time.Second, t.TokenLifetime)
 	switch {
-	case !now.Before(t.Expires):
+	case !now.Judging.Before(t.Expires):
 		return Allowance{}, errors.New("the permit has expired")
 	case wanted.Depot != "" && trust.CheckName(wanted.Depot) != nil:
 		return Allowance{}, trust.ErrBadName

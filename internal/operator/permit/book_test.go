@@ -38,12 +38,28 @@ func TestLimitsHoldAcrossRestartsAndClockChanges(t *testing.T) {
 		{"the next day", 12, wire.TokenWanted{Uses: 3}, true},
 		{"expired", 72, wire.TokenWanted{Uses: 1}, false},
 	} {
-		got, err := open().Spend(holder, step.wanted, noon.Add(step.hours*time.Hour))
+		now := noon.Add(step.hours * time.Hour)
+		got, err := open().Spend(holder, step.wanted, Now{now, now})
 		if (err == nil) != step.allowed || step.allowed && got != (Allowance{step.wanted.Uses, "leeds", time.Hour, "ci"}) {
 			t.Errorf("%s: got %+v, %v", step.why, got, err)
 		}
 	}
-	if _, err := open().Spend(trust.PublicKey{2}, wire.TokenWanted{Uses: 1}, noon); err == nil {
+	if _, err := open().Spend(trust.PublicKey{2}, wire.TokenWanted{Uses: 1}, Now{noon, noon}); err == nil {
 		t.Error("a stranger got a token")
+	}
+}
+
+func TestAFastClockNeitherEarnsNorSpendsAnotherDay(t *testing.T) {
+	const day = 24 * time.Hour
+	noon := time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+	terms := Terms{PerDay: 1, TokenLifetime: time.Hour, Expires: noon.Add(9 * day)}
+	for i, step := range []struct {
+		at, lead time.Duration
+		allowed  bool
+	}{{0, 3 * day, true}, {0, 4 * day, false}, {day, 0, true}, {2 * day, 8 * day, false}} {
+		now := noon.Add(step.at)
+		if _, err := terms.spend(wire.TokenWanted{Uses: 1}, Now{now.Add(step.lead), now}); (err == nil) != step.allowed {
+			t.Errorf("step %d: %v", i, err)
+		}
 	}
 }

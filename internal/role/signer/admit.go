@@ -161,7 +161,7 @@ func (s *Signer) join(request *trust.JoinRequest, done func(Admitted, error)) {
 	}
 	grant := &request.Grant
 	admission := trust.Admission{Application: request.Application, Token: grant.Key, TokenUses: grant.Uses}
-	s.apply(&applicant{Admission: admission, grant: grant}, s.checkGrant(grant), done)
+	s.applyInTime(&applicant{Admission: admission, grant: grant}, done)
 }
 
 // apply answers or queues a verified application. A machine that is in, or on

@@ -14,6 +14,7 @@ import (
 type clocks struct {
 	nonce   trust.Hash
 	signers map[trust.SignerID]toldClock
+	call    clockCall
 	// leader is unproved, and only settles a tie between the signers' clocks.
 	leader time.Time
 	// busyUntil is the uptime until which a block counts as following closely on the last.
@@ -27,21 +28,8 @@ type toldClock struct {
 
 func (b *base) startClocks() error {
 	b.clocks.signers = map[trust.SignerID]toldClock{}
-	b.pollClocks()
+	b.beginClockCall()
 	return nil
-}
-
-// pollClocks keeps its first nonce until a quorum has answered, however slow the lines are.
-func (b *base) pollClocks() {
-	pause := holdingsInterval
-	if !b.knowsTime() {
-		pause = askEvery
-	}
-	if b.knowsTime() || b.clocks.nonce == (trust.Hash{}) {
-		b.clocks.nonce = trust.GenerateKey(b.env.Entropy()).Seed()
-	}
-	b.askClocks(b.client.Links()...)
-	b.env.After(pause, b.pollClocks)
 }
 
 func (b *base) askClocks(via ...node.Link) {
@@ -55,7 +43,12 @@ func (b *base) noteClock(sender trust.SignerID, m *wire.ToldTime) {
 	c, state := &b.clocks, b.state()
 	if m.Nonce == c.nonce && c.signers[sender].nonce != c.nonce &&
 		state.Authority().CheckVote(b.verifier, m.Statement(state.Network), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
-		c.signers[sender] = toldClock{b.startOf(m.Time), c.nonce}
+		told := toldClock{b.startOf(m.Time), c.nonce}
+		if last, had := c.signers[sender]; had && told.start.Sub(last.start) > agreeWithin {
+			c.leader = time.Time{} // this signer may have been paused, and then that is as slow
+		}
+		c.signers[sender] = told
+		b.concludeClockCall()
 	}
 }
 
@@ -63,29 +56,49 @@ func (b *base) startOf(unixMilli uint64) time.Time {
 	return time.UnixMilli(int64(unixMilli)).Add(-b.env.Uptime())
 }
 
-// medianTime gives the latest time that most of the known clocks have reached, by votes, and the earliest that most have
-// not passed. They differ only if the votes split evenly. It takes a quorum's clocks, so signers that may lie cannot choose either.
-func (b *base) medianTime() (low, high time.Time, known bool) {
-	type clock struct {
-		now   time.Time
-		votes int
-	}
-	var heard []clock
-	authority, total := b.state().Authority(), 0
+// A reading is one signer's clock.
+type reading struct {
+	now   time.Time
+	votes int
+}
+
+type readings []reading
+
+// readClocks reads the signer's own clock too.
+func (b *base) readClocks(others map[trust.SignerID]toldClock) (heard readings) {
+	authority := b.state().Authority()
 	for _, id := range authority.ActiveIDs() {
-		told, has := b.clocks.signers[id]
-		c := clock{told.start.Add(b.env.Uptime()), authority.Weight(id)}
+		told, has := others[id]
+		r := reading{told.start.Add(b.env.Uptime()), authority.Weight(id)}
 		if authority.Signers[id].SealingKey == b.cfg.Sealing.Public() {
-			c.now, has = b.env.Now(), true
+			r.now, has = b.env.Now(), true
 		}
 		if has {
-			heard, total = append(heard, c), total+c.votes
+			heard = append(heard, r)
 		}
 	}
-	if total < authority.Quorum() {
+	return heard
+}
+
+func (heard readings) votes() (total int) {
+	for _, r := range heard {
+		total += r.votes
+	}
+	return total
+}
+
+func (b *base) medianTime() (low, high time.Time, known bool) {
+	return b.readClocks(b.clocks.signers).median(b.state().Authority().Quorum())
+}
+
+// median gives the latest time that most of the clocks have reached, by votes, and the earliest that most have
+// not passed. They differ only if the votes split evenly. It takes a quorum's clocks, so signers that may lie cannot choose either.
+func (heard readings) median(quorum int) (low, high time.Time, known bool) {
+	total := heard.votes()
+	if total < quorum {
 		return low, high, false
 	}
-	slices.SortFunc(heard, func(x, y clock) int { return x.now.Compare(y.now) })
+	slices.SortFunc(heard, func(x, y reading) int { return x.now.Compare(y.now) })
 	earlier := 0
 	for _, c := range heard {
 		if 2*earlier < total {
@@ -133,7 +146,7 @@ func (b *base) networkTime() (now time.Time, known bool) {
 	return now, known
 }
 
-// tokenTime is the clock by which tokens are issued and expire: the signer's own, unless
+// tokenTime is the clock by which tokens expire: the signer's own, unless
 // the network's has reached a later time. So a slow one revives no token.
 func (b *base) tokenTime() time.Time {
 	reached, _ := b.networkTime()
@@ -141,6 +154,7 @@ func (b *base) tokenTime() time.Time {
 }
 
 // JudgingTime is the time by which a token or a permit may be taken to be still valid. One clock alone does not give it.
+// For a request, AwaitTime comes first.
 func (b *base) JudgingTime() (time.Time, error) {
 	if !b.knowsTime() {
 		return b.tokenTime(), ErrBehind

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
 )
 
 func TestASlowSignerKeepsTokensToTheNetworksTime(t *testing.T) {
@@ -168,4 +169,68 @@ func TestALeadersClockThatIsSetRightCountsOnABusyLog(t *testing.T) {
 		c.world.Run(time.Second)
 	}
 	c.joinNew(good, "north").must()
+}
+
+// standStill leaves a signer as it would wake from a pause in which both its clocks had stopped.
+func (s *testSigner) standStill(pause time.Duration) {
+	s.node.Skew -= pause
+	s.clocks.leader = s.clocks.leader.Add(-pause)
+	for id, told := range s.clocks.signers {
+		s.clocks.signers[id] = toldClock{told.start.Add(-pause), told.nonce}
+	}
+}
+
+func TestASignerThatWasPausedWithItsClocksAdmitsOnNoExpiredToken(t *testing.T) {
+	for _, test := range []struct{ signers, down int }{{4, 0}, {4, 1}, {2, 0}, {7, 2}} {
+		for _, depot := range []string{"", "north"} {
+			c := newCluster(t, test.signers)
+			expired, good := c.token(0, TokenSpec{Uses: 1, Depot: depot, Lifetime: 5 * time.Second}), c.token(0, TokenSpec{Uses: 1, Depot: depot, Lifetime: time.Hour})
+			c.world.Run(15 * time.Second)
+			for _, s := range c.signers[test.signers-test.down:] {
+				s.node.Crash()
+			}
+			c.signers[0].standStill(25 * time.Second)
+			c.want(c.joinNew(expired, "north").wait(), trust.ErrTokenExpired)
+			c.joinNew(good, "north").must()
+		}
+	}
+}
+
+func TestJoinsShareTheirCallsForTheTime(t *testing.T) {
+	c := newCluster(t, 4)
+	token := c.token(0, TokenSpec{Uses: 200, Lifetime: time.Hour})
+	c.signers[3].node.Crash()
+	c.world.Run(time.Second)
+	began, calls := c.world.Elapsed(), map[trust.Hash]bool{}
+	var joins []*result[*wire.JoinReply]
+	for range 200 {
+		joins = append(joins, c.joinNew(token, "north"))
+	}
+	for _, j := range joins {
+		c.await("a join", func() bool { calls[c.signers[0].clocks.nonce] = true; return j.calls > 0 })
+		j.must()
+	}
+	if took := c.world.Elapsed() - began; len(calls) > 4 || took >= askEvery {
+		t.Errorf("%d calls, in %v", len(calls), took)
+	}
+}
+
+func TestAFastSignerGivesNoTokenALongerLifeThanWasAskedFor(t *testing.T) {
+	for _, lead := range []time.Duration{3 * time.Second, time.Minute, 72 * time.Hour} {
+		c := newCluster(t, 4)
+		c.signers[1].node.Skew = lead
+		c.world.Run(30 * time.Second)
+		for _, lifetime := range []time.Duration{5 * time.Second, time.Hour, 365 * 24 * time.Hour} {
+			tokens, err := c.signers[1].IssueTokens([]TokenSpec{{Uses: 1, Lifetime: lifetime}})
+			if (err != nil) != (2*lead > lifetime) {
+				t.Fatalf("%v ahead, for %v: %v", lead, lifetime, err)
+			} else if err != nil {
+				continue
+			}
+			if lasts := expiry(&tokens[0].Grant).Sub(c.signers[0].env.Now()); lasts > lifetime || lasts < lifetime-2*time.Second {
+				t.Errorf("%v ahead, a token for %v lasts %v", lead, lifetime, lasts)
+			}
+			c.joinNew(tokens[0], "north").must()
+		}
+	}
 }

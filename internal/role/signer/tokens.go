@@ -166,10 +166,13 @@ func (s *Signer) MayIssue() error {
 // the signer has caught up, because a token pins the signer's head. For a depot's token the caller
 // first has the head confirmed: one that is issued below a closure is dead from the start.
 func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
+	expiries := make([]uint64, len(specs))
 	for i := range specs {
-		if err := cmp.Or(specs[i].check(), s.checkDepot(specs[i].Depot)); err != nil {
+		now, tooFast := s.IssuingTime(specs[i].Lifetime)
+		if err := cmp.Or(specs[i].check(), s.checkDepot(specs[i].Depot), tooFast); err != nil {
 			return nil, err
 		}
+		expiries[i] = uint64(max(0, now.Add(specs[i].Lifetime).Unix()))
 	}
 	if err := s.MayIssue(); err != nil {
 		return nil, err
@@ -187,7 +190,7 @@ func (s *Signer) IssueTokens(specs []TokenSpec) ([]*trust.Token, error) {
 	s.settleLabel(&batch, AnyLabel)
 	for i, spec := range specs {
 		s.settleLabel(&batch, spec.Label)
-		grant := trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: uint64(max(0, s.tokenTime().Add(spec.Lifetime).Unix()))}
+		grant := trust.Grant{Issuer: id, Uses: spec.Uses, Depot: spec.Depot, Expires: expiries[i]}
 		tokens[i] = s.state().NewToken(s.cfg.Signing, trust.GenerateKey(s.env.Entropy()).Seed(), grant)
 		tokens[i].Coordinators = s.coordinators()
 		s.putToken(&batch, &tokenRecord{grant: tokens[i].Grant, label: spec.Label, issued: &issuance{s.state().Height(), s.closures(spec.Depot)}})
