@@ -31,7 +31,7 @@ func (b *base) checkDepot(depot string) error {
 
 // checkNewcomer is the directory's CheckAdmission, with the signer's rules for names and all that it remembers from before a recovery.
 func (s *Signer) checkNewcomer(a *applicant) error {
-	if address, _ := netip.ParseAddr(a.Name); padded(a.Name) || flagLike.MatchString(a.Name) || trust.MeshPrefix.Contains(address) {
+	if address, _ := netip.ParseAddr(a.Name); padded(a.Name) || flagLike.MatchString(a.Name) || trust.MeshPrefix.Contains(address.Unmap()) {
 		return trust.ErrBadName
 	}
 	if a.grant == nil || a.grant.Depot == "" {
