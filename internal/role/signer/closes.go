@@ -56,7 +56,7 @@ func (dk *docket) receiveCloses(sender trust.SignerID, m *wire.Closes) {
 // DepotsClosedBy names the depots whose tokens would be withdrawn if a proposal were sealed now. It goes by
 // the marks, as the seal will. A machine that is only proposed keeps its depot open, since it may never go.
 func (s *Signer) DepotsClosedBy(p *proposal.Proposal) []string {
-	return s.depotsClosedBy(p, func(k *trust.Credential) bool { return s.marked(s.keepsMark(k)) })
+	return s.depotsClosedBy(p, s.kept)
 }
 
 // DepotsKeptFrom names those that a proposal asks to close, and that the log's marks would keep open.

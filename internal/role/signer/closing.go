@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -28,12 +29,15 @@ type closing struct {
 	early []string
 	going []trust.Target
 
-	row []byte
+	row          []byte
+	storedInTurn bool
 	// command names the machines that it began with. Repeated says that all had gone by then.
 	command  trust.Hash
 	repeated bool
 	// adopted says that it came from the log, where it is found again after a restart.
 	adopted bool
+	// inTurn says that its command has taken its turns, so a mark that keeps tokens is now a later command's. Until then it heeds none.
+	inTurn bool
 	// left is how many of going were in at the last look, and since the uptime at which any was last under way.
 	left  int
 	since time.Duration
@@ -66,6 +70,14 @@ func (c *closing) leads() bool { return len(c.going) > 0 && !c.repeated && !c.ad
 
 func (c *closing) rowKey() []byte { return rowKey(closingPrefix, trust.HashOf("closing", c)) }
 
+// turnRow is set beside the row of a closing that is inTurn.
+func turnRow(row []byte) []byte { return slices.Concat([]byte(closesPrefix), row) }
+
+// names reports whether its plan named a depot.
+func (c *closing) names(depot string) bool {
+	return slices.ContainsFunc(c.early, func(early string) bool { return sameDepot(early, depot) })
+}
+
 func commandOf(targets []trust.Target) trust.Hash {
 	return trust.HashOf("closing", &closing{going: targets})
 }
@@ -79,7 +91,11 @@ func (s *Signer) resumeClosings() error {
 	s.feed.Watch(s.followClosings)
 	for _, c := range closings {
 		c.row, c.command = c.rowKey(), commandOf(c.going)
-		if len(c.going) > 0 {
+		_, err := s.disk.Get(turnRow(c.row))
+		if c.inTurn = err == nil; !c.inTurn && !errors.Is(err, kv.ErrNotFound) {
+			return err
+		}
+		if c.storedInTurn = c.inTurn; len(c.going) > 0 {
 			s.resumeClosing(c)
 			continue
 		}
@@ -109,7 +125,7 @@ func (s *Signer) inheritEndings(last *Signer) {
 	}
 	for _, c := range last.closings {
 		if c.leads() {
-			c := &closing{early: c.early, going: c.going, command: c.command}
+			c := &closing{early: c.early, going: c.going, command: c.command, inTurn: c.inTurn}
 			s.storeClosing(c)
 			s.resumeClosing(c)
 		}
@@ -144,7 +160,7 @@ func (s *Signer) ExpectRevocation(targets []trust.Target, keepTokens bool) {
 		c = &closing{command: commandOf(targets), repeated: s.countIn(targets) == 0}
 		s.beginClosing(c)
 	}
-	c.early, c.going, c.result = s.DepotsEmptiedBy(targets), slices.Clone(targets), Closed{}
+	c.early, c.going, c.result, c.inTurn = s.DepotsEmptiedBy(targets), slices.Clone(targets), Closed{}, false
 	c.left, c.since = s.countIn(targets), s.env.Uptime()
 	s.storeClosing(c)
 }
@@ -213,15 +229,19 @@ func (s *Signer) storeClosing(c *closing) {
 	if c.leads() {
 		row = c.rowKey()
 	}
-	if slices.Equal(row, c.row) {
+	if slices.Equal(row, c.row) && c.inTurn == c.storedInTurn {
 		return
 	}
 	var batch kv.Batch
 	if c.row != nil {
 		batch.Delete(c.row)
+		batch.Delete(turnRow(c.row))
 	}
-	if c.row = row; row != nil {
+	if c.row, c.storedInTurn = row, c.inTurn; row != nil {
 		batch.Set(row, codec.Encode(c))
+		if c.inTurn {
+			batch.Set(turnRow(row), []byte{1})
+		}
 	}
 	s.disk.Put(&batch)
 }
@@ -246,7 +266,7 @@ func (s *Signer) followClosings() {
 	}
 }
 
-// look closes the depots that are owed it. Only a confirmed head can show that one is.
+// look closes the depots that are owed it. Only a confirmed head can show that one is, or which turn is next.
 func (s *Signer) look(c *closing) {
 	if c.busy {
 		c.again = true
@@ -262,7 +282,7 @@ func (s *Signer) look(c *closing) {
 		c.waiters, c.looked = nil, err == nil
 		tell(waiters, c.result, err)
 	}
-	if v := s.judgeClosing(c); len(v.emptied)+len(v.early) == 0 {
+	if v := s.judgeClosing(c); len(v.emptied)+len(v.early) == 0 && !s.owesTurns(c) {
 		s.carryOut(c, v, end)
 		return
 	}
@@ -306,7 +326,7 @@ func (s *Signer) judgeClosing(c *closing) closingVerdict {
 		case m.End == nil:
 			open[depot] = true
 			waits[depot] = waits[depot] || !slices.Contains(own, m.Target())
-		case (c.repeated || c.adopted) && s.marked(s.keepsMark(m.Credential)):
+		case (c.repeated || c.adopted || c.inTurn) && s.kept(m.Credential):
 		case m.End.Kind == trust.KindRevoke && m.End.Height > s.state().Summary.Recovered(): // a recovery ends every token
 			last[depot] = max(last[depot], m.End.Height)
 		}
@@ -318,7 +338,7 @@ func (s *Signer) judgeClosing(c *closing) closingVerdict {
 	}
 	planned := map[string]bool{}
 	candidates := slices.DeleteFunc(depotsOf(machines), func(depot string) bool {
-		planned[depot] = slices.ContainsFunc(c.early, func(early string) bool { return sameDepot(early, depot) })
+		planned[depot] = c.names(depot)
 		if folded := trust.FoldName(depot); !open[folded] {
 			return last[folded] == 0
 		}
@@ -393,6 +413,9 @@ func (s *Signer) carryOut(c *closing, v closingVerdict, done func(error)) {
 	marks := s.nextDepotMarks(&batch, depots)
 	if len(marks) > 0 {
 		s.disk.Put(&batch)
+	}
+	if s.owesTurns(c) {
+		marks, c.inTurn = append(marks, s.takeTurns(s.inAnyDepot(c.going))...), true
 	}
 	if c.leads() {
 		marks = append(marks, s.undeclared(c.going)...)

@@ -95,7 +95,7 @@ func (book *tokenBook) namesOf(depot string) []string {
 	return []string{depot, shortName(depot)}
 }
 
-// markCounts has how far each depot's marks have been counted, since any signer can log any number of them.
+// markCounts has how far each series of marks has been counted, since any signer can log any number of them.
 type markCounts struct {
 	// recovered is the height of the recovery that the counts follow.
 	recovered uint64
@@ -103,17 +103,20 @@ type markCounts struct {
 }
 
 func (book *tokenBook) marksOf(name string) uint64 {
+	return book.countMarks(trust.FoldName(name), func(number uint64) trust.PublicKey { return depotMark(name, number) })
+}
+
+func (book *tokenBook) countMarks(series string, mark func(number uint64) trust.PublicKey) uint64 {
 	if recovered := book.state().Summary.Recovered(); book.counted.of == nil || book.counted.recovered != recovered {
 		book.counted = markCounts{recovered, map[string]uint64{}}
 	}
-	name = trust.FoldName(name)
-	count := book.counted.of[name]
-	if count > 0 && !book.marked(depotMark(name, count-1)) { // the ledger has crossed a gap
+	count := book.counted.of[series]
+	if count > 0 && !book.marked(mark(count-1)) { // the ledger has crossed a gap
 		count = 0
 	}
-	for book.marked(depotMark(name, count)) {
+	for book.marked(mark(count)) {
 		count++
-		book.counted.of[name] = count
+		book.counted.of[series] = count
 	}
 	return count
 }
@@ -136,10 +139,7 @@ func (book *tokenBook) nextMarks(depot string) (marks []trust.PublicKey) {
 
 // closingNow reports whether this signer has a closure of a depot on its way to the log.
 func (book *tokenBook) closingNow(depot string) bool {
-	return slices.ContainsFunc(book.nextMarks(depot), func(mark trust.PublicKey) bool {
-		t := book.tokens[mark]
-		return t != nil && !book.EndedByRecovery(t.issuance().height)
-	})
+	return slices.ContainsFunc(book.nextMarks(depot), book.pending)
 }
 
 // provisos keep some vouched applicants out of the log, if a depot whose token one of them has is closed first.

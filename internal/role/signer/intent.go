@@ -8,7 +8,6 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/kv"
 )
 
 // A revocation does not say whether it keeps tokens. So whoever submits
@@ -19,17 +18,18 @@ func closesMark(batch []trust.Target) trust.PublicKey {
 	return trust.PublicKey(trust.HashOf("revocation closes depots", codec.Func(func(c *codec.Coder) { codec.List(c, &batch, trust.MaxItems) })))
 }
 
-// keepsMark says that a machine's revocation keeps its depot's tokens. It lapses when the depot is next closed.
-func (book *tokenBook) keepsMark(k *trust.Credential) trust.PublicKey {
-	target, closures := k.Target(), book.closures(k.Depot)
-	return trust.PublicKey(trust.HashOf("revocation keeps tokens", codec.Func(func(c *codec.Coder) {
-		target.Code(c)
-		codec.Uint(c, &closures)
-	})))
-}
-
 func (book *tokenBook) marked(mark trust.PublicKey) bool {
 	return book.ledger.Directory().Token(mark).Withdrawn
+}
+
+// pending reports whether this signer has recorded a mark for the log. A recovery ends those from before it.
+func (book *tokenBook) pending(mark trust.PublicKey) bool {
+	t := book.tokens[mark]
+	return t != nil && !book.EndedByRecovery(t.issuance().height)
+}
+
+func (s *Signer) inAnyDepot(targets []trust.Target) []*trust.Credential {
+	return s.inDepots(targets, depotsOf(s.machinesOf(targets)))
 }
 
 // inDepots returns the credentials of those targets that are in one of some depots.
@@ -73,27 +73,25 @@ func (s *Signer) declareKept(targets []trust.Target) {
 			s.saveProposal(h)
 		}
 	}
-	var batch kv.Batch
-	var marks []trust.PublicKey
-	for _, k := range s.inDepots(targets, depotsOf(s.machinesOf(targets))) {
-		marks = append(marks, s.keepsMark(k))
-		s.putToken(&batch, s.addMark(s.keepsMark(k)))
-	}
-	s.disk.Put(&batch)
-	s.declare(marks...)
+	s.declare(s.recordMarks(s.inAnyDepot(targets), s.keepsMark)...)
 }
 
-// declareLone marks each machine by itself, since a restart seals them one by one. Only a depot that a plan has named is worth the update.
+// declareLone marks each machine by itself, since a restart seals them one by one. Only a depot
+// that a plan has named is worth the update, or a machine that an earlier command has kept.
 func (s *Signer) declareLone(targets []trust.Target) {
 	var marks []trust.PublicKey
 	for _, c := range s.closings {
-		if !c.leads() || len(c.early) == 0 {
+		if !c.leads() {
 			continue
 		}
-		for _, k := range s.inDepots(targets, c.early) {
-			if one := []trust.Target{k.Target()}; s.covers(c.going, one) {
-				marks = append(marks, closesMark(one))
-			}
+		machines := slices.DeleteFunc(s.inAnyDepot(targets), func(k *trust.Credential) bool {
+			return !c.names(k.Depot) && !s.kept(k) || !s.covers(c.going, []trust.Target{k.Target()})
+		})
+		for _, k := range machines {
+			marks = append(marks, closesMark([]trust.Target{k.Target()}))
+		}
+		if !c.inTurn {
+			marks = append(marks, s.takeTurns(machines)...)
 		}
 	}
 	s.declare(marks...)

@@ -67,7 +67,7 @@ func (s *Signer) startVoting() error {
 	}
 	s.voting.rollCall = sealing.NewBriefRollCall(s.env.Entropy(), s.verifier)
 	s.checkAwake()
-	s.sealOwn()
+	s.sealOwnSoon() // once its closings are back, from the disk and from Inherit
 	s.env.Post(s.callRoll)
 	s.startCanvass()
 	return nil

@@ -1,0 +1,134 @@
+package signer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv"
+)
+
+// wish does what `meshlock revoke` does beyond the budget, with or without --keep-tokens.
+func (c *cluster) wish(signer int, keep bool, targets ...trust.Target) *proposal.Proposal {
+	if !keep {
+		return c.proposeCommand(signer, targets...)
+	}
+	c.signers[signer].ExpectRevocation(targets, true)
+	return c.propose(signer, Draft{Revoke: targets}).must()
+}
+
+// Commands for some of a depot's machines come one after another on any signer, amid restarts, discards and closures by hand.
+// Then the last of each machine's proposals is approved, perhaps with a signer gone.
+func TestTheLastCommandForTheLastMachinesSaysWhetherTokensEnd(t *testing.T) {
+	for seed := range depotSeeds(32) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c, random := startCluster(t, trusttest.New(1, 7), seed), rand.New(rand.NewPCG(seed, 3))
+			_, machines := c.york(2)
+			keeps, files := map[trust.Target]bool{}, map[trust.Target]*proposal.Proposal{}
+			command := func(targets []trust.Target) (int, *proposal.Proposal) {
+				signer, keep := random.IntN(2), random.IntN(2) == 0
+				t.Logf("signer %d revokes %d from slot %d, keep %v", signer, len(targets), targets[0].Slot, keep)
+				p := c.wish(signer, keep, targets...)
+				for _, target := range targets {
+					keeps[target], files[target] = keep, p
+				}
+				c.world.Run(2 * time.Second)
+				return signer, p
+			}
+			command(machines)
+			for range 4 {
+				targets := [][]trust.Target{machines, machines, machines[:1], machines[1:]}[random.IntN(4)]
+				switch random.IntN(6) {
+				case 0:
+					signer, p := command(targets)
+					t.Log("discarded")
+					c.check(c.signers[signer].Discard(p))
+					command(targets)
+				case 1:
+					t.Log("closed by hand")
+					c.closeDepot(2, "york").must()
+				case 2:
+					t.Log("a restart")
+					s := c.signers[random.IntN(2)]
+					c.stored(s)
+					s.restartWith(s.db)
+					c.rest()
+				default:
+					command(targets)
+				}
+			}
+			if gone := random.IntN(4); gone < 2 {
+				t.Logf("signer %d stops", gone)
+				c.signers[gone].node.Crash()
+			}
+			for _, i := range random.Perm(len(machines)) {
+				p := files[machines[i]]
+				going := slices.DeleteFunc(slices.Concat(p.Targets()...), func(t trust.Target) bool { return !c.newest().stillIn(t) })
+				if len(going) == 0 {
+					continue
+				}
+				asked := len(going) == c.newest().countIn(machines) && slices.ContainsFunc(going, func(t trust.Target) bool { return !keeps[t] })
+				token, told := c.confirmedToken(3, "york"), len(c.signers[4].DepotsClosedBy(p)) > 0
+				c.approve(p, 4, 5)
+				c.rest()
+				if dead := c.signers[3].tokenWithdrawn(&token.Grant); dead != asked || told != dead {
+					t.Errorf("the seal of %d from slot %d: asked %v, told %v, ended %v", len(going), going[0].Slot, asked, told, dead)
+				}
+			}
+		})
+	}
+}
+
+func TestOfTwoCommandsThatCannotKnowOfEachOtherTheOneThatEndsTokensWins(t *testing.T) {
+	for _, keeperReturnsLast := range []bool{false, true} {
+		c := newCluster(t, 4)
+		_, targets := c.york(2)
+		c.stopReplicas()
+		c.wish(1, true, targets[0])
+		p := c.wish(0, false, targets[0])
+		c.revokeCommand(2, targets[1])
+		late := c.signers[map[bool]int{false: 0, true: 1}[keeperReturnsLast]]
+		late.node.Pause()
+		c.startReplicas()
+		c.world.Run(10 * time.Second)
+		late.node.Resume()
+		c.rest()
+		if c.signers[3].kept(&p.Machines[0]) {
+			t.Errorf("with the keeper back last %v, the tokens are kept", keeperReturnsLast)
+		}
+	}
+}
+
+func TestARestartedSignerSaysThatItsRevocationClosesBeforeItSubmitsIt(t *testing.T) {
+	for _, diskWasFull := range []bool{false, true} {
+		c := newCluster(t, 4)
+		token, targets := c.york(1)
+		s := c.signers[0]
+		c.stopReplicas()
+		c.revokeCommand(0, targets...)
+		c.stored(s)
+		last := s.Signer
+		if diskWasFull {
+			var batch kv.Batch
+			batch.Delete(last.closings[0].row)
+			s.disk.Put(&batch)
+			c.stored(s)
+		}
+		if s.restartWith(s.db); diskWasFull {
+			s.Inherit(last)
+		}
+		c.startReplicas()
+		for c.newest().countIn(targets) > 0 {
+			c.world.Run(50 * time.Microsecond)
+		}
+		s.node.Crash()
+		c.rest()
+		c.want(c.joinNew(token, "york").wait(), trust.ErrTokenWithdrawn)
+	}
+}
