@@ -2,9 +2,11 @@ package worker
 
 import (
 	"encoding/binary"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.zx2c4.com/wireguard/device"
 
@@ -16,11 +18,27 @@ import (
 	"meshlock/internal/role/agent"
 )
 
+// WireGuard decrypts nothing of a session that is older than RejectAfterTime, so the tap forgets what is older than tapKeeps.
+const tapKeeps, tapForgetsEvery = device.RejectAfterTime + time.Minute, 10 * time.Second
+
 // A session is the two node keys of one WireGuard handshake. A key that the lab did not see there is zero.
 type session struct {
 	own, peer trust.NodeKey
 	// since is when this end sent or got the response.
 	since record.Time
+}
+
+// A noted is what the tap saw, and when.
+type noted[T any] struct {
+	value T
+	at    record.Time
+}
+
+// A givenKey is a key that the tunnel was given for a mesh address, and when it last had it.
+type givenKey struct {
+	key     trust.NodeKey
+	address netip.Addr
+	at      record.Time
 }
 
 // A tappedTunnel tells which session carried each payload. It reads that off the wire, and takes neither
@@ -32,44 +50,90 @@ type tappedTunnel struct {
 	now  func() record.Time
 
 	mu sync.Mutex
-	// The keys to try on a MAC: all that the tunnel was ever given.
-	ownKeys  []trust.NodeKey
-	peerKeys map[netip.AddrPort][]trust.NodeKey
+	// The keys to try on a MAC: those that the tunnel has, which are current, or has lately had.
+	ownKeys  []givenKey
+	peerKeys map[netip.AddrPort][]givenKey
+	current  map[netip.Addr]trust.NodeKey
 	// sessions goes by this end's numbers. asked has its own key in each initiation that came, by the caller's.
-	sessions map[uint32]session
-	asked    map[uint32]trust.NodeKey
+	sessions map[uint32]noted[session]
+	asked    map[uint32]noted[trust.NodeKey]
+	forgot   record.Time
 }
 
 // newTappedTunnel gives the tunnel a device that hands each payload to receive.
 func newTappedTunnel(config tunnel.Config, now func() record.Time, receive func(by session, from netip.Addr, payload []byte)) (t *tappedTunnel, err error) {
-	t = &tappedTunnel{port: tunnel.NewPort(nil), now: now}
+	t = &tappedTunnel{port: tunnel.NewPort(nil), now: now, current: map[netip.Addr]trust.NodeKey{}}
 	config.Device, config.Network = tappedPort{t.port, t, receive}, tappedNetwork{config.Network, t}
 	t.Tunnel, err = tunnel.New(config)
 	return t, err
 }
 
 func (t *tappedTunnel) SetIdentity(private [32]byte, address netip.Addr) error {
+	given := givenKey{agent.PublicNodeKey(private), address, t.now()}
 	t.mu.Lock()
-	t.ownKeys = withKey(t.ownKeys, agent.PublicNodeKey(private))
+	t.forgetOld()
+	t.ownKeys = withKey(t.ownKeys, given)
 	t.mu.Unlock()
-	return t.Tunnel.SetIdentity(private, address)
+	return t.took(given, t.Tunnel.SetIdentity(private, address))
 }
 
 func (t *tappedTunnel) AddPeer(peer tunnel.Peer) error {
+	given := givenKey{peer.Key, peer.Address, t.now()}
 	t.mu.Lock()
+	t.forgetOld()
 	if t.peerKeys == nil { // most machines of a large fleet never have a peer
-		t.peerKeys, t.sessions = map[netip.AddrPort][]trust.NodeKey{}, map[uint32]session{}
+		t.peerKeys, t.sessions = map[netip.AddrPort][]givenKey{}, map[uint32]noted[session]{}
 	}
-	t.peerKeys[peer.Endpoint] = withKey(t.peerKeys[peer.Endpoint], peer.Key)
+	t.peerKeys[peer.Endpoint] = withKey(t.peerKeys[peer.Endpoint], given)
 	t.mu.Unlock()
-	return t.Tunnel.AddPeer(peer)
+	return t.took(given, t.Tunnel.AddPeer(peer))
 }
 
-func withKey(keys []trust.NodeKey, key trust.NodeKey) []trust.NodeKey {
-	if slices.Contains(keys, key) {
-		return keys
+// took makes a key current, unless the tunnel has refused it.
+func (t *tappedTunnel) took(given givenKey, refusal error) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if refusal == nil {
+		t.current[given.address] = given.key
 	}
-	return append(keys, key)
+	return refusal
+}
+
+func (t *tappedTunnel) RemovePeer(address netip.Addr) {
+	t.Tunnel.RemovePeer(address)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.current, address)
+}
+
+func withKey(keys []givenKey, given givenKey) []givenKey {
+	return append(slices.DeleteFunc(keys, func(k givenKey) bool { return k.key == given.key }), given)
+}
+
+// forgetOld can hide no fault: a payload of a forgotten session or key has a zero key, which breaks P1.
+func (t *tappedTunnel) forgetOld() {
+	now := t.now()
+	if now < t.forgot.Add(tapForgetsEvery) {
+		return
+	}
+	t.forgot = now
+	oldest := now.Add(-tapKeeps)
+	recent := func(keys []givenKey) []givenKey {
+		for i, k := range keys {
+			if t.current[k.address] == k.key {
+				keys[i].at = now
+			}
+		}
+		return slices.DeleteFunc(keys, func(k givenKey) bool { return k.at < oldest })
+	}
+	t.ownKeys = recent(t.ownKeys)
+	for endpoint, keys := range t.peerKeys {
+		if t.peerKeys[endpoint] = recent(keys); len(t.peerKeys[endpoint]) == 0 {
+			delete(t.peerKeys, endpoint)
+		}
+	}
+	maps.DeleteFunc(t.sessions, func(_ uint32, s noted[session]) bool { return s.at < oldest })
+	maps.DeleteFunc(t.asked, func(_ uint32, key noted[trust.NodeKey]) bool { return key.at < oldest })
 }
 
 func isHandshake(datagram []byte) bool {
@@ -82,11 +146,11 @@ func numbersIn(message []byte) (senders, addressees uint32) {
 	return binary.LittleEndian.Uint32(message[4:]), binary.LittleEndian.Uint32(message[8:])
 }
 
-func addresseeOf(message []byte, candidates []trust.NodeKey) (trust.NodeKey, bool) {
-	for _, key := range slices.Backward(candidates) {
+func addresseeOf(message []byte, candidates []givenKey) (trust.NodeKey, bool) {
+	for _, k := range slices.Backward(candidates) {
 		var checker device.CookieChecker
-		if checker.Init(device.NoisePublicKey(key)); checker.CheckMAC1(message) {
-			return key, true
+		if checker.Init(device.NoisePublicKey(k.key)); checker.CheckMAC1(message) {
+			return k.key, true
 		}
 	}
 	return trust.NodeKey{}, false
@@ -95,6 +159,7 @@ func addresseeOf(message []byte, candidates []trust.NodeKey) (trust.NodeKey, boo
 func (t *tappedTunnel) sent(message []byte, to netip.AddrPort) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.forgetOld()
 	peer, found := addresseeOf(message, t.peerKeys[to])
 	for _, elsewhere := range t.peerKeys { // a peer may call from another address, as a clone does
 		if found {
@@ -106,30 +171,31 @@ func (t *tappedTunnel) sent(message []byte, to netip.AddrPort) {
 		return
 	}
 	ours, theirs := numbersIn(message)
-	switch {
-	case t.sessions[ours].peer == peer: // it is a repeat
+	switch now := t.now(); {
+	case t.sessions[ours].value.peer == peer: // it is a repeat
 	case message[0] == device.MessageResponseType:
-		t.sessions[ours] = session{t.asked[theirs], peer, t.now()}
+		t.sessions[ours] = noted[session]{session{t.asked[theirs].value, peer, now}, now}
 	default:
-		t.sessions[ours] = session{peer: peer}
+		t.sessions[ours] = noted[session]{session{peer: peer}, now}
 	}
 }
 
 func (t *tappedTunnel) received(message []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.forgetOld()
 	own, found := addresseeOf(message, t.ownKeys)
 	if !found {
 		return
 	}
 	theirs, ours := numbersIn(message)
-	if message[0] == device.MessageInitiationType {
+	if now := t.now(); message[0] == device.MessageInitiationType {
 		if t.asked == nil {
-			t.asked = map[uint32]trust.NodeKey{}
+			t.asked = map[uint32]noted[trust.NodeKey]{}
 		}
-		t.asked[theirs] = own
-	} else if s, begun := t.sessions[ours]; begun && s.since == 0 {
-		t.sessions[ours] = session{own, s.peer, t.now()}
+		t.asked[theirs] = noted[trust.NodeKey]{own, now}
+	} else if s, begun := t.sessions[ours]; begun && s.value.since == 0 {
+		t.sessions[ours] = noted[session]{session{own, s.value.peer, now}, now}
 	}
 }
 
@@ -140,7 +206,7 @@ func (t *tappedTunnel) sessionOf(header []byte) session {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.sessions[binary.LittleEndian.Uint32(header[device.MessageTransportOffsetReceiver:])]
+	return t.sessions[binary.LittleEndian.Uint32(header[device.MessageTransportOffsetReceiver:])].value
 }
 
 type tappedPort struct {
