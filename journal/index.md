@@ -30,6 +30,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 1.20 | [Three disputed changes took turns, and nothing was sealed](bug-1.20-disputed-changes-take-turns.md) |
 | 1.21 | [A change could overtake the revocation behind a notice of 0.5.0](bug-1.21-change-overtakes-a-notices-revocation.md) |
 | 1.22 | [A denial that is made while its signer is being retired lapses](bug-1.22-denial-made-during-a-retirement.md) |
+| 1.23 | [A removal that was approved while a recovery waited was dropped](bug-1.23-removal-during-a-recovery.md) |
+| 1.24 | [One command's plan changed another's time of theft](bug-1.24-plans-share-a-time-of-theft.md) |
+| 1.25 | [A proposal from before the upgrade ended a restored notice](bug-1.25-open-proposal-ends-a-restored-notice.md) |
 
 ## 2. A restore forked the log, or a backup did not restore
 
@@ -57,7 +60,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 2.20 | [`restore` did not mend settings with a flipped bit](bug-2.20-restore-refuses-garbled-settings.md) |
 | 2.21 | [`restore` replaced sound keys, and followed a link as root](bug-2.21-restore-goes-by-a-bad-sum-or-link.md) |
 | 2.22 | [`backup` passed a running signer that had lost its log](bug-2.22-backup-passes-a-running-signer.md) |
-| 2.23 | [Directories that 0.7.0 last ran in are not known for copies](bug-2.23-copies-by-0.7.0-pass-for-a-power-cut.md) |
+| 2.23 | [Directories that 0.7.0 last ran in were not known for copies](bug-2.23-copies-by-0.7.0-pass-for-a-power-cut.md) |
 
 ## 3. A packet came from, or went to, the wrong machine
 
@@ -82,6 +85,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 3.25 | [The agent's service could not use what an agent of root's had left in /run/wireguard](bug-3.25-service-cannot-use-roots-run-files.md) |
 | 3.27 | [A departed agent that was restarted left connections open](bug-3.27-leave-then-stop-resets-nothing.md) |
 | 3.29 | [After a second upgrade, a connection reached the next holder of an address](bug-3.29-second-upgrade-lets-a-connection-reach-the-successor.md) |
+| 3.30 | [A name could read as another machine's address](bug-3.30-name-that-reads-as-a-mapped-address.md) |
 
 ## 4. A machine went on talking to a revoked peer
 
@@ -108,8 +112,10 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 4.20 | [A machine whose disk was mended forgets a revocation](bug-4.20-mended-disk-forgets-revocation.md) |
 | 4.21 | [A restart judges denials by an older authority than the last run did](bug-4.21-restart-forgets-a-newer-authority.md) |
 | 4.23 | [A withheld denial held a depot for 11 s](bug-4.23-withheld-denial-holds-a-full-line.md) |
-| 4.24 | [A cut-off machine's hail does not always bring it a revocation (open)](bug-4.24-hails-that-bring-nothing.md) |
-| 4.25 | [An agent of 0.7.0 gets no denial from a peer that it calls (open)](bug-4.25-old-agent-that-calls.md) |
+| 4.24 | [A cut-off machine's hail did not always bring it a revocation](bug-4.24-hails-that-bring-nothing.md) |
+| 4.25 | [An agent of 0.7.0 got no denial from a peer that it called](bug-4.25-old-agent-that-calls.md) |
+| 4.26 | [Damage to `heads` makes a start throw its shadow away](bug-4.26-damaged-heads-discard-the-shadow.md) |
+| 4.27 | [A replica that answered pings, and brought nothing, stopped the hail](bug-4.27-answering-replica-stops-the-hail.md) |
 |  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
 
 ## 5. A token or a selection let in, or revoked, the wrong machine
@@ -150,6 +156,14 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.37 | [An approver of 0.7.0 left a retirement's depot open](bug-5.37-old-approver-leaves-retirements-depot-open.md) |
 | 5.38 | [The program of 0.7.0 made an expired permit](bug-5.38-old-program-makes-an-expired-permit.md) |
 | 5.39 | [`approve --offline` said nothing of a closure](bug-5.39-offline-approver-is-not-told-of-a-closure.md) |
+| 5.40 | [A joint restart forgot an owed recovery](bug-5.40-restart-forgets-an-owed-recovery.md) |
+| 5.41 | [An admission that was waiting outlived its depot's closure](bug-5.41-waiting-admission-outlives-a-closure.md) |
+| 5.42 | [An issuer honoured the tokens of a depot that it was closing](bug-5.42-issuer-honours-a-depot-that-it-withdraws.md) |
+| 5.43 | [A restored signer's next discard brought back the approvals that it had taken back](bug-5.43-restored-signer-revives-an-approval.md) |
+| 5.44 | [A signer that was paused with its clocks admitted a token that had expired](bug-5.44-paused-issuer-admits-an-expired-token.md) |
+| 5.45 | [One signer's fast clock gave tokens a far longer life than was asked for](bug-5.45-fast-issuer-makes-a-lasting-token.md) |
+| 5.46 | [An earlier `revoke` ended the tokens that a later `--keep-tokens` was to keep](bug-5.46-wishes-for-tokens-had-no-order.md) |
+| 5.47 | [A restarted signer sealed a revocation without its mark](bug-5.47-restarted-signer-seals-without-its-mark.md) |
 
 ## 6. A command or a monitor said what was not so
 
@@ -197,8 +211,18 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.35 | [`fleet` called machines silent whose parent or replica had just hung](bug-6.35-hung-parent-hides-its-machines.md) |
 | 6.37 | [A `revoke` that waited across a recovery gave no receipt](bug-6.37-revoke-across-a-recovery.md) |
 | 6.38 | [A `leave` that waited across a recovery was told that the machine had gone](bug-6.38-leave-across-a-recovery.md) |
-| 6.39 | [A host whose firewall rejects the whole mesh said ready (open if it makes no calls)](bug-6.39-rejecting-firewall-looks-ready.md) |
-| 6.40 | [One dropped call makes a host with a list of peers say not ready (open)](bug-6.40-one-refused-caller-makes-an-allow-list-damaged.md) |
+| 6.39 | [A host whose firewall rejects the whole mesh said ready](bug-6.39-rejecting-firewall-looks-ready.md) |
+| 6.40 | [One dropped call made a host with a list of peers say not ready](bug-6.40-one-refused-caller-makes-an-allow-list-damaged.md) |
+| 6.41 | [A removal's plan said that it ends denials which were then sealed](bug-6.41-plan-ends-a-denial-that-is-sealed.md) |
+| 6.42 | [A signer whose disk had just been mended was called down](bug-6.42-mended-signer-is-called-down.md) |
+| 6.43 | [`revoke --keep-tokens` listed the depot that it keeps as emptied](bug-6.43-kept-depot-is-listed-as-emptied.md) |
+| 6.44 | [On a disk that takes no writes, a machine judges a secret by its stored head](bug-6.44-unstored-authority-is-not-asked.md) |
+| 6.45 | [A full /run costs an agent its shadow, with no alarm](bug-6.45-full-run-raises-no-alarm.md) |
+| 6.46 | [A machine on a restored disk raises a false `lapsed`](bug-6.46-restored-disk-raises-false-lapse.md) |
+| 6.47 | [A machine whose credential is lost says only that it is catching up](bug-6.47-catching-up-for-ever.md) |
+| 6.49 | [`token withdraw --depot --json` lost `depots`](bug-6.49-withdrawal-loses-a-json-field.md) |
+| 6.50 | [The changelog lacked two refusals of CSV files](bug-6.50-changelog-lacks-two-refusals.md) |
+| 6.51 | [A cold approver was told that a removal shuts out nobody](bug-6.51-cold-approver-is-told-nobody-is-shut-out.md) |
 
 ## 7. Sealing stopped although a quorum was there
 
@@ -232,6 +256,8 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 7.26 | [A thief's bare claim of lost blocks stalled a joint start](bug-7.26-bare-claim-stalls-a-joint-start.md) |
 | 7.27 | [A joint start in a large fleet took over a minute](bug-7.27-joint-start-takes-over-a-minute.md) |
 | 7.28 | [With one block lost, `recover` proposed what could not be sealed](bug-7.28-one-lost-block-hides-signers.md) |
+| 7.29 | [A full disk behind NAT holds up a restore (open)](bug-7.29-full-disk-behind-nat-holds-up-a-restore.md) |
+| 7.30 | [One altered digit in `held-a-log` keeps a signer from voting](bug-7.30-altered-mark-of-a-log.md) |
 
 ## 8. A legitimate machine was locked out
 
@@ -267,6 +293,11 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 8.29 | [Repairing an interface that was set down lost the containers' connections](bug-8.29-interface-down-loses-container-connections.md) |
 | 8.30 | [Going back to 0.7.0 and upgrading again reset a sound connection (open)](bug-8.30-second-upgrade-resets-a-connection.md) |
 | 8.31 | [One stalled handshake kept a pair apart for 16 s after a restart](bug-8.31-stalled-handshake-delays-recontact.md) |
+| 8.32 | [A leader's clock that had been set right still expired tokens](bug-8.32-leaders-past-clock-expires-a-token.md) |
+| 8.33 | [A machine that lost its journal stays out for a whole outage if one more revocation was made](bug-8.33-lost-journal-and-new-denial-lock-out.md) |
+| 8.34 | [On a round trip of 2.6 s or more, a working session was replaced again and again](bug-8.34-slow-path-replaces-a-working-session.md) |
+| 8.35 | [The keep-alive of an idle connection was taken for a hail](bug-8.35-keep-alives-taken-for-hails.md) |
+| 8.36 | [With `/run` full, a restart of the agent reset sound connections](bug-8.36-full-run-resets-connections.md) |
 
 ## 9. A thin line or a crowd broke the time limits
 
@@ -310,6 +341,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | KS16 | [One stolen signer could end a wait with an old order](bug-KS16-old-order-replayed.md) |
 | KS18 | [Packets passed for half a second after a suspension](bug-KS18-packets-after-a-suspension.md) |
 | KS19 | [A cold signer could be shown a false name](bug-KS19-cold-signer-shown-a-false-name.md) |
+| KS5 | [A machine whose disk is rolled back forgets a signer's removal](bug-KS5-restored-disk-forgets-a-removal.md) |
 | KL11 | [A void denial could part two machines for 20 minutes after its cure was in reach](bug-KL11-void-denial-outlasts-its-cure.md) |
 | KL12 | [Looked at](bug-KL12-KL19-KL20-KL30-looked-at.md) |
 | KL13 | [A flooding address kept half of a busy node's turns, and false claims spent the servers' allowance](bug-KL13-flood-keeps-half-of-the-turns.md) |
@@ -320,6 +352,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | KL27 | [A marker that named no manifest cost the whole store](bug-KL27-marker-without-manifest.md) |
 | KL28 | [Each handshake could make a node hold 256 KiB](bug-KL28-handshakes-hold-memory.md) |
 | KL29 | [A host lost its DHCP server to the mesh, and nothing said so](bug-KL29-dhcp-server-in-the-range.md) |
+| KL31 | [A machine that missed a pardon of 0.5.0 blocks its peer](bug-KL31-missed-pardon-blocks-a-machine.md) |
 | KW3 | [Looked at, and not fixed](bug-KW3-KW9-KW11-not-fixed.md) |
 | KW4 | [`approve` failed although its approval had taken effect](bug-KW4-approve-fails-though-it-counts.md) |
 | KW5 | [`token list` passed for whole on a signer that had lost its records](bug-KW5-token-list-passes-for-whole.md) |
