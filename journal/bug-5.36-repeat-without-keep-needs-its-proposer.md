@@ -1,14 +1,17 @@
-# 5.36: a repeat without `--keep-tokens` needs its proposer (open)
+# 5.36: a repeat without `--keep-tokens` needed its proposer
 
 **Found by** independent testing of depot closures, by a model.
 
-**How it shows.** `revoke --keep-tokens a` is proposed, and repeated without the flag while the replicas are down. The proposer exports the file and dies. Another signer approves it, and the depot's token still admits. `restores/repeat-without-keep-needs-its-proposer` shows it.
+**How it showed.** `revoke --keep-tokens a` was proposed, and repeated without the flag while the replicas were down. The proposer exported the file and died. Another signer approved it, and the depot's token still admitted.
 
-**Cause.** The first command's mark keeps the tokens until the depot is next closed, and outranks the file's wish.
+**Cause.** The first command's mark outranked the file's wish, and the file did not say whether it was older or newer than the mark. Letting the wish always win would have brought back a form of 5.33.
 
-**Why it is open.** The file does not say whether it is older or newer than the mark. If it is older (`revoke a`, export, `revoke --keep-tokens a`), the approver has the same log and the same file, and must keep the tokens. So letting the wish win would bring back a form of 5.33.
+**Fix.** Since 5.46 the log counts each machine's turns. A proposal now says, in its file and its mail, what those of its machines add up to once its command has taken its own.
+While the log has fewer, the wish is newer than every mark, and whoever submits the revocation takes the turns first. A `--keep-tokens` on a signer that holds such a proposal takes them too, and so comes after it.
+For a file from before a `--keep-tokens`, `proposal show` and `approve` say that the tokens are not withdrawn (`depots_kept`).
 
-A fix is possible, and no code was tried: number each machine's wishes in the log, and have the file and the mail name the number that they replace. That changes the file, the message and the marks.
+**Cost.** One more header in the file, and a number in a message and a row that no release has.
 
-**Meanwhile.** The repeat, `proposal show` and `approve` say that the tokens are not withdrawn, and why (`depots_kept`; `TestScripts/unsealed_wish`). Refusing the repeat or the approval would hold up a revocation in an outage.
-The proposer closes the depot if it runs at the seal. `token withdraw --depot` closes it from any signer.
+**Left.** The number is a sum, made at the proposer's head. If that head lacks later turns of those machines, a mark that keeps can still win while the proposer is away, and the approver is told so. A signer of 0.7.0 passes no wish on.
+
+**Tests.** `TestAProposalCarriesItsCommandsPlaceInTheOrder`; `restores/repeat-without-keep-needs-its-proposer`. `TestScripts/unsealed_wish` had required the warning on such a repeat. It now requires the closure there, and the warning on the older file.

@@ -22,6 +22,7 @@ import (
 const (
 	label       = "PROPOSAL"
 	closesFlag  = "Closes-Depots"
+	turnsHeader = "Closes-Turns"
 	maxMachines = 50 * trust.MaxItems
 	maxEpochs   = 1 << 16
 )
@@ -47,6 +48,8 @@ type Proposal struct {
 	// Closes asks for the tokens of the depots that it empties to be withdrawn. Any one signer may
 	// do that, so approvers do not sign it, and it travels beside the coded bytes.
 	Closes bool
+	// Turns dates that wish. It is how many turns the log has for these machines once their command has taken its own, or 0.
+	Turns uint64
 }
 
 // An Approval is one signer's signature of each of a proposal's Statements.
@@ -93,6 +96,9 @@ func (p *Proposal) Text() string {
 	if p.Closes {
 		text = armor.WithFlag(text, closesFlag)
 	}
+	if p.Closes && p.Turns > 0 {
+		text = armor.WithNumber(text, turnsHeader, p.Turns)
+	}
 	return string(text)
 }
 
@@ -100,8 +106,11 @@ func (p *Proposal) Text() string {
 func (p *Proposal) MarshalText() ([]byte, error) { return []byte(p.Text()), nil }
 
 // UnmarshalText reads a proposal's file. It verifies nothing.
-func (p *Proposal) UnmarshalText(text []byte) error {
+func (p *Proposal) UnmarshalText(text []byte) (err error) {
 	p.Closes = armor.HasFlag(text, closesFlag)
+	if p.Turns, err = armor.Number(text, turnsHeader); err != nil {
+		return err
+	}
 	return armor.Decode(text, label, p)
 }
 

@@ -201,6 +201,7 @@ func (m *Present) Code(c *codec.Coder) { m.Signature.Code(c) }
 // Closes follows a Proposed whose proposal has Closes set. The sender's sealing key signs it.
 type Closes struct {
 	ID        trust.Hash
+	Turns     uint64
 	Signature trust.Signature
 }
 
@@ -209,13 +210,18 @@ func (*Closes) Kind() Kind { return kindCloses }
 
 // Code implements codec.Value.
 func (m *Closes) Code(c *codec.Coder) {
-	m.ID.Code(c)
+	m.codeSigned(c)
 	m.Signature.Code(c)
+}
+
+func (m *Closes) codeSigned(c *codec.Coder) {
+	m.ID.Code(c)
+	codec.Uint(c, &m.Turns)
 }
 
 // Statement is what the sender signs.
 func (m *Closes) Statement(network trust.Hash) trust.Statement {
-	return trust.NewStatement("closes depots", network, &m.ID)
+	return trust.NewStatement("closes depots", network, codec.Func(m.codeSigned))
 }
 
 // AskTime asks every signer for a ToldTime.

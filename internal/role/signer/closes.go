@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -15,16 +16,19 @@ import (
 
 func (h *held) putCloses(batch *kv.Batch) {
 	if row := rowKey(closesPrefix, h.digest); h.Closes {
-		batch.Set(row, []byte{1})
+		batch.Set(row, binary.AppendUvarint([]byte{1}, h.Turns))
 	} else {
 		batch.Delete(row)
 	}
 }
 
 func (dk *docket) loadCloses(h *held) error {
-	_, err := dk.disk.Get(rowKey(closesPrefix, h.digest))
+	row, err := dk.disk.Get(rowKey(closesPrefix, h.digest))
 	if h.Closes = err == nil; errors.Is(err, kv.ErrNotFound) {
 		return nil
+	}
+	if len(row) > 1 {
+		h.Turns, _ = binary.Uvarint(row[1:])
 	}
 	return err
 }
@@ -38,8 +42,8 @@ func (dk *docket) mailOf(h *held) []wire.Message {
 	case !h.Closes:
 		return []wire.Message{proposed}
 	}
-	if h.signedCloses == nil {
-		h.signedCloses = &wire.Closes{ID: h.digest}
+	if h.signedCloses == nil || h.signedCloses.Turns != h.Turns {
+		h.signedCloses = &wire.Closes{ID: h.digest, Turns: h.Turns}
 		h.signedCloses.Signature = dk.cfg.Sealing.Sign(h.signedCloses.Statement(dk.state().Network))
 	}
 	return []wire.Message{proposed, h.signedCloses}
@@ -47,8 +51,8 @@ func (dk *docket) mailOf(h *held) []wire.Message {
 
 func (dk *docket) receiveCloses(sender trust.SignerID, m *wire.Closes) {
 	h, state := dk.findHeld(m.ID), dk.state()
-	if h != nil && !h.Closes && state.Authority().CheckVote(dk.verifier, m.Statement(state.Network), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
-		h.Closes = true
+	if h != nil && (!h.Closes || m.Turns > h.Turns) && state.Authority().CheckVote(dk.verifier, m.Statement(state.Network), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
+		h.Closes, h.Turns = true, max(h.Turns, m.Turns)
 		dk.saveProposal(h)
 	}
 }
@@ -56,10 +60,14 @@ func (dk *docket) receiveCloses(sender trust.SignerID, m *wire.Closes) {
 // DepotsClosedBy names the depots whose tokens would be withdrawn if a proposal were sealed now. It goes by
 // the marks, as the seal will. A machine that is only proposed keeps its depot open, since it may never go.
 func (s *Signer) DepotsClosedBy(p *proposal.Proposal) []string {
-	return s.depotsClosedBy(p, s.kept)
+	outranked := map[trust.Target]bool{}
+	for _, k := range s.untaken(p) {
+		outranked[k.Target()] = true
+	}
+	return s.depotsClosedBy(p, func(k *trust.Credential) bool { return s.kept(k) && !outranked[k.Target()] })
 }
 
-// DepotsKeptFrom names those that a proposal asks to close, and that the log's marks would keep open.
+// DepotsKeptFrom names those that a proposal asks to close, and that a later command has kept open.
 func (s *Signer) DepotsKeptFrom(p *proposal.Proposal) []string {
 	if !p.Closes {
 		return nil

@@ -131,8 +131,8 @@ func (s *Signer) inheritEndings(last *Signer) {
 		}
 	}
 	for _, h := range last.proposals {
-		if now := s.findHeld(h.digest); now != nil && now.Closes != h.Closes {
-			now.Closes = h.Closes
+		if now := s.findHeld(h.digest); now != nil && (now.Closes != h.Closes || now.Turns != h.Turns) {
+			now.Closes, now.Turns = h.Closes, h.Turns
 			s.saveProposal(now)
 		}
 	}

@@ -37,7 +37,7 @@ func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
 	case len(d.Revoke) > 0:
 		p.Kind = proposal.KindRevoke
 		p.Machines, err = s.credentials(d.Revoke)
-		p.Closes = slices.ContainsFunc(s.closings, func(c *closing) bool { return c.leads() && s.covers(c.going, d.Revoke) })
+		s.noteWish(p, d.Revoke)
 	default:
 		p.Kind = proposal.KindChange
 		if err = s.draftChange(p, &d.Edit); err == nil {

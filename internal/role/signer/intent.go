@@ -67,13 +67,15 @@ func (s *Signer) declare(marks ...trust.PublicKey) {
 // declareKept goes before a revocation that keeps tokens. Its marks outlast a crash, as what an earlier command said does.
 // Every machine of a depot has one, since any may turn out to be the last to go.
 func (s *Signer) declareKept(targets []trust.Target) {
-	for _, h := range s.proposals {
+	var turns []trust.PublicKey
+	for _, h := range s.proposalsFor(targets) {
+		turns = append(turns, s.takeTurns(s.untaken(&h.Proposal))...) // it comes after the commands that it knows of
 		if h.Closes && s.covers(targets, slices.Concat(h.Targets()...)) {
 			h.Closes = false
 			s.saveProposal(h)
 		}
 	}
-	s.declare(s.recordMarks(s.inAnyDepot(targets), s.keepsMark)...)
+	s.declare(append(turns, s.recordMarks(s.inAnyDepot(targets), s.keepsMark)...)...)
 }
 
 // declareLone marks each machine by itself, since a restart seals them one by one. Only a depot
@@ -100,8 +102,10 @@ func (s *Signer) declareLone(targets []trust.Target) {
 // declareApproved stands in for a proposer that stopped before its mark was sealed.
 func (s *Signer) declareApproved(batch []trust.Target) {
 	isBatch := func(other []trust.Target) bool { return slices.Equal(other, batch) }
-	if slices.ContainsFunc(s.proposals, func(h *held) bool { return h.Closes && slices.ContainsFunc(h.Targets(), isBatch) }) {
-		s.declare(closesMark(batch))
+	for _, h := range s.proposals {
+		if h.Closes && slices.ContainsFunc(h.Targets(), isBatch) {
+			s.declare(append(s.takeTurns(s.untaken(&h.Proposal)), closesMark(batch))...)
+		}
 	}
 }
 

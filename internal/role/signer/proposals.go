@@ -183,7 +183,7 @@ func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
 	}
 	offered, statements := merged.Approvals, known.Statements()
 	merged.Proposal = *known.copy()
-	merged.Closes = known.Closes || p.Closes
+	merged.Closes, merged.Turns = known.Closes || p.Closes, max(known.Turns, p.Turns)
 	for _, a := range offered {
 		if slices.Contains(merged.approvers(), a.Signer) {
 			continue
@@ -286,7 +286,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	if approve {
 		s.setRetracted(merged.digest, false)
 	}
-	changed := known == nil || known.discarded || len(merged.Approvals) > len(known.Approvals) || merged.Closes != known.Closes
+	changed := known == nil || known.discarded || len(merged.Approvals) > len(known.Approvals) || merged.Closes != known.Closes || merged.Turns != known.Turns
 	h := s.hold(merged, known)
 	if h.discarded = false; h.EndsWait() {
 		s.recovering.backed = h.digest
@@ -311,7 +311,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 // hold adds a verified proposal to those held, or its approvals to the known copy.
 func (s *Signer) hold(merged, known *held) *held {
 	if known != nil {
-		known.Approvals, known.Closes = merged.Approvals, merged.Closes
+		known.Approvals, known.Closes, known.Turns = merged.Approvals, merged.Closes, merged.Turns
 		return known
 	}
 	merged.charged, merged.proposed = merged.Approvals[0].Signer, len(merged.Approvals) == 1 && len(s.retractors(merged)) == 0

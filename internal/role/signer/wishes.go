@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
 )
@@ -61,14 +62,51 @@ func (book *tokenBook) recordMarks(machines []*trust.Credential, markOf func(*tr
 
 // owesTurns reports whether a command has yet to take its turns, and waits for approvals, so that another may follow it before the seal.
 func (s *Signer) owesTurns(c *closing) bool {
-	if !c.leads() || c.inTurn {
-		return false
+	return c.leads() && !c.inTurn && slices.ContainsFunc(s.proposalsFor(c.going), func(h *held) bool { return !h.discarded })
+}
+
+// proposalsFor returns those held that revoke any of some targets which is in a depot.
+func (s *Signer) proposalsFor(targets []trust.Target) []*held {
+	if len(s.proposals) == 0 {
+		return nil
 	}
 	going := map[trust.Target]bool{}
-	for _, k := range s.inAnyDepot(c.going) {
+	for _, k := range s.inAnyDepot(targets) {
 		going[s.asLogged(k.Target())] = true
 	}
-	return slices.ContainsFunc(s.proposals, func(h *held) bool {
-		return !h.discarded && slices.ContainsFunc(slices.Concat(h.Targets()...), func(t trust.Target) bool { return going[s.asLogged(t)] })
+	return slices.DeleteFunc(slices.Clone(s.proposals), func(h *held) bool {
+		return !slices.ContainsFunc(slices.Concat(h.Targets()...), func(t trust.Target) bool { return going[s.asLogged(t)] })
 	})
+}
+
+// noteWish has a draft carry what this signer's command has asked for, so that it does not need this signer.
+func (s *Signer) noteWish(p *proposal.Proposal, targets []trust.Target) {
+	for _, c := range s.closings {
+		if !c.leads() || !s.covers(c.going, targets) {
+			continue
+		}
+		if p.Closes = true; !c.inTurn {
+			machines, taken := s.turnsOf(p)
+			p.Turns = taken + uint64(len(machines))
+		}
+	}
+}
+
+func (s *Signer) turnsOf(p *proposal.Proposal) (machines []*trust.Credential, taken uint64) {
+	machines = s.inAnyDepot(slices.Concat(p.Targets()...))
+	for _, k := range machines {
+		taken += s.turnOf(k)
+	}
+	return machines, taken
+}
+
+// untaken returns a proposal's machines if its command has not taken its turns, which any signer may then do in its place.
+func (s *Signer) untaken(p *proposal.Proposal) []*trust.Credential {
+	if !p.Closes || p.Turns == 0 {
+		return nil
+	}
+	if machines, taken := s.turnsOf(p); taken < p.Turns {
+		return machines
+	}
+	return nil
 }

@@ -132,3 +132,57 @@ func TestARestartedSignerSaysThatItsRevocationClosesBeforeItSubmitsIt(t *testing
 		c.want(c.joinNew(token, "york").wait(), trust.ErrTokenWithdrawn)
 	}
 }
+
+// Each command's proposal is exported. The last is given in an outage, and its signer then dies.
+func TestAProposalCarriesItsCommandsPlaceInTheOrder(t *testing.T) {
+	for name, test := range map[string]struct {
+		keeps    []bool
+		approved int
+		// keptAfter has a signer that holds the proposal keep the tokens once the outage is over.
+		keptAfter, ends bool
+	}{
+		"a repeat that ends tokens":    {keeps: []bool{true, false}, approved: 1, ends: true},
+		"the second such repeat":       {keeps: []bool{false, true, false}, approved: 2, ends: true},
+		"a file from before a keep":    {keeps: []bool{false, true, true}},
+		"a keep that knows of the end": {keeps: []bool{true, false}, approved: 1, keptAfter: true},
+	} {
+		for _, byMail := range []bool{false, true} {
+			c := newCluster(t, 4)
+			_, targets := c.york(2)
+			var files []string
+			for i, keep := range test.keeps {
+				if i == len(test.keeps)-1 {
+					for _, r := range c.replicas[map[bool]int{true: 1}[byMail]:] {
+						r.node.Crash()
+					}
+					c.world.Run(5 * time.Second)
+				}
+				files = append(files, c.wish(0, keep, targets...).Text())
+				c.world.Run(2 * time.Second)
+			}
+			c.signers[0].node.Crash()
+			c.stopReplicas()
+			c.startReplicas()
+			c.rest()
+			p, approver := new(proposal.Proposal), c.signers[1]
+			c.check(p.UnmarshalText([]byte(files[test.approved])))
+			if !byMail {
+				trusttest.Must(approver.Import(p))
+			}
+			c.stored(approver)
+			approver.restartWith(approver.db)
+			if c.rest(); test.keptAfter {
+				approver.ExpectRevocation(targets, true)
+				c.rest()
+			} else {
+				p = trusttest.Must(approver.FindProposal(p.ID()))
+			}
+			token, told := c.confirmedToken(3, "york"), len(approver.DepotsClosedBy(p)) > 0
+			c.approve(p, 1)
+			c.rest()
+			if dead := c.signers[3].tokenWithdrawn(&token.Grant); dead != test.ends || told != dead {
+				t.Errorf("%s, by mail %v: told %v, ended %v", name, byMail, told, dead)
+			}
+		}
+	}
+}
