@@ -51,7 +51,7 @@ func (b *board) onDenial(from *peer, d *trust.Denial) {
 	if from.forger {
 		return
 	}
-	if pardon := b.denials.PardonOf(d); pardon != nil {
+	if pardon := b.denials.PardonOf(d); pardon != nil && from.link.Backlog() <= maxUnread {
 		b.pass(from, b.framesOf(pardon))
 	}
 	// Any other refusal may be down to the heads, and the marks will differ until it is made good.
