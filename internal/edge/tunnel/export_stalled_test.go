@@ -11,3 +11,14 @@ func (t *Tunnel) RoundTripTo(peer netip.Addr) time.Duration {
 	defer t.mu.Unlock()
 	return t.routes[peer].roundTrip
 }
+
+// LongestSilence caps PatienceWith.
+const LongestSilence = longestSilence
+
+// PatienceWith returns how long a peer may be silent.
+func (t *Tunnel) PatienceWith(peer netip.Addr) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_, silence := t.routes[peer].patience(time.Now())
+	return silence
+}

@@ -208,6 +208,10 @@ func TestAPeerOnASlowPathIsNotCalledSilentBeforeItCouldAnswer(t *testing.T) {
 	exchange(a, b)
 	b.Close()
 	time.Sleep(50 * time.Millisecond)
+	// Silence is noticed only when a probe is due, which can hide a round trip too few.
+	if roundTrip, patience := a.RoundTripTo(b.Peer.Address), a.PatienceWith(b.Peer.Address); patience < min(3*roundTrip, tunnel.LongestSilence) {
+		t.Errorf("it waits %v at a round trip of %v", patience, roundTrip)
+	}
 	began := time.Now()
 	edgetest.Eventually(t, "it is called silent", func() bool { a.send(b, "unanswered"); return len(a.silent) > 0 })
 	if time.Since(began) < 3*b.Peer.RoundTrip {
