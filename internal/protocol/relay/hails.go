@@ -81,7 +81,7 @@ func (s *hails) answered(slot uint32, theirs wire.Mark) {
 func (s *hails) visit() {
 	visits, toDepot := 0, map[roster.Depot]int{}
 	for _, t := range s.ties {
-		if t.hail != nil {
+		if t.hail != nil && t.use == trial {
 			visits++
 			toDepot[t.hail.depot]++
 		}

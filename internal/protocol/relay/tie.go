@@ -121,6 +121,8 @@ func (t *tie) judge() {
 		return
 	case !l.reached(t.trialEnd):
 		return
+	case t.trialEnd != 0 && t.slow() && !l.reached(min(t.heard()+trialTime, t.since+longRest)):
+		return // its handshake is getting on
 	case delivered > t.delivered && !l.feed.KeepsUp(l.Source(), t.link):
 		t.delivered, t.usefulAt = delivered, l.now
 	case !busy || l.now-t.usefulAt > longRest && !l.feed.Flowing(t.link):
@@ -167,7 +169,11 @@ func (t *tie) Received(link node.Link, message wire.Message) {
 			t.Closed(link, nil)
 			return
 		}
-		t.answered = true
+		if t.answered = true; t.trialEnd != 0 {
+			// Evening out takes about as many round trips as getting this far has.
+			now := l.env.Uptime()
+			t.trialEnd = max(t.trialEnd, now+(now-t.since))
+		}
 	}
 	if l.feed.Handle(link, message); !wasLive && t.answered {
 		l.repairIn(0)

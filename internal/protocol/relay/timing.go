@@ -48,6 +48,7 @@ const (
 	// A machine dials to look for news lookBurst times at once, and then once in lookGap.
 	lookBurst, lookGap = 12, time.Second
 	// A trial lasts trialTime, and goes on while it brings heads that the parent does not.
+	// On a slow line each step of its handshake has that long.
 	trialTime = 3 * time.Second
 	// Reading a roster takes 20 ns a slot, so a machine does it again no sooner than after this much for each.
 	chartLifePerSlot = 500 * time.Microsecond

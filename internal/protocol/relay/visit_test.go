@@ -74,3 +74,19 @@ func TestOnlyTheFirstMachinesOfALateDepotVisitAtOnce(t *testing.T) {
 		f.expectHead("once blocks pass", late, 5*time.Second)
 	})
 }
+
+func TestAVisitThatHasBecomeAStandingLinkHoldsNoPlace(t *testing.T) {
+	mostlyHidden(t, 30, 1, func(f *fleet) {
+		f.Run(10 * time.Second)
+		most := 0
+		for i, r := range f.relays {
+			standing, visited := r.VisitsAtOnce(f.machines[(i+1)%len(f.machines)].Address())
+			if most = max(most, standing); !visited {
+				f.t.Fatalf("machine %d, with %d standing links, makes no visit", i, standing)
+			}
+		}
+		if most < 3 {
+			f.t.Fatal("no machine has links enough to fill a depot's places")
+		}
+	})
+}

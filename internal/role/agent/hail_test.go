@@ -116,3 +116,32 @@ func TestAHailBringsADenialOutToAPeerWhoseHeadIsFresh(t *testing.T) {
 	hail(till, office)
 	f.await(2*time.Second, "the office's knowing", func() bool { return office.Denials().Len() > 0 })
 }
+
+func TestAHailEvensOutTwoPeersOnASlowLine(t *testing.T) {
+	for _, roundTrip := range []time.Duration{1200 * time.Millisecond, 1600 * time.Millisecond, 2800 * time.Millisecond} {
+		for seed, c := range []struct{ denials, blocks int }{{10, 0}, {0, 1}} {
+			for _, tillDials := range []bool{true, false} {
+				t.Run(fmt.Sprintf("%v, %+v, the till dials: %v", roundTrip, c, tillDials), func(t *testing.T) {
+					t.Parallel()
+					f, till, stolen, office, absent := cutOffDepot(t, uint64(seed))
+					f.talk(office, till)
+					shedding := func() bool { return true }
+					office.node.Sheds, till.node.Sheds = shedding, shedding
+					f.world.Run(10 * time.Second)
+					f.know(office, stolen, absent, c.denials, c.blocks)
+					f.world.Run(20 * time.Second)
+					if !f.send(stolen, till) {
+						t.Fatal("the till has heard before its hail")
+					}
+					if office.node.Distance = roundTrip / 2; tillDials {
+						office.node.Sheds = nil
+					} else {
+						till.node.Sheds = nil
+					}
+					hail(till, office)
+					f.await(3*time.Second+8*roundTrip, "the till's cutting the revoked machine off", func() bool { return !f.send(stolen, till) })
+				})
+			}
+		}
+	}
+}
