@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -17,8 +16,7 @@ type handovers struct {
 	mu      sync.Mutex
 	flows   flowTable
 	tracker tracker
-	// knocks counts the peers' tries to open a connection or to answer one.
-	knocks atomic.Uint64
+	knocks  knocks
 }
 
 // Recall keeps the record of cut addresses in a file, and takes up what an earlier run left there.
@@ -125,7 +123,7 @@ func (h *handovers) watch(buffers [][]byte, offset int) {
 	defer h.mu.Unlock()
 	for _, buffer := range buffers {
 		if tcp, peer, own := tcpOf(buffer[offset:]); tcp != nil && tcp.Flags().Contains(header.TCPFlagSyn) {
-			h.knocks.Add(1)
+			h.knocks.note(call{peer, tcp.SequenceNumber()})
 		} else if tcp != nil {
 			if e := h.flows.find(flow{own.Port(), peer}, position{tcp.AckNumber(), tcp.SequenceNumber()}); e != nil {
 				h.flows.follow(e, tcp.Flags(), gotFIN)

@@ -76,27 +76,12 @@ func (d *Device) refusalsDropped() bool {
 	return failure != nil && failure.Timeout() && d.mirrored.Load() > before
 }
 
-// A suspicion lasts while the test fails. The firewall may be a list of the peers to let in, which never names the mirror,
+// testUntil keeps a suspicion while the test fails. The firewall may be a list of the peers to let in, which never names the mirror,
 // so the kernel is asked what it does with their own packets.
-type suspicion struct {
-	passes *passCounter
-	// knocks is the count as of the last test, and rounds is the tests in a row by which it had grown.
-	knocks uint64
-	rounds int
-}
-
-// nothingGetsIn takes the count of knocks after a test. Any host may turn a caller away, so one call proves nothing, and neither do old ones.
-func (s *suspicion) nothingGetsIn(knocks uint64) bool {
-	if s.rounds++; knocks == s.knocks {
-		s.rounds = 0
-	}
-	s.knocks = knocks
-	return s.rounds >= 2 && s.passes.isZero()
-}
-
 func (d *Device) testUntil(ctx context.Context) {
 	var s suspicion
-	defer func() { s.passes.close() }()
+	var passes *passCounter
+	defer func() { passes.close() }()
 	for !d.config.excludes(mirror.Addr()) {
 		select {
 		case <-ctx.Done():
@@ -105,12 +90,13 @@ func (d *Device) testUntil(ctx context.Context) {
 		}
 		dropped := d.ownAddress().IsValid() && d.answersDropped()
 		if !dropped {
-			s.passes.close()
-			s = suspicion{}
-		} else if s.passes == nil {
-			s = suspicion{passes: countPasses(d.config.name), knocks: d.handovers.knocks.Load()}
+			passes.close()
+			passes = nil
+		} else if passes == nil {
+			passes = countPasses(d.config.name)
+			s = suspect(d.handovers.tally(passes))
 		}
-		d.deaf.Store(dropped && d.refusalsDropped() && s.nothingGetsIn(d.handovers.knocks.Load()))
+		d.deaf.Store(dropped && d.refusalsDropped() && s.nothingGetsIn(d.handovers.tally(passes)))
 		d.firewalled.Store(dropped)
 	}
 }

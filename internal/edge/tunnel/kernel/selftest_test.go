@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
 	"strings"
 	"testing"
 
@@ -53,6 +52,10 @@ func TestAHostIsDeafOnlyIfTheKernelLetsInNothing(t *testing.T) {
 	header.UDP(datagram.Payload()).Encode(&header.UDPFields{SrcPort: 4000, DstPort: 53, Length: datagram.PayloadLength()})
 	datagram.SetChecksum(0)
 	datagram.SetChecksum(^datagram.CalculateChecksum())
+	ping := header.IPv4(callTo("100.64.0.1"))
+	ping[9] = uint8(header.ICMPv4ProtocolNumber)
+	ping.SetChecksum(0)
+	ping.SetChecksum(^ping.CalculateChecksum())
 	for name, c := range map[string]struct {
 		firewall string
 		packets  [][]byte
@@ -64,40 +67,22 @@ func TestAHostIsDeafOnlyIfTheKernelLetsInNothing(t *testing.T) {
 		"the firewall sends a reset":  {"input priority 0; reject with tcp reset", [][]byte{call}, true},
 		"the firewall sends an error": {"input priority 0; reject", [][]byte{call}, true},
 		"a guest's call is dropped":   {"forward priority 0; drop", [][]byte{callTo("172.17.0.2")}, true},
+		"only ICMP gets in":           {"input priority 0; meta l4proto != icmp drop", [][]byte{ping, call}, true},
 		"a closed port sends a reset": {"input priority 0; ip saddr != 100.64.0.2 drop", [][]byte{call}, false},
 		"only a datagram gets in":     {"input priority 0; meta l4proto tcp drop", [][]byte{datagram, call}, false},
 		"only a guest is called":      {"input priority 0; drop", [][]byte{callTo("172.17.0.2"), call}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			deliver := behind(t, c.firewall)
-			s := suspicion{passes: countPasses("mesh0")}
-			defer s.passes.close()
+			passes := countPasses("mesh0")
+			defer passes.close()
 			for _, packet := range c.packets {
 				deliver(packet)
 			}
-			if s.nothingGetsIn(1); s.nothingGetsIn(2) != c.deaf {
+			if passed, known := passes.read(); !known || (passed == 0) != c.deaf {
 				t.Errorf("it should be deaf: %t", c.deaf)
 			}
 		})
-	}
-}
-
-func TestAHostIsDeafOnlyWhilePeersKeepCalling(t *testing.T) {
-	behind(t, "input priority 0; drop")
-	s, blind := suspicion{passes: countPasses("mesh0")}, suspicion{}
-	defer s.passes.close()
-	var h handovers
-	var deaf []int
-	for round, flags := range []header.TCPFlags{0, header.TCPFlagSyn, 0, header.TCPFlagSyn, header.TCPFlagSyn | header.TCPFlagAck, header.TCPFlagSyn, header.TCPFlagAck} {
-		if h.gets(heirs, flags); s.nothingGetsIn(h.knocks.Load()) {
-			deaf = append(deaf, round)
-		}
-		if blind.nothingGetsIn(h.knocks.Load()) {
-			t.Error("it is called deaf though the kernel cannot count")
-		}
-	}
-	if !slices.Equal(deaf, []int{4, 5}) {
-		t.Errorf("it was deaf in rounds %v", deaf)
 	}
 }
 
@@ -105,7 +90,8 @@ func TestAFirewallThatIsSavedWhilePassesAreCountedLoads(t *testing.T) {
 	behind(t, "input priority 0; drop")
 	passes := countPasses("mesh0")
 	defer passes.close()
-	if said, err := exec.Command("sh", "-c", "{ echo flush ruleset; nft list ruleset; } | nft -f -").CombinedOutput(); err != nil || !passes.isZero() {
+	said, err := exec.Command("sh", "-c", "{ echo flush ruleset; nft list ruleset; } | nft -f -").CombinedOutput()
+	if passed, known := passes.read(); err != nil || !known || passed != 0 {
 		t.Errorf("the ruleset did not load, or the count has gone: %v: %s", err, said)
 	}
 }
