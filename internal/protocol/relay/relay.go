@@ -75,7 +75,9 @@ type Relay struct {
 	headSince time.Duration
 	epoch     uint32
 
+	// reach may rest on another depot's word, which does for placing the machine. replicaReached is a replica's last.
 	reach              Reach
+	replicaReached     bool
 	knockDue, callsDue time.Duration
 }
 
@@ -137,6 +139,9 @@ type Status struct {
 func (r *Relay) Status() Status {
 	source := r.source()
 	status := Status{Followers: r.feed.Followers(), Reach: r.reach}
+	if r.reach == Reachable && !r.replicaReached { // that depot may be behind the same NAT
+		status.Reach = ReachUnknown
+	}
 	status.Spares = r.count(func(t *tie) bool { return t.wanted && t != source && t.live() })
 	if source != nil {
 		status.Source, status.FromReplica = source.address, source.replica()
@@ -313,6 +318,9 @@ func (r *Relay) received(from *tie, message wire.Message) {
 			r.lost.directed(m, from)
 		}
 	case *wire.DialledBack:
+		if from.replica() {
+			r.replicaReached = m.Reached
+		}
 		if m.Reached {
 			r.reach = Reachable
 		} else if r.reach == ReachUnknown || from.replica() {

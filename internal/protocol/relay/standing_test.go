@@ -187,3 +187,23 @@ func TestAHomeLeavesAMachineThatIsRevokedAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// Depots behind one NAT can dial each other, though nothing outside can.
+func TestAMachineThatOnlyAnotherDepotCanDialNeverSaysThatItIsReachable(t *testing.T) {
+	f, byDepot, byReplica := layOut(t, 1, []depot{{size: 1}, {size: 1}}, false), 0, 0
+	f.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		if back, is := m.(*wire.DialledBack); is && slices.ContainsFunc(f.replicas, func(r *feedtest.Node) bool { return r.Node == from }) {
+			back.Reached = false
+			byReplica++
+		} else if is && back.Reached {
+			byDepot++
+		}
+		return true
+	}
+	if f.RunUntil(30*time.Second, func() bool { return f.relays[0].Status().Reach == relay.Reachable }) {
+		t.Fatalf("it says so after %v", f.Elapsed())
+	}
+	if reach := f.relays[0].Status().Reach; byDepot == 0 || reach != relay.DialsOutOnly {
+		t.Fatalf("after %d answers of the other depot and %d of replicas it says %q", byDepot, byReplica, reach)
+	}
+}
