@@ -11,7 +11,7 @@ A quorum's answers end it if the missing clocks could not move the result. Other
 A clock that has leapt forward also ends trust in the leader's, so an even split waits for the leader's next word.
 
 **Cost.** A join or a `token fetch` takes one or two more round trips between signers, and up to 25 ms. With a clock that is wrong and a signer that is down it may take 2 s more, and in an even split after a leap 10 s.
-`token fetch` needs a quorum each time. A join that comes while no quorum answers is judged once one does, so its token may expire meanwhile.
+`token fetch` needs a quorum each time, so `TestScripts/withdrawn_permit_old_disk` now expects exit 5 with the replica down, where it expected a token. A join that comes while no quorum answers is judged once one does, so its token may expire meanwhile.
 
 **Left.** A lone signer has nobody to ask. For up to 10 s after such a wake a new token is shorter by the pause, and a sighting of a lone denial is dated early by it. A sighting cannot wait for the time, as it matters most when the coordinator is down.
 
