@@ -339,6 +339,9 @@ func (t *Tunnel) reviewUnanswered(r *route, now time.Time) func(netip.Addr) {
 		t.probe(r)
 	}
 	t.wake(r, r.probed.Add(probeEvery))
+	if last := r.sent.Add(longestSilence); probedSince && now.Before(last) {
+		t.wake(r, last) // on a slow path the next probe may come after the wait has ended
+	}
 	if !probedSince || now.Sub(r.asked) < silence {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/edge/edgetest"
+	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/edge/tunnel/tunneltest"
 )
 
@@ -21,4 +22,24 @@ func TestAQuickHandshakeCorrectsASlowContact(t *testing.T) {
 	b.Close()
 	a.send(b, "unanswered")
 	edgetest.Next(t, a.silent)
+}
+
+func TestOneUnansweredPacketOnASlowPathHasThePeerCalledSilent(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 1500 * time.Millisecond
+	a, b := newMachine(t, 1, tunnel.Config{Network: slowPath{delay: roundTrip}}), newMachine(t, 2, tunnel.Config{})
+	b.Peer.RoundTrip = roundTrip
+	tunneltest.Contact(a.End, b.End)
+	exchange(a, b)
+	b.Close()
+	time.Sleep(50 * time.Millisecond)
+	for range 2 { // a busy host may sleep through a packet's last half second
+		a.send(b, "unanswered")
+		select {
+		case <-a.silent:
+			return
+		case <-time.After(tunnel.LongestSilence + time.Second):
+		}
+	}
+	t.Error("the packet was dropped, and nobody was told")
 }
