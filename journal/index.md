@@ -116,6 +116,8 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 4.25 | [An agent of 0.7.0 got no denial from a peer that it called](bug-4.25-old-agent-that-calls.md) |
 | 4.26 | [Damage to `heads` makes a start throw its shadow away](bug-4.26-damaged-heads-discard-the-shadow.md) |
 | 4.27 | [A replica that answered pings, and brought nothing, stopped the hail](bug-4.27-answering-replica-stops-the-hail.md) |
+| 4.28 | [A hail brought no revocation on a slow line](bug-4.28-slow-line-ends-the-visit.md) |
+| 4.29 | [A hail brings no revocation where the agent's UDP port is dropped (open)](bug-4.29-hail-needs-datagrams.md) |
 |  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
 
 ## 5. A token or a selection let in, or revoked, the wrong machine
@@ -152,7 +154,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.33 | [A discarded revocation closed a depot that was to be kept](bug-5.33-discarded-revoke-closes-a-kept-depot.md) |
 | 5.34 | [An approver was told of a closure that never came](bug-5.34-approver-is-told-of-a-closure-that-never-comes.md) |
 | 5.35 | [A revocation that signers approved unasked left its depot open](bug-5.35-unasked-revocation-leaves-depot-open.md) |
-| 5.36 | [A repeat without `--keep-tokens` needs its proposer (open)](bug-5.36-repeat-without-keep-needs-its-proposer.md) |
+| 5.36 | [A repeat without `--keep-tokens` needed its proposer](bug-5.36-repeat-without-keep-needs-its-proposer.md) |
 | 5.37 | [An approver of 0.7.0 left a retirement's depot open](bug-5.37-old-approver-leaves-retirements-depot-open.md) |
 | 5.38 | [The program of 0.7.0 made an expired permit](bug-5.38-old-program-makes-an-expired-permit.md) |
 | 5.39 | [`approve --offline` said nothing of a closure](bug-5.39-offline-approver-is-not-told-of-a-closure.md) |
@@ -220,9 +222,11 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.45 | [A full /run costs an agent its shadow, with no alarm](bug-6.45-full-run-raises-no-alarm.md) |
 | 6.46 | [A machine on a restored disk raises a false `lapsed`](bug-6.46-restored-disk-raises-false-lapse.md) |
 | 6.47 | [A machine whose credential is lost says only that it is catching up](bug-6.47-catching-up-for-ever.md) |
+| 6.48 | [A machine behind NAT said that it was reachable](bug-6.48-shared-nat-looks-reachable.md) |
 | 6.49 | [`token withdraw --depot --json` lost `depots`](bug-6.49-withdrawal-loses-a-json-field.md) |
 | 6.50 | [The changelog lacked two refusals of CSV files](bug-6.50-changelog-lacks-two-refusals.md) |
 | 6.51 | [A cold approver was told that a removal shuts out nobody](bug-6.51-cold-approver-is-told-nobody-is-shut-out.md) |
+| 6.52 | [One packet kept a host whose firewall drops the mesh ready](bug-6.52-one-packet-hides-a-deaf-firewall.md) |
 
 ## 7. Sealing stopped although a quorum was there
 
@@ -298,6 +302,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 8.34 | [On a round trip of 2.6 s or more, a working session was replaced again and again](bug-8.34-slow-path-replaces-a-working-session.md) |
 | 8.35 | [The keep-alive of an idle connection was taken for a hail](bug-8.35-keep-alives-taken-for-hails.md) |
 | 8.36 | [With `/run` full, a restart of the agent reset sound connections](bug-8.36-full-run-resets-connections.md) |
+| 8.37 | [One unanswered packet on a slow path brought no new contact](bug-8.37-one-packet-on-a-slow-path-is-never-missed.md) |
 
 ## 9. A thin line or a crowd broke the time limits
 
@@ -312,6 +317,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 9.11 | [A far caller waited up to 20 s while the other's depot downloaded](bug-9.11-far-caller-waits-for-a-download.md) |
 | 9.12 | [Beside replicas of 0.7.0, second sources filled a thin line](bug-9.12-second-source-of-old-release-fills-the-line.md) |
 | 9.13 | [A slow second source kept a head from trying a quick replica](bug-9.13-slow-second-source-hides-a-quick-one.md) |
+| 9.14 | [Pardons queued up for a peer that read nothing](bug-9.14-pardons-queue-for-a-peer-that-reads-nothing.md) |
 
 ## 10. Tests hid a failure, or passed by luck
 
