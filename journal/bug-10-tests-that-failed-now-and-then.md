@@ -48,6 +48,4 @@ Each gives the same result on every run of one commit. No limit was changed.
 
 ## A new seed that fails
 
-On d2baaf9, seed 3063122623 of the fleet's storms (1 of 12,000 new ones) fails V2 and V5. One machine's rotation is sealed in block 267, which it never gets. The other sees that block with a full disk, restarts at 266,
-and remembers that 267 ended the first one's credential. The two are then marooned together, so neither can get the block, and the second refuses the only credential that the first can show.
-It was left. That memory is what keeps out a thief who holds the key that a rotation has replaced, and without the block the two look alike. Why the first machine also stayed at height 3 was not traced: 266 would not have helped it.
+Seed 3063122623 of the fleet's storms is [bug 8.38](bug-8.38-full-disk-remembers-a-rotation-without-its-block.md).

@@ -460,3 +460,51 @@ func TestAPeerThatMissedItsRotationIsShownItAfterARestartOnAFullDisk(t *testing.
 		t.Fatal("they talk on the key that was replaced")
 	}
 }
+
+// With all three this is an expected failure: see journal/bug-8.38-full-disk-remembers-a-rotation-without-its-block.md.
+func TestAPeerThatMissedItsOwnRotationTalksToOneThatRotatedTooOnAFullDisk(t *testing.T) {
+	for _, c := range []struct{ full, rotates, reboot bool }{{false, true, true}, {true, false, true}, {true, true, false}, {true, true, true}} {
+		f := newFleet(t, 1, 2)
+		m, peer := f.machines[0], f.machines[1]
+		m.config.Volatile = disk.NewMemory()
+		m.node.Restart()
+		f.talk(m, peer)
+		before := f.net.State.Height()
+		missed := f.loseInMidRotation(peer)
+		if f.holding, f.held = true, nil; c.rotates {
+			m.Rotate(func(agent.Rotation, error) {})
+		}
+		if f.world.Run(2 * time.Second); c.full {
+			f.fillDisks(m)
+		}
+		f.commit(append(f.held, missed)...)
+		f.await(5*time.Second, "the rotations' block", m.knowsHead)
+		f.world.Run(3 * time.Second)
+
+		f.replica.PowerOff()
+		if m.node.Crash(); c.reboot {
+			m.config.Volatile = disk.NewMemory()
+		}
+		m.node.Restart()
+		if peer.node.Restart(); peer.Head().Height() != before {
+			t.Fatalf("%+v: the peer has its rotation's block", c)
+		}
+		if !c.full || !c.rotates || !c.reboot {
+			f.talk(m, peer)
+			continue
+		}
+		talked := false
+		for range 300 {
+			talked = f.send(m, peer) || f.send(peer, m) || talked
+			f.world.Run(100 * time.Millisecond)
+		}
+		if talked {
+			t.Fatalf("they talk, at heights %d and %d: if the bug is fixed, hold this case to P6 as the others are", m.Head().Height(), peer.Head().Height())
+		}
+		t.Logf("expected failure: no traffic in 30 s, at heights %d and %d of %d; the last refusal: %+v",
+			m.Head().Height(), peer.Head().Height(), f.net.State.Height(), m.refusals[max(0, len(m.refusals)-1):])
+		f.replica.Restart()
+		f.await(30*time.Second, "the block at both", func() bool { return m.knowsHead() && peer.knowsHead() })
+		f.talk(m, peer)
+	}
+}
