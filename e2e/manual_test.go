@@ -127,13 +127,18 @@ func (r *reader) requireWorking() {
 	r.shell(r.host("laptop1"), "meshlock ping web1")
 }
 
-// loseData restarts nodes together, without a file or folder of their directories.
-func (r *reader) loseData(name string, nodes ...*localnet.Node) {
+// loseData restarts nodes together, with empty disks.
+func (r *reader) loseData(nodes ...*localnet.Node) {
 	for _, node := range nodes {
 		node.Kill()
-		r.check(os.RemoveAll(node.Dir.Path(name)))
+		r.check(os.RemoveAll(node.Dir.Data()))
 	}
 	r.check(localnet.Each(nodes, func(node *localnet.Node) error { return errors.Join(node.Start(), node.AwaitUp(r.ctx)) }))
+}
+
+func (r *reader) loseHeads(machine *localnet.Node, rebooted bool) {
+	machine.Kill()
+	r.check(errors.Join(harness.LoseHeads(machine, rebooted), machine.Start(), machine.AwaitUp(r.ctx)))
 }
 
 func (r *reader) requireSigner(name, state string) {
@@ -214,9 +219,10 @@ func TestRunbooks(t *testing.T) {
 				harness.Must(harness.Join(r.ctx, r.network, r.host("dave"), "stolen1", "leeds"))(r.t).Kill()
 				r.shell(r.host("alice"), "meshlock revoke stolen1")
 				r.shell(r.host("web1"), "for i in 1 2 3 4 5 6; do meshlock rotate; done")
-				r.loseData("data/heads", r.host("web1"), r.host("laptop1")) // they fetch the head again, but not its blocks
+				r.loseHeads(r.host("web1"), true) // it fetches the head again, but not its blocks
+				r.loseHeads(r.host("laptop1"), false)
 				r.shell(r.host("laptop1"), "meshlock status --wait && meshlock ping web1")
-				r.loseData("data", slices.Concat(r.network.Replicas, r.network.Signers)...)
+				r.loseData(slices.Concat(r.network.Replicas, r.network.Signers)...)
 			},
 			after: func(r *reader) {
 				r.requireWorking()

@@ -25,7 +25,7 @@ func BenchmarkRecovery(b *testing.B) {
 				harness.Must(witness.Run(ctx, "", "rotate"))(b)
 			}
 			witness.Kill()
-			harness.Must(0, cmp.Or(os.Remove(witness.Dir.Path("data/heads")), witness.Start(), witness.AwaitReady(ctx)))(b)
+			harness.Must(0, cmp.Or(harness.LoseHeads(witness, true), witness.Start(), witness.AwaitReady(ctx)))(b)
 			for _, node := range servers {
 				node.Kill()
 			}

@@ -10,6 +10,7 @@
 //	background ARG...           run the binary until it is stopped
 //	crash NAME...               kill nodes
 //	crash-followers             kill every replica but the leader
+//	lose-heads NAME...          delete stopped machines' heads; a second run deletes their shadows too
 //	settle                      wait until all nodes hold the same head
 //	meshlock ARG...             run the binary, which must succeed
 //	exits CODE meshlock ARG...  run it, and require that exit code
@@ -22,7 +23,9 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -40,16 +43,29 @@ func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
 type session struct {
 	ctx     context.Context
 	network *localnet.Network
+	// reboots says that a machine which loses its heads loses its shadow too.
+	reboots bool
 }
 
 func TestScripts(t *testing.T) {
 	t.Parallel()
+	runScripts(t, harness.Must(filepath.Glob("testdata/*.txtar"))(t), false)
+}
+
+func TestScriptsWithHeadsLostAtAReboot(t *testing.T) {
+	t.Parallel()
+	runScripts(t, slices.DeleteFunc(harness.Must(filepath.Glob("testdata/*.txtar"))(t), func(path string) bool {
+		return !strings.Contains(string(harness.Must(os.ReadFile(path))(t)), "\nlose-heads ")
+	}), true)
+}
+
+func runScripts(t *testing.T, files []string, reboots bool) {
 	commands := map[string]func(*testscript.TestScript, bool, []string){}
 	for name, run := range map[string]func(*session, *testscript.TestScript, []string){
 		"network": (*session).found, "node": (*session).reserve, "machine": (*session).machine,
 		"background": (*session).background, "start": (*session).start, "crash": (*session).crash, "settle": (*session).settle,
-		"crash-followers": (*session).crashFollowers,
-		"meshlock":        (*session).succeeds, "exits": (*session).exits, "eventually": (*session).eventually, "capture": (*session).capture,
+		"crash-followers": (*session).crashFollowers, "lose-heads": (*session).loseHeads,
+		"meshlock": (*session).succeeds, "exits": (*session).exits, "eventually": (*session).eventually, "capture": (*session).capture,
 	} {
 		commands[name] = func(ts *testscript.TestScript, negated bool, args []string) {
 			if negated {
@@ -58,9 +74,9 @@ func TestScripts(t *testing.T) {
 			run(ts.Value("session").(*session), ts, args)
 		}
 	}
-	testscript.Run(t, testscript.Params{Dir: "testdata", Cmds: commands, Setup: func(env *testscript.Env) error {
+	testscript.Run(t, testscript.Params{Files: files, Cmds: commands, Setup: func(env *testscript.Env) error {
 		ctx, cancel := context.WithTimeout(context.Background(), harness.Patience)
-		s := &session{ctx: ctx}
+		s := &session{ctx: ctx, reboots: reboots}
 		env.Values["session"] = s
 		env.Setenv("MESHLOCK_DIR", env.WorkDir+"/signer1")
 		env.Setenv("meshlock", harness.Binary) // for a command that runs in the background
@@ -142,6 +158,12 @@ func (s *session) background(ts *testscript.TestScript, args []string) {
 func (s *session) crash(ts *testscript.TestScript, names []string) {
 	for _, name := range names {
 		s.find(ts, name).Kill()
+	}
+}
+
+func (s *session) loseHeads(ts *testscript.TestScript, names []string) {
+	for _, name := range names {
+		ts.Check(harness.LoseHeads(s.find(ts, name), s.reboots))
 	}
 }
 

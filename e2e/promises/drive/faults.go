@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/e2e/harness"
 	"meshlock/e2e/promises/check"
 	"meshlock/e2e/promises/record"
 )
@@ -109,8 +110,13 @@ func (w *world) killRotating(ctx context.Context, r *rand.Rand) error {
 	return restart(ctx, []*client{m.client}, record.Kill, hold(r)/2, untouched)
 }
 
+// loseHeads has a machine go on from its shadow, and then fetch its head again for lack of one.
 func (w *world) loseHeads(ctx context.Context, r *rand.Rand) error {
-	return w.forget(ctx, pick(r, w.residents), func(data string) error { return os.Remove(data + "/heads") })
+	m := pick(r, w.residents)
+	lose := func(rebooted bool) error {
+		return w.forget(ctx, m, func(string) error { return harness.LoseHeads(m.Node, rebooted) })
+	}
+	return errors.Join(lose(false), lose(true))
 }
 
 // rollBackMachine takes a machine back to before its current key was made.

@@ -49,7 +49,7 @@ func Rebind(dir home.Dir, host string) error {
 			return err
 		}
 	}
-	for _, place := range append(volatileDirs(dir), string(dir)) {
+	for _, place := range append(VolatileDirs(dir), string(dir)) {
 		path := bindingPath(home.Dir(place), host)
 		if _, err := os.Lstat(path); err != nil && (place != string(dir) || errors.Is(err, fs.ErrNotExist)) {
 			continue

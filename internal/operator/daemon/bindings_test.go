@@ -15,7 +15,7 @@ func TestABindingThatGetsNoFileOutlastsARestartUntilItIsRebound(t *testing.T) {
 		b := &bindings{dir: home.Dir(t.TempDir())}
 		if reserve {
 			b.setAside() // and there is no volatile directory, as after a reboot
-		} else if b.volatile = volatileDirs(b.dir)[1]; os.Mkdir(b.volatile, 0o700) != nil {
+		} else if b.volatile = VolatileDirs(b.dir)[1]; os.Mkdir(b.volatile, 0o700) != nil {
 			t.Fatal("no volatile directory")
 		}
 		wanted := map[string]binding{"db": {"db", trust.PublicKey{1}, "abcd", 3}, "100.64.0.9": {Occupant: "0123", Height: 4}}

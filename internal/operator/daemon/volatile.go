@@ -9,8 +9,8 @@ import (
 	"meshlock/internal/edge/home"
 )
 
-// volatileDirs lists where an agent may keep files that must not fail with its disk. They last until the host restarts.
-func volatileDirs(dir home.Dir) []string {
+// VolatileDirs lists where an agent may keep files that must not fail with its disk. They last until the host restarts.
+func VolatileDirs(dir home.Dir) []string {
 	paths := []string{runPath(dir, "state")}
 	if own := os.Getenv("XDG_RUNTIME_DIR"); own != "" {
 		paths = append(paths, filepath.Join(own, filepath.Base(paths[0])))
@@ -21,7 +21,7 @@ func volatileDirs(dir home.Dir) []string {
 // makeVolatile returns the first of those that can be written, or nothing.
 func makeVolatile(dir home.Dir) string {
 	_ = os.Mkdir(metDir, 0o755) // as WireGuard makes it
-	for _, path := range volatileDirs(dir) {
+	for _, path := range VolatileDirs(dir) {
 		if _ = os.Mkdir(path, 0o700); unix.Access(path, unix.W_OK) == nil {
 			return path
 		}

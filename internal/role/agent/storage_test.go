@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"syscall"
 	"testing"
@@ -224,18 +225,50 @@ func damageJournal(d *disk.Memory) {
 
 func (m *machine) sizeOf(file string) int { return len(trusttest.Must(m.disk.Clone().Read(file))) }
 
-func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
-	damages := map[string]func(*disk.Memory){
-		"no heads":        func(d *disk.Memory) { must(d.Remove("heads")) },
-		"empty heads":     func(d *disk.Memory) { must(d.Write("heads")) },
-		"snapshot header": func(d *disk.Memory) { flip(d, "heads", 0) },
-		"snapshot":        func(d *disk.Memory) { flip(d, "heads", 0.2) },
-		"journal":         func(d *disk.Memory) { flip(d, "heads", 0.8) },
-		"no denials":      func(d *disk.Memory) { must(d.Remove("journal")) },
-		"denials":         damageJournal,
+var headDamages = map[string]func(*disk.Memory){
+	"no heads":        func(d *disk.Memory) { must(d.Remove("heads")) },
+	"empty heads":     func(d *disk.Memory) { must(d.Write("heads")) },
+	"snapshot header": func(d *disk.Memory) { flip(d, "heads", 0) },
+	"snapshot":        func(d *disk.Memory) { flip(d, "heads", 0.2) },
+	"journal":         func(d *disk.Memory) { flip(d, "heads", 0.8) },
 
-		"no heads, no height": func(d *disk.Memory) { must(errors.Join(d.Remove("heads"), d.Remove("height"))) },
+	"no heads, no height": func(d *disk.Memory) { must(errors.Join(d.Remove("heads"), d.Remove("height"))) },
+}
+
+func TestAMachineWithDamagedHeadsAndAShadowGoesOnAndMendsItsDisk(t *testing.T) {
+	for name, damage := range headDamages {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 3, 3)
+			m, peer, thief := f.machines[0], f.machines[1], f.machines[2]
+			m.config.Volatile = disk.NewMemory()
+			m.node.Restart()
+			for range 10 {
+				f.churn(1)
+				f.awaitHead(m, peer)
+			}
+			m.deny(f.denialOf(0, thief))
+			f.world.Run(time.Second)
+			m.node.Crash()
+			damage(m.disk)
+			m.reported = 0
+			f.world.Isolate(m.node)
+			m.node.Restart()
+			f.awaitHead(m)
+			m.flush()
+			m.config.Volatile = disk.NewMemory()
+			if m.powerCycle(); m.Status().Damage != nil || !m.atHead() || m.Status().Denials != 1 {
+				t.Fatalf("after a reboot: %+v", m.Status())
+			}
+			f.world.Heal()
+			f.talk(m, peer)
+			f.mute(m, thief)
+		})
 	}
+}
+
+func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
+	damages := maps.Clone(headDamages)
+	damages["no denials"], damages["denials"] = func(d *disk.Memory) { must(d.Remove("journal")) }, damageJournal
 	for name, damage := range damages {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 3, 3)
