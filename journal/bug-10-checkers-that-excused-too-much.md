@@ -20,3 +20,6 @@ Behind a queue that drops nothing, no denial can pass the handshakes, and that t
 
 **A second reading, by a model,** found the fleet's judge looser than the manual for rolled-back machines. Its excuse for their readers is gone, and it holds them to their denials again. Departures have only directed tests.
 The agent's tests count out their spare addresses, since random ones clashed and panicked in one run of eight. That takes two draws from each test's generator, and so changes what its seed does.
+
+**The record's judge** never followed up a `revoke` that said that no other node had confirmed its denial, so a signer could lose that denial and pass. The machine must now be gone at the end,
+unless the signer was in trouble then, or later lost its disk or its seat. Three records pass, and each fails with such an answer added for a machine that stays.
