@@ -84,10 +84,22 @@ func (route Route[Q, R]) Call(ctx context.Context, c *Client, request Q) (R, err
 func (c *Client) blameRelease(failure *Error) *Error {
 	for _, role := range c.serving {
 		if failure.Message == fmt.Sprintf(noSuchCommand, role) || strings.HasPrefix(failure.Message, "bad request: json: unknown field") {
-			return Errorf(Unavailable, "the process in %s runs another release of meshlock, which does not know this request: restart it with this program", c.dir)
+			return OtherRelease(c.dir)
 		}
 	}
 	return failure
+}
+
+const otherRelease = "runs another release of meshlock, which does not know this request: restart it with this program"
+
+// OtherRelease is the failure of a call that the daemon in dir could not read, and so has not acted on.
+func OtherRelease(dir string) *Error {
+	return Errorf(Unavailable, "the process in %s %s", dir, otherRelease)
+}
+
+// IsOtherRelease reports whether a failure is from OtherRelease.
+func IsOtherRelease(err error) bool {
+	return Is(err, Unavailable) && strings.HasSuffix(err.Error(), otherRelease)
 }
 
 // binaryReply picks out the kinds of reply that are too long for JSON.
