@@ -152,3 +152,17 @@ func TestARevocationThatWaitsAcrossARecoveryGetsItsReceipt(t *testing.T) {
 		t.Errorf("the receipt is %+v", receipt)
 	}
 }
+
+func TestALabelsWithdrawalThatWaitsAcrossARecoveryGetsItsReceipt(t *testing.T) {
+	r := newRack(t, "oslo", "rome")
+	latest := r.grow()
+	r.restore(r.snapshot)
+	r.run(0, latest)
+	r.survey(0)
+	withdrawn := expect[ledger.Receipt](r.cluster)
+	r.signers[2].WithdrawLabels(nil, []string{AnyLabel}, withdrawn.done)
+	r.approveRecovery()
+	if receipt := withdrawn.must(); receipt.Head.Height <= latest.Height() {
+		t.Errorf("the receipt is %+v", receipt)
+	}
+}

@@ -12,8 +12,10 @@ import (
 func (s *Signer) dropAdmissions() {
 	q := &s.sequences[trust.SequenceVouch]
 	for _, j := range slices.Clone(q.jobs) {
-		q.remove(j)
-		tell(j.waiters, ledger.Receipt{}, ErrBusy)
+		if !j.drains {
+			q.remove(j)
+			tell(j.waiters, ledger.Receipt{}, ErrBusy)
+		}
 	}
 }
 

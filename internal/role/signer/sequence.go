@@ -42,6 +42,8 @@ type job struct {
 	waiters []func(ledger.Receipt, error)
 	// prefaces marks one that only says something of the revocation after it.
 	prefaces bool
+	// drains marks one that vouches for nobody, and only takes the sequence past what was signed before it.
+	drains bool
 }
 
 // waiting counts the jobs as an operator would, to whom a revocation and its preface are one.

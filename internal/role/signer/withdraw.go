@@ -95,8 +95,10 @@ func (book *tokenBook) withdrawAndDrain(keys []trust.PublicKey, done func(ledger
 		}
 	}
 	book.WithdrawTokens(keys, sealed)
-	if _, err := book.enqueue(trust.Update{Kind: trust.KindRevouch, Revouches: []trust.Revouch{nobody}}, sealed); err != nil {
+	if j, err := book.enqueue(trust.Update{Kind: trust.KindRevouch, Revouches: []trust.Revouch{nobody}}, sealed); err != nil {
 		sealed(ledger.Receipt{}, err)
+	} else {
+		j.drains = true
 	}
 }
 
