@@ -262,3 +262,24 @@ func TestARemovalThatIsApprovedWhileARecoveryWaitsIsEnforcedAndThenSealed(t *tes
 	r.signers[2].node.Restart()
 	r.await("the removal", func() bool { return r.signers[0].state().Authority().Active(3) == nil })
 }
+
+func TestARetirementWhoseCutOffIsLostWaitsForTheRecovery(t *testing.T) {
+	r := newRack(t, "oslo")
+	r.admit(3, r.net.NewMachine("bath")).must()
+	r.admit(0, r.net.NewMachine("bath")).must()
+	r.settle()
+	latest := r.head()
+	r.restore(r.snapshot)
+	r.run(0, latest)
+	r.survey(0)
+	r.stopReplicas()
+	r.approveRecovery()
+	r.await("the crossing", func() bool { return r.signers[0].ledger.Directory().AwaitsRecovery() })
+	retire := remove(proposal.Removal{Signer: "signer-3"})
+	_, err := r.signers[0].Draft(retire)
+	r.want(err, ErrBehind)
+	r.startReplicas()
+	r.await("the recovery", func() bool { return r.signers[0].state().Summary.Recovered() > 0 })
+	_, err = r.signers[0].Draft(retire)
+	r.check(err)
+}

@@ -8,6 +8,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -70,7 +71,11 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 	default:
 		height = *r.CutOff
 	}
-	return s.cutOffAt(height)
+	head, err := s.cutOffAt(height)
+	if errors.Is(err, ledger.ErrNotFound) && s.ledger.Directory().AwaitsRecovery() {
+		err = fmt.Errorf("%w: the cut-off, block %d, is among the lost blocks, so repeat the command once the recovery is sealed", ErrBehind, height)
+	}
+	return head, err
 }
 
 // cutOffAt gives only the height of a head from before a recovery, since servers may lack its block.
