@@ -133,7 +133,7 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 	case result.Height < store.height:
 		return result, fmt.Errorf("%s is not fit to back up: its node has stored height %d, and its files end at %d", dir, store.height, result.Height)
 	case result.NoLog && hasHeldLog(dir):
-		return result, fmt.Errorf("%s is not fit to back up: it has held a log, and %s has none; is its volume mounted?", dir, dir.Data())
+		return result, fmt.Errorf("%s is not fit to back up: it has been set up to hold a log, and %s has none; is its volume mounted? If it has never run, start it first", dir, dir.Data())
 	case result.NoLog && !withKeys:
 		return result, invalid("%s holds no log yet", dir).WithHint("--with-keys backs up its keys")
 	}
@@ -144,7 +144,7 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 // hasHeldLog reports whether a node has run in a directory. A restore of keys alone leaves a past with no replicas.
 func hasHeldLog(dir home.Dir) bool {
 	if config, _ := dir.Config(); config.Role == home.Replica {
-		_, err := dir.Genesis() // which its first run pins
+		_, err := dir.Genesis() // which its first run pins, unless it was copied in
 		return err == nil
 	}
 	past := dir.Past()

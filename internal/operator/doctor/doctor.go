@@ -73,6 +73,8 @@ func (e *exam) checkProcess(ctx context.Context) {
 		e.found(Failure, "process", "read its log, check its host, and restart it", "it runs, but has not answered in time")
 	case e.dir.Holder() != 0:
 		e.found(Failure, "process", control.AsError(err).Hint, "%v", err)
+	case e.config.Role == home.Signer && e.dir.Past().Height == 0:
+		e.found(Failure, "process", fmt.Sprintf("start it: meshlock signer run --dir %s; but leave a cold signer off, since `approve --offline` needs no process", e.dir), "%v", err)
 	default:
 		e.found(Failure, "process", fmt.Sprintf("start it: meshlock %s run --dir %s", e.config.Role, e.dir), "%v", err)
 	}
