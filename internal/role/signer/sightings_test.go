@@ -55,6 +55,7 @@ func TestADenialFromBeforeTheTimeOfTheTheftIsSealedThoughNoBlockFollowedIt(t *te
 		if shown.TheftTime = heir.env.Now(); lastGiven == "a height" { // "2s ago" is said again, or not
 			shown.TheftTime = time.Time{}
 		}
+		plan(theft.Add(-2 * time.Second)) // if it were proposed, it would outrank the first time
 		plan(theft)
 		c.enact(shown, 1, 2)
 		c.world.Run(10 * time.Second)
