@@ -135,20 +135,26 @@ func TestARemovalThatItsThiefApprovedIsRenewedWithoutIt(t *testing.T) {
 
 // The signer whose vote is needed refuses, where it used to let the machine in.
 func TestARetirementWaitsForADenialThatOnlyOneVoterHolds(t *testing.T) {
-	c := newCluster(t, 5)
-	targets := c.enrol(2, 2)
-	c.signers[0].node.Crash()
-	c.withholdDenials()
-	c.check(c.signers[4].feed.Deny(c.denialOfZero(targets[0])))
-	retired := c.submit(2, c.approve(c.propose(1, retire("signer-0")).must(), 2))
-	c.world.Run(time.Second)
-	if c.revoke(1, targets[1]).must(); retired.calls > 0 {
-		t.Fatal("the retirement did not wait")
-	}
-	c.world.Intercept = nil
-	c.signers[4].node.Restart()
-	if retired.must(); c.head().Holds(targets[0]) {
-		t.Fatal("the machine is back in")
+	for _, withheld := range []time.Duration{time.Second, 5 * time.Second, time.Minute} {
+		t.Run(withheld.String(), func(t *testing.T) {
+			c := newCluster(t, 5)
+			targets := c.enrol(2, 2)
+			c.signers[0].node.Crash()
+			c.withholdDenials()
+			c.check(c.signers[4].feed.Deny(c.denialOfZero(targets[0])))
+			c.submit(2, c.approve(c.propose(1, retire("signer-0")).must(), 2))
+			c.world.Run(withheld)
+			if c.revoke(1, targets[1]).must(); c.head().Authority().Epoch > 0 {
+				t.Fatal("the retirement did not wait")
+			}
+			c.world.Intercept = nil
+			if c.world.Run(20 * time.Second); c.head().Authority().Epoch == 0 {
+				t.Fatal("the retirement still waits")
+			}
+			if c.head().Holds(targets[0]) {
+				t.Fatal("the machine is back in")
+			}
+		})
 	}
 }
 

@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +18,9 @@ import (
 
 // beaconSkew is how far a beacon's time may be from the signer's clock.
 const beaconSkew = time.Minute
+
+// groundsEvery bounds what a leader that keeps asking for a refused block costs the signer's line.
+const groundsEvery = 5 * time.Second
 
 // A sealer finds out whether the signer's head is the latest, and then votes on the next block.
 type sealer struct {
@@ -43,6 +45,8 @@ type voting struct {
 	// it can be, which is sooner than its sender would repeat it.
 	requests  []request
 	answering bool
+	// nextGrounds is when it may next send the denials behind a refusal.
+	nextGrounds time.Duration
 }
 
 type request struct {
@@ -171,11 +175,40 @@ func (se *sealer) checkBlock(block *trust.Block) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(se.Denials().CheckBlock(proposed, se.ledger.Directory()), proviso.CheckBlock(proposed, se.ledger.Directory())); err != nil {
+	if err := se.Denials().CheckBlock(proposed, se.ledger.Directory()); err != nil {
+		se.offerGrounds(proposed)
+		return err
+	}
+	if err := proviso.CheckBlock(proposed, se.ledger.Directory()); err != nil {
 		return err
 	}
 	se.voting.checked = proposed
 	return nil
+}
+
+// offerGrounds sends the replicas the denials that may stand against a block. A leader that held them would not have
+// proposed it, and the feed tells a link only once. It tells them all, since the leader may be the one that drops them.
+func (se *sealer) offerGrounds(block *trust.Proposal) {
+	if se.env.Uptime() < se.voting.nextGrounds {
+		return
+	}
+	se.voting.nextGrounds = se.env.Uptime() + groundsEvery
+	atStake := map[trust.Target]bool{}
+	for _, e := range block.Entries {
+		if e.Update.Change != nil {
+			for _, target := range se.Denials().AtStake(e.Update.Change) {
+				atStake[target] = true
+			}
+		}
+	}
+	for _, d := range se.Denials().Open() {
+		if d.Kind == trust.DenyRemoval || slices.ContainsFunc(d.Targets, func(t trust.Target) bool { return atStake[t] }) {
+			frame := wire.Encode(wire.Deny(d))
+			for _, link := range se.client.Links() {
+				se.repeater.Send(link, frame)
+			}
+		}
+	}
 }
 
 // adoptChecked takes the block that the signer has just verified to vote on it,
