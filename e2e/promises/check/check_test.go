@@ -332,12 +332,16 @@ func TestAStalledClientIsReportedAndExcusesNothing(t *testing.T) {
 }
 
 func TestOnlyABlockThatIsSealedDuringTheExportsMayBeInNone(t *testing.T) {
-	for at, passes := range map[float64]bool{100.9: false, 102.5: true} {
+	for _, c := range []struct {
+		node   string
+		at     float64
+		passes bool
+	}{{"s", 100.9, false}, {"r2", 100.9, false}, {"r2", 102.5, true}, {"r", 100.9, false}, {"r", 102.5, false}, {"r", 102.8, true}} {
 		s := newStory()
 		s.events["export"].Began = second(102.7)
-		s.add("", at, at, Event{Kind: Status, Node: "r", Height: 11, Head: "h11"})
-		if err := s.check(t).Err(); (err == nil) != passes {
-			t.Errorf("a height that no export has was shown at %v s: %v", at, err)
+		s.add("", c.at, c.at, Event{Kind: Status, Node: c.node, Height: 11, Head: "h11"})
+		if err := s.check(t).Err(); (err == nil) != c.passes {
+			t.Errorf("%s showed a height that no export has at %v s: %v", c.node, c.at, err)
 		}
 	}
 }

@@ -22,6 +22,7 @@ func (h *history) forward(r *Result) {
 // agree is P3: one height has one head and one set of trusted keys, everywhere and for good.
 func (h *history) agree(r *Result) {
 	// Sealing may go on. But some server held each block before the first export began, and has exported it since.
+	// And a node exports all that it showed before its own export began.
 	firstExport := slices.MinFunc(h.of[record.Exported], func(a, b *record.Event) int { return cmp.Compare(a.Began, b.Began) })
 	hadHead, joined := map[string]bool{}, map[string]record.Time{}
 	for _, e := range slices.Backward(h.of[record.Answer]) {
@@ -39,7 +40,10 @@ func (h *history) agree(r *Result) {
 		}
 		hadHead[e.Node] = true
 		if e.Height >= uint64(len(h.log)) {
-			r.expect(e.At.Add(h.skew) > firstExport.Began, "%s showed height %d at %s, which no final log has", e.Node, e.Height, e.At)
+			exportedSince := slices.ContainsFunc(h.of[record.Exported], func(export *record.Event) bool {
+				return export.Node == e.Node && e.At.Add(h.skew) <= export.Began
+			})
+			r.expect(e.At.Add(h.skew) > firstExport.Began && !exportedSince, "%s showed height %d at %s, which no final log has", e.Node, e.Height, e.At)
 			continue
 		}
 		r.expect(e.Head == h.log[e.Height].Head && e.Trusted == h.authority[e.Height].Trusted && !strings.Contains(e.Alarms, "fork"),

@@ -104,11 +104,15 @@ func TestCallsEndOnceTheTreeHasFollowedTheRanks(t *testing.T) {
 				continue
 			}
 			leaves++
+			before := probes
 			for _, from := range slices.Concat(f.replicas, f.machines) {
 				count := received[[2]*sim.Node{from.Node, n.Node}]
 				if probes += count; count > 30 {
 					f.t.Errorf("machine %d got %d probes from %s", i, count, from.Name)
 				}
+			}
+			if probes-before > 180 { // the most on 16 seeds was 151
+				f.t.Errorf("machine %d got %d probes", i, probes-before)
 			}
 		}
 		if probes > 130*leaves {

@@ -47,6 +47,11 @@ func TestAVisitStaysWhileTheTreeFailsAndEndsOnceItOnlyLags(t *testing.T) {
 }
 
 func TestOnlyTheFirstMachinesOfALateDepotVisitAtOnce(t *testing.T) {
+	t.Run("pulls get empty answers", func(t *testing.T) { testLateDepot(t, true) })
+	t.Run("pulls get no answer", func(t *testing.T) { testLateDepot(t, false) })
+}
+
+func testLateDepot(t *testing.T, answered bool) {
 	eachSeed(t, false, func(f *fleet) {
 		late, visitors := f.machines[:150], map[int]bool{}
 		rank := func(n *sim.Node) int {
@@ -56,10 +61,10 @@ func TestOnlyTheFirstMachinesOfALateDepotVisitAtOnce(t *testing.T) {
 			if have, is := m.(*wire.Have); is && have.Follow != 0 && rank(from) >= 2 && rank(to) < 0 {
 				visitors[rank(from)] = true
 			}
-			// As if its downlink were full. A pull is answered with nothing, since no link that lasts loses an answer.
+			// As if its downlink were full.
 			if blocks, is := m.(*wire.Blocks); is && rank(to) >= 0 {
 				blocks.Blocks = nil
-				return blocks.Pulled
+				return blocks.Pulled && answered
 			}
 			return true
 		}

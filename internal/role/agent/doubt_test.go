@@ -126,7 +126,7 @@ func TestARealDenialPassesNothingWhileItIsDoubted(t *testing.T) {
 			t.Fatalf("%s got %v, and the tunnel has %v", pair[0].node.Name, outcome, m.tunnel.peers)
 		}
 	}
-	if f.world.Run(10 * time.Second); contacts < 2 || len(m.refusals) != contacts {
+	if f.world.Run(10 * time.Second); contacts < 2 || contacts > 3 || len(m.refusals) != contacts {
 		t.Fatalf("after %d contacts, status lists the refusals %v", contacts, m.refusals)
 	}
 }

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -20,29 +21,35 @@ func TestAHeadIsNotConfirmedWhileALaterOneIsWithheld(t *testing.T) {
 		"from one signer":                   func(signer int) bool { return signer == 3 },
 		"from all, who have only locked it": func(int) bool { return true },
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 4)
-			c.confirm(3).must()
-			c.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
-				_, blocks := m.(*wire.Blocks)
-				_, proof := m.(*wire.Front)
-				for i, s := range c.signers {
-					if (blocks || proof) && to == s.node && misses(i) {
-						return false
+		for _, proofToo := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", with its proof: ", proofToo), func(t *testing.T) {
+				c := newCluster(t, 4)
+				c.confirm(3).must()
+				c.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+					_, blocks := m.(*wire.Blocks)
+					_, proof := m.(*wire.Front)
+					for i, s := range c.signers {
+						if (blocks || proof && proofToo) && to == s.node && misses(i) {
+							return false
+						}
 					}
+					return true
 				}
-				return true
-			}
-			c.send(c.admissionBy(0)).must()
-			c.want(c.confirm(3).wait(), ErrBehind)
-			if !c.signers[3].Status().Ready {
-				t.Fatal("the signer knew that it was behind")
-			}
-			c.world.Intercept = nil
-			c.enrol(0, 1)
-			if head := c.confirm(3).must(); head != c.head().Head() {
-				t.Fatalf("confirmed height %d of %d", head.Height, c.head().Height())
-			}
-		})
+				c.send(c.admissionBy(0)).must()
+				if answer := c.confirm(3); proofToo || answer.wait() != nil {
+					c.want(answer.wait(), ErrBehind)
+				} else if head := answer.must(); head != c.head().Head() {
+					t.Fatalf("confirmed height %d while %d is withheld", head.Height, c.head().Height())
+				}
+				if !c.signers[3].Status().Ready {
+					t.Fatal("the signer knew that it was behind")
+				}
+				c.world.Intercept = nil
+				c.enrol(0, 1)
+				if head := c.confirm(3).must(); head != c.head().Head() {
+					t.Fatalf("confirmed height %d of %d", head.Height, c.head().Height())
+				}
+			})
+		}
 	}
 }

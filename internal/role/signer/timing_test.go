@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,28 +96,45 @@ func TestAnHeirThatIsKeptFromTheOthersClocksKeepsNoLaterVouch(t *testing.T) {
 
 // The leader then dates some blocks by what signer 3 told it before the step, and the later ones by its own clock.
 func TestAnHeirKeepsNoLaterVouchHoweverSoonAfterTheClocksStepBack(t *testing.T) {
-	drafted := 0
-	for after := time.Duration(0); after <= 2*wire.HealthInterval; after += wire.HealthInterval / 2 {
-		c := setBack(t, 3*time.Minute)
-		c.settle()
-		c.world.Run(after)
-		c.enrol(3, 1)
-		theft, good := c.theft(), c.head().Height()
-		c.dropMail()
-		c.enrol(3, 1)
-		for range 2 {
-			p, err := c.signers[0].Draft(stolenAt(theft))
-			if err != nil {
-				c.want(err, ErrUntimed)
-			} else if drafted++; handOverIn(p, 3).CutOff.Height != good {
-				t.Errorf("%v after the step, the cut-off is %d, want %d", after, handOverIn(p, 3).CutOff.Height, good)
-			}
-			c.stored(c.signers[0])
-			c.signers[0].node.Restart()
+	var drafted atomic.Int64
+	t.Cleanup(func() {
+		if drafted.Load() == 0 {
+			t.Error("every time was refused")
 		}
-	}
-	if drafted == 0 {
-		t.Error("every time was refused")
+	})
+	for after := time.Duration(0); after <= 2*wire.HealthInterval; after += wire.HealthInterval / 2 {
+		t.Run(after.String(), func(t *testing.T) {
+			t.Parallel()
+			c := setBack(t, 3*time.Minute)
+			c.settle()
+			c.world.Run(after)
+			c.enrol(3, 1)
+			theft, good := c.theft(), c.head().Height()
+			c.dropMail()
+			c.enrol(3, 1)
+			rightOrRefused := func(refusal error) {
+				t.Helper()
+				p, err := c.signers[0].Draft(stolenAt(theft))
+				if err != nil {
+					c.want(err, refusal)
+				} else if drafted.Add(1); handOverIn(p, 3).CutOff.Height != good {
+					t.Errorf("%v after the step, the cut-off is %d, want %d", after, handOverIn(p, 3).CutOff.Height, good)
+				}
+			}
+			for range 2 {
+				rightOrRefused(ErrUntimed)
+				c.stored(c.signers[0])
+				c.signers[0].node.Restart()
+			}
+			for range 2 {
+				c.world.Run(2 * lateAfter)
+				rightOrRefused(ErrUntimed)
+				c.signers[0].node.Restart()
+			}
+			c.world.Intercept = nil
+			c.world.Run(time.Minute)
+			rightOrRefused(ErrLateBlocks)
+		})
 	}
 }
 
