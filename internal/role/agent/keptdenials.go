@@ -11,8 +11,8 @@ import (
 type keptDenials struct {
 	agent   *Agent
 	journal *store.Journal
-	// found is what the disk had at the start, until the view has it.
-	found []*trust.Denial
+	// found is what the disk had at the start, until the view has it. Copies is the part that was noted with the digest of lost ones.
+	found, copies []*trust.Denial
 	// awaited says that the machine may have had denials or evidence before it started that it does not
 	// enforce yet: they are lost, or its head may be too old to accept them. No traffic passes meanwhile.
 	awaited bool
@@ -26,7 +26,7 @@ type keptDenials struct {
 }
 
 func (a *Agent) loadDenials(journal *store.Journal) {
-	a.kept = keptDenials{agent: a, journal: journal, found: journal.Denials()}
+	a.kept = keptDenials{agent: a, journal: journal, found: journal.Denials(), copies: journal.Copies()}
 	had := len(a.kept.found) > 0 || journal.Legacy().HasNotices()
 	a.kept.awaited = journal.Owed() != store.Owed{} || had && a.head.Height() < a.keys.floor
 }
@@ -41,10 +41,13 @@ func (k *keptDenials) Denials() []*trust.Denial {
 
 // regained reports whether the view has been given all the denials that have a digest. It can tell them from later ones only by the copies that the start found.
 func (k *keptDenials) regained(digest [8]byte) bool {
-	set, former := k.agent.denials, trust.NewDenials(k.agent.head)
-	former.Restore(k.found)
-	return set.Digest() == digest ||
-		former.Digest() == digest && !slices.ContainsFunc(former.Open(), func(d *trust.Denial) bool { return set.Get(d.ID()) == nil })
+	set := k.agent.denials
+	hasAll := func(copies []*trust.Denial) bool {
+		former := trust.NewDenials(k.agent.head)
+		former.Restore(copies)
+		return former.Digest() == digest && !slices.ContainsFunc(former.Open(), func(d *trust.Denial) bool { return set.Get(d.ID()) == nil })
+	}
+	return set.Digest() == digest || hasAll(k.found) || hasAll(k.copies)
 }
 
 // resume follows the view's having all that the disk had.
@@ -54,7 +57,7 @@ func (k *keptDenials) resume() {
 		k.add(d)
 	}
 	k.journal.Owe(store.Owed{})
-	k.found, k.resumed = nil, true
+	k.found, k.copies, k.resumed = nil, nil, true
 	k.note()
 }
 

@@ -35,9 +35,11 @@ type Journal struct {
 	// found is what the start read, of all but denials, and denials the rest. Both are let go once taken up.
 	found   entry
 	denials []*trust.Denial
-	owed    Owed
-	noted   note
-	legacy  *Legacy
+	// copies are those of the denials that came from the note.
+	copies []*trust.Denial
+	owed   Owed
+	noted  note
+	legacy *Legacy
 	// shutOut is the height of the unstored head whose exclusions are kept.
 	shutOut uint64
 	// resized follows each attempt to make room.
@@ -105,6 +107,7 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64, shadow *Shadow) (j 
 	if owed.Denials {
 		for i := range j.noted.denials {
 			j.take(&j.noted.denials[i], false)
+			j.copies = append(j.copies, new(j.noted.denials[i].denial))
 		}
 	}
 	j.inherit(j.legacy.denials)
@@ -173,6 +176,12 @@ func (j *Journal) take(e *entry, kept bool) {
 func (j *Journal) Denials() (found []*trust.Denial) {
 	found, j.denials = j.denials, nil
 	return found
+}
+
+// Copies hands over those of them that the note had, if denials are owed.
+func (j *Journal) Copies() (copies []*trust.Denial) {
+	copies, j.copies = j.copies, nil
+	return copies
 }
 
 // passOver leaves out of those each lone one that an unstored head has settled, and whose machine that head's exclusions keep out.
