@@ -13,3 +13,5 @@
 **Cost.** In a fleet that is restored on running hosts, a machine whose backup is damaged too keeps the lost head, as does any machine that was not restored.
 
 **Tests.** `TestDamagedHeadsAreNotTakenForADiskThatHasGoneBack`. Script: `machines/damaged-heads-discard-the-shadow`, also with `lost`.
+
+**Since narrowed.** That rule was wrong, since a restored disk can be damaged too: see [4.31](bug-4.31-damaged-heads-revive-a-dead-branch.md).

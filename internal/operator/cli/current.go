@@ -57,5 +57,8 @@ func (a *app) currentAuthority() (*control.Authority, error) {
 }
 
 func noHead(status *control.Status) error {
+	if status.Agent != nil && status.Agent.Behind {
+		return control.Errorf(control.Unavailable, "this machine knows that its head is old: %s", status.Problem).WithHint("ask a signer or a replica")
+	}
 	return control.Errorf(control.Unavailable, "the %s has no verified head: %s", status.Role, status.Problem)
 }

@@ -137,6 +137,8 @@ type AgentStatus struct {
 	Reach relay.Reach `json:"reach,omitempty"`
 	// Troubles are what is wrong with the host's network.
 	Troubles []Trouble `json:"troubles,omitempty"`
+	// Behind says that it knows its head to be an old one, so it answers nothing from that.
+	Behind bool `json:"behind,omitempty"`
 	// Unstored is set while it enforces an authority that its stored head lacks.
 	Unstored *Enforced `json:"unstored,omitempty"`
 }
@@ -147,8 +149,11 @@ type Enforced struct {
 	Authority *Authority `json:"authority"`
 }
 
-// Enforced returns the node's. Its Authority is nil if the node has no head.
+// Enforced returns the node's. Its Authority is nil if the node has no head, or is behind.
 func (s *Status) Enforced() Enforced {
+	if s.Agent != nil && s.Agent.Behind {
+		return Enforced{}
+	}
 	if s.Agent != nil && s.Agent.Unstored != nil {
 		return *s.Agent.Unstored
 	}

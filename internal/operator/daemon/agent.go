@@ -180,7 +180,7 @@ func reportRole(m *machine, own *agent.Status, status *control.Status) {
 	status.Ready = member && !refused
 	status.Agent.Standing, status.Agent.Member, status.Agent.Peers = string(own.Standing), status.Ready, len(own.Peers)
 	status.Agent.Source, status.Agent.Spares, status.Agent.Reach = own.Relay.Source, own.Relay.Spares, own.Relay.Reach
-	status.Agent.Refused, status.Agent.KeyMade = own.Refused, own.KeyMade
+	status.Agent.Refused, status.Agent.KeyMade, status.Agent.Behind = own.Refused, own.KeyMade, own.Behind
 	for _, refusal := range own.Refusals {
 		told := control.Refusal{Address: refusal.From.Addr().String(), Reason: refusal.Cause.Error()}
 		if refusal.Credential != nil {

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -346,6 +347,43 @@ func TestAMachineThatHasItsLostDenialsAgainTalksThoughMoreHaveCome(t *testing.T)
 	f.wantBlocked(m, 2, 3)
 }
 
+func TestALostJournalIsRegainedThoughTheShadowHasMoreThanTheNote(t *testing.T) {
+	f := newFleet(t, 1, 4)
+	m, peer := f.machines[0], f.machines[1]
+	m.config.Volatile = disk.NewMemory()
+	m.node.Restart()
+	f.awaitHead(f.machines...)
+	f.replica.PowerOff()
+	m.deny(f.denialOf(0, f.machines[2]))
+	f.world.Run(3 * time.Second)
+	m.disk.SetReadOnly(true)
+	must(m.Deny(f.denialOf(0, f.machines[3])))
+	f.world.Run(3 * time.Second)
+	m.node.Crash()
+	m.disk.SetReadOnly(false)
+	must(store.Remove(m.disk, store.JournalFile))
+	m.node.Restart()
+	f.await(10*time.Second, "traffic", func() bool { return m.is(agent.StandingMember) })
+	f.talk(m, peer)
+	f.wantBlocked(m, 2, 3)
+}
+
+func TestAMachineBelowItsFormerHeightAnswersForNoSecret(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	m := f.machines[0]
+	f.awaitHead(m)
+	f.world.Run(2 * time.Second)
+	f.replica.PowerOff()
+	m.node.Crash()
+	must(store.Remove(m.disk, store.HeadsFile))
+	m.config.Volatile = disk.NewMemory()
+	m.node.Restart()
+	f.world.Run(time.Second)
+	if err := m.Disable(trust.Secret{}); !errors.Is(err, agent.ErrNotReady) || !m.Status().Behind {
+		t.Fatalf("%v, with status %+v", err, m.Status())
+	}
+}
+
 func TestAMachineThatIsDeniedVouchesForNobody(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	m, known, forgotten := f.machines[0], f.machines[1], f.machines[2]
@@ -356,6 +394,41 @@ func TestAMachineThatIsDeniedVouchesForNobody(t *testing.T) {
 	m.deny(f.denialOf(0, known))
 	if f.mute(m, forgotten); !m.is(agent.StandingMember) {
 		t.Fatalf("status: %+v", m.Status())
+	}
+}
+
+func TestARestoredMachineWithDamagedHeadsNeverPutsTheLostHeadForward(t *testing.T) {
+	for _, files := range [][]string{{store.HeadsFile}, {store.HeadsFile, store.HeightFile}} {
+		f := newFleet(t, 1, 3)
+		m, peer, revoked := f.machines[0], f.machines[1], f.machines[2]
+		m.config.Volatile = disk.NewMemory()
+		m.node.Restart()
+		f.awaitHead(f.machines...)
+		f.talk(m, peer)
+		f.world.Run(2 * time.Second)
+		must(errors.Join(m.disk.Sync(store.HeightFile), m.disk.SyncDir()))
+		backup, height := m.disk.Clone(), m.Head().Height()
+		must(store.Remove(backup, files...))
+		peer.node.PowerOff()
+		revoked.node.PowerOff()
+		f.commit(f.net.Revoke(0, revoked.keys))
+		f.awaitHead(m)
+		f.world.Run(time.Second)
+		f.replica.PowerOff()
+		m.restore(backup)
+		peer.node.Restart()
+		revoked.node.Restart()
+		for range 2 {
+			if f.world.Run(10 * time.Second); m.Head().Height() > height || peer.Head().Height() > height {
+				t.Fatalf("without %v, the lost head is back", files)
+			}
+			if f.mute(m, revoked); len(files) == 1 {
+				f.talk(m, peer)
+			} else if !m.is(agent.StandingCatchingUp) {
+				t.Fatalf("status: %+v", m.Status())
+			}
+			m.powerCycle()
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -23,6 +24,9 @@ func (a *Agent) Deny(d *trust.Denial) error {
 
 // Disable switches the lock off, here and wherever the secret spreads, if the head lists it.
 func (a *Agent) Disable(secret trust.Secret) error {
+	if a.behind() {
+		return fmt.Errorf("%w: it is catching up, so it cannot tell whether the secret is current", ErrNotReady)
+	}
 	return a.Deny(&trust.Denial{Kind: trust.DenyDisable, Secret: secret})
 }
 

@@ -68,7 +68,12 @@ func (a *Agent) ready() error {
 	return nil
 }
 
-func (a *Agent) caughtUp() bool { return a.head.Height() >= a.keys.floor && a.head.Reaches(a.keys.pin) }
+func (a *Agent) caughtUp() bool {
+	return a.head.Height() >= max(a.keys.floor, a.lostHeight) && a.head.Reaches(a.keys.pin)
+}
+
+// behind reports whether the machine knows that its head is an old one.
+func (a *Agent) behind() bool { return a.feed != nil && !a.caughtUp() }
 
 // show starts to use a credential.
 func (a *Agent) show(credential *trust.Credential) {

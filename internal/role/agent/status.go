@@ -94,6 +94,8 @@ type Status struct {
 	// Denials counts those in force that are durable.
 	Denials int
 	Trouble trust.Trouble
+	// Behind says that the head is below one that the machine has had, or that its token pins.
+	Behind bool
 	// Stale says that nothing has lately shown the head to be the newest.
 	Stale bool
 	// Relay is the machine's place in its depot's tree.
@@ -142,7 +144,7 @@ func (a *Agent) Status() Status {
 		s.Head, s.Epoch, s.Machines = stored.Head(), a.chain.Proved().Authority().Epoch, stored.Summary.Machines
 	}
 	if a.feed != nil {
-		s.Relay, s.RotationLate = a.relay.Status(), a.rotation.late()
+		s.Relay, s.RotationLate, s.Behind = a.relay.Status(), a.rotation.late(), a.behind()
 		s.Denials, s.Stale, s.ClockSkew = a.kept.inForce, a.feed.Stale(), a.feed.Skew()
 		s.Trouble, s.ShadowError = a.trouble(), a.chain.ShadowErr()
 		if s.Fork = a.feed.Fork(); s.Fork != nil {

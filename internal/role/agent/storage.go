@@ -82,6 +82,7 @@ func (a *Agent) load() error {
 		Revouched: a.allRevouched,
 	})
 	a.head, a.older, a.excluded = a.chain.Sight(), a.chain.State().Roster, a.chain.Excluded()
+	a.lostHeight = shadow.Floor()
 	if a.had = max(a.head.Height(), a.excluded.Height(), journal.Owed().Height); loss != nil {
 		a.had = math.MaxUint64
 	}

@@ -252,8 +252,14 @@ func TestAMachineWithDamagedHeadsAndAShadowGoesOnAndMendsItsDisk(t *testing.T) {
 			damage(m.disk)
 			m.reported = 0
 			f.world.Isolate(m.node)
-			m.node.Restart()
+			if m.node.Restart(); name == "no heads, no height" { // it may have been restored, so it waits for another's head
+				if f.world.Run(10 * time.Second); !m.is(agent.StandingCatchingUp) || m.Head().Height() > 0 {
+					t.Fatalf("alone: %+v", m.Status())
+				}
+				f.world.Heal()
+			}
 			f.awaitHead(m)
+			f.world.Isolate(m.node)
 			m.flush()
 			m.config.Volatile = disk.NewMemory()
 			if m.powerCycle(); m.Status().Damage != nil || !m.atHead() || m.Status().Denials != 1 {

@@ -23,7 +23,9 @@ type view struct {
 	denials *trust.Denials
 	// excluded is whom a higher head shut out before the start.
 	excluded store.Excluded
-	lockOff  bool
+	// lostHeight is one that it has had, and that only its shadow tells of. It passes no traffic below.
+	lostHeight uint64
+	lockOff    bool
 }
 
 // A pass is the ground on which a credential was let in. The zero value is none.

@@ -253,6 +253,9 @@ func (x Excluded) Height() uint64 { return heightOf(x.records) }
 func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) (err error) {
 	if why := x.lost.refuses(head, k); why != nil {
 		err = fmt.Errorf("%w, as of head %d, which the disk has lost", why, x.lost.Height())
+		if errors.Is(why, trust.ErrNoSuchMachine) {
+			return err
+		}
 	}
 	for i := range x.records {
 		if e := &x.records[i]; head.Height() < e.to {
@@ -270,7 +273,7 @@ func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) (err error) {
 func (x Excluded) Allay(head *trust.Sight, t trust.Trouble) trust.Trouble {
 	ahead := x.lost.ahead(head)
 	t.Lapsed = slices.DeleteFunc(t.Lapsed, func(machine trust.Target) bool {
-		return ahead && x.lost.denials.Blocks(machine) ||
+		return ahead && x.lost.denials.Blocks(machine) || x.lost.ended(head, machine) ||
 			slices.ContainsFunc(x.records, func(e exclusions) bool { return head.At(machine.Slot).Height() < e.to && e.ended(machine) })
 	})
 	t.Unremoved = slices.DeleteFunc(t.Unremoved, func(id trust.SignerID) bool { return ahead && x.lost.denials.Suspends(id) })

@@ -51,8 +51,9 @@ type Heads struct {
 	unsound bool
 	// unsynced is set while the head that was loaded may be only in the cache.
 	unsynced bool
-	// damaged says that the start found a Loss.
+	// damaged says that the start found a Loss, and reached is the greatest height that its files showed.
 	damaged bool
+	reached uint64
 	// noted is the height in HeightFile.
 	noted uint64
 }
@@ -85,12 +86,12 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	if damage == nil && !missing {
 		h.unsynced = found.confirm(d, HeadsFile, data, h.noted == h.state.Height()) != nil
 	}
-	h.damaged = missing || damage != nil
-	switch reached := max(found.reached, h.noted); {
+	h.damaged, h.reached = missing || damage != nil, max(found.reached, h.noted)
+	switch {
 	case missing:
-		return h, &Loss{errors.New("the file of heads is missing"), reached}, nil
+		return h, &Loss{errors.New("the file of heads is missing"), h.reached}, nil
 	case damage != nil:
-		return h, &Loss{fmt.Errorf("the file of heads is damaged: %w", damage), reached}, nil
+		return h, &Loss{fmt.Errorf("the file of heads is damaged: %w", damage), h.reached}, nil
 	}
 	h.unsound = h.unsynced || found.size < len(data)
 	return h, nil, nil

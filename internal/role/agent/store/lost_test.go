@@ -18,7 +18,7 @@ func TestALostHeadJudgesOnlyWhileItsRemovalMayYetCome(t *testing.T) {
 	between := n.State
 	n.Commit(n.Remove(1, 0, 0, true))
 	n.Enrol(0, "north", 1)
-	lost := newLostHead(n.State, nil)
+	lost := newLostHead(n.State, 0, nil)
 	if lost.refuses(&restored.Sight, k) == nil || lost.refuses(&between.Sight, k) == nil {
 		t.Fatal("a head from before the removal lets its machine in")
 	}

@@ -39,7 +39,7 @@ type Shadow struct {
 	ended []exclusions
 	// lost is the highest of those heads, foundLost what the start read of it, and lostKept says that lostFile agrees.
 	lost      *lostHead
-	foundLost *trust.State
+	foundLost *lostHead
 	lostKept  bool
 }
 
@@ -99,19 +99,20 @@ func (s *Shadow) recall(j *Journal) bool {
 //
 // A disk that has gone back may have been restored with the servers'. Their log then goes on from an older head, and the last
 // run's would strand the machine on a dead branch. So it keeps only the denials, whom that head has ended, and that head for whom it holds and refuses.
-// Damage is no going back: what it leaves of the heads is no head that anybody chose.
+// Damage neither shows nor excludes that. The height that the damaged disk had reached does.
 func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
 	if s == nil || !c.config.Journal.recalled {
 		return
 	}
 	if s.foundLost != nil {
-		s.lost, s.foundLost, s.lostKept = newLostHead(s.foundLost, denials), nil, true
+		s.lost, s.foundLost, s.lostKept = newLostHead(s.foundLost.State, s.foundLost.shared, denials), nil, true
 	}
-	if last := s.heads.state; s.stored > c.stored.Height() && !c.config.Heads.damaged {
-		lost := newLostHead(last, denials)
-		if s.ended = distinct(append(s.ended, endedSince(c.stored, lost))); !s.lost.ahead(&last.Sight) {
-			s.lost, s.lostKept = lost, false
-		}
+	reached := c.stored.Height()
+	if h := c.config.Heads; h.damaged {
+		reached = max(reached, h.reached)
+	}
+	if last := s.heads.state; s.stored > reached {
+		s.goBack(c, reached, denials)
 	} else {
 		if last.Height() > c.verified.Height() {
 			c.verified, c.recent, c.sight = last, window{}, c.sight.Over(last)
@@ -119,6 +120,36 @@ func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
 		c.sight, c.beyond.inherited = s.last.evidence.over(c.config.Verifier, c.sight), append(s.last.excluded, c.beyond.inherited...)
 	}
 	s.last = entry{}
+}
+
+// goBack gives up the last run's head for a disk that shows a lower height.
+func (s *Shadow) goBack(c *Chain, reached uint64, denials []*trust.Denial) {
+	h, lost := c.config.Heads, newLostHead(s.heads.state, 0, denials)
+	switch {
+	case h.damaged && (h.noted == 0 || s.lost != nil):
+		// Nothing tells how far it went back, if at all, or another head has the place of the lost one.
+		s.ended = append(s.ended, lostUpTo(max(lost.Height(), heightOf(s.last.excluded), s.last.evidence.height())))
+	case h.damaged:
+		lost.shared = reached
+	}
+	if s.lost.standsIn(&c.stored.Sight) {
+		if s.ended = append(s.ended, endedSince(c.stored, min(reached, s.lost.shared), s.lost)); h.damaged {
+			s.ended = append(s.ended, lostUpTo(s.lost.Height()))
+		}
+	}
+	if s.ended = distinct(append(s.ended, endedSince(c.stored, reached, lost))); !s.lost.ahead(&lost.Sight) {
+		s.lost, s.lostKept = lost, false
+	}
+}
+
+// Floor returns a height that the machine has had, if it cannot tell whom that head shut out.
+func (s *Shadow) Floor() (height uint64) {
+	for _, e := range s.excluded().records {
+		if e.short {
+			height = max(height, e.to)
+		}
+	}
+	return height
 }
 
 func (s *Shadow) excluded() Excluded {
@@ -164,7 +195,7 @@ func (s *Shadow) prepare() Write {
 		s.stored = c.stored.Height()
 	}
 	s.ended = slices.DeleteFunc(s.ended, func(e exclusions) bool { return e.to <= s.stored })
-	if s.lost != nil && !s.lost.ahead(&c.stored.Sight) {
+	if s.lost != nil && !s.lost.ahead(&c.stored.Sight) && !s.lost.standsIn(&c.stored.Sight) {
 		s.lost, s.lostKept = nil, false
 	}
 	lost, lostKept := s.lost, s.lostKept
