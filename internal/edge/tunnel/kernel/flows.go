@@ -3,14 +3,11 @@ package kernel
 import (
 	"container/list"
 	"encoding/binary"
-	"errors"
 	"iter"
 	"net/netip"
 	"os"
-	"path/filepath"
 	"slices"
 
-	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
@@ -36,12 +33,8 @@ const (
 // Beyond these numbers the flow that has been quiet for longest is forgotten. So open ones give way only to each other.
 const mostOpen, mostBrief = 1 << 18, 1 << 16
 
-// The file has room set aside for spareRecords more than it holds, a step at a time. If that runs
-// out, the flows that are over give theirs up. The latest fewestBrief do not, since they may be just beginning.
-const spareRecords, roomStep, fewestBrief = 1 << 15, 1 << 10, 1 << 10
-
 // A flowTable holds the addresses that were cut, and the flows that have begun with any address since its last cut. Its file has a record for each.
-// A write fails only beyond its room. At the next start that flow is reset, or that address is open to every flow.
+// Failures to write are ignored: at the next start a lost flow is reset, and a lost address is open to every flow.
 type flowTable struct {
 	wasCut cutSet
 	places map[flow]*list.Element
@@ -54,9 +47,6 @@ type flowTable struct {
 	file    *os.File
 	records int64
 	free    []int64
-	// room is how many records the file can take, however full its file system is.
-	room     int64
-	allocate func(fd int, mode uint32, offset, size int64) error
 }
 
 type entry struct {
@@ -88,8 +78,8 @@ type record struct {
 const recordSize = 32
 
 func (t *flowTable) load(path string) {
-	*t = flowTable{path: path, allocate: unix.Fallocate, wasCut: cutSet{}, places: map[flow]*list.Element{}}
-	data, _ := os.ReadFile(path) // there is none at first
+	*t = flowTable{path: path, wasCut: cutSet{}, places: map[flow]*list.Element{}}
+	data, _ := os.ReadFile(path) // there is none before the first cut
 	for encoded := range slices.Chunk(data, recordSize) {
 		var r record
 		_, _ = binary.Decode(encoded, binary.BigEndian, &r) // a short one is free
@@ -104,26 +94,6 @@ func (t *flowTable) load(path string) {
 		}
 		t.records++
 	}
-	t.makeRoom()
-}
-
-func (t *flowTable) hasFile() bool {
-	if t.file == nil && t.path != "" {
-		_ = os.Mkdir(filepath.Dir(t.path), 0o755) // as WireGuard makes it
-		t.file, _ = os.OpenFile(t.path, os.O_WRONLY|os.O_CREATE, 0o600)
-	}
-	return t.file != nil && t.path != ""
-}
-
-// makeRoom reports whether the file is too full for another record.
-func (t *flowTable) makeRoom() (full bool) {
-	for t.hasFile() && t.room < t.records+spareRecords {
-		if err := t.allocate(int(t.file.Fd()), unix.FALLOC_FL_KEEP_SIZE, t.room*recordSize, roomStep*recordSize); err != nil {
-			return errors.Is(err, unix.ENOSPC) && t.room <= t.records
-		}
-		t.room += roomStep
-	}
-	return false
 }
 
 func (t *flowTable) close() {
@@ -132,16 +102,14 @@ func (t *flowTable) close() {
 }
 
 func (t *flowTable) write(at int64, r record) {
-	if t.hasFile() {
-		encoded, _ := binary.Append(nil, binary.BigEndian, r) // it has a fixed size
-		_, _ = t.file.WriteAt(encoded, at*recordSize)
+	if t.file == nil && t.path != "" {
+		t.file, _ = os.OpenFile(t.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	}
+	encoded, _ := binary.Append(nil, binary.BigEndian, r) // it has a fixed size
+	_, _ = t.file.WriteAt(encoded, at*recordSize)
 }
 
 func (t *flowTable) freeRecord() (at int64) {
-	if len(t.free) == 0 && t.makeRoom() && t.brief.Len() > fewestBrief {
-		t.forget(t.brief.Front())
-	}
 	if last := len(t.free) - 1; last >= 0 {
 		at, t.free = t.free[last], t.free[:last]
 		return at

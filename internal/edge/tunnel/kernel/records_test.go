@@ -3,11 +3,9 @@ package kernel
 import (
 	"math/rand/v2"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"testing"
 
-	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -139,38 +137,5 @@ func TestARenewalIsTheHostsByItsLeaseWhateverItsHops(t *testing.T) {
 				t.Errorf("a renewal of %v with %d hops gives %v", leased, hops, got)
 			}
 		}
-	}
-}
-
-func TestTheRecordsHaveRoomSetAsideAndKeepOpenConnectionsWithinIt(t *testing.T) {
-	const syn, ack, rst = header.TCPFlagSyn, header.TCPFlagAck, header.TCPFlagRst
-	path := filepath.Join(t.TempDir(), "flows")
-	d := restarted(t, path)
-	var file unix.Stat_t
-	if err := unix.Stat(path, &file); err != nil || file.Blocks*512 < spareRecords*recordSize {
-		t.Fatalf("%d blocks are set aside: %v", file.Blocks, err)
-	}
-	d.handovers.flows.allocate = func(int, uint32, int64, int64) error { return unix.ENOSPC }
-	d.Doubt(heirs.peer.Addr())
-	var lasting []flow
-	for i := range 2 * spareRecords {
-		f, then := flow{uint16(i), heirs.peer}, rst
-		if i%100 == 0 {
-			lasting, then = append(lasting, f), ack
-		}
-		d.passes(segment(f.own(), f.peer, syn, 0, 0))
-		d.passes(segment(f.own(), f.peer, then, 1, 1))
-	}
-	if err := os.Truncate(path, file.Blocks*512); err != nil { // a full file system would have taken no more
-		t.Fatal(err)
-	}
-	d = restarted(t, path)
-	for _, f := range lasting {
-		if !d.passes(segment(f.own(), f.peer, ack, 1, 1)) {
-			t.Fatalf("the connection from port %d is reset", f.port)
-		}
-	}
-	if unseen := (flow{1, netip.AddrPortFrom(heirs.peer.Addr(), 81)}); d.passes(segment(unseen.own(), unseen.peer, ack, 1, 1)) {
-		t.Error("a connection that began unseen passes")
 	}
 }
