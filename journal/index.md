@@ -118,6 +118,8 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 4.27 | [A replica that answered pings, and brought nothing, stopped the hail](bug-4.27-answering-replica-stops-the-hail.md) |
 | 4.28 | [A hail brought no revocation on a slow line](bug-4.28-slow-line-ends-the-visit.md) |
 | 4.29 | [A hail brings no revocation where the agent's UDP port is dropped (open)](bug-4.29-hail-needs-datagrams.md) |
+| 4.31 | [One damaged `heads` in a restored fleet revives the dead branch](bug-4.31-damaged-heads-revive-a-dead-branch.md) |
+| 4.32 | [A disk that took no writes since its backup revives the dead branch (open)](bug-4.32-read-only-disk-revives-a-dead-branch.md) |
 |  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
 
 ## 5. A token or a selection let in, or revoked, the wrong machine
@@ -166,6 +168,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.45 | [One signer's fast clock gave tokens a far longer life than was asked for](bug-5.45-fast-issuer-makes-a-lasting-token.md) |
 | 5.46 | [An earlier `revoke` ended the tokens that a later `--keep-tokens` was to keep](bug-5.46-wishes-for-tokens-had-no-order.md) |
 | 5.47 | [A restarted signer sealed a revocation without its mark](bug-5.47-restarted-signer-seals-without-its-mark.md) |
+| 5.48 | [A machine that has lost `heads` judges secrets by the genesis](bug-5.48-lost-heads-accept-replaced-secret.md) |
 
 ## 6. A command or a monitor said what was not so
 
@@ -227,6 +230,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.50 | [The changelog lacked two refusals of CSV files](bug-6.50-changelog-lacks-two-refusals.md) |
 | 6.51 | [A cold approver was told that a removal shuts out nobody](bug-6.51-cold-approver-is-told-nobody-is-shut-out.md) |
 | 6.52 | [One packet kept a host whose firewall drops the mesh ready](bug-6.52-one-packet-hides-a-deaf-firewall.md) |
+| 6.53 | [A request that a signer of 0.7.0 could not read was said perhaps to count](bug-6.53-refused-request-is-said-to-count.md) |
+| 6.54 | [A label's withdrawal that waited across a recovery failed as busy](bug-6.54-label-withdrawal-fails-across-a-recovery.md) |
+| 6.55 | [A retirement whose cut-off was lost said "not in the log"](bug-6.55-retirement-with-a-lost-cut-off.md) |
 
 ## 7. Sealing stopped although a quorum was there
 
@@ -262,6 +268,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 7.28 | [With one block lost, `recover` proposed what could not be sealed](bug-7.28-one-lost-block-hides-signers.md) |
 | 7.29 | [A full disk behind NAT holds up a restore (open)](bug-7.29-full-disk-behind-nat-holds-up-a-restore.md) |
 | 7.30 | [One altered digit in `held-a-log` keeps a signer from voting](bug-7.30-altered-mark-of-a-log.md) |
+| 7.31 | [A leader of 0.7.0 offers a lapsed admission, and nothing is sealed meanwhile](bug-7.31-old-leader-offers-a-lapsed-admission.md) |
 
 ## 8. A legitimate machine was locked out
 
@@ -303,6 +310,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 8.35 | [The keep-alive of an idle connection was taken for a hail](bug-8.35-keep-alives-taken-for-hails.md) |
 | 8.36 | [With `/run` full, a restart of the agent reset sound connections](bug-8.36-full-run-resets-connections.md) |
 | 8.37 | [One unanswered packet on a slow path brought no new contact](bug-8.37-one-packet-on-a-slow-path-is-never-missed.md) |
+| 8.38 | [A full disk remembers a peer's rotation, but cannot show it the block (open)](bug-8.38-full-disk-remembers-a-rotation-without-its-block.md) |
 
 ## 9. A thin line or a crowd broke the time limits
 
@@ -324,6 +332,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | | |
 |---|---|
 | 10.1 | [Two test networks could draw the same addresses](bug-10.1-test-networks-shared-addresses.md) |
+| 10.4 | [The lab kept every handshake, and failed its own soak](bug-10.4-the-labs-tap-kept-every-handshake.md) |
+| 10.5 | [The record's judge allowed no rolled-back disk its old head](bug-10.5-the-judge-allowed-no-rolled-back-disk.md) |
+| 10.6 | [Tests that delete `heads` no longer made a machine fetch them](bug-10.6-lost-heads-were-no-longer-fetched.md) |
 |  | [Checkers that excused too much, and one that asked too much](bug-10-checkers-that-excused-too-much.md) |
 |  | [Two overlay links kept a part that was no longer theirs](bug-10-overlay-links-kept-an-old-part.md) |
 |  | [Shouts waited twice, and a root's search handed out rosters](bug-10-shouts-and-searches.md) |
