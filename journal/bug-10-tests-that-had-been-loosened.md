@@ -38,7 +38,7 @@ It takes frames dropped on a link that lasts, so in life a lying replica. It has
 | `restores/old-backups-revoke-pardoned-machine`, `restores/ending-a-wait-frees-blocked-machine` | A store that shows as copied | Take the argument `copied` |
 
 The reading also found that `TestAPeerOnASlowPath…` sent a stream in place of one packet, which hid a dead peer that was never called silent, and that
-the judge of outside records excused too many answers of "no other node has confirmed". Those two are not covered here.
+the judge of outside records excused too many answers of "no other node has confirmed". The first is [8.37](bug-8.37-one-packet-on-a-slow-path-is-never-missed.md), and the judge now holds that answer to account.
 
 ## What stays weaker
 

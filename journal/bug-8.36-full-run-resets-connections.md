@@ -1,4 +1,4 @@
-# 8.36 With `/run` full, a restart of the agent reset sound connections
+# 8.36 With `/run` full, a restart of the agent resets sound connections (open)
 
 **Found by** independent testing of hosts, by a model. The fix of [3.20](bug-3.20-connections-from-before-the-upgrade.md) brought it.
 
@@ -6,12 +6,8 @@
 
 **Cause.** A connection that is not on record cannot send to a machine that was admitted after the records began, and the file took room only as it wrote.
 
-**Fix.** The file sets room aside for 32,768 records more than it holds. If that runs out, connections that are over give theirs up. The same room takes the marks of addresses that are cut, which a full `/run` lost too.
+**Tried.** The file set aside 1 MiB. That crowded out the shadow and let a revoked peer in ([4.33](bug-4.33-reserve-in-run-crowds-out-the-shadow.md)), so it was undone. Taking the room only after the shadow has its own has not been tried.
 
 That the same machine still holds the address cannot excuse a missing record: an idle connection with an earlier holder looks the same ([8.30](bug-8.30-second-upgrade-resets-a-connection.md)).
 
-**Cost.** 1 MiB of `/run` for each agent with a TUN device.
-
-**Left.** Beyond about 31,000 more open connections while `/run` stays full, or fewer if it lacked 1 MiB at the agent's first start, a restart still resets the rest.
-
-**Tests.** `TestTheRecordsHaveRoomSetAsideAndKeepOpenConnectionsWithinIt`. From outside, `machines/full-run-resets-connections`, which failed before.
+**Test.** `machines/full-run-resets-connections` is an expected failure.

@@ -33,6 +33,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 1.23 | [A removal that was approved while a recovery waited was dropped](bug-1.23-removal-during-a-recovery.md) |
 | 1.24 | [One command's plan changed another's time of theft](bug-1.24-plans-share-a-time-of-theft.md) |
 | 1.25 | [A proposal from before the upgrade ended a restored notice](bug-1.25-open-proposal-ends-a-restored-notice.md) |
+| 1.26 | [A proposal that the heir once discarded lets a revoked machine back in (open)](bug-1.26-old-discard-undoes-a-later-revocation.md) |
 
 ## 2. A restore forked the log, or a backup did not restore
 
@@ -120,6 +121,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 4.29 | [A hail brings no revocation where the agent's UDP port is dropped (open)](bug-4.29-hail-needs-datagrams.md) |
 | 4.31 | [One damaged `heads` in a restored fleet revives the dead branch](bug-4.31-damaged-heads-revive-a-dead-branch.md) |
 | 4.32 | [A disk that took no writes since its backup revives the dead branch (open)](bug-4.32-read-only-disk-revives-a-dead-branch.md) |
+| 4.33 | [Room set aside in `/run` crowded out the shadow](bug-4.33-reserve-in-run-crowds-out-the-shadow.md) |
 |  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
 
 ## 5. A token or a selection let in, or revoked, the wrong machine
@@ -169,6 +171,8 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.46 | [An earlier `revoke` ended the tokens that a later `--keep-tokens` was to keep](bug-5.46-wishes-for-tokens-had-no-order.md) |
 | 5.47 | [A restarted signer sealed a revocation without its mark](bug-5.47-restarted-signer-seals-without-its-mark.md) |
 | 5.48 | [A machine that has lost `heads` judges secrets by the genesis](bug-5.48-lost-heads-accept-replaced-secret.md) |
+| 5.49 | [A discarded `--keep-tokens` outranks a later revocation (open)](bug-5.49-old-keep-outranks-a-later-revocation.md) |
+| 5.50 | [A restore takes back an approval that was given again (open)](bug-5.50-restore-takes-back-a-renewed-approval.md) |
 
 ## 6. A command or a monitor said what was not so
 
@@ -233,6 +237,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.53 | [A request that a signer of 0.7.0 could not read was said perhaps to count](bug-6.53-refused-request-is-said-to-count.md) |
 | 6.54 | [A label's withdrawal that waited across a recovery failed as busy](bug-6.54-label-withdrawal-fails-across-a-recovery.md) |
 | 6.55 | [A retirement whose cut-off was lost said "not in the log"](bug-6.55-retirement-with-a-lost-cut-off.md) |
+| 6.56 | [A host with a quiet list of peers says not ready (open)](bug-6.56-quiet-list-of-peers-says-not-ready.md) |
+| 6.57 | [A depot behind the same NAT erases "can only dial out" (open)](bug-6.57-neighbour-depot-hides-dials-out-only.md) |
+| 6.58 | [A proposal that is made again misses some signers for 10 s (open)](bug-6.58-proposal-made-again-goes-missing.md) |
 
 ## 7. Sealing stopped although a quorum was there
 
@@ -308,9 +315,11 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 8.33 | [A machine that lost its journal stays out for a whole outage if one more revocation was made](bug-8.33-lost-journal-and-new-denial-lock-out.md) |
 | 8.34 | [On a round trip of 2.6 s or more, a working session was replaced again and again](bug-8.34-slow-path-replaces-a-working-session.md) |
 | 8.35 | [The keep-alive of an idle connection was taken for a hail](bug-8.35-keep-alives-taken-for-hails.md) |
-| 8.36 | [With `/run` full, a restart of the agent reset sound connections](bug-8.36-full-run-resets-connections.md) |
+| 8.36 | [With `/run` full, a restart of the agent resets sound connections (open)](bug-8.36-full-run-resets-connections.md) |
 | 8.37 | [One unanswered packet on a slow path brought no new contact](bug-8.37-one-packet-on-a-slow-path-is-never-missed.md) |
 | 8.38 | [A full disk remembers a peer's rotation, but cannot show it the block (open)](bug-8.38-full-disk-remembers-a-rotation-without-its-block.md) |
+| 8.39 | [A signer that has just woken issues short or dead tokens (open)](bug-8.39-woken-signer-issues-a-short-token.md) |
+| 8.40 | [Split clocks hold up a join for 10 s (open)](bug-8.40-split-clocks-hold-up-a-join.md) |
 
 ## 9. A thin line or a crowd broke the time limits
 
@@ -339,6 +348,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 |  | [Two overlay links kept a part that was no longer theirs](bug-10-overlay-links-kept-an-old-part.md) |
 |  | [Shouts waited twice, and a root's search handed out rosters](bug-10-shouts-and-searches.md) |
 |  | [Tests that failed now and then, or passed by their seed](bug-10-tests-that-failed-now-and-then.md) |
+| | [Tests that had been loosened](bug-10-tests-that-had-been-loosened.md) |
 
 ## Limits that earlier releases had recorded, and others
 
