@@ -203,7 +203,8 @@ func (t watchedTunnel) SetEvents(events tunnel.Events) {
 	light := func(tell func(netip.Addr)) func(netip.Addr) {
 		return func(address netip.Addr) { t.life.env.postLight(func() { tell(address) }) }
 	}
-	t.Tunnel.SetEvents(tunnel.Events{Need: light(events.Need), Silent: light(events.Silent), Idle: light(events.Idle)})
+	events.Need, events.Silent, events.Idle = light(events.Need), light(events.Silent), light(events.Idle)
+	t.Tunnel.SetEvents(events)
 }
 
 func (t watchedTunnel) SetIdentity(private [32]byte, address netip.Addr) error {
