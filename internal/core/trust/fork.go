@@ -28,6 +28,26 @@ func Conflict(a, b *Header) bool {
 	return false
 }
 
+// Supersedes reports whether a higher checkpoint is of a branch that the log has left, as after a restore: it is dated
+// before this one, and lacks one of its signers' updates. Dates prove nothing, and only choose between two proved rivals.
+func (k *Checkpoint) Supersedes(higher *Checkpoint) bool {
+	if higher.Header.Height <= k.Header.Height || higher.Header.Time >= k.Header.Time {
+		return false
+	}
+	theirs := higher.Summary.Tallies
+	for id, tally := range k.Summary.Tallies {
+		if id >= len(theirs) {
+			return true
+		}
+		for sequence, at := range tally.Sequences {
+			if other := theirs[id].Sequences[sequence]; other != at && other.Number <= at.Number {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // CheckFork verifies the evidence against the signers of its epochs.
 func (t *Trail) CheckFork(v *Verifier, f *Fork) error {
 	if !Conflict(&f.Ours.Header, &f.Rival.Header) {

@@ -49,6 +49,9 @@ func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) e
 	if !f.keepsToTrail(next) {
 		return errOffTrail
 	}
+	if f.superseded(&next.Checkpoint) {
+		return errSuperseded
+	}
 	before := f.State().Head()
 	if err := f.take(next, applied); err != nil {
 		f.storeFailed(err)

@@ -298,7 +298,7 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 	}
 	evidence := &trust.Evidence{Checkpoints: m.Checkpoints, Proof: m.Proof}
 	sight, err := before.Learn(sc.verifier, evidence)
-	if p.question = nil; err == nil && sight != before && sc.config.Evidence.Accepts(evidence.HeightFor(before), &sight.Trail) {
+	if p.question = nil; err == nil && sight != before && !sc.superseded(&sight.Checkpoint) && sc.config.Evidence.Accepts(evidence.HeightFor(before), &sight.Trail) {
 		if sc.evidence == nil {
 			sc.evidenceSince = now
 		}

@@ -1,11 +1,19 @@
 package feed
 
 import (
+	"errors"
 	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 )
+
+var errSuperseded = errors.New("the head is on a rival branch that is older than this node's")
+
+// superseded reports whether a higher head would take back what the node enforces. A jump sees no blocks, so the hash chain does not tell.
+func (st *station) superseded(next *trust.Checkpoint) bool {
+	return st.State().Supersedes(next) || st.Sight().Supersedes(next)
+}
 
 // A witness compares others' sealed heads with this node's chain. It finds
 // rival seals and, on a server, heads whose blocks are missing.

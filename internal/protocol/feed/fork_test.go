@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/feed/feedtest"
 )
@@ -97,5 +98,62 @@ func TestAServerThatCaughtUpInOneBatchStillFindsALowerRival(t *testing.T) {
 	machine.Link(server, feed.Upstream)
 	if w.Run(time.Second); server.Feed.Rival() != 4 {
 		t.Errorf("the server knows of a rival at height %d, want 4", server.Feed.Rival())
+	}
+}
+
+// commitAt adds a block with a date of its own.
+func (w *world) commitAt(date uint64, u trust.Update) {
+	b := trust.NewBuilder(w.State, w.Directory, nil)
+	trusttest.Must(b.Add(&u))
+	proposal := b.Finish(date)
+	next, applied := proposal.Adopt(w.Seal(&proposal.Block))
+	w.State, w.Blocks = next, append(w.Blocks, applied[0].SealedBlock)
+	w.Directory.Record(applied[0].Effects)
+}
+
+func TestAMachineJumpsToNoOlderBranchThatLacksItsRevocation(t *testing.T) {
+	for _, deadRevokes := range []bool{false, true} {
+		live, dead := newWorld(t, 3), newWorld(t, 3)
+		if dead.rotate(8); deadRevokes {
+			dead.Commit(dead.Revoke(0, dead.machines[2]))
+		}
+		live.commitAt(1<<40, live.Revoke(0, live.machines[1]))
+		healthy, stranded := live.add(live.State), live.add(dead.State)
+		healthy.Link(stranded, feed.Visit)
+		if live.Run(time.Minute); healthy.Store.Head != live.State {
+			t.Fatalf("it has left its head for one at height %d", healthy.Height())
+		}
+		// The other way is open, once the log is higher.
+		for range 20 {
+			live.commitAt(1<<40, live.Rotate(live.machines[0]))
+		}
+		stranded.Link(live.add(live.State), feed.Visit)
+		live.awaitHead(stranded, time.Second)
+	}
+}
+
+func TestAMachineJumpsAlongItsOwnChainWhateverTheDates(t *testing.T) {
+	w := newWorld(t, 8)
+	var heads []*trust.State
+	for i, next := range []func() trust.Update{
+		func() trust.Update { return w.Revoke(0, w.machines[1]) },
+		func() trust.Update { return w.Admit(1, w.NewMachine("oslo")) },
+		func() trust.Update { return w.Revoke(0, w.machines[2]) },
+		func() trust.Update {
+			return w.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, w.NewSigner()) })
+		},
+		func() trust.Update { return w.Remove(1, 0, 1, true) },
+		func() trust.Update { return w.Rotate(w.machines[0]) },
+		w.Recover,
+	} {
+		w.commitAt(uint64(100-i), next())
+		heads = append(heads, w.State)
+	}
+	for i, from := range heads {
+		for _, to := range heads[i+1:] {
+			n := w.add(from)
+			n.Link(w.add(to), feed.Visit)
+			w.await("the jump", time.Second, func() bool { return n.Height() == to.Height() })
+		}
 	}
 }

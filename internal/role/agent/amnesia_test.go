@@ -581,3 +581,74 @@ func TestAPeerThatMissedItsOwnRotationTalksToOneThatRotatedTooOnAFullDisk(t *tes
 		f.talk(m, peer)
 	}
 }
+
+// lostBranch has a machine with a shadow enforce a revocation that no other node keeps, and stops it. The backup is from before.
+func lostBranch(t *testing.T, readOnly bool) (f *fleet, m, peer, revoked *machine, backup *disk.Memory) {
+	f = newFleet(t, 1, 3)
+	m, peer, revoked = f.machines[0], f.machines[1], f.machines[2]
+	m.config.Volatile, m.config.Birth = disk.NewMemory(), func(string) int64 { return 1 }
+	m.node.Restart()
+	f.awaitHead(f.machines...)
+	f.talk(m, peer)
+	f.world.Run(2 * time.Second)
+	must(errors.Join(m.disk.Sync(store.HeightFile), m.disk.SyncDir()))
+	backup = m.disk.Clone()
+	m.disk.SetReadOnly(readOnly)
+	peer.node.PowerOff()
+	revoked.node.PowerOff()
+	f.commit(f.net.Revoke(0, revoked.keys))
+	f.await(5*time.Second, "the revocation", m.knowsHead)
+	f.world.Run(time.Second)
+	f.replica.PowerOff()
+	m.node.Crash()
+	return f, m, peer, revoked, backup
+}
+
+func TestACopyOfADiskThatTookNoWritesCountsAsRestored(t *testing.T) {
+	for birth, restored := range map[int64]bool{0: false, 1: false, 2: true} {
+		f, m, peer, revoked, backup := lostBranch(t, true)
+		m.config.Birth = func(string) int64 { return birth }
+		m.restore(backup)
+		peer.node.Restart()
+		revoked.node.Restart()
+		for range 2 {
+			if f.talk(m, peer); m.knowsHead() == restored || restored && peer.knowsHead() {
+				t.Fatalf("born at %d: it is at height %d, and its peer at %d", birth, m.Head().Height(), peer.Head().Height())
+			}
+			f.mute(m, revoked)
+			m.node.Restart()
+		}
+	}
+}
+
+func TestNoCrashAfterARestoreBringsBackTheLostHead(t *testing.T) {
+	for _, how := range []string{"whole", "copied", "damaged"} {
+		for calls := 1; ; calls++ {
+			f, m, _, revoked, backup := lostBranch(t, how == "copied")
+			switch how {
+			case "copied":
+				m.config.Birth = func(string) int64 { return 2 }
+			case "damaged":
+				must(store.Remove(backup, store.HeadsFile))
+			}
+			m.restore(backup)
+			memory := m.config.Volatile.(*disk.Memory)
+			crashed := false
+			memory.CutPowerAt(calls, func() { crashed = true; m.node.Crash() })
+			if f.world.Run(time.Second); !crashed {
+				if calls < 8 {
+					t.Fatalf("%s: the shadow was not written", how)
+				}
+				break
+			}
+			memory.Resume()
+			revoked.node.Restart()
+			for range 2 {
+				if m.node.Restart(); m.knowsHead() {
+					t.Fatalf("%s: after a crash at call %d the lost head is back", how, calls)
+				}
+				f.mute(m, revoked)
+			}
+		}
+	}
+}

@@ -21,6 +21,7 @@ type entry struct {
 	// These are a shadow's own.
 	ended     []exclusions
 	revouched []trust.Credential
+	origin    origin
 }
 
 type entryKind uint8
@@ -35,6 +36,7 @@ const (
 	entryUnsure
 	entryJump
 	entryShadow
+	entryOrigin
 )
 
 // Owed is what a machine once had on its disk and has lost. It passes no traffic until that is made good.
@@ -75,6 +77,8 @@ func (e *entry) Code(c *codec.Coder) {
 	case entryShadow:
 		codec.List(c, &e.ended, 1<<16)
 		codec.List(c, &e.revouched, 1<<16)
+	case entryOrigin:
+		e.origin.Code(c)
 	case entryUnsure:
 		c.Bool(&e.unsure)
 	default:

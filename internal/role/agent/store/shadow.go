@@ -41,6 +41,24 @@ type Shadow struct {
 	lost      *lostHead
 	foundLost *lostHead
 	lostKept  bool
+	// origin is what the start read of that. After resume only givenUp counts.
+	origin origin
+}
+
+// An origin tells whether a shadow's head follows from the disk that a start finds.
+type origin struct {
+	// birth is that of the disk's HeightFile.
+	birth int64
+	// givenUp is the hash of a head that a start did not go on from, while the shadow's file of heads may still have it.
+	givenUp trust.Hash
+}
+
+// Code implements codec.Value.
+func (o *origin) Code(c *codec.Coder) {
+	birth := uint64(o.birth)
+	codec.Uint(c, &birth)
+	o.birth = int64(birth)
+	o.givenUp.Code(c)
 }
 
 // OpenShadow passes over one that is damaged or another machine's. Without a place it returns nil.
@@ -89,6 +107,8 @@ func (s *Shadow) recall(j *Journal) bool {
 			s.last.evidence = e.evidence
 		case entryShadow:
 			s.ended, s.last.revouched = e.ended, e.revouched
+		case entryOrigin:
+			s.origin = e.origin
 		}
 	}
 	s.found = nil
@@ -100,10 +120,21 @@ func (s *Shadow) recall(j *Journal) bool {
 // A disk that has gone back may have been restored with the servers'. Their log then goes on from an older head, and the last
 // run's would strand the machine on a dead branch. So it keeps only the denials, whom that head has ended, and that head for whom it holds and refuses.
 // Damage neither shows nor excludes that. The height that the damaged disk had reached does.
+// A disk that has taken no head since its backup shows no lower height, but its files may be copies.
 func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
-	if s == nil || !c.config.Journal.recalled {
+	if s == nil {
 		return
 	}
+	if c.config.Journal.recalled {
+		s.takeUp(c, denials)
+	}
+	s.last, s.origin = entry{}, origin{}
+	if left := s.heads.state.Head(); left.Height > c.verified.Height() {
+		s.origin.givenUp = left.Hash
+	}
+}
+
+func (s *Shadow) takeUp(c *Chain, denials []*trust.Denial) {
 	if s.foundLost != nil {
 		s.lost, s.foundLost, s.lostKept = newLostHead(s.foundLost.State, s.foundLost.shared, denials), nil, true
 	}
@@ -111,24 +142,28 @@ func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
 	if h := c.config.Heads; h.damaged {
 		reached = max(reached, h.reached)
 	}
-	if last := s.heads.state; s.stored > reached {
+	if s.stored > reached || s.height() > reached && disk.BornApart(s.origin.birth, c.birth) {
 		s.goBack(c, reached, denials)
-	} else {
-		if last.Height() > c.verified.Height() {
-			c.verified, c.recent, c.sight = last, window{}, c.sight.Over(last)
-		}
-		c.sight, c.beyond.inherited = s.last.evidence.over(c.config.Verifier, c.sight), append(s.last.excluded, c.beyond.inherited...)
+		return
 	}
-	s.last = entry{}
+	if last := s.heads.state; last.Height() > c.verified.Height() && last.Head().Hash != s.origin.givenUp {
+		c.verified, c.recent, c.sight = last, window{}, c.sight.Over(last)
+	}
+	c.sight, c.beyond.inherited = s.last.evidence.over(c.config.Verifier, c.sight), append(s.last.excluded, c.beyond.inherited...)
 }
 
-// goBack gives up the last run's head for a disk that shows a lower height.
+// height is the greatest that the last run knew of.
+func (s *Shadow) height() uint64 {
+	return max(s.heads.state.Height(), heightOf(s.last.excluded), s.last.evidence.height())
+}
+
+// goBack gives up the last run's head for a disk that has been restored.
 func (s *Shadow) goBack(c *Chain, reached uint64, denials []*trust.Denial) {
 	h, lost := c.config.Heads, newLostHead(s.heads.state, 0, denials)
 	switch {
 	case h.damaged && (h.noted == 0 || s.lost != nil):
 		// Nothing tells how far it went back, if at all, or another head has the place of the lost one.
-		s.ended = append(s.ended, lostUpTo(max(lost.Height(), heightOf(s.last.excluded), s.last.evidence.height())))
+		s.ended = append(s.ended, lostUpTo(s.height()))
 	case h.damaged:
 		lost.shared = reached
 	}
@@ -205,12 +240,17 @@ func (s *Shadow) prepare() Write {
 		own.revouched = c.config.Revouched()
 	}
 	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: s.owner}), codec.Encode(&entry{kind: entryUnsure, unsure: j.Unsure()}), codec.Encode(&own)}
+	if s.origin.givenUp == verified.Head().Hash { // another node has shown it
+		s.origin.givenUp = trust.Hash{}
+	}
+	entries = append(entries, codec.Encode(&entry{kind: entryOrigin, origin: origin{c.birth, s.origin.givenUp}}))
 	for _, it := range j.items {
 		if j.holds(it) && it.is(entryDenial) {
 			entries = append(entries, it.data)
 		}
 	}
-	return Write{Done: func(error) { s.lostKept = lostKept }, Do: func(d disk.Disk) error {
+	givenUp := s.origin.givenUp
+	return Write{Done: func(error) { s.lostKept, s.origin.givenUp = lostKept, givenUp }, Do: func(d disk.Disk) error {
 		var lostErr error
 		if !lostKept {
 			lostErr = writeLost(d, lost) // before the heads go back
@@ -228,6 +268,7 @@ func (s *Shadow) prepare() Write {
 		if err != nil {
 			return errors.Join(err, Remove(d, shadowFile)) // an old one would pass for all there is
 		}
+		givenUp = trust.Hash{}
 		return lostErr
 	}}
 }
