@@ -24,6 +24,8 @@ type Client struct {
 	http *http.Client
 	// serving are roles that serve every call that this client makes.
 	serving []home.Role
+	// holder is replaced only by tests.
+	holder func() (pid int)
 }
 
 // Dial returns a client for the daemon that runs in dir. It connects at each call.
@@ -41,7 +43,7 @@ func Dial(dir string, serving ...home.Role) *Client {
 		}
 		return conn, err
 	}
-	return &Client{dir, &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}, serving}
+	return &Client{dir, &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}, serving, home.Dir(dir).Holder}
 }
 
 // Call makes the call. A failure is always an *Error. After one of class
@@ -58,11 +60,11 @@ func (route Route[Q, R]) Call(ctx context.Context, c *Client, request Q) (R, err
 	}
 	response, err := c.http.Do(post)
 	if err != nil {
-		return reply, c.explain(err)
+		return reply, c.explain(ctx, err)
 	}
 	defer response.Body.Close()
 	if body, err = io.ReadAll(io.LimitReader(response.Body, maxReply)); err != nil {
-		return reply, c.explain(err)
+		return reply, c.explain(ctx, err)
 	}
 	if binary, ok := binaryReply(&reply); response.StatusCode != http.StatusOK {
 		failure := new(Error)
@@ -75,7 +77,7 @@ func (route Route[Q, R]) Call(ctx context.Context, c *Client, request Q) (R, err
 		err = json.Unmarshal(body, &reply)
 	}
 	if err != nil {
-		return reply, c.explain(err)
+		return reply, c.explain(ctx, err)
 	}
 	return reply, nil
 }
@@ -117,14 +119,29 @@ func lacksSocket(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED)
 }
 
-func (c *Client) explain(err error) *Error {
-	switch {
-	case lacksSocket(err) && home.Dir(c.dir).Holder() != 0:
-		return Errorf(Unavailable, "a meshlock process holds %s, but takes no commands", c.dir).
-			WithHint("it may be starting; if its disk is full or read-only, commands reach it only through /dev/shm")
-	case lacksSocket(err):
+// explainNoSocket tells a process that lacks its socket from none, if it can in time. On a busy host
+// the kernel takes seconds to list its locks, and a caller that waited for that would miss the process's start.
+func (c *Client) explainNoSocket(ctx context.Context) *Error {
+	holder := make(chan int, 1)
+	go func() { holder <- c.holder() }()
+	select {
+	case <-ctx.Done():
+		return Errorf(Unavailable, "no meshlock process takes commands in %s", c.dir).
+			WithHint("one may be starting; if not, start it, or name another directory with --dir")
+	case pid := <-holder:
+		if pid != 0 {
+			return Errorf(Unavailable, "a meshlock process holds %s, but takes no commands", c.dir).
+				WithHint("it may be starting; if its disk is full or read-only, commands reach it only through /dev/shm")
+		}
 		return Errorf(Unavailable, "no meshlock process is running in %s", c.dir).
 			WithHint("start it, or name another directory with --dir")
+	}
+}
+
+func (c *Client) explain(ctx context.Context, err error) *Error {
+	switch {
+	case lacksSocket(err):
+		return c.explainNoSocket(ctx)
 	case errors.Is(err, fs.ErrPermission):
 		return Errorf(Forbidden, "this user may not enter %s", c.dir).WithHint("run the command as root")
 	case errors.Is(err, context.DeadlineExceeded):

@@ -1,8 +1,10 @@
 package control
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"meshlock/internal/edge/home"
 )
@@ -19,5 +21,22 @@ func TestAProcessWithoutASocketIsNotSaidToBeAbsent(t *testing.T) {
 	unlock()
 	if _, err := Dial(dir).Status(t.Context()); !Is(err, Unavailable) || !strings.Contains(err.Error(), "no meshlock process is running") {
 		t.Errorf("once it is free: %v", err)
+	}
+}
+
+func TestACallEndsWithItsContextThoughTheListOfLocksIsSlow(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	client := Dial(t.TempDir())
+	client.holder = func() int {
+		cancel()
+		select {
+		case <-t.Context().Done():
+		case <-time.After(10 * time.Second):
+		}
+		return 0
+	}
+	if _, err := client.Status(ctx); !Is(err, Unavailable) || !strings.Contains(err.Error(), "no meshlock process takes commands") {
+		t.Errorf("it waited for the list, or guessed: %v", err)
 	}
 }
