@@ -75,9 +75,8 @@ type Relay struct {
 	headSince time.Duration
 	epoch     uint32
 
-	// reach may rest on another depot's word, which does for placing the machine. replicaReached is a replica's last.
-	reach              Reach
-	replicaReached     bool
+	// reach may rest on another depot's word, which does for placing the machine. replicaSaid is a replica's last.
+	reach, replicaSaid Reach
 	knockDue, callsDue time.Duration
 }
 
@@ -139,8 +138,8 @@ type Status struct {
 func (r *Relay) Status() Status {
 	source := r.source()
 	status := Status{Followers: r.feed.Followers(), Reach: r.reach}
-	if r.reach == Reachable && !r.replicaReached { // that depot may be behind the same NAT
-		status.Reach = ReachUnknown
+	if r.reach == Reachable { // that depot may be behind the same NAT
+		status.Reach = r.replicaSaid
 	}
 	status.Spares = r.count(func(t *tie) bool { return t.wanted && t != source && t.live() })
 	if source != nil {
@@ -318,13 +317,13 @@ func (r *Relay) received(from *tie, message wire.Message) {
 			r.lost.directed(m, from)
 		}
 	case *wire.DialledBack:
-		if from.replica() {
-			r.replicaReached = m.Reached
-		}
 		if m.Reached {
 			r.reach = Reachable
 		} else if r.reach == ReachUnknown || from.replica() {
 			r.reach = DialsOutOnly
+		}
+		if from.replica() {
+			r.replicaSaid = r.reach
 		}
 		if from.question != nil {
 			r.knockDue = r.knockIn(knockEvery)

@@ -207,3 +207,21 @@ func TestAMachineThatOnlyAnotherDepotCanDialNeverSaysThatItIsReachable(t *testin
 		t.Fatalf("after %d answers of the other depot and %d of replicas it says %q", byDepot, byReplica, reach)
 	}
 }
+
+func TestNoDepotsWordTakesBackAReplicasThatItCannotDialAMachine(t *testing.T) {
+	f, joined, byDepot := layOut(t, 1, []depot{{size: 1}, {size: 1}}, false), false, 0
+	f.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		if back, is := m.(*wire.DialledBack); is && to == f.machines[0].Node {
+			if back.Reached = joined && from == f.machines[1].Node; back.Reached {
+				byDepot++
+			}
+		}
+		return true
+	}
+	f.Run(30 * time.Second)
+	joined = true
+	f.machines[1].Restart()
+	if f.RunUntil(time.Minute, func() bool { return f.relays[0].Status().Reach != relay.DialsOutOnly }) || byDepot == 0 {
+		t.Fatalf("after %d answers of the other depot it says %q", byDepot, f.relays[0].Status().Reach)
+	}
+}
