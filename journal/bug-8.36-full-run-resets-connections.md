@@ -6,7 +6,11 @@
 
 **Cause.** A connection that is not on record cannot send to a machine that was admitted after the records began, and the file took room only as it wrote.
 
-**Tried.** The file set aside 1 MiB. That crowded out the shadow and let a revoked peer in ([4.33](bug-4.33-reserve-in-run-crowds-out-the-shadow.md)), so it was undone. Taking the room only after the shadow has its own has not been tried.
+**Tried.** The file set aside 1 MiB. That crowded out the shadow and let a revoked peer in ([4.33](bug-4.33-reserve-in-run-crowds-out-the-shadow.md)), so it was undone.
+
+**Why it stays.** Neither of two other ways was built, since each trades a reset for a leak.
+Room that is taken after the shadow's is still room that the shadow lacks when it grows, or writes its next copy beside the last, and giving it back then races with whatever fills `/run`.
+Records that spill to the agent's disk cannot be erased once that turns read-only, and one that outlived a cut would let its connection reach the address's next holder.
 
 That the same machine still holds the address cannot excuse a missing record: an idle connection with an earlier holder looks the same ([8.30](bug-8.30-second-upgrade-resets-a-connection.md)).
 
