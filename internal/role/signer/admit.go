@@ -183,7 +183,7 @@ func (s *Signer) apply(fresh *applicant, tokenErr error, done func(Admitted, err
 		done(Admitted{}, ErrBusy)
 	default:
 		fresh.waiters, j.byIdentity[fresh.Identity] = append(fresh.waiters, done), fresh
-		if fresh.grant != nil && fresh.grant.Depot != "" {
+		if fresh.hasDepotToken() {
 			j.unconfirmed = append(j.unconfirmed, fresh)
 		} else {
 			j.waiting = append(j.waiting, fresh)
@@ -274,6 +274,7 @@ func (s *Signer) admitBatch(batch []*applicant) {
 	if len(batch) == 0 {
 		return
 	}
+	batch = depotTokensLast(batch)
 	update := trust.Update{Kind: trust.KindAdmit, Admissions: make([]trust.Admission, len(batch))}
 	for i, a := range batch {
 		a.Vouch = s.cfg.Signing.Sign(a.VouchStatement(s.state().Network))
@@ -282,6 +283,7 @@ func (s *Signer) admitBatch(batch []*applicant) {
 	update.Admissions = append(update.Admissions, s.provisos(batch)...)
 	sealed := func(receipt ledger.Receipt, err error) {
 		if errors.Is(err, proviso.ErrLapsed) { // each is judged again
+			s.withdrawLapsed(&update)
 			s.joins.waiting = slices.Concat(batch, s.joins.waiting)
 			return
 		}

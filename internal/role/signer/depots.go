@@ -142,20 +142,47 @@ func (book *tokenBook) closingNow(depot string) bool {
 	return slices.ContainsFunc(book.nextMarks(depot), book.pending)
 }
 
-// provisos keep some vouched applicants out of the log, if a depot whose token one of them has is closed first.
-func (book *tokenBook) provisos(batch []*applicant) (provisos []trust.Admission) {
-	named := map[trust.PublicKey]bool{}
+func (a *applicant) hasDepotToken() bool { return a.grant != nil && a.grant.Depot != "" }
+
+// depotTokensLast orders a batch so that its provisos cover no machine that a closure leaves alone.
+func depotTokensLast(batch []*applicant) []*applicant {
+	var first, last []*applicant
 	for _, a := range batch {
-		if a.grant == nil {
-			continue
+		if a.hasDepotToken() {
+			last = append(last, a)
+		} else {
+			first = append(first, a)
 		}
-		for _, mark := range book.nextMarks(a.grant.Depot) {
-			if !named[mark] {
-				named[mark], provisos = true, append(provisos, proviso.Unless(mark, a.Admission))
+	}
+	return append(first, last...)
+}
+
+// provisos keep the vouched applicants that have a depot's token out of the log, if that depot is closed first.
+func (book *tokenBook) provisos(batch []*applicant) (provisos []trust.Admission) {
+	covered := map[string]bool{}
+	for _, a := range batch {
+		if depot := trust.FoldName(a.Depot); a.hasDepotToken() && !covered[depot] {
+			covered[depot] = true
+			for _, mark := range book.nextMarks(a.grant.Depot) {
+				provisos = append(provisos, proviso.Unless(mark, a.Admission))
 			}
 		}
 	}
 	return provisos
+}
+
+// withdrawLapsed logs the tokens of an update's lapsed admissions. A leader of 0.7.0 puts that update in
+// every block, and signers can vote for one once the log itself refuses those machines.
+func (book *tokenBook) withdrawLapsed(u *trust.Update) {
+	var keys []trust.PublicKey
+	for _, item := range proviso.Lapsed(u, book.marked) {
+		if key := u.Admissions[item].Token; !book.withdrawnByKey(key) && !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) > 0 {
+		book.WithdrawTokens(keys, func(ledger.Receipt, error) {})
+	}
 }
 
 // lastMarks returns a depot's latest mark under each name that has one.

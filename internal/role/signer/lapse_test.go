@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -78,6 +79,51 @@ func TestNoSignerVotesForAnAdmissionAboveItsDepotsClosure(t *testing.T) {
 	c.check(vote())
 	c.closeDepot(0, "york").must()
 	c.want(vote(), proviso.ErrLapsed)
+}
+
+// A leader of 0.7.0 packs what its pool holds, lapsed or not, with withdrawals first.
+func TestALapsedUpdateHoldsUpNoLeaderThatCannotLeaveItOut(t *testing.T) {
+	for seed := range uint64(4) {
+		c := startCluster(t, trusttest.New(1, 4), seed)
+		issuer, ended := c.signers[1], []*trust.Token{c.depotToken(1, "York"), c.depotToken(1, "york")}
+		anywhere, elsewhere := c.depotToken(1, ""), c.depotToken(1, "leeds")
+		c.stopReplicas()
+		var batch []*applicant
+		for _, token := range []*trust.Token{ended[0], anywhere, elsewhere, ended[1], ended[0], anywhere} {
+			application := c.net.NewMachine(cmp.Or(token.Grant.Depot, "york")).Application
+			batch = append(batch, &applicant{Admission: trust.Admission{Application: application, Token: token.Grant.Key, TokenUses: token.Grant.Uses}, grant: &token.Grant})
+		}
+		issuer.admitBatch(slices.Concat(batch[seed:], batch[:seed]))
+		signed := issuer.sequences[trust.SequenceVouch].jobs[0].update
+		issuer.node.Pause()
+		c.world.Run(time.Second)
+		c.startReplicas()
+		c.closeDepot(2, "york").must()
+		issuer.sequences[trust.SequenceVouch].jobs[0].sending.cancel()
+		issuer.node.Resume()
+		control := &issuer.sequences[trust.SequenceControl]
+		c.await("a withdrawal", func() bool { return len(control.jobs) > 0 && control.jobs[0].sending != nil })
+
+		voter := c.signers[2]
+		b := trust.NewBuilder(voter.state(), voter.ledger.Directory(), c.net.Verifier)
+		trusttest.Must(b.Add(&control.jobs[0].update))
+		outcomes := trusttest.Must(b.Add(&signed))
+		c.check(voter.checkBlock(&b.Finish(0).Block))
+		for i, a := range signed.Admissions[:len(batch)] {
+			if good := a.Token == anywhere.Grant.Key || a.Token == elsewhere.Grant.Key; good != (outcomes[i].Refusal == 0) {
+				t.Errorf("seed %d: item %d has a good token: %v; its refusal: %d", seed, i, good, outcomes[i].Refusal)
+			}
+		}
+
+		for _, token := range ended {
+			b := trust.NewBuilder(voter.state(), voter.ledger.Directory(), c.net.Verifier)
+			one := withdrawal([]trust.PublicKey{token.Grant.Key})
+			one.Sign(voter.state().Network, 1, control.jobs[0].update.After, issuer.cfg.Signing)
+			trusttest.Must(b.Add(&one))
+			trusttest.Must(b.Add(&signed))
+			c.want(voter.checkBlock(&b.Finish(0).Block), proviso.ErrLapsed) // the other token would admit
+		}
+	}
 }
 
 func TestAnIssuerHonoursItsOwnClosureBeforeTheSeal(t *testing.T) {
