@@ -1,11 +1,18 @@
-# 8.39 A signer that has just woken issues short or dead tokens (open)
+# 8.39: a signer that had just woken issued short or dead tokens
 
 **Found by** independent testing of the fix of [5.45](bug-5.45-fast-issuer-makes-a-lasting-token.md), which brought part of it, by a model.
 
 **Showed as** tokens that were short, refused or already expired, just after a suspend.
 
-**Cause, by reading.** Issuing accepts stale readings of the others' clocks, and now prefers them to the signer's own.
+**Cause.** The others' clocks are kept as offsets from the signer's uptime, which stands still in a suspend. Judging a token asked them afresh, but issuing one took any earlier reading, and preferred it to the signer's own clock.
 
-**Not fixed.** Nothing has been tried. The fix of 5.45 stays, since a token that lasts too long is worse.
+**Fix.** A token or a permit is dated as it is judged: by a time that was asked for after the request came. That also ends what 5.45 left, of clocks that were set back together.
+A signer that is cut off may still issue a token for no depot. After 3 s without a quorum it goes by what it last heard, but not if its own clock is ahead of that, since it cannot tell a sleep from a fast clock. The command then exits with 5.
 
-**Test.** `machines/woken-signer-issues-a-short-token` is an expected failure.
+**Cost.** `token create` and `permit create` take one more round trip between signers, and 3 to 4 s on one that is cut off. A signer that is cut off and over a second fast issues nothing.
+
+**Left.** A signer that was paused with its wall clock, and then hears no quorum for 3 s, cannot know. Its token is short by the pause.
+
+**Not taken.** Refusing whenever no quorum answers. Issuing while cut off is documented, and `TestScripts/stale_signer_tokens` relies on it.
+
+**Tests.** `TestASignerThatHasJustWokenDatesATokenRightOrNotAtAll`; `machines/woken-signer-issues-a-short-token`.

@@ -77,13 +77,9 @@ func admit(k signerRole, applications []trust.Application, done func(control.Rec
 	}
 }
 
-// whenClocksAreKnown comes before a token or a permit is dated. A signer that may not issue says why at once.
+// whenClocksAreKnown comes before a token or a permit is dated.
 func whenClocksAreKnown[T any](k signerRole, done func(T, error), issue func()) {
-	if k.role.MayIssue() != nil {
-		issue()
-		return
-	}
-	k.role.AwaitClocks(confirmPatience, func(err error) {
+	k.role.AwaitIssuingTime(confirmPatience, func(err error) {
 		if err != nil {
 			done(*new(T), err)
 			return

@@ -224,7 +224,7 @@ func (m *Closes) Statement(network trust.Hash) trust.Statement {
 	return trust.NewStatement("closes depots", network, codec.Func(m.codeSigned))
 }
 
-// AskTime asks every signer for a ToldTime.
+// AskTime asks every signer, by mail, or the leading replica for a ToldTime.
 type AskTime struct{ Nonce trust.Hash }
 
 // Kind implements Message.
@@ -233,7 +233,7 @@ func (*AskTime) Kind() Kind { return kindAskTime }
 // Code implements codec.Value.
 func (m *AskTime) Code(c *codec.Coder) { m.Nonce.Code(c) }
 
-// ToldTime is a signer's clock, in Unix milliseconds, signed by its sealing key.
+// ToldTime is a signer's clock, in Unix milliseconds, signed by its sealing key. A replica's is not signed.
 type ToldTime struct {
 	Nonce     trust.Hash
 	Time      uint64

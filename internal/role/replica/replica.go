@@ -301,6 +301,11 @@ func (r *Replica) fromSigner(from *conn, message wire.Message) bool {
 	case *wire.AskMachines:
 		r.canvass.asking[from.signer] = askedAt{m.Nonce, r.ticks}
 		return true
+	case *wire.AskTime:
+		if r.reign != nil {
+			from.send(&wire.ToldTime{Nonce: m.Nonce, Time: r.date()})
+		}
+		return true
 	case *wire.RollReport:
 		r.roll.Heard(&m.Report) // a leader has a roll call of its own too
 	}

@@ -33,8 +33,18 @@ func (b *base) startClocks() error {
 }
 
 func (b *base) askClocks(via ...node.Link) {
+	ask := &wire.AskTime{Nonce: b.clocks.nonce}
 	for _, link := range via {
-		b.mail(link, trust.PublicKey{}, &wire.AskTime{Nonce: b.clocks.nonce})
+		node.Send(link, ask) // for the replica itself, if it leads
+		b.mail(link, trust.PublicKey{}, ask)
+	}
+}
+
+// noteLeaderClock takes a replica's answer. A leader of 0.7.0 gives none, and tells its time only by blocks and beacons.
+func (b *base) noteLeaderClock(m *wire.ToldTime) {
+	if m.Nonce == b.clocks.nonce {
+		b.clocks.leader = b.startOf(m.Time)
+		b.concludeClockCall()
 	}
 }
 

@@ -234,3 +234,53 @@ func TestAFastSignerGivesNoTokenALongerLifeThanWasAskedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestASignerThatHasJustWokenDatesATokenRightOrNotAtAll(t *testing.T) {
+	const pause, lifetime = 25 * time.Second, 20 * time.Second
+	for _, signers := range []int{2, 4} {
+		for _, wallRanOn := range []bool{false, true} {
+			c := newCluster(t, signers)
+			s := c.signers[0]
+			wake := func(pause time.Duration, wallRanOn bool) error {
+				if s.standStill(pause); wallRanOn {
+					s.node.Skew += pause
+				}
+				dated := expect[struct{}](c)
+				s.AwaitIssuingTime(3*time.Second, func(err error) { dated.done(struct{}{}, err) })
+				return dated.wait()
+			}
+			c.world.Run(15 * time.Second)
+			c.check(wake(pause, wallRanOn))
+			token := c.token(0, TokenSpec{Uses: 1, Lifetime: lifetime})
+			if lasts := expiry(&token.Grant).Sub(c.signers[1].env.Now()); lasts > lifetime || lasts < lifetime-2*time.Second {
+				t.Errorf("of %d signers, with a wall clock that ran on: %v, the token lasts %v", signers, wallRanOn, lasts)
+			}
+			if c.stopReplicas(); wallRanOn {
+				c.check(wake(0, false))
+				c.want(wake(5*time.Second, true), ErrBehind)
+			}
+		}
+	}
+}
+
+func TestAnEvenSplitOfTheClocksWaitsForNoBeacon(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := newCluster(t, 4)
+		s, good, expired := c.signers[0], c.token(0, TokenSpec{Uses: 9, Lifetime: time.Hour}), c.token(0, TokenSpec{Uses: 9, Lifetime: time.Second})
+		for _, skew := range []time.Duration{3 * time.Second, 6 * time.Second, 9 * time.Second} { // longer leaps would stop the sealing
+			c.enrol(1, 1) // which puts the next beacon off
+			c.world.Run(time.Second)
+			c.signers[2].node.Skew, c.signers[3].node.Skew = skew, skew
+			if restarts {
+				s.node.Restart()
+				c.settle()
+			}
+			began := c.world.Elapsed()
+			c.joinNew(good, "north").must()
+			if took := c.world.Elapsed() - began; took > 2*askEvery {
+				t.Errorf("with a restart: %v, and a split of %v, the join took %v", restarts, skew, took)
+			}
+			c.want(c.joinNew(expired, "north").wait(), trust.ErrTokenExpired)
+		}
+	}
+}

@@ -11,7 +11,7 @@ import (
 )
 
 // A signer that is paused with its clocks cannot tell, and all that it knows of the time is then slow. So
-// an expiry is judged by a time that was asked for after the request came. Requests that come together share one call.
+// an expiry is set or judged by a time that was asked for after the request came. Requests that come together share one call.
 
 // callGap keeps a burst of requests from spending the allowance for mail.
 const callGap = 25 * time.Millisecond

@@ -38,11 +38,17 @@ func (b *base) IssuingTime(lifetime time.Duration) (time.Time, error) {
 	return now, nil
 }
 
-// AwaitClocks calls done once the signer knows a quorum's clocks, as IssuingTime should.
-func (b *base) AwaitClocks(patience time.Duration, done func(error)) {
-	if b.knowsTime() {
-		done(nil)
-	} else {
-		b.AwaitTime(patience, done)
+// AwaitIssuingTime comes before a token or a permit is dated. A signer that may not issue says why at once.
+// One that is cut off goes by what it last heard, unless its clock is ahead of that: it may have slept, or be fast.
+func (s *Signer) AwaitIssuingTime(patience time.Duration, done func(error)) {
+	if err := s.MayIssue(); err != nil {
+		done(err)
+		return
 	}
+	s.AwaitTime(patience, func(err error) {
+		if low, _, known := s.medianTime(); known && s.env.Now().Sub(low) <= agreeWithin {
+			err = nil
+		}
+		done(err)
+	})
 }

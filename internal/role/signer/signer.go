@@ -209,6 +209,8 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.receiveKept(link)
 	case *wire.BeaconRequest:
 		s.signBeacon(link, m)
+	case *wire.ToldTime:
+		s.noteLeaderClock(m)
 	case *wire.Join:
 		s.receiveJoin(link, m)
 	case *wire.AskEnd:
