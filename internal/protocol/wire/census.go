@@ -75,7 +75,17 @@ func (r *Report) Code(c *codec.Coder) {
 
 // Statement ties the report to one poll, so that an old one cannot be replayed.
 func (r *Report) Statement(network trust.Hash, nonce [16]byte) trust.Statement {
-	return trust.NewStatement("machine report", network, codec.Func(func(c *codec.Coder) {
+	return r.statement("machine report", network, nonce)
+}
+
+// SightStatement is signed instead for a second report, which has only the height of the newest head that the machine
+// has verified. Whoever counts stored heads, as 0.7.0 does, finds that signature bad and passes over it.
+func (r *Report) SightStatement(network trust.Hash, nonce [16]byte) trust.Statement {
+	return r.statement("machine sight", network, nonce)
+}
+
+func (r *Report) statement(purpose string, network trust.Hash, nonce [16]byte) trust.Statement {
+	return trust.NewStatement(purpose, network, codec.Func(func(c *codec.Coder) {
 		c.Fixed(nonce[:])
 		r.codeSigned(c)
 	}))

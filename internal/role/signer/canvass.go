@@ -274,13 +274,20 @@ func (se *sealer) countReports(nonce [16]byte, reports []wire.Report) {
 		if k == nil || c.Head() == nil || !c.Head().Holds(k.Target()) {
 			continue
 		}
-		depot := trust.DepotOf(k.Depot)
-		if c.Changes(report.Slot, depot, report.Height) && se.verifier.Verify(k.Identity, report.Statement(se.state().Network, nonce), report.Signature) {
-			if report.Conditions&wire.KnowsMore != 0 {
-				c.AddPartial(depot, report.Height)
-			} else {
+		depot, network := trust.DepotOf(k.Depot), se.state().Network
+		signed := func(statement trust.Statement) bool {
+			return se.verifier.Verify(k.Identity, statement, report.Signature)
+		}
+		switch {
+		case !c.Changes(report.Slot, depot, report.Height):
+		case !signed(report.Statement(network, nonce)):
+			if report.Height <= c.Head().Height() && signed(report.SightStatement(network, nonce)) { // one that has seen more is still dialled
 				c.AddRelayed(report.Slot, depot, report.Height)
 			}
+		case report.Conditions&wire.KnowsMore != 0:
+			c.AddPartial(depot, report.Height)
+		default:
+			c.AddRelayed(report.Slot, depot, report.Height)
 		}
 	}
 }

@@ -70,6 +70,23 @@ func TestAMachineThatReportsLessThanItKnowsIsStillDialled(t *testing.T) {
 	}
 }
 
+func TestAMachineThatCannotStoreVouchesByTheNewestHeadThatItHasSeen(t *testing.T) {
+	r := newRack(t, "oslo", "oslo", "oslo")
+	r.restore(r.snapshot)
+	r.world.Run(time.Second)
+	s, head := r.signers[0], r.old.Height()
+	askers := wire.Askers{[32]byte(s.voting.rollCall.Nonce)}
+	for slot, said := range []struct{ signed, passedOn uint64 }{{head, head}, {head + 1, head + 1}, {head + 1, head}} {
+		report := wire.Report{Slot: uint32(slot), Mark: wire.Mark{Height: said.signed}}
+		report.Signature = r.members[slot].Identity.Sign(report.SightStatement(r.net.ID, askers.Nonce()))
+		report.Height = said.passedOn
+		s.receiveAnswers(&wire.MachineAnswers{Askers: askers, Reports: []wire.Report{report}})
+	}
+	if left := slices.Sorted(slices.Values(s.canvass.Unanswered())); !slices.Equal(left, []uint32{1, 2}) {
+		t.Errorf("it has yet to hear the slots %v", left)
+	}
+}
+
 var fullFleet = flag.Bool("full-fleet", false, "start the signers together in a fleet of 40,200 machines")
 
 // startLargeFleet runs the first machines of each depot, which follow a root that finds a replica, and restarts every server.
