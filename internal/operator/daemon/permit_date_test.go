@@ -38,15 +38,31 @@ func TestAPermitFromASlowHostLastsItsLifetimeByTheNetworksClock(t *testing.T) {
 	nodes[0].Skew = -3 * day
 	world.Run(time.Minute)
 
-	// The world stands still, and this host only carries the desk's call to the slow signer.
+	// This host carries the desk's call to the slow signer, and moves the world on while that asks the time.
 	h := trusttest.Must(host.New(host.Config{Key: network.Signers[0].Sealing}))
 	defer h.Stop()
 	desk := &permitDesk{
 		signer: &supervisor[signerRole]{current: &life[signerRole]{host: h, role: &keeper[*signer.Signer]{role: roles[0]}}},
 		book:   trusttest.Must(permit.OpenBook(filepath.Join(t.TempDir(), "permits"))),
 	}
-	terms, err := desk.add(t.Context(), control.NewPermit{Terms: permit.Terms{Label: "imaging", PerDay: 1, TokenLifetime: time.Hour}, Lifetime: day})
-	if left := terms.Expires.Sub(nodes[1].Env().Now()); err != nil || (left-day).Abs() > 2*time.Second {
-		t.Errorf("a permit for a day has %v left: %v", left, err)
+	asked, added := nodes[1].Env().Now(), make(chan struct{})
+	var terms permit.Terms
+	var err error
+	go func() {
+		defer close(added)
+		terms, err = desk.add(t.Context(), control.NewPermit{Terms: permit.Terms{Label: "imaging", PerDay: 1, TokenLifetime: time.Hour}, Lifetime: day})
+	}()
+	for waiting := true; waiting; {
+		select {
+		case <-added:
+			waiting = false
+		case <-time.After(time.Millisecond):
+			moved := make(chan struct{})
+			h.Post(func() { world.Run(time.Millisecond); close(moved) })
+			<-moved
+		}
+	}
+	if dated := terms.Expires.Add(-day); err != nil || dated.Before(asked.Add(-2*time.Second)) || dated.After(nodes[1].Env().Now()) {
+		t.Errorf("a permit for a day that was asked for at %v expires at %v: %v", asked, terms.Expires, err)
 	}
 }
