@@ -144,8 +144,18 @@ func (c *census) report(to *poll, regardless bool) {
 	to.finished = ok && report.Height >= to.Height && report.Denials == c.Mark().Denials
 	if to.finished || ok && regardless {
 		to.reported, report.Signature = true, c.identity.Sign(report.Statement(c.State().Network, to.Nonce))
-		c.collect(to, []wire.Report{report})
+		c.collect(to, append([]wire.Report{report}, c.sightBeyond(report, to.Nonce)...))
 	}
+}
+
+// sightBeyond says how much more a machine knows than it can store, so that restored signers need not dial it.
+func (c *census) sightBeyond(stored wire.Report, nonce [16]byte) []wire.Report {
+	if stuck := wire.KnowsMore | wire.DiskFailing; stored.Conditions&stuck != stuck {
+		return nil
+	}
+	seen := wire.Report{Slot: stored.Slot, Mark: wire.Mark{Height: c.Sight().Height()}}
+	seen.Signature = c.identity.Sign(seen.SightStatement(c.State().Network, nonce))
+	return []wire.Report{seen}
 }
 
 // Stored tells the feed that more is durable, which a poll may be waiting to hear.

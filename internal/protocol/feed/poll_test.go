@@ -66,6 +66,30 @@ func TestNodesKnowWhenCrossingPollsUsedUpTheAllowance(t *testing.T) {
 	}
 }
 
+func TestAMachineThatCannotStoreAlsoSignsTheHeightThatItHasSeen(t *testing.T) {
+	for conditions, want := range map[wire.Condition]int{0: 1, wire.KnowsMore: 1, wire.DiskFailing: 1, wire.KnowsMore | wire.DiskFailing: 2} {
+		w := newWorld(t, 1)
+		asker, machine, identity := w.add(w.State), w.add(w.State), w.machines[0].Identity
+		machine.Feed.AnswerPolls(identity, func() (wire.Report, bool) { return wire.Report{Conditions: conditions}, true })
+		machine.Link(asker, feed.Upstream)
+		w.Run(time.Second)
+		var reports []wire.Report
+		poll, v := wire.Poll{Nonce: [16]byte{1}, Height: w.State.Height()}, new(trust.Verifier)
+		asker.Feed.Poll(poll, func(more []wire.Report) { reports = append(reports, more...) })
+		if w.Run(time.Second); len(reports) != want {
+			t.Fatalf("with the conditions %b it gives %+v", conditions, reports)
+		}
+		for _, seen := range reports[1:] {
+			if seen.Height != w.State.Height() || !v.Verify(identity.Public(), seen.SightStatement(w.State.Network, poll.Nonce), seen.Signature) {
+				t.Errorf("its sight is %+v", seen)
+			}
+			if v.Verify(identity.Public(), seen.Statement(w.State.Network, poll.Nonce), seen.Signature) {
+				t.Error("its sight passes for a stored head")
+			}
+		}
+	}
+}
+
 func TestAMachineWhoseParentHangsAnswersOnceByItsTwin(t *testing.T) {
 	for _, hangs := range []bool{false, true} {
 		w := newWorld(t, 3)
