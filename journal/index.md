@@ -120,8 +120,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 4.28 | [A hail brought no revocation on a slow line](bug-4.28-slow-line-ends-the-visit.md) |
 | 4.29 | [A hail brings no revocation where the agent's UDP port is dropped (open)](bug-4.29-hail-needs-datagrams.md) |
 | 4.31 | [One damaged `heads` in a restored fleet revives the dead branch](bug-4.31-damaged-heads-revive-a-dead-branch.md) |
-| 4.32 | [A disk that took no writes since its backup revives the dead branch (open)](bug-4.32-read-only-disk-revives-a-dead-branch.md) |
+| 4.32 | [A disk that took no writes since its backup revives the dead branch (partly open)](bug-4.32-read-only-disk-revives-a-dead-branch.md) |
 | 4.33 | [Room set aside in `/run` crowded out the shadow](bug-4.33-reserve-in-run-crowds-out-the-shadow.md) |
+| 4.34 | [A crash just after a restore revived the dead head](bug-4.34-crash-in-the-shadow-revives-a-dead-head.md) |
 |  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
 
 ## 5. A token or a selection let in, or revoked, the wrong machine

@@ -104,7 +104,11 @@ func (d *description) signer(old, next *trust.Authority, id int) {
 	default:
 		d.add("Retire signer %q (key %s).", was.Name, was.SigningKey)
 	}
-	d.add("%q adopts the machines that %q vouched for up to height %d (head %.16s).", next.Signers[h.Heir].Name, was.Name, h.CutOff.Height, h.CutOff.Hash)
+	head := fmt.Sprintf("head %.16s", h.CutOff.Hash)
+	if h.CutOff.Hash == (trust.Hash{}) {
+		head = "before a recovery"
+	}
+	d.add("%q adopts the machines that %q vouched for up to height %d (%s).", next.Signers[h.Heir].Name, was.Name, h.CutOff.Height, head)
 	if h.Stolen {
 		d.add("Machines that %q vouched for after that are shut out.", was.Name)
 	}

@@ -60,6 +60,8 @@ func (e *Edit) Apply(current *trust.Authority) (*trust.Change, error) {
 	for _, signer := range e.AddSigners {
 		if id, known := next.Find(signer.SigningKey); !known || next.Active(id) == nil {
 			next.Signers = append(next.Signers, signer)
+		} else if held := &next.Signers[id]; held.Name != signer.Name || held.SealingKey != signer.SealingKey || held.Votes != signer.Votes {
+			return nil, fmt.Errorf("%w: that key is a signer already, as %q with a weight of %d; `signer votes` changes the weight", trust.ErrBadAuthority, held.Name, held.Votes)
 		}
 	}
 	for name, votes := range e.Votes {

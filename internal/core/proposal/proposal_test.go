@@ -119,6 +119,21 @@ func TestAnEditThatHasTakenEffectChangesNothing(t *testing.T) {
 	}
 }
 
+func TestAddingASignerAgainOnOtherTermsIsRefused(t *testing.T) {
+	n, _ := later()
+	for what, alter := range map[string]func(*trust.Signer){
+		"name":        func(s *trust.Signer) { s.Name += "2" },
+		"weight":      func(s *trust.Signer) { s.Votes++ },
+		"sealing key": func(s *trust.Signer) { s.SealingKey[0]++ },
+	} {
+		signer := n.State.Authority().Signers[0]
+		alter(&signer)
+		if _, err := (&Edit{AddSigners: []trust.Signer{signer}}).Apply(n.State.Authority()); err == nil {
+			t.Errorf("another %s passes for the same signer", what)
+		}
+	}
+}
+
 func FuzzProposal(f *testing.F) {
 	n, credential := later()
 	f.Add(codec.Encode(&Proposal{Kind: KindRevoke, Proof: n.State.Epochs, Machines: []trust.Credential{credential}}))

@@ -14,6 +14,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -166,12 +167,12 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	c.forgetDeparted(s.Machines)
 	fleet := control.Fleet{Height: s.Head.Height, Conditions: map[string]int{}, Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
 	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
-	depots := map[string]int{}
+	depots, wanted := map[string]int{}, (&ledger.Filter{Depot: q.Depot}).Matcher()
 	for _, k := range s.Machines {
-		depot := trust.FoldName(k.Depot)
-		if q.Depot != "" && depot != trust.FoldName(q.Depot) {
+		if !wanted(ledger.Machine{Credential: k}) {
 			continue
 		}
+		depot := trust.FoldName(k.Depot)
 		report := c.describe(k, q, &s, log)
 		if report.Answer == control.Silent && (!fleet.Polled || k.Admitted > c.sent.Height) {
 			report.Answer = control.Unasked

@@ -87,3 +87,16 @@ func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestADepotHasItsMachinesThoughItsNameIsLost(t *testing.T) {
+	n := trusttest.New(1, 1)
+	n.Enrol(0, "oslo", 2)
+	n.Enrol(0, "rome", 1)
+	server := serverOf(n)
+	server.Machines = n.State.StandIns()
+	for depot, want := range map[string]int{"Oslo": 2, "rome": 1, "bath": 0, "": 3} {
+		if got := census.New().Sum(control.FleetQuery{Depot: depot}, server).Machines; got != want {
+			t.Errorf("depot %q has %d machines, want %d", depot, got, want)
+		}
+	}
+}

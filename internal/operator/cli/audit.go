@@ -147,6 +147,7 @@ around which the stamps go backwards is refused. A file cannot show that no late
 block exists: compare its head with ` + "`meshlock status`" + `.`,
 		Example: "  meshlock audit mesh.log --network 3f2a... --at 2027-03-01T12:00:00Z --machine laptop-17",
 		Args:    cobra.ExactArgs(1),
+		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "at", "machine") },
 		RunE: a.run(func(args []string) error {
 			result, err := a.audit(args[0], network, at)
 			if err != nil {
@@ -166,7 +167,7 @@ block exists: compare its head with ` + "`meshlock status`" + `.`,
 	cmd.Flags().StringVar(&network, "network", "", "the genesis `hash`")
 	cmd.Flags().StringVar(&at, "at", "", "a `height`, or a time such as 2027-03-01T12:00:00Z (default: the end)")
 	cmd.Flags().BoolVar(&list, "list", false, "list the machines, and who vouched for each")
-	cmd.Flags().StringVar(&machine, "machine", "", "list only the machine of this `name`")
+	cmd.Flags().StringVar(&machine, "machine", "", "list only the `machine` of this name, mesh address or key")
 	return cmd
 }
 
@@ -247,7 +248,7 @@ func reportAudit(r *audit.Result, list bool, name string) auditReport {
 			k = new(*k)
 			k.Name, k.Depot = earlier.Name, earlier.Depot
 		}
-		if list && name == "" || trust.FoldName(k.Name) == trust.FoldName(name) {
+		if list && name == "" || query.Means(name, k, r.Earlier[k.Slot]) {
 			described := query.Credential(r.Authority, k)
 			if cutOff == nil && name != "" {
 				described.Chain = query.Chain(r.Authority, k)

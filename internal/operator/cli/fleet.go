@@ -39,7 +39,8 @@ behind, silent, shut out or in trouble. Run it on a signer or a replica.
 Who belongs to the fleet is verified from this node's log. How a machine is
 doing is only reported: each answer is signed by that machine, so nobody else can
 make it look well, but a relay or the coordinator can make it look silent.`,
-		Args: cobra.NoArgs,
+		Args:    cobra.NoArgs,
+		PreRunE: refuseEmptyDepot,
 		RunE: a.run(func([]string) error {
 			query.Depot = composed(query.Depot)
 			fleet, err := a.askFleet(query, cached)

@@ -118,11 +118,15 @@ func (a *app) proposalWait() *cobra.Command {
 
 func (a *app) proposalDiscard() *cobra.Command {
 	return &cobra.Command{
-		Use:   "discard ID",
+		Use:   "discard ID|FILE",
 		Short: "Drop a proposal from this signer, and take back this signer's approval",
 		Args:  cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
-			result, err := call(a, a.signer(), control.DiscardRoute, args[0])
+			argument, err := a.proposalArgument(args[0])
+			if err != nil {
+				return err
+			}
+			result, err := call(a, a.signer(), control.DiscardRoute, argument)
 			if err != nil {
 				return err
 			}

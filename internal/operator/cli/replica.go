@@ -182,10 +182,12 @@ Once the change is sealed, restart the replica there, with --listen if need be.`
 			if err != nil {
 				return err
 			}
-			for _, replica := range authority.Replicas {
-				if replica.Address == args[0] || proposal.NamesKey(args[0], replica.Key) {
-					moved := trust.Coordinator{Address: args[1], Key: replica.Key}
-					return a.propose(control.Draft{Edit: control.Edit{SetReplicas: []trust.Coordinator{moved}}})
+			for _, name := range args { // after the move, only the new address is left
+				for _, replica := range authority.Replicas {
+					if replica.Address == name || proposal.NamesKey(name, replica.Key) {
+						moved := trust.Coordinator{Address: args[1], Key: replica.Key}
+						return a.propose(control.Draft{Edit: control.Edit{SetReplicas: []trust.Coordinator{moved}}})
+					}
 				}
 			}
 			return control.Errorf(control.NotFound, "no such replica: %q", args[0]).WithHint("`meshlock replica list` shows them")

@@ -126,7 +126,7 @@ func describeOne(k signerRole, r signer.Review) control.Review {
 func describeReview(k signerRole, r signer.Review) control.Review {
 	review := query.Summarize(r.Proposal)
 	review.Done, review.Adopted, review.Unknown = r.Done, r.Adopted, r.Unknown
-	review.Denied = r.Denied
+	review.Denied, review.LacksUpTo = r.Denied, k.role.LacksUpTo()
 	for _, id := range r.Retracted {
 		review.Retracted = append(review.Retracted, r.Proposal.Authority().Signers[id].Name)
 	}

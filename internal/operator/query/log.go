@@ -88,13 +88,23 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 			entry.Items = append(entry.Items, "nobody, to end its admissions that were waiting")
 			continue
 		}
-		item := describeItem(u, i, outcome.Old)
+		item := describeItem(u, i, v.named(outcome.Old))
 		if outcome.Refusal != 0 {
 			item += " (refused: " + outcome.Refusal.Error() + ")"
 		}
 		entry.Items = append(entry.Items, item)
 	}
 	return entry
+}
+
+// named gives a stand-in the name that the ledger has for its machine.
+func (v View) named(k *trust.Credential) *trust.Credential {
+	if k != nil && k.StandsIn() {
+		if m, err := v.Ledger.Identified(k.Identity); err == nil && m.Credential != nil {
+			return m.Credential
+		}
+	}
+	return k
 }
 
 func describeItem(u *trust.Update, item int, old *trust.Credential) string {

@@ -169,3 +169,42 @@ func TestAnAddressIsNotCalledFreeWhileALaterRosterIsMissing(t *testing.T) {
 		t.Errorf("once it has: %+v", got)
 	}
 }
+
+func TestTheIdentityThatAnUnknownMachineWasListedByStaysItsOwn(t *testing.T) {
+	for _, known := range []bool{true, false} {
+		f := newFleet()
+		var m *trusttest.Machine
+		if known {
+			m = f.admit(t, "laptop")
+			f.Commit(f.Rotate(m))
+		} else {
+			m = f.unseen("laptop")
+		}
+		k := f.Credential(m)
+		f.recoverWith(t)
+		listed := f.resolve("100.64.0.1").Machine.Identity.String()
+		for i, step := range []func() trust.Update{
+			func() trust.Update { return trust.NewRestoration(f.State.Summary.Recovered(), k) },
+			func() trust.Update { return f.Rotate(m) },
+			func() trust.Update { return f.Revoke(1, m) },
+		} {
+			f.commit(t, step())
+			for _, text := range []string{listed, listed[:12]} {
+				if got := f.resolve(text); got.Machine == nil || got.Machine.Identity != k.Identity {
+					t.Errorf("known %v, step %d: %s gave %+v", known, i, text, got)
+				}
+			}
+		}
+	}
+}
+
+func TestTheLogNamesAMachineThatWentWhileItWasUnknown(t *testing.T) {
+	f := newFleet()
+	f.Commit(f.Rotate(f.admit(t, "till")))
+	f.recoverWith(t)
+	f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{f.Directory.Slot(0).Target()}}))
+	view := NewView(f.Ledger, trust.NewDenials(&f.State.Sight))
+	if log := trusttest.Must(view.Log(control.LogRequest{Limit: 1})); !slices.Equal(log[0].Items, []string{"till"}) {
+		t.Errorf("the log has %+v", log)
+	}
+}

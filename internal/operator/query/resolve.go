@@ -173,6 +173,17 @@ func (v View) scan(searches []*search) (finish func() error) {
 	}
 }
 
+// Means reports whether a text is a machine's name, mesh address or key. Earlier is a stand-in's last credential, or nil.
+func Means(text string, k, earlier *trust.Credential) bool {
+	prefix := strings.ToLower(text)
+	if key, whole := parseKey(text); whole {
+		prefix = hex.EncodeToString(key[:])
+	}
+	slot, isAddress := slotIn(text)
+	return trust.FoldName(k.Name) == trust.FoldName(text) || isAddress && slot == k.Slot ||
+		isKeyPrefix(prefix) && hasKeyPrefix(ledger.Machine{Credential: k}, earlier, prefix)
+}
+
 type keyStart = [minKeyDigits / 2]byte
 
 // wanted finds the searches that a machine could answer.

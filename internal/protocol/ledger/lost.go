@@ -21,11 +21,11 @@ func (l *Ledger) Identified(identity trust.PublicKey) (Machine, error) {
 	if slot, known := l.earlier.byIdentity[identity]; known {
 		return l.InSlot(slot), nil
 	}
-	var standIn trust.PublicKey
-	if found, err := l.get(stoodInRows.key(identity[:]...), &standIn); err != nil || !found {
+	var later trust.PublicKey
+	if found, err := l.get(stoodInRows.key(identity[:]...), &later); err != nil || !found {
 		return Machine{}, err
 	}
-	return l.Machine(standIn)
+	return l.Identified(later)
 }
 
 // Earlier returns, by slot, the credentials that the ledger last had for machines that now have stand-ins.

@@ -58,8 +58,8 @@ type Filter struct {
 	Also func(Machine) bool
 }
 
-// matcher leaves the key to the caller.
-func (f *Filter) matcher() func(Machine) bool {
+// Matcher leaves the key to the caller.
+func (f *Filter) Matcher() func(Machine) bool {
 	name, depot := trust.FoldName(f.Name), trust.FoldName(f.Depot)
 	unknownDepot := trust.UnknownDepot(trust.DepotOf(depot))
 	return func(m Machine) bool {
@@ -75,7 +75,7 @@ func (f *Filter) matcher() func(Machine) bool {
 // the current ones that match, by slot, and then the former ones, the latest to go first.
 // The holders of a key are in no such order.
 func (l *Ledger) Search(f Filter) func() ([]Machine, error) {
-	head, matches := l.State(), f.matcher()
+	head, matches := l.State(), f.Matcher()
 	if f.Key != [32]byte{} {
 		holders, err := l.ByKey(f.Key)
 		return func() (found []Machine, _ error) {

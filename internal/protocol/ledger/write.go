@@ -41,7 +41,9 @@ func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, sto
 				w.put(stoodInRows.key(before.Identity[:]...), &e.Old.Identity)
 			}
 		}
-		w.batch.Delete(key)
+		if w.batch.Delete(key); e.New != nil {
+			w.put(stoodInRows.key(e.Old.Identity[:]...), &e.New.Identity)
+		}
 	} else {
 		w.put(oldKeyRow(e.Old), &e.Old.Identity)
 	}

@@ -283,3 +283,40 @@ func TestARetirementWhoseCutOffIsLostWaitsForTheRecovery(t *testing.T) {
 	_, err = r.signers[0].Draft(retire)
 	r.check(err)
 }
+
+func TestAStolenSignersCutOffIsNotGuessedWhileBlocksAreLost(t *testing.T) {
+	r := newRack(t, "oslo")
+	r.world.Run(time.Minute)
+	r.admit(3, r.net.NewMachine("bath")).must()
+	r.settle()
+	latest, theft := r.head(), r.signers[0].env.Now().Add(time.Second)
+	r.restore(r.snapshot)
+	r.run(0, latest)
+	r.survey(0)
+	if lacks := r.signers[0].LacksUpTo(); lacks != latest.Height() {
+		t.Errorf("it lacks the blocks up to %d, want %d", lacks, latest.Height())
+	}
+	for _, draft := range []Draft{stolen("signer-3", latest.Height()), remove(proposal.Removal{Signer: "signer-3", Stolen: true, Before: theft})} {
+		_, err := r.signers[0].Draft(draft)
+		r.want(err, ErrBehind)
+	}
+	_, err := r.signers[0].Draft(stolen("signer-3", r.old.Height()))
+	r.check(err)
+}
+
+func TestARemovalFromBeforeARecoveryIsNotCorrectedByItsRepeat(t *testing.T) {
+	r := newRack(t, "oslo")
+	removal := stolen("signer-3", r.old.Height())
+	r.approve(r.propose(0, removal).must(), 1)
+	r.await("the removal", func() bool { return r.head().Authority().Active(3) == nil })
+	r.admit(0, r.net.NewMachine("bath")).must()
+	r.settle()
+	latest := r.head()
+	r.restore(r.snapshot)
+	r.run(0, latest)
+	r.survey(0)
+	r.approveRecovery()
+	r.await("the recovery", func() bool { return r.signers[0].state().Summary.Recovered() > 0 })
+	_, err := r.signers[0].Draft(removal)
+	r.want(err, ErrNothingToDo)
+}

@@ -36,13 +36,18 @@ func (s *Signer) handOver(next *trust.Authority, r *proposal.Removal) error {
 		return nil
 	}
 	cutOff, err := s.cutOffFor(id, r)
-	if old := removed.HandOver; err != nil || old != nil && old.Stolen && old.CutOff == cutOff {
+	if old := removed.HandOver; err != nil || old != nil && old.Stolen && s.sameCutOff(old.CutOff, cutOff) {
 		return err
 	}
 	h := &trust.HandOver{Heir: heir, CutOff: cutOff, Stolen: r.Stolen}
 	h.Signature = s.cfg.Signing.Sign(h.Statement(s.state().Network, removed.SigningKey))
 	removed.HandOver = h
 	return nil
+}
+
+// sameCutOff ignores the hashes from before a recovery, which cutOffAt leaves out.
+func (s *Signer) sameCutOff(a, b trust.Head) bool {
+	return a == b || a.Height == b.Height && a.Height < s.state().Summary.Recovered()
 }
 
 // cutOffFor picks a retiring signer's last vouch rather than the head, so that
@@ -55,6 +60,9 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 	case !r.Stolen:
 	case !given || r.CutOff != nil && !r.Before.IsZero():
 		return trust.Head{}, errors.New("a stolen signer needs one cut-off from before the theft: a height or a time")
+	case s.amongMissing(r):
+		return trust.Head{}, fmt.Errorf("%w: the cut-off may be among the blocks above %d, which it lacks; repeat the command once it has them or a recovery is sealed, "+
+			"or give that height, which shuts out every machine that the stolen signer admitted later", ErrBehind, s.state().Height())
 	case r.CutOff == nil:
 		var err error
 		if height, err = s.heldAt(r.Before); err != nil {
@@ -76,6 +84,23 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 		err = fmt.Errorf("%w: the cut-off, block %d, is among the lost blocks, so repeat the command once the recovery is sealed", ErrBehind, height)
 	}
 	return head, err
+}
+
+// amongMissing reports whether a cut-off lies above the signer's head, while it knows that later blocks were sealed.
+func (s *Signer) amongMissing(r *proposal.Removal) bool {
+	head := &s.state().Header
+	if r.CutOff != nil {
+		return head.Height < *r.CutOff && *r.CutOff <= s.LacksUpTo()
+	}
+	return s.LacksUpTo() > 0 && r.Before.UnixMilli() > int64(head.Time)
+}
+
+// LacksUpTo returns the greatest height that is known to have been sealed, if that is above the signer's own.
+func (s *Signer) LacksUpTo() uint64 {
+	if height := max(s.highestSealed(), s.mostHeld()); height > s.state().Height() {
+		return height
+	}
+	return 0
 }
 
 // cutOffAt gives only the height of a head from before a recovery, since servers may lack its block.
