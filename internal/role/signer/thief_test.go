@@ -142,16 +142,16 @@ func TestARetirementWaitsForADenialThatOnlyOneVoterHolds(t *testing.T) {
 			c.signers[0].node.Crash()
 			c.withholdDenials()
 			c.check(c.signers[4].feed.Deny(c.denialOfZero(targets[0])))
-			c.submit(2, c.approve(c.propose(1, retire("signer-0")).must(), 2))
+			retired := c.submit(2, c.approve(c.propose(1, retire("signer-0")).must(), 2))
 			c.world.Run(withheld)
-			if c.revoke(1, targets[1]).must(); c.head().Authority().Epoch > 0 {
+			if c.revoke(1, targets[1]).must(); retired.calls > 0 || c.head().Authority().Epoch > 0 {
 				t.Fatal("the retirement did not wait")
 			}
 			c.world.Intercept = nil
 			if c.world.Run(20 * time.Second); c.head().Authority().Epoch == 0 {
 				t.Fatal("the retirement still waits")
 			}
-			if c.head().Holds(targets[0]) {
+			if retired.must(); c.head().Holds(targets[0]) {
 				t.Fatal("the machine is back in")
 			}
 		})

@@ -86,6 +86,37 @@ func TestAHostIsDeafOnlyIfTheKernelLetsInNothing(t *testing.T) {
 	}
 }
 
+func TestAHostIsDeafOnlyByACountThatTheKernelKeeps(t *testing.T) {
+	caller := netip.MustParseAddrPort("100.64.0.2:4000")
+	for name, c := range map[string]struct {
+		firewall     string
+		counts, deaf bool
+	}{
+		"the firewall drops":      {"input priority 0; drop", true, true},
+		"the firewall lets in":    {"input priority 0; accept", true, false},
+		"the kernel cannot count": {"input priority 0; drop", false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			deliver := behind(t, c.firewall)
+			var passes *passCounter
+			if c.counts {
+				passes = countPasses("mesh0")
+			}
+			defer passes.close()
+			var h handovers
+			s := suspicion{open: h.tally(passes)}
+			for round := range uint32(2) {
+				call := segment(caller, netip.MustParseAddrPort("100.64.0.1:80"), header.TCPFlagSyn, round, 0)
+				h.watch([][]byte{call}, 0)
+				deliver(call)
+				if deaf := s.turnedAway(h.tally(passes))[caller.Addr()]; deaf != (c.deaf && round == 1) {
+					t.Errorf("after round %d it is deaf: %t", round+1, deaf)
+				}
+			}
+		})
+	}
+}
+
 func TestAFirewallThatIsSavedWhilePassesAreCountedLoads(t *testing.T) {
 	behind(t, "input priority 0; drop")
 	passes := countPasses("mesh0")
