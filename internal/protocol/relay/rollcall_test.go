@@ -111,7 +111,7 @@ func TestCallsEndOnceTheTreeHasFollowedTheRanks(t *testing.T) {
 					f.t.Errorf("machine %d got %d probes from %s", i, count, from.Name)
 				}
 			}
-			if probes-before > 180 { // the most on 16 seeds was 151
+			if probes-before > 150 {
 				f.t.Errorf("machine %d got %d probes", i, probes-before)
 			}
 		}
