@@ -50,8 +50,6 @@ type fleet struct {
 	network *trusttest.Network
 	log     io.Writer
 	result  Result
-	// armedCuts counts the power cuts that wait for their moment.
-	armedCuts int
 
 	replicas []*server
 	signers  []*server // the honest ones

@@ -48,10 +48,6 @@ func TestTheFleetIsTheBackup(t *testing.T) {
 				for again := true; again && !f.failed(); again = f.oneIn(4) {
 					f.loseEveryServer()
 				}
-				// A cut that fell in the ending would show the known wait of signers for depots that are off (KL17).
-				for f.armedCuts > 0 && !f.failed() {
-					f.run(20 * time.Millisecond)
-				}
 			})
 			cuts.Add(int64(result.Counts["power cut of every server"]))
 			if result.Err != nil || result.Counts["recovery"] == 0 {
@@ -146,12 +142,9 @@ func (f *fleet) crashAmidRecovery() {
 func (f *fleet) cutEveryServersPower() {
 	servers, until := slices.Concat(f.replicas, f.signers), f.Elapsed()+crossingWait
 	var try func()
-	f.armedCuts++
 	try = func() {
-		f.armedCuts--
 		if !slices.ContainsFunc(servers, func(s *server) bool { return s.Up() && !s.ledger.Loading() && s.ledger.Directory().AwaitsRecovery() }) {
 			if f.Elapsed() < until {
-				f.armedCuts++
 				f.After(f.upTo(20*time.Millisecond), try)
 			}
 			return
