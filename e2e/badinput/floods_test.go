@@ -122,7 +122,11 @@ func TestRevocationsGetThroughFloodsOfConnectionsAndDatagrams(t *testing.T) {
 	junk := harness.Must(io.ReadAll(io.LimitReader(noise(2), 1400)))(t)
 	for _, l := range w.listeners(t) {
 		stop := flood(t.Context(), 4, func(ctx context.Context, _ int) (net.Conn, error) { return l.open(ctx) }, true, junk)
-		t.Cleanup(func() { must(t, stop()) })
+		t.Cleanup(func() {
+			if err := stop(); err != nil {
+				t.Errorf("%s: %v", l.name, err)
+			}
+		})
 	}
 	network := harness.Must(w.signer.Client().Status(t.Context()))(t).Network
 	probe := codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: 1, Mark: wire.Mark{Height: 1 << 50}})
