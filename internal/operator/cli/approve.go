@@ -238,7 +238,7 @@ func listDenied(line func(string, ...any), review control.Review) {
 		commands(sealed)
 	}
 	if ended := terminal.Count(len(review.DenialsEnded), "machine"); review.DenialsHeir != "" {
-		line("It ENDS the unsealed revocations of %s, except those that %s held before the cut-off, which are sealed for good.", ended, review.DenialsHeir)
+		line("It ENDS the unsealed revocations of %s, except those that %s got in time, which are sealed for good.", ended, review.DenialsHeir)
 		line("`meshlock proposal show` on %s says which. Revoke again any that must stay out:", review.DenialsHeir)
 	} else if len(review.DenialsEnded) > 0 {
 		line("It ENDS the unsealed revocations of %s. Revoke again any that must stay out:", ended)

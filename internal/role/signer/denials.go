@@ -218,6 +218,6 @@ func (s *Signer) sealApproved(d *trust.Denial) (err error) {
 // approveDenied gives this signer's word for machines that a denial blocks, and whose proof the log cannot take.
 func (s *Signer) approveDenied(d *trust.Denial, targets []trust.Target) {
 	if s.Denials().Enforces(d.ID()) {
-		s.approveRevocation(targets, false)
+		s.approveRevocation(targets, false, s.approveUnasked) // it stays in force meanwhile, and a discard may be for its pardon
 	}
 }

@@ -186,8 +186,8 @@ func TestD7ADenialThatMissedTheRetirementIsReportedAndNothingInheritsIt(t *testi
 	c.withholdDenials()
 	c.check(c.signers[4].feed.Deny(c.denialOfZero(targets[0])))
 	p := c.propose(1, retire("signer-0")).must()
-	if listed := trusttest.Must(c.signers[4].Review(p)).DenialsSealed; len(listed) != 1 {
-		t.Fatalf("its holder lists %v", listed)
+	if r := trusttest.Must(c.signers[4].Review(p)); len(r.DenialsEnded) != 1 || len(r.DenialsSealed) != 0 || r.Heir != "signer-1" {
+		t.Fatalf("its holder lists %v as ended unless %q holds them, and %v as sealed", r.DenialsEnded, r.Heir, r.DenialsSealed)
 	}
 	c.submit(3, c.approve(p, 2, 3)).must()
 	c.world.Intercept = nil

@@ -224,7 +224,16 @@ func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
 // approveUnasked approves a proposal, unless this signer has done so or has discarded it.
 func (s *Signer) approveUnasked(p *proposal.Proposal) error {
 	id, err := s.id()
-	if h := s.findHeld(digestOf(p)); err == nil && !s.retracted(id, digestOf(p)) && (h == nil || !h.discarded && !slices.Contains(h.approvers(), id)) {
+	if h := s.findHeld(digestOf(p)); err != nil || s.retracted(id, digestOf(p)) || h != nil && h.discarded {
+		return err
+	}
+	return s.approveAfresh(p)
+}
+
+// approveAfresh is approveUnasked for a cause that is newer than any discard.
+func (s *Signer) approveAfresh(p *proposal.Proposal) error {
+	id, err := s.id()
+	if h := s.findHeld(digestOf(p)); err == nil && (h == nil || h.discarded || !h.approvedBy(id)) {
 		if _, err = s.take(p, true); err == nil {
 			s.env.Log().Warn("approved a proposal for what is already enforced", "proposal", p.ID())
 		}
@@ -373,6 +382,9 @@ func (s *Signer) Discard(p *proposal.Proposal) error {
 	retracts := err == nil && (merged.approvedBy(id) || h != nil && s.retracted(id, h.digest)) && !s.settled(merged) && (h == nil || h.Missing() > 0)
 	if h == nil && !retracts {
 		return ErrNoProposal
+	}
+	if err == nil {
+		s.waive(id, merged)
 	}
 	if h != nil {
 		h.discarded = true

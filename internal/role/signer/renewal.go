@@ -55,7 +55,7 @@ func (s *Signer) renewEnded(own trust.SignerID) {
 		if d.Kind == trust.DenyRemoval {
 			s.renewals.witnessed = append(s.renewals.witnessed, d)
 		} else if d.Kind == trust.DenyApproved || approved {
-			s.approveRevocation(d.Targets, d.Kind != trust.DenyApproved)
+			s.approveRevocation(d.Targets, d.Kind != trust.DenyApproved, s.approveAfresh) // the change has only just come
 		}
 	}
 }
@@ -134,14 +134,14 @@ func (s *Signer) revokeOwed(own, id, heir trust.SignerID) {
 		chosen := func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(heir) }
 		if s.stillIn(target) && s.Denials().Blocks(target) && (own == heir || slices.ContainsFunc(s.proposals, chosen)) &&
 			!slices.ContainsFunc(s.Denials().Open(), approved) {
-			s.approveRevocation([]trust.Target{target}, true)
+			s.standIn(id, target)
 		}
 	}
 }
 
 // approveRevocation gives this signer's word for those of some denied machines that are still in. If it stands in for a
 // lone signer, which may never close the depots that they empty, it closes them as revokeFirst does.
-func (s *Signer) approveRevocation(targets []trust.Target, standsIn bool) {
+func (s *Signer) approveRevocation(targets []trust.Target, standsIn bool, approve func(*proposal.Proposal) error) {
 	targets = slices.DeleteFunc(retargeted(targets, s.asLogged), func(t trust.Target) bool { return s.ledger.Directory().Holder(t) == nil })
 	if len(targets) == 0 {
 		return
@@ -149,7 +149,7 @@ func (s *Signer) approveRevocation(targets []trust.Target, standsIn bool) {
 	p, err := s.Draft(Draft{Revoke: targets})
 	if err == nil {
 		p.Closes = p.Closes || standsIn
-		err = s.approveUnasked(p)
+		err = approve(p)
 	}
 	if err != nil {
 		s.env.Log().Warn("cannot propose the revocation behind a denial", "error", err)

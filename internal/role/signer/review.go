@@ -35,7 +35,7 @@ type Review struct {
 	Unknown int
 	// DenialsEnded lists the machines whose denials a change ends, and DenialsSealed those that the signers revoke unasked instead.
 	DenialsEnded, DenialsSealed []*trust.Credential
-	// Heir names another signer, if that may have some of DenialsEnded revoked too. Only it knows when it got their denials.
+	// Heir names another signer, if that may have some of DenialsEnded revoked too. Only it knows whether and when it got their denials.
 	Heir string
 }
 
@@ -141,12 +141,19 @@ func (s *Signer) foretellDenials(r *Review, h *held, times map[trust.SignerID]th
 		sealed[s.asLogged(target)] = true
 	}
 	for _, id := range s.state().Authority().NewHandOvers(&h.Change.Authority) {
-		theft := handOverIn(&h.Proposal, id)
-		if own, err := s.id(); theft.Stolen && (err != nil || own != theft.Heir) {
-			r.Heir = h.Change.Authority.Signers[theft.Heir].Name
-		} else if theft.Stolen {
+		handOver := handOverIn(&h.Proposal, id)
+		own, err := s.id()
+		inherits := err == nil && own == handOver.Heir
+		if !inherits {
+			r.Heir = h.Change.Authority.Signers[handOver.Heir].Name
+		}
+		if blocked, _ := s.Denials().Lone(id); !handOver.Stolen {
+			for _, target := range blocked {
+				sealed[s.asLogged(target)] = sealed[s.asLogged(target)] && inherits && !s.waived(id, target)
+			}
+		} else if inherits {
 			for _, v := range s.sightings {
-				if v.signer == id && v.precedes(theft, times[id]) {
+				if v.signer == id && v.precedes(handOver, times[id]) && !s.waived(id, v.target) {
 					sealed[s.asLogged(v.target)] = true
 				}
 			}

@@ -92,7 +92,7 @@ func (s *Signer) revokeSighted(own trust.SignerID) {
 		}
 		target := s.asLogged(v.target)
 		if own == theft.Heir && v.precedes(theft, s.theftTimes[v.signer]) || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(theft.Heir) }) {
-			s.approveRevocation([]trust.Target{target}, true)
+			s.standIn(v.signer, target)
 		}
 	}
 }

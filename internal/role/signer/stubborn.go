@@ -61,7 +61,7 @@ func (s *Signer) revokeAtStake(change *trust.Change) {
 		for _, target := range blocked {
 			if done := s.stubborn.approved[id]; slices.Contains(atStake, target) && !slices.Contains(done, target) && len(done) < s.state().Budget(id) {
 				s.stubborn.approved[id] = append(done, target)
-				s.approveRevocation([]trust.Target{target}, true)
+				s.standIn(id, target)
 			}
 		}
 	}

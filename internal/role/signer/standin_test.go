@@ -1,0 +1,71 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
+)
+
+// Each signer that is left has discarded the same revocation, as its approver or not, before the removal.
+func TestAnEarlierDiscardStopsNobodyFromStandingIn(t *testing.T) {
+	for _, stolen := range []bool{false, true} {
+		for _, proposer := range []int{1, 2} {
+			for _, afterDenial := range []bool{false, true} {
+				c := newCluster(t, 4)
+				target, heir := c.enrol(2, 1)[0], c.signers[1]
+				removal := trusttest.Must(heir.Draft(retire("signer-0")))
+				if afterDenial {
+					c.denyAndDie(target)
+				}
+				p := c.propose(proposer, Draft{Revoke: []trust.Target{target}}).must()
+				c.world.Run(time.Second)
+				for _, s := range c.signers[1:] {
+					c.check(s.Discard(p))
+				}
+				if c.world.Run(time.Second); !afterDenial {
+					c.denyAndDie(target)
+				}
+				if c.enrol(2, 1); stolen {
+					removal = trusttest.Must(heir.Draft(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())})))
+				}
+				plan := trusttest.Must(heir.Approve(removal))
+				c.approve(plan.Proposal, 2)
+				c.world.Run(5 * time.Second)
+				if in := c.head().Holds(target); in || len(plan.DenialsSealed) != 1 || c.head().Authority().Active(0) != nil {
+					t.Errorf("stolen %t, proposed by %d, after the denial %t: the machine is in: %t; the plan sealed %d", stolen, proposer, afterDenial, in, len(plan.DenialsSealed))
+				}
+			}
+		}
+	}
+}
+
+func TestADiscardTakesBackWhatTheHeirApprovedUnasked(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		c := newCluster(t, 5)
+		target, heir := c.enrol(2, 1)[0], c.signers[1]
+		c.denyAndDie(target)
+		c.enrol(2, 1)
+		c.stored(heir)
+		backup := heir.db.Clone()
+		c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+			return from != heir.node || m.Kind() != new(wire.Mail).Kind()
+		}
+		c.enact(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())}), 1, 2)
+		c.awaitApprovals(1, 1)
+		c.check(heir.Discard(heir.Proposals()[0].Proposal))
+		c.world.Intercept = nil
+		if c.world.Run(2 * holdingsInterval); restored {
+			heir.restartWith(backup)
+			c.settle()
+		}
+		c.enrol(2, 1)
+		if c.world.Run(2 * holdingsInterval); !c.head().Holds(target) || len(heir.Proposals()) > 0 {
+			t.Errorf("restored %t: it approved again", restored)
+		}
+	}
+}
