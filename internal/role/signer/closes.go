@@ -61,7 +61,7 @@ func (dk *docket) receiveCloses(sender trust.SignerID, m *wire.Closes) {
 // the marks, as the seal will. A machine that is only proposed keeps its depot open, since it may never go.
 func (s *Signer) DepotsClosedBy(p *proposal.Proposal) []string {
 	outranked := map[trust.Target]bool{}
-	for _, k := range s.untaken(p) {
+	for _, k := range s.owedTurns(p) {
 		outranked[k.Target()] = true
 	}
 	return s.depotsClosedBy(p, func(k *trust.Credential) bool { return s.kept(k) && !outranked[k.Target()] })

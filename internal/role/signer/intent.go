@@ -75,7 +75,8 @@ func (s *Signer) declareKept(targets []trust.Target) {
 			s.saveProposal(h)
 		}
 	}
-	s.declare(append(turns, s.recordMarks(s.inAnyDepot(targets), s.keepsMark)...)...)
+	machines := s.inAnyDepot(targets)
+	s.declare(slices.Concat(turns, s.keepDenied(machines), s.recordMarks(machines, s.keepsMark))...)
 }
 
 // declareLone marks each machine by itself, since a restart seals them one by one. Only a depot
@@ -104,7 +105,7 @@ func (s *Signer) declareApproved(batch []trust.Target) {
 	isBatch := func(other []trust.Target) bool { return slices.Equal(other, batch) }
 	for _, h := range s.proposals {
 		if h.Closes && slices.ContainsFunc(h.Targets(), isBatch) {
-			s.declare(append(s.takeTurns(s.untaken(&h.Proposal)), closesMark(batch))...)
+			s.declare(append(s.takeTurns(s.owedTurns(&h.Proposal)), closesMark(batch))...)
 		}
 	}
 }
@@ -113,7 +114,7 @@ func (s *Signer) declareApproved(batch []trust.Target) {
 func (s *Signer) declareChange(h *held) {
 	if h.Kind == proposal.KindChange && h.Closes && h.Missing() > 0 {
 		for _, batch := range h.Targets() {
-			s.declare(closesMark(batch))
+			s.declare(append(s.takeTurns(s.owedTurns(&h.Proposal)), closesMark(batch))...)
 		}
 	}
 }

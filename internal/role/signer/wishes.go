@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"fmt"
 	"slices"
 
 	"meshlock/internal/core/codec"
@@ -12,6 +13,9 @@ import (
 // The log puts the commands for each machine in order. One that is to end tokens takes the machine's next turn, by a numbered mark.
 // One that is to keep them names the turn that it has seen, and holds until the next is taken. Nothing else ends it.
 // So the later command wins, and of two that could not know of each other, the one that ends tokens.
+//
+// A lone revocation may leave nothing but its denial. So a command that keeps tokens also names the
+// signers whose denials it has seen, and for any other denial the turn is taken in its signer's place.
 
 func wishMark(purpose string, k *trust.Credential, turn uint64) trust.PublicKey {
 	target := k.Target()
@@ -41,6 +45,39 @@ func (book *tokenBook) keepsMark(k *trust.Credential) trust.PublicKey {
 
 // kept reports whether the last command for a machine was to keep its depot's tokens.
 func (book *tokenBook) kept(k *trust.Credential) bool { return book.marked(book.keepsMark(k)) }
+
+func (book *tokenBook) keepsDeniedMark(k *trust.Credential, denier trust.SignerID) trust.PublicKey {
+	return wishMark(fmt.Sprint("revocation keeps tokens though denied by ", denier), k, book.turnOf(k))
+}
+
+// keepDenied records the marks that put a command which keeps tokens after the denials that it knows, and those that it may itself issue.
+func (s *Signer) keepDenied(machines []*trust.Credential) (marks []trust.PublicKey) {
+	own, err := s.id()
+	alone := err == nil && len(machines) <= s.budget(own)
+	for _, k := range machines {
+		deniers := s.deniers(k.Target())
+		if alone && !slices.Contains(deniers, own) {
+			deniers = append(deniers, own)
+		}
+		for _, id := range deniers {
+			marks = append(marks, s.recordMarks([]*trust.Credential{k}, func(k *trust.Credential) trust.PublicKey { return s.keepsDeniedMark(k, id) })...)
+		}
+	}
+	return marks
+}
+
+// deniedSinceKept reports whether a machine has a denial that the command which kept its tokens did not know.
+func (s *Signer) deniedSinceKept(k *trust.Credential) bool {
+	return s.kept(k) && slices.ContainsFunc(s.deniers(k.Target()), func(id trust.SignerID) bool { return !s.marked(s.keepsDeniedMark(k, id)) })
+}
+
+// owedTurns returns the machines whose turns are to be taken before a proposal is sealed.
+func (s *Signer) owedTurns(p *proposal.Proposal) []*trust.Credential {
+	if machines := s.untaken(p); len(machines) > 0 || !p.Closes {
+		return machines
+	}
+	return slices.DeleteFunc(s.inAnyDepot(slices.Concat(p.Targets()...)), func(k *trust.Credential) bool { return !s.deniedSinceKept(k) })
+}
 
 // takeTurns records the marks that outrank whatever has been said of some machines so far, so that they outlast a crash.
 func (book *tokenBook) takeTurns(machines []*trust.Credential) []trust.PublicKey {

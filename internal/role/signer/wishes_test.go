@@ -186,3 +186,43 @@ func TestAProposalCarriesItsCommandsPlaceInTheOrder(t *testing.T) {
 		}
 	}
 }
+
+// Signer 0 revokes a depot's last machine alone and is lost, so its command takes no turn. Others then revoke it in its place.
+func TestAKeepOutranksALostSignersRevocationOnlyIfItKnewOfIt(t *testing.T) {
+	for _, keep := range []string{"before", "before, discarded", "by that command", "after"} {
+		for _, removal := range []string{"revokes first", "waits", "stolen"} {
+			c := newCluster(t, 5)
+			token, targets := c.york(1)
+			heir := c.signers[1]
+			p := trusttest.Must(heir.Draft(retire("signer-0")))
+			switch keep {
+			case "before":
+				c.wish(3, true, targets...)
+			case "before, discarded":
+				c.check(c.signers[3].Discard(c.wish(3, true, targets...)))
+			case "by that command":
+				c.signers[0].ExpectRevocation(targets, true)
+			}
+			c.rest()
+			if c.denyAndDie(targets...); keep == "after" {
+				c.signers[4].ExpectRevocation(targets, true)
+			}
+			c.enrol(2, 1)
+			kept := keep == "after" || keep == "by that command"
+			switch c.rest(); removal {
+			case "revokes first":
+				if p = trusttest.Must(heir.Draft(retire("signer-0"))); (len(heir.DepotsClosedBy(p)) == 0) != kept {
+					t.Errorf("kept %s: the plan closes %v", keep, heir.DepotsClosedBy(p))
+				}
+			case "stolen":
+				p = trusttest.Must(heir.Draft(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())})))
+			}
+			c.approve(p, 1, 2)
+			c.awaitGone(targets...)
+			c.rest()
+			if err := c.joinNew(token, "york").wait(); (err == nil) != kept {
+				t.Errorf("kept %s, and the removal %s: a join gives %v", keep, removal, err)
+			}
+		}
+	}
+}
