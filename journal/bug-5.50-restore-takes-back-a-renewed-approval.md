@@ -1,11 +1,16 @@
-# 5.50 A restore takes back an approval that was given again (open)
+# 5.50 A restore took back an approval that was given again
 
 **Found by** independent testing of the fix of [5.43](bug-5.43-restored-signer-revives-an-approval.md), which brought it, by a model.
 
 **Showed as** an approval that every signer dropped after a discard, a backup, a new approval and a restore.
 
-**Cause, by reading.** `mendList` sees the old discard before the word that it was undone, and signs a newer list with it.
+**Cause.** `mendList` saw the old discard before the word that it was undone, and signed a newer list with it.
 
-**Not fixed.** Nothing has been tried. The fix of 5.43 stays, since counting a discarded approval is worse.
+**Fix.** Only a list that was signed on an old disk can lack an entry. So a signer mends its list only in a run in which it has made or undone a discard, and a restore alone signs nothing.
+A signer that hears that it has undone its own discard also fetches the proposal again.
 
-**Test.** `record/restore-takes-back-a-renewed-approval` is an expected failure.
+Without `mendList`, signers of 0.7.0 would have 5.43 again. Letting undone discards outrank the list would count an approval that was taken back after a return to 0.7.0.
+
+**Left.** A restored signer that makes or undoes a discard before it has heard from the others may have to approve once more, as before. If it also restarts before it hears, signers of 0.7.0 get the list unmended.
+
+**Tests.** `TestARestoreAloneTakesNoApprovalBack`; `record/restore-takes-back-a-renewed-approval`.

@@ -35,11 +35,12 @@ func (dk *docket) loadCloses(h *held) error {
 
 // mailOf returns the messages that carry a proposal, in order.
 func (dk *docket) mailOf(h *held) []wire.Message {
-	proposed := mailable(h)
-	switch {
-	case proposed == nil:
+	m := mailable(h)
+	if m == nil {
 		return nil
-	case !h.Closes:
+	}
+	proposed := reissued{m, dk.editionOf(h)}
+	if !h.Closes {
 		return []wire.Message{proposed}
 	}
 	if h.signedCloses == nil || h.signedCloses.Turns != h.Turns {

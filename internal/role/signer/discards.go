@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -70,11 +71,18 @@ func (s *Signer) receiveDiscards(m *wire.Discards) {
 	}
 	s.keepDiscards(m.Signer, news)
 	s.mendList(m.Signer)
+	for _, d := range news {
+		// It has approved that again on a disk that is lost. The others have the copy with its approval.
+		if h := s.findHeld(d.Proposal); h != nil && h.discarded && h.Missing() > 0 && author.SealingKey == s.cfg.Sealing.Public() && !s.retracted(m.Signer, h.digest) {
+			s.drop(h, ledger.Receipt{}, nil)
+		}
+	}
 }
 
 // mendList follows news of a signer. If that is this one, its list gets the discards that it lacks, for 0.7.0, which reads only that.
+// Only a list that was signed on an old disk can lack any. Otherwise it is the discards that are old, and they may have been undone.
 func (s *Signer) mendList(id trust.SignerID) {
-	if s.state().Authority().Signers[id].SealingKey != s.cfg.Sealing.Public() {
+	if !s.wroteList || s.state().Authority().Signers[id].SealingKey != s.cfg.Sealing.Public() {
 		return
 	}
 	for _, d := range s.discards[id] {
@@ -98,4 +106,16 @@ func (s *Signer) keepDiscards(id trust.SignerID, news []wire.Discard) {
 	batch.Set(binary.BigEndian.AppendUint64([]byte(discardPrefix), uint64(id)), codec.Encode(&wire.Discards{Signer: id, Discards: s.discards[id]}))
 	s.disk.Put(&batch)
 	s.discountHeld()
+}
+
+// editionOf changes each time that one of a proposal's approvals is given again.
+func (dk *docket) editionOf(h *held) (edition uint64) {
+	for _, a := range h.Approvals {
+		for _, d := range dk.discards[a.Signer] {
+			if d.Proposal == h.digest && d.Undone {
+				edition += d.Serial
+			}
+		}
+	}
+	return edition
 }

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"bytes"
+	"encoding/binary"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,10 +30,20 @@ type route struct {
 	sender  trust.SignerID
 }
 
+// A reissued message follows a copy that its receivers have dropped. Its edition goes after its
+// frame, where nobody reads it, so that neither this signer nor a replica holds it back as a repeat.
+type reissued struct {
+	wire.Message
+	edition uint64
+}
+
 // mail writes through one replica to a sealing key, or to all if that is zero.
 func (b *base) mail(via node.Link, to trust.PublicKey, message wire.Message) {
 	if via.Backlog() < mailBacklog {
 		body := wire.Encode(message)
+		if again, is := message.(reissued); is {
+			body = binary.AppendUvarint(body, again.edition)
+		}
 		b.repeater.SendWrapped(via, wire.Encode(&wire.Mail{From: b.cfg.Sealing.Public(), To: to, Body: body}), body)
 	}
 }

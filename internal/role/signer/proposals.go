@@ -36,6 +36,8 @@ type docket struct {
 	retractions map[trust.SignerID]*wire.Retractions
 	// discards holds each signer's latest, the oldest first.
 	discards map[trust.SignerID][]wire.Discard
+	// wroteList says that this signer has signed a list since it started, perhaps from an old disk.
+	wroteList bool
 	// arrivals holds the order in which proposals came to each other signer, as it last said.
 	arrivals map[trust.SignerID][]wire.Holding
 	renewals renewals

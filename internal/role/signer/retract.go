@@ -66,6 +66,7 @@ func (dk *docket) retractors(h *held) []trust.SignerID {
 func (s *Signer) setRetracted(digest trust.Hash, retract bool) {
 	id, _ := s.state().Authority().Find(s.cfg.Signing.Public())
 	if retract {
+		s.wroteList = true // or would have, if its list were current
 		s.addDiscard(id, digest)
 	} else {
 		s.undoDiscards(id, digest)
@@ -87,6 +88,7 @@ func (s *Signer) setListed(id trust.SignerID, digest trust.Hash, retract bool) {
 	if retract {
 		list.Proposals = append(list.Proposals[max(0, len(list.Proposals)+1-wire.MaxRetractions):], digest)
 	}
+	s.wroteList = true
 	list.Signature = s.cfg.Sealing.Sign(list.Statement(s.state().Network))
 	s.keepRetractions(list)
 	s.broadcast(list)

@@ -264,3 +264,35 @@ func TestOnlyItsSignerMakesOrUndoesADiscard(t *testing.T) {
 		t.Errorf("it has %d discards, which are not the latest", len(s.discards[0]))
 	}
 }
+
+func TestARestoreAloneTakesNoApprovalBack(t *testing.T) {
+	c := newCluster(t, 7, threeApprove)
+	s, p := c.signers[1], c.approve(c.propose(0, setRest(7)).must(), 1)
+	c.check(s.Discard(p))
+	c.stored(s)
+	backup := s.db.Clone()
+	c.approve(p, 1)
+	c.world.Run(time.Second)
+	s.restartWith(backup)
+	c.world.Run(3 * holdingsInterval)
+	for i, other := range c.signers {
+		if listed := other.Proposals(); len(listed) != 1 || len(listed[0].Proposal.Approvals) != 2 || other.listed(1, digestOf(p)) {
+			t.Errorf("signer %d has %+v", i, listed)
+		}
+	}
+}
+
+func TestAProposalThatIsMadeAgainLeavesAtOnce(t *testing.T) {
+	c := newCluster(t, 4)
+	d := Draft{Revoke: c.enrol(0, 3)}
+	for round := range 3 {
+		p := c.propose(0, d).must()
+		c.world.Run(100 * time.Millisecond)
+		for i, s := range c.signers {
+			if len(s.Proposals()) != 1 {
+				t.Fatalf("in round %d, signer %d lacks it", round, i)
+			}
+		}
+		c.check(c.signers[0].Discard(p))
+	}
+}
