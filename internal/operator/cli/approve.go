@@ -154,7 +154,7 @@ func (a *app) noteUnsealed(client *control.Client) {
 }
 
 func unsaved(what string) error {
-	return control.Errorf(control.Unavailable, "%s is sealed and machines enforce it, but no majority of replicas has confirmed storing it", what).
+	return control.Errorf(control.Unavailable, "%s is sealed and machines enforce it, but no majority of replicas has confirmed storing it, or a withdrawal of tokens that follows it", what).
 		WithHint("`meshlock doctor` says which replicas are away; repeat the command once they are back")
 }
 

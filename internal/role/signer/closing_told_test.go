@@ -5,10 +5,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
 )
 
 // Each machine may have a discarded proposal, and then has one that keeps tokens or does not. They are approved in any order.
@@ -82,5 +85,32 @@ func TestAChangeLogsItsMarkBeforeItsLastApproval(t *testing.T) {
 	c.rest()
 	if !c.signers[2].marked(closesMark(targets)) {
 		t.Error("a signer that knows no marks could submit the revocation without one")
+	}
+}
+
+// Until the closure is sealed, an admission that was signed earlier can still be.
+func TestAProposalIsInForceOnlyOnceTheDepotThatItEmptiesIsClosed(t *testing.T) {
+	for _, repeated := range []bool{false, true} {
+		c := newCluster(t, 4)
+		_, targets := c.york(1)
+		p := c.proposeCommand(0, targets...)
+		c.rest()
+		before := c.signers[1].closures("york")
+		c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+			submit, is := m.(*wire.Submit)
+			return !is || !slices.Contains(submit.Update.Tokens, depotMark("york", before))
+		}
+		if p = c.approve(p, 1); repeated {
+			c.awaitGone(targets...)
+			c.world.Run(time.Second)
+		}
+		inForce := c.submit(1, p)
+		if c.world.Run(5 * time.Second); inForce.calls > 0 || c.head().Holds(targets[0]) {
+			t.Errorf("repeated %t: it was reported before the closure, or was not sealed", repeated)
+		}
+		c.world.Intercept = nil
+		if inForce.must(); c.signers[1].closures("york") != before+1 {
+			t.Errorf("repeated %t: the depot is not closed", repeated)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 )
 
 // A revocation does not say whether it keeps tokens. So whoever submits
@@ -176,6 +177,17 @@ func (s *Signer) confirmClosures(patience time.Duration, done func(error)) {
 		}
 		s.AwaitClosures(done)
 	})
+}
+
+// afterClosures holds a revocation's receipt back until then, since an admission that is signed already can come between the two.
+func (s *Signer) afterClosures(done func(ledger.Receipt, error)) func(ledger.Receipt, error) {
+	return func(receipt ledger.Receipt, err error) {
+		if own, removed := s.id(); err != nil || removed != nil || s.Denials().Suspends(own) { // such a signer closes nothing
+			done(receipt, err)
+			return
+		}
+		s.env.Post(func() { s.AwaitClosures(func(err error) { done(receipt, err) }) })
+	}
 }
 
 // AwaitClosures waits for the closures that the revocations in the log call for. It comes before a

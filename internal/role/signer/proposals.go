@@ -254,9 +254,13 @@ func (s *Signer) Import(p *proposal.Proposal) (Review, error) {
 }
 
 // Submit imports a proposal that has enough approvals, and waits until it is in
-// force. Repeating it gives the first receipt.
+// force, with the closures that it calls for. Repeating it gives the first receipt.
 func (s *Signer) Submit(p *proposal.Proposal, done func(ledger.Receipt, error)) {
-	switch h, err := s.take(p, false); {
+	h, err := s.take(p, false)
+	if err == nil && !h.Recovers() && len(h.Revoked()) > 0 {
+		done = s.afterClosures(done)
+	}
+	switch {
 	case err != nil:
 		done(ledger.Receipt{}, err)
 	case s.settled(h):
