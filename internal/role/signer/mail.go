@@ -41,7 +41,7 @@ type reissued struct {
 func (b *base) mail(via node.Link, to trust.PublicKey, message wire.Message) {
 	if via.Backlog() < mailBacklog {
 		body := wire.Encode(message)
-		if again, is := message.(reissued); is {
+		if again, is := message.(reissued); is && again.edition > 0 {
 			body = binary.AppendUvarint(body, again.edition)
 		}
 		b.repeater.SendWrapped(via, wire.Encode(&wire.Mail{From: b.cfg.Sealing.Public(), To: to, Body: body}), body)
