@@ -42,7 +42,7 @@ func (m *machine) reportHost(status *control.Status) {
 	status.Agent.Troubles = append(m.ownTroubles(), m.peerTroubles()...)
 	if health := m.health(); health.Damage != nil && status.Ready {
 		status.Ready, status.Problem = false, "the mesh interface is damaged"
-	} else if m.isDeaf(health) && status.Ready {
+	} else if health.Deaf && status.Ready {
 		status.Ready, status.Problem = false, "this host's firewall drops what comes over the mesh"
 	}
 }
@@ -62,7 +62,13 @@ func (m *machine) ownTroubles() []control.Trouble {
 			Detail: health.Damage.Error(), Next: "remove what is in the way; the agent keeps trying to repair it"})
 	}
 	if health.Firewalled {
-		troubles = append(troubles, m.plan.describeFirewall(health.TurnedAway, m.isDeaf(health)))
+		check := checkFirewall
+		if health.Deaf { // which `fleet` lists too
+			check = checkInterface
+		}
+		troubles = append(troubles, control.Trouble{Check: check, Serious: health.Deaf,
+			Detail: fmt.Sprintf("this host's firewall drops even the answers that its programs get over %s", m.plan.tun),
+			Next:   fmt.Sprintf("let in what comes from %s on that interface; another VPN may have added a rule against it", trust.MeshPrefix)})
 	}
 	if m.mesh.Unreached() {
 		troubles = append(troubles, control.Trouble{Check: checkFirewall,

@@ -43,9 +43,8 @@ type Health struct {
 	Clashes []Clash
 	// Firewalled says that the host's firewall drops even the answers to what its programs send over the mesh.
 	Firewalled bool
-	// TurnedAway are the peers that keep calling, while it drops TCP's answers too and the kernel lets in nothing.
-	// That says nothing of any other peer, which may be on a list and quiet.
-	TurnedAway Peers
+	// Deaf says that it drops TCP's answers too, that peers keep calling, and that the kernel has let in nothing of theirs since.
+	Deaf bool
 	// DHCPServer is set if the host has lately tried to renew a lease at a mesh address.
 	DHCPServer netip.Addr
 }
@@ -58,11 +57,10 @@ type Device struct {
 	tun    atomic.Pointer[tunnel.Device]
 	health atomic.Pointer[Health]
 	// mirrored counts the answers to test datagrams.
-	mirrored   atomic.Uint64
-	firewalled atomic.Bool
-	turnedAway atomic.Pointer[Peers]
-	handovers  handovers
-	renewal    atomic.Pointer[renewal]
+	mirrored         atomic.Uint64
+	firewalled, deaf atomic.Bool
+	handovers        handovers
+	renewal          atomic.Pointer[renewal]
 	// stopKeeping undoes Keep.
 	stopKeeping func()
 
@@ -133,7 +131,7 @@ func (d *Device) SetAddress(address netip.Addr) error {
 // Health never waits.
 func (d *Device) Health() Health {
 	health := *d.health.Load()
-	health.Firewalled, health.TurnedAway = d.firewalled.Load(), *cmp.Or(d.turnedAway.Load(), new(Peers))
+	health.Firewalled, health.Deaf = d.firewalled.Load(), d.deaf.Load()
 	if last := d.renewal.Load(); last != nil && time.Since(last.at) < renewalMatters {
 		health.DHCPServer = last.server
 	}

@@ -94,14 +94,9 @@ func (d *Device) testUntil(ctx context.Context) {
 			passes = nil
 		} else if passes == nil {
 			passes = countPasses(d.config.name)
-			s = suspicion{open: d.handovers.tally(passes)}
+			s = suspect(d.handovers.tally(passes))
 		}
-		refusalsToo := dropped && d.refusalsDropped()
-		peers := s.turnedAway(d.handovers.tally(passes))
-		if !refusalsToo {
-			peers = nil
-		}
-		d.turnedAway.Store(&peers)
+		d.deaf.Store(dropped && d.refusalsDropped() && s.nothingGetsIn(d.handovers.tally(passes)))
 		d.firewalled.Store(dropped)
 	}
 }

@@ -104,12 +104,12 @@ func TestAHostIsDeafOnlyByACountThatTheKernelKeeps(t *testing.T) {
 			}
 			defer passes.close()
 			var h handovers
-			s := suspicion{open: h.tally(passes)}
+			s := suspect(h.tally(passes))
 			for round := range uint32(2) {
 				call := segment(caller, netip.MustParseAddrPort("100.64.0.1:80"), header.TCPFlagSyn, round, 0)
 				h.watch([][]byte{call}, 0)
 				deliver(call)
-				if deaf := s.turnedAway(h.tally(passes))[caller.Addr()]; deaf != (c.deaf && round == 1) {
+				if deaf := s.nothingGetsIn(h.tally(passes)); deaf != (c.deaf && round == 1) {
 					t.Errorf("after round %d it is deaf: %t", round+1, deaf)
 				}
 			}

@@ -1,9 +1,6 @@
 package kernel
 
-import (
-	"maps"
-	"net/netip"
-)
+import "net/netip"
 
 // A call is a peer's try to open a connection, or to answer one.
 type call struct {
@@ -11,32 +8,16 @@ type call struct {
 	sequence uint32
 }
 
-// Peers is a set of mesh addresses.
-type Peers map[netip.Addr]bool
-
-// knocks counts the calls. TCP repeats one that is dropped for minutes.
+// knocks counts the segments of calls, and the calls. TCP repeats one that is dropped for minutes.
 type knocks struct {
-	calls uint64
-	last  call
-	// callers have made or repeated one since the last tally. It is nil unless passes are counted.
-	callers Peers
+	segments, calls uint64
+	last            call
 }
 
 func (k *knocks) note(c call) {
-	if c != k.last {
+	if k.segments++; c != k.last {
 		k.calls, k.last = k.calls+1, c
 	}
-	if k.callers != nil {
-		k.callers[c.from.Addr()] = true
-	}
-}
-
-// take returns them as they stand, and begins a new round.
-func (k *knocks) take(counting bool) (taken knocks) {
-	if taken, k.callers = *k, nil; counting {
-		k.callers = Peers{}
-	}
-	return taken
 }
 
 // A tally is what has knocked so far, and what the firewall has let by, if that is known.
@@ -48,31 +29,32 @@ type tally struct {
 
 func (h *handovers) tally(passes *passCounter) (t tally) {
 	h.mu.Lock()
-	t.knocks = h.knocks.take(passes != nil)
+	t.knocks = h.knocks
 	h.mu.Unlock()
 	t.passed, t.known = passes.read()
 	return t
 }
 
-// A suspicion finds from the tallies after each test whom the firewall turns away.
+// A suspicion decides from the tallies after each failed test whether the host is deaf.
 type suspicion struct {
-	// open is that of the last test by which something may have got in.
-	open tally
-	// dropped are the callers of the last round, unless that was the one.
-	dropped Peers
+	// last is that of the last test, and open that of the last by which something may have got in.
+	last, open tally
+	// rounds is the tests in a row since then before which peers had knocked.
+	rounds int
 }
 
-// turnedAway returns the peers that have knocked in both of the last two rounds, if nothing got in during those.
-// A firewall can change, and any host may turn a caller away, so one call proves nothing, and neither do old ones.
-func (s *suspicion) turnedAway(t tally) Peers {
-	if !t.known || t.passed != s.open.passed {
-		*s = suspicion{open: t}
-		return nil
+func suspect(t tally) suspicion { return suspicion{last: t, open: t} }
+
+// nothingGetsIn goes by growth, since a firewall can change. Any host may turn a caller away, so one call proves nothing, and neither do old ones.
+func (s *suspicion) nothingGetsIn(t tally) bool {
+	switch {
+	case !t.known || t.passed != s.last.passed:
+		*s = suspect(t)
+	case t.segments == s.last.segments:
+		s.rounds = 0
+	default:
+		s.rounds++
 	}
-	both := s.dropped
-	maps.DeleteFunc(both, func(peer netip.Addr, _ bool) bool { return !t.callers[peer] })
-	if s.dropped = t.callers; t.calls-s.open.calls < 2 {
-		return nil
-	}
-	return both
+	s.last = t
+	return s.rounds >= 2 && t.calls-s.open.calls >= 2
 }

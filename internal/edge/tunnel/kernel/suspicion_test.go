@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"maps"
 	"net/netip"
 	"strings"
 	"testing"
@@ -26,7 +25,7 @@ func TestAHostIsDeafOnlyWhilePeersKeepCallingAndNothingPasses(t *testing.T) {
 	} {
 		var h handovers
 		var passed uint64
-		s, caller := suspicion{open: tally{knocks: h.knocks.take(true), known: true}}, heirs
+		s, caller := suspect(tally{known: true}), heirs
 		for i, round := range strings.Fields(rounds) {
 			for _, event := range round {
 				if event == 'c' || event == 'a' {
@@ -35,29 +34,9 @@ func TestAHostIsDeafOnlyWhilePeersKeepCallingAndNothingPasses(t *testing.T) {
 				h.gets(caller, map[rune]header.TCPFlags{'c': header.TCPFlagSyn, 'r': header.TCPFlagSyn, 'a': header.TCPFlagSyn | header.TCPFlagAck, 'd': header.TCPFlagAck}[event])
 			}
 			passed += uint64(strings.Count(round, "p"))
-			if deaf := s.turnedAway(tally{h.knocks.take(true), passed, !strings.Contains(round, "?")})[caller.peer.Addr()]; deaf != strings.Contains(round, "!") {
+			if deaf := s.nothingGetsIn(tally{h.knocks, passed, !strings.Contains(round, "?")}); deaf != strings.Contains(round, "!") {
 				t.Errorf("%q: after round %d it is deaf: %t", rounds, i+1, deaf)
 			}
-		}
-	}
-}
-
-func TestOnlyThePeersThatKeepCallingAreKnownToBeTurnedAway(t *testing.T) {
-	var k knocks
-	var sequence uint32
-	s := suspicion{open: tally{knocks: k.take(true), known: true}}
-	address := func(peer rune) netip.Addr { return netip.AddrFrom4([4]byte{100, 64, 0, byte(peer)}) }
-	for i, round := range [][2]string{{"ab", ""}, {"abc", "ab"}, {"ac", "ac"}, {"ab", "a"}, {"c", ""}, {"", ""}, {"abc", ""}} {
-		for _, peer := range round[0] {
-			sequence++
-			k.note(call{netip.AddrPortFrom(address(peer), 1), sequence})
-		}
-		want := Peers{}
-		for _, peer := range round[1] {
-			want[address(peer)] = true
-		}
-		if got := s.turnedAway(tally{knocks: k.take(true), known: true}); !maps.Equal(got, want) {
-			t.Errorf("after round %d: %v, not %v", i+1, got, want)
 		}
 	}
 }
