@@ -33,7 +33,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 1.23 | [A removal that was approved while a recovery waited was dropped](bug-1.23-removal-during-a-recovery.md) |
 | 1.24 | [One command's plan changed another's time of theft](bug-1.24-plans-share-a-time-of-theft.md) |
 | 1.25 | [A proposal from before the upgrade ended a restored notice](bug-1.25-open-proposal-ends-a-restored-notice.md) |
-| 1.26 | [A proposal that the heir once discarded lets a revoked machine back in (open)](bug-1.26-old-discard-undoes-a-later-revocation.md) |
+| 1.26 | [A proposal that the heir once discarded let a revoked machine back in](bug-1.26-old-discard-undoes-a-later-revocation.md) |
 
 ## 2. A restore forked the log, or a backup did not restore
 
@@ -172,8 +172,14 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.46 | [An earlier `revoke` ended the tokens that a later `--keep-tokens` was to keep](bug-5.46-wishes-for-tokens-had-no-order.md) |
 | 5.47 | [A restarted signer sealed a revocation without its mark](bug-5.47-restarted-signer-seals-without-its-mark.md) |
 | 5.48 | [A machine that has lost `heads` judges secrets by the genesis](bug-5.48-lost-heads-accept-replaced-secret.md) |
-| 5.49 | [A discarded `--keep-tokens` outranks a later revocation (open)](bug-5.49-old-keep-outranks-a-later-revocation.md) |
-| 5.50 | [A restore takes back an approval that was given again (open)](bug-5.50-restore-takes-back-a-renewed-approval.md) |
+| 5.49 | [A discarded `--keep-tokens` outranked a later revocation](bug-5.49-old-keep-outranks-a-later-revocation.md) |
+| 5.50 | [A restore took back an approval that was given again](bug-5.50-restore-takes-back-a-renewed-approval.md) |
+| 5.51 | [A depot's token admitted a machine after `approve` had reported the depot emptied](bug-5.51-admission-follows-an-approved-revocation.md) |
+| 5.52 | [While blocks were lost, a removal said that it shut out nobody, and shut out good machines](bug-5.52-plan-in-a-gap-shuts-out-nobody.md) |
+| 5.53 | [The identity that `list` gave for an unknown machine meant nothing once it had returned](bug-5.53-listed-unknown-machine-cannot-be-revoked.md) |
+| 5.54 | [`proposal discard FILE` never read the file](bug-5.54-discard-does-not-read-a-file.md) |
+| 5.55 | [`audit --machine` denied a machine that was given by address or key](bug-5.55-audit-denies-a-machine-given-by-identity.md) |
+| 5.56 | [After a recovery, `fleet` called a depot empty and `log` lost a name](bug-5.56-fleet-and-log-after-a-recovery.md) |
 
 ## 6. A command or a monitor said what was not so
 
@@ -239,8 +245,12 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.54 | [A label's withdrawal that waited across a recovery failed as busy](bug-6.54-label-withdrawal-fails-across-a-recovery.md) |
 | 6.55 | [A retirement whose cut-off was lost said "not in the log"](bug-6.55-retirement-with-a-lost-cut-off.md) |
 | 6.56 | [A host with a quiet list of peers says not ready (open)](bug-6.56-quiet-list-of-peers-says-not-ready.md) |
-| 6.57 | [A depot behind the same NAT erases "can only dial out" (open)](bug-6.57-neighbour-depot-hides-dials-out-only.md) |
-| 6.58 | [A proposal that is made again misses some signers for 10 s (open)](bug-6.58-proposal-made-again-goes-missing.md) |
+| 6.57 | [A depot behind the same NAT erased "can only dial out"](bug-6.57-neighbour-depot-hides-dials-out-only.md) |
+| 6.58 | [A proposal that was made again missed some signers for 10 s](bug-6.58-proposal-made-again-goes-missing.md) |
+| 6.59 | [A command outlasted its deadline, and an upgraded agent looked silent](bug-6.59-command-waits-for-the-list-of-locks.md) |
+| 6.60 | [`signer add --votes 2` said "so already" of a signer with one vote](bug-6.60-added-votes-are-called-so-already.md) |
+| 6.61 | [A cut-off in lost blocks was called "not a sealed head"](bug-6.61-lost-cut-off-is-called-unsealed.md) |
+| 6.62 | [After a recovery, a repeated removal was sealed again as a correction](bug-6.62-repeated-removal-is-sealed-again.md) |
 
 ## 7. Sealing stopped although a quorum was there
 
@@ -274,9 +284,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 7.26 | [A thief's bare claim of lost blocks stalled a joint start](bug-7.26-bare-claim-stalls-a-joint-start.md) |
 | 7.27 | [A joint start in a large fleet took over a minute](bug-7.27-joint-start-takes-over-a-minute.md) |
 | 7.28 | [With one block lost, `recover` proposed what could not be sealed](bug-7.28-one-lost-block-hides-signers.md) |
-| 7.29 | [A full disk behind NAT holds up a restore (open)](bug-7.29-full-disk-behind-nat-holds-up-a-restore.md) |
+| 7.29 | [A full disk behind NAT held up a restore](bug-7.29-full-disk-behind-nat-holds-up-a-restore.md) |
 | 7.30 | [One altered digit in `held-a-log` keeps a signer from voting](bug-7.30-altered-mark-of-a-log.md) |
-| 7.31 | [A leader of 0.7.0 offers a lapsed admission, and nothing is sealed meanwhile](bug-7.31-old-leader-offers-a-lapsed-admission.md) |
+| 7.31 | [A leader of 0.7.0 offered a lapsed admission, and nothing was sealed meanwhile](bug-7.31-old-leader-offers-a-lapsed-admission.md) |
 
 ## 8. A legitimate machine was locked out
 
@@ -319,8 +329,8 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 8.36 | [With `/run` full, a restart of the agent resets sound connections (open)](bug-8.36-full-run-resets-connections.md) |
 | 8.37 | [One unanswered packet on a slow path brought no new contact](bug-8.37-one-packet-on-a-slow-path-is-never-missed.md) |
 | 8.38 | [A full disk remembers a peer's rotation, but cannot show it the block (open)](bug-8.38-full-disk-remembers-a-rotation-without-its-block.md) |
-| 8.39 | [A signer that has just woken issues short or dead tokens (open)](bug-8.39-woken-signer-issues-a-short-token.md) |
-| 8.40 | [Split clocks hold up a join for 10 s (open)](bug-8.40-split-clocks-hold-up-a-join.md) |
+| 8.39 | [A signer that had just woken issued short or dead tokens](bug-8.39-woken-signer-issues-a-short-token.md) |
+| 8.40 | [Split clocks held up a join for 10 s](bug-8.40-split-clocks-hold-up-a-join.md) |
 
 ## 9. A thin line or a crowd broke the time limits
 
