@@ -50,7 +50,9 @@ func (d Dir) PlanAdoption(backup Dir, passphrase string) (*Adoption, error) {
 	if configErr == nil && config.Role != theirs.Role {
 		return nil, fmt.Errorf("it is a backup of the role %q, and the directory is of the role %q", theirs.Role, config.Role)
 	}
-	configErr = cmp.Or(configErr, checkBinding(config.Listen), checkBinding(config.Metrics))
+	if err := config.CheckBindings(); configErr == nil && err != nil {
+		configErr = fmt.Errorf("%s: %w", d.ConfigPath(), err)
+	}
 	ours, cardErr := d.Card()
 	if cardErr == nil && !ours.SameKeys(theirs) && d.CheckKeys(theirs, passphrase) != nil {
 		return a, d.checkStranger(ours, theirs, configErr)
@@ -72,14 +74,18 @@ func (d Dir) PlanAdoption(backup Dir, passphrase string) (*Adoption, error) {
 
 var hostForm = regexp.MustCompile(`^[\w.:%-]*$`)
 
-// checkBinding fails for a setting that no host could listen on.
-func checkBinding(address string) error {
+// CheckBindings fails for a setting that no host could listen on.
+func (c Config) CheckBindings() error {
+	return cmp.Or(checkBinding("listen", c.Listen), checkBinding("metrics", c.Metrics))
+}
+
+func checkBinding(setting, address string) error {
 	if address == "" {
 		return nil
 	}
 	host, port, err := net.SplitHostPort(address)
 	if _, portErr := net.LookupPort("tcp", port); err != nil || portErr != nil || !hostForm.MatchString(host) {
-		return fmt.Errorf("%s has %q for a host:port", configFile, address)
+		return fmt.Errorf("%s %q is not a host:port", setting, address)
 	}
 	return nil
 }

@@ -24,6 +24,9 @@ type Past struct {
 	Seals []byte `json:"seals,omitempty"`
 }
 
+// HeldLog reports whether a signer has run here. A restore of keys alone leaves a height and no replicas.
+func (p Past) HeldLog() bool { return len(p.Replicas) > 0 || p.Height > 0 && !p.Restored }
+
 // A savedPast has the birth of its file, which a copy of that does not share.
 type savedPast struct {
 	Past

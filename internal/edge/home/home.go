@@ -115,6 +115,12 @@ func (d Dir) Path(name string) string { return filepath.Join(string(d), name) }
 // Data returns the path of the store.
 func (d Dir) Data() string { return d.Path(dataFolder) }
 
+// ConfigPath returns the path of the settings.
+func (d Dir) ConfigPath() string { return d.Path(configFile) }
+
+// GenesisPath returns the path of the genesis.
+func (d Dir) GenesisPath() string { return d.Path(genesisFile) }
+
 // Permits returns the path of a signer's permits.
 func (d Dir) Permits() string { return d.Path(permitsFile) }
 

@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/daemon"
 	"meshlock/internal/operator/permit"
 	"meshlock/internal/operator/terminal"
 	"meshlock/internal/protocol/ledger"
@@ -112,6 +113,8 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 		return backupResult{}, err
 	} else if config.Role == home.Agent {
 		return backupResult{}, invalid("an agent needs no backup").WithHint("a machine that loses its disk joins again")
+	} else if err := daemon.CheckConfig(config); err != nil {
+		return backupResult{}, fmt.Errorf("%s is not fit to back up: %s: %w", dir, dir.ConfigPath(), err)
 	}
 	past := dir.Past() // before the snapshot, which it is then not ahead of
 	store, err := a.stillStore(dir)
@@ -141,14 +144,13 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 	return result, dir.Archive(path, store.Dir, files, withKeys)
 }
 
-// hasHeldLog reports whether a node has run in a directory. A restore of keys alone leaves a past with no replicas.
+// hasHeldLog reports whether a node has run in a directory.
 func hasHeldLog(dir home.Dir) bool {
 	if config, _ := dir.Config(); config.Role == home.Replica {
 		_, err := dir.Genesis() // which its first run pins, unless it was copied in
 		return err == nil
 	}
-	past := dir.Past()
-	return len(past.Replicas) > 0 || past.Height > 0 && !past.Restored
+	return dir.Past().HeldLog()
 }
 
 // A stillStore is a folder whose store stays as it is until release, and should reach a height.

@@ -248,3 +248,16 @@ func TestABackupNamesItsRoleAndIsNotBlamedForTheDisk(t *testing.T) {
 		t.Errorf("a fault of the disk gives %v", err)
 	}
 }
+
+func TestSettingsThatCannotStartAreNotBackedUpAndStillRestore(t *testing.T) {
+	s := newShelf(t, "")
+	for _, config := range []home.Config{{Role: home.Signer, Metrics: "9100"}, {Role: home.Signer, Listen: "127.0.0.1:99999"}} {
+		s.check(s.dir.SaveConfig(config))
+		if err := s.backUp(); err == nil || !strings.Contains(err.Error(), s.dir.ConfigPath()) {
+			t.Errorf("a backup of %+v: %v", config, err)
+		}
+		s.check(s.dir.Archive(s.file, s.dir, trusttest.Must(kv.Files(s.dir.Data())), true)) // as older releases did
+		s.check(s.restore(home.Dir(t.TempDir())))
+		s.check(os.Remove(s.file))
+	}
+}

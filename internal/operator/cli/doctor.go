@@ -16,8 +16,8 @@ func (a *app) doctorCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "doctor",
 		Short: "Check this node's disk, permissions, clock, links and quorum, and say what to do",
-		Long: `Check this node's permissions, keys, disk, process, clock, its way to the replicas
-and the quorum's margin, and say what to do about each problem. It changes nothing.
+		Long: `Check this node's permissions, settings, keys, disk, process, clock, its way to the
+replicas and the quorum's margin, and say what to do about each problem. It changes nothing.
 It exits with code 1 if a check fails; warnings do not count.`,
 		Args: cobra.NoArgs,
 		RunE: a.run(func([]string) error {

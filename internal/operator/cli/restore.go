@@ -15,6 +15,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/operator/daemon"
 	"meshlock/internal/operator/permit"
 	"meshlock/internal/protocol/ledger"
 )
@@ -50,9 +51,16 @@ restored signer beside the original.`,
 			}
 			defer file.Close()
 			defer context.AfterFunc(a.ctx, file.Close)()
-			result, err := a.restore(a.dir(file.Card.Role), file, withPermits, passphrase)
+			dir := a.dir(file.Card.Role)
+			result, err := a.restore(dir, file, withPermits, passphrase)
 			if err != nil {
 				return err
+			}
+			// An older release's backup may hold such settings, and also the only copy of the keys.
+			if config, err := dir.Config(); err == nil {
+				if err := daemon.CheckConfig(config); err != nil {
+					a.note("Correct %s before you start the node: %v.", dir.ConfigPath(), err)
+				}
 			}
 			return a.print(result, func() { a.sayRestored(result) })
 		}),

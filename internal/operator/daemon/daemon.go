@@ -79,6 +79,9 @@ func (s *supervisor[T]) serve(ctx context.Context, routes func(*control.Server))
 	if s.Drain != nil {
 		defer s.Drain()
 	}
+	if err := CheckConfig(s.Config); err != nil {
+		return err
+	}
 	unlock, err := s.Dir.AwaitLock()
 	if err != nil {
 		return err

@@ -55,6 +55,7 @@ func Examine(ctx context.Context, dir home.Dir, timeout time.Duration) ([]Findin
 	}
 	e := &exam{dir: dir, config: config}
 	e.checkPermissions()
+	e.checkFiles()
 	e.checkKeys()
 	for _, check := range []func(context.Context){e.checkDisk, e.checkProcess, e.checkReplicas} {
 		ctx, cancel := context.WithTimeout(ctx, timeout/3)
@@ -68,12 +69,15 @@ func (e *exam) checkProcess(ctx context.Context) {
 	switch status, err := control.Dial(string(e.dir)).Status(ctx); {
 	case err == nil:
 		e.authority, e.override = status.Authority, status.Coordinators
+		e.checkFilesAgainst(&status)
 		e.checkStatus(&status)
 	case ctx.Err() != nil:
 		e.found(Failure, "process", "read its log, check its host, and restart it", "it runs, but has not answered in time")
 	case e.dir.Holder() != 0:
 		e.found(Failure, "process", control.AsError(err).Hint, "%v", err)
-	case e.config.Role == home.Signer && e.dir.Past().Height == 0:
+	case e.isCold():
+		e.found(Warning, "process", "leave a cold signer off, unless it has since been given a vote: `approve --offline` needs no process", "%v", err)
+	case e.neverRan():
 		e.found(Failure, "process", fmt.Sprintf("start it: meshlock signer run --dir %s; but leave a cold signer off, since `approve --offline` needs no process", e.dir), "%v", err)
 	default:
 		e.found(Failure, "process", fmt.Sprintf("start it: meshlock %s run --dir %s", e.config.Role, e.dir), "%v", err)

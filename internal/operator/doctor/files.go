@@ -3,12 +3,17 @@ package doctor
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/daemon"
+	"meshlock/internal/operator/permit"
 )
 
 const (
@@ -17,6 +22,8 @@ const (
 	// An agent needs a few MiB, and a holder of the log room to compact it.
 	agentRoom  = 32 << 20
 	ledgerRoom = 1 << 30
+
+	mendGenesis = "before the next start, put the file that init wrote in its place"
 )
 
 func (e *exam) checkPermissions() {
@@ -35,12 +42,53 @@ func (e *exam) checkPermissions() {
 	}
 }
 
-func (e *exam) checkKeys() {
+// checkFiles reads the small files as the next start will.
+func (e *exam) checkFiles() {
+	if err := daemon.CheckConfig(e.config); err != nil {
+		e.found(Failure, "settings", "correct the file before the next start", "%s: %v", e.dir.ConfigPath(), err)
+	}
 	if e.config.Role == home.Agent {
 		return
 	}
-	if _, err := e.dir.Genesis(); err != nil {
+	switch _, err := e.dir.Genesis(); {
+	case err == nil:
+	case !errors.Is(err, home.ErrNoGenesis):
+		e.found(Failure, "genesis", mendGenesis, "%v", err)
+	case !e.isCold():
 		e.found(Failure, "genesis", "start it with --genesis and the file that init wrote", "%v", err)
+	}
+	if e.config.Role == home.Signer {
+		if _, err := permit.OpenBook(e.dir.Permits()); err != nil {
+			e.found(Failure, "permits", "before the next start, restore a backup --with-permits, or move the file away and create the permits again", "%v", err)
+		}
+	}
+}
+
+// checkFilesAgainst fails for files that are sound, and are not those of the node that runs.
+func (e *exam) checkFilesAgainst(s *control.Status) {
+	if s.Role != string(e.config.Role) {
+		e.found(Failure, "settings", "correct the file before the next start", "%s has the role %q, and the process has %q", e.dir.ConfigPath(), e.config.Role, s.Role)
+	}
+	if genesis, err := e.dir.Genesis(); err == nil && s.Agent == nil && s.Network != (trust.Hash{}) && s.Network != genesis.Header.Hash() {
+		e.found(Failure, "genesis", mendGenesis, "%s is of network %s, and the stored log is of %s", e.dir.GenesisPath(), genesis.Header.Hash(), s.Network)
+	}
+}
+
+// isCold reports whether this is a signer that was made --cold, and has never held a log.
+func (e *exam) isCold() bool {
+	card, err := e.dir.Card()
+	return err == nil && card.Cold && e.neverRan()
+}
+
+// neverRan reports whether this is a signer with keys alone, restored or not.
+func (e *exam) neverRan() bool {
+	_, err := os.Lstat(e.dir.Data())
+	return e.config.Role == home.Signer && errors.Is(err, fs.ErrNotExist) && !e.dir.Past().HeldLog()
+}
+
+func (e *exam) checkKeys() {
+	if e.config.Role == home.Agent {
+		return
 	}
 	const mend = "restore a backup that was made --with-keys, or replace this node by a new one"
 	card, err := e.dir.Card()

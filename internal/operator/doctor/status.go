@@ -13,7 +13,10 @@ import (
 const maxSkew = time.Minute
 
 func (e *exam) checkStatus(s *control.Status) {
+	unlisted := e.isUnlisted(s)
 	switch {
+	case !s.Ready && unlisted:
+		e.found(Failure, "process", "stop it if it was removed; if it is new, on a signer: meshlock replica add", "running, but not ready: %s", s.Problem)
 	case !s.Ready:
 		e.found(Failure, "process", adviceFor(s), "running, but not ready: %s", s.Problem)
 	case s.Unhealthy() != "":
@@ -48,7 +51,7 @@ func (e *exam) checkStatus(s *control.Status) {
 		e.found(Failure, "lock", "on a signer: meshlock enable", "the lock is off")
 	}
 	e.checkClock(s)
-	if r := s.Replica; r != nil {
+	if r := s.Replica; r != nil && !unlisted {
 		if all := len(s.Authority.Replicas); r.Storing > 0 && r.Storing < all {
 			e.found(Warning, "storage", "run this on the others", "this replica hears %d of %d that can store a block", r.Storing, all)
 		}
@@ -63,6 +66,19 @@ func (e *exam) checkStatus(s *control.Status) {
 			e.found(Warning, "proposals", "meshlock proposal list", "%d waiting for approvals", r.Proposals)
 		}
 	}
+}
+
+// isUnlisted reports whether this is a replica that signers have no reason to link to, so that it cannot count them.
+func (e *exam) isUnlisted(s *control.Status) bool {
+	card, err := e.dir.Card()
+	if err != nil || s.Replica == nil || s.Authority == nil {
+		return false
+	}
+	members := s.Coordinators
+	if len(members) == 0 {
+		members = s.Authority.Replicas
+	}
+	return !slices.ContainsFunc(members, func(r control.Replica) bool { return r.Key == card.Key })
 }
 
 func adviceFor(s *control.Status) string {
@@ -96,6 +112,11 @@ func (e *exam) checkClock(s *control.Status) {
 func (e *exam) checkQuorum(s *control.Status, heard []string, votes int) {
 	if s.Signer != nil && s.Signer.Replicas == 0 {
 		e.found(Warning, "quorum", "bring back the replicas first", "which signers are up is not known, since they hear each other through the replicas")
+		return
+	}
+	if s.Replica != nil && s.Replica.LeaderAddress == "" && len(heard)+len(s.Unable) == 0 {
+		e.found(Warning, "quorum", "run this on a signer; if `meshlock replica list` there lacks this replica, it was removed, so stop it",
+			"which signers are up is not known, since this replica hears none and has no leader")
 		return
 	}
 	a := s.Authority

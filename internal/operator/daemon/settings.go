@@ -1,0 +1,13 @@
+package daemon
+
+import "meshlock/internal/edge/home"
+
+// CheckConfig says why no host could start a role with these settings, if so. Every start goes by it.
+func CheckConfig(config home.Config) error {
+	if config.Role == home.Agent {
+		if err := CheckAgentConfig(config); err != nil {
+			return err
+		}
+	}
+	return config.CheckBindings()
+}
