@@ -534,9 +534,12 @@ func TestAPeerThatMissedItsRotationIsShownItAfterARestartOnAFullDisk(t *testing.
 	}
 }
 
-// With all three this is an expected failure: see journal/bug-8.38-full-disk-remembers-a-rotation-without-its-block.md.
+// With a change of authority that the full disk could not store either, this is an expected failure: see journal/bug-8.38-full-disk-remembers-a-rotation-without-its-block.md.
 func TestAPeerThatMissedItsOwnRotationTalksToOneThatRotatedTooOnAFullDisk(t *testing.T) {
-	for _, c := range []struct{ full, rotates, reboot bool }{{false, true, true}, {true, false, true}, {true, true, false}, {true, true, true}} {
+	for _, c := range []struct{ full, rotates, reboot, changes bool }{
+		{false, true, true, false}, {true, false, true, false}, {true, true, false, false}, {true, true, true, false},
+		{false, true, true, true}, {true, true, false, true}, {true, true, true, true},
+	} {
 		f := newFleet(t, 1, 2)
 		m, peer := f.machines[0], f.machines[1]
 		m.config.Volatile = disk.NewMemory()
@@ -550,6 +553,9 @@ func TestAPeerThatMissedItsOwnRotationTalksToOneThatRotatedTooOnAFullDisk(t *tes
 		if f.world.Run(2 * time.Second); c.full {
 			f.fillDisks(m)
 		}
+		if c.changes {
+			f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Policy.Budget++ }))
+		}
 		f.commit(append(f.held, missed)...)
 		f.await(5*time.Second, "the rotations' block", m.knowsHead)
 		f.world.Run(3 * time.Second)
@@ -562,7 +568,9 @@ func TestAPeerThatMissedItsOwnRotationTalksToOneThatRotatedTooOnAFullDisk(t *tes
 		if peer.node.Restart(); peer.Head().Height() != before {
 			t.Fatalf("%+v: the peer has its rotation's block", c)
 		}
-		if !c.full || !c.rotates || !c.reboot {
+		if !c.full || !c.reboot || !c.changes {
+			f.talk(m, peer)
+			m.powerCycle()
 			f.talk(m, peer)
 			continue
 		}

@@ -43,6 +43,8 @@ type ChainConfig struct {
 	Verifier *trust.Verifier
 	// Slot returns the machine's own, whose page is kept even when the others are too many.
 	Slot func() uint32
+	// Derives reports whether a start could work out the machine's entry in a head from its keys. It may be nil.
+	Derives func(*trust.Sight) bool
 	// Revouched returns the re-vouched credentials that the machine holds. It may be nil.
 	Revouched func() []trust.Credential
 	// Birth returns the disk.Birth of a file. It may be nil.
@@ -174,6 +176,7 @@ func (c *Chain) Advance(next *trust.State, applied []trust.Applied) {
 func (c *Chain) lag() lag {
 	g := lag{stored: c.stored, verified: c.verified, sight: c.sight, slot: c.config.Slot(), free: c.config.Journal.free()}
 	if c.verified.Authority().Epoch == c.stored.Authority().Epoch {
+		g.rotated = c.config.Derives != nil && c.verified.Entry(g.slot) != c.stored.Entry(g.slot) && c.config.Derives(&c.verified.Sight)
 		return g
 	}
 	if g.revouched = RevouchedIn(c.backlog); c.config.Revouched != nil {

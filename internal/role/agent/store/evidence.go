@@ -63,6 +63,8 @@ type lag struct {
 	revouched        []trust.Credential
 	sight            *trust.Sight
 	slot             uint32
+	// rotated says that the machine's own entry in the verified head is one that its keys give.
+	rotated bool
 	// paged says that pages may be kept, and free how many bytes of them.
 	paged bool
 	free  int
@@ -89,9 +91,9 @@ func (b beyond) byHeads(g lag) beyond {
 }
 
 // worthAJump reports whether a peer has rotated. It may have missed that, and only the head itself can show it.
-// But a start could work out no re-vouch from a jump, and may lack the key that a later entry of its own names.
+// But a start could work out no re-vouch from a jump, nor use an entry of its own that its keys do not give.
 func (g lag) worthAJump(e *exclusions) bool {
-	return g.verified.Authority().Epoch == g.stored.Authority().Epoch && !e.changed.has(g.slot) && !e.vacant.has(g.slot) &&
+	return g.verified.Authority().Epoch == g.stored.Authority().Epoch && (g.rotated || !e.changed.has(g.slot)) && !e.vacant.has(g.slot) &&
 		slices.ContainsFunc(e.changed, func(slot uint32) bool { return g.stored.Roster.Entry(slot).Occupied() && !e.gone.has(slot) })
 }
 
