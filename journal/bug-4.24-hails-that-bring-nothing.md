@@ -20,7 +20,7 @@ One depot gets three at once from it, where it could get seven, and a hub that i
 
 **What failed.** At first a peer with a fresh head and no denials left the dial to the hailer, which may hold one and be unable to dial.
 
-**Not done.** Dialling a peer that does not answer the ping. That would serve where UDP is blocked, but with the replicas down the whole fleet hails, and a hub whose answers are rationed would be dialled by all its peers.
+**Not done.** Dialling a peer that does not answer the ping. That would serve where UDP is blocked, but with the replicas down the whole fleet hails, and a hub whose answers are rationed would be dialled by all its peers. [4.29](bug-4.29-hail-needs-datagrams.md) took another way.
 
 **What is left.** A lost hail or ping costs 30 s. A hub that alone can dial serves about five depots a second, or one site a second of a single depot.
 

@@ -13,6 +13,6 @@ By reading, a visit that became a standing link also kept one of its depot's thr
 
 **Cost.** A slow visit holds its place for about six round trips. A peer that drags out its handshake can hold one for a minute.
 
-**Left.** At a round trip of 3 s or more the dial is closed before TCP has connected.
+**Left,** until [4.29](bug-4.29-hail-needs-datagrams.md). At a round trip of 3 s or more the dial was closed before TCP had connected.
 
 **Tests.** `TestAHailEvensOutTwoPeersOnASlowLine` (round trips of 1.2 to 2.8 s) and `TestAVisitThatHasBecomeAStandingLinkHoldsNoPlace`. From outside, `machines/slow-line-ends-the-visit`. All failed before.

@@ -59,3 +59,19 @@ func TestTheKeepAliveOfAnOpenConnectionIsNoHail(t *testing.T) {
 		t.Error("it was taken for a hail")
 	}
 }
+
+func TestAWordReachesItsPeerAndAFloodOfThemDoesNot(t *testing.T) {
+	t.Parallel()
+	till, office := connected(t)
+	told := make(chan uint64, 10)
+	for _, m := range []*machine{till, office} {
+		m.SetEvents(tunnel.Events{Told: func(_ netip.Addr, word uint64) { told <- word }})
+	}
+	exchange(office, till)
+	for range 3 {
+		till.Tell(office.Peer.Address, 1<<63-2)
+	}
+	if exchange(till, office); edgetest.Next(t, told) != 1<<63-2 || len(told) > 0 {
+		t.Errorf("the word was changed, or %d more came", len(told))
+	}
+}

@@ -86,7 +86,12 @@ func (t *Tunnel) flush(since time.Time) {
 }
 
 func echoRequest(from, to netip.Addr, number uint64) []byte {
+	return identifiedEcho(from, to, 0, number)
+}
+
+func identifiedEcho(from, to netip.Addr, ident uint16, number uint64) []byte {
 	message := append(make([]byte, header.ICMPv4MinimumSize, echoSize), echoMark...)
+	header.ICMPv4(message).SetIdent(ident)
 	return echo(from, to, header.ICMPv4Echo, binary.BigEndian.AppendUint64(message, number))
 }
 
@@ -112,6 +117,8 @@ func (t *Tunnel) takeEcho(r *route, packet []byte) bool {
 	if icmp.Type() == header.ICMPv4Echo {
 		if number == hailNumber {
 			t.reportHail(r)
+		} else if icmp.Ident() == wordIdent {
+			t.reportWord(r, number)
 		}
 		if r.share.queued() < maxQueued+minQueued { // a flood for the peer leaves room for this
 			t.enqueue(r, echo(t.address, r.address, header.ICMPv4EchoReply, icmp))

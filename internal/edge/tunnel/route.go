@@ -58,8 +58,8 @@ type route struct {
 	probed   time.Time
 	reported time.Time // the last event about it
 	first    firstHandshake
-	// hailed is when it was last hailed, and hailReported when a hail either way was last reported.
-	hailed, hailReported time.Time
+	// hailed is when it was last hailed, and hailReported when a hail either way was last reported. Told is when a word of its was.
+	hailed, hailReported, told time.Time
 	// unprompted counts the packets from it, other than TCP's, since the last for it.
 	unprompted int
 	// roundTrip is the path's, as the contact, the first handshake or a probe showed it at measured.

@@ -77,6 +77,8 @@ type Events struct {
 	Idle func(address netip.Addr)
 	// Hailed says that a peer has hailed this machine, or has been hailed by it: see SetHailing.
 	Hailed func(address netip.Addr)
+	// Told brings what a peer has given to Tell.
+	Told func(address netip.Addr, word uint64)
 }
 
 // A Peer is a machine that has passed the gate.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ const maxVisits, maxVisitsToDepot = 16, 3
 
 // hails evens out two peers of which one is cut off. A live tunnel makes no new contact, and perhaps only one
 // of its ends can dial the other. So both ping, and whichever is answered with a different mark dials.
+// Each also tells the other its mark through the tunnel, which stands in for an answer that does not come.
 type hails struct {
 	*Relay
 	peers map[uint32]*hail
@@ -32,6 +34,8 @@ type hail struct {
 	at, visitAt time.Duration
 	// ahead and behind say what answers to that ping have shown. Each is acted on once, since anyone can forge them.
 	ahead, behind bool
+	// Until it has answered, it may be one that cannot be dialled. Quick says that it has within pingTime.
+	answered, quick bool
 }
 
 // Hailed pings a peer at an address, after a hail through the tunnel in either direction, or a contact that it left too soon.
@@ -55,18 +59,44 @@ func (r *Relay) Hailed(slot uint32, address netip.AddrPort) {
 	})
 }
 
-// answered takes a peer's mark. One that has more is tried as any that answers a ping is, which spares a late depot's line.
+// Word returns what a peer is to be Told: the height, and the start of the digest of the denials.
+func (r *Relay) Word() uint64 {
+	own := r.feed.Released()
+	return own.Height<<32 | uint64(binary.BigEndian.Uint32(own.Denials[:]))
+}
+
+// Told takes a peer's Word, once the ping has had time to be answered.
+func (r *Relay) Told(slot uint32, word uint64) {
+	r.env.After(pingTime, func() {
+		h, theirs := r.hails.peers[slot], r.feed.Released()
+		if r.stopped || h == nil || h.answered {
+			return
+		}
+		if theirs.Height = word >> 32; uint32(word) != uint32(r.Word()) {
+			theirs.Denials = [8]byte{}
+			binary.BigEndian.PutUint32(theirs.Denials[:], uint32(word))
+		}
+		r.hails.compare(h, theirs)
+	})
+}
+
+// answered takes the answer to a ping.
 func (s *hails) answered(slot uint32, theirs wire.Mark) {
-	h, own := s.peers[slot], s.feed.Released()
-	if h == nil || s.env.Uptime()-h.at > answerTime {
-		return
+	if h := s.peers[slot]; h != nil && s.env.Uptime()-h.at <= answerTime {
+		h.answered, h.quick = true, h.quick || s.env.Uptime()-h.at < pingTime
+		s.compare(h, theirs)
 	}
+}
+
+// compare takes a peer's mark. One that has more is tried as any that answers a ping is, which spares a late depot's line.
+func (s *hails) compare(h *hail, theirs wire.Mark) {
+	own := s.feed.Released()
 	// A digest does not say who lacks a denial, and a visit carries them both ways.
 	onlyLate := own.Denials == [8]byte{} && s.feed.Overdue()
 	switch behind := theirs.Height < own.Height || theirs.Height == own.Height && theirs.Denials != own.Denials && !onlyLate; {
 	case !behind && !h.ahead && theirs != own:
 		h.ahead = true
-		s.gossip.compare(partner{candidate: candidate{address: h.address.String(), beat: machineBeat}, mate: h.depot == s.depot}, theirs)
+		s.gossip.compare(partner{candidate: candidate{address: h.address.String(), beat: machineBeat, patient: !h.quick}, mate: h.depot == s.depot}, theirs)
 	case behind && !h.behind:
 		if h.behind, h.visitAt = true, s.env.Uptime()+s.feed.RankWait(); !slices.Contains(s.waiting, h) {
 			s.waiting = append(s.waiting, h)
@@ -88,12 +118,16 @@ func (s *hails) visit() {
 	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(h *hail) bool {
 		due := h.behind && s.env.Uptime() >= h.visitAt // one that has been pinged again keeps its place
-		if !due || visits >= maxVisits || toDepot[h.depot] >= maxVisitsToDepot || h.depot != s.depot && s.feed.Yielding() {
+		most, mostToDepot := maxVisits, maxVisitsToDepot
+		if !h.answered { // it leaves places for those that have
+			most, mostToDepot = most/2, mostToDepot-1
+		}
+		if !due || visits >= most || toDepot[h.depot] >= mostToDepot || h.depot != s.depot && s.feed.Yielding() {
 			return false
 		}
 		visits++
 		toDepot[h.depot]++
-		s.try(candidate{address: h.address.String(), hail: h})
+		s.try(candidate{address: h.address.String(), hail: h, patient: !h.quick})
 		return true
 	})
 	if len(s.waiting) > 0 && s.timer == nil && !s.stopped {

@@ -28,6 +28,8 @@ type candidate struct {
 	newcomer bool
 	// hail is set for a peer that is visited because of one.
 	hail *hail
+	// patient marks one that is known to be running, perhaps at a long round trip. Each step of its handshake has answerTime.
+	patient bool
 	// question, if set, is sent in place of starting the feed.
 	question wire.Message
 }

@@ -111,7 +111,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 		Handler:      replicaLinks{a},
 	})
 	env.Accept(inbound{a})
-	cfg.Tunnel.SetEvents(tunnel.Events{Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.peers.idle), Hailed: a.posted(a.hailed)})
+	cfg.Tunnel.SetEvents(tunnel.Events{Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.peers.idle), Hailed: a.posted(a.hailedInTunnel), Told: a.told})
 	if keys.genesis != nil {
 		if err := a.open(); err != nil {
 			return nil, err

@@ -38,6 +38,10 @@ type fleet struct {
 }
 
 type machine struct {
+	// noDatagrams drops those that it sends, and datagramLag delays them, which its node's Distance does not.
+	noDatagrams bool
+	datagramLag time.Duration
+
 	*agent.Agent
 	fleet  *fleet
 	node   *sim.Node
@@ -159,7 +163,7 @@ func (m *machine) boot(env node.Env) error {
 	if m.lag > 0 {
 		env = laggingEnv{env, m}
 	}
-	m.Agent, err = agent.Start(env, config)
+	m.Agent, err = agent.Start(datagramEnv{env, m}, config)
 	return err
 }
 
@@ -305,6 +309,8 @@ type fakeTunnel struct {
 	peers   map[netip.Addr]fakePeer
 	adding  fakePeer
 	hailing bool
+	// tell, if set, carries its words.
+	tell func(to netip.Addr, word uint64)
 	// heard says that every peer has just been heard.
 	heard bool
 }
@@ -319,6 +325,12 @@ func (*fakeTunnel) Port() uint16                     { return 51820 }
 func (t *fakeTunnel) SetEvents(events tunnel.Events) { t.events = events }
 func (t *fakeTunnel) SetHailing(on bool)             { t.hailing = on }
 func (t *fakeTunnel) RemovePeer(address netip.Addr)  { delete(t.peers, address) }
+
+func (t *fakeTunnel) Tell(to netip.Addr, word uint64) {
+	if t.tell != nil {
+		t.tell(to, word)
+	}
+}
 
 func (t *fakeTunnel) HeardWithin(netip.Addr, time.Duration) bool { return t.heard }
 

@@ -1,7 +1,16 @@
 package agent
 
-// A hailer is a Tunnel that can tell the peers which use it that this machine is cut off.
-type hailer interface{ SetHailing(on bool) }
+import (
+	"net/netip"
+
+	"meshlock/internal/core/trust"
+)
+
+// A hailer is a Tunnel that can tell the peers which use it that this machine is cut off, and what it has.
+type hailer interface {
+	SetHailing(on bool)
+	Tell(to netip.Addr, word uint64)
+}
 
 func (a *Agent) setHailing(on bool) {
 	if tunnel, can := a.cfg.Tunnel.(hailer); can {
@@ -13,4 +22,21 @@ func (a *Agent) hailed(slot uint32) {
 	if a.relay != nil {
 		a.relay.Hailed(slot, a.addressOf(slot))
 	}
+}
+
+// hailedInTunnel answers there too, since the datagrams outside it may be dropped.
+func (a *Agent) hailedInTunnel(slot uint32) {
+	a.hailed(slot)
+	if tunnel, can := a.cfg.Tunnel.(hailer); can && a.relay != nil {
+		tunnel.Tell(trust.MeshAddress(slot), a.relay.Word())
+	}
+}
+
+// told is called on the tunnel's goroutines.
+func (a *Agent) told(from netip.Addr, word uint64) {
+	a.posted(func(slot uint32) {
+		if a.relay != nil {
+			a.relay.Told(slot, word)
+		}
+	})(from)
 }

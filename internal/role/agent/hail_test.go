@@ -3,11 +3,13 @@ package agent_test
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/sim"
 )
 
@@ -50,6 +52,15 @@ func TestAReplicaThatAnswersPutsHailsOffUntilTheHeadIsStale(t *testing.T) {
 
 // hail raises the events that the real tunnels would.
 func hail(a, b *machine) {
+	for _, m := range []*machine{a, b} {
+		m.tunnel.tell = func(to netip.Addr, word uint64) {
+			for _, peer := range m.fleet.machines {
+				if peer.tunnel != nil && peer.tunnel.address == to {
+					m.fleet.world.After(m.node.Distance+peer.node.Distance, func() { peer.tunnel.events.Told(m.tunnel.address, word) })
+				}
+			}
+		}
+	}
 	a.tunnel.events.Hailed(b.tunnel.address)
 	b.tunnel.events.Hailed(a.tunnel.address)
 }
@@ -118,7 +129,15 @@ func TestAHailBringsADenialOutToAPeerWhoseHeadIsFresh(t *testing.T) {
 }
 
 func TestAHailEvensOutTwoPeersOnASlowLine(t *testing.T) {
-	for _, roundTrip := range []time.Duration{1200 * time.Millisecond, 1600 * time.Millisecond, 2800 * time.Millisecond} {
+	evenOutSlowly(t, false, 1200*time.Millisecond, 1600*time.Millisecond, 2800*time.Millisecond)
+}
+
+func TestAHailEvensOutTwoPeersAtAnyRoundTripThatALinkBears(t *testing.T) {
+	evenOutSlowly(t, true, 3200*time.Millisecond, 4800*time.Millisecond)
+}
+
+func evenOutSlowly(t *testing.T, slowDatagrams bool, roundTrips ...time.Duration) {
+	for _, roundTrip := range roundTrips {
 		for seed, c := range []struct{ denials, blocks int }{{10, 0}, {0, 1}} {
 			for _, tillDials := range []bool{true, false} {
 				t.Run(fmt.Sprintf("%v, %+v, the till dials: %v", roundTrip, c, tillDials), func(t *testing.T) {
@@ -138,10 +157,62 @@ func TestAHailEvensOutTwoPeersOnASlowLine(t *testing.T) {
 					} else {
 						till.node.Sheds = nil
 					}
+					if slowDatagrams {
+						till.datagramLag, office.datagramLag = roundTrip/2, roundTrip/2
+					}
 					hail(till, office)
 					f.await(3*time.Second+8*roundTrip, "the till's cutting the revoked machine off", func() bool { return !f.send(stolen, till) })
 				})
 			}
+		}
+	}
+}
+
+type datagramEnv struct {
+	node.Env
+	machine *machine
+}
+
+func (e datagramEnv) SendProbe(to netip.AddrPort, probe []byte) {
+	switch m := e.machine; {
+	case m.noDatagrams:
+	case m.datagramLag > 0:
+		e.After(m.datagramLag, func() { e.Env.SendProbe(to, probe) })
+	default:
+		e.Env.SendProbe(to, probe)
+	}
+}
+
+func TestAHailEvensOutTwoPeersWithoutDatagramsAndDialsNoneThatIsEven(t *testing.T) {
+	for seed, c := range []struct{ denials, blocks int }{{10, 0}, {0, 1}} {
+		for _, tillDials := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%+v, the till dials: %v", c, tillDials), func(t *testing.T) {
+				t.Parallel()
+				f, till, stolen, office, absent := cutOffDepot(t, uint64(seed))
+				f.talk(office, till)
+				till.noDatagrams, office.noDatagrams = true, true
+				shedding := func() bool { return true }
+				office.node.Sheds, till.node.Sheds = shedding, shedding
+				f.world.Run(10 * time.Second)
+				f.know(office, stolen, absent, c.denials, c.blocks)
+				if f.world.Run(20 * time.Second); !f.send(stolen, till) {
+					t.Fatal("the till has heard before its hail")
+				}
+				if tillDials {
+					office.node.Sheds = nil
+				} else {
+					till.node.Sheds = nil
+				}
+				hail(till, office)
+				f.await(5*time.Second, "the till's cutting the revoked machine off", func() bool { return !f.send(stolen, till) })
+
+				office.node.Sheds, till.node.Sheds = nil, nil
+				f.world.Run(time.Minute)
+				hail(till, office)
+				if f.world.RunUntil(6*time.Second, func() bool { return till.node.LinkedTo(office.node) || office.node.LinkedTo(till.node) }) {
+					t.Error("one has dialled the other for nothing")
+				}
+			})
 		}
 	}
 }
