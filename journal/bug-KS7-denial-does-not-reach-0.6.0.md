@@ -15,4 +15,14 @@
 The old kind signs no epoch, so the two look alike. Passing on only one that comes with its counted twin would tell them apart. That needs both signatures in every denial,
 store and frame, for the sake of one old program, and was not built. It would not carry a denial from a signer of 0.6.0 either.
 
+**Where no fix is possible.** These rest on released programs alone, as their sources show:
+
+| Path | Why |
+|---|---|
+| From a signer of 0.7.0 to an agent of 0.6.0 | That agent takes only a signature of the old statement, which that signer never makes, and no other node can. |
+| To an agent of 0.6.0 whose links are all to 0.7.0 | 0.7.0 skips message 30, and takes no denial of the old kind from a link. |
+| From a signer of 0.6.0 to an agent of 0.7.0 | The same, and only that signer could sign the new kind. |
+
+The second signature would mend only a fleet that goes from 0.6.0 straight to this release, and one direction of that. It has not been tried.
+
 **Test.** `denial-does-not-reach-old-release` is an expected failure. It ends with the upgrade.
