@@ -9,7 +9,7 @@ Its journal says that 267 ended the first one's credential, so it refuses the on
 The journal would usually hold that head too, as a jump, and the first would fetch it and switch keys. But no jump was kept past a change of the machine's own entry (`worthAJump`).
 A change of authority, over 1,024 changed slots or a journal that is half full leave none either. The first machine showed height 3 because its own disk had been rolled back, and was then full.
 
-**Fix.** The jump is kept if a start can work out the machine's own entry in it: the stored credential with one of the keys in `keys`. Each of those was durable before it was submitted. So a machine whose own rotation a full disk could not store now also starts on its new key.
+**Fix.** The jump is kept if a start can work out the machine's own entry in it: the stored credential with one of the keys in `keys`. Each of those was durable before it was submitted.
 
 **What is left.** The other three cases, and a re-vouch of the machine itself. The room that is set aside is bounded, and a start can work out no re-vouch from a jump. Forgetting the rotation would let in a thief with the replaced key, who looks the same.
 The lock-out ends once either machine reaches a node with the block.

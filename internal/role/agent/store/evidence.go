@@ -94,7 +94,9 @@ func (b beyond) byHeads(g lag) beyond {
 // But a start could work out no re-vouch from a jump, nor use an entry of its own that its keys do not give.
 func (g lag) worthAJump(e *exclusions) bool {
 	return g.verified.Authority().Epoch == g.stored.Authority().Epoch && (g.rotated || !e.changed.has(g.slot)) && !e.vacant.has(g.slot) &&
-		slices.ContainsFunc(e.changed, func(slot uint32) bool { return g.stored.Roster.Entry(slot).Occupied() && !e.gone.has(slot) })
+		slices.ContainsFunc(e.changed, func(slot uint32) bool {
+			return slot != g.slot && g.stored.Roster.Entry(slot).Occupied() && !e.gone.has(slot)
+		})
 }
 
 func (b beyond) across(g lag) beyond {
