@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
@@ -632,7 +633,7 @@ func TestACopyOfADiskThatTookNoWritesCountsAsRestored(t *testing.T) {
 func TestNoCrashAfterARestoreBringsBackTheLostHead(t *testing.T) {
 	for _, how := range []string{"whole", "copied", "damaged"} {
 		for calls := 1; ; calls++ {
-			f, m, _, revoked, backup := lostBranch(t, how == "copied")
+			f, m, peer, revoked, backup := lostBranch(t, how == "copied")
 			switch how {
 			case "copied":
 				m.config.Birth = func(string) int64 { return 2 }
@@ -650,13 +651,129 @@ func TestNoCrashAfterARestoreBringsBackTheLostHead(t *testing.T) {
 				break
 			}
 			memory.Resume()
+			peer.node.Restart()
 			revoked.node.Restart()
 			for range 2 {
 				if m.node.Restart(); m.knowsHead() {
 					t.Fatalf("%s: after a crash at call %d the lost head is back", how, calls)
 				}
 				f.mute(m, revoked)
+				f.talk(m, peer)
 			}
 		}
+	}
+}
+
+func TestARestoreWithADamagedTailShutsOutWhoHasGoneAndNotItsSlotsHeir(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	m, leaver, revoked := f.machines[0], f.machines[1], f.machines[2]
+	m.config.Volatile = disk.NewMemory()
+	m.node.Restart()
+	f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Policy.Rest = 1 }))
+	f.awaitHead(m)
+	whole := len(trusttest.Must(m.disk.Read(store.HeadsFile)))
+	leaver.node.PowerOff()
+	slot := f.net.Credential(leaver.keys).Slot
+	f.commit(f.net.Leave(leaver.keys))
+	f.enrol(0, "north", 1)
+	heir := f.enrol(0, "north", 1)[0]
+	if f.awaitHead(m, heir, revoked); f.net.Credential(heir.keys).Slot != slot {
+		t.Fatal("the slot was not given again")
+	}
+	f.world.Run(2 * time.Second)
+	must(errors.Join(m.disk.Sync(store.HeightFile), m.disk.SyncDir()))
+	backup := m.disk.Clone()
+	flip(backup, store.HeadsFile, float64(whole+40)/float64(len(trusttest.Must(backup.Read(store.HeadsFile)))))
+	for _, other := range f.machines[1:] {
+		other.node.PowerOff()
+	}
+	f.commit(f.net.Revoke(0, revoked.keys))
+	f.awaitHead(m)
+	f.world.Run(time.Second)
+	f.replica.PowerOff()
+	m.restore(backup)
+	heir.node.Restart()
+	revoked.node.Restart()
+	for range 2 {
+		f.world.Run(10 * time.Second)
+		f.talk(m, heir)
+		f.mute(m, revoked)
+		m.node.Restart()
+	}
+}
+
+func TestAMachineThatHasLostItsJournalAnswersForNoSecret(t *testing.T) {
+	answersForNoSecret(t, store.JournalFile)
+	answersForNoSecret(t, store.JournalFile, store.NoteFile)
+}
+
+func answersForNoSecret(t *testing.T, lost ...string) {
+	f := newFleet(t, 1, 1)
+	m := f.machines[0]
+	f.world.Run(2 * time.Second)
+	f.fillDisks(m)
+	f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Disablements = []trust.Hash{trust.Secret{2}.Hash()} }))
+	f.world.Run(3 * time.Second)
+	f.replica.PowerOff()
+	m.node.Crash()
+	must(store.Remove(m.disk, lost...))
+	m.node.Restart()
+	if err := m.Disable(f.net.Secret); !errors.Is(err, agent.ErrNotReady) || !m.Status().Behind {
+		t.Fatalf("%v, with status %+v", err, m.Status())
+	}
+	f.replica.Restart()
+	f.await(30*time.Second, "its catching up", func() bool { return !m.Status().Behind })
+}
+
+func TestALostJournalCostsAWaitOnlyIfTheShadowMayLackADenial(t *testing.T) {
+	for _, shadow := range []string{"whole", "older than the note", "of a run that waited"} {
+		f := newFleetOf(t, 1, 12, 4)
+		m, peer, memory := f.machines[0], f.machines[1], disk.NewMemory()
+		m.config.Volatile = memory
+		m.node.Restart()
+		f.flood(m, 50)
+		f.world.Run(3 * time.Second)
+		f.replica.PowerOff()
+		older := memory.Clone()
+		m.deny(f.denialOf(0, f.machines[2]))
+		f.world.Run(3 * time.Second)
+		m.disk.SetReadOnly(true)
+		must(m.Deny(f.denialOf(0, f.machines[3])))
+		f.world.Run(3 * time.Second)
+		m.node.Crash()
+		m.disk.SetReadOnly(false)
+		must(store.Remove(m.disk, store.JournalFile))
+		switch shadow {
+		case "older than the note":
+			m.config.Volatile = older
+		case "of a run that waited":
+			m.config.Volatile = disk.NewMemory()
+		}
+		f.world.Isolate(m.node)
+		for range 3 {
+			m.node.Restart()
+			if f.world.Run(4 * time.Second); m.is(agent.StandingMember) != (shadow == "whole") {
+				t.Fatalf("with a shadow that is %s: %+v", shadow, m.Status())
+			}
+		}
+		if f.world.Heal(); shadow == "whole" {
+			f.talk(m, peer)
+			f.mute(m, f.machines[2])
+			f.mute(m, f.machines[3])
+		}
+	}
+}
+
+func TestAMachineThatHasLeftReportsNoLossOfTheFilesThatAJoinRemoves(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	m := f.machines[0]
+	f.commit(f.net.Leave(m.keys))
+	f.await(10*time.Second, "its departure", func() bool { return m.is(agent.StandingDeparted) })
+	m.flush()
+	m.node.Crash()
+	must(store.Remove(m.disk, store.Files()...))
+	m.reported = 0
+	if m.node.Restart(); !m.is(agent.StandingDeparted) || m.Status().Damage != nil {
+		t.Fatalf("status: %+v", m.Status())
 	}
 }

@@ -72,8 +72,11 @@ func (a *Agent) caughtUp() bool {
 	return a.head.Height() >= max(a.keys.floor, a.lostHeight) && a.head.Reaches(a.keys.pin)
 }
 
-// behind reports whether the machine knows that its head is an old one.
-func (a *Agent) behind() bool { return a.feed != nil && !a.caughtUp() }
+// behind reports whether the machine knows that its head is an old one, or has lost what would tell and has yet to hear from anyone.
+func (a *Agent) behind() bool {
+	journal := a.kept.journal
+	return a.feed != nil && (!a.caughtUp() || a.head.Height() < journal.Owed().Height || a.kept.awaited && journal.Unsure())
+}
 
 // show starts to use a credential.
 func (a *Agent) show(credential *trust.Credential) {

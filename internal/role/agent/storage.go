@@ -60,7 +60,9 @@ func (a *Agent) load() error {
 	if err != nil {
 		return fmt.Errorf("no traffic can pass without the stored denials: %w", err)
 	}
-	if a.damage = errors.Join(a.damage, damage); a.damage != nil {
+	if a.keys.departed {
+		a.damage = nil // a new join removes its files before it replaces its keys
+	} else if a.damage = errors.Join(a.damage, damage); a.damage != nil {
 		a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", a.damage)
 	}
 	a.places.file = store.AddValue(a.writer, addressesFile, &a.places)

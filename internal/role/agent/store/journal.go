@@ -102,7 +102,10 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64, shadow *Shadow) (j 
 	} else if j.log.last == 0 && j.legacy.damage != nil {
 		owed, damage = j.legacy.owed, j.legacy.damage
 	}
-	j.recalled = shadow.recall(j)
+	var whole bool
+	if j.recalled, whole = shadow.recall(j); whole && !slices.ContainsFunc(j.noted.denials, func(e entry) bool { return j.byKey[e.key()] == nil }) {
+		owed = Owed{Height: owed.Height} // the shadow is no older than the note, and has every denial
+	}
 	j.markUnsure()
 	if owed.Denials {
 		for i := range j.noted.denials {

@@ -15,9 +15,9 @@ const lostFile = "lost"
 // endedSince returns those machines of the head that a disk has gone back to which a later head, or a denial there, has ended.
 // That is final on any branch of the log. A replaced key is not: its machine may have been restored too.
 // Only machines that were admitted by a height which the two heads share are named.
-func endedSince(stored *trust.State, shared uint64, lost *lostHead) exclusions {
+func endedSince(stored *trust.State, shared uint64, lost *lostHead) []exclusions {
 	between := excludedBetween(stored, lost.State, nil)
-	e := exclusions{from: shared, to: lost.Height(), gone: slices.Concat(between.gone, between.vacant)}
+	e := exclusions{from: shared, to: lost.Height(), gone: between.vacant}
 	if lost.Authority().Epoch > stored.Authority().Epoch { // the older one may lack their signers, or the budget for them
 		for _, d := range lost.denials.All() {
 			for _, t := range d.Targets {
@@ -27,8 +27,12 @@ func endedSince(stored *trust.State, shared uint64, lost *lostHead) exclusions {
 			}
 		}
 	}
+	if stored.Height() >= shared {
+		e.gone, between.gone = append(e.gone, between.gone...), nil
+	}
 	slices.Sort(e.gone)
-	return e
+	// Above a damaged tail, a slot may have had its new machine by that height already.
+	return distinct([]exclusions{e, {from: stored.Height(), to: e.to, gone: between.gone}})
 }
 
 // A lostHead is one that the machine had enforced before its disk went back, with the denials as they count there. It never changes.

@@ -90,10 +90,10 @@ func (s *Shadow) Revouched() []trust.Credential {
 	return s.last.revouched
 }
 
-// recall adds to a journal what the shadow has of the last run, and reports whether there was one.
-func (s *Shadow) recall(j *Journal) bool {
+// recall adds to a journal what the shadow has of the last run, and reports whether there was one, and whether that run had all its denials.
+func (s *Shadow) recall(j *Journal) (found, whole bool) {
 	if s == nil || s.found == nil {
-		return false
+		return false, false
 	}
 	for i := range s.found {
 		switch e := &s.found[i]; e.kind {
@@ -101,6 +101,8 @@ func (s *Shadow) recall(j *Journal) bool {
 			j.take(e, false)
 		case entryExcluded:
 			s.last.excluded = e.excluded
+		case entryOwed:
+			whole = !e.owed.Denials
 		case entryUnsure:
 			j.unsure = e.unsure
 		case entryEvidence:
@@ -112,7 +114,7 @@ func (s *Shadow) recall(j *Journal) bool {
 		}
 	}
 	s.found = nil
-	return true
+	return true, whole
 }
 
 // resume brings a chain that has read its disk up to the last run.
@@ -160,6 +162,9 @@ func (s *Shadow) height() uint64 {
 // goBack gives up the last run's head for a disk that has been restored.
 func (s *Shadow) goBack(c *Chain, reached uint64, denials []*trust.Denial) {
 	h, lost := c.config.Heads, newLostHead(s.heads.state, 0, denials)
+	if s.lost != nil && s.lost.Head() == lost.Head() && s.lost.shared == reached {
+		s.lost = nil // a start that crashed had got this far
+	}
 	switch {
 	case h.damaged && (h.noted == 0 || s.lost != nil):
 		// Nothing tells how far it went back, if at all, or another head has the place of the lost one.
@@ -168,11 +173,11 @@ func (s *Shadow) goBack(c *Chain, reached uint64, denials []*trust.Denial) {
 		lost.shared = reached
 	}
 	if s.lost.standsIn(&c.stored.Sight) {
-		if s.ended = append(s.ended, endedSince(c.stored, min(reached, s.lost.shared), s.lost)); h.damaged {
+		if s.ended = append(s.ended, endedSince(c.stored, min(reached, s.lost.shared), s.lost)...); h.damaged {
 			s.ended = append(s.ended, lostUpTo(s.lost.Height()))
 		}
 	}
-	if s.ended = distinct(append(s.ended, endedSince(c.stored, reached, lost))); !s.lost.ahead(&lost.Sight) {
+	if s.ended = distinct(append(s.ended, endedSince(c.stored, reached, lost)...)); !s.lost.ahead(&lost.Sight) {
 		s.lost, s.lostKept = lost, false
 	}
 }
@@ -243,7 +248,7 @@ func (s *Shadow) prepare() Write {
 	if s.origin.givenUp == verified.Head().Hash { // another node has shown it
 		s.origin.givenUp = trust.Hash{}
 	}
-	entries = append(entries, codec.Encode(&entry{kind: entryOrigin, origin: origin{c.birth, s.origin.givenUp}}))
+	entries = append(entries, codec.Encode(&entry{kind: entryOrigin, origin: origin{c.birth, s.origin.givenUp}}), codec.Encode(&entry{kind: entryOwed, owed: j.owed}))
 	for _, it := range j.items {
 		if j.holds(it) && it.is(entryDenial) {
 			entries = append(entries, it.data)
