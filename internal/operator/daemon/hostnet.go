@@ -27,7 +27,7 @@ const excludeAdvice = "pass --exclude with the part of it that this host needs, 
 
 // conditions is the host's part of the answer to a poll.
 func (m *machine) conditions() (conditions wire.Condition) {
-	for _, trouble := range m.ownTroubles() {
+	for _, trouble := range m.ownTroubles(m.health()) {
 		conditions |= conditionOf[trouble.Check]
 	}
 	return conditions
@@ -39,8 +39,9 @@ func (m *machine) reportHost(status *control.Status) {
 		status.Agent.Troubles = m.plan.clashesAhead()
 		return
 	}
-	status.Agent.Troubles = append(m.ownTroubles(), m.peerTroubles()...)
-	if health := m.health(); health.Damage != nil && status.Ready {
+	health := m.health() // once, so that the verdict comes with its cause
+	status.Agent.Troubles = append(m.ownTroubles(health), m.peerTroubles()...)
+	if health.Damage != nil && status.Ready {
 		status.Ready, status.Problem = false, "the mesh interface is damaged"
 	} else if health.Deaf && status.Ready {
 		status.Ready, status.Problem = false, "this host's firewall drops what comes over the mesh"
@@ -54,8 +55,7 @@ func (m *machine) health() kernel.Health {
 	return m.mesh.device.Health()
 }
 
-func (m *machine) ownTroubles() []control.Trouble {
-	health := m.health()
+func (m *machine) ownTroubles(health kernel.Health) []control.Trouble {
 	troubles := describeClashes(health.Clashes)
 	if health.Damage != nil {
 		troubles = append(troubles, control.Trouble{Check: checkInterface, Serious: true,

@@ -104,7 +104,9 @@ func (c config) checkRouted(first netip.Prefix, earlier []rule, routes []route, 
 			taken, err := netlink.RouteGet(probe.AsSlice())
 			routed := err == nil && len(taken) > 0 && (taken[0].LinkIndex == link || taken[0].Type == unix.RTN_LOCAL || taken[0].Type == unix.RTN_BROADCAST)
 			if !routed && !c.excludes(probe) {
-				if part == first {
+				if part == first && n > 0 { // not all of it, then: the rule may be newer than the list
+					part = netip.PrefixFrom(probe, 32)
+				} else if part == first {
 					part = trust.MeshPrefix
 				}
 				return fmt.Errorf("a routing rule before number %d leads %s elsewhere", rulePriority, part)
