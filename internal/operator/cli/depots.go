@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
 )
@@ -23,7 +24,7 @@ func (a *app) withdrawDepots(depots []string) error {
 	if err := a.confirm("Withdraw every signer's tokens for %s?", depotNames(depots)); err != nil {
 		return err
 	}
-	receipt, err := call(a, a.signer(), control.WithdrawDepotsRoute, control.Closure{Depots: depots, Patience: a.timeout * 3 / 4})
+	receipt, err := a.closeDepots(a.signer(), depots, a.timeout)
 	if control.Is(err, control.Unavailable) {
 		return control.AsError(err).WithHint("the tokens may still work; repeat the command, on any signer")
 	}
@@ -32,6 +33,20 @@ func (a *app) withdrawDepots(depots []string) error {
 	}
 	closed := control.Closed{Receipt: receipt, Depots: depots}
 	return a.print(closed, func() { a.say("Withdrew every token for %s at height %d.", depotNames(depots), receipt.Height) })
+}
+
+// closeDepots numbers each closure itself, so that a request which outlives this command cannot close a depot a second time.
+func (a *app) closeDepots(client *control.Client, depots []string, patience time.Duration) (control.Receipt, error) {
+	ctx, cancel := context.WithTimeout(a.ctx, patience)
+	defer cancel()
+	request := control.Closure{Depots: depots, Numbers: map[string]uint64{}, Patience: patience * 3 / 4}
+	for {
+		reply, err := control.WithdrawDepotsRoute.Call(ctx, client, request)
+		if err != nil || len(reply.Again) == 0 {
+			return reply.Receipt, err
+		}
+		request.Numbers = reply.Again
+	}
 }
 
 func depotNames(depots []string) string {
@@ -84,7 +99,8 @@ func (a *app) checkClosures(client *control.Client, review *control.Review, keep
 }
 
 // closeEmptied waits for the closures that are owed once some machines have been revoked, or proposed for that.
-func (a *app) closeEmptied(client *control.Client, r *revocation, machines []control.Machine) error {
+// The depots that the operator has agreed to are closed too, though a machine has joined or left since the plan.
+func (a *app) closeEmptied(client *control.Client, r *revocation, machines []control.Machine, agreed []string) error {
 	patience := a.timeout
 	if pending(r.Proposals...) != nil { // proposals are of use without a quorum
 		patience = min(patience, briefly)
@@ -92,6 +108,18 @@ func (a *app) closeEmptied(client *control.Client, r *revocation, machines []con
 	ctx, cancel := context.WithTimeout(a.ctx, patience)
 	defer cancel()
 	closed, err := control.CloseEmptiedRoute.Call(ctx, client, targetsOf(machines))
+	if open := withoutDepots(agreed, closed.Depots); err == nil && len(open) > 0 {
+		switch _, err := a.closeDepots(client, open, patience); {
+		case err == nil:
+			a.note("Machines may have joined or left %s since the plan. `meshlock list --depot` shows who is there.", depotNames(open))
+			closed.Depots = slices.Sorted(slices.Values(slices.Concat(closed.Depots, open)))
+		case pending(r.Proposals...) != nil:
+			a.note("The tokens for %s may still work: run `meshlock token withdraw --depot`, on any signer.", depotNames(open))
+		default:
+			return control.Errorf(control.Unavailable, "the revocation went ahead, but the tokens for %s may still work: %v", depotNames(open), err).
+				WithHint("run `meshlock token withdraw --depot`, on any signer")
+		}
+	}
 	switch {
 	case err != nil && pending(r.Proposals...) != nil:
 		a.note("The tokens of the depots that this empties are not withdrawn yet. The signer keeps trying.")
@@ -104,4 +132,10 @@ func (a *app) closeEmptied(client *control.Client, r *revocation, machines []con
 		r.Depots, r.TokensWithdrawn = closed.Depots, true
 	}
 	return nil
+}
+
+func withoutDepots(depots, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(depots), func(depot string) bool {
+		return slices.ContainsFunc(others, func(other string) bool { return trust.FoldName(other) == trust.FoldName(depot) })
+	})
 }

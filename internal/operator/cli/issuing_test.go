@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/role/agent"
@@ -45,8 +46,8 @@ func TestAnEmptyDepotIsNotAnyDepot(t *testing.T) {
 
 func TestAWithdrawalsResultNamesItsDepots(t *testing.T) {
 	run := standIn(t, home.Signer, func(server *control.Server) {
-		control.Handle(server, control.WithdrawDepotsRoute, func(context.Context, control.Closure) (control.Receipt, error) {
-			return control.Receipt{Height: 7}, nil
+		control.Handle(server, control.WithdrawDepotsRoute, func(context.Context, control.Closure) (control.Withdrawn, error) {
+			return control.Withdrawn{Receipt: control.Receipt{Height: 7}}, nil
 		})
 	})
 	code, said := run("token", "withdraw", "-y", "--json", "--depot", "york")
@@ -105,5 +106,43 @@ func TestATokenFileThatIsNotUTF8IsRefusedForThat(t *testing.T) {
 	}
 	if _, err := (&app{errOut: io.Discard}).readTokenFile(path); !control.Is(err, control.Invalid) || !strings.Contains(err.Error(), "not UTF-8") {
 		t.Errorf("it gave %v", err)
+	}
+}
+
+func answer[Q, R any](server *control.Server, route control.Route[Q, R], reply R) {
+	control.Handle(server, route, func(context.Context, Q) (R, error) { return reply, nil })
+}
+
+func TestARevocationWithdrawsTheTokensThatItsPlanNamed(t *testing.T) {
+	for name, test := range map[string]struct {
+		closedBySigner []string
+		failure        error
+		code           int
+		asked          bool
+	}{
+		"it left the depot empty": {closedBySigner: []string{"York"}},
+		"a machine has joined":    {asked: true},
+		"the quorum is lost too":  {asked: true, failure: control.Errorf(control.Unavailable, "no quorum"), code: 5},
+	} {
+		var asked atomic.Bool
+		code, said := standIn(t, home.Signer, func(server *control.Server) {
+			answer(server, control.ResolveRoute, []control.Resolution{{Machine: &control.Machine{Name: "till", Depot: "york", State: control.StateTrusted}}})
+			answer(server, control.SuccessorsRoute, nil)
+			answer(server, control.ConfirmRoute, control.None{})
+			answer(server, control.EmptiedRoute, []string{"york"})
+			answer(server, control.ExpectRoute, control.None{})
+			answer(server, control.RevokeRoute, control.Receipt{Update: trust.Hash{1}, Height: 7})
+			answer(server, control.CloseEmptiedRoute, control.Closed{Depots: test.closedBySigner})
+			control.Handle(server, control.WithdrawDepotsRoute, func(_ context.Context, c control.Closure) (control.Withdrawn, error) {
+				if c.Numbers["york"] != 3 {
+					return control.Withdrawn{Again: map[string]uint64{"york": c.Numbers["york"] + 1}}, nil
+				}
+				asked.Store(true)
+				return control.Withdrawn{}, test.failure
+			})
+		})("revoke", "-y", "till")
+		if code != test.code || asked.Load() != test.asked || strings.Contains(said, "Withdrew every token") != (code == 0) {
+			t.Errorf("%s: asked %t, exit code %d: %s", name, asked.Load(), code, said)
+		}
 	}
 }

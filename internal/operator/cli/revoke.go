@@ -165,7 +165,7 @@ func (a *app) finishEarlierRun(client *control.Client, r *revocation, gone []con
 	if err := a.expectRevocation(client, revoked, false); err != nil {
 		return err
 	}
-	return a.closeEmptied(client, r, revoked)
+	return a.closeEmptied(client, r, revoked, nil)
 }
 
 // planOnceKnown waits for the roster of a later head, if an address that leads to no current machine may be in that.
@@ -235,7 +235,7 @@ func (a *app) carryOut(client *control.Client, result *revocation, depots []stri
 		return err
 	}
 	if !keepTokens {
-		if err := a.closeEmptied(client, result, result.Machines); err != nil {
+		if err := a.closeEmptied(client, result, result.Machines, withoutDepots(depots, result.owed)); err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,7 @@ var (
 	TokenJudgeRoute = Route[[]Grant, []Token]{Path: "/v1/tokens/judge"}
 	WithdrawRoute   = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}
 	// WithdrawDepotsRoute ends every signer's tokens for some depots.
-	WithdrawDepotsRoute = Route[Closure, Receipt]{Path: "/v1/tokens/withdraw-depots"}
+	WithdrawDepotsRoute = Route[Closure, Withdrawn]{Path: "/v1/tokens/withdraw-depots"}
 	// ExpectRoute comes before a revocation, so that the signer closes the depots that it empties.
 	ExpectRoute = Route[Expected, None]{Path: "/v1/depots/expect"}
 	// CloseEmptiedRoute comes after it, with the same machines, and waits for the closures that are owed so far.
@@ -134,8 +134,16 @@ type Withdrawal struct {
 // Closure names depots whose tokens are to stop.
 type Closure struct {
 	Depots []string `json:"depots"`
+	// Numbers says which closure of each depot is meant. If it is empty, the signer only answers with the next ones.
+	Numbers map[string]uint64 `json:"numbers"`
 	// Patience is how long a quorum may take to confirm the signer's head.
 	Patience time.Duration `json:"patience"`
+}
+
+// Withdrawn answers a Closure. The depots in Again are still open, and are to be asked for with those numbers.
+type Withdrawn struct {
+	Receipt
+	Again map[string]uint64 `json:"again,omitempty"`
 }
 
 // Expected names the machines of one revocation.

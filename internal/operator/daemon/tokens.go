@@ -30,9 +30,7 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 			k.role.WithdrawTokens(w.IDs, receipting(k, done))
 		}
 	})
-	handleLater(server, s, control.WithdrawDepotsRoute, func(k signerRole, c control.Closure, done func(control.Receipt, error)) {
-		k.role.WithdrawDepots(c.Depots, c.Patience, receipting(k, done))
-	})
+	handleLater(server, s, control.WithdrawDepotsRoute, withdrawDepots)
 	handle(server, s, control.ExpectRoute, func(k signerRole, e control.Expected) (control.None, error) {
 		k.role.ExpectRevocation(e.Machines, e.KeepTokens)
 		return control.None{}, nil
@@ -43,6 +41,24 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 	})
 	handleLater(server, s, control.OwedRoute, func(k signerRole, targets []trust.Target, done func([]string, error)) {
 		k.role.DepotsOwed(targets, func(depots []string) { done(depots, nil) })
+	})
+}
+
+func withdrawDepots(k signerRole, c control.Closure, done func(control.Withdrawn, error)) {
+	switch {
+	case c.Numbers == nil: // it would take the numbers for a receipt
+		done(control.Withdrawn{}, control.Errorf(control.Unavailable, "this signer runs a later release of meshlock: give the command with that program"))
+		return
+	case len(c.Numbers) == 0 && len(c.Depots) > 0:
+		done(control.Withdrawn{Again: k.role.NextClosures(c.Depots)}, nil)
+		return
+	}
+	k.role.WithdrawDepots(c.Numbers, c.Patience, func(w signer.Withdrawn, err error) {
+		if err == nil && len(w.Again) > 0 {
+			done(control.Withdrawn{Again: w.Again}, nil)
+			return
+		}
+		receipting(k, func(r control.Receipt, err error) { done(control.Withdrawn{Receipt: r}, err) })(w.Receipt, err)
 	})
 }
 

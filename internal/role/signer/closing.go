@@ -100,7 +100,7 @@ func (s *Signer) resumeClosings() error {
 			continue
 		}
 		s.env.Post(func() { // how 0.7.0 stored a call of WithdrawDepots
-			s.WithdrawDepots(c.early, 0, func(ledger.Receipt, error) {})
+			s.WithdrawDepots(s.NextClosures(c.early), 0, func(Withdrawn, error) {})
 			s.storeClosing(c)
 		})
 	}

@@ -143,8 +143,8 @@ func TestAWithdrawalThatTimedOutTakesEffectOnlyIfNoOtherDid(t *testing.T) {
 			c := newCluster(t, 4)
 			old, away := c.depotToken(1, "york"), c.signers[0]
 			c.stopReplicas()
-			failed := expect[ledger.Receipt](c)
-			away.WithdrawDepots([]string{"york"}, time.Second, failed.done)
+			failed := expect[Withdrawn](c)
+			away.WithdrawDepots(away.NextClosures([]string{"york"}), time.Second, failed.done)
 			c.want(failed.wait(), ErrBehind)
 			away.node.Pause()
 			c.startReplicas()
@@ -236,7 +236,7 @@ func TestASignerThatStartsAgainInItsProcessEndsTheTokensThatItsDiskMissed(t *tes
 	for name, end := range map[string]func(*cluster, *trust.Token, []trust.Target){
 		"revocation": func(c *cluster, _ *trust.Token, targets []trust.Target) { c.revokeCommand(3, targets...) },
 		"depot": func(c *cluster, _ *trust.Token, _ []trust.Target) {
-			c.signers[3].WithdrawDepots([]string{"york"}, time.Second, func(ledger.Receipt, error) {})
+			c.signers[3].WithdrawDepots(c.signers[3].NextClosures([]string{"york"}), time.Second, func(Withdrawn, error) {})
 		},
 		"token": func(c *cluster, token *trust.Token, _ []trust.Target) {
 			c.signers[3].WithdrawTokens([]trust.PublicKey{token.Grant.Key}, func(ledger.Receipt, error) {})

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,27 +25,62 @@ const (
 	closingPatience = 7 * 24 * time.Hour
 )
 
-// WithdrawDepots ends every token that any signer has issued for some depots. Tokens that are
-// issued afterwards work. It first has the head confirmed, since an old one would give a number that is taken.
+// Closures gives, for each of some depots, the number of a closure.
+type Closures map[string]uint64
+
+// NextClosures returns those that are next by the present head.
+func (book *tokenBook) NextClosures(depots []string) Closures {
+	next := Closures{}
+	for _, depot := range depots {
+		next[depot] = book.marksOf(depot)
+	}
+	return next
+}
+
+// Withdrawn is the receipt of the closures that were next on a confirmed head. Again has the next ones of the other depots, which are still open.
+type Withdrawn struct {
+	ledger.Receipt
+	Again Closures
+}
+
+// WithdrawDepots ends every token that any signer has issued for some depots. Tokens that are issued afterwards work.
 //
-// If that takes longer than patience it fails, and what goes on is only the closure that is next by the present head.
-// So it has no effect if the depot is closed meanwhile, as by a repeat on another signer.
-func (book *tokenBook) WithdrawDepots(depots []string, patience time.Duration, done func(ledger.Receipt, error)) {
+// It logs only the closures that its caller has numbered, so however late it comes or ends, it has no effect on a depot that has
+// been closed meanwhile, as by a repeat on another signer. If no head is confirmed within patience it fails, and those closures go on.
+func (book *tokenBook) WithdrawDepots(asked Closures, patience time.Duration, done func(Withdrawn, error)) {
+	depots := slices.Sorted(maps.Keys(asked))
 	if len(depots) == 0 || slices.ContainsFunc(depots, func(depot string) bool { return trust.CheckName(depot) != nil }) {
-		done(ledger.Receipt{}, fmt.Errorf("the depots: %w", trust.ErrBadName))
+		done(Withdrawn{}, fmt.Errorf("the depots: %w", trust.ErrBadName))
 		return
 	}
+	split := func() (next, taken []string) {
+		for _, depot := range depots {
+			if asked[depot] == book.marksOf(depot) {
+				next = append(next, depot)
+			} else {
+				taken = append(taken, depot)
+			}
+		}
+		return next, taken
+	}
 	var batch kv.Batch
-	book.nextDepotMarks(&batch, depots)
+	next, _ := split()
+	book.nextDepotMarks(&batch, next)
 	book.disk.Put(&batch)
 	book.ConfirmHead(patience, func(err error) {
 		if err != nil {
 			book.resumeOnceConfirmed()
-			done(ledger.Receipt{}, err)
+			done(Withdrawn{}, err)
+			return
+		}
+		next, taken := split()
+		again := book.NextClosures(taken)
+		if len(next) == 0 {
+			done(Withdrawn{Again: again}, nil)
 			return
 		}
 		var batch kv.Batch
-		book.logWithdrawal(&batch, book.nextDepotMarks(&batch, depots), done)
+		book.logWithdrawal(&batch, book.nextDepotMarks(&batch, next), func(receipt ledger.Receipt, err error) { done(Withdrawn{receipt, again}, err) })
 	})
 }
 

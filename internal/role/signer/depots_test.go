@@ -18,7 +18,18 @@ func (c *cluster) depotToken(signer int, depot string) *trust.Token {
 
 func (c *cluster) closeDepot(signer int, depot string) *result[ledger.Receipt] {
 	r := expect[ledger.Receipt](c)
-	c.signers[signer].WithdrawDepots([]string{depot}, patience, r.done)
+	s := c.signers[signer].Signer
+	var ask func(Closures)
+	ask = func(next Closures) {
+		s.WithdrawDepots(next, patience, func(w Withdrawn, err error) {
+			if err == nil && len(w.Again) > 0 {
+				ask(w.Again)
+			} else {
+				r.done(w.Receipt, err)
+			}
+		})
+	}
+	ask(s.NextClosures([]string{depot}))
 	return r
 }
 
@@ -117,5 +128,29 @@ func TestOnlyADepotsLastMachinesEmptyIt(t *testing.T) {
 	}
 	if got := emptied(1, 0); !slices.Equal(got, []string{"york"}) {
 		t.Errorf("two of two empty %q", got)
+	}
+}
+
+// Its caller has gone, and has closed one of two depots elsewhere. The request arrives after that, or has waited for a quorum since before.
+func TestALateWithdrawalClosesNoDepotASecondTime(t *testing.T) {
+	for _, arrivesLate := range []bool{false, true} {
+		c := newCluster(t, 4)
+		s, late, old := c.signers[0], expect[Withdrawn](c), c.depotToken(1, "hull")
+		asked := s.NextClosures([]string{"hull", "york"})
+		if c.world.Isolate(s.node); !arrivesLate {
+			s.WithdrawDepots(asked, patience, late.done)
+		}
+		c.closeDepot(1, "york").must()
+		fresh := c.depotToken(1, "york")
+		c.world.Heal()
+		if c.rest(); arrivesLate {
+			s.WithdrawDepots(asked, patience, late.done)
+		}
+		if again := late.must().Again; again["york"] != 1 {
+			t.Errorf("it leaves %v to its caller", again)
+		}
+		c.rest()
+		c.joinNew(fresh, "york").must()
+		c.want(c.joinNew(old, "hull").wait(), trust.ErrTokenWithdrawn)
 	}
 }
