@@ -112,7 +112,7 @@ func (a *app) closeEmptied(client *control.Client, r *revocation, machines []con
 		switch _, err := a.closeDepots(client, open, patience); {
 		case err == nil:
 			a.note("Machines may have joined or left %s since the plan. `meshlock list --depot` shows who is there.", depotNames(open))
-			closed.Depots = slices.Sorted(slices.Values(slices.Concat(closed.Depots, open)))
+			closed.Depots, r.unemptied = slices.Sorted(slices.Values(slices.Concat(closed.Depots, open))), true
 		case pending(r.Proposals...) != nil:
 			a.note("The tokens for %s may still work: run `meshlock token withdraw --depot`, on any signer.", depotNames(open))
 		default:

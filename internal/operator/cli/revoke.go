@@ -34,6 +34,8 @@ type revocation struct {
 	overtaken []string
 	// owed are the Depots that machines which have already gone left empty, and that nobody has closed.
 	owed []string
+	// unemptied says that one of Depots was closed only because the plan had named it.
+	unemptied bool
 }
 
 func (a *app) revokeCommand() *cobra.Command {
@@ -359,7 +361,9 @@ func (a *app) printRevocation(r revocation) {
 			a.printOutcome(proposed)
 		}
 	}
-	if r.TokensWithdrawn {
+	if r.unemptied {
+		a.say("Withdrew every token for %s, as planned.", depotNames(r.Depots))
+	} else if r.TokensWithdrawn {
 		a.say("Withdrew every token for %s, which this leaves empty.", depotNames(r.Depots))
 	} else if a.dryRun && len(r.Depots) > 0 {
 		a.say("Would withdraw every token for %s, which this leaves empty.", depotNames(r.Depots))
