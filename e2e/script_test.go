@@ -64,7 +64,7 @@ func runScripts(t *testing.T, files []string, reboots bool) {
 	for name, run := range map[string]func(*session, *testscript.TestScript, []string){
 		"network": (*session).found, "node": (*session).reserve, "machine": (*session).machine,
 		"background": (*session).background, "start": (*session).start, "crash": (*session).crash, "settle": (*session).settle,
-		"crash-followers": (*session).crashFollowers, "lose-heads": (*session).loseHeads,
+		"crash-followers": (*session).crashFollowers, "lose-heads": (*session).loseHeads, "reboot": (*session).reboot,
 		"meshlock": (*session).succeeds, "exits": (*session).exits, "eventually": (*session).eventually, "capture": (*session).capture,
 	} {
 		commands[name] = func(ts *testscript.TestScript, negated bool, args []string) {
@@ -164,6 +164,12 @@ func (s *session) crash(ts *testscript.TestScript, names []string) {
 func (s *session) loseHeads(ts *testscript.TestScript, names []string) {
 	for _, name := range names {
 		ts.Check(harness.LoseHeads(s.find(ts, name), s.reboots))
+	}
+}
+
+func (s *session) reboot(ts *testscript.TestScript, names []string) {
+	for _, name := range names {
+		ts.Check(harness.Reboot(s.find(ts, name)))
 	}
 }
 

@@ -11,3 +11,4 @@
 **Cost.** One more entry in the shadow. A shadow without it is treated as before.
 
 **Tests.** `TestALostJournalCostsAWaitOnlyIfTheShadowMayLackADenial`. Script: `machines/second-start-without-journal-locks-out`, also with `many`.
+`denials_file_missing.txtar` demanded the wait of a machine that had its shadow. It now reboots that machine, and demands the same.

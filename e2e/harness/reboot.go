@@ -14,10 +14,16 @@ import (
 func LoseHeads(machine *localnet.Node, rebooted bool) error {
 	err := os.Remove(machine.Dir.Path("data/heads"))
 	if rebooted {
-		for _, dir := range daemon.VolatileDirs(machine.Dir) {
-			if _, unseen := os.Stat(dir); !errors.Is(unseen, fs.ErrPermission) { // then the agent could not use it either
-				err = errors.Join(err, os.RemoveAll(dir))
-			}
+		err = errors.Join(err, Reboot(machine))
+	}
+	return err
+}
+
+// Reboot deletes the shadow of a machine that is down.
+func Reboot(machine *localnet.Node) (err error) {
+	for _, dir := range daemon.VolatileDirs(machine.Dir) {
+		if _, unseen := os.Stat(dir); !errors.Is(unseen, fs.ErrPermission) { // then the agent could not use it either
+			err = errors.Join(err, os.RemoveAll(dir))
 		}
 	}
 	return err
