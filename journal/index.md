@@ -118,7 +118,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 4.26 | [Damage to `heads` makes a start throw its shadow away](bug-4.26-damaged-heads-discard-the-shadow.md) |
 | 4.27 | [A replica that answered pings, and brought nothing, stopped the hail](bug-4.27-answering-replica-stops-the-hail.md) |
 | 4.28 | [A hail brought no revocation on a slow line](bug-4.28-slow-line-ends-the-visit.md) |
-| 4.29 | [A hail brings no revocation where the agent's UDP port is dropped (open)](bug-4.29-hail-needs-datagrams.md) |
+| 4.29 | [A hail brought no revocation where the agent's UDP port is dropped, or at a round trip of 3 s](bug-4.29-hail-needs-datagrams.md) |
 | 4.31 | [One damaged `heads` in a restored fleet revives the dead branch](bug-4.31-damaged-heads-revive-a-dead-branch.md) |
 | 4.32 | [A disk that took no writes since its backup revives the dead branch (partly open)](bug-4.32-read-only-disk-revives-a-dead-branch.md) |
 | 4.33 | [Room set aside in `/run` crowded out the shadow](bug-4.33-reserve-in-run-crowds-out-the-shadow.md) |
@@ -180,6 +180,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.54 | [`proposal discard FILE` never read the file](bug-5.54-discard-does-not-read-a-file.md) |
 | 5.55 | [`audit --machine` denied a machine that was given by address or key](bug-5.55-audit-denies-a-machine-given-by-identity.md) |
 | 5.56 | [After a recovery, `fleet` called a depot empty and `log` lost a name](bug-5.56-fleet-and-log-after-a-recovery.md) |
+| 5.57 | [A machine that has lost its journal takes a replaced secret](bug-5.57-lost-journal-accepts-replaced-secret.md) |
+| 5.58 | [`revoke` dropped the closure that its operator had agreed to](bug-5.58-confirmed-closure-is-dropped.md) |
+| 5.59 | [A withdrawal that outlived its command closed a depot again](bug-5.59-late-withdrawal-closes-a-depot-again.md) |
 
 ## 6. A command or a monitor said what was not so
 
@@ -251,6 +254,12 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.60 | [`signer add --votes 2` said "so already" of a signer with one vote](bug-6.60-added-votes-are-called-so-already.md) |
 | 6.61 | [A cut-off in lost blocks was called "not a sealed head"](bug-6.61-lost-cut-off-is-called-unsealed.md) |
 | 6.62 | [After a recovery, a repeated removal was sealed again as a correction](bug-6.62-repeated-removal-is-sealed-again.md) |
+| 6.63 | [`doctor` passed files that stop the next start, and `backup` passed settings that cannot run](bug-6.63-doctor-passes-files-that-stop-a-start.md) |
+| 6.64 | [On a removed replica, `doctor` said that nothing can be sealed](bug-6.64-removed-replica-calls-quorum-lost.md) |
+| 6.65 | [`doctor` told a restored cold signer to start](bug-6.65-restored-cold-signer-told-to-start.md) |
+| 6.66 | [`fleet` calls a machine silent if its parent and its spare both hang](bug-6.66-hung-parent-and-spare-hide-a-machine.md) |
+| 6.67 | [An interrupted second join raises the disk alarm](bug-6.67-interrupted-rejoin-raises-damage-alarm.md) |
+| 6.68 | [A status during a change of routes gave no cause, or too wide a one](bug-6.68-status-during-a-change-of-routes.md) |
 
 ## 7. Sealing stopped although a quorum was there
 
@@ -328,9 +337,11 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 8.35 | [The keep-alive of an idle connection was taken for a hail](bug-8.35-keep-alives-taken-for-hails.md) |
 | 8.36 | [With `/run` full, a restart of the agent resets sound connections (open)](bug-8.36-full-run-resets-connections.md) |
 | 8.37 | [One unanswered packet on a slow path brought no new contact](bug-8.37-one-packet-on-a-slow-path-is-never-missed.md) |
-| 8.38 | [A full disk remembers a peer's rotation, but cannot show it the block (open)](bug-8.38-full-disk-remembers-a-rotation-without-its-block.md) |
+| 8.38 | [A full disk remembers a peer's rotation, but cannot show it the block (partly open)](bug-8.38-full-disk-remembers-a-rotation-without-its-block.md) |
 | 8.39 | [A signer that had just woken issued short or dead tokens](bug-8.39-woken-signer-issues-a-short-token.md) |
 | 8.40 | [Split clocks held up a join for 10 s](bug-8.40-split-clocks-hold-up-a-join.md) |
+| 8.41 | [After a restore with a damaged tail of `heads`, a member is taken for revoked](bug-8.41-damaged-tail-refuses-a-member.md) |
+| 8.42 | [A machine with a lost journal waits for denials that its shadow has](bug-8.42-second-start-without-journal.md) |
 
 ## 9. A thin line or a crowd broke the time limits
 
