@@ -11,6 +11,7 @@
 //	crash NAME...               kill nodes
 //	crash-followers             kill every replica but the leader
 //	lose-heads NAME...          delete stopped machines' heads; a second run deletes their shadows too
+//	reboot NAME...              delete stopped machines' shadows
 //	settle                      wait until all nodes hold the same head
 //	meshlock ARG...             run the binary, which must succeed
 //	exits CODE meshlock ARG...  run it, and require that exit code
