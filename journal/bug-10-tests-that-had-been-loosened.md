@@ -29,8 +29,8 @@ It takes frames dropped on a link that lasts, so in life a lying replica. It has
 | Test | Had lost | Now |
 |---|---|---|
 | `TestAnHeirKeepsNoLaterVouchHoweverSoonAfterTheClocksStepBack` | The long waits and the mail's return, for clocks that step back with no restart of the stolen signer | Wants a refusal or the right cut-off after each of them too |
-| `TestTheFleetIsTheBackup` | Every seed had 5 s more to settle | Waits only while a power cut is still armed |
-| `TestCallsEndOnceTheTreeHasFollowedTheRanks` | The cap for each leaf | Has one of 180, besides 30 for each sender and a mean of 130 |
+| `TestTheFleetIsTheBackup` | Every seed had 5 s more to settle | No wait. One seed of 500 (249) then shows the open wait for depots that are off (KL17). |
+| `TestCallsEndOnceTheTreeHasFollowedTheRanks` | The cap for each leaf | 150 again, besides 30 for each sender and a mean of 130. Its three seeds pass, but 3 of 24 others give 151 to 158, since stale leaves now ping replicas. |
 | `TestAHeadIsNotConfirmedWhileALaterOneIsWithheld` | Withheld blocks whose proof arrives | Runs both. With the proof it wants a refusal or the newest head |
 | `TestARealDenialPassesNothingWhileItIsDoubted` | Any bound on redials | Allows three contacts at most |
 | The promises' check of P3 | A height in no final log was excused from the first export on | A node's export must hold all that it showed before that began |
@@ -44,8 +44,7 @@ the judge of outside records excused too many answers of "no other node has conf
 
 | Test | How | Why |
 |---|---|---|
-| `TestCallsEndOnceTheTreeHasFollowedTheRanks` | A leaf may get 180 probes, not 150 | A cost: since stale leaves ping replicas, each gets about 120 probes in five minutes, where it got 60. On 16 seeds the busiest got 137 to 151. Calls would add 170. |
-| `TestTheFleetIsTheBackup` | No power cut of every server falls in the ending | It could show the open wait for depots that are off (KL17), which has its own expected failure. |
+| The judge of outside records | Counts apart one fall of a machine's head after its disk was rolled back | The product does fall there, since the servers may have been restored too (X8, and the README's known issues). Without the exception 3 of 4 records fail. |
 | Four mutants: no lock in the fleet, no roll call, an older page, no count proves a theft | Directed tests catch them, not random seeds | Each is still caught, but nothing shows any more that the storms would find such a fault. The searches were not put back. |
 | `TestD7ADenialThatMissedTheRetirement…` | Seven signers, not five | With five the retirement rightly waits, which is the test above. |
 | `stale_signer_tokens.txtar` | Wants no depot's token in an outage | The recorded cost of bug 6.6. |

@@ -6,7 +6,9 @@
 
 **Cause.** A time was placed in the signer's own log, which ended at the backup, and the plan counted from that log's directory.
 
-**Fix.** A signer that knows of later sealed blocks places no cut-off above its own head, by time or by height, and exits with 5. A removal at its own height still acts at once. Every plan of a removal says which blocks its counts leave out.
-Cost: under the gap alarm the operator must recover first, or choose the height. A signer that has not yet been shown a later head cannot tell.
+**Fix.** A signer that knows of later sealed blocks, or still waits after a restore, places no cut-off above its own head, by time or by height, and exits with 5. A removal at its own height still acts at once. The plan of a signer that has not caught up says that its counts leave out the blocks that it lacks, and why it may.
+Cost: under the gap alarm the operator must recover first, or choose the height. One that is cut off and was up to date gives no warning, since a removal must work in an outage; an approver that has the blocks counts rightly.
 
-**Tests.** `TestAStolenSignersCutOffIsNotGuessedWhileBlocksAreLost`, `restores/plan-in-a-gap-shuts-out-nobody`.
+**The first fix** acted only once a later seal had been shown. Independent testing of it, by a model, gave the command before any machine had answered.
+
+**Tests.** `TestAStolenSignersCutOffIsNotGuessedWhileBlocksAreLost`, `restores/plan-in-a-gap-shuts-out-nobody`, `restores/plan-before-machines-answer-shuts-out-nobody`.

@@ -6,6 +6,8 @@
 
 **Cause.** An added signer was matched by its signing key alone, and a moved replica by its old address alone.
 
-**Fix.** A current signer's key with another name, weight or sealing key is refused. A move whose old address no replica has is done if one has the new address, as with `replica replace`.
+**Fix.** A current signer's key with another name, weight or sealing key is refused. A move is done if the replica at the new address had the old one in an earlier epoch.
+
+**The first fix** asked only whether some replica had the new address, so a move with its addresses swapped exited with 0. Independent testing of that fix, by a model, found it.
 
 **Tests.** `TestAddingASignerAgainOnOtherTermsIsRefused`, `upkeep.txtar`, `restores/added-votes-are-called-so-already`.

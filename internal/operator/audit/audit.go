@@ -54,6 +54,8 @@ type Result struct {
 	Earlier map[uint32]*trust.Credential
 	// Gone gives the height by which the last machine of each folded name had gone, up to that head.
 	Gone map[string]uint64
+	// Restored gives the identity of the machine whose credential took each stand-in's place.
+	Restored map[trust.PublicKey]trust.PublicKey
 }
 
 type pass struct {
@@ -90,7 +92,8 @@ func Verify(ctx context.Context, in io.Reader, network trust.Hash, point Point) 
 		return nil, fmt.Errorf("the genesis: %w", err)
 	}
 	p := &pass{point: point, directory: trust.NewDirectory(state, nil), hashes: []trust.Hash{network}}
-	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority(), Gone: map[string]uint64{}}
+	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority(), Gone: map[string]uint64{},
+		Restored: map[trust.PublicKey]trust.PublicKey{}}
 
 	p.stamps.before(state.Header)
 

@@ -123,5 +123,8 @@ func (p *pass) noteEnd(e trust.Effect, height uint64) {
 	if e.New == nil && !p.passed {
 		p.Gone[trust.FoldName(cmp.Or(p.earlier[e.Old.Slot], e.Old).Name)] = height
 	}
+	if e.Old.StandsIn() && e.New != nil {
+		p.Restored[e.Old.Identity] = e.New.Identity
+	}
 	delete(p.earlier, e.Old.Slot)
 }

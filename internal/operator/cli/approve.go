@@ -205,8 +205,9 @@ func describeReview(line func(string, ...any), review control.Review) {
 	if review.CutOff != nil {
 		line("It hands over %s, and shuts out %d.", terminal.Count(review.Adopted, "machine"), len(review.ShutOut))
 		listSome(line, review.ShutOut)
-		if review.LacksUpTo > 0 {
-			line("That leaves out the blocks up to height %d, which this signer lacks. Every machine that a stolen signer admitted in them is SHUT OUT too.", review.LacksUpTo)
+		if review.MayLack != "" {
+			line("That leaves out any blocks that this signer lacks: %s.", review.MayLack)
+			line("If a signer is removed as stolen, every machine that it admitted in those is SHUT OUT too.")
 		}
 		if review.Unknown > 0 {
 			line("Any of %s may be its too: their vouchers are unknown since a recovery, and `meshlock list --state unknown` has them.", terminal.Count(review.Unknown, "more machine"))

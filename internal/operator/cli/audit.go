@@ -154,6 +154,9 @@ block exists: compare its head with ` + "`meshlock status`" + `.`,
 				return err
 			}
 			machine = composed(machine)
+			if listed := new(trust.PublicKey); listed.UnmarshalText([]byte(machine)) == nil && result.Restored[*listed] != (trust.PublicKey{}) {
+				machine = result.Restored[*listed].String()
+			}
 			report := reportAudit(result, list, machine)
 			if machine != "" && len(report.At.Machines) == 0 {
 				return absent(result, machine)

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -182,13 +183,13 @@ Once the change is sealed, restart the replica there, with --listen if need be.`
 			if err != nil {
 				return err
 			}
-			for _, name := range args { // after the move, only the new address is left
-				for _, replica := range authority.Replicas {
-					if replica.Address == name || proposal.NamesKey(name, replica.Key) {
-						moved := trust.Coordinator{Address: args[1], Key: replica.Key}
-						return a.propose(control.Draft{Edit: control.Edit{SetReplicas: []trust.Coordinator{moved}}})
-					}
-				}
+			at := slices.IndexFunc(authority.Replicas, func(r control.Replica) bool { return r.Address == args[0] || proposal.NamesKey(args[0], r.Key) })
+			if at < 0 { // a repeat
+				at = slices.Index(authority.Replicas, control.Replica{Address: args[1], Key: authority.Moved[args[0]]})
+			}
+			if at >= 0 {
+				moved := trust.Coordinator{Address: args[1], Key: authority.Replicas[at].Key}
+				return a.propose(control.Draft{Edit: control.Edit{SetReplicas: []trust.Coordinator{moved}}})
 			}
 			return control.Errorf(control.NotFound, "no such replica: %q", args[0]).WithHint("`meshlock replica list` shows them")
 		}),

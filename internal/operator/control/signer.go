@@ -202,8 +202,8 @@ type Review struct {
 	ShutOut    []Machine `json:"machines_shut_out,omitempty"`
 	// Unknown counts the machines that it may shut out too, whose voucher is unknown since a recovery.
 	Unknown int `json:"machines_unknown,omitempty"`
-	// LacksUpTo is the height of a sealed head that the signer lacks. The counts leave out the blocks up to it.
-	LacksUpTo uint64 `json:"lacks_blocks_up_to,omitempty"`
+	// MayLack says why the signer may lack blocks, which the counts then leave out.
+	MayLack string `json:"may_lack_blocks,omitempty"`
 	// Depots are those that it leaves empty, and whose tokens are then withdrawn.
 	Depots []string `json:"depots_emptied,omitempty"`
 	// DepotsKept are those whose tokens it asks to withdraw, but which a --keep-tokens in the log keeps.

@@ -192,6 +192,8 @@ type Authority struct {
 	Signers      []Signer     `json:"signers"`
 	Replicas     []Replica    `json:"replicas"`
 	Disablements []trust.Hash `json:"disablements"`
+	// Moved gives each address that a current replica has left, with its key.
+	Moved map[string]trust.PublicKey `json:"replicas_moved,omitempty"`
 }
 
 // Signer is a current or removed signer.

@@ -126,7 +126,9 @@ func describeOne(k signerRole, r signer.Review) control.Review {
 func describeReview(k signerRole, r signer.Review) control.Review {
 	review := query.Summarize(r.Proposal)
 	review.Done, review.Adopted, review.Unknown = r.Done, r.Adopted, r.Unknown
-	review.Denied, review.LacksUpTo = r.Denied, k.role.LacksUpTo()
+	if review.Denied = r.Denied; review.CutOff != nil && !r.Done {
+		review.MayLack = k.role.MayLack()
+	}
 	for _, id := range r.Retracted {
 		review.Retracted = append(review.Retracted, r.Proposal.Authority().Signers[id].Name)
 	}

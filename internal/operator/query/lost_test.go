@@ -183,6 +183,10 @@ func TestTheIdentityThatAnUnknownMachineWasListedByStaysItsOwn(t *testing.T) {
 		k := f.Credential(m)
 		f.recoverWith(t)
 		listed := f.resolve("100.64.0.1").Machine.Identity.String()
+		if !known {
+			f.unseen("other")
+			f.recoverWith(t)
+		}
 		for i, step := range []func() trust.Update{
 			func() trust.Update { return trust.NewRestoration(f.State.Summary.Recovered(), k) },
 			func() trust.Update { return f.Rotate(m) },

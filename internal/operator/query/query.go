@@ -6,6 +6,7 @@ package query
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/proposal"
@@ -58,6 +59,14 @@ func Authority(state *trust.Sight) *control.Authority {
 	}
 	for _, k := range a.Coordinators {
 		out.Replicas = append(out.Replicas, control.Replica(k))
+	}
+	out.Moved = map[string]trust.PublicKey{}
+	for i := range state.Epochs {
+		for _, was := range state.Epochs[i].Summary.Authority.Coordinators {
+			if slices.ContainsFunc(a.Coordinators, func(k trust.Coordinator) bool { return k.Key == was.Key && k.Address != was.Address }) {
+				out.Moved[was.Address] = was.Key
+			}
+		}
 	}
 	return out
 }

@@ -123,7 +123,12 @@ func (l *Ledger) beginAgain(w *writer, next *trust.State, gaps []Gap, unwritten 
 func (l *Ledger) setAside(w *writer, next *trust.State, unwritten map[uint32]*trust.Credential) error {
 	keep := func(k *trust.Credential) {
 		switch {
-		case k == nil || k.StandsIn():
+		case k == nil:
+		case k.StandsIn():
+			entry := next.Roster.Entry(k.Slot)
+			if later := trust.StandIn(k.Slot, entry, next.Height()); k.Fills(entry) && k.Target().Since() < next.Height() {
+				w.put(stoodInRows.key(k.Identity[:]...), &later.Identity)
+			}
 		case next.Holds(k.Target()) && next.Roster.Entry(k.Slot).Depot == trust.DepotOf(k.Depot):
 			w.put(earlierRows.at(uint64(k.Slot)), k)
 		default:

@@ -263,6 +263,21 @@ func TestASignerThatHasJustWokenDatesATokenRightOrNotAtAll(t *testing.T) {
 	}
 }
 
+func TestASignerThatWasAlwaysALittleFastIssuesWhileItIsCutOff(t *testing.T) {
+	c := newCluster(t, 4)
+	s := c.signers[0]
+	s.node.Skew = 3 * time.Second
+	c.world.Run(25 * time.Second)
+	c.stopReplicas()
+	dated := expect[struct{}](c)
+	s.AwaitIssuingTime(3*time.Second, func(err error) { dated.done(struct{}{}, err) })
+	c.check(dated.wait())
+	token := c.token(0, TokenSpec{Uses: 1, Lifetime: time.Hour})
+	if lasts := expiry(&token.Grant).Sub(c.signers[1].env.Now()); lasts > time.Hour || lasts < time.Hour-2*time.Second {
+		t.Errorf("the token lasts %v", lasts)
+	}
+}
+
 func TestAnEvenSplitOfTheClocksWaitsForNoBeacon(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		c := newCluster(t, 4)

@@ -118,7 +118,7 @@ func (b *base) concludeClockCall() {
 		return // only the leader's clock can settle it
 	}
 	served := c.asked
-	c.open, c.asked = false, nil
+	c.open, c.asked, b.clocks.lead = false, nil, b.env.Now().Sub(low)
 	b.planClockCall()
 	for _, w := range served {
 		w.done(nil)

@@ -39,14 +39,14 @@ func (b *base) IssuingTime(lifetime time.Duration) (time.Time, error) {
 }
 
 // AwaitIssuingTime comes before a token or a permit is dated. A signer that may not issue says why at once.
-// One that is cut off goes by what it last heard, unless its clock is ahead of that: it may have slept, or be fast.
+// One that is cut off goes by what it last heard, unless its clock has gained on that since: it may have slept.
 func (s *Signer) AwaitIssuingTime(patience time.Duration, done func(error)) {
 	if err := s.MayIssue(); err != nil {
 		done(err)
 		return
 	}
 	s.AwaitTime(patience, func(err error) {
-		if low, _, known := s.medianTime(); known && s.env.Now().Sub(low) <= agreeWithin {
+		if low, _, known := s.medianTime(); known && s.env.Now().Sub(low) <= max(s.clocks.lead, 0)+agreeWithin {
 			err = nil
 		}
 		done(err)

@@ -1,8 +1,10 @@
 package signer
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -293,8 +295,8 @@ func TestAStolenSignersCutOffIsNotGuessedWhileBlocksAreLost(t *testing.T) {
 	r.restore(r.snapshot)
 	r.run(0, latest)
 	r.survey(0)
-	if lacks := r.signers[0].LacksUpTo(); lacks != latest.Height() {
-		t.Errorf("it lacks the blocks up to %d, want %d", lacks, latest.Height())
+	if lacks := r.signers[0].MayLack(); !strings.Contains(lacks, fmt.Sprintf("height %d is sealed", latest.Height())) {
+		t.Errorf("it says %q of the blocks up to %d", lacks, latest.Height())
 	}
 	for _, draft := range []Draft{stolen("signer-3", latest.Height()), remove(proposal.Removal{Signer: "signer-3", Stolen: true, Before: theft})} {
 		_, err := r.signers[0].Draft(draft)

@@ -61,7 +61,7 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 	case !given || r.CutOff != nil && !r.Before.IsZero():
 		return trust.Head{}, errors.New("a stolen signer needs one cut-off from before the theft: a height or a time")
 	case s.amongMissing(r):
-		return trust.Head{}, fmt.Errorf("%w: the cut-off may be among the blocks above %d, which it lacks; repeat the command once it has them or a recovery is sealed, "+
+		return trust.Head{}, fmt.Errorf("%w: the cut-off may be among blocks above %d, which it lacks; repeat the command once it has caught up or a recovery is sealed, "+
 			"or give that height, which shuts out every machine that the stolen signer admitted later", ErrBehind, s.state().Height())
 	case r.CutOff == nil:
 		var err error
@@ -86,21 +86,22 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 	return head, err
 }
 
-// amongMissing reports whether a cut-off lies above the signer's head, while it knows that later blocks were sealed.
+// amongMissing reports whether a cut-off lies above the signer's head, while later blocks are known to be sealed or its store is a backup's.
 func (s *Signer) amongMissing(r *proposal.Removal) bool {
-	head := &s.state().Header
+	head, sealed := &s.state().Header, max(s.highestSealed(), s.mostHeld())
+	restored := s.past.Restored && !s.abreast()
 	if r.CutOff != nil {
-		return head.Height < *r.CutOff && *r.CutOff <= s.LacksUpTo()
+		return head.Height < *r.CutOff && (restored || *r.CutOff <= sealed)
 	}
-	return s.LacksUpTo() > 0 && r.Before.UnixMilli() > int64(head.Time)
+	return (restored || head.Height < sealed) && r.Before.UnixMilli() > int64(head.Time)
 }
 
-// LacksUpTo returns the greatest height that is known to have been sealed, if that is above the signer's own.
-func (s *Signer) LacksUpTo() uint64 {
-	if height := max(s.highestSealed(), s.mostHeld()); height > s.state().Height() {
-		return height
+// MayLack says why the signer may lack blocks, if it has cause to think so.
+func (s *Signer) MayLack() string {
+	if why := s.waitingFor(); why != "" || !s.outranked() {
+		return why
 	}
-	return 0
+	return fmt.Sprintf("height %d is sealed", s.highestSealed())
 }
 
 // cutOffAt gives only the height of a head from before a recovery, since servers may lack its block.
