@@ -296,6 +296,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 7.29 | [A full disk behind NAT held up a restore](bug-7.29-full-disk-behind-nat-holds-up-a-restore.md) |
 | 7.30 | [One altered digit in `held-a-log` keeps a signer from voting](bug-7.30-altered-mark-of-a-log.md) |
 | 7.31 | [A leader of 0.7.0 offered a lapsed admission, and nothing was sealed meanwhile](bug-7.31-old-leader-offers-a-lapsed-admission.md) |
+| 7.32 | [A machine does not repeat a lost answer to a poll, and starting signers wait 40 s for it](bug-7.32-lost-answer-to-a-poll-is-not-repeated.md) |
 
 ## 8. A legitimate machine was locked out
 
