@@ -11,6 +11,6 @@ A signer that hears that it has undone its own discard also fetches the proposal
 
 Without `mendList`, signers of 0.7.0 would have 5.43 again. Letting undone discards outrank the list would count an approval that was taken back after a return to 0.7.0.
 
-**Left.** A restored signer that makes or undoes a discard before it has heard from the others may have to approve once more, as before. If it also restarts before it hears, signers of 0.7.0 get the list unmended.
+**Left.** A restored signer that makes or undoes a discard before it has heard from the others may have to approve once more, as before. That is [5.67](bug-5.67-discard-after-restore-takes-back-another.md). A restart before it heard left the list unmended, which was [5.65](bug-5.65-restarted-signer-leaves-its-list-short.md).
 
 **Tests.** `TestARestoreAloneTakesNoApprovalBack`; `record/restore-takes-back-a-renewed-approval`.

@@ -114,3 +114,23 @@ func TestAProposalIsInForceOnlyOnceTheDepotThatItEmptiesIsClosed(t *testing.T) {
 		}
 	}
 }
+
+func TestAFinishedRevocationIsReportedWithoutAQuorum(t *testing.T) {
+	c := newCluster(t, 4)
+	_, targets := c.york(1)
+	var files []*proposal.Proposal
+	for _, target := range []trust.Target{c.enrol(0, 2)[0], targets[0]} {
+		p := c.approve(c.proposeCommand(0, target), 1)
+		c.submit(1, p).must()
+		files = append(files, p)
+	}
+	c.rest()
+	c.stored(c.signers[2])
+	c.signers[0].node.Crash()
+	c.signers[1].node.Crash()
+	c.signers[2].node.Restart()
+	c.world.Run(3 * time.Second)
+	for _, p := range files {
+		c.submit(2, p).must()
+	}
+}

@@ -70,7 +70,10 @@ func (s *Signer) receiveDiscards(m *wire.Discards) {
 		return
 	}
 	s.keepDiscards(m.Signer, news)
-	s.mendList(m.Signer)
+	s.mendList(m.Signer, func(d wire.Discard, version uint64) bool { return d.Serial < version && slices.Contains(news, d) })
+	if len(s.sightings) > 0 {
+		s.env.Post(s.renewRemovals) // it may be an heir's choice
+	}
 	for _, d := range news {
 		// It has approved that again on a disk that is lost. The others have the copy with its approval.
 		if h := s.findHeld(d.Proposal); h != nil && h.discarded && h.Missing() > 0 && author.SealingKey == s.cfg.Sealing.Public() && !s.retracted(m.Signer, h.digest) {
@@ -81,12 +84,14 @@ func (s *Signer) receiveDiscards(m *wire.Discards) {
 
 // mendList follows news of a signer. If that is this one, its list gets the discards that it lacks, for 0.7.0, which reads only that.
 // Only a list that was signed on an old disk can lack any. Otherwise it is the discards that are old, and they may have been undone.
-func (s *Signer) mendList(id trust.SignerID) {
-	if !s.wroteList || s.state().Authority().Signers[id].SealingKey != s.cfg.Sealing.Public() {
+// An earlier run may have signed it. That shows in news which is older than what the disk holds: `missed` tests for that, given the list's version.
+func (s *Signer) mendList(id trust.SignerID, missed func(d wire.Discard, version uint64) bool) {
+	if s.state().Authority().Signers[id].SealingKey != s.cfg.Sealing.Public() {
 		return
 	}
+	wrote, list := s.wroteList, s.retractions[id]
 	for _, d := range s.discards[id] {
-		if !d.Undone {
+		if !d.Undone && (wrote || list != nil && missed(d, list.Version)) {
 			s.setListed(id, d.Proposal, true)
 		}
 	}

@@ -180,13 +180,23 @@ func (s *Signer) confirmClosures(patience time.Duration, done func(error)) {
 }
 
 // afterClosures holds a revocation's receipt back until then, since an admission that is signed already can come between the two.
-func (s *Signer) afterClosures(done func(ledger.Receipt, error)) func(ledger.Receipt, error) {
+// It does not wait if the log shows that its own machines leave none owed: after a restart, the wait needs a quorum.
+func (s *Signer) afterClosures(targets []trust.Target, done func(ledger.Receipt, error)) func(ledger.Receipt, error) {
 	return func(receipt ledger.Receipt, err error) {
 		if own, removed := s.id(); err != nil || removed != nil || s.Denials().Suspends(own) { // such a signer closes nothing
 			done(receipt, err)
 			return
 		}
-		s.env.Post(func() { s.AwaitClosures(func(err error) { done(receipt, err) }) })
+		s.env.Post(func() {
+			owed := s.judgeClosing(&closing{going: targets, adopted: true}).emptied
+			s.strikeClosed(owed, func([]string) {
+				if len(owed) == 0 {
+					done(receipt, nil)
+					return
+				}
+				s.AwaitClosures(func(err error) { done(receipt, err) })
+			})
+		})
 	}
 }
 

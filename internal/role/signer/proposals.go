@@ -258,7 +258,7 @@ func (s *Signer) Import(p *proposal.Proposal) (Review, error) {
 func (s *Signer) Submit(p *proposal.Proposal, done func(ledger.Receipt, error)) {
 	h, err := s.take(p, false)
 	if err == nil && !h.Recovers() && len(h.Revoked()) > 0 {
-		done = s.afterClosures(done)
+		done = s.afterClosures(slices.Concat(h.Targets()...), done)
 	}
 	switch {
 	case err != nil:

@@ -101,7 +101,7 @@ func (s *Signer) receiveRetractions(list *wire.Retractions) {
 	author := s.state().Authority().Active(list.Signer)
 	if author != nil && s.verifier.Verify(author.SealingKey, list.Statement(s.state().Network), list.Signature) {
 		s.keepRetractions(list)
-		s.mendList(list.Signer)
+		s.mendList(list.Signer, func(d wire.Discard, version uint64) bool { return d.Serial > version })
 	}
 }
 

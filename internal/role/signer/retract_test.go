@@ -177,7 +177,7 @@ func TestAFloodOfRetractionsCostsFewSyncs(t *testing.T) {
 // Whatever a restored signer has forgotten, and whatever its clock says, only its last word on a proposal counts.
 func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
 	for name, test := range map[string]struct {
-		// before and after the backup, and once restored: d discards the first proposal, and a approves it. D and A are for the second.
+		// before and after the backup, and once restored: d discards the first proposal, and a approves it. D and A are for the second, and r restarts.
 		before, after, restored string
 		skew                    time.Duration
 	}{
@@ -185,6 +185,8 @@ func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
 		"another approval":         {"D", "d", "A", 0},
 		"an older second approval": {"da", "d", "D", 0},
 		"the same discard":         {"d", "a", "d", 0},
+		"another, and a restart":   {"", "d", "Dr", 0},
+		"the same, and a restart":  {"d", "a", "dr", 0},
 		"a slow clock":             {"", "da", "d", -time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -196,6 +198,9 @@ func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
 				for _, step := range steps {
 					if p := map[rune]*proposal.Proposal{'d': first, 'D': second}[step]; p != nil {
 						c.check(s.Discard(p))
+					} else if step == 'r' {
+						c.stored(s)
+						s.node.Restart()
 					} else {
 						c.approve(map[rune]*proposal.Proposal{'a': first, 'A': second}[step], 1)
 					}

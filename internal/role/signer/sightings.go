@@ -83,7 +83,8 @@ func (s *Signer) settleSightings() {
 	s.sightOpen()
 }
 
-// revokeSighted stands in for a stolen signer. The heir chooses and the others follow, as in revokeOwed.
+// revokeSighted stands in for a stolen signer. The heir chooses and the others follow. Its approval
+// alone is no choice, since it may have proposed by hand to revoke a machine that a thief then denied.
 func (s *Signer) revokeSighted(own trust.SignerID) {
 	for _, v := range slices.Clone(s.sightings) {
 		theft := s.theftOf(v.signer)
@@ -91,10 +92,32 @@ func (s *Signer) revokeSighted(own trust.SignerID) {
 			continue
 		}
 		target := s.asLogged(v.target)
-		if own == theft.Heir && v.precedes(theft, s.theftTimes[v.signer]) || slices.ContainsFunc(s.proposals, func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(theft.Heir) }) {
+		chooses := own == theft.Heir && v.precedes(theft, s.theftTimes[v.signer])
+		if chooses && s.stillIn(target) && !s.chosen(v.signer, theft, target) && !s.waived(v.signer, target) {
+			s.addDiscard(own, choiceOf(v.signer, target))
+		}
+		approved := func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(theft.Heir) }
+		if chooses || s.chosen(v.signer, theft, target) && slices.ContainsFunc(s.proposals, approved) {
 			s.standIn(v.signer, target)
 		}
 	}
+}
+
+// choiceOf names the heir's word that a denial preceded the theft. That is recorded as a discard, so it is signed, stored and passed on as one.
+func choiceOf(issuer trust.SignerID, target trust.Target) trust.Hash {
+	return trust.HashOf("chosen denial", &sighting{signer: issuer, target: target})
+}
+
+func (s *Signer) chosen(issuer trust.SignerID, theft *trust.HandOver, target trust.Target) bool {
+	return s.retracted(theft.Heir, choiceOf(issuer, s.asLogged(target)))
+}
+
+// disowned reports whether a sealed removal has ended a signer's denial of a machine, and nothing shows that to have been its owner's.
+func (s *Signer) disowned(issuer trust.SignerID, target trust.Target) bool {
+	theft := s.state().Authority().Signers[issuer].HandOver
+	return theft != nil && theft.Stolen && !s.chosen(issuer, theft, target) && !slices.ContainsFunc(s.sightings, func(v *sighting) bool {
+		return v.signer == issuer && s.asLogged(v.target) == s.asLogged(target) && v.precedes(theft, s.theftTimes[issuer])
+	})
 }
 
 // A theftTime is one that this run's operator has given for a key's cut-off, and the height that it meant.

@@ -69,3 +69,41 @@ func TestADiscardTakesBackWhatTheHeirApprovedUnasked(t *testing.T) {
 		}
 	}
 }
+
+// The heir has proposed by hand to revoke a machine, which a thief then denies.
+func TestNobodyStandsInForADenialThatTheHeirDidNotChoose(t *testing.T) {
+	for _, discarded := range []bool{false, true} {
+		c := newCluster(t, 4)
+		target := c.enrol(2, 1)[0]
+		p := c.propose(1, Draft{Revoke: []trust.Target{target}}).must()
+		if c.world.Run(time.Second); discarded {
+			c.check(c.signers[2].Discard(p))
+			c.check(c.signers[3].Discard(p))
+		}
+		cutOff := c.head().Height()
+		c.denyAndDie(target)
+		c.enact(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: &cutOff}), 1, 2)
+		if c.world.Run(2 * holdingsInterval); c.gate(target) != nil {
+			t.Errorf("discarded %t: %v", discarded, c.gate(target))
+		}
+	}
+}
+
+func TestSignersFollowTheHeirThoughItsChoiceComesAfterItsProposal(t *testing.T) {
+	c := newCluster(t, 4)
+	target := c.enrol(2, 1)[0]
+	c.denyAndDie(target)
+	c.enrol(2, 1)
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		mail, is := m.(*wire.Mail)
+		return !is || wire.Kind(mail.Body[0]) != new(wire.Discards).Kind()
+	}
+	c.enact(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())}), 1, 2)
+	if c.world.Run(time.Second); !c.head().Holds(target) {
+		t.Fatal("they did not wait for the choice")
+	}
+	c.world.Intercept = nil
+	if c.world.Run(2 * holdingsInterval); c.head().Holds(target) {
+		t.Error("the machine is back in")
+	}
+}

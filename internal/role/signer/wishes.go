@@ -68,7 +68,9 @@ func (s *Signer) keepDenied(machines []*trust.Credential) (marks []trust.PublicK
 
 // deniedSinceKept reports whether a machine has a denial that the command which kept its tokens did not know.
 func (s *Signer) deniedSinceKept(k *trust.Credential) bool {
-	return s.kept(k) && slices.ContainsFunc(s.deniers(k.Target()), func(id trust.SignerID) bool { return !s.marked(s.keepsDeniedMark(k, id)) })
+	return s.kept(k) && slices.ContainsFunc(s.deniers(k.Target()), func(id trust.SignerID) bool {
+		return !s.marked(s.keepsDeniedMark(k, id)) && !s.disowned(id, k.Target())
+	})
 }
 
 // owedTurns returns the machines whose turns are to be taken before a proposal is sealed.

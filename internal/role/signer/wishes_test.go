@@ -226,3 +226,29 @@ func TestAKeepOutranksALostSignersRevocationOnlyIfItKnewOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAThiefsEndedDenialOutranksNoKeep(t *testing.T) {
+	c := newCluster(t, 7)
+	_, targets := c.york(2)
+	c.rest()
+	cutOff := c.head().Height()
+	c.signers[3].node.Crash()
+	c.denyAndDie(targets[0])
+	c.enact(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: &cutOff}), 1, 2, 4)
+	c.rest()
+	c.signers[3].node.Restart()
+	c.rest()
+	p := c.wish(2, false, targets...)
+	c.rest()
+	c.signers[3].ExpectRevocation(targets, true)
+	c.rest()
+	if closed := c.signers[1].DepotsClosedBy(p); len(closed) > 0 {
+		t.Errorf("the plan closes %v", closed)
+	}
+	token := c.confirmedToken(2, "york")
+	c.approve(p, 1, 4)
+	c.awaitGone(targets...)
+	if c.rest(); c.signers[2].tokenWithdrawn(&token.Grant) {
+		t.Error("the token was withdrawn")
+	}
+}
