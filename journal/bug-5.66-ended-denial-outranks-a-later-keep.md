@@ -8,4 +8,6 @@
 
 **Fix.** Once that removal is sealed, such a denial counts only if the heir has chosen it ([5.64](bug-5.64-thiefs-denial-seals-a-rejected-proposal.md)), or this signer held it before the cut-off.
 
+**Left, by reading.** If the choice is lost in the mail, and an operator completes that revocation by hand on a signer that got the denial only after the cut-off's block, an older keep can stand.
+
 **Tests.** `TestAThiefsEndedDenialOutranksNoKeep`; `record/ended-denial-outranks-a-later-keep`.
