@@ -8,8 +8,8 @@
 
 **Fix.** One function, `daemon.CheckConfig`, judges the settings for every start, for `doctor` and for `backup`. `doctor` opens the permits as a start does, and compares the role and the genesis with those of the process. `restore` still takes an older backup with such settings, since it may hold the only copy of the keys, and says what to correct.
 
-**Cost.** `doctor` and `backup` fail for a bad setting even if a flag of the running process replaces it.
+**Cost.** `doctor` fails for a bad setting even if a flag of the running process replaces it. `backup` did too, and now only names it (6.69).
 
 **Left.** Whether a port is free, or an address is this host's, shows only at a start. `doctor` opens no store, so on a stopped node it is the start that names another network's genesis.
 
-**Tests.** `TestAFileThatStopsTheNextStartIsAFailure`, `TestSettingsThatCannotStartAreNotBackedUpAndStillRestore`. From outside: `restores/doctor-passes-files-that-stop-the-next-start`.
+**Tests.** `TestAFileThatStopsTheNextStartIsAFailure`, `TestSettingsThatCannotStartAreNamedAndStillBackedUp`. From outside: `restores/doctor-passes-files-that-stop-the-next-start`.

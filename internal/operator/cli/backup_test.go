@@ -249,14 +249,15 @@ func TestABackupNamesItsRoleAndIsNotBlamedForTheDisk(t *testing.T) {
 	}
 }
 
-func TestSettingsThatCannotStartAreNotBackedUpAndStillRestore(t *testing.T) {
+func TestSettingsThatCannotStartAreNamedAndStillBackedUp(t *testing.T) {
 	s := newShelf(t, "")
 	for _, config := range []home.Config{{Role: home.Signer, Metrics: "9100"}, {Role: home.Signer, Listen: "127.0.0.1:99999"}} {
 		s.check(s.dir.SaveConfig(config))
-		if err := s.backUp(); err == nil || !strings.Contains(err.Error(), s.dir.ConfigPath()) {
-			t.Errorf("a backup of %+v: %v", config, err)
+		var said strings.Builder
+		s.app.errOut = &said
+		if err := s.backUp(); err != nil || !strings.Contains(said.String(), s.dir.ConfigPath()) {
+			t.Fatalf("a backup of %+v: %v, %q", config, err, &said)
 		}
-		s.check(s.dir.Archive(s.file, s.dir, trusttest.Must(kv.Files(s.dir.Data())), true)) // as older releases did
 		s.check(s.restore(home.Dir(t.TempDir())))
 		s.check(os.Remove(s.file))
 	}
