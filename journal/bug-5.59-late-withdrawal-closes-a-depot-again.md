@@ -10,7 +10,7 @@
 
 A deadline would not cover an interrupt, and watching the connection would race with the signer's waking.
 
-**Cost.** One more call on the control socket. The program of 0.7.0 is refused this command on an upgraded signer.
+**Cost.** One more call on the control socket. The program of 0.7.0 is refused this command on an upgraded signer, and so is the withdrawal that follows its `revoke`. The refusal says to run `token withdraw --depot` with the newer program.
 
 **Left.** Other commands whose first call is the change, such as `proposal discard`, still take effect when a paused signer reads them.
 

@@ -108,7 +108,11 @@ func (a *app) closeEmptied(client *control.Client, r *revocation, machines []con
 	ctx, cancel := context.WithTimeout(a.ctx, patience)
 	defer cancel()
 	closed, err := control.CloseEmptiedRoute.Call(ctx, client, targetsOf(machines))
-	if open := withoutDepots(agreed, closed.Depots); err == nil && len(open) > 0 {
+	var open []string
+	if err == nil {
+		open = a.stillToClose(ctx, client, machines, withoutDepots(agreed, closed.Depots), closed.Kept)
+	}
+	if len(open) > 0 {
 		switch _, err := a.closeDepots(client, open, patience); {
 		case err == nil:
 			a.note("Machines may have joined or left %s since the plan. `meshlock list --depot` shows who is there.", depotNames(open))
@@ -124,14 +128,41 @@ func (a *app) closeEmptied(client *control.Client, r *revocation, machines []con
 	case err != nil && pending(r.Proposals...) != nil:
 		a.note("The tokens of the depots that this empties are not withdrawn yet. The signer keeps trying.")
 	case err != nil:
-		return control.Errorf(control.Unavailable, "the revocation went ahead, but the tokens of a depot that it emptied may still work: %v", err).
-			WithHint("repeat the command")
+		return warnOfTokens(control.Errorf(control.Unavailable, "the revocation went ahead, but the tokens of a depot that it emptied may still work: %v", err).
+			WithHint("repeat the command"), agreed)
 	case len(closed.Depots) > 0 && r.TokensWithdrawn:
 		r.Depots = slices.Compact(slices.Sorted(slices.Values(append(r.Depots, closed.Depots...))))
 	case len(closed.Depots) > 0:
 		r.Depots, r.TokensWithdrawn = closed.Depots, true
 	}
 	return nil
+}
+
+// stillToClose leaves out of some agreed depots those that another command has settled. In doubt a depot stays in.
+func (a *app) stillToClose(ctx context.Context, client *control.Client, machines []control.Machine, agreed, kept []string) []string {
+	open := withoutDepots(agreed, kept)
+	if len(open) < len(agreed) {
+		a.note("The tokens for %s were NOT withdrawn: a later --keep-tokens outranks this command.", depotNames(withoutDepots(agreed, open)))
+	}
+	if len(open) == 0 {
+		return nil
+	}
+	closed, err := control.ClosedAfterRoute.Call(ctx, client, targetsOf(machines))
+	if rest := withoutDepots(open, closed); err == nil && len(rest) < len(open) {
+		a.note("The tokens for %s were withdrawn after these machines had gone. Any that were issued since still work.", depotNames(withoutDepots(open, rest)))
+		return rest
+	}
+	return open
+}
+
+// warnOfTokens is for a revocation that fails once it is under way. The signer closes only the depots that it empties.
+func warnOfTokens(err error, agreed []string) error {
+	if len(agreed) == 0 || !control.Is(err, control.Unavailable) {
+		return err
+	}
+	warned := control.AsError(err)
+	warned.Message += "\nthe tokens for " + depotNames(agreed) + " may still work, even after a repeat: `meshlock token withdraw --depot` ends them, on any signer"
+	return warned
 }
 
 func withoutDepots(depots, others []string) []string {

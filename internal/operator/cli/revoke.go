@@ -167,7 +167,7 @@ func (a *app) finishEarlierRun(client *control.Client, r *revocation, gone []con
 	if err := a.expectRevocation(client, revoked, false); err != nil {
 		return err
 	}
-	return a.closeEmptied(client, r, revoked, nil)
+	return a.closeEmptied(client, r, revoked, r.owed)
 }
 
 // planOnceKnown waits for the roster of a later head, if an address that leads to no current machine may be in that.
@@ -234,7 +234,7 @@ func (a *app) carryOut(client *control.Client, result *revocation, depots []stri
 		return err
 	}
 	if err := a.revokeMachines(client, result); err != nil {
-		return err
+		return warnOfTokens(err, depots)
 	}
 	if !keepTokens {
 		if err := a.closeEmptied(client, result, result.Machines, withoutDepots(depots, result.owed)); err != nil {

@@ -21,7 +21,9 @@ var (
 	// ExpectRoute comes before a revocation, so that the signer closes the depots that it empties.
 	ExpectRoute = Route[Expected, None]{Path: "/v1/depots/expect"}
 	// CloseEmptiedRoute comes after it, with the same machines, and waits for the closures that are owed so far.
-	CloseEmptiedRoute = Route[[]trust.Target, Closed]{Path: "/v1/depots/close"}
+	CloseEmptiedRoute = Route[[]trust.Target, Emptied]{Path: "/v1/depots/close"}
+	// ClosedAfterRoute names the depots that have been closed since the last of these machines in them went.
+	ClosedAfterRoute = Route[[]trust.Target, []string]{Path: "/v1/depots/closed-after"}
 	// EmptiedRoute names the depots that have no machine but some of these, and others whose revocation is under way.
 	EmptiedRoute = Route[[]trust.Target, []string]{Path: "/v1/depots/emptied"}
 	// OwedRoute names the depots that repeating the revocation of these machines, which have gone, would close.
@@ -156,6 +158,12 @@ type Expected struct {
 type Closed struct {
 	Receipt
 	Depots []string `json:"depots"`
+}
+
+// Emptied is what a revocation has closed. Kept are the depots that a later --keep-tokens has taken from it.
+type Emptied struct {
+	Closed
+	Kept []string `json:"kept,omitempty"`
 }
 
 // The states of a Token.

@@ -36,6 +36,9 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 		return control.None{}, nil
 	})
 	handleLater(server, s, control.CloseEmptiedRoute, closeEmptied)
+	handleLater(server, s, control.ClosedAfterRoute, func(k signerRole, targets []trust.Target, done func([]string, error)) {
+		k.role.DepotsClosedAfter(targets, confirmPatience, done)
+	})
 	handle(server, s, control.EmptiedRoute, func(k signerRole, targets []trust.Target) ([]string, error) {
 		return k.role.DepotsEmptiedBy(targets), nil
 	})
@@ -47,7 +50,8 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 func withdrawDepots(k signerRole, c control.Closure, done func(control.Withdrawn, error)) {
 	switch {
 	case c.Numbers == nil: // it would take the numbers for a receipt
-		done(control.Withdrawn{}, control.Errorf(control.Unavailable, "this signer runs a later release of meshlock: give the command with that program"))
+		done(control.Withdrawn{}, control.Errorf(control.Unavailable,
+			"this signer runs a later release of meshlock, so only that release's program can withdraw a depot's tokens: use it for `meshlock token withdraw --depot`"))
 		return
 	case len(c.Numbers) == 0 && len(c.Depots) > 0:
 		done(control.Withdrawn{Again: k.role.NextClosures(c.Depots)}, nil)
@@ -62,9 +66,11 @@ func withdrawDepots(k signerRole, c control.Closure, done func(control.Withdrawn
 	})
 }
 
-func closeEmptied(k signerRole, targets []trust.Target, done func(control.Closed, error)) {
+func closeEmptied(k signerRole, targets []trust.Target, done func(control.Emptied, error)) {
 	k.role.CloseEmptied(targets, func(closed signer.Closed, err error) {
-		receipting(k, func(r control.Receipt, err error) { done(control.Closed{Receipt: r, Depots: closed.Depots}, err) })(closed.Receipt, err)
+		receipting(k, func(r control.Receipt, err error) {
+			done(control.Emptied{Closed: control.Closed{Receipt: r, Depots: closed.Depots}, Kept: closed.Kept}, err)
+		})(closed.Receipt, err)
 	})
 }
 

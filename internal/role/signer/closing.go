@@ -51,6 +51,8 @@ type closing struct {
 type Closed struct {
 	Depots  []string
 	Receipt ledger.Receipt
+	// Kept are those in which a later command, which keeps tokens, has taken over all of its machines.
+	Kept []string
 }
 
 func (c *Closed) add(depots []string) {
@@ -172,7 +174,13 @@ func (s *Signer) unexpect(targets []trust.Target) {
 		spared[t] = true
 	}
 	for _, c := range s.closings {
-		c.going = slices.DeleteFunc(slices.Clone(c.going), func(t trust.Target) bool { return spared[t] })
+		before := c.going
+		if c.going = slices.DeleteFunc(slices.Clone(before), func(t trust.Target) bool { return spared[t] }); len(c.going) < len(before) {
+			left := depotsOf(s.machinesOf(c.going))
+			c.result.Kept = slices.Concat(c.result.Kept, slices.DeleteFunc(depotsOf(s.machinesOf(before)), func(depot string) bool {
+				return slices.ContainsFunc(left, func(other string) bool { return sameDepot(other, depot) })
+			}))
+		}
 		s.storeClosing(c)
 	}
 }
@@ -187,6 +195,34 @@ func (s *Signer) CloseEmptied(targets []trust.Target, done func(Closed, error)) 
 	}
 	c.waiters = addWaiter(c.waiters, done)
 	s.look(c)
+}
+
+// DepotsClosedAfter names the depots that have been closed since the last of some machines in them went, by a confirmed head.
+func (s *Signer) DepotsClosedAfter(targets []trust.Target, patience time.Duration, done func([]string, error)) {
+	s.ConfirmHead(patience, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		machines, open, last := s.machinesOf(targets), map[string]bool{}, map[string]uint64{}
+		for _, m := range machines {
+			if m.Credential == nil {
+				continue
+			}
+			if depot := trust.FoldName(m.Depot); m.End == nil || m.End.Height <= s.state().Summary.Recovered() {
+				open[depot] = true
+			} else {
+				last[depot] = max(last[depot], m.End.Height)
+			}
+		}
+		went := map[string]uint64{}
+		for _, depot := range depotsOf(machines) {
+			if folded := trust.FoldName(depot); !open[folded] {
+				went[depot] = last[folded]
+			}
+		}
+		s.findClosures(went, func(*trust.Entry, uint64) {}, func(closed []string) { done(closed, nil) })
+	})
 }
 
 func (s *Signer) findClosing(targets []trust.Target) *closing {
@@ -359,9 +395,22 @@ func (s *Signer) judgeClosing(c *closing) closingVerdict {
 	return v
 }
 
-// strikeClosed reads the log from where depots seem to have been emptied, a little at a time. It
-// takes out those that had a machine which went later, and those that have been closed since, which it names.
+// strikeClosed takes out of the depots that seem to have been emptied those that had
+// a machine which went later, and those that have been closed since, which it names.
 func (s *Signer) strikeClosed(emptied map[string]uint64, done func(closed []string)) {
+	s.findClosures(emptied, func(e *trust.Entry, height uint64) {
+		for _, o := range e.Outcomes {
+			if kind := e.Update.Kind; o.Refusal == 0 && (kind == trust.KindRevoke || kind == trust.KindLeave) {
+				maps.DeleteFunc(emptied, func(depot string, at uint64) bool {
+					return height > at && o.Old.Admitted < at && sameDepot(depot, o.Old.Depot)
+				})
+			}
+		}
+	}, done)
+}
+
+// findClosures reads the log from some depots' heights, a little at a time. It takes out and names those that have been closed since.
+func (s *Signer) findClosures(emptied map[string]uint64, visit func(e *trust.Entry, height uint64), done func(closed []string)) {
 	if len(emptied) == 0 {
 		done(nil)
 		return
@@ -387,13 +436,7 @@ func (s *Signer) strikeClosed(emptied map[string]uint64, done func(closed []stri
 					delete(emptied, depot)
 				}
 			}
-			for _, o := range e.Outcomes {
-				if kind := e.Update.Kind; o.Refusal == 0 && (kind == trust.KindRevoke || kind == trust.KindLeave) {
-					maps.DeleteFunc(emptied, func(depot string, at uint64) bool {
-						return height > at && o.Old.Admitted < at && sameDepot(depot, o.Old.Depot)
-					})
-				}
-			}
+			visit(e, height)
 		})
 		if s.fatal(err) != nil {
 			return
