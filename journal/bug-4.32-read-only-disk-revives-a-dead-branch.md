@@ -6,21 +6,14 @@
 
 **Causes.** The restored disk holds just what it held before, so the start went on from its shadow, and offered that head to others. A healthy machine then jumped to it, since a jump sees no blocks and checked only the seal and the epoch.
 
-**Fix.**
+**Fix, for its neighbours.** A machine takes no higher head, whole or as evidence, that is dated before its own and lacks one of its revocations or withdrawals (`Checkpoint.Supersedes`).
+That never refuses a head of the same chain, whatever the dates: along one chain a signer's sequence only goes on. The date only chooses between two proved rivals, so that a machine on the dead branch can still come over.
+It misses a dead branch with more revocations by the same signer, and then the machine jumps as before. Its cost is [4.37](bug-4.37-later-dated-dead-head-strands-a-machine.md).
 
-| Rule | Where |
-|---|---|
-| A copy counts as a restore, as it does on a server. The shadow has the time of birth of `height`, which the agent never replaces. | `store/shadow.go` |
-| A machine takes no higher head, whole or as evidence, that is dated before its own and lacks one of its signers' updates. | `Checkpoint.Supersedes` |
+**Tried and undone.** A copy of the disk counted as a restore, by the time of birth of `height`. That mended the script, and brought the worse [4.36](bug-4.36-moved-disk-forgets-revocation.md).
 
-The second never refuses a head of the same chain, whatever the dates: along one chain a signer's sequence only goes on. The date only chooses between two proved rivals, so that a machine on the dead branch can still come over.
-It misses a dead branch that is further on in every sequence which the live one has used, and then the machine jumps as before.
-
-**Cost.** If a failing disk's files are copied to a new one with no reboot, the machine takes that for a restore. Of the heads that it could not store, it then keeps what any restored machine does, and forgets replaced keys and secrets until it meets a node that has them.
-A machine on a dead branch whose last block is dated ahead waits until the live log passes that date. The shadow has one more entry, and each stored head costs a `statx`.
-
-**What is left.** A snapshot of a disk that has taken no writes is that very disk, and so is one that a copy was written over. Such a machine has not been restored in any way that it can see: it holds a sealed head that the servers lack, as in
-[KS2](restores-that-cannot-be-told.md). It stops the servers if they hear of it, and lets in a machine that was revoked since. Reboot such a host before its agent starts.
+**What is left.** Two runs look the same to the machine itself: its files were copied off a failing disk, and they were restored with the servers'. In the first it must keep the shadow's head, and in the second give it up.
+It keeps it, so it holds a sealed head that the servers lack, as in [KS2](restores-that-cannot-be-told.md). It stops the servers if they hear of it, and lets in a machine that was revoked since. Reboot such a host before its agent starts.
 
 **Not chosen,** by reasoning and not by trial.
 
@@ -30,5 +23,5 @@ A machine on a dead branch whose last block is dated ahead waits until the live 
 | Give the head up if a replica has a lower one | A lying replica could then bring replaced keys back (P1). |
 | Refuse every proved rival | A machine that was off during a restore would stay on the dead branch for good. |
 
-**Tests.** `TestACopyOfADiskThatTookNoWritesCountsAsRestored`, `TestAMachineJumpsToNoOlderBranchThatLacksItsRevocation`, `TestAMachineJumpsAlongItsOwnChainWhateverTheDates`.
-`machines/restored-fleet-with-read-only-disk-stops`, also with `late`, `late revoke` and `snapshot late revoke neighbour`. With `snapshot late revoke` it is an expected failure.
+**Tests.** `TestAMachineJumpsToNoOlderBranchThatLacksItsRevocation`, `TestAMachineJumpsAlongItsOwnChainWhateverTheDates`.
+`machines/restored-fleet-with-read-only-disk-stops` passes with `late revoke neighbour`, and is otherwise an expected failure.

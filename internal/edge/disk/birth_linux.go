@@ -18,14 +18,11 @@ func Birth(path string) int64 {
 	return time.Unix(info.Btime.Sec, int64(info.Btime.Nsec)).UnixNano()
 }
 
-// Birth returns that of one of its files.
-func (d Dir) Birth(name string) int64 { return Birth(d.path(name)) }
-
 // IsCopy reports whether a file is known not to be the one that had a Birth.
-func IsCopy(path string, birth int64) bool { return BornApart(Birth(path), birth) }
-
-// BornApart reports whether two births are known to be of different files.
-func BornApart(a, b int64) bool { return a != 0 && b != 0 && a != b }
+func IsCopy(path string, birth int64) bool {
+	now := Birth(path)
+	return birth != 0 && now != 0 && now != birth
+}
 
 // ReplaceBorn is Replace for contents that hold the Birth of their own file.
 func ReplaceBorn(d Dir, name string, contents func(birth int64) []byte) error {

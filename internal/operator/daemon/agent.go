@@ -133,7 +133,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	}
 	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, func() { end(); m.mesh.close() }, func(h *host.Host) (*machine, error) {
 		m.agent, err = agent.Start(h, agent.Config{
-			Disk: store, Birth: data.Birth, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.allConditions,
+			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.allConditions,
 			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(),
 		})
 		if store.Relax(); err == nil {

@@ -132,6 +132,16 @@ func TestAMachineJumpsToNoOlderBranchThatLacksItsRevocation(t *testing.T) {
 	}
 }
 
+func TestALostAdmissionThatIsDatedAheadKeepsNoMachineFromTheLog(t *testing.T) {
+	live, dead := newWorld(t, 3), newWorld(t, 3)
+	dead.commitAt(1<<40, dead.Admit(1, dead.NewMachine("oslo")))
+	live.Commit(live.Revoke(0, live.machines[1]))
+	live.rotate(8)
+	stranded := live.add(dead.State)
+	stranded.Link(live.add(live.State), feed.Visit)
+	live.awaitHead(stranded, time.Minute)
+}
+
 func TestAMachineJumpsAlongItsOwnChainWhateverTheDates(t *testing.T) {
 	w := newWorld(t, 8)
 	var heads []*trust.State

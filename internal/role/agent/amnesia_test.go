@@ -595,7 +595,7 @@ func TestAPeerThatMissedItsOwnRotationTalksToOneThatRotatedTooOnAFullDisk(t *tes
 func lostBranch(t *testing.T, readOnly bool) (f *fleet, m, peer, revoked *machine, backup *disk.Memory) {
 	f = newFleet(t, 1, 3)
 	m, peer, revoked = f.machines[0], f.machines[1], f.machines[2]
-	m.config.Volatile, m.config.Birth = disk.NewMemory(), func(string) int64 { return 1 }
+	m.config.Volatile = disk.NewMemory()
 	m.node.Restart()
 	f.awaitHead(f.machines...)
 	f.talk(m, peer)
@@ -613,31 +613,25 @@ func lostBranch(t *testing.T, readOnly bool) (f *fleet, m, peer, revoked *machin
 	return f, m, peer, revoked, backup
 }
 
-func TestACopyOfADiskThatTookNoWritesCountsAsRestored(t *testing.T) {
-	for birth, restored := range map[int64]bool{0: false, 1: false, 2: true} {
-		f, m, peer, revoked, backup := lostBranch(t, true)
-		m.config.Birth = func(string) int64 { return birth }
-		m.restore(backup)
-		peer.node.Restart()
-		revoked.node.Restart()
-		for range 2 {
-			if f.talk(m, peer); m.knowsHead() == restored || restored && peer.knowsHead() {
-				t.Fatalf("born at %d: it is at height %d, and its peer at %d", birth, m.Head().Height(), peer.Head().Height())
-			}
-			f.mute(m, revoked)
-			m.node.Restart()
+func TestACopyOfADiskThatTookNoWritesGoesOnFromTheShadow(t *testing.T) {
+	f, m, peer, revoked, backup := lostBranch(t, true)
+	m.restore(backup)
+	peer.node.Restart()
+	revoked.node.Restart()
+	for range 2 {
+		if f.talk(m, peer); !m.knowsHead() {
+			t.Fatalf("it is at height %d", m.Head().Height())
 		}
+		f.mute(m, revoked)
+		m.node.Restart()
 	}
 }
 
 func TestNoCrashAfterARestoreBringsBackTheLostHead(t *testing.T) {
-	for _, how := range []string{"whole", "copied", "damaged"} {
+	for _, how := range []string{"whole", "damaged"} {
 		for calls := 1; ; calls++ {
-			f, m, peer, revoked, backup := lostBranch(t, how == "copied")
-			switch how {
-			case "copied":
-				m.config.Birth = func(string) int64 { return 2 }
-			case "damaged":
+			f, m, peer, revoked, backup := lostBranch(t, false)
+			if how == "damaged" {
 				must(store.Remove(backup, store.HeadsFile))
 			}
 			m.restore(backup)

@@ -13,8 +13,6 @@ import (
 // Config describes an agent. Disk, Tunnel and the port of Address are required.
 type Config struct {
 	Disk disk.Disk
-	// Birth, if set, returns the disk.Birth of one of its files. It is also called beside the loop.
-	Birth func(name string) int64
 	// Volatile, if set, does not fail with Disk, and keeps its files for as long as the host runs.
 	Volatile disk.Disk
 	Tunnel   Tunnel

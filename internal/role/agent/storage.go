@@ -81,7 +81,7 @@ func (a *Agent) load() error {
 
 	a.chain = store.NewChain(a.writer, store.ChainConfig{
 		Heads: heads, Journal: journal, Verifier: a.verifier, Slot: a.ownSlot, First: a.beforeHead, Stored: a.headStored,
-		Revouched: a.allRevouched, Birth: a.cfg.Birth, Derives: a.keys.derives,
+		Revouched: a.allRevouched, Derives: a.keys.derives,
 	})
 	a.head, a.older, a.excluded = a.chain.Sight(), a.chain.State().Roster, a.chain.Excluded()
 	a.lostHeight = shadow.Floor()

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 
 	"meshlock/internal/core/trust"
@@ -23,8 +22,6 @@ type Chain struct {
 	// sight is the verified head with its evidence, and proved the durable one with what is durable of that.
 	sight, proved *trust.Sight
 	durable       bool
-	// birth is that of HeightFile, which the machine never replaces, or 0.
-	birth int64
 	// beyond is what the journal was last given.
 	beyond beyond
 	// older is the greatest height in the files of older versions.
@@ -47,26 +44,16 @@ type ChainConfig struct {
 	Derives func(*trust.Sight) bool
 	// Revouched returns the re-vouched credentials that the machine holds. It may be nil.
 	Revouched func() []trust.Credential
-	// Birth returns the disk.Birth of a file. It may be nil.
-	Birth func(name string) int64
 	// First lists the files that must be durable before the verified head is.
 	First func() []*File
 	// Stored tells of a durable head. Applied is the blocks since the last, unless some are not known.
 	Stored func(head *trust.Sight, applied []trust.Applied)
 }
 
-func (c *ChainConfig) birth() int64 {
-	if c.Birth == nil {
-		return 0
-	}
-	return c.Birth(HeightFile)
-}
-
 // NewChain starts at the head that was loaded, and soon mends whatever is wrong with its files.
 func NewChain(w *Writer, config ChainConfig) *Chain {
 	h, j := config.Heads, config.Journal
 	c := &Chain{config: config, verified: h.state, stored: h.state, proved: h.front, durable: h.Durable(), recent: h.loaded}
-	c.birth = config.birth()
 	sight := j.found.evidence.over(config.Verifier, h.front)
 	c.beyond = beyond{evidence: j.found.evidence, proved: sight, inherited: append(j.found.excluded, j.legacy.excluded)}
 	if j.found.jump.height() > h.state.Height() {
@@ -217,7 +204,6 @@ func (c *Chain) prepare() Write {
 		}
 	}
 	var firstErr error
-	var birth int64
 	return Write{
 		Do: func(d disk.Disk) error {
 			for i := 0; i < len(first) && firstErr == nil; i++ {
@@ -229,7 +215,6 @@ func (c *Chain) prepare() Write {
 			}
 			if err == nil {
 				err = heads.NoteHeight()
-				birth = c.config.birth() // that may have made the file
 			}
 			ahead.stored, ahead.paged = heads.state, firstErr == nil
 			kept = kept.across(ahead)
@@ -239,7 +224,6 @@ func (c *Chain) prepare() Write {
 			if err == nil && next.Height() > c.stored.Height() && shutsOut(c.stored, next, applied) {
 				c.witness.SaveIn(noteAfter)
 			}
-			c.birth = cmp.Or(birth, c.birth)
 			for _, write := range first {
 				write.Done(firstErr)
 			}

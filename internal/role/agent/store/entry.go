@@ -21,7 +21,7 @@ type entry struct {
 	// These are a shadow's own.
 	ended     []exclusions
 	revouched []trust.Credential
-	origin    origin
+	givenUp   trust.Hash
 }
 
 type entryKind uint8
@@ -36,7 +36,7 @@ const (
 	entryUnsure
 	entryJump
 	entryShadow
-	entryOrigin
+	entryGivenUp
 )
 
 // Owed is what a machine once had on its disk and has lost. It passes no traffic until that is made good.
@@ -77,8 +77,8 @@ func (e *entry) Code(c *codec.Coder) {
 	case entryShadow:
 		codec.List(c, &e.ended, 1<<16)
 		codec.List(c, &e.revouched, 1<<16)
-	case entryOrigin:
-		e.origin.Code(c)
+	case entryGivenUp:
+		e.givenUp.Code(c)
 	case entryUnsure:
 		c.Bool(&e.unsure)
 	default:

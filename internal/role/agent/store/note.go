@@ -46,6 +46,9 @@ func writeNote(d disk.Disk, record uint64, body [][]byte) error {
 
 // Note takes the digest of the open denials, once they are all durable.
 func (j *Journal) Note(digest [8]byte) {
+	if digest != j.noted.Digest {
+		j.shadow.save()
+	}
 	if digest != j.noted.Digest || j.last > j.noted.record {
 		j.noted.Digest = digest
 		j.note.SaveIn(noteAfter)

@@ -41,24 +41,8 @@ type Shadow struct {
 	lost      *lostHead
 	foundLost *lostHead
 	lostKept  bool
-	// origin is what the start read of that. After resume only givenUp counts.
-	origin origin
-}
-
-// An origin tells whether a shadow's head follows from the disk that a start finds.
-type origin struct {
-	// birth is that of the disk's HeightFile.
-	birth int64
 	// givenUp is the hash of a head that a start did not go on from, while the shadow's file of heads may still have it.
 	givenUp trust.Hash
-}
-
-// Code implements codec.Value.
-func (o *origin) Code(c *codec.Coder) {
-	birth := uint64(o.birth)
-	codec.Uint(c, &birth)
-	o.birth = int64(birth)
-	o.givenUp.Code(c)
 }
 
 // OpenShadow passes over one that is damaged or another machine's. Without a place it returns nil.
@@ -102,15 +86,16 @@ func (s *Shadow) recall(j *Journal) (found, whole bool) {
 		case entryExcluded:
 			s.last.excluded = e.excluded
 		case entryOwed:
-			whole = !e.owed.Denials
+			// A run of another release may have added to the journal since. The note's copies show that, unless they are not all.
+			whole = !e.owed.Denials && (!j.noted.Denials || e.owed.Digest == j.noted.Digest)
 		case entryUnsure:
 			j.unsure = e.unsure
 		case entryEvidence:
 			s.last.evidence = e.evidence
 		case entryShadow:
 			s.ended, s.last.revouched = e.ended, e.revouched
-		case entryOrigin:
-			s.origin = e.origin
+		case entryGivenUp:
+			s.givenUp = e.givenUp
 		}
 	}
 	s.found = nil
@@ -122,7 +107,6 @@ func (s *Shadow) recall(j *Journal) (found, whole bool) {
 // A disk that has gone back may have been restored with the servers'. Their log then goes on from an older head, and the last
 // run's would strand the machine on a dead branch. So it keeps only the denials, whom that head has ended, and that head for whom it holds and refuses.
 // Damage neither shows nor excludes that. The height that the damaged disk had reached does.
-// A disk that has taken no head since its backup shows no lower height, but its files may be copies.
 func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
 	if s == nil {
 		return
@@ -130,9 +114,9 @@ func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
 	if c.config.Journal.recalled {
 		s.takeUp(c, denials)
 	}
-	s.last, s.origin = entry{}, origin{}
+	s.last, s.givenUp = entry{}, trust.Hash{}
 	if left := s.heads.state.Head(); left.Height > c.verified.Height() {
-		s.origin.givenUp = left.Hash
+		s.givenUp = left.Hash
 	}
 }
 
@@ -144,11 +128,11 @@ func (s *Shadow) takeUp(c *Chain, denials []*trust.Denial) {
 	if h := c.config.Heads; h.damaged {
 		reached = max(reached, h.reached)
 	}
-	if s.stored > reached || s.height() > reached && disk.BornApart(s.origin.birth, c.birth) {
+	if s.stored > reached {
 		s.goBack(c, reached, denials)
 		return
 	}
-	if last := s.heads.state; last.Height() > c.verified.Height() && last.Head().Hash != s.origin.givenUp {
+	if last := s.heads.state; last.Height() > c.verified.Height() && last.Head().Hash != s.givenUp {
 		c.verified, c.recent, c.sight = last, window{}, c.sight.Over(last)
 	}
 	c.sight, c.beyond.inherited = s.last.evidence.over(c.config.Verifier, c.sight), append(s.last.excluded, c.beyond.inherited...)
@@ -245,17 +229,17 @@ func (s *Shadow) prepare() Write {
 		own.revouched = c.config.Revouched()
 	}
 	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: s.owner}), codec.Encode(&entry{kind: entryUnsure, unsure: j.Unsure()}), codec.Encode(&own)}
-	if s.origin.givenUp == verified.Head().Hash { // another node has shown it
-		s.origin.givenUp = trust.Hash{}
+	if s.givenUp == verified.Head().Hash { // another node has shown it
+		s.givenUp = trust.Hash{}
 	}
-	entries = append(entries, codec.Encode(&entry{kind: entryOrigin, origin: origin{c.birth, s.origin.givenUp}}), codec.Encode(&entry{kind: entryOwed, owed: j.owed}))
+	entries = append(entries, codec.Encode(&entry{kind: entryGivenUp, givenUp: s.givenUp}), codec.Encode(&entry{kind: entryOwed, owed: Owed{Denials: j.owed.Denials, Digest: j.noted.Digest}}))
 	for _, it := range j.items {
 		if j.holds(it) && it.is(entryDenial) {
 			entries = append(entries, it.data)
 		}
 	}
-	givenUp := s.origin.givenUp
-	return Write{Done: func(error) { s.lostKept, s.origin.givenUp = lostKept, givenUp }, Do: func(d disk.Disk) error {
+	givenUp := s.givenUp
+	return Write{Done: func(error) { s.lostKept, s.givenUp = lostKept, givenUp }, Do: func(d disk.Disk) error {
 		var lostErr error
 		if !lostKept {
 			lostErr = writeLost(d, lost) // before the heads go back

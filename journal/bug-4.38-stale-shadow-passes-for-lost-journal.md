@@ -1,0 +1,11 @@
+# 4.38: a shadow that was out of date passed for a lost journal
+
+**Found by** independent testing of the fix of [8.42](bug-8.42-second-start-without-journal.md), which brought it, by a model. No release has it.
+
+**Showed as** a machine that answered a revoked peer at once. It had run 0.7.0 for a while, stored a denial too large for the note, lost its journal, and been upgraded again.
+
+**Cause.** The shadow counted as current if it had each of the note's copies. That says nothing of a denial for which the note had no room.
+
+**Fix.** The shadow has the note's digest too, and must match it if the note's copies are not all. It costs one more write of the shadow, in memory, when the digest changes.
+
+**Test.** `machines/stale-shadow-passes-for-lost-journal`.
