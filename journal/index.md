@@ -123,6 +123,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 4.32 | [A disk that took no writes since its backup revives the dead branch (partly open)](bug-4.32-read-only-disk-revives-a-dead-branch.md) |
 | 4.33 | [Room set aside in `/run` crowded out the shadow](bug-4.33-reserve-in-run-crowds-out-the-shadow.md) |
 | 4.34 | [A crash just after a restore revived the dead head](bug-4.34-crash-in-the-shadow-revives-a-dead-head.md) |
+| 4.36 | [A directory that was moved off a read-only disk forgot revocations](bug-4.36-moved-disk-forgets-revocation.md) |
+| 4.37 | [A lost block that is dated ahead keeps a machine from the live log (partly open)](bug-4.37-later-dated-dead-head-strands-a-machine.md) |
+| 4.38 | [A shadow that was out of date passed for a lost journal](bug-4.38-stale-shadow-passes-for-lost-journal.md) |
 |  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
 
 ## 5. A token or a selection let in, or revoked, the wrong machine

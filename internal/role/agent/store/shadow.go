@@ -86,8 +86,7 @@ func (s *Shadow) recall(j *Journal) (found, whole bool) {
 		case entryExcluded:
 			s.last.excluded = e.excluded
 		case entryOwed:
-			// A run of another release may have added to the journal since. The note's copies show that, unless they are not all.
-			whole = !e.owed.Denials && (!j.noted.Denials || e.owed.Digest == j.noted.Digest)
+			whole = !e.owed.Denials && e.owed.Digest == j.noted.Digest // or a run of another release has added to the journal since
 		case entryUnsure:
 			j.unsure = e.unsure
 		case entryEvidence:
