@@ -186,6 +186,15 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.57 | [A machine that has lost its journal takes a replaced secret](bug-5.57-lost-journal-accepts-replaced-secret.md) |
 | 5.58 | [`revoke` dropped the closure that its operator had agreed to](bug-5.58-confirmed-closure-is-dropped.md) |
 | 5.59 | [A withdrawal that outlived its command closed a depot again](bug-5.59-late-withdrawal-closes-a-depot-again.md) |
+| 5.60 | [A `revoke` that had waited closed a depot again](bug-5.60-waiting-revoke-closes-a-depot-again.md) |
+| 5.61 | [A `revoke` that had waited overruled a later `--keep-tokens`](bug-5.61-waiting-revoke-overrules-a-later-keep-tokens.md) |
+| 5.62 | [A `revoke` that timed out drops its closure if a machine joins (open)](bug-5.62-timed-out-revoke-drops-its-closure.md) |
+| 5.63 | [A `revoke` that waits ends a token that was issued before its seal (open)](bug-5.63-waiting-revoke-ends-a-token-from-before-its-seal.md) |
+| 5.64 | [A thief's denial had signers approve a revocation that nobody had asked them to](bug-5.64-thiefs-denial-seals-a-rejected-proposal.md) |
+| 5.65 | [A restart stopped a restored signer from mending its list](bug-5.65-restarted-signer-leaves-its-list-short.md) |
+| 5.66 | [A removed thief's denial outranked a later `--keep-tokens`](bug-5.66-ended-denial-outranks-a-later-keep.md) |
+| 5.67 | [After a restore, a discard takes back the renewed approval of another proposal (open)](bug-5.67-discard-after-restore-takes-back-another.md) |
+| 5.68 | [A lost signer's `--keep-tokens` ends the tokens that an earlier one kept (open)](bug-5.68-lost-keep-undoes-an-earlier-keep.md) |
 
 ## 6. A command or a monitor said what was not so
 
@@ -263,6 +272,8 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.66 | [`fleet` calls a machine silent if its parent and its spare both hang](bug-6.66-hung-parent-and-spare-hide-a-machine.md) |
 | 6.67 | [An interrupted second join raises the disk alarm](bug-6.67-interrupted-rejoin-raises-damage-alarm.md) |
 | 6.68 | [A status during a change of routes gave no cause, or too wide a one](bug-6.68-status-during-a-change-of-routes.md) |
+| 6.69 | [`backup` refused a replica that runs by its flag](bug-6.69-backup-refuses-a-replica-that-runs-by-its-flag.md) |
+| 6.70 | [`approve` and `proposal wait` failed for a finished revocation](bug-6.70-sealed-proposal-is-called-unsaved.md) |
 
 ## 7. Sealing stopped although a quorum was there
 
