@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -77,67 +76,6 @@ type contact struct {
 	began, heardAt, keepUntil time.Duration
 	dialTime                  time.Duration
 	timer                     node.Timer
-}
-
-// A contactSet holds them oldest first. Closed ones are swept out together, so that no caller costs a walk over the others.
-type contactSet struct {
-	all []*contact
-	// open counts those that are not closed, and dialled this machine's own among them.
-	open, dialled int
-	// due are yet to be reconsidered, and again says that all are, once more, after those.
-	due   []*contact
-	again bool
-}
-
-func isClosed(c *contact) bool { return c.closed }
-
-func (s *contactSet) list() []*contact { return slices.DeleteFunc(slices.Clone(s.all), isClosed) }
-
-func (s *contactSet) noteClosed() {
-	for s.open--; len(s.all) > 0 && s.all[0].closed; {
-		s.all[0], s.all = nil, s.all[1:]
-	}
-	if len(s.all) > 2*s.open {
-		s.all = slices.DeleteFunc(s.all, isClosed)
-	}
-}
-
-func (a *Agent) newContact(w *want) *contact {
-	c := &contact{agent: a, want: w, began: a.env.Uptime(), heardAt: a.env.Uptime()}
-	a.contacts.all, a.contacts.open = append(a.contacts.all, c), a.contacts.open+1
-	c.timer = a.env.After(contactLinger, c.tick)
-	return c
-}
-
-// reconsider follows whatever may have changed a gate's answer.
-func (a *Agent) reconsider() {
-	if s := &a.contacts; len(s.due) > 0 {
-		s.again = true
-	} else {
-		s.due = s.list()
-		a.advanceContacts()
-	}
-	for _, w := range slices.Clone(a.wants) {
-		w.advance()
-	}
-}
-
-// advanceContacts lets other work go between, since thousands may have waited for a busy machine to be ready.
-func (a *Agent) advanceContacts() {
-	s := &a.contacts
-	for judged := 0; len(s.due) > 0 && judged < judgedAtOnce; {
-		c := s.due[0]
-		if s.due = s.due[1:]; c.theirs != nil && !c.admitted {
-			judged++
-		}
-		c.advance()
-	}
-	if len(s.due) > 0 {
-		a.env.Post(a.advanceContacts)
-	} else if s.due = nil; s.again {
-		s.again = false
-		a.reconsider()
-	}
 }
 
 // startOver follows a change of this machine's own credential.
@@ -427,81 +365,4 @@ func (c *contact) swapProofs() {
 // spareProof reports whether a page would only tell a machine that it has gone, over a line that is full. Its own depot will bring it the head.
 func (c *contact) spareProof() bool {
 	return c.agent.head.Gone(c.theirs.Credential.Target()) && c.agent.feed.Queued(c.link)
-}
-
-// ready returns why this machine is not yet in a state to judge the other, or nil.
-func (c *contact) ready() error {
-	a := c.agent
-	if err := a.ready(); err != nil {
-		return err
-	}
-	if a.wake.look(); !a.relay.Surveyed(c.link.Peer()) {
-		return errSurveying
-	}
-	if !a.vouchedFor(c.link) {
-		return errUnsure
-	}
-	return nil
-}
-
-func (c *contact) check(credential *trust.Credential) (pass, error) {
-	a := c.agent
-	if credential.Identity != c.link.Peer() {
-		return pass{}, ErrNotOwner
-	}
-	if err := c.ready(); err != nil {
-		return pass{}, err
-	}
-	given, err := a.verdict(credential, pass{})
-	if errors.Is(err, trust.ErrUnproved) {
-		err = errUnproved
-	}
-	if err == nil && !a.head.Known.Knows(credential.Slot) && a.env.Uptime()-c.began < contactLinger {
-		return pass{}, errPageDue
-	}
-	if err == nil || !a.lockOff {
-		return given, err
-	}
-	switch ifListed, denied := a.verdict(credential, a.passOn(listed, credential)); {
-	case denied != nil:
-	case c.listed != nil && *c.listed == *credential:
-		return ifListed, nil
-	case c.lookup == nil:
-		c.lookup = a.client.Lookup(credential.Slot, "", func(found *trust.Credential) bool {
-			c.listed = cmp.Or(found, new(trust.Credential))
-			c.advance()
-			return true
-		})
-	}
-	return pass{}, err
-}
-
-// hopeless reports whether no catching up, by either side, can lift the objection.
-func (c *contact) hopeless() bool {
-	ours, theirs := c.agent.head.At(c.theirs.Credential.Slot).Height(), c.theirs.Height
-	switch {
-	case errors.Is(c.objection, ErrNotOwner), errors.Is(c.objection, ErrDeparted), errors.Is(c.objection, ErrCloned):
-		return true
-	case errors.Is(c.objection, ErrNotReady), byDenial(c.objection), c.lookup != nil && c.listed == nil:
-		return false
-	case errors.Is(c.objection, trust.ErrNotCurrent), errors.Is(c.objection, trust.ErrVouchCutOff):
-		return ours == theirs // one that is behind may yet learn of its next credential
-	}
-	return ours >= theirs
-}
-
-// refuse tells them, the observer and the operator why.
-func (c *contact) refuse() {
-	if c.told || c.theirs == nil {
-		return
-	}
-	c.told = true
-	a, reason := c.agent, c.objection.Error()
-	m := &wire.TurnedAway{Fingerprint: c.theirs.Credential.Fingerprint(), Height: a.head.At(c.theirs.Credential.Slot).Height(), Reason: reason[:min(len(reason), wire.MaxReason)]}
-	m.NotReady = !errors.As(c.objection, &m.Refusal) && errors.Is(c.objection, ErrNotReady)
-	node.Send(c.link, m)
-	a.refusals.add(a.env, a.cfg.Observer.PeerRefused, Refusal{Credential: &c.theirs.Credential, From: c.link.Remote(), Height: m.Height, Cause: c.objection})
-	if c.want != nil && c.want.soleContact(c) {
-		c.want.end(c.objection)
-	}
 }

@@ -1,0 +1,87 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+// ready returns why this machine is not yet in a state to judge the other, or nil.
+func (c *contact) ready() error {
+	a := c.agent
+	if err := a.ready(); err != nil {
+		return err
+	}
+	if a.wake.look(); !a.relay.Surveyed(c.link.Peer()) {
+		return errSurveying
+	}
+	if !a.vouchedFor(c.link) {
+		return errUnsure
+	}
+	return nil
+}
+
+func (c *contact) check(credential *trust.Credential) (pass, error) {
+	a := c.agent
+	if credential.Identity != c.link.Peer() {
+		return pass{}, ErrNotOwner
+	}
+	if err := c.ready(); err != nil {
+		return pass{}, err
+	}
+	given, err := a.verdict(credential, pass{})
+	if errors.Is(err, trust.ErrUnproved) {
+		err = errUnproved
+	}
+	if err == nil && !a.head.Known.Knows(credential.Slot) && a.env.Uptime()-c.began < contactLinger {
+		return pass{}, errPageDue
+	}
+	if err == nil || !a.lockOff {
+		return given, err
+	}
+	switch ifListed, denied := a.verdict(credential, a.passOn(listed, credential)); {
+	case denied != nil:
+	case c.listed != nil && *c.listed == *credential:
+		return ifListed, nil
+	case c.lookup == nil:
+		c.lookup = a.client.Lookup(credential.Slot, "", func(found *trust.Credential) bool {
+			c.listed = cmp.Or(found, new(trust.Credential))
+			c.advance()
+			return true
+		})
+	}
+	return pass{}, err
+}
+
+// hopeless reports whether no catching up, by either side, can lift the objection.
+func (c *contact) hopeless() bool {
+	ours, theirs := c.agent.head.At(c.theirs.Credential.Slot).Height(), c.theirs.Height
+	switch {
+	case errors.Is(c.objection, ErrNotOwner), errors.Is(c.objection, ErrDeparted), errors.Is(c.objection, ErrCloned):
+		return true
+	case errors.Is(c.objection, ErrNotReady), byDenial(c.objection), c.lookup != nil && c.listed == nil:
+		return false
+	case errors.Is(c.objection, trust.ErrNotCurrent), errors.Is(c.objection, trust.ErrVouchCutOff):
+		return ours == theirs // one that is behind may yet learn of its next credential
+	}
+	return ours >= theirs
+}
+
+// refuse tells them, the observer and the operator why.
+func (c *contact) refuse() {
+	if c.told || c.theirs == nil {
+		return
+	}
+	c.told = true
+	a, reason := c.agent, c.objection.Error()
+	m := &wire.TurnedAway{Fingerprint: c.theirs.Credential.Fingerprint(), Height: a.head.At(c.theirs.Credential.Slot).Height(), Reason: reason[:min(len(reason), wire.MaxReason)]}
+	m.NotReady = !errors.As(c.objection, &m.Refusal) && errors.Is(c.objection, ErrNotReady)
+	node.Send(c.link, m)
+	a.refusals.add(a.env, a.cfg.Observer.PeerRefused, Refusal{Credential: &c.theirs.Credential, From: c.link.Remote(), Height: m.Height, Cause: c.objection})
+	if c.want != nil && c.want.soleContact(c) {
+		c.want.end(c.objection)
+	}
+}
