@@ -1,4 +1,4 @@
-# 1.25: a proposal from before the upgrade ended a restored notice
+# 1.25: a proposal from before the upgrade ended a restored notice (partly open)
 
 **Found by** independent testing of upgrades, by a model. The fix for 5.13 had caused it.
 

@@ -45,6 +45,8 @@ the judge of outside records excused too many answers of "no other node has conf
 | Test | How | Why |
 |---|---|---|
 | The judge of outside records | Counts apart one fall of a machine's head after its disk was rolled back | The product does fall there, since the servers may have been restored too (X8, and the README's known issues). Without the exception 3 of 4 records fail. |
+| The tests of `backup` with settings that cannot run | Accept a backup that names the file, where they wanted a refusal | The refusal was bug 6.69. |
+| The test of a copy of a disk that took no writes | Wants the shadow's head kept, where it wanted it given up. The crash test has no copied disk. | Giving it up was bug 4.36. The case is an expected failure of 4.32. |
 | Four mutants: no lock in the fleet, no roll call, an older page, no count proves a theft | Directed tests catch them, not random seeds | Each is still caught, but nothing shows any more that the storms would find such a fault. The searches were not put back. |
 | `TestD7ADenialThatMissedTheRetirement…` | Seven signers, not five | With five the retirement rightly waits, which is the test above. |
 | `stale_signer_tokens.txtar` | Wants no depot's token in an outage | The recorded cost of bug 6.6. |

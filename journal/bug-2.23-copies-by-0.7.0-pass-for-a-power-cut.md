@@ -1,4 +1,4 @@
-# 2.23: directories that 0.7.0 last ran in were not known for copies
+# 2.23: directories that 0.7.0 last ran in were not known for copies (partly open)
 
 **Found by** independent testing of restores, by a model.
 

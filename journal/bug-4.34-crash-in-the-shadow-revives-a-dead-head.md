@@ -13,4 +13,4 @@ With damaged heads a third file, the lost head, comes first. The next start took
 
 **Cost.** 32 bytes.
 
-**Test.** `TestNoCrashAfterARestoreBringsBackTheLostHead` crashes at each call on the shadow, after three kinds of restore. Script: `machines/kill-after-a-restore-revives-dead-branch`, also with `revoke` and `damaged`.
+**Test.** `TestNoCrashAfterARestoreBringsBackTheLostHead` crashes at each call on the shadow, after two kinds of restore. Script: `machines/kill-after-a-restore-revives-dead-branch`, also with `revoke` and `damaged`.

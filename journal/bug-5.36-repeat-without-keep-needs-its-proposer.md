@@ -1,4 +1,4 @@
-# 5.36: a repeat without `--keep-tokens` needed its proposer
+# 5.36: a repeat without `--keep-tokens` needed its proposer (partly open)
 
 **Found by** independent testing of depot closures, by a model.
 

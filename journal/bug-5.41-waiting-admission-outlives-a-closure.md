@@ -1,4 +1,4 @@
-# 5.41: an admission that was waiting outlived its depot's closure
+# 5.41: an admission that was waiting outlived its depot's closure (partly open)
 
 **Found by** independent testing of restores, and of a record of requests, by a model. It is the end of KS12, and 0.7.0 has it. The record's judge had excused it as concurrent.
 

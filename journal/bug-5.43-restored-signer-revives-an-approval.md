@@ -1,4 +1,4 @@
-# 5.43: a restored signer's next discard brought back the approvals that it had taken back
+# 5.43: a restored signer's next discard brought back the approvals that it had taken back (partly open)
 
 **Found by** independent testing of restores, by a model. 0.7.0 has it too.
 

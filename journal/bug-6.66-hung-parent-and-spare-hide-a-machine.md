@@ -1,4 +1,4 @@
-# 6.66 `fleet` calls a machine silent if its parent and its spare both hang
+# 6.66 `fleet` calls a machine silent if its parent and its spare both hang (open)
 
 **Open.** It was a known limit, and had no test.
 

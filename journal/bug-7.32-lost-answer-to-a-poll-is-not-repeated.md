@@ -1,4 +1,4 @@
-# 7.32: a machine does not repeat a lost answer to a poll, and starting signers wait 40 s for it
+# 7.32: a machine does not repeat a lost answer to a poll, and starting signers wait 40 s for it (open)
 
 **Open.** Seen only in the simulation.
 

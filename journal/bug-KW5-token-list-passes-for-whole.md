@@ -16,3 +16,6 @@ At first it went by heights, and so missed a store that was lost before the firs
 **Left.** A whole disk that is rolled back is the same as one on which the token was never issued: no other node hears of a token before it is used. The row also stays after a recovery, which has ended those tokens.
 
 **Tests.** `TestASignerThatHasLostRecordsSaysSoUntilTheirTokensEnd`, `TestASignerKnowsThatItLostATokensRecordThoughNoBlockHasCome`; `restores/token-list-passes-for-whole`, `restores/working-token-is-not-listed`, which shows what is left if it is given `whole`.
+
+**A later sighting.** Once, a record's check found three tokens missing from the list of a signer that had been rolled back and restarted. Independent checking, by a model, got that symptom in 5 of 5 tries from a signer that had once withdrawn a label.
+Those tokens were dead, so the list was right. That the first sighting had this cause is likely, but was not checked against its record.

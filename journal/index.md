@@ -269,7 +269,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.63 | [`doctor` passed files that stop the next start, and `backup` passed settings that cannot run](bug-6.63-doctor-passes-files-that-stop-a-start.md) |
 | 6.64 | [On a removed replica, `doctor` said that nothing can be sealed](bug-6.64-removed-replica-calls-quorum-lost.md) |
 | 6.65 | [`doctor` told a restored cold signer to start](bug-6.65-restored-cold-signer-told-to-start.md) |
-| 6.66 | [`fleet` calls a machine silent if its parent and its spare both hang](bug-6.66-hung-parent-and-spare-hide-a-machine.md) |
+| 6.66 | [`fleet` calls a machine silent if its parent and its spare both hang (open)](bug-6.66-hung-parent-and-spare-hide-a-machine.md) |
 | 6.67 | [An interrupted second join raises the disk alarm](bug-6.67-interrupted-rejoin-raises-damage-alarm.md) |
 | 6.68 | [A status during a change of routes gave no cause, or too wide a one](bug-6.68-status-during-a-change-of-routes.md) |
 | 6.69 | [`backup` refused a replica that runs by its flag](bug-6.69-backup-refuses-a-replica-that-runs-by-its-flag.md) |
@@ -310,7 +310,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 7.29 | [A full disk behind NAT held up a restore](bug-7.29-full-disk-behind-nat-holds-up-a-restore.md) |
 | 7.30 | [One altered digit in `held-a-log` keeps a signer from voting](bug-7.30-altered-mark-of-a-log.md) |
 | 7.31 | [A leader of 0.7.0 offered a lapsed admission, and nothing was sealed meanwhile](bug-7.31-old-leader-offers-a-lapsed-admission.md) |
-| 7.32 | [A machine does not repeat a lost answer to a poll, and starting signers wait 40 s for it](bug-7.32-lost-answer-to-a-poll-is-not-repeated.md) |
+| 7.32 | [A machine does not repeat a lost answer to a poll, and starting signers wait 40 s for it (open)](bug-7.32-lost-answer-to-a-poll-is-not-repeated.md) |
 
 ## 8. A legitimate machine was locked out
 
