@@ -140,17 +140,17 @@ func (a *app) closeEmptied(client *control.Client, r *revocation, machines []con
 
 // stillToClose leaves out of some agreed depots those that another command has settled. In doubt a depot stays in.
 func (a *app) stillToClose(ctx context.Context, client *control.Client, machines []control.Machine, agreed, kept []string) []string {
-	open := withoutDepots(agreed, kept)
-	if len(open) < len(agreed) {
-		a.note("The tokens for %s were NOT withdrawn: a later --keep-tokens outranks this command.", depotNames(withoutDepots(agreed, open)))
-	}
-	if len(open) == 0 {
+	if len(agreed) == 0 {
 		return nil
 	}
 	closed, err := control.ClosedAfterRoute.Call(ctx, client, targetsOf(machines))
-	if rest := withoutDepots(open, closed); err == nil && len(rest) < len(open) {
-		a.note("The tokens for %s were withdrawn after these machines had gone. Any that were issued since still work.", depotNames(withoutDepots(open, rest)))
-		return rest
+	if rest := withoutDepots(agreed, closed); err == nil && len(rest) < len(agreed) {
+		a.note("The tokens for %s were withdrawn after these machines had gone. Any that were issued since still work.", depotNames(withoutDepots(agreed, rest)))
+		agreed = rest
+	}
+	open := withoutDepots(agreed, kept)
+	if len(open) < len(agreed) {
+		a.note("The tokens for %s were NOT withdrawn: a later --keep-tokens outranks this command.", depotNames(withoutDepots(agreed, open)))
 	}
 	return open
 }

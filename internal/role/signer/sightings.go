@@ -94,7 +94,7 @@ func (s *Signer) revokeSighted(own trust.SignerID) {
 		target := s.asLogged(v.target)
 		chooses := own == theft.Heir && v.precedes(theft, s.theftTimes[v.signer])
 		if chooses && s.stillIn(target) && !s.chosen(v.signer, theft, target) && !s.waived(v.signer, target) {
-			s.addDiscard(own, choiceOf(v.signer, target))
+			s.setRetracted(choiceOf(v.signer, target), true)
 		}
 		approved := func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(theft.Heir) }
 		if chooses || s.chosen(v.signer, theft, target) && slices.ContainsFunc(s.proposals, approved) {
@@ -103,9 +103,16 @@ func (s *Signer) revokeSighted(own trust.SignerID) {
 	}
 }
 
-// choiceOf names the heir's word that a denial preceded the theft. That is recorded as a discard, so it is signed, stored and passed on as one.
+// choiceOf names the heir's word that a denial preceded the theft. That is recorded as a discard, so it is signed, stored and passed on as one, by 0.7.0 too.
 func choiceOf(issuer trust.SignerID, target trust.Target) trust.Hash {
 	return trust.HashOf("chosen denial", &sighting{signer: issuer, target: target})
+}
+
+// seekChoices follows news of a signer's discards, which may have an heir's choice.
+func (s *Signer) seekChoices() {
+	if len(s.sightings) > 0 {
+		s.env.Post(s.renewRemovals)
+	}
 }
 
 func (s *Signer) chosen(issuer trust.SignerID, theft *trust.HandOver, target trust.Target) bool {
