@@ -6,9 +6,9 @@
 
 **Causes.** The restored disk holds just what it held before, so the start went on from its shadow, and offered that head to others. A healthy machine then jumped to it, since a jump sees no blocks and checked only the seal and the epoch.
 
-**Fix, for its neighbours.** A machine takes no higher head, whole or as evidence, that is dated before its own and lacks one of its revocations or withdrawals (`Checkpoint.Supersedes`).
+**Fix, for its neighbours.** A machine takes no higher head, whole or as evidence, that is dated before its own and lacks one of its signers' updates (`Checkpoint.Supersedes`).
 That never refuses a head of the same chain, whatever the dates: along one chain a signer's sequence only goes on. The date only chooses between two proved rivals, so that a machine on the dead branch can still come over.
-It misses a dead branch with more revocations by the same signer, and then the machine jumps as before. Its cost is [4.37](bug-4.37-later-dated-dead-head-strands-a-machine.md).
+It misses a dead branch that is further on in every sequence which the live one has used, and then the machine jumps as before. Its cost is [4.37](bug-4.37-later-dated-dead-head-strands-a-machine.md).
 
 **Tried and undone.** A copy of the disk counted as a restore, by the time of birth of `height`. That mended the script, and brought the worse [4.36](bug-4.36-moved-disk-forgets-revocation.md).
 

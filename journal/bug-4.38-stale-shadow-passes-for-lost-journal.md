@@ -6,7 +6,7 @@
 
 **Cause.** The shadow counted as current if it had each of the note's copies. That says nothing of a denial for which the note had no room.
 
-**Fix.** The shadow has the note's digest too, and must match it. It costs one more write of the shadow, in memory, when the digest changes.
+**Fix.** The shadow has the digest that the note's file has too, and must match it. It costs one more write of the shadow, in memory, when the digest changes.
 
 **Wrong guess.** That the match was needed only if the note says that its copies are not all. A note of 0.7.0 never says so.
 

@@ -32,8 +32,9 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 1.22 | [A denial that is made while its signer is being retired lapses](bug-1.22-denial-made-during-a-retirement.md) |
 | 1.23 | [A removal that was approved while a recovery waited was dropped](bug-1.23-removal-during-a-recovery.md) |
 | 1.24 | [One command's plan changed another's time of theft](bug-1.24-plans-share-a-time-of-theft.md) |
-| 1.25 | [A proposal from before the upgrade ended a restored notice](bug-1.25-open-proposal-ends-a-restored-notice.md) |
+| 1.25 | [A proposal from before the upgrade ended a restored notice (partly open)](bug-1.25-open-proposal-ends-a-restored-notice.md) |
 | 1.26 | [A proposal that the heir once discarded let a revoked machine back in](bug-1.26-old-discard-undoes-a-later-revocation.md) |
+| 1.27 | [The heir's choice did not pass through signers of 0.7.0](bug-1.27-late-signer-misses-the-heirs-choice.md) |
 
 ## 2. A restore forked the log, or a backup did not restore
 
@@ -61,7 +62,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 2.20 | [`restore` did not mend settings with a flipped bit](bug-2.20-restore-refuses-garbled-settings.md) |
 | 2.21 | [`restore` replaced sound keys, and followed a link as root](bug-2.21-restore-goes-by-a-bad-sum-or-link.md) |
 | 2.22 | [`backup` passed a running signer that had lost its log](bug-2.22-backup-passes-a-running-signer.md) |
-| 2.23 | [Directories that 0.7.0 last ran in were not known for copies](bug-2.23-copies-by-0.7.0-pass-for-a-power-cut.md) |
+| 2.23 | [Directories that 0.7.0 last ran in were not known for copies (partly open)](bug-2.23-copies-by-0.7.0-pass-for-a-power-cut.md) |
 
 ## 3. A packet came from, or went to, the wrong machine
 
@@ -162,14 +163,14 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.33 | [A discarded revocation closed a depot that was to be kept](bug-5.33-discarded-revoke-closes-a-kept-depot.md) |
 | 5.34 | [An approver was told of a closure that never came](bug-5.34-approver-is-told-of-a-closure-that-never-comes.md) |
 | 5.35 | [A revocation that signers approved unasked left its depot open](bug-5.35-unasked-revocation-leaves-depot-open.md) |
-| 5.36 | [A repeat without `--keep-tokens` needed its proposer](bug-5.36-repeat-without-keep-needs-its-proposer.md) |
+| 5.36 | [A repeat without `--keep-tokens` needed its proposer (partly open)](bug-5.36-repeat-without-keep-needs-its-proposer.md) |
 | 5.37 | [An approver of 0.7.0 left a retirement's depot open](bug-5.37-old-approver-leaves-retirements-depot-open.md) |
 | 5.38 | [The program of 0.7.0 made an expired permit](bug-5.38-old-program-makes-an-expired-permit.md) |
 | 5.39 | [`approve --offline` said nothing of a closure](bug-5.39-offline-approver-is-not-told-of-a-closure.md) |
 | 5.40 | [A joint restart forgot an owed recovery](bug-5.40-restart-forgets-an-owed-recovery.md) |
-| 5.41 | [An admission that was waiting outlived its depot's closure](bug-5.41-waiting-admission-outlives-a-closure.md) |
+| 5.41 | [An admission that was waiting outlived its depot's closure (partly open)](bug-5.41-waiting-admission-outlives-a-closure.md) |
 | 5.42 | [An issuer honoured the tokens of a depot that it was closing](bug-5.42-issuer-honours-a-depot-that-it-withdraws.md) |
-| 5.43 | [A restored signer's next discard brought back the approvals that it had taken back](bug-5.43-restored-signer-revives-an-approval.md) |
+| 5.43 | [A restored signer's next discard brought back the approvals that it had taken back (partly open)](bug-5.43-restored-signer-revives-an-approval.md) |
 | 5.44 | [A signer that was paused with its clocks admitted a token that had expired](bug-5.44-paused-issuer-admits-an-expired-token.md) |
 | 5.45 | [One signer's fast clock gave tokens a far longer life than was asked for](bug-5.45-fast-issuer-makes-a-lasting-token.md) |
 | 5.46 | [An earlier `revoke` ended the tokens that a later `--keep-tokens` was to keep](bug-5.46-wishes-for-tokens-had-no-order.md) |
@@ -195,6 +196,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 5.66 | [A removed thief's denial outranked a later `--keep-tokens`](bug-5.66-ended-denial-outranks-a-later-keep.md) |
 | 5.67 | [After a restore, a discard takes back the renewed approval of another proposal (open)](bug-5.67-discard-after-restore-takes-back-another.md) |
 | 5.68 | [A lost signer's `--keep-tokens` ends the tokens that an earlier one kept (open)](bug-5.68-lost-keep-undoes-an-earlier-keep.md) |
+| 5.69 | [A stale discard makes a restored signer take back its renewed approval (open)](bug-5.69-stale-discard-takes-back-a-renewed-approval.md) |
 
 ## 6. A command or a monitor said what was not so
 
@@ -274,6 +276,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.68 | [A status during a change of routes gave no cause, or too wide a one](bug-6.68-status-during-a-change-of-routes.md) |
 | 6.69 | [`backup` refused a replica that runs by its flag](bug-6.69-backup-refuses-a-replica-that-runs-by-its-flag.md) |
 | 6.70 | [`approve` and `proposal wait` failed for a finished revocation](bug-6.70-sealed-proposal-is-called-unsaved.md) |
+| 6.71 | [`revoke` said that tokens were not withdrawn when they were](bug-6.71-waiting-revoke-says-that-ended-tokens-stay.md) |
 
 ## 7. Sealing stopped although a quorum was there
 

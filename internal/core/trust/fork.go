@@ -29,7 +29,7 @@ func Conflict(a, b *Header) bool {
 }
 
 // Supersedes reports whether a higher checkpoint is of a branch that the log has left, as after a restore: it is dated
-// before this one, and lacks one of its signers, revocations or withdrawals. Dates prove nothing, so they decide only where a jump could let someone back in.
+// before this one, and lacks one of its signers' updates. Dates prove nothing, and only choose between two proved rivals.
 func (k *Checkpoint) Supersedes(higher *Checkpoint) bool {
 	if higher.Header.Height <= k.Header.Height || higher.Header.Time >= k.Header.Time {
 		return false
@@ -39,8 +39,10 @@ func (k *Checkpoint) Supersedes(higher *Checkpoint) bool {
 		if id >= len(theirs) {
 			return true
 		}
-		if at, other := tally.Sequences[SequenceControl], theirs[id].Sequences[SequenceControl]; other != at && other.Number <= at.Number {
-			return true
+		for sequence, at := range tally.Sequences {
+			if other := theirs[id].Sequences[sequence]; other != at && other.Number <= at.Number {
+				return true
+			}
 		}
 	}
 	return false

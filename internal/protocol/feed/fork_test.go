@@ -132,15 +132,16 @@ func TestAMachineJumpsToNoOlderBranchThatLacksItsRevocation(t *testing.T) {
 	}
 }
 
-func TestALostAdmissionThatIsDatedAheadKeepsNoMachineFromTheLog(t *testing.T) {
+func TestAMachineJumpsToNoOlderBranchThatLacksItsNewcomer(t *testing.T) {
 	live, dead := newWorld(t, 3), newWorld(t, 3)
-	dead.commitAt(1<<40, dead.Admit(1, dead.NewMachine("oslo")))
-	live.Commit(live.Revoke(0, live.machines[1]))
-	live.Enrol(0, "bath", 2)
-	live.rotate(20)
-	stranded := live.add(dead.State)
-	stranded.Link(live.add(live.State), feed.Visit)
-	live.awaitHead(stranded, time.Minute)
+	dead.Enrol(0, "bath", 2)
+	dead.rotate(20)
+	live.commitAt(1<<40, live.Admit(1, live.NewMachine("oslo")))
+	healthy := live.add(live.State)
+	healthy.Link(live.add(dead.State), feed.Visit)
+	if live.Run(time.Minute); healthy.Store.Head != live.State {
+		t.Fatalf("it has left its head for one at height %d", healthy.Height())
+	}
 }
 
 func TestAMachineJumpsAlongItsOwnChainWhateverTheDates(t *testing.T) {

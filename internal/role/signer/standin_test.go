@@ -96,7 +96,7 @@ func TestSignersFollowTheHeirThoughItsChoiceComesAfterItsProposal(t *testing.T) 
 	c.enrol(2, 1)
 	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
 		mail, is := m.(*wire.Mail)
-		return !is || wire.Kind(mail.Body[0]) != new(wire.Discards).Kind()
+		return !is || wire.Kind(mail.Body[0]) != new(wire.Discards).Kind() && wire.Kind(mail.Body[0]) != new(wire.Retractions).Kind()
 	}
 	c.enact(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())}), 1, 2)
 	if c.world.Run(time.Second); !c.head().Holds(target) {

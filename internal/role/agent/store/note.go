@@ -24,6 +24,8 @@ type note struct {
 	record uint64
 	// Owed.Denials says that its copies are not all.
 	Owed
+	// onDisk is the digest that the file has, which may be an older one.
+	onDisk  [8]byte
 	denials []entry
 	// unsynced says that it has changed since the last Flush, and sync that one waits for it.
 	unsynced, sync bool
@@ -34,7 +36,7 @@ func readNote(d disk.Disk, network trust.Hash) note {
 	data, _ := d.Read(NoteFile)
 	r := unframe(data)
 	if entries, _ := entriesOf(r.body); r.kind == kindBase && len(entries) >= 2 && entries[0].network == network {
-		return note{record: r.height, Owed: entries[1].owed, denials: entries[2:]}
+		return note{record: r.height, Owed: entries[1].owed, onDisk: entries[1].owed.Digest, denials: entries[2:]}
 	}
 	return note{}
 }
@@ -46,9 +48,6 @@ func writeNote(d disk.Disk, record uint64, body [][]byte) error {
 
 // Note takes the digest of the open denials, once they are all durable.
 func (j *Journal) Note(digest [8]byte) {
-	if digest != j.noted.Digest {
-		j.shadow.save()
-	}
 	if digest != j.noted.Digest || j.last > j.noted.record {
 		j.noted.Digest = digest
 		j.note.SaveIn(noteAfter)
@@ -79,8 +78,16 @@ func (j *Journal) prepareNote() Write {
 	entries[1] = codec.Encode(&entry{kind: entryOwed, owed: owed})
 	record, sync := j.last, j.noted.sync
 	j.noted.record, j.noted.unsynced, j.noted.sync = record, !sync, false
-	return Write{Do: func(d disk.Disk) error {
-		if err := writeNote(d, record, bodyOf(entries...)); err != nil || !sync {
+	var written bool
+	done := func(error) {
+		if written && j.noted.onDisk != owed.Digest {
+			j.noted.onDisk = owed.Digest
+			j.shadow.save()
+		}
+	}
+	return Write{Done: done, Do: func(d disk.Disk) error {
+		err := writeNote(d, record, bodyOf(entries...))
+		if written = err == nil; !written || !sync {
 			return err
 		}
 		return errors.Join(d.Sync(NoteFile), d.SyncDir())

@@ -86,7 +86,7 @@ func (s *Shadow) recall(j *Journal) (found, whole bool) {
 		case entryExcluded:
 			s.last.excluded = e.excluded
 		case entryOwed:
-			whole = !e.owed.Denials && e.owed.Digest == j.noted.Digest // or a run of another release has added to the journal since
+			whole = !e.owed.Denials && e.owed.Digest == j.noted.onDisk // or a run of another release has added to the journal since
 		case entryUnsure:
 			j.unsure = e.unsure
 		case entryEvidence:
@@ -231,7 +231,7 @@ func (s *Shadow) prepare() Write {
 	if s.givenUp == verified.Head().Hash { // another node has shown it
 		s.givenUp = trust.Hash{}
 	}
-	entries = append(entries, codec.Encode(&entry{kind: entryGivenUp, givenUp: s.givenUp}), codec.Encode(&entry{kind: entryOwed, owed: Owed{Denials: j.owed.Denials, Digest: j.noted.Digest}}))
+	entries = append(entries, codec.Encode(&entry{kind: entryGivenUp, givenUp: s.givenUp}), codec.Encode(&entry{kind: entryOwed, owed: Owed{Denials: j.owed.Denials, Digest: j.noted.onDisk}}))
 	for _, it := range j.items {
 		if j.holds(it) && it.is(entryDenial) {
 			entries = append(entries, it.data)
