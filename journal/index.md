@@ -125,7 +125,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 4.33 | [Room set aside in `/run` crowded out the shadow](bug-4.33-reserve-in-run-crowds-out-the-shadow.md) |
 | 4.34 | [A crash just after a restore revived the dead head](bug-4.34-crash-in-the-shadow-revives-a-dead-head.md) |
 | 4.36 | [A directory that was moved off a read-only disk forgot revocations](bug-4.36-moved-disk-forgets-revocation.md) |
-| 4.37 | [A lost block that is dated ahead keeps a machine from the live log (partly open)](bug-4.37-later-dated-dead-head-strands-a-machine.md) |
+| 4.37 | [A lost block that is dated ahead keeps a machine from the live log (open)](bug-4.37-later-dated-dead-head-strands-a-machine.md) |
 | 4.38 | [A shadow that was out of date passed for a lost journal](bug-4.38-stale-shadow-passes-for-lost-journal.md) |
 |  | [Three suspicions about the view and the survey](bug-4-suspicions-in-the-view-and-the-survey.md) |
 
@@ -360,6 +360,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 8.40 | [Split clocks held up a join for 10 s](bug-8.40-split-clocks-hold-up-a-join.md) |
 | 8.41 | [After a restore with a damaged tail of `heads`, a member is taken for revoked](bug-8.41-damaged-tail-refuses-a-member.md) |
 | 8.42 | [A machine with a lost journal waits for denials that its shadow has](bug-8.42-second-start-without-journal.md) |
+| 8.43 | [A machine with a whole shadow waited because its note was behind](bug-8.43-note-behind-the-shadow-locks-out.md) |
 
 ## 9. A thin line or a crowd broke the time limits
 
