@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -221,6 +222,19 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		if err := Run(seed, nil).Err; err != nil {
 			t.Errorf("-replay %d: %v", seed, err)
 		}
+	}
+}
+
+// Any change to the simulator's draws can hide this case, so it says when it has not shown.
+func TestAMachineThatIsFarBehindAndHasJustRotatedCatchesUpFromItsPeers(t *testing.T) {
+	const seed = 3070412128
+	switch err := Run(seed, nil).Err; {
+	case err == nil:
+		t.Log("open, but passed: see journal/bug-8.44-rotated-machine-far-behind-is-not-served.md")
+	case *knownMisses || !strings.Contains(err.Error(), "P2 without a coordinator"):
+		t.Errorf("-replay %d: %v", seed, err)
+	default:
+		t.Logf("expected failure: %v", err)
 	}
 }
 
