@@ -361,6 +361,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 8.41 | [After a restore with a damaged tail of `heads`, a member is taken for revoked](bug-8.41-damaged-tail-refuses-a-member.md) |
 | 8.42 | [A machine with a lost journal waits for denials that its shadow has](bug-8.42-second-start-without-journal.md) |
 | 8.43 | [A machine with a whole shadow waited because its note was behind](bug-8.43-note-behind-the-shadow-locks-out.md) |
+| 8.44 | [A machine that is far behind and has just rotated gets no heads from its peers (open)](bug-8.44-rotated-machine-far-behind-is-not-served.md) |
 
 ## 9. A thin line or a crowd broke the time limits
 
