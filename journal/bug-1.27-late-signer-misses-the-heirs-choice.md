@@ -11,3 +11,5 @@
 **Noticed and left.** With four signers, one just restarted and one off at the last approval, such a machine talked for 6 to 8 s, until its revocation had the approvals. It did before 5.64's fix too. There is no script, and it was not traced.
 
 **Test.** `record/late-signer-misses-the-heirs-choice`.
+
+**By reading.** Choices take places on that list of 256, so very many could push out a retraction that a signer of 0.7.0 needs.

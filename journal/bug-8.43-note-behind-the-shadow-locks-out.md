@@ -8,4 +8,6 @@
 
 **Fix.** The shadow takes a digest only once the note's file has it. A crash between those two writes, with a lost journal too, still costs the wait.
 
-**Test.** `machines/note-behind-the-shadow-locks-out`.
+At first a clean stop ended between them too, since it flushed the shadow before the note. Independent testing of this fix, by a model, found that. It now flushes the shadow last as well.
+
+**Tests.** `machines/note-behind-the-shadow-locks-out`, `machines/stop-leaves-the-shadow-behind-the-note`.

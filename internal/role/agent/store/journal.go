@@ -239,7 +239,8 @@ func (j *Journal) Saved() bool { return len(j.due) == 0 }
 
 // Flush calls done once the journal and its note are durable, or have failed or hung.
 func (j *Journal) Flush(done func()) {
-	j.enlarge.Flush(func() { j.write.Flush(func() { j.flushNote(done) }) })
+	shadow := func() { j.shadow.flush(done) } // it follows the note
+	j.enlarge.Flush(func() { j.write.Flush(func() { j.flushNote(shadow) }) })
 }
 
 func (j *Journal) keep(e *entry, until uint64, stored func()) *item {
