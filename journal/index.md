@@ -276,7 +276,7 @@ The [README](../README.md#known-issues) lists those that are open, and [`cases`]
 | 6.68 | [A status during a change of routes gave no cause, or too wide a one](bug-6.68-status-during-a-change-of-routes.md) |
 | 6.69 | [`backup` refused a replica that runs by its flag](bug-6.69-backup-refuses-a-replica-that-runs-by-its-flag.md) |
 | 6.70 | [`approve` and `proposal wait` failed for a finished revocation](bug-6.70-sealed-proposal-is-called-unsaved.md) |
-| 6.71 | [`revoke` said that tokens were not withdrawn when they were](bug-6.71-waiting-revoke-says-that-ended-tokens-stay.md) |
+| 6.71 | [`revoke` said that tokens were not withdrawn when they were (partly open)](bug-6.71-waiting-revoke-says-that-ended-tokens-stay.md) |
 
 ## 7. Sealing stopped although a quorum was there
 
