@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -34,9 +35,11 @@ func (w *target) listeners(t *testing.T) (all []listener) {
 			listener{name + " before TLS", plain("tcp", address), []byte{22, 3, 1, 2, 0, 1}, []byte{22, 3, 1, 0x40, 0, 1, 0xff, 0xff, 0xff}},
 			listener{name, link, []byte{3, 200, 1, 0}, binary.AppendUvarint([]byte{3}, 1<<40)})
 	}
+	dir := harness.Must(os.Open(string(w.signer.Dir)))(t) // its own path can be too long for a socket's
+	t.Cleanup(func() { dir.Close() })
 	header, body := []byte("GET /metrics HTTP/1.1\r\nHost: localhost\r\nX: "), []byte("POST /v1/revoke HTTP/1.1\r\nHost: x\r\nContent-Length: 99999999999\r\n\r\n\"")
 	return append(all,
-		listener{"control socket", plain("unix", w.signer.Dir.Path("control.sock")), header, body},
+		listener{"control socket", plain("unix", fmt.Sprintf("/proc/self/fd/%d/control.sock", dir.Fd())), header, body},
 		listener{"metrics", plain("tcp", w.signer.At(metricsPort)), header, header},
 		listener{"dashboard", plain("tcp", w.dashboard(t)), header, header},
 		listener{"SOCKS", plain("tcp", w.machine.At(socksPort)), []byte{5, 1, 0, 5, 1, 0, 3, 200}, []byte{5, 1, 0, 5, 1, 0, 3, 255}})
