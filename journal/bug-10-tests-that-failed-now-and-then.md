@@ -15,6 +15,7 @@ Two of the failures were the product's, and have [their own entry](bug-10-overla
 | `TestReplicasThatComeBackServeAMachineWithTrafficFirst` | 2 of 7 | A call outlived the blackout. | The blackout lasts 10 ms. See also below. |
 | `TestReplicasOnThinLinesKeepTheirLeaderThroughALargeBlock`, at 1 Mbit/s | every time | The simulator put all that was sent with a dial on the line at once: 1.2 s of it. | It goes in pieces, and the test is back at 1 Mbit/s. |
 | `TestRevocationsGetThroughFloodsOfConnectionsAndDatagrams` | twice on two cores, and in none of 73 runs by itself | The cores were a wrong guess. Those two runs had a longer `TMPDIR`, so the path of the control socket was too long to dial. | It dials through the open directory. |
+| `TestAFullPortRefusesItsHeaviestCallerAndServesAnother` | once, on two cores | The reset that it waits for came before its dial had returned. | It takes the reset at either point. |
 | The mutant "no lock in the fleet" | timed out on one core | Only 3 of the first 1,400 random seeds showed the fork, and any commit reshuffles them. | `TestReplicasThatStayHijackedSealNoRival` shows it on about half of its 20 seeds. |
 
 **Wrong guesses.** The floods' failure was first put down to the control socket's idle timeout, but its client keeps no connection. A sleep of 1 ms in the test was never over 25 ms late,

@@ -177,7 +177,11 @@ func TestAFullPortRefusesItsHeaviestCallerAndServesAnother(t *testing.T) {
 	oldest, _ := p.connect()
 	p.connect()
 	p.connect()
-	expectReset(t, dial(t, p.forward))
+	if conn, err := net.Dial("tcp", p.forward.Addr().String()); !errors.Is(err, syscall.ECONNRESET) { // the reset can overtake the dial
+		defer must(conn, err).Close()
+		_ = conn.SetDeadline(time.Now().Add(time.Minute))
+		expectReset(t, conn)
+	}
 	p.from(newMachine(t, 3, 100, never)).connect()
 	expectReset(t, oldest)
 	p.far.awaitSessions(t, 3)
