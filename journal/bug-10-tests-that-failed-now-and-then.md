@@ -51,3 +51,12 @@ Each gives the same result on every run of one commit. No limit was changed.
 ## A new seed that fails
 
 Seed 3063122623 of the fleet's storms is [bug 8.38](bug-8.38-full-disk-remembers-a-rotation-without-its-block.md).
+
+## Seen once, and not traced
+
+`TestRunbooks/No_server_has_the_latest_blocks` failed in one whole run of CI. Every server had lost its disk, but the signers had all ten blocks again a second after their start, so `recover` rightly found nothing lost.
+A machine must have held them, though the set-up means to leave both machines only a head. How it got them is not known. The case passed 72 more runs, 24 at a time, and is unchanged.
+
+## A set-up that was wrong
+
+`restores/lost-revoker-leaves-depot-open` revoked just after it had killed two replicas of three. In 2 of 8 runs the last one still had that sealed, so there was no denial to lose. It now waits 4 s first.
