@@ -76,7 +76,7 @@ type redialler struct {
 
 func (r redialler) dial() { r.env.Dial(r.replica.Address, r.replica.Key, r) }
 func (redialler) Opened(link node.Link) {
-	node.Send(link, &wire.Have{Follow: 1, Mark: wire.Mark{Height: math.MaxInt64}})
+	node.Send(link, &wire.Have{Follow: 1, SyncSummary: wire.SyncSummary{Height: math.MaxInt64}})
 }
 func (redialler) Received(node.Link, wire.Message) {}
 func (r redialler) Closed(node.Link, error) {

@@ -44,7 +44,7 @@ func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
 type session struct {
 	ctx     context.Context
 	network *localnet.Network
-	// reboots says that a machine which loses its heads loses its shadow too.
+	// reboots says that a machine which loses its heads loses its tmpfs copy too.
 	reboots bool
 }
 

@@ -43,7 +43,7 @@ func (s standIn) Closed(node.Link, error) { s.env.After(100*time.Millisecond, s.
 func (s standIn) Received(link node.Link, message wire.Message) {
 	if poll, ok := message.(*wire.Poll); ok {
 		head := s.past.Head.Head()
-		report := wire.Report{Slot: s.machine.Credential.Slot, Mark: wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:])}}
+		report := wire.Report{Slot: s.machine.Credential.Slot, SyncSummary: wire.SyncSummary{Height: head.Height, Head: [8]byte(head.Hash[:])}}
 		report.Signature = trust.NewKey(s.machine.IdentitySeed).Sign(report.Statement(s.past.Head.Network, poll.Nonce))
 		node.Send(link, &wire.Reports{Nonce: poll.Nonce, Reports: []wire.Report{report}})
 	}

@@ -64,7 +64,7 @@ var floods = map[string]func(forger *trusttest.Network, head control.Status) wir
 	},
 	"unread pulls": func(*trusttest.Network, control.Status) wire.Message { return &wire.Pull{Mode: wire.PullBlocks} },
 	"false heads": func(*trusttest.Network, control.Status) wire.Message {
-		return &wire.Have{Mark: wire.Mark{Height: 1 << 50}}
+		return &wire.Have{SyncSummary: wire.SyncSummary{Height: 1 << 50}}
 	},
 	"look-ups": func(*trusttest.Network, control.Status) wire.Message { return &wire.Lookup{Name: "kept"} },
 	"unasked entries": func(*trusttest.Network, control.Status) wire.Message {
@@ -129,7 +129,7 @@ func TestRevocationsGetThroughFloodsOfConnectionsAndDatagrams(t *testing.T) {
 		})
 	}
 	network := harness.Must(w.signer.Client().Status(t.Context()))(t).Network
-	probe := codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: 1, Mark: wire.Mark{Height: 1 << 50}})
+	probe := codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: 1, SyncSummary: wire.SyncSummary{Height: 1 << 50}})
 	initiation := append([]byte{1, 0, 0, 0}, junk[:144]...)
 	for _, datagrams := range []struct {
 		to      string

@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/operator/localnet"
 )
 
-// LoseHeads deletes the heads of a machine that is down. It will go on from its shadow,
+// LoseHeads deletes the heads of a machine that is down. It will go on from its tmpfs copy,
 // unless its host has rebooted too. Then it must fetch its head again.
 func LoseHeads(machine *localnet.Node, rebooted bool) error {
 	err := os.Remove(machine.Dir.Path("data/heads"))
@@ -19,7 +19,7 @@ func LoseHeads(machine *localnet.Node, rebooted bool) error {
 	return err
 }
 
-// Reboot deletes the shadow of a machine that is down.
+// Reboot deletes the tmpfs copy of a machine that is down.
 func Reboot(machine *localnet.Node) (err error) {
 	for _, dir := range daemon.VolatileDirs(machine.Dir) {
 		if _, unseen := os.Stat(dir); !errors.Is(unseen, fs.ErrPermission) { // then the agent could not use it either

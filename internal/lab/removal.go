@@ -109,16 +109,16 @@ func (c *conductor) remove(ctx context.Context, s *signer, due record.Time, remo
 	running, approvals := c.signers.running(), petition{conductor: c}
 	err := c.submit(ctx, errand{
 		kind: record.Authority, due: due, signer: running[len(running)-1], items: []item{{submission: c.nextID()}},
-		attempt: func(heir *signer) (control.Receipt, error) {
+		attempt: func(successor *signer) (control.Receipt, error) {
 			draft := control.Draft{Edit: control.Edit{Remove: []control.Removal{removal}}}
 			if removal.Stolen {
-				vouchedFor, err := ask(ctx, c, heir.id(), control.MachinesRoute, control.Query{Signer: s.name, Name: "newcomer-*"})
+				vouchedFor, err := ask(ctx, c, successor.id(), control.MachinesRoute, control.Query{Signer: s.name, Name: "newcomer-*"})
 				if err != nil {
 					return control.Receipt{}, err
 				}
 				draft.Edit.Remove[0].Keep = vouchedAfter(*removal.CutOff, vouchedFor)
 			}
-			return approvals.attempt(ctx, heir, draft)
+			return approvals.attempt(ctx, successor, draft)
 		},
 	})
 	c.signers.update(func(s *signer) { s.removed = err == nil }, s.index)

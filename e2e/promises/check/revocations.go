@@ -86,7 +86,7 @@ func (h *history) cutsAt(r *Result, counts func(*record.Event) bool) {
 		since, found := revoked[line.Node]
 		resident := h.nodes[line.Subject]
 		if resident != nil && e.Began <= resident.lastOld {
-			since, found = sealed[line.Node] // it skips the lone denials of upgraded signers
+			since, found = sealed[line.Node] // it skips the single-signer denials of upgraded signers
 		}
 		if !found || resident == nil || e.Began < since || !counts(&line) || h.unlocked(resident.known(e.Began, e.At), e.At) {
 			continue

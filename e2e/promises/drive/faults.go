@@ -110,7 +110,7 @@ func (w *world) killRotating(ctx context.Context, r *rand.Rand) error {
 	return restart(ctx, []*client{m.client}, record.Kill, hold(r)/2, untouched)
 }
 
-// loseHeads has a machine go on from its shadow, and then fetch its head again for lack of one.
+// loseHeads has a machine go on from its tmpfs copy, and then fetch its head again for lack of one.
 func (w *world) loseHeads(ctx context.Context, r *rand.Rand) error {
 	m := pick(r, w.residents)
 	lose := func(rebooted bool) error {

@@ -266,9 +266,9 @@ func play(ctx context.Context, r *rand.Rand, deck []fault) error {
 
 // playCrises removes the stolen signer, switches the lock off and on, and presents the spent secret again.
 func (w *world) playCrises(ctx context.Context, r *rand.Rand, cutOff uint64) error {
-	heir := w.signers[r.IntN(len(w.signers))]
+	successor := w.signers[r.IntN(len(w.signers))]
 	pause(ctx, upTo(r, 4*time.Second+w.For/4))
-	heir.insist(ctx, func(s *status) bool { return s.Authority.Signers[4].State != "current" }, func(int) []string {
+	successor.insist(ctx, func(s *status) bool { return s.Authority.Signers[4].State != "current" }, func(int) []string {
 		return []string{"signer", "remove", w.stolen.Name, "--stolen", "--cut-off", fmt.Sprint(cutOff)}
 	})
 	paths, _ := filepath.Glob(filepath.Join(w.network.Secrets(), "*")) // the pattern is good
@@ -278,10 +278,10 @@ func (w *world) playCrises(ctx context.Context, r *rand.Rand, cutOff uint64) err
 	}
 	pause(ctx, upTo(r, 4*time.Second+w.For/4))
 	for off := false; !off && ctx.Err() == nil; {
-		off = pick(r, w.residents).disable(ctx, string(secret)) == nil && heir.await(ctx, 10*time.Second, func(s *status) bool { return s.LockOff })
+		off = pick(r, w.residents).disable(ctx, string(secret)) == nil && successor.await(ctx, 10*time.Second, func(s *status) bool { return s.LockOff })
 	}
-	spent := heir.last.Load().Authority.Disablements
-	heir.insist(ctx, func(s *status) bool { return !slices.Equal(s.Authority.Disablements, spent) }, func(try int) []string {
+	spent := successor.last.Load().Authority.Disablements
+	successor.insist(ctx, func(s *status) bool { return !slices.Equal(s.Authority.Disablements, spent) }, func(try int) []string {
 		return []string{"enable", "--secrets-dir", filepath.Join(w.Dir, fmt.Sprint("new-secrets-", try))}
 	})
 	for _, m := range w.residents {

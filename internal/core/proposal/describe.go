@@ -108,7 +108,7 @@ func (d *description) signer(old, next *trust.Authority, id int) {
 	if h.CutOff.Hash == (trust.Hash{}) {
 		head = "before a recovery"
 	}
-	d.add("%q adopts the machines that %q vouched for up to height %d (%s).", next.Signers[h.Heir].Name, was.Name, h.CutOff.Height, head)
+	d.add("%q adopts the machines that %q vouched for up to height %d (%s).", next.Signers[h.Successor].Name, was.Name, h.CutOff.Height, head)
 	if h.Stolen {
 		d.add("Machines that %q vouched for after that are shut out.", was.Name)
 	}

@@ -53,7 +53,7 @@ type Removal struct {
 }
 
 // Apply returns the change that an edit asks for, but for its removals, which
-// need the log and an heir's key.
+// need the log and a successor's key.
 func (e *Edit) Apply(current *trust.Authority) (*trust.Change, error) {
 	change := &trust.Change{Authority: current.Next()}
 	next := &change.Authority

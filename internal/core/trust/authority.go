@@ -39,18 +39,18 @@ func (s *Signer) Code(c *codec.Coder) {
 	codec.Optional(c, &s.HandOver)
 }
 
-// A HandOver is an heir's adoption of a removed signer's vouches up to a
+// A HandOver is a successor's adoption of a removed signer's vouches up to a
 // cut-off, and of all that the removed signer had inherited.
 type HandOver struct {
-	Heir   SignerID
-	CutOff Head
+	Successor SignerID
+	CutOff    Head
 	// Stolen allows the key to have vouched after the cut-off.
 	Stolen    bool
 	Signature Signature
 }
 
 func (h *HandOver) codeSigned(c *codec.Coder) {
-	codec.Uint(c, &h.Heir)
+	codec.Uint(c, &h.Successor)
 	h.CutOff.Code(c)
 	c.Bool(&h.Stolen)
 }
@@ -61,7 +61,7 @@ func (h *HandOver) Code(c *codec.Coder) {
 	h.Signature.Code(c)
 }
 
-// Statement is what the heir signs to adopt the vouches of a signing key.
+// Statement is what the successor signs to adopt the vouches of a signing key.
 func (h *HandOver) Statement(network Hash, removed PublicKey) Statement {
 	return NewStatement("hand-over", network, codec.Func(func(c *codec.Coder) {
 		removed.Code(c)
@@ -224,5 +224,5 @@ func (a *Authority) Approvals() int {
 
 func (a *Authority) handedOver(network Hash, removed *Signer) signed {
 	h := removed.HandOver
-	return bySigner(a.Signers[h.Heir].SigningKey, h.Statement(network, removed.SigningKey), h.Signature)
+	return bySigner(a.Signers[h.Successor].SigningKey, h.Statement(network, removed.SigningKey), h.Signature)
 }

@@ -52,7 +52,7 @@ func (a *Authority) checkSigners() error {
 		}
 		keys[s.SigningKey], keys[s.SealingKey] = true, true
 		if s.HandOver != nil {
-			if !a.endsAtActiveHeir(&s) {
+			if !a.endsAtActiveSuccessor(&s) {
 				return ErrBadAuthority.with("the hand-over of %q leads to no current signer", s.Name)
 			}
 			continue
@@ -65,12 +65,12 @@ func (a *Authority) checkSigners() error {
 	return nil
 }
 
-func (a *Authority) endsAtActiveHeir(s *Signer) bool {
+func (a *Authority) endsAtActiveSuccessor(s *Signer) bool {
 	for range a.Signers {
-		if int(s.HandOver.Heir) >= len(a.Signers) {
+		if int(s.HandOver.Successor) >= len(a.Signers) {
 			return false
 		}
-		if s = &a.Signers[s.HandOver.Heir]; s.HandOver == nil {
+		if s = &a.Signers[s.HandOver.Successor]; s.HandOver == nil {
 			return true
 		}
 	}
@@ -118,7 +118,7 @@ func (a *Authority) CheckSuccessor(next *Authority) error {
 		}
 	}
 	for _, id := range a.NewHandOvers(next) {
-		if removed := &next.Signers[id]; int(id) >= len(a.Signers) || next.Active(removed.HandOver.Heir) == nil {
+		if removed := &next.Signers[id]; int(id) >= len(a.Signers) || next.Active(removed.HandOver.Successor) == nil {
 			return ErrBadAuthority.with("%q must be a known signer, handed over to one that stays", removed.Name)
 		}
 	}

@@ -28,35 +28,35 @@ const (
 	DenyRemoval DenialKind = 3
 	// DenyDisable presents a disablement secret.
 	DenyDisable DenialKind = 5
-	// DenyUndated is a lone denial that 0.6.0 stored. It signs no epoch, so it cannot be counted, and no other node takes it.
+	// DenyUndated is a single-signer denial that 0.6.0 stored. It signs no epoch, so it cannot be counted, and no other node takes it.
 	DenyUndated DenialKind = 8
 	// DenyCarried is what a node's own disk keeps of a Notice. It has no proof, so no other node takes it.
 	DenyCarried DenialKind = 9
-	// DenyLone is one signer's revocation of one machine, on its budget.
-	DenyLone DenialKind = 10
+	// DenySingleSigner is one signer's revocation of one machine, on its budget.
+	DenySingleSigner DenialKind = 10
 )
 
 // A Denial is enforced before it is sealed. Its Kind says which fields it has.
 type Denial struct {
 	Kind    DenialKind
-	Targets []Target // lone, which has exactly one; approved; carried
+	Targets []Target // single-signer, which has exactly one; approved; carried
 
-	Signer SignerID // lone
-	// Issued orders one signer's lone denials, and is compared with nothing else.
+	Signer SignerID // single-signer
+	// Issued orders one signer's single-signer denials, and is compared with nothing else.
 	Issued    uint64
 	Signature Signature
 
 	Change    *Change // removal
 	Approvals []Vote  // approved, removal: those of its update, by rising signer
 	Secret    Secret  // disable
-	Epoch     uint32  // lone: the one that it is charged to, and may outlive; carried: the last in which it counts
+	Epoch     uint32  // single-signer: the one that it is charged to, and may outlive; carried: the last in which it counts
 	// Round, with Signer, says which pardon of 0.5.0 lifts a carried one.
 	Round uint32
 }
 
 // NewDenialIn signs one signer's revocation of one machine, in an epoch.
 func NewDenialIn(epoch uint32, network Hash, signer SignerID, signingKey PrivateKey, target Target, issued uint64) *Denial {
-	d := &Denial{Kind: DenyLone, Signer: signer, Targets: []Target{target}, Issued: issued, Epoch: epoch}
+	d := &Denial{Kind: DenySingleSigner, Signer: signer, Targets: []Target{target}, Issued: issued, Epoch: epoch}
 	d.Signature = signingKey.Sign(d.Statement(network))
 	return d
 }
@@ -66,7 +66,7 @@ func NewDenial(network Hash, signer SignerID, signingKey PrivateKey, target Targ
 	return NewDenialIn(0, network, signer, signingKey, target, issued)
 }
 
-func (d *Denial) lone() bool { return d.Kind == DenyLone || d.Kind == DenyUndated }
+func (d *Denial) singleSigner() bool { return d.Kind == DenySingleSigner || d.Kind == DenyUndated }
 
 // onlyStored reports whether d is of a kind that is read from a disk, and does not spread.
 func (d *Denial) onlyStored() bool {
@@ -82,10 +82,10 @@ func (d *Denial) Code(c *codec.Coder) {
 
 func (d *Denial) codeMeaning(c *codec.Coder) {
 	switch d.Kind {
-	case DenyLone, DenyUndated:
+	case DenySingleSigner, DenyUndated:
 		codec.Uint(c, &d.Signer)
 		codec.List(c, &d.Targets, 1)
-		if codec.Uint(c, &d.Issued); d.Kind == DenyLone {
+		if codec.Uint(c, &d.Issued); d.Kind == DenySingleSigner {
 			codec.Uint(c, &d.Epoch)
 		}
 	case DenyApproved:
@@ -114,7 +114,7 @@ func (d *Denial) codeMeaning(c *codec.Coder) {
 
 func (d *Denial) codeProof(c *codec.Coder) {
 	switch d.Kind {
-	case DenyLone, DenyUndated:
+	case DenySingleSigner, DenyUndated:
 		d.Signature.Code(c)
 	case DenyApproved, DenyRemoval, noticePardon, noticeLaterPardon:
 		CodeVotes(c, &d.Approvals)
@@ -172,7 +172,7 @@ func (h *HandOver) stolen() bool { return h != nil && h.Stolen }
 // Every approver must be current, so that one set of approvals cannot be padded into many denials.
 func (d *Denial) CheckSigners(a *Authority) error {
 	switch d.Kind {
-	case DenyLone, DenyUndated:
+	case DenySingleSigner, DenyUndated:
 		if a.Active(d.Signer) == nil {
 			return ErrNotSigner
 		}
@@ -204,7 +204,7 @@ func (d *Denial) verify(v *Verifier, network Hash, a *Authority) error {
 		return nil
 	case DenyApproved, DenyRemoval, noticePardon, noticeLaterPardon:
 		return a.CheckApprovals(v, d.Statement(network), d.Approvals)
-	case DenyLone:
+	case DenySingleSigner:
 		if v.all([]signed{bySigner(a.Signers[d.Signer].SigningKey, d.Statement(network), d.Signature)}) {
 			return nil
 		}

@@ -18,8 +18,8 @@ const LapseReport = 24 * time.Hour
 // alone, and not on the order in which they came.
 //
 // A denial is open until the whole head settles it or its signatures stop counting there. Open ones are
-// passed on, and all are in force but a signer's lone ones beyond its budget. One that ends with its
-// machine still in has lapsed, and is kept only to be reported. A settled lone one is kept to be counted.
+// passed on, and all are in force but a signer's single-signer ones beyond its budget. One that ends with its
+// machine still in has lapsed, and is kept only to be reported. A settled single-signer one is kept to be counted.
 //
 // Adding one, and following a block or evidence, cost the same however many are open. A jump, an authority
 // change, a removal and an overrun account look at each again.
@@ -36,10 +36,10 @@ type Denials struct {
 	// These hold only what is open.
 	bySlot   map[uint32][]naming
 	unseen   map[uint64][]naming   // machines that are known only above the whole head, by that height
-	queues   map[SignerID][]*known // each signer's earliest lone denial of each machine, the earliest first
+	queues   map[SignerID][]*known // each signer's earliest single-signer denial of each machine, the earliest first
 	removals []*known
 	secrets  int
-	others   int // all but lone ones
+	others   int // all but single-signer ones
 	sum      [4]uint64
 
 	forgotten []Hash
@@ -63,14 +63,14 @@ type naming struct {
 	*Target
 }
 
-// earlier is the one fixed order. Lone denials come last, since a removal can void them.
+// earlier is the one fixed order. Single-signer denials come last, since a removal can void them.
 func earlier(a, b *known) int {
 	return cmp.Or(cmp.Compare(a.rankOfKind(), b.rankOfKind()), cmp.Compare(a.Issued, b.Issued), bytes.Compare(a.id[:], b.id[:]))
 }
 
 func (d *Denial) rankOfKind() DenialKind {
-	if d.lone() {
-		return DenyLone
+	if d.singleSigner() {
+		return DenySingleSigner
 	}
 	return d.Kind
 }
@@ -95,7 +95,7 @@ func (set *Denials) Restore(denials []*Denial) {
 	*set = Denials{head: set.head, whole: set.whole, forgotten: set.forgotten, owed: set.owed, ended: set.ended, sealed: set.sealed,
 		count: newCount(set.head, set.takenPast),
 		byID:  map[Hash]*known{}, bySlot: map[uint32][]naming{}, unseen: map[uint64][]naming{}, queues: map[SignerID][]*known{}}
-	var lone []*known
+	var singleSigner []*known
 	for _, k := range slices.CompactFunc(all, func(a, b *known) bool { return a.id == b.id }) {
 		set.byID[k.id] = k
 		switch settled := set.settled(k.Denial); {
@@ -105,10 +105,10 @@ func (set *Denials) Restore(denials []*Denial) {
 			set.stale(k):
 			set.forget(k)
 		case set.check(k) != nil:
-		case !k.lone():
+		case !k.singleSigner():
 			set.place(k)
 		default:
-			if lone = append(lone, k); k.Kind == DenyLone {
+			if singleSigner = append(singleSigner, k); k.Kind == DenySingleSigner {
 				set.charge(k.Denial)
 			}
 		}
@@ -116,7 +116,7 @@ func (set *Denials) Restore(denials []*Denial) {
 			set.anyRemovals = append(set.anyRemovals, k.Denial)
 		}
 	}
-	for _, k := range lone {
+	for _, k := range singleSigner {
 		set.place(k)
 	}
 	set.weighProofs()
@@ -161,15 +161,15 @@ func (set *Denials) Add(v *Verifier, d *Denial) (news bool, err error) {
 	if err := d.verify(v, set.head.Network, signers); err != nil {
 		return false, err
 	}
-	if d.Kind == DenyLone && set.accountOf(d).epoch == pastEpochs {
+	if d.Kind == DenySingleSigner && set.accountOf(d).epoch == pastEpochs {
 		set.takenPast[d.Signer]++
 	}
-	if set.byID[k.id] = k; d.Kind == DenyRemoval || d.Kind == DenyLone && set.charge(d) {
+	if set.byID[k.id] = k; d.Kind == DenyRemoval || d.Kind == DenySingleSigner && set.charge(d) {
 		set.Restore(nil)
 	} else {
 		set.place(k)
 	}
-	if d.lone() {
+	if d.singleSigner() {
 		set.noteOwed(d.Signer)
 	}
 	return true, nil
@@ -177,7 +177,7 @@ func (set *Denials) Add(v *Verifier, d *Denial) (news bool, err error) {
 
 // check says why a denial cannot be open.
 func (set *Denials) check(k *known) error {
-	if k.lone() && slices.ContainsFunc(set.removals, func(r *known) bool { return r.Removes(k.Signer).stolen() }) {
+	if k.singleSigner() && slices.ContainsFunc(set.removals, func(r *known) bool { return r.Removes(k.Signer).stolen() }) {
 		return ErrSignerSuspended
 	}
 	_, err := set.signersOf(k.Denial, set.whole)
@@ -185,11 +185,11 @@ func (set *Denials) check(k *known) error {
 }
 
 // signersOf returns the newest authority under which a denial's signatures count, of those since a checkpoint.
-// A secret, and the lone denial of a signer that is removed as stolen, have only the newest of all.
+// A secret, and the single-signer denial of a signer that is removed as stolen, have only the newest of all.
 func (set *Denials) signersOf(d *Denial, since *Sight) (*Authority, error) {
 	newest := set.head.Authority()
 	err := set.checkSigners(d, newest)
-	if err == nil || d.Kind == DenyDisable || d.lone() && newest.handOver(d.Signer).stolen() {
+	if err == nil || d.Kind == DenyDisable || d.singleSigner() && newest.handOver(d.Signer).stolen() {
 		return newest, err
 	}
 	for epoch := newest.Epoch; epoch > since.Authority().Epoch; epoch-- {
@@ -231,7 +231,7 @@ func (set *Denials) insert(k *known) {
 		set.removals = append(set.removals, k)
 	case k.Kind == DenyDisable:
 		set.secrets++
-	case k.lone():
+	case k.singleSigner():
 		set.enqueue(k)
 	}
 	for i := range k.Targets {
@@ -244,10 +244,10 @@ func (set *Denials) insert(k *known) {
 	}
 }
 
-// enqueue puts a lone denial in its signer's queue, unless an earlier one of the same machine is there.
+// enqueue puts a single-signer denial in its signer's queue, unless an earlier one of the same machine is there.
 func (set *Denials) enqueue(k *known) {
 	for _, n := range set.bySlot[k.Targets[0].Slot] {
-		if twin := n.by; twin.lone() && twin.Signer == k.Signer && *n.Target == k.Targets[0] {
+		if twin := n.by; twin.singleSigner() && twin.Signer == k.Signer && *n.Target == k.Targets[0] {
 			if earlier(twin, k) < 0 {
 				return
 			}
@@ -264,14 +264,14 @@ func (set *Denials) dequeue(k *known) {
 	}
 }
 
-// rank counts those that come before a lone denial in its signer's queue.
+// rank counts those that come before a single-signer denial in its signer's queue.
 func (set *Denials) rank(k *known) (at int, queued bool) {
 	return slices.BinarySearchFunc(set.queues[k.Signer], k, earlier)
 }
 
 // weigh counts a denial in or out of the open ones.
 func (set *Denials) weigh(k *known, sign int) {
-	if !k.lone() {
+	if !k.singleSigner() {
 		set.others += sign
 	}
 	if !k.onlyStored() {
@@ -359,14 +359,14 @@ func (set *Denials) settle(slot uint32) {
 // close ends an open revocation that has no machine left.
 func (set *Denials) close(k *known) {
 	k.open = false
-	if set.weigh(k, -1); k.lone() {
+	if set.weigh(k, -1); k.singleSigner() {
 		set.dequeue(k)
 	}
 	if set.countsSettled(k.Denial) {
 		set.spent++
 		return
 	}
-	if set.forget(k); k.Kind == DenyLone {
+	if set.forget(k); k.Kind == DenySingleSigner {
 		set.accounts[set.accountOf(k.Denial)]--
 	}
 }

@@ -84,16 +84,16 @@ func (s *story) blocks(head *trust.State, d *trust.Denial, t trust.Target) bool 
 	}
 	before := 0
 	for _, other := range s.denials[:slices.Index(s.denials, d)] {
-		if other.Kind == trust.DenyLone && other.Signer == d.Signer && !head.Gone(other.Targets[0]) {
+		if other.Kind == trust.DenySingleSigner && other.Signer == d.Signer && !head.Gone(other.Targets[0]) {
 			before++
 		}
 	}
-	return d.Kind != trust.DenyLone || before < head.Budget(d.Signer)
+	return d.Kind != trust.DenySingleSigner || before < head.Budget(d.Signer)
 }
 
 func removedAsStolen(sight *trust.Sight, d *trust.Denial) bool {
 	signers := sight.Authority().Signers
-	return d.Kind == trust.DenyLone && int(d.Signer) < len(signers) && signers[d.Signer].HandOver != nil && signers[d.Signer].HandOver.Stolen
+	return d.Kind == trust.DenySingleSigner && int(d.Signer) < len(signers) && signers[d.Signer].HandOver != nil && signers[d.Signer].HandOver.Stolen
 }
 
 // bounds returns whether a sight must block a machine, and whether it may.

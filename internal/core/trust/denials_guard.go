@@ -61,7 +61,7 @@ func (set *Denials) holdsBack(k *known, change *Change) bool {
 		return false
 	}
 	owed, budget := set.owed[k.Signer], set.head.Budget(k.Signer)
-	return !k.lone() || !set.Suspends(k.Signer) ||
+	return !k.singleSigner() || !set.Suspends(k.Signer) ||
 		max(len(set.queues[k.Signer]), owed.overspent) <= budget && slices.Contains(owed.machines, k.Targets[0])
 }
 
@@ -69,14 +69,14 @@ func (set *Denials) holdsBack(k *known, change *Change) bool {
 // All of a signer's are at stake if not all would fit its budget, since any of them may be sealed first.
 func (set *Denials) atStake(k *known, change *Change) bool {
 	switch next := &change.Authority; {
-	case !set.inForce(k), k.lone() && next.handOver(k.Signer).stolen():
+	case !set.inForce(k), k.singleSigner() && next.handOver(k.Signer).stolen():
 		return false
 	case k.Kind == DenyCarried:
 		return change.Recovery == nil
 	case k.CheckSigners(next) != nil:
 		return true
 	}
-	return k.lone() && set.budgetAfter(change, k.Signer) < min(len(set.queues[k.Signer]), set.head.Budget(k.Signer))
+	return k.singleSigner() && set.budgetAfter(change, k.Signer) < min(len(set.queues[k.Signer]), set.head.Budget(k.Signer))
 }
 
 func (set *Denials) budgetAfter(change *Change, id SignerID) int {
@@ -124,14 +124,14 @@ func (set *Denials) waitsFor(r *known, change *Change, seen map[*known]bool) boo
 	})
 }
 
-// A debt is what a node has seen of a signer's lone denials while its retirement has been out.
+// A debt is what a node has seen of a signer's single-signer denials while its retirement has been out.
 type debt struct {
 	machines []Target
 	// overspent is the most that were open at once while they did not fit its budget, or 0.
 	overspent int
 }
 
-// Owed returns the machines that a signer's lone denials have blocked while its retirement has been out as a
+// Owed returns the machines that a signer's single-signer denials have blocked while its retirement has been out as a
 // denial, up to the budget that it has left. It can no longer revoke them, so others must, and for a thief no more.
 func (set *Denials) Owed(id SignerID) []Target { return set.owed[id].machines }
 
@@ -139,7 +139,7 @@ func (set *Denials) noteOwed(id SignerID) {
 	if !set.Suspends(id) {
 		return
 	}
-	blocked, _ := set.Lone(id)
+	blocked, _ := set.SingleSigner(id)
 	owed, budget := set.owed[id], set.head.Budget(id)
 	for _, t := range blocked {
 		if len(owed.machines) < budget && !slices.Contains(owed.machines, t) {
@@ -153,20 +153,20 @@ func (set *Denials) noteOwed(id SignerID) {
 }
 
 // Ended returns the denials that were in force until the last step of the head, and that a change in it has ended unsettled.
-// That takes a change on which signers had voted before the denial came. Lone ones are listed only if the budget was cut under them.
+// That takes a change on which signers had voted before the denial came. Single-signer ones are listed only if the budget was cut under them.
 func (set *Denials) Ended() []*Denial { return set.ended }
 
 func (set *Denials) noteEnded(inForce []*Denial, last *Sight) {
 	ranks := map[SignerID]int{}
 	for _, d := range inForce {
 		rank := ranks[d.Signer]
-		if d.lone() {
+		if d.singleSigner() {
 			ranks[d.Signer]++
 		}
 		if id := d.ID(); set.Enforces(id) || d.onlyStored() || set.settled(d) || set.byID[id] == nil {
 			continue
 		}
-		if !d.lone() || set.cutOut(d.Signer, rank, last) {
+		if !d.singleSigner() || set.cutOut(d.Signer, rank, last) {
 			set.ended = append(set.ended, d)
 		}
 	}

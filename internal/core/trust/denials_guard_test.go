@@ -43,7 +43,7 @@ func TestD6AChangeThatTheGuardAllowsLetsNobodyBackIn(t *testing.T) {
 		b.enrol(6, 1)
 		set := b.set()
 		for range 8 {
-			b.offer(set, []*trust.Denial{b.lone(trust.SignerID(1+b.IntN(2)), b.IntN(3), 1), b.approved([]int{3 + b.IntN(7)}, 3, 4, 5)}[b.IntN(2):][:1])
+			b.offer(set, []*trust.Denial{b.singleSigner(trust.SignerID(1+b.IntN(2)), b.IntN(3), 1), b.approved([]int{3 + b.IntN(7)}, 3, 4, 5)}[b.IntN(2):][:1])
 			if u := b.randomChange(); b.IntN(2) == 0 && u.Change.Authority.Active(6) == nil {
 				b.offer(set, []*trust.Denial{removalOf(u)})
 			}
@@ -99,7 +99,7 @@ func TestS4AThiefHoldsBackNeitherItsRemovalNorItsRetirementBeyondItsBudget(t *te
 	b := newBoard(t, 1, 3*denialBudget)
 	set := b.set()
 	for machine := range b.machines {
-		b.offer(set, []*trust.Denial{b.lone(1, machine, uint64(machine))})
+		b.offer(set, []*trust.Denial{b.singleSigner(1, machine, uint64(machine))})
 	}
 	expect(t, "its removal as stolen", b.allows(set, b.Remove(1, 0, 0, true)), nil)
 	expect(t, "another change", b.allows(set, b.Remove(2, 0, 0, false)), nil)
@@ -159,14 +159,14 @@ func TestNodesThatSawARetiringSignerOverspendAgreeInWhateverOrderItsDenialsCame(
 	for first := range denialBudget + 1 {
 		b := newBoard(t, 1, denialBudget+1)
 		retirement := b.Remove(1, 0, 0, false)
-		heirs, late := b.set(removalOf(retirement)), b.set(removalOf(retirement))
+		successors, late := b.set(removalOf(retirement)), b.set(removalOf(retirement))
 		for i := range denialBudget + 1 {
 			other := (first + i) % (denialBudget + 1)
-			b.offer(heirs, []*trust.Denial{b.lone(1, i, uint64(i))})
-			b.offer(late, []*trust.Denial{b.lone(1, other, uint64(other))})
+			b.offer(successors, []*trust.Denial{b.singleSigner(1, i, uint64(i))})
+			b.offer(late, []*trust.Denial{b.singleSigner(1, other, uint64(other))})
 		}
-		b.commit(b.Sign(0, trust.Update{Kind: trust.KindRevoke, Targets: heirs.Owed(1)}))
-		expect(t, "at the heir", b.allows(heirs, retirement), nil)
+		b.commit(b.Sign(0, trust.Update{Kind: trust.KindRevoke, Targets: successors.Owed(1)}))
+		expect(t, "at the heir", b.allows(successors, retirement), nil)
 		expect(t, "at the other", b.allows(late, retirement), nil)
 	}
 }

@@ -98,7 +98,7 @@ func (b *board) targets(machines ...int) (targets []trust.Target) {
 	return targets
 }
 
-func (b *board) lone(signer trust.SignerID, machine int, issued uint64) *trust.Denial {
+func (b *board) singleSigner(signer trust.SignerID, machine int, issued uint64) *trust.Denial {
 	return trust.NewDenial(b.ID, signer, b.Signers[signer].Signing, b.machines[machine].Target(), issued)
 }
 
@@ -110,7 +110,7 @@ func (b *board) approved(machines []int, by ...trust.SignerID) *trust.Denial {
 	return d
 }
 
-// undated is a lone denial of 0.6.0.
+// undated is a single-signer denial of 0.6.0.
 func undated(n *trusttest.Network, signer trust.SignerID, target trust.Target, issued uint64) *trust.Denial {
 	d := &trust.Denial{Kind: trust.DenyUndated, Signer: signer, Targets: []trust.Target{target}, Issued: issued}
 	d.Signature = n.Signers[signer].Signing.Sign(d.Statement(n.ID))
@@ -145,7 +145,7 @@ func (b *board) want(what string, set *trust.Denials, machines ...int) {
 // randomDenials has more than fit in a node from signers 1 and 2, with few dates, and some that are approved.
 func (b *board) randomDenials() (denials []*trust.Denial) {
 	for range b.IntN(40) {
-		denials = append(denials, b.lone(trust.SignerID(1+b.IntN(2)), b.IntN(len(b.machines)), b.Uint64N(8)))
+		denials = append(denials, b.singleSigner(trust.SignerID(1+b.IntN(2)), b.IntN(len(b.machines)), b.Uint64N(8)))
 	}
 	for range b.IntN(3) {
 		machines := b.Perm(len(b.machines))[:2]
@@ -173,9 +173,9 @@ func (b *board) randomBlock() {
 
 func TestD1ADenialHasOneEncodingAndEveryByteOfItIsSigned(t *testing.T) {
 	b := newBoard(t, 1, 2)
-	for _, d := range []*trust.Denial{b.lone(1, 0, 1.8e12), b.approved([]int{0, 1}, 1, 2, 3)} {
+	for _, d := range []*trust.Denial{b.singleSigner(1, 0, 1.8e12), b.approved([]int{0, 1}, 1, 2, 3)} {
 		encoding := codec.Encode(d)
-		if d.Kind == trust.DenyLone && len(encoding) > 150 {
+		if d.Kind == trust.DenySingleSigner && len(encoding) > 150 {
 			t.Errorf("a lone denial has %d bytes", len(encoding))
 		}
 		for at := range encoding {
@@ -193,7 +193,7 @@ func TestD1ADenialHasOneEncodingAndEveryByteOfItIsSigned(t *testing.T) {
 
 func TestD2NoDenialLiftsAnothersAndTheMachineCanJoinAgain(t *testing.T) {
 	eachSeed(t, func(b *board) {
-		set := b.set(b.lone(3, 0, 5))
+		set := b.set(b.singleSigner(3, 0, 5))
 		if b.offer(set, b.randomDenials()); !slices.Contains(b.refused(set), 0) {
 			b.t.Fatal("the machine is back in")
 		}
@@ -244,7 +244,7 @@ func TestD4OneSignerBlocksNoMoreThanItsBudgetHasLeftOnceNodesHaveCompared(t *tes
 				if first, named := earliest[machine]; !named || issued < first {
 					earliest[machine] = issued
 				}
-				if b.offer(set, []*trust.Denial{b.lone(1, machine, issued)}); set.Len() > 4*denialBudget+2 || len(b.refused(set)) > denialBudget {
+				if b.offer(set, []*trust.Denial{b.singleSigner(1, machine, issued)}); set.Len() > 4*denialBudget+2 || len(b.refused(set)) > denialBudget {
 					b.t.Fatalf("it knows %d, and refuses %v", set.Len(), b.refused(set))
 				}
 			}
@@ -271,7 +271,7 @@ func TestD5WhateverIsInForceCanBeSealedAsAnOrdinaryRevocation(t *testing.T) {
 		holder := b.set(b.randomDenials()...)
 		issuer, refused := b.set(holder.Open()...), b.refused(holder) // with an empty disk
 		for _, id := range b.State.Authority().ActiveIDs() {
-			if blocked, _ := issuer.Lone(id); len(blocked) > 0 {
+			if blocked, _ := issuer.SingleSigner(id); len(blocked) > 0 {
 				b.commit(b.Sign(id, trust.Update{Kind: trust.KindRevoke, Targets: blocked}))
 			}
 		}
@@ -290,7 +290,7 @@ func TestD5WhateverIsInForceCanBeSealedAsAnOrdinaryRevocation(t *testing.T) {
 
 func TestD6ADenialStaysInForceAndSpreadsUntilItsMachineIsGoneOrItsSignaturesEnd(t *testing.T) {
 	eachSeed(t, func(b *board) {
-		last := b.set(b.lone(3, 0, 1), b.approved([]int{1, 2}, 4, 5, 6))
+		last := b.set(b.singleSigner(3, 0, 1), b.approved([]int{1, 2}, 4, 5, 6))
 		for range 8 {
 			b.randomBlock()
 			last = b.set(last.Open()...)
@@ -310,10 +310,10 @@ func TestD6ADenialStaysInForceAndSpreadsUntilItsMachineIsGoneOrItsSignaturesEnd(
 
 func TestD7NoDenialEndsUnreportedWhileItsMachineIsIn(t *testing.T) {
 	eachSeed(t, func(b *board) {
-		set := b.set(b.lone(1, 0, 9), b.lone(2, 1, 9), b.approved([]int{2, 3}, 1, 3, 4))
+		set := b.set(b.singleSigner(1, 0, 9), b.singleSigner(2, 1, 9), b.approved([]int{2, 3}, 1, 3, 4))
 		for range 4 {
 			for range b.IntN(3) {
-				b.offer(set, []*trust.Denial{b.lone(1, 4+b.IntN(12), b.Uint64N(9))})
+				b.offer(set, []*trust.Denial{b.singleSigner(1, 4+b.IntN(12), b.Uint64N(9))})
 			}
 			b.randomBlock()
 			for _, target := range b.targets(0, 1, 2, 3) {
@@ -339,7 +339,7 @@ func TestD7AChangeLetsBackInExactlyWhomItIsSaidTo(t *testing.T) {
 
 func TestALapsedDenialIsReportedForADay(t *testing.T) {
 	b := newBoard(t, 1, 2)
-	set := b.set(b.lone(1, 0, 1))
+	set := b.set(b.singleSigner(1, 0, 1))
 	b.commit(b.Remove(1, 0, 0, true))
 	later := b.State.Sight
 	for _, reported := range []int{1, 0} {
@@ -358,7 +358,7 @@ func TestADenialThatIsPutBackBeforeItsSignerIsKnownWaitsForThatHead(t *testing.T
 	old.Header.Time += 2 * uint64(trust.LapseReport.Milliseconds())
 	b.commit(b.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, b.NewSigner()) }))
 	set := trust.NewDenials(&old)
-	set.Restore([]*trust.Denial{b.lone(added, 0, 1)})
+	set.Restore([]*trust.Denial{b.singleSigner(added, 0, 1)})
 	if set.Follow(&b.State.Sight, nil); set.Refuses(b.machines[0]) == nil {
 		t.Fatal("it was forgotten")
 	}
@@ -424,7 +424,7 @@ func TestADenialOfAMachineAboveTheHeadWaitsForIt(t *testing.T) {
 	behind, last := trust.NewDenials(&b.State.Sight), b.State
 	b.enrol(0, 1)
 	phantom := trust.NewDenial(b.ID, 1, b.Signers[1].Signing, trust.Target{Slot: 7, Admitted: b.State.Height()}, 1)
-	b.offer(behind, []*trust.Denial{b.lone(1, 1, 2), phantom})
+	b.offer(behind, []*trust.Denial{b.singleSigner(1, 1, 2), phantom})
 	_, applied, _ := last.Replay(b.Verifier, b.Blocks[1:])
 	behind.Follow(&b.State.Sight, applied)
 	if b.want("once it is admitted", behind, 1); behind.Len() != 1 {
@@ -479,7 +479,7 @@ func TestARemovalSuspendsAStolenKeyBeforeItIsSealed(t *testing.T) {
 	kept := b.Enrol(0, "oslo", 2)
 	b.machines = append(b.machines, b.Credential(kept[0]), b.Credential(kept[1]))
 	removal := b.Remove(0, 1, 1, true, b.Revouch(1, kept[1]))
-	set := b.set(b.lone(0, 1, 1), removalOf(removal))
+	set := b.set(b.singleSigner(0, 1, 1), removalOf(removal))
 	b.want("only one is vouched for after the cut-off, and not kept", set, 2)
 	if expect(t, "its reason", set.Refuses(b.machines[2]), trust.ErrSignerSuspended); !set.Suspends(0) || set.Suspends(1) {
 		t.Error("only the stolen signer should be suspended")

@@ -2,7 +2,7 @@ package trust
 
 import "meshlock/internal/core/codec"
 
-// A node counts each signer's lone denials in a few accounts, and takes no more into one that is overrun. Those that it
+// A node counts each signer's single-signer denials in a few accounts, and takes no more into one that is overrun. Those that it
 // then holds are the proof: it passes them on and enforces none, and every node that gets them does the same.
 //
 // The limits are in budgets.
@@ -60,10 +60,10 @@ func (set *Denials) accountOf(d *Denial) account {
 // epoch does whatever it is dated, or a thief could name machines that each new block shows not to exist.
 func (set *Denials) countsSettled(d *Denial) bool {
 	epoch := set.whole.Authority().Epoch
-	return d.Kind == DenyLone && (d.Epoch >= epoch || d.Targets[0].Since() >= set.whole.Epochs[epoch].Header.Height)
+	return d.Kind == DenySingleSigner && (d.Epoch >= epoch || d.Targets[0].Since() >= set.whole.Epochs[epoch].Header.Height)
 }
 
-// charge enters a lone denial in its account, and reports whether that is overrun.
+// charge enters a single-signer denial in its account, and reports whether that is overrun.
 func (set *Denials) charge(d *Denial) bool {
 	a := set.accountOf(d)
 	set.accounts[a]++
@@ -87,12 +87,12 @@ func (c *count) judge(a account) (overrun bool) {
 
 // silenced reports whether an overrun account ends a denial.
 func (set *Denials) silenced(d *Denial) bool {
-	return d.lone() && set.Stolen(d.Signer) || d.Kind == DenyLone && set.overrun[set.accountOf(d)]
+	return d.singleSigner() && set.Stolen(d.Signer) || d.Kind == DenySingleSigner && set.overrun[set.accountOf(d)]
 }
 
 // proves reports whether a denial is passed on to show that its account is overrun. Of a stolen signer's, only the proof of that is.
 func (set *Denials) proves(d *Denial) bool {
-	return d.Kind == DenyLone && set.silenced(d) && (!set.Stolen(d.Signer) || set.accounts[set.accountOf(d)] > stolenBudgets*set.unit && set.accountOf(d).epoch >= 0)
+	return d.Kind == DenySingleSigner && set.silenced(d) && (!set.Stolen(d.Signer) || set.accounts[set.accountOf(d)] > stolenBudgets*set.unit && set.accountOf(d).epoch >= 0)
 }
 
 // weighProofs has the digest name what is proved, since two nodes may hold different proofs of it.
@@ -107,14 +107,14 @@ func (set *Denials) weighProofs() {
 	}
 }
 
-// Stolen reports whether a signer has signed more lone denials in one epoch than an honest one does.
+// Stolen reports whether a signer has signed more single-signer denials in one epoch than an honest one does.
 func (set *Denials) Stolen(id SignerID) bool { return set.overrun[account{id, everyEpoch}] }
 
 func (set *Denials) overran(id SignerID) bool {
 	return set.overrun[account{id, pastEpochs}] || set.overrun[account{id, epochsAhead}]
 }
 
-// MaySign returns how many more lone denials an honest signer signs in this epoch, of a budget and a half. That is less than its
+// MaySign returns how many more single-signer denials an honest signer signs in this epoch, of a budget and a half. That is less than its
 // budget only after many that cost it nothing, because their machines went in another way. The rest is room for those that it forgets.
 func (set *Denials) MaySign(id SignerID) int {
 	return max(0, set.unit+set.unit/2-set.accounts[account{id, int64(set.head.Authority().Epoch)}])

@@ -128,7 +128,7 @@ func TestW4NodesThatAThiefShowedDifferentDenialsAgreeAndObeyOthers(t *testing.T)
 		for range b.IntN(4) {
 			b.newEpoch()
 		}
-		honest := b.lone(3, 0, 1)
+		honest := b.singleSigner(3, 0, 1)
 		for range 4 {
 			set := b.set(honest)
 			for sign, left := b.trick(), b.IntN(1+b.IntN(30)); left > 0; left-- {
@@ -157,14 +157,14 @@ func TestW4AProofOfTheftEndsItsSignersDenialsWhereverItGoes(t *testing.T) {
 	eachSeed(t, func(b *board) {
 		b.newEpoch()
 		genuine := b.stolenDenial(b.Uint32N(2), b.machines[1].Target())
-		finder, other := b.set(genuine, b.lone(3, 0, 1)), b.set(genuine)
+		finder, other := b.set(genuine, b.singleSigner(3, 0, 1)), b.set(genuine)
 		for i := range 4*denialBudget + 1 - int(genuine.Epoch) {
 			if finder.Stolen(thief) || finder.Trouble().Any() {
 				b.t.Fatalf("after %d settled ones it reports %+v", i, finder.Trouble())
 			}
 			b.offer(finder, []*trust.Denial{b.stolenDenial(1, trust.Target{Slot: 99, Admitted: 1})})
 		}
-		if b.offer(other, finder.Open()); finder.Digest() == b.set(b.lone(3, 0, 1)).Digest() {
+		if b.offer(other, finder.Open()); finder.Digest() == b.set(b.singleSigner(3, 0, 1)).Digest() {
 			b.t.Fatal("the proof is not in the digest, so no peer would be told")
 		}
 		for _, set := range []*trust.Denials{finder, other} {
@@ -185,7 +185,7 @@ func TestW4AProofOfTheftEndsItsSignersDenialsWhereverItGoes(t *testing.T) {
 // signAll signs all that an honest signer may, by what it knows.
 func (b *board) signAll(set *trust.Denials, head *trust.State, now int64) (signed []*trust.Denial) {
 	for _, machine := range b.Perm(len(b.machines)) {
-		blocked, beyond := set.Lone(thief)
+		blocked, beyond := set.SingleSigner(thief)
 		if target := b.machines[machine].Target(); set.MaySign(thief) > 0 && len(blocked)+len(beyond) < head.Budget(thief) && !head.Gone(target) && !set.Blocks(target) {
 			signed = append(signed, set.Issue(thief, b.Signers[thief].Signing, target, now))
 			b.offer(set, signed[len(signed)-1:])
@@ -200,7 +200,7 @@ func TestW4NoReplayOfAnHonestSignersDenialsProvesATheft(t *testing.T) {
 		var all []*trust.Denial
 		for now := range int64(50) {
 			all = append(all, b.signAll(signer, b.State, now)...)
-			blocked, _ := signer.Lone(thief)
+			blocked, _ := signer.SingleSigner(thief)
 			switch roll, old := b.IntN(11), heads[b.IntN(len(heads))]; {
 			case roll == 0:
 				b.commit(b.Change(func(c *trust.Change) { c.Refill, c.Authority.Policy.Budget = []trust.SignerID{thief}, 1+b.Uint32N(4) }))
@@ -250,7 +250,7 @@ func TestW4DenialsFromEarlierEpochsLeaveTheCountAsTheyAreSettled(t *testing.T) {
 		if machine%20 == 0 {
 			b.newEpoch()
 		}
-		b.offer(set, []*trust.Denial{b.lone(thief, machine, 1)})
+		b.offer(set, []*trust.Denial{b.singleSigner(thief, machine, 1)})
 		b.want("in its turn", set, machine)
 		b.commit(b.Sign(0, trust.Update{Kind: trust.KindRevoke, Targets: b.targets(machine), Approvals: b.approved([]int{machine}, 2, 3, 4).Approvals}))
 	}
@@ -283,7 +283,7 @@ func TestTheLoneDenialsThatAnOlderProgramStoredKeepTheirEffectAndNoneIsTakenFrom
 		set, want := b.set(stored...), []int{0, 1, 2}[:min(3, len(stored))]
 		b.want("from a link", set)
 		set.Restore(stored)
-		b.offer(set, []*trust.Denial{b.lone(thief, 0, 0)})
+		b.offer(set, []*trust.Denial{b.singleSigner(thief, 0, 0)})
 		b.newEpoch()
 		if b.want("from the disk", set, want...); set.Stolen(thief) || len(set.Open()) != 1 {
 			b.t.Fatalf("it passes on %d, and reports %+v", len(set.Open()), set.Trouble())

@@ -46,10 +46,10 @@ func (set *Denials) countsAt(k *known, at *Sight) bool {
 }
 
 func (set *Denials) inForce(k *known) bool {
-	return k != nil && k.open && (!k.lone() || set.withinBudget(k))
+	return k != nil && k.open && (!k.singleSigner() || set.withinBudget(k))
 }
 
-// withinBudget reports whether a lone denial is among its signer's earliest that fit. A newer summary may
+// withinBudget reports whether a single-signer denial is among its signer's earliest that fit. A newer summary may
 // have charged the budget for these very denials, so only pages can show that one no longer fits.
 func (set *Denials) withinBudget(k *known) bool {
 	rank, queued := set.rank(k)
@@ -91,7 +91,7 @@ func (set *Denials) LockOff() bool { return set.secrets > 0 }
 func (set *Denials) InForce() int {
 	count := set.others
 	for id := range set.queues {
-		blocked, _ := set.Lone(id)
+		blocked, _ := set.SingleSigner(id)
 		count += len(blocked)
 	}
 	return count
@@ -131,8 +131,8 @@ func (set *Denials) Open() []*Denial {
 	return set.list(func(k *known) bool { return k.proof || k.open && !k.onlyStored() })
 }
 
-// Lone returns the machines that a signer's open lone denials block, and those that they would with more budget.
-func (set *Denials) Lone(id SignerID) (blocked, beyond []Target) {
+// SingleSigner returns the machines that a signer's open single-signer denials block, and those that they would with more budget.
+func (set *Denials) SingleSigner(id SignerID) (blocked, beyond []Target) {
 	for _, k := range set.queues[id] {
 		if set.withinBudget(k) {
 			blocked = append(blocked, k.Targets[0])
@@ -143,7 +143,7 @@ func (set *Denials) Lone(id SignerID) (blocked, beyond []Target) {
 	return blocked, beyond
 }
 
-// Issue signs a lone denial that comes after the signer's open ones, whatever its clock has done.
+// Issue signs a single-signer denial that comes after the signer's open ones, whatever its clock has done.
 func (set *Denials) Issue(id SignerID, signingKey PrivateKey, target Target, unixMilli int64) *Denial {
 	issued := uint64(max(0, unixMilli))
 	if open := set.queues[id]; len(open) > 0 {
@@ -153,10 +153,10 @@ func (set *Denials) Issue(id SignerID, signingKey PrivateKey, target Target, uni
 }
 
 // EndedBy returns, by slot, the machines that a change would let back in if it did not wait for those AtStake. It adds
-// those of lone denials that are not in force, if asked, since a thief may have displaced them.
+// those of single-signer denials that are not in force, if asked, since a thief may have displaced them.
 func (set *Denials) EndedBy(change *Change, displaced bool) []Target {
 	ends := func(k *known) bool {
-		if rank, _ := set.rank(k); k.lone() && set.inForce(k) && rank >= set.budgetAfter(change, k.Signer) {
+		if rank, _ := set.rank(k); k.singleSigner() && set.inForce(k) && rank >= set.budgetAfter(change, k.Signer) {
 			return true
 		}
 		return set.checkSigners(k.Denial, set.head.Authority()) == nil && k.CheckSigners(&change.Authority) != nil
@@ -182,9 +182,9 @@ func (set *Denials) machines(wanted func(*known, Target) bool) []Target {
 
 // Trouble is what a node's denials need a person for.
 type Trouble struct {
-	// Stolen lists the signers whose lone denials prove it.
+	// Stolen lists the signers whose single-signer denials prove it.
 	Stolen []SignerID
-	// Overspent lists the signers that have more lone denials open than budget left, or too many of other epochs.
+	// Overspent lists the signers that have more single-signer denials open than budget left, or too many of other epochs.
 	Overspent []SignerID
 	// Lapsed lists the machines that are in, though a denial named them: it is displaced, or its signatures no longer count.
 	Lapsed []Target
@@ -216,7 +216,7 @@ func (set *Denials) Trouble() (t Trouble) {
 
 // early reports whether an open denial is of an epoch that the node has yet to reach. Its signer's budget may have been refilled for it.
 func (set *Denials) early(k *known) bool {
-	return k.open && k.Kind == DenyLone && k.Epoch > set.head.Authority().Epoch
+	return k.open && k.Kind == DenySingleSigner && k.Epoch > set.head.Authority().Epoch
 }
 
 // Any reports whether there is any trouble.

@@ -40,7 +40,7 @@ func (s *Sight) CheckSignatures(v *Verifier, k *Credential) error {
 	}
 	voucher := &authority.Signers[k.Voucher]
 	chain := []signed{k.claimed(s.Network), bySigner(voucher.SigningKey, k.VouchStatement(s.Network), k.Vouch)}
-	for removed := voucher; removed.HandOver != nil; removed = &authority.Signers[removed.HandOver.Heir] {
+	for removed := voucher; removed.HandOver != nil; removed = &authority.Signers[removed.HandOver.Successor] {
 		chain = append(chain, authority.handedOver(s.Network, removed))
 	}
 	if !v.all(chain) {

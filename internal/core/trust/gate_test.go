@@ -66,7 +66,7 @@ func TestAHandOverNeedsItsHeirAndARealCutOff(t *testing.T) {
 	n.Enrol(0, "oslo", 1)
 	removal := func(cutOff trust.Head, key trust.PrivateKey) trust.Update {
 		return n.Change(func(c *trust.Change) {
-			h := &trust.HandOver{Heir: 1, CutOff: cutOff}
+			h := &trust.HandOver{Successor: 1, CutOff: cutOff}
 			h.Signature = key.Sign(h.Statement(n.ID, c.Authority.Signers[0].SigningKey))
 			c.Authority.Signers[0].HandOver = h
 		})

@@ -9,7 +9,7 @@ import (
 )
 
 // A Notice is what 0.5.0 stored in place of a denial. Its approved kinds and its secrets are
-// denials, byte for byte. Its lone revocations could be pardoned, and a node cannot know that it
+// denials, byte for byte. Its single-signer revocations could be pardoned, and a node cannot know that it
 // has every pardon, so none is ever taken from another node. A pardon is, by a node whose own notice it lifts.
 type Notice struct {
 	Denial
@@ -29,7 +29,7 @@ func (list *Notices) Code(c *codec.Coder) { codec.List(c, (*[]Notice)(list), 1<<
 
 // Code implements codec.Value.
 func (n *Notice) Code(c *codec.Coder) {
-	if codec.Uint(c, &n.Kind); !n.lone() {
+	if codec.Uint(c, &n.Kind); !n.singleSigner() {
 		n.codeMeaning(c)
 		n.codeProof(c)
 		return
@@ -48,7 +48,7 @@ func (n *Notice) Code(c *codec.Coder) {
 	n.dating.Code(c)
 }
 
-func (n *Notice) lone() bool { return n.Kind == noticePlain || n.Kind == noticeDated }
+func (n *Notice) singleSigner() bool { return n.Kind == noticePlain || n.Kind == noticeDated }
 
 // Pardon reports whether d is one that 0.5.0 approved. Nothing makes another, and it lifts no denial but a carried one.
 func (d *Denial) Pardon() bool { return d.Kind == noticePardon || d.Kind == noticeLaterPardon }
@@ -104,7 +104,7 @@ func (list Notices) Denials(s *Sight) (denials []*Denial) {
 		d.Approvals = slices.DeleteFunc(slices.Clone(d.Approvals), func(v Vote) bool { return !d.Pardon() && a.Active(v.Signer) == nil })
 		if d.Kind == DenyApproved && d.CheckSigners(a) != nil {
 			carry(d.Targets, 0, lastRound)
-		} else if !n.lone() {
+		} else if !n.singleSigner() {
 			denials = append(denials, &d)
 		}
 	}
@@ -112,7 +112,7 @@ func (list Notices) Denials(s *Sight) (denials []*Denial) {
 		for target := range slices.Chunk(list.blockedBy(s, id), 1) {
 			var round uint32
 			for _, n := range list {
-				if n.lone() && n.Signer == id && n.Targets[0] == target[0] {
+				if n.singleSigner() && n.Signer == id && n.Targets[0] == target[0] {
 					round = max(round, n.Round)
 				}
 			}
@@ -130,7 +130,7 @@ func (list Notices) blockedBy(s *Sight, id SignerID) (blocked []Target) {
 		if n.Removes(id).stolen() && !n.settled(s) {
 			return nil
 		}
-		if n.lone() && n.Signer == id && !n.settled(s) && !slices.ContainsFunc(list, n.liftedBy) {
+		if n.singleSigner() && n.Signer == id && !n.settled(s) && !slices.ContainsFunc(list, n.liftedBy) {
 			queue = append(queue, n)
 		}
 	}
@@ -151,7 +151,7 @@ func (list Notices) blockedBy(s *Sight, id SignerID) (blocked []Target) {
 	return blocked
 }
 
-// liftedBy reports whether another notice is the pardon of a lone one, or its dated form.
+// liftedBy reports whether another notice is the pardon of a single-signer one, or its dated form.
 func (n *Notice) liftedBy(other Notice) bool {
 	return other.lifts(&n.Denial) || n.Kind == noticePlain && other.Kind == noticeDated && other.Signer == n.Signer && other.Targets[0] == n.Targets[0]
 }

@@ -151,7 +151,7 @@ func TestC18UnworkableAuthorityChangesAreRefused(t *testing.T) {
 		"no coordinator":              func(a *trust.Authority) { a.Coordinators = nil },
 		"no disablement":              func(a *trust.Authority) { a.Disablements = nil },
 		"a removed signer back":       func(a *trust.Authority) { a.Signers[0].HandOver, a.Signers[2].HandOver = nil, a.Signers[0].HandOver },
-		"an heir that is itself":      func(a *trust.Authority) { a.Signers[2].HandOver = &trust.HandOver{Heir: 2} },
+		"an heir that is itself":      func(a *trust.Authority) { a.Signers[2].HandOver = &trust.HandOver{Successor: 2} },
 		"no votes": func(a *trust.Authority) {
 			for i := range a.Signers {
 				a.Signers[i].Votes = 0

@@ -12,7 +12,7 @@ import (
 // A Tally is what the state remembers of one signer's activity.
 type Tally struct {
 	Sequences [Sequences]Position
-	// Spent counts lone revocations since the last refill.
+	// Spent counts single-signer revocations since the last refill.
 	Spent uint32
 	// LastVouch is the height of the signer's latest vouch.
 	LastVouch uint64

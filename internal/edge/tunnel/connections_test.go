@@ -86,17 +86,17 @@ func TestAOneWayStreamCountsAsAConnection(t *testing.T) {
 
 func TestNothingForAMachineThatHasGoneReachesTheNextAtItsAddress(t *testing.T) {
 	t.Parallel()
-	a, heir, port := newWaiting(t, 0, false)
-	gone := netip.PrefixFrom(heir.Peer.Address, 32)
-	a.send(heir, "held")
+	a, successor, port := newWaiting(t, 0, false)
+	gone := netip.PrefixFrom(successor.Peer.Address, 32)
+	a.send(successor, "held")
 	a.Part(gone)
-	tunneltest.Contact(a.End, heir.End)
-	a.send(heir, "sent again before the reset")
+	tunneltest.Contact(a.End, successor.End)
+	a.send(successor, "sent again before the reset")
 	if cut := edgetest.Next(t, port.cuts); !slices.Contains(cut, gone) {
 		t.Fatalf("%v was cut", cut)
 	}
-	edgetest.Eventually(t, "new traffic passes", func() bool { a.send(heir, "new"); return len(heir.received) > 0 })
-	if first := <-heir.received; first != "new" {
+	edgetest.Eventually(t, "new traffic passes", func() bool { a.send(successor, "new"); return len(successor.received) > 0 })
+	if first := <-successor.received; first != "new" {
 		t.Errorf("the heir got %q", first)
 	}
 }

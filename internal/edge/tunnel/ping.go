@@ -20,8 +20,8 @@ import (
 // Tunnels answer them themselves, whatever their Device is. Ping's numbers are
 // odd, and a probe's is the time at which it left.
 const (
-	echoMark = "meshlock"
-	echoSize = header.ICMPv4MinimumSize + len(echoMark) + 8
+	echoSummary = "meshlock"
+	echoSize    = header.ICMPv4MinimumSize + len(echoSummary) + 8
 )
 
 type ping struct {
@@ -90,7 +90,7 @@ func echoRequest(from, to netip.Addr, number uint64) []byte {
 }
 
 func identifiedEcho(from, to netip.Addr, ident uint16, number uint64) []byte {
-	message := append(make([]byte, header.ICMPv4MinimumSize, echoSize), echoMark...)
+	message := append(make([]byte, header.ICMPv4MinimumSize, echoSize), echoSummary...)
 	header.ICMPv4(message).SetIdent(ident)
 	return echo(from, to, header.ICMPv4Echo, binary.BigEndian.AppendUint64(message, number))
 }
@@ -110,7 +110,7 @@ func (t *Tunnel) takeEcho(r *route, packet []byte) bool {
 		return false
 	}
 	icmp := header.ICMPv4(bodyOf(packet, header.ICMPv4ProtocolNumber))
-	if len(icmp) != echoSize || !bytes.HasPrefix(icmp.Payload(), []byte(echoMark)) {
+	if len(icmp) != echoSize || !bytes.HasPrefix(icmp.Payload(), []byte(echoSummary)) {
 		return false
 	}
 	number := binary.BigEndian.Uint64(icmp[echoSize-8:])

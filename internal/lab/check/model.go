@@ -128,7 +128,7 @@ func (a *authority) honours(v version) bool {
 	}
 	for range a.signers {
 		if a.isRemoved(int(id)) {
-			id = a.signers[id].HandOver.Heir
+			id = a.signers[id].HandOver.Successor
 		}
 	}
 	return a.isActive(id)

@@ -55,10 +55,10 @@ func (m *model) requireUpdate(key trust.PublicKey, u *trust.Update) {
 func (m *model) requireHandOver(signers []trust.Signer, removed *trust.Signer) {
 	switch h := removed.HandOver; {
 	case h == nil:
-	case int(h.Heir) >= len(signers) || h.CutOff.Height > m.height() || m.hashes[h.CutOff.Height] != h.CutOff.Hash:
+	case int(h.Successor) >= len(signers) || h.CutOff.Height > m.height() || m.hashes[h.CutOff.Height] != h.CutOff.Hash:
 		m.unsignedf("the hand-over of %s names no heir or no head of this log", removed.Name)
 	default:
-		m.pending = append(m.pending, m.signed("hand-over", signers[h.Heir].SigningKey, h.Signature, removed.SigningKey[:], withoutSignature(h)))
+		m.pending = append(m.pending, m.signed("hand-over", signers[h.Successor].SigningKey, h.Signature, removed.SigningKey[:], withoutSignature(h)))
 	}
 }
 

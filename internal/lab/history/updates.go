@@ -83,7 +83,7 @@ func (g *generator) change(number int) trust.Update {
 	change := &trust.Change{Authority: g.state.Authority().Next()}
 	next := &change.Authority
 	if extra := g.spec.Fleet.Signers; number == 0 && extra < len(g.signers) {
-		handOver := &trust.HandOver{Heir: 0, CutOff: g.state.Head()}
+		handOver := &trust.HandOver{Successor: 0, CutOff: g.state.Head()}
 		handOver.Signature = g.signers[0].Signing.Sign(handOver.Statement(g.state.Network, next.Signers[extra].SigningKey))
 		next.Signers[extra].HandOver = handOver
 	} else {

@@ -27,7 +27,7 @@ func (p *impostor) deceive(c *client, asked wire.Message) { deceits[p.liar.confi
 func (p *impostor) withhold(c *client, asked wire.Message) {
 	switch asked.(type) {
 	case nil:
-		p.tell(c, &wire.Have{Mark: c.mark})
+		p.tell(c, &wire.Have{SyncSummary: c.mark})
 	case *wire.Pull:
 		p.tell(c, &wire.Blocks{Pulled: true})
 	case *wire.AskSources:
@@ -39,7 +39,7 @@ func (p *impostor) withhold(c *client, asked wire.Message) {
 func lure(c *client) *wire.Have {
 	mark := c.mark
 	mark.Height++
-	return &wire.Have{Mark: mark}
+	return &wire.Have{SyncSummary: mark}
 }
 
 // rollBack offers true heads that are old: each epoch's first, and recent blocks.
@@ -50,7 +50,7 @@ func (p *impostor) rollBack(c *client, asked wire.Message) {
 	case nil:
 		for _, k := range old[max(len(old)-1, 0):] {
 			hash := k.Header.Hash()
-			p.tell(c, &wire.Have{Mark: wire.Mark{Height: k.Header.Height, Head: [8]byte(hash[:])}}, &wire.Witness{SealedHeader: k.SealedHeader})
+			p.tell(c, &wire.Have{SyncSummary: wire.SyncSummary{Height: k.Header.Height, Head: [8]byte(hash[:])}}, &wire.Witness{SealedHeader: k.SealedHeader})
 		}
 		p.tell(c, &wire.Blocks{Blocks: blocks}, lure(c))
 	case *wire.Pull:

@@ -135,7 +135,7 @@ type client struct {
 	behind node.Link
 	signer *trust.SignerID
 	// mark is what it last claimed to hold.
-	mark          wire.Mark
+	mark          wire.SyncSummary
 	listened      bool
 	pulls, pushes int
 }
@@ -214,7 +214,7 @@ func (p *impostor) Received(link node.Link, message wire.Message) {
 		p.takeVote(c, &m.Reply)
 		return
 	case *wire.Have:
-		c.mark, c.listened = m.Mark, true
+		c.mark, c.listened = m.SyncSummary, true
 	}
 	if c.signer != nil {
 		p.feed.Handle(link, message)

@@ -150,9 +150,9 @@ func TestC5NoLieMovesAMachine(t *testing.T) {
 				})
 			}
 			v.do(func() {
-				head, mark := v.feed.State().Head(), v.feed.Mark()
+				head, mark := v.feed.State().Head(), v.feed.SyncSummary()
 				toldTruth := mode == scenario.FakeDisable && head == s.network.State.Head()
-				if head != s.held.Head() && !toldTruth || mark.Forked || mark.Denials != feed.New(v.host, nil, newStore(s.held), feed.Config{}).Mark().Denials {
+				if head != s.held.Head() && !toldTruth || mark.Forked || mark.Denials != feed.New(v.host, nil, newStore(s.held), feed.Config{}).SyncSummary().Denials {
 					t.Errorf("the victim holds %+v", mark)
 				}
 			})

@@ -94,7 +94,7 @@ func TestTheLockIsConfirmedOffOnlyOnceThatIsStored(t *testing.T) {
 
 func TestAMachineThatOthersRefuseIsNotCurrent(t *testing.T) {
 	onBench(t, 4, func(b *bench) {
-		server, denied := serverOf(b.Network), wire.Report{Mark: wire.Mark{Denials: [8]byte{1}}}
+		server, denied := serverOf(b.Network), wire.Report{SyncSummary: wire.SyncSummary{Denials: [8]byte{1}}}
 		server.Denials = denied.Denials
 		server.Refused = func(k *trust.Credential) string {
 			return map[uint32]string{2: control.StateCutOff, 3: control.StateBlocked}[k.Slot]

@@ -35,7 +35,7 @@ type Census struct {
 
 type answer struct {
 	asked time.Time
-	wire.Mark
+	wire.SyncSummary
 	conditions wire.Condition
 }
 
@@ -105,7 +105,7 @@ func (c *Census) verify(poll Poll, reports []wire.Report, authors []*trust.Crede
 		}
 		old, report := c.latest[author.Identity], &reports[i]
 		if cmp.Or(poll.Asked.Compare(old.asked), cmp.Compare(report.Height, old.Height)) >= 0 {
-			c.latest[author.Identity] = answer{poll.Asked, report.Mark, report.Conditions}
+			c.latest[author.Identity] = answer{poll.Asked, report.SyncSummary, report.Conditions}
 		}
 	}
 }
@@ -128,7 +128,7 @@ type chain struct {
 }
 
 // doubt says why a head is not known to be on the chain, if it is not.
-func (c chain) doubt(mark wire.Mark) string {
+func (c chain) doubt(mark wire.SyncSummary) string {
 	hash, read := c.hashes[mark.Height]
 	if !read {
 		if head, err := c.headAt(mark.Height); err == nil {
@@ -225,7 +225,7 @@ func (c *Census) describe(k *trust.Credential, q control.FleetQuery, s *Server, 
 			report.Conditions = append(report.Conditions, condition.name)
 		}
 	}
-	doubt := log.doubt(latest.Mark)
+	doubt := log.doubt(latest.SyncSummary)
 	if doubt != "" {
 		report.Conditions = append(report.Conditions, doubt)
 	}

@@ -32,20 +32,20 @@ func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
 		n := trusttest.New(1, 1)
 		ms := append(n.Enrol(0, "oslo", 4), n.Enrol(0, "rome", 3)...)
 		head, poll := n.State.Head(), census.Poll{Network: n.ID, Nonce: [16]byte{1}, Asked: time.Now(), Height: n.State.Height()}
-		current := wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:])}
-		sign := func(slot, by int, nonce byte, mark wire.Mark, conditions wire.Condition) wire.Report {
-			r := wire.Report{Slot: uint32(slot), Mark: mark, Conditions: conditions}
+		current := wire.SyncSummary{Height: head.Height, Head: [8]byte(head.Hash[:])}
+		sign := func(slot, by int, nonce byte, mark wire.SyncSummary, conditions wire.Condition) wire.Report {
+			r := wire.Report{Slot: uint32(slot), SyncSummary: mark, Conditions: conditions}
 			r.Signature = ms[by].Identity.Sign(r.Statement(n.ID, [16]byte{nonce}))
 			return r
 		}
 		c := census.New()
 		c.Sent(poll)
 		c.Take(poll, []wire.Report{
-			sign(0, 0, 1, current, 0), sign(0, 0, 1, wire.Mark{Height: 1}, 0), // overtaken on the way
-			sign(1, 1, 1, wire.Mark{Height: 1}, wire.Stale),
+			sign(0, 0, 1, current, 0), sign(0, 0, 1, wire.SyncSummary{Height: 1}, 0), // overtaken on the way
+			sign(1, 1, 1, wire.SyncSummary{Height: 1}, wire.Stale),
 			sign(2, 0, 1, current, 0), // by its relay
 			sign(3, 3, 2, current, 0), // for another poll
-			sign(4, 4, 1, wire.Mark{Height: head.Height}, 0),
+			sign(4, 4, 1, wire.SyncSummary{Height: head.Height}, 0),
 			sign(5, 5, 1, current, wire.LockOff),
 			sign(99, 0, 1, current, 0),
 		}, n.Directory)
@@ -76,9 +76,9 @@ func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
 		older := n.HeadAt(1)
 		poll.Asked = poll.Asked.Add(1)
 		c.Take(poll, []wire.Report{
-			sign(0, 0, 1, wire.Mark{Height: 1, Head: [8]byte(older.Hash[:])}, 0),
-			sign(1, 1, 1, wire.Mark{Height: 1}, 0),
-			sign(2, 2, 1, wire.Mark{Height: head.Height + 400}, 0),
+			sign(0, 0, 1, wire.SyncSummary{Height: 1, Head: [8]byte(older.Hash[:])}, 0),
+			sign(1, 1, 1, wire.SyncSummary{Height: 1}, 0),
+			sign(2, 2, 1, wire.SyncSummary{Height: head.Height + 400}, 0),
 		}, n.Directory)
 		synctest.Wait()
 		fleet := c.Sum(control.FleetQuery{Height: 1, Since: poll.Asked}, serverOf(n))

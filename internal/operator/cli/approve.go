@@ -241,9 +241,9 @@ func listDenied(line func(string, ...any), review control.Review) {
 		line("That takes enough signers that hold them, and a restart of this one can prevent it. To be sure:")
 		commands(sealed)
 	}
-	if ended := terminal.Count(len(review.DenialsEnded), "machine"); review.DenialsHeir != "" {
-		line("It ENDS the unsealed revocations of %s, except those that %s got in time, which are sealed for good.", ended, review.DenialsHeir)
-		line("`meshlock proposal show` on %s says which. Revoke again any that must stay out:", review.DenialsHeir)
+	if ended := terminal.Count(len(review.DenialsEnded), "machine"); review.DenialsSuccessor != "" {
+		line("It ENDS the unsealed revocations of %s, except those that %s got in time, which are sealed for good.", ended, review.DenialsSuccessor)
+		line("`meshlock proposal show` on %s says which. Revoke again any that must stay out:", review.DenialsSuccessor)
 	} else if len(review.DenialsEnded) > 0 {
 		line("It ENDS the unsealed revocations of %s. Revoke again any that must stay out:", ended)
 	}

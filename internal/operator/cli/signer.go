@@ -184,7 +184,7 @@ func (a *app) printSigners(signers []control.Signer) {
 	for _, s := range signers {
 		state := s.State
 		if s.State != control.SignerCurrent {
-			state = fmt.Sprintf("%s; %s adopted its machines up to height %d", s.State, s.Heir, s.CutOff)
+			state = fmt.Sprintf("%s; %s adopted its machines up to height %d", s.State, s.Successor, s.CutOff)
 		}
 		table.Row(s.Name, s.Votes, s.Budget, short(s.SigningKey), state)
 	}

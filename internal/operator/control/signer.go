@@ -220,8 +220,8 @@ type Review struct {
 	DenialsEnded []Machine `json:"notices_ended,omitempty"`
 	// DenialsSealed are those that the signers revoke unasked instead.
 	DenialsSealed []Machine `json:"notices_sealed,omitempty"`
-	// DenialsHeir names the signer that decides whether some of DenialsEnded are revoked too, if that is another.
-	DenialsHeir string `json:"notices_decided_by,omitempty"`
+	// DenialsSuccessor names the signer that decides whether some of DenialsEnded are revoked too, if that is another.
+	DenialsSuccessor string `json:"notices_decided_by,omitempty"`
 }
 
 // Discarded says what discarding a proposal did beyond this signer's own list.

@@ -204,10 +204,10 @@ type Signer struct {
 	SigningKey trust.PublicKey `json:"signing_key"`
 	SealingKey trust.PublicKey `json:"sealing_key"`
 	Budget     int             `json:"budget"`
-	// State is SignerCurrent, or else the signer has an heir and a cut-off.
-	State  string `json:"state"`
-	Heir   string `json:"heir,omitempty"`
-	CutOff uint64 `json:"cut_off,omitempty"`
+	// State is SignerCurrent, or else the signer has a successor and a cut-off.
+	State     string `json:"state"`
+	Successor string `json:"heir,omitempty"`
+	CutOff    uint64 `json:"cut_off,omitempty"`
 }
 
 // Replica is one replica of the coordinator.

@@ -202,7 +202,7 @@ func reportRole(m *machine, own *agent.Status, status *control.Status) {
 			agent.AlarmFork: forkAlarm, agent.AlarmClone: "clone: another machine uses this one's identity, or its disk was restored repeatedly"}[alarm])
 	}
 	status.Alarms = append(status.Alarms, denialAlarms(m.agent.Head(), own.Trouble)...)
-	for _, trouble := range []error{own.DiskError, own.Damage, own.ShadowError} {
+	for _, trouble := range []error{own.DiskError, own.Damage, own.TmpfsCopyError} {
 		if trouble != nil {
 			status.Alarms = append(status.Alarms, "disk: "+trouble.Error())
 		}

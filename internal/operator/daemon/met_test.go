@@ -16,16 +16,16 @@ import (
 func TestTheNextStartLearnsTheLastMachineInEachSlot(t *testing.T) {
 	net := trusttest.New(1, 4)
 	machines := net.Enrol(0, strings.Repeat("d", 63), 5)
-	first, heir, other := net.Credential(machines[1]), *net.Credential(machines[2]), net.Credential(machines[4])
-	heir.Slot, heir.Name = first.Slot, strings.Repeat("n", 63)
+	first, successor, other := net.Credential(machines[1]), *net.Credential(machines[2]), net.Credential(machines[4])
+	successor.Slot, successor.Name = first.Slot, strings.Repeat("n", 63)
 	path := filepath.Join(t.TempDir(), "met")
 	written := &metFile{path: path}
 	written.note(first)
 	written.note(other)
-	written.note(&heir)
+	written.note(&successor)
 	edgetest.Eventually(t, "both are read back", func() bool {
 		met := (&metFile{path: path}).read()
-		return len(met) == 2 && *met[0] == heir && *met[1] == *other
+		return len(met) == 2 && *met[0] == successor && *met[1] == *other
 	})
 }
 
@@ -33,9 +33,9 @@ func TestAConnectionWithNoRecordEndsOnlyForAMachineThatWasAdmittedSince(t *testi
 	net := trusttest.New(1, 4)
 	machines := net.Enrol(0, "north", 3)
 	stored := net.State.Sight
-	stays, heir, recorded := net.Credential(machines[0]), *net.Credential(machines[1]), *net.Credential(machines[2])
-	heir.Admitted, recorded.Admitted = stored.Height()+1, stored.Height()+1
-	open := []netip.Addr{trust.MeshAddress(stays.Slot), trust.MeshAddress(heir.Slot), trust.MeshAddress(recorded.Slot)}
+	stays, successor, recorded := net.Credential(machines[0]), *net.Credential(machines[1]), *net.Credential(machines[2])
+	successor.Admitted, recorded.Admitted = stored.Height()+1, stored.Height()+1
+	open := []netip.Addr{trust.MeshAddress(stays.Slot), trust.MeshAddress(successor.Slot), trust.MeshAddress(recorded.Slot)}
 	path := filepath.Join(t.TempDir(), "met")
 	await := func(met, strangers int) {
 		edgetest.Eventually(t, "the records are written", func() bool {
@@ -55,7 +55,7 @@ func TestAConnectionWithNoRecordEndsOnlyForAMachineThatWasAdmittedSince(t *testi
 	await(1, 2)
 	net.Enrol(0, "south", 1)
 	again := start(&net.State.Sight)
-	for _, k := range []*trust.Credential{stays, &heir, &recorded, &heir} {
+	for _, k := range []*trust.Credential{stays, &successor, &recorded, &successor} {
 		again.PeerAdded(agent.Peer{Credential: k}, nil)
 	}
 	if await(3, 0); !slices.Equal(parted, open[1:2]) {
@@ -65,13 +65,13 @@ func TestAConnectionWithNoRecordEndsOnlyForAMachineThatWasAdmittedSince(t *testi
 
 func TestAConnectionWithNoRecordThatHasClosedCostsTheHeirNothing(t *testing.T) {
 	net := trusttest.New(1, 4)
-	heir := *net.Credential(net.Enrol(0, "north", 1)[0])
-	heir.Admitted = net.State.Height() + 1
-	open := []netip.Addr{trust.MeshAddress(heir.Slot)}
+	successor := *net.Credential(net.Enrol(0, "north", 1)[0])
+	successor.Admitted = net.State.Height() + 1
+	open := []netip.Addr{trust.MeshAddress(successor.Slot)}
 	observer := new(metFile).observer(func() []netip.Addr { return open }, func(gone netip.Prefix) { t.Errorf("parted from %s", gone) })
 	observer.Enforced(agent.Enforcement{Head: &net.State.Sight})
 	open = nil
-	observer.PeerAdded(agent.Peer{Credential: &heir}, nil)
+	observer.PeerAdded(agent.Peer{Credential: &successor}, nil)
 }
 
 func TestConnectionsFromBeforeTheStartEndWithTheirMachine(t *testing.T) {

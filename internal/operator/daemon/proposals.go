@@ -143,6 +143,6 @@ func describeReview(k signerRole, r signer.Review) control.Review {
 		return machines
 	}
 	review.ShutOut, review.DenialsEnded, review.DenialsSealed = describe(r.ShutOut), describe(r.DenialsEnded), describe(r.DenialsSealed)
-	review.DenialsHeir = r.Heir
+	review.DenialsSuccessor = r.Successor
 	return review
 }

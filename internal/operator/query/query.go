@@ -50,7 +50,7 @@ func Authority(state *trust.Sight) *control.Authority {
 		signer := control.Signer{ID: id, Name: s.Name, Votes: uint16(a.Weight(id)), SigningKey: s.SigningKey, SealingKey: s.SealingKey,
 			Budget: state.Budget(id), State: control.SignerCurrent}
 		if h := s.HandOver; h != nil {
-			signer.State, signer.Heir, signer.CutOff = control.SignerRetired, a.Signers[h.Heir].Name, h.CutOff.Height
+			signer.State, signer.Successor, signer.CutOff = control.SignerRetired, a.Signers[h.Successor].Name, h.CutOff.Height
 			if h.Stolen {
 				signer.State = control.SignerStolen
 			}
@@ -138,10 +138,10 @@ func Chain(a *trust.Authority, k *trust.Credential) []string {
 		fmt.Sprintf("that identity, name and depot are signed by %s (key %.16s), logged at height %d", signer.Name, signer.SigningKey, k.Vouched),
 	}
 	for signer.HandOver != nil {
-		heir := &a.Signers[signer.HandOver.Heir]
+		successor := &a.Signers[signer.HandOver.Successor]
 		chain = append(chain, fmt.Sprintf("the vouches of %s up to height %d are adopted by %s (key %.16s)",
-			signer.Name, signer.HandOver.CutOff.Height, heir.Name, heir.SigningKey))
-		signer = heir
+			signer.Name, signer.HandOver.CutOff.Height, successor.Name, successor.SigningKey))
+		signer = successor
 	}
 	return append(chain, fmt.Sprintf("%s is a signer in epoch %d", signer.Name, a.Epoch))
 }

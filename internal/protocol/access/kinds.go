@@ -25,7 +25,7 @@ var audiences = func() (table [256]audience) {
 			// Sealed headers and authorities, and word of what is large.
 			&wire.Genesis{}, &wire.Ahead{}, &wire.Unsure{}, &wire.Coming{}, &wire.Witness{}, &wire.Forked{}, &wire.Fresh{},
 			// Only a reader is told the name by which this is asked for.
-			&wire.Rumoured{},
+			&wire.Announced{},
 			// Answers about the asker itself. An answerer sends Hello only to one that has passed its gate.
 			&wire.JoinReply{}, &wire.Ended{}, &wire.EndVote{}, &wire.Receipt{}, &wire.Saved{}, &wire.Refusal{}, &wire.Pushback{}, &wire.Hello{}, &wire.TurnedAway{}, &wire.Ping{}, &wire.Crowd{},
 		},

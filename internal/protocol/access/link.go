@@ -183,7 +183,7 @@ func (l *link) hold(request wire.Message) {
 func (l *link) fromOutsider(message wire.Message) wire.Message {
 	switch m := message.(type) {
 	case *wire.Have:
-		return l.outsidersMark(m)
+		return l.outsidersSummary(m)
 	case *wire.Pull:
 		l.tellOutside(m.After, l.dialled)
 	case *wire.AskFront:
@@ -207,10 +207,10 @@ func (l *link) fromOutsider(message wire.Message) wire.Message {
 	return message
 }
 
-// outsidersMark passes on a mark without its wish to follow, and the other end gets none back, so it looks for
+// outsidersSummary passes on a mark without its wish to follow, and the other end gets none back, so it looks for
 // another source. Only one that is early is kept waiting with signs of life. A machine hangs up on a follower
 // that has shown nothing and offers nothing, so that it turns at once to a server, which may know its key.
-func (l *link) outsidersMark(m *wire.Have) wire.Message {
+func (l *link) outsidersSummary(m *wire.Have) wire.Message {
 	if head := l.guard.cfg.Head(); m.Follow != 0 && !l.met && l.guard.cfg.Register == nil && (head == nil || m.Height <= head.Height()) {
 		l.hangUp(errUnknown)
 		return nil
@@ -219,7 +219,7 @@ func (l *link) outsidersMark(m *wire.Have) wire.Message {
 	if l.hold(m); l.early() {
 		return m
 	}
-	return &wire.Have{Mark: m.Mark}
+	return &wire.Have{SyncSummary: m.SyncSummary}
 }
 
 // events is a link as the handler of the one that it wraps.

@@ -60,8 +60,8 @@ type Canvass struct {
 	tried, reached map[roster.Depot]int
 	// lowest is the least height that a machine of each depot has claimed.
 	lowest map[roster.Depot]uint64
-	// rumoured is the highest that was reported through a replica.
-	rumoured uint64
+	// announced is the highest that was reported through a replica.
+	announced uint64
 }
 
 // Follow makes it ask about a head, and reports whether that is another than before. Answers are kept.
@@ -95,7 +95,7 @@ func (c *Canvass) Follow(head *trust.State, random *rand.Rand, uptime time.Durat
 
 // Restart forgets every answer. Word of earlier dials may still come.
 func (c *Canvass) Restart(uptime time.Duration) {
-	c.began, c.answered, c.lowest, c.rumoured, c.enough = uptime, map[uint32]uint64{}, map[roster.Depot]uint64{}, 0, false
+	c.began, c.answered, c.lowest, c.announced, c.enough = uptime, map[uint32]uint64{}, map[roster.Depot]uint64{}, 0, false
 	c.listen(uptime)
 }
 
@@ -148,13 +148,13 @@ func (c *Canvass) AddPartial(depot roster.Depot, height uint64) {
 // AddRelayed takes an answer that came through a replica. The proof of a higher head can only follow it.
 func (c *Canvass) AddRelayed(slot uint32, depot roster.Depot, height uint64) {
 	c.Add(slot, depot, height)
-	c.rumoured = max(c.rumoured, height)
+	c.announced = max(c.announced, height)
 }
 
 // Changes reports whether a relayed answer could make a difference, and so is worth verifying.
 func (c *Canvass) Changes(slot uint32, depot roster.Depot, height uint64) bool {
 	if head := c.head.Height(); height > head {
-		return c.rumoured <= head
+		return c.announced <= head
 	}
 	return !c.vouches(depot) || !c.machineVouches(slot) && (len(c.sample) == len(c.order) || slices.Contains(c.sample, slot))
 }
@@ -269,7 +269,7 @@ func (c *Canvass) Listening(uptime time.Duration, now time.Time) bool {
 		return true
 	case len(c.sample) == 0:
 		return false
-	case 2*len(missing) >= len(c.sample), slices.ContainsFunc(missing, func(slot uint32) bool { return !c.refused[slot] }), c.rumoured > c.head.Height():
+	case 2*len(missing) >= len(c.sample), slices.ContainsFunc(missing, func(slot uint32) bool { return !c.refused[slot] }), c.announced > c.head.Height():
 		wait = dialIn
 	}
 	return uptime-c.since < wait

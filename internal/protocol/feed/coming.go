@@ -37,8 +37,8 @@ type coming struct {
 	share float64
 	// precedence is that of the download which it last told of. An older program's never gives way, and has 0.
 	precedence uint32
-	// rumours counts those in which it has a part.
-	rumours int
+	// announcements counts those in which it has a part.
+	announcements int
 }
 
 // drawLuck returns a wait of up to spread that is seldom short. Of many machines that

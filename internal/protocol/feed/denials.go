@@ -20,14 +20,14 @@ const fewDenials = 4
 type board struct {
 	*station
 	// hurry pulls what a link has.
-	hurry     func(node.Link)
-	yields    func(*peer) bool
-	changedAt time.Duration
-	rumours   map[trust.Hash]*rumour
-	announced map[trust.Hash]announced
-	onNews    []func(*trust.Denial)
-	named     inventory
-	spent     []wire.DenialName
+	hurry         func(node.Link)
+	yields        func(*peer) bool
+	changedAt     time.Duration
+	announcements map[trust.Hash]*announcement
+	announced     map[trust.Hash]announced
+	onNews        []func(*trust.Denial)
+	named         inventory
+	spent         []wire.DenialName
 	// unconfirmed are the denials that no other node is known to hold.
 	unconfirmed map[trust.Hash]bool
 }
@@ -162,7 +162,7 @@ func (b *board) voids(d *trust.Denial) bool {
 // putOff reports whether a link is only offered the names of many denials. Marks differ anyway between two heads, and while denials keep
 // coming. Each passing link would carry all that are open, and they are many just when the fleet is in trouble. It gets only what can void one.
 // A node that is behind holds those that the other's head has settled.
-func (b *board) putOff(p *peer, theirs wire.Mark) bool {
+func (b *board) putOff(p *peer, theirs wire.SyncSummary) bool {
 	own := b.State().Height()
 	unsettled := theirs.Height != own || b.env.Uptime()-b.changedAt < 2*denialsSettle
 	if p.told.done || b.denials.Len() <= fewDenials || theirs.Height <= own && !p.contact && (!b.passing(p) || !unsettled) {
@@ -194,7 +194,7 @@ func (b *board) askPardons(p *peer) {
 
 // compareDenials tells a peer all that are open if its mark is the first to differ. It tells it again
 // once it has reached our epoch, and once for each difference that lasts.
-func (b *board) compareDenials(p *peer, theirs wire.Mark) {
+func (b *board) compareDenials(p *peer, theirs wire.SyncSummary) {
 	if b.byLink[p.link] != p {
 		return
 	}

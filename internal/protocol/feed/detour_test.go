@@ -25,7 +25,7 @@ func TestAPollReachesTheMachinesOfEveryServerToWhichAnyPathLeads(t *testing.T) {
 			servers = append(servers, n)
 		}
 		machine := w.add(w.State)
-		machine.Feed.AnswerPolls(w.machines[0].Identity, func() (wire.Report, bool) { return wire.Report{Mark: machine.Feed.Mark()}, true })
+		machine.Feed.AnswerPolls(w.machines[0].Identity, func() (wire.Report, bool) { return wire.Report{SyncSummary: machine.Feed.SyncSummary()}, true })
 		machine.Link(servers[0], feed.Upstream)
 		reaches := [5]int{1}
 		for round := range servers {

@@ -23,7 +23,7 @@ const maxPressed = 64
 // evening is how far the two ends of a link have got.
 type evening struct {
 	// shown and first are the first marks that were sent and received.
-	shown, first wire.Mark
+	shown, first wire.SyncSummary
 	// offered says that it has been sent an inventory, and listed that it has sent one.
 	offered, listed bool
 	// unanswered is set from then until it has said which it lacks.
@@ -114,11 +114,13 @@ func (b *board) askForLacking(p *peer) {
 	}
 }
 
-func deniesMore(mark, than wire.Mark) bool {
+func deniesMore(mark, than wire.SyncSummary) bool {
 	return mark.Denials != [8]byte{} && mark.Denials != than.Denials
 }
 
-func showsMore(mark, than wire.Mark) bool { return mark.Height > than.Height || deniesMore(mark, than) }
+func showsMore(mark, than wire.SyncSummary) bool {
+	return mark.Height > than.Height || deniesMore(mark, than)
+}
 
 // evenOut takes a contact's next step, if any is due.
 func (b *board) evenOut(p *peer) {

@@ -105,7 +105,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	if f.guess = store.State().Roster; config.Evidence != nil && !config.Evidence.Stored().Known.Whole() {
 		st.evidence, st.evidenceSince = config.Evidence.Stored(), env.Uptime()
 	}
-	f.board = board{station: st, rumours: map[trust.Hash]*rumour{}, announced: map[trust.Hash]announced{}, unconfirmed: map[trust.Hash]bool{}, hurry: f.Hurry, yields: f.puller.yields}
+	f.board = board{station: st, announcements: map[trust.Hash]*announcement{}, announced: map[trust.Hash]announced{}, unconfirmed: map[trust.Hash]bool{}, hurry: f.Hurry, yields: f.puller.yields}
 	if st.introduced = f.passShown; f.isServer() {
 		f.pingAnswers = rate.NewLimiter(pingsPerSecond, pingsPerSecond)
 		env.AcceptProbes(f.onProbe)
@@ -184,10 +184,10 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.hear(link).isUnsure = m.Still
 	case *wire.Even:
 		f.hear(link).isEven = true
-	case *wire.Rumoured:
+	case *wire.Announced:
 		f.onDenial(f.hear(link), &m.Denial)
-	case *wire.Rumour:
-		f.onRumour(f.hear(link), m)
+	case *wire.Announcement:
+		f.onAnnouncement(f.hear(link), m)
 	case *wire.Fetcher:
 		f.hear(link).precedence = m.Precedence
 	case *wire.Coming:
@@ -261,7 +261,7 @@ func (f *Feed) onSaved(link node.Link) {
 }
 
 func (f *Feed) onHave(p *peer, m *wire.Have) {
-	own := f.Mark()
+	own := f.SyncSummary()
 	f.noteLead(p, m.Height)
 	p.height, p.denials = max(p.height, m.Height), &m.Denials
 	if m.Follow != 0 {
@@ -271,7 +271,7 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 		f.endTransfer(p)
 	}
 	if !p.marked {
-		p.marked, p.first = true, m.Mark
+		p.marked, p.first = true, m.SyncSummary
 		f.gauge(p)
 	}
 	f.noteVisitor(p, !p.chosen && !p.standing() && !f.inAuthority(p))
@@ -286,14 +286,14 @@ func (f *Feed) onHave(p *peer, m *wire.Have) {
 	}
 	f.tellKept(p, m.Height)
 	f.askKept(p)
-	f.compareMark(p, m.Mark)
+	f.compareSummary(p, m.SyncSummary)
 	if own.Forked && !m.Forked {
 		f.sendFork(p)
 	}
 	if p.told.done || p.chosen || p.standing() {
-		f.compareDenials(p, m.Mark)
+		f.compareDenials(p, m.SyncSummary)
 	} else {
-		f.env.Post(func() { f.compareDenials(p, m.Mark) }) // by when a spare has said that it is one
+		f.env.Post(func() { f.compareDenials(p, m.SyncSummary) }) // by when a spare has said that it is one
 	}
 	if f.evenOut(p); m.Height > own.Height && p.follow != 0 && len(p.inbox) == 0 {
 		f.pull() // a source has nothing more on its way

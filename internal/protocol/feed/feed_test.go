@@ -227,8 +227,8 @@ func TestAHeadThatTheStoreDoesNotTakeIsNeitherEnforcedNorRelayed(t *testing.T) {
 	w.rotate(2)
 	w.offer(source)
 	w.Run(5 * time.Second)
-	if middle.Verified != 0 || middle.Feed.Mark().Height != 1 || leaf.Height() != 1 {
-		t.Fatalf("enforced %d, claimed %d, relayed %d; want 0, 1, 1", middle.Verified, middle.Feed.Mark().Height, leaf.Height())
+	if middle.Verified != 0 || middle.Feed.SyncSummary().Height != 1 || leaf.Height() != 1 {
+		t.Fatalf("enforced %d, claimed %d, relayed %d; want 0, 1, 1", middle.Verified, middle.Feed.SyncSummary().Height, leaf.Height())
 	}
 	middle.Store.Err = nil
 	w.awaitHead(leaf, 10*time.Second)

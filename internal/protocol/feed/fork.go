@@ -43,9 +43,9 @@ func (w *witness) sendWitness(p *peer) {
 	}
 }
 
-// compareMark shows a sealed header to a peer whose head is not on our chain. The peer
+// compareSummary shows a sealed header to a peer whose head is not on our chain. The peer
 // then holds both halves of the evidence. A machine can look back only a few blocks.
-func (w *witness) compareMark(p *peer, theirs wire.Mark) {
+func (w *witness) compareSummary(p *peer, theirs wire.SyncSummary) {
 	own := w.State().Height()
 	if w.fork != nil || theirs.Height == 0 || theirs.Height > own || theirs.Head == p.compared || !w.isServer() && theirs.Height+waveBlocks < own {
 		return

@@ -19,7 +19,7 @@ type staller struct {
 }
 
 func (s staller) Opened(link node.Link) {
-	node.Send(link, &wire.Have{Mark: wire.Mark{Height: 1 << 50}})
+	node.Send(link, &wire.Have{SyncSummary: wire.SyncSummary{Height: 1 << 50}})
 }
 
 func (staller) Closed(node.Link, error) {}

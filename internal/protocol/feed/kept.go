@@ -74,7 +74,7 @@ func (b *board) tellKept(p *peer, height uint64) {
 	}
 	for _, opening := range state.KeepingRemovals(max(height, p.toldKept)) {
 		if d := b.sealedRemoval(&opening); d != nil {
-			b.pass(p, b.rumourOf(d))
+			b.pass(p, b.announcementOf(d))
 		}
 	}
 	p.toldKept = state.Height()

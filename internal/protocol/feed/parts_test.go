@@ -23,7 +23,7 @@ type cheat struct {
 }
 
 func (c *cheat) Opened(link node.Link) {
-	node.Send(link, &wire.Have{Mark: wire.Mark{Height: 100}})
+	node.Send(link, &wire.Have{SyncSummary: wire.SyncSummary{Height: 100}})
 	node.Every(c.env, c.gap, c.gap+1, func() { node.Send(link, c.say(c)) })
 }
 

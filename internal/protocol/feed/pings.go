@@ -24,7 +24,7 @@ func (f *Feed) onProbe(from netip.AddrPort, datagram []byte) {
 	if network := f.State().Network; codec.Decode(datagram, &ping) != nil || ping.Network != [4]byte(network[:]) {
 		f.onSourcesProbe(datagram)
 	} else if !ping.Answer && f.pingAnswers.AllowN(time.Time{}.Add(f.env.Uptime()), 1) {
-		f.env.SendProbe(from, codec.Encode(&wire.Probe{Network: ping.Network, Slot: roster.MaxSlots, Mark: f.Released(), Answer: true}))
+		f.env.SendProbe(from, codec.Encode(&wire.Probe{Network: ping.Network, Slot: roster.MaxSlots, SyncSummary: f.Released(), Answer: true}))
 	}
 }
 

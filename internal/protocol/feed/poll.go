@@ -141,7 +141,7 @@ func (c *census) report(to *poll, regardless bool) {
 		return
 	}
 	report, ok := c.describe()
-	to.finished = ok && report.Height >= to.Height && report.Denials == c.Mark().Denials
+	to.finished = ok && report.Height >= to.Height && report.Denials == c.SyncSummary().Denials
 	if to.finished || ok && regardless {
 		to.reported, report.Signature = true, c.identity.Sign(report.Statement(c.State().Network, to.Nonce))
 		c.collect(to, append([]wire.Report{report}, c.sightBeyond(report, to.Nonce)...))
@@ -153,7 +153,7 @@ func (c *census) sightBeyond(stored wire.Report, nonce [16]byte) []wire.Report {
 	if stuck := wire.KnowsMore | wire.DiskFailing; stored.Conditions&stuck != stuck {
 		return nil
 	}
-	seen := wire.Report{Slot: stored.Slot, Mark: wire.Mark{Height: c.Sight().Height()}}
+	seen := wire.Report{Slot: stored.Slot, SyncSummary: wire.SyncSummary{Height: c.Sight().Height()}}
 	seen.Signature = c.identity.Sign(seen.SightStatement(c.State().Network, nonce))
 	return []wire.Report{seen}
 }

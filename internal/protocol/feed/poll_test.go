@@ -24,7 +24,7 @@ func (w *world) pollers(count int) (nodes []*feedtest.Node) {
 		nodes = append(nodes, n)
 	}
 	machine := w.add(w.State)
-	machine.Feed.AnswerPolls(w.machines[0].Identity, func() (wire.Report, bool) { return wire.Report{Mark: machine.Feed.Mark()}, true })
+	machine.Feed.AnswerPolls(w.machines[0].Identity, func() (wire.Report, bool) { return wire.Report{SyncSummary: machine.Feed.SyncSummary()}, true })
 	machine.Link(nodes[0], feed.Upstream)
 	w.Run(time.Second)
 	return nodes
@@ -97,7 +97,9 @@ func TestAMachineWhoseParentHangsAnswersOnceByItsTwin(t *testing.T) {
 		var machines []*feedtest.Node
 		for i := range 3 {
 			m := w.add(w.State)
-			m.Feed.AnswerPolls(w.machines[i].Identity, func() (wire.Report, bool) { return wire.Report{Mark: m.Feed.Mark(), Slot: uint32(i)}, true })
+			m.Feed.AnswerPolls(w.machines[i].Identity, func() (wire.Report, bool) {
+				return wire.Report{SyncSummary: m.Feed.SyncSummary(), Slot: uint32(i)}, true
+			})
 			machines = append(machines, m)
 		}
 		parent, twin, child := machines[0], machines[1], machines[2]

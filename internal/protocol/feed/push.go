@@ -41,10 +41,10 @@ type pusher struct {
 	owedMarks  node.Timer
 }
 
-// Released is Mark with the head that this node last passed down the tree.
+// Released is SyncSummary with the head that this node last passed down the tree.
 // Gossip and signs of life show it, so they do not pull a wave ahead of time.
-func (ps *pusher) Released() wire.Mark {
-	mark := ps.Mark()
+func (ps *pusher) Released() wire.SyncSummary {
+	mark := ps.SyncSummary()
 	mark.Height, mark.Head = ps.released.Height, [8]byte(ps.released.Hash[:])
 	return mark
 }
@@ -179,7 +179,7 @@ func (ps *pusher) keepFollowersAlive() {
 		}
 		ps.adoptFollower(p, p.follower)
 		if now-p.sent > time.Duration(p.follower)*time.Second-keepAliveTick {
-			ps.send(p, wire.Encode(&wire.Have{Mark: mark, Follow: p.follow}))
+			ps.send(p, wire.Encode(&wire.Have{SyncSummary: mark, Follow: p.follow}))
 		}
 	}
 }

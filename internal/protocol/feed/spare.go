@@ -13,8 +13,8 @@ const (
 	// spareWait is how long the tree has to bring a head that a spare has told of. It covers the
 	// difference between two paths across a WAN, so that a block crosses an uplink by the tree alone.
 	spareWait = 250 * time.Millisecond
-	// A twin sends one mark in markEvery at most, unless it has been pulled from within eagerFor.
-	markEvery, eagerFor = time.Second, 5 * time.Second
+	// A twin sends one mark in summaryEvery at most, unless it has been pulled from within eagerFor.
+	summaryEvery, eagerFor = time.Second, 5 * time.Second
 	// maxKnocks bounds the machines that are being dialled back at one time.
 	maxKnocks = 128
 )
@@ -54,7 +54,7 @@ func (ps *pusher) markWaits(p *peer) bool {
 		return false
 	}
 	if p.owesMark = now < p.nextMark; !p.owesMark {
-		p.nextMark = now + markEvery
+		p.nextMark = now + summaryEvery
 	} else if ps.owedMarks == nil {
 		ps.owedMarks = ps.env.After(p.nextMark-now, func() {
 			ps.owedMarks = nil

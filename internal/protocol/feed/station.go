@@ -104,13 +104,15 @@ type peer struct {
 // State returns the verified head.
 func (st *station) State() *trust.State { return st.store.State() }
 
-// Mark returns what this node can pass on.
-func (st *station) Mark() wire.Mark { return st.MarkOf(&st.State().Sight, st.denials.Digest()) }
+// SyncSummary returns what this node can pass on.
+func (st *station) SyncSummary() wire.SyncSummary {
+	return st.SyncSummaryOf(&st.State().Sight, st.denials.Digest())
+}
 
-// MarkOf is Mark with another head and another digest of denials.
-func (st *station) MarkOf(state *trust.Sight, denials [8]byte) wire.Mark {
+// SyncSummaryOf is SyncSummary with another head and another digest of denials.
+func (st *station) SyncSummaryOf(state *trust.Sight, denials [8]byte) wire.SyncSummary {
 	head := state.Head()
-	return wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:]), Denials: denials, Forked: st.fork != nil}
+	return wire.SyncSummary{Height: head.Height, Head: [8]byte(head.Hash[:]), Denials: denials, Forked: st.fork != nil}
 }
 
 // Denials returns those that the node knows, at its head. The caller only reads them.
@@ -175,8 +177,8 @@ func (st *station) send(p *peer, frame wire.Frame) {
 func (st *station) sendHave(p *peer) {
 	st.announceBulk(p)
 	st.tellUnsure(p)
-	mark := st.Mark()
-	st.send(p, wire.Encode(&wire.Have{Mark: mark, Follow: p.follow}))
+	mark := st.SyncSummary()
+	st.send(p, wire.Encode(&wire.Have{SyncSummary: mark, Follow: p.follow}))
 	if !p.introduced {
 		p.introduced, p.shown = true, mark
 		st.introduced(p)
@@ -193,7 +195,7 @@ func (st *station) Height(link node.Link) uint64 {
 
 // Level reports whether the other end of a link has said what it has, and this node has all of that.
 func (st *station) Level(link node.Link) bool {
-	p, own := st.byLink[link], st.Mark()
+	p, own := st.byLink[link], st.SyncSummary()
 	return p != nil && p.denials != nil && p.height > 0 && max(p.height, p.ahead) <= st.Sight().Height() && (*p.denials == own.Denials || *p.denials == [8]byte{})
 }
 

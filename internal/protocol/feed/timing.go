@@ -65,6 +65,6 @@ const (
 	// The machines of a depot that could each fetch the same from outside wait up to spread longer.
 	spread = 3 * time.Second
 	// A root waits rootFirst for its replica to announce a large denial too, before it asks elsewhere.
-	// One whose bytes keep arriving is waited for until rumourLimit, and each next one for twice as long.
-	rootFirst, rumourLimit = 250 * time.Millisecond, 4 * time.Second
+	// One whose bytes keep arriving is waited for until announcementLimit, and each next one for twice as long.
+	rootFirst, announcementLimit = 250 * time.Millisecond, 4 * time.Second
 )

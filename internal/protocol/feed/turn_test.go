@@ -42,18 +42,18 @@ func TestADownloadOutlastsItsLinks(t *testing.T) {
 // A promiser says for ever that it is fetching a newer head.
 type promiser struct {
 	cheat
-	mark wire.Mark
+	mark wire.SyncSummary
 }
 
 func (p *promiser) Opened(link node.Link) {
-	node.Send(link, &wire.Have{Mark: p.mark})
+	node.Send(link, &wire.Have{SyncSummary: p.mark})
 	node.Every(p.env, 200*time.Millisecond, 400*time.Millisecond, func() { node.Send(link, &wire.Coming{Height: p.mark.Height + 1}) })
 }
 
 func TestFalseWordOfADownloadDoesNotHoldAMachineForEverOnASlowLine(t *testing.T) {
 	w := newWorld(t, 3)
 	n, address := w.add(w.State), netip.MustParseAddrPort("127.8.0.1:1")
-	parent := &promiser{mark: n.Feed.Mark()}
+	parent := &promiser{mark: n.Feed.SyncSummary()}
 	n.Uplink = &sim.Uplink{BytesPerSecond: 20_000}
 	w.Add("parent", address, trust.PublicKey{2}, func(env node.Env) error {
 		parent.env = env
@@ -95,24 +95,24 @@ func TestAMachineWhoseLineCannotCarryTheLogStaysWithinAMinuteOfIt(t *testing.T) 
 // A claimer says for ever that it is fetching one more denial.
 type claimer struct {
 	cheat
-	mark wire.Mark
+	mark wire.SyncSummary
 }
 
 func (c *claimer) Opened(link node.Link) {
-	node.Send(link, &wire.Have{Mark: c.mark})
+	node.Send(link, &wire.Have{SyncSummary: c.mark})
 	node.Every(c.env, 200*time.Millisecond, 400*time.Millisecond, func() {
 		c.sent++
-		node.Send(link, &wire.Rumour{Stage: wire.RumourFetching, Denial: trust.Hash{byte(c.sent), byte(c.sent >> 8)}})
+		node.Send(link, &wire.Announcement{Stage: wire.AnnouncementFetching, Denial: trust.Hash{byte(c.sent), byte(c.sent >> 8)}})
 	})
 }
 
 // belowALiar returns a machine that is no head of its depot, and follows a liar behind the same line.
-func (w *world) belowALiar(bytesPerSecond int, liar func(node.Env, wire.Mark) node.Handler) *feedtest.Node {
+func (w *world) belowALiar(bytesPerSecond int, liar func(node.Env, wire.SyncSummary) node.Handler) *feedtest.Node {
 	n, address := w.add(w.State), netip.MustParseAddrPort("127.8.0.1:1")
 	n.Uplink = &sim.Uplink{BytesPerSecond: bytesPerSecond}
 	n.Feed.SetRank(3)
 	w.Add("parent", address, trust.PublicKey{2}, func(env node.Env) error {
-		env.Accept(liar(env, n.Feed.Mark()))
+		env.Accept(liar(env, n.Feed.SyncSummary()))
 		return nil
 	}).Uplink = n.Uplink
 	n.Feed.Attach(n.Env().Dial(address.String(), trust.PublicKey{}, n), feed.Upstream)
@@ -121,7 +121,7 @@ func (w *world) belowALiar(bytesPerSecond int, liar func(node.Env, wire.Mark) no
 
 func TestAllWordOfDenialsSharesOneWait(t *testing.T) {
 	w := newWorld(t, 3)
-	n := w.belowALiar(20_000, func(env node.Env, mark wire.Mark) node.Handler { return &claimer{cheat{env: env}, mark} })
+	n := w.belowALiar(20_000, func(env node.Env, mark wire.SyncSummary) node.Handler { return &claimer{cheat{env: env}, mark} })
 	w.Enrol(0, "oslo", 800)
 	n.Link(w.source(), feed.Visit)
 	w.awaitHead(n, time.Minute)
@@ -130,7 +130,7 @@ func TestAllWordOfDenialsSharesOneWait(t *testing.T) {
 func TestAContactsProofWaitsForADownloadOnlySoLong(t *testing.T) {
 	w := newWorld(t, 3)
 	w.World.Network.Delay = time.Second
-	n := w.belowALiar(1_000_000, func(env node.Env, mark wire.Mark) node.Handler { return &promiser{cheat{env: env}, mark} })
+	n := w.belowALiar(1_000_000, func(env node.Env, mark wire.SyncSummary) node.Handler { return &promiser{cheat{env: env}, mark} })
 	n.Feed.SetRank(2000)
 	w.Run(10 * time.Second)
 	link := n.Env().Dial(w.source().Address().String(), trust.PublicKey{}, n)

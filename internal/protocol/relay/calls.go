@@ -37,7 +37,7 @@ func (r *Relay) call() {
 		}
 	}
 	for _, address := range missing {
-		r.gossip.send(address, wire.Mark{Height: 1}, true) // it claims no more than to have a roster
+		r.gossip.send(address, wire.SyncSummary{Height: 1}, true) // it claims no more than to have a roster
 	}
 	if r.callsDue = r.now + node.Jitter(r.env, callEvery, callEvery*4/3); r.head || len(wards) > 0 {
 		r.reached(r.callsDue)

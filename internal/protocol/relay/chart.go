@@ -15,14 +15,14 @@ import (
 const (
 	// A head draws farDraws machines from other depots, among which it looks for its spares.
 	farDraws = 256
-	// It shouts to shoutsEach machines in each of a few depots. If 70% are off, they all are one time in seventy.
-	shoutsEach = 12
+	// It broadcasts to broadcastsEach machines in each of a few depots. If 70% are off, they all are one time in seventy.
+	broadcastsEach = 12
 	// maxCallers bounds the parents that a machine knows only because they called it.
 	maxCallers = 2
 )
 
-// shoutSteps are those depots, counted along the ring that depots make in the order of their numbers.
-var shoutSteps = []int{1, 3, 7}
+// broadcastSteps are those depots, counted along the ring that depots make in the order of their numbers.
+var broadcastSteps = []int{1, 3, 7}
 
 // A chart is what a machine has worked out from the roster. Reading that is
 // dear, so each part is made when it is first needed and kept for a while.
@@ -56,8 +56,8 @@ type abroad struct {
 	depots, own int
 	// slots are drawn evenly from the depots, so that a large one's uplink gets no more links than any other.
 	slots []uint32
-	// shouts hear the head's denials by datagram, and nextRoots lead the next depot.
-	shouts, nextRoots []uint32
+	// broadcasts hear the head's denials by datagram, and nextRoots lead the next depot.
+	broadcasts, nextRoots []uint32
 
 	at        membership
 	keepUntil time.Duration
@@ -84,7 +84,7 @@ func (c *chart) noteDenial() bool {
 	if !slices.ContainsFunc(c.parents[:min(len(c.parents), 2)], func(p candidate) bool { return c.denied(p.slot) }) {
 		return false
 	}
-	c.placeIn(shoutAfter) // out of the denial's way
+	c.placeIn(broadcastAfter) // out of the denial's way
 	return true
 }
 
@@ -185,9 +185,9 @@ func (c *chart) lookAbroad(mates []uint32) *abroad {
 	for range farDraws {
 		add(&found.slots, depots[ring[random.IntN(len(ring))]])
 	}
-	for range shoutsEach {
-		for _, step := range shoutSteps {
-			add(&found.shouts, depots[ring[(step-1)%len(ring)]])
+	for range broadcastsEach {
+		for _, step := range broadcastSteps {
+			add(&found.broadcasts, depots[ring[(step-1)%len(ring)]])
 		}
 	}
 	next := depots[ring[0]]

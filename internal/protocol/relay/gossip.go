@@ -265,11 +265,11 @@ func (g *gossip) wantsFar() bool {
 }
 
 // ping claims nothing, so every machine that has a roster answers it.
-func (g *gossip) ping(to netip.AddrPort) { g.send(to, wire.Mark{}, false) }
+func (g *gossip) ping(to netip.AddrPort) { g.send(to, wire.SyncSummary{}, false) }
 
-func (g *gossip) send(to netip.AddrPort, mark wire.Mark, answer bool) {
+func (g *gossip) send(to netip.AddrPort, mark wire.SyncSummary, answer bool) {
 	if network := g.feed.State().Network; to.IsValid() {
-		g.env.SendProbe(to, codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: g.config.Slot, Mark: mark, Answer: answer}))
+		g.env.SendProbe(to, codec.Encode(&wire.Probe{Network: [4]byte(network[:]), Slot: g.config.Slot, SyncSummary: mark, Answer: answer}))
 	}
 }
 
@@ -278,10 +278,10 @@ func (g *gossip) onProbe(from netip.AddrPort, datagram []byte) {
 	var sources wire.SourcesProbe
 	var hint wire.HintProbe
 	network := g.feed.State().Network
-	switch tag, shout, hints := wire.SourcesTag(network), wire.ShoutTag(network), wire.HintTag(network); {
+	switch tag, broadcast, hints := wire.SourcesTag(network), wire.BroadcastTag(network), wire.HintTag(network); {
 	case g.stopped:
-	case bytes.HasPrefix(datagram, shout[:]):
-		g.shouts.hear(datagram)
+	case bytes.HasPrefix(datagram, broadcast[:]):
+		g.broadcasts.hear(datagram)
 	case bytes.HasPrefix(datagram, hints[:]) && codec.Decode(datagram, &hint) == nil:
 		if g.config.Hint != nil {
 			g.config.Hint(from, &hint)
@@ -300,11 +300,11 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 	// An answer goes to the datagram's source, which may be a NAT. It is no longer than the ping, but for the height.
 	if !probe.Answer && (probe.Height < own.Height || probe.Height == 0) && g.answers.AllowN(g.clock(), 1) {
 		if g.send(from, own, true); sender.Depot != g.depot && g.stranded() && g.answers.AllowN(g.clock(), 1) {
-			g.send(from, wire.Mark{Height: 1}, true) // a call, since it may not be able to dial back
+			g.send(from, wire.SyncSummary{Height: 1}, true) // a call, since it may not be able to dial back
 		}
 	}
 	if probe.Answer && probe.Head != [8]byte{} {
-		g.hails.answered(probe.Slot, probe.Mark)
+		g.hails.answered(probe.Slot, probe.SyncSummary)
 	}
 	asked := slices.IndexFunc(g.partners, func(p partner) bool {
 		return p.address == from.String() || p.address == sender.Address.String() || p.replica() && probe.Slot == roster.MaxSlots
@@ -320,7 +320,7 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 		if !p.mate {
 			g.feed.NoteRoundTrip(g.env.Uptime() - g.pingedAt)
 		}
-		if g.compare(p, probe.Mark); p.replica() {
+		if g.compare(p, probe.SyncSummary); p.replica() {
 			g.replicaHeardAt = g.env.Uptime()
 		} else if !p.drawn && !p.mate && (probe.Height < own.Height || probe.Denials != own.Denials) {
 			g.laggard = from
@@ -341,10 +341,10 @@ func (g *gossip) take(from netip.AddrPort, probe *wire.Probe) {
 
 // compare tries a partner if the tree does not bring what it has. One that is far behind is told
 // so, since its roster may list nobody who is running.
-func (g *gossip) compare(p partner, theirs wire.Mark) {
-	before := g.feed.Mark()
+func (g *gossip) compare(p partner, theirs wire.SyncSummary) {
+	before := g.feed.SyncSummary()
 	hasMore := func() bool {
-		own := g.feed.Mark()
+		own := g.feed.SyncSummary()
 		// While the log moves, other denials are only on their way, or will soon be sealed.
 		denies := theirs.Denials != [8]byte{} && theirs.Denials != own.Denials && own == before && g.feed.Overdue()
 		return theirs.Height > own.Height || theirs.Height == own.Height && (theirs.Head != own.Head || denies) || theirs.Forked && !own.Forked

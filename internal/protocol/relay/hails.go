@@ -81,7 +81,7 @@ func (r *Relay) Told(slot uint32, word uint64) {
 }
 
 // answered takes the answer to a ping.
-func (s *hails) answered(slot uint32, theirs wire.Mark) {
+func (s *hails) answered(slot uint32, theirs wire.SyncSummary) {
 	if h := s.peers[slot]; h != nil && s.env.Uptime()-h.at <= answerTime {
 		h.answered, h.quick = true, h.quick || s.env.Uptime()-h.at < pingTime
 		s.compare(h, theirs)
@@ -89,7 +89,7 @@ func (s *hails) answered(slot uint32, theirs wire.Mark) {
 }
 
 // compare takes a peer's mark. One that has more is tried as any that answers a ping is, which spares a late depot's line.
-func (s *hails) compare(h *hail, theirs wire.Mark) {
+func (s *hails) compare(h *hail, theirs wire.SyncSummary) {
 	own := s.feed.Released()
 	// A digest does not say who lacks a denial, and a visit carries them both ways.
 	onlyLate := own.Denials == [8]byte{} && s.feed.Overdue()

@@ -53,7 +53,7 @@ func forgeProbes(f *fleet, away int, limit time.Duration) {
 	var forge func()
 	forge = func() {
 		slot := f.network.Credential(f.keys[firstAway+sent%away]).Slot
-		forger.Env().SendProbe(victim.Address(), codec.Encode(&wire.Probe{Network: [4]byte(f.network.ID[:]), Slot: slot, Mark: wire.Mark{Height: 1 << 50}}))
+		forger.Env().SendProbe(victim.Address(), codec.Encode(&wire.Probe{Network: [4]byte(f.network.ID[:]), Slot: slot, SyncSummary: wire.SyncSummary{Height: 1 << 50}}))
 		sent++
 		f.After(time.Millisecond, forge)
 	}

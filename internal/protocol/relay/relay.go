@@ -10,7 +10,7 @@
 //	relay.go, chart.go          which links a machine wants
 //	gossip.go, calls.go         datagrams, which find whom to dial when those fail
 //	hails.go                    peers of which one is cut off
-//	shout.go                    datagrams that carry a denial past the dead
+//	broadcast.go                    datagrams that carry a denial past the dead
 //	lost.go, survey.go          a machine without a roster, and one that has just started
 //	timing.go                   every interval, and why
 package relay
@@ -60,15 +60,15 @@ type Config struct {
 // A Relay keeps one machine's feed supplied.
 type Relay struct {
 	Links
-	config Config
-	depot  roster.Depot
-	chart  chart
-	gossip gossip
-	hails  hails
-	lost   lost
-	shouts shouts
-	budget *rate.Limiter
-	survey *survey // nil unless it has just started or woken
+	config     Config
+	depot      roster.Depot
+	chart      chart
+	gossip     gossip
+	hails      hails
+	lost       lost
+	broadcasts broadcasts
+	budget     *rate.Limiter
+	survey     *survey // nil unless it has just started or woken
 
 	// head is set while the machine has no two links up into its depot.
 	head      bool
@@ -102,7 +102,7 @@ func Start(env node.Env, f *feed.Feed, config Config) *Relay {
 	f.SetUnsure(false) // an earlier relay may have been stopped in its survey
 	r.lost.askGuide()
 	r.startGossip()
-	r.startShouts()
+	r.startBroadcasts()
 	f.Watch(r.advanced)
 	f.WatchDenials(func(*trust.Denial) {
 		if !r.stopped && r.chart.noteDenial() {

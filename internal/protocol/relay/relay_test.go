@@ -450,7 +450,7 @@ func TestAnEmptyMachineWithTrafficVisitsTheFirstMachineThatProbesIt(t *testing.T
 	last.Restart()
 	f.relays[159].Hurry()
 	head := sender.Feed.State()
-	probe := wire.Probe{Network: [4]byte(head.Network[:]), Mark: sender.Feed.Mark()}
+	probe := wire.Probe{Network: [4]byte(head.Network[:]), SyncSummary: sender.Feed.SyncSummary()}
 	sender.Env().SendProbe(head.Roster.Entry(159).Address, codec.Encode(&probe))
 	f.expectHead("after one probe", f.machines[159:160], 100*time.Millisecond)
 }

@@ -74,27 +74,27 @@ func TestTheSurvivorsHearADenialWhenMostMachinesDieAtOnce(t *testing.T) {
 
 func TestADepotAtWorkIsShoutedToOnce(t *testing.T) {
 	eachSeed(t, false, func(f *fleet) {
-		shouts := map[*sim.Node]int{}
+		broadcasts := map[*sim.Node]int{}
 		f.Meter = func(from, to *sim.Node, kind sim.Traffic, size int) {
 			if kind == sim.Probe && size > 64 && to == f.machines[149].Node && slices.ContainsFunc(f.machines[:150], func(n *feedtest.Node) bool { return n.Node == from }) {
-				shouts[from]++
+				broadcasts[from]++
 			}
 		}
 		f.expectDenial(f.replicas[0], 9, 20*time.Millisecond)
-		if f.Run(2 * time.Second); len(shouts) != 1 || shouts[f.machines[0].Node] != 1 {
-			f.t.Fatalf("a machine on the third level got %v", shouts)
+		if f.Run(2 * time.Second); len(broadcasts) != 1 || broadcasts[f.machines[0].Node] != 1 {
+			f.t.Fatalf("a machine on the third level got %v", broadcasts)
 		}
 	})
 }
 
-// Each depot on a shout's way adds its wait, so a longer one keeps the last survivors waiting for seconds.
+// Each depot on a broadcast's way adds its wait, so a longer one keeps the last survivors waiting for seconds.
 func TestAShoutFromAbroadIsPassedOnWithoutWaitingForTheLinksAgain(t *testing.T) {
 	eachSeed(t, false, func(f *fleet) {
 		f.machines[0].PowerOff()
 		f.machines[1].PowerOff()
 		denial := trust.NewDenial(f.network.ID, 0, f.network.Signers[0].Signing, f.network.Credential(f.keys[9]).Target(), f.network.State.Height())
-		shout := &wire.Shout{Network: wire.ShoutTag(f.network.ID), Abroad: true, Denial: *denial}
-		f.machines[160].Env().SendProbe(f.machines[20].Address(), codec.Encode(shout))
+		broadcast := &wire.Broadcast{Network: wire.BroadcastTag(f.network.ID), Abroad: true, Denial: *denial}
+		f.machines[160].Env().SendProbe(f.machines[20].Address(), codec.Encode(broadcast))
 		if f.Run(410 * time.Millisecond); f.machines[21].Feed.Denials().Len() == 0 {
 			f.t.Fatal("the depot has not heard")
 		}

@@ -69,12 +69,12 @@ func TestASlowReplicaKeepsNoDepotFromItsHeads(t *testing.T) {
 type claimer struct {
 	env   node.Env
 	claim func(node.Env) wire.Message
-	mark  wire.Mark
+	mark  wire.SyncSummary
 }
 
 func (c *claimer) Opened(link node.Link) {
 	node.Every(c.env, 500*time.Millisecond, 700*time.Millisecond, func() {
-		node.Send(link, &wire.Have{Mark: c.mark})
+		node.Send(link, &wire.Have{SyncSummary: c.mark})
 		node.Send(link, c.claim(c.env))
 	})
 }
@@ -87,13 +87,13 @@ func TestFalseWordKeepsNoDepotFromItsHeads(t *testing.T) {
 	for name, claim := range map[string]func(node.Env) wire.Message{
 		"of a head": func(node.Env) wire.Message { return &wire.Coming{Height: 1000} },
 		"of denials": func(env node.Env) wire.Message {
-			return &wire.Rumour{Stage: wire.RumourFetching, Denial: trust.Hash{byte(env.Rand().Uint32()), byte(env.Rand().Uint32())}}
+			return &wire.Announcement{Stage: wire.AnnouncementFetching, Denial: trust.Hash{byte(env.Rand().Uint32()), byte(env.Rand().Uint32())}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			behindALine(t, []int{2, 6}, func(f *fleet) {
 				first := f.machines[0]
-				address, mark := first.Address(), first.Feed.Mark()
+				address, mark := first.Address(), first.Feed.SyncSummary()
 				first.Move(netip.MustParseAddrPort("127.8.0.1:1"))
 				first.Pause()
 				f.Add("claimer", address, trust.PublicKey{2}, func(env node.Env) error {

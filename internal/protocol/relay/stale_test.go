@@ -99,7 +99,7 @@ func TestSourcesThatDripOldHeadsDoNotKeepAMachineFromTheReplicas(t *testing.T) {
 		f.Intercept = func(from, to *sim.Node, m wire.Message) bool {
 			have, marks := m.(*wire.Have)
 			if marks && to == leaf.Node && slices.Contains(liars, from) {
-				have.Mark = leaf.Feed.Mark()
+				have.SyncSummary = leaf.Feed.SyncSummary()
 			}
 			return marks || to != leaf.Node || !slices.Contains(liars, from)
 		}

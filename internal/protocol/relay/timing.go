@@ -76,14 +76,14 @@ const (
 	callEvery = 1500 * time.Millisecond
 	// hurryFor is how long a machine with traffic waiting goes on asking everywhere for a roster.
 	hurryFor = 2 * time.Second
-	// A head shouts a denial after shoutAfter, when the links have had the processors and the uplink.
-	// Others wait longer, and at random, so that the first to shout in a depot is nearly always the only one.
-	// One that was shouted to waits only for the random part.
-	shoutAfter, echoAfter = 250 * time.Millisecond, 400 * time.Millisecond
-	// A machine whose timer is later than shoutLate is short of processor time, and so are those that seem not to have heard.
-	shoutLate = 30 * time.Millisecond
-	// A run of denials is shouted only up to a burst, and then one in shoutGap. The links carry them all.
-	shoutBurst, shoutGap = 16, 250 * time.Millisecond
+	// A head broadcasts a denial after broadcastAfter, when the links have had the processors and the uplink.
+	// Others wait longer, and at random, so that the first to broadcast in a depot is nearly always the only one.
+	// One that was broadcast to waits only for the random part.
+	broadcastAfter, echoAfter = 250 * time.Millisecond, 400 * time.Millisecond
+	// A machine whose timer is later than broadcastLate is short of processor time, and so are those that seem not to have heard.
+	broadcastLate = 30 * time.Millisecond
+	// A run of denials is broadcast only up to a burst, and then one in broadcastGap. The links carry them all.
+	broadcastBurst, broadcastGap = 16, 250 * time.Millisecond
 )
 
 // Asking the replicas for a place.

@@ -56,14 +56,14 @@ const (
 // A Report is a machine's own word on its state, signed by its identity key.
 type Report struct {
 	Slot uint32
-	Mark
+	SyncSummary
 	Conditions Condition
 	Signature  trust.Signature
 }
 
 func (r *Report) codeSigned(c *codec.Coder) {
 	codec.Uint(c, &r.Slot)
-	r.Mark.Code(c)
+	r.SyncSummary.Code(c)
 	codec.Uint(c, &r.Conditions)
 }
 

@@ -8,8 +8,8 @@ import (
 func init() {
 	define[Coming](16)
 	define[Fetcher](8)
-	define[Rumour](40)
-	define[Rumoured](2 << 20)
+	define[Announcement](40)
+	define[Announced](2 << 20)
 }
 
 // Coming says that the blocks up to a height are large, and that the sender has them or is downloading them.
@@ -37,35 +37,35 @@ func (*Fetcher) Kind() Kind { return 204 }
 // Code implements codec.Value.
 func (m *Fetcher) Code(c *codec.Coder) { codec.Uint(c, &m.Precedence) }
 
-// A Rumour names a large denial, which is sent only to those that ask for it.
-type Rumour struct {
+// An Announcement names a large denial, which is sent only to those that ask for it.
+type Announcement struct {
 	Denial trust.Hash
-	Stage  RumourStage
+	Stage  AnnouncementStage
 }
 
-// A RumourStage says where the sender of a Rumour stands.
-type RumourStage uint8
+// An AnnouncementStage says where the sender of a Announcement stands.
+type AnnouncementStage uint8
 
 // The sender has the denial, asks for it, or knows of a machine in its depot that is downloading it.
 const (
-	RumourHeld RumourStage = iota
-	RumourWanted
-	RumourFetching
-	// RumourTaken tells a signer that a denial of any size has come from it.
-	RumourTaken
+	AnnouncementHeld AnnouncementStage = iota
+	AnnouncementWanted
+	AnnouncementFetching
+	// AnnouncementTaken tells a signer that a denial of any size has come from it.
+	AnnouncementTaken
 )
 
 // Kind implements Message.
-func (*Rumour) Kind() Kind { return 36 }
+func (*Announcement) Kind() Kind { return 36 }
 
 // Code implements codec.Value.
-func (m *Rumour) Code(c *codec.Coder) {
+func (m *Announcement) Code(c *codec.Coder) {
 	m.Denial.Code(c)
 	codec.Uint(c, &m.Stage)
 }
 
-// Rumoured answers one that has asked for a denial by its name, even if that denial has since shut it out.
-type Rumoured struct{ Decree }
+// Announced answers one that has asked for a denial by its name, even if that denial has since shut it out.
+type Announced struct{ Decree }
 
 // Kind implements Message.
-func (*Rumoured) Kind() Kind { return 37 }
+func (*Announced) Kind() Kind { return 37 }

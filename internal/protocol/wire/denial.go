@@ -12,13 +12,13 @@ func init() {
 
 // Deny returns the message in which a denial travels.
 func Deny(d *trust.Denial) Message {
-	if d.Kind == trust.DenyLone {
+	if d.Kind == trust.DenySingleSigner {
 		return &Denial{*d}
 	}
 	return &Decree{*d}
 }
 
-// A Denial passes on a lone one. Kind 30 is that of 0.6.0, whose lone denials sign no epoch, and is skipped.
+// A Denial passes on a single-signer one. Kind 30 is that of 0.6.0, whose single-signer denials sign no epoch, and is skipped.
 type Denial struct{ trust.Denial }
 
 // Kind implements Message.

@@ -31,8 +31,8 @@ func init() {
 	define[Sources](256)
 }
 
-// A Mark is a short claim of what a node holds. It proves nothing.
-type Mark struct {
+// A SyncSummary is a short claim of what a node holds. It proves nothing.
+type SyncSummary struct {
 	Height uint64
 	// Head is the start of the head's hash, and Denials the digest of those that are open.
 	Head, Denials [8]byte
@@ -41,7 +41,7 @@ type Mark struct {
 }
 
 // Code implements codec.Value.
-func (m *Mark) Code(c *codec.Coder) {
+func (m *SyncSummary) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Height)
 	c.Fixed(m.Head[:])
 	c.Fixed(m.Denials[:])
@@ -50,7 +50,7 @@ func (m *Mark) Code(c *codec.Coder) {
 
 // Have opens the feed in each direction, announces a head, and keeps a link alive.
 type Have struct {
-	Mark
+	SyncSummary
 	// Follow, unless zero, asks for new blocks as they come, and for a sign of
 	// life at least every so many seconds.
 	Follow uint8
@@ -61,7 +61,7 @@ func (*Have) Kind() Kind { return 1 }
 
 // Code implements codec.Value.
 func (m *Have) Code(c *codec.Coder) {
-	m.Mark.Code(c)
+	m.SyncSummary.Code(c)
 	codec.Uint(c, &m.Follow)
 }
 
@@ -210,7 +210,7 @@ type Probe struct {
 	// Network is the start of the network's hash.
 	Network [4]byte
 	Slot    uint32
-	Mark
+	SyncSummary
 	// Answer marks a probe that is not to be answered.
 	Answer bool
 }
@@ -219,7 +219,7 @@ type Probe struct {
 func (m *Probe) Code(c *codec.Coder) {
 	c.Fixed(m.Network[:])
 	codec.Uint(c, &m.Slot)
-	m.Mark.Code(c)
+	m.SyncSummary.Code(c)
 	c.Bool(&m.Answer)
 }
 

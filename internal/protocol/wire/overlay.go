@@ -42,8 +42,8 @@ func (*DialledBack) Kind() Kind { return 126 }
 // Code implements codec.Value.
 func (m *DialledBack) Code(c *codec.Coder) { c.Bool(&m.Reached) }
 
-// A Shout is a denial as a datagram.
-type Shout struct {
+// A Broadcast is a denial as a datagram.
+type Broadcast struct {
 	// Network is from yet further on in the hash than a SourcesProbe's.
 	Network [4]byte
 	// Abroad says that it comes from another depot, so the receiver's may not have heard.
@@ -51,11 +51,11 @@ type Shout struct {
 	Denial trust.Denial
 }
 
-// ShoutTag returns a Shout's Network.
-func ShoutTag(network trust.Hash) [4]byte { return [4]byte(network[8:]) }
+// BroadcastTag returns a Broadcast's Network.
+func BroadcastTag(network trust.Hash) [4]byte { return [4]byte(network[8:]) }
 
 // Code implements codec.Value.
-func (m *Shout) Code(c *codec.Coder) {
+func (m *Broadcast) Code(c *codec.Coder) {
 	c.Fixed(m.Network[:])
 	c.Bool(&m.Abroad)
 	m.Denial.Code(c)

@@ -513,8 +513,8 @@ func TestAShadowThatCannotBeKeptIsReported(t *testing.T) {
 	for _, capacity := range []int{0, -1} {
 		memory.SetCapacity(capacity)
 		f.churn(1)
-		if f.world.Run(3 * time.Second); (m.Status().ShadowError != nil) != (capacity == 0) {
-			t.Fatalf("with room for %d: %v", capacity, m.Status().ShadowError)
+		if f.world.Run(3 * time.Second); (m.Status().TmpfsCopyError != nil) != (capacity == 0) {
+			t.Fatalf("with room for %d: %v", capacity, m.Status().TmpfsCopyError)
 		}
 		f.talk(m, f.machines[1])
 	}
@@ -591,7 +591,7 @@ func TestAPeerThatMissedItsOwnRotationTalksToOneThatRotatedTooOnAFullDisk(t *tes
 	}
 }
 
-// lostBranch has a machine with a shadow enforce a revocation that no other node keeps, and stops it. The backup is from before.
+// lostBranch has a machine with a tmpfs copy enforce a revocation that no other node keeps, and stops it. The backup is from before.
 func lostBranch(t *testing.T, readOnly bool) (f *fleet, m, peer, revoked *machine, backup *disk.Memory) {
 	f = newFleet(t, 1, 3)
 	m, peer, revoked = f.machines[0], f.machines[1], f.machines[2]
@@ -670,8 +670,8 @@ func TestARestoreWithADamagedTailShutsOutWhoHasGoneAndNotItsSlotsHeir(t *testing
 	slot := f.net.Credential(leaver.keys).Slot
 	f.commit(f.net.Leave(leaver.keys))
 	f.enrol(0, "north", 1)
-	heir := f.enrol(0, "north", 1)[0]
-	if f.awaitHead(m, heir, revoked); f.net.Credential(heir.keys).Slot != slot {
+	successor := f.enrol(0, "north", 1)[0]
+	if f.awaitHead(m, successor, revoked); f.net.Credential(successor.keys).Slot != slot {
 		t.Fatal("the slot was not given again")
 	}
 	f.world.Run(2 * time.Second)
@@ -686,11 +686,11 @@ func TestARestoreWithADamagedTailShutsOutWhoHasGoneAndNotItsSlotsHeir(t *testing
 	f.world.Run(time.Second)
 	f.replica.PowerOff()
 	m.restore(backup)
-	heir.node.Restart()
+	successor.node.Restart()
 	revoked.node.Restart()
 	for range 2 {
 		f.world.Run(10 * time.Second)
-		f.talk(m, heir)
+		f.talk(m, successor)
 		f.mute(m, revoked)
 		m.node.Restart()
 	}
@@ -720,7 +720,7 @@ func answersForNoSecret(t *testing.T, lost ...string) {
 }
 
 func TestALostJournalCostsAWaitOnlyIfTheShadowMayLackADenial(t *testing.T) {
-	for _, shadow := range []string{"whole", "older than the note", "of a run that waited"} {
+	for _, tmpfsCopy := range []string{"whole", "older than the note", "of a run that waited"} {
 		f := newFleetOf(t, 1, 12, 4)
 		m, peer, memory := f.machines[0], f.machines[1], disk.NewMemory()
 		m.config.Volatile = memory
@@ -737,7 +737,7 @@ func TestALostJournalCostsAWaitOnlyIfTheShadowMayLackADenial(t *testing.T) {
 		m.node.Crash()
 		m.disk.SetReadOnly(false)
 		must(store.Remove(m.disk, store.JournalFile))
-		switch shadow {
+		switch tmpfsCopy {
 		case "older than the note":
 			m.config.Volatile = older
 		case "of a run that waited":
@@ -746,11 +746,11 @@ func TestALostJournalCostsAWaitOnlyIfTheShadowMayLackADenial(t *testing.T) {
 		f.world.Isolate(m.node)
 		for range 3 {
 			m.node.Restart()
-			if f.world.Run(4 * time.Second); m.is(agent.StandingMember) != (shadow == "whole") {
-				t.Fatalf("with a shadow that is %s: %+v", shadow, m.Status())
+			if f.world.Run(4 * time.Second); m.is(agent.StandingMember) != (tmpfsCopy == "whole") {
+				t.Fatalf("with a shadow that is %s: %+v", tmpfsCopy, m.Status())
 			}
 		}
-		if f.world.Heal(); shadow == "whole" {
+		if f.world.Heal(); tmpfsCopy == "whole" {
 			f.talk(m, peer)
 			f.mute(m, f.machines[2])
 			f.mute(m, f.machines[3])

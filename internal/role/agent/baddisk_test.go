@@ -62,7 +62,7 @@ func TestAHungSyncHoldsUpOnlyWhatIsSaidToBeHeldAndRaisesTheAlarm(t *testing.T) {
 	f.talk(m, denied)
 	revoked.node.Pause()
 	denied.node.Pause()
-	held := f.feed.Mark()
+	held := f.feed.SyncSummary()
 	hang()
 	f.churn(1)
 	f.world.Run(2 * time.Second)
@@ -76,12 +76,12 @@ func TestAHungSyncHoldsUpOnlyWhatIsSaidToBeHeldAndRaisesTheAlarm(t *testing.T) {
 	var refused error
 	m.Rotate(func(_ agent.Rotation, err error) { refused = err })
 	report, s := f.poll(m), m.Status()
-	if report.Mark != held || report.Conditions&wire.DiskFailing == 0 || s.Head.Height != held.Height || s.Denials != 0 || refused == nil {
+	if report.SyncSummary != held || report.Conditions&wire.DiskFailing == 0 || s.Head.Height != held.Height || s.Denials != 0 || refused == nil {
 		t.Fatalf("it reports %+v, with status %+v, and answers a rotation with %v", report, s, refused)
 	}
 
 	f.await(70*time.Second, "the disk's return", func() bool { return m.atHead() && m.Status().DiskError == nil })
-	if report := f.poll(m); report.Mark != f.feed.Mark() || report.Conditions&wire.DiskFailing != 0 || m.Status().Denials != 1 {
+	if report := f.poll(m); report.SyncSummary != f.feed.SyncSummary() || report.Conditions&wire.DiskFailing != 0 || m.Status().Denials != 1 {
 		t.Fatalf("it reports %+v, with status %+v", report, m.Status())
 	}
 }

@@ -170,7 +170,7 @@ func (f *wideFleet) show(m *machine, slots ...uint32) {
 	f.world.Add("outsider", f.spareAddress(), trust.PublicKey{1}, func(env node.Env) error {
 		link := env.Dial(m.node.Address().String(), trust.PublicKey{}, &shower{front: wire.Front{Checkpoints: state.Proof(), Proof: state.Known.Prove(roster.Wants(slots))}})
 		node.Send(link, &wire.Ahead{Height: state.Height()})
-		node.Send(link, &wire.Have{Mark: wire.Mark{Height: state.Height()}})
+		node.Send(link, &wire.Have{SyncSummary: wire.SyncSummary{Height: state.Height()}})
 		env.After(500*time.Millisecond, link.Close)
 		return nil
 	})

@@ -41,7 +41,7 @@ func TestForgedCallsCannotCrowdOutTheNeighbours(t *testing.T) {
 		m.node.Crash()
 		must(m.disk.Remove(store.HeadsFile))
 		m.reported = 0
-		call := codec.Encode(&wire.Probe{Network: [4]byte(f.net.ID[:]), Slot: 99, Mark: wire.Mark{Height: 99}, Answer: true})
+		call := codec.Encode(&wire.Probe{Network: [4]byte(f.net.ID[:]), Slot: 99, SyncSummary: wire.SyncSummary{Height: 99}, Answer: true})
 		for i := range 40 {
 			f.world.Add(fmt.Sprint("forger-", i), f.spareAddress(), trust.PublicKey{}, func(env node.Env) error {
 				env.Accept(deaf{})

@@ -91,7 +91,7 @@ func TestARevokedReaderGetsNothingAfterTheBlockThatEndsIt(t *testing.T) {
 	f.world.Add("reader", f.spareAddress(), reader.Identity.Public(), func(env node.Env) error {
 		link = env.Dial(f.machines[0].node.Address().String(), trust.PublicKey{}, s)
 		node.Send(link, introduction(*f.net.Credential(reader)))
-		node.Send(link, &wire.Have{Mark: wire.Mark{Height: f.net.State.Height()}, Follow: 1})
+		node.Send(link, &wire.Have{SyncSummary: wire.SyncSummary{Height: f.net.State.Height()}, Follow: 1})
 		return nil
 	})
 	f.world.Run(time.Second)
@@ -135,7 +135,7 @@ func TestAGreetingIsEnoughToFetchARotationThatWasMissed(t *testing.T) {
 	s := new(accesstest.Snoop)
 	f.world.Add("caller", f.spareAddress(), before.Identity, func(env node.Env) error {
 		link := env.Dial(f.machines[0].node.Address().String(), trust.PublicKey{}, s)
-		node.Send(link, &wire.Have{Mark: wire.Mark{Height: height}})
+		node.Send(link, &wire.Have{SyncSummary: wire.SyncSummary{Height: height}})
 		node.Send(link, &wire.Hello{Credential: before, Height: height, TunnelPort: 1})
 		node.Send(link, &wire.Pull{After: height})
 		return nil

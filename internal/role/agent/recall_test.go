@@ -12,11 +12,11 @@ import (
 func TestAnEarlierRunsPeerIsPartedFromBeforeItsHeirIsLetInAndNotLater(t *testing.T) {
 	net := trusttest.New(1, 4)
 	machines := net.Enrol(0, "north", 2)
-	old, heir := net.Credential(machines[0]), *net.Credential(machines[1])
-	heir.Slot = old.Slot
+	old, successor := net.Credential(machines[0]), *net.Credential(machines[1])
+	successor.Slot = old.Slot
 	parted := 0
 	s := peerSet{observer: &Observer{Met: []*trust.Credential{old}, Parted: func(netip.Prefix) { parted++ }}}
-	if s.returned(&heir); parted != 1 || len(s.observer.Met)+len(s.former) != 0 {
+	if s.returned(&successor); parted != 1 || len(s.observer.Met)+len(s.former) != 0 {
 		t.Errorf("parted %d times, with %d and %d left to judge", parted, len(s.observer.Met), len(s.former))
 	}
 }

@@ -108,8 +108,8 @@ type Status struct {
 	// DiskError is set while writes fail or hang. Damage is what the start found wrong
 	// with the stored state, and what was done about it.
 	DiskError, Damage error
-	// ShadowError is set while the view cannot be kept in memory for the next start.
-	ShadowError error
+	// TmpfsCopyError is set while the view cannot be kept in memory for the next start.
+	TmpfsCopyError error
 
 	Peers []Peer
 	// Refused counts the peers turned away, and Refusals holds the latest, with those in which this machine was.
@@ -146,7 +146,7 @@ func (a *Agent) Status() Status {
 	if a.feed != nil {
 		s.Relay, s.RotationLate, s.Behind = a.relay.Status(), a.rotation.late(), a.behind()
 		s.Denials, s.Stale, s.ClockSkew = a.kept.inForce, a.feed.Stale(), a.feed.Skew()
-		s.Trouble, s.ShadowError = a.trouble(), a.chain.ShadowErr()
+		s.Trouble, s.TmpfsCopyError = a.trouble(), a.chain.TmpfsCopyErr()
 		if s.Fork = a.feed.Fork(); s.Fork != nil {
 			s.Alarms = append(s.Alarms, AlarmFork)
 		}
@@ -171,7 +171,7 @@ func (a *Agent) report() (wire.Report, bool) {
 		wire.CloneAlarm:   a.keys.cloned,
 		wire.ForkAlarm:    a.feed.Fork() != nil,
 		wire.DenialAlarm:  a.trouble().Any(),
-		wire.DiskFailing:  a.writer.Err() != nil || a.damageReport() != nil || a.chain.ShadowErr() != nil,
+		wire.DiskFailing:  a.writer.Err() != nil || a.damageReport() != nil || a.chain.TmpfsCopyErr() != nil,
 		wire.NoTraffic:    a.ready() != nil,
 		wire.ClockSkewed:  a.feed.Skew().Abs() > notableSkew,
 		wire.RotationLate: a.rotation.late(),
@@ -181,7 +181,7 @@ func (a *Agent) report() (wire.Report, bool) {
 			conditions |= condition
 		}
 	}
-	return wire.Report{Slot: a.self.credential.Slot, Mark: a.feed.MarkOf(stored, a.kept.digest), Conditions: conditions}, true
+	return wire.Report{Slot: a.self.credential.Slot, SyncSummary: a.feed.SyncSummaryOf(stored, a.kept.digest), Conditions: conditions}, true
 }
 
 func (a *Agent) trouble() trust.Trouble { return a.excluded.Allay(a.head, a.denials.Trouble()) }

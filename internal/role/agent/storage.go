@@ -55,8 +55,8 @@ func (a *Agent) load() error {
 			a.keys.file.Save()
 		}
 	}
-	shadow := store.OpenShadow(a.env, a.cfg.Volatile, trust.HashOf("shadow", new(a.identity.Public())), a.verifier, genesis, a.cfg.Pool)
-	journal, damage, err := store.OpenJournal(a.writer, a.keys.network, a.keys.mark, shadow)
+	tmpfsCopy := store.OpenTmpfsCopy(a.env, a.cfg.Volatile, trust.HashOf("shadow", new(a.identity.Public())), a.verifier, genesis, a.cfg.Pool)
+	journal, damage, err := store.OpenJournal(a.writer, a.keys.network, a.keys.mark, tmpfsCopy)
 	if err != nil {
 		return fmt.Errorf("no traffic can pass without the stored denials: %w", err)
 	}
@@ -74,7 +74,7 @@ func (a *Agent) load() error {
 	a.displacements.file = store.AddValue(a.writer, displacementsFile, &a.displacements)
 	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)
 	a.revouches.inherit(a.places.known)
-	if held := shadow.Revouched(); len(held) > 0 {
+	if held := tmpfsCopy.Revouched(); len(held) > 0 {
 		a.revouches.held = held[:min(len(held), maxRevouches)]
 		a.revouches.file.Save()
 	}
@@ -84,7 +84,7 @@ func (a *Agent) load() error {
 		Revouched: a.allRevouched, Derives: a.keys.derives,
 	})
 	a.head, a.older, a.excluded = a.chain.Sight(), a.chain.State().Roster, a.chain.Excluded()
-	a.lostHeight = shadow.Floor()
+	a.lostHeight = tmpfsCopy.Floor()
 	if a.had = max(a.head.Height(), a.excluded.Height(), journal.Owed().Height); loss != nil {
 		a.had = math.MaxUint64
 	}

@@ -124,7 +124,7 @@ func BenchmarkLoneRevocation(b *testing.B) {
 	time.Sleep(time.Second) // for every replica to hold that block
 	r.run(host.Config{Key: r.machines[1].Identity}, func(env node.Env) {
 		for _, c := range r.coordinators() {
-			node.Send(env.Dial(c.Address, c.Key, pushes), &wire.Have{Mark: wire.Mark{Height: r.network.State.Height() + 1}, Follow: 1})
+			node.Send(env.Dial(c.Address, c.Key, pushes), &wire.Have{SyncSummary: wire.SyncSummary{Height: r.network.State.Height() + 1}, Follow: 1})
 		}
 	})
 	time.Sleep(time.Second)

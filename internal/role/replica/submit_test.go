@@ -250,7 +250,7 @@ func TestJoinReachesTheIssuerAndItsReplyComesBack(t *testing.T) {
 func TestQuietLogGetsBeacons(t *testing.T) {
 	c := newCluster(t, shape{replicas: 3, machines: 1})
 	p := c.probe("machine", c.followers()[0])
-	node.Send(p, &wire.Have{Mark: c.leader().Feed().Mark(), Follow: 5})
+	node.Send(p, &wire.Have{SyncSummary: c.leader().Feed().SyncSummary(), Follow: 5})
 	c.Run(65 * time.Second)
 	beacons := received[*wire.Fresh](p)
 	if len(beacons) != 6 || c.leader().Status().Elections != 1 {

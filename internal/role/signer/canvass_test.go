@@ -55,7 +55,9 @@ func (r *rack) settle() {
 func (r *rack) run(member int, head *trust.State) *feedtest.Node {
 	m := r.members[member]
 	return feedtest.Add(r.world, m.Application.Address, m.Identity.Public(), head, func(n *feedtest.Node, _ node.Env) {
-		n.Feed.AnswerPolls(m.Identity, func() (wire.Report, bool) { return wire.Report{Slot: uint32(member), Mark: n.Feed.Mark()}, true })
+		n.Feed.AnswerPolls(m.Identity, func() (wire.Report, bool) {
+			return wire.Report{Slot: uint32(member), SyncSummary: n.Feed.SyncSummary()}, true
+		})
 	})
 }
 
@@ -180,7 +182,7 @@ func TestACoordinatorCannotReplayOrForgeMachinesAnswers(t *testing.T) {
 	s := r.signers[0]
 	own, stale := wire.Askers{trust.Hash(s.voting.rollCall.Nonce)}, wire.Askers{{1}}
 	answer := func(named, signed wire.Askers, key trust.PrivateKey) bool {
-		report := wire.Report{Mark: wire.Mark{Height: r.old.Height()}}
+		report := wire.Report{SyncSummary: wire.SyncSummary{Height: r.old.Height()}}
 		report.Signature = key.Sign(report.Statement(r.net.ID, signed.Nonce()))
 		s.receiveAnswers(&wire.MachineAnswers{Askers: named, Reports: []wire.Report{report}})
 		r.world.Run(5 * time.Second)
@@ -195,7 +197,9 @@ func TestACoordinatorCannotReplayOrForgeMachinesAnswers(t *testing.T) {
 // A boaster claims a head that it cannot show.
 type boaster struct{ witness }
 
-func (boaster) Opened(link node.Link) { node.Send(link, &wire.Have{Mark: wire.Mark{Height: 1 << 40}}) }
+func (boaster) Opened(link node.Link) {
+	node.Send(link, &wire.Have{SyncSummary: wire.SyncSummary{Height: 1 << 40}})
+}
 
 func TestAStolenMachineStallsNothingWithAClaim(t *testing.T) {
 	forHeadsOfAnyAge(t, func(t *testing.T, age func(*rack) time.Duration) {

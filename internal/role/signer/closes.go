@@ -22,7 +22,7 @@ func (h *held) putCloses(batch *kv.Batch) {
 	}
 }
 
-func (dk *docket) loadCloses(h *held) error {
+func (dk *proposalStore) loadCloses(h *held) error {
 	row, err := dk.disk.Get(rowKey(closesPrefix, h.digest))
 	if h.Closes = err == nil; errors.Is(err, kv.ErrNotFound) {
 		return nil
@@ -34,7 +34,7 @@ func (dk *docket) loadCloses(h *held) error {
 }
 
 // mailOf returns the messages that carry a proposal, in order.
-func (dk *docket) mailOf(h *held) []wire.Message {
+func (dk *proposalStore) mailOf(h *held) []wire.Message {
 	m := mailable(h)
 	if m == nil {
 		return nil
@@ -50,7 +50,7 @@ func (dk *docket) mailOf(h *held) []wire.Message {
 	return []wire.Message{proposed, h.signedCloses}
 }
 
-func (dk *docket) receiveCloses(sender trust.SignerID, m *wire.Closes) {
+func (dk *proposalStore) receiveCloses(sender trust.SignerID, m *wire.Closes) {
 	h, state := dk.findHeld(m.ID), dk.state()
 	if h != nil && (!h.Closes || m.Turns > h.Turns) && state.Authority().CheckVote(dk.verifier, m.Statement(state.Network), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
 		h.Closes, h.Turns = true, max(h.Turns, m.Turns)

@@ -350,7 +350,7 @@ func (s *Signer) judgeClosing(c *closing) closingVerdict {
 	v := closingVerdict{emptied: map[string]uint64{}, decided: map[trust.Target]bool{}}
 	machines, doomed := s.machinesOf(c.going), s.doomed()
 	id, _ := s.id()
-	own, _ := s.Denials().Lone(id)
+	own, _ := s.Denials().SingleSigner(id)
 	own = retargeted(own, s.asLogged)
 	// A depot is open while one of these machines is in. It waits if that is not about to be sealed.
 	open, waits, last := map[string]bool{}, map[string]bool{}, map[string]uint64{}

@@ -10,18 +10,18 @@ import (
 
 func TestBackdatedBlocksCannotMoveACutOff(t *testing.T) {
 	c := newCluster(t, 4)
-	heir := c.signers[0]
+	successor := c.signers[0]
 	remove := func(before time.Time) error {
-		_, err := heir.Draft(Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: c.head().Authority().Signers[3].Name, Stolen: true, Before: before}}}})
+		_, err := successor.Draft(Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: c.head().Authority().Signers[3].Name, Stolen: true, Before: before}}}})
 		return err
 	}
 	c.enrol(3, 1)
 	c.settle()
-	theft := heir.env.Now().Add(10 * time.Minute)
+	theft := successor.env.Now().Add(10 * time.Minute)
 	c.check(remove(theft))
 
-	// An hour passes for the heir, and none for the coordinator that dates the thief's block.
-	heir.node.Skew = time.Hour
+	// An hour passes for the successor, and none for the coordinator that dates the thief's block.
+	successor.node.Skew = time.Hour
 	c.enrol(3, 1)
 	c.settle()
 	c.want(remove(theft), ErrLateBlocks)
@@ -31,18 +31,18 @@ func TestBackdatedBlocksCannotMoveACutOff(t *testing.T) {
 // The coordinator's clock has been set back, but by too little for its block to be late.
 func TestACutOffCoversOnlyWhatTheHeirHeldByThen(t *testing.T) {
 	for name, test := range map[string]struct {
-		heirsClock time.Duration
-		wiped      bool
+		successorsClock time.Duration
+		wiped           bool
 	}{
 		"a sound heir":               {},
-		"a slow clock":               {heirsClock: -3 * time.Minute},
-		"a clock slow by hours":      {heirsClock: -5 * time.Hour},
+		"a slow clock":               {successorsClock: -3 * time.Minute},
+		"a clock slow by hours":      {successorsClock: -5 * time.Hour},
 		"a disk lost after the fact": {wiped: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 4)
-			heir := c.signers[0]
-			heir.node.Skew = test.heirsClock
+			successor := c.signers[0]
+			successor.node.Skew = test.successorsClock
 			honest := c.enrol(3, 1)[0]
 			c.settle()
 			theft := c.signers[1].env.Now().Add(time.Second)
@@ -53,7 +53,7 @@ func TestACutOffCoversOnlyWhatTheHeirHeldByThen(t *testing.T) {
 			intruder := c.enrol(3, 1)[0]
 			c.settle()
 			if test.wiped {
-				heir.restartWith(kv.NewMemory())
+				successor.restartWith(kv.NewMemory())
 				c.settle()
 			}
 			c.enact(Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: c.head().Authority().Signers[3].Name, Stolen: true, Before: theft}}}}, 0, 1, 2)

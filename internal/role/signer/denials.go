@@ -14,7 +14,7 @@ import (
 	"meshlock/internal/protocol/ledger"
 )
 
-// A signer seals its own lone denials and anyone's approved ones. It works from the denials that
+// A signer seals its own single-signer denials and anyone's approved ones. It works from the denials that
 // its feed holds, so it does the same for those that come back after a crash or a lost disk.
 
 // Disable presents a disablement secret. It needs no other signer and no coordinator.
@@ -51,7 +51,7 @@ func (s *Signer) dateDenials() error {
 // denied follows a new denial. Nothing here comes before its way onto the links.
 func (s *Signer) denied(d *trust.Denial) {
 	switch id, _ := s.id(); {
-	case d.Kind == trust.DenyLone && d.Signer == id:
+	case d.Kind == trust.DenySingleSigner && d.Signer == id:
 		s.sealOwnSoon()
 	case d.Kind == trust.DenyApproved:
 		s.standByToSeal(d)
@@ -123,21 +123,21 @@ func (s *Signer) sealOwn() {
 		return
 	}
 	s.dropNeedless(id)
-	pending := s.loneJobs()
-	blocked, _ := s.Denials().Lone(id)
+	pending := s.singleSignerJobs()
+	blocked, _ := s.Denials().SingleSigner(id)
 	for _, target := range blocked {
 		if target = s.asLogged(target); pending[target] == nil && s.ledger.Directory().Target(target) != nil {
-			_, _ = s.sealLone([]trust.Target{target}) // or after the next block
+			_, _ = s.sealSingleSigner([]trust.Target{target}) // or after the next block
 		}
 	}
 	s.number(trust.SequenceControl, id)
 }
 
-// dropNeedless gives up approved revocations that another signer has sealed, and lone ones that
+// dropNeedless gives up approved revocations that another signer has sealed, and single-signer ones that
 // turn out to be beyond the budget: sealing those would displace a denial in force. The caller numbers the rest.
 func (s *Signer) dropNeedless(id trust.SignerID) {
 	q := &s.sequences[trust.SequenceControl]
-	_, beyond := s.Denials().Lone(id)
+	_, beyond := s.Denials().SingleSigner(id)
 	beyond = retargeted(beyond, s.asLogged)
 	for _, j := range slices.Clone(q.jobs) {
 		s.retarget(j)
@@ -160,7 +160,7 @@ func retargeted(targets []trust.Target, as func(trust.Target) trust.Target) []tr
 	return targets
 }
 
-// retarget has a lone revocation signed again if the log would no longer know its machines.
+// retarget has a single-signer revocation signed again if the log would no longer know its machines.
 func (o *outbox) retarget(j *job) {
 	if len(j.update.Approvals) == 0 && slices.ContainsFunc(j.update.Targets, func(t trust.Target) bool { return o.sealable(t) != t }) {
 		j.sending.cancel()
@@ -202,8 +202,8 @@ func (b *base) turn(approvers []trust.SignerID) time.Duration {
 	return time.Duration(1+turn) * standByStep
 }
 
-func (s *Signer) sealLone(targets []trust.Target) (*job, error) {
-	s.declareLone(targets)
+func (s *Signer) sealSingleSigner(targets []trust.Target) (*job, error) {
+	s.declareSingleSigner(targets)
 	return s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: targets}, nil)
 }
 

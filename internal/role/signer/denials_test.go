@@ -122,7 +122,7 @@ func TestASignerThatInsistsOnARepeatedRevocationIsNotWedged(t *testing.T) {
 }
 
 func TestD7ARetirementFirstRevokesWhatItsSignerDenied(t *testing.T) {
-	for _, heirDown := range []bool{false, true} {
+	for _, successorDown := range []bool{false, true} {
 		c := newCluster(t, 7, budgetOf(2))
 		targets := c.enrol(2, 3)
 		c.denyAndDie(targets[:2]...)
@@ -130,7 +130,7 @@ func TestD7ARetirementFirstRevokesWhatItsSignerDenied(t *testing.T) {
 		if revoked := p.Revoked(); len(revoked) != 2 || len(trusttest.Must(c.signers[2].Review(p)).DenialsEnded) != 0 {
 			t.Fatalf("it revokes %v", revoked)
 		}
-		if heirDown {
+		if successorDown {
 			c.signers[1].node.Crash()
 		}
 		c.approve(p, 2, 3)
@@ -186,8 +186,8 @@ func TestD7ADenialThatMissedTheRetirementIsReportedAndNothingInheritsIt(t *testi
 	c.withholdDenials()
 	c.check(c.signers[4].feed.Deny(c.denialOfZero(targets[0])))
 	p := c.propose(1, retire("signer-0")).must()
-	if r := trusttest.Must(c.signers[4].Review(p)); len(r.DenialsEnded) != 1 || len(r.DenialsSealed) != 0 || r.Heir != "signer-1" {
-		t.Fatalf("its holder lists %v as ended unless %q holds them, and %v as sealed", r.DenialsEnded, r.Heir, r.DenialsSealed)
+	if r := trusttest.Must(c.signers[4].Review(p)); len(r.DenialsEnded) != 1 || len(r.DenialsSealed) != 0 || r.Successor != "signer-1" {
+		t.Fatalf("its holder lists %v as ended unless %q holds them, and %v as sealed", r.DenialsEnded, r.Successor, r.DenialsSealed)
 	}
 	c.submit(3, c.approve(p, 2, 3)).must()
 	c.world.Intercept = nil

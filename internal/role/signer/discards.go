@@ -16,7 +16,7 @@ import (
 // An approval that was taken back counts again only if it is given again. So discards are merged and never replaced, and
 // a new approval names each one that it undoes. What a signer has forgotten it cannot undo, whatever its clock says.
 
-func (dk *docket) loadDiscards() error {
+func (dk *proposalStore) loadDiscards() error {
 	rows, err := loadRows[wire.Discards](dk.disk, discardPrefix)
 	dk.discards = map[trust.SignerID][]wire.Discard{}
 	for _, row := range rows {
@@ -112,7 +112,7 @@ func (s *Signer) keepDiscards(id trust.SignerID, news []wire.Discard) {
 }
 
 // editionOf changes each time that one of a proposal's approvals is given again.
-func (dk *docket) editionOf(h *held) (edition uint64) {
+func (dk *proposalStore) editionOf(h *held) (edition uint64) {
 	for _, a := range h.Approvals {
 		for _, d := range dk.discards[a.Signer] {
 			if d.Proposal == h.digest && d.Undone {

@@ -16,7 +16,7 @@ var ErrNothingToDo = errors.New("there is nothing to change")
 // A Draft asks for a proposal: to revoke, or else to change the authority.
 type Draft struct {
 	Revoke []trust.Target
-	// Edit's removals make this signer the heir.
+	// Edit's removals make this signer the successor.
 	Edit proposal.Edit
 	// Recover continues the log from the highest known head, without the blocks that are lost.
 	Recover bool

@@ -112,7 +112,7 @@ func (s *Signer) submitChange(h *held) {
 }
 
 // heldBack says what a change waits for, besides its own revocations.
-func (dk *docket) heldBack(h *held) error {
+func (dk *proposalStore) heldBack(h *held) error {
 	directory := dk.ledger.Directory()
 	for _, r := range h.Change.Revouches {
 		if k := directory.Meant(r.Machine); k != nil && k.StandsIn() {
@@ -131,7 +131,7 @@ func (dk *docket) heldBack(h *held) error {
 	})
 }
 
-func (dk *docket) revokedAll(h *held) bool {
+func (dk *proposalStore) revokedAll(h *held) bool {
 	return !slices.ContainsFunc(h.Revoked(), func(k trust.Credential) bool {
 		return dk.stillIn(dk.asLogged(k.Target()))
 	})

@@ -28,7 +28,7 @@ func (b *base) shownOutside(head *trust.Trail, _ *roster.Proof) {
 }
 
 // nameGuests tells replicas whom the open proposals would add, so that those can copy the log before they count.
-func (dk *docket) nameGuests(links ...node.Link) {
+func (dk *proposalStore) nameGuests(links ...node.Link) {
 	var m wire.Guests
 	add := func(key trust.PublicKey) {
 		if len(m.Keys) < wire.MaxGuests && !dk.state().Authority().Lists(key) && !slices.Contains(m.Keys, key) {

@@ -80,9 +80,9 @@ func (s *Signer) declareKept(targets []trust.Target) {
 	s.declare(slices.Concat(turns, s.keepDenied(machines), s.recordMarks(machines, s.keepsMark))...)
 }
 
-// declareLone marks each machine by itself, since a restart seals them one by one. Only a depot
+// declareSingleSigner marks each machine by itself, since a restart seals them one by one. Only a depot
 // that a plan has named is worth the update, or a machine that an earlier command has kept.
-func (s *Signer) declareLone(targets []trust.Target) {
+func (s *Signer) declareSingleSigner(targets []trust.Target) {
 	var marks []trust.PublicKey
 	for _, c := range s.closings {
 		if !c.leads() {

@@ -46,13 +46,13 @@ func TestSigningSucceedsOnlyIfThatMachineThenPassesUnderThatName(t *testing.T) {
 }
 
 func TestOneOtherClockOfThreeDoesNotTimeAVouch(t *testing.T) {
-	const heir, thief, honest = 0, 1, 2
-	authority, answers := trusttest.New(1, 3).State.Authority(), map[trust.SignerID]uint64{heir: 1000, thief: 1000}
-	if at, ok := agreedTime(authority, heir, answers, mostLead); ok {
+	const successor, thief, honest = 0, 1, 2
+	authority, answers := trusttest.New(1, 3).State.Authority(), map[trust.SignerID]uint64{successor: 1000, thief: 1000}
+	if at, ok := agreedTime(authority, successor, answers, mostLead); ok {
 		t.Errorf("the thief alone confirmed the time %d", at)
 	}
 	answers[honest] = 9000
-	if at, ok := agreedTime(authority, heir, answers, mostLead); !ok || at != 9000 {
+	if at, ok := agreedTime(authority, successor, answers, mostLead); !ok || at != 9000 {
 		t.Errorf("got %d, %v", at, ok)
 	}
 }

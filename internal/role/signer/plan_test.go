@@ -7,8 +7,8 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 )
 
-func (c *cluster) planTheft(heir, stolen int) Review {
-	s := c.signers[heir]
+func (c *cluster) planTheft(successor, stolen int) Review {
+	s := c.signers[successor]
 	removal := proposal.Removal{Signer: s.state().Authority().Signers[stolen].Name, Stolen: true, CutOff: new(uint64)}
 	return trusttest.Must(s.Review(trusttest.Must(s.Draft(Draft{Edit: proposal.Edit{Remove: []proposal.Removal{removal}}}))))
 }

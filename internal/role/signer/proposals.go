@@ -26,8 +26,8 @@ const (
 	maxChargedMachines = 100_000
 )
 
-// A docket holds the open proposals and their approvals.
-type docket struct {
+// A proposal store holds the open proposals and their approvals.
+type proposalStore struct {
 	*base
 	proposals []*held // oldest first
 	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
@@ -123,7 +123,7 @@ func (h *held) rebase(state *trust.State) {
 
 // dropPardons deletes the proposals of a kind that 0.5.0 had. A pardon with all its approvals was
 // a notice at once, so these have lifted nothing.
-func (dk *docket) dropPardons() error {
+func (dk *proposalStore) dropPardons() error {
 	var batch kv.Batch
 	err := dk.disk.Scan([]byte(proposalPrefix), kv.PrefixEnd([]byte(proposalPrefix)), func(key, row []byte) bool {
 		const pardon, laterPardon = 3, 4
@@ -157,7 +157,7 @@ func (s *Signer) loadProposals() (err error) {
 	return nil
 }
 
-func (dk *docket) findHeld(digest trust.Hash) *held {
+func (dk *proposalStore) findHeld(digest trust.Hash) *held {
 	if i := slices.IndexFunc(dk.proposals, func(h *held) bool { return h.digest == digest }); i >= 0 {
 		return dk.proposals[i]
 	}
@@ -204,7 +204,7 @@ func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
 
 // checkNames compares the names that approvers will read with the log's. A
 // stolen signer can sign any name for any machine.
-func (dk *docket) checkNames(p *proposal.Proposal) error {
+func (dk *proposalStore) checkNames(p *proposal.Proposal) error {
 	for i := range p.Machines {
 		shown := &p.Machines[i]
 		if k := dk.ledger.Directory().ByIdentity(shown.Identity); k != nil && k.Subject != shown.Subject && !k.StandsIn() {
@@ -342,7 +342,7 @@ func (s *Signer) hold(merged, known *held) *held {
 }
 
 // overCharged reports whether a new proposal would take its first approver over a limit.
-func (dk *docket) overCharged(fresh *held, withDiscarded bool) bool {
+func (dk *proposalStore) overCharged(fresh *held, withDiscarded bool) bool {
 	count, machines := 0, 0
 	for _, h := range dk.proposals {
 		if h.charged == fresh.Approvals[0].Signer && (withDiscarded || !h.discarded) {
@@ -352,7 +352,7 @@ func (dk *docket) overCharged(fresh *held, withDiscarded bool) bool {
 	return count >= maxCharged || count > 0 && machines+len(fresh.Machines) > maxChargedMachines
 }
 
-func (dk *docket) saveProposal(h *held) {
+func (dk *proposalStore) saveProposal(h *held) {
 	var batch kv.Batch
 	batch.Set(rowKey(proposalPrefix, h.digest), codec.Encode(h.brief()))
 	h.putProposer(&batch)
@@ -460,7 +460,7 @@ func (s *Signer) holdings() *wire.Holdings {
 }
 
 // sendMissing sends another signer the proposals of which it lacks an approval.
-func (dk *docket) sendMissing(via node.Link, to trust.PublicKey, m *wire.Holdings) {
+func (dk *proposalStore) sendMissing(via node.Link, to trust.PublicKey, m *wire.Holdings) {
 	sender, _ := dk.state().Authority().Find(to)
 	dk.arrivals[sender] = m.Held
 	theirs := map[trust.Hash][]trust.SignerID{}

@@ -41,7 +41,7 @@ func signerNumber(id *trust.SignerID) codec.Func { return func(c *codec.Coder) {
 
 // Proposer returns who proposed an approved revocation, if this signer knows. Any
 // goroutine may call it.
-func (dk *docket) Proposer(revocation *trust.Update) (id trust.SignerID, known bool) {
+func (dk *proposalStore) Proposer(revocation *trust.Update) (id trust.SignerID, known bool) {
 	row, err := dk.disk.Get(proposerRow(revocation.Targets))
 	known = err == nil && codec.Decode(row, signerNumber(&id)) == nil
 	return id, known

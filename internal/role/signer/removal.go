@@ -17,10 +17,10 @@ import (
 // admitting. One that says nothing is taken to be down.
 const drainTimeout = 2 * time.Second
 
-// handOver removes a signer from next, with this signer as its heir. For one
+// handOver removes a signer from next, with this signer as its successor. For one
 // that is already removed, it corrects the cut-off if that is to differ.
 func (s *Signer) handOver(next *trust.Authority, r *proposal.Removal) error {
-	heir, err := s.id()
+	successor, err := s.id()
 	if err != nil {
 		return err
 	}
@@ -28,7 +28,7 @@ func (s *Signer) handOver(next *trust.Authority, r *proposal.Removal) error {
 	if err != nil {
 		return err
 	}
-	if id == heir {
+	if id == successor {
 		return errors.New("a signer cannot be its own heir: propose its removal on another signer")
 	}
 	removed := &next.Signers[id]
@@ -39,7 +39,7 @@ func (s *Signer) handOver(next *trust.Authority, r *proposal.Removal) error {
 	if old := removed.HandOver; err != nil || old != nil && old.Stolen && s.sameCutOff(old.CutOff, cutOff) {
 		return err
 	}
-	h := &trust.HandOver{Heir: heir, CutOff: cutOff, Stolen: r.Stolen}
+	h := &trust.HandOver{Successor: successor, CutOff: cutOff, Stolen: r.Stolen}
 	h.Signature = s.cfg.Signing.Sign(h.Statement(s.state().Network, removed.SigningKey))
 	removed.HandOver = h
 	return nil
@@ -130,7 +130,7 @@ func (s *Signer) mayVouch() error {
 
 // stopsAlone reports whether one signer's word stops this one. It stops only the first that it named, so
 // that a stolen key cannot halt enrolment. If it named each of several first, the lowest stays stopped.
-func (dk *docket) stopsAlone(proposer, id trust.SignerID) bool {
+func (dk *proposalStore) stopsAlone(proposer, id trust.SignerID) bool {
 	for other := range id {
 		var theirs []*held
 		for _, holding := range dk.arrivals[other] {
@@ -146,7 +146,7 @@ func (dk *docket) stopsAlone(proposer, id trust.SignerID) bool {
 }
 
 // namesFirst reports whether id is the first whom a proposer, all alone, would remove in some proposals.
-func (dk *docket) namesFirst(proposals []*held, proposer, id trust.SignerID) bool {
+func (dk *proposalStore) namesFirst(proposals []*held, proposer, id trust.SignerID) bool {
 	current := dk.state().Authority().ActiveIDs()
 	for _, h := range proposals {
 		if at := slices.IndexFunc(current, h.removes); at >= 0 && len(h.Approvals) == 1 && h.Approvals[0].Signer == proposer {

@@ -26,9 +26,9 @@ func TestC13RetiringABusySignerLocksNobodyOut(t *testing.T) {
 	net := trusttest.New(1, 5)
 	machines := net.Enrol(0, "depot", 1500)
 	c := startCluster(t, net, 1)
-	heir := c.signers[1]
+	successor := c.signers[1]
 
-	preview := trusttest.Must(heir.Review(trusttest.Must(heir.Draft(retire("signer-0")))))
+	preview := trusttest.Must(successor.Review(trusttest.Must(successor.Draft(retire("signer-0")))))
 	c.world.Run(time.Second)
 	if preview.Adopted != 1500 || len(preview.ShutOut) != 0 || c.signers[0].Status().Stopped {
 		t.Fatalf("the preview adopts %d and shuts out %d", preview.Adopted, len(preview.ShutOut))
@@ -45,7 +45,7 @@ func TestC13RetiringABusySignerLocksNobodyOut(t *testing.T) {
 	}
 	c.world.Run(310 * time.Millisecond)
 	first := c.propose(1, retire("signer-0")).must()
-	heir.node.Restart()
+	successor.node.Restart()
 	c.signers[0].node.Restart()
 	c.world.Run(300 * time.Millisecond)
 	again := c.propose(1, retire("signer-0")).must()
@@ -69,12 +69,12 @@ func TestC13RetiringABusySignerLocksNobodyOut(t *testing.T) {
 	if admitted < 10 || int(c.head().Summary.Machines) != 1500+admitted || c.head().Authority().Active(0) != nil {
 		t.Fatalf("%d admitted, and %d machines", admitted, c.head().Summary.Machines)
 	}
-	for k := range heir.ledger.Directory().Credentials() {
+	for k := range successor.ledger.Directory().Credentials() {
 		c.check(c.gate(k.Target()))
 	}
 	c.want(c.admit(0, net.NewMachine("depot")).wait(), trust.ErrNotSigner)
 
-	c.enact(retire("signer-1"), 2, 3) // the heir passes on what it inherited
+	c.enact(retire("signer-1"), 2, 3) // the successor passes on what it inherited
 	c.check(c.gate(net.Credential(machines[1499]).Target()))
 }
 
@@ -150,7 +150,7 @@ func TestARemovalThatIsNotSealedSuspendsTheKeyByDenial(t *testing.T) {
 func TestNobodyIsAskedToApproveAHandOverThatTheHeirDidNotSign(t *testing.T) {
 	c := newCluster(t, 5)
 	p := trusttest.Must(c.signers[1].Draft(retire("signer-0")))
-	p.Change.Authority.Signers[0].HandOver.Heir = 2
+	p.Change.Authority.Signers[0].HandOver.Successor = 2
 	_, err := c.signers[3].Approve(p)
 	c.want(err, trust.ErrBadSignature)
 }

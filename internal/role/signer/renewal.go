@@ -45,7 +45,7 @@ func (s *Signer) renewRemovals() {
 	}
 }
 
-// renewEnded makes good what was denied only after the signers had voted on the change that ends it. A lone
+// renewEnded makes good what was denied only after the signers had voted on the change that ends it. A single-signer
 // denial is left to that change's approvers, or a thief who shows each signer others would exceed its budget.
 func (s *Signer) renewEnded(own trust.SignerID) {
 	approved := slices.ContainsFunc(s.concluded, func(h *held) bool {
@@ -63,11 +63,11 @@ func (s *Signer) renewEnded(own trust.SignerID) {
 func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
 	state, asked := s.state(), d.Removes(id)
 	backed, kept := s.backs(own, id, d), s.stillKept(id, d)
-	s.revokeOwed(own, id, asked.Heir)
+	s.revokeOwed(own, id, asked.Successor)
 	switch next := state.Authority().Epoch + 1; {
 	case d.Change.Authority.Epoch > next:
 		return nil
-	case state.Authority().Active(asked.Heir) == nil || !asked.Stolen && state.Summary.Tallies[id].LastVouch > asked.CutOff.Height:
+	case state.Authority().Active(asked.Successor) == nil || !asked.Stolen && state.Summary.Tallies[id].LastVouch > asked.CutOff.Height:
 		if backed {
 			return s.handOverAgain(own, id, d, kept)
 		}
@@ -111,7 +111,7 @@ func (s *Signer) backs(own, id trust.SignerID, d *trust.Denial) bool {
 }
 
 // heldBackBy returns the authorities of the approved changes that a removal holds back.
-func (dk *docket) heldBackBy(d *trust.Denial) (next []*trust.Authority) {
+func (dk *proposalStore) heldBackBy(d *trust.Denial) (next []*trust.Authority) {
 	for _, h := range dk.proposals {
 		if h.Change != nil && h.Missing() == 0 && !h.discarded && dk.Denials().Undoes(h.Change, d) {
 			next = append(next, &h.Change.Authority)
@@ -120,19 +120,19 @@ func (dk *docket) heldBackBy(d *trust.Denial) (next []*trust.Authority) {
 	return next
 }
 
-func (dk *docket) approvedDenial(own trust.SignerID, d *trust.Denial) bool {
+func (dk *proposalStore) approvedDenial(own trust.SignerID, d *trust.Denial) bool {
 	i := slices.IndexFunc(d.Approvals, func(v trust.Vote) bool { return v.Signer == own })
 	return i >= 0 && dk.verifier.Verify(dk.cfg.Signing.Public(), d.Statement(dk.state().Network), d.Approvals[i].Signature)
 }
 
-// revokeOwed stands in for a retiring signer, which may no longer seal its own denials. The heir
+// revokeOwed stands in for a retiring signer, which may no longer seal its own denials. The successor
 // chooses and the others follow, or a thief who shows each signer other denials would exceed its budget.
-func (s *Signer) revokeOwed(own, id, heir trust.SignerID) {
+func (s *Signer) revokeOwed(own, id, successor trust.SignerID) {
 	for _, target := range s.Denials().Owed(id) {
 		target = s.asLogged(target)
 		approved := func(d *trust.Denial) bool { return d.Kind == trust.DenyApproved && slices.Contains(d.Targets, target) }
-		chosen := func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(heir) }
-		if s.stillIn(target) && s.Denials().Blocks(target) && (own == heir || slices.ContainsFunc(s.proposals, chosen)) &&
+		chosen := func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(successor) }
+		if s.stillIn(target) && s.Denials().Blocks(target) && (own == successor || slices.ContainsFunc(s.proposals, chosen)) &&
 			!slices.ContainsFunc(s.Denials().Open(), approved) {
 			s.standIn(id, target)
 		}
@@ -140,7 +140,7 @@ func (s *Signer) revokeOwed(own, id, heir trust.SignerID) {
 }
 
 // approveRevocation gives this signer's word for those of some denied machines that are still in. If it stands in for a
-// lone signer, which may never close the depots that they empty, it closes them as revokeFirst does.
+// sole signer, which may never close the depots that they empty, it closes them as revokeFirst does.
 func (s *Signer) approveRevocation(targets []trust.Target, standsIn bool, approve func(*proposal.Proposal) error) {
 	targets = slices.DeleteFunc(retargeted(targets, s.asLogged), func(t trust.Target) bool { return s.ledger.Directory().Holder(t) == nil })
 	if len(targets) == 0 {
@@ -215,14 +215,14 @@ func (s *Signer) proposalOf(change *trust.Change) (*proposal.Proposal, error) {
 	return p, nil
 }
 
-// handOverAgain replaces a hand-over that the log cannot take: its heir has gone, or a vouch has overtaken
-// a retirement. The heir, or else the first approver, writes a new one, and the others approve that.
+// handOverAgain replaces a hand-over that the log cannot take: its successor has gone, or a vouch has overtaken
+// a retirement. The successor, or else the first approver, writes a new one, and the others approve that.
 func (s *Signer) handOverAgain(own, id trust.SignerID, d *trust.Denial, kept []trust.Revouch) error {
 	authority, asked := s.state().Authority(), d.Removes(id)
-	heir := asked.Heir
+	successor := asked.Successor
 	for _, vote := range d.Approvals {
-		if authority.Active(heir) == nil && vote.Signer != id {
-			heir = vote.Signer
+		if authority.Active(successor) == nil && vote.Signer != id {
+			successor = vote.Signer
 		}
 	}
 	var keep []trust.Target
@@ -231,7 +231,7 @@ func (s *Signer) handOverAgain(own, id trust.SignerID, d *trust.Denial, kept []t
 			keep = append(keep, r.Machine)
 		}
 	}
-	if own == heir {
+	if own == successor {
 		removal := proposal.Removal{Signer: authority.Signers[id].SigningKey.String(), Stolen: asked.Stolen, Keep: keep}
 		if asked.Stolen {
 			removal.CutOff = &asked.CutOff.Height
@@ -243,7 +243,7 @@ func (s *Signer) handOverAgain(own, id trust.SignerID, d *trust.Denial, kept []t
 		return s.approveUnasked(p)
 	}
 	for _, h := range s.proposals {
-		if now := handOverIn(&h.Proposal, id); now != nil && now.Heir == heir && now.Covers(asked) && asked.Covers(now) && h.onlyRemoves(id, keep) && s.problem(h) == nil {
+		if now := handOverIn(&h.Proposal, id); now != nil && now.Successor == successor && now.Covers(asked) && asked.Covers(now) && h.onlyRemoves(id, keep) && s.problem(h) == nil {
 			return s.approveUnasked(h.copy())
 		}
 	}

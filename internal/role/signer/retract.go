@@ -22,7 +22,7 @@ import (
 // A proposal that has had all its approvals keeps them. It may be out as a
 // denial, which only its seal ends.
 
-func (dk *docket) loadRetractions() error {
+func (dk *proposalStore) loadRetractions() error {
 	lists, err := loadRows[wire.Retractions](dk.disk, retractionPrefix)
 	dk.retractions = map[trust.SignerID]*wire.Retractions{}
 	for _, list := range lists {
@@ -31,17 +31,17 @@ func (dk *docket) loadRetractions() error {
 	return errors.Join(err, dk.loadDiscards())
 }
 
-func (dk *docket) retracted(id trust.SignerID, digest trust.Hash) bool {
+func (dk *proposalStore) retracted(id trust.SignerID, digest trust.Hash) bool {
 	return dk.listed(id, digest) || slices.ContainsFunc(dk.discards[id], func(d wire.Discard) bool { return d.Proposal == digest && !d.Undone })
 }
 
-func (dk *docket) listed(id trust.SignerID, digest trust.Hash) bool {
+func (dk *proposalStore) listed(id trust.SignerID, digest trust.Hash) bool {
 	list := dk.retractions[id]
 	return list != nil && slices.Contains(list.Proposals, digest)
 }
 
 // discount takes the retracted approvals out of a proposal, and reports whether there were any.
-func (dk *docket) discount(h *held) bool {
+func (dk *proposalStore) discount(h *held) bool {
 	before := len(h.Approvals)
 	h.Approvals = slices.DeleteFunc(slices.Clone(h.Approvals), func(a proposal.Approval) bool { return dk.retracted(a.Signer, h.digest) })
 	return len(h.Approvals) < before
@@ -56,7 +56,7 @@ func (s *Signer) verifyCounted(p *proposal.Proposal) (merged, known *held, err e
 }
 
 // retractors lists the signers whose approvals of a proposal are taken back.
-func (dk *docket) retractors(h *held) []trust.SignerID {
+func (dk *proposalStore) retractors(h *held) []trust.SignerID {
 	return slices.DeleteFunc(h.Authority().ActiveIDs(), func(id trust.SignerID) bool {
 		return !dk.retracted(id, h.digest) || slices.Contains(h.approvers(), id)
 	})
@@ -130,17 +130,17 @@ func (s *Signer) discountHeld() {
 
 // exchangeRetractions makes up for the time without a link. A signer needs the
 // lists even for proposals that it does not hold, since it may be handed a file.
-func (dk *docket) exchangeRetractions(via node.Link) {
+func (dk *proposalStore) exchangeRetractions(via node.Link) {
 	dk.sendAllRetractions(via, trust.PublicKey{})
 	dk.mail(via, trust.PublicKey{}, &wire.AskRetractions{})
 }
 
-func (dk *docket) sendAllRetractions(via node.Link, to trust.PublicKey) {
+func (dk *proposalStore) sendAllRetractions(via node.Link, to trust.PublicKey) {
 	dk.sendRetractions(via, to, nil)
 }
 
 // eachRetraction visits each signer's discards and its list, with their names among the holdings.
-func (dk *docket) eachRetraction(visit func(wire.Holding, wire.Message)) {
+func (dk *proposalStore) eachRetraction(visit func(wire.Holding, wire.Message)) {
 	for _, id := range dk.state().Authority().ActiveIDs() {
 		if list := dk.retractions[id]; list != nil {
 			visit(wire.Holding{ID: trust.HashOf("retractions", list), Approvers: []trust.SignerID{id}}, list)
@@ -152,13 +152,13 @@ func (dk *docket) eachRetraction(visit func(wire.Holding, wire.Message)) {
 }
 
 // heldRetractions lets signers compare those as they do proposals.
-func (dk *docket) heldRetractions() (held []wire.Holding) {
+func (dk *proposalStore) heldRetractions() (held []wire.Holding) {
 	dk.eachRetraction(func(name wire.Holding, _ wire.Message) { held = append(held, name) })
 	return held
 }
 
 // sendRetractions sends another signer those that it does not hold.
-func (dk *docket) sendRetractions(via node.Link, to trust.PublicKey, theirs map[trust.Hash][]trust.SignerID) {
+func (dk *proposalStore) sendRetractions(via node.Link, to trust.PublicKey, theirs map[trust.Hash][]trust.SignerID) {
 	dk.eachRetraction(func(name wire.Holding, m wire.Message) {
 		if theirs[name.ID] == nil {
 			dk.mail(via, to, m)

@@ -35,8 +35,8 @@ type Review struct {
 	Unknown int
 	// DenialsEnded lists the machines whose denials a change ends, and DenialsSealed those that the signers revoke unasked instead.
 	DenialsEnded, DenialsSealed []*trust.Credential
-	// Heir names another signer, if that may have some of DenialsEnded revoked too. Only it knows whether and when it got their denials.
-	Heir string
+	// Successor names another signer, if that may have some of DenialsEnded revoked too. Only it knows whether and when it got their denials.
+	Successor string
 }
 
 // Review verifies a proposal and does nothing with it.
@@ -67,7 +67,7 @@ func (s *Signer) Proposals() []Review {
 }
 
 // FindProposal returns the one proposal, held or lately settled, whose ID starts with a prefix.
-func (dk *docket) FindProposal(prefix string) (*proposal.Proposal, error) {
+func (dk *proposalStore) FindProposal(prefix string) (*proposal.Proposal, error) {
 	var found *proposal.Proposal
 	for _, h := range slices.Concat(dk.concluded, dk.proposals) {
 		if prefix == "" || !strings.HasPrefix(h.ID(), strings.ToLower(prefix)) {
@@ -115,7 +115,7 @@ func (s *Signer) review(h *held, times map[trust.SignerID]theftTime) Review {
 		case k == nil:
 			r.Unknown++
 		case !slices.Contains(removed, k.Voucher):
-			if slices.Contains(removed, s.heirOf(k)) {
+			if slices.Contains(removed, s.successorOf(k)) {
 				r.Adopted++
 			}
 		case !cutsOff(handOverIn(&h.Proposal, k.Voucher), k):
@@ -143,11 +143,11 @@ func (s *Signer) foretellDenials(r *Review, h *held, times map[trust.SignerID]th
 	for _, id := range s.state().Authority().NewHandOvers(&h.Change.Authority) {
 		handOver := handOverIn(&h.Proposal, id)
 		own, err := s.id()
-		inherits := err == nil && own == handOver.Heir
+		inherits := err == nil && own == handOver.Successor
 		if !inherits {
-			r.Heir = h.Change.Authority.Signers[handOver.Heir].Name
+			r.Successor = h.Change.Authority.Signers[handOver.Successor].Name
 		}
-		if blocked, _ := s.Denials().Lone(id); !handOver.Stolen {
+		if blocked, _ := s.Denials().SingleSigner(id); !handOver.Stolen {
 			for _, target := range blocked {
 				sealed[s.asLogged(target)] = sealed[s.asLogged(target)] && inherits && !s.waived(id, target)
 			}
@@ -167,12 +167,12 @@ func (s *Signer) foretellDenials(r *Review, h *held, times map[trust.SignerID]th
 		}
 	}
 	if len(r.DenialsEnded) == 0 {
-		r.Heir = ""
+		r.Successor = ""
 	}
 }
 
 // awaitedBy returns the machines whose revocations a change would wait for: the check asks after each, if it is told that all have gone.
-func (dk *docket) awaitedBy(change *trust.Change) (targets []trust.Target) {
+func (dk *proposalStore) awaitedBy(change *trust.Change) (targets []trust.Target) {
 	bare := *change
 	bare.Revouches = nil // it asks after those too
 	_ = dk.Denials().CheckChange(&bare, func(t trust.Target) *trust.Credential {
@@ -184,7 +184,7 @@ func (dk *docket) awaitedBy(change *trust.Change) (targets []trust.Target) {
 
 // deniedUntil returns the machines whose denials a change ends. After a theft that includes
 // those that are not in force, which the thief may have displaced.
-func (dk *docket) deniedUntil(change *trust.Change) []*trust.Credential {
+func (dk *proposalStore) deniedUntil(change *trust.Change) []*trust.Credential {
 	return dk.logged(dk.Denials().EndedBy(change, dk.removesStolen(change)))
 }
 
@@ -198,7 +198,7 @@ func (b *base) logged(targets []trust.Target) (machines []*trust.Credential) {
 	return slices.Compact(machines)
 }
 
-func (dk *docket) removesStolen(change *trust.Change) bool {
+func (dk *proposalStore) removesStolen(change *trust.Change) bool {
 	next := &change.Authority
 	return slices.ContainsFunc(dk.state().Authority().NewHandOvers(next), func(id trust.SignerID) bool { return next.Signers[id].HandOver.Stolen })
 }
@@ -248,7 +248,7 @@ func (s *Signer) problem(h *held) error {
 	for _, id := range state.Authority().NewHandOvers(&h.Change.Authority) {
 		handOver := handOverIn(&h.Proposal, id)
 		signers := h.Change.Authority.Signers
-		if !s.verifier.Verify(signers[handOver.Heir].SigningKey, handOver.Statement(state.Network, signers[id].SigningKey), handOver.Signature) {
+		if !s.verifier.Verify(signers[handOver.Successor].SigningKey, handOver.Statement(state.Network, signers[id].SigningKey), handOver.Signature) {
 			return fmt.Errorf("the heir's hand-over: %w", trust.ErrBadSignature)
 		}
 		if handOver.CutOff.Height > state.Height() {
@@ -280,11 +280,11 @@ func (s *Signer) endsNotice(h *held) error {
 	return nil
 }
 
-// heirOf returns the current signer that has adopted a machine, or else its voucher.
-func (b *base) heirOf(k *trust.Credential) trust.SignerID {
+// successorOf returns the current signer that has adopted a machine, or else its voucher.
+func (b *base) successorOf(k *trust.Credential) trust.SignerID {
 	authority, id := b.state().Authority(), k.Voucher
 	for authority.Honours(k) == nil && authority.Signers[id].HandOver != nil {
-		id = authority.Signers[id].HandOver.Heir
+		id = authority.Signers[id].HandOver.Successor
 	}
 	return id
 }

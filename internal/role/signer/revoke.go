@@ -37,7 +37,7 @@ func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)
 	if err != nil {
 		return err
 	}
-	denied, _ := s.Denials().Lone(id)
+	denied, _ := s.Denials().SingleSigner(id)
 	unsigned := slices.DeleteFunc(slices.Clone(fresh), func(t trust.Target) bool { return slices.Contains(denied, t) })
 	if left := s.Denials().MaySign(id); len(unsigned) > left {
 		return fmt.Errorf("%w: so many of its machines went in other ways that it may sign only %d more denials before a refill", trust.ErrBudgetSpent, left)
@@ -48,7 +48,7 @@ func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)
 		}
 	}
 	if len(fresh) > 0 {
-		j, err := s.sealLone(fresh)
+		j, err := s.sealSingleSigner(fresh)
 		if err != nil {
 			return err
 		}
@@ -77,7 +77,7 @@ func (s *Signer) planRevocation(id trust.SignerID, targets []trust.Target) (jobs
 	if len(targets) == 0 {
 		return nil, nil, errors.New("no machine is named")
 	}
-	pending, seen := s.loneJobs(), map[trust.Target]bool{}
+	pending, seen := s.singleSignerJobs(), map[trust.Target]bool{}
 	for _, target := range targets {
 		logged := s.asLogged(target)
 		switch j := pending[logged]; {
@@ -105,8 +105,8 @@ func (b *base) stillIn(target trust.Target) bool {
 	return target.Since() > b.state().Height() || b.ledger.Directory().Holder(target) != nil
 }
 
-// loneJobs returns the unsealed revocations on the signer's budget, by their targets asLogged.
-func (s *Signer) loneJobs() map[trust.Target]*job {
+// singleSignerJobs returns the unsealed revocations on the signer's budget, by their targets asLogged.
+func (s *Signer) singleSignerJobs() map[trust.Target]*job {
 	pending := map[trust.Target]*job{}
 	for _, j := range s.sequences[trust.SequenceControl].jobs {
 		if len(j.update.Approvals) > 0 {
@@ -123,7 +123,7 @@ func (s *Signer) loneJobs() map[trust.Target]*job {
 
 // budget leaves out what unsealed revocations will spend, and what lost blocks have spent.
 func (s *Signer) budget(id trust.SignerID) int {
-	return max(0, min(s.state().Budget(id), s.feed.Furthest().Budget(id))-len(s.loneJobs()))
+	return max(0, min(s.state().Budget(id), s.feed.Furthest().Budget(id))-len(s.singleSignerJobs()))
 }
 
 // revoked gives the result of a revocation whose updates have all ended.

@@ -12,11 +12,11 @@ import (
 	"meshlock/internal/edge/kv"
 )
 
-// A stolen signer's removal ends its lone denials, since a thief can give one any date. But its cut-off is a
-// block from before the theft, so a denial that the heir held before that block, or before the time that it was given as, is its owner's.
-// The others follow the heir.
+// A stolen signer's removal ends its single-signer denials, since a thief can give one any date. But its cut-off is a
+// block from before the theft, so a denial that the successor held before that block, or before the time that it was given as, is its owner's.
+// The others follow the successor.
 
-// A sighting is another signer's lone denial, with this signer's height when that came into force here.
+// A sighting is another signer's single-signer denial, with this signer's height when that came into force here.
 type sighting struct {
 	signer trust.SignerID
 	target trust.Target
@@ -44,7 +44,7 @@ func (s *Signer) loadSightings() (err error) {
 // sight keeps no more of one signer's than its budget has room for.
 func (s *Signer) sight(d *trust.Denial) {
 	own, err := s.id()
-	if err != nil || d.Kind != trust.DenyLone || d.Signer == own || !s.voter.Ready() || !s.Denials().Enforces(d.ID()) {
+	if err != nil || d.Kind != trust.DenySingleSigner || d.Signer == own || !s.voter.Ready() || !s.Denials().Enforces(d.ID()) {
 		return
 	}
 	theirs := slices.DeleteFunc(slices.Clone(s.sightings), func(v *sighting) bool { return v.signer != d.Signer })
@@ -83,7 +83,7 @@ func (s *Signer) settleSightings() {
 	s.sightOpen()
 }
 
-// revokeSighted stands in for a stolen signer. The heir chooses and the others follow. Its approval
+// revokeSighted stands in for a stolen signer. The successor chooses and the others follow. Its approval
 // alone is no choice, since it may have proposed by hand to revoke a machine that a thief then denied.
 func (s *Signer) revokeSighted(own trust.SignerID) {
 	for _, v := range slices.Clone(s.sightings) {
@@ -92,23 +92,23 @@ func (s *Signer) revokeSighted(own trust.SignerID) {
 			continue
 		}
 		target := s.asLogged(v.target)
-		chooses := own == theft.Heir && v.precedes(theft, s.theftTimes[v.signer])
+		chooses := own == theft.Successor && v.precedes(theft, s.theftTimes[v.signer])
 		if chooses && s.stillIn(target) && !s.chosen(v.signer, theft, target) && !s.waived(v.signer, target) {
 			s.setRetracted(choiceOf(v.signer, target), true)
 		}
-		approved := func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(theft.Heir) }
+		approved := func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(theft.Successor) }
 		if chooses || s.chosen(v.signer, theft, target) && slices.ContainsFunc(s.proposals, approved) {
 			s.standIn(v.signer, target)
 		}
 	}
 }
 
-// choiceOf names the heir's word that a denial preceded the theft. That is recorded as a discard, so it is signed, stored and passed on as one, by 0.7.0 too.
+// choiceOf names the successor's word that a denial preceded the theft. That is recorded as a discard, so it is signed, stored and passed on as one, by 0.7.0 too.
 func choiceOf(issuer trust.SignerID, target trust.Target) trust.Hash {
 	return trust.HashOf("chosen denial", &sighting{signer: issuer, target: target})
 }
 
-// seekChoices follows news of a signer's discards, which may have an heir's choice.
+// seekChoices follows news of a signer's discards, which may have a successor's choice.
 func (s *Signer) seekChoices() {
 	if len(s.sightings) > 0 {
 		s.env.Post(s.renewRemovals)
@@ -116,7 +116,7 @@ func (s *Signer) seekChoices() {
 }
 
 func (s *Signer) chosen(issuer trust.SignerID, theft *trust.HandOver, target trust.Target) bool {
-	return s.retracted(theft.Heir, choiceOf(issuer, s.asLogged(target)))
+	return s.retracted(theft.Successor, choiceOf(issuer, s.asLogged(target)))
 }
 
 // disowned reports whether a sealed removal has ended a signer's denial of a machine, and nothing shows that to have been its owner's.

@@ -39,20 +39,20 @@ func TestADenialFromBeforeTheTimeOfTheTheftIsSealedThoughNoBlockFollowedIt(t *te
 		targets := c.enrol(2, 2)
 		c.world.Run(2 * time.Second)
 		c.denyAndDie(targets[0])
-		heir := c.signers[1]
-		theft := heir.env.Now()
+		successor := c.signers[1]
+		theft := successor.env.Now()
 		c.world.Run(time.Second)
-		c.check(heir.feed.Deny(c.denialOfZero(targets[1])))
+		c.check(successor.feed.Deny(c.denialOfZero(targets[1])))
 		c.world.Run(time.Second)
 		plan := func(at time.Time) { // a dry run
 			d := remove(proposal.Removal{Signer: "signer-0", Stolen: true, Before: at})
-			trusttest.Must(heir.ReviewPlan(d, trusttest.Must(heir.Draft(d))))
+			trusttest.Must(successor.ReviewPlan(d, trusttest.Must(successor.Draft(d))))
 		}
 		shown := remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())})
 		shown.TheftTime = theft
 		plan(theft.Add(-2 * time.Second))
 		c.propose(1, shown).must()
-		if shown.TheftTime = heir.env.Now(); lastGiven == "a height" { // "2s ago" is said again, or not
+		if shown.TheftTime = successor.env.Now(); lastGiven == "a height" { // "2s ago" is said again, or not
 			shown.TheftTime = time.Time{}
 		}
 		plan(theft.Add(-2 * time.Second)) // if it were proposed, it would outrank the first time
@@ -94,28 +94,28 @@ func TestARemovalsPlanSaysWhatBecomesOfEachDenial(t *testing.T) {
 	for _, given := range []string{"a height", "a time", "a retirement"} {
 		c := newCluster(t, 5)
 		targets := c.enrol(2, 2)
-		heir := c.signers[1]
+		successor := c.signers[1]
 		c.world.Run(2 * time.Second)
-		retirement := trusttest.Must(heir.Draft(retire("signer-0")))
+		retirement := trusttest.Must(successor.Draft(retire("signer-0")))
 		c.denyAndDie(targets[0])
-		removal := proposal.Removal{Signer: "signer-0", Stolen: true, Before: heir.env.Now()}
+		removal := proposal.Removal{Signer: "signer-0", Stolen: true, Before: successor.env.Now()}
 		if given == "a height" {
 			c.enrol(2, 1)
 			removal.CutOff, removal.Before = new(c.head().Height()), time.Time{}
 		}
 		c.world.Run(time.Second)
-		c.check(heir.feed.Deny(c.denialOfZero(targets[1])))
+		c.check(successor.feed.Deny(c.denialOfZero(targets[1])))
 		c.world.Run(time.Second)
 
 		var plan Review
 		if given == "a retirement" { // which was drafted before the denials came
-			plan = trusttest.Must(heir.Approve(retirement))
+			plan = trusttest.Must(successor.Approve(retirement))
 			c.approve(plan.Proposal, 2)
 		} else {
-			p := trusttest.Must(heir.Draft(remove(removal)))
-			plan = trusttest.Must(heir.ReviewPlan(remove(removal), p))
-			if other := trusttest.Must(c.signers[2].Review(p)); other.Heir != "signer-1" || plan.Heir != "" {
-				t.Errorf("given %s, another signer leaves it to %q, and the heir to %q", given, other.Heir, plan.Heir)
+			p := trusttest.Must(successor.Draft(remove(removal)))
+			plan = trusttest.Must(successor.ReviewPlan(remove(removal), p))
+			if other := trusttest.Must(c.signers[2].Review(p)); other.Successor != "signer-1" || plan.Successor != "" {
+				t.Errorf("given %s, another signer leaves it to %q, and the heir to %q", given, other.Successor, plan.Successor)
 			}
 			shown := remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: &handOverIn(p, 0).CutOff.Height})
 			shown.TheftTime = removal.Before

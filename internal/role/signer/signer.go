@@ -63,7 +63,7 @@ type Signer struct {
 	*sealer
 	*outbox
 	*tokenBook
-	*docket
+	*proposalStore
 	*timekeeper
 	*presence
 
@@ -90,7 +90,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	}
 	guard := b.guardLinks()
 	env, b.disk = guard, b.ledger.Disk
-	s := &Signer{base: b, docket: &docket{base: b}, timekeeper: &timekeeper{base: b}}
+	s := &Signer{base: b, proposalStore: &proposalStore{base: b}, timekeeper: &timekeeper{base: b}}
 	s.sealer = &sealer{base: b, canvass: newCanvass(cfg.Past), onReady: s.caughtUp, askMachine: s.inquire}
 	s.outbox = &outbox{sealer: s.sealer, receipts: receipts{awaited: map[uint64]*awaitedReceipt{}}}
 	s.tokenBook = &tokenBook{outbox: s.outbox}

@@ -6,7 +6,7 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// A signer's removal ends its lone denials, so the others stand in for it and revoke those machines unasked. A discard speaks only
+// A signer's removal ends its single-signer denials, so the others stand in for it and revoke those machines unasked. A discard speaks only
 // of what came before it, and the same proposal may have been discarded long ago. So one stops this only if it
 // was made once the removal was out. It is then recorded a second time, under a name for the denial that it waives.
 
@@ -40,11 +40,11 @@ func (s *Signer) waive(own trust.SignerID, h *held) {
 	}
 }
 
-// deniers returns the signers whose lone denials of a machine this one enforces, or has seen in force.
+// deniers returns the signers whose single-signer denials of a machine this one enforces, or has seen in force.
 func (s *Signer) deniers(target trust.Target) (ids []trust.SignerID) {
 	same := func(other trust.Target) bool { return s.asLogged(other) == s.asLogged(target) }
 	for id := range trust.SignerID(len(s.state().Authority().Signers)) {
-		blocked, _ := s.Denials().Lone(id)
+		blocked, _ := s.Denials().SingleSigner(id)
 		if slices.ContainsFunc(blocked, same) || slices.ContainsFunc(s.sightings, func(v *sighting) bool { return v.signer == id && same(v.target) }) {
 			ids = append(ids, id)
 		}

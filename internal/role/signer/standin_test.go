@@ -17,8 +17,8 @@ func TestAnEarlierDiscardStopsNobodyFromStandingIn(t *testing.T) {
 		for _, proposer := range []int{1, 2} {
 			for _, afterDenial := range []bool{false, true} {
 				c := newCluster(t, 4)
-				target, heir := c.enrol(2, 1)[0], c.signers[1]
-				removal := trusttest.Must(heir.Draft(retire("signer-0")))
+				target, successor := c.enrol(2, 1)[0], c.signers[1]
+				removal := trusttest.Must(successor.Draft(retire("signer-0")))
 				if afterDenial {
 					c.denyAndDie(target)
 				}
@@ -31,9 +31,9 @@ func TestAnEarlierDiscardStopsNobodyFromStandingIn(t *testing.T) {
 					c.denyAndDie(target)
 				}
 				if c.enrol(2, 1); stolen {
-					removal = trusttest.Must(heir.Draft(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())})))
+					removal = trusttest.Must(successor.Draft(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())})))
 				}
-				plan := trusttest.Must(heir.Approve(removal))
+				plan := trusttest.Must(successor.Approve(removal))
 				c.approve(plan.Proposal, 2)
 				c.world.Run(5 * time.Second)
 				if in := c.head().Holds(target); in || len(plan.DenialsSealed) != 1 || c.head().Authority().Active(0) != nil {
@@ -47,30 +47,30 @@ func TestAnEarlierDiscardStopsNobodyFromStandingIn(t *testing.T) {
 func TestADiscardTakesBackWhatTheHeirApprovedUnasked(t *testing.T) {
 	for _, restored := range []bool{false, true} {
 		c := newCluster(t, 5)
-		target, heir := c.enrol(2, 1)[0], c.signers[1]
+		target, successor := c.enrol(2, 1)[0], c.signers[1]
 		c.denyAndDie(target)
 		c.enrol(2, 1)
-		c.stored(heir)
-		backup := heir.db.Clone()
+		c.stored(successor)
+		backup := successor.db.Clone()
 		c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
-			return from != heir.node || m.Kind() != new(wire.Mail).Kind()
+			return from != successor.node || m.Kind() != new(wire.Mail).Kind()
 		}
 		c.enact(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())}), 1, 2)
 		c.awaitApprovals(1, 1)
-		c.check(heir.Discard(heir.Proposals()[0].Proposal))
+		c.check(successor.Discard(successor.Proposals()[0].Proposal))
 		c.world.Intercept = nil
 		if c.world.Run(2 * holdingsInterval); restored {
-			heir.restartWith(backup)
+			successor.restartWith(backup)
 			c.settle()
 		}
 		c.enrol(2, 1)
-		if c.world.Run(2 * holdingsInterval); !c.head().Holds(target) || len(heir.Proposals()) > 0 {
+		if c.world.Run(2 * holdingsInterval); !c.head().Holds(target) || len(successor.Proposals()) > 0 {
 			t.Errorf("restored %t: it approved again", restored)
 		}
 	}
 }
 
-// The heir has proposed by hand to revoke a machine, which a thief then denies.
+// The successor has proposed by hand to revoke a machine, which a thief then denies.
 func TestNobodyStandsInForADenialThatTheHeirDidNotChoose(t *testing.T) {
 	for _, discarded := range []bool{false, true} {
 		c := newCluster(t, 4)

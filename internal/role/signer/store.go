@@ -28,7 +28,7 @@ const (
 	timedKey       = "Sh" // the height up to which vouches have those rows
 	noticesKey     = "Sn" // the height at which it first held notices of 0.5.0
 	newerPrefix    = "Sy" // by key: a replica that gives a refused change up
-	sightingPrefix = "Sg" // by signer and machine: a lone denial of another's that is still not sealed
+	sightingPrefix = "Sg" // by signer and machine: a single-signer denial of another's that is still not sealed
 	lostRecordsKey = "Su" // set if the store may lack tokens that the signer has issued
 	// "Si" is taken by rows that nothing reads.
 

@@ -57,7 +57,7 @@ func (s *Signer) revokeAtStake(change *trust.Change) {
 	}
 	atStake := s.Denials().AtStake(change)
 	for _, id := range s.state().Authority().ActiveIDs() {
-		blocked, _ := s.Denials().Lone(id)
+		blocked, _ := s.Denials().SingleSigner(id)
 		for _, target := range blocked {
 			if done := s.stubborn.approved[id]; slices.Contains(atStake, target) && !slices.Contains(done, target) && len(done) < s.state().Budget(id) {
 				s.stubborn.approved[id] = append(done, target)

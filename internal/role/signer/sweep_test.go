@@ -61,7 +61,7 @@ func TestAMachineThatReportsLessThanItKnowsIsStillDialled(t *testing.T) {
 	s := r.signers[0]
 	askers := wire.Askers{[32]byte(s.voting.rollCall.Nonce)}
 	for slot, conditions := range []wire.Condition{wire.KnowsMore, 0} {
-		report := wire.Report{Slot: uint32(slot), Mark: wire.Mark{Height: r.old.Height()}, Conditions: conditions}
+		report := wire.Report{Slot: uint32(slot), SyncSummary: wire.SyncSummary{Height: r.old.Height()}, Conditions: conditions}
 		report.Signature = r.members[slot].Identity.Sign(report.Statement(r.net.ID, askers.Nonce()))
 		s.receiveAnswers(&wire.MachineAnswers{Askers: askers, Reports: []wire.Report{report}})
 	}
@@ -77,7 +77,7 @@ func TestAMachineThatCannotStoreVouchesByTheNewestHeadThatItHasSeen(t *testing.T
 	s, head := r.signers[0], r.old.Height()
 	askers := wire.Askers{[32]byte(s.voting.rollCall.Nonce)}
 	for slot, said := range []struct{ signed, passedOn uint64 }{{head, head}, {head + 1, head + 1}, {head + 1, head}} {
-		report := wire.Report{Slot: uint32(slot), Mark: wire.Mark{Height: said.signed}}
+		report := wire.Report{Slot: uint32(slot), SyncSummary: wire.SyncSummary{Height: said.signed}}
 		report.Signature = r.members[slot].Identity.Sign(report.SightStatement(r.net.ID, askers.Nonce()))
 		report.Height = said.passedOn
 		s.receiveAnswers(&wire.MachineAnswers{Askers: askers, Reports: []wire.Report{report}})

@@ -81,7 +81,7 @@ func TestL2OneSignerThatRefusesAChangeHoldsUpNothingElse(t *testing.T) {
 	}
 }
 
-// spoiltRemoval is the thief's, as the heir of signer 1. Its vouch for the machine that it keeps is forged.
+// spoiltRemoval is the thief's, as the successor of signer 1. Its vouch for the machine that it keeps is forged.
 func (c *cluster) spoiltRemoval() (*proposal.Proposal, trust.Target) {
 	kept := c.enrol(1, 1)[0]
 	p := trusttest.Must(c.signers[0].Draft(stolen("signer-1", 0, kept)))

@@ -14,7 +14,7 @@ func stolenAt(theft time.Time) Draft {
 	return remove(proposal.Removal{Signer: "signer-3", Stolen: true, Before: theft})
 }
 
-// slowCluster has an heir, signer 0, that has only heard coordinators as slow as itself.
+// slowCluster has a successor, signer 0, that has only heard coordinators as slow as itself.
 func slowCluster(t *testing.T, by time.Duration) *cluster {
 	c := setBack(t, by)
 	c.signers[3].node.Restart() // or the leader would go by the time that it last told
@@ -22,7 +22,7 @@ func slowCluster(t *testing.T, by time.Duration) *cluster {
 	return c
 }
 
-// setBack steps back the clocks of the replicas, the heir and the signer that is to be stolen.
+// setBack steps back the clocks of the replicas, the successor and the signer that is to be stolen.
 func setBack(t *testing.T, by time.Duration) *cluster {
 	c := newCluster(t, 4)
 	for _, r := range c.replicas {
@@ -72,25 +72,25 @@ func TestAnHeirThatIsSlowByHoursRefusesATime(t *testing.T) {
 
 func TestAnHeirThatIsKeptFromTheOthersClocksKeepsNoLaterVouch(t *testing.T) {
 	c := slowCluster(t, 3*time.Minute)
-	heir := c.signers[0]
+	successor := c.signers[0]
 	c.enrol(3, 1)
 	theft, good := c.theft(), c.head().Height()
 	c.dropMail()
 	c.enrol(3, 1)
-	p, err := heir.Draft(stolenAt(theft))
+	p, err := successor.Draft(stolenAt(theft))
 	if c.check(err); handOverIn(p, 3).CutOff.Height != good {
 		t.Fatalf("the cut-off is %d, want %d", handOverIn(p, 3).CutOff.Height, good)
 	}
-	c.stored(heir) // so that its own record outlasts a restart
+	c.stored(successor) // so that its own record outlasts a restart
 	for range 2 {
 		c.world.Run(2 * lateAfter)
-		_, err := heir.Draft(stolenAt(theft))
+		_, err := successor.Draft(stolenAt(theft))
 		c.want(err, ErrUntimed)
-		heir.node.Restart()
+		successor.node.Restart()
 	}
 	c.world.Intercept = nil
 	c.world.Run(time.Minute)
-	_, err = heir.Draft(stolenAt(theft))
+	_, err = successor.Draft(stolenAt(theft))
 	c.want(err, ErrLateBlocks)
 }
 

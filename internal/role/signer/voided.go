@@ -28,7 +28,7 @@ func stolenCutOff(h *held, id trust.SignerID) (height uint64, ok bool) {
 }
 
 // keepCutOffs saves those of a proposal that the log has passed by.
-func (dk *docket) keepCutOffs(h *held) {
+func (dk *proposalStore) keepCutOffs(h *held) {
 	for i, signer := range dk.state().Authority().Signers {
 		id := trust.SignerID(i)
 		if height, ok := stolenCutOff(h, id); ok && height < sealedCutOff(signer) {
@@ -50,7 +50,7 @@ func sealedCutOff(signer trust.Signer) uint64 {
 }
 
 // earlierCutOff returns the lowest that a sealed, open or voided removal gave for a stolen key, or noCutOff.
-func (dk *docket) earlierCutOff(id trust.SignerID) (height uint64, err error) {
+func (dk *proposalStore) earlierCutOff(id trust.SignerID) (height uint64, err error) {
 	height = sealedCutOff(dk.state().Authority().Signers[id])
 	if row, err := dk.disk.Get(cutOffKey(id)); len(row) == 8 {
 		height = min(height, binary.BigEndian.Uint64(row))
@@ -69,7 +69,7 @@ func (dk *docket) earlierCutOff(id trust.SignerID) (height uint64, err error) {
 }
 
 // EarlierCutOff returns the height beyond which no time moves a signer's cut-off, if there is one.
-func (dk *docket) EarlierCutOff(signer string) (height uint64, ok bool) {
+func (dk *proposalStore) EarlierCutOff(signer string) (height uint64, ok bool) {
 	id, err := proposal.FindSigner(dk.state().Authority(), signer)
 	if err != nil {
 		return 0, false
@@ -80,7 +80,7 @@ func (dk *docket) EarlierCutOff(signer string) (height uint64, ok bool) {
 
 // strictestRemoval returns the denial that asks the most for a signer: theft before retirement, then
 // the lowest cut-off, the fewest machines kept, and the latest epoch.
-func (dk *docket) strictestRemoval(id trust.SignerID) *trust.Denial {
+func (dk *proposalStore) strictestRemoval(id trust.SignerID) *trust.Denial {
 	unmet := slices.DeleteFunc(slices.Clone(dk.Denials().Removals()), func(d *trust.Denial) bool { return d.Unmet(id, &dk.state().Sight) == nil })
 	if len(unmet) == 0 {
 		return nil

@@ -14,7 +14,7 @@ import (
 // One that is to keep them names the turn that it has seen, and holds until the next is taken. Nothing else ends it.
 // So the later command wins, and of two that could not know of each other, the one that ends tokens.
 //
-// A lone revocation may leave nothing but its denial. So a command that keeps tokens also names the
+// A single-signer revocation may leave nothing but its denial. So a command that keeps tokens also names the
 // signers whose denials it has seen, and for any other denial the turn is taken in its signer's place.
 
 func wishMark(purpose string, k *trust.Credential, turn uint64) trust.PublicKey {

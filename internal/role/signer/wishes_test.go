@@ -193,8 +193,8 @@ func TestAKeepOutranksALostSignersRevocationOnlyIfItKnewOfIt(t *testing.T) {
 		for _, removal := range []string{"revokes first", "waits", "stolen"} {
 			c := newCluster(t, 5)
 			token, targets := c.york(1)
-			heir := c.signers[1]
-			p := trusttest.Must(heir.Draft(retire("signer-0")))
+			successor := c.signers[1]
+			p := trusttest.Must(successor.Draft(retire("signer-0")))
 			switch keep {
 			case "before":
 				c.wish(3, true, targets...)
@@ -211,11 +211,11 @@ func TestAKeepOutranksALostSignersRevocationOnlyIfItKnewOfIt(t *testing.T) {
 			kept := keep == "after" || keep == "by that command"
 			switch c.rest(); removal {
 			case "revokes first":
-				if p = trusttest.Must(heir.Draft(retire("signer-0"))); (len(heir.DepotsClosedBy(p)) == 0) != kept {
-					t.Errorf("kept %s: the plan closes %v", keep, heir.DepotsClosedBy(p))
+				if p = trusttest.Must(successor.Draft(retire("signer-0"))); (len(successor.DepotsClosedBy(p)) == 0) != kept {
+					t.Errorf("kept %s: the plan closes %v", keep, successor.DepotsClosedBy(p))
 				}
 			case "stolen":
-				p = trusttest.Must(heir.Draft(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())})))
+				p = trusttest.Must(successor.Draft(remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())})))
 			}
 			c.approve(p, 1, 2)
 			c.awaitGone(targets...)

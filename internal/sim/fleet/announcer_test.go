@@ -18,7 +18,7 @@ type announcer struct {
 	f     *fleet
 	says  string
 	shows []trust.Credential
-	old   wire.Mark
+	old   wire.SyncSummary
 	links []node.Link
 }
 
@@ -30,7 +30,7 @@ func (f *fleet) usurp(n *sim.Node, says string, shows ...trust.Credential) *sim.
 	n.Crash()
 	n.Move(netip.AddrPort{})
 	usurper := f.Add("false-"+n.Name, address, n.Key, func(env node.Env) error {
-		a := &announcer{f: f, says: says, shows: shows, old: wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:])}}
+		a := &announcer{f: f, says: says, shows: shows, old: wire.SyncSummary{Height: head.Height, Head: [8]byte(head.Hash[:])}}
 		env.Accept(a)
 		node.Every(env, poll, 3*poll, a.announce)
 		return nil
@@ -51,7 +51,7 @@ func (f *fleet) usurp(n *sim.Node, says string, shows ...trust.Credential) *sim.
 func (a *announcer) Opened(link node.Link) {
 	a.links = append(a.links, link)
 	node.Send(link, &wire.Introduce{Credentials: a.shows})
-	node.Send(link, &wire.Have{Mark: a.old})
+	node.Send(link, &wire.Have{SyncSummary: a.old})
 }
 
 func (a *announcer) Received(node.Link, wire.Message) {}
@@ -64,14 +64,14 @@ var endless = wire.Encode(&wire.Blocks{Blocks: slices.Repeat([]trust.SealedBlock
 
 func (a *announcer) announce() {
 	head := a.f.network.State.Head()
-	old, now := &wire.Have{Mark: a.old}, &wire.Have{Mark: wire.Mark{Height: head.Height, Head: [8]byte(head.Hash[:])}}
+	old, now := &wire.Have{SyncSummary: a.old}, &wire.Have{SyncSummary: wire.SyncSummary{Height: head.Height, Head: [8]byte(head.Hash[:])}}
 	messages := map[string][]wire.Message{
 		"has it":                {now},
 		"has large blocks":      {&wire.Coming{Height: head.Height, Bytes: 4 << 20}, now},
 		"is fetching":           {&wire.Coming{Height: head.Height}, old},
 		"is fetching ever more": {&wire.Coming{Height: head.Height + uint64(a.f.Elapsed()/time.Second), Bytes: 1 << 20}, old},
-		"is far ahead":          {&wire.Ahead{Height: head.Height + 1000}, &wire.Have{Mark: wire.Mark{Height: head.Height + 1000}}},
-		"has a large denial":    {&wire.Rumour{Denial: trust.Hash{byte(a.f.Elapsed() / time.Second)}}, old},
+		"is far ahead":          {&wire.Ahead{Height: head.Height + 1000}, &wire.Have{SyncSummary: wire.SyncSummary{Height: head.Height + 1000}}},
+		"has a large denial":    {&wire.Announcement{Denial: trust.Hash{byte(a.f.Elapsed() / time.Second)}}, old},
 		"drips bytes":           {&wire.Coming{Height: head.Height, Bytes: 1 << 20}},
 	}[a.says]
 	if head.Height == a.old.Height {

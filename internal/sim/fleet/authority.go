@@ -19,18 +19,18 @@ func (f *fleet) replaceSecret() {
 
 // removeSigner removes one honest signer at most, where the rest tolerate as much.
 func (f *fleet) removeSigner() {
-	heir, gone := pick(f, f.signers), pick(f, f.signers[:2]) // signer 0 vouched for the first machines
+	successor, gone := pick(f, f.signers), pick(f, f.signers[:2]) // signer 0 vouched for the first machines
 	total := f.notary.honest + f.notary.liars
 	anyRemoved := slices.ContainsFunc(f.signers, func(s *server) bool { return s.removed })
-	if (total-1)/3 != (total-2)/3 || anyRemoved || heir == gone || !running(heir.Node) {
+	if (total-1)/3 != (total-2)/3 || anyRemoved || successor == gone || !running(successor.Node) {
 		return
 	}
 	removal := proposal.Removal{Signer: gone.Name}
 	if gone.removed, gone.cutOff = true, 1; f.oneIn(2) {
-		gone.cutOff = f.random.Uint64N(min(heir.ledger.State().Height(), 2) + 1)
+		gone.cutOff = f.random.Uint64N(min(successor.ledger.State().Height(), 2) + 1)
 		removal.Stolen, removal.CutOff = true, &gone.cutOff
 	}
-	f.propose(heir, proposal.Edit{Remove: []proposal.Removal{removal}})
+	f.propose(successor, proposal.Edit{Remove: []proposal.Removal{removal}})
 }
 
 // revouch lets back in some of the machines that a removal has cut off.

@@ -10,7 +10,7 @@ import (
 func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
 	changes := []string{"signer retired", "signer retired first", "budget spent", "budget cut", "approver retired", "approver stolen"}
 	variants(t, mostlyOff, changes, func(f *fleet, change string) {
-		n, m, out, signer, heir := f.network, f.machines[0], f.machines[2], f.signers[3], f.signers[1]
+		n, m, out, signer, successor := f.network, f.machines[0], f.machines[2], f.signers[3], f.signers[1]
 		f.mustTalk("P6", m, out)
 		f.island(m, out)
 		f.lieTo([]*machine{out}, f.nodes(), onlyAnnounce)
@@ -33,9 +33,9 @@ func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
 			case "budget cut":
 				f.commit(n.Change(func(c *trust.Change) { c.Authority.Policy.Budget = 1 }))
 			case "approver stolen":
-				f.commitTheft(signer, heir)
+				f.commitTheft(signer, successor)
 			default:
-				f.commitRetirement(signer, heir)
+				f.commitRetirement(signer, successor)
 			}
 		})
 		if f.showBare(m); change == "signer retired first" {
@@ -52,16 +52,16 @@ func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
 
 func TestV6ADenialThatWasNeverSealedEndsWithItsSigner(t *testing.T) {
 	variants(t, mostlyOff, []string{"retired, by the page", "stolen, by the change"}, func(f *fleet, how string) {
-		m, denied, signer, heir := f.machines[0], f.machines[2], f.signers[3], f.signers[1]
+		m, denied, signer, successor := f.machines[0], f.machines[2], f.signers[3], f.signers[1]
 		f.island(m, denied)
 		f.deny(f.denial(signer.id, denied.tunnel.own.Target(), 1), m, denied)
 		f.mustRefuse("D1", m, denied)
 		var removal trust.Update
 		f.leapAtRest(func() {
 			if how == "stolen, by the change" {
-				removal = f.commitTheft(signer, heir)
+				removal = f.commitTheft(signer, successor)
 			} else {
-				f.commitRetirement(signer, heir)
+				f.commitRetirement(signer, successor)
 			}
 		})
 		for _, to := range []*machine{m, denied} {

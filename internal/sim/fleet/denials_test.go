@@ -25,7 +25,7 @@ func TestDenialsWithAStolenSignerAndALyingCoordinator(t *testing.T) {
 func (f *fleet) denyAmidTheft() {
 	f.await("progress", f.recovered)
 	f.run(5 * time.Second)
-	issuer, heir, stolen := f.signers[0], f.signers[1], f.signers[2]
+	issuer, successor, stolen := f.signers[0], f.signers[1], f.signers[2]
 	head, victim := issuer.ledger.State(), f.machines[len(f.machines)-1]
 	target, budget := victim.tunnel.own.Target(), head.Budget(stolen.id)
 	stolen.Crash()
@@ -57,10 +57,10 @@ func (f *fleet) denyAmidTheft() {
 	others := f.machines[:len(f.machines)-1]
 	f.await("D3, D4 and D6", func() error {
 		first := others[0].agent.Denials()
-		want, beyond := first.Lone(stolen.id)
+		want, beyond := first.SingleSigner(stolen.id)
 		for _, m := range others {
 			set := m.agent.Denials()
-			switch blocked, _ := set.Lone(stolen.id); {
+			switch blocked, _ := set.SingleSigner(stolen.id); {
 			case len(blocked) > budget || set.Len() > 4*budget+3:
 				f.fail("D4: %s blocks %d and knows %d", m.Name, len(blocked), set.Len())
 			case !slices.Equal(blocked, want) || (len(set.Trouble().Overspent) > 0) != (len(beyond) > 0):
@@ -79,12 +79,12 @@ func (f *fleet) denyAmidTheft() {
 	issuer.Restart()
 	stolen.removed = true
 	f.await("D5", func() error {
-		if !heir.ledger.State().Gone(target) {
+		if !successor.ledger.State().Gone(target) {
 			return errors.New("the revocation is not sealed")
 		}
 		return nil
 	})
-	f.removeAsStolen(stolen, heir)
+	f.removeAsStolen(stolen, successor)
 	f.await("D7", func() error {
 		for _, m := range others {
 			if set := m.agent.Denials(); m.agent.State().Authority().Active(stolen.id) != nil || set.InForce() > 0 {

@@ -81,14 +81,14 @@ func (f *fleet) linkedTo(machines ...*machine) []*sim.Node {
 
 // onlyMarksOfOld keeps a link alive, and lets nothing on it tell of a later head.
 func onlyMarksOfOld(height uint64) lie {
-	var old wire.Mark
+	var old wire.SyncSummary
 	return func(message wire.Message) bool {
 		switch m := message.(type) {
 		case *wire.Have:
 			if m.Height > height {
-				m.Mark = old
+				m.SyncSummary = old
 			}
-			old = m.Mark
+			old = m.SyncSummary
 		case *wire.Fresh, *wire.Coming, *wire.Ahead, *wire.Outside, *wire.Decree:
 			return true
 		}

@@ -52,7 +52,7 @@ func (f *fleet) floodWith(through []*machine, count int, gap time.Duration, vict
 	}
 }
 
-// denial signs a lone one in the newest epoch.
+// denial signs a single-signer one in the newest epoch.
 func (f *fleet) denial(by trust.SignerID, target trust.Target, issued uint64) *trust.Denial {
 	return f.denialIn(f.newest().authority.Epoch, by, target, issued)
 }
@@ -63,7 +63,7 @@ func (f *fleet) denialIn(epoch uint32, by trust.SignerID, target trust.Target, i
 
 // hearDenials holds each run of a machine to W4, by what it passes on.
 func (f *fleet) hearDenials(from *sim.Node, message wire.Message) {
-	d, m := loneDenialIn(message), f.machineAt(from)
+	d, m := singleSignerDenialIn(message), f.machineAt(from)
 	if d == nil || m == nil || f.libels == 0 || d.Signer != thief {
 		return
 	}
@@ -83,7 +83,7 @@ func (f *fleet) machineAt(n *sim.Node) *machine {
 	return nil
 }
 
-func loneDenialIn(message wire.Message) *trust.Denial {
+func singleSignerDenialIn(message wire.Message) *trust.Denial {
 	if m, is := message.(*wire.Denial); is {
 		return &m.Denial
 	}

@@ -26,7 +26,7 @@ func TestW4AFloodIsBoundedNewsAndEndsForGood(t *testing.T) {
 		f.run(5 * time.Second)
 		passed := 0
 		f.censor(func(from, _ *sim.Node, message wire.Message) bool {
-			if d := loneDenialIn(message); d != nil && d.Signer == thief && d.Issued < 1<<32-600 && f.machineAt(from) != nil {
+			if d := singleSignerDenialIn(message); d != nil && d.Signer == thief && d.Issued < 1<<32-600 && f.machineAt(from) != nil {
 				passed++
 			}
 			return false

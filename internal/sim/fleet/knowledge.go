@@ -118,7 +118,7 @@ func (t *fakeTunnel) denied(machines []trust.Target, _ bool) {
 		return
 	}
 	for _, d := range t.agent.Denials().All() {
-		if d.Kind == trust.DenyLone && slices.Contains(machines, d.Targets[0]) && t.f.honestlyDenied[denier{d.Signer, d.Targets[0]}] {
+		if d.Kind == trust.DenySingleSigner && slices.Contains(machines, d.Targets[0]) && t.f.honestlyDenied[denier{d.Signer, d.Targets[0]}] {
 			t.known.denied[d.Targets[0].Slot] = denier{d.Signer, d.Targets[0]}
 			t.checkKnown(d.Targets[0].Slot)
 			t.keepSoon()

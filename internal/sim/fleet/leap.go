@@ -127,22 +127,22 @@ func (f *fleet) commitRevocation(by trust.SignerID, machines ...*machine) *trust
 }
 
 // commitRetirement removes a signer and cuts off none of its vouches.
-func (f *fleet) commitRetirement(gone, heir *server) *trust.State {
+func (f *fleet) commitRetirement(gone, successor *server) *trust.State {
 	gone.removed, gone.cutOff = true, f.network.State.Height()
-	return f.commit(f.network.Remove(gone.id, heir.id, gone.cutOff, false))
+	return f.commit(f.network.Remove(gone.id, successor.id, gone.cutOff, false))
 }
 
 // commitTheft removes a signer as stolen from the start, and keeps some of its machines.
-func (f *fleet) commitTheft(gone, heir *server, kept ...*machine) trust.Update {
+func (f *fleet) commitTheft(gone, successor *server, kept ...*machine) trust.Update {
 	n := f.network
 	var revouches []trust.Revouch
 	for _, m := range kept {
 		if k := n.Directory.ByIdentity(m.Key); k != nil && k.Voucher == gone.id {
-			revouches = append(revouches, trust.Revouch{Machine: k.Target(), Voucher: heir.id, Vouch: n.Signers[heir.id].Signing.Sign(k.VouchStatement(n.ID))})
+			revouches = append(revouches, trust.Revouch{Machine: k.Target(), Voucher: successor.id, Vouch: n.Signers[successor.id].Signing.Sign(k.VouchStatement(n.ID))})
 		}
 	}
 	gone.removed = true
-	u := n.Remove(gone.id, heir.id, 0, true, revouches...)
+	u := n.Remove(gone.id, successor.id, 0, true, revouches...)
 	f.commit(u)
 	return u
 }

@@ -72,7 +72,7 @@ func (o *outsider) call(env node.Env, m *machine, stay time.Duration, greetings 
 		node.Send(link, greeting)
 	}
 	node.Send(link, &wire.Ahead{Height: head.Height()})
-	node.Send(link, &wire.Have{Mark: wire.Mark{Height: head.Height(), Head: [8]byte(hash[:])}})
+	node.Send(link, &wire.Have{SyncSummary: wire.SyncSummary{Height: head.Height(), Head: [8]byte(hash[:])}})
 	for _, unasked := range []wire.Message{&wire.Front{Checkpoints: o.checkpoints(0), Proof: o.proof()}, &wire.Outside{Checkpoints: o.checkpoints(0), Page: new(o.proof())}} {
 		env.After(100*time.Millisecond, func() { node.Send(link, unasked) })
 	}

@@ -145,7 +145,7 @@ func (f *fleet) showPages(m *machine, slots ...uint32) {
 // deny hands machines an honest signer's denial that the signer itself has not sent.
 func (f *fleet) deny(d *trust.Denial, machines ...*machine) {
 	for _, target := range d.Targets {
-		f.honestlyDenied[denier{d.Signer, target}] = d.Kind == trust.DenyLone
+		f.honestlyDenied[denier{d.Signer, target}] = d.Kind == trust.DenySingleSigner
 		for _, m := range f.machines {
 			m.doomed = m.doomed || m.Key == target.Identity
 		}

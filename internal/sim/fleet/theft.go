@@ -24,23 +24,23 @@ func (f *fleet) recoverFromTheft(until time.Duration) {
 	})
 }
 
-// stealAgain has the heir re-vouch, and then removes it as stolen too, so that
+// stealAgain has the successor re-vouch, and then removes it as stolen too, so that
 // machines need a second re-vouch.
 func (f *fleet) stealAgain() {
-	heir, next := f.signers[1], f.signers[2]
-	if heir.removed || !running(next.Node) {
+	successor, next := f.signers[1], f.signers[2]
+	if successor.removed || !running(next.Node) {
 		return
 	}
-	vouched := func(o occupant) bool { return o.voucher == heir.id }
+	vouched := func(o occupant) bool { return o.voucher == successor.id }
 	if t := f.newest(); slices.Contains(t.signers, f.signers[0].id) || !slices.ContainsFunc(slices.Collect(maps.Values(t.slots)), vouched) {
-		f.revouchBy(heir)
+		f.revouchBy(successor)
 		return
 	}
-	f.note("second theft", "%s", heir.Name)
-	heir.removed = true
-	f.removeAsStolen(heir, next)
+	f.note("second theft", "%s", successor.Name)
+	successor.removed = true
+	f.removeAsStolen(successor, next)
 }
 
-func (f *fleet) removeAsStolen(stolen, heir *server) {
-	f.propose(heir, proposal.Edit{Remove: []proposal.Removal{{Signer: stolen.Name, Stolen: true, CutOff: &stolen.cutOff}}})
+func (f *fleet) removeAsStolen(stolen, successor *server) {
+	f.propose(successor, proposal.Edit{Remove: []proposal.Removal{{Signer: stolen.Name, Stolen: true, CutOff: &stolen.cutOff}}})
 }

@@ -141,7 +141,7 @@ func TestNobodyFetchesALargeDenialThatItHasSeenSealed(t *testing.T) {
 	sentBack := 0
 	b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
 		switch m.(type) {
-		case *wire.Rumoured:
+		case *wire.Announced:
 			if from.Uplink != nil && to.Uplink == nil {
 				sentBack++
 			}

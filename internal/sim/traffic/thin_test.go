@@ -116,9 +116,9 @@ func TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt(t *testing.T) {
 	b := newBurst(1, members, absent, thin)
 	b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
 		switch m.(type) {
-		case *wire.Rumour: // a signer's link to the first root would leave the others nothing to do
+		case *wire.Announcement: // a signer's link to the first root would leave the others nothing to do
 			return !b.signers[from] || to != b.members[0].Node
-		case *wire.Rumoured:
+		case *wire.Announced:
 			return from.Uplink != nil || b.signers[from]
 		case *wire.Blocks:
 			return to.Uplink == nil

@@ -23,7 +23,7 @@ import (
 type claimer struct {
 	host  *host.Host
 	own   []trust.Credential
-	marks map[node.Link]wire.Mark
+	marks map[node.Link]wire.SyncSummary
 }
 
 func (c *claimer) Opened(link node.Link) {
@@ -40,7 +40,7 @@ func (c *claimer) Received(link node.Link, message wire.Message) {
 		link.Close()
 	case *wire.Have:
 		if c.own != nil {
-			c.marks[link] = m.Mark
+			c.marks[link] = m.SyncSummary
 		}
 	}
 }
@@ -50,21 +50,21 @@ func (c *claimer) Closed(link node.Link, _ error) { delete(c.marks, link) }
 func main() {
 	key := stolen.Must(agent.Identity(stolen.Must(disk.MakeDir(home.Dir(os.Args[1]).Data())), rand.Reader))
 	h := stolen.Must(host.New(host.Config{Key: key, Listen: os.Args[3]}))
-	c := &claimer{host: h, marks: map[node.Link]wire.Mark{}}
+	c := &claimer{host: h, marks: map[node.Link]wire.SyncSummary{}}
 	h.Post(func() {
 		link := h.Dial(os.Args[4], trust.PublicKey{}, c)
 		node.Send(link, &wire.Introduce{})
 		node.Send(link, &wire.Lookup{Tag: 1, Slot: uint32(stolen.Number(os.Args[2]))})
 	})
 	for range time.Tick(700 * time.Millisecond) {
-		rumour := &wire.Rumour{Stage: wire.RumourFetching}
-		stolen.Must(rand.Read(rumour.Denial[:]))
+		announcement := &wire.Announcement{Stage: wire.AnnouncementFetching}
+		stolen.Must(rand.Read(announcement.Denial[:]))
 		h.Post(func() {
 			for link, mark := range c.marks {
-				node.Send(link, &wire.Have{Mark: mark})
+				node.Send(link, &wire.Have{SyncSummary: mark})
 				switch os.Args[5] {
 				case "denial":
-					node.Send(link, rumour)
+					node.Send(link, announcement)
 				case "head":
 					node.Send(link, &wire.Coming{Height: mark.Height + 1000})
 				}

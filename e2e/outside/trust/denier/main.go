@@ -1,4 +1,4 @@
-// Command denier stands in for a stolen signer on a test network. It signs the given lone denials and offers them to one node.
+// Command denier stands in for a stolen signer on a test network. It signs the given single-signer denials and offers them to one node.
 //
 //	denier SIGNER_DIR ADDRESS EPOCH/ISSUED/IDENTITY/SLOT/ADMITTED ...
 package main

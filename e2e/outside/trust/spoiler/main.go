@@ -1,4 +1,4 @@
-// Command spoiler stands in for a stolen signer on a test network that is the heir in a removal.
+// Command spoiler stands in for a stolen signer on a test network that is the successor in a removal.
 //
 //	spoiler spoil SIGNER_DIR FILE    breaks the signature of the first kept machine's vouch, and approves the result
 //	spoiler deny ADDRESS FILE        offers one node the approved removal as a denial

@@ -36,7 +36,7 @@ func KeyIn(dir string) Key {
 	return Key{genesis.Header.Hash(), id, keys.Signing}
 }
 
-// Deny signs a lone denial.
+// Deny signs a single-signer denial.
 func (k Key) Deny(epoch uint32, target trust.Target, issued uint64) *trust.Denial {
 	return trust.NewDenialIn(epoch, k.Network, k.ID, k.Signing, target, issued)
 }

@@ -1,4 +1,4 @@
-// Command thief stands in for a stolen signer on a test network. It signs lone denials, each dated
+// Command thief stands in for a stolen signer on a test network. It signs single-signer denials, each dated
 // before the last, and offers them to one node.
 //
 //	thief SIGNER_DIR ADDRESS PER_SECOND [IDENTITY/SLOT/ADMITTED ...]

@@ -235,11 +235,11 @@ func (n *Network) Recover() trust.Update {
 }
 
 // Remove returns the approved removal of a signer.
-func (n *Network) Remove(signer, heir trust.SignerID, cutOff uint64, stolen bool, revouches ...trust.Revouch) trust.Update {
+func (n *Network) Remove(signer, successor trust.SignerID, cutOff uint64, stolen bool, revouches ...trust.Revouch) trust.Update {
 	return n.Change(func(c *trust.Change) {
 		removed := &c.Authority.Signers[signer]
-		removed.HandOver = &trust.HandOver{Heir: heir, CutOff: n.HeadAt(cutOff), Stolen: stolen}
-		removed.HandOver.Signature = n.Signers[heir].Signing.Sign(removed.HandOver.Statement(n.ID, removed.SigningKey))
+		removed.HandOver = &trust.HandOver{Successor: successor, CutOff: n.HeadAt(cutOff), Stolen: stolen}
+		removed.HandOver.Signature = n.Signers[successor].Signing.Sign(removed.HandOver.Statement(n.ID, removed.SigningKey))
 		c.Revouches = revouches
 	})
 }

@@ -13,7 +13,7 @@ import (
 	"meshlock/internal/edge/tunnel"
 )
 
-var heirs = flow{4000, netip.AddrPortFrom(trust.MeshAddress(1), 80)}
+var successors = flow{4000, netip.AddrPortFrom(trust.MeshAddress(1), 80)}
 
 // restarted returns a Device without an interface, which has read what the last one left at path.
 func restarted(t *testing.T, path string) *Device {
@@ -31,7 +31,7 @@ func (d *Device) passes(packet []byte) bool {
 func TestAnOlderConnectionDoesNotPassUnderTheRecordOfOneThatHadItsPorts(t *testing.T) {
 	const syn, ack, fin, rst = header.TCPFlagSyn, header.TCPFlagAck, header.TCPFlagFin, header.TCPFlagRst
 	for seed := range uint32(64) {
-		path, f, own, theirs := filepath.Join(t.TempDir(), "flows"), heirs, seed<<26-5, seed*77777777
+		path, f, own, theirs := filepath.Join(t.TempDir(), "flows"), successors, seed<<26-5, seed*77777777
 		d := restarted(t, path)
 		send := func(flags header.TCPFlags, n uint32) bool {
 			return d.passes(segment(f.own(), f.peer, flags, own+n, theirs))
@@ -44,7 +44,7 @@ func TestAnOlderConnectionDoesNotPassUnderTheRecordOfOneThatHadItsPorts(t *testi
 		case 0:
 			get(rst|ack, 1)
 		case 1:
-			get(ack, 1<<30) // the heir's guess
+			get(ack, 1<<30) // the successor's guess
 		case 2:
 			send(ack, 1)
 			send(ack|fin, 5<<20)
@@ -60,16 +60,16 @@ func TestAnOlderConnectionDoesNotPassUnderTheRecordOfOneThatHadItsPorts(t *testi
 }
 
 func TestADoubtStopsWhatWasHeldForConnectionsThatAreNotOnRecord(t *testing.T) {
-	d, unknown := restarted(t, ""), flow{4001, heirs.peer}
+	d, unknown := restarted(t, ""), flow{4001, successors.peer}
 	held := [][]byte{
-		segment(heirs.own(), heirs.peer, header.TCPFlagSyn, 1, 0), segment(heirs.own(), heirs.peer, header.TCPFlagAck, 2, 9), segment(unknown.own(), unknown.peer, header.TCPFlagAck, 2, 9),
+		segment(successors.own(), successors.peer, header.TCPFlagSyn, 1, 0), segment(successors.own(), successors.peer, header.TCPFlagAck, 2, 9), segment(unknown.own(), unknown.peer, header.TCPFlagAck, 2, 9),
 	}
 	for _, packet := range held {
 		if !d.passes(packet) || d.Stale(packet) {
 			t.Fatalf("%x is stopped without a doubt", packet)
 		}
 	}
-	d.Doubt(heirs.peer.Addr())
+	d.Doubt(successors.peer.Addr())
 	for i, packet := range held {
 		if stale := i == 2; d.Stale(packet) != stale || d.passes(packet) == stale {
 			t.Errorf("packet %d should be stopped: %t", i, stale)
@@ -78,7 +78,7 @@ func TestADoubtStopsWhatWasHeldForConnectionsThatAreNotOnRecord(t *testing.T) {
 }
 
 func TestAKeepAliveHasTheNumbersThatItsResetNeeds(t *testing.T) {
-	d, f := restarted(t, ""), heirs
+	d, f := restarted(t, ""), successors
 	d.passes(segment(f.own(), f.peer, header.TCPFlagSyn, 100, 0))
 	d.passes(segment(f.own(), f.peer, header.TCPFlagAck, 101, 700))
 	got := d.handovers.keepAlives(f.own().Addr(), []netip.Addr{f.peer.Addr()})
@@ -116,13 +116,13 @@ func TestNoDatagramIsRefusedWhateverCutsAndRestarts(t *testing.T) {
 		for step := range uint16(100) {
 			switch random.IntN(10) {
 			case 0:
-				d.handovers.cut(netip.PrefixFrom(heirs.peer.Addr(), 32))
+				d.handovers.cut(netip.PrefixFrom(successors.peer.Addr(), 32))
 			case 1:
 				d = restarted(t, path)
 			}
 			host := new(recorder)
 			d.tun.Store(new(tunnel.Device(host)))
-			if d.deliver(datagram(heirs.peer, heirs.own(), 64, step, nil)); host.written != 1 || !d.passes(datagram(heirs.own(), heirs.peer, hops, step, nil)) {
+			if d.deliver(datagram(successors.peer, successors.own(), 64, step, nil)); host.written != 1 || !d.passes(datagram(successors.own(), successors.peer, hops, step, nil)) {
 				t.Fatalf("seed %d: a datagram is refused at step %d", seed, step)
 			}
 		}

@@ -25,7 +25,7 @@ func TestAHostIsDeafOnlyWhilePeersKeepCallingAndNothingPasses(t *testing.T) {
 	} {
 		var h handovers
 		var passed uint64
-		s, caller := suspect(tally{known: true}), heirs
+		s, caller := suspect(tally{known: true}), successors
 		for i, round := range strings.Fields(rounds) {
 			for _, event := range round {
 				if event == 'c' || event == 'a' {

@@ -20,7 +20,7 @@ type Snoop struct {
 // Questions are all the requests there are about a machine, from a node that is empty or one block behind.
 func Questions(about *trust.Credential, height uint64) []wire.Message {
 	return []wire.Message{
-		&wire.Have{}, &wire.Have{Mark: wire.Mark{Height: height + 1}, Follow: 1}, &wire.Spare{},
+		&wire.Have{}, &wire.Have{SyncSummary: wire.SyncSummary{Height: height + 1}, Follow: 1}, &wire.Spare{},
 		&wire.Pull{Mode: wire.PullBlocks}, &wire.Pull{After: height - 1}, &wire.Pull{Mode: wire.PullCheckpoints},
 		&wire.PullPages{}, &wire.PullRun{}, &wire.PullChanges{}, &wire.AskOwn{},
 		&wire.AskFront{Wants: []roster.Want{{Page: about.Slot / roster.PageSlots}}},

@@ -68,7 +68,7 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 	if j.owed.Height > h.state.Height() && !j.recalled {
 		c.beyond.inherited = append(c.beyond.inherited, lostUpTo(j.owed.Height))
 	}
-	j.shadow.resume(c, j.denials)
+	j.tmpfsCopy.resume(c, j.denials)
 	if c.beyond.inherited = distinct(c.beyond.inherited); c.sight.Authority().Epoch > c.verified.Authority().Epoch {
 		j.passOver(c.beyond.inherited)
 	}
@@ -85,19 +85,19 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 	} else if h.NeedsCompacting() {
 		c.SaveIn(retryAfter)
 	}
-	j.shadow.follow(c)
+	j.tmpfsCopy.follow(c)
 	return c
 }
 
 // Excluded returns whom the machine shut out before it started, beyond what its sight shows.
 func (c *Chain) Excluded() Excluded {
-	x := c.config.Journal.shadow.excluded()
+	x := c.config.Journal.tmpfsCopy.excluded()
 	x.records = slices.Concat(c.beyond.inherited, x.records)
 	return x
 }
 
-// ShadowErr returns why the shadow is not being kept, or nil.
-func (c *Chain) ShadowErr() error { return c.config.Journal.shadow.Err() }
+// TmpfsCopyErr returns why the tmpfs copy is not being kept, or nil.
+func (c *Chain) TmpfsCopyErr() error { return c.config.Journal.tmpfsCopy.Err() }
 
 // Outgrown reports whether the durable head has reached all that the files of older versions tell of.
 func (c *Chain) Outgrown() bool { return c.durable && c.stored.Height() >= c.older }
@@ -111,12 +111,12 @@ func (c *Chain) State() *trust.State { return c.verified }
 // Lead has evidence stored with the next head.
 func (c *Chain) Lead(sight *trust.Sight) {
 	c.sight = sight
-	c.config.Journal.shadow.save()
+	c.config.Journal.tmpfsCopy.save()
 }
 
-// Flush calls done once the shadow and the disk have the verified head, or have failed or hung on it.
+// Flush calls done once the tmpfs copy and the disk have the verified head, or have failed or hung on it.
 func (c *Chain) Flush(done func()) {
-	c.config.Journal.shadow.flush(func() { c.File.Flush(done) })
+	c.config.Journal.tmpfsCopy.flush(func() { c.File.Flush(done) })
 }
 
 // StoredWhole returns the head on the disk.
@@ -156,7 +156,7 @@ func (c *Chain) Advance(next *trust.State, applied []trust.Applied) {
 	}
 	c.sight = c.sight.Over(next)
 	c.verified, c.backlog, c.weight = next, append(c.backlog, applied...), c.weight+weightOf(applied)
-	c.config.Journal.shadow.save()
+	c.config.Journal.tmpfsCopy.save()
 }
 
 // lag returns how far the machine is ahead of its stored head.

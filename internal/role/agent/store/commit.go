@@ -17,7 +17,7 @@ var nothing = Write{Do: func(disk.Disk) error { return nil }}
 
 // save has what is due written, and the file made or grown if need be.
 func (j *Journal) save() {
-	if j.shadow.save(); j.room > 0 && (len(j.due) > 0 || j.overflowing) {
+	if j.tmpfsCopy.save(); j.room > 0 && (len(j.due) > 0 || j.overflowing) {
 		j.write.Save()
 	}
 	if j.room < j.wanted() && !j.enlarge.Unsaved() {

@@ -18,7 +18,7 @@ type entry struct {
 	excluded []exclusions
 	unsure   bool
 	jump     *jump
-	// These are a shadow's own.
+	// These are a tmpfs copy's own.
 	ended     []exclusions
 	revouched []trust.Credential
 	givenUp   trust.Hash
@@ -35,7 +35,7 @@ const (
 	entryExcluded
 	entryUnsure
 	entryJump
-	entryShadow
+	entryTmpfsCopy
 	entryGivenUp
 )
 
@@ -74,7 +74,7 @@ func (e *entry) Code(c *codec.Coder) {
 		e.kind = entryExcluded
 	case entryJump:
 		codec.Optional(c, &e.jump)
-	case entryShadow:
+	case entryTmpfsCopy:
 		codec.List(c, &e.ended, 1<<16)
 		codec.List(c, &e.revouched, 1<<16)
 	case entryGivenUp:

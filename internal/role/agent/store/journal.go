@@ -45,7 +45,7 @@ type Journal struct {
 	// resized follows each attempt to make room.
 	resized func()
 
-	shadow *Shadow
+	tmpfsCopy *TmpfsCopy
 	// recalled says that the start found one.
 	recalled bool
 	// overflowing says that a denial has no room.
@@ -68,9 +68,9 @@ type item struct {
 func (it *item) is(kind entryKind) bool { return it.data[0] == byte(kind) }
 
 // OpenJournal loads all that can be read of a journal and of what it replaces, and says what is damaged.
-// Mark is the one that is kept with the machine's keys. It fails only if the disk cannot be read.
-func OpenJournal(w *Writer, network trust.Hash, mark uint64, shadow *Shadow) (j *Journal, damage, err error) {
-	j = &Journal{log: &halves{disk: w.disk}, network: network, byKey: map[trust.Hash]*item{}, resized: func() {}, shadow: shadow}
+// SyncSummary is the one that is kept with the machine's keys. It fails only if the disk cannot be read.
+func OpenJournal(w *Writer, network trust.Hash, mark uint64, tmpfsCopy *TmpfsCopy) (j *Journal, damage, err error) {
+	j = &Journal{log: &halves{disk: w.disk}, network: network, byKey: map[trust.Hash]*item{}, resized: func() {}, tmpfsCopy: tmpfsCopy}
 	j.enlarge, j.write, j.note = w.urgent.add(j.prepareRoom), w.urgent.add(j.prepare), w.Add(j.prepareNote)
 	data, err := readOrLose(w.disk, JournalFile, NoteFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -103,8 +103,8 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64, shadow *Shadow) (j 
 		owed, damage = j.legacy.owed, j.legacy.damage
 	}
 	var whole bool
-	if j.recalled, whole = shadow.recall(j); whole && !slices.ContainsFunc(j.noted.denials, func(e entry) bool { return j.byKey[e.key()] == nil }) {
-		owed = Owed{Height: owed.Height} // the shadow is no older than the note, and has every denial
+	if j.recalled, whole = tmpfsCopy.recall(j); whole && !slices.ContainsFunc(j.noted.denials, func(e entry) bool { return j.byKey[e.key()] == nil }) {
+		owed = Owed{Height: owed.Height} // the tmpfs copy is no older than the note, and has every denial
 	}
 	j.markUnsure()
 	if owed.Denials {
@@ -187,11 +187,11 @@ func (j *Journal) Copies() (copies []*trust.Denial) {
 	return copies
 }
 
-// passOver leaves out of those each lone one that an unstored head has settled, and whose machine that head's exclusions keep out.
+// passOver leaves out of those each single-signer one that an unstored head has settled, and whose machine that head's exclusions keep out.
 // Opened again, those from before a refill would take the budget from the ones after.
 func (j *Journal) passOver(excluded []exclusions) {
 	j.denials = slices.DeleteFunc(j.denials, func(d *trust.Denial) bool {
-		i := slices.IndexFunc(excluded, func(e exclusions) bool { return d.Kind == trust.DenyLone && e.settles(d.Targets[0]) })
+		i := slices.IndexFunc(excluded, func(e exclusions) bool { return d.Kind == trust.DenySingleSigner && e.settles(d.Targets[0]) })
 		if i >= 0 {
 			j.End([]trust.Hash{d.ID()}, excluded[i].to)
 		}
@@ -239,8 +239,8 @@ func (j *Journal) Saved() bool { return len(j.due) == 0 }
 
 // Flush calls done once the journal and its note are durable, or have failed or hung.
 func (j *Journal) Flush(done func()) {
-	shadow := func() { j.shadow.flush(done) } // it follows the note
-	j.enlarge.Flush(func() { j.write.Flush(func() { j.flushNote(shadow) }) })
+	tmpfsCopy := func() { j.tmpfsCopy.flush(done) } // it follows the note
+	j.enlarge.Flush(func() { j.write.Flush(func() { j.flushNote(tmpfsCopy) }) })
 }
 
 func (j *Journal) keep(e *entry, until uint64, stored func()) *item {

@@ -19,7 +19,7 @@ import (
 
 // denial returns the nth of any number. The journal checks no signature.
 func (l *log) denial(n int) *trust.Denial {
-	return &trust.Denial{Kind: trust.DenyLone, Targets: []trust.Target{{Identity: l.machines[n%len(l.machines)].Identity.Public(), Slot: uint32(n), Admitted: 1}}, Issued: uint64(n), Signature: trust.Signature{63: 1}}
+	return &trust.Denial{Kind: trust.DenySingleSigner, Targets: []trust.Target{{Identity: l.machines[n%len(l.machines)].Identity.Public(), Slot: uint32(n), Admitted: 1}}, Issued: uint64(n), Signature: trust.Signature{63: 1}}
 }
 
 func (l *log) massDenial(n, machines int) *trust.Denial {

@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/edge/disk"
 )
 
-// lostFile is the shadow's snapshot of a lost head.
+// lostFile is the tmpfs copy's snapshot of a lost head.
 const lostFile = "lost"
 
 // endedSince returns those machines of the head that a disk has gone back to which a later head, or a denial there, has ended.

@@ -82,7 +82,7 @@ func (j *Journal) prepareNote() Write {
 	done := func(error) {
 		if written && j.noted.onDisk != owed.Digest {
 			j.noted.onDisk = owed.Digest
-			j.shadow.save()
+			j.tmpfsCopy.save()
 		}
 	}
 	return Write{Done: done, Do: func(d disk.Disk) error {

@@ -152,12 +152,12 @@ func TestANewLeaderDoesNotCountItselfForAHeightThatItLacks(t *testing.T) {
 		old.Propose(nil)
 		c.Run(100 * time.Millisecond)
 		old.node.Pause()
-		heir := c.leader(1500 * time.Millisecond)
+		successor := c.leader(1500 * time.Millisecond)
 		old.node.Resume()
 		if c.Run(5 * time.Second); old.Durable() != 0 {
 			t.Fatalf("seed %d: height %d counts as durable, with one copy", seed, old.Durable())
 		}
-		heir.SetHeight(5)
+		successor.SetHeight(5)
 		c.leader(time.Second).Propose(nil)
 		if !c.RunUntil(time.Second, func() bool { return old.Durable() == 5 }) {
 			t.Fatalf("seed %d: two copies do not count as durable", seed)

@@ -9,12 +9,12 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// A link has a part in at most maxRumours whose denials are yet to come, and a stranger's in strangersRumours.
-const maxRumours, strangersRumours = 1024, 32
+// A link has a part in at most maxAnnouncements whose denials are yet to come, and a stranger's in strangersAnnouncements.
+const maxAnnouncements, strangersAnnouncements = 1024, 32
 
-// A rumour is a large denial that has been announced. Many machines of a depot hear of it from outside at once.
+// An announcement is a large denial that has been announced. Many machines of a depot hear of it from outside at once.
 // Its first root fetches it, or failing that whichever is first, and tells the depot to wait.
-type rumour struct {
+type announcement struct {
 	id trust.Hash
 	// involved are the links that have spoken of it, and holders those that have it and have not been asked.
 	involved, holders []*peer
@@ -47,17 +47,17 @@ type announced struct {
 
 func (b *board) framesOf(d *trust.Denial) denialFrames {
 	if d.Kind == trust.DenyApproved {
-		return b.rumourOf(d)
+		return b.announcementOf(d)
 	}
 	return denialFrames{whole: wire.Encode(wire.Deny(d))}
 }
 
-// rumourOf keeps a large denial for a while, since its block may settle it here before it is asked for.
-func (b *board) rumourOf(d *trust.Denial) denialFrames {
+// announcementOf keeps a large denial for a while, since its block may settle it here before it is asked for.
+func (b *board) announcementOf(d *trust.Denial) denialFrames {
 	frames := denialFrames{whole: wire.Encode(wire.Deny(d))}
 	if len(frames.whole) > bulkBytes {
 		id := d.ID()
-		frames.announcement = wire.Encode(&wire.Rumour{Denial: id, Stage: wire.RumourHeld})
+		frames.announcement = wire.Encode(&wire.Announcement{Denial: id, Stage: wire.AnnouncementHeld})
 		if earlier, found := b.announced[id]; found {
 			earlier.expiry.Stop()
 		}
@@ -66,18 +66,18 @@ func (b *board) rumourOf(d *trust.Denial) denialFrames {
 	return frames
 }
 
-func (b *board) onRumour(p *peer, m *wire.Rumour) {
-	if m.Stage == wire.RumourTaken {
+func (b *board) onAnnouncement(p *peer, m *wire.Announcement) {
+	if m.Stage == wire.AnnouncementTaken {
 		delete(b.unconfirmed, m.Denial)
 	}
 	if d := b.announced[m.Denial].denial; d != nil || b.denials.Get(m.Denial) != nil {
-		if m.Stage == wire.RumourWanted && d != nil && p.link.Backlog() <= maxUnread {
-			p.link.SendFirst(wire.Encode(&wire.Rumoured{Decree: wire.Decree{Denial: *d}}))
+		if m.Stage == wire.AnnouncementWanted && d != nil && p.link.Backlog() <= maxUnread {
+			p.link.SendFirst(wire.Encode(&wire.Announced{Decree: wire.Decree{Denial: *d}}))
 		}
 		return
 	}
-	waits := m.Stage == wire.RumourFetching && b.inDepot(p)
-	if m.Stage != wire.RumourHeld && !waits || p.forger || b.sawSealed(m.Denial) {
+	waits := m.Stage == wire.AnnouncementFetching && b.inDepot(p)
+	if m.Stage != wire.AnnouncementHeld && !waits || p.forger || b.sawSealed(m.Denial) {
 		return
 	}
 	r := b.involve(p, m.Denial)
@@ -95,46 +95,46 @@ func (b *board) onRumour(p *peer, m *wire.Rumour) {
 // sawSealed reports whether a head has lately settled an approved denial here. Late depots go on offering it.
 func (b *board) sawSealed(id trust.Hash) bool { return slices.Contains(b.spent, nameOf(id)) }
 
-// involve returns a rumour, unless a link has had its share of them.
-func (b *board) involve(p *peer, id trust.Hash) *rumour {
-	r, now := b.rumours[id], b.env.Uptime()
+// involve returns an announcement, unless a link has had its share of them.
+func (b *board) involve(p *peer, id trust.Hash) *announcement {
+	r, now := b.announcements[id], b.env.Uptime()
 	if r != nil && r.done {
 		return nil
 	} else if r != nil && slices.Contains(r.involved, p) {
 		return r
-	} else if p.rumours >= maxRumours || p.rumours >= strangersRumours && !p.standing() && !p.chosen && !b.inAuthority(p) {
+	} else if p.announcements >= maxAnnouncements || p.announcements >= strangersAnnouncements && !p.standing() && !p.chosen && !b.inAuthority(p) {
 		return nil
 	} else if r == nil {
-		r = &rumour{id: id, since: now, luck: b.drawLuck()}
-		b.rumours[id] = r
+		r = &announcement{id: id, since: now, luck: b.drawLuck()}
+		b.announcements[id] = r
 		b.expire(r)
 	}
-	p.rumours, r.involved = p.rumours+1, append(r.involved, p)
+	p.announcements, r.involved = p.announcements+1, append(r.involved, p)
 	return r
 }
 
-// expire forgets a rumour, unless its denial is still crossing a slow line.
-func (b *board) expire(r *rumour) {
+// expire forgets an announcement, unless its denial is still crossing a slow line.
+func (b *board) expire(r *announcement) {
 	b.env.After(downloadLimit, func() {
 		if now := b.env.Uptime(); !r.done && b.full() && now-r.toldAt < longestStall && now-r.since < longestDownload/2 {
 			b.expire(r)
 			return
 		}
-		delete(b.rumours, r.id)
+		delete(b.announcements, r.id)
 		r.end()
 	})
 }
 
 // end gives the links their places back.
-func (r *rumour) end() {
+func (r *announcement) end() {
 	for _, p := range r.involved {
-		p.rumours--
+		p.announcements--
 	}
 	r.done, r.involved = true, nil
 }
 
 // chase asks one more holder, unless the last is answering.
-func (b *board) chase(r *rumour) {
+func (b *board) chase(r *announcement) {
 	if r.timer != nil {
 		r.timer.Stop()
 	}
@@ -156,7 +156,7 @@ func (b *board) chase(r *rumour) {
 			next = wait
 		} else {
 			r.asked, r.askedAt, r.holders = append(r.asked, best), now, slices.DeleteFunc(r.holders, func(p *peer) bool { return p == best })
-			best.link.SendFirst(wire.Encode(&wire.Rumour{Denial: r.id, Stage: wire.RumourWanted}))
+			best.link.SendFirst(wire.Encode(&wire.Announcement{Denial: r.id, Stage: wire.AnnouncementWanted}))
 			if !b.inDepot(best) && (best.chosen || b.inAuthority(best)) {
 				b.tellToWait(r, nil)
 			}
@@ -166,13 +166,13 @@ func (b *board) chase(r *rumour) {
 }
 
 // leavesLineTo reports whether a full line carries only the copy that is on its way. As with blocks, a head gives that downloadLimit.
-func (b *board) leavesLineTo(r *rumour) bool {
+func (b *board) leavesLineTo(r *announcement) bool {
 	return b.full() && (b.rank > 0 || b.env.Uptime()-r.since < downloadLimit)
 }
 
 // givenUpAt is when a full line is free again, if no more word comes. A fetcher goes on telling while its copy stalls.
 // The second root's replica is asked last, since replicas may withhold together.
-func (r *rumour) givenUpAt(holder *peer) time.Duration {
+func (r *announcement) givenUpAt(holder *peer) time.Duration {
 	if holder.follow != 0 {
 		return r.toldAt + passedOverFor + spread
 	}
@@ -180,13 +180,13 @@ func (r *rumour) givenUpAt(holder *peer) time.Duration {
 }
 
 // answers reports whether the last holder to be asked is still waited for.
-func (b *board) answers(r *rumour) bool {
+func (b *board) answers(r *announcement) bool {
 	last, waited := len(r.asked)-1, b.env.Uptime()-r.askedAt
-	return last >= 0 && (waited < comingLife || progresses(r.asked[last].link) && waited <= rumourLimit<<min(last, 3))
+	return last >= 0 && (waited < comingLife || progresses(r.asked[last].link) && waited <= announcementLimit<<min(last, 3))
 }
 
-// patience is how long after the first word of a rumour a holder may be asked.
-func (b *board) patience(r *rumour, holder *peer) time.Duration {
+// patience is how long after the first word of an announcement a holder may be asked.
+func (b *board) patience(r *announcement, holder *peer) time.Duration {
 	hasParent := b.hasParent()
 	switch {
 	case b.isServer(), b.inDepot(holder), holder.follow != 0 && !hasParent:
@@ -226,7 +226,7 @@ func (b *board) nearness(p *peer) (nearness int) {
 	return nearness
 }
 
-func (b *board) tellToWait(r *rumour, from *peer) {
+func (b *board) tellToWait(r *announcement, from *peer) {
 	now := b.env.Uptime()
 	if r.fetched && now < r.toldAt+comingEvery/2 || b.isServer() {
 		return
@@ -235,7 +235,7 @@ func (b *board) tellToWait(r *rumour, from *peer) {
 	if r.toldAt = now; !r.fetched {
 		r.fetched, r.fetchedAt = true, now
 	}
-	frame := wire.Encode(&wire.Rumour{Denial: r.id, Stage: wire.RumourFetching})
+	frame := wire.Encode(&wire.Announcement{Denial: r.id, Stage: wire.AnnouncementFetching})
 	for _, p := range b.peers {
 		if p != from && b.inDepot(p) {
 			p.link.SendFirst(frame)
@@ -243,10 +243,10 @@ func (b *board) tellToWait(r *rumour, from *peer) {
 	}
 }
 
-// arrived ends the rumour of a denial, also of one that was no news.
+// arrived ends the announcement of a denial, also of one that was no news.
 func (b *board) arrived(d *trust.Denial) {
-	if len(b.rumours) > 0 && d.Kind != trust.DenyLone {
-		if r := b.rumours[d.ID()]; r != nil {
+	if len(b.announcements) > 0 && d.Kind != trust.DenySingleSigner {
+		if r := b.announcements[d.ID()]; r != nil {
 			r.end()
 		}
 	}

@@ -14,17 +14,17 @@ import (
 )
 
 const (
-	shadowFile = "shadow"
-	// shadowRoom bounds its exclusions. That is a tag for each of 200,000 machines.
-	shadowRoom = 1 << 20
-	// shadowAfter lets a burst share one write.
-	shadowAfter = 20 * time.Millisecond
+	tmpfsCopyFile = "shadow"
+	// tmpfsCopyRoom bounds its exclusions. That is a tag for each of 200,000 machines.
+	tmpfsCopyRoom = 1 << 20
+	// tmpfsCopyAfter lets a burst share one write.
+	tmpfsCopyAfter = 20 * time.Millisecond
 )
 
-// A Shadow keeps what a machine enforces in a second place, which outlasts the program but not the host's running, and does
+// A TmpfsCopy keeps what a machine enforces in a second place, which outlasts the program but not the host's running, and does
 // not fail with the disk: the verified head, the newest checkpoint, whom later pages shut out, and the denials.
-// A start that finds one goes on from there, and waits for nobody. The methods of a nil Shadow do nothing.
-type Shadow struct {
+// A start that finds one goes on from there, and waits for nobody. The methods of a nil TmpfsCopy do nothing.
+type TmpfsCopy struct {
 	file  *File
 	owner trust.Hash
 	chain *Chain
@@ -41,12 +41,12 @@ type Shadow struct {
 	lost      *lostHead
 	foundLost *lostHead
 	lostKept  bool
-	// givenUp is the hash of a head that a start did not go on from, while the shadow's file of heads may still have it.
+	// givenUp is the hash of a head that a start did not go on from, while the tmpfs copy's file of heads may still have it.
 	givenUp trust.Hash
 }
 
-// OpenShadow passes over one that is damaged or another machine's. Without a place it returns nil.
-func OpenShadow(env node.Env, place disk.Disk, owner trust.Hash, v *trust.Verifier, genesis *trust.State, pool *roster.Pool) *Shadow {
+// OpenTmpfsCopy passes over one that is damaged or another machine's. Without a place it returns nil.
+func OpenTmpfsCopy(env node.Env, place disk.Disk, owner trust.Hash, v *trust.Verifier, genesis *trust.State, pool *roster.Pool) *TmpfsCopy {
 	if place == nil {
 		return nil
 	}
@@ -54,11 +54,11 @@ func OpenShadow(env node.Env, place disk.Disk, owner trust.Hash, v *trust.Verifi
 	if err != nil {
 		return nil
 	}
-	s := &Shadow{owner: owner, heads: heads}
+	s := &TmpfsCopy{owner: owner, heads: heads}
 	heads.loaded, heads.front = window{}, nil
 	w := NewWriter(env, place, func() {})
 	w.quiet, w.usual.beside, s.file = true, env.Apart, w.Add(s.prepare)
-	data, _ := place.Read(shadowFile)
+	data, _ := place.Read(tmpfsCopyFile)
 	r := unframe(data)
 	if entries, _ := entriesOf(r.body); r.kind == kindBase && len(entries) > 0 && entries[0].network == owner {
 		s.found, s.stored, s.foundLost = entries[1:], r.height, readLost(place, v, genesis.Network, pool)
@@ -67,15 +67,15 @@ func OpenShadow(env node.Env, place disk.Disk, owner trust.Hash, v *trust.Verifi
 }
 
 // Revouched returns the re-vouched credentials that the last run held, if the disk may lack some.
-func (s *Shadow) Revouched() []trust.Credential {
+func (s *TmpfsCopy) Revouched() []trust.Credential {
 	if s == nil {
 		return nil
 	}
 	return s.last.revouched
 }
 
-// recall adds to a journal what the shadow has of the last run, and reports whether there was one, and whether that run had all its denials.
-func (s *Shadow) recall(j *Journal) (found, whole bool) {
+// recall adds to a journal what the tmpfs copy has of the last run, and reports whether there was one, and whether that run had all its denials.
+func (s *TmpfsCopy) recall(j *Journal) (found, whole bool) {
 	if s == nil || s.found == nil {
 		return false, false
 	}
@@ -91,7 +91,7 @@ func (s *Shadow) recall(j *Journal) (found, whole bool) {
 			j.unsure = e.unsure
 		case entryEvidence:
 			s.last.evidence = e.evidence
-		case entryShadow:
+		case entryTmpfsCopy:
 			s.ended, s.last.revouched = e.ended, e.revouched
 		case entryGivenUp:
 			s.givenUp = e.givenUp
@@ -106,7 +106,7 @@ func (s *Shadow) recall(j *Journal) (found, whole bool) {
 // A disk that has gone back may have been restored with the servers'. Their log then goes on from an older head, and the last
 // run's would strand the machine on a dead branch. So it keeps only the denials, whom that head has ended, and that head for whom it holds and refuses.
 // Damage neither shows nor excludes that. The height that the damaged disk had reached does.
-func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
+func (s *TmpfsCopy) resume(c *Chain, denials []*trust.Denial) {
 	if s == nil {
 		return
 	}
@@ -119,7 +119,7 @@ func (s *Shadow) resume(c *Chain, denials []*trust.Denial) {
 	}
 }
 
-func (s *Shadow) takeUp(c *Chain, denials []*trust.Denial) {
+func (s *TmpfsCopy) takeUp(c *Chain, denials []*trust.Denial) {
 	if s.foundLost != nil {
 		s.lost, s.foundLost, s.lostKept = newLostHead(s.foundLost.State, s.foundLost.shared, denials), nil, true
 	}
@@ -138,12 +138,12 @@ func (s *Shadow) takeUp(c *Chain, denials []*trust.Denial) {
 }
 
 // height is the greatest that the last run knew of.
-func (s *Shadow) height() uint64 {
+func (s *TmpfsCopy) height() uint64 {
 	return max(s.heads.state.Height(), heightOf(s.last.excluded), s.last.evidence.height())
 }
 
 // goBack gives up the last run's head for a disk that has been restored.
-func (s *Shadow) goBack(c *Chain, reached uint64, denials []*trust.Denial) {
+func (s *TmpfsCopy) goBack(c *Chain, reached uint64, denials []*trust.Denial) {
 	h, lost := c.config.Heads, newLostHead(s.heads.state, 0, denials)
 	if s.lost != nil && s.lost.Head() == lost.Head() && s.lost.shared == reached {
 		s.lost = nil // a start that crashed had got this far
@@ -166,7 +166,7 @@ func (s *Shadow) goBack(c *Chain, reached uint64, denials []*trust.Denial) {
 }
 
 // Floor returns a height that the machine has had, if it cannot tell whom that head shut out.
-func (s *Shadow) Floor() (height uint64) {
+func (s *TmpfsCopy) Floor() (height uint64) {
 	for _, e := range s.excluded().records {
 		if e.short {
 			height = max(height, e.to)
@@ -175,35 +175,35 @@ func (s *Shadow) Floor() (height uint64) {
 	return height
 }
 
-func (s *Shadow) excluded() Excluded {
+func (s *TmpfsCopy) excluded() Excluded {
 	if s == nil {
 		return Excluded{}
 	}
 	return Excluded{s.ended, s.lost}
 }
 
-// Err returns why the shadow is not being kept, or nil.
-func (s *Shadow) Err() error {
+// Err returns why the tmpfs copy is not being kept, or nil.
+func (s *TmpfsCopy) Err() error {
 	if s == nil || s.file.lane.err() == nil {
 		return nil
 	}
 	return fmt.Errorf("the copy of the view in memory cannot be kept, so a restart would go by the disk alone: %w", s.file.lane.err())
 }
 
-func (s *Shadow) follow(c *Chain) {
+func (s *TmpfsCopy) follow(c *Chain) {
 	if s != nil {
 		s.chain = c
 		s.save()
 	}
 }
 
-func (s *Shadow) save() {
+func (s *TmpfsCopy) save() {
 	if s != nil && s.chain != nil && s.file.timer == nil {
-		s.file.timer = s.file.lane.env.After(shadowAfter, s.file.Save)
+		s.file.timer = s.file.lane.env.After(tmpfsCopyAfter, s.file.Save)
 	}
 }
 
-func (s *Shadow) flush(done func()) {
+func (s *TmpfsCopy) flush(done func()) {
 	if s == nil {
 		done()
 		return
@@ -212,7 +212,7 @@ func (s *Shadow) flush(done func()) {
 	s.file.Then(func(error) { done() })
 }
 
-func (s *Shadow) prepare() Write {
+func (s *TmpfsCopy) prepare() Write {
 	c, j := s.chain, s.chain.config.Journal
 	if c.durable || c.stored.Height() < s.stored {
 		s.stored = c.stored.Height()
@@ -223,7 +223,7 @@ func (s *Shadow) prepare() Write {
 	}
 	lost, lostKept := s.lost, s.lostKept
 	stored, verified, sight, kept := s.stored, c.verified, c.sight, beyond{inherited: c.beyond.inherited}
-	own := entry{kind: entryShadow, ended: s.ended}
+	own := entry{kind: entryTmpfsCopy, ended: s.ended}
 	if verified.Authority().Epoch != c.stored.Authority().Epoch && c.config.Revouched != nil {
 		own.revouched = c.config.Revouched()
 	}
@@ -247,14 +247,14 @@ func (s *Shadow) prepare() Write {
 		if kept.unpaged = excludedByPages(verified, sight); !sight.Known.Whole() {
 			kept.evidence[newestEpoch] = checkpointsAbove(sight, verified.Height())
 		}
-		entries = append(entries, codec.Encode(&entry{kind: entryEvidence, evidence: kept.evidence}), codec.Encode(&entry{kind: entryExcluded, excluded: kept.excluded(shadowRoom)}))
+		entries = append(entries, codec.Encode(&entry{kind: entryEvidence, evidence: kept.evidence}), codec.Encode(&entry{kind: entryExcluded, excluded: kept.excluded(tmpfsCopyRoom)}))
 		pieces, _ := frame(kindBase, stored, bodyOf(entries...)...)
-		err := disk.Replace(d, shadowFile, pieces...)
+		err := disk.Replace(d, tmpfsCopyFile, pieces...)
 		if err == nil {
 			err = s.heads.bringTo(verified, nil)
 		}
 		if err != nil {
-			return errors.Join(err, Remove(d, shadowFile)) // an old one would pass for all there is
+			return errors.Join(err, Remove(d, tmpfsCopyFile)) // an old one would pass for all there is
 		}
 		givenUp = trust.Hash{}
 		return lostErr

@@ -14,33 +14,33 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// shoutBatch datagrams go at a time, so that a large depot's do not overflow a socket.
-const shoutBatch = 128
+// broadcastBatch datagrams go at a time, so that a large depot's do not overflow a socket.
+const broadcastBatch = 128
 
-// shouts carry a denial to machines whose links have all died at once, and who do not know it yet. A head sends it
+// broadcasts carry a denial to machines whose links have all died at once, and who do not know it yet. A head sends it
 // by datagram to the rest of its depot, and to a few machines in others. If it is news to one of those, that one does the same.
 // The datagram holds the whole denial, so however late a depot is, nobody dials because of it.
-type shouts struct {
+type broadcasts struct {
 	*Relay
 	// pending are the timers of those that wait, by their datagrams.
 	pending map[string]node.Timer
-	// hearing is the shout that the feed is being given.
-	hearing  *wire.Shout
+	// hearing is the broadcast that the feed is being given.
+	hearing  *wire.Broadcast
 	doubting bool
-	// sent and refused bound the work that a run of denials, or of forged shouts, can cause.
+	// sent and refused bound the work that a run of denials, or of forged broadcasts, can cause.
 	sent, refused *rate.Limiter
 }
 
-func (r *Relay) startShouts() {
-	r.shouts = shouts{Relay: r, sent: rate.NewLimiter(rate.Every(shoutGap), shoutBurst), refused: rate.NewLimiter(rate.Every(answerGap), answerBurst)}
-	r.feed.WatchDenials(r.shouts.onNews)
+func (r *Relay) startBroadcasts() {
+	r.broadcasts = broadcasts{Relay: r, sent: rate.NewLimiter(rate.Every(broadcastGap), broadcastBurst), refused: rate.NewLimiter(rate.Every(answerGap), answerBurst)}
+	r.feed.WatchDenials(r.broadcasts.onNews)
 }
 
-func (s *shouts) datagram(d *trust.Denial, abroad bool) []byte {
-	return codec.Encode(&wire.Shout{Network: wire.ShoutTag(s.feed.State().Network), Abroad: abroad, Denial: *d})
+func (s *broadcasts) datagram(d *trust.Denial, abroad bool) []byte {
+	return codec.Encode(&wire.Broadcast{Network: wire.BroadcastTag(s.feed.State().Network), Abroad: abroad, Denial: *d})
 }
 
-func (s *shouts) onNews(d *trust.Denial) {
+func (s *broadcasts) onNews(d *trust.Denial) {
 	if s.stopped || s.config.Direct || !s.listed() || s.hearing == nil && !s.head || s.hearing != nil && !s.hearing.Abroad {
 		return
 	}
@@ -48,7 +48,7 @@ func (s *shouts) onNews(d *trust.Denial) {
 	if now := s.env.Uptime(); now < s.started+answerTime || s.hearing == nil && s.chart.rank >= feed.Roots && now < s.headSince+detourTime {
 		return
 	}
-	home, wait := s.datagram(d, false), shoutAfter
+	home, wait := s.datagram(d, false), broadcastAfter
 	if len(home) > node.MaxProbe || !s.sent.AllowN(s.clock(), 1) {
 		return
 	}
@@ -62,29 +62,29 @@ func (s *shouts) onNews(d *trust.Denial) {
 	}
 	due := s.env.Uptime() + wait
 	s.pending[string(home)] = s.env.After(wait, func() {
-		if delete(s.pending, string(home)); s.env.Uptime() > due+shoutLate {
+		if delete(s.pending, string(home)); s.env.Uptime() > due+broadcastLate {
 			return
 		}
 		mates := s.chart.members()
-		first := min(len(mates), 2*feed.Roots) // which may be about to shout too
+		first := min(len(mates), 2*feed.Roots) // which may be about to broadcast too
 		if len(mates) >= smallDepot {          // a smaller one's machines have as many links outside as it would send datagrams
-			far := s.chart.abroad().shouts
+			far := s.chart.abroad().broadcasts
 			s.send(s.addresses(far[:min(len(far), len(mates))]), s.datagram(d, true))
 		}
 		s.send(append(s.addresses(mates[:first]), s.unlinked(mates[first:])...), home)
 	})
 }
 
-func (s *shouts) send(to []netip.AddrPort, datagram []byte) {
-	for _, address := range to[:min(len(to), shoutBatch)] {
+func (s *broadcasts) send(to []netip.AddrPort, datagram []byte) {
+	for _, address := range to[:min(len(to), broadcastBatch)] {
 		s.env.SendProbe(address, datagram)
 	}
-	if len(to) > shoutBatch {
-		s.env.After(time.Millisecond, func() { s.send(to[shoutBatch:], datagram) })
+	if len(to) > broadcastBatch {
+		s.env.After(time.Millisecond, func() { s.send(to[broadcastBatch:], datagram) })
 	}
 }
 
-func (s *shouts) hear(datagram []byte) {
+func (s *broadcasts) hear(datagram []byte) {
 	if timer := s.pending[string(datagram)]; timer != nil {
 		timer.Stop()
 		delete(s.pending, string(datagram))
@@ -92,19 +92,19 @@ func (s *shouts) hear(datagram []byte) {
 	}
 	if !s.doubting { // links that are alive have brought it by then
 		s.doubting = true
-		due := s.env.Uptime() + shoutAfter
-		s.env.After(shoutAfter, func() {
-			if s.doubting = false; s.env.Uptime() <= due+shoutLate {
+		due := s.env.Uptime() + broadcastAfter
+		s.env.After(broadcastAfter, func() {
+			if s.doubting = false; s.env.Uptime() <= due+broadcastLate {
 				s.doubt()
 			}
 		})
 	}
-	var shout wire.Shout
-	if s.refused.TokensAt(s.clock()) < 1 || codec.Decode(slices.Clone(datagram), &shout) != nil {
+	var broadcast wire.Broadcast
+	if s.refused.TokensAt(s.clock()) < 1 || codec.Decode(slices.Clone(datagram), &broadcast) != nil {
 		return
 	}
-	s.hearing = &shout
-	if s.feed.Deny(&shout.Denial) != nil {
+	s.hearing = &broadcast
+	if s.feed.Deny(&broadcast.Denial) != nil {
 		s.refused.AllowN(s.clock(), 1)
 	}
 	s.hearing = nil
