@@ -15,7 +15,7 @@ import (
 	"meshlock/bench/tkalog"
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/lab/history"
@@ -48,7 +48,7 @@ func openHistory(b *testing.B) (*history.History, *ledger.Ledger) {
 
 // machineAt returns a machine's own store, on a disk in memory.
 func machineAt(b *testing.B, h *history.History, behind scenario.Behind) *store.Heads {
-	d := disk.NewMemory()
+	d := disktest.NewMemory()
 	check(b, store.WriteHead(d, h.State(behind)))
 	heads, _, err := store.OpenHeads(d, new(trust.Verifier), h.State(scenario.BehindAll), nil, rand.New(rand.NewPCG(1, 1)))
 	check(b, err)

@@ -14,7 +14,7 @@ import (
 	"meshlock/e2e/harness"
 	"meshlock/e2e/promises/check"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/localnet"
 	"meshlock/internal/role/agent/store"
@@ -210,7 +210,7 @@ func TestOldAndUpgradedAgentsCatchUpFromEachOther(t *testing.T) {
 	genesis := new(trust.State)
 	genesis.Network = f.status(old.Node).Network
 	stored := func() uint64 { // the height of the whole roster in its file
-		copied := disk.NewMemory()
+		copied := disktest.NewMemory()
 		f.must(copied.Write(store.HeadsFile, harness.Must(os.ReadFile(filepath.Join(old.Dir.Data(), store.HeadsFile)))(t)))
 		heads, _, err := store.OpenHeads(copied, new(trust.Verifier), genesis, nil, rand.New(rand.NewPCG(1, 1)))
 		f.must(err)

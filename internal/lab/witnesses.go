@@ -5,7 +5,7 @@ import (
 	"net/netip"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/lab/history"
@@ -39,7 +39,7 @@ func (c *conductor) startWitnesses() (stop func(), err error) {
 }
 
 func (c *conductor) startWitness(m *history.Machine) (*host.Host, error) {
-	d, identity := disk.NewMemory(), trust.NewKey(m.IdentitySeed)
+	d, identity := disktest.NewMemory(), trust.NewKey(m.IdentitySeed)
 	keys := agent.Machine{Identity: identity, NodeSecret: m.NodeSecret, Credential: &m.Credential, Genesis: c.history.Genesis}
 	if err := errors.Join(agent.ProvisionHead(d, c.history.Head), agent.Provision(d, keys)); err != nil {
 		return nil, err

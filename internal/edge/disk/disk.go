@@ -4,7 +4,7 @@
 // Nothing is durable until it is synced. Sync covers a file's contents, and
 // SyncDir covers which names exist. What a failed sync should have covered stays
 // readable, and no later sync covers it until it is written again. [Dir] is a real
-// directory. [Memory] keeps exactly those guarantees and no more, and can fail on demand.
+// directory. Package disktest has a disk that keeps exactly those guarantees, and can fail on demand.
 package disk
 
 import "fmt"
@@ -12,7 +12,7 @@ import "fmt"
 // A Disk is a directory of files. A missing file is [io/fs.ErrNotExist].
 // A call that fails may have taken effect, in whole or in part.
 //
-// Contents are passed in pieces, which are simply joined. Memory disks store
+// Contents are passed in pieces, which are simply joined. Test disks store
 // equal pieces once, so split data where its copies are likely to be equal.
 type Disk interface {
 	Read(name string) ([]byte, error)

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 )
 
 func must(t *testing.T, errs ...error) {
@@ -43,7 +44,7 @@ func want(t *testing.T, d disk.Disk, name, contents string) {
 func TestBothKindsBehaveAlike(t *testing.T) {
 	dir, err := disk.MakeDir(filepath.Join(t.TempDir(), "a", "b"))
 	must(t, err)
-	for _, d := range []disk.Disk{dir, disk.NewMemory()} {
+	for _, d := range []disk.Disk{dir, disktest.NewMemory(), new(disk.Volatile)} {
 		if err := d.Append("f", []byte("x")); !errors.Is(err, fs.ErrNotExist) {
 			t.Fatalf("append to a missing file: %v", err)
 		}
@@ -68,7 +69,7 @@ func TestBothKindsBehaveAlike(t *testing.T) {
 }
 
 func TestCrashDropsWhatWasNotSynced(t *testing.T) {
-	d := disk.NewMemory()
+	d := disktest.NewMemory()
 	must(t, disk.Replace(d, "kept", []byte("a")), d.Append("kept", []byte("b")), d.Sync("kept"), d.Append("kept", []byte("c")))
 	must(t, d.Write("unnamed", []byte("x")), d.Sync("unnamed"), d.Rename("kept", "moved"))
 	clone := d.Clone()
@@ -83,7 +84,7 @@ func TestCrashDropsWhatWasNotSynced(t *testing.T) {
 func TestTornCrashKeepsSyncedBytesAndAPrefix(t *testing.T) {
 	seen := map[string]bool{}
 	for seed := range uint64(100) {
-		d := disk.NewMemory()
+		d := disktest.NewMemory()
 		must(t, disk.Replace(d, "f", []byte("ab")), d.Append("f", []byte("cde")))
 		d.CrashTorn(rand.New(rand.NewPCG(seed, 0)))
 		got := read(t, d, "f")
@@ -99,7 +100,7 @@ func TestTornCrashKeepsSyncedBytesAndAPrefix(t *testing.T) {
 
 func TestReplaceIsAllOrNothing(t *testing.T) {
 	for seed := range uint64(200) {
-		d := disk.NewMemory()
+		d := disktest.NewMemory()
 		must(t, disk.Replace(d, "f", []byte("old")))
 		if step := 1 + int(seed%5); seed%3 == 0 {
 			d.CutPowerAt(step, nil)
@@ -115,7 +116,7 @@ func TestReplaceIsAllOrNothing(t *testing.T) {
 }
 
 func TestFullDiskCutsAWriteShort(t *testing.T) {
-	d := disk.NewMemory()
+	d := disktest.NewMemory()
 	d.SetCapacity(4)
 	if err := d.Write("f", []byte("abc"), []byte("def")); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("got %v", err)
@@ -124,7 +125,7 @@ func TestFullDiskCutsAWriteShort(t *testing.T) {
 }
 
 func TestEqualContentsShareMemory(t *testing.T) {
-	before, disks := heap(), make([]disk.Memory, 100)
+	before, disks := heap(), make([]disktest.Memory, 100)
 	for i := range disks {
 		must(t, disk.Replace(&disks[i], "f", bytes.Repeat([]byte{1}, 1<<20)))
 	}
@@ -135,7 +136,7 @@ func TestEqualContentsShareMemory(t *testing.T) {
 }
 
 func TestWhatAFailedSyncDroppedIsReadButNotDurableUntilWrittenAgain(t *testing.T) {
-	d := disk.NewMemory()
+	d := disktest.NewMemory()
 	must(t, disk.Replace(d, "f", []byte("ab")), d.Append("f", []byte("cd")))
 	if d.FailAt(1, false); d.Sync("f") == nil {
 		t.Fatal("the sync worked")
@@ -151,7 +152,7 @@ func TestWhatAFailedSyncDroppedIsReadButNotDurableUntilWrittenAgain(t *testing.T
 func TestATornWriteInPlaceKeepsItsStartOrItsEndAndAllAroundIt(t *testing.T) {
 	seen := map[string]bool{}
 	for seed := range uint64(200) {
-		d := disk.NewMemory()
+		d := disktest.NewMemory()
 		must(t, disk.Replace(d, "f", []byte("abcde")))
 		file, err := d.Open("f")
 		must(t, err, file.WriteAt(1, []byte("BCD")))
@@ -164,7 +165,7 @@ func TestATornWriteInPlaceKeepsItsStartOrItsEndAndAllAroundIt(t *testing.T) {
 }
 
 func TestRoomThatIsSetAsideTakesNoMemory(t *testing.T) {
-	before, disks := heap(), make([]disk.Memory, 100)
+	before, disks := heap(), make([]disktest.Memory, 100)
 	for i := range disks {
 		must(t, disk.Replace(&disks[i], "f", make([]byte, 1<<20+i)))
 		file, err := disks[i].Open("f")

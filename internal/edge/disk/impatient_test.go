@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 )
 
 // frozen holds up each Write until it thaws.
@@ -21,7 +22,7 @@ func (d frozen) Write(name string, pieces ...[]byte) error {
 
 func TestAStartGivesUpOnAHungWriteAndNothingOvertakesIt(t *testing.T) {
 	thaw := make(chan struct{})
-	d := &disk.Impatient{Disk: frozen{disk.NewMemory(), thaw}, Patience: time.Millisecond}
+	d := &disk.Impatient{Disk: frozen{disktest.NewMemory(), thaw}, Patience: time.Millisecond}
 	for _, err := range []error{d.Write("file", []byte("old")), d.SyncDir(), d.Overwrite("file", []byte("not"))} {
 		if !errors.Is(err, disk.ErrHung) {
 			t.Fatalf("a call on the hung disk gave %v", err)
@@ -36,7 +37,7 @@ func TestAStartGivesUpOnAHungWriteAndNothingOvertakesIt(t *testing.T) {
 }
 
 func TestAStartsPatienceIsForAllItsWrites(t *testing.T) {
-	d := &disk.Impatient{Disk: disk.NewMemory(), Patience: 50 * time.Millisecond}
+	d := &disk.Impatient{Disk: disktest.NewMemory(), Patience: 50 * time.Millisecond}
 	var err error
 	for range 3 {
 		err = d.Do(func() error { time.Sleep(20 * time.Millisecond); return nil })
@@ -47,7 +48,7 @@ func TestAStartsPatienceIsForAllItsWrites(t *testing.T) {
 }
 
 func TestABarredDiskTakesNoWriteAfterTheStartEither(t *testing.T) {
-	d := &disk.Impatient{Disk: disk.NewMemory(), Patience: time.Minute, Barred: true}
+	d := &disk.Impatient{Disk: disktest.NewMemory(), Patience: time.Minute, Barred: true}
 	if d.Relax(); !errors.Is(d.Write("file"), disk.ErrHung) {
 		t.Fatal("it took one")
 	}

@@ -1,9 +1,8 @@
 // Package kv is the storage edge of replicas and signers: an ordered map of
 // byte strings that is changed in atomic batches.
 //
-// Disk keeps the map in pebble. Memory is its deterministic twin for
-// simulations, with crashes, old disks and faults on demand. A Writer puts
-// either behind an event loop.
+// Disk keeps the map in pebble, and package kvtest has its twin for
+// simulations. A Writer puts either behind an event loop.
 //
 // A store that has failed once fails every later call, because what it holds
 // in memory may no longer be what is on the disk. Its owner opens it again and
@@ -62,6 +61,13 @@ func (b *Batch) Set(key, value []byte) { b.changes = append(b.changes, change{ke
 
 // Delete removes key.
 func (b *Batch) Delete(key []byte) { b.changes = append(b.changes, change{key: key, deleted: true}) }
+
+// Each visits the changes in the order in which they were made.
+func (b *Batch) Each(visit func(key, value []byte, deleted bool)) {
+	for _, c := range b.changes {
+		visit(c.key, c.value, c.deleted)
+	}
+}
 
 // Len is the number of changes.
 func (b *Batch) Len() int { return len(b.changes) }

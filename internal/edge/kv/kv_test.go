@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 func must(t *testing.T, err error) {
@@ -48,7 +49,7 @@ func TestMemoryAgreesWithDisk(t *testing.T) {
 	disk, err := kv.OpenOn(vfs.NewMem(), "db")
 	must(t, err)
 	defer disk.Close()
-	memory := kv.NewMemory()
+	memory := kvtest.NewMemory()
 	for step := range 500 {
 		var batch kv.Batch
 		for range random.IntN(8) {
@@ -79,7 +80,7 @@ func TestAViewDoesNotSeeLaterWrites(t *testing.T) {
 	disk, err := kv.OpenOn(vfs.NewMem(), "db")
 	must(t, err)
 	defer disk.Close()
-	for _, store := range []kv.Store{disk, kv.NewMemory()} {
+	for _, store := range []kv.Store{disk, kvtest.NewMemory()} {
 		must(t, store.Write(setting("a", "1")))
 		must(t, store.View(func(view kv.Reader) error {
 			written := make(chan error)
@@ -94,7 +95,7 @@ func TestAViewDoesNotSeeLaterWrites(t *testing.T) {
 }
 
 func TestMemoryKeepsItsRowsThroughACrashAndApartFromItsClone(t *testing.T) {
-	memory := kv.NewMemory()
+	memory := kvtest.NewMemory()
 	must(t, memory.Write(setting("a", "1")))
 	must(t, memory.Write(setting("b", "2")))
 	old := memory.Clone()
@@ -106,9 +107,9 @@ func TestMemoryKeepsItsRowsThroughACrashAndApartFromItsClone(t *testing.T) {
 }
 
 func TestMemoryFaultsLoseOrLandTheBatch(t *testing.T) {
-	for failing, want := range map[kv.Op]string{kv.OpWrite: "[]", kv.OpSync: "[a=1]"} {
-		memory := kv.NewMemory()
-		memory.SetFault(func(op kv.Op) error {
+	for failing, want := range map[kvtest.Op]string{kvtest.OpWrite: "[]", kvtest.OpSync: "[a=1]"} {
+		memory := kvtest.NewMemory()
+		memory.SetFault(func(op kvtest.Op) error {
 			if op == failing {
 				return syscall.EIO
 			}

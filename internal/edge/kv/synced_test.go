@@ -102,37 +102,6 @@ func TestAStoreIsToldFromItsCopy(t *testing.T) {
 	}
 }
 
-func TestARowApartOutlastsTheStoreAndIsNeverAheadOfIt(t *testing.T) {
-	store := NewMemory()
-	a := &Apart{Store: store, Key: []byte("apart"), Path: filepath.Join(t.TempDir(), "row"), Failed: func(err error) { t.Error(err) }}
-	for _, value := range []string{"a long value", "short"} {
-		batch := setting("apart", value)
-		batch.Set([]byte("other"), []byte(value))
-		must(t, a.Write(batch))
-	}
-	if value, err := store.Get([]byte("other")); string(value) != "short" {
-		t.Errorf("the store holds %q, %v", value, err)
-	}
-	store.SetFault(func(Op) error { return errClosed })
-	if a.Write(setting("apart", "unconfirmed")) == nil {
-		t.Error("a failed write was confirmed")
-	}
-	a.Store = NewMemory()
-	if value, err := a.Get(a.Key); string(value) != "short" {
-		t.Errorf("got %q, %v", value, err)
-	}
-	sound, err := os.ReadFile(a.Path)
-	must(t, err)
-	for at := range lengthBytes + len("short") + 4 {
-		damaged := slices.Clone(sound)
-		damaged[at] ^= 0x80
-		must(t, os.WriteFile(a.Path, damaged, 0o600))
-		if value, err := a.Get(a.Key); !errors.Is(err, ErrNotFound) {
-			t.Errorf("damage at byte %d gives %q, %v", at, value, err)
-		}
-	}
-}
-
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

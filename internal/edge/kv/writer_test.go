@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 // A stepper is a loop whose work and callbacks run one at a time, when it is told.
@@ -36,7 +37,7 @@ func (s *stepper) step() bool {
 func TestAWriterIsReadAtOnceAndStoresAPrefix(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	key := func() []byte { return fmt.Appendf(nil, "%x", random.IntN(40)) }
-	loop, disk, model := new(stepper), kv.NewMemory(), kv.NewMemory()
+	loop, disk, model := new(stepper), kvtest.NewMemory(), kvtest.NewMemory()
 	w := kv.NewWriter(loop, disk)
 	history, confirmed := [][]string{nil}, 0
 	for step := range 2000 {
@@ -80,7 +81,7 @@ func TestAWriterIsReadAtOnceAndStoresAPrefix(t *testing.T) {
 
 func TestAStalledWriterKeepsOneValueForAKeyAndOneWaiterForATopic(t *testing.T) {
 	loop := new(stepper)
-	w := kv.NewWriter(loop, kv.NewMemory())
+	w := kv.NewWriter(loop, kvtest.NewMemory())
 	var called []int
 	for i := range 100 {
 		w.Put(setting("k", "v"))
@@ -95,8 +96,8 @@ func TestAStalledWriterKeepsOneValueForAKeyAndOneWaiterForATopic(t *testing.T) {
 }
 
 func TestAFailedWriteEndsTheLoopAndConfirmsNothing(t *testing.T) {
-	loop, disk := new(stepper), kv.NewMemory()
-	disk.SetFault(func(kv.Op) error { return syscall.ENOSPC })
+	loop, disk := new(stepper), kvtest.NewMemory()
+	disk.SetFault(func(kvtest.Op) error { return syscall.ENOSPC })
 	w := kv.NewWriter(loop, disk)
 	w.Put(setting("k", "v"))
 	w.Then("", func() { t.Error("it was confirmed") })

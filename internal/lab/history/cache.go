@@ -21,6 +21,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
 )
@@ -93,7 +94,7 @@ func (s *Spec) cachePath() (string, error) {
 		}
 		root = filepath.Join(cache, "meshlab")
 	}
-	hash, db, address := sha256.New(), kv.NewMemory(), netip.MustParseAddrPort("127.0.0.1:1")
+	hash, db, address := sha256.New(), kvtest.NewMemory(), netip.MustParseAddrPort("127.0.0.1:1")
 	sample, err := generate(&Spec{
 		Fleet:    scenario.Fleet{Machines: 4, Depots: 2, Signers: 2, History: 60},
 		Machines: slices.Repeat([]netip.AddrPort{address}, 4), Gone: address, Replicas: [scenario.Replicas]string{"a", "b", "c"},

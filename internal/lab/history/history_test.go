@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/protocol/ledger"
 )
@@ -33,7 +34,7 @@ func replay(t *testing.T, h *History) map[trust.Kind]int {
 	}
 	db := trusttest.Must(kv.Open(dir))
 	defer db.Close()
-	stored, rebuilt := trusttest.Must(ledger.Open(db, h.Genesis, v)), trusttest.Must(ledger.Open(kv.NewMemory(), h.Genesis, v))
+	stored, rebuilt := trusttest.Must(ledger.Open(db, h.Genesis, v)), trusttest.Must(ledger.Open(kvtest.NewMemory(), h.Genesis, v))
 	kinds := map[trust.Kind]int{}
 	for height := range h.Head.Height() {
 		block := trusttest.Must(stored.Block(height + 1))

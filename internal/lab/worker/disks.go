@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/servers"
 	"meshlock/internal/role/agent/store"
@@ -17,7 +18,7 @@ func (w *Worker) newDisk(id record.MachineID) (disk.Disk, error) {
 	if w.setup.RealDisks {
 		return disk.MakeDir(w.diskPath(id))
 	}
-	return disk.NewMemory(), nil
+	return disktest.NewMemory(), nil
 }
 
 func (w *Worker) diskPath(id record.MachineID) string {
@@ -40,14 +41,14 @@ func (w *Worker) warmDisks() {
 
 // copyDisk gives one machine a copy of another's disk.
 func (w *Worker) copyDisk(from *machine, to record.MachineID) (disk.Disk, error) {
-	if memory, is := from.disk.(*disk.Memory); is {
+	if memory, is := from.disk.(*disktest.Memory); is {
 		return memory.Clone(), nil
 	}
 	return disk.Dir(w.diskPath(to)), os.CopyFS(w.diskPath(to), os.DirFS(w.diskPath(from.ID)))
 }
 
 func (m *machine) diskBytes() (bytes uint64) {
-	if memory, is := m.disk.(*disk.Memory); is {
+	if memory, is := m.disk.(*disktest.Memory); is {
 		return uint64(memory.Size())
 	}
 	files, _ := os.ReadDir(m.worker.diskPath(m.ID))

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/lab/brake"
 	"meshlock/internal/lab/netem"
 )
@@ -57,7 +58,7 @@ func (d *fusedDisk) do(call func() error) error {
 	d.calls.RLock()
 	defer d.calls.RUnlock()
 	if d.blown.Load() {
-		return disk.ErrPowerOff
+		return disktest.ErrPowerOff
 	}
 	return call()
 }

@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/lab/netem"
 	"meshlock/internal/lab/scenario"
 )
 
-func newTestDisk() (*machine, *fusedDisk, *disk.Memory) {
-	m, memory := new(machine), disk.NewMemory()
+func newTestDisk() (*machine, *fusedDisk, *disktest.Memory) {
+	m, memory := new(machine), disktest.NewMemory()
 	m.net = netem.NewSite(netem.Config{Depots: 1}).Machine(0)
 	return m, &fusedDisk{Disk: memory, ailments: &m.ailments, power: m.net.PowerOn(), onBlow: func() {}}, memory
 }
@@ -50,7 +51,7 @@ func TestAHeldWriteIsDurableOnlyIfItOutlastsTheFault(t *testing.T) {
 			if crashes {
 				d.blow()
 				d.betweenCalls(memory.Crash)
-				want, wantRead = disk.ErrPowerOff, fs.ErrNotExist
+				want, wantRead = disktest.ErrPowerOff, fs.ErrNotExist
 			} else {
 				cure()
 			}

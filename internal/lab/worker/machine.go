@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/lab/layout"
@@ -94,7 +95,7 @@ func (m *machine) powerOff() {
 	}
 	m.halt()
 	m.worker.record.Add(record.Stop{Machine: m.ID, At: m.worker.clock.Now()})
-	if memory, is := m.disk.(*disk.Memory); is {
+	if memory, is := m.disk.(*disktest.Memory); is {
 		memory.Crash()
 	}
 }
@@ -151,7 +152,7 @@ func (m *machine) boot() error {
 	if l.host, err = host.New(host.Config{Key: identity, Listen: m.Address.String(), Network: network, Clock: clock, Log: log}); err != nil {
 		return fmt.Errorf("machine %d: %w", m.ID, errors.Join(err, l.endpoint.Close()))
 	}
-	l.fuse.onBlow = func() { l.host.Fail(disk.ErrPowerOff) }
+	l.fuse.onBlow = func() { l.host.Fail(disktest.ErrPowerOff) }
 	if stopped := l.host.Do(func() { err = l.startAgent() }); err != nil || stopped != nil {
 		l.end()
 		return fmt.Errorf("machine %d cannot start: %w", m.ID, errors.Join(err, stopped))

@@ -20,6 +20,7 @@ import (
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/lab/child"
 	"meshlock/internal/lab/layout"
 	"meshlock/internal/lab/netem"
@@ -139,7 +140,7 @@ func (w *Worker) Provision(batch Batch, _ *remote.None) error {
 	if err != nil {
 		return err
 	}
-	template := disk.NewMemory()
+	template := disktest.NewMemory()
 	if err := agent.ProvisionHead(template, state); err != nil {
 		return err
 	}

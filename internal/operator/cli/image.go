@@ -57,7 +57,7 @@ func (a *app) prepareImage(flags *enrolFlags, tokenFile string) error {
 		return err
 	}
 	enrolment := agent.Enrolment{Token: token, Name: who.Name, Depot: who.Depot, UniqueName: true}
-	if err := agent.Enrol(disk.NewMemory(), enrolment); err != nil { // a trial, before anything is erased
+	if err := agent.Enrol(new(disk.Volatile), enrolment); err != nil { // a trial, before anything is erased
 		return invalid("%v", err)
 	}
 	if err := a.resetAgent(dir, config, enrolment); err != nil {

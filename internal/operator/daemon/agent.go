@@ -49,13 +49,13 @@ type agentDaemon struct {
 	bindings *bindings
 	writing  *writeLock
 	// memory stands in for a volatile directory, from one life to the next.
-	memory disk.Memory
+	memory disk.Volatile
 }
 
 // RunAgent runs an agent until ctx ends. One that has no keys waits for a join.
 func RunAgent(ctx context.Context, o Options) error {
 	d := &agentDaemon{&supervisor[*machine]{Options: o, report: reportAgent, close: closeMachine}, o.Config,
-		&bindings{dir: o.Dir, volatile: makeVolatile(o.Dir)}, &writeLock{dir: o.Dir}, disk.Memory{}}
+		&bindings{dir: o.Dir, volatile: makeVolatile(o.Dir)}, &writeLock{dir: o.Dir}, disk.Volatile{}}
 	d.mayWrite = d.writing.take
 	defer d.writing.release()
 	d.start = d.startMachine

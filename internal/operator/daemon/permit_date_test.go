@@ -8,7 +8,7 @@ import (
 
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/host"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/permit"
 	"meshlock/internal/protocol/node"
@@ -22,7 +22,7 @@ func TestAPermitFromASlowHostLastsItsLifetimeByTheNetworksClock(t *testing.T) {
 	network, world := trusttest.New(1, 4), sim.NewWorld(1)
 	for _, at := range network.State.Authority().Coordinators {
 		world.Add(at.Address, netip.MustParseAddrPort(at.Address), at.Key, func(env node.Env) error {
-			_, err := replica.Start(env, replica.Config{Key: at.Key, DB: kv.NewMemory(), Genesis: network.Genesis})
+			_, err := replica.Start(env, replica.Config{Key: at.Key, DB: kvtest.NewMemory(), Genesis: network.Genesis})
 			return err
 		})
 	}
@@ -30,7 +30,7 @@ func TestAPermitFromASlowHostLastsItsLifetimeByTheNetworksClock(t *testing.T) {
 	var roles []*signer.Signer
 	for _, keys := range network.Signers {
 		nodes = append(nodes, world.Add("signer", netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
-			role, err := signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: kv.NewMemory(), Genesis: network.Genesis})
+			role, err := signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: kvtest.NewMemory(), Genesis: network.Genesis})
 			roles = append(roles, role)
 			return err
 		}))

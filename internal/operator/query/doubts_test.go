@@ -6,7 +6,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/ledger"
 )
@@ -64,7 +64,7 @@ func TestANameFreedByAnotherStolenKeyIsInDoubt(t *testing.T) {
 func TestAMeshAddressThatChangedHandsIsInDoubt(t *testing.T) {
 	for _, rest := range []uint32{0, 100} { // the thief gets the address, or only takes it for a name
 		n := trusttest.New(1, 4, func(a *trust.Authority) { a.Policy.Rest = rest })
-		f := &fleet{n, trusttest.Must(ledger.Open(kv.NewMemory(), n.Genesis, new(trust.Verifier)))}
+		f := &fleet{n, trusttest.Must(ledger.Open(kvtest.NewMemory(), n.Genesis, new(trust.Verifier)))}
 		genuine := f.admit(t, "till")
 		address := trust.MeshAddress(f.Credential(genuine).Slot).String()
 		if got := f.doubt(address, 0); got != "" {

@@ -8,7 +8,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/ledger"
 )
@@ -21,7 +21,7 @@ type fleet struct {
 
 func newFleet() *fleet {
 	n := trusttest.New(1, 4)
-	return &fleet{n, trusttest.Must(ledger.Open(kv.NewMemory(), n.Genesis, new(trust.Verifier)))}
+	return &fleet{n, trusttest.Must(ledger.Open(kvtest.NewMemory(), n.Genesis, new(trust.Verifier)))}
 }
 
 func (f *fleet) view() View { return NewView(f.Ledger, trust.NewDenials(&f.Ledger.State().Sight)) }

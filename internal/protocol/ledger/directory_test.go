@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 func allRows(db kv.Store) (all []byte) {
@@ -23,7 +24,7 @@ func TestAppendingWhileTheDirectoryLoadsMakesNoDifference(t *testing.T) {
 	for seed := range uint64(6) {
 		n := history(seed, 80)
 		plain, plainDB := filled(t, n, 1)
-		db, random := kv.NewMemory(), rand.New(rand.NewPCG(seed, 2))
+		db, random := kvtest.NewMemory(), rand.New(rand.NewPCG(seed, 2))
 		var l *Ledger
 		appendSome := func() {
 			for range random.IntN(8) {

@@ -10,7 +10,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 // A loss is a history that ends in a recovery.
@@ -29,8 +29,8 @@ func newLoss(seed uint64) *loss {
 }
 
 // crossed returns a ledger that had some blocks, and went on without the rest.
-func (x *loss) crossed(t *testing.T, blocks int) (*Ledger, *kv.Memory) {
-	db := kv.NewMemory()
+func (x *loss) crossed(t *testing.T, blocks int) (*Ledger, *kvtest.Memory) {
+	db := kvtest.NewMemory()
 	l := open(t, db, x.Network)
 	err := extend(l, x.Network, blocks)
 	if err == nil && l.State().Height() < x.landing.Height() {
@@ -118,7 +118,7 @@ func TestAGapIsLostAndNotDamage(t *testing.T) {
 	if landing, err := l.Landing(l.GapAt(end)); err != nil || !bytes.Equal(landing.Snapshot(), x.landing.Snapshot()) {
 		t.Errorf("the landing differs: %v", err)
 	}
-	if l.Cross(x.landing, &x.order) == nil || open(t, kv.NewMemory(), x.Network).Cross(history(3, 1).State, &x.order) == nil {
+	if l.Cross(x.landing, &x.order) == nil || open(t, kvtest.NewMemory(), x.Network).Cross(history(3, 1).State, &x.order) == nil {
 		t.Error("it crossed to a lower head, or to another network")
 	}
 }

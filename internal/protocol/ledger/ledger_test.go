@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 var (
@@ -70,8 +71,8 @@ func extend(l *Ledger, n *trusttest.Network, blocks int) error {
 	return l.Append(next, applied)
 }
 
-func filled(t testing.TB, n *trusttest.Network, run int) (*Ledger, *kv.Memory) {
-	db := kv.NewMemory()
+func filled(t testing.TB, n *trusttest.Network, run int) (*Ledger, *kvtest.Memory) {
+	db := kvtest.NewMemory()
 	l := open(t, db, n)
 	for l.State().Height() < n.State.Height() {
 		if err := extend(l, n, run); err != nil {
@@ -122,7 +123,7 @@ func TestHowTheLogWasAppendedAndReopenedMakesNoDifference(t *testing.T) {
 		n := history(seed, 80)
 		oneByOne, _ := filled(t, n, 1)
 		want := trusttest.Must(answers(oneByOne, n))
-		db, random := kv.NewMemory(), rand.New(rand.NewPCG(seed, 1))
+		db, random := kvtest.NewMemory(), rand.New(rand.NewPCG(seed, 1))
 		l := open(t, db, n)
 		for l.State().Height() < n.State.Height() {
 			if err := extend(l, n, 1+random.IntN(20)); err != nil {
@@ -162,18 +163,18 @@ func TestEveryRunOfBlocksEndsInASealThatVerifies(t *testing.T) {
 
 func TestC23AnAppendIsWholeOrAbsentAfterAFailure(t *testing.T) {
 	n := history(1, 20)
-	for _, failing := range []kv.Op{kv.OpWrite, kv.OpSync} {
-		db := kv.NewMemory()
+	for _, failing := range []kvtest.Op{kvtest.OpWrite, kvtest.OpSync} {
+		db := kvtest.NewMemory()
 		for l := open(t, db, n); l.State().Height() < n.State.Height(); {
 			before := l.State().Height()
-			db.SetFault(func(op kv.Op) error { return map[kv.Op]error{failing: errDisk}[op] })
+			db.SetFault(func(op kvtest.Op) error { return map[kvtest.Op]error{failing: errDisk}[op] })
 			if err := extend(l, n, 2); !errors.Is(err, errDisk) || l.State().Height() != before {
 				t.Fatalf("error %v, and the head went from %d to %d", err, before, l.State().Height())
 			}
 			db.SetFault(nil)
 			db.Crash()
 			l = open(t, db, n)
-			if landed := l.State().Height() > before; landed != (failing == kv.OpSync) {
+			if landed := l.State().Height() > before; landed != (failing == kvtest.OpSync) {
 				t.Fatalf("height %d after %d", l.State().Height(), before)
 			}
 			if _, err := answers(l, n); err != nil {
@@ -223,7 +224,7 @@ func TestDamageToAnyRowIsReported(t *testing.T) {
 
 func TestAppendRefusesBlocksThatDoNotFollowTheHead(t *testing.T) {
 	n := history(1, 5)
-	l := open(t, kv.NewMemory(), n)
+	l := open(t, kvtest.NewMemory(), n)
 	next, applied, _ := l.State().Replay(n.Verifier, n.Blocks)
 	for _, part := range [][]trust.Applied{applied[1:], applied[:3], slices.Delete(slices.Clone(applied), 2, 3)} {
 		if err := l.Append(next, part); !errors.Is(err, trust.ErrBrokenChain) || l.Directory().Slot(0) != nil {
@@ -314,7 +315,7 @@ func TestC22OneQueryFindsAMachineByWhateverIsKnown(t *testing.T) {
 
 func TestAnOldKeysRowFromAnOlderStoreIsStillFound(t *testing.T) {
 	n := trusttest.New(1, 4)
-	db := kv.NewMemory()
+	db := kvtest.NewMemory()
 	l := trusttest.Must(Open(db, n.Genesis, n.Verifier))
 	commit := func(u trust.Update) {
 		applied := n.Commit(u)

@@ -6,11 +6,11 @@ import (
 	"testing"
 
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 func TestVerifyFindsAnyRowThatIsSpoiledAndAnyBlockThatIsMissingOrReplaced(t *testing.T) {
-	n, db := history(1, 20), kv.NewMemory()
+	n, db := history(1, 20), kvtest.NewMemory()
 	l := open(t, db, n)
 	next, applied, err := l.State().Replay(n.Verifier, n.Blocks)
 	if err := errors.Join(err, l.Append(next, applied), l.Verify(n.Verifier)); err != nil {

@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
 )
@@ -191,7 +192,7 @@ func staysOut(t *testing.T, seed uint64, shutOut func(f *fleet, m, out *machine)
 	f := newFleetOf(t, seed, 12, 3)
 	m, depot, out := f.machines[0], f.machines[1:3], f.enrol(1, "north", 1)[0]
 	f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Policy.Budget = trust.MaxBudget }))
-	m.config.Volatile = disk.NewMemory()
+	m.config.Volatile = disktest.NewMemory()
 	m.node.Restart()
 	f.awaitHead(f.machines...)
 	f.talk(m, out)
@@ -208,7 +209,7 @@ func staysOut(t *testing.T, seed uint64, shutOut func(f *fleet, m, out *machine)
 	}
 	m.node.Crash()
 	if reboot {
-		m.config.Volatile = disk.NewMemory()
+		m.config.Volatile = disktest.NewMemory()
 	}
 	if reboot && fault.traceless {
 		m.disk.Crash()
@@ -252,7 +253,7 @@ func TestALockThatIsOnAgainStaysOnUnlessTheDiskGoesBack(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(diskFaults)) {
 		f := newFleet(t, 1, 2)
 		m, fault := f.machines[0], diskFaults[name]
-		m.config.Volatile = disk.NewMemory()
+		m.config.Volatile = disktest.NewMemory()
 		must(m.Disable(f.net.Secret))
 		m.flush()
 		m.node.Restart()
@@ -274,7 +275,7 @@ func TestALockThatIsOnAgainStaysOnUnlessTheDiskGoesBack(t *testing.T) {
 func TestAMachineThatCouldNotStoreItsRevouchStillTalksAfterARestart(t *testing.T) {
 	f := newFleet(t, 1, 2)
 	m, peer := f.machines[0], f.machines[1]
-	m.config.Volatile = disk.NewMemory()
+	m.config.Volatile = disktest.NewMemory()
 	m.node.Restart()
 	m.disk.SetReadOnly(true)
 	peer.node.PowerOff()
@@ -351,7 +352,7 @@ func TestAMachineThatHasItsLostDenialsAgainTalksThoughMoreHaveCome(t *testing.T)
 func TestALostJournalIsRegainedThoughTheShadowHasMoreThanTheNote(t *testing.T) {
 	f := newFleet(t, 1, 4)
 	m, peer := f.machines[0], f.machines[1]
-	m.config.Volatile = disk.NewMemory()
+	m.config.Volatile = disktest.NewMemory()
 	m.node.Restart()
 	f.awaitHead(f.machines...)
 	f.replica.PowerOff()
@@ -377,7 +378,7 @@ func TestAMachineBelowItsFormerHeightAnswersForNoSecret(t *testing.T) {
 	f.replica.PowerOff()
 	m.node.Crash()
 	must(store.Remove(m.disk, store.HeadsFile))
-	m.config.Volatile = disk.NewMemory()
+	m.config.Volatile = disktest.NewMemory()
 	m.node.Restart()
 	f.world.Run(time.Second)
 	if err := m.Disable(trust.Secret{}); !errors.Is(err, agent.ErrNotReady) || !m.Status().Behind {
@@ -402,7 +403,7 @@ func TestARestoredMachineWithDamagedHeadsNeverPutsTheLostHeadForward(t *testing.
 	for _, files := range [][]string{{store.HeadsFile}, {store.HeadsFile, store.HeightFile}} {
 		f := newFleet(t, 1, 3)
 		m, peer, revoked := f.machines[0], f.machines[1], f.machines[2]
-		m.config.Volatile = disk.NewMemory()
+		m.config.Volatile = disktest.NewMemory()
 		m.node.Restart()
 		f.awaitHead(f.machines...)
 		f.talk(m, peer)
@@ -436,9 +437,9 @@ func TestARestoredMachineWithDamagedHeadsNeverPutsTheLostHeadForward(t *testing.
 func TestRestoredMachinesWaitForNoHeadThatIsLost(t *testing.T) {
 	f := newFleet(t, 1, 4)
 	a, b, revoked, rotated := f.machines[0], f.machines[1], f.machines[2], f.machines[3]
-	var backups []*disk.Memory
+	var backups []*disktest.Memory
 	for _, m := range f.machines {
-		m.config.Volatile = disk.NewMemory()
+		m.config.Volatile = disktest.NewMemory()
 		m.node.Restart()
 		backups = append(backups, m.disk.Clone())
 	}
@@ -457,7 +458,7 @@ func TestRestoredMachinesWaitForNoHeadThatIsLost(t *testing.T) {
 		f.talk(a, rotated)
 		a.powerCycle()
 	}
-	a.config.Volatile = disk.NewMemory()
+	a.config.Volatile = disktest.NewMemory()
 	a.powerCycle()
 	f.talk(a, b)
 }
@@ -466,7 +467,7 @@ func TestALostRemovalShutsOutWhomItDidAndNobodyThatItKept(t *testing.T) {
 	f := newFleet(t, 1, 1)
 	m, vouched := f.machines[0], f.enrol(1, "north", 2)
 	kept, out := vouched[0], vouched[1]
-	m.config.Volatile = disk.NewMemory()
+	m.config.Volatile = disktest.NewMemory()
 	m.node.Restart()
 	f.awaitHead(f.machines...)
 	kept.node.PowerOff()
@@ -507,7 +508,7 @@ func TestAMachineThatCannotGetItsOwnCredentialSaysSo(t *testing.T) {
 
 func TestAShadowThatCannotBeKeptIsReported(t *testing.T) {
 	f := newFleet(t, 1, 2)
-	m, memory := f.machines[0], disk.NewMemory()
+	m, memory := f.machines[0], disktest.NewMemory()
 	m.config.Volatile = memory
 	m.node.Restart()
 	for _, capacity := range []int{0, -1} {
@@ -543,7 +544,7 @@ func TestAPeerThatMissedItsOwnRotationTalksToOneThatRotatedTooOnAFullDisk(t *tes
 	} {
 		f := newFleet(t, 1, 2)
 		m, peer := f.machines[0], f.machines[1]
-		m.config.Volatile = disk.NewMemory()
+		m.config.Volatile = disktest.NewMemory()
 		m.node.Restart()
 		f.talk(m, peer)
 		before := f.net.State.Height()
@@ -563,7 +564,7 @@ func TestAPeerThatMissedItsOwnRotationTalksToOneThatRotatedTooOnAFullDisk(t *tes
 
 		f.replica.PowerOff()
 		if m.node.Crash(); c.reboot {
-			m.config.Volatile = disk.NewMemory()
+			m.config.Volatile = disktest.NewMemory()
 		}
 		m.node.Restart()
 		if peer.node.Restart(); peer.Head().Height() != before {
@@ -592,10 +593,10 @@ func TestAPeerThatMissedItsOwnRotationTalksToOneThatRotatedTooOnAFullDisk(t *tes
 }
 
 // lostBranch has a machine with a tmpfs copy enforce a revocation that no other node keeps, and stops it. The backup is from before.
-func lostBranch(t *testing.T, readOnly bool) (f *fleet, m, peer, revoked *machine, backup *disk.Memory) {
+func lostBranch(t *testing.T, readOnly bool) (f *fleet, m, peer, revoked *machine, backup *disktest.Memory) {
 	f = newFleet(t, 1, 3)
 	m, peer, revoked = f.machines[0], f.machines[1], f.machines[2]
-	m.config.Volatile = disk.NewMemory()
+	m.config.Volatile = disktest.NewMemory()
 	m.node.Restart()
 	f.awaitHead(f.machines...)
 	f.talk(m, peer)
@@ -635,7 +636,7 @@ func TestNoCrashAfterARestoreBringsBackTheLostHead(t *testing.T) {
 				must(store.Remove(backup, store.HeadsFile))
 			}
 			m.restore(backup)
-			memory := m.config.Volatile.(*disk.Memory)
+			memory := m.config.Volatile.(*disktest.Memory)
 			crashed := false
 			memory.CutPowerAt(calls, func() { crashed = true; m.node.Crash() })
 			if f.world.Run(time.Second); !crashed {
@@ -661,7 +662,7 @@ func TestNoCrashAfterARestoreBringsBackTheLostHead(t *testing.T) {
 func TestARestoreWithADamagedTailShutsOutWhoHasGoneAndNotItsSlotsHeir(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	m, leaver, revoked := f.machines[0], f.machines[1], f.machines[2]
-	m.config.Volatile = disk.NewMemory()
+	m.config.Volatile = disktest.NewMemory()
 	m.node.Restart()
 	f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Policy.Rest = 1 }))
 	f.awaitHead(m)
@@ -722,7 +723,7 @@ func answersForNoSecret(t *testing.T, lost ...string) {
 func TestALostJournalCostsAWaitOnlyIfTheShadowMayLackADenial(t *testing.T) {
 	for _, tmpfsCopy := range []string{"whole", "older than the note", "of a run that waited"} {
 		f := newFleetOf(t, 1, 12, 4)
-		m, peer, memory := f.machines[0], f.machines[1], disk.NewMemory()
+		m, peer, memory := f.machines[0], f.machines[1], disktest.NewMemory()
 		m.config.Volatile = memory
 		m.node.Restart()
 		f.flood(m, 50)
@@ -741,7 +742,7 @@ func TestALostJournalCostsAWaitOnlyIfTheShadowMayLackADenial(t *testing.T) {
 		case "older than the note":
 			m.config.Volatile = older
 		case "of a run that waited":
-			m.config.Volatile = disk.NewMemory()
+			m.config.Volatile = disktest.NewMemory()
 		}
 		f.world.Isolate(m.node)
 		for range 3 {

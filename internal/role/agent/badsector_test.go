@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
 )
 
 // badSector is a disk on which one file fails so many reads, or until it is replaced.
 type badSector struct {
-	*disk.Memory
+	*disktest.Memory
 	file  string
 	reads int
 }

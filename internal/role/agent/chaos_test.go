@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
 )
@@ -14,7 +14,7 @@ import (
 var chaosSeeds = flag.Uint64("seeds", 30, "how many seeds TestRandomFaults runs")
 
 // upset does one random thing to one random machine, or to the coordinator.
-func (f *fleet) upset(backups map[*machine]*disk.Memory) {
+func (f *fleet) upset(backups map[*machine]*disktest.Memory) {
 	random := f.world.Rand()
 	m, other := f.machines[random.IntN(len(f.machines))], f.machines[random.IntN(len(f.machines))]
 	rotate := func() {
@@ -61,7 +61,7 @@ func TestRandomFaults(t *testing.T) {
 			f := newFleet(t, seed, 4)
 			f.newcomer(f.token(1), "new").node.Restart()
 			f.world.Network = sim.Network{Delay: time.Millisecond, Jitter: 40 * time.Millisecond, Loss: 0.02, Reset: 0.005}
-			backups := map[*machine]*disk.Memory{}
+			backups := map[*machine]*disktest.Memory{}
 			for range 100 {
 				f.upset(backups)
 				f.world.Run(time.Duration(f.world.Rand().IntN(1<<f.world.Rand().IntN(12))) * time.Millisecond)

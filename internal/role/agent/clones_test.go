@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
 )
 
 // takeTurn runs a machine from a copy of a disk that lacks the current key, until it has its slot back.
-func (f *fleet) takeTurn(m *machine, from *disk.Memory) (alarmed bool) {
+func (f *fleet) takeTurn(m *machine, from *disktest.Memory) (alarmed bool) {
 	f.Helper()
 	m.node.PowerOff()
 	before := f.net.Credential(m.keys).Generation

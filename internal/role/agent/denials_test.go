@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
@@ -285,7 +286,7 @@ func TestD2OnlyTheSealedRevocationMakesAMachineEraseItsKeys(t *testing.T) {
 
 // A meter counts the bytes written to each file, and the calls on the journal.
 type meter struct {
-	*disk.Memory
+	*disktest.Memory
 	written map[string]int
 }
 

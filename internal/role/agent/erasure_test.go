@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
 )
 
 // keysStuck is a disk on which the file of keys cannot be replaced while stuck is set.
 type keysStuck struct {
-	*disk.Memory
+	*disktest.Memory
 	stuck bool
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/agent"
@@ -46,7 +46,7 @@ type machine struct {
 	fleet  *fleet
 	node   *sim.Node
 	keys   *trusttest.Machine // nil if it joined by itself
-	disk   *disk.Memory
+	disk   *disktest.Memory
 	tunnel *fakeTunnel
 	config agent.Config
 	// lag, if it is set at the start, delays all that the agent posts.
@@ -82,7 +82,7 @@ func (f *fleet) enrol(signer trust.SignerID, depot string, count int) (added []*
 	keys := f.net.Enrol(signer, depot, count)
 	f.publish()
 	for _, k := range keys {
-		d := disk.NewMemory()
+		d := disktest.NewMemory()
 		must(agent.ProvisionHead(d, f.net.State))
 		must(agent.Provision(d, agent.Machine{Identity: k.Identity, NodeSecret: k.NodeSecret, Credential: f.net.Credential(k), Genesis: f.net.Genesis}))
 		m := f.add(d, k.Application.Address)
@@ -94,7 +94,7 @@ func (f *fleet) enrol(signer trust.SignerID, depot string, count int) (added []*
 }
 
 // add adds a machine that is not yet running.
-func (f *fleet) add(d *disk.Memory, address netip.AddrPort) *machine {
+func (f *fleet) add(d *disktest.Memory, address netip.AddrPort) *machine {
 	m := &machine{fleet: f, disk: d}
 	if !address.IsValid() {
 		address = f.spareAddress()
@@ -118,7 +118,7 @@ func (f *fleet) token(uses uint32) *trust.Token {
 
 // newcomer returns a stopped machine that holds only a token.
 func (f *fleet) newcomer(token *trust.Token, name string) *machine {
-	d := disk.NewMemory()
+	d := disktest.NewMemory()
 	must(agent.Enrol(d, agent.Enrolment{Token: token, Name: name}))
 	return f.add(d, netip.AddrPort{})
 }
@@ -232,7 +232,7 @@ func (m *machine) powerCycle() {
 }
 
 // restore boots the machine from a backup, whose head may well be older.
-func (m *machine) restore(backup *disk.Memory) {
+func (m *machine) restore(backup *disktest.Memory) {
 	m.node.PowerOff()
 	m.disk, m.reported = backup.Clone(), 0
 	m.node.Restart()

@@ -8,7 +8,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
 )
 
@@ -75,7 +75,7 @@ func TestRefusedJoinSaysWhyAndWorksWithAnotherToken(t *testing.T) {
 
 func TestMachineWithoutATokenWaitsToBeAdmittedByHand(t *testing.T) {
 	f := newFleet(t, 6, 1)
-	m := f.add(disk.NewMemory(), netip.AddrPort{})
+	m := f.add(disktest.NewMemory(), netip.AddrPort{})
 	apply := func() trust.Application {
 		return trusttest.Must(agent.Apply(m.disk, f.net.Genesis, "by-hand", "north", m.node.Address(), f.net.Entropy))
 	}

@@ -9,7 +9,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 )
@@ -102,7 +102,7 @@ func TestOnlyACredentialBindsAMachineToANetwork(t *testing.T) {
 
 func TestAMachineFindsItsAdmissionUnderAnyNameThatItAppliedWith(t *testing.T) {
 	f := newFleet(t, 1, 1)
-	m := f.add(disk.NewMemory(), netip.AddrPort{})
+	m := f.add(disktest.NewMemory(), netip.AddrPort{})
 	first := trusttest.Must(agent.Apply(m.disk, f.net.Genesis, "tlil", "north", m.node.Address(), f.net.Entropy))
 	trusttest.Must(agent.Apply(m.disk, f.net.Genesis, "till", "north", m.node.Address(), f.net.Entropy))
 	f.commit(f.net.Admit(0, &trusttest.Machine{Application: first}))

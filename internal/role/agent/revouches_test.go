@@ -8,6 +8,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
 )
 
@@ -78,7 +79,7 @@ func TestRevouchThatAJumpLeftOutComesFromAnyMachine(t *testing.T) {
 }
 
 // appendOnly is a disk with room for more heads, and none for a second copy of a file.
-type appendOnly struct{ *disk.Memory }
+type appendOnly struct{ *disktest.Memory }
 
 func (appendOnly) Write(string, ...[]byte) error { return errors.New("no space left on device") }
 

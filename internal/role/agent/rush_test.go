@@ -21,7 +21,7 @@ import (
 	"meshlock/internal/core/parallel"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/tunnel"
@@ -142,7 +142,7 @@ func tunnelAt(ip netip.Addr) *tunnel.Tunnel {
 }
 
 func startCallee(b *testing.B, network *trusttest.Network, m *trusttest.Machine) *host.Host {
-	d, wireguard := disk.NewMemory(), tunnelAt(netip.MustParseAddr("127.0.0.1"))
+	d, wireguard := disktest.NewMemory(), tunnelAt(netip.MustParseAddr("127.0.0.1"))
 	must(agent.ProvisionHead(d, network.State))
 	must(agent.Provision(d, agent.Machine{Identity: m.Identity, NodeSecret: m.NodeSecret, Credential: network.Credential(m), Genesis: network.Genesis}))
 	h := trusttest.Must(host.New(host.Config{Key: m.Identity, Listen: "127.0.0.1:0", Network: answerOnly{}}))

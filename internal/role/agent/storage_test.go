@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
 )
 
@@ -135,9 +136,9 @@ func TestFailureAtEveryCall(t *testing.T) {
 }
 
 func TestFailingDiskEnforcesButReportsNothing(t *testing.T) {
-	faults := map[error]func(d *disk.Memory, on bool){
-		syscall.ENOSPC: func(d *disk.Memory, on bool) { d.SetCapacity(map[bool]int{true: d.Size() + 10, false: -1}[on]) },
-		syscall.EROFS:  (*disk.Memory).SetReadOnly,
+	faults := map[error]func(d *disktest.Memory, on bool){
+		syscall.ENOSPC: func(d *disktest.Memory, on bool) { d.SetCapacity(map[bool]int{true: d.Size() + 10, false: -1}[on]) },
+		syscall.EROFS:  (*disktest.Memory).SetReadOnly,
 	}
 	for cause, set := range faults {
 		f := newFleet(t, 1, 3)
@@ -161,7 +162,7 @@ func TestFailingDiskEnforcesButReportsNothing(t *testing.T) {
 }
 
 // headless is a disk on which only the file of heads cannot be written.
-type headless struct{ *disk.Memory }
+type headless struct{ *disktest.Memory }
 
 func (d headless) Append(name string, pieces ...[]byte) error {
 	if name == "heads" {
@@ -201,7 +202,7 @@ func TestC3WithoutKeysNothingStarts(t *testing.T) {
 	f := newFleet(t, 2, 1)
 	damaged := f.machines[0].disk.Clone()
 	flip(damaged, "keys", 0.5)
-	for name, d := range map[string]*disk.Memory{"empty": disk.NewMemory(), "damaged": damaged} {
+	for name, d := range map[string]*disktest.Memory{"empty": disktest.NewMemory(), "damaged": damaged} {
 		m := f.add(d, netip.AddrPort{})
 		if m.node.Restart(); m.node.Up() || m.node.Err == nil || errors.Is(m.node.Err, agent.ErrNotEnrolled) != (name == "empty") {
 			t.Errorf("%s: %v", name, m.node.Err)
@@ -217,7 +218,7 @@ func flip(d disk.Disk, name string, at float64) {
 }
 
 // damageJournal flips a bit in the last record of its first half.
-func damageJournal(d *disk.Memory) {
+func damageJournal(d *disktest.Memory) {
 	data := trusttest.Must(d.Read("journal"))
 	data[len(bytes.TrimRight(data[:len(data)/2], "\x00"))-5] ^= 0x10
 	must(disk.Replace(d, "journal", data))
@@ -225,14 +226,14 @@ func damageJournal(d *disk.Memory) {
 
 func (m *machine) sizeOf(file string) int { return len(trusttest.Must(m.disk.Clone().Read(file))) }
 
-var headDamages = map[string]func(*disk.Memory){
-	"no heads":        func(d *disk.Memory) { must(d.Remove("heads")) },
-	"empty heads":     func(d *disk.Memory) { must(d.Write("heads")) },
-	"snapshot header": func(d *disk.Memory) { flip(d, "heads", 0) },
-	"snapshot":        func(d *disk.Memory) { flip(d, "heads", 0.2) },
-	"journal":         func(d *disk.Memory) { flip(d, "heads", 0.8) },
+var headDamages = map[string]func(*disktest.Memory){
+	"no heads":        func(d *disktest.Memory) { must(d.Remove("heads")) },
+	"empty heads":     func(d *disktest.Memory) { must(d.Write("heads")) },
+	"snapshot header": func(d *disktest.Memory) { flip(d, "heads", 0) },
+	"snapshot":        func(d *disktest.Memory) { flip(d, "heads", 0.2) },
+	"journal":         func(d *disktest.Memory) { flip(d, "heads", 0.8) },
 
-	"no heads, no height": func(d *disk.Memory) { must(errors.Join(d.Remove("heads"), d.Remove("height"))) },
+	"no heads, no height": func(d *disktest.Memory) { must(errors.Join(d.Remove("heads"), d.Remove("height"))) },
 }
 
 func TestAMachineWithDamagedHeadsAndAShadowGoesOnAndMendsItsDisk(t *testing.T) {
@@ -240,7 +241,7 @@ func TestAMachineWithDamagedHeadsAndAShadowGoesOnAndMendsItsDisk(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 3, 3)
 			m, peer, thief := f.machines[0], f.machines[1], f.machines[2]
-			m.config.Volatile = disk.NewMemory()
+			m.config.Volatile = disktest.NewMemory()
 			m.node.Restart()
 			for range 10 {
 				f.churn(1)
@@ -261,7 +262,7 @@ func TestAMachineWithDamagedHeadsAndAShadowGoesOnAndMendsItsDisk(t *testing.T) {
 			f.awaitHead(m)
 			f.world.Isolate(m.node)
 			m.flush()
-			m.config.Volatile = disk.NewMemory()
+			m.config.Volatile = disktest.NewMemory()
 			if m.powerCycle(); m.Status().Damage != nil || !m.atHead() || m.Status().Denials != 1 {
 				t.Fatalf("after a reboot: %+v", m.Status())
 			}
@@ -274,7 +275,7 @@ func TestAMachineWithDamagedHeadsAndAShadowGoesOnAndMendsItsDisk(t *testing.T) {
 
 func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
 	damages := maps.Clone(headDamages)
-	damages["no denials"], damages["denials"] = func(d *disk.Memory) { must(d.Remove("journal")) }, damageJournal
+	damages["no denials"], damages["denials"] = func(d *disktest.Memory) { must(d.Remove("journal")) }, damageJournal
 	for name, damage := range damages {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 3, 3)

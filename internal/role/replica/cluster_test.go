@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
@@ -46,7 +47,7 @@ type testReplica struct {
 
 type testSigner struct {
 	*signer.Signer
-	disk *kv.Memory
+	disk *kvtest.Memory
 }
 
 type request struct {
@@ -95,7 +96,7 @@ func newCluster(t *testing.T, s shape) *cluster {
 		c.LogTo = os.Stderr
 	}
 	c.network, c.machines = newNetwork(s)
-	seeded := kv.NewMemory()
+	seeded := kvtest.NewMemory()
 	seed(c.network, seeded)
 	for range s.replicas {
 		c.addReplica(seeded.Clone())
@@ -126,7 +127,7 @@ func (c *cluster) readersKey() trust.PublicKey { return c.network.Signers[3].Sig
 func (c *cluster) addReplica(disk kv.Store) *testReplica {
 	at, r := coordinator(len(c.replicas)), &testReplica{disk: disk}
 	r.Node = c.Add(fmt.Sprint("replica-", len(c.replicas)), netip.MustParseAddrPort(at.Address), at.Key, func(env node.Env) error {
-		if memory, ok := r.disk.(*kv.Memory); ok {
+		if memory, ok := r.disk.(*kvtest.Memory); ok {
 			memory.Crash()
 		}
 		started, err := replica.Start(env, replica.Config{Key: at.Key, DB: r.disk, Genesis: c.network.Genesis, Limits: c.limits, Peers: c.peers, Early: c.early})
@@ -139,10 +140,10 @@ func (c *cluster) addReplica(disk kv.Store) *testReplica {
 	return r
 }
 
-func (r *testReplica) running() bool        { return r.Up() && !r.Paused() }
-func (r *testReplica) height() uint64       { return r.Ledger().State().Height() }
-func (r *testReplica) memory() *kv.Memory   { return r.disk.(*kv.Memory) }
-func (r *testReplica) restartOn(d kv.Store) { r.disk = d; r.Restart() }
+func (r *testReplica) running() bool          { return r.Up() && !r.Paused() }
+func (r *testReplica) height() uint64         { return r.Ledger().State().Height() }
+func (r *testReplica) memory() *kvtest.Memory { return r.disk.(*kvtest.Memory) }
+func (r *testReplica) restartOn(d kv.Store)   { r.disk = d; r.Restart() }
 
 // head is the highest that any replica has or had.
 func (c *cluster) head() *trust.State {

@@ -17,6 +17,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -92,7 +93,7 @@ func TestC24ReplicaReturnsWithAnEmptyDiskUnderLoad(t *testing.T) {
 	for victim := range 3 {
 		c := newCluster(t, shape{seed: uint64(victim), replicas: 3, machines: 40})
 		c.load(2 * time.Second)
-		c.replicas[victim].restartOn(kv.NewMemory())
+		c.replicas[victim].restartOn(kvtest.NewMemory())
 		c.load(2 * time.Second)
 		c.settle(2 * time.Second)
 		if err := c.replicas[victim].Err; err != nil {
@@ -109,7 +110,7 @@ func TestC24AcknowledgedUpdateSurvivesTheLossOfBothCopies(t *testing.T) {
 	lagging.Crash()
 	c.save(2*time.Second, c.revocation(0))
 	leader.PowerOff()
-	wiped.restartOn(kv.NewMemory())
+	wiped.restartOn(kvtest.NewMemory())
 	lagging.Restart()
 	c.submit(c.revocation(1))
 	c.settle(3 * time.Second)
@@ -121,7 +122,7 @@ func TestC25AllReplicasAreRestoredFromBackupOrLost(t *testing.T) {
 		c.load(time.Second)
 		backup := c.leader().memory().Clone()
 		if lost {
-			backup = kv.NewMemory()
+			backup = kvtest.NewMemory()
 		}
 		c.load(time.Second)
 		c.settle(time.Second)
@@ -150,16 +151,16 @@ func TestC25BlockThatSurvivesOnlyAsLocksIsSealedAgain(t *testing.T) {
 	c.Run(time.Second)
 	c.Intercept = nil
 	for _, r := range c.replicas {
-		r.restartOn(kv.NewMemory())
+		r.restartOn(kvtest.NewMemory())
 	}
 	c.settle(8 * time.Second)
 }
 
 func TestFailingDiskAcknowledgesNothingAndRecovers(t *testing.T) {
-	for _, failing := range []kv.Op{kv.OpRead, kv.OpWrite, kv.OpSync} {
+	for _, failing := range []kvtest.Op{kvtest.OpRead, kvtest.OpWrite, kvtest.OpSync} {
 		c := newCluster(t, shape{replicas: 1, machines: 1})
 		only := c.replicas[0]
-		only.memory().SetFault(func(op kv.Op) error {
+		only.memory().SetFault(func(op kvtest.Op) error {
 			if op == failing {
 				return syscall.ENOSPC
 			}
@@ -229,7 +230,7 @@ func TestEachReplicaCanBeReplacedUnderLoad(t *testing.T) {
 	for old := range 3 {
 		for _, startsEarly := range []bool{true, false} {
 			c := newCluster(t, shape{replicas: 3, machines: 40})
-			successor := c.addReplica(kv.NewMemory())
+			successor := c.addReplica(kvtest.NewMemory())
 			if !startsEarly {
 				successor.Crash()
 			}
@@ -264,8 +265,8 @@ func TestReplicaMovesToANewAddressUnderLoad(t *testing.T) {
 
 func TestOneReplicaGrowsToThree(t *testing.T) {
 	c := newCluster(t, shape{replicas: 1, machines: 30})
-	c.addReplica(kv.NewMemory())
-	c.addReplica(kv.NewMemory())
+	c.addReplica(kvtest.NewMemory())
+	c.addReplica(kvtest.NewMemory())
 	c.changeReplicas(coordinator(0), coordinator(1), coordinator(2))
 	c.replicas[0].PowerOff()
 	c.load(time.Second)
@@ -280,7 +281,7 @@ func TestReplacementCoordinatorTakesOverWithNoOldReplica(t *testing.T) {
 	}
 	c.peers = []trust.Coordinator{coordinator(5), coordinator(3), coordinator(4)}
 	for range 3 {
-		c.addReplica(kv.NewMemory())
+		c.addReplica(kvtest.NewMemory())
 	}
 	for _, s := range c.signers {
 		s.Restart()
@@ -310,7 +311,7 @@ func TestRandomReplicaFaultsLoseNoReceipt(t *testing.T) {
 				func() { c.Isolate(r.Node) },
 				func() { backup = r.memory().Clone() },
 				func() { r.restartOn(backup.Clone()) },
-				func() { r.restartOn(kv.NewMemory()) },
+				func() { r.restartOn(kvtest.NewMemory()) },
 			}
 			faults[c.Rand().IntN(len(faults))]()
 			c.load(time.Duration(c.Rand().IntN(500)) * time.Millisecond)

@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
@@ -19,7 +19,9 @@ import (
 
 const hang = 40 * time.Second
 
-func slowDown(n *sim.Node, db *kv.Memory, sync time.Duration) { db.SetWait(func() { n.Block(sync) }) }
+func slowDown(n *sim.Node, db *kvtest.Memory, sync time.Duration) {
+	db.SetWait(func() { n.Block(sync) })
+}
 
 // dropFrom loses the messages of one kind that some nodes send.
 func dropFrom[M wire.Message](c *cluster, nodes ...*sim.Node) {
@@ -174,7 +176,7 @@ func TestAnEmptyReplicaIsNotReadyBeforeItHasTheLog(t *testing.T) {
 		c.settle(time.Second)
 		emptied, height := c.replicas[seed%3], c.head().Height()
 		emptied.Uplink = &sim.Uplink{BytesPerSecond: 20_000}
-		emptied.restartOn(kv.NewMemory())
+		emptied.restartOn(kvtest.NewMemory())
 		c.await(30*time.Second, "it is ready", func() bool { return emptied.Status().Ready })
 		if emptied.height() < height {
 			t.Fatalf("seed %d: ready at height %d of %d", seed, emptied.height(), height)

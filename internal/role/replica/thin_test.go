@@ -8,7 +8,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
@@ -96,7 +96,7 @@ func TestEmptyReplicasGetTheLogOverThinLines(t *testing.T) {
 	c.Run(time.Second)
 	c.thinSigners(megabit / 2)
 	for _, r := range c.replicas {
-		r.restartOn(kv.NewMemory())
+		r.restartOn(kvtest.NewMemory())
 	}
 	c.save(time.Minute, c.revocation(1))
 }

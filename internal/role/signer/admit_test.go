@@ -7,7 +7,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 )
@@ -124,7 +124,7 @@ func TestC17AJoinInterruptedAtAnyMomentUsesTheTokenOnce(t *testing.T) {
 		c.world.Run(time.Second)
 		first := c.join(request)
 		c.world.Run(time.Duration(step) * 500 * time.Microsecond)
-		issuer.restartWith([]*kv.Memory{issuer.db, kv.NewMemory()}[step%2])
+		issuer.restartWith([]*kvtest.Memory{issuer.db, kvtest.NewMemory()}[step%2])
 
 		a, b := first.must(), c.join(request).must()
 		c.settle()
@@ -191,7 +191,7 @@ func TestAWithdrawalOutlastsACrashAndThenALostDisk(t *testing.T) {
 	c.startReplicas()
 	c.want(c.joinNew(token, "depot").wait(), trust.ErrTokenWithdrawn)
 	c.settle()
-	issuer.restartWith(kv.NewMemory())
+	issuer.restartWith(kvtest.NewMemory())
 	c.want(c.joinNew(token, "depot").wait(), trust.ErrTokenWithdrawn)
 }
 
@@ -199,7 +199,7 @@ func TestATokenWorksAfterItsIssuerLosesItsDisk(t *testing.T) {
 	c := newCluster(t, 4)
 	token := c.token(0, TokenSpec{Uses: 2, Lifetime: time.Hour})
 	c.joinNew(token, "depot").must()
-	c.signers[0].restartWith(kv.NewMemory())
+	c.signers[0].restartWith(kvtest.NewMemory())
 	if _, err := c.signers[0].IssueTokens([]TokenSpec{{Uses: 1, Lifetime: time.Hour}}); !errors.Is(err, ErrBehind) {
 		t.Errorf("a token would have pinned an old head: %v", err)
 	}

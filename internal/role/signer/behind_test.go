@@ -10,7 +10,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/sim"
 )
@@ -87,7 +87,7 @@ func (c *cluster) keepPasts() {
 }
 
 // restoreBackups is restore by the command, on new hosts.
-func (r *rack) restoreBackups(db *kv.Memory) {
+func (r *rack) restoreBackups(db *kvtest.Memory) {
 	for _, s := range r.signers {
 		s.past = Past{Height: 1, Restored: true}
 	}

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/node"
@@ -21,7 +22,7 @@ import (
 type rack struct {
 	*cluster
 	members  []*trusttest.Machine
-	snapshot *kv.Memory
+	snapshot *kvtest.Memory
 	old      *trust.State
 }
 
@@ -67,7 +68,7 @@ func (r *rack) dialIn(n *feedtest.Node) {
 }
 
 // restore restarts every server on a copy of one disk.
-func (r *rack) restore(db *kv.Memory) {
+func (r *rack) restore(db *kvtest.Memory) {
 	r.stopReplicas()
 	for _, replica := range r.replicas {
 		replica.db = db.Clone()
@@ -222,9 +223,9 @@ func TestAStolenMachineStallsNothingWithAClaim(t *testing.T) {
 }
 
 func TestOneMachineWithALaterHeadStopsTheServersUntilTheBlocksAreBack(t *testing.T) {
-	for name, restored := range map[string]func(*rack) *kv.Memory{
-		"old":   func(r *rack) *kv.Memory { return r.snapshot },
-		"empty": func(*rack) *kv.Memory { return kv.NewMemory() },
+	for name, restored := range map[string]func(*rack) *kvtest.Memory{
+		"old":   func(r *rack) *kvtest.Memory { return r.snapshot },
+		"empty": func(*rack) *kvtest.Memory { return kvtest.NewMemory() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRack(t, "oslo", "rome", "bern")

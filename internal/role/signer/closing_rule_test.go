@@ -12,7 +12,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 // A depotRun does random things to one depot, and notes what the operator was told. Signer 3 issues its tokens.
@@ -25,7 +25,7 @@ type depotRun struct {
 	outage   bool
 	repeat   func()
 	// full has the disk of each signer as it was when it stopped taking writes.
-	full map[int]*kv.Memory
+	full map[int]*kvtest.Memory
 	// gone is the signer that is off until the end, or -1.
 	gone int
 	// keeps says which commands keep tokens: none, all, or some.
@@ -174,7 +174,7 @@ func TestADepotsTokensEndWithAPlanThatNamesItOrASealThatEmptiesItAndWithNothingE
 	for seed := range depotSeeds(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := &depotRun{cluster: startCluster(t, trusttest.New(1, 4), seed), random: rand.New(rand.NewPCG(seed, 1)), full: map[int]*kv.Memory{}, gone: -1, repeat: func() {}}
+			r := &depotRun{cluster: startCluster(t, trusttest.New(1, 4), seed), random: rand.New(rand.NewPCG(seed, 1)), full: map[int]*kvtest.Memory{}, gone: -1, repeat: func() {}}
 			r.keeps = []int{keepNone, keepNone, keepNone, keepAll, keepSome, keepSome}[seed%6]
 			_, r.machines = r.york(3)
 			r.issue()

@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 )
 
@@ -113,7 +114,7 @@ func TestARepeatClosesTheDepotThatALostDiskLeftOpen(t *testing.T) {
 	c := newCluster(t, 4)
 	token, targets := c.york(1)
 	c.revoke(0, targets...).must()
-	c.signers[0].restartWith(kv.NewMemory())
+	c.signers[0].restartWith(kvtest.NewMemory())
 	c.rest()
 	if closed := c.revokeCommand(1, targets...).must(); len(closed.Depots) != 1 {
 		t.Fatalf("it closed %q", closed.Depots)

@@ -12,7 +12,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
@@ -40,7 +40,7 @@ type cluster struct {
 type testSigner struct {
 	*Signer
 	node       *sim.Node
-	db         *kv.Memory
+	db         *kvtest.Memory
 	lostWrites bool
 	world      *sim.World
 	// override is the next start's Config.Coordinators.
@@ -53,7 +53,7 @@ type testSigner struct {
 type testReplica struct {
 	*replica.Replica
 	node *sim.Node
-	db   *kv.Memory
+	db   *kvtest.Memory
 }
 
 func newCluster(t testing.TB, signers int, edits ...func(*trust.Authority)) *cluster {
@@ -66,7 +66,7 @@ func startCluster(t testing.TB, net *trusttest.Network, seed uint64) *cluster {
 	if os.Getenv("MESHLOCK_TEST_LOG") != "" {
 		c.world.LogTo = os.Stderr
 	}
-	history := kv.NewMemory()
+	history := kvtest.NewMemory()
 	l := trusttest.Must(ledger.Open(history, net.Genesis, net.Verifier))
 	next, applied, err := l.State().Replay(net.Verifier, net.Blocks)
 	c.check(errors.Join(err, l.Append(next, applied)))
@@ -85,7 +85,7 @@ func startCluster(t testing.TB, net *trusttest.Network, seed uint64) *cluster {
 	return c
 }
 
-func (c *cluster) addReplica(at trust.Coordinator, db *kv.Memory) {
+func (c *cluster) addReplica(at trust.Coordinator, db *kvtest.Memory) {
 	r := &testReplica{db: db}
 	r.node = c.world.Add(fmt.Sprint("replica-", len(c.replicas)), netip.MustParseAddrPort(at.Address), at.Key, func(env node.Env) (err error) {
 		r.db.Crash()
@@ -95,7 +95,7 @@ func (c *cluster) addReplica(at trust.Coordinator, db *kv.Memory) {
 	c.replicas = append(c.replicas, r)
 }
 
-func (c *cluster) addSigner(id trust.SignerID, db *kv.Memory) *testSigner {
+func (c *cluster) addSigner(id trust.SignerID, db *kvtest.Memory) *testSigner {
 	s, keys := &testSigner{db: db, world: c.world}, c.net.Signers[id]
 	s.node = c.world.Add(fmt.Sprint("signer-", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
 		s.db.Crash()
@@ -113,7 +113,7 @@ func (c *cluster) addSigner(id trust.SignerID, db *kv.Memory) *testSigner {
 }
 
 // restartWith brings a signer back on another disk.
-func (s *testSigner) restartWith(db *kv.Memory) {
+func (s *testSigner) restartWith(db *kvtest.Memory) {
 	s.node.Crash()
 	s.db = db
 	s.node.Restart()

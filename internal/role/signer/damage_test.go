@@ -5,7 +5,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -20,10 +20,10 @@ func TestDamageToEveryStoreAtOnceStartsNoRivalLog(t *testing.T) {
 		c.canvassing = true
 		whole := c.replicas[0].db
 		for _, r := range c.replicas {
-			r.db = kv.NewMemory()
+			r.db = kvtest.NewMemory()
 		}
 		for _, s := range c.signers {
-			fresh := kv.NewMemory()
+			fresh := kvtest.NewMemory()
 			if salvaged { // each guard must do alone
 				c.check(Salvage(s.db, fresh))
 			} else {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/proposal"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 func TestBackdatedBlocksCannotMoveACutOff(t *testing.T) {
@@ -53,7 +53,7 @@ func TestACutOffCoversOnlyWhatTheHeirHeldByThen(t *testing.T) {
 			intruder := c.enrol(3, 1)[0]
 			c.settle()
 			if test.wiped {
-				successor.restartWith(kv.NewMemory())
+				successor.restartWith(kvtest.NewMemory())
 				c.settle()
 			}
 			c.enact(Draft{Edit: proposal.Edit{Remove: []proposal.Removal{{Signer: c.head().Authority().Signers[3].Name, Stolen: true, Before: theft}}}}, 0, 1, 2)

@@ -7,7 +7,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -159,7 +159,7 @@ func TestD7ARetirementWaitsForItsRevocationsWhichStayInForce(t *testing.T) {
 	late := c.hermit(targets[1])
 	c.await("the denial", func() bool { return late.Feed.Denials().Refuses(stolen) != nil })
 
-	c.signers[1].restartWith(kv.NewMemory())
+	c.signers[1].restartWith(kvtest.NewMemory())
 	c.world.Intercept = nil
 	retired.must()
 	c.want(c.gate(targets[0]), trust.ErrNoSuchMachine)

@@ -7,7 +7,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 )
@@ -48,7 +48,7 @@ func TestClosingADepotEndsEveryIssuersEarlierTokensOnAnyDisk(t *testing.T) {
 				c.stored(issuer)
 				backup := issuer.db.Clone()
 				c.closeDepot(2, "YORK").must()
-				issuer.restartWith(map[string]*kv.Memory{"kept": issuer.db, "old": backup, "empty": kv.NewMemory()}[disk])
+				issuer.restartWith(map[string]*kvtest.Memory{"kept": issuer.db, "old": backup, "empty": kvtest.NewMemory()}[disk])
 				c.settle()
 				for _, token := range old {
 					c.want(c.joinNew(token, "york").wait(), trust.ErrTokenWithdrawn)

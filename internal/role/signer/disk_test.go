@@ -7,7 +7,7 @@ import (
 
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -20,7 +20,9 @@ func (c *cluster) stored(s *testSigner) {
 	c.await("the disk", func() bool { return done })
 }
 
-func slowDown(n *sim.Node, db *kv.Memory, sync time.Duration) { db.SetWait(func() { n.Block(sync) }) }
+func slowDown(n *sim.Node, db *kvtest.Memory, sync time.Duration) {
+	db.SetWait(func() { n.Block(sync) })
+}
 
 // votesOf collects the heights of the votes that leave a signer.
 func (c *cluster) votesOf(s *testSigner) *[]uint64 {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -48,7 +48,7 @@ func TestNewcomerJoinsThoughItsSourcesServeNoRoster(t *testing.T) {
 }
 
 func (c *cluster) startNewcomer(depot string) (machine *agent.Agent, at *sim.Node) {
-	d := disk.NewMemory()
+	d := disktest.NewMemory()
 	c.check(agent.Enrol(d, agent.Enrolment{Token: c.token(1, TokenSpec{Uses: 1, Lifetime: time.Hour}), Name: "new", Depot: depot}))
 	identity, address := trusttest.Must(agent.Identity(d, c.net.Entropy)), netip.MustParseAddrPort("127.9.0.1:7400")
 	at = c.world.Add("newcomer", address, identity.Public(), func(env node.Env) (err error) {

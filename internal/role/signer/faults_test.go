@@ -11,7 +11,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
@@ -26,7 +26,7 @@ type storm struct {
 	rand     *rand.Rand
 	targets  []trust.Target
 	token    *trust.Token
-	backup   *kv.Memory
+	backup   *kvtest.Memory
 	commands []*command
 	joins    []*result[*wire.JoinReply]
 	revoked  []trust.Target
@@ -106,7 +106,7 @@ func (s *storm) fault() {
 	victim := 0
 	switch s.rand.IntN(10) {
 	case 0:
-		s.signers[0].restartWith(kv.NewMemory())
+		s.signers[0].restartWith(kvtest.NewMemory())
 	case 1:
 		s.signers[0].restartWith(s.backup.Clone())
 	case 2, 3:
@@ -121,7 +121,7 @@ func (s *storm) fault() {
 		s.startReplicas()
 		return
 	default:
-		s.backup = []*kv.Memory{s.backup, s.signers[0].db.Clone()}[s.rand.IntN(2)]
+		s.backup = []*kvtest.Memory{s.backup, s.signers[0].db.Clone()}[s.rand.IntN(2)]
 		return
 	}
 	for _, c := range s.commands {

@@ -7,15 +7,15 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 func TestProposedServersCopyTheLogUntilTheProposalEnds(t *testing.T) {
 	c := newCluster(t, 4)
 	c.enrol(0, 3)
 	at, card := trust.Coordinator{Address: "127.0.9.9:7400", Key: trust.GenerateKey(c.net.Entropy).Public()}, c.net.NewSigner()
-	c.addReplica(at, kv.NewMemory())
-	replica, signer := c.replicas[len(c.replicas)-1], c.addSigner(4, kv.NewMemory())
+	c.addReplica(at, kvtest.NewMemory())
+	replica, signer := c.replicas[len(c.replicas)-1], c.addSigner(4, kvtest.NewMemory())
 	heights := func() [2]uint64 { return [2]uint64{replica.Ledger().State().Height(), signer.state().Height()} }
 	if c.world.Run(5 * time.Second); heights() != [2]uint64{} {
 		t.Fatalf("before any proposal they are at %v", heights())

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 )
@@ -103,7 +104,7 @@ func TestLostBlocksAreProvedThoughTheyChangedTheSigners(t *testing.T) {
 }
 
 // withLastVote returns an older store, as a signer finds it after a restore in place.
-func (r *rack) withLastVote(signer int, old *kv.Memory) *kv.Memory {
+func (r *rack) withLastVote(signer int, old *kvtest.Memory) *kvtest.Memory {
 	var batch kv.Batch
 	batch.Set([]byte(LastVoteKey), trusttest.Must(r.signers[signer].db.Get([]byte(LastVoteKey))))
 	db := old.Clone()
@@ -113,7 +114,7 @@ func (r *rack) withLastVote(signer int, old *kv.Memory) *kv.Memory {
 
 // restoreInPlace restores some signers where they ran, and the rest on new hosts.
 func (r *rack) restoreInPlace(signers ...int) {
-	stores := map[int]*kv.Memory{}
+	stores := map[int]*kvtest.Memory{}
 	for i, s := range r.signers {
 		if slices.Contains(signers, i) {
 			stores[i], s.past.Restored = r.withLastVote(i, r.snapshot), true

@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 )
@@ -141,13 +141,13 @@ func TestWithdrawingLostTokensEndsTheirWaitingAdmissions(t *testing.T) {
 		c := newCluster(t, 4)
 		issuer, token := c.signers[1], c.depotToken(1, "")
 		if lostFirst {
-			issuer.restartWith(kv.NewMemory())
+			issuer.restartWith(kvtest.NewMemory())
 			c.rest()
 		}
 		_, signed := c.joinInOutage(1, token)
 		c.stopReplicas()
 		if !lostFirst {
-			issuer.restartWith(kv.NewMemory())
+			issuer.restartWith(kvtest.NewMemory())
 		}
 		withdrawn := expect[ledger.Receipt](c)
 		issuer.WithdrawLabels(nil, []string{AnyLabel}, withdrawn.done)

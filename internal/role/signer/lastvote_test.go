@@ -9,10 +9,11 @@ import (
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 // withRow returns a copy of a store in which one row is that of another.
-func withRow(db *kv.Memory, key string, from *kv.Memory) *kv.Memory {
+func withRow(db *kvtest.Memory, key string, from *kvtest.Memory) *kvtest.Memory {
 	var batch kv.Batch
 	batch.Set([]byte(key), trusttest.Must(from.Get([]byte(key))))
 	db = db.Clone()

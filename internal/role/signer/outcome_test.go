@@ -7,13 +7,13 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 func (c *cluster) recruit(name string) *testSigner {
 	card := c.net.NewSigner()
 	card.Name = name
-	s := c.addSigner(trust.SignerID(len(c.signers)), kv.NewMemory())
+	s := c.addSigner(trust.SignerID(len(c.signers)), kvtest.NewMemory())
 	c.world.Run(time.Second)
 	c.enact(Draft{Edit: proposal.Edit{AddSigners: []trust.Signer{card}}}, 1, 2)
 	return s

@@ -10,7 +10,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -41,7 +41,7 @@ func TestFourOfTwelveApproveByMailAndTheChangeSubmitsItself(t *testing.T) {
 		t.Fatal("three approvals were enough")
 	}
 
-	c.signers[11].restartWith(kv.NewMemory())
+	c.signers[11].restartWith(kvtest.NewMemory())
 	c.approveByID(11, p.ID())
 	c.await("the change", func() bool { return c.head().Authority().Policy.Rest == 7 })
 	c.settle()
@@ -224,7 +224,7 @@ func TestANewSignerStartsEmptyBeforeItIsAddedAndThenVotes(t *testing.T) {
 	c := newCluster(t, 4)
 	c.enrol(0, 3)
 	added := c.net.NewSigner()
-	c.addSigner(4, kv.NewMemory())
+	c.addSigner(4, kvtest.NewMemory())
 	c.world.Run(5 * time.Second)
 	c.enact(Draft{Edit: proposal.Edit{AddSigners: []trust.Signer{added}}}, 0, 1)
 	c.signers[0].node.Crash() // so the quorum of four needs the new one

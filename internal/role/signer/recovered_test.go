@@ -7,7 +7,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 )
 
@@ -81,7 +81,7 @@ func TestOnlyTokensFromSinceTheLastRecoveryOutliveTheirRecords(t *testing.T) {
 		c.recoverLog()
 	}
 	latest := c.depotToken(1, "york")
-	c.signers[1].restartWith(kv.NewMemory())
+	c.signers[1].restartWith(kvtest.NewMemory())
 	c.settle()
 	for range 2 { // the second time by the record that the first made
 		c.joinNew(latest, "york").must()

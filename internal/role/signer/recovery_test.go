@@ -10,7 +10,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
@@ -152,9 +152,9 @@ func (r *rack) loseAdmissions() (witness *feedtest.Node, joined []*trust.Credent
 }
 
 func TestAMachineKnownOnlyByItsEntryIsCutOffAtOnceAndSealedHoweverTheGapEnds(t *testing.T) {
-	for name, end := range map[string]func(*rack, []*trust.Credential, *kv.Memory){
-		"a recovery": func(r *rack, _ []*trust.Credential, _ *kv.Memory) { r.approveRecovery() },
-		"a recovery, and the credentials first": func(r *rack, joined []*trust.Credential, _ *kv.Memory) {
+	for name, end := range map[string]func(*rack, []*trust.Credential, *kvtest.Memory){
+		"a recovery": func(r *rack, _ []*trust.Credential, _ *kvtest.Memory) { r.approveRecovery() },
+		"a recovery, and the credentials first": func(r *rack, joined []*trust.Credential, _ *kvtest.Memory) {
 			r.dropRevocations()
 			r.approveRecovery()
 			r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
@@ -163,7 +163,7 @@ func TestAMachineKnownOnlyByItsEntryIsCutOffAtOnceAndSealedHoweverTheGapEnds(t *
 			}
 			r.world.Intercept = nil
 		},
-		"a disk with the blocks": func(r *rack, _ []*trust.Credential, whole *kv.Memory) {
+		"a disk with the blocks": func(r *rack, _ []*trust.Credential, whole *kvtest.Memory) {
 			r.signers[3].restartWith(whole)
 			r.world.Run(10 * time.Second)
 			for _, s := range r.signers {

@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -147,8 +147,8 @@ func TestAFloodOfRetractionsCostsFewSyncs(t *testing.T) {
 	s, thief, syncs := c.signers[0], c.net.Signers[3], 0
 	p := trusttest.Must(s.Draft(setRest(7)))
 	c.check(p.Approve(thief.Signing))
-	s.db.SetFault(func(op kv.Op) error {
-		if op == kv.OpSync {
+	s.db.SetFault(func(op kvtest.Op) error {
+		if op == kvtest.OpSync {
 			syncs++
 		}
 		return nil

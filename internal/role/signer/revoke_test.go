@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/ledger"
 )
@@ -53,7 +53,7 @@ func TestTheBudgetCountsUnsealedRevocationsAndOnlyApprovalsRefillIt(t *testing.T
 	for _, r := range results {
 		r.must()
 	}
-	c.signers[1].restartWith(kv.NewMemory())
+	c.signers[1].restartWith(kvtest.NewMemory())
 	c.want(c.revoke(1, targets[16]).wait(), trust.ErrBudgetSpent) // a lost disk refills nothing
 	c.check(c.gate(targets[16]))
 
@@ -97,7 +97,7 @@ func TestASignerWithAnEmptyDiskSealsItsForgottenDenial(t *testing.T) {
 	c.dropSubmissions()
 	c.revoke(0, target)
 	c.await("the denial", func() bool { return c.signers[1].Denials().Len() == 1 })
-	c.signers[0].restartWith(kv.NewMemory())
+	c.signers[0].restartWith(kvtest.NewMemory())
 	c.world.Run(time.Second)
 	c.world.Intercept = nil
 	c.signers[2].node.Restart()

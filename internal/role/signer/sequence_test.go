@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
@@ -15,7 +15,7 @@ func TestAnOldOrEmptyDiskWedgesNeitherSequence(t *testing.T) {
 	c := newCluster(t, 4)
 	targets := c.enrol(0, 6)
 	old := c.signers[0].db.Clone()
-	for i, db := range []*kv.Memory{old.Clone(), kv.NewMemory(), old} {
+	for i, db := range []*kvtest.Memory{old.Clone(), kvtest.NewMemory(), old} {
 		c.revoke(0, targets[2*i]).must()
 		c.enrol(0, 1)
 		c.signers[0].restartWith(db)

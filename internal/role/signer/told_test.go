@@ -8,7 +8,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 func TestASignerThatWasToldItsReplicasFollowsLaterChanges(t *testing.T) {
@@ -22,7 +22,7 @@ func TestASignerThatWasToldItsReplicasFollowsLaterChanges(t *testing.T) {
 	}
 	for i, old := range told.override {
 		fresh := trust.Coordinator{Address: fmt.Sprintf("127.0.9.%d:7400", i+1), Key: trust.GenerateKey(c.net.Entropy).Public()}
-		c.addReplica(fresh, kv.NewMemory())
+		c.addReplica(fresh, kvtest.NewMemory())
 		c.enact(Draft{Edit: proposal.Edit{DropReplicas: []string{old.Address}, SetReplicas: []trust.Coordinator{fresh}}}, 0, 1)
 		c.world.Run(2 * time.Second)
 		c.replicas[i].node.Crash()

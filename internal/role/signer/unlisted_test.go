@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 )
 
@@ -24,7 +25,7 @@ func TestASignerThatHasLostRecordsSaysSoUntilTheirTokensEnd(t *testing.T) {
 		}
 		c.world.Run(time.Second)
 		s.past.Restored, s.lostWrites = disk == "restored", disk == "cut"
-		s.restartWith(map[string]*kv.Memory{"kept": s.db, "empty": kv.NewMemory(), "old": old, "restored": old, "cut": old}[disk])
+		s.restartWith(map[string]*kvtest.Memory{"kept": s.db, "empty": kvtest.NewMemory(), "old": old, "restored": old, "cut": old}[disk])
 		for range 2 {
 			c.settle()
 			c.world.Run(time.Second)
@@ -53,7 +54,7 @@ func TestASignerKnowsThatItLostATokensRecordThoughNoBlockHasCome(t *testing.T) {
 		var apart kv.Batch
 		apart.Set([]byte(LastTokenKey), trusttest.Must(s.db.Get([]byte(LastTokenKey))))
 		c.check(old.Write(&apart))
-		s.restartWith(map[bool]*kv.Memory{false: s.db, true: old}[lost])
+		s.restartWith(map[bool]*kvtest.Memory{false: s.db, true: old}[lost])
 		c.settle()
 		if _, some := s.UnlistedTokens(); some != lost {
 			t.Errorf("with a lost record (%t), it says that some are missing: %t", lost, some)

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -31,10 +32,10 @@ func upgraded(t *testing.T, signers int) (c *cluster, targets []trust.Target) {
 	return c, targets
 }
 
-func storeOf050(c *cluster, i int) *kv.Memory {
+func storeOf050(c *cluster, i int) *kvtest.Memory {
 	var stores [3][][2][]byte
 	c.check(json.Unmarshal(trusttest.Must(os.ReadFile("testdata/notices-0.5.0.json")), &stores))
-	db, batch := kv.NewMemory(), new(kv.Batch)
+	db, batch := kvtest.NewMemory(), new(kv.Batch)
 	for _, row := range stores[i] {
 		batch.Set(row[0], row[1])
 	}

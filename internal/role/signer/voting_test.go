@@ -11,7 +11,7 @@ import (
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -72,8 +72,8 @@ func (c *cluster) admissionBy(signer trust.SignerID) trust.Update {
 }
 
 // failAt makes a disk fail at its nth step of one kind, counting from 0.
-func failAt(db *kv.Memory, kind kv.Op, n int, then func()) {
-	db.SetFault(func(op kv.Op) error {
+func failAt(db *kvtest.Memory, kind kvtest.Op, n int, then func()) {
+	db.SetFault(func(op kvtest.Op) error {
 		if op == kind {
 			if n--; n == -1 {
 				then()
@@ -117,7 +117,7 @@ func TestASignerRefusesUpdatesOfASuspendedKey(t *testing.T) {
 }
 
 func TestC23NoVoteLeavesBeforeItIsOnDisk(t *testing.T) {
-	for _, kind := range []kv.Op{kv.OpWrite, kv.OpSync} {
+	for _, kind := range []kvtest.Op{kvtest.OpWrite, kvtest.OpSync} {
 		for cut := range 3 { // at the prepare, at the commit, and after both
 			c := newCluster(t, 4)
 			s, block, rival := c.signers[0], c.blockOf(c.admissionBy(1)), c.blockOf(c.admissionBy(2))
@@ -142,7 +142,7 @@ func TestC23NoVoteLeavesBeforeItIsOnDisk(t *testing.T) {
 
 // With one of four signers down, nothing is sealed until the victim is back.
 func TestC23ASignerThatTheQuorumNeedsFailsAtEveryStepOfItsDisk(t *testing.T) {
-	for _, kind := range []kv.Op{kv.OpRead, kv.OpWrite, kv.OpSync} {
+	for _, kind := range []kvtest.Op{kvtest.OpRead, kvtest.OpWrite, kvtest.OpSync} {
 		for n, hit := 0, true; hit; n++ {
 			c := newCluster(t, 4)
 			targets, victim := c.enrol(1, 2), c.signers[0]
@@ -150,7 +150,7 @@ func TestC23ASignerThatTheQuorumNeedsFailsAtEveryStepOfItsDisk(t *testing.T) {
 			hit = false
 			var reported uint64
 			failAt(victim.db, kind, n, func() { hit, reported = true, victim.ledger.Stored() })
-			if kind == kv.OpRead {
+			if kind == kvtest.OpRead {
 				victim.node.Restart()
 			}
 			c.revoke(1, targets[0]).must()
@@ -172,7 +172,7 @@ func TestC23ASignerThatTheQuorumNeedsFailsAtEveryStepOfItsDisk(t *testing.T) {
 func TestAFullDiskAcknowledgesNothing(t *testing.T) {
 	c := newCluster(t, 4)
 	s := c.signers[0]
-	s.db.SetFault(func(op kv.Op) error { return map[kv.Op]error{kv.OpWrite: errDisk}[op] })
+	s.db.SetFault(func(op kvtest.Op) error { return map[kvtest.Op]error{kvtest.OpWrite: errDisk}[op] })
 	c.stopReplicas() // or the others would hand the proposal back
 	for _, act := range []func(){
 		func() { c.token(0, TokenSpec{Uses: 1, Lifetime: time.Hour}) },
@@ -218,7 +218,7 @@ func TestEverythingStartsAtOnceAndTheReplicasHaveLostTheirDisks(t *testing.T) {
 	targets := c.enrol(0, 5)
 	receipt := c.revoke(0, targets[0]).must()
 	for _, r := range c.replicas {
-		r.db = kv.NewMemory()
+		r.db = kvtest.NewMemory()
 		r.node.Restart()
 	}
 	for _, s := range c.signers {

@@ -7,7 +7,7 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/role/signer"
 )
 
@@ -59,7 +59,7 @@ func (f *fleet) recruitSigner() {
 		return
 	}
 	proposer, recruit := pick(f, f.signers), f.network.NewSigner()
-	f.addSigner(trust.SignerID(id), kv.NewMemory())
+	f.addSigner(trust.SignerID(id), kvtest.NewMemory())
 	f.propose(proposer, proposal.Edit{AddSigners: []trust.Signer{recruit}})
 }
 
@@ -70,7 +70,7 @@ func (f *fleet) replaceReplica() {
 		return
 	}
 	fresh := trust.Coordinator{Address: "127.0.1.9:7400", Key: trust.GenerateKey(f.network.Entropy).Public()}
-	f.addReplica(fresh, kv.NewMemory())
+	f.addReplica(fresh, kvtest.NewMemory())
 	f.propose(pick(f, f.signers), proposal.Edit{DropReplicas: []string{pick(f, first).Address}, SetReplicas: []trust.Coordinator{fresh}})
 }
 

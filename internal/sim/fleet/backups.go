@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 )
 
 // setbacksForAlarm is the manual's number. A disk that has lost its key so often
@@ -13,7 +13,7 @@ const setbacksForAlarm = 3
 
 // A backup is a copy of a machine's disk.
 type backup struct {
-	disk *disk.Memory
+	disk *disktest.Memory
 	// made is how many keys the machine had made by then, on any disk.
 	made     int
 	restores []restore
@@ -30,7 +30,7 @@ type backups struct {
 	restores []restore
 }
 
-func (b *backups) take(d *disk.Memory) {
+func (b *backups) take(d *disktest.Memory) {
 	b.held = append(b.held, backup{d.Clone(), len(b.made), b.restores})
 }
 
@@ -40,7 +40,7 @@ func (b *backups) noteKey(key trust.NodeKey) {
 	}
 }
 
-func (b *backups) restore(old backup) *disk.Memory {
+func (b *backups) restore(old backup) *disktest.Memory {
 	b.restores = append(slices.Clone(old.restores), b.made[old.made:])
 	return old.disk.Clone()
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -181,8 +181,8 @@ func (f *fleet) moveMachine() {
 // failServerDisk has a coming read, write or sync fail, or cuts the power in it.
 func (f *fleet) failServerDisk() {
 	s := pick(f, slices.Concat(f.replicas, f.signers))
-	db, kind, left, power, lasting := s.db, pick(f, []kv.Op{kv.OpRead, kv.OpWrite, kv.OpSync}), f.random.IntN(4), f.oneIn(2), f.oneIn(3)
-	db.SetFault(func(op kv.Op) error {
+	db, kind, left, power, lasting := s.db, pick(f, []kvtest.Op{kvtest.OpRead, kvtest.OpWrite, kvtest.OpSync}), f.random.IntN(4), f.oneIn(2), f.oneIn(3)
+	db.SetFault(func(op kvtest.Op) error {
 		if op != kind {
 			return nil
 		}

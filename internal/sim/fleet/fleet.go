@@ -29,7 +29,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -143,7 +143,7 @@ func (f *fleet) build(seed uint64) {
 	f.addIntruder()
 }
 
-func (f *fleet) addServers(db *kv.Memory) {
+func (f *fleet) addServers(db *kvtest.Memory) {
 	signers, liars := f.notary.honest+f.notary.liars, f.notary.liars
 	for _, c := range f.network.State.Authority().Coordinators {
 		f.addReplica(c, db.Clone())

@@ -8,7 +8,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 )
 
 // A founding is the start of a log that many runs share, since thousands of admissions take long to sign.
@@ -16,7 +16,7 @@ import (
 type founding struct {
 	network *trusttest.Network
 	applied []trust.Applied
-	db      *kv.Memory
+	db      *kvtest.Memory
 	// cast is the machines that may run. Beside each is an extra: one on the same page that never does.
 	cast, beside []*trusttest.Machine
 	extras       map[trust.PublicKey]*trusttest.Machine

@@ -9,7 +9,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/agent"
@@ -19,7 +19,7 @@ import (
 // A machine is an agent with its disk, and what the judge remembers of it.
 type machine struct {
 	*sim.Node
-	disk    *disk.Memory
+	disk    *disktest.Memory
 	backups backups
 	direct  bool
 	hidden  bool    // behind the NAT
@@ -40,15 +40,15 @@ type machine struct {
 	faulty bool
 	// recalled is what it must know, however its disk fails, for as long as its host runs and so has volatile.
 	recalled knowledge
-	volatile *disk.Memory
-	booted   *disk.Memory // the disk of its last start
+	volatile *disktest.Memory
+	booted   *disktest.Memory // the disk of its last start
 
 	// Until slowUntil, each sync takes up to slowest.
 	slowUntil, slowest time.Duration
 }
 
 func (f *fleet) addMember(member *trusttest.Machine, head *trust.State) *machine {
-	d := disk.NewMemory()
+	d := disktest.NewMemory()
 	trusttest.Must(d, agent.ProvisionHead(d, head))
 	trusttest.Must(d, agent.Provision(d, agent.Machine{
 		Identity: member.Identity, NodeSecret: member.NodeSecret, Credential: f.network.Credential(member), Genesis: f.network.Genesis,
@@ -57,7 +57,7 @@ func (f *fleet) addMember(member *trusttest.Machine, head *trust.State) *machine
 }
 
 func (f *fleet) addJoiner(token *trust.Token, issuer *server) {
-	d, name, depot := disk.NewMemory(), fmt.Sprintf("joiner-%d", len(f.machines)), f.depot()
+	d, name, depot := disktest.NewMemory(), fmt.Sprintf("joiner-%d", len(f.machines)), f.depot()
 	trusttest.Must(d, agent.Enrol(d, agent.Enrolment{Token: token, Name: name, Depot: depot}))
 	identity := trusttest.Must(agent.Identity(d, f.network.Entropy)).Public()
 	f.legitimate = append(f.legitimate, identity)
@@ -66,7 +66,7 @@ func (f *fleet) addJoiner(token *trust.Token, issuer *server) {
 	m.issuer, m.expires = issuer, time.Unix(int64(token.Grant.Expires), 0)
 }
 
-func (f *fleet) addMachine(name, depot string, address netip.AddrPort, identity trust.PublicKey, d *disk.Memory) *machine {
+func (f *fleet) addMachine(name, depot string, address netip.AddrPort, identity trust.PublicKey, d *disktest.Memory) *machine {
 	m := &machine{disk: d, direct: f.oneIn(8) && !f.mostlyOff(), kept: newKnowledge()}
 	m.backups.take(d)
 	m.Node = f.AddStopped(name, address, identity, func(env node.Env) error { return f.bootMachine(m, env) })
@@ -83,7 +83,7 @@ func (f *fleet) addMachine(name, depot string, address netip.AddrPort, identity 
 func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
 	var denied map[uint32]denier
 	if m.booted == nil || m.unsynced || m.disk != m.booted && f.oneIn(2) {
-		m.recalled, m.volatile = newKnowledge(), disk.NewMemory()
+		m.recalled, m.volatile = newKnowledge(), disktest.NewMemory()
 	} else if m.disk != m.booted {
 		denied, m.recalled = m.recalled.denied, newKnowledge() // it goes by the restored head, as the whole fleet may have to
 	}

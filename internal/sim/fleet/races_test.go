@@ -14,7 +14,7 @@ import (
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer"
@@ -67,7 +67,7 @@ func (r *race) build(f *fleet, seed uint64) {
 	f.knowHistory(members)
 	f.addServers(f.firstDisk())
 	for _, s := range slices.Concat(f.replicas, f.signers) {
-		s.backups = []*kv.Memory{early, s.db.Clone()}
+		s.backups = []*kvtest.Memory{early, s.db.Clone()}
 	}
 	for _, m := range members {
 		f.addMember(m, f.network.State)
@@ -226,7 +226,7 @@ func (r *race) raiseThreshold() {
 		return
 	}
 	recruit := r.network.NewSigner()
-	r.addSigner(raceSigners, kv.NewMemory())
+	r.addSigner(raceSigners, kvtest.NewMemory())
 	r.change(proposal.Edit{AddSigners: []trust.Signer{recruit}})
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/replica"
@@ -18,8 +18,8 @@ import (
 // A server is a replica or an honest signer, with its disk.
 type server struct {
 	*sim.Node
-	db      *kv.Memory
-	backups []*kv.Memory
+	db      *kvtest.Memory
+	backups []*kvtest.Memory
 	ledger  *ledger.Live // of the latest run on this disk
 	// stored is the height on this disk, everStored the most on any, and everHeld the most in memory.
 	stored, everStored, everHeld uint64
@@ -61,11 +61,13 @@ func (s *server) noteHeight() {
 }
 
 // newServer has an empty disk as its oldest backup.
-func newServer(db *kv.Memory) *server { return &server{db: db, backups: []*kv.Memory{kv.NewMemory()}} }
+func newServer(db *kvtest.Memory) *server {
+	return &server{db: db, backups: []*kvtest.Memory{kvtest.NewMemory()}}
+}
 
 // firstDisk holds the log from before the run.
-func (f *fleet) firstDisk() *kv.Memory {
-	db := kv.NewMemory()
+func (f *fleet) firstDisk() *kvtest.Memory {
+	db := kvtest.NewMemory()
 	l := trusttest.Must(ledger.Open(db, f.network.Genesis, f.network.Verifier))
 	next, applied, err := l.State().Replay(f.network.Verifier, f.network.Blocks)
 	trusttest.Must(next, err)
@@ -83,7 +85,7 @@ func (f *fleet) opened(s *server, l *ledger.Live) {
 	f.checkHead(s.Name, l.State().Head())
 }
 
-func (f *fleet) addReplica(c trust.Coordinator, db *kv.Memory) {
+func (f *fleet) addReplica(c trust.Coordinator, db *kvtest.Memory) {
 	s, key, address := newServer(db), c.Key, netip.MustParseAddrPort(c.Address)
 	s.Node = f.AddStopped(fmt.Sprintf("replica-%d", len(f.replicas)), address, key, func(env node.Env) (err error) {
 		if s.db.Crash(); s.hijacked {
@@ -113,7 +115,7 @@ func loadDirectory(env node.Env, r *replica.Replica) {
 	})
 }
 
-func (f *fleet) addSigner(id trust.SignerID, db *kv.Memory) {
+func (f *fleet) addSigner(id trust.SignerID, db *kvtest.Memory) {
 	s, keys := newServer(db), f.network.Signers[id]
 	s.id = id
 	s.Node = f.AddStopped(fmt.Sprintf("signer-%d", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) (err error) {

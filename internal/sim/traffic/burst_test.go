@@ -9,7 +9,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
@@ -73,7 +73,7 @@ func newBurstBelow(vacant, depots, members, absent, bytesPerSecond int) *burst {
 
 func (b *burst) join(count int) {
 	for i := range count {
-		issuer, depot, name, d := b.issuers[i%len(b.issuers)], b.Rand().IntN(len(b.uplinks)), fmt.Sprint("joiner-", i), disk.NewMemory()
+		issuer, depot, name, d := b.issuers[i%len(b.issuers)], b.Rand().IntN(len(b.uplinks)), fmt.Sprint("joiner-", i), disktest.NewMemory()
 		token := trusttest.Must(issuer.IssueTokens([]signer.TokenSpec{{Uses: 1, Lifetime: day}}))[0]
 		trusttest.Must(d, agent.Enrol(d, agent.Enrolment{Token: token, Name: name, Depot: fmt.Sprint("depot-", depot)}))
 		b.pending++

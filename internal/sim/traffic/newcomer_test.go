@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/signer"
 )
@@ -19,7 +19,7 @@ func TestASteadyFlowOfJoinsFromFarAwayIsNoCrowd(t *testing.T) {
 	b.Network.Delay = 150 * time.Millisecond
 	var admitted []time.Duration
 	for i := range joins {
-		name, d := fmt.Sprint("home-", i), disk.NewMemory()
+		name, d := fmt.Sprint("home-", i), disktest.NewMemory()
 		token := trusttest.Must(b.issuers[i%len(b.issuers)].IssueTokens([]signer.TokenSpec{{Uses: 1, Lifetime: day}}))[0]
 		trusttest.Must(d, agent.Enrol(d, agent.Enrolment{Token: token, Name: name, Depot: name}))
 		b.After(time.Duration(i)*gap, func() {

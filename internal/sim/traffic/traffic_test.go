@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/disk"
-	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/disk/disktest"
+	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
@@ -164,7 +164,7 @@ func newSite() *site {
 }
 
 func (s *site) startServers() {
-	n, db := s.network, kv.NewMemory()
+	n, db := s.network, kvtest.NewMemory()
 	log := trusttest.Must(ledger.Open(db, n.Genesis, n.Verifier))
 	next, applied, err := log.State().Replay(n.Verifier, n.Blocks)
 	trusttest.Must(log, errors.Join(err, log.Append(next, applied)))
@@ -184,14 +184,14 @@ func (s *site) startServers() {
 }
 
 func (s *site) startMember(member *trusttest.Machine) *machine {
-	d := disk.NewMemory()
+	d := disktest.NewMemory()
 	trusttest.Must(d, errors.Join(agent.ProvisionHead(d, s.network.State), agent.Provision(d, agent.Machine{
 		Identity: member.Identity, NodeSecret: member.NodeSecret, Credential: s.network.Credential(member), Genesis: s.network.Genesis,
 	})))
 	return s.start(member.Application.Name, member.Application.Address, d)
 }
 
-func (s *site) start(name string, address netip.AddrPort, d *disk.Memory) *machine {
+func (s *site) start(name string, address netip.AddrPort, d *disktest.Memory) *machine {
 	m := new(machine)
 	m.Node = s.Add(name, address, trusttest.Must(agent.Identity(d, s.network.Entropy)).Public(), func(env node.Env) (err error) {
 		m.tunnel = new(emptyTunnel)
@@ -212,7 +212,7 @@ func (s *site) schedule(perDay int, do func()) int {
 
 func (s *site) join() {
 	s.joined++
-	d, name := disk.NewMemory(), fmt.Sprint("joiner-", s.joined)
+	d, name := disktest.NewMemory(), fmt.Sprint("joiner-", s.joined)
 	token := trusttest.Must(s.issuer.IssueTokens([]signer.TokenSpec{{Uses: 1, Lifetime: day}}))[0]
 	trusttest.Must(d, agent.Enrol(d, agent.Enrolment{Token: token, Name: name, Depot: "active"}))
 	m := s.start(name, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 2, byte(s.joined >> 8), byte(s.joined)}), 7411), d)

@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent/store"
 )
 
@@ -45,7 +46,7 @@ func (f *fullDisk) keepHead(head *trust.State, applied []trust.Applied) {
 }
 
 // denied lists the machines that a start on a disk refuses at a head.
-func (f *fullDisk) denied(d *disk.Memory, head *trust.State) (machines []int) {
+func (f *fullDisk) denied(d *disktest.Memory, head *trust.State) (machines []int) {
 	excluded := f.start(d.Clone()).excluded
 	for i, k := range f.credentials {
 		if excluded.Denies(&head.Sight, k) != nil {
@@ -55,7 +56,7 @@ func (f *fullDisk) denied(d *disk.Memory, head *trust.State) (machines []int) {
 	return machines
 }
 
-func (f *fullDisk) wantDenied(d *disk.Memory, head *trust.State, want ...int) {
+func (f *fullDisk) wantDenied(d *disktest.Memory, head *trust.State, want ...int) {
 	f.Helper()
 	if got := f.denied(d, head); !slices.Equal(got, want) {
 		f.Fatalf("denies %v, want %v", got, want)

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent/store"
 )
 
@@ -20,12 +21,12 @@ type log struct {
 	testing.TB
 	net      *trusttest.Network
 	machines []*trusttest.Machine
-	disk     *disk.Memory
+	disk     *disktest.Memory
 	heads    *store.Heads
 }
 
 func newLog(t testing.TB, signers, machines int) *log {
-	l := &log{TB: t, net: trusttest.New(1, signers), disk: disk.NewMemory()}
+	l := &log{TB: t, net: trusttest.New(1, signers), disk: disktest.NewMemory()}
 	l.machines = l.net.Enrol(0, "north", machines)
 	l.must(store.WriteHead(l.disk, l.net.State))
 	l.heads, _ = l.open(l.disk)
@@ -51,7 +52,7 @@ func (l *log) advance() {
 }
 
 func (l *log) openBytes(data []byte) (*store.Heads, *store.Loss) {
-	d := disk.NewMemory()
+	d := disktest.NewMemory()
 	l.must(d.Write(store.HeadsFile, data))
 	return l.open(d)
 }
@@ -117,7 +118,7 @@ func TestEachHeadCostsOneAppendAndOneSyncAndTheFileStaysFlat(t *testing.T) {
 }
 
 func TestRecordFormatIsFrozen(t *testing.T) {
-	d, text := disk.NewMemory(), "value"
+	d, text := disktest.NewMemory(), "value"
 	if err := store.Save(d, "f", codec.Func(func(c *codec.Coder) { c.String(&text, 8) })); err != nil {
 		t.Fatal(err)
 	}

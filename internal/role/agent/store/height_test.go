@@ -7,6 +7,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent/store"
 )
 
@@ -16,7 +17,7 @@ func (l *log) note() []byte {
 }
 
 func (l *log) openNoted(data, note []byte) (*store.Heads, *store.Loss) {
-	d := disk.NewMemory()
+	d := disktest.NewMemory()
 	l.must(d.Write(store.HeadsFile, data))
 	l.must(d.Write(store.HeightFile, note))
 	return l.open(d)

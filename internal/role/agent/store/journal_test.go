@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent/store"
 )
 
@@ -56,8 +57,8 @@ func (c *chained) flush() {
 }
 
 // tornWays yields a disk with each start, and each end, of what was since written to the journal.
-func tornWays(before, after *disk.Memory) iter.Seq2[int, *disk.Memory] {
-	return func(yield func(int, *disk.Memory) bool) {
+func tornWays(before, after *disktest.Memory) iter.Seq2[int, *disktest.Memory] {
+	return func(yield func(int, *disktest.Memory) bool) {
 		was, is := trusttest.Must(before.Read(store.JournalFile)), trusttest.Must(after.Read(store.JournalFile))
 		for at := range is {
 			if was[at] == is[at] {

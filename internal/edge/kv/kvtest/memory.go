@@ -1,10 +1,14 @@
-package kv
+// Package kvtest has a store in memory for tests and simulations. It is the deterministic
+// twin of kv.Disk, with crashes, old disks and faults on demand.
+package kvtest
 
 import (
 	"bytes"
 	"sync"
 
 	"github.com/google/btree"
+
+	"meshlock/internal/edge/kv"
 )
 
 // An Op is a step at which a Memory can fail.
@@ -77,7 +81,7 @@ func (m *Memory) Get(key []byte) ([]byte, error) {
 	}
 	found, ok := m.rows.Get(row{key: key})
 	if !ok {
-		return nil, ErrNotFound
+		return nil, kv.ErrNotFound
 	}
 	return bytes.Clone(found.value), nil
 }
@@ -97,7 +101,7 @@ func (m *Memory) Scan(from, to []byte, visit func(key, value []byte) bool) error
 }
 
 // View implements Store.
-func (m *Memory) View(read func(Reader) error) error {
+func (m *Memory) View(read func(kv.Reader) error) error {
 	m.mu.Lock()
 	err, view := m.step(OpRead), &Memory{rows: m.rows.Clone()}
 	m.mu.Unlock()
@@ -108,7 +112,7 @@ func (m *Memory) View(read func(Reader) error) error {
 }
 
 // Write implements Store.
-func (m *Memory) Write(batch *Batch) error {
+func (m *Memory) Write(batch *kv.Batch) error {
 	if m.wait != nil {
 		m.wait()
 	}
@@ -117,17 +121,15 @@ func (m *Memory) Write(batch *Batch) error {
 	if err := m.step(OpWrite); err != nil {
 		return err
 	}
-	for _, c := range batch.changes {
-		m.apply(c)
-	}
+	batch.Each(m.apply)
 	return m.step(OpSync)
 }
 
-func (m *Memory) apply(c change) {
-	if c.deleted {
-		m.rows.Delete(row{key: c.key})
+func (m *Memory) apply(key, value []byte, deleted bool) {
+	if deleted {
+		m.rows.Delete(row{key: key})
 	} else {
-		m.rows.ReplaceOrInsert(row{bytes.Clone(c.key), bytes.Clone(c.value)})
+		m.rows.ReplaceOrInsert(row{bytes.Clone(key), bytes.Clone(value)})
 	}
 }
 

@@ -1,4 +1,6 @@
-package disk
+// Package disktest has a disk in memory for tests, simulations and the lab. It keeps exactly
+// the guarantees of package disk and no more, and it can crash or fail on demand.
+package disktest
 
 import (
 	"errors"
@@ -8,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"meshlock/internal/edge/disk"
 )
 
 // Memory is a Disk that forgets, at a crash, whatever was not synced. Equal
@@ -113,7 +117,7 @@ func (m *Memory) Sync(name string) error {
 }
 
 // Open implements Disk.
-func (m *Memory) Open(name string) (File, error) {
+func (m *Memory) Open(name string) (disk.File, error) {
 	if err := m.onFile("open", name, func(*file) error { return nil }); err != nil {
 		return nil, err
 	}

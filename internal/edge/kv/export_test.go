@@ -1,0 +1,5 @@
+package kv
+
+const LengthBytes = lengthBytes
+
+var Must, Setting = must, setting
