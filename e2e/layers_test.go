@@ -7,7 +7,7 @@ import (
 )
 
 func TestImportsRunTowardTheCore(t *testing.T) {
-	levels := map[string]int{"core": 1, "protocol": 2, "edge": 2, "role": 3, "operator": 4, "sim": 5, "lab": 5}
+	levels := map[string]int{"core": 1, "protocol": 2, "edge": 2, "migrate": 3, "role": 4, "operator": 5, "sim": 6, "lab": 6}
 	level := func(path string) int {
 		rest, ours := strings.CutPrefix(path, "meshlock/internal/")
 		folder, _, _ := strings.Cut(rest, "/")

@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 type world struct {
@@ -23,6 +24,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T, machines int) *world {
+	simtest.Parallel(t)
 	n := trusttest.New(1, 4)
 	n.Verifier = nil
 	return &world{World: sim.NewWorld(1), Network: n, t: t, machines: n.Enrol(0, "oslo", machines)}

@@ -14,6 +14,7 @@ import (
 )
 
 func TestForgedProbesCannotSilenceGossip(t *testing.T) {
+	t.Parallel()
 	// In all but the first, visits to machines drawn at random find one that is away, or the victim's own source.
 	for _, seed := range []uint64{1, 14, 249, 3132} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { forgeProbes(newFleet(t, seed, false), 8, beforeStale) })

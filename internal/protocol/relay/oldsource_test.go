@@ -21,6 +21,7 @@ func (s wholeSender) Received(link node.Link, message wire.Message) {
 }
 
 func TestSecondSourcesThatSendWholeDoNotFillAThinLine(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

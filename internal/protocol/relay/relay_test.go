@@ -17,6 +17,7 @@ import (
 	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // A fleet has one depot of 150 machines, which needs three levels, and four of 10.
@@ -42,6 +43,7 @@ type depot struct {
 }
 
 func layOut(t *testing.T, seed uint64, depots []depot, empty bool, edits ...func(*trust.Authority)) *fleet {
+	simtest.Parallel(t)
 	f := &fleet{World: sim.NewWorld(seed), t: t, network: trusttest.New(seed, 1, edits...)}
 	for number, d := range depots {
 		nat, members := sim.NewNAT(netip.AddrFrom4([4]byte{198, 18, byte(number >> 8), byte(number)})), make([]*trusttest.Machine, d.size)

@@ -30,6 +30,7 @@ func (f *fleet) expectRosterWithTraffic(what string, machine int, limit time.Dur
 }
 
 func TestAMachineWithOnlyItsKeysIsCalledWhateverTheReplicasDo(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*fleet, *feedtest.Node){
 		"dead":   func(_ *fleet, replica *feedtest.Node) { replica.Crash() },
 		"frozen": func(_ *fleet, replica *feedtest.Node) { replica.Pause() },
@@ -60,6 +61,7 @@ func TestAMachineWithOnlyItsKeysIsCalledWhateverTheReplicasDo(t *testing.T) {
 }
 
 func TestAMachineWhoseParentIsOffIsCalledByAnother(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		off   []int
 		wiped int

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAFrozenReplicaHoldsUpNoDepotWhoseRootsHaveJustChanged(t *testing.T) {
+	t.Parallel()
 	revoke := func(f *fleet, i int) {
 		f.seal(f.replicas, f.keys[i])
 		f.Run(50 * time.Millisecond)

@@ -52,6 +52,7 @@ func TestADenialReachesDepotsBehindNATWithoutTheReplicas(t *testing.T) {
 }
 
 func TestTheSurvivorsHearADenialWhenMostMachinesDieAtOnce(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

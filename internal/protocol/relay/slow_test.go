@@ -52,6 +52,7 @@ func (f *fleet) replicaOf(machine int) *feedtest.Node {
 }
 
 func TestASlowReplicaKeepsNoDepotFromItsHeads(t *testing.T) {
+	t.Parallel()
 	for _, drip := range []int{300, 1500} {
 		t.Run(fmt.Sprint(drip), func(t *testing.T) {
 			behindALine(t, []int{1, 2, 6}, func(f *fleet) {
@@ -84,6 +85,7 @@ func (*claimer) Received(node.Link, wire.Message) {}
 func (*claimer) Closed(node.Link, error) {}
 
 func TestFalseWordKeepsNoDepotFromItsHeads(t *testing.T) {
+	t.Parallel()
 	for name, claim := range map[string]func(node.Env) wire.Message{
 		"of a head": func(node.Env) wire.Message { return &wire.Coming{Height: 1000} },
 		"of denials": func(env node.Env) wire.Message {
@@ -111,6 +113,7 @@ func TestFalseWordKeepsNoDepotFromItsHeads(t *testing.T) {
 }
 
 func TestALongRoundTripAloneStopsNoDownload(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{800 * time.Millisecond, 1200 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
 		for seed := range uint64(slowSeeds) {
 			t.Run(fmt.Sprint(roundTrip, " seed ", seed), func(t *testing.T) {
@@ -158,6 +161,7 @@ func TestASlowReplicaKeepsNoDepotFromAJump(t *testing.T) {
 }
 
 func TestASlowSecondSourceHidesNoQuickOne(t *testing.T) {
+	t.Parallel()
 	for quick := range 2 {
 		t.Run(fmt.Sprint(quick), func(t *testing.T) {
 			behindALine(t, []int{1}, func(f *fleet) {

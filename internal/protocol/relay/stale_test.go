@@ -65,6 +65,7 @@ func (f *fleet) nodes(machines []*feedtest.Node) (nodes []*sim.Node) {
 }
 
 func TestADepotGetsEachHeadWithinAMinuteThroughAnyMachineThatReachesAReplica(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		size, cut int
 		tcpOnly   bool

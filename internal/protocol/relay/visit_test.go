@@ -47,6 +47,7 @@ func TestAVisitStaysWhileTheTreeFailsAndEndsOnceItOnlyLags(t *testing.T) {
 }
 
 func TestOnlyTheFirstMachinesOfALateDepotVisitAtOnce(t *testing.T) {
+	t.Parallel()
 	t.Run("pulls get empty answers", func(t *testing.T) { testLateDepot(t, true) })
 	t.Run("pulls get no answer", func(t *testing.T) { testLateDepot(t, false) })
 }

@@ -173,6 +173,7 @@ var diskFaults = map[string]diskFault{
 // Whatever a machine has enforced, no fault of its disk and no restart lets that peer in again, unless
 // nothing at all is left to tell of it. And its depot needs no replica to talk to it.
 func TestWhomAMachineHasShutOutStaysOutWhateverItsDiskDoes(t *testing.T) {
+	t.Parallel()
 	seed := uint64(0)
 	for _, how := range slices.Sorted(maps.Keys(shutOuts)) {
 		for _, name := range slices.Sorted(maps.Keys(diskFaults)) {
@@ -289,6 +290,7 @@ func TestAMachineThatCouldNotStoreItsRevouchStillTalksAfterARestart(t *testing.T
 
 // Whatever a disk does at a start, it is no evidence of a loss.
 func TestAPairThatHasLostNothingNeedsNoThird(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*machine){
 		"read-only":  func(m *machine) { m.disk.SetReadOnly(true) },
 		"syncs fail": func(m *machine) { m.config.Disk = &unsyncable{Disk: m.disk} },

@@ -126,6 +126,7 @@ func TestAFullDiskFollowsThousandsOfJoinsToTheNextRevocation(t *testing.T) {
 }
 
 func TestARelayWithABadDiskForwardsAtOnce(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*machine) func(){
 		"full":      func(m *machine) func() { return func() { m.fleet.fillDisks(m) } },
 		"read-only": func(m *machine) func() { return func() { m.disk.SetReadOnly(true) } },

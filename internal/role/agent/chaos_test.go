@@ -51,6 +51,7 @@ func (f *fleet) upset(backups map[*machine]*disktest.Memory) {
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	seeds := []uint64{180, 379} // a move in mid-join; an older head stored after a newer was enforced
 	for seed := range *chaosSeeds {
 		seeds = append(seeds, seed)

@@ -83,6 +83,7 @@ func (f *fleet) withholdDenials() {
 
 // The blocked machine has a new head to show, and says nothing of its denial.
 func TestAMachineThatLostItsDenialsStillBlocksItsOnlySource(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*machine){
 		"missing": func(m *machine) { must(m.disk.Remove("journal")) },
 		"damaged": func(m *machine) { damageJournal(m.disk) },

@@ -53,6 +53,7 @@ func (f *fleet) tell(m *machine, message wire.Message) {
 }
 
 func TestAVoidDenialRefusesNobody(t *testing.T) {
+	t.Parallel()
 	cases := map[string]func(f *fleet, misled, victim *machine){
 		"the victim has the removal": func(f *fleet, _, victim *machine) { f.removeStolen(victim) },
 		"only others have it":        func(f *fleet, _, _ *machine) { f.removeStolen(f.machines[2:]...) },
@@ -84,6 +85,7 @@ func TestAVoidDenialRefusesNobody(t *testing.T) {
 }
 
 func TestAVoidDenialInterruptsALivePeerOnlyBriefly(t *testing.T) {
+	t.Parallel()
 	// A denial sets off no dial without traffic, so the time counts from the first packet, whenever and whoever's that is.
 	for _, quiet := range []time.Duration{0, time.Second, 2 * time.Second, time.Minute} {
 		for sender, limit := range []time.Duration{3 * time.Second, 2 * time.Second} { // one that holds the denial first dials after 2 s

@@ -51,6 +51,7 @@ func (f *fleet) know(knower, stolen *machine, absent []trust.Target, denials, bl
 }
 
 func TestAContactBringsEveryRevocationThatTheOtherKnowsOf(t *testing.T) {
+	t.Parallel()
 	for seed, c := range []struct{ denials, blocks int }{{1, 0}, {30, 0}, {0, 1}, {0, 21}, {0, 300}} {
 		for _, tillDials := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%+v, the till dials: %v", c, tillDials), func(t *testing.T) {

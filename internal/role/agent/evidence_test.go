@@ -594,6 +594,7 @@ func spoil(random *rand.Rand, message wire.Message) (lost bool) {
 
 // The fleet's own checks fail this if an unproved or excluded peer ever passes, or a head moves back.
 func TestLeapsCrashesAndALyingSourceCostOnlyTime(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -16,6 +16,7 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 func must(err error) {
@@ -62,6 +63,7 @@ func newFleet(t testing.TB, seed uint64, machines int) *fleet {
 }
 
 func newFleetOf(t testing.TB, seed uint64, signers, machines int) *fleet {
+	simtest.Parallel(t)
 	net := trusttest.New(seed, signers, func(a *trust.Authority) { a.Coordinators = a.Coordinators[:1] })
 	f := &fleet{TB: t, world: sim.NewWorld(seed), coordinator: &coordinator{net: net, served: net.Begin(), sealed: map[trust.Hash]uint64{}}}
 	if os.Getenv("MESHLOCK_TEST_LOG") != "" {

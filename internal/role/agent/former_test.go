@@ -21,6 +21,7 @@ func (f *fleet) watchParting(m *machine) (parted func(netip.Addr) bool) {
 }
 
 func TestConnectionsEndWithAMachineWhetherOrNotItIsAPeerThen(t *testing.T) {
+	t.Parallel()
 	pauses := map[string]func(f *fleet, m, peer *machine){
 		"live":        func(*fleet, *machine, *machine) {},
 		"idle":        func(_ *fleet, m, peer *machine) { m.tunnel.events.Idle(peer.tunnel.address) },

@@ -44,6 +44,7 @@ func (f *fleet) call(m *machine, key trust.PublicKey, credential *trust.Credenti
 }
 
 func TestC1C2AlteredCredentialsAreRefusedOnEveryRoute(t *testing.T) {
+	t.Parallel()
 	edits := map[string]func(k, other *trust.Credential){
 		"unsigned":        func(k, _ *trust.Credential) { k.Vouch = trust.Signature{} },
 		"badly signed":    func(k, _ *trust.Credential) { k.Signature[0] ^= 1 },

@@ -67,6 +67,7 @@ func hail(a, b *machine) {
 
 // Each till reaches the office alone, and only one of the two can dial the other.
 func TestAHailEvensOutTwoPeersWhicheverCanDial(t *testing.T) {
+	t.Parallel()
 	for seed, c := range []struct {
 		tills, denials int
 		depot          string
@@ -184,6 +185,7 @@ func (e datagramEnv) SendProbe(to netip.AddrPort, probe []byte) {
 }
 
 func TestAHailEvensOutTwoPeersWithoutDatagramsAndDialsNoneThatIsEven(t *testing.T) {
+	t.Parallel()
 	for seed, c := range []struct{ denials, blocks int }{{10, 0}, {0, 1}} {
 		for _, tillDials := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%+v, the till dials: %v", c, tillDials), func(t *testing.T) {

@@ -61,6 +61,7 @@ func (f *fleet) publishOn(m *machine) {
 }
 
 func TestAnOlderStoreOpensWholeAfterAFaultAtAnyStep(t *testing.T) {
+	t.Parallel()
 	for _, sample := range oldStores {
 		for name, fault := range map[string]func(*machine, int){
 			"power cut": func(m *machine, call int) { m.disk.CutPowerAt(call, nil) },

@@ -147,6 +147,7 @@ func TestAGreetingIsEnoughToFetchARotationThatWasMissed(t *testing.T) {
 
 // In each case one machine is away while the log moves on, and then the two are alone. Either may be the one that dials.
 func TestMembersCatchUpFromEachOtherWithNoServer(t *testing.T) {
+	t.Parallel()
 	newSigner := func(f *fleet) trust.SignerID {
 		f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, f.net.NewSigner()) }))
 		return trust.SignerID(len(f.net.Signers) - 1)

@@ -28,6 +28,7 @@ var exclusions = map[string]func(f *fleet, out, neighbour *machine){
 }
 
 func TestFullDiskAndARestartLetNoExcludedMachineBackIn(t *testing.T) {
+	t.Parallel()
 	for name, exclude := range exclusions {
 		for how, further := range map[string]int{"blocks": 1, "jump": 300} {
 			t.Run(name+"/"+how, func(t *testing.T) {
@@ -111,6 +112,7 @@ func TestRoomIsSetAsideOnceTheDiskHasSome(t *testing.T) {
 
 // The excluded machine itself brings the block that admitted it.
 func TestFullDiskAndARestartLetNoExcludedNewcomerIn(t *testing.T) {
+	t.Parallel()
 	for name, exclude := range exclusions {
 		for how, further := range map[string]int{"blocks": 1, "then a jump": 300} {
 			t.Run(name+"/"+how, func(t *testing.T) {

@@ -22,6 +22,7 @@ func (f *fleet) loseInMidRotation(m *machine) trust.Update {
 }
 
 func TestJumpOverARevouchLandsOnTheKeyThatTheLogNames(t *testing.T) {
+	t.Parallel()
 	for _, sealed := range []string{"before", "after", "never"} {
 		for _, source := range []string{"replayed", "jumped"} {
 			t.Run(fmt.Sprintf("rotation sealed %s, source %s", sealed, source), func(t *testing.T) {
@@ -120,6 +121,7 @@ func TestEnrollingAgainForgetsTheRevouchesAndNames(t *testing.T) {
 
 // The source serves a head that it cannot store, or after a restart the one before it.
 func TestAJumpFromAFullDiskCarriesTheRevouchesOfTheHeadThatItServes(t *testing.T) {
+	t.Parallel()
 	again := func(f *fleet, m *machine, cutOff uint64) {
 		f.commit(f.net.Remove(2, 1, cutOff, true, f.net.Revouch(1, m.keys)))
 	}

@@ -9,6 +9,7 @@ import (
 )
 
 func TestTrafficForAddressesThatDoNotAnswerKeepsOutNoMachineThatDoes(t *testing.T) {
+	t.Parallel()
 	const count, step = 5000, 100 * time.Millisecond
 	for name, deadAddress := range map[string]func(f *fleet) func(i int) netip.Addr{
 		"a sweep of unused addresses": func(*fleet) func(int) netip.Addr {

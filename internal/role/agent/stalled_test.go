@@ -8,6 +8,7 @@ import (
 )
 
 func TestASlowHandshakeDoesNotPutOffTheContactAfterARestart(t *testing.T) {
+	t.Parallel()
 	for restarts, name := range []string{"the caller restarts", "the callee restarts"} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 1, 2)

@@ -15,6 +15,7 @@ import (
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
+	"meshlock/internal/sim/simtest"
 )
 
 // Each activity starts something on a machine, which is the last of its fleet.
@@ -128,6 +129,7 @@ func TestKillAtEveryCallAndThenAPowerCut(t *testing.T) {
 }
 
 func TestFailureAtEveryCall(t *testing.T) {
+	t.Parallel()
 	for _, lands := range []bool{false, true} {
 		t.Run(fmt.Sprint("lands=", lands), func(t *testing.T) {
 			atEveryCall(t, func(m *machine, call int) { m.disk.FailAt(call, lands) })
@@ -237,6 +239,7 @@ var headDamages = map[string]func(*disktest.Memory){
 }
 
 func TestAMachineWithDamagedHeadsAndAShadowGoesOnAndMendsItsDisk(t *testing.T) {
+	t.Parallel()
 	for name, damage := range headDamages {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 3, 3)
@@ -274,6 +277,7 @@ func TestAMachineWithDamagedHeadsAndAShadowGoesOnAndMendsItsDisk(t *testing.T) {
 }
 
 func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
+	t.Parallel()
 	damages := maps.Clone(headDamages)
 	damages["no denials"], damages["denials"] = func(d *disktest.Memory) { must(d.Remove("journal")) }, damageJournal
 	for name, damage := range damages {
@@ -311,6 +315,7 @@ func TestC3DamagedStateMeansNoTrafficUntilItIsVerifiedAgain(t *testing.T) {
 }
 
 func TestC3DamageToTheLastRecordLetsNoRevokedMachineBackIn(t *testing.T) {
+	t.Parallel()
 	damages := map[string]func(data []byte, last int) []byte{
 		"body":       func(data []byte, _ int) []byte { data[len(data)-5] ^= 1; return data },
 		"header":     func(data []byte, last int) []byte { data[last] ^= 1; return data },
@@ -350,7 +355,7 @@ func TestC3DamageToTheLastRecordLetsNoRevokedMachineBackIn(t *testing.T) {
 }
 
 func TestTornHeadStallsNoCutOffMachine(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range simtest.Seeds(30) {
 		f := newFleet(t, seed, 2)
 		m, neighbour := f.machines[0], f.machines[1]
 		neighbour.node.PowerOff()

@@ -30,6 +30,7 @@ func missRevocation(t *testing.T, seed uint64, sleep func(*fleet, *machine), wak
 }
 
 func TestAMachineThatStartsOrWakesAsksBeforeItLetsAPeerIn(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		sleep func(*fleet, *machine)
 		wake  func(*machine)

@@ -19,6 +19,7 @@ import (
 	"meshlock/internal/role/replica"
 	"meshlock/internal/role/signer"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // A cluster is real replicas and signers in a simulated world, and one client.
@@ -91,6 +92,7 @@ func seed(network *trusttest.Network, db kv.Store) kv.Store {
 }
 
 func newCluster(t *testing.T, s shape) *cluster {
+	simtest.Parallel(t)
 	c := &cluster{World: sim.NewWorld(s.seed), t: t, limits: s.limits, positions: map[trust.SignerID]*[trust.Sequences]trust.Position{}}
 	if os.Getenv("MESHLOCK_TEST_LOG") != "" {
 		c.LogTo = os.Stderr

@@ -18,6 +18,7 @@ func (c *cluster) confirm(r *testReplica) (height uint64, err error) {
 }
 
 func TestAReplicaDoesNotConfirmItsHeadWhileALaterOneIsWithheld(t *testing.T) {
+	t.Parallel()
 	for name, signersToo := range map[string]bool{"from it": false, "from the signers too, who have only locked it": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, shape{seed: 1, replicas: 3, machines: 2})

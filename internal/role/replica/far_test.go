@@ -9,10 +9,11 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/replica"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 func TestFarReplicasElectALeaderAfterAnyOutage(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range simtest.Seeds(40) {
 		c := newCluster(t, shape{seed: seed, replicas: 3 + 2*int(seed%2), machines: 2})
 		roundTrip := 300*time.Millisecond + time.Duration(seed)*40*time.Millisecond
 		limit := max(30*time.Second, 60*roundTrip)
@@ -30,7 +31,7 @@ func TestFarReplicasElectALeaderAfterAnyOutage(t *testing.T) {
 }
 
 func TestTheOldHostOfAMovedReplicaDisturbsNobody(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range simtest.Seeds(24) {
 		c := newCluster(t, shape{seed: seed, replicas: 3, machines: 40})
 		c.Network.Delay = 25 * time.Millisecond
 		i, oldStopsFirst := seed%3, seed%2 == 0

@@ -20,11 +20,13 @@ import (
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // Times in these tests are the simulation's, so they do not depend on the host.
 
 func TestLeaderIsReplacedAtAnyPointOfSealing(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]struct {
 		strike func(c *cluster, leader *sim.Node)
 		limit  time.Duration
@@ -301,7 +303,7 @@ func TestReplacementCoordinatorTakesOverWithNoOldReplica(t *testing.T) {
 }
 
 func TestRandomReplicaFaultsLoseNoReceipt(t *testing.T) {
-	for seed := range uint64(25) {
+	for seed := range simtest.Seeds(25) {
 		c := newCluster(t, shape{seed: seed, replicas: 3, machines: 100})
 		backup := c.leader().memory().Clone()
 		for range 20 {
@@ -329,7 +331,7 @@ func TestRandomReplicaFaultsLoseNoReceipt(t *testing.T) {
 // When the network heals, followers first get the heartbeats that the old leader
 // sent before it stepped down, and then its requests for votes.
 func TestLeaderIsBackSoonAfterEveryReplicaWasCutOff(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range simtest.Seeds(30) {
 		c := newCluster(t, shape{seed: seed, replicas: 3, machines: 1})
 		c.Run(time.Second)
 		for _, r := range c.replicas {

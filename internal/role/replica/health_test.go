@@ -49,6 +49,7 @@ func (c *cluster) healthy() (names []string) {
 func (c *cluster) allHealthy() bool { return len(c.healthy()) == len(c.replicas)+len(c.signers) }
 
 func TestNoServerIsHealthyWhileNothingCanBeSealed(t *testing.T) {
+	t.Parallel()
 	onSigners := func(fault func(c *cluster, i int)) func(*cluster) {
 		return func(c *cluster) {
 			for _, i := range c.Rand().Perm(len(c.signers))[:2] {
@@ -139,6 +140,7 @@ func TestABlockThatStandsStillIsReportedWhateverTheServersSay(t *testing.T) {
 }
 
 func TestALeaderHandsOverIfItsQuorumHoldsASignerThatDoesNotVote(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]struct {
 		strike func(c *cluster)
 		limit  time.Duration
@@ -209,6 +211,7 @@ func (c *cluster) refuseAt(signer *sim.Node, refuses func(*trust.Block) bool) {
 }
 
 func TestAChangeThatOneNeededSignerRefusesHoldsUpNothingElse(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*sim.Node){"another is down": (*sim.Node).Crash, "another is frozen": (*sim.Node).Pause} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, shape{replicas: 3, machines: 2})

@@ -44,6 +44,7 @@ func (c *cluster) restartReplicas() {
 }
 
 func TestALockThatTurnsUpLateHoldsUpNoQuery(t *testing.T) {
+	t.Parallel()
 	for name, needed := range map[string]bool{"the others are a quorum": false, "its signer is needed": true} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(5) {

@@ -56,6 +56,7 @@ func TestALargeBlockCrossesThinLinesOnceToBeSealed(t *testing.T) {
 }
 
 func TestSealingGoesOnOverThinLinesWhileSignersAreLockedOnALargeBlock(t *testing.T) {
+	t.Parallel()
 	restartAll := func(c *cluster) {
 		for _, s := range c.signers {
 			s.Restart()

@@ -56,6 +56,7 @@ func TestC15UnattendedEnrolmentAddsNoTrustedKey(t *testing.T) {
 }
 
 func TestC16EachRefusalOfATokenHasItsReason(t *testing.T) {
+	t.Parallel()
 	spoil := map[trust.Refusal]func(*cluster, *trust.Token) (depot string){
 		trust.ErrTokenExpired: func(c *cluster, _ *trust.Token) string { c.world.Run(61 * time.Second); return "north" },
 		trust.ErrTokenUsedUp:  func(c *cluster, token *trust.Token) string { c.joinNew(token, "North").must(); return "north" },

@@ -47,6 +47,7 @@ func (r *rack) neverVotesBelow(latest *trust.State, span time.Duration) {
 }
 
 func TestRestoredServersWaitForTheBlocksThatASurvivorIsSlowlySending(t *testing.T) {
+	t.Parallel()
 	for _, survivor := range []string{"signer", "replica", "all replicas"} {
 		for _, rate := range []int{20_000, 125_000} {
 			t.Run(fmt.Sprint(survivor, "/", rate), func(t *testing.T) {

@@ -223,6 +223,7 @@ func TestAStolenMachineStallsNothingWithAClaim(t *testing.T) {
 }
 
 func TestOneMachineWithALaterHeadStopsTheServersUntilTheBlocksAreBack(t *testing.T) {
+	t.Parallel()
 	for name, restored := range map[string]func(*rack) *kvtest.Memory{
 		"old":   func(r *rack) *kvtest.Memory { return r.snapshot },
 		"empty": func(*rack) *kvtest.Memory { return kvtest.NewMemory() },

@@ -171,6 +171,7 @@ func depotSeeds(usual uint64) uint64 {
 }
 
 func TestADepotsTokensEndWithAPlanThatNamesItOrASealThatEmptiesItAndWithNothingElse(t *testing.T) {
+	t.Parallel()
 	for seed := range depotSeeds(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

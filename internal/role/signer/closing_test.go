@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/edge/kv"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/sim/simtest"
 )
 
 // revokeCommand does what `meshlock revoke` does within the budget.
@@ -54,7 +55,8 @@ func (c *cluster) rest() {
 }
 
 func TestADepotsTokensEndOnceHoweverRevocationsEmptyIt(t *testing.T) {
-	for seed := range uint64(24) {
+	t.Parallel()
+	for seed := range simtest.Seeds(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c, random := startCluster(t, trusttest.New(1, 4), seed), rand.New(rand.NewPCG(seed, 0))
 			token, targets := c.york(3)
@@ -234,6 +236,7 @@ func TestADepotWithMachinesInItIsClosedOnlyIfAPlanSaidSo(t *testing.T) {
 }
 
 func TestASignerThatStartsAgainInItsProcessEndsTheTokensThatItsDiskMissed(t *testing.T) {
+	t.Parallel()
 	for name, end := range map[string]func(*cluster, *trust.Token, []trust.Target){
 		"revocation": func(c *cluster, _ *trust.Token, targets []trust.Target) { c.revokeCommand(3, targets...) },
 		"depot": func(c *cluster, _ *trust.Token, _ []trust.Target) {
@@ -262,7 +265,7 @@ func TestASignerThatStartsAgainInItsProcessEndsTheTokensThatItsDiskMissed(t *tes
 }
 
 func TestADepotsMarksAreCountedOnce(t *testing.T) {
-	c := newCluster(t, 4)
+	c := newCluster(struct{ testing.TB }{t}, 4) // hides t, since allocations cannot be counted beside other tests
 	var marks []trust.PublicKey
 	for number := range uint64(1000) {
 		marks = append(marks, depotMark("york", number))

@@ -16,6 +16,7 @@ import (
 
 // Each machine may have a discarded proposal, and then has one that keeps tokens or does not. They are approved in any order.
 func TestAnApprovalEndsTokensJustWhenItSaysSoAndItsCommandAsked(t *testing.T) {
+	t.Parallel()
 	for seed := range depotSeeds(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

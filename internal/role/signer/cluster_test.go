@@ -19,6 +19,7 @@ import (
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/replica"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // patience is simulated time, so it costs nothing unless a test fails.
@@ -62,6 +63,7 @@ func newCluster(t testing.TB, signers int, edits ...func(*trust.Authority)) *clu
 
 // startCluster gives every node the log that the network has so far.
 func startCluster(t testing.TB, net *trusttest.Network, seed uint64) *cluster {
+	simtest.Parallel(t)
 	c := &cluster{t: t, net: net, world: sim.NewWorld(seed)}
 	if os.Getenv("MESHLOCK_TEST_LOG") != "" {
 		c.world.LogTo = os.Stderr

@@ -17,6 +17,7 @@ func (c *cluster) confirm(signer int) *result[trust.Head] {
 }
 
 func TestAHeadIsNotConfirmedWhileALaterOneIsWithheld(t *testing.T) {
+	t.Parallel()
 	for name, misses := range map[string]func(signer int) bool{
 		"from one signer":                   func(signer int) bool { return signer == 3 },
 		"from all, who have only locked it": func(int) bool { return true },

@@ -30,6 +30,7 @@ func TestBackdatedBlocksCannotMoveACutOff(t *testing.T) {
 
 // The coordinator's clock has been set back, but by too little for its block to be late.
 func TestACutOffCoversOnlyWhatTheHeirHeldByThen(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		successorsClock time.Duration
 		wiped           bool

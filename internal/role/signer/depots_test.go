@@ -38,6 +38,7 @@ func (c *cluster) judge(signer int, token *trust.Token) TokenInfo {
 }
 
 func TestClosingADepotEndsEveryIssuersEarlierTokensOnAnyDisk(t *testing.T) {
+	t.Parallel()
 	for _, disk := range []string{"kept", "old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
 			c := newCluster(t, 4)

@@ -12,6 +12,7 @@ import (
 
 // Signers whose votes are needed hold denials that nobody else hears of, and so refuse every cut in the budget.
 func TestL2HoweverManyChangesAreDisputedAllElseIsSealed(t *testing.T) {
+	t.Parallel()
 	const longest = 18 * time.Second // the leader's patience, and a block
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -41,6 +41,7 @@ type command struct {
 }
 
 func TestEveryCommandTakesEffectOnceWhateverCrashes(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			net := trusttest.New(seed, 4)

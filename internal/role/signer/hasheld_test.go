@@ -66,6 +66,7 @@ func TestWordOfAHigherHeadHoldsSignersUpOnlyIfItIsSignedForThisStart(t *testing.
 }
 
 func TestAStolenSignersClaimOfLostBlocksHoldsUpNoStart(t *testing.T) {
+	t.Parallel()
 	for name, forge := range map[string]func(r *rack, h *trust.SealedHeader){
 		"another block's seal": func(_ *rack, h *trust.SealedHeader) { h.Header.Height = 99 },
 		"its own vote alone": func(r *rack, h *trust.SealedHeader) {

@@ -29,6 +29,7 @@ func (c *cluster) owed(signer int, targets ...trust.Target) []string {
 }
 
 func TestASealEndsTheTokensFromBeforeItAndNoOthersWhereverItsProposerIs(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c, random := startCluster(t, trusttest.New(1, 4), seed), rand.New(rand.NewPCG(seed, 0))

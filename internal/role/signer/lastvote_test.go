@@ -24,6 +24,7 @@ func withRow(db *kvtest.Memory, key string, from *kvtest.Memory) *kvtest.Memory 
 }
 
 func TestASignerWhoseStoreLostItsLastWritesVotesForNoRival(t *testing.T) {
+	t.Parallel()
 	for lostBlocks := range 3 {
 		for _, lost := range []string{"prepare", "lock", "copy"} {
 			t.Run(fmt.Sprint(lostBlocks, "/", lost), func(t *testing.T) {

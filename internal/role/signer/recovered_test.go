@@ -117,6 +117,7 @@ func TestACutOffTimeDoesNotRestOnTheDateOfLostBlocks(t *testing.T) {
 }
 
 func TestAnUpdateThatWaitsAcrossARecoveryIsNotToldThatItsMachineHasGone(t *testing.T) {
+	t.Parallel()
 	for name, update := range map[string]func(*trusttest.Network, *trusttest.Machine) trust.Update{
 		"leave": (*trusttest.Network).Leave, "rotate": (*trusttest.Network).Rotate,
 	} {

@@ -152,6 +152,7 @@ func (r *rack) loseAdmissions() (witness *feedtest.Node, joined []*trust.Credent
 }
 
 func TestAMachineKnownOnlyByItsEntryIsCutOffAtOnceAndSealedHoweverTheGapEnds(t *testing.T) {
+	t.Parallel()
 	for name, end := range map[string]func(*rack, []*trust.Credential, *kvtest.Memory){
 		"a recovery": func(r *rack, _ []*trust.Credential, _ *kvtest.Memory) { r.approveRecovery() },
 		"a recovery, and the credentials first": func(r *rack, joined []*trust.Credential, _ *kvtest.Memory) {

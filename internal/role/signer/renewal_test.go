@@ -60,6 +60,7 @@ func TestARetirementThatWasDraftedBeforeADenialStillRevokesFirst(t *testing.T) {
 }
 
 func TestWhatIsDeniedAfterTheVoteOnAChangeThatEndsItIsApprovedAgain(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		change Draft
 		deny   func(*cluster, trust.Target)
@@ -161,6 +162,7 @@ func (r *rack) loseLaterBlocks(d *trust.Denial) {
 }
 
 func TestARetirementAfterARecoveryRevokesAMachineThatJoinedInTheLostBlocks(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{"alone", "with approvals", "by its address, before it rotated"} {
 		t.Run(how, func(t *testing.T) {
 			r := newRack(t, "oslo")

@@ -27,6 +27,7 @@ func (c *cluster) awaitApprovals(signer, want int) {
 }
 
 func TestADiscardTakesAnApprovalBack(t *testing.T) {
+	t.Parallel()
 	for name, draft := range map[string]func(*cluster) Draft{
 		"change":     func(*cluster) Draft { return setRest(7) },
 		"removal":    func(*cluster) Draft { return retire("signer-4") },
@@ -176,6 +177,7 @@ func TestAFloodOfRetractionsCostsFewSyncs(t *testing.T) {
 
 // Whatever a restored signer has forgotten, and whatever its clock says, only its last word on a proposal counts.
 func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		// before and after the backup, and once restored: d discards the first proposal, and a approves it. D and A are for the second, and r restarts.
 		before, after, restored string

@@ -59,6 +59,7 @@ func behindRefusingNAT(r *rack, n *feedtest.Node, random *rand.Rand) {
 }
 
 func TestRestoredServersSealNothingWhileTheQuickestMachinesAreOld(t *testing.T) {
+	t.Parallel()
 	fleets := map[string][]int{"nine machines": {3, 3, 3}, "small depots": slices.Repeat([]int{1}, 200), "large depots": {90, 90, 90}}
 	ways := map[string]way{"far": dialled, "silent NAT": behindSilentNAT, "refusing NAT": behindRefusingNAT}
 	for fleet, sizes := range fleets {
@@ -151,6 +152,7 @@ func (k keeper) Received(link node.Link, message wire.Message) {
 }
 
 func TestACheckpointBesideAnOldWholeHeadStopsTheServers(t *testing.T) {
+	t.Parallel()
 	for name, dialsOut := range map[string]bool{"dialled": false, "dialling in, and not in the old roster": true} {
 		t.Run(name, func(t *testing.T) {
 			r := newRack(t, "oslo", "rome", "bern")

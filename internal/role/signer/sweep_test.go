@@ -110,6 +110,7 @@ func startLargeFleet(t *testing.T, depots, size, running int) *rack {
 }
 
 func TestAJointStartHearsALargeFleetInSeconds(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		depots, size, running int
 		limit                 time.Duration

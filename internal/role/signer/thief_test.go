@@ -12,13 +12,15 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 // A thief has signer 0's key. It shows any signer denials of any epoch and date, while the others change the authority and restart.
 func TestS4AThiefsDenialsStallNothingAndCostNoMoreThanItsBudgetAcrossChanges(t *testing.T) {
+	t.Parallel()
 	const budget = 2
 	changes := []Draft{{Edit: proposal.Edit{Rest: new(uint32(9))}}, needApprovals(4), retire("signer-0"), setBudget(1)}
-	for seed := range uint64(24) {
+	for seed := range simtest.Seeds(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c, random := startCluster(t, trusttest.New(1, 7, budgetOf(budget)), seed), rand.New(rand.NewPCG(seed, 0))
@@ -135,6 +137,7 @@ func TestARemovalThatItsThiefApprovedIsRenewedWithoutIt(t *testing.T) {
 
 // The signer whose vote is needed refuses, where it used to let the machine in.
 func TestARetirementWaitsForADenialThatOnlyOneVoterHolds(t *testing.T) {
+	t.Parallel()
 	for _, withheld := range []time.Duration{time.Second, 5 * time.Second, time.Minute} {
 		t.Run(withheld.String(), func(t *testing.T) {
 			c := newCluster(t, 5)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestALargeProposalCrossesAThinLineOnceForEachReplica(t *testing.T) {
+	t.Parallel()
 	net := trusttest.New(1, 12)
 	var targets []trust.Target
 	for _, m := range net.Enrol(0, "depot", 1000) {

@@ -96,6 +96,7 @@ func TestAnHeirThatIsKeptFromTheOthersClocksKeepsNoLaterVouch(t *testing.T) {
 
 // The leader then dates some blocks by what signer 3 told it before the step, and the later ones by its own clock.
 func TestAnHeirKeepsNoLaterVouchHoweverSoonAfterTheClocksStepBack(t *testing.T) {
+	t.Parallel()
 	var drafted atomic.Int64
 	t.Cleanup(func() {
 		if drafted.Load() == 0 {

@@ -24,6 +24,7 @@ var leaps = map[string]func(r *rack, signers []*testSigner){
 }
 
 func TestSignersThatAreRestoredWithTheirMemoryAskTheMachinesBeforeTheyVote(t *testing.T) {
+	t.Parallel()
 	for name, leap := range leaps {
 		t.Run(name, func(t *testing.T) {
 			r := newRack(t, "oslo")

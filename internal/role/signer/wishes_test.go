@@ -25,6 +25,7 @@ func (c *cluster) wish(signer int, keep bool, targets ...trust.Target) *proposal
 // Commands for some of a depot's machines come one after another on any signer, amid restarts, discards and closures by hand.
 // Then the last of each machine's proposals is approved, perhaps with a signer gone.
 func TestTheLastCommandForTheLastMachinesSaysWhetherTokensEnd(t *testing.T) {
+	t.Parallel()
 	for seed := range depotSeeds(32) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

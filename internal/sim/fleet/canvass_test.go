@@ -16,6 +16,7 @@ var knownMisses = flag.Bool("known-misses", false, "fail the cases that are know
 // The signers start together and need the word of a machine that they cannot dial, so the replicas poll it.
 // If its answer is lost with the link, that should cost no more than the wait for the next poll.
 func TestALostAnswerHoldsStartingSignersOnlyUntilTheNextPoll(t *testing.T) {
+	t.Parallel()
 	const (
 		seed  = 27               // its network has one machine behind NAT, alone in its depot
 		limit = 12 * time.Second // the 8 s between polls, and time to start and to answer

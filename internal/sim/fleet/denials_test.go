@@ -12,6 +12,7 @@ import (
 
 // A thief has a signer's key and the coordinator, and shows each machine other denials.
 func TestDenialsWithAStolenSignerAndALyingCoordinator(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(firstTheftSeed); seed < firstTheftSeed+60; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

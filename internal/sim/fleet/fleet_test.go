@@ -17,6 +17,7 @@ import (
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 var (
@@ -28,6 +29,7 @@ var (
 )
 
 func TestSeedsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	if *replay != 0 {
 		if err := Run(*replay, os.Stdout).Err; err != nil {
 			t.Fatal(err)
@@ -53,7 +55,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds && report(*first+i, Run(*first+i, nil)); i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < simtest.Seeds(*seeds) && report(*first+i, Run(*first+i, nil)); i = next.Add(1) - 1 {
 			}
 		})
 	}
@@ -61,7 +63,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	for _, kind := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%8d %s", counts[kind], kind)
 	}
-	if t.Failed() || *seeds < 200 || *first >= firstWideSeed {
+	if t.Failed() || simtest.Seeds(*seeds) < 200 || *first >= firstWideSeed {
 		return
 	}
 	for _, kind := range mustOccur {
@@ -83,8 +85,9 @@ var mustOccur = []string{
 func TestASeedReplaysExactly(t *testing.T) {
 	traces := map[uint64]bool{}
 	t.Parallel()
-	for seed := range uint64(22) {
-		if seed >= 20 {
+	narrow := simtest.Seeds(20)
+	for seed := range narrow + 2 {
+		if seed >= narrow {
 			seed += firstWideSeed
 		}
 		quiet, logged := Run(seed, nil), Run(seed, io.Discard)
@@ -93,7 +96,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 		traces[quiet.Trace] = true
 	}
-	if len(traces) < 22 {
+	if len(traces) < int(narrow)+2 {
 		t.Error("two seeds have the same trace")
 	}
 }
@@ -103,6 +106,7 @@ func TestMachinesComeThroughTheirRevouches(t *testing.T) { runHundred(t, firstTh
 func TestSlowDisksAmidOtherFaults(t *testing.T) { runHundred(t, firstSlowSeed) }
 
 func TestMachinesThatFallFarBehindInALargeRoster(t *testing.T) {
+	t.Parallel()
 	var mu sync.Mutex
 	counts := map[string]int{}
 	t.Cleanup(func() {
@@ -153,7 +157,8 @@ var mustOccurInWide = []string{
 }
 
 func TestARestoredRackNeitherForksNorAnswersFromThePast(t *testing.T) {
-	for seed := range uint64(40) {
+	t.Parallel()
+	for seed := range simtest.Seeds(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			result := play(seed, nil, func(f *fleet) {
@@ -205,7 +210,8 @@ func TestASignerThatCrashesAsItsVoteArrivesKeepsItsWord(t *testing.T) {
 }
 
 func runHundred(t *testing.T, first uint64) {
-	for seed := first; seed < first+100; seed++ {
+	t.Parallel()
+	for seed := first; seed < first+simtest.Seeds(100); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if err := Run(seed, nil).Err; err != nil {
@@ -218,6 +224,7 @@ func runHundred(t *testing.T, first uint64) {
 // In the first two seeds a jump lacked a re-vouch: its source was loading its directory, or had a full disk.
 // In the third, a machine waited for a denial that it had marked and never stored.
 func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{1007205456, 1021701788, 2000021839} {
 		if err := Run(seed, nil).Err; err != nil {
 			t.Errorf("-replay %d: %v", seed, err)
@@ -227,6 +234,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 // Any change to the simulator's draws can hide this case, so it says when it has not shown.
 func TestAMachineThatIsFarBehindAndHasJustRotatedCatchesUpFromItsPeers(t *testing.T) {
+	t.Parallel()
 	const seed = 3070412128
 	switch err := Run(seed, nil).Err; {
 	case err == nil:
@@ -239,6 +247,7 @@ func TestAMachineThatIsFarBehindAndHasJustRotatedCatchesUpFromItsPeers(t *testin
 }
 
 func TestAChainOfThreeRestoresRaisesTheCloneAlarmAndLocksNobodyOut(t *testing.T) {
+	t.Parallel()
 	result := play(1, nil, func(f *fleet) {
 		m := f.machines[0]
 		for range setbacksForAlarm {

@@ -26,6 +26,7 @@ var races = flag.Uint64("races", 40, "how many seeds race denials against change
 // While nothing is sealed, operators revoke, remove and change the authority in any order. Whom
 // the first machine has once refused, it must refuse from then on, and the log must come to agree.
 func TestD6NoChangeUndoesWhatMachinesEnforce(t *testing.T) {
+	t.Parallel()
 	seeds, log := [2]uint64{*first, *first + *races}, io.Writer(nil)
 	if *replay != 0 {
 		seeds, log = [2]uint64{*replay, *replay + 1}, os.Stdout

@@ -30,6 +30,7 @@ const (
 )
 
 func TestTheFleetIsTheBackup(t *testing.T) {
+	t.Parallel()
 	seeds, log := [2]uint64{*first, *first + *recoveries}, io.Writer(nil)
 	if *replay != 0 {
 		seeds, log = [2]uint64{*replay, *replay + 1}, os.Stdout

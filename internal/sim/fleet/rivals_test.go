@@ -7,6 +7,7 @@ import (
 
 // Few random storms leave hijackers the rounds that it takes to commit one block and then its rival.
 func TestReplicasThatStayHijackedSealNoRival(t *testing.T) {
+	t.Parallel()
 	for seed := *first; seed < *first+20**cases; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

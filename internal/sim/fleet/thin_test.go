@@ -35,6 +35,7 @@ func (f *fleet) withdrawMany() {
 }
 
 func TestLargeBlocksAndFaultsOnThinLinesBetweenServers(t *testing.T) {
+	t.Parallel()
 	for seed := range 30 * *cases {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

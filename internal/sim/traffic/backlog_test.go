@@ -30,6 +30,7 @@ func allHold(machines []*machine, height uint64) func() bool {
 
 // The signers have links to half of the depot's machines, each of which could fetch the block by itself.
 func TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine(t *testing.T) {
+	t.Parallel()
 	const members, absent = 70, 1000
 	for _, bytesPerSecond := range []int{thin, thin / 5, thin / 10, thin / 20} {
 		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
@@ -57,6 +58,7 @@ func TestADepotFetchesALargeBlockAboutOnceHoweverSlowItsLine(t *testing.T) {
 
 // More streams would starve the link that carries denials.
 func TestALineThatIsOnlyThinGetsNoMoreStreams(t *testing.T) {
+	t.Parallel()
 	const members, absent = 5, 1000
 	b := newBurst(1, members, absent, thin)
 	b.Run(20 * time.Second)
@@ -86,6 +88,7 @@ func (s *site) signersAway(away time.Duration) {
 }
 
 func TestMachinesWhoseRotationsShareALargeBlockDoNotEachFetchIt(t *testing.T) {
+	t.Parallel()
 	const members = 80
 	b := newBurst(1, members, 0, 4*thin)
 	before, proofs, rotated := b.issuer.Ledger().State().Height(), 0, 0
@@ -107,6 +110,7 @@ func TestMachinesWhoseRotationsShareALargeBlockDoNotEachFetchIt(t *testing.T) {
 
 // A machine that lacks a peer's rotation needs a proof in each contact, so a depot that is late has a fuller line.
 func TestABusyDepotGetsItsHeadsAfterABacklogAndABurst(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -135,6 +139,7 @@ func TestABusyDepotGetsItsHeadsAfterABacklogAndABurst(t *testing.T) {
 
 // A depot that is late offers the signers a denial that their heads have settled.
 func TestNobodyFetchesALargeDenialThatItHasSeenSealed(t *testing.T) {
+	t.Parallel()
 	const members, absent = 70, 300
 	b := newBurst(1, members, absent, thin)
 	b.Run(20 * time.Second)

@@ -111,6 +111,7 @@ func (b *burst) revoke(by *signer.Signer, target trust.Target) {
 }
 
 func TestARevocationDoesNotQueueBehindABurstOfJoins(t *testing.T) {
+	t.Parallel()
 	const depots, members, joins, revocations = 4, 50, 600, 12
 	b := newBurst(depots, members, revocations, 10e6/8)
 	log := b.issuer.Ledger()
@@ -139,6 +140,7 @@ func TestARevocationDoesNotQueueBehindABurstOfJoins(t *testing.T) {
 }
 
 func TestNewcomersThatBecomeTheRootsHoldUpNoDepot(t *testing.T) {
+	t.Parallel()
 	const vacant, depots, members, revocations = 200, 3, 50, 12
 	b := newBurstBelow(vacant, depots, members, revocations, 10e6/8)
 	b.join(300)
@@ -154,6 +156,7 @@ func TestNewcomersThatBecomeTheRootsHoldUpNoDepot(t *testing.T) {
 // A newcomer to a large fleet is admitted by one page, before it has the roster. If it then left its
 // parent and asked for its place again, the roster would come over the uplink wherever that asking is slow.
 func TestNewcomersKeepTheirPlacesAndTakeTheRosterFromTheDepot(t *testing.T) {
+	t.Parallel()
 	const joins = 60
 	b := newBurst(1, 20, 2100, 10e6/8)
 	b.Run(20 * time.Second) // the signers wait for the machines that are off

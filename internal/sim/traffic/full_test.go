@@ -200,6 +200,7 @@ var knownMisses = flag.Bool("known-misses", false, "fail the long overload on th
 
 // Other traffic alone would fill the line for a while. Early in that, 100 machines are revoked.
 func TestAFullUplinkSlowsADepotOnlyWhileItIsOverloaded(t *testing.T) {
+	t.Parallel()
 	const early = 4 * time.Second
 	for seed, c := range []struct {
 		size, rebooted           int

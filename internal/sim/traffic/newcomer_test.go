@@ -14,6 +14,7 @@ import (
 )
 
 func TestASteadyFlowOfJoinsFromFarAwayIsNoCrowd(t *testing.T) {
+	t.Parallel()
 	const joins, gap = 60, 500 * time.Millisecond
 	b := newBurst(4, 2, 0, 10e6/8)
 	b.Network.Delay = 150 * time.Millisecond

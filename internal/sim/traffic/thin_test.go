@@ -52,6 +52,7 @@ func (s *site) revokeMany(slots []uint32) {
 }
 
 func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *testing.T) {
+	t.Parallel()
 	const members, absent = 140, 900
 	for name, relays := range map[string]bool{"of machines that are off": false, "of the first root and every other relay too": true} {
 		b := newBurst(1, members, absent+1, thin)
@@ -82,7 +83,7 @@ func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *
 		if slices.ContainsFunc(staying, func(m *machine) bool { return m.agent.State().Height() < before+2 }) {
 			t.Errorf("%s: the blocks did not come", name)
 		}
-		denials, blocks := larger(crossed["*wire.Rumoured"], 10_000), larger(crossed["*wire.Blocks"], 100_000)
+		denials, blocks := larger(crossed["*wire.Announced"], 10_000), larger(crossed["*wire.Blocks"], 100_000)
 		if t.Logf("%s: %d copies of the denial and %d of the block", name, denials, blocks); denials != 1 || blocks != 1 && blocks != 2 {
 			t.Error("that is too many")
 		}
@@ -90,6 +91,7 @@ func TestALargeRevocationCrossesAThinUplinkOnceForEachRootAndHoldsUpNoDenial(t *
 }
 
 func TestABurstOfJoinsOnAThinUplinkFinishesLateAndCostsLittleEach(t *testing.T) {
+	t.Parallel()
 	const joins = 350
 	b := newBurst(1, 100, 0, thin)
 	crossed, before := b.crossings(), b.uplinks[0].In
@@ -103,6 +105,7 @@ func TestABurstOfJoinsOnAThinUplinkFinishesLateAndCostsLittleEach(t *testing.T) 
 }
 
 func TestALoneJoinOnASlowPathWaitsForNoTurn(t *testing.T) {
+	t.Parallel()
 	b := newBurst(1, 3, 0, thin)
 	b.Network.Delay = 200 * time.Millisecond
 	b.join(1)
@@ -112,6 +115,7 @@ func TestALoneJoinOnASlowPathWaitsForNoTurn(t *testing.T) {
 }
 
 func TestALargeDenialGetsRoundReplicasThatAnnounceAndWithholdIt(t *testing.T) {
+	t.Parallel()
 	const members, absent = 70, 200
 	b := newBurst(1, members, absent, thin)
 	b.Intercept = func(from, to *sim.Node, m wire.Message) bool {
