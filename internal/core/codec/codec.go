@@ -66,6 +66,9 @@ type Func func(c *Coder)
 // Code calls f.
 func (f Func) Code(c *Coder) { f(c) }
 
+// Decoding reports whether c fills fields, for a value that has more to do in one direction.
+func (c *Coder) Decoding() bool { return c.decoding }
+
 // Reject fails a decoding. It has no effect on an encoding.
 func (c *Coder) Reject(format string, args ...any) {
 	if c.decoding && c.err == nil {

@@ -3,6 +3,7 @@ package trust
 import (
 	"slices"
 
+	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 )
 
@@ -36,7 +37,7 @@ func (r *run) finish() (Hash, roster.Roster) {
 // authorize checks that an update may come next, and adds its signatures to
 // pending. It changes nothing else.
 func (r *run) authorize(u *Update) error {
-	if r.summary.Authority.Policy.Rules > Rules {
+	if authority := &r.summary.Authority; authority.Policy.Rules > Rules || u.Kind > KindRestore && !authority.HasRecords() {
 		return ErrUnknownRule
 	}
 	if items := u.Items(); items > MaxItems || items == 0 && u.Kind != KindChange || len(u.Approvals) > MaxActiveSigners {
@@ -53,6 +54,10 @@ func (r *run) authorize(u *Update) error {
 		if u.Credential == nil || u.Recovered == 0 || u.Recovered != r.summary.Recovered() {
 			return ErrWrongEpoch
 		}
+	case KindDenial:
+		return r.authorizeDenial(u)
+	case KindRelease:
+		return r.authorizeRelease(u)
 	default:
 		return r.authorizeSequenced(u)
 	}
@@ -68,6 +73,8 @@ func (r *run) authorizeSequenced(u *Update) error {
 	case signer == nil:
 		return ErrNotSigner
 	case slices.ContainsFunc(u.Revouches, func(item Revouch) bool { return item.Voucher != u.Signer }):
+		return ErrMalformed
+	case u.Kind.IsRecord() && (u.Record == nil || u.Record.Kind() != u.Kind || codec.Decode(codec.Encode(u), new(Update)) != nil):
 		return ErrMalformed
 	}
 	switch at := r.summary.Tallies[u.Signer].Sequences[sequence]; {
@@ -98,6 +105,11 @@ func (r *run) authorizeChange(u *Update) error {
 			return err
 		}
 	}
+	if u.Change.Settings != nil {
+		if err := u.Change.checkSettings(&r.summary); err != nil {
+			return err
+		}
+	}
 	if slices.ContainsFunc(u.Change.Refill, func(id SignerID) bool { return next.Active(id) == nil }) {
 		return ErrNotSigner
 	}
@@ -121,8 +133,14 @@ func (r *run) open(u *Update) {
 	if sequence, sequenced := u.Kind.Sequence(); sequenced {
 		r.summary.Tallies[u.Signer].Sequences[sequence] = u.Position()
 	}
+	if u.Kind == KindDenial && r.summary.Postdated(u.Denial) {
+		r.endDenials(u.Signer, AllEpochs)
+	}
 	if u.Kind != KindChange {
 		return
+	}
+	if u.Change.Settings != nil {
+		r.summary.Extension.Settings = *u.Change.Settings
 	}
 	r.summary.Authority = u.Change.Authority
 	r.authority = r.summary.Authority.Hash()
@@ -146,17 +164,24 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 		return 0
 	case KindRestore:
 		return r.restore(u.Credential)
+	case KindRelease:
+		r.endDenials(u.Release.Signer, u.Release.Before)
+		r.effects = append(r.effects, Effect{Kind: KindRelease})
+		return 0
+	}
+	if u.Kind.IsRecord() {
+		return r.record(u)
 	}
 	if o.Old == nil || !r.names(u, item, o.Old) {
 		return ErrNoSuchMachine
 	}
-	if !o.Old.Fills(r.roster.Entry(o.Old.Slot)) || o.Old.StandsIn() && (u.Kind != KindRevoke || r.summary.Recovered() == 0) {
+	if !o.Old.Fills(r.roster.Entry(o.Old.Slot)) || o.Old.StandsIn() && (!u.Revokes() || r.summary.Recovered() == 0) {
 		return ErrNotCurrent
 	}
 	switch u.Kind {
 	case KindRotate:
 		return r.rotate(o.Old, u.Claim)
-	case KindRevoke:
+	case KindRevoke, KindDenial:
 		return r.revoke(u, o.Old)
 	case KindLeave:
 		r.vacate(KindLeave, o.Old)
@@ -168,13 +193,13 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 
 // names lets a revocation go by a roster entry, under the rules that a recovery brings.
 func (r *run) names(u *Update, item int, k *Credential) bool {
-	return u.target(item) == k.Target() || u.Kind == KindRevoke && r.summary.Recovered() > 0 && u.target(item).Names(k.Target())
+	return u.target(item) == k.Target() || u.Revokes() && r.summary.Recovered() > 0 && u.target(item).Names(k.Target())
 }
 
 // target returns the machine that an item acts on.
 func (u *Update) target(item int) Target {
 	switch u.Kind {
-	case KindRevoke:
+	case KindRevoke, KindDenial:
 		return u.Targets[item]
 	case KindRevouch, KindChange:
 		return u.revouches()[item].Machine
@@ -214,15 +239,14 @@ func (r *run) rotate(old *Credential, claim Claim) Refusal {
 }
 
 func (r *run) revoke(u *Update, old *Credential) Refusal {
-	authority, tally := &r.summary.Authority, &r.summary.Tallies[u.Signer]
-	if len(u.Approvals) > 0 {
-		if _, enough := authority.approved(nil, nil, u.Approvals); !enough {
+	if u.Kind == KindRevoke && len(u.Approvals) > 0 {
+		if _, enough := r.summary.Authority.approved(nil, nil, u.Approvals); !enough {
 			return ErrTooFewApprovals
 		}
-	} else if tally.Spent >= authority.Policy.Budget {
-		return ErrBudgetSpent
-	} else {
-		tally.Spent++
+	} else if r.summary.Extension.Settings.IsRelay(old.Target()) {
+		return ErrRelay
+	} else if refusal := r.spend(u.Signer); refusal != 0 {
+		return refusal
 	}
 	r.vacate(KindRevoke, old)
 	return 0

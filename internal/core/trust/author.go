@@ -11,11 +11,15 @@ func (t *Trail) CheckAuthors(v *Verifier, updates []*Update) []error {
 		switch signer := t.Authority().Active(u.Signer); {
 		case u.Kind == KindChange:
 			errs[i] = t.Authority().CheckApprovals(v, u.Change.Statement(t.Network), u.Approvals)
+		case u.Kind == KindRelease:
+			errs[i] = t.Authority().CheckApprovals(v, u.Release.Statement(t.Network), u.Approvals)
 		case u.Kind == KindRestore: // it has no author: see Directory.CheckRestoration
 		case u.byMachine():
 			signatures, owners = append(signatures, u.machineSigned(t.Network)), append(owners, i)
 		case signer == nil:
 			errs[i] = ErrNotSigner
+		case u.Kind == KindDenial:
+			signatures, owners = append(signatures, bySigner(signer.SigningKey, u.Denial.Statement(t.Network), u.Denial.Signature)), append(owners, i)
 		default:
 			signatures, owners = append(signatures, bySigner(signer.SigningKey, u.statement(t.Network), u.Signature)), append(owners, i)
 		}

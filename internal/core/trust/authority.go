@@ -84,11 +84,8 @@ type Policy struct {
 	Rest uint32
 }
 
-// Rules is the newest version of the validity rules that this program knows.
-const Rules = recoveryRules
-
-// DefaultPolicy returns the settings of a new network. It has the oldest rules, which every agent can replay.
-func DefaultPolicy() Policy { return Policy{Rules: 1, Budget: 16, Rest: 2000} }
+// DefaultPolicy returns the policy of a new network.
+func DefaultPolicy() Policy { return Policy{Rules: Rules, Budget: 16, Rest: 2000} }
 
 // Code implements codec.Value.
 func (p *Policy) Code(c *codec.Coder) {

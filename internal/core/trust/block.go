@@ -67,8 +67,10 @@ func (b *Block) Code(c *codec.Coder) {
 // Head returns the block's height and hash.
 func (b *Block) Head() Head { return b.Header.Head() }
 
-// Intact reports whether the body is the one that the header names.
-func (b *Block) Intact() bool { return sha256.Sum256(b.Body) == b.Header.Body }
+// Intact reports whether the body is the one that the header names: by its ObjectHash, or by its SHA-256 as before version 3.
+func (b *Block) Intact() bool {
+	return ObjectHash(b.Body) == b.Header.Body || sha256.Sum256(b.Body) == b.Header.Body
+}
 
 // Entries checks the body against the header and decodes it.
 func (b *Block) Entries() ([]Entry, error) {
@@ -149,15 +151,18 @@ func (o *Outcome) Code(c *codec.Coder) {
 
 // An Effect is what one accepted item did.
 type Effect struct {
+	// Kind is KindRevoke for a sealed denial too.
 	Kind Kind
 	// Old and New are a slot's credential before and after. Old is nil for an
-	// admission, New for a departure, and both for a token's withdrawal. Old is a
+	// admission, New for a departure, and both for any other kind. Old is a
 	// stand-in if New is restored, and may be one if it is revoked.
 	Old, New *Credential
 	// Token is the token that was used or withdrawn, if any.
 	Token PublicKey
 	// ReusableAt is when a freed slot ends its rest.
 	ReusableAt uint64
+	// Logged is set for a record.
+	Logged *Logged
 }
 
 // Applied is a verified block with what it held and did.

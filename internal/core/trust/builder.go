@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -74,12 +75,14 @@ func (b *Builder) add(u *Update) ([]Outcome, error) {
 	if b.verifier != nil && !b.verifier.all(b.run.pending) {
 		return nil, ErrBadSignature
 	}
+	// An update that uses up no number, and changes nothing if its item is refused, stays out of the block then.
+	optional := u.byMachine() || u.Kind == KindRestore || u.Kind == KindDenial && !b.run.summary.Postdated(u.Denial)
 	b.run.open(u)
 	outcomes := make([]Outcome, u.Items())
 	for item := range outcomes {
 		outcomes[item] = b.decide(u, item)
 	}
-	if (u.byMachine() || u.Kind == KindRestore) && outcomes[0].Refusal != 0 {
+	if optional && outcomes[0].Refusal != 0 {
 		return nil, outcomes[0].Refusal
 	}
 	return outcomes, nil
@@ -96,6 +99,9 @@ func (b *Builder) authorizeItems(u *Update) error {
 			bySigner(authority.Signers[u.Signer].SigningKey, a.VouchStatement(r.network), a.Vouch))
 	}
 	if u.Kind == KindChange {
+		if b.restsOnDiscard(u) {
+			return ErrDiscarded
+		}
 		for _, id := range authority.NewHandOvers(&u.Change.Authority) {
 			cutOff := u.Change.Authority.Signers[id].HandOver.CutOff
 			// Servers differ in which blocks they hold from before a recovery.
@@ -113,17 +119,29 @@ func (b *Builder) authorizeItems(u *Update) error {
 	return nil
 }
 
+// restsOnDiscard reports whether a change has too few approvals without those that were taken back. A removal is
+// exempt, as a revocation is: machines enforce it once it has its approvals, so nothing may keep it from its seal.
+func (b *Builder) restsOnDiscard(u *Update) bool {
+	authority, statement := &b.run.summary.Authority, u.Change.Statement(b.run.network)
+	standing := slices.DeleteFunc(slices.Clone(u.Approvals), func(v Vote) bool { return b.directory.Registry.Discarded(statement, v) })
+	_, enough := authority.approved(nil, nil, standing)
+	// Servers that cross a gap may differ in the discards that they know, so a recovery is exempt too.
+	return !enough && !u.Recovers() && len(authority.NewHandOvers(&u.Change.Authority)) == 0
+}
+
 // decide applies the directory's rules to an item, and then everyone's.
 func (b *Builder) decide(u *Update, item int) Outcome {
 	var o Outcome
 	switch u.Kind {
-	case KindWithdraw:
+	case KindWithdraw, KindRelease:
+	case KindTokens, KindPermit, KindClosure, KindAdoption, KindDiscard, KindNote:
+		o.Refusal = b.directory.Registry.refuses(u.Signer, u.Record)
 	case KindRestore:
 		o.Refusal = b.directory.refusesRestoration(u.Credential)
 	case KindAdmit:
-		o.Refusal = b.directory.refuses(&u.Admissions[item], b.directory.admitted)
+		o.Refusal = cmp.Or(b.directory.refuses(&u.Admissions[item], b.directory.admitted), b.refusesToken(u.Signer, &u.Admissions[item]))
 		o.Slot = b.directory.nextSlot(b.run.summary.Admissions, b.run.roster.Slots())
-	case KindRevoke:
+	case KindRevoke, KindDenial:
 		o.Old = b.directory.Holder(u.target(item))
 	default:
 		o.Old = b.directory.Target(u.target(item))
@@ -141,11 +159,22 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 	return o
 }
 
+// refusesToken holds an admission to its token's record.
+func (b *Builder) refusesToken(signer SignerID, a *Admission) Refusal {
+	if b.directory.Registry.Find(a.Token) == nil {
+		return 0
+	}
+	return b.directory.Registry.refusesToken(&b.run.summary.Authority, signer, a)
+}
+
 // Finish ends the block. The time is in Unix milliseconds.
 func (b *Builder) Finish(time uint64) *Proposal {
 	body := codec.Encode(entryList(&b.entries))
 	stateHash, table := b.run.finish()
-	header := Header{b.run.height, b.parent.Authority().Epoch, time, b.parent.hash, sha256.Sum256(body), stateHash}
+	header := Header{b.run.height, b.parent.Authority().Epoch, time, b.parent.hash, ObjectHash(body), stateHash}
+	if !b.parent.Authority().HasRecords() {
+		header.Body = sha256.Sum256(body)
+	}
 	return &Proposal{
 		Block: Block{header, body}, Entries: b.entries, Effects: b.run.effects, parent: b.parent,
 		next: b.parent.successor(b.run, SealedHeader{Header: header}, header.Hash(), table),

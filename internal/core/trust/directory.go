@@ -22,11 +22,13 @@ func (t *TokenUse) Code(c *codec.Coder) {
 }
 
 // A Directory is what replicas and signers derive from the log beyond the
-// state: whole credentials, every identity ever admitted, and token use. It
+// state: whole credentials, every identity ever admitted, token use and records. It
 // follows one state at a time, through Record. Its credentials never change.
 //
 // What it decides depends only on the log since the latest recovery.
 type Directory struct {
+	Registry Registry
+
 	// under is set in a Builder's layer, which holds only its own changes.
 	under  *Directory
 	sealed func(Head) bool
@@ -98,7 +100,7 @@ func NewExcerpt(credentials []*Credential, tokens map[PublicKey]TokenUse) *Direc
 func (d *Directory) layer() *Directory {
 	top := emptyDirectory(0)
 	top.under, top.sealed, top.vacancies, top.changed = d, d.sealed, d.vacancies, map[uint32]*Credential{}
-	top.awaitsRecovery = d.awaitsRecovery
+	top.awaitsRecovery, top.Registry.under = d.awaitsRecovery, &d.Registry
 	return top
 }
 
@@ -106,6 +108,9 @@ func (d *Directory) layer() *Directory {
 func (d *Directory) Record(effects []Effect) {
 	for _, e := range effects {
 		slots := len(d.slots)
+		if e.Logged != nil {
+			d.Registry.Add(e.Logged)
+		}
 		if e.Token != (PublicKey{}) {
 			use := d.Token(e.Token)
 			if e.Kind == KindWithdraw {

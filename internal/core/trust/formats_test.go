@@ -19,7 +19,7 @@ var writeVectors = flag.Bool("write-vectors", false, "rewrite testdata/vectors.j
 
 // samples returns one value of every format, from one small network.
 func samples() map[string]codec.Value {
-	n := trusttest.New(1, 4)
+	n := trusttest.New(1, 4, trusttest.FirstRules)
 	ms := []*trusttest.Machine{n.NewMachine("oslo"), n.NewMachine("oslo"), n.NewMachine("oslo")}
 	all := map[string]codec.Value{"genesis": &n.Genesis}
 	commit := func(u trust.Update) {

@@ -1,14 +1,8 @@
 package trust
 
 import (
-	"encoding/binary"
 	"slices"
-
-	"meshlock/internal/core/codec"
 )
-
-// recoveryRules is the version of the rules that a recovery brings into force.
-const recoveryRules = 2
 
 // A Recovery marks an authority change that continues the log although servers
 // lack some of its blocks. They may each lack others, so all that was derived from
@@ -25,33 +19,8 @@ func NewRecovery(from *Trail) *Change {
 
 func (a *Authority) recovered() Authority {
 	next := a.Next()
-	next.Policy.Rules = max(next.Policy.Rules, recoveryRules)
+	next.Policy.Rules = max(next.Policy.Rules, RulesRecovery)
 	return next
-}
-
-// CodeChange codes a change that may be nil, with its Recovery.
-func CodeChange(c *codec.Coder, change **Change) {
-	const none, plain, recovery uint8 = 0, 1, 2
-	tag := none
-	if k := *change; k != nil && k.Recovery != nil {
-		tag = recovery
-	} else if k != nil {
-		tag = plain
-	}
-	if codec.Uint(c, &tag); tag > recovery {
-		c.Reject("unknown kind of change")
-	} else if tag != none {
-		if *change == nil {
-			*change = new(Change)
-		}
-		k := *change
-		if k.Code(c); tag == recovery {
-			if k.Recovery == nil {
-				k.Recovery = new(Recovery)
-			}
-			codec.Uint(c, &k.Recovery.From)
-		}
-	}
 }
 
 // Recovers reports whether an update is a recovery.
@@ -66,7 +35,7 @@ func (k *Change) checkRecovery(current *Authority, height uint64) error {
 	switch want := current.recovered(); {
 	case k.Authority.Epoch != want.Epoch:
 		return ErrWrongEpoch
-	case k.Recovery == nil || k.Authority.Hash() != want.Hash() || len(k.Refill)+len(k.Revouches) > 0:
+	case k.Recovery == nil || k.Authority.Hash() != want.Hash() || len(k.Refill)+len(k.Revouches) > 0 || k.Settings != nil:
 		return ErrMalformed
 	case k.Recovery.From > height:
 		return ErrBrokenChain
@@ -92,15 +61,9 @@ func (t *Trail) Leads(to *Trail) bool {
 	return to.Height() > t.Height() && int(epoch) < len(to.Epochs) && to.Epochs[epoch].Header == t.Epochs[epoch].Header
 }
 
-// Recovered returns the height of the latest recovery, or 0.
-func (s *Summary) Recovered() uint64 {
-	height, _ := binary.Uvarint(s.Extension)
-	return height
-}
-
 // recover also voids the admissions that are signed and not sealed, since their tokens end here.
 func (r *run) recover(u *Update) {
-	r.summary.Extension = binary.AppendUvarint(nil, r.height)
+	r.summary.Extension.Recovered = r.height
 	for id := range r.summary.Tallies {
 		at := &r.summary.Tallies[id].Sequences[SequenceVouch]
 		*at = Position{at.Number + 1, u.Hash()}
@@ -133,6 +96,6 @@ func (r *run) restore(k *Credential) Refusal {
 // Fulfils reports whether the checkpoint that opens an epoch has all that a change asks for. It is for when its block is lost.
 func (k *Checkpoint) Fulfils(change *Change) bool {
 	return k.Summary.Authority.Hash() == change.Authority.Hash() && (change.Recovery == nil || k.Summary.Recovered() == k.Header.Height) &&
-		(len(change.Revouches) == 0 || k.keptAny()) &&
+		(len(change.Revouches) == 0 || k.keptAny()) && (change.Settings == nil || change.Settings.Equal(&k.Summary.Extension.Settings)) &&
 		!slices.ContainsFunc(change.Refill, func(id SignerID) bool { return k.Summary.Tallies[id].Spent > 0 })
 }

@@ -33,7 +33,7 @@ func refusalOf(n *trusttest.Network, updates ...trust.Update) error {
 }
 
 func TestARecoveryIsApprovedAloneAndChangesNothingElse(t *testing.T) {
-	n := trusttest.New(1, 4)
+	n := trusttest.New(1, 4, trusttest.FirstRules)
 	m := n.Enrol(0, "oslo", 1)[0]
 	edited := func(edit func(*trust.Change)) trust.Update {
 		return n.Change(func(c *trust.Change) {

@@ -50,6 +50,12 @@ const (
 	ErrCredentialKnown
 	ErrCredentialUnknown
 	ErrEndsDenial
+	ErrBadSettings
+	ErrTokenUnrecorded
+	ErrRecorded
+	ErrDiscarded
+	ErrDenialEnded
+	ErrRelay
 )
 
 var reasons = [...]string{
@@ -95,6 +101,12 @@ var reasons = [...]string{
 	ErrCredentialKnown:    "the log already has the credential of that slot",
 	ErrCredentialUnknown:  "the log has lacked this machine's credential since a recovery; an agent from 0.6.0 on gives it",
 	ErrEndsDenial:         "the change would end a denial that machines enforce",
+	ErrBadSettings:        "invalid settings",
+	ErrTokenUnrecorded:    "the log has no record of the token",
+	ErrRecorded:           "the log already has that record",
+	ErrDiscarded:          "an approval that the change needs was taken back",
+	ErrDenialEnded:        "the denial has ended: its signer has spent its budget since, or approvers have released it",
+	ErrRelay:              "revoking a relay takes approvals",
 }
 
 func (r Refusal) Error() string {

@@ -3,7 +3,6 @@ package trust
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
@@ -37,8 +36,7 @@ type Summary struct {
 	Machines   uint32
 	Slots      uint32
 	Roster     Hash
-	// Extension is room for later rules. Older programs only hash it.
-	Extension []byte
+	Extension  Extension
 }
 
 func (s *Summary) codeRest(c *codec.Coder) {
@@ -47,7 +45,7 @@ func (s *Summary) codeRest(c *codec.Coder) {
 	codec.Uint(c, &s.Machines)
 	codec.Uint(c, &s.Slots)
 	s.Roster.Code(c)
-	c.Bytes(&s.Extension, 1<<16)
+	s.Extension.Code(c)
 }
 
 // Code implements codec.Value.
@@ -86,6 +84,7 @@ func NewGenesis(authority Authority, time uint64) (Checkpoint, error) {
 		return Checkpoint{}, err
 	}
 	genesis := Checkpoint{Summary: Summary{Authority: authority, Tallies: make([]Tally, len(authority.Signers))}}
+	genesis.Summary.Extension.Settings.OldAgentsEnded = authority.HasRecords()
 	genesis.Header = Header{Time: time, State: genesis.Summary.hash(authority.Hash())}
 	return genesis, nil
 }
@@ -161,9 +160,6 @@ func Restore(v *Verifier, network Hash, data []byte, pool *roster.Pool) (*State,
 	var stored snapshot
 	if err := codec.Decode(data, &stored); err != nil {
 		return nil, ErrMalformed.with("%v", err)
-	}
-	for i := range stored.checkpoints {
-		stored.checkpoints[i].Summary.Extension = slices.Clone(stored.checkpoints[i].Summary.Extension)
 	}
 	return Assemble(v, network, stored.checkpoints, stored.pages, pool)
 }

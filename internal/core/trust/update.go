@@ -23,10 +23,24 @@ const (
 	KindWithdraw
 	KindChange
 	KindRestore
+
+	// The kinds from here on need version 3 of the rules. The first six hold a Record.
+
+	KindTokens
+	KindPermit
+	KindClosure
+	KindAdoption
+	KindDiscard
+	KindNote
+	KindDenial
+	KindRelease
 )
 
 func (k Kind) String() string {
-	names := [...]string{"admit", "rotate", "revoke", "leave", "re-vouch", "withdraw-token", "authority-change", "restore-credential"}
+	names := [...]string{
+		"admit", "rotate", "revoke", "leave", "re-vouch", "withdraw-token", "authority-change", "restore-credential",
+		"issue-tokens", "issue-permit", "close-tokens", "adopt-tokens", "discard-approval", "note", "sealed-denial", "release",
+	}
 	if k == 0 || int(k) > len(names) {
 		return fmt.Sprintf("kind-%d", uint8(k))
 	}
@@ -46,9 +60,9 @@ const (
 // Sequence returns the stream of a kind that one signer numbers and signs.
 func (k Kind) Sequence() (Sequence, bool) {
 	switch k {
-	case KindAdmit, KindRevouch:
+	case KindAdmit, KindRevouch, KindTokens, KindPermit, KindAdoption:
 		return SequenceVouch, true
-	case KindRevoke, KindWithdraw:
+	case KindRevoke, KindWithdraw, KindClosure, KindDiscard, KindNote:
 		return SequenceControl, true
 	default:
 		return 0, false
@@ -85,6 +99,9 @@ type Update struct {
 	Change     *Change     // authority change, which has only approvals
 	Recovered  uint64      // restore: the height of the latest recovery
 	Credential *Credential // restore, which has no signature
+	Record     Record      // the kinds that are records
+	Denial     *Denial     // sealed denial, which has no other signature; Signer and Targets repeat its own
+	Release    *Release    // release, which has only approvals
 
 	// Approvals are optional on a revocation, which then spends no budget.
 	Approvals []Vote
@@ -119,20 +136,25 @@ func (u *Update) codeSigned(c *codec.Coder) {
 			c.Reject("authority change without a change")
 		}
 	case KindRestore:
-		if u.Credential == nil {
-			u.Credential = new(Credential)
-		}
 		codec.Uint(c, &u.Recovered)
-		u.Credential.Code(c)
+		filled(&u.Credential).Code(c)
+	case KindDenial:
+		u.codeDenial(c)
+	case KindRelease:
+		filled(&u.Release).Code(c)
+		CodeVotes(c, &u.Approvals)
 	default:
-		c.Reject("unknown update %v", u.Kind)
+		if !u.Kind.IsRecord() {
+			c.Reject("unknown update %v", u.Kind)
+		}
+		codeRecord(c, u.Kind, &u.Record)
 	}
 }
 
 // Code implements codec.Value.
 func (u *Update) Code(c *codec.Coder) {
 	u.codeSigned(c)
-	if u.Kind != KindRotate && u.Kind != KindChange && u.Kind != KindRestore {
+	if _, sequenced := u.Kind.Sequence(); sequenced || u.Kind == KindLeave {
 		u.Signature.Code(c)
 	}
 }
@@ -167,7 +189,10 @@ func (u *Update) revouches() []Revouch {
 	return u.Revouches
 }
 
-// Sign numbers and signs an admission, revocation, re-vouch or withdrawal.
+// Revokes reports whether the update revokes its Targets, by its Signer's word or on approvals.
+func (u *Update) Revokes() bool { return u.Kind == KindRevoke || u.Kind == KindDenial }
+
+// Sign numbers and signs an update of a kind that has a Sequence.
 func (u *Update) Sign(network Hash, signer SignerID, after Position, signingKey PrivateKey) {
 	u.Signer, u.After = signer, after
 	u.Signature = signingKey.Sign(u.statement(network))
@@ -234,31 +259,4 @@ func (r *Revouch) Code(c *codec.Coder) {
 	r.Machine.Code(c)
 	codec.Uint(c, &r.Voucher)
 	r.Vouch.Code(c)
-}
-
-// A Change replaces the authority. The new one's epoch ties the approvals to
-// the epoch before it, so a change takes effect at most once.
-type Change struct {
-	Authority Authority
-	// Refill lists the signers whose revocation budgets become full again.
-	Refill []SignerID
-	// Revouches keep good machines in when their voucher is cut off.
-	Revouches []Revouch
-	// Recovery is nil in an ordinary change.
-	Recovery *Recovery
-}
-
-// Code implements codec.Value. It leaves the Recovery to CodeChange.
-func (k *Change) Code(c *codec.Coder) {
-	k.Authority.Code(c)
-	codec.ListOf(c, &k.Refill, MaxActiveSigners, codec.Uint)
-	codec.List(c, &k.Revouches, MaxItems)
-}
-
-// Statement is what a signer signs to approve the change.
-func (k *Change) Statement(network Hash) Statement {
-	if k.Recovery != nil {
-		return NewStatement("approve recovery", network, codec.Func(func(c *codec.Coder) { CodeChange(c, &k) }))
-	}
-	return NewStatement("approve change", network, k)
 }

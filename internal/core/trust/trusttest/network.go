@@ -58,6 +58,27 @@ func New(seed uint64, signers int, edits ...func(*trust.Authority)) *Network {
 	return n
 }
 
+// FirstRules is the edit that starts a network as releases up to 0.8.0 did.
+func FirstRules(a *trust.Authority) { a.Policy.Rules = 1 }
+
+// Switch returns the approved change to version 3 of the rules.
+func (n *Network) Switch() trust.Update {
+	return n.Change(func(c *trust.Change) { c.Authority.Policy.Rules = trust.RulesRecords })
+}
+
+// Set returns an approved change, made by editing the settings.
+func (n *Network) Set(edit func(*trust.Settings)) trust.Update {
+	return n.Change(func(c *trust.Change) {
+		c.Settings = n.State.Settings().Clone()
+		edit(c.Settings)
+	})
+}
+
+// Record returns a signer's next update, which holds a record.
+func (n *Network) Record(signer trust.SignerID, r trust.Record) trust.Update {
+	return n.Sign(signer, trust.NewRecord(r))
+}
+
 func (n *Network) sealed(h trust.Head) bool {
 	return h.Height <= n.State.Height() && n.HeadAt(h.Height) == h
 }

@@ -1,0 +1,125 @@
+package trust
+
+import (
+	"math"
+	"slices"
+
+	"meshlock/internal/core/codec"
+)
+
+// This file has the log's side of single-signer denials. Nodes enforce such a denial before it is sealed, and
+// only the log ends it: by sealing it, or by raising DenialsFrom above its epoch. Every checkpoint shows both.
+
+// AllEpochs is the DenialsFrom of a signer none of whose denials will ever count again.
+const AllEpochs = math.MaxUint32
+
+// DenialsFrom returns the first epoch in which a signer's single-signer denials still count.
+func (s *Summary) DenialsFrom(id SignerID) uint32 {
+	if from := s.Extension.DenialsFrom; int(id) < len(from) {
+		return from[id]
+	}
+	return 0
+}
+
+// Ends reports whether a single-signer denial has ended, because its signer has since spent a whole budget or approvers have released it.
+func (s *Summary) Ends(d *Denial) bool {
+	from := s.DenialsFrom(d.Signer)
+	return d.Epoch < from || from == AllEpochs
+}
+
+// endDenials ends a signer's denials of the epochs before the given one.
+func (r *run) endDenials(id SignerID, before uint32) {
+	if before <= r.summary.DenialsFrom(id) {
+		return
+	}
+	from := slices.Clone(r.summary.Extension.DenialsFrom)
+	from = append(from, make([]uint32, max(0, int(id)+1-len(from)))...)
+	from[id] = before
+	r.summary.Extension.DenialsFrom = from
+}
+
+// spend charges one revocation to a signer's budget.
+func (r *run) spend(id SignerID) Refusal {
+	if r.summary.budget(id) == 0 {
+		return ErrBudgetSpent
+	}
+	r.summary.Tallies[id].Spent++
+	if authority := &r.summary.Authority; authority.HasRecords() && r.summary.budget(id) == 0 {
+		r.endDenials(id, authority.Epoch+1)
+	}
+	return 0
+}
+
+// NewSealedDenial returns the update by which any server logs a single-signer denial, on its signer's budget.
+func NewSealedDenial(d *Denial) Update {
+	return Update{Kind: KindDenial, Signer: d.Signer, Targets: d.Targets, Denial: d}
+}
+
+func (u *Update) codeDenial(c *codec.Coder) {
+	filled(&u.Denial).Code(c)
+	if u.Denial.Kind != DenySingleSigner {
+		c.Reject("a denial of kind %d in the log", u.Denial.Kind)
+	} else if c.Decoding() {
+		*u = NewSealedDenial(u.Denial)
+	}
+}
+
+func (r *run) authorizeDenial(u *Update) error {
+	d := u.Denial
+	if d == nil || d.Kind != DenySingleSigner || d.Signer != u.Signer || len(d.Targets) != 1 || !slices.Equal(d.Targets, u.Targets) {
+		return ErrMalformed
+	}
+	signer := r.summary.Authority.Active(d.Signer)
+	switch {
+	case signer == nil:
+		return ErrNotSigner
+	case r.summary.Ends(d):
+		return ErrDenialEnded
+	}
+	r.pending = append(r.pending, bySigner(signer.SigningKey, d.Statement(r.network), d.Signature))
+	return nil
+}
+
+// Postdated reports whether a denial names an epoch that has not begun, though its signer has spent its whole budget.
+// A node cannot tell it from a denial that follows a refill which the node has yet to see. So the log takes it,
+// revokes nobody, and ends all that signer's denials.
+func (s *Summary) Postdated(d *Denial) bool {
+	return d.Epoch > s.Authority.Epoch && s.budget(d.Signer) == 0 && s.DenialsFrom(d.Signer) > 0
+}
+
+// A Release is the approvers' decision to end a signer's unsealed denials of the epochs before one.
+// It can only ever end more, so its approvals need no epoch of their own.
+type Release struct {
+	Signer SignerID
+	// Before may be AllEpochs.
+	Before uint32
+}
+
+// Code implements codec.Value.
+func (l *Release) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Signer)
+	codec.Uint(c, &l.Before)
+}
+
+// Statement is what a signer signs to approve the release.
+func (l *Release) Statement(network Hash) Statement {
+	return NewStatement("approve release", network, l)
+}
+
+func (r *run) authorizeRelease(u *Update) error {
+	authority := &r.summary.Authority
+	switch {
+	case u.Release == nil:
+		return ErrMalformed
+	case int(u.Release.Signer) >= len(authority.Signers):
+		return ErrNotSigner
+	case u.Release.Before <= r.summary.DenialsFrom(u.Release.Signer):
+		return ErrDenialEnded
+	}
+	pending, enough := authority.approved(r.pending, u.Release.Statement(r.network), u.Approvals)
+	if !enough {
+		return ErrTooFewApprovals
+	}
+	r.pending = pending
+	return nil
+}

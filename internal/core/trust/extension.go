@@ -1,0 +1,97 @@
+package trust
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/lineage"
+)
+
+// The versions of the validity rules. Policy.Rules says which one is in force.
+const (
+	// RulesRecovery added recoveries to the first version.
+	RulesRecovery = 2
+	// RulesRecords added records, settings, sealed denials, the lineage and the table.
+	RulesRecords = 3
+	// Rules is the newest version that this program knows.
+	Rules = RulesRecords
+)
+
+// HasRecords reports whether the next block is under version 3 of the rules, or a later one.
+func (a *Authority) HasRecords() bool { return a.Policy.Rules >= RulesRecords }
+
+// maxExtension is the most that agents of 0.8.0 accept.
+const maxExtension = 1 << 16
+
+// An Extension is the state that was added after the first version of the rules. A summary holds it as
+// one string of bytes, which a program that is too old to read it can still hash.
+//
+// States share its slices, so a change replaces a slice and never edits one.
+type Extension struct {
+	// Recovered is the height of the latest recovery, or 0. It is all that version 2 has.
+	Recovered uint64
+
+	Settings Settings
+	// DenialsFrom holds, by SignerID, the first epoch whose single-signer denials still count.
+	// Signers beyond its end have 0.
+	DenialsFrom []uint32
+	Lineage     lineage.Lineage
+	// Table is the root of the roster with the fields of version 3, or zero before it has them.
+	Table Hash
+	// NextAddress is the number of the mesh address that the next admission tries first.
+	NextAddress uint32
+	// Later is room for later versions.
+	Later []byte
+}
+
+func (e *Extension) codeRecords(c *codec.Coder) {
+	e.Settings.Code(c)
+	codec.ListOf(c, &e.DenialsFrom, MaxSigners, codec.Uint)
+	e.Lineage.Code(c)
+	e.Table.Code(c)
+	codec.Uint(c, &e.NextAddress)
+	c.Bytes(&e.Later, maxExtension)
+}
+
+var noRecords = codec.Encode(codec.Func(new(Extension).codeRecords))
+
+// bytes leaves out the parts that are zero, so the states of earlier versions keep their hashes.
+func (e *Extension) bytes() []byte {
+	recovered := binary.AppendUvarint(nil, e.Recovered)
+	switch records := codec.Encode(codec.Func(e.codeRecords)); {
+	case !bytes.Equal(records, noRecords):
+		return append(recovered, records...)
+	case e.Recovered > 0:
+		return recovered
+	default:
+		return nil
+	}
+}
+
+// Code implements codec.Value. A decoded extension shares no memory with its input.
+func (e *Extension) Code(c *codec.Coder) {
+	data := e.bytes()
+	c.Bytes(&data, maxExtension)
+	if !c.Decoding() {
+		return
+	}
+	*e = Extension{}
+	recovered, size := binary.Uvarint(data)
+	e.Recovered = recovered
+	if size > 0 && size < len(data) {
+		if err := codec.Decode(slices.Clone(data[size:]), codec.Func(e.codeRecords)); err != nil {
+			c.Reject("extension: %v", err)
+		}
+	}
+	if !bytes.Equal(e.bytes(), data) {
+		c.Reject("extension not in its shortest form")
+	}
+}
+
+// Recovered returns the height of the latest recovery, or 0.
+func (s *Summary) Recovered() uint64 { return s.Extension.Recovered }
+
+// Settings returns the settings at the head. They must not be changed.
+func (t *Trail) Settings() *Settings { return &t.Summary.Extension.Settings }

@@ -1,0 +1,243 @@
+package trust
+
+import "meshlock/internal/core/codec"
+
+// The limits of a record's texts, in bytes.
+const (
+	MaxLabel  = 200
+	MaxReason = 200
+	MaxActor  = 100
+	// MaxPermitDepots counts depots.
+	MaxPermitDepots = 512
+)
+
+// A Record is a fact that one signer puts in the log, in an update of the record's own kind. It changes no
+// machine's state: machines check its signature, and servers keep it in a Registry.
+type Record interface {
+	codec.Value
+	Kind() Kind
+}
+
+// NewRecord returns the update of a record, which its signer has yet to Sign.
+func NewRecord(r Record) Update { return Update{Kind: r.Kind(), Record: r} }
+
+// emptyRecord returns a record of a kind to decode into, or nil if that kind is no record.
+func emptyRecord(k Kind) Record {
+	switch k {
+	case KindTokens:
+		return new(TokenBatch)
+	case KindPermit:
+		return new(Permit)
+	case KindClosure:
+		return new(Closure)
+	case KindAdoption:
+		return new(Adoption)
+	case KindDiscard:
+		return new(Discard)
+	case KindNote:
+		return new(Note)
+	default:
+		return nil
+	}
+}
+
+// IsRecord reports whether updates of the kind hold a Record.
+func (k Kind) IsRecord() bool { return k >= KindTokens && k <= KindNote }
+
+func codeRecord(c *codec.Coder, kind Kind, r *Record) {
+	if c.Decoding() {
+		*r = emptyRecord(kind)
+	}
+	if *r == nil {
+		c.Reject("%v is no record", kind)
+		return
+	}
+	(*r).Code(c)
+}
+
+// A TokenBatch records join tokens that its signer has issued on the same terms.
+type TokenBatch struct {
+	Keys []PublicKey
+	// Uses is the number of machines that each token admits.
+	Uses uint32
+	// Depot is the only depot allowed, unless it is empty.
+	Depot string
+	Label string
+	// Issued and Expires are in Unix seconds. No rule of the log reads them.
+	Issued, Expires uint64
+	// Permit is the key of the permit that fetched the tokens, or zero.
+	Permit PublicKey
+	// Tags are those of the machines that the tokens admit.
+	Tags []TagID
+	// Migrated marks tokens that were issued before version 3. They are older than every Closure.
+	Migrated bool
+}
+
+// Kind implements Record.
+func (*TokenBatch) Kind() Kind { return KindTokens }
+
+// Code implements codec.Value.
+func (b *TokenBatch) Code(c *codec.Coder) {
+	codec.List(c, &b.Keys, MaxItems)
+	codec.Uint(c, &b.Uses)
+	c.String(&b.Depot, MaxName)
+	c.String(&b.Label, MaxLabel)
+	codec.Uint(c, &b.Issued)
+	codec.Uint(c, &b.Expires)
+	b.Permit.Code(c)
+	codeTags(c, &b.Tags)
+	c.Bool(&b.Migrated)
+}
+
+// Scope is a set of things that a permit's holder may do.
+type Scope uint8
+
+// The scopes.
+const (
+	ScopeTokens Scope = 1 << iota
+	ScopeRead
+	ScopeRevoke
+)
+
+// A Permit records that its signer serves the holder of a key. A withdrawal of the key ends it.
+type Permit struct {
+	Key PublicKey
+	// Label names the permit, and every token that it fetches.
+	Label  string
+	Scopes Scope
+	// Depots are the only depots allowed, unless there are none.
+	Depots []string
+	// MachinesPerDay caps what one UTC day's tokens may admit, and RevocationsPerDay what one day may revoke.
+	MachinesPerDay, RevocationsPerDay uint32
+	// TokenLifetime is in seconds, and Expires in Unix seconds. No rule of the log reads them.
+	TokenLifetime, Expires uint64
+	// Tags are those of the tokens that it fetches.
+	Tags []TagID
+}
+
+// Kind implements Record.
+func (*Permit) Kind() Kind { return KindPermit }
+
+// Code implements codec.Value.
+func (p *Permit) Code(c *codec.Coder) {
+	p.Key.Code(c)
+	c.String(&p.Label, MaxLabel)
+	codec.Uint(c, &p.Scopes)
+	codec.ListOf(c, &p.Depots, MaxPermitDepots, func(c *codec.Coder, depot *string) { c.String(depot, MaxName) })
+	codec.Uint(c, &p.MachinesPerDay)
+	codec.Uint(c, &p.RevocationsPerDay)
+	codec.Uint(c, &p.TokenLifetime)
+	codec.Uint(c, &p.Expires)
+	codeTags(c, &p.Tags)
+}
+
+// A Closure ends every signer's tokens for one depot, or with one label, that were recorded up to a height.
+// So a closure that is sealed late, or twice, ends no later token.
+type Closure struct {
+	// Exactly one of Depot and Label is set.
+	Depot, Label string
+	Through      uint64
+}
+
+// Kind implements Record.
+func (*Closure) Kind() Kind { return KindClosure }
+
+// Code implements codec.Value.
+func (k *Closure) Code(c *codec.Coder) {
+	c.String(&k.Depot, MaxName)
+	c.String(&k.Label, MaxLabel)
+	codec.Uint(c, &k.Through)
+}
+
+// An Adoption says that its signer also admits machines on the tokens that another signer had recorded up to a height.
+// It is the adopter's own act, so a stolen signer's later tokens gain no honest vouch by it.
+type Adoption struct {
+	Issuer  SignerID
+	Through uint64
+}
+
+// Kind implements Record.
+func (*Adoption) Kind() Kind { return KindAdoption }
+
+// Code implements codec.Value.
+func (a *Adoption) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Issuer)
+	codec.Uint(c, &a.Through)
+}
+
+// A Discard takes back one approval of its signer's, for good. See PrivateKey.Approve.
+type Discard struct {
+	// Statement is the Hash of what was approved, and Approval that of the signature.
+	Statement, Approval Hash
+}
+
+// NewDiscard returns the record that takes back one signature of a statement.
+func NewDiscard(s Statement, approval Signature) *Discard {
+	return &Discard{s.Hash(), HashOf("approval", &approval)}
+}
+
+// Kind implements Record.
+func (*Discard) Kind() Kind { return KindDiscard }
+
+// Code implements codec.Value.
+func (d *Discard) Code(c *codec.Coder) {
+	d.Statement.Code(c)
+	d.Approval.Code(c)
+}
+
+// A Note says why, and for whom, its signer had machines revoked. It stands apart from the
+// revocation because any server may seal that, from a denial whose format has no room for a note.
+type Note struct {
+	Machines      []Target
+	Reason, Actor string
+	// Permit is the key of the permit that asked, or zero.
+	Permit PublicKey
+}
+
+// Kind implements Record.
+func (*Note) Kind() Kind { return KindNote }
+
+// Code implements codec.Value.
+func (n *Note) Code(c *codec.Coder) {
+	codec.List(c, &n.Machines, MaxItems)
+	c.String(&n.Reason, MaxReason)
+	c.String(&n.Actor, MaxActor)
+	n.Permit.Code(c)
+}
+
+// Logged is a record with its place in the log. It never changes.
+type Logged struct {
+	Height uint64
+	Signer SignerID
+	Record Record
+}
+
+// Code implements codec.Value.
+func (l *Logged) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Height)
+	codec.Uint(c, &l.Signer)
+	var kind Kind
+	if l.Record != nil {
+		kind = l.Record.Kind()
+	}
+	codec.Uint(c, &kind)
+	codeRecord(c, kind, &l.Record)
+}
+
+// record applies the rules of a record that every node can check.
+func (r *run) record(u *Update) Refusal {
+	valid := true
+	switch record := u.Record.(type) {
+	case *TokenBatch:
+		valid = len(record.Keys) > 0 && record.Uses > 0
+	case *Closure:
+		valid = (record.Depot == "") != (record.Label == "") && record.Through < r.height
+	case *Adoption:
+		valid = int(record.Issuer) < len(r.summary.Authority.Signers) && record.Through < r.height
+	}
+	if !valid {
+		return ErrMalformed
+	}
+	r.effects = append(r.effects, Effect{Kind: u.Kind, Logged: &Logged{r.height, u.Signer, u.Record}})
+	return 0
+}

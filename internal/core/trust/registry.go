@@ -1,0 +1,159 @@
+package trust
+
+import "slices"
+
+// A Registry is the part of a Directory that follows the log's records: which tokens and permits exist,
+// which of them a closure has ended, and which approvals were taken back. It keeps no notes.
+type Registry struct {
+	// under is set in a Builder's layer, which holds only its own records.
+	under *Registry
+
+	records []*Logged
+	// byKey holds the batch of each token, and the record of each permit.
+	byKey map[PublicKey]*Logged
+	// closed and adopted hold the greatest Through of the closures and adoptions that are alike.
+	closed   map[Closure]uint64
+	adopted  map[adopter]uint64
+	discards map[approver][]Hash
+}
+
+type adopter struct{ signer, issuer SignerID }
+
+type approver struct {
+	signer    SignerID
+	statement Hash
+}
+
+// Add takes in a sealed record. A directory that is loaded is given them in the log's order.
+func (g *Registry) Add(l *Logged) {
+	if g.byKey == nil {
+		g.byKey, g.closed, g.adopted, g.discards = map[PublicKey]*Logged{}, map[Closure]uint64{}, map[adopter]uint64{}, map[approver][]Hash{}
+	}
+	switch record := l.Record.(type) {
+	case *TokenBatch:
+		for _, key := range record.Keys {
+			g.byKey[key] = l
+		}
+	case *Permit:
+		g.byKey[record.Key] = l
+	case *Closure:
+		subject := record.subject()
+		g.closed[subject] = max(g.closed[subject], record.Through)
+	case *Adoption:
+		pair := adopter{l.Signer, record.Issuer}
+		g.adopted[pair] = max(g.adopted[pair], record.Through)
+	case *Discard:
+		by := approver{l.Signer, record.Statement}
+		g.discards[by] = append(g.discards[by], record.Approval)
+	default:
+		return
+	}
+	g.records = append(g.records, l)
+}
+
+// subject is the same for closures of one depot or label.
+func (k *Closure) subject() Closure { return Closure{Depot: FoldName(k.Depot), Label: k.Label} }
+
+// Records returns the records in the log's order. Any goroutine may read them later.
+func (g *Registry) Records() []*Logged { return slices.Clip(g.records) }
+
+// Find returns the record of a token's batch or of a permit, or nil.
+func (g *Registry) Find(key PublicKey) *Logged {
+	for ; g != nil; g = g.under {
+		if l := g.byKey[key]; l != nil {
+			return l
+		}
+	}
+	return nil
+}
+
+// Closed reports whether a closure has ended the tokens of a logged TokenBatch.
+func (g *Registry) Closed(l *Logged) bool {
+	batch := l.Record.(*TokenBatch)
+	for ; g != nil; g = g.under {
+		for _, closure := range []Closure{{Depot: batch.Depot}, {Label: batch.Label}} {
+			if through, closed := g.closed[closure.subject()]; closed && (batch.Migrated || l.Height <= through) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Serves reports whether a signer may act on a logged batch or permit, as its issuer or by an adoption.
+// What a stolen signer recorded after its cut-off serves nobody.
+func (g *Registry) Serves(a *Authority, signer SignerID, l *Logged) bool {
+	if handOver := a.handOver(l.Signer); a.Active(signer) == nil || handOver.stolen() && l.Height > handOver.CutOff.Height {
+		return false
+	}
+	for ; g != nil; g = g.under {
+		if l.Height <= g.adopted[adopter{signer, l.Signer}] {
+			return true
+		}
+	}
+	return signer == l.Signer
+}
+
+// CheckToken says why the records do not let a signer make an admission on its token, if so.
+// The Directory knows the token's uses and any withdrawal by key.
+func (g *Registry) CheckToken(a *Authority, signer SignerID, admission *Admission) error {
+	return g.refusesToken(a, signer, admission).Err()
+}
+
+func (g *Registry) refusesToken(a *Authority, signer SignerID, admission *Admission) Refusal {
+	l := g.Find(admission.Token)
+	if l == nil {
+		return ErrTokenUnrecorded
+	}
+	batch, isToken := l.Record.(*TokenBatch)
+	switch {
+	case !isToken || admission.TokenUses != batch.Uses:
+		return ErrTokenForged
+	case !g.Serves(a, signer, l):
+		return ErrNotSigner
+	case batch.Depot != "" && FoldName(batch.Depot) != FoldName(admission.Depot):
+		return ErrTokenDepot
+	case g.Closed(l):
+		return ErrTokenWithdrawn
+	}
+	return 0
+}
+
+// Discards counts the approvals of a statement that a signer has taken back. That is the generation of its next one.
+func (g *Registry) Discards(signer SignerID, s Statement) (count uint32) {
+	for by := (approver{signer, s.Hash()}); g != nil; g = g.under {
+		count += uint32(len(g.discards[by]))
+	}
+	return count
+}
+
+// Discarded reports whether an approval of a statement was taken back.
+func (g *Registry) Discarded(s Statement, approval Vote) bool {
+	return g.holds(approval.Signer, NewDiscard(s, approval.Signature))
+}
+
+func (g *Registry) holds(signer SignerID, d *Discard) bool {
+	for ; g != nil; g = g.under {
+		if slices.Contains(g.discards[approver{signer, d.Statement}], d.Approval) {
+			return true
+		}
+	}
+	return false
+}
+
+// refuses keeps a key from being recorded twice, and an approval from being discarded twice.
+func (g *Registry) refuses(signer SignerID, r Record) Refusal {
+	repeated := false
+	switch record := r.(type) {
+	case *TokenBatch:
+		repeated = slices.ContainsFunc(record.Keys, func(key PublicKey) bool { return g.Find(key) != nil })
+	case *Permit:
+		repeated = g.Find(record.Key) != nil
+	case *Discard:
+		repeated = g.holds(signer, record)
+	}
+	if repeated {
+		return ErrRecorded
+	}
+	return 0
+}

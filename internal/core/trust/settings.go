@@ -1,0 +1,185 @@
+package trust
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+
+	"meshlock/internal/core/codec"
+)
+
+// The caps of the settings.
+const (
+	MaxReserved       = 256
+	MaxRelays         = 64
+	MaxRelayAddresses = 4
+	MaxTags           = 1024
+	MaxMachineTags    = 16
+	MaxAccessRules    = 512 << 10 // bytes
+	// maxSettings, in bytes, leaves half of the extension to its other parts.
+	maxSettings = maxExtension / 2
+)
+
+// meshRange holds every mesh address.
+var meshRange = netip.MustParsePrefix("100.64.0.0/10")
+
+// Settings are what approvers decide beside the Authority, whose format older agents fix. They change
+// only with the epoch. The zero value is that of a network that has just switched to version 3.
+type Settings struct {
+	// OldAgentsEnded ends support for agents of 0.8.0, for good.
+	OldAgentsEnded bool
+	// Reserved are the ranges from which no new machine gets its mesh address.
+	Reserved []netip.Prefix
+	// Relays carry traffic for machines that cannot reach each other.
+	Relays []Relay
+	// Tags is indexed by TagID. A tag keeps its number and its name for good.
+	Tags []Tag
+	// AccessRules is the ObjectHash of the access rules, or zero if there have never been any.
+	AccessRules Hash
+	// ExpireAfter is the seconds of silence after which signers revoke a machine unasked, or 0 for never.
+	// Only signers read it.
+	ExpireAfter uint64
+}
+
+// Code implements codec.Value.
+func (s *Settings) Code(c *codec.Coder) {
+	c.Bool(&s.OldAgentsEnded)
+	codec.ListOf(c, &s.Reserved, MaxReserved, codeRange)
+	codec.List(c, &s.Relays, MaxRelays)
+	codec.List(c, &s.Tags, MaxTags)
+	s.AccessRules.Code(c)
+	codec.Uint(c, &s.ExpireAfter)
+}
+
+// codeRange codes an IPv4 prefix as its address and its length.
+func codeRange(c *codec.Coder, p *netip.Prefix) {
+	var ip [4]byte
+	if p.Addr().Is4() {
+		ip = p.Addr().As4()
+	}
+	bits := uint8(p.Bits())
+	c.Fixed(ip[:])
+	codec.Uint(c, &bits)
+	if bits > 32 {
+		c.Reject("a range of %d bits", bits)
+	} else if c.Decoding() {
+		*p = netip.PrefixFrom(netip.AddrFrom4(ip), int(bits))
+	}
+}
+
+// Clone returns a copy to edit. Replace a Relay or a Tag in it rather than edit one.
+func (s *Settings) Clone() *Settings {
+	clone := *s
+	clone.Reserved, clone.Relays, clone.Tags = slices.Clone(s.Reserved), slices.Clone(s.Relays), slices.Clone(s.Tags)
+	return &clone
+}
+
+// Equal reports whether two values say the same.
+func (s *Settings) Equal(other *Settings) bool {
+	return bytes.Equal(codec.Encode(s), codec.Encode(other))
+}
+
+// IsRelay reports whether a machine is named as a relay.
+func (s *Settings) IsRelay(machine Target) bool {
+	return slices.ContainsFunc(s.Relays, func(r Relay) bool { return machine.Names(r.Machine) })
+}
+
+// A Relay is a member and the addresses at which it relays.
+type Relay struct {
+	Machine   Target
+	Addresses []netip.AddrPort
+}
+
+// Code implements codec.Value.
+func (r *Relay) Code(c *codec.Coder) {
+	r.Machine.Code(c)
+	codec.ListOf(c, &r.Addresses, MaxRelayAddresses, (*codec.Coder).Address)
+}
+
+// TagID is an index into Settings.Tags.
+type TagID uint16
+
+func codeTags(c *codec.Coder, tags *[]TagID) { codec.ListOf(c, tags, MaxMachineTags, codec.Uint) }
+
+// A Tag is a role that access rules select machines by.
+type Tag struct {
+	Name string
+	// Granters are the signers that may give the tag to a machine.
+	Granters []SignerID
+}
+
+// Code implements codec.Value.
+func (t *Tag) Code(c *codec.Coder) {
+	c.String(&t.Name, MaxName)
+	codec.ListOf(c, &t.Granters, MaxActiveSigners, codec.Uint)
+}
+
+// CheckSuccessor refuses settings that are malformed, or that may not follow s.
+func (s *Settings) CheckSuccessor(next *Settings) error {
+	encoded := codec.Encode(next)
+	switch {
+	case len(encoded) > maxSettings || codec.Decode(encoded, new(Settings)) != nil:
+		return ErrBadSettings.with("they are over a cap")
+	case s.OldAgentsEnded && !next.OldAgentsEnded:
+		return ErrBadSettings.with("support for agents of 0.8.0 cannot begin again")
+	case next.AccessRules != Hash{} && !next.OldAgentsEnded:
+		return ErrBadSettings.with("agents of 0.8.0 would not enforce access rules")
+	case s.AccessRules != Hash{} && next.AccessRules == Hash{}:
+		return ErrBadSettings.with("a network that has had access rules cannot be opened again")
+	}
+	for _, reserved := range next.Reserved {
+		if reserved != reserved.Masked() || reserved.Bits() <= meshRange.Bits() || !meshRange.Contains(reserved.Addr()) {
+			return ErrBadSettings.with("%v is not a part of the mesh's range, %v", reserved, meshRange)
+		}
+	}
+	if err := next.checkRelays(); err != nil {
+		return err
+	}
+	return next.checkTags(s.Tags)
+}
+
+func (s *Settings) checkRelays() error {
+	named := map[uint32]bool{}
+	for _, relay := range s.Relays {
+		unusable := slices.ContainsFunc(relay.Addresses, func(a netip.AddrPort) bool { return CheckAddress(a) != nil })
+		if named[relay.Machine.Slot] || relay.Machine.StandsIn() || len(relay.Addresses) == 0 || unusable {
+			return ErrBadSettings.with("each relay must be a known machine, named once, with usable addresses")
+		}
+		named[relay.Machine.Slot] = true
+	}
+	return nil
+}
+
+func (s *Settings) checkTags(earlier []Tag) error {
+	if len(s.Tags) < len(earlier) {
+		return ErrBadSettings.with("a tag cannot be deleted; take away its granters")
+	}
+	names := map[string]bool{}
+	for id, tag := range s.Tags {
+		switch {
+		case CheckName(tag.Name) != nil || names[FoldName(tag.Name)]:
+			return ErrBadSettings.with("the tag %q is no valid name, or is there twice", tag.Name)
+		case id < len(earlier) && tag.Name != earlier[id].Name:
+			return ErrBadSettings.with("the tag %q cannot be renamed", earlier[id].Name)
+		}
+		names[FoldName(tag.Name)] = true
+	}
+	return nil
+}
+
+// checkSettings refuses a change whose settings may not follow a state's.
+func (k *Change) checkSettings(current *Summary) error {
+	now := &current.Extension.Settings
+	switch {
+	case !current.Authority.HasRecords():
+		return ErrUnknownRule
+	case k.Recovery != nil || len(current.Authority.NewHandOvers(&k.Authority)) > 0:
+		// The formats of a recovery and of a removal's denial have no room for settings.
+		return ErrMalformed
+	case k.Settings.AccessRules == now.AccessRules && len(k.AccessRules) > 0:
+		return ErrMalformed
+	case k.Settings.AccessRules != now.AccessRules && k.Settings.AccessRules != ObjectHash(k.AccessRules):
+		return ErrBadSettings.with("the change does not carry the access rules that it names")
+	}
+	return now.CheckSuccessor(k.Settings)
+}

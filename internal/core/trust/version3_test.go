@@ -1,0 +1,209 @@
+package trust_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"net/netip"
+	"testing"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+)
+
+func TestTheNewKindsNeedTheSwitchAndTheSwitchLeavesTheExtensionAlone(t *testing.T) {
+	n := trusttest.New(1, 4, trusttest.FirstRules)
+	m := n.Enrol(0, "oslo", 1)[0]
+	batch := &trust.TokenBatch{Keys: []trust.PublicKey{{1}}, Uses: 1}
+	refused(t, n, "a record", n.Record(0, batch), trust.ErrUnknownRule)
+	refused(t, n, "a sealed denial", sealedDenial(n, 1, 0, m), trust.ErrUnknownRule)
+	refused(t, n, "settings", n.Set(func(*trust.Settings) {}), trust.ErrUnknownRule)
+
+	n.Commit(n.Switch())
+	if extension := codec.Encode(&n.State.Summary.Extension); !bytes.Equal(extension, []byte{0}) {
+		t.Errorf("an agent of 0.8.0 replays the switch to an empty extension, and this one is %x", extension)
+	}
+	outcome(t, n, "a record after the switch", n.Record(0, batch), nil)
+	if replayed(t, n).Settings().OldAgentsEnded || !trusttest.New(1, 4).State.Settings().OldAgentsEnded {
+		t.Error("a network that has switched supports old agents, and a new one does not")
+	}
+}
+
+// onToken returns a signer's admission of a new machine on a token of five uses.
+func onToken(n *trusttest.Network, signer trust.SignerID, depot string, key trust.PublicKey) trust.Update {
+	u := n.Admit(signer, n.NewMachine(depot))
+	u.Admissions[0].Token, u.Admissions[0].TokenUses = key, 5
+	return n.Sign(signer, u)
+}
+
+func TestAClosureEndsTheTokensThatItNamesAndNoLaterOne(t *testing.T) {
+	n := trusttest.New(1, 4)
+	issue := func(key byte, batch trust.TokenBatch) trust.PublicKey {
+		batch.Keys, batch.Uses = []trust.PublicKey{{key}}, 5
+		outcome(t, n, "issuing", n.Record(0, &batch), nil)
+		return batch.Keys[0]
+	}
+	early, labelled := issue(1, trust.TokenBatch{Depot: "Oslo"}), issue(2, trust.TokenBatch{Label: "tills"})
+	elsewhere := issue(3, trust.TokenBatch{Depot: "york"})
+	confirmed := n.State.Height()
+	later, migrated := issue(4, trust.TokenBatch{Depot: "oslo"}), issue(5, trust.TokenBatch{Depot: "oslo", Migrated: true})
+	outcome(t, n, "before the closure", onToken(n, 0, "oslo", early), nil)
+
+	outcome(t, n, "closing a depot", n.Record(1, &trust.Closure{Depot: "oslo", Through: confirmed}), nil)
+	outcome(t, n, "closing a label", n.Record(2, &trust.Closure{Label: "tills", Through: confirmed}), nil)
+	outcome(t, n, "closing the future", n.Record(1, &trust.Closure{Depot: "oslo", Through: 1000}), trust.ErrMalformed)
+	outcome(t, n, "a closed depot's token", onToken(n, 0, "oslo", early), trust.ErrTokenWithdrawn)
+	outcome(t, n, "a migrated token", onToken(n, 0, "oslo", migrated), trust.ErrTokenWithdrawn)
+	outcome(t, n, "a closed label's token", onToken(n, 0, "york", labelled), trust.ErrTokenWithdrawn)
+	outcome(t, n, "a later token", onToken(n, 0, "oslo", later), nil)
+	outcome(t, n, "another depot's token", onToken(n, 0, "york", elsewhere), nil)
+	outcome(t, n, "a token in the wrong depot", onToken(n, 0, "oslo", elsewhere), trust.ErrTokenDepot)
+	outcome(t, n, "recording a closed token again", n.Record(0, &trust.TokenBatch{Keys: []trust.PublicKey{early}, Uses: 5}), trust.ErrRecorded)
+	replayed(t, n)
+}
+
+func TestOnlyAnAdopterAdmitsOnAnothersTokensAndNeverOnAThiefs(t *testing.T) {
+	n := trusttest.New(1, 5)
+	for key := range byte(3) {
+		n.Commit(n.Record(0, &trust.TokenBatch{Keys: []trust.PublicKey{{key + 1}}, Uses: 5}))
+	}
+	outcome(t, n, "before the adoption", onToken(n, 1, "oslo", trust.PublicKey{1}), trust.ErrNotSigner)
+	n.Commit(n.Record(1, &trust.Adoption{Issuer: 0, Through: 2}))
+	outcome(t, n, "an adopted token", onToken(n, 1, "oslo", trust.PublicKey{2}), nil)
+	outcome(t, n, "a later token", onToken(n, 1, "oslo", trust.PublicKey{3}), trust.ErrNotSigner)
+	n.Commit(n.Remove(0, 1, 1, true))
+	outcome(t, n, "one from before the cut-off", onToken(n, 1, "oslo", trust.PublicKey{1}), nil)
+	outcome(t, n, "one from after it", onToken(n, 1, "oslo", trust.PublicKey{2}), trust.ErrNotSigner)
+}
+
+func TestADiscardEndsOneApprovalAndTheNextOneCounts(t *testing.T) {
+	n := trusttest.New(1, 4)
+	change := n.Change(func(c *trust.Change) { c.Authority.Policy.Budget = 3 })
+	statement, approval := change.Change.Statement(n.ID), &change.Approvals[0]
+	discard := trust.NewDiscard(statement, approval.Signature)
+	n.Commit(n.Record(0, discard))
+	if _, err := n.Propose(change); err != nil {
+		t.Fatalf("a signer took back another's approval: %v", err)
+	}
+	for range 3 {
+		n.Commit(n.Record(approval.Signer, trust.NewDiscard(statement, approval.Signature)))
+		refused(t, n, "a change on a discarded approval", change, trust.ErrDiscarded)
+		approval.Signature = n.Signers[approval.Signer].Signing.Approve(statement, n.Directory.Registry.Discards(approval.Signer, statement))
+	}
+	n.Commit(change)
+	if replayed(t, n).Authority().Policy.Budget != 3 {
+		t.Error("the renewed approval did not count")
+	}
+}
+
+func sealedDenial(n *trusttest.Network, signer trust.SignerID, epoch uint32, m *trusttest.Machine) trust.Update {
+	return trust.NewSealedDenial(trust.NewDenialIn(epoch, n.ID, signer, n.Signers[signer].Signing, n.Credential(m).Target(), 0))
+}
+
+func TestAnyServerSealsADenialUntilItsSignersBudgetIsSpent(t *testing.T) {
+	n := trusttest.New(1, 4, func(a *trust.Authority) { a.Policy.Budget = 2 })
+	ms := n.Enrol(0, "oslo", 6)
+	forged := sealedDenial(n, 1, 0, ms[0])
+	forged.Denial.Issued++
+	refused(t, n, "a forged denial", forged, trust.ErrBadSignature)
+	first, crowdedOut := sealedDenial(n, 1, 0, ms[0]), sealedDenial(n, 1, 0, ms[2])
+	outcome(t, n, "the first", first, nil)
+	refused(t, n, "the first again", first, trust.ErrNoSuchMachine)
+	if replayed(t, n).Summary.Ends(crowdedOut.Denial) {
+		t.Error("a denial ended while its signer had budget")
+	}
+	outcome(t, n, "the second", sealedDenial(n, 1, 0, ms[1]), nil)
+	refused(t, n, "beyond the budget", crowdedOut, trust.ErrDenialEnded)
+
+	n.Commit(n.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{1} }))
+	refused(t, n, "an ended denial after a refill", crowdedOut, trust.ErrDenialEnded)
+	outcome(t, n, "a new one", sealedDenial(n, 1, 1, ms[2]), nil)
+	open := sealedDenial(n, 1, 1, ms[3])
+	n.Commit(n.Change(func(c *trust.Change) { c.Authority.Policy.Budget = 1 }))
+	refused(t, n, "one that a lower budget has no room for", open, trust.ErrBudgetSpent)
+	if replayed(t, n).Summary.Ends(open.Denial) {
+		t.Error("a change of authority ended a denial")
+	}
+
+	postdated := sealedDenial(n, 1, 99, ms[4])
+	outcome(t, n, "a postdated one", postdated, trust.ErrBudgetSpent)
+	if !replayed(t, n).Summary.Ends(postdated.Denial) || n.Credential(ms[4]) == nil {
+		t.Error("a postdated denial beyond the budget must end, and revoke nobody")
+	}
+}
+
+func TestOnlyApproversReleaseDenials(t *testing.T) {
+	n := trusttest.New(1, 4)
+	denial := sealedDenial(n, 1, 0, n.Enrol(0, "oslo", 1)[0])
+	release := trust.Update{Kind: trust.KindRelease, Release: &trust.Release{Signer: 1, Before: 1}}
+	approvals := n.Approve(release.Release.Statement(n.ID))
+	release.Approvals = approvals[:1]
+	refused(t, n, "one approval", release, trust.ErrTooFewApprovals)
+	release.Approvals = approvals
+	outcome(t, n, "the release", release, nil)
+	refused(t, n, "the release again", release, trust.ErrDenialEnded)
+	refused(t, n, "a released denial", denial, trust.ErrDenialEnded)
+	if !replayed(t, n).Summary.Ends(denial.Denial) {
+		t.Error("a machine does not see the release")
+	}
+}
+
+func TestSettingsChangeOnlyAsApproved(t *testing.T) {
+	n := trusttest.New(1, 4)
+	m := n.Enrol(0, "oslo", 1)[0]
+	relay := trust.Relay{Machine: n.Credential(m).Target(), Addresses: []netip.AddrPort{n.Credential(m).Address}}
+	n.Commit(n.Set(func(s *trust.Settings) {
+		s.Relays, s.Tags = []trust.Relay{relay}, []trust.Tag{{Name: "till"}}
+		s.Reserved = []netip.Prefix{netip.MustParsePrefix("100.100.0.0/16")}
+	}))
+	if !replayed(t, n).Settings().Equal(n.State.Settings()) {
+		t.Error("a machine has other settings than the servers")
+	}
+	outcome(t, n, "one signer revokes a relay", n.Revoke(1, m), trust.ErrRelay)
+	refused(t, n, "one signer denies a relay", sealedDenial(n, 1, 1, m), trust.ErrRelay)
+
+	for what, edit := range map[string]func(*trust.Settings){
+		"old agents again":         func(s *trust.Settings) { s.OldAgentsEnded = false },
+		"a range outside the mesh": func(s *trust.Settings) { s.Reserved[0] = netip.MustParsePrefix("10.0.0.0/16") },
+		"a relay twice":            func(s *trust.Settings) { s.Relays = append(s.Relays, relay) },
+		"a renamed tag":            func(s *trust.Settings) { s.Tags[0].Name = "payroll" },
+		"rules that are not there": func(s *trust.Settings) { s.AccessRules = trust.Hash{1} },
+	} {
+		refused(t, n, what, n.Set(edit), trust.ErrBadSettings)
+	}
+	swapped := n.Change(func(*trust.Change) {})
+	swapped.Change.Settings = &trust.Settings{OldAgentsEnded: true, Tags: n.State.Settings().Tags}
+	refused(t, n, "settings added to an approved change", swapped, trust.ErrBadSignature)
+}
+
+func TestALargeBodyIsHashedInChunksOnlyAfterTheSwitch(t *testing.T) {
+	n := trusttest.New(1, 4, trusttest.FirstRules)
+	for _, chunked := range []bool{false, true} {
+		n.Enrol(0, "oslo", 100)
+		block := n.Blocks[len(n.Blocks)-1].Block
+		if plain := block.Header.Body == sha256.Sum256(block.Body); plain == chunked || !block.Intact() {
+			t.Errorf("a body of %d bytes: in chunks %v, want %v", len(block.Body), !plain, chunked)
+		}
+		block.Body = append(bytes.Clone(block.Body[:len(block.Body)-1]), 0xff)
+		if block.Intact() {
+			t.Error("a changed body is intact")
+		}
+		n.Commit(n.Switch())
+	}
+	replayed(t, n)
+}
+
+func FuzzExtension(f *testing.F) {
+	full := trust.Extension{Recovered: 7, DenialsFrom: []uint32{0, 3}, Table: trust.Hash{1}, Later: []byte{1}}
+	full.Settings = trust.Settings{Reserved: []netip.Prefix{netip.MustParsePrefix("100.100.0.0/16")}, Tags: []trust.Tag{{Name: "till"}}}
+	f.Add(codec.Encode(&full))
+	f.Add(codec.Encode(&trust.Extension{Recovered: 7}))
+	fuzzFormat(f, func(n *trusttest.Network, e *trust.Extension) { _ = n.State.Settings().CheckSuccessor(&e.Settings) })
+}
+
+func FuzzLogged(f *testing.F) {
+	for _, r := range []trust.Record{new(trust.TokenBatch), new(trust.Permit), new(trust.Closure), new(trust.Adoption), new(trust.Discard), new(trust.Note)} {
+		f.Add(codec.Encode(&trust.Logged{Height: 1, Record: r}))
+	}
+	fuzzFormat(f, func(_ *trusttest.Network, l *trust.Logged) { new(trust.Registry).Add(l) })
+}
