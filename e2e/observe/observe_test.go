@@ -144,7 +144,7 @@ func TestC20ExactlyTheStalledMachinesAreUnconfirmed(t *testing.T) {
 
 func TestAuditNeedsOnlyTheFileAndTheHash(t *testing.T) {
 	n := start(t, "till", "laptop")
-	must(n.signer.Run(n.ctx, "", "revoke", "laptop", "--yes", "--keep-tokens"))(t)
+	must(n.signer.Run(n.ctx, "", "revoke", "laptop", "--yes"))(t)
 	file := filepath.Join(t.TempDir(), "mesh.log")
 	exported := must(localnet.Ask[struct {
 		Network string

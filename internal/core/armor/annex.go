@@ -5,7 +5,6 @@ import (
 	"encoding/pem"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"meshlock/internal/core/codec"
@@ -40,37 +39,4 @@ func DecodeAnnex(text []byte, v codec.Value) error {
 		return err
 	}
 	return codec.Decode(data, v)
-}
-
-// WithFlag returns the text of a block with a header that says yes. Other readers ignore that too.
-func WithFlag(text []byte, name string) []byte { return withHeader(text, name, "yes") }
-
-// WithNumber is WithFlag for a number.
-func WithNumber(text []byte, name string, number uint64) []byte {
-	return withHeader(text, name, strconv.FormatUint(number, 10))
-}
-
-// Number reads such a header. It gives 0 if there is none.
-func Number(text []byte, name string) (uint64, error) {
-	block := firstBlock(text)
-	if block == nil || block.Headers[name] == "" {
-		return 0, nil
-	}
-	number, err := strconv.ParseUint(block.Headers[name], 10, 64)
-	if err != nil {
-		return 0, fmt.Errorf("its %s header is not a number", name)
-	}
-	return number, nil
-}
-
-func withHeader(text []byte, name, value string) []byte {
-	block := firstBlock(text)
-	block.Headers[name] = value
-	return pem.EncodeToMemory(block)
-}
-
-// HasFlag reports whether the first block in text has such a header.
-func HasFlag(text []byte, name string) bool {
-	block := firstBlock(text)
-	return block != nil && block.Headers[name] == "yes"
 }

@@ -21,8 +21,6 @@ import (
 
 const (
 	label       = "PROPOSAL"
-	closesFlag  = "Closes-Depots"
-	turnsHeader = "Closes-Turns"
 	maxMachines = 50 * trust.MaxItems
 	maxEpochs   = 1 << 16
 )
@@ -45,11 +43,6 @@ type Proposal struct {
 	// Machines are those that a change vouches for again, and then those that are revoked.
 	Machines  []trust.Credential
 	Approvals []Approval
-	// Closes asks for the tokens of the depots that it empties to be withdrawn. Any one signer may
-	// do that, so approvers do not sign it, and it travels beside the coded bytes.
-	Closes bool
-	// Turns dates that wish. It is how many turns the log has for these machines once their command has taken its own, or 0.
-	Turns uint64
 }
 
 // An Approval is one signer's signature of each of a proposal's Statements.
@@ -91,28 +84,13 @@ func (p *Proposal) kept() int {
 func (p *Proposal) Revoked() []trust.Credential { return p.Machines[min(p.kept(), len(p.Machines)):] }
 
 // Text returns the proposal as it is kept in a file.
-func (p *Proposal) Text() string {
-	text := armor.Encode(label, p)
-	if p.Closes {
-		text = armor.WithFlag(text, closesFlag)
-	}
-	if p.Closes && p.Turns > 0 {
-		text = armor.WithNumber(text, turnsHeader, p.Turns)
-	}
-	return string(text)
-}
+func (p *Proposal) Text() string { return string(armor.Encode(label, p)) }
 
 // MarshalText returns Text.
 func (p *Proposal) MarshalText() ([]byte, error) { return []byte(p.Text()), nil }
 
 // UnmarshalText reads a proposal's file. It verifies nothing.
-func (p *Proposal) UnmarshalText(text []byte) (err error) {
-	p.Closes = armor.HasFlag(text, closesFlag)
-	if p.Turns, err = armor.Number(text, turnsHeader); err != nil {
-		return err
-	}
-	return armor.Decode(text, label, p)
-}
+func (p *Proposal) UnmarshalText(text []byte) error { return armor.Decode(text, label, p) }
 
 // Network returns the network that the proposal claims to be for.
 func (p *Proposal) Network() trust.Hash { return p.Proof[0].Header.Hash() }

@@ -213,10 +213,7 @@ func describeReview(line func(string, ...any), review control.Review) {
 			line("Any of %s may be its too: their vouchers are unknown since a recovery, and `meshlock list --state unknown` has them.", terminal.Count(review.Unknown, "more machine"))
 		}
 	}
-	if len(review.Depots) > 0 {
-		line("It withdraws every token for %s, which it leaves empty.", depotNames(review.Depots))
-	}
-	describeKept(line, review.DepotsKept)
+	describeEnds(line, review.Ends)
 	listDenied(line, review)
 	if review.Problem != "" {
 		line("It cannot take effect: %s.", review.Problem)
@@ -428,9 +425,6 @@ func (a *app) approveOffline(path, genesisFile, passphraseFile string) (outcome,
 	shown.CutOff = nil // the counts take a log
 	if describeReview(a.note, shown); review.CutOff != nil {
 		a.note("This signer has no log, so it cannot say which machines are handed over or shut out, or which unsealed revocations end. `meshlock proposal show` on a running signer lists them.")
-	}
-	if p.Closes {
-		a.note("It asks to withdraw every token for each depot that it leaves empty. `meshlock proposal show` on a running signer names those.")
 	}
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
 		return outcome{}, err

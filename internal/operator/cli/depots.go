@@ -1,25 +1,175 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
 )
 
+func init() { register(groupMachines, (*app).depotCommand) }
+
+// depotClosure is the result of `depot close`.
+type depotClosure struct {
+	Depots []string `json:"depots"`
+	// Closure is the receipt of the update that ended the depots' tokens.
+	Closure *control.Receipt `json:"closure,omitempty"`
+	revocation
+	// Later are the machines that joined after the closure, which stay.
+	Later []control.Machine `json:"joined_later,omitempty"`
+}
+
+func (a *app) depotCommand() *cobra.Command {
+	return a.family(&cobra.Command{Use: "depot", Short: "Close a depot (on a signer)"}, (*app).depotClose)
+}
+
+func (a *app) depotClose() *cobra.Command {
+	var wait bool
+	cmd := &cobra.Command{
+		Use:   "close DEPOT...",
+		Short: "End a depot's tokens, and then revoke its machines",
+		Long: `End a depot's tokens, and then revoke its machines. Run it on a signer.
+
+It first seals the depot's closure, which ends the tokens that any signer has
+issued for the depot so far. That needs a quorum of signers. It then revokes the
+machines that the depot had at that height, as "meshlock revoke" does: beyond the
+signer's budget it makes proposals, and exits with code 7.
+
+Tokens that name no depot are not touched, nor are permits, and tokens that are
+issued afterwards work. An interrupted run is finished by running it again.`,
+		Example: "  meshlock depot close leeds --dry-run",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: a.run(func(depots []string) error {
+			result, err := a.closeAndRevoke(depots)
+			if err == nil && wait && !a.dryRun && pending(result.Proposals...) == nil {
+				result.Enforcement, err = a.awaitEnforcement(a.signer(), false)
+			}
+			if err != nil {
+				return err
+			}
+			if err := a.print(result, func() { a.printDepotClosure(result) }); err != nil {
+				return err
+			}
+			a.noteLiveTokens(result.LiveTokens)
+			return cmp.Or(pending(result.Proposals...), result.Enforcement.incomplete())
+		}),
+	}
+	waitFlag(cmd, &wait)
+	return a.withDryRun(cmd)
+}
+
+// closeAndRevoke ends the tokens first, so that no machine can join with one and escape the revocation.
+func (a *app) closeAndRevoke(depots []string) (depotClosure, error) {
+	client, result := a.signer(), depotClosure{Depots: depots}
+	err := checkDepotNames(depots)
+	if err == nil {
+		err = a.catchUp()
+	}
+	if err == nil {
+		result.Machines, err = a.machinesIn(client, depots)
+	}
+	if err != nil || a.dryRun {
+		return result, err
+	}
+	if !a.yes {
+		listSome(a.note, result.Machines)
+	}
+	if err := a.confirm("Withdraw every token for %s, and revoke %s for good?", depotNames(depots), terminal.Count(len(result.Machines), "machine")); err != nil {
+		return result, err
+	}
+	receipt, err := a.closeDepots(client, depots, a.timeout)
+	if control.Is(err, control.Unavailable) {
+		return result, control.AsError(err).WithHint("nothing was revoked, and the tokens may still work; repeat the command, on any signer")
+	} else if err != nil {
+		return result, err
+	}
+	result.Closure = &receipt
+	if err := a.revokePresent(client, &result); err != nil {
+		return result, fmt.Errorf("the tokens for %s were withdrawn at height %d, but the revocation is not finished: %w", depotNames(depots), receipt.Height, err)
+	}
+	result.LiveTokens = a.tokensThatReadmit(result.Machines)
+	return result, nil
+}
+
+// revokePresent revokes the machines that some depots had when they were closed.
+func (a *app) revokePresent(client *control.Client, closed *depotClosure) error {
+	machines, err := a.machinesIn(client, closed.Depots)
+	if err != nil {
+		return err
+	}
+	closed.Machines = []control.Machine{}
+	for _, m := range machines {
+		if m.Admitted <= closed.Closure.Height {
+			closed.Machines = append(closed.Machines, m)
+		} else {
+			closed.Later = append(closed.Later, m)
+		}
+	}
+	if len(closed.Machines) == 0 {
+		return nil
+	}
+	return a.revokeConfirmed(client, &closed.revocation)
+}
+
+// machinesIn lists the machines of some depots that are in the roster, once each.
+func (a *app) machinesIn(client *control.Client, depots []string) ([]control.Machine, error) {
+	machines, seen := []control.Machine{}, map[uint32]bool{}
+	for _, depot := range depots {
+		found, err := call(a, client, control.MachinesRoute, control.Query{Depot: depot})
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range found {
+			if !seen[m.Slot] {
+				machines, seen[m.Slot] = append(machines, m), true
+			}
+		}
+	}
+	return machines, nil
+}
+
+func (a *app) printDepotClosure(closed depotClosure) {
+	if a.dryRun {
+		a.say("Would withdraw every token for %s.", depotNames(closed.Depots))
+	} else {
+		a.say("Withdrew every token for %s at height %d.", depotNames(closed.Depots), closed.Closure.Height)
+	}
+	if len(closed.Machines)+len(closed.AlreadyGone) == 0 {
+		a.say("There is no machine in %s to revoke.", depotNames(closed.Depots))
+	}
+	a.printRevocation(closed.revocation)
+	if len(closed.Later) > 0 {
+		a.say("%s joined after the closure, and will stay:", terminal.Count(len(closed.Later), "machine"))
+		a.printMachines(closed.Later)
+	}
+	a.printEnforcement(closed.Enforcement)
+}
+
+// checkDepotNames also puts the names in their composed form.
+func checkDepotNames(depots []string) error {
+	for i := range depots {
+		depots[i] = composed(depots[i])
+		if depots[i] == "" {
+			return invalid("a depot's name cannot be empty")
+		} else if err := trust.CheckName(depots[i]); err != nil {
+			return invalid("%q: %v", depots[i], err)
+		}
+	}
+	return nil
+}
+
 // withdrawDepots is `token withdraw --depot`.
 func (a *app) withdrawDepots(depots []string) error {
-	for i := range depots {
-		if depots[i] = composed(depots[i]); depots[i] == "" {
-			return invalid("--depot needs a depot's name")
-		} else if err := checkTokenRequest(control.TokenRequest{Uses: 1, Depot: depots[i], Lifetime: time.Hour}); err != nil {
-			return invalid("%v", err)
-		}
+	if err := checkDepotNames(depots); err != nil {
+		return err
 	}
 	if err := a.confirm("Withdraw every signer's tokens for %s?", depotNames(depots)); err != nil {
 		return err
@@ -62,111 +212,4 @@ func depotNames(depots []string) string {
 		names = append(names, "...")
 	}
 	return terminal.Count(len(depots), "depot") + " (" + strings.Join(names, ", ") + ")"
-}
-
-// expectRevocation has the signer close the depots that revoking some machines empties, whenever that is sealed.
-func (a *app) expectRevocation(client *control.Client, machines []control.Machine, keepTokens bool) error {
-	_, err := call(a, client, control.ExpectRoute, control.Expected{Machines: targetsOf(machines), KeepTokens: keepTokens})
-	return err
-}
-
-func describeKept(line func(string, ...any), depots []string) {
-	if len(depots) > 0 {
-		line("It does NOT withdraw the tokens for %s, which it leaves empty: the log has a --keep-tokens, which outranks it.", depotNames(depots))
-		line("`meshlock token withdraw --depot` ends them, on any signer.")
-	}
-}
-
-// checkClosures looks again at a proposal that would not do with tokens as its command has asked. Approvers go by
-// the log, and the command's wish was not in that yet. It says so if that still holds after a short wait.
-func (a *app) checkClosures(client *control.Client, review *control.Review, keepTokens bool) {
-	ctx, cancel := context.WithTimeout(a.ctx, min(a.timeout, briefly))
-	defer cancel()
-	unkept := func() bool { return keepTokens && len(review.Depots) > 0 }
-	for unkept() || len(review.DepotsKept) > 0 {
-		now, err := control.ReviewRoute.Call(ctx, client, review.Proposal)
-		if err != nil {
-			break
-		}
-		if review.Depots, review.DepotsKept = now.Depots, now.DepotsKept; !unkept() {
-			break // a closure has had its wait
-		}
-		time.Sleep(briefly / 40)
-	}
-	if describeKept(a.note, review.DepotsKept); unkept() {
-		a.note("--keep-tokens is NOT sealed yet. Until it is, approving proposal %s can withdraw every token for %s.", review.ID, depotNames(review.Depots))
-	}
-}
-
-// closeEmptied waits for the closures that are owed once some machines have been revoked, or proposed for that.
-// The depots that the operator has agreed to are closed too, though a machine has joined or left since the plan.
-func (a *app) closeEmptied(client *control.Client, r *revocation, machines []control.Machine, agreed []string) error {
-	patience := a.timeout
-	if pending(r.Proposals...) != nil { // proposals are of use without a quorum
-		patience = min(patience, briefly)
-	}
-	ctx, cancel := context.WithTimeout(a.ctx, patience)
-	defer cancel()
-	closed, err := control.CloseEmptiedRoute.Call(ctx, client, targetsOf(machines))
-	var open []string
-	if err == nil {
-		open = a.stillToClose(ctx, client, machines, withoutDepots(agreed, closed.Depots), closed.Kept)
-	}
-	if len(open) > 0 {
-		switch _, err := a.closeDepots(client, open, patience); {
-		case err == nil:
-			a.note("Machines may have joined or left %s since the plan. `meshlock list --depot` shows who is there.", depotNames(open))
-			closed.Depots, r.unemptied = slices.Sorted(slices.Values(slices.Concat(closed.Depots, open))), true
-		case pending(r.Proposals...) != nil:
-			a.note("The tokens for %s may still work: run `meshlock token withdraw --depot`, on any signer.", depotNames(open))
-		default:
-			return control.Errorf(control.Unavailable, "the revocation went ahead, but the tokens for %s may still work: %v", depotNames(open), err).
-				WithHint("run `meshlock token withdraw --depot`, on any signer")
-		}
-	}
-	switch {
-	case err != nil && pending(r.Proposals...) != nil:
-		a.note("The tokens of the depots that this empties are not withdrawn yet. The signer keeps trying.")
-	case err != nil:
-		return warnOfTokens(control.Errorf(control.Unavailable, "the revocation went ahead, but the tokens of a depot that it emptied may still work: %v", err).
-			WithHint("repeat the command"), agreed)
-	case len(closed.Depots) > 0 && r.TokensWithdrawn:
-		r.Depots = slices.Compact(slices.Sorted(slices.Values(append(r.Depots, closed.Depots...))))
-	case len(closed.Depots) > 0:
-		r.Depots, r.TokensWithdrawn = closed.Depots, true
-	}
-	return nil
-}
-
-// stillToClose leaves out of some agreed depots those that another command has settled. In doubt a depot stays in.
-func (a *app) stillToClose(ctx context.Context, client *control.Client, machines []control.Machine, agreed, kept []string) []string {
-	if len(agreed) == 0 {
-		return nil
-	}
-	closed, err := control.ClosedAfterRoute.Call(ctx, client, targetsOf(machines))
-	if rest := withoutDepots(agreed, closed); err == nil && len(rest) < len(agreed) {
-		a.note("The tokens for %s were withdrawn after these machines had gone. Any that were issued since still work.", depotNames(withoutDepots(agreed, rest)))
-		agreed = rest
-	}
-	open := withoutDepots(agreed, kept)
-	if len(open) < len(agreed) {
-		a.note("The tokens for %s were NOT withdrawn: a later --keep-tokens outranks this command.", depotNames(withoutDepots(agreed, open)))
-	}
-	return open
-}
-
-// warnOfTokens is for a revocation that fails once it is under way. The signer closes only the depots that it empties.
-func warnOfTokens(err error, agreed []string) error {
-	if len(agreed) == 0 || !control.Is(err, control.Unavailable) {
-		return err
-	}
-	warned := control.AsError(err)
-	warned.Message += "\nthe tokens for " + depotNames(agreed) + " may still work, even after a repeat: `meshlock token withdraw --depot` ends them, on any signer"
-	return warned
-}
-
-func withoutDepots(depots, others []string) []string {
-	return slices.DeleteFunc(slices.Clone(depots), func(depot string) bool {
-		return slices.ContainsFunc(others, func(other string) bool { return trust.FoldName(other) == trust.FoldName(depot) })
-	})
 }

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/role/agent"
@@ -111,58 +110,4 @@ func TestATokenFileThatIsNotUTF8IsRefusedForThat(t *testing.T) {
 
 func answer[Q, R any](server *control.Server, route control.Route[Q, R], reply R) {
 	control.Handle(server, route, func(context.Context, Q) (R, error) { return reply, nil })
-}
-
-func TestARevocationWithdrawsTheTokensThatItsPlanNamed(t *testing.T) {
-	for name, test := range map[string]struct {
-		closedBySigner []string
-		kept, after    []string
-		repeat         bool
-		unsealed       error
-		failure        error
-		code           int
-		asked          bool
-	}{
-		"it left the depot empty":              {closedBySigner: []string{"York"}},
-		"a machine has joined":                 {asked: true},
-		"the quorum is lost too":               {asked: true, failure: control.Errorf(control.Unavailable, "no quorum"), code: 5},
-		"a machine has joined before a repeat": {repeat: true, asked: true},
-		"it was closed once they had gone":     {after: []string{"York"}},
-		"a repeat comes second":                {repeat: true, after: []string{"york"}},
-		"a later command keeps its tokens":     {kept: []string{"York"}},
-		"others were kept or closed":           {kept: []string{"hull"}, after: []string{"leeds"}, asked: true},
-		"it is not sealed in time":             {unsealed: control.Errorf(control.Unavailable, "no quorum"), code: 5},
-	} {
-		state := control.StateTrusted
-		if test.repeat {
-			state = control.StateRevoked
-		}
-		var asked atomic.Bool
-		code, said := standIn(t, home.Signer, func(server *control.Server) {
-			answer(server, control.ResolveRoute, []control.Resolution{{Machine: &control.Machine{Name: "till", Depot: "york", State: state}}})
-			answer(server, control.SuccessorsRoute, nil)
-			answer(server, control.ConfirmRoute, control.None{})
-			answer(server, control.EmptiedRoute, []string{"york"})
-			answer(server, control.ExpectRoute, control.None{})
-			answer(server, control.OwedRoute, []string{"york"})
-			answer(server, control.SavedRoute, control.None{})
-			control.Handle(server, control.RevokeRoute, func(context.Context, []trust.Target) (control.Receipt, error) {
-				return control.Receipt{Update: trust.Hash{1}, Height: 7}, test.unsealed
-			})
-			answer(server, control.CloseEmptiedRoute, control.Emptied{Closed: control.Closed{Depots: test.closedBySigner}, Kept: test.kept})
-			answer(server, control.ClosedAfterRoute, test.after)
-			control.Handle(server, control.WithdrawDepotsRoute, func(_ context.Context, c control.Closure) (control.Withdrawn, error) {
-				if c.Numbers["york"] != 3 {
-					return control.Withdrawn{Again: map[string]uint64{"york": c.Numbers["york"] + 1}}, nil
-				}
-				asked.Store(true)
-				return control.Withdrawn{}, test.failure
-			})
-		})("revoke", "-y", "till")
-		withdrew := code == 0 && (test.asked || test.closedBySigner != nil)
-		if code != test.code || asked.Load() != test.asked || strings.Contains(said, "Withdrew every token") != withdrew ||
-			!strings.Contains(said, "ork\"") || strings.Contains(said, "token withdraw --depot") != (code == 5) {
-			t.Errorf("%s: asked %t, exit code %d: %s", name, asked.Load(), code, said)
-		}
-	}
 }

@@ -23,24 +23,19 @@ type revocation struct {
 	// Machines are those that this run acts on, and AlreadyGone those that it need not.
 	Machines    []control.Machine `json:"machines"`
 	AlreadyGone []control.Machine `json:"already_gone,omitempty"`
-	// Depots are those that it leaves empty, whose tokens it withdraws.
-	Depots          []string `json:"depots_emptied,omitempty"`
-	TokensWithdrawn bool     `json:"tokens_withdrawn,omitempty"`
+	// LiveTokens are those with which the machines could join again. Revoking ends no token.
+	LiveTokens control.SomeTokens `json:"live_tokens,omitzero"`
 	// Receipt is of the last update that was sealed, if every one was.
 	Receipt     *control.Receipt `json:"receipt,omitempty"`
 	Proposals   []outcome        `json:"proposals,omitempty"`
 	Enforcement *enforcement     `json:"enforcement,omitempty"`
 	// overtaken are the identities of those that turned out to have left, or to have been revoked by others.
 	overtaken []string
-	// owed are the Depots that machines which have already gone left empty, and that nobody has closed.
-	owed []string
-	// unemptied says that one of Depots was closed only because the plan had named it.
-	unemptied bool
 }
 
 func (a *app) revokeCommand() *cobra.Command {
 	var csvFile string
-	var wait, keepTokens bool
+	var wait bool
 	cmd := &cobra.Command{
 		Use:   "revoke MACHINE... | --csv FILE",
 		Short: "Cut machines off for good (on a signer)",
@@ -54,38 +49,39 @@ One signer may revoke a few machines alone, and that works even with the
 coordinator and the other signers down. Beyond its budget the command makes
 proposals for other signers to approve, and exits with code 7.
 
-If that leaves a depot without machines, alone or with other revocations, every
-signer's tokens for the depot are withdrawn, unless --keep-tokens is given.
+It ends no token. It lists the tokens with which the machines could join again,
+and "meshlock depot close" ends a depot's tokens and machines together.
 
 ` + machinesCSVHelp + ` Machines that have
 already gone are passed over, so an interrupted run is safe to repeat.`,
-		Example: "  meshlock revoke laptop-17\n  meshlock revoke --csv closed-depot.csv --dry-run",
+		Example: "  meshlock revoke laptop-17\n  meshlock revoke --csv lost-tills.csv --dry-run",
 		RunE: a.run(func(args []string) error {
-			result, err := a.revoke(args, csvFile, keepTokens)
+			result, err := a.revoke(args, csvFile)
 			if err == nil && wait && !a.dryRun && (result.Receipt != nil || len(result.Machines) == 0) {
 				result.Enforcement, err = a.awaitEnforcement(a.signer(), false)
 			}
 			if err != nil {
 				return err
 			}
+			result.LiveTokens = a.tokensThatReadmit(slices.Concat(result.Machines, result.AlreadyGone))
 			if err := a.print(result, func() {
 				a.printRevocation(result)
 				a.printEnforcement(result.Enforcement)
 			}); err != nil {
 				return err
 			}
+			a.noteLiveTokens(result.LiveTokens)
 			return cmp.Or(pending(result.Proposals...), result.Enforcement.incomplete())
 		}),
 	}
 	cmd.Flags().StringVar(&csvFile, "csv", "", "read the machines from this `file`")
-	cmd.Flags().BoolVar(&keepTokens, "keep-tokens", false, "leave the tokens of a depot that this empties")
 	waitFlag(cmd, &wait)
 	return a.withDryRun(cmd)
 }
 
 // revoke acts on whatever head the signer has, so that it needs nobody else. But
 // names pass from one machine to another, so it succeeds only on a confirmed head.
-func (a *app) revoke(names []string, csvFile string, keepTokens bool) (revocation, error) {
+func (a *app) revoke(names []string, csvFile string) (revocation, error) {
 	client := a.signer()
 	chosen, err := a.readSelection(names, csvFile)
 	if err != nil {
@@ -106,16 +102,12 @@ func (a *app) revoke(names []string, csvFile string, keepTokens bool) (revocatio
 	if err == nil {
 		err = a.refuseDoubtful(client, chosen)
 	}
-	if err == nil && !keepTokens {
-		err = a.planClosures(client, &result)
-	}
 	if err != nil || a.dryRun {
 		return result, err
 	}
-	gone, planned := slices.Clone(result.AlreadyGone), result.Depots
-	result.Depots = nil // from here on, those that are closed
+	gone := slices.Clone(result.AlreadyGone)
 	if len(result.Machines) > 0 {
-		if err = a.carryOut(client, &result, planned, keepTokens); err == nil {
+		if err = a.carryOut(client, &result); err == nil {
 			err = a.checkNoneMissed(client, chosen, &result)
 		}
 	}
@@ -123,51 +115,24 @@ func (a *app) revoke(names []string, csvFile string, keepTokens bool) (revocatio
 		err = a.awaitSaved()
 	}
 	if err == nil && len(gone) > 0 {
-		err = a.finishEarlierRun(client, &result, gone, len(result.Machines)+len(result.overtaken) > 0)
+		err = a.findEarlierReceipt(client, &result, gone)
 	}
 	return result, err
 }
 
-// planClosures finds the depots whose tokens the command would withdraw.
-func (a *app) planClosures(client *control.Client, r *revocation) (err error) {
-	if len(r.Machines) > 0 {
-		r.Depots, err = call(a, client, control.EmptiedRoute, targetsOf(r.Machines))
-	}
-	if err == nil && len(r.AlreadyGone) > 0 {
-		r.owed, err = call(a, client, control.OwedRoute, targetsOf(r.AlreadyGone))
-	}
-	r.Depots = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Depots, r.owed))))
-	return err
-}
-
-// finishEarlierRun gives a repeat what the first run may have missed: the closure of the depots that it emptied, and its receipt.
-func (a *app) finishEarlierRun(client *control.Client, r *revocation, gone []control.Machine, asked bool) error {
+// findEarlierReceipt gives a repeat the receipt that the first run may have missed.
+func (a *app) findEarlierReceipt(client *control.Client, r *revocation, gone []control.Machine) error {
 	revoked := slices.DeleteFunc(gone, func(m control.Machine) bool { return m.State != control.StateRevoked })
-	if len(revoked) == 0 {
+	if len(revoked) == 0 || r.Receipt != nil || len(r.Proposals) > 0 {
 		return nil
 	}
-	if r.Receipt == nil && len(r.Proposals) == 0 {
-		// It changes nothing, since they have gone. A signer that refuses has no receipt to give.
-		if receipt, err := call(a, client, control.RevokeRoute, targetsOf(revoked)); err == nil {
-			r.Receipt = receipt.Sealed()
-		} else if control.Is(err, control.Unavailable) {
-			return err
-		}
-	}
-	revoked = slices.DeleteFunc(revoked, func(m control.Machine) bool {
-		return !slices.ContainsFunc(r.owed, func(depot string) bool { return trust.FoldName(depot) == trust.FoldName(m.Depot) })
-	})
-	if len(revoked) == 0 {
-		return nil
-	}
-	if agreed := asked || a.confirm("They have gone, which left %s empty. Withdraw every token for it?", depotNames(r.owed)) == nil; !agreed {
-		a.note("Any tokens for %s are left as they are.", depotNames(r.owed))
-		return nil
-	}
-	if err := a.expectRevocation(client, revoked, false); err != nil {
+	// It changes nothing, since they have gone. A signer that refuses has no receipt to give.
+	receipt, err := call(a, client, control.RevokeRoute, targetsOf(revoked))
+	if control.Is(err, control.Unavailable) {
 		return err
 	}
-	return a.closeEmptied(client, r, revoked, r.owed)
+	r.Receipt = receipt.Sealed()
+	return nil
 }
 
 // planOnceKnown waits for the roster of a later head, if an address that leads to no current machine may be in that.
@@ -219,30 +184,20 @@ func (a *app) checkNoneMissed(client *control.Client, chosen *selection, done *r
 	return nil
 }
 
-func (a *app) carryOut(client *control.Client, result *revocation, depots []string, keepTokens bool) error {
+func (a *app) carryOut(client *control.Client, result *revocation) error {
 	if !a.yes {
 		listSome(a.note, result.Machines)
 	}
-	also := ""
-	if len(depots) > 0 {
-		also = ", and withdraw every token for " + depotNames(depots)
-	}
-	if err := a.confirm("Revoke %s for good%s?", terminal.Count(len(result.Machines), "machine"), also); err != nil {
+	if err := a.confirm("Revoke %s for good?", terminal.Count(len(result.Machines), "machine")); err != nil {
 		return err
 	}
-	if err := a.expectRevocation(client, result.Machines, keepTokens); err != nil {
-		return err
-	}
+	return a.revokeConfirmed(client, result)
+}
+
+// revokeConfirmed revokes result.Machines, alone or by proposals, and records the outcome in result.
+func (a *app) revokeConfirmed(client *control.Client, result *revocation) error {
 	if err := a.revokeMachines(client, result); err != nil {
-		return warnOfTokens(err, depots)
-	}
-	if !keepTokens {
-		if err := a.closeEmptied(client, result, result.Machines, withoutDepots(depots, result.owed)); err != nil {
-			return err
-		}
-	}
-	for i := range result.Proposals {
-		a.checkClosures(client, &result.Proposals[i].Review, keepTokens)
+		return err
 	}
 	return a.setAsideOvertaken(client, result)
 }
@@ -360,12 +315,5 @@ func (a *app) printRevocation(r revocation) {
 		for _, proposed := range r.Proposals {
 			a.printOutcome(proposed)
 		}
-	}
-	if r.unemptied {
-		a.say("Withdrew every token for %s, as planned.", depotNames(r.Depots))
-	} else if r.TokensWithdrawn {
-		a.say("Withdrew every token for %s, which this leaves empty.", depotNames(r.Depots))
-	} else if a.dryRun && len(r.Depots) > 0 {
-		a.say("Would withdraw every token for %s, which this leaves empty.", depotNames(r.Depots))
 	}
 }

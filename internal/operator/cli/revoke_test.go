@@ -47,7 +47,7 @@ func TestRevokingAnAddressWaitsForTheRosterThatHasIt(t *testing.T) {
 			})
 		})
 		timeout := map[int]string{0: "1m", 5: "200ms"}[want]
-		if code, said := run("revoke", "--dry-run", "--keep-tokens", "--timeout", timeout, "100.64.0.2"); code != want {
+		if code, said := run("revoke", "--dry-run", "--timeout", timeout, "100.64.0.2"); code != want {
 			t.Errorf("exit code %d, want %d: %s", code, want, said)
 		}
 	}

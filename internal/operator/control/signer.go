@@ -5,6 +5,7 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/permit"
 )
 
 // A signer's routes. Those that return a Receipt wait until a majority of replicas has stored the update.
@@ -15,21 +16,13 @@ var (
 	TokenFindRoute = Route[string, []trust.PublicKey]{Path: "/v1/tokens/find"}
 	// TokenJudgeRoute says what became of each token, whoever issued it.
 	TokenJudgeRoute = Route[[]Grant, []Token]{Path: "/v1/tokens/judge"}
-	WithdrawRoute   = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}
+	// ReadmittingRoute lists the live tokens with which a machine could join one of these depots.
+	ReadmittingRoute = Route[[]string, SomeTokens]{Path: "/v1/tokens/readmitting"}
+	WithdrawRoute    = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}
 	// WithdrawDepotsRoute ends every signer's tokens for some depots.
 	WithdrawDepotsRoute = Route[Closure, Withdrawn]{Path: "/v1/tokens/withdraw-depots"}
-	// ExpectRoute comes before a revocation, so that the signer closes the depots that it empties.
-	ExpectRoute = Route[Expected, None]{Path: "/v1/depots/expect"}
-	// CloseEmptiedRoute comes after it, with the same machines, and waits for the closures that are owed so far.
-	CloseEmptiedRoute = Route[[]trust.Target, Emptied]{Path: "/v1/depots/close"}
-	// ClosedAfterRoute names the depots that have been closed since the last of these machines in them went.
-	ClosedAfterRoute = Route[[]trust.Target, []string]{Path: "/v1/depots/closed-after"}
-	// EmptiedRoute names the depots that have no machine but some of these, and others whose revocation is under way.
-	EmptiedRoute = Route[[]trust.Target, []string]{Path: "/v1/depots/emptied"}
-	// OwedRoute names the depots that repeating the revocation of these machines, which have gone, would close.
-	OwedRoute    = Route[[]trust.Target, []string]{Path: "/v1/depots/owed"}
-	AdmitRoute   = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
-	RevouchRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
+	AdmitRoute          = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
+	RevouchRoute        = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
 	// RevokeRoute spends the signer's budget, and fails with NeedsApprovals if that is too small.
 	RevokeRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revoke"}
 	// SavedRoute waits until a majority of replicas has stored all of the signer's log.
@@ -112,6 +105,21 @@ type Token struct {
 	Unlisted bool `json:"unlisted,omitempty"`
 }
 
+// SomeTokens is a count of tokens, and the first MaxListed of them.
+type SomeTokens struct {
+	Count  int     `json:"count"`
+	Tokens []Token `json:"listed"`
+}
+
+// MaxListed is the most tokens that a plan or a result lists. `token list` has them all.
+const MaxListed = 1000
+
+// Ends lists the live tokens and permits that a proposal ends.
+type Ends struct {
+	TokensEnded  SomeTokens     `json:"tokens_ended,omitzero"`
+	PermitsEnded []permit.Terms `json:"permits_ended,omitempty"`
+}
+
 // Grant is as much of a token as it takes to judge it. It is no secret.
 type Grant struct {
 	ID     trust.PublicKey `json:"id"`
@@ -148,22 +156,10 @@ type Withdrawn struct {
 	Again map[string]uint64 `json:"again,omitempty"`
 }
 
-// Expected names the machines of one revocation.
-type Expected struct {
-	Machines   []trust.Target `json:"machines"`
-	KeepTokens bool           `json:"keep_tokens,omitempty"`
-}
-
 // Closed names the depots whose tokens were withdrawn.
 type Closed struct {
 	Receipt
 	Depots []string `json:"depots"`
-}
-
-// Emptied is what a revocation has closed. Kept are the depots that a later --keep-tokens has taken from it.
-type Emptied struct {
-	Closed
-	Kept []string `json:"kept,omitempty"`
 }
 
 // The states of a Token.
@@ -212,10 +208,8 @@ type Review struct {
 	Unknown int `json:"machines_unknown,omitempty"`
 	// MayLack says why the signer may lack blocks, which the counts then leave out.
 	MayLack string `json:"may_lack_blocks,omitempty"`
-	// Depots are those that it leaves empty, and whose tokens are then withdrawn.
-	Depots []string `json:"depots_emptied,omitempty"`
-	// DepotsKept are those whose tokens it asks to withdraw, but which a --keep-tokens in the log keeps.
-	DepotsKept []string `json:"depots_kept,omitempty"`
+	// Ends is what the removal of a signer ends besides: the tokens and permits that it issued.
+	Ends
 	// DenialsEnded are the machines whose unsealed revocations the change ends.
 	DenialsEnded []Machine `json:"notices_ended,omitempty"`
 	// DenialsSealed are those that the signers revoke unasked instead.

@@ -114,11 +114,11 @@ func reviewDraft(k signerRole, p *proposal.Proposal, err error, look func(*propo
 	return describeOne(k, review), nil
 }
 
-// describeOne adds what takes a search of the fleet, which a list of a thief's proposals must not repeat.
+// describeOne adds what takes a search of the tokens, which a list of a thief's proposals must not repeat.
 func describeOne(k signerRole, r signer.Review) control.Review {
 	review := describeReview(k, r)
 	if !r.Done {
-		review.Depots, review.DepotsKept = k.role.DepotsClosedBy(r.Proposal), k.role.DepotsKeptFrom(r.Proposal)
+		review.Ends = endedBy(k, r.Proposal)
 	}
 	return review
 }

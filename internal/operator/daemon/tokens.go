@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
@@ -13,7 +14,7 @@ import (
 // tokenRoutes serves a signer's tokens, depots and admissions.
 func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleLater(server, s, control.TokensRoute, func(k signerRole, requests []control.TokenRequest, done func([]control.Token, error)) {
-		whenClocksAreKnown(k, done, func() { issueAfterClosures(k, requests, done) })
+		whenClocksAreKnown(k, done, func() { stored(k, done)(issueTokens(k, requests)) })
 	})
 	handle(server, s, control.TokenListRoute, listTokens)
 	handle(server, s, control.TokenFindRoute, func(k signerRole, name string) ([]trust.PublicKey, error) {
@@ -31,20 +32,7 @@ func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
 		}
 	})
 	handleLater(server, s, control.WithdrawDepotsRoute, withdrawDepots)
-	handle(server, s, control.ExpectRoute, func(k signerRole, e control.Expected) (control.None, error) {
-		k.role.ExpectRevocation(e.Machines, e.KeepTokens)
-		return control.None{}, nil
-	})
-	handleLater(server, s, control.CloseEmptiedRoute, closeEmptied)
-	handleLater(server, s, control.ClosedAfterRoute, func(k signerRole, targets []trust.Target, done func([]string, error)) {
-		k.role.DepotsClosedAfter(targets, confirmPatience, done)
-	})
-	handle(server, s, control.EmptiedRoute, func(k signerRole, targets []trust.Target) ([]string, error) {
-		return k.role.DepotsEmptiedBy(targets), nil
-	})
-	handleLater(server, s, control.OwedRoute, func(k signerRole, targets []trust.Target, done func([]string, error)) {
-		k.role.DepotsOwed(targets, func(depots []string) { done(depots, nil) })
-	})
+	handle(server, s, control.ReadmittingRoute, readmitting)
 }
 
 func withdrawDepots(k signerRole, c control.Closure, done func(control.Withdrawn, error)) {
@@ -63,14 +51,6 @@ func withdrawDepots(k signerRole, c control.Closure, done func(control.Withdrawn
 			return
 		}
 		receipting(k, func(r control.Receipt, err error) { done(control.Withdrawn{Receipt: r}, err) })(w.Receipt, err)
-	})
-}
-
-func closeEmptied(k signerRole, targets []trust.Target, done func(control.Emptied, error)) {
-	k.role.CloseEmptied(targets, func(closed signer.Closed, err error) {
-		receipting(k, func(r control.Receipt, err error) {
-			done(control.Emptied{Closed: control.Closed{Receipt: r, Depots: closed.Depots}, Kept: closed.Kept}, err)
-		})(closed.Receipt, err)
 	})
 }
 
@@ -108,21 +88,6 @@ func whenClocksAreKnown[T any](k signerRole, done func(T, error), issue func()) 
 		}
 		issue()
 	})
-}
-
-func issueAfterClosures(k signerRole, requests []control.TokenRequest, done func([]control.Token, error)) {
-	issue := func(err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		stored(k, done)(issueTokens(k, requests))
-	}
-	if slices.ContainsFunc(requests, func(r control.TokenRequest) bool { return r.Depot != "" }) {
-		k.role.AwaitClosures(issue)
-	} else {
-		issue(nil)
-	}
 }
 
 func issueTokens(k signerRole, requests []control.TokenRequest) ([]control.Token, error) {
@@ -177,4 +142,27 @@ func describeTokens(list []signer.TokenInfo) []control.Token {
 		tokens = append(tokens, control.Token{ID: t.Key, Label: t.Label, Depot: t.Depot, Uses: t.Uses, Used: t.Used, Expires: t.Expires.UTC(), State: state, Issued: t.Issued, Unlisted: t.Unlisted})
 	}
 	return tokens
+}
+
+// readmitting lists the live tokens that admit to one of some depots.
+func readmitting(k signerRole, depots []string) (control.SomeTokens, error) {
+	return someTokens(slices.DeleteFunc(k.role.Tokens(), func(t signer.TokenInfo) bool {
+		inDepot := func(depot string) bool { return trust.FoldName(depot) == trust.FoldName(t.Depot) }
+		return t.Refusal != 0 || t.Depot != "" && !slices.ContainsFunc(depots, inDepot)
+	})), nil
+}
+
+// endedBy lists the live tokens of this signer, if a proposal removes it.
+func endedBy(k signerRole, p *proposal.Proposal) (ends control.Ends) {
+	if status := k.role.Status(); status.Current && p.Change != nil && p.Change.Authority.Active(status.ID) == nil {
+		ends.TokensEnded = someTokens(slices.DeleteFunc(k.role.Tokens(), func(t signer.TokenInfo) bool { return t.Refusal != 0 }))
+	}
+	return ends
+}
+
+func someTokens(list []signer.TokenInfo) control.SomeTokens {
+	if len(list) == 0 {
+		return control.SomeTokens{}
+	}
+	return control.SomeTokens{Count: len(list), Tokens: describeTokens(list[:min(len(list), control.MaxListed)])}
 }

@@ -19,7 +19,7 @@ const (
 	kindToldTime
 	kindRetractions
 	kindAskRetractions
-	kindCloses
+	_ // in use in 0.8.0
 	kindDiscards
 )
 
@@ -44,7 +44,6 @@ func init() {
 	define[ToldTime](128)
 	define[Retractions](MaxRetractions*len(trust.Hash{}) + 128)
 	define[AskRetractions](0)
-	define[Closes](128)
 	define[Discards](MaxRetractions*128 + 16)
 }
 
@@ -197,32 +196,6 @@ func (*Present) Kind() Kind { return kindPresent }
 
 // Code implements codec.Value.
 func (m *Present) Code(c *codec.Coder) { m.Signature.Code(c) }
-
-// Closes follows a Proposed whose proposal has Closes set. The sender's sealing key signs it.
-type Closes struct {
-	ID        trust.Hash
-	Turns     uint64
-	Signature trust.Signature
-}
-
-// Kind implements Message.
-func (*Closes) Kind() Kind { return kindCloses }
-
-// Code implements codec.Value.
-func (m *Closes) Code(c *codec.Coder) {
-	m.codeSigned(c)
-	m.Signature.Code(c)
-}
-
-func (m *Closes) codeSigned(c *codec.Coder) {
-	m.ID.Code(c)
-	codec.Uint(c, &m.Turns)
-}
-
-// Statement is what the sender signs.
-func (m *Closes) Statement(network trust.Hash) trust.Statement {
-	return trust.NewStatement("closes depots", network, codec.Func(m.codeSigned))
-}
 
 // AskTime asks every signer, by mail, or the leading replica for a ToldTime.
 type AskTime struct{ Nonce trust.Hash }

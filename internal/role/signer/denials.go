@@ -27,7 +27,7 @@ func (s *Signer) Inherit(last *Signer) {
 	if last == nil {
 		return
 	}
-	s.inheritEndings(last)
+	s.inheritWithdrawals(last.tokenBook)
 	for _, d := range last.Denials().Open() {
 		_ = s.feed.Deny(d) // one that a lower head cannot judge is on other nodes too
 	}
@@ -203,13 +203,11 @@ func (b *base) turn(approvers []trust.SignerID) time.Duration {
 }
 
 func (s *Signer) sealSingleSigner(targets []trust.Target) (*job, error) {
-	s.declareSingleSigner(targets)
 	return s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: targets}, nil)
 }
 
 func (s *Signer) sealApproved(d *trust.Denial) (err error) {
 	if slices.ContainsFunc(d.Targets, s.stillIn) {
-		s.declareApproved(d.Targets)
 		_, err = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: d.Targets, Approvals: d.Approvals}, nil)
 	}
 	return err
@@ -218,6 +216,6 @@ func (s *Signer) sealApproved(d *trust.Denial) (err error) {
 // approveDenied gives this signer's word for machines that a denial blocks, and whose proof the log cannot take.
 func (s *Signer) approveDenied(d *trust.Denial, targets []trust.Target) {
 	if s.Denials().Enforces(d.ID()) {
-		s.approveRevocation(targets, false, s.approveUnasked) // it stays in force meanwhile, and a discard may be for its pardon
+		s.approveRevocation(targets, s.approveUnasked) // it stays in force meanwhile, and a discard may be for its pardon
 	}
 }

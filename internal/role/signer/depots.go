@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"meshlock/internal/core/codec"
@@ -108,16 +107,6 @@ func depotMark(depot string, number uint64) trust.PublicKey {
 		codec.Uint(c, &number)
 		c.String(&depot, trust.MaxName)
 	})))
-}
-
-// shortName is all that a signer may know of a depot's name after a recovery.
-func shortName(depot string) string { return trust.UnknownDepot(trust.DepotOf(depot)) }
-
-func sameDepot(a, b string) bool {
-	isShortFor := func(short, depot string) bool {
-		return strings.HasPrefix(short, "unknown-") && short == shortName(depot)
-	}
-	return trust.FoldName(a) == trust.FoldName(b) || isShortFor(a, b) || isShortFor(b, a)
 }
 
 // namesOf returns those under which a depot may have been closed.
@@ -240,16 +229,12 @@ func (s *Signer) confirmDepots() {
 	}
 	asked := j.unconfirmed
 	j.confirming, j.unconfirmed = true, nil
-	s.confirmClosures(depotPatience, func(err error) {
+	s.ConfirmHead(depotPatience, func(err error) {
 		j.confirming = false
-		emptying := s.emptying()
 		for _, a := range asked {
-			switch {
-			case err != nil:
+			if err != nil {
 				s.answer(a, Admitted{}, err)
-			case emptying(a.grant):
-				s.answer(a, Admitted{}, ErrBusy)
-			default:
+			} else {
 				j.waiting = append(j.waiting, a)
 			}
 		}

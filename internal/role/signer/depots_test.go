@@ -1,7 +1,6 @@
 package signer
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
-	"meshlock/internal/protocol/wire"
 )
 
 func (c *cluster) depotToken(signer int, depot string) *trust.Token {
@@ -78,20 +76,6 @@ func TestASignerThatIsBehindStillClosesADepot(t *testing.T) {
 	c.want(c.joinNew(token, "york").wait(), trust.ErrTokenWithdrawn)
 }
 
-func TestASignerThatIsBehindLeavesADepotThatHasGrown(t *testing.T) {
-	c := newCluster(t, 4)
-	token, behind := c.depotToken(1, "york"), c.signers[2]
-	going := []trust.Target{c.joinNew(token, "york").must().Credential.Target()}
-	c.settle()
-	behind.node.Crash()
-	c.joinNew(token, "york").must()
-	behind.node.Restart()
-	if depots := c.revokeCommand(2, going...).must().Depots; len(depots) > 0 {
-		t.Fatalf("it closed %q", depots)
-	}
-	c.joinNew(token, "york").must()
-}
-
 func TestAnIssuerThatMissedAClosureAdmitsNobody(t *testing.T) {
 	c := newCluster(t, 4)
 	issuer, token := c.signers[1], c.depotToken(1, "york")
@@ -107,28 +91,6 @@ func TestAnIssuerThatMissedAClosureAdmitsNobody(t *testing.T) {
 	c.settle()
 	if admissions := c.entries(trust.KindAdmit); len(admissions) > 0 {
 		t.Fatal("the log holds an admission")
-	}
-}
-
-func TestOnlyADepotsLastMachinesEmptyIt(t *testing.T) {
-	c := newCluster(t, 4)
-	var joins []*wire.JoinReply
-	for _, depot := range []string{"york", "York", "leeds"} {
-		joins = append(joins, c.joinNew(c.depotToken(0, depot), depot).must())
-	}
-	c.settle()
-	emptied := func(machines ...int) []string {
-		var targets []trust.Target
-		for _, i := range machines {
-			targets = append(targets, joins[i].Credential.Target())
-		}
-		return c.signers[0].DepotsEmptiedBy(targets)
-	}
-	if got := emptied(0, 2); !slices.Equal(got, []string{"leeds"}) {
-		t.Errorf("one of two and one of one empty %q", got)
-	}
-	if got := emptied(1, 0); !slices.Equal(got, []string{"york"}) {
-		t.Errorf("two of two empty %q", got)
 	}
 }
 

@@ -37,7 +37,6 @@ func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
 	case len(d.Revoke) > 0:
 		p.Kind = proposal.KindRevoke
 		p.Machines, err = s.credentials(d.Revoke)
-		s.noteWish(p, d.Revoke)
 	default:
 		p.Kind = proposal.KindChange
 		if err = s.draftChange(p, &d.Edit); err == nil {
@@ -52,11 +51,10 @@ func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
 
 // revokeFirst adds to a change the revocation of the machines whose denials it would end. It would
 // have to wait for them otherwise. The removal of a stolen signer stays the same whatever is denied.
-// Their signer may never close the depots that they empty, so the change does.
 func (s *Signer) revokeFirst(p *proposal.Proposal) {
 	if !s.removesStolen(p.Change) {
 		for _, k := range s.logged(s.Denials().AtStake(p.Change)) {
-			p.Machines, p.Closes = append(p.Machines, *k), !p.Recovers()
+			p.Machines = append(p.Machines, *k)
 		}
 	}
 }

@@ -99,8 +99,6 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 		s.receiveReport(m)
 	case *wire.Proposed:
 		s.receiveProposal(&m.Proposal)
-	case *wire.Closes:
-		s.receiveCloses(sender, m)
 	case *wire.Retractions:
 		s.receiveRetractions(m)
 	case *wire.Discards:

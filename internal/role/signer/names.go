@@ -54,3 +54,13 @@ func (s *Signer) checkNewcomer(a *applicant) error {
 	}
 	return nil
 }
+
+// shortName is all that a signer may know of a depot's name after a recovery.
+func shortName(depot string) string { return trust.UnknownDepot(trust.DepotOf(depot)) }
+
+func sameDepot(a, b string) bool {
+	isShortFor := func(short, depot string) bool {
+		return strings.HasPrefix(short, "unknown-") && short == shortName(depot)
+	}
+	return trust.FoldName(a) == trust.FoldName(b) || isShortFor(a, b) || isShortFor(b, a)
+}

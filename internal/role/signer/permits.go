@@ -29,7 +29,7 @@ func (s *Signer) PermitWithdrawn(key trust.PublicKey, forDepot bool, patience ti
 	case s.confirmed && !forDepot:
 		done(false, nil)
 	default:
-		s.confirmClosures(patience, func(err error) {
+		s.ConfirmHead(patience, func(err error) {
 			s.confirmed = s.confirmed || err == nil
 			done(s.withdrawnByKey(key), err)
 		})

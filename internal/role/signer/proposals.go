@@ -55,8 +55,6 @@ type held struct {
 	proposed bool
 	// discarded keeps a proposal from coming back by mail.
 	discarded bool
-	// signedCloses is made once, since any signer can ask for it again and again.
-	signedCloses *wire.Closes
 
 	enactment
 }
@@ -146,9 +144,6 @@ func (s *Signer) loadProposals() (err error) {
 	for _, h := range s.proposals {
 		h.rebase(s.state())
 		h.digest = digestOf(&h.Proposal)
-		if err := s.loadCloses(h); err != nil {
-			return err
-		}
 	}
 	s.proposals = slices.DeleteFunc(s.proposals, (*held).abandoned)
 	s.env.Post(s.settleProposals)
@@ -185,7 +180,6 @@ func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
 	}
 	offered, statements := merged.Approvals, known.Statements()
 	merged.Proposal = *known.copy()
-	merged.Closes, merged.Turns = known.Closes || p.Closes, max(known.Turns, p.Turns)
 	for _, a := range offered {
 		if slices.Contains(merged.approvers(), a.Signer) {
 			continue
@@ -254,12 +248,9 @@ func (s *Signer) Import(p *proposal.Proposal) (Review, error) {
 }
 
 // Submit imports a proposal that has enough approvals, and waits until it is in
-// force, with the closures that it calls for. Repeating it gives the first receipt.
+// force. Repeating it gives the first receipt.
 func (s *Signer) Submit(p *proposal.Proposal, done func(ledger.Receipt, error)) {
 	h, err := s.take(p, false)
-	if err == nil && !h.Recovers() && len(h.Revoked()) > 0 {
-		done = s.afterClosures(slices.Concat(h.Targets()...), done)
-	}
 	switch {
 	case err != nil:
 		done(ledger.Receipt{}, err)
@@ -301,7 +292,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	if approve {
 		s.setRetracted(merged.digest, false)
 	}
-	changed := known == nil || known.discarded || len(merged.Approvals) > len(known.Approvals) || merged.Closes != known.Closes || merged.Turns != known.Turns
+	changed := known == nil || known.discarded || len(merged.Approvals) > len(known.Approvals)
 	h := s.hold(merged, known)
 	if h.discarded = false; h.EndsWait() {
 		s.recovering.backed = h.digest
@@ -313,10 +304,9 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	enactErr := s.enact(h)
 	if changed && slices.Contains(s.proposals, h) {
 		s.saveProposal(h)
-		s.declareChange(h)
 	}
 	if changed || h.Kind == proposal.KindChange {
-		for _, m := range s.mailOf(h) {
+		if m := s.mailOf(h); m != nil {
 			s.broadcast(m)
 		}
 	}
@@ -326,7 +316,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 // hold adds a verified proposal to those held, or its approvals to the known copy.
 func (s *Signer) hold(merged, known *held) *held {
 	if known != nil {
-		known.Approvals, known.Closes, known.Turns = merged.Approvals, merged.Closes, merged.Turns
+		known.Approvals = merged.Approvals
 		return known
 	}
 	merged.charged, merged.proposed = merged.Approvals[0].Signer, len(merged.Approvals) == 1 && len(s.retractors(merged)) == 0
@@ -356,7 +346,6 @@ func (dk *proposalStore) saveProposal(h *held) {
 	var batch kv.Batch
 	batch.Set(rowKey(proposalPrefix, h.digest), codec.Encode(h.brief()))
 	h.putProposer(&batch)
-	h.putCloses(&batch)
 	dk.disk.Put(&batch)
 	dk.nameGuests(dk.client.Links()...)
 }
@@ -367,7 +356,6 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 	s.nameGuests(s.client.Links()...)
 	var batch kv.Batch
 	batch.Delete(rowKey(proposalPrefix, h.digest))
-	batch.Delete(rowKey(closesPrefix, h.digest))
 	if !s.settled(h) {
 		h.deleteProposer(&batch)
 	}
@@ -396,11 +384,6 @@ func (s *Signer) Discard(p *proposal.Proposal) error {
 		h.discarded = true
 		h.end(ledger.Receipt{}, errors.New("the proposal was discarded"))
 		s.saveProposal(h)
-		doomed := s.doomed()
-		s.unexpect(slices.DeleteFunc(slices.Concat(h.Targets()...), func(t trust.Target) bool {
-			k := s.ledger.Directory().Holder(s.asLogged(t))
-			return k == nil || doomed(k)
-		}))
 	}
 	if retracts {
 		s.setRetracted(merged.digest, true)
@@ -415,6 +398,15 @@ func mailable(h *held) *wire.Proposed {
 		return nil
 	}
 	return m
+}
+
+// mailOf returns the message that carries a proposal, or nil if the proposal must travel as a file.
+func (dk *proposalStore) mailOf(h *held) wire.Message {
+	m := mailable(h)
+	if m == nil {
+		return nil
+	}
+	return reissued{m, dk.editionOf(h)}
 }
 
 func (s *Signer) receiveProposal(p *proposal.Proposal) {
@@ -473,7 +465,7 @@ func (dk *proposalStore) sendMissing(via node.Link, to trust.PublicKey, m *wire.
 		if !lacking || h.discarded || via.Backlog() >= mailBacklog {
 			continue
 		}
-		for _, m := range dk.mailOf(h) {
+		if m := dk.mailOf(h); m != nil {
 			dk.mail(via, to, m)
 		}
 	}

@@ -68,7 +68,7 @@ func TestAnUnknownMachineKeepsItsNameAndIdentity(t *testing.T) {
 func TestADepotWhoseNameIsLostIsClosedAllTheSame(t *testing.T) {
 	c, _, _ := recoveredWithout(t)
 	token := c.depotToken(3, "bath")
-	c.revokeCommand(1, c.signers[1].ledger.Directory().Slot(2).Target()).must()
+	c.closeDepot(1, c.signers[1].ledger.Directory().Slot(2).Depot).must()
 	c.want(c.joinNew(token, "bath").wait(), trust.ErrTokenWithdrawn)
 	c.joinNew(c.depotToken(3, "bath"), "bath").must()
 }

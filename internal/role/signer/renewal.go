@@ -55,7 +55,7 @@ func (s *Signer) renewEnded(own trust.SignerID) {
 		if d.Kind == trust.DenyRemoval {
 			s.renewals.witnessed = append(s.renewals.witnessed, d)
 		} else if d.Kind == trust.DenyApproved || approved {
-			s.approveRevocation(d.Targets, d.Kind != trust.DenyApproved, s.approveAfresh) // the change has only just come
+			s.approveRevocation(d.Targets, s.approveAfresh) // the change has only just come
 		}
 	}
 }
@@ -139,16 +139,14 @@ func (s *Signer) revokeOwed(own, id, successor trust.SignerID) {
 	}
 }
 
-// approveRevocation gives this signer's word for those of some denied machines that are still in. If it stands in for a
-// sole signer, which may never close the depots that they empty, it closes them as revokeFirst does.
-func (s *Signer) approveRevocation(targets []trust.Target, standsIn bool, approve func(*proposal.Proposal) error) {
+// approveRevocation gives this signer's word for those of some denied machines that are still in.
+func (s *Signer) approveRevocation(targets []trust.Target, approve func(*proposal.Proposal) error) {
 	targets = slices.DeleteFunc(retargeted(targets, s.asLogged), func(t trust.Target) bool { return s.ledger.Directory().Holder(t) == nil })
 	if len(targets) == 0 {
 		return
 	}
 	p, err := s.Draft(Draft{Revoke: targets})
 	if err == nil {
-		p.Closes = p.Closes || standsIn
 		err = approve(p)
 	}
 	if err != nil {

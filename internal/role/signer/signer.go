@@ -106,7 +106,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.noteLostRecords, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.loadSightings, s.startVoting, s.startHealth, s.startTiming, s.startClocks, s.resumeClosings, s.dateDenials} {
+	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.noteLostRecords, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.loadSightings, s.startVoting, s.startHealth, s.startTiming, s.startClocks, s.dateDenials} {
 		if err := start(); err != nil {
 			return nil, err
 		}

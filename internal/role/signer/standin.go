@@ -17,7 +17,7 @@ func waiverOf(issuer trust.SignerID, target trust.Target) trust.Hash {
 // standIn approves the revocation of a machine that another signer has denied.
 func (s *Signer) standIn(issuer trust.SignerID, target trust.Target) {
 	if !s.waived(issuer, target) {
-		s.approveRevocation([]trust.Target{target}, true, s.approveAfresh)
+		s.approveRevocation([]trust.Target{target}, s.approveAfresh)
 	}
 }
 

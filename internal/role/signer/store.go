@@ -19,8 +19,6 @@ const (
 	foundPrefix    = "Sf" // likewise, for a token whose first record was lost
 	proposalPrefix = "Sp" // by digest: a held proposal
 	proposerPrefix = "So" // by batch of machines: the signer that proposed to revoke it
-	closesPrefix   = "Sk" // by digest: set if a held proposal closes the depots that it empties
-	closingPrefix  = "Sx" // by its hash: a closing of depots that is not in the log yet
 	latePrefix     = "Sl" // by minute: the first block that came long after its date
 	cutOffPrefix   = "Sc" // by signer: the cut-off of a removal that was voided
 	arrivalPrefix  = "Sa" // by height: when the signer came to hold a vouch
@@ -30,7 +28,7 @@ const (
 	newerPrefix    = "Sy" // by key: a replica that gives a refused change up
 	sightingPrefix = "Sg" // by signer and machine: a single-signer denial of another's that is still not sealed
 	lostRecordsKey = "Su" // set if the store may lack tokens that the signer has issued
-	// "Si" is taken by rows that nothing reads.
+	// "Si", "Sk" and "Sx" are taken by rows of earlier releases.
 
 	retractionPrefix = "Sr" // by signer: the approvals that it has taken back
 	discardPrefix    = "Sb" // by signer: each act of taking one back

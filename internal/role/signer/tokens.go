@@ -31,11 +31,8 @@ const (
 // A tokenBook lists the signer's tokens, and withdraws any signer's.
 type tokenBook struct {
 	*outbox
-	tokens map[trust.PublicKey]*tokenRecord
-	// closings are the revocations that may empty a depot, the oldest first.
-	closings   []*closing
-	departures departures
-	counted    markCounts
+	tokens  map[trust.PublicKey]*tokenRecord
+	counted markCounts
 	// confirmed is set once a quorum has confirmed the head for a permit.
 	confirmed bool
 	// lostRecords says that the store may lack tokens that the signer has issued.

@@ -206,3 +206,24 @@ func (book *tokenBook) resumeWithdrawals() {
 	slices.SortFunc(unlogged, compareKeys)
 	enqueueAll(book.outbox, unlogged, withdrawal, func(ledger.Receipt, error) {})
 }
+
+func (book *tokenBook) marked(mark trust.PublicKey) bool {
+	return book.ledger.Directory().Token(mark).Withdrawn
+}
+
+// pending reports whether this signer has recorded a mark for the log. A recovery ends those from before it.
+func (book *tokenBook) pending(mark trust.PublicKey) bool {
+	t := book.tokens[mark]
+	return t != nil && !book.EndedByRecovery(t.issuance().height)
+}
+
+// inheritWithdrawals takes on the withdrawals that the process's last signer held, whose disk may have missed any write.
+func (book *tokenBook) inheritWithdrawals(last *tokenBook) {
+	var batch kv.Batch
+	for key, t := range last.tokens {
+		if t.withdrawn && !book.withdrawnByKey(key) {
+			book.putToken(&batch, t)
+		}
+	}
+	book.disk.Put(&batch)
+}
