@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// A tag is a checksum of tagSlots cells. It only finds what has changed: the
+	// One checksum covers checksumSlots entries. It only finds what has changed: the
 	// root decides whether that was all.
-	tagSlots = 4
-	// PageTagBytes is the size of one page's tags.
-	PageTagBytes = PageSlots / tagSlots * crc32.Size
+	checksumSlots = 4
+	// PageChecksumBytes is the size of one page's checksums.
+	PageChecksumBytes = PageSlots / checksumSlots * crc32.Size
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -24,38 +24,52 @@ type Change struct {
 	Entry
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. A bit above the depot says that a binding follows, so
+// an entry without one is encoded as 0.8.0 does.
 func (h *Change) Code(c *codec.Coder) {
+	const bound = 1 << 24
 	codec.Uint(c, &h.Slot)
 	c.Fixed(h.Fingerprint[:])
 	c.Fixed(h.Occupant[:])
-	codec.Uint(c, &h.Depot)
+	depot := h.Depot
+	if h.Binding.Bound() {
+		depot |= bound
+	}
+	codec.Uint(c, &depot)
+	if h.Depot != depot&^bound { // only when decoding
+		h.Depot = depot &^ bound
+	}
 	c.Address(&h.Address)
+	if depot&bound != 0 {
+		h.Binding.Code(c)
+	}
 }
 
-// Tags returns the tags of up to count pages, starting at first.
-func (r Roster) Tags(first, count uint32) []byte {
-	var tags []byte
+// Checksums returns the checksums of up to count pages, starting at first.
+func (r Roster) Checksums(first, count uint32) []byte {
+	var sums []byte
 	room := make([]byte, 0, MaxPageBytes)
 	for index := first; index < min(first+count, r.Pages()); index++ {
-		page := r.page(index, room)
-		for size := len(page) / PageSlots * tagSlots; len(page) > 0; page = page[size:] {
-			tags = binary.BigEndian.AppendUint32(tags, crc32.Checksum(page[:size], castagnoli))
+		page, shape := r.page(index, room), r.shape(index)
+		for slot := uint32(0); slot < PageSlots; slot += checksumSlots {
+			from := shape.cells(page, slot)
+			sum := crc32.Checksum(from.base[:checksumSlots*len(from.base)], castagnoli)
+			sums = binary.BigEndian.AppendUint32(sums, crc32.Update(sum, castagnoli, from.binding[:checksumSlots*len(from.binding)]))
 		}
 	}
-	return tags
+	return sums
 }
 
-// Unlike returns the entries of those pages that another roster's Tags do not match.
+// Unlike returns the entries of those pages that another roster's Checksums do not match.
 func (r Roster) Unlike(first, count uint32, theirs []byte) []Change {
 	var changes []Change
-	own := r.Tags(first, count)
+	own := r.Checksums(first, count)
 	for at := 0; at < len(own); at += crc32.Size {
 		if end := at + crc32.Size; end <= len(theirs) && bytes.Equal(own[at:end], theirs[at:end]) {
 			continue
 		}
-		from := first*PageSlots + uint32(at/crc32.Size*tagSlots)
-		for slot := from; slot < min(from+tagSlots, r.slots); slot++ {
+		from := first*PageSlots + uint32(at/crc32.Size*checksumSlots)
+		for slot := from; slot < min(from+checksumSlots, r.slots); slot++ {
 			changes = append(changes, Change{slot, r.Entry(slot)})
 		}
 	}
@@ -63,27 +77,28 @@ func (r Roster) Unlike(first, count uint32, theirs []byte) []Change {
 }
 
 // Since returns the changes that lead to r from an earlier roster. It reports false if there are
-// more than limit, or if a page has been widened, which its entries may no longer show.
+// more than limit, or if a page has been widened for IPv6, which its entries may no longer show.
 func (r Roster) Since(old Roster, limit int) (changes []Change, ok bool) {
 	if r.slots < old.slots || int(r.slots-old.slots) > limit {
 		return nil, false
 	}
-	room, oldRoom, blank := make([]byte, 0, MaxPageBytes), make([]byte, 0, MaxPageBytes), make([]byte, narrowPageBytes)
+	room, oldRoom, blank := make([]byte, 0, MaxPageBytes), make([]byte, 0, MaxPageBytes), make([]byte, emptyShape.bytes())
 	for index := range r.Pages() {
-		before := blank
+		before, oldShape := blank, emptyShape
 		if index < old.Pages() {
 			if r.PageHash(index) == old.PageHash(index) && (index+1)*PageSlots <= old.slots {
 				continue
 			}
-			before = old.page(index, oldRoom)
+			before, oldShape = old.page(index, oldRoom), old.shape(index)
 		}
-		page := r.page(index, room)
-		if len(page) != len(before) {
+		page, shape := r.page(index, room), r.shape(index)
+		if shape.base != oldShape.base {
 			return nil, false
 		}
 		for slot := index * PageSlots; slot < min((index+1)*PageSlots, r.slots); slot++ {
-			if slot >= old.slots || !bytes.Equal(cell(page, slot), cell(before, slot)) {
-				changes = append(changes, Change{slot, readEntry(cell(page, slot))})
+			is, was := shape.cells(page, slot), oldShape.cells(before, slot)
+			if slot >= old.slots || !bytes.Equal(is.base, was.base) || readBinding(is.binding) != readBinding(was.binding) {
+				changes = append(changes, Change{slot, is.read()})
 			}
 		}
 		if len(changes) > limit {

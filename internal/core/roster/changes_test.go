@@ -61,10 +61,16 @@ func TestChangesLeadFromAnOlderRosterToANewerOne(t *testing.T) {
 		}
 		changes = nil
 		for first := uint32(0); first < next.Pages(); first += 7 {
-			changes = append(changes, next.Unlike(first, 7, old.Tags(first, 7))...)
+			changes = append(changes, next.Unlike(first, 7, old.Checksums(first, 7))...)
 		}
-		if len(changes) > 4*(changed+1)+added || applied(t, old, changes, next.Slots()).Root() != next.Root() {
-			t.Fatalf("seed %d: tags found %d entries for %d changed and %d added", seed, len(changes), changed, added)
+		most := 4*(changed+1) + added
+		for page := range old.Pages() {
+			if len(old.Page(page)) != len(next.Page(page)) { // its tags need other room
+				most += roster.PageSlots
+			}
+		}
+		if len(changes) > most || applied(t, old, changes, next.Slots()).Root() != next.Root() {
+			t.Fatalf("seed %d: checksums found %d entries for %d changed and %d added", seed, len(changes), changed, added)
 		}
 	}
 }
@@ -125,10 +131,10 @@ func BenchmarkCatchingUp(b *testing.B) {
 			return bytes
 		},
 		"changes": func(draft *roster.Draft, first uint32) int {
-			tags := old.Tags(first, roster.RunPages)
-			changes := next.Unlike(first, roster.RunPages, tags)
+			sums := old.Checksums(first, roster.RunPages)
+			changes := next.Unlike(first, roster.RunPages, sums)
 			_ = draft.Apply(changes, next.Slots())
-			return len(tags) + len(codec.Encode(codec.Func(func(c *codec.Coder) { codec.List(c, &changes, len(changes)) })))
+			return len(sums) + len(codec.Encode(codec.Func(func(c *codec.Coder) { codec.List(c, &changes, len(changes)) })))
 		},
 	} {
 		b.Run(name, func(b *testing.B) {

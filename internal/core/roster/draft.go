@@ -29,13 +29,16 @@ func (d *Draft) Entry(slot uint32) Entry { return d.table.Entry(slot) }
 // Set changes a slot that is at most Slots. A draft takes either Set or
 // SetPage, not both.
 func (d *Draft) Set(slot uint32, e Entry) {
+	if !e.Occupied() {
+		e.Binding = Binding{}
+	}
 	d.open(slot/shelfSlots).set(slot%shelfSlots, e)
 	d.table.slots = max(d.table.slots, slot+1)
 }
 
 // SetPage replaces a whole page with a copy of the given bytes. It is quickest in rising order.
 func (d *Draft) SetPage(index uint32, page []byte) error {
-	if index >= MaxPages || len(page) != narrowPageBytes && len(page) != MaxPageBytes {
+	if _, valid := shapeOf(len(page)); index >= MaxPages || !valid {
 		return ErrBadPage
 	}
 	if d.edited && d.filling != index/fanout {

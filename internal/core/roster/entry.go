@@ -20,6 +20,7 @@ type Entry struct {
 	Depot Depot
 	// Address is where the machine accepts links and probes.
 	Address netip.AddrPort
+	Binding Binding
 }
 
 // Vacancy is the entry of a freed slot that rests until the network has seen
@@ -36,7 +37,7 @@ func (e Entry) Occupied() bool { return e.Depot != 0 }
 // ReusableAt returns the argument of Vacancy.
 func (e Entry) ReusableAt() uint64 { return binary.BigEndian.Uint64(e.Fingerprint[:]) }
 
-// An entry's layout. A page is narrow until it first holds an IPv6 address.
+// The layout of a base cell, which holds all of an entry but its binding.
 const (
 	occupantAt  = 16
 	depotAt     = 18
@@ -44,16 +45,7 @@ const (
 	ipAt        = 23
 	narrowEntry = ipAt + 4
 	wideEntry   = ipAt + 16
-
-	// MaxPageBytes is the size of a page that holds IPv6 addresses.
-	MaxPageBytes    = PageSlots * wideEntry
-	narrowPageBytes = PageSlots * narrowEntry
 )
-
-func cell(page []byte, slot uint32) []byte {
-	width := len(page) / PageSlots
-	return page[int(slot%PageSlots)*width:][:width]
-}
 
 func depotOf(cell []byte) Depot {
 	return Depot(binary.BigEndian.Uint32(cell[depotAt-1:]) & 0xffffff)
@@ -79,12 +71,4 @@ func writeEntry(cell []byte, e Entry) {
 	binary.BigEndian.PutUint16(cell[portAt:], e.Address.Port())
 	ip := e.Address.Addr().As16()
 	copy(cell[ipAt:], ip[wideEntry-len(cell):])
-}
-
-func widen(page []byte) []byte {
-	wide := make([]byte, MaxPageBytes)
-	for slot := range uint32(PageSlots) {
-		writeEntry(cell(wide, slot), readEntry(cell(page, slot)))
-	}
-	return wide
 }

@@ -36,7 +36,7 @@ func FuzzChanges(f *testing.F) {
 	r := rand.New(rand.NewPCG(1, 0))
 	old := edited(r, edited(r, roster.Roster{}, 0, 2040, false), 30, 0, false)
 	for _, mixed := range []bool{false, true} {
-		changes := edited(r, old, 3, 12, mixed).Unlike(15, 2, old.Tags(15, 2))
+		changes := edited(r, old, 3, 12, mixed).Unlike(15, 2, old.Checksums(15, 2))
 		f.Add(codec.Encode(changeList(&changes)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -65,12 +65,12 @@ func FuzzRun(f *testing.F) {
 	})
 }
 
-// FuzzTags answers any tags with entries that are the roster's own.
-func FuzzTags(f *testing.F) {
+// FuzzChecksums answers any checksums with entries that are the roster's own.
+func FuzzChecksums(f *testing.F) {
 	table := edited(rand.New(rand.NewPCG(1, 0)), roster.Roster{}, 0, 300, true)
-	f.Add(uint32(0), table.Tags(0, 2))
-	f.Fuzz(func(t *testing.T, first uint32, tags []byte) {
-		for _, change := range table.Unlike(first%table.Pages(), roster.RunPages, tags) {
+	f.Add(uint32(0), table.Checksums(0, 2))
+	f.Fuzz(func(t *testing.T, first uint32, sums []byte) {
+		for _, change := range table.Unlike(first%table.Pages(), roster.RunPages, sums) {
 			if change.Slot >= table.Slots() || change.Entry != table.Entry(change.Slot) {
 				t.Fatalf("slot %d is not the roster's", change.Slot)
 			}

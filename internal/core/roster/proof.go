@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxProofPages keeps a proof to a fifth of a second at 10 Mbit/s.
+	// MaxProofPages keeps a proof to about a third of a second at 10 Mbit/s.
 	MaxProofPages = 64
 	// MaxWants is every page of a roster of half a million machines.
 	MaxWants = 4096
@@ -41,8 +41,9 @@ func (p *Proof) byHash() (branches, pages map[[32]byte][]byte) {
 		branches[sha256.Sum256(hashes)] = hashes
 	}
 	for _, page := range p.Pages {
-		if len(page) == narrowPageBytes || len(page) == MaxPageBytes {
-			pages[sha256.Sum256(page)] = page
+		if shape, valid := shapeOf(len(page)); valid {
+			hash, _ := shape.hashes(page)
+			pages[hash] = page
 		}
 	}
 	return branches, pages

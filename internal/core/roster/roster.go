@@ -5,11 +5,17 @@
 // length of the log. A Roster never changes: an edit records what differs and
 // shares the rest. That lets a source keep serving the pages of one head while
 // it moves on to the next.
+//
+// An entry has two parts. The base is what 0.8.0 knows: the fingerprint of the
+// slot's credential, its depot and where to dial it. The Binding says whose the
+// slot is, whatever key that machine has. Agents of 0.8.0 are served the
+// Projection, which is the same table without the bindings.
 package roster
 
 import (
 	"crypto/sha256"
 	"iter"
+	"slices"
 )
 
 const (
@@ -59,6 +65,23 @@ func (r Roster) page(index uint32, room []byte) []byte {
 	return r.shelves[index/fanout].page(index%fanout, room)
 }
 
+func (r Roster) shape(index uint32) shape { return r.shelves[index/fanout].shape(index % fanout) }
+
+// Projection returns the roster without its bindings. It shares the pages, and must not be edited.
+func (r Roster) Projection() Roster {
+	if !slices.ContainsFunc(r.shelves, func(b branch) bool { return b.projection.shelf != nil }) {
+		return r
+	}
+	r.shelves = slices.Clone(r.shelves)
+	for i, b := range r.shelves {
+		if b.projection.shelf != nil {
+			r.shelves[i] = b.projection
+		}
+	}
+	r.root = hashAbove(r.shelves, depth-1)
+	return r
+}
+
 // PageHash returns the hash of a page below Pages.
 func (r Roster) PageHash(index uint32) [32]byte { return r.shelves[index/fanout].hashes[index%fanout] }
 
@@ -75,9 +98,9 @@ func (r Roster) Depots() iter.Seq2[uint32, Depot] {
 	return func(yield func(uint32, Depot) bool) {
 		var room [MaxPageBytes]byte
 		for index := range r.Pages() {
-			page := r.page(index, room[:0])
+			page, shape := r.page(index, room[:0]), r.shape(index)
 			for slot := index * PageSlots; slot < (index+1)*PageSlots; slot++ {
-				if depot := depotOf(cell(page, slot)); depot != 0 && !yield(slot, depot) {
+				if depot := depotOf(shape.cells(page, slot).base); depot != 0 && !yield(slot, depot) {
 					return
 				}
 			}

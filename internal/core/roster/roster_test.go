@@ -18,9 +18,13 @@ func randomEntry(r *rand.Rand) roster.Entry {
 	if r.IntN(400) == 0 {
 		ip = netip.AddrFrom16([16]byte{0: 0xfd, 15: byte(r.Uint32())})
 	}
+	var binding roster.Binding
+	if r.IntN(4) > 0 {
+		binding = randomBinding(r)
+	}
 	return roster.Entry{
 		Fingerprint: [16]byte{0: byte(r.Uint32()), 15: byte(r.Uint32())}, Occupant: [2]byte{byte(r.Uint32()), byte(r.Uint32())},
-		Depot: roster.Depot(1+r.IntN(3)) << 21, Address: netip.AddrPortFrom(ip, uint16(r.Uint32())),
+		Depot: roster.Depot(1+r.IntN(3)) << 21, Address: netip.AddrPortFrom(ip, uint16(r.Uint32())), Binding: binding,
 	}
 }
 
@@ -101,7 +105,12 @@ func TestPagesRebuildARosterOnlyIfAllAreThere(t *testing.T) {
 func plainRoot(table roster.Roster) [32]byte {
 	var level [][32]byte
 	for index := range table.Pages() {
-		level = append(level, sha256.Sum256(table.Page(index)))
+		page, base := table.Page(index), len(table.Projection().Page(index))
+		hash := sha256.Sum256(page[:base])
+		if bindings := sha256.Sum256(page[base:]); base < len(page) {
+			hash = sha256.Sum256(append(hash[:], bindings[:]...))
+		}
+		level = append(level, hash)
 	}
 	for range 4 {
 		var above [][32]byte

@@ -12,14 +12,43 @@ const RunPages = 8 * fanout
 // A Run is consecutive pages end to end, as shelves hold them. So a machine that
 // fetches a whole roster keeps what it has read, and copies nothing.
 type Run struct {
-	Bytes []byte
-	wide  [RunPages / fanout]pageSet
+	Bytes   []byte
+	layouts [RunPages / fanout]layout
+}
+
+// A layout gives the shapes of one shelf's pages.
+type layout struct {
+	// flags has a bit for each page with wide base cells, and above those one that says whether bindings is set.
+	flags    uint32
+	bindings [fanout]uint8
+}
+
+const hasBindings = 1 << fanout
+
+func (l *layout) set(page uint32, s shape) {
+	if s.base == wideEntry {
+		l.flags |= 1 << page
+	}
+	if s.binding > 0 {
+		l.flags, l.bindings[page] = l.flags|hasBindings, s.binding
+	}
+}
+
+func (l *layout) shape(page uint32) shape {
+	if pageSet(l.flags).has(page) {
+		return shape{wideEntry, l.bindings[page]}
+	}
+	return shape{narrowEntry, l.bindings[page]}
 }
 
 // Code implements codec.Value.
 func (r *Run) Code(c *codec.Coder) {
-	for i := range r.wide {
-		codec.Uint(c, &r.wide[i])
+	for i := range r.layouts {
+		l := &r.layouts[i]
+		codec.Uint(c, &l.flags)
+		if l.flags&hasBindings != 0 {
+			c.Fixed(l.bindings[:])
+		}
 	}
 	c.Bytes(&r.Bytes, RunPages*MaxPageBytes)
 }
@@ -27,10 +56,10 @@ func (r *Run) Code(c *codec.Coder) {
 // Run returns the pages from first, which is a multiple of RunPages below Pages.
 func (r Roster) Run(first uint32) Run {
 	count := min(RunPages, r.Pages()-first)
-	run, room := Run{Bytes: make([]byte, 0, count*narrowPageBytes)}, make([]byte, 0, MaxPageBytes)
+	run, room := Run{Bytes: make([]byte, 0, int(count)*r.shape(first).bytes())}, make([]byte, 0, MaxPageBytes)
 	for i := range count {
-		b := r.shelves[(first+i)/fanout]
-		run.Bytes, run.wide[i/fanout] = append(run.Bytes, b.page(i%fanout, room)...), b.wide
+		run.Bytes = append(run.Bytes, r.page(first+i, room)...)
+		run.layouts[i/fanout].set(i%fanout, r.shape(first+i))
 	}
 	return run
 }
@@ -41,8 +70,13 @@ func (d *Draft) AppendRun(run Run, count uint32) error {
 	d.table.shelves, d.edited = slices.Clone(d.table.shelves), true
 	rest := run.Bytes
 	for i := uint32(0); i*fanout < min(count, RunPages); i++ {
-		held := pageSet(1<<min(fanout, count-i*fanout) - 1)
-		s := &shelf{held: held, stale: held, wide: run.wide[i] & held}
+		s := new(shelf)
+		for page := range min(fanout, count-i*fanout) {
+			s.shapes[page], s.held, s.stale = run.layouts[i].shape(page), s.held|1<<page, s.stale|1<<page
+			if !slices.Contains(bindingWidths[:], int(s.shapes[page].binding)) {
+				return ErrBadPage
+			}
+		}
 		size := s.offset(fanout)
 		if size > len(rest) {
 			return ErrBadPage

@@ -2,7 +2,6 @@ package roster
 
 import (
 	"crypto/sha256"
-	"math/bits"
 	"slices"
 )
 
@@ -18,43 +17,60 @@ const (
 type shelf struct {
 	bytes   []byte
 	patches []patch
-	// held and wide are the pages in bytes, and those of them with IPv6 addresses.
-	held, wide pageSet
+	// held is the pages that lie in bytes, and shapes is how. The other pages have the zero shape.
+	held   pageSet
+	shapes [fanout]shape
+	hashes [fanout][32]byte
+	// projection is the same shelf without its bindings, if it has any. That one has projected set.
+	projection branch
+	projected  bool
 	// stale and ownsBytes belong to the draft that is changing the shelf.
 	stale     pageSet
 	ownsBytes bool
-	hashes    [fanout][32]byte
 }
 
-// A patch is a cell that replaces the one in a shelf's bytes.
+// A patch is the cells that replace those of one slot in a shelf's bytes.
 type patch struct {
-	slot uint16
-	cell [wideEntry]byte
+	slot    uint16
+	base    [wideEntry]byte
+	binding [widestBinding]byte
 }
+
+func (p *patch) cells(s shape) cells { return cells{p.base[:s.base], p.binding[:s.binding]} }
 
 type pageSet uint16
 
-func (s pageSet) has(page uint32) bool  { return s>>page&1 == 1 }
-func (s pageSet) below(page uint32) int { return bits.OnesCount16(uint16(s) & (1<<page - 1)) }
+func (s pageSet) has(page uint32) bool { return s>>page&1 == 1 }
 
-func (s *shelf) offset(page uint32) int {
-	return s.held.below(page)*narrowPageBytes + s.wide.below(page)*(MaxPageBytes-narrowPageBytes)
+// shape returns the shape of a page as the shelf shows it.
+func (s *shelf) shape(page uint32) shape {
+	if s.projected {
+		return shape{base: s.shapes[page].base}
+	}
+	return s.shapes[page]
+}
+
+func (s *shelf) offset(page uint32) (offset int) {
+	for _, shape := range s.shapes[:page] {
+		offset += shape.bytes()
+	}
+	return offset
 }
 
 // unpatched returns a page as it lies in bytes, or nothing if it is not held.
 func (s *shelf) unpatched(page uint32) []byte {
-	return slices.Clip(s.bytes[s.offset(page):s.offset(page+1)])
+	return slices.Clip(s.bytes[s.offset(page):][:s.shape(page).bytes()])
 }
 
 // page returns a page's current bytes. It appends them to room if they need patching.
 func (s *shelf) page(page uint32, room []byte) []byte {
-	current, copied := s.unpatched(page), false
+	current, shape, copied := s.unpatched(page), s.shape(page), false
 	for i := range s.patches {
 		if slot := uint32(s.patches[i].slot); slot/PageSlots == page {
 			if !copied {
 				current, copied = append(room, current...), true
 			}
-			copy(cell(current, slot), s.patches[i].cell[:])
+			shape.cells(current, slot).copyFrom(s.patches[i].cells(shape))
 		}
 	}
 	return current
@@ -69,16 +85,16 @@ func (s *shelf) patchOf(slot uint32) *patch {
 	return nil
 }
 
-// cell returns a slot's current bytes.
-func (s *shelf) cell(slot uint32) []byte {
-	stored := cell(s.unpatched(slot/PageSlots), slot)
+// cells returns a slot's current bytes.
+func (s *shelf) cells(slot uint32) cells {
+	shape := s.shape(slot / PageSlots)
 	if p := s.patchOf(slot); p != nil {
-		return p.cell[:len(stored)]
+		return p.cells(shape)
 	}
-	return stored
+	return shape.cells(s.unpatched(slot/PageSlots), slot)
 }
 
-func (s *shelf) entry(slot uint32) Entry { return readEntry(s.cell(slot)) }
+func (s *shelf) entry(slot uint32) Entry { return s.cells(slot).read() }
 
 // editable returns a copy of a shelf, which may be nil, that still shares its bytes.
 func (s *shelf) editable() *shelf {
@@ -98,17 +114,17 @@ func (s *shelf) takeBytes(capacity int) {
 	patches := s.patches
 	s.bytes, s.patches, s.ownsBytes = append(make([]byte, 0, max(capacity, len(s.bytes))), s.bytes...), nil, true
 	for i := range patches {
-		copy(s.cell(uint32(patches[i].slot)), patches[i].cell[:])
+		slot := uint32(patches[i].slot)
+		s.cells(slot).copyFrom(patches[i].cells(s.shapes[slot/PageSlots]))
 	}
 }
 
 func (s *shelf) set(slot uint32, e Entry) {
 	page := slot / PageSlots
-	if !s.held.has(page) {
-		s.setPage(page, make([]byte, narrowPageBytes), len(s.bytes)+narrowPageBytes)
-	}
-	if e.Address.Addr().Is6() && !s.wide.has(page) {
-		s.setPage(page, widen(s.page(page, nil)), len(s.bytes)+MaxPageBytes-narrowPageBytes)
+	if from, to := s.shapes[page], s.shapeWith(slot, e); !s.held.has(page) {
+		s.setPage(page, make([]byte, to.bytes()), len(s.bytes)+to.bytes())
+	} else if from != to {
+		s.setPage(page, reshaped(s.page(page, nil), from, to), len(s.bytes)+to.bytes()-from.bytes())
 	}
 	if !s.ownsBytes && s.patchOf(slot) == nil {
 		if len(s.patches) < maxPatches {
@@ -117,31 +133,61 @@ func (s *shelf) set(slot uint32, e Entry) {
 			s.takeBytes(0)
 		}
 	}
-	writeEntry(s.cell(slot), e)
+	s.cells(slot).write(e)
 	s.stale |= 1 << page
 }
 
+// shapeWith returns the shape that a slot's page must have once the slot holds an entry.
+func (s *shelf) shapeWith(slot uint32, e Entry) shape {
+	now := s.shapes[slot/PageSlots]
+	next := shape{max(now.base, narrowEntry), e.Binding.width()}
+	if e.Address.Addr().Is6() {
+		next.base = wideEntry
+	}
+	first := slot - slot%PageSlots
+	for other := first; other < first+PageSlots && next.binding < now.binding; other++ {
+		if other != slot {
+			next.binding = max(next.binding, readBinding(s.cells(other).binding).width())
+		}
+	}
+	return next
+}
+
+// setPage takes contents of a valid length.
 func (s *shelf) setPage(page uint32, contents []byte, capacity int) {
 	s.takeBytes(capacity)
 	s.bytes = slices.Replace(s.bytes, s.offset(page), s.offset(page+1), contents...)
-	s.held, s.stale, s.wide = s.held|1<<page, s.stale|1<<page, s.wide&^(1<<page)
-	if len(contents) == MaxPageBytes {
-		s.wide |= 1 << page
-	}
+	s.shapes[page], _ = shapeOf(len(contents))
+	s.held, s.stale = s.held|1<<page, s.stale|1<<page
 }
 
 // close ends the editing of a shelf, and returns its hash.
 func (s *shelf) close() [32]byte {
 	var room [MaxPageBytes]byte
-	children := make([]byte, 0, fanout*sha256.Size)
+	baseHashes := s.hashes
+	if s.projection.shelf != nil {
+		baseHashes = s.projection.hashes
+	}
 	for page := range uint32(fanout) {
 		if s.stale.has(page) {
-			s.hashes[page] = sha256.Sum256(s.page(page, room[:0]))
+			s.hashes[page], baseHashes[page] = s.shapes[page].hashes(s.page(page, room[:0]))
 		}
+	}
+	s.stale, s.ownsBytes, s.projection = 0, false, branch{}
+	if baseHashes != s.hashes {
+		view := *s
+		view.hashes, view.projected = baseHashes, true
+		s.projection = branch{view.sum(), &view}
+	}
+	return s.sum()
+}
+
+func (s *shelf) sum() [32]byte {
+	children := make([]byte, 0, fanout*sha256.Size)
+	for page := range uint32(fanout) {
 		if s.held.has(page) {
 			children = append(children, s.hashes[page][:]...)
 		}
 	}
-	s.stale, s.ownsBytes = 0, false
 	return sha256.Sum256(children)
 }

@@ -116,7 +116,7 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 	pl.continueJump(p, 0)
 }
 
-// cheapestRequest takes each block to have changed one entry, unless they are known to be large. Tags pay once they are fewer bytes than the
+// cheapestRequest takes each block to have changed one entry, unless they are known to be large. Checksums pay once they are fewer bytes than the
 // pages that differ, and until most of them differ. But they can match by chance, and only pages are exact.
 func (j *jump) cheapestRequest(exact, large bool) wire.Message {
 	held := j.table
@@ -125,7 +125,7 @@ func (j *jump) cheapestRequest(exact, large bool) wire.Message {
 	case held.Pages() <= j.next:
 		return &wire.PullRun{First: j.next}
 	case large || j.blocks > uint64(held.Pages())/16 && j.blocks < uint64(held.Slots())/8:
-		return &wire.PullChanges{First: j.next, Tags: held.Tags(j.next, wire.PagesPerPull)}
+		return &wire.PullChanges{First: j.next, Checksums: held.Checksums(j.next, wire.PagesPerPull)}
 	}
 	request := &wire.PullPages{First: j.next}
 	for page := j.next; page < min(j.next+wire.PagesPerPull, held.Pages()); page++ {

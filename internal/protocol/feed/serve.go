@@ -250,7 +250,7 @@ func (sv *server) servePages(p *peer, r *pageRequest) {
 	case *wire.PullRun:
 		sv.answer(p, sv.wholeRun(p.pinned, m.First))
 	case *wire.PullChanges:
-		sv.answer(p, wire.Encode(&wire.Changes{Changes: table.Unlike(m.First, wire.PagesPerPull, m.Tags)}))
+		sv.answer(p, wire.Encode(&wire.Changes{Changes: table.Unlike(m.First, wire.PagesPerPull, m.Checksums)}))
 	case *wire.PullPages:
 		sv.answer(p, wire.Encode(differingPages(table, m)))
 	}

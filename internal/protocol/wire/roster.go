@@ -9,9 +9,9 @@ import (
 
 func init() {
 	define[PullRun](8)
-	define[Run](1 << 20)
-	define[PullChanges](PagesPerPull*roster.PageTagBytes + 16)
-	define[Changes](1 << 20)
+	define[Run](2 << 20)
+	define[PullChanges](PagesPerPull*roster.PageChecksumBytes + 16)
+	define[Changes](2 << 20)
 }
 
 // PullRun asks for all of PagesPerPull pages, starting at First.
@@ -32,8 +32,8 @@ func (*Run) Kind() Kind { return 15 }
 // PullChanges asks for the entries of PagesPerPull pages, starting at First,
 // that may differ from the asker's own.
 type PullChanges struct {
-	First uint32
-	Tags  []byte
+	First     uint32
+	Checksums []byte
 }
 
 // Kind implements Message.
@@ -42,7 +42,7 @@ func (*PullChanges) Kind() Kind { return 16 }
 // Code implements codec.Value.
 func (m *PullChanges) Code(c *codec.Coder) {
 	codec.Uint(c, &m.First)
-	c.Bytes(&m.Tags, PagesPerPull*roster.PageTagBytes)
+	c.Bytes(&m.Checksums, PagesPerPull*roster.PageChecksumBytes)
 }
 
 // Changes answers PullChanges.

@@ -1,0 +1,176 @@
+package roster
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"meshlock/internal/core/codec"
+)
+
+// A Host is a mesh address, counted from the start of the mesh's /10. Zero is no address.
+type Host uint32
+
+// MaxHost is the last address that a machine can have.
+const MaxHost = Host(MaxSlots)
+
+// SlotHost returns the address of a machine that has the address of its slot.
+// Every machine does until its network gives out fresh addresses.
+func SlotHost(slot uint32) Host { return Host(slot + 1) }
+
+// A Binding is the part of an entry that a rotation leaves unchanged. It is zero in a vacant slot,
+// and in the slot of a machine that joined before version 3 of the rules, until the log binds that machine.
+type Binding struct {
+	Host Host
+	// Identity is the start of the machine's identity key.
+	Identity [8]byte
+	// Vouch is a hash of the credential without its claim. Only a re-vouch changes it.
+	Vouch [10]byte
+	// Name is a hash of the machine's name.
+	Name NameHash
+	Tags Tags
+}
+
+// A NameHash stands for a machine's name. The log gives no two machines the same.
+type NameHash [8]byte
+
+// Bound reports whether the binding is set.
+func (b Binding) Bound() bool { return b.Host != 0 }
+
+// Code implements codec.Value.
+func (b *Binding) Code(c *codec.Coder) {
+	codec.Uint(c, &b.Host)
+	c.Fixed(b.Identity[:])
+	c.Fixed(b.Vouch[:])
+	c.Fixed(b.Name[:])
+	c.String((*string)(&b.Tags), MaxTags*tagBytes)
+	if b.Host == 0 || b.Host > MaxHost || NewTags(b.Tags.Numbers()...) != b.Tags {
+		c.Reject("malformed binding")
+	}
+}
+
+const (
+	// MaxTags is the most tags that one machine can have.
+	MaxTags  = 16
+	tagBytes = 2
+)
+
+// Tags is a set of tag numbers, held as in a page: each number plus one, in two bytes, in rising order.
+type Tags string
+
+// NewTags returns the set of up to MaxTags numbers, each below 65,535.
+func NewTags(numbers ...uint16) Tags {
+	var packed []byte
+	for _, number := range slices.Compact(slices.Sorted(slices.Values(numbers))) {
+		packed = binary.BigEndian.AppendUint16(packed, number+1)
+	}
+	return readTags(packed)
+}
+
+// Numbers returns the tags in rising order.
+func (t Tags) Numbers() (numbers []uint16) {
+	for ; len(t) >= tagBytes; t = t[tagBytes:] {
+		numbers = append(numbers, binary.BigEndian.Uint16([]byte(t[:tagBytes]))-1)
+	}
+	return numbers
+}
+
+func readTags(padded []byte) Tags {
+	end := 0
+	for end < len(padded) && binary.BigEndian.Uint16(padded[end:]) != 0 {
+		end += tagBytes
+	}
+	return Tags(padded[:end])
+}
+
+// The layout of a binding's cell.
+const (
+	identityAt    = 3
+	vouchAt       = identityAt + len(Binding{}.Identity)
+	nameAt        = vouchAt + len(Binding{}.Vouch)
+	tagsAt        = nameAt + len(NameHash{})
+	widestBinding = tagsAt + MaxTags*tagBytes
+)
+
+// bindingWidths are the sizes that a page's binding cells can have: none, or room for 0, 1, 2, 4 or 16 tags.
+// They are chosen so that a page's length tells its shape.
+var bindingWidths = [...]int{0, tagsAt, tagsAt + tagBytes, tagsAt + 2*tagBytes, tagsAt + 4*tagBytes, widestBinding}
+
+// width returns the size of the smallest cell that holds the binding.
+func (b Binding) width() uint8 {
+	if !b.Bound() {
+		return 0
+	}
+	at, _ := slices.BinarySearch(bindingWidths[:], tagsAt+len(b.Tags))
+	return uint8(bindingWidths[at])
+}
+
+func hostOf(cell []byte) Host { return Host(binary.BigEndian.Uint32(cell) >> 8) }
+
+func readBinding(cell []byte) Binding {
+	if len(cell) == 0 || hostOf(cell) == 0 {
+		return Binding{}
+	}
+	return Binding{hostOf(cell), [8]byte(cell[identityAt:]), [10]byte(cell[vouchAt:]), NameHash(cell[nameAt:]), readTags(cell[tagsAt:])}
+}
+
+func writeBinding(cell []byte, b Binding) {
+	clear(cell)
+	if !b.Bound() {
+		return
+	}
+	binary.BigEndian.PutUint32(cell, uint32(b.Host)<<8)
+	copy(cell[identityAt:], b.Identity[:])
+	copy(cell[vouchAt:], b.Vouch[:])
+	copy(cell[nameAt:], b.Name[:])
+	copy(cell[tagsAt:], b.Tags)
+}
+
+// HostIn returns the address of the machine whose entry this is, given its slot.
+func (e Entry) HostIn(slot uint32) Host {
+	if e.Binding.Bound() {
+		return e.Binding.Host
+	}
+	return SlotHost(slot)
+}
+
+// Find returns the slot of the machine that has an address, if the part holds that slot's page.
+// It reads the pages themselves, so a machine keeps no index of addresses.
+func (p Part) Find(host Host) (slot uint32, found bool) {
+	if host == 0 {
+		return 0, false
+	}
+	slot = uint32(host - 1)
+	if e, _ := p.Entry(slot); e.Occupied() && e.HostIn(slot) == host {
+		return slot, true
+	}
+	for i, b := range p.table.shelves {
+		if b.shelf == nil {
+			continue
+		}
+		if slot, found := b.find(host); found {
+			return uint32(i)*shelfSlots + slot, true
+		}
+	}
+	return 0, false
+}
+
+func (s *shelf) find(host Host) (slot uint32, found bool) {
+	for i := range s.patches {
+		if slot := uint32(s.patches[i].slot); s.entry(slot).Binding.Host == host {
+			return slot, true
+		}
+	}
+	for page := range uint32(fanout) {
+		width := int(s.shape(page).binding)
+		cells := s.unpatched(page)[s.shape(page).baseBytes():]
+		for at := 0; at < len(cells); at += width {
+			if hostOf(cells[at:]) != host {
+				continue
+			}
+			if slot := page*PageSlots + uint32(at/width); s.patchOf(slot) == nil {
+				return slot, true
+			}
+		}
+	}
+	return 0, false
+}

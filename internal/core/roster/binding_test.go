@@ -1,0 +1,107 @@
+package roster_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+)
+
+// randomBinding has tags now and then, so that some pages have room for them and some do not.
+func randomBinding(r *rand.Rand) roster.Binding {
+	b := roster.Binding{Host: 1 + roster.Host(r.Uint32N(roster.MaxSlots))}
+	b.Identity[7], b.Vouch[0], b.Name[7] = byte(r.Uint32()), byte(r.Uint32()), byte(r.Uint32())
+	if r.IntN(100) == 0 {
+		numbers := make([]uint16, r.IntN(roster.MaxTags+1))
+		for i := range numbers {
+			numbers[i] = uint16(r.IntN(300))
+		}
+		b.Tags = roster.NewTags(numbers...)
+	}
+	return b
+}
+
+func TestTheProjectionIsTheRosterThatNeverHadBindings(t *testing.T) {
+	for seed := range uint64(6) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		var table, plain roster.Roster
+		for range 30 {
+			with, without := table.Edit(), plain.Edit()
+			for range 1 + r.IntN(400) {
+				slot, entry := min(with.Slots(), r.Uint32N(2*with.Slots()+1)), randomEntry(r)
+				with.Set(slot, entry)
+				entry.Binding = roster.Binding{}
+				without.Set(slot, entry)
+			}
+			table, plain = with.Finish(), without.Finish()
+			view, wants := table.Projection(), roster.Wants([]uint32{0, table.Slots() - 1})
+			proof := view.Part().Prove(wants)
+			if view.Root() != plain.Root() || view.Root() == table.Root() || plain.Projection().Root() != plain.Root() ||
+				!bytes.Equal(codec.Encode(&proof), codec.Encode(new(plain.Part().Prove(wants)))) ||
+				!bytes.Equal(codec.Encode(new(view.Run(0))), codec.Encode(new(plain.Run(0)))) ||
+				!slices.Equal(view.Unlike(0, 2, nil), plain.Unlike(0, 2, nil)) || len(view.Unlike(0, 99, plain.Checksums(0, 99))) > 0 {
+				t.Fatalf("seed %d: the projection differs from a roster without bindings", seed)
+			}
+			outline, err := roster.Outlined(plain.Root(), plain.Slots(), &proof)
+			if err != nil || countKnown(t, outline.With(nil, view.Part()), plain) != plain.Pages() {
+				t.Fatalf("seed %d: the projection's pages do not fill an outline: %v", seed, err)
+			}
+		}
+	}
+}
+
+func TestAPageIsAsSmallAsItsBindingsAllow(t *testing.T) {
+	entry := edited(rand.New(rand.NewPCG(1, 0)), roster.Roster{}, 0, 1, false).Entry(0)
+	entry.Depot, entry.Binding = 1, roster.Binding{}
+	var table roster.Roster
+	for _, step := range []struct {
+		host        roster.Host
+		tags, width int
+	}{{0, 0, 27}, {9, 0, 56}, {9, 1, 58}, {9, 16, 88}, {9, 3, 64}, {9, 2, 60}, {9, 0, 56}, {0, 0, 27}} {
+		numbers := []uint16{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 65534}[:step.tags]
+		entry.Binding = roster.Binding{Host: step.host, Tags: roster.NewTags(numbers...)}
+		draft := table.Edit()
+		draft.Set(0, entry)
+		table = draft.Finish()
+		if got := table.Entry(0).Binding; len(table.Page(0)) != step.width*roster.PageSlots || got.Host != step.host || !slices.Equal(got.Tags.Numbers(), numbers) {
+			t.Fatalf("%+v: the page has %d bytes a slot, and holds %+v", step, len(table.Page(0))/roster.PageSlots, got)
+		}
+	}
+}
+
+func TestAnAddressIsFoundWhereverItsPageIsHeld(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	old := edited(r, roster.Roster{}, 0, 2500, true)
+	table := edited(r, old, 60, 10, true)
+	proof := table.Part().Prove(roster.Wants([]uint32{130, 2400}))
+	outline, _ := roster.Outlined(table.Root(), table.Slots(), &proof)
+	for _, part := range []roster.Part{table.Part(), outline.With(&proof)} {
+		held := map[roster.Host]bool{}
+		for slot := range table.Slots() {
+			if entry, _ := part.Entry(slot); entry.Occupied() {
+				held[entry.HostIn(slot)] = true
+			}
+		}
+		for slot := range table.Slots() {
+			for _, host := range []roster.Host{table.Entry(slot).HostIn(slot), old.Entry(slot).HostIn(slot)} {
+				at, found := part.Find(host)
+				if entry := table.Entry(at); found != held[host] || found && (!entry.Occupied() || entry.HostIn(at) != host) {
+					t.Fatalf("address %d: found %v, in slot %d", host, found, at)
+				}
+			}
+		}
+	}
+}
+
+// BenchmarkFind looks for an address that no machine has, which reads every page.
+func BenchmarkFind(b *testing.B) {
+	part := edited(rand.New(rand.NewPCG(1, 0)), roster.Roster{}, 0, 40_000, false).Part()
+	for b.Loop() {
+		if _, found := part.Find(roster.MaxHost); found {
+			b.Fatal("the address is taken")
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package roster
+
+import (
+	"crypto/sha256"
+	"slices"
+)
+
+// MaxPageBytes is the size of a page with IPv6 addresses and room for every tag.
+const MaxPageBytes = PageSlots * (wideEntry + widestBinding)
+
+// A shape is the width of a page's cells. A page has a base cell for each slot, and then a binding cell for each.
+//
+// Base cells are narrow until the page first holds an IPv6 address. Binding cells are always the smallest
+// that hold the page's bindings. So a page without bindings is the same, byte for byte, as a page of 0.8.0.
+type shape struct{ base, binding uint8 }
+
+var emptyShape = shape{base: narrowEntry}
+
+// shapeOf returns the shape of a page of some length, if there is one.
+func shapeOf(length int) (s shape, valid bool) {
+	for _, base := range []int{narrowEntry, wideEntry} {
+		if binding := length/PageSlots - base; length%PageSlots == 0 && slices.Contains(bindingWidths[:], binding) {
+			return shape{uint8(base), uint8(binding)}, true
+		}
+	}
+	return shape{}, false
+}
+
+func (s shape) baseBytes() int { return PageSlots * int(s.base) }
+func (s shape) bytes() int     { return PageSlots * (int(s.base) + int(s.binding)) }
+
+// A cells is the bytes of one slot's entry.
+type cells struct{ base, binding []byte }
+
+func (s shape) cells(page []byte, slot uint32) cells {
+	at, base, binding := int(slot%PageSlots), int(s.base), int(s.binding)
+	return cells{page[at*base:][:base], page[s.baseBytes()+at*binding:][:binding]}
+}
+
+func (c cells) read() Entry {
+	e := readEntry(c.base)
+	if e.Occupied() {
+		e.Binding = readBinding(c.binding)
+	}
+	return e
+}
+
+func (c cells) write(e Entry) {
+	writeEntry(c.base, e)
+	writeBinding(c.binding, e.Binding)
+}
+
+func (c cells) copyFrom(from cells) {
+	copy(c.base, from.base)
+	copy(c.binding, from.binding)
+}
+
+// reshaped returns a page's entries in another shape. It leaves out any binding that does not fit.
+func reshaped(page []byte, from, to shape) []byte {
+	result := make([]byte, to.bytes())
+	for slot := range uint32(PageSlots) {
+		e := from.cells(page, slot).read()
+		if e.Binding.width() > to.binding {
+			e.Binding = Binding{}
+		}
+		to.cells(result, slot).write(e)
+	}
+	return result
+}
+
+// hashes returns the hash of a page, and that of its base cells alone.
+func (s shape) hashes(page []byte) (whole, base [32]byte) {
+	base = sha256.Sum256(page[:s.baseBytes()])
+	if s.binding == 0 {
+		return base, base
+	}
+	bindings := sha256.Sum256(page[s.baseBytes():])
+	return sha256.Sum256(append(base[:], bindings[:]...)), base
+}
