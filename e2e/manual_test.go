@@ -21,6 +21,7 @@ import (
 var (
 	codeBlock  = regexp.MustCompile("(?s)```sh\n(.*?)\n(.*?)```")
 	hostPort   = regexp.MustCompile(`[a-z]+\d*:74\d\d`)
+	identityOf = regexp.MustCompile(`[A-Z0-9]+_IDENTITY`)
 	proposalID = regexp.MustCompile(`Proposal (\w+) is approved by`)
 )
 
@@ -87,6 +88,9 @@ func (r *reader) run(node *localnet.Node, line string) {
 	line = hostPort.ReplaceAllStringFunc(line, func(address string) string {
 		name, port, _ := strings.Cut(address, ":")
 		return r.host(name).IP.String() + ":" + port
+	})
+	line = identityOf.ReplaceAllStringFunc(line, func(placeholder string) string {
+		return r.status(strings.ToLower(strings.TrimSuffix(placeholder, "_IDENTITY"))).Agent.Machine.Identity.String()
 	})
 	switch words := strings.Fields(line); {
 	case words[0] == "systemctl" && words[1] == "stop":

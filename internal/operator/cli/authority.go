@@ -59,14 +59,14 @@ type removalFlags struct {
 	stolen  bool
 	cutOff  string
 	keep    []string
-	keepCSV string
+	keepCSV machineFile
 }
 
 func (f *removalFlags) bind(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.cutOff, "cut-off", "", "for a stolen key, a moment before the theft: a height, a `time` such as 2027-01-31T09:00:00Z, or how long ago, such as 36h")
-	flags.StringSliceVar(&f.keep, "keep", nil, "a `machine` vouched for after the cut-off that is known to be good (repeatable)")
-	flags.StringVar(&f.keepCSV, "keep-csv", "", "a CSV `file` of such machines")
+	flags.StringSliceVar(&f.keep, "keep", nil, "the `identity` of a machine vouched for after the cut-off that is known to be good (repeatable)")
+	f.keepCSV.bind(cmd, "keep-csv", "a CSV `file` of such identities")
 }
 
 const removalHelp = `Run it on the signer that is to adopt the removed one's machines: one signature
@@ -78,7 +78,7 @@ a stolen one vouched for after --cut-off are shut out, unless they are kept;
 ` + "`meshlock list --state cut-off` lists them, and `meshlock sign --again` lets one back." + `
 Its unsealed revocations end too. The command lists them, to be made again.
 
-` + impostorHelp
+` + identitiesHelp
 
 func (a *app) signerRemove() *cobra.Command {
 	var flags removalFlags
@@ -87,7 +87,7 @@ func (a *app) signerRemove() *cobra.Command {
 		Aliases: []string{"retire"},
 		Short:   "Propose to retire a signer, or to remove a stolen one",
 		Long:    "Propose to retire a signer, or with --stolen to remove one whose key was taken.\n\n" + removalHelp,
-		Example: "  meshlock signer remove bob --dry-run\n  meshlock signer remove bob --stolen --cut-off 36h --keep till-7",
+		Example: "  meshlock signer remove bob --dry-run\n  meshlock signer remove bob --stolen --cut-off 36h --keep-csv checked.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE:    a.run(func(args []string) error { return a.removeSigner(args[0], &flags) }),
 	}
@@ -112,7 +112,7 @@ func (a *app) revokeKeys() *cobra.Command {
 func (a *app) removeSigner(name string, flags *removalFlags) error {
 	removal := control.Removal{Signer: name, Stolen: flags.stolen}
 	if !flags.stolen {
-		if flags.cutOff != "" || len(flags.keep) > 0 || flags.keepCSV != "" {
+		if flags.cutOff != "" || len(flags.keep) > 0 || flags.keepCSV.given() {
 			return invalid("--cut-off and --keep go with --stolen; a retired signer's machines all stay in")
 		}
 		return a.propose(control.Draft{Edit: control.Edit{Remove: []control.Removal{removal}}})
@@ -121,20 +121,19 @@ func (a *app) removeSigner(name string, flags *removalFlags) error {
 		return err
 	}
 	draft := control.Draft{Edit: control.Edit{Remove: []control.Removal{removal}}}
-	if len(flags.keep) == 0 && flags.keepCSV == "" {
+	if len(flags.keep) == 0 && !flags.keepCSV.given() {
 		return a.propose(draft)
 	}
 	kept, err := a.readSelection(flags.keep, flags.keepCSV)
 	if err != nil {
 		return err
 	}
-	machines, err := a.find(a.signer(), kept)
+	machines, err := a.findIdentities(a.signer(), kept)
 	if err != nil {
 		return err
 	}
-	keeping := &draft.Edit.Remove[0]
-	keeping.Keep = targetsOf(machines)
-	return a.proposeWith(draft, proposalSteps{vet: func(preview control.Review) error { return a.vetKept(kept, keeping, preview) }})
+	draft.Edit.Remove[0].Keep = targetsOf(machines)
+	return a.propose(draft)
 }
 
 func parseCutOff(text string, removal *control.Removal) error {

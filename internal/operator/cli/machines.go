@@ -172,7 +172,7 @@ func (a *app) showCommand() *cobra.Command {
 			if err := a.requireCurrent(a.ledger()); err != nil {
 				return err
 			}
-			chosen, err := a.readSelection(args, "")
+			chosen, err := a.readSelection(args, machineFile{})
 			if err != nil {
 				return err
 			}

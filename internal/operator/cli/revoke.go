@@ -34,13 +34,15 @@ type revocation struct {
 }
 
 func (a *app) revokeCommand() *cobra.Command {
-	var csvFile string
+	var file machineFile
 	var wait bool
 	cmd := &cobra.Command{
 		Use:   "revoke MACHINE... | --csv FILE",
 		Short: "Cut machines off for good (on a signer)",
 		Long: `Cut machines off for good. Run it on a signer. A machine is given by its name,
-mesh address or key.
+mesh address or key. With --yes, a name or address that an earlier revoked machine
+had is refused, so that a late repeat spares the replacement. Scripts should give
+identities.
 
 It takes effect at once and cannot be undone: a machine that was revoked by
 mistake joins again.
@@ -56,7 +58,7 @@ and "meshlock depot close" ends a depot's tokens and machines together.
 already gone are passed over, so an interrupted run is safe to repeat.`,
 		Example: "  meshlock revoke laptop-17\n  meshlock revoke --csv lost-tills.csv --dry-run",
 		RunE: a.run(func(args []string) error {
-			result, err := a.revoke(args, csvFile)
+			result, err := a.revoke(args, file)
 			if err == nil && wait && !a.dryRun && (result.Receipt != nil || len(result.Machines) == 0) {
 				result.Enforcement, err = a.awaitEnforcement(a.signer(), false)
 			}
@@ -74,16 +76,16 @@ already gone are passed over, so an interrupted run is safe to repeat.`,
 			return cmp.Or(pending(result.Proposals...), result.Enforcement.incomplete())
 		}),
 	}
-	cmd.Flags().StringVar(&csvFile, "csv", "", "read the machines from this `file`")
+	file.bind(cmd, "csv", "read the machines from this `file`")
 	waitFlag(cmd, &wait)
 	return a.withDryRun(cmd)
 }
 
 // revoke acts on whatever head the signer has, so that it needs nobody else. But
 // names pass from one machine to another, so it succeeds only on a confirmed head.
-func (a *app) revoke(names []string, csvFile string) (revocation, error) {
+func (a *app) revoke(names []string, file machineFile) (revocation, error) {
 	client := a.signer()
-	chosen, err := a.readSelection(names, csvFile)
+	chosen, err := a.readSelection(names, file)
 	if err != nil {
 		return revocation{}, err
 	}
@@ -100,7 +102,7 @@ func (a *app) revoke(names []string, csvFile string) (revocation, error) {
 		result, err = a.planRevocation(client, chosen)
 	}
 	if err == nil {
-		err = a.refuseDoubtful(client, chosen)
+		err = a.refuseDoubtful(chosen)
 	}
 	if err != nil || a.dryRun {
 		return result, err
@@ -179,7 +181,7 @@ func (a *app) checkNoneMissed(client *control.Client, chosen *selection, done *r
 	if missed := slices.DeleteFunc(now, func(m control.Machine) bool { return m.Gone() || covered[m.Identity] }); len(missed) > 0 {
 		listSome(a.note, missed)
 		return control.Errorf(control.Unavailable, "this signer was behind, and missed %s that took over a name or address", terminal.Count(len(missed), "machine")).
-			WithHint("it has caught up: repeat the command if you meant the machines listed, and not if they replace those that you meant")
+			WithHint("it has caught up: revoke the machines listed if you meant them, and not if they replace those that you meant")
 	}
 	return nil
 }
@@ -199,7 +201,14 @@ func (a *app) revokeConfirmed(client *control.Client, result *revocation) error 
 	if err := a.revokeMachines(client, result); err != nil {
 		return err
 	}
-	return a.setAsideOvertaken(client, result)
+	if err := a.setAsideOvertaken(client, result); err != nil || result.Receipt == nil {
+		return err
+	}
+	for i := range result.Machines {
+		m := &result.Machines[i]
+		m.State, m.Reason, m.Chain = control.StateRevoked, fmt.Sprintf("it was revoked by height %d", result.Receipt.Height), nil
+	}
+	return nil
 }
 
 func (a *app) revokeMachines(client *control.Client, result *revocation) error {

@@ -2,34 +2,46 @@ package cli
 
 import (
 	"cmp"
-	"net/netip"
-	"os"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
-	"time"
+
+	"github.com/spf13/cobra"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/sheet"
-	"meshlock/internal/operator/terminal"
 )
 
 const machinesCSVHelp = `A CSV file needs a heading row with a column called name, machine, hostname,
-identity or key; ` + "`meshlock list --csv`" + ` writes one. If it has a depot column, that
-must match. Every bad row is named before anything is done.`
+identity or key; ` + "`meshlock list --csv`" + ` writes one. If two columns could give the
+machine, --column says which does. A depot column must match. Every bad row is
+named before anything is done.`
+
+const identitiesHelp = `Give each machine by its whole identity, which ` + "`meshlock status`" + ` prints on the
+machine itself. A thief can give a machine of his own any name or node key.`
 
 var keyColumns = []string{"identity", "key"}
+
+// A machineFile is the flags that give machines in a CSV file.
+type machineFile struct{ path, column string }
+
+func (f *machineFile) bind(cmd *cobra.Command, flag, usage string) {
+	cmd.Flags().StringVar(&f.path, flag, "", usage)
+	cmd.Flags().StringVar(&f.column, "column", "", "with --"+flag+", the `heading` of the one column that gives the machines")
+}
+
+func (f machineFile) given() bool { return f != machineFile{} }
 
 // A selection is some machines as an operator gave them: as arguments, or in a file.
 type selection struct {
 	arguments []string
 	file      string
 	table     *sheet.Table
-	// saved is when the file was last written, if it is a regular one.
-	saved time.Time
-	// keys and names are the table's columns of each kind.
-	keys, names []string
+	// keyColumn and nameColumn are the table's columns of each kind. One may be empty.
+	keyColumn, nameColumn string
 	// meant is what the texts meant when they were last looked up.
 	meant meanings
 	// picks say how each machine was last found.
@@ -42,28 +54,49 @@ type pick struct {
 	line    int
 	text    string
 	machine *control.Machine
-	// keyed says that the text is from a column of keys.
-	keyed bool
 }
 
-func (a *app) readSelection(names []string, csvFile string) (_ *selection, err error) {
-	if (len(names) == 0) == (csvFile == "") {
+func (a *app) readSelection(names []string, file machineFile) (_ *selection, err error) {
+	if file.path == "" && file.column != "" {
+		return nil, invalid("--column goes with a CSV file")
+	}
+	if (len(names) == 0) == (file.path == "") {
 		return nil, invalid("give either machines or a CSV file of them")
 	}
-	s := &selection{file: csvFile}
+	s := &selection{file: file.path}
 	for _, name := range names {
 		s.arguments = append(s.arguments, composed(name))
 	}
-	if csvFile != "" {
-		if s.table, err = a.readSheet(csvFile, slices.Concat(nameColumns, keyColumns), "depot"); err != nil {
-			return nil, err
-		}
-		s.keys, s.names = s.table.Has(keyColumns...), s.table.Has(nameColumns...)
-		if info, err := os.Stat(csvFile); err == nil && csvFile != "-" && info.Mode().IsRegular() {
-			s.saved = info.ModTime()
-		}
+	if file.path == "" {
+		return s, nil
 	}
-	return s, nil
+	keys, others := keyColumns, nameColumns
+	if chosen := sheet.Heading(file.column); slices.Contains(keyColumns, chosen) {
+		keys, others = []string{chosen}, nil
+	} else if chosen != "" {
+		keys, others = nil, []string{chosen}
+	}
+	if s.table, err = a.readSheet(file.path, slices.Concat(others, keys), "depot"); err != nil {
+		return nil, err
+	}
+	if s.keyColumn, err = s.soleColumn(keys); err != nil {
+		return nil, err
+	}
+	s.nameColumn, err = s.soleColumn(others)
+	return s, err
+}
+
+// soleColumn returns the one candidate that the table has, or "" if it has none.
+func (s *selection) soleColumn(candidates []string) (string, error) {
+	switch found := s.table.Has(candidates...); len(found) {
+	case 0:
+		return "", nil
+	case 1:
+		return found[0], nil
+	default:
+		return "", invalid("%s has columns called %s, and each could give the machine; nothing was changed", s.file, strings.Join(found, " and ")).
+			WithHint("say which does, as in --column %q", cmp.Or(s.keyColumn, found[len(found)-1]))
+	}
 }
 
 // meanings are what the log makes of each text in a selection.
@@ -87,47 +120,52 @@ func (a *app) find(client *control.Client, s *selection) (_ []control.Machine, e
 	return s.machines()
 }
 
-// refuseDoubtful fails if a text may have been meant for another machine than the one that it led to.
-func (a *app) refuseDoubtful(client *control.Client, s *selection) error {
+// findIdentities is find for a command that vouches for the machines, and so takes nothing that a thief could copy.
+func (a *app) findIdentities(client *control.Client, s *selection) ([]control.Machine, error) {
+	machines, err := a.find(client, s)
+	if err != nil {
+		return nil, err
+	}
 	var bad problems
 	for _, p := range s.picks {
-		if doubt := s.meant[p.text].Doubt; doubt != "" {
-			bad.add(p.line, "%s", doubt)
+		if !strings.EqualFold(p.text, p.machine.Identity.String()) {
+			bad.add(p.line, "%q is not a whole identity", p.text)
 		}
 	}
 	if len(bad) > 0 {
-		return control.Errorf(control.Refused, "nothing was revoked: %s", bad).
-			WithHint("give a mesh address from `meshlock list --state unknown`, or the identity of the one that has gone")
+		return nil, control.Errorf(control.Refused, "only an identity tells a machine from a thief's; nothing was changed:\n  %s", bad).
+			WithHint("give the identity that `meshlock status` prints on the machine itself (in a file, in a column called identity)")
 	}
-	return a.refuseSuccessors(client, s)
+	return machines, nil
 }
 
-// refuseSuccessors keeps a file that is used again from revoking the machines that have replaced those in it.
-func (a *app) refuseSuccessors(client *control.Client, s *selection) error {
-	picks := slices.DeleteFunc(slices.Clone(s.picks), func(p pick) bool { return p.machine.Gone() || p.keyed })
-	if s.saved.IsZero() || len(picks) == 0 {
-		return nil
-	}
-	q := control.Successors{Since: s.saved}
-	for _, p := range picks {
-		q.Machines = append(q.Machines, control.Choice{Text: p.text, Identity: p.machine.Identity})
-	}
-	doubts, err := call(a, client, control.SuccessorsRoute, q)
-	if bad := problemsOf(picks, doubts); len(bad) > 0 {
-		return control.Errorf(control.Refused, "%s may be older than %s; nothing was revoked:\n  %s", s.file, terminal.Count(len(bad), "machine"), bad).
-			WithHint("take those rows out; or, if you do mean the new machines, save the file again or give their identities")
-	}
-	return err
-}
-
-// problemsOf pairs each pick with its doubt, if it has one.
-func problemsOf(picks []pick, doubts []string) (bad problems) {
-	for i, doubt := range doubts {
-		if doubt != "" {
-			bad.add(picks[i].line, "%s", doubt)
+// refuseDoubtful keeps `revoke` from acting on a text that may have been meant for another machine than it led to.
+// A person who is about to be asked is told about replacements instead.
+func (a *app) refuseDoubtful(s *selection) error {
+	var lost, replaced problems
+	var identities []string
+	for _, p := range s.picks {
+		meaning := s.meant[p.text]
+		if meaning.Doubt != "" {
+			lost.add(p.line, "%s", meaning.Doubt)
+		}
+		if earlier := meaning.Predecessor; earlier != nil && !p.machine.Gone() {
+			replaced.add(p.line, "%q is now identity %s, admitted at height %d; before that it was identity %s (%s)",
+				p.text, p.machine.Identity, p.machine.Admitted, earlier.Identity, earlier.Reason)
+			identities = append(identities, p.machine.Identity.String())
 		}
 	}
-	return bad
+	switch {
+	case len(lost) > 0:
+		return control.Errorf(control.Refused, "nothing was revoked: %s", lost).
+			WithHint("give a mesh address from `meshlock list --state unknown`, or the identity of the one that has gone")
+	case len(replaced) > 0 && a.yes:
+		return control.Errorf(control.Refused, "this may be a repeat that would revoke a replacement; nothing was revoked:\n  %s", replaced).
+			WithHint("leave those out; if you do mean the present holders, also run `meshlock revoke --yes %s`", strings.Join(identities, " "))
+	case len(replaced) > 0:
+		a.note("These replace machines that were revoked:\n  %s", replaced)
+	}
+	return nil
 }
 
 // findAgain is find after a revocation. An address or old key that means nothing now keeps its meaning.
@@ -159,13 +197,13 @@ func (s *selection) machines() ([]control.Machine, error) {
 	var bad problems
 	s.picks = nil
 	if s.table != nil {
-		machines = s.inTable(s.meant, &bad)
+		machines = s.inTable(&bad)
 	}
 	for _, text := range s.arguments {
 		if r := s.meant[text]; r.Machine == nil {
 			bad.add(0, "%s", r.Problem)
 		} else {
-			machines, s.picks = append(machines, *r.Machine), append(s.picks, pick{0, text, r.Machine, false})
+			machines, s.picks = append(machines, *r.Machine), append(s.picks, pick{0, text, r.Machine})
 		}
 	}
 	if len(bad) > 0 && s.table != nil {
@@ -187,115 +225,69 @@ func (s *selection) texts() []string {
 	}
 	texts := []string{}
 	for _, row := range slices.Concat(s.table.Titles, s.table.Rows) {
-		columns := filled(row, s.keys)
-		if len(columns) == 0 || row.Line < s.table.HeadingLine {
-			columns = append(columns, filled(row, s.names)...)
+		columns := []string{s.columnOf(row)}
+		if row.Line < s.table.HeadingLine {
+			columns = []string{s.keyColumn, s.nameColumn}
 		}
 		for _, column := range columns {
-			text := row.Get(column)
-			if untidy := row.Untidy(column); untidy != "" {
-				texts = append(texts, untidy)
-			}
-			if texts = append(texts, text); len(s.names) > 1 && withoutDomain(text) != text {
-				texts = append(texts, withoutDomain(text))
-			}
+			texts = append(texts, row.Get(column), row.Untidy(column))
 		}
 	}
-	return texts
+	return slices.DeleteFunc(texts, func(text string) bool { return text == "" })
 }
 
-// withoutDomain cuts a DNS name down to its host. An IP address stays whole.
-func withoutDomain(text string) string {
-	if _, err := netip.ParseAddr(text); err == nil {
-		return text
+// columnOf returns the column that gives a row's machine: its key if it has one, and otherwise its name.
+func (s *selection) columnOf(row sheet.Row) string {
+	if row.Get(s.keyColumn) != "" {
+		return s.keyColumn
 	}
-	host, _, _ := strings.Cut(text, ".")
-	return cmp.Or(host, text)
+	return s.nameColumn
 }
 
-func filled(row sheet.Row, columns []string) []string {
-	return slices.DeleteFunc(slices.Clone(columns), func(column string) bool { return row.Get(column) == "" })
-}
-
-func (s *selection) inTable(meant meanings, bad *problems) (machines []control.Machine) {
+func (s *selection) inTable(bad *problems) (machines []control.Machine) {
 	for _, title := range s.table.Titles {
-		for _, column := range slices.Concat(s.keys, s.names) {
-			if m := meant[title.Get(column)].Machine; m != nil {
-				bad.add(title.Line, "it names %s, but is above the heading on line %d", m.Name, s.table.HeadingLine)
-				break
-			}
+		if m := cmp.Or(s.meant[title.Get(s.keyColumn)].Machine, s.meant[title.Get(s.nameColumn)].Machine); m != nil {
+			bad.add(title.Line, "it names %s, but is above the heading on line %d", m.Name, s.table.HeadingLine)
 		}
 	}
-	// A second column of names may be the one that is meant. Only a host can be something else, if it names no machine.
-	names := slices.DeleteFunc(slices.Clone(s.names), func(column string) bool {
-		return column != s.names[0] && column == "host" && !slices.ContainsFunc(s.table.Rows, func(row sheet.Row) bool {
-			return meant[row.Get(column)].Machine != nil || meant[withoutDomain(row.Get(column))].Machine != nil
-		})
-	})
 	for _, row := range s.table.Rows {
-		if m := s.inRow(row, names, meant, bad); m != nil {
-			machines = append(machines, *m)
+		if found, err := s.inRow(row); err != nil {
+			bad.add(row.Line, "%v", err)
+		} else {
+			machines, s.picks = append(machines, *found.machine), append(s.picks, found)
 		}
 	}
 	return machines
 }
 
-// inRow returns the machine that all of a row's keys mean, or else all of its names.
-func (s *selection) inRow(row sheet.Row, names []string, meant meanings, bad *problems) *control.Machine {
-	name, columns := "", filled(row, s.keys)
-	if len(names) > 0 {
-		name = row.Get(names[0])
+// inRow finds a row's machine, and checks the row's other cells against it.
+func (s *selection) inRow(row sheet.Row) (pick, error) {
+	if row.Problem != "" {
+		return pick{}, errors.New(row.Problem)
 	}
-	keyed := len(columns) > 0
-	if !keyed {
-		columns = filled(row, names)
+	column := s.columnOf(row)
+	text, untidy := row.Get(column), row.Untidy(column)
+	if text == "" {
+		return pick{}, errors.New("it names no machine")
 	}
-	switch {
-	case row.Problem != "":
-		bad.add(row.Line, "%s", row.Problem)
-		return nil
-	case len(columns) == 0:
-		bad.add(row.Line, "it names no machine")
-		return nil
-	case !keyed && name == "":
-		bad.add(row.Line, "its %s is blank, and its %s does not stand in for that", names[0], columns[0])
-		return nil
-	}
-	first, text := columns[0], row.Get(columns[0])
-	if untidy := row.Untidy(columns[0]); untidy != "" && meant[untidy].Machine != nil {
-		if meant[text].Machine != nil && !meant.agree(text, untidy) {
-			bad.add(row.Line, "it could be %q or %q, which differ only invisibly; give the identity", untidy, text)
-			return nil
+	if exact := s.meant[untidy].Machine; exact != nil {
+		if tidied := s.meant[text].Machine; tidied != nil && tidied.Identity != exact.Identity {
+			return pick{}, fmt.Errorf("it could be %q or %q, which differ only invisibly; give the identity", untidy, text)
 		}
-		columns, text = columns[1:], untidy
+		text = untidy
 	}
-	m := meant[text].Machine
-	rival := slices.IndexFunc(columns, func(column string) bool { return !meant.agree(text, row.Get(column)) })
+	m, keyed, name, depot := s.meant[text].Machine, column == s.keyColumn, row.Get(s.nameColumn), row.Get("depot")
 	switch {
-	case rival >= 0:
-		bad.add(row.Line, "its %s is %q, but its %s is %q; rename the column that does not mean the machine",
-			first, text, columns[rival], row.Get(columns[rival]))
 	case m == nil:
-		bad.add(row.Line, "%s", meant[text].Problem)
+		return pick{}, errors.New(s.meant[text].Problem)
 	case keyed && sameName(text, m.Name) && !proposal.NamesKey(text, m.Identity):
-		bad.add(row.Line, "its %s, %q, is not a key", first, text)
-	case keyed && name != "" && !cellNames(row, names[0], m.Name):
-		bad.add(row.Line, "that key belongs to %q, not %q", m.Name, name)
-	case row.Get("depot") != "" && !cellNames(row, "depot", m.Depot) && !unknownDepot(row.Get("depot"), m):
-		bad.add(row.Line, "%s is in depot %q, not %q", m.Name, m.Depot, row.Get("depot"))
-	default:
-		s.picks = append(s.picks, pick{row.Line, text, m, keyed})
-		return m
+		return pick{}, fmt.Errorf("its %s, %q, is not a key", column, text)
+	case keyed && name != "" && !cellNames(row, s.nameColumn, m.Name):
+		return pick{}, fmt.Errorf("that key belongs to %q, not %q", m.Name, name)
+	case depot != "" && !cellNames(row, "depot", m.Depot) && !unknownDepot(depot, m):
+		return pick{}, fmt.Errorf("%s is in depot %q, not %q", m.Name, m.Depot, depot)
 	}
-	return nil
-}
-
-// agree reports whether other means what text does. It may add a DNS domain.
-func (meant meanings) agree(text, other string) bool {
-	if x, y := meant[text].Machine, meant[other].Machine; y != nil {
-		return x != nil && x.Identity == y.Identity
-	}
-	return strings.HasPrefix(trust.FoldName(other)+".", trust.FoldName(text)+".")
+	return pick{row.Line, text, m}, nil
 }
 
 func cellNames(row sheet.Row, column, name string) bool {

@@ -11,8 +11,8 @@ import (
 	"meshlock/internal/operator/terminal"
 )
 
-// nameColumns may hold a machine's name. The first that a file has is its name column.
-var nameColumns = []string{"name", "machine", "hostname", "machine name", "host"}
+// nameColumns are the headings under which a file may have machines' names. Tailscale's export of devices has the last.
+var nameColumns = []string{"name", "machine", "hostname", "machine name", "host", "device name"}
 
 // problems collects everything that is wrong with an input, to report at once.
 type problems []problem

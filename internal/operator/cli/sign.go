@@ -58,28 +58,28 @@ the background if none is running, joins as soon as that is sealed.`,
 
 func (a *app) signCommand() *cobra.Command {
 	var again bool
-	var csvFile string
+	var file machineFile
 	cmd := &cobra.Command{
-		Use:   "sign APPLICATION... | --again MACHINE...",
+		Use:   "sign APPLICATION... | --again IDENTITY...",
 		Short: "Admit a machine by hand, or vouch again for one that was cut off (on a signer)",
 		Long: `Admit machines by hand, from the files that ` + "`meshlock apply`" + ` printed on them.
 
 With --again, vouch for machines that were cut off with a stolen signer and have
 been found good. ` + "`meshlock list --state cut-off`" + ` lists those that wait.
 
-` + impostorHelp,
+` + identitiesHelp,
 		RunE: a.run(func(args []string) error {
 			if again {
-				return a.vouchAgain(args, csvFile)
+				return a.vouchAgain(args, file)
 			}
-			if len(args) == 0 || csvFile != "" {
+			if len(args) == 0 || file.given() {
 				return invalid("give the files of applications, or --again with machines")
 			}
 			return a.admit(args)
 		}),
 	}
 	cmd.Flags().BoolVar(&again, "again", false, "vouch again for machines that are cut off")
-	cmd.Flags().StringVar(&csvFile, "csv", "", "with --again, read the machines from this `file`")
+	file.bind(cmd, "csv", "with --again, read the identities from this `file`")
 	return cmd
 }
 
@@ -122,16 +122,16 @@ func (a *app) admit(paths []string) error {
 	return err
 }
 
-func (a *app) vouchAgain(names []string, csvFile string) error {
+func (a *app) vouchAgain(identities []string, file machineFile) error {
 	client := a.signer()
-	chosen, err := a.readSelection(names, csvFile)
+	chosen, err := a.readSelection(identities, file)
 	if err == nil {
 		err = a.catchUp()
 	}
 	if err != nil {
 		return err
 	}
-	machines, err := a.find(client, chosen)
+	machines, err := a.findIdentities(client, chosen)
 	if err != nil {
 		return err
 	}
@@ -148,9 +148,6 @@ func (a *app) vouchAgain(names []string, csvFile string) error {
 			return err
 		}
 		return a.print(control.None{}, func() { a.say("None of them is cut off; there is nothing to do.") })
-	}
-	if err := a.refuseImpostors(chosen, targetsOf(cutOff), control.Choices{}); err != nil {
-		return err
 	}
 	listSome(a.note, cutOff)
 	if err := a.confirm("Vouch for %s?", terminal.Count(len(cutOff), "machine")); err != nil {

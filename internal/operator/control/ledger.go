@@ -20,10 +20,6 @@ var (
 	// ResolveRoute finds the one machine that each text names, or none.
 	ResolveRoute = Route[[]string, []Resolution]{Path: "/v1/resolve"}
 	LogRoute     = Route[LogRequest, []LogEntry]{Path: "/v1/log"}
-	// DoubtsRoute says why each choice may be a thief's machine, or gives "".
-	DoubtsRoute = Route[Choices, []string]{Path: "/v1/doubts"}
-	// SuccessorsRoute says of each choice whose place its machine has taken since a time, or gives "".
-	SuccessorsRoute = Route[Successors, []string]{Path: "/v1/successors"}
 	// ConfirmRoute waits, for at most the time given, until a quorum has shown that the node's head is the latest.
 	ConfirmRoute = Route[time.Duration, None]{Path: "/v1/confirm"}
 	// BlocksRoute returns some of the blocks after a height.
@@ -148,28 +144,10 @@ type Resolution struct {
 	Problem string   `json:"problem,omitempty"`
 	// Doubt says why the text may mean a machine that is in, though it led to none or to one that has gone.
 	Doubt string `json:"doubt,omitempty"`
+	// Predecessor is the last revoked machine that had the name or mesh address before Machine did.
+	Predecessor *Machine `json:"predecessor,omitempty"`
 	// Early says that the text is a mesh address, and that the node lacks the roster of a head that it knows to be sealed.
 	Early bool `json:"early,omitempty"`
-}
-
-// Choices are machines that are to be vouched for again.
-type Choices struct {
-	Machines []Choice `json:"machines"`
-	// Stolen and CutOff are those of a removal that is not sealed yet, if there is one.
-	Stolen string `json:"stolen,omitempty"`
-	CutOff uint64 `json:"cut_off,omitempty"`
-}
-
-// Successors are machines that were written down at some time.
-type Successors struct {
-	Machines []Choice  `json:"machines"`
-	Since    time.Time `json:"since"`
-}
-
-// Choice is a text other than an identity, and the machine that it led to.
-type Choice struct {
-	Text     string          `json:"text"`
-	Identity trust.PublicKey `json:"identity"`
 }
 
 // LogRequest asks for the newest entries at or below a height.

@@ -128,8 +128,6 @@ func ledgerRoutes[T confirmer](server *control.Server, s *supervisor[*keeper[T]]
 	handleQuery(server, s, control.UnsureRoute, query.View.Unsure)
 	handleQuery(server, s, control.LostAdmissionsRoute, query.View.LostAdmissions)
 	handleQuery(server, s, control.ResolveRoute, query.View.Resolve)
-	handleQuery(server, s, control.SuccessorsRoute, query.View.Successors)
-	handleQuery(server, s, control.DoubtsRoute, query.View.Doubts)
 	control.Handle(server, control.LogRoute, func(ctx context.Context, request control.LogRequest) ([]control.LogEntry, error) {
 		k, err := ask(ctx, s, func(k *keeper[T]) (query.View, error) { return k.view(), nil })
 		if err != nil {

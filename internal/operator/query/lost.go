@@ -98,25 +98,3 @@ func earlierOf(earlier map[uint32]*trust.Credential, m ledger.Machine) *trust.Cr
 	}
 	return earlier[m.Slot]
 }
-
-// hiddenRival says why a machine of which the ledger has no name may have had a claim's, or returns "".
-func (v View) hiddenRival(l loss, c *claim, cutOffs map[trust.SignerID]uint64) string {
-	for i, g := range l.gaps {
-		// A thief with two keys may revoke with one before the other's cut-off.
-		contested, before := g.End() > c.cutOff, v.head.Back(g.After)
-		for id, cutOff := range cutOffs {
-			removed := int(id) < len(before.Authority().Signers) && before.Authority().Active(id) == nil
-			contested = contested || g.End() > cutOff && !removed
-		}
-		if contested && l.forgotten[i] > 0 {
-			return fmt.Sprintf("one of %s that joined and went in the lost blocks %d to %d", terminal.Count(l.forgotten[i], "machine"), g.After+1, g.End())
-		}
-	}
-	if len(l.gaps) == 0 || c.machine.Admitted <= l.gaps[0].End() {
-		return "" // it was in beside those that have stand-ins, while the log kept names apart
-	}
-	if rivals := slices.DeleteFunc(slices.Clone(l.nameless), func(m ledger.Machine) bool { return m.End != nil && m.End.Height <= c.cutOff }); len(rivals) > 0 {
-		return "one of " + namelessText(rivals)
-	}
-	return ""
-}

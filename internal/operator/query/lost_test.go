@@ -57,27 +57,6 @@ func TestANameThatHasGoneIsInDoubtWhileAMachineHasNone(t *testing.T) {
 	}
 }
 
-func TestANameIsNotKeptIfARivalMayBeInLostBlocks(t *testing.T) {
-	for _, rival := range []string{"none", "revoked", "off"} {
-		f := newFleet()
-		f.admit(t, "web1")
-		kept := f.unseen("till")
-		if rival == "revoked" {
-			f.Commit(f.Revoke(0, kept))
-			kept = f.unseen("till")
-		}
-		if rival == "off" {
-			f.recoverWith(t)
-			kept = f.admit(t, "till")
-		} else {
-			f.recoverWith(t, kept)
-		}
-		if got := f.doubt("till", 1); (got == "") != (rival == "none") || f.doubt(identityOf(kept), 1) != "" {
-			t.Errorf("with a rival that is %s: %q", rival, got)
-		}
-	}
-}
-
 func TestAnUnknownMachineKeepsItsKeys(t *testing.T) {
 	f := newFleet()
 	m := f.admit(t, "laptop")

@@ -2,7 +2,9 @@ package query
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -19,6 +21,8 @@ type search struct {
 	named, byLastName bool
 	// vacated is the slot of a mesh address that no machine has now, until its last holder is found.
 	vacated *uint32
+	// predecessor is the last revoked machine that had the name or mesh address before the machine that was found.
+	predecessor *ledger.Machine
 }
 
 func (s *search) add(m ledger.Machine) {
@@ -32,7 +36,7 @@ func (s *search) add(m ledger.Machine) {
 // stands for the latest. A text that could mean two machines means neither.
 func (v View) Resolve(texts []string) (Answer[[]control.Resolution], error) {
 	searches := make([]search, len(texts))
-	var open []*search
+	var open, current []*search
 	for i, text := range texts {
 		searches[i].text = text
 		if settled, err := v.lookUp(&searches[i]); err != nil {
@@ -40,14 +44,18 @@ func (v View) Resolve(texts []string) (Answer[[]control.Resolution], error) {
 		} else if !settled {
 			open = append(open, &searches[i])
 		}
+		if found := searches[i].found; len(found) == 1 && found[0].End == nil {
+			current = append(current, &searches[i])
+		}
 	}
+	findPredecessors := v.predecessors(current)
 	finish, findNameless := v.scan(open), func() ([]ledger.Machine, error) { return nil, nil }
 	if slices.ContainsFunc(searches, func(s search) bool { return len(s.found) == 0 }) {
 		findNameless = v.nameless()
 	}
 	lastLost := v.lastLost()
 	return func() ([]control.Resolution, error) {
-		if err := finish(); err != nil {
+		if err := errors.Join(findPredecessors(), finish()); err != nil {
 			return nil, err
 		}
 		nameless, err := findNameless()
@@ -74,6 +82,9 @@ func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost
 			}
 		case 1:
 			resolutions[i].Machine = new(describe(v.acrossGap(s.found[0])))
+			if s.predecessor != nil {
+				resolutions[i].Predecessor = new(v.Describe(*s.predecessor))
+			}
 			if m := s.found[0]; s.byLastName && len(nameless) > 0 && m.End.Height <= lastLost {
 				resolutions[i].Doubt = fmt.Sprintf("the last known %q has gone, but its name may have passed to one of %s", s.text, namelessText(nameless))
 			}
@@ -171,6 +182,47 @@ func (v View) scan(searches []*search) (finish func() error) {
 		}
 		return err
 	}
+}
+
+// predecessors returns a pass over the former machines, for searches that have each found one current machine.
+// A key never passes to a replacement, so searches by key alone need no pass.
+func (v View) predecessors(searches []*search) (finish func() error) {
+	byName, bySlot := map[string][]*search{}, map[uint32][]*search{}
+	for _, s := range searches {
+		if slot, isAddress := slotIn(s.text); isAddress {
+			bySlot[slot] = append(bySlot[slot], s)
+		}
+		if name := trust.FoldName(s.text); s.named {
+			byName[name] = append(byName[name], s)
+		}
+	}
+	if len(byName)+len(bySlot) == 0 {
+		return func() error { return nil }
+	}
+	concerned := func(m ledger.Machine) []*search {
+		if m.End == nil || m.End.Kind == trust.KindLeave {
+			return nil
+		}
+		return slices.Concat(byName[trust.FoldName(m.Name)], bySlot[m.Slot])
+	}
+	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(concerned(m)) > 0 }})
+	return func() error {
+		revoked, err := find()
+		for _, m := range slices.Backward(revoked) { // the latest to go comes last
+			for _, s := range concerned(m) {
+				s.predecessor = &m
+			}
+		}
+		return err
+	}
+}
+
+func slotIn(text string) (slot uint32, ok bool) {
+	address, err := netip.ParseAddr(text)
+	if err != nil {
+		return 0, false
+	}
+	return trust.SlotOf(address)
 }
 
 // Means reports whether a text is a machine's name, mesh address or key. Earlier is a stand-in's last credential, or nil.

@@ -81,10 +81,13 @@ func newReader(text string, separator rune) *csv.Reader {
 func columnNames(record []string) []string {
 	names := make([]string, len(record))
 	for i, cell := range record {
-		names[i] = strings.ToLower(clean(cell))
+		names[i] = Heading(cell)
 	}
 	return names
 }
+
+// Heading returns the name by which Read knows a column that has a cell for its heading.
+func Heading(cell string) string { return strings.ToLower(clean(cell)) }
 
 func countKnown(cells, columns []string) (n int) {
 	for _, column := range columns {
