@@ -52,10 +52,20 @@ Each gives the same result on every run of one commit. No limit was changed.
 
 Seed 3063122623 of the fleet's storms is [bug 8.38](bug-8.38-full-disk-remembers-a-rotation-without-its-block.md).
 
-## Seen once, and not traced
+## Seen once, and traced later
 
 `TestRunbooks/No_server_has_the_latest_blocks` failed in one whole run of CI. Every server had lost its disk, but the signers had all ten blocks again a second after their start, so `recover` rightly found nothing lost.
-A machine must have held them, though the set-up means to leave both machines only a head. How it got them is not known. The case passed 72 more runs, 24 at a time, and is unchanged.
+A machine must have held them, though the set-up means to leave both machines only a head. The case passed 72 more runs, 24 at a time.
+`TestScriptsWithHeadsLostAtAReboot/unknown_machine_learns_its_end` later failed once in the same way.
+
+**Cause: the product's.** An empty machine that pulls is given a checkpoint, unless the log has at most eight blocks. The push had a rule of its own: any follower up to 256 blocks behind.
+Both tests restart a machine with no heads within a second of a rotation, so a wave is due. If it left in the millisecond between the machine's request to follow and its pull, it carried the whole
+log, which in these tests is under the 8 KiB that a push may have. The machine replayed those blocks, kept them, and later gave them to the restored signers. Nothing was lost by that, but the manual says that an empty machine takes a checkpoint.
+
+**Proof.** With the answer to an empty machine's first pull held back for a second, both tests failed 6 times of 6, with the reported messages. With the push following the pull's rule, and the same delay, both passed 6 of 6.
+`TestAWaveDoesNotPushTheWholeLogToAnEmptyMachine` places the wave in that millisecond: the old code sends 10 blocks. The two tests are unchanged.
+
+**Wrong guesses.** The first simulated test put the wave after the pull, and used 20 blocks. It passed on the old code, as did one whose source was a machine with a routine block, which waits for the tree.
 
 ## A set-up that was wrong
 

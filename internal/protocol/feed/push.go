@@ -120,7 +120,7 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 			continue
 		}
 		var frame wire.Frame
-		if p.follower != 0 && p.outgoing == nil && p.height+maxReplay >= height && p.link.Backlog() < ps.pushBacklog(p) {
+		if p.follower != 0 && p.outgoing == nil && replays(p.height, height) && p.link.Backlog() < ps.pushBacklog(p) {
 			var built bool
 			if frame, built = frames[p.height]; !built && len(frames) < smallGap {
 				frame = ps.pushFrame(p.height)
@@ -139,6 +139,12 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 		p.height = height
 		ps.send(p, frame)
 	}
+}
+
+// replays reports whether a follower catches up from one height to another by blocks. It agrees with the answer to a pull,
+// so a wave does not push the whole log to an empty machine that is fetching a checkpoint.
+func replays(from, to uint64) bool {
+	return from+smallGap >= to || from > 0 && from+maxReplay >= to
 }
 
 func (ps *pusher) pushBacklog(p *peer) int {
