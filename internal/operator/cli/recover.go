@@ -53,7 +53,7 @@ func (a *app) recover(endTokens bool) error {
 	}
 	if len(survey.Unmoved) > 0 && !endTokens {
 		return control.Errorf(control.Refused, "ending the wait would not let %s vote, and a seal needs them: they do not say that they wait for machines", strings.Join(survey.Unmoved, ", ")).
-			WithHint("upgrade them if they run 0.6.0, or recover in full with --end-tokens; otherwise `meshlock status` there says what they wait for")
+			WithHint("`meshlock status` there says what they wait for; or recover in full with --end-tokens")
 	}
 	review, err := call(a, client, control.PreviewRoute, draft)
 	if err != nil {

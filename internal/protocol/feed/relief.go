@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"slices"
 	"time"
 
 	"meshlock/internal/protocol/node"
@@ -31,7 +30,7 @@ type relief struct {
 	// full says that the last was futile and stood in a queue, when the head was at over. Another would only slow the line.
 	full bool
 	over uint64
-	// skips says that it jumps over blocks, which is a fraction of their bytes. It does if the head has stood still, or blocks are coming whole.
+	// skips says that it jumps over blocks, which is a fraction of their bytes. It does if the head has stood still.
 	skips bool
 	// Since then it has sent own slices, and the rest others.
 	own, others int
@@ -72,7 +71,7 @@ func (pl *puller) relieve() {
 	}
 	if r.from == nil && pl.WantsRelief() {
 		if p := pl.nextRelief(); p != nil && (pl.promises(p) || now >= r.dueAt(own)) {
-			skips := !far(own, p.height) && (pl.freshness.Age() >= longestStall || slices.ContainsFunc(pl.peers, pl.sendsWhole))
+			skips := !far(own, p.height) && pl.freshness.Age() >= longestStall
 			*r, p.relievedAt, p.untried = relief{from: p, upTo: p.height, began: now, failures: p.failures, skips: skips}, now, false
 			if p.unreadable = p.unreadable || r.skips; r.skips && p.asked && p.jump == nil {
 				pl.step(p)
@@ -106,13 +105,11 @@ func (pl *puller) futileUntil(left time.Duration) time.Duration {
 
 // nextRelief takes the sources that have more, and are not sending, in turn. Those that have dialled this node come last.
 func (pl *puller) nextRelief() (next *peer) {
-	wholeJump := slices.ContainsFunc(pl.peers, func(p *peer) bool { return p.jump != nil && pl.sendsWhole(p) })
 	for _, p := range pl.peers {
 		_, member := pl.mate(p)
 		switch {
 		case p.height <= pl.State().Height() || !pl.crosses(p) || p.asked && !p.paused || pl.env.Uptime() < p.restUntil:
 		case !pl.preferred(p) && !member:
-		case wholeJump && !pl.promises(p):
 		case next == nil || pl.relievesBefore(p, next):
 			next = p
 		}
@@ -123,11 +120,6 @@ func (pl *puller) nextRelief() (next *peer) {
 // promises reports whether a link has been dialled for a relief, and its handshake has shown that the line has room.
 func (st *station) promises(p *peer) bool {
 	return p.untried && p.link.RoundTrip() < st.usual+longQueue/2
-}
-
-// sendsWhole reports whether something is crossing the line that can be neither measured nor paused.
-func (st *station) sendsWhole(p *peer) bool {
-	return (p.follow != 0 || p.asked) && st.crosses(p) && !p.begun() && arrives(p.link)
 }
 
 func (pl *puller) relievesBefore(p, other *peer) bool {

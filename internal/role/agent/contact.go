@@ -158,9 +158,6 @@ func (c *contact) Closed(link node.Link, cause error) {
 	if byDenial(c.objection) {
 		c.refuse() // for the record, if the other's patience has ended first
 	}
-	if c.leftUneven() {
-		a.hailed(c.theirs.Credential.Slot)
-	}
 	c.open, c.closed = false, true
 	c.timer.Stop()
 	c.lookup.Cancel()
@@ -169,12 +166,6 @@ func (c *contact) Closed(link node.Link, cause error) {
 	if c.want != nil {
 		c.want.lost(c, cause)
 	}
-}
-
-// leftUneven reports whether a caller goes without the open denials, as an agent of 0.7.0 does. That counts as a hail, unless the line is full.
-func (c *contact) leftUneven() bool {
-	a := c.agent
-	return c.want == nil && c.admitted && a.denials.Len() > 0 && !a.feed.Queued(c.link) && !a.feed.Even(c.link)
 }
 
 func (c *contact) close(cause error) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
@@ -123,32 +122,3 @@ func TestAContactThatSkipsTheListIsSentTheDenials(t *testing.T) {
 	f.talk(office, till)
 	f.await(4*time.Second, "the till's cutting the revoked machine off", func() bool { return !f.send(stolen, till) })
 }
-
-// An agent of 0.7.0 hangs up on the greeting, and so reads nothing that comes behind it.
-func TestACallerThatHangsUpOnTheGreetingIsVisited(t *testing.T) {
-	for seed, denials := range []int{1, 30} {
-		f, till, stolen, office, absent := cutOffDepot(t, uint64(seed))
-		f.know(office, stolen, absent, denials, 0)
-		f.world.Run(3 * time.Second)
-		link := till.node.Env().Dial(office.node.Address().String(), trust.PublicKey{}, hasty{f.net.Credential(till.keys), till.State().Height()})
-		f.await(2*time.Second, "the till's cutting the revoked machine off", func() bool { return !f.send(stolen, till) })
-		link.Close()
-	}
-}
-
-type hasty struct {
-	credential *trust.Credential
-	height     uint64
-}
-
-func (h hasty) Opened(link node.Link) {
-	node.Send(link, &wire.Hello{Credential: *h.credential, Height: h.height, TunnelPort: 51820, Address: h.credential.Address})
-}
-
-func (hasty) Received(link node.Link, message wire.Message) {
-	if _, greets := message.(*wire.Hello); greets {
-		link.Close()
-	}
-}
-
-func (hasty) Closed(node.Link, error) {}

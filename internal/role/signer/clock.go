@@ -42,7 +42,7 @@ func (b *base) askClocks(via ...node.Link) {
 	}
 }
 
-// noteLeaderClock takes a replica's answer. A leader of 0.7.0 gives none, and tells its time only by blocks and beacons.
+// noteLeaderClock takes a replica's answer.
 func (b *base) noteLeaderClock(m *wire.ToldTime) {
 	if m.Nonce == b.clocks.nonce {
 		b.clocks.leader = b.startOf(m.Time)
