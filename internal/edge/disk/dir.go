@@ -9,7 +9,7 @@ import (
 	"syscall"
 )
 
-// Dir is the path of a real directory. Only Open keeps a file open beyond its call.
+// Dir is the path of a real directory. Only Open keeps a file open beyond its call. Nothing is written through a link.
 type Dir string
 
 // MakeDir creates a directory that only its owner can enter, unless it exists.
@@ -49,9 +49,9 @@ func (d Dir) Read(name string) ([]byte, error) {
 	return data, err
 }
 
-// Write implements Disk. It follows no link, since root may write in another user's directory.
+// Write implements Disk.
 func (d Dir) Write(name string, pieces ...[]byte) error {
-	return d.write(name, os.O_CREATE|os.O_TRUNC|syscall.O_NOFOLLOW, pieces)
+	return d.write(name, os.O_CREATE|os.O_TRUNC, pieces)
 }
 
 // Append implements Disk.
@@ -63,7 +63,7 @@ func (d Dir) Overwrite(name string, pieces ...[]byte) error {
 }
 
 func (d Dir) write(name string, flags int, pieces [][]byte) error {
-	file, err := os.OpenFile(d.path(name), os.O_WRONLY|flags, 0o600)
+	file, err := os.OpenFile(d.path(name), os.O_WRONLY|syscall.O_NOFOLLOW|flags, 0o600)
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (d Dir) SyncDir() error { return d.Sync(".") }
 
 // Open implements Disk.
 func (d Dir) Open(name string) (File, error) {
-	file, err := os.OpenFile(d.path(name), os.O_WRONLY, 0)
+	file, err := os.OpenFile(d.path(name), os.O_WRONLY|syscall.O_NOFOLLOW, 0)
 	if err != nil {
 		return nil, err
 	}

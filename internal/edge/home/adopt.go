@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"meshlock/internal/edge/disk"
 )
 
@@ -32,11 +34,9 @@ func (d Dir) PlanAdoption(backup Dir, passphrase string) (*Adoption, error) {
 	}
 	a := &Adoption{into: d, from: backup, role: theirs.Role, Store: exists(backup.Data())}
 	if a.Store && isLink(d.Data()) && !dangles(d.Data()) {
-		store, err := d.openStore(os.Geteuid())
-		if err != nil {
-			return nil, err
+		if err := unix.Faccessat(unix.AT_FDCWD, d.Data(), unix.R_OK|unix.W_OK|unix.X_OK, unix.AT_EACCESS); err != nil {
+			return nil, fmt.Errorf("%s is a link to a folder that cannot be written: %w", d.Data(), err)
 		}
-		store.Close()
 	}
 	if genesis, err := backup.Genesis(); err == nil {
 		pinned, err := d.Genesis()

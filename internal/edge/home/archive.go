@@ -22,28 +22,33 @@ import (
 
 // Archive writes a backup to a new file, which gets its name only once it is whole. The files
 // of the store are those of store, which is a snapshot or, while nothing runs here, the directory itself.
+// The new file is the caller's, and the directory is read with its owner's rights.
 func (d Dir) Archive(path string, store Dir, files []string, withKeys bool) error {
+	return publish(path, func(file io.Writer) error {
+		return d.AsOwner(func() error { return d.packAll(file, store, files, withKeys) })
+	})
+}
+
+func (d Dir) packAll(file io.Writer, store Dir, files []string, withKeys bool) error {
 	names := []string{configFile, cardFile}
 	optional := []string{genesisFile, permitsFile}
 	if withKeys {
 		names, optional = append(names, filepath.Base(d.KeysPath())), append(optional, keySumFile)
 	}
 	names = append(names, slices.DeleteFunc(optional, func(name string) bool { return !exists(d.Path(name)) })...)
-	return publish(path, func(file io.Writer) error {
-		packed, _ := gzip.NewWriterLevel(file, gzip.NoCompression) // fails only for a bad level
-		w := tar.NewWriter(packed)
-		for _, name := range names {
-			if err := d.pack(w, name); err != nil {
-				return err
-			}
+	packed, _ := gzip.NewWriterLevel(file, gzip.NoCompression) // fails only for a bad level
+	w := tar.NewWriter(packed)
+	for _, name := range names {
+		if err := d.pack(w, name); err != nil {
+			return err
 		}
-		for _, name := range files {
-			if err := store.pack(w, dataFolder+"/"+name); err != nil {
-				return err
-			}
+	}
+	for _, name := range files {
+		if err := store.pack(w, dataFolder+"/"+name); err != nil {
+			return err
 		}
-		return errors.Join(w.Close(), packed.Close())
-	})
+	}
+	return errors.Join(w.Close(), packed.Close())
 }
 
 // publish is create for a file that takes long to fill. What a killed process leaves is hidden, and the next try removes it.

@@ -15,13 +15,29 @@ import (
 // LockPath is the file that the directory's one process has locked.
 func (d Dir) LockPath() string { return d.Path(lockFile) }
 
-// Holder returns the process that is seen to hold the directory's lock, or 0. It asks
-// the kernel's list, since trying the lock could turn away one that is starting.
-func (d Dir) Holder() (pid int) {
-	if pids := d.holders(); len(pids) > 0 {
-		return pids[0]
+// Trying the directory's lock could turn away a process that is starting. So its holder also takes a
+// shared record lock on the same file, which the kernel reports to others without their taking anything.
+
+func showPresence(lock *os.File) {
+	_ = unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}) // the kernel's list remains
+}
+
+func hidePresence(lock *os.File) {
+	_ = unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}) // closing ends it too
+}
+
+// IsHeld reports whether a process holds the directory's lock. It falls back on the kernel's list for a user who may not
+// open the lock's file, and for a process of 0.8.0. That list can skip a line if it changes while it is read.
+func (d Dir) IsHeld() bool { return d.showsPresence() || len(d.holders()) > 0 }
+
+func (d Dir) showsPresence() bool {
+	file, err := os.OpenFile(d.LockPath(), os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return false
 	}
-	return 0
+	defer file.Close()
+	conflict := unix.Flock_t{Type: unix.F_WRLCK}
+	return unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &conflict) == nil && conflict.Type != unix.F_UNLCK
 }
 
 // HeldBy reports whether a process is seen to hold the directory's lock.

@@ -24,3 +24,20 @@ func TestTheHolderIsFoundThoughTheKernelListsAnotherDevice(t *testing.T) {
 		t.Errorf("a lock on another file with that number makes holders of %v", got)
 	}
 }
+
+func TestAHeldDirectoryIsSeenWithoutTheKernelsListOfLocks(t *testing.T) {
+	dir := Dir(t.TempDir())
+	for range 2 { // asking leaves nothing in the next holder's way
+		unlock, err := dir.Lock()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := dir.Lock(); err == nil || !dir.showsPresence() || !dir.showsPresence() {
+			t.Errorf("the holder does not show, after a second process's try gave %v", err)
+		}
+		unlock()
+		if dir.IsHeld() {
+			t.Error("it is still called held")
+		}
+	}
+}

@@ -17,7 +17,7 @@ var ErrInUse = errors.New("in use by another meshlock process")
 func (d Dir) Lock() (unlock func(), err error) {
 	file, err := os.Open(d.Path(lockFile)) // a disk that hangs holds up any call that may create
 	if err != nil {
-		file, err = os.OpenFile(d.Path(lockFile), os.O_RDONLY|os.O_CREATE, 0o600)
+		file, err = os.OpenFile(d.Path(lockFile), os.O_RDONLY|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	}
 	if err != nil {
 		return nil, err
@@ -29,8 +29,9 @@ func (d Dir) Lock() (unlock func(), err error) {
 		}
 		return nil, fmt.Errorf("locking %s: %w", d, err)
 	}
+	showPresence(file)
 	d.clearScratch()
-	return func() { release(file) }, nil
+	return func() { hidePresence(file); release(file) }, nil
 }
 
 // RemoveIfEmpty removes a directory that holds nothing but its lock, which the caller holds.

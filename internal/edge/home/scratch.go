@@ -2,6 +2,7 @@ package home
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -39,6 +40,9 @@ func (d Dir) NewScratch() (*Scratch, error) {
 
 // HoldScratch takes over one that another process has let go. It is whole, or else the error is ErrSwept.
 func (d Dir) HoldScratch(name string) (*Scratch, error) {
+	if !strings.HasPrefix(name, scratchPrefix) || name != filepath.Base(name) {
+		return nil, fmt.Errorf("%q is not the name of a scratch folder", name)
+	}
 	lock, err := hold(d.Path(name))
 	if err != nil {
 		return nil, err
@@ -59,7 +63,11 @@ func (s *Scratch) Remove() {
 }
 
 func hold(path string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	const flags = unix.O_NOFOLLOW | unix.O_NONBLOCK
+	file, err := os.OpenFile(path, os.O_RDWR|flags, 0) // NFS locks a file exclusively only if it is open for writing
+	if errors.Is(err, unix.EISDIR) {
+		file, err = os.OpenFile(path, os.O_RDONLY|flags, 0)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrSwept
 	} else if err != nil {

@@ -41,9 +41,12 @@ func CheckWriteAheadLog(dir string) error {
 		return err
 	}
 	log := writeAheadLog{data, uint32(numberIn(last))}
-	if end := log.soundBytes(); log.goesOnAfter(end) {
+	// Pebble reuses logs without clearing them, and an old record may hold the bytes of a closing mark, which has no checksum.
+	// So the mark counts only in a store that does not say how much was synced, as 0.7.0 left it.
+	end, noted := log.soundBytes(), synced.Log == numberIn(last)
+	if log.hasRecordAfter(end) || !noted && log.hasClosingMarkAfter(end) {
 		return fmt.Errorf("%s: %w: the record at byte %d cannot be read, and is not the last", path, errUnreadable, end)
-	} else if synced.Log == numberIn(last) && synced.Bytes > uint64(end+shortHeaderBytes) { // the mark of a clean close is no chunk
+	} else if noted && synced.Bytes > uint64(end+shortHeaderBytes) { // the mark of a clean close is no chunk
 		return fmt.Errorf("%s: %w: %d bytes were synced, and %d can be read", path, errUnreadable, synced.Bytes, end)
 	}
 	return nil
@@ -88,13 +91,21 @@ func (l writeAheadLog) soundBytes() (at int) {
 	return at
 }
 
-// goesOnAfter reports whether a record begins after an offset, or the mark that pebble writes on closing a log.
-func (l writeAheadLog) goesOnAfter(end int) bool {
-	closed := binary.LittleEndian.AppendUint32([]byte{logNumberAt - 1: firstHeaderKind}, l.number+1)
+// hasRecordAfter reports whether a sound record of this log begins after an offset.
+func (l writeAheadLog) hasRecordAfter(end int) bool {
 	for at := end + 1; at < len(l.data); at++ {
-		if size, kind := l.chunk(at); size > 0 && (kind-firstHeaderKind)%4 < 2 || bytes.HasPrefix(l.data[at:], closed) {
+		if size, kind := l.chunk(at); size > 0 && (kind-firstHeaderKind)%4 < 2 {
 			return true
 		}
 	}
 	return false
+}
+
+// closingMark is what pebble writes on closing a log.
+func (l writeAheadLog) closingMark() []byte {
+	return binary.LittleEndian.AppendUint32([]byte{logNumberAt - 1: firstHeaderKind}, l.number+1)
+}
+
+func (l writeAheadLog) hasClosingMarkAfter(end int) bool {
+	return end < len(l.data) && bytes.Contains(l.data[end+1:], l.closingMark())
 }

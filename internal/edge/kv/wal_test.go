@@ -55,3 +55,30 @@ func TestDamageToAWriteAheadLogIsToldFromAWriteThatWasCutShort(t *testing.T) {
 		must(check(closed))
 	}
 }
+
+func TestAnOldRecordThatLooksLikeAClosingMarkIsNoLostWrite(t *testing.T) {
+	dir := t.TempDir()
+	db, err := Open(dir)
+	must(t, err)
+	must(t, db.Write(setting("key", "value")))
+	must(t, db.Close())
+	logs, err := filepath.Glob(filepath.Join(dir, "*.log"))
+	must(t, err)
+	path := slices.Max(logs)
+	closed, err := os.ReadFile(path)
+	must(t, err)
+	mark := writeAheadLog{number: uint32(numberIn(filepath.Base(path)))}.closingMark()
+	killed, found := bytes.CutSuffix(closed, mark)
+	if !found {
+		t.Fatalf("the log ends in %x", closed[len(closed)-len(mark):])
+	}
+	reused := slices.Concat(killed, []byte("a record from the file's earlier use"), mark, []byte("goes on"))
+	must(t, os.WriteFile(path, reused, 0o600))
+	must(t, CheckWriteAheadLog(dir))
+
+	closed[len(killed)-1] ^= 1
+	must(t, os.WriteFile(path, closed, 0o600))
+	if !IsCorrupt(CheckWriteAheadLog(dir)) {
+		t.Error("damage to the last record passes")
+	}
+}

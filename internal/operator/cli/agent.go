@@ -80,7 +80,7 @@ func (f *meshFlags) save(dir home.Dir) (home.Config, error) {
 		err = dir.Make()
 	}
 	if err == nil {
-		err = dir.SaveConfig(config)
+		err = dir.AsOwner(func() error { return dir.SaveConfig(config) })
 	}
 	return config, err
 }
@@ -96,6 +96,9 @@ func (a *app) agentRun() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			dir := a.dir(home.Agent)
+			if err := daemon.RestartAsService(dir); err != nil {
+				return err
+			}
 			settle := mesh.config
 			if _, err := dir.Config(); errors.Is(err, home.ErrNotSetUp) {
 				settle = mesh.save
@@ -127,7 +130,7 @@ func (a *app) agentConfigure() *cobra.Command {
 			dir := a.dir(home.Agent)
 			config, err := mesh.save(dir)
 			if err == nil && rebind != "" {
-				err = daemon.Rebind(dir, rebind)
+				err = dir.AsOwner(func() error { return daemon.Rebind(dir, rebind) })
 			}
 			if err != nil {
 				return err

@@ -67,7 +67,11 @@ func startAgent(dir home.Dir) (*exec.Cmd, error) {
 	if err != nil {
 		return nil, err
 	}
-	log, err := os.OpenFile(dir.Path(agentLog), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	var log *os.File
+	err = dir.AsOwner(func() (err error) {
+		log, err = os.OpenFile(dir.Path(agentLog), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

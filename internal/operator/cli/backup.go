@@ -26,6 +26,8 @@ type backupResult struct {
 	Network trust.Hash `json:"network"`
 	Height  uint64     `json:"height"`
 	Keys    bool       `json:"keys"`
+	// KeysUnchecked means that encrypted keys had no sum and were not opened. Only a restore goes on with those.
+	KeysUnchecked bool `json:"keys_unchecked,omitempty"`
 	// NoLog means that the node had no store, as a cold signer has none.
 	NoLog bool `json:"no_log,omitempty"`
 	// PermitsLeft means that a restore did not take the backup's permits.
@@ -122,6 +124,21 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 		return backupResult{}, err
 	}
 	defer store.release()
+	var result backupResult
+	var files []string
+	err = dir.AsOwner(func() (err error) {
+		result, files, err = checkFit(dir, store, past, withKeys, passphrase)
+		return err
+	})
+	if err != nil {
+		return result, err
+	}
+	result.File, result.Keys = path, withKeys
+	return result, dir.Archive(path, store.Dir, files, withKeys)
+}
+
+// checkFit fails unless a node could start from a backup of these files, which it returns.
+func checkFit(dir home.Dir, store stillStore, past home.Past, withKeys bool, passphrase string) (backupResult, []string, error) {
 	result, files, err := verifyNode(dir, store.Dir, withKeys, passphrase)
 	if err == nil && store.stopped && !result.NoLog {
 		// A snapshot's write-ahead log is copied while it grows, so a hole in that is no damage.
@@ -132,16 +149,18 @@ func (a *app) backup(dir home.Dir, path string, withKeys bool, passphrase string
 	}
 	switch {
 	case err != nil:
-		return result, fmt.Errorf("%s is not fit to back up: %w", dir, err)
+		return result, nil, fmt.Errorf("%s is not fit to back up: %w", dir, err)
+	case result.KeysUnchecked:
+		return result, nil, invalid("%s has no checksum, and %v", dir.KeysPath(), home.ErrUnchecked).
+			WithHint("pass --passphrase-file once, or run this on a terminal; later backups use the checksum that it leaves")
 	case result.Height < store.height:
-		return result, fmt.Errorf("%s is not fit to back up: its node has stored height %d, and its files end at %d", dir, store.height, result.Height)
+		return result, nil, fmt.Errorf("%s is not fit to back up: its node has stored height %d, and its files end at %d", dir, store.height, result.Height)
 	case result.NoLog && hasHeldLog(dir):
-		return result, fmt.Errorf("%s is not fit to back up: it has been set up to hold a log, and %s has none; is its volume mounted? If it has never run, start it first", dir, dir.Data())
+		return result, nil, fmt.Errorf("%s is not fit to back up: it has been set up to hold a log, and %s has none; is its volume mounted? If it has never run, start it first", dir, dir.Data())
 	case result.NoLog && !withKeys:
-		return result, invalid("%s holds no log yet", dir).WithHint("--with-keys backs up its keys")
+		return result, nil, invalid("%s holds no log yet", dir).WithHint("--with-keys backs up its keys")
 	}
-	result.File, result.Keys = path, withKeys
-	return result, dir.Archive(path, store.Dir, files, withKeys)
+	return result, files, nil
 }
 
 // hasHeldLog reports whether a node has run in a directory.
@@ -198,7 +217,7 @@ func (a *app) snapshot(dir home.Dir) (stillStore, error) {
 	if err != nil {
 		return stillStore{}, err
 	}
-	scratch, err := dir.HoldScratch(filepath.Base(name))
+	scratch, err := dir.HoldScratch(name)
 	if err != nil {
 		return stillStore{}, err
 	}
@@ -220,7 +239,9 @@ func verifyNode(dir, store home.Dir, withKeys bool, passphrase string) (result b
 		return result, nil, err
 	}
 	if withKeys {
-		if err := dir.CheckKeys(card, passphrase); err != nil && !errors.Is(err, home.ErrUnchecked) {
+		err := dir.CheckKeys(card, passphrase)
+		result.KeysUnchecked = errors.Is(err, home.ErrUnchecked)
+		if err != nil && !result.KeysUnchecked {
 			return result, nil, err
 		}
 	}

@@ -166,5 +166,10 @@ func (a *app) signerKeys(dir home.Dir, passphraseFile string) (home.SignerKeys, 
 			return home.SignerKeys{}, err
 		}
 	}
-	return dir.SignerKeys(passphrase)
+	var keys home.SignerKeys
+	err := dir.AsOwner(func() (err error) {
+		keys, err = dir.SignerKeys(passphrase)
+		return err
+	})
+	return keys, err
 }

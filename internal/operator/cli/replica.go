@@ -47,11 +47,13 @@ func (a *app) replicaKeygen() *cobra.Command {
 				return err
 			}
 			dir := a.dir(home.Replica)
-			card, err := dir.NewReplica(trust.GenerateKey(rand.Reader), address, home.Config{Listen: cmp.Or(listen, listenFor(address))})
-			if err != nil {
-				return err
-			}
-			return a.printCard(dir, card)
+			return dir.AsOwner(func() error {
+				card, err := dir.NewReplica(trust.GenerateKey(rand.Reader), address, home.Config{Listen: cmp.Or(listen, listenFor(address))})
+				if err != nil {
+					return err
+				}
+				return a.printCard(dir, card)
+			})
 		}),
 	}
 	cmd.Flags().StringVar(&address, "address", "", "the `host:port` at which signers and machines reach this replica")
@@ -80,7 +82,7 @@ func (a *app) replicaRun() *cobra.Command {
 				return err
 			}
 			options.Config.Listen = cmp.Or(listen, options.Config.Listen)
-			return daemon.RunReplica(a.ctx, options)
+			return options.Dir.AsOwner(func() error { return daemon.RunReplica(a.ctx, options) })
 		}),
 	}
 	flags.bind(cmd, home.Replica)

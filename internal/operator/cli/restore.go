@@ -102,6 +102,9 @@ func (a *app) sayRestored(result backupResult) {
 	for _, path := range result.Replaced {
 		a.say("A file that was replaced is now %s.", path)
 	}
+	if result.Keys && result.KeysUnchecked {
+		a.say("The backup's keys have no checksum, so only their form was checked. The signer's start, or --passphrase-file, shows whether they are sound.")
+	}
 	if result.PermitsLeft {
 		a.say("The backup's permits were left out. To take them, repeat this with --with-permits; those that the log shows as withdrawn stay refused.")
 	}
@@ -117,6 +120,14 @@ func blameBackup(err error, prefix string) error {
 }
 
 func (a *app) restore(dir home.Dir, file *home.Backup, withPermits bool, passphrase string) (result backupResult, err error) {
+	err = dir.AsOwner(func() (err error) {
+		result, err = a.adoptBackup(dir, file, withPermits, passphrase)
+		return err
+	})
+	return result, err
+}
+
+func (a *app) adoptBackup(dir home.Dir, file *home.Backup, withPermits bool, passphrase string) (result backupResult, err error) {
 	_, absent := os.Stat(string(dir))
 	if err := dir.Make(); err != nil {
 		return result, err

@@ -97,7 +97,7 @@ func pinGenesis(dir home.Dir, path string) (trust.Checkpoint, error) {
 	if path != "" {
 		genesis, err := home.ReadGenesis(path)
 		if err == nil {
-			err = dir.Pin(genesis)
+			err = dir.AsOwner(func() error { return dir.Pin(genesis) })
 		}
 		if err != nil {
 			return genesis, invalid("%v", err)

@@ -48,11 +48,13 @@ whoever runs ` + "`meshlock init` or `meshlock signer add`.",
 			}
 			dir := a.dir(home.Signer)
 			keys := home.SignerKeys{Signing: trust.GenerateKey(rand.Reader), Sealing: trust.GenerateKey(rand.Reader)}
-			card, err := dir.NewSigner(name, cold, keys, passphrase)
-			if err != nil {
-				return err
-			}
-			return a.printCard(dir, card)
+			return dir.AsOwner(func() error {
+				card, err := dir.NewSigner(name, cold, keys, passphrase)
+				if err != nil {
+					return err
+				}
+				return a.printCard(dir, card)
+			})
 		}),
 	}
 	cmd.Flags().StringVar(&name, "name", "", "the signer's name (default: the host's)")
@@ -125,7 +127,7 @@ The passphrase comes from --passphrase-file, else from the systemd credential
 			if err != nil {
 				return err
 			}
-			return daemon.RunSigner(a.ctx, options, keys)
+			return options.Dir.AsOwner(func() error { return daemon.RunSigner(a.ctx, options, keys) })
 		}),
 	}
 	flags.bind(cmd, home.Signer)
@@ -151,7 +153,7 @@ func (a *app) signerPassphrase() *cobra.Command {
 			}
 			passphrase, err := a.newPassphrase(newFile)
 			if err == nil {
-				err = dir.EncryptSignerKeys(keys, passphrase)
+				err = dir.AsOwner(func() error { return dir.EncryptSignerKeys(keys, passphrase) })
 			}
 			if err != nil {
 				return err

@@ -24,8 +24,8 @@ type Client struct {
 	http *http.Client
 	// serving are roles that serve every call that this client makes.
 	serving []home.Role
-	// holder is replaced only by tests.
-	holder func() (pid int)
+	// isHeld is replaced only by tests.
+	isHeld func() bool
 }
 
 // Dial returns a client for the daemon that runs in dir. It connects at each call.
@@ -43,7 +43,7 @@ func Dial(dir string, serving ...home.Role) *Client {
 		}
 		return conn, err
 	}
-	return &Client{dir, &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}, serving, home.Dir(dir).Holder}
+	return &Client{dir, &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}, serving, home.Dir(dir).IsHeld}
 }
 
 // Call makes the call. A failure is always an *Error. After one of class
@@ -122,14 +122,14 @@ func lacksSocket(err error) bool {
 // explainNoSocket tells a process that lacks its socket from none, if it can in time. On a busy host
 // the kernel takes seconds to list its locks, and a caller that waited for that would miss the process's start.
 func (c *Client) explainNoSocket(ctx context.Context) *Error {
-	holder := make(chan int, 1)
-	go func() { holder <- c.holder() }()
+	answer := make(chan bool, 1)
+	go func() { answer <- c.isHeld() }()
 	select {
 	case <-ctx.Done():
 		return Errorf(Unavailable, "no meshlock process takes commands in %s", c.dir).
 			WithHint("one may be starting; if not, start it, or name another directory with --dir")
-	case pid := <-holder:
-		if pid != 0 {
+	case held := <-answer:
+		if held {
 			return Errorf(Unavailable, "a meshlock process holds %s, but takes no commands", c.dir).
 				WithHint("it may be starting; if its disk is full or read-only, commands reach it only through /dev/shm")
 		}

@@ -28,13 +28,13 @@ func TestACallEndsWithItsContextThoughTheListOfLocksIsSlow(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	client := Dial(t.TempDir())
-	client.holder = func() int {
+	client.isHeld = func() bool {
 		cancel()
 		select {
 		case <-t.Context().Done():
 		case <-time.After(10 * time.Second):
 		}
-		return 0
+		return false
 	}
 	if _, err := client.Status(ctx); !Is(err, Unavailable) || !strings.Contains(err.Error(), "no meshlock process takes commands") {
 		t.Errorf("it waited for the list, or guessed: %v", err)

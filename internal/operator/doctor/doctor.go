@@ -73,7 +73,7 @@ func (e *exam) checkProcess(ctx context.Context) {
 		e.checkStatus(&status)
 	case ctx.Err() != nil:
 		e.found(Failure, "process", "read its log, check its host, and restart it", "it runs, but has not answered in time")
-	case e.dir.Holder() != 0:
+	case e.dir.IsHeld():
 		e.found(Failure, "process", control.AsError(err).Hint, "%v", err)
 	case e.isCold():
 		e.found(Warning, "process", "leave a cold signer off, unless it has since been given a vote: `approve --offline` needs no process", "%v", err)
