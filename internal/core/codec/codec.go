@@ -69,6 +69,9 @@ func (f Func) Code(c *Coder) { f(c) }
 // Decoding reports whether c fills fields, for a value that has more to do in one direction.
 func (c *Coder) Decoding() bool { return c.decoding }
 
+// AtEnd reports whether a decoding has used all its input. It is for a last field that may be left out.
+func (c *Coder) AtEnd() bool { return c.decoding && len(c.buf) == 0 }
+
 // Reject fails a decoding. It has no effect on an encoding.
 func (c *Coder) Reject(format string, args ...any) {
 	if c.decoding && c.err == nil {

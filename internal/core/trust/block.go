@@ -51,7 +51,7 @@ func (h *Header) Hash() Hash { return HashOf("header", h) }
 // Head returns the block's height and hash.
 func (h *Header) Head() Head { return Head{h.Height, h.Hash()} }
 
-// A Block is a header and encoded entries. The body stays encoded so that a
+// A Block is a header, with encoded entries and perhaps an Annex. The body stays encoded so that a
 // program too old to read it can still follow the header.
 type Block struct {
 	Header Header
@@ -70,22 +70,6 @@ func (b *Block) Head() Head { return b.Header.Head() }
 // Intact reports whether the body is the one that the header names: by its ObjectHash, or by its SHA-256 as before version 3.
 func (b *Block) Intact() bool {
 	return ObjectHash(b.Body) == b.Header.Body || sha256.Sum256(b.Body) == b.Header.Body
-}
-
-// Entries checks the body against the header and decodes it.
-func (b *Block) Entries() ([]Entry, error) {
-	if !b.Intact() {
-		return nil, ErrMalformed.with("the body of block %d does not match its header", b.Header.Height)
-	}
-	var entries []Entry
-	if err := codec.Decode(b.Body, entryList(&entries)); err != nil {
-		return nil, ErrMalformed.with("block %d: %v", b.Header.Height, err)
-	}
-	return entries, nil
-}
-
-func entryList(entries *[]Entry) codec.Func {
-	return func(c *codec.Coder) { codec.List(c, entries, maxEntries) }
 }
 
 // maxEntries bounds the memory that decoding a body can take.

@@ -18,6 +18,7 @@ type Builder struct {
 	// verifier is nil if signatures are left pending for the caller.
 	verifier *Verifier
 	entries  []Entry
+	annex    Annex
 	size     int
 }
 
@@ -169,14 +170,14 @@ func (b *Builder) refusesToken(signer SignerID, a *Admission) Refusal {
 
 // Finish ends the block. The time is in Unix milliseconds.
 func (b *Builder) Finish(time uint64) *Proposal {
-	body := codec.Encode(entryList(&b.entries))
+	body := codec.Encode(&body{b.entries, b.annex})
 	stateHash, table := b.run.finish()
 	header := Header{b.run.height, b.parent.Authority().Epoch, time, b.parent.hash, ObjectHash(body), stateHash}
 	if !b.parent.Authority().HasRecords() {
 		header.Body = sha256.Sum256(body)
 	}
 	return &Proposal{
-		Block: Block{header, body}, Entries: b.entries, Effects: b.run.effects, parent: b.parent,
+		Block: Block{header, body}, Entries: b.entries, Annex: b.annex, Effects: b.run.effects, parent: b.parent,
 		next: b.parent.successor(b.run, SealedHeader{Header: header}, header.Hash(), table),
 	}
 }
@@ -185,6 +186,7 @@ func (b *Builder) Finish(time uint64) *Proposal {
 type Proposal struct {
 	Block
 	Entries []Entry
+	Annex   Annex
 	Effects []Effect
 
 	parent, next *State
@@ -196,11 +198,14 @@ func CheckProposal(parent *State, directory *Directory, v *Verifier, block *Bloc
 	if block.Header.Height != parent.Height()+1 || block.Header.Parent != parent.hash {
 		return nil, ErrBrokenChain
 	}
-	entries, err := block.Entries()
+	decoded, err := block.open()
 	if err != nil {
 		return nil, err
 	}
-	b := NewBuilder(parent, directory, nil)
+	b, entries := NewBuilder(parent, directory, nil), decoded.entries
+	if err := b.SetAnnex(decoded.annex); err != nil {
+		return nil, fmt.Errorf("annex of block %d: %w", block.Header.Height, err)
+	}
 	for i := range entries {
 		if _, err := b.Add(&entries[i].Update); err != nil {
 			return nil, fmt.Errorf("update %d of block %d: %w", i, block.Header.Height, err)

@@ -53,6 +53,9 @@ func (s *Sight) Learn(v *Verifier, e *Evidence) (*Sight, error) {
 		if err != nil {
 			return nil, err
 		}
+		if !fits(layers, at, &trail) {
+			return nil, ErrBrokenChain
+		}
 		bare, err := trail.Sighted(&e.Proof)
 		if err != nil {
 			return nil, err
@@ -64,6 +67,11 @@ func (s *Sight) Learn(v *Verifier, e *Evidence) (*Sight, error) {
 		return s, nil
 	}
 	return stack(layers, at), nil
+}
+
+// fits reports whether a checkpoint may stand at an index among layers: a machine could move to it, and on from it.
+func fits(layers []Sight, at int, t *Trail) bool {
+	return layers[at].Allows(t) && (at == 0 || t.Allows(&layers[at-1].Trail))
 }
 
 // trailTo verifies the way to the last of some checkpoints. Below the newest, it must keep to the known epochs.
@@ -81,8 +89,7 @@ func (s *Sight) Over(whole *State) *Sight {
 	if s.Height() <= whole.Height() {
 		return &whole.Sight
 	}
-	pin := whole.Pin()
-	layers := slices.DeleteFunc(s.layers(), func(l Sight) bool { return l.Height() <= whole.Height() || l.Known.Whole() || !l.Reaches(pin) })
+	layers := slices.DeleteFunc(s.layers(), func(l Sight) bool { return l.Height() <= whole.Height() || l.Known.Whole() || !whole.Allows(&l.Trail) })
 	if len(layers) == 0 {
 		return &whole.Sight
 	}

@@ -55,10 +55,9 @@ func (t *Trail) CheckOrder(v *Verifier, u *Update) error {
 	return t.Authority().CheckApprovals(v, u.Change.Statement(t.Network), u.Approvals)
 }
 
-// Leads reports whether a head is above this one, and descends from the opening of its epoch.
+// Leads reports whether a head is above this one, and is one that this head Allows.
 func (t *Trail) Leads(to *Trail) bool {
-	epoch := t.Authority().Epoch
-	return to.Height() > t.Height() && int(epoch) < len(to.Epochs) && to.Epochs[epoch].Header == t.Epochs[epoch].Header
+	return to.Height() > t.Height() && to.Reaches(t.Pin()) && t.Allows(to)
 }
 
 // recover also voids the admissions that are signed and not sealed, since their tokens end here.

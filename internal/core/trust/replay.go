@@ -124,11 +124,15 @@ func (r *run) replay(b *Block) ([]Entry, error) {
 	if r.summary.Authority.Policy.Rules > Rules {
 		return nil, ErrUnknownRule
 	}
-	entries, err := b.Entries()
+	decoded, err := b.open()
 	if err != nil {
 		return nil, err
 	}
 	r.height, r.effects = r.height+1, nil
+	if err := r.annex(&decoded.annex, b.Header.Parent); err != nil {
+		return nil, err
+	}
+	entries := decoded.entries
 	for i := range entries {
 		u, outcomes := &entries[i].Update, entries[i].Outcomes
 		if len(outcomes) != u.Items() || u.Kind == KindChange && i != len(entries)-1 || u.Recovers() && i > 0 {

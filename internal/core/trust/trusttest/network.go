@@ -136,7 +136,15 @@ func (n *Network) Approve(s trust.Statement) []trust.Vote {
 
 // Propose builds the next block without adding it to the log.
 func (n *Network) Propose(updates ...trust.Update) (*trust.Proposal, error) {
+	return n.ProposeWith(trust.Annex{}, updates...)
+}
+
+// ProposeWith is Propose for a block with an annex.
+func (n *Network) ProposeWith(annex trust.Annex, updates ...trust.Update) (*trust.Proposal, error) {
 	b := trust.NewBuilder(n.State, n.Directory, n.Verifier)
+	if err := b.SetAnnex(annex); err != nil {
+		return nil, err
+	}
 	for i := range updates {
 		if _, err := b.Add(&updates[i]); err != nil {
 			return nil, err
@@ -152,7 +160,12 @@ func (n *Network) Seal(block *trust.Block) trust.Certificate {
 
 // Commit adds one block of updates to the log.
 func (n *Network) Commit(updates ...trust.Update) trust.Applied {
-	proposal := Must(n.Propose(updates...))
+	return n.CommitWith(trust.Annex{}, updates...)
+}
+
+// CommitWith is Commit for a block with an annex.
+func (n *Network) CommitWith(annex trust.Annex, updates ...trust.Update) trust.Applied {
+	proposal := Must(n.ProposeWith(annex, updates...))
 	next, applied := proposal.Adopt(n.Seal(&proposal.Block))
 	n.State, n.Blocks = next, append(n.Blocks, applied[0].SealedBlock)
 	if n.Directory.Record(applied[0].Effects); applied[0].Recovery != nil {

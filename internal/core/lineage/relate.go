@@ -1,0 +1,113 @@
+package lineage
+
+import "slices"
+
+// A Head is a sealed block with the lineage of its state.
+type Head struct {
+	Height uint64
+	Hash   [32]byte
+	Lineage
+}
+
+// A Relation is what one head is to another, which is not above it.
+type Relation uint8
+
+const (
+	// Rival means that the two heads are on different branches.
+	Rival Relation = iota
+	// Descendant means that the head follows from the other, or is that head.
+	Descendant
+	// Superseding means that the head is on another branch, which has replaced that of the other.
+	Superseding
+	// Untold means that the other head is older than all the runs that this one still lists.
+	Untold
+)
+
+// Relate says what a head is to one that is not above it.
+func Relate(lower, higher Head) Relation {
+	return higher.relationTo(span{Stretch{lower.Current(), lower.Height}, ShortHash(lower.Hash[:])})
+}
+
+// A span is the blocks of one run in one head's history.
+type span struct {
+	Stretch
+	// end names the block at the height Last.
+	end ShortHash
+}
+
+// spans returns the runs of a head's history, the oldest first. The blocks before the
+// first run count as one, unless runs may have been dropped from the list.
+func (h Head) spans() []span {
+	spans, id := make([]span, 0, len(h.Runs)+1), ID{}
+	for i, run := range h.Runs {
+		if i > 0 || len(h.Runs) < MaxRuns {
+			spans = append(spans, span{Stretch{id, run.First - 1}, run.Parent})
+		}
+		id = run.ID
+	}
+	return append(spans, span{Stretch{id, h.Height}, ShortHash(h.Hash[:])})
+}
+
+func find(spans []span, run ID) (span, bool) {
+	if i := slices.IndexFunc(spans, func(s span) bool { return s.Run == run }); i >= 0 {
+		return spans[i], true
+	}
+	return span{}, false
+}
+
+// relationTo says what h is to the last block of a span.
+func (h Head) relationTo(other span) Relation {
+	own, listed := find(h.spans(), other.Run)
+	switch {
+	case listed && (other.Last < own.Last || other.Last == own.Last && other.end == own.end):
+		return Descendant
+	case h.Covers(other.Stretch):
+		return Superseding
+	case len(h.Runs) == MaxRuns && other.Last < h.Runs[0].First:
+		return Untold
+	default:
+		return Rival
+	}
+}
+
+// Parted reports whether two heads of any heights are proved to be on different branches.
+// It is false of two rivals within one run, which only signers that lie or have
+// lost votes unawares can seal.
+func Parted(a, b Head) bool {
+	if a.Height > b.Height {
+		a, b = b, a
+	}
+	if a.Current() == b.Current() {
+		return false
+	}
+	relation := Relate(a, b)
+	return relation == Rival || relation == Superseding
+}
+
+// Shared returns the greatest height up to which two heads are proved to have the same
+// blocks. It is 0 if they list no run in common.
+func Shared(a, b Head) uint64 {
+	theirs := b.spans()
+	for _, ours := range slices.Backward(a.spans()) {
+		other, listed := find(theirs, ours.Run)
+		if !listed || ours.Run == (ID{}) {
+			continue
+		}
+		if ours.Last == other.Last && ours.end != other.end {
+			return ours.Last - 1
+		}
+		return min(ours.Last, other.Last)
+	}
+	return 0
+}
+
+// Unsuperseded returns the stretches that a live head must supersede, for the machines on
+// a rival head and on all that head's ancestors to move. It is empty if there are none left.
+func Unsuperseded(live, rival Head) (stretches []Stretch) {
+	for _, s := range rival.spans() {
+		if live.relationTo(s) == Rival {
+			stretches = append(stretches, s.Stretch)
+		}
+	}
+	return newest(stretches)
+}
