@@ -69,8 +69,9 @@ func Keys(keys []string) string {
 
 // ParseLog reads what `meshlock export` wrote. It takes the product's decoders, and none of its rules.
 func ParseLog(file []byte) ([]Block, error) {
-	rest, found := bytes.CutPrefix(file, []byte("meshlock log 1\n"))
-	if !found {
+	rest, atStamps := bytes.CutPrefix(file, []byte("meshlock log 2\n"))
+	rest, old := bytes.CutPrefix(rest, []byte("meshlock log 1\n"))
+	if !atStamps && !old {
 		return nil, errors.New("not an exported log")
 	}
 	var log []Block
@@ -85,6 +86,8 @@ func ParseLog(file []byte) ([]Block, error) {
 		var err error
 		if data := rest[n:][:size]; log == nil {
 			log, err = parseGenesis(data)
+		} else if atStamps {
+			atStamps = data[0] != 0 // an empty list ends them
 		} else if data[0] != 0 { // which begins the pieces of a gap
 			log, err = appendBlock(log, data)
 		}

@@ -11,29 +11,28 @@ package audit
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"runtime"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/stamp"
 	"meshlock/internal/core/trust"
 )
 
-// A Point chooses a head: the last at or below a height and, if a time is set,
-// before the first block that is stamped later.
+// A Point chooses the last head at or below a height.
 type Point struct {
 	Height uint64
-	Time   time.Time
+	// Machine picks the machines whose Endings are wanted, and may be nil. Earlier is a stand-in's last credential, or nil.
+	Machine func(k, earlier *trust.Credential) bool
 }
 
-func (p Point) excludes(h *trust.Header) bool {
-	return h.Height > p.Height || !p.Time.IsZero() && time.UnixMilli(int64(h.Time)).After(p.Time)
-}
+func (p Point) excludes(h *trust.Header) bool { return h.Height > p.Height }
 
 // A Result is what a sound log says.
 type Result struct {
@@ -45,6 +44,8 @@ type Result struct {
 	// Gaps are the runs of blocks that the file lacks, and Recoveries the heights at which the log was recovered.
 	Gaps       []Gap
 	Recoveries []uint64
+	// Stamps say which height the log had at a time.
+	Stamps *stamp.Evidence
 
 	// At is the chosen head, with the authority and the roster's credentials then.
 	At          trust.Header
@@ -52,8 +53,8 @@ type Result struct {
 	Credentials []*trust.Credential
 	// Earlier has, by slot, the last credential that the file gives for each of those that is a stand-in, if any.
 	Earlier map[uint32]*trust.Credential
-	// Gone gives the height by which the last machine of each folded name had gone, up to that head.
-	Gone map[string]uint64
+	// Endings are those of the Point's machines up to that head, in the log's order.
+	Endings []Ending
 	// Restored gives the identity of the machine whose credential took each stand-in's place.
 	Restored map[trust.PublicKey]trust.PublicKey
 }
@@ -63,19 +64,38 @@ type pass struct {
 	point     Point
 	directory *trust.Directory
 	// hashes are those of the heads from the height base on.
-	hashes []trust.Hash
-	base   uint64
-	inGap  *GapError
-	stamps stamps
-	passed bool
+	hashes  []trust.Hash
+	base    uint64
+	inGap   *GapError
+	stamped stampedHeads
+	// verified says that the signatures need no checking, since the same log has passed Verify.
+	verified bool
+	// stoodIn has, by identity, the stand-in whose place a machine's credential took.
+	stoodIn map[trust.PublicKey]*trust.Credential
+	passed  bool
 	// earlier is Earlier for the head that the pass has reached.
 	earlier map[uint32]*trust.Credential
 }
 
 // Verify checks every seal, signature, hash and rule of an exported log.
-// It returns a *StampsError for a time around which the stamps go backwards, and a
-// *GapError for a point among lost blocks.
+// It returns a *GapError for a point among lost blocks.
 func Verify(ctx context.Context, in io.Reader, network trust.Hash, point Point) (*Result, error) {
+	return read(ctx, in, network, point, false)
+}
+
+// Revisit answers for another point of the log that gave a Result. It checks no signature
+// again, since a chain of hashes that ends at the same head is the same log.
+func (r *Result) Revisit(ctx context.Context, in io.Reader, point Point) (*Result, error) {
+	again, err := read(ctx, in, r.Head.Network, point, true)
+	if err != nil {
+		return nil, err
+	} else if again.Head.Head() != r.Head.Head() {
+		return nil, errors.New("the file changed while it was read")
+	}
+	return again, nil
+}
+
+func read(ctx context.Context, in io.Reader, network trust.Hash, point Point, verified bool) (*Result, error) {
 	r, err := newReader(in)
 	if err != nil {
 		return nil, err
@@ -91,11 +111,15 @@ func Verify(ctx context.Context, in io.Reader, network trust.Hash, point Point) 
 	if err != nil {
 		return nil, fmt.Errorf("the genesis: %w", err)
 	}
-	p := &pass{point: point, directory: trust.NewDirectory(state, nil), hashes: []trust.Hash{network}}
-	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority(), Gone: map[string]uint64{},
+	stamps, err := r.stamps()
+	if err != nil {
+		return nil, err
+	}
+	p := &pass{point: point, directory: trust.NewDirectory(state, nil), hashes: []trust.Hash{network}, verified: verified,
+		stamped: newStampedHeads(stamps), stoodIn: map[trust.PublicKey]*trust.Credential{}}
+	p.Result = Result{Head: state, Updates: map[trust.Kind]int{}, At: state.Header, Authority: state.Authority(),
 		Restored: map[trust.PublicKey]trust.PublicKey{}}
-
-	p.stamps.before(state.Header)
+	p.stamped.reach(state.Head())
 
 	replays, ctx := errgroup.WithContext(ctx)
 	replays.SetLimit(runtime.GOMAXPROCS(0) + 1)
@@ -106,9 +130,7 @@ func Verify(ctx context.Context, in io.Reader, network trust.Hash, point Point) 
 	if p.inGap != nil {
 		return nil, p.inGap
 	}
-	if !point.Time.IsZero() && p.stamps.disorder != nil {
-		return nil, p.stamps.disorder
-	}
+	p.Stamps = stamp.NewEvidence(&p.Head.Trail, p.stamped.holds, stamps)
 	p.pass()
 	return &p.Result, nil
 }
@@ -145,7 +167,9 @@ func (p *pass) run(ctx context.Context, r reader, replays *errgroup.Group) error
 			}
 		}
 		p.Head, last = next, end
-		replays.Go(func() error { return replay(start, blocks) })
+		if !p.verified {
+			replays.Go(func() error { return replay(start, blocks) })
+		}
 	}
 	return nil
 }
@@ -179,7 +203,7 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 			if err := p.checkItem(u, item); err != nil {
 				return err
 			}
-			p.noteEnd(effects[0], block.Header.Height)
+			p.noteEffect(effects[0], block.Header.Height, u)
 			p.directory.Record(effects[:1])
 			effects = effects[1:]
 		}
@@ -198,10 +222,9 @@ func (p *pass) reach(header *trust.Header, authority *trust.Authority) {
 	if header.Height != p.base+uint64(len(p.hashes)) || p.hashes == nil {
 		p.base, p.hashes = header.Height, nil
 	}
-	if p.hashes = append(p.hashes, header.Hash()); p.passed {
-		p.stamps.after(*header)
-	} else {
-		p.stamps.before(*header)
+	p.hashes = append(p.hashes, header.Hash())
+	p.stamped.reach(header.Head())
+	if !p.passed {
 		p.At, p.Authority = *header, authority
 	}
 }

@@ -6,9 +6,9 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/stamp"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/operator/audit"
@@ -16,9 +16,9 @@ import (
 
 var theEnd = audit.Point{Height: math.MaxUint64}
 
-func export(n *trusttest.Network) []byte {
+func export(n *trusttest.Network, stamps ...stamp.Stamp) []byte {
 	var file bytes.Buffer
-	w := audit.NewWriter(&file, codec.Encode(&n.Genesis))
+	w := audit.NewWriter(&file, codec.Encode(&n.Genesis), stamps...)
 	for i := range n.Blocks {
 		w.Add(codec.Encode(&n.Blocks[i]))
 	}
@@ -28,7 +28,7 @@ func export(n *trusttest.Network) []byte {
 	return file.Bytes()
 }
 
-func TestAuditSaysWhoWasTrustedAtAHeightOrTime(t *testing.T) {
+func TestAuditSaysWhoWasTrustedAtAHeight(t *testing.T) {
 	n := trusttest.New(1, 4)
 	ms := append(n.Enrol(0, "oslo", 2), n.Enrol(0, "oslo", 1)...)
 	for range 600 {
@@ -46,7 +46,7 @@ func TestAuditSaysWhoWasTrustedAtAHeightOrTime(t *testing.T) {
 	}{
 		{audit.Point{}, 0, nil},
 		{audit.Point{Height: 300}, 300, []string{"machine-0", "machine-1", "machine-2"}},
-		{audit.Point{Height: math.MaxUint64, Time: time.UnixMilli(603_500)}, 603, []string{"machine-0", "machine-2"}},
+		{audit.Point{Height: 603}, 603, []string{"machine-0", "machine-2"}},
 		{theEnd, 604, []string{"machine-0"}},
 	} {
 		result, err := audit.Verify(t.Context(), bytes.NewReader(export(n)), n.ID, c.point)
@@ -110,6 +110,7 @@ func FuzzVerify(f *testing.F) {
 	n := trusttest.New(1, 1)
 	n.Enrol(0, "oslo", 1)
 	f.Add(export(n))
+	f.Add(export(n, stamp.Stamp{Head: n.State.Head()}))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if result, err := audit.Verify(t.Context(), bytes.NewReader(file), n.ID, theEnd); err == nil && result.Head.Head() != n.HeadAt(min(1, result.Head.Height())) {
 			t.Fatal("a head that was never sealed passed")

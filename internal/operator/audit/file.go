@@ -6,27 +6,36 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/stamp"
 	"meshlock/internal/core/trust"
 )
 
 // An exported log is this line and then records, each a varint length and that
-// many bytes: the genesis checkpoint, the sealed blocks in order with GapRecords
-// for any that are lost, and an empty record that shows the file to be whole.
+// many bytes: the genesis checkpoint, lists of stamps that end with an empty list,
+// the sealed blocks in order with GapRecords for any that are lost, and an empty
+// record that shows the file to be whole.
 const (
-	magic     = "meshlock log 1\n"
-	maxRecord = trust.MaxBody + 16<<10
+	magic = "meshlock log 2\n"
+	// firstMagic begins the files of releases up to 0.8.0, which have no lists of stamps.
+	firstMagic = "meshlock log 1\n"
+	maxRecord  = trust.MaxBody + 16<<10
 )
 
 // A Writer writes an exported log.
 type Writer struct{ out *bufio.Writer }
 
-// NewWriter starts a file with the encoded genesis checkpoint.
-func NewWriter(out io.Writer, genesis []byte) *Writer {
+// NewWriter starts a file with the encoded genesis checkpoint and the signers' stamps.
+func NewWriter(out io.Writer, genesis []byte, stamps ...stamp.Stamp) *Writer {
 	w := &Writer{bufio.NewWriterSize(out, 1<<20)}
 	_, _ = w.out.WriteString(magic) // Close reports the first error
 	w.Add(genesis)
+	for list := range slices.Chunk(stamp.List(stamps), stamp.MaxList) {
+		w.Add(codec.Encode(&list))
+	}
+	w.Add(codec.Encode(new(stamp.List)))
 	return w
 }
 
@@ -47,14 +56,18 @@ var errCutShort = errors.New("the file is cut short")
 // ErrNotALog reports a file of another kind.
 var ErrNotALog = errors.New("not an exported meshlock log")
 
-type reader struct{ in *bufio.Reader }
+type reader struct {
+	in        *bufio.Reader
+	hasStamps bool
+}
 
 func newReader(in io.Reader) (reader, error) {
-	r := reader{bufio.NewReaderSize(in, 1<<20)}
+	r := reader{in: bufio.NewReaderSize(in, 1<<20)}
 	line := make([]byte, len(magic))
-	if _, err := io.ReadFull(r.in, line); err != nil || string(line) != magic {
+	if _, err := io.ReadFull(r.in, line); err != nil || string(line) != magic && string(line) != firstMagic {
 		return r, ErrNotALog
 	}
+	r.hasStamps = string(line) == magic
 	return r, nil
 }
 

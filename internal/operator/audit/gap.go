@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
@@ -13,6 +12,11 @@ import (
 
 // A Gap is a run of blocks that a log goes on without, as an approved recovery allowed.
 type Gap struct{ Before, Last trust.Header }
+
+// HasGapIn reports whether any block above one height and up to another is lost.
+func (r *Result) HasGapIn(low, high uint64) bool {
+	return slices.ContainsFunc(r.Gaps, func(g Gap) bool { return g.Before.Height < high && g.Last.Height > low })
+}
 
 // A GapError reports a Point that lies in a gap.
 type GapError struct{ Gap }
@@ -88,8 +92,7 @@ func (p *pass) cross(x *crossing) error {
 	}
 	gap := Gap{p.Head.Header, landing.Header}
 	if p.point.excludes(&landing.Header) {
-		exact := p.point.Height == gap.Before.Height || p.point.Time.Equal(time.UnixMilli(int64(gap.Before.Time)))
-		if !p.passed && !exact {
+		if !p.passed && p.point.Height != gap.Before.Height {
 			p.inGap = &GapError{gap}
 		}
 		p.pass()
@@ -104,27 +107,13 @@ func (p *pass) cross(x *crossing) error {
 func (p *pass) beginAgain(at *trust.State) {
 	earlier := map[uint32]*trust.Credential{}
 	for k := range p.directory.Credentials() {
-		switch k = cmp.Or(p.earlier[k.Slot], k); {
-		case k.StandsIn():
-		case at.Holds(k.Target()) && at.Roster.Entry(k.Slot).Depot == trust.DepotOf(k.Depot):
-			earlier[k.Slot] = k
-		case !p.passed:
-			p.Gone[trust.FoldName(k.Name)] = at.Height()
+		switch known := cmp.Or(p.earlier[k.Slot], k); {
+		case known.StandsIn():
+		case at.Holds(known.Target()) && at.Roster.Entry(k.Slot).Depot == trust.DepotOf(known.Depot):
+			earlier[k.Slot] = known
+		default:
+			p.noteEnding(k, at.Height(), nil)
 		}
 	}
 	p.earlier, p.directory = earlier, trust.RecoveredDirectory(at, nil)
-}
-
-// noteEnd follows an effect that may end a machine, or its stand-in.
-func (p *pass) noteEnd(e trust.Effect, height uint64) {
-	if e.Old == nil {
-		return
-	}
-	if e.New == nil && !p.passed {
-		p.Gone[trust.FoldName(cmp.Or(p.earlier[e.Old.Slot], e.Old).Name)] = height
-	}
-	if e.Old.StandsIn() && e.New != nil {
-		p.Restored[e.Old.Identity] = e.New.Identity
-	}
-	delete(p.earlier, e.Old.Slot)
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
@@ -49,7 +48,6 @@ func TestAuditShowsAGapAndAnswersOnlyOutsideIt(t *testing.T) {
 		{audit.Point{Height: 2}, []string{"machine-0", "machine-1", "machine-2"}},
 		{audit.Point{Height: 3}, nil},
 		{audit.Point{Height: 4}, nil},
-		{audit.Point{Height: math.MaxUint64, Time: time.UnixMilli(3500)}, nil},
 		{audit.Point{Height: 5}, []string{"unknown-100.64.0.2", "unknown-100.64.0.3"}},
 		{theEnd, []string{"machine-1", "unknown-100.64.0.3"}},
 	} {
@@ -89,8 +87,12 @@ func FuzzVerifyAcrossAGap(f *testing.F) {
 
 func TestAuditKnowsWhoAStandInIsAndWhoHasGone(t *testing.T) {
 	n, file := lostLog(func(*trust.Update) {})
-	result := trusttest.Must(audit.Verify(t.Context(), bytes.NewReader(file), n.ID, theEnd))
-	if k := result.Earlier[2]; len(result.Earlier) != 1 || k == nil || k.Name != "machine-2" || len(result.Gone) != 1 || result.Gone["machine-0"] != 5 {
-		t.Errorf("it knows %v, and that %v have gone", result.Earlier, result.Gone)
+	everyone := audit.Point{Height: math.MaxUint64, Machine: func(_, _ *trust.Credential) bool { return true }}
+	result := trusttest.Must(audit.Verify(t.Context(), bytes.NewReader(file), n.ID, everyone))
+	if k := result.Earlier[2]; len(result.Earlier) != 1 || k == nil || k.Name != "machine-2" {
+		t.Errorf("it knows %v", result.Earlier)
+	}
+	if gone := result.Endings; len(gone) != 1 || gone[0].Machine.Name != "machine-0" || gone[0].Height != 5 || gone[0].Cause != nil {
+		t.Errorf("it knows that %v have gone", gone)
 	}
 }

@@ -3,42 +3,40 @@ package audit
 import (
 	"fmt"
 
+	"meshlock/internal/core/stamp"
 	"meshlock/internal/core/trust"
 )
 
-// A StampsError says that a time chooses no head. The log itself is sound.
-type StampsError struct {
-	// Block Later is stamped before block Earlier.
-	Earlier, Later uint64
+// stamps reads the lists that follow the genesis, up to the empty one that ends them.
+func (r reader) stamps() (all []stamp.Stamp, _ error) {
+	for r.hasStamps {
+		var list stamp.List
+		if _, err := r.next(&list); err != nil {
+			return nil, fmt.Errorf("the signers' stamps: %w", err)
+		}
+		if len(list) == 0 {
+			break
+		}
+		all = append(all, list...)
+	}
+	return all, nil
 }
 
-func (e *StampsError) Error() string {
-	return fmt.Sprintf("the coordinator's stamps around that time go backwards: block %d is stamped before block %d", e.Later, e.Earlier)
+// stampedHeads finds out which of the heads that stamps name lie on the log, as the log is read.
+type stampedHeads map[trust.Head]bool
+
+func newStampedHeads(stamps []stamp.Stamp) stampedHeads {
+	heads := stampedHeads{}
+	for _, s := range stamps {
+		heads[s.Head] = false
+	}
+	return heads
 }
 
-// stamps checks the two blocks on either side of a time. The one before must not be
-// stamped below any earlier block, nor the one after above any later block.
-type stamps struct {
-	// latest has the highest stamp up to the chosen head, and next follows that head.
-	latest   trust.Header
-	next     *trust.Header
-	disorder *StampsError
-}
-
-// before takes each block up to the chosen head.
-func (s *stamps) before(h trust.Header) {
-	if h.Time < s.latest.Time {
-		s.disorder = &StampsError{s.latest.Height, h.Height}
-	} else {
-		s.latest, s.disorder = h, nil
+func (heads stampedHeads) reach(head trust.Head) {
+	if _, stamped := heads[head]; stamped {
+		heads[head] = true
 	}
 }
 
-// after takes each block above the chosen head.
-func (s *stamps) after(h trust.Header) {
-	if s.next == nil {
-		s.next = new(h)
-	} else if h.Time < s.next.Time && s.disorder == nil {
-		s.disorder = &StampsError{s.next.Height, h.Height}
-	}
-}
+func (heads stampedHeads) holds(head trust.Head) bool { return heads[head] }

@@ -3,15 +3,17 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"io"
 	"maps"
 	"math"
 	"os"
-	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"meshlock/internal/core/trust"
@@ -22,94 +24,6 @@ import (
 )
 
 func init() { register(groupAnswers, (*app).exportCommand, (*app).auditCommand) }
-
-type exported struct {
-	File    string       `json:"file"`
-	Network trust.Hash   `json:"network"`
-	Height  uint64       `json:"height"`
-	Gaps    []lostBlocks `json:"gaps,omitempty"`
-}
-
-type lostBlocks struct {
-	First uint64 `json:"first"`
-	Last  uint64 `json:"last"`
-}
-
-// blocksHeld returns how many a log of some height has.
-func blocksHeld(height uint64, gaps []lostBlocks) uint64 {
-	for _, gap := range gaps {
-		height -= gap.Last + 1 - gap.First
-	}
-	return height
-}
-
-func (a *app) exportCommand() *cobra.Command {
-	return a.withLocal(&cobra.Command{
-		Use:   "export FILE",
-		Short: "Write the whole log to a file, for `audit` (on a signer or replica)",
-		Args:  cobra.ExactArgs(1),
-		RunE: a.run(func(args []string) error {
-			result, err := a.export(args[0])
-			if err != nil {
-				return err
-			}
-			return a.print(result, func() {
-				a.say("Wrote %s to %s. To verify them anywhere:", terminal.Count(blocksHeld(result.Height, result.Gaps), "block"), result.File)
-				a.say("  meshlock audit %s --network %s", result.File, result.Network)
-			})
-		}),
-	})
-}
-
-func (a *app) export(path string) (exported, error) {
-	if _, err := os.Lstat(path); err == nil {
-		return exported{}, &os.PathError{Op: "create", Path: path, Err: os.ErrExist}
-	}
-	client := a.ledger()
-	if err := a.requireCurrent(client); err != nil {
-		return exported{}, err
-	}
-	status, err := call(a, client, control.StatusRoute, control.None{})
-	if err != nil {
-		return exported{}, err
-	}
-	genesis, err := call(a, client, control.GenesisRoute, control.None{})
-	if err != nil {
-		return exported{}, err
-	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o644))
-	if err != nil {
-		return exported{}, err
-	}
-	defer func() { _ = file.Cleanup() }() // only a temporary file can be left
-	result, log := exported{File: path, Network: status.Network}, audit.NewWriter(file, genesis)
-	progress := terminal.NewProgress(a.errOut, "exporting", int(status.Height))
-	defer progress.Close()
-	for result.Height < status.Height {
-		blocks, err := call(a, client, control.BlocksRoute, result.Height)
-		if err != nil {
-			return result, err
-		}
-		reached := result.Height + uint64(len(blocks))
-		if len(blocks) == 0 {
-			gap, err := call(a, client, control.GapRoute, result.Height)
-			if err != nil || gap.Last == 0 {
-				return result, cmp.Or(err, errors.New("the node's log became shorter during the export"))
-			}
-			result.Gaps = append(result.Gaps, lostBlocks{result.Height + 1, gap.Last})
-			blocks, reached = gap.Records, gap.Last
-		}
-		for _, block := range blocks {
-			log.Add(block)
-		}
-		result.Height = reached
-		progress.Set(int(min(result.Height, status.Height)))
-	}
-	if err := log.Close(); err != nil {
-		return result, err
-	}
-	return result, file.CloseAtomicallyReplace()
-}
 
 type auditReport struct {
 	Height     uint64         `json:"height"`
@@ -122,14 +36,17 @@ type auditReport struct {
 }
 
 type auditPoint struct {
-	Height uint64    `json:"height"`
-	Time   time.Time `json:"time"`
+	Height uint64 `json:"height"`
+	// Time is the date that the coordinator wrote on the block.
+	Time time.Time `json:"time"`
 	// Signers were current then, and Trusted counts the machines that passed the gate.
 	Signers []string `json:"signers"`
 	Trusted int      `json:"trusted"`
 	// Unknown counts those of which the log had only the roster's entry, after a recovery.
 	Unknown  int               `json:"unknown,omitempty"`
 	Machines []control.Machine `json:"machines,omitempty"`
+	// Gone are the machines that --machine means and that were out by then, with who ended each and when.
+	Gone []control.Machine `json:"gone,omitempty"`
 }
 
 func (a *app) auditCommand() *cobra.Command {
@@ -141,30 +58,28 @@ func (a *app) auditCommand() *cobra.Command {
 		Long: `Verify every seal, signature, hash and rule of a log that ` + "`meshlock export`" + ` wrote.
 It needs no daemon and no network, only the genesis hash that init printed.
 
-With --at it answers for an earlier height or time. Times are the coordinator's
-stamps on the blocks, which nobody verifies, so only a height is proof. A time
-around which the stamps go backwards is refused. A file cannot show that no later
+With --at it answers for an earlier height or time. A time is turned into a height
+by stamps that the signers made with their own clocks. If too few of them agree,
+the time is refused and heights are offered. A file cannot show that no later
 block exists: compare its head with ` + "`meshlock status`" + `.`,
 		Example: "  meshlock audit mesh.log --network 3f2a... --at 2027-03-01T12:00:00Z --machine laptop-17",
 		Args:    cobra.ExactArgs(1),
 		PreRunE: func(cmd *cobra.Command, _ []string) error { return refuseEmpty(cmd, "at", "machine") },
 		RunE: a.run(func(args []string) error {
-			result, err := a.audit(args[0], network, at)
+			q := auditQuestion{path: args[0], machine: composed(machine), list: list}
+			result, err := a.audit(q, network, at)
 			if err != nil {
 				return err
 			}
-			machine = composed(machine)
-			if listed := new(trust.PublicKey); listed.UnmarshalText([]byte(machine)) == nil && result.Restored[*listed] != (trust.PublicKey{}) {
-				machine = result.Restored[*listed].String()
-			}
-			report := reportAudit(result, list, machine)
+			report := q.report(result)
+			var none error
 			if machine != "" && len(report.At.Machines) == 0 {
-				return absent(result, machine)
+				none = absent(result, q.machine, report.At.Gone)
 			}
-			if _, err := time.Parse(time.RFC3339, at); err == nil {
-				a.note("By the coordinator's stamps, which nobody verifies, that time is height %d. Only the height is proof.", report.At.Height)
+			if none != nil && len(report.At.Gone) == 0 {
+				return none
 			}
-			return a.print(report, func() { a.printAudit(&report) })
+			return cmp.Or(a.print(report, func() { a.printAudit(&report) }), none)
 		}),
 	}
 	cmd.Flags().StringVar(&network, "network", "", "the genesis `hash`")
@@ -181,53 +96,129 @@ func parseNetwork(text string) (network trust.Hash, err error) {
 	return network, nil
 }
 
-func (a *app) audit(path, networkText, at string) (*audit.Result, error) {
-	network, err := parseNetwork(networkText)
-	if err != nil {
-		return nil, err
+// An auditQuestion is what `audit` is asked of one head.
+type auditQuestion struct {
+	path, machine string
+	list          bool
+}
+
+func (q auditQuestion) point(height uint64) audit.Point {
+	if q.machine == "" {
+		return audit.Point{Height: height}
 	}
-	point := audit.Point{Height: math.MaxUint64}
-	if height, err := strconv.ParseUint(at, 10, 64); err == nil {
-		point.Height = height
-	} else if point.Time, err = time.Parse(time.RFC3339, at); err != nil && at != "" {
-		return nil, invalid("--at %q is neither a height nor a time such as 2027-03-01T12:00:00Z", at)
-	}
-	file, err := os.Open(path)
+	return audit.Point{Height: height, Machine: func(k, earlier *trust.Credential) bool { return query.Means(q.machine, k, earlier) }}
+}
+
+// read opens the file for one pass, and words that pass's failure.
+func (q auditQuestion) read(pass func(io.Reader) (*audit.Result, error)) (*audit.Result, error) {
+	file, err := os.Open(q.path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	result, err := audit.Verify(a.ctx, file, network, point)
-	if stamps, ok := errors.AsType[*audit.StampsError](err); ok {
-		return nil, control.Errorf(control.Refused, "the log verifies, but %v", stamps).
-			WithHint("give --at a height, such as %d; `meshlock log` lists the heights", max(stamps.Earlier, 1)-1)
-	}
+	result, err := pass(file)
 	if gap, ok := errors.AsType[*audit.GapError](err); ok {
 		return nil, control.Errorf(control.Refused, "the log verifies, but %v", gap).WithHint("give --at %d, or %d or above", gap.Before.Height, gap.Last.Height)
+	} else if errors.Is(err, audit.ErrNotALog) {
+		return nil, invalid("%s is %v", q.path, err)
+	} else if err != nil {
+		return nil, control.Errorf(control.Refused, "%s does not verify: %v", q.path, err)
 	}
+	return result, nil
+}
+
+func (a *app) audit(q auditQuestion, networkText, at string) (*audit.Result, error) {
+	network, err := parseNetwork(networkText)
+	if err != nil {
+		return nil, err
+	}
+	height, notHeight := strconv.ParseUint(at, 10, 64)
+	when, notTime := time.Parse(time.RFC3339, at)
+	if notHeight != nil && notTime != nil && at != "" {
+		return nil, invalid("--at %q is neither a height nor a time such as 2027-03-01T12:00:00Z", at)
+	} else if notHeight != nil {
+		height = math.MaxUint64
+	}
+	result, err := q.read(func(file io.Reader) (*audit.Result, error) {
+		return audit.Verify(a.ctx, file, network, q.point(height))
+	})
 	switch {
-	case errors.Is(err, audit.ErrNotALog):
-		return nil, invalid("%s is %v", path, err)
 	case err != nil:
-		return nil, control.Errorf(control.Refused, "%s does not verify: %v", path, err)
-	case point.Height != math.MaxUint64 && point.Height > result.Head.Height():
+		return nil, err
+	case notTime == nil:
+		return a.auditAtTime(q, result, when)
+	case notHeight == nil && height > result.Head.Height():
 		return nil, control.Errorf(control.NotFound, "the log verifies, but ends at height %d", result.Head.Height())
 	}
 	return result, nil
 }
 
-// absent explains why no machine of a name was found.
-func absent(r *audit.Result, name string) error {
-	if nameless := len(slices.DeleteFunc(slices.Clone(r.Credentials), func(k *trust.Credential) bool { return !k.StandsIn() })) - len(r.Earlier); nameless > 0 {
+// auditAtTime answers if the stamps show one height, or if the one machine that is asked about was the same at every height that they allow.
+func (a *app) auditAtTime(q auditQuestion, whole *audit.Result, when time.Time) (*audit.Result, error) {
+	revisit := func(height uint64) (*audit.Result, error) {
+		return q.read(func(file io.Reader) (*audit.Result, error) { return whole.Revisit(a.ctx, file, q.point(height)) })
+	}
+	span := whole.Stamps.At(when)
+	if span.Exact() {
+		a.note("By the signers' stamps, that time is height %d.", span.Low)
+		return revisit(span.Low)
+	}
+	if q.machine != "" && span.Bounded && span.Low < span.High && !whole.HasGapIn(span.Low, span.High) {
+		low, err := revisit(span.Low)
+		if err != nil {
+			return nil, err
+		}
+		high, err := revisit(span.High)
+		if err != nil {
+			return nil, err
+		}
+		if x, y := q.report(low).At, q.report(high).At; reflect.DeepEqual(x.Machines, y.Machines) && len(x.Gone) == len(y.Gone) {
+			a.note("By the signers' stamps, that time lies between heights %d and %d. The machine is the same throughout.", span.Low, span.High)
+			return low, nil
+		}
+	}
+	return nil, control.Errorf(control.Refused, "the log verifies, but %s", span).
+		WithHint("give --at a height, such as %d; the log ends at height %d", span.Low, whole.Head.Height())
+}
+
+// absent explains why no machine of a name or key was in.
+func absent(r *audit.Result, name string, gone []control.Machine) error {
+	nameless := len(slices.DeleteFunc(slices.Clone(r.Credentials), func(k *trust.Credential) bool { return !k.StandsIn() })) - len(r.Earlier)
+	goneForGood := slices.ContainsFunc(gone, func(m control.Machine) bool { return strings.EqualFold(name, m.Identity.String()) })
+	switch {
+	case nameless > 0 && !goneForGood:
 		return control.Errorf(control.Refused, "the log verifies, but cannot tell: at height %d the roster held %s whose name is unknown since a recovery, and %q may be one",
 			r.At.Height, terminal.Count(nameless, "machine"), name).WithHint("--list shows them")
-	} else if height, gone := r.Gone[trust.FoldName(name)]; gone {
-		return control.Errorf(control.NotFound, "the log verifies: %q was revoked, or left, by height %d, and no machine had that name at height %d", name, height, r.At.Height)
+	case len(gone) > 0:
+		return control.Errorf(control.NotFound, "the log verifies: no machine %q was in at height %d, because %s", name, r.At.Height, gone[len(gone)-1].Reason)
 	}
 	return control.Errorf(control.NotFound, "the log verifies, and had no machine %q at height %d", name, r.At.Height)
 }
 
-func reportAudit(r *audit.Result, list bool, name string) auditReport {
+// describeEnding says who ended a machine, and when.
+func describeEnding(r *audit.Result, e audit.Ending) control.Machine {
+	authority := r.Head.Authority()
+	m := query.Credential(authority, e.Machine)
+	m.State = control.StateRevoked
+	switch {
+	case e.Cause == nil:
+		m.Reason = fmt.Sprintf("it was revoked, or left, in the lost blocks up to height %d", e.Height)
+	case e.Cause.Kind == trust.KindLeave:
+		m.State, m.Reason = control.StateLeft, fmt.Sprintf("it left at height %d", e.Height)
+	default:
+		m.Reason = query.Revokers(authority, e.Cause, e.Height)
+	}
+	if by, known := r.Stamps.TimeOf(e.Height); known {
+		m.Reason += fmt.Sprintf(", by %s on the signers' clocks", by.Add(time.Second-time.Millisecond).Format(time.RFC3339))
+	}
+	return m
+}
+
+func (q auditQuestion) report(r *audit.Result) auditReport {
+	name, list := q.machine, q.list
+	if listed := new(trust.PublicKey); listed.UnmarshalText([]byte(name)) == nil && r.Restored[*listed] != (trust.PublicKey{}) {
+		name = r.Restored[*listed].String()
+	}
 	report := auditReport{Height: r.Head.Height(), Head: r.Head.Head().Hash, Seals: r.Seals, Updates: map[string]int{}}
 	for kind, count := range r.Updates {
 		report.Updates[kind.String()] = count
@@ -259,6 +250,9 @@ func reportAudit(r *audit.Result, list bool, name string) auditReport {
 			report.At.Machines = append(report.At.Machines, described)
 		}
 	}
+	for _, ending := range r.Endings {
+		report.At.Gone = append(report.At.Gone, describeEnding(r, ending))
+	}
 	return report
 }
 
@@ -273,7 +267,7 @@ func (a *app) printAudit(r *auditReport) {
 	for _, height := range r.Recoveries {
 		a.say("The log was recovered at height %d.", height)
 	}
-	a.say("At height %d (%s), %s and %s were trusted.", r.At.Height, r.At.Time.Format(time.RFC3339),
+	a.say("At height %d (which the coordinator dated %s), %s and %s were trusted.", r.At.Height, r.At.Time.Format(time.RFC3339),
 		terminal.Count(len(r.At.Signers), "signer"), terminal.Count(r.At.Trusted, "machine"))
 	if r.At.Unknown > 0 {
 		a.say("The roster held %s more, whose credentials the log lacked.", terminal.Count(r.At.Unknown, "machine"))
@@ -283,5 +277,8 @@ func (a *app) printAudit(r *auditReport) {
 	}
 	if len(r.At.Machines) == 1 {
 		a.printChain(&r.At.Machines[0])
+	}
+	for _, m := range r.At.Gone {
+		a.say("%s (identity %s) had gone: %s.", m.Name, m.Identity, m.Reason)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/stamp"
 	"meshlock/internal/core/trust"
 )
 
@@ -24,6 +25,8 @@ var (
 	ConfirmRoute = Route[time.Duration, None]{Path: "/v1/confirm"}
 	// BlocksRoute returns some of the blocks after a height.
 	BlocksRoute = Route[uint64, Blocks]{Path: "/v1/blocks"}
+	// StampsRoute returns some of the signers' stamps from a height upward.
+	StampsRoute = Route[uint64, Stamps]{Path: "/v1/stamps"}
 	// SnapshotRoute copies the store to data/ in a new scratch folder of the
 	// directory, and returns that folder's name. The caller removes it.
 	SnapshotRoute = Route[None, string]{Path: "/v1/snapshot"}
@@ -128,6 +131,13 @@ type Blocks [][]byte
 // Code implements codec.Value.
 func (list *Blocks) Code(c *codec.Coder) {
 	codec.ListOf(c, (*[][]byte)(list), maxReply, func(c *codec.Coder, block *[]byte) { c.Bytes(block, maxReply) })
+}
+
+// Stamps is one page of a server's stamps.
+type Stamps struct {
+	List stamp.List `json:"list"`
+	// Next is the height at which the next page begins, or 0 if this is the last.
+	Next uint64 `json:"next"`
 }
 
 // Target names the machine's admission.

@@ -13,9 +13,11 @@ import (
 	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/stampbook"
 )
 
-const blocksPage = 4 << 20
+// The pages of an export, in bytes of blocks and in rows of stamps.
+const blocksPage, stampsPage = 4 << 20, 2048
 
 // keeper is a role that holds the whole log, with its store.
 type keeper[T any] struct {
@@ -109,13 +111,15 @@ func handleQuery[T, Q, R any](server *control.Server, s *supervisor[*keeper[T]],
 	})
 }
 
-// A confirmer can have a quorum show that its head is the latest.
-type confirmer interface {
+// A logServer is a signer or a replica.
+type logServer interface {
+	// ConfirmHead has a quorum show that the server's head is the latest.
 	ConfirmHead(patience time.Duration, done func(error))
+	Stamps() *stampbook.Book
 }
 
 // ledgerRoutes serves the questions that any holder of the log can answer.
-func ledgerRoutes[T confirmer](server *control.Server, s *supervisor[*keeper[T]]) {
+func ledgerRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]]) {
 	fleetRoutes(server, s)
 	gapRoute(server, s)
 	handleLater(server, s, control.ConfirmRoute, func(k *keeper[T], patience time.Duration, done func(control.None, error)) {
@@ -123,6 +127,10 @@ func ledgerRoutes[T confirmer](server *control.Server, s *supervisor[*keeper[T]]
 	})
 	handle(server, s, control.ForkRoute, func(k *keeper[T], _ control.None) ([]byte, error) {
 		return exportFork(k.feed().State(), k.feed().Fork())
+	})
+	handle(server, s, control.StampsRoute, func(k *keeper[T], from uint64) (control.Stamps, error) {
+		stamps, next := k.role.Stamps().Page(from, stampsPage)
+		return control.Stamps{List: stamps, Next: next}, nil
 	})
 	handleQuery(server, s, control.MachinesRoute, query.View.Machines)
 	handleQuery(server, s, control.UnsureRoute, query.View.Unsure)

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/migrate"
 	"meshlock/internal/role/signer"
 )
 
@@ -27,7 +28,7 @@ type memory struct {
 func (m *memory) recall() signer.Past {
 	m.news, m.hurry = make(chan signer.Past, 1), make(chan struct{}, 1)
 	past := m.Dir.Past()
-	if !past.Restored && kv.IsOlderCopy(m.Dir.Data(), signer.LastArrival) {
+	if !past.Restored && kv.IsOlderCopy(m.Dir.Data(), migrate.LastArrival) {
 		past.Height, past.Restored = max(past.Height, 1), true
 		if err := m.Dir.SavePast(past); err != nil { // it still revokes on a disk that takes no writes
 			m.Log.Warn("cannot note that the store is a copy", "error", err)

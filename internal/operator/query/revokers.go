@@ -29,15 +29,23 @@ func (v View) approvers(u *trust.Update) (names []string, proposer string) {
 
 func (v View) whoRevoked(m ledger.Machine) string {
 	u, err := v.Ledger.Ending(m)
-	switch {
-	case err != nil:
+	if err != nil {
 		return fmt.Sprintf("it was revoked at height %d, but %v", m.End.Height, err)
-	case len(u.Approvals) == 0:
-		return fmt.Sprintf("%s revoked it at height %d", SignerName(v.head.Authority(), u.Signer), m.End.Height)
 	}
-	names, proposer := v.approvers(u)
-	if proposer != "" {
-		proposer = "proposed by " + proposer + " and "
+	if names, proposer := v.approvers(u); proposer != "" {
+		return fmt.Sprintf("it was revoked at height %d, proposed by %s and approved by %s", m.End.Height, proposer, strings.Join(names, ", "))
 	}
-	return fmt.Sprintf("it was revoked at height %d, %sapproved by %s", m.End.Height, proposer, strings.Join(names, ", "))
+	return Revokers(v.head.Authority(), u, m.End.Height)
+}
+
+// Revokers says whose word an update revoked a machine on, as far as the log itself shows.
+func Revokers(a *trust.Authority, u *trust.Update, height uint64) string {
+	if len(u.Approvals) == 0 {
+		return fmt.Sprintf("%s revoked it at height %d", SignerName(a, u.Signer), height)
+	}
+	var names []string
+	for _, approval := range u.Approvals {
+		names = append(names, SignerName(a, approval.Signer))
+	}
+	return fmt.Sprintf("it was revoked at height %d, approved by %s", height, strings.Join(names, ", "))
 }

@@ -3,8 +3,6 @@ package ledger
 import (
 	"bytes"
 	"fmt"
-	"sort"
-	"time"
 
 	"meshlock/internal/core/trust"
 )
@@ -40,23 +38,6 @@ func (l *Ledger) HeadAt(height uint64) (trust.Head, error) {
 		return trust.Head{}, err
 	}
 	return block.Head(), nil
-}
-
-// HeightAt returns the height of the last block dated before t. Dates are the
-// coordinator's word, so this is a guide for people and proves nothing. A lost block has the date of its gap's last.
-func (l *Ledger) HeightAt(t time.Time) (height uint64, err error) {
-	before := sort.Search(int(l.State().Height()), func(i int) bool {
-		if g := l.GapAt(uint64(i) + 1); g != nil {
-			return !time.UnixMilli(int64(g.Landing.Header.Time)).Before(t)
-		}
-		block, failure := l.Block(uint64(i) + 1)
-		if failure != nil {
-			err = failure
-			return true
-		}
-		return !time.UnixMilli(int64(block.Header.Time)).Before(t)
-	})
-	return uint64(before), err
 }
 
 // Blocks returns consecutive blocks after a height, of which the last has a

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"time"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
@@ -305,11 +304,6 @@ func TestC22OneQueryFindsAMachineByWhateverIsKnown(t *testing.T) {
 	}
 	if _, err := l.Receipt(trust.Hash{1}); !errors.Is(err, ErrNotFound) {
 		t.Errorf("an unknown update: %v", err)
-	}
-	for ms, want := range map[int64]uint64{0: 0, 3000: 2, 3001: 3, 1 << 40: 6} { // block h is dated h seconds
-		if got := trusttest.Must(l.HeightAt(time.UnixMilli(ms))); got != want {
-			t.Errorf("the last block before %d ms is %d, not %d", ms, want, got)
-		}
 	}
 }
 

@@ -189,6 +189,7 @@ func (l *links) Opened(link node.Link) {
 		return
 	}
 	l.closeSurplus(c)
+	l.r.stamps.Opened(link)
 	if c.role == roleReplica {
 		c.send(l.r.group.Presence())
 		l.r.feed.Attach(link, feed.Upstream)

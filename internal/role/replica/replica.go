@@ -32,6 +32,7 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/recovery"
+	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/replica/group"
 )
@@ -79,6 +80,7 @@ type Replica struct {
 	canvass  canvass
 	health   health
 	bridge   *recovery.Bridge
+	stamps   *stampbook.Book
 
 	members   []trust.Coordinator
 	reign     *reign       // nil unless this replica leads
@@ -109,7 +111,7 @@ func Start(env node.Env, cfg Config) (*Replica, error) {
 		Unrecorded: r.askEnd,
 	})
 	env, r.env = r.guard, r.guard
-	r.links, r.roll = newLinks(r), r.newRoll()
+	r.links, r.roll, r.stamps = newLinks(r), r.newRoll(), stampbook.Open(r.ledger, r.verifier)
 	r.feed = feed.New(env, r.verifier, r.ledger, feed.Config{
 		Advanced:    r.advanced,
 		Denied:      r.denied,
@@ -167,6 +169,7 @@ func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
 		r.followAuthority()
 	}
 	r.roll.Advanced()
+	r.stamps.Advanced()
 	r.ledger.StoreHead(r.stored)
 }
 
@@ -234,6 +237,7 @@ func (r *Replica) tick() {
 func (r *Replica) received(from *conn, message wire.Message) {
 	r.noteForCanvass(from, message)
 	handled := r.bridge.Handle(from.link, message) || r.feed.Handle(from.link, message) ||
+		from.role != roleStranger && r.handleStamps(from, message) ||
 		from.role == roleReplica && r.fromReplica(from, message) ||
 		from.role == roleSigner && r.fromSigner(from, message)
 	if handled {

@@ -15,6 +15,7 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/relay"
+	"meshlock/internal/protocol/stampbook"
 )
 
 // base is what every part of a signer has: its keys, its log and its links.
@@ -33,6 +34,8 @@ type base struct {
 	override client.Override
 	repeater *node.Repeater
 	clocks   clocks
+	stamps   *stampbook.Book
+	stamper  *stampbook.Stamper
 	// ledAt is when a leader last asked for a beacon at the signer's head.
 	ledAt time.Duration
 	// abreastUntil is when a block that it has just been shown should have come.

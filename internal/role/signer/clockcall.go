@@ -8,13 +8,20 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
 )
 
 // A signer that is paused with its clocks cannot tell, and all that it knows of the time is then slow. So
 // an expiry is set or judged by a time that was asked for after the request came. Requests that come together share one call.
 
-// callGap keeps a burst of requests from spending the allowance for mail.
-const callGap = 25 * time.Millisecond
+const (
+	// callGap keeps a burst of requests from spending the allowance for mail.
+	callGap = 25 * time.Millisecond
+	// askEvery is the pause before a call is repeated.
+	askEvery = time.Second
+	// agreeWithin is how close two clocks must be to agree.
+	agreeWithin = time.Second
+)
 
 // A clockCall asks the others the time. It keeps its nonce until it has a result, however slow the lines are.
 type clockCall struct {
@@ -123,4 +130,11 @@ func (b *base) concludeClockCall() {
 	for _, w := range served {
 		w.done(nil)
 	}
+}
+
+// tellTime answers another signer's call.
+func (b *base) tellTime(nonce trust.Hash) *wire.ToldTime {
+	m := &wire.ToldTime{Nonce: nonce, Time: uint64(max(b.env.Now().UnixMilli(), 0))}
+	m.Signature = b.cfg.Sealing.Sign(m.Statement(b.state().Network))
+	return m
 }

@@ -115,7 +115,6 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 	case *wire.AskTime:
 		s.mail(via, mail.From, s.tellTime(m.Nonce))
 	case *wire.ToldTime:
-		s.receiveTime(sender, m)
 		s.noteClock(sender, m)
 	}
 }

@@ -44,15 +44,3 @@ func TestSigningSucceedsOnlyIfThatMachineThenPassesUnderThatName(t *testing.T) {
 	c.revoke(1, n.Credential(denied).Target())
 	c.want(c.admit(1, denied).wait(), trust.ErrDenied)
 }
-
-func TestOneOtherClockOfThreeDoesNotTimeAVouch(t *testing.T) {
-	const successor, thief, honest = 0, 1, 2
-	authority, answers := trusttest.New(1, 3).State.Authority(), map[trust.SignerID]uint64{successor: 1000, thief: 1000}
-	if at, ok := agreedTime(authority, successor, answers, mostLead); ok {
-		t.Errorf("the thief alone confirmed the time %d", at)
-	}
-	answers[honest] = 9000
-	if at, ok := agreedTime(authority, successor, answers, mostLead); !ok || at != 9000 {
-		t.Errorf("got %d, %v", at, ok)
-	}
-}

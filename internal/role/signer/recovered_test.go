@@ -104,18 +104,6 @@ func TestUsesFromBeforeARecoveryStillCount(t *testing.T) {
 	}
 }
 
-func TestACutOffTimeDoesNotRestOnTheDateOfLostBlocks(t *testing.T) {
-	c, _, _ := recoveredAfter(t, 2*lateAfter)
-	s := c.signers[1]
-	gap := s.ledger.Gaps()[0]
-	_, err := s.heldAt(time.UnixMilli(int64(gap.Landing.Header.Time)).Add(lateAfter + time.Minute))
-	c.want(err, ErrLateBlocks)
-	c.world.Run(2 * time.Minute)
-	if height, err := s.heldAt(s.env.Now()); err != nil || height < gap.End() {
-		t.Errorf("a time after the crossing gave %d, %v", height, err)
-	}
-}
-
 func TestAnUpdateThatWaitsAcrossARecoveryIsNotToldThatItsMachineHasGone(t *testing.T) {
 	t.Parallel()
 	for name, update := range map[string]func(*trusttest.Network, *trusttest.Machine) trust.Update{

@@ -60,20 +60,13 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 	case !r.Stolen:
 	case !given || r.CutOff != nil && !r.Before.IsZero():
 		return trust.Head{}, errors.New("a stolen signer needs one cut-off from before the theft: a height or a time")
-	case s.amongMissing(r):
-		return trust.Head{}, fmt.Errorf("%w: the cut-off may be among blocks above %d, which it lacks; repeat the command once it has caught up or a recovery is sealed, "+
-			"or give that height, which shuts out every machine that the stolen signer admitted later", ErrBehind, s.state().Height())
 	case r.CutOff == nil:
 		var err error
-		if height, err = s.heldAt(r.Before); err != nil {
+		if height, err = s.cutOffBy(r.Before, id); err != nil {
 			return trust.Head{}, err
 		}
-		// "36h ago" is later each time that it is said.
-		earlier, err := s.earlierCutOff(id)
-		if err != nil {
-			return trust.Head{}, err
-		}
-		height = min(height, earlier)
+	case s.amongMissing(*r.CutOff):
+		return trust.Head{}, s.errAmongMissing()
 	case *r.CutOff > s.state().Height():
 		return trust.Head{}, fmt.Errorf("%w: %d is above the head, %d", trust.ErrUnknownCutOff, *r.CutOff, s.state().Height())
 	default:
@@ -86,14 +79,15 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 	return head, err
 }
 
-// amongMissing reports whether a cut-off lies above the signer's head, while later blocks are known to be sealed or its store is a backup's.
-func (s *Signer) amongMissing(r *proposal.Removal) bool {
-	head, sealed := &s.state().Header, max(s.highestSealed(), s.mostHeld())
+// amongMissing reports whether a height lies above the signer's head, and is known to be sealed or the signer's store is a backup's.
+func (s *Signer) amongMissing(height uint64) bool {
 	restored := s.past.Restored && !s.abreast()
-	if r.CutOff != nil {
-		return head.Height < *r.CutOff && (restored || *r.CutOff <= sealed)
-	}
-	return (restored || head.Height < sealed) && r.Before.UnixMilli() > int64(head.Time)
+	return s.state().Height() < height && (restored || height <= max(s.highestSealed(), s.mostHeld()))
+}
+
+func (s *Signer) errAmongMissing() error {
+	return fmt.Errorf("%w: the cut-off may be among blocks above %d, which it lacks; repeat the command once it has caught up or a recovery is sealed, "+
+		"or give that height, which shuts out every machine that the stolen signer admitted later", ErrBehind, s.state().Height())
 }
 
 // MayLack says why the signer may lack blocks, if it has cause to think so.

@@ -27,6 +27,7 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/relay"
+	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -64,7 +65,6 @@ type Signer struct {
 	*outbox
 	*tokenBook
 	*proposalStore
-	*timekeeper
 	*presence
 
 	joins      joins
@@ -90,7 +90,8 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	}
 	guard := b.guardLinks()
 	env, b.disk = guard, b.ledger.Disk
-	s := &Signer{base: b, proposalStore: &proposalStore{base: b}, timekeeper: &timekeeper{base: b}}
+	b.stamps, b.stamper = stampbook.Open(b.ledger, b.verifier), stampbook.NewStamper(env, b.publishStamps)
+	s := &Signer{base: b, proposalStore: &proposalStore{base: b}}
 	s.sealer = &sealer{base: b, canvass: newCanvass(cfg.Past), onReady: s.caughtUp, askMachine: s.inquire}
 	s.outbox = &outbox{sealer: s.sealer, receipts: receipts{awaited: map[uint64]*awaitedReceipt{}}}
 	s.tokenBook = &tokenBook{outbox: s.outbox}
@@ -106,7 +107,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.noteLostRecords, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.loadSightings, s.startVoting, s.startHealth, s.startTiming, s.startClocks, s.dateDenials} {
+	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.noteLostRecords, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.loadSightings, s.startVoting, s.startHealth, s.startClocks, s.dateDenials} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -123,8 +124,12 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 
 // advanced follows a new verified head.
 func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
-	s.noteArrival(applied)
+	if len(applied) > 0 {
+		s.noteDate(next.Header.Time, len(applied) == 1 && s.voter.Ready())
+	}
 	s.advanceVoter(next)
+	s.stamps.Advanced()
+	s.observeHead()
 	s.storeHead()
 	s.followReplicas()
 	s.afterBlocks(applied)
@@ -150,6 +155,7 @@ func (s *Signer) outrunBy() {
 func (s *Signer) caughtUp() {
 	s.env.Log().Info("caught up and voting", "height", s.state().Height())
 	s.canvass.end(s.state().Height())
+	s.observeHead()
 	s.judgeRecalled()
 	s.tellHealth()
 	if !s.knowsTime() {
@@ -177,6 +183,7 @@ func (h *replicaLinks) Opened(link node.Link) {
 	s.exchangeRetractions(link)
 	s.nameGuests(link)
 	s.askClocks(link)
+	s.stamps.Opened(link)
 	if s.voter.Ready() {
 		s.mail(link, trust.PublicKey{}, s.holdings())
 	} else {
@@ -211,6 +218,10 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.signBeacon(link, m)
 	case *wire.ToldTime:
 		s.noteLeaderClock(m)
+	case *wire.Stamps:
+		s.stamps.Receive(link, m)
+	case *wire.GetStamps:
+		s.stamps.Answer(link, m)
 	case *wire.Join:
 		s.receiveJoin(link, m)
 	case *wire.AskEnd:

@@ -19,11 +19,7 @@ const (
 	foundPrefix    = "Sf" // likewise, for a token whose first record was lost
 	proposalPrefix = "Sp" // by digest: a held proposal
 	proposerPrefix = "So" // by batch of machines: the signer that proposed to revoke it
-	latePrefix     = "Sl" // by minute: the first block that came long after its date
 	cutOffPrefix   = "Sc" // by signer: the cut-off of a removal that was voided
-	arrivalPrefix  = "Sa" // by height: when the signer came to hold a vouch
-	timedPrefix    = "Sq" // by the other signers' time, then height: vouches from that height had come
-	timedKey       = "Sh" // the height up to which vouches have those rows
 	noticesKey     = "Sn" // the height at which it first held notices of 0.5.0
 	newerPrefix    = "Sy" // by key: a replica that gives a refused change up
 	sightingPrefix = "Sg" // by signer and machine: a single-signer denial of another's that is still not sealed

@@ -147,6 +147,7 @@ func (se *sealer) vote(r request) {
 	if se.fatal(err) != nil {
 		return
 	}
+	se.observeHead()
 	send := func() {
 		if frame := wire.Encode(&wire.SealReply{Reply: reply}); reply.Standing == nil {
 			r.from.SendFirst(frame) // a vote passes the mail
@@ -225,7 +226,7 @@ func (se *sealer) adoptChecked(blocks []trust.SealedBlock) {
 }
 
 func (s *Signer) signBeacon(link node.Link, m *wire.BeaconRequest) {
-	s.heardTime(m.Time)
+	s.stamper.Repeat()
 	if s.clocks.leader = s.startOf(m.Time); m.Head == s.state().Head() {
 		s.ledAt = s.env.Uptime()
 	}

@@ -1,0 +1,147 @@
+package stamp
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"meshlock/internal/core/trust"
+)
+
+// minWitnesses is how many signers must agree, however few the policy lets lie. No answer rests on one clock.
+const minWitnesses = 2
+
+// Evidence answers questions about time from some stamps. It checks each stamp that it relies on, so they may come from anywhere.
+type Evidence struct {
+	log      *trust.Trail
+	holds    func(trust.Head) bool
+	verifier *trust.Verifier
+	// bySigner has each signer's stamps in the order of Compare.
+	bySigner map[trust.SignerID][]Stamp
+}
+
+// NewEvidence takes the end of a verified log, and a test of whether a head lies on that log.
+func NewEvidence(log *trust.Trail, holds func(trust.Head) bool, stamps []Stamp) *Evidence {
+	e := &Evidence{log, holds, new(trust.Verifier), map[trust.SignerID][]Stamp{}}
+	for _, s := range stamps {
+		e.bySigner[s.Signer] = append(e.bySigner[s.Signer], s)
+	}
+	for _, own := range e.bySigner {
+		slices.SortFunc(own, Compare)
+	}
+	return e
+}
+
+// A Span is what stamps show of the log's height at one time.
+type Span struct {
+	// Low is a height that was sealed by then.
+	Low uint64
+	// High is a height above which nothing was sealed by then, if Bounded is set.
+	High    uint64
+	Bounded bool
+}
+
+// Exact reports whether the height was Low and no other.
+func (s Span) Exact() bool { return s.Bounded && s.High == s.Low }
+
+// String says what is known, for a refusal that offers heights.
+func (s Span) String() string {
+	switch {
+	case !s.Bounded:
+		return fmt.Sprintf("the signers' stamps show only that height %d was sealed by that time", s.Low)
+	case s.High < s.Low:
+		return fmt.Sprintf("the signers' clocks disagree: some put that time at height %d, and others at height %d", s.High, s.Low)
+	}
+	return fmt.Sprintf("the signers' stamps put that time between heights %d and %d", s.Low, s.High)
+}
+
+// At bounds the height at a time. The accused are signers whose keys may be stolen, though the log does not say so yet.
+func (e *Evidence) At(t time.Time, accused ...trust.SignerID) Span {
+	span := Span{Low: e.sealedBy(t.UnixMilli(), accused)}
+	span.High, span.Bounded = e.sealedAtMost(t.UnixMilli(), accused)
+	return span
+}
+
+// TimeOf returns the earliest time by which the stamps show that a height was sealed.
+func (e *Evidence) TimeOf(height uint64) (by time.Time, known bool) {
+	const never = 1 << 46 // milliseconds, which is two thousand years
+	first := sort.Search(never, func(t int) bool { return e.sealedBy(int64(t), nil) >= height })
+	return time.UnixMilli(int64(first)).UTC(), first < never
+}
+
+// sealedBy returns the highest block that more signers than may lie held at a time. It leaves out stolen keys,
+// since over the years more may be stolen than may lie at once, and a thief can sign any old time.
+func (e *Evidence) sealedBy(t int64, accused []trust.SignerID) uint64 {
+	held := map[trust.SignerID]uint64{}
+	for id, own := range e.bySigner {
+		height, found := e.first(slices.Backward(own), func(s *Stamp) bool { return t >= 0 && s.Time <= uint64(t) })
+		if found && !slices.Contains(accused, id) && !e.stolen(id) {
+			held[id] = height
+		}
+	}
+	for _, height := range slices.Backward(slices.Sorted(maps.Values(held))) {
+		authority := e.authorityAt(height)
+		votes, witnesses := count(authority, held, accused, func(theirs uint64) bool { return theirs >= height })
+		if votes > authority.Tolerance() && witnesses >= minWitnesses {
+			return height
+		}
+	}
+	return 0
+}
+
+// sealedAtMost returns the lowest head above which a quorum had not voted at a time. The votes of the
+// accused count toward that quorum as they do toward a seal, as those of signers that may lie.
+func (e *Evidence) sealedAtMost(t int64, accused []trust.SignerID) (uint64, bool) {
+	stayed := map[trust.SignerID]uint64{}
+	for id, own := range e.bySigner {
+		if height, found := e.first(slices.All(own), func(s *Stamp) bool { return t < 0 || s.Time >= uint64(t) }); found {
+			stayed[id] = height
+		}
+	}
+	for _, height := range slices.Sorted(maps.Values(stayed)) {
+		authority := e.authorityAt(height)
+		votes, witnesses := count(authority, stayed, accused, func(theirs uint64) bool { return theirs <= height })
+		if votes >= authority.Quorum() && witnesses >= minWitnesses {
+			return height, true
+		}
+	}
+	return 0, false
+}
+
+// first returns the height of the first stamp that is wanted, genuine, and for a head of this log.
+func (e *Evidence) first(stamps iter.Seq2[int, Stamp], wanted func(*Stamp) bool) (height uint64, found bool) {
+	for _, s := range stamps {
+		if wanted(&s) && e.holds(s.Head) && s.Genuine(e.verifier, e.log) {
+			return s.Head.Height, true
+		}
+	}
+	return 0, false
+}
+
+// count returns the votes of the signers whose heights agree, and how many of those signers are not accused.
+func count(authority *trust.Authority, heights map[trust.SignerID]uint64, accused []trust.SignerID, agrees func(uint64) bool) (votes, witnesses int) {
+	for id, height := range heights {
+		if !agrees(height) || authority.Weight(id) == 0 {
+			continue
+		}
+		votes += authority.Weight(id)
+		if !slices.Contains(accused, id) {
+			witnesses++
+		}
+	}
+	return votes, witnesses
+}
+
+// authorityAt returns the signers that seal the block after a height.
+func (e *Evidence) authorityAt(height uint64) *trust.Authority {
+	then := e.log.Back(height)
+	return then.Authority()
+}
+
+func (e *Evidence) stolen(id trust.SignerID) bool {
+	handOver := e.log.Authority().Signers[id].HandOver
+	return handOver != nil && handOver.Stolen
+}
