@@ -16,7 +16,9 @@ type run struct {
 	summary   Summary
 	authority Hash
 	roster    *roster.Draft
-	effects   []Effect
+	// binds says that the block is under version 3 of the rules. The block that switches to it is not.
+	binds   bool
+	effects []Effect
 	// pending holds the signatures on which the changes so far rest.
 	pending []signed
 }
@@ -24,13 +26,13 @@ type run struct {
 func (s *State) run() *run {
 	summary := s.Summary
 	summary.Tallies = slices.Clone(summary.Tallies)
-	return &run{network: s.Network, height: s.Height(), summary: summary, authority: s.authority, roster: s.Roster.Edit()}
+	return &run{network: s.Network, height: s.Height(), summary: summary, authority: s.authority, roster: s.Roster.Edit(), binds: s.Authority().HasRecords()}
 }
 
 // finish returns the resulting summary's hash and the roster.
 func (r *run) finish() (Hash, roster.Roster) {
 	table := r.roster.Finish()
-	r.summary.Slots, r.summary.Roster = table.Slots(), table.Root()
+	r.summary.setRoots(table)
 	return r.summary.hash(r.authority), table
 }
 
@@ -58,6 +60,12 @@ func (r *run) authorize(u *Update) error {
 		return r.authorizeDenial(u)
 	case KindRelease:
 		return r.authorizeRelease(u)
+	case KindBind:
+		if len(u.Bound) == 0 || len(u.Bound) > MaxItems {
+			return ErrMalformed
+		}
+	case KindReclaim:
+		return r.authorizeReclaim(u)
 	default:
 		return r.authorizeSequenced(u)
 	}
@@ -158,12 +166,16 @@ func (r *run) open(u *Update) {
 func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 	switch u.Kind {
 	case KindAdmit:
-		return r.admit(u.Signer, &u.Admissions[item], o.Slot)
+		return r.admit(u.Signer, &u.Admissions[item], o)
 	case KindWithdraw:
 		r.effects = append(r.effects, Effect{Kind: KindWithdraw, Token: u.Tokens[item]})
 		return 0
 	case KindRestore:
 		return r.restore(u.Credential)
+	case KindReclaim:
+		return r.reclaim(u.Credential)
+	case KindBind:
+		return r.bind(u.Bound)
 	case KindRelease:
 		r.endDenials(u.Release.Signer, u.Release.Before)
 		r.effects = append(r.effects, Effect{Kind: KindRelease})
@@ -208,20 +220,26 @@ func (u *Update) target(item int) Target {
 	}
 }
 
-func (r *run) admit(signer SignerID, a *Admission, slot uint32) Refusal {
+func (r *run) admit(signer SignerID, a *Admission, o Outcome) Refusal {
+	slot := o.Slot
 	if refusal := a.form(); refusal != 0 {
 		return refusal
 	}
 	if slot >= roster.MaxSlots {
 		return ErrRosterFull
 	}
-	if entry := r.roster.Entry(slot); slot > r.roster.Slots() || entry.Occupied() || entry.ReusableAt() > r.summary.Admissions {
+	if entry := r.roster.Entry(slot); slot > r.roster.Slots() || entry.Occupied() || entry.ReusableAt() > r.rested() {
 		return ErrSlotUnavailable
 	}
+	if refusal := r.takeAddress(o); refusal != 0 {
+		return refusal
+	}
+	admitted := a.Credential(signer, r.height, slot)
+	admitted.Fresh = o.Fresh
 	r.summary.Admissions++
 	r.summary.Machines++
 	r.summary.Tallies[signer].LastVouch = r.height
-	r.replace(Effect{Kind: KindAdmit, New: a.Credential(signer, r.height, slot), Token: a.Token})
+	r.replace(Effect{Kind: KindAdmit, New: admitted, Token: a.Token})
 	return 0
 }
 
@@ -273,6 +291,11 @@ func (r *run) replace(e Effect) {
 		entry = roster.Entry{Occupant: target.occupant(), Depot: DepotOf(e.New.Depot)}
 	}
 	entry.Fingerprint, entry.Address = e.New.Fingerprint(), e.New.Address
+	if r.binds && (e.Kind != KindRotate || !entry.Binding.Bound()) {
+		tags := entry.Binding.Tags
+		entry.Binding = e.New.binding()
+		entry.Binding.Tags = tags
+	}
 	r.roster.Set(e.New.Slot, entry)
 	r.effects = append(r.effects, e)
 }

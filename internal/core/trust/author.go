@@ -14,6 +14,10 @@ func (t *Trail) CheckAuthors(v *Verifier, updates []*Update) []error {
 		case u.Kind == KindRelease:
 			errs[i] = t.Authority().CheckApprovals(v, u.Release.Statement(t.Network), u.Approvals)
 		case u.Kind == KindRestore: // it has no author: see Directory.CheckRestoration
+		case u.Kind == KindBind: // only a leader makes one
+			errs[i] = ErrMalformed
+		case u.Kind == KindReclaim:
+			signatures, owners = append(signatures, signed{key: u.Credential.Identity, statement: u.statement(t.Network), signature: u.Signature}), append(owners, i)
 		case u.byMachine():
 			signatures, owners = append(signatures, u.machineSigned(t.Network)), append(owners, i)
 		case signer == nil:

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 )
 
 // MaxBody is the size cap of a block's body, in bytes.
@@ -116,8 +117,9 @@ func (e *Entry) Code(c *codec.Coder) {
 type Outcome struct {
 	// Refusal is set if the item had no effect.
 	Refusal Refusal
-	// Slot is where an admitted machine went.
-	Slot uint32
+	// Slot is where an admitted machine went, and Fresh is as in its Credential.
+	Slot  uint32
+	Fresh roster.Host
 	// Old is the credential that the item replaced or removed, so that a
 	// machine can check the item against its roster.
 	Old *Credential
@@ -129,13 +131,13 @@ const maxOutcomeBytes = 400
 // Code implements codec.Value.
 func (o *Outcome) Code(c *codec.Coder) {
 	codec.Uint(c, &o.Refusal)
-	codec.Uint(c, &o.Slot)
+	codeSlot(c, &o.Slot, &o.Fresh)
 	codec.Optional(c, &o.Old)
 }
 
 // An Effect is what one accepted item did.
 type Effect struct {
-	// Kind is KindRevoke for a sealed denial too.
+	// Kind is KindRevoke for a sealed denial too, and KindRestore for a reclaim.
 	Kind Kind
 	// Old and New are a slot's credential before and after. Old is nil for an
 	// admission, New for a departure, and both for any other kind. Old is a
@@ -147,6 +149,8 @@ type Effect struct {
 	ReusableAt uint64
 	// Logged is set for a record.
 	Logged *Logged
+	// Bound is the slots whose machines a binding has bound.
+	Bound []uint32
 }
 
 // Applied is a verified block with what it held and did.

@@ -77,7 +77,8 @@ func (b *Builder) add(u *Update) ([]Outcome, error) {
 		return nil, ErrBadSignature
 	}
 	// An update that uses up no number, and changes nothing if its item is refused, stays out of the block then.
-	optional := u.byMachine() || u.Kind == KindRestore || u.Kind == KindDenial && !b.run.summary.Postdated(u.Denial)
+	optional := u.byMachine() || u.Kind == KindRestore || u.Kind == KindReclaim || u.Kind == KindBind ||
+		u.Kind == KindDenial && !b.run.summary.Postdated(u.Denial)
 	b.run.open(u)
 	outcomes := make([]Outcome, u.Items())
 	for item := range outcomes {
@@ -139,9 +140,13 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 		o.Refusal = b.directory.Registry.refuses(u.Signer, u.Record)
 	case KindRestore:
 		o.Refusal = b.directory.refusesRestoration(u.Credential)
+	case KindReclaim:
+		o.Refusal = b.directory.refusesReclaim(u.Credential)
+	case KindBind:
+		o.Refusal = b.directory.refusesBinding(u.Bound)
 	case KindAdmit:
-		o.Refusal = cmp.Or(b.directory.refuses(&u.Admissions[item], b.directory.admitted), b.refusesToken(u.Signer, &u.Admissions[item]))
-		o.Slot = b.directory.nextSlot(b.run.summary.Admissions, b.run.roster.Slots())
+		o = b.place()
+		o.Refusal = cmp.Or(b.directory.refuses(&u.Admissions[item], b.directory.admitted), b.refusesToken(u.Signer, &u.Admissions[item]), o.Refusal)
 	case KindRevoke, KindDenial:
 		o.Old = b.directory.Holder(u.target(item))
 	default:

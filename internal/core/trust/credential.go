@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 )
 
 // A Subject is who a signer vouches for.
@@ -88,6 +89,8 @@ type Credential struct {
 	Subject
 	Claim
 	Slot uint32
+	// Fresh is the machine's mesh address, or zero if it has that of its slot. Use Host or MeshAddress.
+	Fresh roster.Host
 	// Admitted and Vouched are the heights that logged the admission and the
 	// current vouch.
 	Admitted uint64
@@ -100,7 +103,7 @@ type Credential struct {
 func (k *Credential) Code(c *codec.Coder) {
 	k.Subject.Code(c)
 	k.Claim.Code(c)
-	codec.Uint(c, &k.Slot)
+	codeSlot(c, &k.Slot, &k.Fresh)
 	codec.Uint(c, &k.Admitted)
 	codec.Uint(c, &k.Vouched)
 	codec.Uint(c, &k.Voucher)

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"net/netip"
 	"slices"
+	"strings"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 )
 
 // TokenUse is what the log says of a join token.
@@ -45,10 +48,12 @@ type Directory struct {
 	awaitsRecovery bool
 
 	identities map[PublicKey]uint32
-	names      map[string]uint32
-	nodeKeys   map[NodeKey]uint32
-	// twins are slots that have shared a name or node key, as one may that was given
-	// out while its holder had a stand-in. The indexes can miss them.
+	names      map[roster.NameHash]uint32
+	// hosts has the machines whose addresses are not those of their slots.
+	hosts    map[roster.Host]uint32
+	nodeKeys map[NodeKey]uint32
+	// twins are slots that have shared a name or node key, as one may that was given out while
+	// its holder had a stand-in. A binding prevents that for names. The indexes can miss twins.
 	twins  []uint32
 	tokens map[PublicKey]TokenUse
 	// vacancies are the freed slots, in order of reuse. A layer only reads them.
@@ -81,7 +86,7 @@ func NewDirectory(s *State, sealed func(Head) bool) *Directory {
 
 func emptyDirectory(size int) *Directory {
 	return &Directory{
-		identities: make(map[PublicKey]uint32, size), names: make(map[string]uint32, size),
+		identities: make(map[PublicKey]uint32, size), names: make(map[roster.NameHash]uint32, size), hosts: map[roster.Host]uint32{},
 		nodeKeys: make(map[NodeKey]uint32, size), tokens: map[PublicKey]TokenUse{},
 	}
 }
@@ -121,7 +126,8 @@ func (d *Directory) Record(effects []Effect) {
 			d.tokens[e.Token] = use
 		}
 		if e.Old != nil {
-			delete(d.names, FoldName(e.Old.Name))
+			delete(d.names, e.Old.nameHash())
+			delete(d.hosts, e.Old.Fresh)
 			delete(d.nodeKeys, e.Old.NodeKey)
 			d.setSlot(e.Old.Slot, nil)
 		}
@@ -131,9 +137,16 @@ func (d *Directory) Record(effects []Effect) {
 		}
 		if k := e.New; k != nil {
 			d.setSlot(k.Slot, k)
-			d.identities[k.Identity], d.names[FoldName(k.Name)], d.nodeKeys[k.NodeKey] = k.Slot, k.Slot, k.Slot
+			d.identities[k.Identity], d.names[k.nameHash()], d.nodeKeys[k.NodeKey] = k.Slot, k.Slot, k.Slot
+			d.indexHost(k)
 		}
 		d.recordVacancy(e, len(d.slots) > slots)
+	}
+}
+
+func (d *Directory) indexHost(k *Credential) {
+	if k.Fresh != 0 {
+		d.hosts[k.Fresh] = k.Slot
 	}
 }
 
@@ -204,10 +217,22 @@ func (d *Directory) ByIdentity(identity PublicKey) *Credential {
 	return d.find(func(l *Directory) uint32 { return l.identities[identity] }, func(k *Credential) bool { return k.Identity == identity })
 }
 
-// ByName returns the credential of a current machine, or nil.
+// ByName returns the credential of the current machine that HasName, or nil.
 func (d *Directory) ByName(name string) *Credential {
-	name = FoldName(name)
-	return d.find(func(l *Directory) uint32 { return l.names[name] }, func(k *Credential) bool { return FoldName(k.Name) == name })
+	hash := NameHashOf(name)
+	k := d.find(func(l *Directory) uint32 { return l.names[hash] }, func(k *Credential) bool { return k.HasName(name) })
+	if address, err := netip.ParseAddr(strings.TrimPrefix(FoldName(name), unknown)); k == nil && err == nil {
+		host, _ := HostOf(address)
+		k = d.ByHost(host) // a stand-in's own name has no place in the index
+	}
+	if k == nil || !k.HasName(name) {
+		return nil
+	}
+	return k
+}
+
+func (d *Directory) byNameHash(hash roster.NameHash) *Credential {
+	return d.find(func(l *Directory) uint32 { return l.names[hash] }, func(k *Credential) bool { return k.nameHash() == hash })
 }
 
 // ByNodeKey returns the credential of a current machine, or nil.
@@ -232,20 +257,20 @@ func (d *Directory) find(hint func(*Directory) uint32, matches func(*Credential)
 
 // noteTwins comes before a credential is indexed.
 func (d *Directory) noteTwins(k *Credential) {
-	for _, twin := range []*Credential{d.ByName(k.Name), d.ByNodeKey(k.NodeKey)} {
+	for _, twin := range []*Credential{d.byNameHash(k.nameHash()), d.ByNodeKey(k.NodeKey)} {
 		if twin != nil && twin.Slot != k.Slot {
 			d.twins = append(d.twins, twin.Slot, k.Slot)
 		}
 	}
 }
 
-// Named returns the current machines with a name. Only a recovery can make that more than one.
+// Named returns the current machines with a name. Only a recovery of machines without bindings can make that more than one.
 func (d *Directory) Named(name string) (named []*Credential) {
 	if k := d.ByName(name); k != nil {
 		named = append(named, k)
 	}
 	for _, slot := range d.twins {
-		if k := d.Slot(slot); k != nil && FoldName(k.Name) == FoldName(name) && !slices.Contains(named, k) {
+		if k := d.Slot(slot); k != nil && k.HasName(name) && !slices.Contains(named, k) {
 			named = append(named, k)
 		}
 	}
@@ -295,7 +320,7 @@ func (d *Directory) refusesRestoration(k *Credential) Refusal {
 		return ErrNoSuchMachine
 	case !held.StandsIn():
 		return ErrCredentialKnown
-	case [16]byte(held.Identity[:]) != k.Fingerprint():
+	case [16]byte(held.NodeKey[:]) != k.Fingerprint():
 		return ErrNotCurrent
 	case d.admitted(k.Identity):
 		return ErrIdentityUsed
@@ -315,7 +340,7 @@ func (d *Directory) refuses(a *Admission, admitted func(PublicKey) bool) Refusal
 		return ErrTokenWithdrawn
 	case a.Token != PublicKey{} && use.Uses >= a.TokenUses:
 		return ErrTokenUsedUp
-	case d.ByName(a.Name) != nil:
+	case d.byNameHash(NameHashOf(a.Name)) != nil || d.ByName(a.Name) != nil:
 		return ErrNameTaken
 	case d.ByNodeKey(a.NodeKey) != nil:
 		return ErrNodeKeyTaken
@@ -324,8 +349,8 @@ func (d *Directory) refuses(a *Admission, admitted func(PublicKey) bool) Refusal
 }
 
 // nextSlot returns the longest-rested free slot, or else a new one.
-func (d *Directory) nextSlot(admissions uint64, slots uint32) uint32 {
-	if len(d.vacancies) > 0 && d.vacancies[0].reusableAt <= admissions {
+func (d *Directory) nextSlot(rested uint64, slots uint32) uint32 {
+	if len(d.vacancies) > 0 && d.vacancies[0].reusableAt <= rested {
 		return d.vacancies[0].slot
 	}
 	return slots

@@ -38,9 +38,10 @@ type Extension struct {
 	// Signers beyond its end have 0.
 	DenialsFrom []uint32
 	Lineage     lineage.Lineage
-	// Table is the root of the roster with the fields of version 3, or zero before it has them.
+	// Table is the root of the roster with its bindings, or zero if Summary.Roster is that.
 	Table Hash
 	// NextAddress is the number of the mesh address that the next admission tries first.
+	// It is zero until the first admission after support for agents of 0.8.0 has ended.
 	NextAddress uint32
 	// Later is room for later versions.
 	Later []byte

@@ -23,8 +23,9 @@ func (s *Sight) Current(k *Credential) error {
 		return at.Authority().honours(k).Err()
 	case !k.Target().occupies(entry):
 		return ErrNoSuchMachine
-	case at.earlier != nil && at.Authority().honours(k) == ErrVouchCutOff && at.mayHaveKept(k):
-		// A page does not tell a kept machine its new vouch, so the old one stands until a whole head does. The removal's denial refuses the others.
+	case at.earlier != nil && !k.Owns(entry) && at.Authority().honours(k) == ErrVouchCutOff && at.mayHaveKept(k):
+		// The machine has been vouched for again. A page does not tell it the new vouch, so the old one stands until a whole head does.
+		// A page without bindings cannot tell that from a rotation, and then the same goes for a machine that the removal did not keep.
 		return at.earlier.Current(k)
 	default:
 		return ErrNotCurrent
@@ -50,8 +51,8 @@ func (s *Sight) CheckSignatures(v *Verifier, k *Credential) error {
 }
 
 // Holds reports whether the roster still seems to hold an admission. False is
-// certain. True is wrong for 1 in 65,536 later occupants of the slot, so it
-// never grants anything.
+// certain. True is wrong for 1 in 65,536 later occupants of a slot that has no
+// binding, so it never grants anything.
 func (s *State) Holds(t Target) bool { return t.occupies(s.Roster.Entry(t.Slot)) }
 
 // Honours reports whether a credential's vouch counts under the authority.

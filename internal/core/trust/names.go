@@ -52,24 +52,11 @@ func CheckAddress(address netip.AddrPort) error {
 	return nil
 }
 
-// MeshPrefix holds every mesh address.
-var MeshPrefix = netip.MustParsePrefix("100.64.0.0/10")
-
-const firstMeshAddress = 100<<24 | 64<<16 | 1
-
 // MeshAddress returns the mesh address of a slot.
-func MeshAddress(slot uint32) netip.Addr {
-	var ip [4]byte
-	binary.BigEndian.PutUint32(ip[:], firstMeshAddress+slot)
-	return netip.AddrFrom4(ip)
-}
+func MeshAddress(slot uint32) netip.Addr { return HostAddress(roster.SlotHost(slot)) }
 
 // SlotOf returns the slot that has a mesh address.
 func SlotOf(address netip.Addr) (slot uint32, ok bool) {
-	if !address.Is4() {
-		return 0, false
-	}
-	ip := address.As4()
-	slot = binary.BigEndian.Uint32(ip[:]) - firstMeshAddress
-	return slot, slot < roster.MaxSlots
+	host, ok := HostOf(address)
+	return uint32(host - 1), ok
 }

@@ -88,7 +88,7 @@ func (r *run) restore(k *Credential) Refusal {
 	if !entry.Occupied() || entry.Fingerprint != k.Fingerprint() {
 		return ErrNotCurrent
 	}
-	r.effects = append(r.effects, Effect{Kind: KindRestore, Old: StandIn(k.Slot, entry, r.summary.Recovered()), New: new(*k)})
+	r.replace(Effect{Kind: KindRestore, Old: StandIn(k.Slot, entry, r.summary.Recovered()), New: new(*k)})
 	return 0
 }
 

@@ -20,9 +20,6 @@ const (
 	maxSettings = maxExtension / 2
 )
 
-// meshRange holds every mesh address.
-var meshRange = netip.MustParsePrefix("100.64.0.0/10")
-
 // Settings are what approvers decide beside the Authority, whose format older agents fix. They change
 // only with the epoch. The zero value is that of a network that has just switched to version 3.
 type Settings struct {
@@ -124,12 +121,14 @@ func (s *Settings) CheckSuccessor(next *Settings) error {
 		return ErrBadSettings.with("support for agents of 0.8.0 cannot begin again")
 	case next.AccessRules != Hash{} && !next.OldAgentsEnded:
 		return ErrBadSettings.with("agents of 0.8.0 would not enforce access rules")
+	case len(next.Reserved) > 0 && !next.OldAgentsEnded:
+		return ErrBadSettings.with("no range can be reserved while agents of 0.8.0 are supported, since each machine then has its slot's address")
 	case s.AccessRules != Hash{} && next.AccessRules == Hash{}:
 		return ErrBadSettings.with("a network that has had access rules cannot be opened again")
 	}
 	for _, reserved := range next.Reserved {
-		if reserved != reserved.Masked() || reserved.Bits() <= meshRange.Bits() || !meshRange.Contains(reserved.Addr()) {
-			return ErrBadSettings.with("%v is not a part of the mesh's range, %v", reserved, meshRange)
+		if reserved != reserved.Masked() || reserved.Bits() <= MeshPrefix.Bits() || !MeshPrefix.Contains(reserved.Addr()) {
+			return ErrBadSettings.with("%v is not a part of the mesh's range, %v", reserved, MeshPrefix)
 		}
 	}
 	if err := next.checkRelays(); err != nil {

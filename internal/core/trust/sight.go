@@ -79,6 +79,9 @@ func (s *Sight) Gone(t Target) bool {
 }
 
 func (t Target) occupies(entry roster.Entry) bool {
+	if entry.Binding.Bound() && t.HasIdentity() && entry.Binding.Identity != [8]byte(t.Identity[:]) {
+		return false
+	}
 	return entry.Occupied() && entry.Occupant == t.occupant()
 }
 

@@ -96,7 +96,11 @@ type State struct {
 }
 
 func (t Trail) with(table roster.Roster) *State {
-	return &State{Sight{Trail: t, Known: table.Part()}, table}
+	proved := table
+	if t.Summary.Projects() {
+		proved = table.Projection()
+	}
+	return &State{Sight{Trail: t, Known: proved.Part()}, table}
 }
 
 // Begin returns the state at the genesis of a network. The pool is nil unless
@@ -183,5 +187,5 @@ func Assemble(v *Verifier, network Hash, proof []Checkpoint, pages [][]byte, poo
 			return nil, ErrWrongState.with("%v", err)
 		}
 	}
-	return trail.Complete(draft)
+	return trail.CompleteStored(draft)
 }

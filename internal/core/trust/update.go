@@ -34,12 +34,15 @@ const (
 	KindNote
 	KindDenial
 	KindRelease
+	KindBind
+	KindReclaim
 )
 
 func (k Kind) String() string {
 	names := [...]string{
 		"admit", "rotate", "revoke", "leave", "re-vouch", "withdraw-token", "authority-change", "restore-credential",
 		"issue-tokens", "issue-permit", "close-tokens", "adopt-tokens", "discard-approval", "note", "sealed-denial", "release",
+		"bind", "reclaim",
 	}
 	if k == 0 || int(k) > len(names) {
 		return fmt.Sprintf("kind-%d", uint8(k))
@@ -97,8 +100,9 @@ type Update struct {
 	Machine    Target      // rotate, leave
 	Claim      Claim       // rotate, which has no other signature
 	Change     *Change     // authority change, which has only approvals
-	Recovered  uint64      // restore: the height of the latest recovery
-	Credential *Credential // restore, which has no signature
+	Recovered  uint64      // restore, reclaim: the height of the latest recovery
+	Credential *Credential // restore, which has no signature, and reclaim
+	Bound      []Bound     // bind, which has no signature
 	Record     Record      // the kinds that are records
 	Denial     *Denial     // sealed denial, which has no other signature; Signer and Targets repeat its own
 	Release    *Release    // release, which has only approvals
@@ -135,7 +139,9 @@ func (u *Update) codeSigned(c *codec.Coder) {
 		if u.Change == nil {
 			c.Reject("authority change without a change")
 		}
-	case KindRestore:
+	case KindBind:
+		codec.List(c, &u.Bound, MaxItems)
+	case KindRestore, KindReclaim:
 		codec.Uint(c, &u.Recovered)
 		filled(&u.Credential).Code(c)
 	case KindDenial:
@@ -154,7 +160,7 @@ func (u *Update) codeSigned(c *codec.Coder) {
 // Code implements codec.Value.
 func (u *Update) Code(c *codec.Coder) {
 	u.codeSigned(c)
-	if _, sequenced := u.Kind.Sequence(); sequenced || u.Kind == KindLeave {
+	if _, sequenced := u.Kind.Sequence(); sequenced || u.Kind == KindLeave || u.Kind == KindReclaim {
 		u.Signature.Code(c)
 	}
 }

@@ -9,7 +9,7 @@ import (
 // Nameless reports whether the machine has a stand-in, and the ledger never had its credential.
 // It may have any name, identity and voucher.
 func (m Machine) Nameless() bool {
-	return m.StandsIn() && m.Name == "unknown-"+trust.MeshAddress(m.Slot).String()
+	return m.StandsIn() && m.Name == "unknown-"+m.MeshAddress().String()
 }
 
 // Identified is Machine, and also finds one that has or went with a stand-in, by the

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -56,13 +57,15 @@ func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, sto
 // changes names the rows that an append replaces, so that each is written once
 // however many of its blocks touch it.
 type changes struct {
-	slots     map[uint32]bool
+	slots map[uint32]bool
+	// bound holds the pages in which machines have been bound.
+	bound     map[uint32]bool
 	tokens    map[trust.PublicKey]bool
 	newTokens uint64
 }
 
 func newChanges() *changes {
-	return &changes{slots: map[uint32]bool{}, tokens: map[trust.PublicKey]bool{}}
+	return &changes{slots: map[uint32]bool{}, bound: map[uint32]bool{}, tokens: map[trust.PublicKey]bool{}}
 }
 
 // note takes the effects of a block, and the directory from before it.
@@ -73,6 +76,9 @@ func (c *changes) note(effects []trust.Effect, before *trust.Directory) {
 			c.slots[e.New.Slot] = true
 		case e.Old != nil:
 			c.slots[e.Old.Slot] = true
+		}
+		for _, slot := range e.Bound {
+			c.bound[slot/roster.PageSlots] = true
 		}
 		if e.Token != (trust.PublicKey{}) && !c.tokens[e.Token] {
 			c.tokens[e.Token] = true
@@ -85,7 +91,7 @@ func (c *changes) note(effects []trust.Effect, before *trust.Directory) {
 
 // putChanges ranges over maps, but no two rows share a key, so order is of no account.
 func (w *writer) putChanges(c *changes, next *trust.State, directory *trust.Directory) {
-	pages := map[uint32]bool{}
+	pages := maps.Clone(c.bound)
 	for slot := range c.slots {
 		pages[slot/roster.PageSlots] = true
 		if k := directory.Slot(slot); k != nil {

@@ -1,0 +1,142 @@
+package trust
+
+import (
+	"cmp"
+	"slices"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
+)
+
+// Under version 3 of the rules, each machine's entry in the roster has a binding, which says whose the slot is
+// whatever key the machine has. The roster with its bindings is called the table.
+//
+// Agents of 0.8.0 know no bindings. While they are supported, Summary.Roster is the root of the roster's
+// projection, so evidence is in their format for everyone, and Extension.Table is the root of the table.
+// Afterwards Summary.Roster is the root of the table, and Extension.Table is zero.
+
+// setRoots puts a roster's roots into the summary.
+func (s *Summary) setRoots(table roster.Roster) {
+	s.Slots, s.Roster, s.Extension.Table = table.Slots(), table.Root(), Hash{}
+	if s.Extension.Settings.OldAgentsEnded {
+		return
+	}
+	if projected := table.Projection().Root(); projected != s.Roster {
+		s.Roster, s.Extension.Table = projected, s.Roster
+	}
+}
+
+// TableRoot returns the root of the roster with its bindings.
+func (s *Summary) TableRoot() Hash { return cmp.Or(s.Extension.Table, s.Roster) }
+
+// Projects reports whether agents of 0.8.0 hold other pages than upgraded machines do.
+func (s *Summary) Projects() bool { return s.Extension.Table != Hash{} }
+
+// LacksBindings reports whether the state has only the projection of its roster, as an agent of 0.8.0 stored it.
+// Such a state judges peers as any other does, but no block can be replayed on it.
+func (s *State) LacksBindings() bool { return s.Roster.Root() != s.Summary.TableRoot() }
+
+// NameHashOf returns what the table holds of a name.
+func NameHashOf(name string) roster.NameHash {
+	folded := FoldName(name)
+	hash := HashOf("name", codec.Func(func(c *codec.Coder) { c.String(&folded, MaxName) }))
+	return roster.NameHash(hash[:])
+}
+
+// nameHash returns the hash of the machine's name. A stand-in takes it from its entry's binding.
+func (k *Credential) nameHash() roster.NameHash {
+	if k.StandsIn() && k.Target().HasIdentity() {
+		return roster.NameHash(k.Identity[standInNameAt:])
+	}
+	return NameHashOf(k.Name)
+}
+
+// vouchHash covers all of a credential that a rotation leaves unchanged.
+func (k *Credential) vouchHash() [10]byte {
+	lasting := *k
+	lasting.Claim = Claim{}
+	hash := HashOf("binding", &lasting)
+	return [10]byte(hash[:])
+}
+
+// binding returns what the table holds of a machine that has no tags.
+func (k *Credential) binding() roster.Binding {
+	return roster.Binding{Host: k.Host(), Identity: [8]byte(k.Identity[:]), Vouch: k.vouchHash(), Name: k.nameHash()}
+}
+
+// Owns reports whether an entry is bound to the credential's machine and vouch, whatever key the machine has now.
+func (k *Credential) Owns(entry roster.Entry) bool {
+	bound := entry.Binding
+	bound.Tags = ""
+	return !k.StandsIn() && bound == k.binding() && k.Target().occupies(entry) && entry.Depot == DepotOf(k.Depot)
+}
+
+// slotRest is the admissions for which a freed slot rests, on top of the policy's, while addresses are those of slots.
+const slotRest = 60_000
+
+// rested returns the count of admissions up to which the rests of freed slots are over.
+func (r *run) rested() uint64 {
+	switch admissions := r.summary.Admissions; {
+	case r.summary.Extension.Settings.OldAgentsEnded:
+		return admissions
+	case r.binds:
+		return admissions - min(admissions, slotRest)
+	default:
+		return admissions
+	}
+}
+
+// A Bound is the binding of a machine that joined before version 3 of the rules.
+type Bound struct {
+	Slot uint32
+	roster.Binding
+}
+
+// Code implements codec.Value.
+func (b *Bound) Code(c *codec.Coder) {
+	codec.Uint(c, &b.Slot)
+	b.Binding.Code(c)
+}
+
+// NextBinding returns the update that binds up to limit of a state's unbound machines, from a slot on, and the slot
+// at which to go on. The update is nil if the directory has the credential of no such machine.
+func NextBinding(s *State, d *Directory, from uint32, limit int) (u *Update, next uint32) {
+	var bound []Bound
+	for next = from; next < s.Roster.Slots() && len(bound) < limit; next++ {
+		if k := d.Slot(next); k != nil && !k.StandsIn() && !s.Roster.Entry(next).Binding.Bound() {
+			bound = append(bound, Bound{next, k.binding()})
+		}
+	}
+	if len(bound) == 0 {
+		return nil, next
+	}
+	return &Update{Kind: KindBind, Bound: bound}, next
+}
+
+// refusesBinding holds bindings to the credentials. Machines have none, so they leave this rule to the seal.
+func (d *Directory) refusesBinding(bound []Bound) Refusal {
+	for _, b := range bound {
+		if k := d.Slot(b.Slot); k == nil || k.StandsIn() || k.binding() != b.Binding {
+			return ErrNotCurrent
+		}
+	}
+	return 0
+}
+
+func (r *run) bind(bound []Bound) Refusal {
+	slots := make([]uint32, len(bound))
+	for i, b := range bound {
+		entry := r.roster.Entry(b.Slot)
+		if !entry.Occupied() || entry.Binding.Bound() || b.Host != roster.SlotHost(b.Slot) || b.Tags != "" || slices.Contains(slots[:i], b.Slot) {
+			return ErrNotCurrent
+		}
+		slots[i] = b.Slot
+	}
+	for _, b := range bound {
+		entry := r.roster.Entry(b.Slot)
+		entry.Binding = b.Binding
+		r.roster.Set(b.Slot, entry)
+	}
+	r.effects = append(r.effects, Effect{Kind: KindBind, Bound: slots})
+	return 0
+}
