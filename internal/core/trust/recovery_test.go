@@ -9,8 +9,8 @@ import (
 )
 
 // recovered returns a network just after a recovery, and its machines' credentials.
-func recovered(machines int) (*trusttest.Network, []*trusttest.Machine, []*trust.Credential) {
-	n := trusttest.New(1, 4)
+func recovered(machines int, edits ...func(*trust.Authority)) (*trusttest.Network, []*trusttest.Machine, []*trust.Credential) {
+	n := trusttest.New(1, 4, edits...)
 	ms := n.Enrol(0, "oslo", machines)
 	held := slices.Collect(n.Directory.Credentials())
 	n.Commit(n.Recover())
@@ -122,9 +122,10 @@ func TestAStandInPassesNoGateAndCanBeRevoked(t *testing.T) {
 	expect(t, "the other", state.Gate(n.Verifier, held[1]), nil)
 }
 
+// Only a machine without a binding can lose its name in a recovery.
 func TestANameGivenOutMeanwhileStaysTakenUntilBothHoldersGo(t *testing.T) {
 	for first := range 2 {
-		n, ms, held := recovered(1)
+		n, ms, held := recovered(1, trusttest.FirstRules)
 		namesake := func() *trusttest.Machine {
 			m := n.NewMachine("oslo")
 			m.Application = trust.NewApplication(n.ID, m.Identity, held[0].Name, "oslo", m.Application.NodeKey, m.Application.Address)

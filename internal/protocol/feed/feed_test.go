@@ -93,8 +93,9 @@ func TestSyncCostDoesNotGrowWithTheLog(t *testing.T) {
 		}
 		return true
 	}
-	// Eight pages or one, of 3,456 bytes, with three checkpoints; three blocks; a mark.
-	for i, limit := range []int{32000, 7500, 2500, 50} {
+	const bindings = 29 * 128
+	// Eight pages or one, of 7,168 bytes, with three checkpoints; three blocks; a mark.
+	for i, limit := range []int{32000 + 8*bindings, 7500 + bindings, 2500, 50} {
 		n := w.add(append(starts, w.State)[i])
 		received = 0
 		n.Link(source, feed.Visit)

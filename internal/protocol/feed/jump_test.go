@@ -30,8 +30,9 @@ func TestAFewChangesOnEveryPageCostEntriesAndNotPages(t *testing.T) {
 		return true
 	}
 	n.Link(source, feed.Visit)
-	if w.awaitHead(n, time.Second); sent > 9000 {
-		t.Fatalf("%d bytes in both directions; the pages would be 83,000", sent)
+	// Each of the 24 changes brings four entries, and 30 bytes of each are its binding.
+	if w.awaitHead(n, time.Second); sent > 9000+24*4*30 {
+		t.Fatalf("%d bytes in both directions; the pages would be 172,000", sent)
 	}
 }
 

@@ -79,12 +79,12 @@ func (l *Ledger) InSlot(slot uint32) Machine {
 	return Machine{Credential: l.earlier.named(l.directory.Slot(slot))}
 }
 
-// Named returns the current machines with a name. Only a recovery can make that more than one.
+// Named returns the current machines with a name. Only a recovery of machines without bindings can make that more than one.
 func (l *Ledger) Named(name string) (found []Machine) {
 	for _, k := range l.directory.Named(name) {
 		found = append(found, l.InSlot(k.Slot))
 	}
-	if slot, known := l.earlier.byName[trust.FoldName(name)]; known {
+	if slot, known := l.earlier.byName[trust.FoldName(name)]; known && !l.directory.Slot(slot).HasName(name) {
 		found = append(found, l.InSlot(slot))
 	}
 	return found
