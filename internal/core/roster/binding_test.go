@@ -105,3 +105,31 @@ func BenchmarkFind(b *testing.B) {
 		}
 	}
 }
+
+func TestAProofLeavesOutTheBindingsThatTheAskerHas(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	old := edited(r, roster.Roster{}, 0, 300, false)
+	draft := old.Edit()
+	for _, slot := range []uint32{0, roster.PageSlots} {
+		entry := old.Entry(slot)
+		entry.Fingerprint[3]++
+		if slot > 0 {
+			entry.Depot, entry.Address, entry.Binding = 1, old.Entry(1).Address, randomBinding(r)
+		}
+		draft.Set(slot, entry)
+	}
+	table, wants := draft.Finish(), roster.Wants([]uint32{0, roster.PageSlots}, old.Part())
+	for i := range wants {
+		if err := codec.Decode(codec.Encode(new(wants[i])), &wants[i]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	proof := table.Part().Prove(wants)
+	outline, _ := roster.Outlined(table.Root(), table.Slots(), &proof)
+	if len(proof.Pages) != 2 || !bytes.Equal(proof.Pages[0], table.Projection().Page(0)) || !bytes.Equal(proof.Pages[1], table.Page(1)) {
+		t.Fatal("only the page whose bindings have changed should come with them")
+	}
+	if countKnown(t, outline.With(&proof, old.Part()), table) != 3 || countKnown(t, outline.With(&proof), table) != 1 {
+		t.Fatal("a page without its bindings should count only beside the asker's own")
+	}
+}

@@ -36,7 +36,7 @@ func (h *Change) Code(c *codec.Coder) {
 		depot |= bound
 	}
 	codec.Uint(c, &depot)
-	if h.Depot != depot&^bound { // only when decoding
+	if c.Decoding() {
 		h.Depot = depot &^ bound
 	}
 	c.Address(&h.Address)

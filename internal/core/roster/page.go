@@ -74,6 +74,7 @@ func (s shape) hashes(page []byte) (whole, base [32]byte) {
 	if s.binding == 0 {
 		return base, base
 	}
-	bindings := sha256.Sum256(page[s.baseBytes():])
-	return sha256.Sum256(append(base[:], bindings[:]...)), base
+	return joinHashes(base, sha256.Sum256(page[s.baseBytes():])), base
 }
+
+func joinHashes(base, bindings [32]byte) [32]byte { return sha256.Sum256(append(base[:], bindings[:]...)) }

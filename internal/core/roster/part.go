@@ -109,7 +109,7 @@ func (p Part) With(proof *Proof, others ...Part) Part {
 	if !p.partial {
 		return p
 	}
-	branches, pages := proof.byHash()
+	offer := proof.byHash()
 	p.table.shelves = slices.Clone(p.table.shelves)
 	for i := range p.table.shelves {
 		b, count := &p.table.shelves[i], min(fanout, p.table.Pages()-uint32(i)*fanout)
@@ -121,31 +121,35 @@ func (p Part) With(proof *Proof, others ...Part) Part {
 				}
 			}
 		}
-		if hashes := branches[b.hash]; b.shelf == nil && len(hashes) == int(count)*sha256.Size {
+		if hashes := offer.branches[b.hash]; b.shelf == nil && len(hashes) == int(count)*sha256.Size {
 			b.shelf = new(shelf)
 			for page := range count {
 				b.hashes[page] = [32]byte(hashes[page*sha256.Size:])
 			}
 		}
 		if b.shelf != nil {
-			b.shelf = b.filled(count, pages, donors)
+			b.shelf = b.filled(count, offer, donors)
 		}
 	}
 	return p
 }
 
 // filled returns a shelf of count pages with those that it lacks and that are at hand.
-func (s *shelf) filled(count uint32, pages map[[32]byte][]byte, donors []*shelf) *shelf {
+func (s *shelf) filled(count uint32, offer offered, donors []*shelf) *shelf {
 	var found [fanout][]byte
 	size := len(s.bytes)
 	for page := range count {
 		if s.held.has(page) {
 			continue
 		}
-		found[page] = pages[s.hashes[page]]
+		found[page] = offer.pages[s.hashes[page]]
 		for _, donor := range donors {
-			if found[page] == nil && donor.held.has(page) && donor.hashes[page] == s.hashes[page] {
+			switch {
+			case found[page] != nil || !donor.held.has(page):
+			case donor.hashes[page] == s.hashes[page]:
 				found[page] = donor.page(page, nil)
+			case len(offer.bases) > 0 && donor.shape(page).binding > 0:
+				found[page] = offer.completed(s.hashes[page], donor.bindingsOf(page))
 			}
 		}
 		size += len(found[page])

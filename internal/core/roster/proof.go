@@ -32,33 +32,86 @@ func (p *Proof) Code(c *codec.Coder) {
 	codec.ListOf(c, &p.Pages, MaxProofPages, func(c *codec.Coder, b *[]byte) { c.Bytes(b, MaxPageBytes) })
 }
 
-func (p *Proof) byHash() (branches, pages map[[32]byte][]byte) {
+// offered is a proof's contents by their hashes.
+type offered struct {
+	branches, pages map[[32]byte][]byte
+	// bases are those pages that have no bindings. The reader's own may complete them.
+	bases map[[32]byte][]byte
+}
+
+func (p *Proof) byHash() offered {
 	if p == nil {
-		return nil, nil
+		return offered{}
 	}
-	branches, pages = map[[32]byte][]byte{}, map[[32]byte][]byte{}
+	o := offered{map[[32]byte][]byte{}, map[[32]byte][]byte{}, map[[32]byte][]byte{}}
 	for _, hashes := range p.Branches {
-		branches[sha256.Sum256(hashes)] = hashes
+		o.branches[sha256.Sum256(hashes)] = hashes
 	}
 	for _, page := range p.Pages {
-		if shape, valid := shapeOf(len(page)); valid {
-			hash, _ := shape.hashes(page)
-			pages[hash] = page
+		shape, valid := shapeOf(len(page))
+		if !valid {
+			continue
+		}
+		hash, _ := shape.hashes(page)
+		o.pages[hash] = page
+		if shape.binding == 0 {
+			o.bases[hash] = page
 		}
 	}
-	return branches, pages
+	return o
 }
 
-// A Want names a page. Held is the start of the hash of the asker's own version, if it has one.
+// completed returns the page with a hash, if one of the bases and some bindings make it.
+func (o offered) completed(hash [32]byte, bindings []byte) []byte {
+	bindingsHash := sha256.Sum256(bindings)
+	for baseHash, base := range o.bases {
+		if joinHashes(baseHash, bindingsHash) == hash {
+			return slices.Concat(base, bindings)
+		}
+	}
+	return nil
+}
+
+// A Want names a page. Held is the start of the hash of the asker's own version, if it has one, and Bindings
+// that of its bindings. Rotations leave those unchanged, so the answer can usually do without them.
 type Want struct {
-	Page uint32
-	Held [8]byte
+	Page           uint32
+	Held, Bindings [8]byte
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. A bit above the page says that Bindings follows, so
+// a want without it is encoded as 0.8.0 does.
 func (w *Want) Code(c *codec.Coder) {
-	codec.Uint(c, &w.Page)
+	const withBindings = 1 << 32
+	page := uint64(w.Page)
+	if w.Bindings != [8]byte{} {
+		page |= withBindings
+	}
+	codec.Uint(c, &page)
 	c.Fixed(w.Held[:])
+	if page&withBindings != 0 {
+		c.Fixed(w.Bindings[:])
+	}
+	if c.Decoding() {
+		w.Page = uint32(page)
+	}
+	if page>>32 > 1 || page>>32 == 1 && w.Bindings == [8]byte{} {
+		c.Reject("malformed want")
+	}
+}
+
+// MaxWantBytes is the size of the longest encoded Want.
+const MaxWantBytes = 5 + 8 + 8
+
+// bindingsOf returns a held page's binding cells.
+func (s *shelf) bindingsOf(page uint32) []byte { return s.page(page, nil)[s.shape(page).baseBytes():] }
+
+func shortBindingsHash(bindings []byte) [8]byte {
+	if len(bindings) == 0 {
+		return [8]byte{}
+	}
+	hash := sha256.Sum256(bindings)
+	return [8]byte(hash[:])
 }
 
 // Wants names the pages of some slots once each, in their order, as the first of the parts that has each one holds it.
@@ -71,7 +124,7 @@ func Wants(slots []uint32, held ...Part) (wants []Want) {
 		}
 		if i := slices.IndexFunc(held, func(p Part) bool { return p.holds(want.Page) }); i >= 0 {
 			hash := held[i].table.PageHash(want.Page)
-			want.Held = [8]byte(hash[:])
+			want.Held, want.Bindings = [8]byte(hash[:]), shortBindingsHash(held[i].shelf(want.Page/fanout).bindingsOf(want.Page%fanout))
 		}
 		named[want.Page], wants = true, append(wants, want)
 	}
@@ -99,7 +152,11 @@ func (p Part) Prove(wants []Want) Proof {
 			branched[index], proof.Branches = true, append(proof.Branches, hashes)
 		}
 		if s.held.has(page) && [8]byte(s.hashes[page][:]) != want.Held && len(proof.Pages) < MaxProofPages {
-			proof.Pages = append(proof.Pages, s.page(page, nil))
+			contents := s.page(page, nil)
+			if base := s.shape(page).baseBytes(); want.Bindings != [8]byte{} && want.Bindings == shortBindingsHash(contents[base:]) {
+				contents = contents[:base]
+			}
+			proof.Pages = append(proof.Pages, contents)
 		}
 	}
 	return proof

@@ -10,7 +10,7 @@ import (
 
 func init() {
 	define[Ahead](16)
-	define[AskFront](roster.MaxWants*12 + 32)
+	define[AskFront](roster.MaxWants*roster.MaxWantBytes + 32)
 	define[Front](4 << 20)
 }
 
