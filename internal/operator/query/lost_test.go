@@ -39,7 +39,7 @@ func (f *fleet) resolve(text string) control.Resolution {
 }
 
 func TestANameThatHasGoneIsInDoubtWhileAMachineHasNone(t *testing.T) {
-	f := newFleet()
+	f := newFleet(trusttest.FirstRules)
 	f.commit(t, f.Revoke(1, f.admit(t, "tablet")))
 	old, stays := f.admit(t, "laptop"), f.admit(t, "stays")
 	f.Commit(f.Revoke(1, old))

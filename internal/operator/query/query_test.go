@@ -19,8 +19,8 @@ type fleet struct {
 	Ledger *ledger.Ledger
 }
 
-func newFleet() *fleet {
-	n := trusttest.New(1, 4)
+func newFleet(edits ...func(*trust.Authority)) *fleet {
+	n := trusttest.New(1, 4, edits...)
 	return &fleet{n, trusttest.Must(ledger.Open(kvtest.NewMemory(), n.Genesis, new(trust.Verifier)))}
 }
 
