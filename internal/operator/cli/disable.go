@@ -51,7 +51,7 @@ the others to be up. The secret spreads from there, so it is spent.
 				err = a.confirm("Spend this secret and switch the lock off on every machine?")
 			}
 			if err == nil {
-				_, err = call(a, a.client(anyRole...), control.DisableRoute, secret)
+				err = a.spend(secret)
 			}
 			if err != nil {
 				return err
@@ -62,6 +62,20 @@ the others to be up. The secret spreads from there, so it is spent.
 	secretFileFlag(cmd, &secretFile)
 	waitFlag(cmd, &wait)
 	return cmd
+}
+
+// spend hands the secret only to a node that has just answered. A node that is paused, as it may have
+// been while the operator read the question, would act on the secret long after the command had failed.
+func (a *app) spend(secret trust.Secret) error {
+	client := a.client(anyRole...)
+	if _, err := call(a, client, control.StatusRoute, control.None{}); err != nil {
+		return err
+	}
+	_, err := call(a, client, control.DisableRoute, secret)
+	if control.Is(err, control.Unavailable) {
+		return control.AsError(err).WithHint("the node may have the secret and still spend it; `meshlock disablement replace` makes the secret harmless")
+	}
+	return err
 }
 
 func (a *app) checkCanPoll() error {

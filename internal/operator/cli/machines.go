@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -47,6 +48,13 @@ func (a *app) listCommand() *cobra.Command {
 			machines, err := call(a, a.ledger(), control.MachinesRoute, q)
 			if err != nil {
 				return err
+			}
+			if slices.ContainsFunc(machines, func(m control.Machine) bool { return m.State == control.StateTrusted }) {
+				status, err := call(a, a.ledger(), control.StatusRoute, control.None{})
+				if err != nil {
+					return err
+				}
+				defer a.noteUnheard(vantageOf(&status))
 			}
 			incomplete := a.checkComplete(q)
 			if incomplete != nil && !control.Is(incomplete, control.Refused) {
@@ -163,6 +171,12 @@ func machineRows(machines control.Machines) ([]byte, error) {
 	return text.Bytes(), err
 }
 
+// shownMachine is the result of `show`.
+type shownMachine struct {
+	control.Machine
+	vantage
+}
+
 func (a *app) showCommand() *cobra.Command {
 	return a.withLocal(&cobra.Command{
 		Use:   "show MACHINE",
@@ -176,19 +190,29 @@ func (a *app) showCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			// The height is read first, so the machine's state is never older than the height that is printed.
+			status, err := call(a, a.ledger(), control.StatusRoute, control.None{})
+			if err != nil {
+				return err
+			}
 			machines, err := a.find(a.ledger(), chosen)
 			if err != nil {
 				return err
 			}
-			m := machines[0]
+			m, from := machines[0], vantageOf(&status)
+			state := strings.TrimSuffix(m.State+": "+m.Reason, ": ")
+			if m.State == control.StateTrusted {
+				state = fmt.Sprintf("%s at height %d", m.State, max(from.Height, m.Vouched))
+				defer a.noteUnheard(from)
+			}
 			if doubt := chosen.meant[chosen.arguments[0]].Doubt; doubt != "" {
 				a.note("Note that %s.", doubt)
 			}
-			return a.print(m, func() {
+			return a.print(shownMachine{m, from}, func() {
 				table := a.table()
 				table.Row("name", m.Name)
 				table.Row("depot", m.Depot)
-				table.Row("state", strings.TrimSuffix(m.State+": "+m.Reason, ": "))
+				table.Row("state", state)
 				table.Row("mesh address", m.MeshIP)
 				table.Row("reached at", m.Address)
 				if m.Target().StandsIn() {
@@ -265,6 +289,9 @@ network, and shows what those two machines enforce at their own heads.`,
 			}
 			v := verdict{CanTalk: trusted(ends[0]) && trusted(ends[1]), Height: status.Height, LockOff: status.LockOff, Ends: ends}
 			v.Unknown = !v.CanTalk && mayPass(ends[0]) && mayPass(ends[1])
+			if v.CanTalk {
+				defer a.noteUnheard(vantageOf(&status))
+			}
 			return cmp.Or(a.print(v, func() { a.printVerdict(v, args) }), v.refusal(args))
 		}),
 	})

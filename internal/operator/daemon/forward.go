@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"strings"
 	"sync"
 	"time"
 
@@ -54,6 +55,7 @@ func (b binding) allows(found binding) bool {
 type target struct {
 	daemon *agentDaemon
 	host   string
+	pinned bool          // the forward gives the identity
 	met    chan struct{} // closed if a connection is the first to learn the identity
 	stored binding       // what the disk holds
 
@@ -65,8 +67,22 @@ type target struct {
 	unstored string // an alarm
 }
 
+// cutIdentity reads a host of the form NAME@IDENTITY. No name is long enough to be mistaken for that.
+func cutIdentity(host string) (name string, identity trust.PublicKey, found bool) {
+	at := strings.LastIndexByte(host, '@')
+	if at < 0 || identity.UnmarshalText([]byte(host[at+1:])) != nil || identity == (trust.PublicKey{}) {
+		return host, trust.PublicKey{}, false
+	}
+	return host[:at], identity, true
+}
+
 func (d *agentDaemon) loadTarget(host string) *target {
 	t := &target{daemon: d, host: host, met: make(chan struct{})}
+	if name, identity, pinned := cutIdentity(host); pinned {
+		t.host, t.pinned, t.bound = name, true, binding{Name: name, Identity: identity}
+		t.stored = t.bound // the settings hold it
+		return t
+	}
 	var damaged bool
 	if t.bound, t.stored, damaged = d.bindings.load(host); damaged {
 		t.bound, t.stored = binding{Occupant: nobody}, binding{Occupant: nobody}
@@ -85,11 +101,16 @@ func (t *target) noteStored(durable bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.unstored = ""; !durable && !t.stored.isSet() {
-		t.unstored = fmt.Sprintf("forward: which machine %q leads to cannot be stored, so after a restart of the host it would take whichever is there: %v", t.host, err)
+		t.unstored = fmt.Sprintf("forward: which machine %q leads to cannot be stored, so after a restart of the host it would take whichever is there: %v; "+
+			"give --forward the machine as NAME@IDENTITY, which needs no storing", t.host, err)
 	}
 }
 
 func (t *target) refuse(reason string) string {
+	if t.pinned {
+		t.alarm = fmt.Sprintf("forward: connections to %q are refused, because %s; to use the machine that is there now, give --forward its identity", t.host, reason)
+		return t.alarm
+	}
 	t.alarm = fmt.Sprintf("forward: connections to %q are refused, because %s; to use the machine that is there now, "+
 		"run `meshlock agent configure --rebind %q` and restart the agent", t.host, reason, t.host)
 	return t.alarm

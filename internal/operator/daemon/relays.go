@@ -41,7 +41,8 @@ func (p *relayPlan) planUserspace(mesh home.Mesh) error {
 		local, remote, _ := strings.Cut(text, "=")
 		host, digits, _ := net.SplitHostPort(remote) // an error leaves both empty
 		port, err := strconv.ParseUint(digits, 10, 16)
-		if err != nil || !isHostPort(local) || !isMachine(host) {
+		name, _, _ := cutIdentity(host)
+		if err != nil || !isHostPort(local) || !isMachine(name) {
 			return fmt.Errorf("forward %q is not a local address and a machine's name or mesh address with a port, such as 127.0.0.1:8080=web1:80", text)
 		}
 		p.forwards = append(p.forwards, forward{local, host, uint16(port)})
@@ -136,7 +137,7 @@ func (d *agentDaemon) meetByName(ctx context.Context, name string) (netip.Addr, 
 
 func (r *relays) targetOf(d *agentDaemon, host string) *target {
 	for _, t := range r.targets {
-		if trust.FoldName(t.host) == trust.FoldName(host) {
+		if !t.pinned && trust.FoldName(t.host) == trust.FoldName(host) {
 			return t
 		}
 	}
