@@ -103,7 +103,7 @@ func (c *conductor) openHistory(ctx context.Context) (err error) {
 	c.history.Narrow(c.booted)
 	for id, behind := range c.history.Lagging(c.scenario.Lag) {
 		m, credential := c.fleet.machines[id], &c.history.Machines[id].Credential
-		m.behind, m.touched, m.slot, m.voucher = behind, behind != 0, credential.Slot, int(credential.Voucher)
+		m.behind, m.touched, m.host, m.voucher = behind, behind != 0, credential.Host(), int(credential.Voucher)
 	}
 	c.signers.skew = scenario.NewZipf(c.scenario.Fleet.Signers, c.scenario.Fleet.SignerSkew)
 	for i := range c.scenario.Fleet.Signers {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/scenario"
 	"meshlock/internal/lab/worker"
@@ -23,7 +24,7 @@ type machine struct {
 	troubled bool // will crash, freeze or be cut off
 
 	// Guarded by the fleet's mutex.
-	slot    uint32
+	host    roster.Host
 	voucher int
 	inUse   bool // a member that the load may pick
 	stops   int  // crashes and freezes in force
@@ -226,7 +227,7 @@ func (f *fleet) members(keep func(*machine) bool) []*machine {
 func (f *fleet) peer(m *machine) worker.Peer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return worker.Peer{ID: m.id, Slot: m.slot}
+	return worker.Peer{ID: m.id, Host: m.host}
 }
 
 func idsOf(machines []*machine) (ids []record.MachineID) {

@@ -103,7 +103,7 @@ func (c *conductor) loot(kind string, m *machine, random *rand.Rand) (string, sp
 
 func (c *conductor) intrude(ctx context.Context, m, target *machine, attempt worker.Intrusion) (err error) {
 	attempt.ID, attempt.Place = c.nextID(), m.place()
-	if c.fleet.peer(target).Slot == attempt.Credential.Slot { // it could not even address that one
+	if c.fleet.peer(target).Host == attempt.Credential.Host() { // it could not even address that one
 		target = c.fleet.partner(c.randomFor("other target", m), target)
 	}
 	if attempt.Target, err = worker.Describe.Call(ctx, c.workers[target.worker], target.id); err != nil {

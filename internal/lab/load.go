@@ -77,7 +77,7 @@ func (c *conductor) join(ctx context.Context, m *machine, due record.Time, s *si
 		}
 		if credential := joined.Credential; credential != nil {
 			c.noteSaved(credential.Admitted)
-			c.fleet.update(func(m *machine) { m.slot, m.voucher, m.inUse = credential.Slot, int(credential.Voucher), true }, m)
+			c.fleet.update(func(m *machine) { m.host, m.voucher, m.inUse = credential.Host(), int(credential.Voucher), true }, m)
 			c.firstExchange(ctx, m, order.Submission)
 			return nil
 		}

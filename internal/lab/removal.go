@@ -86,6 +86,9 @@ func (c *conductor) plant(ctx context.Context, s *signer, m *machine, due record
 		return keys, cmp.Or(err, fmt.Errorf("%s was admitted, but %s does not list it", name, s.id()))
 	}
 	c.vouchAs(s, &keys.Credential, admitted[0].Slot, admitted[0].Admitted)
+	if keys.Credential.MeshAddress() != admitted[0].MeshIP {
+		keys.Credential.Fresh, _ = trust.HostOf(admitted[0].MeshIP)
+	}
 	return keys, nil
 }
 

@@ -9,8 +9,8 @@ import (
 )
 
 func TestConnectionsAreProddedAgainAfterANewSessionButNotForEver(t *testing.T) {
-	address, now := trust.MeshAddress(1), time.Now()
-	tunnel := &Tunnel{address: trust.MeshAddress(0), routes: map[netip.Addr]*route{address: {added: now, heard: now.Add(time.Hour)}}}
+	address, now := trust.HostAddress(2), time.Now()
+	tunnel := &Tunnel{address: trust.HostAddress(1), routes: map[netip.Addr]*route{address: {added: now, heard: now.Add(time.Hour)}}}
 	prods := 0
 	for range 600 {
 		prods += len(tunnel.pingQuiet([]netip.Addr{address}, false))

@@ -42,7 +42,7 @@ func (w *Worker) Intrude(attempt Intrusion, _ *remote.None) error {
 			return err
 		}
 		defer t.Close()
-		if err := t.SetIdentity(attempt.Node, trust.MeshAddress(attempt.Credential.Slot)); err != nil {
+		if err := t.SetIdentity(attempt.Node, attempt.Credential.MeshAddress()); err != nil {
 			return err
 		}
 		if !attempt.Bare {
@@ -50,7 +50,7 @@ func (w *Worker) Intrude(attempt Intrusion, _ *remote.None) error {
 				return err
 			}
 		}
-		target := trust.MeshAddress(attempt.Target.Slot)
+		target := trust.HostAddress(attempt.Target.Host)
 		if err := t.AddPeer(tunnel.Peer{Key: attempt.Target.Key, Address: target, Endpoint: layout.Second(attempt.Target.Address)}); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
 	"meshlock/internal/lab/remote"
@@ -145,7 +146,7 @@ type Rotation struct {
 // Peer is whom a machine is to talk to.
 type Peer struct {
 	ID   record.MachineID
-	Slot uint32
+	Host roster.Host
 }
 
 // Talk is an exchange or a transfer.

@@ -146,7 +146,7 @@ func (m *machine) watchForRefusal(peer Peer, at *atomic.Int64) {
 		return
 	}
 	l.host.Post(func() {
-		l.agent.Reach(trust.MeshAddress(peer.Slot), func(_ agent.Peer, err error) {
+		l.agent.Reach(trust.HostAddress(peer.Host), func(_ agent.Peer, err error) {
 			if errors.As(err, new(trust.Refusal)) {
 				at.Store(int64(m.worker.clock.Now()))
 				l.host.Log().Warn("an exchange was refused", "peer", peer.ID, "error", err)
@@ -214,7 +214,7 @@ func (m *machine) hurry() {
 
 func (m *machine) send(talk Talk) {
 	if l := m.life.Load(); l != nil && !m.net.Frozen() {
-		l.endpoint.send(trust.MeshAddress(talk.To.Slot), talk.ID, false)
+		l.endpoint.send(trust.HostAddress(talk.To.Host), talk.ID, false)
 	}
 }
 

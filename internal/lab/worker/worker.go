@@ -273,7 +273,7 @@ func (w *Worker) Describe(id record.MachineID, target *Target) error {
 	if credential == nil {
 		return nil
 	}
-	*target = Target{Peer: Peer{id, credential.Slot}, Identity: credential.Identity, Key: credential.NodeKey, Address: m.Address}
+	*target = Target{Peer: Peer{id, credential.Host()}, Identity: credential.Identity, Key: credential.NodeKey, Address: m.Address}
 	if l := m.life.Load(); l != nil {
 		target.Height = l.stored.Load()
 	}

@@ -122,7 +122,11 @@ func (m *Machine) code(c *codec.Coder) {
 	codec.Uint(c, &m.Slot)
 	codec.Uint(c, &m.Admitted)
 	codec.Uint(c, &m.Vouched)
-	m.MeshIP = trust.MeshAddress(m.Slot)
+	host, _ := trust.HostOf(m.MeshIP)
+	codec.Uint(c, &host)
+	if c.Decoding() {
+		m.MeshIP = trust.HostAddress(host)
+	}
 }
 
 // Blocks are encoded trust.SealedBlocks. They too cross the socket in binary.

@@ -35,7 +35,7 @@ func TestAConnectionWithNoRecordEndsOnlyForAMachineThatWasAdmittedSince(t *testi
 	stored := net.State.Sight
 	stays, successor, recorded := net.Credential(machines[0]), *net.Credential(machines[1]), *net.Credential(machines[2])
 	successor.Admitted, recorded.Admitted = stored.Height()+1, stored.Height()+1
-	open := []netip.Addr{trust.MeshAddress(stays.Slot), trust.MeshAddress(successor.Slot), trust.MeshAddress(recorded.Slot)}
+	open := []netip.Addr{stays.MeshAddress(), successor.MeshAddress(), recorded.MeshAddress()}
 	path := filepath.Join(t.TempDir(), "met")
 	await := func(met, strangers int) {
 		edgetest.Eventually(t, "the records are written", func() bool {
@@ -67,7 +67,7 @@ func TestAConnectionWithNoRecordThatHasClosedCostsTheHeirNothing(t *testing.T) {
 	net := trusttest.New(1, 4)
 	successor := *net.Credential(net.Enrol(0, "north", 1)[0])
 	successor.Admitted = net.State.Height() + 1
-	open := []netip.Addr{trust.MeshAddress(successor.Slot)}
+	open := []netip.Addr{successor.MeshAddress()}
 	observer := new(metFile).observer(func() []netip.Addr { return open }, func(gone netip.Prefix) { t.Errorf("parted from %s", gone) })
 	observer.Enforced(agent.Enforcement{Head: &net.State.Sight})
 	open = nil
@@ -78,7 +78,7 @@ func TestConnectionsFromBeforeTheStartEndWithTheirMachine(t *testing.T) {
 	net := trusttest.New(1, 4)
 	machines := net.Enrol(0, "north", 3)
 	stays, revoked, replaced := net.Credential(machines[0]), net.Credential(machines[1]), net.Credential(machines[2])
-	addresses := []netip.Addr{trust.MeshAddress(stays.Slot), trust.MeshAddress(revoked.Slot), trust.MeshAddress(replaced.Slot)}
+	addresses := []netip.Addr{stays.MeshAddress(), revoked.MeshAddress(), replaced.MeshAddress()}
 	var parted []netip.Addr
 	observer := new(metFile).observer(func() []netip.Addr { return addresses }, func(p netip.Prefix) { parted = append(parted, p.Addr()) })
 	observer.Enforced(agent.Enforcement{Head: &net.State.Sight})

@@ -57,10 +57,10 @@ func resolversIn(text string) (found []netip.Addr) {
 	return found
 }
 
-// resolverClashes lists the resolvers that a TUN device cuts off. One among the first slots may be a machine, and meant to be.
-func (p *meshPlan) resolverClashes(resolvers []netip.Addr, slots uint32) (troubles []control.Trouble) {
+// resolverClashes lists the resolvers that a TUN device cuts off. One among the addresses that have been given out may be a machine, and meant to be.
+func (p *meshPlan) resolverClashes(resolvers []netip.Addr, givenOut uint32) (troubles []control.Trouble) {
 	for _, ip := range resolvers {
-		if slot, _ := trust.SlotOf(ip); p.tun != "" && p.takes(ip) && slot >= slots {
+		if host, _ := trust.HostOf(ip); p.tun != "" && p.takes(ip) && uint32(host) > givenOut {
 			troubles = append(troubles, control.Trouble{Check: checkRange, Next: fmt.Sprintf("pass --exclude %s/32", ip), Detail: fmt.Sprintf(
 				"the resolver at %s lies in the mesh's range, %s, so the mesh cuts this host off from it", ip, trust.MeshPrefix)})
 		}

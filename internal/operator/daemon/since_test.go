@@ -26,7 +26,7 @@ func TestJustThePeersAdmittedSinceTheRecordBeganAreDoubtedWhateverRestarts(t *te
 	again := start()
 	again.PeerAdded(agent.Peer{Credential: early}, nil)
 	again.PeerAdded(agent.Peer{Credential: late}, nil)
-	if !slices.Equal(doubted, []netip.Addr{trust.MeshAddress(late.Slot)}) {
+	if !slices.Equal(doubted, []netip.Addr{late.MeshAddress()}) {
 		t.Errorf("doubted %v", doubted)
 	}
 }

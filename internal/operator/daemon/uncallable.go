@@ -32,7 +32,7 @@ func (m *machine) peerTroubles() []control.Trouble {
 		return nil
 	}
 	host, known := underlay.Survey()
-	four, six := host.Versions(trust.MeshAddress(own.Slot))
+	four, six := host.Versions(own.MeshAddress())
 	return caller{&m.plan, own.Slot, four || !known, six || !known}.troubles(state.Roster)
 }
 
@@ -43,9 +43,9 @@ type caller struct {
 	four, six bool
 }
 
-func (c caller) obstacleTo(slot uint32, ip netip.Addr) *obstacle {
+func (c caller) obstacleTo(mesh, ip netip.Addr) *obstacle {
 	switch tun := c.plan.tun != ""; {
-	case tun && !c.plan.takes(trust.MeshAddress(slot)):
+	case tun && !c.plan.takes(mesh):
 		return peerExcluded
 	case ip.IsLoopback():
 		return peerOnLoopback
@@ -68,7 +68,7 @@ func (c caller) troubles(machines roster.Roster) (troubles []control.Trouble) {
 	var tallies []tally
 	for slot := range machines.Slots() {
 		entry := machines.Entry(slot)
-		met := c.obstacleTo(slot, entry.Address.Addr())
+		met := c.obstacleTo(trust.HostAddress(entry.HostIn(slot)), entry.Address.Addr())
 		if met == nil || !entry.Occupied() || slot == c.slot {
 			continue
 		}
@@ -80,7 +80,7 @@ func (c caller) troubles(machines roster.Roster) (troubles []control.Trouble) {
 	}
 	for _, t := range tallies {
 		troubles = append(troubles, control.Trouble{Check: checkPeers, Next: t.next, Detail: fmt.Sprintf("cannot call %s, such as %s at %s: %s",
-			terminal.Count(t.count, "machine"), trust.MeshAddress(t.first), machines.Entry(t.first).Address, t.cause)})
+			terminal.Count(t.count, "machine"), trust.HostAddress(machines.Entry(t.first).HostIn(t.first)), machines.Entry(t.first).Address, t.cause)})
 	}
 	return troubles
 }

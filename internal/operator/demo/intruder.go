@@ -112,7 +112,7 @@ func (in *intruder) pingBare(ctx context.Context, server tunnel.Peer) error {
 		return err
 	}
 	defer t.Close()
-	if err := errors.Join(t.SetIdentity(in.nodeSecret, trust.MeshAddress(in.credential.Slot)), t.AddPeer(server)); err != nil {
+	if err := errors.Join(t.SetIdentity(in.nodeSecret, in.credential.MeshAddress()), t.AddPeer(server)); err != nil {
 		return err
 	}
 	patience, cancel := context.WithTimeout(ctx, barePatience)

@@ -54,7 +54,7 @@ func namelessText(machines []ledger.Machine) string {
 	const shown = 5
 	var places []string
 	for _, m := range machines[:min(len(machines), shown)] {
-		places = append(places, fmt.Sprintf("%s in %s", trust.MeshAddress(m.Slot), m.Depot))
+		places = append(places, fmt.Sprintf("%s in %s", m.MeshAddress(), m.Depot))
 	}
 	if len(machines) > shown {
 		places = append(places, "...")

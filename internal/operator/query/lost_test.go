@@ -47,7 +47,7 @@ func TestANameThatHasGoneIsInDoubtWhileAMachineHasNone(t *testing.T) {
 	f.recoverWith(t, stays)
 	f.commit(t, f.Revoke(1, stays))
 	for text, doubted := range map[string]bool{"laptop": true, "tablet": true, "never": true, "stays": false, identityOf(old): false, "100.64.0.1": false} {
-		if got := f.resolve(text); doubted != strings.Contains(got.Doubt, trust.MeshAddress(rebuilt.Slot).String()) {
+		if got := f.resolve(text); doubted != strings.Contains(got.Doubt, rebuilt.MeshAddress().String()) {
 			t.Errorf("%s gave %+v", text, got)
 		}
 	}

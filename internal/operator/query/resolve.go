@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/ledger"
@@ -19,8 +20,8 @@ type search struct {
 	found []ledger.Machine
 	// named is set once a machine of that name has been found, and byLastName if that one has gone.
 	named, byLastName bool
-	// vacated is the slot of a mesh address that no machine has now, until its last holder is found.
-	vacated *uint32
+	// vacated is a mesh address that no machine has now, until its last holder is found.
+	vacated roster.Host
 	// predecessor is the last revoked machine that had the name or mesh address before the machine that was found.
 	predecessor *ledger.Machine
 }
@@ -76,7 +77,7 @@ func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost
 			if v.Furthest != v.head {
 				resolutions[i].Problem += "; one that joined in the lost blocks is known only by its mesh address"
 			}
-			if _, isAddress := slotIn(s.text); len(nameless) > 0 && !isAddress {
+			if _, isAddress := hostIn(s.text); len(nameless) > 0 && !isAddress {
 				resolutions[i].Doubt = fmt.Sprintf("%q may be one of %s", s.text, namelessText(nameless))
 				resolutions[i].Problem = "this log lacks the name or key, and " + resolutions[i].Doubt
 			}
@@ -96,7 +97,7 @@ func (v View) resolutions(searches []search, nameless []ledger.Machine, lastLost
 			resolutions[i].Problem = fmt.Sprintf("%q could be %s (identity %s) or %s (identity %s)%s; give the whole identity",
 				s.text, s.found[0].Name, s.found[0].Identity, s.found[1].Name, s.found[1].Identity, others)
 		}
-		if _, isAddress := slotIn(s.text); isAddress && v.Shown > v.Furthest.Height() {
+		if _, isAddress := hostIn(s.text); isAddress && v.Shown > v.Furthest.Height() {
 			if resolutions[i].Early = true; len(s.found) == 0 {
 				resolutions[i].Problem = fmt.Sprintf("this server cannot tell yet who has %s: height %d is sealed, and no node has given its roster", s.text, v.Shown)
 			}
@@ -125,21 +126,26 @@ func (v View) lookUp(s *search) (settled bool, err error) {
 		s.add(m)
 		s.named = true
 	}
-	if slot, ok := slotIn(s.text); ok {
-		if m := v.inSlot(slot); m.Credential != nil {
+	if host, ok := hostIn(s.text); ok {
+		if m := v.atHost(host); m.Credential != nil {
 			s.add(m)
 		} else if !s.named {
-			s.vacated = &slot
+			s.vacated = host
 		}
 	}
 	return len(s.found) > 0 && !whole && !isKeyPrefix(s.text), nil
 }
 
-// inSlot gives a stand-in for a machine that joined in lost blocks.
-func (v View) inSlot(slot uint32) ledger.Machine {
-	m, entry := v.Ledger.InSlot(slot), v.Furthest.Roster.Entry(slot)
-	if entry.Occupied() && (m.Credential == nil || !v.Furthest.Holds(m.Target())) {
-		m.Credential = trust.StandIn(slot, entry, v.Furthest.Height())
+// atHost returns the machine that has a mesh address. It gives a stand-in for one that joined in lost blocks.
+func (v View) atHost(host roster.Host) (m ledger.Machine) {
+	if k := v.Ledger.Directory().ByHost(host); k != nil {
+		m = v.Ledger.InSlot(k.Slot)
+	}
+	if v.Furthest == v.head || m.Credential != nil && v.Furthest.Holds(m.Target()) {
+		return m
+	}
+	if slot, found := v.Furthest.Locate(host); found {
+		m.Credential = trust.StandIn(slot, v.Furthest.Roster.Entry(slot), v.Furthest.Height())
 	}
 	return m
 }
@@ -158,7 +164,7 @@ func (v View) scan(searches []*search) (finish func() error) {
 		return func() error { return nil }
 	}
 	w := newWanted(searches, v.Ledger.Earlier())
-	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(w.keyed(m))+len(w.named(m))+len(w.bySlot[m.Slot]) > 0 }})
+	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(w.keyed(m))+len(w.named(m))+len(w.byHost[m.Host()]) > 0 }})
 	return func() error {
 		found, err := find()
 		for _, m := range found {
@@ -173,9 +179,9 @@ func (v View) scan(searches []*search) (finish func() error) {
 					s.add(m)
 				}
 			}
-			for _, s := range w.bySlot[m.Slot] {
-				if s.vacated != nil {
-					s.vacated = nil
+			for _, s := range w.byHost[m.Host()] {
+				if s.vacated != 0 {
+					s.vacated = 0
 					s.add(m)
 				}
 			}
@@ -187,23 +193,23 @@ func (v View) scan(searches []*search) (finish func() error) {
 // predecessors returns a pass over the former machines, for searches that have each found one current machine.
 // A key never passes to a replacement, so searches by key alone need no pass.
 func (v View) predecessors(searches []*search) (finish func() error) {
-	byName, bySlot := map[string][]*search{}, map[uint32][]*search{}
+	byName, byHost := map[string][]*search{}, map[roster.Host][]*search{}
 	for _, s := range searches {
-		if slot, isAddress := slotIn(s.text); isAddress {
-			bySlot[slot] = append(bySlot[slot], s)
+		if host, isAddress := hostIn(s.text); isAddress {
+			byHost[host] = append(byHost[host], s)
 		}
 		if name := trust.FoldName(s.text); s.named {
 			byName[name] = append(byName[name], s)
 		}
 	}
-	if len(byName)+len(bySlot) == 0 {
+	if len(byName)+len(byHost) == 0 {
 		return func() error { return nil }
 	}
 	concerned := func(m ledger.Machine) []*search {
 		if m.End == nil || m.End.Kind == trust.KindLeave {
 			return nil
 		}
-		return slices.Concat(byName[trust.FoldName(m.Name)], bySlot[m.Slot])
+		return slices.Concat(byName[trust.FoldName(m.Name)], byHost[m.Host()])
 	}
 	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(concerned(m)) > 0 }})
 	return func() error {
@@ -217,12 +223,12 @@ func (v View) predecessors(searches []*search) (finish func() error) {
 	}
 }
 
-func slotIn(text string) (slot uint32, ok bool) {
+func hostIn(text string) (host roster.Host, ok bool) {
 	address, err := netip.ParseAddr(text)
 	if err != nil {
 		return 0, false
 	}
-	return trust.SlotOf(address)
+	return trust.HostOf(address)
 }
 
 // Means reports whether a text is a machine's name, mesh address or key. Earlier is a stand-in's last credential, or nil.
@@ -231,8 +237,8 @@ func Means(text string, k, earlier *trust.Credential) bool {
 	if key, whole := parseKey(text); whole {
 		prefix = hex.EncodeToString(key[:])
 	}
-	slot, isAddress := slotIn(text)
-	return trust.FoldName(k.Name) == trust.FoldName(text) || isAddress && slot == k.Slot ||
+	host, isAddress := hostIn(text)
+	return k.HasName(text) || isAddress && host == k.Host() ||
 		isKeyPrefix(prefix) && hasKeyPrefix(ledger.Machine{Credential: k}, earlier, prefix)
 }
 
@@ -242,17 +248,17 @@ type keyStart = [minKeyDigits / 2]byte
 type wanted struct {
 	byName  map[string][]*search
 	byStart map[keyStart][]*search
-	bySlot  map[uint32][]*search
+	byHost  map[roster.Host][]*search
 	earlier map[uint32]*trust.Credential
 }
 
 func newWanted(searches []*search, earlier map[uint32]*trust.Credential) wanted {
-	w := wanted{map[string][]*search{}, map[keyStart][]*search{}, map[uint32][]*search{}, earlier}
+	w := wanted{map[string][]*search{}, map[keyStart][]*search{}, map[roster.Host][]*search{}, earlier}
 	for _, s := range searches {
 		name := trust.FoldName(s.text)
 		w.byName[name] = append(w.byName[name], s)
-		if s.vacated != nil {
-			w.bySlot[*s.vacated] = append(w.bySlot[*s.vacated], s)
+		if s.vacated != 0 {
+			w.byHost[s.vacated] = append(w.byHost[s.vacated], s)
 		}
 		if isKeyPrefix(s.text) {
 			digits, _ := hex.DecodeString(s.text[:minKeyDigits]) // they were just checked

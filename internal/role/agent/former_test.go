@@ -76,7 +76,7 @@ func TestARevouchEndsNoSessionAndACutOffEndsConnections(t *testing.T) {
 	if peer, _ := m.PeerAt(kept.tunnel.address); *peer.Credential != *f.net.Credential(kept.keys) {
 		t.Error("the peer is not known by its new credential")
 	}
-	if parted(kept.tunnel.address) || !parted(trust.MeshAddress(f.net.Credential(lost.keys).Slot)) {
+	if parted(kept.tunnel.address) || !parted(f.net.Credential(lost.keys).MeshAddress()) {
 		t.Errorf("parted from the kept machine: %t; from the other: %t", parted(kept.tunnel.address), parted(lost.tunnel.address))
 	}
 }

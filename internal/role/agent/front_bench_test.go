@@ -72,7 +72,7 @@ func BenchmarkFirstExchange(b *testing.B) {
 			for b.Loop() {
 				m, began := startReal(b, net, own, nil, site.Network(0))
 				ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
-				trusttest.Must(m.tunnel.Ping(ctx, trust.MeshAddress(net.Credential(peerKeys).Slot)))
+				trusttest.Must(m.tunnel.Ping(ctx, net.Credential(peerKeys).MeshAddress()))
 				exchange += time.Since(began)
 				for height := uint64(0); height == 0 && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 					must(m.host.Do(func() { height = m.State().Height() }))

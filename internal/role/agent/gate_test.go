@@ -111,7 +111,7 @@ func TestRefusalsNameTheirReason(t *testing.T) {
 	if s := m.Status(); s.Refused != 3 || len(s.Peers) != 0 {
 		t.Errorf("status: %+v", s)
 	}
-	if err := f.reach(m, trust.MeshAddress(gone.Slot)); !errors.Is(err, trust.ErrNoSuchMachine) {
+	if err := f.reach(m, gone.MeshAddress()); !errors.Is(err, trust.ErrNoSuchMachine) {
 		t.Errorf("reaching a revoked machine: %v", err)
 	}
 }

@@ -230,6 +230,6 @@ func (j *joining) announce() {
 	a.joining = nil
 	j.call.Cancel()
 	own := a.self.credential
-	a.env.Log().Info("joined", "name", own.Name, "depot", own.Depot, "address", trust.MeshAddress(own.Slot))
+	a.env.Log().Info("joined", "name", own.Name, "depot", own.Depot, "address", own.MeshAddress())
 	j.tell(j.offer, a.denied())
 }

@@ -273,7 +273,7 @@ func TestTrafficForManyMachinesThatAreOffKeepsNoOtherFromBeingDialled(t *testing
 	f.awaitHead(m, peer)
 	poll := func() {
 		for _, k := range off {
-			m.tunnel.events.Need(trust.MeshAddress(f.net.Credential(k).Slot))
+			m.tunnel.events.Need(f.net.Credential(k).MeshAddress())
 		}
 	}
 	poll()

@@ -31,7 +31,7 @@ type Peer struct {
 }
 
 // Address returns the peer's mesh address.
-func (p Peer) Address() netip.Addr { return trust.MeshAddress(p.Credential.Slot) }
+func (p Peer) Address() netip.Addr { return p.Credential.MeshAddress() }
 
 // A peerSet owns the tunnel's peers: no other code adds or removes one.
 type peerSet struct {

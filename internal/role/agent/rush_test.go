@@ -218,10 +218,10 @@ func call(m *trusttest.Machine, k *trust.Credential, height uint64, dialling fun
 			return node.ErrBusy
 		}
 		callee := tunnel.Peer{
-			Key: theirs.Credential.NodeKey, Address: trust.MeshAddress(theirs.Credential.Slot),
+			Key: theirs.Credential.NodeKey, Address: theirs.Credential.MeshAddress(),
 			Endpoint: netip.AddrPortFrom(netip.MustParseAddrPort(*rushTarget).Addr(), theirs.TunnelPort),
 		}
-		must(errors.Join(c.tunnel.SetIdentity(m.NodeSecret, trust.MeshAddress(k.Slot)), c.tunnel.AddPeer(callee)))
+		must(errors.Join(c.tunnel.SetIdentity(m.NodeSecret, k.MeshAddress()), c.tunnel.AddPeer(callee)))
 		_, err := c.tunnel.Ping(ctx, callee.Address)
 		return err
 	}

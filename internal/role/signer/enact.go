@@ -116,7 +116,7 @@ func (dk *proposalStore) heldBack(h *held) error {
 	directory := dk.ledger.Directory()
 	for _, r := range h.Change.Revouches {
 		if k := directory.Meant(r.Machine); k != nil && k.StandsIn() {
-			return fmt.Errorf("it keeps the machine at %s, whose credential the log lacks: switch that on, or propose the removal without it", trust.MeshAddress(k.Slot))
+			return fmt.Errorf("it keeps the machine at %s, whose credential the log lacks: switch that on, or propose the removal without it", k.MeshAddress())
 		}
 	}
 	own := map[uint32]bool{}

@@ -60,10 +60,10 @@ func (b *base) sealable(target trust.Target) trust.Target {
 
 // unlisted explains a target of which the directory has no record. It returns nil for one that went in lost blocks.
 func (s *Signer) unlisted(target trust.Target) error {
-	address, k := trust.MeshAddress(target.Slot), s.ledger.Directory().Slot(target.Slot)
+	k := s.ledger.Directory().Slot(target.Slot)
 	switch holds := s.state().Holds(target); {
 	case holds && k.StandsIn():
-		return fmt.Errorf("the machine at %s is not revoked: the log lacks its credential, so name it by that address", address)
+		return fmt.Errorf("the machine at %s is not revoked: the log lacks its credential, so name it by that address", k.MeshAddress())
 	case !holds && target.Since() < s.state().Summary.Recovered():
 		return nil
 	}

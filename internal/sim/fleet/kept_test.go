@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"meshlock/internal/core/trust"
 )
 
 // A machine that is behind proves a removal and the newer page of a thief's machine, which had rotated.
@@ -23,7 +22,7 @@ func TestV2AThiefsMachineDoesNotPassOnTheKeyBeforeItsRotation(t *testing.T) {
 		} else {
 			f.lieTo([]*machine{m}, f.nodes(), noWholeHead)
 			f.Heal()
-			m.tunnel.events.Need(trust.MeshAddress(old.Slot))
+			m.tunnel.events.Need(old.MeshAddress())
 			f.await("the script", func() error { return m.lacks(old.Slot, f.network.State.Height()) })
 			f.mustTalk("V6", kept...)
 		}

@@ -144,9 +144,11 @@ type fakeTunnel struct {
 }
 
 type livePeer struct {
-	key    trust.NodeKey
-	since  uint64 // the height at which it was let in
-	listed bool
+	key     trust.NodeKey
+	address netip.Addr
+	slot    uint32
+	since   uint64 // the height at which it was let in
+	listed  bool
 }
 
 // alive is false for the rest of a callback in which the power was cut.
@@ -164,9 +166,8 @@ func (t *fakeTunnel) SetIdentity(private [32]byte, _ netip.Addr) error {
 }
 
 func (t *fakeTunnel) AddPeer(peer tunnel.Peer) error {
-	slot, _ := trust.SlotOf(peer.Address)
-	if t.alive() {
-		t.peers[slot] = livePeer{peer.Key, t.gated.since, t.gated.listed}
+	if slot := t.gated.slot; t.alive() {
+		t.peers[slot] = livePeer{peer.Key, peer.Address, slot, t.gated.since, t.gated.listed}
 		t.checkPeer(slot, t.gated.since)
 		t.checkKnown(slot)
 	}
@@ -174,13 +175,12 @@ func (t *fakeTunnel) AddPeer(peer tunnel.Peer) error {
 }
 
 func (t *fakeTunnel) RemovePeer(address netip.Addr) {
-	slot, _ := trust.SlotOf(address)
-	delete(t.peers, slot)
+	maps.DeleteFunc(t.peers, func(_ uint32, p livePeer) bool { return p.address == address })
 }
 
 func (t *fakeTunnel) passed(peer agent.Peer, state *trust.Sight) {
 	if t.alive() && t.f.checkHead(t.m.Name, state.Head()) {
-		t.gated = livePeer{since: max(state.Height(), t.m.reported), listed: peer.Listed}
+		t.gated = livePeer{slot: peer.Credential.Slot, since: max(state.Height(), t.m.reported), listed: peer.Listed}
 	}
 }
 
@@ -280,12 +280,12 @@ func (f *fleet) send(from, to *machine) bool {
 	}
 	peer, known := a.peers[b.own.Slot]
 	switch {
-	case !known:
-		a.events.Need(trust.MeshAddress(b.own.Slot))
+	case !known || peer.address != b.own.MeshAddress():
+		a.events.Need(b.own.MeshAddress())
 	case running(to.Node) && f.Reaches(from.Node, to.Node) && f.Reaches(to.Node, from.Node) && peer.key == b.key && b.peers[a.own.Slot].key == a.key:
 		return true
 	default:
-		a.events.Silent(trust.MeshAddress(b.own.Slot))
+		a.events.Silent(b.own.MeshAddress())
 	}
 	return false
 }

@@ -27,7 +27,7 @@ func connectAlone(t *testing.T) func(from, to netip.Addr) (net.Conn, flow) {
 	}
 	loopback := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}}
 	check(netlink.LinkSetUp(loopback))
-	check(netlink.AddrAdd(loopback, &netlink.Addr{IPNet: ipNet(netip.PrefixFrom(trust.MeshAddress(0), trust.MeshPrefix.Bits()))}))
+	check(netlink.AddrAdd(loopback, &netlink.Addr{IPNet: ipNet(netip.PrefixFrom(trust.HostAddress(1), trust.MeshPrefix.Bits()))}))
 	listener, err := net.Listen("tcp4", ":80")
 	check(err)
 	t.Cleanup(func() { listener.Close() })
@@ -43,7 +43,7 @@ func connectAlone(t *testing.T) func(from, to netip.Addr) (net.Conn, flow) {
 func TestACutNeedsNoAddressAndSparesWhatIsExcluded(t *testing.T) {
 	connect, d := connectAlone(t), restarted(t, "")
 	d.config.exclude = []netip.Prefix{netip.MustParsePrefix("100.100.0.0/16")}
-	mesh, _ := connect(trust.MeshAddress(0), trust.MeshAddress(1))
+	mesh, _ := connect(trust.HostAddress(1), trust.HostAddress(2))
 	other, _ := connect(netip.MustParseAddr("100.100.0.1"), netip.MustParseAddr("100.100.0.2"))
 	d.Cut(trust.MeshPrefix)
 	if _, err := mesh.Write([]byte{0}); err == nil {
@@ -57,11 +57,11 @@ func TestACutNeedsNoAddressAndSparesWhatIsExcluded(t *testing.T) {
 // An agent that keeps no record may have run between two starts, and the address may have changed hands under it.
 func TestAConnectionThatBeganUnseenCannotSendToADoubtedAddress(t *testing.T) {
 	connect, path := connectAlone(t), filepath.Join(t.TempDir(), "flows")
-	doubted, cut, kept := trust.MeshAddress(1), trust.MeshAddress(2), trust.MeshAddress(3)
+	doubted, cut, kept := trust.HostAddress(2), trust.HostAddress(3), trust.HostAddress(4)
 	restarted(t, path).handovers.cut(netip.PrefixFrom(cut, 32))
 	flows := map[flow]bool{}
 	for _, peer := range []netip.Addr{doubted, cut, kept} {
-		_, f := connect(trust.MeshAddress(0), peer)
+		_, f := connect(trust.HostAddress(1), peer)
 		flows[f] = peer == kept
 	}
 	d := restarted(t, path)
