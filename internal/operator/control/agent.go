@@ -13,6 +13,8 @@ var (
 	ApplyRoute  = Route[ApplyRequest, trust.Application]{Path: "/v1/apply"}
 	RotateRoute = Route[None, Machine]{Path: "/v1/rotate"}
 	LeaveRoute  = Route[None, Left]{Path: "/v1/leave"}
+	// StopWaitingRoute ends the wait of a machine that has lost state.
+	StopWaitingRoute = Route[None, None]{Path: "/v1/stop-waiting"}
 	// PingRoute takes a peer's name or mesh address.
 	PingRoute = Route[string, Pong]{Path: "/v1/ping"}
 )

@@ -67,6 +67,7 @@ func RunAgent(ctx context.Context, o Options) error {
 			a.Rotate(func(_ agent.Rotation, err error) { done(describeOwn(a, err)) })
 		})
 		control.Handle(server, control.LeaveRoute, d.leave)
+		handleEnrolled(server, d, control.StopWaitingRoute, stopWaiting)
 		handleEnrolled(server, d, control.ForkRoute, func(a *agent.Agent, _ control.None, done func([]byte, error)) {
 			done(exportFork(a.State(), a.Status().Fork))
 		})
@@ -164,6 +165,7 @@ func reportAgent(m *machine, status *control.Status) {
 		status.Agent.Troubles = append(status.Agent.Troubles, control.Trouble{Check: "rotation",
 			Detail: "the weekly rotation is late: the node key is over nine days old", Next: "meshlock rotate, which says what holds it up"})
 	}
+	reportLoss(&own, status)
 }
 
 func reportRole(m *machine, own *agent.Status, status *control.Status) {
@@ -232,7 +234,7 @@ func (d *agentDaemon) resolve(ctx context.Context, name string) (netip.Addr, err
 			if err != nil {
 				done(netip.Addr{}, err)
 			} else {
-				done(trust.MeshAddress(found.Slot), nil)
+				done(found.MeshAddress(), nil)
 			}
 		})
 	})

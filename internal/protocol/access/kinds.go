@@ -17,7 +17,7 @@ var kindHave, kindPull, kindAskFront = new(wire.Have).Kind(), new(wire.Pull).Kin
 
 var audiences = func() (table [256]audience) {
 	for who, kinds := range [][]wire.Message{
-		callees: {&wire.Have{}, &wire.Spare{}, &wire.DialBack{}, &wire.Reports{}, &wire.AskSources{}, &wire.WhereIs{}, &wire.WhoIs{}, &wire.Whereabouts{}, &wire.AskCredential{}},
+		callees: {&wire.Have{}, &wire.Spare{}, &wire.DialBack{}, &wire.Reports{}, &wire.AskSources{}, &wire.WhereIs{}, &wire.WhoIs{}, &wire.Whereabouts{}, &wire.AskCredential{}, &wire.AskSigners{}},
 		authors: {&wire.Proof{}},
 		everyone: {
 			// Requests for what the other end has offered.
@@ -42,7 +42,7 @@ var audiences = func() (table [256]audience) {
 func isRequest(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Pull, *wire.PullPages, *wire.PullRun, *wire.PullChanges, *wire.AskOwn, *wire.AskSources, *wire.Spare, *wire.DialBack,
-		*wire.WhereIs, *wire.WhoIs, *wire.AskLanding, *wire.AskLandingPages:
+		*wire.WhereIs, *wire.WhoIs, *wire.AskLanding, *wire.AskLandingPages, *wire.AskSigners:
 		return true
 	}
 	return false

@@ -58,6 +58,8 @@ type Config struct {
 	Revouches RevouchKeeper
 	// Evidence is for a machine too. Without it nothing counts but whole heads.
 	Evidence EvidenceKeeper
+	// Attest is for a signer. It answers a machine that has lost state, or returns nil.
+	Attest func(wire.Question) *wire.Attestation
 }
 
 // A Role is what a node wants of a link.
@@ -88,8 +90,9 @@ type Feed struct {
 	census
 	guide
 	scout
-	watchers []func()
-	furthest *trust.State
+	attesting attesting
+	watchers  []func()
+	furthest  *trust.State
 	// pingAnswers is a server's.
 	pingAnswers *rate.Limiter
 }
@@ -106,7 +109,12 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 		st.evidence, st.evidenceSince = config.Evidence.Stored(), env.Uptime()
 	}
 	f.board = board{station: st, announcements: map[trust.Hash]*announcement{}, announced: map[trust.Hash]announced{}, unconfirmed: map[trust.Hash]bool{}, hurry: f.Hurry, yields: f.puller.yields}
-	if st.introduced = f.passShown; f.isServer() {
+	f.startAttesting()
+	st.introduced = func(p *peer) {
+		f.passShown(p)
+		f.askSigners(p)
+	}
+	if f.isServer() {
 		f.pingAnswers = rate.NewLimiter(pingsPerSecond, pingsPerSecond)
 		env.AcceptProbes(f.onProbe)
 	}
@@ -234,6 +242,10 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onWitness(&m.SealedHeader)
 	case *wire.Forked:
 		f.takeFork(m.Fork)
+	case *wire.AskSigners:
+		f.onAskSigners(link, m)
+	case *wire.Attestation:
+		f.onAttestation(m)
 	case *wire.Poll:
 		f.onPoll(f.hear(link), m)
 	case *wire.Reports:

@@ -71,9 +71,7 @@ type Agent struct {
 	displacements displacements
 	// damage is what the start found wrong with the files.
 	damage error
-	// voucher is the first machine that it has been level with, while its journal is unsure. Had is the greatest height that it may have had before.
-	voucher trust.PublicKey
-	had     uint64
+	loss   lossWait
 
 	// enforcing is set once the head found at the start, at firstHeight, has taken force.
 	enforcing   bool
@@ -101,7 +99,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	env = a.guardLinks()
 	a.env = env
 	a.peers = peerSet{tunnel: cfg.Tunnel, observer: &a.cfg.Observer}
-	a.rotation.agent, a.leaving.agent, a.moving.agent = a, a, a
+	a.rotation.agent, a.leaving.agent, a.moving.agent, a.loss.agent = a, a, a, a
 	a.writer = store.NewWriter(env, cfg.Disk, a.written)
 	a.keys = newKeyFile(a.writer, keys, cfg.Disk.SyncDir() == nil)
 	a.client = client.New(env, client.Config{
@@ -161,6 +159,7 @@ func (a *Agent) open() error {
 		a.follow(roster.MaxSlots, a.keys.enrolment.Depot, a.client.Answerer())
 	}
 	a.stayOut()
+	a.loss.start()
 	a.firstHeight = a.State().Height()
 	a.enforceHead(nil)
 	a.client.SetCoordinators(a.coordinators())
@@ -171,7 +170,9 @@ func (a *Agent) open() error {
 	a.neighbours.review(a.env, a.State(), a.self.credential)
 	a.settle()
 	a.startTimers()
-	a.awaitDenials(a.env.Uptime())
+	if !a.kept.awaited {
+		a.kept.resume()
+	}
 	return nil
 }
 
@@ -182,7 +183,7 @@ func (a *Agent) follow(slot uint32, depot string, replica node.Link) {
 	}
 	a.relay = relay.Start(a.env, a.feed, relay.Config{
 		Slot: slot, Depot: depot, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses, Guide: replica,
-		Hint: a.onHintProbe, Heard: a.heard, CutOff: a.setHailing,
+		Hint: a.onHintProbe, CutOff: a.setHailing,
 	})
 }
 
@@ -238,6 +239,9 @@ func (a *Agent) enforceHead(applied []trust.Applied) {
 	}
 	a.await.review()
 	a.reconsider()
+	if a.loss.tally != nil || a.kept.awaited {
+		a.env.Post(a.loss.review) // it gives the feed denials, which is not for the middle of a change of head
+	}
 }
 
 func (a *Agent) tellEnforced(last *trust.Sight, applied []trust.Applied) {

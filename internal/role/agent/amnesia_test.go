@@ -81,6 +81,8 @@ type diskFault struct {
 	begin func(m *machine) (between func())
 	// traceless says that the disk is left just as if the machine had been off.
 	traceless bool
+	// evident says that a start without the tmpfs copy can tell that it has lost state.
+	evident bool
 	// last, if set, is done just before the agent ends.
 	last func(m *machine)
 }
@@ -111,13 +113,13 @@ type unsyncableFile struct {
 func (f unsyncableFile) Sync() error { return f.disk.Sync(f.name) }
 
 func losing(files ...string) diskFault {
-	return diskFault{begin: func(m *machine) func() { return func() { must(store.Remove(m.disk, files...)) } }}
+	return diskFault{evident: true, begin: func(m *machine) func() { return func() { must(store.Remove(m.disk, files...)) } }}
 }
 
 var diskFaults = map[string]diskFault{
 	"full":      {begin: func(m *machine) func() { m.fleet.fillDisks(m); return func() {} }},
-	"read-only": {traceless: true, begin: func(m *machine) func() { m.disk.SetReadOnly(true); return func() {} }},
-	"read-only until after a start": {traceless: true, begin: func(m *machine) func() {
+	"read-only": {evident: true, begin: func(m *machine) func() { m.disk.SetReadOnly(true); return func() {} }},
+	"read-only until after a start": {evident: true, begin: func(m *machine) func() {
 		m.disk.SetReadOnly(true)
 		return func() {
 			m.node.Restart()
@@ -147,7 +149,7 @@ var diskFaults = map[string]diskFault{
 			m.config.Disk = nil
 		}
 	}},
-	"full, and the journal lost": {begin: func(m *machine) func() {
+	"full, and the journal lost": {evident: true, begin: func(m *machine) func() {
 		m.fleet.fillDisks(m)
 		return func() {
 			must(store.Remove(m.disk, store.JournalFile))
@@ -171,7 +173,7 @@ var diskFaults = map[string]diskFault{
 }
 
 // Whatever a machine has enforced, no fault of its disk and no restart lets that peer in again, unless
-// nothing at all is left to tell of it. And its depot needs no replica to talk to it.
+// nothing at all is left to tell of it. Its depot needs no server to talk to it, unless it can tell that it has lost state.
 func TestWhomAMachineHasShutOutStaysOutWhateverItsDiskDoes(t *testing.T) {
 	t.Parallel()
 	seed := uint64(0)
@@ -181,7 +183,7 @@ func TestWhomAMachineHasShutOutStaysOutWhateverItsDiskDoes(t *testing.T) {
 				if seed++; how == "denied after a flood" && name != "full" {
 					continue
 				}
-				// These are open, as KS3 and KS5. A legitimate peer would look just the same.
+				// These are limits that docs/security.md states. A legitimate peer would look just the same.
 				forgets := reboot && diskFaults[name].traceless || name == "rolled back" && how == "rotated"
 				t.Run(fmt.Sprintf("%s/%s/reboot=%t", how, name, reboot), func(t *testing.T) { staysOut(t, seed, shutOuts[how], diskFaults[name], reboot, forgets) })
 			}
@@ -202,6 +204,7 @@ func staysOut(t *testing.T, seed uint64, shutOut func(f *fleet, m, out *machine)
 	between := fault.begin(m)
 	shutOut(f, m, out)
 	f.world.Run(3 * time.Second)
+	overflowed := m.Status().Denials < m.Denials().InForce() && errors.Is(m.Status().DiskError, syscall.ENOSPC)
 
 	f.replica.PowerOff()
 	f.world.Isolate(m.node, out.node)
@@ -229,6 +232,10 @@ func staysOut(t *testing.T, seed uint64, shutOut func(f *fleet, m, out *machine)
 	}
 	out.node.PowerOff()
 	f.world.Heal()
+	if reboot && (fault.evident || overflowed) {
+		f.mute(m, depot[0])
+		f.replica.Restart()
+	}
 	f.await(30*time.Second, "its depot's word", func() bool { return f.send(m, depot[0]) })
 	f.talk(m, depot[1])
 }
@@ -288,15 +295,16 @@ func TestAMachineThatCouldNotStoreItsRevouchStillTalksAfterARestart(t *testing.T
 	f.talk(m, peer)
 }
 
-// Whatever a disk does at a start, it is no evidence of a loss.
+// A disk that is slow, full or failing at a start is no evidence of a loss.
 func TestAPairThatHasLostNothingNeedsNoThird(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*machine){
-		"read-only":  func(m *machine) { m.disk.SetReadOnly(true) },
+		"full":       func(m *machine) { m.fleet.fillDisks(m) },
+		"hung":       func(m *machine) { m.config.Disk = &disk.Impatient{Disk: m.disk, Barred: true} },
 		"syncs fail": func(m *machine) { m.config.Disk = &unsyncable{Disk: m.disk} },
-		"read-only, and from before the journal": func(m *machine) {
+		"full, and from before the journal": func(m *machine) {
 			m.beforeTheJournal()
-			m.disk.SetReadOnly(true)
+			m.fleet.fillDisks(m)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -318,37 +326,6 @@ func (m *machine) loseJournal() {
 	m.node.Crash()
 	must(store.Remove(m.disk, store.JournalFile, store.NoteFile))
 	m.node.Restart()
-}
-
-func TestAMachineThatHasLostItsDenialsNeedsAThirdOnlyOnce(t *testing.T) {
-	f := newFleet(t, 1, 3)
-	m, peer, third := f.machines[0], f.machines[1], f.machines[2]
-	f.replica.PowerOff()
-	third.node.PowerOff()
-	m.loseJournal()
-	f.mute(m, peer)
-	third.node.Restart()
-	f.talk(m, peer)
-	f.talk(m, third)
-	third.node.PowerOff()
-	m.node.Restart()
-	f.talk(m, peer)
-}
-
-func TestAMachineThatHasItsLostDenialsAgainTalksThoughMoreHaveCome(t *testing.T) {
-	f := newFleet(t, 1, 4)
-	m, peer, before, since := f.machines[0], f.machines[1], f.machines[2], f.machines[3]
-	f.awaitHead(f.machines...)
-	f.replica.PowerOff()
-	m.deny(f.denialOf(0, before))
-	f.world.Run(3 * time.Second)
-	m.node.Crash()
-	must(store.Remove(m.disk, store.JournalFile))
-	peer.deny(f.denialOf(0, since))
-	m.node.Restart()
-	f.await(10*time.Second, "traffic", func() bool { return m.is(agent.StandingMember) })
-	f.talk(m, peer)
-	f.wantBlocked(m, 2, 3)
 }
 
 func TestALostJournalIsRegainedThoughTheShadowHasMoreThanTheNote(t *testing.T) {
@@ -385,19 +362,6 @@ func TestAMachineBelowItsFormerHeightAnswersForNoSecret(t *testing.T) {
 	f.world.Run(time.Second)
 	if err := m.Disable(trust.Secret{}); !errors.Is(err, agent.ErrNotReady) || !m.Status().Behind {
 		t.Fatalf("%v, with status %+v", err, m.Status())
-	}
-}
-
-func TestAMachineThatIsDeniedVouchesForNobody(t *testing.T) {
-	f := newFleet(t, 1, 3)
-	m, known, forgotten := f.machines[0], f.machines[1], f.machines[2]
-	f.replica.PowerOff()
-	f.withholdDenials()
-	m.deny(f.denialOf(0, forgotten))
-	m.loseJournal()
-	m.deny(f.denialOf(0, known))
-	if f.mute(m, forgotten); !m.is(agent.StandingMember) {
-		t.Fatalf("status: %+v", m.Status())
 	}
 }
 
@@ -538,7 +502,6 @@ func TestAPeerThatMissedItsRotationIsShownItAfterARestartOnAFullDisk(t *testing.
 	}
 }
 
-// With a change of authority that the full disk could not store either, this is an expected failure: see journal/bug-8.38-full-disk-remembers-a-rotation-without-its-block.md.
 func TestAPeerThatMissedItsOwnRotationTalksToOneThatRotatedTooOnAFullDisk(t *testing.T) {
 	for _, c := range []struct{ full, rotates, reboot, changes bool }{
 		{false, true, true, false}, {true, false, true, false}, {true, true, false, false}, {true, true, true, false},
@@ -572,24 +535,8 @@ func TestAPeerThatMissedItsOwnRotationTalksToOneThatRotatedTooOnAFullDisk(t *tes
 		if peer.node.Restart(); peer.Head().Height() != before {
 			t.Fatalf("%+v: the peer has its rotation's block", c)
 		}
-		if !c.full || !c.reboot || !c.changes {
-			f.talk(m, peer)
-			m.powerCycle()
-			f.talk(m, peer)
-			continue
-		}
-		talked := false
-		for range 300 {
-			talked = f.send(m, peer) || f.send(peer, m) || talked
-			f.world.Run(100 * time.Millisecond)
-		}
-		if talked {
-			t.Fatalf("they talk, at heights %d and %d: if the bug is fixed, hold this case to P6 as the others are", m.Head().Height(), peer.Head().Height())
-		}
-		t.Logf("expected failure: no traffic in 30 s, at heights %d and %d of %d; the last refusal: %+v",
-			m.Head().Height(), peer.Head().Height(), f.net.State.Height(), m.refusals[max(0, len(m.refusals)-1):])
-		f.replica.Restart()
-		f.await(30*time.Second, "the block at both", func() bool { return m.knowsHead() && peer.knowsHead() })
+		f.talk(m, peer)
+		m.powerCycle()
 		f.talk(m, peer)
 	}
 }

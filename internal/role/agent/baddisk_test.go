@@ -115,7 +115,7 @@ func TestAFullDiskFollowsThousandsOfJoinsToTheNextRevocation(t *testing.T) {
 			t.Errorf("block %d was sent %d times", height, times)
 		}
 	}
-	if s := m.Status(); s.Head != stored || !errors.Is(s.DiskError, syscall.ENOSPC) {
+	if s := m.Status(); s.Head == stored || !errors.Is(s.DiskError, syscall.ENOSPC) {
 		t.Fatalf("status: %+v", s)
 	}
 
@@ -128,7 +128,7 @@ func TestAFullDiskFollowsThousandsOfJoinsToTheNextRevocation(t *testing.T) {
 func TestARelayWithABadDiskForwardsAtOnce(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*machine) func(){
-		"full":      func(m *machine) func() { return func() { m.fleet.fillDisks(m) } },
+		"full":      func(m *machine) func() { return func() { m.fillWithoutAReserve() } },
 		"read-only": func(m *machine) func() { return func() { m.disk.SetReadOnly(true) } },
 		"hung":      (*machine).hangs,
 	} {
@@ -189,7 +189,9 @@ func TestADenialStaysOnDiskUntilTheHeadThatSettlesItDoes(t *testing.T) {
 	f.replica.PowerOff()
 	f.withholdDenials()
 	m.config.Disk = nil
-	if m.powerCycle(); m.Status().Denials != 2 {
+	m.powerCycle()
+	must(m.StopWaiting()) // for the head that it knows it has lost
+	if m.flush(); m.Status().Denials != 2 {
 		t.Fatalf("status: %+v", m.Status())
 	}
 	thief.node.Restart()

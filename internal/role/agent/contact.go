@@ -342,7 +342,7 @@ func (c *contact) hangUpIfDone() {
 func (c *contact) swapProofs() {
 	a, slot := c.agent, c.theirs.Credential.Slot
 	ours, theirs := a.head.At(slot).Height(), c.theirs.Height
-	if c.swapped || byDenial(c.objection) || slices.Contains([]error{ErrNotOwner, errSurveying, errUnsure, errPageDue}, c.objection) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
+	if c.swapped || byDenial(c.objection) || slices.Contains([]error{ErrNotOwner, errSurveying, errPageDue}, c.objection) || a.feed.Replays(c.link, ours, theirs) && a.env.Uptime()-c.began < contactLinger {
 		return
 	}
 	if c.swapped = true; ours < theirs {

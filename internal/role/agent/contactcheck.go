@@ -18,9 +18,6 @@ func (c *contact) ready() error {
 	if a.wake.look(); !a.relay.Surveyed(c.link.Peer()) {
 		return errSurveying
 	}
-	if !a.vouchedFor(c.link) {
-		return errUnsure
-	}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/attest"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/node"
@@ -99,6 +100,10 @@ func (c *coordinator) Received(link node.Link, message wire.Message) {
 			c.falseRefusals, found = c.falseRefusals-1, nil
 		}
 		node.Send(link, &wire.Found{Tag: m.Tag, Credential: c.handOut(found)})
+	case *wire.AskSigners:
+		for _, id := range c.served.Authority().ActiveIDs() {
+			node.Send(link, attest.Sign(c.net.Signers[id].Sealing, m.Question, c.served, c.feed.Denials().Open()))
+		}
 	case *wire.Submit:
 		c.submit(link, m)
 	case *wire.Join:

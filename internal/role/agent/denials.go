@@ -2,14 +2,9 @@ package agent
 
 import (
 	"fmt"
-	"time"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/node"
 )
-
-// denialsCheck is how often a machine that has lost its denials looks whether it has them again.
-const denialsCheck = time.Second
 
 // Denials returns those that the machine knows, to read, or nil before the genesis is known.
 func (a *Agent) Denials() *trust.Denials { return a.denials }
@@ -50,42 +45,12 @@ func (a *Agent) tellDenied(stored bool, denials ...*trust.Denial) {
 	}
 }
 
-// awaitDenials holds traffic after denials were lost, until the machine has the
-// same again, perhaps among more, or has had a source for a while. A source sends its denials as soon
-// as the two differ. But it may be the very machine that they blocked, so if there
-// were any, others are asked too, and the source must be in touch with the log.
-// Whatever it left out is then put back from the disk.
-func (a *Agent) awaitDenials(since time.Duration) {
+// restoreDenials puts back the stored denials that the start held aside, once the head is high enough to accept them.
+func (a *Agent) restoreDenials() {
 	kept := &a.kept
-	if !kept.awaited {
+	if kept.awaited && a.caughtUp() && a.head.Height() >= kept.journal.Owed().Height {
+		kept.awaited = false
+		a.feed.RestoreDenials(kept.Denials())
 		kept.resume()
-		a.finishUpgrade()
-		return
 	}
-	a.lookAround()
-	source := a.denialSource()
-	a.env.After(denialsCheck, func() {
-		owed, steady := kept.journal.Owed(), source != nil && a.denialSource() == source
-		had := owed.Digest != [8]byte{}
-		same := !owed.Denials || had && kept.regained(owed.Digest)
-		if a.caughtUp() && a.head.Height() >= owed.Height && (same || steady && (!had || a.inTouch(source, since))) {
-			kept.awaited = false
-			a.feed.RestoreDenials(kept.Denials())
-		}
-		a.awaitDenials(since)
-	})
-}
-
-// denialSource is any other machine for a root whose replicas are down.
-func (a *Agent) denialSource() node.Link {
-	if source := a.relay.Source(); source != nil {
-		return source
-	}
-	return a.feed.Oldest()
-}
-
-// inTouch reports whether the machine has all of a source's heads, and that source
-// is a replica or the signers have been heard from since a time.
-func (a *Agent) inTouch(source node.Link, since time.Duration) bool {
-	return a.feed.Height(source) <= a.head.Height() && (a.head.Authority().Lists(source.Peer()) || a.feed.Age() < a.env.Uptime()-since)
 }

@@ -17,33 +17,6 @@ import (
 	"meshlock/internal/sim"
 )
 
-func TestC3ACutOffMachineGetsLostDenialsBackFromAPeerThatHasThem(t *testing.T) {
-	f := newFleet(t, 1, 3)
-	thief, m, witness := f.machines[0], f.machines[1], f.machines[2]
-	f.awaitHead(f.machines...)
-	thief.node.Crash()
-	f.replica.PowerOff()
-	denial := f.denialOf(0, thief)
-	m.deny(denial)
-	witness.deny(denial)
-	witness.node.Crash()
-	m.node.Crash()
-	must(m.disk.Remove("journal"))
-
-	// Its only source is the machine that it had blocked.
-	thief.node.Restart()
-	for range 2 {
-		m.node.Restart()
-		if f.world.Run(20 * time.Second); !m.is(agent.StandingCatchingUp) {
-			t.Fatalf("status: %+v", m.Status())
-		}
-	}
-	thief.node.Crash()
-	witness.node.Restart()
-	f.await(20*time.Second, "the repair", func() bool { return m.is(agent.StandingMember) })
-	f.talk(m, witness)
-}
-
 // beforeTheJournal leaves the disk as an older program would have, if that never had a denial.
 func (m *machine) beforeTheJournal() {
 	const header = 25
@@ -111,11 +84,14 @@ func TestAMachineThatLostItsDenialsStillBlocksItsOnlySource(t *testing.T) {
 
 			for range 2 {
 				m.powerCycle()
-				f.awaitHead(m)
+				f.await(30*time.Second, "the head", m.knowsHead)
 				f.mute(m, thief)
 			}
 			peer.node.Restart()
+			f.replica.Restart() // the signers have not heard of the denial, so only the note has it
+			f.awaitHead(m)
 			f.talk(m, peer)
+			f.mute(m, thief)
 		})
 	}
 }
@@ -132,7 +108,6 @@ func TestALostDenialThatTheLogHasSettledLocksNobodyOut(t *testing.T) {
 		}
 		f.commit(f.net.Revoke(0, thief.keys))
 		f.awaitHead(peer)
-		f.replica.PowerOff()
 		m.node.Restart()
 		f.awaitHead(m)
 		if f.talk(m, peer); m.Status().Denials != 0 {
@@ -164,26 +139,6 @@ func TestAMachineThatLostItsHeadsKeepsItsDenials(t *testing.T) {
 	f.world.Heal()
 	f.awaitHead(m)
 	f.mute(m, thief)
-}
-
-func TestARootThatLostItsDenialsNeedsNoReplica(t *testing.T) {
-	for _, depot := range []string{"north", "alone"} {
-		f := newFleet(t, 1, 3)
-		m, thief, peer := f.machines[0], f.machines[1], f.machines[2]
-		if depot == "alone" {
-			m = f.enrol(0, depot, 1)[0]
-		}
-		f.awaitHead(f.machines...)
-		m.deny(f.denialOf(0, thief))
-		m.node.Crash()
-		must(m.disk.Remove("journal"))
-		f.commit(f.net.Revoke(0, thief.keys))
-		f.awaitHead(peer)
-		f.replica.PowerOff()
-		m.node.Restart()
-		f.await(5*time.Second, depot, func() bool { return f.send(m, peer) })
-		f.mute(m, thief)
-	}
 }
 
 func TestADenialThatComesWhileTheHeadsAreFetchedIsStored(t *testing.T) {

@@ -80,7 +80,7 @@ func (f *wideFleet) leap(updates ...trust.Update) {
 
 func (m *machine) empty() {
 	m.node.PowerOff()
-	for _, name := range []string{store.HeadsFile, store.HeightFile} {
+	for _, name := range []string{store.HeadsFile, store.ReserveFile} {
 		_ = m.disk.Remove(name) // it may have none
 	}
 	must(m.disk.SyncDir())

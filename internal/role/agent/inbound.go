@@ -32,7 +32,6 @@ func (a inbound) Received(link node.Link, message wire.Message) {
 		if a.self.gone && wantsSource(message) || !a.feed.Handle(link, message) {
 			a.hangUp(link)
 		}
-		a.heard(link)
 	}
 }
 

@@ -100,15 +100,6 @@ func loadKeyring(d disk.Disk) (*keyring, error) {
 
 func (k *keyring) save(d disk.Disk) error { return store.SaveMarked(d, keysFile, k, k.mark) }
 
-// derives reports whether a head shows its credential with one of its node keys. Each was durable before it was submitted.
-func (k *keyring) derives(head *trust.Sight) bool {
-	return k.credential != nil && slices.ContainsFunc(k.nodeKeys, func(key nodeKey) bool {
-		rotated := *k.credential
-		rotated.Claim = key.claim
-		return head.Shows(&rotated)
-	})
-}
-
 // onPinnedPath reports whether a head is in or after the pinned epoch. Signers
 // that were removed before then could seal any other, and since a head never
 // moves back, adopting it would strand the machine.

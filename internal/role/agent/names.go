@@ -93,5 +93,5 @@ func (a *Agent) InTouchWithin(d time.Duration) bool {
 		return false
 	}
 	source := a.relay.Source()
-	return source != nil && a.feed.Level(source) && a.inTouch(source, a.env.Uptime()-d)
+	return source != nil && a.feed.Level(source) && a.feed.Height(source) <= a.head.Height() && (a.head.Authority().Lists(source.Peer()) || a.feed.Age() < d)
 }

@@ -32,7 +32,7 @@ func TestAHeadIsToldAsEnforcedOnceTheTunnelIsClosedThoughTheDiskIsFull(t *testin
 	if last.Head.Head() != f.net.State.Head() || last.Replayed {
 		t.Fatalf("the head found at the start was told as %+v", last)
 	}
-	f.fillDisks(m)
+	m.fillWithoutAReserve()
 	f.commit(f.net.Revoke(0, peer.keys))
 	f.world.Run(3 * time.Second)
 	if height := f.net.State.Height(); last.Head.Height() != height || !last.Replayed || livePeers != 0 || m.reported == height {

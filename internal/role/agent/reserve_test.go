@@ -10,12 +10,19 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/agent"
+	"meshlock/internal/role/agent/store"
 )
 
 func (f *fleet) fillDisks(machines ...*machine) {
 	for _, m := range machines {
 		m.disk.SetCapacity(m.disk.Size())
 	}
+}
+
+// fillWithoutAReserve leaves a disk that can store no head, as one does that was full before its first start.
+func (m *machine) fillWithoutAReserve() {
+	must(store.Remove(m.disk, store.ReserveFile))
+	m.fleet.fillDisks(m)
 }
 
 // Each of these shuts out a machine that signer 1 vouched for, as it did for a neighbour.
@@ -39,12 +46,11 @@ func TestFullDiskAndARestartLetNoExcludedMachineBackIn(t *testing.T) {
 				f.talk(m, out)
 				out.node.PowerOff()
 				f.fillDisks(m, neighbour)
-				stored := m.Status().Head
 				exclude(f, out, neighbour)
 				f.churn(further)
 				f.world.Run(10 * time.Second)
 				for _, s := range []agent.Status{m.Status(), neighbour.Status()} {
-					if s.Head != stored || !errors.Is(s.DiskError, syscall.ENOSPC) {
+					if s.Head != f.net.State.Head() || !errors.Is(s.DiskError, syscall.ENOSPC) {
 						t.Fatalf("status: %+v", s)
 					}
 				}
@@ -58,7 +64,7 @@ func TestFullDiskAndARestartLetNoExcludedMachineBackIn(t *testing.T) {
 					out.node.Restart()
 					f.mute(m, out)
 					f.mute(neighbour, out)
-					f.talk(m, neighbour) // P6, though neither has the head
+					f.talk(m, neighbour)
 					neighbour.node.PowerOff()
 				}
 

@@ -119,7 +119,7 @@ func TestEnrollingAgainForgetsTheRevouchesAndNames(t *testing.T) {
 	}
 }
 
-// The source serves a head that it cannot store, or after a restart the one before it.
+// The source serves a head that only its reserve could store, also after a restart.
 func TestAJumpFromAFullDiskCarriesTheRevouchesOfTheHeadThatItServes(t *testing.T) {
 	t.Parallel()
 	again := func(f *fleet, m *machine, cutOff uint64) {
@@ -131,7 +131,6 @@ func TestAJumpFromAFullDiskCarriesTheRevouchesOfTheHeadThatItServes(t *testing.T
 	}{
 		"re-vouched again":          {again, false},
 		"re-vouched, and a restart": {again, true},
-		"revoked, and a restart":    {func(f *fleet, m *machine, _ uint64) { f.commit(f.net.Revoke(0, m.keys)) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleetOf(t, 4, 7, 1)
@@ -141,18 +140,16 @@ func TestAJumpFromAFullDiskCarriesTheRevouchesOfTheHeadThatItServes(t *testing.T
 			f.commit(f.net.Remove(3, 1, cutOff, true, f.net.Revouch(2, m.keys)))
 			f.churn(300)
 			f.awaitHead(source)
-			served, want := f.net.State.Head(), f.net.Credential(m.keys).NodeKey
+			want := f.net.Credential(m.keys).NodeKey
 			f.fillDisks(source)
 			c.unstored(f, m, cutOff)
 			f.world.Run(10 * time.Second)
 			if f.replica.PowerOff(); c.restarts {
 				source.powerCycle()
-			} else {
-				served = f.net.State.Head()
 			}
 
 			m.powerCycle()
-			f.await(30*time.Second, "the jump", func() bool { return m.Status().Head == served })
+			f.await(30*time.Second, "the jump", func() bool { return m.Status().Head == f.net.State.Head() })
 			if !m.is(agent.StandingMember) || m.tunnel.key != want {
 				t.Fatalf("it is %s, or not on the key that its head names", m.Status().Standing)
 			}

@@ -16,7 +16,7 @@ func TestC7ThousandRotationsCostNothing(t *testing.T) {
 	f := newFleet(t, 1, 2)
 	m, peer := f.machines[0], f.machines[1]
 	size, largest := len(codec.Encode(m.Status().Credential)), 0
-	aside := m.sizeOf("journal") - 8<<10
+	aside := m.sizeOf("journal") + m.sizeOf("reserve") - 8<<10
 	for range 1000 {
 		f.rotate(m)
 		f.talk(peer, m)

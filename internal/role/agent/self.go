@@ -62,6 +62,8 @@ func (a *Agent) ready() error {
 		return ErrCloned
 	case !a.self.keyed:
 		return fmt.Errorf("%w: it must replace a node key that it does not hold", ErrNotReady)
+	case a.loss.active():
+		return a.loss.reason()
 	case !a.self.inRoster || !a.caughtUp() || a.kept.awaited:
 		return fmt.Errorf("%w: it is catching up", ErrNotReady)
 	}
@@ -72,10 +74,9 @@ func (a *Agent) caughtUp() bool {
 	return a.head.Height() >= max(a.keys.floor, a.lostHeight) && a.head.Reaches(a.keys.pin)
 }
 
-// behind reports whether the machine knows that its head is an old one, or has lost what would tell and has yet to hear from anyone.
+// behind reports whether the machine knows that its head is an old one, or has lost what would tell.
 func (a *Agent) behind() bool {
-	journal := a.kept.journal
-	return a.feed != nil && (!a.caughtUp() || a.head.Height() < journal.Owed().Height || a.kept.awaited && journal.Unsure())
+	return a.feed != nil && (!a.caughtUp() || a.loss.active())
 }
 
 // show starts to use a credential.
@@ -90,7 +91,7 @@ func (a *Agent) show(credential *trust.Credential) {
 		a.redial(a.peers.clear(errOwnKeyChanged))
 	}
 	if key != nil {
-		if err := a.cfg.Tunnel.SetIdentity(key.secret, trust.MeshAddress(credential.Slot)); err != nil {
+		if err := a.cfg.Tunnel.SetIdentity(key.secret, credential.MeshAddress()); err != nil {
 			a.self.keyed = false
 			a.env.Fail(fmt.Errorf("giving the tunnel its key: %w", err))
 			return

@@ -129,7 +129,7 @@ func (a *Agent) Status() Status {
 		s.Objection = a.objection(a.self.credential)
 	}
 	if a.keys.credential != nil {
-		s.Address, s.Rotating = trust.MeshAddress(a.keys.credential.Slot), a.rotation.wanted || a.keys.submitted() != nil
+		s.Address, s.Rotating = a.keys.credential.MeshAddress(), a.rotation.wanted || a.keys.submitted() != nil
 	}
 	if made := a.keys.rotated.logTime; made != 0 {
 		s.KeyMade = time.UnixMilli(int64(made))
@@ -234,8 +234,6 @@ func (a *Agent) problem() error {
 		return a.delayOf(r.call)
 	case a.self.lookup != nil && !a.self.inRoster:
 		return errOwnUnknown
-	case a.ready() == nil && a.kept.journal.Unsure() && a.voucher == trust.PublicKey{}:
-		return errUnsure
 	case a.ready() == nil:
 		return a.objection(a.self.credential)
 	}

@@ -3,7 +3,7 @@ package agent
 import (
 	"errors"
 	"fmt"
-	"math"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/codec"
@@ -65,6 +65,13 @@ func (a *Agent) load() error {
 	} else if a.damage = errors.Join(a.damage, damage); a.damage != nil {
 		a.env.Log().Warn("no traffic passes until the machine has caught up", "cause", a.damage)
 	}
+	a.loss.cause = a.damage
+	if loss != nil && loss.Unmeasured && a.keys.mark == store.Journalled && a.keys.credential != nil {
+		journal.Doubt()
+	} else if isReadOnly(a.cfg.Disk) {
+		a.loss.cause = errReadOnlyBoot
+		journal.Doubt()
+	}
 	a.places.file = store.AddValue(a.writer, addressesFile, &a.places)
 	a.neighbours.file = store.AddValue(a.writer, neighboursFile, &a.neighbours)
 	a.revouches.file = store.AddValue(a.writer, revouchesFile, &a.revouches)
@@ -74,20 +81,19 @@ func (a *Agent) load() error {
 	a.displacements.file = store.AddValue(a.writer, displacementsFile, &a.displacements)
 	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)
 	a.revouches.inherit(a.places.known)
-	if held := tmpfsCopy.Revouched(); len(held) > 0 {
-		a.revouches.held = held[:min(len(held), maxRevouches)]
-		a.revouches.file.Save()
+	for _, held := range [][]trust.Credential{heads.Revouched(), tmpfsCopy.Revouched()} {
+		if len(held) > 0 {
+			a.revouches.held = slices.Clone(held[:min(len(held), maxRevouches)])
+			a.revouches.file.Save()
+		}
 	}
 
 	a.chain = store.NewChain(a.writer, store.ChainConfig{
-		Heads: heads, Journal: journal, Verifier: a.verifier, Slot: a.ownSlot, First: a.beforeHead, Stored: a.headStored,
-		Revouched: a.allRevouched, Derives: a.keys.derives,
+		Heads: heads, Journal: journal, Verifier: a.verifier, First: a.beforeHead, Stored: a.headStored,
+		Revouched: a.allRevouched,
 	})
 	a.head, a.older, a.excluded = a.chain.Sight(), a.chain.State().Roster, a.chain.Excluded()
 	a.lostHeight = tmpfsCopy.Floor()
-	if a.had = max(a.head.Height(), a.excluded.Height(), journal.Owed().Height); loss != nil {
-		a.had = math.MaxUint64
-	}
 	a.loadDenials(journal)
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
+	"meshlock/internal/role/agent/store"
 	"meshlock/internal/sim/simtest"
 )
 
@@ -44,7 +45,7 @@ var activities = map[string]struct {
 		machines := f.net.Enrol(2, "elsewhere", 450)
 		f.commit(f.net.Leave(machines[0]))
 		f.world.Run(100 * time.Millisecond)
-		f.await(10*time.Second, "a compaction", func() bool { return m.sizeOf("heads") < 20<<10 && m.atHead() })
+		f.await(10*time.Second, "a compaction", func() bool { return m.sizeOf("heads") < 40<<10 && m.atHead() })
 	}},
 	"being re-vouched": {start: func(f *fleet, m *machine) {
 		f.commit(f.net.Remove(0, 1, 0, true, f.net.Revouch(1, f.machines[0].keys), f.net.Revouch(1, m.keys)))
@@ -148,6 +149,7 @@ func TestFailingDiskEnforcesButReportsNothing(t *testing.T) {
 		f.talk(m, thief)
 		thief.node.Pause()
 		stored := m.Status().Head
+		must(store.Remove(m.disk, store.ReserveFile))
 		set(m.disk, true)
 		f.commit(f.net.Revoke(0, thief.keys))
 		f.await(time.Second, "enforcement", func() bool { return len(m.tunnel.peers) == 0 })
@@ -163,7 +165,7 @@ func TestFailingDiskEnforcesButReportsNothing(t *testing.T) {
 	}
 }
 
-// headless is a disk on which only the file of heads cannot be written.
+// headless is a disk on which only heads cannot be written, to their own file or to the reserve.
 type headless struct{ *disktest.Memory }
 
 func (d headless) Append(name string, pieces ...[]byte) error {
@@ -174,10 +176,17 @@ func (d headless) Append(name string, pieces ...[]byte) error {
 }
 
 func (d headless) Rename(from, to string) error {
-	if to == "heads" {
+	if to == "heads" || to == store.ReserveFile {
 		return syscall.EIO
 	}
 	return d.Memory.Rename(from, to)
+}
+
+func (d headless) Open(name string) (disk.File, error) {
+	if name == store.ReserveFile {
+		return nil, syscall.EIO
+	}
+	return d.Memory.Open(name)
 }
 
 func TestOldKeyIsKeptWhileTheHeadThatReplacesItIsNotDurable(t *testing.T) {
@@ -193,7 +202,9 @@ func TestOldKeyIsKeptWhileTheHeadThatReplacesItIsNotDurable(t *testing.T) {
 	}
 	f.world.Isolate(m.node)
 	m.config.Disk = nil
-	if m.powerCycle(); !m.is(agent.StandingMember) || m.tunnel.key != old {
+	m.powerCycle()
+	must(m.StopWaiting()) // for the head that it knows it has lost
+	if !m.is(agent.StandingMember) || m.tunnel.key != old {
 		t.Fatalf("restarted as %+v", m.Status())
 	}
 	f.world.Heal()

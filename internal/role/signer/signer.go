@@ -100,7 +100,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.renewNonce()
 	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
-		Advanced: s.advanced, Denied: func(d *trust.Denial) { s.sight(d); s.denied(d) }, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy,
+		Advanced: s.advanced, Denied: func(d *trust.Denial) { s.sight(d); s.denied(d) }, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy, Attest: s.attest,
 		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
 	})
 	s.feed.Watch(guard.Review)

@@ -76,7 +76,7 @@ func TestV2WhomAPageShutsOutStaysOutAfterARestart(t *testing.T) {
 	})
 }
 
-func TestV2AHeadThatAFullDiskLostShutsOutOnlyWhomItDid(t *testing.T) {
+func TestV2AHeadThatAFullDiskStoredShutsOutOnlyWhomItDid(t *testing.T) {
 	direct(t, mostlyOff, func(f *fleet) {
 		m, unchanged, rotated, out := f.machines[0], f.machines[1], f.machines[2], f.machines[3]
 		f.fill(m)
@@ -86,7 +86,7 @@ func TestV2AHeadThatAFullDiskLostShutsOutOnlyWhomItDid(t *testing.T) {
 		f.leapAtRest(func() { f.commitRevocation(0, out) })
 		f.mustKnow(m, 0, f.newest().height)
 		f.run(5 * time.Second)
-		f.require(m.tunnel.whole > m.reported, "the script: %s has stored its head", describe(m))
+		f.require(m.tunnel.whole == m.reported, "J2: %s has not stored its head", describe(m))
 		f.lieTo([]*machine{out}, f.nodes(), onlyAnnounce)
 		f.reboot(m)
 		for _, peer := range []*machine{out, unchanged, rotated} {

@@ -175,6 +175,8 @@ func (f *fleet) overhear(from, to *sim.Node, message wire.Message) bool {
 		if s := serverAt(f.signers, from); s != nil {
 			f.hearVote(s, &m.Reply)
 		}
+	case *wire.Attestation:
+		f.hearAttestation(to, m)
 	case *wire.Proof:
 		if r := serverAt(f.replicas, from); r != nil && !r.hijacked {
 			f.hearProof(m)

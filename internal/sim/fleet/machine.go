@@ -43,6 +43,11 @@ type machine struct {
 	volatile *disktest.Memory
 	booted   *disktest.Memory // the disk of its last start
 
+	// answered is set while it owes the signers' word, since its host started on a read-only disk. It has those that it has heard.
+	answered map[trust.PublicKey]bool
+	// doubted says that it has had to wait so, which its disk may remember.
+	doubted bool
+
 	// Until slowUntil, each sync takes up to slowest.
 	slowUntil, slowest time.Duration
 }
@@ -84,6 +89,7 @@ func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
 	var denied map[uint32]denier
 	if m.booted == nil || m.unsynced || m.disk != m.booted && f.oneIn(2) {
 		m.recalled, m.volatile = newKnowledge(), disktest.NewMemory()
+		m.noteBoot()
 	} else if m.disk != m.booted {
 		denied, m.recalled = m.recalled.denied, newKnowledge() // it goes by the restored head, as the whole fleet may have to
 	}
@@ -170,6 +176,7 @@ func (t *fakeTunnel) AddPeer(peer tunnel.Peer) error {
 		t.peers[slot] = livePeer{peer.Key, peer.Address, slot, t.gated.since, t.gated.listed}
 		t.checkPeer(slot, t.gated.since)
 		t.checkKnown(slot)
+		t.checkAnswered()
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ func (f *fleet) doWithoutCoordinator() {
 	// A machine needs a replica if it is still joining, or may lack its key, or
 	// has no roster and has moved or is behind NAT: it knows nobody, and nobody can find it.
 	members := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool {
-		return m.restored || !m.Up() || m.agent.Status().Standing == agent.StandingJoining ||
+		return m.restored || !m.Up() || m.needsSigners() || m.agent.Status().Standing == agent.StandingJoining ||
 			(m.moved || m.hidden) && m.height() == 0 || !f.belongs(m, f.newest())
 	})
 	cutOff := f.oneIn(3)

@@ -162,12 +162,12 @@ func (f *fleet) awaitPairs(pairs [][]*machine) {
 	}
 }
 
-// needNoThird leaves out the limits that remain. A disk that was rolled back may lack its key, and a
+// needNoThird leaves out the limits that remain. A disk that was rolled back may lack its key, one that booted read-only needs the signers, and a
 // machine that has never had a roster as new as its own admission needs a source for its peer's page.
 func (f *fleet) needNoThird(a, b *machine) bool {
 	t, whole := f.newest(), max(a.tunnel.whole, b.tunnel.whole)
 	return !slices.ContainsFunc([]*machine{a, b}, func(m *machine) bool {
 		slot, _ := t.find(m.Key)
-		return !f.belongs(m, t) || !m.Up() || m.restored && m.agent.Status().NoTraffic != nil || m.agent.Status().Standing == agent.StandingJoining || t.slots[slot].admitted > whole
+		return !f.belongs(m, t) || !m.Up() || m.needsSigners() || m.restored && m.agent.Status().NoTraffic != nil || m.agent.Status().Standing == agent.StandingJoining || t.slots[slot].admitted > whole
 	})
 }

@@ -53,6 +53,12 @@ func (m *Memory) SetBroken(err error) { m.setFaults(func(f *faults) { f.broken =
 // SetReadOnly makes every call but Read fail, or ends that.
 func (m *Memory) SetReadOnly(on bool) { m.setFaults(func(f *faults) { f.readOnly = on }) }
 
+// ReadOnly reports whether SetReadOnly is in force.
+func (m *Memory) ReadOnly() (on bool) {
+	m.setFaults(func(f *faults) { on = f.readOnly && f.broken == nil })
+	return on
+}
+
 // SetCapacity limits Size. A write that passes the limit is cut short and
 // fails. A negative number lifts the limit.
 func (m *Memory) SetCapacity(bytes int) {

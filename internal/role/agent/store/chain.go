@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 
 	"meshlock/internal/core/trust"
@@ -15,15 +16,15 @@ const maxBacklog = 512 << 10
 type Chain struct {
 	*File
 	config ChainConfig
-	// witness syncs HeightFile, soon after a head that may have shut a machine out.
-	witness *File
+	// witness syncs HeightFile, soon after a head that may have shut a machine out. Enlarge grows the reserve.
+	witness, enlarge *File
 
 	verified, stored *trust.State
 	// sight is the verified head with its evidence, and proved the durable one with what is durable of that.
 	sight, proved *trust.Sight
 	durable       bool
-	// beyond is what the journal was last given.
-	beyond beyond
+	// inherited is whom an older version shut out by heads or pages that it did not store.
+	inherited []exclusions
 	// older is the greatest height in the files of older versions.
 	older  uint64
 	recent window
@@ -38,10 +39,6 @@ type ChainConfig struct {
 	Heads    *Heads
 	Journal  *Journal
 	Verifier *trust.Verifier
-	// Slot returns the machine's own, whose page is kept even when the others are too many.
-	Slot func() uint32
-	// Derives reports whether a start could work out the machine's entry in a head from its keys. It may be nil.
-	Derives func(*trust.Sight) bool
 	// Revouched returns the re-vouched credentials that the machine holds. It may be nil.
 	Revouched func() []trust.Credential
 	// First lists the files that must be durable before the verified head is.
@@ -53,46 +50,50 @@ type ChainConfig struct {
 // NewChain starts at the head that was loaded, and soon mends whatever is wrong with its files.
 func NewChain(w *Writer, config ChainConfig) *Chain {
 	h, j := config.Heads, config.Journal
-	c := &Chain{config: config, verified: h.state, stored: h.state, proved: h.front, durable: h.Durable(), recent: h.loaded}
-	sight := j.found.evidence.over(config.Verifier, h.front)
-	c.beyond = beyond{evidence: j.found.evidence, proved: sight, inherited: append(j.found.excluded, j.legacy.excluded)}
-	if j.found.jump.height() > h.state.Height() {
-		if next, err := j.found.jump.from(config.Verifier, h.state); err == nil {
-			c.verified, c.recent, c.beyond.jump, sight = next, window{}, j.found.jump, sight.Over(next)
-		}
+	c := &Chain{config: config, verified: h.State(), stored: h.State(), sight: h.front, proved: &h.State().Sight, durable: h.Durable(), recent: h.loaded}
+	if h.front != c.proved && (j.found.beyond.record == h.reserve.log.last || h.reserve.confirm() == nil) {
+		c.proved = h.front
 	}
-	c.sight = sight
-	if height := j.found.evidence.height(); height > max(sight.Height(), j.owed.Height) {
-		j.Owe(Owed{j.owed.Denials, j.owed.Digest, height}) // it hung from heads that are lost
-	}
-	if j.owed.Height > h.state.Height() && !j.recalled {
-		c.beyond.inherited = append(c.beyond.inherited, lostUpTo(j.owed.Height))
-	}
+	c.inherit()
 	j.tmpfsCopy.resume(c, j.denials)
-	if c.beyond.inherited = distinct(c.beyond.inherited); c.sight.Authority().Epoch > c.verified.Authority().Epoch {
-		j.passOver(c.beyond.inherited)
-	}
-	c.File, c.older = w.Add(c.prepare), max(h.front.Height(), j.legacy.excluded.to)
+	j.checkBeyond(c.verified.Height(), h.reserve.log.last)
+	c.File, c.older = w.Add(c.prepare), max(h.legacyHeight, j.legacy.excluded.to)
 	c.witness = w.Add(func() Write { return Write{Do: syncHeight} })
+	c.enlarge = w.Add(func() Write { return Write{Do: func(disk.Disk) error { return h.reserve.grow(h.snapshotSize) }} })
 	h.loaded, h.front, j.found = window{}, nil, entry{}
-	j.resized = func() {
-		if c.sight.Height() > c.stored.Height() {
-			c.Save()
-		}
-	}
-	if c.keep(c.beyond); h.noted < h.state.Height() || max(c.older, c.verified.Height()) > h.state.Height() || c.sight != sight {
+
+	c.letGo()
+	outgrown := h.reserve.tooSmallFor(h.snapshotSize)
+	if h.noted < c.stored.Height() || c.older > c.stored.Height() || c.sight != c.proved {
 		c.Save()
 	} else if h.NeedsCompacting() {
 		c.SaveIn(retryAfter)
+	}
+	if outgrown {
+		c.enlarge.Save()
 	}
 	j.tmpfsCopy.follow(c)
 	return c
 }
 
+// inherit takes up what versions before 0.9.0 kept in the journal beyond their stored head.
+func (c *Chain) inherit() {
+	j, v := c.config.Journal, c.config.Verifier
+	c.inherited, c.sight = distinct(append(j.found.excluded, j.legacy.excluded)), j.found.evidence.over(v, c.sight)
+	if j.found.evidence.height() > c.sight.Height() {
+		j.Doubt() // it hung from heads that are lost
+	}
+	if j.found.jump.height() > c.verified.Height() {
+		if next, err := j.found.jump.from(v, c.verified); err == nil {
+			c.verified, c.recent, c.sight = next, window{}, c.sight.Over(next)
+		}
+	}
+}
+
 // Excluded returns whom the machine shut out before it started, beyond what its sight shows.
 func (c *Chain) Excluded() Excluded {
 	x := c.config.Journal.tmpfsCopy.excluded()
-	x.records = slices.Concat(c.beyond.inherited, x.records)
+	x.records = slices.Concat(c.inherited, x.records)
 	return x
 }
 
@@ -159,19 +160,6 @@ func (c *Chain) Advance(next *trust.State, applied []trust.Applied) {
 	c.config.Journal.tmpfsCopy.save()
 }
 
-// lag returns how far the machine is ahead of its stored head.
-func (c *Chain) lag() lag {
-	g := lag{stored: c.stored, verified: c.verified, sight: c.sight, slot: c.config.Slot(), free: c.config.Journal.free()}
-	if c.verified.Authority().Epoch == c.stored.Authority().Epoch {
-		g.rotated = c.config.Derives != nil && c.verified.Entry(g.slot) != c.stored.Entry(g.slot) && c.config.Derives(&c.verified.Sight)
-		return g
-	}
-	if g.revouched = RevouchedIn(c.backlog); c.config.Revouched != nil {
-		g.revouched = append(g.revouched, c.config.Revouched()...)
-	}
-	return g
-}
-
 // RevouchedIn returns the re-vouches of some blocks, and those machines' rotations.
 func RevouchedIn(applied []trust.Applied) (changed []trust.Credential) {
 	for i := range applied {
@@ -191,50 +179,88 @@ func weightOf(applied []trust.Applied) (sum int) {
 	return sum
 }
 
+// A chainWrite is one attempt to store a head with its evidence. It runs beside the loop.
+type chainWrite struct {
+	heads   *Heads
+	next    *trust.State
+	applied []trust.Applied
+	// sight is that head with its evidence, and proved what was durable before.
+	sight, proved *trust.Sight
+	revouched     []trust.Credential
+	// first is the writes that must work before the file of heads takes the head.
+	first    []Write
+	firstErr error
+}
+
 func (c *Chain) prepare() Write {
-	heads, next, applied := c.config.Heads, c.verified, slices.Clip(c.backlog)
-	if len(applied) == 0 || applied[0].Header.Height != c.stored.Height()+1 {
-		applied = nil
+	w := &chainWrite{heads: c.config.Heads, next: c.verified, sight: c.sight, proved: c.proved}
+	if len(c.backlog) > 0 && c.backlog[0].Header.Height == c.stored.Height()+1 {
+		w.applied = slices.Clip(c.backlog)
 	}
-	kept, ahead := c.beyond, c.lag()
-	var first []Write
+	if c.verified.Authority().Epoch != w.heads.state.Authority().Epoch && c.config.Revouched != nil {
+		w.revouched = slices.Clone(c.config.Revouched())
+	}
 	for _, f := range c.config.First() {
 		if f.Unsaved() {
-			first = append(first, f.begin())
+			w.first = append(w.first, f.begin())
 		}
 	}
-	var firstErr error
-	return Write{
-		Do: func(d disk.Disk) error {
-			for i := 0; i < len(first) && firstErr == nil; i++ {
-				firstErr = first[i].Do(d)
-			}
-			err := firstErr
-			if err == nil {
-				err = heads.bringTo(next, applied)
-			}
-			if err == nil {
-				err = heads.NoteHeight()
-			}
-			ahead.stored, ahead.paged = heads.state, firstErr == nil
-			kept = kept.across(ahead)
-			return err
-		},
-		Done: func(err error) {
-			if err == nil && next.Height() > c.stored.Height() && shutsOut(c.stored, next, applied) {
-				c.witness.SaveIn(noteAfter)
-			}
-			for _, write := range first {
-				write.Done(firstErr)
-			}
-			if heads.state == next && heads.Durable() {
-				c.took(next, applied)
-			}
-			c.keep(kept)
-			if heads.NeedsCompacting() {
-				c.SaveIn(retryAfter)
-			}
-		},
+	return Write{Do: w.do, Done: func(error) { c.wrote(w) }}
+}
+
+// do stores the head in the file of heads if it can, and all the rest in the reserve.
+// It fails if either does, so the file of heads is tried again although the reserve has the head.
+func (w *chainWrite) do(d disk.Disk) error {
+	for i := 0; i < len(w.first) && w.firstErr == nil; i++ {
+		w.firstErr = w.first[i].Do(d)
+	}
+	err := w.firstErr
+	if err == nil {
+		err = w.heads.bringTo(w.next, w.applied)
+	}
+	if w.sight != w.proved || !w.heads.Durable() {
+		err = errors.Join(err, w.keepRest(err == nil))
+	}
+	return errors.Join(err, w.heads.NoteHeight())
+}
+
+func (w *chainWrite) keepRest(filed bool) error {
+	rest := reserved{evidence: w.sight.EvidenceBeyond(&w.next.Sight)}
+	if !filed {
+		rest.head, rest.revouched = w.next, w.revouched
+	}
+	if rest.head != nil || rest.evidence != nil {
+		if err := w.heads.putInReserve(rest); err != nil {
+			return unkept(err)
+		}
+	}
+	w.proved = w.sight
+	return nil
+}
+
+func (c *Chain) wrote(w *chainWrite) {
+	h := w.heads
+	for _, write := range w.first {
+		write.Done(w.firstErr)
+	}
+	if h.State() == w.next && h.Durable() {
+		if w.next.Height() > c.stored.Height() && shutsOut(c.stored, w.next, w.applied) {
+			c.witness.SaveIn(noteAfter)
+		}
+		c.proved = w.proved
+		c.took(w.next, w.applied)
+	}
+	if height := w.sight.Height(); w.proved != w.sight && height > c.stored.Height() {
+		c.config.Journal.markBeyond(beyond{height, forever})
+	} else if height > h.state.Height() {
+		c.config.Journal.markBeyond(beyond{height, h.reserve.log.last})
+	}
+	c.letGo()
+	if h.NeedsCompacting() {
+		c.SaveIn(retryAfter)
+	}
+	if h.reserve.tooSmallFor(h.snapshotSize) && !c.enlarge.Unsaved() {
+		c.enlarge.Save()
 	}
 }
 
@@ -260,21 +286,11 @@ func (c *Chain) took(head *trust.State, applied []trust.Applied) {
 	}
 }
 
-// keep hands the journal what is beyond the stored head, and lets go what is not.
-func (c *Chain) keep(b beyond) {
-	j, height := c.config.Journal, c.stored.Height()
-	c.beyond = b
-	if all := b.excluded(exclusionsRoom(j.room)); heightOf(all) > height {
-		j.keep(&entry{kind: entryExcluded, excluded: all}, heightOf(all), func() { j.shutOut, j.noted.Height = b.unstored.to, max(j.noted.Height, heightOf(all)) })
-	}
-	if to := b.evidence.height(); to > height {
-		j.keep(&entry{kind: entryEvidence, evidence: b.evidence}, to, func() { c.proved, j.noted.Height = b.proved.Over(c.stored), max(j.noted.Height, to) })
-	}
-	if to := b.jump.height(); to > height {
-		j.keepIfRoom(&entry{kind: entryJump, jump: b.jump}, to)
-	}
+// letGo has the journal forget what the stored head makes needless.
+func (c *Chain) letGo() {
 	if c.durable {
-		j.settle(height)
+		c.inherited = slices.DeleteFunc(slices.Clone(c.inherited), func(e exclusions) bool { return e.to <= c.stored.Height() })
+		c.config.Journal.settle(c.stored.Height())
 	}
-	j.save()
+	c.config.Journal.save()
 }

@@ -48,7 +48,7 @@ func (l *log) start(on disk.Disk) *chained {
 		c.chain = store.NewChain(c.writer, store.ChainConfig{
 			Heads: heads, Journal: c.journal, Verifier: new(trust.Verifier), First: func() []*store.File { return nil },
 			Revouched: func() []trust.Credential { return l.revouched },
-			Slot:      func() uint32 { return 0 }, Stored: func(_ *trust.Sight, applied []trust.Applied) { c.stored = append(c.stored, len(applied)) },
+			Stored:    func(_ *trust.Sight, applied []trust.Applied) { c.stored = append(c.stored, len(applied)) },
 		})
 		c.found, c.excluded = c.journal.Denials(), c.chain.Excluded()
 		return nil

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"meshlock/internal/core/codec"
-	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 )
 
@@ -43,29 +41,13 @@ func (j *Journal) wanted() int {
 	return room
 }
 
-// limit is what a base may hold. Its last part is only for exclusions, and for saying that the rest overflows.
+// limit is what a base may hold. Its last part takes no denial, so that a loss can always be recorded.
 func (j *Journal) limit(kind entryKind) int {
-	if kind == entryExcluded || kind == entryUnsure {
-		return j.room - 2*headerSize
+	const forLosses = 128
+	if kind == entryDenial {
+		return j.room - 2*headerSize - forLosses
 	}
-	return j.room - 2*headerSize - exclusionsRoom(j.room) + j.sizeOf(entryExcluded)
-}
-
-// free is the room for evidence, in place of what there is.
-func (j *Journal) free() int { return j.limit(entryEvidence) - j.size + j.sizeOf(entryEvidence) }
-
-// keepIfRoom is for a jump, which only spares the machine a catching up, and so makes way for any denial.
-func (j *Journal) keepIfRoom(e *entry, until uint64) {
-	if j.needed()-j.sizeOf(e.kind)+len(codec.Encode(e)) <= j.room/2 {
-		j.keep(e, until, nil)
-	}
-}
-
-func (j *Journal) sizeOf(kind entryKind) int {
-	if it := j.byKey[trust.Hash{byte(kind)}]; it != nil {
-		return len(it.kept)
-	}
-	return 0
+	return j.room - 2*headerSize
 }
 
 // A version is an item as it was when a write began.
@@ -76,14 +58,10 @@ type version struct {
 
 // prepare writes those of the due items that fit. The others wait for room.
 func (j *Journal) prepare() Write {
-	if j.enlarge.err != nil && j.needed() > j.limit(entryDenial) {
-		// Whom these name is among the exclusions, at a few bytes each.
-		j.drop(func(it *item) bool { return it.is(entryJump) || it.is(entryDenial) && it.until <= j.shutOut })
-	}
 	batch, size, overflowing := j.fitting()
 	if overflowing != j.overflowing {
 		j.overflowing = overflowing
-		j.markUnsure()
+		j.markOverflow()
 		batch, size, _ = j.fitting()
 	}
 	if len(batch) == 0 {
@@ -151,6 +129,7 @@ func (j *Journal) wrote(batch []version, err error) {
 	}
 	j.due, j.last = slices.DeleteFunc(j.due, func(it *item) bool { return !it.due }), j.log.last
 	j.note.SaveIn(noteAfter)
+	j.tmpfsCopy.save()
 	for _, stored := range told {
 		stored()
 	}
@@ -160,7 +139,7 @@ func (j *Journal) wrote(batch []version, err error) {
 func (j *Journal) prepareRoom() Write {
 	var batch []version
 	for _, it := range j.due {
-		if it.is(entryNetwork) || it.is(entryOwed) || it.is(entryUnsure) {
+		if it.is(entryNetwork) || it.is(entryOwed) || it.is(entryOverflowing) {
 			batch = append(batch, version{it, it.data})
 		}
 	}
@@ -186,6 +165,5 @@ func (j *Journal) prepareRoom() Write {
 			j.wrote(batch, nil)
 		}
 		j.save()
-		j.resized()
 	}}
 }

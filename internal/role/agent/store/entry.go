@@ -2,26 +2,33 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 )
 
-// An entry is one thing in the journal, and a record's body is a list of them. Its kind says which
-// field it has. Except for denials, each replaces the last of its kind.
+// An entry is one thing in the journal or the tmpfs copy, and a record's body is a list of them. Its kind
+// says which field it has. Except for denials, each replaces the last of its kind.
 type entry struct {
-	kind     entryKind
-	network  trust.Hash
-	owed     Owed
-	denial   trust.Denial
+	kind    entryKind
+	network trust.Hash
+	owed    Owed
+	denial  trust.Denial
+	// overflowing says that a denial had no room.
+	overflowing bool
+	beyond      beyond
+
+	// Only older versions put these in the journal.
 	evidence evidence
 	excluded []exclusions
-	unsure   bool
 	jump     *jump
+
 	// These are a tmpfs copy's own.
 	ended     []exclusions
 	revouched []trust.Credential
 	givenUp   trust.Hash
+	record    uint64
 }
 
 type entryKind uint8
@@ -33,19 +40,27 @@ const (
 	entryEvidence
 	entryUntagged // is read as entryExcluded
 	entryExcluded
-	entryUnsure
+	entryOverflowing
 	entryJump
 	entryTmpfsCopy
 	entryGivenUp
+	entryBeyond
+	entryRecord
 )
 
-// Owed is what a machine once had on its disk and has lost. It passes no traffic until that is made good.
+// Owed is what a machine knows that it has lost. It passes no traffic until that is made good.
 type Owed struct {
-	// Denials says that some may be lost. Digest is that of the open ones, or zero if none is known of.
-	Denials bool
-	Digest  [8]byte
-	// Height is that of lost evidence.
+	// Unknown says that the machine cannot tell what it has lost, so only the signers can make it good.
+	Unknown bool
+	// Height is that of a head or of evidence which it has enforced. A head as high makes that good, from any node.
 	Height uint64
+}
+
+// beyond says how far the machine has been ahead of its file of heads, so that a start can tell whether it still has all that.
+type beyond struct {
+	height uint64
+	// record is the number of the reserve's record that holds it all, or forever if the reserve could not take it.
+	record uint64
 }
 
 // Code implements codec.Value.
@@ -54,15 +69,17 @@ func (e *entry) Code(c *codec.Coder) {
 	case entryNetwork:
 		e.network.Code(c)
 	case entryOwed:
-		c.Bool(&e.owed.Denials)
-		c.Fixed(e.owed.Digest[:])
+		c.Bool(&e.owed.Unknown)
+		c.Fixed(make([]byte, 8)) // older versions kept a digest here
 		codec.Uint(c, &e.owed.Height)
 	case entryDenial:
 		e.denial.Code(c)
 	case entryEvidence:
-		for i := range e.evidence {
-			codec.List(c, &e.evidence[i], 1<<16)
+		parts := [3][]trust.Evidence{e.evidence} // older versions filled all three
+		for i := range parts {
+			codec.List(c, &parts[i], 1<<16)
 		}
+		e.evidence = slices.Concat(parts[:]...)
 	case entryExcluded:
 		codec.List(c, &e.excluded, 1<<16)
 	case entryUntagged:
@@ -79,8 +96,13 @@ func (e *entry) Code(c *codec.Coder) {
 		codec.List(c, &e.revouched, 1<<16)
 	case entryGivenUp:
 		e.givenUp.Code(c)
-	case entryUnsure:
-		c.Bool(&e.unsure)
+	case entryOverflowing:
+		c.Bool(&e.overflowing)
+	case entryBeyond:
+		codec.Uint(c, &e.beyond.height)
+		codec.Uint(c, &e.beyond.record)
+	case entryRecord:
+		codec.Uint(c, &e.record)
 	default:
 		c.Reject("unknown kind of entry %d", e.kind)
 	}

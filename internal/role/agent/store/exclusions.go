@@ -10,12 +10,6 @@ import (
 	"meshlock/internal/core/trust"
 )
 
-// minExclusions is more than the encoding of those that tell of no slot.
-const minExclusions = 64
-
-// exclusionsRoom is the part of a journal's half that nothing else may take.
-func exclusionsRoom(room int) int { return max(room/8, leastRoom/4) }
-
 // exclusions tell which of the credentials that the stored head, or one after it, lets in are shut out by
 // a later, verified head. What they have no room to tell of a slot, its machine must prove by a page as new.
 type exclusions struct {
@@ -78,11 +72,6 @@ func (s slots) has(slot uint32) bool {
 	return found
 }
 
-func (s slots) below(slot uint32) slots {
-	end, _ := slices.BinarySearch(s, slot)
-	return s[:end]
-}
-
 type gap uint32
 
 // Code implements codec.Value.
@@ -128,92 +117,25 @@ func (e *exclusions) same(other exclusions) bool {
 	return e.from == other.from && e.to == other.to && slices.Equal(e.pages, other.pages)
 }
 
-// excludedBetween compares two heads. Revouched has the credentials, of any height, that are known to have been.
-func excludedBetween(stored, next *trust.State, revouched []trust.Credential) exclusions {
-	e := exclusions{from: stored.Height(), to: next.Height(), cutOffs: newCutOffs(stored, &next.Sight)}
-	for page := range next.Roster.Pages() {
-		if page >= stored.Roster.Pages() || stored.Roster.PageHash(page) != next.Roster.PageHash(page) {
-			e.compare(stored, &next.Sight, page)
+// distinct leaves out those that tell nothing, or what an earlier one does.
+func distinct(all []exclusions) (left []exclusions) {
+	for _, e := range all {
+		if !e.empty() && !slices.ContainsFunc(left, e.same) {
+			left = append(left, e)
 		}
 	}
-	for _, k := range revouched {
-		if i, changed := slices.BinarySearch(e.changed, k.Slot); changed && next.Current(&k) == nil {
-			e.tags[i] = tag(k.NodeKey[:])
-		}
-	}
-	return e
+	return left
 }
 
-// excludedByPages compares a head with each checkpoint of some evidence, in the pages that are judged there.
-func excludedByPages(stored *trust.State, sight *trust.Sight) (all []exclusions) {
-	for page := range roster.PagesFor(sight.Summary.Slots) {
-		at := sight.At(page * roster.PageSlots)
-		if at.Known.Whole() {
-			continue
-		}
-		i := slices.IndexFunc(all, func(e exclusions) bool { return e.to == at.Height() })
-		if i < 0 {
-			i, all = len(all), append(all, exclusions{from: stored.Height(), to: at.Height(), cutOffs: newCutOffs(stored, at)})
-		}
-		e := &all[i]
-		e.compare(stored, at, page)
-		if e.pages = append(e.pages, page); len(e.cutOffs) > 0 {
-			e.spared = e.changed
-		}
+func heightOf(all []exclusions) (height uint64) {
+	for i := range all {
+		height = max(height, all[i].to)
 	}
-	return all
-}
-
-// compare adds the slots of a page that differ.
-func (e *exclusions) compare(stored *trust.State, next *trust.Sight, page uint32) {
-	for slot := page * roster.PageSlots; slot < (page+1)*roster.PageSlots; slot++ {
-		switch was, is := stored.Roster.Entry(slot), next.Entry(slot); {
-		case is == was:
-		case !is.Occupied():
-			e.vacant = append(e.vacant, slot)
-		default:
-			if e.changed, e.tags = append(e.changed, slot), append(e.tags, tag(is.Fingerprint[:])); was.Occupied() && is.Occupant != was.Occupant {
-				e.gone = append(e.gone, slot)
-			}
-		}
-	}
-}
-
-func newCutOffs(stored *trust.State, next *trust.Sight) (cutOffs []cutOff) {
-	before := stored.Authority().Signers
-	for id, signer := range next.Authority().Signers {
-		is := signer.HandOver
-		if is != nil && (id >= len(before) || before[id].HandOver == nil || is.CutOff.Height < before[id].HandOver.CutOff.Height) {
-			cutOffs = append(cutOffs, cutOff{trust.SignerID(id), is.CutOff.Height, next.Height()})
-		}
-	}
-	return cutOffs
-}
-
-// shrinkTo gives up tags, and then the highest slots, until the encoding fits in minExclusions or more.
-func (e *exclusions) shrinkTo(size int) {
-	over := func() int { return len(codec.Encode(new(*e))) - size }
-	if bytes := over(); bytes > 0 {
-		e.tags = e.tags[:max(0, len(e.tags)-bytes/len(tag{})-1)]
-	}
-	for told := slices.Sorted(slices.Values(slices.Concat(e.gone, e.vacant, e.changed))); over() > 0; {
-		if len(told) == 0 {
-			*e = lostUpTo(e.to)
-			return
-		}
-		keep := min(size, len(told)*63/64)
-		e.short, e.untold, told = true, told[keep], told[:keep]
-		e.gone, e.vacant, e.changed, e.spared = e.gone.below(e.untold), e.vacant.below(e.untold), e.changed.below(e.untold), e.spared.below(e.untold)
-	}
+	return height
 }
 
 func (e *exclusions) ended(t trust.Target) bool {
 	return t.Since() <= e.from && e.gone.has(t.Slot) || t.Since() <= e.to && e.vacant.has(t.Slot)
-}
-
-// settles reports whether these show a machine gone from a whole head.
-func (e *exclusions) settles(t trust.Target) bool {
-	return len(e.pages) == 0 && e.ended(t)
 }
 
 func (e *exclusions) denies(k *trust.Credential) error {

@@ -13,7 +13,7 @@ import (
 	"meshlock/internal/role/agent/store"
 )
 
-// A fullDisk has stored a log's present head, and has room for no other.
+// A fullDisk has stored a log's present head, and has no free space.
 type fullDisk struct {
 	*log
 	stored      *trust.State
@@ -45,85 +45,104 @@ func (f *fullDisk) keepHead(head *trust.State, applied []trust.Applied) {
 	c.world.Run(time.Second)
 }
 
-// denied lists the machines that a start on a disk refuses at a head.
-func (f *fullDisk) denied(d *disktest.Memory, head *trust.State) (machines []int) {
-	excluded := f.start(d.Clone()).excluded
+// denied lists the machines that a start on a disk refuses.
+func (f *fullDisk) denied(d *disktest.Memory) (machines []int) {
+	c := f.start(d.Clone())
 	for i, k := range f.credentials {
-		if excluded.Denies(&head.Sight, k) != nil {
+		if head := c.chain.Sight(); head.Current(k) != nil || c.excluded.Denies(head, k) != nil {
 			machines = append(machines, i)
 		}
 	}
 	return machines
 }
 
-func (f *fullDisk) wantDenied(d *disktest.Memory, head *trust.State, want ...int) {
+func (f *fullDisk) wantDenied(d *disktest.Memory, want ...int) {
 	f.Helper()
-	if got := f.denied(d, head); !slices.Equal(got, want) {
+	if got := f.denied(d); !slices.Equal(got, want) {
 		f.Fatalf("denies %v, want %v", got, want)
 	}
 }
 
-func TestReserveDeniesOnlyWhomAHigherHeadExcluded(t *testing.T) {
+func TestJ2AFullDiskStoresTheHeadItself(t *testing.T) {
 	f := newFullDisk(t, 4)
-	f.commit(f.net.Revoke(0, f.machines[1]), f.net.Rotate(f.machines[0])) // its own slot, so it restarts at the stored head
-	between := f.net.State
+	f.commit(f.net.Revoke(0, f.machines[1]), f.net.Rotate(f.machines[0]))
+	f.commit(f.net.Change(func(*trust.Change) {}))
 	f.commit(f.net.Leave(f.machines[3]))
 	f.keep(f.applied)
-	f.keepHead(between, f.applied[:1]) // an old head, after a restart
-	f.wantDenied(f.disk.Clone(), f.stored, 0, 1, 3)
-	f.wantDenied(f.disk.Clone(), between, 0, 1, 3)
-	f.wantDenied(f.disk.Clone(), f.net.State)
-	other := newLog(t, 2, 4)
-	other.must(disk.Replace(other.disk, store.JournalFile, trusttest.Must(f.disk.Read(store.JournalFile))))
-	f.must(other.start(other.disk).excluded.Denies(&other.net.State.Sight, f.credentials[1]))
+	f.wantDenied(f.disk, 0, 1, 3)
+	c := f.start(f.disk)
+	if head, durable := c.chain.Stored(); head.Head() != f.net.State.Head() || !durable || c.journal.Owed() != (store.Owed{}) {
+		t.Fatalf("it starts at height %d, and owes %+v", head.Height(), c.journal.Owed())
+	}
 
-	successor := *f.credentials[1]
-	successor.Admitted = f.net.State.Height() + 1
-	f.must(f.start(f.disk).excluded.Denies(&between.Sight, &successor))
+	other := newLog(t, 2, 4)
+	other.must(disk.Replace(other.disk, store.ReserveFile, trusttest.Must(f.disk.Read(store.ReserveFile))))
+	if other.start(other.disk).chain.State().Head() != other.net.State.Head() {
+		t.Error("it starts from another network's reserve")
+	}
+
+	f.disk.SetCapacity(-1)
+	c.world.Run(5 * time.Second)
+	f.must(store.Remove(f.disk, store.ReserveFile))
+	if heads, loss := f.open(f.disk); loss != nil || heads.State().Head() != f.net.State.Head() || c.writer.Err() != nil {
+		t.Fatalf("with room again, the file of heads is at height %d: %v, %v", heads.State().Height(), loss, c.writer.Err())
+	}
 }
 
-func TestReserveSparesOnlyThoseThatAreKnownToBeRevouched(t *testing.T) {
-	for _, jump := range []bool{false, true} {
-		f := newFullDisk(t, 3)
-		f.commit(f.net.Rotate(f.machines[1]))
-		f.commit(f.net.Remove(0, 1, 0, true, f.net.Revouch(1, f.machines[2])))
-		if jump {
-			f.revouched = store.RevouchedIn(f.applied) // a jump carries them
-			f.applied = nil
-		}
-		f.keep(f.applied)
-		f.wantDenied(f.disk, f.stored, 0, 1)
+func TestAHeadInTheReserveKeepsItsRevouches(t *testing.T) {
+	f := newFullDisk(t, 3)
+	f.commit(f.net.Remove(0, 1, 0, true, f.net.Revouch(1, f.machines[2])))
+	f.revouched = store.RevouchedIn(f.applied)
+	f.keep(nil)
+	if heads, _ := f.open(f.disk); len(f.revouched) != 1 || !slices.Equal(heads.Revouched(), f.revouched) {
+		t.Fatalf("it finds %v", heads.Revouched())
 	}
 }
 
 func TestTornReserveKeepsTheRecordBefore(t *testing.T) {
-	f := newFullDisk(t, 4)
-	for i := range 3 {
-		f.commit(f.net.Leave(f.machines[i]))
-		before := f.disk.Clone()
-		f.keep(f.applied)
-		for cut, torn := range tornWays(before, f.disk) {
-			if got := f.denied(torn, f.stored); len(got) < i || len(got) > i+1 {
-				t.Fatalf("after %d departures and a cut at %d it denies %v", i+1, cut, got)
+	f := newFullDisk(t, 20)
+	for i := range 3 { // a base, a jump, and a base for a jump that is too long
+		before, last := f.disk.Clone(), f.net.State.Head()
+		f.leave(f.machines[i:][:1+i/2*5])
+		f.keep(nil)
+		for cut, torn := range tornWaysOf(store.ReserveFile, before, f.disk) {
+			if heads, loss := f.open(torn); loss != nil || heads.State().Head() != last && heads.State().Head() != f.net.State.Head() {
+				t.Fatalf("after write %d and a cut at %d it is at height %d: %v", i, cut, heads.State().Height(), loss)
 			}
 		}
 	}
 }
 
-func TestReserveKeepsAsManyAsFit(t *testing.T) {
-	const leavers = 4200
-	f := newFullDisk(t, leavers+1)
-	for batch := range slices.Chunk(f.machines[:leavers], 200) {
-		var leaves []trust.Update
-		for _, m := range batch {
-			leaves = append(leaves, f.net.Leave(m))
-		}
-		f.commit(leaves...)
-	}
+func TestJ4ALostReserveIsNoticed(t *testing.T) {
+	f := newFullDisk(t, 4)
+	f.start(f.disk)
+	f.leave(f.machines[:1])
+	f.disk.SetCapacity(f.disk.Size() + 100) // for the note of the height
 	f.keep(f.applied)
-	if got := f.denied(f.disk, f.stored); len(got) < 3900 || slices.Contains(got, leavers) {
-		t.Fatalf("denies %d", len(got))
+	f.must(store.Remove(f.disk, store.ReserveFile))
+	if _, loss := f.open(f.disk); loss == nil || loss.Reached != f.net.State.Height() {
+		t.Errorf("without the head: %+v", loss)
 	}
+
+	l := newLog(t, 4, 300)
+	l.start(l.disk).learn(0)
+	l.must(store.Remove(l.disk, store.ReserveFile))
+	for range 2 {
+		if owed := l.start(l.disk).journal.Owed(); owed != (store.Owed{Height: l.net.State.Height()}) {
+			t.Errorf("without the evidence it owes %+v", owed)
+		}
+	}
+}
+
+func TestTheReserveGrowsWithTheRoster(t *testing.T) {
+	f := newFullDisk(t, 1)
+	f.disk.SetCapacity(-1)
+	f.admit(0, 6000)
+	f.keep(nil)
+	f.disk.SetCapacity(f.disk.Size())
+	f.leave(f.machines)
+	f.keep(nil)
+	f.wantDenied(f.disk, 0)
 }
 
 // remounted fails every file that was opened before its last mount.
@@ -158,5 +177,30 @@ func TestAJournalTakesUpADiskThatIsMountedAgain(t *testing.T) {
 	c.journal.Deny(trust.NewDenial(l.net.ID, 0, l.net.Signers[0].Signing, l.net.Credential(l.machines[0]).Target(), 1), nil)
 	if c.world.Run(3 * time.Second); len(l.start(l.disk.Clone()).found) != 1 {
 		t.Fatalf("the denial is not stored: %v", c.writer.Err())
+	}
+}
+
+// admit commits machines that the stored head lacks.
+func (f *fullDisk) admit(signer trust.SignerID, count int) []*trusttest.Machine {
+	added := make([]*trusttest.Machine, count)
+	for i := range added {
+		added[i] = f.net.NewMachine("south")
+	}
+	for batch := range slices.Chunk(added, 200) {
+		f.commit(f.net.Admit(signer, batch...))
+	}
+	for _, m := range added {
+		f.credentials = append(f.credentials, f.net.Credential(m))
+	}
+	return added
+}
+
+func (f *fullDisk) leave(machines []*trusttest.Machine) {
+	for batch := range slices.Chunk(machines, 200) {
+		var leaves []trust.Update
+		for _, m := range batch {
+			leaves = append(leaves, f.net.Leave(m))
+		}
+		f.commit(leaves...)
 	}
 }

@@ -101,3 +101,26 @@ func FuzzJournal(f *testing.F) {
 		}
 	})
 }
+
+// FuzzReserve gives a base right checksums. Whatever it holds, the store knows only sealed heads.
+func FuzzReserve(f *testing.F) {
+	l := newLog(f, 4, 300)
+	l.must(store.WriteJournal(l.disk, l.net.ID))
+	empty := l.disk.Clone()
+	c := l.start(l.disk)
+	l.disk.SetCapacity(l.disk.Size())
+	c.advance(1)
+	c.learn(0)
+	written := trusttest.Must(l.disk.Read(store.ReserveFile))
+	for _, half := range [][]byte{written, written[len(written)/2:]} {
+		f.Add(half[recordHeader : recordHeader+binary.BigEndian.Uint32(half[13:])])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		l.TB = t
+		d := empty.Clone()
+		l.must(d.Overwrite(store.ReserveFile, recordAt(9, 100, body)))
+		if sight := l.start(d).chain.Sight(); sight.Head() != l.net.HeadAt(sight.Height()) {
+			t.Fatalf("it is at height %d", sight.Height())
+		}
+	})
+}

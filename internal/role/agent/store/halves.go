@@ -28,11 +28,12 @@ func blanks(size int) (pieces [][]byte) {
 	return pieces
 }
 
-// halves is the journal's file. One half holds a run of records: a base, which has all that is to be
+// halves is a file that is written in place, as the journal and the reserve are. One half holds a run of records: a base, which has all that is to be
 // kept, and what was added since. The next base goes to the other half, so that a torn one costs
 // nothing. Either is one write and one sync, and needs no free space. Records are numbered as they are tried.
 type halves struct {
 	disk disk.Disk
+	name string
 	file disk.File
 	// room is the size of a half, or 0 while there is no file.
 	room       int
@@ -85,7 +86,7 @@ func usedOf(half []byte) int {
 // that failed in an earlier process has left its bytes readable, and given them up.
 func (h *halves) open() (err error) {
 	if h.file == nil {
-		file, err := h.disk.Open(JournalFile)
+		file, err := h.disk.Open(h.name)
 		if err != nil {
 			return err
 		}
@@ -103,10 +104,17 @@ func (h *halves) open() (err error) {
 func (h *halves) write(at int, pieces ...[]byte) error {
 	err := disk.Put(h.file, at, pieces...)
 	if err != nil {
+		h.release()
+	}
+	return err
+}
+
+// release closes the file, if it is open. The next write opens it again.
+func (h *halves) release() {
+	if h.file != nil {
 		_ = h.file.Close() // all that counts was synced
 		h.file = nil
 	}
-	return err
 }
 
 // takes reports whether a body of some size can be added to the run.
@@ -135,7 +143,7 @@ func (h *halves) put(kind recordKind, body [][]byte) error {
 
 // create replaces the file by one with halves of some size, and one base.
 func (h *halves) create(room int, body [][]byte) error {
-	const draft = JournalFile + ".new"
+	draft := h.name + ".new"
 	err := h.install(draft, h.disk.Write, room, body)
 	if err != nil {
 		_ = h.disk.Remove(draft) // only frees space
@@ -143,7 +151,7 @@ func (h *halves) create(room int, body [][]byte) error {
 	return err
 }
 
-// install fills a file, and makes it the journal.
+// install fills a file, and renames it to take the place of the present one.
 func (h *halves) install(name string, write func(string, ...[]byte) error, room int, body [][]byte) error {
 	pieces, size := frame(kindBase, h.tried+1, body...)
 	if err := write(name, append(pieces, blanks(2*room-size)...)...); err != nil {
@@ -151,12 +159,10 @@ func (h *halves) install(name string, write func(string, ...[]byte) error, room 
 	} else if err := h.disk.Sync(name); err != nil {
 		return err
 	}
-	if h.file != nil {
-		_ = h.file.Close() // all that counts was synced
-	}
+	h.release()
 	// After a failure from here on a power cut may leave either file, so neither takes a write.
-	*h = halves{disk: h.disk, tried: h.tried + 1}
-	if err := h.disk.Rename(name, JournalFile); err != nil {
+	*h = halves{disk: h.disk, name: h.name, tried: h.tried + 1}
+	if err := h.disk.Rename(name, h.name); err != nil {
 		return err
 	} else if err := h.disk.SyncDir(); err != nil {
 		return err

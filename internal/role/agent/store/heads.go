@@ -3,7 +3,8 @@
 // Keys, heads and the journal are separate files, so damage to one costs nothing of
 // the others. Small files are replaced whole. The file of heads is a snapshot
 // followed by the blocks and short jumps since, so a new head costs one append and one sync.
-// The journal has what the machine knows beyond that head, in room that is set aside.
+// Two files are written in place, in room that is set aside, so they work on a full disk: the journal
+// has the denials, and the reserve has the evidence and any head that the file of heads could not take.
 // Checksums only tell damage from an unfinished write: heads and evidence are
 // verified again from the genesis.
 //
@@ -32,11 +33,13 @@ const (
 	minTail = 32 << 10
 )
 
-// Heads is the file of heads. Its writes are durable when they return.
+// Heads is the file of heads, and the reserve that stands in for it. Its writes are durable when they return.
 type Heads struct {
-	disk  disk.Disk
-	state *trust.State
-	// front is the head that was loaded, with any evidence that 0.6.0 left.
+	disk disk.Disk
+	// state is the head in the file. The reserve may have a higher one.
+	state   *trust.State
+	reserve *reserve
+	// front is the head that was loaded, with its evidence.
 	front *trust.Sight
 	// loaded is the last of the blocks that were found at the start.
 	loaded window
@@ -54,8 +57,8 @@ type Heads struct {
 	// damaged says that the start found a Loss, and reached is the greatest height that its files showed.
 	damaged bool
 	reached uint64
-	// noted is the height in HeightFile.
-	noted uint64
+	// noted is the height in HeightFile. Version 0.6.0 also noted there the legacyHeight of a head without a roster.
+	noted, legacyHeight uint64
 }
 
 // A Loss says that the file of heads held less than it once did.
@@ -63,6 +66,8 @@ type Loss struct {
 	Cause error
 	// Reached is the greatest height that the machine is known to have had.
 	Reached uint64
+	// Unmeasured says that HeightFile is lost too, so the machine may have been higher.
+	Unmeasured bool
 }
 
 // OpenHeads loads the newest head that can be verified from a genesis state. At
@@ -77,23 +82,31 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	}
 	found := scanRecords(data)
 	damage := h.load(v, pool, found.records)
+	if h.reserve, err = openReserve(d, v, genesis.Network, pool); err != nil {
+		return nil, nil, err
+	}
+	h.front = h.reserve.kept.evidence.over(v, &h.State().Sight)
 	if err := h.loadFront(v); err != nil {
 		return nil, nil, err
 	}
-	if damage == nil && (h.state.Height() < found.reached || h.front.Height() < h.noted) {
+	if damage == nil && (h.state.Height() < found.reached || h.State().Height() < h.noted && h.legacyHeight < h.noted) {
 		damage = errors.New("a record is unreadable")
 	}
 	if damage == nil && !missing {
 		h.unsynced = found.confirm(d, HeadsFile, data, h.noted == h.state.Height()) != nil
 	}
+	sound := !h.unsynced && found.size == len(data)
+	if h.inReserve() {
+		h.unsynced, h.loaded = h.noted != h.State().Height() && h.reserve.confirm() != nil, window{}
+	}
 	h.damaged, h.reached = missing || damage != nil, max(found.reached, h.noted)
 	switch {
 	case missing:
-		return h, &Loss{errors.New("the file of heads is missing"), h.reached}, nil
+		return h, &Loss{errors.New("the file of heads is missing"), h.reached, h.noted == 0}, nil
 	case damage != nil:
-		return h, &Loss{fmt.Errorf("the file of heads is damaged: %w", damage), h.reached}, nil
+		return h, &Loss{fmt.Errorf("the file of heads is damaged: %w", damage), h.reached, h.noted == 0}, nil
 	}
-	h.unsound = h.unsynced || found.size < len(data)
+	h.unsound = !sound || h.inReserve()
 	return h, nil, nil
 }
 
@@ -149,7 +162,37 @@ func blockList(blocks *[]trust.SealedBlock) codec.Func {
 func (h *Heads) Durable() bool { return !h.unsynced }
 
 // State returns the stored head.
-func (h *Heads) State() *trust.State { return h.state }
+func (h *Heads) State() *trust.State {
+	if h.inReserve() {
+		return h.reserve.kept.head
+	}
+	return h.state
+}
+
+// inReserve prefers the reserve at equal heights, since the file may have that head only from a write that failed.
+func (h *Heads) inReserve() bool {
+	head := h.reserve.kept.head
+	return head != nil && head.Height() >= h.state.Height()
+}
+
+// Revouched returns the re-vouched credentials that came with a head in the reserve.
+func (h *Heads) Revouched() []trust.Credential {
+	if !h.inReserve() {
+		return nil
+	}
+	return h.reserve.kept.revouched
+}
+
+// putInReserve makes some contents durable, which may include a head that the file would not take.
+func (h *Heads) putInReserve(contents reserved) error {
+	if err := h.reserve.put(contents); err != nil {
+		return err
+	}
+	if h.inReserve() {
+		h.unsynced = false
+	}
+	return nil
+}
 
 // bringTo makes next the durable head, in the cheapest way that leaves the file sound and short.
 func (h *Heads) bringTo(next *trust.State, applied []trust.Applied) error {
@@ -158,7 +201,7 @@ func (h *Heads) bringTo(next *trust.State, applied []trust.Applied) error {
 		return h.rewrite(next)
 	case next == h.state:
 		return nil
-	case applied == nil:
+	case applied == nil || applied[0].Header.Height != h.state.Height()+1:
 		return h.Jump(next)
 	}
 	return h.Append(next, applied)
@@ -209,10 +252,13 @@ func (h *Heads) rewrite(state *trust.State) error {
 	return nil
 }
 
-// WriteHead gives a disk that is not in use a head to start from.
+// WriteHead gives a disk that is not in use a head to start from, and a reserve.
 func WriteHead(d disk.Disk, state *trust.State) error {
-	_, err := writeSnapshot(d, state)
-	return err
+	size, err := writeSnapshot(d, state)
+	if err != nil {
+		return err
+	}
+	return (&reserve{log: halves{disk: d, name: ReserveFile}}).grow(size)
 }
 
 func writeSnapshot(d disk.Disk, state *trust.State) (size int, err error) {

@@ -59,10 +59,11 @@ func (l *log) openBytes(data []byte) (*store.Heads, *store.Loss) {
 
 // file returns the file after three heads, and its length at each head.
 func (l *log) file() (data []byte, ends []int) {
-	ends = []int{l.disk.Size()}
+	size := func() int { return len(trusttest.Must(l.disk.Read(store.HeadsFile))) }
+	ends = []int{size()}
 	for range 3 {
 		l.advance()
-		ends = append(ends, l.disk.Size())
+		ends = append(ends, size())
 	}
 	return trusttest.Must(l.disk.Read(store.HeadsFile)), ends
 }
@@ -105,7 +106,7 @@ func TestEachHeadCostsOneAppendAndOneSyncAndTheFileStaysFlat(t *testing.T) {
 	l := newLog(t, 1, 10)
 	for range 1000 {
 		calls := l.disk.Calls()
-		if l.advance(); l.disk.Calls() != calls+2 || l.disk.Size() > 110<<10 {
+		if l.advance(); l.disk.Calls() != calls+2 || len(trusttest.Must(l.disk.Read(store.HeadsFile))) > 110<<10 {
 			t.Fatalf("%d calls, and %d bytes", l.disk.Calls()-calls, l.disk.Size())
 		}
 		if l.heads.NeedsCompacting() {

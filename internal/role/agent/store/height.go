@@ -9,15 +9,15 @@ import (
 	"meshlock/internal/edge/disk"
 )
 
-// HeightFile names a height that the file of heads has held durably. That tells
+// HeightFile names a height that the file of heads or the reserve has held durably. That tells
 // a damaged or shortened end from an unfinished write. It is written only after
 // that head's sync, so whenever it reaches the disk it is true, and nothing waits for its own.
 const HeightFile = "height"
 
 // NoteHeight brings HeightFile up to the durable head.
 func (h *Heads) NoteHeight() error {
-	height := h.state.Height()
-	if h.unsound || height <= h.noted {
+	height := h.State().Height()
+	if h.unsynced || h.unsound && !h.inReserve() || height <= h.noted {
 		return nil
 	}
 	pieces, _ := frame(kindHeight, height, h.state.Network[:])

@@ -69,7 +69,7 @@ func TestNoteCostsOneCallAndWaitsForTheSync(t *testing.T) {
 	if l.heads.Append(l.net.State, []trust.Applied{applied}) == nil || !bytes.Equal(l.note(), before) {
 		t.Fatal("noted a head whose sync failed")
 	}
-	l.disk.FailAt(4, false) // the sync that follows a start's three reads
+	l.disk.FailAt(5, false) // the sync that follows a start's four reads
 	if l.heads, _ = l.open(l.disk); l.heads.Durable() || !bytes.Equal(l.note(), before) {
 		t.Fatal("noted a head that may be only in the cache")
 	}

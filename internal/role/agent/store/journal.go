@@ -15,9 +15,8 @@ import (
 
 const forever = math.MaxUint64
 
-// A Journal keeps what a machine knows beyond its stored head: denials, evidence, and whom a head that
-// could not be stored shuts out. Its room is set aside, and it is written in the urgent lane, so neither
-// a full disk nor another file holds it up. Its methods belong to callbacks.
+// A Journal keeps a machine's denials, and what it knows that it has lost. Its room is set aside, and it is written
+// in the urgent lane, so neither a full disk nor another file holds it up. Its methods belong to callbacks.
 type Journal struct {
 	log                  *halves
 	write, enlarge, note *File
@@ -35,21 +34,15 @@ type Journal struct {
 	// found is what the start read, of all but denials, and denials the rest. Both are let go once taken up.
 	found   entry
 	denials []*trust.Denial
-	// copies are those of the denials that came from the note.
-	copies []*trust.Denial
-	owed   Owed
-	noted  note
-	legacy *Legacy
-	// shutOut is the height of the unstored head whose exclusions are kept.
-	shutOut uint64
-	// resized follows each attempt to make room.
-	resized func()
+	owed    Owed
+	noted   note
+	legacy  *Legacy
 
 	tmpfsCopy *TmpfsCopy
-	// recalled says that the start found one.
-	recalled bool
+	// recalled says that the start found a tmpfs copy, and remembered that the copy has all that the last run enforced.
+	recalled, remembered bool
 	// overflowing says that a denial has no room.
-	unsure, overflowing bool
+	overflowing bool
 }
 
 // An item is an entry that the journal is to keep.
@@ -68,9 +61,9 @@ type item struct {
 func (it *item) is(kind entryKind) bool { return it.data[0] == byte(kind) }
 
 // OpenJournal loads all that can be read of a journal and of what it replaces, and says what is damaged.
-// SyncSummary is the one that is kept with the machine's keys. It fails only if the disk cannot be read.
+// The mark is the one that is kept with the machine's keys. It fails only if the disk cannot be read.
 func OpenJournal(w *Writer, network trust.Hash, mark uint64, tmpfsCopy *TmpfsCopy) (j *Journal, damage, err error) {
-	j = &Journal{log: &halves{disk: w.disk}, network: network, byKey: map[trust.Hash]*item{}, resized: func() {}, tmpfsCopy: tmpfsCopy}
+	j = &Journal{log: &halves{disk: w.disk, name: JournalFile}, network: network, byKey: map[trust.Hash]*item{}, tmpfsCopy: tmpfsCopy}
 	j.enlarge, j.write, j.note = w.urgent.add(j.prepareRoom), w.urgent.add(j.prepare), w.Add(j.prepareNote)
 	data, err := readOrLose(w.disk, JournalFile, NoteFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -96,27 +89,28 @@ func OpenJournal(w *Writer, network trust.Hash, mark uint64, tmpfsCopy *TmpfsCop
 	})
 
 	owed := j.found.owed
+	if damage == nil && j.log.last == 0 {
+		damage = j.legacy.damage
+	}
+	owed.Unknown = owed.Unknown || j.found.overflowing || damage != nil
 	if damage != nil {
-		j.unsure = j.unsure || j.noted.record == 0 || j.noted.record < j.log.tried || j.noted.Denials
-		owed = Owed{true, j.noted.Digest, max(owed.Height, j.noted.Height)}
-	} else if j.log.last == 0 && j.legacy.damage != nil {
-		owed, damage = j.legacy.owed, j.legacy.damage
-	}
-	var whole bool
-	if j.recalled, whole = tmpfsCopy.recall(j); whole && !slices.ContainsFunc(j.noted.denials, func(e entry) bool { return j.byKey[e.key()] == nil }) {
-		owed = Owed{Height: owed.Height} // the tmpfs copy is no older than the note, and has every denial
-	}
-	j.markUnsure()
-	if owed.Denials {
 		for i := range j.noted.denials {
 			j.take(&j.noted.denials[i], false)
-			j.copies = append(j.copies, new(j.noted.denials[i].denial))
 		}
+	}
+	if last := tmpfsCopy.recall(j); j.remembered {
+		owed = last
+	} else {
+		owed.Unknown = owed.Unknown || last.Unknown
 	}
 	j.inherit(j.legacy.denials)
 	j.denials = append(j.denials, j.legacy.denials...)
 	j.noted.denials, j.legacy.denials = nil, nil
+	j.markOverflow()
 	j.Owe(owed)
+	if j.last > j.noted.record {
+		j.note.SaveIn(noteAfter)
+	}
 	return j, damage, nil
 }
 
@@ -132,7 +126,7 @@ func (j *Journal) load(data []byte, exists, expected bool) (entries []entry, dam
 		entries = append(entries, more...)
 	}
 	if len(entries) > 0 && entries[0].network != j.network {
-		*j.log, entries, reached, exists = halves{disk: j.log.disk}, nil, 0, false
+		*j.log, entries, reached, exists = halves{disk: j.log.disk, name: JournalFile}, nil, 0, false
 	}
 	j.noted = readNote(j.log.disk, j.network)
 	switch reached = max(reached, j.noted.record); {
@@ -164,8 +158,11 @@ func (j *Journal) take(e *entry, kept bool) {
 	case entryJump:
 		j.found.jump = e.jump
 		j.setEnd(it, e.jump.height())
-	case entryUnsure:
-		j.unsure = e.unsure
+	case entryOverflowing:
+		j.found.overflowing = e.overflowing
+	case entryBeyond:
+		j.found.beyond = e.beyond
+		j.setEnd(it, e.beyond.height)
 	case entryEvidence:
 		j.found.evidence = e.evidence
 		j.setEnd(it, e.evidence.height())
@@ -181,36 +178,8 @@ func (j *Journal) Denials() (found []*trust.Denial) {
 	return found
 }
 
-// Copies hands over those of them that the note had, if denials are owed.
-func (j *Journal) Copies() (copies []*trust.Denial) {
-	copies, j.copies = j.copies, nil
-	return copies
-}
-
-// passOver leaves out of those each single-signer one that an unstored head has settled, and whose machine that head's exclusions keep out.
-// Opened again, those from before a refill would take the budget from the ones after.
-func (j *Journal) passOver(excluded []exclusions) {
-	j.denials = slices.DeleteFunc(j.denials, func(d *trust.Denial) bool {
-		i := slices.IndexFunc(excluded, func(e exclusions) bool { return d.Kind == trust.DenySingleSigner && e.settles(d.Targets[0]) })
-		if i >= 0 {
-			j.End([]trust.Hash{d.ID()}, excluded[i].to)
-		}
-		return i >= 0
-	})
-}
-
 // Legacy returns what is left of older versions' files.
 func (j *Journal) Legacy() *Legacy { return j.legacy }
-
-// Owed returns what the machine has lost.
-func (j *Journal) Owed() Owed { return j.owed }
-
-// Owe has that stored, so that no restart forgets a loss. The zero value ends it.
-func (j *Journal) Owe(owed Owed) {
-	j.owed = owed
-	j.keep(&entry{kind: entryOwed, owed: owed}, forever, nil)
-	j.save()
-}
 
 // Deny has a denial kept until it is ended. It calls stored once that is durable, perhaps at once.
 func (j *Journal) Deny(d *trust.Denial, stored func()) {
@@ -239,7 +208,7 @@ func (j *Journal) Saved() bool { return len(j.due) == 0 }
 
 // Flush calls done once the journal and its note are durable, or have failed or hung.
 func (j *Journal) Flush(done func()) {
-	tmpfsCopy := func() { j.tmpfsCopy.flush(done) } // it follows the note
+	tmpfsCopy := func() { j.tmpfsCopy.flush(done) }
 	j.enlarge.Flush(func() { j.write.Flush(func() { j.flushNote(tmpfsCopy) }) })
 }
 
@@ -274,11 +243,12 @@ func (j *Journal) setEnd(it *item, until uint64) {
 func (j *Journal) holds(it *item) bool { return j.byKey[it.key] == it }
 
 // settle forgets what a stored head makes needless. The next base leaves it out.
-func (j *Journal) settle(height uint64) { j.drop(func(it *item) bool { return it.until <= height }) }
-
-func (j *Journal) drop(needless func(*item) bool) {
+func (j *Journal) settle(height uint64) {
+	if j.owed.Height <= height {
+		j.owed.Height = 0
+	}
 	j.ending = slices.DeleteFunc(j.ending, func(it *item) bool {
-		if j.holds(it) && needless(it) {
+		if j.holds(it) && it.until <= height {
 			delete(j.byKey, it.key)
 			j.size, it.data, it.kept = j.size-len(it.kept), nil, nil
 		}
@@ -296,7 +266,7 @@ func WriteJournal(d disk.Disk, network trust.Hash) error {
 		return nil
 	}
 	body := bodyOf(codec.Encode(&entry{kind: entryNetwork, network: network}), codec.Encode(&entry{kind: entryOwed}))
-	if err := (&halves{disk: d}).create(fullRoom, body); err != nil {
+	if err := (&halves{disk: d, name: JournalFile}).create(fullRoom, body); err != nil {
 		return err
 	}
 	return errors.Join(writeNote(d, 1, body), d.Sync(NoteFile), d.SyncDir())

@@ -56,17 +56,17 @@ func (c *chained) flush() {
 	c.world.Run(time.Second)
 }
 
-// tornWays yields a disk with each start, and each end, of what was since written to the journal.
-func tornWays(before, after *disktest.Memory) iter.Seq2[int, *disktest.Memory] {
+// tornWaysOf yields a disk with each start, and each end, of what was since written to a file.
+func tornWaysOf(name string, before, after *disktest.Memory) iter.Seq2[int, *disktest.Memory] {
 	return func(yield func(int, *disktest.Memory) bool) {
-		was, is := trusttest.Must(before.Read(store.JournalFile)), trusttest.Must(after.Read(store.JournalFile))
+		was, is := trusttest.Must(before.Read(name)), trusttest.Must(after.Read(name))
 		for at := range is {
 			if was[at] == is[at] {
 				continue
 			}
 			for _, data := range [][][]byte{{is[:at], was[at:]}, {was[:at], is[at:]}} {
 				torn := before.Clone()
-				if disk.Replace(torn, store.JournalFile, data...) != nil || !yield(at, torn) {
+				if disk.Replace(torn, name, data...) != nil || !yield(at, torn) {
 					return
 				}
 			}
@@ -135,12 +135,12 @@ func TestJ2AFullDiskTakesDenialsForAsLongAsHeadsSettleThem(t *testing.T) {
 		c.chain.Save()
 		c.world.Run(time.Millisecond)
 	}
-	if got := f.denied(f.disk, f.stored); len(got) != len(f.machines) || !f.start(f.disk.Clone()).has(open) {
+	if got := f.denied(f.disk); len(got) != len(f.machines) || !f.start(f.disk.Clone()).has(open) {
 		t.Fatalf("it shuts out %d machines, or has lost the open denial", len(got))
 	}
 }
 
-func TestJ2DenialsThatDoNotFitHoldUpNeitherSmallerOnesNorExclusions(t *testing.T) {
+func TestJ2DenialsThatDoNotFitHoldUpNeitherSmallerOnesNorHeads(t *testing.T) {
 	f := newFullDisk(t, 500)
 	c, large := f.start(f.disk), 0
 	for c.deny(f.massDenial(large, trust.MaxItems)) {
@@ -155,7 +155,7 @@ func TestJ2DenialsThatDoNotFitHoldUpNeitherSmallerOnesNorExclusions(t *testing.T
 	c.chain.Advance(f.net.State, f.applied)
 	c.chain.Save()
 	c.world.Run(time.Second)
-	if got := f.denied(f.disk, f.stored); len(got) != len(f.machines) {
+	if got := f.denied(f.disk); len(got) != len(f.machines) {
 		t.Fatalf("it shuts out %d machines: %v", len(got), c.writer.Err())
 	}
 
@@ -223,7 +223,7 @@ func TestATornRecordOfEitherKindIsNoDamageAndCostsNoOther(t *testing.T) {
 		}
 		before := c.disk.Clone()
 		c.deny(c.denial(n))
-		for cut, torn := range tornWays(before, c.disk) {
+		for cut, torn := range tornWaysOf(store.JournalFile, before, c.disk) {
 			if again := c.start(torn); again.damage != nil || len(again.found) < n {
 				t.Fatalf("denial %d, cut at %d: it finds %d, and %v", n, cut, len(again.found), again.damage)
 			}
@@ -237,7 +237,6 @@ func TestJ4AnyDamageToTheJournalIsNoticedAndRemembered(t *testing.T) {
 	for n := range 3 {
 		c.deny(c.denial(n))
 	}
-	c.journal.Note([8]byte{7})
 	c.flush()
 	data := trusttest.Must(c.disk.Read(store.JournalFile))
 	used := len(bytes.TrimRight(data, "\x00"))
@@ -251,7 +250,7 @@ func TestJ4AnyDamageToTheJournalIsNoticedAndRemembered(t *testing.T) {
 			if c.start(d).damage == nil {
 				t.Fatalf("damage at byte %d is not noticed", at)
 			}
-			if again := c.start(d.Clone()); again.journal.Owed() != (store.Owed{Denials: true, Digest: [8]byte{7}}) || len(again.found) != 3 {
+			if again := c.start(d.Clone()); again.journal.Owed() != (store.Owed{Unknown: true}) || len(again.found) != 3 {
 				t.Fatalf("byte %d: the next start owes %v, and has %d denials", at, again.journal.Owed(), len(again.found))
 			}
 		}
@@ -262,7 +261,7 @@ func TestJ4AnyDamageToTheJournalIsNoticedAndRemembered(t *testing.T) {
 	}
 }
 
-func TestEvidenceIsKeptWholeOrElseAsTheOwnPageAndWhomItShutsOut(t *testing.T) {
+func TestV2AllEvidenceIsKeptOnAFullDisk(t *testing.T) {
 	const pages = 20
 	l := newLog(t, 4, pages*roster.PageSlots)
 	stored, c := l.net.State, l.start(l.disk)
@@ -286,24 +285,21 @@ func TestEvidenceIsKeptWholeOrElseAsTheOwnPageAndWhomItShutsOut(t *testing.T) {
 			}
 		}
 		for _, k := range gone {
-			if paged := sight.Current(k) != nil; !paged && (page < 3 || again.excluded.Denies(sight.At(k.Slot), k) == nil) {
+			if sight.Current(k) == nil {
 				t.Fatalf("after page %d it has forgotten that slot %d is gone", page, k.Slot)
 			}
 		}
 		for _, m := range l.machines[page*roster.PageSlots+3:][:10] {
-			l.must(again.excluded.Denies(sight.At(l.net.Credential(m).Slot), l.net.Credential(m)))
+			l.must(sight.Current(l.net.Credential(m)))
 		}
-	}
-	if last := gone[pages-1]; l.start(c.disk.Clone()).chain.Sight().Current(last) != nil {
-		t.Fatal("every page fitted")
 	}
 }
 
-func TestV1TheNewestEpochOutlastsAHeadThatCannotBeStored(t *testing.T) {
+func TestV1TheNewestEpochOutlastsAFullDisk(t *testing.T) {
 	f := newFullDisk(t, 2)
 	f.commit(f.net.Change(func(*trust.Change) {}))
 	f.keep(f.applied)
-	if proved := f.start(f.disk.Clone()).chain.Proved(); proved.Authority().Epoch != 1 || proved.Whole().Head() != f.stored.Head() {
+	if proved := f.start(f.disk.Clone()).chain.Proved(); proved.Authority().Epoch != 1 {
 		t.Fatalf("it starts in epoch %d", proved.Authority().Epoch)
 	}
 }

@@ -35,16 +35,16 @@ func (h *Heads) jumpTo(next *trust.State) *jump {
 	if h.unsound {
 		return nil
 	}
-	return jumpBetween(h.state, next, int(h.state.Roster.Slots()/jumpShare))
+	return shortJump(h.state, next)
 }
 
-// jumpBetween returns nil if there is none with so few changes.
-func jumpBetween(last, next *trust.State, most int) *jump {
+// shortJump returns nil if there is none with few enough changes.
+func shortJump(last, next *trust.State) *jump {
 	if next.Height() <= last.Height() || !next.Reaches(last.Pin()) {
 		return nil
 	}
 	checkpoints := slices.DeleteFunc(next.Proof(), func(k trust.Checkpoint) bool { return k.Header.Height <= last.Height() })
-	changes, few := next.Roster.Since(last.Roster, most)
+	changes, few := next.Roster.Since(last.Roster, int(last.Roster.Slots()/jumpShare))
 	// Rival seals can put next on another branch than the stored head.
 	if first := &checkpoints[0].Header; !few || first.Epoch != last.Authority().Epoch || trust.Conflict(&last.Header, first) {
 		return nil

@@ -13,13 +13,9 @@ import (
 	"meshlock/internal/edge/disk"
 )
 
-// The mark that is kept with the keys tells a lost file from one that was never made. Up to 0.6.0 it
-// was 0 without a file of denials, markEmpty if none had stayed open, and otherwise their digest.
-const (
-	markEmpty = 1
-	// Journalled is the mark of a disk that has had a journal, and has no older file left.
-	Journalled = 2
-)
+// Journalled is the mark, kept with the keys, of a disk that has had a journal and has no older file left. The mark tells
+// a lost file from one that was never made. Up to 0.6.0 it was 0 without a file of denials, and otherwise 1 or their digest.
+const Journalled = 2
 
 const frontFile = "front"
 
@@ -27,7 +23,7 @@ var legacyFiles = []string{"denials", "denials-copy", "notices", "notices-copy",
 
 // Files lists all that a Chain or a Journal may have on a disk.
 func Files() []string {
-	return append([]string{HeadsFile, HeightFile, JournalFile, NoteFile}, legacyFiles...)
+	return append([]string{HeadsFile, HeightFile, JournalFile, NoteFile, ReserveFile}, legacyFiles...)
 }
 
 // Remove durably removes those of some files that are there.
@@ -53,7 +49,6 @@ type Legacy struct {
 	durable bool
 	// spare is a reserve that holds nothing that is needed.
 	spare  string
-	owed   Owed
 	damage error
 }
 
@@ -91,9 +86,6 @@ func openLegacy(w *Writer, network trust.Hash, mark uint64) (*Legacy, error) {
 		l.damage = fmt.Errorf("the file of denials is %w: a checksum does not match", ErrDamaged)
 	case mark != 0 || len(l.denials)+len(l.notices) > 0:
 		l.damage = errors.New("the file of denials is missing")
-	}
-	if l.owed.Denials = true; mark > markEmpty {
-		binary.BigEndian.PutUint64(l.owed.Digest[:], mark)
 	}
 	return l, nil
 }
@@ -169,14 +161,14 @@ func (l *Legacy) readReserves(files map[string][]byte, network trust.Hash) {
 // loadFront takes the head without a roster that 0.6.0 stored, and noted in HeightFile, as evidence.
 // It passes over a file that is damaged. The note then tells that something was lost.
 func (h *Heads) loadFront(v *trust.Verifier) error {
-	h.front = &h.state.Sight
 	data, err := h.disk.Read(frontFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	var e trust.Evidence
 	if r := unframe(data); r.kind == kindFront && codec.Decode(r.body, &e) == nil {
-		h.front = evidence{{e}}.over(v, h.front)
+		h.front = evidence{e}.over(v, h.front)
+		h.legacyHeight = h.front.Height()
 	}
 	return nil
 }

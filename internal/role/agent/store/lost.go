@@ -16,7 +16,7 @@ const lostFile = "lost"
 // That is final on any branch of the log. A replaced key is not: its machine may have been restored too.
 // Only machines that were admitted by a height which the two heads share are named.
 func endedSince(stored *trust.State, shared uint64, lost *lostHead) []exclusions {
-	between := excludedBetween(stored, lost.State, nil)
+	between := endedBetween(stored, lost.State)
 	e := exclusions{from: shared, to: lost.Height(), gone: between.vacant}
 	if lost.Authority().Epoch > stored.Authority().Epoch { // the older one may lack their signers, or the budget for them
 		for _, d := range lost.denials.All() {
@@ -33,6 +33,20 @@ func endedSince(stored *trust.State, shared uint64, lost *lostHead) []exclusions
 	slices.Sort(e.gone)
 	// Above a damaged tail, a slot may have had its new machine by that height already.
 	return distinct([]exclusions{e, {from: stored.Height(), to: e.to, gone: between.gone}})
+}
+
+// endedBetween lists the slots whose machine a later head has replaced, or removed.
+func endedBetween(stored, next *trust.State) (e exclusions) {
+	for slot := range stored.Roster.Slots() {
+		switch was, is := stored.Roster.Entry(slot), next.Roster.Entry(slot); {
+		case !was.Occupied():
+		case !is.Occupied():
+			e.vacant = append(e.vacant, slot)
+		case is.Occupant != was.Occupant:
+			e.gone = append(e.gone, slot)
+		}
+	}
+	return e
 }
 
 // A lostHead is one that the machine had enforced before its disk went back, with the denials as they count there. It never changes.

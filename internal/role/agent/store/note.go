@@ -12,8 +12,7 @@ import (
 
 const (
 	// NoteFile is to the journal what HeightFile is to the heads: it names a record that was durable, and
-	// needs no sync itself. It also says what is owed if the journal is lost, and copies the newest denials,
-	// which no source can be trusted to give back.
+	// needs no sync itself. It also copies the newest denials, which the signers may lack if the journal is lost.
 	NoteFile = "journal-note"
 	noteSize = 4 << 10
 	// noteAfter lets a burst of denials share one note.
@@ -21,11 +20,7 @@ const (
 )
 
 type note struct {
-	record uint64
-	// Owed.Denials says that its copies are not all.
-	Owed
-	// onDisk is the digest that the file has, which may be an older one.
-	onDisk  [8]byte
+	record  uint64
 	denials []entry
 	// unsynced says that it has changed since the last Flush, and sync that one waits for it.
 	unsynced, sync bool
@@ -36,7 +31,7 @@ func readNote(d disk.Disk, network trust.Hash) note {
 	data, _ := d.Read(NoteFile)
 	r := unframe(data)
 	if entries, _ := entriesOf(r.body); r.kind == kindBase && len(entries) >= 2 && entries[0].network == network {
-		return note{record: r.height, Owed: entries[1].owed, onDisk: entries[1].owed.Digest, denials: entries[2:]}
+		return note{record: r.height, denials: entries[2:]}
 	}
 	return note{}
 }
@@ -46,48 +41,22 @@ func writeNote(d disk.Disk, record uint64, body [][]byte) error {
 	return d.Overwrite(NoteFile, append(pieces, blanks(noteSize-size)...)...)
 }
 
-// Note takes the digest of the open denials, once they are all durable.
-func (j *Journal) Note(digest [8]byte) {
-	if digest != j.noted.Digest || j.last > j.noted.record {
-		j.noted.Digest = digest
-		j.note.SaveIn(noteAfter)
-	}
-}
-
 func (j *Journal) prepareNote() Write {
 	// While the journal is away, the old note may be all that tells of its loss.
 	if j.room == 0 || j.write.err != nil || j.last < j.noted.record {
 		return nothing
 	}
-	owed := Owed{Digest: j.noted.Digest, Height: max(j.noted.Height, j.owed.Height)}
-	if j.owed.Denials {
-		owed.Digest = j.owed.Digest
-	}
-	owed.Denials = j.unsure || j.overflowing
-	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: j.network}), codec.Encode(&entry{kind: entryOwed, owed: owed})}
-	left := noteSize - 2*headerSize - len(entries[0]) - len(entries[1])
+	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: j.network}), codec.Encode(&entry{kind: entryOwed, owed: j.owed})}
+	left := noteSize - 2*headerSize - sizeOf(entries)
 	for _, it := range slices.Backward(j.items) {
-		switch {
-		case it.until != forever || !it.is(entryDenial):
-		case len(it.data) <= left:
+		if it.until == forever && it.is(entryDenial) && len(it.data) <= left {
 			entries, left = append(entries, it.data), left-len(it.data)
-		default:
-			owed.Denials = true
 		}
 	}
-	entries[1] = codec.Encode(&entry{kind: entryOwed, owed: owed})
 	record, sync := j.last, j.noted.sync
 	j.noted.record, j.noted.unsynced, j.noted.sync = record, !sync, false
-	var written bool
-	done := func(error) {
-		if written && j.noted.onDisk != owed.Digest {
-			j.noted.onDisk = owed.Digest
-			j.tmpfsCopy.save()
-		}
-	}
-	return Write{Done: done, Do: func(d disk.Disk) error {
-		err := writeNote(d, record, bodyOf(entries...))
-		if written = err == nil; !written || !sync {
+	return Write{Do: func(d disk.Disk) error {
+		if err := writeNote(d, record, bodyOf(entries...)); err != nil || !sync {
 			return err
 		}
 		return errors.Join(d.Sync(NoteFile), d.SyncDir())

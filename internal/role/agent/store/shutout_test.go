@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,7 +11,7 @@ import (
 	"meshlock/internal/role/agent/store"
 )
 
-func TestAFullDiskRefusesExactlyTheCredentialsThatAnUnstoredHeadDoes(t *testing.T) {
+func TestAFullDiskRefusesExactlyTheCredentialsThatItsLastHeadDoes(t *testing.T) {
 	for seed := range uint64(10) {
 		f, random := newFullDisk(t, 10), rand.New(rand.NewPCG(seed, 0))
 		f.commit(f.net.Change(func(c *trust.Change) { c.Authority.Policy.Rest = 1 }))
@@ -36,36 +35,19 @@ func TestAFullDiskRefusesExactlyTheCredentialsThatAnUnstoredHeadDoes(t *testing.
 			}
 		}
 		f.keep([][]trust.Applied{f.applied, nil}[seed%2])
-		f.wantDenied(f.disk, f.stored, want...)
+		f.wantDenied(f.disk, want...)
 	}
 }
 
-// The smallest journal is the one that a full disk makes of a reserve of 0.6.0.
-func TestWhatAJournalHasNoRoomToTellMustBeProved(t *testing.T) {
-	for _, rotated := range []int{50, 200, 600} {
-		l := newLog(t, 4, 700)
-		f := &fullDisk{log: l, stored: l.net.State}
-		f.must(f.disk.Write("reserve-0", make([]byte, 4<<10)))
-		f.disk.SetCapacity(f.disk.Size())
-		for batch := range slices.Chunk(f.machines[1:][:rotated], 50) {
-			var rotations []trust.Update
-			for _, m := range batch {
-				f.credentials, rotations = append(f.credentials, f.net.Credential(m)), append(rotations, f.net.Rotate(m))
-			}
-			f.commit(rotations...)
-		}
-		f.keep(f.applied)
-		if got := f.denied(f.disk, f.stored); len(got) != rotated {
-			t.Fatalf("it refuses %d of %d old keys", len(got), rotated)
-		}
-		excluded := f.start(f.disk).excluded
-		for i, m := range f.machines {
-			k := f.net.Credential(m)
-			err := excluded.Denies(&f.stored.Sight, k)
-			if mayWait := i > 0 && rotated > 50 && (i <= rotated || rotated > 200); err != nil && (!mayWait || !errors.Is(err, trust.ErrUnproved)) {
-				t.Fatalf("after %d rotations, machine %d: %v", rotated, i, err)
-			}
-			f.must(excluded.Denies(&f.net.State.Sight, k))
+func TestAHeadThatHasNoRoomAnywhereIsOwed(t *testing.T) {
+	f := newFullDisk(t, 2)
+	f.must(store.Remove(f.disk, store.ReserveFile))
+	f.disk.SetCapacity(f.disk.Size())
+	f.leave(f.machines[:1])
+	f.keep(f.applied)
+	for range 2 {
+		if owed := f.start(f.disk).journal.Owed(); owed != (store.Owed{Height: f.net.State.Height()}) {
+			t.Fatalf("it owes %+v", owed)
 		}
 	}
 }
@@ -78,7 +60,7 @@ func TestExclusionsThat070StoredStillHold(t *testing.T) {
 	f.must(f.disk.Overwrite(store.JournalFile, recordAt(9, 100, body)))
 	f.must(f.disk.Sync(store.JournalFile))
 	for range 2 {
-		f.wantDenied(f.disk, f.stored, 1)
+		f.wantDenied(f.disk, 1)
 		if c := f.start(f.disk); c.damage != nil || !c.deny(f.denial(len(trusttest.Must(f.disk.Read(store.NoteFile))))) {
 			t.Fatalf("%v, %v", c.damage, c.writer.Err())
 		}

@@ -15,14 +15,12 @@ import (
 
 const (
 	tmpfsCopyFile = "shadow"
-	// tmpfsCopyRoom bounds its exclusions. That is a tag for each of 200,000 machines.
-	tmpfsCopyRoom = 1 << 20
 	// tmpfsCopyAfter lets a burst share one write.
 	tmpfsCopyAfter = 20 * time.Millisecond
 )
 
 // A TmpfsCopy keeps what a machine enforces in a second place, which outlasts the program but not the host's running, and does
-// not fail with the disk: the verified head, the newest checkpoint, whom later pages shut out, and the denials.
+// not fail with the disk: the verified head, its evidence and the denials.
 // A start that finds one goes on from there, and waits for nobody. The methods of a nil TmpfsCopy do nothing.
 type TmpfsCopy struct {
 	file  *File
@@ -74,11 +72,12 @@ func (s *TmpfsCopy) Revouched() []trust.Credential {
 	return s.last.revouched
 }
 
-// recall adds to a journal what the tmpfs copy has of the last run, and reports whether there was one, and whether that run had all its denials.
-func (s *TmpfsCopy) recall(j *Journal) (found, whole bool) {
+// recall adds to a journal what the tmpfs copy has of the last run, and returns what that run owed.
+func (s *TmpfsCopy) recall(j *Journal) (owed Owed) {
 	if s == nil || s.found == nil {
-		return false, false
+		return Owed{}
 	}
+	j.recalled, j.remembered = true, true
 	for i := range s.found {
 		switch e := &s.found[i]; e.kind {
 		case entryDenial:
@@ -86,9 +85,11 @@ func (s *TmpfsCopy) recall(j *Journal) (found, whole bool) {
 		case entryExcluded:
 			s.last.excluded = e.excluded
 		case entryOwed:
-			whole = !e.owed.Denials && e.owed.Digest == j.noted.onDisk // or a run of another release has added to the journal since
-		case entryUnsure:
-			j.unsure = e.unsure
+			owed = Owed{owed.Unknown || e.owed.Unknown, e.owed.Height}
+		case entryOverflowing: // as versions before 0.9.0 said that they could not tell what was lost
+			owed.Unknown = owed.Unknown || e.overflowing
+		case entryRecord:
+			j.remembered = e.record >= j.noted.record // or a run without this copy has added to the journal since
 		case entryEvidence:
 			s.last.evidence = e.evidence
 		case entryTmpfsCopy:
@@ -98,7 +99,7 @@ func (s *TmpfsCopy) recall(j *Journal) (found, whole bool) {
 		}
 	}
 	s.found = nil
-	return true, whole
+	return owed
 }
 
 // resume brings a chain that has read its disk up to the last run.
@@ -134,7 +135,7 @@ func (s *TmpfsCopy) takeUp(c *Chain, denials []*trust.Denial) {
 	if last := s.heads.state; last.Height() > c.verified.Height() && last.Head().Hash != s.givenUp {
 		c.verified, c.recent, c.sight = last, window{}, c.sight.Over(last)
 	}
-	c.sight, c.beyond.inherited = s.last.evidence.over(c.config.Verifier, c.sight), append(s.last.excluded, c.beyond.inherited...)
+	c.sight, c.inherited = s.last.evidence.over(c.config.Verifier, c.sight), distinct(append(s.last.excluded, c.inherited...))
 }
 
 // height is the greatest that the last run knew of.
@@ -222,16 +223,16 @@ func (s *TmpfsCopy) prepare() Write {
 		s.lost, s.lostKept = nil, false
 	}
 	lost, lostKept := s.lost, s.lostKept
-	stored, verified, sight, kept := s.stored, c.verified, c.sight, beyond{inherited: c.beyond.inherited}
+	stored, verified, sight, inherited := s.stored, c.verified, c.sight, c.inherited
 	own := entry{kind: entryTmpfsCopy, ended: s.ended}
 	if verified.Authority().Epoch != c.stored.Authority().Epoch && c.config.Revouched != nil {
 		own.revouched = c.config.Revouched()
 	}
-	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: s.owner}), codec.Encode(&entry{kind: entryUnsure, unsure: j.Unsure()}), codec.Encode(&own)}
+	entries := [][]byte{codec.Encode(&entry{kind: entryNetwork, network: s.owner}), codec.Encode(&entry{kind: entryRecord, record: max(j.last, j.noted.record)}), codec.Encode(&own)}
 	if s.givenUp == verified.Head().Hash { // another node has shown it
 		s.givenUp = trust.Hash{}
 	}
-	entries = append(entries, codec.Encode(&entry{kind: entryGivenUp, givenUp: s.givenUp}), codec.Encode(&entry{kind: entryOwed, owed: Owed{Denials: j.owed.Denials, Digest: j.noted.onDisk}}))
+	entries = append(entries, codec.Encode(&entry{kind: entryGivenUp, givenUp: s.givenUp}), codec.Encode(&entry{kind: entryOwed, owed: j.owed}))
 	for _, it := range j.items {
 		if j.holds(it) && it.is(entryDenial) {
 			entries = append(entries, it.data)
@@ -244,10 +245,8 @@ func (s *TmpfsCopy) prepare() Write {
 			lostErr = writeLost(d, lost) // before the heads go back
 			lostKept = lostErr == nil
 		}
-		if kept.unpaged = excludedByPages(verified, sight); !sight.Known.Whole() {
-			kept.evidence[newestEpoch] = checkpointsAbove(sight, verified.Height())
-		}
-		entries = append(entries, codec.Encode(&entry{kind: entryEvidence, evidence: kept.evidence}), codec.Encode(&entry{kind: entryExcluded, excluded: kept.excluded(tmpfsCopyRoom)}))
+		evidence := sight.EvidenceBeyond(&verified.Sight)
+		entries = append(entries, codec.Encode(&entry{kind: entryEvidence, evidence: evidence}), codec.Encode(&entry{kind: entryExcluded, excluded: inherited}))
 		pieces, _ := frame(kindBase, stored, bodyOf(entries...)...)
 		err := disk.Replace(d, tmpfsCopyFile, pieces...)
 		if err == nil {

@@ -1,0 +1,103 @@
+package attest
+
+import (
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+)
+
+const (
+	// routeLife is how long a node remembers where a question came from.
+	routeLife = 15 * time.Second
+	// Within that time a node takes maxRoutes questions. It takes maxPerMachine from any one machine, and floods maxFloods.
+	maxRoutes, maxPerMachine, maxFloods = 1024, 32, 64
+	// maxBacklog is where an answer is dropped rather than delay the feed.
+	maxBacklog = 1 << 20
+)
+
+// Config connects a Router to its node.
+type Config struct {
+	Verifier *trust.Verifier
+	Head     func() *trust.Sight
+	// Onward returns the links to which a question is passed.
+	Onward func(from node.Link, flood bool) []node.Link
+	// Answer is set only for a signer. It returns nil while the signer has not caught up.
+	Answer func(wire.Question) *wire.Attestation
+}
+
+// A Router is one node's part in carrying questions and answers. Call its methods only from its Env.
+type Router struct {
+	env    node.Env
+	cfg    Config
+	routes []*route // oldest first
+}
+
+// A route leads back to the node from which a question first came.
+type route struct {
+	wire.AskSigners
+	from   node.Link
+	opened time.Duration
+	// passed lists the signers whose answers have gone back.
+	passed []trust.PublicKey
+}
+
+// NewRouter returns a router without routes.
+func NewRouter(env node.Env, cfg Config) *Router { return &Router{env: env, cfg: cfg} }
+
+// Asked takes a question. A signer answers on every link, since some paths may drop the answer. Other nodes pass the question on once.
+func (r *Router) Asked(from node.Link, m *wire.AskSigners) {
+	r.routes = slices.DeleteFunc(r.routes, func(old *route) bool { return r.env.Uptime()-old.opened >= routeLife })
+	isSigner := r.cfg.Answer != nil
+	if !isSigner && r.find(m.Question) != nil || !r.hasRoom(from, m.Flood && !isSigner) {
+		return
+	}
+	r.routes = append(r.routes, &route{AskSigners: *m, from: from, opened: r.env.Uptime()})
+	if !isSigner {
+		frame := wire.Encode(m)
+		for _, link := range r.cfg.Onward(from, m.Flood) {
+			link.Send(frame)
+		}
+	} else if answer := r.cfg.Answer(m.Question); answer != nil {
+		sendAnswer(from, answer)
+	}
+}
+
+// Answered passes an answer back. It verifies the answer first, so that a forgery cannot take the real one's place.
+func (r *Router) Answered(answer *wire.Attestation) {
+	back := r.find(answer.Question)
+	if back != nil && isNews(r.cfg.Verifier, r.cfg.Head(), answer, back.passed) {
+		back.passed = append(back.passed, answer.Key)
+		sendAnswer(back.from, answer)
+	}
+}
+
+func (r *Router) find(q wire.Question) *route {
+	if i := slices.IndexFunc(r.routes, func(known *route) bool { return known.Question == q }); i >= 0 {
+		return r.routes[i]
+	}
+	return nil
+}
+
+// hasRoom applies the limits. A replica asks on behalf of many machines, so only the total limits it.
+func (r *Router) hasRoom(from node.Link, floods bool) bool {
+	asked, flooded := 0, 0
+	for _, known := range r.routes {
+		if known.from.Peer() == from.Peer() {
+			asked++
+		}
+		if known.Flood {
+			flooded++
+		}
+	}
+	isServer := r.cfg.Head().Authority().Lists(from.Peer())
+	return len(r.routes) < maxRoutes && (isServer || asked < maxPerMachine) && (!floods || flooded < maxFloods)
+}
+
+func sendAnswer(link node.Link, answer *wire.Attestation) {
+	if frame := wire.Encode(answer); len(frame) <= wire.MaxAttestation && link.Backlog() < maxBacklog {
+		link.Send(frame)
+	}
+}

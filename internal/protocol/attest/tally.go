@@ -1,0 +1,97 @@
+// Package attest lets a machine that has lost state learn from the signers what it must enforce.
+//
+// Such a machine cannot take its neighbours' word, since they may be the very machines whose revocation it has
+// forgotten. It draws a nonce, and each signer that has caught up signs that nonce together with the height of its
+// head and its open denials. Once more signers than may lie have done so, one of them is honest. A machine that has
+// reached their heights and taken their denials therefore knows all that an honest signer knew after the machine started.
+//
+// Signers open no port, so other nodes carry the question to them and the answers back. None of those is trusted:
+// a node can only drop an answer. A [Router] does the carrying, and a [Tally] counts the answers.
+package attest
+
+import (
+	"io"
+	"slices"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
+
+// Sign makes a signer's answer to a question.
+func Sign(key trust.PrivateKey, q wire.Question, head *trust.State, denials []*trust.Denial) *wire.Attestation {
+	answer := &wire.Attestation{Question: q, Key: key.Public(), Height: head.Height()}
+	for _, d := range denials {
+		answer.Denials = append(answer.Denials, *d)
+	}
+	answer.Signature = key.Sign(answer.Statement(head.Network))
+	return answer
+}
+
+// signerOf finds the current signer whose sealing key an answer names.
+func signerOf(answer *wire.Attestation, authority *trust.Authority) (trust.SignerID, bool) {
+	for _, id := range authority.ActiveIDs() {
+		if authority.Signers[id].SealingKey == answer.Key {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// isNews reports whether an answer is signed by a current signer that is not among those already heard.
+func isNews(v *trust.Verifier, head *trust.Sight, answer *wire.Attestation, heard []trust.PublicKey) bool {
+	_, current := signerOf(answer, head.Authority())
+	return current && !slices.Contains(heard, answer.Key) && v.Verify(answer.Key, answer.Statement(head.Network), answer.Signature)
+}
+
+// A Tally holds the answers to one nonce, the first from each signer.
+type Tally struct {
+	nonce    [16]byte
+	attempts uint32
+	heard    []trust.PublicKey
+	answers  []*wire.Attestation
+}
+
+// NewTally draws a nonce from a source that cannot fail.
+func NewTally(entropy io.Reader) *Tally {
+	seed := trust.GenerateKey(entropy).Seed()
+	return &Tally{nonce: [16]byte(seed[:])}
+}
+
+// NextQuestion returns the question for another attempt.
+func (t *Tally) NextQuestion() wire.Question {
+	t.attempts++
+	return wire.Question{Nonce: t.nonce, Attempt: t.attempts}
+}
+
+// Add takes an answer, and reports whether it was news.
+func (t *Tally) Add(v *trust.Verifier, head *trust.Sight, answer *wire.Attestation) bool {
+	if answer.Nonce != t.nonce || !isNews(v, head, answer, t.heard) {
+		return false
+	}
+	t.heard, t.answers = append(t.heard, answer.Key), append(t.answers, answer)
+	return true
+}
+
+// TakeDenials hands over, once, the denials of the answers whose height a whole head has reached. A lower head might refuse them.
+func (t *Tally) TakeDenials(height uint64) (denials []trust.Denial) {
+	for _, answer := range t.answers {
+		if answer.Height <= height {
+			denials, answer.Denials = append(denials, answer.Denials...), nil
+		}
+	}
+	return denials
+}
+
+// Count returns how many signers have answered with a height that the whole head has reached, and whether those are enough:
+// they must have more votes than may lie, and be two if there are two. A signer that a denial suspends does not count.
+func (t *Tally) Count(head *trust.Sight, suspended func(trust.SignerID) bool) (signers int, enough bool) {
+	authority, votes := head.Authority(), 0
+	for _, answer := range t.answers {
+		id, current := signerOf(answer, authority)
+		if current && !suspended(id) && answer.Height <= head.Whole().Height() {
+			signers, votes = signers+1, votes+authority.Weight(id)
+		}
+	}
+	usable := len(slices.DeleteFunc(authority.ActiveIDs(), suspended))
+	return signers, votes > authority.Tolerance() && signers >= min(2, usable)
+}

@@ -1,0 +1,72 @@
+package wire
+
+import (
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/trust"
+)
+
+// MaxAttestation is the size limit of an Attestation. A signer whose open denials exceed it gives none.
+const MaxAttestation = 4 << 20
+
+func init() {
+	define[AskSigners](64)
+	define[Attestation](MaxAttestation)
+}
+
+// A Question names one attempt of a machine to hear from the signers. An answer to any attempt with its nonce counts.
+type Question struct {
+	Nonce   [16]byte
+	Attempt uint32
+}
+
+// Code implements codec.Value.
+func (q *Question) Code(c *codec.Coder) {
+	c.Fixed(q.Nonce[:])
+	codec.Uint(c, &q.Attempt)
+}
+
+// AskSigners is passed on toward the signers by any node. Machines pass it to each other only if Flood is set.
+type AskSigners struct {
+	Question
+	Flood bool
+}
+
+// Kind implements Message.
+func (*AskSigners) Kind() Kind { return 210 }
+
+// Code implements codec.Value.
+func (m *AskSigners) Code(c *codec.Coder) {
+	m.Question.Code(c)
+	c.Bool(&m.Flood)
+}
+
+// An Attestation is a signer's answer: all that it knew after the question was asked. It goes back the way that the question came.
+type Attestation struct {
+	Question
+	// Key is the signer's sealing key.
+	Key       trust.PublicKey
+	Height    uint64
+	Denials   []trust.Denial
+	Signature trust.Signature
+}
+
+// Kind implements Message.
+func (*Attestation) Kind() Kind { return 211 }
+
+// Code implements codec.Value.
+func (m *Attestation) Code(c *codec.Coder) {
+	m.codeSigned(c)
+	m.Signature.Code(c)
+}
+
+func (m *Attestation) codeSigned(c *codec.Coder) {
+	m.Question.Code(c)
+	m.Key.Code(c)
+	codec.Uint(c, &m.Height)
+	codec.List(c, &m.Denials, 1<<16)
+}
+
+// Statement is what the signer signs. It covers the denials, so that no node on the way can leave one out.
+func (m *Attestation) Statement(network trust.Hash) trust.Statement {
+	return trust.NewStatement("attestation", network, codec.Func(m.codeSigned))
+}

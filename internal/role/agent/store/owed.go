@@ -1,0 +1,42 @@
+package store
+
+// Owed returns what the machine has lost.
+func (j *Journal) Owed() Owed { return j.owed }
+
+// Owe has that stored, so that no restart forgets a loss. The zero value ends it.
+func (j *Journal) Owe(owed Owed) {
+	j.owed = owed
+	j.keep(&entry{kind: entryOwed, owed: owed}, forever, nil)
+	j.save()
+}
+
+// Doubt takes evidence that the disk may lack some of what the last run enforced.
+// That is no loss if the tmpfs copy remembers the run.
+func (j *Journal) Doubt() {
+	if !j.remembered {
+		j.Owe(Owed{Unknown: true, Height: j.owed.Height})
+	}
+}
+
+// markOverflow tells the next start whether a denial had no room.
+func (j *Journal) markOverflow() {
+	if e := (&entry{kind: entryOverflowing, overflowing: j.overflowing}); e.overflowing || j.byKey[e.key()] != nil {
+		j.keep(e, forever, nil)
+	}
+}
+
+// markBeyond tells the next start how far the machine has been ahead of its file of heads.
+func (j *Journal) markBeyond(b beyond) { j.keep(&entry{kind: entryBeyond, beyond: b}, b.height, nil) }
+
+// checkBeyond follows a start at a whole head, whose reserve ends with some record. If the last run
+// had enforced more than those hold, the machine owes that height.
+func (j *Journal) checkBeyond(height, record uint64) {
+	last := j.found.beyond
+	if last.record <= record {
+		return
+	}
+	j.keep(&entry{kind: entryBeyond}, forever, nil) // in the same write as what is owed
+	if last.height > max(height, j.owed.Height) && !j.remembered {
+		j.Owe(Owed{Unknown: j.owed.Unknown, Height: last.height})
+	}
+}
