@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -23,17 +21,26 @@ import (
 
 const pingEvery = 250 * time.Millisecond
 
-// A fleet is founded on 0.6.0. Its residents ping each other through their tunnels for as long as it lasts.
+var depots = []string{"leeds", "york"}
+
+// A fleet is founded on 0.8.0. Its residents ping each other through their tunnels for as long as it lasts.
 type fleet struct {
 	*site
 	residents []*machine
 	off       map[*machine]bool
 	guests    int
+	// tokens were issued by 0.8.0, until renewTokens replaces them.
+	tokens map[tokenKey]control.Token
 
 	mu sync.Mutex
 	// heard is when each resident last had an answer from each other, or else when both were started.
 	heard   map[[2]*machine]time.Time
 	longest time.Duration
+}
+
+type tokenKey struct {
+	issuer *localnet.Node
+	depot  string
 }
 
 type machine struct {
@@ -43,13 +50,9 @@ type machine struct {
 
 // newFleet has two depots of four, which rank by name. The last signer vouches for the third of each.
 func newFleet(t *testing.T) *fleet {
-	// The script runs $OLD for a node until that is marked.
-	binary := filepath.Join(t.TempDir(), "meshlock")
-	script := fmt.Sprintf("#!/bin/sh\nOLD='%s' NEW='%s' exec '%s' \"$@\"\n", release(t, "OLD"), harness.Binary, harness.Must(filepath.Abs("../promises/upgrading"))(t))
-	harness.Must(0, os.WriteFile(binary, []byte(script), 0o700))(t) //nolint:gosec // it is to be run
-	t.Parallel()
-	f := &fleet{site: found(t, binary, 5), off: map[*machine]bool{}, heard: map[[2]*machine]time.Time{}}
-	for _, depot := range []string{"leeds", "york"} {
+	f := &fleet{site: foundPrevious(t), tokens: map[tokenKey]control.Token{}, off: map[*machine]bool{}, heard: map[[2]*machine]time.Time{}}
+	f.renewTokens(f.Signers...)
+	for _, depot := range depots {
 		for rank, voucher := range []int{0, 1, 4, 2} {
 			f.residents = append(f.residents, f.join(f.NewNode(home.Agent, fmt.Sprint(depot, rank)), depot, f.Signers[voucher]))
 		}
@@ -64,8 +67,16 @@ func newFleet(t *testing.T) *fleet {
 
 func (f *fleet) join(node *localnet.Node, depot string, voucher *localnet.Node) *machine {
 	f.t.Helper()
-	token := harness.Must(localnet.Ask[control.Token](f.ctx, voucher, "token", "create", "--depot", depot))(f.t)
-	return &machine{node, harness.Must(node.Join(f.ctx, token.Secret))(f.t).MeshIP}
+	return &machine{node, harness.Must(node.Join(f.ctx, f.tokens[tokenKey{voucher, depot}].Secret))(f.t).MeshIP}
+}
+
+func (f *fleet) renewTokens(issuers ...*localnet.Node) {
+	f.t.Helper()
+	for _, issuer := range issuers {
+		for _, depot := range depots {
+			f.tokens[tokenKey{issuer, depot}] = harness.Must(localnet.Ask[control.Token](f.ctx, issuer, "token", "create", "--depot", depot, "--uses", "100"))(f.t)
+		}
+	}
 }
 
 func (f *fleet) named(names ...string) (machines []*machine) {
@@ -73,10 +84,6 @@ func (f *fleet) named(names ...string) (machines []*machine) {
 		machines = append(machines, f.residents[slices.IndexFunc(f.residents, func(m *machine) bool { return m.Name == name })])
 	}
 	return machines
-}
-
-func (f *fleet) markUpgraded(node *localnet.Node) {
-	f.must(os.WriteFile(string(node.Dir)+".upgraded", nil, 0o600))
 }
 
 func (f *fleet) startTraffic() {
@@ -196,21 +203,27 @@ func (f *fleet) expectRefused(machines ...*machine) {
 	f.must(asking.Wait())
 }
 
-// invite joins an old and an upgraded guest in each depot, and has each talk to every resident and the guests before it.
+// invite joins an old and an upgraded guest in each depot.
 func (f *fleet) invite(voucher *localnet.Node) (guests []*machine) {
 	f.t.Helper()
-	for i, depot := range []string{"leeds", "leeds", "york", "york"} {
-		f.guests++
-		node := f.NewNode(home.Agent, fmt.Sprint("guest", f.guests, []string{"-old", "-new"}[i%2]))
-		if i%2 == 1 {
-			f.markUpgraded(node)
-		}
-		guest := f.join(node, depot, voucher)
-		f.must(localnet.Each(nodesOf(append(f.running(), guests...)), func(peer *localnet.Node) error {
-			_, err := guest.Run(f.ctx, "", "ping", peer.Name)
-			return err
-		}))
-		guests = append(guests, guest)
+	for i := range 4 {
+		guests = append(guests, f.guest(voucher, depots[i/2], i%2 == 1, guests...))
 	}
 	return guests
+}
+
+// guest joins a machine, and has it talk to every resident and some other guests.
+func (f *fleet) guest(voucher *localnet.Node, depot string, upgraded bool, others ...*machine) *machine {
+	f.t.Helper()
+	f.guests++
+	node := f.NewNode(home.Agent, fmt.Sprint("guest", f.guests, map[bool]string{false: "-old", true: "-new"}[upgraded]))
+	if upgraded {
+		f.markUpgraded(node)
+	}
+	guest := f.join(node, depot, voucher)
+	f.must(localnet.Each(nodesOf(append(f.running(), others...)), func(peer *localnet.Node) error {
+		_, err := guest.Run(f.ctx, "", "ping", peer.Name)
+		return err
+	}))
+	return guest
 }

@@ -1,7 +1,7 @@
 // Package upgrade runs older releases of the binary before and beside this one.
 //
-// $OLD is the absolute path of 0.6.0, and $OLDER that of 0.5.0. A test skips if its
-// release is not given. `.ci/releases` builds both.
+// $PREVIOUS is the absolute path of 0.8.0, $RELEASED that of 0.7.0, $OLD that of 0.6.0 and $OLDER that of 0.5.0.
+// A test skips if its release is not given. `.ci/releases` builds them all.
 package upgrade
 
 import (
@@ -11,11 +11,14 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"meshlock/e2e/harness"
+	"meshlock/e2e/promises/check"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
@@ -70,13 +73,15 @@ func (s *site) run(node *localnet.Node, args ...string) string {
 	return string(harness.Must(node.Run(s.ctx, "", args...))(s.t))
 }
 
-// exits runs a command that must end with a code other than 0.
-func (s *site) exits(code int, node *localnet.Node, args ...string) {
+// exits runs a command that must end with a code other than 0, and returns its message.
+func (s *site) exits(code int, node *localnet.Node, args ...string) string {
 	s.t.Helper()
 	_, err := node.Run(s.ctx, "", args...)
-	if failure, failed := errors.AsType[*localnet.Failure](err); !failed || failure.Code != code {
+	failure, failed := errors.AsType[*localnet.Failure](err)
+	if !failed || failure.Code != code {
 		s.t.Fatalf("%s %v: want exit code %d, got %v", node.Name, args, code, err)
 	}
+	return failure.Stderr
 }
 
 // propose returns the ID of a proposal that lacks one approval.
@@ -128,3 +133,39 @@ func (s *site) approve(by *localnet.Node, id string) {
 	}
 	s.run(by, "approve", "--yes", id)
 }
+
+// awaitSwitch waits until every server that is given has version 3 of the rules.
+func (s *site) awaitSwitch(servers ...*localnet.Node) {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(s.ctx, check.Reach)
+	defer cancel()
+	s.must(localnet.Each(servers, func(node *localnet.Node) error {
+		return node.Await(ctx, "under version 3", func(status control.Status) bool { return status.Ready && status.Authority.Rules == trust.RulesRecords })
+	}))
+}
+
+// foundPrevious starts a network of 0.8.0, whose nodes markUpgraded can move to this release one by one.
+func foundPrevious(t *testing.T) *site {
+	binary := filepath.Join(t.TempDir(), "meshlock")
+	script := fmt.Sprintf("#!/bin/sh\nPREVIOUS='%s' NEW='%s' exec '%s' \"$@\"\n", release(t, "PREVIOUS"), harness.Binary, harness.Must(filepath.Abs("../promises/upgrading"))(t))
+	harness.Must(0, os.WriteFile(binary, []byte(script), 0o700))(t) //nolint:gosec // it is to be run
+	t.Parallel()
+	return found(t, binary, 5)
+}
+
+// markUpgraded has a node run this release from its next start.
+func (s *site) markUpgraded(node *localnet.Node) {
+	s.must(os.WriteFile(string(node.Dir)+".upgraded", nil, 0o600))
+}
+
+func (s *site) upgradeServers(servers ...*localnet.Node) {
+	s.t.Helper()
+	for _, node := range servers {
+		node.Kill()
+		s.markUpgraded(node)
+		s.must(node.Start())
+		s.must(node.AwaitReady(s.ctx))
+	}
+}
+
+func (s *site) servers() []*localnet.Node { return slices.Concat(s.Replicas, s.Signers) }

@@ -3,6 +3,7 @@ package upgrade
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -15,9 +16,11 @@ import (
 	"meshlock/internal/operator/localnet"
 )
 
+var olderReleases = map[string]string{"0.5.0": "OLDER", "0.6.0": "OLD", "0.7.0": "RELEASED", "0.8.0": "PREVIOUS"}
+
 // The old release runs alone and is killed. Each node then starts alone, so no other can mend its store.
-func TestWhatOlderReleasesStoredOpensWhole(t *testing.T) {
-	for version, variable := range map[string]string{"0.5.0": "OLDER", "0.6.0": "OLD"} {
+func TestU1WhatOlderReleasesStoredOpensWhole(t *testing.T) {
+	for version, variable := range olderReleases {
 		t.Run(version, func(t *testing.T) {
 			binary := release(t, variable)
 			t.Parallel()
@@ -32,6 +35,36 @@ func TestWhatOlderReleasesStoredOpensWhole(t *testing.T) {
 				}
 			}
 			s.expectMachinesToTalkAlone(p)
+			s.must(localnet.Each(slices.Concat(s.Replicas, s.Signers[:4]), func(node *localnet.Node) error { return node.Start() }))
+			s.expectServersToGoOn(p)
+		})
+	}
+}
+
+// Every server is lost, and comes back in a new directory from the backup that the old release made.
+func TestU1BackupsOfOlderReleasesAreRestoredWhole(t *testing.T) {
+	for version, variable := range olderReleases {
+		t.Run(version, func(t *testing.T) {
+			binary := release(t, variable)
+			t.Parallel()
+			s := found(t, binary, 5)
+			p := s.makePast()
+			servers := slices.Concat(s.Replicas, s.Signers[:4])
+			for _, node := range servers {
+				s.run(node, "backup", "--with-keys", node.Name+".backup")
+				s.must(os.RemoveAll(string(node.Dir)))
+			}
+			s.Binary = harness.Binary
+			for _, node := range servers {
+				s.run(node, "restore", "--yes", node.Name+".backup")
+				s.must(node.Start())
+				s.expectAsBefore(node, p)
+				node.Kill()
+			}
+			s.expectMachinesToTalkAlone(p)
+			// Restored signers wait for every machine, and most of these never run.
+			s.must(localnet.Each(servers, func(node *localnet.Node) error { return cmp.Or(node.Start(), node.AwaitUp(s.ctx)) }))
+			s.endWait()
 			s.expectServersToGoOn(p)
 		})
 	}
@@ -61,7 +94,7 @@ func (s *site) makePast() *past {
 	s.Signers[4].Kill()
 	s.must(harness.Settle(s.ctx, s.Network))
 	s.run(p.kept, "ping", "rotated")
-	p.token, p.proposal = harness.Must(s.Token(s.ctx, "--depot", "leeds"))(s.t), s.propose(issuer, "policy", "set", "--rest", "77")
+	p.token, p.proposal = harness.Must(s.Token(s.ctx, "--depot", "leeds", "--uses", "2"))(s.t), s.propose(issuer, "policy", "set", "--budget", "77")
 	p.machines = harness.Must(localnet.Ask[[]control.Machine](s.ctx, issuer, "list", "--state", "any"))(s.t)
 	p.nodes = slices.Concat(s.Replicas, s.Signers[:4], []*localnet.Node{p.kept, p.rotated})
 
@@ -86,6 +119,7 @@ func (s *site) expectAsBefore(node *localnet.Node, p *past) {
 	s.t.Helper()
 	s.must(node.AwaitUp(s.ctx))
 	was, is := p.statuses[node], s.status(node)
+	was.Authority.Rules, was.Authority.Moved = is.Authority.Rules, is.Authority.Moved // which older releases do not report
 	if is.Height != was.Height || is.Head != was.Head || is.Machines != was.Machines || is.Denials != was.Denials || !reflect.DeepEqual(is.Authority, was.Authority) {
 		s.t.Fatalf("%s was\n%+v\n%+v\nand is\n%+v\n%+v", node.Name, was, was.Authority, is, is.Authority)
 	}
@@ -123,13 +157,25 @@ func (s *site) expectMachinesToTalkAlone(p *past) {
 // expectServersToGoOn uses the token, the proposal and the revocation that the old signer kept.
 func (s *site) expectServersToGoOn(p *past) {
 	servers := slices.Concat(s.Replicas, s.Signers[:4])
-	s.must(localnet.Each(servers, func(node *localnet.Node) error { return cmp.Or(node.Start(), node.AwaitReady(s.ctx)) }))
+	s.must(localnet.Each(servers, func(node *localnet.Node) error { return node.AwaitReady(s.ctx) }))
 	newcomer := s.NewNode(home.Agent, "newcomer")
 	harness.Must(newcomer.Join(s.ctx, p.token))(s.t)
 	s.run(newcomer, "ping", "kept")
 	s.approve(s.Signers[2], p.proposal)
-	s.must(p.kept.Await(s.ctx, "under the new policy, with no denial open", func(status control.Status) bool { return status.Authority.Rest == 77 && status.Denials == 0 }))
+	s.must(p.kept.Await(s.ctx, "under the new policy, with no denial open", func(status control.Status) bool { return status.Authority.Budget == 77 && status.Denials == 0 }))
 	if shown := harness.Must(localnet.Ask[control.Machine](s.ctx, s.Signers[3], "show", "blocked"))(s.t); shown.State != control.StateRevoked {
 		s.t.Errorf("the blocked machine is %s", shown.State)
 	}
+
+	// The switch follows, and the whole log then replays.
+	s.awaitSwitch(servers...)
+	latest := harness.Must(harness.Join(s.ctx, s.Network, s.Signers[1], "latest", "york"))(s.t)
+	s.run(latest, "ping", "kept")
+	second := s.NewNode(home.Agent, "second")
+	harness.Must(second.Join(s.ctx, p.token))(s.t)
+	log := filepath.Join(s.t.TempDir(), "log")
+	s.run(s.Replicas[0], "export", log)
+	s.run(s.Replicas[0], "audit", log, "--network", fmt.Sprint(s.id))
 }
+
+func (s *site) endWait() {}

@@ -84,8 +84,7 @@ func (h *history) diskAlarm(r *Result) {
 	writes := slices.Concat(h.acknowledgements(), h.denials())
 	h.onHungDisks(func(n *node, hang fault, e *record.Event) {
 		if slices.ContainsFunc(writes, func(w acknowledgement) bool {
-			skipped := e.Old && !w.Old && w.Op == record.ShowOwn // an upgraded signer's denial gives it nothing to write
-			return !skipped && w.first > max(hang.from, e.Started) && e.Began.Since(w.At)-ailing(w.At, e.Began, "", n) > Alarm
+			return w.first > max(hang.from, e.Started) && e.Began.Since(w.At)-ailing(w.At, e.Began, "", n) > Alarm
 		}) {
 			r.expect(strings.Contains(e.Alarms, "has not finished"), "%s showed no alarm at %s, though its disk had hung since %s", n.name, e.At, hang.from)
 		}

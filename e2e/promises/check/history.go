@@ -33,8 +33,8 @@ type node struct {
 	faults   []fault
 	stalls   []fault
 	unsynced []fault
-	// last is its last event, and lastOld the last on an older release.
-	last, lastOld record.Time
+	// last is its last event.
+	last record.Time
 }
 
 type fault struct {
@@ -126,9 +126,7 @@ func (n *node) add(e *record.Event) {
 	case e.Kind == record.Up && n.last != 0:
 		n.faults = append(n.faults, fault{record.Kill, n.last, e.At})
 	}
-	if n.last = e.At; e.Old {
-		n.lastOld = e.At
-	}
+	n.last = e.At
 }
 
 func (h *history) apply(u record.Update, height uint64) {

@@ -69,11 +69,8 @@ func (h *history) cutsAlone(r *Result) {
 }
 
 func (h *history) cutsAt(r *Result, counts func(*record.Event) bool) {
-	revoked, sealed := map[string]record.Time{}, map[string]record.Time{}
+	revoked := map[string]record.Time{}
 	for _, said := range slices.Concat(h.acknowledgements(), h.denials()) {
-		if said.Op == record.Revoke {
-			sealed[said.Subject] = min(said.At, cmp.Or(sealed[said.Subject], never))
-		}
 		if said.Op == record.Revoke || said.Op == record.ShowOwn {
 			revoked[said.Subject] = min(said.At, cmp.Or(revoked[said.Subject], never))
 		}
@@ -85,9 +82,6 @@ func (h *history) cutsAt(r *Result, counts func(*record.Event) bool) {
 		}
 		since, found := revoked[line.Node]
 		resident := h.nodes[line.Subject]
-		if resident != nil && e.Began <= resident.lastOld {
-			since, found = sealed[line.Node] // it skips the single-signer denials of upgraded signers
-		}
 		if !found || resident == nil || e.Began < since || !counts(&line) || h.unlocked(resident.known(e.Began, e.At), e.At) {
 			continue
 		}

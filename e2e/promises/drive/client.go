@@ -38,8 +38,6 @@ type client struct {
 	// disk is set on this host only, and revoked is the machine that a signer's operator last went for.
 	disk    *brake.Brake
 	revoked atomic.Pointer[string]
-	// old is set while it runs the older binary of an upgrade.
-	old atomic.Bool
 }
 
 // status is the documented JSON of `meshlock status`, as far as it is used.
@@ -91,7 +89,7 @@ func newClient(node *localnet.Node, role string, out *record.Writer, flags ...st
 }
 
 func (c *client) add(e record.Event) {
-	e.Node, e.Role, e.Old = c.Name, c.role, c.old.Load()
+	e.Node, e.Role = c.Name, c.role
 	c.out.Add(e)
 }
 

@@ -145,7 +145,6 @@ func (w *world) newMachine(name, role string) *machine {
 
 func (w *world) adopt(c *client) {
 	c.disk = w.disks.of(c.Node)
-	c.old.Store(w.Upgrade)
 }
 
 // load runs the clients until the faults, the theft, the spell with the lock off and the disasters are over.
@@ -224,7 +223,7 @@ func hostGuests(ctx context.Context, r *rand.Rand, place *localnet.Node, out *re
 		suffix := fmt.Sprintf("-%x", time.Now().UnixMilli()%(1<<24))
 		node.Name, node.Dir = node.Name+suffix, node.Dir+home.Dir(suffix)
 		guest := newMachine(&node, record.Guest, out, peers)
-		if guest.old.Store(upgrade && r.IntN(2) == 0); upgrade && !guest.old.Load() {
+		if upgrade && r.IntN(2) != 0 {
 			if err := markUpgraded(&node); err != nil {
 				return err
 			}

@@ -29,7 +29,7 @@ func (w *world) playUpgrade(ctx context.Context, r *rand.Rand) error {
 	}
 	for _, c := range nodes {
 		pause(ctx, 500*time.Millisecond+hold(r))
-		if err := restart(ctx, []*client{c}, record.Kill, 0, func(string) error { c.old.Store(false); return markUpgraded(c.Node) }); err != nil {
+		if err := restart(ctx, []*client{c}, record.Kill, 0, func(string) error { return markUpgraded(c.Node) }); err != nil {
 			return err
 		}
 		top := w.top()

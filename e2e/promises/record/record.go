@@ -108,13 +108,11 @@ func (t Time) String() string { return time.Unix(0, int64(t)).UTC().Format("15:0
 
 // An Event happened at Node between Began and At.
 type Event struct {
-	Kind Kind   `json:"kind"`
-	Node string `json:"node"`
-	Role string `json:"role,omitempty"`
-	// Old marks a node that an upgrade has not reached. It need enforce a revocation only once that is sealed.
-	Old   bool `json:"old,omitempty"`
-	Began Time `json:"began"`
-	At    Time `json:"at"`
+	Kind  Kind   `json:"kind"`
+	Node  string `json:"node"`
+	Role  string `json:"role,omitempty"`
+	Began Time   `json:"began"`
+	At    Time   `json:"at"`
 
 	Op string `json:"op,omitempty"`
 	// Subject is the machine, peer, proposal or secret concerned.
