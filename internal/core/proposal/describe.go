@@ -12,12 +12,12 @@ func (p *Proposal) Describe() []string {
 	var lines []string
 	for i := range p.Machines {
 		k := &p.Machines[i]
-		machine := fmt.Sprintf("the machine at %s, known only by its roster entry %.16s", trust.MeshAddress(k.Slot), k.Identity)
+		machine := fmt.Sprintf("the machine at %s, known only by its roster entry %.16s", k.MeshAddress(), k.Identity)
 		if !k.StandsIn() && k.Name == "" {
-			machine = fmt.Sprintf("the machine at %s, known only by its identity %.16s", trust.MeshAddress(k.Slot), k.Identity)
+			machine = fmt.Sprintf("the machine at %s, known only by its identity %.16s", k.MeshAddress(), k.Identity)
 		} else if !k.StandsIn() {
 			machine = fmt.Sprintf("machine %q of depot %q (%s, identity %.16s, named by %q)",
-				k.Name, k.Depot, trust.MeshAddress(k.Slot), k.Identity, p.Authority().Signers[k.Voucher].Name)
+				k.Name, k.Depot, k.MeshAddress(), k.Identity, p.Authority().Signers[k.Voucher].Name)
 		}
 		if i >= p.kept() {
 			lines = append(lines, "Revoke "+machine+".")
@@ -26,17 +26,17 @@ func (p *Proposal) Describe() []string {
 		}
 	}
 	if p.Kind == KindChange {
-		return append(DescribeChange(p.Authority(), p.Change), lines...)
+		return append(DescribeChange(&p.Proof[len(p.Proof)-1].Summary, p.Change), lines...)
 	}
 	return lines
 }
 
 const stopWaiting = "Stop waiting for machines. A higher head that one of them holds would become a fork."
 
-// DescribeChange says how a valid change differs from the authority before it.
+// DescribeChange says how a valid change differs from the authority and the settings before it.
 // It leaves out the re-vouches.
-func DescribeChange(old *trust.Authority, change *trust.Change) []string {
-	next := &change.Authority
+func DescribeChange(before *trust.Summary, change *trust.Change) []string {
+	old, next := &before.Authority, &change.Authority
 	var d description
 	if r := change.Recovery; r != nil {
 		d.add("RECOVER the log from the sealed head at height %d, without the blocks that the servers lack.", r.From)
@@ -50,6 +50,12 @@ func DescribeChange(old *trust.Authority, change *trust.Change) []string {
 		d.signer(old, next, id)
 	}
 	d.policy(old.Policy, next.Policy)
+	if !old.HasRecords() && next.HasRecords() {
+		d.add("Signers and replicas of 0.8.0 stop working until they are upgraded. Agents of 0.8.0 go on. This cannot be undone.")
+	}
+	if change.Settings != nil {
+		d.settings(&before.Extension.Settings, change.Settings, next)
+	}
 	differences(old.Disablements, next.Disablements,
 		func(h trust.Hash) { d.add("Stop accepting the disablement secret with hash %s.", h) },
 		func(h trust.Hash) { d.add("Let the secret with hash %s SWITCH THE LOCK OFF.", h) })
@@ -59,9 +65,9 @@ func DescribeChange(old *trust.Authority, change *trust.Change) []string {
 	for _, id := range change.Refill {
 		d.add("Refill the revocation budget of %q.", next.Signers[id].Name)
 	}
-	if before, after := Thresholds(old), Thresholds(next); before != after {
-		d.add("Before: %s", before)
-		d.add("After: %s", after)
+	if was, now := Thresholds(old), Thresholds(next); was != now {
+		d.add("Before: %s", was)
+		d.add("After: %s", now)
 	}
 	if len(d) == 0 {
 		d.add("Start a new epoch with the same signers and settings.")

@@ -32,6 +32,11 @@ type Edit struct {
 	Approvals *int    `json:"approvals,omitempty"`
 	Budget    *uint32 `json:"budget,omitempty"`
 	Rest      *uint32 `json:"rest,omitempty"`
+	// Rules switches to that version of the log's rules.
+	Rules *uint32 `json:"rules,omitempty"`
+
+	// EndOldAgents ends support for agents of 0.8.0.
+	EndOldAgents bool `json:"end_old_agents,omitempty"`
 
 	// Disablements replaces the whole set.
 	Disablements []trust.Hash `json:"disablements,omitempty"`
@@ -86,7 +91,7 @@ func (e *Edit) Apply(current *trust.Authority) (*trust.Change, error) {
 	return change, errors.Join(e.SetPolicy(&next.Policy), e.setReplicas(next))
 }
 
-// SetPolicy applies the edit's settings.
+// SetPolicy applies the edit to a policy.
 func (e *Edit) SetPolicy(policy *trust.Policy) error {
 	const limit = 1 << 15
 	if e.Tolerance != nil {
@@ -101,6 +106,12 @@ func (e *Edit) SetPolicy(policy *trust.Policy) error {
 		}
 		policy.Approvals = uint16(max(0, *e.Approvals))
 	}
+	if e.Rules != nil {
+		if *e.Rules > trust.Rules {
+			return fmt.Errorf("%w: this release knows the rules only up to version %d", trust.ErrBadAuthority, trust.Rules)
+		}
+		policy.Rules = *e.Rules
+	}
 	if e.Budget != nil {
 		policy.Budget = *e.Budget
 	}
@@ -108,6 +119,16 @@ func (e *Edit) SetPolicy(policy *trust.Policy) error {
 		policy.Rest = *e.Rest
 	}
 	return nil
+}
+
+// ApplySettings returns the settings that an edit asks for, or nil if they are the current ones.
+func (e *Edit) ApplySettings(current *trust.Settings) *trust.Settings {
+	next := current.Clone()
+	next.OldAgentsEnded = next.OldAgentsEnded || e.EndOldAgents
+	if next.Equal(current) {
+		return nil
+	}
+	return next
 }
 
 func (e *Edit) setReplicas(next *trust.Authority) error {
@@ -137,7 +158,8 @@ func (e *Edit) setReplicas(next *trust.Authority) error {
 // ChangesNothing reports whether a change would only start a new epoch.
 func ChangesNothing(current *trust.Authority, change *trust.Change) bool {
 	same := current.Next()
-	return same.Hash() == change.Authority.Hash() && len(change.Refill) == 0 && len(change.Revouches) == 0 && change.Recovery == nil
+	return same.Hash() == change.Authority.Hash() && len(change.Refill) == 0 && len(change.Revouches) == 0 &&
+		change.Recovery == nil && change.Settings == nil
 }
 
 // FindSigner finds a signer, current or removed, by name or by the start of a key. A removed

@@ -85,7 +85,7 @@ func TestNoPartOfAChangeGoesUndescribed(t *testing.T) {
 	n, _ := later()
 	current := n.State.Authority()
 	honest := trust.Change{Authority: current.Next()}
-	told := DescribeChange(current, &honest)
+	told := DescribeChange(&trust.Summary{Authority: *current}, &honest)
 	encoded, altered := codec.Encode(&honest), 0
 	for i := range encoded {
 		var change trust.Change
@@ -94,7 +94,7 @@ func TestNoPartOfAChangeGoesUndescribed(t *testing.T) {
 		if codec.Decode(data, &change) != nil || current.CheckSuccessor(&change.Authority) != nil {
 			continue
 		}
-		if altered++; slices.Equal(DescribeChange(current, &change), told) {
+		if altered++; slices.Equal(DescribeChange(&trust.Summary{Authority: *current}, &change), told) {
 			t.Errorf("altering byte %d changes no word", i)
 		}
 	}
@@ -115,7 +115,7 @@ func TestAnEditThatHasTakenEffectChangesNothing(t *testing.T) {
 		t.Fatalf("the edit is no valid change: %v", err)
 	}
 	if again := trusttest.Must(edit.Apply(&first.Authority)); !ChangesNothing(&first.Authority, again) {
-		t.Errorf("the second time it would: %v", DescribeChange(&first.Authority, again))
+		t.Errorf("the second time it would: %v", DescribeChange(&trust.Summary{Authority: first.Authority}, again))
 	}
 }
 

@@ -37,6 +37,7 @@ type answer struct {
 	asked time.Time
 	wire.SyncSummary
 	conditions wire.Condition
+	release    wire.Release
 }
 
 // New returns an empty census.
@@ -103,9 +104,10 @@ func (c *Census) verify(poll Poll, reports []wire.Report, authors []*trust.Crede
 		if author == nil {
 			continue
 		}
-		old, report := c.latest[author.Identity], &reports[i]
+		old, report := c.latest[author.Identity], reports[i]
+		release := report.TakeRelease()
 		if cmp.Or(poll.Asked.Compare(old.asked), cmp.Compare(report.Height, old.Height)) >= 0 {
-			c.latest[author.Identity] = answer{poll.Asked, report.SyncSummary, report.Conditions}
+			c.latest[author.Identity] = answer{poll.Asked, report.SyncSummary, report.Conditions, release}
 		}
 	}
 }
@@ -165,7 +167,8 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.forgetDeparted(s.Machines)
-	fleet := control.Fleet{Height: s.Head.Height, Conditions: map[string]int{}, Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
+	fleet := control.Fleet{Height: s.Head.Height, Conditions: map[string]int{}, Releases: map[string]int{},
+		Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
 	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
 	depots, wanted := map[string]int{}, (&ledger.Filter{Depot: q.Depot}).Matcher()
 	for _, k := range s.Machines {
@@ -188,8 +191,11 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		for _, name := range report.Conditions {
 			fleet.Conditions[name]++
 		}
+		if report.Release != "" {
+			fleet.Releases[report.Release]++
+		}
 		switch {
-		case !q.All && report.Answer == control.Confirmed && (q.LockOff || len(report.Conditions) == 0):
+		case !q.All && report.Answer == control.Confirmed && (q.LockOff || len(report.Conditions) == 0 && report.Release != control.OldRelease):
 		case len(fleet.Listed) < q.Limit:
 			fleet.Listed = append(fleet.Listed, report)
 		default:
@@ -219,7 +225,7 @@ func (c *Census) describe(k *trust.Credential, q control.FleetQuery, s *Server, 
 	if !known || latest.asked.Before(q.Since) {
 		return report
 	}
-	report.Answer, report.Height = control.Confirmed, latest.Height
+	report.Answer, report.Height, report.Release = control.Confirmed, latest.Height, latest.release.String()
 	for _, condition := range conditionNames {
 		if latest.conditions&condition.Condition != 0 {
 			report.Conditions = append(report.Conditions, condition.name)

@@ -234,14 +234,16 @@ func ifGiven[T any](cmd *cobra.Command, flag string, value *T) *T {
 
 func (a *app) policyCommand() *cobra.Command {
 	var policy policyFlags
+	var upgrade upgradeFlags
 	set := &cobra.Command{
 		Use:   "set",
 		Short: "Propose to change the settings that are given",
 		Args:  cobra.NoArgs,
-		RunE:  a.run(func([]string) error { return a.propose(control.Draft{Edit: policy.edit()}) }),
+		RunE:  a.run(func([]string) error { return a.setPolicy(policy.edit(), &upgrade) }),
 	}
 	policy.bind(set)
-	set.MarkFlagsOneRequired("tolerance", "approvals", "budget", "rest")
+	upgrade.bind(set)
+	set.MarkFlagsOneRequired("tolerance", "approvals", "budget", "rest", "rules", "end-old-agents")
 	cmd := &cobra.Command{
 		Use:   "policy",
 		Short: "Show or change what it takes to seal, approve and revoke",
@@ -258,6 +260,7 @@ func (a *app) policyCommand() *cobra.Command {
 				table.Row("approvals", authority.Approvals, "signers approve a change")
 				table.Row("budget", authority.Budget, "machines that one signer may revoke alone")
 				table.Row("rest", authority.Rest, "admissions before a freed mesh address is reused")
+				table.Row("rules", authority.Rules, describeRules(authority))
 				table.Flush()
 			})
 		}),

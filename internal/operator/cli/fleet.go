@@ -34,7 +34,8 @@ func (a *app) fleetCommand() *cobra.Command {
 		Use:   "fleet",
 		Short: "Ask every machine for its head, lock state and alarms (on a signer or replica)",
 		Long: `Ask every machine for its head, lock state and alarms, and list those that are
-behind, silent, shut out or in trouble. Run it on a signer or a replica.
+behind, silent, shut out, in trouble or on a release of 0.8.0 or older. Run it on
+a signer or a replica.
 
 Who belongs to the fleet is verified from this node's log. How a machine is
 doing is only reported: each answer is signed by that machine, so nobody else can
@@ -156,6 +157,9 @@ func (a *app) printFleet(fleet *control.Fleet) {
 	for _, name := range slices.Sorted(maps.Keys(fleet.Conditions)) {
 		a.say("                %d %s", fleet.Conditions[name], name)
 	}
+	for _, release := range slices.Sorted(maps.Keys(fleet.Releases)) {
+		a.say("                %d on release %s", fleet.Releases[release], release)
+	}
 	a.printAnswers(fleet.Listed, fleet.Unlisted)
 }
 
@@ -164,16 +168,16 @@ func (a *app) printAnswers(machines []control.MachineReport, unlisted int) {
 		return
 	}
 	a.say("")
-	table := a.table("MACHINE", "DEPOT", "ANSWER", "HEIGHT", "REPORTS")
+	table := a.table("MACHINE", "DEPOT", "ANSWER", "HEIGHT", "RELEASE", "REPORTS")
 	for _, m := range machines {
 		answer := m.Answer
 		if m.Refused != "" {
 			answer += " (" + m.Refused + ")"
 		}
 		if m.Answer == control.Silent || m.Answer == control.Unasked {
-			table.Row(m.Name, m.Depot, answer, "-", "")
+			table.Row(m.Name, m.Depot, answer, "-", "-", "")
 		} else {
-			table.Row(m.Name, m.Depot, answer, m.Height, strings.Join(m.Conditions, ", "))
+			table.Row(m.Name, m.Depot, answer, m.Height, m.Release, strings.Join(m.Conditions, ", "))
 		}
 	}
 	table.Flush()

@@ -100,10 +100,18 @@ func (a *app) replicaList() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.print(authority.Replicas, func() {
-				table := a.table("ADDRESS", "KEY")
-				for _, replica := range authority.Replicas {
-					table.Row(replica.Address, replica.Key)
+			releases, err := a.serverReleases()
+			if err != nil {
+				return err
+			}
+			listed := make([]listedReplica, len(authority.Replicas))
+			for i, replica := range authority.Replicas {
+				listed[i] = listedReplica{replica, releases[replica.Key]}
+			}
+			return a.print(listed, func() {
+				table := a.table("ADDRESS", "KEY", "RELEASE")
+				for _, replica := range listed {
+					table.Row(replica.Address, replica.Key, cmp.Or(replica.Release, "-"))
 				}
 				table.Flush()
 			})

@@ -176,19 +176,27 @@ func (a *app) signerList() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.print(authority.Signers, func() { a.printSigners(authority.Signers) })
+			releases, err := a.serverReleases()
+			if err != nil {
+				return err
+			}
+			listed := make([]listedSigner, len(authority.Signers))
+			for i, s := range authority.Signers {
+				listed[i] = listedSigner{s, releases[s.SealingKey]}
+			}
+			return a.print(listed, func() { a.printSigners(authority.Signers, releases) })
 		}),
 	})
 }
 
-func (a *app) printSigners(signers []control.Signer) {
-	table := a.table("SIGNER", "VOTES", "BUDGET", "KEY", "STATE")
+func (a *app) printSigners(signers []control.Signer, releases map[trust.PublicKey]string) {
+	table := a.table("SIGNER", "VOTES", "BUDGET", "KEY", "STATE", "RELEASE")
 	for _, s := range signers {
 		state := s.State
 		if s.State != control.SignerCurrent {
 			state = fmt.Sprintf("%s; %s adopted its machines up to height %d", s.State, s.Successor, s.CutOff)
 		}
-		table.Row(s.Name, s.Votes, s.Budget, short(s.SigningKey), state)
+		table.Row(s.Name, s.Votes, s.Budget, short(s.SigningKey), state, cmp.Or(releases[s.SealingKey], "-"))
 	}
 	table.Flush()
 }

@@ -81,7 +81,7 @@ func (a *app) printStatus(s *control.Status) {
 		s.Authority.Quorum, terminal.Count(s.Authority.Votes, "vote"), terminal.Count(s.Authority.Approvals, "approval")))
 	table.Flush()
 	a.say("")
-	a.printSigners(s.Authority.Signers)
+	a.printSigners(s.Authority.Signers, s.Releases)
 }
 
 func roleRows(table terminal.Table, s *control.Status) {

@@ -42,7 +42,7 @@ type FleetQuery struct {
 	Denials bool   `json:"denials,omitempty"`
 	Depot   string `json:"depot,omitempty"`
 	// Limit is the most machines to list. Unless All is set, they are those
-	// that are not confirmed or have something to report.
+	// that are not confirmed, have something to report or run an OldRelease.
 	Limit int  `json:"limit,omitempty"`
 	All   bool `json:"all,omitempty"`
 }
@@ -58,9 +58,11 @@ type Fleet struct {
 	Height uint64 `json:"verified_height"`
 	Tally
 	// Conditions counts the machines that report each.
-	Conditions map[string]int  `json:"reported_conditions"`
-	Depots     []DepotTally    `json:"depots"`
-	Listed     []MachineReport `json:"listed"`
+	Conditions map[string]int `json:"reported_conditions"`
+	// Releases counts the machines that run each, of those that answered.
+	Releases map[string]int  `json:"reported_releases"`
+	Depots   []DepotTally    `json:"depots"`
+	Listed   []MachineReport `json:"listed"`
 	// Unlisted counts the machines left out by the limit.
 	Unlisted int `json:"unlisted"`
 }
@@ -107,4 +109,5 @@ type MachineReport struct {
 	Refused    string   `json:"refused,omitempty"`
 	Height     uint64   `json:"reported_height,omitempty"`
 	Conditions []string `json:"reported_conditions,omitempty"`
+	Release    string   `json:"reported_release,omitempty"`
 }

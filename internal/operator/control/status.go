@@ -8,6 +8,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/relay"
+	"meshlock/internal/protocol/wire"
 )
 
 // The routes of every role.
@@ -25,6 +26,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) { return StatusRout
 // Status is one node's own view. All that it says of the log was verified there.
 type Status struct {
 	Role     string    `json:"role"`
+	Release  string    `json:"release"`
 	PID      int       `json:"pid"`
 	Started  time.Time `json:"started"`
 	Restarts int       `json:"restarts"`
@@ -56,12 +58,18 @@ type Status struct {
 	// Coordinators are the replicas that it uses in place of the log's. It is nil if the node does not say.
 	Coordinators []Replica `json:"coordinators,omitzero"`
 
+	// Releases holds those of the servers that a signer or replica has heard, by sealing key or replica's key.
+	Releases map[trust.PublicKey]string `json:"server_releases,omitempty"`
+
 	Authority *Authority     `json:"authority,omitempty"`
 	Links     Links          `json:"links"`
 	Replica   *ReplicaStatus `json:"replica,omitempty"`
 	Signer    *SignerStatus  `json:"signer,omitempty"`
 	Agent     *AgentStatus   `json:"agent,omitempty"`
 }
+
+// OldRelease stands for the release of a node that does not say which it runs.
+var OldRelease = wire.Release{}.String()
 
 // Unhealthy says why the node is, or gives "". A server is healthy only if a change can be sealed now.
 // Every check, metric and page goes by this.
@@ -109,6 +117,8 @@ type SignerStatus struct {
 	Proposals int  `json:"proposals"`
 	// Leaderless is set while it reaches no replica that has a leader.
 	Leaderless bool `json:"leaderless,omitempty"`
+	// Unswitched says what the switch to version 3 of the rules waits for. It is empty after the switch.
+	Unswitched string `json:"unswitched,omitempty"`
 	// Listening is set while it is not ready only because machines have a few seconds more to answer.
 	Listening bool `json:"listening,omitempty"`
 	// Signers are the names of those that have lately proved to be up and can vote, or are Starting. Votes is the sum of the former.
@@ -192,6 +202,9 @@ type Authority struct {
 	Signers      []Signer     `json:"signers"`
 	Replicas     []Replica    `json:"replicas"`
 	Disablements []trust.Hash `json:"disablements"`
+	// Rules is the version of the log's rules, and OldAgentsEnded says that agents of 0.8.0 are no longer supported.
+	Rules          uint32 `json:"rules"`
+	OldAgentsEnded bool   `json:"old_agents_ended"`
 	// Moved gives each address that a current replica has left, with its key.
 	Moved map[string]trust.PublicKey `json:"replicas_moved,omitempty"`
 }

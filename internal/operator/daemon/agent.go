@@ -135,7 +135,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, func() { end(); m.mesh.close() }, func(h *host.Host) (*machine, error) {
 		m.agent, err = agent.Start(h, agent.Config{
 			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.allConditions,
-			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(),
+			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(), Release: release(),
 		})
 		if store.Relax(); err == nil {
 			m.mesh.resume(m.agent.Status())

@@ -91,6 +91,7 @@ var classes = []struct {
 	{trust.ErrTokenDepot, control.Refused, "leave --depot out, to join the token's depot"},
 	{signer.ErrBehind, control.Unavailable, "`meshlock doctor` says what it waits for"},
 	{replica.ErrUnconfirmed, control.Unavailable, "`meshlock doctor` says what it waits for"},
+	{signer.ErrNotSwitched, control.Unavailable, "the switch follows by itself; to go on without a server, approve `meshlock policy set --rules 3`"},
 	{signer.ErrBusy, control.Unavailable, "try again shortly"},
 	{signer.ErrStopped, control.Refused, "use another signer, or `meshlock proposal discard` if the removal is abandoned"},
 	{signer.ErrNothingLost, control.Refused, ""},

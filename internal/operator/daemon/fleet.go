@@ -99,6 +99,7 @@ func (p *poller[T]) try(k *keeper[T], wanted time.Time, height uint64) (time.Tim
 	log, now := k.view().Ledger, time.Now()
 	poll := census.Poll{Network: log.State().Network, Asked: p.reports.Stamp(now), Height: log.State().Height()}
 	_, _ = rand.Read(poll.Nonce[:]) // it never fails
+	wire.AskReleases(&poll.Nonce)
 	take := func(answers []wire.Report) { p.reports.Take(poll, answers, log.Directory()) }
 	if !k.feed().Poll(wire.Poll{Nonce: poll.Nonce, Height: height}, take) {
 		return time.Time{}, control.FleetBusy()

@@ -24,7 +24,7 @@ func RunReplica(ctx context.Context, o Options) error {
 	s := &supervisor[replicaRole]{Options: o, report: reportReplica}
 	s.start = s.mending(func() (*life[replicaRole], error) {
 		l, err := keep(&o, host.Config{Key: key, Listen: o.Config.Listen, Server: true}, o.openReplicasStore, func(h *host.Host, db *kv.Disk, genesis trust.Checkpoint) (replicaRole, error) {
-			r, err := replica.Start(h, replica.Config{Key: key.Public(), DB: db, Genesis: genesis, Peers: o.coordinators(), Early: true})
+			r, err := replica.Start(h, replica.Config{Key: key.Public(), DB: db, Genesis: genesis, Peers: o.coordinators(), Early: true, Release: release()})
 			if err == nil {
 				h.Favour(func(peer trust.PublicKey) bool { return r.Ledger().State().Authority().Lists(peer) })
 			}
@@ -74,6 +74,7 @@ func reportReplica(k replicaRole, status *control.Status) {
 	own, feed := k.role.Status(), k.role.Feed()
 	k.report(status)
 	reportOverride(status, own.Override)
+	reportReleases(status, own.Releases)
 	status.Ready, status.Problem = own.Ready, own.Waiting
 	status.LockOff, status.Denials, status.Stale, status.ClockSkew = feed.Denials().LockOff(), feed.Denials().InForce(), feed.Stale(), feed.Skew()
 	status.Replica = &control.ReplicaStatus{Leader: own.Leader, LeaderAddress: own.LeaderName, Storing: own.Storing, Waiting: own.Pending}

@@ -41,6 +41,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			if err != nil {
 				return nil, err
 			}
+			r.SayRelease(release())
 			r.Inherit(last)
 			last = r
 			view := func() query.View {
@@ -88,12 +89,13 @@ func reportSigner(k signerRole, status *control.Status) {
 	own := k.role.Status()
 	k.report(status)
 	reportOverride(status, own.Override)
+	reportReleases(status, own.Releases)
 	status.LockOff, status.Denials, status.Stale, status.ClockSkew = own.LockOff, own.Denials, own.Stale, own.ClockSkew
 	for i, s := range status.Authority.Signers {
 		status.Authority.Signers[i].Budget = min(s.Budget, k.role.Denials().MaySign(s.ID))
 	}
 	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
-		Waiting: own.Unsealed, Proposals: own.Proposals, Listening: own.Listening, Leaderless: own.Leaderless}
+		Waiting: own.Unsealed, Proposals: own.Proposals, Listening: own.Listening, Leaderless: own.Leaderless, Unswitched: own.Unswitched}
 	status.Signer.Signers, status.Signer.Votes = tallySigners(status, own.Heard, own.Starting, own.Unable)
 	unreached := fmt.Sprintf("none of the %d replicas can be reached", own.Coordinators)
 	switch {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 
+	"meshlock"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/audit"
 	"meshlock/internal/operator/control"
@@ -34,6 +35,7 @@ func (s *supervisor[T]) status(ctx context.Context, _ control.None) (control.Sta
 		status.Alarms = append(status.Alarms, "disk: "+s.failure.Error())
 	}
 	status.Role, status.PID, status.Started, status.Restarts = string(s.Config.Role), os.Getpid(), s.started, s.restarts
+	status.Release = meshlock.Release()
 	if s.current != nil {
 		stats := s.current.host.Stats()
 		status.Links = control.Links{Listen: s.current.host.Address(), Open: stats.Links, Peak: stats.PeakLinks,

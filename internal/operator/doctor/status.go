@@ -59,6 +59,7 @@ func (e *exam) checkStatus(s *control.Status) {
 	}
 	if r := s.Signer; r != nil && r.Trusted {
 		e.checkQuorum(s, r.Signers, r.Votes)
+		e.checkUpgrade(s)
 		if r.Budget == 0 {
 			e.found(Warning, "budget", "meshlock signer refill", "this signer can revoke no machine alone")
 		}

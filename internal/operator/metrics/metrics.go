@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -89,6 +90,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	if s.Agent != nil && s.Agent.Machine != nil {
 		e.labels["depot"] = s.Agent.Machine.Depot
 	}
+	e.buildInfo(s.Release)
 	e.flag("ready", "Whether the role can do its job: on a server, whether a change can be sealed now.", err == nil && s.Unhealthy() == "")
 	e.counter("restarts_total", "Times that the role was started again after a failure.", float64(s.Restarts))
 	// A machine that has departed hears nothing more, so what it last knew would hold alerts up for ever.
@@ -122,6 +124,12 @@ type emitter struct {
 	labels prometheus.Labels
 }
 
+func (e emitter) buildInfo(release string) {
+	e.labels = maps.Clone(e.labels)
+	e.labels["version"] = release
+	e.gauge("build_info", "Always 1. Its version is the release that the node runs.", 1)
+}
+
 func (e emitter) alarms(s *control.Status, departed bool) {
 	for _, kind := range []string{"fork", "gap", "clone", "disk", "stopped", "stolen", "overspent", "lapsed", "forward"} {
 		raised := slices.ContainsFunc(s.Alarms, func(alarm string) bool { return strings.HasPrefix(alarm, kind+":") })
@@ -132,6 +140,7 @@ func (e emitter) alarms(s *control.Status, departed bool) {
 func (e emitter) node(s *control.Status) {
 	e.gauge("head_height", "Height of the verified, durable head.", float64(s.Height))
 	e.gauge("epoch", "Number of authority changes so far.", float64(s.Authority.Epoch))
+	e.gauge("rules_version", "Version of the log's rules that is in force.", float64(s.Authority.Rules))
 	e.gauge("machines", "Machines in the roster.", float64(s.Machines))
 	e.gauge("notices", "Denials in force that the log has yet to settle.", float64(s.Denials))
 	e.flag("lock_off", "Whether a disablement secret has switched the lock off.", s.LockOff)

@@ -79,7 +79,7 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 		entry.By = []string{e.Outcomes[0].Old.Name}
 	}
 	if u.Kind == trust.KindChange {
-		entry.Items = proposal.DescribeChange(authority, u.Change)
+		entry.Items = proposal.DescribeChange(&v.head.Epochs[header.Epoch].Summary, u.Change)
 	}
 	for i, outcome := range e.Outcomes {
 		if u.Kind == trust.KindAdmit && proviso.Is(&u.Admissions[i]) {

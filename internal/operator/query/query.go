@@ -44,6 +44,7 @@ func Authority(state *trust.Sight) *control.Authority {
 	out := &control.Authority{
 		Epoch: a.Epoch, Votes: a.TotalVotes(), Quorum: a.Quorum(), Tolerance: a.Tolerance(), Approvals: a.Approvals(),
 		Budget: a.Policy.Budget, Rest: a.Policy.Rest, Disablements: a.Disablements,
+		Rules: a.Policy.Rules, OldAgentsEnded: state.Settings().OldAgentsEnded,
 	}
 	for i, s := range a.Signers {
 		id := trust.SignerID(i)
@@ -82,7 +83,7 @@ func SignerName(a *trust.Authority, id trust.SignerID) string {
 // Credential describes a current credential, judged only by its vouch.
 func Credential(a *trust.Authority, k *trust.Credential) control.Machine {
 	out := control.Machine{
-		Name: k.Name, Depot: k.Depot, State: control.StateTrusted, MeshIP: trust.MeshAddress(k.Slot), Address: k.Address,
+		Name: k.Name, Depot: k.Depot, State: control.StateTrusted, MeshIP: k.MeshAddress(), Address: k.Address,
 		Identity: k.Identity, NodeKey: k.NodeKey, Generation: k.Generation, Slot: k.Slot, Admitted: k.Admitted,
 		Voucher: SignerName(a, k.Voucher), Vouched: k.Vouched,
 	}

@@ -36,6 +36,7 @@ type census struct {
 	open     []*poll
 	identity trust.PrivateKey
 	describe func() (wire.Report, bool)
+	release  wire.Release
 
 	// seen is when the latest polls were opened here, oldest first.
 	seen         []time.Duration
@@ -62,6 +63,9 @@ type poll struct {
 func (c *census) AnswerPolls(identity trust.PrivateKey, describe func() (wire.Report, bool)) {
 	c.identity, c.describe = identity, describe
 }
+
+// ReportRelease gives the machine's release to the polls that ask for it.
+func (c *census) ReportRelease(release wire.Release) { c.release = release }
 
 // Poll asks the fleet for reports, from a signer or a replica. For some seconds
 // deliver gets what comes back, unverified. It returns false, and asks nobody, if
@@ -143,6 +147,9 @@ func (c *census) report(to *poll, regardless bool) {
 	report, ok := c.describe()
 	to.finished = ok && report.Height >= to.Height && report.Denials == c.SyncSummary().Denials
 	if to.finished || ok && regardless {
+		if to.AsksReleases() {
+			report.PutRelease(c.release)
+		}
 		to.reported, report.Signature = true, c.identity.Sign(report.Statement(c.State().Network, to.Nonce))
 		c.collect(to, append([]wire.Report{report}, c.sightBeyond(report, to.Nonce)...))
 	}

@@ -151,6 +151,7 @@ func (a *Agent) open() error {
 	a.removals.restore(a.denials)
 	a.feed.Watch(a.guard.Review)
 	a.feed.AnswerPolls(a.identity, a.report)
+	a.feed.ReportRelease(a.cfg.Release)
 	if a.keys.credential != nil {
 		a.show(a.keys.credential)
 		a.follow(a.keys.credential.Slot, a.keys.credential.Depot, nil)

@@ -29,6 +29,8 @@ type Config struct {
 	Coordinators []trust.Coordinator
 	// Direct switches relaying off: the machine follows a replica itself.
 	Direct bool
+	// Release is the program's, for the answer to a poll.
+	Release wire.Release
 	// Pool is nil unless many machines in one process share roster pages.
 	Pool     *roster.Pool
 	Observer Observer

@@ -62,9 +62,9 @@ func newFleet(t testing.TB, seed uint64, machines int) *fleet {
 	return newFleetOf(t, seed, 4, machines)
 }
 
-func newFleetOf(t testing.TB, seed uint64, signers, machines int) *fleet {
+func newFleetOf(t testing.TB, seed uint64, signers, machines int, edits ...func(*trust.Authority)) *fleet {
 	simtest.Parallel(t)
-	net := trusttest.New(seed, signers, func(a *trust.Authority) { a.Coordinators = a.Coordinators[:1] })
+	net := trusttest.New(seed, signers, append(edits, func(a *trust.Authority) { a.Coordinators = a.Coordinators[:1] })...)
 	f := &fleet{TB: t, world: sim.NewWorld(seed), coordinator: &coordinator{net: net, served: net.Begin(), sealed: map[trust.Hash]uint64{}}}
 	if os.Getenv("MESHLOCK_TEST_LOG") != "" {
 		f.world.LogTo = os.Stderr

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
 )
@@ -16,7 +17,7 @@ var oldStores = []string{"store-0.5.0", "store-0.6.0"}
 // migrating gives the last of six machines all that an older version wrote for it. That had denials of machines 0
 // and 1, and stored head 3. Then its disk was full, and head 4 revoked machine 2. Only it knows of any of these.
 func migrating(t *testing.T, sample string) (*fleet, *machine) {
-	f := newFleet(t, 1, 6)
+	f := newFleetOf(t, 1, 4, 6, trusttest.FirstRules)
 	f.withholdDenials()
 	f.churn(2)
 	f.awaitHead(f.machines...)
@@ -42,7 +43,7 @@ func (f *fleet) wantWhole(m *machine, when string, denied ...int) {
 func (f *fleet) wantMigrated(m *machine) {
 	f.Helper()
 	f.publishOn(m)
-	for _, name := range store.Files()[4:] {
+	for _, name := range store.Files()[5:] {
 		if _, err := m.disk.Clone().Read(name); err == nil {
 			f.Fatalf("%s is still there", name)
 		}
@@ -173,7 +174,7 @@ func TestAnOlderFrontBecomesEvidenceAndLocksNobodyOut(t *testing.T) {
 }
 
 func TestJ2AFullDiskKeepsTheFirstDenialOfAMachineThatJoined(t *testing.T) {
-	f := newFleet(t, 1, 2)
+	f := newFleetOf(t, 1, 4, 2, trusttest.FirstRules)
 	m, thief := f.newcomer(f.token(1), "new"), f.machines[0]
 	m.node.Restart()
 	f.awaitHead(m)

@@ -36,7 +36,7 @@ func (m *machine) install(sample string) {
 // noticed machines 0 to 2. Machine 1 was pardoned, 2 was pardoned and noticed again, and 3 had an approved notice.
 // The frames are what 0.6.0 sends of such things: each pardon, and a question about each notice.
 func upgraded(t *testing.T, lost ...string) (f *fleet, m *machine, frames []wire.Frame) {
-	f = newFleet(t, 1, 6)
+	f = newFleetOf(t, 1, 4, 6, trusttest.FirstRules)
 	f.awaitHead(f.machines...)
 	m = f.machines[5]
 	m.install("notices-0.5.0")

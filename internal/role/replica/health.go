@@ -75,12 +75,15 @@ func (r *Replica) tickHealth() {
 	r.tellHealth(r.links.named...)
 }
 
-// tellHealth tells each server that has not had this word, and now and then all.
+// tellHealth tells each server that has not had this word, and now and then all. The first word comes with the replica's release.
 func (r *Replica) tellHealth(to ...*conn) {
 	voters, idlers := r.heardSigners()
 	frame := wire.Encode(&wire.Health{Unable: r.ledger.Hung() != nil, Trouble: clipped(r.trouble()), Leaderless: r.leaderAddress() == "",
 		Unsealed: uint8(min(r.health.unsealed, restTicks) / ticksPerSecond), Voters: voters, Idlers: idlers})
 	for _, c := range to {
+		if c.told == nil && !r.cfg.Release.Old() {
+			c.link.SendFirst(wire.Encode(&wire.Running{Release: r.cfg.Release, Rules: trust.Rules}))
+		}
 		if r.ticks%healthTicks == 0 || !bytes.Equal(c.told, frame) {
 			c.told = frame
 			c.link.SendFirst(frame)

@@ -48,7 +48,8 @@ type conn struct {
 	// boot is a replica's boot number, once it has given that. dialled is set if this end opened the link.
 	boot    uint64
 	dialled *target
-	// health is its last word on itself, which came at healthAt. One that gives none is taken to be well.
+	release wire.Release
+	// health is its last word on itself, which came at healthAt. Until the first it is taken to be well.
 	health   wire.Health
 	healthAt time.Duration
 	told     wire.Frame // the last of this replica's own

@@ -59,6 +59,8 @@ type Config struct {
 	// Early starts the replica before its directory is loaded, which is the slow part
 	// of a start. It seals only revocations until the caller gives it that, by Loaded.
 	Early bool
+	// Release is what it tells the other servers that it runs. If that is zero it passes for a replica of 0.8.0.
+	Release wire.Release
 }
 
 // A Replica is a running replica. Call its methods only from its Env.
@@ -257,6 +259,8 @@ func (r *Replica) received(from *conn, message wire.Message) {
 		if w := (waiter{from, m.Tag}); r.affordable(w, 0) {
 			from.send(&wire.Genesis{Tag: m.Tag, Checkpoint: r.head().Epochs[0]})
 		}
+	case *wire.Running:
+		from.release = m.Release
 	case *wire.Health:
 		r.heardHealth(from, m)
 	case *wire.Ping:

@@ -1,6 +1,9 @@
 package replica
 
-import "meshlock/internal/core/trust"
+import (
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
 
 // Counts are totals since the replica started.
 type Counts struct {
@@ -49,6 +52,9 @@ type Status struct {
 	// Starting are the signers that wait for machines before they vote.
 	Starting []trust.SignerID
 
+	// Releases holds its own and those of the servers that it is linked to, by link key.
+	Releases map[trust.PublicKey]wire.Release
+
 	Links   int
 	Pending int // updates without a receipt yet
 	Counts
@@ -66,6 +72,10 @@ func (r *Replica) Status() Status {
 	s.Incarnation, s.Term = r.group.Term()
 	s.Signers, s.Unable = r.heardSigners()
 	s.Votes, s.Ready = r.votesOf(s.Signers), s.Waiting == ""
+	s.Releases = map[trust.PublicKey]wire.Release{r.cfg.Key: r.cfg.Release}
+	for _, c := range r.links.named {
+		s.Releases[c.key] = c.release
+	}
 	if r.replacing() {
 		s.Override = r.members
 	}

@@ -16,6 +16,8 @@ import (
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/stampbook"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/rollout"
 )
 
 // base is what every part of a signer has: its keys, its log and its links.
@@ -33,6 +35,8 @@ type base struct {
 	past     Past
 	override client.Override
 	repeater *node.Repeater
+	rollout  rollout.Tracker
+	release  wire.Release
 	clocks   clocks
 	stamps   *stampbook.Book
 	stamper  *stampbook.Stamper

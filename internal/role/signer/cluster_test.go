@@ -49,12 +49,14 @@ type testSigner struct {
 	// past is the next start's too. It follows the signer only if remember is set.
 	past     Past
 	remember func(Past)
+	release  wire.Release
 }
 
 type testReplica struct {
 	*replica.Replica
-	node *sim.Node
-	db   *kvtest.Memory
+	node    *sim.Node
+	db      *kvtest.Memory
+	release wire.Release
 }
 
 func newCluster(t testing.TB, signers int, edits ...func(*trust.Authority)) *cluster {
@@ -91,7 +93,7 @@ func (c *cluster) addReplica(at trust.Coordinator, db *kvtest.Memory) {
 	r := &testReplica{db: db}
 	r.node = c.world.Add(fmt.Sprint("replica-", len(c.replicas)), netip.MustParseAddrPort(at.Address), at.Key, func(env node.Env) (err error) {
 		r.db.Crash()
-		r.Replica, err = replica.Start(env, replica.Config{Key: at.Key, DB: r.db, Genesis: c.net.Genesis})
+		r.Replica, err = replica.Start(env, replica.Config{Key: at.Key, DB: r.db, Genesis: c.net.Genesis, Release: r.release})
 		return err
 	})
 	c.replicas = append(c.replicas, r)
@@ -104,6 +106,7 @@ func (c *cluster) addSigner(id trust.SignerID, db *kvtest.Memory) *testSigner {
 		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.remember, LostWrites: s.lostWrites})
 		if err == nil {
 			s.Signer = started
+			started.SayRelease(s.release)
 			if !c.canvassing {
 				started.EndWait()
 			}

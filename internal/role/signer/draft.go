@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -95,6 +96,12 @@ func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err err
 	current := s.state().Authority()
 	if p.Change, err = edit.Apply(current); err != nil {
 		return err
+	}
+	p.Change.Settings = edit.ApplySettings(s.state().Settings())
+	if p.Change.Settings != nil {
+		if err := cmp.Or(s.RequireRecords(), s.state().Settings().CheckSuccessor(p.Change.Settings)); err != nil {
+			return err
+		}
 	}
 	if slices.ContainsFunc(edit.Disablements, s.spent) {
 		return errors.New("one of those secrets has been presented or replaced, so others may know it: make new ones")

@@ -108,6 +108,8 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 	case *wire.Holdings:
 		s.answerPresent(via, sender, m.Nonce)
 		s.sendMissing(via, mail.From, m)
+	case *wire.Running:
+		s.receiveRunning(sender, m)
 	case *wire.Present:
 		s.receivePresent(sender, m)
 	case *wire.Drained:

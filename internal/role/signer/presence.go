@@ -12,17 +12,20 @@ import (
 const heardFor = holdingsInterval * 5 / 2
 
 // presence is how a signer knows the quorum's margin without taking a
-// replica's word: the others sign its nonce. Nothing but Status reads it.
+// replica's word: the others sign its nonce. They answer with their release too.
 type presence struct {
 	*base
 	nonce trust.Hash
 	drawn time.Duration
 	// answered is when the last nonce that each signer answered was drawn.
 	answered map[trust.SignerID]time.Duration
+	// toldRelease holds the signers that have signed their release for the current nonce.
+	toldRelease map[trust.SignerID]bool
 }
 
 func (p *presence) renewNonce() {
 	p.nonce, p.drawn = trust.GenerateKey(p.env.Entropy()).Seed(), p.env.Uptime()
+	p.toldRelease = map[trust.SignerID]bool{}
 }
 
 func (p *presence) presentStatement(nonce trust.Hash) trust.Statement {
@@ -35,6 +38,7 @@ func (s *Signer) answerPresent(via node.Link, sender trust.SignerID, nonce trust
 	if s.ledger.Hung() != nil {
 		return // it cannot vote
 	}
+	s.mailRunning(via, to, nonce)
 	s.mail(via, to, &wire.Present{Signature: s.cfg.Sealing.Sign(s.presentStatement(nonce))})
 	if !s.hears(sender) {
 		s.mail(via, to, s.holdings())
@@ -47,6 +51,9 @@ func (p *presence) receivePresent(sender trust.SignerID, m *wire.Present) {
 	}
 	if p.state().Authority().CheckVote(p.verifier, p.presentStatement(p.nonce), trust.Vote{Signer: sender, Signature: m.Signature}) == nil {
 		p.answered[sender] = p.drawn
+		if !p.toldRelease[sender] {
+			p.rollout.Note(p.state().Authority().Signers[sender].SealingKey, wire.Running{})
+		}
 	}
 }
 

@@ -179,6 +179,7 @@ type replicaLinks Signer
 func (h *replicaLinks) Opened(link node.Link) {
 	s := (*Signer)(h)
 	link.Send(s.ownHealth())
+	s.greetReplica(link)
 	s.feed.Attach(link, feed.Upstream)
 	s.exchangeRetractions(link)
 	s.nameGuests(link)
@@ -206,6 +207,9 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.receiveRequest(link, m)
 	case *wire.RollCall:
 		s.repeater.Send(link, wire.Encode(s.report(m)))
+	case *wire.Running:
+		s.rollout.Note(link.Peer(), *m)
+		s.approveSwitch()
 	case *wire.Health:
 		s.replicasSay[link] = m
 	case *wire.MachineAnswers:

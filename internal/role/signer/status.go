@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
 )
 
 // Status is a signer's account of itself.
@@ -52,6 +53,10 @@ type Status struct {
 	LockOff bool
 	Stale   bool
 	Fork    *trust.Fork
+	// Releases holds those of the servers that it has heard, by link key.
+	Releases map[trust.PublicKey]wire.Release
+	// Unswitched says what the switch to version 3 of the rules waits for. It is empty after the switch.
+	Unswitched string
 }
 
 // Status is cheap enough to call often.
@@ -66,6 +71,10 @@ func (s *Signer) Status() Status {
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
 	status.Heard, status.Unable = s.voters()
+	status.Releases = s.rollout.Releases()
+	if !state.Authority().HasRecords() {
+		status.Unswitched = s.rollout.Hindrance(state.Authority())
+	}
 	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
 		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil && !s.dismissed
 		if s.canvass.announced {

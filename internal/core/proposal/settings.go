@@ -1,0 +1,70 @@
+package proposal
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"meshlock/internal/core/trust"
+)
+
+// settings describes every difference between two Settings, since approvers sign them whole.
+func (d *description) settings(old, next *trust.Settings, authority *trust.Authority) {
+	if next.OldAgentsEnded && !old.OldAgentsEnded {
+		d.add("END SUPPORT for agents of 0.8.0 and older. Any that remain can lose contact with the other machines until they are upgraded. This cannot be undone.")
+	}
+	differences(old.Reserved, next.Reserved,
+		func(p netip.Prefix) { d.add("Stop reserving the mesh addresses %v.", p) },
+		func(p netip.Prefix) { d.add("Give no new machine a mesh address in %v.", p) })
+	differences(describeRelays(old), describeRelays(next),
+		func(relay string) { d.add("Stop relaying through %s.", relay) },
+		func(relay string) { d.add("Relay traffic through %s.", relay) })
+	for id, tag := range next.Tags {
+		if id >= len(old.Tags) {
+			d.add("Add the tag %q, which %s may give to machines.", tag.Name, nameSigners(authority, tag.Granters))
+		} else if was := old.Tags[id]; !slices.Equal(was.Granters, tag.Granters) {
+			d.add("Let %s give the tag %q to machines, in place of %s.", nameSigners(authority, tag.Granters), tag.Name, nameSigners(authority, was.Granters))
+		}
+	}
+	if next.AccessRules != old.AccessRules {
+		d.add("Enforce the access rules with hash %s. Traffic that they do not allow is refused.", next.AccessRules)
+	}
+	switch {
+	case next.ExpireAfter == old.ExpireAfter:
+	case next.ExpireAfter == 0:
+		d.add("Stop revoking machines that are silent.")
+	default:
+		d.add("Revoke each machine that has been silent for %s.", describeSeconds(next.ExpireAfter))
+	}
+}
+
+func describeRelays(s *trust.Settings) (relays []string) {
+	for _, r := range s.Relays {
+		relays = append(relays, fmt.Sprintf("the machine with identity %s at %v", r.Machine.Identity, r.Addresses))
+	}
+	return relays
+}
+
+func nameSigners(authority *trust.Authority, ids []trust.SignerID) string {
+	if len(ids) == 0 {
+		return "no signer"
+	}
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = fmt.Sprintf("the future signer number %d", id)
+		if int(id) < len(authority.Signers) {
+			names[i] = fmt.Sprintf("%q", authority.Signers[id].Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func describeSeconds(seconds uint64) string {
+	const day = uint64(24 * time.Hour / time.Second)
+	if seconds%day == 0 {
+		return fmt.Sprintf("%d days", seconds/day)
+	}
+	return fmt.Sprintf("%d seconds", seconds)
+}

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+)
+
+// upgradeFlags are the two steps of `policy set` that end an upgrade.
+type upgradeFlags struct {
+	cmd          *cobra.Command
+	rules        uint32
+	endOldAgents bool
+}
+
+func (f *upgradeFlags) bind(cmd *cobra.Command) {
+	f.cmd = cmd
+	cmd.Flags().Uint32Var(&f.rules, "rules", 0, "switch to this `version` of the log's rules, without waiting until every server is upgraded")
+	cmd.Flags().BoolVar(&f.endOldAgents, "end-old-agents", false, "end support for agents of 0.8.0, for good")
+}
+
+// setPolicy shows which nodes a step of an upgrade would leave behind, before it asks.
+func (a *app) setPolicy(edit control.Edit, flags *upgradeFlags) error {
+	edit.Rules, edit.EndOldAgents = ifGiven(flags.cmd, "rules", &flags.rules), flags.endOldAgents
+	vet := func(control.Review) error {
+		if edit.EndOldAgents {
+			return a.noteOldAgents()
+		} else if edit.Rules != nil {
+			return a.noteOldServers()
+		}
+		return nil
+	}
+	return a.proposeWith(control.Draft{Edit: edit}, proposalSteps{vet: vet})
+}
+
+func (a *app) noteOldServers() error {
+	status, err := call(a, a.signer(), control.StatusRoute, control.None{})
+	if err == nil && status.Signer != nil && status.Signer.Unswitched != "" {
+		a.note("The switch has not come by itself: %s.", status.Signer.Unswitched)
+	}
+	return err
+}
+
+func (a *app) noteOldAgents() error {
+	fleet, err := a.askFleet(control.FleetQuery{}, false)
+	if err == nil {
+		a.note("Of %s, %d run %s, and %d did not answer. `meshlock fleet` lists them.",
+			terminal.Count(fleet.Machines, "machine"), fleet.Releases[control.OldRelease], control.OldRelease, fleet.Silent+fleet.Unasked)
+	}
+	return err
+}
+
+func describeRules(authority *control.Authority) string {
+	if authority.OldAgentsEnded {
+		return "is the version of the log's rules"
+	}
+	return "is the version of the log's rules; agents of 0.8.0 are still supported"
+}
+
+// listedSigner and listedReplica add the release that the local node has heard, if any.
+type (
+	listedSigner struct {
+		control.Signer
+		Release string `json:"release,omitempty"`
+	}
+	listedReplica struct {
+		control.Replica
+		Release string `json:"release,omitempty"`
+	}
+)
+
+// serverReleases is empty on a machine, which hears no server's release.
+func (a *app) serverReleases() (map[trust.PublicKey]string, error) {
+	status, err := call(a, a.client(anyRole...), control.StatusRoute, control.None{})
+	return status.Releases, err
+}
