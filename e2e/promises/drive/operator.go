@@ -41,25 +41,29 @@ func (c *client) revokeGuest(ctx context.Context, r *rand.Rand) {
 }
 
 type revocationJSON struct {
-	AlreadyGone     []machineJSON `json:"already_gone"`
-	Depots          []string      `json:"depots_emptied"`
-	TokensWithdrawn bool          `json:"tokens_withdrawn"`
-	Receipt         receiptJSON
+	AlreadyGone []machineJSON `json:"already_gone"`
+	Depots      []string      // that `depot close` has closed
+	Receipt     receiptJSON
 }
 
 // revoke asks the signer, after a failure, whether it has at least denied the machine.
 func (c *client) revoke(ctx context.Context, name string, flags ...string) error {
+	return c.revokeBy(ctx, name, append([]string{"revoke", name}, flags...)...)
+}
+
+// revokeBy runs a command that revokes one machine.
+func (c *client) revokeBy(ctx context.Context, name string, args ...string) error {
 	c.revoked.Store(&name)
 	err := command(ctx, c, record.Revoke, name, func(result revocationJSON) record.Event {
 		e := result.Receipt.event()
 		for _, k := range result.AlreadyGone {
 			e.State, e.Reason = k.State, k.Reason
 		}
-		if result.TokensWithdrawn {
+		if len(result.Depots) > 0 {
 			e.Depot = result.Depots[0]
 		}
 		return e
-	}, append([]string{"revoke", name}, flags...)...)
+	}, args...)
 	if err != nil {
 		_ = command(ctx, c, record.ShowOwn, name, machineJSON.shown, "show", name, "--local") // recorded
 	}

@@ -43,7 +43,7 @@ func (w *world) closeDepot(ctx context.Context, r *rand.Rand) error {
 	}
 	defer m.Kill()
 	closer := pick(r, w.signers)
-	if r.IntN(2) == 0 || closer.revoke(ctx, name) != nil {
+	if r.IntN(2) == 0 || closer.revokeBy(ctx, name, "depot", "close", name) != nil {
 		await(ctx, check.Reach, func() bool { return closer.withdraw(ctx, name) == nil })
 	}
 	w.ended = append(w.ended, m.token)
