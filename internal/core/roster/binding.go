@@ -17,8 +17,9 @@ const MaxHost = Host(MaxSlots)
 // Every machine does until its network gives out fresh addresses.
 func SlotHost(slot uint32) Host { return Host(slot + 1) }
 
-// A Binding is the part of an entry that a rotation leaves unchanged. It is zero in a vacant slot,
-// and in the slot of a machine that joined before version 3 of the rules, until the log binds that machine.
+// A Binding is the part of an entry that a rotation leaves unchanged. It is zero for a machine that joined before
+// version 3 of the rules, until the log binds that machine. A vacant slot keeps its last machine's binding,
+// which means nothing: so only admissions and re-vouches change a page's bindings, and proofs can usually leave them out.
 type Binding struct {
 	Host Host
 	// Identity is the start of the machine's identity key.
@@ -133,6 +134,19 @@ func (e Entry) HostIn(slot uint32) Host {
 	return SlotHost(slot)
 }
 
+// unlocated is above every slot.
+const unlocated = 1 << 23
+
+// Unlocated returns a number that stands for the slot of an address, while that slot is unknown.
+// Only a whole roster knows it, as a vacant one. Wants asks for the page of whichever slot has the address.
+func Unlocated(host Host) (slot uint32) { return unlocated + uint32(host) }
+
+// UnlocatedHost is the inverse of Unlocated.
+func UnlocatedHost(slot uint32) (host Host, is bool) {
+	host = Host(slot - unlocated)
+	return host, host > 0 && host <= MaxHost
+}
+
 // Find returns the slot of the machine that has an address, if the part holds that slot's page.
 // It reads the pages themselves, so a machine keeps no index of addresses.
 func (p Part) Find(host Host) (slot uint32, found bool) {
@@ -154,9 +168,14 @@ func (p Part) Find(host Host) (slot uint32, found bool) {
 	return 0, false
 }
 
+func (s *shelf) holds(slot uint32, host Host) bool {
+	e := s.entry(slot)
+	return e.Occupied() && e.Binding.Host == host
+}
+
 func (s *shelf) find(host Host) (slot uint32, found bool) {
 	for i := range s.patches {
-		if slot := uint32(s.patches[i].slot); s.entry(slot).Binding.Host == host {
+		if slot := uint32(s.patches[i].slot); s.holds(slot, host) {
 			return slot, true
 		}
 	}
@@ -167,7 +186,7 @@ func (s *shelf) find(host Host) (slot uint32, found bool) {
 			if hostOf(cells[at:]) != host {
 				continue
 			}
-			if slot := page*PageSlots + uint32(at/width); s.patchOf(slot) == nil {
+			if slot := page*PageSlots + uint32(at/width); s.holds(slot, host) {
 				return slot, true
 			}
 		}

@@ -29,9 +29,6 @@ func (d *Draft) Entry(slot uint32) Entry { return d.table.Entry(slot) }
 // Set changes a slot that is at most Slots. A draft takes either Set or
 // SetPage, not both.
 func (d *Draft) Set(slot uint32, e Entry) {
-	if !e.Occupied() {
-		e.Binding = Binding{}
-	}
 	d.open(slot/shelfSlots).set(slot%shelfSlots, e)
 	d.table.slots = max(d.table.slots, slot+1)
 }

@@ -39,9 +39,7 @@ func (s shape) cells(page []byte, slot uint32) cells {
 
 func (c cells) read() Entry {
 	e := readEntry(c.base)
-	if e.Occupied() {
-		e.Binding = readBinding(c.binding)
-	}
+	e.Binding = readBinding(c.binding)
 	return e
 }
 

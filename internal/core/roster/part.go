@@ -29,7 +29,12 @@ func (p Part) Entry(slot uint32) (e Entry, known bool) {
 }
 
 // Knows reports whether a slot's entry is proved. The slots that were never used always are.
-func (p Part) Knows(slot uint32) bool { return slot >= p.table.slots || p.holds(slot/PageSlots) }
+func (p Part) Knows(slot uint32) bool {
+	if _, is := UnlocatedHost(slot); is {
+		return p.Whole()
+	}
+	return slot >= p.table.slots || p.holds(slot/PageSlots)
+}
 
 func (p Part) holds(page uint32) bool {
 	s := p.shelf(page / fanout)

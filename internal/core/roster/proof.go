@@ -77,15 +77,20 @@ func (o offered) completed(hash [32]byte, bindings []byte) []byte {
 type Want struct {
 	Page           uint32
 	Held, Bindings [8]byte
+	// ByHost says that Page is a Host, and stands for the page of the machine that has that address.
+	ByHost bool
 }
 
-// Code implements codec.Value. A bit above the page says that Bindings follows, so
-// a want without it is encoded as 0.8.0 does.
+// Code implements codec.Value. Two bits above the page are for what 0.8.0 lacks, so
+// a want that needs neither is encoded as it does.
 func (w *Want) Code(c *codec.Coder) {
-	const withBindings = 1 << 32
+	const withBindings, byHost = 1 << 32, 1 << 33
 	page := uint64(w.Page)
 	if w.Bindings != [8]byte{} {
 		page |= withBindings
+	}
+	if w.ByHost {
+		page |= byHost
 	}
 	codec.Uint(c, &page)
 	c.Fixed(w.Held[:])
@@ -93,11 +98,34 @@ func (w *Want) Code(c *codec.Coder) {
 		c.Fixed(w.Bindings[:])
 	}
 	if c.Decoding() {
-		w.Page = uint32(page)
+		w.Page, w.ByHost = uint32(page), page&byHost != 0
 	}
-	if page>>32 > 1 || page>>32 == 1 && w.Bindings == [8]byte{} {
+	if page >= 2*byHost || page&withBindings != 0 && w.Bindings == [8]byte{} {
 		c.Reject("malformed want")
 	}
+}
+
+// maxByHost bounds the wants by host in one question, since each may take a pass over the roster.
+const maxByHost = MaxProofPages
+
+// Located returns some wants with each that is by host replaced by its page, or left out if locate finds no slot.
+func Located(wants []Want, locate func(Host) (slot uint32, found bool)) (pages []Want) {
+	looks := 0
+	for _, want := range wants {
+		if !want.ByHost {
+			pages = append(pages, want)
+			continue
+		}
+		if looks++; looks > maxByHost {
+			continue
+		}
+		slot, found := locate(Host(want.Page))
+		names := func(w Want) bool { return !w.ByHost && w.Page == slot/PageSlots }
+		if found && !slices.ContainsFunc(wants, names) && !slices.ContainsFunc(pages, names) {
+			pages = append(pages, Want{Page: slot / PageSlots})
+		}
+	}
+	return pages
 }
 
 // MaxWantBytes is the size of the longest encoded Want.
@@ -122,6 +150,10 @@ func Wants(slots []uint32, held ...Part) (wants []Want) {
 		if named[want.Page] || len(wants) == MaxWants {
 			continue
 		}
+		if host, is := UnlocatedHost(slot); is {
+			wants = append(wants, Want{Page: uint32(host), ByHost: true})
+			continue
+		}
 		if i := slices.IndexFunc(held, func(p Part) bool { return p.holds(want.Page) }); i >= 0 {
 			hash := held[i].table.PageHash(want.Page)
 			want.Held, want.Bindings = [8]byte(hash[:]), shortBindingsHash(held[i].shelf(want.Page/fanout).bindingsOf(want.Page%fanout))
@@ -141,7 +173,7 @@ func (p Part) Prove(wants []Want) Proof {
 	for _, want := range wants {
 		index, page := want.Page/fanout, want.Page%fanout
 		s := p.shelf(index)
-		if s == nil {
+		if s == nil || want.ByHost {
 			continue
 		}
 		if !branched[index] {

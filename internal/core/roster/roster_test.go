@@ -12,7 +12,9 @@ import (
 
 func randomEntry(r *rand.Rand) roster.Entry {
 	if r.IntN(5) == 0 {
-		return roster.Vacancy(r.Uint64())
+		vacancy := roster.Vacancy(r.Uint64())
+		vacancy.Binding = randomBinding(r)
+		return vacancy
 	}
 	ip := netip.AddrFrom4([4]byte{10, 0, byte(r.Uint32()), byte(r.Uint32())})
 	if r.IntN(400) == 0 {

@@ -109,7 +109,9 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 		Handler:      replicaLinks{a},
 	})
 	env.Accept(inbound{a})
-	cfg.Tunnel.SetEvents(tunnel.Events{Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.peers.idle), Hailed: a.posted(a.hailedInTunnel), Told: a.told})
+	cfg.Tunnel.SetEvents(tunnel.Events{
+		Need: a.posted(a.needed), Silent: a.posted(a.needed), Idle: a.posted(a.peers.idle), Hailed: a.posted(a.hailedInTunnel), Told: a.told,
+	})
 	if keys.genesis != nil {
 		if err := a.open(); err != nil {
 			return nil, err
@@ -123,10 +125,10 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 }
 
 // posted brings an event from the tunnel's goroutines into the reactor.
-func (a *Agent) posted(handle func(slot uint32)) func(netip.Addr) {
+func (a *Agent) posted(handle func(roster.Host)) func(netip.Addr) {
 	return func(address netip.Addr) {
-		if slot, ok := trust.SlotOf(address); ok {
-			a.env.Post(func() { handle(slot) })
+		if host, ok := trust.HostOf(address); ok {
+			a.env.Post(func() { handle(host) })
 		}
 	}
 }

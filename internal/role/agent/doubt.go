@@ -29,7 +29,7 @@ func (a *Agent) denied() error {
 // part remembers the live peers that a denial has cut off, so that their traffic does not dial them at once.
 func (a *Agent) part(denied []*trust.Credential) {
 	for _, k := range denied {
-		if w, err := a.wantFor(k.Slot); err == nil {
+		if w, err := a.wantFor(k.Slot, 0); err == nil {
 			w.shown = k
 			w.plan()
 		}

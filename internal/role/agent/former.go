@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
@@ -23,9 +24,9 @@ func (s *peerSet) remember(k *trust.Credential) {
 		return
 	}
 	if s.former == nil {
-		s.former = map[uint32]*formerPeer{}
+		s.former = map[roster.Host]*formerPeer{}
 	}
-	s.former[k.Slot] = &formerPeer{credential: k}
+	s.former[k.Host()] = &formerPeer{credential: k}
 }
 
 // recall takes up the peers of an earlier run, once, and before anyone is let in or judged.
@@ -36,18 +37,18 @@ func (s *peerSet) recall() {
 	s.observer.Met = nil
 }
 
-// returned comes before a machine is let in, which may be another in a former peer's slot.
+// returned comes before a machine is let in, which may be another at a former peer's address.
 func (s *peerSet) returned(k *trust.Credential) {
 	s.recall()
-	if old := s.former[k.Slot]; old != nil && old.credential.Target() != k.Target() {
-		s.partFrom(k.Slot)
+	if old := s.former[k.Host()]; old != nil && old.credential.Target() != k.Target() {
+		s.partFrom(k.Host())
 	}
-	delete(s.former, k.Slot)
+	delete(s.former, k.Host())
 }
 
-func (s *peerSet) partFrom(slot uint32) {
-	delete(s.former, slot)
-	s.observer.Parted(netip.PrefixFrom(trust.MeshAddress(slot), 32))
+func (s *peerSet) partFrom(host roster.Host) {
+	delete(s.former, host)
+	s.observer.Parted(netip.PrefixFrom(trust.HostAddress(host), 32))
 }
 
 func (s *peerSet) partFromAll() {
@@ -68,14 +69,14 @@ func (s *peerSet) reviewFormer(v *view, own *trust.Credential) {
 			s.partFromAll()
 		}
 	}
-	out := map[uint32]bool{}
-	for slot, p := range s.former {
+	out := map[roster.Host]bool{}
+	for host, p := range s.former {
 		if v.shutsOut(p) {
-			out[slot] = true
+			out[host] = true
 		}
 	}
-	for _, slot := range slices.Sorted(maps.Keys(out)) {
-		s.partFrom(slot)
+	for _, host := range slices.Sorted(maps.Keys(out)) {
+		s.partFrom(host)
 	}
 }
 

@@ -3,7 +3,7 @@ package agent
 import (
 	"net/netip"
 
-	"meshlock/internal/core/trust"
+	"meshlock/internal/core/roster"
 )
 
 // A hailer is a Tunnel that can tell the peers which use it that this machine is cut off, and what it has.
@@ -25,18 +25,22 @@ func (a *Agent) hailed(slot uint32) {
 }
 
 // hailedInTunnel answers there too, since the datagrams outside it may be dropped.
-func (a *Agent) hailedInTunnel(slot uint32) {
-	a.hailed(slot)
+func (a *Agent) hailedInTunnel(host roster.Host) {
+	p := a.peers.byHost[host]
+	if p == nil {
+		return
+	}
+	a.hailed(p.Credential.Slot)
 	if tunnel, can := a.cfg.Tunnel.(hailer); can && a.relay != nil {
-		tunnel.Tell(trust.MeshAddress(slot), a.relay.Word())
+		tunnel.Tell(p.Address(), a.relay.Word())
 	}
 }
 
 // told is called on the tunnel's goroutines.
 func (a *Agent) told(from netip.Addr, word uint64) {
-	a.posted(func(slot uint32) {
-		if a.relay != nil {
-			a.relay.Told(slot, word)
+	a.posted(func(host roster.Host) {
+		if p := a.peers.byHost[host]; p != nil && a.relay != nil {
+			a.relay.Told(p.Credential.Slot, word)
 		}
 	})(from)
 }

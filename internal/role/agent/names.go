@@ -77,7 +77,7 @@ func (a *Agent) Find(name string, done func(*trust.Credential, error)) {
 		a.lookUpName(name, found)
 		return
 	}
-	a.Reach(trust.MeshAddress(remembered.Slot), func(peer Peer, err error) {
+	a.Reach(remembered.MeshAddress(), func(peer Peer, err error) {
 		if err == nil && !hasName(peer.Credential, name) {
 			a.lookUpName(name, found)
 		} else {

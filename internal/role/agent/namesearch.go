@@ -109,7 +109,7 @@ func (s *nameSearch) try(slot uint32) {
 		return
 	}
 	s.tried, s.pending = append(s.tried, slot), s.pending+1
-	s.agent.Reach(trust.MeshAddress(slot), func(peer Peer, err error) {
+	s.agent.reachSlot(slot, 0, func(peer Peer, err error) {
 		if err == nil && hasName(peer.Credential, s.name) {
 			s.end(peer.Credential, nil)
 		}

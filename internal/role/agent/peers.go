@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/role/agent/store"
@@ -38,8 +39,9 @@ type peerSet struct {
 	tunnel   Tunnel
 	observer *Observer
 	live     []*livePeer // by slot
+	byHost   map[roster.Host]*livePeer
 	// former and shutOut serve Observer.Parted.
-	former  map[uint32]*formerPeer
+	former  map[roster.Host]*formerPeer
 	shutOut bool
 	// room is for those that are to become peers.
 	room wantRoom
@@ -77,6 +79,9 @@ func (s *peerSet) add(p *livePeer, head *trust.Sight) error {
 	if old := s.at(slot); old != nil && *old.Credential != *p.Credential {
 		s.remove(slot, errReplaced)
 	}
+	if old := s.byHost[p.Credential.Host()]; old != nil && old.Credential.Slot != slot {
+		s.remove(old.Credential.Slot, errReplaced)
+	}
 	s.returned(p.Credential)
 	return s.put(p, head, true)
 }
@@ -89,6 +94,10 @@ func (s *peerSet) put(p *livePeer, head *trust.Sight, reset bool) error {
 	} else {
 		s.live = slices.Insert(s.live, i, p)
 	}
+	if s.byHost == nil {
+		s.byHost = map[roster.Host]*livePeer{}
+	}
+	s.byHost[p.Credential.Host()] = p
 	if tell := s.observer.PeerAdded; tell != nil {
 		tell(p.Peer, cmp.Or(head.Showing(p.Credential), head.At(slot)))
 	}
@@ -107,24 +116,29 @@ func (s *peerSet) remove(slot uint32, cause error) {
 	peer := s.live[i].Peer
 	s.tunnel.RemovePeer(peer.Address())
 	s.live = slices.Delete(s.live, i, i+1)
+	delete(s.byHost, peer.Credential.Host())
 	if tell := s.observer.PeerRemoved; tell != nil {
 		tell(peer, cause)
 	}
 	s.remember(peer.Credential)
 }
 
-func (s *peerSet) idle(slot uint32) { s.remove(slot, errIdle) }
+func (s *peerSet) idle(host roster.Host) {
+	if p := s.byHost[host]; p != nil {
+		s.remove(p.Credential.Slot, errIdle)
+	}
+}
 
-// clear removes every peer, and returns their slots.
-func (s *peerSet) clear(cause error) (slots []uint32) {
+// clear removes every peer, and returns their addresses.
+func (s *peerSet) clear(cause error) (hosts []roster.Host) {
 	for _, p := range slices.Backward(s.live) {
-		slots = append(slots, p.Credential.Slot)
+		hosts = append(hosts, p.Credential.Host())
 		s.remove(p.Credential.Slot, cause)
 	}
 	if errors.Is(cause, ErrDeparted) {
 		s.partFromAll()
 	}
-	return slots
+	return hosts
 }
 
 // carryOver keeps the sessions of the peers that a new head has re-vouched, before it is enforced. Applied is its blocks, if known.

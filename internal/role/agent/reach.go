@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 )
@@ -40,7 +41,9 @@ var (
 // be at, less and less often, and ends with the first contact that works, or when no traffic waits any more.
 type want struct {
 	agent *Agent
-	slot  uint32
+	// slot may be roster.Unlocated. host is the mesh address by which the machine was asked for, or zero.
+	slot uint32
+	host roster.Host
 	// until is when traffic stops waiting, unless more comes.
 	began, until time.Duration
 	// silentAt is when the tunnel last said that the machine, a live peer, does not answer.
@@ -76,12 +79,18 @@ var ErrUnreachable = errors.New("cannot reach")
 // Reach makes the machine at a mesh address a peer, or says within a few
 // seconds why it cannot be one.
 func (a *Agent) Reach(address netip.Addr, done func(Peer, error)) {
-	slot, ok := trust.SlotOf(address)
-	if !ok {
+	if host, ok := trust.HostOf(address); ok {
+		a.reachSlot(a.slotOf(host), host, done)
+	} else {
 		done(Peer{}, fmt.Errorf("%s is not a mesh address", address))
-	} else if peer, live := a.PeerAt(address); live && a.denied() == nil {
-		done(peer, nil)
-	} else if w, err := a.wantFor(slot); err != nil {
+	}
+}
+
+// reachSlot is Reach for the machine in a slot. If host is not zero, only a machine with that address will do.
+func (a *Agent) reachSlot(slot uint32, host roster.Host, done func(Peer, error)) {
+	if p := a.peers.at(slot); p != nil && p.has(host) && a.denied() == nil {
+		done(p.Peer, nil)
+	} else if w, err := a.wantFor(slot, host); err != nil {
 		done(Peer{}, err)
 	} else {
 		if len(w.waiters) == 0 && !w.busy {
@@ -94,28 +103,29 @@ func (a *Agent) Reach(address netip.Addr, done func(Peer, error)) {
 
 // PeerAt returns the live peer that has a mesh address.
 func (a *Agent) PeerAt(address netip.Addr) (Peer, bool) {
-	slot, ok := trust.SlotOf(address)
-	if p := a.peers.at(slot); ok && p != nil {
+	host, ok := trust.HostOf(address)
+	if p := a.peers.byHost[host]; ok && p != nil {
 		return p.Peer, true
 	}
 	return Peer{}, false
 }
 
 // redial soon contacts machines that were peers until now.
-func (a *Agent) redial(slots []uint32) {
-	for _, slot := range slots {
-		a.env.Post(func() { a.need(slot, wantLimit) })
+func (a *Agent) redial(hosts []roster.Host) {
+	for _, host := range hosts {
+		a.env.Post(func() { a.need(a.slotOf(host), host, wantLimit) })
 	}
 }
 
 // needed contacts a machine that the tunnel lacks, or a live peer that has gone
 // silent and may have restarted or moved.
-func (a *Agent) needed(slot uint32) {
+func (a *Agent) needed(host roster.Host) {
+	slot := a.slotOf(host)
 	if a.peers.room.bySlot[slot] == nil && !a.worthWanting(slot) {
 		return
 	}
 	if p := a.peers.at(slot); p == nil || a.env.Uptime()-p.contacted >= min(max(recontactRest, recontactTrips*p.roundTrip), longestRecontactRest) {
-		a.need(slot, needFor)
+		a.need(slot, host, needFor)
 	}
 	if w := a.peers.room.bySlot[slot]; w != nil && a.peers.at(slot) != nil {
 		w.silentAt = a.env.Uptime()
@@ -135,14 +145,14 @@ func (w *want) endIfHeard() {
 	}
 }
 
-func (a *Agent) need(slot uint32, lasting time.Duration) {
-	if w, err := a.wantFor(slot); err == nil { // or else the tunnel asks again
+func (a *Agent) need(slot uint32, host roster.Host, lasting time.Duration) {
+	if w, err := a.wantFor(slot, host); err == nil { // or else the tunnel asks again
 		w.need(lasting)
 	}
 }
 
 // wantFor returns a slot's want. A new one does nothing yet.
-func (a *Agent) wantFor(slot uint32) (*want, error) {
+func (a *Agent) wantFor(slot uint32, host roster.Host) (*want, error) {
 	switch err := a.ready(); {
 	case err != nil && (a.self.credential == nil || !errors.Is(err, ErrNotReady)):
 		return nil, err
@@ -150,9 +160,10 @@ func (a *Agent) wantFor(slot uint32) (*want, error) {
 		return nil, ErrOwnAddress
 	}
 	if w := a.peers.room.bySlot[slot]; w != nil {
+		w.host = cmp.Or(host, w.host)
 		return w, nil
 	}
-	w := &want{agent: a, slot: slot, began: a.env.Uptime(), contacts: map[netip.AddrPort]*contact{}, pause: redialDelay}
+	w := &want{agent: a, slot: slot, host: host, began: a.env.Uptime(), contacts: map[netip.AddrPort]*contact{}, pause: redialDelay}
 	return w, a.addWant(w)
 }
 
@@ -169,6 +180,8 @@ func (w *want) advance() {
 	a := w.agent
 	switch parted := w.parted() != nil; {
 	case w.over:
+	case w.host != 0 && !a.locates(w.host, w.slot):
+		w.relocate()
 	case parted != (w.doubt != nil), w.guessed && a.head.Known.Knows(w.slot), w.vacant && a.head.Entry(w.slot).Occupied():
 		w.dialAt, w.guessed = 0, false
 		w.plan()
@@ -334,9 +347,11 @@ func (w *want) lost(c *contact, cause error) {
 // reached ends the want for a new peer, whichever side dialled.
 func (a *Agent) reached(peer Peer) {
 	delete(a.peers.room.failed, peer.Credential.Slot)
-	if w := a.peers.room.bySlot[peer.Credential.Slot]; w != nil {
-		w.met = true
-		w.finish(peer)
+	for _, slot := range []uint32{peer.Credential.Slot, roster.Unlocated(peer.Credential.Host())} {
+		if w := a.peers.room.bySlot[slot]; w != nil && peer.has(w.host) {
+			w.met = true
+			w.finish(peer)
+		}
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"meshlock/internal/core/roster"
 )
 
 // A machine may have traffic for thousands of addresses at which nobody answers. No limit
@@ -42,9 +44,10 @@ func (r *wantRoom) noteFailure(slot uint32, now time.Duration) {
 	}
 }
 
-// provedVacant reports whether the newest checkpoint shows no machine in a slot.
+// provedVacant reports whether the newest checkpoint shows no machine in a slot, or the slot only stands in for an address's.
 func (a *Agent) provedVacant(slot uint32) bool {
-	return a.head != nil && a.head.Known.Knows(slot) && !a.head.Entry(slot).Occupied()
+	_, unlocated := roster.UnlocatedHost(slot)
+	return unlocated || a.head != nil && a.head.Known.Knows(slot) && !a.head.Entry(slot).Occupied()
 }
 
 // worthWanting reports whether traffic alone is reason enough for a new want.
