@@ -191,14 +191,14 @@ func (v View) scan(searches []*search) (finish func() error) {
 }
 
 // predecessors returns a pass over the former machines, for searches that have each found one current machine.
-// A key never passes to a replacement, so searches by key alone need no pass.
+// It is needed only for a name or address that the ledger knows to have had a revoked holder.
 func (v View) predecessors(searches []*search) (finish func() error) {
 	byName, byHost := map[string][]*search{}, map[roster.Host][]*search{}
 	for _, s := range searches {
-		if host, isAddress := hostIn(s.text); isAddress {
+		if host, isAddress := hostIn(s.text); isAddress && v.Ledger.MayHaveRevokedHost(host) {
 			byHost[host] = append(byHost[host], s)
 		}
-		if name := trust.FoldName(s.text); s.named {
+		if name := trust.FoldName(s.text); s.named && v.Ledger.MayHaveRevokedName(name) {
 			byName[name] = append(byName[name], s)
 		}
 	}

@@ -45,6 +45,7 @@ type Ledger struct {
 	denials   storedDenials
 	fork      *trust.Fork
 	tokens    uint64 // rows
+	vacatedTo uint64 // as in vacatedRow
 	// decoded is the block last searched. Retries come in runs for one block.
 	decoded atomic.Pointer[trust.Applied]
 }
@@ -103,6 +104,9 @@ func (l *Ledger) append(next *trust.State, applied []trust.Applied) error {
 	if changed.newTokens > 0 {
 		l.tokens += changed.newTokens
 		w.put(countRow.key(), number(&l.tokens))
+	}
+	if err := l.completeVacated(&w, next.Height()); err != nil {
+		return err
 	}
 	w.putHead(next, len(l.State().Epochs))
 	if err := l.db.Write(&w.batch); err != nil {

@@ -51,6 +51,9 @@ func OpenHead(db kv.Map, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, 
 	if _, err := l.get(countRow.key(), number(&l.tokens)); err != nil {
 		return nil, err
 	}
+	if _, err := l.get(vacatedRow.key(), number(&l.vacatedTo)); err != nil {
+		return nil, err
+	}
 	if err := l.loadDenials(); err != nil {
 		return nil, err
 	}

@@ -23,6 +23,10 @@ const (
 	deniedRow  table = 'N' // how many denial rows there are, or missing for none
 	forkRow    table = 'x' // the evidence of a fork, if one was seen
 	countRow   table = 'm' // how many token rows there are, which the head does not say
+	vacatedRow table = 'v' // the height up to which the next two tables are complete
+
+	vacatedNameRows table = 'V' // by folded name: a machine that had it was revoked
+	vacatedHostRows table = 'A' // by mesh address: the same
 
 	denialRows     table = 'D' // by ID: a denial
 	blockRows      table = 'b' // by height: the block, with its seal if that is held

@@ -51,6 +51,7 @@ func (w *writer) putPast(e trust.Effect, cause *trust.Update, height uint64, sto
 	if e.New == nil {
 		end := End{Kind: e.Kind, Height: height, Revoker: cause.Signer}
 		w.put(formerRows.key(e.Old.Identity[:]...), &Machine{e.Old, &end})
+		w.putVacated(e.Old, e.Kind)
 	}
 }
 

@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"testing"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/kv"
+	"meshlock/internal/edge/kv/kvtest"
+)
+
+func TestARevokedNameIsFoundInAStoreThatAnEarlierReleaseWrote(t *testing.T) {
+	n, db := trusttest.New(1, 4), kvtest.NewMemory()
+	l := trusttest.Must(Open(db, n.Genesis, n.Verifier))
+	commit := func(u trust.Update) {
+		applied := n.Commit(u)
+		trusttest.Must(0, l.Append(n.State, []trust.Applied{applied}))
+	}
+	revoked, left := n.NewMachine("hq"), n.NewMachine("hq")
+	commit(n.Admit(0, revoked, left))
+	name, host := revoked.Application.Name, n.Credential(revoked).Host()
+	commit(n.Revoke(0, revoked))
+	commit(n.Leave(left))
+	check := func(when string, exact bool) {
+		t.Helper()
+		l = trusttest.Must(Open(db, n.Genesis, n.Verifier))
+		if !l.MayHaveRevokedName(name) || !l.MayHaveRevokedHost(host) || l.MayHaveRevokedName(left.Application.Name) == exact {
+			t.Errorf("wrong %s", when)
+		}
+	}
+	check("at first", true)
+	var older kv.Batch
+	for _, key := range [][]byte{vacatedRow.key(), vacatedName(name), vacatedHost(host)} {
+		older.Delete(key)
+	}
+	trusttest.Must(0, db.Write(&older))
+	check("without the rows", false)
+	commit(n.Admit(0, n.NewMachine("hq")))
+	check("after the next block", true)
+}
