@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
 )
 
 // A hailer is a Tunnel that can tell the peers which use it that this machine is cut off, and what it has.
@@ -26,21 +27,17 @@ func (a *Agent) hailed(slot uint32) {
 
 // hailedInTunnel answers there too, since the datagrams outside it may be dropped.
 func (a *Agent) hailedInTunnel(host roster.Host) {
-	p := a.peers.byHost[host]
-	if p == nil {
-		return
-	}
-	a.hailed(p.Credential.Slot)
+	a.hailed(a.slotOf(host))
 	if tunnel, can := a.cfg.Tunnel.(hailer); can && a.relay != nil {
-		tunnel.Tell(p.Address(), a.relay.Word())
+		tunnel.Tell(trust.HostAddress(host), a.relay.Word())
 	}
 }
 
 // told is called on the tunnel's goroutines.
 func (a *Agent) told(from netip.Addr, word uint64) {
 	a.posted(func(host roster.Host) {
-		if p := a.peers.byHost[host]; p != nil && a.relay != nil {
-			a.relay.Told(p.Credential.Slot, word)
+		if a.relay != nil {
+			a.relay.Told(a.slotOf(host), word)
 		}
 	})(from)
 }
