@@ -2,7 +2,9 @@ package daemon
 
 import (
 	"fmt"
+	"strings"
 
+	"meshlock/internal/core/supersede"
 	"meshlock/internal/protocol/feed"
 )
 
@@ -14,17 +16,34 @@ func logAlarms(f *feed.Feed) []string {
 	} else if height := f.Rival(); height > 0 {
 		alarms = append(alarms, fmt.Sprintf("fork: another block than this server's is sealed at height %d. A server that holds the seal of its own has the evidence", height))
 	}
+	alarms = append(alarms, branchAlarms(f)...)
 	lost := f.Lost()
 	if lost == nil {
 		return alarms
 	}
 	own := f.State().Height()
-	if lost.Rival && f.Fork() == nil {
-		alarms = append(alarms, fmt.Sprintf("fork: sealed block %d is dated before this server's block %d, so they seem to be on rival chains", lost.Height(), own))
+	if lost.Superseding {
+		return append(alarms, fmt.Sprintf("fork: sealed block %d has superseded the branch that this server is on, so it has stopped. Start it with an empty store", lost.Height()))
 	}
 	if f.Fetching() {
 		return append(alarms, fmt.Sprintf("gap: blocks %d to %d are sealed, and a node is slowly sending them. This server goes on once they have come", own+1, lost.Height()))
 	}
 	return append(alarms, fmt.Sprintf("gap: blocks %d to %d are sealed, but no node that this server can reach has them, so it has stopped. "+
 		"Start a server whose disk has them. If none has, and no server's height rises, run `meshlock recover` on a signer", own+1, lost.Height()))
+}
+
+// branchAlarms name the other branches of the log that machines are on, until the log has superseded them.
+func branchAlarms(f *feed.Feed) (alarms []string) {
+	live := &f.State().Trail
+	for _, rival := range f.Rivals() {
+		remedy := "The signers repeat its revocations and supersede it unasked; approve a proposal of theirs if it stays open"
+		if changes := supersede.Unrepeated(live, &rival.Trail); len(changes) > 0 {
+			remedy = "They stay there until approvers have repeated what was changed on it: " + strings.Join(changes, "; ")
+		}
+		alarms = append(alarms, fmt.Sprintf("branch: machines are at height %d of a branch that left this log after height %d. %s", rival.Height(), supersede.Shared(live, &rival.Trail), remedy))
+	}
+	if height := f.Foreign(); height > 0 {
+		alarms = append(alarms, fmt.Sprintf("branch: a node has shown height %d of a branch that only former signers have sealed. It is not superseded, so its machines must join again", height))
+	}
+	return alarms
 }

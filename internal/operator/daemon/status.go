@@ -11,7 +11,7 @@ import (
 	"meshlock/internal/operator/query"
 )
 
-const forkAlarm = "fork: two rival blocks were sealed, so more signers lied than the policy tolerates"
+const forkAlarm = "fork: two rival blocks were sealed, so more signers than the policy tolerates have lied, or were restored to old disks"
 
 // status answers even while the role is down.
 func (s *supervisor[T]) status(ctx context.Context, _ control.None) (control.Status, error) {

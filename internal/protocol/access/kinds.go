@@ -21,9 +21,9 @@ var audiences = func() (table [256]audience) {
 		authors: {&wire.Proof{}},
 		everyone: {
 			// Requests for what the other end has offered.
-			&wire.Pull{}, &wire.PullPages{}, &wire.PullRun{}, &wire.PullChanges{}, &wire.AskFront{}, &wire.AskOwn{}, &wire.AskLanding{}, &wire.AskLandingPages{}, &wire.Allow{},
+			&wire.Pull{}, &wire.PullPages{}, &wire.PullRun{}, &wire.PullChanges{}, &wire.AskFront{}, &wire.AskOwn{}, &wire.AskLanding{}, &wire.AskLandingPages{}, &wire.AskBranch{}, &wire.Allow{},
 			// Sealed headers and authorities, and word of what is large.
-			&wire.Genesis{}, &wire.Ahead{}, &wire.Unsure{}, &wire.Coming{}, &wire.Witness{}, &wire.Forked{}, &wire.Fresh{},
+			&wire.Genesis{}, &wire.Ahead{}, &wire.Unsure{}, &wire.Coming{}, &wire.Witness{}, &wire.Forked{}, &wire.Branch{}, &wire.Fresh{},
 			// Only a reader is told the name by which this is asked for.
 			&wire.Announced{},
 			// Answers about the asker itself. An answerer sends Hello only to one that has passed its gate.
@@ -42,7 +42,7 @@ var audiences = func() (table [256]audience) {
 func isRequest(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Pull, *wire.PullPages, *wire.PullRun, *wire.PullChanges, *wire.AskOwn, *wire.AskSources, *wire.Spare, *wire.DialBack,
-		*wire.WhereIs, *wire.WhoIs, *wire.AskLanding, *wire.AskLandingPages, *wire.AskSigners:
+		*wire.WhereIs, *wire.WhoIs, *wire.AskLanding, *wire.AskLandingPages, *wire.AskBranch, *wire.AskSigners:
 		return true
 	}
 	return false

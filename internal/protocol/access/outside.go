@@ -78,10 +78,13 @@ func (l *link) takeOutside(m *wire.Outside) {
 	base := l.furthest(head)
 	first := slices.IndexFunc(m.Checkpoints, func(k trust.Checkpoint) bool { return k.Header.Height > base.Height() })
 	if first < 0 {
+		if m.Page != nil && g.cfg.Shown != nil {
+			g.cfg.Shown(base, m.Page) // it may prove an end at a checkpoint that is known already
+		}
 		return
 	}
 	trail, err := base.Follow(g.verifier, m.Checkpoints[first:])
-	if err != nil {
+	if err != nil || !head.Allows(&trail) {
 		return
 	}
 	l.trail, l.checked = &trail, false

@@ -46,11 +46,8 @@ func (f *Feed) replay(from *peer, blocks []trust.SealedBlock) error {
 
 // advance is the one way in which the head moves.
 func (f *Feed) advance(from *peer, next *trust.State, applied []trust.Applied) error {
-	if !f.keepsToTrail(next) {
-		return errOffTrail
-	}
-	if f.superseded(&next.Checkpoint) {
-		return errSuperseded
+	if err := f.mayMoveTo(&next.Trail, applied != nil); err != nil {
+		return err
 	}
 	before := f.State().Head()
 	if err := f.take(next, applied); err != nil {

@@ -27,8 +27,6 @@ const (
 	smallRoster = 16 * roster.PageSlots
 )
 
-var errOffTrail = errors.New("the head is not on the way to the newest checkpoint")
-
 // An EvidenceKeeper is a machine, which goes by evidence until it has the whole roster.
 type EvidenceKeeper interface {
 	// Needs returns the slots whose entries the machine wants at the newest checkpoint.
@@ -298,7 +296,10 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 	}
 	evidence := &trust.Evidence{Checkpoints: m.Checkpoints, Proof: m.Proof}
 	sight, err := before.Learn(sc.verifier, evidence)
-	if p.question = nil; err == nil && sight != before && !sc.superseded(&sight.Checkpoint) && sc.config.Evidence.Accepts(evidence.HeightFor(before), &sight.Trail) {
+	if errors.Is(err, trust.ErrBrokenChain) {
+		sc.showBranch(p)
+	}
+	if p.question = nil; err == nil && sight != before && sc.config.Evidence.Accepts(evidence.HeightFor(before), &sight.Trail) {
 		if sc.evidence == nil {
 			sc.evidenceSince = now
 		}
@@ -322,16 +323,6 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 		sc.env.After(at-now, sc.fill)
 	}
 	sc.seekSoon()
-}
-
-// keepsToTrail reports whether a whole head is of the proved epochs. Signers that the
-// evidence shows removed could otherwise lead the old State past it, down a history of their own.
-func (sc *scout) keepsToTrail(next *trust.State) bool {
-	if sc.evidence == nil {
-		return true
-	}
-	passed := sc.evidence.Back(next.Height())
-	return next.Reaches(passed.Pin())
 }
 
 // caughtUp follows each new State, which takes the place of the evidence that it has reached.

@@ -50,6 +50,8 @@ type Config struct {
 	// Fork is evidence that the node stored earlier, and Forked reports new.
 	Fork   *trust.Fork
 	Forked func(trust.Fork)
+	// Parted reports to a machine that it has met another branch of the log, and to a server, again and again, that it has Rivals.
+	Parted func()
 	// Outrun reports that a server has been shown a sealed head above its own: see Shown.
 	Outrun func()
 	// Learnt reports that the denials have gained a SealedRemoval between two heads.
@@ -90,6 +92,7 @@ type Feed struct {
 	census
 	guide
 	scout
+	rivals
 	attesting attesting
 	watchers  []func()
 	furthest  *trust.State
@@ -101,6 +104,7 @@ type Feed struct {
 func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Feed {
 	st := &station{env: env, verifier: verifier, store: store, config: config, byLink: map[node.Link]*peer{}, fork: config.Fork}
 	f := &Feed{station: st, server: server{station: st}, witness: witness{station: st}, census: census{station: st}, guide: guide{station: st}}
+	f.rivals = rivals{station: st, pullAgain: f.pullSoon}
 	f.pusher = pusher{station: st, released: store.State().Head()}
 	f.freshness = freshness{station: st, freshAt: env.Uptime()}
 	f.puller = puller{station: st, head: f, waves: &f.pusher, freshness: &f.freshness, witness: &f.witness, scout: &f.scout}
@@ -246,6 +250,12 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onAskSigners(link, m)
 	case *wire.Attestation:
 		f.onAttestation(m)
+	case *wire.Branch:
+		f.onBranch(f.hear(link), m)
+	case *wire.AskBranch:
+		f.onAskBranch(f.hear(link), m)
+	case *wire.BranchPart:
+		f.onBranchPart(f.hear(link), m)
 	case *wire.Poll:
 		f.onPoll(f.hear(link), m)
 	case *wire.Reports:

@@ -1,19 +1,11 @@
 package feed
 
 import (
-	"errors"
 	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 )
-
-var errSuperseded = errors.New("the head is on a rival branch that is older than this node's")
-
-// superseded reports whether a higher head would take back what the node enforces. A jump sees no blocks, so the hash chain does not tell.
-func (st *station) superseded(next *trust.Checkpoint) bool {
-	return st.State().Supersedes(next) || st.Sight().Supersedes(next)
-}
 
 // A witness compares others' sealed heads with this node's chain. It finds
 // rival seals and, on a server, heads whose blocks are missing.
@@ -47,11 +39,14 @@ func (w *witness) sendWitness(p *peer) {
 // then holds both halves of the evidence. A machine can look back only a few blocks.
 func (w *witness) compareSummary(p *peer, theirs wire.SyncSummary) {
 	own := w.State().Height()
-	if w.fork != nil || theirs.Height == 0 || theirs.Height > own || theirs.Head == p.compared || !w.isServer() && theirs.Height+waveBlocks < own {
+	if theirs.Height == 0 || theirs.Height > own || theirs.Head == p.compared || !w.isServer() && theirs.Height+waveBlocks < own {
 		return
 	}
 	p.compared = theirs.Head
 	if hash, sealed := w.chainAt(theirs.Height); sealed != nil && [8]byte(hash[:]) != theirs.Head {
+		if w.showBranch(p); w.fork != nil {
+			return
+		}
 		w.send(p, wire.Encode(&wire.Witness{SealedHeader: *sealed}))
 		if w.isServer() && sealed.Header.Height > theirs.Height+1 { // too far off to conflict with theirs
 			w.send(p, wire.Encode(&wire.Pull{After: theirs.Height - 1, Mode: wire.PullCheckpoints}))
@@ -97,7 +92,7 @@ func (w *witness) takeFork(fork trust.Fork) {
 		return
 	}
 	w.fork = &fork
-	w.env.Log().Error("two rival blocks are sealed: more signers lied than the policy tolerates",
+	w.env.Log().Error("two rival blocks are sealed: more signers than the policy tolerates have lied, or were restored",
 		"height", fork.Rival.Header.Height, "ours", fork.Ours.Header.Hash(), "rival", fork.Rival.Header.Hash())
 	if w.config.Forked != nil {
 		w.config.Forked(fork)

@@ -56,21 +56,6 @@ func TestAFarHigherRivalIsProvedByItsEpochs(t *testing.T) {
 	}
 }
 
-func TestAHigherHeadThatIsDatedEarlierIsTakenForARival(t *testing.T) {
-	w, server, machine := rivals(t, 3, 10)
-	late := trust.NewBuilder(w.State, w.Directory, nil).Finish(1 << 40).Block
-	if err := server.Feed.Offer([]trust.SealedBlock{{Block: late, Seal: w.Seal(&late)}}); err != nil {
-		t.Fatal(err)
-	}
-	machine.Link(server, feed.Upstream)
-	if w.Run(time.Second); server.Feed.Shown() == nil || server.Feed.Lost() != nil {
-		t.Fatal("the head must be shown at once, and its blocks not yet given up")
-	}
-	if w.Run(10 * time.Second); server.Feed.Lost() == nil || !server.Feed.Lost().Rival {
-		t.Errorf("the server holds %+v", server.Feed.Lost())
-	}
-}
-
 func TestAServerBelievesNoHeadWithoutAQuorumsSeal(t *testing.T) {
 	w, server, machine := rivals(t, 3, 10)
 	seal := &machine.Store.Head.Seal
@@ -109,39 +94,6 @@ func (w *world) commitAt(date uint64, u trust.Update) {
 	next, applied := proposal.Adopt(w.Seal(&proposal.Block))
 	w.State, w.Blocks = next, append(w.Blocks, applied[0].SealedBlock)
 	w.Directory.Record(applied[0].Effects)
-}
-
-func TestAMachineJumpsToNoOlderBranchThatLacksItsRevocation(t *testing.T) {
-	for _, deadRevokes := range []bool{false, true} {
-		live, dead := newWorld(t, 3), newWorld(t, 3)
-		if dead.rotate(8); deadRevokes {
-			dead.Commit(dead.Revoke(0, dead.machines[2]))
-		}
-		live.commitAt(1<<40, live.Revoke(0, live.machines[1]))
-		healthy, stranded := live.add(live.State), live.add(dead.State)
-		healthy.Link(stranded, feed.Visit)
-		if live.Run(time.Minute); healthy.Store.Head != live.State {
-			t.Fatalf("it has left its head for one at height %d", healthy.Height())
-		}
-		// The other way is open, once the log is higher.
-		for range 20 {
-			live.commitAt(1<<40, live.Rotate(live.machines[0]))
-		}
-		stranded.Link(live.add(live.State), feed.Visit)
-		live.awaitHead(stranded, time.Second)
-	}
-}
-
-func TestAMachineJumpsToNoOlderBranchThatLacksItsNewcomer(t *testing.T) {
-	live, dead := newWorld(t, 3), newWorld(t, 3)
-	dead.Enrol(0, "bath", 2)
-	dead.rotate(20)
-	live.commitAt(1<<40, live.Admit(1, live.NewMachine("oslo")))
-	healthy := live.add(live.State)
-	healthy.Link(live.add(dead.State), feed.Visit)
-	if live.Run(time.Minute); healthy.Store.Head != live.State {
-		t.Fatalf("it has left its head for one at height %d", healthy.Height())
-	}
 }
 
 func TestAMachineJumpsAlongItsOwnChainWhateverTheDates(t *testing.T) {

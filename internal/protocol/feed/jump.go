@@ -96,7 +96,7 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 		return
 	}
 	// The seals on the way to the evidence have been checked.
-	if checked := pl.Sight().Back(checkpoints[len(checkpoints)-1].Header.Height); checked.Height() > j.trail.Height() {
+	if checked := pl.Sight().Back(checkpoints[len(checkpoints)-1].Header.Height); checked.Height() > j.trail.Height() && !p.parted {
 		j.trail = checked
 	}
 	trail, err := j.trail.Follow(pl.verifier, trust.Above(checkpoints, j.trail.Height()))
@@ -109,9 +109,24 @@ func (pl *puller) onCheckpoints(p *peer, m *wire.Checkpoints) {
 		pl.ask(p, &wire.Pull{After: trail.Height(), Mode: wire.PullCheckpoints})
 		return
 	}
-	j.blocks, j.table = trail.Height()-min(own.Height(), trail.Height()), own.Roster
-	if pl.guess.Slots() <= trail.Summary.Slots {
-		j.table = pl.guess
+	if p.parted && own.Precedes(&trail) {
+		// Blocks did not fit although no run tells the two heads apart. Only blocks can settle that.
+		p.parted = false
+		pl.rest(p)
+		pl.pulled(p)
+		return
+	}
+	if err := pl.mayMoveTo(&trail, false); err != nil && trail.Height() > own.Height() {
+		pl.failed(p, err)
+		pl.pulled(p)
+		return
+	}
+	j.blocks = trail.Height() - min(own.Height(), trail.Height())
+	// The roster of a superseding branch may have fewer slots. It is then fetched whole.
+	for _, start := range []roster.Roster{own.Roster, pl.guess} {
+		if start.Slots() <= trail.Summary.Slots {
+			j.table = start
+		}
 	}
 	pl.continueJump(p, 0)
 }
@@ -204,7 +219,7 @@ func (pl *puller) continueJump(p *peer, rest time.Duration) {
 
 func (pl *puller) endJump(p *peer, overtaken bool) {
 	j, revouched := p.jump, p.revouched
-	p.asked, p.jump, p.unreadable, p.revouched = false, nil, false, nil
+	p.asked, p.jump, p.unreadable, p.parted, p.revouched = false, nil, false, false, nil
 	if !overtaken {
 		next, err := j.trail.Complete(j.table.Edit())
 		if p.misled = err != nil; !p.misled {

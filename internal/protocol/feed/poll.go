@@ -26,6 +26,10 @@ const (
 	gather = 20 * time.Millisecond
 	// storePatience is how long a report waits for the disk, so that one is enough.
 	storePatience = 250 * time.Millisecond
+	// maxRepeats is how often a machine sends the reports of one poll again, after they may have been lost with a link.
+	maxRepeats = 3
+	// maxKeptReports bounds the memory that this takes, whatever its followers send.
+	maxKeptReports = 1024
 	// maxReportBacklog is where reports are dropped rather than delay the feed.
 	maxReportBacklog = 2 << 20
 )
@@ -54,6 +58,10 @@ type poll struct {
 	// deliver takes the reports one step nearer to whoever asked.
 	deliver  func([]wire.Report)
 	gathered []wire.Report
+	// asker is the link that a machine answers on. Delivered has all that it has sent up, and repeats counts how often it has sent that again.
+	asker     *peer
+	delivered []wire.Report
+	repeats   int
 	// reported is set once this machine has answered, and finished once that was with all that it awaits.
 	reported, finished bool
 }
@@ -85,19 +93,43 @@ func (c *census) PollsCrowded() bool { return c.env.Uptime() < c.crowdedUntil }
 
 // onPoll takes polls only from a source, its twin, a signer or a replica.
 func (c *census) onPoll(from *peer, m *wire.Poll) {
-	if from.follow == 0 && c.twinOf(from) == nil && !c.inAuthority(from) || len(c.open) >= maxPolls || c.findPoll(m.Nonce) != nil {
+	if from.follow == 0 && c.twinOf(from) == nil && !c.inAuthority(from) {
 		return
 	}
-	c.openPoll(*m, func(reports []wire.Report) {
-		for batch := range slices.Chunk(reports, wire.MaxReports) {
-			if c.byLink[from.link] == from && from.link.Backlog() < maxReportBacklog {
-				node.Send(from.link, &wire.Reports{Nonce: m.Nonce, Reports: batch})
-			}
-		}
-	}, func(p *peer) bool {
+	if open := c.findPoll(m.Nonce); open != nil {
+		c.answerAgain(open, from)
+		return
+	}
+	if len(c.open) >= maxPolls {
+		return
+	}
+	opened := c.openPoll(*m, c.reportsTo(from, m.Nonce), func(p *peer) bool {
 		// A server passes it to its sources too: a replica that the asker cannot reach may still have machines.
 		return p != from && (p.follower != 0 || c.isServer() && p.inTree())
 	})
+	if !c.isServer() {
+		opened.asker = from
+	}
+}
+
+func (c *census) reportsTo(asker *peer, nonce [16]byte) func([]wire.Report) {
+	return func(reports []wire.Report) {
+		for batch := range slices.Chunk(reports, wire.MaxReports) {
+			if c.byLink[asker.link] == asker && asker.link.Backlog() < maxReportBacklog {
+				node.Send(asker.link, &wire.Reports{Nonce: nonce, Reports: batch})
+			}
+		}
+	}
+}
+
+// answerAgain moves a poll to a link that repeats it, if the link that brought it has ended.
+func (c *census) answerAgain(open *poll, from *peer) {
+	asker := open.asker
+	if asker == nil || open.repeats == maxRepeats || c.byLink[asker.link] == asker {
+		return
+	}
+	open.asker, open.deliver, open.repeats = from, c.reportsTo(from, open.Nonce), open.repeats+1
+	open.deliver(open.delivered)
 }
 
 func (c *census) findPoll(nonce [16]byte) *poll {
@@ -107,7 +139,7 @@ func (c *census) findPoll(nonce [16]byte) *poll {
 	return nil
 }
 
-func (c *census) openPoll(question wire.Poll, deliver func([]wire.Report), asks func(*peer) bool) {
+func (c *census) openPoll(question wire.Poll, deliver func([]wire.Report), asks func(*peer) bool) *poll {
 	now := c.env.Uptime()
 	if c.seen = append(c.seen, now); c.recent(now) >= maxPolls {
 		c.crowdedUntil = now + pollMemory
@@ -124,7 +156,7 @@ func (c *census) openPoll(question wire.Poll, deliver func([]wire.Report), asks 
 		}
 	}
 	if c.describe == nil {
-		return
+		return opened
 	}
 	// A parent that hangs is not given up for some seconds. Its machines then answer its twin.
 	c.env.After(spareWait, func() {
@@ -137,6 +169,7 @@ func (c *census) openPoll(question wire.Poll, deliver func([]wire.Report), asks 
 	if c.report(opened, c.State().Height() < question.Height); !opened.reported {
 		c.env.After(storePatience, func() { c.report(opened, !opened.reported) })
 	}
+	return opened
 }
 
 // report answers once the poll's height and the denials are durable, or regardless of that.
@@ -183,6 +216,9 @@ func (c *census) collect(p *poll, reports []wire.Report) {
 		if gathered := p.gathered; len(gathered) > 0 {
 			p.gathered = nil
 			p.deliver(gathered)
+			if p.asker != nil && len(p.delivered) < maxKeptReports {
+				p.delivered = append(p.delivered, gathered...)
+			}
 		}
 	}
 	if len(p.gathered) == 0 {

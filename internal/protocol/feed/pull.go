@@ -201,6 +201,12 @@ func (pl *puller) preferred(p *peer) bool { return p.chosen || pl.inAuthority(p)
 func (pl *puller) askForMore(p *peer) {
 	pl.startDownload(p, p.heldSince > 0 && pl.env.Uptime()-p.heldSince >= waveEvery)
 	p.askedAfter, p.askedUpTo, p.turnAt, p.heldSince = pl.State().Height(), p.height, 0, 0
+	if p.parted && !pl.isServer() {
+		// The other branch may have opened epochs below this machine's height.
+		p.jump = &jump{trail: pl.State().Back(0)}
+		pl.ask(p, &wire.Pull{Mode: wire.PullCheckpoints})
+		return
+	}
 	pl.ask(p, &wire.Pull{After: p.askedAfter, Mode: pl.pullMode(p)})
 }
 
@@ -240,6 +246,10 @@ func (pl *puller) failed(p *peer, err error) {
 	if now := pl.env.Uptime(); now >= pl.warnAt {
 		pl.warnAt = now + time.Second
 		pl.env.Log().Warn("refused what a source sent", "source", p.link.Remote(), "error", err)
+	}
+	if errors.Is(err, trust.ErrBrokenChain) || errors.Is(err, trust.ErrWrongEpoch) || errors.Is(err, errRival) {
+		p.parted = true
+		pl.showBranch(p)
 	}
 	pl.rest(p)
 	pl.pullSoon()

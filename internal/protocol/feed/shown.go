@@ -15,8 +15,8 @@ const lostAfter = 5 * time.Second
 // give. A claim proves nothing, but this proves that the server is behind.
 type Shown struct {
 	trust.Trail
-	// Rival says that it is dated before the server's lower head, and so is probably on another chain.
-	Rival bool
+	// Superseding says that it is on another branch, which has superseded the server's own.
+	Superseding bool
 }
 
 // Shown returns the highest sealed head that this server has been shown above its own, or nil.
@@ -61,7 +61,11 @@ func (w *witness) onProof(p *peer, m *wire.Checkpoints) {
 	}
 	trail, err := base.Follow(w.verifier, m.Checkpoints[first:])
 	if err != nil {
+		trail, err = base.Branch(w.verifier, m.Checkpoints) // it may supersede this server's branch
+	}
+	if err != nil || !base.Allows(&trail) {
 		p.doubtedUntil = w.env.Uptime() + maxRest
+		w.showBranch(p)
 		w.compareEpochs(m.Checkpoints)
 		return
 	}
@@ -69,7 +73,7 @@ func (w *witness) onProof(p *peer, m *wire.Checkpoints) {
 		w.stuckSince = w.env.Uptime()
 		w.env.Log().Warn("shown a sealed head above this server's", "height", trail.Height(), "own", w.State().Height(), "by", p.link.Remote())
 	}
-	w.shown = &Shown{trail, trail.Header.Time < w.State().Header.Time}
+	w.shown = &Shown{trail, !w.State().Precedes(&trail)}
 	for _, other := range w.peers {
 		if other != p {
 			w.passShown(other)

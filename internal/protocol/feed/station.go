@@ -99,6 +99,7 @@ type peer struct {
 	pull
 	transfer
 	lookout
+	rivalry
 }
 
 // State returns the verified head.

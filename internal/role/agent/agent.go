@@ -50,12 +50,13 @@ type Agent struct {
 	refusals refusals
 	wake     wakeWatch
 
-	joining  *joining
-	rotation rotation
-	leaving  leaving
-	moving   moving
-	offer    offer
-	await    await
+	joining      *joining
+	rotation     rotation
+	leaving      leaving
+	moving       moving
+	offer        offer
+	branchReport branchReport
+	await        await
 
 	writer        *store.Writer
 	keys          *keyFile
@@ -141,6 +142,7 @@ func (a *Agent) open() error {
 	a.feed = feed.New(a.env, a.verifier, feedStore{a.chain, &a.kept, a.keys}, feed.Config{
 		Fork:      a.fork.evidence,
 		Forked:    a.forked,
+		Parted:    a.reportBranch,
 		Verified:  a.verified,
 		Advanced:  a.advanced,
 		Denied:    a.enforceDenial,
@@ -261,6 +263,7 @@ func (a *Agent) tellEnforced(last *trust.Sight, applied []trust.Applied) {
 // advanced stores a head, once it has been passed on.
 func (a *Agent) advanced(next *trust.State, applied []trust.Applied) {
 	a.chain.Save()
+	a.branchReport.follow(next)
 	if a.feed.Followers() > 0 {
 		a.chain.Relaying()
 	}

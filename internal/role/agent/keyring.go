@@ -141,7 +141,7 @@ func (k *keyring) holds(credential *trust.Credential) *nodeKey {
 
 // submitted returns the newest key that is meant to follow the credential's.
 func (k *keyring) submitted() *nodeKey {
-	if n := len(k.nodeKeys); n > 0 && k.nodeKeys[n-1].claim.Generation > k.credential.Generation {
+	if n := len(k.nodeKeys); n > 0 && k.nodeKeys[n-1].claim.Generation == k.credential.Generation+1 {
 		return &k.nodeKeys[n-1]
 	}
 	return nil

@@ -174,7 +174,7 @@ func (a *Agent) succeed(next *trust.Credential) bool {
 		a.depart()
 		return true
 	}
-	if next.Generation < own.Generation || next.Vouched < own.Vouched {
+	if (next.Generation < own.Generation || next.Vouched < own.Vouched) && !a.undone(next) {
 		return false
 	}
 	if next.Vouched > own.Vouched {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"meshlock/internal/core/codec"
@@ -25,14 +26,15 @@ type reign struct {
 	answered bool
 	repeater *node.Repeater
 
-	driver   *sealing.Driver // for the block after the head
-	proposal *trust.Proposal // nil until there is one for that height
-	refused  []refusal       // to be told if the proposal is sealed
-	hurried  bool            // the last block left routine updates out
-	pacer    node.Timer
-	posted   bool
-	dispute  dispute
-	setbacks setbacks
+	driver     *sealing.Driver // for the block after the head
+	proposal   *trust.Proposal // nil until there is one for that height
+	refused    []refusal       // to be told if the proposal is sealed
+	hurried    bool            // the last block left routine updates out
+	pacer      node.Timer
+	posted     bool
+	dispute    dispute
+	setbacks   setbacks
+	rebuilding rebuilding
 	// ignored counts the ticks for which signers that say they can vote have left a request unanswered, with nothing on their lines.
 	// carried counts those in which something was.
 	ignored, carried int
@@ -145,6 +147,7 @@ func (g *reign) tick() {
 		g.setChangeAside()
 		g.startHeight()
 	}
+	g.rebuildForStarts()
 	g.reviewDispute()
 	g.tickBeacon()
 }
@@ -161,7 +164,7 @@ func (g *reign) advanced() {
 	if g.proposal != nil && g.proposal.Head() == g.head().Head() {
 		g.refuse(g.refused)
 	}
-	g.ignored, g.carried = 0, 0
+	g.ignored, g.carried, g.rebuilding = 0, 0, rebuilding{}
 	g.startHeight()
 }
 
@@ -193,6 +196,8 @@ func (g *reign) consider() {
 	}
 	g.end()
 	switch wait, wanted := g.pool.backlog(g.head()).delay(g.env.Uptime() - g.lastBlock); {
+	case g.supersedingDue():
+		g.build()
 	case wanted && wait > 0:
 		g.pacer = g.env.After(wait, g.consider)
 	case wanted:
@@ -208,7 +213,7 @@ func (g *reign) inherited() *trust.Proposal {
 		return nil
 	}
 	proposal, err := trust.CheckProposal(g.head(), g.ledger.Directory(), g.verifier, block)
-	if err != nil || g.feed.Denials().CheckBlock(proposal, g.ledger.Directory()) != nil || proviso.CheckBlock(proposal, g.ledger.Directory()) != nil {
+	if err != nil || g.lacksStart(proposal) || g.feed.Denials().CheckBlock(proposal, g.ledger.Directory()) != nil || proviso.CheckBlock(proposal, g.ledger.Directory()) != nil {
 		return nil
 	}
 	return proposal
@@ -223,8 +228,12 @@ func (g *reign) build() {
 	k := packing{head: g.head(), denials: g.feed.Denials(), setAside: g.setAside, inTurn: g.inTurn,
 		directory: directory, withdrawn: map[trust.PublicKey]bool{},
 		revoked: map[trust.Target]bool{}, builder: trust.NewBuilder(g.head(), directory, g.verifier)}
+	if err := k.builder.SetAnnex(g.annexes.after(g.head())); err != nil {
+		g.env.Fail(fmt.Errorf("the annex of block %d: %w", g.head().Height()+1, err))
+		return
+	}
 	g.hurried = k.pack(g.pool, !g.hurried && !g.setbacks.fresh)
-	if k.builder.Len() > 0 {
+	if k.builder.Len() > 0 || g.supersedingDue() {
 		g.refused = k.refused
 		g.propose(k.builder.Finish(g.date()))
 	} else if len(k.refused) > 0 {

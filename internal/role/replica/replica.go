@@ -82,6 +82,7 @@ type Replica struct {
 	canvass  canvass
 	health   health
 	bridge   *recovery.Bridge
+	annexes  annexes
 	stamps   *stampbook.Book
 
 	members   []trust.Coordinator
@@ -97,7 +98,7 @@ type Replica struct {
 // Start opens the ledger and begins to serve.
 func Start(env node.Env, cfg Config) (*Replica, error) {
 	r := &Replica{
-		env: env, cfg: cfg, verifier: &trust.Verifier{}, limiter: newLimiter(cfg.Limits), pool: newPool(), canvass: newCanvass(),
+		env: env, cfg: cfg, verifier: &trust.Verifier{}, limiter: newLimiter(cfg.Limits), pool: newPool(), canvass: newCanvass(), annexes: annexes{},
 		joins: joins{byTag: map[uint64]joinRoute{}}, lastBlock: env.Uptime() - routinePace,
 	}
 	open := ledger.Open
@@ -163,6 +164,7 @@ func (r *Replica) advanced(head *trust.State, applied []trust.Applied) {
 	r.lastBlock = r.env.Uptime()
 	r.health.unsealed, r.health.resting, r.health.gaveUp = 0, 0, 0
 	r.noteSealed(applied)
+	r.annexes.settle(applied)
 	r.group.SetVerified(head.Height())
 	if r.reign != nil {
 		r.reign.advanced()
@@ -302,6 +304,9 @@ func (r *Replica) fromSigner(from *conn, message wire.Message) bool {
 		return true
 	case *wire.EndVote:
 		r.passBack(from, &m.Tag, m)
+		return true
+	case *wire.Annex:
+		r.receiveAnnex(from.signer, m)
 		return true
 	case *wire.Starting:
 		r.signerStarting(from, m)

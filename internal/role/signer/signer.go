@@ -100,7 +100,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.renewNonce()
 	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
-		Advanced: s.advanced, Denied: func(d *trust.Denial) { s.sight(d); s.denied(d) }, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy, Attest: s.attest,
+		Advanced: s.advanced, Denied: func(d *trust.Denial) { s.sight(d); s.denied(d) }, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy, Parted: s.reviewRivals, Attest: s.attest,
 		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
 	})
 	s.feed.Watch(guard.Review)
@@ -127,6 +127,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	if len(applied) > 0 {
 		s.noteDate(next.Header.Time, len(applied) == 1 && s.voter.Ready())
 	}
+	s.settleAnnex(applied)
 	s.advanceVoter(next)
 	s.stamps.Advanced()
 	s.observeHead()
@@ -178,6 +179,7 @@ type replicaLinks Signer
 
 func (h *replicaLinks) Opened(link node.Link) {
 	s := (*Signer)(h)
+	s.repeatAnnex(link)
 	link.Send(s.ownHealth())
 	s.greetReplica(link)
 	s.feed.Attach(link, feed.Upstream)

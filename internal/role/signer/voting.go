@@ -27,6 +27,7 @@ type sealer struct {
 	*base
 	voting  voting
 	canvass canvass
+	annex   annexWishes
 	roll    *confirm.Roll
 	// onReady follows each time that it begins to vote.
 	onReady    func()
@@ -70,6 +71,7 @@ func (s *Signer) startVoting() error {
 		return err
 	}
 	s.voting.rollCall = sealing.NewBriefRollCall(s.env.Entropy(), s.verifier)
+	s.drawNonce()
 	s.checkAwake()
 	s.sealOwnSoon() // once its closings are back, from the disk and from Inherit
 	s.env.Post(s.callRoll)
@@ -181,6 +183,9 @@ func (se *sealer) checkBlock(block *trust.Block) error {
 		return err
 	}
 	if err := proviso.CheckBlock(proposed, se.ledger.Directory()); err != nil {
+		return err
+	}
+	if err := se.checkAnnex(proposed); err != nil {
 		return err
 	}
 	se.voting.checked = proposed

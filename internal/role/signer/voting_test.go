@@ -63,6 +63,7 @@ func (c *cluster) commit(block *trust.Block) *wire.SealRequest {
 // blockOf builds the block after the head, taking signatures on trust.
 func (c *cluster) blockOf(u trust.Update) *trust.Block {
 	b := trust.NewBuilder(c.head(), c.newest().ledger.Directory(), nil)
+	c.check(b.SetAnnex(c.starts()))
 	trusttest.Must(b.Add(&u))
 	return &b.Finish(0).Block
 }

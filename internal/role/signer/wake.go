@@ -30,6 +30,7 @@ func (se *sealer) checkAwake() {
 	se.env.Log().Info("the signer's clock has leapt, so it asks whether its head is still the latest")
 	se.abreastUntil = now.uptime + wire.HealthyLag
 	se.voting.rollCall = sealing.NewBriefRollCall(se.env.Entropy(), se.verifier)
+	se.drawNonce()
 	c := &se.canvass
 	c.waived, c.woken = false, true
 	for _, slot := range slices.Sorted(maps.Keys(c.inquiries)) {

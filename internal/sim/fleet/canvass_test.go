@@ -29,12 +29,8 @@ func TestALostAnswerHoldsStartingSignersOnlyUntilTheNextPoll(t *testing.T) {
 				t.Fatal(result.Err)
 			}
 			t.Logf("the signers voted after %v", waited)
-			report := t.Errorf
-			if lose && !*knownMisses {
-				report = func(format string, args ...any) { t.Logf("expected failure: "+format, args...) }
-			}
 			if waited > limit {
-				report("the limit is %v: see journal/bug-7.32-lost-answer-to-a-poll-is-not-repeated.md", limit)
+				t.Errorf("the limit is %v", limit)
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -25,6 +26,8 @@ type hijacker struct {
 	links   []node.Link
 	updates []trust.Update // submitted to it, and never acknowledged
 	moves   int
+	// wishes has what each signer last asked to have in an annex.
+	wishes map[trust.PublicKey]*wire.Annex
 }
 
 // A plot is the blocks that hijackers push at one height.
@@ -32,10 +35,12 @@ type plot struct {
 	parent *trust.State
 	rivals []*trust.Block
 	forged *trust.Block
+	// starts are those that the blocks carry. A signer that has started since votes for none of them.
+	starts []trust.Start
 }
 
 func (f *fleet) startHijacker(env node.Env) {
-	h := &hijacker{f: f, env: env}
+	h := &hijacker{f: f, env: env, wishes: map[trust.PublicKey]*wire.Annex{}}
 	env.Accept(h)
 	env.After(hijackerPace, h.move)
 }
@@ -56,6 +61,8 @@ func (h *hijacker) Received(link node.Link, message wire.Message) {
 				node.Send(to, m)
 			}
 		}
+	case *wire.Annex:
+		h.wishes[link.Peer()] = m
 	case *wire.Submit:
 		h.updates = append(h.updates, m.Update)
 		node.Send(link, pick(h.f, []wire.Message{
@@ -111,19 +118,31 @@ func (h *hijacker) move() {
 	}
 }
 
+// starts returns those that the block after a head must carry, for the honest signers to vote on it.
+func (h *hijacker) starts(parent *trust.State) (starts []trust.Start) {
+	for _, id := range parent.Authority().ActiveIDs() {
+		if m := h.wishes[parent.Authority().Signers[id].SealingKey]; m != nil && m.Run == parent.Summary.Extension.Lineage.Current() && parent.Authority().HasRecords() {
+			starts = append(starts, m.Starts...)
+		}
+	}
+	return starts
+}
+
 func (h *hijacker) plot(s *server) *plot {
 	f, parent := h.f, s.ledger.State()
-	if p := f.plots[parent.Head().Hash]; p != nil {
+	starts := h.starts(parent)
+	if p := f.plots[parent.Head().Hash]; p != nil && !slices.ContainsFunc(starts, func(s trust.Start) bool { return !slices.Contains(p.starts, s) }) {
 		return p
 	}
 	build := func(verifier *trust.Verifier, updates ...trust.Update) *trust.Block {
 		b := trust.NewBuilder(parent, s.ledger.Directory(), verifier)
+		trusttest.Must(b, b.SetAnnex(trust.Annex{Starts: starts}))
 		for i := range updates {
 			_, _ = b.Add(&updates[i]) // whichever are valid
 		}
 		return &b.Finish(f.random.Uint64N(1 << 40)).Block
 	}
-	p := &plot{parent: parent}
+	p := &plot{parent: parent, starts: starts}
 	for range 2 {
 		p.rivals = append(p.rivals, build(f.network.Verifier, some(f, h.updates[max(0, len(h.updates)-3):])...))
 	}

@@ -1,0 +1,135 @@
+// Package supersede works out what the log must do before it may supersede a rival branch.
+//
+// Machines on that branch enforce its revocations, departures and changes of authority. They move
+// to a head that supersedes their own, so that head must keep all of those. Signers repeat the
+// revocations and departures unasked. Changes of authority are for approvers to repeat.
+//
+// The package is pure, and goes by the two heads alone. Blocks of the rival are not needed.
+package supersede
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"meshlock/internal/core/codec"
+	"meshlock/internal/core/lineage"
+	"meshlock/internal/core/trust"
+)
+
+// sharedEpochs counts the epochs that both branches began with the same block. The genesis is one.
+func sharedEpochs(live, rival *trust.Trail) int {
+	count := 0
+	for count < min(len(live.Epochs), len(rival.Epochs)) && live.Epochs[count].Header == rival.Epochs[count].Header {
+		count++
+	}
+	return count
+}
+
+// Shared returns the greatest height up to which two branches are proved to be the same.
+func Shared(live, rival *trust.Trail) uint64 {
+	return max(lineage.Shared(live.Lineage(), rival.Lineage()), live.Epochs[sharedEpochs(live, rival)-1].Header.Height)
+}
+
+// Ended returns, by slot, the live machines that were in the log before the branches parted and have gone on the rival.
+// Credential returns the one that a server has for an occupied slot. It is a stand-in only if no other is known.
+func Ended(live, rival *trust.State, credential func(slot uint32) *trust.Credential) (ended []trust.Target) {
+	shared := Shared(&live.Trail, &rival.Trail)
+	for slot := range live.Roster.Depots() {
+		target := credential(slot).Target()
+		wasShared := target.Since() <= shared
+		if target.StandsIn() {
+			// A stand-in dates from a recovery, whose block admits nobody. If that came later still, only a vacancy tells.
+			wasShared = slot < rival.Summary.Slots && (target.Since() <= shared+1 || !rival.Roster.Entry(slot).Occupied())
+		}
+		if wasShared && !rival.Holds(target) {
+			ended = append(ended, target)
+		}
+	}
+	return ended
+}
+
+// Unrepeated names the changes of authority and settings that the rival made after
+// the branches parted, and that the live log has not made since then.
+func Unrepeated(live, rival *trust.Trail) (changes []string) {
+	shared := sharedEpochs(live, rival)
+	if shared == len(rival.Epochs) {
+		return nil
+	}
+	base, theirs := &live.Epochs[shared-1].Summary, &rival.Summary
+	for _, p := range parts {
+		want := p.value(theirs)
+		repeated := slices.ContainsFunc(live.Epochs[shared:], func(k trust.Checkpoint) bool { return p.value(&k.Summary) == want })
+		if want != p.value(base) && !repeated {
+			changes = append(changes, p.name+" "+want)
+		}
+	}
+	for _, secret := range base.Authority.Disablements {
+		if !slices.Contains(theirs.Authority.Disablements, secret) && slices.Contains(live.Authority().Disablements, secret) {
+			changes = append(changes, "replace the disablement secrets")
+			break
+		}
+	}
+	for id := range theirs.Authority.Signers {
+		if change := unrepeatedFor(&theirs.Authority.Signers[id], &base.Authority, live, Shared(live, rival)); change != "" {
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}
+
+// unrepeatedFor compares one of the rival's signers with what the live log has made of the same key.
+func unrepeatedFor(theirs *trust.Signer, base *trust.Authority, live *trust.Trail, shared uint64) string {
+	before, ours := signerWith(base, theirs.SigningKey), signerWith(live.Authority(), theirs.SigningKey)
+	removed := theirs.HandOver != nil && (before == nil || before.HandOver == nil)
+	switch {
+	case ours == nil && theirs.HandOver == nil:
+		return "add signer " + theirs.Name
+	case ours == nil:
+		return ""
+	case removed && ours.HandOver == nil && !theirs.HandOver.Stolen:
+		return "remove signer " + ours.Name
+	case removed && ours.HandOver == nil:
+		return fmt.Sprintf("remove signer %s as stolen, with a cut-off no later than height %d", ours.Name, min(theirs.HandOver.CutOff.Height, shared))
+	case removed && theirs.HandOver.Stolen && theirs.HandOver.CutOff.Height < min(shared, ours.HandOver.CutOff.Height):
+		return fmt.Sprintf("cut signer %s off at height %d, which can no longer be done", ours.Name, theirs.HandOver.CutOff.Height)
+	case before != nil && theirs.HandOver == nil && ours.HandOver == nil && theirs.Votes != before.Votes && ours.Votes == before.Votes:
+		return fmt.Sprintf("give signer %s %d votes", ours.Name, theirs.Votes)
+	}
+	return ""
+}
+
+func signerWith(a *trust.Authority, key trust.PublicKey) *trust.Signer {
+	if id, found := a.Find(key); found {
+		return &a.Signers[id]
+	}
+	return nil
+}
+
+// A part is something that approvers set as a whole. Its value is in words, which differ if the parts do.
+type part struct {
+	name  string
+	value func(*trust.Summary) string
+}
+
+var parts = []part{
+	{"set the tolerance to", func(s *trust.Summary) string {
+		if policy := s.Authority.Policy; policy.FixedTolerance {
+			return fmt.Sprint(policy.Tolerance)
+		}
+		return "the default"
+	}},
+	{"set the approvals to", func(s *trust.Summary) string { return fmt.Sprint(s.Authority.Policy.Approvals) }},
+	{"set the budget to", func(s *trust.Summary) string { return fmt.Sprint(s.Authority.Policy.Budget) }},
+	{"set the replicas to", func(s *trust.Summary) string {
+		return fmt.Sprint(slices.SortedFunc(slices.Values(s.Authority.Coordinators), func(a, b trust.Coordinator) int { return bytes.Compare(a.Key[:], b.Key[:]) }))
+	}},
+	{"set the end of support for agents of 0.8.0 to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.OldAgentsEnded) }},
+	{"reserve the ranges", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Reserved) }},
+	{"name the relays", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Relays) }},
+	{"set the tags to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.Tags) }},
+	{"set the access rules whose hash is", func(s *trust.Summary) string {
+		return fmt.Sprintf("%x", codec.Encode(&s.Extension.Settings.AccessRules))
+	}},
+	{"set the expiry to", func(s *trust.Summary) string { return fmt.Sprint(s.Extension.Settings.ExpireAfter) }},
+}

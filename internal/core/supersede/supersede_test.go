@@ -1,0 +1,83 @@
+package supersede
+
+import (
+	"slices"
+	"testing"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+)
+
+// A branch is a network with the machines that it had before the servers were restored.
+type branch struct {
+	*trusttest.Network
+	machines []*trusttest.Machine
+}
+
+func parted() (live, lost branch) {
+	for _, b := range []*branch{&live, &lost} {
+		b.Network = trusttest.New(1, 5)
+		b.BeginRun("founding")
+		b.machines = b.Enrol(0, "oslo", 4)
+		b.Commit()
+	}
+	live.BeginRun("restored")
+	return live, lost
+}
+
+func TestEndedAreTheSharedMachinesThatWentOnTheRival(t *testing.T) {
+	for _, recovers := range []bool{false, true} {
+		live, lost := parted()
+		want := []trust.Target{live.Credential(live.machines[1]).Target(), live.Credential(live.machines[2]).Target()}
+		lost.Commit(lost.Rotate(lost.machines[0]), lost.Revoke(0, lost.machines[1]), lost.Leave(lost.machines[2]))
+		live.Commit(live.Revoke(1, live.machines[3]))
+		live.Enrol(1, "rome", 3) // the rival has never had these
+		if recovers {
+			live.Commit(live.Recover())
+		}
+		got := Ended(live.State, lost.State, live.Directory.Slot)
+		if !slices.EqualFunc(got, want, func(a, b trust.Target) bool { return a.Names(b) }) {
+			t.Errorf("after a recovery: %t; got %v, want %v", recovers, got, want)
+		}
+	}
+}
+
+func TestEachChangeOfTheRivalMustBeRepeated(t *testing.T) {
+	changing := func(edit func(*trust.Authority)) func(branch) trust.Update {
+		return func(b branch) trust.Update { return b.Change(func(c *trust.Change) { edit(&c.Authority) }) }
+	}
+	for name, change := range map[string]func(branch) trust.Update{
+		"budget":    changing(func(a *trust.Authority) { a.Policy.Budget = 3 }),
+		"approvals": changing(func(a *trust.Authority) { a.Policy.Approvals = 3 }),
+		"tolerance": changing(func(a *trust.Authority) { a.Policy.FixedTolerance = true }),
+		"replicas":  changing(func(a *trust.Authority) { a.Coordinators = a.Coordinators[:1] }),
+		"secrets":   changing(func(a *trust.Authority) { a.Disablements = []trust.Hash{{1}} }),
+		"votes":     changing(func(a *trust.Authority) { a.Signers[0].Votes = 2 }),
+		"settings":  func(b branch) trust.Update { return b.Set(func(s *trust.Settings) { s.ExpireAfter = 9 }) },
+		"retired":   func(b branch) trust.Update { return b.Remove(3, 0, 3, false) },
+		"stolen":    func(b branch) trust.Update { return b.Remove(0, 1, 1, true) },
+		"added": func(b branch) trust.Update {
+			return b.Change(func(c *trust.Change) { c.Authority.Signers = append(c.Authority.Signers, b.NewSigner()) })
+		},
+	} {
+		live, lost := parted()
+		lost.Commit(change(lost))
+		lost.Commit(lost.Recover())
+		if got := Unrepeated(&live.State.Trail, &lost.State.Trail); len(got) != 1 {
+			t.Errorf("%s: approvers are asked for %q", name, got)
+		}
+		live.Commit(change(live))
+		if got := Unrepeated(&live.State.Trail, &lost.State.Trail); len(got) != 0 {
+			t.Errorf("%s: after the repeat they are asked for %q", name, got)
+		}
+	}
+}
+
+func TestALaterCutOffDoesNotKeepAnEarlierOne(t *testing.T) {
+	live, lost := parted()
+	lost.Commit(lost.Remove(0, 1, 1, true))
+	live.Commit(live.Remove(0, 1, live.State.Height(), false))
+	if got := Unrepeated(&live.State.Trail, &lost.State.Trail); len(got) != 1 {
+		t.Errorf("approvers are asked for %q", got)
+	}
+}

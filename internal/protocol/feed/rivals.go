@@ -1,0 +1,216 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/lineage"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wire"
+)
+
+// Two nodes whose heads do not fit together show each other their heads. A machine that so learns
+// of a fork shows its head to the replicas too. A server fetches the roster of a rival head,
+// and offers it to the other servers, because signers need it to supersede that branch.
+// Nothing waits for any of this, so a holder that withholds its roster strands only itself.
+
+const (
+	// branchGap is the least time between two heads that are shown on one link, or that are verified from it.
+	branchGap = time.Second
+	// maxRivals bounds both the rival heads that a server holds, and those that it fetches from machines at once.
+	maxRivals = 4
+	// A fetch is given up for another once it has had no part for fetchSilence, or has lasted for fetchTurn.
+	fetchSilence, fetchTurn = 5 * time.Second, 5 * time.Minute
+	// A snapshot may have snapshotSlotBytes for each slot, and snapshotProofBytes besides.
+	snapshotSlotBytes, snapshotProofBytes = 128, 8 << 20
+)
+
+// rivalry is what has passed on one link about branches.
+type rivalry struct {
+	// parted is set while the other end's log does not continue this node's. It is then asked for its whole proof.
+	parted bool
+	// showBranchAt is when it may next be shown this node's head.
+	showBranchAt time.Duration
+	// badBranchUntil is when its Branch is next verified, after one that proved nothing.
+	badBranchUntil time.Duration
+}
+
+// A rivalFetch is the snapshot of a verified rival head, as far as it has come from one source.
+type rivalFetch struct {
+	source         *peer
+	trail          trust.Trail
+	snapshot       []byte
+	began, heardAt time.Duration
+}
+
+// rivals is the part of a Feed that deals with other branches.
+type rivals struct {
+	*station
+	// pullAgain asks the sources again.
+	pullAgain func()
+
+	// held are a server's rival heads, the highest first. Its own head supersedes none of them.
+	held     []*trust.State
+	fetches  []*rivalFetch
+	offering bool
+	// foreign is the height of a rival head that too few current signers have sealed, or 0.
+	foreign uint64
+
+	// snapshot is that of the head named served, while others are fetching it.
+	served   trust.Hash
+	snapshot []byte
+}
+
+// Rivals returns the heads of other branches that a server holds with their rosters, and has yet to supersede. The highest is first.
+func (r *rivals) Rivals() []*trust.State {
+	own := r.State()
+	r.held = slices.DeleteFunc(r.held, func(rival *trust.State) bool { return !awaitsSupersession(&own.Trail, &rival.Trail) })
+	return r.held
+}
+
+// Foreign returns the height of a rival head that this server will not supersede, or 0. Only signers that have been
+// removed vouch for that head, so thieves of their keys may have made it up, to have machines revoked.
+func (r *rivals) Foreign() uint64 { return r.foreign }
+
+func awaitsSupersession(own, rival *trust.Trail) bool {
+	return lineage.Parted(own.Lineage(), rival.Lineage()) && len(lineage.Unsuperseded(own.Lineage(), rival.Lineage())) > 0 && !own.SupersededBy(rival)
+}
+
+// BranchOf returns the message that shows a head.
+func BranchOf(head *trust.State) *wire.Branch {
+	proof := head.Proof()
+	return &wire.Branch{Checkpoints: proof[max(0, len(proof)-wire.MaxBranchCheckpoints):]}
+}
+
+// showBranch sends this node's head to a peer that seems to be on another branch.
+func (st *station) showBranch(p *peer) {
+	if now := st.env.Uptime(); now >= p.showBranchAt && st.State().Height() > 0 {
+		p.showBranchAt = now + branchGap
+		st.send(p, wire.Encode(BranchOf(st.State())))
+	}
+}
+
+func (r *rivals) onBranch(p *peer, m *wire.Branch) {
+	now, own := r.env.Uptime(), r.State()
+	if len(m.Checkpoints) == 0 || now < p.badBranchUntil || r.has(p, m.Checkpoints[len(m.Checkpoints)-1].Header.Hash()) {
+		return
+	}
+	trail, err := own.Branch(r.verifier, m.Checkpoints)
+	if err != nil || !lineage.Parted(own.Lineage(), trail.Lineage()) {
+		p.badBranchUntil = now + branchGap
+		return
+	}
+	switch {
+	case !r.isServer() && own.SupersededBy(&trail):
+		p.parted, p.height, p.restUntil = true, max(p.height, trail.Height()), 0
+		r.pullAgain()
+		return
+	case !r.isServer() && r.config.Parted != nil:
+		r.config.Parted()
+	case r.isServer() && awaitsSupersession(&own.Trail, &trail):
+		r.fetch(p, trail)
+	}
+	if !r.isServer() || !r.inAuthority(p) {
+		r.showBranch(p)
+	}
+}
+
+// has reports whether another server's offer is of a head that this one holds.
+func (r *rivals) has(p *peer, head trust.Hash) bool {
+	return r.inAuthority(p) && slices.ContainsFunc(r.held, func(rival *trust.State) bool { return rival.Head().Hash == head })
+}
+
+func (r *rivals) fetch(p *peer, trail trust.Trail) {
+	now, current := r.env.Uptime(), r.State().Authority()
+	if trail.Backing(&trail.SealedHeader, current) <= current.Tolerance() {
+		r.foreign = trail.Height()
+		return
+	}
+	r.fetches = slices.DeleteFunc(r.fetches, func(f *rivalFetch) bool {
+		return r.byLink[f.source.link] != f.source || now-f.heardAt > fetchSilence && !f.source.link.Arriving() || now-f.began > fetchTurn
+	})
+	switch {
+	case slices.ContainsFunc(r.Rivals(), func(rival *trust.State) bool { return trail.Precedes(&rival.Trail) }):
+	case slices.ContainsFunc(r.fetches, func(f *rivalFetch) bool { return f.source.link.Peer() == p.link.Peer() }):
+	case len(r.fetches) >= maxRivals && !r.inAuthority(p):
+	default:
+		r.fetches = append(r.fetches, &rivalFetch{source: p, trail: trail, began: now, heardAt: now})
+		r.send(p, wire.Encode(&wire.AskBranch{Head: trail.Head().Hash}))
+	}
+}
+
+func (r *rivals) onBranchPart(p *peer, m *wire.BranchPart) {
+	at := slices.IndexFunc(r.fetches, func(f *rivalFetch) bool {
+		return f.source == p && f.trail.Head().Hash == m.Head && uint64(len(f.snapshot)) == m.Offset
+	})
+	if at < 0 {
+		return
+	}
+	f := r.fetches[at]
+	f.snapshot, f.heardAt = append(f.snapshot, m.Data...), r.env.Uptime()
+	if len(m.Data) == wire.BranchPartBytes && len(f.snapshot) <= snapshotProofBytes+snapshotSlotBytes*int(f.trail.Summary.Slots) {
+		r.send(p, wire.Encode(&wire.AskBranch{Head: m.Head, Offset: uint64(len(f.snapshot))}))
+		return
+	}
+	r.fetches = slices.Delete(r.fetches, at, at+1)
+	rival, err := trust.Restore(r.verifier, r.State().Network, f.snapshot, nil)
+	if err != nil || rival.Head() != f.trail.Head() {
+		p.badBranchUntil = r.env.Uptime() + maxRest
+		return
+	}
+	r.hold(rival)
+}
+
+// hold keeps a rival head in place of its ancestors, whose revocations it has too.
+func (r *rivals) hold(rival *trust.State) {
+	if slices.ContainsFunc(r.Rivals(), func(held *trust.State) bool { return rival.Precedes(&held.Trail) }) {
+		return
+	}
+	r.env.Log().Warn("a machine is on another branch of the log", "height", rival.Height(), "shared", lineage.Shared(r.State().Lineage(), rival.Lineage()))
+	r.held = append(slices.DeleteFunc(r.held, func(held *trust.State) bool { return held.Precedes(&rival.Trail) }), rival)
+	slices.SortFunc(r.held, func(a, b *trust.State) int {
+		ours, theirs := a.Head().Hash, b.Head().Hash
+		return cmp.Or(cmp.Compare(b.Height(), a.Height()), slices.Compare(ours[:], theirs[:]))
+	})
+	r.held = r.held[:min(len(r.held), maxRivals)]
+	if !r.offering {
+		r.offer()
+	}
+}
+
+// offer repeats the rival heads to the other servers, and to this one's role, until the log has superseded them.
+func (r *rivals) offer() {
+	if r.offering = len(r.Rivals()) > 0; !r.offering {
+		return
+	}
+	r.env.After(branchGap, r.offer)
+	for _, rival := range r.held {
+		frame := wire.Encode(BranchOf(rival))
+		for _, p := range r.peers {
+			if r.inAuthority(p) && p.link.Backlog() == 0 {
+				r.send(p, frame)
+			}
+		}
+	}
+	if r.config.Parted != nil {
+		r.config.Parted()
+	}
+}
+
+func (r *rivals) onAskBranch(p *peer, m *wire.AskBranch) {
+	if !r.inAuthority(p) || p.link.Backlog() > maxUnread {
+		return
+	}
+	if r.served != m.Head {
+		heads := append([]*trust.State{r.State()}, r.held...)
+		at := slices.IndexFunc(heads, func(head *trust.State) bool { return head.Head().Hash == m.Head })
+		if at < 0 {
+			return
+		}
+		r.served, r.snapshot = m.Head, heads[at].Snapshot()
+		r.env.After(fetchSilence, func() { r.served, r.snapshot = trust.Hash{}, nil })
+	}
+	rest := r.snapshot[min(m.Offset, uint64(len(r.snapshot))):]
+	r.send(p, wire.Encode(&wire.BranchPart{AskBranch: *m, Data: rest[:min(len(rest), wire.BranchPartBytes)]}))
+}

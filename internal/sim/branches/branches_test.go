@@ -1,0 +1,146 @@
+package branches
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/supersede"
+	"meshlock/internal/sim/simtest"
+)
+
+var seeds = flag.Uint64("seeds", 40, "how many seeds fork the log")
+
+// A cast divides the machines, with some of each depot in each part.
+type cast struct {
+	// holders run only while the blocks are sealed that the servers then lose, and others only afterwards.
+	holders, others []*machine
+	// victims stay off, and may be revoked.
+	victims []*machine
+}
+
+func (w *world) cast() (c cast) {
+	for i, m := range w.machines {
+		switch i % 4 {
+		case 0:
+			c.holders = append(c.holders, m)
+		case 1:
+			c.others = append(c.others, m)
+		default:
+			c.victims = append(c.victims, m)
+		}
+	}
+	if w.random.IntN(2) == 0 {
+		c.holders, c.others = c.others, c.holders // the first machines of a depot are the roots of its tree
+	}
+	switchOff(c.victims)
+	return c
+}
+
+// work seals some blocks, and returns the machines that those revoke.
+func (w *world) work(running, victims []*machine, blocks int) (revoked []*machine) {
+	for range blocks {
+		victim := victims[w.random.IntN(len(victims))]
+		switch kind := w.random.IntN(4); {
+		case kind == 0 && w.head().Holds(victim.target):
+			w.revoke(victim)
+			revoked = append(revoked, victim)
+		case kind == 1:
+			w.admitStranger()
+		default:
+			w.rotate(running[w.random.IntN(len(running))])
+		}
+	}
+	w.awaitTogether()
+	return revoked
+}
+
+// fork seals lost on one branch, restores the servers, and seals live on another. Then all machines run.
+func (w *world) fork(c cast, lost, live func()) {
+	w.awaitTogether()
+	w.backUp()
+	switchOff(c.others)
+	lost()
+	w.awaitTogether()
+	switchOff(c.holders)
+	w.restore()
+	switchOn(c.others)
+	w.awaitSealing()
+	live()
+	w.awaitTogether()
+	switchOn(c.holders)
+	w.Run(time.Millisecond)
+}
+
+func (w *world) requireEnded(c cast, revoked []*machine) {
+	w.t.Helper()
+	for _, m := range w.machines {
+		if holds := w.head().Holds(m.target); holds == slices.Contains(revoked, m) {
+			w.t.Fatalf("%s is in the log: %t; it was revoked on a branch: %t", m.Name, holds, holds)
+		}
+	}
+	for _, m := range slices.Concat(c.holders, c.others) { // the move has reached their disks
+		m.PowerOff()
+		m.Restart()
+	}
+	w.Run(time.Second)
+	w.awaitTogether()
+}
+
+func eachSeed(t *testing.T, count uint64, test func(w *world)) {
+	t.Parallel()
+	for seed := range simtest.Seeds(count) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			test(newWorld(t, seed, 16))
+		})
+	}
+}
+
+func TestG5TheFleetComesTogetherWithTheRevocationsOfEveryBranch(t *testing.T) {
+	eachSeed(t, *seeds, func(w *world) {
+		c := w.cast()
+		var revoked []*machine
+		for range 1 + w.random.IntN(3) {
+			w.fork(c,
+				func() { revoked = append(revoked, w.work(c.holders, c.victims, 1+w.random.IntN(12))...) },
+				func() { revoked = append(revoked, w.work(c.others, c.victims, 1+w.random.IntN(12))...) })
+			w.awaitTogether()
+			w.requireEnded(c, revoked)
+		}
+	})
+}
+
+func TestG5ABranchThatChangedTheAuthorityIsSupersededOnceThatIsRepeated(t *testing.T) {
+	eachSeed(t, *seeds/4, func(w *world) {
+		c, edit := w.cast(), proposal.Edit{Budget: new(uint32(9))}
+		var revoked []*machine
+		w.fork(c, func() {
+			for range w.random.IntN(3) { // the lost branch may have more epochs than the live one will
+				w.change(proposal.Edit{Budget: new(w.head().Authority().Policy.Budget + 1)})
+			}
+			w.change(edit)
+			w.revoke(c.victims[0])
+			revoked = append(w.work(c.holders, c.victims, w.random.IntN(8)), c.victims[0])
+		}, func() {
+			if w.random.IntN(2) == 0 {
+				w.change(proposal.Edit{Approvals: new(2)})
+			}
+			revoked = append(revoked, w.work(c.others, c.victims, 1+w.random.IntN(8))...)
+		})
+		w.Run(patience)
+		rivals := w.signers[0].signer.Feed().Rivals()
+		if len(rivals) != 1 || w.head().Holds(c.victims[0].target) || c.holders[0].agent.State().Authority().Policy.Budget != 9 {
+			w.t.Fatalf("a signer holds %d rivals; their revocations must be repeated at once, and their machines must stay", len(rivals))
+		}
+		if asked := supersede.Unrepeated(&w.head().Trail, &rivals[0].Trail); !slices.Equal(asked, []string{"set the budget to 9"}) {
+			w.t.Fatalf("approvers are asked for %q", asked)
+		}
+		w.change(edit)
+		w.awaitTogether()
+		w.requireEnded(c, revoked)
+	})
+}

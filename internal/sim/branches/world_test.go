@@ -1,0 +1,248 @@
+package branches
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/edge/disk/disktest"
+	"meshlock/internal/edge/kv/kvtest"
+	"meshlock/internal/edge/tunnel"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/role/agent"
+	"meshlock/internal/role/replica"
+	"meshlock/internal/role/signer"
+	"meshlock/internal/sim"
+)
+
+// patience is P2's limit, in simulated time.
+const patience = time.Minute
+
+// A world is production servers and agents.
+type world struct {
+	*sim.World
+	t        *testing.T
+	random   *rand.Rand
+	net      *trusttest.Network
+	servers  []*server
+	signers  []*server
+	machines []*machine
+}
+
+type server struct {
+	*sim.Node
+	db, backup *kvtest.Memory
+	signer     *signer.Signer
+}
+
+type machine struct {
+	*sim.Node
+	target trust.Target
+	agent  *agent.Agent
+	// height is that of the last head that it enforced, and ended has the machines that any of its heads lacked.
+	height uint64
+	ended  map[*machine]bool
+}
+
+func newWorld(t *testing.T, seed uint64, machines int) *world {
+	w := &world{World: sim.NewWorld(seed), t: t, net: trusttest.New(seed, 4)}
+	t.Cleanup(w.Close)
+	if w.random = w.Rand(); os.Getenv("MESHLOCK_TEST_LOG") != "" {
+		w.LogTo = os.Stderr
+	}
+	w.net.BeginRun("founding")
+	members := slices.Concat(w.net.Enrol(0, "north", machines/2), w.net.Enrol(1, "south", machines/2))
+	history := kvtest.NewMemory()
+	log := trusttest.Must(ledger.Open(history, w.net.Genesis, w.net.Verifier))
+	next, applied, err := log.State().Replay(w.net.Verifier, w.net.Blocks)
+	w.check(err)
+	w.check(log.Append(next, applied))
+	for i, at := range w.net.State.Authority().Coordinators {
+		s := &server{db: history.Clone()}
+		s.Node = w.Add(fmt.Sprint("replica-", i), netip.MustParseAddrPort(at.Address), at.Key, func(env node.Env) error {
+			s.db.Crash()
+			_, err := replica.Start(env, replica.Config{Key: at.Key, DB: s.db, Genesis: w.net.Genesis})
+			return err
+		})
+		w.servers = append(w.servers, s)
+	}
+	for i, keys := range w.net.Signers {
+		s := &server{db: history.Clone()}
+		s.Node = w.Add(fmt.Sprint("signer-", i), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) (err error) {
+			s.db.Crash()
+			s.signer, err = signer.Start(env, signer.Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: w.net.Genesis})
+			return err
+		})
+		w.servers, w.signers = append(w.servers, s), append(w.signers, s)
+	}
+	for _, member := range members {
+		w.addMachine(member)
+	}
+	w.awaitSealing()
+	return w
+}
+
+func (w *world) addMachine(member *trusttest.Machine) {
+	d, credential := disktest.NewMemory(), w.net.Credential(member)
+	w.check(agent.ProvisionHead(d, w.net.State))
+	w.check(agent.Provision(d, agent.Machine{Identity: member.Identity, NodeSecret: member.NodeSecret, Credential: credential, Genesis: w.net.Genesis}))
+	m := &machine{target: credential.Target(), ended: map[*machine]bool{}}
+	w.machines = append(w.machines, m)
+	m.Node = w.Add(credential.Name, credential.Address, credential.Identity, func(env node.Env) (err error) {
+		observer := agent.Observer{Enforced: func(e agent.Enforcement) { w.judge(m, e.Head) }}
+		m.agent, err = agent.Start(env, agent.Config{Disk: d, Volatile: disktest.NewMemory(), Tunnel: idleTunnel{}, Address: credential.Address, Observer: observer})
+		return err
+	})
+}
+
+// judge holds each head that a machine enforces to G5: it is no lower than the last, and brings nobody back.
+func (w *world) judge(m *machine, head *trust.Sight) {
+	if head.Height() < m.height {
+		w.t.Errorf("%s went back from height %d to %d", m.Name, m.height, head.Height())
+	}
+	m.height = head.Height()
+	for _, other := range w.machines {
+		if head.Gone(other.target) {
+			m.ended[other] = true
+		} else if m.ended[other] {
+			w.t.Errorf("at %v and height %d, %s lets %s back in", w.Elapsed(), head.Height(), m.Name, other.Name)
+		}
+	}
+}
+
+type idleTunnel struct{}
+
+func (idleTunnel) Port() uint16                           { return 7411 }
+func (idleTunnel) SetEvents(tunnel.Events)                {}
+func (idleTunnel) SetIdentity([32]byte, netip.Addr) error { return nil }
+func (idleTunnel) AddPeer(tunnel.Peer) error              { return nil }
+func (idleTunnel) RemovePeer(netip.Addr)                  {}
+
+func (w *world) check(err error) {
+	if w.t.Helper(); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+// await runs until a condition returns nil.
+func (w *world) await(condition func() error) {
+	w.t.Helper()
+	for deadline := w.Elapsed() + patience; condition() != nil && w.Elapsed() < deadline; {
+		w.Run(100 * time.Millisecond)
+	}
+	w.check(condition())
+}
+
+func (w *world) head() *trust.State { return w.signers[0].signer.Ledger().State() }
+
+func (w *world) awaitSealing() {
+	w.t.Helper()
+	w.Run(time.Millisecond)
+	w.await(func() error {
+		for _, s := range w.signers {
+			if why := s.signer.Status().Unsealable; why != "" {
+				return fmt.Errorf("%s: %s", s.Name, why)
+			}
+		}
+		return nil
+	})
+}
+
+// awaitTogether waits until the running machines that the log still holds are members at its head, with their keys.
+func (w *world) awaitTogether() {
+	w.t.Helper()
+	w.await(func() error {
+		for _, m := range w.machines {
+			if !m.Up() || !w.head().Holds(m.target) {
+				continue
+			}
+			if status, stored := m.agent.Status(), m.agent.Stored(); status.Standing != agent.StandingMember || status.Rotating || stored == nil || stored.Head() != w.head().Head() {
+				return fmt.Errorf("the log is at height %d, and %s at %d: %+v", w.head().Height(), m.Name, m.height, status)
+			}
+		}
+		return nil
+	})
+}
+
+// finish runs an operation until it has given its result.
+func (w *world) finish(what string, start func(done func(error))) {
+	w.t.Helper()
+	outcome := fmt.Errorf("%s does not end", what)
+	start(func(err error) { outcome = err })
+	w.await(func() error { return outcome })
+}
+
+func (w *world) revoke(m *machine) {
+	w.finish("a revocation", func(done func(error)) {
+		w.signers[w.random.IntN(len(w.signers))].signer.Revoke([]trust.Target{m.target}, func(_ ledger.Receipt, err error) { done(err) })
+	})
+}
+
+func (w *world) rotate(m *machine) {
+	w.finish("a rotation", func(done func(error)) { m.agent.Rotate(func(_ agent.Rotation, err error) { done(err) }) })
+}
+
+func (w *world) admitStranger() {
+	w.finish("an admission", func(done func(error)) {
+		w.signers[0].signer.Admit(w.net.NewMachine("north").Application, func(_ signer.Admitted, err error) { done(err) })
+	})
+}
+
+// change has two signers approve a change of authority.
+func (w *world) change(edit proposal.Edit) {
+	epoch := w.head().Authority().Epoch
+	w.finish("a proposal", func(done func(error)) {
+		w.signers[0].signer.Propose(signer.Draft{Edit: edit}, func(p *proposal.Proposal, err error) {
+			if err == nil {
+				_, err = w.signers[1].signer.Approve(p)
+			}
+			done(err)
+		})
+	})
+	w.await(func() error {
+		if w.head().Authority().Epoch == epoch {
+			return fmt.Errorf("epoch %d does not end", epoch)
+		}
+		return nil
+	})
+}
+
+// backUp images the disks of the running servers.
+func (w *world) backUp() {
+	w.Run(time.Second)
+	for _, s := range w.servers {
+		s.backup = s.db.Clone()
+	}
+}
+
+// restore starts every server on its image, with a clock that may be a day off.
+func (w *world) restore() {
+	skew := time.Duration(w.random.IntN(3)-1) * 24 * time.Hour
+	for _, s := range w.servers {
+		s.PowerOff()
+	}
+	for _, s := range w.servers {
+		s.db, s.Skew = s.backup.Clone(), skew
+		s.Restart()
+	}
+}
+
+func switchOff(machines []*machine) {
+	for _, m := range machines {
+		m.PowerOff()
+	}
+}
+
+func switchOn(machines []*machine) {
+	for _, m := range machines {
+		m.Restart()
+	}
+}
