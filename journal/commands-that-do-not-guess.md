@@ -15,9 +15,9 @@ This replaces the checks in [keeping-machines.md](keeping-machines.md), and the 
 ## The decision
 
 Each argument is replaced by a rule that reads no history of intent: whole identities to keep a machine, no `--yes` for a name or address that a revoked machine had, and `--column` for two candidates.
-A prefix of an identity is refused too, since 8 digits can be ground and the genuine machine may be absent. That removed about 330 lines and added about 150.
+A prefix of an identity is refused too, since 8 digits can be ground and the genuine machine may be absent. That removed 470 lines and added 232.
 
-An earlier holder that *left* does not stop `revoke --yes`. Reimaged machines leave and join again every day, and a `revoke` that found the name's holder gone had revoked nobody.
+An earlier holder that *left* does not stop `revoke --yes`. Reimaged machines leave and join again under their names, and a `revoke` that found the name's holder gone had revoked nobody.
 A late repeat of such a run does revoke the next holder. Jobs that may be retried must give identities.
 
 ## The cost of looking for an earlier holder
@@ -28,7 +28,7 @@ So the ledger keeps an empty row for each name and address of a revoked machine,
 
 ## CSV variants
 
-229 automatically made variants of four sample files were given to `revoke --csv --dry-run`. None was misread. 65 were refused with the line or the cause: they had changed a name, or removed a column.
+229 automatically made variants of four sample files were given to `revoke --csv --dry-run`. None was misread. 65 were refused with the line or the cause: most had changed a name or a depot, and the rest had lost a column or gained a row that is no machine.
 
 ## Forwards
 

@@ -37,4 +37,4 @@ on reaching a head, just before its commit vote, and with each beacon.
 - The store first ignored a failed read, since stamps can be done without. `TestC23ASignerThatTheQuorumNeedsFailsAtEveryStepOfItsDisk` showed the mistake: a store that has failed once fails every later call.
 - The extra messages shifted the simulation's schedule, and seed 27 of `TestALostAnswerHoldsStartingSignersOnlyUntilTheNextPoll` met bug 7.32 without being made to.
 
-The new code is about 620 lines against the 421 that went, and not the 200 that were hoped for. It also serves `audit`, holds no key, and fetches what a server missed.
+The new code is about 770 lines against the 421 that went, and not the 200 that were hoped for. It also serves `audit`, holds no key, and fetches what a server missed.

@@ -45,7 +45,7 @@ func (c *cluster) wantCutOff(theft time.Time, want uint64) {
 // G9, with the coordinator's clocks anywhere, as many signers' clocks wrong as may lie, and in odd seeds a coordinator that drops stamps.
 // The stolen signer's clock may be wrong on top of that, which must still let none of its later machines in.
 func TestG9ACutOffByTimeIsRightOrRefused(t *testing.T) {
-	for seed := range uint64(simtest.Seeds(32)) {
+	for seed := range simtest.Seeds(32) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 9))
