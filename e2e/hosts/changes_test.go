@@ -29,7 +29,15 @@ func TestAFirewallThatDropsTheWholeMeshIsNamedAndAnOrdinaryOneIsNot(t *testing.T
 	p := newPair(t)
 	p.a.run("nft 'table ip other { chain input { type filter hook input priority 0; ip saddr 100.64.0.0/10 drop; }; }'")
 	p.a.await("meshlock status | grep 'firewall drops even the answers'")
-	p.a.await("curl -sS --max-time 2 http://%s/ && exit 1; meshlock status | grep 'not ready'", p.b.meshAddress())
+	said := p.a.await("curl -sS --max-time 2 http://%s/ && exit 1; said=$(meshlock status); grep 'drops calls from %[1]s,' <<<$said && echo $said", p.b.meshAddress())
+	p.a.run("meshlock doctor")
+	if strings.Contains(said, "not ready") {
+		t.Errorf("nobody has said that b must get in:\n%s", said)
+	}
+	p.a.run("meshlock agent configure --must-let-in %s; systemctl restart meshlock-agent", p.b.meshAddress())
+	p.a.await("curl -sS --max-time 2 http://%s/ && exit 1; meshlock status | grep 'not ready.*firewall'", p.b.meshAddress())
+	contains(t, p.a.refuse("meshlock doctor"), "drops calls from "+p.b.meshAddress())
+	contains(t, p.core.run("meshlock fleet || true"), "interface damaged")
 	p.a.run("nft insert rule ip other input tcp dport 80 accept")
 	p.a.startServer()
 	p.b.await("curl -sS --max-time 2 http://%s/", p.a.meshAddress())
@@ -65,9 +73,20 @@ func TestOnlyTheHostsOwnContainersReachItsMeshAddress(t *testing.T) {
 	if container.run("ip address add %s/32 dev eth0", p.a.meshAddress()); arrives("forged", p.a.meshAddress()) {
 		t.Error("a container sent as a peer")
 	}
-	p.b.run("ip route add 192.0.2.0/24 via 172.17.0.9")
-	if p.b.await("rules=$(nft list ruleset); ! grep guests <<<$rules"); arrives("lan", "172.17.0.2") {
-		t.Error("a bridge with a gateway was taken for the containers'")
+	p.b.run("(echo flush ruleset; nft list ruleset) | nft -f -")
+
+	t.Log("the paused agent takes no look, and yet a new route or port lets nobody in")
+	p.b.run("kill -STOP $(cat /run/meshlock-agent.pid); ip route add 192.0.2.0/24 via 172.17.0.2")
+	container.run("ip address add 192.0.2.5/32 dev eth0")
+	if arrives("routed", "192.0.2.5") || !arrives("own", "172.17.0.2") {
+		t.Error("an address behind a gateway was let in, or the container's own was not")
+	}
+	container = p.boot("neighbour")
+	p.b.cable("card", container, "eth0")
+	p.b.run("ip link set card master guests up")
+	container.run("ip address add 172.17.0.2/24 dev eth0; ip link set eth0 up")
+	if arrives("lan", "172.17.0.2") {
+		t.Error("a host behind a new port was let in with a container's address")
 	}
 }
 

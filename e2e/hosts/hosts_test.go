@@ -112,6 +112,7 @@ for dir in "${!shared[@]}"; do
 	mount --no-canonicalize --bind "/proc/self/fd/${shared[$dir]}" "$dir"
 done
 rm -f /etc/dpkg/dpkg.cfg.d/* # images of containers leave out manuals
+rm -f /usr/sbin/policy-rc.d # and forbid restarts
 hostname "$1"
 ip link set lo up
 echo booted

@@ -104,3 +104,13 @@ func (f realFile) WriteAt(offset int, pieces ...[]byte) error {
 	_, err := f.File.WriteAt(bytes.Join(pieces, nil), int64(offset))
 	return err
 }
+
+// OpenShared opens or creates a file for writing, in a sticky folder that a service shares with root. Under fs.protected_regular
+// Linux refuses even root a call that may create a file, if another user's file has that name. It follows no link.
+func OpenShared(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	}
+	return file, err
+}

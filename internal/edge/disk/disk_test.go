@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -182,4 +183,29 @@ func heap() int {
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
 	return int(stats.HeapAlloc)
+}
+
+func TestASharedFileIsCreatedOrReopenedAndNeverThroughALink(t *testing.T) {
+	path := t.TempDir() + "/shared"
+	for _, text := range []string{"first", "x"} {
+		file, err := disk.OpenShared(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := file.WriteString(text); err != nil || file.Close() != nil {
+			t.Fatal(err)
+		}
+	}
+	if data, err := os.ReadFile(path); string(data) != "xirst" {
+		t.Errorf("it holds %q, %v", data, err)
+	}
+	for _, target := range []string{path, path + "-absent"} {
+		link := target + "-link"
+		if err := os.Symlink(target, link); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := disk.OpenShared(link); err == nil {
+			t.Errorf("a link to %s was followed", target)
+		}
+	}
 }

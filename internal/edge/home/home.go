@@ -93,6 +93,8 @@ type Mesh struct {
 	Userspace bool   `json:"userspace,omitempty"`
 	// Exclude holds the parts of the mesh's range that are left to the host's own network.
 	Exclude []string `json:"exclude,omitempty"`
+	// MustLetIn holds the mesh addresses or ranges of the peers whose calls the host's firewall must let in.
+	MustLetIn []string `json:"must_let_in,omitempty"`
 	// Direct switches relaying off: the machine follows a replica itself.
 	Direct bool `json:"direct,omitempty"`
 	// SOCKS is the host:port of a SOCKS5 proxy into the mesh.

@@ -43,8 +43,8 @@ func (m *machine) reportHost(status *control.Status) {
 	status.Agent.Troubles = append(m.ownTroubles(health), m.peerTroubles()...)
 	if health.Damage != nil && status.Ready {
 		status.Ready, status.Problem = false, "the mesh interface is damaged"
-	} else if health.Deaf && status.Ready {
-		status.Ready, status.Problem = false, "this host's firewall drops what comes over the mesh"
+	} else if needed, _ := m.plan.sortRefused(health.Refused); len(needed) > 0 && status.Ready {
+		status.Ready, status.Problem = false, "this host's firewall drops the calls of a peer that it must let in"
 	}
 }
 
@@ -61,15 +61,7 @@ func (m *machine) ownTroubles(health kernel.Health) []control.Trouble {
 		troubles = append(troubles, control.Trouble{Check: checkInterface, Serious: true,
 			Detail: health.Damage.Error(), Next: "remove what is in the way; the agent keeps trying to repair it"})
 	}
-	if health.Firewalled {
-		check := checkFirewall
-		if health.Deaf { // which `fleet` lists too
-			check = checkInterface
-		}
-		troubles = append(troubles, control.Trouble{Check: check, Serious: health.Deaf,
-			Detail: fmt.Sprintf("this host's firewall drops even the answers that its programs get over %s", m.plan.tun),
-			Next:   fmt.Sprintf("let in what comes from %s on that interface; another VPN may have added a rule against it", trust.MeshPrefix)})
-	}
+	troubles = append(troubles, m.plan.firewallTroubles(health)...)
 	if m.mesh.Unreached() {
 		troubles = append(troubles, control.Trouble{Check: checkFirewall,
 			Detail: fmt.Sprintf("callers pass the gate, and then get no datagram through to WireGuard's UDP port %d", m.mesh.Port()),

@@ -31,6 +31,8 @@ type meshPlan struct {
 	// tun is empty for userspace networking.
 	tun     string
 	exclude []netip.Prefix
+	// mustLetIn holds the peers without whose calls the machine is not ready.
+	mustLetIn []netip.Prefix
 	relayPlan
 }
 
@@ -58,6 +60,9 @@ func planMesh(config home.Config) (plan meshPlan, err error) {
 		plan.wireGuard = netip.AddrPortFrom(plan.listen.Addr(), plan.listen.Port()+1)
 	}
 	if plan.exclude, err = parseExcluded(config.Exclude); err != nil {
+		return plan, err
+	}
+	if plan.mustLetIn, err = parsePeers(config.MustLetIn); err != nil {
 		return plan, err
 	}
 	switch {
@@ -109,6 +114,9 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 	m.resolvers.list(hostResolvers)
 	m.dhcpServers.list(hostDHCPServers)
 	if m.device, _ = device.(*kernel.Device); m.device != nil {
+		if len(p.mustLetIn) > 0 {
+			m.device.WatchCallers()
+		}
 		if err := m.device.Keep(log); err != nil {
 			t.Close()
 			return nil, err
@@ -133,7 +141,7 @@ func (m *mesh) observer() agent.Observer {
 // resume leaves a departed machine's interface as it was before the restart. A container's connection is reset only by sending into it.
 func (m *mesh) resume(own agent.Status) {
 	if _, err := os.Stat(m.met.path); err == nil && m.device != nil && own.Standing == agent.StandingDeparted && own.Credential != nil {
-		_ = m.device.SetAddress(trust.MeshAddress(own.Credential.Slot)) // it leaves a failure to Health
+		_ = m.device.SetAddress(own.Credential.MeshAddress()) // it leaves a failure to Health
 	}
 }
 

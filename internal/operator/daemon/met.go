@@ -15,6 +15,7 @@ import (
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/role/agent"
 )
@@ -132,7 +133,7 @@ func (f *metFile) put(slot uint32, record []byte) {
 
 // write ignores failures. The next start then takes those machines for strangers.
 func (f *metFile) write() {
-	file, _ := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600) // a nil file refuses every call
+	file, _ := disk.OpenShared(f.path) // a nil file refuses every call
 	defer file.Close()
 	for {
 		f.mu.Lock()

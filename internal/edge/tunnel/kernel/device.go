@@ -7,10 +7,8 @@ package kernel
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/netip"
 	"os"
@@ -25,7 +23,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel"
-	"meshlock/internal/edge/underlay"
 )
 
 // MaxExcluded is the most ranges that can be excluded.
@@ -34,6 +31,8 @@ const MaxExcluded = 16
 type config struct {
 	name    string
 	exclude []netip.Prefix
+	// mayNotRewrite is set once the kernel has refused a rule that changes packets.
+	mayNotRewrite bool
 }
 
 // Health is what the last look at the host found.
@@ -43,8 +42,11 @@ type Health struct {
 	Clashes []Clash
 	// Firewalled says that the host's firewall drops even the answers to what its programs send over the mesh.
 	Firewalled bool
-	// Deaf says that it drops TCP's answers too, that peers keep calling, and that the kernel has let in nothing of theirs since.
-	Deaf bool
+	// Refused lists, in order, the peers that have lately tried TCP while the firewall let in nothing of theirs.
+	// It is kept only while Firewalled is set, or after WatchCallers.
+	Refused []netip.Addr
+	// GuestsShutOut says why the host's containers cannot be let in to its mesh address, if they cannot.
+	GuestsShutOut error
 	// DHCPServer is set if the host has lately tried to renew a lease at a mesh address.
 	DHCPServer netip.Addr
 }
@@ -57,10 +59,13 @@ type Device struct {
 	tun    atomic.Pointer[tunnel.Device]
 	health atomic.Pointer[Health]
 	// mirrored counts the answers to test datagrams.
-	mirrored         atomic.Uint64
-	firewalled, deaf atomic.Bool
-	handovers        handovers
-	renewal          atomic.Pointer[renewal]
+	mirrored                    atomic.Uint64
+	firewalled, watchingCallers atomic.Bool
+	refused                     atomic.Pointer[[]netip.Addr]
+	// links holds the numbers of the interfaces whose changes call for a repair: the mesh's, and those of routes in its range.
+	links     atomic.Pointer[[]int]
+	handovers handovers
+	renewal   atomic.Pointer[renewal]
 	// stopKeeping undoes Keep.
 	stopKeeping func()
 
@@ -69,17 +74,21 @@ type Device struct {
 	address netip.Addr
 	// send takes the host's packets, and sendUnseen the package's own.
 	send, sendUnseen func(packets [][]byte)
-	// guests is what findGuests last told the fence.
-	guests       []guestRange
-	lookedInside bool
+	// guests is what the last look for them that succeeded has found.
+	guests guests
+	ports  portFence
+	// These are what the last repairs of the fence, and of the interface and its routes, came to.
+	fenceFailure, routeFailure error
+	clashes                    []Clash
 }
 
 // Open creates a network interface. It vanishes on Close or when the process
 // ends, and mesh addresses are unreachable from then on. The excluded parts of
 // the mesh's range are left to the host's own routes.
 func Open(name string, exclude ...netip.Prefix) (*Device, error) {
-	d := &Device{config: config{name, exclude}, stopKeeping: func() {}}
+	d := &Device{config: config{name: name, exclude: exclude}, stopKeeping: func() {}}
 	d.Recall("")
+	d.links.Store(new([]int))
 	err := d.create()
 	if err != nil {
 		return nil, err
@@ -88,7 +97,8 @@ func Open(name string, exclude ...netip.Prefix) (*Device, error) {
 		d.current().Close()
 		return nil, err
 	}
-	if err := d.reconcile(); err != nil {
+	d.lookForGuests()
+	if err := d.reconcile(); err != nil && !isInterrupted(err) {
 		d.Close()
 		return nil, err
 	}
@@ -101,7 +111,7 @@ func (d *Device) current() tunnel.Device { return *d.tun.Load() }
 func (d *Device) Start(send func(packets [][]byte)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.send, d.sendUnseen = d.resetting(d.mirroring(send)), send
+	d.send, d.sendUnseen = d.notingRenewals(d.resetting(d.mirroring(send))), send
 	d.current().Start(d.send)
 }
 
@@ -131,80 +141,80 @@ func (d *Device) SetAddress(address netip.Addr) error {
 // Health never waits.
 func (d *Device) Health() Health {
 	health := *d.health.Load()
-	health.Firewalled, health.Deaf = d.firewalled.Load(), d.deaf.Load()
+	health.Firewalled, health.Refused = d.firewalled.Load(), *cmp.Or(d.refused.Load(), new([]netip.Addr))
 	if last := d.renewal.Load(); last != nil && time.Since(last.at) < renewalMatters {
 		health.DHCPServer = last.server
 	}
 	return health
 }
 
-// Keep repairs the interface, its routes and the fence after every change to
-// the host's network, until Close.
-func (d *Device) Keep(log *slog.Logger) error {
-	var told string
-	stop, err := underlay.Watch(func() bool {
-		err := d.reconcile()
-		switch text := fmt.Sprint(err); {
-		case err != nil && text != told:
-			log.Error("cannot repair the mesh interface", "error", err)
-			told = text
-		case err == nil && told != "":
-			log.Info("repaired the mesh interface")
-			told = ""
-		}
-		return err == nil
-	}, underlay.Addresses, underlay.Routes, underlay.Firewall)
-	if err != nil {
-		return fmt.Errorf("cannot watch the host's network: %w", err)
-	}
-	testing, stopTesting := context.WithCancel(context.Background())
-	go d.testUntil(testing)
-	var watching sync.WaitGroup
-	watching.Go(func() { d.watchGuests(testing) })
-	d.stopKeeping = func() {
-		stopTesting()
-		watching.Wait()
-		stop()
-		_, _ = keepRules() // they do no harm if they stay
-	}
-	return nil
-}
-
 // Close implements tunnel.Device.
 func (d *Device) Close() error {
 	d.stopKeeping()
 	defer d.handovers.close()
+	defer d.ports.close()
 	return errors.Join(d.current().Close(), d.owner.CloseLasting())
 }
 
-// reconcile changes nothing on a host that is as it should be.
+// reconcile changes nothing on a host that is as it should be. If its look is interrupted, Health keeps the routes' last verdict.
 func (d *Device) reconcile() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.guests, d.lookedInside = findGuests()
-	fence := d.config.chains(d.address, d.guests...)
-	err := d.owner.keep(fence)
-	if err == nil { // the interface gets no address without the fence
-		err = d.keepInterface()
-	}
+	fenced := d.keepFence()
 	routes, unread := meshRoutes()
-	if err = cmp.Or(err, unread); err == nil && d.address.IsValid() {
-		err = d.config.keepRouted(routes, d.index, d.address)
+	var err error
+	if fenced { // the interface gets no address without the fence
+		inService := d.isInService(routes)
+		err = d.keepInterface(inService)
+		if !inService {
+			routes, unread = meshRoutes() // Linux adds and deletes routes with an address
+		}
 	}
-	err = cmp.Or(err, d.config.keepStanding(routes, fence)) // both run, whichever fails
-	d.health.Store(&Health{Damage: err, Clashes: d.config.clashes(routes)})
-	return err
+	if unread == nil || isInterrupted(unread) {
+		if fenced && err == nil && d.address.IsValid() {
+			err = d.config.keepRouted(routes, unread == nil, d.index, d.address)
+		}
+		err = cmp.Or(err, d.config.keepUnreachable(routes)) // it runs whatever has failed
+	}
+	err = cmp.Or(err, unread)
+	if !isInterrupted(err) {
+		d.routeFailure = err
+	}
+	if unread == nil {
+		d.clashes = d.config.clashes(routes)
+		d.links.Store(new(linksOf(routes, d.index)))
+	}
+	d.publishHealth()
+	return cmp.Or(d.fenceFailure, err)
 }
 
-func (d *Device) keepInterface() error {
+// keepFence reports whether the table that nobody else can change is in force. It leaves any error in fenceFailure.
+func (d *Device) keepFence() (fenced bool) {
+	d.ports.keep(d.address, d.guests.ports)
+	admitted := d.guests.ranges
+	if d.ports.failure != nil {
+		admitted = nil
+	}
+	err := d.config.orWithoutRewriting(func() error { return d.owner.keep(d.config.chains(d.address, admitted...)) })
+	d.fenceFailure = cmp.Or(err, keepStanding(d.config.chains(d.address, admitted...))) // both run, whichever fails
+	d.publishHealth()
+	return err == nil
+}
+
+func (d *Device) publishHealth() {
+	d.health.Store(&Health{Damage: cmp.Or(d.fenceFailure, d.routeFailure), Clashes: d.clashes, GuestsShutOut: d.ports.failure})
+}
+
+func (d *Device) keepInterface(inService bool) error {
 	link, err := netlink.LinkByIndex(d.index)
 	if _, gone := errors.AsType[netlink.LinkNotFoundError](err); gone || err == nil && link.Attrs().Name != d.config.name {
 		if err := d.create(); err != nil {
 			return err
 		}
 		link, err = netlink.LinkByIndex(d.index)
+		inService = false
 	}
-	if err == nil && d.address.IsValid() && !d.isInService(link) {
+	if err == nil && d.address.IsValid() && !inService {
 		d.handovers.masqueradeAgain(d.address)
 	}
 	if err == nil && link.Attrs().Flags&net.FlagUp == 0 {
@@ -221,10 +231,11 @@ func (d *Device) keepInterface() error {
 
 // isInService is false from when the interface goes down or loses the address, until the repair is done. The routes show it
 // even if another program has since put the rest back, for Linux deletes them.
-func (d *Device) isInService(link netlink.Link) bool {
+func (d *Device) isInService(routes []route) bool {
+	link := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: d.index}}
 	held, _ := netlink.AddrList(link, netlink.FAMILY_V4) // a failure costs a needless look at the connections
-	routes, _ := netlink.RouteList(link, netlink.FAMILY_V4)
-	return len(routes) > 0 && slices.ContainsFunc(held, func(a netlink.Addr) bool { return ipOf(a.IP) == d.address })
+	routed := slices.ContainsFunc(routes, func(r route) bool { return r.link == d.index && r.table == unix.RT_TABLE_MAIN })
+	return routed && slices.ContainsFunc(held, func(a netlink.Addr) bool { return ipOf(a.IP) == d.address })
 }
 
 // create makes the interface, in place of any that was deleted, renamed or moved away.
@@ -254,7 +265,7 @@ func (d *Device) create() error {
 // keepAddress leaves the interface one IPv4 address, so that every packet is sent from it.
 func (d *Device) keepAddress(link netlink.Link) error {
 	held, err := netlink.AddrList(link, netlink.FAMILY_V4)
-	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+	if err != nil && !isInterrupted(err) {
 		return err
 	}
 	wanted := netlink.Addr{IPNet: ipNet(netip.PrefixFrom(d.address, trust.MeshPrefix.Bits())), Flags: unix.IFA_F_NOPREFIXROUTE}

@@ -2,17 +2,14 @@ package kernel
 
 import (
 	"errors"
-	"fmt"
 	"net/netip"
-	"reflect"
 	"slices"
-	"time"
 
 	"github.com/google/nftables"
-	"github.com/google/nftables/binaryutil"
 	"github.com/google/nftables/expr"
 	nl "github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
 )
@@ -36,16 +33,27 @@ var (
 // missing. It is meant to outlast this process, and may be repeated.
 func Fence(name string, exclude ...netip.Prefix) error {
 	routes, err := meshRoutes()
-	if err != nil {
+	if err != nil && !isInterrupted(err) {
 		return err
 	}
-	c := config{name, exclude}
-	return c.keepStanding(routes, c.chains(netip.Addr{}))
+	c := config{name: name, exclude: exclude}
+	return errors.Join(c.keepUnreachable(routes), c.orWithoutRewriting(func() error { return keepStanding(c.chains(netip.Addr{})) }))
 }
 
-func (c config) keepStanding(routes []route, fence []chain) error {
+func keepStanding(fence []chain) error {
 	writer, _ := nftables.New(nftables.WithSockOptions(makeRoom)) // only a lasting one can fail
-	return errors.Join(c.keepUnreachable(routes), keepTable(writer, standingTable, fence))
+	return keepTable(writer, standingTable, fence)
+}
+
+// orWithoutRewriting calls write again, for a fence that changes no packet, if the kernel forbids that.
+// Recent kernels do so in a container that has users of its own.
+func (c *config) orWithoutRewriting(write func() error) error {
+	err := write()
+	if c.mayNotRewrite || !errors.Is(err, unix.EPERM) {
+		return err
+	}
+	c.mayNotRewrite = true
+	return write()
 }
 
 // makeRoom is for a whole table, and for the kernel's answers to each of its rules.
@@ -58,6 +66,9 @@ func makeRoom(socket *nl.Conn) error {
 // interfaces they came by, and gives the whole packet that of the last.
 var beforeJoining = nftables.ChainPriorityRef(*nftables.ChainPriorityConntrackDefrag - 50)
 
+// These are offsets in an IPv4 header.
+const checksum, source, destination = 10, 12, 16
+
 // A chain is rules at one hook.
 type chain struct {
 	nftables.Chain
@@ -68,7 +79,6 @@ type chain struct {
 // before the interface exists. own is unset until the machine has an address.
 // Guests may use that address as the host's programs do.
 func (c config) chains(own netip.Addr, guests ...guestRange) []chain {
-	const source, destination = 12, 16 // offsets in an IPv4 header
 	passing := func(interfaceKey expr.MetaKey) [][]expr.Any {
 		return [][]expr.Any{onInterface(interfaceKey, c.name), onInterface(interfaceKey, "lo")}
 	}
@@ -83,7 +93,7 @@ func (c config) chains(own netip.Addr, guests ...guestRange) []chain {
 		in = append(in, inRange(source, excluded, expr.VerdictAccept))
 		out = append(out, inRange(destination, excluded, expr.VerdictAccept))
 	}
-	in = append(in, inRange(source, trust.MeshPrefix, expr.VerdictDrop))
+	in = append(slices.Concat(in, c.routersErrors()), inRange(source, trust.MeshPrefix, expr.VerdictDrop))
 	return []chain{
 		{nftables.Chain{Name: "fence-first", Hooknum: nftables.ChainHookPrerouting, Priority: beforeJoining}, in},
 		// Saved rulesets name this one at this priority, and would be refused whole if it had another.
@@ -95,6 +105,33 @@ func (c config) chains(own netip.Addr, guests ...guestRange) []chain {
 	}
 }
 
+// anonymousRouter is the address that RFC 7600 gives to the ICMP errors of a router that has no usable one.
+var anonymousRouter = netip.AddrFrom4([4]byte{192, 0, 0, 8})
+
+// routersErrors lets in the ICMP errors of a carrier's routers that are numbered in the mesh's range, since path discovery needs them.
+// Linux goes by the packet that an error quotes, so these can do nothing that any stranger's cannot. They come
+// in from anonymousRouter, because rp_filter would drop them otherwise, and so that no program takes one for a peer's.
+func (c config) routersErrors() (rules [][]expr.Any) {
+	for _, kind := range []header.ICMPv4Type{header.ICMPv4DstUnreachable, header.ICMPv4TimeExceeded, header.ICMPv4ParamProblem} {
+		rule := slices.Concat(within(source, trust.MeshPrefix), isProtocol(expr.CmpOpEq, unix.IPPROTO_ICMP), []expr.Any{
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Len: 1},
+			&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{byte(kind)}},
+		})
+		if !c.mayNotRewrite {
+			rule = append(rule, &expr.Immediate{Register: 1, Data: anonymousRouter.AsSlice()}, &expr.Payload{
+				OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: source, Len: 4,
+				CsumType: expr.CsumTypeInet, CsumOffset: checksum,
+			})
+		}
+		rules = append(rules, append(rule, decide(expr.VerdictAccept)...))
+	}
+	return rules
+}
+
+func isProtocol(comparison expr.CmpOp, protocol byte) []expr.Any {
+	return []expr.Any{&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1}, &expr.Cmp{Op: comparison, Register: 1, Data: []byte{protocol}}}
+}
+
 func onInterface(key expr.MetaKey, name string) []expr.Any {
 	return append(isInterface(key, name), decide(expr.VerdictAccept)...)
 }
@@ -104,9 +141,13 @@ func inRange(offset uint32, addresses netip.Prefix, verdict expr.VerdictKind) []
 }
 
 func isInterface(key expr.MetaKey, name string) []expr.Any {
+	return []expr.Any{&expr.Meta{Key: key, Register: 1}, &expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: paddedName(name)}}
+}
+
+func paddedName(name string) []byte {
 	padded := make([]byte, unix.IFNAMSIZ)
 	copy(padded, name)
-	return []expr.Any{&expr.Meta{Key: key, Register: 1}, &expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: padded}}
+	return padded
 }
 
 func between(offset uint32, first, last netip.Addr) []expr.Any {
@@ -129,123 +170,3 @@ func within(offset uint32, addresses netip.Prefix) []expr.Any {
 }
 
 func decide(verdict expr.VerdictKind) []expr.Any { return []expr.Any{&expr.Verdict{Kind: verdict}} }
-
-// isWhole reports whether a table is in force with just these chains. What cannot be read is not.
-func isWhole(table *nftables.Table, chains []chain) bool {
-	reader := new(nftables.Conn)
-	if found, err := reader.ListTableOfFamily(table.Name, table.Family); err != nil || table != ownedTable && found.Flags != 0 { // such as dormant
-		return false
-	}
-	found, _ := reader.ListChainsOfTableFamily(table.Family)
-	found = slices.DeleteFunc(found, func(c *nftables.Chain) bool { return c.Table.Name != table.Name })
-	return slices.EqualFunc(found, chains, func(got *nftables.Chain, wanted chain) bool {
-		got.Table = table
-		return reflect.DeepEqual(got, wanted.in(table)) && holds(table, wanted)
-	})
-}
-
-// holds reports whether the kernel has just these rules in a chain, with their counters as they are here.
-func holds(table *nftables.Table, wanted chain) bool {
-	rules, _ := new(nftables.Conn).GetRules(table, &wanted.Chain)
-	return slices.EqualFunc(rules, wanted.rules, func(a *nftables.Rule, b []expr.Any) bool { return reflect.DeepEqual(a.Exprs, b) })
-}
-
-func (c chain) in(table *nftables.Table) *nftables.Chain {
-	c.Table, c.Type, c.Policy = table, nftables.ChainTypeFilter, new(nftables.ChainPolicyAccept)
-	return &c.Chain
-}
-
-// keepTable rewrites a table in one transaction, unless it is whole.
-func keepTable(writer *nftables.Conn, table *nftables.Table, chains []chain) error {
-	if isWhole(table, chains) {
-		return nil
-	}
-	if table != ownedTable {
-		writer.DelTable(writer.AddTable(table))
-		writer.AddTable(table)
-	}
-	return writeChains(writer, table, chains)
-}
-
-// writeChains ends a transaction.
-func writeChains(writer *nftables.Conn, table *nftables.Table, chains []chain) error {
-	writer.FlushTable(table)
-	for _, c := range chains {
-		added := writer.AddChain(c.in(table))
-		for _, rule := range c.rules {
-			writer.AddRule(&nftables.Rule{Table: table, Chain: added, Exprs: rule})
-		}
-	}
-	if err := writer.Flush(); err != nil {
-		return fmt.Errorf("cannot write the nftables table %q: %w", table.Name, err)
-	}
-	return nil
-}
-
-// An owner is the only connection that can change its table.
-type owner struct {
-	*nftables.Conn
-	socket *nl.Conn
-}
-
-func (o *owner) keep(chains []chain) error {
-	return o.write(func() error { return keepTable(o.Conn, ownedTable, chains) })
-}
-
-// write never waits for long, and leaves no answers behind a failure, which the next write would take for its own.
-func (o *owner) write(transaction func() error) error {
-	const patience, quiet = 5 * time.Second, 50 * time.Millisecond
-	_ = o.socket.SetDeadline(time.Now().Add(patience)) // it fails only if closed
-	err := transaction()
-	for unread := err != nil; unread; {
-		_ = o.socket.SetDeadline(time.Now().Add(quiet))
-		_, failed := o.socket.Receive()
-		_, fromKernel := errors.AsType[unix.Errno](failed)
-		unread = failed == nil || fromKernel && !errors.Is(failed, unix.EBADF)
-	}
-	return err
-}
-
-// ownTable makes a table that only the connection can change, and that goes when it closes.
-func ownTable(table *nftables.Table) (o *owner, err error) {
-	o = new(owner)
-	o.Conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *nl.Conn) error {
-		o.socket = socket
-		err := errors.Join(makeRoom(socket), addOwnedTable(socket, table))
-		if err != nil {
-			socket.Close()
-		}
-		return err
-	}))
-	if errors.Is(err, unix.EPERM) {
-		return nil, errors.New("another agent has a TUN device on this host")
-	} else if err != nil {
-		return nil, fmt.Errorf("a TUN device takes Linux 5.12 with nftables: %w", err)
-	}
-	return o, nil
-}
-
-// addOwnedTable is needed because package nftables cannot set a table's flags.
-func addOwnedTable(socket *nl.Conn, table *nftables.Table) error {
-	const flagOwner = 2 // NFT_TABLE_F_OWNER
-	attributes, err := nl.MarshalAttributes([]nl.Attribute{
-		{Type: unix.NFTA_TABLE_NAME, Data: append([]byte(table.Name), 0)},
-		{Type: unix.NFTA_TABLE_FLAGS, Data: binaryutil.BigEndian.PutUint32(flagOwner)},
-	})
-	if err != nil {
-		return err
-	}
-	batch := []byte{0, unix.NFNETLINK_V0, 0, unix.NFNL_SUBSYS_NFTABLES}
-	_, err = socket.SendMessages([]nl.Message{
-		{Header: nl.Header{Type: unix.NFNL_MSG_BATCH_BEGIN, Flags: nl.Request}, Data: batch},
-		{
-			Header: nl.Header{Type: unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_NEWTABLE, Flags: nl.Request | nl.Acknowledge | nl.Create},
-			Data:   append([]byte{byte(table.Family), unix.NFNETLINK_V0, 0, 0}, attributes...),
-		},
-		{Header: nl.Header{Type: unix.NFNL_MSG_BATCH_END, Flags: nl.Request}, Data: batch},
-	})
-	if err == nil {
-		_, err = socket.Receive()
-	}
-	return err
-}

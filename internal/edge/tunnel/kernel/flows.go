@@ -11,6 +11,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/edge/disk"
 )
 
 // A flow is a TCP connection from this machine's mesh address.
@@ -103,7 +104,7 @@ func (t *flowTable) close() {
 
 func (t *flowTable) write(at int64, r record) {
 	if t.file == nil && t.path != "" {
-		t.file, _ = os.OpenFile(t.path, os.O_WRONLY|os.O_CREATE, 0o600)
+		t.file, _ = disk.OpenShared(t.path)
 	}
 	encoded, _ := binary.Append(nil, binary.BigEndian, r) // it has a fixed size
 	_, _ = t.file.WriteAt(encoded, at*recordSize)

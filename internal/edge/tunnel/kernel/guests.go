@@ -1,13 +1,14 @@
 package kernel
 
 import (
-	"context"
 	"maps"
 	"net"
 	"net/netip"
 	"slices"
-	"time"
 
+	"github.com/google/nftables"
+	"github.com/google/nftables/binaryutil"
+	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -20,55 +21,127 @@ type guestRange struct {
 	first, last netip.Addr
 }
 
-// mostGuestRanges keeps the fence within one transaction. The containers beyond it are not let in.
-const mostGuestRanges = 128
+// These keep each table within one transaction. The containers beyond them are not let in.
+const mostGuestRanges, mostGuestPorts = 128, 2048
 
 // A cableEnd is an interface in another network namespace.
 type cableEnd struct{ namespace, index int }
 
-// findGuests also reports whether the answer rests on other namespaces, whose changes nothing announces.
-func findGuests() (guests []guestRange, looked bool) {
-	links, err := netlink.LinkList()
-	if err != nil {
-		return nil, true
-	}
-	if len(cablesOfBridges(links)) == 0 {
-		return nil, false
-	}
-	gateways := map[int]bool{}
-	err = netlink.RouteListFilteredIter(netlink.FAMILY_ALL, new(netlink.Route), netlink.RT_FILTER_TABLE, func(r netlink.Route) bool {
-		if r.Gw != nil || r.Via != nil {
-			gateways[r.LinkIndex] = true
-		}
-		for _, hop := range r.MultiPath {
-			gateways[hop.LinkIndex] = true
-		}
-		return true
-	})
-	if err != nil {
-		return nil, true
-	}
-	cables := cablesOfBridges(slices.DeleteFunc(links, func(link netlink.Link) bool { return link.Type() == "bridge" && gateways[link.Attrs().Index] }))
-	return guestsBehind(cables, readNamespaces(cables)), len(cables) > 0
+// guests is what the fence lets in to the host's mesh address: packets from some addresses, that enter a bridge by some ports.
+type guests struct {
+	ranges []guestRange
+	// ports are sorted. A port that joins a bridge is shut out from its first packet, until a look has listed it here.
+	ports []string
 }
 
-// watchGuests looks again each second, and for at most a twentieth of the time.
-func (d *Device) watchGuests(ctx context.Context) {
-	for pause := time.Second; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pause):
+// findGuests also reports whether the answer rests on other namespaces, whose changes nothing announces.
+func findGuests() (found guests, lookedInside bool, err error) {
+	links, err := netlink.LinkList()
+	if err != nil {
+		return found, false, err
+	}
+	cables := cablesOfBridges(links)
+	if len(cables) == 0 {
+		return found, false, nil
+	}
+	inside, err := readNamespaces(cables)
+	if err != nil {
+		return found, true, err
+	}
+	maps.DeleteFunc(cables, func(end cableEnd, _ string) bool {
+		_, seen := inside[end.namespace]
+		return !seen // its port stays shut, so the rest of its bridge need not be
+	})
+	found.ranges = guestsBehind(cables, inside)
+	for _, link := range links {
+		port := link.Attrs()
+		bridge, isCable := cables[cableEnd{port.NetNsID, port.ParentIndex}]
+		if isCable && link.Type() == "veth" && len(found.ports) < mostGuestPorts &&
+			slices.ContainsFunc(found.ranges, func(r guestRange) bool { return r.bridge == bridge }) {
+			found.ports = append(found.ports, port.Name)
 		}
-		d.mu.Lock()
-		fenced, looked := d.guests, d.lookedInside
-		d.mu.Unlock()
-		if began := time.Now(); looked {
-			guests, _ := findGuests()
-			if pause = max(time.Second, time.Since(began)*20); !slices.Equal(guests, fenced) {
-				_ = d.reconcile() // it leaves a failure to Health
-			}
-		}
+	}
+	slices.Sort(found.ports)
+	return found, true, nil
+}
+
+// lookForGuests brings the fence up to date with the host's containers. A look that fails changes nothing.
+// It reports whether the next look can wait until a bridge's port changes.
+func (d *Device) lookForGuests() (settled bool) {
+	found, lookedInside, err := findGuests()
+	if err != nil {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if slices.Equal(found.ranges, d.guests.ranges) && slices.Equal(found.ports, d.guests.ports) && d.ports.failure == nil && d.fenceFailure == nil {
+		return !lookedInside
+	}
+	d.guests = found
+	d.keepFence()
+	return !lookedInside && d.fenceFailure == nil
+}
+
+// portTable is owned, and named, as ownedTable is. It exists only once the host has had containers to let in.
+var portTable = &nftables.Table{Family: nftables.TableFamilyBridge, Name: "meshlock-ports "}
+
+// A portFence drops what enters any bridge for the host's mesh address, except by the guests' ports.
+// It takes a table of its own, because the fence's rules see only the bridge that a packet came by.
+type portFence struct {
+	owner *owner
+	// own and ports are what the table holds. Nobody else can change it.
+	own     netip.Addr
+	ports   []string
+	failure error
+}
+
+// keep leaves any error in failure.
+func (f *portFence) keep(own netip.Addr, ports []string) {
+	unneeded := !own.IsValid() || f.owner == nil && len(ports) == 0
+	if unneeded || own == f.own && slices.Equal(ports, f.ports) {
+		f.failure = nil
+		return
+	}
+	if f.owner == nil {
+		f.owner, f.failure = ownTable(portTable)
+	}
+	if f.owner != nil {
+		f.failure = f.owner.write(func() error { return f.write(own, ports) })
+	}
+	if f.failure == nil {
+		f.own, f.ports = own, ports
+	}
+}
+
+func (f *portFence) write(own netip.Addr, ports []string) error {
+	var names []nftables.SetElement
+	for _, port := range ports {
+		names = append(names, nftables.SetElement{Key: paddedName(port)})
+	}
+	set := &nftables.Set{Table: portTable, Name: "containers", KeyType: nftables.TypeIFName, KeyByteOrder: binaryutil.NativeEndian}
+	err := f.owner.AddSet(set, nil)
+	f.owner.FlushSet(set)
+	if err == nil && len(names) > 0 {
+		err = f.owner.SetAddElements(set, names)
+	}
+	if err != nil {
+		return err
+	}
+	rule := slices.Concat([]expr.Any{
+		&expr.Meta{Key: expr.MetaKeyPROTOCOL, Register: 1},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: binaryutil.BigEndian.PutUint16(unix.ETH_P_IP)},
+	}, within(destination, netip.PrefixFrom(own, 32)), []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyIIFNAME, Register: 1},
+		&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID, Invert: true},
+	}, decide(expr.VerdictDrop))
+	// This priority comes before br_netfilter, which may translate the destination.
+	entering := nftables.Chain{Name: "ports", Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw}
+	return writeChains(f.owner.Conn, portTable, []chain{{entering, [][]expr.Any{rule}}})
+}
+
+func (f *portFence) close() {
+	if f.owner != nil {
+		_ = f.owner.CloseLasting() // the table goes in any case
 	}
 }
 

@@ -16,7 +16,6 @@ type handovers struct {
 	mu      sync.Mutex
 	flows   flowTable
 	tracker tracker
-	knocks  knocks
 }
 
 // Recall keeps the record of cut addresses in a file, and takes up what an earlier run left there.
@@ -122,9 +121,7 @@ func (h *handovers) watch(buffers [][]byte, offset int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, buffer := range buffers {
-		if tcp, peer, own := tcpOf(buffer[offset:]); tcp != nil && tcp.Flags().Contains(header.TCPFlagSyn) {
-			h.knocks.note(call{peer, tcp.SequenceNumber()})
-		} else if tcp != nil {
+		if tcp, peer, own := tcpOf(buffer[offset:]); tcp != nil && !tcp.Flags().Contains(header.TCPFlagSyn) {
 			if e := h.flows.find(flow{own.Port(), peer}, position{tcp.AckNumber(), tcp.SequenceNumber()}); e != nil {
 				h.flows.follow(e, tcp.Flags(), gotFIN)
 			}
@@ -147,9 +144,6 @@ func (h *handovers) keepAlives(own netip.Addr, addresses []netip.Addr) (segments
 // resetting passes on all but what older connections send to an address that was cut.
 func (d *Device) resetting(send func(packets [][]byte)) func(packets [][]byte) {
 	return func(packets [][]byte) {
-		if asked := renewalIn(packets[0]); asked != nil {
-			d.renewal.Store(asked)
-		}
 		packets, resets := d.handovers.sift(packets)
 		for _, reset := range resets {
 			d.deliver(reset)

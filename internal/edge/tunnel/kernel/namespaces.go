@@ -3,6 +3,7 @@ package kernel
 import (
 	"errors"
 	"net/netip"
+	"slices"
 
 	nl "github.com/mdlayher/netlink"
 	"github.com/vishvananda/netlink"
@@ -15,11 +16,11 @@ type namespace struct {
 	addresses []netip.Addr
 }
 
-// readNamespaces leaves out those that it cannot read. It enters none, which would take CAP_SYS_ADMIN.
-func readNamespaces(cables map[cableEnd]string) map[int]namespace {
+// readNamespaces leaves out those that have gone, or that the kernel keeps from this process. It enters none, which would take CAP_SYS_ADMIN.
+func readNamespaces(cables map[cableEnd]string) (map[int]namespace, error) {
 	socket, err := nl.Dial(unix.NETLINK_ROUTE, &nl.Config{Strict: true}) // else the kernel lists the host's own addresses
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer socket.Close()
 	inside := map[int]namespace{}
@@ -27,11 +28,14 @@ func readNamespaces(cables map[cableEnd]string) map[int]namespace {
 		if _, done := inside[end.namespace]; done {
 			continue
 		}
-		if n, err := readNamespace(socket, end.namespace); err == nil {
+		switch n, err := readNamespace(socket, end.namespace); {
+		case err == nil:
 			inside[end.namespace] = n
+		case !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EACCES):
+			return nil, err
 		}
 	}
-	return inside
+	return inside, nil
 }
 
 func readNamespace(socket *nl.Conn, id int) (n namespace, err error) {
@@ -40,6 +44,9 @@ func readNamespace(socket *nl.Conn, id int) (n namespace, err error) {
 		attributes.Int32(target, int32(id))
 		encoded, _ := attributes.Encode() // a number always can be
 		answers, failed := socket.Execute(nl.Message{Header: nl.Header{Type: kind, Flags: nl.Request | nl.Dump}, Data: append(head, encoded...)})
+		if slices.ContainsFunc(answers, func(m nl.Message) bool { return m.Header.Flags&nl.DumpInterrupted != 0 }) {
+			failed = netlink.ErrDumpInterrupted
+		}
 		err = errors.Join(err, failed)
 		return answers
 	}

@@ -1,7 +1,10 @@
 package kernel
 
 import (
+	"bytes"
+	"fmt"
 	"net/netip"
+	"os/exec"
 	"runtime"
 	"testing"
 
@@ -34,6 +37,23 @@ func TestAFenceForAnyNumberOfContainersIsWrittenAndAFailedWriteSpoilsNoLaterOne(
 			t.Fatalf("round %d: the fence is not whole: %v", round, err)
 		} else if round%2 == 1 && err == nil {
 			t.Fatalf("round %d: the answers did not overflow", round)
+		}
+	}
+}
+
+func TestTheListOfPortsCanBeAsLongAsAllowedAndEmptyAndIsSavedLoadably(t *testing.T) {
+	behind(t, "input priority 0; accept")
+	var fence portFence
+	defer fence.close()
+	var ports []string
+	for n := range mostGuestPorts {
+		ports = append(ports, fmt.Sprintf("veth%011d", n))
+	}
+	for _, count := range []int{1, mostGuestPorts, 0, 2} {
+		fence.keep(netip.MustParseAddr("100.64.0.1"), ports[:count])
+		said, err := exec.Command("sh", "-ec", "{ echo flush ruleset; nft list ruleset; } | nft -f -; nft list ruleset").CombinedOutput()
+		if listed := bytes.Count(said, []byte("veth")); fence.failure != nil || err != nil || listed != count {
+			t.Errorf("%d of %d ports are listed: %v, %v: %.300s", listed, count, fence.failure, err, said)
 		}
 	}
 }

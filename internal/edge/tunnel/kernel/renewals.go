@@ -18,6 +18,16 @@ type renewal struct {
 // renewalMatters is longer than a client waits between two tries, for a lease of up to a week.
 const renewalMatters = 36 * time.Hour
 
+// notingRenewals passes on every packet.
+func (d *Device) notingRenewals(send func(packets [][]byte)) func(packets [][]byte) {
+	return func(packets [][]byte) {
+		if asked := renewalIn(packets[0]); asked != nil {
+			d.renewal.Store(asked)
+		}
+		send(packets)
+	}
+}
+
 // renewalIn returns nil for any other packet.
 func renewalIn(ip header.IPv4) *renewal {
 	const clientPort, serverPort, leased = 68, 67, header.UDPMinimumSize + 12

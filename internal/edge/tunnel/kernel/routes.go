@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/vishvananda/netlink"
+	rtnl "github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"meshlock/internal/core/trust"
@@ -57,20 +59,57 @@ func InMesh(p netip.Prefix) bool {
 	return p.Bits() >= trust.MeshPrefix.Bits() && trust.MeshPrefix.Contains(p.Addr())
 }
 
+// routeIn reads the kernel's description of an IPv4 route. That of a routing rule has the same form, with its priority for the metric.
+func routeIn(message []byte) (r route) {
+	if len(message) < unix.SizeofRtMsg {
+		return r
+	}
+	head := rtnl.DeserializeRtMsg(message)
+	r = route{table: int(head.Table), kind: int(head.Type), protocol: netlink.RouteProtocol(head.Protocol)}
+	destination := netip.IPv4Unspecified()
+	attributes, _ := rtnl.ParseRouteAttr(message[unix.SizeofRtMsg:]) // none if they are damaged
+	for _, a := range attributes {
+		if len(a.Value) != 4 {
+			continue
+		}
+		switch number := int(binary.NativeEndian.Uint32(a.Value)); a.Attr.Type {
+		case unix.RTA_DST:
+			destination = ipOf(a.Value)
+		case unix.RTA_GATEWAY:
+			r.via = ipOf(a.Value)
+		case unix.RTA_TABLE:
+			r.table = number
+		case unix.RTA_OIF:
+			r.link = number
+		case unix.RTA_PRIORITY:
+			r.metric = number
+		}
+	}
+	r.to = netip.PrefixFrom(destination, int(head.Dst_len))
+	return r
+}
+
 // meshRoutes lists the routes of every table that lead into the mesh's range, or by a gateway in it.
+// With netlink.ErrDumpInterrupted it returns those that it has seen.
 func meshRoutes() (routes []route, err error) {
-	err = netlink.RouteListFilteredIter(netlink.FAMILY_V4, new(netlink.Route), netlink.RT_FILTER_TABLE, func(r netlink.Route) bool {
-		found := route{prefixOf(r.Dst), ipOf(r.Gw), r.Table, r.Type, r.LinkIndex, r.Priority, r.Protocol}
-		if InMesh(found.to) || trust.MeshPrefix.Contains(found.via) {
+	request := rtnl.NewNetlinkRequest(unix.RTM_GETROUTE, unix.NLM_F_DUMP)
+	request.AddData(&rtnl.RtMsg{RtMsg: unix.RtMsg{Family: unix.AF_INET}})
+	err = request.ExecuteIter(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE, func(message []byte) bool {
+		found := routeIn(message)
+		if (InMesh(found.to) || trust.MeshPrefix.Contains(found.via)) && rtnl.DeserializeRtMsg(message).Flags&unix.RTM_F_CLONED == 0 {
 			routes = append(routes, found)
 		}
 		return true
 	})
-	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) { // the change that interrupted it prompts another look
-		return nil, fmt.Errorf("cannot read the routes: %w", err)
+	if err != nil {
+		err = fmt.Errorf("cannot read the routes: %w", err)
 	}
-	return routes, nil
+	return routes, err
 }
+
+// isInterrupted reports whether the kernel's list changed while it was read, so that some entries may be missing.
+// What such a look did not see may be added, which is harmless if it is there. Nothing may be removed or reported for it.
+func isInterrupted(err error) bool { return errors.Is(err, netlink.ErrDumpInterrupted) }
 
 // without returns the fewest ranges that cover all of one but the excluded parts.
 func without(whole netip.Prefix, excluded []netip.Prefix) []netip.Prefix {
@@ -114,8 +153,8 @@ func (c config) keepUnreachable(found []route) error {
 	return keepRoutes(found, unreachableMetric, wanted)
 }
 
-// keepRouted leads the mesh to an interface, and checks that nothing overrules that.
-func (c config) keepRouted(found []route, link int, own netip.Addr) error {
+// keepRouted leads the mesh to an interface, and checks that nothing overrules that. whole says that found lacks no route.
+func (c config) keepRouted(found []route, whole bool, link int, own netip.Addr) error {
 	var wanted []route
 	parts := without(trust.MeshPrefix, c.exclude)
 	for _, part := range parts {
@@ -133,11 +172,12 @@ func (c config) keepRouted(found []route, link int, own netip.Addr) error {
 			return fmt.Errorf("cannot set the local route for %s: %w", own, err)
 		}
 	}
-	earlier, err := keepRules(append(gatewayRules(found), meshRule)...)
+	gateways, unread := gatewayRules(found)
+	earlier, err := keepRules(whole && unread == nil, append(gateways, meshRule)...)
 	if err != nil {
 		return err
 	}
-	return c.checkRouted(parts[0], earlier, found, link)
+	return cmp.Or(c.checkRouted(parts[0], earlier, found, link), unread)
 }
 
 // A Clash is a network of the host's that lies in the mesh's range, and that the fence cuts off.
@@ -149,7 +189,7 @@ type Clash struct {
 // Clashes leaves out a network of which some part is excluded: the operator has seen to that one.
 func Clashes(name string, exclude ...netip.Prefix) ([]Clash, error) {
 	routes, err := meshRoutes()
-	return config{name, exclude}.clashes(routes), err
+	return config{name: name, exclude: exclude}.clashes(routes), err
 }
 
 func (c config) clashes(routes []route) (clashes []Clash) {

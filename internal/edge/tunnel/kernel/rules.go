@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -41,12 +42,13 @@ func prefixOf(network *net.IPNet) netip.Prefix {
 
 // gatewayRules keep a gateway in the mesh's range out of the tunnel, but only as seen from the host's addresses on its
 // link. A strict rp_filter would otherwise ignore its ARP requests. Programs still reach the peer that has its address.
-func gatewayRules(routes []route) (rules []rule) {
+func gatewayRules(routes []route) (rules []rule, unread error) {
 	for _, r := range routes {
 		if !trust.MeshPrefix.Contains(r.via) {
 			continue
 		}
-		held, _ := netlink.AddrList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: r.link}}, netlink.FAMILY_V4) // a change prompts another look
+		held, err := netlink.AddrList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: r.link}}, netlink.FAMILY_V4)
+		unread = cmp.Or(unread, err)
 		for _, address := range held {
 			wanted := rule{gatewayPriority, unix.RT_TABLE_MAIN, netip.PrefixFrom(ipOf(address.IP), 32), netip.PrefixFrom(r.via, 32)}
 			if address.Flags&unix.IFA_F_NOPREFIXROUTE != 0 && prefixOf(address.IPNet).Masked() == trust.MeshPrefix {
@@ -57,19 +59,19 @@ func gatewayRules(routes []route) (rules []rule) {
 			}
 		}
 	}
-	return rules
+	return rules, unread
 }
 
-// keepRules makes the package's rules be those that are wanted, and returns other programs' that come first.
-func keepRules(wanted ...rule) (earlier []rule, _ error) {
+// keepRules adds the rules that are wanted, and returns other programs' that come first. If those are all that are wanted, it removes the package's others.
+func keepRules(all bool, wanted ...rule) (earlier []rule, _ error) {
 	found, err := netlink.RuleList(netlink.FAMILY_V4)
-	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+	if err != nil && !isInterrupted(err) {
 		return nil, fmt.Errorf("cannot read the routing rules: %w", err)
 	}
 	for _, f := range found {
 		r := rule{f.Priority, f.Table, prefixOf(f.Src), prefixOf(f.Dst)}
 		switch own := r == meshRule || r.priority == gatewayPriority && f.Protocol == unix.RTPROT_KERNEL && InMesh(r.to); {
-		case own && !slices.Contains(wanted, r):
+		case own && all && !slices.Contains(wanted, r):
 			_ = netlink.RuleDel(r.netlink()) // it does no harm if it stays
 		case !own && r.priority <= rulePriority && r.table != unix.RT_TABLE_LOCAL:
 			earlier = append(earlier, r)

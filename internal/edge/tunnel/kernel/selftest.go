@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"time"
@@ -18,15 +17,9 @@ const testEvery, testPatience, testTries = 10 * time.Second, time.Second, 3
 
 var mirror = netip.AddrPortFrom(trust.MeshPrefix.Addr(), 7)
 
-// mirroring answers the datagrams for mirror, refuses its connections, and passes on the rest.
+// mirroring answers the datagrams for mirror, and passes on the rest.
 func (d *Device) mirroring(send func(packets [][]byte)) func(packets [][]byte) {
 	return func(packets [][]byte) {
-		if tcp, own, peer := tcpOf(packets[0]); len(packets) == 1 && peer == mirror {
-			if tcp.Flags().Contains(header.TCPFlagSyn) && d.deliver(segment(peer, own, header.TCPFlagRst|header.TCPFlagAck, 0, tcp.SequenceNumber()+1)) {
-				d.mirrored.Add(1)
-			}
-			return
-		}
 		ip := header.IPv4(packets[0])
 		if len(packets) > 1 || !ip.IsValid(len(ip)) || ipOf(ip.DestinationAddressSlice()) != mirror.Addr() ||
 			ip.TransportProtocol() != header.UDPProtocolNumber || len(ip.Payload()) < header.UDPMinimumSize {
@@ -65,38 +58,31 @@ func (d *Device) answersDropped() bool {
 	return d.mirrored.Load()-before >= testTries
 }
 
-// refusalsDropped is the same for TCP, whose answers a firewall can let in without tracking connections.
-func (d *Device) refusalsDropped() bool {
-	before := d.mirrored.Load()
-	conn, err := net.DialTimeout("tcp4", mirror.String(), testTries*testPatience)
-	if err == nil {
-		conn.Close()
-	}
-	failure, _ := errors.AsType[net.Error](err)
-	return failure != nil && failure.Timeout() && d.mirrored.Load() > before
-}
+// WatchCallers has Health list the peers that the firewall refuses, even while the firewall passes the test.
+func (d *Device) WatchCallers() { d.watchingCallers.Store(true) }
 
-// testUntil keeps a suspicion while the test fails. The firewall may be a list of the peers to let in, which never names the mirror,
-// so the kernel is asked what it does with their own packets.
+// testUntil repeats the test. A firewall that fails it may be a list of the peers to let in, which never names the mirror.
+// Only the operator knows which peers belong on such a list, so the Device reports whom the firewall refuses, and draws no conclusion.
 func (d *Device) testUntil(ctx context.Context) {
-	var s suspicion
-	var passes *passCounter
-	defer func() { passes.close() }()
-	for !d.config.excludes(mirror.Addr()) {
+	var callers *callerLog
+	defer func() { callers.close() }()
+	for {
+		if callers == nil && (d.firewalled.Load() || d.watchingCallers.Load()) {
+			callers = logCallers(d.config.name)
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(testEvery):
 		}
-		dropped := d.ownAddress().IsValid() && d.answersDropped()
-		if !dropped {
-			passes.close()
-			passes = nil
-		} else if passes == nil {
-			passes = countPasses(d.config.name)
-			s = suspect(d.handovers.tally(passes))
+		dropped := !d.config.excludes(mirror.Addr()) && d.ownAddress().IsValid() && d.answersDropped()
+		if !dropped && !d.watchingCallers.Load() {
+			callers.close()
+			callers = nil
 		}
-		d.deaf.Store(dropped && d.refusalsDropped() && s.nothingGetsIn(d.handovers.tally(passes)))
+		if refused, err := callers.refused(); err == nil {
+			d.refused.Store(&refused)
+		}
 		d.firewalled.Store(dropped)
 	}
 }

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"fmt"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -46,7 +47,7 @@ func callTo(address string) []byte {
 	return segment(netip.MustParseAddrPort("100.64.0.2:4000"), netip.AddrPortFrom(netip.MustParseAddr(address), 80), header.TCPFlagSyn, 5, 0)
 }
 
-func TestAHostIsDeafOnlyIfTheKernelLetsInNothing(t *testing.T) {
+func TestAPeerIsListedAsRefusedOnlyIfTheKernelLetsInNothingOfIts(t *testing.T) {
 	call, datagram := callTo("100.64.0.1"), header.IPv4(callTo("100.64.0.1"))
 	datagram[9] = uint8(header.UDPProtocolNumber)
 	header.UDP(datagram.Payload()).Encode(&header.UDPFields{SrcPort: 4000, DstPort: 53, Length: datagram.PayloadLength()})
@@ -59,7 +60,7 @@ func TestAHostIsDeafOnlyIfTheKernelLetsInNothing(t *testing.T) {
 	for name, c := range map[string]struct {
 		firewall string
 		packets  [][]byte
-		deaf     bool
+		refused  bool
 	}{
 		"all is dropped":              {"input priority 0; drop", [][]byte{call, datagram}, true},
 		"all is dropped early":        {"prerouting priority -300; drop", [][]byte{call}, true},
@@ -74,55 +75,34 @@ func TestAHostIsDeafOnlyIfTheKernelLetsInNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			deliver := behind(t, c.firewall)
-			passes := countPasses("mesh0")
-			defer passes.close()
+			callers := logCallers("mesh0")
+			defer callers.close()
 			for _, packet := range c.packets {
 				deliver(packet)
 			}
-			if passed, known := passes.read(); !known || (passed == 0) != c.deaf {
-				t.Errorf("it should be deaf: %t", c.deaf)
+			if refused, err := callers.refused(); callers == nil || err != nil || (len(refused) == 1) != c.refused {
+				t.Errorf("the refused are %v, %v", refused, err)
 			}
 		})
 	}
 }
 
-func TestAHostIsDeafOnlyByACountThatTheKernelKeeps(t *testing.T) {
-	caller := netip.MustParseAddrPort("100.64.0.2:4000")
-	for name, c := range map[string]struct {
-		firewall     string
-		counts, deaf bool
-	}{
-		"the firewall drops":      {"input priority 0; drop", true, true},
-		"the firewall lets in":    {"input priority 0; accept", true, false},
-		"the kernel cannot count": {"input priority 0; drop", false, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			deliver := behind(t, c.firewall)
-			var passes *passCounter
-			if c.counts {
-				passes = countPasses("mesh0")
-			}
-			defer passes.close()
-			var h handovers
-			s := suspect(h.tally(passes))
-			for round := range uint32(2) {
-				call := segment(caller, netip.MustParseAddrPort("100.64.0.1:80"), header.TCPFlagSyn, round, 0)
-				h.watch([][]byte{call}, 0)
-				deliver(call)
-				if deaf := s.nothingGetsIn(h.tally(passes)); deaf != (c.deaf && round == 1) {
-					t.Errorf("after round %d it is deaf: %t", round+1, deaf)
-				}
-			}
-		})
+func TestAListOfPeersRefusesJustThoseThatAreNotOnIt(t *testing.T) {
+	deliver := behind(t, "input priority 0; ip saddr != { 100.64.0.2, 100.64.0.3 } drop")
+	callers := logCallers("mesh0")
+	defer callers.close()
+	for _, peer := range []string{"100.64.0.9:4000", "100.64.0.2:4000", "100.64.0.4:4000"} {
+		deliver(segment(netip.MustParseAddrPort(peer), netip.MustParseAddrPort("100.64.0.1:80"), header.TCPFlagSyn, 5, 0))
 	}
-}
-
-func TestAFirewallThatIsSavedWhilePassesAreCountedLoads(t *testing.T) {
-	behind(t, "input priority 0; drop")
-	passes := countPasses("mesh0")
-	defer passes.close()
-	said, err := exec.Command("sh", "-c", "{ echo flush ruleset; nft list ruleset; } | nft -f -").CombinedOutput()
-	if passed, known := passes.read(); err != nil || !known || passed != 0 {
-		t.Errorf("the ruleset did not load, or the count has gone: %v: %s", err, said)
+	wantRefused := func() {
+		t.Helper()
+		if refused, err := callers.refused(); err != nil || fmt.Sprint(refused) != "[100.64.0.4 100.64.0.9]" {
+			t.Errorf("the refused are %v, %v", refused, err)
+		}
 	}
+	wantRefused()
+	if said, err := exec.Command("sh", "-c", "{ echo flush ruleset; nft list ruleset; } | nft -f -").CombinedOutput(); err != nil {
+		t.Errorf("a firewall that was saved meanwhile does not load: %v: %s", err, said)
+	}
+	wantRefused()
 }
