@@ -2,7 +2,6 @@ package disk
 
 import (
 	"fmt"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,11 +31,4 @@ func ReplaceBorn(d Dir, name string, contents func(birth int64) []byte) error {
 		return fmt.Errorf("writing %s: %w", name, err)
 	}
 	return Replace(d, name, contents(Birth(d.path(draft))))
-}
-
-// IsDatedCopy reports whether a file was born after its last change, as only a copy that keeps its dates is.
-func IsDatedCopy(path string) bool {
-	info, err := os.Stat(path)
-	birth := Birth(path)
-	return err == nil && birth != 0 && birth > info.ModTime().UnixNano()
 }

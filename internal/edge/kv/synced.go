@@ -69,6 +69,13 @@ func IsCopy(dir string) bool {
 	return disk.IsCopy(filepath.Join(dir, syncedFile), progressIn(dir).Birth)
 }
 
+// Unmarked reports whether dir has a store without a syncedFile, as releases up to 0.7.0 left it. Nothing tells such a store from its copy.
+func Unmarked(dir string) bool {
+	_, noStore := os.Stat(filepath.Join(dir, "LOCK"))
+	_, noMark := os.Stat(filepath.Join(dir, syncedFile))
+	return noStore == nil && errors.Is(noMark, fs.ErrNotExist)
+}
+
 // noting keeps the syncedFile of the store in dir.
 type noting struct {
 	vfs.FS

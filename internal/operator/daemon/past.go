@@ -7,7 +7,6 @@ import (
 
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/kv"
-	"meshlock/internal/migrate"
 	"meshlock/internal/role/signer"
 )
 
@@ -24,14 +23,15 @@ type memory struct {
 	epoch uint32
 }
 
-// recall begins a life of the signer. It comes before the store is opened, which erases the sign of an older release's copy.
+// recall begins a life of the signer. It comes before the store is opened, which marks it.
+// A store that release 0.7.0 or an older one last ran counts as restored.
 func (m *memory) recall() signer.Past {
 	m.news, m.hurry = make(chan signer.Past, 1), make(chan struct{}, 1)
 	past := m.Dir.Past()
-	if !past.Restored && kv.IsOlderCopy(m.Dir.Data(), migrate.LastArrival) {
+	if !past.Restored && kv.Unmarked(m.Dir.Data()) {
 		past.Height, past.Restored = max(past.Height, 1), true
 		if err := m.Dir.SavePast(past); err != nil { // it still revokes on a disk that takes no writes
-			m.Log.Warn("cannot note that the store is a copy", "error", err)
+			m.Log.Warn("cannot note that the store may be a copy", "error", err)
 		}
 	}
 	return signer.Past(past)

@@ -45,7 +45,7 @@ func RunReplica(ctx context.Context, o Options) error {
 
 // openReplicasStore takes the mark of being kept from a store that may lack what its replica has acknowledged.
 func (o *Options) openReplicasStore(dir string) (*kv.Disk, error) {
-	doubted := o.lostWrites() || kv.IsCopy(dir)
+	doubted := o.lostWrites() || kv.IsCopy(dir) || kv.Unmarked(dir)
 	db, err := kv.Open(dir)
 	if err == nil && doubted {
 		if err = ledger.Disown(db); err != nil {

@@ -38,15 +38,14 @@ func (h *Heads) jumpTo(next *trust.State) *jump {
 	return shortJump(h.state, next)
 }
 
-// shortJump returns nil if there is none with few enough changes.
+// shortJump returns nil if there is none with few enough changes, or if next is on a branch that has superseded the last.
 func shortJump(last, next *trust.State) *jump {
-	if next.Height() <= last.Height() || !next.Reaches(last.Pin()) {
+	if next.Height() <= last.Height() || !last.Precedes(&next.Trail) || next.Summary.Slots < last.Summary.Slots {
 		return nil
 	}
 	checkpoints := slices.DeleteFunc(next.Proof(), func(k trust.Checkpoint) bool { return k.Header.Height <= last.Height() })
 	changes, few := next.Roster.Since(last.Roster, int(last.Roster.Slots()/jumpShare))
-	// Rival seals can put next on another branch than the stored head.
-	if first := &checkpoints[0].Header; !few || first.Epoch != last.Authority().Epoch || trust.Conflict(&last.Header, first) {
+	if !few {
 		return nil
 	}
 	return &jump{checkpoints, changes}
