@@ -23,7 +23,7 @@ var audiences = func() (table [256]audience) {
 			// Requests for what the other end has offered.
 			&wire.Pull{}, &wire.PullPages{}, &wire.PullRun{}, &wire.PullChanges{}, &wire.AskFront{}, &wire.AskOwn{}, &wire.AskLanding{}, &wire.AskLandingPages{}, &wire.AskBranch{}, &wire.Allow{},
 			// Sealed headers and authorities, and word of what is large.
-			&wire.Genesis{}, &wire.Ahead{}, &wire.Unsure{}, &wire.Coming{}, &wire.Witness{}, &wire.Forked{}, &wire.Branch{}, &wire.Fresh{},
+			&wire.Genesis{}, &wire.Upgraded{}, &wire.Ahead{}, &wire.Unsure{}, &wire.Coming{}, &wire.Witness{}, &wire.Forked{}, &wire.Branch{}, &wire.Fresh{},
 			// Only a reader is told the name by which this is asked for.
 			&wire.Announced{},
 			// Answers about the asker itself. An answerer sends Hello only to one that has passed its gate.

@@ -121,7 +121,8 @@ func (sc *scout) offerFrontToAll() {
 // FrontOf answers from the newest checkpoint at which a node has any of some pages, even if the asker knows of a newer.
 func FrontOf(sight *trust.Sight, ask *wire.AskFront) *wire.Front {
 	var from *trust.Sight
-	for _, want := range ask.Wants {
+	wants := roster.Located(ask.Wants, sight.Locate)
+	for _, want := range wants {
 		if at := sight.At(want.Page * roster.PageSlots); from == nil || at.Height() > from.Height() {
 			from = at
 		}
@@ -133,7 +134,7 @@ func FrontOf(sight *trust.Sight, ask *wire.AskFront) *wire.Front {
 	if from.Height() < after {
 		after = max(from.Height(), 1) - 1
 	}
-	return &wire.Front{Checkpoints: CheckpointsAfter(&from.Trail, after).Checkpoints, Proof: from.Known.Prove(ask.Wants)}
+	return &wire.Front{Checkpoints: CheckpointsAfter(&from.Trail, after).Checkpoints, Proof: from.Known.Prove(wants)}
 }
 
 // onAskFront takes no turn, since its answer is small and traffic waits for it.
@@ -214,7 +215,11 @@ func (sc *scout) review(sight *trust.Sight) (oldest uint64) {
 	}
 	needs, missing, news := sc.config.Evidence.Needs(), map[uint32]bool{}, false
 	for _, slot := range needs {
-		if at, page := sight.At(slot), slot/roster.PageSlots; at != sight {
+		at, page := sight.At(slot), slot/roster.PageSlots
+		if _, unlocated := roster.UnlocatedHost(slot); unlocated {
+			page = slot // each address may be on another page
+		}
+		if at != sight {
 			oldest, missing[page], news = min(oldest, at.Height()), true, news || !sc.missing[page]
 		}
 	}
@@ -311,7 +316,7 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 	}
 	// A full answer may have had no room for all.
 	sight = sc.Sight()
-	lacking := slices.ContainsFunc(asked.slots, func(slot uint32) bool { return !sight.Known.Knows(slot) })
+	lacking := slices.ContainsFunc(asked.slots, func(slot uint32) bool { return !knowsNewest(sight, slot) })
 	if full := len(m.Pages) == roster.MaxProofPages && sight != before; sight.Height() < asked.height || lacking && !full {
 		p.missed, p.nextAskAt = *asked, now+min(minRest<<min(p.misses, 8), passedOverFor)
 		p.misses++
@@ -323,6 +328,15 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 		sc.env.After(at-now, sc.fill)
 	}
 	sc.seekSoon()
+}
+
+// knowsNewest reports whether the newest checkpoint has a slot's page, or for an unlocated address the page of its slot.
+func knowsNewest(sight *trust.Sight, slot uint32) bool {
+	if host, unlocated := roster.UnlocatedHost(slot); unlocated && !sight.Known.Whole() {
+		_, found := sight.Known.Find(host)
+		return found
+	}
+	return sight.Known.Knows(slot)
 }
 
 // caughtUp follows each new State, which takes the place of the evidence that it has reached.

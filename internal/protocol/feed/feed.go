@@ -216,6 +216,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		} else {
 			f.takeAnswer(f.hear(link), func(p *peer) { f.onCheckpoints(p, m) })
 		}
+	case *wire.Upgraded:
+		f.onUpgraded(f.hear(link))
 	case *wire.Ahead:
 		f.onAhead(f.hear(link), m)
 	case *wire.AskFront:

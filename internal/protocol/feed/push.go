@@ -120,7 +120,7 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 			continue
 		}
 		var frame wire.Frame
-		if p.follower != 0 && p.outgoing == nil && replays(p.height, height) && p.link.Backlog() < ps.pushBacklog(p) {
+		if p.follower != 0 && p.outgoing == nil && !ps.outdated(p) && replays(p.height, height) && p.link.Backlog() < ps.pushBacklog(p) {
 			var built bool
 			if frame, built = frames[p.height]; !built && len(frames) < smallGap {
 				frame = ps.pushFrame(p.height)
@@ -194,7 +194,7 @@ func (ps *pusher) keepFollowersAlive() {
 // the round trip of a pull. It is for a peer that cannot go on without them.
 func (ps *pusher) Bring(link node.Link) {
 	p, height := ps.byLink[link], ps.State().Height()
-	if p == nil || p.height >= height || p.height+smallGap < height {
+	if p == nil || p.height >= height || p.height+smallGap < height || ps.outdated(p) {
 		return
 	}
 	if frame := ps.pushFrame(p.height); frame != nil && (len(frame) < largeBytes/2 || !ps.crosses(p)) {

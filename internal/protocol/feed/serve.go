@@ -83,6 +83,9 @@ func (sv *server) onPull(p *peer, m *wire.Pull) {
 		return
 	}
 	p.height = m.After
+	if m.Mode == wire.PullEither && m.After < sv.State().Height() && sv.outdated(p) {
+		m = &wire.Pull{After: m.After, Mode: wire.PullCheckpoints}
+	}
 	sv.offerFront(p)
 	if p.serving || p.pinned != nil {
 		sv.endTransfer(p)

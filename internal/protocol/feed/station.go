@@ -99,6 +99,7 @@ type peer struct {
 	pull
 	transfer
 	lookout
+	release
 	rivalry
 }
 
@@ -176,6 +177,7 @@ func (st *station) send(p *peer, frame wire.Frame) {
 }
 
 func (st *station) sendHave(p *peer) {
+	st.tellUpgraded(p)
 	st.announceBulk(p)
 	st.tellUnsure(p)
 	mark := st.SyncSummary()

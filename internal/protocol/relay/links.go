@@ -139,7 +139,12 @@ func (l *Links) keep(list []candidate, n int, first use, maxRest time.Duration) 
 		if t == nil || slices.Contains(live, t) || !t.becomes(c) { // two sites of a depot may use the same addresses
 			continue
 		}
-		if t.wanted = true; len(live) == 0 {
+		t.wanted = true
+		if first == followed && l.feed.Outdated(t.link) {
+			t.put(spare, false) // it brings denials, and no blocks
+			continue
+		}
+		if len(live) == 0 {
 			t.put(first, false)
 		} else {
 			t.put(spare, first == followed)

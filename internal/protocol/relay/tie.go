@@ -164,7 +164,7 @@ func (t *tie) Opened(link node.Link) {
 
 // Received implements node.Handler.
 func (t *tie) Received(link node.Link, message wire.Message) {
-	l, wasLive := t.links, t.live()
+	l, wasLive, wasOutdated := t.links, t.live(), t.links.feed.Outdated(link)
 	if _, marks := message.(*wire.Have); marks && !t.answered {
 		// An address is a guess: it may have passed to another machine, or mean one in each depot.
 		if !t.leadsTo(t.candidate) {
@@ -177,7 +177,8 @@ func (t *tie) Received(link node.Link, message wire.Message) {
 			t.trialEnd = max(t.trialEnd, now+(now-t.since))
 		}
 	}
-	if l.feed.Handle(link, message); !wasLive && t.answered {
+	l.feed.Handle(link, message)
+	if !wasLive && t.answered || wasOutdated != l.feed.Outdated(link) {
 		l.repairIn(0)
 	}
 	l.owner.received(t, message)

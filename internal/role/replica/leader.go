@@ -39,6 +39,7 @@ type reign struct {
 	// carried counts those in which something was.
 	ignored, carried int
 	beacon           beaconRound
+	binder           binder
 }
 
 func newReign(r *Replica) *reign {
@@ -196,7 +197,7 @@ func (g *reign) consider() {
 	}
 	g.end()
 	switch wait, wanted := g.pool.backlog(g.head()).delay(g.env.Uptime() - g.lastBlock); {
-	case g.supersedingDue():
+	case g.supersedingDue(), g.bindingDue():
 		g.build()
 	case wanted && wait > 0:
 		g.pacer = g.env.After(wait, g.consider)
@@ -233,6 +234,7 @@ func (g *reign) build() {
 		return
 	}
 	g.hurried = k.pack(g.pool, !g.hurried && !g.setbacks.fresh)
+	g.addBinding(k.builder)
 	if k.builder.Len() > 0 || g.supersedingDue() {
 		g.refused = k.refused
 		g.propose(k.builder.Finish(g.date()))

@@ -144,6 +144,9 @@ func (r *Replica) Loaded(directory *ledger.Loaded) {
 	if len(r.door.queue) > 0 {
 		r.env.Post(r.admitSlice)
 	}
+	if r.reign != nil {
+		r.reign.considerSoon() // there may be machines to bind
+	}
 }
 
 func (r *Replica) loading() bool { return r.ledger.Directory() == nil }
