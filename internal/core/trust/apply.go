@@ -21,6 +21,8 @@ type run struct {
 	effects []Effect
 	// pending holds the signatures on which the changes so far rest.
 	pending []signed
+	// voidDenial says that the sealed denial which was opened last found no budget, and so revokes nobody.
+	voidDenial bool
 }
 
 func (s *State) run() *run {
@@ -141,8 +143,8 @@ func (r *run) open(u *Update) {
 	if sequence, sequenced := u.Kind.Sequence(); sequenced {
 		r.summary.Tallies[u.Signer].Sequences[sequence] = u.Position()
 	}
-	if u.Kind == KindDenial && r.summary.Postdated(u.Denial) {
-		r.endDenials(u.Signer, AllEpochs)
+	if u.Kind == KindDenial {
+		r.chargeDenial(u.Denial)
 	}
 	if u.Kind != KindChange {
 		return
@@ -205,7 +207,8 @@ func (r *run) enact(u *Update, item int, o Outcome) Refusal {
 
 // names lets a revocation go by a roster entry, under the rules that a recovery brings.
 func (r *run) names(u *Update, item int, k *Credential) bool {
-	return u.target(item) == k.Target() || u.Revokes() && r.summary.Recovered() > 0 && u.target(item).Names(k.Target())
+	byEntry := u.Kind == KindDenial || u.Kind == KindRevoke && r.summary.Recovered() > 0
+	return u.target(item) == k.Target() || byEntry && u.target(item).Names(k.Target())
 }
 
 // target returns the machine that an item acts on.
@@ -263,6 +266,10 @@ func (r *run) revoke(u *Update, old *Credential) Refusal {
 		}
 	} else if r.summary.Extension.Settings.IsRelay(old.Target()) {
 		return ErrRelay
+	} else if u.Kind == KindDenial {
+		if r.voidDenial {
+			return ErrBudgetSpent
+		}
 	} else if refusal := r.spend(u.Signer); refusal != 0 {
 		return refusal
 	}

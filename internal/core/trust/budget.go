@@ -23,8 +23,7 @@ func (s *Summary) DenialsFrom(id SignerID) uint32 {
 
 // Ends reports whether a single-signer denial has ended, because its signer has since spent a whole budget or approvers have released it.
 func (s *Summary) Ends(d *Denial) bool {
-	from := s.DenialsFrom(d.Signer)
-	return d.Epoch < from || from == AllEpochs
+	return (&Release{d.Signer, s.DenialsFrom(d.Signer)}).Ends(d)
 }
 
 // endDenials ends a signer's denials of the epochs before the given one.
@@ -75,9 +74,28 @@ func (r *run) authorizeDenial(u *Update) error {
 		return ErrNotSigner
 	case r.summary.Ends(d):
 		return ErrDenialEnded
+	case r.summary.Postdated(d):
+	case r.summary.budget(d.Signer) == 0:
+		return ErrBudgetSpent
+	case d.Targets[0].Since() >= r.height || !d.Targets[0].occupies(r.roster.Entry(d.Targets[0].Slot)):
+		return ErrNoSuchMachine
+	case r.summary.Extension.Settings.IsRelay(d.Targets[0]):
+		return ErrRelay
 	}
 	r.pending = append(r.pending, bySigner(signer.SigningKey, d.Statement(r.network), d.Signature))
 	return nil
+}
+
+// chargeDenial spends the budget for an authorized denial, before the log has looked for its machine. A thief can
+// write a target that the roster seems to hold and that names nobody. Machines cannot tell, and give it room.
+// So it costs budget too, and whatever a thief fills the nodes with, sealing it ends all that thief's denials.
+func (r *run) chargeDenial(d *Denial) {
+	if r.summary.Postdated(d) {
+		r.endDenials(d.Signer, AllEpochs)
+		r.voidDenial = true
+		return
+	}
+	r.voidDenial = r.spend(d.Signer) != 0
 }
 
 // Postdated reports whether a denial names an epoch that has not begun, though its signer has spent its whole budget.
@@ -99,6 +117,11 @@ type Release struct {
 func (l *Release) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Signer)
 	codec.Uint(c, &l.Before)
+}
+
+// Ends reports whether the release covers a single-signer denial.
+func (l *Release) Ends(d *Denial) bool {
+	return d.Signer == l.Signer && (d.Epoch < l.Before || l.Before == AllEpochs)
 }
 
 // Statement is what a signer signs to approve the release.

@@ -34,7 +34,7 @@ func NewBuilder(parent *State, directory *Directory, v *Verifier) *Builder {
 // Len returns the number of updates added.
 func (b *Builder) Len() int { return len(b.entries) }
 
-// Meant is the Roll after the updates so far.
+// Meant is the directory's Meant after the updates so far.
 func (b *Builder) Meant(t Target) *Credential { return b.directory.Meant(t) }
 
 // Add puts an update in the block and returns the outcome of each item. An
@@ -77,8 +77,7 @@ func (b *Builder) add(u *Update) ([]Outcome, error) {
 		return nil, ErrBadSignature
 	}
 	// An update that uses up no number, and changes nothing if its item is refused, stays out of the block then.
-	optional := u.byMachine() || u.Kind == KindRestore || u.Kind == KindReclaim || u.Kind == KindBind ||
-		u.Kind == KindDenial && !b.run.summary.Postdated(u.Denial)
+	optional := u.byMachine() || u.Kind == KindRestore || u.Kind == KindReclaim || u.Kind == KindBind
 	b.run.open(u)
 	outcomes := make([]Outcome, u.Items())
 	for item := range outcomes {
@@ -99,6 +98,9 @@ func (b *Builder) authorizeItems(u *Update) error {
 		r.pending = append(r.pending,
 			signed{key: a.Identity, statement: a.statement(r.network, &a.Subject), signature: a.Signature},
 			bySigner(authority.Signers[u.Signer].SigningKey, a.VouchStatement(r.network), a.Vouch))
+	}
+	if u.Kind == KindDenial && b.directory.Holder(u.Targets[0]) == nil && b.directory.Meant(u.Targets[0]) != nil {
+		return ErrCredentialUnknown // the denial may well be true, so it must not be charged for nothing
 	}
 	if u.Kind == KindChange {
 		if b.restsOnDiscard(u) {
@@ -196,6 +198,9 @@ type Proposal struct {
 
 	parent, next *State
 }
+
+// Gone reports whether a machine's admission will have ended after the block.
+func (p *Proposal) Gone(t Target) bool { return p.next.Gone(t) }
 
 // CheckProposal is what a signer does before it votes: it builds the block
 // again from its updates, and compares.

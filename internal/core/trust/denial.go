@@ -17,7 +17,7 @@ func (s Secret) Hash() Hash { return HashOf("disablement", &s) }
 
 func (Secret) String() string { return "(secret)" }
 
-// DenialKind is a kind of denial. The other numbers are those of a Notice.
+// DenialKind is a kind of denial. The other numbers are those of the notices of 0.5.0.
 type DenialKind uint8
 
 // The kinds of denial.
@@ -30,10 +30,15 @@ const (
 	DenyDisable DenialKind = 5
 	// DenyUndated is a single-signer denial that 0.6.0 stored. It signs no epoch, so it cannot be counted, and no other node takes it.
 	DenyUndated DenialKind = 8
-	// DenyCarried is what a node's own disk keeps of a Notice. It has no proof, so no other node takes it.
+	// DenyCarried is what a node's own disk keeps of a notice of 0.5.0. It has no proof, so no other node takes it.
 	DenyCarried DenialKind = 9
 	// DenySingleSigner is one signer's revocation of one machine, on its budget.
 	DenySingleSigner DenialKind = 10
+	// DenyRelease is an approved Release.
+	DenyRelease DenialKind = 11
+
+	// The pardons of 0.5.0 are only read from disks. Nothing makes another.
+	noticePardon, noticeLaterPardon DenialKind = 4, 7
 )
 
 // A Denial is enforced before it is sealed. Its Kind says which fields it has.
@@ -41,15 +46,15 @@ type Denial struct {
 	Kind    DenialKind
 	Targets []Target // single-signer, which has exactly one; approved; carried
 
-	Signer SignerID // single-signer
-	// Issued orders one signer's single-signer denials, and is compared with nothing else.
+	Signer SignerID // single-signer; carried; release: whose denials it ends
+	// Issued is the date by which agents of 0.8.0 rank one signer's denials. No later release reads it.
 	Issued    uint64
 	Signature Signature
 
 	Change    *Change // removal
-	Approvals []Vote  // approved, removal: those of its update, by rising signer
+	Approvals []Vote  // approved, removal, release: those of its update, by rising signer
 	Secret    Secret  // disable
-	Epoch     uint32  // single-signer: the one that it is charged to, and may outlive; carried: the last in which it counts
+	Epoch     uint32  // single-signer, carried: the one in which it was made; release: the first that it leaves alone
 	// Round, with Signer, says which pardon of 0.5.0 lifts a carried one.
 	Round uint32
 }
@@ -68,14 +73,30 @@ func NewDenial(network Hash, signer SignerID, signingKey PrivateKey, target Targ
 
 func (d *Denial) singleSigner() bool { return d.Kind == DenySingleSigner || d.Kind == DenyUndated }
 
-// onlyStored reports whether d is of a kind that is read from a disk, and does not spread.
-func (d *Denial) onlyStored() bool {
+// NewReleaseDenial returns the denial in which an approved release travels.
+func NewReleaseDenial(r Release, approvals []Vote) *Denial {
+	return &Denial{Kind: DenyRelease, Signer: r.Signer, Epoch: r.Before, Approvals: approvals}
+}
+
+// Release returns what a DenyRelease asks for.
+func (d *Denial) Release() *Release { return &Release{Signer: d.Signer, Before: d.Epoch} }
+
+// Pardon reports whether d is a pardon that 0.5.0 approved.
+func (d *Denial) Pardon() bool { return d.Kind == noticePardon || d.Kind == noticeLaterPardon }
+
+// OnlyStored reports whether d is of a kind that is read from a disk, and does not spread.
+func (d *Denial) OnlyStored() bool {
 	return d.Kind == DenyUndated || d.Kind == DenyCarried || d.Pardon()
 }
 
 // Code implements codec.Value.
 func (d *Denial) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Kind)
+	d.CodeAfterKind(c)
+}
+
+// CodeAfterKind is the rest of Code, for a reader of old notices that has had to look at the kind first.
+func (d *Denial) CodeAfterKind(c *codec.Coder) {
 	d.codeMeaning(c)
 	d.codeProof(c)
 }
@@ -94,6 +115,9 @@ func (d *Denial) codeMeaning(c *codec.Coder) {
 		codec.Optional(c, &d.Change)
 	case DenyDisable:
 		d.Secret.Code(c)
+	case DenyRelease:
+		codec.Uint(c, &d.Signer)
+		codec.Uint(c, &d.Epoch)
 	case DenyCarried:
 		codec.List(c, &d.Targets, MaxItems)
 		codec.Uint(c, &d.Epoch)
@@ -107,7 +131,7 @@ func (d *Denial) codeMeaning(c *codec.Coder) {
 	default:
 		c.Reject("unknown kind of denial %d", d.Kind)
 	}
-	if d.Kind != DenyDisable && len(d.Targets) == 0 && d.Change == nil {
+	if d.Kind != DenyDisable && d.Kind != DenyRelease && len(d.Targets) == 0 && d.Change == nil {
 		c.Reject("a denial of nothing")
 	}
 }
@@ -116,7 +140,7 @@ func (d *Denial) codeProof(c *codec.Coder) {
 	switch d.Kind {
 	case DenySingleSigner, DenyUndated:
 		d.Signature.Code(c)
-	case DenyApproved, DenyRemoval, noticePardon, noticeLaterPardon:
+	case DenyApproved, DenyRemoval, DenyRelease, noticePardon, noticeLaterPardon:
 		CodeVotes(c, &d.Approvals)
 	}
 }
@@ -140,6 +164,8 @@ func (d *Denial) Statement(network Hash) Statement {
 		return RevokeStatement(network, d.Targets)
 	case DenyRemoval:
 		return d.Change.Statement(network)
+	case DenyRelease:
+		return d.Release().Statement(network)
 	case noticePardon, noticeLaterPardon:
 		return NewStatement("notice", network, codec.Func(func(c *codec.Coder) {
 			codec.Uint(c, &d.Kind)
@@ -185,6 +211,9 @@ func (d *Denial) CheckSigners(a *Authority) error {
 			return ErrWrongSecret
 		}
 	default:
+		if d.Kind == DenyRelease && int(d.Signer) >= len(a.Signers) {
+			return ErrNotSigner
+		}
 		for i, approval := range d.Approvals {
 			if a.Active(approval.Signer) == nil || i > 0 && approval.Signer <= d.Approvals[i-1].Signer {
 				return ErrNotSigner
@@ -197,12 +226,12 @@ func (d *Denial) CheckSigners(a *Authority) error {
 	return nil
 }
 
-// verify checks the signatures of a denial that has passed CheckSigners.
-func (d *Denial) verify(v *Verifier, network Hash, a *Authority) error {
+// Verify checks the signatures of a denial that has passed CheckSigners.
+func (d *Denial) Verify(v *Verifier, network Hash, a *Authority) error {
 	switch d.Kind {
 	case DenyDisable:
 		return nil
-	case DenyApproved, DenyRemoval, noticePardon, noticeLaterPardon:
+	case DenyApproved, DenyRemoval, DenyRelease, noticePardon, noticeLaterPardon:
 		return a.CheckApprovals(v, d.Statement(network), d.Approvals)
 	case DenySingleSigner:
 		if v.all([]signed{bySigner(a.Signers[d.Signer].SigningKey, d.Statement(network), d.Signature)}) {

@@ -150,7 +150,7 @@ func (set *Denials) settled(d *Denial) bool {
 func (set *Denials) Add(v *Verifier, d *Denial) (news bool, err error) {
 	if d.Pardon() {
 		return set.addPardon(v, d)
-	} else if d.onlyStored() || set.silenced(d) || d.Kind != DenyDisable && set.settled(d) && !set.countsSettled(d) {
+	} else if d.OnlyStored() || set.silenced(d) || d.Kind != DenyDisable && set.settled(d) && !set.countsSettled(d) {
 		return false, nil
 	}
 	k := &known{Denial: d, id: d.ID()}
@@ -158,7 +158,7 @@ func (set *Denials) Add(v *Verifier, d *Denial) (news bool, err error) {
 		return false, err
 	}
 	signers, _ := set.signersOf(d, set.whole)
-	if err := d.verify(v, set.head.Network, signers); err != nil {
+	if err := d.Verify(v, set.head.Network, signers); err != nil {
 		return false, err
 	}
 	if d.Kind == DenySingleSigner && set.accountOf(d).epoch == pastEpochs {
@@ -274,7 +274,7 @@ func (set *Denials) weigh(k *known, sign int) {
 	if !k.singleSigner() {
 		set.others += sign
 	}
-	if !k.onlyStored() {
+	if !k.OnlyStored() {
 		set.addToSum(k.id, sign)
 	}
 }

@@ -57,7 +57,7 @@ func (set *Denials) CheckChange(change *Change, roll Roll) error {
 // holdsBack leaves out what other nodes cannot know, and what a retiring signer has signed beyond what it is owed.
 // If that signer has overspent, nodes may differ in what it is owed, so none of its denials counts, even once some are sealed.
 func (set *Denials) holdsBack(k *known, change *Change) bool {
-	if k.onlyStored() || !set.atStake(k, change) {
+	if k.OnlyStored() || !set.atStake(k, change) {
 		return false
 	}
 	owed, budget := set.owed[k.Signer], set.head.Budget(k.Signer)
@@ -163,7 +163,7 @@ func (set *Denials) noteEnded(inForce []*Denial, last *Sight) {
 		if d.singleSigner() {
 			ranks[d.Signer]++
 		}
-		if id := d.ID(); set.Enforces(id) || d.onlyStored() || set.settled(d) || set.byID[id] == nil {
+		if id := d.ID(); set.Enforces(id) || d.OnlyStored() || set.settled(d) || set.byID[id] == nil {
 			continue
 		}
 		if !d.singleSigner() || set.cutOut(d.Signer, rank, last) {

@@ -128,7 +128,7 @@ func (set *Denials) All() []*Denial { return set.list(func(*known) bool { return
 
 // Open returns what is to be passed on: the open ones, the earliest first, and the proof of each overrun account.
 func (set *Denials) Open() []*Denial {
-	return set.list(func(k *known) bool { return k.proof || k.open && !k.onlyStored() })
+	return set.list(func(k *known) bool { return k.proof || k.open && !k.OnlyStored() })
 }
 
 // SingleSigner returns the machines that a signer's open single-signer denials block, and those that they would with more budget.

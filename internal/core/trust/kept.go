@@ -61,7 +61,7 @@ func (set *Denials) AddSealed(v *Verifier, d *Denial) (news bool, err error) {
 	}
 	approvers := &set.head.Epochs[d.Change.Authority.Epoch-1].Summary.Authority
 	if err = d.CheckSigners(approvers); err == nil {
-		err = d.verify(v, set.head.Network, approvers)
+		err = d.Verify(v, set.head.Network, approvers)
 	}
 	if err == nil {
 		set.NoteSealed(d)

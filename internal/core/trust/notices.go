@@ -20,8 +20,7 @@ type Notice struct {
 type Notices []Notice
 
 const (
-	noticePlain, noticeDated        DenialKind = 1, 6
-	noticePardon, noticeLaterPardon DenialKind = 4, 7
+	noticePlain, noticeDated DenialKind = 1, 6
 )
 
 // Code implements codec.Value.
@@ -49,9 +48,6 @@ func (n *Notice) Code(c *codec.Coder) {
 }
 
 func (n *Notice) singleSigner() bool { return n.Kind == noticePlain || n.Kind == noticeDated }
-
-// Pardon reports whether d is one that 0.5.0 approved. Nothing makes another, and it lifts no denial but a carried one.
-func (d *Denial) Pardon() bool { return d.Kind == noticePardon || d.Kind == noticeLaterPardon }
 
 // lastRound is beyond every pardon.
 const lastRound = math.MaxUint32
@@ -84,7 +80,7 @@ func (set *Denials) addPardon(v *Verifier, d *Denial) (news bool, err error) {
 		return false, nil
 	}
 	if err = d.CheckSigners(set.head.Authority()); err == nil {
-		err = d.verify(v, set.head.Network, set.head.Authority())
+		err = d.Verify(v, set.head.Network, set.head.Authority())
 	}
 	if err == nil {
 		set.Restore([]*Denial{d})
