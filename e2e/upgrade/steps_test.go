@@ -73,6 +73,7 @@ func (f *fleet) revokeWithoutReplicas(by *localnet.Node) {
 	f.must(localnet.Each(nodesOf(f.running()), func(node *localnet.Node) error {
 		return node.Await(ctx, "rid of the guests", func(s control.Status) bool { return s.Denials == len(guests) && s.Agent.Peers < len(f.running()) })
 	}))
+	f.thaw(guests)
 	f.expectRefused(guests...)
 	f.must(localnet.Each(f.Replicas, func(replica *localnet.Node) error { return replica.Start() }))
 	f.must(by.Await(f.ctx, "done sealing", func(s control.Status) bool { return s.Denials == 0 }))
@@ -99,6 +100,10 @@ func (f *fleet) freeze(guests []*machine) {
 	f.must(localnet.Each(nodesOf(guests), (*localnet.Node).Freeze))
 }
 
+func (f *fleet) thaw(guests []*machine) {
+	f.must(localnet.Each(nodesOf(guests), func(node *localnet.Node) error { return node.Signal(syscall.SIGCONT) }))
+}
+
 // expectOut gives a sealed head as long to shut machines out as a denial has. They are frozen
 // until their tunnels have closed, so the residents have done that by themselves.
 func (f *fleet) expectOut(height uint64, guests []*machine) {
@@ -112,7 +117,7 @@ func (f *fleet) expectOut(height uint64, guests []*machine) {
 			f.t.Errorf("%s still has %d peers", m.Name, peers)
 		}
 	}
-	f.must(localnet.Each(nodesOf(guests), func(node *localnet.Node) error { return node.Signal(syscall.SIGCONT) }))
+	f.thaw(guests)
 	f.expectRefused(guests...)
 	for _, guest := range guests {
 		guest.Kill()

@@ -25,7 +25,7 @@ func TestU1WhatOlderReleasesStoredOpensWhole(t *testing.T) {
 			binary := release(t, variable)
 			t.Parallel()
 			s := found(t, binary, 5)
-			p := s.makePast()
+			p := s.makePast(true)
 			s.Binary = harness.Binary
 			for _, node := range p.nodes {
 				for range 2 { // the first start converts what it finds
@@ -35,7 +35,10 @@ func TestU1WhatOlderReleasesStoredOpensWhole(t *testing.T) {
 				}
 			}
 			s.expectMachinesToTalkAlone(p)
-			s.must(localnet.Each(slices.Concat(s.Replicas, s.Signers[:4]), func(node *localnet.Node) error { return node.Start() }))
+			s.startServers()
+			if version != "0.8.0" { // earlier stores do not show that they are no copies
+				s.endWait()
+			}
 			s.expectServersToGoOn(p)
 		})
 	}
@@ -48,7 +51,7 @@ func TestU1BackupsOfOlderReleasesAreRestoredWhole(t *testing.T) {
 			binary := release(t, variable)
 			t.Parallel()
 			s := found(t, binary, 5)
-			p := s.makePast()
+			p := s.makePast(false) // restored signers wait for every machine, so all must run
 			servers := slices.Concat(s.Replicas, s.Signers[:4])
 			for _, node := range servers {
 				s.run(node, "backup", "--with-keys", node.Name+".backup")
@@ -62,9 +65,7 @@ func TestU1BackupsOfOlderReleasesAreRestoredWhole(t *testing.T) {
 				node.Kill()
 			}
 			s.expectMachinesToTalkAlone(p)
-			// Restored signers wait for every machine, and most of these never run.
-			s.must(localnet.Each(servers, func(node *localnet.Node) error { return cmp.Or(node.Start(), node.AwaitUp(s.ctx)) }))
-			s.endWait()
+			s.startServers()
 			s.expectServersToGoOn(p)
 		})
 	}
@@ -77,15 +78,19 @@ type past struct {
 	machines               []control.Machine
 	kept, rotated, blocked *localnet.Node
 	token, proposal        string
+	// enacted reports whether a head has what the proposal asks for.
+	enacted func(control.Status) bool
 }
 
-func (s *site) makePast() *past {
+func (s *site) makePast(large bool) *past {
 	p, issuer := &past{statuses: map[*localnet.Node]control.Status{}}, s.Signers[0]
 	join := func(name, depot string, voucher int) *localnet.Node {
 		return harness.Must(harness.Join(s.ctx, s.Network, s.Signers[voucher], name, depot))(s.t)
 	}
 	p.kept = join("kept", "leeds", 4)
-	s.growRoster()
+	if large {
+		s.growRoster()
+	}
 	p.rotated, p.blocked = join("rotated", "york", 0), join("blocked", "leeds", 1)
 	join("revoked", "leeds", 1).Kill()
 	s.run(p.rotated, "rotate")
@@ -94,8 +99,14 @@ func (s *site) makePast() *past {
 	s.Signers[4].Kill()
 	s.must(harness.Settle(s.ctx, s.Network))
 	s.run(p.kept, "ping", "rotated")
-	p.token, p.proposal = harness.Must(s.Token(s.ctx, "--depot", "leeds", "--uses", "2"))(s.t), s.propose(issuer, "policy", "set", "--budget", "77")
+	p.token = harness.Must(s.Token(s.ctx, "--depot", "leeds", "--uses", "2"))(s.t)
 	p.machines = harness.Must(localnet.Ask[[]control.Machine](s.ctx, issuer, "list", "--state", "any"))(s.t)
+	if large {
+		s.proposeRevocation(p)
+	} else {
+		p.proposal = s.propose(issuer, "policy", "set", "--budget", "77")
+		p.enacted = func(status control.Status) bool { return status.Authority.Budget == 77 }
+	}
 	p.nodes = slices.Concat(s.Replicas, s.Signers[:4], []*localnet.Node{p.kept, p.rotated})
 
 	// With two of four signers down, this revocation stays unsealed.
@@ -113,6 +124,28 @@ func (s *site) makePast() *past {
 	}
 	s.Stop()
 	return p
+}
+
+// proposeRevocation names more machines than one signer may revoke. Unlike a change, it outlasts the end of a wait.
+func (s *site) proposeRevocation(p *past) {
+	const count = 100
+	args := []string{"revoke"}
+	for _, m := range p.machines {
+		if m.Depot == "absent" && len(args) <= count {
+			args = append(args, m.Name)
+		}
+	}
+	p.proposal = s.propose(s.Signers[0], args...)
+	p.enacted = func(status control.Status) bool { return status.Machines < largeRoster-count/2 }
+}
+
+// endWait has signers go on without the machines that never run.
+func (s *site) endWait() {
+	s.t.Helper()
+	s.must(localnet.Each(s.Signers[:4], func(signer *localnet.Node) error {
+		return signer.Await(s.ctx, "waiting for machines", func(status control.Status) bool { return len(status.Starting) == 4 })
+	}))
+	s.approve(s.Signers[1], s.propose(s.Signers[0], "recover"))
 }
 
 func (s *site) expectAsBefore(node *localnet.Node, p *past) {
@@ -154,6 +187,10 @@ func (s *site) expectMachinesToTalkAlone(p *past) {
 	s.must(s.refuses(p.kept, p.statuses[p.blocked].Agent.Machine.MeshIP))
 }
 
+func (s *site) startServers() {
+	s.must(localnet.Each(slices.Concat(s.Replicas, s.Signers[:4]), func(node *localnet.Node) error { return node.Start() }))
+}
+
 // expectServersToGoOn uses the token, the proposal and the revocation that the old signer kept.
 func (s *site) expectServersToGoOn(p *past) {
 	servers := slices.Concat(s.Replicas, s.Signers[:4])
@@ -162,7 +199,7 @@ func (s *site) expectServersToGoOn(p *past) {
 	harness.Must(newcomer.Join(s.ctx, p.token))(s.t)
 	s.run(newcomer, "ping", "kept")
 	s.approve(s.Signers[2], p.proposal)
-	s.must(p.kept.Await(s.ctx, "under the new policy, with no denial open", func(status control.Status) bool { return status.Authority.Budget == 77 && status.Denials == 0 }))
+	s.must(p.kept.Await(s.ctx, "past the proposal, with no denial open", func(status control.Status) bool { return p.enacted(status) && status.Denials == 0 }))
 	if shown := harness.Must(localnet.Ask[control.Machine](s.ctx, s.Signers[3], "show", "blocked"))(s.t); shown.State != control.StateRevoked {
 		s.t.Errorf("the blocked machine is %s", shown.State)
 	}
@@ -177,5 +214,3 @@ func (s *site) expectServersToGoOn(p *past) {
 	s.run(s.Replicas[0], "export", log)
 	s.run(s.Replicas[0], "audit", log, "--network", fmt.Sprint(s.id))
 }
-
-func (s *site) endWait() {}

@@ -31,9 +31,9 @@ func (d *description) settings(old, next *trust.Settings, authority *trust.Autho
 	if next.AccessRules != old.AccessRules {
 		d.add("Enforce the access rules with hash %s. Traffic that they do not allow is refused.", next.AccessRules)
 	}
-	switch {
-	case next.ExpireAfter == old.ExpireAfter:
-	case next.ExpireAfter == 0:
+	switch next.ExpireAfter {
+	case old.ExpireAfter:
+	case 0:
 		d.add("Stop revoking machines that are silent.")
 	default:
 		d.add("Revoke each machine that has been silent for %s.", describeSeconds(next.ExpireAfter))

@@ -27,8 +27,8 @@ type wideFleet struct {
 	drop func(from, to *sim.Node, m wire.Message) bool
 }
 
-func newWideFleet(t *testing.T, seed uint64, running, pagesEach int) *wideFleet {
-	f := &wideFleet{fleet: newFleet(t, seed, 0)}
+func newWideFleet(t *testing.T, seed uint64, running, pagesEach int, edits ...func(*trust.Authority)) *wideFleet {
+	f := &wideFleet{fleet: newFleetOf(t, seed, 4, 0, edits...)}
 	verifier := f.net.Verifier
 	f.net.Verifier = nil
 	for range running {

@@ -151,7 +151,7 @@ func TestDamageToAnOlderFileOfDenialsIsNoticedAndOutlastsTheUpgrade(t *testing.T
 
 // The sample has the keys, the front and the note of its height. The heads are as they were before it.
 func TestAnOlderFrontBecomesEvidenceAndLocksNobodyOut(t *testing.T) {
-	f := newWideFleet(t, 1, 4, 5)
+	f := newWideFleet(t, 1, 4, 5, trusttest.FirstRules)
 	m, whole := f.machines[2], f.net.State.Head()
 	f.cutOff()
 	f.leap(f.net.Revoke(0, f.machines[3].keys))

@@ -90,6 +90,13 @@ var mutants = []struct {
 
 func directed(name string) guard { return guard{"sim/fleet", "Test" + name, []string{"-cases=3"}} }
 
+// TestEachMutantApplies takes no time, so run it after any change to the code that the mutants edit.
+func TestEachMutantApplies(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) { overlay(t, m.edits) })
+	}
+}
+
 func TestEachMutantIsCaught(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
