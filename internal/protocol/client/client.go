@@ -28,6 +28,8 @@ type Config struct {
 	// Only Submit needs it and the Verifier.
 	State    func() *trust.State
 	Verifier *trust.Verifier
+	// Newest, if set, takes State's place for receipts. A machine may know of later epochs than its whole head does.
+	Newest func() *trust.Sight
 	// Standing keeps a link to every replica, as a signer must. Otherwise links
 	// are dialled for requests and closed after them.
 	Standing bool

@@ -35,6 +35,13 @@ func (e *RefusedError) Unwrap() error { return e.Reason }
 // Submit sends an update until done can be given a receipt or a *RefusedError.
 // One replica's refusal counts only once the others have had their turn.
 func (c *Client) Submit(update *trust.Update, done func(Receipt, error)) *Call {
+	return c.SubmitUnlessProved(update, func() bool { return false }, done)
+}
+
+// SubmitUnlessProved is Submit for an owner that may prove the update's effect in another way, and be unable to verify
+// its block: a machine that has left reads the log no more. A receipt then counts unverified, and done gets an empty one.
+// Nothing is lost by that, since no block proves that a majority has stored it.
+func (c *Client) SubmitUnlessProved(update *trust.Update, proved func() bool, done func(Receipt, error)) *Call {
 	hash := update.Hash()
 	call := c.newSubmission(update)
 	var refusal error
@@ -48,12 +55,15 @@ func (c *Client) Submit(update *trust.Update, done func(Receipt, error)) *Call {
 	call.accept = func(r *replica, reply wire.Reply) bool {
 		switch m := reply.(type) {
 		case *wire.Receipt:
-			receipt, ok := c.receipt(r.proof, hash)
-			if ok {
-				call.Cancel()
-				done(receipt, nil)
+			receipt, verified := c.receipt(r.proof, hash)
+			if !verified && !proved() {
+				return false
+			} else if !verified {
+				receipt = Receipt{}
 			}
-			return ok
+			call.Cancel()
+			done(receipt, nil)
+			return true
 		case *wire.Saved:
 			c.awaitBlock(call, update, r, m)
 		case *wire.Refusal:
@@ -108,16 +118,23 @@ type proof struct {
 }
 
 func (c *Client) receipt(p *proof, update trust.Hash) (Receipt, bool) {
-	if p == nil || p.outcomes == nil && p.verify(c.cfg.Verifier, c.cfg.State()) != nil {
+	if p == nil || p.outcomes == nil && p.verify(c.cfg.Verifier, c.trail()) != nil {
 		return Receipt{}, false
 	}
 	outcomes, found := p.outcomes[update]
 	return Receipt{update, p.blocks[0].Head(), outcomes, p.blocks}, found
 }
 
+func (c *Client) trail() *trust.Trail {
+	if c.cfg.Newest != nil {
+		return &c.cfg.Newest().Trail
+	}
+	return &c.cfg.State().Trail
+}
+
 // verify fails for a block of an epoch that head has not reached. The call then
 // goes on, and succeeds once its owner has caught up.
-func (p *proof) verify(v *trust.Verifier, head *trust.State) error {
+func (p *proof) verify(v *trust.Verifier, head *trust.Trail) error {
 	if len(p.blocks) == 0 {
 		return errors.New("empty proof")
 	}

@@ -106,6 +106,7 @@ func Start(env node.Env, cfg Config) (*Agent, error) {
 	a.client = client.New(env, client.Config{
 		Coordinators: a.coordinators(),
 		State:        a.State,
+		Newest:       a.Head,
 		Verifier:     a.verifier,
 		Handler:      replicaLinks{a},
 	})

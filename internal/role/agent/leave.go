@@ -34,9 +34,10 @@ func (a *Agent) Leave(done func(error)) {
 		return
 	}
 	update := trust.NewLeave(a.keys.network, a.identity, a.self.credential.Target())
-	l.call = a.client.Submit(&update, func(receipt client.Receipt, err error) {
+	gone := func() bool { return a.self.gone || a.keys.departed }
+	l.call = a.client.SubmitUnlessProved(&update, gone, func(receipt client.Receipt, err error) {
 		l.call = nil
-		l.saved = l.saved || err == nil || (a.self.gone || a.keys.departed) && errors.Is(err, trust.ErrNoSuchMachine)
+		l.saved = l.saved || err == nil || gone() && errors.Is(err, trust.ErrNoSuchMachine)
 		switch {
 		case a.offerIfAsked(err):
 			a.env.After(resubmitDelay, func() { a.Leave(func(error) {}) })
@@ -44,7 +45,7 @@ func (a *Agent) Leave(done func(error)) {
 			l.tell(err)
 		case a.keys.departed:
 			l.succeed()
-		case err == nil:
+		case !gone():
 			a.await.receipt(receipt)
 		}
 	})
