@@ -5,6 +5,9 @@ import (
 	"io/fs"
 	"net/netip"
 	"os"
+	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -56,11 +59,15 @@ func (a *app) prepareImage(flags *enrolFlags, tokenFile string) error {
 	if err != nil {
 		return err
 	}
-	enrolment := agent.Enrolment{Token: token, Name: who.Name, Depot: who.Depot, UniqueName: true}
-	if err := agent.Enrol(new(disk.Volatile), enrolment); err != nil { // a trial, before anything is erased
-		return invalid("%v", err)
+	replaceKeys, err := agent.Image(agent.Enrolment{Token: token, Name: who.Name, Depot: who.Depot, UniqueName: true})
+	if err != nil {
+		return invalid("%v; nothing was changed", err)
 	}
-	if err := a.resetAgent(dir, config, enrolment); err != nil {
+	if expires := time.Unix(int64(token.Grant.Expires), 0); time.Now().After(expires) {
+		return control.Errorf(control.Refused, "the token expired at %s, by this host's clock; nothing was changed", expires.UTC().Format(time.RFC3339)).
+			WithHint("ask for a new one: `meshlock token create` on a signer")
+	}
+	if err := a.resetAgent(dir, config, replaceKeys); err != nil {
 		return err
 	}
 	described := query.NewToken(token, "")
@@ -71,7 +78,7 @@ func (a *app) prepareImage(flags *enrolFlags, tokenFile string) error {
 	})
 }
 
-func (a *app) resetAgent(dir home.Dir, config home.Config, enrolment agent.Enrolment) error {
+func (a *app) resetAgent(dir home.Dir, config home.Config, replaceKeys func(disk.Disk) error) error {
 	if err := dir.Make(); err != nil {
 		return err
 	}
@@ -82,20 +89,65 @@ func (a *app) resetAgent(dir home.Dir, config home.Config, enrolment agent.Enrol
 		return err
 	}
 	defer unlock()
-	if held, _ := os.ReadDir(dir.Data()); len(held) > 0 {
-		if err := a.confirm("Erase the keys in %s? A machine that joined with them stays in the roster until it is revoked.", dir); err != nil {
+	// As root it would follow a link that the directory's owner has made, and erase whatever that leads to.
+	return dir.AsOwner(func() error {
+		held, err := erasable(dir.Data())
+		if err != nil {
 			return err
 		}
+		if len(held) > 0 {
+			if err := a.confirm("Erase the keys in %s? A machine that joined with them stays in the roster until it is revoked.", dir); err != nil {
+				return err
+			}
+		}
+		return makeImage(dir, config, held, replaceKeys)
+	})
+}
+
+// erasable lists what must go from an agent's folder of data. The folder itself stays, since it may be a mount point or a link.
+// It fails if erasing those would leave keys behind, or take another program's files.
+func erasable(data string) (names []string, err error) {
+	info, err := os.Lstat(data)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	if err := os.Remove(dir.Path(agentLog)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	entries, err := os.ReadDir(data)
+	if err != nil {
+		return nil, err
 	}
-	if err := errors.Join(os.RemoveAll(dir.Data()), dir.SaveConfig(config)); err != nil {
-		return err
+	for _, entry := range entries {
+		path := filepath.Join(data, entry.Name())
+		switch {
+		case entry.Name() == "lost+found":
+		case entry.Type()&fs.ModeSymlink != 0:
+			return nil, invalid("%s is a link, so what it leads to would stay on the image; nothing was changed", path).WithHint("erase both, and repeat the command")
+		case info.Mode()&fs.ModeSymlink != 0 && !agent.OwnsFile(entry.Name()):
+			return nil, invalid("%s is a link to a folder that also holds %s, which is not the agent's; nothing was changed", data, entry.Name()).WithHint("move that away, and repeat the command")
+		default:
+			names = append(names, entry.Name())
+		}
 	}
-	store, err := disk.MakeDir(dir.Data())
+	return names, nil
+}
+
+// makeImage erases nothing until the token is stored, which replaces the old keys in one step.
+func makeImage(dir home.Dir, config home.Config, held []string, replaceKeys func(disk.Disk) error) error {
+	data, err := disk.MakeDir(dir.Data())
 	if err != nil {
 		return err
 	}
-	return agent.Enrol(store, enrolment)
+	if err := dir.SaveConfig(config); err != nil {
+		return err
+	}
+	if err := replaceKeys(data); err != nil {
+		return err
+	}
+	for _, name := range slices.DeleteFunc(held, func(name string) bool { return name == agent.KeysFile }) {
+		if err := os.RemoveAll(filepath.Join(dir.Data(), name)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(os.RemoveAll(dir.Path(agentLog)), data.SyncDir())
 }

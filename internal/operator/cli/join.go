@@ -83,9 +83,8 @@ func (a *app) join(flags *enrolFlags, tokenFile string) error {
 	if err != nil {
 		return err
 	}
-	if flags.name != "" && composed(flags.name) != machine.Name {
-		return control.Errorf(control.Refused, "this machine has already joined, as %q", machine.Name).
-			WithHint("to rename it, `meshlock leave` and join with a new token")
+	if err := flags.confirmedBy(&machine, token.Grant.Depot); err != nil {
+		return err
 	}
 	if status, err := call(a, a.agent(), control.StatusRoute, control.None{}); err == nil && status.Agent != nil {
 		for _, trouble := range status.Agent.Troubles {
@@ -93,6 +92,21 @@ func (a *app) join(flags *enrolFlags, tokenFile string) error {
 		}
 	}
 	return a.print(machine, func() { a.say("This machine is %s in depot %s, at %s.", machine.Name, machine.Depot, machine.MeshIP) })
+}
+
+// confirmedBy refuses to call a join done if an earlier one has made another machine than the flags and the token ask for.
+func (f *enrolFlags) confirmedBy(machine *control.Machine, tokenDepot string) error {
+	if f.name != "" && composed(f.name) != machine.Name {
+		return control.Errorf(control.Refused, "this machine has already joined, as %q", machine.Name).
+			WithHint("to rename it, `meshlock leave` and join with a new token")
+	}
+	for _, depot := range []string{composed(f.depot), tokenDepot} {
+		if depot != "" && trust.FoldName(depot) != trust.FoldName(machine.Depot) {
+			return control.Errorf(control.Refused, "this machine has already joined, in depot %q and not %q", machine.Depot, depot).
+				WithHint("to move it, `meshlock leave` and join again")
+		}
+	}
+	return nil
 }
 
 func unfinishedJoin(status *control.Status) error {

@@ -105,6 +105,7 @@ var classes = []struct {
 	{agent.ErrNameUnanswered, control.Unavailable, "give its mesh address, which needs no replica"},
 	{agent.ErrOwnAddress, control.Invalid, ""},
 	{agent.ErrUnreachable, control.Unavailable, "its agent is down, or TCP to that address is blocked; `meshlock fleet` on a signer tells which"},
+	{agent.ErrLocalName, control.Invalid, "pass --name, or give the host a name"},
 	{agent.ErrJoined, control.Refused, "run `meshlock leave` first"},
 	{agent.ErrNotEnrolled, control.Refused, "run `meshlock join`"},
 	{agent.ErrDeparted, control.Refused, "`meshlock join` with a new token gives it a new identity"},

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"slices"
+	"strings"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
@@ -20,6 +22,8 @@ var (
 	ErrNotEnrolled = errors.New("this machine has no keys and no pinned network, so it passes no traffic")
 	// ErrJoined reports an Enrol on a machine that is already in that network.
 	ErrJoined = errors.New("this machine has already joined")
+	// ErrLocalName reports a name by which every host means itself.
+	ErrLocalName = errors.New("every host calls itself that, so it cannot be a machine's name")
 )
 
 // uniqueSuffix is the length of what Enrolment.UniqueName adds.
@@ -49,6 +53,32 @@ func (e *Enrolment) nameFor(identity trust.PublicKey) string {
 		return e.Name
 	}
 	return e.Name + ("-" + identity.String())[:uniqueSuffix]
+}
+
+// check finds what is wrong with an enrolment whatever the network says.
+func (e *Enrolment) check() error {
+	name := e.nameFor(trust.PublicKey{})
+	if err := trust.CheckName(name); err != nil {
+		return fmt.Errorf("machine name %q: %w", e.Name, err)
+	}
+	if isLocalName(name) {
+		return fmt.Errorf("machine name %q: %w", e.Name, ErrLocalName)
+	}
+	if err := trust.CheckName(e.Depot); err != nil {
+		return fmt.Errorf("depot %q: %w", e.Depot, err)
+	}
+	if e.Token != nil && e.Token.Grant.Depot != "" && trust.FoldName(e.Token.Grant.Depot) != trust.FoldName(e.Depot) {
+		return fmt.Errorf("%w: %q, not %q", trust.ErrTokenDepot, e.Token.Grant.Depot, e.Depot)
+	}
+	return nil
+}
+
+// isLocalName knows the names of a host that was never given one, and those that resolvers keep for the host itself.
+func isLocalName(name string) bool {
+	name = strings.TrimSuffix(strings.ToLower(name), ".")
+	first, _, _ := strings.Cut(name, ".")
+	local := []string{"localhost", "localhost4", "localhost6", "ip6-localhost", "ip6-loopback", "(none)"}
+	return slices.Contains(local, first) || strings.HasSuffix(name, ".localhost")
 }
 
 // Enrol records a token, with which the next Start joins. It makes no key, so
@@ -90,33 +120,54 @@ func Apply(d disk.Disk, genesis trust.Checkpoint, name, depot string, address ne
 	return keys.application(), keys.save(d)
 }
 
-// enrolling returns the disk's keyring with a new enrolment, yet to be saved.
+// enrolling returns the disk's keyring with a new enrolment, yet to be saved. It erases nothing before it has checked the enrolment.
 func enrolling(d disk.Disk, network trust.Hash, e Enrolment) (*keyring, error) {
-	if err := trust.CheckName(e.nameFor(trust.PublicKey{})); err != nil {
-		return nil, fmt.Errorf("machine name %q: %w", e.Name, err)
-	}
-	if err := trust.CheckName(e.Depot); err != nil {
-		return nil, fmt.Errorf("depot %q: %w", e.Depot, err)
-	}
 	keys, err := loadKeyring(d)
+	afresh := errors.Is(err, ErrNotEnrolled) || err == nil && (keys.departed || keys.identity == nil || keys.credential == nil && keys.network != network)
 	switch {
-	case errors.Is(err, ErrNotEnrolled), err == nil && (keys.departed || keys.identity == nil || keys.credential == nil && keys.network != network):
-		keys, err = &keyring{network: network}, forgetNetwork(d)
+	case afresh:
+		keys = &keyring{network: network}
 	case err != nil:
-	case keys.network != network:
-		err = fmt.Errorf("this machine belongs to network %.16s, not to %.16s", keys.network, network)
-	case keys.credential != nil:
-		err = fmt.Errorf("%w as %q", ErrJoined, keys.credential.Name)
-	}
-	if err != nil {
 		return nil, err
+	case keys.network != network:
+		return nil, fmt.Errorf("this machine belongs to network %.16s, not to %.16s", keys.network, network)
+	case keys.credential != nil:
+		return nil, fmt.Errorf("%w as %q", ErrJoined, keys.credential.Name)
+	}
+	if err := e.check(); err != nil {
+		return nil, err
+	}
+	if afresh {
+		if err := forgetNetwork(d); err != nil {
+			return nil, err
+		}
 	}
 	keys.enrolment = &e
 	return keys, nil
 }
 
-func forgetNetwork(d disk.Disk) error {
-	return store.Remove(d, append(store.Files(), forkFile, addressesFile, neighboursFile, revouchesFile, namesFile, nameIndexFile, displacementsFile)...)
+// networkFiles lists all but the keys.
+func networkFiles() []string {
+	return append(store.Files(), forkFile, addressesFile, neighboursFile, revouchesFile, "removals", namesFile, nameIndexFile, displacementsFile)
+}
+
+func forgetNetwork(d disk.Disk) error { return store.Remove(d, networkFiles()...) }
+
+// KeysFile is the name of the file that holds a machine's keys.
+const KeysFile = keysFile
+
+// OwnsFile reports whether an agent of any version may have made a file in its folder of data.
+func OwnsFile(name string) bool {
+	name = strings.TrimSuffix(name, ".new")
+	return name == keysFile || slices.Contains(networkFiles(), name)
+}
+
+// Image returns a function that replaces the keys on a disk by an enrolment, in one step.
+// It fails at once if the enrolment is one that no network could admit.
+func Image(e Enrolment) (replaceKeys func(disk.Disk) error, err error) {
+	e.Depot = cmp.Or(e.Depot, e.Token.Grant.Depot)
+	keys := keyring{network: e.Token.Network, pin: e.Token.Pin, pinned: e.Token.Coordinators, enrolment: &e}
+	return keys.save, e.check()
 }
 
 // Abandon erases a join that has not finished, with its keys and its token. It fails with ErrJoined if that has.
