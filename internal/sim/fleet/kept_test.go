@@ -3,7 +3,6 @@ package fleet
 import (
 	"fmt"
 	"testing"
-
 )
 
 // A machine that is behind proves a removal and the newer page of a thief's machine, which had rotated.
