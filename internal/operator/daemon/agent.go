@@ -201,7 +201,7 @@ func reportRole(m *machine, own *agent.Status, status *control.Status) {
 	status.Alarms = append(status.Alarms, m.mesh.relays.alarms()...)
 	for _, alarm := range own.Alarms {
 		status.Alarms = append(status.Alarms, map[agent.Alarm]string{
-			agent.AlarmFork: forkAlarm, agent.AlarmClone: "clone: another machine uses this one's identity, or its disk was restored repeatedly"}[alarm])
+			agent.AlarmFork: forkAlarm, agent.AlarmClone: "clone: this machine's disk was restored or copied; if it was only restored, `meshlock rotate` clears this"}[alarm])
 	}
 	status.Alarms = append(status.Alarms, denialAlarms(m.agent.Head(), own.Trouble)...)
 	for _, trouble := range []error{own.DiskError, own.Damage, own.TmpfsCopyError} {

@@ -58,18 +58,17 @@ type Agent struct {
 	branchReport branchReport
 	await        await
 
-	writer        *store.Writer
-	keys          *keyFile
-	chain         *store.Chain
-	kept          keptDenials
-	fork          storedFork
-	places        places
-	neighbours    neighbours
-	revouches     revouches
-	removals      removals
-	names         names
-	nameIndex     nameIndex
-	displacements displacements
+	writer     *store.Writer
+	keys       *keyFile
+	chain      *store.Chain
+	kept       keptDenials
+	fork       storedFork
+	places     places
+	neighbours neighbours
+	revouches  revouches
+	removals   removals
+	names      names
+	nameIndex  nameIndex
 	// damage is what the start found wrong with the files.
 	damage error
 	loss   lossWait

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
 )
@@ -29,8 +28,8 @@ func TestC14ClonesThatRunInTurnRaiseTheAlarmAndKeepTalking(t *testing.T) {
 	for turn := range 8 {
 		next := idle
 		idle = m.disk.Clone()
-		if alarmed := f.takeTurn(m, next); alarmed != (turn >= 4) { // each copy's third turn
-			t.Fatalf("turn %d: alarm %t", turn, alarmed)
+		if !f.takeTurn(m, next) {
+			t.Fatalf("no alarm at turn %d", turn)
 		}
 	}
 	f.rotate(m)
@@ -40,37 +39,27 @@ func TestC14ClonesThatRunInTurnRaiseTheAlarmAndKeepTalking(t *testing.T) {
 	}
 }
 
-func TestOneBackupRestoredAgainAndAgainRaisesNoAlarm(t *testing.T) {
-	for _, keysOnly := range []bool{false, true} {
-		f := newFleet(t, 2, 2)
-		m := f.machines[0]
-		backup := m.disk.Clone()
-		for range 6 {
-			for range 4 {
-				f.rotate(m)
-			}
-			from := backup.Clone()
-			if count, err := m.disk.Read("displacements"); err == nil && keysOnly {
-				if err := disk.Replace(from, "displacements", count); err != nil {
-					t.Fatal(err)
-				}
-			}
-			if f.takeTurn(m, from) {
-				t.Fatalf("an alarm; the count outlives the restore: %t", keysOnly)
-			}
-		}
-	}
-}
-
-func TestRestoresFromSuccessiveBackupsAreForgottenAfterAMonth(t *testing.T) {
-	f := newFleet(t, 3, 2)
+func TestARestoreIsReportedUntilItIsAcknowledgedIfItHasLostAKey(t *testing.T) {
+	f := newFleet(t, 2, 2)
 	m := f.machines[0]
-	for i := range 6 {
-		backup := m.disk.Clone()
+	backup := m.disk.Clone()
+	f.churn(3)
+	m.restore(backup)
+	if f.awaitHead(m); len(m.Status().Alarms) > 0 {
+		t.Fatalf("a disk that has its key reports %v", m.Status().Alarms)
+	}
+	for range 2 {
 		f.rotate(m)
-		m.node.Skew += 16 * 24 * time.Hour
-		if f.takeTurn(m, backup) {
-			t.Fatalf("an alarm at restore %d", i)
+		if len(m.Status().Alarms) > 0 || !f.takeTurn(m, backup) {
+			t.Fatalf("the alarm does not follow the restore: %v", m.Status().Alarms)
+		}
+		generation := m.Status().Credential.Generation
+		m.flush()
+		m.node.Skew += 40 * 24 * time.Hour
+		m.powerCycle()
+		f.await(time.Hour, "a weekly rotation", func() bool { return m.Status().Credential.Generation > generation })
+		if !slices.Contains(m.Status().Alarms, agent.AlarmClone) {
+			t.Fatal("time, a restart or a rotation that nobody asked for has ended the alarm")
 		}
 	}
 }

@@ -111,7 +111,7 @@ type Alarm string
 
 // The alarms.
 const (
-	// AlarmClone says that another machine uses this one's identity key.
+	// AlarmClone says that the log has held a node key for this machine which its disk never made: it was restored or copied.
 	AlarmClone Alarm = "clone"
 	// AlarmFork says that two rival blocks were sealed.
 	AlarmFork Alarm = "fork"

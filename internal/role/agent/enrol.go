@@ -146,9 +146,9 @@ func enrolling(d disk.Disk, network trust.Hash, e Enrolment) (*keyring, error) {
 	return keys, nil
 }
 
-// networkFiles lists all but the keys.
+// networkFiles lists all but the keys, with those that only older versions wrote.
 func networkFiles() []string {
-	return append(store.Files(), forkFile, addressesFile, neighboursFile, revouchesFile, "removals", namesFile, nameIndexFile, displacementsFile)
+	return append(store.Files(), forkFile, addressesFile, neighboursFile, revouchesFile, "removals", namesFile, nameIndexFile, "displacements")
 }
 
 func forgetNetwork(d disk.Disk) error { return store.Remove(d, networkFiles()...) }

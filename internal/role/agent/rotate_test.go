@@ -77,7 +77,7 @@ func TestRotationAskedForDuringAnotherGetsItsOwnKey(t *testing.T) {
 	}
 }
 
-func TestRestoredDiskRecoversWithoutAnAlarm(t *testing.T) {
+func TestRestoredDiskRecoversAndIsReportedOnceEachTime(t *testing.T) {
 	for _, since := range []int{0, 300} {
 		f := newFleet(t, 4, 2)
 		m := f.machines[0]
@@ -92,7 +92,7 @@ func TestRestoredDiskRecoversWithoutAnAlarm(t *testing.T) {
 			f.await(10*time.Second, "a new key", func() bool { return m.atHead() && m.Status().Credential.Generation == before+1 })
 			f.talk(m, f.machines[1])
 		}
-		if len(m.alarms) > 0 {
+		if !slices.Equal(m.alarms, []agent.Alarm{agent.AlarmClone, agent.AlarmClone}) {
 			t.Fatalf("alarms: %v", m.alarms)
 		}
 	}

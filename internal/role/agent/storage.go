@@ -78,7 +78,6 @@ func (a *Agent) load() error {
 	a.removals.file = store.AddValue(a.writer, removalsFile, &a.removals)
 	a.names.file = store.AddValue(a.writer, namesFile, &a.names)
 	a.nameIndex.file = store.AddValue(a.writer, nameIndexFile, &a.nameIndex)
-	a.displacements.file = store.AddValue(a.writer, displacementsFile, &a.displacements)
 	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)
 	a.revouches.inherit(a.places.known)
 	for _, held := range [][]trust.Credential{heads.Revouched(), tmpfsCopy.Revouched()} {

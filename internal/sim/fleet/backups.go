@@ -7,10 +7,6 @@ import (
 	"meshlock/internal/edge/disk/disktest"
 )
 
-// setbacksForAlarm is the manual's number. A disk that has lost its key so often
-// has the same history as one of several copies that run in turn.
-const setbacksForAlarm = 3
-
 // A backup is a copy of a machine's disk.
 type backup struct {
 	disk *disktest.Memory

@@ -246,12 +246,13 @@ func TestAMachineThatIsFarBehindAndHasJustRotatedCatchesUpFromItsPeers(t *testin
 	}
 }
 
-func TestAChainOfThreeRestoresRaisesTheCloneAlarmAndLocksNobodyOut(t *testing.T) {
+func TestEachRestoreAcrossARotationRaisesTheCloneAlarmAndLocksNobodyOut(t *testing.T) {
 	t.Parallel()
 	result := play(1, nil, func(f *fleet) {
 		m := f.machines[0]
-		for range setbacksForAlarm {
+		for range 3 {
 			f.await("progress", f.recovered)
+			f.mustRotate(m) // which acknowledges the last alarm
 			m.backups.held = nil
 			m.backups.take(m.disk)
 			f.rotateOn(m)
@@ -260,7 +261,7 @@ func TestAChainOfThreeRestoresRaisesTheCloneAlarmAndLocksNobodyOut(t *testing.T)
 			f.run(longestFault)
 		}
 	})
-	if result.Err != nil || result.Counts["due clone alarm"] != 1 {
+	if result.Err != nil || result.Counts["due clone alarm"] != 3 {
 		t.Errorf("%d alarms, and %v", result.Counts["due clone alarm"], result.Err)
 	}
 }

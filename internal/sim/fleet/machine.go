@@ -257,11 +257,11 @@ func (t *fakeTunnel) rotation(step agent.RotationStep, update *trust.Update) {
 	}
 }
 
-// alarm allows only what a chain of restores explains. No restore takes away a key of the current run.
+// alarm allows only what a restore explains. No restore takes away a key of the current run.
 func (t *fakeTunnel) alarm(alarm agent.Alarm) {
 	switch {
 	case !t.alive():
-	case alarm == agent.AlarmClone && t.f.setbacks(t.m) >= setbacksForAlarm && !slices.Contains(t.made, t.key):
+	case alarm == agent.AlarmClone && t.f.setbacks(t.m) > 0 && !slices.Contains(t.made, t.key):
 		t.m.alarmed = true
 		t.f.note("due clone alarm", "%s", t.m.Name)
 	default:

@@ -27,7 +27,7 @@ var (
 	// gets far more seeds than it has needed. It stops at the first failure.
 	simulation = guard{"sim/fleet", "TestSeeds", []string{"-seeds=3000"}}
 	// Too few seeds draw a chain of restores for a search to find one.
-	chainOfRestores = guard{"sim/fleet", "TestAChainOfThreeRestores", nil}
+	chainOfRestores = guard{"sim/fleet", "TestEachRestoreAcrossARotation", nil}
 	restoredRack    = guard{"sim/fleet", "TestARestoredRack", nil}
 	wideSeeds       = guard{"sim/fleet", "TestSeeds", []string{"-first=3000000000", "-seeds=600"}}
 
@@ -67,9 +67,9 @@ var mutants = []struct {
 	{"replica rejoins its old group", guard{"role/replica/group", "TestRestartedReplicaNeverRejoins", nil}, "--- FAIL", []edit{{"role/replica/group/founding.go", "slices.Contains(members, wire.Member{Key: g.cfg.Key, Boot: g.boot})", "true"}}},
 	{"receipt before a majority", simulation, "P2: a receipt", []edit{{"role/replica/group/raft.go", "inc.held[0].height <= height", "true"}}},
 	{"live peers not rechecked", simulation, "P1: |V2: ", []edit{{"role/agent/peers.go", "p.pass, err = v.verdict(p.Credential, p.pass); err == nil", "err == nil"}}},
-	{"one restore raises the clone alarm", simulation, "false clone alarm", []edit{{"role/agent/clones.go", "cloneCount  = 3", "cloneCount  = 1"}}},
-	{"two restores raise the clone alarm", chainOfRestores, "false clone alarm", []edit{{"role/agent/clones.go", "cloneCount  = 3", "cloneCount  = 2"}}},
-	{"slot given up on a suspicion", chainOfRestores, "P6: .* gave up its slot", []edit{{"role/agent/clones.go", "// This is no proof, so the machine still takes its slot back.", "a.keys.yielded = true"}}},
+	{"a machine's own rotation raises the clone alarm", simulation, "false clone alarm", []edit{{"role/agent/self.go", "a.rotation.step(RotationSwitched, next.Claim)", "a.rotation.displaced(own)"}}},
+	{"a restore raises no alarm", chainOfRestores, "0 alarms", []edit{{"role/agent/clones.go", "!a.keys.cloned {", "a.keys.cloned {"}}},
+	{"slot given up on a suspicion", chainOfRestores, "P6: .* gave up its slot", []edit{{"role/agent/clones.go", "if old.NodeKey != r.made {", "if old.NodeKey != r.made { a.keys.yielded = true"}}},
 	{"any secret disables", simulation, "P5: ", []edit{{"core/trust/denial.go", "!slices.Contains(a.Disablements, d.Secret.Hash())", "false"}}},
 
 	{"a head without pages parts peers", wideSeeds, "V2 and V5: |P6: ", []edit{{"role/agent/view.go", "v.head.At(slot).Height() >= v.floor", "v.head.Known.Knows(slot)"}}},
