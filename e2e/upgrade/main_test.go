@@ -128,8 +128,10 @@ func (s *site) refuses(node *localnet.Node, address netip.Addr) error {
 // approve gives a proposal its last approval, once that signer has heard of it.
 func (s *site) approve(by *localnet.Node, id string) {
 	s.t.Helper()
-	for !strings.Contains(s.run(by, "proposal", "list", "--json"), id) {
-		time.Sleep(50 * time.Millisecond)
+	for giveUp := time.Now().Add(check.Reach); !strings.Contains(s.run(by, "proposal", "list", "--json"), id); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			s.t.Fatalf("%s has not heard of proposal %s, and lists\n%s", by.Name, id, s.run(by, "proposal", "list"))
+		}
 	}
 	s.run(by, "approve", "--yes", id)
 }

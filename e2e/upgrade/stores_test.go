@@ -20,6 +20,7 @@ var olderReleases = map[string]string{"0.5.0": "OLDER", "0.6.0": "OLD", "0.7.0":
 
 // The old release runs alone and is killed. Each node then starts alone, so no other can mend its store.
 func TestU1WhatOlderReleasesStoredOpensWhole(t *testing.T) {
+	t.Parallel()
 	for version, variable := range olderReleases {
 		t.Run(version, func(t *testing.T) {
 			binary := release(t, variable)
@@ -46,6 +47,7 @@ func TestU1WhatOlderReleasesStoredOpensWhole(t *testing.T) {
 
 // Every server is lost, and comes back in a new directory from the backup that the old release made.
 func TestU1BackupsOfOlderReleasesAreRestoredWhole(t *testing.T) {
+	t.Parallel()
 	for version, variable := range olderReleases {
 		t.Run(version, func(t *testing.T) {
 			binary := release(t, variable)
@@ -129,13 +131,17 @@ func (s *site) makePast(large bool) *past {
 // proposeRevocation names more machines than one signer may revoke. Unlike a change, it outlasts the end of a wait.
 func (s *site) proposeRevocation(p *past) {
 	const count = 100
-	args := []string{"revoke"}
+	args := []string{"revoke", "--yes"}
 	for _, m := range p.machines {
-		if m.Depot == "absent" && len(args) <= count {
+		if m.Depot == "absent" && len(args) < 2+count {
 			args = append(args, m.Name)
 		}
 	}
-	p.proposal = s.propose(s.Signers[0], args...)
+	made, err := localnet.Ask[struct{ Proposals []struct{ ID string } }](s.ctx, s.Signers[0], args...)
+	if len(made.Proposals) != 1 {
+		s.t.Fatalf("revoking %d machines made no proposal: %v", count, err)
+	}
+	p.proposal = made.Proposals[0].ID
 	p.enacted = func(status control.Status) bool { return status.Machines < largeRoster-count/2 }
 }
 
