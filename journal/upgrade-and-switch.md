@@ -16,6 +16,9 @@ A replica's word is unsigned, on its authenticated link. If it lies it harms onl
 
 The first draft also waited until no denial was open. A proof of theft stays open for good, so that could wait for ever. The switch now waits only for what a new epoch would void or end.
 
+Each signer at first judged "no other change is open" from its own proposals. The test of 0.5.0's backups showed two signers, which had been off, approving the switch a moment before the mail with an open change reached them. That voided the change, and ended a stored notice that they lacked.
+So a signer's word now also says whether it is busy with such a thing, and the switch waits for every voting signer.
+
 ## How a machine's release passes old relays
 
 | Option | Cost for 40,000 machines | Verdict |

@@ -34,7 +34,9 @@ func (r Release) String() string {
 type Running struct {
 	Release Release
 	// Rules is the newest version of the log's rules that the program knows.
-	Rules     uint32
+	Rules uint32
+	// Busy says that a signer holds an open change or an unsealed revocation, which a switch of the rules would disturb.
+	Busy      bool
 	Signature trust.Signature
 }
 
@@ -50,6 +52,7 @@ func (m *Running) Code(c *codec.Coder) {
 func (m *Running) codeSigned(c *codec.Coder) {
 	c.Fixed(m.Release[:])
 	codec.Uint(c, &m.Rules)
+	c.Bool(&m.Busy)
 }
 
 // Statement is what a signer's sealing key signs, in answer to the nonce of a Holdings.

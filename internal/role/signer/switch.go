@@ -39,12 +39,14 @@ func (b *base) greetReplica(link node.Link) {
 }
 
 // mailRunning answers another signer's nonce with this signer's release.
-func (b *base) mailRunning(via node.Link, to trust.PublicKey, nonce trust.Hash) {
-	if !b.release.Old() {
-		m := b.ownRunning()
-		m.Signature = b.cfg.Sealing.Sign(m.Statement(b.state().Network, nonce))
-		b.mail(via, to, m)
+func (s *Signer) mailRunning(via node.Link, to trust.PublicKey, nonce trust.Hash) {
+	if s.release.Old() {
+		return
 	}
+	m := s.ownRunning()
+	m.Busy = s.state().Authority().Policy.Rules < trust.Rules && s.draftSwitch() == nil
+	m.Signature = s.cfg.Sealing.Sign(m.Statement(s.state().Network, nonce))
+	s.mail(via, to, m)
 }
 
 // receiveRunning takes another signer's release, if it is signed for the current nonce.
@@ -62,21 +64,25 @@ func (s *Signer) receiveRunning(sender trust.SignerID, m *wire.Running) {
 // their approvals add up. It runs whenever a server tells its release, which each signer does every few seconds.
 func (s *Signer) approveSwitch() {
 	authority := s.state().Authority()
-	if authority.Policy.Rules >= trust.Rules || !s.sound() || len(s.rollout.Awaited(authority)) > 0 {
+	if authority.Policy.Rules >= trust.Rules || !s.sound() || !s.rollout.Due(authority) {
 		return
 	}
-	p, err := s.Draft(Draft{Edit: proposal.Edit{Rules: new(uint32(trust.Rules))}})
-	if err == nil && !s.switchWouldInterfere(p) {
-		err = s.approveUnasked(p)
-	}
-	if err != nil {
-		s.env.Log().Warn("cannot approve the switch to the newest rules", "error", err)
+	if p := s.draftSwitch(); p != nil {
+		if err := s.approveUnasked(p); err != nil {
+			s.env.Log().Warn("cannot approve the switch to the newest rules", "error", err)
+		}
 	}
 }
 
-// switchWouldInterfere reports whether the new epoch would void another change, or end a revocation that is not sealed.
-func (s *Signer) switchWouldInterfere(p *proposal.Proposal) bool {
+// draftSwitch returns nil while the new epoch would void another change, or end a revocation that is not sealed.
+func (s *Signer) draftSwitch() *proposal.Proposal {
+	p, err := s.Draft(Draft{Edit: proposal.Edit{Rules: new(uint32(trust.Rules))}})
+	if err != nil || len(p.Revoked()) > 0 {
+		return nil
+	}
 	digest := digestOf(p)
-	otherChange := func(h *held) bool { return h.Change != nil && !h.discarded && h.digest != digest }
-	return slices.ContainsFunc(s.proposals, otherChange) || len(p.Revoked()) > 0
+	if slices.ContainsFunc(s.proposals, func(h *held) bool { return h.Change != nil && !h.discarded && h.digest != digest }) {
+		return nil
+	}
+	return p
 }

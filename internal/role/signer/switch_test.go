@@ -94,6 +94,18 @@ func TestU3TheSwitchVoidsNoOpenChange(t *testing.T) {
 	}
 }
 
+func TestU3TheSwitchWaitsForAChangeThatOnlyItsProposerHolds(t *testing.T) {
+	c := newCluster(t, 4, trusttest.FirstRules)
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		mail, is := m.(*wire.Mail)
+		return !is || mail.From != c.signers[0].cfg.Sealing.Public() || wire.Kind(mail.Body[0]) != new(wire.Proposed).Kind()
+	}
+	c.propose(0, Draft{Edit: proposal.Edit{Budget: new(uint32(5))}}).must()
+	c.world.Run(time.Second)
+	c.upgradeAllBut(-1)
+	c.wantNoSwitch()
+}
+
 func TestU3ASignerThatGoesBackToTheOldReleaseIsWaitedForAgain(t *testing.T) {
 	c := newCluster(t, 4, trusttest.FirstRules)
 	c.upgradeAllBut(0)

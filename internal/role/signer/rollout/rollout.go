@@ -11,6 +11,7 @@ package rollout
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"meshlock/internal/core/trust"
@@ -62,6 +63,15 @@ func (t *Tracker) Awaited(authority *trust.Authority) (servers []string) {
 		}
 	}
 	return servers
+}
+
+// Due reports whether the switch waits for no server's upgrade, and no voting signer was busy when it last spoke.
+// A signer that has just started learns in that way of the changes that only others hold.
+func (t *Tracker) Due(authority *trust.Authority) bool {
+	busy := func(id trust.SignerID) bool {
+		return authority.Weight(id) > 0 && t.said[authority.Signers[id].SealingKey].Busy
+	}
+	return len(t.Awaited(authority)) == 0 && !slices.ContainsFunc(authority.ActiveIDs(), busy)
 }
 
 // Hindrance says what the switch waits for.
