@@ -54,7 +54,7 @@ func (b *bench) expect(when string, q control.FleetQuery, server census.Server, 
 	for _, m := range fleet.Listed {
 		got = append(got, m.Answer)
 	}
-	if !slices.Equal(got, want) || fleet.Enforcing()+fleet.Behind+fleet.Silent+fleet.Unasked != fleet.Machines {
+	if !slices.Equal(got, want) || fleet.Enforcing()+fleet.Behind+fleet.Silent+fleet.Unreached+fleet.Unasked != fleet.Machines {
 		b.Errorf("%s: %v, want %v; %+v", when, got, want, fleet.Tally)
 	}
 }
@@ -102,5 +102,23 @@ func TestAMachineThatOthersRefuseIsNotCurrent(t *testing.T) {
 		b.poll(time.Now(), denied, wire.Report{}, denied, denied)
 		b.expect("asked for the head", control.FleetQuery{}, server, yes, yes, control.ShutOut, control.ShutOut)
 		b.expect("asked for the denials", control.FleetQuery{Denials: true}, server, yes, no, control.ShutOut)
+	})
+}
+
+func TestAMachineIsSilentOnlyIfOneOfItsRelaysAnsweredOrItHasNone(t *testing.T) {
+	onBench(t, 4, func(b *bench) {
+		const unreached = control.Unreached
+		b.expect("with no answer", control.FleetQuery{Since: b.poll(time.Now())}, serverOf(b.Network), none, none, unreached, unreached)
+		q := control.FleetQuery{Since: b.poll(time.Now(), wire.Report{})}
+		b.expect("with one root's answer", q, serverOf(b.Network), yes, none, none, none)
+		denied := serverOf(b.Network)
+		denied.Refused = func(k *trust.Credential) string { return map[uint32]string{0: control.StateBlocked}[k.Slot] }
+		b.expect("once that root is denied", q, denied, control.ShutOut, none, none, unreached)
+	})
+	onBench(t, 300, func(b *bench) { // the ranks 2 and 3 relay for the 128 from rank 130 on
+		q := control.FleetQuery{Since: b.poll(time.Now(), wire.Report{}, wire.Report{})}
+		if fleet := b.census.Sum(q, serverOf(b.Network)); fleet.Silent != 128 || fleet.Unreached != 170 {
+			t.Errorf("with only the roots' answers: %+v", fleet.Tally)
+		}
 	})
 }

@@ -151,7 +151,8 @@ func (c chain) doubt(mark wire.SyncSummary) string {
 type Server struct {
 	Head trust.Head
 	// HeadAt reads the log that leads to Head.
-	HeadAt   func(uint64) (trust.Head, error)
+	HeadAt func(uint64) (trust.Head, error)
+	// Machines are in the order of their slots.
 	Machines []*trust.Credential
 	// Refused gives the Refused of a machine's report.
 	Refused func(*trust.Credential) string
@@ -171,6 +172,7 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		Depots: []control.DepotTally{}, Listed: []control.MachineReport{}}
 	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
 	depots, wanted := map[string]int{}, (&ledger.Filter{Depot: q.Depot}).Matcher()
+	trees := map[string]*tree{}
 	for _, k := range s.Machines {
 		if !wanted(ledger.Machine{Credential: k}) {
 			continue
@@ -180,6 +182,10 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		if report.Answer == control.Silent && (!fleet.Polled || k.Admitted > c.sent.Height) {
 			report.Answer = control.Unasked
 		}
+		if trees[depot] == nil {
+			trees[depot] = new(tree)
+		}
+		trees[depot].place(&report)
 		if q.Denials && report.Refused == control.StateBlocked {
 			continue
 		}
@@ -254,6 +260,8 @@ func count(t *control.Tally, report *control.MachineReport) {
 		t.Behind++
 	case control.ShutOut:
 		t.ShutOut++
+	case control.Unreached:
+		t.Unreached++
 	case control.Unasked:
 		t.Unasked++
 	default:

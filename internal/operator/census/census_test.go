@@ -65,7 +65,7 @@ func TestOnlyAMachinesOwnAnswerToThisPollConfirmsIt(t *testing.T) {
 		}{
 			{control.FleetQuery{}, []string{yes, no, none, none, no, yes, none}},
 			{control.FleetQuery{LockOff: true}, []string{no, no, none, none, no, yes, none}},
-			{control.FleetQuery{Depot: "ROME", Since: poll.Asked.Add(1)}, []string{none, none, none}},
+			{control.FleetQuery{Depot: "ROME", Since: poll.Asked.Add(1)}, []string{none, none, control.Unreached}},
 		} {
 			if got := answers(c.query); !slices.Equal(got, c.want) {
 				t.Errorf("%+v: %v, want %v", c.query, got, c.want)

@@ -146,6 +146,9 @@ func (a *app) sumFleet(client *control.Client, query control.FleetQuery) (contro
 func (a *app) printFleet(fleet *control.Fleet) {
 	a.say("Verified here:  %s in %s at height %d", terminal.Count(fleet.Machines, "machine"), terminal.Count(len(fleet.Depots), "depot"), fleet.Height)
 	a.say("Reported:       %d current, %d behind, %d silent", fleet.Confirmed, fleet.Behind, fleet.Silent)
+	if fleet.Unreached > 0 {
+		a.say("                %d unreached: their relays did not answer, so the poll may not have got to them", fleet.Unreached)
+	}
 	if fleet.ShutOut > 0 {
 		a.say("                %d shut out: up to date, but the others refuse them", fleet.ShutOut)
 	}
@@ -174,7 +177,7 @@ func (a *app) printAnswers(machines []control.MachineReport, unlisted int) {
 		if m.Refused != "" {
 			answer += " (" + m.Refused + ")"
 		}
-		if m.Answer == control.Silent || m.Answer == control.Unasked {
+		if m.Answer == control.Silent || m.Answer == control.Unreached || m.Answer == control.Unasked {
 			table.Row(m.Name, m.Depot, answer, "-", "-", "")
 		} else {
 			table.Row(m.Name, m.Depot, answer, m.Height, m.Release, strings.Join(m.Conditions, ", "))

@@ -58,6 +58,8 @@ func TestRootsBackupIsRootsAndItsRestoreLeavesTheServicesFiles(t *testing.T) {
 // The backup comes through a pipe, which holds the restore up while its scratch folder is replaced.
 func TestALinkInPlaceOfTheScratchFolderDoesNotRedirectRootsRestore(t *testing.T) {
 	s, private := newServiceShelf(t)
+	victim := filepath.Join(private, "data")
+	s.check(os.Mkdir(victim, 0o700))
 	filler := make([]byte, 1<<20)
 	rand.Read(filler)
 	s.check(os.WriteFile(s.dir.Path("data/filler"), filler, 0o600))
@@ -82,7 +84,7 @@ func TestALinkInPlaceOfTheScratchFolderDoesNotRedirectRootsRestore(t *testing.T)
 		t.Errorf("the restore gives %v", err)
 	}
 	pipe.Close()
-	s.wantEmpty(private)
+	s.wantEmpty(victim)
 }
 
 func TestRootFollowsNoLinkOfTheServicesToWhatThatUserCannotUse(t *testing.T) {

@@ -47,7 +47,7 @@ func (a *app) noteOldAgents() error {
 	fleet, err := a.askFleet(control.FleetQuery{}, false)
 	if err == nil {
 		a.note("Of %s, %d run %s, and %d did not answer. `meshlock fleet` lists them.",
-			terminal.Count(fleet.Machines, "machine"), fleet.Releases[control.OldRelease], control.OldRelease, fleet.Silent+fleet.Unasked)
+			terminal.Count(fleet.Machines, "machine"), fleet.Releases[control.OldRelease], control.OldRelease, fleet.Silent+fleet.Unreached+fleet.Unasked)
 	}
 	return err
 }

@@ -73,6 +73,7 @@ type Tally struct {
 	Confirmed int `json:"confirmed"`
 	Behind    int `json:"behind"`
 	Silent    int `json:"silent"`
+	Unreached int `json:"unreached"`
 	ShutOut   int `json:"shut_out"`
 	Unasked   int `json:"unasked"`
 	// Troubled machines report a condition, whether confirmed or behind.
@@ -93,6 +94,9 @@ const (
 	Confirmed = "confirmed"
 	Behind    = "behind"
 	Silent    = "silent"
+	// Unreached is a machine that gave no answer, and whose relays gave none either, so the poll may not have got to it.
+	// Its depot also has a machine that is Silent.
+	Unreached = "unreached"
 	// ShutOut is a machine that would be confirmed, but that the others refuse.
 	ShutOut = "shut-out"
 	// Unasked is a machine of which nothing is known, since no poll can have reached it.

@@ -3,6 +3,8 @@ package doctor
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -28,18 +30,26 @@ func (e *exam) checkReplicas(ctx context.Context) {
 		e.found(Warning, "replicas", "run this again once the process answers", "not all of the first ones can be reached, and only the process knows which are current")
 		return
 	}
-	up := 0
+	up, mute := 0, 0
 	for i, err := range errs {
-		if err != nil {
-			e.found(Warning, "replicas", "start it, open its port, or `meshlock replica replace` it", "%s: %v", replicas[i].Address, err)
-		} else {
+		next := "start it, open its port, or `meshlock replica replace` it"
+		switch {
+		case err == nil:
 			up++
+			continue
+		case errors.Is(err, errUnproved):
+			mute++
+			next = "if `meshlock doctor` on that replica passes, something on the way answers in its place, such as a captive portal or a proxy that inspects TLS"
 		}
+		e.found(Warning, "replicas", next, "%s: %v", replicas[i].Address, err)
 	}
-	if up <= len(replicas)/2 {
-		e.found(Failure, "replicas", "bring back a majority; traffic goes on meanwhile", "only %d of %d can be reached from here", up, len(replicas))
-	} else {
+	switch majority := len(replicas)/2 + 1; {
+	case up >= majority:
 		e.ok("replicas", "%d of %d can be reached from here", up, len(replicas))
+	case up+mute >= majority:
+		e.found(Failure, "replicas", "find out what answers at those addresses; traffic goes on meanwhile", "only %d of %d can be reached from here", up, len(replicas))
+	default:
+		e.found(Failure, "replicas", "bring back a majority; traffic goes on meanwhile", "only %d of %d can be reached from here", up, len(replicas))
 	}
 }
 
@@ -67,20 +77,34 @@ func (e *exam) replicas() (replicas []trust.Coordinator, current bool) {
 	return replicas, true
 }
 
+// errUnproved does not say whether the replica hangs, has been replaced, or is well behind something that intercepts connections.
+var errUnproved = errors.New("something accepts connections there, and did not prove the replica's key")
+
 func reach(ctx context.Context, replica trust.Coordinator) error {
 	h, err := host.New(host.Config{Key: trust.GenerateKey(rand.Reader)})
 	if err != nil {
 		return err
 	}
 	defer h.Stop()
-	outcome := make(knock, 1)
-	h.Post(func() { h.Dial(replica.Address, replica.Key, outcome) })
+	outcome, listening := make(knock, 1), make(chan bool, 1)
+	h.Post(func() {
+		h.Dial(replica.Address, replica.Key, outcome)
+		h.Knock(replica.Address, func(accepted bool) { listening <- accepted })
+	})
+	var accepted bool
 	select {
-	case err := <-outcome:
-		return err
+	case accepted = <-listening:
 	case <-ctx.Done():
-		return ctx.Err()
 	}
+	select {
+	case err = <-outcome:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if accepted && err != nil && !errors.Is(err, node.ErrBusy) {
+		return fmt.Errorf("%w: %w", errUnproved, err)
+	}
+	return err
 }
 
 // knock hears whether a link opened, and then hangs up.

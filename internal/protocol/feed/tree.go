@@ -53,6 +53,12 @@ func Brood(rank int) (first, end int) {
 	return first, first + 2*fanout
 }
 
+// ParentAndSpare returns the ranks that a machine follows while they run. It must not be a root's rank.
+func ParentAndSpare(rank int) (parent, spare int) {
+	parent = (rank - Roots) / fanout
+	return parent, parent ^ 1
+}
+
 func placeAbove(lower []uint32, slot uint32) Place {
 	place := Place{Rank: len(lower)}
 	if place.Root() {
@@ -62,9 +68,9 @@ func placeAbove(lower []uint32, slot uint32) Place {
 	// The parent's twin is the spare. Then come others on its level, and the first ranks, which
 	// gather a depot that has lost its roots. The slot draws them, so that they stay the same.
 	random := rand.New(rand.NewPCG(uint64(slot), 0))
-	parent := (place.Rank - Roots) / fanout
+	parent, spare := ParentAndSpare(place.Rank)
 	level := max(Roots, parent)
-	for _, rank := range []int{parent, parent ^ 1, random.IntN(level), random.IntN(level), Roots, Roots + 1, random.IntN(place.Rank)} {
+	for _, rank := range []int{parent, spare, random.IntN(level), random.IntN(level), Roots, Roots + 1, random.IntN(place.Rank)} {
 		if rank < place.Rank && !slices.Contains(place.Parents, lower[rank]) {
 			place.Parents = append(place.Parents, lower[rank])
 		}

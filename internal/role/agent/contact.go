@@ -105,8 +105,8 @@ func (c *contact) Opened(link node.Link) {
 		c.close(nil) // another link was quicker or none is needed, and a second greeting would reset its session
 		return
 	}
-	if c.want.astray(link) {
-		c.close(fmt.Errorf("another machine answers at %s", link.Remote()))
+	if err := c.want.astray(link); err != nil {
+		c.close(err)
 		return
 	}
 	if c.ready() == nil {
@@ -290,7 +290,7 @@ func (c *contact) greet() {
 func (c *contact) judge() {
 	a, credential := c.agent, &c.theirs.Credential
 	if c.want != nil && credential.Slot != c.want.slot {
-		c.close(fmt.Errorf("another machine answers at %s", c.link.Remote()))
+		c.close(errOtherAnswers)
 		return
 	}
 	peer := &livePeer{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, contacted: a.env.Uptime(), roundTrip: max(c.dialTime/2, min(c.link.RoundTrip(), longestRecontactRest/recontactTrips))}

@@ -312,11 +312,24 @@ func (w *want) cause() error {
 	return fmt.Errorf("%w %s: no answer", ErrUnreachable, w.agent.head.Entry(w.slot).Address)
 }
 
-// astray reports whether a dial has reached a live peer other than the machine that is wanted, as where
-// two depots have the same addresses. A greeting would have that peer begin its session again.
-func (w *want) astray(link node.Link) bool {
-	p := w.agent.peers.find(func(k *trust.Credential) bool { return k.Identity == link.Peer() })
-	return p != nil && p.Credential.Slot != w.slot
+// ErrAstray comes with ErrUnreachable if a peer's address leads to some other machine, as where two depots have the same addresses.
+var ErrAstray = errors.New("the address leads to the wrong machine")
+
+var (
+	errOtherAnswers = fmt.Errorf("%w: another machine answers there", ErrAstray)
+	errSelfAnswers  = fmt.Errorf("%w: this machine itself answers there", ErrAstray)
+)
+
+// astray fails if a dial has reached this machine itself, or a live peer other than the one that is wanted.
+// A greeting would have the first refuse it, and the second begin its session again.
+func (w *want) astray(link node.Link) error {
+	if link.Peer() == w.agent.identity.Public() {
+		return errSelfAnswers
+	}
+	if p := w.agent.peers.find(func(k *trust.Credential) bool { return k.Identity == link.Peer() }); p != nil && p.Credential.Slot != w.slot {
+		return errOtherAnswers
+	}
+	return nil
 }
 
 // soleContact reports whether c's outcome decides the want.
