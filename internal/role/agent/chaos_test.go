@@ -3,6 +3,7 @@ package agent_test
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,6 +51,11 @@ func (f *fleet) upset(backups map[*machine]*disktest.Memory) {
 	upsets[random.IntN(len(upsets))]()
 }
 
+// hasFalseAlarm allows only the report of a restore, by a machine that was restored.
+func (m *machine) hasFalseAlarm() bool {
+	return slices.ContainsFunc(m.alarms, func(alarm agent.Alarm) bool { return alarm != agent.AlarmClone || !m.restored })
+}
+
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	seeds := []uint64{180, 379} // a move in mid-join; an older head stored after a newer was enforced
@@ -80,7 +86,7 @@ func TestRandomFaults(t *testing.T) {
 			f.world.Run(40 * time.Second)
 			f.awaitHead(f.machines...)
 			for i, m := range f.machines {
-				if s := m.Status(); len(m.alarms) > 0 || s.DiskError != nil || s.Damage != nil || s.Rotating || s.Credential.Address != m.node.Address() {
+				if s := m.Status(); m.hasFalseAlarm() || s.DiskError != nil || s.Damage != nil || s.Rotating || s.Credential.Address != m.node.Address() {
 					t.Fatalf("%s: %+v", m.node.Name, s)
 				}
 				for _, other := range f.machines[:i] {

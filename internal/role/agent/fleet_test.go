@@ -54,6 +54,7 @@ type machine struct {
 	lag time.Duration
 
 	reported uint64 // the highest head, over all its starts
+	restored bool
 	alarms   []agent.Alarm
 	refusals []agent.Refusal
 }
@@ -236,7 +237,7 @@ func (m *machine) powerCycle() {
 // restore boots the machine from a backup, whose head may well be older.
 func (m *machine) restore(backup *disktest.Memory) {
 	m.node.PowerOff()
-	m.disk, m.reported = backup.Clone(), 0
+	m.disk, m.reported, m.restored = backup.Clone(), 0, true
 	m.node.Restart()
 }
 
