@@ -13,8 +13,8 @@ func (p *Proposal) Describe() []string {
 	for i := range p.Machines {
 		k := &p.Machines[i]
 		machine := fmt.Sprintf("the machine at %s, known only by its roster entry %.16s", k.MeshAddress(), k.Identity)
-		if !k.StandsIn() && k.Name == "" {
-			machine = fmt.Sprintf("the machine at %s, known only by its identity %.16s", k.MeshAddress(), k.Identity)
+		if k.Name == "" {
+			machine = fmt.Sprintf("the machine in slot %d, known only by its identity %.16s", k.Slot, k.Identity)
 		} else if !k.StandsIn() {
 			machine = fmt.Sprintf("machine %q of depot %q (%s, identity %.16s, named by %q)",
 				k.Name, k.Depot, k.MeshAddress(), k.Identity, p.Authority().Signers[k.Voucher].Name)

@@ -3,6 +3,7 @@ package proposal
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -37,6 +38,9 @@ type Edit struct {
 
 	// EndOldAgents ends support for agents of 0.8.0.
 	EndOldAgents bool `json:"end_old_agents,omitempty"`
+	// Reserve and Unreserve add and remove ranges from which no new machine gets its mesh address.
+	Reserve   []netip.Prefix `json:"reserve,omitempty"`
+	Unreserve []netip.Prefix `json:"unreserve,omitempty"`
 
 	// Disablements replaces the whole set.
 	Disablements []trust.Hash `json:"disablements,omitempty"`
@@ -125,6 +129,12 @@ func (e *Edit) SetPolicy(policy *trust.Policy) error {
 func (e *Edit) ApplySettings(current *trust.Settings) *trust.Settings {
 	next := current.Clone()
 	next.OldAgentsEnded = next.OldAgentsEnded || e.EndOldAgents
+	next.Reserved = slices.DeleteFunc(next.Reserved, func(p netip.Prefix) bool { return slices.Contains(e.Unreserve, p) })
+	for _, reserved := range e.Reserve {
+		if !slices.Contains(next.Reserved, reserved) {
+			next.Reserved = append(next.Reserved, reserved)
+		}
+	}
 	if next.Equal(current) {
 		return nil
 	}

@@ -32,6 +32,8 @@ func (p *Proposal) ProveNames(head *trust.State, directory *trust.Directory) *Na
 	for i := range p.Machines {
 		if k := directory.Target(p.Machines[i].Target()); k != nil && !k.StandsIn() {
 			n.machines, slots = append(n.machines, *k), append(slots, k.Slot)
+		} else if p.Machines[i].StandsIn() {
+			slots = append(slots, p.Machines[i].Slot) // its page proves its mesh address
 		}
 	}
 	for wants := range slices.Chunk(roster.Wants(slots), roster.MaxProofPages) {
@@ -51,7 +53,7 @@ func ReadNames(text []byte) *Names {
 
 // File returns Text with the proof of its names.
 func (p *Proposal) File(n *Names) string {
-	if len(n.machines) == 0 {
+	if len(n.pages) == 0 {
 		return p.Text()
 	}
 	return string(armor.WithAnnex([]byte(p.Text()), n))
@@ -83,6 +85,12 @@ func (n *Names) verified(v *trust.Verifier, p *Proposal) map[trust.Target]*trust
 		sight, err = trail.Sighted(&n.pages[i])
 		for j := 0; err == nil && j < len(n.machines); j++ {
 			if k := &n.machines[j]; sight.Shows(k) && int(k.Voucher) < len(p.Authority().Signers) {
+				logged[k.Target()] = k
+			}
+		}
+		for j := 0; err == nil && j < len(p.Machines); j++ {
+			k := &p.Machines[j]
+			if entry := sight.Entry(k.Slot); k.StandsIn() && entry.Occupied() && entry.HostIn(k.Slot) == k.Host() {
 				logged[k.Target()] = k
 			}
 		}

@@ -17,8 +17,8 @@ const MaxHost = Host(MaxSlots)
 // Every machine does until its network gives out fresh addresses.
 func SlotHost(slot uint32) Host { return Host(slot + 1) }
 
-// A Binding is the part of an entry that a rotation leaves unchanged. It is zero for a machine that joined before
-// version 3 of the rules, until the log binds that machine. A vacant slot keeps its last machine's binding,
+// A Binding is the part of an entry that a rotation leaves unchanged. It is zero for a machine that joined while
+// agents of 0.8.0 were supported, until the log binds that machine. A vacant slot keeps its last machine's binding,
 // which means nothing: so only admissions and re-vouches change a page's bindings, and proofs can usually leave them out.
 type Binding struct {
 	Host Host
@@ -180,8 +180,8 @@ func (s *shelf) find(host Host) (slot uint32, found bool) {
 		}
 	}
 	for page := range uint32(fanout) {
-		width := int(s.shape(page).binding)
-		cells := s.unpatched(page)[s.shape(page).baseBytes():]
+		width := int(s.shapes[page].binding)
+		cells := s.unpatched(page)[s.shapes[page].baseBytes():]
 		for at := 0; at < len(cells); at += width {
 			if hostOf(cells[at:]) != host {
 				continue

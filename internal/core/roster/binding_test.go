@@ -24,35 +24,6 @@ func randomBinding(r *rand.Rand) roster.Binding {
 	return b
 }
 
-func TestTheProjectionIsTheRosterThatNeverHadBindings(t *testing.T) {
-	for seed := range uint64(6) {
-		r := rand.New(rand.NewPCG(seed, 0))
-		var table, plain roster.Roster
-		for range 30 {
-			with, without := table.Edit(), plain.Edit()
-			for range 1 + r.IntN(400) {
-				slot, entry := min(with.Slots(), r.Uint32N(2*with.Slots()+1)), randomEntry(r)
-				with.Set(slot, entry)
-				entry.Binding = roster.Binding{}
-				without.Set(slot, entry)
-			}
-			table, plain = with.Finish(), without.Finish()
-			view, wants := table.Projection(), roster.Wants([]uint32{0, table.Slots() - 1})
-			proof := view.Part().Prove(wants)
-			if view.Root() != plain.Root() || view.Root() == table.Root() || plain.Projection().Root() != plain.Root() ||
-				!bytes.Equal(codec.Encode(&proof), codec.Encode(new(plain.Part().Prove(wants)))) ||
-				!bytes.Equal(codec.Encode(new(view.Run(0))), codec.Encode(new(plain.Run(0)))) ||
-				!slices.Equal(view.Unlike(0, 2, nil), plain.Unlike(0, 2, nil)) || len(view.Unlike(0, 99, plain.Checksums(0, 99))) > 0 {
-				t.Fatalf("seed %d: the projection differs from a roster without bindings", seed)
-			}
-			outline, err := roster.Outlined(plain.Root(), plain.Slots(), &proof)
-			if err != nil || countKnown(t, outline.With(nil, view.Part()), plain) != plain.Pages() {
-				t.Fatalf("seed %d: the projection's pages do not fill an outline: %v", seed, err)
-			}
-		}
-	}
-}
-
 func TestAPageIsAsSmallAsItsBindingsAllow(t *testing.T) {
 	entry := edited(rand.New(rand.NewPCG(1, 0)), roster.Roster{}, 0, 1, false).Entry(0)
 	entry.Depot, entry.Binding = 1, roster.Binding{}
@@ -126,7 +97,7 @@ func TestAProofLeavesOutTheBindingsThatTheAskerHas(t *testing.T) {
 	}
 	proof := table.Part().Prove(wants)
 	outline, _ := roster.Outlined(table.Root(), table.Slots(), &proof)
-	if len(proof.Pages) != 2 || !bytes.Equal(proof.Pages[0], table.Projection().Page(0)) || !bytes.Equal(proof.Pages[1], table.Page(1)) {
+	if len(proof.Pages) != 2 || !bytes.Equal(proof.Pages[0], table.Page(0)[:27*roster.PageSlots]) || !bytes.Equal(proof.Pages[1], table.Page(1)) {
 		t.Fatal("only the page whose bindings have changed should come with them")
 	}
 	if countKnown(t, outline.With(&proof, old.Part()), table) != 3 || countKnown(t, outline.With(&proof), table) != 1 {

@@ -66,13 +66,15 @@ func reshaped(page []byte, from, to shape) []byte {
 	return result
 }
 
-// hashes returns the hash of a page, and that of its base cells alone.
-func (s shape) hashes(page []byte) (whole, base [32]byte) {
-	base = sha256.Sum256(page[:s.baseBytes()])
+// hash returns the hash of a page. It joins those of the two parts, so a proof can leave out the part that its reader has.
+func (s shape) hash(page []byte) [32]byte {
+	base := sha256.Sum256(page[:s.baseBytes()])
 	if s.binding == 0 {
-		return base, base
+		return base
 	}
-	return joinHashes(base, sha256.Sum256(page[s.baseBytes():])), base
+	return joinHashes(base, sha256.Sum256(page[s.baseBytes():]))
 }
 
-func joinHashes(base, bindings [32]byte) [32]byte { return sha256.Sum256(append(base[:], bindings[:]...)) }
+func joinHashes(base, bindings [32]byte) [32]byte {
+	return sha256.Sum256(append(base[:], bindings[:]...))
+}

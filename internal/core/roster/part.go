@@ -153,7 +153,7 @@ func (s *shelf) filled(count uint32, offer offered, donors []*shelf) *shelf {
 			case found[page] != nil || !donor.held.has(page):
 			case donor.hashes[page] == s.hashes[page]:
 				found[page] = donor.page(page, nil)
-			case len(offer.bases) > 0 && donor.shape(page).binding > 0:
+			case len(offer.bases) > 0 && donor.shapes[page].binding > 0:
 				found[page] = offer.completed(s.hashes[page], donor.bindingsOf(page))
 			}
 		}

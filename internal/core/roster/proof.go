@@ -52,7 +52,7 @@ func (p *Proof) byHash() offered {
 		if !valid {
 			continue
 		}
-		hash, _ := shape.hashes(page)
+		hash := shape.hash(page)
 		o.pages[hash] = page
 		if shape.binding == 0 {
 			o.bases[hash] = page
@@ -132,7 +132,7 @@ func Located(wants []Want, locate func(Host) (slot uint32, found bool)) (pages [
 const MaxWantBytes = 5 + 8 + 8
 
 // bindingsOf returns a held page's binding cells.
-func (s *shelf) bindingsOf(page uint32) []byte { return s.page(page, nil)[s.shape(page).baseBytes():] }
+func (s *shelf) bindingsOf(page uint32) []byte { return s.page(page, nil)[s.shapes[page].baseBytes():] }
 
 func shortBindingsHash(bindings []byte) [8]byte {
 	if len(bindings) == 0 {
@@ -185,7 +185,7 @@ func (p Part) Prove(wants []Want) Proof {
 		}
 		if s.held.has(page) && [8]byte(s.hashes[page][:]) != want.Held && len(proof.Pages) < MaxProofPages {
 			contents := s.page(page, nil)
-			if base := s.shape(page).baseBytes(); want.Bindings != [8]byte{} && want.Bindings == shortBindingsHash(contents[base:]) {
+			if base := s.shapes[page].baseBytes(); want.Bindings != [8]byte{} && want.Bindings == shortBindingsHash(contents[base:]) {
 				contents = contents[:base]
 			}
 			proof.Pages = append(proof.Pages, contents)

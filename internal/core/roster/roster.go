@@ -8,14 +8,13 @@
 //
 // An entry has two parts. The base is what 0.8.0 knows: the fingerprint of the
 // slot's credential, its depot and where to dial it. The Binding says whose the
-// slot is, whatever key that machine has. Agents of 0.8.0 are served the
-// Projection, which is the same table without the bindings.
+// slot is, whatever key that machine has. A page without bindings has the bytes
+// and the hash that it has in 0.8.0.
 package roster
 
 import (
 	"crypto/sha256"
 	"iter"
-	"slices"
 )
 
 const (
@@ -65,22 +64,7 @@ func (r Roster) page(index uint32, room []byte) []byte {
 	return r.shelves[index/fanout].page(index%fanout, room)
 }
 
-func (r Roster) shape(index uint32) shape { return r.shelves[index/fanout].shape(index % fanout) }
-
-// Projection returns the roster without its bindings. It shares the pages, and must not be edited.
-func (r Roster) Projection() Roster {
-	if !slices.ContainsFunc(r.shelves, func(b branch) bool { return b.projection.shelf != nil }) {
-		return r
-	}
-	r.shelves = slices.Clone(r.shelves)
-	for i, b := range r.shelves {
-		if b.projection.shelf != nil {
-			r.shelves[i] = b.projection
-		}
-	}
-	r.root = hashAbove(r.shelves, depth-1)
-	return r
-}
+func (r Roster) shape(index uint32) shape { return r.shelves[index/fanout].shapes[index%fanout] }
 
 // PageHash returns the hash of a page below Pages.
 func (r Roster) PageHash(index uint32) [32]byte { return r.shelves[index/fanout].hashes[index%fanout] }

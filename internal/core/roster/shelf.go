@@ -21,9 +21,6 @@ type shelf struct {
 	held   pageSet
 	shapes [fanout]shape
 	hashes [fanout][32]byte
-	// projection is the same shelf without its bindings, if it has any. That one has projected set.
-	projection branch
-	projected  bool
 	// stale and ownsBytes belong to the draft that is changing the shelf.
 	stale     pageSet
 	ownsBytes bool
@@ -42,14 +39,6 @@ type pageSet uint16
 
 func (s pageSet) has(page uint32) bool { return s>>page&1 == 1 }
 
-// shape returns the shape of a page as the shelf shows it.
-func (s *shelf) shape(page uint32) shape {
-	if s.projected {
-		return shape{base: s.shapes[page].base}
-	}
-	return s.shapes[page]
-}
-
 func (s *shelf) offset(page uint32) (offset int) {
 	for _, shape := range s.shapes[:page] {
 		offset += shape.bytes()
@@ -59,12 +48,12 @@ func (s *shelf) offset(page uint32) (offset int) {
 
 // unpatched returns a page as it lies in bytes, or nothing if it is not held.
 func (s *shelf) unpatched(page uint32) []byte {
-	return slices.Clip(s.bytes[s.offset(page):][:s.shape(page).bytes()])
+	return slices.Clip(s.bytes[s.offset(page):][:s.shapes[page].bytes()])
 }
 
 // page returns a page's current bytes. It appends them to room if they need patching.
 func (s *shelf) page(page uint32, room []byte) []byte {
-	current, shape, copied := s.unpatched(page), s.shape(page), false
+	current, shape, copied := s.unpatched(page), s.shapes[page], false
 	for i := range s.patches {
 		if slot := uint32(s.patches[i].slot); slot/PageSlots == page {
 			if !copied {
@@ -87,7 +76,7 @@ func (s *shelf) patchOf(slot uint32) *patch {
 
 // cells returns a slot's current bytes.
 func (s *shelf) cells(slot uint32) cells {
-	shape := s.shape(slot / PageSlots)
+	shape := s.shapes[slot/PageSlots]
 	if p := s.patchOf(slot); p != nil {
 		return p.cells(shape)
 	}
@@ -164,30 +153,15 @@ func (s *shelf) setPage(page uint32, contents []byte, capacity int) {
 // close ends the editing of a shelf, and returns its hash.
 func (s *shelf) close() [32]byte {
 	var room [MaxPageBytes]byte
-	baseHashes := s.hashes
-	if s.projection.shelf != nil {
-		baseHashes = s.projection.hashes
-	}
-	for page := range uint32(fanout) {
-		if s.stale.has(page) {
-			s.hashes[page], baseHashes[page] = s.shapes[page].hashes(s.page(page, room[:0]))
-		}
-	}
-	s.stale, s.ownsBytes, s.projection = 0, false, branch{}
-	if baseHashes != s.hashes {
-		view := *s
-		view.hashes, view.projected = baseHashes, true
-		s.projection = branch{view.sum(), &view}
-	}
-	return s.sum()
-}
-
-func (s *shelf) sum() [32]byte {
 	children := make([]byte, 0, fanout*sha256.Size)
 	for page := range uint32(fanout) {
+		if s.stale.has(page) {
+			s.hashes[page] = s.shapes[page].hash(s.page(page, room[:0]))
+		}
 		if s.held.has(page) {
 			children = append(children, s.hashes[page][:]...)
 		}
 	}
+	s.stale, s.ownsBytes = 0, false
 	return sha256.Sum256(children)
 }

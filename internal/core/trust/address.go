@@ -140,6 +140,20 @@ func (s *Sight) Locate(host roster.Host) (slot uint32, found bool) {
 	return 0, false
 }
 
+// LastHost returns the address that was given out last, or while addresses are those of slots, the highest.
+func (s *Summary) LastHost() roster.Host {
+	return cmp.Or(roster.Host(s.Extension.NextAddress), roster.SlotHost(s.Slots)) - 1
+}
+
+// Vacated reports whether an address's turn has passed, and no machine is known to have it now.
+func (s *Sight) Vacated(host roster.Host) bool {
+	if host > s.Whole().Summary.LastHost() {
+		return false
+	}
+	_, found := s.Locate(host)
+	return !found
+}
+
 // AddressIn returns the mesh address of the machine that is proved to hold a slot, or nothing if the slot is vacant.
 func (s *Sight) AddressIn(slot uint32) netip.Addr {
 	if entry := s.Entry(slot); entry.Occupied() {

@@ -16,9 +16,7 @@ type run struct {
 	summary   Summary
 	authority Hash
 	roster    *roster.Draft
-	// binds says that the block is under version 3 of the rules. The block that switches to it is not.
-	binds   bool
-	effects []Effect
+	effects   []Effect
 	// pending holds the signatures on which the changes so far rest.
 	pending []signed
 	// voidDenial says that the sealed denial which was opened last found no budget, and so revokes nobody.
@@ -28,13 +26,13 @@ type run struct {
 func (s *State) run() *run {
 	summary := s.Summary
 	summary.Tallies = slices.Clone(summary.Tallies)
-	return &run{network: s.Network, height: s.Height(), summary: summary, authority: s.authority, roster: s.Roster.Edit(), binds: s.Authority().HasRecords()}
+	return &run{network: s.Network, height: s.Height(), summary: summary, authority: s.authority, roster: s.Roster.Edit()}
 }
 
 // finish returns the resulting summary's hash and the roster.
 func (r *run) finish() (Hash, roster.Roster) {
 	table := r.roster.Finish()
-	r.summary.setRoots(table)
+	r.summary.Slots, r.summary.Roster = table.Slots(), table.Root()
 	return r.summary.hash(r.authority), table
 }
 
@@ -298,7 +296,7 @@ func (r *run) replace(e Effect) {
 		entry = roster.Entry{Occupant: target.occupant(), Depot: DepotOf(e.New.Depot)}
 	}
 	entry.Fingerprint, entry.Address = e.New.Fingerprint(), e.New.Address
-	if r.binds && (e.Kind != KindRotate || !entry.Binding.Bound()) {
+	if r.binds() && (e.Kind != KindRotate || !entry.Binding.Bound()) {
 		tags := entry.Binding.Tags
 		entry.Binding = e.New.binding()
 		entry.Binding.Tags = tags
@@ -309,7 +307,9 @@ func (r *run) replace(e Effect) {
 
 func (r *run) vacate(kind Kind, old *Credential) {
 	reusableAt := r.summary.Admissions + uint64(r.summary.Authority.Policy.Rest)
-	r.roster.Set(old.Slot, roster.Vacancy(reusableAt))
+	vacancy := roster.Vacancy(reusableAt)
+	vacancy.Binding = r.roster.Entry(old.Slot).Binding
+	r.roster.Set(old.Slot, vacancy)
 	r.summary.Machines--
 	r.effects = append(r.effects, Effect{Kind: kind, Old: old, ReusableAt: reusableAt})
 }

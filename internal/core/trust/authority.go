@@ -80,7 +80,7 @@ type Policy struct {
 	Approvals uint16
 	// Budget is the machines that a signer may revoke alone between refills.
 	Budget uint32
-	// Rest is the admissions for which a freed slot stays unused.
+	// Rest is the admissions for which a freed slot stays unused. It has no effect once addresses are apart from slots.
 	Rest uint32
 }
 

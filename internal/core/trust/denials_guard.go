@@ -42,7 +42,7 @@ func (set *Denials) CheckUpdate(u *Update, roll Roll) error {
 func (set *Denials) CheckChange(change *Change, roll Roll) error {
 	for _, t := range set.machines(func(k *known, _ Target) bool { return set.holdsBack(k, change) }) {
 		if t.Since() <= set.whole.Height() && roll(t) != nil {
-			return ErrEndsDenial.with("the revocation of the machine at %s must be sealed first", MeshAddress(t.Slot))
+			return ErrEndsDenial.with("the revocation of the machine in slot %d must be sealed first", t.Slot)
 		}
 	}
 	for _, r := range set.removals {

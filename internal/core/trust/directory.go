@@ -126,7 +126,7 @@ func (d *Directory) Record(effects []Effect) {
 			d.tokens[e.Token] = use
 		}
 		if e.Old != nil {
-			delete(d.names, e.Old.nameHash())
+			delete(d.names, e.Old.NameHash())
 			delete(d.hosts, e.Old.Fresh)
 			delete(d.nodeKeys, e.Old.NodeKey)
 			d.setSlot(e.Old.Slot, nil)
@@ -137,7 +137,7 @@ func (d *Directory) Record(effects []Effect) {
 		}
 		if k := e.New; k != nil {
 			d.setSlot(k.Slot, k)
-			d.identities[k.Identity], d.names[k.nameHash()], d.nodeKeys[k.NodeKey] = k.Slot, k.Slot, k.Slot
+			d.identities[k.Identity], d.names[k.NameHash()], d.nodeKeys[k.NodeKey] = k.Slot, k.Slot, k.Slot
 			d.indexHost(k)
 		}
 		d.recordVacancy(e, len(d.slots) > slots)
@@ -232,7 +232,7 @@ func (d *Directory) ByName(name string) *Credential {
 }
 
 func (d *Directory) byNameHash(hash roster.NameHash) *Credential {
-	return d.find(func(l *Directory) uint32 { return l.names[hash] }, func(k *Credential) bool { return k.nameHash() == hash })
+	return d.find(func(l *Directory) uint32 { return l.names[hash] }, func(k *Credential) bool { return k.NameHash() == hash })
 }
 
 // ByNodeKey returns the credential of a current machine, or nil.
@@ -257,7 +257,7 @@ func (d *Directory) find(hint func(*Directory) uint32, matches func(*Credential)
 
 // noteTwins comes before a credential is indexed.
 func (d *Directory) noteTwins(k *Credential) {
-	for _, twin := range []*Credential{d.byNameHash(k.nameHash()), d.ByNodeKey(k.NodeKey)} {
+	for _, twin := range []*Credential{d.byNameHash(k.NameHash()), d.ByNodeKey(k.NodeKey)} {
 		if twin != nil && twin.Slot != k.Slot {
 			d.twins = append(d.twins, twin.Slot, k.Slot)
 		}

@@ -18,7 +18,7 @@ func (d *Directory) LoadCredentials(current []*Credential) {
 	for _, index := range []func(*Credential){
 		func(k *Credential) { d.identities[k.Identity] = k.Slot },
 		func(k *Credential) { d.nodeKeys[k.NodeKey] = k.Slot },
-		func(k *Credential) { d.names[k.nameHash()] = k.Slot },
+		func(k *Credential) { d.names[k.NameHash()] = k.Slot },
 		d.indexHost,
 		func(k *Credential) {
 			if uint64(k.Slot) < uint64(len(d.slots)) { // else Check misses it

@@ -13,7 +13,7 @@ import (
 const (
 	// RulesRecovery added recoveries to the first version.
 	RulesRecovery = 2
-	// RulesRecords added records, settings, sealed denials, the lineage and the table.
+	// RulesRecords added records, settings, sealed denials, the lineage and bindings.
 	RulesRecords = 3
 	// Rules is the newest version that this program knows.
 	Rules = RulesRecords
@@ -38,8 +38,6 @@ type Extension struct {
 	// Signers beyond its end have 0.
 	DenialsFrom []uint32
 	Lineage     lineage.Lineage
-	// Table is the root of the roster with its bindings, or zero if Summary.Roster is that.
-	Table Hash
 	// NextAddress is the number of the mesh address that the next admission tries first.
 	// It is zero until the first admission after support for agents of 0.8.0 has ended.
 	NextAddress uint32
@@ -51,7 +49,6 @@ func (e *Extension) codeRecords(c *codec.Coder) {
 	e.Settings.Code(c)
 	codec.ListOf(c, &e.DenialsFrom, MaxSigners, codec.Uint)
 	e.Lineage.Code(c)
-	e.Table.Code(c)
 	codec.Uint(c, &e.NextAddress)
 	c.Bytes(&e.Later, maxExtension)
 }

@@ -51,12 +51,3 @@ func CheckAddress(address netip.AddrPort) error {
 	}
 	return nil
 }
-
-// MeshAddress returns the mesh address of a slot.
-func MeshAddress(slot uint32) netip.Addr { return HostAddress(roster.SlotHost(slot)) }
-
-// SlotOf returns the slot that has a mesh address.
-func SlotOf(address netip.Addr) (slot uint32, ok bool) {
-	host, ok := HostOf(address)
-	return uint32(host - 1), ok
-}

@@ -1,21 +1,12 @@
 package trust
 
-import "net/netip"
-
 // ReclaimLeap is how many generations a reclaim passes over. The machine has forgotten some of its
 // rotations, and their signed claims must never again be the next one.
 const ReclaimLeap = 1 << 16
 
-// NewReclaim returns the update by which a machine takes its slot back after the recovery at a height, with a new node key.
-// It is for a machine that holds only an old credential, when the servers have lost the current one too.
-func NewReclaim(network Hash, identity PrivateKey, recovered uint64, old *Credential, key NodeKey, address netip.AddrPort) Update {
-	k := *old
-	k.Claim = NewRotation(network, identity, old.Target(), old.Generation+ReclaimLeap, key, address).Claim
-	return Reclaiming(network, identity, recovered, &k)
-}
-
-// Reclaiming is NewReclaim for a credential that has its new claim already.
-func Reclaiming(network Hash, identity PrivateKey, recovered uint64, k *Credential) Update {
+// NewReclaim returns the update by which a machine takes its slot back after the recovery at a height. It is for a machine that holds only an
+// old credential, when the servers have lost the current one too. K is that credential with the claim of a new node key, ReclaimLeap generations on.
+func NewReclaim(network Hash, identity PrivateKey, recovered uint64, k *Credential) Update {
 	u := Update{Kind: KindReclaim, Recovered: recovered, Credential: k}
 	u.Signature = identity.Sign(u.statement(network))
 	return u

@@ -43,9 +43,6 @@ func (s *State) Rehearse(blocks []SealedBlock) (*State, []Applied, error) {
 
 // replayEpoch replays blocks until they or the epoch end.
 func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied, skim bool) (*State, []Applied, error) {
-	if s.LacksBindings() {
-		return nil, nil, ErrUnknownRule.with("the head was stored without the roster's bindings")
-	}
 	if err := s.screen(v, blocks); err != nil {
 		return nil, nil, err
 	}

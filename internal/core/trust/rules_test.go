@@ -96,7 +96,7 @@ func TestDirectoryRules(t *testing.T) {
 }
 
 func TestAFreedSlotRestsAndIsReused(t *testing.T) {
-	n := trusttest.New(1, 4, func(a *trust.Authority) { a.Policy.Rest = 2 })
+	n := trusttest.New(1, 4, trusttest.FirstRules, func(a *trust.Authority) { a.Policy.Rest = 2 })
 	gone := n.Enrol(0, "oslo", 2)[0]
 	old := n.Credential(gone)
 	n.Commit(n.Leave(gone))

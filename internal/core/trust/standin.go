@@ -46,7 +46,7 @@ func (t Target) resembles(other Target) bool {
 
 // HasName reports whether a name is the machine's. For a stand-in that is its own name, or the one that its entry is bound to.
 func (k *Credential) HasName(name string) bool {
-	return FoldName(k.Name) == FoldName(name) || k.StandsIn() && k.nameHash() == NameHashOf(name)
+	return FoldName(k.Name) == FoldName(name) || k.StandsIn() && k.NameHash() == NameHashOf(name)
 }
 
 // UnknownDepot is what a depot is called when only the roster's short form of its name is known.

@@ -96,11 +96,7 @@ type State struct {
 }
 
 func (t Trail) with(table roster.Roster) *State {
-	proved := table
-	if t.Summary.Projects() {
-		proved = table.Projection()
-	}
-	return &State{Sight{Trail: t, Known: proved.Part()}, table}
+	return &State{Sight{Trail: t, Known: table.Part()}, table}
 }
 
 // Begin returns the state at the genesis of a network. The pool is nil unless
@@ -187,5 +183,5 @@ func Assemble(v *Verifier, network Hash, proof []Checkpoint, pages [][]byte, poo
 			return nil, ErrWrongState.with("%v", err)
 		}
 	}
-	return trail.CompleteStored(draft)
+	return trail.Complete(draft)
 }

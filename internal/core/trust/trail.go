@@ -77,17 +77,8 @@ func (t Trail) Follow(v *Verifier, checkpoints []Checkpoint) (Trail, error) {
 // Complete joins the trail to its roster: an older one, with the pages that
 // differ set in a draft.
 func (t Trail) Complete(pages *roster.Draft) (*State, error) {
-	state, err := t.CompleteStored(pages)
-	if err == nil && state.LacksBindings() {
-		return nil, ErrWrongState
-	}
-	return state, err
-}
-
-// CompleteStored is Complete for pages that an agent of 0.8.0 may have stored. The result may be one that LacksBindings.
-func (t Trail) CompleteStored(pages *roster.Draft) (*State, error) {
 	table, err := pages.FinishPages(t.Summary.Slots)
-	if err != nil || table.Root() != t.Summary.Roster && table.Root() != t.Summary.TableRoot() {
+	if err != nil || table.Root() != t.Summary.Roster {
 		return nil, ErrWrongState
 	}
 	return t.with(table), nil

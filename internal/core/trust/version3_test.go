@@ -194,7 +194,7 @@ func TestALargeBodyIsHashedInChunksOnlyAfterTheSwitch(t *testing.T) {
 }
 
 func FuzzExtension(f *testing.F) {
-	full := trust.Extension{Recovered: 7, DenialsFrom: []uint32{0, 3}, Table: trust.Hash{1}, Later: []byte{1}}
+	full := trust.Extension{Recovered: 7, DenialsFrom: []uint32{0, 3}, NextAddress: 1, Later: []byte{1}}
 	full.Settings = trust.Settings{Reserved: []netip.Prefix{netip.MustParsePrefix("100.100.0.0/16")}, Tags: []trust.Tag{{Name: "till"}}}
 	f.Add(codec.Encode(&full))
 	f.Add(codec.Encode(&trust.Extension{Recovered: 7}))

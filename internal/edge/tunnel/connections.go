@@ -21,26 +21,6 @@ type prodder interface {
 	Prod(addresses []netip.Addr)
 }
 
-// A reviewer is a Device that may learn from a new peer that a packet which was held for its address is not meant for it.
-type reviewer interface {
-	// Stale is called with the Tunnel locked.
-	Stale(packet []byte) bool
-}
-
-// dropStale drops the held packets that the device no longer stands by.
-func (t *Tunnel) dropStale(r *route) {
-	device, ok := t.connections.(reviewer)
-	for i := len(r.held) - 1; ok && i >= 0; i-- {
-		if device.Stale(r.held[i]) {
-			t.heldBytes -= len(r.held[i])
-			r.held, r.heldAt = slices.Delete(r.held, i, i+1), slices.Delete(r.heldAt, i, i+1)
-		}
-	}
-	if len(r.held) == 0 {
-		t.dropHeld(r)
-	}
-}
-
 // A program that waits for bytes sends nothing, and the other end may be unable to dial. So a machine pings
 // each address with which it has a connection, whenever that has been quiet. The ping is traffic like any
 // other: it keeps the peer and a NAT's mapping, finds out a restart, and asks for a peer that was removed.

@@ -3,7 +3,6 @@ package tunnel_test
 import (
 	"net/netip"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -133,24 +132,4 @@ func TestAStreamThatHasSlowedStillCountsAsAConnection(t *testing.T) {
 	}
 	b.Close()
 	edgetest.Next(t, a.silent)
-}
-
-type disowningPort struct{ *tunnel.Port }
-
-func (disowningPort) Connected() []netip.Addr { return nil }
-func (disowningPort) Cut(...netip.Prefix)     {}
-func (disowningPort) Stale(packet []byte) bool {
-	return strings.HasSuffix(string(packet), "stale")
-}
-
-func TestAHeldPacketThatTheDeviceDisownsIsNotSent(t *testing.T) {
-	port := tunnel.NewPort(func(netip.Addr, []byte) {})
-	a, b := newMachine(t, 1, tunnel.Config{Device: disowningPort{port}}), newMachine(t, 2, tunnel.Config{})
-	a.port = port
-	a.send(b, "stale")
-	a.send(b, "sound")
-	tunneltest.Contact(a.End, b.End)
-	if got := edgetest.Next(t, b.received); got != "sound" {
-		t.Errorf("got %q", got)
-	}
 }

@@ -234,7 +234,7 @@ func (t *Tunnel) release(r *route) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r.ready = true
-	if t.dropStale(r); len(r.held) > 0 {
+	if len(r.held) > 0 {
 		t.push(r, r.held)
 		t.expectAnswer(r, now)
 	}

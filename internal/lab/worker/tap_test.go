@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/tunnel"
@@ -24,7 +25,7 @@ type tappedEnd struct {
 }
 
 func newTappedEnd(t *testing.T, slot uint32) *tappedEnd {
-	e := &tappedEnd{t: t, address: trust.MeshAddress(slot), carried: make(chan session, 64)}
+	e := &tappedEnd{t: t, address: trust.HostAddress(roster.SlotHost(slot)), carried: make(chan session, 64)}
 	config := tunnel.Config{Listen: netip.MustParseAddrPort("127.0.0.1:0"), Network: sockets.OS{}}
 	var err error
 	e.tappedTunnel, err = newTappedTunnel(config, e.now, func(by session, _ netip.Addr, _ []byte) { e.carried <- by })

@@ -246,6 +246,9 @@ func (p *pass) checkItem(u *trust.Update, item int) error {
 	if u.Kind == trust.KindRestore {
 		return p.directory.CheckRestoration(u.Credential)
 	}
+	if u.Kind == trust.KindReclaim {
+		return p.directory.CheckReclaim(u.Credential)
+	}
 	if u.Kind == trust.KindRotate && p.directory.ByNodeKey(u.Claim.NodeKey) != nil {
 		return trust.ErrNodeKeyTaken
 	}

@@ -183,7 +183,7 @@ func (a *app) auditAtTime(q auditQuestion, whole *audit.Result, when time.Time) 
 
 // absent explains why no machine of a name or key was in.
 func absent(r *audit.Result, name string, gone []control.Machine) error {
-	nameless := len(slices.DeleteFunc(slices.Clone(r.Credentials), func(k *trust.Credential) bool { return !k.StandsIn() })) - len(r.Earlier)
+	nameless := len(slices.DeleteFunc(slices.Clone(r.Credentials), func(k *trust.Credential) bool { return k.Target().HasIdentity() || r.Earlier[k.Slot] != nil }))
 	goneForGood := slices.ContainsFunc(gone, func(m control.Machine) bool { return strings.EqualFold(name, m.Identity.String()) })
 	switch {
 	case nameless > 0 && !goneForGood:

@@ -205,7 +205,7 @@ func (a *app) spenders() (keys []string, err error) {
 type policyFlags struct {
 	cmd                  *cobra.Command
 	tolerance, approvals int
-	budget, rest         uint32
+	budget               uint32
 }
 
 func (f *policyFlags) bind(cmd *cobra.Command) {
@@ -214,14 +214,13 @@ func (f *policyFlags) bind(cmd *cobra.Command) {
 	flags.IntVar(&f.tolerance, "tolerance", -1, "the votes that may lie; -1 means just under a third")
 	flags.IntVar(&f.approvals, "approvals", -1, "the signers that must approve a change; -1 means one more than may lie")
 	flags.Uint32Var(&f.budget, "budget", defaults.Budget, "the machines that one signer may revoke alone between refills")
-	flags.Uint32Var(&f.rest, "rest", defaults.Rest, "the admissions for which a freed mesh address stays unused")
 }
 
 // edit holds only the settings that were given.
 func (f *policyFlags) edit() control.Edit {
 	return control.Edit{
 		Tolerance: ifGiven(f.cmd, "tolerance", &f.tolerance), Approvals: ifGiven(f.cmd, "approvals", &f.approvals),
-		Budget: ifGiven(f.cmd, "budget", &f.budget), Rest: ifGiven(f.cmd, "rest", &f.rest),
+		Budget: ifGiven(f.cmd, "budget", &f.budget),
 	}
 }
 
@@ -235,15 +234,23 @@ func ifGiven[T any](cmd *cobra.Command, flag string, value *T) *T {
 func (a *app) policyCommand() *cobra.Command {
 	var policy policyFlags
 	var upgrade upgradeFlags
+	var ranges rangeFlags
 	set := &cobra.Command{
 		Use:   "set",
 		Short: "Propose to change the settings that are given",
 		Args:  cobra.NoArgs,
-		RunE:  a.run(func([]string) error { return a.setPolicy(policy.edit(), &upgrade) }),
+		RunE: a.run(func([]string) error {
+			edit := policy.edit()
+			if err := a.editRanges(&edit, &ranges); err != nil {
+				return err
+			}
+			return a.setPolicy(edit, &upgrade)
+		}),
 	}
 	policy.bind(set)
 	upgrade.bind(set)
-	set.MarkFlagsOneRequired("tolerance", "approvals", "budget", "rest", "rules", "end-old-agents")
+	ranges.bind(set)
+	set.MarkFlagsOneRequired("tolerance", "approvals", "budget", "reserve", "unreserve", "rules", "end-old-agents")
 	cmd := &cobra.Command{
 		Use:   "policy",
 		Short: "Show or change what it takes to seal, approve and revoke",
@@ -259,7 +266,9 @@ func (a *app) policyCommand() *cobra.Command {
 				table.Row("tolerance", authority.Tolerance, "votes may lie")
 				table.Row("approvals", authority.Approvals, "signers approve a change")
 				table.Row("budget", authority.Budget, "machines that one signer may revoke alone")
-				table.Row("rest", authority.Rest, "admissions before a freed mesh address is reused")
+				for _, reserved := range authority.Reserved {
+					table.Row("reserved", reserved, "has no address for a new machine")
+				}
 				table.Row("rules", authority.Rules, describeRules(authority))
 				table.Flush()
 			})

@@ -205,6 +205,8 @@ type Authority struct {
 	// Rules is the version of the log's rules, and OldAgentsEnded says that agents of 0.8.0 are no longer supported.
 	Rules          uint32 `json:"rules"`
 	OldAgentsEnded bool   `json:"old_agents_ended"`
+	// Reserved are the ranges from which no new machine gets its mesh address.
+	Reserved []netip.Prefix `json:"reserved,omitempty"`
 	// Moved gives each address that a current replica has left, with its key.
 	Moved map[string]trust.PublicKey `json:"replicas_moved,omitempty"`
 }

@@ -22,10 +22,10 @@ func denialAlarms(head *trust.Sight, trouble trust.Trouble) (alarms []string) {
 			"Unless this node is behind the log, that signer is stolen or on an old disk", query.SignerName(head.Authority(), id), head.Height()))
 	}
 	if len(trouble.Lapsed) > 0 {
-		alarms = append(alarms, "lapsed: these machines are in, though a denial that no longer counts named them: "+meshAddresses(trouble.Lapsed))
+		alarms = append(alarms, "lapsed: these machines are in, though a denial that no longer counts named them: "+meshAddresses(head, trouble.Lapsed))
 	}
 	if len(trouble.Carried) > 0 {
-		alarms = append(alarms, "lapsed: only this node's notices from before the upgrade block these machines, until the next authority change: "+meshAddresses(trouble.Carried))
+		alarms = append(alarms, "lapsed: only this node's notices from before the upgrade block these machines, until the next authority change: "+meshAddresses(head, trouble.Carried))
 	}
 	for _, id := range trouble.Unremoved {
 		alarms = append(alarms, fmt.Sprintf("lapsed: signer %s is trusted again, since the approvals of its removal no longer count", query.SignerName(head.Authority(), id)))
@@ -33,10 +33,10 @@ func denialAlarms(head *trust.Sight, trouble trust.Trouble) (alarms []string) {
 	return alarms
 }
 
-func meshAddresses(machines []trust.Target) string {
+func meshAddresses(head *trust.Sight, machines []trust.Target) string {
 	var addresses []string
 	for _, t := range machines[:min(len(machines), namedInAlarm)] {
-		addresses = append(addresses, trust.MeshAddress(t.Slot).String())
+		addresses = append(addresses, head.AddressIn(t.Slot).String())
 	}
 	if more := len(machines) - len(addresses); more > 0 {
 		addresses = append(addresses, fmt.Sprintf("and %d more", more))

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/role/agent"
@@ -177,15 +178,15 @@ func identify(a *agent.Agent, k *trust.Credential) binding {
 	if k == nil {
 		return binding{}
 	}
-	return binding{k.Name, k.Identity, occupantOf(a.Head(), k.Slot), k.Admitted}
+	return binding{k.Name, k.Identity, occupantOf(a.Head(), k.Host()), k.Admitted}
 }
 
-// occupantOf is empty for a slot that no machine is known to have had.
-func occupantOf(head *trust.Sight, slot uint32) string {
-	switch entry := head.Entry(slot); {
-	case entry.Occupied():
-		return hex.EncodeToString(entry.Occupant[:])
-	case slot < head.At(slot).Summary.Slots:
+// occupantOf is empty for an address that no machine is known to have had.
+func occupantOf(head *trust.Sight, host roster.Host) string {
+	if slot, found := head.Locate(host); found {
+		mark := head.Entry(slot).Occupant
+		return hex.EncodeToString(mark[:])
+	} else if head.Vacated(host) {
 		return nobody
 	}
 	return ""
@@ -236,7 +237,7 @@ func (t *target) settle(ctx context.Context) {
 // bind needs no answer from the machine itself, which may be switched off. It reports whether it waits for news.
 func (t *target) bind(ctx context.Context) (waits bool) {
 	address, _ := netip.ParseAddr(t.host)
-	slot, byAddress := trust.SlotOf(address)
+	host, byAddress := trust.HostOf(address)
 	found, err := awaitEnrolled(ctx, t.daemon, func(m *machine, done func(binding, error)) {
 		waited, head := t.waited(), m.agent.Head()
 		current := m.agent.InTouchWithin(waited)
@@ -249,10 +250,11 @@ func (t *target) bind(ctx context.Context) (waits bool) {
 			done(binding{}, errNoNews)
 		case !byAddress:
 			done(identify(m.agent, remembered), nil)
-		case occupantOf(head, slot) == "" || !current && occupantOf(head, slot) == nobody:
+		case occupantOf(head, host) == "" || !current && occupantOf(head, host) == nobody:
 			done(binding{}, trust.ErrNoSuchMachine)
 		default:
-			done(binding{Occupant: occupantOf(head, slot), Height: head.At(slot).Height()}, nil)
+			slot, _ := head.Locate(host)
+			done(binding{Occupant: occupantOf(head, host), Height: head.At(slot).Height()}, nil)
 		}
 	})
 	t.mu.Lock()

@@ -72,7 +72,7 @@ func (m *machine) ownTroubles(health kernel.Health) []control.Trouble {
 		return troubles
 	}
 	troubles = append(troubles, m.plan.replicaClashes(state.Authority().Coordinators)...)
-	troubles = append(troubles, m.plan.resolverClashes(m.mesh.resolvers.list(hostResolvers), state.Summary.Slots)...)
+	troubles = append(troubles, m.plan.resolverClashes(m.mesh.resolvers.list(hostResolvers), uint32(state.Summary.LastHost()))...)
 	troubles = append(troubles, m.plan.dhcpClashes(append([]netip.Addr{health.DHCPServer}, m.mesh.dhcpServers.list(hostDHCPServers)...))...)
 	if flaw := m.plan.flawOf(own.Address.Addr(), state.Authority().Coordinators); flaw != "" {
 		troubles = append(troubles, control.Trouble{Check: checkAddress, Serious: true,

@@ -96,7 +96,6 @@ type mesh struct {
 	relays                 *relays
 	resolvers, dhcpServers addressCache
 	met                    metFile
-	sincePath              string
 }
 
 func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
@@ -110,7 +109,7 @@ func (p *meshPlan) open(d *agentDaemon) (*mesh, error) {
 		device.Close()
 		return nil, fmt.Errorf("WireGuard: %w", err)
 	}
-	m := &mesh{Tunnel: t, met: metFile{path: runPath(d.Dir, "met")}, sincePath: runPath(d.Dir, "since")}
+	m := &mesh{Tunnel: t, met: metFile{path: runPath(d.Dir, "met")}}
 	m.resolvers.list(hostResolvers)
 	m.dhcpServers.list(hostDHCPServers)
 	if m.device, _ = device.(*kernel.Device); m.device != nil {
@@ -135,7 +134,7 @@ func (m *mesh) observer() agent.Observer {
 	if m.device == nil {
 		return agent.Observer{Parted: m.Part}
 	}
-	return doubting(m.met.observer(m.device.Inherited, m.Part), m.sincePath, m.device.Doubt)
+	return m.met.observer(m.device.Inherited, m.Part)
 }
 
 // resume leaves a departed machine's interface as it was before the restart. A container's connection is reset only by sending into it.

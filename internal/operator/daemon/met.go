@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -10,10 +9,10 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/home"
@@ -24,27 +23,12 @@ import (
 const metDir = "/run/wireguard"
 
 // A metFile tells the agent's next start whom the kernel's connections are with. It has a record for
-// each slot, with the last credential that was let in there after its length, or a zero length, a height and a mark for one of the strangers.
+// each slot, with the last credential that was let in there after its length.
 type metFile struct {
 	path string
-	// strangers has the slots with which a connection was open before any record was kept, as in an upgrade.
-	// Only the agent's callbacks use it after the start.
-	strangers map[uint32]stranger
 
 	mu      sync.Mutex
 	pending map[uint32][]byte // nil unless a writer runs
-}
-
-// Nothing is known of a stranger, but that it was admitted below some height, and the roster's mark for its slot then, if any.
-type stranger struct {
-	below    uint64
-	occupant string
-}
-
-// isGone reports whether a head shows the slot empty, or with another mark.
-func (s stranger) isGone(head *trust.Sight, slot uint32) bool {
-	is := occupantOf(head, slot)
-	return head.Height()+1 >= s.below && (is == nobody || is != "" && s.occupant != "" && is != s.occupant)
 }
 
 const metRecord = 1024
@@ -57,60 +41,46 @@ func runPath(dir home.Dir, kind string) string {
 
 // read passes over what it cannot make out.
 func (f *metFile) read() (met []*trust.Credential) {
-	f.strangers = map[uint32]stranger{}
 	file, err := os.Open(f.path)
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
-	for slot, record := uint32(0), make([]byte, metRecord); ; slot++ {
+	for record := make([]byte, metRecord); ; {
 		if _, err := io.ReadFull(file, record); err != nil {
 			return met
 		}
 		if size, k := int(binary.BigEndian.Uint16(record)), new(trust.Credential); size > 0 && size <= metRecord-2 && codec.Decode(record[2:][:size], k) == nil {
 			met = append(met, k)
-		} else if below := binary.BigEndian.Uint64(record[2:]); size == 0 && below != 0 {
-			f.strangers[slot] = stranger{below, string(bytes.TrimRight(record[10:], "\x00"))}
 		}
 	}
 }
 
 // observer tells part of each address whose connections must end. Open lists those with which the kernel has any.
 func (f *metFile) observer(open func() []netip.Addr, part func(netip.Prefix)) agent.Observer {
-	met, unrecorded := f.read(), map[uint32]bool{}
+	met, unrecorded := f.read(), map[roster.Host]bool{}
 	for _, address := range open() {
-		if slot, ok := trust.SlotOf(address); ok && f.strangers[slot].below == 0 {
-			unrecorded[slot] = true
+		if host, ok := trust.HostOf(address); ok {
+			unrecorded[host] = true
 		}
 	}
 	for _, k := range met {
-		delete(unrecorded, k.Slot)
+		delete(unrecorded, k.Host())
 	}
 	return agent.Observer{
 		Parted: part,
 		Met:    met,
 		Enforced: func(e agent.Enforcement) {
-			for slot := range unrecorded {
-				s := stranger{e.Head.Height() + 1, occupantOf(e.Head, slot)}
-				f.strangers[slot] = s
-				f.put(slot, append(binary.BigEndian.AppendUint64(make([]byte, 2), s.below), s.occupant...))
-			}
-			unrecorded = nil
-			for slot, s := range f.strangers {
-				if s.isGone(e.Head, slot) {
-					part(netip.PrefixFrom(trust.MeshAddress(slot), 32))
-					delete(f.strangers, slot)
-					f.put(slot, nil)
+			for host := range unrecorded {
+				if e.Head.Vacated(host) {
+					part(netip.PrefixFrom(trust.HostAddress(host), 32))
+					delete(unrecorded, host)
 				}
 			}
 		},
 		PeerAdded: func(peer agent.Peer, _ *trust.Sight) {
-			k := peer.Credential
-			if s, found := f.strangers[k.Slot]; found && k.Admitted >= s.below && slices.Contains(open(), peer.Address()) {
-				part(netip.PrefixFrom(peer.Address(), 32))
-			}
-			delete(f.strangers, k.Slot)
-			f.note(k)
+			delete(unrecorded, peer.Credential.Host())
+			f.note(peer.Credential)
 		},
 	}
 }
@@ -131,7 +101,7 @@ func (f *metFile) put(slot uint32, record []byte) {
 	f.pending[slot] = record
 }
 
-// write ignores failures. The next start then takes those machines for strangers.
+// write ignores failures. The next start then ends those machines' connections only once a head shows them gone.
 func (f *metFile) write() {
 	file, _ := disk.OpenShared(f.path) // a nil file refuses every call
 	defer file.Close()

@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
 	"meshlock/internal/protocol/ledger"
 )
 
@@ -73,8 +74,10 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 		entry.By, entry.Proposer = v.approvers(u)
 	} else if _, sequenced := u.Kind.Sequence(); sequenced {
 		entry.By = []string{SignerName(authority, u.Signer)}
-	} else if u.Kind == trust.KindRestore {
+	} else if u.Kind == trust.KindRestore || u.Kind == trust.KindBind {
 		entry.By = []string{}
+	} else if u.Kind == trust.KindReclaim {
+		entry.By = []string{u.Credential.Name}
 	} else if u.Kind != trust.KindChange && e.Outcomes[0].Old != nil {
 		entry.By = []string{e.Outcomes[0].Old.Name}
 	}
@@ -111,7 +114,9 @@ func describeItem(u *trust.Update, item int, old *trust.Credential) string {
 	switch {
 	case u.Kind == trust.KindAdmit:
 		return fmt.Sprintf("%s in %s", u.Admissions[item].Name, u.Admissions[item].Depot)
-	case u.Kind == trust.KindRestore:
+	case u.Kind == trust.KindBind:
+		return terminal.Count(len(u.Bound), "machine") + " that joined while agents of 0.8.0 were supported"
+	case u.Kind == trust.KindRestore || u.Kind == trust.KindReclaim:
 		return fmt.Sprintf("%s in %s", u.Credential.Name, u.Credential.Depot)
 	case u.Kind == trust.KindWithdraw && u.Tokens[item] == trust.LostTokens(u.Signer):
 		return "any token of its own that it has no record of"

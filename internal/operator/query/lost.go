@@ -15,8 +15,8 @@ import (
 // rests on finding no machine must first rule these out.
 type loss struct {
 	gaps []ledger.Gap
-	// all is every machine, current or former, that has a record, and nameless those that have no name in it.
-	all, nameless []ledger.Machine
+	// all is every machine, current or former, that has a record.
+	all []ledger.Machine
 	// forgotten counts, for each gap, the machines that went in it and have none.
 	forgotten []int
 }
@@ -29,8 +29,7 @@ func (v View) loss() Answer[loss] {
 	find := v.Ledger.Search(ledger.Filter{Former: true})
 	return func() (loss, error) {
 		all, err := find()
-		nameless := slices.DeleteFunc(slices.Clone(all), func(m ledger.Machine) bool { return !m.Nameless() })
-		return loss{gaps, all, nameless, ledger.Forgotten(gaps, all)}, err
+		return loss{gaps, all, ledger.Forgotten(gaps, all)}, err
 	}
 }
 
@@ -42,12 +41,15 @@ func (v View) lastLost() uint64 {
 	return 0
 }
 
+// mayHaveAnyName reports whether nothing tells a machine's name or identity. A binding would tell both.
+func mayHaveAnyName(m ledger.Machine) bool { return m.Nameless() && !m.Target().HasIdentity() }
+
 // nameless finds the current machines that may have any name.
 func (v View) nameless() func() ([]ledger.Machine, error) {
 	if v.lastLost() == 0 {
 		return func() ([]ledger.Machine, error) { return nil, nil }
 	}
-	return v.Ledger.Search(ledger.Filter{Also: ledger.Machine.Nameless})
+	return v.Ledger.Search(ledger.Filter{Also: mayHaveAnyName})
 }
 
 func namelessText(machines []ledger.Machine) string {

@@ -136,7 +136,7 @@ func TestAVacantAddressMeansItsLastHolder(t *testing.T) {
 func TestAnAddressIsNotCalledFreeWhileALaterRosterIsMissing(t *testing.T) {
 	f := newFleet()
 	f.admit(t, "stays")
-	address := trust.MeshAddress(f.Credential(f.unseen("laptop")).Slot).String()
+	address := f.Credential(f.unseen("laptop")).MeshAddress().String()
 	view := f.view()
 	view.Shown = f.State.Height()
 	resolve := func() control.Resolution { return trusttest.Must(trusttest.Must(view.Resolve([]string{address}))())[0] }

@@ -85,7 +85,7 @@ func (v View) Unsure(q control.Query) (Answer[control.Machines], error) {
 		return v.describeAll(slices.DeleteFunc(all, func(m ledger.Machine) bool {
 			k := earlierOf(earlier, m)
 			voucher, known := v.voucherOf(m, k)
-			mayMatch := (q.Name == "" || m.Nameless() || matchName(namePattern(q.Name), m.Name)) &&
+			mayMatch := (q.Name == "" || m.Nameless() && (!m.Target().HasIdentity() || isPattern(q.Name) || m.HasName(q.Name)) || matchName(namePattern(q.Name), m.Name)) &&
 				(q.Key == "" || m.StandsIn()) &&
 				(q.Signer == "" || !known || voucher == signer) &&
 				(len(q.Tokens) == 0 || admittedInGap(gaps, m, k, q.Issued) || m.StandsIn() && k == nil && q.Issued < v.head.Summary.Recovered())
@@ -173,6 +173,17 @@ func isKeyPrefix(text string) bool {
 	return len(text) >= minKeyDigits && len(text) <= 64 && strings.Trim(strings.ToLower(text), hexDigits) == ""
 }
 
+// standsFor reports whether some digits are of a machine's identity in its other form. A stand-in has only the first eight bytes of the
+// real identity, and then the hash of the name. So an identity that was printed before a recovery, or during one, always finds its machine.
+func standsFor(k *trust.Credential, digits string) bool {
+	const shared = 16
+	if len(digits) <= shared || !k.Target().HasIdentity() || digits[:shared] != hex.EncodeToString(k.Identity[:shared/2]) {
+		return false
+	}
+	name := trust.NameHashOf(k.Name)
+	return k.StandsIn() || strings.HasPrefix(hex.EncodeToString(name[:]), digits[shared:min(len(digits), 2*shared)])
+}
+
 // hasKeyPrefix takes lower-case digits, and the earlier credential of a stand-in, or nil.
 func hasKeyPrefix(m ledger.Machine, earlier *trust.Credential, prefix string) bool {
 	starts := func(key *[32]byte) bool {
@@ -183,6 +194,6 @@ func hasKeyPrefix(m ledger.Machine, earlier *trust.Credential, prefix string) bo
 		}
 		return true
 	}
-	return starts((*[32]byte)(&m.Identity)) || starts((*[32]byte)(&m.NodeKey)) ||
+	return starts((*[32]byte)(&m.Identity)) || starts((*[32]byte)(&m.NodeKey)) || standsFor(m.Credential, prefix) ||
 		earlier != nil && hasKeyPrefix(ledger.Machine{Credential: earlier}, nil, prefix)
 }

@@ -44,7 +44,7 @@ func Authority(state *trust.Sight) *control.Authority {
 	out := &control.Authority{
 		Epoch: a.Epoch, Votes: a.TotalVotes(), Quorum: a.Quorum(), Tolerance: a.Tolerance(), Approvals: a.Approvals(),
 		Budget: a.Policy.Budget, Rest: a.Policy.Rest, Disablements: a.Disablements,
-		Rules: a.Policy.Rules, OldAgentsEnded: state.Settings().OldAgentsEnded,
+		Rules: a.Policy.Rules, OldAgentsEnded: state.Settings().OldAgentsEnded, Reserved: state.Settings().Reserved,
 	}
 	for i, s := range a.Signers {
 		id := trust.SignerID(i)

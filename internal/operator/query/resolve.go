@@ -120,7 +120,8 @@ func (v View) lookUp(s *search) (settled bool, err error) {
 	}
 	// A whole key is too long for a name in hexadecimal, but not in base64.
 	if err != nil || whole && len(s.text) > trust.MaxName {
-		return true, err
+		// After a recovery, a pass may find the identity in its other form.
+		return len(s.found) > 0 || v.head.Summary.Recovered()+v.lastLost() == 0, err
 	}
 	for _, m := range v.Ledger.Named(s.text) {
 		s.add(m)
@@ -193,12 +194,12 @@ func (v View) scan(searches []*search) (finish func() error) {
 // predecessors returns a pass over the former machines, for searches that have each found one current machine.
 // It is needed only for a name or address that the ledger knows to have had a revoked holder.
 func (v View) predecessors(searches []*search) (finish func() error) {
-	byName, byHost := map[string][]*search{}, map[roster.Host][]*search{}
+	byName, byHost := map[roster.NameHash][]*search{}, map[roster.Host][]*search{}
 	for _, s := range searches {
 		if host, isAddress := hostIn(s.text); isAddress && v.Ledger.MayHaveRevokedHost(host) {
 			byHost[host] = append(byHost[host], s)
 		}
-		if name := trust.FoldName(s.text); s.named && v.Ledger.MayHaveRevokedName(name) {
+		if name := trust.NameHashOf(s.text); s.named && v.Ledger.MayHaveRevokedName(name) {
 			byName[name] = append(byName[name], s)
 		}
 	}
@@ -209,7 +210,7 @@ func (v View) predecessors(searches []*search) (finish func() error) {
 		if m.End == nil || m.End.Kind == trust.KindLeave {
 			return nil
 		}
-		return slices.Concat(byName[trust.FoldName(m.Name)], byHost[m.Host()])
+		return slices.Concat(byName[m.NameHash()], byHost[m.Host()])
 	}
 	find := v.Ledger.Search(ledger.Filter{Former: true, Also: func(m ledger.Machine) bool { return len(concerned(m)) > 0 }})
 	return func() error {
@@ -246,16 +247,16 @@ type keyStart = [minKeyDigits / 2]byte
 
 // wanted finds the searches that a machine could answer.
 type wanted struct {
-	byName  map[string][]*search
+	byName  map[roster.NameHash][]*search
 	byStart map[keyStart][]*search
 	byHost  map[roster.Host][]*search
 	earlier map[uint32]*trust.Credential
 }
 
 func newWanted(searches []*search, earlier map[uint32]*trust.Credential) wanted {
-	w := wanted{map[string][]*search{}, map[keyStart][]*search{}, map[roster.Host][]*search{}, earlier}
+	w := wanted{map[roster.NameHash][]*search{}, map[keyStart][]*search{}, map[roster.Host][]*search{}, earlier}
 	for _, s := range searches {
-		name := trust.FoldName(s.text)
+		name := trust.NameHashOf(s.text)
 		w.byName[name] = append(w.byName[name], s)
 		if s.vacated != 0 {
 			w.byHost[s.vacated] = append(w.byHost[s.vacated], s)
@@ -280,5 +281,5 @@ func (w wanted) named(m ledger.Machine) []*search {
 	if m.End == nil {
 		return nil
 	}
-	return w.byName[trust.FoldName(m.Name)]
+	return w.byName[m.NameHash()]
 }

@@ -25,7 +25,7 @@ func (l *link) judge(head *trust.Sight) {
 		return
 	}
 	s := l.standing
-	if !s.machine || !s.holds(l.guard.machinesOf(head)) {
+	if !s.machine || !s.holds(l.guard.machinesOf(head), l.key) {
 		s = l.guard.standingOf(head, l.key, l.shown)
 	}
 	s.height = head.Height()
@@ -40,9 +40,9 @@ func (g *Guard) machinesOf(head *trust.Sight) *trust.Sight {
 	return head
 }
 
-func (s standing) holds(head *trust.Sight) bool {
+func (s standing) holds(head *trust.Sight, key trust.PublicKey) bool {
 	entry := head.Entry(s.slot)
-	return entry.Occupied() && entry.Occupant == s.occupant
+	return entry.Occupied() && entry.Occupant == s.occupant && (!entry.Binding.Bound() || entry.Binding.Identity == [8]byte(key[:]))
 }
 
 // standingOf checks no signature. The roster is sealed, so a credential that it holds needs none. One that it does not hold
@@ -58,6 +58,10 @@ func (g *Guard) standingOf(head *trust.Sight, key trust.PublicKey, shown []trust
 func (g *Guard) slotOf(head *trust.Sight, key trust.PublicKey, shown []trust.Credential) (slot uint32, found bool) {
 	if i := slices.IndexFunc(shown, func(k trust.Credential) bool { return head.Shows(&k) || head.Current(&k) == nil }); i >= 0 {
 		return shown[i].Slot, true
+	}
+	// A machine with an old disk has an old credential, and its binding proves that as well.
+	if len(shown) > 0 && (shown[0].Owns(head.Entry(shown[0].Slot)) || g.cfg.Furthest != nil && shown[0].Owns(g.cfg.Furthest().Roster.Entry(shown[0].Slot))) {
+		return shown[0].Slot, true
 	}
 	if g.cfg.Register != nil {
 		target, current := g.cfg.Register.Member(key)

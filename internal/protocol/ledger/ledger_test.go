@@ -281,7 +281,7 @@ func TestC22OneQueryFindsAMachineByWhateverIsKnown(t *testing.T) {
 		{Filter{Name: "machine-1", Former: true}, []*trusttest.Machine{reused, north[1]}},
 		{Filter{Name: "nobody", Former: true}, nil},
 		{Filter{Depot: "north"}, []*trusttest.Machine{north[0], north[2]}},
-		{Filter{Also: func(m Machine) bool { return m.Voucher == 1 }, Former: true}, []*trusttest.Machine{south[1], reused, south[0]}},
+		{Filter{Also: func(m Machine) bool { return m.Voucher == 1 }, Former: true}, []*trusttest.Machine{reused, south[1], south[0]}},
 		{Filter{Depot: "north", Also: func(m Machine) bool { return m.Voucher == 1 }}, nil},
 		{Filter{Key: north[2].Identity.Public()}, north[2:]},
 		{Filter{Key: n.Credential(north[0]).NodeKey}, north[:1]},

@@ -16,7 +16,7 @@ import (
 
 var nothing = codec.Func(func(*codec.Coder) {})
 
-func vacatedName(name string) []byte { return vacatedNameRows.key([]byte(trust.FoldName(name))...) }
+func vacatedName(name roster.NameHash) []byte { return vacatedNameRows.key(name[:]...) }
 
 func vacatedHost(host roster.Host) []byte {
 	return binary.BigEndian.AppendUint32(vacatedHostRows.key(), uint32(host))
@@ -24,7 +24,7 @@ func vacatedHost(host roster.Host) []byte {
 
 func (w *writer) putVacated(k *trust.Credential, kind trust.Kind) {
 	if kind != trust.KindLeave {
-		w.put(vacatedName(k.Name), nothing)
+		w.put(vacatedName(k.NameHash()), nothing)
 		w.put(vacatedHost(k.Host()), nothing)
 	}
 }
@@ -46,7 +46,7 @@ func (l *Ledger) completeVacated(w *writer, height uint64) error {
 }
 
 // MayHaveRevokedName is false only if no machine that had a name was ever revoked.
-func (l *Ledger) MayHaveRevokedName(name string) bool { return l.mayBeVacated(vacatedName(name)) }
+func (l *Ledger) MayHaveRevokedName(name roster.NameHash) bool { return l.mayBeVacated(vacatedName(name)) }
 
 // MayHaveRevokedHost is false only if no machine that had a mesh address was ever revoked.
 func (l *Ledger) MayHaveRevokedHost(host roster.Host) bool { return l.mayBeVacated(vacatedHost(host)) }

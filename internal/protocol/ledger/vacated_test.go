@@ -24,13 +24,13 @@ func TestARevokedNameIsFoundInAStoreThatAnEarlierReleaseWrote(t *testing.T) {
 	check := func(when string, exact bool) {
 		t.Helper()
 		l = trusttest.Must(Open(db, n.Genesis, n.Verifier))
-		if !l.MayHaveRevokedName(name) || !l.MayHaveRevokedHost(host) || l.MayHaveRevokedName(left.Application.Name) == exact {
+		if !l.MayHaveRevokedName(trust.NameHashOf(name)) || !l.MayHaveRevokedHost(host) || l.MayHaveRevokedName(trust.NameHashOf(left.Application.Name)) == exact {
 			t.Errorf("wrong %s", when)
 		}
 	}
 	check("at first", true)
 	var older kv.Batch
-	for _, key := range [][]byte{vacatedRow.key(), vacatedName(name), vacatedHost(host)} {
+	for _, key := range [][]byte{vacatedRow.key(), vacatedName(trust.NameHashOf(name)), vacatedHost(host)} {
 		older.Delete(key)
 	}
 	trusttest.Must(0, db.Write(&older))

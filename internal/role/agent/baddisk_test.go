@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
@@ -37,7 +36,7 @@ func (m *machine) hangs() func() {
 }
 
 func (m *machine) hasPeer(other *machine) bool {
-	_, live := m.tunnel.peers[trust.MeshAddress(m.fleet.slotOf(other))]
+	_, live := m.tunnel.peers[other.Status().Address]
 	return live
 }
 
@@ -91,7 +90,7 @@ func TestAFullDiskFollowsThousandsOfJoinsToTheNextRevocation(t *testing.T) {
 	m, thief := f.machines[0], f.machines[1]
 	f.talk(m, thief)
 	thief.node.PowerOff()
-	stored, address := m.Status().Head, trust.MeshAddress(f.slotOf(thief))
+	stored, address := m.Status().Head, thief.Status().Address
 	f.fillDisks(m)
 	sent := map[uint64]int{}
 	f.world.Intercept = func(_, to *sim.Node, message wire.Message) bool {

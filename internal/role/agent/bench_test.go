@@ -79,7 +79,7 @@ func BenchmarkCaller(b *testing.B) {
 	}
 	call := func(i int) {
 		calls[i%len(calls)]()
-		wireguard.events.Idle(trust.MeshAddress(f.net.Credential(callers[(i+len(calls)-live)%len(calls)]).Slot))
+		wireguard.events.Idle(f.net.Credential(callers[(i+len(calls)-live)%len(calls)]).MeshAddress())
 		f.world.Run(time.Second / perSecond)
 	}
 	for i := range live {

@@ -155,7 +155,8 @@ func (k *keyring) adopt(credential *trust.Credential) {
 		k.revouched = nil
 	}
 	k.nodeKeys = slices.DeleteFunc(k.nodeKeys, func(key nodeKey) bool {
-		return key.claim.Generation <= credential.Generation && key.claim.NodeKey != credential.NodeKey
+		// A key that is further ahead than the next was made for a reclaim, which was not needed.
+		return key.claim.Generation != credential.Generation+1 && key.claim.NodeKey != credential.NodeKey
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/agent/store"
@@ -34,7 +33,7 @@ func (f *fleet) wantWhole(m *machine, when string, denied ...int) {
 		f.Fatalf("%s: %+v", when, s)
 	}
 	for i, other := range f.machines[:5] {
-		if err := f.reach(m, trust.MeshAddress(f.slotOf(other))); (err != nil) != (i < 3 || slices.Contains(denied, i)) {
+		if err := f.reach(m, other.Status().Address); (err != nil) != (i < 3 || slices.Contains(denied, i)) {
 			f.Fatalf("%s: reaching machine %d: %v", when, i, err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
@@ -28,7 +29,7 @@ func TestSearchesForMachinesThatAreOffLeaveDialsForOneThatHasMoved(t *testing.T)
 		var poll func(i uint32)
 		poll = func(i uint32) {
 			if i%60 <= i/10 { // they begin one after another
-				seeker.tunnel.events.Need(trust.MeshAddress(first + i%60))
+				seeker.tunnel.events.Need(trust.HostAddress(roster.SlotHost(first + i%60)))
 			}
 			f.world.After(time.Second/60, func() { poll(i + 1) })
 		}

@@ -19,6 +19,8 @@ type offer struct {
 	// recovered is the height of the recovery that this run has dealt with.
 	recovered uint64
 	call      *client.Call
+	// reclaiming is set while a reclaim is being stored or submitted.
+	reclaiming bool
 }
 
 // offerIfDue follows each write. A machine cannot see whether the log has
@@ -50,6 +52,38 @@ func (a *Agent) offerIfAsked(refusal error) bool {
 		a.offerCredential()
 	}
 	return asked
+}
+
+// reclaim is for a machine with an old disk, when a recovery has lost its current credential too. Its old credential
+// still proves whose the slot is, so it takes the slot back with a new key. The key is durable before it is submitted.
+func (a *Agent) reclaim() {
+	own, recovered := a.self.credential, a.head.Summary.Recovered()
+	if recovered == 0 || a.offer.reclaiming || a.keys.yielded || a.keys.credential == nil || a.located() || !own.Owns(a.older.Entry(own.Slot)) {
+		return
+	}
+	key := a.keys.submitted()
+	if key == nil || key.claim.Generation < own.Generation+trust.ReclaimLeap {
+		secret, address := randomSecret(a.env.Entropy()), a.moving.address()
+		if trust.CheckAddress(address) != nil {
+			address = own.Address
+		}
+		claim := trust.NewRotation(a.keys.network, a.identity, own.Target(), own.Generation+trust.ReclaimLeap, PublicNodeKey(secret), address).Claim
+		a.keys.nodeKeys = append(a.keys.nodeKeys[max(0, len(a.keys.nodeKeys)+1-maxNodeKeys):], nodeKey{secret, claim})
+		key = a.keys.submitted()
+	}
+	reclaimed := *own
+	reclaimed.Claim, a.offer.reclaiming = key.claim, true
+	a.keys.save(func(err error) {
+		if err != nil {
+			a.offer.reclaiming = false
+			return
+		}
+		a.client.Submit(new(trust.NewReclaim(a.keys.network, a.identity, recovered, &reclaimed)), func(receipt client.Receipt, err error) {
+			if a.offer.reclaiming = false; err == nil {
+				a.await.receipt(receipt)
+			}
+		})
+	})
 }
 
 // showCredential answers a signer, which needs it to know whose word it has.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
@@ -13,7 +14,7 @@ func TestTrafficForAddressesThatDoNotAnswerKeepsOutNoMachineThatDoes(t *testing.
 	const count, step = 5000, 100 * time.Millisecond
 	for name, deadAddress := range map[string]func(f *fleet) func(i int) netip.Addr{
 		"a sweep of unused addresses": func(*fleet) func(int) netip.Addr {
-			return func(i int) netip.Addr { return trust.MeshAddress(uint32(1000 + i)) }
+			return func(i int) netip.Addr { return trust.HostAddress(roster.SlotHost(uint32(1000 + i))) }
 		},
 		"members that are off": func(f *fleet) func(int) netip.Addr {
 			first := f.net.State.Roster.Slots()
@@ -22,7 +23,7 @@ func TestTrafficForAddressesThatDoNotAnswerKeepsOutNoMachineThatDoes(t *testing.
 			}
 			f.publish()
 			f.awaitHead(f.machines...)
-			return func(i int) netip.Addr { return trust.MeshAddress(first + uint32(i%count)) }
+			return func(i int) netip.Addr { return trust.HostAddress(roster.SlotHost(first + uint32(i%count))) }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -204,7 +204,12 @@ func (a *Agent) lookUpSelf() {
 		return
 	}
 	if slot := a.self.credential.Slot; a.self.lookup == nil {
-		a.self.lookup = a.client.Lookup(slot, "", a.foundSelf)
+		a.self.lookup = a.client.Lookup(slot, "", func(found *trust.Credential) bool {
+			if found == nil {
+				a.reclaim()
+			}
+			return a.foundSelf(found)
+		})
 	} else {
 		a.askKeepers(slot, func(m wire.Message) {
 			if found, ok := m.(*wire.Found); ok {

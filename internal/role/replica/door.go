@@ -157,10 +157,14 @@ func (r *Replica) machineProblem(u *trust.Update) error {
 	switch directory := r.ledger.Directory(); {
 	case laneOf(u).class != classMachine:
 		return nil
-	case u.Kind == trust.KindRestore && u.Recovered != r.head().Summary.Recovered():
+	case (u.Kind == trust.KindRestore || u.Kind == trust.KindReclaim) && u.Recovered != r.head().Summary.Recovered():
 		return trust.ErrWrongEpoch
 	case u.Kind == trust.KindRestore:
 		return directory.CheckRestoration(u.Credential)
+	case u.Kind == trust.KindReclaim && !u.Credential.Owns(r.head().Roster.Entry(u.Credential.Slot)):
+		return trust.ErrNotCurrent
+	case u.Kind == trust.KindReclaim:
+		return directory.CheckReclaim(u.Credential)
 	case directory.Target(u.Machine) != nil:
 		return nil
 	case r.head().Holds(u.Machine) && directory.Slot(u.Machine.Slot).StandsIn():

@@ -79,7 +79,7 @@ func (l *limiter) allowStranger(now time.Duration, from netip.Addr, bytes int) b
 func (l *limiter) allowAuthor(now time.Duration, u *trust.Update) bool {
 	who, limit, cost := author{laneID: laneOf(u)}, l.Revocations, 1
 	switch {
-	case u.Kind == trust.KindLeave || u.Kind == trust.KindChange || u.Kind == trust.KindRestore:
+	case u.Kind == trust.KindLeave || u.Kind == trust.KindChange || u.Kind == trust.KindRestore || u.Kind == trust.KindReclaim:
 		return true
 	case u.Kind == trust.KindRotate:
 		who.slot, limit = u.Machine.Slot, l.Rotations

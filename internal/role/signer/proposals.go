@@ -196,13 +196,16 @@ func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
 	return merged, known, nil
 }
 
-// checkNames compares the names that approvers will read with the log's. A
+// checkNames compares the names and addresses that approvers will read with the log's. A
 // stolen signer can sign any name for any machine.
 func (dk *proposalStore) checkNames(p *proposal.Proposal) error {
 	for i := range p.Machines {
 		shown := &p.Machines[i]
 		if k := dk.ledger.Directory().ByIdentity(shown.Identity); k != nil && k.Subject != shown.Subject && !k.StandsIn() {
 			return fmt.Errorf("the proposal calls machine %q of depot %q by another name", k.Name, k.Depot)
+		}
+		if k := dk.ledger.Directory().Meant(shown.Target()); k != nil && shown.Name != "" && k.Host() != shown.Host() {
+			return fmt.Errorf("the proposal gives the machine at %s another mesh address", k.MeshAddress())
 		}
 	}
 	return nil

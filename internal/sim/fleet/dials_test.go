@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
@@ -129,7 +130,7 @@ func TestW1EveryPromptToLookForNewsSharesOneBudget(t *testing.T) {
 			f.forgeProbes(m, forgers)
 			for i, out := range denied {
 				f.send(m, out)
-				m.tunnel.events.Need(trust.MeshAddress(uint32(1000 + i))) // which may have joined since
+				m.tunnel.events.Need(trust.HostAddress(roster.SlotHost(uint32(1000 + i)))) // which may have joined since
 			}
 		})
 		looks := spent.count(func(d dial) bool { return d.from == m && !f.isReplica(d.address) })

@@ -127,7 +127,7 @@ func (d *Device) eachOnMesh(states uint32, visit func(*nl.Conn, socketRequest)) 
 
 // Cut implements tunnel.Connections. It also disconnects the host's connected UDP sockets. It works before SetAddress.
 func (d *Device) Cut(gone ...netip.Prefix) {
-	d.handovers.cut(gone...)
+	d.record.cut(gone...)
 	d.eachOnMesh(unended, func(diag *nl.Conn, socket socketRequest) {
 		if slices.ContainsFunc(gone, func(p netip.Prefix) bool { return p.Contains(socket.remote()) }) {
 			socket.send(diag, unix.SOCK_DESTROY, nl.Acknowledge, nil) // not every kernel can
@@ -149,7 +149,7 @@ func (d *Device) Prod(addresses []netip.Addr) {
 	own, send := d.address, d.sendUnseen
 	d.mu.Unlock()
 	slices.SortFunc(addresses, netip.Addr.Compare)
-	if segments := d.handovers.keepAlives(own, addresses); len(segments) > 0 {
+	if segments := d.record.keepAlives(own, addresses); len(segments) > 0 {
 		send(segments)
 	}
 	eachSocket(netip.PrefixFrom(own, 32), unix.IPPROTO_TCP, receiving, func(_ *nl.Conn, socket socketRequest) {

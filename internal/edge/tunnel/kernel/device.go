@@ -63,9 +63,9 @@ type Device struct {
 	firewalled, watchingCallers atomic.Bool
 	refused                     atomic.Pointer[[]netip.Addr]
 	// links holds the numbers of the interfaces whose changes call for a repair: the mesh's, and those of routes in its range.
-	links     atomic.Pointer[[]int]
-	handovers handovers
-	renewal   atomic.Pointer[renewal]
+	links   atomic.Pointer[[]int]
+	record  flowRecord
+	renewal atomic.Pointer[renewal]
 	// stopKeeping undoes Keep.
 	stopKeeping func()
 
@@ -117,7 +117,7 @@ func (d *Device) Start(send func(packets [][]byte)) {
 
 // Write implements tunnel.Device.
 func (d *Device) Write(buffers [][]byte, offset int) (int, error) {
-	d.handovers.watch(buffers, offset)
+	d.record.watch(buffers, offset)
 	return d.current().Write(buffers, offset)
 }
 
@@ -151,7 +151,7 @@ func (d *Device) Health() Health {
 // Close implements tunnel.Device.
 func (d *Device) Close() error {
 	d.stopKeeping()
-	defer d.handovers.close()
+	defer d.record.close()
 	defer d.ports.close()
 	return errors.Join(d.current().Close(), d.owner.CloseLasting())
 }
@@ -215,7 +215,7 @@ func (d *Device) keepInterface(inService bool) error {
 		inService = false
 	}
 	if err == nil && d.address.IsValid() && !inService {
-		d.handovers.masqueradeAgain(d.address)
+		d.record.masqueradeAgain(d.address)
 	}
 	if err == nil && link.Attrs().Flags&net.FlagUp == 0 {
 		err = netlink.LinkSetUp(link)

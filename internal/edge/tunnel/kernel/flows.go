@@ -10,7 +10,6 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 )
 
@@ -29,15 +28,16 @@ const (
 	sentFIN
 	gotFIN
 	wasOpen
+	// ended marks an open flow whose machine has gone.
+	ended
 )
 
 // Beyond these numbers the flow that has been quiet for longest is forgotten. So open ones give way only to each other.
 const mostOpen, mostBrief = 1 << 18, 1 << 16
 
-// A flowTable holds the addresses that were cut, and the flows that have begun with any address since its last cut. Its file has a record for each.
-// Failures to write are ignored: at the next start a lost flow is reset, and a lost address is open to every flow.
+// A flowTable holds the flows that have begun. Its file has a record for each.
+// Failures to write are ignored: after the next start a lost flow passes unwatched.
 type flowTable struct {
-	wasCut cutSet
 	places map[flow]*list.Element
 	// latest is the place that was last looked up. Packets come in trains.
 	latest *list.Element
@@ -65,12 +65,12 @@ type position struct{ Number, Acknowledged uint32 }
 
 func positionOf(tcp header.TCP) position { return position{tcp.SequenceNumber(), tcp.AckNumber()} }
 
-// A record is a flow if it has a Stage, a range that was cut if it has Bits, and else free.
+// A record is a flow if it has a Stage, and else free.
 type record struct {
 	Address        [4]byte
 	Port, PeerPort uint16
 	Stage          stage
-	Bits           uint8
+	_              uint8
 	Origin         origin
 	Last           position
 	_              [2]byte
@@ -79,15 +79,13 @@ type record struct {
 const recordSize = 32
 
 func (t *flowTable) load(path string) {
-	*t = flowTable{path: path, wasCut: cutSet{}, places: map[flow]*list.Element{}}
-	data, _ := os.ReadFile(path) // there is none before the first cut
+	*t = flowTable{path: path, places: map[flow]*list.Element{}}
+	data, _ := os.ReadFile(path) // there is none before the first flow
 	for encoded := range slices.Chunk(data, recordSize) {
 		var r record
 		_, _ = binary.Decode(encoded, binary.BigEndian, &r) // a short one is free
 		address := netip.AddrFrom4(r.Address)
 		switch f := (flow{r.Port, netip.AddrPortFrom(address, r.PeerPort)}); {
-		case r.Bits != 0:
-			t.wasCut[netip.PrefixFrom(address, int(r.Bits))] = true
 		case r.Stage != 0 && t.places[f] == nil:
 			t.places[f] = t.queue(r.Stage).PushBack(&entry{flow: f, stage: r.Stage, record: t.records, origin: r.Origin, last: r.Last})
 		default:
@@ -119,20 +117,6 @@ func (t *flowTable) freeRecord() (at int64) {
 	return t.records - 1
 }
 
-// A cutSet holds single addresses, or the whole mesh.
-type cutSet map[netip.Prefix]bool
-
-func (s cutSet) has(address netip.Addr) bool {
-	return s[netip.PrefixFrom(address, 32)] || s[trust.MeshPrefix]
-}
-
-func (t *flowTable) markCut(p netip.Prefix) {
-	if !t.wasCut[p] {
-		t.wasCut[p] = true
-		t.write(t.freeRecord(), record{Address: p.Addr().As4(), Bits: uint8(p.Bits())})
-	}
-}
-
 func (t *flowTable) place(f flow) *list.Element {
 	if t.latest == nil || t.latest.Value.(*entry).flow != f {
 		t.latest = t.places[f]
@@ -147,10 +131,13 @@ func (t *flowTable) entry(f flow) *entry {
 	return nil
 }
 
+// open yields the flows that are open and have not been ended.
 func (t *flowTable) open() iter.Seq[*entry] {
 	return func(yield func(*entry) bool) {
-		for place := t.opened.Front(); place != nil && yield(place.Value.(*entry)); {
-			place = place.Next()
+		for place := t.opened.Front(); place != nil; place = place.Next() {
+			if e := place.Value.(*entry); e.stage&ended == 0 && !yield(e) {
+				return
+			}
 		}
 	}
 }

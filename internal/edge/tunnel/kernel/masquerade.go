@@ -137,7 +137,7 @@ func (t *tracker) restore(o, leaving origin, seconds int) (had bool) {
 
 // masqueradeAgain restores the guests' open connections. It must come before the interface is in service, when the host would reset them.
 // Linux forgets them in the background, and tells nobody when it has done. So one that it still has gets a second look.
-func (h *handovers) masqueradeAgain(own netip.Addr) {
+func (h *flowRecord) masqueradeAgain(own netip.Addr) {
 	const forgetting = 200 * time.Millisecond
 	if h.restoreAll(own) {
 		time.Sleep(forgetting)
@@ -145,7 +145,7 @@ func (h *handovers) masqueradeAgain(own netip.Addr) {
 	}
 }
 
-func (h *handovers) restoreAll(own netip.Addr) (hadAny bool) {
+func (h *flowRecord) restoreAll(own netip.Addr) (hadAny bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	seconds := setting("netfilter/nf_conntrack_tcp_timeout_established")

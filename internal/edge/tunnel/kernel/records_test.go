@@ -13,75 +13,26 @@ import (
 	"meshlock/internal/edge/tunnel"
 )
 
-var successors = flow{4000, netip.AddrPortFrom(trust.MeshAddress(1), 80)}
+var successors = flow{4000, netip.AddrPortFrom(trust.HostAddress(2), 80)}
 
 // restarted returns a Device without an interface, which has read what the last one left at path.
 func restarted(t *testing.T, path string) *Device {
 	d := new(Device)
 	d.Recall(path)
-	t.Cleanup(d.handovers.close)
+	t.Cleanup(d.record.close)
 	return d
 }
 
 func (d *Device) passes(packet []byte) bool {
-	passed, _ := d.handovers.sift([][]byte{packet})
+	passed, _ := d.record.sift([][]byte{packet})
 	return len(passed) == 1
-}
-
-func TestAnOlderConnectionDoesNotPassUnderTheRecordOfOneThatHadItsPorts(t *testing.T) {
-	const syn, ack, fin, rst = header.TCPFlagSyn, header.TCPFlagAck, header.TCPFlagFin, header.TCPFlagRst
-	for seed := range uint32(64) {
-		path, f, own, theirs := filepath.Join(t.TempDir(), "flows"), successors, seed<<26-5, seed*77777777
-		d := restarted(t, path)
-		send := func(flags header.TCPFlags, n uint32) bool {
-			return d.passes(segment(f.own(), f.peer, flags, own+n, theirs))
-		}
-		get := func(flags header.TCPFlags, n uint32) {
-			d.handovers.watch([][]byte{segment(f.peer, f.own(), flags, theirs, own+n)}, 0)
-		}
-		d.handovers.cut(netip.PrefixFrom(f.peer.Addr(), 32))
-		switch send(syn, 0); seed % 4 {
-		case 0:
-			get(rst|ack, 1)
-		case 1:
-			get(ack, 1<<30) // the successor's guess
-		case 2:
-			send(ack, 1)
-			send(ack|fin, 5<<20)
-			get(ack|fin, 1)
-		}
-		if seed%8 < 4 {
-			d = restarted(t, path)
-		}
-		if send(ack, 1<<30) || !send(ack, 1) {
-			t.Errorf("seed %d: the older connection passes, or the newer does not", seed)
-		}
-	}
-}
-
-func TestADoubtStopsWhatWasHeldForConnectionsThatAreNotOnRecord(t *testing.T) {
-	d, unknown := restarted(t, ""), flow{4001, successors.peer}
-	held := [][]byte{
-		segment(successors.own(), successors.peer, header.TCPFlagSyn, 1, 0), segment(successors.own(), successors.peer, header.TCPFlagAck, 2, 9), segment(unknown.own(), unknown.peer, header.TCPFlagAck, 2, 9),
-	}
-	for _, packet := range held {
-		if !d.passes(packet) || d.Stale(packet) {
-			t.Fatalf("%x is stopped without a doubt", packet)
-		}
-	}
-	d.Doubt(successors.peer.Addr())
-	for i, packet := range held {
-		if stale := i == 2; d.Stale(packet) != stale || d.passes(packet) == stale {
-			t.Errorf("packet %d should be stopped: %t", i, stale)
-		}
-	}
 }
 
 func TestAKeepAliveHasTheNumbersThatItsResetNeeds(t *testing.T) {
 	d, f := restarted(t, ""), successors
 	d.passes(segment(f.own(), f.peer, header.TCPFlagSyn, 100, 0))
 	d.passes(segment(f.own(), f.peer, header.TCPFlagAck, 101, 700))
-	got := d.handovers.keepAlives(f.own().Addr(), []netip.Addr{f.peer.Addr()})
+	got := d.record.keepAlives(f.own().Addr(), []netip.Addr{f.peer.Addr()})
 	if len(got) != 1 || string(got[0]) != string(segment(f.own(), f.peer, header.TCPFlagAck, 100, 700)) {
 		t.Errorf("the keep-alives are %x", got)
 	}
@@ -116,7 +67,7 @@ func TestNoDatagramIsRefusedWhateverCutsAndRestarts(t *testing.T) {
 		for step := range uint16(100) {
 			switch random.IntN(10) {
 			case 0:
-				d.handovers.cut(netip.PrefixFrom(successors.peer.Addr(), 32))
+				d.record.cut(netip.PrefixFrom(successors.peer.Addr(), 32))
 			case 1:
 				d = restarted(t, path)
 			}
@@ -130,7 +81,7 @@ func TestNoDatagramIsRefusedWhateverCutsAndRestarts(t *testing.T) {
 }
 
 func TestARenewalIsTheHostsByItsLeaseWhateverItsHops(t *testing.T) {
-	client, server := netip.AddrPortFrom(trust.MeshAddress(0), 68), netip.AddrPortFrom(trust.MeshAddress(1), 67)
+	client, server := netip.AddrPortFrom(trust.HostAddress(1), 68), netip.AddrPortFrom(trust.HostAddress(2), 67)
 	for leased, own := range map[[4]byte]bool{{127, 0, 0, 1}: true, {192, 0, 2, 77}: false, {}: false} {
 		for _, hops := range []uint8{63, 64, 128} {
 			if got := renewalIn(datagram(client, server, hops, 0, append(make([]byte, 12), leased[:]...))); (got != nil) != own {

@@ -12,7 +12,7 @@ import (
 
 func TestEveryMeshAddressIsEitherExcludedOrRoutedOnce(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	anyAddress := func() netip.Addr { return trust.MeshAddress(random.Uint32N(roster.MaxSlots)) }
+	anyAddress := func() netip.Addr { return trust.HostAddress(roster.SlotHost(random.Uint32N(roster.MaxSlots))) }
 	for range 300 {
 		var excluded []netip.Prefix
 		probes := []netip.Addr{anyAddress()}

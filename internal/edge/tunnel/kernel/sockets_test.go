@@ -3,13 +3,11 @@ package kernel
 import (
 	"net"
 	"net/netip"
-	"path/filepath"
 	"runtime"
 	"testing"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
-	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"meshlock/internal/core/trust"
 )
@@ -51,24 +49,5 @@ func TestACutNeedsNoAddressAndSparesWhatIsExcluded(t *testing.T) {
 	}
 	if _, err := other.Write([]byte{0}); err != nil {
 		t.Error(err)
-	}
-}
-
-// An agent that keeps no record may have run between two starts, and the address may have changed hands under it.
-func TestAConnectionThatBeganUnseenCannotSendToADoubtedAddress(t *testing.T) {
-	connect, path := connectAlone(t), filepath.Join(t.TempDir(), "flows")
-	doubted, cut, kept := trust.HostAddress(2), trust.HostAddress(3), trust.HostAddress(4)
-	restarted(t, path).handovers.cut(netip.PrefixFrom(cut, 32))
-	flows := map[flow]bool{}
-	for _, peer := range []netip.Addr{doubted, cut, kept} {
-		_, f := connect(trust.HostAddress(1), peer)
-		flows[f] = peer == kept
-	}
-	d := restarted(t, path)
-	d.Doubt(doubted)
-	for f, wanted := range flows {
-		if d.handovers.sends(f, header.TCPFlagAck) != wanted {
-			t.Errorf("%v should pass: %t", f, wanted)
-		}
 	}
 }

@@ -1,50 +1,29 @@
 package trust
 
 import (
-	"cmp"
+	"math"
 	"slices"
 
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 )
 
-// Under version 3 of the rules, each machine's entry in the roster has a binding, which says whose the slot is
-// whatever key the machine has. The roster with its bindings is called the table.
-//
-// Agents of 0.8.0 know no bindings. While they are supported, Summary.Roster is the root of the roster's
-// projection, so evidence is in their format for everyone, and Extension.Table is the root of the table.
-// Afterwards Summary.Roster is the root of the table, and Extension.Table is zero.
+// Once a network has ended support for agents of 0.8.0, each machine's entry in the roster has a binding, which says
+// whose the slot is whatever key the machine has. Until then the roster keeps the bytes that those agents read. So every
+// node holds the same pages, and a recovery can go on from the head of any machine.
 
-// setRoots puts a roster's roots into the summary.
-func (s *Summary) setRoots(table roster.Roster) {
-	s.Slots, s.Roster, s.Extension.Table = table.Slots(), table.Root(), Hash{}
-	if s.Extension.Settings.OldAgentsEnded {
-		return
-	}
-	if projected := table.Projection().Root(); projected != s.Roster {
-		s.Roster, s.Extension.Table = projected, s.Roster
-	}
-}
+// binds reports whether entries get bindings.
+func (r *run) binds() bool { return r.summary.Extension.Settings.OldAgentsEnded }
 
-// TableRoot returns the root of the roster with its bindings.
-func (s *Summary) TableRoot() Hash { return cmp.Or(s.Extension.Table, s.Roster) }
-
-// Projects reports whether agents of 0.8.0 hold other pages than upgraded machines do.
-func (s *Summary) Projects() bool { return s.Extension.Table != Hash{} }
-
-// LacksBindings reports whether the state has only the projection of its roster, as an agent of 0.8.0 stored it.
-// Such a state judges peers as any other does, but no block can be replayed on it.
-func (s *State) LacksBindings() bool { return s.Roster.Root() != s.Summary.TableRoot() }
-
-// NameHashOf returns what the table holds of a name.
+// NameHashOf returns what a binding holds of a name.
 func NameHashOf(name string) roster.NameHash {
 	folded := FoldName(name)
 	hash := HashOf("name", codec.Func(func(c *codec.Coder) { c.String(&folded, MaxName) }))
 	return roster.NameHash(hash[:])
 }
 
-// nameHash returns the hash of the machine's name. A stand-in takes it from its entry's binding.
-func (k *Credential) nameHash() roster.NameHash {
+// NameHash returns the hash of the machine's name. A stand-in takes it from its entry's binding.
+func (k *Credential) NameHash() roster.NameHash {
 	if k.StandsIn() && k.Target().HasIdentity() {
 		return roster.NameHash(k.Identity[standInNameAt:])
 	}
@@ -59,9 +38,9 @@ func (k *Credential) vouchHash() [10]byte {
 	return [10]byte(hash[:])
 }
 
-// binding returns what the table holds of a machine that has no tags.
+// binding returns the binding of the credential's machine, without its tags.
 func (k *Credential) binding() roster.Binding {
-	return roster.Binding{Host: k.Host(), Identity: [8]byte(k.Identity[:]), Vouch: k.vouchHash(), Name: k.nameHash()}
+	return roster.Binding{Host: k.Host(), Identity: [8]byte(k.Identity[:]), Vouch: k.vouchHash(), Name: k.NameHash()}
 }
 
 // Owns reports whether an entry is bound to the credential's machine and vouch, whatever key the machine has now.
@@ -77,16 +56,16 @@ const slotRest = 60_000
 // rested returns the count of admissions up to which the rests of freed slots are over.
 func (r *run) rested() uint64 {
 	switch admissions := r.summary.Admissions; {
-	case r.summary.Extension.Settings.OldAgentsEnded:
-		return admissions
-	case r.binds:
+	case r.binds():
+		return math.MaxUint64 // the slot's next machine gets an address of its own
+	case r.summary.Authority.HasRecords():
 		return admissions - min(admissions, slotRest)
 	default:
 		return admissions
 	}
 }
 
-// A Bound is the binding of a machine that joined before version 3 of the rules.
+// A Bound is the binding of a machine that joined before bindings began.
 type Bound struct {
 	Slot uint32
 	roster.Binding
@@ -127,7 +106,7 @@ func (r *run) bind(bound []Bound) Refusal {
 	slots := make([]uint32, len(bound))
 	for i, b := range bound {
 		entry := r.roster.Entry(b.Slot)
-		if !entry.Occupied() || entry.Binding.Bound() || b.Host != roster.SlotHost(b.Slot) || b.Tags != "" || slices.Contains(slots[:i], b.Slot) {
+		if !r.binds() || !entry.Occupied() || entry.Binding.Bound() || b.Host != roster.SlotHost(b.Slot) || b.Tags != "" || slices.Contains(slots[:i], b.Slot) {
 			return ErrNotCurrent
 		}
 		slots[i] = b.Slot

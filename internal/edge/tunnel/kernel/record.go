@@ -6,46 +6,37 @@ import (
 	"sync"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
-
-	"meshlock/internal/core/trust"
 )
 
-// handovers enforces one rule: once an address is cut, only the TCP connections that began since may send to it.
-// Older ones need not be found, as a container's cannot always be. What they send is answered with a reset.
-type handovers struct {
+// A flowRecord follows the TCP connections that pass the device, since those of containers cannot be reached in any other way.
+// It serves to keep them alive, to put them back after the interface has been down, and to reset them when their machine goes.
+// A connection that it has no record of passes. If that connection's machine has gone, it stalls, since nobody else gets the address.
+type flowRecord struct {
 	mu      sync.Mutex
 	flows   flowTable
 	tracker tracker
 }
 
-// Recall keeps the record of cut addresses in a file, and takes up what an earlier run left there.
+// Recall keeps the record of connections in a file, and takes up what an earlier run left there.
 // The file should last as long as the host's sockets do.
 func (d *Device) Recall(path string) {
-	d.handovers.mu.Lock()
-	defer d.handovers.mu.Unlock()
-	d.handovers.flows.load(path)
+	d.record.mu.Lock()
+	defer d.record.mu.Unlock()
+	d.record.flows.load(path)
 }
 
-// cut takes single addresses, and any wider range for the whole mesh.
-func (h *handovers) cut(gone ...netip.Prefix) {
+// cut ends the connections with some ranges. What each sends next is answered with a reset.
+func (h *flowRecord) cut(gone ...netip.Prefix) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	now := cutSet{}
-	for _, p := range gone {
-		if !p.IsSingleIP() {
-			p = trust.MeshPrefix
-		}
-		now[p] = true
-		h.flows.markCut(p)
-	}
-	for f, place := range h.flows.places {
-		if now.has(f.peer.Addr()) {
-			h.flows.forget(place)
+	for _, e := range slices.Collect(h.flows.open()) {
+		if slices.ContainsFunc(gone, func(p netip.Prefix) bool { return p.Contains(e.peer.Addr()) }) {
+			h.flows.put(e.flow, e.stage|ended)
 		}
 	}
 }
 
-func (h *handovers) close() {
+func (h *flowRecord) close() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.flows.close()
@@ -63,7 +54,7 @@ func tcpOf(packet []byte) (tcp header.TCP, from, to netip.AddrPort) {
 }
 
 // sift returns the packets that may leave, and the resets for the others.
-func (h *handovers) sift(packets [][]byte) (passed, resets [][]byte) {
+func (h *flowRecord) sift(packets [][]byte) (passed, resets [][]byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return slices.DeleteFunc(packets, func(packet []byte) (refused bool) {
@@ -78,7 +69,7 @@ func (h *handovers) sift(packets [][]byte) (passed, resets [][]byte) {
 	}), resets
 }
 
-func (h *handovers) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refused bool, reset []byte) {
+func (h *flowRecord) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refused bool, reset []byte) {
 	f, flags := flow{own.Port(), peer}, tcp.Flags()
 	if flags.Contains(header.TCPFlagSyn) { // only this end's, since the peer's would prove nothing
 		var from origin
@@ -86,43 +77,28 @@ func (h *handovers) siftSegment(tcp header.TCP, own, peer netip.AddrPort) (refus
 			from = h.tracker.origin(originOf(own, peer))
 		}
 		h.flows.begin(f, from, tcp)
-	} else if e := h.flows.find(f, positionOf(tcp)); e != nil {
+		return false, nil
+	}
+	switch e := h.flows.find(f, positionOf(tcp)); {
+	case e == nil:
+	case e.stage&ended != 0 && !flags.Contains(header.TCPFlagRst):
+		return true, segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0)
+	default:
 		if flags.Contains(header.TCPFlagAck) {
 			e.last, e.fresh = positionOf(tcp), true
 		}
 		h.flows.follow(e, flags, sentFIN)
-	} else if h.isStale(f, tcp) {
-		return true, segment(peer, own, header.TCPFlagRst, tcp.AckNumber(), 0)
 	}
 	return false, nil
 }
 
-func (h *handovers) isStale(f flow, tcp header.TCP) bool {
-	return h.flows.wasCut.has(f.peer.Addr()) && !tcp.Flags().Intersects(header.TCPFlagSyn|header.TCPFlagRst) && h.flows.find(f, positionOf(tcp)) == nil
-}
-
-// Doubt tells that an address may have had another holder before the record began. Only the connections that are on record may send to it.
-func (d *Device) Doubt(address netip.Addr) {
-	d.handovers.mu.Lock()
-	defer d.handovers.mu.Unlock()
-	d.handovers.flows.markCut(netip.PrefixFrom(address, 32))
-}
-
-// Stale reports whether a packet that passed earlier may no longer leave. It does not wait for the Tunnel.
-func (d *Device) Stale(packet []byte) bool {
-	d.handovers.mu.Lock()
-	defer d.handovers.mu.Unlock()
-	tcp, own, peer := tcpOf(packet)
-	return tcp != nil && d.handovers.isStale(flow{own.Port(), peer}, tcp)
-}
-
 // watch learns from what arrives which connections are open.
-func (h *handovers) watch(buffers [][]byte, offset int) {
+func (h *flowRecord) watch(buffers [][]byte, offset int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, buffer := range buffers {
 		if tcp, peer, own := tcpOf(buffer[offset:]); tcp != nil && !tcp.Flags().Contains(header.TCPFlagSyn) {
-			if e := h.flows.find(flow{own.Port(), peer}, position{tcp.AckNumber(), tcp.SequenceNumber()}); e != nil {
+			if e := h.flows.find(flow{own.Port(), peer}, position{tcp.AckNumber(), tcp.SequenceNumber()}); e != nil && e.stage&ended == 0 {
 				h.flows.follow(e, tcp.Flags(), gotFIN)
 			}
 		}
@@ -130,7 +106,7 @@ func (h *handovers) watch(buffers [][]byte, offset int) {
 }
 
 // keepAlives returns one for each connection that may still receive from some sorted addresses, and whose numbers are known.
-func (h *handovers) keepAlives(own netip.Addr, addresses []netip.Addr) (segments [][]byte) {
+func (h *flowRecord) keepAlives(own netip.Addr, addresses []netip.Addr) (segments [][]byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for e := range h.flows.open() {
@@ -141,10 +117,10 @@ func (h *handovers) keepAlives(own netip.Addr, addresses []netip.Addr) (segments
 	return segments
 }
 
-// resetting passes on all but what older connections send to an address that was cut.
+// resetting passes on all but what ended connections send.
 func (d *Device) resetting(send func(packets [][]byte)) func(packets [][]byte) {
 	return func(packets [][]byte) {
-		packets, resets := d.handovers.sift(packets)
+		packets, resets := d.record.sift(packets)
 		for _, reset := range resets {
 			d.deliver(reset)
 		}

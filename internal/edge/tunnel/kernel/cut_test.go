@@ -8,28 +8,30 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
 
-func (f flow) own() netip.AddrPort { return netip.AddrPortFrom(trust.MeshAddress(0), f.port) }
+func (f flow) own() netip.AddrPort { return netip.AddrPortFrom(trust.HostAddress(1), f.port) }
 
-func (h *handovers) sends(f flow, flags header.TCPFlags) bool {
+func (h *flowRecord) sends(f flow, flags header.TCPFlags) bool {
 	passed, _ := h.sift([][]byte{segment(f.own(), f.peer, flags, 1, 2)})
 	return len(passed) == 1
 }
 
-func (h *handovers) gets(f flow, flags header.TCPFlags) {
+func (h *flowRecord) gets(f flow, flags header.TCPFlags) {
 	h.watch([][]byte{segment(f.peer, f.own(), flags, 2, 1)}, 0)
 }
 
-func TestOnlyConnectionsThatBeganSinceACutPassWhateverRestarts(t *testing.T) {
+func TestAConnectionIsRefusedOnlyIfItWasOpenAtACutWhateverRestarts(t *testing.T) {
 	for seed := range uint64(40) {
-		random, path, h := rand.New(rand.NewPCG(seed, 0)), filepath.Join(t.TempDir(), "flows"), new(handovers)
+		random, path, h := rand.New(rand.NewPCG(seed, 0)), filepath.Join(t.TempDir(), "flows"), new(flowRecord)
 		h.flows.load(path)
 		cutAt, begunAt := map[netip.Prefix]int{}, map[flow]int{}
 		for step := 1; step < 400; step++ {
-			f := flow{4000 + uint16(random.IntN(3)), netip.AddrPortFrom(trust.MeshAddress(1+random.Uint32N(3)), 80)}
+			f := flow{4000 + uint16(random.IntN(3)), netip.AddrPortFrom(trust.HostAddress(roster.Host(2+random.Uint32N(3))), 80)}
 			gone := netip.PrefixFrom(f.peer.Addr(), 32)
+			refused := begunAt[f] > 0 && begunAt[f] < max(cutAt[gone], cutAt[trust.MeshPrefix])
 			switch n := random.IntN(100); {
 			case n < 5:
 				if n == 0 {
@@ -39,17 +41,18 @@ func TestOnlyConnectionsThatBeganSinceACutPassWhateverRestarts(t *testing.T) {
 				cutAt[gone] = step
 			case n < 15:
 				h.close()
-				h = new(handovers)
+				h = new(flowRecord)
 				h.flows.load(path)
 			case n < 30:
-				if begunAt[f] = step; !h.sends(f, header.TCPFlagSyn|header.TCPFlagAck*header.TCPFlags(n%2)) {
+				begunAt[f] = step
+				if !h.sends(f, header.TCPFlagSyn|header.TCPFlagAck*header.TCPFlags(n%2)) || !h.sends(f, header.TCPFlagAck) {
 					t.Fatalf("seed %d, step %d: a new connection is held up", seed, step)
 				}
-			case n < 50:
+			case n < 50 && refused:
 				h.gets(f, header.TCPFlags(random.Uint32()))
 			default:
-				if wanted := begunAt[f] >= max(cutAt[gone], cutAt[trust.MeshPrefix]); h.sends(f, header.TCPFlagAck) != wanted {
-					t.Fatalf("seed %d, step %d: %v should pass: %t", seed, step, f, wanted)
+				if h.sends(f, header.TCPFlagAck) == refused {
+					t.Fatalf("seed %d, step %d: %v should be refused: %t", seed, step, f, refused)
 				}
 			}
 		}
@@ -57,16 +60,19 @@ func TestOnlyConnectionsThatBeganSinceACutPassWhateverRestarts(t *testing.T) {
 	}
 }
 
-func afterCut() (*handovers, flow) {
-	h := new(handovers)
+// afterCut returns a record in which one connection has been ended.
+func afterCut() (*flowRecord, flow) {
+	h, f := new(flowRecord), flow{4000, netip.AddrPortFrom(trust.HostAddress(2), 80)}
 	h.flows.load("")
-	h.cut(netip.PrefixFrom(trust.MeshAddress(1), 32))
-	return h, flow{4000, netip.AddrPortFrom(trust.MeshAddress(1), 80)}
+	h.sends(f, header.TCPFlagSyn)
+	h.sends(f, header.TCPFlagAck)
+	h.cut(netip.PrefixFrom(f.peer.Addr(), 32))
+	return h, f
 }
 
 func TestAnOlderConnectionIsResetAndAClosedPortStillRefuses(t *testing.T) {
 	h, f := afterCut()
-	other := netip.AddrPortFrom(trust.MeshAddress(2), 80)
+	other := netip.AddrPortFrom(trust.HostAddress(3), 80)
 	passed, resets := h.sift([][]byte{segment(f.own(), f.peer, header.TCPFlagAck, 1, 77), segment(f.own(), other, header.TCPFlagAck, 1, 2)})
 	if len(passed) != 1 || len(resets) != 1 || string(resets[0]) != string(segment(f.peer, f.own(), header.TCPFlagRst, 77, 0)) {
 		t.Fatalf("%x passed, and the resets are %x", passed, resets)
