@@ -139,7 +139,7 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 	switch u.Kind {
 	case KindWithdraw, KindRelease:
 	case KindTokens, KindPermit, KindClosure, KindAdoption, KindDiscard, KindNote:
-		o.Refusal = b.directory.Registry.refuses(u.Signer, u.Record)
+		o.Refusal = cmp.Or(b.directory.Registry.refuses(u.Signer, u.Record), b.refusesPermit(u))
 	case KindRestore:
 		o.Refusal = b.directory.refusesRestoration(u.Credential)
 	case KindReclaim:
@@ -169,10 +169,27 @@ func (b *Builder) decide(u *Update, item int) Outcome {
 
 // refusesToken holds an admission to its token's record.
 func (b *Builder) refusesToken(signer SignerID, a *Admission) Refusal {
-	if b.directory.Registry.Find(a.Token) == nil {
+	if a.Token == (PublicKey{}) || !b.run.summary.Authority.HasRecords() {
 		return 0
 	}
 	return b.directory.Registry.refusesToken(&b.run.summary.Authority, signer, a)
+}
+
+// refusesPermit keeps a fetch that was under way from outlasting its permit, and one signer from spending another's.
+func (b *Builder) refusesPermit(u *Update) Refusal {
+	batch, isBatch := u.Record.(*TokenBatch)
+	if !isBatch || batch.Permit == (PublicKey{}) {
+		return 0
+	}
+	switch permit := b.directory.Registry.Find(batch.Permit); {
+	case permit == nil || permit.Record.Kind() != KindPermit:
+		return ErrTokenUnrecorded
+	case !b.directory.Registry.Serves(&b.run.summary.Authority, u.Signer, permit):
+		return ErrNotSigner
+	case b.directory.Token(batch.Permit).Withdrawn:
+		return ErrTokenWithdrawn
+	}
+	return 0
 }
 
 // Finish ends the block. The time is in Unix milliseconds.

@@ -1,6 +1,10 @@
 package trust
 
-import "meshlock/internal/core/codec"
+import (
+	"slices"
+
+	"meshlock/internal/core/codec"
+)
 
 // The limits of a record's texts, in bytes.
 const (
@@ -55,16 +59,33 @@ func codeRecord(c *codec.Coder, kind Kind, r *Record) {
 	(*r).Code(c)
 }
 
-// A TokenBatch records join tokens that its signer has issued on the same terms.
-type TokenBatch struct {
-	Keys []PublicKey
-	// Uses is the number of machines that each token admits.
+// TokenTerms are what the log knows of one join token.
+type TokenTerms struct {
+	Key PublicKey
+	// Uses is the number of machines that it admits.
 	Uses uint32
 	// Depot is the only depot allowed, unless it is empty.
 	Depot string
 	Label string
-	// Issued and Expires are in Unix seconds. No rule of the log reads them.
-	Issued, Expires uint64
+	// Expires is in Unix seconds. No rule of the log reads it.
+	Expires uint64
+}
+
+// Code implements codec.Value.
+func (t *TokenTerms) Code(c *codec.Coder) {
+	t.Key.Code(c)
+	codec.Uint(c, &t.Uses)
+	c.String(&t.Depot, MaxName)
+	c.String(&t.Label, MaxLabel)
+	codec.Uint(c, &t.Expires)
+}
+
+// A TokenBatch records join tokens that its signer has issued together. Each has terms of its own,
+// so a spreadsheet with a label on every row costs machines one signature for each MaxItems tokens.
+type TokenBatch struct {
+	Tokens []TokenTerms
+	// Issued is in Unix seconds. No rule of the log reads it.
+	Issued uint64
 	// Permit is the key of the permit that fetched the tokens, or zero.
 	Permit PublicKey
 	// Tags are those of the machines that the tokens admit.
@@ -78,12 +99,8 @@ func (*TokenBatch) Kind() Kind { return KindTokens }
 
 // Code implements codec.Value.
 func (b *TokenBatch) Code(c *codec.Coder) {
-	codec.List(c, &b.Keys, MaxItems)
-	codec.Uint(c, &b.Uses)
-	c.String(&b.Depot, MaxName)
-	c.String(&b.Label, MaxLabel)
+	codec.List(c, &b.Tokens, MaxItems)
 	codec.Uint(c, &b.Issued)
-	codec.Uint(c, &b.Expires)
 	b.Permit.Code(c)
 	codeTags(c, &b.Tags)
 	c.Bool(&b.Migrated)
@@ -229,7 +246,7 @@ func (r *run) record(u *Update) Refusal {
 	valid := true
 	switch record := u.Record.(type) {
 	case *TokenBatch:
-		valid = len(record.Keys) > 0 && record.Uses > 0
+		valid = len(record.Tokens) > 0 && !slices.ContainsFunc(record.Tokens, func(t TokenTerms) bool { return t.Uses == 0 })
 	case *Closure:
 		valid = (record.Depot == "") != (record.Label == "") && record.Through < r.height
 	case *Adoption:

@@ -8,14 +8,22 @@ type Registry struct {
 	// under is set in a Builder's layer, which holds only its own records.
 	under *Registry
 
-	records []*Logged
-	// byKey holds the batch of each token, and the record of each permit.
-	byKey map[PublicKey]*Logged
+	// byKey holds each token with its batch, and the record of each permit, which has no terms.
+	byKey map[PublicKey]RecordedToken
 	// closed and adopted hold the greatest Through of the closures and adoptions that are alike.
 	closed   map[Closure]uint64
 	adopted  map[adopter]uint64
 	discards map[approver][]Hash
 }
+
+// A RecordedToken is one token of a logged TokenBatch.
+type RecordedToken struct {
+	*Logged
+	*TokenTerms
+}
+
+// Batch returns the record that has the token.
+func (t RecordedToken) Batch() *TokenBatch { return t.Record.(*TokenBatch) }
 
 type adopter struct{ signer, issuer SignerID }
 
@@ -27,15 +35,15 @@ type approver struct {
 // Add takes in a sealed record. A directory that is loaded is given them in the log's order.
 func (g *Registry) Add(l *Logged) {
 	if g.byKey == nil {
-		g.byKey, g.closed, g.adopted, g.discards = map[PublicKey]*Logged{}, map[Closure]uint64{}, map[adopter]uint64{}, map[approver][]Hash{}
+		g.byKey, g.closed, g.adopted, g.discards = map[PublicKey]RecordedToken{}, map[Closure]uint64{}, map[adopter]uint64{}, map[approver][]Hash{}
 	}
 	switch record := l.Record.(type) {
 	case *TokenBatch:
-		for _, key := range record.Keys {
-			g.byKey[key] = l
+		for i := range record.Tokens {
+			g.byKey[record.Tokens[i].Key] = RecordedToken{l, &record.Tokens[i]}
 		}
 	case *Permit:
-		g.byKey[record.Key] = l
+		g.byKey[record.Key] = RecordedToken{Logged: l}
 	case *Closure:
 		subject := record.subject()
 		g.closed[subject] = max(g.closed[subject], record.Through)
@@ -45,34 +53,33 @@ func (g *Registry) Add(l *Logged) {
 	case *Discard:
 		by := approver{l.Signer, record.Statement}
 		g.discards[by] = append(g.discards[by], record.Approval)
-	default:
-		return
 	}
-	g.records = append(g.records, l)
 }
 
 // subject is the same for closures of one depot or label.
 func (k *Closure) subject() Closure { return Closure{Depot: FoldName(k.Depot), Label: k.Label} }
 
-// Records returns the records in the log's order. Any goroutine may read them later.
-func (g *Registry) Records() []*Logged { return slices.Clip(g.records) }
-
 // Find returns the record of a token's batch or of a permit, or nil.
 func (g *Registry) Find(key PublicKey) *Logged {
-	for ; g != nil; g = g.under {
-		if l := g.byKey[key]; l != nil {
-			return l
-		}
-	}
-	return nil
+	found, _ := g.Token(key)
+	return found.Logged
 }
 
-// Closed reports whether a closure has ended the tokens of a logged TokenBatch.
-func (g *Registry) Closed(l *Logged) bool {
-	batch := l.Record.(*TokenBatch)
+// Token returns a token's record, if the key is a token's.
+func (g *Registry) Token(key PublicKey) (_ RecordedToken, isToken bool) {
 	for ; g != nil; g = g.under {
-		for _, closure := range []Closure{{Depot: batch.Depot}, {Label: batch.Label}} {
-			if through, closed := g.closed[closure.subject()]; closed && (batch.Migrated || l.Height <= through) {
+		if t, found := g.byKey[key]; found {
+			return t, t.TokenTerms != nil
+		}
+	}
+	return RecordedToken{}, false
+}
+
+// Closed reports whether a closure has ended a token.
+func (g *Registry) Closed(t RecordedToken) bool {
+	for ; g != nil; g = g.under {
+		for _, closure := range []Closure{{Depot: t.Depot}, {Label: t.Label}} {
+			if through, closed := g.closed[closure.subject()]; closed && (t.Batch().Migrated || t.Height <= through) {
 				return true
 			}
 		}
@@ -101,19 +108,17 @@ func (g *Registry) CheckToken(a *Authority, signer SignerID, admission *Admissio
 }
 
 func (g *Registry) refusesToken(a *Authority, signer SignerID, admission *Admission) Refusal {
-	l := g.Find(admission.Token)
-	if l == nil {
-		return ErrTokenUnrecorded
-	}
-	batch, isToken := l.Record.(*TokenBatch)
+	t, recorded := g.Token(admission.Token)
 	switch {
-	case !isToken || admission.TokenUses != batch.Uses:
+	case !recorded:
+		return ErrTokenUnrecorded
+	case admission.TokenUses != t.Uses:
 		return ErrTokenForged
-	case !g.Serves(a, signer, l):
+	case !g.Serves(a, signer, t.Logged):
 		return ErrNotSigner
-	case batch.Depot != "" && FoldName(batch.Depot) != FoldName(admission.Depot):
+	case t.Depot != "" && FoldName(t.Depot) != FoldName(admission.Depot):
 		return ErrTokenDepot
-	case g.Closed(l):
+	case g.Closed(t):
 		return ErrTokenWithdrawn
 	}
 	return 0
@@ -146,7 +151,7 @@ func (g *Registry) refuses(signer SignerID, r Record) Refusal {
 	repeated := false
 	switch record := r.(type) {
 	case *TokenBatch:
-		repeated = slices.ContainsFunc(record.Keys, func(key PublicKey) bool { return g.Find(key) != nil })
+		repeated = slices.ContainsFunc(record.Tokens, func(t TokenTerms) bool { return g.Find(t.Key) != nil })
 	case *Permit:
 		repeated = g.Find(record.Key) != nil
 	case *Discard:

@@ -79,6 +79,9 @@ func TestDirectoryRules(t *testing.T) {
 	k := n.Credential(first)
 	refused(t, n, "rotation to another's key", trust.NewRotation(n.ID, first.Identity, k.Target(), 1, trust.NodeKey{2}, k.Address), trust.ErrNodeKeyTaken)
 
+	for token := range byte(3) {
+		n.Commit(n.Record(0, trusttest.Batch(trust.PublicKey{token + 1}, 2)))
+	}
 	withToken := func(token byte, count int) trust.Update {
 		u := trust.Update{Kind: trust.KindAdmit}
 		for range count {

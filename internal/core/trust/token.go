@@ -71,12 +71,6 @@ func (t *Trail) GrantedAfter(v *Verifier, g *Grant) (recovered uint64, genuine b
 	return 0, false
 }
 
-// LostTokens is no token's key. Once the log has it withdrawn, the issuer refuses
-// every token of which it has no record. Like expiry, only the issuer reads it.
-func LostTokens(issuer SignerID) PublicKey {
-	return PublicKey(HashOf("lost tokens", codec.Func(func(c *codec.Coder) { codec.Uint(c, &issuer) })))
-}
-
 // A Token is all that a new machine needs. Only the machine sees its seed.
 type Token struct {
 	Network      Hash

@@ -14,7 +14,7 @@ import (
 func TestTheNewKindsNeedTheSwitchAndTheSwitchLeavesTheExtensionAlone(t *testing.T) {
 	n := trusttest.New(1, 4, trusttest.FirstRules)
 	m := n.Enrol(0, "oslo", 1)[0]
-	batch := &trust.TokenBatch{Keys: []trust.PublicKey{{1}}, Uses: 1}
+	batch := trusttest.Batch(trust.PublicKey{1}, 1)
 	refused(t, n, "a record", n.Record(0, batch), trust.ErrUnknownRule)
 	refused(t, n, "a sealed denial", sealedDenial(n, 1, 0, m), trust.ErrUnknownRule)
 	refused(t, n, "settings", n.Set(func(*trust.Settings) {}), trust.ErrUnknownRule)
@@ -38,15 +38,15 @@ func onToken(n *trusttest.Network, signer trust.SignerID, depot string, key trus
 
 func TestAClosureEndsTheTokensThatItNamesAndNoLaterOne(t *testing.T) {
 	n := trusttest.New(1, 4)
-	issue := func(key byte, batch trust.TokenBatch) trust.PublicKey {
-		batch.Keys, batch.Uses = []trust.PublicKey{{key}}, 5
-		outcome(t, n, "issuing", n.Record(0, &batch), nil)
-		return batch.Keys[0]
+	issue := func(key byte, terms trust.TokenTerms, migrated bool) trust.PublicKey {
+		terms.Key, terms.Uses = trust.PublicKey{key}, 5
+		outcome(t, n, "issuing", n.Record(0, &trust.TokenBatch{Tokens: []trust.TokenTerms{terms}, Migrated: migrated}), nil)
+		return terms.Key
 	}
-	early, labelled := issue(1, trust.TokenBatch{Depot: "Oslo"}), issue(2, trust.TokenBatch{Label: "tills"})
-	elsewhere := issue(3, trust.TokenBatch{Depot: "york"})
+	early, labelled := issue(1, trust.TokenTerms{Depot: "Oslo"}, false), issue(2, trust.TokenTerms{Label: "tills"}, false)
+	elsewhere := issue(3, trust.TokenTerms{Depot: "york"}, false)
 	confirmed := n.State.Height()
-	later, migrated := issue(4, trust.TokenBatch{Depot: "oslo"}), issue(5, trust.TokenBatch{Depot: "oslo", Migrated: true})
+	later, migrated := issue(4, trust.TokenTerms{Depot: "oslo"}, false), issue(5, trust.TokenTerms{Depot: "oslo"}, true)
 	outcome(t, n, "before the closure", onToken(n, 0, "oslo", early), nil)
 
 	outcome(t, n, "closing a depot", n.Record(1, &trust.Closure{Depot: "oslo", Through: confirmed}), nil)
@@ -56,16 +56,33 @@ func TestAClosureEndsTheTokensThatItNamesAndNoLaterOne(t *testing.T) {
 	outcome(t, n, "a migrated token", onToken(n, 0, "oslo", migrated), trust.ErrTokenWithdrawn)
 	outcome(t, n, "a closed label's token", onToken(n, 0, "york", labelled), trust.ErrTokenWithdrawn)
 	outcome(t, n, "a later token", onToken(n, 0, "oslo", later), nil)
+	outcome(t, n, "a token with no record", onToken(n, 0, "oslo", trust.PublicKey{99}), trust.ErrTokenUnrecorded)
 	outcome(t, n, "another depot's token", onToken(n, 0, "york", elsewhere), nil)
 	outcome(t, n, "a token in the wrong depot", onToken(n, 0, "oslo", elsewhere), trust.ErrTokenDepot)
-	outcome(t, n, "recording a closed token again", n.Record(0, &trust.TokenBatch{Keys: []trust.PublicKey{early}, Uses: 5}), trust.ErrRecorded)
+	outcome(t, n, "recording a closed token again", n.Record(0, trusttest.Batch(early, 5)), trust.ErrRecorded)
 	replayed(t, n)
+}
+
+func TestAPermitFetchesOnlyFromItsSignerAndUntilItIsWithdrawn(t *testing.T) {
+	n, permit := trusttest.New(1, 4), trust.PublicKey{9}
+	fetch := func(signer trust.SignerID, key byte) trust.Update {
+		batch := trusttest.Batch(trust.PublicKey{key}, 5)
+		batch.Permit = permit
+		return n.Record(signer, batch)
+	}
+	outcome(t, n, "before the permit", fetch(0, 1), trust.ErrTokenUnrecorded)
+	n.Commit(n.Record(0, &trust.Permit{Key: permit}))
+	outcome(t, n, "from another signer", fetch(1, 1), trust.ErrNotSigner)
+	outcome(t, n, "from its signer", fetch(0, 1), nil)
+	n.Commit(n.Sign(2, trust.Update{Kind: trust.KindWithdraw, Tokens: []trust.PublicKey{permit}}))
+	outcome(t, n, "after its withdrawal", fetch(0, 2), trust.ErrTokenWithdrawn)
+	outcome(t, n, "a token that it had fetched", onToken(n, 0, "oslo", trust.PublicKey{1}), nil)
 }
 
 func TestOnlyAnAdopterAdmitsOnAnothersTokensAndNeverOnAThiefs(t *testing.T) {
 	n := trusttest.New(1, 5)
 	for key := range byte(3) {
-		n.Commit(n.Record(0, &trust.TokenBatch{Keys: []trust.PublicKey{{key + 1}}, Uses: 5}))
+		n.Commit(n.Record(0, trusttest.Batch(trust.PublicKey{key + 1}, 5)))
 	}
 	outcome(t, n, "before the adoption", onToken(n, 1, "oslo", trust.PublicKey{1}), trust.ErrNotSigner)
 	n.Commit(n.Record(1, &trust.Adoption{Issuer: 0, Through: 2}))

@@ -9,9 +9,8 @@
 //	data-damaged* stores that were found damaged, and set aside
 //	lost-writes   says that the store was found to lack writes that it had confirmed
 //	last-vote     a copy of a signer's last vote
-//	last-token    the ID of the last token that a signer issued
 //	held-a-log    how far a signer's store has come, and whether it was restored
-//	permits.json  a signer's permits
+//	permits.json  a signer's permits, if 0.8.0 or older made them
 //	lock          held by the one process that runs here
 //	control.sock  see package control
 //
@@ -123,7 +122,7 @@ func (d Dir) ConfigPath() string { return d.Path(configFile) }
 // GenesisPath returns the path of the genesis.
 func (d Dir) GenesisPath() string { return d.Path(genesisFile) }
 
-// Permits returns the path of a signer's permits.
+// Permits returns the path of the file in which releases up to 0.8.0 kept a signer's permits.
 func (d Dir) Permits() string { return d.Path(permitsFile) }
 
 // Make creates the directory, unless it exists.
@@ -181,6 +180,3 @@ func (d Dir) writeJSON(name string, value any) error {
 	}
 	return disk.Replace(disk.Dir(d), name, data, []byte("\n"))
 }
-
-// LastToken returns the path of the file that names the last token that a signer issued.
-func (d Dir) LastToken() string { return d.Path("last-token") }

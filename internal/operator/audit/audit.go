@@ -38,6 +38,8 @@ func (p Point) excludes(h *trust.Header) bool { return h.Height > p.Height }
 type Result struct {
 	// Head is the state at the end of the log.
 	Head *trust.State
+	// Bookkeeping counts the updates in which release 0.8.0 logged only its own marks. Updates leaves them out.
+	Bookkeeping int
 	// Updates counts them by kind, and Seals those that the file holds.
 	Updates map[trust.Kind]int
 	Seals   int
@@ -61,8 +63,9 @@ type Result struct {
 
 type pass struct {
 	Result
-	point     Point
-	directory *trust.Directory
+	withdrawals oldWithdrawals
+	point       Point
+	directory   *trust.Directory
 	// hashes are those of the heads from the height base on.
 	hashes  []trust.Hash
 	base    uint64
@@ -132,6 +135,7 @@ func read(ctx context.Context, in io.Reader, network trust.Hash, point Point, ve
 	}
 	p.Stamps = stamp.NewEvidence(&p.Head.Trail, p.stamped.holds, stamps)
 	p.pass()
+	p.withdrawals.recount(&p.Result)
 	return &p.Result, nil
 }
 
@@ -190,6 +194,7 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 	for i := range block.Entries {
 		u := &block.Entries[i].Update
 		p.Updates[u.Kind]++
+		p.withdrawals.note(authority, &block.Entries[i])
 		if u.Kind == trust.KindChange {
 			if err := p.checkCutOffs(authority, &u.Change.Authority); err != nil {
 				return err
@@ -200,7 +205,7 @@ func (p *pass) record(block *trust.Applied, later *trust.State) error {
 			if outcome.Refusal != 0 {
 				continue
 			}
-			if err := p.checkItem(u, item); err != nil {
+			if err := p.checkItem(authority, u, item); err != nil {
 				return err
 			}
 			p.noteEffect(effects[0], block.Header.Height, u)
@@ -239,9 +244,13 @@ func (p *pass) checkCutOffs(before, after *trust.Authority) error {
 	return nil
 }
 
-func (p *pass) checkItem(u *trust.Update, item int) error {
+func (p *pass) checkItem(authority *trust.Authority, u *trust.Update, item int) error {
 	if u.Kind == trust.KindAdmit {
-		return p.directory.CheckAdmission(&u.Admissions[item])
+		a := &u.Admissions[item]
+		if err := p.directory.CheckAdmission(a); err != nil || a.Token == (trust.PublicKey{}) || !authority.HasRecords() {
+			return err
+		}
+		return p.directory.Registry.CheckToken(authority, u.Signer, a)
 	}
 	if u.Kind == trust.KindRestore {
 		return p.directory.CheckRestoration(u.Credential)

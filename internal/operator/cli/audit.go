@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/migrate"
 	"meshlock/internal/operator/audit"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
@@ -220,6 +221,9 @@ func (q auditQuestion) report(r *audit.Result) auditReport {
 		name = r.Restored[*listed].String()
 	}
 	report := auditReport{Height: r.Head.Height(), Head: r.Head.Head().Hash, Seals: r.Seals, Updates: map[string]int{}}
+	if r.Bookkeeping > 0 {
+		report.Updates[migrate.KindBookkeeping] = r.Bookkeeping
+	}
 	for kind, count := range r.Updates {
 		report.Updates[kind.String()] = count
 	}

@@ -12,9 +12,9 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/migrate"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/daemon"
-	"meshlock/internal/operator/permit"
 	"meshlock/internal/operator/terminal"
 	"meshlock/internal/protocol/ledger"
 )
@@ -46,7 +46,7 @@ func (a *app) backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Copy a replica's or signer's log to a file, while it runs or not",
-		Long: `Copy a replica's or signer's log, settings and permits to a new file, while it runs or not.
+		Long: `Copy a replica's or signer's log and settings to a new file, while it runs or not.
 
 Private keys are left out unless --with-keys is given. Every signer and replica
 holds the whole log, so a backup matters when all of them are lost, and a backup
@@ -235,7 +235,7 @@ func verifyNode(dir, store home.Dir, withKeys bool, passphrase string) (result b
 		return result, nil, err
 	} else if _, err := dir.ConfigOf(card.Role); err != nil {
 		return result, nil, err
-	} else if _, err := permit.OpenBook(dir.Permits()); err != nil {
+	} else if _, err := migrate.ReadPermits(dir.Permits()); err != nil {
 		return result, nil, err
 	}
 	if withKeys {

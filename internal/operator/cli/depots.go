@@ -2,11 +2,9 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -85,11 +83,9 @@ func (a *app) closeAndRevoke(depots []string) (depotClosure, error) {
 	if err := a.confirm("Withdraw every token for %s, and revoke %s for good?", depotNames(depots), terminal.Count(len(result.Machines), "machine")); err != nil {
 		return result, err
 	}
-	receipt, err := a.closeDepots(client, depots, a.timeout)
-	if control.Is(err, control.Unavailable) {
-		return result, control.AsError(err).WithHint("nothing was revoked, and the tokens may still work; repeat the command, on any signer")
-	} else if err != nil {
-		return result, err
+	receipt, err := a.withdraw(client, control.Withdrawal{Depots: depots})
+	if err != nil {
+		return result, fmt.Errorf("nothing was revoked: %w", err)
 	}
 	result.Closure = &receipt
 	if err := a.revokePresent(client, &result); err != nil {
@@ -174,29 +170,12 @@ func (a *app) withdrawDepots(depots []string) error {
 	if err := a.confirm("Withdraw every signer's tokens for %s?", depotNames(depots)); err != nil {
 		return err
 	}
-	receipt, err := a.closeDepots(a.signer(), depots, a.timeout)
-	if control.Is(err, control.Unavailable) {
-		return control.AsError(err).WithHint("the tokens may still work; repeat the command, on any signer")
-	}
+	receipt, err := a.withdraw(a.signer(), control.Withdrawal{Depots: depots})
 	if err != nil {
 		return err
 	}
 	closed := control.Closed{Receipt: receipt, Depots: depots}
 	return a.print(closed, func() { a.say("Withdrew every token for %s at height %d.", depotNames(depots), receipt.Height) })
-}
-
-// closeDepots numbers each closure itself, so that a request which outlives this command cannot close a depot a second time.
-func (a *app) closeDepots(client *control.Client, depots []string, patience time.Duration) (control.Receipt, error) {
-	ctx, cancel := context.WithTimeout(a.ctx, patience)
-	defer cancel()
-	request := control.Closure{Depots: depots, Numbers: map[string]uint64{}, Patience: patience * 3 / 4}
-	for {
-		reply, err := control.WithdrawDepotsRoute.Call(ctx, client, request)
-		if err != nil || len(reply.Again) == 0 {
-			return reply.Receipt, err
-		}
-		request.Numbers = reply.Again
-	}
 }
 
 func depotNames(depots []string) string {

@@ -45,8 +45,10 @@ func TestAnEmptyDepotIsNotAnyDepot(t *testing.T) {
 
 func TestAWithdrawalsResultNamesItsDepots(t *testing.T) {
 	run := standIn(t, home.Signer, func(server *control.Server) {
-		control.Handle(server, control.WithdrawDepotsRoute, func(context.Context, control.Closure) (control.Withdrawn, error) {
-			return control.Withdrawn{Receipt: control.Receipt{Height: 7}}, nil
+		answer(server, control.StatusRoute, control.Status{Height: 6})
+		answer(server, control.ConfirmRoute, control.None{})
+		control.Handle(server, control.WithdrawRoute, func(_ context.Context, w control.Withdrawal) (control.Receipt, error) {
+			return control.Receipt{Height: w.Through + 1}, nil
 		})
 	})
 	code, said := run("token", "withdraw", "-y", "--json", "--depot", "york")
@@ -57,7 +59,9 @@ func TestAWithdrawalsResultNamesItsDepots(t *testing.T) {
 
 func TestASignerOfAnotherReleaseIsToBeRestartedAndAnotherRoleIsAMistake(t *testing.T) {
 	olderRequest := func(server *control.Server) {
-		control.Handle(server, control.Route[control.None, control.None]{Path: control.WithdrawDepotsRoute.Path},
+		answer(server, control.StatusRoute, control.Status{})
+		answer(server, control.ConfirmRoute, control.None{})
+		control.Handle(server, control.Route[control.None, control.None]{Path: control.WithdrawRoute.Path},
 			func(context.Context, control.None) (control.None, error) { return control.None{}, nil })
 	}
 	for _, command := range [][]string{{"revoke", "-y", "till"}, {"token", "withdraw", "-y", "--depot", "york"}} {

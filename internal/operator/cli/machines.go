@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -78,7 +77,7 @@ func (a *app) listCommand() *cobra.Command {
 	flags.StringVar(&q.Key, "key", "", "an identity or node key, or its first digits")
 	flags.StringVar(&q.Signer, "signer", "", "the signer that vouched for them")
 	flags.StringVar(&q.State, "state", "", "trusted, cut-off, blocked, unknown, revoked, left or any (default: all that are in the roster)")
-	flags.StringVar(&token, "token", "", "the `ID` of the token that admitted them; on its issuer, also its label or the start of its ID")
+	flags.StringVar(&token, "token", "", "the `ID` of the token that admitted them; on a signer, also its label or the start of its ID")
 	flags.StringVar(&tokenFile, "token-file", "", "the `file` that holds that token")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
 	cmd.MarkFlagsMutuallyExclusive("token", "token-file")
@@ -101,7 +100,6 @@ func (a *app) checkComplete(q control.Query) error {
 
 // tokensMeant returns at least one ID, and a height at which none had been issued. Its errors do not quote name, which may be a token given by mistake.
 func (a *app) tokensMeant(name, file string) (_ []trust.PublicKey, issued uint64, _ error) {
-	var id trust.PublicKey
 	switch {
 	case file != "":
 		token, err := a.readOwnToken(a.ledger(), file)
@@ -111,34 +109,27 @@ func (a *app) tokensMeant(name, file string) (_ []trust.PublicKey, issued uint64
 		return []trust.PublicKey{token.Grant.Key}, token.Pin.Height, nil
 	case name == "":
 		return nil, 0, invalid("give a token's ID or label to --token, or a file to --token-file")
-	case id.UnmarshalText([]byte(name)) == nil:
-		return []trust.PublicKey{id}, a.firstIssued(id), nil
 	}
-	const elsewhere = "only a token's issuer knows its label; any signer or replica takes its whole ID, or --token-file"
-	ids, err := call(a, a.client(home.Signer, home.Replica), control.TokenFindRoute, name)
-	switch {
+	const elsewhere = "a replica takes a token's whole ID, or --token-file; a signer also takes its label"
+	found, err := call(a, a.client(home.Signer, home.Replica), control.TokenFindRoute, name)
+	switch id := wholeID(name); {
+	case len(found) == 0 && id != trust.PublicKey{}:
+		return []trust.PublicKey{id}, 0, nil
 	case control.Is(err, control.Invalid):
 		return nil, 0, invalid("--token is not a whole ID, and this is not a signer").WithHint(elsewhere)
 	case err != nil:
 		return nil, 0, err
-	case len(ids) == 0:
-		return nil, 0, control.Errorf(control.NotFound, "--token is not the ID or label of a token that this signer has a record of").WithHint(elsewhere)
+	case len(found) == 0:
+		return nil, 0, control.Errorf(control.NotFound, "--token is not the ID or label of a token that this signer knows").WithHint("`meshlock token list --all` shows them")
 	}
-	a.note("That is %s in this signer's records. Any whose record it has lost are left out.", terminal.Count(len(ids), "token"))
-	return ids, a.firstIssued(ids...), nil
-}
-
-// firstIssued returns the lowest height at which any of some tokens was issued, or 0 unless the node lists them all.
-func (a *app) firstIssued(ids ...trust.PublicKey) uint64 {
-	listed, _ := call(a, a.ledger(), control.TokenListRoute, control.None{}) // a replica lists none
-	heights, first := map[trust.PublicKey]uint64{}, uint64(math.MaxUint64)
-	for _, t := range listed {
-		heights[t.ID] = t.Issued
+	ids, issued := make([]trust.PublicKey, len(found)), found[0].Issued
+	for i, t := range found {
+		ids[i], issued = t.ID, min(issued, t.Issued)
 	}
-	for _, id := range ids {
-		first = min(first, heights[id])
+	if wholeID(name) == (trust.PublicKey{}) {
+		a.note("That is %s.", terminal.Count(len(ids), "token"))
 	}
-	return first
+	return ids, issued, nil
 }
 
 func (a *app) printMachines(machines []control.Machine) {

@@ -6,16 +6,19 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/permit"
 	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/admit"
 )
 
 func init() { register(groupMachines, (*app).permitCommand) }
@@ -34,13 +37,13 @@ nothing else.
 }
 
 type createdPermit struct {
-	permit.Terms
-	Permit string `json:"permit"`
+	control.Permit
+	Secret string `json:"permit"`
 }
 
 func (a *app) permitCreate() *cobra.Command {
 	var address string
-	terms, lifetime := permit.Terms{TokenLifetime: 24 * time.Hour}, duration(90*24*time.Hour)
+	terms, lifetime := control.Permit{TokenLifetime: 24 * time.Hour}, duration(90*24*time.Hour)
 	cmd := &cobra.Command{
 		Use:     "create LABEL",
 		Short:   "Make a permit and print it; it is a secret",
@@ -59,7 +62,7 @@ func (a *app) permitCreate() *cobra.Command {
 			}
 			made := permit.Permit{Signer: port, Key: trust.GenerateKey(rand.Reader)}
 			terms.Key, terms.Label = made.Key.Public(), args[0]
-			if terms, err = callOnceCaughtUp(a, a.signer(), control.PermitAddRoute, control.NewPermit{Terms: terms, Lifetime: time.Duration(lifetime)}); err != nil {
+			if terms, err = callOnceCaughtUp(a, a.signer(), control.PermitAddRoute, control.NewPermit{Permit: terms, Lifetime: time.Duration(lifetime)}); err != nil {
 				return err
 			}
 			return a.print(createdPermit{terms, made.Reveal()}, func() { a.say("%s", made.Reveal()) })
@@ -92,68 +95,92 @@ func (a *app) permitPort(address string) (trust.Coordinator, error) {
 }
 
 func (a *app) permitList() *cobra.Command {
-	return &cobra.Command{
+	return a.withLocal(&cobra.Command{
 		Use:   "list",
-		Short: "List this signer's permits",
+		Short: "List every signer's permits",
 		Args:  cobra.NoArgs,
 		RunE: a.run(func([]string) error {
+			if err := a.requireCurrent(a.signer()); err != nil {
+				return err
+			}
 			held, err := call(a, a.signer(), control.PermitListRoute, control.None{})
 			if err != nil {
 				return err
 			}
 			return a.print(held, func() {
-				table := a.table("LABEL", "DEPOT", "TODAY", "PER DAY", "EXPIRES")
-				for _, t := range held.Permits {
-					ends := t.Expires.Format(time.RFC3339)
-					if t.Withdrawn {
+				table := a.table("LABEL", "DEPOT", "TODAY", "PER DAY", "EXPIRES", "SIGNER", "KEY")
+				for _, p := range held.Permits {
+					ends := p.Expires.Format(time.RFC3339)
+					if p.Withdrawn {
 						ends = "withdrawn, but not yet in the log"
 					}
-					table.Row(t.Label, t.Depot, t.SpentOn(time.Now()), t.PerDay, ends)
+					table.Row(p.Label, p.Depot, admit.Spending{Day: p.Day, Spent: p.Spent}.On(time.Now()).Spent, p.PerDay, ends, p.Issuer, short(p.Key))
 				}
 				table.Flush()
 			})
 		}),
-	}
+	})
 }
 
 func (a *app) permitWithdraw() *cobra.Command {
 	return &cobra.Command{
-		Use:     "withdraw LABEL",
+		Use:     "withdraw LABEL|KEY",
 		Aliases: []string{"revoke"},
 		Short:   "End a permit",
-		Long: `End a permit. The signer refuses it at once, and then logs the withdrawal, so that
-no backup or old disk brings it back. If that cannot be sealed, the command exits
-with 5; the permit is refused all the same, and the signer keeps trying.`,
+		Long: `End a permit. A label names one of this signer's permits, and the start of a key
+names any signer's. The command succeeds once the log holds the withdrawal. If that
+cannot be sealed it exits with 5, and the signer keeps trying.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
-			err := a.confirm("Withdraw the permit %q?", args[0])
+			p, err := a.findPermit(args[0])
 			if err == nil {
-				err = a.withdrawPermit(args[0])
+				err = a.confirm("Withdraw the permit %q of %s?", p.Label, p.Issuer)
+			}
+			if err == nil {
+				err = a.withdrawPermit(p)
 			}
 			if err != nil {
 				return err
 			}
 			return a.print(control.None{}, func() {
-				a.say("Withdrawn. The tokens that it fetched still work; `meshlock token withdraw %q` stops them too.", args[0])
+				a.say("Withdrawn. The tokens that it fetched still work; `meshlock token withdraw %q` stops them too.", p.Label)
 			})
 		}),
 	}
 }
 
-// withdrawPermit takes two steps, so that a failure can say whether the permit still works.
-func (a *app) withdrawPermit(label string) error {
-	if _, err := call(a, a.signer(), control.PermitEndRoute, label); err != nil {
-		return err
+// findPermit turns a name into a key before anything changes, so a withdrawal that is read late cannot end a later permit
+// with the same label. It needs a quorum only to say that there is none.
+func (a *app) findPermit(name string) (control.Permit, error) {
+	named := func() ([]control.Permit, error) {
+		held, err := call(a, a.signer(), control.PermitListRoute, control.None{})
+		return slices.DeleteFunc(held.Permits, func(p control.Permit) bool {
+			return (!p.Own || composed(p.Label) != composed(name)) && !proposal.NamesKey(name, p.Key)
+		}), err
 	}
-	_, err := call(a, a.signer(), control.PermitWithdrawRoute, label)
-	if control.Is(err, control.NotFound) { // only the log's word makes the signer forget one
-		err = a.awaitSaved()
+	behind := a.catchUpWithin(briefly)
+	found, err := named()
+	switch {
+	case err != nil:
+		return control.Permit{}, err
+	case len(found) == 0 && behind != nil:
+		return control.Permit{}, fmt.Errorf("this signer knows no such permit, but %w", behind)
+	case len(found) == 0:
+		return control.Permit{}, control.Errorf(control.NotFound, "%v", admit.ErrNoPermit).
+			WithHint("`meshlock permit list` shows them; give another signer's permit by its key")
+	case len(found) > 1:
+		return control.Permit{}, invalid("that names %d permits", len(found)).WithHint("give the key that `meshlock permit list` shows")
 	}
-	if err == nil {
-		return nil
+	return found[0], nil
+}
+
+func (a *app) withdrawPermit(p control.Permit) error {
+	_, err := call(a, a.signer(), control.WithdrawRoute, control.Withdrawal{IDs: []trust.PublicKey{p.Key}})
+	if control.Is(err, control.Unavailable) {
+		return control.AsError(fmt.Errorf("the permit may work again until the log holds its withdrawal: %w", err)).
+			WithHint("repeat the command once a quorum is up; `meshlock permit list` shows the permit until then")
 	}
-	return control.AsError(fmt.Errorf("this signer refuses the permit, but an old disk could bring it back until the log holds that: %w", err)).
-		WithHint("repeat the command once a quorum is up; `meshlock permit list` shows the permit until then")
+	return err
 }
 
 func (a *app) tokenFetch() *cobra.Command {

@@ -15,8 +15,8 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/migrate"
 	"meshlock/internal/operator/daemon"
-	"meshlock/internal/operator/permit"
 	"meshlock/internal/protocol/ledger"
 )
 
@@ -34,8 +34,9 @@ func (a *app) restoreCommand() *cobra.Command {
 first, and the store that it replaces is moved aside, not erased. So are keys and
 settings that are damaged. A new directory needs a backup that was made --with-keys.
 
-Permits are restored only with --with-permits, because one whose withdrawal never
-reached the log would work again. A directory that has permits keeps its own.
+Permits are in the log. Releases up to 0.8.0 kept them in a file, which is restored
+only with --with-permits, because one whose withdrawal never reached the log would
+work again. A directory that has that file keeps its own.
 
 The node catches up with the others before it votes or answers. Never run a
 restored signer beside the original.`,
@@ -65,7 +66,7 @@ restored signer beside the original.`,
 			return a.print(result, func() { a.sayRestored(result) })
 		}),
 	}
-	cmd.Flags().BoolVar(&withPermits, "with-permits", false, "also restore a signer's permits, as they were at the backup")
+	cmd.Flags().BoolVar(&withPermits, "with-permits", false, "also restore the file of permits that 0.8.0 or older kept")
 	bindPassphraseCheck(cmd, &passphraseFile)
 	return cmd
 }
@@ -164,7 +165,7 @@ func (a *app) adoptBackup(dir home.Dir, file *home.Backup, withPermits bool, pas
 		return result, blameBackup(err, file.Path()+" cannot be restored here: ")
 	}
 	result.File, result.Keys = file.Path(), adoption.Keys
-	if _, damage := permit.OpenBook(dir.Permits()); damage != nil || !dir.HasPermits() {
+	if _, damage := migrate.ReadPermits(dir.Permits()); damage != nil || !dir.HasPermits() {
 		if result.PermitsLeft = backup.HasPermits() && !withPermits; result.PermitsLeft {
 			os.Remove(backup.Permits())
 		}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -11,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
 	"meshlock/internal/role/signer"
+	"meshlock/internal/role/signer/admit"
 )
 
 func init() { register(groupMachines, (*app).tokenCommand) }
@@ -66,14 +65,14 @@ func tokenFlags(cmd *cobra.Command, request *control.TokenRequest) {
 	flags.Uint32Var(&request.Uses, "uses", 1, "how many machines may join with it")
 	flags.StringVar(&request.Depot, "depot", "", "the only depot that they may join")
 	flags.Var((*duration)(&request.Lifetime), "expires", "how long it lasts, such as 90m or 7d")
-	flags.StringVar(&request.Label, "label", "", "what it is for, to show in lists")
+	flags.StringVar(&request.Label, "label", "", "what it is for, to show in lists; every member can read it")
 }
 
 func checkTokenRequest(request control.TokenRequest) error {
 	if request.Uses == 0 || request.Uses > math.MaxInt32 {
 		return errors.New("uses must be a whole number, at least 1")
 	}
-	if request.Lifetime < time.Second || request.Lifetime > signer.MaxLifetime {
+	if request.Lifetime < time.Second || request.Lifetime > admit.MaxLifetime {
 		return errors.New("a token must last between a second and five years")
 	}
 	for _, text := range []string{request.Depot, request.Label} {
@@ -92,15 +91,15 @@ func (a *app) tokenCreate() *cobra.Command {
 		Aliases: []string{"issue", "new"},
 		Short:   "Issue a join token, or one for each row of a CSV file",
 		Long: `Issue a join token and print it. Run it on a signer, which must be running when a
-machine joins with it. A token is a secret, and is shown only once.
+machine joins with it. A token is a secret, and is shown only once. Its terms and
+its label go into the log, so issuing needs a quorum of signers.
 
 With --csv it issues a token for each row, into the CSV file --out. The heading
 row needs a column called name, and may have depot, uses and expires; the flags
 fill what a row leaves empty. Every bad row is named before any token is issued.
 A run is safe to repeat: it keeps the tokens in --out that still work or are
 used up, and replaces those that have expired, were withdrawn or came from a signer
-since removed. Telling which is which needs a quorum of signers; without one it
-exits with 5 and changes nothing.`,
+since removed.`,
 		Example: "  meshlock token create --depot leeds --uses 200 --expires 7d > leeds.token\n  meshlock token create --csv tills.csv --out tills-tokens.csv",
 		Args:    noSecretArgument,
 		PreRunE: refuseEmptyDepot,
@@ -117,7 +116,7 @@ exits with 5 and changes nothing.`,
 			if a.dryRun {
 				return a.print(request, func() { a.say("Would issue 1 token.") })
 			}
-			tokens, err := a.issueTokens(a.signer(), []control.TokenRequest{request})
+			tokens, err := callOnceCaughtUp(a, a.signer(), control.TokensRoute, []control.TokenRequest{request})
 			if err != nil {
 				return err
 			}
@@ -142,7 +141,7 @@ func (a *app) tokenList() *cobra.Command {
 	var all bool
 	cmd := &cobra.Command{
 		Use:   "list",
-		Short: "List the tokens that this signer issued and that still work",
+		Short: "List every signer's tokens that still work",
 		Args:  cobra.NoArgs,
 		RunE: a.run(func([]string) error {
 			if err := a.requireCurrent(a.signer()); err != nil {
@@ -157,18 +156,14 @@ func (a *app) tokenList() *cobra.Command {
 			}
 			tokens := []control.Token{}
 			for _, token := range issued {
-				if all || token.State == control.TokenValid || token.State == control.TokenUnknown {
+				if all || token.State == control.TokenValid {
 					tokens = append(tokens, token)
 				}
 			}
 			return a.print(tokens, func() {
-				table := a.table("ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "LABEL")
+				table := a.table("ID", "STATE", "USED", "OF", "DEPOT", "EXPIRES", "SIGNER", "LABEL")
 				for _, t := range tokens {
-					if t.State == control.TokenUnknown {
-						table.Row("?", t.State, "?", "?", "?", "?", "(this signer has lost data, and so may have tokens that it cannot list; `meshlock token withdraw --lost` ends them)")
-						continue
-					}
-					table.Row(short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), t.Label)
+					table.Row(short(t.ID), t.State, t.Used, t.Uses, t.Depot, t.Expires.Format(time.RFC3339), t.Issuer, t.Label)
 				}
 				table.Flush()
 				if hidden := len(issued) - len(tokens); hidden > 0 {
@@ -211,57 +206,6 @@ func (a *app) judgeTokens(grants []control.Grant) (map[trust.PublicKey]control.T
 	return fates, nil
 }
 
-func (a *app) tokenWithdraw() *cobra.Command {
-	var tokenFile string
-	var lost bool
-	var depots []string
-	cmd := &cobra.Command{
-		Use:     "withdraw ID|LABEL... | --depot DEPOT",
-		Aliases: []string{"revoke"},
-		Short:   "Withdraw tokens; machines that they admitted stay",
-		Long: `Withdraw tokens. Machines that they admitted earlier stay. On the signer that
-issued a token, its label or the start of its ID will do. Any other signer needs
-the whole ID, or the token itself with --token-file.
-
-Labels are only on the issuer's disk. So once a label has been withdrawn, that
-signer refuses any token whose record it has lost, or loses later.
-
-With --depot, any signer withdraws every token that was issued for that depot so
-far, whoever issued it. Tokens that name no depot are not touched.`,
-		RunE: a.run(func(args []string) error {
-			if named := len(args) > 0 || tokenFile != "" || lost; named == (len(depots) > 0) {
-				return invalid("give either the tokens' IDs or labels, or --token-file, or else --depot")
-			} else if !named {
-				return a.withdrawDepots(depots)
-			}
-			client := a.signer()
-			w, err := a.findTokens(client, args, tokenFile)
-			if err != nil {
-				return err
-			}
-			count, also := terminal.Count(len(w.IDs), "token"), ""
-			if lost {
-				w.Labels = append(w.Labels, signer.AnyLabel)
-			}
-			if len(w.Labels) > 0 {
-				also = ", and any that this signer has lost its record of"
-			}
-			if err := a.confirm("Withdraw %s%s?", count, also); err != nil {
-				return err
-			}
-			receipt, err := call(a, client, control.WithdrawRoute, w)
-			if err != nil {
-				return err
-			}
-			return a.print(receipt, func() { a.say("Withdrew %s at height %d%s.", count, receipt.Height, also) })
-		}),
-	}
-	cmd.Flags().StringVar(&tokenFile, "token-file", "", "withdraw the token in this `file`")
-	cmd.Flags().StringArrayVar(&depots, "depot", nil, "withdraw every signer's tokens for this `depot`")
-	cmd.Flags().BoolVar(&lost, "lost", false, "withdraw those that this signer has no record of, as any label does")
-	return cmd
-}
-
 func (a *app) readToken(path string) (*trust.Token, error) {
 	text, err := a.readSecret(path, "Join token")
 	if err != nil {
@@ -293,50 +237,6 @@ func (a *app) networkOf(client *control.Client) (trust.Hash, error) {
 		err = noHead(&status)
 	}
 	return status.Network, err
-}
-
-func (a *app) findTokens(client *control.Client, names []string, tokenFile string) (w control.Withdrawal, err error) {
-	if tokenFile != "" {
-		token, err := a.readOwnToken(client, tokenFile)
-		if err != nil {
-			return w, err
-		}
-		w.IDs = append(w.IDs, token.Grant.Key)
-	}
-	issued, err := call(a, client, control.TokenListRoute, control.None{})
-	if err != nil {
-		return w, err
-	}
-	for i, name := range names {
-		before, label := len(w.IDs), composed(name)
-		for _, token := range issued {
-			if labelled := name != "" && composed(token.Label) == label; labelled || proposal.NamesKey(name, token.ID) {
-				w.IDs = append(w.IDs, token.ID)
-				if labelled && !slices.Contains(w.Labels, label) {
-					w.Labels = append(w.Labels, label)
-				}
-			}
-		}
-		if len(w.IDs) > before {
-			continue
-		}
-		var id trust.PublicKey
-		if id.UnmarshalText([]byte(name)) != nil || id == (trust.PublicKey{}) { // name may be a token given by mistake, so it is not quoted
-			return w, control.Errorf(control.NotFound, "argument %d is not the ID or label of a token that this signer lists", i+1).
-				WithHint("`meshlock token list --all` shows them; if the signer has lost data since it issued this one, use --lost")
-		}
-		w.IDs = append(w.IDs, id)
-	}
-	return w, nil
-}
-
-func (a *app) issueTokens(client *control.Client, requests []control.TokenRequest) ([]control.Token, error) {
-	if slices.ContainsFunc(requests, func(r control.TokenRequest) bool { return r.Depot != "" }) {
-		if err := a.catchUp(); err != nil {
-			return nil, fmt.Errorf("a depot's token would be dead if this signer had missed the depot's closure, and %w", err)
-		}
-	}
-	return callOnceCaughtUp(a, client, control.TokensRoute, requests)
 }
 
 // callOnceCaughtUp asks again, within --timeout, while the signer refuses because it is behind. Such a refusal has issued nothing.

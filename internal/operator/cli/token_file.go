@@ -19,6 +19,9 @@ import (
 	"meshlock/internal/operator/sheet"
 )
 
+// maxTokenFile is in bytes. It leaves room for maxTokenRows rows, each of which names every replica.
+const maxTokenFile = 2 << 30
+
 var issuedColumns = []string{"name", "depot", "uses", "valid until", "id", "token"}
 
 // A tokenFile is the output of `token create --csv`, which is also the record of what is done.
@@ -74,10 +77,17 @@ func (a *app) readTokenFile(path string) (*tokenFile, error) {
 	}
 	const keeps = "meshlock does not overwrite it; choose another --out"
 	foreign := invalid("%s exists, and is not the output of an earlier run", path).WithHint(keeps)
-	table, err := a.readSheet(path, issuedColumns)
+	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return f, nil
-	} else if err != nil || len(table.Titles) > 0 { // saving it again would drop those
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	table, err := sheet.ReadUpTo(file, maxTokenFile, issuedColumns)
+	if errors.Is(err, sheet.ErrTooLarge) {
+		return nil, invalid("%s: %v", path, err)
+	} else if err != nil || len(table.Rows) == 0 || len(table.Titles) > 0 { // saving it again would drop those
 		return nil, foreign
 	} else if table.Damaged {
 		return nil, invalid("%s is not UTF-8, so saving it again would damage its text", path).WithHint(`save it as "CSV UTF-8"`)

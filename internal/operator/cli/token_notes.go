@@ -37,16 +37,16 @@ func (a *app) noteLiveTokens(live control.SomeTokens) {
 	a.note("`meshlock token withdraw` ends tokens by ID, label or --depot.")
 }
 
-// describeEnds is the part of a plan that names the tokens and permits that end with a signer.
+// describeEnds is the part of a plan that names the tokens and permits that end with a signer or a recovery.
 func describeEnds(line func(string, ...any), ends control.Ends) {
 	if ends.TokensEnded.Count > 0 {
-		line("It ends %s that the removed signer issued:", terminal.Count(ends.TokensEnded.Count, "live token"))
+		line("It ends %s:", terminal.Count(ends.TokensEnded.Count, "live token"))
 		listTokens(line, ends.TokensEnded)
 	}
 	if len(ends.PermitsEnded) > 0 {
-		line("It ends %s that the removed signer issued:", terminal.Count(len(ends.PermitsEnded), "permit"))
+		line("It ends %s:", terminal.Count(len(ends.PermitsEnded), "permit"))
 		for _, p := range ends.PermitsEnded {
-			line("  permit %q", p.Label)
+			line("  permit %q of %s", p.Label, p.Issuer)
 		}
 	}
 }
@@ -62,7 +62,7 @@ func listTokens(line func(string, ...any), some control.SomeTokens) {
 		if t.Label != "" {
 			label = ", labelled " + strconv.Quote(t.Label)
 		}
-		line("  token %s for %s%s: %s left, until %s", short(t.ID), depot, label, terminal.Count(t.Uses-t.Used, "use"), t.Expires.Format(time.RFC3339))
+		line("  token %s of %s for %s%s: %s left, until %s", short(t.ID), t.Issuer, depot, label, terminal.Count(t.Uses-t.Used, "use"), t.Expires.Format(time.RFC3339))
 	}
 	if more := some.Count - len(listed); more > 0 {
 		line("  and %d more, which `meshlock token list` shows", more)

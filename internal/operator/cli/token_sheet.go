@@ -16,8 +16,14 @@ import (
 	"meshlock/internal/operator/terminal"
 )
 
-// minTokenBatch is the fewest tokens that are issued between two saves of the output.
-const minTokenBatch = 250
+const (
+	// minTokenBatch is the fewest tokens that are issued between two saves of the output, and mostSaves
+	// bounds the saves of one run, each of which writes the whole file.
+	minTokenBatch = 250
+	mostSaves     = 20
+	// maxTokenRows is the most rows of one output, which a repeat must be able to read.
+	maxTokenRows = 500_000
+)
 
 var labelColumns = slices.Concat(nameColumns, []string{"label"})
 
@@ -58,6 +64,9 @@ func (a *app) issueFromSheet(csvFile, outFile string, defaults control.TokenRequ
 	missing, replaced, err := a.stillMissing(wanted, out)
 	if err != nil {
 		return err
+	}
+	if rows := len(out.rows) + len(missing) - replaced; rows > maxTokenRows {
+		return invalid("%s would have %d rows, and may have %d", outFile, rows, maxTokenRows).WithHint("split the input, or issue fewer tokens with more uses each")
 	}
 	result := sheetResult{Wanted: wanted, Earlier: len(wanted) - len(missing), Replaced: replaced, Out: outFile}
 	if a.dryRun {
@@ -132,7 +141,7 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 	if err != nil {
 		return nil, 0, err
 	}
-	var usedUp, unlisted int
+	var usedUp int
 	var doubtful []string
 	for _, request := range wanted {
 		earlier := out.find(request.Label)
@@ -148,8 +157,6 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 		case t.State != control.TokenValid:
 			missing, replaced = append(missing, request), replaced+1
 			continue
-		case t.Unlisted:
-			unlisted++
 		}
 		if !earlier.fits(request) {
 			return nil, 0, invalid("%s already holds a token for %q, with another depot or number of uses", out.path, request.Label).
@@ -165,9 +172,6 @@ func (a *app) stillMissing(wanted []control.TokenRequest, out *tokenFile) (missi
 	}
 	if usedUp > 0 {
 		a.note("Keeping %s that machines have used up; delete a row of %s to get another.", terminal.Count(usedUp, "token"), out.path)
-	}
-	if unlisted > 0 {
-		a.note("This signer has no record of %s in %s, so it went by the log and the expiry.", terminal.Count(unlisted, "token"), out.path)
 	}
 	return missing, replaced, nil
 }
@@ -204,13 +208,12 @@ func (a *app) withdrawUnsaved(tokens []control.Token, cause error) error {
 // issueAll replaces the output after each batch. A crash in between loses that
 // batch's secrets, so nobody can use those tokens, and the next run issues others.
 func (a *app) issueAll(missing []control.TokenRequest, out *tokenFile) (issued int, err error) {
-	client := a.signer()
 	progress := terminal.NewProgress(a.errOut, "issuing", len(missing))
 	defer progress.Close()
-	for batch := range slices.Chunk(missing, min(max(minTokenBatch, len(missing)/20), trust.MaxItems)) {
-		tokens, err := a.issueTokens(client, batch)
-		if err != nil {
-			return issued, err
+	for batch := range slices.Chunk(missing, max(minTokenBatch, len(missing)/mostSaves)) {
+		tokens, issueErr := a.issueBatch(batch)
+		if len(tokens) == 0 {
+			return issued, issueErr
 		}
 		for _, t := range tokens {
 			out.put(t)
@@ -218,8 +221,23 @@ func (a *app) issueAll(missing []control.TokenRequest, out *tokenFile) (issued i
 		if err := out.save(); err != nil {
 			return issued, a.withdrawUnsaved(tokens, err)
 		}
-		issued += len(batch)
+		issued += len(tokens)
+		if issueErr != nil {
+			return issued, issueErr
+		}
 		progress.Set(issued)
 	}
 	return issued, nil
+}
+
+// issueBatch asks for one record's worth at a time. After a failure it returns the tokens that it did get.
+func (a *app) issueBatch(requests []control.TokenRequest) (tokens []control.Token, err error) {
+	for part := range slices.Chunk(requests, trust.MaxItems) {
+		issued, err := callOnceCaughtUp(a, a.signer(), control.TokensRoute, part)
+		if err != nil {
+			return tokens, err
+		}
+		tokens = append(tokens, issued...)
+	}
+	return tokens, nil
 }

@@ -5,7 +5,6 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/operator/permit"
 )
 
 // A signer's routes. Those that return a Receipt wait until a majority of replicas has stored the update.
@@ -13,16 +12,14 @@ var (
 	TokensRoute    = Route[[]TokenRequest, []Token]{Path: "/v1/tokens/issue"}
 	TokenListRoute = Route[None, []Token]{Path: "/v1/tokens/list"}
 	// TokenFindRoute takes a label or the start of an ID, and finds even tokens too old to be listed.
-	TokenFindRoute = Route[string, []trust.PublicKey]{Path: "/v1/tokens/find"}
+	TokenFindRoute = Route[string, []Token]{Path: "/v1/tokens/named"}
 	// TokenJudgeRoute says what became of each token, whoever issued it.
 	TokenJudgeRoute = Route[[]Grant, []Token]{Path: "/v1/tokens/judge"}
 	// ReadmittingRoute lists the live tokens with which a machine could join one of these depots.
 	ReadmittingRoute = Route[[]string, SomeTokens]{Path: "/v1/tokens/readmitting"}
 	WithdrawRoute    = Route[Withdrawal, Receipt]{Path: "/v1/tokens/withdraw"}
-	// WithdrawDepotsRoute ends every signer's tokens for some depots.
-	WithdrawDepotsRoute = Route[Closure, Withdrawn]{Path: "/v1/tokens/withdraw-depots"}
-	AdmitRoute          = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
-	RevouchRoute        = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
+	AdmitRoute       = Route[[]trust.Application, Receipt]{Path: "/v1/admit"}
+	RevouchRoute     = Route[[]trust.Target, Receipt]{Path: "/v1/revouch"}
 	// RevokeRoute spends the signer's budget, and fails with NeedsApprovals if that is too small.
 	RevokeRoute = Route[[]trust.Target, Receipt]{Path: "/v1/revoke"}
 	// SavedRoute waits until a majority of replicas has stored all of the signer's log.
@@ -78,99 +75,6 @@ func (r *Receipt) Sealed() *Receipt {
 	}
 	return &Receipt{Update: r.Update, Height: r.Height, Head: r.Head}
 }
-
-// TokenRequest asks for one join token.
-type TokenRequest struct {
-	Uses     uint32        `json:"uses"`
-	Depot    string        `json:"depot,omitempty"`
-	Lifetime time.Duration `json:"lifetime"`
-	// Label says what the token is for.
-	Label string `json:"label,omitempty"`
-}
-
-// Token is a join token that this signer issued.
-type Token struct {
-	ID trust.PublicKey `json:"id"`
-	// Secret is the token itself. It is given once, and the signer does not keep it.
-	Secret  string    `json:"token,omitempty"`
-	Label   string    `json:"label,omitempty"`
-	Depot   string    `json:"depot,omitempty"`
-	Uses    uint32    `json:"uses"`
-	Used    uint32    `json:"used"`
-	Expires time.Time `json:"expires"`
-	State   string    `json:"state"`
-	// Issued is the height at which it was, unless its record was lost.
-	Issued uint64 `json:"issued_at_height,omitempty"`
-	// Unlisted says that the signer judged it without a record.
-	Unlisted bool `json:"unlisted,omitempty"`
-}
-
-// SomeTokens is a count of tokens, and the first MaxListed of them.
-type SomeTokens struct {
-	Count  int     `json:"count"`
-	Tokens []Token `json:"listed"`
-}
-
-// MaxListed is the most tokens that a plan or a result lists. `token list` has them all.
-const MaxListed = 1000
-
-// Ends lists the live tokens and permits that a proposal ends.
-type Ends struct {
-	TokensEnded  SomeTokens     `json:"tokens_ended,omitzero"`
-	PermitsEnded []permit.Terms `json:"permits_ended,omitempty"`
-}
-
-// Grant is as much of a token as it takes to judge it. It is no secret.
-type Grant struct {
-	ID     trust.PublicKey `json:"id"`
-	Issuer trust.SignerID  `json:"issuer"`
-	Uses   uint32          `json:"uses"`
-	Depot  string          `json:"depot,omitempty"`
-	// Expires is in Unix seconds.
-	Expires uint64 `json:"expires"`
-	// Issued is the height that the token pins.
-	Issued    uint64 `json:"issued"`
-	Signature []byte `json:"signature,omitempty"`
-}
-
-// Withdrawal names tokens to stop.
-type Withdrawal struct {
-	IDs []trust.PublicKey `json:"ids"`
-	// Labels are those by which IDs were picked, and add the tokens that this signer
-	// has no record of. An empty one stands for a label that has itself been lost.
-	Labels []string `json:"labels,omitempty"`
-}
-
-// Closure names depots whose tokens are to stop.
-type Closure struct {
-	Depots []string `json:"depots"`
-	// Numbers says which closure of each depot is meant. If it is empty, the signer only answers with the next ones.
-	Numbers map[string]uint64 `json:"numbers"`
-	// Patience is how long a quorum may take to confirm the signer's head.
-	Patience time.Duration `json:"patience"`
-}
-
-// Withdrawn answers a Closure. The depots in Again are still open, and are to be asked for with those numbers.
-type Withdrawn struct {
-	Receipt
-	Again map[string]uint64 `json:"again,omitempty"`
-}
-
-// Closed names the depots whose tokens were withdrawn.
-type Closed struct {
-	Receipt
-	Depots []string `json:"depots"`
-}
-
-// The states of a Token.
-const (
-	TokenValid     = "valid"
-	TokenUsedUp    = "used-up"
-	TokenExpired   = "expired"
-	TokenWithdrawn = "withdrawn"
-	// TokenUnknown is of a row that stands for any tokens whose records the signer has lost.
-	TokenUnknown = "unknown"
-)
 
 // Draft asks for a proposal: to revoke, or else to change the authority.
 type Draft struct {

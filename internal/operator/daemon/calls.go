@@ -7,11 +7,11 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
-	"meshlock/internal/operator/permit"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/replica"
 	"meshlock/internal/role/signer"
+	"meshlock/internal/role/signer/admit"
 )
 
 // await runs call as a callback of the role, and waits until it calls done.
@@ -88,6 +88,7 @@ var classes = []struct {
 	{trust.ErrTokenExpired, control.Refused, newToken},
 	{trust.ErrTokenUsedUp, control.Refused, newToken},
 	{trust.ErrTokenWithdrawn, control.Refused, newToken},
+	{trust.ErrTokenUnrecorded, control.Refused, newToken},
 	{trust.ErrTokenDepot, control.Refused, "leave --depot out, to join the token's depot"},
 	{signer.ErrBehind, control.Unavailable, "`meshlock doctor` says what it waits for"},
 	{replica.ErrUnconfirmed, control.Unavailable, "`meshlock doctor` says what it waits for"},
@@ -98,7 +99,7 @@ var classes = []struct {
 	{signer.ErrNoProposal, control.NotFound, "`meshlock proposal list` shows those that wait; one that was sealed is in `meshlock log`"},
 	{proposal.ErrAmbiguous, control.Invalid, "`meshlock signer list` shows their keys"},
 	{proposal.ErrUnknown, control.NotFound, "`meshlock signer list` and `meshlock replica list` show them"},
-	{permit.ErrUnknown, control.NotFound, "`meshlock permit list` shows them"},
+	{admit.ErrNoPermit, control.NotFound, "`meshlock permit list` shows them"},
 	{ledger.ErrDamaged, control.Failed, "ask another node; to have this one fetch the log again, stop it, move its data folder aside and start it"},
 	{ledger.ErrNotFound, control.NotFound, ""},
 	{agent.ErrUnknownName, control.NotFound, "on a signer, `meshlock show NAME` says what became of it"},

@@ -37,16 +37,12 @@ func (m *memory) recall() signer.Past {
 	return signer.Past(past)
 }
 
-// withLastVote keeps the signer's last vote beside its store, and with it the ID of its last token.
+// withLastVote keeps the signer's last vote beside its store.
 func (m *memory) withLastVote(db kv.Store) kv.Store {
-	apart := func(db kv.Store, key, path, warning string) kv.Store {
-		var warned sync.Once
-		return &kv.Apart{Store: db, Key: []byte(key), Path: path, Failed: func(err error) {
-			warned.Do(func() { m.Log.Warn(warning, "error", err) })
-		}}
-	}
-	db = apart(db, signer.LastTokenKey, m.Dir.LastToken(), "cannot note which token was issued last")
-	return apart(db, signer.LastVoteKey, m.Dir.LastVote(), "cannot keep a second copy of a vote")
+	var warned sync.Once
+	return &kv.Apart{Store: db, Key: []byte(signer.LastVoteKey), Path: m.Dir.LastVote(), Failed: func(err error) {
+		warned.Do(func() { m.Log.Warn("cannot keep a second copy of a vote", "error", err) })
+	}}
 }
 
 func (m *memory) remember(past signer.Past) {

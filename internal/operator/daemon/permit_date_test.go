@@ -2,15 +2,14 @@ package daemon
 
 import (
 	"net/netip"
-	"path/filepath"
 	"testing"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/operator/control"
-	"meshlock/internal/operator/permit"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/replica"
 	"meshlock/internal/role/signer"
@@ -43,14 +42,13 @@ func TestAPermitFromASlowHostLastsItsLifetimeByTheNetworksClock(t *testing.T) {
 	defer h.Stop()
 	desk := &permitDesk{
 		signer: &supervisor[signerRole]{current: &life[signerRole]{host: h, role: &keeper[*signer.Signer]{role: roles[0]}}},
-		book:   trusttest.Must(permit.OpenBook(filepath.Join(t.TempDir(), "permits"))),
 	}
 	asked, added := nodes[1].Env().Now(), make(chan struct{})
-	var terms permit.Terms
+	var terms control.Permit
 	var err error
 	go func() {
 		defer close(added)
-		terms, err = desk.add(t.Context(), control.NewPermit{Terms: permit.Terms{Label: "imaging", PerDay: 1, TokenLifetime: time.Hour}, Lifetime: day})
+		terms, err = desk.add(t.Context(), control.NewPermit{Permit: control.Permit{Key: trust.GenerateKey(network.Entropy).Public(), Label: "imaging", PerDay: 1, TokenLifetime: time.Hour}, Lifetime: day})
 	}()
 	for waiting := true; waiting; {
 		select {

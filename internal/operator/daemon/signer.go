@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/edge/home"
 	"meshlock/internal/edge/host"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/migrate"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/ledger"
@@ -21,6 +22,10 @@ type signerRole = *keeper[*signer.Signer]
 
 // RunSigner runs a signer until ctx ends.
 func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
+	oldPermits, err := migrate.ReadPermits(o.Dir.Permits())
+	if err != nil {
+		return err
+	}
 	var opened atomic.Pointer[opening]
 	s := &supervisor[signerRole]{Options: o, report: func(k signerRole, status *control.Status) {
 		reportSigner(k, status)
@@ -36,7 +41,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			opened.Store(disk)
 			r, err := signer.Start(h, signer.Config{
 				Signing: keys.Signing, Sealing: keys.Sealing, DB: past.withLastVote(disk.store(h, db)), Genesis: genesis,
-				Past: recalled, Remember: past.remember, Coordinators: o.coordinators(), Dials: dials, LostWrites: lostWrites,
+				Past: recalled, Remember: past.remember, Coordinators: o.coordinators(), Dials: dials, LostWrites: lostWrites, OldPermits: oldPermits,
 			})
 			if err != nil {
 				return nil, err

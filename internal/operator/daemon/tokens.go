@@ -8,54 +8,34 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer"
+	"meshlock/internal/role/signer/admit"
 )
 
-// tokenRoutes serves a signer's tokens, depots and admissions.
+// tokenRoutes serves a signer's tokens and admissions.
 func tokenRoutes(server *control.Server, s *supervisor[signerRole]) {
-	handleLater(server, s, control.TokensRoute, func(k signerRole, requests []control.TokenRequest, done func([]control.Token, error)) {
-		whenClocksAreKnown(k, done, func() { stored(k, done)(issueTokens(k, requests)) })
+	handleLater(server, s, control.TokensRoute, issueTokens)
+	handle(server, s, control.TokenListRoute, func(k signerRole, _ control.None) ([]control.Token, error) {
+		return describeTokens(authorityOf(k), k.role.Book().Tokens()), nil
 	})
-	handle(server, s, control.TokenListRoute, listTokens)
-	handle(server, s, control.TokenFindRoute, func(k signerRole, name string) ([]trust.PublicKey, error) {
-		return k.role.FindTokens(name), nil
+	handle(server, s, control.TokenFindRoute, func(k signerRole, name string) ([]control.Token, error) {
+		return describeTokens(authorityOf(k), k.role.Book().FindTokens(name)), nil
 	})
 	control.Handle(server, control.TokenJudgeRoute, func(ctx context.Context, asked []control.Grant) ([]control.Token, error) {
 		return judgeTokens(ctx, s, asked)
 	})
-	handleLater(server, s, control.AdmitRoute, admit)
-	handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {
-		if len(w.Labels) > 0 {
-			k.role.WithdrawLabels(w.IDs, w.Labels, receipting(k, done))
-		} else {
-			k.role.WithdrawTokens(w.IDs, receipting(k, done))
-		}
-	})
-	handleLater(server, s, control.WithdrawDepotsRoute, withdrawDepots)
 	handle(server, s, control.ReadmittingRoute, readmitting)
-}
-
-func withdrawDepots(k signerRole, c control.Closure, done func(control.Withdrawn, error)) {
-	switch {
-	case c.Numbers == nil: // it would take the numbers for a receipt
-		done(control.Withdrawn{}, control.Errorf(control.Unavailable,
-			"this signer runs a later release of meshlock, so only that release's program can withdraw a depot's tokens: use it for `meshlock token withdraw --depot`"))
-		return
-	case len(c.Numbers) == 0 && len(c.Depots) > 0:
-		done(control.Withdrawn{Again: k.role.NextClosures(c.Depots)}, nil)
-		return
-	}
-	k.role.WithdrawDepots(c.Numbers, c.Patience, func(w signer.Withdrawn, err error) {
-		if err == nil && len(w.Again) > 0 {
-			done(control.Withdrawn{Again: w.Again}, nil)
-			return
-		}
-		receipting(k, func(r control.Receipt, err error) { done(control.Withdrawn{Receipt: r}, err) })(w.Receipt, err)
+	handleLater(server, s, control.WithdrawRoute, func(k signerRole, w control.Withdrawal, done func(control.Receipt, error)) {
+		k.role.Book().Withdraw(admit.Withdrawal{Keys: w.IDs, Depots: w.Depots, Labels: w.Labels, Through: w.Through}, receipting(k, done))
 	})
+	handleLater(server, s, control.AdmitRoute, admitByHand)
 }
 
-// admit answers once every application has. It fails only if all of them do.
-func admit(k signerRole, applications []trust.Application, done func(control.Receipt, error)) {
+func authorityOf(k signerRole) *trust.Authority { return k.role.Ledger().State().Authority() }
+
+// admitByHand answers once every application has. It fails only if all of them do.
+func admitByHand(k signerRole, applications []trust.Application, done func(control.Receipt, error)) {
 	if len(applications) == 0 {
 		done(control.Receipt{}, control.Errorf(control.Invalid, "no application was given"))
 		return
@@ -79,28 +59,85 @@ func admit(k signerRole, applications []trust.Application, done func(control.Rec
 	}
 }
 
-// whenClocksAreKnown comes before a token or a permit is dated.
-func whenClocksAreKnown[T any](k signerRole, done func(T, error), issue func()) {
-	k.role.AwaitIssuingTime(confirmPatience, func(err error) {
+// onceSaved passes on a result once a majority of replicas has stored its record. No secret leaves before then.
+func onceSaved[T any](k signerRole, result T, receipt ledger.Receipt, err error, done func(T, error)) {
+	receipting(k, func(_ control.Receipt, err error) {
 		if err != nil {
-			done(*new(T), err)
-			return
+			result = *new(T)
 		}
-		issue()
+		done(result, err)
+	})(receipt, err)
+}
+
+func issueTokens(k signerRole, requests []control.TokenRequest, done func([]control.Token, error)) {
+	specs := make([]admit.TokenSpec, len(requests))
+	for i, r := range requests {
+		specs[i] = admit.TokenSpec(r)
+	}
+	k.role.Book().IssueTokens(specs, func(issued []*trust.Token, receipt ledger.Receipt, err error) {
+		tokens := make([]control.Token, len(issued))
+		for i, t := range issued {
+			tokens[i] = query.NewToken(t, requests[i].Label)
+			tokens[i].Issuer = query.SignerName(authorityOf(k), t.Grant.Issuer)
+		}
+		onceSaved(k, tokens, receipt, err, done)
 	})
 }
 
-func issueTokens(k signerRole, requests []control.TokenRequest) ([]control.Token, error) {
-	specs := make([]signer.TokenSpec, len(requests))
-	for i, r := range requests {
-		specs[i] = signer.TokenSpec(r)
+func judgeTokens(ctx context.Context, s *supervisor[signerRole], asked []control.Grant) ([]control.Token, error) {
+	tokens := make([]admit.Issued, len(asked))
+	for i, g := range asked {
+		tokens[i] = admit.Issued{Grant: trust.Grant{Key: g.ID, Issuer: g.Issuer, Uses: g.Uses, Depot: g.Depot, Expires: g.Expires}, Height: g.Issued}
+		copy(tokens[i].Signature[:], g.Signature)
 	}
-	issued, err := k.role.IssueTokens(specs)
-	tokens := make([]control.Token, len(issued))
-	for i, t := range issued {
-		tokens[i] = query.NewToken(t, requests[i].Label)
+	judge, err := ask(ctx, s, func(k signerRole) (func() ([]control.Token, error), error) {
+		authority, read := authorityOf(k), k.role.Book().JudgeTokens(tokens)
+		return func() ([]control.Token, error) {
+			list, err := read()
+			return describeTokens(authority, list), classify(err)
+		}, nil
+	})
+	if err != nil {
+		return nil, err
 	}
-	return tokens, err
+	return judge()
+}
+
+// readmitting lists the live tokens that admit to one of some depots.
+func readmitting(k signerRole, depots []string) (control.SomeTokens, error) {
+	asked := map[string]bool{"": true}
+	for _, depot := range depots {
+		asked[trust.FoldName(depot)] = true
+	}
+	return someTokens(k, func(t *admit.TokenInfo) bool {
+		return asked[trust.FoldName(t.Depot)] || asked[trust.UnknownDepot(trust.DepotOf(t.Depot))]
+	}), nil
+}
+
+// endedBy lists the live tokens and permits of the signers that a proposal removes. A recovery ends them all.
+func endedBy(k signerRole, p *proposal.Proposal) (ends control.Ends) {
+	if p.Change == nil {
+		return ends
+	}
+	ended := func(issuer trust.SignerID) bool { return p.Recovers() || p.Change.Authority.Active(issuer) == nil }
+	if !slices.ContainsFunc(authorityOf(k).ActiveIDs(), ended) {
+		return ends
+	}
+	ends.TokensEnded = someTokens(k, func(t *admit.TokenInfo) bool { return ended(t.Issuer) })
+	for _, permit := range k.role.Book().Permits() {
+		if ended(permit.Issuer) && !permit.Withdrawn {
+			ends.PermitsEnded = append(ends.PermitsEnded, describePermit(k, permit))
+		}
+	}
+	return ends
+}
+
+func someTokens(k signerRole, wanted func(*admit.TokenInfo) bool) control.SomeTokens {
+	live := k.role.Book().LiveTokens(wanted)
+	if len(live) == 0 {
+		return control.SomeTokens{}
+	}
+	return control.SomeTokens{Count: len(live), Tokens: describeTokens(authorityOf(k), live[:min(len(live), control.MaxListed)])}
 }
 
 var tokenStates = map[trust.Refusal]string{
@@ -108,61 +145,16 @@ var tokenStates = map[trust.Refusal]string{
 	trust.ErrTokenUsedUp:    control.TokenUsedUp,
 	trust.ErrTokenExpired:   control.TokenExpired,
 	trust.ErrTokenWithdrawn: control.TokenWithdrawn,
+	trust.ErrNotSigner:      control.TokenWithdrawn, // with its signer
 }
 
-func judgeTokens(ctx context.Context, s *supervisor[signerRole], asked []control.Grant) ([]control.Token, error) {
-	tokens := make([]signer.Issued, len(asked))
-	for i, g := range asked {
-		tokens[i] = signer.Issued{Grant: trust.Grant{Key: g.ID, Issuer: g.Issuer, Uses: g.Uses, Depot: g.Depot, Expires: g.Expires}, Height: g.Issued}
-		copy(tokens[i].Signature[:], g.Signature)
-	}
-	judge, err := ask(ctx, s, func(k signerRole) (func() ([]signer.TokenInfo, error), error) { return k.role.JudgeTokens(tokens), nil })
-	if err != nil {
-		return nil, err
-	}
-	list, err := judge()
-	return describeTokens(list), classify(err)
-}
-
-func listTokens(k signerRole, _ control.None) ([]control.Token, error) {
-	tokens := describeTokens(k.role.Tokens())
-	if key, some := k.role.UnlistedTokens(); some {
-		tokens = append(tokens, control.Token{ID: key, State: control.TokenUnknown, Unlisted: true})
-	}
-	return tokens, nil
-}
-
-func describeTokens(list []signer.TokenInfo) []control.Token {
-	tokens := []control.Token{}
-	for _, t := range list {
-		state, known := tokenStates[t.Refusal]
-		if !known {
-			state = control.TokenWithdrawn // with its signer
+func describeTokens(authority *trust.Authority, list []admit.TokenInfo) []control.Token {
+	tokens := make([]control.Token, len(list))
+	for i, t := range list {
+		tokens[i] = control.Token{
+			ID: t.Key, Issuer: query.SignerName(authority, t.Issuer), Label: t.Label, Depot: t.Depot,
+			Uses: t.Uses, Used: t.Used, Expires: t.Expires, State: tokenStates[t.Refusal], Issued: t.Issued,
 		}
-		tokens = append(tokens, control.Token{ID: t.Key, Label: t.Label, Depot: t.Depot, Uses: t.Uses, Used: t.Used, Expires: t.Expires.UTC(), State: state, Issued: t.Issued, Unlisted: t.Unlisted})
 	}
 	return tokens
-}
-
-// readmitting lists the live tokens that admit to one of some depots.
-func readmitting(k signerRole, depots []string) (control.SomeTokens, error) {
-	return someTokens(slices.DeleteFunc(k.role.Tokens(), func(t signer.TokenInfo) bool {
-		inDepot := func(depot string) bool { return trust.FoldName(depot) == trust.FoldName(t.Depot) }
-		return t.Refusal != 0 || t.Depot != "" && !slices.ContainsFunc(depots, inDepot)
-	})), nil
-}
-
-// endedBy lists the live tokens of this signer, if a proposal removes it.
-func endedBy(k signerRole, p *proposal.Proposal) (ends control.Ends) {
-	if status := k.role.Status(); status.Current && p.Change != nil && p.Change.Authority.Active(status.ID) == nil {
-		ends.TokensEnded = someTokens(slices.DeleteFunc(k.role.Tokens(), func(t signer.TokenInfo) bool { return t.Refusal != 0 }))
-	}
-	return ends
-}
-
-func someTokens(list []signer.TokenInfo) control.SomeTokens {
-	if len(list) == 0 {
-		return control.SomeTokens{}
-	}
-	return control.SomeTokens{Count: len(list), Tokens: describeTokens(list[:min(len(list), control.MaxListed)])}
 }

@@ -11,9 +11,9 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/home"
+	"meshlock/internal/migrate"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/daemon"
-	"meshlock/internal/operator/permit"
 )
 
 const (
@@ -58,7 +58,7 @@ func (e *exam) checkFiles() {
 		e.found(Failure, "genesis", "start it with --genesis and the file that init wrote", "%v", err)
 	}
 	if e.config.Role == home.Signer {
-		if _, err := permit.OpenBook(e.dir.Permits()); err != nil {
+		if _, err := migrate.ReadPermits(e.dir.Permits()); err != nil {
 			e.found(Failure, "permits", "before the next start, restore a backup --with-permits, or move the file away and create the permits again", "%v", err)
 		}
 	}

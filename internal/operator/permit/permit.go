@@ -1,11 +1,10 @@
 // Package permit lets a provisioning pipeline get join tokens from a signer on
 // which it has no login.
 //
-// A permit is a key, and the signer keeps its limits: a depot, so many machines a
-// day, a longest life for a token, and an expiry. The pipeline dials the signer's
-// permit port, both ends prove their keys, and the only thing that can be asked
-// for is a token. The signer keeps no secret of the permit's, and withdrawing a
-// permit ends it at once. Its key then goes into the log, which no old disk can undo.
+// A permit is a key, and the log holds its limits: a depot, so many machines a day,
+// a longest life for a token, and an expiry. The pipeline dials the signer's permit
+// port, both ends prove their keys, and the only thing that can be asked for is a
+// token. This package is the pipeline's half; signer/admit judges the request.
 package permit
 
 import (

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"meshlock/internal/core/proposal"
-	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/migrate"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/terminal"
 	"meshlock/internal/protocol/ledger"
@@ -23,10 +23,11 @@ func (v View) Log(request control.LogRequest) ([]control.LogEntry, error) {
 	if request.Before > 0 {
 		height = min(height, request.Before-1)
 	}
-	log := []control.LogEntry{}
+	log, withdrawals := []control.LogEntry{}, v.newWithdrawalReader()
 	for ; len(log) < min(request.Limit, maxLogEntries); height-- {
 		if height == 0 {
-			return append(log, genesisEntry(state)), nil
+			log = append(log, genesisEntry(state))
+			break
 		}
 		if gap := v.Ledger.GapAt(height); gap != nil {
 			log, height = append(log, v.gapEntry(gap)), gap.After+1
@@ -41,10 +42,11 @@ func (v View) Log(request control.LogRequest) ([]control.LogEntry, error) {
 			return nil, err
 		}
 		for i := len(entries) - 1; i >= 0; i-- {
+			withdrawals.note(len(log), &state.Epochs[block.Header.Epoch].Summary.Authority, &entries[i])
 			log = append(log, v.logEntry(&block.Header, &entries[i]))
 		}
 	}
-	return log, nil
+	return withdrawals.describe(log), nil
 }
 
 func genesisEntry(state *trust.State) control.LogEntry {
@@ -84,10 +86,19 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 	if u.Kind == trust.KindChange {
 		entry.Items = proposal.DescribeChange(&v.head.Epochs[header.Epoch].Summary, u.Change)
 	}
+	if u.Kind.IsRecord() {
+		entry.Items = describeRecord(authority, u.Record)
+		for i := 0; e.Outcomes[0].Refusal != 0 && i < len(entry.Items); i++ {
+			entry.Items[i] += " (refused: " + e.Outcomes[0].Refusal.Error() + ")"
+		}
+	}
+	if u.Kind.IsRecord() || u.Kind == trust.KindWithdraw { // a withdrawalReader describes that
+		return entry
+	}
 	for i, outcome := range e.Outcomes {
-		if u.Kind == trust.KindAdmit && proviso.Is(&u.Admissions[i]) {
+		if u.Kind == trust.KindAdmit && migrate.IsProviso(&u.Admissions[i]) {
 			continue
-		} else if u.Kind == trust.KindRevouch && u.Revouches[i].Vouch == (trust.Signature{}) && outcome.Refusal != 0 {
+		} else if u.Kind == trust.KindRevouch && migrate.IsDrain(&u.Revouches[i]) && outcome.Refusal != 0 {
 			entry.Items = append(entry.Items, "nobody, to end its admissions that were waiting")
 			continue
 		}
@@ -118,10 +129,6 @@ func describeItem(u *trust.Update, item int, old *trust.Credential) string {
 		return terminal.Count(len(u.Bound), "machine") + " that joined while agents of 0.8.0 were supported"
 	case u.Kind == trust.KindRestore || u.Kind == trust.KindReclaim:
 		return fmt.Sprintf("%s in %s", u.Credential.Name, u.Credential.Depot)
-	case u.Kind == trust.KindWithdraw && u.Tokens[item] == trust.LostTokens(u.Signer):
-		return "any token of its own that it has no record of"
-	case u.Kind == trust.KindWithdraw:
-		return fmt.Sprintf("token %.16s, or the permit, label or depot with that key", u.Tokens[item])
 	case old == nil && u.Kind == trust.KindRevoke:
 		return fmt.Sprintf("identity %.16s", u.Targets[item].Identity)
 	case old == nil:

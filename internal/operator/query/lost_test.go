@@ -85,6 +85,7 @@ func TestAListHasOrNamesEveryMachineThatMatches(t *testing.T) {
 		u.Sign(f.ID, 2, u.After, f.Signers[2].Signing)
 		return m, u
 	}
+	f.commit(t, f.Record(2, trusttest.Batch(token, 9)))
 	other := f.admit(t, "other")
 	rotated, u := byToken("till-rotated")
 	f.commit(t, u)

@@ -26,12 +26,13 @@ type View struct {
 	// Shown is the height of a head that is proved sealed, if the ledger lacks it.
 	Shown   uint64
 	head    *trust.State
+	records []*trust.Logged
 	denials *trust.Denials
 }
 
 // NewView returns the view of a ledger as it stands.
 func NewView(l *ledger.Ledger, denials *trust.Denials) View {
-	return View{Ledger: l, Furthest: l.State(), head: l.State(), denials: denials.Clone()}
+	return View{Ledger: l, Furthest: l.State(), head: l.State(), records: l.Records(), denials: denials.Clone()}
 }
 
 // An Answer is the slow part of a question, which any goroutine may work out.

@@ -77,13 +77,21 @@ func WholeNumber(cell string) (uint32, error) {
 // Read finds the table whose heading has one of the columns in names, and perhaps
 // some of the others. All are in lower case. It leaves out empty rows and repeated headings.
 func Read(r io.Reader, names []string, others ...string) (*Table, error) {
+	return ReadUpTo(r, maxBytes, names, others...)
+}
+
+// ErrTooLarge reports a file that is over its limit.
+var ErrTooLarge = errors.New("the file is larger")
+
+// ReadUpTo is Read with another limit, in bytes, for a file that meshlock wrote itself.
+func ReadUpTo(r io.Reader, maxBytes int64, names []string, others ...string) (*Table, error) {
 	decoder := textunicode.BOMOverride(transform.Nop)
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(r, decoder), maxBytes+1))
 	if err != nil {
 		return nil, err
 	}
-	if len(data) > maxBytes {
-		return nil, fmt.Errorf("the file is larger than %d MiB", maxBytes>>20)
+	if int64(len(data)) > maxBytes {
+		return nil, fmt.Errorf("%w than %d MiB", ErrTooLarge, maxBytes>>20)
 	}
 	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.ToValidUTF8(string(data), string(unicode.ReplacementChar)))
 	if strings.ContainsRune(text, 0) {

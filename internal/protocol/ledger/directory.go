@@ -15,6 +15,7 @@ type Loaded struct {
 	earlier   earlier
 	began     uint64 // the height at which the directory did
 	tokens    uint64 // rows
+	records   []*trust.Logged
 }
 
 // A missed is what one block did, while the ledger had no directory to record it in.
@@ -47,7 +48,7 @@ func (l *Ledger) SetDirectory(loaded *Loaded) {
 	if l.directory != nil {
 		return // it has begun again meanwhile
 	}
-	l.directory, l.earlier, l.tokens = loaded.directory, loaded.earlier, loaded.tokens
+	l.directory, l.earlier, l.tokens, l.records = loaded.directory, loaded.earlier, loaded.tokens, loaded.records
 	for _, block := range l.missed {
 		if block.height > loaded.height {
 			changed := newChanges()
@@ -55,6 +56,7 @@ func (l *Ledger) SetDirectory(loaded *Loaded) {
 			l.directory.Record(block.effects)
 			l.earlier.follow(block.effects)
 			l.tokens += changed.newTokens
+			l.records = append(l.records, recordsOf(block.effects)...)
 		}
 	}
 	l.missed = nil
@@ -113,7 +115,7 @@ func (l *Ledger) loadDirectory(r reader, head *trust.State) (*Loaded, error) {
 	began := beginning(head, gaps)
 	loaded := &Loaded{height: head.Height(), directory: trust.NewDirectory(head, l.isSealed), began: began.Header.Height}
 	loaded.directory.LoadBeginning(began)
-	loads := []func(reader, *trust.State) error{loaded.loadCredentials, loaded.loadFormer, loaded.loadTokens}
+	loads := []func(reader, *trust.State) error{loaded.loadCredentials, loaded.loadFormer, loaded.loadTokens, loaded.loadRecords}
 	together := min(len(loads), int(partsFor(head.Summary.Admissions)))
 	if err := parallel.Each(len(loads), together, func(i int) error { return loads[i](r, head) }); err != nil {
 		return nil, err

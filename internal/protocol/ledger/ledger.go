@@ -46,6 +46,9 @@ type Ledger struct {
 	fork      *trust.Fork
 	tokens    uint64 // rows
 	vacatedTo uint64 // as in vacatedRow
+	// records are those of the rows, once the directory is set. RecordRows counts the rows before that too.
+	records    []*trust.Logged
+	recordRows uint64
 	// decoded is the block last searched. Retries come in runs for one block.
 	decoded atomic.Pointer[trust.Applied]
 }
@@ -86,6 +89,7 @@ func (l *Ledger) append(next *trust.State, applied []trust.Applied) error {
 	changed := newChanges()
 	for i := range applied {
 		w.putBlock(&applied[i], l.reader)
+		l.putRecords(&w, applied[i].Effects)
 		changed.note(applied[i].Effects, directory)
 		directory.Record(applied[i].Effects)
 		l.earlier.follow(applied[i].Effects)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -27,7 +28,7 @@ func history(seed uint64, blocks int) *trusttest.Network {
 	machines := n.Enrol(0, "north", 130)
 	late := n.Enrol(0, "north", 1)[0]
 	n.Commit(n.Remove(0, 1, 1, true))
-	n.Commit(n.Sign(1, trust.Update{Kind: trust.KindRevouch, Revouches: []trust.Revouch{n.Revouch(1, late)}}))
+	n.Commit(n.Sign(1, trust.Update{Kind: trust.KindRevouch, Revouches: []trust.Revouch{n.Revouch(1, late)}}), n.Record(3, trusttest.Batch(tokenKey, 1000)))
 	for range blocks {
 		i := random.IntN(len(machines))
 		switch m := machines[i]; random.IntN(6) {
@@ -43,7 +44,7 @@ func history(seed uint64, blocks int) *trusttest.Network {
 			admit.Admissions[0].Token, admit.Admissions[0].TokenUses = tokenKey, 1000
 			n.Commit(n.Rotate(m), n.Sign(3, admit))
 		default:
-			n.Commit(n.Rotate(m))
+			n.Commit(n.Rotate(m), n.Record(4, &trust.Closure{Label: fmt.Sprint(i)}))
 		}
 	}
 	n.Commit(n.Sign(4, trust.Update{Kind: trust.KindWithdraw, Tokens: []trust.PublicKey{tokenKey}}))
@@ -84,6 +85,11 @@ func filled(t testing.TB, n *trusttest.Network, run int) (*Ledger, *kvtest.Memor
 // answers gathers all that a ledger will say, or its first error.
 func answers(l *Ledger, n *trusttest.Network) (all []byte, err error) {
 	all = codec.Append(l.State().Snapshot(), new(l.Directory().Token(tokenKey)))
+	for _, record := range append(l.Records(), l.Directory().Registry.Find(tokenKey)) {
+		if record != nil {
+			all = codec.Append(all, record)
+		}
+	}
 	for after := uint64(0); after < l.State().Height(); {
 		blocks, err := l.Blocks(after, 2000)
 		if err != nil {

@@ -54,6 +54,9 @@ func OpenHead(db kv.Map, genesis trust.Checkpoint, v *trust.Verifier) (*Ledger, 
 	if _, err := l.get(vacatedRow.key(), number(&l.vacatedTo)); err != nil {
 		return nil, err
 	}
+	if _, err := l.get(recordCountRow.key(), number(&l.recordRows)); err != nil {
+		return nil, err
+	}
 	if err := l.loadDenials(); err != nil {
 		return nil, err
 	}

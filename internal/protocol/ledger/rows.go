@@ -28,6 +28,9 @@ const (
 	vacatedNameRows table = 'V' // by folded name: a machine that had it was revoked
 	vacatedHostRows table = 'A' // by mesh address: the same
 
+	recordCountRow table = 'R' // how many record rows there are, or missing for none
+	recordRows     table = 'r' // by number: a record, with its place in the log
+
 	denialRows     table = 'D' // by ID: a denial
 	blockRows      table = 'b' // by height: the block, with its seal if that is held
 	epochRows      table = 'e' // by epoch: the checkpoint that opened it

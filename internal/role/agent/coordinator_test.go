@@ -164,5 +164,17 @@ func (c *coordinator) admit(request *trust.JoinRequest) error {
 	if err := c.net.Directory.CheckAdmission(&admission); err != nil {
 		return err
 	}
-	return c.seal(c.net.Sign(grant.Issuer, trust.Update{Kind: trust.KindAdmit, Admissions: []trust.Admission{admission}}))
+	update := trust.Update{Kind: trust.KindAdmit, Admissions: []trust.Admission{admission}}
+	if !c.net.State.Authority().HasRecords() || c.net.Directory.Registry.Find(grant.Key) != nil {
+		return c.seal(c.net.Sign(grant.Issuer, update))
+	}
+	// The token's record shares the block of its first use, so that each join takes one block.
+	record := c.net.Record(grant.Issuer, trusttest.Batch(grant.Key, grant.Uses))
+	update.Sign(c.net.ID, grant.Issuer, record.Position(), c.net.Signers[grant.Issuer].Signing)
+	if _, err := c.net.Propose(record, update); err != nil {
+		return err
+	}
+	c.sealed[update.Hash()] = c.net.Commit(record, update).Header.Height
+	c.publish()
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/sim"
 )
 
@@ -155,7 +156,7 @@ func TestALeaderHandsOverIfItsQuorumHoldsASignerThatDoesNotVote(t *testing.T) {
 				for i := range keys {
 					keys[i] = trust.GenerateKey(c.network.Entropy).Public()
 				}
-				c.voters[2].WithdrawTokens(keys, func(ledger.Receipt, error) {})
+				c.voters[2].Book().Withdraw(admit.Withdrawal{Keys: keys}, func(ledger.Receipt, error) {})
 			})
 		}, 40 * time.Second},
 		"it refuses every block": {func(c *cluster) { c.refuseAt(c.signers[1], func(*trust.Block) bool { return true }) }, 18 * time.Second},

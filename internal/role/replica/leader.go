@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
-	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
@@ -214,7 +213,7 @@ func (g *reign) inherited() *trust.Proposal {
 		return nil
 	}
 	proposal, err := trust.CheckProposal(g.head(), g.ledger.Directory(), g.verifier, block)
-	if err != nil || g.lacksStart(proposal) || g.feed.Denials().CheckBlock(proposal, g.ledger.Directory()) != nil || proviso.CheckBlock(proposal, g.ledger.Directory()) != nil {
+	if err != nil || g.lacksStart(proposal) || g.feed.Denials().CheckBlock(proposal, g.ledger.Directory()) != nil {
 		return nil
 	}
 	return proposal
@@ -227,7 +226,6 @@ func (g *reign) build() {
 		return
 	}
 	k := packing{head: g.head(), denials: g.feed.Denials(), setAside: g.setAside, inTurn: g.inTurn,
-		directory: directory, withdrawn: map[trust.PublicKey]bool{},
 		revoked: map[trust.Target]bool{}, builder: trust.NewBuilder(g.head(), directory, g.verifier)}
 	if err := k.builder.SetAnnex(g.annexes.after(g.head())); err != nil {
 		g.env.Fail(fmt.Errorf("the annex of block %d: %w", g.head().Height()+1, err))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 )
@@ -18,9 +17,6 @@ type packing struct {
 	inTurn   func(changes []*submission) []*submission
 	builder  *trust.Builder
 	revoked  map[trust.Target]bool // in this block
-	// directory is the head's, and withdrawn has the keys that this block adds to it.
-	directory *trust.Directory
-	withdrawn map[trust.PublicKey]bool
 	// refused holds what cannot follow the updates before it in this block. That
 	// becomes true of the log only if the block is sealed.
 	refused []refusal
@@ -93,7 +89,7 @@ func (k *packing) add(u *trust.Update) error {
 	if err := u.CheckNewKeys(k.head.Authority()); err != nil {
 		return err
 	}
-	if err := cmp.Or(k.denials.CheckUpdate(u, k.builder.Meant), k.setAside(u), proviso.Check(u, k.isWithdrawn)); err != nil {
+	if err := cmp.Or(k.denials.CheckUpdate(u, k.builder.Meant), k.setAside(u)); err != nil {
 		return err
 	}
 	outcomes, err := k.builder.AddChecked(u)
@@ -102,14 +98,7 @@ func (k *packing) add(u *trust.Update) error {
 			k.revoked[u.Targets[i]] = true
 		}
 	}
-	for _, key := range u.Tokens[:min(len(outcomes), len(u.Tokens))] {
-		k.withdrawn[key] = true
-	}
 	return err
-}
-
-func (k *packing) isWithdrawn(key trust.PublicKey) bool {
-	return k.withdrawn[key] || k.directory.Token(key).Withdrawn
 }
 
 // sortRivals puts authority changes in the order of the fork choice.

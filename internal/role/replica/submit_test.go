@@ -9,9 +9,11 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/replica"
+	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/sim"
 )
 
@@ -236,8 +238,12 @@ func TestLookupsAndGenesis(t *testing.T) {
 
 func TestJoinReachesTheIssuerAndItsReplyComesBack(t *testing.T) {
 	c := newCluster(t, shape{replicas: 3, machines: 1})
-	grant := trust.Grant{Issuer: 2, Uses: 1, Expires: uint64(sim.Epoch.Add(time.Hour).Unix())}
-	token := c.network.State.NewToken(c.network.Signers[2].Signing, [32]byte{7}, grant)
+	var token *trust.Token
+	c.await(5*time.Second, "the issuer", func() bool { return c.voters[2].Status().Ready })
+	c.voters[2].Book().IssueTokens([]admit.TokenSpec{{Uses: 1, Lifetime: time.Hour}}, func(issued []*trust.Token, _ ledger.Receipt, err error) {
+		token = trusttest.Must(issued, err)[0]
+	})
+	c.await(2*time.Second, "a token", func() bool { return token != nil })
 	m := c.network.NewMachine("depot")
 	p := c.probe("machine", c.followers()[0])
 	node.Send(p, &wire.Join{Tag: 42, Request: token.Request(m.Application)})

@@ -2,33 +2,32 @@ package signer
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
-	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/admit"
 )
-
-func (c *cluster) withdraw(signer int, token *trust.Token) *result[ledger.Receipt] {
-	r := expect[ledger.Receipt](c)
-	c.signers[signer].WithdrawTokens([]trust.PublicKey{token.Grant.Key}, r.done)
-	return r
-}
 
 // The fleet here is 2,600 machines, of which 2,000 share a token.
 func TestC15UnattendedEnrolmentAddsNoTrustedKey(t *testing.T) {
 	c := newCluster(t, 4)
 	authority := c.head().Authority().Hash()
 	shared := c.token(0, TokenSpec{Uses: 2000, Lifetime: time.Hour})
+	var single [4][]*trust.Token
+	for signer := range single {
+		single[signer] = c.issue(signer, slices.Repeat([]TokenSpec{{Uses: 1, Lifetime: time.Hour}}, 150)...).must()
+	}
 	var machines []*trusttest.Machine
 	var joins []*result[*wire.JoinReply]
 	for i := range 2600 {
 		token := shared
 		if i >= 2000 {
-			token = c.token(i%4, TokenSpec{Uses: 1, Lifetime: time.Hour})
+			token = single[i%4][(i-2000)/4]
 		}
 		machines = append(machines, c.net.NewMachine("depot"))
 		joins = append(joins, c.join(token.Request(machines[i].Application)))
@@ -84,7 +83,7 @@ func TestC16EachRefusalOfATokenHasItsReason(t *testing.T) {
 			if c.head().Height() != height {
 				t.Error("the refusal was logged")
 			}
-			if listed := c.signers[1].Tokens()[0].Refusal; reason != trust.ErrTokenDepot && listed != reason {
+			if listed := c.signers[1].Book().Tokens()[0].Refusal; reason != trust.ErrTokenDepot && listed != reason {
 				t.Errorf("the list says %v", listed)
 			}
 		})
@@ -111,7 +110,7 @@ func TestAJoinNeedsTheTokenAndTheMachinesOwnKey(t *testing.T) {
 	m.Application.NodeKey[0]++
 	c.want(c.join(token.Request(m.Application)).wait(), trust.ErrBadSignature)
 	c.want(c.admit(0, m).wait(), trust.ErrBadSignature)
-	if c.head().Height() != 0 {
+	if c.head().Height() != 1 { // the token's record
 		t.Fatal("something was logged")
 	}
 }
@@ -201,27 +200,28 @@ func TestATokenWorksAfterItsIssuerLosesItsDisk(t *testing.T) {
 	token := c.token(0, TokenSpec{Uses: 2, Lifetime: time.Hour})
 	c.joinNew(token, "depot").must()
 	c.signers[0].restartWith(kvtest.NewMemory())
-	if _, err := c.signers[0].IssueTokens([]TokenSpec{{Uses: 1, Lifetime: time.Hour}}); !errors.Is(err, ErrBehind) {
+	if err := c.issue(0, TokenSpec{Uses: 1, Lifetime: time.Hour}).wait(); !errors.Is(err, ErrBehind) {
 		t.Errorf("a token would have pinned an old head: %v", err)
 	}
 	c.joinNew(token, "depot").must()
 	c.want(c.joinNew(token, "depot").wait(), trust.ErrTokenUsedUp)
-	if list := c.signers[0].Tokens(); len(list) != 1 || list[0].Used != 2 {
+	if list := c.signers[0].Book().Tokens(); len(list) != 1 || list[0].Used != 2 {
 		t.Fatalf("the list is %+v", list)
 	}
 }
 
 func TestOneBadSpecIssuesNoToken(t *testing.T) {
-	s, good := newCluster(t, 1).signers[0], TokenSpec{Uses: 1, Lifetime: time.Hour}
+	c := newCluster(t, 1)
+	s, good := c.signers[0], TokenSpec{Uses: 1, Lifetime: time.Hour}
 	for _, bad := range []TokenSpec{
 		{Lifetime: time.Hour},
 		{Uses: 1},
-		{Uses: 1, Lifetime: MaxLifetime + 1},
+		{Uses: 1, Lifetime: admit.MaxLifetime + 1},
 		{Uses: 1, Lifetime: time.Hour, Depot: "a\x1b[2J"},
-		{Uses: 1, Lifetime: time.Hour, Label: string(make([]byte, MaxLabel+1))},
+		{Uses: 1, Lifetime: time.Hour, Label: string(make([]byte, trust.MaxLabel+1))},
 	} {
-		if _, err := s.IssueTokens([]TokenSpec{good, bad}); err == nil || len(s.Tokens()) > 0 {
-			t.Errorf("%+v: error %v, and %d tokens", bad, err, len(s.Tokens()))
+		if err := c.issue(0, good, bad).wait(); err == nil || len(s.Book().Tokens()) > 0 {
+			t.Errorf("%+v: error %v, and %d tokens", bad, err, len(s.Book().Tokens()))
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/sim"
 )
 
@@ -23,7 +24,7 @@ func (r *rack) growLarge() *trust.State {
 			trusttest.Must(r.net.Entropy.Read(keys[i][:]))
 		}
 		sealed := expect[ledger.Receipt](r.cluster)
-		r.signers[0].WithdrawTokens(keys, sealed.done)
+		r.signers[0].Book().Withdraw(admit.Withdrawal{Keys: keys}, sealed.done)
 		sealed.must()
 	}
 	r.settle()

@@ -17,8 +17,6 @@ type clocks struct {
 	call    clockCall
 	// leader is unproved, and only settles a tie between the signers' clocks.
 	leader time.Time
-	// lead is how far its own clock was ahead of most, when a quorum last told it the time.
-	lead time.Duration
 	// busyUntil is the uptime until which a block counts as following closely on the last.
 	busyUntil time.Duration
 }

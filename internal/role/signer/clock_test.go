@@ -221,7 +221,9 @@ func TestAFastSignerGivesNoTokenALongerLifeThanWasAskedFor(t *testing.T) {
 		c.signers[1].node.Skew = lead
 		c.world.Run(30 * time.Second)
 		for _, lifetime := range []time.Duration{5 * time.Second, time.Hour, 365 * 24 * time.Hour} {
-			tokens, err := c.signers[1].IssueTokens([]TokenSpec{{Uses: 1, Lifetime: lifetime}})
+			issued := c.issue(1, TokenSpec{Uses: 1, Lifetime: lifetime})
+			err := issued.wait()
+			tokens := issued.value
 			if (err != nil) != (2*lead > lifetime) {
 				t.Fatalf("%v ahead, for %v: %v", lead, lifetime, err)
 			} else if err != nil {
@@ -241,37 +243,36 @@ func TestASignerThatHasJustWokenDatesATokenRightOrNotAtAll(t *testing.T) {
 		for _, wallRanOn := range []bool{false, true} {
 			c := newCluster(t, signers)
 			s := c.signers[0]
-			wake := func(pause time.Duration, wallRanOn bool) error {
-				if s.standStill(pause); wallRanOn {
+			wake := func() *result[[]*trust.Token] {
+				s.standStill(pause)
+				if wallRanOn {
 					s.node.Skew += pause
 				}
-				dated := expect[struct{}](c)
-				s.AwaitIssuingTime(3*time.Second, func(err error) { dated.done(struct{}{}, err) })
-				return dated.wait()
+				return c.issue(0, TokenSpec{Uses: 1, Lifetime: lifetime})
 			}
 			c.world.Run(15 * time.Second)
-			c.check(wake(pause, wallRanOn))
-			token := c.token(0, TokenSpec{Uses: 1, Lifetime: lifetime})
+			token := wake().must()[0]
 			if lasts := expiry(&token.Grant).Sub(c.signers[1].env.Now()); lasts > lifetime || lasts < lifetime-2*time.Second {
 				t.Errorf("of %d signers, with a wall clock that ran on: %v, the token lasts %v", signers, wallRanOn, lasts)
 			}
-			if c.stopReplicas(); wallRanOn {
-				c.check(wake(0, false))
-				c.want(wake(5*time.Second, true), ErrBehind)
-			}
+			c.stopReplicas()
+			c.want(wake().wait(), ErrBehind)
 		}
 	}
 }
 
-func TestASignerThatWasAlwaysALittleFastIssuesWhileItIsCutOff(t *testing.T) {
+func TestASignerThatWasAlwaysALittleFastIssuesOnlyWithAQuorum(t *testing.T) {
 	c := newCluster(t, 4)
 	s := c.signers[0]
 	s.node.Skew = 3 * time.Second
 	c.world.Run(25 * time.Second)
 	c.stopReplicas()
-	dated := expect[struct{}](c)
-	s.AwaitIssuingTime(3*time.Second, func(err error) { dated.done(struct{}{}, err) })
-	c.check(dated.wait())
+	c.want(c.issue(0, TokenSpec{Uses: 1, Lifetime: time.Hour}).wait(), ErrBehind)
+	c.startReplicas()
+	c.rest()
+	if listed := s.Book().Tokens(); len(listed) > 0 {
+		t.Errorf("the request that failed has left %+v", listed)
+	}
 	token := c.token(0, TokenSpec{Uses: 1, Lifetime: time.Hour})
 	if lasts := expiry(&token.Grant).Sub(c.signers[1].env.Now()); lasts > time.Hour || lasts < time.Hour-2*time.Second {
 		t.Errorf("the token lasts %v", lasts)

@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/admit"
 )
 
 // A signer that is paused with its clocks cannot tell, and all that it knows of the time is then slow. So
@@ -41,7 +42,7 @@ type timeWaiter struct {
 // AwaitTime calls done once the signer's idea of the time rests on what a quorum has said since the call.
 func (b *base) AwaitTime(patience time.Duration, done func(error)) {
 	c := &b.clocks.call
-	if len(c.asked)+len(c.next) >= maxApplicants {
+	if len(c.asked)+len(c.next) >= admit.MaxApplicants {
 		done(ErrBusy)
 		return
 	}
@@ -125,7 +126,7 @@ func (b *base) concludeClockCall() {
 		return // only the leader's clock can settle it
 	}
 	served := c.asked
-	c.open, c.asked, b.clocks.lead = false, nil, b.env.Now().Sub(low)
+	c.open, c.asked = false, nil
 	b.planClockCall()
 	for _, w := range served {
 		w.done(nil)

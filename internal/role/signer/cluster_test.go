@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
+	"meshlock/internal/migrate"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
@@ -43,6 +44,7 @@ type testSigner struct {
 	node       *sim.Node
 	db         *kvtest.Memory
 	lostWrites bool
+	oldPermits []migrate.Permit
 	world      *sim.World
 	// override is the next start's Config.Coordinators.
 	override []trust.Coordinator
@@ -103,7 +105,7 @@ func (c *cluster) addSigner(id trust.SignerID, db *kvtest.Memory) *testSigner {
 	s, keys := &testSigner{db: db, world: c.world}, c.net.Signers[id]
 	s.node = c.world.Add(fmt.Sprint("signer-", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
 		s.db.Crash()
-		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.remember, LostWrites: s.lostWrites})
+		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.remember, LostWrites: s.lostWrites, OldPermits: s.oldPermits})
 		if err == nil {
 			s.Signer = started
 			started.SayRelease(s.release)
@@ -232,9 +234,7 @@ func (c *cluster) enrol(signer, count int) (targets []trust.Target) {
 
 func (c *cluster) token(signer int, spec TokenSpec) *trust.Token {
 	c.t.Helper()
-	tokens, err := c.signers[signer].IssueTokens([]TokenSpec{spec})
-	c.check(err)
-	return tokens[0]
+	return c.issue(signer, spec).must()[0]
 }
 
 func (c *cluster) join(request trust.JoinRequest) *result[*wire.JoinReply] {

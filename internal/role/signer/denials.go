@@ -27,7 +27,7 @@ func (s *Signer) Inherit(last *Signer) {
 	if last == nil {
 		return
 	}
-	s.inheritWithdrawals(last.tokenBook)
+	s.book.Inherit(last.book)
 	for _, d := range last.Denials().Open() {
 		_ = s.feed.Deny(d) // one that a lower head cannot judge is on other nodes too
 	}

@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/admit"
 )
 
 func TestRestoredSignersHearOneThatHasHeldMore(t *testing.T) {
@@ -153,7 +154,7 @@ func TestOneLostBlockThatASignerIsLockedOnIsLostToNone(t *testing.T) {
 func TestARecoveryThatALockedChangeVoidsIsStillSealed(t *testing.T) {
 	r := newRack(t, "oslo")
 	r.keepPasts()
-	leaked := r.token(0, TokenSpec{Depot: "oslo", Uses: 1, Lifetime: time.Hour})
+	leaked := r.tokenInBackup(TokenSpec{Depot: "oslo", Uses: 1, Lifetime: time.Hour})
 	r.enact(Draft{Edit: proposal.Edit{Refill: []string{"signer-0"}}}, 0, 1)
 	r.settle()
 	r.world.Run(time.Second)
@@ -189,7 +190,7 @@ func TestALockOnAChangeOfVotersHidesNoLaterBlock(t *testing.T) {
 func oweRecovery(t *testing.T) (r *rack, leaked *trust.Token) {
 	r = newSite(t, 1, 5, 1)
 	r.keepPasts()
-	leaked = r.token(0, TokenSpec{Depot: "depot0", Uses: 1, Lifetime: time.Hour})
+	leaked = r.tokenInBackup(TokenSpec{Depot: "depot0", Uses: 1, Lifetime: time.Hour})
 	r.enact(Draft{Edit: proposal.Edit{Refill: []string{"signer-0"}}}, 0, 1)
 	r.world.Run(time.Second)
 	r.signers[2].node.Crash()
@@ -217,7 +218,7 @@ func TestARecoveryIsStillOwedAfterAllSignersRestart(t *testing.T) {
 	r, leaked := oweRecovery(t)
 	for range 3 { // which takes the log beyond the lost blocks
 		sealed := expect[ledger.Receipt](r.cluster)
-		r.signers[1].WithdrawTokens([]trust.PublicKey{trust.GenerateKey(r.net.Entropy).Public()}, sealed.done)
+		r.signers[1].Book().Withdraw(admit.Withdrawal{Keys: []trust.PublicKey{trust.GenerateKey(r.net.Entropy).Public()}}, sealed.done)
 		sealed.must()
 	}
 	r.world.Run(time.Second)

@@ -23,8 +23,7 @@ func TestNewNamesAreNotPaddedAndStoredOnesStayValid(t *testing.T) {
 		c.want(c.admit(1, calledBy(n, n.NewMachine("x"), name, "hq")).wait(), trust.ErrBadName)
 	}
 	c.want(c.admit(1, n.NewMachine("hq\u00a0")).wait(), trust.ErrBadName)
-	_, err := c.signers[1].IssueTokens([]TokenSpec{{Uses: 1, Depot: "hq\u00a0", Lifetime: time.Hour}})
-	c.want(err, trust.ErrBadName)
+	c.want(c.issue(1, TokenSpec{Uses: 1, Depot: "hq\u00a0", Lifetime: time.Hour}).wait(), trust.ErrBadName)
 	c.admit(1, stored).must()
 	c.admit(1, calledBy(n, n.NewMachine("x"), "-1 a\u00a0b", "york\u00a0")).must()
 	c.joinNew(c.depotToken(1, "york\u00a0"), "york\u00a0").must()

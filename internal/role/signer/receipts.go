@@ -6,6 +6,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
+	"meshlock/internal/role/signer/admit"
 )
 
 // receipts is what the signer knows of the replicas' disks. A leader spreads a
@@ -43,7 +44,7 @@ func (o *outbox) AwaitSaved(height uint64, done func(error)) {
 		at := max(0, slices.IndexFunc(sealed.Entries, func(e trust.Entry) bool { return e.Update.Change != nil }))
 		call := o.client.AwaitReceipt(&sealed.Entries[at].Update, func() { r.note(height) })
 		r.awaited[height] = &awaitedReceipt{call, []func(error){done}}
-	case len(block.waiters) >= maxApplicants:
+	case len(block.waiters) >= admit.MaxApplicants:
 		done(ErrBusy)
 	default:
 		block.waiters = append(block.waiters, done)

@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/admit"
 )
 
 // recoverLog seals a recovery that loses no block.
@@ -148,8 +149,7 @@ func TestALabelsWithdrawalThatWaitsAcrossARecoveryGetsItsReceipt(t *testing.T) {
 	r.restore(r.snapshot)
 	r.run(0, latest)
 	r.survey(0)
-	withdrawn := expect[ledger.Receipt](r.cluster)
-	r.signers[2].WithdrawLabels(nil, []string{AnyLabel}, withdrawn.done)
+	withdrawn := r.end(2, admit.Withdrawal{Labels: []string{"tills"}, Through: r.signers[2].state().Height()})
 	r.approveRecovery()
 	if receipt := withdrawn.must(); receipt.Head.Height <= latest.Height() {
 		t.Errorf("the receipt is %+v", receipt)

@@ -37,9 +37,6 @@ func (s *Signer) startRecovery() error {
 	return nil
 }
 
-// EndedByRecovery reports whether a token or permit that was issued at a height has ended, as its withdrawal may be lost.
-func (b *base) EndedByRecovery(issued uint64) bool { return issued < b.state().Summary.Recovered() }
-
 // asLogged returns what the directory calls a target's machine, whether either is a stand-in or not.
 func (b *base) asLogged(target trust.Target) trust.Target {
 	directory, k := b.ledger.Directory(), b.ledger.Known(target.Slot)

@@ -8,14 +8,12 @@ import (
 	"meshlock/internal/protocol/ledger"
 )
 
-// dropAdmissions follows a recovery, which has ended their tokens. Their machines ask again.
+// dropAdmissions follows a recovery, which has ended every token and permit. Those who wait for one ask again.
 func (s *Signer) dropAdmissions() {
 	q := &s.sequences[trust.SequenceVouch]
 	for _, j := range slices.Clone(q.jobs) {
-		if !j.drains {
-			q.remove(j)
-			tell(j.waiters, ledger.Receipt{}, ErrBusy)
-		}
+		q.remove(j)
+		tell(j.waiters, ledger.Receipt{}, ErrBusy)
 	}
 }
 

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/retry"
 )
 
 const (
@@ -40,20 +40,6 @@ type job struct {
 	next    trust.Position // where it leaves the sequence; zero until it is numbered
 	sending *submission
 	waiters []func(ledger.Receipt, error)
-	// prefaces marks one that only says something of the revocation after it.
-	prefaces bool
-	// drains marks one that vouches for nobody, and only takes the sequence past what was signed before it.
-	drains bool
-}
-
-// waiting counts the jobs as an operator would, to whom a revocation and its preface are one.
-func (q *sequence) waiting() (count int) {
-	for i, j := range q.jobs {
-		if !j.prefaces || i == len(q.jobs)-1 {
-			count++
-		}
-	}
-	return count
 }
 
 func contentOf(u trust.Update) trust.Hash {
@@ -85,24 +71,11 @@ func (o *outbox) enqueue(u trust.Update, done func(ledger.Receipt, error)) (*job
 	return j, nil
 }
 
-// maxWaiters bounds the callers that wait for one thing. Those who gave up long
-// ago are the first to go.
-const maxWaiters = 64
-
 func addWaiter[T any](waiters []func(T, error), done func(T, error)) []func(T, error) {
-	if len(waiters) == maxWaiters {
-		var none T
-		waiters[0](none, ErrBusy)
-		waiters = waiters[1:]
-	}
-	return append(waiters, done)
+	return retry.Add(waiters, done)
 }
 
-func tell[T any](waiters []func(T, error), result T, err error) {
-	for _, done := range waiters {
-		done(result, err)
-	}
-}
+func tell[T any](waiters []func(T, error), result T, err error) { retry.Tell(waiters, result, err) }
 
 func (q *sequence) find(content trust.Hash) *job {
 	if i := slices.IndexFunc(q.jobs, func(j *job) bool { return j.content == content }); i >= 0 {
@@ -141,7 +114,7 @@ func (s *Signer) settleSequences(applied []trust.Applied) {
 		return
 	}
 	// Waiters may add jobs, so they are told once the sequences are in order.
-	outcomes := append(s.takeSealed(applied), s.takeLapsed()...)
+	outcomes := s.takeSealed(applied)
 	id, err := s.id()
 	if err == nil {
 		s.dropNeedless(id)
@@ -176,18 +149,6 @@ func (o *outbox) takeSealed(applied []trust.Applied) (outcomes []func()) {
 				receipt := ledger.Receipt{Update: entry.Update.Hash(), Head: trust.Head{Height: block.Header.Height, Hash: block.Hash}, Outcomes: entry.Outcomes}
 				outcomes = append(outcomes, func() { tell(j.waiters, receipt, nil) })
 			}
-		}
-	}
-	return outcomes
-}
-
-// takeLapsed ends the admissions that no signer will vote for, so that the next update takes their number.
-func (s *Signer) takeLapsed() (outcomes []func()) {
-	q := &s.sequences[trust.SequenceVouch]
-	for _, j := range slices.Clone(q.jobs) {
-		if err := proviso.Check(&j.update, s.marked); err != nil {
-			q.remove(j)
-			outcomes = append(outcomes, func() { tell(j.waiters, ledger.Receipt{}, err) })
 		}
 	}
 	return outcomes

@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/sim"
 )
 
@@ -87,7 +88,7 @@ func TestARevocationOvertakesABurstOfAdmissions(t *testing.T) {
 	c := newCluster(t, 4)
 	target := c.enrol(0, 1)[0]
 	var last *result[Admitted]
-	for range 5 * batchSize {
+	for range 5 * admit.BatchSize {
 		last = c.admit(0, c.net.NewMachine("depot"))
 	}
 	c.world.Run(time.Millisecond)

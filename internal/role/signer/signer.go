@@ -22,6 +22,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/migrate"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/ledger"
@@ -29,13 +30,15 @@ import (
 	"meshlock/internal/protocol/relay"
 	"meshlock/internal/protocol/stampbook"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/admit"
+	"meshlock/internal/role/signer/retry"
 )
 
 var (
 	// ErrBusy means that too much is waiting. Nothing was done; try again later.
-	ErrBusy = errors.New("the signer has too much waiting")
+	ErrBusy = retry.ErrBusy
 	// ErrBehind means that the signer has yet to catch up with the log.
-	ErrBehind = errors.New("the signer is still catching up with the log")
+	ErrBehind = retry.ErrBehind
 	// ErrStopped means that the signer vouches for no more machines.
 	ErrStopped = errors.New("the signer has stopped admitting, because its removal is proposed")
 )
@@ -52,6 +55,8 @@ type Config struct {
 	Remember func(Past)
 	// LostWrites says that DB lacks writes that it had confirmed.
 	LostWrites bool
+	// OldPermits are those that a release up to 0.8.0 kept in a file. The signer logs them once the network has records.
+	OldPermits []migrate.Permit
 	// Coordinators, if set, are dialled in place of the authority's, as a client.Override.
 	Coordinators []trust.Coordinator
 	// Dials, if set, is how many machines it may be dialling at once, in place of MostDials.
@@ -63,11 +68,11 @@ type Signer struct {
 	*base
 	*sealer
 	*outbox
-	*tokenBook
 	*proposalStore
 	*presence
 
-	joins      joins
+	book       *admit.Book
+	desk       *admit.Desk
 	recovering recovering
 	drains     []*drain
 	sightings  []*sighting
@@ -94,9 +99,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s := &Signer{base: b, proposalStore: &proposalStore{base: b}}
 	s.sealer = &sealer{base: b, canvass: newCanvass(cfg.Past), onReady: s.caughtUp, askMachine: s.inquire}
 	s.outbox = &outbox{sealer: s.sealer, receipts: receipts{awaited: map[uint64]*awaitedReceipt{}}}
-	s.tokenBook = &tokenBook{outbox: s.outbox}
 	s.presence = &presence{base: b, answered: map[trust.SignerID]time.Duration{}}
-	s.joins.byIdentity = map[trust.PublicKey]*applicant{}
 	s.renewNonce()
 	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
@@ -107,7 +110,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.loadTokens, s.noteLostRecords, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.loadSightings, s.startVoting, s.startHealth, s.startClocks, s.dateDenials} {
+	for _, start := range []func() error{s.startRecovery, s.startAdmitting, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.loadSightings, s.startVoting, s.startHealth, s.startClocks, s.dateDenials} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -140,7 +143,8 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	if s.Denials().Len() > 0 {
 		s.sealOwnSoon() // a refill or a departure makes room in the budget
 	}
-	s.flushSoon()
+	s.book.Advanced()
+	s.desk.FlushSoon()
 	s.checkDrains()
 	s.roll.Advanced()
 	s.env.Post(s.renewRecovery)
@@ -164,14 +168,13 @@ func (s *Signer) caughtUp() {
 	}
 	s.storeHead()
 	s.followReplicas()
-	s.confirmed = false // after a pause, as after a start
 	s.sightOpen()
 	s.sealDenials()
-	s.resumeWithdrawals()
+	s.book.CaughtUp()
 	s.renewRemovals()
 	s.env.Post(s.renewRecovery)
 	s.broadcast(s.holdings())
-	s.flushSoon()
+	s.desk.FlushSoon()
 }
 
 // replicaLinks is the Signer as the handler of its links to replicas.

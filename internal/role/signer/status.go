@@ -67,7 +67,7 @@ func (s *Signer) Status() Status {
 		Ready: s.abreast(), Waiting: s.waitingFor(), Listening: s.votesSoon(), Round: s.voter.Standing().Opening.Round,
 		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()), Override: s.override.Replicas, Leaderless: s.leaderless(), ClockSkew: s.skew(),
 		Unsealable: s.unsealable(), Starting: s.canvass.others.List(s.env.Uptime()),
-		Applicants: len(s.joins.inbox) + len(s.joins.byIdentity),
+		Applicants: s.desk.Applicants(),
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
 	status.Heard, status.Unable = s.voters()
@@ -83,7 +83,8 @@ func (s *Signer) Status() Status {
 		status.Budget, status.Stopped = min(s.budget(id), s.Denials().MaySign(id)), status.Current && s.mayVouch() != nil
 	}
 	for _, q := range s.sequences {
-		if status.Unsealed += q.waiting(); len(q.jobs) > 0 {
+		status.Unsealed += len(q.jobs)
+		if len(q.jobs) > 0 {
 			status.Problem = q.jobs[0].sending.problem().Error()
 		}
 	}

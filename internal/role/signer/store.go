@@ -8,23 +8,21 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/migrate"
 	"meshlock/internal/protocol/ledger"
 )
 
 // The signer's own rows, beside the ledger's. Losing any of them is safe.
 const (
 	voteKey        = "Sv" // the voter's record
-	datedPrefix    = "Sd" // by token key: a tokenRecord
-	tokenPrefix    = "St" // likewise, for a mark or a token that has no date
-	foundPrefix    = "Sf" // likewise, for a token whose first record was lost
 	proposalPrefix = "Sp" // by digest: a held proposal
 	proposerPrefix = "So" // by batch of machines: the signer that proposed to revoke it
 	cutOffPrefix   = "Sc" // by signer: the cut-off of a removal that was voided
 	noticesKey     = "Sn" // the height at which it first held notices of 0.5.0
 	newerPrefix    = "Sy" // by key: a replica that gives a refused change up
 	sightingPrefix = "Sg" // by signer and machine: a single-signer denial of another's that is still not sealed
-	lostRecordsKey = "Su" // set if the store may lack tokens that the signer has issued
 	// "Si", "Sk" and "Sx" are taken by rows of earlier releases.
+	// So are "Sd", "Sf", "St", "Su" and "ST", of which package migrate reads the tokens. Package admit has "Se".
 
 	retractionPrefix = "Sr" // by signer: the approvals that it has taken back
 	discardPrefix    = "Sb" // by signer: each act of taking one back
@@ -46,7 +44,7 @@ func loadRows[T any, P codec.Pointer[T]](db kv.Reader, prefix string) (rows []*T
 	return rows, errors.Join(err, damage)
 }
 
-// Salvage copies the record of votes and the tokens, where they can still be
+// Salvage copies the record of votes and an earlier release's tokens, where they can still be
 // read, from a damaged store to the one that replaces it. With that record the
 // signer votes on nothing until it is back at the height that it had reached.
 func Salvage(damaged, fresh kv.Store) error {
@@ -54,10 +52,6 @@ func Salvage(damaged, fresh kv.Store) error {
 	if votes, err := damaged.Get([]byte(voteKey)); err == nil && sealing.CheckRecord(votes) == nil {
 		batch.Set([]byte(voteKey), votes)
 	}
-	if tokens, err := readTokens(damaged); err == nil {
-		for _, t := range tokens {
-			batch.Set(t.rowKey(), codec.Encode(t))
-		}
-	}
+	migrate.SalvageTokens(damaged, &batch)
 	return fresh.Write(&batch)
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/core/proviso"
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
@@ -180,9 +179,6 @@ func (se *sealer) checkBlock(block *trust.Block) error {
 	}
 	if err := se.Denials().CheckBlock(proposed, se.ledger.Directory()); err != nil {
 		se.offerGrounds(proposed)
-		return err
-	}
-	if err := proviso.CheckBlock(proposed, se.ledger.Directory()); err != nil {
 		return err
 	}
 	if err := se.checkAnnex(proposed); err != nil {

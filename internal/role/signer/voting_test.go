@@ -14,6 +14,7 @@ import (
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/admit"
 )
 
 var errDisk = errors.New("input/output error")
@@ -176,7 +177,7 @@ func TestAFullDiskAcknowledgesNothing(t *testing.T) {
 	s.db.SetFault(func(op kvtest.Op) error { return map[kvtest.Op]error{kvtest.OpWrite: errDisk}[op] })
 	c.stopReplicas() // or the others would hand the proposal back
 	for _, act := range []func(){
-		func() { c.token(0, TokenSpec{Uses: 1, Lifetime: time.Hour}) },
+		func() { c.end(0, admit.Withdrawal{Keys: []trust.PublicKey{{1}}}) },
 		func() { c.propose(0, refill("signer-1")).must() },
 	} {
 		act()
@@ -190,7 +191,7 @@ func TestAFullDiskAcknowledgesNothing(t *testing.T) {
 	s.db.SetFault(nil)
 	c.await("the restart", s.node.Up)
 	c.enrol(0, 1)
-	if len(s.Tokens())+len(s.Proposals()) > 0 {
+	if len(c.entries(trust.KindWithdraw))+len(s.Proposals()) > 0 {
 		t.Fatal("what failed is listed")
 	}
 }

@@ -32,7 +32,8 @@ type server struct {
 
 	id           trust.SignerID
 	signer       *signer.Signer
-	highestAsked uint64 // the height of any request for its vote
+	token        *trust.Token // the last that it issued
+	highestAsked uint64       // the height of any request for its vote
 	// removed says that its removal may have been proposed, with a cut-off no lower than cutOff.
 	removed bool
 	cutOff  uint64

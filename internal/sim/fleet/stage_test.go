@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -8,8 +9,9 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/agent"
-	"meshlock/internal/role/signer"
+	"meshlock/internal/role/signer/admit"
 )
 
 // direct plays a script on a founding's whole cast, once for each seed. All the checks of
@@ -171,13 +173,18 @@ func (f *fleet) mustRotate(m *machine) {
 // mustJoin adds a newcomer, and waits until it has its credential.
 func (f *fleet) mustJoin(before func(*machine)) *machine {
 	s := f.signers[1]
+	var issued []*trust.Token
+	failure, asking := errors.New("no token was asked for"), false
 	f.await("progress", func() error {
-		tokens, err := s.signer.IssueTokens([]signer.TokenSpec{{Uses: 1, Lifetime: year}})
-		if err == nil {
-			f.addJoiner(tokens[0], s)
+		if failure != nil && !asking {
+			asking = true
+			s.signer.Book().IssueTokens([]admit.TokenSpec{{Uses: 1, Lifetime: year}}, func(tokens []*trust.Token, _ ledger.Receipt, err error) {
+				issued, failure, asking = tokens, err, false
+			})
 		}
-		return err
+		return failure
 	})
+	f.addJoiner(issued[0], s)
 	m := f.machines[len(f.machines)-1]
 	before(m)
 	f.await("progress", func() error {

@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
+	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/sim"
 )
 
@@ -31,7 +32,7 @@ func (f *fleet) withdrawMany() {
 		trusttest.Must(f.network.Entropy.Read(keys[i][:]))
 	}
 	f.note("large block", "by %s", s.Name)
-	s.signer.WithdrawTokens(keys, f.receipts(s))
+	s.signer.Book().Withdraw(admit.Withdrawal{Keys: keys}, f.receipts(s))
 }
 
 func TestLargeBlocksAndFaultsOnThinLinesBetweenServers(t *testing.T) {

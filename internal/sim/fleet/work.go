@@ -9,6 +9,7 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/signer"
+	"meshlock/internal/role/signer/admit"
 )
 
 const (
@@ -90,18 +91,31 @@ func (f *fleet) talk() {
 
 func (f *fleet) join() { f.joinBy(pick(f, f.signers), 0) }
 
-// joinBy waits for a signer that has just started, as in most of a storm all have.
+// joinBy waits for a signer that has just started, as in most of a storm all have. Issuing a token takes a quorum,
+// so a machine that finds none uses the signer's last token, and machines go on joining during outages.
 func (f *fleet) joinBy(s *server, until time.Duration) {
 	const pause = 100 * time.Millisecond
 	if !running(s.Node) || len(f.machines) >= maxMachines {
 		return
 	}
-	if tokens, err := s.signer.IssueTokens([]signer.TokenSpec{{Uses: 1, Lifetime: year}}); err == nil {
-		f.note("join", "with a token of %s", s.Name)
-		f.addJoiner(tokens[0], s)
-	} else if errors.Is(err, signer.ErrBehind) && f.Elapsed()+pause < until {
-		f.After(pause, func() { f.joinBy(s, until) })
+	joinWith := func(token *trust.Token) {
+		if len(f.machines) < maxMachines {
+			f.note("join", "with a token of %s", s.Name)
+			f.addJoiner(token, s)
+		}
 	}
+	s.signer.Book().IssueTokens([]admit.TokenSpec{{Uses: maxMachines, Lifetime: year}}, func(tokens []*trust.Token, _ ledger.Receipt, err error) {
+		switch {
+		case err == nil:
+			s.token = tokens[0]
+			f.After(0, func() { joinWith(tokens[0]) })
+		case !errors.Is(err, signer.ErrBehind):
+		case s.token != nil:
+			f.After(0, func() { joinWith(s.token) })
+		case f.Elapsed()+pause < until:
+			f.After(pause, func() { f.joinBy(s, until) })
+		}
+	})
 }
 
 // doom picks a machine to go, and leaves at least two.

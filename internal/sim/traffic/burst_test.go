@@ -48,6 +48,7 @@ func newBurstBelow(vacant, depots, members, absent, bytesPerSecond int) *burst {
 	for _, m := range gone {
 		b.network.Commit(b.network.Leave(m))
 	}
+	b.recordTokens()
 	b.startServers()
 	for depot, machines := range enrolled {
 		for _, member := range machines {
@@ -73,8 +74,8 @@ func newBurstBelow(vacant, depots, members, absent, bytesPerSecond int) *burst {
 
 func (b *burst) join(count int) {
 	for i := range count {
-		issuer, depot, name, d := b.issuers[i%len(b.issuers)], b.Rand().IntN(len(b.uplinks)), fmt.Sprint("joiner-", i), disktest.NewMemory()
-		token := trusttest.Must(issuer.IssueTokens([]signer.TokenSpec{{Uses: 1, Lifetime: day}}))[0]
+		depot, name, d := b.Rand().IntN(len(b.uplinks)), fmt.Sprint("joiner-", i), disktest.NewMemory()
+		token := b.tokens[i%len(b.tokens)]
 		trusttest.Must(d, agent.Enrol(d, agent.Enrolment{Token: token, Name: name, Depot: fmt.Sprint("depot-", depot)}))
 		b.pending++
 		b.After(time.Duration(b.Rand().Int64N(int64(time.Second))), func() {

@@ -10,7 +10,6 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/role/agent"
-	"meshlock/internal/role/signer"
 )
 
 func TestASteadyFlowOfJoinsFromFarAwayIsNoCrowd(t *testing.T) {
@@ -21,7 +20,7 @@ func TestASteadyFlowOfJoinsFromFarAwayIsNoCrowd(t *testing.T) {
 	var admitted []time.Duration
 	for i := range joins {
 		name, d := fmt.Sprint("home-", i), disktest.NewMemory()
-		token := trusttest.Must(b.issuers[i%len(b.issuers)].IssueTokens([]signer.TokenSpec{{Uses: 1, Lifetime: day}}))[0]
+		token := b.tokens[i%len(b.tokens)]
 		trusttest.Must(d, agent.Enrol(d, agent.Enrolment{Token: token, Name: name, Depot: name}))
 		b.After(time.Duration(i)*gap, func() {
 			began := b.Elapsed()

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk/disktest"
 	"meshlock/internal/edge/kv/kvtest"
@@ -134,6 +135,7 @@ type site struct {
 	signers  map[*sim.Node]bool
 	issuers  []*signer.Signer
 	issuer   *signer.Signer // the last
+	tokens   []*trust.Token // one of each issuer, for any number of machines
 	idle     map[*sim.Node]bool
 	active   []*machine // of the other depot
 	joined   int
@@ -153,6 +155,7 @@ func newSite() *site {
 	s := emptySite(1)
 	s.Network.Delay = 10 * time.Millisecond
 	idle, active := s.network.Enrol(0, "idle", depotSize), s.network.Enrol(0, "active", others)
+	s.recordTokens()
 	s.startServers()
 	for _, member := range idle {
 		s.idle[s.startMember(member).Node] = true
@@ -161,6 +164,13 @@ func newSite() *site {
 		s.active = append(s.active, s.startMember(member))
 	}
 	return s
+}
+
+// recordTokens puts the tokens in the log before the servers start, so that joins alone are measured.
+func (s *site) recordTokens() {
+	for id := range s.network.Signers {
+		s.tokens = append(s.tokens, s.network.Token(trust.Grant{Issuer: trust.SignerID(id), Uses: 1 << 20, Expires: 1 << 40}))
+	}
 }
 
 func (s *site) startServers() {
@@ -213,7 +223,7 @@ func (s *site) schedule(perDay int, do func()) int {
 func (s *site) join() {
 	s.joined++
 	d, name := disktest.NewMemory(), fmt.Sprint("joiner-", s.joined)
-	token := trusttest.Must(s.issuer.IssueTokens([]signer.TokenSpec{{Uses: 1, Lifetime: day}}))[0]
+	token := s.tokens[len(s.tokens)-1]
 	trusttest.Must(d, agent.Enrol(d, agent.Enrolment{Token: token, Name: name, Depot: "active"}))
 	m := s.start(name, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 2, byte(s.joined >> 8), byte(s.joined)}), 7411), d)
 	m.agent.Joined(func(agent.Admission, error) { s.active = append(s.active, m) })

@@ -1,7 +1,6 @@
-package permit
+package admit
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,19 +8,19 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-func TestLimitsHoldAcrossRestartsAndClockChanges(t *testing.T) {
-	path, holder := filepath.Join(t.TempDir(), "permits.json"), trust.PublicKey{1}
-	noon := time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
-	open := func() *Book {
-		book, err := OpenBook(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return book
+// fetchAt judges a request as Fetch does, and counts it as the log would.
+func fetchAt(p *PermitInfo, wanted wire.TokenWanted, judging, issuing time.Time) (TokenSpec, error) {
+	spec, err := p.allow(wanted, judging, issuing)
+	if err == nil {
+		p.Spending = p.after(&trust.TokenBatch{Tokens: []trust.TokenTerms{{Uses: spec.Uses}}, Issued: seconds(issuing)})
 	}
-	if err := open().Add(Terms{Key: holder, Label: "ci", Depot: "leeds", PerDay: 3, TokenLifetime: time.Hour, Expires: noon.Add(72 * time.Hour)}); err != nil {
-		t.Fatal(err)
-	}
+	return spec, err
+}
+
+var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+
+func TestAPermitsLimitsHoldAcrossClockChanges(t *testing.T) {
+	p := PermitInfo{PermitSpec: PermitSpec{Label: "ci", Depot: "leeds", PerDay: 3, TokenLifetime: time.Hour}, Expires: noon.Add(3 * day)}
 	for _, step := range []struct {
 		why     string
 		hours   time.Duration
@@ -39,26 +38,21 @@ func TestLimitsHoldAcrossRestartsAndClockChanges(t *testing.T) {
 		{"expired", 72, wire.TokenWanted{Uses: 1}, false},
 	} {
 		now := noon.Add(step.hours * time.Hour)
-		got, err := open().Spend(holder, step.wanted, Now{now, now})
-		if (err == nil) != step.allowed || step.allowed && got != (Allowance{step.wanted.Uses, "leeds", time.Hour, "ci"}) {
+		got, err := fetchAt(&p, step.wanted, now, now)
+		if (err == nil) != step.allowed || step.allowed && got != (TokenSpec{step.wanted.Uses, "leeds", time.Hour, "ci"}) {
 			t.Errorf("%s: got %+v, %v", step.why, got, err)
 		}
-	}
-	if _, err := open().Spend(trust.PublicKey{2}, wire.TokenWanted{Uses: 1}, Now{noon, noon}); err == nil {
-		t.Error("a stranger got a token")
 	}
 }
 
 func TestAFastClockNeitherEarnsNorSpendsAnotherDay(t *testing.T) {
-	const day = 24 * time.Hour
-	noon := time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
-	terms := Terms{PerDay: 1, TokenLifetime: time.Hour, Expires: noon.Add(9 * day)}
+	p := PermitInfo{PermitSpec: PermitSpec{PerDay: 1, TokenLifetime: time.Hour}, Expires: noon.Add(9 * day)}
 	for i, step := range []struct {
 		at, lead time.Duration
 		allowed  bool
 	}{{0, 3 * day, true}, {0, 4 * day, false}, {day, 0, true}, {2 * day, 8 * day, false}} {
 		now := noon.Add(step.at)
-		if _, err := terms.spend(wire.TokenWanted{Uses: 1}, Now{now.Add(step.lead), now}); (err == nil) != step.allowed {
+		if _, err := fetchAt(&p, wire.TokenWanted{Uses: 1}, now.Add(step.lead), now); (err == nil) != step.allowed {
 			t.Errorf("step %d: %v", i, err)
 		}
 	}

@@ -1,4 +1,4 @@
-package signer
+package admit
 
 import (
 	"net/netip"
@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/role/signer/retry"
 )
 
 // These rules are the signer's own. The log's cannot tighten, since sealed names must stay valid.
@@ -17,11 +18,11 @@ func padded(name string) bool { return strings.TrimSpace(name) != name }
 var flagLike = regexp.MustCompile(`^-(-[a-z]|[hy]+$)`)
 
 // checkDepot refuses a new depot whose name is padded. One that has machines keeps its name.
-func (b *base) checkDepot(depot string) error {
+func (c *Config) checkDepot(depot string) error {
 	if !padded(depot) {
 		return nil
 	}
-	for k := range b.ledger.Credentials() {
+	for k := range c.Ledger.Credentials() {
 		if sameDepot(k.Depot, depot) {
 			return nil
 		}
@@ -30,26 +31,26 @@ func (b *base) checkDepot(depot string) error {
 }
 
 // checkNewcomer is the directory's CheckAdmission, with the signer's rules for names and all that it remembers from before a recovery.
-func (s *Signer) checkNewcomer(a *applicant) error {
+func (c *Config) checkNewcomer(a *applicant) error {
 	if address, _ := netip.ParseAddr(a.Name); padded(a.Name) || flagLike.MatchString(a.Name) || trust.MeshPrefix.Contains(address.Unmap()) {
 		return trust.ErrBadName
 	}
 	if a.grant == nil || a.grant.Depot == "" {
-		if err := s.checkDepot(a.Depot); err != nil {
+		if err := c.checkDepot(a.Depot); err != nil {
 			return err
 		}
 	}
-	if err := s.ledger.Directory().CheckAdmission(&a.Admission); err != nil {
+	if err := c.Ledger.Directory().CheckAdmission(&a.Admission); err != nil {
 		return err
 	}
-	switch m, err := s.ledger.Identified(a.Identity); {
-	case s.fatal(err) != nil:
+	switch m, err := c.Ledger.Identified(a.Identity); {
+	case c.Signer.Fatal(err) != nil:
 		return err
-	case m.Credential != nil && m.End == nil && s.ledger.Directory().CheckRestoration(s.ledger.Known(m.Slot)) == nil:
-		return ErrBusy // its credential is about to be in the log again
+	case m.Credential != nil && m.End == nil && c.Ledger.Directory().CheckRestoration(c.Ledger.Known(m.Slot)) == nil:
+		return retry.ErrBusy // its credential is about to be in the log again
 	case m.Credential != nil:
 		return trust.ErrIdentityUsed
-	case len(s.ledger.Named(a.Name)) > 0:
+	case len(c.Ledger.Named(a.Name)) > 0:
 		return trust.ErrNameTaken
 	}
 	return nil
@@ -58,9 +59,8 @@ func (s *Signer) checkNewcomer(a *applicant) error {
 // shortName is all that a signer may know of a depot's name after a recovery.
 func shortName(depot string) string { return trust.UnknownDepot(trust.DepotOf(depot)) }
 
+func isShortName(depot string) bool { return strings.HasPrefix(depot, "unknown-") }
+
 func sameDepot(a, b string) bool {
-	isShortFor := func(short, depot string) bool {
-		return strings.HasPrefix(short, "unknown-") && short == shortName(depot)
-	}
-	return trust.FoldName(a) == trust.FoldName(b) || isShortFor(a, b) || isShortFor(b, a)
+	return trust.FoldName(a) == trust.FoldName(b) || isShortName(a) && a == shortName(b) || isShortName(b) && b == shortName(a)
 }

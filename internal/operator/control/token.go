@@ -1,0 +1,85 @@
+package control
+
+import (
+	"time"
+
+	"meshlock/internal/core/trust"
+)
+
+// TokenRequest asks for one join token.
+type TokenRequest struct {
+	Uses     uint32        `json:"uses"`
+	Depot    string        `json:"depot,omitempty"`
+	Lifetime time.Duration `json:"lifetime"`
+	// Label says what the token is for.
+	Label string `json:"label,omitempty"`
+}
+
+// Token is a join token.
+type Token struct {
+	ID trust.PublicKey `json:"id"`
+	// Secret is the token itself. It is given once, and the signer does not keep it.
+	Secret string `json:"token,omitempty"`
+	// Issuer names the signer that admits machines on it.
+	Issuer  string    `json:"issuer,omitempty"`
+	Label   string    `json:"label,omitempty"`
+	Depot   string    `json:"depot,omitempty"`
+	Uses    uint32    `json:"uses"`
+	Used    uint32    `json:"used"`
+	Expires time.Time `json:"expires"`
+	State   string    `json:"state"`
+	// Issued is the height at which it was issued, if that is known.
+	Issued uint64 `json:"issued_at_height,omitempty"`
+}
+
+// The states of a Token.
+const (
+	TokenValid     = "valid"
+	TokenUsedUp    = "used-up"
+	TokenExpired   = "expired"
+	TokenWithdrawn = "withdrawn"
+)
+
+// SomeTokens is a count of tokens, and the first MaxListed of them.
+type SomeTokens struct {
+	Count  int     `json:"count"`
+	Tokens []Token `json:"listed"`
+}
+
+// MaxListed is the most tokens that a plan or a result lists. `token list` has them all.
+const MaxListed = 1000
+
+// Ends lists the live tokens and permits that a proposal ends.
+type Ends struct {
+	TokensEnded  SomeTokens `json:"tokens_ended,omitzero"`
+	PermitsEnded []Permit   `json:"permits_ended,omitempty"`
+}
+
+// Grant is as much of a token as it takes to judge it. It is no secret.
+type Grant struct {
+	ID     trust.PublicKey `json:"id"`
+	Issuer trust.SignerID  `json:"issuer"`
+	Uses   uint32          `json:"uses"`
+	Depot  string          `json:"depot,omitempty"`
+	// Expires is in Unix seconds.
+	Expires uint64 `json:"expires"`
+	// Issued is the height that the token pins.
+	Issued    uint64 `json:"issued"`
+	Signature []byte `json:"signature,omitempty"`
+}
+
+// Withdrawal names tokens and permits to end, whoever issued them.
+type Withdrawal struct {
+	IDs []trust.PublicKey `json:"ids"`
+	// Depots and Labels end the tokens that were recorded up to the height Through. The command
+	// fixes that height, so a request that a paused signer reads late ends no later token.
+	Depots  []string `json:"depots,omitempty"`
+	Labels  []string `json:"labels,omitempty"`
+	Through uint64   `json:"through,omitempty"`
+}
+
+// Closed names the depots whose tokens were withdrawn.
+type Closed struct {
+	Receipt
+	Depots []string `json:"depots"`
+}

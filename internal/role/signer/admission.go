@@ -1,0 +1,124 @@
+package signer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/migrate"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/admit"
+)
+
+// Admitted is a machine's current credential, and the update that admitted it.
+type Admitted = admit.Admitted
+
+func (s *Signer) startAdmitting() error {
+	old, err := migrate.ReadIssued(s.disk, s.cfg.OldPermits, s.cfg.Signing)
+	if err != nil {
+		return err
+	}
+	s.book, err = admit.Open(admit.Config{Env: s.env, Ledger: s.ledger, Verifier: s.verifier, Signer: admitter{s}}, old)
+	s.desk = admit.NewDesk(s.book)
+	return err
+}
+
+// Book returns the part of the signer that issues, lists and withdraws tokens and permits.
+func (s *Signer) Book() *admit.Book { return s.book }
+
+// Admit vouches for a machine by hand.
+func (s *Signer) Admit(application trust.Application, done func(Admitted, error)) {
+	s.desk.Admit(application, done)
+}
+
+func (s *Signer) receiveJoin(link node.Link, m *wire.Join) {
+	refuse := func(err error) {
+		reply := &wire.JoinReply{Tag: m.Tag}
+		errors.As(err, &reply.Refusal) // any other error asks for a retry
+		if reply.Refusal == trust.ErrIdentityUsed && s.hasGone(m.Request.Application.Identity) {
+			ended := wire.EndedStatement(s.state().Network, m.Request.Application.Identity)
+			node.Send(link, &wire.Ended{Tag: m.Tag, Issuer: s.cfg.Signing.Public(), Signature: s.cfg.Signing.Sign(ended)})
+		}
+		node.Send(link, reply)
+	}
+	s.desk.Join(&m.Request, func(admitted Admitted, err error) {
+		if err != nil {
+			refuse(err)
+			return
+		}
+		s.AwaitSaved(admitted.Head.Height, func(err error) { // the machine has joined as soon as it hears
+			if err != nil {
+				refuse(err)
+				return
+			}
+			node.Send(link, &wire.JoinReply{Tag: m.Tag, Credential: admitted.Credential, Update: admitted.Update, Head: admitted.Head})
+			s.machines.Welcome(admitted.Credential.Address)
+		})
+	})
+}
+
+// hasGone is false of a machine that is in the roster as a stand-in.
+func (s *Signer) hasGone(identity trust.PublicKey) bool {
+	m, err := s.ledger.Identified(identity)
+	return s.fatal(err) == nil && m.End != nil
+}
+
+// admitter is the Signer as package admit sees it. It implements admit.Signer, and passes on nothing else.
+type admitter struct{ s *Signer }
+
+func (a admitter) Vouch(admission *trust.Admission) trust.Signature {
+	return a.s.cfg.Signing.Sign(admission.VouchStatement(a.s.state().Network))
+}
+
+func (a admitter) Grant(terms trust.Grant) *trust.Token {
+	token := a.s.state().NewToken(a.s.cfg.Signing, trust.GenerateKey(a.s.env.Entropy()).Seed(), terms)
+	token.Coordinators = a.s.coordinators()
+	return token
+}
+
+func (a admitter) Submit(u trust.Update, done func(ledger.Receipt, error)) {
+	if _, err := a.s.enqueue(u, done); err != nil {
+		done(ledger.Receipt{}, err)
+	}
+}
+
+func (a admitter) Unsealed() []*trust.Update {
+	jobs := a.s.sequences[trust.SequenceVouch].jobs
+	updates := make([]*trust.Update, len(jobs))
+	for i, j := range jobs {
+		updates[i] = &j.update
+	}
+	return updates
+}
+
+func (a admitter) Recovering() bool {
+	return a.s.recovering.bridge.Order() != nil || a.s.owesRecovery()
+}
+
+func (a admitter) MayIssue() error {
+	if err := a.s.mayVouch(); err != nil || a.s.sound() {
+		return err
+	}
+	return fmt.Errorf("%w: %s", ErrBehind, cmp.Or(a.s.waitingFor(), "a recovery is yet to be sealed")) // which would end the token at once
+}
+
+func (a admitter) ID() (trust.SignerID, error)      { return a.s.id() }
+func (a admitter) Ready() bool                      { return a.s.voter.Ready() }
+func (a admitter) RequireRecords() error            { return a.s.RequireRecords() }
+func (a admitter) MayVouch() error                  { return a.s.mayVouch() }
+func (a admitter) Denies(k *trust.Credential) error { return a.s.Denials().Refuses(k) }
+func (a admitter) Fatal(err error) error            { return a.s.fatal(err) }
+func (a admitter) JudgingTime() (time.Time, error)  { return a.s.JudgingTime() }
+
+func (a admitter) ConfirmHead(patience time.Duration, done func(error)) {
+	a.s.ConfirmHead(patience, done)
+}
+func (a admitter) AwaitTime(patience time.Duration, done func(error)) { a.s.AwaitTime(patience, done) }
+
+func (a admitter) IssuingTime(lifetime time.Duration) (time.Time, error) {
+	return a.s.IssuingTime(lifetime)
+}

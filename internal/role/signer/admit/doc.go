@@ -1,0 +1,109 @@
+// Package admit is the part of a signer that lets machines in. A Book issues, lists and withdraws tokens and
+// permits, and a Desk turns join requests into admissions.
+//
+// The log is the only record. A token or a permit exists once its record is sealed, and its secret is handed out only
+// then. Lists, labels and daily limits are derived from the ledger, so every signer gives the same answers, and an old
+// or empty disk loses nothing. Voters judge each admission by the same records, so an issuer that is behind, or an
+// admission that waited through an outage, cannot get a machine in on a token that has ended.
+//
+// A token ends in these ways only: it expires, its uses are spent, its issuer is removed, the log is recovered, or an
+// update names its key, its label or its depot. A closure of a label or a depot carries the height up to which it
+// applies, so it ends no later token however late or often it is sealed.
+//
+// The package holds no private key. It asks a Signer for the two signatures that it needs, and to submit its updates.
+// Like the signer, it is a reactor: every method must be called from the Env's callbacks, and calls done once.
+package admit
+
+import (
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/node"
+)
+
+// Config is what a Book and its Desk share with the signer.
+type Config struct {
+	Env      node.Env
+	Ledger   *ledger.Live
+	Verifier *trust.Verifier
+	Signer   Signer
+}
+
+// Signer is all that this package may ask of the signer.
+type Signer interface {
+	Keys
+	Outbox
+	Standing
+	Clock
+}
+
+// Keys signs the two things that admitting needs.
+type Keys interface {
+	// Vouch signs for a machine that is to be admitted.
+	Vouch(a *trust.Admission) trust.Signature
+	// Grant makes a token with a new key.
+	Grant(terms trust.Grant) *trust.Token
+}
+
+// Outbox numbers, signs and submits updates until the ledger holds them.
+type Outbox interface {
+	// Submit calls done with the receipt. An update that is already waiting is not added again.
+	Submit(u trust.Update, done func(ledger.Receipt, error))
+	// Unsealed returns the updates of the sequence of vouches that the ledger does not hold yet.
+	Unsealed() []*trust.Update
+}
+
+// Standing says what the signer may do now.
+type Standing interface {
+	// ID returns the signer's number, or why it has none.
+	ID() (trust.SignerID, error)
+	// Ready reports whether the signer has caught up, and Recovering whether admissions must wait for a recovery.
+	Ready() bool
+	Recovering() bool
+	// RequireRecords fails until the network has switched to the rules that have records.
+	RequireRecords() error
+	// MayVouch and MayIssue say why the signer vouches for nobody, or why a new token would not work.
+	MayVouch() error
+	MayIssue() error
+	// Denies says why a denial blocks a machine, if one does.
+	Denies(k *trust.Credential) error
+	// ConfirmHead calls done once the ledger holds every block that was sealed before the call.
+	ConfirmHead(patience time.Duration, done func(error))
+	// Fatal ends the signer if err is a failure of its storage, and returns err.
+	Fatal(err error) error
+}
+
+// Clock tells the time that the signers agree on.
+type Clock interface {
+	// AwaitTime calls done once the other methods rest on what a quorum has said since the call.
+	AwaitTime(patience time.Duration, done func(error))
+	// JudgingTime is the time by which things expire. With an error it is only this signer's guess.
+	JudgingTime() (time.Time, error)
+	// IssuingTime is the time from which a new token or permit lasts.
+	IssuingTime(lifetime time.Duration) (time.Time, error)
+}
+
+func (c *Config) head() *trust.State { return c.Ledger.State() }
+
+func (c *Config) registry() *trust.Registry { return &c.Ledger.Directory().Registry }
+
+// submitAll calls done with the receipt of the last update once all are sealed, or with the first failure.
+// The log's refusal of a record is a failure.
+func (c *Config) submitAll(updates []trust.Update, done func(ledger.Receipt, error)) {
+	left := len(updates)
+	for _, u := range updates {
+		c.Signer.Submit(u, func(receipt ledger.Receipt, err error) {
+			if err == nil && u.Kind.IsRecord() {
+				err = receipt.Outcomes[0].Refusal.Err()
+			}
+			left--
+			if err != nil && left > 0 {
+				left = 0
+			}
+			if left == 0 {
+				done(receipt, err)
+			}
+		})
+	}
+}

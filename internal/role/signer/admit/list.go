@@ -1,0 +1,166 @@
+package admit
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/proposal"
+	"meshlock/internal/core/trust"
+)
+
+// listedFor is how long a token stays in the list after it expires.
+const listedFor = 30 * 24 * time.Hour
+
+// TokenInfo describes a token.
+type TokenInfo struct {
+	Key          trust.PublicKey
+	Issuer       trust.SignerID
+	Label, Depot string
+	Uses, Used   uint32
+	Expires      time.Time
+	// Issued is a height that the log had reached before the token could be used, or 0 if none is known.
+	Issued uint64
+	// Refusal is why the token admits no more machines, or zero.
+	Refusal trust.Refusal
+}
+
+// Tokens lists every signer's tokens, the first to expire first. It leaves out those that expired over 30 days ago.
+func (b *Book) Tokens() []TokenInfo {
+	now, _ := b.cfg.Signer.JudgingTime()
+	return b.list(func(t *TokenInfo) bool { return now.Sub(t.Expires) <= listedFor })
+}
+
+// LiveTokens lists those that still admit machines, and that a function wants.
+func (b *Book) LiveTokens(wanted func(*TokenInfo) bool) []TokenInfo {
+	return b.list(func(t *TokenInfo) bool { return t.Refusal == 0 && wanted(t) })
+}
+
+// FindTokens lists the tokens that have a label or the start of a key, however old they are.
+func (b *Book) FindTokens(name string) []TokenInfo {
+	label := composed(name)
+	return b.list(func(t *TokenInfo) bool { return label != "" && t.Label == label || proposal.NamesKey(name, t.Key) })
+}
+
+func (b *Book) list(wanted func(*TokenInfo) bool) (list []TokenInfo) {
+	for t := range b.all() {
+		if wanted(&t) {
+			list = append(list, t)
+		}
+	}
+	slices.SortFunc(list, func(a, b TokenInfo) int {
+		return cmp.Or(a.Expires.Compare(b.Expires), bytes.Compare(a.Key[:], b.Key[:]))
+	})
+	return list
+}
+
+// all yields the recorded tokens, and then those that only this signer's earlier release knew.
+func (b *Book) all() iter.Seq[TokenInfo] {
+	now, _ := b.cfg.Signer.JudgingTime()
+	return func(yield func(TokenInfo) bool) {
+		migrated := map[trust.PublicKey]bool{}
+		for token := range b.recorded() {
+			if token.Batch().Migrated {
+				migrated[token.Key] = true
+			}
+			if !yield(b.describeRecorded(token, now)) {
+				return
+			}
+		}
+		for _, old := range b.migration.old.Tokens() {
+			if !migrated[old.Grant.Key] && !yield(b.describeOld(old, now)) {
+				return
+			}
+		}
+	}
+}
+
+func (b *Book) recorded() iter.Seq[trust.RecordedToken] {
+	return func(yield func(trust.RecordedToken) bool) {
+		for _, logged := range b.cfg.Ledger.Records() {
+			batch, isBatch := logged.Record.(*trust.TokenBatch)
+			for i := 0; isBatch && i < len(batch.Tokens); i++ {
+				if !yield(trust.RecordedToken{Logged: logged, TokenTerms: &batch.Tokens[i]}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (b *Book) describeRecorded(token trust.RecordedToken, now time.Time) TokenInfo {
+	info := b.describe(token.Signer, token.TokenTerms, b.lapsed(token.Logged, token.Key) || b.closed(token), now)
+	if !token.Batch().Migrated {
+		info.Issued = token.Height
+	}
+	return info
+}
+
+// lapsed reports whether a recovery has ended a logged token or permit. The registry begins again at each recovery.
+func (b *Book) lapsed(logged *trust.Logged, key trust.PublicKey) bool {
+	current := b.cfg.registry().Find(key)
+	return current == nil || current.Height != logged.Height
+}
+
+// describe judges a token. Ended says that something other than a withdrawal of its key has withdrawn it.
+func (b *Book) describe(issuer trust.SignerID, t *trust.TokenTerms, ended bool, now time.Time) TokenInfo {
+	info := TokenInfo{Key: t.Key, Issuer: issuer, Label: t.Label, Depot: t.Depot, Uses: t.Uses, Expires: timeOf(t.Expires)}
+	info.Used = b.cfg.Ledger.Directory().Token(t.Key).Uses
+	switch {
+	case ended || b.withdrawn(t.Key):
+		info.Refusal = trust.ErrTokenWithdrawn
+	case info.Used >= info.Uses:
+		info.Refusal = trust.ErrTokenUsedUp
+	case now.After(info.Expires):
+		info.Refusal = trust.ErrTokenExpired
+	case b.cfg.head().Authority().Active(issuer) == nil:
+		info.Refusal = trust.ErrNotSigner
+	}
+	return info
+}
+
+// An Issued is a token's grant, and the height of the head that the token pins.
+type Issued struct {
+	trust.Grant
+	Height uint64
+}
+
+// JudgeTokens says what became of some tokens of this network. It counts the uses from before a recovery too, as far
+// as the ledger has their blocks. The result reads those blocks, so it is for another goroutine to call.
+func (b *Book) JudgeTokens(tokens []Issued) func() ([]TokenInfo, error) {
+	now, _ := b.cfg.Signer.JudgingTime()
+	recovered, log := b.cfg.head().Summary.Recovered(), b.cfg.Ledger.Ledger
+	list, earlier, from := make([]TokenInfo, len(tokens)), map[trust.PublicKey][]int{}, recovered
+	for i := range tokens {
+		t := &tokens[i]
+		list[i] = b.describe(t.Issuer, new(termsOf(&t.Grant, "")), t.Height < recovered || !b.standsOnRecord(&t.Grant), now)
+		list[i].Issued = t.Height
+		if t.Height < recovered {
+			from, earlier[t.Key] = min(from, t.Height), append(earlier[t.Key], i)
+		}
+	}
+	countUses := func(height uint64, e *trust.Entry) {
+		for item := range e.Update.Admissions {
+			for _, i := range earlier[e.Update.Admissions[item].Token] {
+				if e.Outcomes[item].Refusal == 0 && height < recovered {
+					list[i].Used++
+				}
+			}
+		}
+	}
+	return func() (_ []TokenInfo, err error) {
+		for from < recovered && err == nil {
+			from, err = log.Walk(from, countUses)
+		}
+		return list, err
+	}
+}
+
+// standsOnRecord reports whether the log has a token, or is about to, and has not withdrawn it.
+func (b *Book) standsOnRecord(grant *trust.Grant) bool {
+	err := b.checkRecord(grant)
+	return err == nil || errors.Is(err, errMigrating)
+}

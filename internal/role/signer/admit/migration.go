@@ -1,0 +1,142 @@
+package admit
+
+import (
+	"fmt"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/migrate"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/signer/retry"
+)
+
+// Releases up to 0.8.0 kept tokens and permits on the issuer's disk. Until the network switches to records, the issuer
+// judges its tokens by that disk. Then it logs those that are still live. It stores nothing about its progress: at each
+// start it logs whatever is live and has no record, so neither a crash nor an old disk loses or revives anything.
+
+var errMigrating = fmt.Errorf("%w: it has yet to log this token, which an earlier release issued", retry.ErrBusy)
+
+type migration struct {
+	old   *migrate.Issued
+	state migrationState
+}
+
+type migrationState uint8
+
+const (
+	// migrationDue waits for a head that has records.
+	migrationDue migrationState = iota
+	// migrationSealing waits for its updates. A failure makes the migration due again.
+	migrationSealing
+	migrationDone
+)
+
+func (b *Book) oldView() migrate.View {
+	return migrate.View{Head: b.cfg.head(), Directory: b.cfg.Ledger.Directory(), Verifier: b.cfg.Verifier}
+}
+
+// checkUnrecorded judges a token that the log has no record of.
+func (b *Book) checkUnrecorded(grant *trust.Grant) error {
+	switch old := b.migration.old; {
+	case old.Ended(b.oldView(), grant):
+		return trust.ErrTokenWithdrawn
+	case !b.cfg.head().Authority().HasRecords():
+		return nil
+	case old.Has(grant.Key):
+		return errMigrating
+	}
+	return trust.ErrTokenUnrecorded
+}
+
+func (b *Book) describeOld(t *migrate.Token, now time.Time) TokenInfo {
+	info := b.describe(t.Grant.Issuer, new(termsOf(&t.Grant, t.Label)), b.migration.old.Ended(b.oldView(), &t.Grant), now)
+	info.Issued = t.Height
+	return info
+}
+
+// resumeOldWithdrawals logs those that an earlier release had yet to seal.
+func (b *Book) resumeOldWithdrawals() {
+	b.cfg.submitAll(withdrawals(b.migration.old.Unlogged(b.oldView())), func(ledger.Receipt, error) {})
+}
+
+// migrate logs the live tokens and permits that have no record, and the closures that an earlier release still owed.
+func (b *Book) migrate() {
+	if !b.cfg.head().Authority().HasRecords() || b.cfg.Signer.MayIssue() != nil {
+		return
+	}
+	m := &b.migration
+	updates := append(b.oldClosures(), append(b.oldTokens(), b.oldPermits()...)...)
+	if len(updates) == 0 {
+		m.state = migrationDone
+		return
+	}
+	m.state = migrationSealing
+	b.cfg.submitAll(updates, func(_ ledger.Receipt, err error) {
+		if err != nil {
+			m.state = migrationDue
+			return
+		}
+		m.state = migrationDone
+		b.cfg.Ledger.Disk.Put(m.old.ForgetClosings())
+	})
+}
+
+// oldClosures reach up to height 0, so they end only migrated tokens.
+func (b *Book) oldClosures() (updates []trust.Update) {
+	for _, depot := range b.migration.old.Closings() {
+		updates = append(updates, trust.NewRecord(&trust.Closure{Depot: depot}))
+	}
+	return updates
+}
+
+// oldTokens includes those that expired lately, or a clock that is fast just now would lose them.
+func (b *Book) oldTokens() []trust.Update {
+	now, _ := b.cfg.Signer.JudgingTime()
+	var live []trust.TokenTerms
+	for _, t := range b.migration.old.Tokens() {
+		if b.describeOld(t, now.Add(-listedFor)).Refusal == 0 && b.cfg.registry().Find(t.Grant.Key) == nil {
+			terms := termsOf(&t.Grant, t.Label)
+			if checkLabel(t.Label) != nil { // composing has made it too long, so it is logged as it was typed
+				terms.Label = t.Label
+			}
+			live = append(live, terms)
+		}
+	}
+	return chunked(live, func(tokens []trust.TokenTerms) trust.Update {
+		return trust.NewRecord(&trust.TokenBatch{Tokens: tokens, Migrated: true})
+	})
+}
+
+func (b *Book) oldPermits() (updates []trust.Update) {
+	for _, p := range b.unrecordedPermits() {
+		if !p.Withdrawn {
+			updates = append(updates, trust.NewRecord(p.record()))
+		}
+	}
+	return updates
+}
+
+// unrecordedPermits returns those that only this signer's earlier release knew, and that the log has not ended.
+func (b *Book) unrecordedPermits() (permits []PermitInfo) {
+	id, err := b.cfg.Signer.ID()
+	for _, p := range b.migration.old.Permits() {
+		if err != nil || p.Height < b.cfg.head().Summary.Recovered() || b.cfg.registry().Find(p.Key) != nil || b.cfg.Ledger.Directory().Token(p.Key).Withdrawn {
+			continue
+		}
+		permits = append(permits, PermitInfo{
+			PermitSpec: PermitSpec{Key: p.Key, Label: p.Label, Depot: p.Depot, PerDay: p.PerDay, TokenLifetime: p.TokenLifetime},
+			Issuer:     id, Expires: p.Expires, Height: p.Height, Spending: Spending{p.Day, p.Spent}, Withdrawn: p.Withdrawn || b.withdrawn(p.Key),
+		})
+	}
+	return permits
+}
+
+// oldSpending is what a permit had spent when the earlier release stopped.
+func (b *Book) oldSpending(key trust.PublicKey) Spending {
+	for _, p := range b.migration.old.Permits() {
+		if p.Key == key {
+			return Spending{p.Day, p.Spent}
+		}
+	}
+	return Spending{}
+}

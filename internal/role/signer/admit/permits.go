@@ -1,0 +1,274 @@
+package admit
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/retry"
+)
+
+const (
+	// maxPermits bounds one signer's permits that have not been withdrawn.
+	maxPermits = 1000
+	day        = 24 * time.Hour
+)
+
+// ErrNoPermit reports a permit that the signer never gave, or that has ended.
+var ErrNoPermit = errors.New("no such permit: it was withdrawn, or is another signer's")
+
+// A PermitSpec gives the limits of a permit.
+type PermitSpec struct {
+	Key trust.PublicKey
+	// Label names the permit, and every token that it fetches.
+	Label string
+	// Depot is the only depot allowed, unless it is empty.
+	Depot string
+	// PerDay caps the machines that one UTC day's tokens may admit.
+	PerDay        uint32
+	TokenLifetime time.Duration
+}
+
+// PermitInfo describes a permit.
+type PermitInfo struct {
+	PermitSpec
+	Issuer  trust.SignerID
+	Expires time.Time
+	// Height is that of its record.
+	Height uint64
+	Spending
+	// Withdrawn says that this signer refuses it, and has yet to seal that.
+	Withdrawn bool
+}
+
+func (p *PermitInfo) record() *trust.Permit {
+	record := &trust.Permit{
+		Key: p.Key, Label: p.Label, Scopes: trust.ScopeTokens, MachinesPerDay: p.PerDay,
+		TokenLifetime: uint64(min(p.TokenLifetime, MaxLifetime) / time.Second), Expires: seconds(p.Expires),
+	}
+	if p.Depot != "" {
+		record.Depots = []string{p.Depot}
+	}
+	return record
+}
+
+// Spending counts the machines that the tokens of a permit's latest day may admit.
+type Spending struct {
+	Day   time.Time
+	Spent uint32
+}
+
+// On returns the spending that counts at a time. A clock that goes back earns no new day.
+func (s Spending) On(now time.Time) Spending {
+	if s.Spent == 0 || now.Sub(s.Day) >= day {
+		return Spending{Day: now.UTC().Truncate(day)}
+	}
+	return s
+}
+
+func (s Spending) after(batch *trust.TokenBatch) Spending {
+	s = s.On(timeOf(batch.Issued))
+	for i := range batch.Tokens {
+		s.Spent += min(batch.Tokens[i].Uses, math.MaxUint32-s.Spent)
+	}
+	return s
+}
+
+// A permitIndex follows the ledger's records, so that no request has to read them all.
+type permitIndex struct {
+	read     int
+	permits  []*trust.Logged
+	spending map[trust.PublicKey]Spending
+}
+
+func (b *Book) indexPermits() *permitIndex {
+	index, records := &b.permits, b.cfg.Ledger.Records()
+	if index.spending == nil {
+		index.spending = map[trust.PublicKey]Spending{}
+	}
+	for _, logged := range records[index.read:] {
+		switch record := logged.Record.(type) {
+		case *trust.Permit:
+			index.permits, index.spending[record.Key] = append(index.permits, logged), b.oldSpending(record.Key)
+		case *trust.TokenBatch:
+			if record.Permit != (trust.PublicKey{}) {
+				index.spending[record.Permit] = index.spending[record.Permit].after(record)
+			}
+		}
+	}
+	index.read = len(records)
+	return index
+}
+
+// Permits lists every signer's permits that the log has not ended. Expired ones stay until they are withdrawn.
+func (b *Book) Permits() []PermitInfo {
+	var list []PermitInfo
+	for _, logged := range b.indexPermits().permits {
+		if p, stands := b.describePermit(logged); stands {
+			list = append(list, p)
+		}
+	}
+	return append(list, b.unrecordedPermits()...)
+}
+
+func (b *Book) describePermit(logged *trust.Logged) (_ PermitInfo, stands bool) {
+	record, isPermit := logged.Record.(*trust.Permit)
+	if !isPermit || b.lapsed(logged, record.Key) || b.cfg.Ledger.Directory().Token(record.Key).Withdrawn || b.cfg.head().Authority().Active(logged.Signer) == nil {
+		return PermitInfo{}, false
+	}
+	p := PermitInfo{Issuer: logged.Signer, Expires: timeOf(record.Expires), Height: logged.Height, Withdrawn: b.withdrawn(record.Key)}
+	p.PermitSpec = PermitSpec{Key: record.Key, Label: record.Label, PerDay: record.MachinesPerDay}
+	p.TokenLifetime = time.Duration(min(record.TokenLifetime, uint64(MaxLifetime/time.Second))) * time.Second
+	p.Spending = b.indexPermits().spending[record.Key]
+	if len(record.Depots) > 0 {
+		p.Depot = record.Depots[0]
+	}
+	return p, true
+}
+
+// IsOwn reports whether an issuer is this signer.
+func (b *Book) IsOwn(issuer trust.SignerID) bool {
+	id, err := b.cfg.Signer.ID()
+	return err == nil && id == issuer
+}
+
+// IssuePermit logs a permit that this signer will serve.
+func (b *Book) IssuePermit(spec PermitSpec, lifetime time.Duration, done func(PermitInfo, ledger.Receipt, error)) {
+	fail := func(err error) { done(PermitInfo{}, ledger.Receipt{}, err) }
+	b.whenTimeIsKnown(fail, func() {
+		id, _ := b.cfg.Signer.ID()
+		now, tooFast := b.cfg.Signer.IssuingTime(lifetime)
+		p := PermitInfo{PermitSpec: spec, Issuer: id, Expires: timeOf(seconds(now.Add(lifetime)))}
+		if err := cmp.Or(b.checkNewPermit(&p, lifetime), tooFast); err != nil {
+			fail(err)
+			return
+		}
+		b.cfg.submitAll([]trust.Update{trust.NewRecord(p.record())}, func(receipt ledger.Receipt, err error) {
+			p.Height = receipt.Head.Height
+			done(p, receipt, err)
+		})
+	})
+}
+
+func (b *Book) checkNewPermit(p *PermitInfo, lifetime time.Duration) error {
+	var labels []string
+	for _, other := range b.Permits() {
+		if other.Issuer == p.Issuer {
+			labels = append(labels, other.Label)
+		}
+	}
+	for _, u := range b.cfg.Signer.Unsealed() {
+		if other, isPermit := u.Record.(*trust.Permit); isPermit {
+			labels = append(labels, other.Label)
+		}
+	}
+	switch {
+	case trust.CheckName(p.Label) != nil || p.Depot != "" && trust.CheckName(p.Depot) != nil:
+		return trust.ErrBadName
+	case p.Key.Weak():
+		return errors.New("the permit has no usable key")
+	case p.PerDay == 0 || p.TokenLifetime < time.Second || lifetime < time.Second:
+		return errors.New("a permit must allow at least one machine a day, and it and its tokens must last a second")
+	case len(labels) >= maxPermits:
+		return fmt.Errorf("a signer holds at most %d permits", maxPermits)
+	case slices.Contains(labels, p.Label):
+		return fmt.Errorf("there is already a permit called %q", p.Label)
+	}
+	return nil
+}
+
+// Fetched is a token that a permit's holder asked for.
+type Fetched struct {
+	Token   *trust.Token
+	Label   string
+	Receipt ledger.Receipt
+}
+
+// Fetch issues a token to the holder of one of this signer's permits. A quorum confirms the head first, so the daily
+// limit counts every earlier token, and a fetch that cannot be sealed spends nothing.
+func (b *Book) Fetch(holder trust.PublicKey, wanted wire.TokenWanted, done func(Fetched, error)) {
+	fail := func(err error) { done(Fetched{}, err) }
+	// Only this signer makes its permits, so one confirmation shows all that are unknown, and strangers cause no more.
+	if _, err := b.ownPermit(holder); errors.Is(err, ErrNoPermit) && (b.confirmed || b.withdrawn(holder)) {
+		fail(err)
+		return
+	}
+	b.cfg.Signer.ConfirmHead(quorumPatience, func(err error) {
+		if err == nil {
+			b.confirmed = true
+			_, err = b.ownPermit(holder)
+		}
+		if err != nil {
+			fail(err)
+			return
+		}
+		b.whenTimeIsKnown(fail, func() { b.spend(holder, wanted, done) })
+	})
+}
+
+// ownPermit finds a permit that this signer serves, with the spending of its unsealed tokens.
+func (b *Book) ownPermit(holder trust.PublicKey) (PermitInfo, error) {
+	id, err := b.cfg.Signer.ID()
+	if err != nil {
+		return PermitInfo{}, err
+	}
+	logged := b.cfg.registry().Find(holder)
+	if logged == nil && slices.ContainsFunc(b.unrecordedPermits(), func(p PermitInfo) bool { return p.Key == holder && !p.Withdrawn }) {
+		return PermitInfo{}, cmp.Or(b.cfg.Signer.RequireRecords(), retry.ErrBusy)
+	} else if logged == nil {
+		return PermitInfo{}, ErrNoPermit
+	}
+	p, stands := b.describePermit(logged)
+	if !stands || p.Withdrawn || p.Issuer != id {
+		return PermitInfo{}, ErrNoPermit
+	}
+	for _, u := range b.cfg.Signer.Unsealed() {
+		if batch, isBatch := u.Record.(*trust.TokenBatch); isBatch && batch.Permit == holder {
+			p.Spending = p.after(batch)
+		}
+	}
+	return p, nil
+}
+
+func (b *Book) spend(holder trust.PublicKey, wanted wire.TokenWanted, done func(Fetched, error)) {
+	p, err := b.ownPermit(holder)
+	judging, unsure := b.cfg.Signer.JudgingTime()
+	issuing, tooFast := b.cfg.Signer.IssuingTime(MaxLifetime) // the token's own lifetime is checked when it is issued
+	spec, refused := p.allow(wanted, judging, issuing)
+	if err := cmp.Or(err, unsure, tooFast, refused); err != nil {
+		done(Fetched{}, err)
+		return
+	}
+	b.issue([]TokenSpec{spec}, holder, func(tokens []*trust.Token, receipt ledger.Receipt, err error) {
+		if err != nil {
+			done(Fetched{}, err)
+			return
+		}
+		done(Fetched{tokens[0], p.Label, receipt}, nil)
+	})
+}
+
+// allow holds a request to the permit's limits. The permit expires by one time, and the other says which day it is.
+// The two differ on a fast clock.
+func (p *PermitInfo) allow(wanted wire.TokenWanted, judging, issuing time.Time) (TokenSpec, error) {
+	lifetime, spent := cmp.Or(time.Duration(wanted.Seconds)*time.Second, p.TokenLifetime), p.On(issuing).Spent
+	switch {
+	case !judging.Before(p.Expires):
+		return TokenSpec{}, errors.New("the permit has expired")
+	case wanted.Depot != "" && trust.CheckName(wanted.Depot) != nil:
+		return TokenSpec{}, trust.ErrBadName
+	case p.Depot != "" && wanted.Depot != "" && trust.FoldName(wanted.Depot) != trust.FoldName(p.Depot):
+		return TokenSpec{}, fmt.Errorf("the permit is only for depot %q", p.Depot)
+	case lifetime > p.TokenLifetime:
+		return TokenSpec{}, fmt.Errorf("the permit's tokens last at most %v", p.TokenLifetime)
+	case wanted.Uses == 0 || uint64(spent)+uint64(wanted.Uses) > uint64(p.PerDay):
+		return TokenSpec{}, fmt.Errorf("the permit allows %d machines a day, and today's tokens already admit %d", p.PerDay, spent)
+	}
+	return TokenSpec{Uses: wanted.Uses, Depot: cmp.Or(p.Depot, wanted.Depot), Lifetime: lifetime, Label: p.Label}, nil
+}
