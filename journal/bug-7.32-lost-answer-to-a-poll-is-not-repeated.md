@@ -1,6 +1,6 @@
-# 7.32: a machine does not repeat a lost answer to a poll, and starting signers wait 40 s for it (open)
+# 7.32: a machine does not repeat a lost answer to a poll, and starting signers wait 40 s for it
 
-**Open.** Seen only in the simulation.
+Seen only in the simulation.
 
 **Found by** `TestLargeBlocksAndFaultsOnThinLinesBetweenServers/27`, during a change that made each proposal's mail one byte longer. The byte only
 changed the course of the storm, and today's code does not take that course with or without it.
@@ -31,10 +31,9 @@ took 8.1 s. That confirms the cause, but it was not kept, since it is no whole f
 - The machine's followers would still ignore the copy, so their reports would stay lost.
 - An answer that is lost on a link which the machine still takes for open would not be repeated.
 
-A whole fix would keep a poll's reports, and send them again to a new asker within a bound. A new nonce for each poll would also do, but the replicas would no longer share one,
-and depots would answer up to six times as often. Neither was tried.
+**Fix.** A machine keeps up to 1,024 of the reports that it has sent up for a poll. If the link that brought the poll has ended, it sends them again on the next link that repeats the poll, three times at most.
+Doing so for a second link of the same node too, while the first is open, made machines answer twice. So an answer that is lost on a link which the machine still takes for open costs up to 23 s as before, and the signers' wait now ends after 20 s.
 
-**Test.** `TestALostAnswerHoldsStartingSignersOnlyUntilTheNextPoll`, in `internal/sim/fleet`, needs no storm. The signers vote after 8.1 s, or after 42.2 s if the machine's first answer is lost
-with its links. The limit is 12 s. The second case is an expected failure that logs what it saw, and fails with `-known-misses`. It always fails beyond a minute.
+**Test.** `TestALostAnswerHoldsStartingSignersOnlyUntilTheNextPoll`, in `internal/sim/fleet`, needs no storm. The signers vote after 8.1 s, also if the machine's first answer is lost with its links. That took 42.2 s. The limit is 12 s.
 
 **Wrong guesses.** The hijack, the added signer and the thin lines. The test has none of them.

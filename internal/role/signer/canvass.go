@@ -25,6 +25,8 @@ const (
 	roundDials, roundTries = 128, 1024
 	// MostDials are under way at once, which is enough for roundTries that go unanswered.
 	MostDials = 20 * roundTries
+	// longestWait is how long signers that start together wait for machines, unless they were restored.
+	longestWait = 20 * time.Second
 	// mostNamed bounds the depots that a status names.
 	mostNamed = 8
 )
@@ -45,9 +47,10 @@ type canvass struct {
 	recovery    *trust.Update
 	awaitsProof func() bool
 	// announced is set while the other servers have been told that this one waits.
-	announced bool
-	roundDue  time.Duration
-	inquiries map[uint32]*inquiry
+	announced   bool
+	announcedAt time.Duration
+	roundDue    time.Duration
+	inquiries   map[uint32]*inquiry
 	// awaiting has when each replica last said that a machine owes it an answer.
 	awaiting map[trust.PublicKey]time.Duration
 	// kept has the replicas that have said that their stores were not restored.
@@ -107,7 +110,22 @@ func (se *sealer) depotsLacking() int {
 
 func (se *sealer) machinesAgree() bool {
 	c := &se.canvass
-	return c.waived || c.announced && !se.setBack() && !se.outranked() && c.Enough(se.depotsLacking() == 0, se.env.Uptime()) && !se.listening()
+	if c.waived || !c.announced || se.setBack() || se.outranked() {
+		return c.waived
+	}
+	return c.Enough(se.depotsLacking() == 0, se.env.Uptime()) && !se.listening() || se.waitedLongEnough()
+}
+
+// waitEnds reports whether the wait for machines has a limit. It has if nothing says that the disk is an old one,
+// and the log can supersede a branch that turns up later.
+func (se *sealer) waitEnds() bool {
+	return !se.canvass.Everyone && se.state().Authority().HasRecords()
+}
+
+// waitedLongEnough lets only the proof of a higher head hold the signer beyond that limit.
+func (se *sealer) waitedLongEnough() bool {
+	c, now := &se.canvass, se.env.Uptime()
+	return se.waitEnds() && now-c.announcedAt >= longestWait && (!c.awaitsProof() || c.Overdue(now))
 }
 
 // listening reports whether a machine may yet answer, or is answering this signer or a replica, or a locked block is on its way.
@@ -177,6 +195,9 @@ func (se *sealer) announce(waits bool) {
 	if waits || se.canvass.announced {
 		se.tellReplicas(&wire.Starting{Over: !waits})
 		se.broadcast(&wire.Starting{Over: !waits})
+	}
+	if waits && !se.canvass.announced {
+		se.canvass.announcedAt = se.env.Uptime()
 	}
 	se.canvass.announced = waits
 }
@@ -324,8 +345,11 @@ func (se *sealer) waitingFor() string {
 	for _, depot := range se.canvass.Silent() {
 		slots = append(slots, se.canvass.Machines(depot)[0])
 	}
-	return fmt.Sprintf("the signers have just started, and their disks may be old: it waits for a machine in %d of these depots: %s",
-		lacking, se.depotsOf(slots)) + se.overrideHint()
+	waiting := fmt.Sprintf("the signers have just started, and their disks may be old: it waits for a machine in %d of these depots: %s", lacking, se.depotsOf(slots))
+	if se.waitEnds() {
+		return fmt.Sprintf("%s; it goes on without them after %v", waiting, longestWait)
+	}
+	return waiting + se.overrideHint()
 }
 
 func (se *sealer) depotsOf(slots []uint32) string {

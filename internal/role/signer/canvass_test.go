@@ -79,6 +79,14 @@ func (r *rack) restore(db *kvtest.Memory) {
 	r.startReplicas()
 }
 
+// restoreBackup is restore for disks that are known to be from a backup. The signers then wait for every machine, without a limit.
+func (r *rack) restoreBackup(db *kvtest.Memory) {
+	for _, s := range r.signers {
+		s.past.Restored = true
+	}
+	r.restore(db)
+}
+
 // dateHeadNow sets the signers' clocks by the old head, which the fixture dates in 1970.
 func (r *rack) dateHeadNow() {
 	for _, s := range r.signers {
@@ -140,16 +148,35 @@ func TestOneSignerThatRestartsNeedsNoMachine(t *testing.T) {
 	r.resumesWithin(500*time.Millisecond, 4)
 }
 
-func TestSignersThatStartTogetherWaitForSeveralDepotsOrTheOverride(t *testing.T) {
+func TestSignersThatStartTogetherWaitForSeveralDepotsUpToALimit(t *testing.T) {
 	r := newRack(t, "oslo", "rome", "bern")
 	r.run(0, r.old)
 	r.run(1, r.net.Begin()).Store.Err = kv.ErrNotFound // it holds no head, and can store none
 	r.restore(r.snapshot)
-	r.staysStopped("a machine in 1 of these depots: bern, rome")
-	for _, s := range r.signers[:3] {
-		s.EndWait()
+	r.world.Run(longestWait)
+	if got := r.signers[0].Status().Waiting; r.ready() > 0 || !strings.Contains(got, "a machine in 1 of these depots: bern, rome") {
+		t.Fatalf("%d signers vote; the first says %q", r.ready(), got)
 	}
 	r.resumesWithin(time.Second, 4)
+}
+
+func TestSignersWaitWithoutALimitIfTheyWereRestoredOrNoForkCouldHeal(t *testing.T) {
+	t.Parallel()
+	for waiting, edits := range map[string][]func(*trust.Authority){"waits for every machine": nil, "a machine in 1 of these depots": {trusttest.FirstRules}} {
+		net := trusttest.New(1, 4, edits...)
+		r := &rack{members: net.Enrol(0, "oslo", 1)}
+		r.cluster = startCluster(t, net, 1)
+		if r.canvassing = true; edits == nil {
+			r.restoreBackup(r.signers[0].db.Clone())
+		} else {
+			r.restore(r.signers[0].db.Clone())
+		}
+		r.staysStopped(waiting)
+		for _, s := range r.signers[:3] {
+			s.EndWait()
+		}
+		r.resumesWithin(time.Second, 4)
+	}
 }
 
 func TestMachinesThatCanOnlyDialOutEndTheWaitWithFewPolls(t *testing.T) {
@@ -161,7 +188,7 @@ func TestMachinesThatCanOnlyDialOutEndTheWaitWithFewPolls(t *testing.T) {
 		}
 		return true
 	}
-	r.restore(r.snapshot)
+	r.restoreBackup(r.snapshot)
 	for i := range r.members {
 		n := r.run(i, r.old)
 		for _, s := range r.signers {

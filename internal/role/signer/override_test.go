@@ -25,7 +25,7 @@ func TestOneStolenSignerCannotEndAWaitWithAnOldOrder(t *testing.T) {
 			s.receiveProposal(old)
 		}
 		r.world.Run(time.Second)
-		r.restore(r.signers[0].db)
+		r.restoreBackup(r.signers[0].db)
 		r.world.Run(time.Second)
 		for _, s := range r.signers {
 			m := &wire.GoAhead{Order: *orderOf(&held{Proposal: *old})}

@@ -41,11 +41,11 @@ func TestARecoveryFromAnEarlierRunEndsNoWait(t *testing.T) {
 	replayed := &wire.GoAhead{Order: *r.signers[0].backedOrder()}
 	replayed.Signature = r.net.Signers[0].Sealing.Sign(replayed.Statement(r.net.ID, trust.Hash{1}))
 
-	r.restore(r.signers[0].db) // every disk now holds the approvals
+	r.restoreBackup(r.signers[0].db) // every disk now holds the approvals
 	for _, s := range r.signers {
 		s.receiveGoAhead(0, replayed)
 	}
-	r.staysStopped("a machine in 1 of these depots")
+	r.staysStopped("waits for every machine")
 	if again := r.propose(3, Draft{Recover: true}).must(); again.ID() != p.ID() || again.Missing() > 0 {
 		t.Fatal("repeating the command needs the approvals again")
 	}

@@ -117,7 +117,7 @@ func TestTheListeningBeginsWhenTheWayToTheDepotsOpens(t *testing.T) {
 	r := newRack(t, "oslo", "rome", "bern")
 	latest := r.grow()
 	r.restore(r.snapshot)
-	r.world.Run(time.Minute)
+	r.world.Run(longestWait - 2*time.Second)
 	r.run(0, r.old)
 	r.run(1, r.old)
 	r.run(2, latest).Distance = 200 * time.Millisecond
@@ -216,7 +216,7 @@ func TestEveryServerSaysThatSignersWaitUntilTheyVote(t *testing.T) {
 		}
 		return slices.Compact(counts)
 	}
-	r.world.Run(30 * time.Second)
+	r.world.Run(longestWait - time.Second)
 	for _, replica := range r.replicas {
 		if s := replica.Status(); s.Ready || !strings.Contains(s.Waiting, "wait for machines") || !slices.Equal(starting(), []int{6}) {
 			t.Fatalf("the servers count %v signers as starting, and a replica says %+v", starting(), s)
@@ -235,12 +235,10 @@ func TestApproversEndAWaitAndNoToken(t *testing.T) {
 	r := newRack(t, "oslo", "rome", "bern")
 	kept := r.token(0, TokenSpec{Depot: "oslo", Uses: 1, Lifetime: time.Hour})
 	r.world.Run(time.Second)
-	for _, s := range r.signers {
-		s.restartWith(s.db)
-	}
+	r.restoreBackup(r.signers[0].db.Clone())
 	r.world.Run(time.Second)
 	p := r.propose(0, resumption).must()
-	r.staysStopped("a machine in 2 of these depots")
+	r.staysStopped("waits for every machine")
 	r.approve(p, 1)
 	r.resumesWithin(time.Second, 4)
 	r.await("the change", func() bool { return r.head().Authority().Epoch == 1 })
@@ -258,7 +256,7 @@ func TestOnlyAFreshAndApprovedResumptionEndsAWait(t *testing.T) {
 	half := r.propose(0, resumption).must()
 	whole := r.approve(half, 1)
 	r.world.Run(time.Second)
-	r.restore(r.signers[1].db) // every disk now holds the approvals
+	r.restoreBackup(r.signers[1].db) // every disk now holds the approvals
 	for _, s := range r.signers {
 		for _, order := range []*held{{Proposal: *half}, {Proposal: *other}} {
 			m := &wire.GoAhead{Order: *orderOf(order)}
@@ -266,7 +264,7 @@ func TestOnlyAFreshAndApprovedResumptionEndsAWait(t *testing.T) {
 			s.receiveGoAhead(0, m)
 		}
 	}
-	r.staysStopped("a machine in 1 of these depots")
+	r.staysStopped("waits for every machine")
 	if again := r.propose(3, resumption).must(); again.ID() != whole.ID() || again.Missing() > 0 {
 		t.Fatal("repeating the command needs the approvals again")
 	}
