@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,13 +14,13 @@ import (
 	"time"
 
 	"meshlock/e2e/harness"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/edgetest"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/localnet"
 )
 
-// A shop is a network whose freed mesh addresses are reused at once, with a
-// kiosk that forwards ports to servers.
+// A shop is a network with a kiosk that forwards ports to servers.
 type shop struct {
 	t       *testing.T
 	network *localnet.Network
@@ -30,7 +31,7 @@ const firstForward = 8000
 
 func newShop(t *testing.T) *shop {
 	t.Parallel()
-	return &shop{t: t, network: harness.Network(t, 1, 1, "--rest", "0")}
+	return &shop{t: t, network: harness.Network(t, 1, 1)}
 }
 
 func (s *shop) run(node *localnet.Node, args ...string) string {
@@ -123,6 +124,9 @@ func (s *shop) alarms() []string {
 
 func TestAForwardKeepsToItsMachineWhenNamesAndAddressesAreReused(t *testing.T) {
 	s := newShop(t)
+	for bits := 11; bits <= 30; bits++ { // leaves three addresses, so that they wrap
+		s.run(s.network.Signers[0], "policy", "set", "--yes", "--reserve", netip.PrefixFrom(trust.HostAddress(1<<(32-bits)), bits).String())
+	}
 	_, web := s.server("web", "real")
 	off, db := s.server("db", "dark")
 	off.Kill() // the kiosk never meets it

@@ -25,8 +25,18 @@ def container(host):
 
 
 def replace(net, token, gone, watcher):
-    """Revokes a machine and returns the next holder of its address, in a network founded with `--rest 1`."""
+    """Revokes a machine and returns the next holder of its address, in a network whose addresses wrap after two more."""
     net.must("s1", "revoke", gone)
     net.member(token, "x", "y", "z")
     need(within(20, lambda: net.status(watcher).get("height") == net.status("s1")["height"]), f"{watcher} did not catch up")
     return need([n for n in "xyz" if net.mesh[n] == net.mesh[gone]], "the address was not given again")[0]
+
+
+def succeed(net, token, gone, watcher):
+    """Revokes a machine and returns the newcomer that takes its slot."""
+    slot = lambda name: net.must("s1", "show", name)["slot"]
+    freed = slot(gone)
+    net.must("s1", "revoke", gone)
+    net.member(token, "x", "y", "z")
+    need(within(20, lambda: net.status(watcher).get("height") == net.status("s1")["height"]), f"{watcher} did not catch up")
+    return need([n for n in "xyz" if slot(n) == freed], "the slot was not given again")[0]

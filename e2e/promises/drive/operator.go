@@ -25,8 +25,7 @@ func (c *client) operate(ctx context.Context, r *rand.Rand, number int) {
 		c.revokeGuest(ctx, r)
 		c.approveAll(ctx)
 		if r.IntN(16) == 0 {
-			// A short rest gives a revoked guest's mesh address to a later one.
-			c.propose(ctx, "policy", "set", "--rest", fmt.Sprint(1+number+8*r.IntN(2)))
+			c.propose(ctx, "policy", "set", []string{"--reserve", "--unreserve"}[r.IntN(2)], fmt.Sprintf("100.127.%d.0/24", number))
 		}
 	}
 }

@@ -619,8 +619,8 @@ func TestARestoreWithADamagedTailShutsOutWhoHasGoneAndNotItsSlotsHeir(t *testing
 	leaver.node.PowerOff()
 	slot := f.net.Credential(leaver.keys).Slot
 	f.commit(f.net.Leave(leaver.keys))
-	f.enrol(0, "north", 1)
 	successor := f.enrol(0, "north", 1)[0]
+	f.enrol(0, "north", 1)
 	if f.awaitHead(m, successor, revoked); f.net.Credential(successor.keys).Slot != slot {
 		t.Fatal("the slot was not given again")
 	}
