@@ -136,7 +136,7 @@ func (f *fleet) showBare(machines ...*machine) {
 // showPages gives a machine traffic for some slots, so that it asks an outsider for their newest pages.
 func (f *fleet) showPages(m *machine, slots ...uint32) {
 	for _, slot := range slots {
-		m.tunnel.events.Need(f.network.State.AddressIn(slot))
+		m.tunnel.events.Need(trust.HostAddress(f.network.State.Roster.Entry(slot).HostIn(slot)))
 	}
 	f.show(m, f.network.State, slots...)
 	for _, slot := range slots {
