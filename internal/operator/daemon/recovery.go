@@ -6,11 +6,11 @@ import (
 	"meshlock/internal/operator/audit"
 	"meshlock/internal/operator/control"
 	"meshlock/internal/protocol/ledger"
-	"meshlock/internal/role/signer"
+	"meshlock/internal/role/signer/startup"
 )
 
 func survey(k signerRole, _ control.None, done func(control.Survey, error)) {
-	k.role.Survey(func(found signer.Survey) {
+	k.role.Survey(func(found startup.Survey) {
 		result := control.Survey{Held: found.Held, From: found.From, Sealed: found.Sealed, Machines: found.Machines, Answered: found.Answered, Heard: found.Heard, Unmoved: found.Unmoved, Unheard: []control.SilentDepot{}}
 		for _, depot := range found.Unheard {
 			result.Unheard = append(result.Unheard, control.SilentDepot(depot))

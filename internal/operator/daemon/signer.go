@@ -16,6 +16,7 @@ import (
 	"meshlock/internal/operator/query"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer"
+	"meshlock/internal/role/signer/startup"
 )
 
 type signerRole = *keeper[*signer.Signer]
@@ -33,7 +34,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 	}}
 	past := &memory{Options: &o}
 	var last *signer.Signer
-	dials := min(signer.MostDials, host.RoomForDials()) // for asking machines, which must leave its other dials a turn
+	dials := min(startup.MostDials, host.RoomForDials()) // for asking machines, which must leave its other dials a turn
 	s.start = s.mending(func() (*life[signerRole], error) {
 		disk := &opening{last: s.failure}
 		lostWrites, recalled := o.lostWrites(), past.recall()

@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/role/signer/admit"
+	"meshlock/internal/role/signer/startup"
 	"meshlock/internal/sim"
 )
 
@@ -125,7 +126,7 @@ func TestAPowerCutBeforeABlockIsStoredSetsNoSignerBack(t *testing.T) {
 	s.db.SetWait(func() { s.node.Block(time.Second) })
 	r.admit(1, r.net.NewMachine("oslo"))
 	r.await("a block that is not stored", func() bool { return s.state().Height() > s.ledger.Stored() })
-	if s.node.Restart(); s.state().Height() != r.old.Height() || s.setBack() {
+	if s.node.Restart(); s.state().Height() != r.old.Height() || s.startup.SetBack() {
 		t.Errorf("the signer has height %d, and remembers %d", s.state().Height(), s.past.Height)
 	}
 }
@@ -209,7 +210,7 @@ func TestASurveyHearsMachinesThatCanOnlyDialOut(t *testing.T) {
 	hidden := r.run(1, latest)
 	hidden.Move(netip.AddrPort{})
 	r.dialIn(hidden)
-	if found := r.survey(0); found.From != latest.Height() || found.Answered != 2 || slices.ContainsFunc(found.Unheard, func(d SilentDepot) bool { return d.Depot == "rome" }) {
+	if found := r.survey(0); found.From != latest.Height() || found.Answered != 2 || slices.ContainsFunc(found.Unheard, func(d startup.SilentDepot) bool { return d.Depot == "rome" }) {
 		t.Errorf("the survey found %+v", found)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/startup"
 	"meshlock/internal/sim"
 )
 
@@ -153,7 +154,7 @@ func TestSignersThatStartTogetherWaitForSeveralDepotsUpToALimit(t *testing.T) {
 	r.run(0, r.old)
 	r.run(1, r.net.Begin()).Store.Err = kv.ErrNotFound // it holds no head, and can store none
 	r.restore(r.snapshot)
-	r.world.Run(longestWait)
+	r.world.Run(startup.LongestWait)
 	if got := r.signers[0].Status().Waiting; r.ready() > 0 || !strings.Contains(got, "a machine in 1 of these depots: bern, rome") {
 		t.Fatalf("%d signers vote; the first says %q", r.ready(), got)
 	}
@@ -212,7 +213,7 @@ func TestACoordinatorCannotReplayOrForgeMachinesAnswers(t *testing.T) {
 	answer := func(named, signed wire.Askers, key trust.PrivateKey) bool {
 		report := wire.Report{SyncSummary: wire.SyncSummary{Height: r.old.Height()}}
 		report.Signature = key.Sign(report.Statement(r.net.ID, signed.Nonce()))
-		s.receiveAnswers(&wire.MachineAnswers{Askers: named, Reports: []wire.Report{report}})
+		s.startup.FromReplica(nil, &wire.MachineAnswers{Askers: named, Reports: []wire.Report{report}})
 		r.world.Run(5 * time.Second)
 		return s.Status().Ready
 	}

@@ -44,6 +44,7 @@ type testSigner struct {
 	node       *sim.Node
 	db         *kvtest.Memory
 	lostWrites bool
+	dials      int
 	oldPermits []migrate.Permit
 	world      *sim.World
 	// override is the next start's Config.Coordinators.
@@ -105,7 +106,7 @@ func (c *cluster) addSigner(id trust.SignerID, db *kvtest.Memory) *testSigner {
 	s, keys := &testSigner{db: db, world: c.world}, c.net.Signers[id]
 	s.node = c.world.Add(fmt.Sprint("signer-", id), netip.AddrPort{}, keys.Sealing.Public(), func(env node.Env) error {
 		s.db.Crash()
-		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.remember, LostWrites: s.lostWrites, OldPermits: s.oldPermits})
+		started, err := Start(env, Config{Signing: keys.Signing, Sealing: keys.Sealing, DB: s.db, Genesis: c.net.Genesis, Coordinators: s.override, Past: s.past, Remember: s.remember, LostWrites: s.lostWrites, Dials: s.dials, OldPermits: s.oldPermits})
 		if err == nil {
 			s.Signer = started
 			started.SayRelease(s.release)

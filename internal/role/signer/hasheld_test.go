@@ -41,7 +41,7 @@ func TestRestoredSignersHearOneThatHasHeldMore(t *testing.T) {
 		r.settle()
 		r.world.Run(time.Second)
 		r.restore(r.signers[0].db)
-		if r.world.Run(2 * time.Second); r.signers[0].setBack() {
+		if r.world.Run(2 * time.Second); r.signers[0].startup.SetBack() {
 			t.Error("the word outlasts the recovery")
 		}
 	}
@@ -59,8 +59,8 @@ func TestWordOfAHigherHeadHoldsSignersUpOnlyIfItIsSignedForThisStart(t *testing.
 			nonce = trust.Hash(s.voting.rollCall.Nonce)
 		}
 		m.Signature = r.net.Signers[1].Sealing.Sign(m.Statement(r.net.ID, nonce))
-		if s.receiveHeld(1, m); s.setBack() != fresh {
-			t.Errorf("signed for this start: %t; it waits: %t", fresh, s.setBack())
+		if s.startup.ReceiveHeld(1, m); s.startup.SetBack() != fresh {
+			t.Errorf("signed for this start: %t; it waits: %t", fresh, s.startup.SetBack())
 		}
 		r.resumesWithin(20*time.Second, 4) // once most others vote
 	}

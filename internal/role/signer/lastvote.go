@@ -48,9 +48,7 @@ func (se *sealer) loadLastVote(saved []byte) error {
 		return nil
 	}
 	se.voting.last = last
-	if c := &se.canvass; last.head.Header.Height > c.held {
-		c.held, c.seals = last.head.Header.Height, append(c.seals, last.head)
-	}
+	se.startup.RaiseHeld(last.head)
 	if err := se.recallVote(); err != nil || se.voting.last != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ func TestSignersThatAllLostTheirLastBlocksKnowItByTheirVotes(t *testing.T) {
 	r.settle()
 	r.world.Run(time.Second)
 	for _, s := range r.signers {
-		if s.restartWith(s.db); s.setBack() {
+		if s.restartWith(s.db); s.startup.SetBack() {
 			t.Error("a signer still waits for what the recovery gave up")
 		}
 	}
@@ -105,7 +105,7 @@ func TestALateSignerVotesAfterTheOthersHaveEndedTheirWait(t *testing.T) {
 		late.restartWith(db)
 		r.resumesWithin(20*time.Second, 3)
 		r.world.Run(time.Second)
-		if late.restartWith(late.db); late.setBack() {
+		if late.restartWith(late.db); late.startup.SetBack() {
 			t.Error("its next start waits for the old height again")
 		}
 	}

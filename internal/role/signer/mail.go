@@ -90,9 +90,9 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 		s.urge(via, sender, m)
 		s.mail(via, mail.From, s.report(m)) // last, since it may let the other vote
 	case *wire.Starting:
-		s.canvass.others.Note(sender, m, s.env.Uptime())
+		s.startup.NoteStarting(sender, m)
 	case *wire.HasHeld:
-		s.receiveHeld(sender, m)
+		s.startup.ReceiveHeld(sender, m)
 	case *wire.GoAhead:
 		s.receiveGoAhead(sender, m)
 	case *wire.RollReport:

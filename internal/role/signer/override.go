@@ -61,7 +61,7 @@ func (s *Signer) obey(order *trust.Update) {
 
 // owe notes a recovery that has to be sealed, or with nil that none has.
 func (se *sealer) owe(order *trust.Update) {
-	c := &se.canvass
+	c := &se.words
 	if c.recalled = false; c.recovery == order {
 		return
 	}
@@ -77,7 +77,7 @@ func (se *sealer) owe(order *trust.Update) {
 // judgeRecalled comes with the first vote. If most signers have kept running and none of them owes a recovery,
 // they would approve none. So a debt that only this disk knows of stands only after a joint start.
 func (se *sealer) judgeRecalled() {
-	if c := &se.canvass; c.recalled && !c.seconded && se.voting.rollCall.MostCaughtUp(se.state()) {
+	if c := &se.words; c.recalled && !c.seconded && se.voting.rollCall.MostCaughtUp(se.state()) {
 		se.owe(nil)
 	} else {
 		c.recalled = false
@@ -87,7 +87,7 @@ func (se *sealer) judgeRecalled() {
 // owesRecovery reports whether the signer went on by an approved recovery, and none has been sealed since.
 // The block that it is locked on may come first, and void that one. What the lost blocks withdrew is no less lost.
 func (se *sealer) owesRecovery() bool {
-	order := se.canvass.recovery
+	order := se.words.recovery
 	return order != nil && se.state().Summary.Recovered() <= order.Change.Recovery.From
 }
 
@@ -100,7 +100,7 @@ func (s *Signer) resumesBy(order *trust.Update) bool {
 
 // lacksBlocks reports whether a block is known to have been sealed that the signer does not hold.
 func (s *Signer) lacksBlocks() bool {
-	return s.outranked() || s.setBack() || s.ledger.Directory().AwaitsRecovery() || s.owesRecovery()
+	return s.startup.Outranked() || s.startup.SetBack() || s.ledger.Directory().AwaitsRecovery() || s.owesRecovery()
 }
 
 // urge answers another signer's roll call. Each that has obeyed passes the word on until
@@ -111,8 +111,8 @@ func (s *Signer) urge(via node.Link, sender trust.SignerID, call *wire.RollCall)
 	if order != nil && order.Change.Authority.Epoch <= authority.Epoch {
 		order = nil
 	}
-	if order == nil && s.owesRecovery() && !s.canvass.recalled {
-		order = s.canvass.recovery
+	if order == nil && s.owesRecovery() && !s.words.recalled {
+		order = s.words.recovery
 	}
 	if order != nil {
 		m := &wire.GoAhead{Order: *order}
@@ -123,6 +123,8 @@ func (s *Signer) urge(via node.Link, sender trust.SignerID, call *wire.RollCall)
 
 // words are the other signers' for orders, during this run.
 type words struct {
+	// recovery is the last that the signer has obeyed, or that others have gone on by.
+	recovery *trust.Update
 	// obeyedBefore is the last order that the signer obeyed in an earlier run.
 	obeyedBefore trust.Hash
 	// given has the order that each signer last gave its word for.
@@ -137,14 +139,14 @@ func (s *Signer) nameOf(order *trust.Update) trust.Hash {
 }
 
 func (s *Signer) loadWords() error {
-	s.canvass.given = map[trust.SignerID]trust.Hash{}
+	s.words.given = map[trust.SignerID]trust.Hash{}
 	rows, err := loadRows[trust.Hash](s.disk, obeyedKey)
 	if len(rows) > 0 {
-		s.canvass.obeyedBefore = *rows[0]
+		s.words.obeyedBefore = *rows[0]
 	}
 	owed, owedErr := loadRows[trust.Update](s.disk, owedKey)
 	if len(owed) > 0 && owed[0].Recovers() {
-		s.canvass.recovery, s.canvass.recalled = owed[0], true
+		s.words.recovery, s.words.recalled = owed[0], true
 	}
 	return cmp.Or(err, owedErr)
 }
@@ -152,9 +154,9 @@ func (s *Signer) loadWords() error {
 // receiveGoAhead takes one word for an order that the signer has obeyed before. Any other may have been sealed after
 // its disk was copied, so it takes the word of more signers than may lie, whoever approved it.
 func (s *Signer) receiveGoAhead(sender trust.SignerID, m *wire.GoAhead) {
-	c, authority := &s.canvass, s.state().Authority()
+	c, authority := &s.words, s.state().Authority()
 	statement := m.Statement(s.state().Network, s.voting.rollCall.Nonce)
-	if c.waived || !s.mayObey(&m.Order) && !s.isOwed(&m.Order) || authority.CheckVote(s.verifier, statement, trust.Vote{Signer: sender, Signature: m.Signature}) != nil {
+	if s.startup.Waived() || !s.mayObey(&m.Order) && !s.isOwed(&m.Order) || authority.CheckVote(s.verifier, statement, trust.Vote{Signer: sender, Signature: m.Signature}) != nil {
 		return
 	}
 	order, given := s.nameOf(&m.Order), 0
@@ -188,13 +190,13 @@ func (s *Signer) isOwed(order *trust.Update) bool {
 // overrideHint says how an operator ends the wait.
 func (se *sealer) overrideHint() string {
 	var names []string
-	for _, id := range slices.Sorted(maps.Keys(se.canvass.given)) {
+	for _, id := range slices.Sorted(maps.Keys(se.words.given)) {
 		names = append(names, se.state().Authority().Signers[id].Name)
 	}
 	if len(names) > 0 {
 		return "; only " + strings.Join(names, ", ") + " passed on an approved end of the wait: if that is meant, run `meshlock recover` here too"
 	}
-	if se.setBack() {
+	if se.startup.SetBack() {
 		return "; if none can be switched on or reached, `meshlock recover` goes on without those blocks, and ends every token"
 	}
 	return "; if none can be switched on or reached, `meshlock recover` ends the wait"
@@ -204,7 +206,7 @@ func (se *sealer) overrideHint() string {
 func (s *Signer) voidedRecovery() *trust.Update {
 	if gaps := s.ledger.Gaps(); s.ledger.RecoveryVoided() {
 		return &gaps[len(gaps)-1].Order
-	} else if order := s.canvass.recovery; s.owesRecovery() && order.Change.Authority.Epoch <= s.state().Authority().Epoch {
+	} else if order := s.words.recovery; s.owesRecovery() && order.Change.Authority.Epoch <= s.state().Authority().Epoch {
 		return order
 	}
 	return nil

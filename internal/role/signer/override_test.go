@@ -102,9 +102,9 @@ func TestAColdApproverLetsNoOneSignerEndAWait(t *testing.T) {
 			m.Signature = r.net.Signers[sender].Sealing.Sign(m.Statement(r.net.ID, s.voting.rollCall.Nonce))
 			s.receiveGoAhead(sender, m)
 		}
-		if word(thief); s.canvass.waived {
+		if word(thief); s.startup.Waived() {
 			t.Errorf("signer %d alone ended the wait", thief)
-		} else if word(1); !s.canvass.waived {
+		} else if word(1); !s.startup.Waived() {
 			t.Error("two signers cannot end the wait")
 		}
 	}

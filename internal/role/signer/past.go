@@ -46,13 +46,13 @@ func (p *Past) newOpenings(head *trust.State) (found []trust.Hash) {
 // disk: after a power cut the signers would wait for a block that only their votes can seal again.
 func (se *sealer) storeHead() {
 	se.ledger.StoreHead(nil)
-	head, c := se.state(), &se.canvass
+	head, c := se.state(), se.startup
 	// The head is the log's once the signer votes, or if it took approvers' word for that, once a block follows, and any recovery.
-	confirmed := se.voter.Ready() && (!c.waived || head.Height() > c.votesFrom) && !se.owesRecovery()
-	if c.held > head.Height() && len(se.cfg.Past.newOpenings(head)) > 0 {
-		c.held = 0
+	confirmed := se.voter.Ready() && (!c.Waived() || head.Height() > se.voting.votesFrom) && !se.owesRecovery()
+	if c.Held() > head.Height() && len(se.cfg.Past.newOpenings(head)) > 0 {
+		c.SetHeld(0, nil)
 	}
-	if confirmed || c.held == 0 && !c.waived && !se.owesRecovery() {
+	if confirmed || c.Held() == 0 && !c.Waived() && !se.owesRecovery() {
 		se.outdateLastVote()
 	}
 	se.disk.Then("past", func() {

@@ -34,7 +34,7 @@ func TestARecoveryEndsWhatASignerHeldBeforeItAndNothingAfterIt(t *testing.T) {
 		r.world.Run(time.Second)
 		r.restore(recovered)
 		for _, s := range r.signers {
-			if r.world.Run(time.Second); !s.setBack() {
+			if r.world.Run(time.Second); !s.startup.SetBack() {
 				t.Errorf("a signer has forgotten height %d", latest.Height())
 			}
 		}

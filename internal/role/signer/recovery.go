@@ -126,7 +126,7 @@ func (s *Signer) recoveryProblem(h *held) error {
 	} else if s.lacksBlocks() {
 		return errBlocksLost
 	}
-	if h.Missing() > 0 && s.sound() && (own > from || own == from && !slices.ContainsFunc(s.canvass.others.List(s.env.Uptime()), h.approvedBy)) {
+	if h.Missing() > 0 && s.sound() && (own > from || own == from && !slices.ContainsFunc(s.startup.Starters(), h.approvedBy)) {
 		return ErrNothingLost
 	}
 	return nil

@@ -15,12 +15,13 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/startup"
 	"meshlock/internal/sim"
 )
 
-func (r *rack) survey(signer int) Survey {
-	found := expect[Survey](r.cluster)
-	r.signers[signer].Survey(func(s Survey) { found.done(s, nil) })
+func (r *rack) survey(signer int) startup.Survey {
+	found := expect[startup.Survey](r.cluster)
+	r.signers[signer].Survey(func(s startup.Survey) { found.done(s, nil) })
 	return found.must()
 }
 

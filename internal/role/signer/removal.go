@@ -82,7 +82,7 @@ func (s *Signer) cutOffFor(id trust.SignerID, r *proposal.Removal) (trust.Head, 
 // amongMissing reports whether a height lies above the signer's head, and is known to be sealed or the signer's store is a backup's.
 func (s *Signer) amongMissing(height uint64) bool {
 	restored := s.past.Restored && !s.abreast()
-	return s.state().Height() < height && (restored || height <= max(s.highestSealed(), s.mostHeld()))
+	return s.state().Height() < height && (restored || height <= max(s.startup.HighestSealed(), s.startup.MostHeld()))
 }
 
 func (s *Signer) errAmongMissing() error {
@@ -92,10 +92,10 @@ func (s *Signer) errAmongMissing() error {
 
 // MayLack says why the signer may lack blocks, if it has cause to think so.
 func (s *Signer) MayLack() string {
-	if why := s.waitingFor(); why != "" || !s.outranked() {
+	if why := s.waitingFor(); why != "" || !s.startup.Outranked() {
 		return why
 	}
-	return fmt.Sprintf("height %d is sealed", s.highestSealed())
+	return fmt.Sprintf("height %d is sealed", s.startup.HighestSealed())
 }
 
 // cutOffAt gives only the height of a head from before a recovery, since servers may lack its block.

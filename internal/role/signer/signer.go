@@ -59,7 +59,7 @@ type Config struct {
 	OldPermits []migrate.Permit
 	// Coordinators, if set, are dialled in place of the authority's, as a client.Override.
 	Coordinators []trust.Coordinator
-	// Dials, if set, is how many machines it may be dialling at once, in place of MostDials.
+	// Dials, if set, is how many machines it may be dialling at once, in place of startup.MostDials.
 	Dials int
 }
 
@@ -97,7 +97,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	env, b.disk = guard, b.ledger.Disk
 	b.stamps, b.stamper = stampbook.Open(b.ledger, b.verifier), stampbook.NewStamper(env, b.publishStamps)
 	s := &Signer{base: b, proposalStore: &proposalStore{base: b}}
-	s.sealer = &sealer{base: b, canvass: newCanvass(cfg.Past), onReady: s.caughtUp, askMachine: s.inquire}
+	s.sealer = &sealer{base: b, onReady: s.caughtUp}
 	s.outbox = &outbox{sealer: s.sealer, receipts: receipts{awaited: map[uint64]*awaitedReceipt{}}}
 	s.presence = &presence{base: b, answered: map[trust.SignerID]time.Duration{}}
 	s.renewNonce()
@@ -110,12 +110,11 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.startAdmitting, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.loadSightings, s.startVoting, s.startHealth, s.startClocks, s.dateDenials} {
+	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.loadSightings, s.startVoting, s.startHealth, s.startClocks, s.dateDenials} {
 		if err := start(); err != nil {
 			return nil, err
 		}
 	}
-	s.canvass.awaitsProof = s.recovering.bridge.AwaitsProof
 	s.storeHead()
 	node.Every(env, holdingsInterval*3/4, holdingsInterval*5/4, func() {
 		s.renewNonce()
@@ -159,7 +158,6 @@ func (s *Signer) outrunBy() {
 // caughtUp starts the work that must not be done from an old head.
 func (s *Signer) caughtUp() {
 	s.env.Log().Info("caught up and voting", "height", s.state().Height())
-	s.canvass.end(s.state().Height())
 	s.observeHead()
 	s.judgeRecalled()
 	s.tellHealth()
@@ -217,12 +215,8 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.approveSwitch()
 	case *wire.Health:
 		s.replicasSay[link] = m
-	case *wire.MachineAnswers:
-		s.receiveAnswers(m)
-	case *wire.Awaiting:
-		s.receiveAwaiting(link, m)
-	case *wire.Kept:
-		s.receiveKept(link)
+	case *wire.MachineAnswers, *wire.Awaiting, *wire.Kept:
+		s.startup.FromReplica(link, m)
 	case *wire.BeaconRequest:
 		s.signBeacon(link, m)
 	case *wire.ToldTime:

@@ -17,6 +17,7 @@ import (
 	"meshlock/internal/protocol/feed/feedtest"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/startup"
 )
 
 // newSite is a rack in a seeded world, with depots of the given sizes.
@@ -117,7 +118,7 @@ func TestTheListeningBeginsWhenTheWayToTheDepotsOpens(t *testing.T) {
 	r := newRack(t, "oslo", "rome", "bern")
 	latest := r.grow()
 	r.restore(r.snapshot)
-	r.world.Run(longestWait - 2*time.Second)
+	r.world.Run(startup.LongestWait - 2*time.Second)
 	r.run(0, r.old)
 	r.run(1, r.old)
 	r.run(2, latest).Distance = 200 * time.Millisecond
@@ -216,7 +217,7 @@ func TestEveryServerSaysThatSignersWaitUntilTheyVote(t *testing.T) {
 		}
 		return slices.Compact(counts)
 	}
-	r.world.Run(longestWait - time.Second)
+	r.world.Run(startup.LongestWait - time.Second)
 	for _, replica := range r.replicas {
 		if s := replica.Status(); s.Ready || !strings.Contains(s.Waiting, "wait for machines") || !slices.Equal(starting(), []int{6}) {
 			t.Fatalf("the servers count %v signers as starting, and a replica says %+v", starting(), s)

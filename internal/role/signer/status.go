@@ -64,9 +64,9 @@ func (s *Signer) Status() Status {
 	state := s.state()
 	status := Status{
 		Head: state.Head(), Epoch: state.Authority().Epoch,
-		Ready: s.abreast(), Waiting: s.waitingFor(), Listening: s.votesSoon(), Round: s.voter.Standing().Opening.Round,
+		Ready: s.abreast(), Waiting: s.waitingFor(), Listening: s.startup.VotesSoon(), Round: s.voter.Standing().Opening.Round,
 		Replicas: len(s.client.Links()), Coordinators: len(s.coordinators()), Override: s.override.Replicas, Leaderless: s.leaderless(), ClockSkew: s.skew(),
-		Unsealable: s.unsealable(), Starting: s.canvass.others.List(s.env.Uptime()),
+		Unsealable: s.unsealable(), Starting: s.startup.Starters(),
 		Applicants: s.desk.Applicants(),
 		Denials:    s.Denials().InForce(), LockOff: s.Denials().LockOff(), Stale: s.feed.Stale(), Fork: s.feed.Fork(),
 	}
@@ -77,7 +77,7 @@ func (s *Signer) Status() Status {
 	}
 	if id, found := state.Authority().Find(s.cfg.Signing.Public()); found {
 		status.ID, status.Name, status.Current = id, state.Authority().Signers[id].Name, state.Authority().Active(id) != nil && !s.dismissed
-		if s.canvass.announced {
+		if s.startup.Announced() {
 			status.Starting = append(status.Starting, id)
 		}
 		status.Budget, status.Stopped = min(s.budget(id), s.Denials().MaySign(id)), status.Current && s.mayVouch() != nil

@@ -2,7 +2,6 @@ package signer
 
 import (
 	"flag"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -25,7 +24,7 @@ func TestSignersThatStartTogetherFindTheOneRunningMachineWithALaterHead(t *testi
 		for slot := range 400 {
 			turn := len(r.members)
 			for _, s := range r.signers {
-				for i, other := range s.canvass.Machines(r.old.Roster.Entry(0).Depot) {
+				for i, other := range s.startup.Canvass().Machines(r.old.Roster.Entry(0).Depot) {
 					if int(other) == slot {
 						turn = min(turn, i)
 					}
@@ -63,9 +62,9 @@ func TestAMachineThatReportsLessThanItKnowsIsStillDialled(t *testing.T) {
 	for slot, conditions := range []wire.Condition{wire.KnowsMore, 0} {
 		report := wire.Report{Slot: uint32(slot), SyncSummary: wire.SyncSummary{Height: r.old.Height()}, Conditions: conditions}
 		report.Signature = r.members[slot].Identity.Sign(report.Statement(r.net.ID, askers.Nonce()))
-		s.receiveAnswers(&wire.MachineAnswers{Askers: askers, Reports: []wire.Report{report}})
+		s.startup.FromReplica(nil, &wire.MachineAnswers{Askers: askers, Reports: []wire.Report{report}})
 	}
-	if left := s.canvass.Unanswered(); len(left) != 1 || left[0] != 0 {
+	if left := s.startup.Canvass().Unanswered(); len(left) != 1 || left[0] != 0 {
 		t.Errorf("it has yet to hear the slots %v", left)
 	}
 }
@@ -80,9 +79,9 @@ func TestAMachineThatCannotStoreVouchesByTheNewestHeadThatItHasSeen(t *testing.T
 		report := wire.Report{Slot: uint32(slot), SyncSummary: wire.SyncSummary{Height: said.signed}}
 		report.Signature = r.members[slot].Identity.Sign(report.SightStatement(r.net.ID, askers.Nonce()))
 		report.Height = said.passedOn
-		s.receiveAnswers(&wire.MachineAnswers{Askers: askers, Reports: []wire.Report{report}})
+		s.startup.FromReplica(nil, &wire.MachineAnswers{Askers: askers, Reports: []wire.Report{report}})
 	}
-	if left := slices.Sorted(slices.Values(s.canvass.Unanswered())); !slices.Equal(left, []uint32{1, 2}) {
+	if left := slices.Sorted(slices.Values(s.startup.Canvass().Unanswered())); !slices.Equal(left, []uint32{1, 2}) {
 		t.Errorf("it has yet to hear the slots %v", left)
 	}
 }
@@ -135,10 +134,10 @@ func TestAJointStartHearsALargeFleetInSeconds(t *testing.T) {
 func TestASignerKeepsToTheDialsThatItsHostHasRoomFor(t *testing.T) {
 	r := startLargeFleet(t, 20, 30, 1)
 	s := r.signers[0]
-	for s.cfg.Dials = 50; !s.voter.Ready() && r.world.Elapsed() < time.Minute; r.world.Run(250 * time.Millisecond) {
-		open := slices.DeleteFunc(slices.Collect(maps.Values(s.canvass.inquiries)), func(q *inquiry) bool { return q.opened || q.ended })
-		if len(open) > s.cfg.Dials {
-			t.Fatalf("%d dials are under way", len(open))
+	s.dials = 50
+	for s.node.Restart(); !s.voter.Ready() && r.world.Elapsed() < time.Minute; r.world.Run(250 * time.Millisecond) {
+		if open := s.startup.Dialling(); open > s.dials {
+			t.Fatalf("%d dials are under way", open)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/signer/startup"
 )
 
 // beaconSkew is how far a beacon's time may be from the signer's clock.
@@ -25,18 +26,20 @@ const groundsEvery = 5 * time.Second
 type sealer struct {
 	*base
 	voting  voting
-	canvass canvass
+	startup *startup.Check
+	words   words
 	annex   annexWishes
 	roll    *confirm.Roll
 	// onReady follows each time that it begins to vote.
-	onReady    func()
-	askMachine func(slot uint32)
+	onReady func()
 }
 
 type voting struct {
 	rollCall *sealing.RollCall
-	lender   lender
-	awake    awake
+	// votesFrom is the height at which the signer last began to vote.
+	votesFrom uint64
+	lender    lender
+	awake     awake
 	// last is a vote from before this run, on a head that the store has lost.
 	last *lastVote
 	// checked is the last block that was found valid, with its result.
@@ -74,14 +77,15 @@ func (s *Signer) startVoting() error {
 	s.checkAwake()
 	s.sealOwnSoon() // once its closings are back, from the disk and from Inherit
 	s.env.Post(s.callRoll)
-	s.startCanvass()
+	s.startup.Begin()
 	return nil
 }
 
 func (se *sealer) catchUp() {
 	v := &se.voting
-	if !se.voter.Ready() && se.fatal(se.voter.CatchUp(v.rollCall, se.machinesAgree)) == nil && se.voter.Ready() {
-		se.announce(false)
+	if !se.voter.Ready() && se.fatal(se.voter.CatchUp(v.rollCall, se.startup.MachinesAgree)) == nil && se.voter.Ready() {
+		se.startup.End()
+		v.votesFrom = se.state().Height()
 		se.answerSoon()
 		se.onReady()
 	}
@@ -106,7 +110,7 @@ func (se *sealer) outrun() {
 		se.abreastUntil = se.env.Uptime() + wire.HealthyLag
 	}
 	se.voter.Outrun(se.feed.Shown().Height())
-	se.startCanvass()
+	se.startup.Begin()
 	se.env.Post(se.sealLock)
 }
 

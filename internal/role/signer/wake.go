@@ -1,8 +1,6 @@
 package signer
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"meshlock/internal/core/sealing"
@@ -31,12 +29,6 @@ func (se *sealer) checkAwake() {
 	se.abreastUntil = now.uptime + wire.HealthyLag
 	se.voting.rollCall = sealing.NewBriefRollCall(se.env.Entropy(), se.verifier)
 	se.drawNonce()
-	c := &se.canvass
-	c.waived, c.woken = false, true
-	for _, slot := range slices.Sorted(maps.Keys(c.inquiries)) {
-		c.inquiries[slot].end() // its answer may be from before
-	}
-	c.Restart(now.uptime)
 	se.env.Post(se.callRoll)
-	se.startCanvass()
+	se.startup.Wake()
 }

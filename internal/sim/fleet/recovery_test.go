@@ -17,6 +17,7 @@ import (
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
 	"meshlock/internal/role/signer"
+	"meshlock/internal/role/signer/startup"
 	"meshlock/internal/sim"
 )
 
@@ -173,7 +174,7 @@ func (f *fleet) recoverAbove(height uint64, late *server) {
 		}
 		if s := pick(f, f.signers); f.Elapsed() >= next && running(s.Node) {
 			next = f.Elapsed() + 3*time.Second
-			s.signer.Survey(func(found signer.Survey) {
+			s.signer.Survey(func(found startup.Survey) {
 				if f.note("survey", "%+v on %s", found, s.Name); found.From >= f.highestHeld() {
 					s.signer.Propose(signer.Draft{Recover: true}, func(p *proposal.Proposal, err error) {
 						if f.note("propose", "a recovery: %v", err); err == nil {

@@ -1,4 +1,4 @@
-package signer
+package startup
 
 import (
 	"errors"
@@ -19,7 +19,7 @@ const redialAfter = 500 * time.Millisecond
 // An inquiry is a visit to a machine, to learn the newest head that it can prove. Its mark
 // tells only of its whole head, so the signer also asks for any checkpoint above its own.
 type inquiry struct {
-	*Signer
+	*Check
 	slot    uint32
 	entry   roster.Entry
 	link    node.Link
@@ -31,24 +31,23 @@ type inquiry struct {
 }
 
 // inquire asks the machine in a slot of the canvassed head, unless that is being done.
-func (s *Signer) inquire(slot uint32) {
-	c := &s.canvass
+func (c *Check) inquire(slot uint32) {
 	if c.inquiries[slot] != nil {
 		return
 	}
-	c.Dialled(slot, s.env.Uptime())
-	q := &inquiry{Signer: s, slot: slot, entry: c.Head().Roster.Entry(slot), dialled: s.env.Uptime()}
+	c.canvass.Dialled(slot, c.env.Uptime())
+	q := &inquiry{Check: c, slot: slot, entry: c.canvass.Head().Roster.Entry(slot), dialled: c.env.Uptime()}
 	var identity trust.PublicKey
-	if k := s.ledger.Known(slot); k != nil && c.Head().Holds(k.Target()) {
+	if k := c.cfg.Ledger.Known(slot); k != nil && c.canvass.Head().Holds(k.Target()) {
 		identity, q.proved = k.Identity, true
 	}
-	c.inquiries[slot], q.link = q, s.env.Dial(q.entry.Address.String(), identity, q)
-	s.feed.Attach(q.link, feed.Visit)
-	if node.Send(q.link, &wire.AskFront{After: c.Head().Height()}); !q.proved {
+	c.inquiries[slot], q.link = q, c.env.Dial(q.entry.Address.String(), identity, q)
+	c.cfg.Feed.Attach(q.link, feed.Visit)
+	if node.Send(q.link, &wire.AskFront{After: c.canvass.Head().Height()}); !q.proved {
 		node.Send(q.link, &wire.AskCredential{})
 	}
-	s.env.After(confirm.Patience, func() { c.Tried(q.entry.Depot, q.opened || q.shed || q.underWay()) })
-	s.env.After(confirm.Limit, q.review)
+	c.env.After(confirm.Patience, func() { c.canvass.Tried(q.entry.Depot, q.opened || q.shed || q.underWay()) })
+	c.env.After(confirm.Limit, q.review)
 }
 
 func (q *inquiry) answered() bool { return q.proved && q.mark != nil && q.front != nil }
@@ -61,7 +60,7 @@ func (q *inquiry) underWay() bool {
 
 // review keeps a machine for as long as it may be giving blocks or a roster.
 func (q *inquiry) review() {
-	if !q.ended && q.answered() && *q.mark > q.feed.Furthest().Height() && !q.voter.Ready() {
+	if !q.ended && q.answered() && *q.mark > q.cfg.Feed.Furthest().Height() && !q.cfg.Voting() {
 		q.env.After(confirm.Patience, q.review)
 	} else {
 		q.end()
@@ -72,8 +71,8 @@ func (q *inquiry) end() {
 	if !q.ended {
 		q.ended = true
 		q.link.Close()
-		q.feed.Detach(q.link)
-		q.env.After(redialAfter, func() { delete(q.canvass.inquiries, q.slot) })
+		q.cfg.Feed.Detach(q.link)
+		q.env.After(redialAfter, func() { delete(q.inquiries, q.slot) })
 	}
 }
 
@@ -100,15 +99,15 @@ func (q *inquiry) Received(link node.Link, message wire.Message) {
 			*q.front = m.Checkpoints[len(m.Checkpoints)-1].Header.Height
 		}
 	}
-	if !q.recovering.bridge.Handle(link, message) {
-		q.feed.Handle(link, message)
+	if !q.cfg.Bridge.Handle(link, message) {
+		q.cfg.Feed.Handle(link, message)
 	}
 	switch {
 	case wasAnswered:
 	case q.answered():
 		q.canvass.Add(q.slot, q.entry.Depot, max(*q.mark, *q.front))
 		q.env.After(confirm.Patience, q.review) // by when the feed has evened out their denials
-	case q.proved && q.mark != nil && *q.mark > q.feed.Furthest().Height():
+	case q.proved && q.mark != nil && *q.mark > q.cfg.Feed.Furthest().Height():
 		q.canvass.Add(q.slot, q.entry.Depot, *q.mark) // a mere claim is waited for only while it is under way
 	}
 }

@@ -1,4 +1,4 @@
-package signer
+package startup
 
 import (
 	"cmp"
@@ -45,9 +45,11 @@ type SilentDepot struct {
 
 // A survey widens the canvass to every depot that it has not heard.
 type survey struct {
-	*Signer
-	done     func(Survey)
-	deadline time.Duration
+	*Check
+	// lacksBlocks and sound are the signer's: see Survey.
+	lacksBlocks, sound func() bool
+	done               func(Survey)
+	deadline           time.Duration
 	// tried counts the machines that were dialled in each depot of from.
 	from  *trust.State
 	tried map[roster.Depot]int
@@ -57,26 +59,27 @@ type survey struct {
 	polled bool
 }
 
-// Survey asks machines in every depot for their heads. It changes nothing.
-func (s *Signer) Survey(done func(Survey)) {
-	v := &survey{Signer: s, done: done, deadline: s.env.Uptime() + confirm.Limit}
+// Survey asks machines in every depot for their heads. It changes nothing. LacksBlocks reports whether the signer
+// knows of a sealed block that it does not hold, and sound whether its log runs without a recovery, which ends the survey.
+func (c *Check) Survey(lacksBlocks, sound func() bool, done func(Survey)) {
+	v := &survey{Check: c, lacksBlocks: lacksBlocks, sound: sound, done: done, deadline: c.env.Uptime() + confirm.Limit}
 	v.round()
 }
 
 func (v *survey) round() {
 	now, c := v.env.Uptime(), &v.canvass
-	v.recovering.bridge.Announce()
+	v.cfg.Bridge.Announce()
 	// A higher claim counts once it is proved, and its roster is asked in turn.
 	if v.followFurthest(); v.from != c.Head() {
 		v.from, v.tried, v.polled = c.Head(), map[roster.Depot]int{}, false
 	}
-	fetching := v.highestSealed() > v.from.Height() || v.feed.Shown() != nil && v.feed.Lost() == nil
+	fetching := v.HighestSealed() > v.from.Height() || v.cfg.Feed.Shown() != nil && v.cfg.Feed.Lost() == nil
 	if now < v.deadline && !v.sound() {
 		v.dialPaced(v.sampleLeft())
 		v.poll()
 		// With nothing known to be lost, this also gives the start-up wait its chance to end by itself.
-		if v.dial(c.Silent()); fetching || v.listening() || v.votesSoon() || len(c.Undialled()) > 0 || now < v.quietAt && len(c.Silent()) > 0 {
-			v.env.After(canvassRound, v.round)
+		if v.dial(c.Silent()); fetching || v.listening() || v.VotesSoon() || len(c.Undialled()) > 0 || now < v.quietAt && len(c.Silent()) > 0 {
+			v.env.After(round, v.round)
 			return
 		}
 	}
@@ -85,12 +88,12 @@ func (v *survey) round() {
 
 // poll asks the whole fleet through the replicas.
 func (v *survey) poll() {
-	if v.polled || len(v.client.Links()) == 0 {
+	if v.polled || len(v.cfg.Replicas()) == 0 {
 		return
 	}
 	seed := trust.GenerateKey(v.env.Entropy()).Seed()
 	nonce := [16]byte(seed[:])
-	if v.polled = v.feed.Poll(wire.Poll{Nonce: nonce}, func(reports []wire.Report) { v.countReports(nonce, reports) }); v.polled {
+	if v.polled = v.cfg.Feed.Poll(wire.Poll{Nonce: nonce}, func(reports []wire.Report) { v.countReports(nonce, reports) }); v.polled {
 		v.quietAt = v.env.Uptime() + confirm.Patience
 	}
 }
@@ -111,14 +114,14 @@ func (v *survey) dial(depots []roster.Depot) {
 
 // unmoved goes by their word: one that has yet to vote, and does not say that it waits for machines, obeys no end of that wait.
 func (v *survey) unmoved() (names []string) {
-	authority, waiting := v.state().Authority(), v.canvass.others.List(v.env.Uptime())
+	authority, waiting := v.head().Authority(), v.Starters()
 	votes := authority.TotalVotes()
-	for _, id := range v.voting.rollCall.Starters(v.state()) {
-		if signer := &authority.Signers[id]; !slices.Contains(waiting, id) && signer.SealingKey != v.cfg.Sealing.Public() {
+	for _, id := range v.cfg.RollCall().Starters(v.head()) {
+		if signer := &authority.Signers[id]; !slices.Contains(waiting, id) && signer.SealingKey != v.cfg.Key {
 			names, votes = append(names, signer.Name), votes-authority.Weight(id)
 		}
 	}
-	if !v.canvass.announced || v.lacksBlocks() || votes >= authority.Quorum() {
+	if !v.announced || v.lacksBlocks() || votes >= authority.Quorum() {
 		return nil
 	}
 	return names
@@ -126,12 +129,12 @@ func (v *survey) unmoved() (names []string) {
 
 func (v *survey) result() Survey {
 	silent := v.canvass.Silent()
-	result := Survey{Held: v.state().Height(), From: v.from.Height(), Machines: v.from.Summary.Machines, Answered: v.canvass.Answered(), Heard: v.canvass.Depots() - len(silent)}
-	if result.Unmoved = v.unmoved(); v.mostHeld() > result.From {
-		result.Sealed = v.mostHeld()
+	result := Survey{Held: v.head().Height(), From: v.from.Height(), Machines: v.from.Summary.Machines, Answered: v.canvass.Answered(), Heard: v.canvass.Depots() - len(silent)}
+	if result.Unmoved = v.unmoved(); v.MostHeld() > result.From {
+		result.Sealed = v.MostHeld()
 	}
 	names := map[roster.Depot]string{}
-	for k := range v.ledger.Credentials() {
+	for k := range v.cfg.Ledger.Credentials() {
 		names[trust.DepotOf(k.Depot)] = k.Depot
 	}
 	for _, depot := range silent {
