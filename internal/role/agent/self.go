@@ -71,7 +71,7 @@ func (a *Agent) ready() error {
 }
 
 func (a *Agent) caughtUp() bool {
-	return a.head.Height() >= max(a.keys.floor, a.lostHeight) && a.head.Reaches(a.keys.pin)
+	return a.head.Height() >= a.keys.floor && a.head.Reaches(a.keys.pin)
 }
 
 // behind reports whether the machine knows that its head is an old one, or has lost what would tell.

@@ -81,8 +81,8 @@ func (a *Agent) load() error {
 	a.fork.file = store.AddValue(a.writer, forkFile, &a.fork)
 	a.revouches.inherit(a.places.known)
 	for _, held := range [][]trust.Credential{heads.Revouched(), tmpfsCopy.Revouched()} {
-		if len(held) > 0 {
-			a.revouches.held = slices.Clone(held[:min(len(held), maxRevouches)])
+		if held = held[:min(len(held), maxRevouches)]; len(held) > 0 && !slices.Equal(held, a.revouches.held) {
+			a.revouches.held = slices.Clone(held)
 			a.revouches.file.Save()
 		}
 	}
@@ -92,7 +92,6 @@ func (a *Agent) load() error {
 		Revouched: a.allRevouched,
 	})
 	a.head, a.older, a.excluded = a.chain.Sight(), a.chain.State().Roster, a.chain.Excluded()
-	a.lostHeight = tmpfsCopy.Floor()
 	a.loadDenials(journal)
 	return nil
 }

@@ -267,12 +267,7 @@ func TestAMachineWithDamagedHeadsAndAShadowGoesOnAndMendsItsDisk(t *testing.T) {
 			damage(m.disk)
 			m.reported = 0
 			f.world.Isolate(m.node)
-			if m.node.Restart(); name == "no heads, no height" { // it may have been restored, so it waits for another's head
-				if f.world.Run(10 * time.Second); !m.is(agent.StandingCatchingUp) || m.Head().Height() > 0 || m.Status().Denials != 1 {
-					t.Fatalf("alone: %+v", m.Status())
-				}
-				f.world.Heal()
-			}
+			m.node.Restart()
 			f.awaitHead(m)
 			f.world.Isolate(m.node)
 			m.flush()

@@ -23,9 +23,7 @@ type view struct {
 	denials *trust.Denials
 	// excluded is whom a higher head shut out before the start.
 	excluded store.Excluded
-	// lostHeight is one that it has had, and that only its tmpfs copy tells of. It passes no traffic below.
-	lostHeight uint64
-	lockOff    bool
+	lockOff  bool
 }
 
 // A pass is the ground on which a credential was let in. The zero value is none.

@@ -86,19 +86,16 @@ func (f *fleet) addMachine(name, depot string, address netip.AddrPort, identity 
 }
 
 func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
-	var denied map[uint32]denier
 	if m.booted == nil || m.unsynced || m.disk != m.booted && f.oneIn(2) {
 		m.recalled, m.volatile = newKnowledge(), disktest.NewMemory()
 		m.noteBoot()
-	} else if m.disk != m.booted {
-		denied, m.recalled = m.recalled.denied, newKnowledge() // it goes by the restored head, as the whole fleet may have to
 	}
 	if m.booted = m.disk; m.unsynced {
 		m.disk.CrashTorn(f.random)
 		m.unsynced = false
 	}
 	t := &fakeTunnel{f: f, m: m, env: env, peers: map[uint32]livePeer{}, known: m.kept.clone(), libels: map[trust.Hash]bool{}}
-	m.tunnel, m.recalled.epoch = t, 0 // of a newer authority, the host keeps only whom it cuts off
+	m.tunnel = t
 	t.known.merge(m.recalled)
 	observer := agent.Observer{
 		Head: t.head, Credential: t.credential, PeerAdded: t.passed, Lock: t.lock, Rotation: t.rotation, Alarm: t.alarm,
@@ -106,11 +103,6 @@ func (f *fleet) bootMachine(m *machine, env node.Env) (err error) {
 	}
 	m.agent, err = agent.Start(env, agent.Config{Disk: sim.SlowDisk{Disk: m.disk, Wait: t.waitForDisk}, Volatile: m.volatile, Tunnel: t, Address: m.Address(), Direct: m.direct, Observer: observer})
 	t.agent = m.agent
-	for slot, d := range denied { // those still hold, if that head has their machine
-		if err == nil && m.height() > 0 && f.truthAt(m.height()).slots[slot].identity == d.target.Identity {
-			t.known.denied[slot] = d
-		}
-	}
 	if err == nil && t.alive() && m.agent.Stored() != nil && m.height() < m.reported {
 		f.fail("P3: %s had reported height %d, and restarted at %d", m.Name, m.reported, m.height())
 	}

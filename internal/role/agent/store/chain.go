@@ -55,7 +55,7 @@ func NewChain(w *Writer, config ChainConfig) *Chain {
 		c.proved = h.front
 	}
 	c.inherit()
-	j.tmpfsCopy.resume(c, j.denials)
+	j.tmpfsCopy.resume(c)
 	j.checkBeyond(c.verified.Height(), h.reserve.log.last)
 	c.File, c.older = w.Add(c.prepare), max(h.legacyHeight, j.legacy.excluded.to)
 	c.witness = w.Add(func() Write { return Write{Do: syncHeight} })
@@ -91,11 +91,7 @@ func (c *Chain) inherit() {
 }
 
 // Excluded returns whom the machine shut out before it started, beyond what its sight shows.
-func (c *Chain) Excluded() Excluded {
-	x := c.config.Journal.tmpfsCopy.excluded()
-	x.records = slices.Concat(c.inherited, x.records)
-	return x
-}
+func (c *Chain) Excluded() Excluded { return Excluded{c.inherited} }
 
 // TmpfsCopyErr returns why the tmpfs copy is not being kept, or nil.
 func (c *Chain) TmpfsCopyErr() error { return c.config.Journal.tmpfsCopy.Err() }

@@ -25,9 +25,7 @@ type entry struct {
 	jump     *jump
 
 	// These are a tmpfs copy's own.
-	ended     []exclusions
 	revouched []trust.Credential
-	givenUp   trust.Hash
 	record    uint64
 }
 
@@ -92,10 +90,10 @@ func (e *entry) Code(c *codec.Coder) {
 	case entryJump:
 		codec.Optional(c, &e.jump)
 	case entryTmpfsCopy:
-		codec.List(c, &e.ended, 1<<16)
+		codec.List(c, &e.excluded, 1<<16)
 		codec.List(c, &e.revouched, 1<<16)
 	case entryGivenUp:
-		e.givenUp.Code(c)
+		new(trust.Hash).Code(c) // only 0.8.0 wrote it
 	case entryOverflowing:
 		c.Bool(&e.overflowing)
 	case entryBeyond:

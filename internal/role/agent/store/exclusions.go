@@ -105,9 +105,6 @@ func (e *exclusions) codeWhole(c *codec.Coder) {
 	e.spared.Code(c)
 }
 
-// lostUpTo stands for exclusions of which only the height is known.
-func lostUpTo(height uint64) exclusions { return exclusions{to: height, short: true} }
-
 func (e *exclusions) empty() bool {
 	return !e.short && len(e.gone)+len(e.vacant)+len(e.changed)+len(e.cutOffs) == 0
 }
@@ -165,20 +162,10 @@ func (e *exclusions) denies(k *trust.Credential) error {
 // Excluded is whom heads or pages that were verified before a restart, and not stored, shut out. It never changes.
 type Excluded struct {
 	records []exclusions
-	lost    *lostHead
 }
-
-// Height returns that of the highest.
-func (x Excluded) Height() uint64 { return heightOf(x.records) }
 
 // Denies returns why one of those shut a machine out, or may have, if it is above the head at which its slot is judged.
 func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) (err error) {
-	if why := x.lost.refuses(head, k); why != nil {
-		err = fmt.Errorf("%w, as of head %d, which the disk has lost", why, x.lost.Height())
-		if errors.Is(why, trust.ErrNoSuchMachine) {
-			return err
-		}
-	}
 	for i := range x.records {
 		if e := &x.records[i]; head.Height() < e.to {
 			if why := e.denies(k); why != nil {
@@ -193,11 +180,8 @@ func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) (err error) {
 
 // Allay takes out of the trouble at a head each lapse that is none, since a higher head still shuts those machines out.
 func (x Excluded) Allay(head *trust.Sight, t trust.Trouble) trust.Trouble {
-	ahead := x.lost.ahead(head)
 	t.Lapsed = slices.DeleteFunc(t.Lapsed, func(machine trust.Target) bool {
-		return ahead && x.lost.denials.Blocks(machine) || x.lost.ended(head, machine) ||
-			slices.ContainsFunc(x.records, func(e exclusions) bool { return head.At(machine.Slot).Height() < e.to && e.ended(machine) })
+		return slices.ContainsFunc(x.records, func(e exclusions) bool { return head.At(machine.Slot).Height() < e.to && e.ended(machine) })
 	})
-	t.Unremoved = slices.DeleteFunc(t.Unremoved, func(id trust.SignerID) bool { return ahead && x.lost.denials.Suspends(id) })
 	return t
 }

@@ -54,9 +54,6 @@ type Heads struct {
 	unsound bool
 	// unsynced is set while the head that was loaded may be only in the cache.
 	unsynced bool
-	// damaged says that the start found a Loss, and reached is the greatest height that its files showed.
-	damaged bool
-	reached uint64
 	// noted is the height in HeightFile. Version 0.6.0 also noted there the legacyHeight of a head without a roster.
 	noted, legacyHeight uint64
 }
@@ -99,12 +96,12 @@ func OpenHeads(d disk.Disk, v *trust.Verifier, genesis *trust.State, pool *roste
 	if h.inReserve() {
 		h.unsynced, h.loaded = h.noted != h.State().Height() && h.reserve.confirm() != nil, window{}
 	}
-	h.damaged, h.reached = missing || damage != nil, max(found.reached, h.noted)
+	reached := max(found.reached, h.noted)
 	switch {
 	case missing:
-		return h, &Loss{errors.New("the file of heads is missing"), h.reached, h.noted == 0}, nil
+		return h, &Loss{errors.New("the file of heads is missing"), reached, h.noted == 0}, nil
 	case damage != nil:
-		return h, &Loss{fmt.Errorf("the file of heads is damaged: %w", damage), h.reached, h.noted == 0}, nil
+		return h, &Loss{fmt.Errorf("the file of heads is damaged: %w", damage), reached, h.noted == 0}, nil
 	}
 	h.unsound = !sound || h.inReserve()
 	return h, nil, nil
