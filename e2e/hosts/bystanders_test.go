@@ -99,3 +99,13 @@ func TestAnUpgradeRestartsOnlyWhatTheHostsPolicyAllows(t *testing.T) {
 		t.Errorf("the replica was restarted or stopped:\n%s", calls)
 	}
 }
+
+// Recent kernels forbid rules that change packets in such a container.
+func TestTheFenceIsSetInAContainerWithUsersOfItsOwn(t *testing.T) {
+	need(t, "nft")
+	t.Parallel()
+	h := installed(t)
+	h.run("mkdir -p own/data; touch own/data/keys")
+	rules := h.run("unshare --user --map-root-user --net sh -ec 'ip link set lo up; meshlock agent fence --dir own; nft list table meshlock'")
+	contains(t, rules, "destination-unreachable", "ip saddr 100.64.0.0/10 drop")
+}
