@@ -30,10 +30,10 @@ groups:
         expr: max(meshlock_gap_alarm) > 0
         labels: {severity: critical}
         annotations: {summary: "A server lacks sealed blocks, can find them nowhere, and has stopped. `meshlock status` names the heights."}
-      - alert: MeshlockSignerStolen
-        expr: max(meshlock_stolen_alarm) > 0
+      - alert: MeshlockDenialUnsealed
+        expr: max(meshlock_unsealed_alarm) > 0
         labels: {severity: critical}
-        annotations: {summary: "A signer's own denials prove that its key is stolen. `meshlock status` names it."}
+        annotations: {summary: "A revocation blocks a machine and cannot be sealed: revoke or release the machine. `meshlock fleet` lists it, or the machine that holds it."}
       - alert: MeshlockSignerOverspent
         expr: max(meshlock_overspent_alarm) > 0
         for: 1m
@@ -43,7 +43,7 @@ groups:
         expr: max(meshlock_lapsed_alarm) > 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "A revocation or removal was never sealed and no longer holds everywhere. `meshlock status` names the machines or the signer."}
+        annotations: {summary: "A revocation or removal was never sealed and no longer holds. `meshlock status` names the machines or the signer."}
       - alert: MeshlockClone
         expr: meshlock_clone_alarm > 0
         labels: {severity: critical}

@@ -66,14 +66,14 @@ tests:
             exp_annotations: {summary: "A server lacks sealed blocks, can find them nowhere, and has stopped. `meshlock status` names the heights."}
   - interval: 1m
     input_series:
-      - {series: 'meshlock_stolen_alarm{role="replica"}', values: '0 1'}
+      - {series: 'meshlock_unsealed_alarm{role="replica"}', values: '0 1'}
     alert_rule_test:
-      - {eval_time: 0m, alertname: MeshlockSignerStolen, exp_alerts: []}
+      - {eval_time: 0m, alertname: MeshlockDenialUnsealed, exp_alerts: []}
       - eval_time: 1m
-        alertname: MeshlockSignerStolen
+        alertname: MeshlockDenialUnsealed
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "A signer's own denials prove that its key is stolen. `meshlock status` names it."}
+            exp_annotations: {summary: "A revocation blocks a machine and cannot be sealed: revoke or release the machine. `meshlock fleet` lists it, or the machine that holds it."}
   - interval: 1m
     input_series:
       - {series: 'meshlock_overspent_alarm{role="replica"}', values: '0 1 1'}
@@ -89,7 +89,7 @@ tests:
         alertname: MeshlockDenialLapsed
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "A revocation or removal was never sealed and no longer holds everywhere. `meshlock status` names the machines or the signer."}
+            exp_annotations: {summary: "A revocation or removal was never sealed and no longer holds. `meshlock status` names the machines or the signer."}
   - interval: 1m
     input_series:
       - {series: 'meshlock_clone_alarm{role="agent"}', values: '0 1'}

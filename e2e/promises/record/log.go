@@ -132,6 +132,9 @@ func update(entry *trust.Entry) Update {
 			out.Follows = u.After.Hash.String()
 		}
 	}
+	if u.Kind == trust.KindDenial { // it is that signer's revocation, whoever had it sealed
+		out.Kind, out.Signer = trust.KindRevoke.String(), int(u.Signer)
+	}
 	for i, outcome := range entry.Outcomes {
 		switch {
 		case outcome.Refusal != 0 || u.Kind == trust.KindRestore:
@@ -139,7 +142,7 @@ func update(entry *trust.Entry) Update {
 			out.Effects = append(out.Effects, Effect{Machine: u.Admissions[i].Name, Slot: outcome.Slot, NodeKey: u.Admissions[i].NodeKey.String()})
 		case u.Kind == trust.KindRotate:
 			out.Effects = append(out.Effects, Effect{Machine: outcome.Old.Name, Generation: u.Claim.Generation, NodeKey: u.Claim.NodeKey.String()})
-		case u.Kind == trust.KindRevoke && (outcome.Old == nil || outcome.Old.StandsIn()):
+		case u.Revokes() && (outcome.Old == nil || outcome.Old.StandsIn()):
 			out.Effects = append(out.Effects, Effect{Slot: u.Targets[i].Slot})
 		case outcome.Old != nil:
 			out.Effects = append(out.Effects, Effect{Machine: outcome.Old.Name})

@@ -25,10 +25,22 @@ func (p *Proposal) Describe() []string {
 			lines = append(lines, fmt.Sprintf("Keep %s in, on the word of %q.", machine, p.Change.Authority.Signers[p.Change.Revouches[i].Voucher].Name))
 		}
 	}
+	if p.Release != nil {
+		lines = append(lines, DescribeRelease(p.Authority(), p.Release))
+	}
 	if p.Kind == KindChange {
 		return append(DescribeChange(&p.Proof[len(p.Proof)-1].Summary, p.Change), lines...)
 	}
 	return lines
+}
+
+// DescribeRelease says what a release of a known signer's denials does.
+func DescribeRelease(a *trust.Authority, r *trust.Release) string {
+	name := a.Signers[r.Signer].Name
+	if r.Before == trust.AllEpochs {
+		return fmt.Sprintf("RELEASE every machine that an unsealed revocation by %q blocks, for good.", name)
+	}
+	return fmt.Sprintf("RELEASE every machine that an unsealed revocation by %q blocks, and let it revoke nothing alone before epoch %d.", name, r.Before)
 }
 
 const stopWaiting = "Stop waiting for machines. A higher head that one of them holds would become a fork."

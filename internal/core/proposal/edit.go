@@ -59,6 +59,8 @@ type Removal struct {
 	Before time.Time `json:"before,omitzero"`
 	// Keep are machines vouched for after the cut-off that are known to be good.
 	Keep []trust.Target `json:"keep,omitempty"`
+	// Release lets back in the machines that the signer has denied, which are otherwise revoked first.
+	Release bool `json:"release,omitempty"`
 }
 
 // Apply returns the change that an edit asks for, but for its removals, which

@@ -1,6 +1,6 @@
 // Package proposal is something that needs several signers' approval, in the
-// form in which it travels between them: an authority change, or a revocation
-// beyond one signer's budget.
+// form in which it travels between them: an authority change, a revocation
+// beyond one signer's budget, or the release of a signer's unsealed revocations.
 //
 // A proposal proves its own context. It carries the checkpoints from the
 // genesis to the authority that must approve it, and the signed names of the
@@ -32,6 +32,8 @@ type Kind uint8
 const (
 	KindChange Kind = iota + 1
 	KindRevoke
+	// KindRelease comes after the two kinds of pardon that 0.5.0 had.
+	KindRelease Kind = 5
 )
 
 // A Proposal is one thing to approve, and the approvals so far.
@@ -41,7 +43,9 @@ type Proposal struct {
 	Proof  []trust.Checkpoint
 	Change *trust.Change
 	// Machines are those that a change vouches for again, and then those that are revoked.
-	Machines  []trust.Credential
+	Machines []trust.Credential
+	// Release is all of a KindRelease. A change that removes a signer may have one too.
+	Release   *trust.Release
 	Approvals []Approval
 }
 
@@ -59,16 +63,16 @@ func (a *Approval) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (p *Proposal) Code(c *codec.Coder) {
-	if codec.Uint(c, &p.Kind); p.Kind != KindChange && p.Kind != KindRevoke {
+	codec.Uint(c, &p.Kind)
+	if p.Kind != KindChange && p.Kind != KindRevoke && p.Kind != KindRelease {
 		c.Reject("not a kind of proposal that this version knows; there are no pardons any more")
 	}
 	codec.List(c, &p.Proof, maxEpochs)
 	trust.CodeChange(c, &p.Change)
 	codec.List(c, &p.Machines, maxMachines)
-	var unused uint8
-	codec.Uint(c, &unused)
+	codec.Optional(c, &p.Release)
 	codec.List(c, &p.Approvals, trust.MaxActiveSigners)
-	if unused != 0 || len(p.Proof) == 0 || (p.Kind == KindChange) != (p.Change != nil) || len(p.Machines) < p.kept() {
+	if p.Kind != KindChange && (p.Kind == KindRelease) != (p.Release != nil) || len(p.Proof) == 0 || (p.Kind == KindChange) != (p.Change != nil) || len(p.Machines) < p.kept() {
 		c.Reject("not a proposal")
 	}
 }
@@ -127,7 +131,7 @@ func (p *Proposal) Targets() [][]trust.Target {
 	return slices.Collect(slices.Chunk(targets, trust.MaxItems))
 }
 
-// Statements returns what an approver signs: any change, and each batch of Targets.
+// Statements returns what an approver signs: any change, each batch of Targets, and any release.
 func (p *Proposal) Statements() (statements []trust.Statement) {
 	network := p.Network()
 	if p.Kind == KindChange {
@@ -136,7 +140,18 @@ func (p *Proposal) Statements() (statements []trust.Statement) {
 	for _, batch := range p.Targets() {
 		statements = append(statements, trust.RevokeStatement(network, batch))
 	}
+	if p.Release != nil {
+		statements = append(statements, p.Release.Statement(network))
+	}
 	return statements
+}
+
+// ReleaseDenial returns the denial of the proposal's release, or nil if it has none.
+func (p *Proposal) ReleaseDenial() *trust.Denial {
+	if p.Release == nil {
+		return nil
+	}
+	return trust.NewReleaseDenial(*p.Release, p.Votes(len(p.Statements())-1))
 }
 
 // Revocations returns the denial of each batch of Targets.
@@ -214,8 +229,11 @@ func (p *Proposal) Verify(v *trust.Verifier, network trust.Hash) error {
 }
 
 func (p *Proposal) checkContent() error {
+	if p.Release != nil && (int(p.Release.Signer) >= len(p.Authority().Signers) || p.Release.Before == 0 || p.Recovers()) {
+		return trust.ErrMalformed
+	}
 	if p.Kind != KindChange {
-		if len(p.Machines) == 0 {
+		if (len(p.Machines) == 0) != (p.Kind == KindRelease) {
 			return trust.ErrMalformed
 		}
 		return nil

@@ -5,7 +5,6 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/lab/record"
-	"meshlock/internal/lab/scenario"
 )
 
 // A revocation is all that shuts one identity out.
@@ -17,8 +16,6 @@ type revocation struct {
 	denials []uint32
 	// firstDenied is when any machine first enforced one of them.
 	firstDenied record.Time
-	// liftedFrom is when they may have ended with their signer's theft, or never.
-	liftedFrom record.Time
 }
 
 // indexRevocations takes those that the log came to hold.
@@ -30,10 +27,8 @@ func (c *checker) indexRevocations() {
 			continue
 		}
 		if c.revocations[u.Identity] == nil {
-			c.revocations[u.Identity] = &revocation{due: u.Due, height: removed, firstDenied: never, liftedFrom: never}
+			c.revocations[u.Identity] = &revocation{due: u.Due, height: removed, firstDenied: never}
 		}
-		r := c.revocations[u.Identity]
-		r.liftedFrom = min(r.liftedFrom, c.stolenFrom(u))
 	}
 	first := slices.Repeat([]record.Time{never}, len(c.Denials))
 	for i := range c.Progress {
@@ -48,23 +43,6 @@ func (c *checker) indexRevocations() {
 			}
 		}
 	}
-}
-
-// stolenFrom returns when the signer that may have issued an update was stolen, or
-// never. A removed signer's load moves to another, which the record does not name.
-func (c *checker) stolenFrom(u *update) record.Time {
-	theft, removed := never, false
-	for _, f := range c.Faults {
-		if e := c.event(f); e.Do == scenario.RemoveSigner {
-			if removed = removed || u.Signer != nil && *u.Signer == e.Signer; e.Mode == scenario.Compromised {
-				theft = min(theft, f.Start)
-			}
-		}
-	}
-	if !removed {
-		return never
-	}
-	return theft
 }
 
 // eachDenial passes each of m's steps that enforced the revocation before its block did.
@@ -134,9 +112,7 @@ func (c *checker) checkShutOut(guard, peer *machine, at record.Time) bool {
 			bind(proof.At, proof.Stored)
 		}
 	}
-	if at < r.liftedFrom {
-		c.eachDenial(guard, r, func(step record.Step) { bind(step.At, step.Has(record.Stored)) })
-	}
+	c.eachDenial(guard, r, func(step record.Step) { bind(step.At, step.Has(record.Stored)) })
 	return c.gate.expectf(at <= since, "machine %d passed a payload of revoked machine %d at %.3f s, having shut it out at %.3f s",
 		guard.ID, peer.ID, c.seconds(at), c.seconds(since))
 }

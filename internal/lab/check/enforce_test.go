@@ -96,6 +96,12 @@ var enforcementBreaches = []breach{
 		f.denyEverywhere(4.02, record.Stored)
 		f.staleDelivery(victim, steady, 4.03)
 	}},
+	{"its own signer's theft lifts a denial", "P1", "having shut it out", func(f *fixture) {
+		f.Submissions[2].Signer = new(2)
+		f.steal(4.025)
+		f.denyEverywhere(4.02, record.Stored)
+		f.staleDelivery(victim, steady, 4.03)
+	}},
 	{"handshake is answered after a denial", "P1", "having shut it out", func(f *fixture) {
 		f.denyEverywhere(4.02, 0)
 		f.Machines[intruder].Identity = f.Machines[victim].Identity
@@ -208,15 +214,6 @@ func TestARestartMayForgetWhatWasOnlyEnforced(t *testing.T) {
 		return []enforcement{{at(4.1), e.head, e.flags}, {at(5), f.heads[rotateHeight], 0}, e}
 	})
 	expectLatency(t, "enforcement", mustPass(t, f).Enforced.Latency, 4, 100)
-}
-
-func TestAStolenSignersDenialMayEnd(t *testing.T) {
-	f := newFixture()
-	f.Submissions[2].Signer = new(2)
-	f.steal(4.025)
-	f.denyEverywhere(4.02, record.Stored)
-	f.staleDelivery(victim, steady, 4.03)
-	mustPass(t, f)
 }
 
 func TestLastPayloadIsTheRevokedMachinesOwn(t *testing.T) {

@@ -81,6 +81,8 @@ func (m *model) addUpdate(u *trust.Update, outcomes []trust.Outcome) {
 	switch u.Kind {
 	case trust.KindChange:
 		m.change(u)
+	case trust.KindDenial:
+		m.sealedDenial(u.Denial)
 	case trust.KindRotate, trust.KindLeave:
 	default:
 		if !m.sequenced(u) {
@@ -96,7 +98,7 @@ func (m *model) addUpdate(u *trust.Update, outcomes []trust.Outcome) {
 			m.admit(u.Signer, &u.Admissions[i], outcome.Slot)
 		case trust.KindRotate:
 			m.rotate(u)
-		case trust.KindRevoke:
+		case trust.KindRevoke, trust.KindDenial:
 			m.remove(record.Revoke, u.Targets[i])
 		case trust.KindLeave:
 			m.requireUpdate(u.Machine.Identity, u)
@@ -123,6 +125,17 @@ func (m *model) sequenced(u *trust.Update) bool {
 	}
 	m.sequences[stream] = trust.Position{Number: u.After.Number + 1, Hash: u.Hash()}
 	return true
+}
+
+// sealedDenial takes a signer's denial that the leader has logged. It has no number.
+func (m *model) sealedDenial(d *trust.Denial) {
+	current := m.authorityAt(m.height())
+	if !current.isActive(d.Signer) {
+		m.unsignedf("a denial by signer %d, who is not trusted", d.Signer)
+	} else if m.inRun() {
+		afterKind := withoutSignature(d)[1:]
+		m.pending = append(m.pending, m.signed("denial", current.signers[d.Signer].SigningKey, d.Signature, afterKind))
+	}
 }
 
 func (m *model) change(u *trust.Update) {

@@ -87,7 +87,6 @@ func (a *app) proposeWith(draft control.Draft, steps proposalSteps) error {
 		}
 	}
 	if len(draft.Edit.Remove) > 0 && preview.CutOff != nil && draft.Edit.Remove[0].Stolen {
-		draft.TheftTime = draft.Edit.Remove[0].Before
 		draft.Edit.Remove[0].CutOff, draft.Edit.Remove[0].Before = preview.CutOff, time.Time{} // exactly the one that was shown
 	}
 	review, err := call(a, client, control.ProposeRoute, draft)
@@ -233,18 +232,20 @@ func listDenied(line func(string, ...any), review control.Review) {
 			line("  meshlock revoke %s  # %s in %s (%s)", m.Identity, m.Name, m.Depot, m.MeshIP)
 		}
 	}
-	if sealed := review.DenialsSealed; len(sealed) > 0 {
-		line("The signers will SEAL the unsealed revocations of %s, for good, and withdraw the tokens of a depot that is left empty.", terminal.Count(len(sealed), "machine"))
-		line("That takes enough signers that hold them, and a restart of this one can prevent it. To be sure:")
-		commands(sealed)
+	if count := len(review.RevokedFirst); count > 0 {
+		line("It first REVOKES %s whose unsealed revocations could not be sealed after it.", terminal.Count(count, "machine"))
+		if review.CutOff != nil {
+			line("If a thief made those revocations, propose the removal with --release instead.")
+		}
 	}
-	if ended := terminal.Count(len(review.DenialsEnded), "machine"); review.DenialsSuccessor != "" {
-		line("It ENDS the unsealed revocations of %s, except those that %s got in time, which are sealed for good.", ended, review.DenialsSuccessor)
-		line("`meshlock proposal show` on %s says which. Revoke again any that must stay out:", review.DenialsSuccessor)
-	} else if len(review.DenialsEnded) > 0 {
-		line("It ENDS the unsealed revocations of %s. Revoke again any that must stay out:", ended)
+	if count := len(review.Released); count > 0 {
+		line("It LETS BACK IN %s that unsealed revocations block here. Revoke again first any that must stay out:", terminal.Count(count, "machine"))
+		commands(review.Released)
 	}
-	commands(review.DenialsEnded)
+	if count := len(review.LeftOver); count > 0 {
+		line("It leaves %s blocked and unsealed. Revoke them, or run `meshlock signer release` afterwards:", terminal.Count(count, "machine"))
+		commands(review.LeftOver)
+	}
 }
 
 func listSome(line func(string, ...any), machines []control.Machine) {
@@ -424,7 +425,7 @@ func (a *app) approveOffline(path, genesisFile, passphraseFile string) (outcome,
 	shown := review
 	shown.CutOff = nil // the counts take a log
 	if describeReview(a.note, shown); review.CutOff != nil {
-		a.note("This signer has no log, so it cannot say which machines are handed over or shut out, or which unsealed revocations end. `meshlock proposal show` on a running signer lists them.")
+		a.note("This signer has no log, so it cannot say which machines are handed over or shut out, or which are released. `meshlock proposal show` on a running signer lists them.")
 	}
 	if err := a.confirm("Approve proposal %s?", review.ID); err != nil {
 		return outcome{}, err

@@ -57,6 +57,7 @@ they hold the log by the time their votes are needed.`,
 
 type removalFlags struct {
 	stolen  bool
+	release bool
 	cutOff  string
 	keep    []string
 	keepCSV machineFile
@@ -66,6 +67,7 @@ func (f *removalFlags) bind(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.cutOff, "cut-off", "", "for a stolen key, a moment before the theft: a height, a `time` such as 2027-01-31T09:00:00Z, or how long ago, such as 36h")
 	flags.StringSliceVar(&f.keep, "keep", nil, "the `identity` of a machine vouched for after the cut-off that is known to be good (repeatable)")
+	flags.BoolVar(&f.release, "release", false, "let back in the machines that its unsealed revocations block, instead of revoking them")
 	f.keepCSV.bind(cmd, "keep-csv", "a CSV `file` of such identities")
 }
 
@@ -76,7 +78,9 @@ before it proposes anything, and is safe to repeat.
 A retired signer first stops admitting, and all its machines stay in. Those that
 a stolen one vouched for after --cut-off are shut out, unless they are kept;
 ` + "`meshlock list --state cut-off` lists them, and `meshlock sign --again` lets one back." + `
-Its unsealed revocations end too. The command lists them, to be made again.
+
+The machines that its unsealed revocations block are revoked first, one budget of
+them at most. If a thief made those revocations, --release lets them back in.
 
 ` + identitiesHelp
 
@@ -110,7 +114,7 @@ func (a *app) revokeKeys() *cobra.Command {
 }
 
 func (a *app) removeSigner(name string, flags *removalFlags) error {
-	removal := control.Removal{Signer: name, Stolen: flags.stolen}
+	removal := control.Removal{Signer: name, Stolen: flags.stolen, Release: flags.release}
 	if !flags.stolen {
 		if flags.cutOff != "" || len(flags.keep) > 0 || flags.keepCSV.given() {
 			return invalid("--cut-off and --keep go with --stolen; a retired signer's machines all stay in")

@@ -164,6 +164,7 @@ func (a *app) printFleet(fleet *control.Fleet) {
 		a.say("                %d on release %s", fleet.Releases[release], release)
 	}
 	a.printAnswers(fleet.Listed, fleet.Unlisted)
+	a.printUnsealed(fleet.Unsealed)
 }
 
 func (a *app) printAnswers(machines []control.MachineReport, unlisted int) {

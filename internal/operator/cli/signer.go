@@ -20,7 +20,7 @@ func init() { register(groupSetUp, (*app).signerCommand) }
 func (a *app) signerCommand() *cobra.Command {
 	return a.family(&cobra.Command{Use: "signer", Aliases: []string{"signers"}, Short: "Run, list, add and remove signers"},
 		(*app).signerKeygen, (*app).signerRun, (*app).signerPassphrase, (*app).signerList,
-		(*app).signerAdd, (*app).signerRemove, (*app).signerVotes, (*app).signerRefill)
+		(*app).signerAdd, (*app).signerRemove, (*app).signerVotes, (*app).signerRefill, (*app).signerRelease)
 }
 
 func (a *app) signerKeygen() *cobra.Command {

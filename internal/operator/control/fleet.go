@@ -65,6 +65,8 @@ type Fleet struct {
 	Listed   []MachineReport `json:"listed"`
 	// Unlisted counts the machines left out by the limit.
 	Unlisted int `json:"unlisted"`
+	// Unsealed lists the revocations that the server knows and the log does not have.
+	Unsealed []UnsealedRevocation `json:"unsealed_revocations,omitempty"`
 }
 
 // Tally counts machines by their answers.

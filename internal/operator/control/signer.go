@@ -1,8 +1,6 @@
 package control
 
 import (
-	"time"
-
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 )
@@ -76,15 +74,15 @@ func (r *Receipt) Sealed() *Receipt {
 	return &Receipt{Update: r.Update, Height: r.Height, Head: r.Head}
 }
 
-// Draft asks for a proposal: to revoke, or else to change the authority.
+// Draft asks for a proposal: to revoke, to release, or else to change the authority.
 type Draft struct {
-	Revoke  []trust.Target `json:"revoke,omitempty"`
-	Edit    Edit           `json:"edit,omitzero"`
-	Recover bool           `json:"recover,omitempty"`
+	Revoke []trust.Target `json:"revoke,omitempty"`
+	// Release names a signer whose unsealed revocations are to end.
+	Release string `json:"release,omitempty"`
+	Edit    Edit   `json:"edit,omitzero"`
+	Recover bool   `json:"recover,omitempty"`
 	// KeepTokens has a recovery only end the wait for machines, if no block is known to be lost.
 	KeepTokens bool `json:"keep_tokens,omitempty"`
-	// TheftTime is the time from which a plan has found the height that a removal now gives as its cut-off.
-	TheftTime time.Time `json:"theft_time,omitzero"`
 }
 
 // Review is a verified proposal, and what this signer's log adds to it.
@@ -114,12 +112,12 @@ type Review struct {
 	MayLack string `json:"may_lack_blocks,omitempty"`
 	// Ends is what the removal of a signer ends besides: the tokens and permits that it issued.
 	Ends
-	// DenialsEnded are the machines whose unsealed revocations the change ends.
-	DenialsEnded []Machine `json:"notices_ended,omitempty"`
-	// DenialsSealed are those that the signers revoke unasked instead.
-	DenialsSealed []Machine `json:"notices_sealed,omitempty"`
-	// DenialsSuccessor names the signer that decides whether some of DenialsEnded are revoked too, if that is another.
-	DenialsSuccessor string `json:"notices_decided_by,omitempty"`
+	// Released are the machines that this signer blocks and that the proposal lets back in.
+	Released []Machine `json:"notices_ended,omitempty"`
+	// RevokedFirst are the machines that a change revokes, because their denials could not be sealed after it.
+	RevokedFirst []Machine `json:"notices_sealed,omitempty"`
+	// LeftOver are the machines that stay blocked and unsealed after a change.
+	LeftOver []Machine `json:"notices_left_over,omitempty"`
 }
 
 // Discarded says what discarding a proposal did beyond this signer's own list.

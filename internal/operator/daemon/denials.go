@@ -4,33 +4,53 @@ import (
 	"fmt"
 	"strings"
 
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/operator/control"
 	"meshlock/internal/operator/query"
+	"meshlock/internal/protocol/feed"
 )
 
 // namedInAlarm is how many machines an alarm lists.
 const namedInAlarm = 16
 
 // denialAlarms words the trouble with a node's denials.
-func denialAlarms(head *trust.Sight, trouble trust.Trouble) (alarms []string) {
-	for _, id := range trouble.Stolen {
-		alarms = append(alarms, fmt.Sprintf("stolen: signer %s has signed more denials than an honest signer does, so none of them blocks a machine. "+
-			"Run `meshlock signer remove %[1]s --stolen` on another signer", query.SignerName(head.Authority(), id)))
+func denialAlarms(head *trust.Sight, trouble denial.Trouble) (alarms []string) {
+	if len(trouble.Unsealed) > 0 {
+		alarms = append(alarms, "unsealed: revoke or release these machines, which revocations that the log cannot take block here: "+meshAddresses(head, trouble.Unsealed))
 	}
-	for _, id := range trouble.Overspent {
-		alarms = append(alarms, fmt.Sprintf("overspent: signer %s has denied more machines than its budget has left at height %d. "+
-			"Unless this node is behind the log, that signer is stolen or on an old disk", query.SignerName(head.Authority(), id), head.Height()))
-	}
-	if len(trouble.Lapsed) > 0 {
-		alarms = append(alarms, "lapsed: these machines are in, though a denial that no longer counts named them: "+meshAddresses(head, trouble.Lapsed))
-	}
-	if len(trouble.Carried) > 0 {
-		alarms = append(alarms, "lapsed: only this node's notices from before the upgrade block these machines, until the next authority change: "+meshAddresses(head, trouble.Carried))
+	if len(trouble.Overtaken) > 0 {
+		alarms = append(alarms, "lapsed: these machines are in, because the signer that revoked them spent its whole budget on others first: "+meshAddresses(head, trouble.Overtaken))
 	}
 	for _, id := range trouble.Unremoved {
 		alarms = append(alarms, fmt.Sprintf("lapsed: signer %s is trusted again, since the approvals of its removal no longer count", query.SignerName(head.Authority(), id)))
 	}
 	return alarms
+}
+
+// overspentAlarms accuses signers, so it is only for a server whose head is confirmed.
+func overspentAlarms(f *feed.Feed) (alarms []string) {
+	for _, id := range f.Denials().Overspent() {
+		alarms = append(alarms, fmt.Sprintf("overspent: signer %s has denied more machines than its budget has left at height %d, so it is stolen or on an old disk",
+			query.SignerName(f.State().Authority(), id), f.State().Height()))
+	}
+	return alarms
+}
+
+// unsealedRevocations lists for `fleet` the revocations that a server knows and its log does not have.
+func unsealedRevocations(view query.View, set *denial.Set) (revocations []control.UnsealedRevocation) {
+	states := map[denial.Fate]string{denial.Pending: control.RevocationPending, denial.Unsealed: control.RevocationUnsealed, denial.Overtaken: control.RevocationLapsed}
+	for _, c := range set.Cases() {
+		r := control.UnsealedRevocation{Name: "a machine that this log lacks", Identity: c.Machine.Identity, State: states[c.Fate]}
+		if k := view.Ledger.Directory().Meant(c.Machine); k != nil {
+			r.Name, r.Identity = k.Name, k.Identity
+		}
+		for _, id := range c.Signers {
+			r.By = append(r.By, query.SignerName(view.Ledger.State().Authority(), id))
+		}
+		revocations = append(revocations, r)
+	}
+	return revocations
 }
 
 func meshAddresses(head *trust.Sight, machines []trust.Target) string {

@@ -33,11 +33,12 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 	control.Handle(server, control.FleetRoute, func(ctx context.Context, q control.FleetQuery) (control.Fleet, error) {
 		var own census.Server
 		var crowded bool
+		var unsealed []control.UnsealedRevocation
 		machines, err := ask(ctx, s, func(k *keeper[T]) (iter.Seq[*trust.Credential], error) {
 			view, denials := k.view(), k.feed().Denials()
 			own = census.Server{Head: view.Ledger.State().Head(), HeadAt: view.Ledger.HeadAt, Refused: refusedIn(view, denials.LockOff()),
 				Denials: denials.Digest(), ReachesFleet: reachesFleet(s, k)}
-			crowded = k.feed().PollsCrowded()
+			crowded, unsealed = k.feed().PollsCrowded(), unsealedRevocations(view, denials)
 			return view.Ledger.Credentials(), nil
 		})
 		if err != nil {
@@ -45,7 +46,7 @@ func fleetRoutes[T any](server *control.Server, s *supervisor[*keeper[T]]) {
 		}
 		own.Machines = slices.Collect(machines)
 		fleet := reports.Sum(q, own)
-		fleet.Busy = crowded && fleet.Silent > 0
+		fleet.Busy, fleet.Unsealed = crowded && fleet.Silent > 0, unsealed
 		return fleet, nil
 	})
 	handle(server, s, control.GenesisRoute, func(k *keeper[T], _ control.None) ([]byte, error) {

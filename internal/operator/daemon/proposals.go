@@ -15,7 +15,7 @@ import (
 func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handle(server, s, control.PreviewRoute, func(k signerRole, draft control.Draft) (control.Review, error) {
 		p, err := k.role.Draft(signer.Draft(draft))
-		review, err := reviewDraft(k, p, err, func(p *proposal.Proposal) (signer.Review, error) { return k.role.ReviewPlan(signer.Draft(draft), p) })
+		review, err := reviewDraft(k, p, err)
 		if removals := draft.Edit.Remove; len(removals) == 1 && !removals[0].Before.IsZero() {
 			if earlier, ok := k.role.EarlierCutOff(removals[0].Signer); ok && (review.Done || review.CutOff != nil && *review.CutOff == earlier) {
 				review.CutOff, review.CutOffKept = &earlier, true
@@ -24,7 +24,7 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 		return review, err
 	})
 	handleLater(server, s, control.ProposeRoute, func(k signerRole, draft control.Draft, done func(control.Review, error)) {
-		k.role.Propose(signer.Draft(draft), func(p *proposal.Proposal, err error) { stored(k, done)(reviewDraft(k, p, err, k.role.Review)) })
+		k.role.Propose(signer.Draft(draft), func(p *proposal.Proposal, err error) { stored(k, done)(reviewDraft(k, p, err)) })
 	})
 	handle(server, s, control.SharedRoute, func(k signerRole, _ control.None) (bool, error) { return k.role.Feed().Shared(), nil })
 	handleLater(server, s, control.SurveyRoute, survey)
@@ -99,7 +99,7 @@ func export(k signerRole, text string) (control.Review, error) {
 	return review, nil
 }
 
-func reviewDraft(k signerRole, p *proposal.Proposal, err error, look func(*proposal.Proposal) (signer.Review, error)) (control.Review, error) {
+func reviewDraft(k signerRole, p *proposal.Proposal, err error) (control.Review, error) {
 	if errors.Is(err, signer.ErrNothingToDo) {
 		return control.Review{Done: true}, nil
 	} else if err = classify(err); control.Is(err, control.Failed) {
@@ -107,7 +107,7 @@ func reviewDraft(k signerRole, p *proposal.Proposal, err error, look func(*propo
 	} else if err != nil {
 		return control.Review{}, err
 	}
-	review, err := look(p)
+	review, err := k.role.Review(p)
 	if err != nil {
 		return control.Review{}, err
 	}
@@ -142,7 +142,11 @@ func describeReview(k signerRole, r signer.Review) control.Review {
 		}
 		return machines
 	}
-	review.ShutOut, review.DenialsEnded, review.DenialsSealed = describe(r.ShutOut), describe(r.DenialsEnded), describe(r.DenialsSealed)
-	review.DenialsSuccessor = r.Successor
+	review.ShutOut, review.Released, review.LeftOver = describe(r.ShutOut), describe(r.Released), describe(r.LeftOver)
+	if r.Proposal.Change != nil {
+		for _, k := range r.Proposal.Revoked() {
+			review.RevokedFirst = append(review.RevokedFirst, view.Describe(ledger.Machine{Credential: &k}))
+		}
+	}
 	return review
 }

@@ -98,7 +98,9 @@ func reportSigner(k signerRole, status *control.Status) {
 	reportReleases(status, own.Releases)
 	status.LockOff, status.Denials, status.Stale, status.ClockSkew = own.LockOff, own.Denials, own.Stale, own.ClockSkew
 	for i, s := range status.Authority.Signers {
-		status.Authority.Signers[i].Budget = min(s.Budget, k.role.Denials().MaySign(s.ID))
+		if k.role.Denials().From(s.ID) > status.Authority.Epoch { // it is released
+			status.Authority.Signers[i].Budget = 0
+		}
 	}
 	status.Signer = &control.SignerStatus{Name: own.Name, Trusted: own.Current, Budget: own.Budget, Replicas: own.Replicas,
 		Waiting: own.Unsealed, Proposals: own.Proposals, Listening: own.Listening, Leaderless: own.Leaderless, Unswitched: own.Unswitched}
@@ -121,6 +123,7 @@ func reportSigner(k signerRole, status *control.Status) {
 		status.Problem = own.Waiting
 	default:
 		status.Ready, status.Problem, status.Unsealable = true, own.Problem, own.Unsealable
+		status.Alarms = append(status.Alarms, overspentAlarms(k.feed())...)
 	}
 	if own.Stopped {
 		status.Alarms = append(status.Alarms, "stopped: "+signer.ErrStopped.Error())

@@ -74,7 +74,7 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 	entry := control.LogEntry{Height: header.Height, Head: header.Hash(), Time: HeaderTime(header), Update: u.Hash(), Kind: u.Kind.String()}
 	if len(u.Approvals) > 0 {
 		entry.By, entry.Proposer = v.approvers(u)
-	} else if _, sequenced := u.Kind.Sequence(); sequenced {
+	} else if _, sequenced := u.Kind.Sequence(); sequenced || u.Kind == trust.KindDenial {
 		entry.By = []string{SignerName(authority, u.Signer)}
 	} else if u.Kind == trust.KindRestore || u.Kind == trust.KindBind {
 		entry.By = []string{}
@@ -93,6 +93,13 @@ func (v View) logEntry(header *trust.Header, e *trust.Entry) control.LogEntry {
 		}
 	}
 	if u.Kind.IsRecord() || u.Kind == trust.KindWithdraw { // a withdrawalReader describes that
+		return entry
+	}
+	if u.Kind == trust.KindDenial { // to an operator it is the signer's revocation, whoever had it sealed
+		entry.Kind = trust.KindRevoke.String()
+	}
+	if u.Kind == trust.KindRelease {
+		entry.Items = []string{proposal.DescribeRelease(authority, u.Release)}
 		return entry
 	}
 	for i, outcome := range e.Outcomes {
@@ -129,7 +136,7 @@ func describeItem(u *trust.Update, item int, old *trust.Credential) string {
 		return terminal.Count(len(u.Bound), "machine") + " that joined while agents of 0.8.0 were supported"
 	case u.Kind == trust.KindRestore || u.Kind == trust.KindReclaim:
 		return fmt.Sprintf("%s in %s", u.Credential.Name, u.Credential.Depot)
-	case old == nil && u.Kind == trust.KindRevoke:
+	case old == nil && u.Revokes():
 		return fmt.Sprintf("identity %.16s", u.Targets[item].Identity)
 	case old == nil:
 		return "a machine"

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/operator/control"
@@ -187,7 +188,7 @@ func TestTheLogNamesAMachineThatWentWhileItWasUnknown(t *testing.T) {
 	f.Commit(f.Rotate(f.admit(t, "till")))
 	f.recoverWith(t)
 	f.commit(t, f.Sign(1, trust.Update{Kind: trust.KindRevoke, Targets: []trust.Target{f.Directory.Slot(0).Target()}}))
-	view := NewView(f.Ledger, trust.NewDenials(&f.State.Sight))
+	view := NewView(f.Ledger, denial.NewSet(&f.State.Sight))
 	if log := trusttest.Must(view.Log(control.LogRequest{Limit: 1})); !slices.Equal(log[0].Items, []string{"till"}) {
 		t.Errorf("the log has %+v", log)
 	}

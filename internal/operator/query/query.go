@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/operator/control"
@@ -27,11 +28,11 @@ type View struct {
 	Shown   uint64
 	head    *trust.State
 	records []*trust.Logged
-	denials *trust.Denials
+	denials *denial.Set
 }
 
 // NewView returns the view of a ledger as it stands.
-func NewView(l *ledger.Ledger, denials *trust.Denials) View {
+func NewView(l *ledger.Ledger, denials *denial.Set) View {
 	return View{Ledger: l, Furthest: l.State(), head: l.State(), records: l.Records(), denials: denials.Clone()}
 }
 

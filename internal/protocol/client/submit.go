@@ -85,7 +85,7 @@ func (c *Client) SubmitUnlessProved(update *trust.Update, proved func() bool, do
 
 func (c *Client) newSubmission(update *trust.Update) *Call {
 	call := c.newCall(func(tag uint64) wire.Message { return &wire.Submit{Tag: tag, Update: *update} })
-	call.urgent = update.Kind == trust.KindRevoke || update.Kind == trust.KindChange
+	call.urgent = update.Revokes() || update.Kind == trust.KindChange
 	if update.Kind == trust.KindRotate && c.cfg.Handler != nil {
 		call.retag(call.tag|wire.Brief, update)
 	}

@@ -33,11 +33,7 @@ func (f *Feed) replay(from *peer, blocks []trust.SealedBlock) error {
 			f.sendWitness(from)
 		}
 	}
-	replay := state.Replay
-	if f.env.Uptime() < f.skimUntil {
-		replay = state.Skim
-	}
-	next, applied, err := replay(f.verifier, blocks)
+	next, applied, err := state.Replay(f.verifier, blocks)
 	if err != nil {
 		return err
 	}

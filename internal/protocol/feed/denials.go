@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
@@ -39,6 +40,8 @@ type telling struct {
 	// behind says that it had yet to reach our epoch, and may not have known the signers.
 	behind       bool
 	ours, theirs [8]byte
+	// epoch is there because a refill makes room on a node without changing its digest.
+	epoch uint32
 }
 
 // Deny takes a denial from this node's own role. One that is already known or settled is no error.
@@ -51,10 +54,7 @@ func (b *board) onDenial(from *peer, d *trust.Denial) {
 	if from.forger {
 		return
 	}
-	if pardon := b.denials.PardonOf(d); pardon != nil && from.link.Backlog() <= maxUnread {
-		b.pass(from, b.framesOf(pardon))
-	}
-	// Any other refusal may be down to the heads, and the marks will differ until it is made good.
+	// Any other refusal may be down to the heads, or to what this node already holds.
 	from.forger = errors.Is(errors.Join(b.takeDenial(from, d), b.takeSealed(d)), trust.ErrBadSignature)
 }
 
@@ -65,7 +65,9 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 		b.noteShared(from, d, news)
 	}
 	if !news {
-		if err == nil && from != nil && len(from.lacks) > 0 {
+		// A contact must not wait for this node to take what it has no use or no room for.
+		declined := err == nil || errors.Is(err, denial.ErrNoRoom) || errors.Is(err, trust.ErrSignerSuspended)
+		if declined && from != nil && len(from.lacks) > 0 {
 			b.spend(d.ID())
 			b.evenOut(from)
 		}
@@ -100,7 +102,11 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	for _, watch := range b.onNews {
 		watch(d)
 	}
-	if b.keep(d); from != nil {
+	// A node stores its own denial even if that has to wait for a head, since it may be the only copy.
+	if from == nil || b.denials.Stores(d.ID()) {
+		b.keep(d)
+	}
+	if from != nil {
 		if from.contact {
 			b.hurry(from.link) // a head that it has may void the denial
 		}
@@ -115,7 +121,7 @@ func (b *board) enforce(news *trust.Denial) {
 	}
 }
 
-// keep stores the news, if any, and has the store forget what the set has.
+// keep stores the news, if any, and has the store forget what the set has. It also takes up the denials that a head has brought into force.
 func (b *board) keep(news *trust.Denial) {
 	forgotten := b.denials.Forgotten()
 	for _, id := range forgotten {
@@ -123,6 +129,10 @@ func (b *board) keep(news *trust.Denial) {
 	}
 	if err := b.store.KeepDenials(news, forgotten); err != nil {
 		b.storeFailed(err)
+	}
+	for _, d := range b.denials.Promoted() {
+		b.enforce(d)
+		b.keep(d)
 	}
 }
 
@@ -152,9 +162,9 @@ func (b *board) passing(p *peer) bool {
 	return !p.standing() && (!b.isServer() || !p.chosen && !b.inAuthority(p))
 }
 
-// voids reports whether a denial removes a signer as stolen, which ends that signer's own.
+// voids reports whether a denial stops a signer's own: a release, or a removal as stolen.
 func (b *board) voids(d *trust.Denial) bool {
-	return d.Kind == trust.DenyRemoval && slices.ContainsFunc(b.State().Authority().ActiveIDs(), func(id trust.SignerID) bool {
+	return d.Kind == trust.DenyRelease || d.Kind == trust.DenyRemoval && slices.ContainsFunc(b.State().Authority().ActiveIDs(), func(id trust.SignerID) bool {
 		return d.Removes(id) != nil && d.Removes(id).Stolen
 	})
 }
@@ -170,7 +180,7 @@ func (b *board) putOff(p *peer, theirs wire.SyncSummary) bool {
 	}
 	if !p.toldRemovals {
 		p.toldRemovals = true
-		for _, d := range b.denials.Removals() {
+		for _, d := range b.denials.Open() {
 			if b.voids(d) {
 				b.pass(p, b.framesOf(d))
 			}
@@ -182,27 +192,18 @@ func (b *board) putOff(p *peer, theirs wire.SyncSummary) bool {
 	return true
 }
 
-// askPardons shows a peer the notices of 0.5.0 that still block here. It takes none, but may hold a pardon that this node missed.
-func (b *board) askPardons(p *peer) {
-	if !p.askedPardons {
-		p.askedPardons = true
-		for _, d := range b.denials.Carried() {
-			b.pass(p, b.framesOf(d))
-		}
-	}
-}
-
 // compareDenials tells a peer all that are open if its mark is the first to differ. It tells it again
-// once it has reached our epoch, and once for each difference that lasts.
+// once it has reached our epoch, and once for each difference that lasts. So two nodes that have no
+// room for each other's denials fall silent until one of them changes.
 func (b *board) compareDenials(p *peer, theirs wire.SyncSummary) {
 	if b.byLink[p.link] != p {
 		return
 	}
-	if b.askPardons(p); b.putOff(p, theirs) {
+	if b.putOff(p, theirs) {
 		return
 	}
 	state, last := b.Sight(), p.told
-	now := telling{true, max(theirs.Height, p.ahead) < state.Epochs[len(state.Epochs)-1].Header.Height, b.denials.Digest(), theirs.Denials}
+	now := telling{true, max(theirs.Height, p.ahead) < state.Epochs[len(state.Epochs)-1].Header.Height, b.denials.Digest(), theirs.Denials, state.Authority().Epoch}
 	lasting := now != last && theirs.Height == state.Height() && b.env.Uptime()-b.changedAt >= denialsSettle
 	switch {
 	case now.ours == now.theirs:

@@ -232,8 +232,7 @@ func (sc *scout) review(sight *trust.Sight) (oldest uint64) {
 
 // leads reports whether a peer has a newer checkpoint that this node would not soon reach by replay.
 func (sc *scout) leads(p *peer) bool {
-	// One that is only short of processor time takes it from its depot, which has paid for the blocks already.
-	return (p.ahead > 0 || sc.overrun && (!sc.crosses(p) || !sc.hasParent())) && p.claim() > sc.Sight().Height() && sc.leaps(p.claim())
+	return p.ahead > 0 && p.claim() > sc.Sight().Height() && sc.leaps(p.claim())
 }
 
 // worth puts strangers, who can claim anything, behind the rest. Of those it prefers one that has every page, and then the nearest.
@@ -341,7 +340,7 @@ func knowsNewest(sight *trust.Sight, slot uint32) bool {
 
 // caughtUp follows each new State, which takes the place of the evidence that it has reached.
 func (sc *scout) caughtUp(next *trust.State) {
-	if sc.overrun = false; sc.evidence != nil {
+	if sc.evidence != nil {
 		if sc.evidence = sc.evidence.Over(next); sc.evidence.Known.Whole() {
 			sc.evidence = nil
 		}

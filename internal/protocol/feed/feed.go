@@ -13,7 +13,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/migrate/notices"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -122,8 +124,8 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 		f.pingAnswers = rate.NewLimiter(pingsPerSecond, pingsPerSecond)
 		env.AcceptProbes(f.onProbe)
 	}
-	st.denials = trust.NewDenials(st.Sight())
-	st.denials.Restore(store.Denials())
+	st.denials = denial.NewSet(st.Sight())
+	st.denials.Restore(notices.Sift(store.Denials(), st.Sight()))
 	for _, d := range st.denials.Open() {
 		f.unconfirmed[d.ID()] = true
 	}
@@ -180,7 +182,6 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Have:
 		f.onHave(f.hear(link), m)
 	case *wire.Pull:
-		f.hear(link).eagerUntil = f.env.Uptime() + eagerFor
 		f.onPull(f.hear(link), m)
 	case *wire.Allow:
 		f.onAllow(f.hear(link), m)
@@ -205,11 +206,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 	case *wire.Coming:
 		f.onComing(f.hear(link), m)
 	case *wire.Blocks:
-		p := f.hear(link)
-		if len(p.inbox) == 0 {
-			p.blocksAt = f.env.Uptime()
-		}
-		f.onBlocks(p, m)
+		f.onBlocks(f.hear(link), m)
 	case *wire.Checkpoints:
 		if f.isServer() {
 			f.onProof(f.hear(link), m)
@@ -240,6 +237,8 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.onAskOwn(f.hear(link))
 	case *wire.Denial:
 		f.onDenial(f.hear(link), &m.Denial)
+	case *wire.Released:
+		f.onDenial(f.hear(link), m.Denial())
 	case *wire.Decree:
 		f.onDenial(f.hear(link), &m.Denial)
 	case *wire.Fresh:

@@ -70,18 +70,3 @@ func TestStallingSourcesCannotKeepANodeFromAnHonestOne(t *testing.T) {
 		})
 	}
 }
-
-func TestAPeerThatKeepsAskingForAPardonAndReadsNothingGetsNoMore(t *testing.T) {
-	w := newWorld(t, 2)
-	victim, asker := w.source(), w.source()
-	targets := []trust.Target{w.Credential(w.machines[0]).Target()}
-	const pardonKind = 4
-	victim.Feed.RestoreDenials([]*trust.Denial{{Kind: pardonKind, Signer: 1, Targets: targets, Approvals: make([]trust.Vote, 4)}})
-	link := victim.Env().Dial(asker.Address().String(), trust.PublicKey{}, victim)
-	for range 15000 {
-		victim.Feed.Handle(link, wire.Deny(&trust.Denial{Kind: trust.DenyCarried, Signer: 1, Targets: targets}))
-	}
-	if queued := link.Backlog(); queued < 1<<20 || queued > 2<<20+1000 {
-		t.Errorf("%d bytes are queued for it", queued)
-	}
-}

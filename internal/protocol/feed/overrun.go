@@ -7,28 +7,6 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-const (
-	// A machine cannot keep up if blocks wait this long for its processor, or take it this long.
-	overrunAfter = time.Second
-	// Fewer bytes of blocks than this are less work than a step, which takes three round
-	// trips, loads the source too, and leaves the machine without blocks to pass on.
-	overrunBytes = 128 << 10
-)
-
-// replayOrStep replays what a peer has brought, or has a machine that cannot keep up jump over it.
-// The seal covers the state that the blocks lead to, and the gate still checks each peer's signatures.
-func (f *Feed) replayOrStep(from *peer, blocks []trust.SealedBlock) error {
-	began := f.env.Uptime()
-	if slow := f.overrun || max(began-from.blocksAt, f.replayTook) >= overrunAfter; slow && !f.isServer() && bytesAbove(blocks, f.State().Height()) >= overrunBytes {
-		f.overrun, f.replayTook, from.unreadable = true, 0, true
-		f.pullSoon()
-		return nil
-	}
-	err := f.replay(from, blocks)
-	f.replayTook = f.env.Uptime() - began
-	return err
-}
-
 // outrun reports whether blocks cross the line too slowly to be worth finishing, while the log runs on.
 // On a line that is full, a stream carries less than a busy log grows by. The entries that change are a fraction of that.
 func (st *station) outrun(p *peer) bool {
@@ -58,6 +36,5 @@ func bytesAbove(blocks []trust.SealedBlock, height uint64) (size int) {
 
 // leaps reports whether this node would jump to a height, and not replay.
 func (st *station) leaps(height uint64) bool {
-	own := st.State()
-	return far(own.Height(), height) || st.overrun && height > own.Height() && own.Summary.Slots > smallRoster
+	return far(st.State().Height(), height)
 }

@@ -13,7 +13,7 @@ import (
 
 // A mover takes what a source has brought.
 type mover interface {
-	replayOrStep(from *peer, blocks []trust.SealedBlock) error
+	replay(from *peer, blocks []trust.SealedBlock) error
 	advance(from *peer, next *trust.State, applied []trust.Applied) error
 }
 
@@ -44,8 +44,6 @@ type puller struct {
 	// kept is the longest start of an answer to a pull after keptAfter. It outlasts its link.
 	kept      []byte
 	keptAfter uint64
-	// skimUntil is set while blocks have lately had to wait for the processor.
-	skimUntil time.Duration
 	// warnAt keeps a flood of bad answers out of the log.
 	warnAt time.Duration
 }
@@ -300,13 +298,10 @@ func (pl *puller) drain(p *peer) {
 }
 
 func (pl *puller) replayFrom(p *peer, blocks []trust.SealedBlock) bool {
-	if now := pl.env.Uptime(); now-p.blocksAt >= overrunAfter && !pl.isServer() {
-		pl.skimUntil = now + 2*(now-p.blocksAt)
-	}
 	if pl.crosses(p) && bytesAbove(blocks, pl.State().Height()) >= largeBytes { // every level of the tree will take a while over them
 		pl.tellDepot(blocks[len(blocks)-1].Header.Height, nil)
 	}
-	err := pl.head.replayOrStep(p, blocks)
+	err := pl.head.replay(p, blocks)
 	if err != nil {
 		p.unreadable = errors.Is(err, trust.ErrUnknownRule) || errors.Is(err, trust.ErrMalformed)
 		pl.failed(p, err)

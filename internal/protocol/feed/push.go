@@ -38,7 +38,6 @@ type pusher struct {
 	quietUntil time.Duration
 	nextWave   node.Timer
 	keepAlive  node.Timer
-	owedMarks  node.Timer
 }
 
 // Released is SyncSummary with the head that this node last passed down the tree.
@@ -90,9 +89,9 @@ func (ps *pusher) hasteOf(applied []trust.Applied) (haste time.Duration) {
 	unheralded := func(t trust.Target) bool { return !ps.denials.Blocks(t) }
 	for _, block := range applied {
 		for _, e := range block.Entries {
-			if e.Update.Kind == trust.KindChange || e.Update.Kind == trust.KindRevoke && slices.ContainsFunc(e.Update.Targets, unheralded) {
+			if e.Update.Kind == trust.KindChange || e.Update.Kind == trust.KindRelease || e.Update.Revokes() && slices.ContainsFunc(e.Update.Targets, unheralded) {
 				return waveEvery
-			} else if e.Update.Kind == trust.KindRevoke {
+			} else if e.Update.Revokes() {
 				haste = heraldedHaste
 			}
 		}
@@ -116,7 +115,7 @@ func (ps *pusher) push(chosen func(*peer) bool) {
 	height := ps.State().Height()
 	frames := map[uint64]wire.Frame{}
 	for _, p := range ps.peers {
-		if p.height >= height || p.admitted || ps.tooBusyFor(p) || !chosen(p) || ps.markWaits(p) {
+		if p.height >= height || p.admitted || ps.tooBusyFor(p) || !chosen(p) {
 			continue
 		}
 		var frame wire.Frame

@@ -13,8 +13,6 @@ const (
 	// spareWait is how long the tree has to bring a head that a spare has told of. It covers the
 	// difference between two paths across a WAN, so that a block crosses an uplink by the tree alone.
 	spareWait = 250 * time.Millisecond
-	// A twin sends one mark in summaryEvery at most, unless it has been pulled from within eagerFor.
-	summaryEvery, eagerFor = time.Second, 5 * time.Second
 	// maxKnocks bounds the machines that are being dialled back at one time.
 	maxKnocks = 128
 )
@@ -30,9 +28,6 @@ type standby struct {
 	pinged bool
 	// pullAt is when the head that it told of is pulled from it, if the tree has not brought it.
 	pullAt time.Duration
-	// nextMark is the earliest time for another mark, and owesMark says that one waits for it.
-	nextMark, eagerUntil time.Duration
-	owesMark             bool
 }
 
 // Twin names two links that lead up to nodes with other sources. What comes down one is not sent up the other.
@@ -45,23 +40,6 @@ func (st *station) twinOf(p *peer) *peer {
 		}
 	}
 	return nil
-}
-
-// markWaits reports whether a spare has had a mark too lately for another, which is then owed.
-func (ps *pusher) markWaits(p *peer) bool {
-	now := ps.env.Uptime()
-	if !p.lazy || p.inTree() || now < p.eagerUntil {
-		return false
-	}
-	if p.owesMark = now < p.nextMark; !p.owesMark {
-		p.nextMark = now + summaryEvery
-	} else if ps.owedMarks == nil {
-		ps.owedMarks = ps.env.After(p.nextMark-now, func() {
-			ps.owedMarks = nil
-			ps.push(func(p *peer) bool { return p.owesMark })
-		})
-	}
-	return p.owesMark
 }
 
 func (p *peer) standing() bool { return p.spare || p.inTree() }

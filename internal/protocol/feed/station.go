@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
@@ -18,14 +19,11 @@ type station struct {
 	store    Store
 	config   Config
 
-	denials *trust.Denials
+	denials *denial.Set
 	fork    *trust.Fork
 	// evidence is the Sight, or nil if that is only the State. No roster is asked for before fillAt.
 	evidence              *trust.Sight
 	fillAt, evidenceSince time.Duration
-	// overrun is set from when replay cannot keep up until the next whole head.
-	overrun    bool
-	replayTook time.Duration
 
 	bulk bulk
 	line
@@ -73,12 +71,10 @@ type peer struct {
 	ledWave time.Duration
 	// pushed is the last height that it sent unasked, news or not.
 	pushed uint64
-	// blocksAt is when the first of its blocks that are yet to be replayed were read.
-	blocksAt time.Duration
 	// told and witnessed keep us from repeating ourselves.
-	told                                 telling
-	witnessed                            uint64
-	toldFork, toldRemovals, askedPardons bool
+	told                   telling
+	witnessed              uint64
+	toldFork, toldRemovals bool
 	// passed counts the new denials that it has been sent while it was no standing link.
 	passed int
 	// compared is its last head that was checked against our chain.
@@ -118,7 +114,7 @@ func (st *station) SyncSummaryOf(state *trust.Sight, denials [8]byte) wire.SyncS
 }
 
 // Denials returns those that the node knows, at its head. The caller only reads them.
-func (st *station) Denials() *trust.Denials { return st.denials }
+func (st *station) Denials() *denial.Set { return st.denials }
 
 // Fork returns the evidence of two rival seals, or nil. It stops nothing: the
 // node keeps its head and goes on syncing.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/migrate/notices"
 )
 
 type storedDenials struct {
@@ -17,11 +19,11 @@ type storedDenials struct {
 }
 
 func (l *Ledger) loadDenials() error {
-	var notices, dated trust.Notices
+	var plain, dated notices.List
 	var count uint64
 	d := &l.denials
 	d.rows = map[trust.Hash]bool{}
-	found, noticesErr := l.get(noticesRow.key(), &notices)
+	found, noticesErr := l.get(noticesRow.key(), &plain)
 	_, datedErr := l.get(datedRow.key(), &dated)
 	_, countErr := l.get(deniedRow.key(), number(&count))
 	err := l.scan(denialRows.key(), func(key, row []byte) error {
@@ -38,8 +40,8 @@ func (l *Ledger) loadDenials() error {
 	if !found || count != uint64(len(d.rows)) {
 		return damaged("some denials are missing")
 	}
-	notices = append(notices, dated...)
-	d.notices, d.converted = len(notices) > 0, notices.Denials(&l.State().Sight)
+	all := slices.Concat(plain, dated)
+	d.notices, d.converted = len(all) > 0, all.Denials(&l.State().Sight)
 	d.loaded = append(d.loaded, d.converted...)
 	return nil
 }
@@ -60,7 +62,7 @@ func (l *Ledger) KeepDenials(news *trust.Denial, forgotten []trust.Hash) error {
 		w.put(denialRows.key(id[:]...), denial)
 	}
 	if d.notices {
-		w.put(noticesRow.key(), new(trust.Notices))
+		w.put(noticesRow.key(), new(notices.List))
 		w.batch.Delete(datedRow.key())
 		for _, denial := range d.converted {
 			add(denial)

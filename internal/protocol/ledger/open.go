@@ -7,6 +7,7 @@ import (
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
+	"meshlock/internal/migrate/notices"
 )
 
 // Open loads and verifies the ledger in db, or starts one at the genesis if db
@@ -80,7 +81,7 @@ func (l *Ledger) createIfEmpty(first *trust.State) error {
 	}
 	var w writer
 	w.putHead(first, 0)
-	w.put(noticesRow.key(), new(trust.Notices))
+	w.put(noticesRow.key(), new(notices.List))
 	return l.db.Write(&w.batch)
 }
 

@@ -60,11 +60,8 @@ func (s *broadcasts) onNews(d *trust.Denial) {
 	if s.pending == nil {
 		s.pending = map[string]node.Timer{}
 	}
-	due := s.env.Uptime() + wait
 	s.pending[string(home)] = s.env.After(wait, func() {
-		if delete(s.pending, string(home)); s.env.Uptime() > due+broadcastLate {
-			return
-		}
+		delete(s.pending, string(home))
 		mates := s.chart.members()
 		first := min(len(mates), 2*feed.Roots) // which may be about to broadcast too
 		if len(mates) >= smallDepot {          // a smaller one's machines have as many links outside as it would send datagrams
@@ -92,11 +89,9 @@ func (s *broadcasts) hear(datagram []byte) {
 	}
 	if !s.doubting { // links that are alive have brought it by then
 		s.doubting = true
-		due := s.env.Uptime() + broadcastAfter
 		s.env.After(broadcastAfter, func() {
-			if s.doubting = false; s.env.Uptime() <= due+broadcastLate {
-				s.doubt()
-			}
+			s.doubting = false
+			s.doubt()
 		})
 	}
 	var broadcast wire.Broadcast

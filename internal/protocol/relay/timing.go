@@ -80,8 +80,6 @@ const (
 	// Others wait longer, and at random, so that the first to broadcast in a depot is nearly always the only one.
 	// One that was broadcast to waits only for the random part.
 	broadcastAfter, echoAfter = 250 * time.Millisecond, 400 * time.Millisecond
-	// A machine whose timer is later than broadcastLate is short of processor time, and so are those that seem not to have heard.
-	broadcastLate = 30 * time.Millisecond
 	// A run of denials is broadcast only up to a burst, and then one in broadcastGap. The links carry them all.
 	broadcastBurst, broadcastGap = 16, 250 * time.Millisecond
 )

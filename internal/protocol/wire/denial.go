@@ -8,15 +8,39 @@ import (
 func init() {
 	define[Denial](160)
 	define[Decree](2 << 20)
+	define[Released](8 << 10)
 }
 
 // Deny returns the message in which a denial travels.
 func Deny(d *trust.Denial) Message {
-	if d.Kind == trust.DenySingleSigner {
+	switch d.Kind {
+	case trust.DenySingleSigner:
 		return &Denial{*d}
+	case trust.DenyRelease:
+		return &Released{*d.Release(), d.Approvals}
+	default:
+		return &Decree{*d}
 	}
-	return &Decree{*d}
 }
+
+// Released passes on an approved release. It has a kind of its own, which an agent of 0.8.0 skips.
+// That agent would close a link that brought a release in a Decree.
+type Released struct {
+	trust.Release
+	Approvals []trust.Vote
+}
+
+// Kind implements Message.
+func (*Released) Kind() Kind { return 230 }
+
+// Code implements codec.Value.
+func (m *Released) Code(c *codec.Coder) {
+	m.Release.Code(c)
+	trust.CodeVotes(c, &m.Approvals)
+}
+
+// Denial returns the release as nodes hold it.
+func (m *Released) Denial() *trust.Denial { return trust.NewReleaseDenial(m.Release, m.Approvals) }
 
 // A Denial passes on a single-signer one. Kind 30 is that of 0.6.0, whose single-signer denials sign no epoch, and is skipped.
 type Denial struct{ trust.Denial }

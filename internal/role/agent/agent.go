@@ -15,7 +15,6 @@ package agent
 import (
 	"errors"
 	"net/netip"
-	"slices"
 	"time"
 
 	"meshlock/internal/core/roster"
@@ -252,7 +251,7 @@ func (a *Agent) enforceHead(applied []trust.Applied) {
 func (a *Agent) tellEnforced(last *trust.Sight, applied []trust.Applied) {
 	whole := a.head.Whole()
 	if tell := a.cfg.Observer.Enforced; tell != nil && (whole.Height() > last.Whole().Height() || !a.enforcing) {
-		tell(Enforcement{Head: whole, Replayed: applied != nil && !slices.ContainsFunc(applied, func(b trust.Applied) bool { return b.Skimmed })})
+		tell(Enforcement{Head: whole, Replayed: applied != nil})
 	}
 	if tell := a.cfg.Observer.Evidence; tell != nil && a.head != whole {
 		tell(a.head, false)

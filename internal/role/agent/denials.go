@@ -3,11 +3,12 @@ package agent
 import (
 	"fmt"
 
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
 )
 
 // Denials returns those that the machine knows, to read, or nil before the genesis is known.
-func (a *Agent) Denials() *trust.Denials { return a.denials }
+func (a *Agent) Denials() *denial.Set { return a.denials }
 
 // Deny verifies a denial, enforces it and spreads it.
 func (a *Agent) Deny(d *trust.Denial) error {
@@ -32,7 +33,6 @@ func (a *Agent) enforceDenial(news *trust.Denial) {
 	} else {
 		a.tellDenied(false, a.denials.All()...)
 	}
-	a.wake.stir()
 	a.reconsider()
 }
 

@@ -232,7 +232,7 @@ func TestD2OnlyTheSealedRevocationMakesAMachineEraseItsKeys(t *testing.T) {
 	f.world.Run(time.Minute)
 	victim.powerCycle()
 	f.mute(victim, peer)
-	f.commit(f.net.Remove(stolen, 1, f.net.State.Height(), true))
+	f.sealRelease()
 	f.awaitHead(f.machines...)
 	f.talk(victim, peer)
 

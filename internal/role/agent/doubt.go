@@ -9,7 +9,7 @@ import (
 	"meshlock/internal/protocol/relay"
 )
 
-// A denial stops traffic at once, but it may be void: its signer removed as stolen, in news that a liar
+// A denial stops traffic at once, but it may be void: released, or ended by a spent budget, in news that a liar
 // keeps from this machine and its peer alike. Nearly every denial is real and soon sealed, so the search
 // for such news starts late and cheaply, and thins out.
 const askLinksAfter, doubtDialsAfter, lastDoubtStep = time.Second, 2 * time.Second, 15 * time.Second

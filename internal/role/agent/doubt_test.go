@@ -35,9 +35,15 @@ func apartFleet(t *testing.T, machines int) *fleet {
 	return f
 }
 
-// removeStolen seals the removal, and gives it only to some machines.
-func (f *fleet) removeStolen(told ...*machine) {
-	f.commit(f.net.Remove(stolen, 1, f.net.State.Height(), true))
+// sealRelease ends all the denials of the stolen signer.
+func (f *fleet) sealRelease() {
+	release := &trust.Release{Signer: stolen, Before: trust.AllEpochs}
+	f.commit(trust.Update{Kind: trust.KindRelease, Release: release, Approvals: f.net.Approve(release.Statement(f.net.ID))})
+}
+
+// releaseStolen seals the release, and gives it only to some machines.
+func (f *fleet) releaseStolen(told ...*machine) {
+	f.sealRelease()
 	for _, m := range told {
 		f.tell(m, &wire.Blocks{Blocks: f.net.Blocks[len(f.net.Blocks)-1:]})
 	}
@@ -55,10 +61,10 @@ func (f *fleet) tell(m *machine, message wire.Message) {
 func TestAVoidDenialRefusesNobody(t *testing.T) {
 	t.Parallel()
 	cases := map[string]func(f *fleet, misled, victim *machine){
-		"the victim has the removal": func(f *fleet, _, victim *machine) { f.removeStolen(victim) },
-		"only others have it":        func(f *fleet, _, _ *machine) { f.removeStolen(f.machines[2:]...) },
+		"the victim has the release": func(f *fleet, _, victim *machine) { f.releaseStolen(victim) },
+		"only others have it":        func(f *fleet, _, _ *machine) { f.releaseStolen(f.machines[2:]...) },
 		"it cannot be stored": func(f *fleet, misled, victim *machine) {
-			f.removeStolen(victim)
+			f.releaseStolen(victim)
 			misled.disk.SetReadOnly(true)
 		},
 	}
@@ -67,7 +73,7 @@ func TestAVoidDenialRefusesNobody(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", the victim dials: ", victimDials), func(t *testing.T) {
 				f := apartFleet(t, 5)
 				misled, victim := f.machines[0], f.machines[1]
-				f.world.Isolate(misled.node) // or one of its routine looks might find the removal first
+				f.world.Isolate(misled.node) // or one of its routine looks might find the release first
 				void(f, misled, victim)
 				f.world.Heal()
 				must(misled.Deny(f.denialOf(stolen, victim)))
@@ -94,8 +100,8 @@ func TestAVoidDenialInterruptsALivePeerOnlyBriefly(t *testing.T) {
 				misled, victim := f.machines[0], f.machines[1]
 				f.talk(misled, victim)
 				f.world.Run(5 * time.Second)
-				f.world.Isolate(misled.node) // or one of its routine looks might find the removal first
-				f.removeStolen(victim)
+				f.world.Isolate(misled.node) // or one of its routine looks might find the release first
+				f.releaseStolen(victim)
 				f.world.Heal()
 				must(misled.Deny(f.denialOf(stolen, victim)))
 				if len(misled.tunnel.peers) > 0 {
@@ -112,8 +118,8 @@ func TestARealDenialPassesNothingWhileItIsDoubted(t *testing.T) {
 	f := apartFleet(t, 4)
 	m, thief := f.machines[0], f.machines[1]
 	must(m.Deny(f.denialOf(2, thief)))
-	f.removeStolen(thief) // another signer
-	contacts := 0         // a want dials again if it has time left
+	f.releaseStolen(thief) // another signer
+	contacts := 0          // a want dials again if it has time left
 	f.world.Intercept = func(_, to *sim.Node, message wire.Message) bool {
 		if _, is := message.(*wire.Hello); is && to == m.node {
 			contacts++
@@ -138,7 +144,7 @@ func TestARefusalByDenialFromBehindIsNotFinal(t *testing.T) {
 	f := apartFleet(t, 2)
 	m, old := f.machines[0], f.machines[1]
 	own, height, address := *old.Status().Credential, f.net.State.Height(), old.Status().Address
-	f.removeStolen(m)
+	f.releaseStolen(m)
 	old.node.Crash()
 	old.node.Move(f.spareAddress())
 	f.world.Add("old", own.Address, own.Identity, func(env node.Env) error {

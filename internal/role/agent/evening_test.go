@@ -38,7 +38,7 @@ func cutOffDepot(t *testing.T, seed uint64) (f *fleet, till, stolen, office *mac
 func (f *fleet) know(knower, stolen *machine, absent []trust.Target, denials, blocks int) {
 	for i := 1; i < denials; i++ {
 		signer := trust.SignerID(i % 3)
-		must(knower.Deny(knower.Denials().Issue(signer, f.net.Signers[signer].Signing, absent[i], 0)))
+		must(knower.Deny(knower.Denials().Issue(signer, f.net.Signers[signer].Signing, absent[i], 0, 0)))
 	}
 	if denials > 0 {
 		must(knower.Deny(f.denialOf(3, stolen)))

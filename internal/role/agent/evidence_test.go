@@ -437,7 +437,7 @@ type laggingEnv struct {
 
 func (e laggingEnv) Post(work func()) { e.After(e.m.lag, work) }
 
-func TestOnlyAMachineThatCannotKeepUpStepsOverBlocks(t *testing.T) {
+func TestG10AMachineVerifiesEveryUpdateHoweverBusyItIs(t *testing.T) {
 	f := newWideFleet(t, 1, 4, 5)
 	m, revoked := f.machines[2], f.machines[3]
 	var steps []bool // whether each came with its whole roster
@@ -457,16 +457,15 @@ func TestOnlyAMachineThatCannotKeepUpStepsOverBlocks(t *testing.T) {
 	for _, c := range []struct {
 		lag   time.Duration
 		joins int
-		want  []bool
-	}{{time.Microsecond, 700, nil}, {1200 * time.Millisecond, 200, []bool{true}}, {1200 * time.Millisecond, 700, []bool{false, true}}} {
+	}{{time.Microsecond, 700}, {1200 * time.Millisecond, 200}, {1200 * time.Millisecond, 700}} {
 		f.world.Run(5 * time.Second)
 		m.lag, steps = c.lag, nil
-		if len(c.want) > 1 {
+		if c.lag > time.Second && c.joins == 700 {
 			f.net.Commit(f.net.Revoke(0, revoked.keys))
 		}
 		f.net.Enrol(0, "elsewhere", c.joins)
 		f.publish()
-		if f.await(10*time.Second, "the whole head", m.whole); !slices.Equal(steps, c.want) {
+		if f.await(10*time.Second, "the whole head", m.whole); len(steps) > 0 {
 			t.Errorf("%d joins that wait for %v: steps %v", c.joins, c.lag, steps)
 		}
 	}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/role/agent/store"
@@ -19,7 +20,7 @@ type removals struct {
 func (r *removals) Code(c *codec.Coder) { codec.List(c, &r.held, feed.MaxRemovals) }
 
 // restore follows a start.
-func (r *removals) restore(denials *trust.Denials) {
+func (r *removals) restore(denials *denial.Set) {
 	for _, d := range r.held {
 		if d.Kind == trust.DenyRemoval {
 			denials.NoteSealed(&d)
@@ -28,7 +29,7 @@ func (r *removals) restore(denials *trust.Denials) {
 }
 
 // review follows each whole head of a new epoch, and each removal that is learnt later.
-func (r *removals) review(head *trust.State, denials *trust.Denials) {
+func (r *removals) review(head *trust.State, denials *denial.Set) {
 	var known []trust.Denial
 	for _, opening := range head.KeepingRemovals(0) {
 		if d := denials.SealedRemoval(opening.Summary.Authority.Epoch); d != nil {

@@ -10,6 +10,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/migrate/notices"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent"
@@ -40,9 +41,15 @@ func upgraded(t *testing.T, lost ...string) (f *fleet, m *machine, frames []wire
 	f.awaitHead(f.machines...)
 	m = f.machines[5]
 	m.install("notices-0.5.0")
-	var notices trust.Notices
-	must(store.Load(m.disk, "notices", &notices))
-	for _, d := range notices.Denials(&f.net.State.Sight) {
+	var stored notices.List
+	must(store.Load(m.disk, "notices", &stored))
+	denials := stored.Denials(&f.net.State.Sight)
+	for i := range stored {
+		if stored[i].Pardon() {
+			denials = append(denials, &stored[i].Denial)
+		}
+	}
+	for _, d := range denials {
 		if d.Pardon() {
 			later := *d
 			later.Kind, later.Round = 7, 9 // would lift the second notice of machine 2
@@ -125,12 +132,12 @@ func TestNoNoticeOrPardonThatIsShownLaterChangesAnything(t *testing.T) {
 	f.wantBlocked(m, 0, 2, 3)
 	f.wantBlocked(newer, 3)
 
-	// What only one machine's notices block is reported, and the next change of authority ends it.
-	if carried := m.Status().Trouble.Carried; len(carried) != 2 {
+	// What only one machine's notices block is reported, and no change of authority ends it.
+	if carried := m.Status().Trouble.Unsealed; len(carried) != 2 {
 		t.Fatalf("it reports %v", carried)
 	}
 	f.commit(f.net.Change(func(*trust.Change) {}))
 	f.awaitHead(m, newer)
 	m.powerCycle()
-	f.wantBlocked(m, 3)
+	f.wantBlocked(m, 0, 2, 3)
 }

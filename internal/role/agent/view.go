@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/role/agent/store"
@@ -20,7 +21,7 @@ type view struct {
 	older roster.Roster
 	// floor is the height below which no entry counts, so that an old proof brings nobody back.
 	floor   uint64
-	denials *trust.Denials
+	denials *denial.Set
 	// excluded is whom a higher head shut out before the start.
 	excluded store.Excluded
 	lockOff  bool

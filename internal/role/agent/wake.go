@@ -43,13 +43,6 @@ func (w *wakeWatch) look() {
 	}
 }
 
-// stir is for a machine that is at work. If its timer is late, that is for want of a processor and not for sleep.
-func (w *wakeWatch) stir() {
-	if w.timer != nil && w.env.Uptime() > w.dueUptime {
-		w.look()
-	}
-}
-
 // woke holds all traffic until others have said what the machine missed.
 func (a *Agent) woke() {
 	a.env.Log().Info("the machine has been asleep, and asks what it has missed")

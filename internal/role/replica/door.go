@@ -142,6 +142,9 @@ func (r *Replica) plausible(a arrival) bool {
 	switch err := r.machineProblem(u); {
 	case !r.group.IsMember(r.cfg.Key):
 		r.pushBack(a.waiter, "this is not one of the coordinator's replicas")
+	case u.Kind == trust.KindDenial, u.Kind == trust.KindRelease:
+		// Anyone can repeat one, so none may take a place in the pool. It is submitted only to get its receipt.
+		r.pushBack(a.waiter, "this replica has yet to see that denial sealed")
 	case err != nil:
 		r.turnAway(a.waiter, err)
 	case u.Kind == trust.KindChange && u.Change.Authority.Epoch != r.head().Authority().Epoch+1:

@@ -195,7 +195,9 @@ func (g *reign) consider() {
 		return
 	}
 	g.end()
-	switch wait, wanted := g.pool.backlog(g.head()).delay(g.env.Uptime() - g.lastBlock); {
+	backlog := g.pool.backlog(g.head())
+	backlog.urgent = backlog.urgent || len(g.feed.Denials().Sealable()) > 0
+	switch wait, wanted := backlog.delay(g.env.Uptime() - g.lastBlock); {
 	case g.supersedingDue(), g.bindingDue():
 		g.build()
 	case wanted && wait > 0:
@@ -251,6 +253,9 @@ func (g *reign) directory() (*trust.Directory, error) {
 	var targets []trust.Target
 	for _, s := range g.pool.queued() {
 		targets = append(targets, s.update.Targets...)
+	}
+	for _, u := range g.feed.Denials().Sealable() {
+		targets = append(targets, u.Targets...)
 	}
 	return g.ledger.Excerpt(targets)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 )
@@ -12,7 +13,7 @@ import (
 // A packing fills one block from the pool.
 type packing struct {
 	head     *trust.State
-	denials  *trust.Denials
+	denials  *denial.Set
 	setAside func(*trust.Update) error
 	inTurn   func(changes []*submission) []*submission
 	builder  *trust.Builder
@@ -27,7 +28,7 @@ type refusal struct {
 	cause      error
 }
 
-// pack takes revocations, then the best authority change, which ends a block,
+// pack takes the leader's denials, then submitted revocations, then the best authority change, which ends a block,
 // and then routine updates. A recovery goes before all: signers may accept nothing else.
 // It reports whether it left routine updates out for the sake of urgent ones,
 // which it does only if it may hurry.
@@ -49,6 +50,7 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 	changes = k.inTurn(changes)
 	recovers := func(s *submission) bool { return s.update.Recovers() }
 	k.takeInTurn([][]*submission{slices.DeleteFunc(slices.Clone(changes), func(s *submission) bool { return !recovers(s) })})
+	k.takeDenials()
 	k.takeInTurn(control)
 	k.takeInTurn([][]*submission{slices.DeleteFunc(changes, recovers)})
 	if mayHurry && k.builder.Len() > 0 && p.backlog(k.head).routine > companyItems {
@@ -56,6 +58,16 @@ func (k *packing) pack(p *pool, mayHurry bool) (hurried bool) {
 	}
 	k.takeInTurn(routine)
 	return false
+}
+
+// takeDenials seals releases and single signers' denials without their authors. They go before any submitted
+// revocation, so a thief cannot overtake a denial that the leader already holds. Nobody waits for an answer.
+func (k *packing) takeDenials() {
+	for _, u := range k.denials.Sealable() {
+		if k.builder.Len() < blockItems {
+			_ = k.add(&u) // the denial stays in force, and the next block tries it again
+		}
+	}
 }
 
 // takeInTurn takes one update from each queue in turn, up to blockItems. Each

@@ -36,7 +36,7 @@ type laneID struct {
 
 func laneOf(u *trust.Update) laneID {
 	switch sequence, sequenced := u.Kind.Sequence(); {
-	case sequenced && sequence == trust.SequenceControl:
+	case sequenced && sequence == trust.SequenceControl, u.Kind == trust.KindDenial, u.Kind == trust.KindRelease:
 		return laneID{classControl, u.Signer}
 	case sequenced:
 		return laneID{classVouch, u.Signer}

@@ -190,9 +190,13 @@ func (r *Replica) stored() {
 }
 
 func (r *Replica) denied(d *trust.Denial) {
-	if r.reign != nil && d.Kind == trust.DenyRemoval {
+	if r.reign == nil {
+		return
+	}
+	if d.Kind == trust.DenyRemoval || d.Kind == trust.DenyRelease {
 		r.reign.suspended()
 	}
+	r.reign.considerSoon()
 }
 
 func (r *Replica) leaderChanged() {

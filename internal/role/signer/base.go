@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/sealing"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/kv"
@@ -59,7 +60,7 @@ func (b *base) Storage() *ledger.Live { return b.ledger }
 func (b *base) Feed() *feed.Feed { return b.feed }
 
 // Denials returns those that the signer holds, to read.
-func (b *base) Denials() *trust.Denials { return b.feed.Denials() }
+func (b *base) Denials() *denial.Set { return b.feed.Denials() }
 
 func (b *base) state() *trust.State { return b.ledger.State() }
 

@@ -31,10 +31,10 @@ func TestTheBudgetShownIsWhatASignerCanRevokeAlone(t *testing.T) {
 		_ = overtaken.wait() // either way it has cost nothing
 		c.settle()
 	}
-	if logged, shown := c.head().Budget(0), own.Status().Budget; logged != 2 || shown != 0 {
+	if logged, shown := c.head().Budget(0), own.Status().Budget; logged != 2 || shown != 2 {
 		t.Errorf("the log has a budget of %d, and status shows %d", logged, shown)
 	}
-	c.want(c.revoke(0, targets[3]).wait(), trust.ErrBudgetSpent)
+	c.revoke(0, targets[3]).must()
 }
 
 func TestASignerThatStartsWithASlowClockAdmitsOnNoExpiredToken(t *testing.T) {

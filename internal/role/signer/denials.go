@@ -1,21 +1,15 @@
 package signer
 
 import (
-	"bytes"
-	"encoding/binary"
-	"errors"
-	"math"
 	"slices"
 	"time"
 
-	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/edge/kv"
-	"meshlock/internal/protocol/ledger"
 )
 
-// A signer seals its own single-signer denials and anyone's approved ones. It works from the denials that
-// its feed holds, so it does the same for those that come back after a crash or a lost disk.
+// The leader seals single signers' denials. A signer numbers a revocation of its own only where the log cannot take
+// its denial as it is. It also seals anyone's approved revocations. It works from the denials that its feed
+// holds, so it does the same for those that come back after a crash or a lost disk.
 
 // Disable presents a disablement secret. It needs no other signer and no coordinator.
 func (s *Signer) Disable(secret trust.Secret) error {
@@ -31,26 +25,17 @@ func (s *Signer) Inherit(last *Signer) {
 	for _, d := range last.Denials().Open() {
 		_ = s.feed.Deny(d) // one that a lower head cannot judge is on other nodes too
 	}
-}
-
-// dateDenials signs again those of its own that 0.6.0 left in force, since no node takes them as they are.
-// Their epoch is unknown, and every start must give the same bytes.
-func (s *Signer) dateDenials() error {
-	s.dateNotices()
-	id, err := s.id()
-	for _, d := range s.Denials().All() {
-		if err == nil && d.Kind == trust.DenyUndated && d.Signer == id && s.Denials().Enforces(d.ID()) {
-			if err := s.feed.Deny(trust.NewDenial(s.state().Network, id, s.cfg.Signing, d.Targets[0], d.Issued)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	s.feed.RestoreDenials(last.Denials().All())
 }
 
 // denied follows a new denial. Nothing here comes before its way onto the links.
 func (s *Signer) denied(d *trust.Denial) {
 	switch id, _ := s.id(); {
+	case d == nil: // denials have been put back
+	case d.Kind == trust.DenyRelease:
+		s.sealOwnSoon()
+		s.env.Post(s.settleRevocations)
+		s.env.Post(s.settleProposals)
 	case d.Kind == trust.DenySingleSigner && d.Signer == id:
 		s.sealOwnSoon()
 	case d.Kind == trust.DenyApproved:
@@ -65,47 +50,10 @@ func (s *Signer) denied(d *trust.Denial) {
 // sealDenials takes up all that are open.
 func (s *Signer) sealDenials() {
 	s.sealOwn()
-	for _, d := range s.Denials().All() {
-		switch d.Kind {
-		case trust.DenyApproved:
+	for _, d := range s.Denials().Open() {
+		if d.Kind == trust.DenyApproved {
 			s.standByToSeal(d)
-		case trust.DenyCarried:
-			if s.noticesAreCurrent() {
-				s.approveDenied(d, d.Targets) // not alone, even for a notice of its own: it may have missed the pardon
-			} else {
-				s.discardWhatEndsNotices()
-			}
 		}
-	}
-}
-
-// discardWhatEndsNotices takes back the approvals that endsNotice would refuse, and that the signer gave before the upgrade.
-func (s *Signer) discardWhatEndsNotices() {
-	own, err := s.id()
-	for _, h := range slices.Clone(s.proposals) {
-		if err == nil && h.Kind == proposal.KindChange && !h.discarded && h.approvedBy(own) && !h.EndsWait() && s.endsNotice(h) != nil {
-			s.env.Log().Warn("discarded a proposal that would end a notice from before the upgrade; propose it again", "proposal", h.ID(), "error", s.Discard(h.copy()))
-		}
-	}
-}
-
-// noticesAreCurrent reports whether the log still stands where the notices of 0.5.0 were stored. A store that is
-// behind, or from a backup, may be older than their pardon, and so may those of enough others to revoke.
-func (s *Signer) noticesAreCurrent() bool {
-	row, err := s.disk.Get([]byte(noticesKey))
-	return err == nil && bytes.Equal(row, binary.AppendUvarint(nil, s.state().Height()))
-}
-
-func (s *Signer) dateNotices() {
-	carried := slices.ContainsFunc(s.Denials().All(), func(d *trust.Denial) bool { return d.Kind == trust.DenyCarried })
-	if _, err := s.disk.Get([]byte(noticesKey)); carried && (errors.Is(err, kv.ErrNotFound) || s.cfg.Past.Restored) {
-		height := s.state().Height()
-		if s.cfg.Past.Restored || len(s.cfg.Past.Replicas) > 0 { // its directory has seen a later store
-			height = math.MaxUint64
-		}
-		var batch kv.Batch
-		batch.Set([]byte(noticesKey), binary.AppendUvarint(nil, height))
-		s.disk.Put(&batch)
 	}
 }
 
@@ -116,6 +64,8 @@ func (s *Signer) sealOwnSoon() {
 	}
 }
 
+// sealOwn numbers a revocation for those of the signer's denials that the leader cannot seal: all of them before
+// version 3 of the rules, and after a recovery those whose machines the log knows only by their stand-ins.
 func (s *Signer) sealOwn() {
 	s.sealingOwn = false
 	id, err := s.id()
@@ -124,30 +74,41 @@ func (s *Signer) sealOwn() {
 	}
 	s.dropNeedless(id)
 	pending := s.singleSignerJobs()
-	blocked, _ := s.Denials().SingleSigner(id)
-	for _, target := range blocked {
-		if target = s.asLogged(target); pending[target] == nil && s.ledger.Directory().Target(target) != nil {
-			_, _ = s.sealSingleSigner([]trust.Target{target}) // or after the next block
+	var targets []trust.Target
+	for _, target := range s.affordable(id) {
+		logged := s.asLogged(target)
+		leaderSeals := s.state().Authority().HasRecords() && s.ledger.Directory().Holder(target) != nil
+		if !leaderSeals && pending[logged] == nil && s.ledger.Directory().Target(logged) != nil {
+			targets = append(targets, logged)
 		}
+	}
+	if len(targets) > 0 {
+		_, _ = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: targets}, nil) // or after the next block
 	}
 	s.number(trust.SequenceControl, id)
 }
 
-// dropNeedless gives up approved revocations that another signer has sealed, and single-signer ones that
-// turn out to be beyond the budget: sealing those would displace a denial in force. The caller numbers the rest.
+// affordable returns the earliest of the machines that the signer has denied, as many as its budget has left.
+func (s *Signer) affordable(id trust.SignerID) []trust.Target {
+	denied := s.ownDenied(id)
+	return denied[:min(len(denied), s.state().Budget(id))]
+}
+
+// dropNeedless gives up the revocations whose machines have all gone, and those of the signer's own that
+// are released or no longer fit its budget. The caller numbers the rest.
 func (s *Signer) dropNeedless(id trust.SignerID) {
 	q := &s.sequences[trust.SequenceControl]
-	_, beyond := s.Denials().SingleSigner(id)
-	beyond = retargeted(beyond, s.asLogged)
+	affordable := retargeted(s.affordable(id), s.asLogged)
+	unwanted := func(t trust.Target) bool { return s.stillIn(t) && !slices.Contains(affordable, s.asLogged(t)) }
 	for _, j := range slices.Clone(q.jobs) {
 		s.retarget(j)
 		switch u := &j.update; {
-		case len(u.Approvals) > 0 && !slices.ContainsFunc(u.Targets, s.stillIn):
+		case u.Kind != trust.KindRevoke:
+		case !slices.ContainsFunc(u.Targets, s.stillIn):
 			q.remove(j)
-		case len(u.Approvals) == 0 && slices.ContainsFunc(u.Targets, func(t trust.Target) bool { return slices.Contains(beyond, s.asLogged(t)) }):
+		case len(u.Approvals) == 0 && slices.ContainsFunc(u.Targets, unwanted):
 			q.remove(j)
 			s.sealOwnSoon() // its other machines
-			s.env.Post(func() { tell(j.waiters, ledger.Receipt{}, trust.ErrBudgetSpent) })
 		}
 	}
 }
@@ -172,8 +133,8 @@ func (o *outbox) retarget(j *job) {
 // approveAgain is retarget for an approved denial, which takes a new round of approvals.
 func (s *Signer) approveAgain(d *trust.Denial) {
 	unsealable := slices.DeleteFunc(slices.Clone(d.Targets), func(t trust.Target) bool { return s.sealable(t) == t })
-	if len(unsealable) > 0 && s.sound() {
-		s.approveDenied(d, unsealable)
+	if len(unsealable) > 0 && s.sound() && s.Denials().Enforces(d.ID()) {
+		s.approveRevocation(unsealable, s.approveUnasked)
 	}
 }
 
@@ -184,7 +145,8 @@ func (s *Signer) standByToSeal(d *trust.Denial) {
 		approvers[i] = vote.Signer
 	}
 	s.env.After(s.turn(approvers), func() {
-		if s.approveAgain(d); s.Denials().Enforces(d.ID()) {
+		s.approveAgain(d)
+		if s.Denials().Enforces(d.ID()) && d.CheckSigners(s.state().Authority()) == nil {
 			if err := s.sealApproved(d); err != nil {
 				s.env.Log().Warn("cannot submit an approved revocation", "error", err)
 			}
@@ -202,20 +164,9 @@ func (b *base) turn(approvers []trust.SignerID) time.Duration {
 	return time.Duration(1+turn) * standByStep
 }
 
-func (s *Signer) sealSingleSigner(targets []trust.Target) (*job, error) {
-	return s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: targets}, nil)
-}
-
 func (s *Signer) sealApproved(d *trust.Denial) (err error) {
 	if slices.ContainsFunc(d.Targets, s.stillIn) {
 		_, err = s.enqueue(trust.Update{Kind: trust.KindRevoke, Targets: d.Targets, Approvals: d.Approvals}, nil)
 	}
 	return err
-}
-
-// approveDenied gives this signer's word for machines that a denial blocks, and whose proof the log cannot take.
-func (s *Signer) approveDenied(d *trust.Denial, targets []trust.Target) {
-	if s.Denials().Enforces(d.ID()) {
-		s.approveRevocation(targets, s.approveUnasked) // it stays in force meanwhile, and a discard may be for its pardon
-	}
 }

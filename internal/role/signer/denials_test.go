@@ -20,11 +20,13 @@ func (c *cluster) dropSubmissions() {
 	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.Submit).Kind() }
 }
 
-// dropRevocations lets every other update through.
+// dropRevocations lets every other update through. The replicas hear no single signer's denial either, since the leader would seal it.
 func (c *cluster) dropRevocations() {
-	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
-		submit, is := m.(*wire.Submit)
-		return !is || submit.Update.Kind != trust.KindRevoke
+	c.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+		submit, isSubmit := m.(*wire.Submit)
+		_, isDenial := m.(*wire.Denial)
+		toReplica := slices.ContainsFunc(c.replicas, func(r *testReplica) bool { return r.node == to })
+		return (!isSubmit || submit.Update.Kind != trust.KindRevoke) && (!isDenial || !toReplica)
 	}
 }
 
@@ -33,11 +35,16 @@ func (c *cluster) awaitGone(targets ...trust.Target) {
 	c.await("the seal", func() bool { return !slices.ContainsFunc(targets, c.head().Holds) })
 }
 
-// denyAndDie leaves the denials of signer 0 with the others, and nothing with the replicas' pools.
+// denyAndDie leaves the denials of signer 0 with the other signers, and nothing with the replicas.
 func (c *cluster) denyAndDie(targets ...trust.Target) {
 	c.dropRevocations()
 	c.revoke(0, targets...)
-	c.await("the denials", func() bool { return c.signers[1].Denials().Len() == len(targets) })
+	for _, s := range c.signers[1:] {
+		for _, d := range c.signers[0].Denials().Open() {
+			c.check(s.feed.Deny(d))
+		}
+	}
+	c.world.Run(time.Second)
 	c.signers[0].node.Crash()
 	c.world.Run(time.Second)
 	c.world.Intercept = nil
@@ -127,7 +134,7 @@ func TestD7ARetirementFirstRevokesWhatItsSignerDenied(t *testing.T) {
 		targets := c.enrol(2, 3)
 		c.denyAndDie(targets[:2]...)
 		p := c.propose(1, retire("signer-0")).must()
-		if revoked := p.Revoked(); len(revoked) != 2 || len(trusttest.Must(c.signers[2].Review(p)).DenialsEnded) != 0 {
+		if revoked := p.Revoked(); len(revoked) != 2 || len(trusttest.Must(c.signers[2].Review(p)).LeftOver) != 0 {
 			t.Fatalf("it revokes %v", revoked)
 		}
 		if successorDown {
@@ -170,7 +177,7 @@ func TestRetiringAStolenKeyCutsOffNoMoreThanItsBudget(t *testing.T) {
 	targets := c.enrol(2, 6)
 	c.signers[0].node.Crash()
 	for _, target := range targets {
-		c.check(c.signers[1].feed.Deny(c.denialOfZero(target)))
+		_ = c.signers[1].feed.Deny(c.denialOfZero(target)) // four find no room
 	}
 	c.enact(retire("signer-0"), 1, 2)
 	c.world.Run(10 * time.Second)
@@ -179,25 +186,33 @@ func TestRetiringAStolenKeyCutsOffNoMoreThanItsBudget(t *testing.T) {
 	}
 }
 
-func TestD7ADenialThatMissedTheRetirementIsReportedAndNothingInheritsIt(t *testing.T) {
-	c := newCluster(t, 7) // a quorum does without its holder
-	targets := c.enrol(2, 1)
-	c.signers[0].node.Crash()
-	c.withholdDenials()
-	c.check(c.signers[4].feed.Deny(c.denialOfZero(targets[0])))
-	p := c.propose(1, retire("signer-0")).must()
-	if r := trusttest.Must(c.signers[4].Review(p)); len(r.DenialsEnded) != 1 || len(r.DenialsSealed) != 0 || r.Successor != "signer-1" {
-		t.Fatalf("its holder lists %v as ended unless %q holds them, and %v as sealed", r.DenialsEnded, r.Successor, r.DenialsSealed)
-	}
-	c.submit(3, c.approve(p, 2, 3)).must()
-	c.world.Intercept = nil
-	c.world.Run(time.Minute)
-	c.signers[4].node.Restart()
-	if c.check(c.gate(targets[0])); !slices.Equal(c.signers[4].Denials().Trouble().Lapsed, targets) {
-		t.Fatalf("it reports %+v", c.signers[4].Denials().Trouble())
-	}
-	if c.revoke(4, targets[0]); c.signers[4].Denials().Trouble().Any() {
-		t.Fatal("it is still reported after it was made again")
+func TestG3ADenialThatMissedTheRetirementStaysInForceUntilItIsRevokedOrReleased(t *testing.T) {
+	for _, release := range []bool{false, true} {
+		c := newCluster(t, 7)
+		targets, holder := c.enrol(2, 1), c.signers[4]
+		c.signers[0].node.Crash()
+		c.withholdDenials()
+		c.check(holder.feed.Deny(c.denialOfZero(targets[0])))
+		p := c.propose(1, retire("signer-0")).must()
+		if r := trusttest.Must(holder.Review(p)); len(r.LeftOver) != 1 || len(r.Released) != 0 {
+			t.Fatalf("its holder lists %v as left over, and %v as released", r.LeftOver, r.Released)
+		}
+		c.submit(3, c.approve(p, 2, 3)).must()
+		c.world.Intercept = nil
+		c.world.Run(time.Minute)
+		holder.node.Restart()
+		if c.check(c.gate(targets[0])); !holder.Denials().Blocks(targets[0]) || !slices.Equal(holder.Denials().Trouble().Unsealed, targets) {
+			t.Fatalf("it reports %+v", holder.Denials().Trouble())
+		}
+		if c.settle(); release {
+			c.enact(Draft{Release: "signer-0"}, 1, 2)
+		} else {
+			c.revoke(4, targets[0]).must()
+		}
+		c.await("the end of the alarm", func() bool { return !holder.Denials().Trouble().Any() && holder.Denials().Len() == 0 })
+		if c.head().Holds(targets[0]) != release {
+			t.Fatalf("released: %t, but the log has it otherwise", release)
+		}
 	}
 }
 
@@ -215,13 +230,14 @@ func TestAnApprovedDenialIsSealedBeforeItsApproverRetires(t *testing.T) {
 	}
 }
 
-func TestD4ARestoredSignerThatOverspendsSealsItsEarlierDenialAndReportsTheOther(t *testing.T) {
+func TestG4ARestoredSignerThatOverspendsHasTheFirstDenialToArriveSealedAndTheOtherReported(t *testing.T) {
 	c := newCluster(t, 4, budgetOf(2))
 	targets := c.enrol(2, 3)
 	c.settle()
 	old := c.signers[0].db.Clone()
 	c.revoke(0, targets[0]).must()
-	c.denyAndDie(targets[1])
+	c.signers[0].node.Crash()
+	c.check(c.replicas[0].Feed().Deny(c.denialOfZero(targets[1])))
 
 	c.world.Isolate(c.signers[0].node)
 	c.signers[0].restartWith(old)
@@ -231,10 +247,22 @@ func TestD4ARestoredSignerThatOverspendsSealsItsEarlierDenialAndReportsTheOther(
 	c.want(later.wait(), trust.ErrBudgetSpent)
 	c.awaitGone(targets[1])
 
-	c.await("the alarm", func() bool {
-		trouble := c.signers[1].Denials().Trouble()
-		return slices.Equal(trouble.Overspent, []trust.SignerID{0}) && slices.Equal(trouble.Lapsed, targets[2:])
-	})
+	if trouble := c.signers[0].Denials().Trouble(); !slices.Equal(trouble.Overtaken, targets[2:]) {
+		t.Fatalf("it reports %+v", trouble)
+	}
 	c.revoke(1, targets[2]).must()
 	c.await("its end", func() bool { return !c.signers[0].Denials().Trouble().Any() })
+}
+
+// holdApproved gives some signers an approved revocation that nobody else hears of, and that they cannot submit.
+func (c *cluster) holdApproved(holders []*testSigner, targets ...trust.Target) {
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		submit, isSubmit := m.(*wire.Submit)
+		return m.Kind() != new(wire.Decree).Kind() && (!isSubmit || submit.Update.Kind != trust.KindRevoke)
+	}
+	d := &trust.Denial{Kind: trust.DenyApproved, Targets: targets}
+	d.Approvals = c.net.Approve(d.Statement(c.net.ID))
+	for _, s := range holders {
+		c.check(s.feed.Deny(d))
+	}
 }

@@ -71,7 +71,6 @@ func (s *Signer) receiveDiscards(m *wire.Discards) {
 	}
 	s.keepDiscards(m.Signer, news)
 	s.mendList(m.Signer, func(d wire.Discard, version uint64) bool { return d.Serial < version && slices.Contains(news, d) })
-	s.seekChoices()
 	for _, d := range news {
 		// It has approved that again on a disk that is lost. The others have the copy with its approval.
 		if h := s.findHeld(d.Proposal); h != nil && h.discarded && h.Missing() > 0 && author.SealingKey == s.cfg.Sealing.Public() && !s.retracted(m.Signer, h.digest) {

@@ -10,7 +10,7 @@ import (
 	"meshlock/internal/core/trust/trusttest"
 )
 
-// Signers whose votes are needed hold denials that nobody else hears of, and so refuse every cut in the budget.
+// Signers whose votes are needed hold an approved revocation that nobody else hears of, and so refuse every rise in the approvals.
 func TestL2HoweverManyChangesAreDisputedAllElseIsSealed(t *testing.T) {
 	t.Parallel()
 	const longest = 18 * time.Second // the leader's patience, and a block
@@ -21,16 +21,11 @@ func TestL2HoweverManyChangesAreDisputedAllElseIsSealed(t *testing.T) {
 			targets := c.enrol(1, 16)
 			var cuts []*proposal.Proposal
 			for budget := range 1 + uint32(seed%8) {
-				cuts = append(cuts, c.propose(1, setBudget(budget)).must())
+				cuts = append(cuts, c.propose(1, Draft{Edit: proposal.Edit{Approvals: new(4), Budget: &budget}}).must())
 			}
 			c.signers[0].node.Crash()
 			c.signers[6].node.Crash()
-			c.withholdDenials()
-			for _, s := range c.signers[4+random.IntN(2) : 6] {
-				for _, target := range targets[:8] {
-					c.check(s.feed.Deny(c.denialOfZero(target)))
-				}
-			}
+			c.holdApproved(c.signers[4+random.IntN(2):6], targets[:8]...)
 			for _, p := range cuts {
 				c.approve(p, 2, 3)
 				c.world.Run(time.Duration(random.Int64N(int64(time.Second))))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -14,17 +13,17 @@ import (
 // ErrNothingToDo means that all that a draft asks for is already so.
 var ErrNothingToDo = errors.New("there is nothing to change")
 
-// A Draft asks for a proposal: to revoke, or else to change the authority.
+// A Draft asks for a proposal: to revoke, to release, or else to change the authority.
 type Draft struct {
 	Revoke []trust.Target
+	// Release names a signer whose unsealed revocations are to end.
+	Release string
 	// Edit's removals make this signer the successor.
 	Edit proposal.Edit
 	// Recover continues the log from the highest known head, without the blocks that are lost.
 	Recover bool
 	// KeepTokens has it only end the wait for machines, if no block is known to be lost.
 	KeepTokens bool
-	// TheftTime is the time from which a plan has found the height that a removal now gives as its cut-off.
-	TheftTime time.Time
 }
 
 // Draft writes a proposal and does nothing with it, so it serves as a preview.
@@ -38,10 +37,14 @@ func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
 	case len(d.Revoke) > 0:
 		p.Kind = proposal.KindRevoke
 		p.Machines, err = s.credentials(d.Revoke)
+	case d.Release != "":
+		p.Kind = proposal.KindRelease
+		p.Release, err = s.draftRelease(d.Release, s.state().Authority())
 	default:
 		p.Kind = proposal.KindChange
-		if err = s.draftChange(p, &d.Edit); err == nil {
-			s.revokeFirst(p)
+		err = s.draftChange(p, &d.Edit)
+		if err == nil {
+			err = s.revokeOrRelease(p, d.Edit.Remove)
 		}
 	}
 	if err != nil {
@@ -50,14 +53,53 @@ func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) {
 	return p, nil
 }
 
-// revokeFirst adds to a change the revocation of the machines whose denials it would end. It would
-// have to wait for them otherwise. The removal of a stolen signer stays the same whatever is denied.
-func (s *Signer) revokeFirst(p *proposal.Proposal) {
-	if !s.removesStolen(p.Change) {
-		for _, k := range s.logged(s.Denials().AtStake(p.Change)) {
-			p.Machines = append(p.Machines, *k)
+// revokeOrRelease adds to a change the revocation of the machines whose denials could not be sealed after it.
+// A removal may ask for the release of its signer's denials instead.
+func (s *Signer) revokeOrRelease(p *proposal.Proposal, removals []proposal.Removal) error {
+	var released []trust.SignerID
+	for _, r := range removals {
+		if !r.Release {
+			continue
+		} else if p.Release != nil {
+			return errors.New("one proposal can release the revocations of only one signer")
 		}
+		release, err := s.draftRelease(r.Signer, &p.Change.Authority)
+		if errors.Is(err, ErrNothingToDo) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		p.Release, released = release, append(released, release.Signer)
 	}
+	for _, k := range s.logged(s.Denials().AtStake(p.Change, released)) {
+		if !p.Change.Keeps(k.Target()) {
+			p.Machines = append(p.Machines, *k)
+			continue
+		}
+		return fmt.Errorf("%q is to be kept, but a denial blocks it and it would be revoked: add --release, or leave it out", k.Name)
+	}
+	return nil
+}
+
+// draftRelease ends a signer's denials up to this epoch, or for good if an authority has the signer as removed.
+func (s *Signer) draftRelease(signer string, authority *trust.Authority) (*trust.Release, error) {
+	id, err := proposal.FindSigner(s.state().Authority(), signer)
+	if err != nil {
+		return nil, err
+	}
+	release := &trust.Release{Signer: id, Before: s.denialEpoch() + 1}
+	if authority.Active(id) == nil {
+		release.Before = trust.AllEpochs
+	}
+	if s.state().Summary.DenialsFrom(id) >= release.Before {
+		return nil, ErrNothingToDo
+	}
+	return release, nil
+}
+
+func (s *Signer) unreleased(signer string) bool {
+	id, err := proposal.FindSigner(s.state().Authority(), signer)
+	return err == nil && s.Denials().From(id) != trust.AllEpochs
 }
 
 // credentials includes those of machines that have gone, so that a revocation
@@ -120,6 +162,9 @@ func (s *Signer) draftChange(p *proposal.Proposal, edit *proposal.Edit) (err err
 		if slices.ContainsFunc(keep, s.isCutOff) {
 			return errors.New("the removal is sealed already, and has cut off a machine that was to be kept: let it back with `meshlock sign --again`")
 		}
+		if i := slices.IndexFunc(edit.Remove, func(r proposal.Removal) bool { return r.Release }); i >= 0 && s.unreleased(edit.Remove[i].Signer) {
+			return fmt.Errorf("the removal is sealed already, without a release: run `meshlock signer release %s`", edit.Remove[i].Signer)
+		}
 		return ErrNothingToDo
 	}
 	if err := current.CheckSuccessor(&p.Change.Authority); err != nil || len(keep) == 0 {
@@ -168,7 +213,6 @@ func (s *Signer) propose(d Draft) (*proposal.Proposal, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.theftTimes = s.theftTimesAfter(d, p)
 	review, err := s.Approve(p)
 	return review.Proposal, err
 }

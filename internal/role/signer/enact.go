@@ -45,11 +45,7 @@ func (s *Signer) standBy(h *held) {
 	if _, err := s.id(); err != nil || h.Missing() > 0 || h.discarded || h.started || h.timer != nil {
 		return
 	}
-	wait := s.turn(h.approvers())
-	if h.Kind == proposal.KindRevoke && len(s.Denials().Trouble().Carried) > 0 {
-		wait = 0 // a stored notice holds no change back, so its revocation must be out before the next one
-	}
-	h.timer = s.env.After(wait, func() {
+	h.timer = s.env.After(s.turn(h.approvers()), func() {
 		h.timer = nil
 		if err := s.enact(h); err != nil {
 			s.env.Log().Warn("cannot submit an approved proposal", "proposal", h.ID(), "error", err)
@@ -69,7 +65,10 @@ func (s *Signer) enact(h *held) error {
 		return nil
 	}
 	revocations := h.Revocations()
-	denials := revocations
+	denials := slices.Clone(revocations)
+	if h.Release != nil {
+		denials = append(denials, h.ReleaseDenial())
+	}
 	if h.Kind == proposal.KindChange {
 		// The replicas' refusal would prove nothing, so the signer builds a block itself.
 		// One that follows lost blocks has room only for their recovery, and a removal must not wait for that.
@@ -179,7 +178,7 @@ func (s *Signer) rebaseHeld(h *held) {
 		s.drop(h, ledger.Receipt{}, trust.ErrTooFewApprovals)
 	case h.Missing() > 0:
 		h.end(ledger.Receipt{}, trust.ErrTooFewApprovals)
-	case h.started && h.Kind == proposal.KindRevoke:
+	case h.started && h.Kind != proposal.KindChange:
 		h.started = false
 		if err := s.enact(h); err != nil {
 			s.env.Log().Warn("cannot submit an approved proposal again", "proposal", h.ID(), "error", err)

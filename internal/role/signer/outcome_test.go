@@ -8,6 +8,8 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
+	"meshlock/internal/protocol/wire"
+	"meshlock/internal/sim"
 )
 
 func (c *cluster) recruit(name string) *testSigner {
@@ -108,7 +110,7 @@ func TestASignerDiscardsAnApprovalThatItGaveOnlyInAFile(t *testing.T) {
 func TestASignerKnowsWhetherItsDenialHasReachedAnyone(t *testing.T) {
 	c := newCluster(t, 4)
 	s, targets := c.signers[0], c.enrol(0, 1)
-	c.dropRevocations()
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.SealRequest).Kind() }
 	c.world.Isolate(s.node) // its links still look alive
 	c.revoke(0, targets...)
 	for _, when := range []string{"once it is cut off", "after a restart"} {

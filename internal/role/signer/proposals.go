@@ -41,7 +41,6 @@ type proposalStore struct {
 	// arrivals holds the order in which proposals came to each other signer, as it last said.
 	arrivals map[trust.SignerID][]wire.Holding
 	renewals renewals
-	stubborn stubborn
 }
 
 // A held proposal is verified, and has at least one approval unless it is discarded.
@@ -147,7 +146,6 @@ func (s *Signer) loadProposals() (err error) {
 	}
 	s.proposals = slices.DeleteFunc(s.proposals, (*held).abandoned)
 	s.env.Post(s.settleProposals)
-	s.env.After(stubbornCheck, s.watchStubborn)
 	s.discountHeld()
 	return nil
 }
@@ -217,7 +215,7 @@ func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
 	if err != nil {
 		return Review{}, err
 	}
-	return s.review(h, s.theftTimes), nil
+	return s.review(h), nil
 }
 
 // approveUnasked approves a proposal, unless this signer has done so or has discarded it.
@@ -247,7 +245,7 @@ func (s *Signer) Import(p *proposal.Proposal) (Review, error) {
 	if err != nil {
 		return Review{}, err
 	}
-	return s.review(h, s.theftTimes), nil
+	return s.review(h), nil
 }
 
 // Submit imports a proposal that has enough approvals, and waits until it is in
@@ -380,9 +378,6 @@ func (s *Signer) Discard(p *proposal.Proposal) error {
 	if h == nil && !retracts {
 		return ErrNoProposal
 	}
-	if err == nil {
-		s.waive(id, merged)
-	}
 	if h != nil {
 		h.discarded = true
 		h.end(ledger.Receipt{}, errors.New("the proposal was discarded"))
@@ -433,7 +428,7 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 		s.saveProposal(h)
 		s.standBy(h)
 		s.followRecovery()
-		if len(s.Denials().Removals()) > 0 || len(s.sightings) > 0 {
+		if len(s.Denials().Removals()) > 0 {
 			s.env.Post(s.renewRemovals)
 		}
 	}

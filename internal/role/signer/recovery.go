@@ -86,7 +86,7 @@ func (s *Signer) draftRecovery(keepTokens bool) (*proposal.Proposal, error) {
 		return nil, ErrNothingLost
 	case keepTokens && !s.lacksBlocks():
 		p := &proposal.Proposal{Kind: proposal.KindChange, Proof: from.Epochs, Change: &trust.Change{Authority: from.Authority().Next()}}
-		s.revokeFirst(p)
+		_ = s.revokeOrRelease(p, nil) // it removes nobody and keeps nobody
 		return p, nil
 	case shown != nil && s.feed.Lost() == nil:
 		return nil, fmt.Errorf("%w: it may yet get the blocks up to height %d", ErrBehind, shown.Height())

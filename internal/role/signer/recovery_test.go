@@ -160,7 +160,7 @@ func TestAMachineKnownOnlyByItsEntryIsCutOffAtOnceAndSealedHoweverTheGapEnds(t *
 			r.dropRevocations()
 			r.approveRecovery()
 			r.await("the recovery", func() bool { return r.head().Summary.Recovered() > 0 })
-			for _, k := range joined {
+			for _, k := range joined[1:] { // the leader seals the single signer's denial before anything else
 				r.send(trust.NewRestoration(r.head().Summary.Recovered(), k)).must()
 			}
 			r.world.Intercept = nil

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
@@ -170,30 +171,20 @@ func TestOneSignerCannotStopAllTheOthersAdmitting(t *testing.T) {
 	}
 }
 
-func TestARemovalListsTheDenialsThatItEnds(t *testing.T) {
+func TestARemovalListsTheMachinesThatItRevokesOrReleases(t *testing.T) {
 	c := newCluster(t, 4, budgetOf(1))
 	targets := c.enrol(1, 3)
-	c.signers[0].node.Crash()
-	for _, target := range targets[:2] { // one is beyond the budget
-		c.check(c.signers[1].feed.Deny(c.denialOfZero(target)))
-	}
-	c.world.Run(5 * time.Second)
-	ended := func(signer int, p *proposal.Proposal, want int) {
-		t.Helper()
-		review, err := c.signers[signer].Review(p)
-		if c.check(err); len(review.DenialsEnded) != want {
-			t.Fatalf("signer %d lists %d denials, want %d", signer, len(review.DenialsEnded), want)
+	c.settle()
+	c.stopReplicas()
+	c.check(c.signers[1].feed.Deny(c.denialOfZero(targets[0])))
+	c.want(c.signers[1].feed.Deny(c.denialOfZero(targets[1])), denial.ErrNoRoom)
+	for _, removal := range []proposal.Removal{{}, {Release: true}, {Stolen: true, CutOff: new(uint64)}, {Stolen: true, CutOff: new(uint64), Release: true}} {
+		removal.Signer = "signer-0"
+		p := trusttest.Must(c.signers[1].Draft(remove(removal)))
+		review := trusttest.Must(c.signers[1].Review(p))
+		revoked, released := len(p.Revoked()), len(review.Released)
+		if revoked+released != 1 || (released == 1) != removal.Release || len(review.LeftOver) > 0 {
+			t.Errorf("%+v revokes %d, releases %d and leaves %d", removal, revoked, released, len(review.LeftOver))
 		}
 	}
-	retirement, err := c.signers[1].Draft(retire("signer-0"))
-	c.check(err)
-	ended(1, retirement, 0)
-
-	c.stopReplicas()
-	p := c.propose(1, remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(c.head().Height())})).must()
-	ended(1, p, 2)
-	ended(2, p, 2)
-	c.approve(p, 2)
-	c.await("the removal's denial", func() bool { return c.signers[2].Denials().Suspends(0) })
-	ended(2, p, 2)
 }

@@ -29,9 +29,9 @@ func (s *Signer) renewRemovals() {
 	epoch := s.state().Authority().Epoch
 	witness := s.renewals.votedIn == epoch && epoch > 0
 	if s.renewals.votedIn = epoch + 1; witness {
-		s.renewEnded(own)
+		s.renewStranded()
 	}
-	if s.revokeSighted(own); len(s.Denials().Removals()) == 0 {
+	if len(s.Denials().Removals()) == 0 {
 		s.renewals.witnessed = nil
 		clear(s.renewals.verified)
 		return
@@ -45,16 +45,12 @@ func (s *Signer) renewRemovals() {
 	}
 }
 
-// renewEnded makes good what was denied only after the signers had voted on the change that ends it. A single-signer
-// denial is left to that change's approvers, or a thief who shows each signer others would exceed its budget.
-func (s *Signer) renewEnded(own trust.SignerID) {
-	approved := slices.ContainsFunc(s.concluded, func(h *held) bool {
-		return h.Change != nil && h.Change.Authority.Hash() == s.state().Authority().Hash() && h.approvedBy(own)
-	})
-	for _, d := range s.Denials().Ended() {
+// renewStranded makes good what was approved only after the signers had voted on the change that ends its approvals.
+func (s *Signer) renewStranded() {
+	for _, d := range s.Denials().Stranded() {
 		if d.Kind == trust.DenyRemoval {
 			s.renewals.witnessed = append(s.renewals.witnessed, d)
-		} else if d.Kind == trust.DenyApproved || approved {
+		} else {
 			s.approveRevocation(d.Targets, s.approveAfresh) // the change has only just come
 		}
 	}
@@ -63,7 +59,6 @@ func (s *Signer) renewEnded(own trust.SignerID) {
 func (s *Signer) renewRemoval(own, id trust.SignerID, d *trust.Denial) error {
 	state, asked := s.state(), d.Removes(id)
 	backed, kept := s.backs(own, id, d), s.stillKept(id, d)
-	s.revokeOwed(own, id, asked.Successor)
 	switch next := state.Authority().Epoch + 1; {
 	case d.Change.Authority.Epoch > next:
 		return nil
@@ -123,20 +118,6 @@ func (dk *proposalStore) heldBackBy(d *trust.Denial) (next []*trust.Authority) {
 func (dk *proposalStore) approvedDenial(own trust.SignerID, d *trust.Denial) bool {
 	i := slices.IndexFunc(d.Approvals, func(v trust.Vote) bool { return v.Signer == own })
 	return i >= 0 && dk.verifier.Verify(dk.cfg.Signing.Public(), d.Statement(dk.state().Network), d.Approvals[i].Signature)
-}
-
-// revokeOwed stands in for a retiring signer, which may no longer seal its own denials. The successor
-// chooses and the others follow, or a thief who shows each signer other denials would exceed its budget.
-func (s *Signer) revokeOwed(own, id, successor trust.SignerID) {
-	for _, target := range s.Denials().Owed(id) {
-		target = s.asLogged(target)
-		approved := func(d *trust.Denial) bool { return d.Kind == trust.DenyApproved && slices.Contains(d.Targets, target) }
-		chosen := func(h *held) bool { return h.revokesOnly(target) && h.approvedBy(successor) }
-		if s.stillIn(target) && s.Denials().Blocks(target) && (own == successor || slices.ContainsFunc(s.proposals, chosen)) &&
-			!slices.ContainsFunc(s.Denials().Open(), approved) {
-			s.standIn(id, target)
-		}
-	}
 }
 
 // approveRevocation gives this signer's word for those of some denied machines that are still in.

@@ -30,22 +30,20 @@ func (c *cluster) lockSigners(next func()) {
 	c.await("the lock", func() bool { return c.signers[2].voter.Standing().Lock != nil })
 }
 
-func TestSignersVoteForNoChangeThatEndsADenialWhichTheCoordinatorIgnores(t *testing.T) {
+func TestSignersVoteForNoChangeThatEndsAnApprovedDenialWhichTheCoordinatorIgnores(t *testing.T) {
 	c := newCluster(t, 5)
 	targets := c.enrol(2, 2)
-	p := c.propose(1, setBudget(0)).must()
+	p := c.propose(1, needApprovals(3)).must()
 	c.signers[0].node.Crash()
-	c.withholdDenials()
-	for _, s := range c.signers[3:] {
-		c.check(s.feed.Deny(c.denialOfZero(targets[0])))
-	}
-	c.approve(p, 2)
+	c.holdApproved(c.signers[3:], targets[0])
+	changed := c.submit(2, c.approve(p, 2))
 	c.world.Run(10 * time.Second)
 	if c.revoke(1, targets[1]).must(); c.head().Authority().Epoch > 0 {
 		t.Fatal("the change was sealed")
 	}
 	c.want(c.signers[3].Proposals()[0].Problem, trust.ErrEndsDenial)
-	c.enact(setBudget(0), 3, 4)
+	c.world.Intercept = nil
+	changed.must()
 	c.want(c.gate(targets[0]), trust.ErrNoSuchMachine)
 }
 
@@ -53,7 +51,9 @@ func TestARetirementThatWasDraftedBeforeADenialStillRevokesFirst(t *testing.T) {
 	c := newCluster(t, 5)
 	targets := c.enrol(2, 1)
 	p := c.propose(1, retire("signer-0")).must()
+	c.stopReplicas()
 	c.denyAndDie(targets...)
+	c.startReplicas()
 	if c.submit(2, c.approve(p, 2)).must(); c.head().Holds(targets[0]) {
 		t.Fatal("the machine is back in")
 	}
@@ -67,8 +67,6 @@ func TestWhatIsDeniedAfterTheVoteOnAChangeThatEndsItIsApprovedAgain(t *testing.T
 	}{
 		"approved": {needApprovals(3), func(c *cluster, t trust.Target) { c.approve(c.propose(3, Draft{Revoke: []trust.Target{t}}).must(), 4) }},
 		"removal":  {needApprovals(3), func(c *cluster, _ trust.Target) { c.approve(c.propose(3, stolen("signer-0", 0)).must(), 4) }},
-		"budget":   {setBudget(0), func(c *cluster, t trust.Target) { c.revoke(0, t) }},
-		"retired":  {retire("signer-0"), func(c *cluster, t trust.Target) { c.check(c.signers[3].feed.Deny(c.denialOfZero(t))) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			change, deny, c := c.change, c.deny, newCluster(t, 5)
@@ -82,6 +80,22 @@ func TestWhatIsDeniedAfterTheVoteOnAChangeThatEndsItIsApprovedAgain(t *testing.T
 				return c.head().Authority().Epoch > 0 && (k == nil || c.head().Authority().Honours(k) != nil)
 			})
 		})
+	}
+}
+
+func TestG3WhatIsDeniedAfterTheVoteOnACutInTheBudgetStaysBlocked(t *testing.T) {
+	c := newCluster(t, 5)
+	targets := c.enrol(0, 1)
+	c.lockSigners(func() { c.approve(c.propose(1, setBudget(0)).must(), 2) })
+	revoked := c.revoke(0, targets...)
+	c.world.Run(time.Second)
+	c.world.Intercept = nil
+	c.want(revoked.wait(), trust.ErrBudgetSpent)
+	c.settle()
+	for i, s := range c.signers {
+		if set := s.Denials(); !set.Blocks(targets[0]) || !slices.Equal(set.Trouble().Unsealed, targets) {
+			t.Errorf("signer %d reports %+v", i, set.Trouble())
+		}
 	}
 }
 
@@ -202,17 +216,6 @@ func TestARemovalIsRenewedAfterARecoveryAndWaitsForTheMachineThatItKeeps(t *test
 	r.check(r.gate(kept.Target()))
 }
 
-func TestEndingAWaitFirstRevokesWhatAStoredNoticeBlocks(t *testing.T) {
-	c, targets := upgraded(t, 1)
-	c.canvassing = true
-	for _, s := range c.signers {
-		s.node.Restart()
-	}
-	c.world.Run(5 * time.Second)
-	c.enact(Draft{Recover: true, KeepTokens: true}, 0, 1)
-	c.want(c.gate(targets[0]), trust.ErrNoSuchMachine)
-}
-
 func TestOldBackupsRevokeNothingForANoticeThatMayHaveBeenPardoned(t *testing.T) {
 	c, targets := upgraded(t, 0)
 	c.enrol(2, 1)
@@ -228,21 +231,7 @@ func TestOldBackupsRevokeNothingForANoticeThatMayHaveBeenPardoned(t *testing.T) 
 	}
 }
 
-func TestASignerApprovesNoChangeThatEndsANoticeWhichItEnforces(t *testing.T) {
-	c, targets := upgraded(t, 0)
-	c.enrol(2, 1)
-	refill := Draft{Edit: proposal.Edit{Refill: []string{"signer-2"}}}
-	open := c.propose(2, refill).must()
-	c.signers[1].restartWith(storeOf050(c, 1))
-	c.world.Run(20 * time.Second)
-	_, err := c.signers[1].Approve(open)
-	c.want(err, trust.ErrEndsDenial)
-	if c.enact(refill, 1, 2); c.head().Holds(targets[0]) {
-		t.Error("the change that it proposes itself has not revoked the machine")
-	}
-}
-
-func TestASignerTakesBackAnEarlierApprovalThatWouldEndItsNotice(t *testing.T) {
+func TestASignersEarlierApprovalOfAChangeDoesNotEndItsNotice(t *testing.T) {
 	c, targets := upgraded(t, 0)
 	c.enrol(2, 1)
 	open := c.propose(1, Draft{Edit: proposal.Edit{Refill: []string{"signer-2"}}}).must()
@@ -303,7 +292,9 @@ func TestARetirementDoesNotWaitForAnApproverThatHasGoneDown(t *testing.T) {
 	c := newCluster(t, 7)
 	targets := c.enrol(2, 1)
 	p := c.approve(c.propose(1, retire("signer-0")).must(), 2)
+	c.stopReplicas()
 	c.denyAndDie(targets...)
+	c.startReplicas()
 	c.signers[2].node.Crash()
 	if c.submit(3, c.approve(p, 3)).must(); c.head().Holds(targets[0]) {
 		t.Fatal("the machine is back in")

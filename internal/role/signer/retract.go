@@ -102,7 +102,6 @@ func (s *Signer) receiveRetractions(list *wire.Retractions) {
 	if author != nil && s.verifier.Verify(author.SealingKey, list.Statement(s.state().Network), list.Signature) {
 		s.keepRetractions(list)
 		s.mendList(list.Signer, func(d wire.Discard, version uint64) bool { return d.Serial > version })
-		s.seekChoices()
 	}
 }
 

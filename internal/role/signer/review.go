@@ -33,26 +33,19 @@ type Review struct {
 	ShutOut []*trust.Credential
 	// Unknown counts those that may be either or neither, since the signer has never had their credentials.
 	Unknown int
-	// DenialsEnded lists the machines whose denials a change ends, and DenialsSealed those that the signers revoke unasked instead.
-	DenialsEnded, DenialsSealed []*trust.Credential
-	// Successor names another signer, if that may have some of DenialsEnded revoked too. Only it knows whether and when it got their denials.
-	Successor string
+	// Released lists the machines that this signer blocks and that the proposal lets back in.
+	Released []*trust.Credential
+	// LeftOver lists the machines that stay blocked and unsealed after a change, since the change does not revoke them.
+	LeftOver []*trust.Credential
 }
 
 // Review verifies a proposal and does nothing with it.
-func (s *Signer) Review(p *proposal.Proposal) (Review, error) { return s.reviewBy(p, s.theftTimes) }
-
-// ReviewPlan is Review for what Draft has made of a draft, as it will be once that is proposed.
-func (s *Signer) ReviewPlan(d Draft, p *proposal.Proposal) (Review, error) {
-	return s.reviewBy(p, s.theftTimesAfter(d, p))
-}
-
-func (s *Signer) reviewBy(p *proposal.Proposal, times map[trust.SignerID]theftTime) (Review, error) {
+func (s *Signer) Review(p *proposal.Proposal) (Review, error) {
 	h, _, err := s.verifyCounted(p)
 	if err != nil {
 		return Review{}, err
 	}
-	return s.review(h, times), nil
+	return s.review(h), nil
 }
 
 // Proposals lists those that the log has yet to settle, the oldest first.
@@ -60,7 +53,7 @@ func (s *Signer) Proposals() []Review {
 	var reviews []Review
 	for _, h := range s.proposals {
 		if !h.discarded {
-			reviews = append(reviews, s.review(h, s.theftTimes))
+			reviews = append(reviews, s.review(h))
 		}
 	}
 	return reviews
@@ -84,7 +77,7 @@ func (dk *proposalStore) FindProposal(prefix string) (*proposal.Proposal, error)
 	return found, nil
 }
 
-func (s *Signer) review(h *held, times map[trust.SignerID]theftTime) Review {
+func (s *Signer) review(h *held) Review {
 	r := Review{Proposal: h.copy()}
 	if s.settled(h) {
 		_, r.Problem = s.outcome(h)
@@ -95,13 +88,14 @@ func (s *Signer) review(h *held, times map[trust.SignerID]theftTime) Review {
 	r.Denied, r.Retracted = known != nil && slices.ContainsFunc(known.denials, s.Denials().Enforces), s.retractors(h)
 	own, err := s.id()
 	r.OwnRetracted = err == nil && slices.Contains(r.Retracted, own)
-	if r.Problem = s.problem(h); h.Kind != proposal.KindChange || h.Recovers() {
+	r.Problem = s.problem(h)
+	s.foretellDenials(&r, h)
+	if h.Kind != proposal.KindChange || h.Recovers() {
 		return r
 	}
 	if r.Problem == nil && h.Missing() == 0 {
 		r.Problem = s.heldBack(h)
 	}
-	s.foretellDenials(&r, h, times)
 	removed := s.state().Authority().NewHandOvers(&h.Change.Authority)
 	if len(removed) == 0 {
 		return r
@@ -127,65 +121,22 @@ func (s *Signer) review(h *held, times map[trust.SignerID]theftTime) Review {
 	return r
 }
 
-// foretellDenials says what becomes of the denials that cannot outlast a change, and whose machines it does not revoke itself.
-func (s *Signer) foretellDenials(r *Review, h *held, times map[trust.SignerID]theftTime) {
-	revoked, sealed := map[trust.Target]bool{}, map[trust.Target]bool{}
-	for _, k := range h.Revoked() {
-		revoked[k.Target()] = true
+// foretellDenials says what a proposal does to the single signers' denials that are held here.
+func (s *Signer) foretellDenials(r *Review, h *held) {
+	var released, leftOver []trust.Target
+	if h.Release != nil {
+		released = s.Denials().ReleasedBy(h.Release)
 	}
-	denied := slices.DeleteFunc(s.deniedUntil(h.Change), func(k *trust.Credential) bool { return revoked[k.Target()] })
-	if len(denied) == 0 {
-		return
-	}
-	for _, target := range s.awaitedBy(h.Change) {
-		sealed[s.asLogged(target)] = true
-	}
-	for _, id := range s.state().Authority().NewHandOvers(&h.Change.Authority) {
-		handOver := handOverIn(&h.Proposal, id)
-		own, err := s.id()
-		inherits := err == nil && own == handOver.Successor
-		if !inherits {
-			r.Successor = h.Change.Authority.Signers[handOver.Successor].Name
-		}
-		if blocked, _ := s.Denials().SingleSigner(id); !handOver.Stolen {
-			for _, target := range blocked {
-				sealed[s.asLogged(target)] = sealed[s.asLogged(target)] && inherits && !s.waived(id, target)
-			}
-		} else if inherits {
-			for _, v := range s.sightings {
-				if v.signer == id && v.precedes(handOver, times[id]) && !s.waived(id, v.target) {
-					sealed[s.asLogged(v.target)] = true
-				}
-			}
+	if h.Kind == proposal.KindChange {
+		for _, id := range s.state().Authority().NewHandOvers(&h.Change.Authority) {
+			leftOver = append(leftOver, s.Denials().DeniedBy(id)...)
 		}
 	}
-	for _, k := range denied {
-		if sealed[k.Target()] {
-			r.DenialsSealed = append(r.DenialsSealed, k)
-		} else {
-			r.DenialsEnded = append(r.DenialsEnded, k)
-		}
-	}
-	if len(r.DenialsEnded) == 0 {
-		r.Successor = ""
-	}
-}
-
-// awaitedBy returns the machines whose revocations a change would wait for: the check asks after each, if it is told that all have gone.
-func (dk *proposalStore) awaitedBy(change *trust.Change) (targets []trust.Target) {
-	bare := *change
-	bare.Revouches = nil // it asks after those too
-	_ = dk.Denials().CheckChange(&bare, func(t trust.Target) *trust.Credential {
-		targets = append(targets, t)
-		return nil
+	revoked := retargeted(slices.Concat(h.Targets()...), s.asLogged)
+	leftOver = slices.DeleteFunc(leftOver, func(t trust.Target) bool {
+		return slices.Contains(released, t) || slices.Contains(revoked, s.asLogged(t))
 	})
-	return targets
-}
-
-// deniedUntil returns the machines whose denials a change ends. After a theft that includes
-// those that are not in force, which the thief may have displaced.
-func (dk *proposalStore) deniedUntil(change *trust.Change) []*trust.Credential {
-	return dk.logged(dk.Denials().EndedBy(change, dk.removesStolen(change)))
+	r.Released, r.LeftOver = s.logged(released), s.logged(leftOver)
 }
 
 // logged returns, once each, the directory's credentials for targets that are sorted by slot.
@@ -205,14 +156,21 @@ func (dk *proposalStore) removesStolen(change *trust.Change) bool {
 
 // settled reports whether nothing is left to do about a proposal.
 func (s *Signer) settled(h *held) bool {
-	if h.Kind == proposal.KindChange {
+	switch h.Kind {
+	case proposal.KindChange:
 		return s.state().Authority().Epoch >= h.Change.Authority.Epoch
+	case proposal.KindRelease:
+		return s.state().Summary.DenialsFrom(h.Release.Signer) >= h.Release.Before
+	default:
+		return s.revokedAll(h)
 	}
-	return s.revokedAll(h)
 }
 
 // outcome returns the receipt of a settled proposal, or why it failed.
 func (s *Signer) outcome(h *held) (ledger.Receipt, error) {
+	if h.Kind == proposal.KindRelease {
+		return ledger.Receipt{Head: s.state().Head()}, nil // every head from the release's on shows it
+	}
 	if h.Kind == proposal.KindRevoke {
 		batches := h.Targets()
 		return s.endOf(slices.Concat(batches...), func(u *trust.Update) bool {
@@ -261,20 +219,6 @@ func (s *Signer) problem(h *held) error {
 		}
 		if !handOver.Stolen && state.Summary.Tallies[id].LastVouch > handOver.CutOff.Height {
 			return fmt.Errorf("%w, so propose its retirement again", trust.ErrVouchedAfterCutOff)
-		}
-	}
-	return s.endsNotice(h)
-}
-
-// endsNotice keeps a signer from helping to end a notice of 0.5.0 that it enforces, since no other node can hold a change back for
-// that. As in revokeFirst, a theft does not wait. Nor does what has its approvals already, or the renewal of a removal that is enforced.
-func (s *Signer) endsNotice(h *held) error {
-	if known := s.findHeld(h.digest); h.Recovers() || s.removesStolen(h.Change) || known != nil && known.Missing() == 0 || len(s.Denials().Removals()) > 0 {
-		return nil
-	}
-	for _, k := range s.logged(s.Denials().Trouble().Carried) {
-		if !slices.ContainsFunc(h.Revoked(), func(revoked trust.Credential) bool { return revoked.Target() == k.Target() }) {
-			return fmt.Errorf("%w: a notice from before the upgrade blocks %q on this signer; revoke that machine first, or propose the change again here, which does", trust.ErrEndsDenial, k.Name)
 		}
 	}
 	return nil

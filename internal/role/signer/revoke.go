@@ -10,8 +10,14 @@ import (
 	"meshlock/internal/protocol/ledger"
 )
 
-// ErrProvedStolen refuses a revocation whose denial no node would enforce.
-var ErrProvedStolen = errors.New("this signer's key has signed more denials than an honest signer does; revoke on another signer, and remove this one as stolen")
+// ErrReleased refuses a revocation whose denial no node would enforce.
+var ErrReleased = fmt.Errorf("%w: approvers have released this signer's revocations; revoke on another signer, or run `meshlock signer refill`", trust.ErrBudgetSpent)
+
+// A revocation is a command that waits for its machines to go.
+type revocation struct {
+	targets []trust.Target
+	waiters []func(ledger.Receipt, error)
+}
 
 // Revoke revokes machines on the signer's own budget, and fails at once with
 // trust.ErrBudgetSpent if that is too small for all of them. Their denials leave before it
@@ -24,80 +30,115 @@ func (s *Signer) Revoke(targets []trust.Target, done func(ledger.Receipt, error)
 }
 
 func (s *Signer) revoke(targets []trust.Target, done func(ledger.Receipt, error)) error {
+	if err := s.deny(targets); err != nil {
+		return err
+	}
+	at := slices.IndexFunc(s.revocations, func(r *revocation) bool { return slices.Equal(r.targets, targets) })
+	if at < 0 {
+		if len(s.revocations) >= maxJobs {
+			return ErrBusy
+		}
+		at, s.revocations = len(s.revocations), append(s.revocations, &revocation{targets: slices.Clone(targets)})
+	}
+	s.revocations[at].waiters = addWaiter(s.revocations[at].waiters, done)
+	s.sealOwn()
+	s.settleRevocations()
+	return nil
+}
+
+// deny sends out a denial of each of the machines that is still in and that this signer has yet to deny, or of none.
+func (s *Signer) deny(targets []trust.Target) error {
 	id, err := s.id()
 	if err != nil {
 		return err
 	}
 	if s.Denials().Suspends(id) {
 		return trust.ErrSignerSuspended
-	} else if s.Denials().Stolen(id) {
-		return ErrProvedStolen
 	}
-	jobs, fresh, err := s.planRevocation(id, targets)
+	fresh, err := s.planRevocation(id, targets)
 	if err != nil {
 		return err
 	}
-	denied, _ := s.Denials().SingleSigner(id)
-	unsigned := slices.DeleteFunc(slices.Clone(fresh), func(t trust.Target) bool { return slices.Contains(denied, t) })
-	if left := s.Denials().MaySign(id); len(unsigned) > left {
-		return fmt.Errorf("%w: so many of its machines went in other ways that it may sign only %d more denials before a refill", trust.ErrBudgetSpent, left)
-	}
-	for _, target := range unsigned {
-		if err := s.feed.Deny(s.Denials().Issue(id, s.cfg.Signing, target, s.env.Now().UnixMilli())); err != nil {
-			return err
+	for _, target := range fresh {
+		if err := s.feed.Deny(s.Denials().Issue(id, s.cfg.Signing, target, s.denialEpoch(), s.env.Now().UnixMilli())); err != nil {
+			return fmt.Errorf("%w: %w", trust.ErrBudgetSpent, err)
 		}
-	}
-	if len(fresh) > 0 {
-		j, err := s.sealSingleSigner(fresh)
-		if err != nil {
-			return err
-		}
-		jobs = append(jobs, j)
-	}
-	if len(jobs) == 0 {
-		done(s.endedAlone(targets))
-		return nil
-	}
-	left, failure := len(jobs), error(nil)
-	for _, j := range jobs {
-		j.waiters = addWaiter(j.waiters, func(_ ledger.Receipt, err error) {
-			if failure = errors.Join(failure, err); left > 1 {
-				left--
-				return
-			}
-			done(s.revoked(targets, failure))
-		})
 	}
 	return nil
 }
 
-// planRevocation sorts the targets that are still in into the jobs that already
-// revoke some, and the rest, which it checks against the budget.
-func (s *Signer) planRevocation(id trust.SignerID, targets []trust.Target) (jobs []*job, fresh []trust.Target, err error) {
-	if len(targets) == 0 {
-		return nil, nil, errors.New("no machine is named")
+// denialEpoch is the newest that the signer knows to have begun, perhaps in lost blocks.
+func (s *Signer) denialEpoch() uint32 { return s.feed.Furthest().Authority().Epoch }
+
+// settleRevocations answers each command whose machines have all gone, or can no longer go on this signer's budget.
+func (s *Signer) settleRevocations() {
+	for _, r := range slices.Clone(s.revocations) {
+		if settled, receipt, err := s.resultOf(r.targets); settled {
+			s.revocations = slices.DeleteFunc(s.revocations, func(other *revocation) bool { return other == r })
+			waiters := r.waiters
+			r.waiters = nil
+			tell(waiters, receipt, err)
+		}
 	}
-	pending, seen := s.singleSignerJobs(), map[trust.Target]bool{}
+}
+
+func (s *Signer) resultOf(targets []trust.Target) (settled bool, receipt ledger.Receipt, err error) {
+	left := slices.DeleteFunc(slices.Clone(targets), func(t trust.Target) bool { return !s.stillIn(s.asLogged(t)) })
+	if len(left) == 0 {
+		receipt, err = s.endedAlone(targets)
+		return true, receipt, err
+	}
+	id, err := s.id()
+	if err != nil {
+		return true, receipt, err
+	}
+	denied := retargeted(s.ownDenied(id), s.asLogged)
+	if slices.ContainsFunc(left, func(t trust.Target) bool { return !slices.Contains(denied, s.asLogged(t)) }) {
+		// The log has ended a denial. If that was signed on an old disk, the budget may have been refilled since.
+		err = s.deny(left)
+	} else if s.state().Budget(id) == 0 {
+		err = trust.ErrBudgetSpent
+	}
+	return err != nil, receipt, err
+}
+
+// planRevocation returns those of the targets that need a denial, which it checks against the budget.
+func (s *Signer) planRevocation(id trust.SignerID, targets []trust.Target) (fresh []trust.Target, err error) {
+	if len(targets) == 0 {
+		return nil, errors.New("no machine is named")
+	}
+	seen := map[trust.Target]bool{}
+	for _, target := range s.ownDenied(id) {
+		seen[s.asLogged(target)] = true
+	}
 	for _, target := range targets {
 		logged := s.asLogged(target)
-		switch j := pending[logged]; {
+		switch {
 		case seen[logged]:
 		case target.StandsIn() && target.Since() > s.feed.Furthest().Height():
-			return nil, nil, ErrBehind
+			return nil, ErrBehind
 		case !s.stillIn(target) && !s.ledger.Directory().EverAdmitted(target.Identity) && s.unlisted(target) != nil:
-			return nil, nil, s.unlisted(target)
-		case !s.stillIn(target):
-		case j == nil:
+			return nil, s.unlisted(target)
+		case s.state().Settings().IsRelay(target):
+			return nil, trust.ErrRelay
+		case s.stillIn(target):
 			fresh = append(fresh, target)
-		case !slices.Contains(jobs, j):
-			jobs = append(jobs, j)
 		}
 		seen[logged] = true
 	}
-	if left := s.budget(id); len(fresh) > left {
-		return nil, nil, fmt.Errorf("%w: it may revoke %d more, and this would be %d", trust.ErrBudgetSpent, left, len(fresh))
+	switch left := s.budget(id); {
+	case len(fresh) <= left:
+		return fresh, nil
+	case s.state().Budget(id) > 0 && s.Denials().From(id) > s.denialEpoch():
+		return nil, ErrReleased
+	default:
+		return nil, fmt.Errorf("%w: it may revoke %d more, and this would be %d", trust.ErrBudgetSpent, left, len(fresh))
 	}
-	return jobs, fresh, nil
+}
+
+// ownDenied returns the machines that a signer's denials name and that are still in, in the order of arrival.
+func (s *Signer) ownDenied(id trust.SignerID) []trust.Target {
+	return slices.DeleteFunc(s.Denials().DeniedBy(id), func(t trust.Target) bool { return !s.stillIn(s.asLogged(t)) })
 }
 
 // stillIn is also true of a machine known only above the head, which is for the log to judge.
@@ -121,21 +162,12 @@ func (s *Signer) singleSignerJobs() map[trust.Target]*job {
 	return pending
 }
 
-// budget leaves out what unsealed revocations will spend, and what lost blocks have spent.
+// budget leaves out what unsealed denials will spend, and what lost blocks have spent.
 func (s *Signer) budget(id trust.SignerID) int {
-	return max(0, min(s.state().Budget(id), s.feed.Furthest().Budget(id))-len(s.singleSignerJobs()))
-}
-
-// revoked gives the result of a revocation whose updates have all ended.
-func (s *Signer) revoked(targets []trust.Target, failure error) (ledger.Receipt, error) {
-	switch {
-	case !slices.ContainsFunc(targets, func(t trust.Target) bool { return s.ledger.Directory().Holder(t) != nil }):
-		return s.endedAlone(targets)
-	case failure != nil:
-		return ledger.Receipt{}, failure
+	if s.Denials().From(id) > s.denialEpoch() {
+		return 0
 	}
-	// An update that this signer no longer remembered was sealed first.
-	return ledger.Receipt{}, trust.ErrBudgetSpent
+	return max(0, min(s.state().Budget(id), s.feed.Furthest().Budget(id))-len(s.ownDenied(id)))
 }
 
 // endedAlone is endOf for what this signer revoked on its budget.
@@ -177,7 +209,7 @@ func (s *Signer) endOf(targets []trust.Target, own func(*trust.Update) bool) (re
 			return receipt, err
 		}
 		for i := range block.Entries {
-			if e := &block.Entries[i]; e.Update.Kind == trust.KindRevoke && own(&e.Update) && markRevoked(e, revoked) {
+			if e := &block.Entries[i]; e.Update.Revokes() && own(&e.Update) && markRevoked(e, revoked) {
 				receipt.Update, receipt.Head = e.Update.Hash(), block.Head()
 			}
 		}

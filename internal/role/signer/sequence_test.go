@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
@@ -31,7 +32,7 @@ func TestAnOldOrEmptyDiskWedgesNeitherSequence(t *testing.T) {
 }
 
 func TestADelayedOlderSubmissionOnlyRenumbersTheNewOnes(t *testing.T) {
-	c := newCluster(t, 4)
+	c := newCluster(t, 4, trusttest.FirstRules) // under which a signer numbers its own revocations
 	targets := c.enrol(0, 4)
 	var delayed []trust.Update
 	c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
@@ -64,7 +65,7 @@ func TestADelayedOlderSubmissionOnlyRenumbersTheNewOnes(t *testing.T) {
 }
 
 func TestAReplicasWordEndsNothing(t *testing.T) {
-	c := newCluster(t, 4)
+	c := newCluster(t, 4, trusttest.FirstRules) // under which a signer numbers its own revocations
 	target := c.enrol(0, 1)[0]
 	s, lies := c.signers[0], 0
 	c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {

@@ -75,9 +75,8 @@ type Signer struct {
 	desk       *admit.Desk
 	recovering recovering
 	drains     []*drain
-	sightings  []*sighting
-	// theftTimes are those of what was proposed.
-	theftTimes map[trust.SignerID]theftTime
+	// revocations are the commands that wait for this signer's own denials to be sealed.
+	revocations []*revocation
 	// replicasSay has the last word on each link. It can only make the signer's report worse.
 	replicasSay map[node.Link]*wire.Health
 	// owesDrained is set while the proposer of the signer's removal awaits its last vouch.
@@ -103,14 +102,14 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.renewNonce()
 	s.roll = s.newRoll()
 	s.feed = feed.New(env, s.verifier, s.ledger, feed.Config{
-		Advanced: s.advanced, Denied: func(d *trust.Denial) { s.sight(d); s.denied(d) }, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy, Parted: s.reviewRivals, Attest: s.attest,
+		Advanced: s.advanced, Denied: s.denied, StoreFailed: s.ledger.Failed, Outrun: s.outrunBy, Parted: s.reviewRivals, Attest: s.attest,
 		Fork: s.ledger.Fork(), Forked: func(fork trust.Fork) { _ = s.fatal(s.ledger.SaveFork(fork)) },
 	})
 	s.feed.Watch(guard.Review)
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.loadSightings, s.startVoting, s.startHealth, s.startClocks, s.dateDenials} {
+	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startClocks} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -137,7 +136,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.followReplicas()
 	s.afterBlocks(applied)
 	s.settleSequences(applied)
-	s.settleSightings()
+	s.settleRevocations()
 	s.settleProposals()
 	if s.Denials().Len() > 0 {
 		s.sealOwnSoon() // a refill or a departure makes room in the budget
@@ -166,7 +165,6 @@ func (s *Signer) caughtUp() {
 	}
 	s.storeHead()
 	s.followReplicas()
-	s.sightOpen()
 	s.sealDenials()
 	s.book.CaughtUp()
 	s.renewRemovals()

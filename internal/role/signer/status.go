@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -80,7 +81,10 @@ func (s *Signer) Status() Status {
 		if s.startup.Announced() {
 			status.Starting = append(status.Starting, id)
 		}
-		status.Budget, status.Stopped = min(s.budget(id), s.Denials().MaySign(id)), status.Current && s.mayVouch() != nil
+		status.Budget, status.Stopped = s.budget(id), status.Current && s.mayVouch() != nil
+	}
+	if id, err := s.id(); err == nil && len(s.affordable(id)) > 0 && len(s.singleSignerJobs()) == 0 {
+		status.Unsealed, status.Problem = len(s.affordable(id)), cmp.Or(status.Unsealable, "the leader has yet to seal its denials")
 	}
 	for _, q := range s.sequences {
 		status.Unsealed += len(q.jobs)

@@ -18,9 +18,6 @@ const (
 	proposalPrefix = "Sp" // by digest: a held proposal
 	proposerPrefix = "So" // by batch of machines: the signer that proposed to revoke it
 	cutOffPrefix   = "Sc" // by signer: the cut-off of a removal that was voided
-	noticesKey     = "Sn" // the height at which it first held notices of 0.5.0
-	newerPrefix    = "Sy" // by key: a replica that gives a refused change up
-	sightingPrefix = "Sg" // by signer and machine: a single-signer denial of another's that is still not sealed
 	// "Si", "Sk" and "Sx" are taken by rows of earlier releases.
 	// So are "Sd", "Sf", "St", "Su" and "ST", of which package migrate reads the tokens. Package admit has "Se".
 

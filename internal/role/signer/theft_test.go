@@ -1,16 +1,20 @@
 package signer
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"meshlock/internal/core/denial"
+	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
 
-func TestW4AFloodOfDenialsEndsInAProofThatEveryServerKeeps(t *testing.T) {
+func TestG4AFloodOfDenialsRevokesOneBudgetAndLeavesNothingBlocked(t *testing.T) {
 	const budget = 2
 	c := newCluster(t, 4, budgetOf(budget))
 	targets := c.enrol(2, 6)
@@ -23,75 +27,127 @@ func TestW4AFloodOfDenialsEndsInAProofThatEveryServerKeeps(t *testing.T) {
 		return true
 	}
 	for i := range 200 {
-		c.check(c.replicas[0].Feed().Deny(trust.NewDenial(c.net.ID, 0, c.net.Signers[0].Signing, targets[i%len(targets)], uint64(1000-i))))
+		_ = c.replicas[0].Feed().Deny(trust.NewDenial(c.net.ID, 0, c.net.Signers[0].Signing, targets[i%len(targets)], uint64(1000-i))) // most find no room
 		c.world.Run(10 * time.Millisecond)
 	}
-	if len(sent) != 4*budget+1 {
-		t.Errorf("%d denials were passed on", len(sent))
+	c.awaitGone(targets[:budget]...)
+	c.settle()
+	if left, held := c.head().Summary.Machines, c.signers[1].Denials().InForce(); len(sent) > 2*budget || left != 6-budget || held > 0 {
+		t.Errorf("%d denials were passed on, %d machines are left, and %d denials are in force", len(sent), left, held)
 	}
-	c.world.Isolate(c.signers[1].node)
-	c.signers[1].node.Restart()
-	if set := c.signers[1].Denials(); !set.Stolen(0) || set.InForce() > 0 {
-		t.Fatalf("after a restart it enforces %d, and reports %+v", set.InForce(), set.Trouble())
+	if overspent := c.replicas[0].Feed().Denials().Overspent(); !slices.Equal(overspent, []trust.SignerID{0}) {
+		t.Errorf("it calls %v overspent", overspent)
 	}
-	c.world.Heal()
-	c.revoke(2, targets[0]).must()
+	c.revoke(2, targets[budget]).must()
 }
 
-func TestASignerThatIsProvedStolenRefusesToRevokeAlone(t *testing.T) {
-	c := newCluster(t, 4, budgetOf(1))
-	targets := c.enrol(2, 8)
+func TestG3TheLeaderSealsTheDenialOfASignerThatHasDied(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(2, 2)
+	c.settle()
+	c.stopReplicas()
+	c.revoke(0, targets...)
+	c.check(c.signers[1].feed.Deny(c.signers[0].Denials().Open()[0]))
 	c.signers[0].node.Crash()
-	for _, target := range targets[1:] {
-		c.check(c.replicas[0].Feed().Deny(c.denialOfZero(target)))
+	c.startReplicas()
+	c.awaitGone(targets[0])
+	if spent := c.head().Summary.Tallies[0].Spent; spent != 1 || len(c.entries(trust.KindDenial)) != 1 {
+		t.Fatalf("its signer has spent %d", spent)
 	}
-	c.world.Run(time.Second)
 	c.signers[0].node.Restart()
-	c.await("the proof", func() bool { return c.signers[0].Denials().Stolen(0) })
-	c.want(c.revoke(0, targets[0]).wait(), ErrProvedStolen)
-	if c.world.Run(time.Minute); c.head().Summary.Machines < 8-1 { // the first of the proof was in force until the rest had come
-		t.Fatalf("%d machines are left", c.head().Summary.Machines)
+	if receipt := c.revoke(0, targets...).must(); receipt.Update == (trust.Hash{}) || receipt.Outcomes[0].Refusal != 0 || len(c.entries(trust.KindRevoke)) > 0 {
+		t.Fatalf("the repeated command gets %+v", receipt)
 	}
 }
 
-func TestW4ASignerWhoseRevocationsCostItNothingStopsLongBeforeAProof(t *testing.T) {
-	c := newCluster(t, 5, budgetOf(2))
-	targets := c.enrol(2, 4)
-	for i, target := range targets[:3] {
-		c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
-			return from != c.signers[0].node || m.Kind() != new(wire.Submit).Kind()
-		}
-		c.revoke(0, target)
-		c.revoke(1+i, target).must()
-		c.world.Intercept = nil
-		c.world.Run(10 * time.Second)
-		c.signers[0].node.Restart()
-		c.settle()
+func TestU2BeforeTheSwitchASignerSealsItsOwnDenials(t *testing.T) {
+	c := newCluster(t, 4, trusttest.FirstRules)
+	targets := c.enrol(2, 3)
+	if receipt := c.revoke(1, targets[1:]...).must(); receipt.Update != c.entries(trust.KindRevoke)[0].Update.Hash() {
+		t.Fatalf("the receipt is %+v", receipt)
 	}
-	if c.want(c.revoke(0, targets[3]).wait(), trust.ErrBudgetSpent); c.head().Budget(0) != 2 {
-		t.Fatal("its revocations were charged")
+	c.denyAndDie(targets[0])
+	c.signers[0].node.Restart()
+	c.awaitGone(targets[0])
+}
+
+func TestG3AReleaseNeedsNoCoordinatorAndIsSealedWhenThatReturns(t *testing.T) {
+	c := newCluster(t, 4)
+	targets := c.enrol(2, 2)
+	c.settle()
+	c.stopReplicas()
+	blocked := c.revoke(0, targets[0])
+	d := c.signers[0].Denials().Open()[0]
+	c.check(c.signers[2].feed.Deny(d))
+	p := c.propose(1, Draft{Release: "signer-0"}).must()
+	if r := trusttest.Must(c.signers[2].Review(p)); len(r.Released) != 1 {
+		t.Fatalf("it would release %v", r.Released)
 	}
+	released := c.submit(2, c.approve(p, 2))
+	if c.signers[2].Denials().Blocks(targets[0]) || !errors.Is(c.signers[2].feed.Deny(d), denial.ErrNoRoom) {
+		t.Fatal("the machine is still blocked, or can be blocked again")
+	}
+
+	c.signers[0].node.Crash() // or its denial might reach the leader first
+	c.startReplicas()
+	released.must()
+	c.signers[0].node.Restart()
+	c.settle()
+	if c.check(c.gate(targets[0])); blocked.calls > 0 || c.signers[0].Denials().Len() > 0 || c.signers[0].Denials().Trouble().Any() {
+		t.Fatalf("its signer holds %+v", c.signers[0].Denials().All())
+	}
+	c.want(c.revoke(0, targets[1]).wait(), ErrReleased)
 	c.enact(refill("signer-0"), 1, 2)
 	c.settle()
-	c.revoke(0, targets[3]).must()
+	c.revoke(0, targets[1]).must()
 }
 
-func TestALoneDenialThatAnOlderProgramStoredSpreadsAgainFromItsIssuerAndIsSealed(t *testing.T) {
+func TestG3RemovingAStolenSignerRevokesWhatItDeniedUnlessThatIsReleased(t *testing.T) {
+	for _, release := range []bool{false, true} {
+		c := newCluster(t, 5, budgetOf(2))
+		targets := c.enrol(2, 4)
+		c.settle()
+		c.signers[0].node.Crash()
+		c.stopReplicas()
+		for _, s := range c.signers[1:] {
+			for _, target := range targets {
+				_ = s.feed.Deny(c.denialOfZero(target)) // two find no room
+			}
+		}
+		p := c.propose(1, remove(proposal.Removal{Signer: "signer-0", Stolen: true, CutOff: new(uint64), Release: release})).must()
+		removed := c.submit(2, c.approve(p, 2))
+		for _, s := range c.signers[3:] {
+			s.node.Crash()
+		}
+		c.startReplicas()
+		c.await("the denials", func() bool { return c.signers[1].Denials().Suspends(0) })
+		for _, s := range c.signers[3:] {
+			s.node.Restart()
+		}
+		removed.must()
+		c.settle()
+		want := map[bool]uint32{false: 2, true: 4}[release]
+		if left, held := c.head().Summary.Machines, c.signers[4].Denials().Len(); left != want || held > 0 {
+			t.Fatalf("with release %t, %d machines and %d denials are left", release, left, held)
+		}
+	}
+}
+
+func TestALoneDenialThatAnOlderProgramStoredKeepsBlockingAndIsReported(t *testing.T) {
 	c := newCluster(t, 4)
 	targets := c.enrol(2, 1)
 	c.settle()
 	old := &trust.Denial{Kind: trust.DenyUndated, Targets: targets, Issued: 7}
 	old.Signature = c.net.Signers[0].Signing.Sign(old.Statement(c.net.ID))
 	c.check(c.signers[0].ledger.KeepDenials(old, nil))
-	c.dropRevocations()
 	for range 3 {
 		c.world.Run(time.Second)
 		c.signers[0].node.Restart()
 	}
-	c.world.Run(10 * time.Second)
-	if others := c.signers[1:]; slices.ContainsFunc(others, func(s *testSigner) bool { return !s.Denials().Blocks(targets[0]) || s.Denials().Len() != 1 }) {
-		t.Fatalf("another signer holds %+v", others[0].Denials().All())
+	c.settle()
+	if set := c.signers[0].Denials(); !set.Blocks(targets[0]) || !slices.Equal(set.Trouble().Unsealed, targets) {
+		t.Fatalf("it reports %+v", set.Trouble())
 	}
-	c.world.Intercept = nil
-	c.awaitGone(targets...)
+	c.revoke(0, targets...).must()
+	c.await("the end of the alarm", func() bool { return !c.signers[0].Denials().Trouble().Any() })
 }

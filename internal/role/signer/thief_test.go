@@ -10,8 +10,6 @@ import (
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/protocol/wire"
-	"meshlock/internal/sim"
 	"meshlock/internal/sim/simtest"
 )
 
@@ -53,29 +51,12 @@ func TestS4AThiefsDenialsStallNothingAndCostNoMoreThanItsBudgetAcrossChanges(t *
 	}
 }
 
-func TestS4AChangeRevokesNothingForDenialsThatTheirOwnSignerDisplaces(t *testing.T) {
-	c := newCluster(t, 5, budgetOf(1))
-	targets := c.enrol(1, 2)
-	c.signers[0].node.Crash()
-	for issued := range uint64(3) { // too many of a later epoch, so they wait for it
-		c.check(c.signers[1].feed.Deny(trust.NewDenialIn(1, c.net.ID, 0, c.net.Signers[0].Signing, targets[0], issued)))
-	}
-	c.check(c.signers[1].feed.Deny(trust.NewDenial(c.net.ID, 0, c.net.Signers[0].Signing, targets[1], 9)))
-	c.enact(needApprovals(2), 1, 2)
-	if c.world.Run(time.Minute); c.head().Summary.Machines != 2 {
-		t.Error("a machine is revoked, and its budget is unspent")
-	}
-}
-
 func TestL2OneSignerThatRefusesAChangeHoldsUpNothingElse(t *testing.T) {
 	c := newCluster(t, 5)
 	targets := c.enrol(2, 3)
-	p := c.propose(1, setBudget(1)).must()
+	p := c.propose(1, needApprovals(3)).must()
 	c.signers[0].node.Crash()
-	c.withholdDenials()
-	for _, target := range targets[:2] {
-		c.check(c.signers[4].feed.Deny(c.denialOfZero(target)))
-	}
+	c.holdApproved(c.signers[4:], targets[:2]...)
 	c.approve(p, 2)
 	c.world.Run(time.Second)
 	if c.revoke(1, targets[2]).must(); c.head().Authority().Epoch > 0 {
@@ -133,52 +114,6 @@ func TestARemovalThatItsThiefApprovedIsRenewedWithoutIt(t *testing.T) {
 	c.signers[0].node.Crash()
 	c.world.Intercept = nil
 	c.await("the removal", func() bool { return c.head().Authority().Active(0) == nil })
-}
-
-// The signer whose vote is needed refuses, where it used to let the machine in.
-func TestARetirementWaitsForADenialThatOnlyOneVoterHolds(t *testing.T) {
-	t.Parallel()
-	for _, withheld := range []time.Duration{time.Second, 5 * time.Second, time.Minute} {
-		t.Run(withheld.String(), func(t *testing.T) {
-			c := newCluster(t, 5)
-			targets := c.enrol(2, 2)
-			c.signers[0].node.Crash()
-			c.withholdDenials()
-			c.check(c.signers[4].feed.Deny(c.denialOfZero(targets[0])))
-			retired := c.submit(2, c.approve(c.propose(1, retire("signer-0")).must(), 2))
-			c.world.Run(withheld)
-			if c.revoke(1, targets[1]).must(); retired.calls > 0 || c.head().Authority().Epoch > 0 {
-				t.Fatal("the retirement did not wait")
-			}
-			c.world.Intercept = nil
-			if c.world.Run(20 * time.Second); c.head().Authority().Epoch == 0 {
-				t.Fatal("the retirement still waits")
-			}
-			if retired.must(); c.head().Holds(targets[0]) {
-				t.Fatal("the machine is back in")
-			}
-		})
-	}
-}
-
-func TestBesideAReplicaThatNeverGivesWaySignersRevokeWhatAChangeWaitsFor(t *testing.T) {
-	for _, newer := range []bool{false, true} {
-		c := newCluster(t, 5)
-		if newer {
-			c.world.Run(2 * stubbornCheck)
-		}
-		targets, p := c.enrol(2, 1), c.propose(1, setBudget(0)).must()
-		c.denyAndDie(targets...)
-		c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool { return m.Kind() != new(wire.Health).Kind() }
-		for _, s := range c.signers[1:] {
-			s.node.Restart()
-		}
-		c.settle()
-		c.approve(p, 2)
-		if c.world.Run(time.Minute); c.head().Holds(targets[0]) != newer || (c.head().Authority().Epoch == 0) != newer {
-			t.Errorf("with replicas that were once newer: %t, the epoch is %d", newer, c.head().Authority().Epoch)
-		}
-	}
 }
 
 func TestASignerThatStartsAgainInItsProcessKeepsTheDenialsThatItsDiskLost(t *testing.T) {

@@ -202,13 +202,13 @@ func (se *sealer) offerGrounds(block *trust.Proposal) {
 	atStake := map[trust.Target]bool{}
 	for _, e := range block.Entries {
 		if e.Update.Change != nil {
-			for _, target := range se.Denials().AtStake(e.Update.Change) {
+			for _, target := range se.Denials().Awaited(e.Update.Change) {
 				atStake[target] = true
 			}
 		}
 	}
 	for _, d := range se.Denials().Open() {
-		if d.Kind == trust.DenyRemoval || slices.ContainsFunc(d.Targets, func(t trust.Target) bool { return atStake[t] }) {
+		if d.Kind == trust.DenyRemoval || d.Kind == trust.DenyRelease || slices.ContainsFunc(d.Targets, func(t trust.Target) bool { return atStake[t] }) {
 			frame := wire.Encode(wire.Deny(d))
 			for _, link := range se.client.Links() {
 				se.repeater.Send(link, frame)

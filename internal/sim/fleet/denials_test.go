@@ -45,7 +45,7 @@ func (f *fleet) denyAmidTheft() {
 	for range 1 + f.random.IntN(6*budget) {
 		aim := trust.Target{Slot: f.random.Uint32N(1000), Admitted: 1 << 40}
 		if m := pick(f, f.machines); f.oneIn(4) && m.Up() && m.tunnel.own != nil {
-			aim = m.tunnel.own.Target()
+			aim, m.doomed = m.tunnel.own.Target(), true // the leader seals it
 		}
 		if m := pick(f, f.machines); f.oneIn(20) {
 			m.cutPower()
@@ -56,16 +56,12 @@ func (f *fleet) denyAmidTheft() {
 		f.run(f.upTo(100 * time.Millisecond))
 	}
 	others := f.machines[:len(f.machines)-1]
-	f.await("D3, D4 and D6", func() error {
-		first := others[0].agent.Denials()
-		want, beyond := first.SingleSigner(stolen.id)
+	f.await("G3 and G4", func() error {
 		for _, m := range others {
 			set := m.agent.Denials()
-			switch blocked, _ := set.SingleSigner(stolen.id); {
-			case len(blocked) > budget || set.Len() > 4*budget+3:
-				f.fail("D4: %s blocks %d and knows %d", m.Name, len(blocked), set.Len())
-			case !slices.Equal(blocked, want) || (len(set.Trouble().Overspent) > 0) != (len(beyond) > 0):
-				return fmt.Errorf("%s and %s disagree", describe(m), describe(others[0]))
+			switch blocked := slices.DeleteFunc(set.DeniedBy(stolen.id), func(t trust.Target) bool { return !set.Blocks(t) }); {
+			case len(blocked) > budget || set.Len() > 2*budget+1:
+				f.fail("G4: %s blocks %d and knows %d", m.Name, len(blocked), set.Len())
 			case !set.Blocks(target) && !m.agent.State().Gone(target):
 				return fmt.Errorf("%s does not block %s", describe(m), victim.Name)
 			}
@@ -88,6 +84,9 @@ func (f *fleet) denyAmidTheft() {
 	f.removeAsStolen(stolen, successor)
 	f.await("D7", func() error {
 		for _, m := range others {
+			if _, in := f.newest().find(m.Key); !in {
+				continue // a revoked machine follows the log no further
+			}
 			if set := m.agent.Denials(); m.agent.State().Authority().Active(stolen.id) != nil || set.InForce() > 0 {
 				return fmt.Errorf("%s still obeys the thief", describe(m))
 			}

@@ -9,11 +9,12 @@ import (
 	"meshlock/internal/sim"
 )
 
-// newsBudgets bounds, in budgets, how many of one signer's denials a node passes on in one epoch.
-const newsBudgets = 15
+// newsBudgets bounds, in budgets, how many of one signer's denials a node passes on in one epoch: one that the
+// log seals, one that the node holds, and two that name machines above its head.
+const newsBudgets = 4
 
-// flood has the thief send some machines many times its budget of denials. Each is earlier in
-// its order than the last, and so would displace one. A few name machines that run.
+// flood has the thief send some machines many times its budget of denials. Each is dated
+// before the last, which must gain it nothing. A few name machines that run.
 func (f *fleet) flood() {
 	var victims []*machine
 	for range 2 {

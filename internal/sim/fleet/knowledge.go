@@ -18,8 +18,8 @@ type knowledge struct {
 	whole  uint64
 	proved map[uint32][]uint64
 	epoch  uint32
-	// denied has the honest signer that denied the machine in a slot.
-	denied map[uint32]denier
+	// denied has an honest signer's denial of the machine in a slot.
+	denied map[uint32]*trust.Denial
 }
 
 type denier struct {
@@ -28,7 +28,7 @@ type denier struct {
 }
 
 func newKnowledge() knowledge {
-	return knowledge{proved: map[uint32][]uint64{}, denied: map[uint32]denier{}}
+	return knowledge{proved: map[uint32][]uint64{}, denied: map[uint32]*trust.Denial{}}
 }
 
 func (k knowledge) clone() knowledge {
@@ -118,8 +118,8 @@ func (t *fakeTunnel) denied(machines []trust.Target, _ bool) {
 		return
 	}
 	for _, d := range t.agent.Denials().All() {
-		if d.Kind == trust.DenySingleSigner && slices.Contains(machines, d.Targets[0]) && t.f.honestlyDenied[denier{d.Signer, d.Targets[0]}] {
-			t.known.denied[d.Targets[0].Slot] = denier{d.Signer, d.Targets[0]}
+		if d.Kind == trust.DenySingleSigner && slices.Contains(machines, d.Targets[0]) && t.agent.Denials().Enforces(d.ID()) && t.f.honestlyDenied[denier{d.Signer, d.Targets[0]}] {
+			t.known.denied[d.Targets[0].Slot] = d
 			t.checkKnown(d.Targets[0].Slot)
 			t.keepSoon()
 		}
@@ -145,8 +145,8 @@ func (t *fakeTunnel) checkKnown(slot uint32) {
 	if floor := t.floor(); height < floor {
 		f.fail("V4: %s lets slot %d in by an entry at height %d, below its own admission at %d", t.m.Name, slot, height, floor)
 	}
-	if d, denied := t.known.denied[slot]; denied && f.truthAt(height).slots[slot].identity == d.target.Identity && !t.lapsed(d, height) {
-		f.fail("V6: %s passes traffic for slot %d, which it knows only at height %d and signer %d has denied", t.m.Name, slot, height, d.signer)
+	if d, denied := t.known.denied[slot]; denied && f.truthAt(height).slots[slot].identity == d.Targets[0].Identity && !t.hasSeenEnd(d) {
+		f.fail("G3: %s passes traffic for slot %d, which it knows only at height %d and signer %d has denied", t.m.Name, slot, height, d.Signer)
 	}
 }
 
@@ -192,10 +192,8 @@ func (t *fakeTunnel) floor() uint64 {
 	return t.own.Admitted
 }
 
-// lapsed reports whether a denial has ended for a machine that knows its slot at a height.
-func (t *fakeTunnel) lapsed(d denier, height uint64) bool {
-	signer := t.f.signers[slices.IndexFunc(t.f.signers, func(s *server) bool { return s.id == d.signer })]
-	handOver := t.f.newest().authority.Signers[d.signer].HandOver
-	retired := handOver != nil && !handOver.Stolen
-	return !slices.Contains(t.f.truthAt(height).signers, d.signer) || signer.removed && !retired
+// hasSeenEnd reports whether a whole head that the machine has had shows a denial released, or its signer's whole
+// budget spent. No change of authority excuses a machine that lets the denied one in.
+func (t *fakeTunnel) hasSeenEnd(d *trust.Denial) bool {
+	return d.Epoch < t.f.truthAt(t.known.whole).ended[d.Signer]
 }

@@ -17,6 +17,10 @@ type truth struct {
 	updates   map[trust.Hash]uint64 // the height of each
 	// absent counts the machines that never run, which slots leaves out.
 	absent int
+	// spent counts each signer's revocations on its budget since its last refill.
+	spent map[trust.SignerID]uint32
+	// ended has, for each signer, the first epoch whose denials neither a spent budget nor a release has ended.
+	ended map[trust.SignerID]uint32
 }
 
 type occupant struct {
@@ -31,7 +35,10 @@ type occupant struct {
 // knowHistory takes the log from before the run.
 func (f *fleet) knowHistory(members []*trusttest.Machine) {
 	genesis := &f.network.Genesis.Summary.Authority
-	f.truths[f.network.ID] = &truth{0, genesis, genesis.ActiveIDs(), map[uint32]occupant{}, map[trust.Hash]uint64{}, 0}
+	f.truths[f.network.ID] = &truth{
+		authority: genesis, signers: genesis.ActiveIDs(), slots: map[uint32]occupant{}, updates: map[trust.Hash]uint64{},
+		spent: map[trust.SignerID]uint32{}, ended: map[trust.SignerID]uint32{},
+	}
 	f.notary.sealed = []trust.Hash{f.network.ID}
 	for _, m := range members {
 		f.legitimate = append(f.legitimate, m.Identity.Public())
@@ -52,6 +59,7 @@ func (f *fleet) truthAt(height uint64) *truth {
 	}
 	t := *f.truthAt(height - 1)
 	t.height, t.slots, t.updates = height, maps.Clone(t.slots), maps.Clone(t.updates)
+	t.spent, t.ended = maps.Clone(t.spent), maps.Clone(t.ended)
 	for _, entry := range trusttest.Must(f.notary.blocks[hash].Entries()) {
 		u := &entry.Update
 		if _, again := t.updates[u.Hash()]; again {
@@ -61,6 +69,12 @@ func (f *fleet) truthAt(height uint64) *truth {
 		f.result.Counts["update: "+u.Kind.String()]++
 		if u.Kind == trust.KindChange {
 			t.authority, t.signers = &u.Change.Authority, u.Change.Authority.ActiveIDs()
+			for _, id := range u.Change.Refill {
+				delete(t.spent, id)
+			}
+		}
+		if u.Kind == trust.KindDenial && t.spent[u.Signer] >= t.authority.Policy.Budget {
+			t.ended[u.Signer] = trust.AllEpochs // a thief has dated it after a refill that never came
 		}
 		for item, outcome := range entry.Outcomes {
 			if outcome.Refusal == 0 {
@@ -70,6 +84,19 @@ func (f *fleet) truthAt(height uint64) *truth {
 	}
 	f.truths[hash] = &t
 	return &t
+}
+
+// charge holds each revocation by a single signer to G4's one budget.
+func (f *fleet) charge(t *truth, u *trust.Update) {
+	if len(u.Approvals) > 0 {
+		return
+	}
+	t.spent[u.Signer]++
+	if budget := t.authority.Policy.Budget; t.spent[u.Signer] > budget {
+		f.fail("G4: signer %d has revoked more than its budget by height %d", u.Signer, t.height)
+	} else if t.spent[u.Signer] == budget {
+		t.ended[u.Signer] = max(t.ended[u.Signer], t.authority.Epoch+1)
+	}
 }
 
 func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
@@ -94,7 +121,10 @@ func (f *fleet) apply(t *truth, u *trust.Update, item int, slot uint32) {
 		}
 		o.key, o.generation = u.Claim.NodeKey, u.Claim.Generation
 		t.slots[u.Machine.Slot] = o
-	case trust.KindRevoke:
+	case trust.KindRelease:
+		t.ended[u.Release.Signer] = u.Release.Before
+	case trust.KindRevoke, trust.KindDenial:
+		f.charge(t, u)
 		if f.chronicle.extras[u.Targets[item].Identity] != nil {
 			t.absent--
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/codec"
+	"meshlock/internal/core/denial"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 )
@@ -179,8 +180,8 @@ func (x Excluded) Denies(head *trust.Sight, k *trust.Credential) (err error) {
 }
 
 // Allay takes out of the trouble at a head each lapse that is none, since a higher head still shuts those machines out.
-func (x Excluded) Allay(head *trust.Sight, t trust.Trouble) trust.Trouble {
-	t.Lapsed = slices.DeleteFunc(t.Lapsed, func(machine trust.Target) bool {
+func (x Excluded) Allay(head *trust.Sight, t denial.Trouble) denial.Trouble {
+	t.Overtaken = slices.DeleteFunc(t.Overtaken, func(machine trust.Target) bool {
 		return slices.ContainsFunc(x.records, func(e exclusions) bool { return head.At(machine.Slot).Height() < e.to && e.ended(machine) })
 	})
 	return t

@@ -11,6 +11,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
+	"meshlock/internal/migrate/notices"
 )
 
 // Journalled is the mark, kept with the keys, of a disk that has had a journal and has no older file left. The mark tells
@@ -39,7 +40,7 @@ func Remove(d disk.Disk, names ...string) error {
 // Legacy is the files of 0.5.0 and 0.6.0 that the journal replaces. Their contents never change, and they are read
 // at each start until they are removed, so neither a power cut nor a full disk can leave a store half converted.
 type Legacy struct {
-	notices trust.Notices
+	notices notices.List
 	removal *File
 	begun   bool
 

@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"meshlock/internal/operator/control"
+	"meshlock/internal/operator/terminal"
+)
+
+func (a *app) signerRelease() *cobra.Command {
+	return a.withDryRun(&cobra.Command{
+		Use:   "release SIGNER",
+		Short: "Propose to let back in the machines that a signer's unsealed revocations block",
+		Long: `Propose to end all of one signer's revocations that the log does not have. Use it
+when a thief made them, or when they are left over from a signer that was removed.
+Revoke first, on another signer, any of those machines that must stay out.
+
+An approved release reaches machines without the coordinator, and is sealed when
+it can be. A current signer can then revoke nothing alone until its budget is
+refilled. To stop a stolen key for good, remove it with --stolen --release.`,
+		Example: "  meshlock fleet\n  meshlock signer release bob --dry-run",
+		Args:    cobra.ExactArgs(1),
+		RunE:    a.run(func(args []string) error { return a.propose(control.Draft{Release: args[0]}) }),
+	})
+}
+
+// printUnsealed lists the revocations that a server knows and the log does not have.
+func (a *app) printUnsealed(revocations []control.UnsealedRevocation) {
+	if len(revocations) == 0 {
+		return
+	}
+	meanings := map[string]string{
+		control.RevocationPending:  "blocked until it is sealed",
+		control.RevocationUnsealed: "blocked and unsealed: revoke or release",
+		control.RevocationLapsed:   "NOT blocked: its signer's budget was spent first",
+	}
+	a.say("\nThe log lacks %s:", terminal.Count(len(revocations), "revocation"))
+	for _, r := range revocations[:min(len(revocations), shownMachines)] {
+		a.say("  %s (%.16s), by %s: %s", r.Name, r.Identity, strings.Join(r.By, ", "), meanings[r.State])
+	}
+	if more := len(revocations) - shownMachines; more > 0 {
+		a.say("  and %d more; --json lists them all", more)
+	}
+}
