@@ -3,7 +3,7 @@ package trust
 import "meshlock/internal/core/codec"
 
 // A Fork is two sealed headers that cannot both be in one log. It proves that
-// more signers lied than the policy tolerates.
+// more signers than the policy tolerates have lied, or lost their votes in a restore.
 type Fork struct{ Ours, Rival SealedHeader }
 
 // Code implements codec.Value.
@@ -24,26 +24,6 @@ func Conflict(a, b *Header) bool {
 		return b.Parent != a.Hash()
 	case b.Height+1 == a.Height:
 		return a.Parent != b.Hash()
-	}
-	return false
-}
-
-// Supersedes reports whether a higher checkpoint is of a branch that the log has left, as after a restore: it is dated
-// before this one, and lacks one of its signers' updates. Dates prove nothing, and only choose between two proved rivals.
-func (k *Checkpoint) Supersedes(higher *Checkpoint) bool {
-	if higher.Header.Height <= k.Header.Height || higher.Header.Time >= k.Header.Time {
-		return false
-	}
-	theirs := higher.Summary.Tallies
-	for id, tally := range k.Summary.Tallies {
-		if id >= len(theirs) {
-			return true
-		}
-		for sequence, at := range tally.Sequences {
-			if other := theirs[id].Sequences[sequence]; other != at && other.Number <= at.Number {
-				return true
-			}
-		}
 	}
 	return false
 }
