@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
@@ -61,16 +62,16 @@ func (a *Agent) reclaim() {
 	if recovered == 0 || a.offer.reclaiming || a.keys.yielded || a.keys.credential == nil || a.located() || !own.Owns(a.older.Entry(own.Slot)) {
 		return
 	}
-	key := a.keys.submitted()
-	if key == nil || key.claim.Generation < own.Generation+trust.ReclaimLeap {
+	a.rotation.displaced(own)
+	if !slices.ContainsFunc(a.keys.nodeKeys, func(key nodeKey) bool { return key.claim.Generation >= own.Generation+trust.ReclaimLeap }) {
 		secret, address := randomSecret(a.env.Entropy()), a.moving.address()
 		if trust.CheckAddress(address) != nil {
 			address = own.Address
 		}
 		claim := trust.NewRotation(a.keys.network, a.identity, own.Target(), own.Generation+trust.ReclaimLeap, PublicNodeKey(secret), address).Claim
 		a.keys.nodeKeys = append(a.keys.nodeKeys[max(0, len(a.keys.nodeKeys)+1-maxNodeKeys):], nodeKey{secret, claim})
-		key = a.keys.submitted()
 	}
+	key := a.keys.nodeKeys[len(a.keys.nodeKeys)-1]
 	reclaimed := *own
 	reclaimed.Claim, a.offer.reclaiming = key.claim, true
 	a.keys.save(func(err error) {
