@@ -11,7 +11,7 @@ func TestAFullDiskAndARestartLetNoRevokedMachineBackIn(t *testing.T) {
 	refusal := revokeOnAFullDisk(t, func(_ *site, web *host) {
 		web.run("meshlock status || true")
 	})
-	if !strings.Contains(refusal, "which the disk could not store") {
+	if !strings.Contains(refusal, "the machine is not in the roster") {
 		contains(t, refusal, "the machine is revoked by a denial")
 	}
 }
@@ -20,7 +20,7 @@ func TestAFullDiskKeepsWhomTheSealedHeadShutsOut(t *testing.T) {
 	contains(t, revokeOnAFullDisk(t, func(s *site, web *host) {
 		height := s.hosts["bob"].run(`meshlock status --json | sed -n 's/^    "height": \([0-9]*\),/\1/p'`)
 		web.await("status=$(meshlock status || true); grep -F 'storing head %s:' <<<$status", height)
-	}), "which the disk could not store")
+	}), "the machine is not in the roster")
 }
 
 // revokeOnAFullDisk returns what the revoked machine is told after the other has restarted with no source.
