@@ -116,7 +116,8 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	} else if err != nil {
 		return nil, err
 	}
-	store := &disk.Impatient{Disk: data, Patience: startPatience, Barred: barred}
+	detached := &disk.Detached{Disk: data}
+	store := &disk.Impatient{Disk: detached, Patience: startPatience, Barred: barred}
 	if err := store.Do(func() error { d.bindings.setAside(); return plan.noteMode(d.Dir) }); err != nil {
 		d.Log.Warn("cannot note the kind of networking for the next boot", "error", err)
 	}
@@ -132,7 +133,7 @@ func (d *agentDaemon) startMachine() (*life[*machine], error) {
 	if barred {
 		go d.awaitPredecessor(living)
 	}
-	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, func() { end(); m.mesh.close() }, func(h *host.Host) (*machine, error) {
+	return begin(host.Config{Key: key, Listen: plan.listen.String(), Network: underlay.Network{}, Log: d.Log}, func() { end(); m.mesh.close(); detached.Close() }, func(h *host.Host) (*machine, error) {
 		m.agent, err = agent.Start(h, agent.Config{
 			Disk: store, Volatile: volatile, Tunnel: m.mesh.Tunnel, Address: cmp.Or(plan.advertise, h.Address()), Usable: underlay.Usable, Conditions: m.allConditions,
 			Coordinators: d.coordinators(), Direct: d.settings.Direct, Observer: m.mesh.observer(), Release: release(),

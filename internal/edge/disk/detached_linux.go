@@ -1,0 +1,174 @@
+package disk
+
+import (
+	"os"
+	"runtime"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// Detached is a Disk whose writes hold none of the process's ports, devices or lock files.
+//
+// The kernel cannot end a thread in a write that hangs, and that thread keeps its table of descriptors open. If the
+// table were the process's own, a killed agent would keep its ports until the disk answered, and no other could start.
+// So each write runs on a thread that has a table to itself. That table keeps the process's open directories, so
+// a lock on one lasts for exactly as long as a write may still land. Call Close to end the threads.
+type Detached struct {
+	Disk
+
+	mu     sync.Mutex
+	idle   []thread
+	closed bool
+}
+
+// A thread runs the functions that it is sent. A descriptor that one of them opens means nothing on any other thread.
+type thread chan func()
+
+func startThread() thread {
+	t := make(thread)
+	go t.serve(make(chan struct{}))
+	return t
+}
+
+// serve never unlocks a thread that it has detached, so that thread ends with it.
+func (t thread) serve(locked chan<- struct{}) {
+	runtime.LockOSThread()
+	if unix.Gettid() == unix.Getpid() { // the first thread stands for the process in /proc, and never ends
+		defer runtime.UnlockOSThread()
+		other := make(chan struct{})
+		go t.serve(other)
+		<-other
+		return
+	}
+	close(locked)
+	detachDescriptors()
+	for call := range t {
+		call()
+	}
+}
+
+// detachDescriptors gives the calling thread its own table. It keeps the standard streams, directories, and the poller,
+// which Go's runtime may use on any thread. Where the kernel refuses, as in some containers, the table stays shared.
+func detachDescriptors() {
+	const list = "/proc/thread-self/fd"
+	if _, err := os.ReadFile("/proc/thread-self/comm"); err != nil || unix.Unshare(unix.CLONE_FILES) != nil { // the read makes the poller, if there is none yet
+		return
+	}
+	open, _ := os.ReadDir(list) // what is not listed stays open, which costs only this protection
+	for _, entry := range open {
+		fd, _ := strconv.Atoi(entry.Name())
+		var file unix.Stat_t
+		if fd <= unix.Stderr || isPollers(list+"/"+entry.Name()) || unix.Fstat(fd, &file) != nil || file.Mode&unix.S_IFMT == unix.S_IFDIR {
+			continue
+		}
+		_ = unix.Close(fd) // the process still has it
+	}
+}
+
+func isPollers(link string) bool {
+	target, _ := os.Readlink(link)
+	return target == "anon_inode:[eventpoll]" || target == "anon_inode:[eventfd]"
+}
+
+func (t thread) run(call func() error) error {
+	done := make(chan error, 1)
+	t <- func() { done <- call() }
+	return <-done
+}
+
+func (d *Detached) take() thread {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.idle) == 0 {
+		return startThread()
+	}
+	t := d.idle[len(d.idle)-1]
+	d.idle = d.idle[:len(d.idle)-1]
+	return t
+}
+
+func (d *Detached) giveBack(t thread) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closed {
+		close(t)
+	} else {
+		d.idle = append(d.idle, t)
+	}
+}
+
+// Close ends each thread once it is idle. One that holds a file ends when that is closed.
+func (d *Detached) Close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, t := range d.idle {
+		close(t)
+	}
+	d.idle, d.closed = nil, true
+}
+
+func (d *Detached) do(call func() error) error {
+	t := d.take()
+	defer d.giveBack(t)
+	return t.run(call)
+}
+
+// Write implements Disk.
+func (d *Detached) Write(name string, pieces ...[]byte) error {
+	return d.do(func() error { return d.Disk.Write(name, pieces...) })
+}
+
+// Append implements Disk.
+func (d *Detached) Append(name string, pieces ...[]byte) error {
+	return d.do(func() error { return d.Disk.Append(name, pieces...) })
+}
+
+// Overwrite implements Disk.
+func (d *Detached) Overwrite(name string, pieces ...[]byte) error {
+	return d.do(func() error { return d.Disk.Overwrite(name, pieces...) })
+}
+
+// Sync implements Disk.
+func (d *Detached) Sync(name string) error { return d.do(func() error { return d.Disk.Sync(name) }) }
+
+// Rename implements Disk.
+func (d *Detached) Rename(from, to string) error {
+	return d.do(func() error { return d.Disk.Rename(from, to) })
+}
+
+// Remove implements Disk.
+func (d *Detached) Remove(name string) error {
+	return d.do(func() error { return d.Disk.Remove(name) })
+}
+
+// SyncDir implements Disk.
+func (d *Detached) SyncDir() error { return d.do(d.Disk.SyncDir) }
+
+// Open implements Disk. The file keeps the thread that has opened it.
+func (d *Detached) Open(name string) (File, error) {
+	f := &detachedFile{disk: d, thread: d.take()}
+	if err := f.thread.run(func() (err error) { f.file, err = d.Disk.Open(name); return err }); err != nil {
+		d.giveBack(f.thread)
+		return nil, err
+	}
+	return f, nil
+}
+
+type detachedFile struct {
+	disk   *Detached
+	thread thread
+	file   File
+}
+
+func (f *detachedFile) WriteAt(offset int, pieces ...[]byte) error {
+	return f.thread.run(func() error { return f.file.WriteAt(offset, pieces...) })
+}
+
+func (f *detachedFile) Sync() error { return f.thread.run(f.file.Sync) }
+
+func (f *detachedFile) Close() error {
+	defer f.disk.giveBack(f.thread)
+	return f.thread.run(f.file.Close)
+}

@@ -1,0 +1,77 @@
+package disk_test
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"meshlock/internal/edge/disk"
+)
+
+// hanging is a disk whose Sync waits to be released.
+type hanging struct {
+	disk.Disk
+	entered, release chan struct{}
+}
+
+func (d hanging) Sync(name string) error {
+	close(d.entered)
+	<-d.release
+	return d.Disk.Sync(name)
+}
+
+func TestADetachedWriteHoldsTheFoldersLockButNoPort(t *testing.T) {
+	dir := t.TempDir()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	lock := func() (*os.File, error) {
+		folder, err := os.Open(dir)
+		must(t, err)
+		return folder, unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	}
+	held, err := lock()
+	must(t, err)
+	slow := hanging{disk.Dir(dir), make(chan struct{}), make(chan struct{})}
+	d := &disk.Detached{Disk: slow}
+	defer d.Close()
+	must(t, d.Write("file", []byte("text")))
+	synced := make(chan error)
+	go func() { synced <- d.Sync("file") }()
+	<-slow.entered
+
+	must(t, errors.Join(listener.Close(), held.Close())) // as the kernel does for the other threads of a process that is killed
+	again, err := net.Listen("tcp", listener.Addr().String())
+	must(t, err)
+	defer again.Close()
+	next, err := lock()
+	defer next.Close()
+	if !errors.Is(err, unix.EWOULDBLOCK) && unix.Unshare(0) == nil { // a container may refuse that call
+		t.Errorf("locking the folder while a write may land: %v", err)
+	}
+	close(slow.release)
+	must(t, <-synced)
+}
+
+func TestDetachedFilesCanBeWrittenSideBySide(t *testing.T) {
+	d := &disk.Detached{Disk: disk.Dir(t.TempDir())}
+	defer d.Close()
+	var writers sync.WaitGroup
+	for _, name := range []string{"a", "b", "c", "d"} {
+		writers.Go(func() {
+			for range 20 {
+				err := disk.Replace(d, name, []byte("..."))
+				if file, openErr := d.Open(name); openErr == nil {
+					err = errors.Join(err, disk.Put(file, 1, []byte(name)), file.Close())
+				}
+				if data, readErr := d.Read(name); err != nil || readErr != nil || string(data) != "."+name+"." {
+					t.Errorf("%s holds %q: %v, %v", name, data, err, readErr)
+				}
+			}
+		})
+	}
+	writers.Wait()
+}
