@@ -110,7 +110,7 @@ func (r *withdrawalReader) describe(page []control.LogEntry) []control.LogEntry 
 			entry.Items[i] = cmp.Or(names[key], r.describeUnrecorded(key, w.firstRules))
 		}
 		if !slices.ContainsFunc(w.keys, r.marks.MayWithdraw) {
-			entry.Kind = migrate.KindBookkeeping
+			entry.Kind, entry.Items = migrate.KindBookkeeping, slices.Compact(entry.Items)
 		}
 	}
 	return page
