@@ -25,7 +25,12 @@ groups:
       - alert: MeshlockFork
         expr: max(meshlock_fork_alarm) > 0
         labels: {severity: critical}
-        annotations: {summary: "Two rival blocks were sealed: more signers lied than the policy tolerates."}
+        annotations: {summary: "Two rival blocks were sealed: more signers than the policy tolerates have lied, or were restored to old disks."}
+      - alert: MeshlockBranch
+        expr: max(meshlock_branch_alarm) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Machines are on a branch of the log that the signers have not superseded. `meshlock status` says why."}
       - alert: MeshlockGap
         expr: max(meshlock_gap_alarm) > 0
         labels: {severity: critical}

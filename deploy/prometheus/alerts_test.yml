@@ -53,7 +53,17 @@ tests:
         alertname: MeshlockFork
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Two rival blocks were sealed: more signers lied than the policy tolerates."}
+            exp_annotations: {summary: "Two rival blocks were sealed: more signers than the policy tolerates have lied, or were restored to old disks."}
+  - interval: 1m
+    input_series:
+      - {series: 'meshlock_branch_alarm{role="signer"}', values: '0 1 1'}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MeshlockBranch, exp_alerts: []}
+      - eval_time: 2m
+        alertname: MeshlockBranch
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Machines are on a branch of the log that the signers have not superseded. `meshlock status` says why."}
   - interval: 1m
     input_series:
       - {series: 'meshlock_gap_alarm{role="signer"}', values: '0 1'}

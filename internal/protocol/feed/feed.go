@@ -54,6 +54,8 @@ type Config struct {
 	Forked func(trust.Fork)
 	// Parted reports to a machine that it has met another branch of the log, and to a server, again and again, that it has Rivals.
 	Parted func()
+	// Superseded shows a machine a head that supersedes its own, whether or not it may read that head's roster.
+	Superseded func(by *trust.Trail)
 	// Outrun reports that a server has been shown a sealed head above its own: see Shown.
 	Outrun func()
 	// Learnt reports that the denials have gained a SealedRemoval between two heads.

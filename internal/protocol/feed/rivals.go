@@ -105,6 +105,9 @@ func (r *rivals) onBranch(p *peer, m *wire.Branch) {
 	case !r.isServer() && own.SupersededBy(&trail):
 		p.parted, p.height, p.restUntil = true, max(p.height, trail.Height()), 0
 		r.pullAgain()
+		if r.config.Superseded != nil {
+			r.config.Superseded(&trail)
+		}
 		return
 	case !r.isServer() && r.config.Parted != nil:
 		r.config.Parted()

@@ -139,15 +139,16 @@ func (a *Agent) open() error {
 		return err
 	}
 	a.feed = feed.New(a.env, a.verifier, feedStore{a.chain, &a.kept, a.keys}, feed.Config{
-		Fork:      a.fork.evidence,
-		Forked:    a.forked,
-		Parted:    a.reportBranch,
-		Verified:  a.verified,
-		Advanced:  a.advanced,
-		Denied:    a.enforceDenial,
-		Learnt:    func() { a.removals.review(a.feed.State(), a.denials) },
-		Revouches: revouchKeeper{a},
-		Evidence:  evidenceKeeper{a},
+		Fork:       a.fork.evidence,
+		Forked:     a.forked,
+		Superseded: a.superseded,
+		Parted:     a.reportBranch,
+		Verified:   a.verified,
+		Advanced:   a.advanced,
+		Denied:     a.enforceDenial,
+		Learnt:     func() { a.removals.review(a.feed.State(), a.denials) },
+		Revouches:  revouchKeeper{a},
+		Evidence:   evidenceKeeper{a},
 	})
 	a.denials, a.await = a.feed.Denials(), await{env: a.env, client: a.client, feed: a.feed, tryOthers: func() { a.relay.TryElsewhere() }}
 	a.floor = max(a.keys.floor, a.keys.pin.Height)

@@ -3,6 +3,7 @@ package agent
 import (
 	"time"
 
+	"meshlock/internal/core/lineage"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/feed"
@@ -44,6 +45,18 @@ func (r *branchReport) follow(head *trust.State) {
 func (r *branchReport) end() {
 	r.call.Cancel()
 	r.call = nil
+}
+
+// superseded ends a machine that only its own branch has admitted. No server knows it, so it would get no page that shows its end.
+func (a *Agent) superseded(by *trust.Trail) {
+	shared, own := lineage.Shared(a.State().Lineage(), by.Lineage()), a.self.credential
+	if own == nil || a.self.gone || shared == 0 || own.Admitted <= shared {
+		return
+	}
+	a.env.Log().Error("this machine's admission was lost when the servers were restored: it must join again", "admitted", own.Admitted, "shared", shared)
+	a.depart()
+	a.reconsider()
+	a.settle()
 }
 
 // undone reports whether a credential that is older than the machine's own is its current one again,

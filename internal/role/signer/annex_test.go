@@ -83,6 +83,20 @@ func TestABlockThatLacksTheStartOfANeededSignerIsBuiltAgain(t *testing.T) {
 	}
 }
 
+func TestASignerRepeatsAStartThatTheLeaderLacks(t *testing.T) {
+	c := newCluster(t, 4)
+	c.enrol(0, 1)
+	c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+		_, annex := m.(*wire.Annex)
+		return !annex
+	}
+	c.signers[2].restartWith(c.signers[2].db)
+	c.settle()
+	c.world.Intercept = nil
+	c.signers[3].node.Crash()
+	c.admit(0, c.net.NewMachine("oslo")).must()
+}
+
 func TestAHolderThatWithholdsItsRosterStallsNothing(t *testing.T) {
 	r := newRack(t, "oslo", "rome")
 	r.grow()

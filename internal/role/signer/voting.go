@@ -159,6 +159,9 @@ func (se *sealer) vote(r request) {
 		} else {
 			se.repeater.Send(r.from, frame)
 		}
+		if reply.Outcome == sealing.Invalid {
+			se.repeatAnnex(r.from) // a replica that was behind may have dropped the signer's start
+		}
 	}
 	switch reply.Outcome {
 	case sealing.NotYet:

@@ -9,6 +9,10 @@ import (
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/supersede"
+	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
+	"meshlock/internal/role/agent"
+	"meshlock/internal/role/signer"
 	"meshlock/internal/sim/simtest"
 )
 
@@ -142,5 +146,81 @@ func TestG5ABranchThatChangedTheAuthorityIsSupersededOnceThatIsRepeated(t *testi
 		w.change(edit)
 		w.awaitTogether()
 		w.requireEnded(c, revoked)
+	})
+}
+
+func TestG5ADepartureIsKeptAndAMachineWhoseAdmissionIsLostIsTold(t *testing.T) {
+	eachSeed(t, *seeds/4, func(w *world) {
+		c := w.cast()
+		var newcomer *machine
+		w.fork(c, func() {
+			w.leave(c.victims[0])
+			newcomer = w.join()
+			w.work(c.holders, c.victims[:1], w.random.IntN(8))
+			newcomer.PowerOff()
+		}, func() {
+			w.admitStranger()
+			w.rotate(c.others[0])
+		})
+		if w.random.IntN(2) == 0 {
+			w.awaitTogether()
+		}
+		newcomer.Restart()
+		w.awaitTogether()
+		w.await(func() error {
+			if status := newcomer.agent.Status(); status.Standing != agent.StandingDeparted {
+				return fmt.Errorf("the machine that only the lost branch admitted is not told: %+v", status)
+			}
+			return nil
+		})
+		w.requireEnded(c, []*machine{c.victims[0], newcomer})
+	})
+}
+
+func TestG5AHeadThatTurnsUpAfterARecoveryIsSuperseded(t *testing.T) {
+	eachSeed(t, *seeds/4, func(w *world) {
+		c := w.cast()
+		w.backUp()
+		revoked := w.work(c.others, c.victims[1:], 2)
+		for range 300 { // so that no machine still has the blocks
+			w.admitStranger()
+		}
+		w.awaitTogether()
+		switchOff(c.others)
+		w.revoke(c.victims[0])
+		revoked = append(append(revoked, c.victims[0]), w.work(c.holders, c.victims, 1+w.random.IntN(8))...)
+		switchOff(c.holders)
+		w.restore()
+		switchOn(c.others)
+		w.Run(15 * time.Second)
+		w.approve(signer.Draft{Recover: true})
+		w.awaitTogether()
+		switchOn(c.holders)
+		w.Run(time.Millisecond)
+		w.awaitTogether()
+		w.requireEnded(c, revoked)
+	})
+}
+
+func TestG5ADenialReachesBothBranches(t *testing.T) {
+	eachSeed(t, *seeds/4, func(w *world) {
+		c := w.cast()
+		w.fork(c, func() {
+			w.change(proposal.Edit{Budget: new(uint32(9))}) // which keeps the branches apart
+			w.work(c.holders, c.victims[:1], w.random.IntN(8))
+		}, func() { w.work(c.others, c.victims[:1], 1+w.random.IntN(8)) })
+		w.Run(20 * time.Second)
+		for _, replica := range w.servers[:3] {
+			replica.PowerOff()
+		}
+		w.signers[0].signer.Revoke([]trust.Target{c.victims[1].target}, func(ledger.Receipt, error) {})
+		w.await(func() error {
+			for _, m := range slices.Concat(c.holders, c.others) {
+				if m.agent.Status().Denials == 0 {
+					return fmt.Errorf("%s lacks the denial", m.Name)
+				}
+			}
+			return nil
+		})
 	})
 }

@@ -84,15 +84,15 @@ func newWorld(t *testing.T, seed uint64, machines int) *world {
 		w.servers, w.signers = append(w.servers, s), append(w.signers, s)
 	}
 	for _, member := range members {
-		w.addMachine(member)
+		w.addMachine(member, w.net.Credential(member), w.net.State)
 	}
 	w.awaitSealing()
 	return w
 }
 
-func (w *world) addMachine(member *trusttest.Machine) {
-	d, credential := disktest.NewMemory(), w.net.Credential(member)
-	w.check(agent.ProvisionHead(d, w.net.State))
+func (w *world) addMachine(member *trusttest.Machine, credential *trust.Credential, head *trust.State) *machine {
+	d := disktest.NewMemory()
+	w.check(agent.ProvisionHead(d, head))
 	w.check(agent.Provision(d, agent.Machine{Identity: member.Identity, NodeSecret: member.NodeSecret, Credential: credential, Genesis: w.net.Genesis}))
 	m := &machine{target: credential.Target(), ended: map[*machine]bool{}}
 	w.machines = append(w.machines, m)
@@ -101,6 +101,7 @@ func (w *world) addMachine(member *trusttest.Machine) {
 		m.agent, err = agent.Start(env, agent.Config{Disk: d, Volatile: disktest.NewMemory(), Tunnel: idleTunnel{}, Address: credential.Address, Observer: observer})
 		return err
 	})
+	return m
 }
 
 // judge holds each head that a machine enforces to G5: it is no lower than the last, and brings nobody back.
@@ -190,17 +191,39 @@ func (w *world) rotate(m *machine) {
 	w.finish("a rotation", func(done func(error)) { m.agent.Rotate(func(_ agent.Rotation, err error) { done(err) }) })
 }
 
+// leave has a machine that is off start, leave the network and stop again.
+func (w *world) leave(m *machine) {
+	m.Restart()
+	w.Run(time.Millisecond)
+	w.finish("a departure", m.agent.Leave)
+	m.PowerOff()
+}
+
+// join admits a machine by hand, and starts it.
+func (w *world) join() *machine {
+	member, admitted := w.net.NewMachine("north"), signer.Admitted{}
+	w.finish("an admission", func(done func(error)) {
+		w.signers[0].signer.Admit(member.Application, func(result signer.Admitted, err error) {
+			admitted = result
+			done(err)
+		})
+	})
+	return w.addMachine(member, admitted.Credential, w.head())
+}
+
 func (w *world) admitStranger() {
 	w.finish("an admission", func(done func(error)) {
 		w.signers[0].signer.Admit(w.net.NewMachine("north").Application, func(_ signer.Admitted, err error) { done(err) })
 	})
 }
 
-// change has two signers approve a change of authority.
-func (w *world) change(edit proposal.Edit) {
+func (w *world) change(edit proposal.Edit) { w.approve(signer.Draft{Edit: edit}) }
+
+// approve has two signers approve a change of authority, and waits for its seal.
+func (w *world) approve(draft signer.Draft) {
 	epoch := w.head().Authority().Epoch
 	w.finish("a proposal", func(done func(error)) {
-		w.signers[0].signer.Propose(signer.Draft{Edit: edit}, func(p *proposal.Proposal, err error) {
+		w.signers[0].signer.Propose(draft, func(p *proposal.Proposal, err error) {
 			if err == nil {
 				_, err = w.signers[1].signer.Approve(p)
 			}

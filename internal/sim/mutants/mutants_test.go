@@ -29,6 +29,7 @@ var (
 	// Too few seeds draw a chain of restores for a search to find one.
 	chainOfRestores = guard{"sim/fleet", "TestEachRestoreAcrossARotation", nil}
 	restoredRack    = guard{"sim/fleet", "TestARestoredRack", nil}
+	branches        = guard{"sim/branches", "TestG5TheFleet", nil}
 	wideSeeds       = guard{"sim/fleet", "TestSeeds", []string{"-first=3000000000", "-seeds=600"}}
 
 	noLock       = edit{"core/sealing/voter.go", "if !r.Lock.allows(hash, unlock) {", "if false {"}
@@ -58,6 +59,9 @@ var mutants = []struct {
 	{"signer votes without a roll call", simulation, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "if !ok {", "if _ = ok; false {"}}},
 	{"restored signers vouch for each other", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", "nonce, v.Ready())", "nonce, true)"}}},
 	{"no machine is asked", restoredRack, "voted twice|P3: fork|P2: .* confirmed", []edit{{"core/sealing/voter.go", " && machinesAgree()", ""}}},
+	{"signers begin no run", guard{"role/signer", "TestRestoredSignersBeginAFreshRun", nil}, "the lost branch's first block", []edit{{"role/signer/annex.go", "return errNoStart", "_ = errNoStart"}}},
+	{"any higher head will do", branches, "back in|the log is at height", []edit{{"core/trust/descent.go", "return t.Precedes(to) || t.SupersededBy(to)", "return true"}}},
+	{"lost revocations not repeated", branches, "back in", []edit{{"role/signer/annex.go", "if len(ended) > 0 {", "if len(ended) < 0 {"}}},
 	{"leader leads without a roll call", guard{"role/replica", "TestALeaderProposesNothingUntil", nil}, "before a quorum had answered", []edit{noRollCall}},
 	{"leader ignores a late lock", guard{"role/replica", "TestALockThatNoRollCallShowed", nil}, "the locked block is sealed", []edit{
 		{"role/replica/leader.go", "g.call(g.driver.Resume(m.Standing))", ""},
