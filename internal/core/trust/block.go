@@ -161,8 +161,6 @@ type Applied struct {
 	Effects []Effect
 	// Recovery is the state after the block if that is a recovery. A directory begins again from it.
 	Recovery *State
-	// Skimmed says that only a seal vouches for its updates' signatures.
-	Skimmed bool
 }
 
 // SealedBlocks returns the blocks alone, to store or send.

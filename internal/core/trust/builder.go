@@ -264,5 +264,5 @@ func (p *Proposal) Adopt(seal Certificate) (*State, []Applied) {
 	if len(next.Epochs) > len(p.parent.Epochs) {
 		next.Epochs = append(slices.Clip(p.parent.Epochs), next.Checkpoint)
 	}
-	return &next, []Applied{{SealedBlock{p.Block, seal}, next.hash, p.Entries, p.Effects, next.recovery(), false}}
+	return &next, []Applied{{SealedBlock{p.Block, seal}, next.hash, p.Entries, p.Effects, next.recovery()}}
 }

@@ -71,8 +71,6 @@ func NewDenial(network Hash, signer SignerID, signingKey PrivateKey, target Targ
 	return NewDenialIn(0, network, signer, signingKey, target, issued)
 }
 
-func (d *Denial) singleSigner() bool { return d.Kind == DenySingleSigner || d.Kind == DenyUndated }
-
 // NewReleaseDenial returns the denial in which an approved release travels.
 func NewReleaseDenial(r Release, approvals []Vote) *Denial {
 	return &Denial{Kind: DenyRelease, Signer: r.Signer, Epoch: r.Before, Approvals: approvals}
@@ -166,11 +164,6 @@ func (d *Denial) Statement(network Hash) Statement {
 		return d.Change.Statement(network)
 	case DenyRelease:
 		return d.Release().Statement(network)
-	case noticePardon, noticeLaterPardon:
-		return NewStatement("notice", network, codec.Func(func(c *codec.Coder) {
-			codec.Uint(c, &d.Kind)
-			d.codeMeaning(c)
-		}))
 	default:
 		return NewStatement("denial", network, codec.Func(d.codeMeaning))
 	}
@@ -202,10 +195,6 @@ func (d *Denial) CheckSigners(a *Authority) error {
 		if a.Active(d.Signer) == nil {
 			return ErrNotSigner
 		}
-	case DenyCarried:
-		if a.Epoch > d.Epoch {
-			return ErrWrongEpoch
-		}
 	case DenyDisable:
 		if !slices.Contains(a.Disablements, d.Secret.Hash()) {
 			return ErrWrongSecret
@@ -231,7 +220,7 @@ func (d *Denial) Verify(v *Verifier, network Hash, a *Authority) error {
 	switch d.Kind {
 	case DenyDisable:
 		return nil
-	case DenyApproved, DenyRemoval, DenyRelease, noticePardon, noticeLaterPardon:
+	case DenyApproved, DenyRemoval, DenyRelease:
 		return a.CheckApprovals(v, d.Statement(network), d.Approvals)
 	case DenySingleSigner:
 		if v.all([]signed{bySigner(a.Signers[d.Signer].SigningKey, d.Statement(network), d.Signature)}) {
@@ -239,16 +228,4 @@ func (d *Denial) Verify(v *Verifier, network Hash, a *Authority) error {
 		}
 	}
 	return ErrBadSignature
-}
-
-// settled reports whether a head shows all that a denial asks for.
-func (d *Denial) settled(s *Sight) bool {
-	switch d.Kind {
-	case DenyDisable:
-		return d.CheckSigners(s.Authority()) != nil
-	case DenyRemoval:
-		return !d.asksFor(s, anyHandOver)
-	default:
-		return !slices.ContainsFunc(d.Targets, func(t Target) bool { return !s.Gone(t) })
-	}
 }

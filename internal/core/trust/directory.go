@@ -204,7 +204,7 @@ func (d *Directory) Holder(t Target) *Credential {
 	return nil
 }
 
-// Meant returns the current credential that a target MayName, or nil. It is a Roll.
+// Meant returns the current credential that a target MayName, or nil.
 func (d *Directory) Meant(t Target) *Credential {
 	if k := d.Slot(t.Slot); k != nil && t.MayName(k.Target()) {
 		return k

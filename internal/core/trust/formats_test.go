@@ -137,14 +137,9 @@ func FuzzCredential(f *testing.F) {
 
 func FuzzDenial(f *testing.F) {
 	fuzzFormat(f, func(n *trusttest.Network, d *trust.Denial) {
-		_, _ = trust.NewDenials(&n.State.Sight).Add(n.Verifier, d)
-	})
-}
-
-func FuzzNotices(f *testing.F) {
-	f.Add(append([]byte{1}, codec.Encode(samples()["notice approved"])...))
-	fuzzFormat(f, func(n *trusttest.Network, stored *trust.Notices) {
-		trust.NewDenials(&n.State.Sight).Restore(stored.Denials(&n.State.Sight))
+		if a := n.State.Authority(); d.CheckSigners(a) == nil {
+			_ = d.Verify(n.Verifier, n.ID, a)
+		}
 	})
 }
 
@@ -176,3 +171,12 @@ func FuzzSnapshot(f *testing.F) {
 		}
 	})
 }
+
+// undated is a single-signer denial of 0.6.0.
+func undated(n *trusttest.Network, signer trust.SignerID, target trust.Target, issued uint64) *trust.Denial {
+	d := &trust.Denial{Kind: trust.DenyUndated, Signer: signer, Targets: []trust.Target{target}, Issued: issued}
+	d.Signature = n.Signers[signer].Signing.Sign(d.Statement(n.ID))
+	return d
+}
+
+func removalOf(u trust.Update) *trust.Denial { return trust.RemovalIn([]trust.Entry{{Update: u}}) }

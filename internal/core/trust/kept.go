@@ -44,47 +44,6 @@ func RemovalIn(entries []Entry) *Denial {
 	return nil
 }
 
-// SealedRemoval returns the removal that opened an epoch and kept machines, if this run has seen it.
-func (set *Denials) SealedRemoval(epoch uint32) *Denial { return set.sealed[epoch] }
-
-// NoteSealed remembers such a removal, for the nodes that are behind it. It may be nil, or another.
-func (set *Denials) NoteSealed(d *Denial) {
-	if d != nil && set.lacksSealed(d) {
-		set.sealed[d.Change.Authority.Epoch] = d
-	}
-}
-
-// AddSealed is NoteSealed for a denial that has not been verified. It reports whether that was news.
-func (set *Denials) AddSealed(v *Verifier, d *Denial) (news bool, err error) {
-	if d.Kind != DenyRemoval || !set.lacksSealed(d) || !set.settled(d) {
-		return false, nil
-	}
-	approvers := &set.head.Epochs[d.Change.Authority.Epoch-1].Summary.Authority
-	if err = d.CheckSigners(approvers); err == nil {
-		err = d.Verify(v, set.head.Network, approvers)
-	}
-	if err == nil {
-		set.NoteSealed(d)
-	}
-	return err == nil, err
-}
-
-func (set *Denials) lacksSealed(d *Denial) bool {
-	epoch := d.Change.Authority.Epoch
-	return epoch > 0 && int(epoch) < len(set.head.Epochs) && set.sealed[epoch] == nil && set.head.Epochs[epoch].keptAny() &&
-		set.head.Epochs[epoch].Summary.Authority.Hash() == d.Change.Authority.Hash()
-}
-
-// repeats reports whether a removal's hand-over is only a copy of an earlier removal's, which alone says whom that kept.
-func (set *Denials) repeats(r *known, id SignerID) bool {
-	if before := int(r.Change.Authority.Epoch) - 1; before >= 0 && before < len(set.head.Epochs) {
-		return set.head.Epochs[before].Summary.Authority.handOver(id).Covers(r.Removes(id))
-	}
-	return slices.ContainsFunc(set.removals, func(other *known) bool {
-		return other.Change.Authority.Epoch < r.Change.Authority.Epoch && other.Removes(id) != nil && *other.Removes(id) == *r.Removes(id)
-	})
-}
-
 // Verifies reports whether a re-vouch is a current signer's, for a credential.
 func (r *Revouch) Verifies(v *Verifier, network Hash, a *Authority, k *Credential) bool {
 	voucher := a.Active(r.Voucher)

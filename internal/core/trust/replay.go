@@ -15,20 +15,10 @@ import (
 // ErrUnknownRule means that the blocks are beyond this version, not that they
 // are false: such a machine follows checkpoints instead.
 func (s *State) Replay(v *Verifier, blocks []SealedBlock) (*State, []Applied, error) {
-	return s.replay(v, blocks, false)
-}
-
-// Skim is Replay for a machine that cannot keep up. Like a jump, it rests on the seal, which covers
-// the state, and on the gate. Of the updates it verifies only those that change whose word counts.
-func (s *State) Skim(v *Verifier, blocks []SealedBlock) (*State, []Applied, error) {
-	return s.replay(v, blocks, true)
-}
-
-func (s *State) replay(v *Verifier, blocks []SealedBlock, skim bool) (*State, []Applied, error) {
 	applied := make([]Applied, 0, len(blocks))
 	for len(applied) < len(blocks) {
 		var err error
-		if s, applied, err = s.replayEpoch(v, blocks[len(applied):], applied, skim); err != nil {
+		if s, applied, err = s.replayEpoch(v, blocks[len(applied):], applied); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -42,7 +32,7 @@ func (s *State) Rehearse(blocks []SealedBlock) (*State, []Applied, error) {
 }
 
 // replayEpoch replays blocks until they or the epoch end.
-func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied, skim bool) (*State, []Applied, error) {
+func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied) (*State, []Applied, error) {
 	if err := s.screen(v, blocks); err != nil {
 		return nil, nil, err
 	}
@@ -54,17 +44,12 @@ func (s *State) replayEpoch(v *Verifier, blocks []SealedBlock, applied []Applied
 		if header := &last.Header; header.Height != r.height+1 || header.Parent != parent || header.Epoch != epoch {
 			return nil, nil, fmt.Errorf("block %d: %w", header.Height, ErrBrokenChain)
 		}
-		checked := len(r.pending)
 		entries, err := r.replay(&last.Block)
 		if err != nil {
 			return nil, nil, fmt.Errorf("block %d: %w", last.Header.Height, err)
 		}
-		skimmed := skim && !slices.ContainsFunc(entries, func(e Entry) bool { return e.Update.Kind == KindChange || e.Update.Kind == KindRevouch })
-		if skimmed {
-			r.pending = r.pending[:checked]
-		}
 		parent = last.Header.Hash()
-		applied = append(applied, Applied{SealedBlock{Block: last.Block}, parent, entries, r.effects, nil, skimmed})
+		applied = append(applied, Applied{SealedBlock{Block: last.Block}, parent, entries, r.effects, nil})
 	}
 	applied[len(applied)-1].Seal = last.Seal
 	next, err := s.conclude(v, r, SealedHeader{last.Header, last.Seal}, parent)

@@ -102,8 +102,8 @@ func (b *board) takeDenial(from *peer, d *trust.Denial) error {
 	for _, watch := range b.onNews {
 		watch(d)
 	}
-	// A node stores its own denial even if that has to wait for a head, since it may be the only copy.
-	if from == nil || b.denials.Stores(d.ID()) {
+	// A signer stores its own denial even if that has to wait for a head, since it may be the only copy.
+	if from == nil && b.isServer() || b.denials.Stores(d.ID()) {
 		b.keep(d)
 	}
 	if from != nil {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
-	changes := []string{"signer retired", "signer retired first", "budget spent", "budget cut", "approver retired", "approver stolen"}
+	changes := []string{"signer retired", "budget spent", "budget cut", "approver retired", "approver stolen"}
 	variants(t, mostlyOff, changes, func(f *fleet, change string) {
 		n, m, out, signer, successor := f.network, f.machines[0], f.machines[2], f.signers[3], f.signers[1]
 		f.mustTalk("P6", m, out)
@@ -20,9 +20,7 @@ func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
 			d = &trust.Denial{Kind: trust.DenyApproved, Targets: targets, Approvals: n.Approve(trust.RevokeStatement(n.ID, targets))}
 			f.require(slices.ContainsFunc(d.Approvals, func(v trust.Vote) bool { return v.Signer == signer.id }), "the script: another approved it")
 		}
-		if change != "signer retired first" {
-			f.deny(d, m)
-		}
+		f.deny(d, m)
 		f.leapAtRest(func() {
 			f.commitRevocation(signer.id, out)
 			switch change {
@@ -38,9 +36,7 @@ func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
 				f.commitRetirement(signer, successor)
 			}
 		})
-		if f.showBare(m); change == "signer retired first" {
-			f.deny(d, m)
-		}
+		f.showBare(m)
 		f.mustRefuse("V6", m, out)
 		f.reboot(m)
 		f.mustRefuse("V6", m, out)
@@ -50,7 +46,7 @@ func TestV6ANewerAuthorityAloneEndsNoDenial(t *testing.T) {
 	})
 }
 
-func TestV6ADenialThatWasNeverSealedEndsWithItsSigner(t *testing.T) {
+func TestG3ADenialThatWasNeverSealedOutlastsItsSignerUntilItIsReleased(t *testing.T) {
 	variants(t, mostlyOff, []string{"retired, by the page", "stolen, by the change"}, func(f *fleet, how string) {
 		m, denied, signer, successor := f.machines[0], f.machines[2], f.signers[3], f.signers[1]
 		f.island(m, denied)
@@ -72,8 +68,18 @@ func TestV6ADenialThatWasNeverSealedEndsWithItsSigner(t *testing.T) {
 				f.showPages(to, denied.slot())
 			}
 		}
-		f.mustTalk("V6", m, denied)
+		f.mustRefuse("G3", m, denied)
+		f.reboot(m)
+		f.mustRefuse("G3", m, denied)
+		release := trust.Release{Signer: signer.id, Before: trust.AllEpochs}
+		f.deny(trust.NewReleaseDenial(release, f.network.Approve(release.Statement(f.network.ID))), m, denied)
+		f.mustTalk("G3, a release without the coordinator", m, denied)
 	})
+}
+
+func (f *fleet) commitRelease(of *server) {
+	release := &trust.Release{Signer: of.id, Before: trust.AllEpochs}
+	f.commit(trust.Update{Kind: trust.KindRelease, Release: release, Approvals: f.network.Approve(release.Statement(f.network.ID))})
 }
 
 func denialOf(removal trust.Update) *trust.Denial {

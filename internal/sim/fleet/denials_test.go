@@ -81,6 +81,14 @@ func (f *fleet) denyAmidTheft() {
 		}
 		return nil
 	})
+	f.await("G4, once sealing is up", func() error {
+		for _, m := range others {
+			if _, in := f.newest().find(m.Key); in && m.agent.Denials().InForce() > 0 {
+				return fmt.Errorf("%s still blocks for the thief", describe(m))
+			}
+		}
+		return nil
+	})
 	f.removeAsStolen(stolen, successor)
 	f.await("D7", func() error {
 		for _, m := range others {

@@ -17,7 +17,8 @@ import (
 func (f *fleet) sealNothing() {
 	f.censor(func(_, _ *sim.Node, message wire.Message) bool {
 		_, submitted := message.(*wire.Submit)
-		return submitted
+		_, proposed := message.(*wire.SealRequest) // the leader seals a denial that nobody submits
+		return submitted || proposed
 	})
 }
 
@@ -56,7 +57,7 @@ func TestW1AMachineWhoseTrafficWaitsFindsWhatVoidsADenial(t *testing.T) {
 		f.sealNothing()
 		f.deny(f.denial(3, denied.tunnel.own.Target(), 1), m)
 		f.run(time.Second)
-		f.extendAtRest(func() { f.commitTheft(f.signers[3], f.signers[1]) })
+		f.extendAtRest(func() { f.commitRelease(f.signers[3]) })
 		f.within(20*time.Second, "W1", func() error {
 			if !f.send(m, denied) {
 				return fmt.Errorf("%s is still parted from %s", describe(m), describe(denied))

@@ -67,7 +67,9 @@ type fleet struct {
 	strangers      int
 	knownOut       []*sim.Node // the strangers whose callee knew them to be out when they called
 	honestlyDenied map[denier]bool
-	libels         uint64 // how many denials the thief has signed
+	// released has the first epoch that no unsealed release of a script ends, by signer.
+	released map[trust.SignerID]uint32
+	libels   uint64 // how many denials the thief has signed
 	// censors may change each message, and drop it by returning true.
 	censors []*censor
 

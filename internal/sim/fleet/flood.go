@@ -62,7 +62,7 @@ func (f *fleet) denialIn(epoch uint32, by trust.SignerID, target trust.Target, i
 	return trust.NewDenialIn(epoch, f.network.ID, by, f.network.Signers[by].Signing, target, issued)
 }
 
-// hearDenials holds each run of a machine to W4, by what it passes on.
+// hearDenials holds each run of a machine to G4, by what it passes on.
 func (f *fleet) hearDenials(from *sim.Node, message wire.Message) {
 	d, m := singleSignerDenialIn(message), f.machineAt(from)
 	if d == nil || m == nil || f.libels == 0 || d.Signer != thief {
@@ -70,8 +70,11 @@ func (f *fleet) hearDenials(from *sim.Node, message wire.Message) {
 	}
 	t, authority := m.tunnel, f.newest().authority
 	t.libels[d.ID()] = true
-	if limit := newsBudgets * int(f.network.Genesis.Summary.Authority.Policy.Budget*(authority.Epoch+1)); len(t.libels) > limit {
-		f.fail("W4: %s has passed on %d denials of one signer by epoch %d", m.Name, len(t.libels), authority.Epoch)
+	// Each machine that goes in another way makes room for one more.
+	summary := &f.network.State.Summary
+	gone := int(summary.Admissions) - int(summary.Machines)
+	if limit := gone + newsBudgets*int(f.network.Genesis.Summary.Authority.Policy.Budget*(authority.Epoch+1)); len(t.libels) > limit {
+		f.fail("G4: %s has passed on %d denials of one signer by epoch %d", m.Name, len(t.libels), authority.Epoch)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // The judge of every run counts what each machine passes on.
-func TestW4AFloodIsBoundedNewsAndEndsForGood(t *testing.T) {
+func TestG4AFloodIsBoundedNewsAndEndsForGood(t *testing.T) {
 	direct(t, mostlyOut, func(f *fleet) {
 		victim, honest := f.machines[4], f.machines[5]
 		f.sealNothing()
@@ -33,14 +33,16 @@ func TestW4AFloodIsBoundedNewsAndEndsForGood(t *testing.T) {
 		})
 		f.floodWith(f.machines, 100, 5*time.Millisecond, []*machine{victim}, 0)
 		f.run(3 * time.Second)
-		f.require(passed == 0, "W4: a proved thief still makes news, %d times", passed)
-		f.mustTalk("W4", f.machines[:5]...)
+		f.require(passed == 0, "G4: a thief that has filled every machine still makes news, %d times", passed)
+		release := trust.Release{Signer: thief, Before: trust.AllEpochs}
+		f.deny(trust.NewReleaseDenial(release, f.network.Approve(release.Statement(f.network.ID))), f.machines[0])
+		f.mustTalk("G4, after a release", f.machines[:5]...)
 		f.mustRefuse("D6", f.machines[1], honest)
 	})
 }
 
 // A thief that names machines which are out spends no budget, so each denial could be news for nothing.
-func TestW4DenialsThatSettleCountToo(t *testing.T) {
+func TestG4OnlyAMachineThatHasGoneMakesRoomForAnotherDenial(t *testing.T) {
 	direct(t, mostlyOff, func(f *fleet) {
 		n, env := f.network, f.stranger().Env()
 		for round := range uint32(20) {
@@ -64,7 +66,7 @@ func TestW4DenialsThatSettleCountToo(t *testing.T) {
 }
 
 // An honest signer spends its budget in each of many epochs, and an outsider keeps its denials.
-func TestW4NoReplayProvesAnHonestSignerStolen(t *testing.T) {
+func TestG3NoReplayEndsAnHonestDenial(t *testing.T) {
 	open := []string{"of this epoch", "of this epoch, later", "of the last epoch", "of the last epoch, later", "on machines that are behind"}
 	variants(t, mostlyOff, open, func(f *fleet, open string) {
 		n, m, out := f.network, f.machines[0], f.machines[2]
@@ -82,6 +84,7 @@ func TestW4NoReplayProvesAnHonestSignerStolen(t *testing.T) {
 				f.commit(n.Sign(1, u))
 				f.commit(n.Change(func(c *trust.Change) { c.Refill = []trust.SignerID{1} }))
 			}
+			f.commit(n.Change(func(*trust.Change) {})) // so the last epoch has some budget left
 		})
 		honest := f.denial(1, out.tunnel.own.Target(), 1<<20)
 		if open == "on machines that are behind" {
@@ -89,7 +92,9 @@ func TestW4NoReplayProvesAnHonestSignerStolen(t *testing.T) {
 		} else if f.await("progress", f.recovered); strings.HasPrefix(open, "of the last epoch") {
 			honest = f.denialIn(f.newest().authority.Epoch-1, 1, honest.Targets[0], 1<<20)
 		}
-		if f.sealNothing(); !strings.HasSuffix(open, "later") {
+		if f.sealNothing(); open == "on machines that are behind" {
+			f.deny(honest, f.machines...) // there the replays are news, and may leave no room for a later denial
+		} else if !strings.HasSuffix(open, "later") {
 			f.deny(honest, m)
 		}
 		link := f.stranger().Env().Dial(m.Address().String(), m.Key, deaf{})
@@ -101,7 +106,7 @@ func TestW4NoReplayProvesAnHonestSignerStolen(t *testing.T) {
 		f.run(3 * time.Second)
 		link.Close()
 		f.deny(honest, m)
-		f.within(time.Second, "W4", func() error {
+		f.within(time.Second, "G3", func() error {
 			if i := slices.IndexFunc(f.machines, func(m *machine) bool { return !m.agent.Denials().Blocks(out.tunnel.own.Target()) }); i >= 0 {
 				return fmt.Errorf("a replay ended an honest denial on %s", describe(f.machines[i]))
 			}

@@ -193,7 +193,7 @@ func (t *fakeTunnel) floor() uint64 {
 }
 
 // hasSeenEnd reports whether a whole head that the machine has had shows a denial released, or its signer's whole
-// budget spent. No change of authority excuses a machine that lets the denied one in.
+// budget spent, or whether a script has released it. No change of authority excuses a machine that lets the denied one in.
 func (t *fakeTunnel) hasSeenEnd(d *trust.Denial) bool {
-	return d.Epoch < t.f.truthAt(t.known.whole).ended[d.Signer]
+	return d.Epoch < max(t.f.truthAt(t.known.whole).ended[d.Signer], t.f.released[d.Signer])
 }

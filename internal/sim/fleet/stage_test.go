@@ -146,6 +146,9 @@ func (f *fleet) showPages(m *machine, slots ...uint32) {
 
 // deny hands machines an honest signer's denial that the signer itself has not sent.
 func (f *fleet) deny(d *trust.Denial, machines ...*machine) {
+	if d.Kind == trust.DenyRelease {
+		f.released = map[trust.SignerID]uint32{d.Signer: d.Release().Before}
+	}
 	for _, target := range d.Targets {
 		f.honestlyDenied[denier{d.Signer, target}] = d.Kind == trust.DenySingleSigner
 		for _, m := range f.machines {
