@@ -153,13 +153,20 @@ func (f *fleet) expectTalk() {
 }
 
 func (f *fleet) stop(machines ...*machine) {
+	f.excuse(machines...)
+	for _, m := range machines {
+		m.Kill()
+	}
+}
+
+// excuse expects nothing more of some machines, until they are started again.
+func (f *fleet) excuse(machines ...*machine) {
 	f.mu.Lock()
 	maps.DeleteFunc(f.heard, func(pair [2]*machine, _ time.Time) bool {
 		return slices.Contains(machines, pair[0]) || slices.Contains(machines, pair[1])
 	})
 	f.mu.Unlock()
 	for _, m := range machines {
-		m.Kill()
 		f.off[m] = true
 	}
 }

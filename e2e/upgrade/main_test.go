@@ -28,6 +28,9 @@ import (
 // largeRoster is more slots than a machine fetches whole.
 const largeRoster = 2100
 
+// patience only turns a hang into a failure. The longest test takes about two minutes.
+const patience = 6 * time.Minute
+
 func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
 
 func release(t *testing.T, variable string) string {
@@ -51,7 +54,9 @@ type site struct {
 
 func found(t *testing.T, binary string, signers int) *site {
 	s := &site{t: t, Network: harness.Start(t, localnet.Config{Binary: binary, Replicas: 3, Signers: signers, Init: []string{"--budget", "64", "--rest", "100000"}})}
-	s.ctx, s.absent = harness.Context(t), s.NewNode(home.Agent, "absent")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	s.ctx, s.absent = ctx, s.NewNode(home.Agent, "absent")
 	s.id = s.status(s.Signers[0]).Network
 	return s
 }

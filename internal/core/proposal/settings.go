@@ -13,7 +13,7 @@ import (
 // settings describes every difference between two Settings, since approvers sign them whole.
 func (d *description) settings(old, next *trust.Settings, authority *trust.Authority) {
 	if next.OldAgentsEnded && !old.OldAgentsEnded {
-		d.add("END SUPPORT for agents of 0.8.0 and older. Any that remain can lose contact with the other machines until they are upgraded. This cannot be undone.")
+		d.add("END SUPPORT for agents of 0.8.0 and older. Any that remain stop following the log until they are upgraded, so they can miss revocations and lose their peers. This cannot be undone.")
 	}
 	differences(old.Reserved, next.Reserved,
 		func(p netip.Prefix) { d.add("Stop reserving the mesh addresses %v.", p) },
