@@ -9,6 +9,7 @@
 //	start NAME [FLAG...]        start a node and wait until it answers
 //	background ARG...           run the binary until it is stopped
 //	crash NAME...               kill nodes
+//	pause NAME, resume NAME     freeze a node's process, or wake it
 //	crash-followers             kill every replica but the leader
 //	lose-heads NAME...          delete stopped machines' heads; a second run deletes their shadows too
 //	reboot NAME...              delete stopped machines' shadows
@@ -29,6 +30,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -66,6 +68,7 @@ func runScripts(t *testing.T, files []string, reboots bool) {
 		"network": (*session).found, "node": (*session).reserve, "machine": (*session).machine,
 		"background": (*session).background, "start": (*session).start, "crash": (*session).crash, "settle": (*session).settle,
 		"crash-followers": (*session).crashFollowers, "lose-heads": (*session).loseHeads, "reboot": (*session).reboot,
+		"pause": (*session).pause, "resume": (*session).resume,
 		"meshlock": (*session).succeeds, "exits": (*session).exits, "eventually": (*session).eventually, "capture": (*session).capture,
 	} {
 		commands[name] = func(ts *testscript.TestScript, negated bool, args []string) {
@@ -160,6 +163,14 @@ func (s *session) crash(ts *testscript.TestScript, names []string) {
 	for _, name := range names {
 		s.find(ts, name).Kill()
 	}
+}
+
+func (s *session) pause(ts *testscript.TestScript, args []string) {
+	s.find(ts, args[0]).Signal(syscall.SIGSTOP)
+}
+
+func (s *session) resume(ts *testscript.TestScript, args []string) {
+	s.find(ts, args[0]).Signal(syscall.SIGCONT)
 }
 
 func (s *session) loseHeads(ts *testscript.TestScript, names []string) {

@@ -180,13 +180,18 @@ func (p *Proposal) Missing() int { return max(0, p.Authority().Approvals()-len(p
 
 // Approve adds a signer's approval. Verify the proposal and show it first.
 func (p *Proposal) Approve(signingKey trust.PrivateKey) error {
-	id, known := p.Authority().Find(signingKey.Public())
-	if signer := p.Authority().Active(id); !known || signer == nil || signer.SigningKey != signingKey.Public() {
+	return p.ApproveWith(signingKey.Public(), signingKey.Sign)
+}
+
+// ApproveWith is Approve for a signer that chooses each signature's generation.
+func (p *Proposal) ApproveWith(signingKey trust.PublicKey, sign func(trust.Statement) trust.Signature) error {
+	id, known := p.Authority().Find(signingKey)
+	if signer := p.Authority().Active(id); !known || signer == nil || signer.SigningKey != signingKey {
 		return trust.ErrNotSigner
 	}
 	approval := Approval{Signer: id}
 	for _, statement := range p.Statements() {
-		approval.Signatures = append(approval.Signatures, signingKey.Sign(statement))
+		approval.Signatures = append(approval.Signatures, sign(statement))
 	}
 	p.add(approval)
 	return nil

@@ -120,13 +120,12 @@ func (a *app) proposalDiscard() *cobra.Command {
 	return &cobra.Command{
 		Use:   "discard ID|FILE",
 		Short: "Drop a proposal from this signer, and take back this signer's approval",
-		Args:  cobra.ExactArgs(1),
+		Long: `Drop a proposal from this signer's list. If this signer has approved it, that one
+approval is withdrawn for good, in the log, so this needs a quorum. Approving
+again makes a new approval.`,
+		Args: cobra.ExactArgs(1),
 		RunE: a.run(func(args []string) error {
-			argument, err := a.proposalArgument(args[0])
-			if err != nil {
-				return err
-			}
-			result, err := call(a, a.signer(), control.DiscardRoute, argument)
+			result, err := a.discard(args[0])
 			if err != nil {
 				return err
 			}
@@ -135,13 +134,34 @@ func (a *app) proposalDiscard() *cobra.Command {
 	}
 }
 
+// discard first asks for a plan, which changes nothing and names the very approval to take back. So a
+// paused signer does nothing later for a command that has given up, and a late request spares a later approval.
+func (a *app) discard(arg string) (control.Discarded, error) {
+	client := a.signer()
+	text, err := a.proposalArgument(arg)
+	if err != nil {
+		return control.Discarded{}, err
+	}
+	plan, err := call(a, client, control.PlanDiscardRoute, text)
+	if err == nil && len(plan.Records) > 0 {
+		// An old head may lack a discard, and then the plan would miss the approval that followed it.
+		if behind := a.catchUp(); behind != nil {
+			return control.Discarded{}, fmt.Errorf("nothing was discarded, and the approval still counts: %w", behind)
+		}
+		plan, err = call(a, client, control.PlanDiscardRoute, plan.Proposal)
+	}
+	if err != nil {
+		return control.Discarded{}, err
+	}
+	return call(a, client, control.DiscardRoute, plan)
+}
+
 func (a *app) printDiscarded(d control.Discarded) {
 	switch {
 	case d.TooLate:
 		a.say("Discarded on this signer only. It already has all its approvals, so it can still take effect.")
 	case d.Retracted:
-		a.say("Discarded. Each other signer stops counting this one's approval as soon as it hears, through the replicas.")
-		a.say("A file that was handed out cannot be called back. The approval in it still counts on a signer that has not heard.")
+		a.say("Discarded, in the log. Each signer stops counting this approval, in files too, as soon as it has that block.")
 	default:
 		a.say("Discarded on this signer only. The others can still approve it.")
 	}

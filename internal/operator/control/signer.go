@@ -27,9 +27,11 @@ var (
 	PreviewRoute = Route[Draft, Review]{Path: "/v1/proposals/preview"}
 	// ProposeRoute approves a new proposal and sends it to the other signers.
 	ProposeRoute = Route[Draft, Review]{Path: "/v1/proposals/propose"}
+	// PlanDiscardRoute takes a proposal's text or the start of its ID, and changes nothing. DiscardRoute carries its plan out.
+	PlanDiscardRoute = Route[string, DiscardPlan]{Path: "/v1/proposals/discard/plan"}
+	DiscardRoute     = Route[DiscardPlan, Discarded]{Path: "/v1/proposals/discard/commit"}
 	// These take a proposal's text, or the start of its ID. The last approval
 	// submits it, and SubmitRoute waits until it is sealed.
-	DiscardRoute = Route[string, Discarded]{Path: "/v1/proposals/discard"}
 	ImportRoute  = Route[string, Review]{Path: "/v1/proposals/import"}
 	ReviewRoute  = Route[string, Review]{Path: "/v1/proposals/review"}
 	ApproveRoute = Route[string, Review]{Path: "/v1/proposals/approve"}
@@ -120,9 +122,15 @@ type Review struct {
 	LeftOver []Machine `json:"notices_left_over,omitempty"`
 }
 
+// A DiscardPlan is a proposal's text, and the records that take the signer's approval of it back, if it has one.
+type DiscardPlan struct {
+	Proposal string          `json:"proposal"`
+	Records  []trust.Discard `json:"records"`
+}
+
 // Discarded says what discarding a proposal did beyond this signer's own list.
 type Discarded struct {
-	// Retracted says that the other signers are told not to count this one's approval.
+	// Retracted says that the log has taken this signer's approval back.
 	Retracted bool `json:"approval_retracted"`
 	// TooLate says that the proposal has all its approvals, and keeps them.
 	TooLate bool `json:"too_late"`

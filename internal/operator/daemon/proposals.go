@@ -39,17 +39,8 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 			k.role.Submit(p, receipting(k, done))
 		}
 	})
-	handleStored(server, s, control.DiscardRoute, func(k signerRole, text string) (control.Discarded, error) {
-		p, err := findProposal(k, text)
-		if err == nil {
-			err = k.role.Discard(p)
-		}
-		if err != nil {
-			return control.Discarded{}, err
-		}
-		review, err := k.role.Review(p)
-		return control.Discarded{Retracted: review.OwnRetracted, TooLate: err == nil && review.Proposal.Missing() == 0}, err
-	})
+	handle(server, s, control.PlanDiscardRoute, planDiscard)
+	handleLater(server, s, control.DiscardRoute, discard)
 	handle(server, s, control.ProposalsRoute, func(k signerRole, _ control.None) ([]control.Review, error) {
 		reviews := []control.Review{}
 		for _, review := range k.role.Proposals() {
@@ -57,6 +48,40 @@ func proposalRoutes(server *control.Server, s *supervisor[signerRole]) {
 		}
 		return reviews, nil
 	})
+}
+
+func planDiscard(k signerRole, text string) (control.DiscardPlan, error) {
+	p, err := findProposal(k, text)
+	if err != nil {
+		return control.DiscardPlan{}, err
+	}
+	records, err := k.role.PlanDiscard(p)
+	if err == nil && len(records) > 0 {
+		err = k.role.RequireRecords()
+	}
+	return control.DiscardPlan{Proposal: p.Text(), Records: records}, err
+}
+
+// discard answers once the log has the plan's records.
+func discard(k signerRole, plan control.DiscardPlan, done func(control.Discarded, error)) {
+	p, err := findProposal(k, plan.Proposal)
+	if err == nil {
+		err = k.role.CommitDiscard(p, plan.Records)
+	}
+	report := func(err error) {
+		if err != nil {
+			done(control.Discarded{}, err)
+			return
+		}
+		review, err := k.role.Review(p)
+		tooLate := err == nil && (review.Done || review.Proposal.Missing() == 0)
+		stored(k, done)(control.Discarded{Retracted: review.OwnRetracted && !tooLate, TooLate: tooLate}, err)
+	}
+	if err != nil || len(plan.Records) == 0 {
+		report(err)
+	} else {
+		k.role.AwaitDiscards(report)
+	}
 }
 
 // findProposal takes a proposal's text, or the start of the ID of one that is held.

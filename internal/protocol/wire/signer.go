@@ -17,10 +17,10 @@ const (
 	_ // in use in 0.5.0
 	kindAskTime
 	kindToldTime
-	kindRetractions
-	kindAskRetractions
+	_ // in use up to 0.8.0
+	_ // in use up to 0.8.0
 	_ // in use in 0.8.0
-	kindDiscards
+	_ // in use up to 0.8.0
 )
 
 const (
@@ -30,8 +30,6 @@ const (
 	MaxHoldings = 4096
 	// MaxProposed is the size of the largest proposal that is mailed, in bytes.
 	MaxProposed = trust.MaxBody
-	// MaxRetractions is the most proposals that one Retractions may list.
-	MaxRetractions = 256
 )
 
 func init() {
@@ -42,9 +40,6 @@ func init() {
 	define[Present](len(trust.Signature{}))
 	define[AskTime](len(trust.Hash{}))
 	define[ToldTime](128)
-	define[Retractions](MaxRetractions*len(trust.Hash{}) + 128)
-	define[AskRetractions](0)
-	define[Discards](MaxRetractions*128 + 16)
 }
 
 // Mail is a message from one signer to others. A replica forwards it unchanged,
@@ -96,87 +91,6 @@ func (m *Holdings) Code(c *codec.Coder) {
 		codec.ListOf(c, &h.Approvers, trust.MaxActiveSigners, codec.Uint)
 	})
 }
-
-// Retractions lists the proposals of which a signer has taken its approval back,
-// the oldest first. It is signed by that signer's sealing key, so any other can
-// pass it on, and it replaces any of a lower version.
-type Retractions struct {
-	Signer    trust.SignerID
-	Version   uint64
-	Proposals []trust.Hash
-	Signature trust.Signature
-}
-
-// Kind implements Message.
-func (*Retractions) Kind() Kind { return kindRetractions }
-
-// Code implements codec.Value.
-func (m *Retractions) Code(c *codec.Coder) {
-	m.codeSigned(c)
-	m.Signature.Code(c)
-}
-
-func (m *Retractions) codeSigned(c *codec.Coder) {
-	codec.Uint(c, &m.Signer)
-	codec.Uint(c, &m.Version)
-	codec.List(c, &m.Proposals, MaxRetractions)
-}
-
-// Statement is what the signer signs.
-func (m *Retractions) Statement(network trust.Hash) trust.Statement {
-	return trust.NewStatement("retractions", network, codec.Func(m.codeSigned))
-}
-
-// A Discard is one act of taking an approval back, signed by the signer's sealing key. Only the same with Undone replaces it.
-type Discard struct {
-	Proposal trust.Hash
-	// Serial tells it from other discards of that proposal.
-	Serial uint64
-	// Undone says that the approval has been given again since.
-	Undone    bool
-	Signature trust.Signature
-}
-
-// Code implements codec.Value.
-func (d *Discard) Code(c *codec.Coder) {
-	d.codeSigned(c)
-	d.Signature.Code(c)
-}
-
-func (d *Discard) codeSigned(c *codec.Coder) {
-	d.Proposal.Code(c)
-	codec.Uint(c, &d.Serial)
-	c.Bool(&d.Undone)
-}
-
-// Statement is what the signer signs.
-func (d *Discard) Statement(network trust.Hash) trust.Statement {
-	return trust.NewStatement("discard", network, codec.Func(d.codeSigned))
-}
-
-// Discards are some of one signer's, which the receiver adds to those that it has.
-type Discards struct {
-	Signer   trust.SignerID
-	Discards []Discard
-}
-
-// Kind implements Message.
-func (*Discards) Kind() Kind { return kindDiscards }
-
-// Code implements codec.Value.
-func (m *Discards) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Signer)
-	codec.List(c, &m.Discards, MaxRetractions)
-}
-
-// AskRetractions asks every signer for all the Retractions and Discards that it holds.
-type AskRetractions struct{}
-
-// Kind implements Message.
-func (*AskRetractions) Kind() Kind { return kindAskRetractions }
-
-// Code implements codec.Value.
-func (*AskRetractions) Code(*codec.Coder) {}
 
 // Drained says that a signer whose removal is proposed has stopped vouching,
 // and that all its vouches are at or below a height. It only ends a wait early.

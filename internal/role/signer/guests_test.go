@@ -27,9 +27,10 @@ func TestProposedServersCopyTheLogUntilTheProposalEnds(t *testing.T) {
 
 	c.check(c.signers[0].Discard(p))
 	c.world.Run(5 * time.Second)
+	discard := c.head().Height() // the others let them read until they have this block
 	c.enrol(0, 1)
-	if c.world.Run(5 * time.Second); heights() != copied {
-		t.Fatalf("after the discard they went from %v to %v", copied, heights())
+	if c.world.Run(5 * time.Second); max(heights()[0], heights()[1]) > discard || discard != copied[0]+1 {
+		t.Fatalf("after the discard at height %d they went from %v to %v", discard, copied, heights())
 	}
 }
 

@@ -2,7 +2,6 @@ package signer
 
 import (
 	"bytes"
-	"encoding/binary"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -30,20 +29,10 @@ type route struct {
 	sender  trust.SignerID
 }
 
-// A reissued message follows a copy that its receivers have dropped. Its edition goes after its
-// frame, where nobody reads it, so that neither this signer nor a replica holds it back as a repeat.
-type reissued struct {
-	wire.Message
-	edition uint64
-}
-
 // mail writes through one replica to a sealing key, or to all if that is zero.
 func (b *base) mail(via node.Link, to trust.PublicKey, message wire.Message) {
 	if via.Backlog() < mailBacklog {
 		body := wire.Encode(message)
-		if again, is := message.(reissued); is && again.edition > 0 {
-			body = binary.AppendUvarint(body, again.edition)
-		}
 		b.repeater.SendWrapped(via, wire.Encode(&wire.Mail{From: b.cfg.Sealing.Public(), To: to, Body: body}), body)
 	}
 }
@@ -99,12 +88,6 @@ func (s *Signer) receiveMail(via node.Link, mail *wire.Mail) {
 		s.receiveReport(m)
 	case *wire.Proposed:
 		s.receiveProposal(&m.Proposal)
-	case *wire.Retractions:
-		s.receiveRetractions(m)
-	case *wire.Discards:
-		s.receiveDiscards(m)
-	case *wire.AskRetractions:
-		s.sendAllRetractions(via, mail.From)
 	case *wire.Holdings:
 		s.answerPresent(via, sender, m.Nonce)
 		s.sendMissing(via, mail.From, m)

@@ -32,12 +32,7 @@ type proposalStore struct {
 	proposals []*held // oldest first
 	// concluded are the latest proposals that the log settled, kept so that their IDs can still be asked about.
 	concluded []*held
-	// retractions holds each signer's latest list.
-	retractions map[trust.SignerID]*wire.Retractions
-	// discards holds each signer's latest, the oldest first.
-	discards map[trust.SignerID][]wire.Discard
-	// wroteList says that this signer has signed a list since it started, perhaps from an old disk.
-	wroteList bool
+	discards  discards
 	// arrivals holds the order in which proposals came to each other signer, as it last said.
 	arrivals map[trust.SignerID][]wire.Holding
 	renewals renewals
@@ -54,6 +49,9 @@ type held struct {
 	proposed bool
 	// discarded keeps a proposal from coming back by mail.
 	discarded bool
+	// approvedBehind says that the operator approved it in this run before the signer had caught up. An old
+	// disk may then have repeated an approval that was discarded, so the signer approves again if it finds that.
+	approvedBehind bool
 
 	enactment
 }
@@ -96,6 +94,15 @@ func (h *held) approvers() []trust.SignerID {
 		ids[i] = a.Signer
 	}
 	return ids
+}
+
+// hasNews reports whether a copy of a proposal has an approval that another copy lacks.
+func (h *held) hasNews(known *held) bool {
+	return slices.ContainsFunc(h.Approvals, func(a proposal.Approval) bool {
+		return !slices.ContainsFunc(known.Approvals, func(b proposal.Approval) bool {
+			return a.Signer == b.Signer && slices.Equal(a.Signatures, b.Signatures)
+		})
+	})
 }
 
 func (h *held) abandoned() bool { return len(h.Approvals) == 0 && !h.discarded }
@@ -143,6 +150,7 @@ func (s *Signer) loadProposals() (err error) {
 	for _, h := range s.proposals {
 		h.rebase(s.state())
 		h.digest = digestOf(&h.Proposal)
+		s.adoptOldDiscard(h)
 	}
 	s.proposals = slices.DeleteFunc(s.proposals, (*held).abandoned)
 	s.env.Post(s.settleProposals)
@@ -179,7 +187,9 @@ func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
 	offered, statements := merged.Approvals, known.Statements()
 	merged.Proposal = *known.copy()
 	for _, a := range offered {
-		if slices.Contains(merged.approvers(), a.Signer) {
+		// Another approval by the same signer is a later one, whose predecessor's discard is on its way, or one that is known to be discarded.
+		at := slices.Index(merged.approvers(), a.Signer)
+		if at >= 0 && (known.Missing() == 0 || slices.Equal(merged.Approvals[at].Signatures, a.Signatures) || s.takenBack(known, statements, a)) {
 			continue
 		}
 		approver := merged.Authority().Active(a.Signer)
@@ -188,7 +198,7 @@ func (s *Signer) verify(p *proposal.Proposal) (merged, known *held, err error) {
 		}) {
 			return nil, nil, fmt.Errorf("the approval of signer %d: %w", a.Signer, trust.ErrBadSignature)
 		}
-		merged.Approvals = append(merged.Approvals, a)
+		merged.Approvals = append(slices.DeleteFunc(merged.Approvals, func(other proposal.Approval) bool { return other.Signer == a.Signer }), a)
 	}
 	slices.SortFunc(merged.Approvals, func(a, b proposal.Approval) int { return cmp.Compare(a.Signer, b.Signer) })
 	return merged, known, nil
@@ -215,13 +225,14 @@ func (s *Signer) Approve(p *proposal.Proposal) (Review, error) {
 	if err != nil {
 		return Review{}, err
 	}
+	h.approvedBehind = !s.voter.Ready()
 	return s.review(h), nil
 }
 
 // approveUnasked approves a proposal, unless this signer has done so or has discarded it.
 func (s *Signer) approveUnasked(p *proposal.Proposal) error {
 	id, err := s.id()
-	if h := s.findHeld(digestOf(p)); err != nil || s.retracted(id, digestOf(p)) || h != nil && h.discarded {
+	if h := s.findHeld(digestOf(p)); err != nil || slices.Contains(s.retractors(&held{Proposal: *p, digest: digestOf(p)}), id) || h != nil && h.discarded {
 		return err
 	}
 	return s.approveAfresh(p)
@@ -278,7 +289,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 		return nil, err
 	}
 	if approve {
-		if err := merged.Approve(s.cfg.Signing); err != nil {
+		if err := s.addOwnApproval(merged); err != nil {
 			return nil, err
 		}
 	}
@@ -290,10 +301,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 	if known == nil && s.overCharged(merged, false) {
 		return nil, fmt.Errorf("%w: too many of one signer's proposals are open, so settle or discard some", ErrBusy)
 	}
-	if approve {
-		s.setRetracted(merged.digest, false)
-	}
-	changed := known == nil || known.discarded || len(merged.Approvals) > len(known.Approvals)
+	changed := known == nil || known.discarded || merged.hasNews(known)
 	h := s.hold(merged, known)
 	if h.discarded = false; h.EndsWait() {
 		s.recovering.backed = h.digest
@@ -307,7 +315,7 @@ func (s *Signer) take(p *proposal.Proposal, approve bool) (*held, error) {
 		s.saveProposal(h)
 	}
 	if changed || h.Kind == proposal.KindChange {
-		if m := s.mailOf(h); m != nil {
+		if m := mailable(h); m != nil {
 			s.broadcast(m)
 		}
 	}
@@ -364,31 +372,6 @@ func (s *Signer) drop(h *held, receipt ledger.Receipt, err error) {
 	h.end(receipt, err)
 }
 
-// Discard takes a proposal off this signer's list and stops it acting on it. Unless
-// the proposal has all its approvals, the others are told not to count this signer's.
-func (s *Signer) Discard(p *proposal.Proposal) error {
-	merged, h, err := s.verify(p)
-	if err != nil {
-		return err
-	}
-	// Its approval may be only in the file, as when that was signed while it was stopped.
-	// One that an old disk has as taken back may have been given again.
-	id, err := s.id()
-	retracts := err == nil && (merged.approvedBy(id) || h != nil && s.retracted(id, h.digest)) && !s.settled(merged) && (h == nil || h.Missing() > 0)
-	if h == nil && !retracts {
-		return ErrNoProposal
-	}
-	if h != nil {
-		h.discarded = true
-		h.end(ledger.Receipt{}, errors.New("the proposal was discarded"))
-		s.saveProposal(h)
-	}
-	if retracts {
-		s.setRetracted(merged.digest, true)
-	}
-	return nil
-}
-
 // mailable returns nil for a proposal so large that it must travel as a file.
 func mailable(h *held) *wire.Proposed {
 	m := &wire.Proposed{Proposal: h.brief().Proposal}
@@ -396,15 +379,6 @@ func mailable(h *held) *wire.Proposed {
 		return nil
 	}
 	return m
-}
-
-// mailOf returns the message that carries a proposal, or nil if the proposal must travel as a file.
-func (dk *proposalStore) mailOf(h *held) wire.Message {
-	m := mailable(h)
-	if m == nil {
-		return nil
-	}
-	return reissued{m, dk.editionOf(h)}
 }
 
 func (s *Signer) receiveProposal(p *proposal.Proposal) {
@@ -416,15 +390,19 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 		return
 	}
 	// A sender that has all the approvals is submitting it.
-	complete := len(p.Approvals) >= merged.Authority().Approvals() && merged.Missing() == 0
-	if !complete && (known == nil || known.Missing() > 0) {
+	complete := len(p.Approvals) >= merged.Authority().Approvals() && merged.irrevocable()
+	if !complete && (known == nil || !known.irrevocable()) {
 		s.discount(merged)
 	}
 	if len(merged.Approvals) == 0 || s.settled(merged) {
 		return
 	}
-	if known == nil || len(merged.Approvals) > len(known.Approvals) {
+	if known == nil || merged.hasNews(known) {
+		// An approval of its own that it lacks was given on a disk that is lost, after the discard that this disk remembers.
+		own, _ := s.ownNumber()
+		approvedSince := known != nil && merged.Missing() > 0 && merged.approvedBy(own) && !known.approvedBy(own)
 		h := s.hold(merged, known)
+		h.discarded = h.discarded && !approvedSince
 		s.saveProposal(h)
 		s.standBy(h)
 		s.followRecovery()
@@ -442,8 +420,8 @@ func (s *Signer) receiveProposal(p *proposal.Proposal) {
 }
 
 func (s *Signer) holdings() *wire.Holdings {
-	m := wire.Holdings{Nonce: s.nonce, Held: s.heldRetractions()}
-	for _, h := range s.proposals[:min(len(s.proposals), wire.MaxHoldings-len(m.Held))] {
+	m := wire.Holdings{Nonce: s.nonce}
+	for _, h := range s.proposals[:min(len(s.proposals), wire.MaxHoldings)] {
 		m.Held = append(m.Held, wire.Holding{ID: h.digest, Approvers: h.approvers()})
 	}
 	return &m
@@ -457,13 +435,12 @@ func (dk *proposalStore) sendMissing(via node.Link, to trust.PublicKey, m *wire.
 	for _, holding := range m.Held {
 		theirs[holding.ID] = holding.Approvers
 	}
-	dk.sendRetractions(via, to, theirs)
 	for _, h := range dk.proposals {
 		lacking := slices.ContainsFunc(h.approvers(), func(id trust.SignerID) bool { return !slices.Contains(theirs[h.digest], id) })
 		if !lacking || h.discarded || via.Backlog() >= mailBacklog {
 			continue
 		}
-		if m := dk.mailOf(h); m != nil {
+		if m := mailable(h); m != nil {
 			dk.mail(via, to, m)
 		}
 	}

@@ -109,7 +109,7 @@ func Start(env node.Env, cfg Config) (*Signer, error) {
 	s.client = client.New(env, client.Config{
 		Coordinators: s.coordinators(), State: s.ledger.State, Verifier: s.verifier, Standing: true, Handler: (*replicaLinks)(s),
 	})
-	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadRetractions, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startClocks} {
+	for _, start := range []func() error{s.startRecovery, s.newStartupCheck, s.startAdmitting, s.loadDiscards, s.dropPardons, s.loadProposals, s.loadWords, s.startVoting, s.startHealth, s.startClocks} {
 		if err := start(); err != nil {
 			return nil, err
 		}
@@ -137,6 +137,7 @@ func (s *Signer) advanced(next *trust.State, applied []trust.Applied) {
 	s.afterBlocks(applied)
 	s.settleSequences(applied)
 	s.settleRevocations()
+	s.followDiscards(applied)
 	s.settleProposals()
 	if s.Denials().Len() > 0 {
 		s.sealOwnSoon() // a refill or a departure makes room in the budget
@@ -159,6 +160,7 @@ func (s *Signer) caughtUp() {
 	s.env.Log().Info("caught up and voting", "height", s.state().Height())
 	s.observeHead()
 	s.judgeRecalled()
+	s.discardsCaughtUp()
 	s.tellHealth()
 	if !s.knowsTime() {
 		s.askClocks(s.client.Links()...)
@@ -182,7 +184,6 @@ func (h *replicaLinks) Opened(link node.Link) {
 	link.Send(s.ownHealth())
 	s.greetReplica(link)
 	s.feed.Attach(link, feed.Upstream)
-	s.exchangeRetractions(link)
 	s.nameGuests(link)
 	s.askClocks(link)
 	s.stamps.Opened(link)

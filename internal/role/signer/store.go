@@ -21,8 +21,8 @@ const (
 	// "Si", "Sk" and "Sx" are taken by rows of earlier releases.
 	// So are "Sd", "Sf", "St", "Su" and "ST", of which package migrate reads the tokens. Package admit has "Se".
 
-	retractionPrefix = "Sr" // by signer: the approvals that it has taken back
-	discardPrefix    = "Sb" // by signer: each act of taking one back
+	ownDiscardPrefix = "SD" // by the approval's hash: a discard that this signer has made
+	// Package migrate reads "Sr" and "Sb".
 )
 
 func rowKey(prefix string, id [32]byte) []byte { return append([]byte(prefix), id[:]...) }

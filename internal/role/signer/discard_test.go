@@ -1,15 +1,12 @@
 package signer
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
-	"meshlock/internal/core/trust/trusttest"
-	"meshlock/internal/edge/kv/kvtest"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -71,7 +68,6 @@ func TestAnApprovalThatIsGivenAgainCountsEverywhere(t *testing.T) {
 	c.awaitApprovals(1, 1)
 	c.check(c.signers[0].Discard(p))
 	c.awaitApprovals(1, 0)
-	old := c.signers[0].retractions[0]
 	c.stored(c.signers[1])
 	c.signers[1].node.Crash()
 	c.approve(p, 0)
@@ -80,13 +76,10 @@ func TestAnApprovalThatIsGivenAgainCountsEverywhere(t *testing.T) {
 	c.signers[1].node.Restart()
 	c.awaitApprovals(1, 1)
 
-	forged := &wire.Retractions{Version: math.MaxUint64, Proposals: old.Proposals}
-	forged.Signature = c.net.Signers[3].Sealing.Sign(forged.Statement(c.net.ID))
-	for _, list := range []*wire.Retractions{old, forged, {Signer: 99}} {
-		c.signers[1].ask(c.mailFrom(3, list))
-		if len(c.signers[1].Proposals()) != 1 {
-			t.Fatalf("version %d took the approval back", list.Version)
-		}
+	// The first approval, sent again, does not displace the second.
+	c.signers[1].ask(c.mailFrom(3, &wire.Proposed{Proposal: *p}))
+	if listed := c.signers[1].Proposals(); len(listed) != 1 || slices.Equal(listed[0].Proposal.Approvals[0].Signatures, p.Approvals[0].Signatures) {
+		t.Fatalf("it holds %+v", listed)
 	}
 }
 
@@ -142,39 +135,6 @@ func TestPaddingDoesNotBringARetractedApprovalBack(t *testing.T) {
 	c.check(c.signers[2].mayVouch())
 }
 
-// Votes wait for the disk too, so what a stolen signer sends must share its writes.
-func TestAFloodOfRetractionsCostsFewSyncs(t *testing.T) {
-	c := newCluster(t, 4)
-	s, thief, syncs := c.signers[0], c.net.Signers[3], 0
-	p := trusttest.Must(s.Draft(setRest(7)))
-	c.check(p.Approve(thief.Signing))
-	s.db.SetFault(func(op kvtest.Op) error {
-		if op == kvtest.OpSync {
-			syncs++
-		}
-		return nil
-	})
-	send := func(version uint64, proposals ...trust.Hash) {
-		list := &wire.Retractions{Signer: 3, Version: version, Proposals: proposals}
-		list.Signature = thief.Sealing.Sign(list.Statement(c.net.ID))
-		s.ask(c.mailFrom(3, list))
-	}
-	for i := range uint64(200) {
-		send(2*i + 1)
-		s.ask(c.mailFrom(3, &wire.Proposed{Proposal: *p}))
-		c.awaitApprovals(0, 1)
-		send(2*i+2, digestOf(p))
-	}
-	if c.world.Run(2 * time.Second); syncs > 5 {
-		t.Errorf("%d syncs", syncs)
-	}
-	c.stopReplicas()
-	s.node.Restart()
-	if !s.retracted(3, digestOf(p)) || s.retractions[3].Version != 400 {
-		t.Error("a restart forgot the last retraction")
-	}
-}
-
 // Whatever a restored signer has forgotten, and whatever its clock says, only its last word on a proposal counts.
 func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
 	t.Parallel()
@@ -196,10 +156,13 @@ func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
 			s, targets := c.signers[1], c.enrol(0, 4)
 			first := c.approve(c.propose(0, Draft{Revoke: targets[:2]}).must(), 1)
 			second := c.approve(c.propose(0, Draft{Revoke: targets[2:]}).must(), 1)
+			failed := "" // the discards that found no quorum
 			do := func(steps string) {
 				for _, step := range steps {
 					if p := map[rune]*proposal.Proposal{'d': first, 'D': second}[step]; p != nil {
-						c.check(s.Discard(p))
+						if !c.discard(1, p) {
+							failed += string(step)
+						}
 					} else if step == 'r' {
 						c.stored(s)
 						s.node.Restart()
@@ -227,10 +190,8 @@ func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
 			s.restartWith(backup)
 			do(test.restored)
 			c.startReplicas()
+			do(failed)
 			counted(false)
-			if !slices.Contains(s.retractions[1].Proposals, digestOf(first)) {
-				t.Error("the list, which is all that 0.7.0 reads, lacks the proposal")
-			}
 			c.stored(c.signers[2])
 			c.signers[2].node.Restart()
 			counted(false)
@@ -238,37 +199,6 @@ func TestARestoredSignerRevivesNoApprovalThatItTookBack(t *testing.T) {
 			do("a")
 			counted(true)
 		})
-	}
-}
-
-func TestOnlyItsSignerMakesOrUndoesADiscard(t *testing.T) {
-	c := newCluster(t, 5, threeApprove)
-	s, p := c.signers[1], c.propose(0, setRest(7)).must()
-	send := func(key int, discards ...wire.Discard) {
-		for i := range discards {
-			discards[i].Signature = c.net.Signers[key].Sealing.Sign(discards[i].Statement(c.net.ID))
-		}
-		s.ask(c.mailFrom(3, &wire.Discards{Discards: discards}))
-	}
-	made, undone := wire.Discard{Proposal: digestOf(p), Serial: 1}, wire.Discard{Proposal: digestOf(p), Serial: 1, Undone: true}
-	for i, step := range []struct {
-		key       int
-		discard   wire.Discard
-		retracted bool
-	}{{3, made, false}, {0, made, true}, {3, undone, true}, {0, undone, false}, {0, made, false}} {
-		if send(step.key, step.discard); s.retracted(0, digestOf(p)) != step.retracted {
-			t.Fatalf("after step %d the approval should be taken back: %t", i, step.retracted)
-		}
-	}
-	many := make([]wire.Discard, wire.MaxRetractions)
-	for i := range many {
-		many[i].Serial = uint64(i + 2)
-	}
-	for range 4 {
-		send(0, many...)
-	}
-	if !slices.Equal(s.discards[0], many) {
-		t.Errorf("it has %d discards, which are not the latest", len(s.discards[0]))
 	}
 }
 
@@ -283,7 +213,7 @@ func TestARestoreAloneTakesNoApprovalBack(t *testing.T) {
 	s.restartWith(backup)
 	c.world.Run(3 * holdingsInterval)
 	for i, other := range c.signers {
-		if listed := other.Proposals(); len(listed) != 1 || len(listed[0].Proposal.Approvals) != 2 || other.listed(1, digestOf(p)) {
+		if listed := other.Proposals(); len(listed) != 1 || len(listed[0].Proposal.Approvals) != 2 {
 			t.Errorf("signer %d has %+v", i, listed)
 		}
 	}
