@@ -115,8 +115,9 @@ func (l *Ledger) Cause(height uint64, kind trust.Kind, identity trust.PublicKey)
 }
 
 func caused(e *trust.Entry, kind trust.Kind, identity trust.PublicKey) bool {
+	ofKind := e.Update.Kind == kind || kind == trust.KindRevoke && e.Update.Revokes()
 	for i, o := range e.Outcomes {
-		if e.Update.Kind != kind || o.Refusal != 0 {
+		if !ofKind || o.Refusal != 0 {
 			continue
 		}
 		if kind == trust.KindAdmit && e.Update.Admissions[i].Identity == identity || o.Old != nil && o.Old.Identity == identity {
