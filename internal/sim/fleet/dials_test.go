@@ -54,10 +54,15 @@ func TestW1AMachineWhoseTrafficWaitsFindsWhatVoidsADenial(t *testing.T) {
 		m, denied := f.machines[21], f.machines[22]
 		f.mustTalk("P6", m, denied)
 		f.lieTo([]*machine{m, denied}, f.linkedTo(m, denied), onlyMarksOfOld(f.newest().height))
-		f.sealNothing()
+		f.censor(func(_, to *sim.Node, message wire.Message) bool { // the leader would seal it
+			return singleSignerDenialIn(message) != nil && slices.Contains(f.serverNodes(), to)
+		})
 		f.deny(f.denial(3, denied.tunnel.own.Target(), 1), m)
 		f.run(time.Second)
-		f.extendAtRest(func() { f.commitRelease(f.signers[3]) })
+		f.extendAtRest(func() {
+			f.commitTheft(f.signers[3], f.signers[1])
+			f.commitRelease(f.signers[3])
+		})
 		f.within(20*time.Second, "W1", func() error {
 			if !f.send(m, denied) {
 				return fmt.Errorf("%s is still parted from %s", describe(m), describe(denied))
