@@ -184,7 +184,7 @@ func TestWhomAMachineHasShutOutStaysOutWhateverItsDiskDoes(t *testing.T) {
 					continue
 				}
 				// These are limits that docs/security.md states. A legitimate peer would look just the same.
-				forgets := reboot && diskFaults[name].traceless || name == "rolled back" && how == "rotated"
+				forgets := reboot && diskFaults[name].traceless
 				t.Run(fmt.Sprintf("%s/%s/reboot=%t", how, name, reboot), func(t *testing.T) { staysOut(t, seed, shutOuts[how], diskFaults[name], reboot, forgets) })
 			}
 		}
@@ -257,7 +257,7 @@ func TestDamagedHeadsAreNotTakenForADiskThatHasGoneBack(t *testing.T) {
 	}
 }
 
-func TestALockThatIsOnAgainStaysOnUnlessTheDiskGoesBack(t *testing.T) {
+func TestALockThatIsOnAgainStaysOnWhateverTheDiskDoes(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(diskFaults)) {
 		f := newFleet(t, 1, 2)
 		m, fault := f.machines[0], diskFaults[name]
@@ -273,7 +273,7 @@ func TestALockThatIsOnAgainStaysOnUnlessTheDiskGoesBack(t *testing.T) {
 		between()
 		for range 2 {
 			m.node.Restart()
-			if f.world.Run(3 * time.Second); m.Status().LockOff != (name == "rolled back") { // as it is on servers that were restored too
+			if f.world.Run(3 * time.Second); m.Status().LockOff {
 				t.Errorf("%s: the lock is off: %t", name, m.Status().LockOff)
 			}
 		}
@@ -365,7 +365,7 @@ func TestAMachineBelowItsFormerHeightAnswersForNoSecret(t *testing.T) {
 	}
 }
 
-func TestARestoredMachineWithDamagedHeadsNeverPutsTheLostHeadForward(t *testing.T) {
+func TestARestoredMachineWithDamagedHeadsGoesOnFromItsLastHead(t *testing.T) {
 	for _, files := range [][]string{{store.HeadsFile}, {store.HeadsFile, store.HeightFile}} {
 		f := newFleet(t, 1, 3)
 		m, peer, revoked := f.machines[0], f.machines[1], f.machines[2]
@@ -375,7 +375,7 @@ func TestARestoredMachineWithDamagedHeadsNeverPutsTheLostHeadForward(t *testing.
 		f.talk(m, peer)
 		f.world.Run(2 * time.Second)
 		must(errors.Join(m.disk.Sync(store.HeightFile), m.disk.SyncDir()))
-		backup, height := m.disk.Clone(), m.Head().Height()
+		backup := m.disk.Clone()
 		must(store.Remove(backup, files...))
 		peer.node.PowerOff()
 		revoked.node.PowerOff()
@@ -387,20 +387,17 @@ func TestARestoredMachineWithDamagedHeadsNeverPutsTheLostHeadForward(t *testing.
 		peer.node.Restart()
 		revoked.node.Restart()
 		for range 2 {
-			if f.world.Run(10 * time.Second); m.Head().Height() > height || peer.Head().Height() > height {
-				t.Fatalf("without %v, the lost head is back", files)
+			if f.world.Run(10 * time.Second); !m.atHead() {
+				t.Fatalf("without %v, it has gone back: %+v", files, m.Status())
 			}
-			if f.mute(m, revoked); len(files) == 1 {
-				f.talk(m, peer)
-			} else if !m.is(agent.StandingCatchingUp) {
-				t.Fatalf("status: %+v", m.Status())
-			}
+			f.mute(m, revoked)
+			f.talk(m, peer)
 			m.powerCycle()
 		}
 	}
 }
 
-func TestRestoredMachinesWaitForNoHeadThatIsLost(t *testing.T) {
+func TestRestoredMachinesTalkAtTheirLastHeadAndRefuseAReplacedKey(t *testing.T) {
 	f := newFleet(t, 1, 4)
 	a, b, revoked, rotated := f.machines[0], f.machines[1], f.machines[2], f.machines[3]
 	var backups []*disktest.Memory
@@ -421,12 +418,15 @@ func TestRestoredMachinesWaitForNoHeadThatIsLost(t *testing.T) {
 	for range 2 {
 		f.talk(a, b)
 		f.mute(a, revoked)
-		f.talk(a, rotated)
+		f.mute(a, rotated) // its disk has only the key that was replaced
 		a.powerCycle()
 	}
 	a.config.Volatile = disktest.NewMemory()
 	a.powerCycle()
 	f.talk(a, b)
+	f.mute(a, revoked)
+	f.replica.Restart()
+	f.await(30*time.Second, "a new key", func() bool { return f.send(a, rotated) })
 }
 
 func TestALostRemovalShutsOutWhomItDidAndNobodyThatItKept(t *testing.T) {
@@ -577,7 +577,7 @@ func TestACopyOfADiskThatTookNoWritesGoesOnFromTheShadow(t *testing.T) {
 	}
 }
 
-func TestNoCrashAfterARestoreBringsBackTheLostHead(t *testing.T) {
+func TestNoCrashAfterARestoreLosesTheLastHead(t *testing.T) {
 	for _, how := range []string{"whole", "damaged"} {
 		for calls := 1; ; calls++ {
 			f, m, peer, revoked, backup := lostBranch(t, false)
@@ -598,8 +598,8 @@ func TestNoCrashAfterARestoreBringsBackTheLostHead(t *testing.T) {
 			peer.node.Restart()
 			revoked.node.Restart()
 			for range 2 {
-				if m.node.Restart(); m.knowsHead() {
-					t.Fatalf("%s: after a crash at call %d the lost head is back", how, calls)
+				if m.node.Restart(); !m.knowsHead() {
+					t.Fatalf("%s: after a crash at call %d the head is lost", how, calls)
 				}
 				f.mute(m, revoked)
 				f.talk(m, peer)
